@@ -1,0 +1,104 @@
+// Package blocks is an append-only array of equal-sized records, kept in pooled blocks.
+//
+// Records never move, so appending costs the same at any length, and a record can be read while
+// another goroutine fills the space after it.
+package blocks
+
+import (
+	"math/bits"
+	"sync"
+)
+
+const (
+	maxRecordsPerBlock = 128
+	maxBlockBytes      = 64 << 10
+)
+
+// Pool makes arrays of one record size, and reuses their blocks.
+type Pool struct {
+	recordBytes int
+	shift       int // a block has 1<<shift records
+	free        sync.Pool
+}
+
+// NewPool returns a pool for records of the given size.
+func NewPool(recordBytes int) *Pool {
+	records := min(max(maxBlockBytes/max(recordBytes, 1), 1), maxRecordsPerBlock)
+	p := &Pool{recordBytes: recordBytes, shift: bits.Len(uint(records)) - 1}
+	p.free.New = func() any {
+		block := make([]byte, recordBytes<<p.shift)
+		return &block
+	}
+	return p
+}
+
+// NewArray returns an empty array.
+func (p *Pool) NewArray() Array { return Array{pool: p} }
+
+// Array is a sequence of records. It is not safe for concurrent use.
+type Array struct {
+	pool   *Pool
+	blocks []*[]byte
+	tail   []byte // the unused end of the last block
+	length int
+}
+
+// Len returns the number of records.
+func (a *Array) Len() int { return a.length }
+
+// Space returns room for between 1 and want more records, with arbitrary contents.
+// They count once Commit is called.
+func (a *Array) Space(want int) (room []byte, count int) {
+	p := a.pool
+	count = min(want, 1<<p.shift-a.length&(1<<p.shift-1))
+	if a.length>>p.shift == len(a.blocks) {
+		block, _ := p.free.Get().(*[]byte)
+		a.blocks, a.tail = append(a.blocks, block), *block
+	}
+	return a.tail[:count*p.recordBytes], count
+}
+
+// Commit adds the first count records of the last Space.
+func (a *Array) Commit(count int) {
+	a.length += count
+	a.tail = a.tail[count*a.pool.recordBytes:]
+}
+
+// Append adds count records, copied from src.
+func (a *Array) Append(src []byte, count int) {
+	for count > 0 {
+		room, n := a.Space(count)
+		src, count = src[copy(room, src):], count-n
+		a.Commit(n)
+	}
+}
+
+// Run returns between 1 and want records that lie together, starting at from.
+func (a *Array) Run(from, want int) (records []byte, count int) {
+	p := a.pool
+	offset := from & (1<<p.shift - 1)
+	count = min(want, 1<<p.shift-offset, a.length-from)
+	return (*a.blocks[from>>p.shift])[offset*p.recordBytes : (offset+count)*p.recordBytes], count
+}
+
+// At returns one record.
+func (a *Array) At(index int) []byte {
+	record, _ := a.Run(index, 1)
+	return record
+}
+
+// CopyTo copies count records, starting at from, into dst.
+func (a *Array) CopyTo(dst []byte, from, count int) {
+	for count > 0 {
+		records, n := a.Run(from, count)
+		dst, from, count = dst[copy(dst, records):], from+n, count-n
+	}
+}
+
+// Free empties the array and gives its blocks back to the pool.
+func (a *Array) Free() {
+	for _, block := range a.blocks {
+		a.pool.free.Put(block)
+	}
+	*a = Array{pool: a.pool}
+}

@@ -1,0 +1,176 @@
+// Package model is the interface between baton and the model that it serves.
+//
+// A model is cut into stages. Each stage keeps a [State] per generation that grows by one entry
+// per position, like a key-value cache. baton treats state and activations as opaque bytes.
+//
+// A stage that is lost is rebuilt by running the same inputs again, so outputs should depend only
+// on the inputs and the [Sampling]. If they differ, baton notices and fails the generation rather
+// than change its answer.
+package model
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"time"
+)
+
+// Token is a token id.
+type Token = uint32
+
+// TokenBytes is the size of a token in [Step.In] at the first stage and [Step.Out] at the last.
+const TokenBytes = 4
+
+// MaxPositionBytes is the most that one position's activation, or its state, may take.
+const MaxPositionBytes = 1 << 20
+
+// MaxStages is the deepest pipeline that baton runs.
+const MaxStages = 128
+
+// Model is a model that can be cut into stages.
+type Model interface {
+	// Spec describes the model. It must be cheap, because gateways call it and load no stage.
+	Spec() Spec
+	// Load prepares one stage, counted from 0.
+	Load(stage int) (Engine, error)
+}
+
+// Spec is a model's shape. Processes share a route only if their specs are equal.
+type Spec struct {
+	// Name is what clients ask for, and the first part of each stage's endpoint name.
+	Name string
+	// Settings holds whatever else changes the output, such as a digest of the weights.
+	Settings string
+	// Stages is the depth of the pipeline.
+	Stages int
+	// ActivationBytes is what one stage passes to the next, per position.
+	ActivationBytes int
+	// StateBytes is what a stage keeps per position, and what [State.Export] writes for one.
+	StateBytes int
+	// MaxPositions bounds a generation's prompt and output together.
+	MaxPositions int
+	// Vocabulary is the number of token ids.
+	Vocabulary int
+	// EndOfText lists the tokens that end a generation. They are not shown to the client.
+	EndOfText []Token
+	// StepDelay is the time that each stage adds to a position that yields a token, while its
+	// engine is free for other work. Most models leave it zero.
+	StepDelay time.Duration
+}
+
+// Validate reports the first field that baton cannot work with.
+func (s Spec) Validate() error {
+	switch {
+	case s.Name == "":
+		return errors.New("the model has no name")
+	case s.Stages < 1 || s.Stages > MaxStages:
+		return fmt.Errorf("stages is %d, want 1 to %d", s.Stages, MaxStages)
+	case s.ActivationBytes < 1 || s.ActivationBytes > MaxPositionBytes:
+		return fmt.Errorf("activation bytes is %d, want 1 to %d", s.ActivationBytes, MaxPositionBytes)
+	case s.StateBytes < 0 || s.StateBytes > MaxPositionBytes:
+		return fmt.Errorf("state bytes is %d, want 0 to %d", s.StateBytes, MaxPositionBytes)
+	case s.MaxPositions < 2 || s.MaxPositions > 1<<30:
+		return fmt.Errorf("max positions is %d, want 2 to %d", s.MaxPositions, 1<<30)
+	case s.Vocabulary < 1:
+		return fmt.Errorf("vocabulary is %d, want at least 1", s.Vocabulary)
+	case s.StepDelay < 0:
+		return fmt.Errorf("step delay is %v, want 0 or more", s.StepDelay)
+	}
+	return nil
+}
+
+// InBytes is the size of one position's input at a stage.
+func (s Spec) InBytes(stage int) int {
+	if stage == 0 {
+		return TokenBytes
+	}
+	return s.ActivationBytes
+}
+
+// OutBytes is the size of one position's output at a stage.
+func (s Spec) OutBytes(stage int) int {
+	if stage == s.Stages-1 {
+		return TokenBytes
+	}
+	return s.ActivationBytes
+}
+
+// Engine runs one stage. baton calls an engine and its states from one goroutine at a time.
+type Engine interface {
+	// NewState starts a generation with no positions.
+	NewState(sampling Sampling) State
+	// Run computes a batch, which has at most one step for each state. It must fill every Out and
+	// keep no reference to In or Out. After an error, the batch's generations move to a peer.
+	Run(batch []Step) error
+}
+
+// State is what a stage keeps for one generation.
+type State interface {
+	// Export writes the state of count positions, starting at from, into dst.
+	// dst has Spec.StateBytes for each.
+	Export(dst []byte, from, count int)
+	// Import appends count positions that Export wrote, perhaps in another process.
+	Import(src []byte, count int) error
+	// Close frees the state.
+	Close()
+}
+
+// Step asks for the next positions of one generation: one while it decodes, many in a prompt.
+type Step struct {
+	State State
+	// Position is the first position, and equals the number that State already has.
+	Position int
+	// Count is the number of positions.
+	Count int
+	// PromptLength is the length of the prompt. The last stage may skip [Step.SetToken] for
+	// positions below PromptLength-1, because nobody reads their tokens.
+	PromptLength int
+	// In and Out hold Count inputs and outputs of equal size, back to back.
+	In, Out []byte
+}
+
+// Input returns the input of the step's i-th position.
+func (s *Step) Input(i int) []byte {
+	size := len(s.In) / s.Count
+	return s.In[i*size : (i+1)*size]
+}
+
+// Output returns the place for the output of the step's i-th position.
+func (s *Step) Output(i int) []byte {
+	size := len(s.Out) / s.Count
+	return s.Out[i*size : (i+1)*size]
+}
+
+// Token returns the token at the step's i-th position. It is for the first stage.
+func (s *Step) Token(i int) Token { return binary.LittleEndian.Uint32(s.In[i*TokenBytes:]) }
+
+// SetToken gives the token that follows the step's i-th position. It is for the last stage.
+func (s *Step) SetToken(i int, t Token) { binary.LittleEndian.PutUint32(s.Out[i*TokenBytes:], t) }
+
+// Sampling is a request's sampling parameters. A model must draw its randomness from Seed and the
+// position alone, so that a rebuilt stage draws the same.
+type Sampling struct {
+	// Temperature is 0 to take the likeliest token.
+	Temperature float64
+	// TopP keeps the likeliest tokens that add up to this share. 0 and 1 keep all.
+	TopP float64
+	// TopK keeps this many of the likeliest tokens. 0 keeps all.
+	TopK int
+	Seed uint64
+}
+
+// Tokenizer turns text into tokens and back. A model needs one only to be served over HTTP.
+// It must be safe for concurrent use.
+type Tokenizer interface {
+	// Encode returns the tokens of a text.
+	Encode(text string) []Token
+	// EncodeChat applies the chat template, and ends where the assistant's reply begins.
+	EncodeChat(messages []Message) []Token
+	// AppendText appends a token's bytes, which may be only part of a UTF-8 character.
+	AppendText(dst []byte, token Token) []byte
+}
+
+// Message is one turn of a chat.
+type Message struct {
+	Role, Content string
+}

@@ -1,0 +1,49 @@
+// Package transport defines the data plane: it carries opaque frames between processes.
+//
+// A transport knows nothing of names, epochs or retries. A connection may break at any time and
+// lose the frames in flight; the layer above reconnects and sends them again.
+package transport
+
+import "context"
+
+const (
+	// MaxFrame is the largest frame that a transport must carry. It refuses larger ones.
+	MaxFrame = 4 << 20
+	// MaxQueued is how many bytes a connection may hold for a peer that is not reading.
+	MaxQueued = 256 << 20
+)
+
+// Transport opens connections. It is safe for concurrent use.
+type Transport interface {
+	// Listen accepts connections at host:port. Port 0 picks a free one.
+	Listen(address string) (Listener, error)
+	// Dial connects to a listener. ctx bounds only the connecting.
+	Dial(ctx context.Context, address string) (Conn, error)
+	// AwaitExit returns nil once it can vouch that the listener that it found at address has been
+	// closed or its process has ended. It returns an error when it cannot tell: a reset or a
+	// refusal proves nothing, because a firewall can cause both. A transport that can never vouch
+	// returns errors.ErrUnsupported, and failover then waits for a permit to run out.
+	AwaitExit(ctx context.Context, address string) error
+}
+
+// Listener accepts connections.
+type Listener interface {
+	// Accept returns the next connection, already authenticated if the transport does that.
+	// It returns an error only once the listener is closed.
+	Accept() (Conn, error)
+	// Address is the host:port that the listener is bound to.
+	Address() string
+	// Close stops accepting, and ends every AwaitExit on this listener. Connections stay open.
+	Close() error
+}
+
+// Conn carries frames both ways, whole and in order. One goroutine may send while another receives.
+type Conn interface {
+	// Send queues frames and never waits for the peer or keeps the slices. It should put them on
+	// the wire before it returns if it can. Past MaxQueued it breaks the connection.
+	Send(frames ...[]byte) error
+	// Receive waits for the next frame, which stays valid until the next call.
+	Receive() ([]byte, error)
+	// Close ends the connection without waiting. Frames already on the wire may still arrive.
+	Close() error
+}
