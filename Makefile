@@ -1,0 +1,35 @@
+# `make help` lists the targets: each one's description follows its `##`.
+
+VERSION   ?= $(shell git describe --tags --always --dirty)
+PLATFORMS ?= linux/amd64 linux/arm64 darwin/amd64 darwin/arm64
+MODULES   := $(dir $(shell git ls-files go.mod '*/go.mod'))
+
+.PHONY: build
+build: ## Build bin/baton
+	go build -o bin/baton ./cmd/baton
+
+.PHONY: test
+test: ## Run the Go tests with the race detector
+	go test -race ./...
+
+.PHONY: lint
+lint: ## Lint every Go module and shell script
+	set -e; for module in $(MODULES); do (cd $$module && golangci-lint run ./...); done
+	shellcheck .ci/run $$(git ls-files '*.sh')
+
+.PHONY: dist
+dist: ## Build release archives in dist/
+	rm -rf dist
+	set -e; for platform in $(PLATFORMS); do \
+		os=$${platform%/*}; arch=$${platform#*/}; name=baton-$(VERSION)-$$os-$$arch; \
+		CGO_ENABLED=0 GOOS=$$os GOARCH=$$arch go build -trimpath -ldflags '-s -w -X main.version=$(VERSION)' \
+			-o dist/$$name/baton ./cmd/baton; \
+		cp -R README.md docs deploy dist/$$name/; \
+		tar -C dist -czf dist/$$name.tar.gz $$name; \
+		rm -r dist/$$name; \
+	done
+	cd dist && shasum -a 256 *.tar.gz > SHA256SUMS
+
+.PHONY: help
+help: ## List the targets
+	@awk -F ':.*## ' '/^[a-z-]+:.*## / { printf "%-14s %s\n", $$1, $$2 }' $(MAKEFILE_LIST)
