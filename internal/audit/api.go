@@ -1,0 +1,134 @@
+package audit
+
+import (
+	"fmt"
+	"strings"
+	"time"
+)
+
+// Options tells the checker what it cannot see in the record.
+type Options struct {
+	// Tolerance is how far the wall clocks of two machines may be apart. It is not applied between
+	// records of one machine, which share a clock.
+	Tolerance time.Duration
+	// Faults are the faults that were injected.
+	Faults []Fault
+}
+
+// Fault is one injected fault. Drains, moves and joins are not faults.
+type Fault struct {
+	// PID picks the process that was hit. If it is 0, Name picks the process that held that name.
+	// With neither, the fault hit everything, as a loss of the directory's quorum does.
+	PID  int    `json:"pid,omitempty"`
+	Name string `json:"name,omitempty"`
+	// At is read just before the fault, and Until just after it is undone. A kill has no Until.
+	At    time.Time `json:"at"`
+	Until time.Time `json:"until,omitzero"`
+	// Covered says that the 5 s promise applies: a stage was lost, and a healthy peer was left.
+	Covered bool `json:"covered,omitempty"`
+}
+
+// Promise is one of the guarantees.
+type Promise string
+
+// The promises.
+const (
+	StepOnce     Promise = "no step runs twice"
+	NoOldEpoch   Promise = "no reply from an older epoch"
+	SameTokens   Promise = "same tokens as a failure-free run"
+	TokensStay   Promise = "a seen token never changes"
+	NothingHangs Promise = "nothing hangs"
+	NextToken    Promise = "next token within 5 s"
+)
+
+// Violation is one broken promise.
+type Violation struct {
+	Promise    Promise `json:"promise"`
+	Generation uint64  `json:"generation"`
+	// What says in one sentence what went wrong.
+	What string `json:"what"`
+	// Story is what happened to the generation, a line for each event or run of events.
+	Story []string `json:"story"`
+}
+
+func (v Violation) String() string {
+	return fmt.Sprintf("broken: %s\ngeneration %x: %s\n  %s", v.Promise, v.Generation, v.What, strings.Join(v.Story, "\n  "))
+}
+
+// Figures counts what the record holds.
+type Figures struct {
+	Records int `json:"records"`
+	Events  int `json:"events"`
+	// Generations are Completed, Cancelled, Failed, or Unfinished when their owner's record ends.
+	Generations int `json:"generations"`
+	Completed   int `json:"completed"`
+	Cancelled   int `json:"cancelled"`
+	Failed      int `json:"failed"`
+	Unfinished  int `json:"unfinished"`
+	Tokens      int `json:"tokens"`
+	// Steps counts positions run as steps. RedoneSteps had been started before, by a lost holder.
+	Steps       int `json:"steps"`
+	RedoneSteps int `json:"redone_steps"`
+	// LostPositions were held by current bindings when they were lost. RebuiltPositions were
+	// computed again for their heirs, and OtherRebuiltPositions for anything else: false alarms
+	// and planned hand-overs.
+	LostPositions         int `json:"lost_positions"`
+	RebuiltPositions      int `json:"rebuilt_positions"`
+	OtherRebuiltPositions int `json:"other_rebuilt_positions"`
+	CopiedPositions       int `json:"copied_positions"`
+	ReusedPositions       int `json:"reused_positions"`
+	FencedFrames          int `json:"fenced_frames"`
+	// Failovers counts current bindings that were lost. HealthyFailovers are those that no
+	// injected fault explains.
+	Failovers        int `json:"failovers"`
+	HealthyFailovers int `json:"healthy_failovers"`
+	// CoveredWaits counts generations held to the 5 s promise, and WorstWait is their longest wait.
+	CoveredWaits int           `json:"covered_waits"`
+	WorstWait    time.Duration `json:"worst_wait_ns"`
+}
+
+// RebuiltPerLost is the number of positions recomputed for each position lost.
+func (f Figures) RebuiltPerLost() float64 {
+	return float64(f.RebuiltPositions) / float64(max(f.LostPositions, 1))
+}
+
+// maxViolations bounds the violations that a report tells in full.
+const maxViolations = 20
+
+// Report is the checker's verdict.
+type Report struct {
+	Figures
+	// Broken counts the violations of each promise: at most one for each generation.
+	Broken map[Promise]int `json:"broken,omitempty"`
+	// Violations are the first 20.
+	Violations []Violation `json:"violations,omitempty"`
+}
+
+// OK reports whether every promise was kept.
+func (r Report) OK() bool { return len(r.Violations) == 0 }
+
+// String gives the violations, the figures and, last, the verdict.
+func (r Report) String() string {
+	var b strings.Builder
+	line := func(format string, args ...any) { fmt.Fprintf(&b, format+"\n", args...) }
+	for _, v := range r.Violations {
+		line("%v\n", v)
+	}
+	line("record       %d events of %d processes", r.Events, r.Records)
+	line("generations  %d: %d completed, %d cancelled, %d failed, %d unfinished; %d tokens",
+		r.Generations, r.Completed, r.Cancelled, r.Failed, r.Unfinished, r.Tokens)
+	line("steps        %d, of which %d redone after a loss", r.Steps, r.RedoneSteps)
+	line("failovers    %d, of which %d not explained by a known fault", r.Failovers, r.HealthyFailovers)
+	line("positions    %d lost, %d rebuilt for them (%.2f each), %d rebuilt otherwise, %d copied, %d reused",
+		r.LostPositions, r.RebuiltPositions, r.RebuiltPerLost(), r.OtherRebuiltPositions, r.CopiedPositions, r.ReusedPositions)
+	line("fenced       %d frames", r.FencedFrames)
+	line("5 s promise  checked on %d generations, worst wait %v", r.CoveredWaits, r.WorstWait.Round(time.Millisecond))
+	if r.OK() {
+		return b.String() + "promises kept"
+	}
+	total := 0
+	for _, n := range r.Broken {
+		total += n
+	}
+	return b.String() + fmt.Sprintf("promises BROKEN: %d violations", total)
+}
