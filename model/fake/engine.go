@@ -1,0 +1,94 @@
+package fake
+
+import (
+	"crypto/sha256"
+	"encoding/binary"
+	"fmt"
+
+	"fernhollow.example/baton/internal/blocks"
+	"fernhollow.example/baton/model"
+)
+
+// engine runs one stage.
+type engine struct {
+	model  *Model
+	stage  int
+	hasher *hasher
+}
+
+func (e *engine) NewState(model.Sampling) model.State {
+	return &state{positions: e.model.states.NewArray(), positionBytes: e.model.spec.StateBytes}
+}
+
+func (e *engine) Run(batch []model.Step) error {
+	for i := range batch {
+		step := &batch[i]
+		s, ok := step.State.(*state)
+		if !ok {
+			return fmt.Errorf("a %T is not this model's state", step.State)
+		}
+		if step.Position != s.positions.Len() {
+			return fmt.Errorf("a step starts at position %d, but its state has %d", step.Position, s.positions.Len())
+		}
+		for offset := range step.Count {
+			e.advance(s, step, offset)
+		}
+	}
+	return nil
+}
+
+// advance computes one position, by the formula in the package comment.
+func (e *engine) advance(s *state, step *model.Step, offset int) {
+	h := e.hasher
+	message := append(append(h.message(), byte(e.stage)), s.latest[:]...) //nolint:gosec // At most model.MaxStages.
+	if e.stage == 0 {
+		message = binary.BigEndian.AppendUint16(message, uint16(step.Token(offset))) //nolint:gosec // The vocabulary has 16 bits.
+	} else {
+		message = append(message, step.Input(offset)...)
+	}
+	sum := h.sum(message)
+	if p := s.positions.Len(); p > 0 {
+		earlier := s.positions.At(int(binary.BigEndian.Uint64(sum[:]) % uint64(p))) //nolint:gosec // Below p.
+		sum = h.sum(append(append(h.message(), sum[:]...), earlier...))
+	}
+	s.latest = h.chain(sum, e.model.work)
+
+	record, _ := s.positions.Space(1)
+	repeat(record, &s.latest)
+	s.positions.Commit(1)
+
+	out := h.sum(append(append(h.message(), s.latest[:]...), 1))
+	if e.stage == e.model.spec.Stages-1 {
+		step.SetToken(offset, model.Token(binary.BigEndian.Uint16(out[:])))
+	} else {
+		repeat(step.Output(offset), &out)
+	}
+}
+
+func repeat(dst []byte, sum *digest) {
+	for filled := copy(dst, sum[:]); filled < len(dst); {
+		filled += copy(dst[filled:], dst[:filled])
+	}
+}
+
+// state is one generation's state at one stage.
+type state struct {
+	positions     blocks.Array
+	positionBytes int
+	latest        digest // the start of the last position's record, kept here to spare a cache miss
+}
+
+func (s *state) Export(dst []byte, from, count int) { s.positions.CopyTo(dst, from, count) }
+
+func (s *state) Import(src []byte, count int) error {
+	if len(src) != count*s.positionBytes {
+		return fmt.Errorf("%d positions of state take %d bytes, got %d", count, count*s.positionBytes, len(src))
+	}
+	if count > 0 {
+		s.positions.Append(src, count)
+		s.latest = digest(src[len(src)-s.positionBytes:][:sha256.Size])
+	}
+	return nil
+}
+
+func (s *state) Close() { s.positions.Free() }

@@ -1,0 +1,96 @@
+// Package fake is a stand-in for a transformer. Each token is a hash of the whole history, and a
+// stage's state grows with every position and costs real CPU to recompute.
+//
+// For position p at stage s, with H for SHA-256 and + for concatenation:
+//
+//	x        = stage 0: the token at p, 2 bytes big-endian; later stages: out of stage s-1 at p
+//	h        = H(byte(s) + first 32 bytes of state[p-1] + x)    state[-1] is 32 zero bytes
+//	h        = H(h + state[j])    if p > 0; j = first 8 bytes of h, big-endian, mod p
+//	h        = H(h)               Work times
+//	state[p] = h repeated to StateBytes
+//	out      = H(h + byte(1)) repeated to ActivationBytes
+//
+// The token that follows p is the first 2 bytes, big-endian, of the last stage's out.
+package fake
+
+import (
+	"crypto/sha256"
+	"fmt"
+	"time"
+
+	"fernhollow.example/baton/internal/blocks"
+	"fernhollow.example/baton/model"
+)
+
+const maxPositions = 128 << 10
+
+// Config is the model's shape and cost.
+type Config struct {
+	// Stages is the depth of the pipeline.
+	Stages int
+	// Work is the number of SHA-256 rounds per position per stage.
+	Work int
+	// StateBytes is the state kept per position per stage, a multiple of 32.
+	StateBytes int
+	// ActivationBytes is the output passed on per position, a multiple of 32.
+	ActivationBytes int
+	// StepDelay is the idle time that each stage adds to a position that yields a token.
+	StepDelay time.Duration
+}
+
+// Defaults returns the settings that the baton command uses.
+func Defaults() Config {
+	return Config{Stages: 4, Work: 600, StateBytes: 256, ActivationBytes: 64, StepDelay: 8 * time.Millisecond}
+}
+
+// Model is the fake model. It is a [model.Model] and a [model.Tokenizer].
+type Model struct {
+	spec   model.Spec
+	work   int
+	states *blocks.Pool
+}
+
+// New returns the model, or an error that names the setting that is wrong.
+func New(config Config) (*Model, error) {
+	if config.Work < 0 {
+		return nil, fmt.Errorf("work is %d, want 0 or more", config.Work)
+	}
+	if err := checkSize("state bytes", config.StateBytes); err != nil {
+		return nil, err
+	}
+	if err := checkSize("activation bytes", config.ActivationBytes); err != nil {
+		return nil, err
+	}
+	spec := model.Spec{
+		Name:            "fake",
+		Settings:        fmt.Sprintf("work=%d", config.Work),
+		Stages:          config.Stages,
+		ActivationBytes: config.ActivationBytes,
+		StateBytes:      config.StateBytes,
+		MaxPositions:    maxPositions,
+		Vocabulary:      1 << 16,
+		StepDelay:       config.StepDelay,
+	}
+	if err := spec.Validate(); err != nil {
+		return nil, err
+	}
+	return &Model{spec: spec, work: config.Work, states: blocks.NewPool(config.StateBytes)}, nil
+}
+
+func checkSize(name string, size int) error {
+	if size < sha256.Size || size > model.MaxPositionBytes || size%sha256.Size != 0 {
+		return fmt.Errorf("%s is %d, want a multiple of 32 from 32 to %d", name, size, model.MaxPositionBytes)
+	}
+	return nil
+}
+
+// Spec implements [model.Model].
+func (m *Model) Spec() model.Spec { return m.spec }
+
+// Load implements [model.Model].
+func (m *Model) Load(stage int) (model.Engine, error) {
+	if stage < 0 || stage >= m.spec.Stages {
+		return nil, fmt.Errorf("stage is %d, want 0 to %d", stage, m.spec.Stages-1)
+	}
+	return &engine{model: m, stage: stage, hasher: newHasher()}, nil
+}
