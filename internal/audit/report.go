@@ -24,6 +24,8 @@ type Fault struct {
 	// At is read just before the fault, and Until just after it is undone. A kill has no Until.
 	At    time.Time `json:"at"`
 	Until time.Time `json:"until,omitzero"`
+	// Cut says that the fault was in the network, so the process itself went on running.
+	Cut bool `json:"cut,omitempty"`
 	// Covered says that the 5 s promise applies: a stage was lost, and a healthy peer was left.
 	Covered bool `json:"covered,omitempty"`
 }
