@@ -1,0 +1,200 @@
+package socket
+
+// The handshake. The listener proves itself first, so a dialler can send frames after one round trip.
+//
+//	dialler  -> greeting
+//	listener -> greeting, proof("listener")    sent even on a mismatch, so that both can name it
+//	dialler  -> purpose (1 byte), proof("dialler" + purpose)
+//	listener -> acknowledgement (1 byte)       only for purposeWatch
+//
+// A greeting is "baton", a version (1 byte), a mode (1), a nonce (16) and a local socket's id (16).
+// A proof is the HMAC-SHA256 of its label and both greetings. With no key, its secret is empty.
+
+import (
+	"crypto/hmac"
+	"crypto/rand"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"slices"
+)
+
+const (
+	magic           = "baton"
+	version         = 1
+	acknowledgement = 0x06
+)
+
+// purpose is what a connection is for.
+type purpose byte
+
+const (
+	purposeNone  purpose = iota // the dialler has moved to the local socket
+	purposeData                 // frames
+	purposeWatch                // silence, until the listener is closed
+)
+
+// mode is how a process protects its links.
+type mode byte
+
+const (
+	modeOpen mode = iota
+	modeKey
+	modeTLS
+)
+
+func (m mode) String() string {
+	switch m {
+	case modeOpen:
+		return "no cluster key"
+	case modeKey:
+		return "a cluster key without TLS"
+	case modeTLS:
+		return "a cluster key with TLS"
+	}
+	return "an unknown kind of security"
+}
+
+var (
+	errForeign  = errors.New("the peer does not speak baton's link protocol")
+	errWrongKey = errors.New("the peer has a different cluster key")
+)
+
+type greeting struct {
+	version byte
+	mode    mode
+	nonce   [16]byte
+	local   localID
+}
+
+func (t *Transport) greeting(local localID) greeting {
+	g := greeting{version: version, local: local}
+	_, _ = rand.Read(g.nonce[:]) // documented never to fail
+	switch {
+	case t.tls != nil:
+		g.mode = modeTLS
+	case t.secret != nil:
+		g.mode = modeKey
+	}
+	return g
+}
+
+func (g greeting) encode() []byte {
+	return slices.Concat([]byte(magic), []byte{g.version, byte(g.mode)}, g.nonce[:], g.local[:])
+}
+
+// readGreeting gives up at the first byte that cannot start a greeting.
+func readGreeting(r io.Reader) (greeting, error) {
+	var g greeting
+	buffer := g.encode()
+	for have := 0; have < len(buffer); {
+		n, err := r.Read(buffer[have:])
+		have += n
+		if known := min(have, len(magic)); string(buffer[:known]) != magic[:known] {
+			return g, errForeign
+		}
+		if err != nil {
+			return g, fmt.Errorf("read the peer's greeting: %w", err)
+		}
+	}
+	rest := buffer[len(magic):]
+	g.version, g.mode, rest = rest[0], mode(rest[1]), rest[2:]
+	copy(g.local[:], rest[copy(g.nonce[:], rest):])
+	return g, nil
+}
+
+// check reports why the process that sent g cannot work with a peer.
+func (g greeting) check(peer greeting) error {
+	switch {
+	case peer.version != g.version:
+		return fmt.Errorf("the peer speaks version %d of the link protocol, and this process version %d", peer.version, g.version)
+	case peer.mode != g.mode:
+		return fmt.Errorf("the peer has %v, and this process has %v", peer.mode, g.mode)
+	}
+	return nil
+}
+
+// call is one connection's handshake, as either end sees it.
+type call struct {
+	socket        net.Conn
+	secret        []byte
+	hello, answer greeting // the dialler's and the listener's
+}
+
+func (c *call) proof(label string) []byte {
+	mac := hmac.New(sha256.New, c.secret)
+	mac.Write(slices.Concat([]byte(label), c.hello.encode(), c.answer.encode()))
+	return mac.Sum(nil)
+}
+
+func (c *call) listenerProof() []byte         { return c.proof("listener") }
+func (c *call) diallerProof(p purpose) []byte { return c.proof("dialler" + string(rune(p))) }
+
+// greet is the dialler's first half: it leaves the listener proven.
+func (c *call) greet() (err error) {
+	if _, err := c.socket.Write(c.hello.encode()); err != nil {
+		return err
+	}
+	if c.answer, err = readGreeting(c.socket); err != nil {
+		return err
+	}
+	if err := c.hello.check(c.answer); err != nil {
+		return err
+	}
+	proof := make([]byte, sha256.Size)
+	if _, err := io.ReadFull(c.socket, proof); err != nil {
+		return fmt.Errorf("read the peer's proof: %w", err)
+	}
+	if !hmac.Equal(proof, c.listenerProof()) {
+		_ = c.state(purposeNone) // fails there too, which puts the cause in the listener's log
+		return errWrongKey
+	}
+	return nil
+}
+
+// state is the dialler's second half.
+func (c *call) state(p purpose) error {
+	_, err := c.socket.Write(append([]byte{byte(p)}, c.diallerProof(p)...))
+	return err
+}
+
+// beginWatch is the dialler's second half on a side connection.
+func (c *call) beginWatch() error {
+	if err := c.state(purposeWatch); err != nil {
+		return err
+	}
+	reply := make([]byte, 1)
+	if _, err := io.ReadFull(c.socket, reply); err != nil {
+		return fmt.Errorf("read the acknowledgement: %w", err)
+	}
+	if reply[0] != acknowledgement {
+		return errForeign
+	}
+	return nil
+}
+
+// respond is the listener's side, up to the point where the dialler is proven.
+func (c *call) respond() (p purpose, err error) {
+	if c.hello, err = readGreeting(c.socket); err != nil {
+		return p, err
+	}
+	if _, err := c.socket.Write(append(c.answer.encode(), c.listenerProof()...)); err != nil {
+		return p, err
+	}
+	if err := c.answer.check(c.hello); err != nil {
+		return p, err
+	}
+	reply := make([]byte, 1+sha256.Size)
+	if _, err := io.ReadFull(c.socket, reply); err != nil {
+		return p, fmt.Errorf("read the peer's proof: %w", err)
+	}
+	switch p = purpose(reply[0]); {
+	case !hmac.Equal(reply[1:], c.diallerProof(p)):
+		return p, errWrongKey
+	case p > purposeWatch:
+		return p, errForeign
+	}
+	return p, nil
+}

@@ -1,0 +1,33 @@
+// Package tcp is the default data plane: frames over plain TCP, or over TLS on request.
+//
+// Send puts frames on the wire from the caller's goroutine with one system call, and Receive
+// returns them in place. An idle connection holds no buffer and no goroutine.
+//
+// AwaitExit keeps a silent side connection that a listener closes in an orderly way only when it is
+// itself closed, as the kernel does when its process ends. So no proxy that ends TCP connections
+// may stand between the processes; routers, NAT and firewalls are fine.
+package tcp
+
+import (
+	"log/slog"
+
+	"fernhollow.example/baton/key"
+	"fernhollow.example/baton/transport"
+	"fernhollow.example/baton/transport/internal/socket"
+)
+
+// Config says who may connect. Both ends must have the same Key and TLS.
+type Config struct {
+	// Key makes both ends prove that they hold it before any frame counts.
+	// Without one, Listen takes only loopback addresses.
+	Key *key.Key
+	// TLS encrypts frames and guards them against tampering. It needs a Key.
+	TLS bool
+	// Logger hears of refused connections. The default is [slog.Default].
+	Logger *slog.Logger
+}
+
+// New returns a TCP transport.
+func New(config Config) transport.Transport {
+	return socket.New(socket.Config{Key: config.Key, TLS: config.TLS, Logger: config.Logger})
+}
