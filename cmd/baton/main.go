@@ -17,6 +17,7 @@ import (
 // commands lists every command. Each has a Run method, which may ask for a context.Context that
 // ends at SIGINT or SIGTERM, and for an io.Writer that is the standard output.
 type commands struct {
+	Audit   auditCommand   `cmd:"" help:"Check the records of a run against the promises."`
 	Version versionCommand `cmd:"" help:"Print the version."`
 }
 

@@ -1,6 +1,8 @@
 package audit
 
 import (
+	"slices"
+
 	"fernhollow.example/baton/directory"
 	"fernhollow.example/baton/internal/clock"
 )
@@ -110,8 +112,8 @@ func (g *generation) crown(b *binding, e *Event) {
 }
 
 func (g *generation) binding(stage int, number uint64) *binding {
-	for i := len(g.bindings) - 1; i >= 0; i-- {
-		if b := g.bindings[i]; b.number == number && b.stage == stage {
+	for _, b := range g.bindings {
+		if b.number == number && b.stage == stage {
 			return b
 		}
 	}
@@ -125,10 +127,8 @@ func (g *generation) origin(stage int, e *Event) int32 {
 	if e.Source != 0 {
 		o.source = g.binding(stage, e.Source)
 	}
-	for i := len(g.origins) - 1; i >= 0; i-- {
-		if g.origins[i] == o {
-			return int32(i)
-		}
+	if i := slices.Index(g.origins, o); i >= 0 {
+		return int32(i)
 	}
 	g.origins = append(g.origins, o)
 	return int32(len(g.origins) - 1)

@@ -50,12 +50,7 @@ func (t *trial) progress() []clock.Time {
 				high, times = e.to, append(times, e.at)
 			}
 		}
-		// What a lost binding kept to itself is new again when its heir gets there.
-		if b.lost == never {
-			highest[b.stage] = high
-		} else if b.after != nil {
-			highest[b.stage] = max(highest[b.stage], int32(b.after.resume))
-		}
+		highest[b.stage] = high
 	}
 	for _, e := range t.tokens {
 		times = append(times, e.at)

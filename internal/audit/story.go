@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
+	"strings"
 
 	"fernhollow.example/baton/internal/clock"
 )
@@ -120,18 +121,18 @@ func (n *narrator) sayFaults() {
 		if f.start() > n.last || !f.endsAfter(min(n.began, n.last)) || !n.touches(f) {
 			continue
 		}
-		text := "a fault hit"
+		words := []string{"a fault hit"}
 		if f.everywhere() {
-			text += " everything"
+			words = append(words, "everything")
 		}
 		for _, b := range n.bindings {
 			if n.hits(f, b.holder) {
-				text += " " + b.String()
+				words = append(words, b.String())
 			}
 		}
 		if !f.Until.IsZero() {
-			text += ", until " + n.offset(clock.Time(f.Until.UnixNano()))
+			words = append(words, "until", n.offset(clock.Time(f.Until.UnixNano())))
 		}
-		n.say(f.start(), "%s", text)
+		n.say(f.start(), "%s", strings.Join(words, " "))
 	}
 }
