@@ -33,3 +33,7 @@ dist: ## Build release archives in dist/
 .PHONY: help
 help: ## List the targets
 	@awk -F ':.*## ' '/^[a-z-]+:.*## / { printf "%-14s %s\n", $$1, $$2 }' $(MAKEFILE_LIST)
+
+.PHONY: referee
+referee: build ## Build bin/referee, which judges bin/baton on the files in bench/workloads
+	go build -C bench/referee -o "$(CURDIR)/bin/referee" .
