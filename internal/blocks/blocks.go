@@ -37,10 +37,11 @@ func (p *Pool) NewArray() Array { return Array{pool: p} }
 
 // Array is a sequence of records. It is not safe for concurrent use.
 type Array struct {
-	pool   *Pool
-	blocks []*[]byte
-	tail   []byte // the unused end of the last block
-	length int
+	pool      *Pool
+	blocks    []*[]byte
+	tail      []byte // the unused end of the last block
+	length    int
+	forgotten int // blocks
 }
 
 // Len returns the number of records.
@@ -95,10 +96,16 @@ func (a *Array) CopyTo(dst []byte, from, count int) {
 	}
 }
 
+// Forget gives back the blocks that hold only records below index, which must not be read again.
+func (a *Array) Forget(index int) {
+	for ; a.forgotten < index>>a.pool.shift; a.forgotten++ {
+		a.pool.free.Put(a.blocks[a.forgotten])
+		a.blocks[a.forgotten] = nil
+	}
+}
+
 // Free empties the array and gives its blocks back to the pool.
 func (a *Array) Free() {
-	for _, block := range a.blocks {
-		a.pool.free.Put(block)
-	}
-	*a = Array{pool: a.pool}
+	a.Forget(len(a.blocks) << a.pool.shift)
+	a.blocks, a.tail, a.length, a.forgotten = a.blocks[:0], nil, 0, 0
 }

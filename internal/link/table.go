@@ -1,0 +1,267 @@
+// Package link is the state machine behind mobile endpoints: sessions between holders, fenced by
+// lease proofs. It does no I/O. Events and the time come in, and actions go to a [Network].
+//
+// Its invariants:
+//
+//   - A session joins two instances. A dialer names the holder and epoch that it expects, and any
+//     other process says no. Nobody forwards.
+//   - Messages reach the handler once and in order, however often connections break.
+//   - A message reaches the handler only while its sender has proven that its lease still runs,
+//     so never once the sender's name has a newer epoch. Until then it waits.
+//
+// Replaying lost frames here, and not in each protocol above, means that a reset costs a round
+// trip and no failover.
+package link
+
+import (
+	"log/slog"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"fernhollow.example/baton/internal/clock"
+	"fernhollow.example/baton/internal/codec"
+)
+
+// MaxMessage is the largest message that a session carries.
+const MaxMessage = 3 << 20
+
+const (
+	bulkWindow       = 1 << 20   // unacknowledged bytes beyond which bulk data waits
+	ackBytes         = 256 << 10 // received bytes that are acknowledged at once
+	maxBufferedBytes = 128 << 20 // unacknowledged, or waiting for a proof; beyond it the session ends
+
+	ackDelay       = 300 * time.Millisecond // for a frame going the other way to carry the acknowledgement
+	askEvery       = 50 * time.Millisecond
+	sweepEvery     = 100 * time.Millisecond
+	idleSweepEvery = 5 * time.Second
+	maxTickGap     = 160 * time.Millisecond
+	minStall       = time.Second
+	maxPeakRTT     = time.Second
+	peakRTTMemory  = 15 * time.Second
+	connectTimeout = 3 * time.Second
+	redialStep     = 25 * time.Millisecond
+	maxRedialWait  = 500 * time.Millisecond
+	abandonAfter   = 10 * time.Second // for the dialer to come back
+	idleAfter      = 2 * time.Minute
+)
+
+// ConnID numbers a connection or a watch within one table.
+type ConnID uint64
+
+// Network carries out a table's actions. No method may block or call back into the table.
+type Network interface {
+	// Dial connects, and later reports Connected or Broken.
+	Dial(conn ConnID, address string)
+	// Watch waits for the process at an address to end, and may later report Exited or Broken.
+	Watch(conn ConnID, address string)
+	// Send sends frames without keeping them.
+	Send(conn ConnID, frames [][]byte)
+	// Close ends a connection, a dial or a watch. It may be called twice.
+	Close(conn ConnID)
+}
+
+// Handler is the protocol that runs over a table's sessions.
+type Handler interface {
+	// Message takes one message, which it must not keep. An error ends the session.
+	Message(s *Session, message []byte, now clock.Time) error
+	// Closed reports the end of a session that the handler did not close itself.
+	Closed(s *Session, why Reason, now clock.Time)
+}
+
+// Reason is why a session ended.
+type Reason uint8
+
+// The reasons. Only Left and Exited prove that the peer no longer acts on the session.
+const (
+	Left       Reason = iota + 1 // one side said goodbye
+	Exited                       // the transport vouches that the peer's process is gone
+	Refused                      // another process, or another epoch, is at the address
+	Forgotten                    // the peer no longer has the session
+	Abandoned                    // it was unused, or its dialer did not come back
+	Overflowed                   // it held more than its limit
+	Garbled                      // the peer sent something that makes no sense
+)
+
+// Stats counts what a table has met.
+type Stats struct {
+	Reconnects uint64
+	// Refusals are dials that reached the wrong process: the hops that stale routes wasted.
+	Refusals uint64
+	// FramesHeld arrived with no live lease proof, and waited for one or for their session's end.
+	FramesHeld uint64
+}
+
+// Table is all the sessions of one instance. It is not safe for concurrent use.
+type Table struct {
+	Stats Stats
+
+	instance uint64
+	names    []Identity // every name that the instance has had; the last is the present one
+	leaseEnd clock.Time
+	retired  bool
+	owedTill clock.Time // the end of the proofs that were given and not handed back
+
+	network Network
+	handler Handler
+	random  *rand.Rand
+	log     *slog.Logger
+
+	sessions []*Session
+	shared   map[uint64]*Session // dialed by Open, by the peer's instance
+	accepted map[uint64]*Session // by id
+	conns    map[ConnID]*Session
+	loose    []looseConn
+	lastConn ConnID
+
+	now, awakeAt, sweptAt clock.Time
+	busy                  bool // some session may need sweeps
+
+	dirty, sweeping []*Session
+	batch           [][]byte
+	bare            [headerBytes]byte
+	codec           codec.Codec
+}
+
+type looseConn struct {
+	conn  ConnID
+	since clock.Time
+}
+
+// NewTable returns the table of an instance that has no name yet.
+func NewTable(instance uint64, network Network, handler Handler, random *rand.Rand, log *slog.Logger) *Table {
+	return &Table{
+		instance: instance, network: network, handler: handler, random: random, log: log,
+		shared: map[uint64]*Session{}, accepted: map[uint64]*Session{}, conns: map[ConnID]*Session{},
+	}
+}
+
+// Instance returns the number that the table was made with.
+func (t *Table) Instance() uint64 { return t.instance }
+
+// Identity returns the present name and epoch, or zero if there is none yet.
+func (t *Table) Identity() Identity {
+	if len(t.names) == 0 {
+		return Identity{}
+	}
+	return t.names[len(t.names)-1]
+}
+
+// SetName gives the instance its first name or a new one, with the end of that name's lease.
+// Proofs under an earlier name stay valid until that lease's end, so it must be kept until then.
+func (t *Table) SetName(name Identity, leaseEnd, now clock.Time) {
+	t.advance(now)
+	t.names, t.leaseEnd, t.awakeAt = append(t.names, name), leaseEnd, now
+	// Proofs are for the name in a connection's greeting, so every session greets again.
+	for _, s := range t.sessions {
+		s.failures = 0
+		s.disconnect(now)
+	}
+}
+
+// Renew extends the lease of the present name.
+func (t *Table) Renew(leaseEnd clock.Time) {
+	t.leaseEnd = max(t.leaseEnd, leaseEnd)
+	for _, s := range t.sessions {
+		if s.peerAsked {
+			s.peerAsked, s.owesAck = false, true
+			s.touch()
+		}
+	}
+}
+
+// Leased reports whether the instance's own lease is certain to be running.
+func (t *Table) Leased(now clock.Time) bool { return now < t.leaseEnd }
+
+// Sessions returns the number of sessions.
+func (t *Table) Sessions() int { return len(t.sessions) }
+
+// Dial starts a new session. If vouch is set, the session ends with Exited when the peer does.
+func (t *Table) Dial(peer Peer, vouch bool, now clock.Time) *Session {
+	s := t.newSession(t.random.Uint64(), now)
+	s.dialer, s.target, s.peer, s.vouch = true, peer, peer, vouch
+	if t.retired {
+		t.remove(s, true)
+	} else {
+		s.dial(now)
+	}
+	return s
+}
+
+// Open returns the session that all callers of Open share with a peer, and dials it if need be.
+func (t *Table) Open(peer Peer, now clock.Time) *Session {
+	s := t.shared[peer.Instance]
+	if s == nil {
+		s = t.Dial(peer, false, now)
+		t.shared[peer.Instance] = s
+	}
+	s.usedAt = now
+	return s
+}
+
+// Flush sends what sessions have queued. Call it last, after every event.
+func (t *Table) Flush(now clock.Time) {
+	for _, s := range t.dirty {
+		if s.dirty = false; !s.removed {
+			s.flush(now)
+			t.busy = t.busy || s.needsSweeps()
+		}
+	}
+	clear(t.dirty)
+	t.dirty = t.dirty[:0]
+}
+
+// Retire says goodbye on every session and refuses new ones.
+func (t *Table) Retire(now clock.Time) {
+	t.retired = true
+	for _, s := range slices.Clone(t.sessions) {
+		if !s.closed {
+			s.Close()
+			t.handler.Closed(s, Left, now)
+		}
+	}
+}
+
+// Releasable reports whether a retired instance may free its name early, because every proof that
+// it gave has been handed back or has run out.
+func (t *Table) Releasable(now clock.Time) bool {
+	return t.retired && len(t.sessions) == 0 && now >= t.owedTill
+}
+
+func (t *Table) newSession(id uint64, now clock.Time) *Session {
+	s := &Session{table: t, id: id, heardAt: now, usedAt: now, connAt: now, askedAt: now - askEvery}
+	t.sessions = append(t.sessions, s)
+	return s
+}
+
+// end removes a session and tells the handler.
+func (t *Table) end(s *Session, why Reason, now clock.Time) {
+	wasOpen := !s.closed
+	t.remove(s, why == Exited)
+	if wasOpen {
+		t.handler.Closed(s, why, now)
+	}
+}
+
+func (t *Table) remove(s *Session, proofReturned bool) {
+	if s.removed {
+		return
+	}
+	if !proofReturned {
+		t.owedTill = max(t.owedTill, s.promised)
+	}
+	s.closed, s.removed, s.up, s.held, s.out = true, true, false, nil, outbox{}
+	t.hangUp(&s.conn)
+	t.hangUp(&s.watch)
+	t.uncache(s)
+	if !s.dialer {
+		delete(t.accepted, s.id)
+	}
+	t.sessions = slices.DeleteFunc(t.sessions, func(other *Session) bool { return other == s })
+}
+
+func (t *Table) uncache(s *Session) {
+	if t.shared[s.target.Instance] == s {
+		delete(t.shared, s.target.Instance)
+	}
+}

@@ -1,0 +1,75 @@
+package wire
+
+import "fernhollow.example/baton/internal/codec"
+
+// Pair names a reader and the log that it reads. Each is a binding or, for the owner, the generation.
+// A binding stands for a generation and a stage, so with a position it makes a step's correlation id.
+type Pair struct {
+	Reader, Source uint64
+}
+
+func (p *Pair) fields(c *codec.Codec) {
+	c.Uint64(&p.Reader)
+	c.Uint64(&p.Source)
+}
+
+// Subscribe asks for a log from position From on, and below Credit.
+// It may arrive before the source's Bind.
+type Subscribe struct {
+	Pair
+	From, Credit int
+	// Copy asks for the source's state as well as its log.
+	Copy bool
+}
+
+func (*Subscribe) kind() uint8 { return kindSubscribe }
+func (m *Subscribe) fields(c *codec.Codec) {
+	m.Pair.fields(c)
+	c.Count(&m.From)
+	c.Count(&m.Credit)
+	c.Bool(&m.Copy)
+}
+
+// Credit lets a source send the positions below UpTo.
+type Credit struct {
+	Pair
+	UpTo int
+}
+
+func (*Credit) kind() uint8 { return kindCredit }
+func (m *Credit) fields(c *codec.Codec) {
+	m.Pair.fields(c)
+	c.Count(&m.UpTo)
+}
+
+// Unsubscribe ends a subscription.
+type Unsubscribe struct{ Pair }
+
+func (*Unsubscribe) kind() uint8 { return kindUnsubscribe }
+
+// Data carries positions of a log. Its payload is their outputs.
+type Data struct {
+	Pair
+	From, Count int
+}
+
+func (*Data) kind() uint8 { return kindData }
+func (m *Data) fields(c *codec.Codec) {
+	m.Pair.fields(c)
+	c.Count(&m.From)
+	c.Count(&m.Count)
+}
+
+// Copy carries positions to a standby. Its payload is their state, then their outputs, then four
+// bytes for each: the checksum of the stage's input up to and including that position.
+type Copy struct {
+	Data
+	// CaughtUp says that the source had nothing more.
+	CaughtUp bool
+}
+
+func (*Copy) kind() uint8 { return kindCopy }
+func (m *Copy) fields(c *codec.Codec) {
+	m.Data.fields(c)
+	c.Bool(&m.CaughtUp)
+}

@@ -1,0 +1,99 @@
+// Package wire is the messages that owners and holders exchange over links.
+//
+// A message is one byte of kind, then its fields in the order of its fields method. Changing any
+// of that changes link.Protocol. A generation goes:
+//
+//	owner                holder of stage s            holder of stage s+1
+//	Bind ------------------> |  ------------------------> |
+//	                         | <---- Subscribe, Credit -- |     (stage 0 subscribes to the owner,
+//	                         | ----- Data --------------> |      and the owner to the last stage)
+//	  <----- Report -------- |
+//	Permit ----------------> |
+//	Unbind ----------------> |
+//
+// To replace a binding, the owner binds a spare, fences the old one (Yield and Yielded, or by
+// waiting out the permit), sends Seal to each of its readers, and when all have answered Sealed
+// sends Activate to the spare and Rewire to the readers.
+package wire
+
+import (
+	"fernhollow.example/baton/internal/codec"
+	"fernhollow.example/baton/internal/link"
+)
+
+// Message is one of the types in this package, by pointer.
+type Message interface {
+	kind() uint8
+	fields(c *codec.Codec)
+}
+
+const (
+	kindData = iota + 1
+	kindCopy
+	kindSubscribe
+	kindCredit
+	kindUnsubscribe
+	kindPermit
+	kindBind
+	kindYield
+	kindSeal
+	kindActivate
+	kindRewire
+	kindUnbind
+	kindWarm
+	kindReport
+	kindReady
+	kindYielded
+	kindSealed
+	kindDropped
+	kindComplaint
+)
+
+var makers = [...]func() Message{
+	kindCopy: maker[Copy], kindSubscribe: maker[Subscribe], kindCredit: maker[Credit],
+	kindUnsubscribe: maker[Unsubscribe], kindPermit: maker[Permit], kindBind: maker[Bind],
+	kindYield: maker[Yield], kindSeal: maker[Seal], kindActivate: maker[Activate],
+	kindRewire: maker[Rewire], kindUnbind: maker[Unbind], kindWarm: maker[Warm],
+	kindReport: maker[Report], kindReady: maker[Ready], kindYielded: maker[Yielded],
+	kindSealed: maker[Sealed], kindDropped: maker[Dropped], kindComplaint: maker[Complaint],
+}
+
+func maker[T any, P interface {
+	*T
+	Message
+}]() Message {
+	return P(new(T))
+}
+
+// Coder encodes and decodes messages with no allocation for [Data]. It is for one goroutine.
+type Coder struct {
+	codec codec.Codec
+	head  []byte
+	data  Data
+}
+
+// Send queues a message that has no payload.
+func (c *Coder) Send(s *link.Session, m Message) { c.SendWith(s, m, nil) }
+
+// SendWith queues a [Data] or a [Copy] with its payload.
+func (c *Coder) SendWith(s *link.Session, m Message, payload []byte) {
+	c.codec.StartWriting(append(c.head[:0], m.kind()))
+	m.fields(&c.codec)
+	c.head = c.codec.Rest()
+	s.Send(c.head, payload)
+}
+
+// Decode returns a message and its payload. Both are valid only until the next call.
+func (c *Coder) Decode(bytes []byte) (m Message, payload []byte, err error) {
+	switch {
+	case len(bytes) == 0 || bytes[0] == 0 || int(bytes[0]) >= len(makers):
+		return nil, nil, codec.ErrMalformed
+	case bytes[0] == kindData:
+		m = &c.data
+	default:
+		m = makers[bytes[0]]()
+	}
+	c.codec.StartReading(bytes[1:])
+	m.fields(&c.codec)
+	return m, c.codec.Rest(), c.codec.Err()
+}
