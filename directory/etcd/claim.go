@@ -1,0 +1,132 @@
+package etcd
+
+import (
+	"bytes"
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"time"
+
+	"go.etcd.io/etcd/api/v3/mvccpb"
+
+	"fernhollow.example/baton/directory"
+	"fernhollow.example/baton/directory/etcd/internal/txn"
+	"fernhollow.example/baton/directory/internal/tenure"
+	"fernhollow.example/baton/internal/clock"
+)
+
+const (
+	// maxWaiting bounds Directory.waiting. When it is full it is emptied, which only delays reaping.
+	maxWaiting = 1024
+	// complainAfter is how long a claim may go unanswered before that is logged.
+	complainAfter = 5 * time.Second
+)
+
+// errReaped means that the claim should be tried again at once.
+var errReaped = errors.New("the name has just become free")
+
+// sighting is a heartbeat that stood in a claim's way, and for how long it has not changed.
+type sighting struct {
+	key      string
+	revision int64
+	stood    stopwatch
+}
+
+// Claim implements [directory.Directory]. The first claim in a new directory takes one lease.
+// Claims that keep finding the same silent holder remove it after its lease, so they need no reaper.
+func (d *Directory) Claim(ctx context.Context, record directory.Record) (directory.Lease, error) {
+	if err := tenure.Check(record); err != nil {
+		return nil, fmt.Errorf("claim: %w", err)
+	}
+	ctx, cancel := d.whileOpen(ctx)
+	defer cancel()
+	complaint := time.AfterFunc(d.lease+complainAfter, func() { d.explainWait(ctx, record.Name) })
+	defer complaint.Stop()
+
+	record.Meta = bytes.Clone(record.Meta)
+	for {
+		held, err := d.tryClaim(ctx, record)
+		switch {
+		case err == nil:
+			return held, nil
+		case errors.Is(err, directory.ErrHeld):
+			return nil, err
+		case !errors.Is(err, errEraOver) && !errors.Is(err, errReaped):
+			return nil, fmt.Errorf("claim %s: %w", record.Name, err)
+		}
+	}
+}
+
+// explainWait logs why a claim is stuck, since a wrong address or key looks like an outage.
+func (d *Directory) explainWait(ctx context.Context, name string) {
+	if _, err := d.Lookup(ctx, name); errors.Is(err, ErrNoQuorum) && ctx.Err() == nil {
+		d.log.Warn("still waiting to claim a name", "name", name, "error", err)
+	}
+}
+
+func (d *Directory) tryClaim(ctx context.Context, record directory.Record) (*lease, error) {
+	era, err := d.enterOpen(ctx)
+	if err != nil {
+		return nil, err
+	}
+	record.Epoch.Incarnation = era.incarnation
+	token := rand.Text()[:16]
+	name, beat := d.keys.name(record.Name), d.keys.beat(record.Name, token)
+	claim := txn.If(txn.Missing(name)).Then(txn.Put(name, encodeRecord(record, token)), txn.Put(beat, encodeBeat(d.lease, 0)))
+	sent := clock.Now()
+	reply, err := d.write(ctx, era, txn.Else(claim, txn.GetAll(d.keys.beat(record.Name, ""))))
+	if err != nil {
+		return nil, err
+	}
+	created := reply.Header.Revision
+	if !reply.Succeeded {
+		found := d.beatOf(record.Name, txn.All(reply, 0))
+		if found == nil {
+			return nil, directory.ErrHeld
+		}
+		if string(found.Key) != beat {
+			return nil, d.outwait(ctx, era, found, sent)
+		}
+		created = found.CreateRevision // an earlier try of this same claim got through
+	}
+	record.Epoch.Number = uint64(created)
+	return d.startLease(ctx, era, record, token, sent), nil
+}
+
+// beatOf skips the heartbeats of longer names that happen to contain the separator.
+func (d *Directory) beatOf(name string, beats []*mvccpb.KeyValue) *mvccpb.KeyValue {
+	for _, beat := range beats {
+		if d.keys.nameOfBeat(string(beat.Key)) == name {
+			return beat
+		}
+	}
+	return nil
+}
+
+// outwait notes the heartbeat that a claim ran into, and reaps it if it has stood for its lease.
+func (d *Directory) outwait(ctx context.Context, era *era, beat *mvccpb.KeyValue, asked clock.Time) error {
+	key := string(beat.Key)
+	name := d.keys.nameOfBeat(key)
+	lease, _ := decodeBeat(beat.Value)
+
+	d.mu.Lock()
+	seen := d.waiting[name]
+	if seen == nil || seen.key != key || seen.revision != beat.ModRevision || wasOutage(asked) {
+		if len(d.waiting) >= maxWaiting {
+			clear(d.waiting)
+		}
+		seen = &sighting{key: key, revision: beat.ModRevision}
+		d.waiting[name] = seen
+	}
+	expired := seen.stood.tick(clock.Now()) >= lease
+	d.mu.Unlock()
+
+	if !expired {
+		return directory.ErrHeld
+	}
+	if _, err := d.write(ctx, era, d.reap(key, beat.ModRevision)); err != nil {
+		return err
+	}
+	return errReaped
+}

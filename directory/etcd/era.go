@@ -1,0 +1,137 @@
+package etcd
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"math/rand/v2"
+	"sync/atomic"
+	"time"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/mvccpb"
+
+	"fernhollow.example/baton/directory/etcd/internal/txn"
+	"fernhollow.example/baton/internal/clock"
+)
+
+// ErrFormat means that the directory holds data that this version cannot read.
+var ErrFormat = errors.New("the directory's stored format is unknown")
+
+var errEraOver = errors.New("the directory has a new incarnation")
+
+// era is one incarnation of the directory, as this client knows it.
+type era struct {
+	incarnation uint64
+	format      []byte       // the format key's value, which guards whatever must not outlast the era
+	revision    atomic.Int64 // the highest that a reply has shown
+}
+
+// enter reads the present era, and starts one if the directory is empty. It also returns the quiet
+// key, if the era is so new that the holders of an earlier one may still believe in their leases.
+func (d *Directory) enter(ctx context.Context) (*era, *mvccpb.KeyValue, error) {
+	for {
+		reply, err := d.pool.txn(ctx, txn.If().Then(txn.Get(d.keys.format()), txn.Get(d.keys.quiet())))
+		if err != nil {
+			return nil, nil, err
+		}
+		format, quiet := txn.One(reply, 0), txn.One(reply, 1)
+		if format == nil {
+			if _, err := d.pool.txn(ctx, d.newEra(txn.Missing(d.keys.format()))); err != nil {
+				return nil, nil, err
+			}
+			continue
+		}
+		stored, err := d.keys.decodeFormat(format.Value)
+		if err != nil {
+			return nil, nil, err
+		}
+		if quiet != nil && quietTime(quiet) < d.lease {
+			// The wipe took all record of how long leases were, so each client speaks for its own.
+			longer := txn.If(txn.WrittenAt(d.keys.quiet(), quiet.ModRevision)).Then(d.putQuiet())
+			if _, err := d.pool.txn(ctx, longer); err != nil {
+				return nil, nil, err
+			}
+			continue
+		}
+		known := d.era.Load()
+		if known == nil || !bytes.Equal(known.format, format.Value) {
+			known = &era{incarnation: stored.Incarnation, format: format.Value}
+			known.revision.Store(reply.Header.Revision)
+			d.era.Store(known)
+		}
+		return known, quiet, nil
+	}
+}
+
+// enterOpen is enter, but waits until the era grants names.
+func (d *Directory) enterOpen(ctx context.Context) (*era, error) {
+	for {
+		era, quiet, err := d.enter(ctx)
+		if err != nil || quiet == nil {
+			return era, err
+		}
+		wait := quietTime(quiet)
+		if !sleep(ctx, wait+wait/clock.MaxDrift+rand.N(patience/2)) {
+			return nil, ctx.Err()
+		}
+		open := txn.If(d.during(era), txn.WrittenAt(d.keys.quiet(), quiet.ModRevision)).Then(txn.Delete(d.keys.quiet()))
+		if _, err := d.pool.txn(ctx, open); err != nil {
+			return nil, err
+		}
+	}
+}
+
+func (d *Directory) newEra(guard *pb.Compare) *pb.TxnRequest {
+	return txn.If(guard).Then(
+		txn.DeleteAll(d.keys.name("")),
+		txn.DeleteAll(d.keys.beats("")),
+		txn.Put(d.keys.format(), encode(storedFormat{formatVersion, rand.Uint64()})),
+		d.putQuiet())
+}
+
+func (d *Directory) during(era *era) *pb.Compare { return txn.Equals(d.keys.format(), era.format) }
+
+func (d *Directory) putQuiet() txn.Op { return txn.Put(d.keys.quiet(), []byte(d.lease.String())) }
+
+func quietTime(quiet *mvccpb.KeyValue) time.Duration {
+	wait, _ := time.ParseDuration(string(quiet.Value)) // if unreadable it is zero, and enter raises it
+	return wait
+}
+
+// checkRevision compares a reply's revision with floor, the era's from before the request was sent.
+// If revisions have gone backwards, the store was wiped or put back to an old copy. An old copy
+// would grant its epochs again, so this ends its era.
+func (d *Directory) checkRevision(ctx context.Context, era *era, floor, revision int64) error {
+	if revision >= floor {
+		era.revision.Store(revision) // a race can only lower the floor, which raises no false alarm
+		return nil
+	}
+	reply, err := d.pool.txn(ctx, d.newEra(d.during(era)))
+	if err != nil {
+		return err
+	}
+	if reply.Succeeded {
+		d.log.Error("the directory went back to an old copy of itself, so every name must be claimed again",
+			"revision", revision, "seen", floor)
+	}
+	return errEraOver
+}
+
+// write runs a transaction within an era, or returns errEraOver.
+func (d *Directory) write(ctx context.Context, era *era, request *pb.TxnRequest) (*pb.TxnResponse, error) {
+	floor := era.revision.Load()
+	reply, err := d.pool.txn(ctx, txn.If(d.during(era)).Then(txn.Nest(request)))
+	if err != nil {
+		return nil, err
+	}
+	if !reply.Succeeded {
+		return nil, errEraOver
+	}
+	if err := d.checkRevision(ctx, era, floor, reply.Header.Revision); err != nil {
+		return nil, err
+	}
+	inner := reply.Responses[0].GetResponseTxn()
+	inner.Header = reply.Header
+	return inner, nil
+}

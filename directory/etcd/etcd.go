@@ -1,0 +1,112 @@
+// Package etcd is the directory on etcd: members embedded with package member, or an operator's own.
+//
+// It does not use etcd's leases, which a leader that wakes from a pause revokes early. A holder
+// renews by rewriting a heartbeat key, if that key still exists. A reaper deletes a heartbeat whose
+// revision it has seen stand for a whole lease, if the revision is still the same. The holder counts
+// from before its write and the reaper from after, so no delay of either can end a lease early.
+package etcd
+
+import (
+	"cmp"
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"log/slog"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"fernhollow.example/baton/directory"
+)
+
+// DefaultPrefix starts every key, unless [Config] says otherwise.
+const DefaultPrefix = "baton/"
+
+const (
+	minLease = 200 * time.Millisecond
+	maxLease = time.Hour
+)
+
+// ErrNoQuorum means that no member that can reach a majority of the others answered in time.
+var ErrNoQuorum = errors.New("the directory has no quorum, or cannot be reached")
+
+// Config says how to reach a directory. Only Endpoints is required.
+type Config struct {
+	// Endpoints are the members' client addresses, each host:port or a URL.
+	Endpoints []string
+	// Lease is how long this client's names outlive its last renewal. The default is
+	// [directory.DefaultLease]. Below that, an election may interrupt [directory.Lease.Remaining].
+	Lease time.Duration
+	// Prefix starts every key, so that several clusters can share one etcd. Embedded members
+	// reap only DefaultPrefix: under any other, some client must call [Directory.RunReaper].
+	Prefix string
+	// TLS, if set, is used for every connection.
+	TLS    *tls.Config
+	Logger *slog.Logger
+}
+
+// Directory implements [directory.Directory].
+type Directory struct {
+	lease  time.Duration
+	keys   keys
+	log    *slog.Logger
+	pool   *pool
+	era    atomic.Pointer[era] // nil until the first claim or pulse
+	closed context.Context
+	close  context.CancelFunc
+
+	mu      sync.Mutex
+	waiting map[string]*sighting // by name: the holders that have stood in Claim's way
+}
+
+// Open checks the configuration. It connects only when first used, so the members may be down.
+func Open(cfg Config) (*Directory, error) {
+	lease := cmp.Or(cfg.Lease, directory.DefaultLease)
+	if lease < minLease || lease > maxLease {
+		return nil, fmt.Errorf("a lease of %v is not between %v and %v", lease, minLease, maxLease)
+	}
+	prefix := strings.TrimSuffix(cmp.Or(cfg.Prefix, DefaultPrefix), "/") + "/"
+	if len(prefix) > maxPrefixBytes {
+		return nil, fmt.Errorf("the directory's prefix has %d bytes, and the limit is %d", len(prefix), maxPrefixBytes)
+	}
+	pool, err := newPool(cfg.Endpoints, cfg.TLS)
+	if err != nil {
+		return nil, err
+	}
+	d := &Directory{
+		lease: lease, keys: keys(prefix), log: cmp.Or(cfg.Logger, slog.Default()), pool: pool,
+		waiting: map[string]*sighting{},
+	}
+	d.closed, d.close = context.WithCancel(context.Background())
+	return d, nil
+}
+
+// Close abandons the leases that are still held, and ends every call.
+func (d *Directory) Close() error {
+	d.close()
+	return d.pool.close()
+}
+
+// whileOpen returns a context that also ends at Close.
+func (d *Directory) whileOpen(ctx context.Context) (context.Context, context.CancelFunc) {
+	ctx, cancel := context.WithCancel(ctx)
+	stop := context.AfterFunc(d.closed, cancel)
+	return ctx, func() {
+		stop()
+		cancel()
+	}
+}
+
+// sleep reports whether the whole time passed before ctx ended.
+func sleep(ctx context.Context, d time.Duration) bool {
+	timer := time.NewTimer(d)
+	defer timer.Stop()
+	select {
+	case <-ctx.Done():
+		return false
+	case <-timer.C:
+		return true
+	}
+}

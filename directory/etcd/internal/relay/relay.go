@@ -1,0 +1,88 @@
+// Package relay carries renewals to an embedded member, which commits many in one transaction.
+//
+// A relay holds no state and makes no promise of its own. Each renewal keeps its own guard, and is
+// answered only after it has committed, so a relayed lease is exactly as strong as a direct one.
+//
+// The conversation uses the member's client port. The client sends [Greeting], and then one
+// request at a time, each answered by one reply. Numbers are big-endian.
+//
+//	request: created int64, key length uint16, value length uint16, key, value
+//	reply:   verdict byte, revision int64
+package relay
+
+import (
+	"encoding/binary"
+	"errors"
+	"io"
+	"slices"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"google.golang.org/grpc/metadata"
+
+	"fernhollow.example/baton/directory/etcd/internal/txn"
+)
+
+// Greeting opens a connection. A member tells it from gRPC by the first byte.
+const Greeting = "baton relay 1\n"
+
+const (
+	offerHeader = "baton-relay"
+	version     = "1"
+
+	headerBytes  = 12
+	maxBodyBytes = 512
+	replyBytes   = 9
+)
+
+// The verdicts.
+const (
+	failed byte = iota // not known to have committed
+	held
+	gone
+)
+
+// Offer is the gRPC header by which a member says that it has a relay.
+func Offer() metadata.MD { return metadata.Pairs(offerHeader, version) }
+
+// Offered reports whether a gRPC reply came from a member with a relay of this version.
+func Offered(header metadata.MD) bool { return slices.Contains(header.Get(offerHeader), version) }
+
+// Renewal rewrites a heartbeat key, if that is still the one created at a given revision.
+type Renewal struct {
+	Key     string
+	Created int64
+	Value   []byte
+}
+
+// Reply is the outcome of a renewal that has committed.
+type Reply struct {
+	Held     bool
+	Revision int64
+}
+
+// Txn returns the renewal as a transaction.
+func (r Renewal) Txn() *pb.TxnRequest {
+	return txn.If(txn.CreatedAt(r.Key, r.Created)).Then(txn.Put(r.Key, r.Value))
+}
+
+func (r Renewal) appendTo(frame []byte) []byte {
+	frame = binary.BigEndian.AppendUint64(frame, uint64(r.Created))
+	frame = binary.BigEndian.AppendUint16(frame, uint16(len(r.Key)))
+	frame = binary.BigEndian.AppendUint16(frame, uint16(len(r.Value)))
+	return append(append(frame, r.Key...), r.Value...)
+}
+
+func readRenewal(from io.Reader) (Renewal, error) {
+	var header [headerBytes]byte
+	if _, err := io.ReadFull(from, header[:]); err != nil {
+		return Renewal{}, err
+	}
+	created := int64(binary.BigEndian.Uint64(header[:]))
+	keyBytes, valueBytes := int(binary.BigEndian.Uint16(header[8:])), int(binary.BigEndian.Uint16(header[10:]))
+	if created <= 0 || keyBytes == 0 || keyBytes+valueBytes > maxBodyBytes {
+		return Renewal{}, errors.New("malformed renewal")
+	}
+	body := make([]byte, keyBytes+valueBytes)
+	_, err := io.ReadFull(from, body)
+	return Renewal{Key: string(body[:keyBytes]), Created: created, Value: body[keyBytes:]}, err
+}

@@ -1,0 +1,122 @@
+package relay
+
+import (
+	"bufio"
+	"context"
+	"encoding/binary"
+	"io"
+	"net"
+	"time"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+
+	"fernhollow.example/baton/directory/etcd/internal/txn"
+)
+
+const (
+	// batchInterval is the least time between two batches that are not full. Each costs a disk
+	// flush on every member, and the wait comes out of no lease but the renewed one.
+	batchInterval = 50 * time.Millisecond
+	// maxBatch renewals of the largest size stay under etcd's limit for a request.
+	maxBatch = 1024
+	// maxQueued bounds the renewals that wait for a batch. Beyond it, connections are not read.
+	maxQueued = 16 * maxBatch
+	// commitTimeout is how long after its arrival a renewal is given up, so that its holder sends
+	// a fresher one.
+	commitTimeout = time.Second
+	// idleTimeout drops the connection of a holder that has gone silent or to another member.
+	idleTimeout = time.Minute
+)
+
+// Commit applies a transaction, or fails when ctx ends.
+type Commit func(ctx context.Context, request *pb.TxnRequest) (*pb.TxnResponse, error)
+
+// Server is a member's relay.
+type Server struct {
+	commit Commit
+	queue  chan waiting
+}
+
+// waiting is a renewal whose holder waits for the reply.
+type waiting struct {
+	Renewal
+	conn    net.Conn
+	arrived time.Time
+}
+
+// NewServer returns a relay that does nothing until Run.
+func NewServer(commit Commit) *Server {
+	return &Server{commit: commit, queue: make(chan waiting, maxQueued)}
+}
+
+// Serve reads one holder's renewals until it hangs up, sends nonsense, or ctx ends.
+func (s *Server) Serve(ctx context.Context, conn net.Conn) {
+	hangUp := func() { _ = conn.Close() } // the holder tries elsewhere
+	defer hangUp()
+	defer context.AfterFunc(ctx, hangUp)()
+	reader := bufio.NewReaderSize(conn, headerBytes+maxBodyBytes)
+	greeting := make([]byte, len(Greeting))
+	if _, err := io.ReadFull(reader, greeting); err != nil || string(greeting) != Greeting {
+		return
+	}
+	for conn.SetReadDeadline(time.Now().Add(idleTimeout)) == nil {
+		renewal, err := readRenewal(reader)
+		if err != nil {
+			return
+		}
+		select {
+		case s.queue <- waiting{renewal, conn, time.Now()}:
+		case <-ctx.Done():
+			return
+		}
+	}
+}
+
+// Run commits batches until ctx ends.
+func (s *Server) Run(ctx context.Context) {
+	var batch []waiting
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case first := <-s.queue:
+			batch = append(batch[:0], first)
+		}
+		began := time.Now()
+		for len(batch) < maxBatch && len(s.queue) > 0 {
+			batch = append(batch, <-s.queue)
+		}
+		s.settle(ctx, batch)
+		if len(s.queue) < maxBatch {
+			time.Sleep(batchInterval - time.Since(began))
+		}
+	}
+}
+
+// settle commits a batch and answers it.
+func (s *Server) settle(ctx context.Context, batch []waiting) {
+	ctx, cancel := context.WithDeadline(ctx, batch[len(batch)-1].arrived.Add(commitTimeout))
+	defer cancel()
+	renewals := make([]txn.Op, len(batch))
+	for i, one := range batch {
+		renewals[i] = txn.Nest(one.Txn())
+	}
+	outcome, err := s.commit(ctx, txn.If().Then(renewals...))
+	deadline := time.Now().Add(commitTimeout)
+	for i, one := range batch {
+		reply := [replyBytes]byte{failed}
+		if err == nil {
+			reply[0] = gone
+			if outcome.Responses[i].GetResponseTxn().GetSucceeded() {
+				reply[0] = held
+			}
+			binary.BigEndian.PutUint64(reply[1:], uint64(outcome.Header.Revision))
+		}
+		// A write blocks only if the holder has left thousands of replies unread.
+		_ = one.conn.SetWriteDeadline(deadline)
+		if _, err := one.conn.Write(reply[:]); err != nil {
+			_ = one.conn.Close()
+			deadline = time.Now().Add(commitTimeout)
+		}
+	}
+}

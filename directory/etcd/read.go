@@ -1,0 +1,63 @@
+package etcd
+
+import (
+	"context"
+	"time"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+
+	"fernhollow.example/baton/directory"
+	"fernhollow.example/baton/directory/etcd/internal/txn"
+)
+
+// readTimeout outlasts an election. After it, a read fails with ErrNoQuorum.
+const readTimeout = 2 * time.Second
+
+// Lookup implements [directory.Directory].
+func (d *Directory) Lookup(ctx context.Context, name string) (directory.Record, error) {
+	reply, err := d.read(ctx, txn.Get(d.keys.name(name)))
+	if err != nil {
+		return directory.Record{}, err
+	}
+	found := txn.One(reply, 0)
+	if found == nil {
+		return directory.Record{}, directory.ErrNotFound
+	}
+	record, _, err := d.keys.decodeRecord(found)
+	return record, err
+}
+
+// List implements [directory.Directory].
+func (d *Directory) List(ctx context.Context, prefix string) ([]directory.Entry, error) {
+	reply, err := d.read(ctx, txn.GetAll(d.keys.name(prefix)), txn.GetAll(d.keys.beats(prefix)))
+	if err != nil {
+		return nil, err
+	}
+	loads := map[string]int{}
+	for _, beat := range txn.All(reply, 1) {
+		_, loads[string(beat.Key)] = decodeBeat(beat.Value)
+	}
+	var entries []directory.Entry
+	for _, found := range txn.All(reply, 0) {
+		record, token, err := d.keys.decodeRecord(found)
+		if err != nil {
+			return nil, err
+		}
+		entries = append(entries, directory.Entry{Record: record, Load: loads[d.keys.beat(record.Name, token)]})
+	}
+	return entries, nil
+}
+
+// read runs reads at one revision, which a quorum confirms to be current, and checks the format.
+func (d *Directory) read(ctx context.Context, reads ...txn.Op) (*pb.TxnResponse, error) {
+	ctx, cancel := context.WithTimeout(ctx, readTimeout)
+	defer cancel()
+	reply, err := d.pool.txn(ctx, txn.If().Then(append(reads, txn.Get(d.keys.format()))...))
+	if err != nil {
+		return nil, err
+	}
+	if format := txn.One(reply, len(reads)); format != nil {
+		_, err = d.keys.decodeFormat(format.Value)
+	}
+	return reply, err
+}

@@ -1,0 +1,210 @@
+package etcd
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"slices"
+	"time"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+
+	"fernhollow.example/baton/directory/etcd/internal/txn"
+	"fernhollow.example/baton/internal/clock"
+)
+
+const (
+	// pulseInterval is the time between the writes by which the reaper on duty sees the directory
+	// working. It is also the precision of expiry.
+	pulseInterval = 100 * time.Millisecond
+	// standbyInterval is how long the pulse must stand still for another reaper to take over.
+	standbyInterval = 600 * time.Millisecond
+	// scanEvery is the number of pulses between two searches for silent holders.
+	scanEvery = 5
+	// suspectAfter is the number of pulses that a holder must have missed for a search to return it.
+	suspectAfter = 6
+	// maxReaped is the most names that one transaction removes. etcd allows 128 operations.
+	maxReaped = 100
+)
+
+var errRelieved = errors.New("another reaper has taken over")
+
+// RunReaper frees the names of holders that have stopped renewing, and compacts the store's
+// history, until ctx ends. Embedded members run it themselves; with any other etcd, some clients must.
+//
+// Any number may run. One is on duty, and each of the others reads one key every 600 ms.
+// Two on duty at once are safe, since each counts on its own clock and guards its deletes.
+func (d *Directory) RunReaper(ctx context.Context) {
+	ctx, cancel := d.whileOpen(ctx)
+	defer cancel()
+	complained := false
+	for ctx.Err() == nil {
+		era, err := d.awaitDuty(ctx)
+		if err == nil {
+			err = (&reaper{dir: d, era: era}).run(ctx)
+		}
+		expected := errors.Is(err, errRelieved) || errors.Is(err, errEraOver) || ctx.Err() != nil
+		if !expected && !complained {
+			d.log.Error("cannot reap the directory; still trying", "error", err)
+		}
+		complained = !expected
+		if !expected {
+			sleep(ctx, jitter(standbyInterval))
+		}
+	}
+}
+
+// awaitDuty returns once the pulse has stood still.
+func (d *Directory) awaitDuty(ctx context.Context) (*era, error) {
+	for last := int64(0); ; {
+		reply, err := d.pool.txn(ctx, txn.If().Then(txn.Get(d.keys.pulse())))
+		if err != nil {
+			return nil, err
+		}
+		pulse := txn.One(reply, 0).GetModRevision()
+		if pulse == last {
+			return d.enterOpen(ctx)
+		}
+		last = pulse
+		if !sleep(ctx, jitter(standbyInterval)) {
+			return nil, ctx.Err()
+		}
+	}
+}
+
+// reaper is one turn of duty. It does not watch heartbeats, which would cost a message for each
+// renewal: it remembers when the store passed which revision, and asks for those that are older.
+type reaper struct {
+	dir      *Directory
+	era      *era
+	working  stopwatch
+	pulses   []moment           // the latest, oldest first
+	suspects map[string]suspect // by heartbeat key
+}
+
+// moment says that the store had reached a revision by some time on the stopwatch.
+type moment struct {
+	revision int64
+	at       time.Duration
+}
+
+// suspect is a heartbeat that may be removed if it still has its revision when it is due.
+type suspect struct {
+	revision int64
+	due      time.Duration
+}
+
+func (r *reaper) run(ctx context.Context) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	go r.dir.keepCompacting(ctx, r.era)
+
+	key, id := r.dir.keys.pulse(), []byte(rand.Text())
+	pulse := txn.If().Then(txn.Put(key, id))
+	ticker := time.NewTicker(pulseInterval)
+	defer ticker.Stop()
+	for count := 1; ; count++ {
+		now, err := r.pulse(ctx, pulse)
+		if err == nil && count%scanEvery == 0 {
+			err = r.scan(ctx)
+		}
+		if err == nil {
+			err = r.reapDue(ctx, now)
+		}
+		if err != nil {
+			return err
+		}
+		pulse = txn.If(txn.Equals(key, id)).Then(txn.Put(key, id))
+		select {
+		case <-ctx.Done():
+			return ctx.Err()
+		case <-ticker.C:
+		}
+	}
+}
+
+// pulse writes to the store and returns the time on the stopwatch.
+func (r *reaper) pulse(ctx context.Context, request *pb.TxnRequest) (time.Duration, error) {
+	sent := clock.Now()
+	reply, err := r.dir.write(ctx, r.era, request)
+	if err != nil {
+		return 0, err
+	}
+	if !reply.Succeeded {
+		return 0, errRelieved
+	}
+	if wasOutage(sent) {
+		r.pulses, r.suspects = nil, nil
+	}
+	now := r.working.tick(clock.Now())
+	r.pulses = append(r.pulses, moment{reply.Header.Revision, now})
+	r.pulses = r.pulses[max(0, len(r.pulses)-suspectAfter-2*scanEvery):]
+	return now, nil
+}
+
+// scan finds the heartbeats that have not been written lately.
+func (r *reaper) scan(ctx context.Context) error {
+	if len(r.pulses) <= suspectAfter {
+		return nil
+	}
+	before := r.pulses[len(r.pulses)-1-suspectAfter].revision
+	sent := clock.Now()
+	reply, err := r.dir.write(ctx, r.era, txn.If().Then(txn.GetOlder(r.dir.keys.beats(""), before)))
+	if err != nil {
+		return err
+	}
+	if wasOutage(sent) {
+		r.pulses, r.suspects = nil, nil
+		return nil
+	}
+	suspects := map[string]suspect{}
+	for _, beat := range txn.All(reply, 0) {
+		found := r.suspects[string(beat.Key)]
+		if found.revision != beat.ModRevision {
+			first := slices.IndexFunc(r.pulses, func(m moment) bool { return m.revision >= beat.ModRevision })
+			lease, _ := decodeBeat(beat.Value)
+			found = suspect{beat.ModRevision, r.pulses[first].at + lease}
+		}
+		suspects[string(beat.Key)] = found
+	}
+	r.suspects = suspects
+	return nil
+}
+
+func (r *reaper) reapDue(ctx context.Context, now time.Duration) error {
+	var due []string
+	for key, found := range r.suspects {
+		if found.due <= now {
+			due = append(due, key)
+		}
+	}
+	for batch := range slices.Chunk(due, maxReaped) {
+		var deletes []txn.Op
+		for _, key := range batch {
+			deletes = append(deletes, txn.Nest(r.dir.reap(key, r.suspects[key].revision)))
+			delete(r.suspects, key)
+		}
+		// A try that lingered through an outage would take names before their holders were back.
+		tryCtx, cancel := context.WithTimeout(ctx, outageTime)
+		reply, err := r.dir.write(tryCtx, r.era, txn.If().Then(deletes...))
+		cancel()
+		if errors.Is(err, ErrNoQuorum) {
+			r.pulses, r.suspects = nil, nil
+			return nil
+		}
+		if err != nil {
+			return err
+		}
+		for i, key := range batch {
+			if reply.Responses[i].GetResponseTxn().Succeeded {
+				r.dir.log.Info("a lease ran out", "name", r.dir.keys.nameOfBeat(key))
+			}
+		}
+	}
+	return nil
+}
+
+// reap frees a name if its heartbeat still has the revision.
+func (d *Directory) reap(beat string, revision int64) *pb.TxnRequest {
+	return txn.If(txn.WrittenAt(beat, revision)).Then(txn.Delete(beat), txn.Delete(d.keys.name(d.keys.nameOfBeat(beat))))
+}

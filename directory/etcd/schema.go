@@ -1,0 +1,103 @@
+package etcd
+
+import (
+	"encoding/json"
+	"fmt"
+	"strings"
+	"time"
+
+	"go.etcd.io/etcd/api/v3/mvccpb"
+
+	"fernhollow.example/baton/directory"
+)
+
+// formatVersion numbers the layout below. Under the prefix:
+//
+//	format            a storedFormat
+//	quiet             a duration; exists while a new incarnation grants nothing
+//	pulse             the id of the reaper on duty, rewritten ten times a second
+//	names/NAME        a storedRecord; the revision that created it is the epoch's number
+//	beats/NAME#TOKEN  the heartbeat: "LEASE LOAD", with the lease in nanoseconds
+//
+// A name and its heartbeat are created and deleted together. The token is random for each claim, so
+// that nothing an old holder sends can touch a later one, even if a wipe makes revisions repeat.
+const formatVersion = 1
+
+const maxPrefixBytes = 128
+
+// keys is the prefix.
+type keys string
+
+func (k keys) format() string          { return string(k) + "format" }
+func (k keys) quiet() string           { return string(k) + "quiet" }
+func (k keys) pulse() string           { return string(k) + "pulse" }
+func (k keys) name(name string) string { return string(k) + "names/" + name }
+
+// beats is the start of the heartbeat keys of all names with a prefix.
+func (k keys) beats(prefix string) string     { return string(k) + "beats/" + prefix }
+func (k keys) beat(name, token string) string { return k.beats(name) + "#" + token }
+
+func (k keys) nameOfRecord(key []byte) string { return strings.TrimPrefix(string(key), k.name("")) }
+
+func (k keys) nameOfBeat(key string) string {
+	name := strings.TrimPrefix(key, k.beats(""))
+	return name[:max(0, strings.LastIndexByte(name, '#'))]
+}
+
+type storedFormat struct {
+	Version     int    `json:"version"`
+	Incarnation uint64 `json:"incarnation"`
+}
+
+func (k keys) decodeFormat(value []byte) (storedFormat, error) {
+	var format storedFormat
+	if err := json.Unmarshal(value, &format); err != nil {
+		return format, fmt.Errorf("%w: the key %q was not written by baton", ErrFormat, k.format())
+	}
+	if format.Version != formatVersion {
+		return format, fmt.Errorf("%w: it has version %d, and this program knows version %d",
+			ErrFormat, format.Version, formatVersion)
+	}
+	return format, nil
+}
+
+type storedRecord struct {
+	Incarnation uint64 `json:"incarnation"`
+	Token       string `json:"token"`
+	Address     string `json:"address"`
+	Instance    uint64 `json:"instance"`
+	Meta        []byte `json:"meta,omitempty"`
+}
+
+func encodeRecord(record directory.Record, token string) []byte {
+	return encode(storedRecord{record.Epoch.Incarnation, token, record.Address, record.Instance, record.Meta})
+}
+
+func (k keys) decodeRecord(kv *mvccpb.KeyValue) (record directory.Record, token string, err error) {
+	var stored storedRecord
+	if err := json.Unmarshal(kv.Value, &stored); err != nil {
+		return record, "", fmt.Errorf("%w: the key %q holds no record", ErrFormat, kv.Key)
+	}
+	return directory.Record{
+		Name:    k.nameOfRecord(kv.Key),
+		Epoch:   directory.Epoch{Incarnation: stored.Incarnation, Number: uint64(kv.CreateRevision)},
+		Address: stored.Address, Instance: stored.Instance, Meta: stored.Meta,
+	}, stored.Token, nil
+}
+
+func encode(value any) []byte {
+	data, _ := json.Marshal(value) // plain fields cannot fail
+	return data
+}
+
+func encodeBeat(lease time.Duration, load int) []byte {
+	return fmt.Appendf(nil, "%d %d", int64(lease), load)
+}
+
+// decodeBeat gives an unreadable heartbeat the longest lease, which is the safe guess.
+func decodeBeat(value []byte) (lease time.Duration, load int) {
+	if _, err := fmt.Sscanf(string(value), "%d %d", &lease, &load); err != nil {
+		return maxLease, 0
+	}
+	return lease, load
+}

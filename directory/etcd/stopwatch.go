@@ -1,0 +1,34 @@
+package etcd
+
+import (
+	"time"
+
+	"fernhollow.example/baton/internal/clock"
+)
+
+const (
+	// maxStep is the most that one gap between commits counts for.
+	maxStep = 250 * time.Millisecond
+	// outageTime is how long a write must take for all holders to get a whole new lease, because
+	// they may need time to find the members again.
+	outageTime = time.Second
+)
+
+// stopwatch counts the time in which the directory was seen to take writes, and so in which a live
+// holder could have renewed. It is never ahead of real time, which is all that safety needs.
+type stopwatch struct {
+	last    clock.Time
+	elapsed time.Duration
+}
+
+// tick records that a write has just been answered, and returns the time since the first tick.
+func (s *stopwatch) tick(now clock.Time) time.Duration {
+	if s.last != 0 {
+		s.elapsed += min(now-s.last, maxStep)
+	}
+	s.last = now
+	return s.elapsed
+}
+
+// wasOutage reports whether a write that has just been answered ran into an outage.
+func wasOutage(sent clock.Time) bool { return clock.Now()-sent > outageTime }

@@ -1,0 +1,173 @@
+package etcd
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/mvccpb"
+
+	"fernhollow.example/baton/directory"
+	"fernhollow.example/baton/directory/etcd/internal/txn"
+)
+
+const (
+	// probeInterval is the pause between checks that a watch is current.
+	probeInterval = 250 * time.Millisecond
+	// probeTimeout is how long the watched member has to show that it is in touch with a quorum.
+	probeTimeout = 400 * time.Millisecond
+	// maxLag is how long a stream may stay behind a revision that its member is known to have.
+	maxLag = 2 * time.Second
+)
+
+// watch is one call of Watch.
+type watch struct {
+	dir    *Directory
+	prefix string
+	apply  func([]directory.Change)
+	view   map[string]directory.Record // nil until the first listing
+}
+
+// Watch implements [directory.Directory]. It follows one member at a time, and lists again
+// whenever it has reason to doubt that member.
+func (d *Directory) Watch(ctx context.Context, prefix string, apply func([]directory.Change)) {
+	ctx, cancel := d.whileOpen(ctx)
+	defer cancel()
+	w := &watch{dir: d, prefix: prefix, apply: apply}
+	complained := false
+	for ctx.Err() == nil {
+		listing, err := d.read(ctx, txn.GetAll(d.keys.name(prefix)))
+		if err == nil {
+			err = w.replaceView(txn.All(listing, 0))
+		}
+		if err != nil {
+			if !complained && ctx.Err() == nil {
+				d.log.Warn("cannot watch the directory; still trying", "error", err)
+			}
+			complained = true
+			sleep(ctx, jitter(patience))
+			continue
+		}
+		complained = false
+		err = w.follow(ctx, d.pool.preferred.Load(), listing)
+		d.log.Debug("listing the directory again", "cause", err)
+		sleep(ctx, jitter(patience/4))
+	}
+}
+
+// replaceView applies the difference between the view and a full listing.
+func (w *watch) replaceView(listing []*mvccpb.KeyValue) error {
+	view := make(map[string]directory.Record, len(listing))
+	var changes []directory.Change
+	for _, found := range listing {
+		record, _, err := w.dir.keys.decodeRecord(found)
+		if err != nil {
+			return err
+		}
+		view[record.Name] = record
+		if old := w.view[record.Name]; old.Epoch != record.Epoch || !bytes.Equal(old.Meta, record.Meta) {
+			changes = append(changes, directory.Change{Record: record})
+		}
+	}
+	for _, name := range slices.Sorted(maps.Keys(w.view)) {
+		if _, stays := view[name]; !stays {
+			changes = append(changes, directory.Change{Record: w.view[name], Gone: true})
+		}
+	}
+	if w.view == nil || len(changes) > 0 {
+		w.apply(changes)
+	}
+	w.view = view
+	return nil
+}
+
+// follow applies the changes after a listing, and returns why it stopped.
+func (w *watch) follow(ctx context.Context, member *endpoint, listing *pb.TxnResponse) error {
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	opening := time.AfterFunc(probeTimeout, func() { cancel(errors.New("the member does not answer")) })
+	stream, err := pb.NewWatchClient(member.conn).Watch(ctx)
+	opening.Stop()
+	if err != nil {
+		return err
+	}
+	key := w.dir.keys.name(w.prefix)
+	if err := stream.Send(&pb.WatchRequest{RequestUnion: &pb.WatchRequest_CreateRequest{
+		CreateRequest: &pb.WatchCreateRequest{Key: []byte(key), RangeEnd: txn.End(key), StartRevision: listing.Header.Revision + 1},
+	}}); err != nil {
+		return err
+	}
+	var reached atomic.Int64
+	reached.Store(listing.Header.Revision)
+	go func() { cancel(w.probe(ctx, member, stream, listing, &reached)) }()
+
+	for {
+		news, err := stream.Recv()
+		switch {
+		case err != nil:
+			return errors.Join(err, context.Cause(ctx))
+		case news.Canceled:
+			return fmt.Errorf("the member ended the watch: %q, compacted to %d", news.CancelReason, news.CompactRevision)
+		case len(news.Events) > 0:
+			if err := w.applyEvents(news.Events); err != nil {
+				return err
+			}
+		}
+		if !news.Created {
+			reached.Store(news.Header.Revision)
+		}
+	}
+}
+
+func (w *watch) applyEvents(events []*mvccpb.Event) error {
+	changes := make([]directory.Change, 0, len(events))
+	defer func() { w.apply(changes) }() // whatever went into the view
+	for _, event := range events {
+		name := w.dir.keys.nameOfRecord(event.Kv.Key)
+		if event.Type == mvccpb.Event_DELETE {
+			changes = append(changes, directory.Change{Record: w.view[name], Gone: true})
+			delete(w.view, name)
+			continue
+		}
+		record, _, err := w.dir.keys.decodeRecord(event.Kv)
+		if err != nil {
+			return err
+		}
+		w.view[name] = record
+		changes = append(changes, directory.Change{Record: record})
+	}
+	return nil
+}
+
+// probe returns once a stream may be stale. etcd says nothing when a member is frozen or cut off,
+// so this reads through the same member, which needs a quorum, and has the stream show its progress.
+func (w *watch) probe(ctx context.Context, member *endpoint, stream pb.Watch_WatchClient, listing *pb.TxnResponse, reached *atomic.Int64) error {
+	format := txn.One(listing, 1).GetValue()
+	target, since := listing.Header.Revision, time.Now()
+	for sleep(ctx, probeInterval) {
+		readCtx, cancel := context.WithTimeout(ctx, probeTimeout)
+		reply, err := w.dir.pool.txnAt(readCtx, member, txn.If().Then(txn.Get(w.dir.keys.format())))
+		cancel()
+		switch {
+		case err != nil:
+			return err
+		case !bytes.Equal(txn.One(reply, 0).GetValue(), format) || reply.Header.Revision < target:
+			return errEraOver
+		case reached.Load() >= target:
+			target, since = reply.Header.Revision, time.Now()
+		case time.Since(since) > maxLag:
+			return errors.New("the stream has stopped")
+		}
+		progress := &pb.WatchRequest_ProgressRequest{ProgressRequest: &pb.WatchProgressRequest{}}
+		if err := stream.Send(&pb.WatchRequest{RequestUnion: progress}); err != nil {
+			return err
+		}
+	}
+	return ctx.Err()
+}

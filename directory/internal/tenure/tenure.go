@@ -1,0 +1,106 @@
+// Package tenure is what every directory's leases share: the holder's own account of how long it
+// has its name, and the limits on a record.
+package tenure
+
+import (
+	"errors"
+	"fmt"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"fernhollow.example/baton/directory"
+	"fernhollow.example/baton/internal/clock"
+)
+
+const (
+	maxTextBytes = 256
+	maxMetaBytes = 4 << 10
+
+	// maxInterval keeps the load that a renewal carries under 500 ms old.
+	maxInterval = 400 * time.Millisecond
+)
+
+// Check reports why a record cannot be stored.
+func Check(record directory.Record) error {
+	switch {
+	case record.Name == "":
+		return errors.New("the name is empty")
+	case len(record.Name) > maxTextBytes:
+		return fmt.Errorf("the name has %d bytes, and the limit is %d", len(record.Name), maxTextBytes)
+	case len(record.Address) > maxTextBytes:
+		return fmt.Errorf("the address has %d bytes, and the limit is %d", len(record.Address), maxTextBytes)
+	case len(record.Meta) > maxMetaBytes:
+		return fmt.Errorf("the meta has %d bytes, and the limit is %d", len(record.Meta), maxMetaBytes)
+	}
+	return nil
+}
+
+// Interval is the time between two renewals of a lease.
+func Interval(lease time.Duration) time.Duration { return min(lease/5, maxInterval) }
+
+// Tenure implements the methods of [directory.Lease] that need no store.
+type Tenure struct {
+	lease   time.Duration
+	until   atomic.Int64 // a clock.Time; zero once ended
+	load    atomic.Pointer[func() int]
+	renewed chan struct{}
+	lost    chan struct{}
+
+	mu    sync.Mutex // orders Extend and End
+	ended bool
+}
+
+// New returns the tenure of a claim that was sent at a given time.
+func New(lease time.Duration, sent clock.Time) *Tenure {
+	t := &Tenure{lease: lease, renewed: make(chan struct{}, 1), lost: make(chan struct{})}
+	t.until.Store(int64(sent + clock.Shorten(lease)))
+	return t
+}
+
+// Extend records a successful renewal. It counts from when the renewal was sent, so no delay on
+// the way can make the holder believe in more time than the directory gave.
+func (t *Tenure) Extend(sent clock.Time) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	until := int64(sent + clock.Shorten(t.lease))
+	if t.ended || until <= t.until.Load() {
+		return
+	}
+	t.until.Store(until)
+	select {
+	case t.renewed <- struct{}{}:
+	default:
+	}
+}
+
+// End ends the tenure for good. It may be called more than once.
+func (t *Tenure) End() {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if !t.ended {
+		t.ended = true
+		t.until.Store(0)
+		close(t.lost)
+	}
+}
+
+// Load returns the holder's present load.
+func (t *Tenure) Load() int {
+	if load := t.load.Load(); load != nil && *load != nil {
+		return (*load)()
+	}
+	return 0
+}
+
+// Remaining implements [directory.Lease].
+func (t *Tenure) Remaining() time.Duration { return max(0, clock.Time(t.until.Load())-clock.Now()) }
+
+// Renewed implements [directory.Lease].
+func (t *Tenure) Renewed() <-chan struct{} { return t.renewed }
+
+// Lost implements [directory.Lease].
+func (t *Tenure) Lost() <-chan struct{} { return t.lost }
+
+// ReportLoad implements [directory.Lease].
+func (t *Tenure) ReportLoad(load func() int) { t.load.Store(&load) }
