@@ -39,14 +39,14 @@ func Generate() *Key {
 
 // Load reads a key file. It ignores white space and a byte order mark.
 func Load(path string) (*Key, error) {
-	file, err := os.Open(path) //nolint:gosec // The operator chooses the path.
+	file, err := os.Open(path)
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil, fmt.Errorf("read key: %w; `baton keygen` makes one", err)
 	}
 	if err != nil {
 		return nil, fmt.Errorf("read key: %w", err)
 	}
-	defer func() { _ = file.Close() }()
+	defer file.Close()
 	decoded := transform.NewReader(file, unicode.BOMOverride(unicode.UTF8.NewDecoder()))
 	text, err := io.ReadAll(io.LimitReader(decoded, maxFileBytes+1))
 	if err != nil {
@@ -79,7 +79,7 @@ func parse(text string) (*Key, error) {
 
 // Save writes the key to a new file that only its owner can read. It never overwrites a file.
 func (k *Key) Save(path string) error {
-	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600) //nolint:gosec // The operator chooses the path.
+	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
 	if err != nil {
 		return fmt.Errorf("save key: %w", err)
 	}

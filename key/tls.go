@@ -21,7 +21,7 @@ func (k *Key) TLS() *tls.Config {
 		Certificates:           []tls.Certificate{selfSigned(private)},
 		ClientAuth:             tls.RequireAnyClientCert,
 		SessionTicketsDisabled: true,
-		InsecureSkipVerify:     true, //nolint:gosec // VerifyConnection pins the public key in place of chains and names.
+		InsecureSkipVerify:     true, // VerifyConnection pins the public key in place of chains and names.
 		VerifyConnection: func(state tls.ConnectionState) error {
 			if len(state.PeerCertificates) == 0 || !public.Equal(state.PeerCertificates[0].PublicKey) {
 				return errors.New("the peer has a different cluster key")

@@ -40,15 +40,15 @@ func (e *engine) Run(batch []model.Step) error {
 // advance computes one position, by the formula in the package comment.
 func (e *engine) advance(s *state, step *model.Step, offset int) {
 	h := e.hasher
-	message := append(append(h.message(), byte(e.stage)), s.latest[:]...) //nolint:gosec // At most model.MaxStages.
+	message := append(append(h.message(), byte(e.stage)), s.latest[:]...)
 	if e.stage == 0 {
-		message = binary.BigEndian.AppendUint16(message, uint16(step.Token(offset))) //nolint:gosec // The vocabulary has 16 bits.
+		message = binary.BigEndian.AppendUint16(message, uint16(step.Token(offset)))
 	} else {
 		message = append(message, step.Input(offset)...)
 	}
 	sum := h.sum(message)
 	if p := s.positions.Len(); p > 0 {
-		earlier := s.positions.At(int(binary.BigEndian.Uint64(sum[:]) % uint64(p))) //nolint:gosec // Below p.
+		earlier := s.positions.At(int(binary.BigEndian.Uint64(sum[:]) % uint64(p)))
 		sum = h.sum(append(append(h.message(), sum[:]...), earlier...))
 	}
 	s.latest = h.chain(sum, e.model.work)

@@ -21,4 +21,4 @@ func getBuffer(size int) *[]byte {
 
 func putBuffer(buffer *[]byte) { buffers[sizeClass(len(*buffer))].Put(buffer) }
 
-func sizeClass(size int) int { return bits.Len(uint(size - 1)) } //nolint:gosec // Sizes are positive.
+func sizeClass(size int) int { return bits.Len(uint(size - 1)) }

@@ -53,7 +53,7 @@ func (c *conn) Send(frames ...[]byte) error {
 		if len(frame) > transport.MaxFrame {
 			return frameSizeError(uint64(len(frame)))
 		}
-		c.headers = binary.LittleEndian.AppendUint32(c.headers, uint32(len(frame))) //nolint:gosec // Checked above.
+		c.headers = binary.LittleEndian.AppendUint32(c.headers, uint32(len(frame)))
 	}
 	c.pieces = c.pieces[:0]
 	for i, frame := range frames {

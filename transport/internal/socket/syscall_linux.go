@@ -11,7 +11,6 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-//nolint:gosec // The kernel needs the buffer's address.
 func receive(fd uintptr, buffer []byte) (int, error) {
 	n, _, errno := syscall.RawSyscall6(unix.SYS_RECVFROM, fd, uintptr(unsafe.Pointer(&buffer[0])), uintptr(len(buffer)), 0, 0, 0)
 	if errno != 0 {
@@ -25,7 +24,6 @@ type vectorWriter struct {
 	vectors []unix.Iovec
 }
 
-//nolint:gosec // The kernel needs the pieces' addresses.
 func (w *vectorWriter) write(fd uintptr, pieces [][]byte) (int, error) {
 	w.vectors = w.vectors[:0]
 	for _, piece := range pieces {
