@@ -23,7 +23,7 @@ var (
 )
 
 // Refusal means that the cluster cannot take the request now. Nothing ran.
-type Refusal struct {
+type Refusal struct { //nolint:errname // the docs call it a refusal
 	// Status is 429 or 503.
 	Status int
 	// Code is "overloaded", "no_live_stage" or "draining".
@@ -43,7 +43,7 @@ func (e *StatusError) Error() string { return fmt.Sprintf("HTTP %d: %s", e.Statu
 
 // Failure means that the cluster accepted the request and could not finish it.
 // The tokens that came before it are right.
-type Failure struct {
+type Failure struct { //nolint:errname // the docs call it a failure
 	Code, Message string
 }
 
