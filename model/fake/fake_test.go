@@ -10,6 +10,7 @@ import (
 
 	"fernhollow.example/baton/model"
 	"fernhollow.example/baton/model/fake"
+	"fernhollow.example/baton/model/modeltest"
 )
 
 func newModel(tb testing.TB, config fake.Config) *fake.Model {
@@ -42,6 +43,10 @@ func readVectors(t *testing.T) []vector {
 		t.Fatalf("read %d vectors: %v", len(vectors), err)
 	}
 	return vectors
+}
+
+func TestConformance(t *testing.T) {
+	modeltest.Run(t, newModel(t, fake.Config{Stages: 3, Work: 2, StateBytes: 96, ActivationBytes: 160}))
 }
 
 func TestMatchesVectors(t *testing.T) {
