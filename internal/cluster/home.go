@@ -1,0 +1,93 @@
+package cluster
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+	"syscall"
+)
+
+// home is a cluster's folder:
+//
+//	lock                  held by the supervisor
+//	control/socket        where the supervisor takes commands, from its own user only
+//	logs/NAME.log         the output of every process that has had the name
+//	directory/ports.json  the members' ports, which their data depends on
+//	directory/N/          a member's data
+type home string
+
+func (h home) path(parts ...string) string {
+	return filepath.Join(append([]string{string(h)}, parts...)...)
+}
+
+func (h home) socket() string { return h.path("control", "socket") }
+
+func (h home) log(name string) string {
+	return h.path("logs", strings.ReplaceAll(name, "/", "-")+".log")
+}
+
+// occupy prepares the folder, and keeps other supervisors out of it until release is called.
+func (h home) occupy() (release func(), err error) {
+	for _, folder := range []string{"control", "logs"} {
+		if err := os.MkdirAll(h.path(folder), 0o700); err != nil {
+			return nil, err
+		}
+	}
+	if err := os.Chmod(h.path("control"), 0o700); err != nil {
+		return nil, err
+	}
+	lock, err := os.OpenFile(h.path("lock"), os.O_RDWR|os.O_CREATE, 0o600)
+	if err != nil {
+		return nil, err
+	}
+	if err := syscall.Flock(int(lock.Fd()), syscall.LOCK_EX|syscall.LOCK_NB); err != nil {
+		lock.Close()
+		if errors.Is(err, syscall.EWOULDBLOCK) {
+			return nil, fmt.Errorf("another cluster is running in %s (stop it, or choose another folder with --dir)", h)
+		}
+		return nil, fmt.Errorf("lock %s: %w", h, err)
+	}
+	return func() {
+		_ = syscall.Flock(int(lock.Fd()), syscall.LOCK_UN) // a child that is being started may share the file
+		lock.Close()
+	}, nil
+}
+
+// memberPorts are the directory's ports: two for each member, in a row.
+type memberPorts struct {
+	First   int `json:"first"`
+	Members int `json:"members"`
+}
+
+func (m memberPorts) client(member int) string { return loopback(m.First + 2*member) }
+func (m memberPorts) peer(member int) string   { return loopback(m.First + 2*member + 1) }
+
+// directoryPorts reserves the ports of the directory that last ran here. If they are taken, or the
+// number of members differs, it starts a new directory, whose epochs have a new incarnation.
+func (h home) directoryPorts(ports *Ports, members int) (memberPorts, error) {
+	file := h.path("directory", "ports.json")
+	var old memberPorts
+	if saved, err := os.ReadFile(file); err == nil && json.Unmarshal(saved, &old) == nil {
+		if old.Members == members && ports.reserve(old.First, 2*members) == nil {
+			return old, nil
+		}
+		for member := range old.Members {
+			if err := os.RemoveAll(h.path(memberName(member))); err != nil {
+				return memberPorts{}, err
+			}
+		}
+	}
+	first, err := ports.Choose(2 * members)
+	if err != nil {
+		return memberPorts{}, err
+	}
+	if err := os.MkdirAll(filepath.Dir(file), 0o700); err != nil {
+		return memberPorts{}, err
+	}
+	chosen := memberPorts{First: first, Members: members}
+	saved, _ := json.Marshal(chosen) // plain fields cannot fail
+	return chosen, os.WriteFile(file, saved, 0o600)
+}
