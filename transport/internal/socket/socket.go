@@ -105,21 +105,28 @@ func (t *Transport) AwaitExit(ctx context.Context, address string) error {
 	if err != nil {
 		return err
 	}
-	if err := t.bounded(ctx, call.socket, call.beginWatch); err != nil {
+	if err = t.bounded(ctx, call.socket, call.beginWatch); err == nil {
+		err = awaitOrderlyClose(ctx, call.socket)
+	}
+	if err != nil {
 		return fmt.Errorf("watch %s: %w", address, err)
 	}
-	defer reset(call.socket)
-	defer context.AfterFunc(ctx, func() { reset(call.socket) })()
-	_, err = call.socket.Read(make([]byte, 1))
+	return nil
+}
+
+func awaitOrderlyClose(ctx context.Context, socket net.Conn) error {
+	defer reset(socket)
+	defer context.AfterFunc(ctx, func() { reset(socket) })()
+	_, err := socket.Read(make([]byte, 1))
 	switch {
 	case errors.Is(err, io.EOF):
 		return nil
 	case ctx.Err() != nil:
-		err = ctx.Err()
+		return ctx.Err()
 	case err == nil:
-		err = errors.New("the listener broke its silence")
+		return errors.New("the listener broke its silence")
 	}
-	return fmt.Errorf("watch %s: %w", address, err)
+	return err
 }
 
 // call connects to a listener and checks its answer.

@@ -1,0 +1,90 @@
+package socket
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"testing"
+
+	"fernhollow.example/baton/key"
+)
+
+func TestOversizedHeaderBreaksTheConnection(t *testing.T) {
+	a, b := newServer(t, Config{}).connect(t, New(Config{}))
+	_, err := a.socket.Write([]byte{0xff, 0xff, 0xff, 0xff})
+	must(t, err)
+	_, err = b.Receive()
+	wantError(t, err, "4294967295 bytes is over the limit")
+	awaitHangUp(t, a.socket)
+}
+
+func TestCloseInsideAFrameIsNoCleanEnd(t *testing.T) {
+	a, b := newServer(t, Config{}).connect(t, New(Config{}))
+	_, err := a.socket.Write(encode(100)[:50])
+	must(t, errors.Join(err, a.Close()))
+	if _, err := b.Receive(); !errors.Is(err, io.ErrUnexpectedEOF) {
+		t.Errorf("got %v, want an unexpected EOF", err)
+	}
+}
+
+func TestOnlyTLSHidesFrames(t *testing.T) {
+	for _, config := range []Config{{Key: key.Generate()}, {Key: key.Generate(), TLS: true}} {
+		a, b := newServer(t, config).connect(t, New(config))
+		must(t, a.Send([]byte("a private prompt")))
+		wire := make([]byte, headerBytes+len("a private prompt"))
+		_, err := io.ReadFull(b.socket, wire)
+		must(t, err)
+		if hidden := string(wire[headerBytes:]) != "a private prompt"; hidden != config.TLS {
+			t.Errorf("with TLS %v the wire has %q", config.TLS, wire)
+		}
+	}
+}
+
+func TestFrameAllocatesNothing(t *testing.T) {
+	a, b := newServer(t, Config{}).connect(t, New(Config{}))
+	frames := [][]byte{make([]byte, 100), make([]byte, 9000)}
+	allocations := testing.AllocsPerRun(1000, func() {
+		must(t, a.Send(frames...))
+		for range frames {
+			_, err := b.Receive()
+			must(t, err)
+		}
+	})
+	if allocations != 0 {
+		t.Errorf("two frames make %v allocations", allocations)
+	}
+}
+
+// BenchmarkEcho sends a frame and waits for it to come back, so one operation is two hops.
+func BenchmarkEcho(b *testing.B) {
+	k := key.Generate()
+	for _, plane := range []struct {
+		name string
+		Config
+	}{{"tcp", Config{Key: k}}, {"unix", Config{Key: k, Local: true}}, {"tls", Config{Key: k, TLS: true}}} {
+		for _, size := range []int{64, 8 << 10, 256 << 10} {
+			b.Run(fmt.Sprint(plane.name, "/", size), func(b *testing.B) {
+				near, far := newServer(b, plane.Config).connect(b, New(plane.Config))
+				go func() {
+					for {
+						if frame, err := far.Receive(); err != nil || far.Send(frame) != nil {
+							return
+						}
+					}
+				}()
+				frame := make([]byte, size)
+				b.SetBytes(2 * int64(size))
+				b.ReportAllocs()
+				for b.Loop() {
+					err := near.Send(frame)
+					if err == nil {
+						_, err = near.Receive()
+					}
+					if err != nil {
+						b.Fatal(err)
+					}
+				}
+			})
+		}
+	}
+}
