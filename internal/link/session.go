@@ -82,6 +82,9 @@ func (s *Session) Release() {
 // Congested reports whether bulk data should wait, so that urgent messages never queue behind much.
 func (s *Session) Congested() bool { return s.out.bytes >= bulkWindow }
 
+// Greeted reports whether the peer has ever answered.
+func (s *Session) Greeted() bool { return s.everUp }
+
 // Settled reports whether the peer has everything that was sent.
 func (s *Session) Settled() bool { return s.up && s.out.bytes == 0 }
 

@@ -169,3 +169,9 @@ type Warm struct{ Peer link.Peer }
 
 func (*Warm) kind() uint8             { return kindWarm }
 func (m *Warm) fields(c *codec.Codec) { m.Peer.Fields(c) }
+
+// Reservation is the memory that a binding takes at a stage once it has all its positions.
+func Reservation(spec model.Spec, stage, positions int) int64 {
+	const checksums, fixed = 8, 16 << 10
+	return fixed + int64(positions)*int64(spec.StateBytes+spec.OutBytes(stage)+checksums)
+}

@@ -1,0 +1,153 @@
+package holder
+
+import (
+	"slices"
+	"time"
+
+	"fernhollow.example/baton/internal/audit"
+	"fernhollow.example/baton/internal/clock"
+	"fernhollow.example/baton/internal/codec"
+	"fernhollow.example/baton/internal/flow"
+	"fernhollow.example/baton/internal/link"
+	"fernhollow.example/baton/internal/wire"
+)
+
+const checkLinksEvery = 200 * time.Millisecond
+
+// read points a binding at a source, or at none.
+func (h *Holder) read(b *binding, source wire.Source, now clock.Time) {
+	if source.Binding != 0 && source.Binding == b.in.Source {
+		h.grant(b, 1)
+		return
+	}
+	b.in.Seal(&h.coder)
+	b.in.Source, b.source, b.sealing = source.Binding, source, nil
+	h.connect(b, now)
+}
+
+func (h *Holder) connect(b *binding, now clock.Time) {
+	if b.in.Source == 0 {
+		return
+	}
+	s := b.owner.link
+	if b.source.Holder.Instance != 0 {
+		s = h.links.Open(b.source.Holder, now)
+	}
+	b.in.Subscribe(&h.coder, s, h.creditFor(b), b.role == wire.Copying)
+}
+
+// window is how many positions a binding's source may send ahead of its log.
+func (h *Holder) window(b *binding) int {
+	if b.role == wire.Copying {
+		return max(2*h.config.Window/h.copyBytes(), 2)
+	}
+	return max(h.config.Window/h.inBytes, 2)
+}
+
+func (h *Holder) creditFor(b *binding) int {
+	credit := b.log.Len() + h.window(b)
+	if b.role == wire.Rebuilding {
+		return min(credit, b.limit) // beyond it, a rebuild could be a second run of a step
+	}
+	return credit
+}
+
+func (h *Holder) grant(b *binding, step int) {
+	credit := h.creditFor(b)
+	if b.role == wire.Rebuilding && credit == b.limit {
+		step = 1
+	}
+	b.in.Grant(&h.coder, credit, step)
+}
+
+// accept returns the binding that takes a message, or nil if the message is to be thrown away.
+func (h *Holder) accept(s *link.Session, m *wire.Data, copying bool, now clock.Time) *binding {
+	b := h.byID[m.Reader]
+	if b == nil {
+		return nil
+	}
+	if copying != (b.role == wire.Copying) || !b.in.Accept(s, m) {
+		h.stats.Fenced += uint64(m.Count)
+		h.recordRead(audit.Fenced, b, s, m, 0, now)
+		return nil
+	}
+	return b
+}
+
+func (h *Holder) takeData(s *link.Session, m *wire.Data, inputs []byte, now clock.Time) error {
+	if len(inputs) != m.Count*h.inBytes {
+		return codec.ErrMalformed
+	}
+	b := h.accept(s, m, false, now)
+	if b == nil {
+		return nil
+	}
+	if b.inputs.Len() == 0 {
+		b.inputBase = m.From
+	}
+	b.inputs.Append(inputs, m.Count)
+	b.inSums = appendSums(b.inSums, inputs, h.inBytes)
+	h.recordRead(audit.Accepted, b, s, m, b.inSums[len(b.inSums)-1], now)
+	h.finishSeal(b)
+	h.schedule(b, now)
+	return nil
+}
+
+func appendSums(sums []uint32, records []byte, size int) []uint32 {
+	sum := sums[len(sums)-1]
+	for ; len(records) > 0; records = records[size:] {
+		sum = flow.Extend(sum, records[:size])
+		sums = append(sums, sum)
+	}
+	return sums
+}
+
+func (h *Holder) seal(b *binding, m *wire.Seal) {
+	b.sealing = m
+	h.finishSeal(b)
+}
+
+func (h *Holder) finishSeal(b *binding) {
+	m := b.sealing
+	if m == nil || b.in.Source == m.Source && b.in.Cursor < m.At {
+		return
+	}
+	b.sealing = nil
+	b.in.Seal(&h.coder)
+	consumed := wire.Mark{Length: b.in.Cursor, Sum: b.inSums[b.in.Cursor]}
+	h.coder.Send(b.owner.link, &wire.Sealed{Pair: m.Pair, Consumed: consumed, Resume: b.resume})
+}
+
+// loseLink ends the subscriptions on a session. checkLinks makes a reader's again.
+func (h *Holder) loseLink(s *link.Session, why link.Reason) {
+	onLink := func(f *feed) bool { return f.Link == s }
+	h.early = slices.DeleteFunc(h.early, onLink)
+	for _, b := range h.bindings {
+		b.removeFeeds(onLink)
+		if b.in.Link == s {
+			b.in.Link = nil
+			if why == link.Refused {
+				h.coder.Send(b.owner.link, &wire.Complaint{Pair: b.in.Pair})
+			}
+		}
+	}
+}
+
+// checkLinks tells owners about links to other stages over which nothing gets through.
+func (h *Holder) checkLinks(now clock.Time) {
+	for _, b := range h.bindings {
+		complain := func(s *link.Session, pair wire.Pair) {
+			if s != b.owner.link && s.Stalled(now) && b.owner.link.Silence(now) < time.Second {
+				h.coder.Send(b.owner.link, &wire.Complaint{Pair: pair})
+			}
+		}
+		if b.in.Link == nil {
+			h.connect(b, now)
+		} else {
+			complain(b.in.Link, b.in.Pair)
+		}
+		for _, f := range b.feeds {
+			complain(f.Link, f.Pair())
+		}
+	}
+}

@@ -1,0 +1,325 @@
+package owner
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"fernhollow.example/baton/internal/audit"
+	"fernhollow.example/baton/internal/blocks"
+	"fernhollow.example/baton/internal/clock"
+	"fernhollow.example/baton/internal/codec"
+	"fernhollow.example/baton/internal/flow"
+	"fernhollow.example/baton/internal/link"
+	"fernhollow.example/baton/internal/placement"
+	"fernhollow.example/baton/internal/wire"
+	"fernhollow.example/baton/model"
+)
+
+// progressLimit leaves a round of tending to spare within the promised 30 s.
+const progressLimit = 29500 * time.Millisecond
+
+// maxHistoryBytes bounds what all generations' histories may grow to.
+const maxHistoryBytes = 2 << 30
+
+// Ways in which an accepted generation ends without completing.
+var (
+	ErrStalled   = errors.New("the generation made no progress for 30 s")
+	ErrDiverged  = errors.New("a rebuilt stage did not reproduce the output of the one that it replaced")
+	ErrModel     = errors.New("the model failed on several stages")
+	ErrCancelled = errors.New("the generation was cancelled")
+)
+
+// Request is a generation to run. The caller has checked it against the model's spec.
+type Request struct {
+	// Prompt is not empty. Seen are output tokens of an earlier generation, fewer than MaxTokens.
+	Prompt, Seen    []model.Token
+	MaxTokens       int
+	Sampling        model.Sampling
+	IgnoreEndOfText bool
+	Tag             wire.Tag
+	// Earlier says where state may still be held. It may be zero.
+	Earlier Whereabouts
+}
+
+// Whereabouts is where a generation's state is: its id, and the low bits of each holder's instance.
+type Whereabouts struct {
+	Generation uint64
+	Holders    []uint32
+}
+
+// Move is a stage of a generation changing its holder.
+type Move struct {
+	Stage    int
+	From, To link.Identity
+	Reason   string
+	// Position is the new holder's resume point.
+	Position int
+}
+
+// Sink takes a generation's news. Its methods must not block or call the owner.
+type Sink interface {
+	// Routed gives a new route: the first, or one after a Move or a restart of the owner.
+	Routed(where Whereabouts, route []link.Identity)
+	Moved(move Move)
+	Token(token model.Token, now clock.Time)
+	// End is the last call. err is nil on completion.
+	End(err error, endOfText bool)
+}
+
+// Generation is one accepted request.
+type Generation struct {
+	id    uint64 // 0 while it has no route
+	index int    // in Owner.generations; -1 once it has ended
+	sink  Sink
+
+	history    blocks.Array // the log that stage 0 reads
+	in         flow.Inlet   // from the last stage
+	inSum      uint32
+	slots      []slot
+	progressAt clock.Time
+	known      int // the history's length when the route was made
+	positions  int // the history's length when it is complete
+
+	home, backup *placement.Replica
+	restUntil    clock.Time // no optional copy starts before then
+	failures     int
+
+	prompt          int
+	sampling        model.Sampling
+	ignoreEndOfText bool
+	tag             wire.Tag
+	earlier         Whereabouts
+}
+
+// Sink returns the sink that the generation was started with.
+func (g *Generation) Sink() Sink { return g.sink }
+
+// Admits returns the refusal that a small request would get now, or nil.
+func (o *Owner) Admits(now clock.Time) error {
+	_, err := o.plan(2, now)
+	return err
+}
+
+func (o *Owner) plan(positions int, now clock.Time) (*placement.Replica, error) {
+	switch {
+	case !o.links.Leased(now):
+		return nil, fmt.Errorf("%w: this gateway cannot reach the directory", placement.ErrNoLiveStage)
+	case len(o.generations) > o.config.MaxGenerations-1:
+		return nil, fmt.Errorf("%w: this gateway runs its limit of %d generations", placement.ErrOverloaded, o.config.MaxGenerations)
+	case (o.positions+positions)*model.TokenBytes > maxHistoryBytes:
+		return nil, fmt.Errorf("%w: this gateway holds its limit of tokens", placement.ErrOverloaded)
+	}
+	return o.pickRoute(positions)
+}
+
+func (o *Owner) pickRoute(positions int) (*placement.Replica, error) {
+	return o.fleet.Route(o.route, func(stage int) int64 { return wire.Reservation(o.config.Spec, stage, positions) })
+}
+
+// Generate accepts a request or refuses it.
+func (o *Owner) Generate(request *Request, sink Sink, now clock.Time) (*Generation, error) {
+	positions := len(request.Prompt) + request.MaxTokens
+	home, err := o.plan(positions, now)
+	if errors.Is(err, placement.ErrOverloaded) {
+		o.stats.RefusedOverloaded++
+		return nil, err
+	} else if err != nil {
+		o.stats.RefusedNoStage++
+		return nil, err
+	}
+	g := &Generation{
+		index: len(o.generations), sink: sink, history: o.historyPool.NewArray(), progressAt: now, positions: positions,
+		slots: make([]slot, o.config.Spec.Stages), prompt: len(request.Prompt), sampling: request.Sampling,
+		ignoreEndOfText: request.IgnoreEndOfText, tag: request.Tag, earlier: request.Earlier,
+	}
+	for _, tokens := range [][]model.Token{request.Prompt, request.Seen} {
+		for _, token := range tokens {
+			g.append(token)
+		}
+	}
+	o.generations, o.positions = append(o.generations, g), o.positions+positions
+	o.stats.Accepted++
+	o.launch(g, home, now)
+	return g, nil
+}
+
+func (g *Generation) append(token model.Token) {
+	room, _ := g.history.Space(1)
+	binary.LittleEndian.PutUint32(room, token)
+	g.history.Commit(1)
+}
+
+// launch binds the route in o.route, except where an earlier generation's holder can be had.
+func (o *Owner) launch(g *Generation, home *placement.Replica, now clock.Time) {
+	g.id, g.known, g.inSum = o.newID(), g.history.Len(), 0
+	g.in = flow.Inlet{Pair: wire.Pair{Reader: g.id}}
+	o.byID[g.id] = g
+	o.record(audit.Event{Kind: audit.Began, Count: g.known, Value: uint64(len(g.slots))}, g, now)
+	for stage, instance := range g.earlier.Holders {
+		o.fleet.Column(stage, func(h *placement.Holder) {
+			if uint32(h.Instance) == instance && h.Fitness <= placement.Draining && h.HasRoom(o.reservation(g, stage)) {
+				o.route[stage], home = h, o.fleet.Replica(h)
+			}
+		})
+	}
+	g.setHome(home)
+	for stage, h := range o.route {
+		b := o.bind(g, stage, o.peerOf(h), wire.Current, now)
+		o.record(audit.Event{Kind: audit.Current, Stage: stage, Binding: b.id}, g, now)
+	}
+	o.readLastStage(g)
+	o.announceRoute(g)
+}
+
+func (g *Generation) setHome(home *placement.Replica) {
+	if g.home != nil {
+		g.home.Homed--
+	}
+	if g.home = home; home != nil {
+		home.Homed++
+	}
+}
+
+func (o *Owner) readLastStage(g *Generation) {
+	last := g.slots[len(g.slots)-1].current
+	g.in.Source = last.id
+	g.in.Subscribe(&o.coder, last.peer.link, g.positions, false)
+}
+
+func (o *Owner) announceRoute(g *Generation) {
+	route := make([]link.Identity, len(g.slots))
+	for stage, slot := range g.slots {
+		route[stage] = slot.current.peer.address.Identity
+	}
+	g.sink.Routed(g.whereabouts(), route)
+}
+
+func (g *Generation) whereabouts() Whereabouts {
+	where := Whereabouts{Generation: g.id, Holders: make([]uint32, len(g.slots))}
+	for stage, slot := range g.slots {
+		where.Holders[stage] = uint32(slot.current.peer.Instance)
+	}
+	return where
+}
+
+// takeTokens reads the last stage's log, where each position has the token that follows it.
+func (o *Owner) takeTokens(s *link.Session, m *wire.Data, tokens []byte, now clock.Time) error {
+	if len(tokens) != m.Count*model.TokenBytes {
+		return codec.ErrMalformed
+	}
+	g := o.byID[m.Reader]
+	if g == nil || m.Count == 0 {
+		return nil
+	}
+	accepted, kind := g.in.Accept(s, m), audit.Fenced
+	if accepted {
+		g.inSum, g.progressAt, kind = flow.Extend(g.inSum, tokens), now, audit.Accepted
+	}
+	if o.config.Audit != nil {
+		o.record(audit.Event{
+			Kind: kind, Stage: len(g.slots), Source: m.Source, From: m.From, Count: m.Count, Value: uint64(g.inSum),
+			Name: s.Peer().Name, Epoch: s.Peer().Epoch,
+		}, g, now)
+	}
+	if !accepted {
+		o.stats.Fenced += uint64(m.Count)
+		return nil
+	}
+	if g.in.Cursor == g.history.Len() {
+		o.emit(g, binary.LittleEndian.Uint32(tokens[len(tokens)-model.TokenBytes:]), now)
+	}
+	if g.id != 0 && g.slots[len(g.slots)-1].current.phase == yielded {
+		o.repair(g, now)
+	}
+	return nil
+}
+
+func (o *Owner) emit(g *Generation, token model.Token, now clock.Time) {
+	if !g.ignoreEndOfText && slices.Contains(o.config.Spec.EndOfText, token) {
+		o.end(g, nil, true, now)
+		return
+	}
+	if o.config.Audit != nil {
+		o.record(audit.Event{Kind: audit.Emitted, From: g.history.Len(), Value: uint64(token)}, g, now)
+	}
+	o.stats.Tokens++
+	g.append(token)
+	g.sink.Token(token, now)
+	if g.history.Len() == g.positions {
+		o.end(g, nil, false, now)
+	} else {
+		o.pump(g.slots[0].current)
+	}
+}
+
+// Cancel ends a generation with an error, unless it has ended.
+func (o *Owner) Cancel(g *Generation, err error, now clock.Time) {
+	if g.index >= 0 {
+		o.end(g, err, false, now)
+	}
+}
+
+func (o *Owner) end(g *Generation, err error, endOfText bool, now clock.Time) {
+	ending, counter := audit.Failed, &o.stats.Failed
+	if err == nil {
+		ending, counter = audit.Completed, &o.stats.Completed
+	} else if errors.Is(err, ErrCancelled) {
+		ending, counter = audit.Cancelled, &o.stats.Cancelled
+	}
+	*counter++
+	o.unroute(g, ending, now)
+	last := o.generations[len(o.generations)-1]
+	o.generations[g.index], last.index = last, g.index
+	o.generations = slices.Delete(o.generations, len(o.generations)-1, len(o.generations))
+	g.index, o.positions = -1, o.positions-g.positions
+	g.history.Free()
+	g.sink.End(err, endOfText)
+}
+
+// unroute ends a generation as the holders know it.
+func (o *Owner) unroute(g *Generation, ending audit.Ending, now clock.Time) {
+	if g.id == 0 {
+		return
+	}
+	o.record(audit.Event{Kind: audit.Ended, Value: uint64(ending)}, g, now)
+	g.earlier = g.whereabouts()
+	g.in.Seal(&o.coder)
+	for _, slot := range g.slots {
+		o.unbind(slot.spare, now)
+		o.unbind(slot.current, now)
+	}
+	clear(g.slots)
+	g.setHome(nil)
+	delete(o.byID, g.id)
+	g.id = 0
+}
+
+func (o *Owner) subscribe(b *binding, m *wire.Subscribe) {
+	b.feed = flow.NewFeed(b.peer.link, m)
+	o.pump(b)
+}
+
+func (o *Owner) credit(b *binding, m *wire.Credit) {
+	b.feed.Credit = max(b.feed.Credit, m.UpTo)
+	o.pump(b)
+}
+
+// pump sends a binding of the first stage what it lacks of the history.
+func (o *Owner) pump(b *binding) {
+	history := &b.generation.history
+	if b.feed.Link != nil && b.feed.Pump(&o.coder, history, history.Len()) && !b.congested {
+		b.congested, o.congested = true, append(o.congested, b)
+	}
+}
+
+func (o *Owner) retryCongested() {
+	waiting := len(o.congested)
+	for _, b := range o.congested[:waiting] {
+		b.congested = false
+		o.pump(b)
+	}
+	o.congested = slices.Delete(o.congested, 0, waiting)
+}

@@ -1,0 +1,261 @@
+package owner
+
+import (
+	"slices"
+	"time"
+
+	"fernhollow.example/baton/internal/clock"
+	"fernhollow.example/baton/internal/link"
+	"fernhollow.example/baton/internal/placement"
+	"fernhollow.example/baton/internal/wire"
+	"fernhollow.example/baton/model"
+)
+
+const (
+	reportsPerPermit = 4
+	maxPermit        = 2500 * time.Millisecond
+	// selfDoubt is how long an owner that hears nobody at all waits before it blames a holder.
+	selfDoubt = 1500 * time.Millisecond
+	// probation keeps new work off a holder that has just come back.
+	probation = time.Second
+	// A report is forgotten when it is this old, and the link is closed when it has been unused this long.
+	reportLife = time.Second
+	linkLife   = time.Minute
+)
+
+// peer is a holder, with this owner's link to it and the promises made over that link.
+type peer struct {
+	placement.Holder
+	address link.Peer
+	names   int // in the view
+
+	link        *link.Session
+	term        uint32
+	permitUntil clock.Time // the end of the longest permit given
+	bindings    []*binding
+	boundAt     clock.Time // when bindings last rose from zero, or fell to it
+	reportedAt  clock.Time
+	allowance   int // see placement.Fleet.Allowance
+	unready     int // copies that are catching up, to or from this holder
+
+	draining, gone bool
+	health
+}
+
+// health is what the owner holds against a peer.
+type health struct {
+	suspect bool
+	closed  bool // the session has ended
+	// verdict, if set, is why the holder gets no more permits, and loses its work when the last ends.
+	verdict      string
+	shunnedUntil clock.Time
+	shunnedFor   string
+	slowSince    clock.Time
+	blame        []accusation
+}
+
+func (p *peer) refit(now clock.Time) {
+	switch {
+	case p.gone:
+		p.Fitness = placement.Gone
+	case p.suspect || p.verdict != "":
+		p.Fitness = placement.Suspect
+	case p.draining:
+		p.Fitness = placement.Draining
+	case now < p.shunnedUntil:
+		p.Fitness = placement.Shunned
+	default:
+		p.Fitness = placement.Healthy
+	}
+}
+
+func (o *Owner) peerOf(h *placement.Holder) *peer {
+	if h == nil {
+		return nil
+	}
+	return o.peers[h.Instance]
+}
+
+// send queues an order, and dials the holder if need be.
+func (o *Owner) send(p *peer, m wire.Message, now clock.Time) {
+	if p.link == nil {
+		p.link = o.links.Dial(p.address, true, now)
+		p.link.User = p
+		p.link.Hold()
+		p.boundAt = now
+		if !slices.Contains(o.linked, p) {
+			o.linked = append(o.linked, p)
+		}
+	}
+	o.coder.Send(p.link, m)
+}
+
+// permitFor is as short as the link's recent round trips allow. A shorter one would fence a
+// frozen holder sooner, but healthy ones would run out of it and stall.
+func (o *Owner) permitFor(p *peer) time.Duration {
+	return max(o.config.Permit, min(o.config.Permit/2+4*p.link.PeakRoundTrip(), maxPermit))
+}
+
+func (o *Owner) takeReport(p *peer, m *wire.Report, now clock.Time) {
+	p.Report, p.reportedAt, p.draining = *m, now, p.draining || m.Draining
+	spec := &o.config.Spec
+	p.allowance = o.fleet.Allowance(&p.Holder, spec.InBytes(p.Stage), spec.StateBytes+spec.OutBytes(p.Stage)+model.TokenBytes)
+	o.judgeSpeed(p, now)
+	p.refit(now)
+	if p.verdict == "" && len(p.bindings) > 0 {
+		p.permitUntil = max(p.permitUntil, now+o.permitFor(p))
+		o.sendPermit(p, p.link.Translate(p.permitUntil), now)
+	}
+}
+
+func (o *Owner) sendPermit(p *peer, until, now clock.Time) {
+	o.send(p, &wire.Permit{Term: p.term, Until: until, ReportEvery: o.config.Permit / reportsPerPermit, CopyLag: p.allowance}, now)
+}
+
+// Closed implements link.Handler.
+func (o *Owner) Closed(s *link.Session, why link.Reason, now clock.Time) {
+	p, ok := s.User.(*peer)
+	if !ok {
+		return
+	}
+	// The dead session stays in p.link until the eviction, so that no order starts a new one.
+	p.gone, p.closed = p.gone || why == link.Exited || why == link.Refused, true
+	verdict := "its link ended"
+	if why == link.Exited || why == link.Left {
+		p.permitUntil, verdict = now, "it exited"
+	}
+	o.condemn(p, verdict, now)
+}
+
+// condemn stops a holder's permits.
+func (o *Owner) condemn(p *peer, verdict string, now clock.Time) {
+	if p.verdict == "" {
+		p.verdict = verdict
+	}
+	p.refit(now)
+	if now >= p.permitUntil {
+		o.evict(p, now)
+	} else {
+		o.prepareSpares(p, now)
+	}
+}
+
+// evict takes all work back from a holder whose permit is over.
+func (o *Owner) evict(p *peer, now clock.Time) {
+	verdict, lost := p.verdict, slices.Clone(p.bindings)
+	if len(lost) > 0 {
+		o.stats.Evictions++
+		o.config.Logger.Warn("taking work back from a stage", "stage", p.address.Name, "because", verdict, "generations", p.Mine)
+	}
+	p.term++
+	p.verdict, p.suspect = "", true
+	if p.link != nil && (p.closed || p.gone) {
+		p.link.Close()
+		p.link, p.closed = nil, false
+	}
+	p.refit(now)
+	for _, b := range lost {
+		o.lose(b, verdict, now)
+	}
+	if !p.gone {
+		o.sendPermit(p, 0, now) // ends the old term, and its acknowledgement shows that the holder is back
+	}
+	for _, b := range lost {
+		o.repair(b.generation, now)
+	}
+}
+
+// prepareSpares starts rebuilding a holder's generations elsewhere while its permit runs out.
+func (o *Owner) prepareSpares(p *peer, now clock.Time) {
+	for _, b := range slices.Clone(p.bindings) {
+		o.tendStage(b.generation, b.stage, now)
+	}
+}
+
+func (o *Owner) watchPeers(now clock.Time) {
+	o.linked = slices.DeleteFunc(o.linked, func(p *peer) bool { return p.link == nil })
+	hearsAnyone := slices.ContainsFunc(o.linked, func(p *peer) bool {
+		return len(p.bindings) > 0 && p.link.Silence(now) < o.config.Permit/2
+	})
+	for _, p := range o.linked {
+		switch {
+		case p.link == nil:
+		case p.verdict != "":
+			if now >= p.permitUntil {
+				o.evict(p, now)
+			}
+		case len(p.bindings) == 0:
+			o.watchIdle(p, now)
+		case o.links.Leased(now): // without a lease, our own hellos and orders may be what is missing
+			o.watchBusy(p, hearsAnyone, now)
+		}
+		p.refit(now)
+	}
+}
+
+func (o *Owner) watchIdle(p *peer, now clock.Time) {
+	if now-p.reportedAt > reportLife {
+		p.Report = wire.Report{}
+	}
+	switch {
+	case p.suspect:
+		if p.link.Settled() && p.link.Silence(now) < reportLife {
+			p.suspect = false
+			p.shun(probation, "it was unreachable", now)
+		}
+	case now-p.boundAt > linkLife && now >= p.shunnedUntil:
+		p.link.Close()
+		p.link = nil
+	}
+}
+
+func (o *Owner) watchBusy(p *peer, hearsAnyone bool, now clock.Time) {
+	permit := o.permitFor(p)
+	silence := min(p.link.Silence(now), now-p.boundAt)
+	if !p.link.Greeted() {
+		permit = max(permit, o.handshakeTime())
+	}
+	stalled := p.link.Stalled(now)
+	if silence < permit*3/5 && !stalled {
+		p.suspect = false
+		return
+	}
+	if !p.suspect {
+		p.suspect = true
+		p.refit(now)
+		o.stats.Suspicions++
+		if hearsAnyone {
+			o.prepareSpares(p, now)
+		}
+	}
+	// Taking work back helps only if someone else can have it.
+	overdue := silence >= permit && (hearsAnyone || silence >= selfDoubt)
+	if (overdue || stalled) && o.hasAlternative(p) {
+		o.condemn(p, "it stopped answering", now)
+	}
+}
+
+// handshakeTime is how long a new link may take, judged by the links that the owner has.
+func (o *Owner) handshakeTime() time.Duration {
+	var total, count time.Duration
+	for _, p := range o.linked {
+		if p.link != nil && p.link.Greeted() {
+			total, count = total+o.permitFor(p), count+1
+		}
+	}
+	if count == 0 {
+		return selfDoubt
+	}
+	return total / count
+}
+
+func (o *Owner) hasAlternative(p *peer) bool {
+	found := false
+	o.fleet.Column(p.Stage, func(h *placement.Holder) { found = found || h != &p.Holder && h.Fitness <= placement.Draining })
+	return found
+}
+
+func (p *peer) shun(d time.Duration, reason string, now clock.Time) {
+	p.shunnedUntil, p.shunnedFor = max(p.shunnedUntil, now+d), reason
+	p.refit(now)
+}

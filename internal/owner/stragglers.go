@@ -1,0 +1,108 @@
+package owner
+
+import (
+	"slices"
+	"time"
+
+	"fernhollow.example/baton/internal/clock"
+	"fernhollow.example/baton/internal/placement"
+	"fernhollow.example/baton/internal/wire"
+)
+
+// This file finds holders that answer heartbeats and still hold streams up.
+
+const (
+	// A holder is slow if its lag stays above slowFactor times its peers' median, plus slowMargin, for slowTime.
+	slowFactor = 3
+	slowMargin = 15 * time.Millisecond
+	slowTime   = 600 * time.Millisecond
+	slowShun   = 20 * time.Second
+	// A call of the model is stuck after stuckTime plus stuckFactor times the peers' median lag.
+	stuckTime   = time.Second
+	stuckFactor = 10
+	// blameLife is how long a complaint counts against both ends of its link.
+	blameLife = 10 * time.Second
+)
+
+// judgeSpeed compares a holder with its peers, so that nobody is blamed when everyone is slow.
+func (o *Owner) judgeSpeed(p *peer, now clock.Time) {
+	if p.Report.Lag <= slowMargin && p.Report.Running <= stuckTime {
+		p.slowSince = 0
+		return
+	}
+	var lags []time.Duration
+	healthy, shunned := 0, 0
+	o.fleet.Column(p.Stage, func(h *placement.Holder) {
+		switch {
+		case h == &p.Holder:
+		case h.Fitness == placement.Shunned:
+			shunned++
+		case h.Fitness == placement.Healthy:
+			if healthy++; h.Report.Memory > 0 {
+				lags = append(lags, max(h.Report.Lag, h.Report.Running))
+			}
+		}
+	})
+	var usual time.Duration
+	if slices.Sort(lags); len(lags) > 0 {
+		usual = lags[len(lags)/2]
+	}
+	switch {
+	case p.Report.Running > stuckTime+stuckFactor*usual && o.hasAlternative(p):
+		p.shun(slowShun, "its model is stuck", now)
+		o.condemn(p, p.shunnedFor, now) // it could not even hand back the batch that it is in
+	case p.Report.Lag <= slowMargin+slowFactor*usual:
+		p.slowSince = 0
+	case p.slowSince == 0:
+		p.slowSince = now
+	case now-p.slowSince >= slowTime && healthy > 3*shunned: // so that no chain of evictions empties a stage
+		if p.Fitness == placement.Healthy {
+			o.config.Logger.Warn("moving work off a slow stage", "stage", p.address.Name, "lag", p.Report.Lag, "peers_lag", usual)
+		}
+		p.shun(slowShun, "it is slow", now)
+	}
+}
+
+type accusation struct {
+	other *peer
+	at    clock.Time
+}
+
+// accuse notes a dead link to another holder, and returns how many holders the peer has such links to.
+func (p *peer) accuse(other *peer, now clock.Time) int {
+	p.blame = slices.DeleteFunc(p.blame, func(a accusation) bool { return a.other == other || now-a.at > blameLife })
+	p.blame = append(p.blame, accusation{other, now})
+	return len(p.blame)
+}
+
+// takeComplaint replaces one end of a link over which nothing gets through: the end that more
+// holders have failed to reach, or else the reader. So if complaints repeat, the other end goes.
+func (o *Owner) takeComplaint(reader, source *binding, now clock.Time) {
+	if reader == nil || source == nil || reader.source != source.id {
+		return
+	}
+	o.stats.Complaints++
+	g := reader.generation
+	if reader.peer.Fitness >= placement.Suspect || source.peer.Fitness >= placement.Suspect {
+		return // that end is about to be evicted
+	}
+	culprit, other := reader, source
+	readerBlame, sourceBlame := reader.peer.accuse(source.peer, now), source.peer.accuse(reader.peer, now)
+	if sourceBlame > readerBlame {
+		culprit, other = source, reader
+	}
+	if max(readerBlame, sourceBlame) > 1 && readerBlame != sourceBlame {
+		culprit.peer.shun(blameLife, "its peers cannot reach it", now)
+	}
+	switch {
+	case culprit.role != wire.Current:
+		g.slots[culprit.stage].avoid = culprit.peer
+		o.unbind(culprit, now)
+	case culprit == source && other.role == wire.Current:
+		culprit.cutOff, culprit.stranded = true, true
+	default:
+		culprit.cutOff = true
+	}
+	o.repair(g, now)
+	o.tend(g, now)
+}
