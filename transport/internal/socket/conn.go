@@ -40,6 +40,11 @@ func newConn(socket net.Conn) *conn {
 	if s, ok := socket.(syscall.Conn); ok {
 		c.raw, _ = s.SyscallConn() // fails only for a zero value
 	}
+	if local, ok := socket.(*net.UnixConn); ok {
+		// Unlike TCP's, its buffer does not grow by itself, and the default is less than one batch
+		// of activations. The kernel may grant less, and uses only what is in flight.
+		_ = local.SetWriteBuffer(transport.MaxFrame)
+	}
 	c.tryRead = c.readSocket
 	c.outbox.init(socket, c.raw)
 	return c
