@@ -1,72 +1,182 @@
-// Package member runs one member of the directory inside this process.
+// Package member runs one member of the directory inside this process: an etcd server, a relay
+// that batches renewals, and a reaper. It is apart from package etcd so that a program that only
+// uses a directory does not link the server.
+//
+// Raft is safe only if no member forgets what it has promised, so a member does not trust its own
+// disk. Before it starts etcd it asks the others how they stand, and [decide] picks a course.
 package member
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"errors"
+	"fmt"
 	"log/slog"
-	"net/url"
-	"strings"
+	"net"
+	"net/http"
+	"strconv"
+	"sync"
+	"sync/atomic"
 
-	"go.etcd.io/etcd/server/v3/embed"
-
-	"fernhollow.example/baton/directory/etcd"
+	"go.etcd.io/etcd/client/pkg/v3/transport"
+	"go.etcd.io/etcd/server/v3/etcdserver/api/rafthttp"
 )
+
+// maxMembers is the most that etcd recommends.
+const maxMembers = 7
 
 // Config describes one member.
 type Config struct {
-	Name, DataDir, ClientAddress, PeerAddress string
-	// Peers maps the name of every member, this one included, to its peer address.
-	Peers  map[string]string
+	Name string
+	// DataDir is created if missing. The member replaces its contents whenever it joins.
+	DataDir string
+	// ClientAddress and PeerAddress are where the member listens, each host:port.
+	ClientAddress, PeerAddress string
+	// Peers maps the name of every member, this one included, to the peer address by which the
+	// others reach it. It must be the same on all members. If empty, this member is the only one.
+	Peers map[string]string
+	// TLS, if set, guards both ports and must ask for client certificates. All members must have
+	// the same certificate, or ones whose chains end in the same authority and share a DNS name.
 	TLS    *tls.Config
 	Logger *slog.Logger
 }
 
 // Member is a running member.
 type Member struct {
-	etcd *embed.Etcd
-	dir  *etcd.Directory
+	cfg     Config
+	log     *slog.Logger
+	disk    *disk
+	peerTLS transport.TLSInfo
+	peers   *http.Client
+	clients net.Listener
+	server  atomic.Pointer[server] // nil while etcd is not running
+
+	stop context.CancelFunc
+	done chan struct{}
+	err  error // set before done is closed
 }
 
-// Start returns once the member listens. It does not wait for a quorum.
-func Start(_ context.Context, cfg Config) (*Member, error) {
+// Start returns once the member listens, and ctx bounds only that. The member then finds the
+// others by itself, and takes clients once it is a voter.
+func Start(ctx context.Context, cfg Config) (_ *Member, err error) {
+	if len(cfg.Peers) == 0 {
+		cfg.Peers = map[string]string{cfg.Name: cfg.PeerAddress}
+	}
+	if err := cfg.check(); err != nil {
+		return nil, err
+	}
+	m := &Member{cfg: cfg, log: cmp.Or(cfg.Logger, slog.Default()), peers: newPeerClient(cfg.TLS), done: make(chan struct{})}
+	var opened []func() error
+	closeAll := func() (err error) {
+		for _, closeOne := range opened {
+			if closeErr := closeOne(); !errors.Is(closeErr, net.ErrClosed) {
+				err = errors.Join(err, closeErr)
+			}
+		}
+		return err
+	}
+	defer func() {
+		if err != nil {
+			err = errors.Join(err, closeAll())
+		}
+	}()
+
+	if m.clients, err = new(net.ListenConfig).Listen(ctx, "tcp", cfg.ClientAddress); err != nil {
+		return nil, fmt.Errorf("the directory's client port: %w", err)
+	}
+	opened = append(opened, m.clients.Close)
+	peerListener, err := transport.NewTimeoutListener(cfg.PeerAddress, "http", nil, rafthttp.ConnReadTimeout, rafthttp.ConnWriteTimeout)
+	if err != nil {
+		return nil, fmt.Errorf("the directory's peer port: %w", err)
+	}
+	peerServer := m.newPeerServer()
+	opened = append(opened, peerListener.Close, peerServer.Close)
+	if m.disk, err = openDisk(cfg, m.log); err != nil {
+		return nil, err
+	}
+	opened = append(opened, m.disk.close)
 	if cfg.TLS != nil {
-		return nil, errors.New("TLS is not supported yet")
+		if m.peerTLS, err = writePeerTLS(cfg.TLS, m.disk.path(tlsFolder)); err != nil {
+			return nil, err
+		}
+		peerListener = tls.NewListener(peerListener, cfg.TLS)
 	}
-	c := embed.NewConfig()
-	c.Name, c.Dir, c.TickMs, c.ElectionMs, c.LogLevel = cfg.Name, cfg.DataDir, 30, 300, "error"
-	c.ListenClientUrls = []url.URL{{Scheme: "http", Host: cfg.ClientAddress}}
-	c.AdvertiseClientUrls = c.ListenClientUrls
-	c.ListenPeerUrls = []url.URL{{Scheme: "http", Host: cfg.PeerAddress}}
-	c.AdvertisePeerUrls = []url.URL{{Scheme: "http", Host: cfg.Peers[cfg.Name]}}
-	var peers []string
-	for name, address := range cfg.Peers {
-		peers = append(peers, name+"=http://"+address)
-	}
-	c.InitialCluster = strings.Join(peers, ",")
-	dir, err := etcd.Open(etcd.Config{Endpoints: []string{cfg.ClientAddress}, Logger: cfg.Logger})
-	if err != nil {
-		return nil, err
-	}
-	e, err := embed.StartEtcd(c)
-	if err != nil {
-		return nil, err
-	}
-	go dir.RunReaper(context.Background())
-	return &Member{e, dir}, nil
+
+	running, stop := context.WithCancel(context.WithoutCancel(ctx))
+	m.stop = stop
+	go func() {
+		var ports sync.WaitGroup
+		ports.Go(m.acceptClients)
+		ports.Go(func() { _ = peerServer.Serve(peerListener) }) // it fails only when closed
+		m.err = errors.Join(m.supervise(running), closeAll())
+		ports.Wait()
+		m.peers.CloseIdleConnections()
+		close(m.done)
+	}()
+	return m, nil
 }
 
-// Wait returns when the member has stopped: nil after Close.
+// Wait returns when the member has stopped: nil after Close, or else why it could not go on.
 func (m *Member) Wait() error {
-	<-m.etcd.Server.StopNotify()
+	<-m.done
+	return m.err
+}
+
+// Close hands over leadership, if the member has it, and stops the member.
+func (m *Member) Close() error {
+	m.stop()
+	return m.Wait()
+}
+
+func (c Config) check() error {
+	switch _, listed := c.Peers[c.Name]; {
+	case c.Name == "":
+		return errors.New("the directory member has no name")
+	case c.DataDir == "":
+		return errors.New("the directory member has no data folder")
+	case !listed:
+		return fmt.Errorf("the list of peers must include this member, %q", c.Name)
+	case len(c.Peers) > maxMembers:
+		return fmt.Errorf("the directory has %d members, and the limit is %d", len(c.Peers), maxMembers)
+	case c.TLS != nil && (len(c.TLS.Certificates) == 0 || c.TLS.ClientAuth < tls.RequireAnyClientCert):
+		return errors.New("the directory's TLS settings need a certificate, and must require one of clients")
+	}
+	names := map[string]string{}
+	for name, address := range c.Peers {
+		host, port, err := net.SplitHostPort(address)
+		if number, _ := strconv.ParseUint(port, 10, 32); err != nil || host == "" || number == 0 || number > 65535 {
+			return fmt.Errorf("the peer address of %s, %q, is not of the form host:port", name, address)
+		}
+		if other, taken := names[address]; taken {
+			return fmt.Errorf("%s and %s have the same peer address, %s", name, other, address)
+		}
+		names[address] = name
+	}
 	return nil
 }
 
-// Close hands over leadership and stops the member.
-func (m *Member) Close() error {
-	err := m.dir.Close()
-	m.etcd.Server.Stop()
-	m.etcd.Close()
-	return err
+func (c Config) url(address string) string {
+	if c.TLS != nil {
+		return "https://" + address
+	}
+	return "http://" + address
+}
+
+// peerURLs returns every member's, by name.
+func (c Config) peerURLs() map[string]string {
+	urls := map[string]string{}
+	for name, address := range c.Peers {
+		urls[name] = c.url(address)
+	}
+	return urls
+}
+
+// clientAddress is where clients can reach this member.
+func (m *Member) clientAddress() string {
+	host, port, _ := net.SplitHostPort(m.clients.Addr().String())
+	if net.ParseIP(host).IsUnspecified() {
+		host, _, _ = net.SplitHostPort(m.cfg.Peers[m.cfg.Name])
+	}
+	return net.JoinHostPort(host, port)
 }

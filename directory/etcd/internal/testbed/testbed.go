@@ -1,0 +1,209 @@
+// Package testbed runs directory members as processes on loopback, for fault tests and benchmarks.
+// The members are copies of the calling program, which must call [RunIfMember] first of all.
+package testbed
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"math/rand/v2"
+	"net"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"sync/atomic"
+	"syscall"
+	"time"
+
+	"fernhollow.example/baton/directory/etcd"
+	"fernhollow.example/baton/directory/etcd/member"
+)
+
+const configVariable = "BATON_TESTBED_MEMBER"
+
+// RunIfMember runs a member and exits, if this process was started as one.
+func RunIfMember() {
+	text := os.Getenv(configVariable)
+	if text == "" {
+		return
+	}
+	if err := runMember(text); err != nil {
+		fmt.Fprintln(os.Stderr, err)
+		os.Exit(1)
+	}
+	os.Exit(0)
+}
+
+// settings are the parts of [member.Config] that can be sent to a process.
+type settings struct {
+	Name, DataDir, ClientAddress, PeerAddress string
+	Peers                                     map[string]string
+}
+
+func runMember(text string) error {
+	var s settings
+	if err := json.Unmarshal([]byte(text), &s); err != nil {
+		return err
+	}
+	running, err := member.Start(context.Background(), member.Config{
+		Name: s.Name, DataDir: s.DataDir, ClientAddress: s.ClientAddress, PeerAddress: s.PeerAddress, Peers: s.Peers,
+		Logger: slog.New(slog.NewTextHandler(os.Stderr, nil)).With("member", s.Name),
+	})
+	if err != nil {
+		return err
+	}
+	go func() {
+		_, _ = io.Copy(io.Discard, os.Stdin) // until the parent closes it, or dies
+		_ = running.Close()                  // Wait reports the error
+	}()
+	return running.Wait()
+}
+
+// Cluster is a directory's members.
+type Cluster []*Member
+
+// Member is one member, running or not.
+type Member struct {
+	settings
+	log     io.Writer
+	process *exec.Cmd
+	stdin   io.Closer
+}
+
+// New lays out a cluster under a folder, and starts nothing.
+func New(size int, folder string, log io.Writer) (Cluster, error) {
+	var cluster Cluster
+	peers := map[string]string{}
+	for i := range size {
+		client, clientErr := FreeAddress()
+		peer, peerErr := FreeAddress()
+		if err := errors.Join(clientErr, peerErr); err != nil {
+			return nil, err
+		}
+		name := fmt.Sprint("directory/", i)
+		peers[name] = peer
+		cluster = append(cluster, &Member{settings: settings{name, filepath.Join(folder, name), client, peer, peers}, log: log})
+	}
+	return cluster, nil
+}
+
+// Ports come from below the range that the kernel gives to outgoing connections, one of which
+// could otherwise take a member's port while it is down.
+const firstPort, portCount = 10000, 10000
+
+var (
+	portOffset = rand.N(portCount)
+	portsTried atomic.Int64
+)
+
+// FreeAddress returns a loopback address that nothing listens on, and never the same one twice.
+func FreeAddress() (string, error) {
+	for tried := portsTried.Add(1); tried < portCount; tried = portsTried.Add(1) {
+		address := fmt.Sprint("127.0.0.1:", firstPort+(portOffset+int(tried))%portCount)
+		if listener, err := new(net.ListenConfig).Listen(context.Background(), "tcp", address); err == nil {
+			return address, listener.Close()
+		}
+	}
+	return "", errors.New("no port is free")
+}
+
+// Endpoints returns the members' client addresses.
+func (c Cluster) Endpoints() []string {
+	var addresses []string
+	for _, m := range c {
+		addresses = append(addresses, m.ClientAddress)
+	}
+	return addresses
+}
+
+// Start starts the members.
+func (c Cluster) Start() error {
+	var err error
+	for _, m := range c {
+		err = errors.Join(err, m.start())
+	}
+	return err
+}
+
+func (m *Member) start() error {
+	program, err := os.Executable()
+	if err != nil {
+		return err
+	}
+	config, err := json.Marshal(m.settings)
+	if err != nil {
+		return err
+	}
+	process := exec.CommandContext(context.Background(), program)
+	process.Env = append(os.Environ(), configVariable+"="+string(config))
+	process.Stderr = m.log
+	if m.stdin, err = process.StdinPipe(); err != nil {
+		return err
+	}
+	if err := process.Start(); err != nil {
+		return err
+	}
+	m.process = process
+	return nil
+}
+
+// Signal signals the members that are running.
+func (c Cluster) Signal(signal syscall.Signal) {
+	for _, m := range c {
+		if m.process != nil {
+			_ = m.process.Process.Signal(signal) // fails only if it has exited
+		}
+	}
+}
+
+// Kill ends the members at once, as a crash would.
+func (c Cluster) Kill() {
+	c.Signal(syscall.SIGKILL)
+	_ = c.Stop() // it reports the signal
+}
+
+// Stop has the members close, and returns how they exited.
+func (c Cluster) Stop() error {
+	var err error
+	for _, m := range c {
+		if m.process != nil {
+			err = errors.Join(err, m.stdin.Close(), m.process.Wait())
+			m.process = nil
+		}
+	}
+	return err
+}
+
+// PID returns the id of a running member's process.
+func (m *Member) PID() int { return m.process.Process.Pid }
+
+// AwaitServing waits until all of these members serve, and returns them with the leader first.
+func (c Cluster) AwaitServing(ctx context.Context) (_ Cluster, err error) {
+	dir, err := etcd.Open(etcd.Config{Endpoints: c.Endpoints()})
+	if err != nil {
+		return nil, err
+	}
+	defer func() { err = errors.Join(err, dir.Close()) }()
+	for ; ; time.Sleep(20 * time.Millisecond) {
+		statuses, err := dir.Members(ctx)
+		var leader, followers Cluster
+		for _, m := range c {
+			i := slices.IndexFunc(statuses, func(s etcd.MemberStatus) bool { return s.Name == m.Name && s.Serving })
+			if i >= 0 && statuses[i].Leader {
+				leader = append(leader, m)
+			} else if i >= 0 {
+				followers = append(followers, m)
+			}
+		}
+		if len(leader) == 1 && len(followers) == len(c)-1 {
+			return append(leader, followers...), nil
+		}
+		if ctx.Err() != nil {
+			return nil, errors.Join(fmt.Errorf("not all members serve: %+v", statuses), err)
+		}
+	}
+}

@@ -1,0 +1,112 @@
+package member
+
+import (
+	"context"
+	"errors"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"go.etcd.io/etcd/client/pkg/v3/types"
+	"go.etcd.io/etcd/server/v3/etcdserver/api/membership"
+)
+
+const (
+	// quorumTimeout outlasts a leader that has lost its followers and does not know it yet.
+	quorumTimeout = 2 * electionTimeout
+	// changeTimeout bounds a change of membership, which Raft may drop without a word.
+	changeTimeout = 3 * time.Second
+	// learnerTurn is how long a learner has to catch up before the next applicant may displace it.
+	learnerTurn = 10 * time.Second
+)
+
+// applicant is a member that wants to join.
+type applicant struct {
+	Name      string `json:"name"`
+	PeerURL   string `json:"peer_url"`
+	ClientURL string `json:"client_url"`
+}
+
+// admission is what a member needs to start with an empty disk. A founder's has no ID.
+type admission struct {
+	ID    uint64            `json:"id"`
+	Peers map[string]string `json:"peers"` // URLs by name
+}
+
+func (s *server) confirmQuorum(ctx context.Context, _ struct{}) (struct{}, error) {
+	ctx, cancel := context.WithTimeout(ctx, quorumTimeout)
+	defer cancel()
+	return struct{}{}, s.etcd.LinearizableReadNotify(ctx)
+}
+
+// caughtUp reports whether this member has applied all that was committed before the call.
+func (s *server) caughtUp(ctx context.Context) bool {
+	if s.etcd.Leader() == 0 {
+		return false
+	}
+	_, err := s.confirmQuorum(ctx, struct{}{})
+	return err == nil
+}
+
+// admit removes an applicant's former self, and adds it as a learner under a new id.
+// Learners take turns, since etcd refuses to start one if the membership changes meanwhile.
+func (s *server) admit(ctx context.Context, who applicant) (admission, error) {
+	peerURLs, err := types.NewURLs([]string{who.PeerURL})
+	if err != nil {
+		return admission{}, err
+	}
+	s.changing.Lock()
+	defer s.changing.Unlock()
+	ctx, cancel := context.WithTimeout(ctx, changeTimeout)
+	defer cancel()
+	for _, member := range s.etcd.Cluster().Members() {
+		former := member.Name == who.Name || slices.Contains(member.PeerURLs, who.PeerURL)
+		switch {
+		case former && member.ID == s.etcd.MemberID():
+			return admission{}, errors.New("the leader has the same name or address")
+		case !former && member.IsLearner && time.Since(s.lastAdmitted) < learnerTurn:
+			return admission{}, errors.New("another member is joining")
+		case former || member.IsLearner:
+			if _, err := s.etcd.RemoveMember(ctx, uint64(member.ID)); err != nil {
+				return admission{}, err
+			}
+		}
+	}
+	learner := membership.Member{
+		ID:             types.ID(rand.Uint64()),
+		RaftAttributes: membership.RaftAttributes{PeerURLs: peerURLs.StringSlice(), IsLearner: true},
+		Attributes:     membership.Attributes{Name: who.Name, ClientURLs: []string{who.ClientURL}},
+	}
+	members, err := s.etcd.AddMember(ctx, learner)
+	if err != nil {
+		return admission{}, err
+	}
+	s.lastAdmitted = time.Now()
+	admitted := admission{ID: uint64(learner.ID), Peers: map[string]string{}}
+	for _, member := range members {
+		admitted.Peers[member.Name] = member.PeerURLs[0]
+	}
+	return admitted, nil
+}
+
+func (s *server) promote(ctx context.Context, id uint64) (struct{}, error) {
+	s.changing.Lock()
+	defer s.changing.Unlock()
+	ctx, cancel := context.WithTimeout(ctx, changeTimeout)
+	defer cancel()
+	_, err := s.etcd.PromoteMember(ctx, id)
+	return struct{}{}, err
+}
+
+// learning reports whether this member has no vote yet, and the leader's name.
+func (s *server) learning() (leader string, learning bool) {
+	if member := s.etcd.Cluster().Member(s.etcd.Leader()); member != nil {
+		leader = member.Name
+	}
+	self := s.etcd.Cluster().Member(s.etcd.MemberID())
+	return leader, self == nil || self.IsLearner
+}
+
+func (s *server) voters() int {
+	return len(slices.DeleteFunc(s.etcd.Cluster().Members(), func(m *membership.Member) bool { return m.IsLearner }))
+}

@@ -1,0 +1,161 @@
+package member
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"io"
+	"net"
+	"time"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/server/v3/etcdserver/api/v3rpc"
+	"golang.org/x/net/netutil"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/keepalive"
+
+	"fernhollow.example/baton/directory/etcd"
+	"fernhollow.example/baton/directory/etcd/internal/relay"
+)
+
+const (
+	// maxClients bounds open connections. Further ones wait in the kernel's queue.
+	maxClients = 1 << 16
+	// greetingTimeout is how long a new connection has to say what it is.
+	greetingTimeout = 5 * time.Second
+)
+
+// serve opens a server to clients and starts its relay and its reaper.
+func (m *Member) serve(s *server) error {
+	dir, err := etcd.Open(etcd.Config{Endpoints: []string{m.clientAddress()}, TLS: m.cfg.TLS, Logger: m.log})
+	if err != nil {
+		return err
+	}
+	s.relay = relay.NewServer(s.commit)
+	s.grpc = &handOff{Listener: m.clients, conns: make(chan net.Conn), running: s.running}
+	rpc := v3rpc.Server(s.etcd, nil, offerRelay,
+		grpc.WaitForHandlers(true), // none may touch the store after it has closed
+		grpc.ConnectionTimeout(greetingTimeout),
+		grpc.KeepaliveEnforcementPolicy(keepalive.EnforcementPolicy{MinTime: 5 * time.Second}))
+	s.serving.Store(true)
+
+	s.workers.Go(func() { s.relay.Run(s.running) })
+	s.workers.Go(func() {
+		_ = rpc.Serve(s.grpc) // it returns when the clients are dismissed
+		rpc.Stop()
+	})
+	s.workers.Go(func() {
+		dir.RunReaper(s.running)
+		_ = dir.Close() // it holds no names
+	})
+	return nil
+}
+
+func offerRelay(ctx context.Context, request any, _ *grpc.UnaryServerInfo, next grpc.UnaryHandler) (any, error) {
+	if err := grpc.SetHeader(ctx, relay.Offer()); err != nil {
+		return nil, err
+	}
+	return next(ctx, request)
+}
+
+// commit applies a relay's batch. A proposal sent to a leader that has failed is lost without a
+// word, so it is sent again the moment that there is a new one.
+func (s *server) commit(ctx context.Context, request *pb.TxnRequest) (*pb.TxnResponse, error) {
+	for {
+		changed := s.etcd.LeaderChangedNotify()
+		term, cancel := context.WithCancel(ctx)
+		go func() {
+			select {
+			case <-changed:
+				cancel()
+			case <-term.Done():
+			}
+		}()
+		response, err := s.etcd.Txn(term, request)
+		again := err != nil && term.Err() != nil && ctx.Err() == nil
+		cancel()
+		if !again {
+			return response, err
+		}
+	}
+}
+
+// acceptClients runs until the client port is closed.
+func (m *Member) acceptClients() {
+	listener := netutil.LimitListener(m.clients, maxClients)
+	if m.cfg.TLS != nil {
+		config := m.cfg.TLS.Clone()
+		config.NextProtos = append(config.NextProtos, "h2") // gRPC insists
+		listener = tls.NewListener(listener, config)
+	}
+	for {
+		conn, err := listener.Accept()
+		if errors.Is(err, net.ErrClosed) {
+			return
+		} else if err != nil {
+			m.log.Error("the directory member cannot accept a client", "error", err)
+			time.Sleep(time.Second)
+			continue
+		}
+		go func() {
+			if server := m.server.Load(); server == nil || !server.serving.Load() || !server.take(conn) {
+				_ = conn.Close() // the client tries the next member
+			}
+		}()
+	}
+}
+
+// take gives a connection to the relay or to gRPC, by its first byte, and reports whether it did.
+func (s *server) take(conn net.Conn) bool {
+	first := make([]byte, 1)
+	if conn.SetDeadline(time.Now().Add(greetingTimeout)) != nil {
+		return false
+	}
+	if _, err := io.ReadFull(conn, first); err != nil {
+		return false
+	}
+	conn = &peeked{conn, first}
+	if first[0] == relay.Greeting[0] {
+		s.relay.Serve(s.running, conn)
+		return true
+	}
+	select {
+	case s.grpc.conns <- conn:
+		return true
+	case <-s.running.Done():
+		return false
+	}
+}
+
+// peeked is a connection with its first bytes put back.
+type peeked struct {
+	net.Conn
+	unread []byte
+}
+
+func (p *peeked) Read(into []byte) (int, error) {
+	if len(p.unread) == 0 {
+		return p.Conn.Read(into)
+	}
+	n := copy(into, p.unread)
+	p.unread = p.unread[n:]
+	return n, nil
+}
+
+// handOff is the listener that one server's gRPC sees. The real one outlives it.
+type handOff struct {
+	net.Listener
+	conns   chan net.Conn
+	running context.Context
+}
+
+func (h *handOff) Accept() (net.Conn, error) {
+	select {
+	case conn := <-h.conns:
+		return conn, nil
+	case <-h.running.Done():
+		return nil, net.ErrClosed
+	}
+}
+
+func (h *handOff) Close() error { return nil }

@@ -1,0 +1,206 @@
+package member
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io/fs"
+	"log/slog"
+	"maps"
+	"os"
+	"path/filepath"
+	"sync"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/client/pkg/v3/fileutil"
+	"go.etcd.io/etcd/server/v3/storage/datadir"
+	"go.etcd.io/etcd/server/v3/storage/wal"
+	"go.uber.org/zap"
+	"google.golang.org/protobuf/proto"
+)
+
+// What the data folder holds. The folders get removed, so their names must be ours alone.
+const (
+	lockFile    = "lock"
+	etcdFolder  = "baton-etcd"
+	tlsFolder   = "baton-tls"
+	voterFile   = "voter.json"     // a voterMark; without it, etcdFolder counts for nothing
+	witnessFile = "witnessed.json" // standing.Witnessed
+
+	folderVersion = 1
+)
+
+// voterMark says that etcdFolder belongs to a voter, and under which settings.
+type voterMark struct {
+	Version int               `json:"version"`
+	Name    string            `json:"name"`
+	Peers   map[string]string `json:"peers"`
+}
+
+// disk is the data folder. Only the supervisor changes it.
+type disk struct {
+	root string
+	mark voterMark // as it should be
+	lock *fileutil.LockedFile
+	log  *slog.Logger
+
+	mu   sync.Mutex
+	self standing // its map is replaced, never changed
+}
+
+func openDisk(cfg Config, log *slog.Logger) (*disk, error) {
+	d := &disk{root: cfg.DataDir, log: log, mark: voterMark{folderVersion, cfg.Name, cfg.peerURLs()}}
+	if err := os.MkdirAll(d.root, 0o700); err != nil {
+		return nil, fmt.Errorf("%w: %w", errDisk, err)
+	}
+	if mark, err := d.readMark(); err == nil && mark.Version != folderVersion {
+		return nil, fmt.Errorf("%w, %s, has version %d, and this program knows version %d", errDisk, d.root, mark.Version, folderVersion)
+	} else if err == nil && mark.Name != cfg.Name {
+		return nil, fmt.Errorf("%w, %s, belongs to the member %q", errDisk, d.root, mark.Name)
+	}
+	var err error
+	if d.lock, err = fileutil.TryLockFile(d.path(lockFile), os.O_CREATE|os.O_WRONLY, 0o600); errors.Is(err, fileutil.ErrLocked) {
+		return nil, fmt.Errorf("%w, %s, is in use by another process", errDisk, d.root)
+	} else if err != nil {
+		return nil, fmt.Errorf("%w: %w", errDisk, err)
+	}
+	d.inspect()
+	return d, nil
+}
+
+func (d *disk) path(name string) string { return filepath.Join(d.root, name) }
+
+func (d *disk) close() error { return errors.Join(os.RemoveAll(d.path(tlsFolder)), d.lock.Close()) }
+
+func (d *disk) standing() standing {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	return d.self
+}
+
+func (d *disk) setStanding(self standing) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	self.Name = d.mark.Name
+	d.self = self
+}
+
+// inspect reads the folder, while etcd is not running. A damaged one counts as empty.
+func (d *disk) inspect() {
+	self, err := d.read()
+	if err != nil {
+		d.log.Warn("the data folder cannot be used, so this member will start empty", "cause", err)
+		self = standing{}
+	}
+	d.setStanding(self)
+}
+
+func (d *disk) read() (standing, error) {
+	mark, err := d.readMark()
+	if errors.Is(err, fs.ErrNotExist) {
+		return standing{}, nil
+	} else if err != nil {
+		return standing{}, err
+	}
+	if !maps.Equal(mark.Peers, d.mark.Peers) {
+		return standing{}, fmt.Errorf("it was written when the peers were %v", mark.Peers)
+	}
+	if _, err := os.Stat(datadir.ToBackendFileName(d.path(etcdFolder))); err != nil {
+		return standing{}, err
+	}
+	self := standing{Voter: true}
+	if data, err := os.ReadFile(d.path(witnessFile)); err == nil {
+		_ = json.Unmarshal(data, &self.Witnessed) // a power cut may have emptied it
+	}
+	self.Cluster, self.Index, err = readLog(datadir.ToWALDir(d.path(etcdFolder)))
+	return self, err
+}
+
+func (d *disk) readMark() (mark voterMark, err error) {
+	data, err := os.ReadFile(d.path(voterFile))
+	if err != nil {
+		return mark, err
+	}
+	return mark, json.Unmarshal(data, &mark)
+}
+
+// readLog returns the cluster that a Raft log belongs to, and its last index.
+func readLog(folder string) (cluster, index uint64, err error) {
+	snapshots, err := wal.ValidSnapshotEntries(zap.NewNop(), folder)
+	if err != nil || len(snapshots) == 0 {
+		return 0, 0, errors.Join(errors.New("the log has no starting point"), err)
+	}
+	start := snapshots[len(snapshots)-1]
+	log, err := wal.OpenForRead(zap.NewNop(), folder, start)
+	if err != nil {
+		return 0, 0, err
+	}
+	header, _, entries, err := log.ReadAll()
+	_ = log.Close() // for a log opened to read, it closes the files and then always fails
+	var metadata pb.Metadata
+	if err := errors.Join(err, proto.Unmarshal(header, &metadata)); err != nil {
+		return 0, 0, err
+	}
+	return metadata.GetClusterID(), start.GetIndex() + uint64(len(entries)), nil
+}
+
+// wipe empties the folder. The mark goes first, so that a crash cannot leave half a voter.
+func (d *disk) wipe() error {
+	d.setStanding(standing{})
+	err := errors.Join(os.RemoveAll(d.path(voterFile)), flush(d.root))
+	if err == nil {
+		err = errors.Join(os.RemoveAll(d.path(witnessFile)), os.RemoveAll(d.path(etcdFolder)))
+	}
+	if err != nil {
+		return fmt.Errorf("%w: %w", errDisk, err)
+	}
+	return nil
+}
+
+func (d *disk) markVoter(cluster uint64) error {
+	if err := errors.Join(d.replace(voterFile, d.mark), flush(d.path(voterFile)), flush(d.root)); err != nil {
+		return fmt.Errorf("%w: %w", errDisk, err)
+	}
+	d.setStanding(standing{Cluster: cluster, Voter: true})
+	return nil
+}
+
+// witness remembers how far the others' logs have got. The file is not flushed: after a power cut
+// it may say less than was known, which only makes this member a weaker witness.
+func (d *disk) witness(others []standing) {
+	self := d.standing()
+	witnessed := map[string]uint64{}
+	maps.Copy(witnessed, self.Witnessed)
+	for _, other := range others {
+		if self.Voter && other.Voter && other.Cluster == self.Cluster {
+			witnessed[other.Name] = max(witnessed[other.Name], other.Index)
+		}
+	}
+	if maps.Equal(witnessed, self.Witnessed) {
+		return
+	}
+	self.Witnessed = witnessed
+	d.setStanding(self)
+	if err := d.replace(witnessFile, witnessed); err != nil {
+		d.log.Debug("cannot note the other members' progress", "error", err)
+	}
+}
+
+func (d *disk) replace(name string, value any) error {
+	data, err := json.Marshal(value)
+	if err != nil {
+		return err
+	}
+	if err := os.WriteFile(d.path(name+".new"), data, 0o600); err != nil {
+		return err
+	}
+	return os.Rename(d.path(name+".new"), d.path(name))
+}
+
+func flush(path string) error {
+	file, err := os.Open(path)
+	if err != nil {
+		return err
+	}
+	return errors.Join(file.Sync(), file.Close())
+}

@@ -1,0 +1,137 @@
+package member
+
+import (
+	"bytes"
+	"context"
+	"crypto/tls"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"net/http"
+	"sync"
+	"time"
+)
+
+// The calls that members make to each other, beside Raft's, on the peer port. Each is a PUT, which
+// no web page can send unasked, with JSON both ways.
+const (
+	standingPath = "/baton/v1/standing" // returns a standing
+	quorumPath   = "/baton/v1/quorum"   // succeeds if the member is in touch with a quorum
+	admitPath    = "/baton/v1/admit"    // takes an applicant, returns an admission
+	promotePath  = "/baton/v1/promote"  // takes a learner's id
+)
+
+const (
+	// surveyTimeout is how long a member has to answer before it counts as absent.
+	surveyTimeout = time.Second
+	callTimeout   = 5 * time.Second
+	maxCallBytes  = 64 << 10
+)
+
+func newPeerClient(config *tls.Config) *http.Client {
+	return &http.Client{Timeout: callTimeout, Transport: &http.Transport{TLSClientConfig: config}}
+}
+
+func (m *Member) newPeerServer() *http.Server {
+	mux := http.NewServeMux()
+	handle(mux, standingPath, func(context.Context, struct{}) (standing, error) { return m.standing(), nil })
+	handle(mux, quorumPath, whileRunning(m, (*server).confirmQuorum))
+	handle(mux, admitPath, whileRunning(m, (*server).admit))
+	handle(mux, promotePath, whileRunning(m, (*server).promote))
+	mux.HandleFunc("/", func(w http.ResponseWriter, r *http.Request) {
+		if server := m.server.Load(); server != nil {
+			server.raft.ServeHTTP(w, r)
+		} else {
+			http.Error(w, errNotRunning.Error(), http.StatusServiceUnavailable)
+		}
+	})
+	return &http.Server{
+		Handler: mux, ReadHeaderTimeout: callTimeout,
+		ErrorLog: slog.NewLogLogger(m.log.Handler(), slog.LevelDebug),
+	}
+}
+
+var errNotRunning = errors.New("the member is not running yet")
+
+func whileRunning[In, Out any](m *Member, method func(*server, context.Context, In) (Out, error)) func(context.Context, In) (Out, error) {
+	return func(ctx context.Context, in In) (out Out, err error) {
+		server := m.server.Load()
+		if server == nil {
+			return out, errNotRunning
+		}
+		return method(server, ctx, in)
+	}
+}
+
+func handle[In, Out any](mux *http.ServeMux, path string, answer func(context.Context, In) (Out, error)) {
+	mux.HandleFunc("PUT "+path, func(w http.ResponseWriter, r *http.Request) {
+		var in In
+		if err := json.NewDecoder(io.LimitReader(r.Body, maxCallBytes)).Decode(&in); err != nil {
+			http.Error(w, err.Error(), http.StatusBadRequest)
+			return
+		}
+		out, err := answer(r.Context(), in)
+		if err != nil {
+			http.Error(w, err.Error(), http.StatusServiceUnavailable)
+			return
+		}
+		_ = json.NewEncoder(w).Encode(out) // the caller asks again
+	})
+}
+
+// call makes one of the calls above to a named member.
+func (m *Member) call(ctx context.Context, name, path string, in, out any) error {
+	address, known := m.cfg.Peers[name]
+	if !known {
+		return fmt.Errorf("the member %q is not among this one's peers", name)
+	}
+	body, err := json.Marshal(in)
+	if err != nil {
+		return err
+	}
+	request, err := http.NewRequestWithContext(ctx, http.MethodPut, m.cfg.url(address)+path, bytes.NewReader(body))
+	if err != nil {
+		return err
+	}
+	response, err := m.peers.Do(request)
+	if err != nil {
+		return fmt.Errorf("%s: %w", name, err)
+	}
+	body, err = io.ReadAll(io.LimitReader(response.Body, maxCallBytes))
+	if err := errors.Join(err, response.Body.Close()); err != nil {
+		return fmt.Errorf("%s: %w", name, err)
+	}
+	if response.StatusCode != http.StatusOK {
+		return fmt.Errorf("%s: %q", name, bytes.TrimSpace(body))
+	}
+	return json.Unmarshal(body, out)
+}
+
+// survey returns the standings of the other members that answer, and why the rest did not.
+func (m *Member) survey(ctx context.Context) (others []standing, silence error) {
+	ctx, cancel := context.WithTimeout(ctx, surveyTimeout)
+	defer cancel()
+	var mu sync.Mutex
+	var asking sync.WaitGroup
+	for name := range m.cfg.Peers {
+		if name == m.cfg.Name {
+			continue
+		}
+		asking.Go(func() {
+			var other standing
+			err := m.call(ctx, name, standingPath, struct{}{}, &other)
+			if err == nil && other.Name != name {
+				err = fmt.Errorf("%s: the member at its address is %q", name, other.Name)
+			}
+			mu.Lock()
+			defer mu.Unlock()
+			if silence = errors.Join(silence, err); err == nil {
+				others = append(others, other)
+			}
+		})
+	}
+	asking.Wait()
+	return others, silence
+}

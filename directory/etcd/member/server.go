@@ -1,0 +1,128 @@
+package member
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"net/http"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"go.etcd.io/etcd/client/pkg/v3/types"
+	"go.etcd.io/etcd/server/v3/config"
+	"go.etcd.io/etcd/server/v3/etcdserver"
+	"go.etcd.io/etcd/server/v3/etcdserver/api/etcdhttp"
+	"go.etcd.io/etcd/server/v3/features"
+	"go.etcd.io/etcd/server/v3/storage/wal"
+
+	"fernhollow.example/baton/directory/etcd/internal/relay"
+)
+
+const (
+	// electionTimeout is short so that an election, of one to two of these, fits well inside a lease.
+	electionTimeout = 300 * time.Millisecond
+	electionTicks   = 10
+	// handOverTimeout bounds the wait for a successor, who may be stopping too.
+	handOverTimeout = 2 * electionTimeout
+	// logEntries is how much of the Raft log is kept in memory, and between two snapshots. Relays
+	// write some 70 entries a second however many holders there are, so this is about 15 seconds.
+	logEntries = 1000
+	// walSegmentBytes is an eighth of etcd's own, since a restart reads every segment.
+	walSegmentBytes = 8 << 20
+)
+
+var shrinkWAL = sync.OnceFunc(func() { wal.SegmentSizeBytes = walSegmentBytes })
+
+// server is one run of etcd. A member may go through several.
+type server struct {
+	etcd *etcdserver.EtcdServer
+	raft http.Handler
+
+	running context.Context // ends when clients must leave
+	dismiss context.CancelFunc
+	workers sync.WaitGroup
+
+	serving atomic.Bool // set after the next two
+	relay   *relay.Server
+	grpc    *handOff
+
+	changing     sync.Mutex // one change of membership at a time
+	lastAdmitted time.Time
+}
+
+// startServer starts etcd: as a learner, as a founder, or from the disk if the admission is empty.
+// It uses etcd's server without package embed, which would own the ports and take TLS only from files.
+func (m *Member) startServer(admitted admission) (*server, error) {
+	cfg, err := m.etcdConfig(admitted)
+	if err != nil {
+		return nil, err
+	}
+	shrinkWAL()
+	etcd, err := etcdserver.NewServer(cfg)
+	if err != nil && admitted.ID == 0 {
+		return nil, fmt.Errorf("%w: %w", errDisk, err)
+	} else if err != nil {
+		return nil, err
+	}
+	if admitted.ID != 0 && uint64(etcd.MemberID()) != admitted.ID {
+		etcd.PauseSending() // only a server that has started can be stopped, and this one must not vote
+		etcd.Start()
+		etcd.HardStop()
+		return nil, errors.New("a member that was behind gave this one its former id")
+	}
+	etcd.Start()
+	s := &server{etcd: etcd, raft: etcdhttp.NewPeerHandler(cfg.Logger, etcd)}
+	s.running, s.dismiss = context.WithCancel(context.Background())
+	return s, nil
+}
+
+func (m *Member) etcdConfig(admitted admission) (config.ServerConfig, error) {
+	initial, err := types.NewURLsMapFromStringMap(admitted.Peers, ",")
+	peerURLs, peerErr := types.NewURLs([]string{m.cfg.peerURLs()[m.cfg.Name]})
+	clientURLs, clientErr := types.NewURLs([]string{m.cfg.url(m.clientAddress())})
+	logger := newZapLogger(m.log)
+	return config.ServerConfig{
+		Name: m.cfg.Name, DataDir: m.disk.path(etcdFolder), Logger: logger,
+		PeerURLs: peerURLs, ClientURLs: clientURLs, PeerTLSInfo: m.peerTLS,
+		InitialPeerURLsMap:  initial,
+		NewCluster:          admitted.ID == 0,
+		InitialClusterToken: rand.Text(), // so that no two clusters have the same id
+
+		TickMs:                     uint(electionTimeout.Milliseconds() / electionTicks),
+		ElectionTicks:              electionTicks,
+		InitialElectionTickAdvance: true,
+		PreVote:                    true,
+		MaxLearners:                1,
+		// etcd's check would hold up a join until all members have been connected for 5 s.
+		StrictReconfigCheck: false,
+
+		SnapshotCount: logEntries, SnapshotCatchUpEntries: logEntries, MaxSnapFiles: 2, MaxWALFiles: 2,
+		BackendFreelistType: "hashmap",
+
+		// etcd's defaults.
+		MaxTxnOps: 128, MaxRequestBytes: 3 << 19, MaxConcurrentStreams: 1 << 16,
+		WarningApplyDuration: 100 * time.Millisecond, WarningUnaryRequestDuration: 300 * time.Millisecond,
+		AuthToken: "simple", BcryptCost: 10, TokenTTL: 300,
+		DowngradeCheckTime: 5 * time.Second, CompactHashCheckTime: time.Minute,
+		V2Deprecation:     config.V2DeprDefault,
+		ServerFeatureGate: features.NewDefaultServerFeatureGate(m.cfg.Name, logger),
+	}, errors.Join(err, peerErr, clientErr)
+}
+
+// stop hands over leadership, sends the clients away and stops etcd.
+func (s *server) stop() {
+	handedOver := make(chan struct{})
+	go func() {
+		_ = s.etcd.TryTransferLeadershipOnShutdown() // failing that, there is an election
+		close(handedOver)
+	}()
+	select {
+	case <-handedOver:
+	case <-time.After(handOverTimeout):
+	}
+	s.dismiss()
+	s.workers.Wait()
+	s.etcd.HardStop()
+}
