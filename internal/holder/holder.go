@@ -88,9 +88,16 @@ func New(config Config) *Holder {
 	return h
 }
 
-// Start gives the holder the links of a new instance. The last table must have been retired,
-// which drops every binding.
-func (h *Holder) Start(links *link.Table, _ clock.Time) { h.links = links }
+// Start gives the holder the links of a new instance.
+func (h *Holder) Start(links *link.Table) { h.links = links }
+
+// Stop drops everything, because the instance is over. Its table is thrown away unflushed.
+func (h *Holder) Stop(now clock.Time) {
+	for len(h.owners) > 0 {
+		h.loseOwner(h.owners[0], now)
+	}
+	h.early = nil
+}
 
 // Drain tells owners to move their generations elsewhere.
 func (h *Holder) Drain(now clock.Time) {

@@ -101,14 +101,14 @@ func New(config Config) *Owner {
 	}
 }
 
-// Stop parts every generation from its route, before the owner's table is retired.
+// Stop parts every generation from its route, because the instance is over. Its table is thrown
+// away unflushed, so holders keep their state for a while.
 func (o *Owner) Stop(now clock.Time) {
 	for _, g := range o.generations {
 		o.unroute(g, audit.Cancelled, now)
 	}
 	for _, p := range o.linked {
-		p.link.User, p.link = nil, nil
-		p.health = health{}
+		p.link, p.health, p.permitUntil = nil, health{}, 0
 		p.refit(now)
 	}
 	o.linked = nil
@@ -116,7 +116,10 @@ func (o *Owner) Stop(now clock.Time) {
 
 // Start gives the owner the links of a new instance. Generations that outlived the last one go on
 // as a client's resume would: under new ids, from the state that stages still hold.
-func (o *Owner) Start(links *link.Table, _ clock.Time) { o.links = links }
+func (o *Owner) Start(links *link.Table) { o.links = links }
+
+// Name is the name that the owner holds, if any.
+func (o *Owner) Name() string { return o.links.Identity().Name }
 
 // Live is the number of generations.
 func (o *Owner) Live() int { return len(o.generations) }

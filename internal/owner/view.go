@@ -82,7 +82,7 @@ func (o *Owner) arrange() {
 	for i, p := range o.view.listed {
 		holders[i] = &p.Holder
 	}
-	rank, _ := slices.BinarySearch(o.view.gateways, o.links.Identity().Name)
+	rank, _ := slices.BinarySearch(o.view.gateways, o.Name())
 	o.fleet.Set(holders, rank, max(len(o.view.gateways), rank+1))
 }
 

@@ -50,6 +50,13 @@ func Decode(record directory.Record) (Info, bool) {
 	return info, err == nil && (info.Role == Stage || info.Role == Gateway)
 }
 
+// MarkDraining returns a record's Meta with Draining set.
+func MarkDraining(meta []byte) []byte {
+	info, _ := Decode(directory.Record{Meta: meta})
+	info.Draining = true
+	return info.Encode()
+}
+
 // Fingerprint is equal for two specs only if their processes may share a route.
 func Fingerprint(spec model.Spec) string {
 	sum := sha256.Sum256(fmt.Appendf(nil, "%q %q %d %d %d %d %d %d %d", spec.Name, spec.Settings, spec.Stages,
@@ -62,8 +69,11 @@ func StageName(model string, replica, stage int) string {
 	return fmt.Sprintf("%s/r%d/s%d", model, replica, stage)
 }
 
+// GatewayPrefix starts the name of every gateway.
+const GatewayPrefix = "gateway/"
+
 // GatewayName returns a gateway's endpoint name, such as gateway/0.
-func GatewayName(index int) string { return "gateway/" + strconv.Itoa(index) }
+func GatewayName(index int) string { return GatewayPrefix + strconv.Itoa(index) }
 
 // Incoming returns the temporary name of the process that is taking over a name.
 // There is only one, so moves of a name take turns.

@@ -1,0 +1,177 @@
+package baton
+
+import (
+	"io"
+	"iter"
+	"slices"
+	"sync"
+	"time"
+
+	"fernhollow.example/baton/internal/clock"
+	"fernhollow.example/baton/internal/link"
+	"fernhollow.example/baton/internal/owner"
+)
+
+// Stream is the output of one generation. The generation never waits for its reader: tokens are
+// kept until they are taken. Close may be called from any goroutine, and the rest from one.
+type Stream struct {
+	gateway *Gateway
+	ready   chan struct{}
+	seen    int // output tokens from before a resume
+	taken   int
+	cursor  cursor
+
+	mu        sync.Mutex
+	tokens    []Token
+	err       error
+	endOfText bool
+	where     owner.Whereabouts
+	route     []link.Identity
+
+	// Guarded by the node's lock.
+	generation *owner.Generation
+	unwatch    func() bool
+	lastAt     clock.Time
+	story      story
+}
+
+func newStream(g *Gateway, request *Request, place cursor) *Stream {
+	return &Stream{
+		gateway: g, ready: make(chan struct{}, 1), seen: place.tokens, cursor: place,
+		tokens: make([]Token, 0, min(request.MaxTokens, 256)),
+		story:  story{id: place.id, began: time.Now(), promptTokens: len(request.Prompt)},
+	}
+}
+
+// ID returns the completion's id, which is the same after a resume.
+func (s *Stream) ID() string { return s.cursor.id.String() }
+
+// Created returns when the completion was first accepted, to the second.
+func (s *Stream) Created() time.Time { return s.cursor.id.created() }
+
+// Tokens yields each token as soon as it exists, and then the error if the generation fails.
+// Leaving the loop early cancels the generation.
+func (s *Stream) Tokens() iter.Seq2[Token, error] {
+	return func(yield func(Token, error) bool) {
+		for range s.ready {
+			tokens, err := s.Take()
+			for _, token := range tokens {
+				if !yield(token, nil) {
+					s.Close()
+					return
+				}
+			}
+			if err != nil {
+				if err != io.EOF { //nolint:errorlint // Take returns it bare
+					yield(0, err)
+				}
+				s.signal() // so that a second loop ends too
+				return
+			}
+		}
+	}
+}
+
+// Ready gets a value when Take has news.
+func (s *Stream) Ready() <-chan struct{} { return s.ready }
+
+// Take returns the tokens that are new since the last call, which the caller must not change.
+// With the last of them comes io.EOF, or the failure. It never blocks.
+func (s *Stream) Take() (tokens []Token, err error) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	tokens, s.taken = slices.Clip(s.tokens[s.taken:]), len(s.tokens)
+	return tokens, s.err
+}
+
+// HitEndOfText reports whether the model ended the generation before MaxTokens.
+func (s *Stream) HitEndOfText() bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.endOfText
+}
+
+// AppendCursor appends the cursor of a client that has the first n output tokens, those seen
+// before a resume included. n must not fall from call to call, or exceed what has been taken.
+func (s *Stream) AppendCursor(dst []byte, n int) []byte {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.cursor.advance(s.tokens[s.cursor.tokens-s.seen : n-s.seen])
+	return s.cursor.encode(dst, s.where)
+}
+
+// Route returns the names of the holders that run the generation, by stage.
+func (s *Stream) Route() []string {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	names := make([]string, len(s.route))
+	for stage, holder := range s.route {
+		names[stage] = holder.Name
+	}
+	return names
+}
+
+// Close cancels the generation, if it is still running.
+func (s *Stream) Close() {
+	s.mu.Lock()
+	ended := s.err != nil
+	s.mu.Unlock()
+	if !ended {
+		s.gateway.process.node.Do(func(now clock.Time) { s.gateway.owner.Cancel(s.generation, ErrCancelled, now) })
+	}
+}
+
+func (s *Stream) signal() {
+	select {
+	case s.ready <- struct{}{}:
+	default:
+	}
+}
+
+func (s *Stream) finish(err error, endOfText bool) {
+	if err == nil {
+		err = io.EOF
+	}
+	s.mu.Lock()
+	s.err, s.endOfText = err, endOfText
+	s.mu.Unlock()
+	s.signal()
+}
+
+// sink is a stream as its owner sees it.
+type sink Stream
+
+func (k *sink) Token(token Token, now clock.Time) {
+	if hook := k.gateway.config.OnToken; hook != nil {
+		hook(now-k.lastAt, len(k.tokens) == 0)
+		k.lastAt = now
+	}
+	k.mu.Lock()
+	k.tokens = append(k.tokens, token)
+	k.mu.Unlock()
+	(*Stream)(k).signal()
+}
+
+func (k *sink) Routed(where owner.Whereabouts, route []link.Identity) {
+	if k.story.route == nil {
+		k.story.route = route
+	}
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	k.where, k.route = where, route
+}
+
+func (k *sink) Moved(m owner.Move) {
+	move := k.story.add(m)
+	if hook := k.gateway.config.OnMove; hook != nil {
+		hook(move)
+	}
+}
+
+func (k *sink) End(err error, endOfText bool) {
+	k.unwatch()
+	if hook := k.gateway.config.OnEnd; hook != nil {
+		hook(k.trace().ended(err))
+	}
+	(*Stream)(k).finish(err, endOfText)
+}
