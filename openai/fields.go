@@ -1,0 +1,216 @@
+package openai
+
+import (
+	"bytes"
+	"encoding/json"
+	"errors"
+	"math"
+	"net/http"
+	"slices"
+	"strconv"
+	"strings"
+	"unicode/utf8"
+
+	"fernhollow.example/baton/model"
+)
+
+// unsupported lists the fields that would change the answer, each with the values that don't.
+// Null is always allowed. Fields that are not named anywhere are taken to be harmless.
+var unsupported = []struct {
+	name    string
+	neutral []string
+}{
+	{"n", []string{"1"}},
+	{"best_of", []string{"1"}},
+	{"echo", []string{"false"}},
+	{"suffix", []string{`""`}},
+	{"logprobs", []string{"false"}},
+	{"top_logprobs", []string{"0"}},
+	{"prompt_logprobs", nil},
+	{"logit_bias", []string{"{}"}},
+	{"frequency_penalty", []string{"0"}},
+	{"presence_penalty", []string{"0"}},
+	{"repetition_penalty", []string{"1"}},
+	{"length_penalty", []string{"1"}},
+	{"min_p", []string{"0"}},
+	{"typical_p", []string{"1"}},
+	{"use_beam_search", []string{"false"}},
+	{"tools", []string{"[]"}},
+	{"tool_choice", []string{`"none"`, `"auto"`}},
+	{"functions", []string{"[]"}},
+	{"function_call", []string{`"none"`, `"auto"`}},
+	{"response_format", []string{`{"type":"text"}`}},
+	{"modalities", []string{`["text"]`}},
+	{"audio", nil},
+	{"web_search_options", nil},
+	{"reasoning_effort", []string{`"none"`}},
+	{"verbosity", []string{`"medium"`}},
+	{"stop_token_ids", []string{"[]"}},
+	{"include_stop_str_in_output", []string{"false"}},
+	{"bad_words", []string{"[]"}},
+	{"allowed_token_ids", nil},
+	{"truncate_prompt_tokens", nil},
+	{"structured_outputs", nil},
+	{"guided_json", nil},
+	{"guided_regex", nil},
+	{"guided_choice", nil},
+	{"guided_grammar", nil},
+	{"chat_template", nil},
+	{"add_generation_prompt", []string{"true"}},
+	{"continue_final_message", []string{"false"}},
+}
+
+// fields hands out the members of a request's JSON object, and keeps the first complaint.
+type fields struct {
+	members map[string]json.RawMessage // those that have not been taken
+	known   []string
+	err     error
+}
+
+func newFields(body []byte) (*fields, error) {
+	malformed := func(format string, args ...any) error {
+		return newError(http.StatusBadRequest, "invalid_json", "the request body "+format, args...)
+	}
+	body = bytes.TrimPrefix(body, []byte("\ufeff"))
+	if !utf8.Valid(body) {
+		return nil, malformed("is not UTF-8") // encoding/json would change the prompt without a word
+	}
+	f := &fields{known: make([]string, 0, 64)}
+	err := json.Unmarshal(body, &f.members)
+	if syntax, ok := errors.AsType[*json.SyntaxError](err); ok {
+		return nil, malformed("is not valid JSON: %v, at byte %d", syntax, syntax.Offset)
+	}
+	if err != nil || f.members == nil {
+		return nil, malformed("must be a JSON object")
+	}
+	return f, nil
+}
+
+func (f *fields) fail(err error) {
+	if f.err == nil {
+		f.err = err
+	}
+}
+
+// take returns a member, or nil if it is absent or null.
+func (f *fields) take(name string) json.RawMessage {
+	f.known = append(f.known, name)
+	raw := f.members[name]
+	delete(f.members, name)
+	if string(raw) == "null" {
+		return nil
+	}
+	return raw
+}
+
+// decode reads a member into value, and reports whether it was there and of the right type.
+func (f *fields) decode(name, want string, value any) bool {
+	raw := f.take(name)
+	if raw == nil {
+		return false
+	}
+	if json.Unmarshal(raw, value) != nil {
+		f.fail(mustBe(name, want, raw))
+		return false
+	}
+	return true
+}
+
+func (f *fields) boolean(name string) (value bool) {
+	f.decode(name, "true or false", &value)
+	return value
+}
+
+func (f *fields) number(name string, absent, low, high float64) float64 {
+	value := absent
+	if f.decode(name, "a number", &value) && (value < low || value > high) {
+		f.fail(badField(name, "invalid_value", "must be from %v to %v, not %v", low, high, value))
+	}
+	return value
+}
+
+// integer returns 0 for a member that is absent. It takes 16.0 for 16, as some languages write it.
+func (f *fields) integer(name string, low int) int {
+	var value float64
+	if f.decode(name, "an integer", &value) && (value < float64(low) || value != math.Trunc(value)) {
+		f.fail(badField(name, "invalid_value", "must be an integer of at least %d, not %v", low, value))
+		return 0
+	}
+	return int(min(value, math.MaxInt32))
+}
+
+// finish refuses what is unsupported or misspelt, and returns the first complaint.
+func (f *fields) finish() error {
+	for _, field := range unsupported {
+		if raw := f.take(field.name); raw != nil && !slices.Contains(field.neutral, canonical(raw)) {
+			f.fail(badField(field.name, "unsupported_parameter", "is not supported; leave it out or send %s",
+				append(slices.Clip(field.neutral), "null")[0]))
+		}
+	}
+	if len(f.members) == 0 {
+		return f.err
+	}
+	// Ignoring maxTokens would silently change the answer.
+	squash := strings.NewReplacer("_", "", "-", "", " ", "")
+	meant := make(map[string]string, len(f.known))
+	for _, name := range f.known {
+		meant[squash.Replace(name)] = name
+	}
+	for name := range f.members {
+		if right, ok := meant[strings.ToLower(squash.Replace(name))]; ok {
+			return badField(right, "unknown_parameter", "is misspelt as %.40q", name)
+		}
+	}
+	return f.err
+}
+
+// canonical spells a short JSON value in one way, so that 1.0 equals 1.
+func canonical(raw json.RawMessage) string {
+	var value any
+	if len(raw) > 256 || json.Unmarshal(raw, &value) != nil {
+		return ""
+	}
+	text, _ := json.Marshal(value)
+	return string(text)
+}
+
+// mustBe complains of a value's type. It does not quote the value, which may be a prompt.
+func mustBe(name, want string, raw json.RawMessage) error {
+	got := "a number"
+	switch raw[0] {
+	case '"':
+		got = "a string"
+	case '{':
+		got = "this object"
+	case '[':
+		got = "this array"
+	case 't', 'f':
+		got = "a boolean"
+	case 'n':
+		got = "null"
+	}
+	return badField(name, "invalid_type", "must be %s, not %s", want, got)
+}
+
+// parseTokens reads valid JSON that should be an array of token ids. It uses no reflection,
+// and never allocates for more ids than a generation can have.
+func parseTokens(name string, raw json.RawMessage, spec model.Spec) ([]model.Token, error) {
+	if raw[0] != '[' {
+		return nil, mustBe(name, "an array of token ids", raw)
+	}
+	rest := bytes.TrimSpace(raw[1 : len(raw)-1])
+	tokens := make([]model.Token, 0, min(bytes.Count(rest, []byte(","))+1, spec.MaxPositions))
+	for len(rest) > 0 {
+		if len(tokens) == spec.MaxPositions {
+			return nil, badField(name, "context_length_exceeded", "has more tokens than the limit of %d positions", spec.MaxPositions)
+		}
+		var item []byte
+		item, rest, _ = bytes.Cut(rest, []byte(","))
+		id, err := strconv.ParseUint(string(bytes.TrimSpace(item)), 10, 32)
+		if err != nil || id >= uint64(spec.Vocabulary) {
+			return nil, badField(name, "invalid_value", "must hold token ids from 0 to %d, and item %d is not one", spec.Vocabulary-1, len(tokens))
+		}
+		tokens = append(tokens, model.Token(id))
+	}
+	return tokens, nil
+}

@@ -1,0 +1,135 @@
+package openai
+
+import (
+	"bytes"
+	"encoding/json"
+	"fmt"
+	"slices"
+	"strings"
+
+	"fernhollow.example/baton/model"
+)
+
+var roles = []string{"system", "developer", "user", "assistant", "tool", "function"}
+
+// readPrompt returns the tokens of a completion's prompt or a chat's messages.
+func readPrompt(f *fields, chat bool, spec model.Spec, tokenizer model.Tokenizer) []model.Token {
+	name, other, otherPath := "prompt", "messages", "/v1/chat/completions"
+	if chat {
+		name, other, otherPath = other, name, "/v1/completions"
+	}
+	raw := f.take(name)
+	if f.take(other) != nil {
+		f.fail(badField(other, "unsupported_parameter", "belongs to %s; this path takes %s", otherPath, name))
+	}
+	var tokens []model.Token
+	var err error
+	switch {
+	case f.err != nil:
+		return nil // spare the tokenizer
+	case raw == nil:
+		err = badField(name, "missing_required_parameter", "is required")
+	case chat:
+		tokens, err = parseChat(raw, tokenizer)
+	default:
+		tokens, err = parsePrompt(raw, spec, tokenizer)
+	}
+	switch {
+	case err != nil:
+		f.fail(err)
+	case len(tokens) == 0:
+		f.fail(badField(name, "invalid_value", "is empty"))
+	case len(tokens) >= spec.MaxPositions:
+		f.fail(badField(name, "context_length_exceeded", "has %d tokens, which leaves no room for a reply within the limit of %d positions",
+			len(tokens), spec.MaxPositions))
+	}
+	return tokens
+}
+
+func parsePrompt(raw json.RawMessage, spec model.Spec, tokenizer model.Tokenizer) ([]model.Token, error) {
+	// Some libraries wrap a lone prompt as a batch of one.
+	if raw[0] == '[' && bytes.ContainsAny(bytes.TrimSpace(raw[1:])[:1], `["`) {
+		var batch [2]json.RawMessage
+		if json.Unmarshal(raw, &batch) != nil || batch[1] != nil {
+			return nil, badField("prompt", "unsupported_parameter", "is a batch, which is not supported; send one request for each prompt")
+		}
+		raw = batch[0]
+	}
+	if raw[0] == '[' {
+		return parseTokens("prompt", raw, spec)
+	}
+	var text string
+	if json.Unmarshal(raw, &text) != nil {
+		return nil, mustBe("prompt", "a string or an array of token ids", raw)
+	}
+	return tokenizer.Encode(text), nil
+}
+
+func parseChat(raw json.RawMessage, tokenizer model.Tokenizer) ([]model.Token, error) {
+	if raw[0] != '[' {
+		return nil, mustBe("messages", "an array", raw)
+	}
+	var messages []model.Message
+	for items := arrayItems(raw); items.More(); {
+		message, err := parseMessage(fmt.Sprintf("messages[%d]", len(messages)), items)
+		if err != nil {
+			return nil, err
+		}
+		messages = append(messages, message)
+	}
+	if len(messages) == 0 {
+		return nil, nil
+	}
+	return tokenizer.EncodeChat(messages), nil
+}
+
+func parseMessage(name string, items *json.Decoder) (model.Message, error) {
+	var message struct {
+		Role         string
+		Content      json.RawMessage
+		ToolCalls    [1]json.RawMessage `json:"tool_calls"`
+		FunctionCall *struct{}          `json:"function_call"`
+	}
+	switch {
+	case items.Decode(&message) != nil:
+		return model.Message{}, badField(name, "invalid_type", "must be an object with a string role and a content")
+	case !slices.Contains(roles, message.Role):
+		return model.Message{}, badField(name+".role", "invalid_value", "must be one of %s, not %.40q", strings.Join(roles, ", "), message.Role)
+	case message.ToolCalls[0] != nil || message.FunctionCall != nil:
+		return model.Message{}, badField(name+".tool_calls", "unsupported_parameter", "and function_call are not supported")
+	case message.Content == nil:
+		return model.Message{}, badField(name+".content", "missing_required_parameter", "is required")
+	}
+	content, err := parseContent(name+".content", message.Content, message.Role == "assistant")
+	return model.Message{Role: message.Role, Content: content}, err
+}
+
+func parseContent(name string, raw json.RawMessage, nullable bool) (string, error) {
+	if raw[0] != '[' {
+		var text string
+		if json.Unmarshal(raw, &text) != nil || raw[0] == 'n' && !nullable {
+			return "", mustBe(name, "a string or an array of text parts", raw)
+		}
+		return text, nil
+	}
+	var text strings.Builder
+	for i, items := 0, arrayItems(raw); items.More(); i++ {
+		var part struct {
+			Type string
+			Text *string
+		}
+		if items.Decode(&part) != nil || part.Type != "text" || part.Text == nil {
+			return "", badField(fmt.Sprintf("%s[%d]", name, i), "unsupported_parameter",
+				`has type %.40q; only parts like {"type": "text", "text": "..."} are supported`, part.Type)
+		}
+		text.WriteString(*part.Text)
+	}
+	return text.String(), nil
+}
+
+// arrayItems walks a valid JSON array, so that a million bad items cost no more than the first.
+func arrayItems(raw json.RawMessage) *json.Decoder {
+	items := json.NewDecoder(bytes.NewReader(raw))
+	_, _ = items.Token() // the opening bracket
+	return items
+}

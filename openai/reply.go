@@ -1,0 +1,86 @@
+package openai
+
+import (
+	"fmt"
+	"strconv"
+	"time"
+
+	"fernhollow.example/baton/model"
+)
+
+// reply writes the JSON objects of one answer: the chunks of a stream, or the one whole object.
+// What they share is formatted once.
+type reply struct {
+	head            []byte // up to and including the bracket that opens the choices
+	open, close     string // around a choice's text
+	tokenIDs        bool
+	continuousUsage bool
+	promptTokens    int
+}
+
+func newReply(r *request, modelName, id string, created time.Time) reply {
+	p := reply{tokenIDs: r.tokenIDs, continuousUsage: r.continuousUsage || !r.stream, promptTokens: len(r.Prompt)}
+	prefix, object := "chatcmpl-", "chat.completion"
+	switch {
+	case !r.chat:
+		prefix, object = "cmpl-", "text_completion"
+		p.open, p.close = `{"index":0,"text":`, `,"logprobs":null`
+	case r.stream:
+		object = "chat.completion.chunk"
+		p.open, p.close = `{"index":0,"delta":{"content":`, `}`
+	default:
+		p.open, p.close = `{"index":0,"message":{"role":"assistant","content":`, `,"refusal":null},"logprobs":null`
+	}
+	p.head = fmt.Appendf(nil, `{"id":"%s%s","object":"%s","created":%d,"model":%s,"choices":[`,
+		prefix, id, object, created.Unix(), quote(modelName))
+	return p
+}
+
+// appendChoice appends an object with one choice. finish is "" until the end, and count is the
+// number of tokens so far.
+func (p *reply) appendChoice(dst, text []byte, tokens []model.Token, finish string, count int) []byte {
+	dst = append(append(dst, p.head...), p.open...)
+	dst = append(appendString(dst, text), p.close...)
+	return p.appendChoiceEnd(dst, tokens, finish, count)
+}
+
+// appendRole appends the chunk that opens a chat stream.
+func (p *reply) appendRole(dst []byte) []byte {
+	dst = append(append(dst, p.head...), `{"index":0,"delta":{"role":"assistant","content":""}`...)
+	return p.appendChoiceEnd(dst, nil, "", 0)
+}
+
+// appendChoiceEnd keeps token_ids just before finish_reason, where the Go client looks first.
+func (p *reply) appendChoiceEnd(dst []byte, tokens []model.Token, finish string, count int) []byte {
+	if p.tokenIDs {
+		dst = append(dst, `,"token_ids":[`...)
+		for i, token := range tokens {
+			if i > 0 {
+				dst = append(dst, ',')
+			}
+			dst = strconv.AppendUint(dst, uint64(token), 10)
+		}
+		dst = append(dst, ']')
+	}
+	if finish == "" {
+		dst = append(dst, `,"finish_reason":null}]`...)
+	} else {
+		dst = append(append(append(dst, `,"finish_reason":"`...), finish...), `"}]`...)
+	}
+	if p.continuousUsage {
+		dst = p.appendUsage(dst, count)
+	}
+	return append(dst, '}')
+}
+
+// appendUsageChunk appends the chunk with no choices that follows the finish reason.
+func (p *reply) appendUsageChunk(dst []byte, count int) []byte {
+	return append(p.appendUsage(append(append(dst, p.head...), ']'), count), '}')
+}
+
+func (p *reply) appendUsage(dst []byte, count int) []byte {
+	dst = strconv.AppendInt(append(dst, `,"usage":{"prompt_tokens":`...), int64(p.promptTokens), 10)
+	dst = strconv.AppendInt(append(dst, `,"completion_tokens":`...), int64(count), 10)
+	dst = strconv.AppendInt(append(dst, `,"total_tokens":`...), int64(p.promptTokens+count), 10)
+	return append(dst, '}')
+}

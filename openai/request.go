@@ -1,0 +1,133 @@
+package openai
+
+import (
+	"cmp"
+	"encoding/json"
+	"math"
+
+	"fernhollow.example/baton"
+	"fernhollow.example/baton/model"
+)
+
+const (
+	defaultCompletionTokens = 16
+	defaultChatTokens       = 4096
+	maxStops                = 16
+	maxStopBytes            = 256
+)
+
+// request is a completion or chat request that has been checked.
+type request struct {
+	baton.Request
+	chat, stream    bool
+	stops           [][]byte
+	tokenIDs        bool
+	usage           bool // a stream ends with a usage chunk
+	continuousUsage bool // and every chunk has the usage so far
+}
+
+func parseRequest(body []byte, chat bool, spec model.Spec, tokenizer model.Tokenizer) (*request, error) {
+	f, err := newFields(body)
+	if err != nil {
+		return nil, err
+	}
+	var name string
+	if !f.decode("model", "a string", &name) {
+		f.fail(badField("model", "missing_required_parameter", "is required; this cluster serves %q", spec.Name))
+	} else if name != spec.Name {
+		f.fail(unknownModel(name, spec.Name))
+	}
+
+	r := &request{chat: chat, stream: f.boolean("stream"), tokenIDs: f.boolean("return_token_ids")}
+	r.Resumable = f.boolean("resumable") && r.stream
+	r.IgnoreEndOfText = f.boolean("ignore_eos")
+	r.Sampling = readSampling(f)
+	r.stops = readStops(f)
+	r.readStreamOptions(f)
+	r.Prompt = readPrompt(f, chat, spec, tokenizer)
+	r.readLength(f, spec)
+	if raw := f.take("seen_token_ids"); raw != nil {
+		r.Seen, err = parseTokens("seen_token_ids", raw, spec)
+		f.fail(err)
+	}
+	if len(r.Seen) > r.MaxTokens {
+		f.fail(badField("seen_token_ids", "invalid_value", "has %d tokens, and max_tokens is %d", len(r.Seen), r.MaxTokens))
+	}
+	if err := f.finish(); err != nil {
+		return nil, err
+	}
+	return r, nil
+}
+
+func readSampling(f *fields) model.Sampling {
+	sampling := model.Sampling{
+		Temperature: f.number("temperature", 1, 0, 2),
+		TopP:        f.number("top_p", 1, 0, 1),
+		TopK:        max(f.integer("top_k", -1), 0), // -1 is the usual spelling of "all"
+	}
+	if sampling.TopP == 0 {
+		sampling.TopK = 1 // the client means "only the likeliest", and a model would read "all"
+	}
+	if seed := int64(0); f.decode("seed", "a 64-bit integer", &seed) {
+		// A seed of 0 must repeat like any other, and the gateway would read it as none.
+		sampling.Seed = cmp.Or(uint64(seed), math.MaxInt64)
+	}
+	return sampling
+}
+
+func readStops(f *fields) [][]byte {
+	raw := f.take("stop")
+	if raw == nil {
+		return nil
+	}
+	texts := make([]string, 1)
+	if json.Unmarshal(raw, &texts[0]) != nil && json.Unmarshal(raw, &texts) != nil {
+		f.fail(mustBe("stop", "a string or an array of strings", raw))
+	}
+	if len(texts) > maxStops {
+		f.fail(badField("stop", "invalid_value", "has %d strings, and the limit is %d", len(texts), maxStops))
+		return nil
+	}
+	var stops [][]byte
+	for _, text := range texts {
+		if len(text) > maxStopBytes {
+			f.fail(badField("stop", "invalid_value", "has a string of %d bytes, and the limit is %d", len(text), maxStopBytes))
+		} else if text != "" {
+			stops = append(stops, []byte(text))
+		}
+	}
+	return stops
+}
+
+func (r *request) readStreamOptions(f *fields) {
+	var options struct {
+		Usage      bool `json:"include_usage"`
+		Continuous bool `json:"continuous_usage_stats"`
+	}
+	f.decode("stream_options", "an object whose include_usage and continuous_usage_stats are true or false", &options)
+	r.usage, r.continuousUsage = options.Usage, options.Usage && options.Continuous
+}
+
+func (r *request) readLength(f *fields, spec model.Spec) {
+	old, current := f.integer("max_tokens", 1), f.integer("max_completion_tokens", 1)
+	name := "max_tokens"
+	if current != 0 {
+		name = "max_completion_tokens"
+	}
+	fallback, room := defaultCompletionTokens, spec.MaxPositions-len(r.Prompt)
+	if r.chat {
+		fallback = defaultChatTokens
+	}
+	r.MaxTokens = cmp.Or(current, old, min(fallback, room))
+	if r.MaxTokens > room {
+		f.fail(badField(name, "context_length_exceeded", "is %d and the prompt has %d tokens, which together pass the limit of %d positions",
+			r.MaxTokens, len(r.Prompt), spec.MaxPositions))
+	}
+	// Load generators fix a length with min_tokens equal to max_tokens. No other use can be honoured.
+	switch least := f.integer("min_tokens", 0); {
+	case least == r.MaxTokens && len(r.stops) == 0:
+		r.IgnoreEndOfText = true
+	case least > 0:
+		f.fail(badField("min_tokens", "unsupported_parameter", "is supported only when it equals %s and there is no stop", name))
+	}
+}
