@@ -150,8 +150,8 @@ func (r *run) await(ctx context.Context, at time.Duration) bool {
 func (r *run) showProgress(ctx context.Context) {
 	for before := int64(0); Sleep(ctx, progressEvery); {
 		now := r.report(0, 0)
-		fmt.Fprintf(r.Progress, "%5.0f/%.0f s  %d open, %.0f tokens/s, %d completed, %d refused, %d failed, %d wrong, worst extra wait %.0f ms\n",
-			time.Since(r.began).Seconds(), r.Duration.Seconds(), r.open.Load(), float64(now.Tokens-before)/progressEvery.Seconds(),
+		fmt.Fprintf(r.Progress, "%5.0f s  %d open, %.0f tokens/s, %d completed, %d refused, %d failed, %d wrong, worst extra wait %.0f ms\n",
+			time.Since(r.began).Seconds(), r.open.Load(), float64(now.Tokens-before)/progressEvery.Seconds(),
 			now.Completed, now.Refused, now.Failed, now.Wrong, now.ExtraWait.Max)
 		before = now.Tokens
 	}

@@ -1,6 +1,8 @@
 package load
 
 import (
+	"bufio"
+	"bytes"
 	"cmp"
 	"encoding/csv"
 	"errors"
@@ -32,8 +34,7 @@ type Arrival struct {
 // ReadTrace reads a CSV file with the columns TIMESTAMP, ContextTokens and GeneratedTokens, in any
 // order and among any others. It returns the requests in time order.
 func ReadTrace(in io.Reader) ([]Arrival, error) {
-	rows := csv.NewReader(transform.NewReader(in, unicode.BOMOverride(transform.Nop)))
-	rows.TrimLeadingSpace, rows.FieldsPerRecord = true, -1
+	rows := newRows(in)
 	var (
 		header *traceHeader
 		trace  []Arrival
@@ -80,6 +81,18 @@ func ReadTrace(in io.Reader) ([]Arrival, error) {
 	return trace, nil
 }
 
+// newRows splits rows at whichever of a comma, a semicolon and a tab comes first.
+func newRows(in io.Reader) *csv.Reader {
+	text := bufio.NewReader(transform.NewReader(in, unicode.BOMOverride(transform.Nop)))
+	rows := csv.NewReader(text)
+	start, _ := text.Peek(text.Size()) // a short file is no error, and Read meets any other again
+	if i := bytes.IndexAny(start, ",;\t"); i >= 0 {
+		rows.Comma = rune(start[i])
+	}
+	rows.TrimLeadingSpace, rows.FieldsPerRecord = rows.Comma != '\t', -1
+	return rows
+}
+
 type traceHeader struct {
 	width   int
 	columns [len(traceColumns)]int
@@ -90,7 +103,7 @@ func parseTraceHeader(row []string) (*traceHeader, error) {
 	for i, name := range traceColumns {
 		h.columns[i] = slices.IndexFunc(row, func(cell string) bool { return strings.EqualFold(strings.TrimSpace(cell), name) })
 		if h.columns[i] < 0 {
-			return nil, fmt.Errorf("no column %s in %.80q; the file must be comma-separated and begin with a header such as %s",
+			return nil, fmt.Errorf("no column %s in %.80q; the file must begin with a header such as %s",
 				name, strings.Join(row, ","), strings.Join(traceColumns[:], ","))
 		}
 	}
@@ -104,7 +117,7 @@ func (h *traceHeader) parse(row []string) (at time.Time, arrival Arrival, err er
 	}
 	cell := func(i int) string { return strings.TrimSpace(row[h.columns[i]]) }
 	for i, length := range []*int{&arrival.Prompt, &arrival.Output} {
-		if *length, err = strconv.Atoi(cell(i + 1)); err != nil || *length < 1 || *length > maxLength {
+		if *length, err = strconv.Atoi(strings.TrimSuffix(cell(i+1), ".0")); err != nil || *length < 1 || *length > maxLength {
 			return at, arrival, fmt.Errorf("%s is %.40q, want plain digits from 1 to %d", traceColumns[i+1], cell(i+1), maxLength)
 		}
 	}

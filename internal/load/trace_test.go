@@ -27,6 +27,8 @@ func TestTraceForms(t *testing.T) {
 	for name, text := range map[string]string{
 		"byte-order mark, blank rows": "\ufeff" + header + "2023-11-16 18:00:00,10,20\r\n,,\r\n\r\n2023-11-16 18:00:01.5,30,40",
 		"zones, out of order":         header + "2023-11-16T19:00:01.5+01:00,30,40\n2023-11-16 18:00:00Z,10,20\n",
+		"semicolons, whole floats":    "TIMESTAMP;ContextTokens;GeneratedTokens\n2023-11-16 18:00:00;10.0;20\n2023-11-16 18:00:01,5;30;40",
+		"tabs":                        "id\tTIMESTAMP\tContextTokens\tGeneratedTokens\n\t2023-11-16 18:00:00\t10\t20\n\t2023-11-16 18:00:01.5\t30\t40",
 		"other columns":               "id, generatedtokens, timestamp, contexttokens\na, 20, 2023-11-16 18:00:00, 10\nb, 40, 2023-11-16 18:00:01.5, 30\n",
 	} {
 		if got, err := ReadTrace(strings.NewReader(text)); err != nil || !slices.Equal(got, want) {
@@ -38,7 +40,7 @@ func TestTraceForms(t *testing.T) {
 func TestBadTraceNamesTheCause(t *testing.T) {
 	for text, want := range map[string]string{
 		header:                                     "no requests",
-		strings.ReplaceAll(header, ",", ";"):       "comma-separated",
+		"Requests of May\n" + header:               "line 1: no column TIMESTAMP",
 		header + "11/16/2023 18:00,10,20":          `line 2: TIMESTAMP is "11/16/2023 18:00"`,
 		header + "2023-11-16 18:00:00,1,020,20":    "line 2: 4 fields",
 		header + "2023-11-16 18:00:00,10":          "line 2: 2 fields",

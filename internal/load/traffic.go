@@ -56,11 +56,13 @@ func (t Traffic) validate(positions int) error {
 	}
 	switch {
 	case loops != 1:
-		return errors.New("give exactly one of streams, a rate and a trace")
+		return errors.New("give exactly one of streams above 0, a rate above 0 and a trace")
 	case t.Streams < 0 || t.Streams > maxInFlight:
 		return fmt.Errorf("streams is %d, want 1 to %d", t.Streams, maxInFlight)
 	case !(t.Rate >= 0 && t.Rate <= maxInFlight):
 		return fmt.Errorf("rate is %g, want more than 0 and at most %d a second", t.Rate, maxInFlight)
+	case min(t.CancelShare, t.SlowReaderShare) < 0 || max(t.CancelShare, t.SlowReaderShare) > 1:
+		return errors.New("a share of clients must be from 0 to 1")
 	case t.Ramp < 0:
 		return fmt.Errorf("ramp is %v, want 0 or more", t.Ramp)
 	case t.Trace == nil && (!t.Prompt.valid() || !t.Output.valid()):
