@@ -17,7 +17,20 @@ import (
 // commands lists every command. Each has a Run method, which may ask for a context.Context that
 // ends at SIGINT or SIGTERM, and for an io.Writer that is the standard output.
 type commands struct {
-	Audit   auditCommand   `cmd:"" help:"Check the records of a run against the promises."`
+	Up    upCommand    `cmd:"" group:"local" help:"Run a whole cluster on this machine, each node as its own process."`
+	Start startCommand `cmd:"" group:"local" help:"Start a process for a name that is gone or leaving."`
+	Move  moveCommand  `cmd:"" group:"local" help:"Hand a stage's name and generations to a new process."`
+	Scale scaleCommand `cmd:"" group:"local" help:"Add or drain replicas."`
+
+	Status statusCommand `cmd:"" group:"any" help:"Show the cluster as it is now."`
+	Drain  drainCommand  `cmd:"" group:"any" help:"End a stage or a gateway, once its generations have moved or finished."`
+	Audit  auditCommand  `cmd:"" group:"any" help:"Check the records of a run against the promises."`
+
+	Directory directoryCommand `cmd:"" group:"machines" help:"Run a member of the directory, which grants names, leases and epochs."`
+	Gateway   gatewayCommand   `cmd:"" group:"machines" help:"Run a gateway, which serves the OpenAI API. SIGTERM drains it."`
+	Stage     stageCommand     `cmd:"" group:"machines" help:"Run a stage of the model. SIGTERM drains it."`
+	Keygen    keygenCommand    `cmd:"" group:"machines" help:"Make a cluster's key."`
+
 	Version versionCommand `cmd:"" help:"Print the version."`
 }
 
@@ -27,22 +40,28 @@ const (
 )
 
 func main() {
-	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
-	code := run(ctx, os.Args[1:], os.Stdout, os.Stderr)
-	stop()
-	os.Exit(code)
+	ctx, _ := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	// A second Ctrl-C ends a drain. A second SIGTERM does not: both an operator and a supervisor may send one.
+	context.AfterFunc(ctx, func() { signal.Reset(os.Interrupt) })
+	os.Exit(run(ctx, os.Args[1:], os.Stdout, os.Stderr))
+}
+
+func newParser(into *commands, options ...kong.Option) *kong.Kong {
+	return kong.Must(into, append(options,
+		kong.Name("baton"),
+		kong.Description("Serve a model as a pipeline of processes that can join, leave, die or move in mid-generation."),
+		kong.DefaultEnvars("BATON"),
+		kong.ConfigureHelp(kong.HelpOptions{Compact: true, NoExpandSubcommands: true, WrapUpperBound: 120}),
+		helpGroups,
+	)...)
 }
 
 // run carries out one command line and returns its exit code.
 func run(ctx context.Context, args []string, stdout, stderr io.Writer) int {
 	helped := false
-	parser := kong.Must(&commands{},
-		kong.Name("baton"),
-		kong.Description("Serve a model as a pipeline of processes that can join, leave, die or move in mid-generation."),
-		kong.DefaultEnvars("BATON"),
+	parser := newParser(&commands{},
 		kong.Writers(stdout, stderr),
 		kong.Exit(func(int) { helped = true }),
-		kong.ConfigureHelp(kong.HelpOptions{Compact: true, NoExpandSubcommands: true, WrapUpperBound: 120}),
 		kong.BindTo(ctx, (*context.Context)(nil)),
 		kong.BindTo(stdout, (*io.Writer)(nil)),
 	)

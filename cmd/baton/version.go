@@ -1,7 +1,6 @@
 package main
 
 import (
-	"cmp"
 	"fmt"
 	"io"
 	"runtime"
@@ -14,10 +13,13 @@ var version string
 type versionCommand struct{}
 
 func (versionCommand) Run(stdout io.Writer) error {
-	recorded := "unknown"
-	if build, ok := debug.ReadBuildInfo(); ok {
-		recorded = build.Main.Version
-	}
-	_, err := fmt.Fprintf(stdout, "baton %s (%s, %s/%s)\n", cmp.Or(version, recorded), runtime.Version(), runtime.GOOS, runtime.GOARCH)
+	_, err := fmt.Fprintf(stdout, "baton %s (%s, %s/%s)\n", buildVersion(), runtime.Version(), runtime.GOOS, runtime.GOARCH)
 	return err
+}
+
+func buildVersion() string {
+	if build, ok := debug.ReadBuildInfo(); ok && version == "" {
+		return build.Main.Version
+	}
+	return version
 }

@@ -29,7 +29,7 @@ import (
 
 // The largest cluster that one machine is asked to run.
 const (
-	maxDirectories = 9
+	maxDirectories = 7
 	maxGateways    = 256
 	maxStages      = 4000
 )
@@ -64,7 +64,8 @@ type Config struct {
 	Logger  *slog.Logger
 }
 
-func (c Config) validate() error {
+// Validate reports the first number that is out of range.
+func (c Config) Validate() error {
 	switch {
 	case c.Directories < 1 || c.Directories > maxDirectories:
 		return fmt.Errorf("directories is %d, want 1 to %d", c.Directories, maxDirectories)
@@ -108,7 +109,7 @@ type Cluster struct {
 
 // Start starts a cluster, and returns once every node serves. ctx bounds only the starting.
 func Start(ctx context.Context, config Config) (*Cluster, error) {
-	if err := config.validate(); err != nil {
+	if err := config.Validate(); err != nil {
 		return nil, err
 	}
 	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))

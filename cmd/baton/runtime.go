@@ -1,0 +1,30 @@
+package main
+
+import (
+	"os"
+	"runtime"
+	"runtime/debug"
+)
+
+// runtimeSettings tune the Go runtime for one kind of node. Zero keeps Go's default.
+type runtimeSettings struct {
+	maxProcs  int
+	gcPercent int
+}
+
+var (
+	// A stage computes on one core, and its I/O runs beside it. Spare threads only cost CPU.
+	stageRuntime     = runtimeSettings{maxProcs: 2}
+	gatewayRuntime   = runtimeSettings{}
+	directoryRuntime = runtimeSettings{}
+)
+
+// apply leaves alone what the environment sets.
+func (s runtimeSettings) apply() {
+	if s.maxProcs > 0 && os.Getenv("GOMAXPROCS") == "" {
+		runtime.GOMAXPROCS(s.maxProcs)
+	}
+	if s.gcPercent > 0 && os.Getenv("GOGC") == "" {
+		debug.SetGCPercent(s.gcPercent)
+	}
+}
