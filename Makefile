@@ -37,3 +37,8 @@ help: ## List the targets
 .PHONY: referee
 referee: build ## Build bin/referee, which judges bin/baton on the files in bench/workloads
 	go build -C bench/referee -o "$(CURDIR)/bin/referee" .
+
+.PHONY: bench-peers
+bench-peers: ## Compare a step's cost with gRPC, NATS, Proto.Actor and raw TCP; PEERS=-help lists options
+	go build -C bench/peers -o "$(CURDIR)/bin/peers" .
+	bin/peers $(PEERS)
