@@ -1,0 +1,70 @@
+package e2e
+
+import (
+	"errors"
+	"syscall"
+	"testing"
+
+	"fernhollow.example/baton/client"
+	"fernhollow.example/baton/internal/status"
+)
+
+func TestClientsResumeWhenAGatewayFails(t *testing.T) {
+	for name, fault := range map[string]func(r *rig, gateway string, meanwhile func()){
+		"kill": func(r *rig, gateway string, meanwhile func()) {
+			r.kill(gateway)
+			meanwhile()
+			r.start(gateway)
+		},
+		"freeze": func(r *rig, gateway string, meanwhile func()) {
+			wake := r.freeze(gateway)
+			meanwhile()
+			wake()
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := newRig(t, shape{gateways: 2})
+			traffic := startTraffic(t, r.model, r.cluster.URLs(), expectations{resumes: true})
+			victim := r.busyGateway()
+			fault(r, victim.Name, traffic.round)
+			traffic.finish()
+			if traffic.resumes.Load() == 0 {
+				t.Error("no stream resumed")
+			}
+			r.awaitState(victim.Name, status.Serving)
+			awaitReady(t, victim.URL)
+			completes(t, open(t, newClient(t, []string{victim.URL}, expectations{}), "back", 5), "back", 5)
+			r.awaitIdle()
+		})
+	}
+}
+
+func TestDrainingGatewayFinishesItsStreams(t *testing.T) {
+	r := newRig(t, shape{gateways: 2})
+	traffic := r.traffic()
+	leaving := r.awaitState("gateway/0", status.Serving)
+	direct := newClient(t, []string{leaving.URL}, expectations{})
+	stream, holdsItOpen := open(t, direct, "to the end", 100), open(t, direct, "stay", endless)
+	must(t, syscall.Kill(leaving.PID, syscall.SIGTERM))
+	awaitRefusal(t, direct, "draining")
+	r.awaitState(leaving.Name, status.Draining)
+	completes(t, stream, "to the end", 100)
+	holdsItOpen.Close()
+	r.start(leaving.Name)
+	wantExited(t, leaving)
+	traffic.round()
+	traffic.finish()
+}
+
+func TestDrainTimeoutFailsWhatIsLeft(t *testing.T) {
+	r := newRig(t, shape{replicas: 1, gatewayFlags: []string{"--drain-timeout=1s"}})
+	// The client would try to resume, and there is no other gateway.
+	c, err := client.New(client.Config{URLs: r.cluster.URLs(), Patience: 1})
+	must(t, err)
+	stream := open(t, c, "too long", endless)
+	r.run("drain", "gateway/0")
+	if err := rest(stream); !errors.Is(err, client.ErrLost) {
+		t.Errorf("the stream ended with %v", err)
+	}
+	r.awaitIdle()
+}
