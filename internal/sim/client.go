@@ -1,0 +1,165 @@
+package sim
+
+import (
+	"errors"
+	"slices"
+	"time"
+
+	"fernhollow.example/baton/internal/clock"
+	"fernhollow.example/baton/internal/link"
+	"fernhollow.example/baton/internal/owner"
+	"fernhollow.example/baton/internal/wire"
+	"fernhollow.example/baton/model"
+)
+
+const (
+	maxRefusals  = 8
+	refusalPause = 400 * time.Millisecond
+)
+
+// client makes one request, and resumes it at another gateway if it loses its stream.
+type client struct {
+	world    *world
+	number   int
+	request  owner.Request
+	want     []model.Token // nil if the model is not deterministic
+	stream   *stream
+	refusals int
+	// resumedFrom is how many tokens the client sent when it last resumed.
+	resumedFrom int
+	done        bool
+	// err is nil after completion. refused means that it is a refusal, and not a failure.
+	err     error
+	refused bool
+}
+
+// stream is one attempt of a client, and the [owner.Sink] of one generation.
+type stream struct {
+	client     *client
+	gateway    *process
+	generation *owner.Generation
+	route      []link.Identity
+	ended      bool
+}
+
+// newClient makes a request after a delay.
+func (w *world) newClient(delay time.Duration, prompt, tokens int) *client {
+	c := &client{world: w, number: len(w.clients)}
+	seed := w.random.Uint32()
+	c.request = owner.Request{MaxTokens: tokens, Sampling: model.Sampling{Seed: uint64(seed)}, Tag: wire.Tag{uint64(c.number), 1}}
+	for range prompt {
+		c.request.Prompt = append(c.request.Prompt, w.random.Uint32N(vocabulary))
+	}
+	if w.whimsy == 0 {
+		c.want = reference(w.stages, c.request.Prompt, tokens, seed)
+	}
+	w.clients = append(w.clients, c)
+	w.after(delay, c.connect)
+	return c
+}
+
+func (c *client) connect() {
+	w := c.world
+	gateway := w.pick(func(p *process) bool { return p.owner != nil && !p.paused })
+	if c.done {
+		return
+	}
+	if gateway == nil {
+		c.refuse(errors.New("no gateway answers"))
+		return
+	}
+	s := &stream{client: c, gateway: gateway}
+	c.stream = s
+	request := c.request
+	request.Seen = slices.Clone(request.Seen)
+	gateway.turn(func(now clock.Time) {
+		var err error
+		if s.generation, err = gateway.owner.Generate(&request, s, now); err != nil {
+			c.stream = nil
+			c.refuse(err)
+		}
+	})
+}
+
+func (c *client) refuse(err error) {
+	c.world.say("client %d is refused: %v", c.number, err)
+	if c.refusals++; c.refusals < maxRefusals {
+		c.world.after(refusalPause, c.connect)
+	} else {
+		c.done, c.err, c.refused = true, err, true
+	}
+}
+
+// hangUp leaves the present stream. Its gateway hears of that after a delay.
+func (c *client) hangUp(delay time.Duration) {
+	s := c.stream
+	if c.stream = nil; s != nil {
+		c.world.after(delay, func() {
+			s.gateway.turn(func(now clock.Time) { s.gateway.owner.Cancel(s.generation, owner.ErrCancelled, now) })
+		})
+	}
+}
+
+func (c *client) cancel() {
+	if !c.done {
+		c.world.say("client %d hangs up", c.number)
+		c.hangUp(0)
+		c.done, c.err = true, owner.ErrCancelled
+	}
+}
+
+// resume goes on at any gateway, while the old generation may still be running. The last few
+// tokens may not have reached the client.
+func (c *client) resume() {
+	if w := c.world; c.stream != nil && !c.done {
+		w.say("client %d resumes", c.number)
+		c.hangUp(between(w.random, time.Millisecond, time.Second))
+		seen := c.request.Seen
+		c.request.Seen = seen[:min(max(len(seen)-w.random.IntN(2), c.resumedFrom), c.request.MaxTokens-1)]
+		c.resumedFrom = len(c.request.Seen)
+		w.after(between(w.random, time.Millisecond, 300*time.Millisecond), c.connect)
+	}
+}
+
+func (c *client) gatewayDied(p *process) {
+	if c.stream != nil && c.stream.gateway == p {
+		c.resume()
+	}
+}
+
+func (s *stream) Routed(where owner.Whereabouts, route []link.Identity) {
+	if s.route = route; s.client.stream == s {
+		s.client.request.Earlier = where
+	}
+}
+
+func (s *stream) Moved(move owner.Move) { s.client.world.say("client %d: %+v", s.client.number, move) }
+
+func (s *stream) Token(token model.Token, _ clock.Time) {
+	c := s.client
+	if s.ended {
+		c.world.problem("client %d got a token after the end", c.number)
+	}
+	if c.stream != s {
+		return
+	}
+	if i := len(c.request.Seen); c.want != nil && (i >= len(c.want) || c.want[i] != token) {
+		c.world.problem("token %d of client %d is not that of a run with no faults", i, c.number)
+	}
+	c.request.Seen = append(c.request.Seen, token)
+}
+
+func (s *stream) End(err error, _ bool) {
+	c := s.client
+	if s.ended {
+		c.world.problem("a stream of client %d ended twice", c.number)
+	}
+	if s.ended = true; c.stream != s {
+		return
+	}
+	c.world.say("client %d is done: %v", c.number, err)
+	c.stream, c.done, c.err = nil, true, err
+	if err == nil && len(c.request.Seen) != c.request.MaxTokens {
+		c.world.problem("client %d completed with %d of %d tokens", c.number, len(c.request.Seen), c.request.MaxTokens)
+	}
+}

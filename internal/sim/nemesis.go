@@ -1,0 +1,154 @@
+package sim
+
+import (
+	"sync"
+	"time"
+
+	"fernhollow.example/baton/internal/audit"
+)
+
+// mode is a kind of run: which faults it has, and so what it may demand.
+type mode struct {
+	name      string
+	faults    []namedFault
+	maxFaults int
+	replicas  int // at least
+	// gentle: nothing fails, so no binding may be lost and no step redone.
+	gentle bool
+	// covered: each fault leaves a healthy peer, so the 5 s promise applies.
+	covered bool
+	// unhealed: faults may stay, so generations may fail, but must still end.
+	unhealed bool
+}
+
+type namedFault struct {
+	name string
+	do   fault
+}
+
+var (
+	planned = []namedFault{{"drain", drain}, {"drain", drain}, {"move", move}, {"move", move}, {"join", join}, {"cancel", cancel}, {"resume", resume}}
+	losses  = []namedFault{{"loss of a stage", loseStage}, {"loss of a stage", loseStage}, {"loss of a replica", loseReplica}}
+	storm   = append([]namedFault{
+		{"kill", kill}, {"kill", kill}, {"kill", kill}, {"power cut", powerCut}, {"pause", pause}, {"pause", pause}, {"pause", pause},
+		{"cut", cutOff}, {"cut", cutOff}, {"cut", cutOff}, {"cut", cutOff}, {"isolation", isolate}, {"reset", reset},
+		{"noise", noise}, {"noise", noise}, {"lag", lag}, {"cut from the directory", loseDirectory}, {"stale view", staleView},
+		{"outage", outage}, {"wipe", wipe}, {"slow model", slowModel}, {"stuck model", stuckModel}, {"model failure", failModel},
+	}, planned...)
+
+	stormMode = mode{name: "storm", faults: storm, maxFaults: 8}
+	modes     = []mode{
+		stormMode, stormMode, stormMode, stormMode, stormMode,
+		{name: "unhealed", faults: storm, maxFaults: 5, unhealed: true},
+		{name: "planned", faults: planned, maxFaults: 5, gentle: true, replicas: 2},
+		{name: "one loss", faults: losses, maxFaults: 1, covered: true, replicas: 2},
+	}
+)
+
+func loseStage(w *world, p *process) func() {
+	if p.holder == nil {
+		return nil
+	}
+	if w.chance(0.4) {
+		return w.freeze(p, w.anyPoint(), true)
+	}
+	return w.crash(p, w.anyPoint(), w.chance(0.3), true)
+}
+
+func loseReplica(w *world, victim *process) func() {
+	silent := w.chance(0.5)
+	for _, p := range w.processes {
+		if p.holder != nil && p.info.Replica == victim.info.Replica {
+			w.crash(p, betweenTurns, silent, true)
+		}
+	}
+	return nil
+}
+
+// nemesis injects a run's faults. Races hide in repairs, which are short, so about half of its
+// faults lie in wait for a sign of one and strike within a few round trips of it.
+type nemesis struct {
+	world         *world
+	mode          *mode
+	faults        []namedFault
+	left          int
+	ambush        bool
+	undos         []func()
+	modelFailures int
+}
+
+func newNemesis(w *world, m *mode) *nemesis {
+	n := &nemesis{world: w, mode: m, faults: m.faults, left: 1 + w.random.IntN(m.maxFaults)}
+	// Some runs use only a few kinds of fault, which makes a pile-up of those kinds far likelier.
+	if w.chance(0.5) {
+		n.faults = []namedFault{oneOf(w.random, m.faults...), oneOf(w.random, m.faults...), oneOf(w.random, m.faults...)}
+	}
+	w.watch = n.watch
+	w.after(w.upTo(600*time.Millisecond), n.strike)
+	return n
+}
+
+func (n *nemesis) watch(_ *process, e *audit.Event) {
+	w := n.world
+	switch e.Kind {
+	case audit.Placed, audit.Lost, audit.Current, audit.Rebuilt, audit.Reused, audit.Fenced:
+		if n.ambush && w.chance(0.3) {
+			n.ambush = false
+			w.after(w.upTo(w.upTo(6*w.latency)), n.strike)
+		}
+	default:
+	}
+}
+
+func (n *nemesis) strike() {
+	w := n.world
+	if n.left == 0 {
+		return
+	}
+	n.left--
+	if victim := n.victim(); victim != nil {
+		n.inject(oneOf(w.random, n.faults...), victim)
+	}
+	if n.ambush = w.chance(0.5); !n.ambush {
+		w.after(between(w.random, 100*time.Microsecond, 2*time.Second), n.strike)
+	}
+}
+
+// victim prefers stages that have work.
+func (n *nemesis) victim() *process {
+	w := n.world
+	if w.chance(0.75) {
+		if p := w.pick(func(p *process) bool { return p.holder != nil && !p.holder.Empty() }); p != nil {
+			return p
+		}
+	}
+	return w.pick(func(*process) bool { return true })
+}
+
+func (n *nemesis) inject(f namedFault, victim *process) {
+	w := n.world
+	w.say("FAULT %s: %v", f.name, victim)
+	if f.name == "model failure" {
+		n.modelFailures++
+	}
+	undo := f.do(w, victim)
+	if undo == nil {
+		return
+	}
+	heal := sync.OnceFunc(func() {
+		w.say("HEAL %s: %v", f.name, victim)
+		undo()
+	})
+	n.undos = append(n.undos, heal)
+	if !n.mode.covered && (!n.mode.unhealed || w.chance(0.3)) {
+		// Most last for about a permit or a lease, where the close calls are.
+		w.after(oneOf(w.random, between(w.random, time.Millisecond, 10*time.Second), w.upTo(3*w.permit), w.upTo(4*time.Second)), heal)
+	}
+}
+
+func (n *nemesis) healAll() {
+	n.left = 0
+	for _, heal := range n.undos {
+		heal()
+	}
+}

@@ -1,0 +1,100 @@
+package sim
+
+import (
+	"flag"
+	"fmt"
+	"io"
+	"maps"
+	"os"
+	"regexp"
+	"runtime"
+	"runtime/debug"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+)
+
+var (
+	firstSeed = flag.Uint64("first", 0, "the first seed that TestSeeds runs")
+	seedCount = flag.Uint64("seeds", 400, "how many seeds TestSeeds runs")
+	traced    = flag.Bool("trace", false, "print every message and fault; for one seed")
+)
+
+// tally sums up a batch of seeds.
+type tally struct {
+	mu                                  sync.Mutex
+	events, generations, failed         int
+	steps, redone, failovers, fenced, n int
+	worstWait                           time.Duration
+	failures                            map[string][]uint64 // by symptom
+	earliest                            *Result
+}
+
+var particulars = regexp.MustCompile(`(?s)\n.*|\d[\d.]*(ms|µs|ns|s)?`)
+
+func (t *tally) add(r *Result) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	f := &r.Report.Figures
+	t.n++
+	t.events, t.generations, t.failed = t.events+r.Events, t.generations+f.Generations, t.failed+f.Failed
+	t.steps, t.redone, t.failovers, t.fenced = t.steps+f.Steps, t.redone+f.RedoneSteps, t.failovers+f.Failovers, t.fenced+f.FencedFrames
+	t.worstWait = max(t.worstWait, f.WorstWait)
+	if r.OK() {
+		return
+	}
+	var symptom string
+	if r.Report.OK() {
+		symptom = "simulator: " + particulars.ReplaceAllString(r.Problems[0], "N")
+	} else {
+		v := r.Report.Violations[0]
+		symptom = fmt.Sprintf("checker: %s: %s", v.Promise, particulars.ReplaceAllString(v.What, "N"))
+	}
+	t.failures[symptom] = append(t.failures[symptom], r.Seed)
+	if t.earliest == nil || r.Seed < t.earliest.Seed {
+		t.earliest = r
+	}
+}
+
+func TestSeeds(t *testing.T) {
+	if *traced {
+		Run(*firstSeed, os.Stdout)
+	}
+	defer debug.SetGCPercent(debug.SetGCPercent(2000)) // the heap is tiny, so the default collects all the time
+	sum := tally{failures: map[string][]uint64{}}
+	var next atomic.Uint64
+	var workers sync.WaitGroup
+	for range runtime.GOMAXPROCS(0) {
+		workers.Go(func() {
+			for i := next.Add(1) - 1; i < *seedCount; i = next.Add(1) - 1 {
+				sum.add(new(Run(*firstSeed+i, nil)))
+			}
+		})
+	}
+	workers.Wait()
+	t.Logf("%d seeds from %d: %d events, %d generations (%d failed), %d steps (%d redone), %d failovers, %d fenced frames, worst covered wait %v",
+		sum.n, *firstSeed, sum.events, sum.generations, sum.failed, sum.steps, sum.redone, sum.failovers, sum.fenced, sum.worstWait)
+	if sum.earliest != nil {
+		t.Error(sum.earliest)
+	}
+	for _, symptom := range slices.Sorted(maps.Keys(sum.failures)) {
+		seeds := slices.Sorted(slices.Values(sum.failures[symptom]))
+		t.Errorf("%d seeds, such as %v: %s", len(seeds), seeds[:min(len(seeds), 5)], symptom)
+	}
+}
+
+func TestSeedReplaysExactly(t *testing.T) {
+	digests := map[uint64]bool{}
+	for seed := range uint64(40) {
+		a, b := Run(seed, nil), Run(seed, io.Discard)
+		if a.Digest != b.Digest || a.Events != b.Events {
+			t.Errorf("seed %d ran in two ways", seed)
+		}
+		digests[a.Digest] = true
+	}
+	if len(digests) != 40 {
+		t.Errorf("40 seeds gave only %d different runs", len(digests))
+	}
+}
