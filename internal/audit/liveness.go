@@ -39,7 +39,7 @@ func (t *trial) checkEnding() {
 	}
 }
 
-// progress lists, in order, when a stage reached a new highest position or a token went out.
+// progress lists, in order, when a stage or the owner reached a new highest position.
 func (t *trial) progress() []clock.Time {
 	var times []clock.Time
 	highest := map[int]int32{}
@@ -52,8 +52,10 @@ func (t *trial) progress() []clock.Time {
 		}
 		highest[b.stage] = high
 	}
-	for _, e := range t.tokens {
-		times = append(times, e.at)
+	for _, e := range t.binding(t.stages, 0).entries {
+		if e.kind == Accepted {
+			times = append(times, e.at)
+		}
 	}
 	slices.Sort(times)
 	return times

@@ -203,11 +203,19 @@ func (t *trial) checkRedone(b *binding) {
 		return
 	}
 	for _, reader := range t.bindings {
-		if reader.stage > b.stage && reader.survives(e.at+t.options.Tolerance) &&
+		if reader.stage > b.stage && !t.reusedBetween(b.stage, reader.stage, e.from) && reader.survives(e.at+t.options.Tolerance) &&
 			reader.reach(Accepted, e.at-t.slack(b.holder, reader.holder)) > e.from {
 			t.fail(StepOnce, "%v stepped position %d again, though %v had its result", b, e.from, reader)
 		}
 	}
+}
+
+// reusedBetween reports whether a stage between two others had a position from an earlier
+// generation, and so could pass it on before the first of them had computed it.
+func (t *trial) reusedBetween(first, last int, position int32) bool {
+	return slices.ContainsFunc(t.reigns, func(b *binding) bool {
+		return b.stage > first && b.stage < last && b.reach(Reused, never) > position
+	})
 }
 
 // checkHistory: the owner's history only grows, by tokens that it has accepted, until the end.

@@ -59,11 +59,11 @@ type Inlet struct {
 	credit int
 }
 
-// Subscribe starts reading the inlet's Source at the cursor, up to credit.
-func (in *Inlet) Subscribe(coder *wire.Coder, s *link.Session, credit int, copying bool) {
+// Subscribe starts reading the inlet's Source at the cursor, up to credit. sum covers what it has read.
+func (in *Inlet) Subscribe(coder *wire.Coder, s *link.Session, sum uint32, credit int, copying bool) {
 	in.Link, in.credit = s, credit
 	s.Hold()
-	coder.Send(s, &wire.Subscribe{Pair: in.Pair, From: in.Cursor, Credit: credit, Copy: copying})
+	coder.Send(s, &wire.Subscribe{Pair: in.Pair, From: in.Cursor, Credit: credit, Sum: sum, Copy: copying})
 }
 
 // Grant raises the credit, once that would add at least step positions.

@@ -127,18 +127,28 @@ func (h *Holder) activate(b *binding, m *wire.Activate, now clock.Time) {
 	}
 }
 
-// verify compares the log with what downstream consumed, once it is long enough. It drops the
-// binding and returns false if they differ.
+// verify compares the log with what downstream consumed, and with what each reader had before it
+// subscribed. It drops the binding and returns false if they differ.
 func (h *Holder) verify(b *binding, now clock.Time) bool {
-	if b.consumed.Length == 0 || b.log.Len() < b.consumed.Length {
+	for _, f := range b.feeds {
+		if !h.matches(b, &f.consumed, now) {
+			return false
+		}
+	}
+	return h.matches(b, &b.consumed, now)
+}
+
+// matches is verify for one mark, which it clears once the log is long enough and has matched it.
+func (h *Holder) matches(b *binding, mark *wire.Mark, now clock.Time) bool {
+	if mark.Length == 0 || b.log.Len() < mark.Length {
 		return true
 	}
-	if b.logSums[b.consumed.Length] != b.consumed.Sum {
+	if b.logSums[mark.Length] != mark.Sum {
 		h.stats.Diverged++
 		h.giveUp(b, wire.Diverged, now)
 		return false
 	}
-	b.consumed = wire.Mark{}
+	*mark = wire.Mark{}
 	return true
 }
 

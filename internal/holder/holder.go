@@ -136,7 +136,7 @@ func (h *Holder) Message(s *link.Session, bytes []byte, now clock.Time) error {
 	case *wire.Copy:
 		return h.takeCopy(s, m, payload, now)
 	case *wire.Subscribe:
-		return h.subscribe(s, m)
+		return h.subscribe(s, m, now)
 	case *wire.Credit:
 		h.credit(m)
 	case *wire.Unsubscribe:

@@ -33,7 +33,7 @@ func (h *Holder) connect(b *binding, now clock.Time) {
 	if b.source.Holder.Instance != 0 {
 		s = h.links.Open(b.source.Holder, now)
 	}
-	b.in.Subscribe(&h.coder, s, h.creditFor(b), b.role == wire.Copying)
+	b.in.Subscribe(&h.coder, s, b.inSums[b.in.Cursor], h.creditFor(b), b.role == wire.Copying)
 }
 
 // window is how many positions a binding's source may send ahead of its log.
@@ -115,7 +115,7 @@ func (h *Holder) finishSeal(b *binding) {
 	b.sealing = nil
 	b.in.Seal(&h.coder)
 	consumed := wire.Mark{Length: b.in.Cursor, Sum: b.inSums[b.in.Cursor]}
-	h.coder.Send(b.owner.link, &wire.Sealed{Pair: m.Pair, Consumed: consumed, Resume: b.resume})
+	h.coder.Send(b.owner.link, &wire.Sealed{Pair: m.Pair, Consumed: consumed, Number: m.Number})
 }
 
 // loseLink ends the subscriptions on a session. checkLinks makes a reader's again.

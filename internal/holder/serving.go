@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"fernhollow.example/baton/internal/clock"
 	"fernhollow.example/baton/internal/flow"
 	"fernhollow.example/baton/internal/link"
 	"fernhollow.example/baton/internal/wire"
@@ -22,16 +23,22 @@ var errTooManyEarly = errors.New("too many subscriptions to bindings that do not
 // feed is one reader of a binding's log.
 type feed struct {
 	flow.Feed
+	consumed  wire.Mark // what the reader had before; zero once the log has matched it
 	copying   bool
 	caughtUp  bool // a copying reader has been told that it had everything
 	exporting bool // a transfer for it is queued or running
 	closed    bool
 }
 
-func (h *Holder) subscribe(s *link.Session, m *wire.Subscribe) error {
+func (h *Holder) subscribe(s *link.Session, m *wire.Subscribe, now clock.Time) error {
 	f := &feed{Feed: flow.NewFeed(s, m), copying: m.Copy}
+	if !m.Copy {
+		f.consumed = wire.Mark{Length: m.From, Sum: m.Sum}
+	}
 	if b := h.byID[m.Source]; b != nil {
-		h.addFeed(b, f)
+		if h.matches(b, &f.consumed, now) {
+			h.addFeed(b, f)
+		}
 		return nil
 	}
 	if len(h.early) >= maxEarly {

@@ -186,7 +186,7 @@ func (g *Generation) setHome(home *placement.Replica) {
 func (o *Owner) readLastStage(g *Generation) {
 	last := g.slots[len(g.slots)-1].current
 	g.in.Source = last.id
-	g.in.Subscribe(&o.coder, last.peer.link, g.positions, false)
+	g.in.Subscribe(&o.coder, last.peer.link, g.inSum, g.positions, false)
 }
 
 func (o *Owner) announceRoute(g *Generation) {
@@ -297,7 +297,30 @@ func (o *Owner) unroute(g *Generation, ending audit.Ending, now clock.Time) {
 	g.id = 0
 }
 
-func (o *Owner) subscribe(b *binding, m *wire.Subscribe) {
+// reusing reports whether the route may hold an earlier generation's state that no token rests on yet.
+func (g *Generation) reusing() bool { return g.earlier.Generation != 0 && g.history.Len() == g.known }
+
+// startAfresh gives up reused state that turned out to belong to another history.
+func (o *Owner) startAfresh(g *Generation, now clock.Time) {
+	o.unroute(g, audit.Cancelled, now)
+	g.earlier = Whereabouts{}
+	o.relaunch(g, now)
+}
+
+// historySum returns the checksum of the history's first tokens.
+func (g *Generation) historySum(length int) (sum uint32) {
+	for from := 0; from < min(length, g.history.Len()); {
+		tokens, count := g.history.Run(from, length-from)
+		sum, from = flow.Extend(sum, tokens), from+count
+	}
+	return sum
+}
+
+func (o *Owner) subscribe(b *binding, m *wire.Subscribe, now clock.Time) {
+	if g := b.generation; g.reusing() && m.Sum != g.historySum(m.From) {
+		o.startAfresh(g, now)
+		return
+	}
 	b.feed = flow.NewFeed(b.peer.link, m)
 	o.pump(b)
 }

@@ -152,7 +152,7 @@ func (o *Owner) Message(s *link.Session, bytes []byte, now clock.Time) error {
 	case *wire.Data:
 		return o.takeTokens(s, m, payload, now)
 	case *wire.Subscribe:
-		o.with(m.Reader, func(b *binding) { o.subscribe(b, m) })
+		o.with(m.Reader, func(b *binding) { o.subscribe(b, m, now) })
 	case *wire.Credit:
 		o.with(m.Reader, func(b *binding) { o.credit(b, m) })
 	case *wire.Unsubscribe:

@@ -81,9 +81,10 @@ func (o *Owner) sealReaders(g *Generation, stage int, now clock.Time) (order wir
 		if !o.seal(next.current, old, at, now) {
 			return order, false
 		}
-		order.Consumed, order.Resume = next.current.sealed.Consumed, max(order.Resume, next.current.sealed.Resume)
+		order.Consumed, order.Resume = next.current.sealed.Consumed, max(order.Resume, next.current.resume)
 	}
-	order.Resume = max(order.Resume, order.Consumed.Length)
+	// The owner can be ahead of the next stage if a later one reused an earlier generation's state.
+	order.Resume = max(order.Resume, order.Consumed.Length, g.in.Cursor)
 	return order, done
 }
 
@@ -92,9 +93,9 @@ func (o *Owner) seal(reader, source *binding, at int, now clock.Time) bool {
 	if reader.sealed != nil && reader.sealed.Source == source.id {
 		return true
 	}
-	if seal := (wire.Seal{Pair: wire.Pair{Reader: reader.id, Source: source.id}, At: at}); reader.seal != seal {
-		reader.seal = seal
-		o.send(reader.peer, &seal, now)
+	if last := reader.seal; last.Source != source.id || last.At != at {
+		reader.seal = wire.Seal{Pair: wire.Pair{Reader: reader.id, Source: source.id}, At: at, Number: last.Number + 1}
+		o.send(reader.peer, new(reader.seal), now)
 	}
 	return false
 }
@@ -112,7 +113,8 @@ func (o *Owner) activate(g *Generation, stage int, order wire.Activate, now cloc
 	b.stopCopying()
 	b.peer.Mine++
 	order.Binding, order.Source = b.id, g.upstream(stage)
-	b.role, b.resume, b.source, b.seal, b.sealed = wire.Current, order.Resume, order.Source.Binding, wire.Seal{}, nil
+	b.role, b.resume, b.source = wire.Current, order.Resume, order.Source.Binding
+	b.seal.Source, b.sealed = 0, nil // it reads again, so what it said as a spare no longer holds
 	slot.current, slot.spare = b, nil
 	o.record(audit.Event{Kind: audit.Current, Stage: stage, Binding: b.id, From: order.Resume}, g, now)
 	o.send(b.peer, &order, now)
@@ -143,7 +145,7 @@ func (o *Owner) takeYielded(b *binding, m *wire.Yielded, now clock.Time) {
 }
 
 func (o *Owner) takeSealed(b *binding, m *wire.Sealed, now clock.Time) {
-	if m.Pair == b.seal.Pair {
+	if m.Pair == b.seal.Pair && m.Number == b.seal.Number {
 		b.sealed = m
 		o.repair(b.generation, now)
 	}
@@ -160,7 +162,9 @@ func (o *Owner) takeDropped(b *binding, cause wire.Cause, now clock.Time) {
 	}
 	g.slots[b.stage].avoid = b.peer
 	o.lose(b, reason, now)
-	if err != nil && b.role == wire.Current {
+	if cause == wire.Diverged && g.reusing() {
+		o.startAfresh(g, now)
+	} else if err != nil && b.role == wire.Current {
 		if g.failures++; g.failures >= maxFailures {
 			o.end(g, err, false, now)
 		}

@@ -13,7 +13,7 @@ type mode struct {
 	faults    []namedFault
 	maxFaults int
 	replicas  int // at least
-	// gentle: nothing fails, so no binding may be lost and no step redone.
+	// gentle: nothing fails, so no state may be lost and no step redone.
 	gentle bool
 	// covered: each fault leaves a healthy peer, so the 5 s promise applies.
 	covered bool

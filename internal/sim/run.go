@@ -67,8 +67,8 @@ func Run(seed uint64, trace io.Writer) (result Result) {
 	w.awaitZeroState()
 	result.Report = w.checker.Finish(w.now)
 	w.judgeEndings(m, n)
-	if m.gentle && result.Report.RedoneSteps+result.Report.Failovers > 0 && s.whimsy == 0 && s.memory == plenty {
-		w.problem("with no fault, %d bindings failed over and %d steps were redone", result.Report.Failovers, result.Report.RedoneSteps)
+	if m.gentle && result.Report.RedoneSteps+result.Report.LostPositions > 0 && s.whimsy == 0 && s.memory == plenty {
+		w.problem("with no fault, %d positions were lost and %d steps redone", result.Report.LostPositions, result.Report.RedoneSteps)
 	}
 	return result
 }

@@ -18,6 +18,8 @@ func (p *Pair) fields(c *codec.Codec) {
 type Subscribe struct {
 	Pair
 	From, Credit int
+	// Sum is the checksum of what the reader has so far. A source whose log differs sends nothing.
+	Sum uint32
 	// Copy asks for the source's state as well as its log.
 	Copy bool
 }
@@ -27,6 +29,7 @@ func (m *Subscribe) fields(c *codec.Codec) {
 	m.Pair.fields(c)
 	c.Count(&m.From)
 	c.Count(&m.Credit)
+	c.Uint32(&m.Sum)
 	c.Bool(&m.Copy)
 }
 

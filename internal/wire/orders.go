@@ -115,12 +115,15 @@ func (*Unbind) kind() uint8 { return kindUnbind }
 type Seal struct {
 	Pair
 	At int
+	// Number tells the answer from that to an earlier Seal, since which the reader may have read on.
+	Number int
 }
 
 func (*Seal) kind() uint8 { return kindSeal }
 func (m *Seal) fields(c *codec.Codec) {
 	m.Pair.fields(c)
 	c.Count(&m.At)
+	c.Count(&m.Number)
 }
 
 // Mark is a length of a log, with the checksum of the log up to there.

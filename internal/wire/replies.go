@@ -64,15 +64,15 @@ type Sealed struct {
 	Pair
 	// Consumed is the reader's cursor, with the checksum of its input.
 	Consumed Mark
-	// Resume is the reader's own resume point, which may lie beyond its cursor.
-	Resume int
+	// Number is that of the Seal.
+	Number int
 }
 
 func (*Sealed) kind() uint8 { return kindSealed }
 func (m *Sealed) fields(c *codec.Codec) {
 	m.Pair.fields(c)
 	m.Consumed.fields(c)
-	c.Count(&m.Resume)
+	c.Count(&m.Number)
 }
 
 // Cause is why a holder dropped a binding.
