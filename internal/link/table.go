@@ -176,6 +176,14 @@ func (t *Table) Leased(now clock.Time) bool { return now < t.leaseEnd }
 // Sessions returns the number of sessions.
 func (t *Table) Sessions() int { return len(t.sessions) }
 
+// QueuedBytes returns what all sessions have yet to get acknowledged.
+func (t *Table) QueuedBytes() (bytes int) {
+	for _, s := range t.sessions {
+		bytes += s.out.bytes
+	}
+	return bytes
+}
+
 // Dial starts a new session. If vouch is set, the session ends with Exited when the peer does.
 func (t *Table) Dial(peer Peer, vouch bool, now clock.Time) *Session {
 	s := t.newSession(t.random.Uint64(), now)

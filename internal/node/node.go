@@ -182,14 +182,14 @@ func (n *Node) Name() (name string) {
 // Stats are the figures of a node's links and lease.
 type Stats struct {
 	link.Stats
-	Sessions  int
-	LeaseLeft time.Duration
+	Sessions, QueuedBytes int
+	LeaseLeft             time.Duration
 }
 
 // Stats returns the present figures.
 func (n *Node) Stats() (stats Stats) {
 	n.Inspect(func(clock.Time) {
-		stats = Stats{Stats: n.linkStats(), Sessions: n.links.Sessions()}
+		stats = Stats{Stats: n.linkStats(), Sessions: n.links.Sessions(), QueuedBytes: n.links.QueuedBytes()}
 		if n.lease != nil {
 			stats.LeaseLeft = n.lease.Remaining()
 		}
