@@ -82,6 +82,11 @@ func (c *gatewayCommand) Run(ctx context.Context) error {
 	defer directory.Close()
 	config.Node, config.URL = node, c.publicURL(listener)
 
+	watched, err := c.observe(&config)
+	if err != nil {
+		return err
+	}
+
 	claiming, cancel := starting(ctx)
 	defer cancel()
 	// Gateways reap too: an operator's own etcd has no member that would.
@@ -91,7 +96,7 @@ func (c *gatewayCommand) Run(ctx context.Context) error {
 		return unlessStopped(claiming, err)
 	}
 
-	front.Gateway, front.Logger = gateway, node.Logger
+	front.Gateway, front.Logger, front.Operator = gateway, node.Logger, watched.handler(gateway)
 	server := openai.NewServer(front)
 	served := make(chan error, 1)
 	go func() {

@@ -24,6 +24,7 @@ type commands struct {
 
 	Status statusCommand `cmd:"" group:"any" help:"Show the cluster as it is now."`
 	Drain  drainCommand  `cmd:"" group:"any" help:"End a stage or a gateway, once its generations have moved or finished."`
+	Token  tokenCommand  `cmd:"" group:"any" help:"Print the operator's token, which opens the live page, profiles and metrics."`
 	Audit  auditCommand  `cmd:"" group:"any" help:"Check the records of a run against the promises."`
 
 	Directory directoryCommand `cmd:"" group:"machines" help:"Run a member of the directory, which grants names, leases and epochs."`

@@ -46,6 +46,8 @@ type holderFlags struct {
 	Lease        time.Duration `default:"2s" help:"How long a name stays with a holder that has gone silent. Longer rides out longer outages of the directory, and delays a name's next holder, but not failover."`
 	DrainTimeout time.Duration `default:"15m" help:"How long a drain may take. What is left then fails. Shorter speeds up an upgrade, and cuts off the longest generations."`
 	Audit        string        `type:"path" placeholder:"DIR" help:"Record each step, binding and frame in this folder, for checking the promises. It costs CPU, and disk for every token."`
+
+	tokenFlag
 }
 
 func (f *holderFlags) check() error {

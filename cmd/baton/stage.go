@@ -7,6 +7,7 @@ import (
 	"fmt"
 
 	"fernhollow.example/baton"
+	"fernhollow.example/baton/internal/metrics"
 	"fernhollow.example/baton/internal/roster"
 )
 
@@ -19,6 +20,7 @@ type stageCommand struct {
 	Stage   *int   `xor:"name" placeholder:"N" help:"Run this stage, from 0, in the lowest replica that lacks it. An autoscaler can start identical processes this way."`
 	Name    string `xor:"name" placeholder:"NAME" help:"Take this name, such as fake/r0/s2, and wait for it if it is held."`
 	Replace string `xor:"name" placeholder:"NAME" help:"Move this name and its generations here. Its present holder exits."`
+	Metrics string `placeholder:"HOST:PORT" help:"Serve Prometheus metrics and profiles here, at the cost of a port and a little memory. Profiles need the operator's token, and beyond loopback so do metrics."`
 
 	stageFlags `group:"stage"`
 	nodeFlags
@@ -26,6 +28,9 @@ type stageCommand struct {
 
 func (c *stageCommand) Validate() error {
 	_, _, err := c.place()
+	if c.Metrics != "" {
+		err = cmp.Or(err, checkAddress("metrics", c.Metrics))
+	}
 	return cmp.Or(c.check(), err)
 }
 
@@ -61,6 +66,10 @@ func (c *stageCommand) Run(ctx context.Context) error {
 	if config.Model, err = c.load(); err != nil {
 		return err
 	}
+	watched, err := c.listenMetrics()
+	if err != nil {
+		return err
+	}
 	node, directory, err := c.join()
 	if err != nil {
 		return err
@@ -75,5 +84,8 @@ func (c *stageCommand) Run(ctx context.Context) error {
 		return unlessStopped(claiming, err)
 	}
 	defer stage.Close()
+	if watched != nil {
+		defer watched.serve(metrics.Stage(stage, config, buildVersion()), node.Logger).Close()
+	}
 	return serve(ctx, stage.Drain, stage.Wait)
 }

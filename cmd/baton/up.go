@@ -18,6 +18,8 @@ type clusterFlags struct {
 	Gateways    int `default:"1" help:"Gateway processes. With 2 or more, clients can resume when one dies."`
 	Directories int `default:"3" help:"Directory members. 3 survive the loss of one; 1 starts with less memory."`
 
+	StageMetrics bool `help:"Have each stage serve metrics and profiles on a free port, which its log gives. It costs each a little memory."`
+
 	holderFlags  `group:"node"`
 	commonFlags  `group:"node"`
 	gatewayFlags `group:"gateway"`
@@ -39,6 +41,9 @@ func (f *clusterFlags) config() (cluster.Config, error) {
 	config.DirectoryFlags = commandLine(&f.commonFlags)
 	config.GatewayFlags = commandLine(&f.commonFlags, &f.holderFlags, &f.modelFlags, &f.gatewayFlags)
 	config.StageFlags = commandLine(&f.commonFlags, &f.holderFlags, &f.modelFlags, &f.stageFlags)
+	if f.StageMetrics {
+		config.StageFlags = append(config.StageFlags, "--metrics=127.0.0.1:0")
+	}
 	config.Logger = f.startLogging()
 	_, err := f.dataPlane(f.keyFlag, config.Logger)
 	if err == nil && f.APIKeys != "" {
@@ -63,6 +68,9 @@ func (c *upCommand) Validate() error {
 }
 
 func (c *upCommand) Run(ctx context.Context, stdout io.Writer) error {
+	if _, err := c.ensureToken(c.keyFlag, c.Dir); err != nil {
+		return err
+	}
 	config, err := c.config()
 	if err != nil {
 		return err

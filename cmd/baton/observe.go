@@ -1,0 +1,73 @@
+package main
+
+import (
+	"cmp"
+	"io"
+	"log/slog"
+	"net"
+	"net/http"
+
+	"golang.org/x/net/netutil"
+
+	"fernhollow.example/baton"
+	"fernhollow.example/baton/internal/metrics"
+	"fernhollow.example/baton/internal/operator"
+)
+
+// gatewayObserver is all that a gateway keeps for its operators.
+type gatewayObserver struct {
+	access operator.Config
+	waits  metrics.Waits
+}
+
+// observe sets the hooks of a gateway that is about to start.
+func (c *gatewayCommand) observe(config *baton.GatewayConfig) (*gatewayObserver, error) {
+	token, err := c.loadToken(c.keyFlag)
+	if err != nil {
+		return nil, err
+	}
+	// With no API keys, whoever reaches the gateway is on this machine and trusted to use it.
+	o := &gatewayObserver{access: operator.Config{Token: token, OpenMetrics: c.APIKeys == ""}}
+	config.OnToken = o.waits.Observe
+	return o, nil
+}
+
+func (o *gatewayObserver) handler(gateway *baton.Gateway) http.Handler {
+	o.access.Metrics = metrics.Gateway(metrics.GatewayConfig{Gateway: gateway, Waits: &o.waits, Version: buildVersion()})
+	return operator.Handler(o.access)
+}
+
+// maxMetricsConnections keeps a stage's descriptors and memory for its work.
+const maxMetricsConnections = 64
+
+// metricsPort is where a stage serves its operators.
+type metricsPort struct {
+	listener net.Listener
+	access   operator.Config
+}
+
+// listenMetrics returns nil without --metrics. It comes before the stage takes a name, so that a
+// mistake moves no generation.
+func (c *stageCommand) listenMetrics() (*metricsPort, error) {
+	if c.Metrics == "" {
+		return nil, nil
+	}
+	token, err := c.loadToken(c.keyFlag)
+	if err = cmp.Or(err, checkExposure("metrics", c.Metrics, "key", string(token))); err != nil {
+		return nil, err
+	}
+	listener, err := net.Listen("tcp", c.Metrics)
+	if err != nil {
+		return nil, err
+	}
+	address, _ := listener.Addr().(*net.TCPAddr)
+	return &metricsPort{listener, operator.Config{Token: token, OpenMetrics: address.IP.IsLoopback()}}, nil
+}
+
+func (p *metricsPort) serve(handler http.Handler, logger *slog.Logger) io.Closer {
+	p.access.Metrics = handler
+	server := operator.NewServer(p.access, logger)
+	logger.Info("serving metrics and profiles", "url", "http://"+p.listener.Addr().String())
+	go server.Serve(netutil.LimitListener(p.listener, maxMetricsConnections)) //nolint:errcheck // it ends when closed
+	return server
+}

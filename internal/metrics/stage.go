@@ -1,0 +1,33 @@
+package metrics
+
+import (
+	"net/http"
+	"strconv"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"fernhollow.example/baton"
+)
+
+// Stage returns the handler of a stage's /metrics. Every sample has the label "stage".
+func Stage(stage *baton.Stage, config baton.StageConfig, version string) http.Handler {
+	return handler(prometheus.Labels{"stage": strconv.Itoa(config.Stage)}, func(s scrape) {
+		stats := stage.Stats()
+		s.node(stage.Name(), version, stats.Node, stats.Fenced)
+		s.add("stage_busy_seconds_total", "Time spent in the model. Its rate is the figure to scale on.", stats.Busy.Seconds())
+		s.add("stage_batches_total", "Calls of the model.", float64(stats.Batches))
+		s.split("stage_positions_total", "Positions by how the stage got their state. Only a step is new work.", "kind", map[string]uint64{
+			"step": stats.Steps, "rebuilt": stats.Rebuilt, "copied": stats.Copied, "reused": stats.Reused,
+		})
+		s.add("stage_diverged_total", "Rebuilds that did not give what the lost stage had given.", float64(stats.Diverged))
+		s.add("stage_declined_total", "Generations and copies turned down for lack of memory.", float64(stats.Declined))
+
+		s.add("stage_generations", "Generations that the stage runs.", float64(stats.Live))
+		s.add("stage_spares", "Standby copies, and rebuilds that have not taken over yet.", float64(stats.Spares))
+		s.add("stage_reserved_bytes", "Memory reserved for state and logs.", float64(stats.ReservedBytes))
+		s.add("stage_memory_limit_bytes", "The most that may be reserved. New generations get half of it.", float64(config.Memory))
+		s.add("stage_waiting_generations", "Generations that are waiting for the model.", float64(stats.Waiting))
+		s.add("stage_backlog_seconds", "The model's time for the prompts and rebuilds that are waiting.", stats.Backlog.Seconds())
+		s.add("stage_lag_seconds", "How long a token's step has lately taken, with its wait for the model.", stats.Lag.Seconds())
+	})
+}
