@@ -42,3 +42,7 @@ referee: build ## Build bin/referee, which judges bin/baton on the files in benc
 bench-peers: ## Compare a step's cost with gRPC, NATS, Proto.Actor and raw TCP; PEERS=-help lists options
 	go build -C bench/peers -o "$(CURDIR)/bin/peers" .
 	bin/peers $(PEERS)
+
+.PHONY: test-deploy
+test-deploy: build ## Try docs/deploy.md in network namespaces; needs root and haproxy
+	test/deploy/try.sh

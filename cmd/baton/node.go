@@ -138,8 +138,8 @@ func starting(ctx context.Context) (context.Context, context.CancelFunc) {
 
 // unlessStopped drops the error of work that ended because it was told to.
 func unlessStopped(ctx context.Context, err error) error {
-	if ctx.Err() != nil {
-		return nil
+	if ctx.Err() == nil {
+		return err
 	}
-	return err
+	return nil
 }

@@ -215,7 +215,7 @@ func awaitRefusal(t *testing.T, c *client.Client, code string) {
 		}
 		refusal, ok := errors.AsType[*client.Refusal](err)
 		if !ok || refusal.Status != http.StatusServiceUnavailable || refusal.Code != code || refusal.RetryAfter == 0 {
-			return fmt.Errorf("got %#v, want a 503 with %s and Retry-After", err, code)
+			return fmt.Errorf("got %s, want a 503 with %s and Retry-After", fmt.Sprint(err), code)
 		}
 		return nil
 	})
