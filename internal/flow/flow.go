@@ -83,6 +83,17 @@ func (in *Inlet) Seal(coder *wire.Coder) {
 	in.Link, in.Source = nil, 0
 }
 
+// Trim takes off the front of a message what is below the cursor, if some of it is not, and returns
+// how many positions that was. Messages overlap when a reader subscribes twice to one source.
+func (in *Inlet) Trim(m *wire.Data) int {
+	had := in.Cursor - m.From
+	if had <= 0 || had >= m.Count {
+		return 0
+	}
+	m.From, m.Count = in.Cursor, m.Count-had
+	return had
+}
+
 // Accept moves the cursor over a message, if it is the next one from the inlet's source.
 // Anything else is fenced or a duplicate, and the caller must throw it away.
 func (in *Inlet) Accept(s *link.Session, m *wire.Data) bool {

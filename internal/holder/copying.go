@@ -87,8 +87,8 @@ func (h *Holder) takeCopy(s *link.Session, m *wire.Copy, payload []byte, now clo
 	if len(payload) != m.Count*h.copyBytes() {
 		return codec.ErrMalformed
 	}
-	b := h.accept(s, &m.Data, true, now)
-	if b == nil {
+	b := h.byID[m.Reader]
+	if b == nil || !h.accept(b, s, &m.Data, true, now) {
 		return nil
 	}
 	if m.Count > 0 {

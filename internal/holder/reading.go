@@ -60,26 +60,26 @@ func (h *Holder) grant(b *binding, step int) {
 	b.in.Grant(&h.coder, credit, step)
 }
 
-// accept returns the binding that takes a message, or nil if the message is to be thrown away.
-func (h *Holder) accept(s *link.Session, m *wire.Data, copying bool, now clock.Time) *binding {
-	b := h.byID[m.Reader]
-	if b == nil {
-		return nil
-	}
+// accept reports whether a binding takes a message. If not, the message is to be thrown away.
+func (h *Holder) accept(b *binding, s *link.Session, m *wire.Data, copying bool, now clock.Time) bool {
 	if copying != (b.role == wire.Copying) || !b.in.Accept(s, m) {
 		h.stats.Fenced += uint64(m.Count)
 		h.recordRead(audit.Fenced, b, s, m, 0, now)
-		return nil
+		return false
 	}
-	return b
+	return true
 }
 
 func (h *Holder) takeData(s *link.Session, m *wire.Data, inputs []byte, now clock.Time) error {
 	if len(inputs) != m.Count*h.inBytes {
 		return codec.ErrMalformed
 	}
-	b := h.accept(s, m, false, now)
+	b := h.byID[m.Reader]
 	if b == nil {
+		return nil
+	}
+	inputs = inputs[b.in.Trim(m)*h.inBytes:]
+	if !h.accept(b, s, m, false, now) {
 		return nil
 	}
 	if b.inputs.Len() == 0 {

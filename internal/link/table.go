@@ -151,7 +151,10 @@ func (t *Table) Identity() Identity {
 // Proofs under an earlier name stay valid until that lease's end, so it must be kept until then.
 func (t *Table) SetName(name Identity, leaseEnd, now clock.Time) {
 	t.advance(now)
-	t.names, t.leaseEnd, t.awakeAt = append(t.names, name), leaseEnd, now
+	if len(t.names) == 0 {
+		t.awakeAt = now // nobody could be heard without a name
+	}
+	t.names, t.leaseEnd = append(t.names, name), leaseEnd
 	// Proofs are for the name in a connection's greeting, so every session greets again.
 	for _, s := range t.sessions {
 		s.failures = 0

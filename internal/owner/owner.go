@@ -109,6 +109,7 @@ func (o *Owner) Stop(now clock.Time) {
 	}
 	for _, p := range o.linked {
 		p.link, p.health, p.permitUntil = nil, health{}, 0
+		p.Report = wire.Report{} // with no link, nothing would ever correct it
 		p.refit(now)
 	}
 	o.linked = nil
