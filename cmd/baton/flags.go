@@ -15,6 +15,7 @@ var helpGroups = kong.Groups{
 	"any":      "Any cluster:",
 	"machines": "On real machines:",
 
+	"traffic":   "Traffic:",
 	"model":     "Model (the same on every stage and gateway):",
 	"node":      "Every stage and gateway:",
 	"gateway":   "Gateways:",

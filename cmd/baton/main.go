@@ -21,10 +21,12 @@ type commands struct {
 	Start startCommand `cmd:"" group:"local" help:"Start a process for a name that is gone or leaving."`
 	Move  moveCommand  `cmd:"" group:"local" help:"Hand a stage's name and generations to a new process."`
 	Scale scaleCommand `cmd:"" group:"local" help:"Add or drain replicas."`
+	Chaos chaosCommand `cmd:"" group:"local" help:"Run a cluster of its own through load and faults, and check the promises."`
 
 	Status statusCommand `cmd:"" group:"any" help:"Show the cluster as it is now."`
 	Drain  drainCommand  `cmd:"" group:"any" help:"End a stage or a gateway, once its generations have moved or finished."`
 	Token  tokenCommand  `cmd:"" group:"any" help:"Print the operator's token, which opens the live page, profiles and metrics."`
+	Bench  benchCommand  `cmd:"" group:"any" help:"Send load, check every token and measure the waits."`
 	Audit  auditCommand  `cmd:"" group:"any" help:"Check the records of a run against the promises."`
 
 	Directory directoryCommand `cmd:"" group:"machines" help:"Run a member of the directory, which grants names, leases and epochs."`
@@ -54,6 +56,7 @@ func newParser(into *commands, options ...kong.Option) *kong.Kong {
 		kong.DefaultEnvars("BATON"),
 		kong.ConfigureHelp(kong.HelpOptions{Compact: true, NoExpandSubcommands: true, WrapUpperBound: 120}),
 		helpGroups,
+		faultKinds,
 	)...)
 }
 

@@ -52,7 +52,8 @@ func TestHelpExplainsEveryCommandAndFlag(t *testing.T) {
 		}
 		for _, flag := range command.Flags {
 			variable := "$BATON_" + strings.ToUpper(strings.ReplaceAll(flag.Name, "-", "_"))
-			if flag.Help == "" || !strings.Contains(help, "--"+flag.Name) || !strings.Contains(help, variable) {
+			shown := strings.Contains(help, "--"+flag.Name) && strings.Contains(help, variable)
+			if flag.Help == "" || !shown && !flag.Hidden {
 				t.Errorf("%s --help does not explain --%s and %s", command.Path(), flag.Name, variable)
 			}
 		}
@@ -118,6 +119,15 @@ func TestMistakesAreNamed(t *testing.T) {
 		{"status", exitFailure, "no cluster is running"},
 		{"move", exitUsage, "<name>"},
 		{"scale two", exitUsage, "two"},
+		{"bench --streams 2 --rate 1", exitUsage, "together"},
+		{"bench --prompt 1,000", exitUsage, "MEDIAN,SIGMA,MAX"},
+		{"bench --streams 0", exitFailure, "streams above 0"},
+		{"bench --trace file", exitFailure, "line 1: no column TIMESTAMP"},
+		{"bench " + inUse, exitFailure, "http://host:port"},
+		{"chaos --preset huge", exitUsage, "peak"},
+		{"chaos --faults kill,flood", exitFailure, `unknown fault "flood"`},
+		{"chaos --faults kill --replicas 1", exitFailure, "2 replicas"},
+		{"chaos --duration 5s", exitFailure, "no room for a fault"},
 		{"keygen file", exitFailure, "exists"},
 	} {
 		if code, _, stderr := runLine(t, c.line); code != c.code || !strings.Contains(stderr, c.cause) {

@@ -37,6 +37,7 @@ func (f *logFlags) startLogging() *slog.Logger {
 type commonFlags struct {
 	keyFlag
 	logFlags
+	chaosFlag
 }
 
 // holderFlags are those that `up` passes on to both stages and gateways.
@@ -76,7 +77,11 @@ func (f *nodeFlags) check() error {
 // join connects to the directory, which the caller closes.
 func (f *nodeFlags) join() (baton.Node, *etcd.Directory, error) {
 	logger := f.startLogging()
+	f.publishVitals()
 	dataPlane, err := f.dataPlane(f.keyFlag, logger)
+	if err == nil {
+		dataPlane, err = f.cuttable(dataPlane)
+	}
 	if err != nil {
 		return baton.Node{}, nil, err
 	}

@@ -17,6 +17,8 @@ var (
 	stageRuntime     = runtimeSettings{maxProcs: 2}
 	gatewayRuntime   = runtimeSettings{}
 	directoryRuntime = runtimeSettings{}
+	// The load generator's collections would show in the waits that it measures.
+	clientRuntime = runtimeSettings{gcPercent: 400}
 )
 
 // apply leaves alone what the environment sets.

@@ -2,6 +2,7 @@ package chaos
 
 import (
 	"context"
+	"os"
 	"path/filepath"
 	"strconv"
 	"time"
@@ -18,8 +19,8 @@ func rulesFile(dir string) string { return filepath.Join(dir, "network.json") }
 
 // Cuttable wraps a node's data plane so that it obeys the cuts of the run whose folder is dir.
 // Links are named by process id.
-func Cuttable(ctx context.Context, dir string, pid int, inner transport.Transport) (transport.Transport, error) {
-	t := faulty.New(inner, strconv.Itoa(pid))
+func Cuttable(ctx context.Context, dir string, inner transport.Transport) (transport.Transport, error) {
+	t := faulty.New(inner, strconv.Itoa(os.Getpid()))
 	return t, t.Follow(ctx, rulesFile(dir))
 }
 
