@@ -9,13 +9,10 @@ import (
 	"fmt"
 	"io"
 	"log/slog"
-	"math/rand/v2"
-	"net"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"slices"
-	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -91,26 +88,6 @@ func New(size int, folder string, log io.Writer) (Cluster, error) {
 	return cluster, nil
 }
 
-// Ports come from below the range that the kernel gives to outgoing connections, one of which
-// could otherwise take a member's port while it is down.
-const firstPort, portCount = 10000, 10000
-
-var (
-	portOffset = rand.N(portCount)
-	portsTried atomic.Int64
-)
-
-// FreeAddress returns a loopback address that nothing listens on, and never the same one twice.
-func FreeAddress() (string, error) {
-	for tried := portsTried.Add(1); tried < portCount; tried = portsTried.Add(1) {
-		address := fmt.Sprint("127.0.0.1:", firstPort+(portOffset+int(tried))%portCount)
-		if listener, err := new(net.ListenConfig).Listen(context.Background(), "tcp", address); err == nil {
-			return address, listener.Close()
-		}
-	}
-	return "", errors.New("no port is free")
-}
-
 // Endpoints returns the members' client addresses.
 func (c Cluster) Endpoints() []string {
 	var addresses []string
@@ -144,6 +121,8 @@ func (m *Member) start() error {
 	if m.stdin, err = process.StdinPipe(); err != nil {
 		return err
 	}
+	ports.Lock()
+	defer ports.Unlock()
 	if err := process.Start(); err != nil {
 		return err
 	}

@@ -1,0 +1,51 @@
+package member
+
+import "testing"
+
+func TestDecide(t *testing.T) {
+	empty := func(name string) standing { return standing{Name: name} }
+	voter := func(name string, cluster uint64) standing { return standing{Name: name, Cluster: cluster, Voter: true} }
+	leader := func(name string) standing { return standing{Name: name, Cluster: 1, Voter: true, Leading: true} }
+	founder := func(name string) standing { return standing{Name: name, Cluster: 9, Leading: true} }
+
+	for _, test := range []struct {
+		story   string
+		size    int
+		present []standing // the first decides
+		want    course
+		leader  string
+	}{
+		{"a good disk is not needed", 3, []standing{voter("a", 1), leader("b")}, join, "b"},
+		{"an empty disk joins", 3, []standing{empty("a"), leader("b")}, join, "b"},
+		{"two good disks are a quorum", 3, []standing{voter("a", 1), voter("b", 1)}, resume, ""},
+		{"one is not", 3, []standing{voter("a", 1)}, wait, ""},
+		{"an empty disk does not make a quorum", 3, []standing{empty("a"), voter("b", 1)}, wait, ""},
+		{"nor does another cluster's", 3, []standing{voter("a", 1), voter("b", 2)}, wait, ""},
+		{"an empty disk lets the others elect", 3, []standing{empty("a"), voter("b", 1), voter("c", 1)}, wait, ""},
+		{"one empty member cannot know that it is the first", 3, []standing{empty("a")}, wait, ""},
+		{"two can", 3, []standing{empty("a"), empty("b")}, found, ""},
+		{"only the lower name founds", 3, []standing{empty("b"), empty("a")}, wait, ""},
+		{"a latecomer joins the founder", 3, []standing{empty("a"), founder("b"), empty("c")}, join, "b"},
+		{"of two founders, the higher name yields", 3, []standing{founder("c"), founder("b")}, join, "b"},
+		{"a founder yields to a working cluster", 3, []standing{founder("a"), leader("b")}, join, "b"},
+		{"a founder does not draw away a quorum", 3, []standing{voter("b", 1), founder("a"), voter("c", 1)}, resume, ""},
+		{"the last good disk cannot carry on", 3, []standing{voter("a", 1), empty("b"), empty("c")}, found, ""},
+		{"a lone member founds", 1, []standing{empty("a")}, found, ""},
+		{"a lone member resumes", 1, []standing{voter("a", 1)}, resume, ""},
+		{"five survive two lost disks", 5, []standing{empty("a"), empty("b"), voter("c", 1)}, wait, ""},
+	} {
+		if got, leader := decide(test.present[0], test.present[1:], test.size); got != test.want || leader.Name != test.leader {
+			t.Errorf("%s: got course %d and leader %q", test.story, got, leader.Name)
+		}
+	}
+}
+
+func TestOnlyAWitnessOfTheSameClusterCounts(t *testing.T) {
+	self := standing{Name: "a", Cluster: 1, Voter: true, Index: 10}
+	saw := func(cluster, index uint64) []standing {
+		return []standing{{Name: "b", Cluster: cluster, Witnessed: map[string]uint64{"a": index, "c": 99}}}
+	}
+	if !forgot(self, saw(1, 11)) || forgot(self, saw(1, 10)) || forgot(self, saw(2, 11)) {
+		t.Error("a disk is old exactly if a member of its own cluster saw it further on")
+	}
+}

@@ -1,0 +1,218 @@
+package member_test
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"net"
+	"net/http"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"fernhollow.example/baton/directory"
+	"fernhollow.example/baton/directory/etcd"
+	"fernhollow.example/baton/directory/etcd/internal/relay"
+	"fernhollow.example/baton/directory/etcd/internal/testbed"
+	"fernhollow.example/baton/directory/etcd/member"
+	"fernhollow.example/baton/directory/internal/conformance"
+	"fernhollow.example/baton/key"
+)
+
+func must[T any](value T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return value
+}
+
+func configs(t *testing.T, size int, security *tls.Config) (all []member.Config, endpoints []string) {
+	t.Helper()
+	peers := map[string]string{}
+	for i := range size {
+		cfg := member.Config{
+			Name: fmt.Sprint("directory/", i), DataDir: t.TempDir(), Peers: peers, TLS: security,
+			ClientAddress: must(testbed.FreeAddress()), PeerAddress: must(testbed.FreeAddress()),
+			Logger: slog.New(slog.DiscardHandler),
+		}
+		peers[cfg.Name] = cfg.PeerAddress
+		all, endpoints = append(all, cfg), append(endpoints, cfg.ClientAddress)
+	}
+	return all, endpoints
+}
+
+func start(t *testing.T, cfg member.Config) *member.Member {
+	t.Helper()
+	running := must(member.Start(t.Context(), cfg))
+	t.Cleanup(func() {
+		if err := running.Close(); err != nil {
+			t.Error(err)
+		}
+	})
+	return running
+}
+
+func open(t *testing.T, endpoints []string, security *tls.Config) *etcd.Directory {
+	t.Helper()
+	dir := must(etcd.Open(etcd.Config{Endpoints: endpoints, TLS: security}))
+	t.Cleanup(func() { dir.Close() })
+	return dir
+}
+
+func awaitServing(t *testing.T, dir *etcd.Directory, want int) {
+	t.Helper()
+	conformance.Eventually(t, "all members serve", func() bool {
+		members, _ := dir.Members(t.Context())
+		serving := 0
+		for _, one := range members {
+			if one.Serving {
+				serving++
+			}
+		}
+		return serving == want
+	})
+}
+
+func TestWithAKeyOnlyTheClusterGetsIn(t *testing.T) {
+	t.Parallel()
+	ours := key.Generate().TLS()
+	members, endpoints := configs(t, 3, ours)
+	for _, cfg := range members {
+		start(t, cfg)
+	}
+	dir := open(t, endpoints[:1], ours) // it finds the other two by itself
+	awaitServing(t, dir, 3)
+	held := conformance.Claim(t, dir, directory.Record{Name: "a"})
+	select {
+	case <-held.Renewed():
+	case <-time.After(conformance.Patience):
+		t.Fatal("no renewal")
+	}
+
+	// These strangers trust the members, so that it is the members who must refuse.
+	theirs := key.Generate().TLS()
+	theirs.VerifyConnection = nil
+	for name, security := range map[string]*tls.Config{
+		"the key": ours, "no TLS": nil, "another key": theirs, "no certificate": {InsecureSkipVerify: true},
+	} {
+		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+		_, listErr := open(t, endpoints, security).List(ctx, "")
+		cancel()
+		client := relay.NewClient(endpoints[0], security)
+		_, renewErr := client.Renew(relay.Renewal{Key: "k", Created: 1})
+		client.Close()
+		for port, err := range map[string]error{"gRPC": listErr, "relay": renewErr, "peer": askPeer(members[0].PeerAddress, security)} {
+			if (err == nil) != (security == ours) {
+				t.Errorf("with %s, the %s port gave %v", name, port, err)
+			}
+		}
+	}
+}
+
+func askPeer(address string, security *tls.Config) error {
+	scheme := "https://"
+	if security == nil {
+		scheme = "http://"
+	}
+	client := http.Client{Transport: &http.Transport{TLSClientConfig: security, DisableKeepAlives: true}}
+	response, err := client.Get(scheme + address + "/members")
+	if err != nil {
+		return err
+	}
+	defer response.Body.Close()
+	if response.StatusCode != http.StatusOK {
+		return errors.New(response.Status)
+	}
+	return nil
+}
+
+func TestFiveMembersStartAndTakeBackTwo(t *testing.T) {
+	t.Parallel()
+	members, endpoints := configs(t, 5, nil)
+	var running []*member.Member
+	for _, cfg := range members {
+		running = append(running, start(t, cfg))
+	}
+	dir := open(t, endpoints, nil)
+	awaitServing(t, dir, 5)
+	held := conformance.Claim(t, dir, directory.Record{Name: "a"})
+	if err := errors.Join(running[0].Close(), running[1].Close()); err != nil {
+		t.Fatal(err)
+	}
+	start(t, members[0])
+	start(t, members[1])
+	awaitServing(t, dir, 5)
+	conformance.Watch(t, open(t, endpoints[:1], nil), "").Await(held)
+}
+
+func TestAFolderFromOtherAddressesIsNotResumed(t *testing.T) {
+	t.Parallel()
+	before, endpoints := configs(t, 1, nil)
+	first := start(t, before[0])
+	awaitServing(t, open(t, endpoints, nil), 1)
+	if err := first.Close(); err != nil {
+		t.Fatal(err)
+	}
+	after, endpoints := configs(t, 3, nil)
+	after[0].DataDir = before[0].DataDir
+	for _, cfg := range after {
+		start(t, cfg)
+	}
+	awaitServing(t, open(t, endpoints, nil), 3)
+}
+
+func TestGarbageDisturbsNothing(t *testing.T) {
+	t.Parallel()
+	members, endpoints := configs(t, 1, nil)
+	start(t, members[0])
+	dir := open(t, endpoints, nil)
+	held := conformance.Claim(t, dir, directory.Record{Name: "a"})
+	noise := strings.Repeat("\xff", 100) + "\r\n\r\n"
+	for _, address := range []string{members[0].ClientAddress, members[0].PeerAddress} {
+		for _, garbage := range []string{noise, "b" + noise, relay.Greeting + noise} {
+			conn := must(net.Dial("tcp", address))
+			_ = conn.SetDeadline(time.Now().Add(conformance.Patience))
+			must(io.WriteString(conn, garbage))
+			if _, err := io.ReadAll(conn); errors.Is(err, os.ErrDeadlineExceeded) {
+				t.Errorf("%s kept a connection that sent %q", address, garbage)
+			}
+			conn.Close()
+		}
+	}
+	conformance.Watch(t, dir, "").Await(held)
+}
+
+func TestStartNamesWhatIsWrong(t *testing.T) {
+	t.Parallel()
+	running, _ := configs(t, 1, nil)
+	start(t, running[0])
+	mark := func(text string) func(*member.Config) {
+		return func(c *member.Config) {
+			if err := os.WriteFile(filepath.Join(c.DataDir, "voter.json"), []byte(text), 0o600); err != nil {
+				t.Fatal(err)
+			}
+		}
+	}
+	for cause, spoil := range map[string]func(*member.Config){
+		"must include this member":  func(c *member.Config) { c.Name = "other" },
+		"not of the form host:port": func(c *member.Config) { c.Peers["other"] = "nowhere" },
+		"the same peer address":     func(c *member.Config) { c.Peers["other"] = c.PeerAddress },
+		"client port":               func(c *member.Config) { c.ClientAddress = running[0].ClientAddress },
+		"peer port":                 func(c *member.Config) { c.PeerAddress = running[0].PeerAddress },
+		"in use by another process": func(c *member.Config) { c.DataDir = running[0].DataDir },
+		"must require one":          func(c *member.Config) { c.TLS = &tls.Config{} },
+		"has version 2":             mark(`{"version": 2}`),
+		`belongs to the member "x"`: mark(`{"version": 1, "name": "x"}`),
+	} {
+		cfgs, _ := configs(t, 1, nil)
+		spoil(&cfgs[0])
+		if _, err := member.Start(t.Context(), cfgs[0]); err == nil || !strings.Contains(err.Error(), cause) {
+			t.Errorf("got %v, want an error with %q", err, cause)
+		}
+	}
+}
