@@ -29,6 +29,7 @@ type lease struct {
 	relays  []*relay.Client // by endpoint
 	record  atomic.Pointer[directory.Record]
 	stop    context.CancelFunc
+	latency time.Duration // of the last renewal
 
 	metaMu  sync.Mutex
 	written int64 // the record's last revision
@@ -92,7 +93,7 @@ func (l *lease) renew(ctx context.Context, load int) (clock.Time, error) {
 	}
 	pool, floor := l.dir.pool, l.era.revision.Load()
 	renewal := relay.Renewal{Key: l.beat, Created: l.created, Value: encodeBeat(l.dir.lease, load)}
-	got, err := ask(ctx, pool, func(ctx context.Context, member *endpoint) (answer, error) {
+	got, err := ask(ctx, pool, l.pace(), func(ctx context.Context, member *endpoint) (answer, error) {
 		sent := clock.Now()
 		if pool.embedded.Load() {
 			reply, err := l.relays[member.index].Renew(renewal)
@@ -110,8 +111,18 @@ func (l *lease) renew(ctx context.Context, load int) (clock.Time, error) {
 	if err != nil {
 		return 0, err
 	}
+	l.latency = clock.Now() - got.sent
 	l.Extend(got.sent)
 	return got.sent, nil
+}
+
+// pace is slower through relays. They see a renewal through an election by themselves, and if all
+// holders asked all members whenever the directory was slow, that alone would keep it slow.
+func (l *lease) pace() pace {
+	if !l.dir.pool.embedded.Load() {
+		return pace{patience, patience}
+	}
+	return pace{first: min(max(2*l.latency, patience), 3*patience), later: 3 * patience}
 }
 
 // announceLease makes a wiped directory stay quiet for this lease's length, since others may still

@@ -119,6 +119,9 @@ func TestASlowDiskOnTheLeaderExpiresNobody(t *testing.T) {
 				t.Skip("this test needs permission to trace:", complaint.String())
 			}
 			b.expectHeld(held)
+			if b.await(b.members)[0] == leader {
+				t.Error("the member with the slow disk still leads")
+			}
 		})
 	}
 }

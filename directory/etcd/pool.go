@@ -115,7 +115,7 @@ func (p *pool) close() error {
 // txn runs a transaction, retrying until ctx ends. It may be applied more than once, even after
 // the call has returned, so its guards must make that harmless.
 func (p *pool) txn(ctx context.Context, request *pb.TxnRequest) (*pb.TxnResponse, error) {
-	return ask(ctx, p, func(ctx context.Context, member *endpoint) (*pb.TxnResponse, error) {
+	return ask(ctx, p, pace{patience, patience}, func(ctx context.Context, member *endpoint) (*pb.TxnResponse, error) {
 		return p.txnAt(ctx, member, request)
 	})
 }
@@ -129,10 +129,13 @@ func (p *pool) txnAt(ctx context.Context, member *endpoint, request *pb.TxnReque
 	return response, err
 }
 
+// pace says how long to wait for an answer before asking one more member: the first time, and later.
+type pace struct{ first, later time.Duration }
+
 // ask returns the first answer that any member gives. It turns to the next member when one fails
 // or is slow, and still listens to the slow one: if the whole directory is slow, giving up on each
 // try would mean that none ever succeeds.
-func ask[T any](ctx context.Context, p *pool, try func(context.Context, *endpoint) (T, error)) (T, error) {
+func ask[T any](ctx context.Context, p *pool, pace pace, try func(context.Context, *endpoint) (T, error)) (T, error) {
 	type outcome struct {
 		member *endpoint
 		answer T
@@ -142,12 +145,13 @@ func ask[T any](ctx context.Context, p *pool, try func(context.Context, *endpoin
 	defer cancel()
 	outcomes := make(chan outcome)
 	next, failures := p.preferred.Load().index, 0
-	timer := time.NewTimer(patience)
+	timer := time.NewTimer(jitter(pace.first))
 	defer timer.Stop()
+	open := 0
 	launch := func() {
 		member := p.members[next%len(p.members)]
 		next++
-		timer.Reset(jitter(patience))
+		open++
 		go func() {
 			tryCtx, cancel := context.WithTimeout(ctx, tryTimeout)
 			defer cancel()
@@ -167,6 +171,7 @@ func ask[T any](ctx context.Context, p *pool, try func(context.Context, *endpoin
 			return none, fmt.Errorf("%w (%s): %w", ErrNoQuorum, cause, ctx.Err())
 		case <-timer.C:
 			failures = 0
+			timer.Reset(jitter(pace.later))
 			launch()
 		case got := <-outcomes:
 			switch {
@@ -179,8 +184,11 @@ func ask[T any](ctx context.Context, p *pool, try func(context.Context, *endpoin
 				return none, fmt.Errorf("the directory at %s refused: %w", got.member.address, got.err)
 			}
 			cause = got.member.address + ": " + status.Convert(got.err).Message()
+			open--
 			if failures++; failures < len(p.members) {
 				launch()
+			} else if open == 0 {
+				timer.Reset(jitter(patience)) // nothing is left to wait for
 			}
 		}
 	}

@@ -9,6 +9,7 @@ import (
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
+	"fernhollow.example/baton/directory/etcd/internal/relay"
 	"fernhollow.example/baton/directory/etcd/internal/txn"
 	"fernhollow.example/baton/internal/clock"
 )
@@ -16,13 +17,13 @@ import (
 const (
 	// pulseInterval is the time between the writes by which the reaper on duty sees the directory
 	// working. It is also the precision of expiry.
-	pulseInterval = 100 * time.Millisecond
+	pulseInterval = 2 * relay.BatchInterval
 	// standbyInterval is how long the pulse must stand still for another reaper to take over.
 	standbyInterval = 600 * time.Millisecond
 	// scanEvery is the number of pulses between two searches for silent holders.
-	scanEvery = 5
+	scanEvery = 4
 	// suspectAfter is the number of pulses that a holder must have missed for a search to return it.
-	suspectAfter = 6
+	suspectAfter = 4
 	// maxReaped is the most names that one transaction removes. etcd allows 128 operations.
 	maxReaped = 100
 )
@@ -101,8 +102,6 @@ func (r *reaper) run(ctx context.Context) error {
 
 	key, id := r.dir.keys.pulse(), []byte(rand.Text())
 	pulse := txn.If().Then(txn.Put(key, id))
-	ticker := time.NewTicker(pulseInterval)
-	defer ticker.Stop()
 	for count := 1; ; count++ {
 		now, err := r.pulse(ctx, pulse)
 		if err == nil && count%scanEvery == 0 {
@@ -115,10 +114,8 @@ func (r *reaper) run(ctx context.Context) error {
 			return err
 		}
 		pulse = txn.If(txn.Equals(key, id)).Then(txn.Put(key, id))
-		select {
-		case <-ctx.Done():
+		if !sleep(ctx, relay.UntilNext(pulseInterval)) {
 			return ctx.Err()
-		case <-ticker.C:
 		}
 	}
 }

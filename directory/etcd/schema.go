@@ -15,7 +15,7 @@ import (
 //
 //	format            a storedFormat
 //	quiet             a duration; exists while a new incarnation grants nothing
-//	pulse             the id of the reaper on duty, rewritten ten times a second
+//	pulse             the id of the reaper on duty, rewritten six times a second
 //	names/NAME        a storedRecord; the revision that created it is the epoch's number
 //	beats/NAME#TOKEN  the heartbeat: "LEASE LOAD", with the lease in nanoseconds
 //

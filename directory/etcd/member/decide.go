@@ -3,7 +3,12 @@ package member
 import (
 	"slices"
 	"strings"
+	"time"
 )
+
+// slowFlush is the flush time from which a leader holds up every renewal noticeably. Raft deposes
+// a leader only if its flushes take a whole election timeout.
+const slowFlush = 80 * time.Millisecond
 
 // standing is what a member tells the others about itself.
 type standing struct {
@@ -18,6 +23,8 @@ type standing struct {
 	Index uint64 `json:"index"`
 	// Witnessed has the highest Index that each other member has shown in that cluster.
 	Witnessed map[string]uint64 `json:"witnessed"`
+	// Flushes are how long the disk took for the member's last two flushes.
+	Flushes [2]time.Duration `json:"flushes"`
 }
 
 // course is what a member should do.
@@ -75,6 +82,21 @@ func forgot(self standing, others []standing) bool {
 	return self.Voter && slices.ContainsFunc(others, func(other standing) bool {
 		return other.Cluster == self.Cluster && other.Witnessed[self.Name] > self.Index
 	})
+}
+
+// successor returns a member with a much faster disk, if this one leads with a slow one.
+func successor(self standing, others []standing) (name string, ok bool) {
+	own := slices.Min(self.Flushes[:])
+	if !self.Leading || own < slowFlush {
+		return "", false
+	}
+	for _, other := range others {
+		measured := slices.Min(other.Flushes[:]) > 0
+		if other.Voter && other.Cluster == self.Cluster && measured && slices.Max(other.Flushes[:]) < own/4 {
+			return other.Name, true
+		}
+	}
+	return "", false
 }
 
 // votersToServe is the fewest voters whose quorum is a majority of all members. Since a cluster

@@ -10,6 +10,7 @@ import (
 	"os"
 	"path/filepath"
 	"sync"
+	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/client/pkg/v3/fileutil"
@@ -110,7 +111,7 @@ func (d *disk) read() (standing, error) {
 	}
 	self := standing{Voter: true}
 	if data, err := os.ReadFile(d.path(witnessFile)); err == nil {
-		_ = json.Unmarshal(data, &self.Witnessed) // a power cut may have emptied it
+		_ = json.Unmarshal(data, &self.Witnessed) // without it, this member is only a weaker witness
 	}
 	self.Cluster, self.Index, err = readLog(datadir.ToWALDir(d.path(etcdFolder)))
 	return self, err
@@ -158,43 +159,41 @@ func (d *disk) wipe() error {
 }
 
 func (d *disk) markVoter(cluster uint64) error {
-	if err := errors.Join(d.replace(voterFile, d.mark), flush(d.path(voterFile)), flush(d.root)); err != nil {
+	if err := errors.Join(d.replace(voterFile, d.mark), flush(d.root)); err != nil {
 		return fmt.Errorf("%w: %w", errDisk, err)
 	}
 	d.setStanding(standing{Cluster: cluster, Voter: true})
 	return nil
 }
 
-// witness remembers how far the others' logs have got. The file is not flushed: after a power cut
-// it may say less than was known, which only makes this member a weaker witness.
+// witness stores how far the others' logs have got, and how long storing that took.
 func (d *disk) witness(others []standing) {
 	self := d.standing()
 	witnessed := map[string]uint64{}
 	maps.Copy(witnessed, self.Witnessed)
 	for _, other := range others {
-		if self.Voter && other.Voter && other.Cluster == self.Cluster {
+		if other.Voter && other.Cluster == self.Cluster {
 			witnessed[other.Name] = max(witnessed[other.Name], other.Index)
 		}
 	}
-	if maps.Equal(witnessed, self.Witnessed) {
-		return
-	}
-	self.Witnessed = witnessed
-	d.setStanding(self)
+	began := time.Now()
 	if err := d.replace(witnessFile, witnessed); err != nil {
 		d.log.Debug("cannot note the other members' progress", "error", err)
 	}
+	self.Witnessed, self.Flushes = witnessed, [2]time.Duration{self.Flushes[1], time.Since(began)}
+	d.setStanding(self)
 }
 
+// replace leaves either the old file or the whole new one, whenever the power fails.
 func (d *disk) replace(name string, value any) error {
-	data, err := json.Marshal(value)
+	file, err := os.Create(d.path(name + ".new"))
 	if err != nil {
 		return err
 	}
-	if err := os.WriteFile(d.path(name+".new"), data, 0o600); err != nil {
+	if err := errors.Join(json.NewEncoder(file).Encode(value), fileutil.Fdatasync(file), file.Close()); err != nil {
 		return err
 	}
-	return os.Rename(d.path(name+".new"), d.path(name))
+	return os.Rename(file.Name(), d.path(name))
 }
 
 func flush(path string) error {

@@ -23,11 +23,11 @@ import (
 const (
 	// electionTimeout is short so that an election, of one to two of these, fits well inside a lease.
 	electionTimeout = 300 * time.Millisecond
-	electionTicks   = 10
+	electionTicks   = 6
 	// handOverTimeout bounds the wait for a successor, who may be stopping too.
 	handOverTimeout = 2 * electionTimeout
 	// logEntries is how much of the Raft log is kept in memory, and between two snapshots. Relays
-	// write some 70 entries a second however many holders there are, so this is about 15 seconds.
+	// write some 40 entries a second, so this is about 25 seconds.
 	logEntries = 1000
 	// walSegmentBytes is an eighth of etcd's own, since a restart reads every segment.
 	walSegmentBytes = 8 << 20
@@ -99,7 +99,8 @@ func (m *Member) etcdConfig(admitted admission) (config.ServerConfig, error) {
 		StrictReconfigCheck: false,
 
 		SnapshotCount: logEntries, SnapshotCatchUpEntries: logEntries, MaxSnapFiles: 2, MaxWALFiles: 2,
-		BackendFreelistType: "hashmap",
+		BackendFreelistType:  "hashmap",
+		BackendBatchInterval: 500 * time.Millisecond, // what is not yet in the database is safe in the log
 
 		// etcd's defaults.
 		MaxTxnOps: 128, MaxRequestBytes: 3 << 19, MaxConcurrentStreams: 1 << 16,
@@ -109,6 +110,17 @@ func (m *Member) etcdConfig(admitted admission) (config.ServerConfig, error) {
 		V2Deprecation:     config.V2DeprDefault,
 		ServerFeatureGate: features.NewDefaultServerFeatureGate(m.cfg.Name, logger),
 	}, errors.Join(err, peerErr, clientErr)
+}
+
+// handOver makes a named member the leader, if it can.
+func (s *server) handOver(ctx context.Context, name string) {
+	ctx, cancel := context.WithTimeout(ctx, changeTimeout)
+	defer cancel()
+	for _, member := range s.etcd.Cluster().Members() {
+		if member.Name == name {
+			_ = s.etcd.MoveLeader(ctx, uint64(s.etcd.MemberID()), uint64(member.ID)) // the caller tries again
+		}
+	}
 }
 
 // stop hands over leadership, sends the clients away and stops etcd.

@@ -12,7 +12,7 @@ const (
 	searchInterval = 40 * time.Millisecond
 	// witnessInterval is the time between surveys while it does. A disk that has lost less than
 	// this cannot be told from a good one.
-	witnessInterval = 250 * time.Millisecond
+	witnessInterval = 500 * time.Millisecond
 	// lateWitnessTime is how long a member waits for the rest before it resumes with a bare
 	// quorum. One of them may know that its disk is old.
 	lateWitnessTime = 400 * time.Millisecond
@@ -125,8 +125,14 @@ func (m *Member) tend(ctx context.Context, server *server) error {
 
 		others, _ := m.survey(ctx)
 		self := m.standing()
-		m.disk.witness(others)
+		if server.serving.Load() {
+			m.disk.witness(others)
+		}
 		if self.Voter && server.etcd.Leader() != 0 {
+			if name, ok := successor(m.standing(), others); ok {
+				m.log.Warn("the disk is slow, so this member is handing over leadership", "to", name)
+				server.handOver(ctx, name)
+			}
 			continue
 		}
 		course, leader := decide(self, others, len(m.cfg.Peers))

@@ -20,8 +20,12 @@ func newZapLogger(log *slog.Logger) *zap.Logger {
 	return zap.New(zapcore.NewSamplerWithOptions(core, 10*time.Second, 1, 0))
 }
 
-// routine are the errors that etcd reports in the course of a healthy join, and retries.
-var routine = []string{"failed to update storage version", "rejecting promote learner: learner is not ready"}
+// routine are the errors that etcd reports when all is well.
+var routine = []string{
+	"failed to update storage version",
+	"rejecting promote learner: learner is not ready",
+	"unexpected error during readonly txn", // the client has had its answer from another member
+}
 
 type zapCore struct {
 	zapcore.LevelEnabler

@@ -14,9 +14,9 @@ import (
 )
 
 const (
-	// batchInterval is the least time between two batches that are not full. Each costs a disk
-	// flush on every member, and the wait comes out of no lease but the renewed one.
-	batchInterval = 50 * time.Millisecond
+	// BatchInterval is the time between two batches that are not full. Each costs a round of Raft
+	// and a disk flush on every member, which is most of what a small directory does.
+	BatchInterval = 80 * time.Millisecond
 	// maxBatch renewals of the largest size stay under etcd's limit for a request.
 	maxBatch = 1024
 	// maxQueued bounds the renewals that wait for a batch. Beyond it, connections are not read.
@@ -75,22 +75,29 @@ func (s *Server) Serve(ctx context.Context, conn net.Conn) {
 // Run commits batches until ctx ends.
 func (s *Server) Run(ctx context.Context) {
 	var batch []waiting
-	for {
+	for behind := false; ; {
 		select {
 		case <-ctx.Done():
 			return
 		case first := <-s.queue:
 			batch = append(batch[:0], first)
 		}
+		if len(s.queue) < maxBatch && !behind {
+			time.Sleep(UntilNext(BatchInterval))
+		}
 		began := time.Now()
 		for len(batch) < maxBatch && len(s.queue) > 0 {
 			batch = append(batch, <-s.queue)
 		}
 		s.settle(ctx, batch)
-		if len(s.queue) < maxBatch {
-			time.Sleep(batchInterval - time.Since(began))
-		}
+		behind = len(s.queue) > 0 && (len(batch) == maxBatch || time.Since(began) > BatchInterval)
 	}
+}
+
+// UntilNext returns the time until the wall clock shows a multiple of an interval. Writers that go
+// by it share rounds of Raft, as far as their clocks agree.
+func UntilNext(interval time.Duration) time.Duration {
+	return interval - time.Duration(time.Now().UnixNano())%interval
 }
 
 // settle commits a batch and answers it.
