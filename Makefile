@@ -46,3 +46,10 @@ bench-peers: ## Compare a step's cost with gRPC, NATS, Proto.Actor and raw TCP; 
 .PHONY: test-deploy
 test-deploy: build ## Try docs/deploy.md in network namespaces; needs root and haproxy
 	test/deploy/try.sh
+
+.PHONY: test-sdk test-sdk-go test-sdk-node
+test-sdk: test-sdk-go test-sdk-node ## Drive a real cluster with OpenAI's SDKs for Go and Node
+test-sdk-go: build
+	go test -C test/sdk/go -count=1 ./...
+test-sdk-node: build
+	cd test/sdk/node && npm ci --no-audit --no-fund && npm test
