@@ -45,6 +45,8 @@ CPU per frame in a second process that is woken every millisecond:
 
 So Unix sockets save about a third on a busy link, and nothing measurable on a lone small frame, where waking the process dominates. At first they lost at 256 KiB, with 216 to 285 µs against TCP's 133 to 188 µs: their send buffer is a fixed 208 KiB, so every frame went through the queue. They now ask for 4 MiB.
 
+Through a whole cluster, noise hid any difference. The `wide` workload for 10 s with no fault, run alternately on a heavily overloaded machine, cost 53, 77 and 46 µs of CPU per step over TCP, and 120, 45 and 46 µs over Unix sockets.
+
 TCP stays the default, so that one machine behaves as many do.
 
 ## Proof of exit
