@@ -12,6 +12,15 @@ build: ## Build bin/baton
 test: ## Run the Go tests with the race detector
 	go test -race ./...
 
+.PHONY: sim
+sim: ## Simulate SEEDS (20000) seeded runs with faults, from FIRST (0); SEED=n replays one in full
+	go test ./internal/sim -count=1 -timeout 0 -v -run '^TestSeeds$$' -args \
+		$(if $(SEED),-first $(SEED) -seeds 1 -trace,-first $(or $(FIRST),0) -seeds $(or $(SEEDS),20000))
+
+.PHONY: mutants
+mutants: ## Remove each safeguard in turn, and fail unless the checker notices
+	go test ./internal/sim -count=1 -timeout 1h -v -run '^TestMutants$$' -args -mutants
+
 .PHONY: lint
 lint: ## Lint every Go module and shell script
 	set -e; for module in $(MODULES); do (cd $$module && golangci-lint run ./...); done

@@ -134,6 +134,10 @@ func TestVerdicts(t *testing.T) {
 			s.do(4, Event{Kind: Claimed, Until: s.now, Name: "1", Epoch: directory.Epoch{Incarnation: 3, Number: 1}})
 			s.token(1, 1)
 		}, NoOldEpoch},
+		{"a binding reaches the wrong process", func(s *scene) {
+			s.bind(0, 3, 1)
+			s.do(4, Event{Kind: Dropped, Binding: 3})
+		}, NoOldEpoch},
 		{"a position is accepted twice", func(s *scene) { s.accept(1, 2, 1, 0) }, SameTokens},
 		{"a position is skipped", func(s *scene) { s.accept(1, 2, 1, 2) }, SameTokens},
 		{"a divergent log is spliced on", func(s *scene) {

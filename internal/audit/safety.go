@@ -17,8 +17,10 @@ type trial struct {
 
 func (t *trial) run() {
 	for _, b := range t.bindings {
-		if b.holder == nil {
-			b.holder = t.holderOf(b.name, b.epoch)
+		if granted := t.holderOf(b.name, b.epoch); b.holder == nil {
+			b.holder = granted
+		} else if granted != nil && granted != b.holder {
+			t.fail(NoOldEpoch, "%v was meant for epoch %v of %s, and another process took it", b, b.epoch, b.name)
 		}
 	}
 	t.checkEpochs()

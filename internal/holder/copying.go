@@ -70,7 +70,6 @@ func (h *Holder) offerCopy(b *binding, f *feed) (congested bool) {
 		return true
 	}
 	f.exporting = true
-	b.pins++
 	h.exports.push(transfer{from: b, feed: f})
 	return false
 }
@@ -135,6 +134,11 @@ func (h *Holder) reuse(b *binding, earlier uint64, now clock.Time) {
 // startTransfer adds a transfer to the job, and returns its size in bytes.
 func (h *Holder) startTransfer(t transfer) int {
 	if t.feed != nil {
+		// An export pins its binding only now, since it may wait for as long as there is no lease.
+		if t.from.dropped {
+			return 0
+		}
+		t.from.pins++
 		t.start = t.feed.Next()
 		t.count = min(t.from.released, t.feed.Credit, t.start+h.transferLimit()) - t.start
 	}

@@ -36,16 +36,19 @@ func (w *world) report(p *process, since clock.Time, covered bool) {
 
 func (w *world) anyPoint() point { return oneOf(w.random, betweenTurns, beforeFlush, beforeSend) }
 
-// replace starts a process for a name whose holder has gone, perhaps at the same address.
+// replace starts a process for a name whose holder has gone, perhaps at a dead process's address.
 func (w *world) replace(old *process) {
-	switch {
-	case old.owner != nil:
+	if old.owner != nil {
 		w.startGateway(old.info.Replica)
-	case old.dead && w.byAddress[old.address] == old && w.chance(0.5):
-		w.startStage(old.info.Replica, old.info.Stage, old.address, false)
-	default:
-		w.startStage(old.info.Replica, old.info.Stage, "", false)
+		return
 	}
+	address := ""
+	for _, p := range w.processes {
+		if p.dead && w.byAddress[p.address] == p && w.chance(0.5) {
+			address = p.address
+		}
+	}
+	w.startStage(old.info.Replica, old.info.Stage, address, false)
 }
 
 func (w *world) crash(p *process, at point, silent, covered bool) (undo func()) {

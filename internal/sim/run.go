@@ -97,9 +97,7 @@ func drawSetup(random *rand.Rand, m *mode) setup {
 }
 
 // warmUp waits until every gateway knows every stage.
-func (w *world) warmUp() {
-	w.runUntil(w.latency*12, func() bool { return false })
-}
+func (w *world) warmUp() { w.runFor(12 * w.latency) }
 
 // awaitClients runs until every client has its ending. A client gives up on a gateway that has
 // stayed frozen, as its read timeout would make it.

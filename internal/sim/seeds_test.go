@@ -19,8 +19,16 @@ import (
 var (
 	firstSeed = flag.Uint64("first", 0, "the first seed that TestSeeds runs")
 	seedCount = flag.Uint64("seeds", 400, "how many seeds TestSeeds runs")
-	traced    = flag.Bool("trace", false, "print every message and fault; for one seed")
+	stopEarly = flag.Bool("stop", false, "stop at the first violation that the checker finds")
+	traced    = flag.Bool("trace", false, "print every message and fault; for one seed or one test")
 )
+
+func tracer() io.Writer {
+	if *traced {
+		return os.Stdout
+	}
+	return nil
+}
 
 // tally sums up a batch of seeds.
 type tally struct {
@@ -59,9 +67,6 @@ func (t *tally) add(r *Result) {
 }
 
 func TestSeeds(t *testing.T) {
-	if *traced {
-		Run(*firstSeed, os.Stdout)
-	}
 	defer debug.SetGCPercent(debug.SetGCPercent(2000)) // the heap is tiny, so the default collects all the time
 	sum := tally{failures: map[string][]uint64{}}
 	var next atomic.Uint64
@@ -69,7 +74,10 @@ func TestSeeds(t *testing.T) {
 	for range runtime.GOMAXPROCS(0) {
 		workers.Go(func() {
 			for i := next.Add(1) - 1; i < *seedCount; i = next.Add(1) - 1 {
-				sum.add(new(Run(*firstSeed+i, nil)))
+				r := Run(*firstSeed+i, tracer())
+				if sum.add(&r); *stopEarly && !r.Report.OK() {
+					next.Store(*seedCount)
+				}
 			}
 		})
 	}
@@ -82,6 +90,26 @@ func TestSeeds(t *testing.T) {
 	for _, symptom := range slices.Sorted(maps.Keys(sum.failures)) {
 		seeds := slices.Sorted(slices.Values(sum.failures[symptom]))
 		t.Errorf("%d seeds, such as %v: %s", len(seeds), seeds[:min(len(seeds), 5)], symptom)
+	}
+}
+
+// TestSeedsThatOnceFailed runs every seed that is known to have found a bug. A change to the
+// protocol changes what a seed does, so the mutants and the scripted tests pin the bugs themselves.
+func TestSeedsThatOnceFailed(t *testing.T) {
+	for bug, seeds := range map[string][]uint64{
+		"a spare's answer to a seal was taken for a later one": {
+			551, 719, 879, 1189, 1301, 1447, 1709, 2551, 3160, 7560, 11058, 11319, 12028, 13123, 18239, 18611, 20836, 23183, 25251, 25784, 28687, 29647,
+		},
+		"reused state was spliced onto another log":            {1537, 4584, 7373, 11468, 17715},
+		"a stall from overlapping data or from a stale report": {52568, 56498, 64098, 70424, 79440},
+		"a rename put off freeing a dead gateway's state":      {75330, 138866, 176331, 208268},
+		"a queued copy kept state while there was no lease":    {145217},
+	} {
+		for _, seed := range seeds {
+			if r := Run(seed, nil); !r.OK() {
+				t.Errorf("%s:\n%v", bug, &r)
+			}
+		}
 	}
 }
 

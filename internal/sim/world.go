@@ -100,6 +100,8 @@ func (w *world) runUntil(limit time.Duration, done func() bool) bool {
 	return true
 }
 
+func (w *world) runFor(d time.Duration) { w.runUntil(d, func() bool { return false }) }
+
 // problem notes something wrong that the record cannot show.
 func (w *world) problem(format string, args ...any) {
 	w.problems = append(w.problems, fmt.Sprintf("at %v: ", w.now)+fmt.Sprintf(format, args...))

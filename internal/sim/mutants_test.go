@@ -1,0 +1,115 @@
+package sim
+
+import (
+	"encoding/json"
+	"flag"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"slices"
+	"strings"
+	"testing"
+
+	"fernhollow.example/baton/internal/audit"
+)
+
+var runMutants = flag.Bool("mutants", false, "build and simulate each mutant")
+
+// mutantSeeds is how many seeds the checker gets to catch a mutant.
+const mutantSeeds = "100000"
+
+// patch replaces the one place where a file under internal/ has some text.
+type patch struct{ file, old, new string }
+
+// A mutant is the protocol without one safeguard. It exists only as an overlay for the compiler.
+var mutants = []struct {
+	name    string
+	breaks  []audit.Promise // any of these will do
+	patches []patch
+}{
+	{"seal", []audit.Promise{audit.NoOldEpoch, audit.StepOnce}, []patch{
+		{"holder/reading.go", "b.sealing = nil\n\tb.in.Seal(&h.coder)", "b.sealing = nil"},
+	}},
+	{"lease proof", []audit.Promise{audit.NoOldEpoch}, []patch{
+		{"link/session.go", "if now < s.provenUntil {", "if true {"},
+	}},
+	{"permit", []audit.Promise{audit.StepOnce}, []patch{
+		{"holder/schedule.go", "now >= b.owner.permitUntil", "false"},
+	}},
+	{"cursor", []audit.Promise{audit.SameTokens, audit.StepOnce}, []patch{
+		{"flow/flow.go", "m.From != in.Cursor || ", ""},
+		{"flow/flow.go", "had <= 0 || had >= m.Count", "true"},
+	}},
+	{"epoch check", []audit.Promise{audit.NoOldEpoch}, []patch{
+		{"link/connect.go", "slices.Contains(t.names, hello.to.Identity)", "len(t.names) > 0"},
+	}},
+	{"binding term", []audit.Promise{audit.StepOnce}, []patch{
+		{"holder/owners.go", "if term > o.term {", "if false {"},
+	}},
+	{"checksum", []audit.Promise{audit.SameTokens}, []patch{
+		{"holder/binding.go", "b.logSums[mark.Length] != mark.Sum", "false"},
+	}},
+	{"hand-back", []audit.Promise{audit.StepOnce}, []patch{
+		{"owner/repair.go", "= old.final, ", "= 0, "},
+	}},
+	{"seal number", []audit.Promise{audit.NoOldEpoch, audit.StepOnce}, []patch{
+		{"owner/repair.go", " && m.Number == b.seal.Number", ""},
+	}},
+}
+
+var caught = regexp.MustCompile(`such as \[(\d+).*checker: ([^:]+): .*`)
+
+// TestMutants always checks that each patch still applies. With -mutants, it also demands that the
+// checker itself, and not just a crash or a wrong token, catches each mutant.
+func TestMutants(t *testing.T) {
+	for _, m := range mutants {
+		t.Run(m.name, func(t *testing.T) {
+			overlay := writeOverlay(t, m.patches)
+			if !*runMutants {
+				return
+			}
+			out, _ := exec.CommandContext(t.Context(), "go", "test", "-vet=off", "-overlay", overlay, "-run", "^TestSeeds$", ".",
+				"-args", "-stop", "-seeds", mutantSeeds).CombinedOutput()
+			for _, match := range caught.FindAllStringSubmatch(string(out), -1) {
+				if slices.Contains(m.breaks, audit.Promise(match[2])) {
+					t.Logf("caught at seed %s: %s", match[1], match[2])
+					return
+				}
+			}
+			t.Errorf("the checker found none of %q broken:\n%s", m.breaks, out[max(len(out)-2000, 0):])
+		})
+	}
+}
+
+// writeOverlay returns the path of a file for go build's -overlay flag.
+func writeOverlay(t *testing.T, patches []patch) string {
+	t.Helper()
+	must := func(err error) {
+		t.Helper()
+		if err != nil {
+			t.Fatal(err)
+		}
+	}
+	dir, replace := t.TempDir(), map[string]string{}
+	for _, p := range patches {
+		original, err := filepath.Abs(filepath.Join("..", p.file))
+		must(err)
+		patched := filepath.Join(dir, strings.ReplaceAll(p.file, "/", "-"))
+		source, err := os.ReadFile(patched)
+		if err != nil {
+			source, err = os.ReadFile(original)
+		}
+		must(err)
+		if n := strings.Count(string(source), p.old); n != 1 {
+			t.Fatalf("the patch no longer applies: %s has %q %d times, want once", p.file, p.old, n)
+		}
+		must(os.WriteFile(patched, []byte(strings.Replace(string(source), p.old, p.new, 1)), 0o600))
+		replace[original] = patched
+	}
+	text, err := json.Marshal(map[string]any{"Replace": replace})
+	must(err)
+	overlay := filepath.Join(dir, "overlay.json")
+	must(os.WriteFile(overlay, text, 0o600))
+	return overlay
+}
