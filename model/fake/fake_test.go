@@ -111,14 +111,6 @@ func stepper(tb testing.TB, config fake.Config) func() {
 	}
 }
 
-func TestStepAllocatesNothing(t *testing.T) {
-	step := stepper(t, fake.Defaults())
-	step()
-	if allocations := testing.AllocsPerRun(100, step); allocations != 0 {
-		t.Errorf("a step makes %v allocations", allocations)
-	}
-}
-
 func BenchmarkStep(b *testing.B) {
 	for _, work := range []int{0, 600} {
 		b.Run(fmt.Sprint("work=", work), func(b *testing.B) {

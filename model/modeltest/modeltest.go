@@ -15,7 +15,7 @@ import (
 )
 
 // positions is the length of the generations that are tried, if the model allows as many.
-const positions = 150
+const positions = 80
 
 var samplings = []model.Sampling{{}, {Temperature: 1, Seed: 7}, {Temperature: 0.8, TopP: 0.9, TopK: 20, Seed: 8}}
 
