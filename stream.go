@@ -155,6 +155,9 @@ func (k *sink) Token(token Token, now clock.Time) {
 func (k *sink) Routed(where owner.Whereabouts, route []link.Identity) {
 	if k.story.route == nil {
 		k.story.route = route
+		if hook := k.gateway.config.OnStart; hook != nil {
+			hook(k.trace())
+		}
 	}
 	k.mu.Lock()
 	defer k.mu.Unlock()
