@@ -23,6 +23,7 @@ type gatewayFlags struct {
 	MaxGenerations int           `default:"20000" help:"Generations that one gateway runs at once. Past it, requests get 429. Higher takes more memory, and puts more streams on one process."`
 	Standby        baton.Standby `default:"budget" help:"Which generations keep a copy of their state on a peer: never, always, or budget for those that would take long to rebuild. Copies cost memory and bandwidth, and shorten recovery."`
 	Permit         time.Duration `default:"300ms" help:"The shortest time that a silent stage keeps its work. Shorter recovers from a freeze sooner, and takes more hiccups for freezes."`
+	HistorySize    byteSize      `default:"4GiB" help:"The most disk for request history. A request takes about 110 bytes, so too little forgets it before a day has passed."`
 }
 
 func (f *gatewayFlags) check() error {
@@ -30,9 +31,10 @@ func (f *gatewayFlags) check() error {
 }
 
 type gatewayCommand struct {
-	Name string `placeholder:"NAME" help:"Take this name, such as gateway/0, and wait for it if it is held. Otherwise the lowest free one."`
-	HTTP string `default:"127.0.0.1:8080" help:"Where clients connect. Beyond loopback it needs --api-keys."`
-	URL  string `placeholder:"URL" help:"The URL at which operators reach this gateway, if it does not follow from --http and --advertise."`
+	Name    string `placeholder:"NAME" help:"Take this name, such as gateway/0, and wait for it if it is held. Otherwise the lowest free one."`
+	HTTP    string `default:"127.0.0.1:8080" help:"Where clients connect. Beyond loopback it needs --api-keys."`
+	URL     string `placeholder:"URL" help:"The URL at which operators reach this gateway, if it does not follow from --http and --advertise."`
+	History string `type:"path" placeholder:"DIR" help:"Where to keep a day of history for \"baton trace\"; baton/history in the user's cache folder unless given. Gateways may share one, and then answer for each other."`
 
 	gatewayFlags `group:"gateway"`
 	nodeFlags
@@ -86,6 +88,7 @@ func (c *gatewayCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	defer watched.history.Close()
 
 	claiming, cancel := starting(ctx)
 	defer cancel()

@@ -2,22 +2,27 @@ package main
 
 import (
 	"cmp"
+	"fmt"
 	"io"
 	"log/slog"
 	"net"
 	"net/http"
+	"os"
+	"path/filepath"
 
 	"golang.org/x/net/netutil"
 
 	"fernhollow.example/baton"
+	"fernhollow.example/baton/internal/history"
 	"fernhollow.example/baton/internal/metrics"
 	"fernhollow.example/baton/internal/operator"
 )
 
 // gatewayObserver is all that a gateway keeps for its operators.
 type gatewayObserver struct {
-	access operator.Config
-	waits  metrics.Waits
+	access  operator.Config
+	waits   metrics.Waits
+	history *history.Store
 }
 
 // observe sets the hooks of a gateway that is about to start.
@@ -28,12 +33,33 @@ func (c *gatewayCommand) observe(config *baton.GatewayConfig) (*gatewayObserver,
 	}
 	// With no API keys, whoever reaches the gateway is on this machine and trusted to use it.
 	o := &gatewayObserver{access: operator.Config{Token: token, OpenMetrics: c.APIKeys == ""}}
+	if o.history, err = c.openHistory(config.Logger); err != nil {
+		return nil, err
+	}
 	config.OnToken = o.waits.Observe
+	config.OnStart, config.OnEnd, config.OnLookup = o.history.AddTrace, o.history.AddTrace, o.history.Lookup
+	config.OnMove = o.history.AddMove
 	return o, nil
 }
 
+func (c *gatewayCommand) openHistory(logger *slog.Logger) (*history.Store, error) {
+	dir := c.History
+	if dir == "" {
+		cache, err := os.UserCacheDir()
+		if err != nil {
+			return nil, fmt.Errorf("choose a folder for request history with --history: %w", err)
+		}
+		dir = filepath.Join(cache, "baton", "history")
+	}
+	store, err := history.Open(dir, int64(c.HistorySize), logger)
+	if err != nil {
+		return nil, fmt.Errorf("%w (choose another folder with --history)", err)
+	}
+	return store, nil
+}
+
 func (o *gatewayObserver) handler(gateway *baton.Gateway) http.Handler {
-	o.access.Metrics = metrics.Gateway(metrics.GatewayConfig{Gateway: gateway, Waits: &o.waits, Version: buildVersion()})
+	o.access.Metrics = metrics.Gateway(metrics.GatewayConfig{Gateway: gateway, Waits: &o.waits, History: o.history, Version: buildVersion()})
 	return operator.Handler(o.access)
 }
 

@@ -15,6 +15,8 @@ import (
 //	lock                  held by the supervisor
 //	control/socket        where the supervisor takes commands, from its own user only
 //	logs/NAME.log         the output of every process that has had the name
+//	history/              where requests ran, written by all the gateways
+//	operator-token        opens the live page, if the cluster has no key
 //	directory/ports.json  the members' ports, which their data depends on
 //	directory/N/          a member's data
 type home string
@@ -24,6 +26,9 @@ func (h home) path(parts ...string) string {
 }
 
 func (h home) socket() string { return h.path("control", "socket") }
+
+// HistoryDir returns where the gateways of the cluster in a folder keep their history.
+func HistoryDir(dir string) string { return home(dir).path("history") }
 
 func (h home) log(name string) string {
 	return h.path("logs", strings.ReplaceAll(name, "/", "-")+".log")

@@ -54,7 +54,7 @@ func (c *Cluster) memberSlot(index int) *slot {
 
 func (c *Cluster) gatewaySlot(index int) *slot {
 	return c.slotFor(&slot{name: roster.GatewayName(index), role: roster.Gateway, flags: slices.Concat([]string{
-		"--directory", strings.Join(c.Endpoints(), ","), "--http", loopback(c.config.Port + index),
+		"--directory", strings.Join(c.Endpoints(), ","), "--http", loopback(c.config.Port + index), "--history", HistoryDir(string(c.home)),
 	}, c.config.GatewayFlags)})
 }
 

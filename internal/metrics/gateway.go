@@ -5,6 +5,7 @@ import (
 	"strconv"
 
 	"fernhollow.example/baton"
+	"fernhollow.example/baton/internal/history"
 	"fernhollow.example/baton/internal/placement"
 )
 
@@ -12,6 +13,7 @@ import (
 type GatewayConfig struct {
 	Gateway *baton.Gateway
 	Waits   *Waits
+	History *history.Store
 	Version string
 }
 
@@ -23,6 +25,7 @@ func Gateway(config GatewayConfig) http.Handler {
 		s.node(gateway.Name(), config.Version, stats.Node, stats.Fenced)
 		s.generations(stats.OwnerStats)
 		s.holders(gateway.Holders(), gateway.Spec().Stages)
+		s.history(config.History.Stats())
 		s.histogram("gateway_first_token_wait_seconds", "The wait from acceptance to the first token.", &config.Waits.First)
 		s.histogram("gateway_token_wait_seconds", "The wait from one token to the next.", &config.Waits.Between)
 	})
@@ -45,6 +48,13 @@ func (s scrape) generations(stats baton.OwnerStats) {
 	s.add("gateway_suspicions_total", "Times that a stage process went silent.", float64(stats.Suspicions))
 	s.add("gateway_evictions_total", "Times that all work was taken back from a stage process.", float64(stats.Evictions))
 	s.add("gateway_complaints_total", "Reports from a stage process that it cannot reach another.", float64(stats.Complaints))
+}
+
+func (s scrape) history(stats history.Stats) {
+	s.add("history_queued_records", "Records of requests that are waiting for the disk.", float64(stats.Queued))
+	s.add("history_dropped_records_total", "Records lost to a full queue or a failed write.", float64(stats.Dropped))
+	s.add("history_evicted_files_total", "Files removed for lack of room before they were a day old.", float64(stats.Evicted))
+	s.add("history_disk_bytes", "The size of the history's folder.", float64(stats.DiskBytes))
 }
 
 // holders reports zeroes too, so that a stage with no process left can raise an alert.

@@ -60,7 +60,7 @@ func TestNodesWithoutASupervisor(t *testing.T) {
 	if nodes[stageName(1, 0)] == nil || nodes[stageName(1, 1)] == nil {
 		t.Fatalf("the stages took the names %v", nodes)
 	}
-	gateway, row := f.node("gateway", "--tls", "--http=127.0.0.1:0", "--api-keys", apiKeys, calm[0])
+	gateway, row := f.node("gateway", "--tls", "--http=127.0.0.1:0", "--history", t.TempDir(), "--api-keys", apiKeys, calm[0])
 	awaitReady(t, row.URL)
 	traffic := startTraffic(t, newFakeModel(2), []string{row.URL}, expectations{apiKey: "secret"})
 
@@ -98,7 +98,7 @@ func TestDifferentModelSettingsNeverShareARoute(t *testing.T) {
 	f := newFleet(t)
 	f.node("stage", "--stage=0")
 	_, stranger := f.node("stage", "--stage=1", "--work=21")
-	_, gateway := f.node("gateway", "--http=127.0.0.1:0")
+	_, gateway := f.node("gateway", "--http=127.0.0.1:0", "--history", t.TempDir())
 	awaitRefusal(t, newClient(t, []string{gateway.URL}, expectations{}), "no_live_stage")
 
 	f.node("stage", "--stage=1")

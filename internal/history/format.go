@@ -1,0 +1,155 @@
+package history
+
+import (
+	"bufio"
+	"bytes"
+	"compress/gzip"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"regexp"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"fernhollow.example/baton"
+)
+
+// A file is named VERSION-BUCKET-WRITER.jsonl.gz, such as v1-20270105T1328Z-K7Q2M4XA.jsonl.gz.
+//
+// BUCKET is the minute in which its completions were first accepted. An id starts with that time,
+// so a lookup needs no index. WRITER is random, so that gateways can share a folder and nothing is
+// ever appended to a write that a crash tore. Each flush appends one gzip member, with one [record]
+// to a line. A change that an older reader would get wrong takes a new VERSION.
+const (
+	version = "v1"
+	suffix  = ".jsonl.gz"
+	// strayBucket takes ids from far in the past or the future. A resuming client chooses its id,
+	// and must not be able to make a file for each request.
+	strayBucket = "stray"
+	// maxLineBytes is far above a trace with all the moves that it may keep.
+	maxLineBytes = 4 << 20
+	// maxAttempts is how many of the times that one id was accepted a lookup returns: the latest.
+	maxAttempts = 64
+)
+
+// fileName matches the files of any version, and nothing else that may be in the folder.
+var fileName = regexp.MustCompile(`^(v\d+)-(\w+)-\w+\.jsonl\.gz$`)
+
+// record has one of its fields: a trace at its start or its end, or a move in between.
+type record struct {
+	Trace *baton.Trace `json:"trace,omitempty"`
+	Move  *baton.Move  `json:"move,omitempty"`
+}
+
+func (r record) id() string {
+	if r.Move != nil {
+		return r.Move.ID
+	}
+	return r.Trace.ID
+}
+
+var completionID = regexp.MustCompile(`^(?:cmpl-|chatcmpl-)?([0-9a-f]{24})$`)
+
+// ParseID returns the bare id in what a client was given.
+func ParseID(text string) (string, error) {
+	parts := completionID.FindStringSubmatch(strings.ToLower(strings.TrimSpace(text)))
+	if parts == nil {
+		return "", fmt.Errorf("%.80q is not a completion id: want cmpl- or chatcmpl-, then 24 hexadecimal digits", text)
+	}
+	return parts[1], nil
+}
+
+func acceptedAt(id string) time.Time {
+	seconds, _ := strconv.ParseInt(id[:min(len(id), 8)], 16, 64) // anything else becomes a stray
+	return time.Unix(seconds, 0)
+}
+
+func bucketAt(t time.Time) string { return t.UTC().Format("20060102T1504Z") }
+
+// Read returns what a folder has on an id, and an error for files that it could not read.
+func Read(dir, id string) ([]baton.Trace, error) {
+	files, err := os.ReadDir(dir)
+	errs, bucket := []error{err}, bucketAt(acceptedAt(id))
+	var traces []baton.Trace
+	for _, file := range files {
+		switch parts := fileName.FindStringSubmatch(file.Name()); {
+		case parts == nil || parts[2] != bucket && parts[2] != strayBucket:
+		case parts[1] != version:
+			errs = append(errs, fmt.Errorf("%s has another version of the format; this program reads %s", file.Name(), version))
+		default:
+			found, err := readFile(filepath.Join(dir, file.Name()), id)
+			traces, errs = Merge(traces, found), append(errs, err)
+		}
+	}
+	return traces, errors.Join(errs...)
+}
+
+// readFile stops without an error at a torn write, which only a file's last one can be.
+func readFile(path, id string) ([]baton.Trace, error) {
+	file, err := os.Open(path)
+	if errors.Is(err, fs.ErrNotExist) { // it has just expired
+		return nil, nil
+	} else if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	text, err := gzip.NewReader(file)
+	if err != nil {
+		return nil, nil //nolint:nilerr // its first write is torn, or under way
+	}
+	var traces []baton.Trace
+	lines, wanted := bufio.NewScanner(text), []byte(`"id":"`+id+`"`)
+	lines.Buffer(nil, maxLineBytes)
+	for lines.Scan() {
+		var r record
+		if bytes.Contains(lines.Bytes(), wanted) && json.Unmarshal(lines.Bytes(), &r) == nil {
+			traces = r.applyTo(traces)
+		}
+	}
+	return traces, nil
+}
+
+func (r record) applyTo(traces []baton.Trace) []baton.Trace {
+	if r.Trace != nil {
+		if r.Trace.Ended.IsZero() {
+			r.Trace.Outcome = Interrupted
+		}
+		return Merge(traces, []baton.Trace{*r.Trace})
+	}
+	if last := len(traces) - 1; r.Move != nil && last >= 0 && traces[last].Outcome == Interrupted {
+		traces[last].Moves = append(traces[last].Moves, *r.Move)
+	}
+	return traces
+}
+
+// Interrupted is the outcome of a generation that has a start on record and no end. Unless its
+// gateway says that it is still running, the gateway died under it.
+const Interrupted = "interrupted"
+
+// Merge joins what several sources know of one id. It keeps the best-informed trace of each time
+// that the request was accepted, oldest first.
+func Merge(sources ...[]baton.Trace) []baton.Trace {
+	knowledge := func(t baton.Trace) int {
+		switch {
+		case !t.Ended.IsZero():
+			return 2
+		case t.Outcome != Interrupted:
+			return 1
+		}
+		return 0
+	}
+	all := slices.Concat(sources...)
+	slices.SortStableFunc(all, func(a, b baton.Trace) int {
+		if order := a.Began.Compare(b.Began); order != 0 {
+			return order
+		}
+		return knowledge(b) - knowledge(a)
+	})
+	all = slices.CompactFunc(all, func(a, b baton.Trace) bool { return a.Began.Equal(b.Began) && a.Gateway == b.Gateway })
+	return all[max(len(all)-maxAttempts, 0):]
+}

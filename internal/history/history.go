@@ -1,0 +1,235 @@
+// Package history keeps, on disk, where each request ran and why it moved. It holds no text and no
+// tokens.
+//
+// A gateway's hooks only add to a bounded queue. One goroutine appends the queue to files a few
+// times a second, with no fsync: killing a gateway loses at most the last interval, and cutting its
+// power what the kernel had not written. Starts and moves are kept as well as ends, so the requests
+// that a gateway died under can be found too. format.go describes the files.
+package history
+
+import (
+	"bytes"
+	"compress/gzip"
+	"context"
+	"crypto/rand"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io/fs"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"fernhollow.example/baton"
+)
+
+const (
+	// Retention is how long a request is kept after it ended.
+	Retention = 24 * time.Hour
+
+	flushInterval = 200 * time.Millisecond
+	pruneInterval = time.Minute
+	// maxQueued is about 30 MB. Past it, as when the disk hangs, new records are dropped and counted.
+	maxQueued = 1 << 16
+	// maxClockLead is how far ahead of this gateway's clock another's is expected to be.
+	maxClockLead = time.Hour
+	// blockBytes is the least that a file takes on a disk.
+	blockBytes = 4 << 10
+)
+
+// Store writes one gateway's records. It is safe for concurrent use.
+type Store struct {
+	dir      string
+	maxBytes int64
+	logger   *slog.Logger
+	warning  rate.Sometimes
+	stop     context.CancelFunc
+	stopped  chan struct{}
+
+	dropped, evicted atomic.Uint64
+	diskBytes        atomic.Int64
+
+	queueMu sync.Mutex // never held across I/O
+	queue   []record
+
+	diskMu     sync.Mutex
+	writer     string
+	compressor *gzip.Writer
+	prunedAt   time.Time
+	written    int64 // since prunedAt
+}
+
+// Open starts a store in a folder, which other gateways may share. Once the folder's files pass
+// maxBytes, the oldest go early.
+func Open(dir string, maxBytes int64, logger *slog.Logger) (*Store, error) {
+	if err := os.MkdirAll(dir, 0o700); err != nil {
+		return nil, fmt.Errorf("request history: %w", err)
+	}
+	ctx, stop := context.WithCancel(context.Background())
+	s := &Store{
+		dir: dir, maxBytes: maxBytes, logger: logger, warning: rate.Sometimes{Interval: time.Minute},
+		stop: stop, stopped: make(chan struct{}), writer: newWriterName(),
+	}
+	s.compressor, _ = gzip.NewWriterLevel(nil, gzip.BestSpeed) // the level is valid
+	go s.run(ctx)
+	return s, nil
+}
+
+func newWriterName() string { return rand.Text()[:8] }
+
+// AddTrace is a gateway's OnStart and OnEnd hook. It never waits for the disk.
+func (s *Store) AddTrace(trace baton.Trace) { s.add(record{Trace: &trace}) }
+
+// AddMove is a gateway's OnMove hook. It never waits for the disk.
+func (s *Store) AddMove(move baton.Move) { s.add(record{Move: &move}) }
+
+func (s *Store) add(r record) {
+	s.queueMu.Lock()
+	defer s.queueMu.Unlock()
+	if len(s.queue) < maxQueued {
+		s.queue = append(s.queue, r)
+	} else {
+		s.dropped.Add(1)
+	}
+}
+
+// Lookup is a gateway's OnLookup hook. It also finds what others wrote to the folder.
+func (s *Store) Lookup(id string) []baton.Trace {
+	s.flush(time.Now())
+	traces, err := Read(s.dir, id)
+	s.warn("cannot read all of the request history", err)
+	return traces
+}
+
+// Close writes what is queued, and stops.
+func (s *Store) Close() {
+	s.stop()
+	<-s.stopped
+}
+
+// Stats are a store's figures.
+type Stats struct {
+	Queued int
+	// Dropped counts records that never reached the disk, and Evicted files removed before their time.
+	Dropped, Evicted uint64
+	// DiskBytes is the size of the folder, when it was last measured.
+	DiskBytes int64
+}
+
+// Stats returns the present figures.
+func (s *Store) Stats() Stats {
+	s.queueMu.Lock()
+	defer s.queueMu.Unlock()
+	return Stats{Queued: len(s.queue), Dropped: s.dropped.Load(), Evicted: s.evicted.Load(), DiskBytes: s.diskBytes.Load()}
+}
+
+func (s *Store) run(ctx context.Context) {
+	defer close(s.stopped)
+	for ticks, last := time.Tick(flushInterval), false; !last; {
+		select {
+		case <-ticks:
+		case <-ctx.Done():
+			last = true
+		}
+		s.flush(time.Now())
+	}
+}
+
+func (s *Store) warn(message string, err error) {
+	if err != nil {
+		s.warning.Do(func() { s.logger.Warn(message, "dir", s.dir, "error", err) })
+	}
+}
+
+func (s *Store) flush(now time.Time) {
+	s.diskMu.Lock()
+	defer s.diskMu.Unlock()
+	s.queueMu.Lock()
+	queue := s.queue
+	s.queue = nil
+	s.queueMu.Unlock()
+
+	byMinute := map[time.Time][]record{} // strays go under the zero time
+	for _, r := range queue {
+		minute := acceptedAt(r.id()).Truncate(time.Minute)
+		if age := now.Sub(minute); age > Retention || age < -maxClockLead {
+			minute = time.Time{}
+		}
+		byMinute[minute] = append(byMinute[minute], r)
+	}
+	for minute, records := range byMinute {
+		if err := s.write(s.path(minute, now), records); err != nil {
+			s.dropped.Add(uint64(len(records)))
+			s.writer = newWriterName() // the file may now end in a torn write
+			s.warn("cannot write the request history", err)
+		}
+	}
+	if now.Sub(s.prunedAt) >= pruneInterval || s.written > s.maxBytes/16 {
+		s.prunedAt, s.written = now, 0
+		s.warn("cannot remove old request history", s.prune(now))
+	}
+}
+
+func (s *Store) path(minute, now time.Time) string {
+	bucket, writer := bucketAt(minute), s.writer
+	if minute.IsZero() { // a new file each hour, so that strays expire too
+		bucket, writer = strayBucket, writer+"_"+bucketAt(now.Truncate(time.Hour))
+	}
+	return filepath.Join(s.dir, version+"-"+bucket+"-"+writer+suffix)
+}
+
+func (s *Store) write(path string, records []record) error {
+	var member bytes.Buffer
+	s.compressor.Reset(&member)
+	lines := json.NewEncoder(s.compressor)
+	for _, r := range records {
+		_ = lines.Encode(r) // plain fields, into memory
+	}
+	_ = s.compressor.Close()
+	s.written += int64(member.Len())
+
+	if err := os.MkdirAll(s.dir, 0o700); err != nil { // an operator may have cleared it away
+		return err
+	}
+	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
+	if err != nil {
+		return err
+	}
+	_, err = file.Write(member.Bytes())
+	return errors.Join(err, file.Close())
+}
+
+// prune keeps the newest files that fit, of those written to within Retention.
+func (s *Store) prune(now time.Time) error {
+	entries, err := os.ReadDir(s.dir)
+	var files []fs.FileInfo
+	for _, entry := range entries {
+		if info, err := entry.Info(); err == nil && fileName.MatchString(entry.Name()) {
+			files = append(files, info)
+		}
+	}
+	slices.SortFunc(files, func(a, b fs.FileInfo) int { return b.ModTime().Compare(a.ModTime()) })
+	var total, kept int64
+	for _, file := range files {
+		total += max(file.Size(), blockBytes)
+		expired := now.Sub(file.ModTime()) > Retention
+		if !expired && total <= s.maxBytes {
+			kept = total
+			continue
+		}
+		switch failure := os.Remove(filepath.Join(s.dir, file.Name())); {
+		case failure == nil && !expired:
+			s.evicted.Add(1)
+		case failure != nil && !errors.Is(failure, fs.ErrNotExist): // another gateway may be pruning too
+			err = failure
+		}
+	}
+	s.diskBytes.Store(kept)
+	return err
+}

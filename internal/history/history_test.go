@@ -1,0 +1,256 @@
+package history
+
+import (
+	"crypto/rand"
+	"fmt"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"fernhollow.example/baton"
+)
+
+func must(tb testing.TB, err error) {
+	tb.Helper()
+	if err != nil {
+		tb.Fatal(err)
+	}
+}
+
+func open(tb testing.TB, dir string, maxBytes int64) *Store {
+	tb.Helper()
+	s, err := Open(dir, maxBytes, slog.New(slog.DiscardHandler))
+	must(tb, err)
+	tb.Cleanup(s.Close)
+	return s
+}
+
+func started(at time.Time) baton.Trace {
+	var random [8]byte
+	_, _ = rand.Read(random[:])
+	trace := baton.Trace{ID: fmt.Sprintf("%08x%x", at.Unix(), random), Gateway: "gateway/0", Began: at, PromptTokens: 7, Outcome: "running"}
+	for stage := range 4 {
+		trace.Route = append(trace.Route, baton.Placement{Name: fmt.Sprintf("fake/r%d/s%d", random[0]%40, stage), Epoch: 1})
+	}
+	return trace
+}
+
+func ended(trace baton.Trace) baton.Trace {
+	trace.Ended, trace.Outcome, trace.Tokens = trace.Began.Add(3*time.Second), "completed", 90
+	return trace
+}
+
+func moveOf(trace baton.Trace) baton.Move {
+	return baton.Move{
+		ID: trace.ID, At: trace.Began.Add(time.Second), Stage: 2, From: trace.Route[2],
+		To: baton.Placement{Name: "fake/r41/s2", Epoch: 5}, Reason: "it exited", Position: 30,
+	}
+}
+
+func wantOutcomes(t *testing.T, traces []baton.Trace, want string) {
+	t.Helper()
+	var got []string
+	for _, trace := range traces {
+		got = append(got, trace.Outcome)
+	}
+	if strings.Join(got, " ") != want {
+		t.Fatalf("outcomes are %q, want %q", got, want)
+	}
+}
+
+func files(tb testing.TB, dir string) (paths []string, bytes int64) {
+	tb.Helper()
+	paths, err := filepath.Glob(filepath.Join(dir, "*"+suffix))
+	must(tb, err)
+	for _, path := range paths {
+		info, err := os.Stat(path)
+		must(tb, err)
+		bytes += info.Size()
+	}
+	return paths, bytes
+}
+
+func TestAStoryOutlivesItsGateway(t *testing.T) {
+	dir, cut := t.TempDir(), started(time.Now())
+	first := open(t, dir, 1<<20)
+	first.AddTrace(cut)
+	first.AddMove(moveOf(cut))
+	first.Close()
+
+	second, resumed := open(t, dir, 1<<20), cut
+	resumed.Gateway, resumed.Began = "gateway/1", cut.Began.Add(2*time.Second)
+	second.AddTrace(resumed)
+	second.AddTrace(ended(resumed))
+	traces := second.Lookup(cut.ID)
+	wantOutcomes(t, traces, "interrupted completed")
+	text := Text(traces, time.UTC)
+	for _, want := range []string{
+		"accepted by gateway/0", "+1.000 s  stage 2 left " + cut.Route[2].Name + " (epoch 1) for fake/r41/s2 (epoch 5) at position 30: it exited",
+		"interrupted", "resumed by gateway/1", "completed after 90 tokens",
+	} {
+		if !strings.Contains(text, want) {
+			t.Errorf("no %q in:\n%s", want, text)
+		}
+	}
+	wantOutcomes(t, Merge(traces, []baton.Trace{cut}, traces), "running completed")
+	wantOutcomes(t, second.Lookup(started(time.Now()).ID), "")
+}
+
+func TestATornWriteLosesOnlyItself(t *testing.T) {
+	dir, trace := t.TempDir(), started(time.Now())
+	s := open(t, dir, 1<<20)
+	s.AddTrace(trace)
+	s.flush(time.Now())
+	paths, whole := files(t, dir)
+	s.AddTrace(ended(trace))
+	s.Close()
+	for _, size := files(t, dir); size >= 0; size-- {
+		must(t, os.Truncate(paths[0], size))
+		traces, err := Read(dir, trace.ID)
+		must(t, err)
+		if size >= whole && len(traces) != 1 {
+			t.Fatalf("cut at %d, after a whole write of %d: got %v", size, whole, traces)
+		}
+	}
+}
+
+func TestFilesLastADayAfterTheirLastWrite(t *testing.T) {
+	dir, now := t.TempDir(), time.Now()
+	bystander := filepath.Join(dir, "notes.txt")
+	must(t, os.WriteFile(bystander, nil, 0o600))
+	s, long := open(t, dir, 1<<20), started(now.Add(-5*time.Hour))
+	s.AddTrace(ended(long))
+	s.flush(now)
+	s.flush(now.Add(Retention - time.Minute))
+	wantOutcomes(t, s.Lookup(long.ID), "completed")
+	s.flush(now.Add(Retention + time.Minute))
+	wantOutcomes(t, s.Lookup(long.ID), "")
+	if _, err := os.Stat(bystander); err != nil || s.Stats().Evicted != 0 {
+		t.Errorf("another file: %v; stats: %+v", err, s.Stats())
+	}
+}
+
+func TestTheOldestGoWhenTheFolderIsFull(t *testing.T) {
+	const limit = 64 << 10
+	dir, now := t.TempDir(), time.Now()
+	s := open(t, dir, limit)
+	var oldest, newest baton.Trace
+	for minute := range 60 {
+		for range 400 {
+			newest = ended(started(now.Add(time.Duration(minute-60) * time.Minute)))
+			s.AddTrace(newest)
+		}
+		if s.flush(now); minute == 0 {
+			oldest = newest
+		}
+	}
+	wantOutcomes(t, s.Lookup(oldest.ID), "")
+	wantOutcomes(t, s.Lookup(newest.ID), "completed")
+	if _, size := files(t, dir); size > limit+limit/16 || s.Stats().Evicted == 0 {
+		t.Errorf("%d bytes are kept under a limit of %d; stats: %+v", size, limit, s.Stats())
+	}
+}
+
+func TestAHungDiskBlocksNoHook(t *testing.T) {
+	s, trace := open(t, t.TempDir(), 1<<30), started(time.Now())
+	s.diskMu.Lock()
+	defer s.diskMu.Unlock()
+	for range maxQueued + 10 {
+		s.AddTrace(trace)
+	}
+	if stats := s.Stats(); stats.Queued != maxQueued || stats.Dropped != 10 {
+		t.Errorf("stats are %+v", stats)
+	}
+}
+
+func TestWritingGoesOnAfterAFailure(t *testing.T) {
+	dir := filepath.Join(t.TempDir(), "history")
+	s, lost, kept := open(t, dir, 1<<20), ended(started(time.Now())), ended(started(time.Now()))
+	must(t, os.Remove(dir))
+	must(t, os.WriteFile(dir, nil, 0o600))
+	s.AddTrace(lost)
+	s.flush(time.Now())
+	must(t, os.Remove(dir))
+	s.AddTrace(kept)
+	wantOutcomes(t, s.Lookup(kept.ID), "completed")
+	if dropped := s.Stats().Dropped; dropped != 1 {
+		t.Errorf("%d records count as dropped, want 1", dropped)
+	}
+}
+
+func TestIDsFromAnyTimeShareAFile(t *testing.T) {
+	dir := t.TempDir()
+	s := open(t, dir, 1<<20)
+	var trace baton.Trace
+	for year := 1975; year < 2020; year++ {
+		trace = ended(started(time.Date(year, 1, 1, 0, 0, 0, 0, time.UTC)))
+		s.AddTrace(trace)
+	}
+	wantOutcomes(t, s.Lookup(trace.ID), "completed")
+	if paths, _ := files(t, dir); len(paths) > 2 { // the hour may have turned
+		t.Errorf("there are %d files", len(paths))
+	}
+}
+
+func TestAnotherVersionIsReported(t *testing.T) {
+	dir, trace := t.TempDir(), started(time.Now())
+	must(t, os.WriteFile(filepath.Join(dir, "v2-"+bucketAt(trace.Began)+"-AAAA"+suffix), []byte("?"), 0o600))
+	if _, err := Read(dir, trace.ID); err == nil || !strings.Contains(err.Error(), "another version") {
+		t.Errorf("got %v", err)
+	}
+}
+
+func TestParseID(t *testing.T) {
+	const id = "6b3cf1078f9722cd7917e402"
+	for text, want := range map[string]string{
+		id: id, "cmpl-" + id: id, " chatcmpl-" + strings.ToUpper(id) + "\r\n": id, "": "", "cmpl-": "", id + "0": "", "../" + id: "",
+	} {
+		if got, err := ParseID(text); got != want || (err == nil) != (want != "") {
+			t.Errorf("ParseID(%q) = %q, %v", text, got, err)
+		}
+	}
+}
+
+// BenchmarkRequest is the whole cost of one request, its start and its end, at several rates.
+func BenchmarkRequest(b *testing.B) {
+	for _, perSecond := range []int{25, 5000} {
+		b.Run(fmt.Sprint(perSecond, "_a_second"), func(b *testing.B) {
+			dir, batch := b.TempDir(), perSecond/int(time.Second/flushInterval)
+			s, running := open(b, dir, 1<<40), make([]baton.Trace, 10*batch)
+			for i := range running {
+				running[i] = started(time.Now())
+			}
+			for i := 0; b.Loop(); i++ {
+				slot := &running[i%len(running)]
+				s.AddTrace(ended(*slot))
+				*slot = started(time.Now())
+				if s.AddTrace(*slot); i%batch == 0 {
+					s.flush(time.Now())
+				}
+			}
+			_, size := files(b, dir)
+			b.ReportMetric(float64(size)/float64(b.N), "disk-B/op")
+		})
+	}
+}
+
+// BenchmarkLookup searches one minute of 5,000 requests a second.
+func BenchmarkLookup(b *testing.B) {
+	s, now := open(b, b.TempDir(), 1<<40), time.Now()
+	var trace baton.Trace
+	for i := range 5000 * 60 {
+		trace = started(now)
+		s.AddTrace(trace)
+		if s.AddTrace(ended(trace)); i%1000 == 0 {
+			s.flush(now)
+		}
+	}
+	for b.Loop() {
+		if len(s.Lookup(trace.ID)) != 1 {
+			b.Fatal("not found")
+		}
+	}
+}
