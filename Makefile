@@ -62,3 +62,7 @@ test-sdk-go: build
 	go test -C test/sdk/go -count=1 ./...
 test-sdk-node: build
 	cd test/sdk/node && npm ci --no-audit --no-fund && npm test
+
+.PHONY: lint-page
+lint-page: ## Check the live page's script with tsc and eslint
+	cd internal/dashboard && npm ci --no-audit --no-fund && npm run check

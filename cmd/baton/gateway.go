@@ -99,7 +99,7 @@ func (c *gatewayCommand) Run(ctx context.Context) error {
 		return unlessStopped(claiming, err)
 	}
 
-	front.Gateway, front.Logger, front.Operator = gateway, node.Logger, watched.handler(gateway)
+	front.Gateway, front.Logger, front.Operator = gateway, node.Logger, watched.handler(ctx, gateway, model, directory)
 	server := openai.NewServer(front)
 	served := make(chan error, 1)
 	go func() {

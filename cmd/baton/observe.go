@@ -2,6 +2,7 @@ package main
 
 import (
 	"cmp"
+	"context"
 	"fmt"
 	"io"
 	"log/slog"
@@ -13,15 +14,19 @@ import (
 	"golang.org/x/net/netutil"
 
 	"fernhollow.example/baton"
+	"fernhollow.example/baton/internal/dashboard"
 	"fernhollow.example/baton/internal/history"
 	"fernhollow.example/baton/internal/metrics"
 	"fernhollow.example/baton/internal/operator"
+	"fernhollow.example/baton/internal/status"
+	"fernhollow.example/baton/model"
 )
 
 // gatewayObserver is all that a gateway keeps for its operators.
 type gatewayObserver struct {
 	access  operator.Config
 	waits   metrics.Waits
+	moves   dashboard.Moves
 	history *history.Store
 }
 
@@ -38,7 +43,10 @@ func (c *gatewayCommand) observe(config *baton.GatewayConfig) (*gatewayObserver,
 	}
 	config.OnToken = o.waits.Observe
 	config.OnStart, config.OnEnd, config.OnLookup = o.history.AddTrace, o.history.AddTrace, o.history.Lookup
-	config.OnMove = o.history.AddMove
+	config.OnMove = func(move baton.Move) {
+		o.history.AddMove(move)
+		o.moves.Add(move)
+	}
 	return o, nil
 }
 
@@ -58,7 +66,12 @@ func (c *gatewayCommand) openHistory(logger *slog.Logger) (*history.Store, error
 	return store, nil
 }
 
-func (o *gatewayObserver) handler(gateway *baton.Gateway) http.Handler {
+// handler serves the operator's paths. The live page goes on through a drain, so it ignores the end of ctx.
+func (o *gatewayObserver) handler(ctx context.Context, gateway *baton.Gateway, tokenizer model.Tokenizer, directory status.Source) http.Handler {
+	o.access.Page = dashboard.Files()
+	o.access.PageData = dashboard.Data(context.WithoutCancel(ctx), dashboard.Config{
+		Gateway: gateway, Tokenizer: tokenizer, Directory: directory, Waits: &o.waits, Moves: &o.moves,
+	})
 	o.access.Metrics = metrics.Gateway(metrics.GatewayConfig{Gateway: gateway, Waits: &o.waits, History: o.history, Version: buildVersion()})
 	return operator.Handler(o.access)
 }

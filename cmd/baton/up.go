@@ -68,7 +68,8 @@ func (c *upCommand) Validate() error {
 }
 
 func (c *upCommand) Run(ctx context.Context, stdout io.Writer) error {
-	if _, err := c.ensureToken(c.keyFlag, c.Dir); err != nil {
+	token, err := c.ensureToken(c.keyFlag, c.Dir)
+	if err != nil {
 		return err
 	}
 	config, err := c.config()
@@ -93,7 +94,9 @@ func (c *upCommand) Run(ctx context.Context, stdout io.Writer) error {
 
   curl -N %s/v1/completions -H 'Content-Type: application/json'%s -d '{"model": %q, "prompt": "Hello", "max_tokens": 200, "stream": true}'
 
-`, time.Since(began).Seconds(), strings.Join(running.URLs(), " "), running.URLs()[0], authorization, c.Model)
+The live page, for operators only: %s/#token=%s
+
+`, time.Since(began).Seconds(), strings.Join(running.URLs(), " "), running.URLs()[0], authorization, c.Model, running.URLs()[0], token)
 	<-ctx.Done()
 	return nil
 }

@@ -1,0 +1,51 @@
+// Calls the gateway with the operator's token. The token arrives in the URL's fragment, which no
+// server sees, and stays in this tab's storage, which no other origin can read.
+
+const storageKey = "baton-operator-token";
+
+/** The gateway wants another token. */
+export class Locked extends Error {}
+
+/** @param {string} token */
+export function setToken(token) {
+  sessionStorage.setItem(storageKey, encodeURIComponent(token.trim())); // so that a stray character cannot break a header
+}
+
+export const hasToken = () => sessionStorage.getItem(storageKey) !== null;
+
+/** Takes a token out of the address bar, where others could see it. */
+export function adoptToken() {
+  const token = new URLSearchParams(location.hash.slice(1)).get("token");
+  if (token !== null) {
+    setToken(token);
+    history.replaceState(null, "", location.pathname);
+  }
+}
+
+/**
+ * @param {string} path
+ * @param {RequestInit} options
+ */
+export async function call(path, options) {
+  const reply = await fetch(path, { ...options, headers: { Authorization: `Bearer ${sessionStorage.getItem(storageKey) ?? ""}` } });
+  if (reply.status === 401) throw new Locked("That is not this cluster’s operator token.");
+  if (!reply.ok) throw new Error((await reply.text()).trim().slice(0, 300));
+  return reply;
+}
+
+/**
+ * Yields each whole line of a reply as it arrives.
+ * @param {Response} reply
+ */
+export async function* lines(reply) {
+  const reader = reply.body?.pipeThrough(new TextDecoderStream()).getReader();
+  let rest = "";
+  for (let part = await reader?.read(); part && !part.done; part = await reader?.read()) {
+    const whole = (rest + part.value).split("\n");
+    rest = whole.pop() ?? "";
+    yield* whole;
+  }
+}
+
+/** @param {unknown} error */
+export const explain = (error) => (error instanceof Error ? error.message : String(error));

@@ -1,0 +1,66 @@
+// Polls the gateway, and hands its state to each panel.
+/** @import { State } from "./types.js" */
+
+import { Locked, adoptToken, call, explain, hasToken, setToken } from "./api.js";
+import { find } from "./dom.js";
+import { showControlPlane, showFigures } from "./figures.js";
+import { showFleet } from "./fleet.js";
+import { showMoves } from "./moves.js";
+import { startPromptBox } from "./prompt.js";
+import { showWaits } from "./waits.js";
+
+const pollMilliseconds = 1000;
+// Longer than the gateway waits for a directory that has no quorum.
+const patienceMilliseconds = 5000;
+
+const main = find("main", HTMLElement);
+const signIn = find("#sign-in", HTMLFormElement);
+
+/** @param {string} text */
+function showProblem(text) {
+  const banner = find("#problem", HTMLElement);
+  if (banner.textContent !== text) banner.textContent = text;
+  banner.hidden = text === "";
+}
+
+/** @param {State} state */
+function show(state) {
+  [main.hidden, signIn.hidden] = [false, true];
+  main.className = state.problem ? "old-fleet" : "";
+  document.title = `baton · ${state.gateway}`;
+  find("#subject", HTMLElement).textContent = `model ${state.model}, seen from ${state.gateway}`;
+  showProblem(state.problem && `The fleet is shown as it last was, because the directory cannot be read: ${state.problem}`);
+  showFigures(state, showFleet(state));
+  showControlPlane(state);
+  showWaits(state);
+  showMoves(state);
+}
+
+async function refresh() {
+  try {
+    if (!hasToken()) throw new Locked("");
+    const reply = await call("live/state", { signal: AbortSignal.timeout(patienceMilliseconds) });
+    show(/** @type {State} */ (await reply.json()));
+  } catch (error) {
+    if (error instanceof Locked) {
+      [main.hidden, signIn.hidden] = [true, false];
+      showProblem(error.message);
+    } else {
+      main.className = "old";
+      showProblem(`No news from the gateway: ${explain(error)}`);
+    }
+  }
+}
+
+signIn.addEventListener("submit", (event) => {
+  event.preventDefault();
+  setToken(find("#token", HTMLInputElement).value);
+  signIn.reset();
+});
+addEventListener("hashchange", adoptToken);
+adoptToken();
+startPromptBox();
+for (;;) {
+  if (!document.hidden) await refresh();
+  await new Promise((wake) => setTimeout(wake, pollMilliseconds));
+}
