@@ -14,7 +14,7 @@ import (
 type slot struct {
 	current *binding // never nil while the generation has a route; it may be lost
 	spare   *binding
-	avoid   *peer // failed as a replacement last time
+	avoid   *peer // failed this generation last time
 }
 
 // phase is how far a binding is on its way out. From yielded on, it is fenced.

@@ -94,9 +94,9 @@ func (o *Owner) takeComplaint(reader, source *binding, now clock.Time) {
 	if max(readerBlame, sourceBlame) > 1 && readerBlame != sourceBlame {
 		culprit.peer.shun(blameLife, "its peers cannot reach it", now)
 	}
+	g.slots[culprit.stage].avoid = culprit.peer // or the generation would go home before its heir could complain
 	switch {
 	case culprit.role != wire.Current:
-		g.slots[culprit.stage].avoid = culprit.peer
 		o.unbind(culprit, now)
 	case culprit == source && other.role == wire.Current:
 		culprit.cutOff, culprit.stranded = true, true

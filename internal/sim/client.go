@@ -149,7 +149,7 @@ func (s *stream) Token(token model.Token, _ clock.Time) {
 	c.request.Seen = append(c.request.Seen, token)
 }
 
-func (s *stream) End(err error, _ bool) {
+func (s *stream) End(err error, endOfText bool) {
 	c := s.client
 	if s.ended {
 		c.world.problem("a stream of client %d ended twice", c.number)
@@ -159,7 +159,11 @@ func (s *stream) End(err error, _ bool) {
 	}
 	c.world.say("client %d is done: %v", c.number, err)
 	c.stream, c.done, c.err = nil, true, err
-	if err == nil && len(c.request.Seen) != c.request.MaxTokens {
-		c.world.problem("client %d completed with %d of %d tokens", c.number, len(c.request.Seen), c.request.MaxTokens)
+	want := c.request.MaxTokens
+	if i := slices.IndexFunc(c.want, func(t model.Token) bool { return slices.Contains(c.world.endOfText, t) }); i >= 0 {
+		want = i
+	}
+	if got := len(c.request.Seen); err == nil && got != want && (c.want != nil || !endOfText) {
+		c.world.problem("client %d completed with %d of %d tokens", c.number, got, want)
 	}
 }

@@ -10,7 +10,7 @@ import (
 
 const (
 	wordBytes  = 4
-	vocabulary = 1 << 16
+	vocabulary = 1 << 10
 )
 
 var errInjected = errors.New("an injected failure")
@@ -44,6 +44,11 @@ func compute(last, input uint32, stage, stages int) (word, output uint32) {
 		output %= vocabulary
 	}
 	return word, output
+}
+
+func put(dst []byte, word uint32) {
+	binary.LittleEndian.PutUint32(dst, word)
+	clear(dst[wordBytes:])
 }
 
 // reference returns the tokens of a run with no faults.
@@ -92,7 +97,7 @@ func (e *engine) Run(batch []model.Step) error {
 			}
 			word, output := compute(last, binary.LittleEndian.Uint32(step.Input(j)), e.stage, w.stages)
 			s.words = append(s.words, word)
-			binary.LittleEndian.PutUint32(step.Output(j), output)
+			put(step.Output(j), output)
 		}
 		e.positions += step.Count
 	}
@@ -108,15 +113,16 @@ func (e *engine) elapsed() time.Duration {
 }
 
 func (s *state) Export(dst []byte, from, count int) {
+	size := len(dst) / count
 	for i, word := range s.words[from : from+count] {
-		binary.LittleEndian.PutUint32(dst[i*wordBytes:], word)
+		put(dst[i*size:][:size], word)
 	}
 	s.engine.words += count
 }
 
 func (s *state) Import(src []byte, count int) error {
 	for i := range count {
-		s.words = append(s.words, binary.LittleEndian.Uint32(src[i*wordBytes:]))
+		s.words = append(s.words, binary.LittleEndian.Uint32(src[i*len(src)/count:]))
 	}
 	s.engine.words += count
 	return nil

@@ -17,8 +17,12 @@ type mode struct {
 	gentle bool
 	// covered: each fault leaves a healthy peer, so the 5 s promise applies.
 	covered bool
-	// unhealed: faults may stay, so generations may fail, but must still end.
-	unhealed bool
+	// healing is the share of faults that are undone before the clients are done.
+	healing float64
+	// mayStall: what stays may leave no route, so generations may fail, but must still end.
+	mayStall bool
+	// stagesOnly: gateways are spared.
+	stagesOnly bool
 }
 
 type namedFault struct {
@@ -27,28 +31,30 @@ type namedFault struct {
 }
 
 var (
-	planned = []namedFault{{"drain", drain}, {"drain", drain}, {"move", move}, {"move", move}, {"join", join}, {"cancel", cancel}, {"resume", resume}}
-	losses  = []namedFault{{"loss of a stage", loseStage}, {"loss of a stage", loseStage}, {"loss of a replica", loseReplica}}
-	storm   = append([]namedFault{
+	planned  = []namedFault{{"drain", drain}, {"drain", drain}, {"move", move}, {"move", move}, {"join", join}, {"cancel", cancel}, {"resume", resume}}
+	losses   = []namedFault{{"loss of a stage", loseStage}, {"loss of a stage", loseStage}, {"loss of a replica", loseReplica}}
+	ailments = []namedFault{
+		{"cut", cutOff}, {"cut", cutOff}, {"cut", cutOff}, {"isolation", isolate}, {"cut from the directory", loseDirectory},
+		{"slow model", slowModel}, {"stuck model", stuckModel},
+	}
+	storm = append([]namedFault{
 		{"kill", kill}, {"kill", kill}, {"kill", kill}, {"power cut", powerCut}, {"pause", pause}, {"pause", pause}, {"pause", pause},
 		{"cut", cutOff}, {"cut", cutOff}, {"cut", cutOff}, {"cut", cutOff}, {"isolation", isolate}, {"reset", reset},
 		{"noise", noise}, {"noise", noise}, {"lag", lag}, {"cut from the directory", loseDirectory}, {"stale view", staleView},
 		{"outage", outage}, {"wipe", wipe}, {"slow model", slowModel}, {"stuck model", stuckModel}, {"model failure", failModel},
 	}, planned...)
 
-	stormMode = mode{name: "storm", faults: storm, maxFaults: 8}
+	stormMode = mode{name: "storm", faults: storm, maxFaults: 8, healing: 1}
 	modes     = []mode{
-		stormMode, stormMode, stormMode, stormMode, stormMode,
-		{name: "unhealed", faults: storm, maxFaults: 5, unhealed: true},
-		{name: "planned", faults: planned, maxFaults: 5, gentle: true, replicas: 2},
-		{name: "one loss", faults: losses, maxFaults: 1, covered: true, replicas: 2},
+		stormMode, stormMode, stormMode, stormMode,
+		{name: "one bad stage", faults: ailments, maxFaults: 1, replicas: 2, stagesOnly: true},
+		{name: "unhealed", faults: storm, maxFaults: 5, healing: 0.3, mayStall: true},
+		{name: "planned", faults: planned, maxFaults: 5, healing: 1, gentle: true, replicas: 2},
+		{name: "one loss", faults: losses, maxFaults: 1, covered: true, replicas: 2, stagesOnly: true},
 	}
 )
 
 func loseStage(w *world, p *process) func() {
-	if p.holder == nil {
-		return nil
-	}
 	if w.chance(0.4) {
 		return w.freeze(p, w.anyPoint(), true)
 	}
@@ -122,7 +128,7 @@ func (n *nemesis) victim() *process {
 			return p
 		}
 	}
-	return w.pick(func(*process) bool { return true })
+	return w.pick(func(p *process) bool { return p.holder != nil || !n.mode.stagesOnly })
 }
 
 func (n *nemesis) inject(f namedFault, victim *process) {
@@ -140,7 +146,7 @@ func (n *nemesis) inject(f namedFault, victim *process) {
 		undo()
 	})
 	n.undos = append(n.undos, heal)
-	if !n.mode.covered && (!n.mode.unhealed || w.chance(0.3)) {
+	if n.mode.healing == 1 || w.chance(n.mode.healing) {
 		// Most last for about a permit or a lease, where the close calls are.
 		w.after(oneOf(w.random, between(w.random, time.Millisecond, 10*time.Second), w.upTo(3*w.permit), w.upTo(4*time.Second)), heal)
 	}

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"fernhollow.example/baton/internal/audit"
+	"fernhollow.example/baton/internal/holder"
 	"fernhollow.example/baton/internal/owner"
 	"fernhollow.example/baton/internal/placement"
 	"fernhollow.example/baton/internal/wire"
@@ -49,6 +50,7 @@ func Run(seed uint64, trace io.Writer) (result Result) {
 	random := rand.New(rand.NewPCG(seed, 0xba707))
 	m := &modes[seed%uint64(len(modes))]
 	s := drawSetup(random, m)
+	crowd := stretch(&s, rand.New(rand.NewPCG(seed, 2)))
 	w := newWorld(s, random, trace)
 	w.say("%s: %+v", m.name, s)
 	defer func() {
@@ -58,7 +60,7 @@ func Run(seed uint64, trace io.Writer) (result Result) {
 		result.Seed, result.Mode, result.Problems, result.Digest, result.Events = seed, m.name, w.problems, w.digest, w.events
 	}()
 	w.warmUp()
-	for range 1 + random.IntN(4) {
+	for range 1 + random.IntN(4) + crowd {
 		w.newClient(w.upTo(w.upTo(time.Second)), 1+random.IntN(oneOf(random, 3, 20, 20, 200)), 1+random.IntN(24))
 	}
 	n := newNemesis(w, m)
@@ -79,7 +81,7 @@ func drawSetup(random *rand.Rand, m *mode) setup {
 	s := setup{
 		stages: oneOf(random, 1, 2, 2, 3, 3, 4), replicas: max(oneOf(random, 1, 2, 2, 3, 3), m.replicas), gateways: oneOf(random, 1, 2),
 		standby: oneOf(random, placement.ByBudget, placement.Always, placement.Never),
-		window:  oneOf(random, 1, 32, 512<<10), memory: plenty,
+		window:  oneOf(random, 1, 32, holder.DefaultWindow), memory: plenty,
 		permit:    oneOf(random, owner.DefaultPermit, owner.DefaultPermit, 2*owner.DefaultPermit),
 		stepDelay: oneOf(random, 0, 8*time.Millisecond, 30*time.Millisecond, 30*time.Millisecond),
 		cost:      between(random, 50*time.Microsecond, 5*time.Millisecond),
@@ -94,6 +96,23 @@ func drawSetup(random *rand.Rand, m *mode) setup {
 		s.whimsy = oneOf(random, 0.01, 0.1, 1)
 	}
 	return s
+}
+
+// stretch takes a few runs to a size that is costly to simulate, and that alone reaches some code.
+// It returns a number of extra clients.
+func stretch(s *setup, random *rand.Rand) (crowd int) {
+	switch n := random.IntN(256); {
+	case n < 2: // enough bytes to congest a link
+		s.padding, s.window, s.memory = 16<<10, 4*holder.DefaultWindow, plenty
+	case n < 6: // enough generations to rebalance, and to limit copies, on more replicas than one gateway uses
+		s.replicas, s.cost = oneOf(random, s.replicas, s.replicas, 10), s.cost/8
+		return 20 + random.IntN(40)
+	case n < 32:
+		for token := range model.Token(vocabulary / 32) {
+			s.endOfText = append(s.endOfText, token)
+		}
+	}
+	return 0
 }
 
 // warmUp waits until every gateway knows every stage.
@@ -149,7 +168,7 @@ func (w *world) judgeEndings(m *mode, n *nemesis) {
 	for _, c := range w.clients {
 		switch {
 		case c.err == nil, c.refused, errors.Is(c.err, owner.ErrCancelled):
-		case errors.Is(c.err, owner.ErrStalled) && m.unhealed:
+		case errors.Is(c.err, owner.ErrStalled) && m.mayStall:
 		case errors.Is(c.err, owner.ErrDiverged) && w.whimsy > 0:
 		case errors.Is(c.err, owner.ErrModel) && (n.modelFailures > 1 || n.modelFailures > 0 && w.whimsy > 0):
 		default:

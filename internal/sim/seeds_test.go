@@ -67,7 +67,9 @@ func (t *tally) add(r *Result) {
 }
 
 func TestSeeds(t *testing.T) {
-	defer debug.SetGCPercent(debug.SetGCPercent(2000)) // the heap is tiny, so the default collects all the time
+	// The live heap is tiny, so by default the collector would run all the time.
+	defer debug.SetGCPercent(debug.SetGCPercent(-1))
+	defer debug.SetMemoryLimit(debug.SetMemoryLimit(int64(runtime.GOMAXPROCS(0)) << 27))
 	sum := tally{failures: map[string][]uint64{}}
 	var next atomic.Uint64
 	var workers sync.WaitGroup

@@ -33,6 +33,8 @@ type setup struct {
 	cost                       time.Duration // of one position
 	latency                    time.Duration // the most that a frame takes, with no fault
 	vouches                    bool          // the transport can tell that a process has exited
+	padding                    int           // bytes of an activation, and of a position's state, beyond the one word that counts
+	endOfText                  []model.Token
 	// whimsy is the share of positions that a process computes in a way of its own.
 	whimsy float64
 }
@@ -64,8 +66,8 @@ func newWorld(s setup, random *rand.Rand, trace io.Writer) *world {
 	w := &world{
 		setup: s, random: random, trace: trace, byAddress: map[string]*process{}, checker: audit.NewChecker(audit.Options{}),
 		spec: model.Spec{
-			Name: "m", Stages: s.stages, ActivationBytes: wordBytes, StateBytes: wordBytes,
-			MaxPositions: 1 << 12, Vocabulary: vocabulary, StepDelay: s.stepDelay,
+			Name: "m", Stages: s.stages, ActivationBytes: wordBytes + s.padding, StateBytes: wordBytes + s.padding,
+			MaxPositions: 1 << 12, Vocabulary: vocabulary, StepDelay: s.stepDelay, EndOfText: s.endOfText,
 		},
 	}
 	w.directory = store{world: w, incarnation: 1, leases: map[string]*lease{}}
