@@ -47,6 +47,11 @@ help: ## List the targets
 referee: build ## Build bin/referee, which judges bin/baton on the files in bench/workloads
 	go build -C bench/referee -o "$(CURDIR)/bin/referee" .
 
+.PHONY: test-bench
+test-bench: ## Test the referee and the comparison with other libraries, which are modules of their own
+	go test -C bench/referee ./...
+	go test -C bench/peers ./...
+
 .PHONY: bench-peers
 bench-peers: ## Compare a step's cost with gRPC, NATS, Proto.Actor and raw TCP; PEERS=-help lists options
 	go build -C bench/peers -o "$(CURDIR)/bin/peers" .
