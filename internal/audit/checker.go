@@ -172,7 +172,9 @@ func (f *Fault) everywhere() bool { return f.PID == 0 && f.Name == "" }
 
 func (f *Fault) start() clock.Time { return clock.Time(f.At.UnixNano()) }
 
-// endsAfter reports whether the fault was still in force after t.
-func (f *Fault) endsAfter(t clock.Time) bool {
-	return f.Until.IsZero() || clock.Time(f.Until.UnixNano()) > t
+func (f *Fault) end() clock.Time {
+	if f.Until.IsZero() {
+		return never
+	}
+	return clock.Time(f.Until.UnixNano())
 }

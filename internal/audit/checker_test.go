@@ -199,6 +199,18 @@ func TestOwnersLostTailBlamesNobody(t *testing.T) {
 	}
 }
 
+func TestPromptLosesAtMostFiveSeconds(t *testing.T) {
+	for frozen, ok := range map[time.Duration]bool{4 * time.Second: true, 6 * time.Second: false} {
+		s := newScene(Options{})
+		s.AddFault(Fault{Name: "1", At: time.Unix(0, int64(s.now)), Until: time.Unix(0, int64(s.now+frozen)), Covered: true})
+		s.now += 10 * time.Second // a long prompt may well take that long
+		s.token(1, 0)
+		if r := s.Finish(s.now); r.OK() != ok {
+			t.Errorf("a stage that was frozen for %v and never replaced:\n%v", frozen, r)
+		}
+	}
+}
+
 func TestFigures(t *testing.T) {
 	for _, killed := range []bool{true, false} {
 		s := newScene(Options{})

@@ -70,7 +70,7 @@ func (t *trial) isHeir(b *binding) bool {
 // faulted reports whether an injected fault was on a process at a time, or just before it.
 func (t *trial) faulted(p *Process, at clock.Time) bool {
 	for i := range t.options.Faults {
-		if f := &t.options.Faults[i]; f.start() <= at+t.options.Tolerance && f.endsAfter(at-waitLimit) && t.hits(f, p) {
+		if f := &t.options.Faults[i]; f.start() <= at+t.options.Tolerance && f.end() > at-waitLimit && t.hits(f, p) {
 			return true
 		}
 	}

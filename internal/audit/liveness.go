@@ -64,11 +64,8 @@ func (t *trial) progress() []clock.Time {
 // ownerRunsFrom is the earliest time, not before from, since which the owner ran freely until to.
 func (t *trial) ownerRunsFrom(from, to clock.Time) clock.Time {
 	for i := range t.options.Faults {
-		if f := &t.options.Faults[i]; !f.Cut && f.start() < to && f.endsAfter(from) && t.hits(f, t.owner) {
-			if f.Until.IsZero() {
-				return to
-			}
-			from = clock.Time(f.Until.UnixNano())
+		if f := &t.options.Faults[i]; !f.Cut && f.start() < to && f.end() > from && t.hits(f, t.owner) {
+			from = min(f.end(), to)
 		}
 	}
 	return from
@@ -82,24 +79,24 @@ func (t *trial) checkWaits() {
 			continue
 		}
 		for _, b := range t.reigns {
-			if b.current <= f.start()+waitLimit && b.replaced() > f.start() && f.endsAfter(b.current) && t.hits(f, b.holder) {
-				t.checkWait(b, max(f.start(), b.current))
+			if b.current <= f.start()+waitLimit && b.replaced() > f.start() && f.end() > b.current && t.hits(f, b.holder) {
+				t.checkWait(f, b, max(f.start(), b.current))
 			}
 		}
 	}
 }
 
 // checkWait judges the waits that followed the loss of a binding's holder at start.
-func (t *trial) checkWait(b *binding, start clock.Time) {
+func (t *trial) checkWait(f *Fault, b *binding, start clock.Time) {
 	var goesOn []clock.Time
-	if len(t.tokens) > 0 && t.tokens[0].at <= start {
+	if t.firstToken() <= start {
 		for _, e := range t.tokens {
 			if e.at > start {
 				goesOn = append(goesOn, e.at)
 			}
 		}
-	} else if at := t.caughtUp(b, start); at != never {
-		t.judgeWait(start, at)
+	} else if at := caughtUp(f, b); at != never {
+		t.judgeWait(start, min(at, t.horizon(), t.firstToken()))
 		return
 	}
 	last, worst := start, [2]clock.Time{start, start}
@@ -117,10 +114,10 @@ func (t *trial) checkWait(b *binding, start clock.Time) {
 }
 
 // caughtUp is when a generation that was reading its prompt had made up for the loss of a binding:
-// when a binding of the stage next produced a position at its resume point or beyond.
-func (t *trial) caughtUp(b *binding, start clock.Time) clock.Time {
-	if b.after == nil && b.lost == never && len(t.tokens) > 0 {
-		return start // it was not needed again, or it came back in time
+// when an heir had rebuilt as far as its resume point or, if none was needed, when the fault ended.
+func caughtUp(f *Fault, b *binding) clock.Time {
+	if b.after == nil && b.lost == never {
+		return f.end()
 	}
 	for heir := b.after; heir != nil; heir = heir.after {
 		if heir.resume == 0 && heir.lost == never {
@@ -133,6 +130,13 @@ func (t *trial) caughtUp(b *binding, start clock.Time) clock.Time {
 		}
 	}
 	return never
+}
+
+func (t *trial) firstToken() clock.Time {
+	if len(t.tokens) == 0 {
+		return never
+	}
+	return t.tokens[0].at
 }
 
 func (t *trial) judgeWait(from, to clock.Time) {
@@ -156,7 +160,7 @@ func (t *trial) judgeWait(from, to clock.Time) {
 func (t *trial) excused(from, to clock.Time) bool {
 	for i := range t.options.Faults {
 		f := &t.options.Faults[i]
-		if !f.Covered && f.start() < min(to, from+waitLimit) && f.endsAfter(from-waitLimit) && t.touches(f) {
+		if !f.Covered && f.start() < min(to, from+waitLimit) && f.end() > from-waitLimit && t.touches(f) {
 			return true
 		}
 	}

@@ -118,7 +118,7 @@ func (n *narrator) sayRuns(b *binding, entries []entry) {
 func (n *narrator) sayFaults() {
 	for i := range n.options.Faults {
 		f := &n.options.Faults[i]
-		if f.start() > n.last || !f.endsAfter(min(n.began, n.last)) || !n.touches(f) {
+		if f.start() > n.last || f.end() <= min(n.began, n.last) || !n.touches(f) {
 			continue
 		}
 		words := []string{"a fault hit"}
@@ -131,7 +131,7 @@ func (n *narrator) sayFaults() {
 			}
 		}
 		if !f.Until.IsZero() {
-			words = append(words, "until", n.offset(clock.Time(f.Until.UnixNano())))
+			words = append(words, "until", n.offset(f.end()))
 		}
 		n.say(f.start(), "%s", strings.Join(words, " "))
 	}
