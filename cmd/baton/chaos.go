@@ -34,7 +34,7 @@ var presets = map[string]map[string]any{
 var faultKinds = kong.Vars{"faultKinds": strings.Join(chaos.Kinds(), ", ")}
 
 type chaosCommand struct {
-	Preset   string        `default:"small" enum:"small,peak" help:"Sets the flags that you don't. small: 3 replicas, 2 gateways, --work 100 and 30 streams for 70 s, on 2 cores. peak: 160 stages and 6,000 streams for 30 minutes, on about 16 cores."`
+	Preset   string        `default:"small" enum:"small,peak" help:"Sets the flags that you don't. small: 3 replicas, 2 gateways, --work 100 and 30 streams for 70 s, on 2 cores. peak: 160 stages and 6,000 streams for 30 minutes, on about 32 cores."`
 	Duration time.Duration `help:"How long the traffic lasts, the ramp included."`
 	Every    time.Duration `help:"The least time from one fault to the next. A fault also waits until the cluster is over the last."`
 	Faults   []string      `placeholder:"KIND" help:"The kinds to draw from; all that the cluster can survive unless given: ${faultKinds}."`

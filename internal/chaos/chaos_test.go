@@ -75,7 +75,7 @@ func TestEachProblemBreaksTheRun(t *testing.T) {
 	for want, spoil := range map[string]func(*Report){
 		"":                  func(*Report) {},
 		"1 requests failed": func(r *Report) { r.Clients.Failed, r.Clients.Examples = 1, []string{"cut"} },
-		"the checker found": func(r *Report) { r.Audit.Violations = make([]audit.Violation, 1) },
+		"the checker found": func(r *Report) { r.Audit.Broken = map[audit.Promise]int{audit.StepOnce: 1} },
 		"record has 0":      func(r *Report) { r.Audit.Tokens = 0 },
 		"stage goroutines":  func(r *Report) { r.Trends = []Trend{{"stage", "goroutines", 10, 99, grew}} },
 	} {

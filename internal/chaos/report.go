@@ -3,6 +3,7 @@ package chaos
 import (
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 	"text/tabwriter"
@@ -47,8 +48,8 @@ func (r *Report) problem(err error) {
 // judge adds what the figures show to the problems met on the way.
 func (r *Report) judge() {
 	r.problem(r.Clients.Err())
-	if !r.Audit.OK() {
-		r.problem(fmt.Errorf("the checker found %v", r.Audit.Broken))
+	for _, promise := range slices.Sorted(maps.Keys(r.Audit.Broken)) {
+		r.problem(fmt.Errorf("the checker found %d violations of %q", r.Audit.Broken[promise], promise))
 	}
 	// An empty record breaks no rule, so it must not pass for a good one.
 	if int64(r.Audit.Tokens) < r.Clients.Tokens {

@@ -134,6 +134,16 @@ func TestWaitsAreTimed(t *testing.T) {
 	}
 }
 
+func TestAWaitThatEndsInAnErrorCounts(t *testing.T) {
+	r := mustRun(t, configFor(t, testKey, func(w http.ResponseWriter, tokens []model.Token) {
+		writeTokens(w, tokens[:1])
+		fmt.Fprint(w, "data: {\"error\":{\"code\":\"stalled\"}}\n\n")
+	}))
+	if r.Failed != 3 || r.ExtraWait.Count != 3 {
+		t.Errorf("got %+v", r)
+	}
+}
+
 func TestClosedAndOpenLoops(t *testing.T) {
 	for _, traffic := range []Traffic{{Streams: 3}, {Rate: 100}} {
 		config := configFor(t, testKey, honest)

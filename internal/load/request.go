@@ -90,7 +90,8 @@ func (r *run) stream(ctx context.Context, q request) error {
 			return err
 		}
 		now := time.Now()
-		r.tokenCame(last, now, seen == 0, q.dawdleAt == 0 || seen < q.dawdleAt)
+		r.countToken(now)
+		r.timeWait(q, seen, last, now)
 		last, seen = now, seen+1
 		watchdog.Reset(hangLimit)
 		switch {
@@ -103,7 +104,8 @@ func (r *run) stream(ctx context.Context, q request) error {
 	}
 	switch {
 	case s.Err() != nil:
-		return fmt.Errorf("%s, after %d tokens: %w", s.ID(), seen, cmp.Or(context.Cause(ctx), s.Err()))
+		r.timeWait(q, seen, last, time.Now()) // or the worst waits would be the ones left out
+		return fmt.Errorf("%s, after %d tokens: %w", cmp.Or(s.ID(), "a request"), seen, cmp.Or(context.Cause(ctx), s.Err()))
 	case seen < len(q.answer):
 		return fmt.Errorf("%s ended after %d of %d tokens", s.ID(), seen, len(q.answer))
 	}
@@ -128,19 +130,23 @@ func (q request) check(s *client.Stream, index int) error {
 	return nil
 }
 
-// tokenCame records a right token. A slow reader's waits are its own doing, so they are not timed.
-func (r *run) tokenCame(since, now time.Time, first, timed bool) {
+func (r *run) countToken(now time.Time) {
 	r.tokens.Add(1)
-	if now.Before(r.began.Add(r.Ramp)) {
-		return
-	}
-	if !now.After(r.ends) {
+	if !r.ramping(now) && !now.After(r.ends) {
 		r.measuredTokens.Add(1)
 	}
+}
+
+func (r *run) ramping(now time.Time) bool { return now.Before(r.began.Add(r.Ramp)) }
+
+// timeWait records the wait for a request's token at index, or for the error that came instead.
+func (r *run) timeWait(q request, index int, since, now time.Time) {
 	switch wait := now.Sub(since); {
-	case first:
+	case r.ramping(now):
+	case q.dawdleAt > 0 && index >= q.dawdleAt: // a slow reader's waits are its own doing
+	case index == 0:
 		r.first.add(wait)
-	case timed:
+	default:
 		usual := time.Duration(r.spec.Stages) * r.spec.StepDelay
 		extra := max(wait-usual, 0)
 		r.between.add(wait)
