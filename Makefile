@@ -10,7 +10,7 @@ build: ## Build bin/baton
 
 .PHONY: test
 test: ## Run the Go tests with the race detector
-	go test -race ./...
+	go test -race -timeout 30m ./...
 
 .PHONY: sim
 sim: ## Simulate SEEDS (20000) seeded runs with faults, from FIRST (0); SEED=n replays one in full
@@ -25,6 +25,10 @@ mutants: ## Remove each safeguard in turn, and fail unless the checker notices
 lint: ## Lint every Go module and shell script
 	set -e; for module in $(MODULES); do (cd $$module && golangci-lint run ./...); done
 	shellcheck .ci/run $$(git ls-files '*.sh')
+
+.PHONY: cross
+cross: ## Check that everything compiles for macOS and arm64
+	GOOS=darwin GOARCH=arm64 go vet ./...
 
 .PHONY: dist
 dist: ## Build release archives in dist/

@@ -7,6 +7,7 @@ import (
 	"net"
 	"strconv"
 	"strings"
+	"sync"
 	"time"
 
 	"fernhollow.example/baton"
@@ -14,7 +15,7 @@ import (
 	"fernhollow.example/baton/openai"
 )
 
-// lastWords is how long clients get to read the ends of their streams once the gateway has ended.
+// lastWords is the least that clients get to read the ends of their streams once the gateway has ended.
 const lastWords = 5 * time.Second
 
 // gatewayFlags are those that `up` passes on to gateways.
@@ -106,16 +107,18 @@ func (c *gatewayCommand) Run(ctx context.Context) error {
 		served <- server.Serve(listener)
 		gateway.Close()
 	}()
-	err = serve(ctx, gateway.Drain, gateway.Wait)
+	drainBegan := sync.OnceValue(time.Now)
+	err = serve(ctx, func() { drainBegan(); gateway.Drain() }, gateway.Wait)
 	gateway.Close()
 	select {
 	case failure := <-served:
 		return fmt.Errorf("serve HTTP: %w", failure)
 	default:
 	}
-	ending, cancel := context.WithTimeout(context.Background(), lastWords)
+	// Generations never wait for their clients, so a slow one may still have much to read.
+	ending, cancel := context.WithTimeout(context.Background(), max(c.DrainTimeout-time.Since(drainBegan()), lastWords))
 	defer cancel()
-	_ = server.Shutdown(ending) // a client that has stopped reading is cut off by the exit
+	_ = server.Shutdown(ending) // it cuts off what is left
 	return err
 }
 
