@@ -129,9 +129,10 @@ func (p *process) readView(delay time.Duration) {
 			return
 		}
 		changes := p.view.update(w.directory.leases)
+		readAt := w.now
 		p.turn(func(now clock.Time) {
 			p.owner.Apply(changes, now)
-			if p.view.pending = false; len(changes) > 0 {
+			if p.view.pending = false; w.now > readAt {
 				p.refreshView() // more may have changed during a pause
 			}
 		})

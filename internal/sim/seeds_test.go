@@ -102,10 +102,13 @@ func TestSeedsThatOnceFailed(t *testing.T) {
 		"a spare's answer to a seal was taken for a later one": {
 			551, 719, 879, 1189, 1301, 1447, 1709, 2551, 3160, 7560, 11058, 11319, 12028, 13123, 18239, 18611, 20836, 23183, 25251, 25784, 28687, 29647,
 		},
-		"reused state was spliced onto another log":            {1537, 4584, 7373, 11468, 17715},
-		"a stall from overlapping data or from a stale report": {52568, 56498, 64098, 70424, 79440},
-		"a rename put off freeing a dead gateway's state":      {75330, 138866, 176331, 208268},
-		"a queued copy kept state while there was no lease":    {145217},
+		"reused state was spliced onto another log":             {1537, 4584, 7373, 11468, 17715},
+		"a stall from overlapping data or from a stale report":  {52568, 56498, 64098, 70424, 79440},
+		"a rename put off freeing a dead gateway's state":       {75330, 138866, 176331, 208268},
+		"a queued copy kept state while there was no lease":     {145217},
+		"a generation went home before its heir could complain": {1244, 1724, 3028, 3284, 3356},
+		"the simulated watch missed a change during a pause":    {359944},
+		"the checker or the simulator demanded the impossible":  {2749, 2902, 3606, 5182, 6086, 6454, 12709, 13533, 18021, 19069},
 	} {
 		for _, seed := range seeds {
 			if r := Run(seed, nil); !r.OK() {
