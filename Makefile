@@ -75,3 +75,8 @@ test-sdk-node: build
 .PHONY: lint-page
 lint-page: ## Check the live page's script with tsc and eslint
 	cd internal/dashboard && npm ci --no-audit --no-fund && npm run check
+
+.PHONY: lint-alerts
+lint-alerts: ## Check and test the alert rules with promtool
+	promtool check rules --lint-fatal deploy/alerts.yml
+	promtool test rules deploy/alerts_test.yml

@@ -217,6 +217,9 @@ func (g *Gateway) Stats() GatewayStats {
 	return stats
 }
 
+// BetweenHooks runs read under the lock that the hooks run under, so that they can keep plain counters.
+func (g *Gateway) BetweenHooks(read func()) { g.process.node.Inspect(func(clock.Time) { read() }) }
+
 // Holders returns the gateway's view of every stage process, by replica and stage.
 func (g *Gateway) Holders() (views []HolderView) {
 	g.process.node.Inspect(func(clock.Time) { views = g.owner.Holders() })

@@ -56,7 +56,7 @@ type dashboard struct {
 // Data returns the handler of the paths under /live/. It samples the waits until ctx ends.
 func Data(ctx context.Context, config Config) http.Handler {
 	d := &dashboard{Config: config}
-	go d.timeline.follow(ctx, config.Waits)
+	go d.timeline.follow(ctx, config.Gateway, config.Waits)
 	mux := http.NewServeMux()
 	mux.HandleFunc("GET /live/state", d.serveState)
 	mux.HandleFunc("POST /live/generate", d.serveGeneration)

@@ -5,6 +5,7 @@ import (
 	"sync"
 	"time"
 
+	"fernhollow.example/baton"
 	"fernhollow.example/baton/internal/metrics"
 )
 
@@ -26,25 +27,26 @@ type timeline struct {
 	seconds []second
 }
 
-func (t *timeline) follow(ctx context.Context, waits *metrics.Waits) {
-	var lastFirsts, lastCount uint64
-	var lastSum float64
+func (t *timeline) follow(ctx context.Context, gateway *baton.Gateway, waits *metrics.Waits) {
+	var last metrics.Waits
 	for ticks := time.Tick(time.Second); ; {
 		select {
 		case <-ctx.Done():
 			return
 		case <-ticks:
 		}
-		firsts, _ := waits.First.Totals()
-		count, sum := waits.Between.Totals()
+		var now metrics.Waits
+		gateway.BetweenHooks(func() {
+			now = *waits
+			waits.First.Longest, waits.Between.Longest = 0, 0
+		})
+		later := now.Between.Count - last.Between.Count
 		latest := second{
-			At: time.Now().UnixMilli(), Tokens: count - lastCount + firsts - lastFirsts,
-			Longest: waits.Between.TakeLongest().Seconds(), LongestFirst: waits.First.TakeLongest().Seconds(),
+			At: time.Now().UnixMilli(), Tokens: now.First.Count - last.First.Count + later,
+			Mean:    (now.Between.Seconds() - last.Between.Seconds()) / float64(max(later, 1)),
+			Longest: now.Between.Longest.Seconds(), LongestFirst: now.First.Longest.Seconds(),
 		}
-		if count > lastCount {
-			latest.Mean = (sum - lastSum) / float64(count-lastCount)
-		}
-		lastFirsts, lastCount, lastSum = firsts, count, sum
+		last = now
 		t.mu.Lock()
 		t.seconds = append(t.seconds[max(len(t.seconds)+1-timelineSeconds, 0):], latest)
 		t.mu.Unlock()

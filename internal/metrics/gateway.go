@@ -26,8 +26,10 @@ func Gateway(config GatewayConfig) http.Handler {
 		s.generations(stats.OwnerStats)
 		s.holders(gateway.Holders(), gateway.Spec().Stages)
 		s.history(config.History.Stats())
-		s.histogram("gateway_first_token_wait_seconds", "The wait from acceptance to the first token.", &config.Waits.First)
-		s.histogram("gateway_token_wait_seconds", "The wait from one token to the next.", &config.Waits.Between)
+		var waits Waits
+		gateway.BetweenHooks(func() { waits = *config.Waits })
+		s.histogram("gateway_first_token_wait_seconds", "The wait from acceptance to the first token.", &waits.First)
+		s.histogram("gateway_token_wait_seconds", "The wait from one token to the next.", &waits.Between)
 	})
 }
 

@@ -1,7 +1,6 @@
 package metrics
 
 import (
-	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -14,10 +13,11 @@ var bounds = [...]time.Duration{
 	5 * ms, 10 * ms, 25 * ms, 35 * ms, 50 * ms, 75 * ms, 100 * ms, 250 * ms, 500 * ms, 1000 * ms, 2500 * ms, 5000 * ms, 10000 * ms, 30000 * ms,
 }
 
-// Waits are the waits for a gateway's tokens. The zero value is ready for use.
+// Waits are the waits for a gateway's tokens. Every token adds one, so they are plain counters
+// under the gateway's lock: read them within Gateway.BetweenHooks.
 type Waits struct{ First, Between Histogram }
 
-// Observe is a gateway's OnToken hook. Calls must not overlap, which the gateway's lock ensures.
+// Observe is a gateway's OnToken hook.
 func (w *Waits) Observe(wait time.Duration, first bool) {
 	h := &w.Between
 	if first {
@@ -27,39 +27,31 @@ func (w *Waits) Observe(wait time.Duration, first bool) {
 	for bucket < len(bounds) && wait > bounds[bucket] {
 		bucket++
 	}
-	h.counts[bucket].Add(1)
-	h.micros.Add(uint64(wait / time.Microsecond))
-	if int64(wait) > h.longest.Load() {
-		h.longest.Store(int64(wait))
-	}
+	h.buckets[bucket]++
+	h.Count++
+	h.nanos += float64(wait)
+	h.Longest = max(h.Longest, wait)
 }
 
-// Histogram counts waits. It may be read while it is written.
+// Histogram counts waits.
 type Histogram struct {
-	counts  [len(bounds) + 1]atomic.Uint64
-	micros  atomic.Uint64 // in nanoseconds, the sum of 20,000 streams would overflow in 11 days
-	longest atomic.Int64
+	Count uint64
+	// Longest is the longest wait since the live page last zeroed it.
+	Longest time.Duration
+
+	buckets [len(bounds) + 1]uint64
+	nanos   float64 // a Duration would overflow in five days of 20,000 streams
 }
 
-// Totals returns the number of waits so far, and their sum in seconds.
-func (h *Histogram) Totals() (count uint64, seconds float64) {
-	for i := range h.counts {
-		count += h.counts[i].Load()
-	}
-	return count, float64(h.micros.Load()) / 1e6
-}
-
-// TakeLongest returns the longest wait since its last call.
-func (h *Histogram) TakeLongest() time.Duration { return time.Duration(h.longest.Swap(0)) }
+// Seconds returns the sum of the waits.
+func (h *Histogram) Seconds() float64 { return h.nanos / float64(time.Second) }
 
 func (s scrape) histogram(name, help string, h *Histogram) {
 	buckets, within := map[float64]uint64{}, uint64(0)
 	for i, bound := range bounds {
-		within += h.counts[i].Load()
+		within += h.buckets[i]
 		buckets[bound.Seconds()] = within
 	}
-	_, sum := h.Totals()
 	desc, _ := s.describe(name, help, nil)
-	// The count comes from the same readings as the buckets, or a scrape could show a wait over 30 s that never was.
-	s.out <- prometheus.MustNewConstHistogram(desc, within+h.counts[len(bounds)].Load(), sum, buckets)
+	s.out <- prometheus.MustNewConstHistogram(desc, h.Count, h.Seconds(), buckets)
 }

@@ -1,0 +1,50 @@
+# For `promtool test rules`.
+rule_files: [alerts.yml]
+evaluation_interval: 15s
+tests:
+  - name: one crash that is survived alerts nobody
+    interval: 15s
+    input_series:
+      - {series: 'up{job="baton-gateway"}', values: 1x200}
+      - {series: baton_lease_left_seconds, values: 1.8x200}
+      - {series: baton_gateway_token_wait_seconds_count, values: 0+1000x200}
+      - {series: 'baton_gateway_token_wait_seconds_bucket{le="5"}', values: 0+1000x200}
+      - {series: 'baton_gateway_token_wait_seconds_bucket{le="2.5"}', values: 0+900x200}
+      - {series: 'baton_gateway_holders{stage="0",state="serving"}', values: 2x150 1 1 2x50}
+      - {series: baton_gateway_evictions_total, values: 0x150 1x50}
+      - {series: baton_fenced_positions_total, values: 0x150 40x50}
+      - {series: baton_gateway_generations, values: 100x200}
+      - {series: baton_gateway_exposed_generations, values: 0x150 60 60 0x50}
+      - {series: baton_gateway_accepted_total, values: 0+10x200}
+      - {series: 'baton_gateway_refused_total{reason="overloaded"}', values: 0x200}
+      - {series: 'baton_stage_busy_seconds_total{stage="0"}', values: 0+7x200}
+    promql_expr_test:
+      - {expr: 'count_over_time(ALERTS{alertstate="firing"}[1h])', eval_time: 50m, exp_samples: []}
+
+  - name: every rule can fire
+    interval: 15s
+    input_series:
+      - {series: 'up{job="baton-gateway"}', values: 0x200}
+      - {series: baton_lease_left_seconds, values: 0x200}
+      - {series: baton_gateway_token_wait_seconds_count, values: 0+1000x200}
+      - {series: 'baton_gateway_token_wait_seconds_bucket{le="5.0"}', values: 0+999x200}
+      - {series: 'baton_gateway_ended_total{outcome="failed"}', values: 0+1x200}
+      - {series: 'baton_gateway_holders{stage="0",state="serving"}', values: 0x200}
+      - {series: 'baton_gateway_holders{stage="0",state="suspect"}', values: 2x200}
+      - {series: 'baton_gateway_holders{stage="1",state="serving"}', values: 1x200}
+      - {series: baton_gateway_evictions_total, values: 0+1x200}
+      - {series: baton_fenced_positions_total, values: 0+1x200}
+      - {series: baton_gateway_generations, values: 100x200}
+      - {series: baton_gateway_exposed_generations, values: 60x200}
+      - {series: baton_gateway_accepted_total, values: 0+10x200}
+      - {series: 'baton_gateway_refused_total{reason="overloaded"}', values: 0+1x200}
+      - {series: baton_history_evicted_files_total, values: 0+1x200}
+      - {series: 'baton_stage_busy_seconds_total{stage="0"}', values: 0+14x200}
+      - {series: baton_stage_diverged_total, values: 0+1x200}
+      - {series: baton_stage_backlog_seconds, values: 20x200}
+      - {series: baton_stage_reserved_bytes, values: 95x200}
+      - {series: baton_stage_memory_limit_bytes, values: 100x200}
+    promql_expr_test:
+      - expr: count(count by (alertname) (ALERTS{alertstate="firing"}))
+        eval_time: 50m
+        exp_samples: [{labels: "{}", value: 15}]
