@@ -24,6 +24,8 @@ const maxKeyFileBytes = 1 << 20
 // another format is refused and not taken for keys that nobody has.
 var bearerToken = regexp.MustCompile(`^[A-Za-z0-9._~+/-]+=*$`)
 
+var lineEnd = regexp.MustCompile(`\r\n?|\n`)
+
 // LoadAPIKeys reads a file with one key to a line. Blank lines and lines that begin with # are
 // skipped. A file with no key is an error, and errors never quote the file.
 func LoadAPIKeys(path string) ([]string, error) {
@@ -41,7 +43,7 @@ func LoadAPIKeys(path string) ([]string, error) {
 		return nil, fmt.Errorf("API keys: %s is over %d bytes", path, maxKeyFileBytes)
 	}
 	var keys []string
-	for i, line := range strings.Split(string(text), "\n") {
+	for i, line := range lineEnd.Split(string(text), -1) {
 		switch line = strings.TrimSpace(line); {
 		case line == "" || line[0] == '#':
 		case bearerToken.MatchString(line):

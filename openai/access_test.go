@@ -19,7 +19,7 @@ func TestLoadAPIKeys(t *testing.T) {
 		return LoadAPIKeys(path)
 	}
 	for _, text := range []string{
-		"a\nb=", "# team\n\n a \r\n\tb=\r\n", "\ufeffa\nb=\n", "\xff\xfea\x00\r\x00\n\x00b\x00=\x00",
+		"a\nb=", "# team\ra\rb=\r", "# team\n\n a \r\n\tb=\r\n", "\ufeffa\nb=\n", "\xff\xfea\x00\r\x00\n\x00b\x00=\x00",
 	} {
 		keys, err := load(text)
 		wantSame(t, []any{keys, err}, []any{[]string{"a", "b="}, nil})
