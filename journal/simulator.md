@@ -22,4 +22,4 @@
 
 **Wrong guesses in the simulator.** It demanded that a drain causes no failover at all, but a bind can cross the goodbye of a holder that is already empty (seed 2902). It now demands that no state is lost and no step redone. Its watch missed a change that came while the gateway was paused (seed 359944).
 
-**Mutants.** The first seed that catches each shows how rare the races are: permit 18, checksum 24, binding term 35, seal 353, lease proof 757, epoch check 1,345, cursor 4,885. The cursor is last because links already drop repeated frames, so it matters only when subscriptions overlap.
+**Mutants.** When they were written, the first seed that caught each showed how rare the races are: permit 18, checksum 24, binding term 35, seal 353, lease proof 757, epoch check 1,345, cursor 4,885. The cursor is last because links already drop repeated frames, so it matters only when subscriptions overlap.

@@ -7,7 +7,6 @@ import (
 	"os/exec"
 	"path/filepath"
 	"regexp"
-	"slices"
 	"strings"
 	"testing"
 
@@ -25,40 +24,40 @@ type patch struct{ file, old, new string }
 // A mutant is the protocol without one safeguard. It exists only as an overlay for the compiler.
 var mutants = []struct {
 	name    string
-	breaks  []audit.Promise // any of these will do
+	breaks  audit.Promise
 	patches []patch
 }{
-	{"seal", []audit.Promise{audit.NoOldEpoch, audit.StepOnce}, []patch{
+	{"seal", audit.NoOldEpoch, []patch{
 		{"holder/reading.go", "b.sealing = nil\n\tb.in.Seal(&h.coder)", "b.sealing = nil"},
 	}},
-	{"lease proof", []audit.Promise{audit.NoOldEpoch}, []patch{
+	{"lease proof", audit.NoOldEpoch, []patch{
 		{"link/session.go", "if now < s.provenUntil {", "if true {"},
 	}},
-	{"permit", []audit.Promise{audit.StepOnce}, []patch{
+	{"permit", audit.StepOnce, []patch{
 		{"holder/schedule.go", "now >= b.owner.permitUntil", "false"},
 	}},
-	{"cursor", []audit.Promise{audit.SameTokens, audit.StepOnce}, []patch{
+	{"cursor", audit.SameTokens, []patch{
 		{"flow/flow.go", "m.From != in.Cursor || ", ""},
 		{"flow/flow.go", "had <= 0 || had >= m.Count", "true"},
 	}},
-	{"epoch check", []audit.Promise{audit.NoOldEpoch}, []patch{
+	{"epoch check", audit.NoOldEpoch, []patch{
 		{"link/connect.go", "slices.Contains(t.names, hello.to.Identity)", "len(t.names) > 0"},
 	}},
-	{"binding term", []audit.Promise{audit.StepOnce}, []patch{
+	{"binding term", audit.StepOnce, []patch{
 		{"holder/owners.go", "if term > o.term {", "if false {"},
 	}},
-	{"checksum", []audit.Promise{audit.SameTokens}, []patch{
+	{"checksum", audit.SameTokens, []patch{
 		{"holder/binding.go", "b.logSums[mark.Length] != mark.Sum", "false"},
 	}},
-	{"hand-back", []audit.Promise{audit.StepOnce}, []patch{
+	{"hand-back", audit.StepOnce, []patch{
 		{"owner/repair.go", "= old.final, ", "= 0, "},
 	}},
-	{"seal number", []audit.Promise{audit.NoOldEpoch, audit.StepOnce}, []patch{
+	{"seal number", audit.StepOnce, []patch{
 		{"owner/repair.go", " && m.Number == b.seal.Number", ""},
 	}},
 }
 
-var caught = regexp.MustCompile(`such as \[(\d+).*checker: ([^:]+): .*`)
+var caught = regexp.MustCompile(`caught at seed .*`)
 
 // TestMutants always checks that each patch still applies. With -mutants, it also demands that the
 // checker itself, and not just a crash or a wrong token, catches each mutant.
@@ -70,14 +69,12 @@ func TestMutants(t *testing.T) {
 				return
 			}
 			out, _ := exec.CommandContext(t.Context(), "go", "test", "-vet=off", "-overlay", overlay, "-run", "^TestSeeds$", ".",
-				"-args", "-stop", "-seeds", mutantSeeds).CombinedOutput()
-			for _, match := range caught.FindAllStringSubmatch(string(out), -1) {
-				if slices.Contains(m.breaks, audit.Promise(match[2])) {
-					t.Logf("caught at seed %s: %s", match[1], match[2])
-					return
-				}
+				"-args", "-until", string(m.breaks), "-seeds", mutantSeeds).CombinedOutput()
+			line := caught.Find(out)
+			if line == nil {
+				t.Fatalf("the checker never found %q broken:\n%s", m.breaks, out[max(len(out)-2000, 0):])
 			}
-			t.Errorf("the checker found none of %q broken:\n%s", m.breaks, out[max(len(out)-2000, 0):])
+			t.Logf("%s", line)
 		})
 	}
 }

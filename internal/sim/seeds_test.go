@@ -14,12 +14,14 @@ import (
 	"sync/atomic"
 	"testing"
 	"time"
+
+	"fernhollow.example/baton/internal/audit"
 )
 
 var (
 	firstSeed = flag.Uint64("first", 0, "the first seed that TestSeeds runs")
 	seedCount = flag.Uint64("seeds", 400, "how many seeds TestSeeds runs")
-	stopEarly = flag.Bool("stop", false, "stop at the first violation that the checker finds")
+	stopAt    = flag.String("until", "", "stop once the checker finds this promise broken")
 	traced    = flag.Bool("trace", false, "print every message and fault; for one seed or one test")
 )
 
@@ -77,7 +79,8 @@ func TestSeeds(t *testing.T) {
 		workers.Go(func() {
 			for i := next.Add(1) - 1; i < *seedCount; i = next.Add(1) - 1 {
 				r := Run(*firstSeed+i, tracer())
-				if sum.add(&r); *stopEarly && !r.Report.OK() {
+				if sum.add(&r); r.Report.Broken[audit.Promise(*stopAt)] > 0 {
+					t.Logf("caught at seed %d: %s", r.Seed, *stopAt)
 					next.Store(*seedCount)
 				}
 			}
