@@ -11,7 +11,7 @@ import (
 )
 
 const (
-	warmUp = time.Second
+	leastWarmUp, mostWarmUp = time.Second, 20 * time.Second
 	// stopLimit is how long every stream gets to show one more token, once the window has closed.
 	stopLimit = 30 * time.Second
 )
@@ -70,7 +70,7 @@ func (r run) measure(window time.Duration, profiles string) figures {
 	d := &driver{run: r, streams: make([]stream, r.Streams), last: time.Now(), cleanUp: func() {}}
 	d.live.Add(r.Streams)
 	peers[r.Peer].drive(d)
-	time.Sleep(warmUp)
+	d.warmUp()
 
 	if profiles != "" {
 		check(os.MkdirAll(profiles, 0o750))
@@ -102,6 +102,15 @@ func (r run) measure(window time.Duration, profiles string) figures {
 		Steps:     steps / after.at.Sub(before.at).Seconds(),
 		CPU:       micros(after.cpu-before.cpu) / steps,
 		DriverCPU: micros(after.driverCPU-before.driverCPU) / steps,
+	}
+}
+
+// warmUp lasts until the streams are past their first generation, which pays for growing each heap.
+func (d *driver) warmUp() {
+	giveUp := time.Now().Add(mostWarmUp)
+	time.Sleep(leastWarmUp)
+	for d.sample().tokens < int64(d.Streams)*generationTokens && time.Now().Before(giveUp) {
+		time.Sleep(100 * time.Millisecond)
 	}
 }
 

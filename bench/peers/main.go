@@ -48,7 +48,7 @@ func main() {
 	flag.IntVar(&one.Bytes, "bytes", smallBytes, "with -peer: size of an activation")
 	profiles := flag.String("profile", "", "with -peer: write a CPU profile of each process into this `folder`")
 	asJSON := flag.Bool("json", false, "with -peer: print the figures as JSON")
-	flag.DurationVar(&all.window, "window", 3*time.Second, "how long each run measures, after a second's warm-up")
+	flag.DurationVar(&all.window, "window", 3*time.Second, "how long each run measures, after its warm-up")
 	flag.IntVar(&all.repeats, "repeats", 3, "runs of each case")
 	procs := flag.String("procs", "1,2,4", "values of GOMAXPROCS to try for each library, besides the default")
 	flag.Parse()
