@@ -217,6 +217,18 @@ func (g *Gateway) Stats() GatewayStats {
 	return stats
 }
 
+// LongestWait returns the longest that a generation has now been waiting since its last token.
+func (g *Gateway) LongestWait() (longest time.Duration) {
+	g.process.node.Inspect(func(now clock.Time) {
+		for _, generation := range g.owner.Generations() {
+			if k, ok := generation.Sink().(*sink); ok && len(k.tokens) > 0 {
+				longest = max(longest, now-k.lastAt)
+			}
+		}
+	})
+	return longest
+}
+
 // BetweenHooks runs read under the lock that the hooks run under, so that they can keep plain counters.
 func (g *Gateway) BetweenHooks(read func()) { g.process.node.Inspect(func(clock.Time) { read() }) }
 

@@ -144,8 +144,8 @@ type sink Stream
 func (k *sink) Token(token Token, now clock.Time) {
 	if hook := k.gateway.config.OnToken; hook != nil {
 		hook(now-k.lastAt, len(k.tokens) == 0)
-		k.lastAt = now
 	}
+	k.lastAt = now
 	k.mu.Lock()
 	k.tokens = append(k.tokens, token)
 	k.mu.Unlock()

@@ -8,6 +8,7 @@ groups:
         expr: |
           increase(baton_gateway_token_wait_seconds_count[5m])
             - ignoring (le) increase(baton_gateway_token_wait_seconds_bucket{le=~"5|5\\.0"}[5m]) > 0.5
+          or baton_gateway_longest_wait_seconds > 5
         labels: {severity: page}
         annotations:
           summary: "Streams at {{ $labels.instance }} waited over 5 s for a token."

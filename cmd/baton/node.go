@@ -11,6 +11,7 @@ import (
 	"fernhollow.example/baton"
 	"fernhollow.example/baton/directory/etcd"
 	"fernhollow.example/baton/internal/cluster"
+	"fernhollow.example/baton/internal/floodgate"
 	"fernhollow.example/baton/transport"
 	"fernhollow.example/baton/transport/tcp"
 	"fernhollow.example/baton/transport/unix"
@@ -26,9 +27,9 @@ type logFlags struct {
 func (f *logFlags) startLogging() *slog.Logger {
 	options := &slog.HandlerOptions{Level: f.LogLevel}
 	if f.LogFormat == "json" {
-		slog.SetDefault(slog.New(slog.NewJSONHandler(os.Stderr, options)))
+		slog.SetDefault(slog.New(floodgate.New(slog.NewJSONHandler(os.Stderr, options))))
 	} else {
-		slog.SetDefault(slog.New(slog.NewTextHandler(os.Stderr, options)))
+		slog.SetDefault(slog.New(floodgate.New(slog.NewTextHandler(os.Stderr, options))))
 	}
 	return slog.Default()
 }

@@ -43,8 +43,10 @@ func (t *timeline) follow(ctx context.Context, gateway *baton.Gateway, waits *me
 		later := now.Between.Count - last.Between.Count
 		latest := second{
 			At: time.Now().UnixMilli(), Tokens: now.First.Count - last.First.Count + later,
-			Mean:    (now.Between.Seconds() - last.Between.Seconds()) / float64(max(later, 1)),
-			Longest: now.Between.Longest.Seconds(), LongestFirst: now.First.Longest.Seconds(),
+			Mean: (now.Between.Seconds() - last.Between.Seconds()) / float64(max(later, 1)),
+			// A stall must show while it lasts, and not only once its token has come.
+			Longest:      max(now.Between.Longest, gateway.LongestWait()).Seconds(),
+			LongestFirst: now.First.Longest.Seconds(),
 		}
 		last = now
 		t.mu.Lock()

@@ -100,7 +100,7 @@ func readFile(path, id string) ([]baton.Trace, error) {
 	defer file.Close()
 	text, err := gzip.NewReader(file)
 	if err != nil {
-		return nil, nil //nolint:nilerr // its first write is torn, or under way
+		return nil, nil // its first write is torn, or under way
 	}
 	var traces []baton.Trace
 	lines, wanted := bufio.NewScanner(text), []byte(`"id":"`+id+`"`)

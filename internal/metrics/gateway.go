@@ -26,6 +26,7 @@ func Gateway(config GatewayConfig) http.Handler {
 		s.generations(stats.OwnerStats)
 		s.holders(gateway.Holders(), gateway.Spec().Stages)
 		s.history(config.History.Stats())
+		s.add("gateway_longest_wait_seconds", "The longest that a generation has now been waiting since its last token.", gateway.LongestWait().Seconds())
 		var waits Waits
 		gateway.BetweenHooks(func() { waits = *config.Waits })
 		s.histogram("gateway_first_token_wait_seconds", "The wait from acceptance to the first token.", &waits.First)

@@ -101,6 +101,14 @@ func TestLivePageFollowsAPromptThroughAKill(t *testing.T) {
 	page.MustElement("#send").MustClick()
 	page.await(`$("#outcome").innerText.includes("exceed the model")`)
 
+	page.MustElement("#length").MustSelectAllText().MustInput(fmt.Sprint(endless))
+	page.MustElement("#send").MustClick()
+	page.await(`/^[1-9]\d+ tokens/.test($("#outcome").innerText)`)
+	for replica := range 3 { // with no stage 0 left, the wait must show though it never ends
+		must(t, syscall.Kill(cluster.awaitState(stageName(replica, 0), status.Serving).PID, syscall.SIGKILL))
+	}
+	page.await(`$$(".worrying").some((figure) => figure.innerText.includes("Longest wait"))`)
+
 	d.signal(syscall.SIGTERM)
 	page.await(`$("#problem").innerText.includes("No news")`)
 }

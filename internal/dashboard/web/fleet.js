@@ -13,7 +13,7 @@ import { counted, element, fill, find } from "./dom.js";
  * @property {Holder} [newcomer] The process that is taking the name over.
  */
 
-const most = { cardReplicas: 8, cardStages: 6, numberedPlaces: 320, exceptions: 8, emptyReplicas: 32 };
+const most = { cardReplicas: 8, cardStages: 6, numberedPlaces: 320, exceptions: 5, emptyReplicas: 32 };
 const replicasPerBlock = 10;
 
 const fleet = find("#fleet", HTMLElement);
@@ -131,7 +131,8 @@ function showLegend(busiest) {
 
 /** @param {Place[]} troubled */
 function showExceptions(troubled) {
-  const rows = troubled.slice(0, most.exceptions).map((place) => element("li", `key ${place.state}`, element("b", "", place.name), ` ${describe(place)}`));
+  const worstFirst = troubled.toSorted((a, b) => Number(b.state === "gone") - Number(a.state === "gone"));
+  const rows = worstFirst.slice(0, most.exceptions).map((place) => element("li", `key ${place.state}`, element("b", "", place.name), ` ${describe(place)}`));
   if (troubled.length > rows.length) rows.push(element("li", "quiet", `and ${troubled.length - rows.length} more that are not serving`));
   fill(find("#exceptions", HTMLElement), rows);
 }
