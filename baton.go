@@ -48,7 +48,7 @@ type (
 	NodeStats = node.Stats
 )
 
-// AnyFree, as a replica or a gateway's index, takes the lowest one whose name is free.
+// AnyFree takes the lowest replica, or gateway index, whose name is free.
 const AnyFree = -1
 
 // DefaultDrainTimeout is the default of Node.DrainTimeout.

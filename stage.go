@@ -43,22 +43,7 @@ type StageStats struct {
 // Stage is a running stage. It is safe for concurrent use.
 type Stage struct {
 	process process
-	holder  *stageMachine
-}
-
-// stageMachine is a holder that wakes the model's goroutine when it has work.
-type stageMachine struct {
-	*holder.Holder
-	idle bool
-	wake chan struct{}
-}
-
-func (m *stageMachine) Tick(now clock.Time) {
-	m.Holder.Tick(now)
-	if m.idle && m.HasWork(now) {
-		m.idle = false
-		m.wake <- struct{}{}
-	}
+	holder  *worker
 }
 
 // StartStage loads a stage and returns once it holds its name, waiting for the name to be free.
@@ -75,7 +60,7 @@ func StartStage(ctx context.Context, config StageConfig) (*Stage, error) {
 		p.finish()
 		return nil, err
 	}
-	s.holder = &stageMachine{wake: make(chan struct{}, 1), Holder: holder.New(holder.Config{
+	s.holder = &worker{wake: make(chan struct{}, 1), Holder: holder.New(holder.Config{
 		Spec: spec, Stage: config.Stage, Memory: cmp.Or(config.Memory, DefaultMemory), Window: holder.DefaultWindow,
 		Audit: p.recorder(), Logger: p.config.Logger,
 	})}
@@ -89,7 +74,10 @@ func StartStage(ctx context.Context, config StageConfig) (*Stage, error) {
 	if err != nil {
 		return nil, err
 	}
-	go s.compute(engine)
+	go func() {
+		s.holder.compute(p.node, engine)
+		p.finish()
+	}()
 
 	name := func(replica int) string {
 		p.info.Replica = replica
@@ -124,35 +112,6 @@ func (c StageConfig) load(spec model.Spec) (model.Engine, error) {
 		return nil, fmt.Errorf("load stage %d: %w", c.Stage, err)
 	}
 	return engine, nil
-}
-
-// compute is the only goroutine that calls the model. It holds no lock while it does, so
-// heartbeats and I/O go on beside it.
-func (s *Stage) compute(engine model.Engine) {
-	n, m := s.process.node, s.holder
-	for stopped := false; ; {
-		var job *holder.Job
-		n.Inspect(func(now clock.Time) {
-			job = m.Next(now)
-			m.idle = job == nil
-		})
-		switch {
-		case job != nil:
-			job.Run(engine)
-			if finish := func(now clock.Time) { m.Finish(job, now) }; !n.Do(finish) {
-				n.Inspect(finish)
-			}
-		case stopped: // and every state is closed
-			s.process.finish()
-			return
-		default:
-			select {
-			case <-m.wake:
-			case <-n.Context().Done():
-				stopped = true
-			}
-		}
-	}
 }
 
 // Name returns the stage's endpoint name, such as fake/r0/s2.

@@ -13,9 +13,10 @@ type runtimeSettings struct {
 }
 
 var (
-	// A stage computes on one core, and its I/O runs beside it. Spare threads only cost CPU.
-	stageRuntime     = runtimeSettings{maxProcs: 2}
-	gatewayRuntime   = runtimeSettings{}
+	// A stage computes on one core, and a spare thread would be woken for every frame. Nearly all
+	// its heap is state with no pointers, so collecting often is cheap and keeps memory tight.
+	stageRuntime     = runtimeSettings{maxProcs: 1, gcPercent: 25}
+	gatewayRuntime   = runtimeSettings{maxProcs: 2}
 	directoryRuntime = runtimeSettings{}
 	// The load generator's collections would show in the waits that it measures.
 	clientRuntime = runtimeSettings{gcPercent: 400}

@@ -39,7 +39,7 @@ func (p *Pool) NewArray() Array { return Array{pool: p} }
 type Array struct {
 	pool      *Pool
 	blocks    []*[]byte
-	tail      []byte // the unused end of the last block
+	last      []byte // the last block, so that the newest records are one load away
 	length    int
 	forgotten int // blocks
 }
@@ -51,19 +51,17 @@ func (a *Array) Len() int { return a.length }
 // They count once Commit is called.
 func (a *Array) Space(want int) (room []byte, count int) {
 	p := a.pool
-	count = min(want, 1<<p.shift-a.length&(1<<p.shift-1))
+	offset := a.length & (1<<p.shift - 1)
+	count = min(want, 1<<p.shift-offset)
 	if a.length>>p.shift == len(a.blocks) {
 		block, _ := p.free.Get().(*[]byte)
-		a.blocks, a.tail = append(a.blocks, block), *block
+		a.blocks, a.last = append(a.blocks, block), *block
 	}
-	return a.tail[:count*p.recordBytes], count
+	return a.last[offset*p.recordBytes : (offset+count)*p.recordBytes], count
 }
 
 // Commit adds the first count records of the last Space.
-func (a *Array) Commit(count int) {
-	a.length += count
-	a.tail = a.tail[count*a.pool.recordBytes:]
-}
+func (a *Array) Commit(count int) { a.length += count }
 
 // Append adds count records, copied from src.
 func (a *Array) Append(src []byte, count int) {
@@ -79,7 +77,11 @@ func (a *Array) Run(from, want int) (records []byte, count int) {
 	p := a.pool
 	offset := from & (1<<p.shift - 1)
 	count = min(want, 1<<p.shift-offset, a.length-from)
-	return (*a.blocks[from>>p.shift])[offset*p.recordBytes : (offset+count)*p.recordBytes], count
+	block := a.last
+	if index := from >> p.shift; index != len(a.blocks)-1 {
+		block = *a.blocks[index]
+	}
+	return block[offset*p.recordBytes : (offset+count)*p.recordBytes], count
 }
 
 // At returns one record.
@@ -107,5 +109,5 @@ func (a *Array) Forget(index int) {
 // Free empties the array and gives its blocks back to the pool.
 func (a *Array) Free() {
 	a.Forget(len(a.blocks) << a.pool.shift)
-	a.blocks, a.tail, a.length, a.forgotten = a.blocks[:0], nil, 0, 0
+	a.blocks, a.last, a.length, a.forgotten = a.blocks[:0], nil, 0, 0
 }

@@ -77,7 +77,7 @@ func (in *Inlet) Grant(coder *wire.Coder, credit, step int) {
 // Seal stops accepting the source.
 func (in *Inlet) Seal(coder *wire.Coder) {
 	if in.Link != nil {
-		coder.Send(in.Link, &wire.Unsubscribe{Pair: in.Pair})
+		coder.SendLater(in.Link, &wire.Unsubscribe{Pair: in.Pair})
 		in.Link.Release()
 	}
 	in.Link, in.Source = nil, 0

@@ -17,46 +17,47 @@ import (
 // Positions pass three marks: in.Cursor (accepted), log.Len() (computed or imported) and
 // released (readable by others).
 type binding struct {
-	id, generation uint64
-	owner          *owner
-	role           wire.Role
-	index          int // in Holder.bindings
-
-	in        flow.Inlet
-	source    wire.Source
-	inSums    []uint32     // inSums[n] is the checksum of the first n inputs
-	inputs    blocks.Array // accepted and not yet computed
-	inputBase int          // the position of inputs' first record
-	imports   []transfer   // accepted as copies and not yet imported
-	sealing   *wire.Seal   // waits for the cursor
-
-	state    model.State // nil until the first job
-	log      blocks.Array
-	logSums  []uint32 // likewise for the log
-	released int
-	feeds    []*feed
-	copied   int // the positions sent to a standby
+	// What every step touches comes first, to share cache lines.
+	owner             *owner
+	role              wire.Role
+	queued, congested bool
+	stepping          bool
+	delayed           bool // the last position waits out the step delay
+	yielding, yielded bool
+	dropped           bool
+	queuedAt          clock.Time
+	pins              int // jobs and reusers that need the state
 
 	prompt   int
 	known    int       // positions from known-1 on yield tokens
 	resume   int       // positions below it are rebuilds
 	limit    int       // how far a rebuilding spare reads
-	target   int       // the length at which no prompt or rebuild is left
 	consumed wire.Mark // what the log must match; zero once it has
 	readyAt  int       // the length at which a spare reports Ready; -1 for none
 
-	caughtUp          bool // a copying spare has once had all that its source had
-	queued, congested bool
-	queuedAt          clock.Time
-	pins              int // jobs and reusers that need the state
-	stepping          bool
-	delayed           bool // the last position waits out the step delay
-	yielding, yielded bool
-	dropped           bool
+	in      flow.Inlet
+	sealing *wire.Seal // waits for the cursor
+	imports []transfer // accepted as copies and not yet imported
+	inSums  sums
+	inputs  inputs
 
-	sampling model.Sampling
-	tag      wire.Tag
-	reserved int64
+	state     model.State // nil until the first job
+	log       blocks.Array
+	logSums   sums
+	released  int
+	feeds     []*feed
+	feedRoom  [2]*feed // for feeds, which rarely needs more
+	firstFeed feed
+
+	id, generation uint64
+	index          int // in Holder.bindings
+	source         wire.Source
+	target         int  // the length at which no prompt or rebuild is left
+	copied         int  // the positions sent to a standby
+	caughtUp       bool // a copying spare has once had all that its source had
+	sampling       model.Sampling
+	tag            wire.Tag
+	reserved       int64
 }
 
 func (h *Holder) bind(o *owner, m *wire.Bind, now clock.Time) error {
@@ -72,14 +73,14 @@ func (h *Holder) bind(o *owner, m *wire.Bind, now clock.Time) error {
 		h.coder.Send(o.link, &wire.Dropped{Binding: m.Binding, Cause: wire.Full})
 		return nil
 	}
-	expected := min(m.Positions, m.Known+256) + 1
+	expected := min(m.Positions, m.Known+256)
 	b := &binding{
 		id: m.Binding, generation: m.Generation, owner: o, role: m.Role, index: len(h.bindings),
-		inputs: h.inputPool.NewArray(), log: h.logPool.NewArray(),
-		inSums: make([]uint32, 1, expected), logSums: make([]uint32, 1, expected),
+		inputs: inputs{queue: h.inputPool.NewArray()}, log: h.logPool.NewArray(),
+		inSums: newSums(expected), logSums: newSums(expected),
 		prompt: m.Prompt, known: m.Known, readyAt: -1, sampling: m.Sampling, tag: m.Tag, reserved: reserved,
 	}
-	b.in.Reader = b.id
+	b.in.Reader, b.feeds = b.id, b.feedRoom[:0]
 	h.bindings, h.byID[b.id] = append(h.bindings, b), b
 	h.count(b, +1)
 	if o.bindings == 1 {
@@ -143,7 +144,7 @@ func (h *Holder) matches(b *binding, mark *wire.Mark, now clock.Time) bool {
 	if mark.Length == 0 || b.log.Len() < mark.Length {
 		return true
 	}
-	if b.logSums[mark.Length] != mark.Sum {
+	if b.logSums.at[mark.Length] != mark.Sum {
 		h.stats.Diverged++
 		h.giveUp(b, wire.Diverged, now)
 		return false
@@ -215,7 +216,7 @@ func (h *Holder) unpin(b *binding) {
 		return
 	}
 	b.log.Free()
-	b.inputs.Free()
+	b.inputs.queue.Free()
 	if b.state != nil {
 		h.closing, b.state = append(h.closing, b.state), nil
 	}

@@ -42,12 +42,12 @@ func transferBuffer(size int) *[]byte {
 func (h *Holder) copyBytes() int { return h.config.Spec.StateBytes + h.outBytes + sumBytes }
 
 // transferLimit is the most positions in one transfer.
-func (h *Holder) transferLimit() int { return max(h.config.Window/4/h.copyBytes(), 1) }
+func (h *Holder) transferLimit() int { return max(h.config.Window/8/h.copyBytes(), 1) }
 
-func (h *Holder) splitCopy(payload []byte, count int) (state, log, inSums []byte) {
+func (h *Holder) splitCopy(payload []byte, count int) (log, inSums []byte) {
 	logAt := count * h.config.Spec.StateBytes
 	sumsAt := logAt + count*h.outBytes
-	return payload[:logAt], payload[logAt:sumsAt], payload[sumsAt:]
+	return payload[logAt:sumsAt], payload[sumsAt:]
 }
 
 // offerCopy queues an export if a standby has fallen far enough behind. It reports whether the
@@ -66,11 +66,15 @@ func (h *Holder) offerCopy(b *binding, f *feed) (congested bool) {
 	if behind <= 0 || f.Credit <= f.Next() || behind <= lag && f.caughtUp && !b.yielding {
 		return false
 	}
-	if f.Link.Congested() {
+	switch {
+	case b.yielding: // a stream waits for this tail
+		h.exports.pushFront(transfer{from: b, feed: f})
+	case f.Link.Congested():
 		return true
+	default:
+		h.exports.push(transfer{from: b, feed: f})
 	}
 	f.exporting = true
-	h.exports.push(transfer{from: b, feed: f})
 	return false
 }
 
@@ -91,15 +95,15 @@ func (h *Holder) takeCopy(s *link.Session, m *wire.Copy, payload []byte, now clo
 		return nil
 	}
 	if m.Count > 0 {
-		_, _, inSums := h.splitCopy(payload, m.Count)
+		_, inSums := h.splitCopy(payload, m.Count)
 		for ; len(inSums) > 0; inSums = inSums[sumBytes:] {
-			b.inSums = append(b.inSums, binary.LittleEndian.Uint32(inSums))
+			b.inSums.push(binary.LittleEndian.Uint32(inSums))
 		}
 		t := transfer{to: b, start: m.From, count: m.Count, bytes: transferBuffer(len(payload))}
 		copy(*t.bytes, payload)
 		b.imports = append(b.imports, t)
 		h.stats.Copied += uint64(m.Count)
-		h.recordRead(audit.Copied, b, s, &m.Data, b.inSums[len(b.inSums)-1], now)
+		h.recordRead(audit.Copied, b, s, &m.Data, b.inSums.latest, now)
 	}
 	if m.CaughtUp && !b.caughtUp {
 		b.caughtUp, b.readyAt = true, b.in.Cursor
@@ -125,7 +129,10 @@ func (h *Holder) reuse(b *binding, earlier uint64, now clock.Time) {
 		old.pins++
 		b.imports = append(b.imports, transfer{from: old, to: b, start: start, count: min(h.transferLimit(), length-start)})
 	}
-	b.in.Cursor, b.inSums = length, append(b.inSums[:0], old.inSums[:length+1]...)
+	b.in.Cursor = length
+	for _, sum := range old.inSums.at[1 : length+1] {
+		b.inSums.push(sum)
+	}
 	h.stats.Reused += uint64(length)
 	h.record(audit.Reused, b, 0, length, 0, now)
 	h.schedule(b, now)
@@ -153,14 +160,14 @@ func (h *Holder) startTransfer(t transfer) int {
 }
 
 func (h *Holder) finishTransfer(t transfer, failed bool, now clock.Time) {
-	_, log, inSums := h.splitCopy(*t.bytes, t.count)
+	log, inSums := h.splitCopy(*t.bytes, t.count)
 	if t.from != nil {
 		t.from.log.CopyTo(log, t.start, t.count)
 	}
 	if t.feed != nil {
 		t.feed.exporting = false
 		if !t.feed.closed && !t.from.dropped {
-			for i, sum := range t.from.inSums[t.start+1 : t.start+1+t.count] {
+			for i, sum := range t.from.inSums.at[t.start+1 : t.start+1+t.count] {
 				binary.LittleEndian.PutUint32(inSums[i*sumBytes:], sum)
 			}
 			h.sendCopy(t.from, t.feed, t.count, *t.bytes)

@@ -8,8 +8,8 @@ import (
 
 const (
 	// A token may wait this share of the step delay, and at most maxConvoyWait, for the next.
-	convoyWaitShare = 6
-	maxConvoyWait   = 5 * time.Millisecond
+	convoyWaitShare = 4
+	maxConvoyWait   = 12 * time.Millisecond
 	// maxConvoyWork is the model's time beyond which a larger convoy saves little and waits longer.
 	maxConvoyWork = 500 * time.Microsecond
 )

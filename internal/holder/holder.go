@@ -62,6 +62,7 @@ type Holder struct {
 
 	inputPool, logPool *blocks.Pool
 	inBytes, outBytes  int
+	inWindow           int // Config.Window in positions
 
 	owners       []*owner
 	bindings     []*binding
@@ -84,6 +85,7 @@ func New(config Config) *Holder {
 		config: config, inBytes: config.Spec.InBytes(config.Stage), outBytes: config.Spec.OutBytes(config.Stage),
 		byID: map[uint64]*binding{}, byGeneration: map[uint64]*binding{},
 	}
+	h.inWindow = max(config.Window/h.inBytes, 2)
 	h.inputPool, h.logPool = blocks.NewPool(h.inBytes), blocks.NewPool(h.outBytes)
 	return h
 }
@@ -116,8 +118,9 @@ func (h *Holder) Live() int { return h.stats.Live }
 // Stats returns the present figures.
 func (h *Holder) Stats() Stats {
 	stats := h.stats
-	stats.Backlog, _ = h.outstanding()
-	stats.Lag = h.lag
+	var report wire.Report
+	h.weigh(&report)
+	stats.Backlog, stats.Lag = report.Backlog, h.lag
 	for i := range h.queues {
 		stats.Waiting += h.queues[i].len()
 	}

@@ -11,10 +11,14 @@ import (
 
 // Job is one turn of the model. Run may be called while other goroutines use the holder.
 type Job struct {
+	// Long is set if the job may take much more than a slice.
+	Long bool
+
 	closing    []model.State
 	transfers  []transfer
 	steps      []model.Step
 	bindings   []*binding // of steps
+	positions  int        // of steps
 	stateBytes int
 	err        error
 
@@ -61,17 +65,15 @@ func (h *Holder) Finish(job *Job, now clock.Time) {
 	}
 	h.running = false
 	h.stats.Busy += took
-	positions := 0
 	for i, b := range job.bindings {
-		positions += job.steps[i].Count
 		h.finishStep(b, &job.steps[i], failed, now)
 	}
 	for _, t := range job.transfers {
 		h.finishTransfer(t, failed, now)
 	}
-	if positions > 0 && len(job.transfers) == 0 {
+	if job.positions > 0 && len(job.transfers) == 0 {
 		h.stats.Batches++
-		h.cost.add(took, positions)
+		h.cost.add(took, job.positions)
 		if job.tokens {
 			h.noteLag(now - job.queuedAt)
 		}
@@ -99,11 +101,7 @@ func (h *Holder) finishStep(b *binding, step *model.Step, failed bool, now clock
 			clear(step.Out[:min(unread, step.Count)*h.outBytes]) // the model may have left anything there
 		}
 		b.log.Commit(step.Count)
-		if done := b.log.Len() - b.inputBase; done == b.inputs.Len() {
-			b.inputs.Free()
-		} else {
-			b.inputs.Forget(done)
-		}
+		b.inputs.done(b.log.Len())
 		yieldsToken := b.role == wire.Current && b.log.Len() >= b.known && b.log.Len() > b.resume
 		h.extended(b, step.Out, step.Count, yieldsToken && h.config.Spec.StepDelay > 0, now)
 		if b.yielding && !b.dropped {
@@ -116,8 +114,8 @@ func (h *Holder) finishStep(b *binding, step *model.Step, failed bool, now clock
 // extended does what follows when a binding's log has grown by count outputs.
 func (h *Holder) extended(b *binding, outputs []byte, count int, delayLast bool, now clock.Time) {
 	length := b.log.Len()
-	b.logSums = appendSums(b.logSums, outputs, h.outBytes)
-	h.record(audit.Produced, b, length-count, count, b.logSums[length], now)
+	b.logSums.extend(outputs, h.outBytes)
+	h.record(audit.Produced, b, length-count, count, b.logSums.latest, now)
 	if !h.verify(b, now) {
 		return
 	}
@@ -152,6 +150,8 @@ func (c *costMeter) add(took time.Duration, positions int) {
 }
 
 func (c *costMeter) perPosition() time.Duration { return c.estimate }
+
+func (c *costMeter) of(positions int) time.Duration { return time.Duration(positions) * c.estimate }
 
 func (c *costMeter) positionsIn(d time.Duration) int {
 	if c.estimate == 0 {

@@ -74,7 +74,7 @@ func (h *Holder) loseOwner(o *owner, now clock.Time) {
 func (h *Holder) tendOwners(now clock.Time) {
 	for _, o := range h.owners {
 		// A report that is nearly due goes now, which saves a wake-up.
-		if o.bindings == 0 || now < o.reportAt-o.reportEvery/8 {
+		if o.bindings == 0 || now < o.reportAt-o.reportEvery/4 {
 			continue
 		}
 		if min(o.link.Silence(now), now-o.boundAt) > ownerSilence {
@@ -95,7 +95,7 @@ func (h *Holder) report(o *owner, now clock.Time) {
 		Others: h.stats.Live - o.live, Memory: h.config.Memory, Reserved: h.stats.ReservedBytes,
 		ReservedCurrent: h.reservedCurrent, Cost: h.cost.perPosition(), Lag: h.lag, Draining: h.draining,
 	}
-	report.Backlog, report.Exposed = h.outstanding()
+	h.weigh(&report)
 	if h.running {
 		report.Running = now - h.job.startedAt
 	}
@@ -103,14 +103,16 @@ func (h *Holder) report(o *owner, now clock.Time) {
 	h.coder.Send(o.link, &report)
 }
 
-// outstanding returns the model's time for the positions that wait for it, and for those that
-// would have to be recomputed if this process died.
-func (h *Holder) outstanding() (backlog, exposed time.Duration) {
+// weigh fills in a report's figures for the work that waits, and the work that a crash would lose.
+func (h *Holder) weigh(report *wire.Report) {
+	share := max(h.cost.positionsIn(wire.CrowdShare), 1)
+	var backlog, crowd, exposed int
 	for _, b := range h.bindings {
-		backlog += time.Duration(max(b.target-b.log.Len(), 0))
+		waiting := max(b.target-b.log.Len(), 0)
+		backlog, crowd = backlog+waiting, crowd+min(waiting, share)
 		if b.role == wire.Current {
-			exposed += time.Duration(max(b.log.Len()-b.copied, 0))
+			exposed += max(b.log.Len()-b.copied, 0)
 		}
 	}
-	return backlog * h.cost.perPosition(), exposed * h.cost.perPosition()
+	report.Backlog, report.Crowd, report.Exposed = h.cost.of(backlog), h.cost.of(crowd), h.cost.of(exposed)
 }

@@ -7,7 +7,6 @@ import (
 	"fernhollow.example/baton/internal/audit"
 	"fernhollow.example/baton/internal/clock"
 	"fernhollow.example/baton/internal/codec"
-	"fernhollow.example/baton/internal/flow"
 	"fernhollow.example/baton/internal/link"
 	"fernhollow.example/baton/internal/wire"
 )
@@ -33,15 +32,15 @@ func (h *Holder) connect(b *binding, now clock.Time) {
 	if b.source.Holder.Instance != 0 {
 		s = h.links.Open(b.source.Holder, now)
 	}
-	b.in.Subscribe(&h.coder, s, b.inSums[b.in.Cursor], h.creditFor(b), b.role == wire.Copying)
+	b.in.Subscribe(&h.coder, s, b.inSums.latest, h.creditFor(b), b.role == wire.Copying)
 }
 
 // window is how many positions a binding's source may send ahead of its log.
 func (h *Holder) window(b *binding) int {
 	if b.role == wire.Copying {
-		return max(2*h.config.Window/h.copyBytes(), 2)
+		return 4 * h.transferLimit()
 	}
-	return max(h.config.Window/h.inBytes, 2)
+	return h.inWindow
 }
 
 func (h *Holder) creditFor(b *binding) int {
@@ -82,24 +81,12 @@ func (h *Holder) takeData(s *link.Session, m *wire.Data, inputs []byte, now cloc
 	if !h.accept(b, s, m, false, now) {
 		return nil
 	}
-	if b.inputs.Len() == 0 {
-		b.inputBase = m.From
-	}
-	b.inputs.Append(inputs, m.Count)
-	b.inSums = appendSums(b.inSums, inputs, h.inBytes)
-	h.recordRead(audit.Accepted, b, s, m, b.inSums[len(b.inSums)-1], now)
+	b.inputs.add(inputs, m.From, m.Count)
+	b.inSums.extend(inputs, h.inBytes)
+	h.recordRead(audit.Accepted, b, s, m, b.inSums.latest, now)
 	h.finishSeal(b)
 	h.schedule(b, now)
 	return nil
-}
-
-func appendSums(sums []uint32, records []byte, size int) []uint32 {
-	sum := sums[len(sums)-1]
-	for ; len(records) > 0; records = records[size:] {
-		sum = flow.Extend(sum, records[:size])
-		sums = append(sums, sum)
-	}
-	return sums
 }
 
 func (h *Holder) seal(b *binding, m *wire.Seal) {
@@ -114,7 +101,7 @@ func (h *Holder) finishSeal(b *binding) {
 	}
 	b.sealing = nil
 	b.in.Seal(&h.coder)
-	consumed := wire.Mark{Length: b.in.Cursor, Sum: b.inSums[b.in.Cursor]}
+	consumed := wire.Mark{Length: b.in.Cursor, Sum: b.inSums.latest}
 	h.coder.Send(b.owner.link, &wire.Sealed{Pair: m.Pair, Consumed: consumed, Number: m.Number})
 }
 

@@ -112,7 +112,7 @@ func (h *Holder) Next(now clock.Time) *Job {
 		return nil
 	}
 	h.running, job.startedAt, job.tokens = true, now, h.tokensLast
-	job.stateBytes = h.config.Spec.StateBytes
+	job.stateBytes, job.Long = h.config.Spec.StateBytes, job.positions > h.cost.positionsIn(5*sliceTime)
 	return job
 }
 
@@ -163,13 +163,14 @@ func (h *Holder) startStep(b *binding, most int, now clock.Time) int {
 		kind, counter = audit.Rebuilt, &h.stats.Rebuilt
 		most = min(most, max(b.resume, b.limit)-position)
 	}
-	in, count := b.inputs.Run(position-b.inputBase, most)
+	in, count := b.inputs.next(position, most)
 	out, count := b.log.Space(count)
 	if len(h.job.steps) == 0 {
 		h.job.queuedAt = b.queuedAt
 	}
 	b.stepping = true
 	b.pins++
+	h.job.positions += count
 	h.job.bindings = append(h.job.bindings, b)
 	h.job.steps = append(h.job.steps, model.Step{
 		Position: position, Count: count, PromptLength: b.prompt, In: in[:count*h.inBytes], Out: out,

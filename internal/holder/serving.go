@@ -31,11 +31,18 @@ type feed struct {
 }
 
 func (h *Holder) subscribe(s *link.Session, m *wire.Subscribe, now clock.Time) error {
-	f := &feed{Feed: flow.NewFeed(s, m), copying: m.Copy}
+	b := h.byID[m.Source]
+	var f *feed
+	if b != nil && b.firstFeed.Link == nil {
+		f = &b.firstFeed
+	} else {
+		f = new(feed)
+	}
+	f.Feed, f.copying = flow.NewFeed(s, m), m.Copy
 	if !m.Copy {
 		f.consumed = wire.Mark{Length: m.From, Sum: m.Sum}
 	}
-	if b := h.byID[m.Source]; b != nil {
+	if b != nil {
 		if h.matches(b, &f.consumed, now) {
 			h.addFeed(b, f)
 		}
@@ -103,7 +110,7 @@ func (h *Holder) release(b *binding, length int) {
 	}
 	unsent := length - b.released
 	morePrompt := length < b.known-1 && b.log.Len() < b.in.Cursor && !b.yielding
-	if morePrompt && time.Duration(unsent)*h.cost.perPosition() < promptChunkTime && unsent*h.outBytes < h.config.Window/4 {
+	if morePrompt && h.cost.of(unsent) < promptChunkTime && unsent*h.outBytes < h.config.Window/4 {
 		return
 	}
 	b.released = max(b.released, length)

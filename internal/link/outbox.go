@@ -47,7 +47,7 @@ func (o *outbox) reserve(kind uint8, n int) []byte {
 	if o.chunk == nil || o.used+headerBytes+n > len(*o.chunk) {
 		o.replaceChunk(headerBytes + n)
 	}
-	if o.start == o.used {
+	if !o.open() {
 		(*o.chunk)[o.start] = kind
 		o.used += headerBytes
 		o.bytes += headerBytes
@@ -71,8 +71,10 @@ func (o *outbox) replaceChunk(need int) {
 	o.chunk, o.start, o.used = chunk, 0, 0
 }
 
+func (o *outbox) open() bool { return o.start < o.used }
+
 func (o *outbox) closeFrame() {
-	if o.start < o.used {
+	if o.open() {
 		o.frames = append(o.frames, outFrame{bytes: (*o.chunk)[o.start:o.used]})
 		o.start = o.used
 	}

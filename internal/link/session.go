@@ -63,6 +63,15 @@ func (s *Session) Send(head, body []byte) {
 	}
 }
 
+// SendLater is Send for a message that nobody waits for. It goes out with the next one, or at the
+// next sweep, and so saves the peer a wake-up.
+func (s *Session) SendLater(message []byte) {
+	if !s.closed {
+		s.out.add(message, nil)
+		s.table.busy = true
+	}
+}
+
 func (s *Session) touch() {
 	if !s.dirty {
 		s.dirty = true
@@ -141,7 +150,7 @@ func (s *Session) Close() {
 // flush sends new frames, or a bare header if the peer is owed one.
 func (s *Session) flush(now clock.Time) {
 	t := s.table
-	if len(s.out.frames) == 0 {
+	if s.sent == s.out.acked && (s.up || len(s.out.frames) == 0) {
 		s.waitingAt = now
 	}
 	s.out.closeFrame()

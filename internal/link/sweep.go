@@ -80,7 +80,7 @@ func (s *Session) sweep(now clock.Time) {
 	case s.up:
 		s.startWatch()
 		s.owesAck = s.owesAck || s.unacked > 0 && now-s.unackedAt >= ackDelay
-		if s.owesAck || s.wantsProof {
+		if s.owesAck || s.wantsProof || s.out.open() {
 			s.touch()
 		}
 	}

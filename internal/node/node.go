@@ -70,7 +70,7 @@ type Node struct {
 	retired link.Stats // of earlier tables
 	name    string
 	lease   directory.Lease
-	timer   *time.Timer
+	alarm   *clock.Alarm
 	wakeAt  clock.Time
 }
 
@@ -92,9 +92,14 @@ func New(config Config, machine Machine) (*Node, error) {
 		_ = listener.Close()
 		return nil, err
 	}
+	alarm, err := clock.NewAlarm()
+	if err != nil {
+		_ = listener.Close()
+		return nil, err
+	}
 	n := &Node{
 		config: config, machine: machine, listener: listener, address: address, random: NewRandom(),
-		timer: time.NewTimer(time.Hour), wakeAt: clock.Never,
+		alarm: alarm, wakeAt: clock.Never,
 	}
 	n.ctx, n.stop = context.WithCancelCause(context.Background())
 	n.startInstance()
@@ -150,7 +155,7 @@ func (n *Node) Do(event func(now clock.Time)) bool {
 	n.links.Flush(now)
 	if deadline := min(n.links.Deadline(), n.machine.Deadline()); deadline < n.wakeAt {
 		n.wakeAt = deadline
-		n.timer.Reset(deadline - now)
+		n.alarm.Set(deadline)
 	}
 	return true
 }
@@ -163,13 +168,8 @@ func (n *Node) Inspect(look func(now clock.Time)) {
 }
 
 func (n *Node) keepTime() {
-	for {
-		select {
-		case <-n.timer.C:
-			n.Do(func(clock.Time) { n.wakeAt = clock.Never })
-		case <-n.ctx.Done():
-			return
-		}
+	for n.alarm.Wait() {
+		n.Do(func(clock.Time) { n.wakeAt = clock.Never })
 	}
 }
 
@@ -213,6 +213,7 @@ func (n *Node) Stop(reason error) {
 		return
 	}
 	n.stopped = true
+	n.alarm.Close()
 	n.stopInstance(clock.Now())
 	if n.lease != nil {
 		n.lease.Abandon()

@@ -108,7 +108,7 @@ func (o *Owner) bind(g *Generation, stage int, p *peer, role wire.Role, now cloc
 // unbind frees a binding, if there is one and it has not ended.
 func (o *Owner) unbind(b *binding, now clock.Time) {
 	if b != nil && b.index >= 0 {
-		o.send(b.peer, &wire.Unbind{Ref: wire.Ref{Binding: b.id}}, now)
+		o.coder.SendLater(b.peer.link, &wire.Unbind{Ref: wire.Ref{Binding: b.id}})
 		o.forget(b, now)
 	}
 }

@@ -78,6 +78,8 @@ type Owner struct {
 	fleet  *placement.Fleet
 	peers  map[uint64]*peer // by instance
 	linked []*peer          // those with a session
+	jitter time.Duration    // see measureJitter
+	peaks  []time.Duration
 
 	generations []*Generation
 	byID        map[uint64]*Generation

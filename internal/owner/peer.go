@@ -12,7 +12,8 @@ import (
 )
 
 const (
-	reportsPerPermit = 4
+	reportsPerPermit = 3
+	maxReportEvery   = 250 * time.Millisecond
 	maxPermit        = 2500 * time.Millisecond
 	// selfDoubt is how long an owner that hears nobody at all waits before it blames a holder.
 	selfDoubt = 1500 * time.Millisecond
@@ -35,6 +36,7 @@ type peer struct {
 	bindings    []*binding
 	boundAt     clock.Time // when bindings last rose from zero, or fell to it
 	reportedAt  clock.Time
+	reportEvery time.Duration
 	allowance   int // see placement.Fleet.Allowance
 	unready     int // copies that are catching up, to or from this holder
 
@@ -92,8 +94,11 @@ func (o *Owner) send(p *peer, m wire.Message, now clock.Time) {
 
 // permitFor is as short as the link's recent round trips allow. A shorter one would fence a
 // frozen holder sooner, but healthy ones would run out of it and stall.
+//
+// What most links have met counts for all. Otherwise each holder on a starved machine or a lossy
+// network would lose its work once before its own link had shown the danger.
 func (o *Owner) permitFor(p *peer) time.Duration {
-	return max(o.config.Permit, min(o.config.Permit/2+4*p.link.PeakRoundTrip(), maxPermit))
+	return max(o.config.Permit, min(o.config.Permit/2+4*max(p.link.PeakRoundTrip(), o.jitter), maxPermit))
 }
 
 func (o *Owner) takeReport(p *peer, m *wire.Report, now clock.Time) {
@@ -109,7 +114,12 @@ func (o *Owner) takeReport(p *peer, m *wire.Report, now clock.Time) {
 }
 
 func (o *Owner) sendPermit(p *peer, until, now clock.Time) {
-	o.send(p, &wire.Permit{Term: p.term, Until: until, ReportEvery: o.config.Permit / reportsPerPermit, CopyLag: p.allowance}, now)
+	permit := o.config.Permit
+	if p.link != nil {
+		permit = o.permitFor(p)
+	}
+	p.reportEvery = min(permit/reportsPerPermit, maxReportEvery)
+	o.send(p, &wire.Permit{Term: p.term, Until: until, ReportEvery: p.reportEvery, CopyLag: p.allowance}, now)
 }
 
 // Closed implements link.Handler.
@@ -174,8 +184,9 @@ func (o *Owner) prepareSpares(p *peer, now clock.Time) {
 
 func (o *Owner) watchPeers(now clock.Time) {
 	o.linked = slices.DeleteFunc(o.linked, func(p *peer) bool { return p.link == nil })
+	o.measureJitter()
 	hearsAnyone := slices.ContainsFunc(o.linked, func(p *peer) bool {
-		return len(p.bindings) > 0 && p.link.Silence(now) < o.config.Permit/2
+		return len(p.bindings) > 0 && p.link.Silence(now) < max(p.reportEvery, o.config.Permit/reportsPerPermit)*3/2
 	})
 	for _, p := range o.linked {
 		switch {
@@ -191,6 +202,21 @@ func (o *Owner) watchPeers(now clock.Time) {
 		}
 		p.refit(now)
 	}
+}
+
+// measureJitter finds the peak round trip that a quarter of the busy links reach. A frozen holder
+// or a lost machine is too few to move it.
+func (o *Owner) measureJitter() {
+	peaks := o.peaks[:0]
+	for _, p := range o.linked {
+		if len(p.bindings) > 0 && p.link.Greeted() {
+			peaks = append(peaks, p.link.PeakRoundTrip())
+		}
+	}
+	if slices.Sort(peaks); len(peaks) > 0 {
+		o.jitter = peaks[(len(peaks)-1)*3/4]
+	}
+	o.peaks = peaks
 }
 
 func (o *Owner) watchIdle(p *peer, now clock.Time) {

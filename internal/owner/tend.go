@@ -12,7 +12,7 @@ import (
 
 const (
 	// maxUnready is how many copies may be catching up at once, to and from one holder.
-	maxUnready = 16
+	maxUnready = 8
 	// restAfterMove keeps new copies from competing with the rest of a failover.
 	restAfterMove = 100 * time.Millisecond
 	// A generation gets a new home if its own has a quarter more load than the lightest, plus imbalance.
@@ -198,10 +198,10 @@ func (o *Owner) standbyHolder(g *Generation, stage int) *peer {
 func (o *Owner) addCopy(g *Generation, stage int, p *peer, now clock.Time) {
 	o.bind(g, stage, p, wire.Copying, now)
 	if source := g.upstream(stage); source.Holder.Instance != 0 {
-		o.send(p, &wire.Warm{Peer: source.Holder}, now)
+		o.coder.SendLater(p.link, &wire.Warm{Peer: source.Holder})
 	}
 	if stage+1 < len(g.slots) && g.slots[stage+1].current.phase == serving {
-		o.send(g.slots[stage+1].current.peer, &wire.Warm{Peer: p.address}, now)
+		o.coder.SendLater(g.slots[stage+1].current.peer.link, &wire.Warm{Peer: p.address})
 	}
 }
 

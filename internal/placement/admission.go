@@ -13,6 +13,8 @@ const (
 	maxRound = time.Second
 	// maxBacklog is the model's time for waiting prompts.
 	maxBacklog = 30 * time.Second
+	// maxCrowd is how long those prompts may make a new one take. See wire.Report.Crowd.
+	maxCrowd = 4 * time.Second
 	// maxExposed is the rebuild time that the holder's death may put on each peer.
 	maxExposed = 2500 * time.Millisecond
 )
@@ -103,9 +105,9 @@ func (f *Fleet) admits(h *Holder, bytes int64) string {
 	switch {
 	case report.Memory > 0 && report.ReservedCurrent+bytes > report.Memory/2, !h.HasRoom(bytes):
 		return "lacks the memory for this request" // the other half is for standbys and orphans
-	case time.Duration(h.Live())*report.Cost > maxRound:
+	case time.Duration(h.Live())*report.Cost > maxRound || report.Lag > maxRound:
 		return "runs all the generations that it can"
-	case report.Backlog > maxBacklog:
+	case report.Backlog > maxBacklog || report.Crowd > maxCrowd:
 		return "has too many prompts waiting"
 	case len(f.ring) > 1 && report.Exposed > maxExposed*time.Duration(f.Peers()):
 		return "holds more uncopied state than its peers could rebuild in time"

@@ -24,6 +24,7 @@ type Replica struct {
 	Number int
 	// Homed is the number of this gateway's generations whose home this is.
 	Homed  int
+	place  int         // on the ring
 	stages [][]*Holder // two for a stage while it moves
 }
 
@@ -104,6 +105,7 @@ func (f *Fleet) Set(holders []*Holder, rank, gateways int) {
 	n := len(present)
 	f.ring = f.ring[:0]
 	for i := range n {
+		present[i].place = i
 		offset := (i + 1) / 2 * (1 - i%2*2) // 0, -1, 1, -2, 2...
 		f.ring = append(f.ring, present[(rank*n/gateways+offset+n)%n])
 	}
@@ -153,7 +155,8 @@ func (f *Fleet) Lightest() *Replica {
 }
 
 // Backup returns a random viable replica in the arc to keep a generation's standby copies.
-// It is never home, and is on other machines where it can be. It may be nil.
+// It is never home, and is on other machines where it can be. Among those it is one of the nearest
+// on the ring, so that a stage links to few others however large the fleet. It may be nil.
 func (f *Fleet) Backup(home *Replica) *Replica {
 	var best *Replica
 	least := math.MaxInt
@@ -161,10 +164,11 @@ func (f *Fleet) Backup(home *Replica) *Replica {
 		if r == home || !r.Viable() {
 			continue
 		}
-		score := f.random.IntN(1 << 20)
+		distance := max(r.place-home.place, home.place-r.place)
+		score := f.random.IntN(1<<10) + max(min(distance, len(f.ring)-distance)-minArc/2, 0)<<10
 		for stage := range f.stages {
 			if a, b := home.At(stage), r.At(stage); a != nil && b != nil && a.sharesHost(b) {
-				score += 1 << 20
+				score += 1 << 30
 			}
 		}
 		if score < least {

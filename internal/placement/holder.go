@@ -58,7 +58,9 @@ func (h *Holder) Charge(role wire.Role, bytes int64, positions int) {
 		h.Report.ReservedCurrent += bytes
 	}
 	if role != wire.Copying {
-		h.Report.Backlog += time.Duration(positions) * max(h.Report.Cost, time.Microsecond)
+		work := time.Duration(positions) * max(h.Report.Cost, time.Microsecond)
+		h.Report.Backlog += work
+		h.Report.Crowd += min(work, wire.CrowdShare)
 	}
 }
 

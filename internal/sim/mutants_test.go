@@ -47,7 +47,7 @@ var mutants = []struct {
 		{"holder/owners.go", "if term > o.term {", "if false {"},
 	}},
 	{"checksum", audit.SameTokens, []patch{
-		{"holder/binding.go", "b.logSums[mark.Length] != mark.Sum", "false"},
+		{"holder/binding.go", "b.logSums.at[mark.Length] != mark.Sum", "false"},
 	}},
 	{"hand-back", audit.StepOnce, []patch{
 		{"owner/repair.go", "= old.final, ", "= 0, "},

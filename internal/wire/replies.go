@@ -8,6 +8,9 @@ import (
 
 // This file has the messages from a holder to an owner.
 
+// CrowdShare is the most that one generation adds to Report.Crowd.
+const CrowdShare = 500 * time.Millisecond
+
 // Report is a holder's heartbeat, with its load. The owner answers with a Permit.
 type Report struct {
 	// Others is the number of current bindings that belong to other owners.
@@ -19,6 +22,9 @@ type Report struct {
 	Cost time.Duration
 	// Backlog is the model's time for the prompts and rebuilds that are waiting.
 	Backlog time.Duration
+	// Crowd is Backlog with no generation counted for more than CrowdShare: roughly how long a new
+	// prompt of ordinary length would take, since prompts take turns.
+	Crowd time.Duration
 	// Exposed is the model's time for the positions that have no copy.
 	Exposed time.Duration
 	// Lag is the recent delay of a token here, beyond the model's step delay.
@@ -36,6 +42,7 @@ func (m *Report) fields(c *codec.Codec) {
 	c.Int64(&m.ReservedCurrent)
 	c.Duration(&m.Cost)
 	c.Duration(&m.Backlog)
+	c.Duration(&m.Crowd)
 	c.Duration(&m.Exposed)
 	c.Duration(&m.Lag)
 	c.Duration(&m.Running)

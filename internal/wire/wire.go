@@ -76,11 +76,16 @@ type Coder struct {
 func (c *Coder) Send(s *link.Session, m Message) { c.SendWith(s, m, nil) }
 
 // SendWith queues a [Data] or a [Copy] with its payload.
-func (c *Coder) SendWith(s *link.Session, m Message, payload []byte) {
+func (c *Coder) SendWith(s *link.Session, m Message, payload []byte) { s.Send(c.encode(m), payload) }
+
+// SendLater queues a message that may wait a tenth of a second for company.
+func (c *Coder) SendLater(s *link.Session, m Message) { s.SendLater(c.encode(m)) }
+
+func (c *Coder) encode(m Message) []byte {
 	c.codec.StartWriting(append(c.head[:0], m.kind()))
 	m.fields(&c.codec)
 	c.head = c.codec.Rest()
-	s.Send(c.head, payload)
+	return c.head
 }
 
 // Decode returns a message and its payload. Both are valid only until the next call.

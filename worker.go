@@ -1,0 +1,73 @@
+package baton
+
+import (
+	"runtime"
+
+	"fernhollow.example/baton/internal/clock"
+	"fernhollow.example/baton/internal/holder"
+	"fernhollow.example/baton/internal/node"
+	"fernhollow.example/baton/model"
+)
+
+// worker is a holder with the one goroutine that calls its model. That goroutine holds no lock
+// during a call, so heartbeats and I/O go on beside it.
+type worker struct {
+	*holder.Holder
+	idle bool // guarded by the node's lock
+	wake chan struct{}
+}
+
+func (w *worker) Tick(now clock.Time) {
+	w.Holder.Tick(now)
+	if w.idle && w.HasWork(now) {
+		w.idle = false
+		w.wake <- struct{}{}
+	}
+}
+
+// compute runs jobs until the node has stopped and every state is closed.
+func (w *worker) compute(n *node.Node, engine model.Engine) {
+	var turns *clock.Alarm // with one thread, the model has to make room for I/O itself
+	if runtime.GOMAXPROCS(0) == 1 {
+		if turns, _ = clock.NewAlarm(); turns != nil {
+			defer turns.Close()
+		}
+	}
+	for stopped := false; ; {
+		var job *holder.Job
+		n.Inspect(func(now clock.Time) {
+			job = w.Next(now)
+			w.idle = job == nil
+		})
+		switch {
+		case job != nil:
+			w.run(n, engine, job, turns)
+		case stopped:
+			return
+		default:
+			select {
+			case <-w.wake:
+			case <-n.Context().Done():
+				stopped = true
+			}
+		}
+	}
+}
+
+func (w *worker) run(n *node.Node, engine model.Engine, job *holder.Job, turns *clock.Alarm) {
+	if turns != nil && job.Long {
+		turns.AllowPreemption()
+	}
+	job.Run(engine)
+	more := false
+	finish := func(now clock.Time) {
+		w.Finish(job, now)
+		more = w.HasWork(now)
+	}
+	if !n.Do(finish) {
+		n.Inspect(finish)
+	}
+	if turns != nil && more {
+		turns.Yield()
+	}
+}
