@@ -80,3 +80,7 @@ lint-page: ## Check the live page's script with tsc and eslint
 lint-alerts: ## Check and test the alert rules with promtool
 	promtool check rules --lint-fatal deploy/alerts.yml
 	promtool test rules deploy/alerts_test.yml
+
+.PHONY: bench-directory
+bench-directory: ## Run 10,000 holders against a real directory, through churn and a leader's death
+	go run ./directory/etcd/internal/scale

@@ -2,9 +2,11 @@ package etcd_test
 
 import (
 	"context"
+	"flag"
 	"fmt"
 	"log/slog"
 	"os"
+	"runtime"
 	"sync"
 	"testing"
 	"time"
@@ -19,6 +21,10 @@ const lease = directory.DefaultLease
 
 func TestMain(m *testing.M) {
 	testbed.RunIfMember()
+	// These tests mostly wait, so even two cores can run four. The command line overrides this.
+	if err := flag.Set("test.parallel", fmt.Sprint(max(4, runtime.GOMAXPROCS(0)))); err != nil {
+		panic(err)
+	}
 	os.Exit(m.Run())
 }
 

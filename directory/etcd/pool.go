@@ -168,6 +168,9 @@ func ask[T any](ctx context.Context, p *pool, pace pace, try func(context.Contex
 	for launch(); ; {
 		select {
 		case <-ctx.Done():
+			if errors.Is(ctx.Err(), context.Canceled) {
+				return none, ctx.Err()
+			}
 			return none, fmt.Errorf("%w (%s): %w", ErrNoQuorum, cause, ctx.Err())
 		case <-timer.C:
 			failures = 0

@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/rand"
 	"errors"
+	"maps"
 	"slices"
 	"time"
 
@@ -120,18 +121,24 @@ func (r *reaper) run(ctx context.Context) error {
 	}
 }
 
-// pulse writes to the store and returns the time on the stopwatch.
-func (r *reaper) pulse(ctx context.Context, request *pb.TxnRequest) (time.Duration, error) {
+// ask runs a transaction. If that ran into an outage, the reaper forgets what it has counted.
+func (r *reaper) ask(ctx context.Context, request *pb.TxnRequest) (*pb.TxnResponse, error) {
 	sent := clock.Now()
 	reply, err := r.dir.write(ctx, r.era, request)
+	if wasOutage(sent) {
+		r.pulses, r.suspects = nil, nil
+	}
+	return reply, err
+}
+
+// pulse writes to the store and returns the time on the stopwatch.
+func (r *reaper) pulse(ctx context.Context, request *pb.TxnRequest) (time.Duration, error) {
+	reply, err := r.ask(ctx, request)
 	if err != nil {
 		return 0, err
 	}
 	if !reply.Succeeded {
 		return 0, errRelieved
-	}
-	if wasOutage(sent) {
-		r.pulses, r.suspects = nil, nil
 	}
 	now := r.working.tick(clock.Now())
 	r.pulses = append(r.pulses, moment{reply.Header.Revision, now})
@@ -145,14 +152,9 @@ func (r *reaper) scan(ctx context.Context) error {
 		return nil
 	}
 	before := r.pulses[len(r.pulses)-1-suspectAfter].revision
-	sent := clock.Now()
-	reply, err := r.dir.write(ctx, r.era, txn.If().Then(txn.GetOlder(r.dir.keys.beats(""), before)))
-	if err != nil {
+	reply, err := r.ask(ctx, txn.If().Then(txn.GetOlder(r.dir.keys.beats(""), before)))
+	if err != nil || len(r.pulses) == 0 {
 		return err
-	}
-	if wasOutage(sent) {
-		r.pulses, r.suspects = nil, nil
-		return nil
 	}
 	suspects := map[string]suspect{}
 	for _, beat := range txn.All(reply, 0) {
@@ -169,26 +171,19 @@ func (r *reaper) scan(ctx context.Context) error {
 }
 
 func (r *reaper) reapDue(ctx context.Context, now time.Duration) error {
-	var due []string
+	due := map[string]int64{}
 	for key, found := range r.suspects {
 		if found.due <= now {
-			due = append(due, key)
-		}
-	}
-	for batch := range slices.Chunk(due, maxReaped) {
-		var deletes []txn.Op
-		for _, key := range batch {
-			deletes = append(deletes, txn.Nest(r.dir.reap(key, r.suspects[key].revision)))
+			due[key] = found.revision
 			delete(r.suspects, key)
 		}
-		// A try that lingered through an outage would take names before their holders were back.
-		tryCtx, cancel := context.WithTimeout(ctx, outageTime)
-		reply, err := r.dir.write(tryCtx, r.era, txn.If().Then(deletes...))
-		cancel()
-		if errors.Is(err, ErrNoQuorum) {
-			r.pulses, r.suspects = nil, nil
-			return nil
+	}
+	for batch := range slices.Chunk(slices.Sorted(maps.Keys(due)), maxReaped) {
+		var deletes []txn.Op
+		for _, key := range batch {
+			deletes = append(deletes, txn.Nest(r.dir.reap(key, due[key])))
 		}
+		reply, err := r.ask(ctx, txn.If().Then(deletes...))
 		if err != nil {
 			return err
 		}

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"log/slog"
+	"maps"
 	"net"
 	"net/http"
 	"os"
@@ -148,6 +149,31 @@ func TestFiveMembersStartAndTakeBackTwo(t *testing.T) {
 	start(t, members[1])
 	awaitServing(t, dir, 5)
 	conformance.Watch(t, open(t, endpoints[:1], nil), "").Await(held)
+}
+
+func TestAMemberMovesByARestartOfEachInTurn(t *testing.T) {
+	t.Parallel()
+	members, endpoints := configs(t, 3, nil)
+	var running []*member.Member
+	for _, cfg := range members {
+		running = append(running, start(t, cfg))
+	}
+	dir := open(t, endpoints, nil)
+	awaitServing(t, dir, 3)
+	held := conformance.Claim(t, dir, directory.Record{Name: "a"})
+
+	members[0].PeerAddress, members[0].DataDir = must(testbed.FreeAddress()), t.TempDir()
+	peers := maps.Clone(members[0].Peers)
+	peers[members[0].Name] = members[0].PeerAddress
+	for i, cfg := range members {
+		if err := running[i].Close(); err != nil {
+			t.Fatal(err)
+		}
+		cfg.Peers = peers
+		start(t, cfg)
+		awaitServing(t, dir, 3)
+	}
+	conformance.Watch(t, dir, "").Await(held)
 }
 
 func TestAFolderFromOtherAddressesIsNotResumed(t *testing.T) {
