@@ -11,7 +11,7 @@ import (
 
 const (
 	maxRecordsPerBlock = 128
-	maxBlockBytes      = 64 << 10
+	maxBlockBytes      = 256 << 10
 )
 
 // Pool makes arrays of one record size, and reuses their blocks.

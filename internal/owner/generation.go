@@ -18,8 +18,8 @@ import (
 	"fernhollow.example/baton/model"
 )
 
-// progressLimit leaves a round of tending to spare within the promised 30 s.
-const progressLimit = 29500 * time.Millisecond
+// progressLimit leaves time to notice, within the promised 30 s.
+const progressLimit = 29 * time.Second
 
 // maxHistoryBytes bounds what all generations' histories may grow to.
 const maxHistoryBytes = 2 << 30

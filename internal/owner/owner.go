@@ -74,12 +74,13 @@ type Owner struct {
 	historyPool *blocks.Pool
 	stats       Stats
 
-	view   view
-	fleet  *placement.Fleet
-	peers  map[uint64]*peer // by instance
-	linked []*peer          // those with a session
-	jitter time.Duration    // see measureJitter
-	peaks  []time.Duration
+	view      view
+	fleet     *placement.Fleet
+	peers     map[uint64]*peer // by instance
+	linked    []*peer          // those with a session
+	jitter    time.Duration    // see measureJitter
+	calmUntil clock.Time       // no move that can wait starts before then
+	peaks     []time.Duration
 
 	generations []*Generation
 	byID        map[uint64]*Generation

@@ -15,13 +15,6 @@ const (
 	reportsPerPermit = 3
 	maxReportEvery   = 250 * time.Millisecond
 	maxPermit        = 2500 * time.Millisecond
-	// selfDoubt is how long an owner that hears nobody at all waits before it blames a holder.
-	selfDoubt = 1500 * time.Millisecond
-	// probation keeps new work off a holder that has just come back.
-	probation = time.Second
-	// A report is forgotten when it is this old, and the link is closed when it has been unused this long.
-	reportLife = time.Second
-	linkLife   = time.Minute
 )
 
 // peer is a holder, with this owner's link to it and the promises made over that link.
@@ -180,105 +173,6 @@ func (o *Owner) prepareSpares(p *peer, now clock.Time) {
 	for _, b := range slices.Clone(p.bindings) {
 		o.tendStage(b.generation, b.stage, now)
 	}
-}
-
-func (o *Owner) watchPeers(now clock.Time) {
-	o.linked = slices.DeleteFunc(o.linked, func(p *peer) bool { return p.link == nil })
-	o.measureJitter()
-	hearsAnyone := slices.ContainsFunc(o.linked, func(p *peer) bool {
-		return len(p.bindings) > 0 && p.link.Silence(now) < max(p.reportEvery, o.config.Permit/reportsPerPermit)*3/2
-	})
-	for _, p := range o.linked {
-		switch {
-		case p.link == nil:
-		case p.verdict != "":
-			if now >= p.permitUntil {
-				o.evict(p, now)
-			}
-		case len(p.bindings) == 0:
-			o.watchIdle(p, now)
-		case o.links.Leased(now): // without a lease, our own hellos and orders may be what is missing
-			o.watchBusy(p, hearsAnyone, now)
-		}
-		p.refit(now)
-	}
-}
-
-// measureJitter finds the peak round trip that a quarter of the busy links reach. A frozen holder
-// or a lost machine is too few to move it.
-func (o *Owner) measureJitter() {
-	peaks := o.peaks[:0]
-	for _, p := range o.linked {
-		if len(p.bindings) > 0 && p.link.Greeted() {
-			peaks = append(peaks, p.link.PeakRoundTrip())
-		}
-	}
-	if slices.Sort(peaks); len(peaks) > 0 {
-		o.jitter = peaks[(len(peaks)-1)*3/4]
-	}
-	o.peaks = peaks
-}
-
-func (o *Owner) watchIdle(p *peer, now clock.Time) {
-	if now-p.reportedAt > reportLife {
-		p.Report = wire.Report{}
-	}
-	switch {
-	case p.suspect:
-		if p.link.Settled() && p.link.Silence(now) < reportLife {
-			p.suspect = false
-			p.shun(probation, "it was unreachable", now)
-		}
-	case now-p.boundAt > linkLife && now >= p.shunnedUntil:
-		p.link.Close()
-		p.link = nil
-	}
-}
-
-func (o *Owner) watchBusy(p *peer, hearsAnyone bool, now clock.Time) {
-	permit := o.permitFor(p)
-	silence := min(p.link.Silence(now), now-p.boundAt)
-	if !p.link.Greeted() {
-		permit = max(permit, o.handshakeTime())
-	}
-	stalled := p.link.Stalled(now)
-	if silence < permit*3/5 && !stalled {
-		p.suspect = false
-		return
-	}
-	if !p.suspect {
-		p.suspect = true
-		p.refit(now)
-		o.stats.Suspicions++
-		if hearsAnyone {
-			o.prepareSpares(p, now)
-		}
-	}
-	// Taking work back helps only if someone else can have it.
-	overdue := silence >= permit && (hearsAnyone || silence >= selfDoubt)
-	if (overdue || stalled) && o.hasAlternative(p) {
-		o.condemn(p, "it stopped answering", now)
-	}
-}
-
-// handshakeTime is how long a new link may take, judged by the links that the owner has.
-func (o *Owner) handshakeTime() time.Duration {
-	var total, count time.Duration
-	for _, p := range o.linked {
-		if p.link != nil && p.link.Greeted() {
-			total, count = total+o.permitFor(p), count+1
-		}
-	}
-	if count == 0 {
-		return selfDoubt
-	}
-	return total / count
-}
-
-func (o *Owner) hasAlternative(p *peer) bool {
-	found := false
-	o.fleet.Column(p.Stage, func(h *placement.Holder) { found = found || h != &p.Holder && h.Fitness <= placement.Draining })
-	return found
 }
 
 func (p *peer) shun(d time.Duration, reason string, now clock.Time) {

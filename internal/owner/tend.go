@@ -49,7 +49,9 @@ func (o *Owner) tendSome(now clock.Time) {
 			continue
 		}
 		o.repair(g, now)
-		o.rehome(g)
+		if now >= o.calmUntil {
+			o.rehome(g)
+		}
 		if o.tend(g, now) {
 			r.exposed++
 		}
@@ -71,7 +73,7 @@ func (o *Owner) rehome(g *Generation) {
 	r := &o.round
 	switch {
 	case r.lightest == nil:
-	case !g.home.Viable():
+	case g.home.Abandoned():
 		home := r.lightest
 		if g.backup != nil && g.backup.Viable() {
 			home = g.backup
@@ -135,6 +137,7 @@ func (o *Owner) tendHealthy(g *Generation, stage int, now clock.Time) {
 	slot := &g.slots[stage]
 	p, home := slot.current.peer, g.home.At(stage)
 	draining := p.Fitness == placement.Draining
+	away := home != nil && home != &p.Holder && o.peerOf(home) != slot.avoid
 	if slot.spare != nil && slot.spare.role == wire.Rebuilding && !draining {
 		o.unbind(slot.spare, now) // the alarm was false
 	}
@@ -143,10 +146,10 @@ func (o *Owner) tendHealthy(g *Generation, stage int, now clock.Time) {
 		reason = "it was draining"
 	}
 	switch {
-	case home != nil && home != &p.Holder && o.peerOf(home) != slot.avoid && slot.spare != nil && &slot.spare.peer.Holder == home:
+	case away && slot.spare != nil && &slot.spare.peer.Holder == home:
 		o.handOver(g, stage, reason, now)
 	case now < g.restUntil:
-	case home != nil && home != &p.Holder && o.peerOf(home) != slot.avoid && home.HasRoom(o.reservation(g, stage)):
+	case away && (draining || now >= o.calmUntil) && home.HasRoom(o.reservation(g, stage)):
 		if to := o.peerOf(home); mayCopy(p, to) {
 			o.unbind(slot.spare, now)
 			o.addCopy(g, stage, to, now)

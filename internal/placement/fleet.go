@@ -49,6 +49,17 @@ func (r *Replica) Viable() bool {
 	return 2*healthy > len(r.stages)
 }
 
+// Abandoned reports whether half of the replica's stages are gone or going. A silent one may yet answer.
+func (r *Replica) Abandoned() bool {
+	staying := 0
+	for _, holders := range r.stages {
+		if slices.ContainsFunc(holders, func(h *Holder) bool { return h.Fitness == Healthy || h.Fitness == Suspect }) {
+			staying++
+		}
+	}
+	return 2*staying <= len(r.stages)
+}
+
 // Load is the number of generations that the replica would run if all of this gateway's were home.
 func (r *Replica) Load() int {
 	others := 0

@@ -1,0 +1,153 @@
+package owner
+
+import (
+	"slices"
+	"time"
+
+	"fernhollow.example/baton/internal/clock"
+	"fernhollow.example/baton/internal/placement"
+	"fernhollow.example/baton/internal/wire"
+)
+
+// This file finds holders that have fallen silent.
+
+const (
+	// selfDoubt is how long an owner that may be the one at fault waits before it blames a holder.
+	selfDoubt = 1200 * time.Millisecond
+	// calmAfterDoubt is how long moves that can wait stay off after such a time.
+	calmAfterDoubt = 2 * time.Second
+	// calmJitter is the round trip beyond which a handover, which takes several, is not worth its wait.
+	calmJitter = 75 * time.Millisecond
+	// probation keeps new work off a holder that has just come back.
+	probation = time.Second
+	// A report is forgotten when it is this old, and the link is closed when it has been unused this long.
+	reportLife = time.Second
+	linkLife   = time.Minute
+)
+
+func (o *Owner) watchPeers(now clock.Time) {
+	o.linked = slices.DeleteFunc(o.linked, func(p *peer) bool { return p.link == nil })
+	o.measureJitter()
+	doubting := o.doubtsItself(now)
+	if doubting || o.jitter > calmJitter {
+		o.calmUntil = now + calmAfterDoubt
+	}
+	for _, p := range o.linked {
+		switch {
+		case p.link == nil:
+		case p.verdict != "":
+			if now >= p.permitUntil {
+				o.evict(p, now)
+			}
+		case len(p.bindings) == 0:
+			o.watchIdle(p, now)
+		case o.links.Leased(now): // without a lease, our own hellos and orders may be what is missing
+			o.watchBusy(p, doubting, now)
+		}
+		p.refit(now)
+	}
+}
+
+func (p *peer) silence(now clock.Time) time.Duration { return min(p.link.Silence(now), now-p.boundAt) }
+
+// doubtsItself reports whether more holders are late than a fault or two of theirs would explain.
+// Then the owner is probably starved or cut off, and failing over would only add load.
+func (o *Owner) doubtsItself(now clock.Time) bool {
+	const explained = 2 // machines or, if all is on one, replicas
+	var hosts []string
+	var replicas []int
+	busy, late, manyHosts := 0, 0, false
+	for _, p := range o.linked {
+		if len(p.bindings) == 0 {
+			continue
+		}
+		busy, manyHosts = busy+1, manyHosts || p.Host != o.linked[0].Host
+		if p.silence(now) > max(p.reportEvery, o.config.Permit/reportsPerPermit)*7/4 {
+			late, hosts, replicas = late+1, append(hosts, p.Host), append(replicas, p.Replica)
+		}
+	}
+	slices.Sort(hosts)
+	slices.Sort(replicas)
+	places := len(slices.Compact(replicas))
+	if manyHosts {
+		places = min(places, len(slices.Compact(hosts)))
+	}
+	return late > 0 && late == busy || places > explained+busy/100
+}
+
+// measureJitter finds the peak round trip that a quarter of the busy links reach. A frozen holder
+// or a lost machine is too few to move it.
+func (o *Owner) measureJitter() {
+	peaks := o.peaks[:0]
+	for _, p := range o.linked {
+		if len(p.bindings) > 0 && p.link.Greeted() {
+			peaks = append(peaks, p.link.PeakRoundTrip())
+		}
+	}
+	if slices.Sort(peaks); len(peaks) > 0 {
+		o.jitter = peaks[(len(peaks)-1)*3/4]
+	}
+	o.peaks = peaks
+}
+
+func (o *Owner) watchIdle(p *peer, now clock.Time) {
+	if now-p.reportedAt > reportLife {
+		p.Report = wire.Report{}
+	}
+	switch {
+	case p.suspect:
+		if p.link.Settled() && p.link.Silence(now) < reportLife {
+			p.suspect = false
+			p.shun(probation, "it was unreachable", now)
+		}
+	case now-p.boundAt > linkLife && now >= p.shunnedUntil:
+		p.link.Close()
+		p.link = nil
+	}
+}
+
+func (o *Owner) watchBusy(p *peer, doubting bool, now clock.Time) {
+	permit := o.permitFor(p)
+	silence := p.silence(now)
+	if !p.link.Greeted() {
+		permit = max(permit, o.handshakeTime())
+	}
+	stalled := p.link.Stalled(now)
+	if silence < permit*3/5 && !stalled {
+		p.suspect = false
+		return
+	}
+	if !p.suspect {
+		p.suspect = true
+		p.refit(now)
+		o.stats.Suspicions++
+		if !doubting {
+			o.prepareSpares(p, now)
+		}
+	}
+	// Taking work back helps only if someone else can have it.
+	overdue := silence >= permit && (!doubting || silence >= selfDoubt)
+	if (overdue || stalled) && o.hasAlternative(p) {
+		o.condemn(p, "it stopped answering", now)
+	}
+}
+
+// handshakeTime is how long a new link may take, judged by the links that the owner has.
+func (o *Owner) handshakeTime() time.Duration {
+	var total, count time.Duration
+	for _, p := range o.linked {
+		if p.link != nil && p.link.Greeted() {
+			total, count = total+o.permitFor(p), count+1
+		}
+	}
+	if count == 0 {
+		return selfDoubt
+	}
+	return total / count
+}
+
+func (o *Owner) hasAlternative(p *peer) bool {
+	found := false
+	o.fleet.Column(p.Stage, func(h *placement.Holder) { found = found || h != &p.Holder && h.Fitness <= placement.Draining })
+	return found
+}
