@@ -87,9 +87,10 @@ func terminalSize(stdout io.Writer) (width, height int) {
 // overwriteScreen draws text over what is there, which flickers less than clearing first.
 func overwriteScreen(text string, height int) string {
 	const home, clearLine, clearBelow = "\x1b[H", "\x1b[K", "\x1b[J"
+	const wrapOff, wrapOn = "\x1b[?7l", "\x1b[?7h" // a line that wrapped would push the top off the screen
 	lines := strings.Split(strings.TrimRight(text, "\n"), "\n")
 	if room := max(height-2, 1); len(lines) > room+1 {
 		lines = append(lines[:room], fmt.Sprintf("and %d more lines", len(lines)-room))
 	}
-	return home + strings.Join(lines, clearLine+"\n") + clearLine + "\n" + clearBelow
+	return wrapOff + home + strings.Join(lines, clearLine+"\n") + clearLine + "\n" + clearBelow + wrapOn
 }

@@ -68,7 +68,7 @@ func (r Report) summarise(b *strings.Builder) {
 	for _, gateway := range r.Gateways {
 		live += gateway.Live
 	}
-	fmt.Fprintf(b, "%d live generations; serving: %s stages, %s gateways, %s directory members\n",
+	fmt.Fprintf(b, "%d live; %s stages, %s gateways, %s directory members\n",
 		live, serving(r.Endpoints), serving(r.Gateways), serving(r.Directories))
 
 	replicas, models := map[int]int{}, map[string]bool{}
@@ -141,7 +141,7 @@ func grids(b *strings.Builder, stages []Process, width int) {
 		byModel[model] = append(byModel[model], p)
 	}
 	for _, model := range slices.Sorted(maps.Keys(byModel)) {
-		fmt.Fprintf(b, "\n%s: live generations by replica and stage (a letter is a state, - is no process)\n", printable(model))
+		fmt.Fprintf(b, "\n%s: live generations by replica and stage, or a state's first letter\n", printable(model))
 		grid(b, byModel[model], width)
 	}
 }
