@@ -71,7 +71,8 @@ func (h *Holder) Finish(job *Job, now clock.Time) {
 	for _, t := range job.transfers {
 		h.finishTransfer(t, failed, now)
 	}
-	if job.positions > 0 && len(job.transfers) == 0 {
+	// A call that fails at once says nothing of the cost, and would make later slices far too long.
+	if job.positions > 0 && len(job.transfers) == 0 && !failed {
 		h.stats.Batches++
 		h.cost.add(took, job.positions)
 		if job.tokens {

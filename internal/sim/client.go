@@ -3,6 +3,7 @@ package sim
 import (
 	"errors"
 	"slices"
+	"strings"
 	"time"
 
 	"fernhollow.example/baton/internal/clock"
@@ -27,7 +28,9 @@ type client struct {
 	refusals int
 	// resumedFrom is how many tokens the client sent when it last resumed.
 	resumedFrom int
-	done        bool
+	// diverged: a rebuild has failed to match, so only the state that was lost could have gone on.
+	diverged bool
+	done     bool
 	// err is nil after completion. refused means that it is a refusal, and not a failure.
 	err     error
 	refused bool
@@ -133,7 +136,11 @@ func (s *stream) Routed(where owner.Whereabouts, route []link.Identity) {
 	}
 }
 
-func (s *stream) Moved(move owner.Move) { s.client.world.say("client %d: %+v", s.client.number, move) }
+func (s *stream) Moved(move owner.Move) {
+	c := s.client
+	c.world.say("client %d: %+v", c.number, move)
+	c.diverged = c.diverged || c.want == nil && strings.Contains(move.Reason, "diverged")
+}
 
 func (s *stream) Token(token model.Token, _ clock.Time) {
 	c := s.client

@@ -17,11 +17,12 @@ const (
 
 // life is one instance of a process: it lasts until the process loses its name.
 type life struct {
-	links    *link.Table
-	sockets  *sockets
-	lease    *lease // of its present name
-	leaseEnd clock.Time
-	retired  bool
+	links     *link.Table
+	sockets   *sockets
+	lease     *lease // of its present name
+	leaseEnd  clock.Time
+	retired   bool
+	rejoining bool // it lost its name, and gives up if it is not free
 }
 
 // begin starts a new instance, which claims the public name. An incoming one first takes the
@@ -80,6 +81,11 @@ func (p *process) claim(name string) {
 			p.Record(audit.Event{Kind: audit.Claimed, Until: w.now, Name: name, Epoch: granted.Epoch})
 		} else if old := w.directory.leases[name]; old != nil && p.lease != nil {
 			old.holder.drain()
+		} else if old != nil && p.rejoining {
+			p.later(0, func(clock.Time) { // another process has taken the name
+				p.die(false)
+				w.replace(p)
+			})
 		}
 		return granted != nil
 	}, func(leaseEnd, now clock.Time) {
@@ -127,6 +133,7 @@ func (p *process) startAgain(now clock.Time) {
 	}
 	p.sockets.closeAll()
 	p.begin(false)
+	p.rejoining = true
 }
 
 // drain makes a stage hand its generations over, release its name and exit.

@@ -168,7 +168,7 @@ func (w *world) judgeEndings(m *mode, n *nemesis) {
 	for _, c := range w.clients {
 		switch {
 		case c.err == nil, c.refused, errors.Is(c.err, owner.ErrCancelled):
-		case errors.Is(c.err, owner.ErrStalled) && m.mayStall:
+		case errors.Is(c.err, owner.ErrStalled) && (m.mayStall || c.diverged):
 		case errors.Is(c.err, owner.ErrDiverged) && w.whimsy > 0:
 		case errors.Is(c.err, owner.ErrModel) && (n.modelFailures > 1 || n.modelFailures > 0 && w.whimsy > 0):
 		default:

@@ -111,7 +111,9 @@ func TestSeedsThatOnceFailed(t *testing.T) {
 		"a queued copy kept state while there was no lease":     {145217},
 		"a generation went home before its heir could complain": {1244, 1724, 3028, 3284, 3356},
 		"the simulated watch missed a change during a pause":    {359944},
-		"the checker or the simulator demanded the impossible":  {2749, 2902, 3606, 5182, 6086, 6454, 12709, 13533, 18021, 19069},
+		"the checker or the simulator demanded the impossible":  {2749, 2902, 3606, 5182, 6086, 6454, 12709, 13533, 18021, 19069, 372604, 950468},
+		"a failed call made the model look free":                {615160},
+		"a simulated gateway outlived its replacement":          {63987, 729979},
 	} {
 		for _, seed := range seeds {
 			if r := Run(seed, nil); !r.OK() {
