@@ -15,6 +15,8 @@ const (
 	maxUnready = 8
 	// restAfterMove keeps new copies from competing with the rest of a failover.
 	restAfterMove = 100 * time.Millisecond
+	// maxMovedRebuild keeps very long generations where they are, since a move gives up the standby for a moment.
+	maxMovedRebuild = time.Second
 	// A generation gets a new home if its own has a quarter more load than the lightest, plus imbalance.
 	imbalance        = 8
 	rehomesEachRound = 32
@@ -79,7 +81,7 @@ func (o *Owner) rehome(g *Generation) {
 			home = g.backup
 		}
 		g.setHome(home)
-	case r.rehomed < rehomesEachRound && g.home.Load() > r.lightest.Load()*5/4+imbalance:
+	case r.rehomed < rehomesEachRound && g.slots[0].current.peer.rebuildTime(g) < maxMovedRebuild && g.home.Load() > r.lightest.Load()*5/4+imbalance:
 		r.rehomed++
 		g.setHome(r.lightest)
 	}
@@ -149,7 +151,7 @@ func (o *Owner) tendHealthy(g *Generation, stage int, now clock.Time) {
 	case away && slot.spare != nil && &slot.spare.peer.Holder == home:
 		o.handOver(g, stage, reason, now)
 	case now < g.restUntil:
-	case away && (draining || now >= o.calmUntil) && home.HasRoom(o.reservation(g, stage)):
+	case away && (draining || now >= o.calmUntil) && p.rebuildTime(g) < maxMovedRebuild && home.HasRoom(o.reservation(g, stage)):
 		if to := o.peerOf(home); mayCopy(p, to) {
 			o.unbind(slot.spare, now)
 			o.addCopy(g, stage, to, now)
@@ -160,6 +162,10 @@ func (o *Owner) tendHealthy(g *Generation, stage int, now clock.Time) {
 	case slot.spare == nil && o.wantsStandby(g, p):
 		o.addSpare(g, stage, wire.Copying, now)
 	}
+}
+
+func (p *peer) rebuildTime(g *Generation) time.Duration {
+	return time.Duration(g.history.Len()) * p.Report.Cost
 }
 
 func mayCopy(from, to *peer) bool { return from.unready < maxUnready && to.unready < maxUnready }
