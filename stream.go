@@ -5,6 +5,7 @@ import (
 	"iter"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"fernhollow.example/baton/internal/clock"
@@ -17,6 +18,7 @@ import (
 type Stream struct {
 	gateway *Gateway
 	ready   chan struct{}
+	notify  atomic.Pointer[func()]
 	seen    int // output tokens from before a resume
 	taken   int
 	cursor  cursor
@@ -75,6 +77,11 @@ func (s *Stream) Tokens() iter.Seq2[Token, error] {
 // Ready gets a value when Take has news.
 func (s *Stream) Ready() <-chan struct{} { return s.ready }
 
+// Notify replaces Ready and Tokens with a call of f, so that one goroutine can serve many streams.
+// f runs under the gateway's lock, so it must not block or call the gateway or the stream.
+// Call Take once afterwards, for earlier news.
+func (s *Stream) Notify(f func()) { s.notify.Store(&f) }
+
 // Take returns the tokens that are new since the last call, which the caller must not change.
 // With the last of them comes io.EOF, or the failure. It never blocks.
 func (s *Stream) Take() (tokens []Token, err error) {
@@ -122,6 +129,10 @@ func (s *Stream) Close() {
 }
 
 func (s *Stream) signal() {
+	if notify := s.notify.Load(); notify != nil {
+		(*notify)()
+		return
+	}
 	select {
 	case s.ready <- struct{}{}:
 	default:

@@ -44,7 +44,7 @@ func (s *Server) complete(w http.ResponseWriter, r *http.Request, client string,
 	c.reply = newReply(c.request, s.spec.Name, c.generation.ID(), c.generation.Created())
 	w.Header().Set("X-Request-Id", c.generation.ID())
 	if c.stream {
-		sendStream(r.Context(), w, c)
+		sendStream(r.Context(), w, c, s.writers)
 		return nil
 	}
 	return c.sendWhole(r.Context(), w)

@@ -26,8 +26,6 @@ const (
 	drainStallLimit = 10 * time.Second
 	// sendBufferBytes keeps the kernel from growing megabytes of buffer for each slow reader.
 	sendBufferBytes = 64 << 10
-	// writeBytes is the most that is written under one deadline, and that a stream buffers.
-	writeBytes = 16 << 10
 )
 
 // connections bounds how many clients are connected, and how long each may block a write.
@@ -79,7 +77,7 @@ func (c *connections) admit(raw net.Conn) *connection {
 	if len(c.open) >= c.max {
 		return nil
 	}
-	conn := &connection{Conn: raw, all: c}
+	conn := newConnection(raw, c)
 	c.open[conn] = struct{}{}
 	return conn
 }
@@ -119,54 +117,9 @@ func (l *listener) Accept() (net.Conn, error) {
 		if err != nil {
 			return nil, err
 		}
-		conn := l.all.admit(raw)
-		if conn == nil {
-			l.all.refuse(raw)
-			continue
+		if conn := l.all.admit(raw); conn != nil {
+			return conn, nil
 		}
-		if tcp, ok := raw.(*net.TCPConn); ok {
-			_ = tcp.SetWriteBuffer(sendBufferBytes) // only a saving
-		}
-		return conn, nil
+		l.all.refuse(raw)
 	}
-}
-
-// connection keeps its own write deadline, and moves it at most once a second.
-type connection struct {
-	net.Conn
-	all   *connections
-	armed time.Time // when the deadline was last moved; only the writing goroutine uses it
-}
-
-func (c *connection) Write(p []byte) (int, error) {
-	written := 0
-	for written < len(p) {
-		if time.Since(c.armed) > time.Second {
-			c.armed = time.Now()
-			_ = c.Conn.SetWriteDeadline(c.armed.Add(time.Duration(c.all.stall.Load())))
-		}
-		n, err := c.Conn.Write(p[written:min(len(p), written+writeBytes)])
-		if written += n; err != nil {
-			return written, err
-		}
-	}
-	return written, nil
-}
-
-// SetWriteDeadline does nothing, because net/http would clear the deadline after each reply.
-func (c *connection) SetWriteDeadline(time.Time) error { return nil }
-
-// CloseWrite lets net/http deliver a refusal to a client that is still sending.
-func (c *connection) CloseWrite() error {
-	if half, ok := c.Conn.(interface{ CloseWrite() error }); ok {
-		return half.CloseWrite()
-	}
-	return nil
-}
-
-func (c *connection) Close() error {
-	c.all.mu.Lock()
-	delete(c.all.open, c)
-	c.all.mu.Unlock()
-	return c.Conn.Close()
 }

@@ -2,8 +2,9 @@
 //
 // A request passes through these files in turn: listener.go bounds connections, access.go decides
 // who may ask, body.go reads within a budget, request.go parses, and complete.go starts the
-// generation. Its tokens become text in text.go and JSON in reply.go, which stream.go sends.
-// That last part runs for every token, so it does not allocate, use reflection or touch a timer.
+// generation. Its tokens become text in text.go and JSON in reply.go, which stream.go sends
+// with the help of writers.go. That last part runs for every token, so it does not allocate,
+// use reflection or touch a timer.
 package openai
 
 import (
@@ -50,6 +51,7 @@ type Server struct {
 	access      *access
 	bodies      *bodies
 	connections *connections
+	writers     *writers
 	http        *http.Server
 }
 
@@ -66,9 +68,11 @@ func NewServer(config Config) *Server {
 		access:      newAccess(config.APIKeys),
 		bodies:      newBodies(spec.MaxPositions),
 		connections: newConnections(logger),
+		writers:     startWriters(),
 	}
 	s.http = &http.Server{
 		Handler:           http.HandlerFunc(s.serve),
+		ConnContext:       withConnection,
 		MaxHeaderBytes:    maxHeaderBytes,
 		ReadHeaderTimeout: headerTimeout,
 		ReadTimeout:       bodyTimeout,
@@ -95,6 +99,7 @@ func (s *Server) Serve(listener net.Listener) error {
 // Drain the gateway first, so that clients get a refusal while streams finish.
 func (s *Server) Shutdown(ctx context.Context) error {
 	s.connections.hurry()
+	defer s.writers.stop()
 	err := s.http.Shutdown(ctx)
 	if err != nil {
 		_ = s.http.Close()

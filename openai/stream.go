@@ -3,6 +3,8 @@ package openai
 import (
 	"context"
 	"net/http"
+	"sync"
+	"sync/atomic"
 	"time"
 
 	"fernhollow.example/baton/model"
@@ -11,62 +13,100 @@ import (
 // keepAliveGap is the longest that a resumable stream stays silent.
 const keepAliveGap = time.Second
 
-// eventStream sends a completion as server-sent events.
+// eventStream sends a completion as server-sent events. The shared [writers] send its tokens while
+// the socket takes them at once. The request's own goroutine does all that may block: the opening,
+// the ending, comments, and tokens for a client that is behind.
 type eventStream struct {
+	queued atomic.Bool   // with the writers
+	wake   chan struct{} // the request's goroutine
+
+	mu sync.Mutex // held by whoever is writing
 	*completion
 	w       http.ResponseWriter
 	control *http.ResponseController
+	conn    *connection
 	buffer  []byte
 	began   time.Time
 	sentAt  time.Duration // since began, which reads one clock and not two
-	broken  bool
+
+	// Any of these ends the stream.
+	reason string
+	err    error
+	broken bool
 }
 
 // sendStream accepts the request, and sends its tokens and its ending.
-func sendStream(ctx context.Context, w http.ResponseWriter, c *completion) {
+func sendStream(ctx context.Context, w http.ResponseWriter, c *completion, writers *writers) {
 	w.Header().Set("Content-Type", "text/event-stream")
 	w.Header().Set("Cache-Control", "no-cache")
 	w.Header().Set("X-Accel-Buffering", "no") // nginx would hold tokens back
-	s := &eventStream{completion: c, w: w, control: http.NewResponseController(w), began: time.Now()}
+	s := &eventStream{
+		wake: make(chan struct{}, 1), completion: c,
+		w: w, control: http.NewResponseController(w), conn: connectionOf(ctx), began: time.Now(),
+	}
+	s.mu.Lock() // and not released at the end, which keeps the writers off a finished reply
 	if c.chat && len(c.Seen) == 0 {
 		s.endEvent(s.reply.appendRole(s.beginEvent()))
 	}
 	s.send()
 
-	// A timer's own channel would be put on the runtime's heap at every select, so for every token.
-	wake := make(chan struct{}, 1)
-	poke := func() {
-		select {
-		case wake <- struct{}{}:
-		default:
-		}
-	}
-	defer context.AfterFunc(ctx, poke)()
-	timer := time.AfterFunc(keepAliveGap, poke)
+	c.generation.Notify(func() { writers.add(s) })
+	defer context.AfterFunc(ctx, s.poke)()
+	timer := time.AfterFunc(keepAliveGap, s.poke)
 	defer timer.Stop()
-
-	for emit := s.addToken; !s.broken; {
-		finish, err := c.advance(emit)
-		switch {
-		case err != nil:
-			s.fail(err)
-		case finish != "":
-			s.finish(finish)
-			return
-		case len(s.buffer) > 0:
-			s.send()
+	for s.sendNews(); !s.ended(); s.sendNews() {
+		if c.Resumable {
+			timer.Reset(s.keepAlive())
 		}
-		select {
-		case <-c.generation.Ready():
-		case <-wake:
-			if ctx.Err() != nil {
-				s.broken = true
-			} else if c.Resumable {
-				timer.Reset(s.keepAlive())
-			}
-		}
+		s.mu.Unlock()
+		<-s.wake
+		s.mu.Lock()
+		s.broken = s.broken || ctx.Err() != nil || s.conn.writeBacklog() != nil
 	}
-	panic(http.ErrAbortHandler)
+	switch {
+	case s.broken:
+		panic(http.ErrAbortHandler)
+	case s.err != nil:
+		s.fail()
+	default:
+		s.finish()
+	}
+}
+
+func (s *eventStream) poke() {
+	select {
+	case s.wake <- struct{}{}:
+	default:
+	}
+}
+
+func (s *eventStream) ended() bool { return s.reason != "" || s.err != nil || s.broken }
+
+// sendNews sends the new tokens. The last ones stay in the buffer, to share the ending's write.
+func (s *eventStream) sendNews() {
+	if s.ended() {
+		return
+	}
+	if s.reason, s.err = s.advance(s.addToken); len(s.buffer) > 0 && !s.ended() {
+		s.send()
+	}
+}
+
+// trySendNews never blocks. It leaves what it cannot do to the request's goroutine.
+func (s *eventStream) trySendNews() {
+	if !s.mu.TryLock() {
+		s.poke()
+		return
+	}
+	defer s.mu.Unlock()
+	if len(s.conn.backlog) == 0 {
+		s.conn.eager = true
+		s.sendNews()
+		s.conn.eager = false
+	}
+	if len(s.conn.backlog) > 0 || s.ended() {
+		s.poke()
+	}
 }
 
 func (s *eventStream) beginEvent() []byte { return append(s.buffer, "data: "...) }
@@ -97,9 +137,9 @@ func (s *eventStream) keepAlive() time.Duration {
 }
 
 // finish leaves the flush to net/http, which adds the end of the body to the same packet.
-func (s *eventStream) finish(reason string) {
+func (s *eventStream) finish() {
 	s.generation.Close() // after a stop string it is still running, and the write may block
-	s.endEvent(s.reply.appendChoice(s.beginEvent(), s.speller.held(), nil, reason, s.count))
+	s.endEvent(s.reply.appendChoice(s.beginEvent(), s.speller.held(), nil, s.reason, s.count))
 	if s.usage {
 		s.endEvent(s.reply.appendUsageChunk(s.beginEvent(), s.count))
 	}
@@ -108,8 +148,8 @@ func (s *eventStream) finish(reason string) {
 }
 
 // fail sends the error and cuts the body short: the SDKs take a clean end for success.
-func (s *eventStream) fail(err error) {
-	s.endEvent(failure(err).appendJSON(s.beginEvent()))
+func (s *eventStream) fail() {
+	s.endEvent(failure(s.err).appendJSON(s.beginEvent()))
 	s.send()
 	panic(http.ErrAbortHandler)
 }

@@ -1,0 +1,103 @@
+package openai
+
+import (
+	"context"
+	"net"
+	"syscall"
+	"time"
+)
+
+// writeBytes is the most that is written under one deadline, and that a stream formats at a time.
+const writeBytes = 16 << 10
+
+// connection is a client's socket. It keeps its own write deadline, and can be written without
+// blocking. One goroutine writes at a time.
+type connection struct {
+	net.Conn
+	all   *connections
+	armed time.Time // when the deadline was last moved
+
+	// While eager is set, Write never blocks or fails, and keeps what the socket would not take.
+	eager   bool
+	backlog []byte
+
+	socket    syscall.RawConn // nil if Conn is not a plain socket, and then all goes to the backlog
+	offered   []byte
+	writeOnce func(fd uintptr) // made once, to spare an allocation for each token
+}
+
+type connectionKey struct{}
+
+func withConnection(ctx context.Context, conn net.Conn) context.Context {
+	return context.WithValue(ctx, connectionKey{}, conn)
+}
+
+func connectionOf(ctx context.Context) *connection { return ctx.Value(connectionKey{}).(*connection) }
+
+func newConnection(raw net.Conn, all *connections) *connection {
+	c := &connection{Conn: raw, all: all}
+	if socket, ok := raw.(*net.TCPConn); ok {
+		_ = socket.SetWriteBuffer(sendBufferBytes) // only a saving
+		c.socket, _ = socket.SyscallConn()
+	}
+	c.writeOnce = func(fd uintptr) {
+		if n, err := syscall.Write(int(fd), c.offered); err == nil {
+			c.offered = c.offered[n:]
+		}
+	}
+	return c
+}
+
+func (c *connection) Write(p []byte) (int, error) {
+	if c.eager {
+		if c.offered = p; c.socket != nil && len(c.backlog) == 0 {
+			_ = c.socket.Control(c.writeOnce) // any error comes again when the backlog is written
+		}
+		c.backlog, c.offered = append(c.backlog, c.offered...), nil
+		return len(p), nil
+	}
+	if err := c.writeBacklog(); err != nil {
+		return 0, err
+	}
+	return c.writeAll(p)
+}
+
+func (c *connection) writeBacklog() error {
+	_, err := c.writeAll(c.backlog)
+	c.backlog = nil
+	return err
+}
+
+// writeAll moves the deadline at most once a second.
+func (c *connection) writeAll(p []byte) (int, error) {
+	written := 0
+	for written < len(p) {
+		if time.Since(c.armed) > time.Second {
+			c.armed = time.Now()
+			_ = c.Conn.SetWriteDeadline(c.armed.Add(time.Duration(c.all.stall.Load())))
+		}
+		n, err := c.Conn.Write(p[written:min(len(p), written+writeBytes)])
+		if written += n; err != nil {
+			return written, err
+		}
+	}
+	return written, nil
+}
+
+// SetWriteDeadline does nothing, because net/http would clear the deadline after each reply.
+func (c *connection) SetWriteDeadline(time.Time) error { return nil }
+
+// CloseWrite lets net/http deliver a refusal to a client that is still sending.
+func (c *connection) CloseWrite() error {
+	if half, ok := c.Conn.(interface{ CloseWrite() error }); ok {
+		return half.CloseWrite()
+	}
+	return nil
+}
+
+func (c *connection) Close() error {
+	c.all.mu.Lock()
+	delete(c.all.open, c)
+	c.all.mu.Unlock()
+	return c.Conn.Close()
+}

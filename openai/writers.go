@@ -1,0 +1,73 @@
+package openai
+
+import (
+	"context"
+	"runtime"
+	"sync/atomic"
+)
+
+// streamsPerWriter is how long the line may get before another writer starts. A write takes about
+// 10 µs, so a token waits in line for about 10 ms at most.
+const streamsPerWriter = 1024
+
+// writers sends the tokens of every stream, from as few goroutines as can keep up.
+//
+// The write to the socket is most of a token's cost. A goroutine for each stream pays it for every
+// token, on as many cores as that takes. Here a stream with news joins a line, and at its turn gets
+// one write for all that it has by then. So a token that finds the line empty goes at once, and
+// writes are shared only under load, with no timer.
+type writers struct {
+	line  chan *eventStream
+	extra atomic.Int32
+	most  int32
+	stop  func()
+}
+
+func startWriters() *writers {
+	ctx, stop := context.WithCancel(context.Background())
+	w := &writers{line: make(chan *eventStream, maxConnections), most: int32(runtime.GOMAXPROCS(0) - 1), stop: stop}
+	go func() {
+		for {
+			select {
+			case s := <-w.line:
+				w.serve(s)
+			case <-ctx.Done():
+				return
+			}
+		}
+	}()
+	return w
+}
+
+// add puts a stream in line, unless it is there. It never blocks.
+func (w *writers) add(s *eventStream) {
+	if s.queued.Swap(true) {
+		return
+	}
+	select {
+	case w.line <- s:
+	default:
+		s.queued.Store(false)
+		s.poke()
+	}
+	if n := w.extra.Load(); len(w.line) > int(n+1)*streamsPerWriter && n < w.most && w.extra.CompareAndSwap(n, n+1) {
+		go w.help()
+	}
+}
+
+// help writes until the line is short again.
+func (w *writers) help() {
+	defer w.extra.Add(-1)
+	for len(w.line) > streamsPerWriter/2 {
+		select {
+		case s := <-w.line:
+			w.serve(s)
+		default:
+		}
+	}
+}
+
+func (*writers) serve(s *eventStream) {
+	s.queued.Store(false) // first, so that a token that comes during the write is not missed
+	s.trySendNews()
+}
