@@ -16,7 +16,7 @@ import (
 )
 
 // lastWords is the least that clients get to read the ends of their streams once the gateway has ended.
-const lastWords = 5 * time.Second
+const lastWords = 12 * time.Second
 
 // gatewayFlags are those that `up` passes on to gateways.
 type gatewayFlags struct {
