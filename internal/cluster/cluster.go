@@ -184,7 +184,7 @@ func (c *Cluster) startNodes(ctx context.Context) error {
 }
 
 // launchAll starts a process for each slot and waits until they serve. Only a few are starting at
-// any time, so that the rest keep enough CPU to renew their leases.
+// any time, so that those already serving keep their share of the CPU.
 func (c *Cluster) launchAll(ctx context.Context, slots []*slot) error {
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(max(runtime.GOMAXPROCS(0), minStarting))
