@@ -191,7 +191,7 @@ func (g *Gateway) Ready() error {
 
 func (g *Gateway) ifAccepting(admit func(now clock.Time) error) error {
 	err := ErrDraining
-	g.process.node.Do(func(now clock.Time) {
+	g.process.node.DoBatched(func(now clock.Time) {
 		if !g.draining {
 			err = admit(now)
 		}

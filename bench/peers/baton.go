@@ -2,8 +2,11 @@ package main
 
 import (
 	"context"
+	"errors"
+	"io"
 	"log/slog"
 	"os"
+	"sync/atomic"
 	"time"
 
 	"fernhollow.example/baton"
@@ -45,26 +48,54 @@ func batonDrive(d *driver) {
 	for gateway.Ready() != nil && ctx.Err() == nil {
 		time.Sleep(10 * time.Millisecond)
 	}
-	for stream := range d.Streams {
-		go func() {
-			for n := int64(0); d.generate(gateway, stream, n); n++ {
-				continue
-			}
-		}()
-	}
+	go d.consume(gateway)
 }
 
-// generate runs a stream's n-th generation, and reports whether to start another.
-func (d *driver) generate(gateway *baton.Gateway, stream int, n int64) bool {
-	s := must(gateway.Generate(context.Background(), baton.Request{Prompt: []baton.Token{prompt(stream, n)}, MaxTokens: generationTokens}))
-	defer s.Close()
-	for token, err := range s.Tokens() {
-		check(err)
-		if _, more := d.record(stream, token); !more {
-			return false
+// consume takes every stream's tokens in one goroutine, as the other peers' drivers do.
+func (d *driver) consume(gateway *baton.Gateway) {
+	news := make(chan int, d.Streams)
+	type reader struct {
+		stream     *baton.Stream
+		generation int64
+		queued     atomic.Bool
+	}
+	readers := make([]reader, d.Streams)
+	start := func(index int) {
+		r := &readers[index]
+		r.stream = must(gateway.Generate(context.Background(), baton.Request{Prompt: []baton.Token{prompt(index, r.generation)}, MaxTokens: generationTokens}))
+		r.generation++
+		notify := func() {
+			if !r.queued.Swap(true) {
+				news <- index
+			}
+		}
+		r.stream.Notify(notify)
+		notify()
+	}
+	for index := range readers {
+		start(index)
+	}
+	for index := range news {
+		r := &readers[index]
+		r.queued.Store(false)
+		if r.stream == nil {
+			continue
+		}
+		tokens, err := r.stream.Take()
+		more := true
+		for i := 0; more && i < len(tokens); i++ {
+			_, more = d.record(index, tokens[i])
+		}
+		switch {
+		case !more:
+			r.stream.Close()
+			r.stream = nil
+		case errors.Is(err, io.EOF):
+			start(index)
+		default:
+			check(err)
 		}
 	}
-	return true
 }
 
 func freeAddresses() (addresses [2]string) {

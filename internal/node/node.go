@@ -23,6 +23,8 @@ import (
 	"fernhollow.example/baton/transport"
 )
 
+const batchWait = 500 * time.Microsecond
+
 // Machine is the protocol that a node runs.
 type Machine interface {
 	link.Handler
@@ -63,15 +65,16 @@ type Node struct {
 	stop     context.CancelCauseFunc
 	random   *rand.Rand
 
-	mu      sync.Mutex
-	stopped bool
-	links   *link.Table
-	network *network
-	retired link.Stats // of earlier tables
-	name    string
-	lease   directory.Lease
-	alarm   *clock.Alarm
-	wakeAt  clock.Time
+	mu        sync.Mutex
+	stopped   bool
+	links     *link.Table
+	network   *network
+	retired   link.Stats // of earlier tables
+	name      string
+	lease     directory.Lease
+	alarm     *clock.Alarm
+	wakeAt    clock.Time
+	batchedAt clock.Time
 }
 
 // NewRandom returns a generator with an unguessable seed.
@@ -142,7 +145,13 @@ func (n *Node) stopInstance(now clock.Time) {
 
 // Do applies an event under the node's lock, and sends what comes of it.
 // It does nothing and returns false once the node has stopped.
-func (n *Node) Do(event func(now clock.Time)) bool {
+func (n *Node) Do(event func(now clock.Time)) bool { return n.do(event, false) }
+
+// DoBatched is Do for events that come in crowds, such as new requests. If the last one was only a
+// moment ago, what comes of this one waits as long for company. A lone event never waits.
+func (n *Node) DoBatched(event func(now clock.Time)) bool { return n.do(event, true) }
+
+func (n *Node) do(event func(now clock.Time), batched bool) bool {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	if n.stopped {
@@ -150,10 +159,17 @@ func (n *Node) Do(event func(now clock.Time)) bool {
 	}
 	now := clock.Now()
 	event(now)
-	n.links.Tick(now)
-	n.machine.Tick(now)
-	n.links.Flush(now)
-	if deadline := min(n.links.Deadline(), n.machine.Deadline()); deadline < n.wakeAt {
+	deadline := now + batchWait
+	if !batched || now-n.batchedAt > batchWait {
+		n.links.Tick(now)
+		n.machine.Tick(now)
+		n.links.Flush(now)
+		deadline = min(n.links.Deadline(), n.machine.Deadline())
+	}
+	if batched {
+		n.batchedAt = now
+	}
+	if deadline < n.wakeAt {
 		n.wakeAt = deadline
 		n.alarm.Set(deadline)
 	}
