@@ -10,6 +10,7 @@ import (
 	"fernhollow.example/baton/internal/holder"
 	"fernhollow.example/baton/internal/node"
 	"fernhollow.example/baton/internal/roster"
+	"fernhollow.example/baton/internal/tuning"
 	"fernhollow.example/baton/model"
 )
 
@@ -46,8 +47,23 @@ type Stage struct {
 	holder  *worker
 }
 
-// StartStage loads a stage and returns once it holds its name, waiting for the name to be free.
-// ctx bounds only that.
+// RunStage is the main function of a process that is one stage. The end of ctx drains the stage,
+// and RunStage returns when it has stopped.
+//
+// It sets the process to one thread and frequent garbage collection, unless the environment has
+// GOMAXPROCS or GOGC. An engine that computes on several goroutines wants StartStage instead.
+func RunStage(ctx context.Context, config StageConfig) error {
+	tuning.Stage.Apply()
+	stage, err := StartStage(ctx, config)
+	if err != nil {
+		return err
+	}
+	defer context.AfterFunc(ctx, stage.Drain)()
+	return stage.Wait()
+}
+
+// StartStage starts a stage beside whatever else the process does. It returns once the stage holds
+// its name, waiting for the name to be free. ctx bounds only that.
 func StartStage(ctx context.Context, config StageConfig) (*Stage, error) {
 	s := &Stage{}
 	p := &s.process

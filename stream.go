@@ -78,9 +78,15 @@ func (s *Stream) Tokens() iter.Seq2[Token, error] {
 func (s *Stream) Ready() <-chan struct{} { return s.ready }
 
 // Notify replaces Ready and Tokens with a call of f, so that one goroutine can serve many streams.
-// f runs under the gateway's lock, so it must not block or call the gateway or the stream.
-// Call Take once afterwards, for earlier news.
-func (s *Stream) Notify(f func()) { s.notify.Store(&f) }
+// f runs under the gateway's lock, so it must not block or call the gateway, or any method of
+// the stream but Take.
+// It is called once at the start, for earlier news.
+func (s *Stream) Notify(f func()) {
+	s.gateway.process.node.Inspect(func(clock.Time) {
+		s.notify.Store(&f)
+		f()
+	})
+}
 
 // Take returns the tokens that are new since the last call, which the caller must not change.
 // With the last of them comes io.EOF, or the failure. It never blocks.

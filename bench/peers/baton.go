@@ -6,7 +6,6 @@ import (
 	"io"
 	"log/slog"
 	"os"
-	"sync/atomic"
 	"time"
 
 	"fernhollow.example/baton"
@@ -20,13 +19,13 @@ const startLimit = 30 * time.Second
 // batonNode has default settings, but logs only trouble.
 func batonNode(directory string) baton.Node {
 	slog.SetLogLoggerLevel(slog.LevelWarn)
+	slog.SetLogLoggerLevel(slog.LevelError) // the end of a run kills the stages
 	return baton.Node{Directory: must(etcd.Open(etcd.Config{Endpoints: []string{directory}}))}
 }
 
 func batonServe(s stageSpec) string {
-	ctx, cancel := context.WithTimeout(context.Background(), startLimit)
-	defer cancel()
-	must(baton.StartStage(ctx, baton.StageConfig{Node: batonNode(s.Next), Model: hashModel(s.Bytes), Stage: s.Stage, Replica: s.Replica}))
+	config := baton.StageConfig{Node: batonNode(s.Next), Model: hashModel(s.Bytes), Stage: s.Stage, Replica: s.Replica}
+	go func() { check(baton.RunStage(context.Background(), config)) }()
 	return s.Next
 }
 
@@ -45,56 +44,36 @@ func batonDrive(d *driver) {
 		d.spawnReplica(replica, addresses[0])
 	}
 	gateway := must(baton.StartGateway(ctx, baton.GatewayConfig{Node: node, Model: hashModel(d.Bytes)}))
-	for gateway.Ready() != nil && ctx.Err() == nil {
+	for len(gateway.Holders()) < replicas*stages && ctx.Err() == nil {
 		time.Sleep(10 * time.Millisecond)
 	}
 	go d.consume(gateway)
 }
 
-// consume takes every stream's tokens in one goroutine, as the other peers' drivers do.
+// consume runs every stream's generations. Tokens are taken in the goroutine that read them from
+// the network, as the other peers' drivers do.
 func (d *driver) consume(gateway *baton.Gateway) {
-	news := make(chan int, d.Streams)
-	type reader struct {
-		stream     *baton.Stream
-		generation int64
-		queued     atomic.Bool
+	due := make(chan int, d.Streams) // streams that need a new generation
+	for index := range d.Streams {
+		due <- index
 	}
-	readers := make([]reader, d.Streams)
-	start := func(index int) {
-		r := &readers[index]
-		r.stream = must(gateway.Generate(context.Background(), baton.Request{Prompt: []baton.Token{prompt(index, r.generation)}, MaxTokens: generationTokens}))
-		r.generation++
-		notify := func() {
-			if !r.queued.Swap(true) {
-				news <- index
+	generations := make([]int64, d.Streams)
+	for index := range due {
+		request := baton.Request{Prompt: []baton.Token{prompt(index, generations[index])}, MaxTokens: generationTokens}
+		generations[index]++
+		stream, more := must(gateway.Generate(context.Background(), request)), true
+		stream.Notify(func() {
+			tokens, err := stream.Take()
+			for i := 0; more && i < len(tokens); i++ {
+				_, more = d.record(index, tokens[i])
 			}
-		}
-		r.stream.Notify(notify)
-		notify()
-	}
-	for index := range readers {
-		start(index)
-	}
-	for index := range news {
-		r := &readers[index]
-		r.queued.Store(false)
-		if r.stream == nil {
-			continue
-		}
-		tokens, err := r.stream.Take()
-		more := true
-		for i := 0; more && i < len(tokens); i++ {
-			_, more = d.record(index, tokens[i])
-		}
-		switch {
-		case !more:
-			r.stream.Close()
-			r.stream = nil
-		case errors.Is(err, io.EOF):
-			start(index)
-		default:
-			check(err)
-		}
+			if !errors.Is(err, io.EOF) {
+				check(err)
+			} else if more {
+				more = false
+				due <- index
+			}
+		})
 	}
 }
 

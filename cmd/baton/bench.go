@@ -32,7 +32,7 @@ func (c *benchCommand) Validate() error {
 }
 
 func (c *benchCommand) Run(ctx context.Context, stdout io.Writer) error {
-	clientRuntime.apply()
+	clientRuntime.Apply()
 	model, err := c.load()
 	if err != nil {
 		return err

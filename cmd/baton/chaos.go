@@ -69,7 +69,7 @@ func (c *chaosCommand) Validate() error {
 }
 
 func (c *chaosCommand) Run(ctx context.Context, stdout io.Writer) error {
-	clientRuntime.apply()
+	clientRuntime.Apply()
 	model, err := c.load()
 	if err != nil {
 		return err

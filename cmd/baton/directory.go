@@ -26,7 +26,6 @@ func (c *directoryCommand) Validate() error {
 }
 
 func (c *directoryCommand) Run(ctx context.Context) error {
-	directoryRuntime.apply()
 	c.publishVitals()
 	if err := cmp.Or(checkExposure("listen", c.Listen, "key", c.Key), checkExposure("peer-listen", c.PeerListen, "key", c.Key)); err != nil {
 		return err

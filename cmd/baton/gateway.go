@@ -58,7 +58,7 @@ func (c *gatewayCommand) index() (int, error) {
 }
 
 func (c *gatewayCommand) Run(ctx context.Context) error {
-	gatewayRuntime.apply()
+	gatewayRuntime.Apply()
 	model, err := c.load()
 	if err != nil {
 		return err

@@ -9,6 +9,7 @@ import (
 	"fernhollow.example/baton"
 	"fernhollow.example/baton/internal/metrics"
 	"fernhollow.example/baton/internal/roster"
+	"fernhollow.example/baton/internal/tuning"
 )
 
 // stageFlags are those that `up` passes on to stages.
@@ -57,7 +58,7 @@ func (c *stageCommand) place() (replica, stage int, err error) {
 }
 
 func (c *stageCommand) Run(ctx context.Context) error {
-	stageRuntime.apply()
+	tuning.Stage.Apply()
 	config := baton.StageConfig{Replace: c.Replace != "", Memory: int64(c.Memory)}
 	var err error
 	if config.Replica, config.Stage, err = c.place(); err != nil {

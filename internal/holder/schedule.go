@@ -14,7 +14,7 @@ const (
 	sliceTime = time.Millisecond
 	// minSlice keeps slices useful for a model whose calls have a large fixed cost.
 	minSlice      = 16
-	maxBatch      = 1024
+	maxBatch      = 128
 	maxBatchBytes = 256 << 10
 )
 
