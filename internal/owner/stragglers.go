@@ -22,6 +22,9 @@ const (
 	stuckFactor = 10
 	// blameLife is how long a complaint counts against both ends of its link.
 	blameLife = 10 * time.Second
+	// hearingTime is how long a dead link waits for news of others. Holders repeat their complaints
+	// a little less often, so by the second one every holder has had its turn.
+	hearingTime = 150 * time.Millisecond
 )
 
 // judgeSpeed compares a holder with its peers, so that nobody is blamed when everyone is slow.
@@ -64,19 +67,38 @@ func (o *Owner) judgeSpeed(p *peer, now clock.Time) {
 }
 
 type accusation struct {
-	other *peer
-	at    clock.Time
+	other     *peer
+	since, at clock.Time
 }
 
-// accuse notes a dead link to another holder, and returns how many holders the peer has such links to.
-func (p *peer) accuse(other *peer, now clock.Time) int {
-	p.blame = slices.DeleteFunc(p.blame, func(a accusation) bool { return a.other == other || now-a.at > blameLife })
-	p.blame = append(p.blame, accusation{other, now})
-	return len(p.blame)
+// accuse notes a dead link to another holder. It returns how many holders the peer has such links
+// to, and since when this one is known.
+func (p *peer) accuse(other *peer, now clock.Time) (links int, since clock.Time) {
+	p.blame = slices.DeleteFunc(p.blame, func(a accusation) bool { return now-a.at > blameLife })
+	i := slices.IndexFunc(p.blame, func(a accusation) bool { return a.other == other })
+	if i < 0 {
+		i, p.blame = len(p.blame), append(p.blame, accusation{other: other, since: now})
+	}
+	p.blame[i].at = now
+	return len(p.blame), p.blame[i].since
 }
 
-// takeComplaint replaces one end of a link over which nothing gets through: the end that more
-// holders have failed to reach, or else the reader. So if complaints repeat, the other end goes.
+// hostsCutFrom counts the machines to which the holders of one have dead links.
+func (o *Owner) hostsCutFrom(host string, now clock.Time) int {
+	hosts := map[string]bool{}
+	for _, p := range o.linked {
+		for _, a := range p.blame {
+			if p.Host == host && now-a.at <= blameLife {
+				hosts[a.other.Host] = true
+			}
+		}
+	}
+	return len(hosts)
+}
+
+// takeComplaint replaces one end of a link over which nothing gets through: the end whose
+// machine is cut from more machines, or else the one that is cut from more holders, or else the
+// reader. So if complaints repeat, the other end goes.
 func (o *Owner) takeComplaint(reader, source *binding, now clock.Time) {
 	if reader == nil || source == nil || reader.source != source.id {
 		return
@@ -87,7 +109,14 @@ func (o *Owner) takeComplaint(reader, source *binding, now clock.Time) {
 		return // that end is about to be evicted
 	}
 	culprit, other := reader, source
-	readerBlame, sourceBlame := reader.peer.accuse(source.peer, now), source.peer.accuse(reader.peer, now)
+	readerBlame, since := reader.peer.accuse(source.peer, now)
+	sourceBlame, _ := source.peer.accuse(reader.peer, now)
+	if now-since < hearingTime {
+		return // replacing the wrong end would cost the time to find a second dead link
+	}
+	if r, s := o.hostsCutFrom(reader.peer.Host, now), o.hostsCutFrom(source.peer.Host, now); r != s {
+		readerBlame, sourceBlame = r, s
+	}
 	if sourceBlame > readerBlame {
 		culprit, other = source, reader
 	}

@@ -125,6 +125,29 @@ func TestStageReachesNoHolderOfTheNext(t *testing.T) {
 	s.finish()
 }
 
+func TestMachineCutFromItsPeersIsBlamedFirst(t *testing.T) {
+	s := newScript(t, replicas(2), func(s *setup) { s.ownHosts = true })
+	var clients []*client
+	for range 24 {
+		clients = append(clients, s.request(10, 400))
+	}
+	s.awaitTokens(clients[23], 5)
+	// Stage 0 of one replica and stage 2 of the other share a machine. Each has one neighbour.
+	s.network.partition(&cut{blocks: func(from, to *process) bool {
+		return from.holder != nil && to.holder != nil && (from.info.Host == "0") != (to.info.Host == "0")
+	}})
+	s.runFor(time.Second)
+	var seen []int
+	for _, c := range clients {
+		seen = append(seen, len(c.request.Seen))
+	}
+	s.runFor(900 * time.Millisecond)
+	for i, c := range clients {
+		s.expect(len(c.request.Seen) > seen[i], "client %d waits for a second dead link to be found", i)
+	}
+	s.finish()
+}
+
 func TestDivergentRebuildFailsAndChangesNothing(t *testing.T) {
 	s := newScript(t, func(s *setup) { s.whimsy = 1 })
 	c := s.streaming(10)
