@@ -14,7 +14,7 @@ import (
 )
 
 // Stream is the output of one generation. The generation never waits for its reader: tokens are
-// kept until they are taken. Close may be called from any goroutine, and the rest from one.
+// kept until they are taken. Close and Complete may be called from any goroutine, the rest from one.
 type Stream struct {
 	gateway *Gateway
 	ready   chan struct{}
@@ -125,12 +125,18 @@ func (s *Stream) Route() []string {
 }
 
 // Close cancels the generation, if it is still running.
-func (s *Stream) Close() {
+func (s *Stream) Close() { s.end(ErrCancelled) }
+
+// Complete is Close for a caller that has all that it wants, as at a stop string. Traces and
+// metrics count the generation as completed, and its tokens end with no error.
+func (s *Stream) Complete() { s.end(nil) }
+
+func (s *Stream) end(err error) {
 	s.mu.Lock()
 	ended := s.err != nil
 	s.mu.Unlock()
 	if !ended {
-		s.gateway.process.node.Do(func(now clock.Time) { s.gateway.owner.Cancel(s.generation, ErrCancelled, now) })
+		s.gateway.process.node.Do(func(now clock.Time) { s.gateway.owner.Cancel(s.generation, err, now) })
 	}
 }
 

@@ -109,7 +109,7 @@ func (c *completion) sendWhole(ctx context.Context, w http.ResponseWriter) error
 			return failure(err)
 		}
 		if finish != "" {
-			c.generation.Close() // after a stop string it is still running, and the write may block
+			c.generation.Complete() // after a stop string it is still running, and the write may block
 			writeJSON(w, http.StatusOK, c.reply.appendChoice(nil, append(text, c.speller.held()...), tokens, finish, c.count))
 			return nil
 		}

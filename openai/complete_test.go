@@ -12,6 +12,7 @@ import (
 	"strings"
 	"testing"
 
+	"fernhollow.example/baton"
 	"fernhollow.example/baton/client"
 	"fernhollow.example/baton/model"
 )
@@ -288,6 +289,19 @@ func TestHangingUpCancels(t *testing.T) {
 		for _, stage := range c.stages {
 			await(t, "state to be freed", func() bool { return stage.Stats().Live == 0 })
 		}
+	}
+}
+
+func TestAStopStringCompletesItsGeneration(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t).start(1)
+	var gateway *baton.Gateway
+	f := c.front(func(s *Server) { gateway = s.gateway })
+	for _, stream := range []bool{false, true} {
+		f.post(askf(chatHi+`,"stop":" ","max_tokens":100000,"stream":%v`, stream)).body()
+	}
+	if stats := gateway.Stats(); stats.Completed != 2 || stats.Cancelled != 0 {
+		t.Errorf("%d completed and %d were cancelled, want 2 and 0", stats.Completed, stats.Cancelled)
 	}
 }
 

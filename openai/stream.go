@@ -138,7 +138,7 @@ func (s *eventStream) keepAlive() time.Duration {
 
 // finish leaves the flush to net/http, which adds the end of the body to the same packet.
 func (s *eventStream) finish() {
-	s.generation.Close() // after a stop string it is still running, and the write may block
+	s.generation.Complete() // after a stop string it is still running, and the write may block
 	s.endEvent(s.reply.appendChoice(s.beginEvent(), s.speller.held(), nil, s.reason, s.count))
 	if s.usage {
 		s.endEvent(s.reply.appendUsageChunk(s.beginEvent(), s.count))

@@ -255,7 +255,7 @@ func (o *Owner) emit(g *Generation, token model.Token, now clock.Time) {
 	}
 }
 
-// Cancel ends a generation with an error, unless it has ended.
+// Cancel ends a generation early, unless it has ended. With no error, it counts as completed.
 func (o *Owner) Cancel(g *Generation, err error, now clock.Time) {
 	if g.index >= 0 {
 		o.end(g, err, false, now)
