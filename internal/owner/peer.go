@@ -46,6 +46,7 @@ type health struct {
 	shunnedUntil clock.Time
 	shunnedFor   string
 	slowSince    clock.Time
+	cost         time.Duration // as last reported, and kept when the report is forgotten
 	blame        []accusation
 }
 

@@ -174,6 +174,25 @@ func TestStuckModelLosesItsRequests(t *testing.T) {
 	s.finish()
 }
 
+func TestStageThatIsSlowAtPromptsLosesThem(t *testing.T) {
+	for _, slowness := range []int{1, 8, 40} {
+		s := newScript(t, func(s *setup) { s.cost = 500 * time.Microsecond })
+		for range 60 { // so that the peers' costs are known
+			s.newClient(0, 10, 5)
+		}
+		s.awaitClients()
+		s.runFor(3 * time.Second)
+		c := s.request(4000, 5)
+		slow, began := s.at(c, 1), s.now
+		slow.engine.slowness = slowness
+		s.awaitTokens(c, 1)
+		moved := s.at(c, 1) != slow
+		s.expect(moved == (slowness == 40), "at 1/%d of its peers' speed: moved = %v", slowness, moved)
+		s.expect(!moved || s.now-began < 15*time.Second, "the prompt took %v, against 80 s if it stays", s.now-began)
+		s.finishSmoothly()
+	}
+}
+
 func TestDrainOfALongGenerationEndsPromptly(t *testing.T) {
 	s := newScript(t)
 	c := s.request(3000, 1000)
