@@ -174,6 +174,30 @@ func TestVerdicts(t *testing.T) {
 	}
 }
 
+func TestReusedStateExcusesOnlyWhatItSupplied(t *testing.T) {
+	for _, fromReuse := range []bool{true, false} {
+		s := newScene(Options{})
+		s.do(2, Event{Kind: Reused, Stage: 1, Binding: 2, Count: 1})
+		s.step(Stepped, 0, 1, 0, 0)
+		last := 2
+		if !fromReuse { // the reused state is lost unread, and its heir works from stage 0's step
+			last = 4
+			s.lose(1, 2)
+			s.bind(1, last, 0)
+			s.step(Stepped, 1, last, 1, 0)
+		}
+		s.accept(2, 0, last, 0)
+		s.lose(1, last)
+		s.lose(0, 1)
+		s.bind(0, 3, 0)
+		s.step(Stepped, 0, 3, 0, 0)
+		s.end(Cancelled)
+		if r := s.Finish(s.now); r.OK() != fromReuse || !fromReuse && r.Broken[StepOnce] != 1 {
+			t.Errorf("from reused state = %v:\n%v", fromReuse, r)
+		}
+	}
+}
+
 func TestToleranceExcusesOnlyThatMuch(t *testing.T) {
 	for late, ok := range map[time.Duration]bool{40 * time.Millisecond: true, 60 * time.Millisecond: false} {
 		s := newScene(Options{Tolerance: 50 * time.Millisecond})

@@ -205,19 +205,23 @@ func (t *trial) checkRedone(b *binding) {
 		return
 	}
 	for _, reader := range t.bindings {
-		if reader.stage > b.stage && !t.reusedBetween(b.stage, reader.stage, e.from) && reader.survives(e.at+t.options.Tolerance) &&
-			reader.reach(Accepted, e.at-t.slack(b.holder, reader.holder)) > e.from {
+		if reader.stage > b.stage && reader.survives(e.at+t.options.Tolerance) &&
+			reader.reach(Accepted, e.at-t.slack(b.holder, reader.holder)) > e.from && !t.cameFromReuse(reader, b.stage, e.from) {
 			t.fail(StepOnce, "%v stepped position %d again, though %v had its result", b, e.from, reader)
 		}
 	}
 }
 
-// reusedBetween reports whether a stage between two others had a position from an earlier
-// generation, and so could pass it on before the first of them had computed it.
-func (t *trial) reusedBetween(first, last int, position int32) bool {
-	return slices.ContainsFunc(t.reigns, func(b *binding) bool {
-		return b.stage > first && b.stage < last && b.reach(Reused, never) > position
-	})
+// cameFromReuse follows a position back from a reader towards a stage. It reports whether a binding
+// on the way had it from an earlier generation, so that it owes nothing to that stage's step.
+func (t *trial) cameFromReuse(reader *binding, stage int, position int32) bool {
+	i := slices.IndexFunc(reader.entries, func(e entry) bool { return (e.kind == Accepted || e.kind == Copied) && e.to > position })
+	if i < 0 {
+		return false
+	}
+	e := reader.entries[i]
+	source, position := t.origins[e.origin].source, max(position, e.from)
+	return source != nil && source.stage > stage && (source.reach(Reused, never) > position || t.cameFromReuse(source, stage, position))
 }
 
 // checkHistory: the owner's history only grows, by tokens that it has accepted, until the end.

@@ -81,6 +81,12 @@ type nemesis struct {
 	ambush        bool
 	undos         []func()
 	modelFailures int
+	// current and reached are the bindings that became current, and that their holder had.
+	current, reached map[uint64]bool
+	// lostWork counts the bindings that were both, and were then given up as lost.
+	lostWork int
+	// leftSlow: a slow stage was never healed, so a rebuild that diverged elsewhere may not finish in time.
+	leftSlow bool
 }
 
 func newNemesis(w *world, m *mode) *nemesis {
@@ -90,12 +96,22 @@ func newNemesis(w *world, m *mode) *nemesis {
 		n.faults = []namedFault{oneOf(w.random, m.faults...), oneOf(w.random, m.faults...), oneOf(w.random, m.faults...)}
 	}
 	w.watch = n.watch
+	n.current, n.reached = map[uint64]bool{}, map[uint64]bool{}
 	w.after(w.upTo(600*time.Millisecond), n.strike)
 	return n
 }
 
-func (n *nemesis) watch(_ *process, e *audit.Event) {
+func (n *nemesis) watch(p *process, e *audit.Event) {
 	w := n.world
+	switch {
+	case !n.mode.gentle:
+	case p.holder != nil:
+		n.reached[e.Binding] = true
+	case e.Kind == audit.Current:
+		n.current[e.Binding] = true
+	case e.Kind == audit.Lost && n.current[e.Binding] && n.reached[e.Binding]:
+		n.lostWork++
+	}
 	switch e.Kind {
 	case audit.Placed, audit.Lost, audit.Current, audit.Rebuilt, audit.Reused, audit.Fenced:
 		if n.ambush && w.chance(0.3) {

@@ -65,12 +65,14 @@ func Run(seed uint64, trace io.Writer) (result Result) {
 	}
 	n := newNemesis(w, m)
 	w.awaitClients()
+	n.leftSlow = slices.ContainsFunc(w.processes, func(p *process) bool { return p.holder != nil && p.engine.slowness > 0 })
 	n.healAll()
 	w.awaitZeroState()
 	result.Report = w.checker.Finish(w.now)
 	w.judgeEndings(m, n)
-	if m.gentle && result.Report.RedoneSteps+result.Report.LostPositions > 0 && s.whimsy == 0 && s.memory == plenty {
-		w.problem("with no fault, %d positions were lost and %d steps redone", result.Report.LostPositions, result.Report.RedoneSteps)
+	// The only failover allowed is of a bind that crossed the goodbye of an empty holder.
+	if r := &result.Report; m.gentle && n.lostWork+r.RedoneSteps+r.LostPositions > 0 && s.whimsy == 0 && s.memory == plenty {
+		w.problem("with no fault, %d bindings and %d positions were lost, and %d steps redone", n.lostWork, r.LostPositions, r.RedoneSteps)
 	}
 	return result
 }
@@ -168,7 +170,7 @@ func (w *world) judgeEndings(m *mode, n *nemesis) {
 	for _, c := range w.clients {
 		switch {
 		case c.err == nil, c.refused, errors.Is(c.err, owner.ErrCancelled):
-		case errors.Is(c.err, owner.ErrStalled) && (m.mayStall || c.diverged):
+		case errors.Is(c.err, owner.ErrStalled) && (m.mayStall || c.diverged && n.leftSlow):
 		case errors.Is(c.err, owner.ErrDiverged) && w.whimsy > 0:
 		case errors.Is(c.err, owner.ErrModel) && (n.modelFailures > 1 || n.modelFailures > 0 && w.whimsy > 0):
 		default:
