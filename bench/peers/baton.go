@@ -18,7 +18,6 @@ const startLimit = 30 * time.Second
 
 // batonNode has default settings, but logs only trouble.
 func batonNode(directory string) baton.Node {
-	slog.SetLogLoggerLevel(slog.LevelWarn)
 	slog.SetLogLoggerLevel(slog.LevelError) // the end of a run kills the stages
 	return baton.Node{Directory: must(etcd.Open(etcd.Config{Endpoints: []string{directory}}))}
 }
