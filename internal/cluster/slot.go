@@ -7,7 +7,6 @@ import (
 	"slices"
 	"strconv"
 	"strings"
-	"syscall"
 	"time"
 
 	"fernhollow.example/baton/internal/roster"
@@ -121,10 +120,6 @@ const (
 	takeOver claim = "--replace"
 )
 
-// stageNiceness keeps gateways and the directory running when prompts take every core. Each of
-// them serves many stages, so with an equal share they would starve, and permits and leases with them.
-const stageNiceness = 10
-
 // launch gives the slot a new process.
 func (c *Cluster) launch(s *slot, how claim) (*process, error) {
 	c.launching.RLock()
@@ -136,9 +131,6 @@ func (c *Cluster) launch(s *slot, how claim) (*process, error) {
 	p, err := spawn(s.name, c.config.Program, args, c.home.log(s.name))
 	if err != nil {
 		return nil, err
-	}
-	if s.role == roster.Stage {
-		_ = syscall.Setpriority(syscall.PRIO_PGRP, p.cmd.Process.Pid, stageNiceness) // fails if we are nicer already
 	}
 	c.mu.Lock()
 	s.running, s.newest = append(s.running, p), p

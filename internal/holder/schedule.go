@@ -32,8 +32,9 @@ const (
 // scheduler decides what the model does next.
 //
 // Waiting tokens always form the next batch. But between two such batches comes one slice of other
-// work, so that a stage that is saturated with tokens still finishes prompts. Rebuilds go first
-// and one at a time, because a stream gains nothing from half of one. Prompts take turns with each
+// work, so that a stage that is saturated with tokens still finishes prompts. Rebuilds go first,
+// and those that a stream is waiting for go one at a time, because it gains nothing from half of one.
+// Prompts take turns with each
 // other and with standby copies, so that a short prompt never waits for a long one.
 type scheduler struct {
 	queues  [noWork]queue[*binding]
@@ -76,8 +77,8 @@ func (h *Holder) schedule(b *binding, now clock.Time) {
 		return
 	}
 	b.queued, b.queuedAt = true, now
-	if class == rebuildWork && b.log.Len() > 0 {
-		h.queues[class].pushFront(b) // finish what is begun, and short tails before whole rebuilds
+	if class == rebuildWork && b.role == wire.Current && b.in.Cursor > b.resume {
+		h.queues[class].pushFront(b) // a step is already waiting behind this one
 	} else {
 		h.queues[class].push(b)
 	}

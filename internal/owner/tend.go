@@ -13,6 +13,8 @@ import (
 const (
 	// maxUnready is how many copies may be catching up at once, to and from one holder.
 	maxUnready = 8
+	// maxUnreadyMoves is lower, because moves all go to one holder, whose streams share its core.
+	maxUnreadyMoves = 2
 	// restAfterMove keeps new copies from competing with the rest of a failover.
 	restAfterMove = 100 * time.Millisecond
 	// maxMovedRebuild keeps very long generations where they are, since a move gives up the standby for a moment.
@@ -152,7 +154,7 @@ func (o *Owner) tendHealthy(g *Generation, stage int, now clock.Time) {
 		o.handOver(g, stage, reason, now)
 	case now < g.restUntil:
 	case away && (draining || now >= o.calmUntil) && p.rebuildTime(g) < maxMovedRebuild && home.HasRoom(o.reservation(g, stage)):
-		if to := o.peerOf(home); mayCopy(p, to) {
+		if to := o.peerOf(home); mayCopy(p, to) && to.unready < maxUnreadyMoves {
 			o.unbind(slot.spare, now)
 			o.addCopy(g, stage, to, now)
 		}
