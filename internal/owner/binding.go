@@ -147,9 +147,6 @@ func (b *binding) stopCopying() {
 
 // choose returns the holder for a stage's spare, or nil if none is fit enough.
 func (o *Owner) choose(g *Generation, stage int, worst placement.Fitness) *peer {
-	if obvious == "dump" {
-		return o.firstPeer(stage)
-	}
 	slot := &g.slots[stage]
 	need := placement.Need{Stage: stage, Bytes: o.reservation(g, stage), Away: &slot.current.peer.Holder, Worst: worst}
 	if avoid := slot.avoid; avoid != nil && avoid.Fitness == placement.Healthy {

@@ -133,9 +133,6 @@ func (o *Owner) Closed(s *link.Session, why link.Reason, now clock.Time) {
 
 // condemn stops a holder's permits.
 func (o *Owner) condemn(p *peer, verdict string, now clock.Time) {
-	if obvious == "dump" && p.names > 0 {
-		return
-	}
 	if p.verdict == "" {
 		p.verdict = verdict
 	}
@@ -168,19 +165,12 @@ func (o *Owner) evict(p *peer, now clock.Time) {
 		o.sendPermit(p, 0, now) // ends the old term, and its acknowledgement shows that the holder is back
 	}
 	for _, b := range lost {
-		if obvious == "recompute" {
-			o.startAfresh(b.generation, now)
-		} else {
-			o.repair(b.generation, now)
-		}
+		o.repair(b.generation, now)
 	}
 }
 
 // prepareSpares starts rebuilding a holder's generations elsewhere while its permit runs out.
 func (o *Owner) prepareSpares(p *peer, now clock.Time) {
-	if obvious != "" {
-		return
-	}
 	for _, b := range slices.Clone(p.bindings) {
 		o.tendStage(b.generation, b.stage, now)
 	}

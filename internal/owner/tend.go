@@ -107,7 +107,7 @@ func (o *Owner) wantsStandby(g *Generation, p *peer) bool {
 func (o *Owner) tendStage(g *Generation, stage int, now clock.Time) {
 	slot := &g.slots[stage]
 	current := slot.current
-	if current == nil || current.phase != serving || obvious != "" {
+	if current == nil || current.phase != serving {
 		return
 	}
 	if spare := slot.spare; spare != nil && spare.peer.Fitness != placement.Healthy && spare.peer.Fitness != placement.Suspect {
