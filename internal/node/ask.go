@@ -7,7 +7,6 @@ import (
 	"fmt"
 
 	"fernhollow.example/baton/directory"
-	"fernhollow.example/baton/internal/clock"
 	"fernhollow.example/baton/transport"
 )
 
@@ -67,13 +66,11 @@ func ask(ctx context.Context, via transport.Transport, address string, question 
 
 func (n *Node) answer(wire transport.Conn, frame []byte) {
 	var question Question
-	var instance uint64
-	n.Inspect(func(clock.Time) { instance = n.links.Instance() })
 	var reply answer
 	err := json.Unmarshal(frame, &question)
 	switch {
 	case err != nil:
-	case question.Instance != instance:
+	case question.Instance != n.instance():
 		err = errors.New("another process is at this address")
 	case n.config.Answer == nil:
 		err = errors.New("this process takes no questions")

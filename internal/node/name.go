@@ -25,7 +25,10 @@ var (
 
 // TryClaim takes a name, or returns directory.ErrHeld. If the node has a name, it now goes by the
 // new one, and gives up the old once no peer can be relying on it.
-func (n *Node) TryClaim(ctx context.Context, name string) error {
+func (n *Node) TryClaim(ctx context.Context, name string) error { return n.tryClaim(ctx, name, true) }
+
+// tryClaim is TryClaim. Unless it may rename, a node that has got another name meanwhile keeps that.
+func (n *Node) tryClaim(ctx context.Context, name string, rename bool) error {
 	record := directory.Record{Name: name, Address: n.address}
 	var askedAt clock.Time
 	n.Inspect(func(now clock.Time) { record.Instance, record.Meta, askedAt = n.links.Instance(), n.config.Meta, now })
@@ -40,7 +43,7 @@ func (n *Node) TryClaim(ctx context.Context, name string) error {
 		if n.config.Audit != nil {
 			n.config.Audit.Record(audit.Event{Kind: audit.Claimed, At: askedAt, Until: now, Name: name, Epoch: identity.Epoch})
 		}
-		if taken = n.links.Instance() == record.Instance; taken {
+		if taken = n.links.Instance() == record.Instance && (rename || n.lease == nil); taken {
 			old, n.lease, n.name = n.lease, lease, name
 			n.links.SetName(identity, now+lease.Remaining(), now)
 		}
@@ -50,7 +53,7 @@ func (n *Node) TryClaim(ctx context.Context, name string) error {
 		if err := context.Cause(n.ctx); err != nil {
 			return err
 		}
-		return directory.ErrHeld // by the instance that this node was a moment ago
+		return directory.ErrHeld // by this claim, until just now
 	}
 	lease.ReportLoad(func() (load int) {
 		n.Inspect(func(clock.Time) { load = n.config.Load() })
@@ -93,7 +96,9 @@ func (n *Node) TakeOver(ctx context.Context, name, temporary string) error {
 	return n.claimWhenFree(ctx, name, func() {
 		ctx, cancel := context.WithTimeout(ctx, askTimeout)
 		defer cancel()
-		if holder, err := n.config.Directory.Lookup(ctx, name); err == nil && holder.Instance != draining {
+		holder, err := n.config.Directory.Lookup(ctx, name)
+		// The holder is this node if a try of a refused claim got through late. That lease runs out.
+		if err == nil && holder.Instance != draining && holder.Instance != n.instance() {
 			if _, err := Ask(ctx, n.config.Transport, holder, TopicDrain, ""); err == nil {
 				draining = holder.Instance
 			}
@@ -154,10 +159,13 @@ func (n *Node) rejoin(lost directory.Lease) {
 	n.config.Logger.Warn("the lease ended", "name", name, "epoch", lost.Record().Epoch.Number)
 	err := directory.ErrLost
 	if reclaim {
-		err = n.TryClaim(n.ctx, name)
+		err = n.tryClaim(n.ctx, name, false)
 	}
 	if errors.Is(err, directory.ErrHeld) {
 		err = ErrReplaced
+		if n.Name() != name {
+			return // it was a temporary name, and TakeOver has got the public one
+		}
 	}
 	if err != nil {
 		n.Stop(err)

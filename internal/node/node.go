@@ -195,6 +195,11 @@ func (n *Node) Name() (name string) {
 	return name
 }
 
+func (n *Node) instance() (instance uint64) {
+	n.Inspect(func(clock.Time) { instance = n.links.Instance() })
+	return instance
+}
+
 // Stats are the figures of a node's links and lease.
 type Stats struct {
 	link.Stats
