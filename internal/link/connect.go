@@ -116,9 +116,10 @@ func (t *Table) greet(conn ConnID, frame []byte, now clock.Time) {
 		return // left over from a session that has ended
 	}
 	s := t.accepted[hello.session]
-	known := slices.Contains(t.names, hello.to.Identity)
+	known := hello.to.Instance == t.instance && slices.Contains(t.names, hello.to.Identity)
 	switch {
 	case hello.kind == frameHello && hello.protocol != Protocol:
+		t.log.Warn("refused a node of another protocol version", "protocol", hello.protocol, "want_protocol", Protocol)
 		t.refuse(conn, Refused, fmt.Sprintf("this node speaks protocol %d, not %d", Protocol, hello.protocol), now)
 	case hello.kind != frameHello || t.codec.Err() != nil:
 		t.log.Warn("dropped a connection that did not start with a hello")

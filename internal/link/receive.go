@@ -68,7 +68,7 @@ func (s *Session) takeFrame(frame []byte, now clock.Time) {
 	}
 	t.Stats.FramesHeld++
 	s.held = append(s.held, slices.Clone(body))
-	if s.heldBytes += len(body); s.heldBytes > maxBufferedBytes {
+	if s.heldBytes += len(frame); s.heldBytes > maxBufferedBytes {
 		t.end(s, Overflowed, now)
 	}
 }
