@@ -70,10 +70,13 @@ func (d *Directory) tryClaim(ctx context.Context, record directory.Record) (*lea
 	if err != nil {
 		return nil, err
 	}
+	if err := d.lookFirst(ctx, era, record.Name); err != nil {
+		return nil, err
+	}
 	record.Epoch.Incarnation = era.incarnation
 	token := rand.Text()[:16]
 	name, beat := d.keys.name(record.Name), d.keys.beat(record.Name, token)
-	claim := txn.If(txn.Missing(name)).Then(txn.Put(name, encodeRecord(record, token)), txn.Put(beat, encodeBeat(d.lease, 0)))
+	claim := txn.If(txn.Missing(name)).Then(txn.Put(name, encodeRecord(record, token, d.lease)), txn.Put(beat, encodeBeat(d.lease, 0)))
 	sent := clock.Now()
 	reply, err := d.write(ctx, era, txn.Else(claim, txn.GetAll(d.keys.beat(record.Name, ""))))
 	if err != nil {
@@ -92,6 +95,26 @@ func (d *Directory) tryClaim(ctx context.Context, record directory.Record) (*lea
 	}
 	record.Epoch.Number = uint64(created)
 	return d.startLease(ctx, era, record, token, sent), nil
+}
+
+// lookFirst keeps a client from sending a claim for a name that it knows to be held. A late try of
+// that claim could take the name just as it came free, for a lease that nobody would renew.
+func (d *Directory) lookFirst(ctx context.Context, era *era, name string) error {
+	d.mu.Lock()
+	wasHeld := d.waiting[name] != nil
+	d.mu.Unlock()
+	if !wasHeld {
+		return nil
+	}
+	sent := clock.Now()
+	reply, err := d.write(ctx, era, txn.If().Then(txn.GetAll(d.keys.beat(name, ""))))
+	if err != nil {
+		return err
+	}
+	if found := d.beatOf(name, txn.All(reply, 0)); found != nil {
+		return d.outwait(ctx, era, found, sent)
+	}
+	return nil
 }
 
 // beatOf skips the heartbeats of longer names that happen to contain the separator.

@@ -28,8 +28,9 @@ type era struct {
 }
 
 // enter reads the present era, and starts one if the directory is empty. It also returns the quiet
-// key, if the era is so new that the holders of an earlier one may still believe in their leases.
-func (d *Directory) enter(ctx context.Context) (*era, *mvccpb.KeyValue, error) {
+// key, if the era is so new that the holders of an earlier one may still believe in their leases,
+// and makes the quiet last for lease at least.
+func (d *Directory) enter(ctx context.Context, lease time.Duration) (*era, *mvccpb.KeyValue, error) {
 	for {
 		reply, err := d.pool.txn(ctx, txn.If().Then(txn.Get(d.keys.format()), txn.Get(d.keys.quiet())))
 		if err != nil {
@@ -46,9 +47,9 @@ func (d *Directory) enter(ctx context.Context) (*era, *mvccpb.KeyValue, error) {
 		if err != nil {
 			return nil, nil, err
 		}
-		if quiet != nil && quietTime(quiet) < d.lease {
-			// The wipe took all record of how long leases were, so each client speaks for its own.
-			longer := txn.If(txn.WrittenAt(d.keys.quiet(), quiet.ModRevision)).Then(d.putQuiet())
+		if quiet != nil && quietTime(quiet) < lease {
+			// The wipe took all record of how long leases were, so each client speaks for those that it knows.
+			longer := txn.If(txn.WrittenAt(d.keys.quiet(), quiet.ModRevision)).Then(d.putQuiet(lease))
 			if _, err := d.pool.txn(ctx, longer); err != nil {
 				return nil, nil, err
 			}
@@ -67,7 +68,7 @@ func (d *Directory) enter(ctx context.Context) (*era, *mvccpb.KeyValue, error) {
 // enterOpen is enter, but waits until the era grants names.
 func (d *Directory) enterOpen(ctx context.Context) (*era, error) {
 	for {
-		era, quiet, err := d.enter(ctx)
+		era, quiet, err := d.enter(ctx, d.lease)
 		if err != nil || quiet == nil {
 			return era, err
 		}
@@ -87,12 +88,14 @@ func (d *Directory) newEra(guard *pb.Compare) *pb.TxnRequest {
 		txn.DeleteAll(d.keys.name("")),
 		txn.DeleteAll(d.keys.beats("")),
 		txn.Put(d.keys.format(), encode(storedFormat{formatVersion, rand.Uint64()})),
-		d.putQuiet())
+		d.putQuiet(d.lease))
 }
 
 func (d *Directory) during(era *era) *pb.Compare { return txn.Equals(d.keys.format(), era.format) }
 
-func (d *Directory) putQuiet() txn.Op { return txn.Put(d.keys.quiet(), []byte(d.lease.String())) }
+func (d *Directory) putQuiet(wait time.Duration) txn.Op {
+	return txn.Put(d.keys.quiet(), []byte(wait.String()))
+}
 
 func quietTime(quiet *mvccpb.KeyValue) time.Duration {
 	wait, _ := time.ParseDuration(string(quiet.Value)) // if unreadable it is zero, and enter raises it

@@ -212,6 +212,27 @@ func TestARestoredBackupStartsANewIncarnation(t *testing.T) {
 	}
 }
 
+// The newcomer has seen nothing of the lost history, and is quicker than the holder who has.
+func TestAClaimRightAfterARestoreRepeatsNoEpoch(t *testing.T) {
+	t.Parallel()
+	b := newBed(t, 1)
+	dir := b.open(etcd.Config{})
+	b.must(b.claim(dir, "first").Release(t.Context()))
+	b.members.Kill()
+	restore := b.copyDisk(b.members[0])
+	b.must(b.members.Start())
+	time.Sleep(lease)
+	held := b.claim(b.open(etcd.Config{Lease: 3 * lease}), "a")
+
+	b.members.Kill()
+	restore()
+	b.must(b.members.Start())
+	next := b.claim(b.open(etcd.Config{}), "a")
+	if left := held.Remaining(); left > 0 || next.Record().Epoch.Incarnation == held.Record().Epoch.Incarnation {
+		t.Errorf("epoch %v was granted after %v, which had %v left", next.Record().Epoch, held.Record().Epoch, left)
+	}
+}
+
 func TestHundredsJoinAtOnce(t *testing.T) {
 	b := newBed(t, 3)
 	early := b.claim(b.open(etcd.Config{}), "early")

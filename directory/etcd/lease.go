@@ -130,7 +130,7 @@ func (l *lease) pace() pace {
 func (l *lease) announceLease() {
 	ctx, cancel := context.WithTimeout(l.dir.closed, l.dir.lease)
 	defer cancel()
-	_, _, _ = l.dir.enter(ctx) // after one lease there is nothing left to protect
+	_, _, _ = l.dir.enter(ctx, l.dir.lease) // after one lease there is nothing left to protect
 }
 
 func (l *lease) Record() directory.Record { return *l.record.Load() }
@@ -147,7 +147,7 @@ func (l *lease) SetMeta(ctx context.Context, meta []byte) error {
 	for {
 		// The second guard keeps a delayed try from undoing a later call.
 		update := txn.If(txn.CreatedAt(l.beat, l.created), txn.WrittenAt(key, l.written)).
-			Then(txn.Put(key, encodeRecord(record, l.token)))
+			Then(txn.Put(key, encodeRecord(record, l.token, l.dir.lease)))
 		reply, err := l.dir.pool.txn(ctx, txn.Else(update, txn.Get(l.beat), txn.Get(key)))
 		if err != nil {
 			return fmt.Errorf("set meta of %s: %w", l.name, err)
@@ -163,7 +163,7 @@ func (l *lease) SetMeta(ctx context.Context, meta []byte) error {
 		}
 		stored := txn.One(reply, 1)
 		l.written = stored.GetModRevision()
-		if bytes.Equal(stored.GetValue(), encodeRecord(record, l.token)) {
+		if bytes.Equal(stored.GetValue(), encodeRecord(record, l.token, l.dir.lease)) {
 			l.record.Store(&record) // another try of this call got through
 			return nil
 		}

@@ -1,7 +1,9 @@
 package etcd_test
 
 import (
+	"context"
 	"errors"
+	"net"
 	"net/url"
 	"strings"
 	"testing"
@@ -79,6 +81,91 @@ func TestAWipeIsQuietForTheLongestLease(t *testing.T) {
 	}
 	b.expectLost(first)
 	view.Await(second)
+}
+
+func TestAWipeIsQuietForAHolderThatIsCutOff(t *testing.T) {
+	t.Parallel()
+	b, endpoints := ownEtcd(t)
+	far, dir := b.open(etcd.Config{Endpoints: endpoints, Lease: 3 * lease}), b.open(etcd.Config{Endpoints: endpoints})
+	view := conformance.Watch(t, dir, "")
+	b.must(b.claim(dir, "first").Release(t.Context()))
+	held := b.claim(far, "a")
+	view.Await(held)
+
+	b.must(far.Close())
+	_, err := b.store(endpoints[0]).Txn(t.Context(), txn.If().Then(txn.DeleteAll(etcd.DefaultPrefix)))
+	b.must(err)
+	b.claim(dir, "a")
+	if early := held.Remaining(); early > 0 {
+		t.Errorf("the name was granted %v early", early)
+	}
+}
+
+func TestOnlyAStoreWithNoOtherUsersIsCompacted(t *testing.T) {
+	t.Parallel()
+	b, endpoints := ownEtcd(t)
+	dir, store := b.open(etcd.Config{Endpoints: endpoints}), b.store(endpoints[0])
+	write := func(op txn.Op) int64 {
+		reply, err := store.Txn(t.Context(), txn.If().Then(op))
+		b.must(err)
+		return reply.Header.Revision
+	}
+	old := write(txn.Put("baton/pulse", nil))
+	for _, theirs := range []string{"/registry/pods", "baton", "baton0", "other/format"} {
+		if err := etcd.Compact(dir, t.Context(), write(txn.Put(theirs, nil))); !errors.Is(err, etcd.ErrShared) {
+			t.Errorf("with the key %q, got %v", theirs, err)
+		}
+		write(txn.Delete(theirs))
+	}
+	if !etcd.Remembers(dir, t.Context(), old) {
+		t.Error("other users lost their history")
+	}
+	b.must(etcd.Compact(dir, t.Context(), write(txn.Put("baton/pulse", nil))))
+	if etcd.Remembers(dir, t.Context(), old) {
+		t.Error("a store of our own was not compacted")
+	}
+}
+
+// tap passes transactions on to a store, and keeps them.
+type tap struct {
+	pb.UnimplementedKVServer
+	store pb.KVClient
+	seen  chan *pb.TxnRequest
+}
+
+func (p *tap) Txn(ctx context.Context, request *pb.TxnRequest) (*pb.TxnResponse, error) {
+	p.seen <- request
+	return p.store.Txn(ctx, request)
+}
+
+func TestALateTryOfAWaitingClaimTakesNothing(t *testing.T) {
+	t.Parallel()
+	b, endpoints := ownEtcd(t)
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	b.must(err)
+	tapped, server := &tap{store: b.store(endpoints[0]), seen: make(chan *pb.TxnRequest, 1000)}, grpc.NewServer()
+	pb.RegisterKVServer(server, tapped)
+	go func() { _ = server.Serve(listener) }()
+	defer server.Stop()
+
+	held := b.claim(b.open(etcd.Config{Endpoints: endpoints}), "a")
+	waiter := b.open(etcd.Config{Endpoints: []string{listener.Addr().String()}})
+	for range 2 {
+		for len(tapped.seen) > 0 {
+			<-tapped.seen
+		}
+		if _, err := waiter.Claim(t.Context(), directory.Record{Name: "a"}); !errors.Is(err, directory.ErrHeld) {
+			t.Fatalf("got %v", err)
+		}
+	}
+	b.must(held.Release(t.Context()))
+	for len(tapped.seen) > 0 {
+		_, err := tapped.store.Txn(t.Context(), <-tapped.seen)
+		b.must(err)
+	}
+	if record, err := waiter.Lookup(t.Context(), "a"); !errors.Is(err, directory.ErrNotFound) {
+		t.Errorf("the name is taken: %+v, %v", record, err)
+	}
 }
 
 func TestAnUnknownFormatIsRefused(t *testing.T) {

@@ -39,11 +39,11 @@ func (d *Directory) List(ctx context.Context, prefix string) ([]directory.Entry,
 	}
 	var entries []directory.Entry
 	for _, found := range txn.All(reply, 0) {
-		record, token, err := d.keys.decodeRecord(found)
+		record, stored, err := d.keys.decodeRecord(found)
 		if err != nil {
 			return nil, err
 		}
-		entries = append(entries, directory.Entry{Record: record, Load: loads[d.keys.beat(record.Name, token)]})
+		entries = append(entries, directory.Entry{Record: record, Load: loads[d.keys.beat(record.Name, stored.Token)]})
 	}
 	return entries, nil
 }

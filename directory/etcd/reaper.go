@@ -31,8 +31,8 @@ const (
 
 var errRelieved = errors.New("another reaper has taken over")
 
-// RunReaper frees the names of holders that have stopped renewing, and compacts the store's
-// history, until ctx ends. Embedded members run it themselves; with any other etcd, some clients must.
+// RunReaper frees the names of holders that have stopped renewing, and compacts a store that has
+// no other users, until ctx ends. Embedded members run it themselves; with any other etcd, some clients must.
 //
 // Any number may run. One is on duty, and each of the others reads one key every 600 ms.
 // Two on duty at once are safe, since each counts on its own clock and guards its deletes.
@@ -56,15 +56,15 @@ func (d *Directory) RunReaper(ctx context.Context) {
 	}
 }
 
-// awaitDuty returns once the pulse has stood still.
+// awaitDuty returns once the pulse has stood still, or after ending a quiet time.
 func (d *Directory) awaitDuty(ctx context.Context) (*era, error) {
 	for last := int64(0); ; {
-		reply, err := d.pool.txn(ctx, txn.If().Then(txn.Get(d.keys.pulse())))
+		reply, err := d.pool.txn(ctx, txn.If().Then(txn.Get(d.keys.pulse()), txn.Get(d.keys.quiet())))
 		if err != nil {
 			return nil, err
 		}
 		pulse := txn.One(reply, 0).GetModRevision()
-		if pulse == last {
+		if pulse == last || txn.One(reply, 1) != nil {
 			return d.enterOpen(ctx)
 		}
 		last = pulse

@@ -9,12 +9,13 @@ import (
 	"go.etcd.io/etcd/api/v3/mvccpb"
 
 	"fernhollow.example/baton/directory"
+	"fernhollow.example/baton/directory/etcd/internal/quiet"
 )
 
 // formatVersion numbers the layout below. Under the prefix:
 //
 //	format            a storedFormat
-//	quiet             a duration; exists while a new incarnation grants nothing
+//	quiet             a duration; exists while a new or restarted directory grants nothing
 //	pulse             the id of the reaper on duty, rewritten six times a second
 //	names/NAME        a storedRecord; the revision that created it is the epoch's number
 //	beats/NAME#TOKEN  the heartbeat: "LEASE LOAD", with the lease in nanoseconds
@@ -29,7 +30,7 @@ const maxPrefixBytes = 128
 type keys string
 
 func (k keys) format() string          { return string(k) + "format" }
-func (k keys) quiet() string           { return string(k) + "quiet" }
+func (k keys) quiet() string           { return quiet.Key(string(k)) }
 func (k keys) pulse() string           { return string(k) + "pulse" }
 func (k keys) name(name string) string { return string(k) + "names/" + name }
 
@@ -62,27 +63,27 @@ func (k keys) decodeFormat(value []byte) (storedFormat, error) {
 }
 
 type storedRecord struct {
-	Incarnation uint64 `json:"incarnation"`
-	Token       string `json:"token"`
-	Address     string `json:"address"`
-	Instance    uint64 `json:"instance"`
-	Meta        []byte `json:"meta,omitempty"`
+	Incarnation uint64        `json:"incarnation"`
+	Token       string        `json:"token"`
+	Address     string        `json:"address"`
+	Instance    uint64        `json:"instance"`
+	Meta        []byte        `json:"meta,omitempty"`
+	Lease       time.Duration `json:"lease"` // for watchers, who do not see the heartbeat
 }
 
-func encodeRecord(record directory.Record, token string) []byte {
-	return encode(storedRecord{record.Epoch.Incarnation, token, record.Address, record.Instance, record.Meta})
+func encodeRecord(record directory.Record, token string, lease time.Duration) []byte {
+	return encode(storedRecord{record.Epoch.Incarnation, token, record.Address, record.Instance, record.Meta, lease})
 }
 
-func (k keys) decodeRecord(kv *mvccpb.KeyValue) (record directory.Record, token string, err error) {
-	var stored storedRecord
+func (k keys) decodeRecord(kv *mvccpb.KeyValue) (record directory.Record, stored storedRecord, err error) {
 	if err := json.Unmarshal(kv.Value, &stored); err != nil {
-		return record, "", fmt.Errorf("%w: the key %q holds no record", ErrFormat, kv.Key)
+		return record, stored, fmt.Errorf("%w: the key %q holds no record", ErrFormat, kv.Key)
 	}
 	return directory.Record{
 		Name:    k.nameOfRecord(kv.Key),
 		Epoch:   directory.Epoch{Incarnation: stored.Incarnation, Number: uint64(kv.CreateRevision)},
 		Address: stored.Address, Instance: stored.Instance, Meta: stored.Meta,
-	}, stored.Token, nil
+	}, stored, nil
 }
 
 func encode(value any) []byte {

@@ -15,6 +15,7 @@ import (
 
 	"fernhollow.example/baton/directory"
 	"fernhollow.example/baton/directory/etcd/internal/txn"
+	"fernhollow.example/baton/internal/clock"
 )
 
 const (
@@ -32,6 +33,10 @@ type watch struct {
 	prefix string
 	apply  func([]directory.Change)
 	view   map[string]directory.Record // nil until the first listing
+
+	format    []byte                   // as of the last listing
+	leases    map[string]time.Duration // of the names in the view
+	owedUntil clock.Time               // when the leases of the names that have left it are over
 }
 
 // Watch implements [directory.Directory]. It follows one member at a time, and lists again
@@ -43,6 +48,9 @@ func (d *Directory) Watch(ctx context.Context, prefix string, apply func([]direc
 	complained := false
 	for ctx.Err() == nil {
 		listing, err := d.read(ctx, txn.GetAll(d.keys.name(prefix)))
+		if err == nil {
+			err = w.vouchForLeases(ctx, txn.One(listing, 1).GetValue())
+		}
 		if err == nil {
 			err = w.replaceView(txn.All(listing, 0))
 		}
@@ -61,17 +69,34 @@ func (d *Directory) Watch(ctx context.Context, prefix string, apply func([]direc
 	}
 }
 
+// vouchForLeases keeps a wiped directory quiet until every holder that this watch knew has run out
+// of lease. Holders ask for that themselves, but one that is cut off cannot.
+func (w *watch) vouchForLeases(ctx context.Context, format []byte) error {
+	if w.format != nil && !bytes.Equal(format, w.format) {
+		longest := w.owedUntil - clock.Now()
+		for _, lease := range w.leases {
+			longest = max(longest, lease)
+		}
+		if _, _, err := w.dir.enter(ctx, longest); err != nil {
+			return err
+		}
+	}
+	w.format = format
+	return nil
+}
+
 // replaceView applies the difference between the view and a full listing.
 func (w *watch) replaceView(listing []*mvccpb.KeyValue) error {
 	view := make(map[string]directory.Record, len(listing))
+	leases := make(map[string]time.Duration, len(listing))
 	var changes []directory.Change
 	for _, found := range listing {
-		record, _, err := w.dir.keys.decodeRecord(found)
+		record, stored, err := w.dir.keys.decodeRecord(found)
 		if err != nil {
 			return err
 		}
-		view[record.Name] = record
-		if old := w.view[record.Name]; old.Epoch != record.Epoch || !bytes.Equal(old.Meta, record.Meta) {
+		view[record.Name], leases[record.Name] = record, stored.Lease
+		if old := w.view[record.Name]; old.Epoch != record.Epoch || old.Instance != record.Instance || !bytes.Equal(old.Meta, record.Meta) {
 			changes = append(changes, directory.Change{Record: record})
 		}
 	}
@@ -83,7 +108,7 @@ func (w *watch) replaceView(listing []*mvccpb.KeyValue) error {
 	if w.view == nil || len(changes) > 0 {
 		w.apply(changes)
 	}
-	w.view = view
+	w.view, w.leases = view, leases
 	return nil
 }
 
@@ -132,14 +157,16 @@ func (w *watch) applyEvents(events []*mvccpb.Event) error {
 		name := w.dir.keys.nameOfRecord(event.Kv.Key)
 		if event.Type == mvccpb.Event_DELETE {
 			changes = append(changes, directory.Change{Record: w.view[name], Gone: true})
+			w.owedUntil = max(w.owedUntil, clock.Now()+w.leases[name]) // in case this is a wipe
 			delete(w.view, name)
+			delete(w.leases, name)
 			continue
 		}
-		record, _, err := w.dir.keys.decodeRecord(event.Kv)
+		record, stored, err := w.dir.keys.decodeRecord(event.Kv)
 		if err != nil {
 			return err
 		}
-		w.view[name] = record
+		w.view[name], w.leases[name] = record, stored.Lease
 		changes = append(changes, directory.Change{Record: record})
 	}
 	return nil

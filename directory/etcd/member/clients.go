@@ -15,6 +15,7 @@ import (
 	"google.golang.org/grpc/keepalive"
 
 	"fernhollow.example/baton/directory/etcd"
+	"fernhollow.example/baton/directory/etcd/internal/quiet"
 	"fernhollow.example/baton/directory/etcd/internal/relay"
 )
 
@@ -49,6 +50,18 @@ func (m *Member) serve(s *server) error {
 		_ = dir.Close() // it holds no names
 	})
 	return nil
+}
+
+// beginQuiet stops a directory that resumed from granting names for a lease, and reports whether
+// it could. Its disks may all be old copies, and the clients that can tell need that long to say so.
+func (s *server) beginQuiet(ctx context.Context) bool {
+	if s.etcd.Leader() == 0 {
+		return false
+	}
+	ctx, cancel := context.WithTimeout(ctx, quorumTimeout)
+	defer cancel()
+	_, err := s.commit(ctx, quiet.Begin(etcd.DefaultPrefix))
+	return err == nil
 }
 
 func offerRelay(ctx context.Context, request any, _ *grpc.UnaryServerInfo, next grpc.UnaryHandler) (any, error) {

@@ -132,6 +132,33 @@ func askPeer(address string, security *tls.Config) error {
 	return nil
 }
 
+// The lowest name starts just after another has begun to found, and is too early to see it lead.
+func TestTwoFoundersEndInOneDirectory(t *testing.T) {
+	t.Parallel()
+	members, endpoints := configs(t, 3, nil)
+	founding := make(chan struct{}, 1)
+	members[1].Logger = slog.New(slog.NewTextHandler(onFounding(founding), nil))
+	start(t, members[2])
+	start(t, members[1])
+	<-founding
+	start(t, members[0])
+
+	held := conformance.Claim(t, open(t, endpoints, nil), directory.Record{Name: "a"})
+	for _, endpoint := range endpoints {
+		conformance.Watch(t, open(t, []string{endpoint}, nil), "").Await(held)
+	}
+}
+
+// onFounding is a log that signals when its member founds a directory.
+type onFounding chan struct{}
+
+func (signal onFounding) Write(line []byte) (int, error) {
+	if strings.Contains(string(line), "founding") && len(signal) == 0 {
+		signal <- struct{}{}
+	}
+	return len(line), nil
+}
+
 func TestFiveMembersStartAndTakeBackTwo(t *testing.T) {
 	t.Parallel()
 	members, endpoints := configs(t, 5, nil)

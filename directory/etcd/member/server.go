@@ -37,8 +37,9 @@ var shrinkWAL = sync.OnceFunc(func() { wal.SegmentSizeBytes = walSegmentBytes })
 
 // server is one run of etcd. A member may go through several.
 type server struct {
-	etcd *etcdserver.EtcdServer
-	raft http.Handler
+	etcd    *etcdserver.EtcdServer
+	raft    http.Handler
+	resumed bool // from the disk
 
 	running context.Context // ends when clients must leave
 	dismiss context.CancelFunc
@@ -73,7 +74,7 @@ func (m *Member) startServer(admitted admission) (*server, error) {
 		return nil, errors.New("a member that was behind gave this one its former id")
 	}
 	etcd.Start()
-	s := &server{etcd: etcd, raft: etcdhttp.NewPeerHandler(cfg.Logger, etcd)}
+	s := &server{etcd: etcd, raft: etcdhttp.NewPeerHandler(cfg.Logger, etcd), resumed: len(admitted.Peers) == 0}
 	s.running, s.dismiss = context.WithCancel(context.Background())
 	return s, nil
 }

@@ -72,7 +72,8 @@ func (m *Member) tryStart(ctx context.Context, wantAll bool) (*server, error) {
 	case course == join:
 		return m.join(ctx, leader.Name)
 	case course == found:
-		m.log.Info("founding a new directory")
+		// Members that start together may both get here. Neither serves alone, and one soon joins the other.
+		m.log.Info("founding a new directory, which serves once most members have joined it")
 		if err := m.disk.wipe(); err != nil {
 			return nil, err
 		}
@@ -167,6 +168,9 @@ func (m *Member) advance(ctx context.Context, server *server) error {
 		if err := m.disk.markVoter(uint64(server.etcd.Cluster().ID())); err != nil {
 			return err
 		}
+	}
+	if server.resumed && !server.beginQuiet(ctx) {
+		return nil
 	}
 	m.log.Info("the directory member is serving", "address", m.clientAddress())
 	return m.serve(server)

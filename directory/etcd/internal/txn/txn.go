@@ -64,6 +64,23 @@ func GetOlder(prefix string, revision int64) Op {
 	return get(&pb.RangeRequest{Key: []byte(prefix), RangeEnd: End(prefix), MaxModRevision: revision})
 }
 
+// CountOutside counts the keys that lack a prefix, for [Counted].
+func CountOutside(prefix string) []Op {
+	edge := []byte{0} // the first key there can be, and as an end, no end
+	return []Op{
+		get(&pb.RangeRequest{Key: edge, RangeEnd: []byte(prefix), CountOnly: true}),
+		get(&pb.RangeRequest{Key: End(prefix), RangeEnd: edge, CountOnly: true}),
+	}
+}
+
+// Counted returns how many keys all of a transaction's reads found.
+func Counted(response *pb.TxnResponse) (keys int64) {
+	for _, one := range response.Responses {
+		keys += one.GetResponseRange().GetCount()
+	}
+	return keys
+}
+
 func get(request *pb.RangeRequest) Op {
 	return &pb.RequestOp{Request: &pb.RequestOp_RequestRange{RequestRange: request}}
 }
