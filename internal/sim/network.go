@@ -124,6 +124,10 @@ func (n *network) cross(from, to *process, arrived func(reset bool)) {
 // reach calls found with the process at an address, after a round trip, or else fails e.
 func (n *network) reach(e *end, address string, found func(*process)) {
 	from, to := e.sockets.process, n.world.byAddress[address]
+	if to == nil {
+		e.fail()
+		return
+	}
 	n.cross(from, to, func(resetThere bool) {
 		n.cross(to, from, func(resetBack bool) {
 			switch {
