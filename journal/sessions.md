@@ -1,0 +1,29 @@
+# Reliable sessions under the protocol
+
+**The problem.** Connections break while both ends live. The starting design had each protocol
+recover by itself: data from cursors, and control messages "once and in order" by unspecified means.
+
+**Options.**
+
+- *A broken connection is a failure.* Simplest, but a firewall that resets every connection would
+  recompute every generation. Rejected on paper.
+- *Each message kind recovers itself.* Seven orders and six replies would each need a retry and a
+  duplicate rule. Rejected on paper.
+- *Number the frames and replay them in the link layer.* Chosen. The frame is built in the buffer
+  that keeps it, so it costs no extra copy. The protocols see a stream that works or has ended.
+
+**What fell out of it.** Lease proofs and permits became one mechanism: a deadline translated onto the
+peer's clock through its last timestamp. The starting design renewed them by challenge and response;
+since an old timestamp stays safe, they ride on any frame and need no round trip. The same timestamps
+give each link's peak round trip, which sizes its permit.
+
+In-order delivery makes the binding term unnecessary for safety, since an unbind would always precede the
+next permit. It stays because one number ends 300 bindings on a holder that is not reading.
+
+**Renaming.** A move changes a holder's name while its sessions live. A rename frame left a window in
+which a replayed frame carried the new name's proof under the old name. Breaking every connection
+and greeting again has no such window, and needs no new frame.
+
+**A wrong guess.** Readers pull (subscribe) so that a bind may arrive late at either end. I expected the
+session's duplicate check to make overlapping data impossible. A reader that subscribes twice to one
+source gets it anyway, and stalled; the simulator found that ([simulator](simulator.md)).
