@@ -6,17 +6,25 @@ import (
 	"fmt"
 	"io"
 	"log/slog"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"fernhollow.example/baton/directory"
 	"fernhollow.example/baton/directory/memory"
 	"fernhollow.example/baton/endpoint"
+	"fernhollow.example/baton/transport"
+	inprocess "fernhollow.example/baton/transport/memory"
 )
 
 func claim(t *testing.T, dir directory.Directory, name string) *endpoint.Endpoint {
 	t.Helper()
-	e, err := endpoint.Claim(t.Context(), name, endpoint.Config{Directory: dir, Logger: slog.New(slog.DiscardHandler)})
+	return claimOver(t, nil, dir, name)
+}
+
+func claimOver(t *testing.T, via transport.Transport, dir directory.Directory, name string) *endpoint.Endpoint {
+	t.Helper()
+	e, err := endpoint.Claim(t.Context(), name, endpoint.Config{Directory: dir, Transport: via, Logger: slog.New(slog.DiscardHandler)})
 	must(t, err)
 	t.Cleanup(e.Close)
 	return e
@@ -76,6 +84,35 @@ func TestDialFollowsANameThatMoved(t *testing.T) {
 	if moved, _ := connect(t, client, second); moved.PeerEpoch().Number <= old.PeerEpoch().Number {
 		t.Errorf("epoch %v does not follow %v", moved.PeerEpoch(), old.PeerEpoch())
 	}
+}
+
+// dialCounter counts dials, and never vouches for an exit, as after a power cut.
+type dialCounter struct {
+	transport.Transport
+	dials atomic.Int64
+}
+
+func (d *dialCounter) Dial(ctx context.Context, address string) (transport.Conn, error) {
+	d.dials.Add(1)
+	return d.Transport.Dial(ctx, address)
+}
+
+func (*dialCounter) AwaitExit(context.Context, string) error { return errors.ErrUnsupported }
+
+func TestAClosedLinkStopsDialingAPeerThatVanished(t *testing.T) {
+	t.Parallel()
+	dir, via := memory.New(500*time.Millisecond), &dialCounter{Transport: inprocess.New()}
+	peer := claimOver(t, via, dir, "b")
+	dialed, _ := connect(t, claimOver(t, via, dir, "a"), peer)
+	dialed.Close()
+	peer.Close()
+	for range 10 {
+		before := via.dials.Load()
+		if time.Sleep(time.Second); via.dials.Load() == before {
+			return
+		}
+	}
+	t.Errorf("still dialing, after %d tries", via.dials.Load())
 }
 
 // unrenewed hands out leases that a test can stop renewing without their holder being told.

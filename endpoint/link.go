@@ -24,6 +24,8 @@ const (
 	overhead = 64
 	// doubtEvery is how often a waiting call checks that the peer still holds its name.
 	doubtEvery = 250 * time.Millisecond
+	// lingerEvery is the same for a link that this side has closed, and the peer has not.
+	lingerEvery = 2 * time.Second
 )
 
 // The first byte of each message of a session.
@@ -115,9 +117,23 @@ func (l *Link) Close() {
 			l.session.Close()
 		} else if l.err == nil {
 			l.session.Send([]byte{kindEnd}, nil) // the session stays, to prove our lease for what is unread
+			time.AfterFunc(lingerEvery, l.linger)
 		}
 		l.end(ErrClosed)
 	})
+}
+
+// linger ends the session of a closed link if its peer vanishes, since no call is left to notice that.
+func (l *Link) linger() {
+	ended, settled := true, false
+	l.endpoint.node.Do(func(clock.Time) { ended, settled = l.session.Ended(), l.session.Settled() })
+	if ended {
+		return
+	}
+	if !settled {
+		l.checkPeer(context.Background())
+	}
+	time.AfterFunc(lingerEvery, l.linger)
 }
 
 func (l *Link) abort(err error) {

@@ -94,6 +94,9 @@ func (s *Session) Congested() bool { return s.out.bytes >= bulkWindow }
 // Greeted reports whether the peer has ever answered.
 func (s *Session) Greeted() bool { return s.everUp }
 
+// Ended reports whether either side has closed the session.
+func (s *Session) Ended() bool { return s.closed }
+
 // Settled reports whether the peer has everything that was sent.
 func (s *Session) Settled() bool { return s.up && s.out.bytes == 0 }
 
