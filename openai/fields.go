@@ -42,6 +42,7 @@ var unsupported = []struct {
 	{"response_format", []string{`{"type":"text"}`}},
 	{"modalities", []string{`["text"]`}},
 	{"audio", nil},
+	{"moderation", nil},
 	{"web_search_options", nil},
 	{"reasoning_effort", []string{`"none"`}},
 	{"verbosity", []string{`"medium"`}},

@@ -78,6 +78,7 @@ var badRequests = map[string]string{
 	ask(`"logprobs":0`):              "logprobs is not supported",
 	ask(`"repetition_penalty":1.1`):  "repetition_penalty is not supported",
 	ask(`"tools":[{}]`):              "tools is not supported",
+	ask(`"moderation":{}`):           "moderation is not supported",
 	ask(`"seen_token_ids":"1"`):      "seen_token_ids must be an array",
 	ask(`"messages":[]`):             "messages is empty",
 	ask(`"messages":"Hi"`):           "messages must be an array",
