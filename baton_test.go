@@ -2,6 +2,8 @@ package baton_test
 
 import (
 	"context"
+	"errors"
+	"io"
 	"log/slog"
 	"slices"
 	"sync"
@@ -16,7 +18,7 @@ import (
 
 // cluster is stages and gateways in the test's own process, over loopback TCP.
 type cluster struct {
-	t      *testing.T
+	t      testing.TB
 	node   baton.Node
 	model  baton.Model
 	stages [][]*baton.Stage // by replica
@@ -29,7 +31,7 @@ func newCluster(t *testing.T, replicas int) *cluster {
 	return newClusterOf(t, m, replicas)
 }
 
-func newClusterOf(t *testing.T, m baton.Model, replicas int) *cluster {
+func newClusterOf(t testing.TB, m baton.Model, replicas int) *cluster {
 	t.Helper()
 	c := &cluster{t: t, model: m, node: baton.Node{Directory: memory.New(2 * time.Second), Logger: slog.New(slog.DiscardHandler)}}
 	for replica := range replicas {
@@ -117,7 +119,7 @@ func prompt(seed, length int) []baton.Token {
 	return tokens
 }
 
-func must(t *testing.T, err error) {
+func must(t testing.TB, err error) {
 	t.Helper()
 	if err != nil {
 		t.Fatal(err)
@@ -154,6 +156,22 @@ func TestKillOfAWholeReplica(t *testing.T) {
 				return c.total(func(s baton.StageStats) uint64 { return uint64(s.ReservedBytes) }) == 0
 			})
 		})
+	}
+}
+
+func TestDrainsDoNotWaitForAClientThatHasStoppedReading(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 1)
+	gateway := c.startGateway(baton.GatewayConfig{})
+	request := baton.Request{Prompt: prompt(1, 10), MaxTokens: 400}
+	unread, err := gateway.Generate(t.Context(), request)
+	must(t, err)
+	c.startStage(baton.StageConfig{Stage: 1, Replica: 0, Replace: true})
+	c.stages[0][2].Drain() // it has no peer, so it has to finish the generation
+	gateway.Drain()
+	must(t, errors.Join(c.stages[0][1].Wait(), c.stages[0][2].Wait(), gateway.Wait()))
+	if got, err := unread.Take(); !errors.Is(err, io.EOF) || !slices.Equal(got, c.want(request)) {
+		t.Errorf("the client finds %d tokens, and then %v", len(got), err)
 	}
 }
 

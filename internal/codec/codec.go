@@ -104,6 +104,12 @@ func (c *Codec) Int64(v *int64) {
 // Duration is nanoseconds, in eight bytes.
 func (c *Codec) Duration(v *time.Duration) { c.Int64((*int64)(v)) }
 
+// Span is a Duration that is not negative.
+func (c *Codec) Span(v *time.Duration) {
+	c.Duration(v)
+	c.failed = c.failed || *v < 0
+}
+
 // Float is IEEE 754, in eight bytes.
 func (c *Codec) Float(v *float64) {
 	u := math.Float64bits(*v)

@@ -28,7 +28,7 @@ const maxHistoryBytes = 2 << 30
 var (
 	ErrStalled   = errors.New("the generation made no progress for 30 s")
 	ErrDiverged  = errors.New("a rebuilt stage did not reproduce the output of the one that it replaced")
-	ErrModel     = errors.New("the model failed on several stages")
+	ErrModel     = errors.New("the model failed")
 	ErrCancelled = errors.New("the generation was cancelled")
 )
 
@@ -238,6 +238,10 @@ func (o *Owner) takeTokens(s *link.Session, m *wire.Data, tokens []byte, now clo
 }
 
 func (o *Owner) emit(g *Generation, token model.Token, now clock.Time) {
+	if vocabulary := o.config.Spec.Vocabulary; int(token) >= vocabulary { // it could crash whatever looks it up
+		o.end(g, fmt.Errorf("%w: it gave token %d, outside its vocabulary of %d", ErrModel, token, vocabulary), false, now)
+		return
+	}
 	if !g.ignoreEndOfText && slices.Contains(o.config.Spec.EndOfText, token) {
 		o.end(g, nil, true, now)
 		return

@@ -40,7 +40,7 @@ func (m *Report) fields(c *codec.Codec) {
 	c.Int64(&m.Memory)
 	c.Int64(&m.Reserved)
 	c.Int64(&m.ReservedCurrent)
-	c.Duration(&m.Cost)
+	c.Span(&m.Cost)
 	c.Duration(&m.Backlog)
 	c.Duration(&m.Crowd)
 	c.Duration(&m.Exposed)
