@@ -1,10 +1,12 @@
 package etcd_test
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"os"
 	"os/exec"
+	"slices"
 	"strings"
 	"syscall"
 	"testing"
@@ -123,6 +125,32 @@ func TestASlowDiskOnTheLeaderExpiresNobody(t *testing.T) {
 				t.Error("the member with the slow disk still leads")
 			}
 		})
+	}
+}
+
+// unavailable is a store that fails every transaction, and notes when.
+type unavailable struct {
+	pb.UnimplementedKVServer
+	tries chan time.Time
+}
+
+func (u *unavailable) Txn(context.Context, *pb.TxnRequest) (*pb.TxnResponse, error) {
+	u.tries <- time.Now()
+	return nil, errors.New("no leader")
+}
+
+func TestRetriesDoNotRunInLockstep(t *testing.T) {
+	t.Parallel()
+	b, store := bed{T: t}, &unavailable{tries: make(chan time.Time, 1000)}
+	dir := b.open(etcd.Config{Endpoints: b.serve(store)})
+	go func() { _, _ = dir.Claim(t.Context(), directory.Record{Name: "a"}) }()
+	var pauses []time.Duration
+	for last := <-store.tries; len(pauses) < 20; {
+		next := <-store.tries
+		pauses, last = append(pauses, next.Sub(last)), next
+	}
+	if spread := slices.Max(pauses) - slices.Min(pauses); spread < slices.Min(pauses)/5 {
+		t.Errorf("clients that failed together would retry together, after %v", pauses)
 	}
 }
 

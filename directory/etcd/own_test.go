@@ -52,6 +52,18 @@ func (b bed) store(address string) pb.KVClient {
 	return pb.NewKVClient(conn)
 }
 
+// serve returns the endpoints of a test's stand-in for a store.
+func (b bed) serve(store pb.KVServer) []string {
+	b.Helper()
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	b.must(err)
+	server := grpc.NewServer()
+	pb.RegisterKVServer(server, store)
+	go func() { _ = server.Serve(listener) }()
+	b.Cleanup(server.Stop)
+	return []string{listener.Addr().String()}
+}
+
 func TestConformanceOnAnOperatorsEtcd(t *testing.T) {
 	t.Parallel()
 	b, endpoints := ownEtcd(t)
@@ -141,15 +153,9 @@ func (p *tap) Txn(ctx context.Context, request *pb.TxnRequest) (*pb.TxnResponse,
 func TestALateTryOfAWaitingClaimTakesNothing(t *testing.T) {
 	t.Parallel()
 	b, endpoints := ownEtcd(t)
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
-	b.must(err)
-	tapped, server := &tap{store: b.store(endpoints[0]), seen: make(chan *pb.TxnRequest, 1000)}, grpc.NewServer()
-	pb.RegisterKVServer(server, tapped)
-	go func() { _ = server.Serve(listener) }()
-	defer server.Stop()
-
+	tapped := &tap{store: b.store(endpoints[0]), seen: make(chan *pb.TxnRequest, 1000)}
 	held := b.claim(b.open(etcd.Config{Endpoints: endpoints}), "a")
-	waiter := b.open(etcd.Config{Endpoints: []string{listener.Addr().String()}})
+	waiter := b.open(etcd.Config{Endpoints: b.serve(tapped)})
 	for range 2 {
 		for len(tapped.seen) > 0 {
 			<-tapped.seen
