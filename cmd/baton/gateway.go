@@ -95,7 +95,9 @@ func (c *gatewayCommand) Run(ctx context.Context) error {
 	defer cancel()
 	// Gateways reap too: an operator's own etcd has no member that would.
 	go directory.RunReaper(context.WithoutCancel(ctx))
+	stopRefusing := openai.RefuseWhileStarting(listener, node.Logger)
 	gateway, err := baton.StartGateway(claiming, config)
+	stopRefusing()
 	if err != nil {
 		return unlessStopped(claiming, err)
 	}
@@ -122,11 +124,15 @@ func (c *gatewayCommand) Run(ctx context.Context) error {
 	return err
 }
 
-func (c *gatewayCommand) listenHTTP() (net.Listener, error) {
+func (c *gatewayCommand) listenHTTP() (*net.TCPListener, error) {
 	if err := checkExposure("http", c.HTTP, "api-keys", c.APIKeys); err != nil {
 		return nil, err
 	}
-	return net.Listen("tcp", c.HTTP)
+	address, err := net.ResolveTCPAddr("tcp", c.HTTP)
+	if err != nil {
+		return nil, err
+	}
+	return net.ListenTCP("tcp", address)
 }
 
 func (c *gatewayCommand) publicURL(listener net.Listener) string {

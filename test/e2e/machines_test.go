@@ -2,11 +2,13 @@ package e2e
 
 import (
 	"fmt"
+	"net/http"
 	"os"
 	"path/filepath"
 	"slices"
 	"syscall"
 	"testing"
+	"time"
 
 	"fernhollow.example/baton/internal/audit"
 	"fernhollow.example/baton/internal/cluster"
@@ -41,6 +43,28 @@ func (f *fleet) node(role string, flags ...string) (*daemon, status.Process) {
 	f.t.Helper()
 	d := background(f.t, slices.Concat([]string{role, "--stages=2", "--audit", f.audit}, f.flags, modelFlags, flags)...)
 	return d, f.awaitRow(fmt.Sprint(role, flags), func(p status.Process) bool { return p.PID == d.cmd.Process.Pid && p.State == status.Serving })
+}
+
+func TestGatewayRefusesWhileItWaitsForTheDirectory(t *testing.T) {
+	begin(t)
+	var ports cluster.Ports
+	t.Cleanup(ports.Release)
+	port, err := ports.Choose(2)
+	must(t, err)
+	address := fmt.Sprint("127.0.0.1:", port)
+	background(t, "gateway", "--http", address, "--directory", fmt.Sprint("127.0.0.1:", port+1), "--history", t.TempDir())
+	client := http.Client{Timeout: 5 * time.Second}
+	eventually(t, func() error {
+		reply, err := client.Post("http://"+address+"/v1/completions", "application/json", nil)
+		if err != nil {
+			return err
+		}
+		defer reply.Body.Close()
+		if reply.StatusCode != http.StatusServiceUnavailable || reply.Header.Get("Retry-After") == "" {
+			return fmt.Errorf("got %s, want a 503 with Retry-After", reply.Status)
+		}
+		return nil
+	})
 }
 
 func TestNodesWithoutASupervisor(t *testing.T) {

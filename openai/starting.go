@@ -1,0 +1,51 @@
+package openai
+
+import (
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"net/http"
+	"os"
+	"time"
+
+	"fernhollow.example/baton"
+)
+
+// RefuseWhileStarting answers every request on a listener with 503, until stop is called. A gateway
+// can wait long for its name or the directory, and clients would hang in the listener's queue.
+// The listener stays open, for [Server.Serve].
+func RefuseWhileStarting(listener *net.TCPListener, logger *slog.Logger) (stop func()) {
+	refusal := explain(fmt.Errorf("%w: this gateway is starting, and waits for the directory or its name", baton.ErrNoLiveStage))
+	server := &http.Server{
+		Handler:           http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { refusal.write(w) }),
+		MaxHeaderBytes:    maxHeaderBytes,
+		ReadHeaderTimeout: headerTimeout,
+		ReadTimeout:       headerTimeout,
+		ErrorLog:          slog.NewLogLogger(logger.Handler(), slog.LevelWarn),
+	}
+	server.SetKeepAlivesEnabled(false)
+	stopped := make(chan struct{})
+	go func() {
+		defer close(stopped)
+		_ = server.Serve(newConnections(logger).limit(borrowed{listener})) // it ends at stop
+	}()
+	return func() {
+		_ = listener.SetDeadline(time.Now())
+		<-stopped
+		_ = listener.SetDeadline(time.Time{})
+	}
+}
+
+// borrowed is a listener that is never closed, and seems so once its deadline has passed.
+type borrowed struct{ net.Listener }
+
+func (borrowed) Close() error { return nil }
+
+func (b borrowed) Accept() (net.Conn, error) {
+	conn, err := b.Listener.Accept()
+	if errors.Is(err, os.ErrDeadlineExceeded) {
+		return nil, net.ErrClosed
+	}
+	return conn, err
+}
