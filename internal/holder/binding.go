@@ -195,6 +195,9 @@ func (h *Holder) drop(b *binding, now clock.Time) {
 	last := h.bindings[len(h.bindings)-1]
 	h.bindings[b.index], last.index = last, b.index
 	h.bindings = slices.Delete(h.bindings, len(h.bindings)-1, len(h.bindings))
+	if len(h.bindings) == 0 {
+		h.lag = 0 // nothing would correct it, and after a freeze it would have the holder shunned as slow
+	}
 	delete(h.byID, b.id)
 	if h.byGeneration[b.generation] == b {
 		delete(h.byGeneration, b.generation)

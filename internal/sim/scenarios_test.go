@@ -103,6 +103,16 @@ func TestFrozenHolderWakesAndSendsEverything(t *testing.T) {
 	}
 }
 
+func TestHolderIsNotCalledSlowForAFreezeThatIsOver(t *testing.T) {
+	s := newScript(t, replicas(2))
+	frozen := s.at(s.streaming(10), 1)
+	s.freezeFor(frozen, betweenTurns, 1500*time.Millisecond) // within its lease
+	s.runFor(1600 * time.Millisecond)
+	lag := frozen.holder.Stats().Lag
+	s.expect(lag == 0, "with no work left, it would bring a lag of %v to its next", lag)
+	s.finish()
+}
+
 func TestUpToThreeKillsAtEveryToken(t *testing.T) {
 	const tokens = 8
 	for i := range tokens * 3 * 3 {
