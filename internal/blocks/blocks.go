@@ -60,7 +60,7 @@ func (a *Array) Space(want int) (room []byte, count int) {
 	return a.last[offset*p.recordBytes : (offset+count)*p.recordBytes], count
 }
 
-// Commit adds the first count records of the last Space.
+// Commit adds the first count records of the last Space. With -1, it turns the last record back into space.
 func (a *Array) Commit(count int) { a.length += count }
 
 // Append adds count records, copied from src.

@@ -38,6 +38,7 @@ type binding struct {
 	in      flow.Inlet
 	sealing *wire.Seal // waits for the cursor
 	imports []transfer // accepted as copies and not yet imported
+	kept    *kept
 	inSums  sums
 	inputs  inputs
 

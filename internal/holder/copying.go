@@ -114,30 +114,6 @@ func (h *Holder) takeCopy(s *link.Session, m *wire.Copy, payload []byte, now clo
 	return nil
 }
 
-// reuse starts a binding from the state that an earlier generation of the same request left here.
-// The earlier one is only read, so it does not matter whether its owner is alive.
-func (h *Holder) reuse(b *binding, earlier uint64, now clock.Time) {
-	old := h.byGeneration[earlier]
-	if old == nil || old.tag != b.tag || old.consumed.Length > 0 {
-		return
-	}
-	length := min(old.log.Len(), b.known-1)
-	if length == 0 {
-		return
-	}
-	for start := 0; start < length; start += h.transferLimit() {
-		old.pins++
-		b.imports = append(b.imports, transfer{from: old, to: b, start: start, count: min(h.transferLimit(), length-start)})
-	}
-	b.in.Cursor = length
-	for _, sum := range old.inSums.at[1 : length+1] {
-		b.inSums.push(sum)
-	}
-	h.stats.Reused += uint64(length)
-	h.record(audit.Reused, b, 0, length, 0, now)
-	h.schedule(b, now)
-}
-
 // startTransfer adds a transfer to the job, and returns its size in bytes.
 func (h *Holder) startTransfer(t transfer) int {
 	if t.feed != nil {

@@ -18,6 +18,7 @@ type Job struct {
 	transfers  []transfer
 	steps      []model.Step
 	bindings   []*binding // of steps
+	kept       []*binding // see type kept
 	positions  int        // of steps
 	stateBytes int
 	err        error
@@ -26,7 +27,7 @@ type Job struct {
 	queuedAt, startedAt clock.Time
 }
 
-func (j *Job) empty() bool { return len(j.steps)+len(j.transfers) == 0 }
+func (j *Job) empty() bool { return len(j.steps)+len(j.transfers)+len(j.kept) == 0 }
 
 // Run does the job. It touches only the states and buffers that Next pinned for it.
 func (j *Job) Run(engine model.Engine) {
@@ -68,6 +69,9 @@ func (h *Holder) Finish(job *Job, now clock.Time) {
 	for i, b := range job.bindings {
 		h.finishStep(b, &job.steps[i], failed, now)
 	}
+	for _, b := range job.kept {
+		h.finishKept(b, now)
+	}
 	for _, t := range job.transfers {
 		h.finishTransfer(t, failed, now)
 	}
@@ -103,7 +107,7 @@ func (h *Holder) finishStep(b *binding, step *model.Step, failed bool, now clock
 		}
 		b.log.Commit(step.Count)
 		b.inputs.done(b.log.Len())
-		yieldsToken := b.role == wire.Current && b.log.Len() >= b.known && b.log.Len() > b.resume
+		yieldsToken := b.role == wire.Current && b.log.Len() >= b.known && b.log.Len() > b.resume && (b.kept == nil || !b.kept.paid)
 		h.extended(b, step.Out, step.Count, yieldsToken && h.config.Spec.StepDelay > 0, now)
 		if b.yielding && !b.dropped {
 			h.yield(b)

@@ -150,6 +150,8 @@ func (h *Holder) fill(wanted class, positions int, now clock.Time) {
 			b.imports = b.imports[1:]
 		case b.role == wire.Current && b.log.Len() >= b.resume && now >= b.owner.permitUntil:
 			b.owner.parked = append(b.owner.parked, b)
+		case b.kept != nil:
+			h.startKept(b, now)
 		default:
 			count := h.startStep(b, positions, now)
 			positions, bytes = positions-count, bytes+count*max(h.inBytes, h.outBytes)

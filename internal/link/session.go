@@ -97,6 +97,9 @@ func (s *Session) Greeted() bool { return s.everUp }
 // Ended reports whether either side has closed the session.
 func (s *Session) Ended() bool { return s.closed }
 
+// Connected reports whether the session has a connection now.
+func (s *Session) Connected() bool { return s.up }
+
 // Settled reports whether the peer has everything that was sent.
 func (s *Session) Settled() bool { return s.up && s.out.bytes == 0 }
 
@@ -106,8 +109,14 @@ func (s *Session) Silence(now clock.Time) time.Duration {
 }
 
 // Stalled reports whether the peer has taken far too long to acknowledge a frame.
-func (s *Session) Stalled(now clock.Time) bool {
-	return len(s.out.frames) > 0 && now-max(s.waitingAt, s.table.awakeAt) > s.patience()
+func (s *Session) Stalled(now clock.Time) bool { return s.Waiting(now) > s.patience() }
+
+// Waiting is how long frames have been out with no acknowledgement.
+func (s *Session) Waiting(now clock.Time) time.Duration {
+	if len(s.out.frames) == 0 {
+		return 0
+	}
+	return now - max(s.waitingAt, s.table.awakeAt)
 }
 
 func (s *Session) patience() time.Duration { return minStall + 2*s.peakRTT }

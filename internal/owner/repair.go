@@ -158,6 +158,8 @@ func (o *Owner) takeDropped(b *binding, cause wire.Cause, now clock.Time) {
 		reason, err = "its rebuild diverged", ErrDiverged
 	case wire.ModelFailed:
 		reason, err = "its model failed", ErrModel
+	case wire.TakenOver:
+		reason = "its state went to a resume of the request"
 	case wire.Full:
 	}
 	g.slots[b.stage].avoid = b.peer

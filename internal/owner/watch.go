@@ -112,7 +112,7 @@ func (o *Owner) watchBusy(p *peer, doubting bool, now clock.Time) {
 	if !p.link.Greeted() {
 		permit = max(permit, o.handshakeTime())
 	}
-	stalled := p.link.Stalled(now)
+	stalled := p.link.Stalled(now) && p.link.Waiting(now) > permit
 	if silence < permit*3/5 && !stalled {
 		p.suspect = false
 		return
@@ -143,7 +143,7 @@ func (o *Owner) handshakeTime() time.Duration {
 	if count == 0 {
 		return selfDoubt
 	}
-	return total / count
+	return 2 * total / count // a new link takes several round trips
 }
 
 func (o *Owner) hasAlternative(p *peer) bool {

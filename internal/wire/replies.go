@@ -90,6 +90,7 @@ const (
 	Full        Cause = iota // the holder has no room
 	Diverged                 // the rebuilt log is not what downstream consumed
 	ModelFailed              // the model returned an error
+	TakenOver                // the request was resumed elsewhere while its owner was out of touch
 )
 
 // Dropped says that a holder has freed a binding of its own accord.

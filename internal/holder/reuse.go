@@ -1,0 +1,82 @@
+package holder
+
+import (
+	"fernhollow.example/baton/internal/audit"
+	"fernhollow.example/baton/internal/clock"
+	"fernhollow.example/baton/internal/wire"
+	"fernhollow.example/baton/model"
+)
+
+// kept is the position that yields a resumed generation's first token, when the state that the
+// generation took over already has it. It counts only once the same input has come again, so that
+// the token still depends on every stage having checked its source.
+type kept struct {
+	inSum uint32
+	paid  bool // its step delay was over
+}
+
+// reuse starts a binding from the state that an earlier generation of the same request left here.
+//
+// If that generation's owner is out of touch, the binding takes the state itself, since copying all
+// of a dead gateway's state at once would be a herd. Otherwise it reads a copy, and disturbs nothing.
+func (h *Holder) reuse(b *binding, earlier uint64, now clock.Time) {
+	old := h.byGeneration[earlier]
+	if old == nil || old.tag != b.tag || old.consumed.Length > 0 {
+		return
+	}
+	length := min(old.log.Len(), b.known-1)
+	if length == 0 {
+		return
+	}
+	b.in.Cursor = length
+	for _, sum := range old.inSums.at[1 : length+1] {
+		b.inSums.push(sum)
+	}
+	h.stats.Reused += uint64(length)
+	h.record(audit.Reused, b, 0, length, 0, now)
+	if old.owner.outOfTouch(now) && old.pins == 0 && old.kept == nil && old.log.Len() <= b.known {
+		h.takeOver(b, old, now)
+		return
+	}
+	for start := 0; start < length; start += h.transferLimit() {
+		old.pins++
+		b.imports = append(b.imports, transfer{from: old, to: b, start: start, count: min(h.transferLimit(), length-start)})
+	}
+	h.schedule(b, now)
+}
+
+func (o *owner) outOfTouch(now clock.Time) bool {
+	return !o.link.Connected() || now >= o.permitUntil && o.link.Silence(now) > 3*o.reportEvery
+}
+
+func (h *Holder) takeOver(b, old *binding, now clock.Time) {
+	length := b.in.Cursor
+	b.state, old.state = old.state, nil
+	b.log, old.log = old.log, b.log
+	b.logSums = sums{latest: old.logSums.at[length], at: old.logSums.at[:length+1]}
+	if b.log.Len() > length {
+		b.kept = &kept{inSum: old.inSums.at[length+1], paid: !old.delayed}
+		b.log.Commit(-1)
+	}
+	h.giveUp(old, wire.TakenOver, now)
+	h.record(audit.Produced, b, 0, length, b.logSums.latest, now)
+	h.release(b, length)
+}
+
+// startKept begins the step of the kept position, which needs no call of the model.
+func (h *Holder) startKept(b *binding, now clock.Time) {
+	b.stepping = true
+	b.pins++
+	h.job.kept = append(h.job.kept, b)
+	h.record(audit.Stepped, b, b.log.Len(), 1, 0, now)
+}
+
+func (h *Holder) finishKept(b *binding, now clock.Time) {
+	step := model.Step{Position: b.log.Len(), Count: 1}
+	step.Out, _ = b.log.Space(1)
+	if !b.dropped && b.inSums.at[step.Position+1] != b.kept.inSum {
+		h.giveUp(b, wire.Diverged, now)
+	}
+	h.finishStep(b, &step, false, now)
+	b.kept = nil
+}
