@@ -41,7 +41,7 @@ var mutants = []struct {
 		{"flow/flow.go", "had <= 0 || had >= m.Count", "true"},
 	}},
 	{"epoch check", audit.NoOldEpoch, []patch{
-		{"link/connect.go", "slices.Contains(t.names, hello.to.Identity)", "len(t.names) > 0"},
+		{"link/connect.go", "hello.to.Instance == t.instance && slices.Contains(t.names, hello.to.Identity)", "len(t.names) > 0"},
 	}},
 	{"binding term", audit.StepOnce, []patch{
 		{"holder/owners.go", "if term > o.term {", "if false {"},
