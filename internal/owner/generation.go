@@ -166,6 +166,9 @@ func (o *Owner) launch(g *Generation, home *placement.Replica, now clock.Time) {
 		})
 	}
 	g.setHome(home)
+	if g.earlier.Generation != 0 {
+		g.restUntil = now + restAfterResume/3 + time.Duration(o.config.Random.Int64N(int64(restAfterResume)))
+	}
 	for stage, h := range o.route {
 		b := o.bind(g, stage, o.peerOf(h), wire.Current, now)
 		o.record(audit.Event{Kind: audit.Current, Stage: stage, Binding: b.id}, g, now)

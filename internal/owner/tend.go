@@ -19,6 +19,8 @@ const (
 	restAfterMove = 100 * time.Millisecond
 	// maxMovedRebuild keeps very long generations where they are, since a move gives up the standby for a moment.
 	maxMovedRebuild = time.Second
+	// restAfterResume spreads the new copies of a dead gateway's generations over some time.
+	restAfterResume = 3 * time.Second
 	// A generation gets a new home if its own has a quarter more load than the lightest, plus imbalance.
 	imbalance        = 8
 	rehomesEachRound = 32
