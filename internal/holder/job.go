@@ -137,7 +137,10 @@ func (h *Holder) extended(b *binding, outputs []byte, count int, delayLast bool,
 	h.schedule(b, now)
 }
 
-func (h *Holder) noteLag(sample time.Duration) { h.lag += (sample - h.lag) / 8 }
+// noteLag caps each sample, so that one freeze does not make a holder look slow afterwards.
+func (h *Holder) noteLag(sample time.Duration) {
+	h.lag += (min(sample, 2*h.lag+50*time.Millisecond) - h.lag) / 8
+}
 
 // costMeter estimates the model's time for one position from recent calls.
 type costMeter struct {

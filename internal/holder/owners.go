@@ -83,7 +83,7 @@ func (h *Holder) tendOwners(now clock.Time) {
 			o.link.Close()
 			return // h.owners has changed
 		}
-		if now > o.reportAt {
+		if now >= o.reportAt {
 			h.noteLag(now - o.reportAt)
 		}
 		h.report(o, now)

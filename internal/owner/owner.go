@@ -29,7 +29,7 @@ import (
 )
 
 // DefaultPermit is the usual Config.Permit.
-const DefaultPermit = 300 * time.Millisecond
+const DefaultPermit = 200 * time.Millisecond
 
 const (
 	tickEvery = 20 * time.Millisecond
@@ -80,6 +80,7 @@ type Owner struct {
 	linked    []*peer          // those with a session
 	jitter    time.Duration    // see measureJitter
 	calmUntil clock.Time       // no move that can wait starts before then
+	busyLinks int
 	peaks     []time.Duration
 
 	generations []*Generation

@@ -14,6 +14,9 @@ import (
 const (
 	reportsPerPermit = 3
 	maxReportEvery   = 250 * time.Millisecond
+	// With many links, permits grow by permitPerLink for each, so that heartbeats stay cheap.
+	permitPerLink    = 1500 * time.Microsecond
+	maxCrowdedPermit = 300 * time.Millisecond
 	maxPermit        = 2500 * time.Millisecond
 )
 
@@ -92,7 +95,8 @@ func (o *Owner) send(p *peer, m wire.Message, now clock.Time) {
 // What most links have met counts for all. Otherwise each holder on a starved machine or a lossy
 // network would lose its work once before its own link had shown the danger.
 func (o *Owner) permitFor(p *peer) time.Duration {
-	return max(o.config.Permit, min(o.config.Permit/2+4*max(p.link.PeakRoundTrip(), o.jitter), maxPermit))
+	crowded := min(time.Duration(o.busyLinks)*permitPerLink, maxCrowdedPermit)
+	return max(o.config.Permit, crowded, min(o.config.Permit/2+4*max(p.link.PeakRoundTrip(), o.jitter), maxPermit))
 }
 
 func (o *Owner) takeReport(p *peer, m *wire.Report, now clock.Time) {

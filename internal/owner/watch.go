@@ -87,7 +87,7 @@ func (o *Owner) measureJitter() {
 	if slices.Sort(peaks); len(peaks) > 0 {
 		o.jitter = peaks[(len(peaks)-1)*3/4]
 	}
-	o.peaks = peaks
+	o.peaks, o.busyLinks = peaks, len(peaks)
 }
 
 func (o *Owner) watchIdle(p *peer, now clock.Time) {
