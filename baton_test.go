@@ -126,9 +126,9 @@ func must(t testing.TB, err error) {
 	}
 }
 
-func eventually(t *testing.T, what string, holds func() bool) {
+func eventually(t *testing.T, limit time.Duration, what string, holds func() bool) {
 	t.Helper()
-	ctx, cancel := context.WithTimeout(t.Context(), 40*time.Second)
+	ctx, cancel := context.WithTimeout(t.Context(), limit)
 	defer cancel()
 	for !holds() {
 		if ctx.Err() != nil {
@@ -152,7 +152,7 @@ func TestKillOfAWholeReplica(t *testing.T) {
 			if gateway.Stats().Failovers == 0 {
 				t.Error("nothing failed over, so the kill hit no generation")
 			}
-			eventually(t, "every stage frees its state", func() bool {
+			eventually(t, 10*time.Second, "every stage frees its state", func() bool {
 				return c.total(func(s baton.StageStats) uint64 { return uint64(s.ReservedBytes) }) == 0
 			})
 		})

@@ -37,7 +37,7 @@ func TestChurnLeavesNothingBehind(t *testing.T) {
 	for _, stage := range changing {
 		stage.Close()
 	}
-	eventually(t, "links to departed stages are gone", func() bool {
+	eventually(t, 40*time.Second, "links to departed stages are gone", func() bool {
 		sessions := gateway.Stats().Node.Sessions
 		for _, stage := range staying {
 			sessions += stage.Stats().Node.Sessions
@@ -48,5 +48,5 @@ func TestChurnLeavesNothingBehind(t *testing.T) {
 	for _, stage := range staying {
 		stage.Close()
 	}
-	eventually(t, "every goroutine has ended", func() bool { return runtime.NumGoroutine() <= before })
+	eventually(t, 40*time.Second, "every goroutine has ended", func() bool { return runtime.NumGoroutine() <= before })
 }

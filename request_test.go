@@ -151,7 +151,7 @@ func TestHundredsOfStagesJoinAtOnceUnderLoad(t *testing.T) {
 			}
 		}
 	})
-	eventually(t, "the gateway sees every stage", func() bool { return len(gateway.Holders()) == crowd+3 })
+	eventually(t, 15*time.Second, "the gateway sees every stage", func() bool { return len(gateway.Holders()) == crowd+3 })
 	c.runThrough(gateway, func() {})
 	if last := gateway.Holders()[crowd+2]; last.Replica != crowd/3 || gateway.Stats().Evictions > 0 {
 		t.Errorf("the last stage is %s, after %d evictions", last.Name, gateway.Stats().Evictions)

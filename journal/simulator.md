@@ -21,8 +21,8 @@
 | 1244 | 103 in 80,000 | A stage reached no holder of the next. Its reader was replaced, and rebalanced home 200 ms later, before the heir could complain. So the source was never blamed | A generation avoids a holder that it left over a dead link |
 | 615160 | 1 in 1,000,000 | A call of the model that failed at once was taken as its cost. The next slice then had a whole prompt, and held the stage for many seconds | Failed calls are not measured |
 
-**Wrong guesses in the simulator.** It demanded that a drain causes no failover at all, but a bind can cross the goodbye of a holder that is already empty (seed 2902). It now demands that no state is lost and no step redone. Its watch missed a change that came while the gateway was paused (seed 359944), and its gateway waited for a name that a real one gives up (seed 63987). It demanded completion of a generation whose rebuild had diverged on the only healthy peer, and whose next rebuild needed 33 s on a stage at a hundredth of its speed (seed 950468). Such a generation may now end by the 30 s limit.
+**Wrong guesses in the simulator.** It demanded that a drain causes no failover at all, but a bind can cross the goodbye of a holder that is already empty (seed 2902). It now demands that no state is lost and no step redone. Its watch missed a change that came while the gateway was paused (seed 359944), and its gateway waited for a name that a real one gives up (seed 63987). It demanded completion of a generation whose rebuild had diverged on the only healthy peer, and whose next rebuild needed 33 s on a stage at a hundredth of its speed (seed 950468). Such a generation may now end by the 30 s limit, if a stage is left slow.
 
-**Still open.** In that same seed, the slow stage kept its work for 34 s. Slowness is judged by the lag of tokens, so a stage that runs only prompts is not found slow until one of them ends, unless a single call takes over a second.
+**Slow at prompts.** In that same seed, the slow stage kept its work for 34 s, because slowness was judged only by the lag of tokens. [The check of the promises](promise-check.md) has the fix, and reviews these changes to the checks.
 
 **Mutants.** When they were written, the first seed that caught each showed how rare the races are: permit 18, checksum 24, binding term 35, seal 353, lease proof 757, epoch check 1,345, cursor 4,885. The cursor is last because links already drop repeated frames, so it matters only when subscriptions overlap.
