@@ -8,7 +8,7 @@ A separate program, kept out of this repository, with the standard library only 
 
 A run takes 3 minutes: `baton up --audit` with 3 replicas, 3 gateways, 3 directory members and `--work 200`, and 48 clients. They mix completions and chat, streamed and not, stop strings, usage, prompts of up to 28,000 tokens, hang-ups, slow readers and resumes at other gateways. For 70 s, two replicas, a gateway and a member are killed, frozen, drained or moved, all at once, in an order drawn from a seed. Then come scaling, a flood, a lost quorum, 31 s with one stage frozen everywhere, hang-ups, a dead gateway and SIGINT.
 
-**Can the checks fail?** On every run, each rule about requests is also given a good exchange that has been spoiled, and must reject it. A build with ten planted faults broke 11 checks, among them 9 of the 14 about operations. Two more, trace and metrics, failed on a real bug. The three never seen to fail are the slow reader, epochs through a lost quorum, and the rule that epochs only rise, which rejects only a made-up row.
+**Can the checks fail?** On every run, each rule about requests is also given a good exchange that has been spoiled, and must reject it. A build with ten planted faults broke 12 checks, among them 10 of the 14 about operations. Two more, trace and metrics, failed on a real bug. The three never seen to fail are the slow reader, epochs through a lost quorum, and the rule that epochs only rise, which rejects only a made-up row.
 
 ## The promises
 
