@@ -34,8 +34,8 @@ const (
 // Waiting tokens always form the next batch. But between two such batches comes one slice of other
 // work, so that a stage that is saturated with tokens still finishes prompts. Rebuilds go first,
 // and those that a stream is waiting for go one at a time, because it gains nothing from half of one.
-// Prompts take turns with each
-// other and with standby copies, so that a short prompt never waits for a long one.
+// Prompts take turns with each other and with standby copies, so that a short prompt never waits
+// for a long one.
 type scheduler struct {
 	queues  [noWork]queue[*binding]
 	exports queue[transfer]
