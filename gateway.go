@@ -36,7 +36,8 @@ const (
 	DefaultMaxGenerations = 20000
 )
 
-const minPermit = 50 * time.Millisecond
+// MinPermit is the shortest GatewayConfig.Permit.
+const MinPermit = 50 * time.Millisecond
 
 // Refusals. The error that Generate returns wraps one, and adds the cause.
 var (
@@ -145,8 +146,8 @@ func (c GatewayConfig) validate() error {
 	switch {
 	case c.Index < AnyFree:
 		return fmt.Errorf("gateway index is %d, want 0 or more", c.Index)
-	case c.Permit < minPermit:
-		return fmt.Errorf("permit is %v, want at least %v", c.Permit, minPermit)
+	case c.Permit < MinPermit:
+		return fmt.Errorf("permit is %v, want at least %v", c.Permit, MinPermit)
 	case c.MaxGenerations < 0:
 		return fmt.Errorf("max generations is %d, want more than 0", c.MaxGenerations)
 	case c.Standby > StandbyNever:

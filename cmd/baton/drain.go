@@ -4,7 +4,6 @@ import (
 	"context"
 
 	"fernhollow.example/baton"
-	"fernhollow.example/baton/internal/status"
 )
 
 type drainCommand struct {
@@ -23,7 +22,7 @@ func (c *drainCommand) Run(ctx context.Context) error {
 	}
 	defer directory.Close()
 	// A drain rides out outages, so a wrong address or key would otherwise look like a slow drain.
-	if _, err := status.Read(ctx, directory); err != nil {
+	if _, err := c.readStatus(ctx, directory); err != nil {
 		return err
 	}
 	dataPlane, err := (&holderFlags{TLS: c.TLS}).dataPlane(c.keyFlag, nil)

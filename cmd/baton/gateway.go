@@ -28,7 +28,7 @@ type gatewayFlags struct {
 }
 
 func (f *gatewayFlags) check() error {
-	return cmp.Or(within("max-generations", f.MaxGenerations, 1, 10_000_000), within("permit", f.Permit, 10*time.Millisecond, 10*time.Second))
+	return cmp.Or(within("max-generations", f.MaxGenerations, 1, 10_000_000), within("permit", f.Permit, baton.MinPermit, 10*time.Second))
 }
 
 type gatewayCommand struct {
@@ -132,7 +132,11 @@ func (c *gatewayCommand) listenHTTP() (*net.TCPListener, error) {
 	if err != nil {
 		return nil, err
 	}
-	return net.ListenTCP("tcp", address)
+	listener, err := net.ListenTCP("tcp", address)
+	if err != nil {
+		return nil, fmt.Errorf("%w (choose another address with --http)", err)
+	}
+	return listener, nil
 }
 
 func (c *gatewayCommand) publicURL(listener net.Listener) string {

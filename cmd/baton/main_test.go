@@ -11,6 +11,8 @@ import (
 	"testing"
 	"time"
 
+	"fernhollow.example/baton"
+	"fernhollow.example/baton/directory"
 	"fernhollow.example/baton/internal/cluster"
 )
 
@@ -60,9 +62,29 @@ func TestHelpExplainsEveryCommandAndFlag(t *testing.T) {
 	}
 }
 
-func TestVersion(t *testing.T) {
-	if code, stdout, _ := runLine(t, "version"); code != 0 || !strings.HasPrefix(stdout, "baton ") {
-		t.Errorf("exit code %d, %q", code, stdout)
+func TestWaysToAskForHelpAndTheVersion(t *testing.T) {
+	for line, want := range map[string]string{
+		"version": "baton ", "--version": "baton ", "help": "Usage: baton <command>", "help up": "Usage: baton up",
+	} {
+		if code, stdout, _ := runLine(t, line); code != 0 || !strings.HasPrefix(stdout, want) {
+			t.Errorf("baton %s: exit code %d, %q", line, code, stdout)
+		}
+	}
+}
+
+// Struct tags cannot name constants, so the flags repeat them.
+func TestFlagsHaveTheLibrarysDefaults(t *testing.T) {
+	up := parse(t, "up").Up
+	for flag, same := range map[string]bool{
+		"permit":          up.Permit == baton.DefaultPermit,
+		"max-generations": up.MaxGenerations == baton.DefaultMaxGenerations,
+		"memory":          up.Memory == baton.DefaultMemory,
+		"drain-timeout":   up.DrainTimeout == baton.DefaultDrainTimeout,
+		"lease":           up.Lease == directory.DefaultLease,
+	} {
+		if !same {
+			t.Errorf("the default of --%s differs from the library's", flag)
+		}
 	}
 }
 
@@ -76,7 +98,7 @@ func TestMistakesAreNamed(t *testing.T) {
 		t.Fatal(err)
 	}
 	defer taken.Close()
-	// Each of these must fail before it would contact a directory, so this one never answers.
+	// This directory never answers. Only status may get as far as to ask it.
 	inUse, directory := taken.Addr().String(), " --directory "+taken.Addr().String()
 
 	for _, c := range []struct {
@@ -97,6 +119,7 @@ func TestMistakesAreNamed(t *testing.T) {
 		{"up --memory lots", exitUsage, "4GiB"},
 		{"up --standby sometimes", exitUsage, "--standby"},
 		{"up --lease 1ms", exitUsage, "--lease is 1ms"},
+		{"up --permit 20ms", exitUsage, "--permit is 20ms"},
 		{"up --tls", exitFailure, "--tls needs --key"},
 		{"up --key missing", exitFailure, "keygen"},
 		{"up --api-keys file", exitFailure, "line 1"},
@@ -117,6 +140,7 @@ func TestMistakesAreNamed(t *testing.T) {
 		{"directory --peers a=127.0.0.1:2380", exitUsage, "--name"},
 		{"directory --listen 0.0.0.0:0 --peer-listen " + inUse, exitFailure, "key"},
 		{"status", exitFailure, "no cluster is running"},
+		{"status" + directory, exitFailure, "--key"},
 		{"move", exitUsage, "<name>"},
 		{"scale two", exitUsage, "two"},
 		{"bench --streams 2 --rate 1", exitUsage, "together"},

@@ -32,7 +32,7 @@ func (c *statusCommand) Run(ctx context.Context, stdout io.Writer) error {
 			return err
 		}
 		defer directory.Close()
-		read = func(ctx context.Context) (status.Report, error) { return status.Read(ctx, directory) }
+		read = func(ctx context.Context) (status.Report, error) { return c.readStatus(ctx, directory) }
 	}
 	for {
 		report, err := read(ctx)

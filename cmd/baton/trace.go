@@ -54,7 +54,7 @@ func (c *traceCommand) Run(ctx context.Context, stdout io.Writer) error {
 	case len(traces) == 0 && gaps != nil:
 		return fmt.Errorf("found no request %s, but could not look everywhere: %w", c.ID, gaps)
 	case len(traces) == 0:
-		return fmt.Errorf("found no request %s: it ended over a day ago, or its gateway is down (read that one's folder with --history)", c.ID)
+		return fmt.Errorf("found no request %s: the id is wrong, it ended over a day ago, or its gateway is down (read that one's folder with --history)", c.ID)
 	case gaps != nil:
 		slog.Warn("the story may be incomplete", "cause", gaps)
 	}

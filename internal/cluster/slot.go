@@ -89,8 +89,8 @@ func (c *Cluster) find(name string) (*slot, error) {
 	if s := c.slots[name]; s != nil && !c.scaledAway(s) {
 		return s, nil
 	}
-	return nil, fmt.Errorf("the cluster has no name %q: it has %d replicas of %d stages, named like %s, %d gateways and %d directory members",
-		name, c.replicas, c.config.Stages, roster.StageName(c.config.Model, 0, 0), c.config.Gateways, c.config.Directories)
+	return nil, fmt.Errorf(`"baton up" has no name %q: it runs %d x %d stage, %d gateway and %d directory processes, named like %s, gateway/0 and directory/0`,
+		name, c.replicas, c.config.Stages, c.config.Gateways, c.config.Directories, roster.StageName(c.config.Model, 0, 0))
 }
 
 // scaledAway is called with c.mu held.

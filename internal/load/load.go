@@ -44,7 +44,7 @@ type Config struct {
 // Validate reports the first thing that Run could not work with.
 func (c Config) Validate() error {
 	if c.Duration <= c.Ramp {
-		return fmt.Errorf("the duration, %v, must be longer than the ramp, %v", c.Duration, c.Ramp)
+		return fmt.Errorf("--duration is %v, and must be longer than --ramp, which is %v", c.Duration, c.Ramp)
 	}
 	return c.validate(c.Model.Spec().MaxPositions)
 }
