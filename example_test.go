@@ -4,8 +4,12 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"os"
+	"os/signal"
+	"syscall"
 
 	"fernhollow.example/baton"
+	"fernhollow.example/baton/directory/etcd"
 	"fernhollow.example/baton/directory/memory"
 	"fernhollow.example/baton/model/fake"
 )
@@ -72,4 +76,24 @@ func ExampleGateway_Generate_refusal() {
 	_, err = gateway.Generate(ctx, baton.Request{Prompt: m.Encode("Anyone there?"), MaxTokens: 8})
 	fmt.Println(errors.Is(err, baton.ErrNoLiveStage))
 	// Output: true
+}
+
+// The main function of a process that runs stage 2, beside `baton directory`. SIGTERM drains it.
+func ExampleRunStage() {
+	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	defer stop()
+	m, err := fake.New(fake.Defaults())
+	if err != nil {
+		panic(err)
+	}
+	directory, err := etcd.Open(etcd.Config{Endpoints: []string{"127.0.0.1:2379"}})
+	if err != nil {
+		panic(err)
+	}
+	defer directory.Close()
+
+	err = baton.RunStage(ctx, baton.StageConfig{Node: baton.Node{Directory: directory}, Model: m, Stage: 2, Replica: baton.AnyFree})
+	if err != nil {
+		panic(err)
+	}
 }

@@ -50,8 +50,9 @@ type Stage struct {
 // RunStage is the main function of a process that is one stage. The end of ctx drains the stage,
 // and RunStage returns when it has stopped.
 //
-// It sets the process to one thread and frequent garbage collection, unless the environment has
-// GOMAXPROCS or GOGC. An engine that computes on several goroutines wants StartStage instead.
+// It sets the whole process to one thread unless the environment has GOMAXPROCS, and to frequent
+// garbage collection unless it has GOGC. An engine that computes on several goroutines wants
+// StartStage instead.
 func RunStage(ctx context.Context, config StageConfig) error {
 	tuning.Stage.Apply()
 	stage, err := StartStage(ctx, config)

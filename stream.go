@@ -14,7 +14,8 @@ import (
 )
 
 // Stream is the output of one generation. The generation never waits for its reader: tokens are
-// kept until they are taken. Close and Complete may be called from any goroutine, the rest from one.
+// kept until they are taken. Close and Complete may be called from any goroutine at any time, the
+// rest from one at a time.
 type Stream struct {
 	gateway *Gateway
 	ready   chan struct{}
@@ -77,10 +78,11 @@ func (s *Stream) Tokens() iter.Seq2[Token, error] {
 // Ready gets a value when Take has news.
 func (s *Stream) Ready() <-chan struct{} { return s.ready }
 
-// Notify replaces Ready and Tokens with a call of f, so that one goroutine can serve many streams.
+// Notify has f called whenever Take has news, so that one goroutine can serve many streams. It
+// also calls f once before it returns, for earlier news. Ready and Tokens must not be used after it.
+//
 // f runs under the gateway's lock, so it must not block or call the gateway, or any method of
 // the stream but Take.
-// It is called once at the start, for earlier news.
 func (s *Stream) Notify(f func()) {
 	s.gateway.process.node.Inspect(func(clock.Time) {
 		s.notify.Store(&f)
@@ -124,7 +126,7 @@ func (s *Stream) Route() []string {
 	return names
 }
 
-// Close cancels the generation, if it is still running.
+// Close cancels the generation, if it is still running. Its tokens then end with ErrCancelled.
 func (s *Stream) Close() { s.end(ErrCancelled) }
 
 // Complete is Close for a caller that has all that it wants, as at a stop string. Traces and
