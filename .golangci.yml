@@ -34,6 +34,7 @@ linters:
             - "**/internal/link/**"
             - "**/internal/node/**"
             - "**/internal/wire/**"
+            - "**/internal/flow/**"
             - "**/internal/holder/**"
             - "**/internal/owner/**"
             - "**/internal/placement/**"
