@@ -1,6 +1,6 @@
 # Checking the promises from outside
 
-**The problem.** The checker, the simulator and the load generator all share code or authors with the product, so they can share its blind spots. And some checks had been changed after they failed.
+**The problem.** The checker, the simulator and the load generator all share code or assumptions with the product, so they can share its blind spots. And some checks had been changed after they failed.
 
 ## Method
 
@@ -63,7 +63,7 @@ Each old check was put back and run again.
 
 | Change | Was the old check wrong? | Now |
 | --- | --- | --- |
-| Positions that the owner accepts are progress | It was the design's wording, but no gateway can meet it. It fails 4 seeds in 40,000. A gateway learns of progress only when a position reaches it, which can be seconds after a holder that was then lost first computed it | Kept. The guarantee now says "reaching a stage or the gateway" |
+| Positions that the owner accepts are progress | It was the guarantee's first wording, but no gateway can meet it. It fails 4 seeds in 40,000. A gateway learns of progress only when a position reaches it, which can be seconds after a holder that was then lost first computed it | Kept. The guarantee now says "reaching a stage or the gateway" |
 | A position from reused state is no redone step | Yes: seeds 909322 and 1089138. But the new check excused a position if any stage between had ever reused it | It follows the position back, and excuses it only if it came from the reused state. A test fails the looser form |
 | A bind may cross an empty drainer's goodbye | Yes: 22 seeds in 40,000, and nothing promises no failover. But the new check allowed the loss of any binding with no output yet | Only a binding that its holder never worked on may be lost |
 | A diverged generation may time out | Yes: seed 372604. But the new check excused every stall after a divergence, a deadlock included | Only while a stage is left slow |

@@ -26,7 +26,7 @@ const (
 	abandoned  outcome = "abandoned"  // still waiting long after the run was over
 	refused    outcome = "refused"    // never accepted
 	failed     outcome = "failed"     // accepted, then ended by an error event
-	malformed  outcome = "malformed"  // the reply broke the contract
+	malformed  outcome = "malformed"  // the reply broke the HTTP API
 )
 
 const (

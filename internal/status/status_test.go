@@ -45,7 +45,7 @@ func read(t *testing.T, entries ...directory.Entry) status.Report {
 	return report
 }
 
-func TestJSONHasTheContractsFieldsEvenWhenZero(t *testing.T) {
+func TestJSONHasItsDocumentedFieldsEvenWhenZero(t *testing.T) {
 	got, _ := json.Marshal(read(t, stage(0, 0, 13), directory.Entry{Record: directory.Record{Name: "someone/else"}}))
 	want := `{"directories":[{"name":"directory/0","pid":0,"state":"serving","leader":false}],"gateways":[],` +
 		`"endpoints":[{"name":"fake/r0/s0","pid":13,"state":"serving","replica":0,"stage":0,"epoch":0,"live":0}]}`
