@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"fernhollow.example/baton"
+	"fernhollow.example/baton/directory"
 	"fernhollow.example/baton/directory/memory"
 	"fernhollow.example/baton/model"
 	"fernhollow.example/baton/model/fake"
@@ -192,5 +193,25 @@ func TestDrainAndMoveRedoNoStep(t *testing.T) {
 	}
 	if name := newcomer.Name(); name != "fake/r0/s1" {
 		t.Errorf("the newcomer is %s, want fake/r0/s1", name)
+	}
+}
+
+func TestRunStageDrainsWhenItsContextEnds(t *testing.T) {
+	// The environment wins over RunStage's settings, which would otherwise outlast this test.
+	t.Setenv("GOMAXPROCS", "2")
+	t.Setenv("GOGC", "100")
+	c := newCluster(t, 1)
+	gateway := c.startGateway(baton.GatewayConfig{})
+	ctx, drain := context.WithCancel(t.Context())
+	defer drain()
+	stopped := make(chan error)
+	go func() {
+		stopped <- baton.RunStage(ctx, baton.StageConfig{Node: c.node, Model: c.model, Stage: 1, Replica: 1})
+	}()
+	eventually(t, 15*time.Second, "the gateway sees the stage", func() bool { return len(gateway.Holders()) == 4 })
+	drain()
+	must(t, <-stopped)
+	if _, err := c.node.Directory.Lookup(t.Context(), "fake/r1/s1"); !errors.Is(err, directory.ErrNotFound) {
+		t.Errorf("after the drain, looking the name up gives %v", err)
 	}
 }
