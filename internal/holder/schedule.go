@@ -104,7 +104,7 @@ func (h *Holder) Next(now clock.Time) *Job {
 			break
 		}
 		if h.tokensLast = tokens && (!h.tokensLast || !background); h.tokensLast {
-			h.fill(tokenWork, maxBatch, now)
+			h.fill(tokenWork, h.tokenBatch(), now)
 		} else {
 			h.fillBackground(now)
 		}
@@ -115,6 +115,15 @@ func (h *Holder) Next(now clock.Time) *Job {
 	h.running, job.startedAt, job.tokens = true, now, h.tokensLast
 	job.stateBytes, job.Long = h.config.Spec.StateBytes, job.positions > h.cost.positionsIn(5*sliceTime)
 	return job
+}
+
+// tokenBatch is the most tokens in one call. A step delay stands for a device's fixed latency, so
+// a model that has one gains nothing from a long call, and every token in it would wait for the last.
+func (h *Holder) tokenBatch() int {
+	if h.config.Spec.StepDelay == 0 {
+		return maxBatch
+	}
+	return min(max(h.cost.positionsIn(maxConvoyWork), minSlice/2), maxBatch)
 }
 
 func (h *Holder) fillBackground(now clock.Time) {
