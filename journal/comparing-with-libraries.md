@@ -22,6 +22,7 @@ The three-hop figures are single runs of 0.5 s, and the others medians of three.
 
 The other differences also favour the libraries. They work in place and keep 32 bytes a generation, where
 baton's model writes to a log and keeps every position. They are credited with their best `GOMAXPROCS` for
-each figure separately, and baton with its default only.
+each figure separately, and baton with its default only. That default is one thread in each stage, through `RunStage`;
+[the cost of a step](cost-of-a-step.md) has the figures without it.
 
 Ray, unary gRPC and TCP through a hub were dropped: each was slower than a peer that stays, so none could set a ratio.

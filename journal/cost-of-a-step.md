@@ -22,6 +22,15 @@ Figures here are single runs on 16 cores of a shared machine, good to about 25%.
 Counting the step delay from the start of the model's call would have hidden the compute time and met more
 goals. It would also have changed what the delay means, so it was not done.
 
+On `straggler`, whose steps are dear, fifty tokens went round as one batch and each waited for all of them at every
+stage: 14 to 17 ms of extra wait at the median. With a step delay, a batch now takes at most 0.5 ms, and the median is 6 ms.
+
+## Through HTTP
+
+`overhead` fell from 15.4 µs a step (a121b4f) with the changes above and [shared writers](shared-writers.md), and still misses its
+6 µs. A token's write to its socket takes about 9 µs, or 2.3 a step. The ring runs no faster than the gateway writes, so the stages'
+batches stay small and their wake-ups dear. Next: raw non-blocking writes that bypass `net/http`, and more writer threads.
+
 ## Dense traffic: 1,000 generations, 64 B
 
 | Version | Go's default threads | One thread in every process |
