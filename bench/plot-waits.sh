@@ -15,7 +15,7 @@ series() {
 		set terminal svg size 720,380 font "sans-serif,13" background "white"
 		set xlabel "Worst extra wait of any stream after the fault (ms)"
 		set ylabel "Faults at or below it (%)"
-		set xrange [0:*]; set yrange [0:102]; set grid; set key top left
+		set xrange [0:*]; set yrange [0:102]; set grid; set key bottom right
 		plot "-" with steps lw 2.5 lc "#1f6fb5" title "kill", "-" with steps lw 1.5 dt 2 lc "#1f6fb5" title "kill, baseline", \
 		     "-" with steps lw 2.5 lc "#c8551b" title "freeze", "-" with steps lw 1.5 dt 2 lc "#c8551b" title "freeze, baseline"
 	PLOT
