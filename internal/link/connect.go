@@ -177,7 +177,7 @@ func (s *Session) establish(g *greeting, now clock.Time) {
 		s.provenUntil = 0 // a proof is for one name
 	}
 	s.peer, s.up, s.everUp, s.connAt, s.heardAt = g.from, true, true, now, now
-	s.nonce, s.nonceAt = g.sentAt, now
+	s.nonce, s.nonceAt, s.regreeting = g.sentAt, now, false
 	if s.out.ack(g.received) {
 		s.waitingAt = now
 	}

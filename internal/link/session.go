@@ -18,22 +18,23 @@ type Session struct {
 	target Peer // whom the dialer expects
 	peer   Peer // who the other side last said that it is
 
-	conn      ConnID // 0 if there is none
-	up        bool   // the greetings are done
-	everUp    bool
-	attempt   uint32
-	connAt    clock.Time // when conn was made, or lost
-	failures  int        // connections since a frame last arrived
-	vouch     bool
-	watch     ConnID
-	users     int
-	usedAt    clock.Time
-	closed    bool
-	removed   bool
-	dirty     bool
-	out       outbox
-	sent      uint64     // the last frame put on conn
-	waitingAt clock.Time // since when the outbox has had no acknowledgement
+	conn       ConnID // 0 if there is none
+	up         bool   // the greetings are done
+	regreeting bool   // we hung up to greet under a new name
+	everUp     bool
+	attempt    uint32
+	connAt     clock.Time // when conn was made, or lost
+	failures   int        // connections since a frame last arrived
+	vouch      bool
+	watch      ConnID
+	users      int
+	usedAt     clock.Time
+	closed     bool
+	removed    bool
+	dirty      bool
+	out        outbox
+	sent       uint64     // the last frame put on conn
+	waitingAt  clock.Time // since when the outbox has had no acknowledgement
 
 	received    uint64
 	unacked     int // bytes received since the last frame that we sent
@@ -97,8 +98,8 @@ func (s *Session) Greeted() bool { return s.everUp }
 // Ended reports whether either side has closed the session.
 func (s *Session) Ended() bool { return s.closed }
 
-// Connected reports whether the session has a connection now.
-func (s *Session) Connected() bool { return s.up }
+// Connected reports whether the session has a connection, or lacks one only because of our new name.
+func (s *Session) Connected() bool { return s.up || s.regreeting }
 
 // Settled reports whether the peer has everything that was sent.
 func (s *Session) Settled() bool { return s.up && s.out.bytes == 0 }

@@ -157,7 +157,7 @@ func (t *Table) SetName(name Identity, leaseEnd, now clock.Time) {
 	t.names, t.leaseEnd = append(t.names, name), leaseEnd
 	// Proofs are for the name in a connection's greeting, so every session greets again.
 	for _, s := range t.sessions {
-		s.failures = 0
+		s.failures, s.regreeting = 0, s.up
 		s.disconnect(now)
 	}
 }
