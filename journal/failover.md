@@ -59,7 +59,9 @@ I had thought a clone cheap beside a rebuild, and it is. But 6,000 clones and 6,
 memory at once. The state usually has one position more than the client can vouch for, which is why I first cloned a
 prefix. That position is now kept, and counts as the step once the same input arrives. The simulator found that state
 with such a position could be taken over a second time, and give wrong tokens (seed 68474, 1 in 200,000). It also found that
-the reconnect after a rename made a live owner look out of touch, so that its generation needlessly failed over (seed 4078606, 1 in 1,000,000).
+a live owner could look out of touch, so that its generation needlessly failed over (seed 4078606, 1 in 1,000,000). I first blamed the
+reconnect after a rename, which could do the same and is now excluded. The cause was a limit on silence of three report intervals, or 30 ms
+before the first permit. It is now 1 s.
 
 ## A long generation with no standby
 

@@ -1,6 +1,8 @@
 package holder
 
 import (
+	"time"
+
 	"fernhollow.example/baton/internal/audit"
 	"fernhollow.example/baton/internal/clock"
 	"fernhollow.example/baton/internal/wire"
@@ -46,7 +48,7 @@ func (h *Holder) reuse(b *binding, earlier uint64, now clock.Time) {
 }
 
 func (o *owner) outOfTouch(now clock.Time) bool {
-	return !o.link.Connected() || now >= o.permitUntil && o.link.Silence(now) > 3*o.reportEvery
+	return !o.link.Connected() || now >= o.permitUntil && o.link.Silence(now) > time.Second
 }
 
 func (h *Holder) takeOver(b, old *binding, now clock.Time) {

@@ -114,7 +114,7 @@ func TestSeedsThatOnceFailed(t *testing.T) {
 		"the checker or the simulator demanded the impossible":  {2749, 2902, 3606, 5182, 6086, 6454, 12709, 13533, 18021, 19069, 372604, 950468},
 		"a reader had a position from reused state":             {909322, 1089138},
 		"state with a kept position was taken over again":       {68474},
-		"a rename made a live owner look out of touch":          {4078606},
+		"an owner with no permit yet looked out of touch":       {4078606},
 		"a failed call made the model look free":                {615160},
 		"a simulated gateway outlived its replacement":          {63987, 729979},
 	} {
