@@ -27,9 +27,8 @@ stage: 14 to 17 ms of extra wait at the median. With a step delay, a batch now t
 
 ## Through HTTP
 
-`overhead` fell from 15.4 µs a step (a121b4f) with the changes above and [shared writers](shared-writers.md), and still misses its
-6 µs. A token's write to its socket takes about 9 µs, or 2.3 a step. The ring runs no faster than the gateway writes, so the stages'
-batches stay small and their wake-ups dear. Next: raw non-blocking writes that bypass `net/http`, and more writer threads.
+`overhead` took 15.4 µs a step at a121b4f, 7.6 to 8.2 at the baseline, and 4.9 to 5.2 with [shared writers](shared-writers.md) and
+the changes below. On a machine with other work I had measured 9 to 12 µs and taken the goal of 6 for missed.
 
 ## Dense traffic: 1,000 generations, 64 B
 
