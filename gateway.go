@@ -53,6 +53,8 @@ var (
 	ErrDiverged  = owner.ErrDiverged
 	ErrModel     = owner.ErrModel
 	ErrCancelled = owner.ErrCancelled
+	// ErrCutOff ends only resumable generations, so that they go on at another gateway.
+	ErrCutOff = owner.ErrCutOff
 )
 
 // GatewayConfig sets a gateway up.

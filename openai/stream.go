@@ -2,11 +2,13 @@ package openai
 
 import (
 	"context"
+	"errors"
 	"net/http"
 	"sync"
 	"sync/atomic"
 	"time"
 
+	"fernhollow.example/baton"
 	"fernhollow.example/baton/model"
 )
 
@@ -65,6 +67,9 @@ func sendStream(ctx context.Context, w http.ResponseWriter, c *completion, write
 	}
 	switch {
 	case s.broken:
+		panic(http.ErrAbortHandler)
+	case errors.Is(s.err, baton.ErrCutOff): // with no error event, as if the gateway had died, so the client resumes
+		s.send()
 		panic(http.ErrAbortHandler)
 	case s.err != nil:
 		s.fail()

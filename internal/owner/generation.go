@@ -28,6 +28,7 @@ var (
 	ErrStalled   = errors.New("the generation made no progress for 30 s")
 	ErrDiverged  = errors.New("a rebuilt stage did not reproduce the output of the one that it replaced")
 	ErrModel     = errors.New("the model failed")
+	ErrCutOff    = errors.New("the gateway is cut off from the cluster; resume at another")
 	ErrCancelled = errors.New("the generation was cancelled")
 )
 
@@ -38,7 +39,8 @@ type Request struct {
 	MaxTokens       int
 	Sampling        model.Sampling
 	IgnoreEndOfText bool
-	Tag             wire.Tag
+	// Tag is zero unless the client can resume.
+	Tag wire.Tag
 	// Earlier says where state may still be held. It may be zero.
 	Earlier Whereabouts
 }
@@ -211,6 +213,19 @@ func (g *Generation) whereabouts() Whereabouts {
 func (o *Owner) Cancel(g *Generation, err error, now clock.Time) {
 	if g.index >= 0 {
 		o.end(g, err, false, now)
+	}
+}
+
+// endStalled goes by the clock and not by rounds, which take longer when the process is starved.
+func (o *Owner) endStalled(now clock.Time) {
+	if now-o.stallsCheckedAt < ticksPerRound*tickEvery {
+		return
+	}
+	o.stallsCheckedAt = now
+	for _, g := range slices.Backward(o.generations) { // the last takes the place of one that ends
+		if now-g.progressAt > progressLimit {
+			o.end(g, ErrStalled, false, now)
+		}
 	}
 }
 

@@ -80,6 +80,7 @@ type Owner struct {
 	linked    []*peer          // those with a session
 	jitter    time.Duration    // see measureJitter
 	calmUntil clock.Time       // no move that can wait starts before then
+	waryUntil clock.Time       // see placement.Fleet.Wary
 	busyLinks int
 	peaks     []time.Duration
 
@@ -91,8 +92,8 @@ type Owner struct {
 	lastID      uint64
 	route       []*placement.Holder
 
-	tickedAt clock.Time
-	round    round
+	tickedAt, stallsCheckedAt clock.Time
+	round                     round
 }
 
 // New returns an owner, which does nothing until Start.
@@ -112,7 +113,7 @@ func (o *Owner) Stop(now clock.Time) {
 		o.unroute(g, audit.Cancelled, now)
 	}
 	for _, p := range o.linked {
-		p.link, p.health, p.permitUntil = nil, health{}, 0
+		p.link, p.health, p.permitUntil, p.Answering = nil, health{}, 0, false
 		p.Report = wire.Report{} // with no link, nothing would ever correct it
 		p.refit(now)
 	}
@@ -193,6 +194,7 @@ func (o *Owner) Tick(now clock.Time) {
 	if now-o.tickedAt >= tickEvery {
 		o.tickedAt = now
 		o.watchPeers(now)
+		o.endStalled(now)
 		o.tendSome(now)
 	}
 }

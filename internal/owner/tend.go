@@ -45,10 +45,6 @@ func (o *Owner) tendSome(now clock.Time) {
 	r.lightest = o.fleet.Lightest()
 	for left := len(o.generations)/ticksPerRound + 1; left > 0 && r.next < len(o.generations); left-- {
 		g := o.generations[r.next]
-		if now-g.progressAt > progressLimit {
-			o.end(g, ErrStalled, false, now) // another generation takes its index
-			continue
-		}
 		r.next++
 		if g.id == 0 {
 			o.relaunch(g, now)

@@ -12,10 +12,10 @@ import (
 // This file finds holders that have fallen silent.
 
 const (
-	// selfDoubt is how long an owner that may be the one at fault waits before it blames a holder.
-	selfDoubt = 1200 * time.Millisecond
-	// calmAfterDoubt is how long moves that can wait stay off after such a time.
+	// calmAfterDoubt is how long moves that can wait stay off after the owner has doubted itself.
 	calmAfterDoubt = 2 * time.Second
+	// waryFor is how long the directory takes to drop the holders of a lost machine.
+	waryFor = 3 * time.Second
 	// calmJitter is the round trip beyond which a handover, which takes several, is not worth its wait.
 	calmJitter = 75 * time.Millisecond
 	// probation keeps new work off a holder that has just come back.
@@ -28,10 +28,16 @@ const (
 func (o *Owner) watchPeers(now clock.Time) {
 	o.linked = slices.DeleteFunc(o.linked, func(p *peer) bool { return p.link == nil })
 	o.measureJitter()
-	doubting := o.doubtsItself(now)
-	if doubting || o.jitter > calmJitter {
+	survey := o.survey(now)
+	doubt := survey.doubt(o.config.Permit)
+	if doubt > 0 || o.jitter > calmJitter {
 		o.calmUntil = now + calmAfterDoubt
 	}
+	if survey.lateHosts > 1 {
+		o.waryUntil = now + waryFor
+	}
+	o.sendAway(survey, now)
+	o.fleet.Wary = now < o.waryUntil
 	for _, p := range o.linked {
 		switch {
 		case p.link == nil:
@@ -42,38 +48,14 @@ func (o *Owner) watchPeers(now clock.Time) {
 		case len(p.bindings) == 0:
 			o.watchIdle(p, now)
 		case o.links.Leased(now): // without a lease, our own hellos and orders may be what is missing
-			o.watchBusy(p, doubting, now)
+			o.watchBusy(p, doubt, now)
 		}
 		p.refit(now)
+		p.Answering = now-p.reportedAt <= o.lateAfter(p)
 	}
 }
 
 func (p *peer) silence(now clock.Time) time.Duration { return min(p.link.Silence(now), now-p.boundAt) }
-
-// doubtsItself reports whether more holders are late than a fault or two of theirs would explain.
-// Then the owner is probably starved or cut off, and failing over would only add load.
-func (o *Owner) doubtsItself(now clock.Time) bool {
-	const explained = 2 // machines or, if all is on one, replicas
-	var hosts []string
-	var replicas []int
-	busy, late, manyHosts := 0, 0, false
-	for _, p := range o.linked {
-		if len(p.bindings) == 0 {
-			continue
-		}
-		busy, manyHosts = busy+1, manyHosts || p.Host != o.linked[0].Host
-		if p.silence(now) > max(p.reportEvery, o.config.Permit/reportsPerPermit)*7/4 {
-			late, hosts, replicas = late+1, append(hosts, p.Host), append(replicas, p.Replica)
-		}
-	}
-	slices.Sort(hosts)
-	slices.Sort(replicas)
-	places := len(slices.Compact(replicas))
-	if manyHosts {
-		places = min(places, len(slices.Compact(hosts)))
-	}
-	return late > 0 && late == busy || places > explained+busy/100
-}
 
 // measureJitter finds the peak round trip that a quarter of the busy links reach. A frozen holder
 // or a lost machine is too few to move it.
@@ -106,7 +88,7 @@ func (o *Owner) watchIdle(p *peer, now clock.Time) {
 	}
 }
 
-func (o *Owner) watchBusy(p *peer, doubting bool, now clock.Time) {
+func (o *Owner) watchBusy(p *peer, doubt time.Duration, now clock.Time) {
 	permit := o.permitFor(p)
 	silence := p.silence(now)
 	if !p.link.Greeted() {
@@ -121,13 +103,12 @@ func (o *Owner) watchBusy(p *peer, doubting bool, now clock.Time) {
 		p.suspect = true
 		p.refit(now)
 		o.stats.Suspicions++
-		if !doubting {
+		if doubt == 0 {
 			o.prepareSpares(p, now)
 		}
 	}
 	// Taking work back helps only if someone else can have it.
-	overdue := silence >= permit && (!doubting || silence >= selfDoubt)
-	if (overdue || stalled) && o.hasAlternative(p) {
+	if (silence >= max(permit, doubt) || stalled) && o.hasAlternative(p) {
 		o.condemn(p, "it stopped answering", now)
 	}
 }

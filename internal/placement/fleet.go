@@ -77,6 +77,9 @@ func (r *Replica) Load() int {
 // links few and batches full. Arcs overlap, and one grows until its gateway brings about half of
 // the load in it, so load spreads evenly even when gateways get very different shares of the traffic.
 type Fleet struct {
+	// Wary is set while several machines are silent. A holder that sends no reports may then be lost too.
+	Wary bool
+
 	stages   int
 	random   *rand.Rand
 	byNumber map[int]*Replica
@@ -220,6 +223,9 @@ func (f *Fleet) Peer(need Need) *Holder {
 			score := h.Report.Backlog + time.Duration(h.Live()+f.random.IntN(8))*generationCost + 2*tier*time.Duration(h.Fitness)
 			if i >= f.arc {
 				score += newLinkCost + time.Duration(f.ring[0].Load())*generationCost // its load is unknown
+			}
+			if f.Wary && !h.Answering {
+				score += tier / 4
 			}
 			if unwanted {
 				score += 4 * tier

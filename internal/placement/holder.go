@@ -35,6 +35,8 @@ type Holder struct {
 	Replica, Stage int
 	Host           string
 	Fitness        Fitness
+	// Answering means that its last report is fresh. A holder that the gateway does not use sends none.
+	Answering bool
 	// Mine is the number of this gateway's generations that the holder runs.
 	Mine int
 	// Report is the latest, plus what this gateway has placed since. It is zero when unknown.

@@ -30,7 +30,9 @@ type client struct {
 	resumedFrom int
 	// diverged: a rebuild has failed to match, so only the state that was lost could have gone on.
 	diverged bool
-	done     bool
+	// tokenAt is when the last token came, and longestWait the most time between two.
+	tokenAt, longestWait time.Duration
+	done                 bool
 	// err is nil after completion. refused means that it is a refusal, and not a failure.
 	err     error
 	refused bool
@@ -153,7 +155,10 @@ func (s *stream) Token(token model.Token, _ clock.Time) {
 	if i := len(c.request.Seen); c.want != nil && (i >= len(c.want) || c.want[i] != token) {
 		c.world.problem("token %d of client %d is not that of a run with no faults", i, c.number)
 	}
-	c.request.Seen = append(c.request.Seen, token)
+	if len(c.request.Seen) > 0 {
+		c.longestWait = max(c.longestWait, c.world.now-c.tokenAt)
+	}
+	c.request.Seen, c.tokenAt = append(c.request.Seen, token), c.world.now
 }
 
 func (s *stream) End(err error, endOfText bool) {
@@ -162,6 +167,10 @@ func (s *stream) End(err error, endOfText bool) {
 		c.world.problem("a stream of client %d ended twice", c.number)
 	}
 	if s.ended = true; c.stream != s {
+		return
+	}
+	if errors.Is(err, owner.ErrCutOff) {
+		c.resume()
 		return
 	}
 	c.world.say("client %d is done: %v", c.number, err)

@@ -87,8 +87,8 @@ func (w *world) newProcess(name string, info roster.Info, address string) *proce
 // startStage starts a process that claims its name when that is free. An empty address is a new one.
 func (w *world) startStage(replica, stage int, address string, incoming bool) *process {
 	p := w.newProcess(roster.StageName(w.spec.Name, replica, stage), roster.Info{Role: roster.Stage, Replica: replica, Stage: stage}, address)
-	if w.ownHosts {
-		p.info.Host = strconv.Itoa((replica + stage) % w.stages)
+	if w.hosts > 0 {
+		p.info.Host = strconv.Itoa((replica + stage) % w.hosts)
 	}
 	p.engine = engine{process: p, stage: stage}
 	p.holder = holder.New(holder.Config{Spec: w.spec, Stage: stage, Memory: w.memory, Window: w.window, Audit: p, Logger: quiet})

@@ -126,7 +126,7 @@ func TestStageReachesNoHolderOfTheNext(t *testing.T) {
 }
 
 func TestMachineCutFromItsPeersIsBlamedFirst(t *testing.T) {
-	s := newScript(t, replicas(2), func(s *setup) { s.ownHosts = true })
+	s := newScript(t, replicas(2), func(s *setup) { s.hosts = s.stages })
 	var clients []*client
 	for range 24 {
 		clients = append(clients, s.request(10, 400))

@@ -33,7 +33,7 @@ type setup struct {
 	cost                       time.Duration // of one position
 	latency                    time.Duration // the most that a frame takes, with no fault
 	vouches                    bool          // the transport can tell that a process has exited
-	ownHosts                   bool          // each stage of a replica is on a different machine
+	hosts                      int           // if set, a replica's stages are spread over so many machines
 	padding                    int           // bytes of an activation, and of a position's state, beyond the one word that counts
 	endOfText                  []model.Token
 	// whimsy is the share of positions that a process computes in a way of its own.

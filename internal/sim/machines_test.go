@@ -1,0 +1,91 @@
+package sim
+
+import (
+	"errors"
+	"math/rand/v2"
+	"slices"
+	"strconv"
+	"testing"
+	"time"
+
+	"fernhollow.example/baton/internal/owner"
+)
+
+// Faults of whole machines, and of gateways.
+
+// crowd returns clients that have all had a few tokens.
+func (s *script) crowd(size, tokens int) []*client {
+	s.t.Helper()
+	for range size {
+		s.newClient(s.upTo(time.Second), 10, tokens)
+	}
+	s.runFor(2 * time.Second)
+	return s.clients
+}
+
+func longestWait(clients []*client) (longest time.Duration) {
+	for _, c := range clients {
+		longest = max(longest, c.longestWait)
+	}
+	return longest
+}
+
+func TestSeveralMachinesAreCutOffTogether(t *testing.T) {
+	const hosts, cutHosts = 40, 8
+	for seed := range uint64(12) {
+		s := newScript(t, replicas(40), func(s *setup) {
+			s.gateways, s.hosts, s.cost, s.stepDelay = 3, hosts, 20*time.Microsecond, 30*time.Millisecond
+		})
+		clients := s.crowd(120, 60)
+		lost := rand.New(rand.NewPCG(seed, 0)).Perm(hosts)[:cutHosts]
+		for _, p := range s.processes {
+			if host, err := strconv.Atoi(p.info.Host); err == nil && slices.Contains(lost, host) {
+				s.after(8*time.Second, isolate(s.world, p))
+			}
+		}
+		s.expect(s.finish().Failovers > 0, "no generation used those machines")
+		s.expect(longestWait(clients) < time.Second, "with machines %v cut off, a stream waited %v", lost, longestWait(clients))
+	}
+}
+
+func TestGatewayThatIsCutOffSendsItsClientsElsewhere(t *testing.T) {
+	s := newScript(t, func(s *setup) { s.gateways = 2 })
+	clients := s.crowd(8, 200)
+	isolate(s.world, clients[0].stream.gateway)
+	s.verdict()
+	for _, c := range clients {
+		s.expect(c.err == nil, "client %d ended with: %v", c.number, c.err)
+	}
+	s.expect(longestWait(clients) < 5*time.Second, "a stream waited %v", longestWait(clients))
+}
+
+func TestOnlyGatewayKeepsItsClientsThroughACut(t *testing.T) {
+	s := newScript(t)
+	c := s.streaming(10)
+	first := c.stream
+	s.after(6*time.Second, isolate(s.world, first.gateway))
+	s.runFor(7 * time.Second)
+	s.expect(c.stream == first, "the client was sent away, with nowhere to go")
+	s.finish()
+}
+
+func TestStarvedGatewayEndsStalledGenerationsInTime(t *testing.T) {
+	s := newScript(t)
+	clients := s.crowd(20, 200)
+	s.directory.outage()
+	s.runFor(30 * time.Second) // tokens flow until the leases lapse
+	gateway := s.gateway()
+	for range 8 { // it runs for a moment, twice a second
+		gateway.stop(betweenTurns, func() {})
+		s.runFor(500 * time.Millisecond)
+		gateway.wake()
+		s.runFor(2 * time.Millisecond)
+		for _, c := range clients {
+			s.expect(c.done || s.now-c.tokenAt < 30*time.Second, "client %d has waited %v", c.number, s.now-c.tokenAt)
+		}
+	}
+	s.runFor(time.Second)
+	for _, c := range clients {
+		s.expect(errors.Is(c.err, owner.ErrStalled), "client %d ended with: %v", c.number, c.err)
+	}
+}
