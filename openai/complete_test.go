@@ -15,6 +15,7 @@ import (
 	"fernhollow.example/baton"
 	"fernhollow.example/baton/client"
 	"fernhollow.example/baton/model"
+	"fernhollow.example/baton/transport/faulty"
 )
 
 const (
@@ -324,6 +325,31 @@ func TestRefusals(t *testing.T) {
 	refuses("draining")
 	release()
 	wantSame(t, summarize(t, running.events()...).used, defaultCompletionTokens)
+}
+
+func TestAGatewayThatIsCutOffCutsOnlyResumableStreams(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t)
+	shared := c.node.Transport
+	c.node.Transport = faulty.New(shared, "others")
+	c.start(1).front()
+	own := faulty.New(shared, "gateway")
+	c.node.Transport = own
+	f := c.front()
+	release := c.holdAt(4)
+	resumable, plain := f.post(ask(`"stream":true,"resumable":true`)), f.post(ask(`"stream":true`))
+	await(t, "the held step", func() bool { return c.trapsLeft() == 0 })
+	own.Apply(faulty.Rules{Cuts: []faulty.Link{{From: "gateway", To: faulty.Anyone}, {From: faulty.Anyone, To: "gateway"}}})
+	release()
+
+	body, err := io.ReadAll(resumable.Body)
+	if !errors.Is(err, io.ErrUnexpectedEOF) || strings.Contains(string(body), "error") {
+		t.Errorf("want a cut body and no error event, which tell a client to resume; got %v after\n%s", err, body)
+	}
+	own.Apply(faulty.Rules{})
+	if rest := plain.body(); !strings.HasSuffix(rest, "data: [DONE]\n\n") {
+		t.Errorf("the stream that cannot resume did not outlast the cut:\n%s", rest)
+	}
 }
 
 func TestTheGoClientSurvivesItsGateway(t *testing.T) {

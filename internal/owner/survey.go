@@ -13,7 +13,7 @@ import (
 const (
 	// selfDoubt is how long an owner that may be the one at fault waits before it blames a holder.
 	selfDoubt = 1200 * time.Millisecond
-	// cutOffSilence is how long most holders must be silent before an owner with no lease gives up on them.
+	// cutOffSilence is how long holders must be silent before an owner takes itself for cut off.
 	cutOffSilence = 2 * time.Second
 )
 
@@ -74,15 +74,18 @@ func (s survey) doubt(permit time.Duration) time.Duration {
 	return selfDoubt
 }
 
-// sendAway ends the generations that can be resumed, if this gateway reaches neither the directory
-// nor most of its holders, and there is another. Their clients could not tell that from a slow model.
+// sendAway ends the stuck generations that can be resumed, if this gateway is cut off and there is
+// another. Their clients could not tell that from a slow model.
 func (o *Owner) sendAway(s survey, now clock.Time) {
-	elsewhere := slices.ContainsFunc(o.view.gateways, func(name string) bool { return name != o.Name() })
-	if o.links.Leased(now) || 2*s.silent <= s.watched || !elsewhere {
+	cutOff, patience := 2*s.silent > s.watched, cutOffSilence
+	if o.links.Leased(now) { // the holders may be dead, in which case the directory soon says so
+		cutOff, patience = cutOff && s.silent == s.watched, 2*cutOffSilence
+	}
+	if !cutOff || !slices.ContainsFunc(o.view.gateways, func(name string) bool { return name != o.Name() }) {
 		return
 	}
 	for _, g := range o.Generations() {
-		if g.tag != (wire.Tag{}) {
+		if g.tag != (wire.Tag{}) && now-g.progressAt > patience {
 			o.end(g, ErrCutOff, false, now)
 		}
 	}
