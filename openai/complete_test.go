@@ -337,8 +337,9 @@ func TestAGatewayThatIsCutOffCutsOnlyResumableStreams(t *testing.T) {
 	c.node.Transport = own
 	f := c.front()
 	release := c.holdAt(4)
-	resumable, plain := f.post(ask(`"stream":true,"resumable":true`)), f.post(ask(`"stream":true`))
-	await(t, "the held step", func() bool { return c.trapsLeft() == 0 })
+	resumable := f.post(ask(`"stream":true,"resumable":true`))
+	await(t, "the held step", func() bool { return c.trapsLeft() == 0 && f.gateway.Stats().Tokens > 0 })
+	plain := f.post(ask(`"stream":true`))
 	own.Apply(faulty.Rules{Cuts: []faulty.Link{{From: "gateway", To: faulty.Anyone}, {From: faulty.Anyone, To: "gateway"}}})
 	release()
 

@@ -153,7 +153,8 @@ func (h *Holder) finishTransfer(t transfer, failed bool, now clock.Time) {
 	if b := t.to; b != nil {
 		if h.proceed(b, failed, now) {
 			b.log.Append(log, t.count)
-			h.extended(b, log, t.count, false, now)
+			count := t.count - b.setKeptAside()
+			h.extended(b, log[:count*h.outBytes], count, false, now)
 		}
 		h.unpin(b)
 	}

@@ -56,10 +56,11 @@ func (h *Holder) releaseDue(now clock.Time) {
 		convoy := h.delays.convoys.pop()
 		h.noteLag(now - convoy.due)
 		for range convoy.count {
-			if b := h.delays.bindings.pop(); !b.dropped {
-				b.delayed = false
+			b := h.delays.bindings.pop()
+			if b.delayed = false; !b.dropped {
 				h.release(b, b.log.Len())
 			}
 		}
+		h.wakeKept(now)
 	}
 }

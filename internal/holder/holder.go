@@ -68,7 +68,8 @@ type Holder struct {
 	bindings     []*binding
 	byID         map[uint64]*binding
 	byGeneration map[uint64]*binding
-	early        []*feed // subscriptions that came before their source's Bind
+	delayedKept  []*binding // see kept.delayedIn
+	early        []*feed    // subscriptions that came before their source's Bind
 	congested    []*binding
 
 	reservedCurrent int64

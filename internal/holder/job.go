@@ -107,7 +107,7 @@ func (h *Holder) finishStep(b *binding, step *model.Step, failed bool, now clock
 		}
 		b.log.Commit(step.Count)
 		b.inputs.done(b.log.Len())
-		yieldsToken := b.role == wire.Current && b.log.Len() >= b.known && b.log.Len() > b.resume && (b.kept == nil || !b.kept.paid)
+		yieldsToken := b.role == wire.Current && b.log.Len() >= b.known && b.log.Len() > b.resume && b.kept == nil
 		h.extended(b, step.Out, step.Count, yieldsToken && h.config.Spec.StepDelay > 0, now)
 		if b.yielding && !b.dropped {
 			h.yield(b)

@@ -1,6 +1,7 @@
 package holder
 
 import (
+	"slices"
 	"time"
 
 	"fernhollow.example/baton/internal/audit"
@@ -10,11 +11,13 @@ import (
 )
 
 // kept is the position that yields a resumed generation's first token, when the state that the
-// generation took over already has it. It counts only once the same input has come again, so that
+// generation reuses already has it. It counts only once the same input has come again, so that
 // the token still depends on every stage having checked its source.
 type kept struct {
-	inSum uint32
-	paid  bool // its step delay was over
+	position int
+	inSum    uint32
+	// delayedIn is the earlier binding, for as long as the position waits out its step delay there.
+	delayedIn *binding
 }
 
 // reuse starts a binding from the state that an earlier generation of the same request left here.
@@ -36,6 +39,12 @@ func (h *Holder) reuse(b *binding, earlier uint64, now clock.Time) {
 	}
 	h.stats.Reused += uint64(length)
 	h.record(audit.Reused, b, 0, length, 0, now)
+	if old.log.Len() > length {
+		b.kept = &kept{position: length, inSum: old.inSums.at[length+1]}
+		if length++; old.delayed && old.log.Len() == length {
+			b.kept.delayedIn, h.delayedKept = old, append(h.delayedKept, b)
+		}
+	}
 	if old.owner.outOfTouch(now) && old.pins == 0 && old.kept == nil && old.log.Len() <= b.known {
 		h.takeOver(b, old, now)
 		return
@@ -56,17 +65,39 @@ func (h *Holder) takeOver(b, old *binding, now clock.Time) {
 	b.state, old.state = old.state, nil
 	b.log, old.log = old.log, b.log
 	b.logSums = sums{latest: old.logSums.at[length], at: old.logSums.at[:length+1]}
-	if b.log.Len() > length {
-		b.kept = &kept{inSum: old.inSums.at[length+1], paid: !old.delayed}
-		b.log.Commit(-1)
-	}
+	b.setKeptAside()
 	h.giveUp(old, wire.TakenOver, now)
 	h.record(audit.Produced, b, 0, length, b.logSums.latest, now)
 	h.release(b, length)
 }
 
+// setKeptAside turns the kept position back into space, if the log has reached it, and returns 1 if so.
+func (b *binding) setKeptAside() (count int) {
+	if b.kept == nil || b.log.Len() <= b.kept.position {
+		return 0
+	}
+	b.log.Commit(-1)
+	return 1
+}
+
+// wakeKept goes on with the kept positions whose step delay has ended.
+func (h *Holder) wakeKept(now clock.Time) {
+	h.delayedKept = slices.DeleteFunc(h.delayedKept, func(b *binding) bool {
+		if b.kept.delayedIn.delayed {
+			return false
+		}
+		b.kept.delayedIn = nil
+		h.schedule(b, now)
+		return true
+	})
+}
+
 // startKept begins the step of the kept position, which needs no call of the model.
 func (h *Holder) startKept(b *binding, now clock.Time) {
+	if b.kept.delayedIn != nil {
+		b.queued = false
+		return
+	}
 	b.stepping = true
 	b.pins++
 	h.job.kept = append(h.job.kept, b)

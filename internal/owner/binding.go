@@ -42,6 +42,8 @@ type binding struct {
 	final   int   // the log's length, once yielded
 	copying *peer // whom it copies from, until it is ready
 	ready   bool
+	// announcedAt is the history's length when cursors began to name this spare, or 0.
+	announcedAt int
 	// cutOff means that a link to another stage is dead. stranded means that it is the one downstream.
 	cutOff, stranded bool
 
@@ -79,10 +81,13 @@ func (o *Owner) bind(g *Generation, stage int, p *peer, role wire.Role, now cloc
 		Binding: b.id, Generation: g.id, Term: p.term, Role: role, Source: g.upstream(stage), Sampling: g.sampling,
 		Prompt: g.prompt, Known: g.known, Positions: g.positions, Tag: g.tag,
 	}
+	work := g.history.Len()
 	switch role {
 	case wire.Current:
 		slot.current, m.Earlier = b, g.earlier.Generation
-		p.Mine++
+		if p.Mine++; g.earlier.names(&p.Holder) {
+			work = 0 // or a crowd of resumes would look like a backlog, and be refused
+		}
 	case wire.Copying:
 		slot.spare, m.Source, b.copying = b, slot.current.asSource(), slot.current.peer
 		b.copying.unready++
@@ -97,7 +102,7 @@ func (o *Owner) bind(g *Generation, stage int, p *peer, role wire.Role, now cloc
 		p.boundAt = now
 	}
 	p.bindings, o.bindings[b.id] = append(p.bindings, b), b
-	p.Charge(role, bytes, g.history.Len())
+	p.Charge(role, bytes, work)
 	o.record(audit.Event{
 		Kind: audit.Placed, Stage: stage, Binding: b.id, Name: p.address.Name, Epoch: p.address.Epoch, Value: p.Instance,
 	}, g, now)
@@ -133,7 +138,9 @@ func (o *Owner) forget(b *binding, now clock.Time) {
 	if b.role == wire.Current {
 		p.Mine--
 	} else if slot.spare == b {
-		slot.spare = nil
+		if slot.spare = nil; b.announcedAt > 0 {
+			o.announceRoute(b.generation)
+		}
 	}
 }
 

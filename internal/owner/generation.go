@@ -51,6 +51,10 @@ type Whereabouts struct {
 	Holders    []uint32
 }
 
+func (w Whereabouts) names(h *placement.Holder) bool {
+	return h.Stage < len(w.Holders) && w.Holders[h.Stage] == uint32(h.Instance)
+}
+
 // Move is a stage of a generation changing its holder.
 type Move struct {
 	Stage    int
@@ -97,6 +101,8 @@ type Generation struct {
 
 // Sink returns the sink that the generation was started with.
 func (g *Generation) Sink() Sink { return g.sink }
+
+func (g *Generation) resumable() bool { return g.tag != wire.Tag{} }
 
 // Admits returns the refusal that a small request would get now, or nil.
 func (o *Owner) Admits(now clock.Time) error {
@@ -159,9 +165,9 @@ func (o *Owner) launch(g *Generation, home *placement.Replica, now clock.Time) {
 	g.in = flow.Inlet{Pair: wire.Pair{Reader: g.id}}
 	o.byID[g.id] = g
 	o.record(audit.Event{Kind: audit.Began, Count: g.known, Value: uint64(len(g.slots))}, g, now)
-	for stage, instance := range g.earlier.Holders {
+	for stage := range g.earlier.Holders {
 		o.fleet.Column(stage, func(h *placement.Holder) {
-			if uint32(h.Instance) == instance && h.Fitness <= placement.Draining && h.HasRoom(o.reservation(g, stage)) {
+			if g.earlier.names(h) && o.peerOf(h).worthTrying() && h.HasRoom(o.reservation(g, stage)) {
 				o.route[stage], home = h, o.fleet.Replica(h)
 			}
 		})
@@ -204,7 +210,11 @@ func (o *Owner) announceRoute(g *Generation) {
 func (g *Generation) whereabouts() Whereabouts {
 	where := Whereabouts{Generation: g.id, Holders: make([]uint32, len(g.slots))}
 	for stage, slot := range g.slots {
-		where.Holders[stage] = uint32(slot.current.peer.Instance)
+		b := slot.current
+		if slot.spare != nil && slot.spare.announcedAt > 0 {
+			b = slot.spare
+		}
+		where.Holders[stage] = uint32(b.peer.Instance)
 	}
 	return where
 }

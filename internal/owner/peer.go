@@ -68,6 +68,12 @@ func (p *peer) refit(now clock.Time) {
 	}
 }
 
+// worthTrying includes a suspect that has not lost its work yet. A crowd of resumes makes a gateway
+// late itself, and a wrong guess costs one permit, where giving up the holder's state costs a rebuild.
+func (p *peer) worthTrying() bool {
+	return p.Fitness <= placement.Draining || p.Fitness == placement.Suspect && p.verdict == "" && len(p.bindings) > 0
+}
+
 func (o *Owner) peerOf(h *placement.Holder) *peer {
 	if h == nil {
 		return nil

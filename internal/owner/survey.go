@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"fernhollow.example/baton/internal/clock"
-	"fernhollow.example/baton/internal/wire"
 )
 
 // This file looks at all links together, to tell a holder's fault from a machine's and from the owner's own.
@@ -77,15 +76,17 @@ func (s survey) doubt(permit time.Duration) time.Duration {
 // sendAway ends the stuck generations that can be resumed, if this gateway is cut off and there is
 // another. Their clients could not tell that from a slow model.
 func (o *Owner) sendAway(s survey, now clock.Time) {
-	cutOff, patience := 2*s.silent > s.watched, cutOffSilence
-	if o.links.Leased(now) { // the holders may be dead, in which case the directory soon says so
+	leased, cutOff, patience := o.links.Leased(now), 2*s.silent > s.watched, cutOffSilence
+	if leased { // the holders may be dead, in which case the directory soon says so
 		cutOff, patience = cutOff && s.silent == s.watched, 2*cutOffSilence
 	}
 	if !cutOff || !slices.ContainsFunc(o.view.gateways, func(name string) bool { return name != o.Name() }) {
 		return
 	}
 	for _, g := range o.Generations() {
-		if g.tag != (wire.Tag{}) && now-g.progressAt > patience {
+		// With a lease it accepts resumes too. If the holders are at fault, gateways must not pass one round for ever.
+		mayHaveBounced := leased && g.history.Len() == g.known
+		if g.resumable() && now-g.progressAt > patience && !mayHaveBounced {
 			o.end(g, ErrCutOff, false, now)
 		}
 	}

@@ -149,7 +149,9 @@ func (o *Owner) tendHealthy(g *Generation, stage int, now clock.Time) {
 	}
 	switch {
 	case away && slot.spare != nil && &slot.spare.peer.Holder == home:
-		o.handOver(g, stage, reason, now)
+		if draining || o.announced(g, slot.spare) {
+			o.handOver(g, stage, reason, now)
+		}
 	case now < g.restUntil:
 	case away && (draining || now >= o.calmUntil) && p.rebuildTime(g) < maxMovedRebuild && home.HasRoom(o.reservation(g, stage)):
 		if to := o.peerOf(home); mayCopy(p, to) && to.unready < maxUnreadyMoves {
@@ -162,6 +164,19 @@ func (o *Owner) tendHealthy(g *Generation, stage int, now clock.Time) {
 	case slot.spare == nil && o.wantsStandby(g, p):
 		o.addSpare(g, stage, wire.Copying, now)
 	}
+}
+
+// announced makes cursors name a spare that has caught up, and reports whether the client has such a
+// cursor. A move that waits for that leaves no moment at which a resume would look in the wrong place.
+func (o *Owner) announced(g *Generation, spare *binding) bool {
+	if !g.resumable() || g.history.Len() == g.prompt {
+		return true
+	}
+	if spare.ready && spare.announcedAt == 0 {
+		spare.announcedAt = g.history.Len()
+		o.announceRoute(g)
+	}
+	return g.history.Len() > spare.announcedAt
 }
 
 func (p *peer) rebuildTime(g *Generation) time.Duration {

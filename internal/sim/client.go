@@ -44,6 +44,7 @@ type stream struct {
 	gateway    *process
 	generation *owner.Generation
 	route      []link.Identity
+	where      owner.Whereabouts // the client learns it with the next token
 	ended      bool
 }
 
@@ -133,8 +134,9 @@ func (c *client) gatewayDied(p *process) {
 }
 
 func (s *stream) Routed(where owner.Whereabouts, route []link.Identity) {
-	if s.route = route; s.client.stream == s {
-		s.client.request.Earlier = where
+	s.where, s.route = where, route
+	if c := s.client; c.stream == s && c.number%2 == 1 { // fresher than any real cursor, as a restarted owner's is
+		c.request.Earlier = where
 	}
 }
 
@@ -158,7 +160,7 @@ func (s *stream) Token(token model.Token, _ clock.Time) {
 	if len(c.request.Seen) > 0 {
 		c.longestWait = max(c.longestWait, c.world.now-c.tokenAt)
 	}
-	c.request.Seen, c.tokenAt = append(c.request.Seen, token), c.world.now
+	c.request.Seen, c.request.Earlier, c.tokenAt = append(c.request.Seen, token), s.where, c.world.now
 }
 
 func (s *stream) End(err error, endOfText bool) {

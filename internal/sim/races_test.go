@@ -165,6 +165,42 @@ func TestResumeReusesState(t *testing.T) {
 	s.expect(f.ReusedPositions >= 300 && f.Steps < 3*310, "the prompt was run again: %+v", f)
 }
 
+func TestResumeKeepsTheTokenUnderWay(t *testing.T) {
+	const stepDelay = 100 * time.Millisecond
+	for _, alive := range []bool{false, true} {
+		for into := 10 * time.Millisecond; into < 3*stepDelay; into += 40 * time.Millisecond {
+			s := newScript(t, func(s *setup) { s.gateways, s.stepDelay = 2, stepDelay })
+			c := s.streaming(10)
+			s.runFor(into)
+			lost := c.stream.gateway
+			if c.hangUp(time.Second); !alive {
+				lost.die(false)
+			}
+			c.connect()
+			s.awaitTokens(c, 1)
+			s.expect(c.longestWait < 3*stepDelay+30*time.Millisecond,
+				"%v into a token, with the old gateway alive: %v, the wait was %v", into, alive, c.longestWait)
+			s.finishSmoothly()
+		}
+	}
+}
+
+func TestResumeFindsStateThatHasJustMoved(t *testing.T) {
+	s := newScript(t, replicas(1), func(s *setup) { s.gateways, s.stepDelay = 2, 300*time.Millisecond })
+	c := s.streaming(200)
+	join(s.world, nil)
+	s.runFor(time.Second)
+	s.kill(s.at(c, 1)) // the stage goes to the new replica, and comes home when its name has a holder again
+	s.awaitTokens(c, 2)
+	home := s.startStage(0, 1, "", false)
+	s.await("the way home", func() bool { return c.stream.route[1].Name == home.name })
+	steps := s.count(audit.Stepped, home)
+	c.stream.gateway.die(false)
+	s.awaitTokens(c, 1)
+	s.expect(s.count(audit.Reused, home) == 1 && s.count(audit.Stepped, home) <= steps+3, "the resume looked for stage 1 in the wrong place")
+	s.finish()
+}
+
 func TestResumeWithOtherTokensReusesNothing(t *testing.T) {
 	s := newScript(t, func(s *setup) { s.gateways = 2 })
 	c := s.streaming(10)
