@@ -36,7 +36,7 @@ type bed struct {
 
 func newBed(t *testing.T, size int) bed {
 	t.Helper()
-	members, err := testbed.New(size, t.TempDir(), t.Output())
+	members, err := testbed.New(size, t.TempDir(), "", t.Output())
 	b := bed{t, members}
 	b.must(err)
 	t.Cleanup(members.Kill)

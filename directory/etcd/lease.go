@@ -120,9 +120,9 @@ func (l *lease) renew(ctx context.Context, load int) (clock.Time, error) {
 // holders asked all members whenever the directory was slow, that alone would keep it slow.
 func (l *lease) pace() pace {
 	if !l.dir.pool.embedded.Load() {
-		return pace{patience, patience}
+		return pace{first: patience, later: patience, urgent: true}
 	}
-	return pace{first: min(max(2*l.latency, patience), 3*patience), later: 3 * patience}
+	return pace{first: min(max(2*l.latency, patience), 3*patience), later: 3 * patience, urgent: true}
 }
 
 // announceLease makes a wiped directory stay quiet for this lease's length, since others may still

@@ -33,7 +33,7 @@ func (d *Directory) Members(ctx context.Context) ([]MemberStatus, error) {
 	for i, member := range d.pool.members {
 		asking.Go(func() { statuses[i] = statusOf(ctx, member) })
 	}
-	listing, err := ask(ctx, d.pool, pace{patience, patience}, func(ctx context.Context, member *endpoint) (*pb.MemberListResponse, error) {
+	listing, err := ask(ctx, d.pool, usualPace, func(ctx context.Context, member *endpoint) (*pb.MemberListResponse, error) {
 		return pb.NewClusterClient(member.conn).MemberList(ctx, &pb.MemberListRequest{Linearizable: true})
 	})
 	asking.Wait()

@@ -53,12 +53,15 @@ func (b bed) store(address string) pb.KVClient {
 }
 
 // serve returns the endpoints of a test's stand-in for a store.
-func (b bed) serve(store pb.KVServer) []string {
+func (b bed) serve(store pb.KVServer, more ...func(*grpc.Server)) []string {
 	b.Helper()
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	b.must(err)
 	server := grpc.NewServer()
 	pb.RegisterKVServer(server, store)
+	for _, register := range more {
+		register(server)
+	}
 	go func() { _ = server.Serve(listener) }()
 	b.Cleanup(server.Stop)
 	return []string{listener.Addr().String()}

@@ -15,21 +15,16 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/backoff"
-	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/credentials"
 	"google.golang.org/grpc/credentials/insecure"
 	"google.golang.org/grpc/keepalive"
 	"google.golang.org/grpc/metadata"
-	"google.golang.org/grpc/status"
 
+	"fernhollow.example/baton/directory/etcd/internal/dial"
 	"fernhollow.example/baton/directory/etcd/internal/relay"
 )
 
 const (
-	// patience is how long a member has to answer before the next is asked as well.
-	patience = 200 * time.Millisecond
-	// tryTimeout ends a try for good, which bounds the tries that one call has open.
-	tryTimeout = 3 * time.Second
 	// idleTimeout closes the gRPC connections of a process that only renews through relays.
 	idleTimeout = 5 * time.Second
 	// maxReplyBytes is room for some 50,000 records of the largest size.
@@ -86,13 +81,16 @@ func newEndpoint(index int, address string, config *tls.Config) (*endpoint, erro
 	}
 	conn, err := grpc.NewClient("passthrough:///"+address,
 		grpc.WithTransportCredentials(creds),
-		grpc.WithNoProxy(),
+		grpc.WithContextDialer(func(ctx context.Context, address string) (net.Conn, error) {
+			conn, err := dial.Member(ctx, address)
+			return struct{ net.Conn }{conn}, err // gRPC would overwrite the timeouts of a bare socket
+		}),
 		grpc.WithIdleTimeout(idleTimeout),
 		grpc.WithDefaultCallOptions(grpc.MaxCallRecvMsgSize(maxReplyBytes)),
-		grpc.WithKeepaliveParams(keepalive.ClientParameters{Time: 10 * time.Second, Timeout: tryTimeout}),
+		grpc.WithKeepaliveParams(keepalive.ClientParameters{Time: 10 * time.Second, Timeout: dial.Patience}),
 		grpc.WithConnectParams(grpc.ConnectParams{
 			Backoff:           backoff.Config{BaseDelay: patience / 4, Multiplier: 2, Jitter: 0.5, MaxDelay: patience},
-			MinConnectTimeout: tryTimeout,
+			MinConnectTimeout: dial.Patience,
 		}))
 	return &endpoint{index: index, address: address, tls: config, conn: conn}, err
 }
@@ -115,7 +113,7 @@ func (p *pool) close() error {
 // txn runs a transaction, retrying until ctx ends. It may be applied more than once, even after
 // the call has returned, so its guards must make that harmless.
 func (p *pool) txn(ctx context.Context, request *pb.TxnRequest) (*pb.TxnResponse, error) {
-	return ask(ctx, p, pace{patience, patience}, func(ctx context.Context, member *endpoint) (*pb.TxnResponse, error) {
+	return ask(ctx, p, usualPace, func(ctx context.Context, member *endpoint) (*pb.TxnResponse, error) {
 		return p.txnAt(ctx, member, request)
 	})
 }
@@ -128,80 +126,3 @@ func (p *pool) txnAt(ctx context.Context, member *endpoint, request *pb.TxnReque
 	}
 	return response, err
 }
-
-// pace says how long to wait for an answer before asking one more member: the first time, and later.
-type pace struct{ first, later time.Duration }
-
-// ask returns the first answer that any member gives. It turns to the next member when one fails
-// or is slow, and still listens to the slow one: if the whole directory is slow, giving up on each
-// try would mean that none ever succeeds.
-func ask[T any](ctx context.Context, p *pool, pace pace, try func(context.Context, *endpoint) (T, error)) (T, error) {
-	type outcome struct {
-		member *endpoint
-		answer T
-		err    error
-	}
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	outcomes := make(chan outcome)
-	next, failures := p.preferred.Load().index, 0
-	timer := time.NewTimer(jitter(pace.first))
-	defer timer.Stop()
-	open := 0
-	launch := func() {
-		member := p.members[next%len(p.members)]
-		next++
-		open++
-		go func() {
-			tryCtx, cancel := context.WithTimeout(ctx, tryTimeout)
-			defer cancel()
-			answer, err := try(tryCtx, member)
-			select {
-			case outcomes <- outcome{member, answer, err}:
-			case <-ctx.Done():
-			}
-		}()
-	}
-
-	var none T
-	cause := "no answer"
-	for launch(); ; {
-		select {
-		case <-ctx.Done():
-			if errors.Is(ctx.Err(), context.Canceled) {
-				return none, ctx.Err()
-			}
-			return none, fmt.Errorf("%w (%s): %w", ErrNoQuorum, cause, ctx.Err())
-		case <-timer.C:
-			failures = 0
-			timer.Reset(jitter(pace.later))
-			launch()
-		case got := <-outcomes:
-			switch {
-			case got.err == nil:
-				p.preferred.Store(got.member)
-				return got.answer, nil
-			case p.closed.Load():
-				return none, errClosed
-			case isRefusal(got.err):
-				return none, fmt.Errorf("the directory at %s refused: %w", got.member.address, got.err)
-			}
-			cause = got.member.address + ": " + status.Convert(got.err).Message()
-			open--
-			if failures++; failures < len(p.members) {
-				launch()
-			} else if open == 0 {
-				timer.Reset(jitter(patience)) // nothing is left to wait for
-			}
-		}
-	}
-}
-
-// isRefusal reports whether another try would get the same error.
-func isRefusal(err error) bool {
-	code := status.Code(err)
-	return code == codes.InvalidArgument || code == codes.PermissionDenied || code == codes.Unauthenticated
-}
-
-// jitter keeps processes that started together from retrying together.
-func jitter(d time.Duration) time.Duration { return d*3/4 + rand.N(d/2) }

@@ -4,12 +4,14 @@ import (
 	"io"
 	"net"
 	"sync"
+	"sync/atomic"
 )
 
 // proxy forwards connections to one member, and can go silent as a pulled cable does.
 type proxy struct {
-	address string
-	gate    sync.RWMutex
+	address  string
+	gate     sync.RWMutex
+	accepted atomic.Int64
 }
 
 func (b bed) proxy(target string) *proxy {
@@ -24,6 +26,7 @@ func (b bed) proxy(target string) *proxy {
 			if err != nil {
 				return
 			}
+			p.accepted.Add(1)
 			member, err := net.Dial("tcp", target)
 			if err != nil {
 				client.Close()

@@ -15,7 +15,7 @@ const readTimeout = 2 * time.Second
 
 // Lookup implements [directory.Directory].
 func (d *Directory) Lookup(ctx context.Context, name string) (directory.Record, error) {
-	reply, err := d.read(ctx, txn.Get(d.keys.name(name)))
+	reply, err := d.read(ctx, readTimeout, txn.Get(d.keys.name(name)))
 	if err != nil {
 		return directory.Record{}, err
 	}
@@ -29,7 +29,7 @@ func (d *Directory) Lookup(ctx context.Context, name string) (directory.Record, 
 
 // List implements [directory.Directory].
 func (d *Directory) List(ctx context.Context, prefix string) ([]directory.Entry, error) {
-	reply, err := d.read(ctx, txn.GetAll(d.keys.name(prefix)), txn.GetAll(d.keys.beats(prefix)))
+	reply, err := d.read(ctx, readTimeout, txn.GetAll(d.keys.name(prefix)), txn.GetAll(d.keys.beats(prefix)))
 	if err != nil {
 		return nil, err
 	}
@@ -49,8 +49,8 @@ func (d *Directory) List(ctx context.Context, prefix string) ([]directory.Entry,
 }
 
 // read runs reads at one revision, which a quorum confirms to be current, and checks the format.
-func (d *Directory) read(ctx context.Context, reads ...txn.Op) (*pb.TxnResponse, error) {
-	ctx, cancel := context.WithTimeout(ctx, readTimeout)
+func (d *Directory) read(ctx context.Context, timeout time.Duration, reads ...txn.Op) (*pb.TxnResponse, error) {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	reply, err := d.pool.txn(ctx, txn.If().Then(append(reads, txn.Get(d.keys.format()))...))
 	if err != nil {

@@ -14,6 +14,7 @@ import (
 	"go.etcd.io/etcd/api/v3/mvccpb"
 
 	"fernhollow.example/baton/directory"
+	"fernhollow.example/baton/directory/etcd/internal/dial"
 	"fernhollow.example/baton/directory/etcd/internal/txn"
 	"fernhollow.example/baton/internal/clock"
 )
@@ -21,18 +22,19 @@ import (
 const (
 	// probeInterval is the pause between checks that a watch is current.
 	probeInterval = 250 * time.Millisecond
-	// probeTimeout is how long the watched member has to show that it is in touch with a quorum.
-	probeTimeout = 400 * time.Millisecond
+	// minProbeTimeout is how long a member that has been quick has to show that it is in touch with a quorum.
+	minProbeTimeout = 400 * time.Millisecond
 	// maxLag is how long a stream may stay behind a revision that its member is known to have.
 	maxLag = 2 * time.Second
 )
 
 // watch is one call of Watch.
 type watch struct {
-	dir    *Directory
-	prefix string
-	apply  func([]directory.Change)
-	view   map[string]directory.Record // nil until the first listing
+	dir     *Directory
+	prefix  string
+	apply   func([]directory.Change)
+	latency time.Duration               // of the last listing
+	view    map[string]directory.Record // nil until the first listing
 
 	format    []byte                   // as of the last listing
 	leases    map[string]time.Duration // of the names in the view
@@ -45,9 +47,11 @@ func (d *Directory) Watch(ctx context.Context, prefix string, apply func([]direc
 	ctx, cancel := d.whileOpen(ctx)
 	defer cancel()
 	w := &watch{dir: d, prefix: prefix, apply: apply}
-	complained := false
+	complained, timeout := false, readTimeout
 	for ctx.Err() == nil {
-		listing, err := d.read(ctx, txn.GetAll(d.keys.name(prefix)))
+		began := time.Now()
+		listing, err := d.read(ctx, timeout, txn.GetAll(d.keys.name(prefix)))
+		w.latency = time.Since(began)
 		if err == nil {
 			err = w.vouchForLeases(ctx, txn.One(listing, 1).GetValue())
 		}
@@ -58,11 +62,11 @@ func (d *Directory) Watch(ctx context.Context, prefix string, apply func([]direc
 			if !complained && ctx.Err() == nil {
 				d.log.Warn("cannot watch the directory; still trying", "error", err)
 			}
-			complained = true
+			complained, timeout = true, min(2*timeout, dial.Patience) // a listing is too costly to throw away often
 			sleep(ctx, jitter(patience))
 			continue
 		}
-		complained = false
+		complained, timeout = false, readTimeout
 		err = w.follow(ctx, d.pool.preferred.Load(), listing)
 		d.log.Debug("listing the directory again", "cause", err)
 		sleep(ctx, jitter(patience/4))
@@ -116,7 +120,7 @@ func (w *watch) replaceView(listing []*mvccpb.KeyValue) error {
 func (w *watch) follow(ctx context.Context, member *endpoint, listing *pb.TxnResponse) error {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
-	opening := time.AfterFunc(probeTimeout, func() { cancel(errors.New("the member does not answer")) })
+	opening := time.AfterFunc(probeTimeout(w.latency), func() { cancel(errors.New("the member does not answer")) })
 	stream, err := pb.NewWatchClient(member.conn).Watch(ctx)
 	opening.Stop()
 	if err != nil {
@@ -128,9 +132,10 @@ func (w *watch) follow(ctx context.Context, member *endpoint, listing *pb.TxnRes
 	}}); err != nil {
 		return err
 	}
+	latency := w.latency
 	var reached atomic.Int64
 	reached.Store(listing.Header.Revision)
-	go func() { cancel(w.probe(ctx, member, stream, listing, &reached)) }()
+	go func() { cancel(w.probe(ctx, member, stream, listing, &reached, latency)) }()
 
 	for {
 		news, err := stream.Recv()
@@ -172,15 +177,23 @@ func (w *watch) applyEvents(events []*mvccpb.Event) error {
 	return nil
 }
 
+// probeTimeout grows with the last answer's latency, since watchers that all listed again whenever
+// the directory was slow would keep it slow.
+func probeTimeout(latency time.Duration) time.Duration {
+	return min(max(3*latency, minProbeTimeout), tryTimeout)
+}
+
 // probe returns once a stream may be stale. etcd says nothing when a member is frozen or cut off,
 // so this reads through the same member, which needs a quorum, and has the stream show its progress.
-func (w *watch) probe(ctx context.Context, member *endpoint, stream pb.Watch_WatchClient, listing *pb.TxnResponse, reached *atomic.Int64) error {
+func (w *watch) probe(ctx context.Context, member *endpoint, stream pb.Watch_WatchClient, listing *pb.TxnResponse, reached *atomic.Int64, latency time.Duration) error {
 	format := txn.One(listing, 1).GetValue()
 	target, since := listing.Header.Revision, time.Now()
 	for sleep(ctx, probeInterval) {
-		readCtx, cancel := context.WithTimeout(ctx, probeTimeout)
+		began := time.Now()
+		readCtx, cancel := context.WithTimeout(ctx, probeTimeout(latency))
 		reply, err := w.dir.pool.txnAt(readCtx, member, txn.If().Then(txn.Get(w.dir.keys.format())))
 		cancel()
+		latency = time.Since(began)
 		switch {
 		case err != nil:
 			return err
@@ -188,7 +201,7 @@ func (w *watch) probe(ctx context.Context, member *endpoint, stream pb.Watch_Wat
 			return errEraOver
 		case reached.Load() >= target:
 			target, since = reply.Header.Revision, time.Now()
-		case time.Since(since) > maxLag:
+		case time.Since(since) > maxLag+2*latency:
 			return errors.New("the stream has stopped")
 		}
 		progress := &pb.WatchRequest_ProgressRequest{ProgressRequest: &pb.WatchProgressRequest{}}

@@ -15,16 +15,13 @@ import (
 	"google.golang.org/grpc/keepalive"
 
 	"fernhollow.example/baton/directory/etcd"
+	"fernhollow.example/baton/directory/etcd/internal/dial"
 	"fernhollow.example/baton/directory/etcd/internal/quiet"
 	"fernhollow.example/baton/directory/etcd/internal/relay"
 )
 
-const (
-	// maxClients bounds open connections. Further ones wait in the kernel's queue.
-	maxClients = 1 << 16
-	// greetingTimeout is how long a new connection has to say what it is.
-	greetingTimeout = 5 * time.Second
-)
+// maxClients bounds open connections. Further ones wait in the kernel's queue.
+const maxClients = 1 << 16
 
 // serve opens a server to clients and starts its relay and its reaper.
 func (m *Member) serve(s *server) error {
@@ -36,7 +33,7 @@ func (m *Member) serve(s *server) error {
 	s.grpc = &handOff{Listener: m.clients, conns: make(chan net.Conn), running: s.running}
 	rpc := v3rpc.Server(s.etcd, nil, offerRelay,
 		grpc.WaitForHandlers(true), // none may touch the store after it has closed
-		grpc.ConnectionTimeout(greetingTimeout),
+		grpc.ConnectionTimeout(dial.Patience),
 		grpc.KeepaliveEnforcementPolicy(keepalive.EnforcementPolicy{MinTime: 5 * time.Second}))
 	s.serving.Store(true)
 
@@ -121,7 +118,7 @@ func (m *Member) acceptClients() {
 // take gives a connection to the relay or to gRPC, by its first byte, and reports whether it did.
 func (s *server) take(conn net.Conn) bool {
 	first := make([]byte, 1)
-	if conn.SetDeadline(time.Now().Add(greetingTimeout)) != nil {
+	if conn.SetDeadline(time.Now().Add(dial.Patience)) != nil {
 		return false
 	}
 	if _, err := io.ReadFull(conn, first); err != nil {

@@ -9,10 +9,9 @@ import (
 	"net"
 	"sync"
 	"time"
-)
 
-// answerTimeout is longer than a working relay takes to admit failure.
-const answerTimeout = commitTimeout + time.Second
+	"fernhollow.example/baton/directory/etcd/internal/dial"
+)
 
 var (
 	errBusy   = errors.New("the last renewal is still unanswered")
@@ -34,7 +33,7 @@ func NewClient(address string, config *tls.Config) *Client {
 	return &Client{address: address, tls: config}
 }
 
-// Renew sends a renewal and waits for its outcome, for two seconds at most. It cannot be
+// Renew sends a renewal and waits for its outcome, for [dial.Patience] at most. It cannot be
 // cancelled, since that would cost every holder a new connection at every election.
 func (c *Client) Renew(renewal Renewal) (Reply, error) {
 	if !c.mu.TryLock() {
@@ -56,16 +55,15 @@ func (c *Client) Renew(renewal Renewal) (Reply, error) {
 }
 
 func (c *Client) exchange(renewal Renewal, reply []byte) error {
-	deadline := time.Now().Add(answerTimeout)
 	var frame []byte
 	if c.conn == nil {
-		conn, err := c.dial(deadline)
+		conn, err := c.connect()
 		if err != nil {
 			return err
 		}
 		c.conn, frame = conn, []byte(Greeting)
 	}
-	if err := c.conn.SetDeadline(deadline); err != nil {
+	if err := c.conn.SetDeadline(time.Now().Add(dial.Patience)); err != nil {
 		return err
 	}
 	if _, err := c.conn.Write(renewal.appendTo(frame)); err != nil {
@@ -75,12 +73,17 @@ func (c *Client) exchange(renewal Renewal, reply []byte) error {
 	return err
 }
 
-func (c *Client) dial(deadline time.Time) (net.Conn, error) {
-	dialer := &net.Dialer{Deadline: deadline}
-	if c.tls == nil {
-		return dialer.DialContext(context.Background(), "tcp", c.address)
+// connect leaves the TLS handshake to the first write.
+func (c *Client) connect() (net.Conn, error) {
+	conn, err := dial.Member(context.Background(), c.address)
+	if err != nil || c.tls == nil {
+		return conn, err
 	}
-	return (&tls.Dialer{NetDialer: dialer, Config: c.tls}).DialContext(context.Background(), "tcp", c.address)
+	config := c.tls.Clone()
+	if config.ServerName == "" {
+		config.ServerName, _, _ = net.SplitHostPort(c.address) // it has just been dialled
+	}
+	return tls.Client(conn, config), nil
 }
 
 func (c *Client) hangUp() {

@@ -28,8 +28,8 @@ type churn struct {
 	err      error           // the first
 }
 
-func startChurn(ctx context.Context, endpoints []string, perSecond int) (*churn, error) {
-	dir, err := etcd.Open(etcd.Config{Endpoints: endpoints})
+func startChurn(ctx context.Context, config etcd.Config, perSecond int) (*churn, error) {
+	dir, err := etcd.Open(config)
 	if err != nil {
 		return nil, err
 	}

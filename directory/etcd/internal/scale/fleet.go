@@ -30,6 +30,7 @@ type fleet struct {
 
 type verdict struct {
 	Lost, Interrupted int
+	Waiting           int // have their names, but no time left just now
 	Least             time.Duration
 }
 
@@ -41,7 +42,16 @@ func record(name string) directory.Record {
 	return directory.Record{Name: name, Address: "10.0.0.1:40000", Meta: make([]byte, metaBytes)}
 }
 
-func startFleet(ctx context.Context, endpoints []string, size int) (*fleet, error) {
+// join claims a name through a client of its own.
+func join(ctx context.Context, config etcd.Config, name string) (directory.Lease, error) {
+	dir, err := etcd.Open(config)
+	if err != nil {
+		return nil, err
+	}
+	return dir.Claim(ctx, record(name))
+}
+
+func startFleet(ctx context.Context, config etcd.Config, size int) (*fleet, error) {
 	f := &fleet{leases: make([]directory.Lease, size), least: make([]time.Duration, size)}
 	joining, fail := context.WithCancelCause(ctx)
 	defer fail(nil)
@@ -49,11 +59,8 @@ func startFleet(ctx context.Context, endpoints []string, size int) (*fleet, erro
 	for first := range joinsAtOnce {
 		joins.Go(func() {
 			for i := first; i < size && joining.Err() == nil; i += joinsAtOnce {
-				dir, err := etcd.Open(etcd.Config{Endpoints: endpoints})
-				if err == nil {
-					f.leases[i], err = dir.Claim(joining, record(fmt.Sprint("steady/", os.Getpid(), "/", i)))
-				}
-				if err != nil {
+				var err error
+				if f.leases[i], err = join(joining, config, fmt.Sprint("steady/", os.Getpid(), "/", i)); err != nil {
 					fail(err)
 				}
 				f.least[i] = directory.DefaultLease
@@ -92,6 +99,9 @@ func (f *fleet) verdict() verdict {
 		default:
 			if f.least[i] == 0 {
 				v.Interrupted++
+			}
+			if lease.Remaining() == 0 {
+				v.Waiting++
 			}
 		}
 	}

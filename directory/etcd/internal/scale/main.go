@@ -10,21 +10,30 @@ import (
 	"fmt"
 	"os"
 	"os/signal"
+	"path/filepath"
 	"syscall"
 	"time"
 
 	"github.com/alecthomas/kong"
 
+	"fernhollow.example/baton/directory"
+	"fernhollow.example/baton/directory/etcd"
 	"fernhollow.example/baton/directory/etcd/internal/testbed"
+	"fernhollow.example/baton/key"
 )
 
 type options struct {
-	Holders  int           `default:"10000" help:"Holders that keep their names."`
-	Changes  int           `default:"50" help:"Further names that change hands each second."`
-	Fault    string        `default:"kill" enum:"kill,freeze,none" help:"What happens to the leader: kill, freeze or none."`
-	Steady   time.Duration `default:"15s" help:"How long to measure before the fault."`
-	Recovery time.Duration `default:"15s" help:"How long to go on after the leader is back."`
-	Shard    []string      `hidden:"" help:"Be one process of holders, for the members at these addresses."`
+	Holders   int           `default:"10000" help:"Holders that keep their names."`
+	Changes   int           `default:"50" help:"Further names that change hands each second."`
+	Fault     string        `default:"kill" enum:"kill,freeze,starve,none" help:"Kill or freeze the leader, starve all members, or none."`
+	Hogs      int           `default:"0" help:"Busy processes that share one core with the starved members."`
+	Newcomers int           `help:"Holders that start all at once, as the starved members wake."`
+	Watchers  int           `help:"Further watchers of all names, as gateways are."`
+	TLS       bool          `help:"Connect as a cluster with a key does."`
+	Steady    time.Duration `default:"15s" help:"How long to measure before the fault."`
+	Recovery  time.Duration `default:"15s" help:"How long to go on after the members are back."`
+	Shard     []string      `hidden:"" help:"Be one process of holders, for the members at these addresses."`
+	KeyFile   string        `hidden:""`
 }
 
 // downTime is how long the leader stays away: two leases.
@@ -56,7 +65,13 @@ func run(ctx context.Context, opts options) error {
 		return err
 	}
 	defer os.RemoveAll(folder)
-	members, err := testbed.New(3, folder, os.Stderr)
+	if opts.TLS {
+		opts.KeyFile = filepath.Join(folder, "key")
+		if err := key.Generate().Save(opts.KeyFile); err != nil {
+			return err
+		}
+	}
+	members, err := testbed.New(3, folder, opts.KeyFile, os.Stderr)
 	if err != nil {
 		return err
 	}
@@ -73,13 +88,24 @@ func run(ctx context.Context, opts options) error {
 
 func measure(ctx context.Context, members testbed.Cluster, opts options) error {
 	began := time.Now()
-	holders, err := startShards(ctx, members.Endpoints(), opts.Holders)
+	holders, err := startShards(ctx, members, opts.Holders)
 	defer holders.stop()
 	if err != nil {
 		return err
 	}
 	fmt.Printf("%d holders claimed their names in %.1f s\n", opts.Holders, time.Since(began).Seconds())
-	churn, err := startChurn(ctx, members.Endpoints(), opts.Changes)
+	config, err := members.Config()
+	if err != nil {
+		return err
+	}
+	for range opts.Watchers {
+		dir, err := etcd.Open(config)
+		if err != nil {
+			return err
+		}
+		go dir.Watch(ctx, "", func([]directory.Change) {})
+	}
+	churn, err := startChurn(ctx, config, opts.Changes)
 	if err != nil {
 		return err
 	}
@@ -91,10 +117,14 @@ func measure(ctx context.Context, members testbed.Cluster, opts options) error {
 		return err
 	}
 	fmt.Println("so far:", result)
-	if opts.Fault != "none" {
-		if err := failLeader(ctx, members, opts); err != nil {
-			return err
-		}
+	switch opts.Fault {
+	case "kill", "freeze":
+		err = failLeader(ctx, members, opts)
+	case "starve":
+		err = starve(ctx, members, holders, opts)
+	}
+	if err != nil {
+		return err
 	}
 
 	changes, changeErr := churn.stop()

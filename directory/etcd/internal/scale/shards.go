@@ -12,6 +12,8 @@ import (
 	"strings"
 
 	"fernhollow.example/baton/directory"
+	"fernhollow.example/baton/directory/etcd"
+	"fernhollow.example/baton/directory/etcd/internal/testbed"
 )
 
 // shardSize is the most holders in one process, which needs several descriptors for each.
@@ -27,7 +29,11 @@ type shard struct {
 type shards []shard
 
 func runShard(ctx context.Context, opts options) error {
-	fleet, err := startFleet(ctx, opts.Shard, opts.Holders)
+	secure, err := testbed.TLS(opts.KeyFile)
+	if err != nil {
+		return err
+	}
+	fleet, err := startFleet(ctx, etcd.Config{Endpoints: opts.Shard, TLS: secure}, opts.Holders)
 	if err != nil {
 		return err
 	}
@@ -38,14 +44,14 @@ func runShard(ctx context.Context, opts options) error {
 }
 
 // startShards returns the shards that it started, even with an error.
-func startShards(ctx context.Context, endpoints []string, holders int) (all shards, err error) {
+func startShards(ctx context.Context, members testbed.Cluster, holders int) (all shards, err error) {
 	program, err := os.Executable()
 	if err != nil {
 		return nil, err
 	}
 	for ; holders > 0; holders -= shardSize {
 		process := exec.CommandContext(ctx, program,
-			"--shard", strings.Join(endpoints, ","), "--holders", fmt.Sprint(min(holders, shardSize)))
+			"--shard", strings.Join(members.Endpoints(), ","), "--key-file", members[0].KeyFile, "--holders", fmt.Sprint(min(holders, shardSize)))
 		process.Stderr = os.Stderr
 		input, inputErr := process.StdinPipe()
 		output, outputErr := process.StdoutPipe()
@@ -70,7 +76,7 @@ func (all shards) verdict() (verdict, error) {
 		if err := one.output.Decode(&v); err != nil {
 			return sum, fmt.Errorf("a process of holders has failed: %w", err)
 		}
-		sum = verdict{sum.Lost + v.Lost, sum.Interrupted + v.Interrupted, min(sum.Least, v.Least)}
+		sum = verdict{sum.Lost + v.Lost, sum.Interrupted + v.Interrupted, sum.Waiting + v.Waiting, min(sum.Least, v.Least)}
 	}
 	return sum, nil
 }

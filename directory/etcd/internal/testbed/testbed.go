@@ -4,6 +4,7 @@ package testbed
 
 import (
 	"context"
+	"crypto/tls"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -18,6 +19,7 @@ import (
 
 	"fernhollow.example/baton/directory/etcd"
 	"fernhollow.example/baton/directory/etcd/member"
+	"fernhollow.example/baton/key"
 )
 
 const configVariable = "BATON_TESTBED_MEMBER"
@@ -39,6 +41,7 @@ func RunIfMember() {
 type settings struct {
 	Name, DataDir, ClientAddress, PeerAddress string
 	Peers                                     map[string]string
+	KeyFile                                   string
 }
 
 func runMember(text string) error {
@@ -46,9 +49,13 @@ func runMember(text string) error {
 	if err := json.Unmarshal([]byte(text), &s); err != nil {
 		return err
 	}
+	secure, err := TLS(s.KeyFile)
+	if err != nil {
+		return err
+	}
 	running, err := member.Start(context.Background(), member.Config{
 		Name: s.Name, DataDir: s.DataDir, ClientAddress: s.ClientAddress, PeerAddress: s.PeerAddress, Peers: s.Peers,
-		Logger: slog.New(slog.NewTextHandler(os.Stderr, nil)).With("member", s.Name),
+		TLS: secure, Logger: slog.New(slog.NewTextHandler(os.Stderr, nil)).With("member", s.Name),
 	})
 	if err != nil {
 		return err
@@ -58,6 +65,18 @@ func runMember(text string) error {
 		_ = running.Close()                  // Wait reports the error
 	}()
 	return running.Wait()
+}
+
+// TLS returns the settings for a key file, or nil if none is named.
+func TLS(keyFile string) (*tls.Config, error) {
+	if keyFile == "" {
+		return nil, nil
+	}
+	secret, err := key.Load(keyFile)
+	if err != nil {
+		return nil, err
+	}
+	return secret.TLS(), nil
 }
 
 // Cluster is a directory's members.
@@ -71,8 +90,8 @@ type Member struct {
 	stdin   io.Closer
 }
 
-// New lays out a cluster under a folder, and starts nothing.
-func New(size int, folder string, log io.Writer) (Cluster, error) {
+// New lays out a cluster under a folder, and starts nothing. With a key file, it uses TLS.
+func New(size int, folder, keyFile string, log io.Writer) (Cluster, error) {
 	var cluster Cluster
 	peers := map[string]string{}
 	for i := range size {
@@ -83,7 +102,7 @@ func New(size int, folder string, log io.Writer) (Cluster, error) {
 		}
 		name := fmt.Sprint("directory/", i)
 		peers[name] = peer
-		cluster = append(cluster, &Member{settings: settings{name, filepath.Join(folder, name), client, peer, peers}, log: log})
+		cluster = append(cluster, &Member{settings: settings{name, filepath.Join(folder, name), client, peer, peers, keyFile}, log: log})
 	}
 	return cluster, nil
 }
@@ -95,6 +114,12 @@ func (c Cluster) Endpoints() []string {
 		addresses = append(addresses, m.ClientAddress)
 	}
 	return addresses
+}
+
+// Config returns what a client needs to reach the members.
+func (c Cluster) Config() (etcd.Config, error) {
+	secure, err := TLS(c[0].KeyFile)
+	return etcd.Config{Endpoints: c.Endpoints(), TLS: secure}, err
 }
 
 // Start starts the members.
@@ -162,7 +187,11 @@ func (m *Member) PID() int { return m.process.Process.Pid }
 
 // AwaitServing waits until all of these members serve, and returns them with the leader first.
 func (c Cluster) AwaitServing(ctx context.Context) (_ Cluster, err error) {
-	dir, err := etcd.Open(etcd.Config{Endpoints: c.Endpoints()})
+	config, err := c.Config()
+	if err != nil {
+		return nil, err
+	}
+	dir, err := etcd.Open(config)
 	if err != nil {
 		return nil, err
 	}

@@ -1,0 +1,134 @@
+package etcd
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"time"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"fernhollow.example/baton/directory/etcd/internal/dial"
+)
+
+const (
+	// patience is how long a member has to answer before the next is asked as well.
+	patience = 200 * time.Millisecond
+	// tryTimeout ends a try that is of no use if its answer comes late.
+	tryTimeout = 3 * time.Second
+)
+
+// pace says how hard a call presses the members.
+type pace struct {
+	// first and later are how long to wait for an answer before asking one more member.
+	first, later time.Duration
+	// urgent is for renewals, which must get through within a lease of an outage's end. Other calls
+	// back off from a member that owes them an answer, or a crowd of them would keep it from answering.
+	urgent bool
+}
+
+var usualPace = pace{first: patience, later: patience}
+
+// tries are those of one call at one member. A second is needed only because an election can lose the first.
+type tries struct {
+	open  int
+	last  time.Time
+	pause time.Duration // after the last, while any is open
+}
+
+// begin counts one more try, unless it is too soon for that. A round is the time to ask all members.
+func (t *tries) begin(round time.Duration) bool {
+	switch {
+	case t.open == 0:
+		t.pause = max(t.pause, round/2)
+	case time.Since(t.last) < t.pause:
+		return false
+	default:
+		t.pause *= 4
+	}
+	t.open, t.last = t.open+1, time.Now()
+	return true
+}
+
+// ask returns the first answer that any member gives. It turns to the next member when one fails
+// or is slow, and still listens to the slow one: if the whole directory is slow, giving up on each
+// try would mean that none ever succeeds.
+func ask[T any](ctx context.Context, p *pool, pace pace, try func(context.Context, *endpoint) (T, error)) (T, error) {
+	type outcome struct {
+		member *endpoint
+		answer T
+		err    error
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	outcomes := make(chan outcome)
+	next, failures := p.preferred.Load().index, 0
+	timer := time.NewTimer(jitter(pace.first))
+	defer timer.Stop()
+	open, asked := 0, make([]tries, len(p.members))
+	round, timeout := pace.later*time.Duration(len(p.members)), dial.Patience
+	if pace.urgent {
+		round, timeout = 0, tryTimeout
+	}
+	launch := func() {
+		member := p.members[next%len(p.members)]
+		if next++; !asked[member.index].begin(round) {
+			return
+		}
+		open++
+		go func() {
+			tryCtx, cancel := context.WithTimeout(ctx, timeout)
+			defer cancel()
+			answer, err := try(tryCtx, member)
+			select {
+			case outcomes <- outcome{member, answer, err}:
+			case <-ctx.Done():
+			}
+		}()
+	}
+
+	var none T
+	cause := "no answer"
+	for launch(); ; {
+		select {
+		case <-ctx.Done():
+			if errors.Is(ctx.Err(), context.Canceled) {
+				return none, ctx.Err()
+			}
+			return none, fmt.Errorf("%w (%s): %w", ErrNoQuorum, cause, ctx.Err())
+		case <-timer.C:
+			failures = 0
+			timer.Reset(jitter(pace.later))
+			launch()
+		case got := <-outcomes:
+			switch {
+			case got.err == nil:
+				p.preferred.Store(got.member)
+				return got.answer, nil
+			case p.closed.Load():
+				return none, errClosed
+			case isRefusal(got.err):
+				return none, fmt.Errorf("the directory at %s refused: %w", got.member.address, got.err)
+			}
+			cause = got.member.address + ": " + status.Convert(got.err).Message()
+			open--
+			asked[got.member.index].open--
+			if failures++; failures < len(p.members) {
+				launch()
+			} else if open == 0 {
+				timer.Reset(jitter(patience)) // nothing is left to wait for
+			}
+		}
+	}
+}
+
+// isRefusal reports whether another try would get the same error.
+func isRefusal(err error) bool {
+	code := status.Code(err)
+	return code == codes.InvalidArgument || code == codes.PermissionDenied || code == codes.Unauthenticated
+}
+
+// jitter keeps processes that started together from retrying together.
+func jitter(d time.Duration) time.Duration { return d*3/4 + rand.N(d/2) }

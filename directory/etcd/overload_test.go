@@ -1,0 +1,101 @@
+package etcd_test
+
+import (
+	"context"
+	"sync/atomic"
+	"syscall"
+	"testing"
+	"time"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"google.golang.org/grpc"
+
+	"fernhollow.example/baton/directory"
+	"fernhollow.example/baton/directory/etcd"
+	"fernhollow.example/baton/directory/internal/conformance"
+)
+
+// A slow member must get no more work than a quick one, or it would never catch up.
+
+func TestNobodyHangsUpOnASlowMember(t *testing.T) {
+	t.Parallel()
+	b := newBed(t, 1)
+	holder, newcomer := b.proxy(b.members[0].ClientAddress), b.proxy(b.members[0].ClientAddress)
+	held := b.claim(b.open(etcd.Config{Endpoints: []string{holder.address}}), "a")
+	<-held.Renewed()
+	before := holder.accepted.Load()
+
+	b.members.Signal(syscall.SIGSTOP)
+	thaw := time.AfterFunc(3*lease, func() { b.members.Signal(syscall.SIGCONT) })
+	defer thaw.Stop()
+	b.claim(b.open(etcd.Config{Endpoints: []string{newcomer.address}}), "b")
+	b.expectHeld([]directory.Lease{held})
+	if more := holder.accepted.Load() - before; more > 0 {
+		t.Errorf("the holder made %d more connections", more)
+	}
+	if made := newcomer.accepted.Load(); made > 2 {
+		t.Errorf("the newcomer made %d connections, and needs one to claim and one to renew", made)
+	}
+}
+
+// silent is a store that answers nothing, and counts what it is asked.
+type silent struct {
+	pb.UnimplementedKVServer
+	asked atomic.Int64
+}
+
+func (s *silent) Txn(ctx context.Context, _ *pb.TxnRequest) (*pb.TxnResponse, error) {
+	s.asked.Add(1)
+	<-ctx.Done()
+	return nil, ctx.Err()
+}
+
+func TestAClaimBacksOffFromASlowMember(t *testing.T) {
+	t.Parallel()
+	b, store := bed{T: t}, &silent{}
+	ctx, cancel := context.WithTimeout(t.Context(), 2*lease)
+	defer cancel()
+	_, _ = b.open(etcd.Config{Endpoints: b.serve(store)}).Claim(ctx, directory.Record{Name: "a"}) // it times out
+	if asked := store.asked.Load(); asked < 2 || asked > 4 {
+		t.Errorf("the member was asked %d times, want 2 to 4", asked)
+	}
+}
+
+// slow is a store whose transactions take a while. It counts listings, and its watches only keep up.
+type slow struct {
+	pb.UnimplementedKVServer
+	pb.UnimplementedWatchServer
+	listings, probes atomic.Int64 // that were answered
+}
+
+func (s *slow) Txn(ctx context.Context, request *pb.TxnRequest) (*pb.TxnResponse, error) {
+	select {
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	case <-time.After(700 * time.Millisecond):
+	}
+	if len(request.Success) > 1 {
+		s.listings.Add(1)
+	} else {
+		s.probes.Add(1)
+	}
+	return &pb.TxnResponse{Header: &pb.ResponseHeader{Revision: 1}, Responses: make([]*pb.ResponseOp, len(request.Success))}, nil
+}
+
+func (s *slow) Watch(stream pb.Watch_WatchServer) error {
+	<-stream.Context().Done()
+	return nil
+}
+
+func TestAWatchStaysWithASlowMember(t *testing.T) {
+	t.Parallel()
+	b, store := bed{T: t}, &slow{}
+	endpoints := b.serve(store, func(server *grpc.Server) { pb.RegisterWatchServer(server, store) })
+	conformance.Watch(t, b.open(etcd.Config{Endpoints: endpoints}), "")
+	conformance.Eventually(t, "the member is probed, or listed again and again", func() bool {
+		return store.probes.Load() >= 3 || store.listings.Load() > 3
+	})
+	if listings := store.listings.Load(); listings > 3 { // the first listing has up to three tries
+		t.Errorf("the watch listed %d times", listings)
+	}
+}
