@@ -79,7 +79,7 @@ func (s *Session) takeHeader(h *header, now clock.Time) {
 		s.nonce, s.nonceAt = h.sentAt, now
 	}
 	if now-s.table.awakeAt > maxTickGap { // else the frame may have waited for us
-		s.peakRTT = max(s.peakRTT, min(now-h.echo, maxPeakRTT))
+		s.roundTrips.add(now-h.echo, now)
 	}
 	if s.provenUntil = max(s.provenUntil, h.proof); now < s.provenUntil {
 		s.wantsProof = false

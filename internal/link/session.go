@@ -43,7 +43,7 @@ type Session struct {
 	heardAt     clock.Time
 	nonce       clock.Time // by the peer's clock
 	nonceAt     clock.Time // when it arrived, by ours
-	peakRTT     time.Duration
+	roundTrips  roundTrips
 	provenUntil clock.Time
 	promised    clock.Time // the end of the longest proof that we gave, by our clock
 	held        [][]byte   // frames that wait for a proof
@@ -120,10 +120,15 @@ func (s *Session) Waiting(now clock.Time) time.Duration {
 	return now - max(s.waitingAt, s.table.awakeAt)
 }
 
-func (s *Session) patience() time.Duration { return minStall + 2*s.peakRTT }
+func (s *Session) patience() time.Duration {
+	return minStall + s.roundTrips.peak + s.roundTrips.repeated
+}
 
-// PeakRoundTrip is the longest round trip of the last ten seconds or so, up to one second.
-func (s *Session) PeakRoundTrip() time.Duration { return s.peakRTT }
+// PeakRoundTrips returns the longest round trip of the last ten seconds or so, and the longest that
+// came twice in that time, over a second apart. Each is at most one second.
+func (s *Session) PeakRoundTrips() (once, twice time.Duration) {
+	return s.roundTrips.peak, s.roundTrips.repeated
+}
 
 // Translate turns a deadline on our clock into one on the peer's clock that comes no later.
 //

@@ -36,7 +36,7 @@ func (t *Table) advance(now clock.Time) {
 }
 
 func (t *Table) sweep(now clock.Time) {
-	elapsed := min(now-t.sweptAt, peakRTTMemory/2)
+	elapsed := now - t.sweptAt
 	t.sweptAt, t.busy = now, false
 	for len(t.loose) > 0 && now-max(t.loose[0].since, t.awakeAt) > connectTimeout {
 		t.network.Close(t.loose[0].conn)
@@ -44,7 +44,7 @@ func (t *Table) sweep(now clock.Time) {
 	}
 	t.sweeping = append(t.sweeping[:0], t.sessions...) // handlers may open and close sessions
 	for _, s := range t.sweeping {
-		s.peakRTT -= s.peakRTT / 1024 * (1024 * elapsed / peakRTTMemory)
+		s.roundTrips.fade(elapsed)
 		if !s.removed {
 			s.sweep(now)
 		}

@@ -37,8 +37,6 @@ const (
 	idleSweepEvery = 5 * time.Second
 	maxTickGap     = 160 * time.Millisecond
 	minStall       = time.Second
-	maxPeakRTT     = time.Second
-	peakRTTMemory  = 15 * time.Second
 	connectTimeout = 3 * time.Second
 	redialStep     = 25 * time.Millisecond
 	maxRedialWait  = 500 * time.Millisecond

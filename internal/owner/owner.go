@@ -78,11 +78,11 @@ type Owner struct {
 	fleet     *placement.Fleet
 	peers     map[uint64]*peer // by instance
 	linked    []*peer          // those with a session
-	jitter    time.Duration    // see measureJitter
+	margin    time.Duration    // see measureMargin
 	calmUntil clock.Time       // no move that can wait starts before then
 	waryUntil clock.Time       // see placement.Fleet.Wary
 	busyLinks int
-	peaks     []time.Duration
+	margins   []time.Duration
 
 	generations []*Generation
 	byID        map[uint64]*Generation

@@ -128,7 +128,7 @@ func (o *Owner) takeComplaint(reader, source *binding, now clock.Time) {
 	culprit, other := reader, source
 	readerBlame, since := reader.peer.accuse(source.peer, now)
 	sourceBlame, _ := source.peer.accuse(reader.peer, now)
-	if now-since < hearingTime+min(2*o.jitter, time.Second) {
+	if now-since < hearingTime+min(o.margin/2, time.Second) {
 		return // replacing the wrong end would cost the time to find a second dead link
 	}
 	if r, s := o.hostsCutFrom(reader.peer.Host, now), o.hostsCutFrom(source.peer.Host, now); r != s {

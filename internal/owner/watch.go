@@ -16,8 +16,8 @@ const (
 	calmAfterDoubt = 2 * time.Second
 	// waryFor is how long the directory takes to drop the holders of a lost machine.
 	waryFor = 3 * time.Second
-	// calmJitter is the round trip beyond which a handover, which takes several, is not worth its wait.
-	calmJitter = 75 * time.Millisecond
+	// calmMargin marks round trips so long that a handover, which takes several, is not worth its wait.
+	calmMargin = 300 * time.Millisecond
 	// probation keeps new work off a holder that has just come back.
 	probation = time.Second
 	// A report is forgotten when it is this old, and the link is closed when it has been unused this long.
@@ -27,10 +27,10 @@ const (
 
 func (o *Owner) watchPeers(now clock.Time) {
 	o.linked = slices.DeleteFunc(o.linked, func(p *peer) bool { return p.link == nil })
-	o.measureJitter()
+	o.measureMargin()
 	survey := o.survey(now)
 	doubt := survey.doubt(o.config.Permit)
-	if doubt > 0 || o.jitter > calmJitter {
+	if doubt > 0 || o.margin > calmMargin {
 		o.calmUntil = now + calmAfterDoubt
 	}
 	if survey.lateHosts > 1 {
@@ -57,19 +57,19 @@ func (o *Owner) watchPeers(now clock.Time) {
 
 func (p *peer) silence(now clock.Time) time.Duration { return min(p.link.Silence(now), now-p.boundAt) }
 
-// measureJitter finds the peak round trip that a quarter of the busy links reach. A frozen holder
+// measureMargin finds the margin that a quarter of the busy links need. A frozen holder
 // or a lost machine is too few to move it.
-func (o *Owner) measureJitter() {
-	peaks := o.peaks[:0]
+func (o *Owner) measureMargin() {
+	margins := o.margins[:0]
 	for _, p := range o.linked {
 		if len(p.bindings) > 0 && p.link.Greeted() {
-			peaks = append(peaks, p.link.PeakRoundTrip())
+			margins = append(margins, p.margin())
 		}
 	}
-	if slices.Sort(peaks); len(peaks) > 0 {
-		o.jitter = peaks[(len(peaks)-1)*3/4]
+	if slices.Sort(margins); len(margins) > 0 {
+		o.margin = margins[(len(margins)-1)*3/4]
 	}
-	o.peaks, o.busyLinks = peaks, len(peaks)
+	o.margins, o.busyLinks = margins, len(margins)
 }
 
 func (o *Owner) watchIdle(p *peer, now clock.Time) {

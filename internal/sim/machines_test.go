@@ -89,3 +89,17 @@ func TestStarvedGatewayEndsStalledGenerationsInTime(t *testing.T) {
 		s.expect(errors.Is(c.err, owner.ErrStalled), "client %d ended with: %v", c.number, c.err)
 	}
 }
+
+func TestOneHiccupDoesNotSlowTheNextFailover(t *testing.T) {
+	s := newScript(t)
+	clients := s.crowd(12, 300)
+	gateway := s.gateway()
+	s.after(900*time.Millisecond, s.network.partition(&cut{blocks: func(_, to *process) bool { return to == gateway }}))
+	s.runFor(3 * time.Second)
+	for _, c := range clients {
+		c.longestWait = 0
+	}
+	s.freezeFor(s.at(clients[0], 1), betweenTurns, 5*time.Second)
+	s.finish()
+	s.expect(longestWait(clients) < 1200*time.Millisecond, "a stream waited %v", longestWait(clients))
+}
