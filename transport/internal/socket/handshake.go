@@ -59,8 +59,13 @@ func (m mode) String() string {
 
 var (
 	errForeign  = errors.New("the peer does not speak baton's link protocol")
-	errWrongKey = errors.New("the peer has a different cluster key")
+	errWrongKey = mismatchError("the peer has a different cluster key")
 )
+
+// mismatchError is a difference in settings, which no retry will cure.
+type mismatchError string
+
+func (e mismatchError) Error() string { return string(e) }
 
 type greeting struct {
 	version byte
@@ -109,9 +114,9 @@ func readGreeting(r io.Reader) (greeting, error) {
 func (g greeting) check(peer greeting) error {
 	switch {
 	case peer.version != g.version:
-		return fmt.Errorf("the peer speaks version %d of the link protocol, and this process version %d", peer.version, g.version)
+		return mismatchError(fmt.Sprintf("the peer speaks version %d of the link protocol, and this process version %d", peer.version, g.version))
 	case peer.mode != g.mode:
-		return fmt.Errorf("the peer has %v, and this process has %v", peer.mode, g.mode)
+		return mismatchError(fmt.Sprintf("the peer has %v, and this process has %v", peer.mode, g.mode))
 	}
 	return nil
 }

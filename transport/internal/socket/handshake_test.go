@@ -138,8 +138,13 @@ func TestBothEndsNameAMismatch(t *testing.T) {
 		{Config{Key: ours}, Config{Key: ours, TLS: true}, "without TLS"},
 	} {
 		s := newServer(t, test.listener)
+		var log strings.Builder
+		test.dialler.Logger = slog.New(slog.NewTextHandler(&log, nil))
 		_, err := New(test.dialler).Dial(t.Context(), s.Address())
 		wantError(t, err, test.cause)
+		if !strings.Contains(log.String(), test.cause) {
+			t.Errorf("the dialler's log lacks %q: %s", test.cause, &log)
+		}
 		wantError(t, New(test.dialler).AwaitExit(t.Context(), s.Address()), test.cause)
 		s.awaitLog(t, test.cause)
 		s.awaitConnections(t, 0)

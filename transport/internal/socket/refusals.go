@@ -10,7 +10,7 @@ import (
 	"time"
 )
 
-// A listener logs at most refusalsPerWindow refusals in each refusalWindow, and counts the rest.
+// A listener or a dialler logs at most refusalsPerWindow refusals in each refusalWindow, and counts the rest.
 const (
 	refusalWindow     = 10 * time.Second
 	refusalsPerWindow = 5

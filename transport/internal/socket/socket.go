@@ -40,12 +40,13 @@ type limits struct {
 
 // Transport implements [transport.Transport].
 type Transport struct {
-	secret []byte      // nil without a key
-	tls    *tls.Config // nil for plain frames
-	local  bool
-	logger *slog.Logger
-	limits limits
-	err    error // what is wrong with the Config
+	secret   []byte      // nil without a key
+	tls      *tls.Config // nil for plain frames
+	local    bool
+	logger   *slog.Logger
+	limits   limits
+	refusals refusalLog // of its own dials
+	err      error      // what is wrong with the Config
 }
 
 // New returns a transport. If config is invalid, each of its methods says why.
@@ -58,6 +59,7 @@ func New(config Config) *Transport {
 	if t.logger == nil {
 		t.logger = slog.Default()
 	}
+	t.refusals.logger = t.logger
 	if config.Key != nil {
 		t.secret = config.Key.Derive("baton link handshake")
 	}
@@ -141,6 +143,9 @@ func (t *Transport) call(ctx context.Context, network, address string) (*call, e
 	}
 	c := &call{socket: socket, secret: t.secret, hello: t.greeting(localID{})}
 	if err := t.bounded(ctx, socket, c.greet); err != nil {
+		if _, mismatch := errors.AsType[mismatchError](err); mismatch {
+			t.refusals.add(socket.RemoteAddr(), err)
+		}
 		return nil, fmt.Errorf("dial %s: %w", address, err)
 	}
 	return c, nil
