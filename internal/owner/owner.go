@@ -80,6 +80,7 @@ type Owner struct {
 	linked    []*peer          // those with a session
 	margin    time.Duration    // see measureMargin
 	calmUntil clock.Time       // no move that can wait starts before then
+	fenceAt   clock.Time       // when the next suspect's permit ends, which streams are waiting for
 	waryUntil clock.Time       // see placement.Fleet.Wary
 	busyLinks int
 	margins   []time.Duration
@@ -102,7 +103,7 @@ func New(config Config) *Owner {
 		config: config, fingerprint: roster.Fingerprint(config.Spec), historyPool: blocks.NewPool(model.TokenBytes),
 		fleet: placement.NewFleet(config.Spec.Stages, config.Random), peers: map[uint64]*peer{},
 		view: view{stages: map[string]*peer{}}, byID: map[uint64]*Generation{}, bindings: map[uint64]*binding{},
-		lastID: config.Random.Uint64() >> 1, route: make([]*placement.Holder, config.Spec.Stages),
+		fenceAt: clock.Never, lastID: config.Random.Uint64() >> 1, route: make([]*placement.Holder, config.Spec.Stages),
 	}
 }
 
@@ -191,7 +192,7 @@ func (o *Owner) with(id uint64, apply func(*binding)) {
 // Tick does what has come due. Call it after every event, and at Deadline.
 func (o *Owner) Tick(now clock.Time) {
 	o.retryCongested()
-	if now-o.tickedAt >= tickEvery {
+	if now >= o.nextTick() {
 		o.tickedAt = now
 		o.watchPeers(now)
 		o.endStalled(now)
@@ -203,12 +204,14 @@ func (o *Owner) Tick(now clock.Time) {
 func (o *Owner) Deadline() clock.Time {
 	switch {
 	case len(o.generations) > 0:
-		return o.tickedAt + tickEvery
+		return o.nextTick()
 	case len(o.linked) > 0:
 		return o.tickedAt + time.Second
 	}
 	return clock.Never
 }
+
+func (o *Owner) nextTick() clock.Time { return min(o.tickedAt+tickEvery, o.fenceAt) }
 
 func (o *Owner) record(event audit.Event, g *Generation, now clock.Time) {
 	if o.config.Audit != nil {

@@ -37,7 +37,7 @@ func (o *Owner) watchPeers(now clock.Time) {
 		o.waryUntil = now + waryFor
 	}
 	o.sendAway(survey, now)
-	o.fleet.Wary = now < o.waryUntil
+	o.fleet.Wary, o.fenceAt = now < o.waryUntil, clock.Never
 	for _, p := range o.linked {
 		switch {
 		case p.link == nil:
@@ -51,6 +51,9 @@ func (o *Owner) watchPeers(now clock.Time) {
 			o.watchBusy(p, doubt, now)
 		}
 		p.refit(now)
+		if p.Fitness >= placement.Suspect && now < p.permitUntil {
+			o.fenceAt = min(o.fenceAt, p.permitUntil)
+		}
 		p.Answering = now-p.reportedAt <= o.lateAfter(p)
 	}
 }
