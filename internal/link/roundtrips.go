@@ -31,7 +31,6 @@ func (r *roundTrips) add(sample time.Duration, now clock.Time) {
 }
 
 func (r *roundTrips) fade(elapsed time.Duration) {
-	share := 1024 * min(elapsed, roundTripMemory/2) / roundTripMemory
-	r.peak -= r.peak / 1024 * share
-	r.repeated -= r.repeated / 1024 * share
+	left := 1 - min(float64(elapsed)/float64(roundTripMemory), 0.5)
+	r.peak, r.repeated = time.Duration(float64(r.peak)*left), time.Duration(float64(r.repeated)*left)
 }
