@@ -242,7 +242,7 @@ func TestFigures(t *testing.T) {
 		s.step(Stepped, 0, 1, 0, 1)
 		want := Figures{
 			Generations: 1, Completed: 1, Tokens: 2, Steps: 5, RedoneSteps: 1, LostPositions: 2,
-			RebuiltPositions: 1, FencedFrames: 1, Failovers: 1, HealthyFailovers: 1,
+			RebuiltPositions: 1, FencedFrames: 1, FencedHops: 1, MostWastedHops: 1, Failovers: 1, HealthyFailovers: 1,
 		}
 		if killed {
 			s.kill(false)

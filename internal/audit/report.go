@@ -80,6 +80,11 @@ type Figures struct {
 	CopiedPositions       int `json:"copied_positions"`
 	ReusedPositions       int `json:"reused_positions"`
 	FencedFrames          int `json:"fenced_frames"`
+	// StaleHops were routed to a holder that never took them, and FencedHops reached a reader that
+	// threw them away. MostWastedHops is the most of both for any one step.
+	StaleHops      int `json:"stale_hops"`
+	FencedHops     int `json:"fenced_hops"`
+	MostWastedHops int `json:"most_wasted_hops"`
 	// Failovers counts current bindings that were lost. HealthyFailovers are those that no
 	// injected fault explains.
 	Failovers        int `json:"failovers"`
@@ -124,6 +129,7 @@ func (r Report) String() string {
 	line("positions    %d lost, %d rebuilt for them (%.2f each), %d rebuilt otherwise, %d copied, %d reused",
 		r.LostPositions, r.RebuiltPositions, r.RebuiltPerLost(), r.OtherRebuiltPositions, r.CopiedPositions, r.ReusedPositions)
 	line("fenced       %d frames", r.FencedFrames)
+	line("wasted hops  %d stale and %d fenced, at most %d for one step", r.StaleHops, r.FencedHops, r.MostWastedHops)
 	line("5 s promise  checked on %d generations, worst wait %v", r.CoveredWaits, r.WorstWait.Round(time.Millisecond))
 	if r.OK() {
 		return b.String() + "promises kept"

@@ -38,6 +38,7 @@ func (t *trial) run() {
 	t.checkEnding()
 	t.checkWaits()
 	t.count()
+	t.countWastedHops()
 }
 
 // fail reports a violation, unless the generation has broken that promise already.

@@ -43,6 +43,7 @@ type Stats struct {
 	// Live and Spares count bindings.
 	Live, Spares  int
 	ReservedBytes int64
+	HeldBytes     int64 // the state and logs of the positions that bindings have so far
 	// Steps, Rebuilt, Copied, Reused and Fenced count positions.
 	Steps, Rebuilt, Copied, Reused, Fenced uint64
 	Batches, Declined, Diverged            uint64
@@ -124,6 +125,9 @@ func (h *Holder) Stats() Stats {
 	stats.Backlog, stats.Lag = report.Backlog, h.lag
 	for i := range h.queues {
 		stats.Waiting += h.queues[i].len()
+	}
+	for _, b := range h.bindings {
+		stats.HeldBytes += int64(b.log.Len()) * int64(h.config.Spec.StateBytes+h.outBytes)
 	}
 	return stats
 }

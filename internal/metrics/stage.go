@@ -25,6 +25,7 @@ func Stage(stage *baton.Stage, config baton.StageConfig, version string) http.Ha
 		s.add("stage_generations", "Generations that the stage runs.", float64(stats.Live))
 		s.add("stage_spares", "Standby copies, and rebuilds that have not taken over yet.", float64(stats.Spares))
 		s.add("stage_reserved_bytes", "Memory reserved for state and logs.", float64(stats.ReservedBytes))
+		s.add("stage_held_bytes", "The state and logs that generations and spares have so far.", float64(stats.HeldBytes))
 		s.add("stage_memory_limit_bytes", "The most that may be reserved. New generations get half of it.", float64(config.Memory))
 		s.add("stage_waiting_generations", "Generations that are waiting for the model.", float64(stats.Waiting))
 		s.add("stage_backlog_seconds", "The model's time for the prompts and rebuilds that are waiting.", stats.Backlog.Seconds())
