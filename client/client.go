@@ -179,7 +179,7 @@ func (r *Request) encode(seen []model.Token) (path string, body []byte, err erro
 		fields["stop"] = r.Stop
 	}
 	if s := r.Sampling; s != nil {
-		fields["temperature"], fields["top_p"], fields["top_k"] = s.Temperature, s.TopP, s.TopK
+		fields["temperature"], fields["top_p"], fields["top_k"] = s.Temperature, cmp.Or(s.TopP, 1), s.TopK // on the wire, 0 keeps one token
 		if s.Seed != 0 {
 			fields["seed"] = int64(s.Seed)
 		}

@@ -228,6 +228,20 @@ func TestCancelEndsTheStream(t *testing.T) {
 	}
 }
 
+func TestATopPOfZeroKeepsAllTokens(t *testing.T) {
+	c := newClient(t, func(w http.ResponseWriter, r *http.Request) {
+		if body, _ := io.ReadAll(r.Body); !strings.Contains(string(body), `"top_p":1`) {
+			t.Errorf("a gateway would not sample from all tokens for %s", body)
+		}
+		_, _ = io.WriteString(w, script(0))
+	})
+	stream, err := c.Generate(t.Context(), client.Request{Model: "fake", Prompt: "x", Sampling: &model.Sampling{Temperature: 1}})
+	if err != nil {
+		t.Fatal(err)
+	}
+	wantWhole(t, stream, 0)
+}
+
 func TestBadURLs(t *testing.T) {
 	for _, urls := range [][]string{nil, {"127.0.0.1:8080"}, {"localhost:8080"}, {"http://"}} {
 		if _, err := client.New(client.Config{URLs: urls}); err == nil {
