@@ -11,13 +11,11 @@ import (
 	"encoding/hex"
 	"errors"
 	"fmt"
-	"io"
 	"io/fs"
 	"os"
 	"strings"
 
-	"golang.org/x/text/encoding/unicode"
-	"golang.org/x/text/transform"
+	"fernhollow.example/baton/internal/textfile"
 )
 
 const (
@@ -39,20 +37,14 @@ func Generate() *Key {
 
 // Load reads a key file. It ignores white space and a byte order mark.
 func Load(path string) (*Key, error) {
-	file, err := os.Open(path)
+	text, err := textfile.Read(path, maxFileBytes)
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil, fmt.Errorf("read key: %w; `baton keygen` makes one", err)
 	}
 	if err != nil {
 		return nil, fmt.Errorf("read key: %w", err)
 	}
-	defer file.Close()
-	decoded := transform.NewReader(file, unicode.BOMOverride(unicode.UTF8.NewDecoder()))
-	text, err := io.ReadAll(io.LimitReader(decoded, maxFileBytes+1))
-	if err != nil {
-		return nil, fmt.Errorf("read key: %w", err)
-	}
-	k, err := parse(string(text))
+	k, err := parse(text)
 	if err != nil {
 		return nil, fmt.Errorf("%s is not a key: %w; want the %d hexadecimal digits that `baton keygen` writes",
 			path, err, 2*secretBytes)
@@ -65,8 +57,6 @@ func parse(text string) (*Key, error) {
 	digits := strings.Join(strings.Fields(text), "")
 	secret, err := hex.DecodeString(digits)
 	switch {
-	case len(text) > maxFileBytes:
-		return nil, fmt.Errorf("it is over %d bytes", maxFileBytes)
 	case digits == "":
 		return nil, errors.New("it is empty")
 	case errors.As(err, new(hex.InvalidByteError)):

@@ -5,17 +5,14 @@ import (
 	"crypto/subtle"
 	"encoding/hex"
 	"fmt"
-	"io"
 	"net"
 	"net/http"
 	"net/netip"
 	"net/url"
-	"os"
 	"regexp"
 	"strings"
 
-	"golang.org/x/text/encoding/unicode"
-	"golang.org/x/text/transform"
+	"fernhollow.example/baton/internal/textfile"
 )
 
 const maxKeyFileBytes = 1 << 20
@@ -29,21 +26,12 @@ var lineEnd = regexp.MustCompile(`\r\n?|\n`)
 // LoadAPIKeys reads a file with one key to a line. Blank lines and lines that begin with # are
 // skipped. A file with no key is an error, and errors never quote the file.
 func LoadAPIKeys(path string) ([]string, error) {
-	file, err := os.Open(path)
+	text, err := textfile.Read(path, maxKeyFileBytes)
 	if err != nil {
 		return nil, fmt.Errorf("API keys: %w", err)
-	}
-	defer file.Close()
-	decoded := transform.NewReader(file, unicode.BOMOverride(transform.Nop))
-	text, err := io.ReadAll(io.LimitReader(decoded, maxKeyFileBytes+1))
-	if err != nil {
-		return nil, fmt.Errorf("API keys: %w", err)
-	}
-	if len(text) > maxKeyFileBytes {
-		return nil, fmt.Errorf("API keys: %s is over %d bytes", path, maxKeyFileBytes)
 	}
 	var keys []string
-	for i, line := range lineEnd.Split(string(text), -1) {
+	for i, line := range lineEnd.Split(text, -1) {
 		switch line = strings.TrimSpace(line); {
 		case line == "" || line[0] == '#':
 		case bearerToken.MatchString(line):

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"os"
 	"time"
 
 	"fernhollow.example/baton/internal/audit"
@@ -24,12 +23,9 @@ func (c auditCommand) Run(stdout io.Writer) error {
 	}
 	options := audit.Options{Tolerance: c.Tolerance}
 	if c.Faults != "" {
-		text, err := os.ReadFile(c.Faults)
-		if err == nil {
-			err = json.Unmarshal(text, &options.Faults)
-		}
-		if err != nil {
-			return fmt.Errorf("--faults %s: %w", c.Faults, err)
+		var err error
+		if options.Faults, err = audit.LoadFaults(c.Faults); err != nil {
+			return fmt.Errorf("--faults: %w", err)
 		}
 	}
 	report, err := audit.Check(c.Dirs, options)

@@ -5,16 +5,13 @@ import (
 	"encoding/hex"
 	"errors"
 	"fmt"
-	"io"
 	"io/fs"
 	"os"
 	"path/filepath"
 	"regexp"
 	"strings"
 
-	"golang.org/x/text/encoding/unicode"
-	"golang.org/x/text/transform"
-
+	"fernhollow.example/baton/internal/textfile"
 	"fernhollow.example/baton/key"
 )
 
@@ -31,16 +28,11 @@ func DeriveToken(k *key.Key) Token { return Token(hex.EncodeToString(k.Derive("o
 
 // LoadToken reads a token from a file. Its errors never quote the file.
 func LoadToken(path string) (Token, error) {
-	file, err := os.Open(path)
+	text, err := textfile.Read(path, maxFileBytes)
 	if err != nil {
 		return "", fmt.Errorf("operator token: %w", err)
 	}
-	defer file.Close()
-	text, err := io.ReadAll(io.LimitReader(transform.NewReader(file, unicode.BOMOverride(transform.Nop)), maxFileBytes))
-	if err != nil {
-		return "", fmt.Errorf("operator token: %w", err)
-	}
-	token := strings.TrimSpace(string(text))
+	token := strings.TrimSpace(text)
 	if !wellFormed.MatchString(token) {
 		return "", fmt.Errorf("operator token: %s must hold one word of 20 to 200 letters, digits and -._~", path)
 	}
