@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"strings"
 
 	"fernhollow.example/baton/directory/etcd/member"
 )
@@ -19,6 +20,11 @@ type directoryCommand struct {
 }
 
 func (c *directoryCommand) Validate() error {
+	peers := map[string]string{}
+	for name, address := range c.Peers { // lists are often written with a space after each comma
+		peers[strings.TrimSpace(name)] = strings.TrimSpace(address)
+	}
+	c.Peers = peers
 	if _, listed := c.Peers[c.Name]; !listed && len(c.Peers) > 0 {
 		return fmt.Errorf("--peers does not list this member, whose --name is %q", c.Name)
 	}
@@ -32,9 +38,6 @@ func (c *directoryCommand) Run(ctx context.Context) error {
 	}
 	config := member.Config{
 		Name: c.Name, DataDir: c.DataDir, ClientAddress: c.Listen, PeerAddress: c.PeerListen, Peers: c.Peers, Logger: c.startLogging(),
-	}
-	if len(config.Peers) == 0 {
-		config.Peers = map[string]string{c.Name: c.PeerListen}
 	}
 	var err error
 	if config.TLS, err = c.keyTLS(); err != nil {

@@ -3,6 +3,7 @@ package main
 import (
 	"fmt"
 	"reflect"
+	"regexp"
 	"strings"
 
 	"github.com/alecthomas/kong"
@@ -23,12 +24,15 @@ var helpGroups = kong.Groups{
 	"directory": "Directory:",
 }
 
+// decimalComma finds a comma that does not group thousands. ParseBytes would read 1,5GiB as 15GiB.
+var decimalComma = regexp.MustCompile(`,(\d{0,2}|\d{4,})(\D|$)`)
+
 // byteSize is a flag such as 4GiB.
 type byteSize int64
 
 func (b *byteSize) UnmarshalText(text []byte) error {
 	size, err := humanize.ParseBytes(string(text))
-	if err != nil || size == 0 || size > 1<<62 {
+	if err != nil || size == 0 || size > 1<<62 || decimalComma.Match(text) {
 		return fmt.Errorf("%q is not a size such as 512MiB or 4GiB", text)
 	}
 	*b = byteSize(size)

@@ -117,6 +117,7 @@ func TestMistakesAreNamed(t *testing.T) {
 		{"up --step-delay 8", exitUsage, "--step-delay"},
 		{"up --model gpt", exitUsage, "tiny"},
 		{"up --memory lots", exitUsage, "4GiB"},
+		{"up --memory 1,5GiB", exitUsage, "4GiB"},
 		{"up --standby sometimes", exitUsage, "--standby"},
 		{"up --lease 1ms", exitUsage, "--lease is 1ms"},
 		{"up --permit 20ms", exitUsage, "--permit is 20ms"},
@@ -167,6 +168,13 @@ func TestFlagsComeFromTheEnvironment(t *testing.T) {
 	stage := parse(t, "stage", "--work=7").Stage
 	if len(stage.Directory) != 2 || *stage.Stage != 2 || stage.Work != 7 {
 		t.Errorf("got %+v", stage)
+	}
+}
+
+func TestPeersMayHaveSpaces(t *testing.T) {
+	t.Setenv("BATON_PEERS", "directory/0=a:1, directory/1 = b:2")
+	if peers := parse(t, "directory", "--name=directory/1").Directory.Peers; peers["directory/1"] != "b:2" {
+		t.Errorf("got %q", peers)
 	}
 }
 

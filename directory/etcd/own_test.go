@@ -197,6 +197,8 @@ func TestOpenNamesWhatIsWrong(t *testing.T) {
 	for cause, cfg := range map[string]etcd.Config{
 		"at least one member": {},
 		"host:port":           {Endpoints: []string{"a:1", "nowhere"}},
+		"a:1 b:2":             {Endpoints: []string{" c:3 ", "a:1 b:2"}},
+		`"\"a:1"`:             {Endpoints: []string{`"a:1`, `b:2"`}},
 		"a lease of 1ms":      {Endpoints: []string{"a:1"}, Lease: time.Millisecond},
 		"prefix has":          {Endpoints: []string{"a:1"}, Prefix: strings.Repeat("p", 200)},
 	} {

@@ -56,7 +56,7 @@ func newPool(addresses []string, config *tls.Config) (*pool, error) {
 	}
 	p := &pool{}
 	for i, address := range addresses {
-		member, err := newEndpoint(i, address, config)
+		member, err := newEndpoint(i, strings.TrimSpace(address), config)
 		if err != nil {
 			return nil, errors.Join(fmt.Errorf("directory address %q: %w", address, err), p.close())
 		}
@@ -72,7 +72,7 @@ func newEndpoint(index int, address string, config *tls.Config) (*endpoint, erro
 	}
 	address = hostPort(address)
 	_, port, err := net.SplitHostPort(address)
-	if _, portErr := strconv.ParseUint(port, 10, 16); err != nil || portErr != nil {
+	if _, portErr := strconv.ParseUint(port, 10, 16); err != nil || portErr != nil || strings.ContainsAny(address, " \t;,\"'") {
 		return nil, errors.New("it is not of the form host:port")
 	}
 	creds := insecure.NewCredentials()
