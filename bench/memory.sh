@@ -18,7 +18,7 @@ until status=$(bin/baton status --dir "$dir" --json 2>/dev/null) &&
 	sleep 1
 done
 sleep 1
-mapfile -t metrics < <(grep -rh "serving metrics" "$dir" | grep -o 'http://[0-9.:]*' | sed 's|$|/metrics|' | sort -u)
+mapfile -t metrics < <(grep -rh "serving metrics" "$dir/logs" | grep -o 'http://[0-9.:]*' | sed 's|$|/metrics|' | sort -u)
 
 # memory ROLE prints the role's number of processes, their resident kB, and the same with each shared page counted once.
 memory() {
@@ -44,10 +44,11 @@ sample() {
 
 sample idle
 bin/referee -urls "$(jq -r '[.gateways[].url] | join(",")' <<<"$status")" "$workload" | tail -n 1 &
+referee=$!
 read -r ramp third < <(jq -r '([.traffic[].ramp_s] | max) as $ramp | "\($ramp) \((.duration_s - $ramp - 5) / 3 | floor)"' "$workload")
 sleep "$ramp"
 for n in 1 2 3; do
 	sleep "$third"
 	sample "$((n * third)) s after the ramp"
 done
-wait $!
+wait "$referee"

@@ -40,3 +40,27 @@ A relay already sees a renewal through an election, so holders now wait twice th
 ## A slow disk on the leader
 
 With every `fdatasync` of the leader delayed by 200 ms or 3 s, nobody expired, but the least lease left in the two cases was 0.21 s and 1.01 s. A delay of 200 ms is too short for the followers to start an election, and long enough to slow every commit. Members now time a flush twice a second, and a slow leader hands over. In two runs, the worse case then had 0.49 s and 0.78 s left.
+
+## A slow directory stayed slow
+
+Members that were short of CPU [once stopped answering for good](many-machines.md#a-starved-directory). `scale --tls --fault starve` reproduces that. It moves all three members onto one core, where they keep every lease, freezes them for 4 s, and counts the holders that have no lease. The cause was that clients gave a slow member more work than a quick one:
+
+| Clients | Which cost | Now they |
+| --- | --- | --- |
+| Hung up on a relay after 2 s, and on a gRPC handshake after 3 s | A TLS handshake for each holder and member every 2 s. Handshakes were 70% of a stalled member's profile | Wait 30 s for the process, and 2 s only for its kernel (`TCP_USER_TIMEOUT` and keepalives) |
+| Sent a claim again every 200 ms, and dropped each try after 3 s | 15 open tries for each claim, all too late. With only the first fix, these led the profile | Wait four times as long before each further try at a member that owes an answer |
+| Listed all names again when a watch's probe took 400 ms | A listing from each gateway every second or so | Allow three times the last latency, up to 3 s |
+
+Seconds from the thaw until every holder had a lease, one run each unless two are given, on four cores that other work shared. Newcomers all start at the thaw.
+
+| Holders | Newcomers, watchers | Busy processes on the members' core | Before | First fix only | All three |
+| --: | --- | --: | --: | --: | --: |
+| 1,000, without TLS | 0, 0 | 0 | 1 | | |
+| 1,000 | 0, 0 | 0 | Not in 15 | 2 | 2 |
+| 1,000 | 0, 0 | 2 | Not in 15, and it had stalled before the freeze | | 2 |
+| 500 | 500, 25 | 0 | 13 | 5 | 6 |
+| 1,000 | 1,000, 50 | 1 | | Not in 30 | 27, 29 |
+
+The last row is slow because its work, up to 8,000 handshakes on three quarters of a core, still comes ahead of renewals, but that work now ends. In one of its runs, 7 leases ran out as the holders first joined, before any fault, while other work had filled their cores. The watch's change was not measured by itself.
+
+The guess that batches which miss their second are the waste was wrong: they do so without TLS too, and that run recovered at once. Renewals do not back off, since they must get through within a lease of an outage's end; a relay takes one at a time from each holder, which bounds them. Nothing here touches how a lease is counted. Letting renewals pass new connections inside the member would be the next step.
