@@ -5,24 +5,24 @@ import (
 	"iter"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"fernhollow.example/baton/internal/clock"
 	"fernhollow.example/baton/internal/link"
 	"fernhollow.example/baton/internal/owner"
+	"fernhollow.example/baton/internal/prefetch"
 )
 
 // Stream is the output of one generation. The generation never waits for its reader: tokens are
 // kept until they are taken. Close and Complete may be called from any goroutine at any time, the
 // rest from one at a time.
 type Stream struct {
+	// What every token touches comes first, to share cache lines.
 	gateway *Gateway
 	ready   chan struct{}
-	notify  atomic.Pointer[func()]
-	seen    int // output tokens from before a resume
+	notify  func()     // set under the node's lock
+	lastAt  clock.Time // guarded by the node's lock
 	taken   int
-	cursor  cursor
 
 	mu        sync.Mutex
 	tokens    []Token
@@ -31,10 +31,13 @@ type Stream struct {
 	where     owner.Whereabouts
 	route     []link.Identity
 
+	// The reader's.
+	seen   int // output tokens from before a resume
+	cursor cursor
+
 	// Guarded by the node's lock.
 	generation *owner.Generation
 	unwatch    func() bool
-	lastAt     clock.Time
 	story      story
 }
 
@@ -85,7 +88,7 @@ func (s *Stream) Ready() <-chan struct{} { return s.ready }
 // the stream but Take.
 func (s *Stream) Notify(f func()) {
 	s.gateway.process.node.Inspect(func(clock.Time) {
-		s.notify.Store(&f)
+		s.notify = f
 		f()
 	})
 }
@@ -143,8 +146,8 @@ func (s *Stream) end(err error) {
 }
 
 func (s *Stream) signal() {
-	if notify := s.notify.Load(); notify != nil {
-		(*notify)()
+	if s.notify != nil {
+		s.notify()
 		return
 	}
 	select {
@@ -175,6 +178,11 @@ func (k *sink) Token(token Token, now clock.Time) {
 	k.tokens = append(k.tokens, token)
 	k.mu.Unlock()
 	(*Stream)(k).signal()
+}
+
+func (k *sink) Prefetch() {
+	prefetch.End(k.tokens)
+	prefetch.Value(k.notify)
 }
 
 func (k *sink) Routed(where owner.Whereabouts, route []link.Identity) {

@@ -7,11 +7,14 @@ package blocks
 import (
 	"math/bits"
 	"sync"
+
+	"fernhollow.example/baton/internal/prefetch"
 )
 
 const (
 	maxRecordsPerBlock = 128
 	maxBlockBytes      = 256 << 10
+	maxPrefetchBytes   = 128
 )
 
 // Pool makes arrays of one record size, and reuses their blocks.
@@ -58,6 +61,14 @@ func (a *Array) Space(want int) (room []byte, count int) {
 		a.blocks, a.last = append(a.blocks, block), *block
 	}
 	return a.last[offset*p.recordBytes : (offset+count)*p.recordBytes], count
+}
+
+// Prefetch fetches the start of the next Space.
+func (a *Array) Prefetch() {
+	p := a.pool
+	if start := a.length & (1<<p.shift - 1) * p.recordBytes; start > 0 {
+		prefetch.Bytes(a.last[start : start+min(p.recordBytes, maxPrefetchBytes)])
+	}
 }
 
 // Commit adds the first count records of the last Space. With -1, it turns the last record back into space.

@@ -37,14 +37,14 @@ func (f *Feed) Skip(count int) { f.next.From += count }
 
 // Pump sends the log's positions below upTo, as far as credit goes. It reports whether it
 // stopped for a congested link, and must be called again. A lone position never waits for that.
-func (f *Feed) Pump(coder *wire.Coder, log *blocks.Array, upTo int) (congested bool) {
+func (f *Feed) Pump(log *blocks.Array, upTo int) (congested bool) {
 	for upTo = min(upTo, f.Credit); f.next.From < upTo; f.next.From += f.next.Count {
 		if upTo-f.next.From > 1 && f.Link.Congested() {
 			return true
 		}
 		var outputs []byte
 		outputs, f.next.Count = log.Run(f.next.From, upTo-f.next.From)
-		coder.SendWith(f.Link, &f.next, outputs)
+		wire.SendData(f.Link, &f.next, outputs)
 	}
 	return false
 }

@@ -20,7 +20,8 @@ type binding struct {
 	// What every step touches comes first, to share cache lines.
 	owner             *owner
 	role              wire.Role
-	queued, congested bool
+	queued            bool
+	flow.Place        // among those that wait for a congested link
 	stepping          bool
 	delayed           bool // the last position waits out the step delay
 	yielding, yielded bool
@@ -62,7 +63,7 @@ type binding struct {
 }
 
 func (h *Holder) bind(o *owner, m *wire.Bind, now clock.Time) error {
-	if h.byID[m.Binding] != nil || m.Role > wire.Rebuilding || m.Prompt < 1 || m.Known < m.Prompt ||
+	if h.byID.Get(m.Binding) != nil || m.Role > wire.Rebuilding || m.Prompt < 1 || m.Known < m.Prompt ||
 		m.Positions < m.Known || m.Positions > h.config.Spec.MaxPositions {
 		return codec.ErrMalformed
 	}
@@ -82,7 +83,8 @@ func (h *Holder) bind(o *owner, m *wire.Bind, now clock.Time) error {
 		prompt: m.Prompt, known: m.Known, readyAt: -1, sampling: m.Sampling, tag: m.Tag, reserved: reserved,
 	}
 	b.in.Reader, b.feeds = b.id, b.feedRoom[:0]
-	h.bindings, h.byID[b.id] = append(h.bindings, b), b
+	h.bindings = append(h.bindings, b)
+	h.byID.Put(b.id, b)
 	h.count(b, +1)
 	if o.bindings == 1 {
 		o.boundAt, o.reportAt = now, now // the report brings a permit
@@ -199,7 +201,7 @@ func (h *Holder) drop(b *binding, now clock.Time) {
 	if len(h.bindings) == 0 {
 		h.lag = 0 // nothing would correct it, and after a freeze it would have the holder shunned as slow
 	}
-	delete(h.byID, b.id)
+	h.byID.Delete(b.id)
 	if h.byGeneration[b.generation] == b {
 		delete(h.byGeneration, b.generation)
 	}

@@ -90,7 +90,7 @@ func (h *Holder) takeCopy(s *link.Session, m *wire.Copy, payload []byte, now clo
 	if len(payload) != m.Count*h.copyBytes() {
 		return codec.ErrMalformed
 	}
-	b := h.byID[m.Reader]
+	b := h.byID.Get(m.Reader)
 	if b == nil || !h.accept(b, s, &m.Data, true, now) {
 		return nil
 	}

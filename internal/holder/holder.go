@@ -17,6 +17,8 @@ import (
 	"fernhollow.example/baton/internal/blocks"
 	"fernhollow.example/baton/internal/clock"
 	"fernhollow.example/baton/internal/codec"
+	"fernhollow.example/baton/internal/flow"
+	"fernhollow.example/baton/internal/ids"
 	"fernhollow.example/baton/internal/link"
 	"fernhollow.example/baton/internal/wire"
 	"fernhollow.example/baton/model"
@@ -67,11 +69,11 @@ type Holder struct {
 
 	owners       []*owner
 	bindings     []*binding
-	byID         map[uint64]*binding
+	byID         ids.Map[binding]
 	byGeneration map[uint64]*binding
 	delayedKept  []*binding // see kept.delayedIn
 	early        []*feed    // subscriptions that came before their source's Bind
-	congested    []*binding
+	congested    flow.Waiting[*binding]
 
 	reservedCurrent int64
 	draining        bool
@@ -85,7 +87,7 @@ type Holder struct {
 func New(config Config) *Holder {
 	h := &Holder{
 		config: config, inBytes: config.Spec.InBytes(config.Stage), outBytes: config.Spec.OutBytes(config.Stage),
-		byID: map[uint64]*binding{}, byGeneration: map[uint64]*binding{},
+		byGeneration: map[uint64]*binding{},
 	}
 	h.inWindow = max(config.Window/h.inBytes, 2)
 	h.inputPool, h.logPool = blocks.NewPool(h.inBytes), blocks.NewPool(h.outBytes)
@@ -173,7 +175,7 @@ func (h *Holder) Message(s *link.Session, bytes []byte, now clock.Time) error {
 
 // with applies an order, unless the holder has dropped the binding since the owner gave it.
 func (h *Holder) with(id uint64, apply func(*binding)) {
-	if b := h.byID[id]; b != nil {
+	if b := h.byID.Get(id); b != nil {
 		apply(b)
 	}
 }
@@ -189,7 +191,7 @@ func (h *Holder) Closed(s *link.Session, why link.Reason, now clock.Time) {
 // Tick does what has come due. Call it after every event, and at Deadline.
 func (h *Holder) Tick(now clock.Time) {
 	h.releaseDue(now)
-	h.retryCongested()
+	h.congested.Retry(h.pump)
 	h.tendOwners(now)
 	if now-h.checkedAt >= checkLinksEvery {
 		h.checkedAt = now

@@ -8,6 +8,7 @@ import (
 	"fernhollow.example/baton/internal/clock"
 	"fernhollow.example/baton/internal/codec"
 	"fernhollow.example/baton/internal/link"
+	"fernhollow.example/baton/internal/prefetch"
 	"fernhollow.example/baton/internal/wire"
 )
 
@@ -69,11 +70,30 @@ func (h *Holder) accept(b *binding, s *link.Session, m *wire.Data, copying bool,
 	return true
 }
 
+// Preview implements link.Previewer. It fetches the bindings, and then what their steps will write to.
+func (h *Holder) Preview(messages [][]byte) {
+	due := make([]*binding, 0, link.PreviewSize)
+	for _, message := range messages {
+		if b := h.byID.Get(wire.ReaderOf(message)); b != nil {
+			prefetch.Object(b)
+			due = append(due, b)
+		}
+	}
+	for _, b := range due {
+		prefetch.End(b.inSums.at)
+		prefetch.End(b.logSums.at)
+		b.log.Prefetch()
+		if b.pins == 0 { // else a running job may be making the state
+			prefetch.Value(b.state)
+		}
+	}
+}
+
 func (h *Holder) takeData(s *link.Session, m *wire.Data, inputs []byte, now clock.Time) error {
 	if len(inputs) != m.Count*h.inBytes {
 		return codec.ErrMalformed
 	}
-	b := h.byID[m.Reader]
+	b := h.byID.Get(m.Reader)
 	if b == nil {
 		return nil
 	}

@@ -31,7 +31,7 @@ type feed struct {
 }
 
 func (h *Holder) subscribe(s *link.Session, m *wire.Subscribe, now clock.Time) error {
-	b := h.byID[m.Source]
+	b := h.byID.Get(m.Source)
 	var f *feed
 	if b != nil && b.firstFeed.Link == nil {
 		f = &b.firstFeed
@@ -81,7 +81,7 @@ func (b *binding) removeFeeds(matches func(*feed) bool) {
 
 func (h *Holder) unsubscribe(s *link.Session, pair wire.Pair) {
 	matches := func(f *feed) bool { return f.Pair() == pair && f.Link == s }
-	if b := h.byID[pair.Source]; b != nil {
+	if b := h.byID.Get(pair.Source); b != nil {
 		b.removeFeeds(matches)
 	} else {
 		h.early = slices.DeleteFunc(h.early, matches)
@@ -89,7 +89,7 @@ func (h *Holder) unsubscribe(s *link.Session, pair wire.Pair) {
 }
 
 func (h *Holder) credit(m *wire.Credit) {
-	b, feeds := h.byID[m.Source], h.early
+	b, feeds := h.byID.Get(m.Source), h.early
 	if b != nil {
 		feeds = b.feeds
 	}
@@ -124,21 +124,10 @@ func (h *Holder) pump(b *binding) {
 		if f.copying {
 			congested = h.offerCopy(b, f)
 		} else {
-			congested = f.Pump(&h.coder, &b.log, b.released)
+			congested = f.Pump(&b.log, b.released)
 		}
-		if congested && !b.congested {
-			b.congested, h.congested = true, append(h.congested, b)
+		if congested {
+			h.congested.Add(b)
 		}
 	}
-}
-
-// retryCongested goes round the bindings that wait for a link, in the order that they began to.
-func (h *Holder) retryCongested() {
-	waiting := len(h.congested)
-	for i := range waiting {
-		b := h.congested[i]
-		b.congested = false
-		h.pump(b)
-	}
-	h.congested = slices.Delete(h.congested, 0, waiting)
 }

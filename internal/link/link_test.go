@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"slices"
+	"strconv"
 	"strings"
 	"testing"
 	"time"
@@ -145,6 +146,22 @@ func TestAnotherProtocolIsRefusedAndBothSidesSayWhy(t *testing.T) {
 	}
 	if !strings.Contains(b.logged.String(), "another protocol version") {
 		t.Errorf("the listener logged %q", &b.logged)
+	}
+}
+
+func TestMessagesBeforeAGarbledOneArrive(t *testing.T) {
+	a, b := newSide("a", 1), newSide("b", 2)
+	session := a.Dial(b.self, false, began)
+	exchange(a, b, began, nil)
+	var want []string
+	for i := range 2*PreviewSize + 3 {
+		want = append(want, strconv.Itoa(i))
+		session.Send([]byte(want[i]), nil)
+	}
+	session.Send([]byte("cut short"), nil)
+	exchange(a, b, began, func(frame []byte) []byte { return bytes.TrimSuffix(frame, []byte("short")) })
+	if !slices.Equal(b.messages, want) || !slices.Equal(b.endings, []Reason{Garbled}) {
+		t.Errorf("got %q and then %v", b.messages, b.endings)
 	}
 }
 

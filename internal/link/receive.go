@@ -105,18 +105,35 @@ func (s *Session) deliverHeld(now clock.Time) {
 }
 
 func (s *Session) deliver(body []byte, now clock.Time) {
+	t := s.table
 	for len(body) > 0 && !s.closed {
-		if len(body) < lengthBytes || int(binary.LittleEndian.Uint32(body)) > len(body)-lengthBytes {
-			s.table.end(s, Garbled, now)
+		var messages [][]byte
+		if messages, body = split(t.previewed[:0], body); len(messages) == 0 {
+			t.end(s, Garbled, now)
 			return
 		}
-		end := lengthBytes + int(binary.LittleEndian.Uint32(body))
-		if s.table.handler.Message(s, body[lengthBytes:end], now) != nil {
-			s.table.end(s, Garbled, now)
-			return
+		if t.previewer != nil {
+			t.previewer.Preview(messages)
 		}
-		body = body[end:]
+		for _, message := range messages {
+			if !s.closed && t.handler.Message(s, message, now) != nil {
+				t.end(s, Garbled, now)
+			}
+		}
+		clear(messages)
 	}
+}
+
+// split cuts whole messages off a frame's body, as many as fit in the capacity of messages.
+func split(messages [][]byte, body []byte) (_ [][]byte, rest []byte) {
+	for len(messages) < cap(messages) && len(body) >= lengthBytes {
+		end := lengthBytes + int(binary.LittleEndian.Uint32(body))
+		if end > len(body) {
+			break
+		}
+		messages, body = append(messages, body[lengthBytes:end]), body[end:]
+	}
+	return messages, body
 }
 
 // takeBye acknowledges a goodbye, which tells the peer that we rely on its lease no more.

@@ -67,6 +67,15 @@ type Handler interface {
 	Closed(s *Session, why Reason, now clock.Time)
 }
 
+// Previewer is a Handler that looks at messages in groups before it takes them, to fetch the memory
+// that they will need. It must change nothing, since the session may end before they are delivered.
+type Previewer interface {
+	Preview(messages [][]byte)
+}
+
+// PreviewSize is the most messages in a group.
+const PreviewSize = 32
+
 // Reason is why a session ended.
 type Reason uint8
 
@@ -100,10 +109,11 @@ type Table struct {
 	retired  bool
 	owedTill clock.Time // the end of the proofs that were given and not handed back
 
-	network Network
-	handler Handler
-	random  *rand.Rand
-	log     *slog.Logger
+	network   Network
+	handler   Handler
+	previewer Previewer // the handler, or nil
+	random    *rand.Rand
+	log       *slog.Logger
 
 	sessions []*Session
 	shared   map[uint64]*Session // dialed by Open, by the peer's instance
@@ -117,6 +127,7 @@ type Table struct {
 
 	dirty, sweeping []*Session
 	batch           [][]byte
+	previewed       [PreviewSize][]byte
 	bare            [headerBytes]byte
 	codec           codec.Codec
 }
@@ -128,8 +139,9 @@ type looseConn struct {
 
 // NewTable returns the table of an instance that has no name yet.
 func NewTable(instance uint64, network Network, handler Handler, random *rand.Rand, log *slog.Logger) *Table {
+	previewer, _ := handler.(Previewer)
 	return &Table{
-		instance: instance, network: network, handler: handler, random: random, log: log,
+		instance: instance, network: network, handler: handler, previewer: previewer, random: random, log: log,
 		shared: map[uint64]*Session{}, accepted: map[uint64]*Session{}, conns: map[ConnID]*Session{},
 	}
 }

@@ -50,8 +50,8 @@ type binding struct {
 	seal   wire.Seal // the last one sent
 	sealed *wire.Sealed
 
-	feed      flow.Feed // at the first stage
-	congested bool
+	feed       flow.Feed // at the first stage
+	flow.Place           // among those that wait for a congested link
 }
 
 func (o *Owner) reservation(g *Generation, stage int) int64 {

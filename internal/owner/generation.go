@@ -69,6 +69,8 @@ type Sink interface {
 	// Routed gives a new route: the first, or one after a Move or a restart of the owner.
 	Routed(where Whereabouts, route []link.Identity)
 	Moved(move Move)
+	// Prefetch says that Token may soon be called.
+	Prefetch()
 	Token(token model.Token, now clock.Time)
 	// End is the last call. err is nil on completion.
 	End(err error, endOfText bool)
@@ -163,7 +165,7 @@ func (g *Generation) append(token model.Token) {
 func (o *Owner) launch(g *Generation, home *placement.Replica, now clock.Time) {
 	g.id, g.known, g.inSum = o.newID(), g.history.Len(), 0
 	g.in = flow.Inlet{Pair: wire.Pair{Reader: g.id}}
-	o.byID[g.id] = g
+	o.byID.Put(g.id, g)
 	o.record(audit.Event{Kind: audit.Began, Count: g.known, Value: uint64(len(g.slots))}, g, now)
 	for stage := range g.earlier.Holders {
 		o.fleet.Column(stage, func(h *placement.Holder) {
@@ -270,7 +272,7 @@ func (o *Owner) unroute(g *Generation, ending audit.Ending, now clock.Time) {
 	}
 	clear(g.slots)
 	g.setHome(nil)
-	delete(o.byID, g.id)
+	o.byID.Delete(g.id)
 	g.id = 0
 }
 

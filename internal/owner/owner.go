@@ -21,6 +21,8 @@ import (
 	"fernhollow.example/baton/internal/blocks"
 	"fernhollow.example/baton/internal/clock"
 	"fernhollow.example/baton/internal/codec"
+	"fernhollow.example/baton/internal/flow"
+	"fernhollow.example/baton/internal/ids"
 	"fernhollow.example/baton/internal/link"
 	"fernhollow.example/baton/internal/placement"
 	"fernhollow.example/baton/internal/roster"
@@ -86,9 +88,9 @@ type Owner struct {
 	margins   []time.Duration
 
 	generations []*Generation
-	byID        map[uint64]*Generation
+	byID        ids.Map[Generation]
 	bindings    map[uint64]*binding
-	congested   []*binding
+	congested   flow.Waiting[*binding]
 	positions   int // what all histories may grow to
 	lastID      uint64
 	route       []*placement.Holder
@@ -102,7 +104,7 @@ func New(config Config) *Owner {
 	return &Owner{
 		config: config, fingerprint: roster.Fingerprint(config.Spec), historyPool: blocks.NewPool(model.TokenBytes),
 		fleet: placement.NewFleet(config.Spec.Stages, config.Random), peers: map[uint64]*peer{},
-		view: view{stages: map[string]*peer{}}, byID: map[uint64]*Generation{}, bindings: map[uint64]*binding{},
+		view: view{stages: map[string]*peer{}}, bindings: map[uint64]*binding{},
 		fenceAt: clock.Never, lastID: config.Random.Uint64() >> 1, route: make([]*placement.Holder, config.Spec.Stages),
 	}
 }
@@ -191,7 +193,7 @@ func (o *Owner) with(id uint64, apply func(*binding)) {
 
 // Tick does what has come due. Call it after every event, and at Deadline.
 func (o *Owner) Tick(now clock.Time) {
-	o.retryCongested()
+	o.congested.Retry(o.pump)
 	if now >= o.nextTick() {
 		o.tickedAt = now
 		o.watchPeers(now)

@@ -10,18 +10,41 @@ import (
 	"fernhollow.example/baton/internal/codec"
 	"fernhollow.example/baton/internal/flow"
 	"fernhollow.example/baton/internal/link"
+	"fernhollow.example/baton/internal/prefetch"
 	"fernhollow.example/baton/internal/wire"
 	"fernhollow.example/baton/model"
 )
 
 // This file closes a generation's ring: tokens come from the last stage, and go to the stream and the first stage.
 
+// Preview implements link.Previewer. Each pass follows the pointers that the one before fetched.
+func (o *Owner) Preview(messages [][]byte) {
+	due := make([]*Generation, 0, link.PreviewSize)
+	for _, message := range messages {
+		if g := o.byID.Get(wire.ReaderOf(message)); g != nil {
+			prefetch.Object(g)
+			due = append(due, g)
+		}
+	}
+	for _, g := range due {
+		prefetch.Object(&g.slots[0])
+		prefetch.Object(&g.slots[len(g.slots)-1])
+		prefetch.Value(g.sink)
+		g.history.Prefetch()
+	}
+	for _, g := range due {
+		prefetch.Object(g.slots[0].current)
+		prefetch.Object(&g.slots[len(g.slots)-1].current.phase)
+		g.sink.Prefetch()
+	}
+}
+
 // takeTokens reads the last stage's log, where each position has the token that follows it.
 func (o *Owner) takeTokens(s *link.Session, m *wire.Data, tokens []byte, now clock.Time) error {
 	if len(tokens) != m.Count*model.TokenBytes {
 		return codec.ErrMalformed
 	}
-	g := o.byID[m.Reader]
+	g := o.byID.Get(m.Reader)
 	if g == nil || m.Count == 0 {
 		return nil
 	}
@@ -96,16 +119,7 @@ func (o *Owner) credit(b *binding, m *wire.Credit) {
 // pump sends a binding of the first stage what it lacks of the history.
 func (o *Owner) pump(b *binding) {
 	history := &b.generation.history
-	if b.feed.Link != nil && b.feed.Pump(&o.coder, history, history.Len()) && !b.congested {
-		b.congested, o.congested = true, append(o.congested, b)
+	if b.feed.Link != nil && b.feed.Pump(history, history.Len()) {
+		o.congested.Add(b)
 	}
-}
-
-func (o *Owner) retryCongested() {
-	waiting := len(o.congested)
-	for _, b := range o.congested[:waiting] {
-		b.congested = false
-		o.pump(b)
-	}
-	o.congested = slices.Delete(o.congested, 0, waiting)
 }

@@ -146,6 +146,8 @@ func (s *stream) Moved(move owner.Move) {
 	c.diverged = c.diverged || c.want == nil && strings.Contains(move.Reason, "diverged")
 }
 
+func (*stream) Prefetch() {}
+
 func (s *stream) Token(token model.Token, _ clock.Time) {
 	c := s.client
 	if s.ended {

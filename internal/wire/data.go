@@ -1,6 +1,11 @@
 package wire
 
-import "fernhollow.example/baton/internal/codec"
+import (
+	"encoding/binary"
+	"math"
+
+	"fernhollow.example/baton/internal/codec"
+)
 
 // Pair names a reader and the log that it reads. Each is a binding or, for the owner, the generation.
 // A binding stands for a generation and a stage, so with a position it makes a step's correlation id.
@@ -61,6 +66,33 @@ func (m *Data) fields(c *codec.Codec) {
 	m.Pair.fields(c)
 	c.Count(&m.From)
 	c.Count(&m.Count)
+}
+
+// dataBytes is the size of a Data, with its kind and without its payload.
+const dataBytes = 1 + 8 + 8 + 4 + 4
+
+// put and get are fields written out, because every step pays for both.
+func (m *Data) put(b *[dataBytes]byte) {
+	b[0] = kindData
+	binary.LittleEndian.PutUint64(b[1:], m.Reader)
+	binary.LittleEndian.PutUint64(b[9:], m.Source)
+	binary.LittleEndian.PutUint32(b[17:], uint32(m.From))
+	binary.LittleEndian.PutUint32(b[21:], uint32(m.Count))
+}
+
+func (m *Data) get(b *[dataBytes]byte) (ok bool) {
+	from, count := binary.LittleEndian.Uint32(b[17:]), binary.LittleEndian.Uint32(b[21:])
+	m.Reader, m.Source = binary.LittleEndian.Uint64(b[1:]), binary.LittleEndian.Uint64(b[9:])
+	m.From, m.Count = int(from), int(count)
+	return max(from, count) <= math.MaxInt32
+}
+
+// ReaderOf returns the reader that an encoded [Data] is for, or 0 for any other message.
+func ReaderOf(message []byte) uint64 {
+	if len(message) < dataBytes || message[0] != kindData {
+		return 0
+	}
+	return binary.LittleEndian.Uint64(message[1:])
 }
 
 // Copy carries positions to a standby. Its payload is their state, then their outputs, then four

@@ -75,7 +75,14 @@ type Coder struct {
 // Send queues a message that has no payload.
 func (c *Coder) Send(s *link.Session, m Message) { c.SendWith(s, m, nil) }
 
-// SendWith queues a [Data] or a [Copy] with its payload.
+// SendData queues a [Data] with its payload.
+func SendData(s *link.Session, m *Data, payload []byte) {
+	var head [dataBytes]byte
+	m.put(&head)
+	s.Send(head[:], payload)
+}
+
+// SendWith queues a [Copy] with its payload.
 func (c *Coder) SendWith(s *link.Session, m Message, payload []byte) { s.Send(c.encode(m), payload) }
 
 // SendLater queues a message that may wait a tenth of a second for company.
@@ -94,10 +101,12 @@ func (c *Coder) Decode(bytes []byte) (m Message, payload []byte, err error) {
 	case len(bytes) == 0 || bytes[0] == 0 || int(bytes[0]) >= len(makers):
 		return nil, nil, codec.ErrMalformed
 	case bytes[0] == kindData:
-		m = &c.data
-	default:
-		m = makers[bytes[0]]()
+		if len(bytes) < dataBytes || !c.data.get((*[dataBytes]byte)(bytes)) {
+			return nil, nil, codec.ErrMalformed
+		}
+		return &c.data, bytes[dataBytes:], nil
 	}
+	m = makers[bytes[0]]()
 	c.codec.StartReading(bytes[1:])
 	m.fields(&c.codec)
 	return m, c.codec.Rest(), c.codec.Err()

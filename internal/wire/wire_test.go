@@ -3,6 +3,7 @@ package wire
 import (
 	"bytes"
 	"errors"
+	"reflect"
 	"testing"
 
 	"fernhollow.example/baton/internal/codec"
@@ -34,5 +35,21 @@ func FuzzDecode(f *testing.F) {
 func TestANegativeCostIsMalformed(t *testing.T) {
 	if _, _, err := new(Coder).Decode(new(Coder).encode(&Report{Cost: -4})); !errors.Is(err, codec.ErrMalformed) {
 		t.Errorf("got %v", err)
+	}
+}
+
+func TestDataWrittenOutMatchesItsFields(t *testing.T) {
+	m := Data{Pair: Pair{Reader: 0x0102030405060708, Source: 0x1112131415161718}, From: 0x21222324, Count: 0x31323334}
+	var head [dataBytes]byte
+	m.put(&head)
+	if want := new(Coder).encode(&m); !bytes.Equal(head[:], want) {
+		t.Errorf("put gives %x, want %x", head, want)
+	}
+	if got, _, err := new(Coder).Decode(head[:]); err != nil || !reflect.DeepEqual(got, &m) || ReaderOf(head[:]) != m.Reader {
+		t.Errorf("got %+v for %x, %v; want %+v", got, ReaderOf(head[:]), err, m)
+	}
+	head[dataBytes-1] = 0x80
+	if _, _, err := new(Coder).Decode(head[:]); !errors.Is(err, codec.ErrMalformed) {
+		t.Errorf("a count past the largest gives %v", err)
 	}
 }
