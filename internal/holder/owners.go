@@ -21,6 +21,7 @@ type owner struct {
 	link           *link.Session
 	term           uint32
 	permitUntil    clock.Time
+	permittedAt    clock.Time
 	parked         []*binding // waiting for a permit
 	reportEvery    time.Duration
 	reportAt       clock.Time
@@ -40,7 +41,7 @@ func (h *Holder) ownerOf(s *link.Session) *owner {
 
 func (h *Holder) permit(o *owner, m *wire.Permit, now clock.Time) {
 	h.raiseTerm(o, m.Term, now)
-	o.permitUntil = max(o.permitUntil, m.Until)
+	o.permitUntil, o.permittedAt = max(o.permitUntil, m.Until), now
 	o.reportEvery, o.copyLag = max(m.ReportEvery, minReportEvery), m.CopyLag
 	parked := o.parked
 	o.parked = nil
@@ -77,7 +78,7 @@ func (h *Holder) tendOwners(now clock.Time) {
 		if o.bindings == 0 || now < o.reportAt-o.reportEvery/4 {
 			continue
 		}
-		if min(o.link.Silence(now), now-o.boundAt) > ownerSilence {
+		if h.absence(o, now) > ownerSilence {
 			h.config.Logger.Warn("a gateway is silent; freeing its state", "gateway", o.link.Peer().Name, "bindings", o.bindings)
 			h.loseOwner(o, now)
 			o.link.Close()
@@ -88,6 +89,13 @@ func (h *Holder) tendOwners(now clock.Time) {
 		}
 		h.report(o, now)
 	}
+}
+
+// absence is how long an owner has been silent, or has given no permit though the directory works.
+// The second is an owner with no lease, whose frames still arrive and whose orders must wait.
+func (h *Holder) absence(o *owner, now clock.Time) time.Duration {
+	unproven := min(now-o.permittedAt, h.links.LeasedFor(now))
+	return min(max(o.link.Silence(now), unproven), now-o.boundAt)
 }
 
 func (h *Holder) report(o *owner, now clock.Time) {

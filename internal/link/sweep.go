@@ -32,7 +32,9 @@ func (t *Table) advance(now clock.Time) {
 	if now-t.now > maxTickGap {
 		t.awakeAt = now
 	}
-	t.now = now
+	if t.now = now; !t.Leased(now) {
+		t.unleasedAt = now
+	}
 }
 
 func (t *Table) sweep(now clock.Time) {

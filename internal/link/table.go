@@ -123,6 +123,7 @@ type Table struct {
 	lastConn ConnID
 
 	now, awakeAt, sweptAt clock.Time
+	unleasedAt            clock.Time
 	busy                  bool // some session may need sweeps
 
 	dirty, sweeping []*Session
@@ -185,6 +186,9 @@ func (t *Table) Renew(leaseEnd clock.Time) {
 
 // Leased reports whether the instance's own lease is certain to be running.
 func (t *Table) Leased(now clock.Time) bool { return now < t.leaseEnd }
+
+// LeasedFor is how long this process has been running with a lease that never lapsed.
+func (t *Table) LeasedFor(now clock.Time) time.Duration { return now - max(t.unleasedAt, t.awakeAt) }
 
 // Sessions returns the number of sessions.
 func (t *Table) Sessions() int { return len(t.sessions) }

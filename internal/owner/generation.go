@@ -116,6 +116,8 @@ func (o *Owner) plan(positions int, now clock.Time) (*placement.Replica, error) 
 	switch {
 	case !o.links.Leased(now):
 		return nil, fmt.Errorf("%w: this gateway cannot reach the directory", placement.ErrNoLiveStage)
+	case o.darkStage != noStage:
+		return nil, fmt.Errorf("%w of stage %d that this gateway can reach", placement.ErrNoLiveStage, o.darkStage)
 	case len(o.generations) > o.config.MaxGenerations-1:
 		return nil, fmt.Errorf("%w: this gateway runs its limit of %d generations", placement.ErrOverloaded, o.config.MaxGenerations)
 	case (o.positions+positions)*model.TokenBytes > maxHistoryBytes:

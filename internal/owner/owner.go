@@ -84,6 +84,8 @@ type Owner struct {
 	calmUntil clock.Time       // no move that can wait starts before then
 	fenceAt   clock.Time       // when the next suspect's permit ends, which streams are waiting for
 	waryUntil clock.Time       // see placement.Fleet.Wary
+	inStepAt  clock.Time       // when it last had a lease, or its holders had none either
+	darkStage int              // see findDarkStage
 	busyLinks int
 	margins   []time.Duration
 
@@ -105,7 +107,7 @@ func New(config Config) *Owner {
 		config: config, fingerprint: roster.Fingerprint(config.Spec), historyPool: blocks.NewPool(model.TokenBytes),
 		fleet: placement.NewFleet(config.Spec.Stages, config.Random), peers: map[uint64]*peer{},
 		view: view{stages: map[string]*peer{}}, bindings: map[uint64]*binding{},
-		fenceAt: clock.Never, lastID: config.Random.Uint64() >> 1, route: make([]*placement.Holder, config.Spec.Stages),
+		darkStage: noStage, fenceAt: clock.Never, lastID: config.Random.Uint64() >> 1, route: make([]*placement.Holder, config.Spec.Stages),
 	}
 }
 
@@ -120,7 +122,7 @@ func (o *Owner) Stop(now clock.Time) {
 		p.Report = wire.Report{} // with no link, nothing would ever correct it
 		p.refit(now)
 	}
-	o.linked = nil
+	o.linked, o.darkStage = nil, noStage
 }
 
 // Start gives the owner the links of a new instance. Generations that outlived the last one go on

@@ -9,19 +9,12 @@ import (
 
 // This file looks at all links together, to tell a holder's fault from a machine's and from the owner's own.
 
-const (
-	// selfDoubt is how long an owner that may be the one at fault waits before it blames a holder.
-	selfDoubt = 1200 * time.Millisecond
-	// cutOffSilence is how long holders must be silent before an owner takes itself for cut off.
-	cutOffSilence = 2 * time.Second
-)
+// selfDoubt is how long an owner that may be the one at fault waits before it blames a holder.
+const selfDoubt = 1200 * time.Millisecond
 
-// survey is the state of the links that the owner expects to hear from.
+// survey counts the links that have bindings, and those of them that are late.
 type survey struct {
-	// late counts links with bindings, of so many busy ones.
-	late, busy int
-	// silent also counts links whose work has been taken back, of so many watched ones.
-	silent, watched         int
+	busy, late              int
 	lateHosts, lateReplicas int
 	manyHosts               bool
 }
@@ -30,11 +23,6 @@ func (o *Owner) survey(now clock.Time) (s survey) {
 	var hosts []string
 	var replicas []int
 	for _, p := range o.linked {
-		if len(p.bindings) > 0 || p.suspect {
-			if s.watched++; p.link.Silence(now) > cutOffSilence {
-				s.silent++
-			}
-		}
 		if len(p.bindings) == 0 {
 			continue
 		}
@@ -71,23 +59,4 @@ func (s survey) doubt(permit time.Duration) time.Duration {
 		return min(2*permit, selfDoubt)
 	}
 	return selfDoubt
-}
-
-// sendAway ends the stuck generations that can be resumed, if this gateway is cut off and there is
-// another. Their clients could not tell that from a slow model.
-func (o *Owner) sendAway(s survey, now clock.Time) {
-	leased, cutOff, patience := o.links.Leased(now), 2*s.silent > s.watched, cutOffSilence
-	if leased { // the holders may be dead, in which case the directory soon says so
-		cutOff, patience = cutOff && s.silent == s.watched, 2*cutOffSilence
-	}
-	if !cutOff || !slices.ContainsFunc(o.view.gateways, func(name string) bool { return name != o.Name() }) {
-		return
-	}
-	for _, g := range o.Generations() {
-		// With a lease it accepts resumes too. If the holders are at fault, gateways must not pass one round for ever.
-		mayHaveBounced := leased && g.history.Len() == g.known
-		if g.resumable() && now-g.progressAt > patience && !mayHaveBounced {
-			o.end(g, ErrCutOff, false, now)
-		}
-	}
 }

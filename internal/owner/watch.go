@@ -36,7 +36,7 @@ func (o *Owner) watchPeers(now clock.Time) {
 	if survey.lateHosts > 1 {
 		o.waryUntil = now + waryFor
 	}
-	o.sendAway(survey, now)
+	o.sendAway(now)
 	o.fleet.Wary, o.fenceAt = now < o.waryUntil, clock.Never
 	for _, p := range o.linked {
 		switch {

@@ -49,14 +49,47 @@ func TestSeveralMachinesAreCutOffTogether(t *testing.T) {
 }
 
 func TestGatewayThatIsCutOffSendsItsClientsElsewhere(t *testing.T) {
-	s := newScript(t, func(s *setup) { s.gateways = 2 })
-	clients := s.crowd(8, 200)
-	isolate(s.world, clients[0].stream.gateway)
-	s.verdict()
-	for _, c := range clients {
-		s.expect(c.err == nil, "client %d ended with: %v", c.number, c.err)
+	cutFrom := func(others func(*process) bool) fault {
+		return func(w *world, gateway *process) func() {
+			return w.network.partition(&cut{blocks: func(from, to *process) bool {
+				return from == gateway && others(to) || to == gateway && others(from)
+			}})
+		}
 	}
-	s.expect(longestWait(clients) < 5*time.Second, "a stream waited %v", longestWait(clients))
+	for from, cut := range map[string]fault{
+		"everything":    isolate,
+		"the directory": loseDirectory,
+		"all stages":    cutFrom(func(*process) bool { return true }),
+		"one stage":     cutFrom(func(p *process) bool { return p.info.Stage == 1 }),
+	} {
+		s := newScript(t, func(s *setup) { s.gateways = 2 })
+		clients := s.crowd(8, 200)
+		gateway := clients[0].stream.gateway
+		cut(s.world, gateway)
+		s.runFor(5 * time.Second)
+		s.expect(gateway.owner.Live() == 0 && gateway.owner.Admits(gateway.clock()) != nil, "cut from %s, it keeps or takes work", from)
+		s.verdict()
+		for _, c := range clients {
+			s.expect(c.err == nil, "cut from %s, client %d ended with: %v", from, c.number, c.err)
+		}
+	}
+}
+
+func TestLostQuorumSendsNoClientAway(t *testing.T) {
+	s := newScript(t, func(s *setup) { s.gateways = 2 })
+	s.crowd(8, 200)
+	s.after(10*time.Second, s.directory.outage())
+	s.expect(s.finishSmoothly().Generations == 8, "a client resumed")
+}
+
+func TestStateIsFreedInTimeWhenAFrozenGatewayWakesTooLate(t *testing.T) {
+	s := newScript(t)
+	c := s.streaming(10)
+	s.freezeFor(c.stream.gateway, betweenTurns, 6*time.Second)
+	s.after(6500*time.Millisecond, loseDirectory(s.world, c.stream.gateway)) // so it is heard before it learns
+	c.cancel()
+	s.awaitZeroState()
+	s.verdict()
 }
 
 func TestOnlyGatewayKeepsItsClientsThroughACut(t *testing.T) {

@@ -1,0 +1,65 @@
+package owner
+
+import (
+	"slices"
+	"time"
+
+	"fernhollow.example/baton/internal/clock"
+	"fernhollow.example/baton/internal/placement"
+)
+
+// This file finds out that the gateway itself is cut off, while its clients still reach it.
+
+const (
+	// cutOffTime is how long an owner with no lease waits to be sure that the fault is its own.
+	cutOffTime = 2 * time.Second
+	// darkTime is longer than the directory takes to drop holders that are really dead.
+	darkTime = 4 * time.Second
+	noStage  = -1
+)
+
+// sendAway ends the stuck generations that can be resumed, if this gateway is cut off and there is
+// another. Their clients could not tell that from a slow model.
+func (o *Owner) sendAway(now clock.Time) {
+	o.darkStage = o.findDarkStage(now)
+	cutOff := o.aloneWithoutLease(now) || o.darkStage != noStage
+	if !cutOff || !slices.ContainsFunc(o.view.gateways, func(name string) bool { return name != o.Name() }) {
+		return
+	}
+	for _, g := range o.Generations() {
+		if g.resumable() && now-g.progressAt > cutOffTime {
+			o.end(g, ErrCutOff, false, now)
+		}
+	}
+}
+
+// findDarkStage returns a stage whose holders have their leases, and of which none answers.
+// The owner refuses new work meanwhile, so that gateways cannot pass a client round for ever.
+func (o *Owner) findDarkStage(now clock.Time) int {
+	for _, p := range o.linked {
+		if p.Fitness == placement.Suspect && p.link.Silence(now) > darkTime && !o.hasAlternative(p) {
+			return p.Stage
+		}
+	}
+	return noStage
+}
+
+// aloneWithoutLease tells a cut from the loss of the directory's quorum. In that, holders go on
+// answering, and their leases lapse and return with the owner's.
+func (o *Owner) aloneWithoutLease(now clock.Time) bool {
+	watched, silent, proven := 0, 0, 0
+	for _, p := range o.linked {
+		if o.links.Leased(now) || len(p.bindings) == 0 && !p.suspect {
+			continue
+		}
+		if watched++; p.link.Silence(now) > cutOffTime {
+			silent++
+		} else if p.link.Proven(now) {
+			proven++
+		}
+	}
+	if 2*proven <= watched {
+		o.inStepAt = now
+	}
+	return 2*silent > watched || now-o.inStepAt > cutOffTime
+}
