@@ -81,10 +81,20 @@ func (o *Owner) rehome(g *Generation) {
 			home = g.backup
 		}
 		g.setHome(home)
-	case r.rehomed < rehomesEachRound && g.slots[0].current.peer.rebuildTime(g) < maxMovedRebuild && g.home.Load() > r.lightest.Load()*5/4+imbalance:
+	case r.rehomed < rehomesEachRound && g.home.Load() > r.lightest.Load()*5/4+imbalance && g.movable():
 		r.rehomed++
 		g.setHome(r.lightest)
 	}
+}
+
+// movable leaves out a generation that is on its way home, since turning round would waste its copies.
+func (g *Generation) movable() bool {
+	for _, slot := range g.slots {
+		if slot.spare != nil && slot.spare.peer.Replica == g.home.Number {
+			return false
+		}
+	}
+	return g.slots[0].current.peer.rebuildTime(g) < maxMovedRebuild
 }
 
 // tend looks after each stage of a generation, and reports whether one lacks a standby that it should have.
