@@ -63,6 +63,48 @@ a live owner could look out of touch, so that its generation needlessly failed o
 reconnect after a rename, which could do the same and is now excluded. The cause was a limit on silence of three report intervals, or 30 ms
 before the first permit. It is now 1 s.
 
+### The token under way
+
+That still left 1.4 s at the median, and 6.7 s at worst. I had put it down to the herd, and planned to pace resumes and reuse the old standbys.
+Then a quarter of `peak` on 8 cores showed 500 ms for a gateway with only ten streams, so it was no herd. The audit record gave four causes:
+
+| Cause | Cure |
+| --- | --- |
+| A kept position began its step delay again | It waits for the rest of the old one |
+| A resume that came before the stage saw the hang-up read a copy, which had no kept position, so the whole token began again | Copies keep it too |
+| The gateway, busy with resumes, suspected a holder and passed over its state. It also counted reused prompts as backlog | A suspect that has not lost its work is tried, and reuse costs nothing |
+| A stage had moved since the last cursor, or turned round on its way, so the resume recomputed it at a prompt's priority | Cursors name the destination one token before the move, and a generation gets one new home at a time |
+
+| `baton chaos --preset peak --replicas 10 --streams 1500 --ramp 70s`, 8 cores | Gateway kills | Worst extra wait of each |
+| --- | --: | --: |
+| cbee5f1 | 12 | 228 to 1,732 ms, median 885 |
+| With the cures (56810a8), among joins and lost replicas | 8 | 31 to 279 ms, median 79 |
+
+Not done: giving a resume's recomputing a rebuild's priority. Anyone can forge a cursor, and real rebuilds would wait behind it.
+Not done either: reusing the old standbys. So a resume whose stage died with its gateway recomputes that stage, 6.4 s for 131,072 positions.
+
+## A gateway that is cut off
+
+It went on sending keep-alives, as the API promises, so its clients waited up to 29 s beside healthy gateways. Now it cuts resumable streams with no
+error event, which every client that resumes already takes for a death. Stopping the keep-alives whenever there is no lease was simpler, but
+a lost quorum would then have thrown away every stream's state.
+
+The first rule sent streams away whenever all holders were silent. In the simulator, with the stages at fault, two gateways passed a client
+between them for ever (seed 22085). Keeping streams that had no token yet ended that, but the independent check then found that such a
+gateway went on accepting requests, and holding them. Refusing while a stage is out of reach cures both.
+
+## Several machines at once
+
+A partition of five machines cost 2.4 s. With 8 of 40 machines cut off in the simulator, twelve draws:
+
+| Version | Worst extra wait |
+| --- | --: |
+| The owner doubts itself for 1.2 s | Over 1.1 s in eleven, 1.34 s at worst |
+| For two permits if most machines answer, and it prefers heirs that it hears | 0.34 to 0.58 s |
+
+Permits also grew to four times the slowest recent round trip, so one pause of a second made the next freeze cost 2.4 s, for about 15 s.
+A delay now has to come twice for that. The price is 3% more failovers over the simulator's seeds, many of which add lag.
+
 ## A long generation with no standby
 
 At a121b4f, `long-context` had waits of 4.7 and 6.9 s after kills. I did not catch it in the act. A move replaces a
