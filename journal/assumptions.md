@@ -16,6 +16,8 @@ Paths are in `go.etcd.io/etcd/server/v3`.
 | A watch reports progress only once it has sent all before it | `progressIfSync` | Holds |
 | A watch from a compacted revision is cancelled, not short of events | etcd issues 18089 and 19179 | Some releases dropped a delete at exactly the compacted revision. We watch from a listing just made, and compact only older history |
 | Pings every 10 s are allowed | `DefaultGRPCKeepAliveMinTime`, 5 s | Holds |
+| A write that a failed leader lost is answered in the end, so a claim may back off while a try is open | `ServerConfig.ReqTimeout` | Holds: after 5 s and two election timeouts |
+| A write to a member with no leader waits for one | `propc` in raft's `node.go` | Holds |
 | Compacting is harmless to others | `checkRange`: one first revision for the whole store | **Fault, fixed** |
 | A restored backup is noticed before it grants anything | etcd issue 16028, "Restoring etcd without breaking API guarantees"; our test | **Fault, fixed** for embedded members |
 | A try that is applied late is harmless | Our test, which replays one | **Fault, fixed** |
@@ -35,9 +37,13 @@ Paths are in `go.etcd.io/etcd/server/v3`.
 | Assumption | Source | Verdict |
 | --- | --- | --- |
 | A process that ends closes a silent connection with FIN | `_exit(2)`; `tcp_close` in Linux's `net/ipv4/tcp.c` | Holds. Unread bytes would make it a reset, and a watcher sends none after the acknowledgement |
-| A close with zero linger is a reset, so it vouches for nothing | `tcp_close` | Holds on Linux. Not checked on macOS |
+| A close with zero linger is a reset, so it vouches for nothing | `tcp_close` | Holds, and on macOS by `tcp_disconnect` in XNU's `tcp_usrreq.c` |
 | The poller is edge-triggered, so a reader must ask the kernel before it waits | `runtime/netpoll_epoll.go`, `poll.FD.RawRead` | Holds |
 | `KeepAlive` is the silence before the first probe | `net/tcpsock.go` | Holds |
+| `TCP_USER_TIMEOUT` and keepalives end a connection on a broken path, and not one to a frozen process | `tcp_keepalive_timer` in Linux's `net/ipv4/tcp_timer.c`; our tests | Holds. The timeout overrides the count of probes, so one lost probe costs a directory client a new connection |
+| On macOS, `TCP_RXT_CONNDROPTIME` is in seconds | XNU's `tcp_usrreq.c` | Holds. Not run |
+| gRPC leaves a dialer's socket options alone | `SetTCPUserTimeout` in grpc 1.83.2 | Only if the connection is not a bare `*net.TCPConn`, so ours is wrapped |
+| `ReadTimeout` does not end a reply that streams for longer | `startBackgroundRead` in `net/http` | Holds |
 
 ## Clocks and the Go runtime
 
@@ -57,4 +63,5 @@ Paths are in `go.etcd.io/etcd/server/v3`.
 | 408, 409, 429 and 5xx are retried, after `Retry-After` | `shouldRetry` and `retryRequest` in `client.ts` | Holds |
 | A chat stream needs a role and a finish reason | `lib/ChatCompletionStream.ts` | Holds |
 | Chunks have every required member | `ChatCompletionChunk` | Holds |
+| A `top_p` of 0 means the same to the Go client and the gateway | `model.Sampling`; `readSampling` | **Fault, fixed.** In Go it keeps all tokens and over HTTP one, and the client passed it on unchanged |
 | Every request field that we ignore leaves the answer alone | `ChatCompletionCreateParamsBase`, `CompletionCreateParamsBase` | **Fault, fixed.** `moderation` was ignored, and is now refused |

@@ -13,3 +13,9 @@
 - Progress was at first only a stage's new position or a token. The owner hears of a prompt's progress late if a cut holds it up, and then fails the generation over 30 s after the stage's own event. What the owner accepts now counts too.
 - A generation in its prompt passed the 5 s promise whenever its frozen stage was never replaced. It now counts as waiting until the stage woke.
 - Nothing checked that a binding ran in the process that it was meant for, so removing the epoch check would have gone unseen.
+
+## Wasted hops
+
+A step's input flows only to a holder that has subscribed to it, so a stale route wastes a bind and never carries data. The checker finds those in the existing record: a binding that was on a route, or waiting to be, and was lost before its holder recorded anything. That is an upper bound, since it includes a holder that died just after a good bind. A new event for each refused dial would have missed dials that nobody answers, and belongs to no step.
+
+With the faults of `churn-1000` on 120 stages, two runs had 76 and 16 stale hops in 6.5 and 4.3 million steps, none fenced, and at most one for any step. The first, with 1,200 streams, overloaded its four shared cores, and streams waited over 5 s from before the first fault. The second had 600.

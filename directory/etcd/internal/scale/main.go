@@ -26,7 +26,7 @@ type options struct {
 	Holders   int           `default:"10000" help:"Holders that keep their names."`
 	Changes   int           `default:"50" help:"Further names that change hands each second."`
 	Fault     string        `default:"kill" enum:"kill,freeze,starve,none" help:"Kill or freeze the leader, starve all members, or none."`
-	Hogs      int           `default:"0" help:"Busy processes that share one core with the starved members."`
+	Hogs      int           `help:"Busy processes that share one core with the starved members."`
 	Newcomers int           `help:"Holders that start all at once, as the starved members wake."`
 	Watchers  int           `help:"Further watchers of all names, as gateways are."`
 	TLS       bool          `help:"Connect as a cluster with a key does."`
@@ -133,6 +133,9 @@ func measure(ctx context.Context, members testbed.Cluster, opts options) error {
 		return err
 	}
 	fmt.Printf("%d holders, fault %s: %v\n", opts.Holders, opts.Fault, result)
+	if opts.Fault == "starve" {
+		result.Interrupted = result.Waiting // the freeze interrupts all of them, and all must come back
+	}
 	if result.Lost+result.Interrupted > 0 {
 		return errors.Join(errors.New("healthy holders did not keep their leases"), changeErr)
 	}
