@@ -42,7 +42,7 @@ A stage that woke from a freeze was shunned as slow for 20 s. Its lag held the f
 
 With 600 stages on eight cores that other work had filled, the members got 0.23 of a core each and stopped answering for the rest of the 40 s. 4,008 requests were refused and 6 failed as stalled. One of those ended 30.4 s after its last progress, which the checker reports as a hang: the limit is 29 s, and its gateway was starved too.
 
-A guess, not verified: a holder hangs up on a relay after 2 s, and each new connection costs the member a TLS handshake. The 1,000-stage run stalled in a like way and recovered by itself. Nothing was changed.
+The 1,000-stage run stalled in a like way and recovered by itself. Clients' own retries kept the members busy: [the cause and the fix](directory-leases.md#a-slow-directory-stayed-slow).
 
 ## On separate machines
 
