@@ -16,6 +16,10 @@ const (
 	minSlice      = 16
 	maxBatch      = 128
 	maxBatchBytes = 256 << 10
+	// A batch of a model so cheap that waking the next stage costs as much may be larger. Beyond
+	// maxCheapBatch, too few batches go round to keep every stage busy.
+	maxCheapBatch  = 256
+	cheapBatchTime = 150 * time.Microsecond
 )
 
 // class is a kind of work, most urgent first.
@@ -121,7 +125,7 @@ func (h *Holder) Next(now clock.Time) *Job {
 // a model that has one gains nothing from a long call, and every token in it would wait for the last.
 func (h *Holder) tokenBatch() int {
 	if h.config.Spec.StepDelay == 0 {
-		return maxBatch
+		return min(max(h.cost.positionsIn(cheapBatchTime), maxBatch), maxCheapBatch)
 	}
 	return min(max(h.cost.positionsIn(maxConvoyWork), minSlice/2), maxBatch)
 }

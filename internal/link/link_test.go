@@ -149,6 +149,24 @@ func TestAnotherProtocolIsRefusedAndBothSidesSayWhy(t *testing.T) {
 	}
 }
 
+func TestPostponedMessagesGoAtResumeOrWithANewerOne(t *testing.T) {
+	a, b := newSide("a", 1), newSide("b", 2)
+	session := a.Dial(b.self, false, began)
+	exchange(a, b, began, nil)
+	for _, release := range []func(){a.Resume, func() { session.Send([]byte("newer"), nil) }, a.Resume} {
+		b.messages = nil
+		session.Send([]byte("postponed"), nil)
+		a.Postpone()
+		if exchange(a, b, began, nil); len(b.messages) > 0 {
+			t.Fatal("a flush sent a postponed message")
+		}
+		release()
+		if exchange(a, b, began, nil); len(b.messages) == 0 || b.messages[0] != "postponed" {
+			t.Fatalf("got %q", b.messages)
+		}
+	}
+}
+
 func TestMessagesBeforeAGarbledOneArrive(t *testing.T) {
 	a, b := newSide("a", 1), newSide("b", 2)
 	session := a.Dial(b.self, false, began)

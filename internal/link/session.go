@@ -32,6 +32,7 @@ type Session struct {
 	closed     bool
 	removed    bool
 	dirty      bool
+	postponed  bool
 	out        outbox
 	sent       uint64     // the last frame put on conn
 	waitingAt  clock.Time // since when the outbox has had no acknowledgement

@@ -126,11 +126,11 @@ type Table struct {
 	unleasedAt            clock.Time
 	busy                  bool // some session may need sweeps
 
-	dirty, sweeping []*Session
-	batch           [][]byte
-	previewed       [PreviewSize][]byte
-	bare            [headerBytes]byte
-	codec           codec.Codec
+	dirty, postponed, sweeping []*Session
+	batch                      [][]byte
+	previewed                  [PreviewSize][]byte
+	bare                       [headerBytes]byte
+	codec                      codec.Codec
 }
 
 type looseConn struct {
@@ -234,6 +234,28 @@ func (t *Table) Flush(now clock.Time) {
 	}
 	clear(t.dirty)
 	t.dirty = t.dirty[:0]
+}
+
+// Postpone is called in place of Flush. Later flushes pass over what is queued until Resume, except
+// on a session that has something newer to send.
+func (t *Table) Postpone() {
+	for _, s := range t.dirty {
+		if s.dirty = false; !s.postponed {
+			s.postponed, t.postponed = true, append(t.postponed, s)
+		}
+	}
+	clear(t.dirty)
+	t.dirty = t.dirty[:0]
+}
+
+// Resume undoes Postpone.
+func (t *Table) Resume() {
+	for _, s := range t.postponed {
+		s.postponed = false
+		s.touch()
+	}
+	clear(t.postponed)
+	t.postponed = t.postponed[:0]
 }
 
 // Retire says goodbye on every session and refuses new ones.

@@ -23,7 +23,12 @@ import (
 	"fernhollow.example/baton/transport"
 )
 
-const batchWait = 500 * time.Microsecond
+const (
+	// Batched events are a crowd while they come within crowdGap of each other.
+	crowdGap = 500 * time.Microsecond
+	// crowdWait is the longest that a crowd's messages wait.
+	crowdWait = 2 * time.Millisecond
+)
 
 // Machine is the protocol that a node runs.
 type Machine interface {
@@ -75,6 +80,7 @@ type Node struct {
 	alarm     *clock.Alarm
 	wakeAt    clock.Time
 	batchedAt clock.Time
+	resumeAt  clock.Time // when postponed messages go
 }
 
 // NewRandom returns a generator with an unguessable seed.
@@ -102,7 +108,7 @@ func New(config Config, machine Machine) (*Node, error) {
 	}
 	n := &Node{
 		config: config, machine: machine, listener: listener, address: address, random: NewRandom(),
-		alarm: alarm, wakeAt: clock.Never,
+		alarm: alarm, wakeAt: clock.Never, resumeAt: clock.Never,
 	}
 	n.ctx, n.stop = context.WithCancelCause(context.Background())
 	n.startInstance()
@@ -148,7 +154,8 @@ func (n *Node) stopInstance(now clock.Time) {
 func (n *Node) Do(event func(now clock.Time)) bool { return n.do(event, false) }
 
 // DoBatched is Do for events that come in crowds, such as new requests. If the last one was only a
-// moment ago, what comes of this one waits as long for company. A lone event never waits.
+// moment ago, what comes of this one waits for company, so that a crowd wakes each peer once and its
+// tokens go round together. A lone event never waits.
 func (n *Node) DoBatched(event func(now clock.Time)) bool { return n.do(event, true) }
 
 func (n *Node) do(event func(now clock.Time), batched bool) bool {
@@ -159,21 +166,35 @@ func (n *Node) do(event func(now clock.Time), batched bool) bool {
 	}
 	now := clock.Now()
 	event(now)
-	deadline := now + batchWait
-	if !batched || now-n.batchedAt > batchWait {
-		n.links.Tick(now)
-		n.machine.Tick(now)
-		n.links.Flush(now)
-		deadline = min(n.links.Deadline(), n.machine.Deadline())
+	if batched && now-n.batchedAt <= crowdGap {
+		n.links.Postpone()
+		n.resumeAt = min(n.resumeAt, now+crowdWait)
+		n.wakeBy(n.resumeAt)
+	} else {
+		n.flush(now)
 	}
 	if batched {
 		n.batchedAt = now
 	}
+	return true
+}
+
+func (n *Node) flush(now clock.Time) {
+	if now >= n.resumeAt {
+		n.links.Resume()
+		n.resumeAt = clock.Never
+	}
+	n.links.Tick(now)
+	n.machine.Tick(now)
+	n.links.Flush(now)
+	n.wakeBy(min(n.links.Deadline(), n.machine.Deadline(), n.resumeAt))
+}
+
+func (n *Node) wakeBy(deadline clock.Time) {
 	if deadline < n.wakeAt {
 		n.wakeAt = deadline
 		n.alarm.Set(deadline)
 	}
-	return true
 }
 
 // Inspect runs a function that sends nothing under the node's lock, even after the node has stopped.
