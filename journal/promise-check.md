@@ -2,34 +2,114 @@
 
 **The problem.** The checker, the simulator and the load generator all share code or assumptions with the product, so they can share its blind spots. And some checks had been changed after they failed.
 
+There have been two checks. The second listed the promises again from the brief and the docs before it looked at the first, and then took over and extended its program.
+
 ## Method
 
 A separate program, kept out of this repository, with the standard library only and its own fake model (checked against the test vectors). It records every request, event and ending that its clients see, and what `status`, `trace` and `/metrics` say. Then it judges the record, and runs `baton audit` on the nodes' own.
 
-A run takes 3 minutes: `baton up --audit` with 3 replicas, 3 gateways, 3 directory members and `--work 200`, and 48 clients. They mix completions and chat, streamed and not, stop strings, usage, prompts of up to 28,000 tokens, hang-ups, slow readers and resumes at other gateways. For 70 s, two replicas, a gateway and a member are killed, frozen, drained or moved, all at once, in an order drawn from a seed. Then come scaling, a flood, a lost quorum, 31 s with one stage frozen everywhere, hang-ups, a dead gateway and SIGINT.
+A run is ten scenes, five at a time, and takes about 260 s on 8 cores. Each scene has a cluster of its own. All but `up` follow [deploy.md](../docs/deploy.md), with a key, API keys and a network namespace for each node, and a cut drops real packets. Clients mix completions and chat, streamed and not, stop strings, prompts of up to 28,000 tokens, hang-ups, slow readers and resumes. A seed picks the victims and the order.
 
-**Can the checks fail?** On every run, each rule about requests is also given a good exchange that has been spoiled, and must reject it. A build with ten planted faults broke 12 checks, among them 10 of the 14 about operations. Two more, trace and metrics, failed on a real bug. The three never seen to fail are the slow reader, epochs through a lost quorum, and the rule that epochs only rise, which rejects only a made-up row.
+| Scene | What happens |
+| --- | --- |
+| `up` | `baton up` with 48 clients. For 70 s, two replicas, a gateway and a member are killed, frozen, drained or moved, all at once. Then scaling, a flood, a lost quorum, one stage frozen everywhere for 31, 3 and 6 s, and SIGINT |
+| `cuts` | 19 network faults in turn: a stage from everything, one way, from a gateway, the directory or its neighbours; a replica; a machine; the directory's leader; a gateway, in four shapes and for 32 s; resets. Odd seeds use `--tls` |
+| `disks` | A member returns with an empty, old or damaged disk, and another is killed as soon as it serves. All restart; two or all are wiped; all get old disks; no quorum for 12 and 34 s |
+| `resumes` | 12 resumes in a row; three beside a stream that is still being read; after one or two gateways die or freeze, with and without a stage's loss; drains and moves across those faults |
+| `long` | 131,072 positions at the model's default cost, through kills, a freeze, a move and its gateways' loss |
+| `alone` | One replica and small socket buffers: readers that stall for 45, 50 and 70 s, keys, limits, a drain with no peer, `--drain-timeout` |
+| `mayhem` | Five rounds of overlapping cuts, resets, kills, freezes and drains of every kind of node. The 5 s promise applies only once a round has healed |
+| `full` | Two replicas, as full of memory as they will accept, through each kind of loss |
+| `lease` | `--lease 8s` through a lost quorum and a freeze |
+| `upgrade` | From the release, cbee5f1: a rolling upgrade under load, with resumes and failovers between versions. All members restart on the other version's disks, both ways. The release's history, audit records and `up` folder must give the same answers |
 
 ## The promises
 
-| To | Promise | Checked by |
-| --- | --- | --- |
-| Clients | Completed tokens and text equal a failure-free run; a seen token is never changed, reordered or repeated | Record, audit |
-| | Every accepted request ends, within 30 s of progress: `[DONE]`, or an error and a cut body | Record, audit |
-| | The next token within 5 s, and no failure, while a healthy peer exists. Losing a directory member does not show | Record, audit |
-| | The order of a stream's events, one token to each; stop strings, `finish_reason` and `usage` | Record |
-| | Refusals come at once, as 429 or 503 with a code and `Retry-After`, and only with cause: no live stage, a drain, a flood | Record |
-| | A bad request or cursor gets a 4xx that names the cause | Record |
-| | A resume keeps the id and gives only the rest. Cursors and comments come only when asked for, and such a stream is never silent for 2.5 s | Record |
-| | Hanging up frees state within 10 s, even if the gateway died. A generation never waits for its reader | Record |
-| Operators | No step runs twice; no reply from an older epoch is accepted | Audit only: clients cannot see them |
-| | Epochs rise, and none has two holders. A short loss of quorum keeps epochs and processes | Record |
-| | `move`, `drain`, `start` and `scale` do what they say, with no failed request. `up` restarts crashes; SIGINT ends streams with an error and leaves no process | Record |
-| | `status` answers in 1 s and fails with no quorum; `/health`, `/ready` and `/v1/models` | Record |
-| | `trace` and metrics give true outcomes, and accepted = ended + running. Logs, history and the audit record hold no prompts | Record |
-| Not checked here | The 5 s promise at peak load or 128k contexts; `status` at 1,000 stages and the age of `live`; network cuts; wiped, old or slow directory disks; a drain with no peer and `--drain-timeout`; keys, TLS and tokens; limits on connections, bodies and readers with full buffers; history's retention; alerts; rolling upgrades; models that are not deterministic | See [testing](../docs/testing.md) |
+They make 55 checks.
 
-## Runs
+| To | Promise |
+| --- | --- |
+| Clients | Completed tokens and text equal a failure-free run; a seen token is never changed, reordered or repeated |
+| | Every accepted request ends, within 30 s of progress: `[DONE]`, or an error and a cut body. None fails before an outage has lasted about 29 s |
+| | The next token within 5 s, and no failure, while a healthy peer exists: through cuts, at the longest context and with full memory too. A member's loss costs under 1 s |
+| | The order of a stream's events, one token to each; stop strings, `finish_reason` and `usage` |
+| | Refusals come at once, as 429 or 503 with a code and `Retry-After`, and only with cause. With no live stage or no quorum, requests are refused |
+| | A bad request, a cursor from another request or key, and an oversized or slow request get a 4xx |
+| | A resume completes, keeps the id and gives only the rest. Cursors and comments come only when asked for, and such a stream is never silent for 2.5 s |
+| | A cut-off gateway refuses work and lets resumable streams go. One that wakes, or whose cut heals, goes on with the others |
+| | Hanging up frees state within 10 s. A generation never waits for its reader; one with full buffers gets everything within 60 s and is cut after, or after 10 s at a shutdown |
+| Operators | No step runs twice; no reply from an older epoch is accepted. Clients cannot see these, so they rest on `baton audit` |
+| | Epochs rise, and none has two holders. A lost quorum keeps epochs, processes and routes, and `--lease` rides it out. A reset costs no failover |
+| | A member with a bad disk catches up before it counts. A wiped directory grants nothing for a lease, and then every node returns |
+| | `move`, `drain`, `start` and `scale` do what they say, at most 7 s and a lease later after a gateway's fault. SIGTERM exits 0; a stage with no peer finishes its work; `--drain-timeout` fails what is left |
+| | `up` restarts crashes; SIGINT ends streams with an error and leaves no process |
+| | A rolling upgrade fails no request, and stored data opens whole |
+| | Nothing listens beyond loopback, joins or commands without the key. API keys and the operator's token open only their own paths. Nodes with other TLS or model settings share no route, and say why |
+| | `status` answers in 1 s and fails with no quorum; `/health`, `/ready` and `/v1/models` |
+| | `trace` and metrics give true outcomes, and no memory stays reserved. Logs, history and the audit record hold no prompts or keys |
+| Not checked here | The 5 s promise at peak load; `status` at 1,000 stages and the age of `live`; lossy networks; slow disks; your own etcd; clock drift; limits on connections; history's retention; alerts; the Go API and client; models that are not deterministic. See [testing](../docs/testing.md) |
+
+## Can the checks fail?
+
+On every run, each of the 18 rules about requests and epochs is also given a good record that has been spoiled, and must reject it.
+
+Two builds with 19 planted faults between them, and the release with its real ones, broke 35 of the 55 checks. The planted faults included a reset taken for an exit, no standbys, no quiet after a wipe, another cursor format and another history version. They also showed two checks to be too weak: the upgrade's passed though cursors were refused between versions, and the long context's passed a wait of 15 s. Both were tightened, and now fail.
+
+Of the other 20, eight reject a spoiled record. Twelve were not seen to fail in the second check: `/ready`, SIGINT, the flood, a gateway's waking, a generation not waiting for its reader, a lost quorum, bad requests, logs, metrics, the commands, full memory and `status`. The first check's build with ten planted faults had broken 10 of its 14 checks about operations.
+
+## Runs of the second check
+
+On 8 cores that other work shared, at times heavily. No run had a wrong token or a needless failure, and `baton audit` passed every scene that ended.
+
+| Seed | Commit | Requests; faults | Held | Not held |
+| --: | --- | --: | --: | --- |
+| 1 | fc62b4d | 7,053; 164 | 43 of 51 | Findings 1 to 3. Three first tokens of long prompts after 5.2 to 6.7 s. Three failed by mistakes in the checks, and one on the new way to cut a stream (below) |
+| 2 | ec53188 | 8,054; 303 | 48 of 53 | Findings 1 to 5. One first token after 6.3 s |
+| 3 | 56810a8 | 7,804; 313 | 50 of 53 | A move of 9.1 s. A rebuild of 28,000 positions after a wipe, which the check blamed on the next fault. Three first tokens, 7.6 to 8.9 s beyond their prompts' own time |
+| 4 | bea528c | 9,902; 287 | 51 of 54 | Three were untried: SIGKILL ended the recorder of `resumes`, and its sender was not found |
+| 5 | 84dfb51 | 11,242; 329 | 55 of 55 | |
+| 6 | 3b27972 | 11,649; 324 | 55 of 55 | |
+| 7 | 3d46c44 | 11,106; 327 | 55 of 55 | |
+
+The three slow first tokens of seed 3 were prompts of 18,000 and 28,000 tokens, during overlapping kills, at a load average over 40. Their stages ran at under a tenth of their usual speed, so a lack of CPU is the likely cause, but it was not proved. That check was left as it is, and needs its cores.
+
+| Fault, in any of these runs | Longest wait between tokens |
+| --- | --: |
+| A stage or a replica is cut off from everything, one way or both, or from the directory or a gateway | 0.7 s |
+| A stage is cut off from one neighbour; from all other stages; from all of one neighbouring stage | 1.6; 1.8; 3.0 s |
+| 131,072 positions: a stage is lost; 4 s after a resume | 0.3; 1.9 s |
+| 131,072 positions: its gateway is killed; together with one of its stages | 0.1; 9.0 s |
+| The directory is wiped | 6.6 s |
+
+### Checks that changed after they failed
+
+| Change | Why the promise says less |
+| --- | --- |
+| A first token gets its prompt's own time, on one core, on top of the 5 s | A generation in its prompt "loses at most" 5 s |
+| A cut-off gateway may cut a resumable stream with no error | That is the new behaviour, and the docs say so |
+| A move after a gateway's fault may take 10.5 s, not 8.5 | The docs now add one lease (finding 2) |
+| A wait that began in a wipe is not blamed on a member's loss that follows | A wipe promises a rebuild, and no time |
+
+Three of the first check's excuses were removed or narrowed. A 429 after an outage is no longer allowed, and none came, with a request every 20 ms after each waking. A freeze excuses only its own length of a wait. An outage excuses a failure only if it has lasted 26 s.
+
+### Found
+
+| | What | Now |
+| --: | --- | --- |
+| 1 | With a `--tls` mismatch, the gateway logged only "it stopped answering" | Both ends name the cause (7df3abd) |
+| 2 | A gateway that woke without its lease was still heard, so stages kept its state for another 7 s. A move across a freeze of 5.4 s took 12.4 s | Stages count from its last permit (2530de4). It takes 7.2 to 9.1 s, since the old holder may wait one more lease for its proofs |
+| 3 | A gateway cut off from only the directory, or from every holder of one stage, held resumable streams for the whole cut | They go on elsewhere after 2 to 5.1 s (2530de4) |
+| 4 | A gateway cut off from all stages went on accepting requests, and held them | It answers 503 (2530de4) |
+| 5 | State outlived a hang-up by 13.1 s, against the promised 10, if the gateway froze for 6 s. The cause was that of 2 | Fixed with 2 |
+| 6 | With memory full, resumes get 429 for 7 s after a gateway's death, because its own state fills the stages | Open. The docs say that a resume can be refused |
+| 7 | If a gateway and a stage die together, a resume does not use the old standby, and rebuilds | Open. No promise covers two losses |
+| 8 | When a lone stage's `--drain-timeout` ends, its streams fail only 29 s later, as `stalled` | Left: they wait for a replica, as promised |
+
+## The first check
+
+It had only the scene `up`, and 31 checks.
+
+### Runs
 
 All on 8 cores of a shared machine. Each had 2,200 to 2,800 requests and 63 to 79 faults. No run had a wrong token, and `baton audit` passed all seven. The wait is the longest that the 5 s promise covers, with the whole wait for a first token counted, which is stricter than the promise.
 
@@ -45,9 +125,9 @@ All on 8 cores of a shared machine. Each had 2,200 to 2,800 requests and 63 to 7
 
 The two runs that were cut off shared their cores with each other and with the end-to-end tests, at a load average of 90. In seed 3, the audit record shows every stage at about a tenth of its usual speed. Seed 2 also showed a real fault: during overlapping losses, one stage ran rebuilds ahead of prompts while a peer that had been frozen for 1.4 s sat idle for 7 s.
 
-Two checks were loosened after they failed. The 30 s limit for a generation with no token yet now counts from the start of the outage. And a 429 is allowed for 3 s after an outage, as a 503 already was, so later runs do not show whether those 429s remain.
+Two checks were loosened after they failed. The 30 s limit for a generation with no token yet now counts from the start of the outage. And a 429 is allowed for 3 s after an outage, as a 503 already was. The second check took that back.
 
-## Found
+### Found
 
 | What | Now |
 | --- | --- |
@@ -55,9 +135,9 @@ Two checks were loosened after they failed. The 30 s limit for a generation with
 | An ending at a stop string was `cancelled` in traces and metrics | `Stream.Complete` |
 | A freeze stayed in a stage's lag, so a healthy stage was shunned for 20 s | Lag is forgotten when a stage has no work (b8c49e3) |
 | A slow stage that ran only prompts kept them | With 2 s of backlog, it is slow at ten times its peers' median cost. In the simulator, a stage at 1/40 of their speed loses a prompt and one at 1/8 keeps it. If no peer has ever reported a cost, nobody is blamed |
-| A move or drain waits while the stage keeps a lost gateway's state. One took 12.3 s, across a gateway's freeze of 5.4 s | Open. No promise bounds it |
+| A move or drain waits while the stage keeps a lost gateway's state. One took 12.3 s, across a gateway's freeze of 5.4 s | Fixed in the second check |
 
-## The checks that had been changed
+### The checks that had been changed
 
 Each old check was put back and run again.
 
