@@ -104,6 +104,15 @@ A partition of five machines cost 2.4 s. With 8 of 40 machines cut off in the si
 
 Permits also grew to four times the slowest recent round trip, so one pause of a second made the next freeze cost 2.4 s, for about 15 s.
 A delay now has to come twice for that. The price is 3% more failovers over the simulator's seeds, many of which add lag.
+I then tried to keep the old rule for links where delays recur. In namespaces, with 50 ms of delay and 2% loss each way for five minutes,
+100 streams, and one run each at permits of 200 and 120 ms:
+
+| Margin | Healthy stages that lost their work | Worst extra wait under loss | After six freezes |
+| --- | --: | --: | --: |
+| Four times the peak, if delays recur (75086cf) | 1 and 0 | 1.5 and 1.9 s | 2.1 to 3.0 s |
+| Four times what came twice (chosen) | 3 and 4 | 1.5 and 1.1 s | 1.4 to 2.2 s |
+
+No request failed. A link that has been silent for over a second is better left than waited for, so the false alarms shorten waits.
 
 ## A long generation with no standby
 

@@ -10,8 +10,7 @@ const (
 	maxRoundTrip    = time.Second
 	roundTripMemory = 15 * time.Second
 	// hiccup is how far apart two slow round trips must be to have separate causes.
-	hiccup          = time.Second
-	maxHiccupMargin = 600 * time.Millisecond
+	hiccup = time.Second
 )
 
 // roundTrips remembers a session's slowest recent round trips.
@@ -29,12 +28,6 @@ func (r *roundTrips) add(sample time.Duration, now clock.Time) {
 	}
 	sample = min(sample, maxRoundTrip)
 	r.peak, r.repeated = max(r.peak, sample), max(r.repeated, min(sample, r.older))
-}
-
-// margin is four times the peak on a link where delays recur. One hiccup on a quick link counts for
-// less, or every freeze or healed cut would make the next failover slow.
-func (r *roundTrips) margin() time.Duration {
-	return max(min(2*r.peak, maxHiccupMargin), min(4*r.peak, 10*r.repeated))
 }
 
 func (r *roundTrips) fade(elapsed time.Duration) {

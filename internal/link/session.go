@@ -121,10 +121,15 @@ func (s *Session) Waiting(now clock.Time) time.Duration {
 	return now - max(s.waitingAt, s.table.awakeAt)
 }
 
-func (s *Session) patience() time.Duration { return minStall + max(s.roundTrips.peak, s.Margin()/2) }
+func (s *Session) patience() time.Duration {
+	return minStall + s.roundTrips.peak + s.roundTrips.repeated
+}
 
-// Margin is what a deadline should allow for the session's delays, up to four seconds.
-func (s *Session) Margin() time.Duration { return s.roundTrips.margin() }
+// PeakRoundTrips returns the longest round trip of the last ten seconds or so, and the longest that
+// came twice in that time, over a second apart. Each is at most one second.
+func (s *Session) PeakRoundTrips() (once, twice time.Duration) {
+	return s.roundTrips.peak, s.roundTrips.repeated
+}
 
 // Translate turns a deadline on our clock into one on the peer's clock that comes no later.
 //

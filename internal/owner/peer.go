@@ -17,6 +17,7 @@ const (
 	// With many links, permits grow by permitPerLink for each, so that heartbeats stay cheap.
 	permitPerLink    = 1500 * time.Microsecond
 	maxCrowdedPermit = 300 * time.Millisecond
+	maxHiccupMargin  = 600 * time.Millisecond
 	maxPermit        = 2500 * time.Millisecond
 )
 
@@ -102,7 +103,14 @@ func (o *Owner) send(p *peer, m wire.Message, now clock.Time) {
 // network would lose its work once before its own link had shown the danger.
 func (o *Owner) permitFor(p *peer) time.Duration {
 	crowded := min(time.Duration(o.busyLinks)*permitPerLink, maxCrowdedPermit)
-	return max(o.config.Permit, crowded, min(o.config.Permit/2+max(p.link.Margin(), o.margin), maxPermit))
+	return max(o.config.Permit, crowded, min(o.config.Permit/2+max(p.margin(), o.margin), maxPermit))
+}
+
+// margin is what a permit should allow for the link's delays. One hiccup counts for less than
+// delays that recur, or every freeze or healed cut would make the next failover slow.
+func (p *peer) margin() time.Duration {
+	once, twice := p.link.PeakRoundTrips()
+	return max(min(2*once, maxHiccupMargin), 4*twice)
 }
 
 func (o *Owner) takeReport(p *peer, m *wire.Report, now clock.Time) {
