@@ -133,6 +133,13 @@ func (p *process) Record(e audit.Event) {
 	}
 }
 
+// Preview implements link.Previewer.
+func (p *process) Preview(messages [][]byte) {
+	if previewer, ok := p.machine.(link.Previewer); ok {
+		previewer.Preview(messages)
+	}
+}
+
 // Message implements link.Handler, to trace what the machine is told.
 func (p *process) Message(s *link.Session, bytes []byte, now clock.Time) error {
 	if p.world.trace != nil {
