@@ -49,6 +49,91 @@ Spare threads triple the cost, because Go wakes another for each frame and the w
 library should not change that behind its caller's back, so `RunStage`, which owns its process, does, and
 `StartStage` does not. The gateway's process is the user's, and keeps the default.
 
-**What is left.** With the default, the gateway holds its lock all the time, at about 1 µs a token, most of it
-cache misses in `takeTokens`, `emit` and the stream. Next: give each link's generations their own owner and
-lock, or read all links from one pinned thread with its own epoll.
+## Twice any library
+
+With the default threads, the gateway still held its lock all the time, at about 1 µs a token. I took that for
+a problem of the lock and of threads. It was mostly cache misses, taken one after another, and the stages had them too.
+
+`make bench-peers` on 16 cores, as ratios to the best library. The other 16 cores were busy, and the same
+program varies by 20% from one minute to the next.
+
+| Version | 64 B, steps/s | 64 B, CPU | 8 KiB, steps/s | 8 KiB, CPU | Lone token |
+| --- | --: | --: | --: | --: | --: |
+| Goal | 2 | 0.5 | 2 | 0.5 | 1.25 |
+| c4d63b3 | 1.65 | 1.00 | 1.65 | 0.47 | 0.78 |
+| 3d46c44 | 2.39 (3.65M) | 0.50 (1.08 µs) | 1.51 (787,000) | 0.43 (8.1 µs) | 0.84 |
+| 2762f4c, the same outside the simulator | 2.41 (3.45M) | 0.49 (1.13 µs) | 1.90 (842,000) | 0.43 (7.9 µs) | 0.83 |
+
+So 64 B meets its goal for CPU with no margin, and 8 KiB misses its goal for steps. The designs below
+are means of 3 to 8 alternating runs. Compare only within a row. Those that lost were sketches, and were not committed.
+
+### 64 B
+
+| Design | Without | With | Kept |
+| --- | --- | --- | --- |
+| Look at 32 messages at a time, and prefetch for all | 2.6M, 1.94 µs | 4.1M, 1.31 µs | 1d1748d |
+| An open-addressed table of ids; `Data` coded by hand | 4.2M, 1.26 µs | 4.4M, 1.19 µs | 1d1748d |
+| Prefetch for reading, not writing | 4.6M, 1.16 µs | 4.4M, 1.22 µs | No |
+| Groups of 12 or 128; prefetch the log when its input is taken | | No change in the profile | No |
+| A crowd's binds wait 0.5 ms, whatever else is flushed | 3.7M, 1.25 µs | 3.7M, 1.26 µs | No |
+| They wait 2 ms | 4.6M, 1.16 µs | 4.8M, 1.11 µs | 3d46c44 |
+| And batches of 256, for a cheap model | 4.8M, 1.11 µs | 3.8M, 1.01 µs | 3d46c44 |
+| Batches of 192, not 256 | 3.1M, 1.23 µs | 3.6M, 1.25 µs | No |
+| Batches of equal size, up to 256 | 3.8M, 1.01 µs | 4.0M, 1.06 µs | No |
+| Batches of 512, not 256 | 3.3M, 1.23 µs | 2.2M, 1.32 µs | No |
+| `GOGC=100` in stages | 3.6M, 1.25 µs | 3.8M, 1.22 µs | No |
+| A busy reader waits in `poll`, on its own thread | 3.6M, 1.25 µs | 3.4M, 1.39 µs | No |
+| One reader for all sockets, woken by Go's poller | 3.8M, 1.22 µs | 3.8M, 1.23 µs | No |
+| One reader on its own thread, sockets taken out of Go's poller | 3.8M, 1.22 µs | 4.1M, 1.11 µs | No |
+| One reader in its own `epoll`, and spinning 50 µs for the lock | 4.1M, 1.12 µs | 4.1M, 1.18 µs | No |
+| For scale: one thread in every process | 3.8M, 1.22 µs | 4.6M, 0.91 µs | |
+
+- A histogram of writes showed that about a third carried only binds, subscriptions or a few tokens. New requests
+  were meant to be flushed together, but any token's flush took them along.
+- Batches of 256 trade a fifth of the steps a second for a tenth of the CPU. They go only to a model that
+  computes one within 150 µs, so no real model's tokens wait longer.
+- The reader on its own thread gains 10%, but the transport would have to own its descriptors and call back, apart
+  from TLS, and a thread in `epoll_wait` holds one of a gateway's two. Since one reader for all sockets gained nothing
+  by itself, I did not try combining under the lock.
+
+**The profile now.** The gateway is a quarter of the cost: 48% of it is the kernel, mostly waking threads, and 12% is waiting
+for prefetches. In the stages the kernel is 32%, the model 28%, `Finish` 12%, the preview 8%, taking data 8%, and `Next` 4%.
+`perf` makes a context switch dearer, so the kernel's shares are too high.
+
+### 8 KiB
+
+The two middle stages are about 88% busy, and set the rate. In them, sending is 30%, the model 21% (mostly
+its write to the log, which is never in the cache), receiving 14%, checksums 7%, the copy from the frame 6.5% and the copy to
+the outbox 5%. Raw TCP has only the sending and receiving, and does 1.4M steps/s.
+
+| Design | Without | With | Kept |
+| --- | --- | --- | --- |
+| The preview, the table and the coding above | 760,000, 9.1 µs | 720,000, 9.0 µs | |
+| CRC-32C folded with AVX-512: 208 ns, not 319; 7% of a middle stage, not 11% | 957,000, 7.1 µs | 952,000, 6.8 µs | badde87 |
+| The same, in two later pairs of runs | 824,000, 7.9 µs | 922,000, 7.2 µs | |
+| Half the acknowledgements, an eighth of the credits | 952,000, 6.8 µs | 955,000, 6.9 µs | No |
+| And batches of 480 KiB, not 256 | 955,000, 6.9 µs | 864,000, 7.1 µs | No |
+| Or of 960 KiB | 955,000, 6.9 µs | 916,000, 6.8 µs | No |
+| Batches of 128 KiB | 720,000, 9.0 µs | 580,000, 11.5 µs | No |
+| Prefetch all of the log's next record | 789,000, 8.3 µs | 789,000, 8.2 µs | No |
+| Blocks staggered against aliasing in the TLB | 853,000, 7.7 µs | 852,000, 7.7 µs | No |
+| Huge pages for logs | 730,000, 8.5 µs | 190,000 to 590,000 | No |
+| Two threads a stage | 889,000, 7.6 µs | 635,000, 14.2 µs | No |
+
+**What is left.** Only baton's own two copies can go. The model could read its input in the frame, and the socket
+could be written from the log. Each needs the transport to lend buffers, and together they are worth at most 12%.
+
+Two of about 130 runs at 8 KiB ended early while the machine was overloaded, and their output was lost. When four ran
+at once, one ended because a request was refused for too much uncopied state, so that is the likely cause.
+
+### Elsewhere
+
+Three alternating pairs, before 1d1748d and at 3d46c44:
+
+| Workload | Before | After |
+| --- | --- | --- |
+| `overhead` on 16 cores, the rest of the machine busy | 8.1 to 8.8 µs | 5.7 to 6.9 µs |
+| A quarter of `real-speed` on 8 cores, CPU a step | 26.7, 31.5, 31.8 µs | 28.0, 30.0, 29.8 µs |
+| Its p99 extra wait | 11.6, 15.0, 14.1 ms | 12.9, 13.4, 12.5 ms |
+
+Sparse traffic gains little. It is the model (30%), writes to clients (13%) and wake-ups.
