@@ -123,7 +123,7 @@ the outbox 5%. Raw TCP has only the sending and receiving, and does 1.4M steps/s
 **What is left.** Only baton's own two copies can go. The model could read its input in the frame, and the socket
 could be written from the log. Each needs the transport to lend buffers, and together they are worth at most 12%.
 
-Two of about 130 runs at 8 KiB ended early while the machine was overloaded, and their output was lost. When four ran
+Two of over 100 runs at 8 KiB ended early while the machine was overloaded, and their output was lost. When four ran
 at once, one ended because a request was refused for too much uncopied state, so that is the likely cause.
 
 ### Elsewhere
