@@ -31,7 +31,7 @@ import (
 )
 
 // DefaultPermit is the usual Config.Permit.
-const DefaultPermit = 200 * time.Millisecond
+const DefaultPermit = 120 * time.Millisecond
 
 const (
 	tickEvery = 20 * time.Millisecond

@@ -15,7 +15,7 @@ const (
 	reportsPerPermit = 3
 	maxReportEvery   = 250 * time.Millisecond
 	// With many links, permits grow by permitPerLink for each, so that heartbeats stay cheap.
-	permitPerLink    = 1500 * time.Microsecond
+	permitPerLink    = 800 * time.Microsecond
 	maxCrowdedPermit = 300 * time.Millisecond
 	maxHiccupMargin  = 600 * time.Millisecond
 	maxPermit        = 2500 * time.Millisecond
