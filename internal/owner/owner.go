@@ -86,7 +86,6 @@ type Owner struct {
 	waryUntil clock.Time       // see placement.Fleet.Wary
 	inStepAt  clock.Time       // when it last had a lease, or its holders had none either
 	darkStage int              // see findDarkStage
-	busyLinks int
 	margins   []time.Duration
 
 	generations []*Generation

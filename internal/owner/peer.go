@@ -14,8 +14,8 @@ import (
 const (
 	reportsPerPermit = 3
 	maxReportEvery   = 250 * time.Millisecond
-	// With many links, permits grow by permitPerLink for each, so that heartbeats stay cheap.
-	permitPerLink    = 800 * time.Microsecond
+	// In a large fleet, permits grow by permitPerHolder for each, since heartbeats and false alarms both multiply.
+	permitPerHolder  = 750 * time.Microsecond
 	maxCrowdedPermit = 300 * time.Millisecond
 	maxHiccupMargin  = 600 * time.Millisecond
 	maxPermit        = 2500 * time.Millisecond
@@ -102,7 +102,7 @@ func (o *Owner) send(p *peer, m wire.Message, now clock.Time) {
 // What most links have met counts for all. Otherwise each holder on a starved machine or a lossy
 // network would lose its work once before its own link had shown the danger.
 func (o *Owner) permitFor(p *peer) time.Duration {
-	crowded := min(time.Duration(o.busyLinks)*permitPerLink, maxCrowdedPermit)
+	crowded := min(time.Duration(len(o.view.listed))*permitPerHolder, maxCrowdedPermit)
 	return max(o.config.Permit, crowded, min(o.config.Permit/2+max(p.margin(), o.margin), maxPermit))
 }
 

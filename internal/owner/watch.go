@@ -72,7 +72,7 @@ func (o *Owner) measureMargin() {
 	if slices.Sort(margins); len(margins) > 0 {
 		o.margin = margins[(len(margins)-1)*3/4]
 	}
-	o.margins, o.busyLinks = margins, len(margins)
+	o.margins = margins
 }
 
 func (o *Owner) watchIdle(p *peer, now clock.Time) {
