@@ -47,3 +47,9 @@ type Conn interface {
 	// Close ends the connection without waiting. Frames already on the wire may still arrive.
 	Close() error
 }
+
+// Buffered is a Conn that reads ahead. A node that has fallen behind then answers a run of frames at once.
+type Buffered interface {
+	// HasFrame reports whether the next Receive will return a frame without waiting.
+	HasFrame() bool
+}

@@ -81,6 +81,7 @@ func (h *Holder) Finish(job *Job, now clock.Time) {
 		h.cost.add(took, job.positions)
 		if job.tokens {
 			h.noteLag(now - job.queuedAt)
+			h.tokensAt = now
 		}
 	}
 	clear(job.closing)

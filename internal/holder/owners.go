@@ -12,7 +12,9 @@ import (
 const (
 	// ownerSilence is how long state outlives its owner. A client that resumes at another gateway
 	// within that time finds the state still here.
-	ownerSilence   = 7 * time.Second
+	ownerSilence = 7 * time.Second
+	// ownerUnleased is the same time, for an owner whose last proof ran for the usual lease.
+	ownerUnleased  = 5 * time.Second
 	minReportEvery = 10 * time.Millisecond
 )
 
@@ -21,7 +23,6 @@ type owner struct {
 	link           *link.Session
 	term           uint32
 	permitUntil    clock.Time
-	permittedAt    clock.Time
 	parked         []*binding // waiting for a permit
 	reportEvery    time.Duration
 	reportAt       clock.Time
@@ -41,7 +42,7 @@ func (h *Holder) ownerOf(s *link.Session) *owner {
 
 func (h *Holder) permit(o *owner, m *wire.Permit, now clock.Time) {
 	h.raiseTerm(o, m.Term, now)
-	o.permitUntil, o.permittedAt = max(o.permitUntil, m.Until), now
+	o.permitUntil = max(o.permitUntil, m.Until)
 	o.reportEvery, o.copyLag = max(m.ReportEvery, minReportEvery), m.CopyLag
 	parked := o.parked
 	o.parked = nil
@@ -78,24 +79,25 @@ func (h *Holder) tendOwners(now clock.Time) {
 		if o.bindings == 0 || now < o.reportAt-o.reportEvery/4 {
 			continue
 		}
-		if h.absence(o, now) > ownerSilence {
+		if h.outlived(o, now) {
 			h.config.Logger.Warn("a gateway is silent; freeing its state", "gateway", o.link.Peer().Name, "bindings", o.bindings)
 			h.loseOwner(o, now)
 			o.link.Close()
 			return // h.owners has changed
 		}
-		if now >= o.reportAt {
-			h.noteLag(now - o.reportAt)
+		// A late report shows a starved process. Punctual ones must not drown out the tokens' own lag.
+		if late := now - o.reportAt; late > h.lag || late >= 0 && now-h.tokensAt > time.Second {
+			h.noteLag(late)
 		}
 		h.report(o, now)
 	}
 }
 
-// absence is how long an owner has been silent, or has given no permit though the directory works.
-// The second is an owner with no lease, whose frames still arrive and whose orders must wait.
-func (h *Holder) absence(o *owner, now clock.Time) time.Duration {
-	unproven := min(now-o.permittedAt, h.links.LeasedFor(now))
-	return min(max(o.link.Silence(now), unproven), now-o.boundAt)
+// outlived reports whether an owner has long been silent, or has long had no lease though the
+// directory works. In the second case its frames still arrive, but its orders must wait.
+func (h *Holder) outlived(o *owner, now clock.Time) bool {
+	unleased := min(o.link.Unproven(now), h.links.LeasedFor(now)) > ownerUnleased
+	return now-o.boundAt > ownerSilence && (unleased || o.link.Silence(now) > ownerSilence)
 }
 
 func (h *Holder) report(o *owner, now clock.Time) {

@@ -50,8 +50,9 @@ type scheduler struct {
 	tokensLast bool
 	copiesLast bool
 
-	cost costMeter
-	lag  time.Duration
+	cost     costMeter
+	lag      time.Duration
+	tokensAt clock.Time // the end of the last batch of tokens
 }
 
 func (h *Holder) classify(b *binding) class {

@@ -10,7 +10,8 @@ const (
 	maxRoundTrip    = time.Second
 	roundTripMemory = 15 * time.Second
 	// hiccup is how far apart two slow round trips must be to have separate causes.
-	hiccup = time.Second
+	hiccup          = time.Second
+	maxHiccupMargin = 600 * time.Millisecond
 )
 
 // roundTrips remembers a session's slowest recent round trips.
@@ -28,6 +29,12 @@ func (r *roundTrips) add(sample time.Duration, now clock.Time) {
 	}
 	sample = min(sample, maxRoundTrip)
 	r.peak, r.repeated = max(r.peak, sample), max(r.repeated, min(sample, r.older))
+}
+
+// margin counts one hiccup for less than delays that recur, or every freeze or healed cut would
+// make the next failover slow.
+func (r *roundTrips) margin() time.Duration {
+	return max(min(2*r.peak, maxHiccupMargin), 4*r.repeated)
 }
 
 func (r *roundTrips) fade(elapsed time.Duration) {

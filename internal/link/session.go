@@ -50,6 +50,7 @@ type Session struct {
 	held        [][]byte   // frames that wait for a proof
 	heldBytes   int
 	wantsProof  bool
+	wantedAt    clock.Time
 	askedAt     clock.Time
 	peerAsked   bool
 }
@@ -125,11 +126,8 @@ func (s *Session) patience() time.Duration {
 	return minStall + s.roundTrips.peak + s.roundTrips.repeated
 }
 
-// PeakRoundTrips returns the longest round trip of the last ten seconds or so, and the longest that
-// came twice in that time, over a second apart. Each is at most one second.
-func (s *Session) PeakRoundTrips() (once, twice time.Duration) {
-	return s.roundTrips.peak, s.roundTrips.repeated
-}
+// Margin is what a deadline should allow for the session's delays, up to four seconds.
+func (s *Session) Margin() time.Duration { return s.roundTrips.margin() }
 
 // Translate turns a deadline on our clock into one on the peer's clock that comes no later.
 //
@@ -148,11 +146,14 @@ func (s *Session) Proven(now clock.Time) bool {
 		return true
 	}
 	if !s.wantsProof && !s.closed {
-		s.wantsProof = true
+		s.wantsProof, s.wantedAt = true, now
 		s.touch()
 	}
 	return false
 }
+
+// Unproven is how long ago the peer's longest proof ran out. One that arrived too late counts.
+func (s *Session) Unproven(now clock.Time) time.Duration { return now - s.provenUntil }
 
 // Close ends the session after what has been sent. The handler hears no more of it.
 func (s *Session) Close() {
@@ -182,7 +183,7 @@ func (s *Session) flush(now clock.Time) {
 		frames = append(frames, frame.bytes)
 		s.stamp(frame.bytes, frame.bytes[0], now)
 	}
-	ask := s.wantsProof && now-s.askedAt >= askEvery
+	ask := s.wantsProof && now-s.askedAt >= s.askInterval(now)
 	if ask || s.owesAck && len(frames) == 0 {
 		kind := uint8(frameAck)
 		if ask {
@@ -197,6 +198,12 @@ func (s *Session) flush(now clock.Time) {
 	}
 	clear(frames)
 	t.batch = frames
+}
+
+// askInterval grows while no proof comes, since the peer may be too busy to read. One that lacks a
+// lease remembers the question, and answers when it has one.
+func (s *Session) askInterval(now clock.Time) time.Duration {
+	return min(max((now-s.wantedAt)/2, askEvery), maxAskEvery)
 }
 
 func (s *Session) stamp(frame []byte, kind uint8, now clock.Time) {

@@ -33,6 +33,7 @@ const (
 
 	ackDelay       = 300 * time.Millisecond // for a frame going the other way to carry the acknowledgement
 	askEvery       = 50 * time.Millisecond
+	maxAskEvery    = time.Second
 	sweepEvery     = 100 * time.Millisecond
 	idleSweepEvery = 5 * time.Second
 	maxTickGap     = 160 * time.Millisecond

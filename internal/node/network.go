@@ -9,6 +9,9 @@ import (
 	"fernhollow.example/baton/transport"
 )
 
+// smallFrame is the size up to which a frame costs less than the write that would answer it.
+const smallFrame = 4 << 10
+
 // network carries out one table's actions. Its methods run under the node's lock.
 type network struct {
 	node  *Node
@@ -100,14 +103,24 @@ func (w *network) closeAll() {
 	}
 }
 
+// read answers a run of small frames once. If each cost a write, a starved gateway would fall ever
+// further behind its holders' reports, until its permits and proofs had run out before they arrived.
 func (w *network) read(c *conn, wire transport.Conn) {
-	for {
+	buffered, _ := wire.(transport.Buffered)
+	for open := true; open; {
 		frame, err := wire.Receive()
 		if err != nil {
 			w.report(c, w.links.Broken)
 			return
 		}
-		if !w.report(c, func(id link.ConnID, now clock.Time) { w.links.Received(id, frame, now) }) {
+		receive := func(now clock.Time) {
+			if open = !c.closed; open {
+				w.links.Received(c.id, frame, now)
+			}
+		}
+		if len(frame) <= smallFrame && buffered != nil && buffered.HasFrame() {
+			w.node.doUnflushed(receive)
+		} else if !w.node.Do(receive) {
 			return
 		}
 	}

@@ -17,7 +17,6 @@ const (
 	// In a large fleet, permits grow by permitPerHolder for each, since heartbeats and false alarms both multiply.
 	permitPerHolder  = 750 * time.Microsecond
 	maxCrowdedPermit = 300 * time.Millisecond
-	maxHiccupMargin  = 600 * time.Millisecond
 	maxPermit        = 2500 * time.Millisecond
 )
 
@@ -103,14 +102,7 @@ func (o *Owner) send(p *peer, m wire.Message, now clock.Time) {
 // network would lose its work once before its own link had shown the danger.
 func (o *Owner) permitFor(p *peer) time.Duration {
 	crowded := min(time.Duration(len(o.view.listed))*permitPerHolder, maxCrowdedPermit)
-	return max(o.config.Permit, crowded, min(o.config.Permit/2+max(p.margin(), o.margin), maxPermit))
-}
-
-// margin is what a permit should allow for the link's delays. One hiccup counts for less than
-// delays that recur, or every freeze or healed cut would make the next failover slow.
-func (p *peer) margin() time.Duration {
-	once, twice := p.link.PeakRoundTrips()
-	return max(min(2*once, maxHiccupMargin), 4*twice)
+	return max(o.config.Permit, crowded, min(o.config.Permit/2+max(p.link.Margin(), o.margin), maxPermit))
 }
 
 func (o *Owner) takeReport(p *peer, m *wire.Report, now clock.Time) {

@@ -66,7 +66,7 @@ func (o *Owner) measureMargin() {
 	margins := o.margins[:0]
 	for _, p := range o.linked {
 		if len(p.bindings) > 0 && p.link.Greeted() {
-			margins = append(margins, p.margin())
+			margins = append(margins, p.link.Margin())
 		}
 	}
 	if slices.Sort(margins); len(margins) > 0 {

@@ -90,6 +90,8 @@ func (c *conn) Receive() ([]byte, error) {
 	return nil, c.readErr
 }
 
+func (c *conn) HasFrame() bool { return c.inbox.hasFrame() }
+
 // fill waits for more bytes, or sets readErr.
 func (c *conn) fill() {
 	if c.tls == nil {

@@ -37,6 +37,11 @@ type inbox struct {
 
 func (in *inbox) empty() bool { return in.start == in.end }
 
+func (in *inbox) hasFrame() bool {
+	unread := in.end - in.start - headerBytes
+	return unread >= 0 && uint64(binary.LittleEndian.Uint32((*in.buffer)[in.start:])) <= uint64(unread)
+}
+
 // next returns the next frame, if all of it has come.
 func (in *inbox) next() (frame []byte, ok bool, err error) {
 	in.want = 0
