@@ -43,7 +43,18 @@ because the fake model has its answer early. A real one does not.
 
 On a small quiet cluster a freeze cost 0.14, 0.31 and 0.63 s with permits of 150, 300 and 600 ms, with no false
 failover at any, nor in five minutes of delay and loss ([many machines](many-machines.md)). The default went from 300 to
-200 ms, which leaves a holder 133 ms of slack. A gateway with hundreds of links stays at 300 ms, for the heartbeats' CPU.
+200 ms, and then to 120, which leaves a holder 80 ms of slack. A freeze is the worst fault in `peak`, and all that it costs beyond the redone step is the permit.
+
+Three seeds each, in turn on one 32-core machine. The first pair of runs shared its host with other work, and is left out of the table: at 200 ms
+it missed most goals and `churn-1000` collapsed ([overload](overload.md)); at 120 ms, as that eased, `churn-1000` waited 4.1 s.
+
+| Permit | `peak`: freeze | `real-speed`: freeze; CPU a step | `churn-1000`: p99; worst |
+| --- | --: | --: | --: |
+| 200 ms, or 1.5 ms for each of a gateway's links (7698a92) | 372, 400 ms | 233, 194 ms; 30.2, 30.3 µs | 74, 33; 870, 362 ms |
+| 120 ms, or 0.8 ms for each link (d708286) | 346, 296 ms | 146, 129 ms; 32.6, 31.2 µs | 145, 101; 1,087, 1,129 ms |
+
+So short permits pay with 160 stages, and cost with 1,000. A small gateway of the large fleet has as many links as the largest gateway of
+the small one, so links cannot tell the two apart. The permit now grows with the fleet: 120 ms for 160 stages, and 300 ms from 400 on.
 
 ## Losing a gateway at peak
 

@@ -31,5 +31,21 @@ Short slices cut that wait to 52 µs and changed little else. Both were dropped.
 Admission also counts waiting prompts now, each for at most half a second, so that a few very long prompts are
 accepted and a crowd of ordinary ones is not.
 
+## A gateway that falls behind
+
+With a quarter of its host's time taken by others, `churn-1000` collapsed again. A quarter of it on 4 cores, about half of what its ramp needs,
+does the same. The gateway gets the same share of the machine as each of 250 stages. Tokens wait for it, but reports and requests for
+proofs keep coming, and each cost a write. Once it reads a link 2 s late, its proofs have run out when they arrive.
+
+| Version | Runs | With failed requests | Worst extra wait |
+| --- | --: | --: | --: |
+| cbee5f1 | 5 | 3, with 18 to 1,852 each | 18 to 30 s |
+| Stages also free the state of a gateway that has given no permit for 7 s (d1a1040) | 2 | 2, with 1,490 and 1,584 | 29 s |
+| They do so only if it claims no lease; a run of small frames gets one answer; requests for proofs back off | 8 | 0 | 3 to 23 s |
+| And gateways and members in sessions of their own, so that Linux gives each the share of all the stages | 1 | 1, with 1,215 | 44 s |
+
+Runs differ so much that my first bisection blamed the wrong commit, which had only had the busiest cores. The 5 s promise fails in all of
+these runs: it rests on stages and gateways having the CPU that the load needs, and admission sees only the model's share of that.
+
 **The lesson.** Every reaction to lateness is load: a spare, a new link, a copy, a move home. Each needed a
 reason to hold back when lateness is general.
