@@ -109,7 +109,7 @@ the outbox 5%. Raw TCP has only the sending and receiving, and does 1.4M steps/s
 | Design | Without | With | Kept |
 | --- | --- | --- | --- |
 | The preview, the table and the coding above | 760,000, 9.1 µs | 720,000, 9.0 µs | |
-| CRC-32C folded with AVX-512: 208 ns, not 319; 7% of a middle stage, not 11% | 957,000, 7.1 µs | 952,000, 6.8 µs | badde87 |
+| CRC-32C folded with AVX-512: 208 ns, not 319; 7% of a middle stage, not 11% | 957,000, 7.1 µs | 952,000, 6.8 µs | No; it is badde87 |
 | The same, in two later pairs of runs | 824,000, 7.9 µs | 922,000, 7.2 µs | |
 | Half the acknowledgements, an eighth of the credits | 952,000, 6.8 µs | 955,000, 6.9 µs | No |
 | And batches of 480 KiB, not 256 | 955,000, 6.9 µs | 864,000, 7.1 µs | No |
@@ -119,6 +119,8 @@ the outbox 5%. Raw TCP has only the sending and receiving, and does 1.4M steps/s
 | Blocks staggered against aliasing in the TLB | 853,000, 7.7 µs | 852,000, 7.7 µs | No |
 | Huge pages for logs | 730,000, 8.5 µs | 190,000 to 590,000 | No |
 | Two threads a stage | 889,000, 7.6 µs | 635,000, 14.2 µs | No |
+
+The folded checksum was in both full runs above, and was then taken out. It gained 0 to 12%, met no goal that is missed without it, and was our own assembly in place of the standard library.
 
 **What is left.** Only baton's own two copies can go. The model could read its input in the frame, and the socket
 could be written from the log. Each needs the transport to lend buffers, and together they are worth at most 12%.

@@ -2,10 +2,17 @@
 package flow
 
 import (
+	"hash/crc32"
+
 	"fernhollow.example/baton/internal/blocks"
 	"fernhollow.example/baton/internal/link"
 	"fernhollow.example/baton/internal/wire"
 )
+
+var castagnoli = crc32.MakeTable(crc32.Castagnoli)
+
+// Extend returns the checksum of a log after more bytes. That of an empty log is 0.
+func Extend(sum uint32, more []byte) uint32 { return crc32.Update(sum, castagnoli, more) }
 
 // Feed is the sending end.
 type Feed struct {
