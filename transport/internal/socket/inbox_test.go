@@ -102,3 +102,17 @@ func TestBufferFollowsTraffic(t *testing.T) {
 		t.Error("an idle inbox kept its buffer")
 	}
 }
+
+func TestHasFrameIsTrueOnlyForAWholeOne(t *testing.T) {
+	stream := encode(0, 9)
+	for have := range len(stream) + 1 {
+		var in inbox
+		in.commit(copy(in.space(), stream[:have]))
+		for more := true; more; {
+			has := in.hasFrame()
+			if _, more, _ = in.next(); has != more {
+				t.Errorf("with %d bytes, hasFrame is %v and next gives a frame: %v", have, has, more)
+			}
+		}
+	}
+}
