@@ -139,3 +139,12 @@ Three alternating pairs, before 1d1748d and at 3d46c44:
 | Its p99 extra wait | 11.6, 15.0, 14.1 ms | 12.9, 13.4, 12.5 ms |
 
 Sparse traffic gains little. It is the model (30%), writes to clients (13%) and wake-ups.
+
+## How often a stage collects garbage
+
+| `GOGC` | Memory in `real-speed`, 13, 26 and 39 s after the ramp (goal 1.3) | CPU a 64 B step, four runs in turn |
+| --: | --- | --: |
+| 25 | 1.23, 1.30, 1.34 times what is held | 1.14 to 1.29 µs |
+| 10 (chosen) | 1.20, 1.25, 1.26 | 1.07 to 1.25 µs |
+
+The price is in the tail at saturation: a token's p99 went from 2.6–2.9 ms to 3.4–4.2 ms.

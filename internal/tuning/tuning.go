@@ -16,7 +16,7 @@ type Settings struct {
 // Stage is for a stage, which computes on one core. With a second thread, Go wakes it for every
 // frame and moves the work between cores, which triples the cost of a cheap step. Nearly all of
 // the heap is state with no pointers, so collecting often is cheap and keeps memory tight.
-var Stage = Settings{Threads: 1, GCPercent: 25}
+var Stage = Settings{Threads: 1, GCPercent: 10}
 
 // Apply leaves alone what the environment sets.
 func (s Settings) Apply() {
