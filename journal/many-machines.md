@@ -1,8 +1,8 @@
 # Many machines
 
-The aim was the promises on separate machines, and then 1,000 stages on 100 of them at 1,600,000 steps a second. Machines were scarce: five requests for them were refused, the sixth gave 47 small ones, and a request for 129 more was refused. So the large run was never made, and the first runs used network namespaces on one busy machine. [docs/fleet.md](../docs/fleet.md) has the figures from separate machines.
+The aim was the promises on separate machines, and then 1,000 stages on 100 of them at 1,600,000 steps a second. Machines were scarce: five requests for them were refused, the sixth gave 47 small ones, and a request for 129 more was refused. So the first runs used network namespaces on one busy machine. Later the full load ran [on 44 larger machines](#the-full-load); 100 were never to be had. [docs/fleet.md](../docs/fleet.md) has the figures from separate machines.
 
-`baton bench` was patched for these runs to print each second's longest wait. Nothing else differed from the commits named.
+`baton bench` was patched for the earlier runs to print each second's longest wait. Nothing else differed from the commits named.
 
 ## In namespaces
 
@@ -44,7 +44,7 @@ With 600 stages on eight cores that other work had filled, the members got 0.23 
 
 The 1,000-stage run stalled in a like way and recovered by itself. Clients' own retries kept the members busy: [the cause and the fix](directory-leases.md#a-slow-directory-stayed-slow).
 
-## On separate machines
+## On small machines
 
 All at 17d4cb9, once each, and the checker passed each one.
 
@@ -52,9 +52,43 @@ All at 17d4cb9, once each, and the checker passed each one.
 | --- | --- |
 | Six machines, as in the deployment page | Its install commands worked. There was no systemd, so a shell loop ran the units' command lines, with fixed ports. Stages that start together take names in any order, so replicas span machines |
 | Its faults | Records were kept on a disk that the power cuts spared. The "empty member" was the same machine with its folder erased, and not a new one. The first drain fell between two loads, so it was repeated under load |
+| A gateway cut off for 10 s with the leader, but not from its clients | Its streams waited 13.4 s. It now [lets them go](failover.md#a-gateway-that-is-cut-off) |
 | Its failovers | 253 of 572 were unexplained. 15 were false, on busy machines during scaling. The rest were not traced; the isolated gateway and the names left over from the power cut are the likely causes |
 | Nine machines, cuts | All 225 failovers were explained |
 | Three lossy clusters, side by side | Three machines never started, so one cluster had 12 stages and one gateway, and another had two members. The load at 200 ms began too late to time the quiet freezes. The checker had no list of faults; the gateways' counters gave the false failovers |
-| 200, 400 and 600 stages, then churn | A partition of five machines cost 2.4 s, against an aim of 1.5 s |
+| 200, 400 and 600 stages, then churn | 11,080, 22,201 and 33,090 steps a second. Churn cost 0.33 s, one lost machine 0.48 s and two 0.94 s. A partition of five machines cost 2.4 s, against an aim of 1.5 s |
 
-The 2.4 s was not traced. The likely cause is that a gateway with more than two silent machines doubts itself for 1.2 s, and may then choose an heir on another cut machine, which it has no link to and so does not yet suspect. Suspecting a whole machine at once would be the thing to try.
+The 2.4 s was not traced. The likely cause is that a gateway with more than two silent machines doubts itself for 1.2 s, and may then choose an heir on another cut machine, which it has no link to and so does not yet suspect. [The owner was changed](failover.md#several-machines-at-once) on that guess.
+
+## The full load
+
+Four more requests for machines were refused, and so was one to add 145. Two others gave 22 machines each, of 33 and 36. The last were asked for with 8 cores, so that the full load would fit on fewer.
+
+The workload file intends twenty referees that each reach every gateway. That would have put 440,000 packets a second through tunnels, a fifth of them through one, so it was not tried. Each gateway got a referee beside it, with its share of the skew.
+
+The referee passed every run below. With `-urls` it does not judge lost connections, refusals or a late first token. There were none of the first two.
+
+| Run | Commit | Result |
+| --- | --- | --- |
+| 40, 80 and 160 stages on 2-core machines, no faults | d1a1040 | 70,600, 141,800 and 285,700 steps a second |
+| 160 stages, 2 changes a second | d1a1040 | 378 ms |
+| The same, then two machines lost, then 3 of the 14 left cut off | d1a1040 | 0.35, 0.79 and **3.5 s**, with 204 tokens over 1.5 s. Throughput halved, and was still about half 14 s after the heal. The checker passed it, but counted two wasted hops for one step, against an aim of one |
+| 0.8 changes a second, one machine lost, 3 of 15 cut off | d1a1040 | 0.25, 0.64 and **2.5 s**, with 99 tokens over. The checker passed it |
+| The same with a quarter of the streams, and no records | d1a1040 | 0.19, 0.24 and 1.07 s |
+| 1,000 stages for 120 s; machines lost by a cut and then a power cut | 126af13 | 1,053 ms at worst; 40.9 million tokens; 388 changes in 73 s |
+| 240 and 500 stages | 126af13 | Stopped in the ramp: a mistake in the script left out a machine |
+| 1,000 stages for 52 s, with records | b28c939 | **1,682 ms** for one token, not traced; 16.0 million tokens; 1,487,000 steps a second. The checker passed it |
+| 240 and 500 stages | b28c939 | In the manual |
+| 1,000 stages for 120 s; machines destroyed | b28c939 | 1,464 ms at worst, 13 s after the larger loss; 41.5 million tokens; at least 372 changes. The checker was reading the earlier records on a gateway's machine |
+
+### What a partition costs now
+
+In the 2.5 s run, the gateways' history shows that 96% of the failovers began within 0.65 s of the cut, so finding the fault is no longer the cost. The busiest survivors were 80 to 90% busy, and the run with fewer streams points to that too.
+
+The first guess was that slow round trips stop the moves home, so that routes stay scattered. The history shows the opposite: from 2.3 s after the cut, there were about 4,700 moves to rebalance and 1,250 away from "slow" stages in 3 s, on machines that had no CPU for them. In the lighter run some went from one replica to its neighbour and back. Pacing those moves by the stages' lag is the next thing to try.
+
+### Left open
+
+- Throughput at 1,000 stages falls below 1,600,000 once 6% of the stages are gone. The median extra wait rises from 10 to 20 or 30 ms, and a closed loop slows with it. Segments nearly double, which suggests scattered routes. No profile was taken.
+- After the cut healed, first tokens took up to 7.4 s. Prompts share their turn with copies, and returning stages get many of both, but this was not traced.
+- A move took 5 s at the median and 31 s at worst, with streams flowing meanwhile.
