@@ -78,7 +78,7 @@ func (g *Gateway) Generate(ctx context.Context, request Request) (*Stream, error
 	}
 	order := owner.Request{
 		Prompt: request.Prompt, Seen: request.Seen, MaxTokens: request.MaxTokens, Sampling: request.Sampling,
-		IgnoreEndOfText: request.IgnoreEndOfText, Tag: place.tag, Earlier: earlier,
+		IgnoreEndOfText: request.IgnoreEndOfText, Tag: place.tag, Resumable: request.Resumable, Earlier: earlier,
 	}
 	if order.Sampling.Seed == 0 {
 		order.Sampling.Seed = place.id.seed()

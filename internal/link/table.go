@@ -188,6 +188,9 @@ func (t *Table) Renew(leaseEnd clock.Time) {
 // Leased reports whether the instance's own lease is certain to be running.
 func (t *Table) Leased(now clock.Time) bool { return now < t.leaseEnd }
 
+// LeaseLeft is how long the lease is certain to run. It is negative once that has passed.
+func (t *Table) LeaseLeft(now clock.Time) time.Duration { return t.leaseEnd - now }
+
 // LeasedFor is how long this process has been running with a lease that never lapsed.
 func (t *Table) LeasedFor(now clock.Time) time.Duration { return now - max(t.unleasedAt, t.awakeAt) }
 

@@ -107,6 +107,7 @@ func (w *network) closeAll() {
 // further behind its holders' reports, until its permits and proofs had run out before they arrived.
 func (w *network) read(c *conn, wire transport.Conn) {
 	buffered, _ := wire.(transport.Buffered)
+	defer w.node.Do(func(clock.Time) {}) // flushes, if the connection ended within a run
 	for open := true; open; {
 		frame, err := wire.Receive()
 		if err != nil {

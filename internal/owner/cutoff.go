@@ -12,10 +12,9 @@ import (
 
 const (
 	// cutOffTime is how long an owner with no lease waits to be sure that the fault is its own.
-	cutOffTime = 2 * time.Second
-	// darkTime is longer than the directory takes to drop holders that are really dead.
-	darkTime = 4 * time.Second
-	noStage  = -1
+	cutOffTime  = 2 * time.Second
+	minDarkTime = 4 * time.Second
+	noStage     = -1
 )
 
 // sendAway ends the stuck generations that can be resumed, if this gateway is cut off and there is
@@ -27,7 +26,7 @@ func (o *Owner) sendAway(now clock.Time) {
 		return
 	}
 	for _, g := range o.Generations() {
-		if g.resumable() && now-g.progressAt > cutOffTime {
+		if g.resumable && now-g.progressAt > cutOffTime {
 			o.end(g, ErrCutOff, false, now)
 		}
 	}
@@ -36,6 +35,8 @@ func (o *Owner) sendAway(now clock.Time) {
 // findDarkStage returns a stage whose holders have their leases, and of which none answers.
 // The owner refuses new work meanwhile, so that gateways cannot pass a client round for ever.
 func (o *Owner) findDarkStage(now clock.Time) int {
+	// The directory drops dead holders within two leases, of which the owner's own is a sample.
+	darkTime := max(2*o.links.LeaseLeft(now), minDarkTime)
 	for _, p := range o.linked {
 		if p.Fitness == placement.Suspect && p.link.Silence(now) > darkTime && !o.hasAlternative(p) {
 			return p.Stage

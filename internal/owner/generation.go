@@ -39,8 +39,9 @@ type Request struct {
 	MaxTokens       int
 	Sampling        model.Sampling
 	IgnoreEndOfText bool
-	// Tag is zero unless the client can resume.
-	Tag wire.Tag
+	Tag             wire.Tag
+	// Resumable means that the client gets cursors, and so can go on at another gateway.
+	Resumable bool
 	// Earlier says where state may still be held. It may be zero.
 	Earlier Whereabouts
 }
@@ -97,14 +98,13 @@ type Generation struct {
 	prompt          int
 	sampling        model.Sampling
 	ignoreEndOfText bool
+	resumable       bool
 	tag             wire.Tag
 	earlier         Whereabouts
 }
 
 // Sink returns the sink that the generation was started with.
 func (g *Generation) Sink() Sink { return g.sink }
-
-func (g *Generation) resumable() bool { return g.tag != wire.Tag{} }
 
 // Admits returns the refusal that a small request would get now, or nil.
 func (o *Owner) Admits(now clock.Time) error {
@@ -144,7 +144,7 @@ func (o *Owner) Generate(request *Request, sink Sink, now clock.Time) (*Generati
 	g := &Generation{
 		index: len(o.generations), sink: sink, history: o.historyPool.NewArray(), progressAt: now, positions: positions,
 		slots: make([]slot, o.config.Spec.Stages), prompt: len(request.Prompt), sampling: request.Sampling,
-		ignoreEndOfText: request.IgnoreEndOfText, tag: request.Tag, earlier: request.Earlier,
+		ignoreEndOfText: request.IgnoreEndOfText, resumable: request.Resumable, tag: request.Tag, earlier: request.Earlier,
 	}
 	for _, tokens := range [][]model.Token{request.Prompt, request.Seen} {
 		for _, token := range tokens {

@@ -179,7 +179,7 @@ func (o *Owner) tendHealthy(g *Generation, stage int, now clock.Time) {
 // announced makes cursors name a spare that has caught up, and reports whether the client has such a
 // cursor. A move that waits for that leaves no moment at which a resume would look in the wrong place.
 func (o *Owner) announced(g *Generation, spare *binding) bool {
-	if !g.resumable() || g.history.Len() == g.prompt {
+	if !g.resumable || g.history.Len() == g.prompt {
 		return true
 	}
 	if spare.ready && spare.announcedAt == 0 {

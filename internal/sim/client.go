@@ -30,6 +30,7 @@ type client struct {
 	resumedFrom int
 	// diverged: a rebuild has failed to match, so only the state that was lost could have gone on.
 	diverged bool
+	sentAway bool // by a gateway that took itself for cut off
 	// tokenAt is when the last token came, and longestWait the most time between two.
 	tokenAt, longestWait time.Duration
 	done                 bool
@@ -52,7 +53,7 @@ type stream struct {
 func (w *world) newClient(delay time.Duration, prompt, tokens int) *client {
 	c := &client{world: w, number: len(w.clients)}
 	seed := w.random.Uint32()
-	c.request = owner.Request{MaxTokens: tokens, Sampling: model.Sampling{Seed: uint64(seed)}, Tag: wire.Tag{uint64(c.number), 1}}
+	c.request = owner.Request{MaxTokens: tokens, Sampling: model.Sampling{Seed: uint64(seed)}, Tag: wire.Tag{uint64(c.number), 1}, Resumable: true}
 	for range prompt {
 		c.request.Prompt = append(c.request.Prompt, w.random.Uint32N(vocabulary))
 	}
@@ -173,7 +174,8 @@ func (s *stream) End(err error, endOfText bool) {
 	if s.ended = true; c.stream != s {
 		return
 	}
-	if errors.Is(err, owner.ErrCutOff) {
+	if errors.Is(err, owner.ErrCutOff) && c.request.Resumable {
+		c.sentAway = true
 		c.resume()
 		return
 	}

@@ -36,7 +36,7 @@ func (s *store) claim(p *process, record directory.Record) *lease {
 	}
 	s.epochs++
 	record.Epoch = directory.Epoch{Incarnation: s.incarnation, Number: s.epochs}
-	l := &lease{Record: record, holder: p, expires: w.now + directory.DefaultLease}
+	l := &lease{Record: record, holder: p, expires: w.now + w.lease}
 	w.say("%v gets %s under epoch %v", p, l.Name, l.Epoch)
 	s.leases[l.Name] = l
 	s.changed()
@@ -45,7 +45,7 @@ func (s *store) claim(p *process, record directory.Record) *lease {
 }
 
 func (s *store) renew(l *lease) bool {
-	l.expires = s.world.now + directory.DefaultLease
+	l.expires = s.world.now + s.world.lease
 	return s.leases[l.Name] == l
 }
 
@@ -92,7 +92,7 @@ func (s *store) outage() (undo func()) {
 
 func (s *store) wipe() {
 	// Incarnations are random numbers, so a later one may well be lower.
-	s.incarnation, s.epochs, s.grantsFrom = s.world.random.Uint64(), 0, s.world.now+directory.DefaultLease
+	s.incarnation, s.epochs, s.grantsFrom = s.world.random.Uint64(), 0, s.world.now+s.world.lease
 	clear(s.leases)
 	s.changed()
 }

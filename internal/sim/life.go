@@ -55,7 +55,7 @@ func (p *process) later(d time.Duration, handle func(now clock.Time)) {
 // answer learns when the lease would end that the request started or renewed.
 func (p *process) ask(request func() bool, answer func(leaseEnd, now clock.Time), retry func(clock.Time)) {
 	w, links := p.world, p.links
-	leaseEnd := p.clock() + clock.Shorten(directory.DefaultLease)
+	leaseEnd := p.clock() + clock.Shorten(p.world.lease)
 	w.after(w.upTo(w.latency), func() {
 		switch {
 		case p.links != links:

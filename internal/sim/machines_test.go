@@ -75,6 +75,16 @@ func TestGatewayThatIsCutOffSendsItsClientsElsewhere(t *testing.T) {
 	}
 }
 
+func TestFrozenOnlyHolderSendsNoClientAway(t *testing.T) {
+	for _, lease := range []time.Duration{2 * time.Second, 8 * time.Second} {
+		s := newScript(t, replicas(1), func(s *setup) { s.gateways, s.lease = 2, lease })
+		c := s.streaming(10)
+		s.after(12*time.Second, pause(s.world, s.at(c, 1)))
+		s.finish()
+		s.expect(!c.sentAway, "with a lease of %v, a healthy gateway took itself for cut off", lease)
+	}
+}
+
 func TestLostQuorumSendsNoClientAway(t *testing.T) {
 	s := newScript(t, func(s *setup) { s.gateways = 2 })
 	s.crowd(8, 200)

@@ -60,8 +60,9 @@ func Run(seed uint64, trace io.Writer) (result Result) {
 		result.Seed, result.Mode, result.Problems, result.Digest, result.Events = seed, m.name, w.problems, w.digest, w.events
 	}()
 	w.warmUp()
-	for range 1 + random.IntN(4) + crowd {
-		w.newClient(w.upTo(w.upTo(time.Second)), 1+random.IntN(oneOf(random, 3, 20, 20, 200)), 1+random.IntN(24))
+	for i := range 1 + random.IntN(4) + crowd {
+		c := w.newClient(w.upTo(w.upTo(time.Second)), 1+random.IntN(oneOf(random, 3, 20, 20, 200)), 1+random.IntN(24))
+		c.request.Resumable = i%3 != 2
 	}
 	n := newNemesis(w, m)
 	w.awaitClients()
@@ -169,6 +170,8 @@ func (w *world) awaitZeroState() {
 func (w *world) judgeEndings(m *mode, n *nemesis) {
 	for _, c := range w.clients {
 		switch {
+		case c.sentAway && (m.gentle || m.stagesOnly):
+			w.problem("client %d was sent away, though its gateway reached a whole route", c.number)
 		case c.err == nil, c.refused, errors.Is(c.err, owner.ErrCancelled):
 		case errors.Is(c.err, owner.ErrStalled) && (m.mayStall || c.diverged && n.leftSlow):
 		case errors.Is(c.err, owner.ErrDiverged) && w.whimsy > 0:

@@ -7,12 +7,14 @@
 package sim
 
 import (
+	"cmp"
 	"fmt"
 	"io"
 	"math"
 	"math/rand/v2"
 	"time"
 
+	"fernhollow.example/baton/directory"
 	"fernhollow.example/baton/internal/audit"
 	"fernhollow.example/baton/internal/clock"
 	"fernhollow.example/baton/internal/placement"
@@ -28,7 +30,7 @@ type setup struct {
 	standby                    placement.Standby
 	window                     int
 	memory                     int64
-	permit                     time.Duration
+	permit, lease              time.Duration
 	stepDelay                  time.Duration
 	cost                       time.Duration // of one position
 	latency                    time.Duration // the most that a frame takes, with no fault
@@ -64,6 +66,7 @@ type world struct {
 }
 
 func newWorld(s setup, random *rand.Rand, trace io.Writer) *world {
+	s.lease = cmp.Or(s.lease, directory.DefaultLease)
 	w := &world{
 		setup: s, random: random, trace: trace, byAddress: map[string]*process{}, checker: audit.NewChecker(audit.Options{}),
 		spec: model.Spec{
