@@ -235,6 +235,22 @@ func TestPromptLosesAtMostFiveSeconds(t *testing.T) {
 	}
 }
 
+func TestTokensCountThoughTheirBindingIsLostMuchLater(t *testing.T) {
+	for gap, ok := range map[time.Duration]bool{time.Second: true, 6 * time.Second: false} {
+		s := newScene(Options{})
+		s.AddFault(Fault{Name: "1", At: time.Unix(0, int64(s.now)), Until: time.Unix(0, int64(s.now+time.Second)), Covered: true})
+		for position := range 8 {
+			s.token(1, position)
+			s.now += gap
+		}
+		s.lose(0, 1)
+		s.end(Cancelled)
+		if r := s.Finish(s.now); r.OK() != ok {
+			t.Errorf("with %v between tokens:\n%v", gap, r)
+		}
+	}
+}
+
 func TestFigures(t *testing.T) {
 	for _, killed := range []bool{true, false} {
 		s := newScene(Options{})

@@ -88,16 +88,15 @@ func (t *trial) checkWaits() {
 
 // checkWait judges the waits that followed the loss of a binding's holder at start.
 func (t *trial) checkWait(f *Fault, b *binding, start clock.Time) {
-	var goesOn []clock.Time
-	if t.firstToken() <= start {
-		for _, e := range t.tokens {
-			if e.at > start {
-				goesOn = append(goesOn, e.at)
-			}
-		}
-	} else if at := caughtUp(f, b); at != never {
+	if at := caughtUp(f, b); t.firstToken() > start && at != never {
 		t.judgeWait(start, min(at, t.horizon(), t.firstToken()))
 		return
+	}
+	var goesOn []clock.Time
+	for _, e := range t.tokens {
+		if e.at > start {
+			goesOn = append(goesOn, e.at)
+		}
 	}
 	last, worst := start, [2]clock.Time{start, start}
 	for _, at := range append(goesOn, t.horizon()) {
