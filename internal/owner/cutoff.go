@@ -17,23 +17,36 @@ const (
 	noStage     = -1
 )
 
+// isolation is what the owner knows of its own reach.
+type isolation struct {
+	cutOff      bool
+	darkStage   int        // see findDarkStage
+	inStepAt    clock.Time // when it last had a lease, or its holders had none either
+	recoveredAt uint64     // the count of tokens which shows that the last cut is over
+}
+
 // sendAway ends the stuck generations that can be resumed, if this gateway is cut off and there is
 // another. Their clients could not tell that from a slow model.
 func (o *Owner) sendAway(now clock.Time) {
 	o.darkStage = o.findDarkStage(now)
-	cutOff := o.aloneWithoutLease(now) || o.darkStage != noStage
-	if !cutOff || !slices.ContainsFunc(o.view.gateways, func(name string) bool { return name != o.Name() }) {
+	wasCutOff := o.cutOff
+	if o.cutOff = o.aloneWithoutLease(now) || o.darkStage != noStage; wasCutOff && !o.cutOff {
+		o.recoveredAt = o.stats.Tokens + 1
+	}
+	if !o.cutOff || !slices.ContainsFunc(o.view.gateways, func(name string) bool { return name != o.Name() }) {
 		return
 	}
 	for _, g := range o.Generations() {
-		if g.resumable && now-g.progressAt > cutOffTime {
+		// If cuts come and go with no token between, gateways would pass a client round for ever.
+		mayBounce := o.stats.Tokens < o.recoveredAt && g.history.Len() == g.known
+		if g.resumable && !mayBounce && now-g.progressAt > cutOffTime {
 			o.end(g, ErrCutOff, false, now)
 		}
 	}
 }
 
 // findDarkStage returns a stage whose holders have their leases, and of which none answers.
-// The owner refuses new work meanwhile, so that gateways cannot pass a client round for ever.
+// The owner refuses new work meanwhile.
 func (o *Owner) findDarkStage(now clock.Time) int {
 	// The directory drops dead holders within two leases, of which the owner's own is a sample.
 	darkTime := max(2*o.links.LeaseLeft(now), minDarkTime)

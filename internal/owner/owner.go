@@ -84,9 +84,8 @@ type Owner struct {
 	calmUntil clock.Time       // no move that can wait starts before then
 	fenceAt   clock.Time       // when the next suspect's permit ends, which streams are waiting for
 	waryUntil clock.Time       // see placement.Fleet.Wary
-	inStepAt  clock.Time       // when it last had a lease, or its holders had none either
-	darkStage int              // see findDarkStage
-	margins   []time.Duration
+	isolation
+	margins []time.Duration
 
 	generations []*Generation
 	byID        ids.Map[Generation]
@@ -106,7 +105,7 @@ func New(config Config) *Owner {
 		config: config, fingerprint: roster.Fingerprint(config.Spec), historyPool: blocks.NewPool(model.TokenBytes),
 		fleet: placement.NewFleet(config.Spec.Stages, config.Random), peers: map[uint64]*peer{},
 		view: view{stages: map[string]*peer{}}, bindings: map[uint64]*binding{},
-		darkStage: noStage, fenceAt: clock.Never, lastID: config.Random.Uint64() >> 1, route: make([]*placement.Holder, config.Spec.Stages),
+		isolation: isolation{darkStage: noStage}, fenceAt: clock.Never, lastID: config.Random.Uint64() >> 1, route: make([]*placement.Holder, config.Spec.Stages),
 	}
 }
 

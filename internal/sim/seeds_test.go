@@ -115,7 +115,7 @@ func TestSeedsThatOnceFailed(t *testing.T) {
 		"a reader had a position from reused state":             {909322, 1089138},
 		"state with a kept position was taken over again":       {68474},
 		"an owner with no permit yet looked out of touch":       {4078606},
-		"gateways passed a client round for ever":               {3957, 22085},
+		"gateways passed a client round for ever":               {3957, 22085, 9326397},
 		"a failed call made the model look free":                {615160},
 		"a simulated gateway outlived its replacement":          {63987, 729979},
 	} {
