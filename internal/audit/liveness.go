@@ -107,6 +107,9 @@ func (t *trial) checkWait(f *Fault, b *binding, start clock.Time) {
 	}
 	t.judgeWait(worst[0], worst[1])
 	recovered := len(goesOn) > 0 && goesOn[len(goesOn)-1] > min(b.replaced(), start+waitLimit)
+	if t.firstToken() > start && b.after != nil {
+		recovered = false // its heir never caught up, so any token was already under way
+	}
 	if t.ending == Failed && !recovered && !t.excused(start, t.ended) {
 		t.fail(NextToken, "it failed after the loss of %v, though a healthy peer was left", b)
 	}

@@ -19,10 +19,12 @@ const (
 
 // isolation is what the owner knows of its own reach.
 type isolation struct {
-	cutOff      bool
-	darkStage   int        // see findDarkStage
-	inStepAt    clock.Time // when it last had a lease, or its holders had none either
-	recoveredAt uint64     // the count of tokens which shows that the last cut is over
+	cutOff    bool
+	darkStage int        // see findDarkStage
+	inStepAt  clock.Time // when it last had a lease, or its holders had none either
+	// When the last cut ended, and the count of tokens then.
+	healedAt     clock.Time
+	healedTokens uint64
 }
 
 // sendAway ends the stuck generations that can be resumed, if this gateway is cut off and there is
@@ -31,14 +33,15 @@ func (o *Owner) sendAway(now clock.Time) {
 	o.darkStage = o.findDarkStage(now)
 	wasCutOff := o.cutOff
 	if o.cutOff = o.aloneWithoutLease(now) || o.darkStage != noStage; wasCutOff && !o.cutOff {
-		o.recoveredAt = o.stats.Tokens + 1
+		o.healedAt, o.healedTokens = now, o.stats.Tokens
 	}
 	if !o.cutOff || !slices.ContainsFunc(o.view.gateways, func(name string) bool { return name != o.Name() }) {
 		return
 	}
+	// If cuts come and go with no token between, gateways would pass a client round for ever.
+	flapping := o.healedAt > 0 && now-o.healedAt < 2*progressLimit && o.stats.Tokens == o.healedTokens
 	for _, g := range o.Generations() {
-		// If cuts come and go with no token between, gateways would pass a client round for ever.
-		mayBounce := o.stats.Tokens < o.recoveredAt && g.history.Len() == g.known
+		mayBounce := flapping && g.history.Len() == g.known
 		if g.resumable && !mayBounce && now-g.progressAt > cutOffTime {
 			o.end(g, ErrCutOff, false, now)
 		}
@@ -50,6 +53,9 @@ func (o *Owner) sendAway(now clock.Time) {
 func (o *Owner) findDarkStage(now clock.Time) int {
 	// The directory drops dead holders within two leases, of which the owner's own is a sample.
 	darkTime := max(2*o.links.LeaseLeft(now), minDarkTime)
+	if o.darkStage != noStage {
+		darkTime = minDarkTime // or each renewal would undo the finding
+	}
 	for _, p := range o.linked {
 		if p.Fitness == placement.Suspect && p.link.Silence(now) > darkTime && !o.hasAlternative(p) {
 			return p.Stage
