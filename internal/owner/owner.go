@@ -87,6 +87,8 @@ type Owner struct {
 	isolation
 	margins []time.Duration
 
+	lossAt, shapedAt clock.Time
+
 	generations []*Generation
 	byID        ids.Map[Generation]
 	bindings    map[uint64]*binding
