@@ -42,7 +42,6 @@ type binding struct {
 	final   int   // the log's length, once yielded
 	copying *peer // whom it copies from, until it is ready
 	ready   bool
-	rebuilt bool
 	// announcedAt is the history's length when cursors began to name this spare, or 0.
 	announcedAt int
 	// cutOff means that a link to another stage is dead. stranded means that it is the one downstream.
@@ -77,7 +76,7 @@ func (b *binding) asSource() wire.Source {
 // bind makes a stage's first binding, or its spare.
 func (o *Owner) bind(g *Generation, stage int, p *peer, role wire.Role, now clock.Time) *binding {
 	slot, bytes := &g.slots[stage], o.reservation(g, stage)
-	b := &binding{id: o.newID(), generation: g, stage: stage, peer: p, index: len(p.bindings), role: role, rebuilt: role == wire.Rebuilding}
+	b := &binding{id: o.newID(), generation: g, stage: stage, peer: p, index: len(p.bindings), role: role}
 	m := wire.Bind{
 		Binding: b.id, Generation: g.id, Term: p.term, Role: role, Source: g.upstream(stage), Sampling: g.sampling,
 		Prompt: g.prompt, Known: g.known, Positions: g.positions, Tag: g.tag,

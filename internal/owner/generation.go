@@ -94,8 +94,6 @@ type Generation struct {
 	home, backup *placement.Replica
 	restUntil    clock.Time // no optional copy starts before then
 	failures     int
-	tokenAt      clock.Time
-	dumped       int
 
 	prompt          int
 	sampling        model.Sampling
@@ -144,7 +142,7 @@ func (o *Owner) Generate(request *Request, sink Sink, now clock.Time) (*Generati
 		return nil, err
 	}
 	g := &Generation{
-		index: len(o.generations), sink: sink, history: o.historyPool.NewArray(), progressAt: now, tokenAt: now, positions: positions,
+		index: len(o.generations), sink: sink, history: o.historyPool.NewArray(), progressAt: now, positions: positions,
 		slots: make([]slot, o.config.Spec.Stages), prompt: len(request.Prompt), sampling: request.Sampling,
 		ignoreEndOfText: request.IgnoreEndOfText, resumable: request.Resumable, tag: request.Tag, earlier: request.Earlier,
 	}

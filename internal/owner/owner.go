@@ -87,8 +87,6 @@ type Owner struct {
 	isolation
 	margins []time.Duration
 
-	lossAt, shapedAt clock.Time
-
 	generations []*Generation
 	byID        ids.Map[Generation]
 	bindings    map[uint64]*binding

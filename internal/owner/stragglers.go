@@ -63,8 +63,6 @@ func (o *Owner) judgeSpeed(p *peer, now clock.Time) {
 		o.condemn(p, p.shunnedFor, now) // it could not even hand back the batch that it is in
 	case p.Report.Lag <= slowMargin+slowFactor*usual && !costly:
 		p.slowSince = 0
-	case xa && o.since(10*time.Second, now):
-		p.slowSince = 0
 	case p.slowSince == 0:
 		p.slowSince = now
 	case now-p.slowSince >= slowTime && healthy > 3*shunned: // so that no chain of evictions empties a stage

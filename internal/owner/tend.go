@@ -28,12 +28,11 @@ const (
 
 // round is one pass over all generations.
 type round struct {
-	next          int // index into Owner.generations
-	ticks         int
-	lightest      *placement.Replica
-	rehomed       int
-	exposed       int
-	moves, copies int
+	next     int // index into Owner.generations
+	ticks    int
+	lightest *placement.Replica
+	rehomed  int
+	exposed  int
 }
 
 func (o *Owner) tendSome(now clock.Time) {
@@ -52,7 +51,6 @@ func (o *Owner) tendSome(now clock.Time) {
 			continue
 		}
 		o.repair(g, now)
-		o.dump(g, now)
 		if now >= o.calmUntil {
 			o.rehome(g)
 		}
@@ -137,9 +135,6 @@ func (o *Owner) tendStage(g *Generation, stage int, now clock.Time) {
 			o.yield(current, "a link to its neighbour was dead", now)
 		}
 	case p.Fitness == placement.Shunned:
-		if xb && o.since(30*time.Second, now) && p.shunnedFor == "it is slow" && !o.paced(nil, nil, now) {
-			return
-		}
 		if slot.spare != nil && slot.spare.copying != nil && !o.wantsStandby(g, p) {
 			o.unbind(slot.spare, now)
 		}
@@ -169,20 +164,15 @@ func (o *Owner) tendHealthy(g *Generation, stage int, now clock.Time) {
 		}
 	case now < g.restUntil:
 	case away && (draining || now >= o.calmUntil) && p.rebuildTime(g) < maxMovedRebuild && home.HasRoom(o.reservation(g, stage)):
-		if to := o.peerOf(home); mayCopy(p, to) && to.unready < maxUnreadyMoves && (draining || o.paced(p, to, now)) {
+		if to := o.peerOf(home); mayCopy(p, to) && to.unready < maxUnreadyMoves {
 			o.unbind(slot.spare, now)
 			o.addCopy(g, stage, to, now)
 		}
 	case draining:
 		o.addSpare(g, stage, wire.Copying, now)
 		o.handOver(g, stage, reason, now)
-	case slot.spare == nil && o.wantsStandby(g, p) && !((xc || xf) && o.since(1500*time.Millisecond, now)):
-		if xf && o.since(15*time.Second, now) && o.round.copies > len(o.generations)/20 {
-			return
-		}
-		if o.addSpare(g, stage, wire.Copying, now); slot.spare != nil {
-			o.round.copies++
-		}
+	case slot.spare == nil && o.wantsStandby(g, p):
+		o.addSpare(g, stage, wire.Copying, now)
 	}
 }
 
@@ -204,17 +194,6 @@ func (p *peer) rebuildTime(g *Generation) time.Duration {
 }
 
 func mayCopy(from, to *peer) bool { return from.unready < maxUnready && to.unready < maxUnready }
-
-func (o *Owner) paced(from, to *peer, now clock.Time) bool {
-	if !xb || !o.since(30*time.Second, now) {
-		return true
-	}
-	if o.round.moves > len(o.generations)/200 || to != nil && to.Report.Lag > slowMargin {
-		return false
-	}
-	o.round.moves++
-	return true
-}
 
 // addSpare gives a stage a spare on a healthy holder, if it has none and there is one.
 func (o *Owner) addSpare(g *Generation, stage int, role wire.Role, now clock.Time) {

@@ -84,7 +84,6 @@ func (o *Owner) emit(g *Generation, token model.Token, now clock.Time) {
 		o.record(audit.Event{Kind: audit.Emitted, From: g.history.Len(), Value: uint64(token)}, g, now)
 	}
 	o.stats.Tokens++
-	g.tokenAt = now
 	g.append(token)
 	g.sink.Token(token, now)
 	if g.history.Len() == g.positions {

@@ -36,12 +36,6 @@ func (o *Owner) watchPeers(now clock.Time) {
 	if survey.lateHosts > 1 {
 		o.waryUntil = now + waryFor
 	}
-	if xa && o.since(10*time.Second, now) {
-		o.calmUntil = max(o.calmUntil, o.lossAt+10*time.Second)
-	}
-	o.fleet.Near, o.fleet.Whole = xd, xe && o.since(30*time.Second, now)
-	o.shape(now)
-	o.fleet.Strained = xg && o.since(30*time.Second, now)
 	o.sendAway(now)
 	o.fleet.Wary, o.fenceAt = now < o.waryUntil, clock.Never
 	for _, p := range o.linked {
@@ -118,9 +112,6 @@ func (o *Owner) watchBusy(p *peer, doubt time.Duration, now clock.Time) {
 	}
 	// Taking work back helps only if someone else can have it.
 	if (silence >= max(permit, doubt) || stalled) && o.hasAlternative(p) {
-		if o.fleet.Wary {
-			o.lossAt = now
-		}
 		o.condemn(p, "it stopped answering", now)
 	}
 }

@@ -43,19 +43,6 @@ func (f *Fleet) Route(route []*Holder, bytes func(stage int) int64) (*Replica, e
 		if h := r.At(stage); h != nil && f.admits(h, bytes(stage)) == "" {
 			return h
 		}
-		if f.Near {
-			var best *Holder
-			least := 3
-			for _, n := range f.ring[:f.arc] {
-				d := max(n.place-r.place, r.place-n.place)
-				if h := n.At(stage); h != nil && d < least && f.admits(h, bytes(stage)) == "" {
-					best, least = h, d
-				}
-			}
-			if best != nil {
-				return best
-			}
-		}
 		return borrow(stage)
 	}
 
@@ -68,14 +55,8 @@ func (f *Fleet) Route(route []*Holder, bytes func(stage int) int64) (*Replica, e
 			if h == nil {
 				return nil, refusal
 			}
-			if f.Strained {
-				load += int(h.Report.Backlog / time.Millisecond)
-			}
 			if load += h.load(); h.Replica != r.Number {
 				load += 2 // a borrowed stage costs two more links
-				if f.Whole {
-					load += 2 * h.load()
-				}
 			}
 		}
 		if load < least {

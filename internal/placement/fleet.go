@@ -49,15 +49,6 @@ func (r *Replica) Viable() bool {
 	return 2*healthy > len(r.stages)
 }
 
-func (r *Replica) whole() bool {
-	for stage := range r.stages {
-		if r.At(stage) == nil {
-			return false
-		}
-	}
-	return true
-}
-
 // Abandoned reports whether half of the replica's stages are gone or going. A silent one may yet answer.
 func (r *Replica) Abandoned() bool {
 	staying := 0
@@ -87,8 +78,7 @@ func (r *Replica) Load() int {
 // the load in it, so load spreads evenly even when gateways get very different shares of the traffic.
 type Fleet struct {
 	// Wary is set while several machines are silent. A holder that sends no reports may then be lost too.
-	Wary                  bool
-	Near, Whole, Strained bool
+	Wary bool
 
 	stages   int
 	random   *rand.Rand
@@ -171,7 +161,7 @@ func (f *Fleet) Column(stage int, visit func(*Holder)) {
 func (f *Fleet) Lightest() *Replica {
 	var best *Replica
 	for _, r := range f.ring[:f.arc] {
-		if r.Viable() && (!f.Whole || r.whole()) && (best == nil || r.Load() < best.Load()) {
+		if r.Viable() && (best == nil || r.Load() < best.Load()) {
 			best = r
 		}
 	}
@@ -190,9 +180,6 @@ func (f *Fleet) Backup(home *Replica) *Replica {
 		}
 		distance := max(r.place-home.place, home.place-r.place)
 		score := f.random.IntN(1<<10) + max(min(distance, len(f.ring)-distance)-minArc/2, 0)<<10
-		if f.Near {
-			score = f.random.IntN(1<<10) + (min(distance, len(f.ring)-distance)-1)<<10
-		}
 		for stage := range f.stages {
 			if a, b := home.At(stage), r.At(stage); a != nil && b != nil && a.sharesHost(b) {
 				score += 1 << 30
