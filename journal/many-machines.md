@@ -85,10 +85,69 @@ The referee passed every run below. With `-urls` it does not judge lost connecti
 
 In the 2.5 s run, the gateways' history shows that 96% of the failovers began within 0.65 s of the cut, so finding the fault is no longer the cost. The busiest survivors were 80 to 90% busy, and the run with fewer streams points to that too.
 
-The first guess was that slow round trips stop the moves home, so that routes stay scattered. The history shows the opposite: from 2.3 s after the cut, there were about 4,700 moves to rebalance and 1,250 away from "slow" stages in 3 s, on machines that had no CPU for them. In the lighter run some went from one replica to its neighbour and back. Pacing those moves by the stages' lag is the next thing to try.
+The first guess was that slow round trips stop the moves home, so that routes stay scattered. The history shows the opposite: from 2.3 s after the cut, there were about 4,700 moves to rebalance and 1,250 away from "slow" stages in 3 s, on machines that had no CPU for them. In the lighter run some went from one replica to its neighbour and back. But those moves [were not the cause](#easing-a-mass-loss) of the longest waits.
 
-### Left open
+## Easing a mass loss
 
-- Throughput at 1,000 stages falls below 1,600,000 once 6% of the stages are gone. The median extra wait rises from 10 to 20 or 30 ms, and a closed loop slows with it. Segments nearly double, which suggests scattered routes. No profile was taken.
-- After the cut healed, first tokens took up to 7.4 s. Prompts share their turn with copies, and returning stages get many of both, but this was not traced.
+The 2.5 s scenario again, on 16 machines of 2 cores for stages and 3 of 8 for gateways, referees and the directory. Churn began at 24 s, a machine was lost at 30 s, and three more were cut off from 43 to 51 s. No run kept audit records. The referee checked every token, and no request failed or was refused. The machines slowed over the half hour: the quiet median extra wait went from 7 to between 10 and 15 ms. So compare neighbouring runs.
+
+### Where the time goes
+
+The guess that moves cause the long waits was wrong. Those waits begin at the cut, and are mostly over before the first move. With stolen time counted, most survivors were 95 to 100% busy in those 2 s.
+
+Gateways were patched to print the route of any stream that had waited 1.2 s. In a sample of them, most had a stage on a holder with 100 to 600 ms of model work waiting, often rebuilds from nothing, for generations that had no standby left. Such a holder gets a sixth of a core. Its neighbours on the machine spend the rest, in part on replacing standbys.
+
+| CPU profiles, at 5aafd4b | Stage, quiet | Stage, in the cut | Busiest gateway, quiet | In the cut |
+| --- | --: | --: | --: | --: |
+| Samples | 58 | 120 | 769 | 1,071 |
+| Cores | 0.036 | 0.057 | 0.96 | 0.77 |
+| The model's steps | 38% | 25% | | |
+| `memmove` | 9% | 25% | 4% | 2% |
+| Importing copies, its `memmove` included | 3% | 13% | | |
+| System calls | 16% | 22% | 52% | 48% |
+| The owner's ticks | | | 3% | 6% |
+
+The stages' samples are few, but they point to copying. Gateways are not the limit.
+
+Slow first tokens recurred, in the cut as well as after it. Of those over 2.5 s, 28 of 30 in one run and 62 of 86 in another were behind one or two holders. A holder that has lost its generations looks empty, and 200 ms of waiting prompts weighed only as much as one generation. So it got most new requests, and read them in turns with its sixth of a core.
+
+### Designs
+
+All are in commit 02fc476. They were run in turn for 63 s, with two seeds. Steps a second are in thousands.
+
+| Design | Steps in the cut | After it | Longest wait, ms | Tokens over 1.5 s | First token, s |
+| --- | --: | --: | --: | --: | --: |
+| As it was | 168; 130 | 219; 160 | 2,026; 2,112 | 74; 109 | 4.7; 5.3 |
+| a. No moves, and nobody is slow, for 10 s | 189; 167 | 219; 207 | 3,006; 1,868 | 83; 85 | 6.7; 5.1 |
+| b. One move a round for 200 generations, for 30 s | 187; 148 | 239; 199 | 2,772; 3,274 | 101; 68 | 4.1; 6.2 |
+| c. No new standby for 1.5 s | 169 | 175 | 2,593 | 163 | 3.7 |
+| d. Standbys and borrowed stages on the nearest replica | 163 | 179 | 2,643 | 92 | 3.9 |
+| e. New work goes to whole replicas | 154 | 197 | 2,131 | 89 | 4.0 |
+| b, and g: 1 ms of backlog weighs as a generation | 147 | 203 | 2,466 | 28 | 3.5 |
+| b, c and g | 161; 182 | 214; 189 | 1,514; 1,461 | 2; 0 | 2.4; 2.0 |
+| The same, and f: one standby a round for 20 generations | 203 | 201 | 1,214 | 0 | 2.1 |
+
+Fewer moves help throughput, and not the longest wait. Keeping routes together cut the pairs of stages in use by a fifth, and gained nothing. Only holding standbys back shortened the wait. With c alone the cut itself cost 1,098 ms. The 2,593 ms came with a freeze 2 s later, when most generations lacked a standby: that is the price.
+
+The last row was kept, with changes. It needs a tenth of the busy links to be late, and starts again only after 5 s, or churn could put standbys off for ever. Both rations last 20 s. Work leaves a slow stage unrationed, and a generation that waits to move gets a standby. From the second run on, so does a holder with much uncopied state. These runs alternated, for 80 s each and with three more seeds:
+
+| | Before, at 6fec480 | After |
+| --- | --: | --: |
+| Longest wait, ms | 2,675; **5,428**; 2,511 | 1,700; 1,478; 1,788 |
+| Tokens over 1.5 s | 90; 573; 98 | 20; 0; 4 |
+| Steps in the cut | 126; 115; 113 | 166; 159; 156 |
+| In the next 11 s | 162; 132; 155 | 174; 187; 184 |
+| In the last 17 s | 233; 186; 219 | 189; 190; 186 |
+| From the cut to the end | 186; 153; 174 | 179; 182; 178 |
+| First token, s | 11.8; 5.4; 3.6 | 7.0; 4.1; 4.6 |
+
+The 5,428 ms broke the 5 s promise, and the referee failed that run; it passed all the others. Waits are clearly shorter. Throughput is only evened out, since the moves come when the rations end.
+
+100,000 seeds pass. Seeds give holders no machines, so they were run again with four.
+
+## Left open
+
+- The small cluster still misses 1.5 s in two runs of three.
+- Moves surge when the rations end, and first tokens are slow again then. A ration that grows, or ends when the stages' lag does, was not tried. The rule is off for the loss of one machine, after which first tokens took up to 5.2 s.
+- Throughput at 1,000 stages falls below 1,600,000 once 6% of the stages are gone. The median extra wait rises from 10 to 20 or 30 ms, and a closed loop slows with it. That size was not profiled or run again, and its faults may be too small a share to start the rations.
 - A move took 5 s at the median and 31 s at worst, with streams flowing meanwhile.

@@ -87,6 +87,8 @@ type Owner struct {
 	isolation
 	margins []time.Duration
 
+	massLossAt clock.Time // see noteEviction; 0 if there has been none
+
 	generations []*Generation
 	byID        ids.Map[Generation]
 	bindings    map[uint64]*binding

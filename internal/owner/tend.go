@@ -33,6 +33,8 @@ type round struct {
 	lightest *placement.Replica
 	rehomed  int
 	exposed  int
+
+	standbys, moves int // started; see rationAllows
 }
 
 func (o *Owner) tendSome(now clock.Time) {
@@ -164,15 +166,32 @@ func (o *Owner) tendHealthy(g *Generation, stage int, now clock.Time) {
 		}
 	case now < g.restUntil:
 	case away && (draining || now >= o.calmUntil) && p.rebuildTime(g) < maxMovedRebuild && home.HasRoom(o.reservation(g, stage)):
-		if to := o.peerOf(home); mayCopy(p, to) && to.unready < maxUnreadyMoves {
+		to := o.peerOf(home)
+		if mayCopy(p, to) && to.unready < maxUnreadyMoves && (draining || o.rationAllows(o.round.moves, generationsPerMove, now)) {
+			o.round.moves++
 			o.unbind(slot.spare, now)
 			o.addCopy(g, stage, to, now)
+		} else if o.fleet.Recovering {
+			o.addStandby(g, stage, now) // it may be long before its turn to move
 		}
 	case draining:
 		o.addSpare(g, stage, wire.Copying, now)
 		o.handOver(g, stage, reason, now)
-	case slot.spare == nil && o.wantsStandby(g, p):
-		o.addSpare(g, stage, wire.Copying, now)
+	default:
+		o.addStandby(g, stage, now)
+	}
+}
+
+func (o *Owner) addStandby(g *Generation, stage int, now clock.Time) {
+	slot := &g.slots[stage]
+	p := slot.current.peer
+	if slot.spare != nil || !o.wantsStandby(g, p) {
+		return
+	}
+	if o.fleet.NeedsStandbys(&p.Holder) || o.rationAllows(o.round.standbys, generationsPerStandby, now) {
+		if o.addSpare(g, stage, wire.Copying, now); slot.spare != nil {
+			o.round.standbys++
+		}
 	}
 }
 

@@ -38,6 +38,7 @@ func (o *Owner) watchPeers(now clock.Time) {
 	}
 	o.sendAway(now)
 	o.fleet.Wary, o.fenceAt = now < o.waryUntil, clock.Never
+	evictions := o.stats.Evictions
 	for _, p := range o.linked {
 		switch {
 		case p.link == nil:
@@ -56,6 +57,10 @@ func (o *Owner) watchPeers(now clock.Time) {
 		}
 		p.Answering = now-p.reportedAt <= o.lateAfter(p)
 	}
+	if o.stats.Evictions > evictions {
+		o.noteEviction(survey, now)
+	}
+	o.fleet.Recovering = o.lostWithin(recoveryTime, now)
 }
 
 func (p *peer) silence(now clock.Time) time.Duration { return min(p.link.Silence(now), now-p.boundAt) }

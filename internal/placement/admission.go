@@ -55,6 +55,9 @@ func (f *Fleet) Route(route []*Holder, bytes func(stage int) int64) (*Replica, e
 			if h == nil {
 				return nil, refusal
 			}
+			if f.Recovering { // or a holder that looks empty gets all new prompts, and is slow to read them
+				load += int(h.Report.Backlog / recoveringBacklogPerGeneration)
+			}
 			if load += h.load(); h.Replica != r.Number {
 				load += 2 // a borrowed stage costs two more links
 			}
@@ -97,6 +100,11 @@ func (f *Fleet) anyHolder(stage int, bytes int64) (*Holder, error) {
 		return nil, fmt.Errorf("%w: every replica of stage %d %s", ErrOverloaded, stage, full)
 	}
 	return nil, fmt.Errorf("%w of stage %d", ErrNoLiveStage, stage)
+}
+
+// NeedsStandbys reports whether a holder has half of the uncopied state at which it would refuse work.
+func (f *Fleet) NeedsStandbys(h *Holder) bool {
+	return 2*h.Report.Exposed > maxExposed*time.Duration(f.Peers())
 }
 
 // admits returns why a holder can take no new generation, or "" if it can.

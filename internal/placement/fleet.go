@@ -79,6 +79,8 @@ func (r *Replica) Load() int {
 type Fleet struct {
 	// Wary is set while several machines are silent. A holder that sends no reports may then be lost too.
 	Wary bool
+	// Recovering is set after the loss of several machines, when the others are likely to be short of CPU.
+	Recovering bool
 
 	stages   int
 	random   *rand.Rand

@@ -26,8 +26,11 @@ func (f Fitness) String() string {
 	return [...]string{"serving", "slow", "draining", "suspect", "gone"}[f]
 }
 
-// backlogPerGeneration is the waiting work that weighs as much as one running generation.
-const backlogPerGeneration = 200 * time.Millisecond
+// The waiting work that weighs as much as one running generation, as a rule and in Fleet.Recovering.
+const (
+	backlogPerGeneration           = 200 * time.Millisecond
+	recoveringBacklogPerGeneration = time.Millisecond
+)
 
 // Holder is what a gateway knows of one stage process.
 type Holder struct {

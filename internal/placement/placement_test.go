@@ -129,3 +129,26 @@ func TestARefusalNamesItsCause(t *testing.T) {
 		t.Errorf("an empty fleet gave %v", err)
 	}
 }
+
+func TestRecoveringFleetSendsPromptsPastABacklog(t *testing.T) {
+	fleet, holders := newFleet(2, 0, 1)
+	holders[0].Report.Backlog, holders[stages].Mine = 400*time.Millisecond, 100
+	for recovering, want := range map[bool]int{false: 0, true: 1} {
+		fleet.Recovering = recovering
+		if route, err := place(fleet); err != nil || route[0].Replica != want {
+			t.Errorf("with Recovering %v, the route is %v, %v", recovering, route, err)
+		}
+	}
+}
+
+func TestHolderNeedsStandbysBeforeItRefusesWork(t *testing.T) {
+	fleet, holders := newFleet(2, 0, 1)
+	for exposed, want := range map[time.Duration]bool{time.Second: false, 2 * time.Second: true} {
+		for _, h := range holders {
+			h.Report.Exposed = exposed
+		}
+		if _, err := place(fleet); err != nil || fleet.NeedsStandbys(holders[0]) != want {
+			t.Errorf("with %v uncopied, NeedsStandbys is not %v, or a request gets %v", exposed, want, err)
+		}
+	}
+}
