@@ -51,6 +51,9 @@ func Run(seed uint64, trace io.Writer) (result Result) {
 	m := &modes[seed%uint64(len(modes))]
 	s := drawSetup(random, m)
 	crowd := stretch(&s, rand.New(rand.NewPCG(seed, 2)))
+	if seed/uint64(len(modes))%4 == 3 { // a quarter of each mode's seeds
+		s.hosts = 4
+	}
 	w := newWorld(s, random, trace)
 	w.say("%s: %+v", m.name, s)
 	defer func() {
