@@ -29,6 +29,8 @@ const (
 	// hearingTime is how long a dead link waits for news of others. Holders repeat their complaints
 	// a little less often, so by the second one every holder has had its turn.
 	hearingTime = 150 * time.Millisecond
+	// readersTurn is how long a tie goes against the reader, which may have nowhere to go.
+	readersTurn = 3 * time.Second
 )
 
 // judgeSpeed compares a holder with its peers, so that nobody is blamed when everyone is slow.
@@ -134,7 +136,7 @@ func (o *Owner) takeComplaint(reader, source *binding, now clock.Time) {
 	if r, s := o.hostsCutFrom(reader.peer.Host, now), o.hostsCutFrom(source.peer.Host, now); r != s {
 		readerBlame, sourceBlame = r, s
 	}
-	if sourceBlame > readerBlame {
+	if sourceBlame > readerBlame || sourceBlame == readerBlame && now-since > readersTurn {
 		culprit, other = source, reader
 	}
 	if max(readerBlame, sourceBlame) > 1 && readerBlame != sourceBlame {

@@ -116,6 +116,7 @@ func TestSeedsThatOnceFailed(t *testing.T) {
 		"state with a kept position was taken over again":       {68474},
 		"an owner with no permit yet looked out of touch":       {4078606},
 		"gateways passed a client round for ever":               {3957, 22085, 9326397},
+		"a reader with no room elsewhere was blamed for ever":   {11933972},
 		"a failed call made the model look free":                {615160},
 		"a simulated gateway outlived its replacement":          {63987, 729979},
 	} {
