@@ -11,4 +11,4 @@ Each row is one run, on 32 stages with 1,200 streams, which is a fifth of the wo
 | The same, for 84 s | 2.5 GB | 1.27, 1.32, 1.36 | 69 MB | 26 MB |
 | The same, with stages at `GOGC=10` | 2.5 GB | 1.27, 1.28, 1.29 | 68 MB | 25 MB |
 
-So `real-speed` misses at `GOGC=25`. A stage that held 84 MB had a live heap of about 102 MB, which the collector lets grow to 128 MB. The live heap also has each binding's unfilled last blocks, blocks in the pools, 8 bytes of checksums beside each position's 192, and the links' buffers. `peak` holds 320 bytes a position and makes garbage far more slowly, so it may not have reached its ceiling in so short a run. The CPU cost of `GOGC=10` was not measured.
+So `real-speed` misses at `GOGC=25`. A stage that held 84 MB had a live heap of about 102 MB, which the collector lets grow to 128 MB. The live heap also has each binding's unfilled last blocks, blocks in the pools, 8 bytes of checksums beside each position's 192, and the links' buffers. `peak` holds 320 bytes a position and makes garbage far more slowly, so it may not have reached its ceiling in so short a run. Stages now use `GOGC=10`: [the cost of a step](cost-of-a-step.md#how-often-a-stage-collects-garbage) has what that costs.

@@ -151,3 +151,25 @@ Each old check was put back and run again.
 100,000 seeds pass with the tighter checks, and all nine mutants are still caught.
 
 In the history of the other tests, one limit had been raised: a shared wait went from 15 s to 40 s for a new test of churn, and took the test that state is freed with it. That one now has the promised 10 s. Many end-to-end tests have used `--permit=2s` from their first commit, so they say nothing of false alarms at the default; the runs above use the default.
+
+## After the last fixes
+
+A reviewer who wrote neither the code nor the checks read every check that had been changed after it failed.
+
+| Change | Verdict | Now |
+| --- | --- | --- |
+| A first token also gets its prompt's time | Needed, but it added all four stages' time, though they are pipelined | One stage's time |
+| A move may take one more lease | The docs had been relaxed to fit, and the check allowed 0.5 s more than they do | 10 s |
+| A cut-off gateway may cut resumable streams | Right, but all of `mayhem` excuses it | Unchanged |
+| A simulated client resumes when it is sent away | Needed, but it hid needless cases | A fault if the gateway reached a whole route; a third of clients cannot resume |
+
+The same reading found three bugs: a resume that had not asked for cursors was cut with no error; a frozen only holder looked like a cut under a long
+lease; and a connection that ended within a run of frames left them unflushed. All are fixed.
+
+| Seeds | Commit | Held |
+| --- | --- | --- |
+| 41, 42, 43 | 6fec480 | 55, 54 and 55 of 55. `baton audit` reported a wait of 18 s for a generation whose tokens had flowed: it ignored them if a binding made during a fault never got an heir. Fixed, tested and reviewed |
+| 51, 52, 53 | b58df76 | 55 of 55 each |
+
+Each fresh million of the simulator's seeds also found one fault. In 9326397, cuts came and went, and two gateways passed a client round for ten minutes.
+In 11933972, memory was full, so the reader of a dead link could only be replaced by itself, and its source was never blamed.
