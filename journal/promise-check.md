@@ -170,6 +170,7 @@ lease; and a connection that ended within a run of frames left them unflushed. A
 | --- | --- | --- |
 | 41, 42, 43 | 6fec480 | 55, 54 and 55 of 55. `baton audit` reported a wait of 18 s for a generation whose tokens had flowed: it ignored them if a binding made during a fault never got an heir. Fixed, tested and reviewed |
 | 51, 52, 53 | b58df76 | 55 of 55 each |
+| 61 | 5901e22 | 54 of 55, beside other work. Twelve reset connections cost ten failovers, where none is expected. Open, and not traced. A redial can wait 100 ms for a sweep, which may leave too little of a 120 ms permit |
 
 Each fresh million of the simulator's seeds also found one fault. In 9326397, cuts came and went, and two gateways passed a client round for ten minutes.
 In 11933972, memory was full, so the reader of a dead link could only be replaced by itself, and its source was never blamed.
