@@ -27,3 +27,21 @@ and greeting again has no such window, and needs no new frame.
 **A wrong guess.** Readers pull (subscribe) so that a bind may arrive late at either end. I expected the
 session's duplicate check to make overlapping data impossible. A reader that subscribes twice to one
 source gets it anyway, and stalled; the simulator found that ([simulator](simulator.md)).
+
+## Resets that cost a failover
+
+In one run of [the promise check](promise-check.md), twelve resets cost ten failovers. I blamed the wait for a sweep before a redial, but the
+first redial was already immediate. With real sockets (`ss -K`, 24 resets, 48 streams), one reset cost at most 12 ms, three in a row 79 ms, and none a
+failover. The simulator then showed two ways to get one, in 60 resets each:
+
+| Fault | Before | Cause | Now |
+| --- | --: | --- | --: |
+| Only the listener is told | 56 failovers, 52 handovers | A reader has nothing to write, so it never learns that its connection is dead, and only it can dial | 0 |
+| Dials are refused for 30 ms | 1 failover | The second dial waited for a sweep, up to 100 ms of a 120 ms permit | 0 |
+
+- *The owner prods the reader at its first complaint.* It left 7 failovers. And in seed 20159938 a stream stalled for 30 s: the listener gave the session
+  up, and the dialer still wrote nothing. Dropped, and never committed.
+- *The dialer probes.* Chosen, since it stays within the link layer. It sends a bare header after 600 ms of quiet on a session that has users, and an owner
+  also does at its first suspicion. Redials have their own deadline, 10 ms apart at first.
+
+Which of the two the check had met was not established.

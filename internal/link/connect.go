@@ -85,13 +85,25 @@ func (s *Session) dial(now clock.Time) {
 	t.network.Dial(s.conn, s.target.Address)
 }
 
-// disconnect drops the connection. The first new dial is made at once, and later ones by sweep.
+// disconnect drops the connection, and has the dialer make another.
 func (s *Session) disconnect(now clock.Time) {
 	s.table.hangUp(&s.conn)
 	s.up, s.connAt, s.table.busy = false, now, true
 	if s.dialer && s.failures == 0 {
 		s.table.Stats.Reconnects++
+	}
+	s.redial(now)
+}
+
+// redial dials at once the first time, and then ever less often. The first waits are much shorter
+// than a permit, and so cannot be left to the next regular sweep.
+func (s *Session) redial(now clock.Time) {
+	switch due := s.connAt + min(redialStep*clock.Time(s.failures), maxRedialWait); {
+	case !s.dialer:
+	case now >= due:
 		s.dial(now)
+	default:
+		s.table.redialAt = min(s.table.redialAt, due)
 	}
 }
 

@@ -34,7 +34,8 @@ type Session struct {
 	dirty      bool
 	postponed  bool
 	out        outbox
-	sent       uint64     // the last frame put on conn
+	sent       uint64 // the last frame put on conn
+	spokeAt    clock.Time
 	waitingAt  clock.Time // since when the outbox has had no acknowledgement
 
 	received    uint64
@@ -82,8 +83,18 @@ func (s *Session) touch() {
 	}
 }
 
+// Probe sends a frame, even an empty one. If only the listener was told that the connection broke,
+// this is how the dialer finds out.
+func (s *Session) Probe() {
+	s.owesAck = true
+	s.touch()
+}
+
 // Hold keeps a dialed session open and connected until the matching Release.
-func (s *Session) Hold() { s.users++ }
+func (s *Session) Hold() {
+	s.users++
+	s.table.busy = true
+}
 
 // Release undoes one Hold. A session with no users closes after a while.
 func (s *Session) Release() {
@@ -193,7 +204,7 @@ func (s *Session) flush(now clock.Time) {
 		frames = append(frames, t.bare[:])
 	}
 	if len(frames) > 0 {
-		s.owesAck, s.unacked = false, 0
+		s.owesAck, s.unacked, s.spokeAt = false, 0, now
 		t.network.Send(s.conn, frames)
 	}
 	clear(frames)

@@ -10,13 +10,15 @@ import (
 func (t *Table) Tick(now clock.Time) {
 	t.advance(now)
 	// Sweeping early, while the process is awake anyway, saves most wake-ups.
-	if now >= t.Deadline()-sweepEvery/2 {
+	if now >= min(t.nextSweep()-sweepEvery/2, t.redialAt) {
 		t.sweep(now)
 	}
 }
 
 // Deadline is the latest time for the next Tick.
-func (t *Table) Deadline() clock.Time {
+func (t *Table) Deadline() clock.Time { return min(t.nextSweep(), t.redialAt) }
+
+func (t *Table) nextSweep() clock.Time {
 	switch {
 	case t.busy:
 		return t.sweptAt + sweepEvery
@@ -39,7 +41,7 @@ func (t *Table) advance(now clock.Time) {
 
 func (t *Table) sweep(now clock.Time) {
 	elapsed := now - t.sweptAt
-	t.sweptAt, t.busy = now, false
+	t.sweptAt, t.redialAt, t.busy = now, clock.Never, false
 	for len(t.loose) > 0 && now-max(t.loose[0].since, t.awakeAt) > connectTimeout {
 		t.network.Close(t.loose[0].conn)
 		t.loose = t.loose[1:]
@@ -56,8 +58,11 @@ func (t *Table) sweep(now clock.Time) {
 }
 
 func (s *Session) needsSweeps() bool {
-	return !s.up || s.closed || s.out.bytes > 0 || s.unacked > 0 || s.wantsProof || s.vouch && s.watch == 0
+	return !s.up || s.closed || s.out.bytes > 0 || s.unacked > 0 || s.wantsProof || s.vouch && s.watch == 0 || s.reliedOn()
 }
+
+// reliedOn reports whether someone may be waiting on a connection that only this side can remake.
+func (s *Session) reliedOn() bool { return s.dialer && s.users > 0 }
 
 func (s *Session) sweep(now clock.Time) {
 	t := s.table
@@ -74,15 +79,14 @@ func (s *Session) sweep(now clock.Time) {
 		s.Close()
 		t.handler.Closed(s, Abandoned, now)
 	case s.conn == 0:
-		if s.dialer && now-s.connAt >= min(redialStep*clock.Time(s.failures), maxRedialWait) {
-			s.dial(now)
-		}
+		s.redial(now)
 	case !s.up && sinceConn > connectTimeout, s.up && sinceConn > s.patience() && s.Stalled(now):
 		s.disconnect(now)
 	case s.up:
 		s.startWatch()
-		s.owesAck = s.owesAck || s.unacked > 0 && now-s.unackedAt >= ackDelay
-		if s.owesAck || s.wantsProof || s.out.open() {
+		if s.unacked > 0 && now-s.unackedAt >= ackDelay || s.reliedOn() && now-max(s.heardAt, s.spokeAt) >= probeAfter {
+			s.Probe()
+		} else if s.owesAck || s.wantsProof || s.out.open() {
 			s.touch()
 		}
 	}

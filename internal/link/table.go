@@ -9,8 +9,8 @@
 //   - A message reaches the handler only while its sender has proven that its lease still runs,
 //     so never once the sender's name has a newer epoch. Until then it waits.
 //
-// Replaying lost frames here, and not in each protocol above, means that a reset costs a round
-// trip and no failover.
+// Replaying lost frames here, and not in each protocol above, means that a reset costs a new
+// connection and no failover.
 package link
 
 import (
@@ -32,6 +32,7 @@ const (
 	maxBufferedBytes = 128 << 20 // unacknowledged, or waiting for a proof; beyond it the session ends
 
 	ackDelay       = 300 * time.Millisecond // for a frame going the other way to carry the acknowledgement
+	probeAfter     = 600 * time.Millisecond // of quiet; less than minStall, so a reset is not taken for a cut
 	askEvery       = 50 * time.Millisecond
 	maxAskEvery    = time.Second
 	sweepEvery     = 100 * time.Millisecond
@@ -39,7 +40,7 @@ const (
 	maxTickGap     = 160 * time.Millisecond
 	minStall       = time.Second
 	connectTimeout = 3 * time.Second
-	redialStep     = 25 * time.Millisecond
+	redialStep     = 10 * time.Millisecond
 	maxRedialWait  = 500 * time.Millisecond
 	abandonAfter   = 10 * time.Second // for the dialer to come back
 	idleAfter      = 2 * time.Minute
@@ -124,7 +125,7 @@ type Table struct {
 	lastConn ConnID
 
 	now, awakeAt, sweptAt clock.Time
-	unleasedAt            clock.Time
+	unleasedAt, redialAt  clock.Time
 	busy                  bool // some session may need sweeps
 
 	dirty, postponed, sweeping []*Session
@@ -144,7 +145,7 @@ func NewTable(instance uint64, network Network, handler Handler, random *rand.Ra
 	previewer, _ := handler.(Previewer)
 	return &Table{
 		instance: instance, network: network, handler: handler, previewer: previewer, random: random, log: log,
-		shared: map[uint64]*Session{}, accepted: map[uint64]*Session{}, conns: map[ConnID]*Session{},
+		shared: map[uint64]*Session{}, accepted: map[uint64]*Session{}, conns: map[ConnID]*Session{}, redialAt: clock.Never,
 	}
 }
 

@@ -110,6 +110,7 @@ func (o *Owner) watchBusy(p *peer, doubt time.Duration, now clock.Time) {
 	if !p.suspect {
 		p.suspect = true
 		p.refit(now)
+		p.link.Probe()
 		o.stats.Suspicions++
 		if doubt == 0 {
 			o.prepareSpares(p, now)

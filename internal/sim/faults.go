@@ -109,6 +109,15 @@ func reset(w *world, victim *process) func() {
 	return nil
 }
 
+// resetAnyhow tells both ends, or for some victims only their own.
+func resetAnyhow(w *world, victim *process) func() {
+	if victim.pid%2 == 0 {
+		return reset(w, victim)
+	}
+	w.network.forget(victim)
+	return nil
+}
+
 func noise(w *world, _ *process) func() { return raise(&w.network.noise, 1) }
 
 func lag(w *world, _ *process) func() {

@@ -42,6 +42,7 @@ type end struct {
 	lastAt  clock.Time
 	waiting bool // for a cut to heal
 	closed  bool
+	orphan  bool // the other end is gone, which only a write will show
 }
 
 func (n *network) delay() time.Duration {
@@ -88,6 +89,16 @@ func (n *network) reset(between func(from, to *process) bool) {
 			}
 			return e.closed
 		})
+	}
+}
+
+// forget breaks a process's connections as a firewall does that tells only that process.
+func (n *network) forget(p *process) {
+	for _, e := range n.ends {
+		if e.sockets.process == p && !e.closed {
+			e.fail()
+			e.other.orphan = true
+		}
 	}
 }
 
@@ -218,6 +229,8 @@ func (e *end) send(frame []byte) {
 	p := e.sockets.process
 	switch {
 	case e.closed || e.other == nil:
+	case e.orphan:
+		p.world.network.cross(p, e.other.sockets.process, func(bool) { e.fail() })
 	case p.holding || len(p.unsent) > 0 && !p.dead:
 		p.unsent = append(p.unsent, func() { e.other.carry(frame) })
 	default:

@@ -46,13 +46,14 @@ type process struct {
 	ppm     int64
 	record  *audit.Process
 
-	machine node.Machine
-	holder  *holder.Holder // nil in a gateway
-	engine  engine
-	working bool
-	owner   *owner.Owner // nil in a stage
-	view    view
-	life    // its present instance
+	machine    node.Machine
+	holder     *holder.Holder // nil in a gateway
+	engine     engine
+	working    bool
+	callEndsAt clock.Time
+	owner      *owner.Owner // nil in a stage
+	view       view
+	life       // its present instance
 
 	timerAt  clock.Time
 	onTimer  func()
@@ -215,9 +216,10 @@ func (p *process) work(now clock.Time) {
 	if job == nil {
 		return
 	}
-	p.working = true
 	job.Run(&p.engine)
-	p.world.after(p.engine.elapsed(), func() {
+	elapsed := p.engine.elapsed()
+	p.working, p.callEndsAt = true, p.world.now+elapsed
+	p.world.after(elapsed, func() {
 		p.turn(func(now clock.Time) {
 			p.working = false
 			p.holder.Finish(job, now)

@@ -115,6 +115,29 @@ func TestFirewallResetsConnectionsOfALiveHolder(t *testing.T) {
 	s.finishSmoothly()
 }
 
+func TestResetsCostNoFailover(t *testing.T) {
+	faults := map[string]func(*script, *process){
+		"only the holder is told": func(s *script, p *process) { s.network.forget(p) },
+		"dials are refused for a moment": func(s *script, p *process) {
+			s.after(30*time.Millisecond, s.network.partition(&cut{blocks: func(from, to *process) bool { return from == p || to == p }, resets: true}))
+		},
+	}
+	for name, fault := range faults {
+		t.Run(name, func(t *testing.T) {
+			// With slow steps, a link carries nothing that would show the reset by chance.
+			s := newScript(t, func(s *setup) { s.stepDelay = 235 * time.Millisecond })
+			c := s.streaming(10)
+			for i := range 60 {
+				fault(s, s.at(c, i%s.stages))
+				s.runFor(2017 * time.Millisecond)
+			}
+			s.finishSmoothly()
+			stats := s.gateway().owner.Stats()
+			s.expect(stats.Failovers+stats.Handovers == 0, "%d failovers and %d handovers", stats.Failovers, stats.Handovers)
+		})
+	}
+}
+
 func TestStageReachesNoHolderOfTheNext(t *testing.T) {
 	s := newScript(t)
 	c := s.streaming(10)

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"fernhollow.example/baton/internal/audit"
+	"fernhollow.example/baton/internal/clock"
 	"fernhollow.example/baton/internal/holder"
 	"fernhollow.example/baton/internal/owner"
 	"fernhollow.example/baton/internal/placement"
@@ -142,6 +143,13 @@ func (w *world) awaitClients() {
 
 // awaitZeroState runs until no live process holds anything for a generation.
 func (w *world) awaitZeroState() {
+	// A call of a slowed model may outlast the limit, and the state that it uses cannot go before it ends.
+	freeBy := map[*process]clock.Time{}
+	for _, p := range w.processes {
+		if p.working && p.callEndsAt > w.now+freeLimit {
+			freeBy[p] = p.callEndsAt + 10*time.Millisecond
+		}
+	}
 	holds := func(p *process) bool {
 		switch {
 		case p.dead:
@@ -149,7 +157,7 @@ func (w *world) awaitZeroState() {
 		case p.owner != nil:
 			return p.owner.Live() > 0
 		}
-		return !p.holder.Empty() || p.engine.open > 0
+		return !p.holder.Empty() || p.engine.open > 0 && w.now >= freeBy[p]
 	}
 	w.runUntil(freeLimit, func() bool { return !slices.ContainsFunc(w.processes, holds) })
 	for _, p := range w.processes {
@@ -165,6 +173,11 @@ func (w *world) awaitZeroState() {
 			if s := p.holder.Stats(); s.Live != 0 || s.Spares != 0 || s.ReservedBytes != 0 {
 				w.problem("%v is empty and its gauges are not zero: %+v", p, s)
 			}
+		}
+	}
+	for _, p := range w.processes {
+		if by := freeBy[p]; by > 0 && !w.runUntil(by-w.now, func() bool { return p.dead || p.engine.open == 0 }) {
+			w.problem("%v still holds state after its model's last call", p)
 		}
 	}
 }
