@@ -67,9 +67,13 @@ func (o *Owner) findDarkStage(now clock.Time) int {
 // aloneWithoutLease tells a cut from the loss of the directory's quorum. In that, holders go on
 // answering, and their leases lapse and return with the owner's.
 func (o *Owner) aloneWithoutLease(now clock.Time) bool {
+	if o.links.Leased(now) {
+		o.inStepAt = now
+		return false
+	}
 	watched, silent, proven := 0, 0, 0
 	for _, p := range o.linked {
-		if o.links.Leased(now) || len(p.bindings) == 0 && !p.suspect {
+		if len(p.bindings) == 0 && !p.suspect {
 			continue
 		}
 		if watched++; p.link.Silence(now) > cutOffTime {
