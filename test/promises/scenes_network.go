@@ -1,0 +1,113 @@
+package main
+
+// The scenes in which the network fails, and those in which gateways do.
+
+import (
+	"errors"
+	"slices"
+	"time"
+)
+
+// cuts parts one stage, replica or member from some of the others. Each cut of a stage lasts
+// over 5 s, so that waiting for it to heal breaks the promise.
+func cuts(s *scene) {
+	const length = 6 * time.Second
+	s.open(3)
+	stage := func(d direction, others func(*node) []*node) func() {
+		return func() {
+			n := s.victim()
+			s.cut(covered, length, d, one(n), others(n))
+		}
+	}
+	everything := func(*node) []*node { return s.all() }
+	role := func(role string) func(*node) []*node { return func(*node) []*node { return s.role(role) } }
+	adjacent := func(n *node) []*node { return s.holders([stages]int{1, 2, 1, 2}[n.stage]) }
+	neighbour := func(n *node) []*node { return one(adjacent(n)[n.replica]) }
+	oneWay := func() direction { return pick(s, []direction{outward, inward}) }
+	s.shuffled(
+		stage(bothWays, everything), stage(outward, everything), stage(inward, everything),
+		stage(bothWays, role("gateway")), stage(oneWay(), func(*node) []*node { return one(pick(s, s.role("gateway"))) }),
+		stage(bothWays, role("directory")), stage(oneWay(), role("directory")),
+		stage(bothWays, role("stage")), stage(bothWays, adjacent), stage(bothWays, neighbour), stage(oneWay(), neighbour),
+		func() {
+			replica := s.replica(s.victim().replica)
+			s.cut(covered, length, bothWays, replica, s.where(func(n *node) bool { return !slices.Contains(replica, n) }))
+		},
+		func() { s.cut(memberLost, pastLease, bothWays, one(s.member()), s.all()) },
+		func() { s.cut(memberLost, pastLease, oneWay(), one(s.member()), s.role("directory")) })
+	s.finish()
+}
+
+// resets destroys connections between healthy nodes. It waits as long again with no fault, to show
+// how many failovers the machine causes by itself.
+func resets(s *scene) {
+	const watch = 800 * time.Millisecond
+	s.open(3)
+	var connections int
+	var unprovoked float64
+	for i := range 24 {
+		n, filter := s.victim(), ""
+		switch i % 4 {
+		case 1:
+			n = pick(s, s.role("gateway"))
+		case 2:
+			filter = " and dst " + pick(s, s.role("gateway")).address
+		case 3:
+			filter = " and not dport = :2379"
+		}
+		idle := s.failovers()
+		time.Sleep(watch)
+		before := s.failovers()
+		unprovoked += before - idle
+		count := s.reset(n, filter)
+		time.Sleep(watch)
+		if connections += count; count > 0 {
+			s.read("reset", s.failovers()-before, 0, "failovers after %d connections of %s were reset", count, n.name)
+		}
+		s.closeFaults(false)
+	}
+	if connections == 0 {
+		s.abort(errors.New("ss -K reset nothing: the kernel needs CONFIG_INET_DIAG_DESTROY"))
+	}
+	s.note("%d connections were reset; %v failovers came in the quiet times between", connections, unprovoked)
+	s.finish()
+}
+
+// gatewayLosses makes clients resume, after every way of losing a gateway.
+func gatewayLosses(s *scene) {
+	s.open(2)
+	gateway := func() *node { return pick(s, s.role("gateway")) }
+	// The documents give 2 s and 5 s. One more is for noticing.
+	cutFrom := func(others []*node, refuseAfter time.Duration) func() {
+		return func() {
+			s.cut(gatewayCutOff, refuseAfter+3*time.Second, bothWays, one(gateway()), others).RefuseAfter = refuseAfter + time.Second
+		}
+	}
+	s.shuffled(
+		func() { s.kill(gatewayDead, briefly, gateway()) },
+		func() { s.kill(gatewayDead, briefly, s.role("gateway")...) },
+		func() { s.freeze(gatewayFrozen, time.Second, gateway()) },
+		func() { s.freeze(gatewayFrozen, 2*pastLease, gateway()) },
+		func() { s.freeze(gatewayFrozen, 3*pastLease, gateway()) }, // stages have freed its state
+		func() { s.restart(gateway(), gatewayDrainLimit) },
+		func() {
+			g, n := gateway(), s.victim()
+			s.together(func() { s.kill(gatewayDead, briefly, g) }, func() { s.kill(larger, briefly, n) })
+		},
+		func() {
+			g, n := gateway(), s.victim()
+			s.together(func() { s.freeze(gatewayFrozen, 2*pastLease, g) }, func() { s.move(n, stageDrainLimit) })
+		},
+		cutFrom(s.all(), 2*time.Second), cutFrom(s.role("directory"), 5*time.Second),
+		cutFrom(s.role("stage"), 5*time.Second), cutFrom(s.holders(s.random.IntN(stages)), 5*time.Second))
+
+	// Neither gateway can tell the stages that its clients have gone.
+	both := s.role("gateway")
+	s.together(func() { s.kill(gatewayDead, briefly, both[0]) }, func() { s.freeze(gatewayFrozen, 2*pastLease, both[1]) }, func() {
+		time.Sleep(50 * time.Millisecond)
+		s.stopLoad()
+		s.checkFreed("clients hung up on a dead gateway and a frozen one")
+	})
+	s.settle()
+	s.finish()
+}
