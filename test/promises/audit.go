@@ -67,12 +67,12 @@ func auditFaults(rec *Record) []byte {
 	faults := []fault{}
 	for _, f := range rec.Faults {
 		entry := fault{At: rec.Began.Add(f.At), Until: rec.Began.Add(f.Until), Cut: f.Cut, Covered: f.Effect == covered}
-		switch {
-		case f.Effect == outage || f.Effect == wiped || f.Effect == larger:
+		switch f.Effect {
+		case outage, wiped, larger:
 			entry.Until = rec.Began.Add(f.Settled)
 			faults = append(faults, entry)
 			entry.Until = rec.Began.Add(f.Until)
-		case f.Effect == planned || f.Effect == gatewayDraining || f.Effect == memberLost:
+		case planned, gatewayDraining, memberLost:
 			continue // listing these would excuse the waits that they overlap
 		}
 		if f.What == "kill" {

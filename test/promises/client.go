@@ -22,10 +22,10 @@ const (
 // With no reuse of connections, the transport never retries unseen, and never asks a proxy.
 var web = &http.Client{Transport: &http.Transport{DisableKeepAlives: true}}
 
-// Error lets an ending be the cause of a cancellation.
-func (e endingError) Error() string { return string(e) }
-
+// endingError lets an ending be the cause of a cancellation.
 type endingError ending
+
+func (e endingError) Error() string { return string(e) }
 
 // exchange sends one attempt and records its reply.
 func (s *scene) exchange(ctx context.Context, r *Request, gateway string, seen []int, cursor string) *Attempt {

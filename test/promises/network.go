@@ -2,8 +2,10 @@ package main
 
 import (
 	"fmt"
+	"net"
 	"os"
 	"os/exec"
+	"slices"
 	"strconv"
 	"strings"
 	"syscall"
@@ -37,9 +39,9 @@ func (s *scene) batch(cmd *exec.Cmd, lines ...string) {
 }
 
 func (s *scene) makeRouter() {
-	links, err := os.ReadFile("/proc/self/net/dev")
+	links, err := net.Interfaces()
 	s.must(err)
-	if strings.Contains(string(links), "eth") || os.Getenv(insideVariable) == "" {
+	if slices.ContainsFunc(links, func(link net.Interface) bool { return link.Flags&net.FlagUp != 0 }) {
 		s.abort(fmt.Errorf("%s needs a network namespace of its own", s.rec.Scene))
 	}
 	s.batch(tied("ip", "-batch", "-"), "link set lo up")
@@ -81,7 +83,7 @@ func (s *scene) drop(these, those []*node, d direction) (heal func()) {
 		var lines []string
 		for _, a := range these {
 			for _, b := range those {
-				// A priority for each rule's first node lets overlapping cuts have equal rules.
+				// The kernel refuses equal rules, so those of overlapping cuts differ in priority.
 				rule := "rule " + verb + " priority " + strconv.Itoa(a.number) + " from %s to %s blackhole"
 				if a != b && d != inward {
 					lines = append(lines, fmt.Sprintf(rule, a.address, b.address))

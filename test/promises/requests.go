@@ -121,7 +121,8 @@ func badRequest(random *rand.Rand, cursor string) *Request {
 
 func (r *Request) encode(ctx context.Context, url string, seen []int, cursor string) *http.Request {
 	header := http.Header{"Authorization": {"Bearer " + apiKey}, "Content-Type": {"application/json"}}
-	path, body := "/v1/completions", []byte(nil)
+	path := "/v1/completions"
+	var body []byte
 	if r.Bad != nil {
 		path, body = r.Bad.Path, []byte(r.Bad.Body)
 		if r.Bad.Header != "" {

@@ -134,6 +134,10 @@ func mustRefuse(rec *Record, v *Verdict) { turnsAway(rec, v, outage) }
 
 func turnsAway(rec *Record, v *Verdict, when effect) {
 	for r, a := range rec.attempts() {
+		// http.md: in a resume, "the rest may be only the ending". That needs no stage.
+		if a.Seen == len(r.Want.Tokens) && a.completed() {
+			continue
+		}
 		for _, f := range rec.during(a.Gateway, a.Sent, a.Sent, when) {
 			// A request that was sent just before the healing may arrive after it.
 			if f.RefuseAfter > 0 && a.Sent > f.At+f.RefuseAfter && a.Sent < f.Until-time.Second && a.Status != 0 {

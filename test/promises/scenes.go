@@ -30,6 +30,7 @@ func sceneNames() (names []string) {
 const (
 	briefly   = 500 * time.Millisecond
 	pastLease = 3 * time.Second
+	tooLong   = 6 * time.Second // to wait out, under the 5 s promise
 )
 
 // open starts the usual cluster under the usual load.

@@ -8,15 +8,13 @@ import (
 	"time"
 )
 
-// cuts parts one stage, replica or member from some of the others. Each cut of a stage lasts
-// over 5 s, so that waiting for it to heal breaks the promise.
+// cuts parts one stage, replica or member from some of the others.
 func cuts(s *scene) {
-	const length = 6 * time.Second
 	s.open(3)
 	stage := func(d direction, others func(*node) []*node) func() {
 		return func() {
 			n := s.victim()
-			s.cut(covered, length, d, one(n), others(n))
+			s.cut(covered, tooLong, d, one(n), others(n))
 		}
 	}
 	everything := func(*node) []*node { return s.all() }
@@ -31,7 +29,7 @@ func cuts(s *scene) {
 		stage(bothWays, role("stage")), stage(bothWays, adjacent), stage(bothWays, neighbour), stage(oneWay(), neighbour),
 		func() {
 			replica := s.replica(s.victim().replica)
-			s.cut(covered, length, bothWays, replica, s.where(func(n *node) bool { return !slices.Contains(replica, n) }))
+			s.cut(covered, tooLong, bothWays, replica, s.where(func(n *node) bool { return !slices.Contains(replica, n) }))
 		},
 		func() { s.cut(memberLost, pastLease, bothWays, one(s.member()), s.all()) },
 		func() { s.cut(memberLost, pastLease, oneWay(), one(s.member()), s.role("directory")) })
@@ -87,7 +85,7 @@ func gatewayLosses(s *scene) {
 		func() { s.kill(gatewayDead, briefly, gateway()) },
 		func() { s.kill(gatewayDead, briefly, s.role("gateway")...) },
 		func() { s.freeze(gatewayFrozen, time.Second, gateway()) },
-		func() { s.freeze(gatewayFrozen, 2*pastLease, gateway()) },
+		func() { s.freeze(gatewayFrozen, tooLong, gateway()) },
 		func() { s.freeze(gatewayFrozen, 3*pastLease, gateway()) }, // stages have freed its state
 		func() { s.restart(gateway(), gatewayDrainLimit) },
 		func() {
@@ -96,14 +94,14 @@ func gatewayLosses(s *scene) {
 		},
 		func() {
 			g, n := gateway(), s.victim()
-			s.together(func() { s.freeze(gatewayFrozen, 2*pastLease, g) }, func() { s.move(n, stageDrainLimit) })
+			s.together(func() { s.freeze(gatewayFrozen, tooLong, g) }, func() { s.move(n, stageDrainLimit) })
 		},
 		cutFrom(s.all(), 2*time.Second), cutFrom(s.role("directory"), 5*time.Second),
 		cutFrom(s.role("stage"), 5*time.Second), cutFrom(s.holders(s.random.IntN(stages)), 5*time.Second))
 
 	// Neither gateway can tell the stages that its clients have gone.
 	both := s.role("gateway")
-	s.together(func() { s.kill(gatewayDead, briefly, both[0]) }, func() { s.freeze(gatewayFrozen, 2*pastLease, both[1]) }, func() {
+	s.together(func() { s.kill(gatewayDead, briefly, both[0]) }, func() { s.freeze(gatewayFrozen, tooLong, both[1]) }, func() {
 		time.Sleep(50 * time.Millisecond)
 		s.stopLoad()
 		s.checkFreed("clients hung up on a dead gateway and a frozen one")

@@ -17,9 +17,11 @@ func losses(s *scene) {
 	s.shuffled(kill, kill, kill, freeze, freeze, freeze, drain, drain, move, move,
 		func() { s.freeze(covered, 130*time.Millisecond, s.victim()) }, // about one permit
 		func() { s.freeze(covered, lease, s.victim()) },
+		func() { s.freeze(covered, tooLong, s.victim()) },
+		func() { s.kill(covered, tooLong, s.victim()) },
 		func() { s.moveFrozen(s.victim()) },
-		func() { s.kill(covered, briefly, s.replica(s.victim().replica)...) },
-		func() { s.freeze(covered, pastLease, s.replica(s.victim().replica)...) },
+		func() { s.kill(covered, tooLong, s.replica(s.victim().replica)...) },
+		func() { s.freeze(covered, tooLong, s.replica(s.victim().replica)...) },
 		func() { s.kill(memberLost, briefly, s.member()) },
 		func() { s.freeze(memberLost, pastLease, s.member()) },
 		func() { s.kill(gatewayDead, briefly, pick(s, s.role("gateway"))) },
@@ -63,12 +65,12 @@ func longContext(s *scene) {
 		s.kill(covered, briefly, holder())
 		time.Sleep(r.PromptTime / 4)
 		for _, step := range []func(){
-			func() { s.kill(covered, briefly, holder()) },
-			func() { s.freeze(covered, pastLease, holder()) },
+			func() { s.kill(covered, briefly, holder()) }, // its state is lost, so a quick restart is no help
+			func() { s.freeze(covered, tooLong, holder()) },
 			func() { s.move(holder(), stageDrainLimit) },
 			func() { s.kill(gatewayDead, briefly, s.role("gateway")[0]) },
 			func() { s.kill(covered, briefly, s.replica(holder().replica)...) },
-			func() { s.cut(covered, pastLease, bothWays, one(holder()), s.all()) },
+			func() { s.cut(covered, tooLong, bothWays, one(holder()), s.all()) },
 		} {
 			copied()
 			step()
@@ -103,14 +105,14 @@ func fullMemory(s *scene) {
 			step()
 		}
 	}
-	kill := measured(func() { s.kill(covered, pastLease, s.victim()) })
+	kill := measured(func() { s.kill(covered, tooLong, s.victim()) })
 	s.shuffled(kill, kill,
-		measured(func() { s.freeze(covered, 2*pastLease, s.victim()) }),
-		measured(func() { s.kill(covered, pastLease, s.replica(s.random.IntN(2))...) }),
+		measured(func() { s.freeze(covered, tooLong, s.victim()) }),
+		measured(func() { s.kill(covered, tooLong, s.replica(s.random.IntN(2))...) }),
 		measured(func() { s.restart(s.victim(), gatewayDrainLimit) }), // a peer with no room leaves it to finish its work
 		measured(func() { s.move(s.victim(), stageDrainLimit) }),
-		measured(func() { s.cut(covered, 2*pastLease, bothWays, one(s.victim()), s.role("stage")) }),
-		measured(func() { s.cut(covered, 2*pastLease, outward, one(s.victim()), s.all()) }),
+		measured(func() { s.cut(covered, tooLong, bothWays, one(s.victim()), s.role("stage")) }),
+		measured(func() { s.cut(covered, tooLong, outward, one(s.victim()), s.all()) }),
 		measured(func() { s.kill(gatewayDead, briefly, pick(s, s.role("gateway"))) }))
 	refused := s.sum(s.scrape(s.role("gateway")...), `baton_gateway_refused_total{reason="overloaded"}`)
 	s.expect("memory", refused > 0, "nothing was refused, though clients asked for more than fits")
