@@ -18,6 +18,7 @@ var scenes = []struct {
 	{"resets", resets},
 	{"up", up},
 	{"upgrade", upgrade},
+	{"restless", restless},
 }
 
 func sceneNames() (names []string) {

@@ -4,6 +4,7 @@ package main
 
 import (
 	"errors"
+	"fmt"
 	"slices"
 	"time"
 )
@@ -43,7 +44,7 @@ func resets(s *scene) {
 	s.open(3)
 	var connections int
 	var unprovoked float64
-	for i := range 24 {
+	for i := range 36 {
 		n, filter := s.victim(), ""
 		switch i % 4 {
 		case 1:
@@ -57,10 +58,15 @@ func resets(s *scene) {
 		time.Sleep(watch)
 		before := s.failovers()
 		unprovoked += before - idle
-		count := s.reset(n, filter)
+		count, again := s.reset(n, filter), ""
+		if i >= 24 { // a connection that is new may be dialed again later than one that is old
+			gap := time.Duration(20+s.random.IntN(200)) * time.Millisecond
+			time.Sleep(gap)
+			count, again = count+s.reset(n, filter), fmt.Sprintf(", in two rounds %v apart", gap)
+		}
 		time.Sleep(watch)
 		if connections += count; count > 0 {
-			s.read("reset", s.failovers()-before, 0, "failovers after %d connections of %s were reset", count, n.name)
+			s.read("reset", s.failovers()-before, 0, "failovers after %d connections of %s were reset%s", count, n.name, again)
 		}
 		s.closeFaults(false)
 	}

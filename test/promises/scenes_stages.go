@@ -35,6 +35,24 @@ func losses(s *scene) {
 	s.finish()
 }
 
+// restless moves every holder of a stage under a client that keeps resuming, and so never stays
+// long at either gateway.
+func restless(s *scene) {
+	const output = 900 // lasts past both moves' limits
+	s.prompts = []*prompt{newPrompt(s.random, s.model, 800, output)}
+	s.deploy(s.baton, 2)
+	s.load(2)
+	r := plainRequest(s.prompts[0], output)
+	r.Resumable, r.switchEvery = true, 20
+	s.clients.Go(func() { s.pursue(s.loadContext, r, 0) })
+	s.rest()
+	for _, n := range s.holders(s.random.IntN(stages)) {
+		s.move(n, stageDrainLimit)
+		s.settle()
+	}
+	s.finish()
+}
+
 // longContext follows a generation of the full 131,072 positions, at the model's default cost.
 func longContext(s *scene) {
 	const positions, output = 131072, 1500
