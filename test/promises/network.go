@@ -9,6 +9,7 @@ import (
 	"strconv"
 	"strings"
 	"syscall"
+	"time"
 )
 
 // A scene's own network namespace holds its clients and routes between its machines, each of which
@@ -104,4 +105,26 @@ func (s *scene) destroySockets(n *node, filter string) int {
 	out, err := n.command("ss", "-HKtn", "state", "established", "not dst "+router+filter).Output()
 	s.must(err)
 	return strings.Count(string(out), "\n")
+}
+
+// mute drops what a node sends on those of its present connections that match an ss filter. A reset
+// made meanwhile is known only to that end, as when a firewall forgets a connection. The cure
+// returns how long that lasted.
+func (s *scene) mute(n *node, filter string) (heal func() time.Duration) {
+	out, err := n.command("ss", "-Htn", "state", "established", "not dst "+router+filter).Output()
+	s.must(err)
+	var add, remove []string
+	for line := range strings.Lines(string(out)) {
+		fields := strings.Fields(line)
+		_, port, _ := strings.Cut(fields[2], ":")
+		peer, peerPort, _ := strings.Cut(fields[3], ":")
+		rule := fmt.Sprintf("from %s to %s ipproto tcp sport %s dport %s blackhole", n.address, peer, port, peerPort)
+		add, remove = append(add, "rule add "+rule), append(remove, "rule delete "+rule)
+	}
+	began := s.now()
+	s.batch(tied("ip", "-batch", "-"), add...)
+	return func() time.Duration {
+		s.batch(tied("ip", "-batch", "-"), remove...)
+		return s.now() - began
+	}
 }

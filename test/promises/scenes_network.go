@@ -44,7 +44,7 @@ func resets(s *scene) {
 	s.open(3)
 	var connections int
 	var unprovoked float64
-	for i := range 36 {
+	for i := range 48 {
 		n, filter := s.victim(), ""
 		switch i % 4 {
 		case 1:
@@ -58,15 +58,30 @@ func resets(s *scene) {
 		time.Sleep(watch)
 		before := s.failovers()
 		unprovoked += before - idle
-		count, again := s.reset(n, filter), ""
-		if i >= 24 { // a connection that is new may be dialed again later than one that is old
+		var count int
+		var how string
+		switch {
+		case i < 24:
+			count = s.reset(n, filter)
+		case i < 36: // a connection that is new may be dialed again later than one that is old
 			gap := time.Duration(20+s.random.IntN(200)) * time.Millisecond
+			count = s.reset(n, filter)
 			time.Sleep(gap)
-			count, again = count+s.reset(n, filter), fmt.Sprintf(", in two rounds %v apart", gap)
+			count, how = count+s.reset(n, filter), fmt.Sprintf(", in two rounds %v apart", gap)
+		default:
+			heal := s.mute(n, filter)
+			count = s.reset(n, filter)
+			muted := heal()
+			how = fmt.Sprintf(", unknown to the other ends, which were not answered for up to %v", muted)
+			// A holder "cut off from the gateway" is noticed after one permit, of which a third may have passed.
+			if muted > 80*time.Millisecond {
+				s.note("a reset of %s is not judged: it took %v, and so was a cut", n.name, muted)
+				count = 0
+			}
 		}
 		time.Sleep(watch)
 		if connections += count; count > 0 {
-			s.read("reset", s.failovers()-before, 0, "failovers after %d connections of %s were reset%s", count, n.name, again)
+			s.read("reset", s.failovers()-before, 0, "failovers after %d connections of %s were reset%s", count, n.name, how)
 		}
 		s.closeFaults(false)
 	}
