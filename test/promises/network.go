@@ -62,10 +62,10 @@ func (s *scene) newMachine(number int) *machine {
 	s.batch(tied("ip", "-batch", "-"),
 		fmt.Sprintf("link add %s address %s up type veth peer name eth0 address %s netns %d", port, near, far, m.keeper.Process.Pid),
 		fmt.Sprintf("address add %s peer %s dev %s", router, m.address, port),
-		fmt.Sprintf("neighbour add %s lladdr %s dev %s nud permanent", m.address, far, port))
+		fmt.Sprintf("neighbour replace %s lladdr %s dev %s nud permanent", m.address, far, port))
 	s.batch(m.command("ip", "-batch", "-"), "link set lo up", "link set eth0 up",
 		fmt.Sprintf("address add %s peer %s dev eth0", m.address, router),
-		fmt.Sprintf("neighbour add %s lladdr %s dev eth0 nud permanent", router, near),
+		fmt.Sprintf("neighbour replace %s lladdr %s dev eth0 nud permanent", router, near),
 		"route add default via "+router)
 	return m
 }
