@@ -80,6 +80,7 @@ func (s *Session) takeHeader(h *header, now clock.Time) {
 	}
 	if now-s.table.awakeAt > maxTickGap { // else the frame may have waited for us
 		s.roundTrips.add(now-h.echo, now)
+		s.queueing.add(now-h.echo, now)
 	}
 	if s.provenUntil = max(s.provenUntil, h.proof); now < s.provenUntil {
 		s.wantsProof = false

@@ -1,6 +1,7 @@
 package link
 
 import (
+	"cmp"
 	"time"
 
 	"fernhollow.example/baton/internal/clock"
@@ -12,6 +13,8 @@ const (
 	// hiccup is how far apart two slow round trips must be to have separate causes.
 	hiccup          = time.Second
 	maxHiccupMargin = 600 * time.Millisecond
+	// quickestFor is short, so that a path that has become longer is not taken for a queue.
+	quickestFor = 5 * time.Second
 )
 
 // roundTrips remembers a session's slowest recent round trips.
@@ -41,3 +44,18 @@ func (r *roundTrips) fade(elapsed time.Duration) {
 	left := 1 - min(float64(elapsed)/float64(roundTripMemory), 0.5)
 	r.peak, r.repeated = time.Duration(float64(r.peak)*left), time.Duration(float64(r.repeated)*left)
 }
+
+// queueing tracks how much longer the latest round trip took than the quickest recent one.
+type queueing struct {
+	latest, quickest, quickestBefore time.Duration
+	shiftAt                          clock.Time
+}
+
+func (q *queueing) add(sample time.Duration, now clock.Time) {
+	if now >= q.shiftAt {
+		q.quickestBefore, q.quickest, q.shiftAt = cmp.Or(q.quickest, sample), sample, now+quickestFor
+	}
+	q.latest, q.quickest = sample, min(q.quickest, sample)
+}
+
+func (q *queueing) time() time.Duration { return q.latest - min(q.quickest, q.quickestBefore) }

@@ -46,6 +46,7 @@ type Session struct {
 	nonce       clock.Time // by the peer's clock
 	nonceAt     clock.Time // when it arrived, by ours
 	roundTrips  roundTrips
+	queueing    queueing
 	provenUntil clock.Time
 	promised    clock.Time // the end of the longest proof that we gave, by our clock
 	held        [][]byte   // frames that wait for a proof
@@ -139,6 +140,9 @@ func (s *Session) patience() time.Duration {
 
 // Margin is what a deadline should allow for the session's delays, up to four seconds.
 func (s *Session) Margin() time.Duration { return s.roundTrips.margin() }
+
+// Queueing is how long the latest round trip spent waiting, on the way or to be read.
+func (s *Session) Queueing() time.Duration { return s.queueing.time() }
 
 // Translate turns a deadline on our clock into one on the peer's clock that comes no later.
 //

@@ -108,11 +108,11 @@ func (g *Generation) Sink() Sink { return g.sink }
 
 // Admits returns the refusal that a small request would get now, or nil.
 func (o *Owner) Admits(now clock.Time) error {
-	_, err := o.plan(2, now)
+	_, err := o.plan(2, false, now)
 	return err
 }
 
-func (o *Owner) plan(positions int, now clock.Time) (*placement.Replica, error) {
+func (o *Owner) plan(positions int, resume bool, now clock.Time) (*placement.Replica, error) {
 	switch {
 	case !o.links.Leased(now):
 		return nil, fmt.Errorf("%w: this gateway cannot reach the directory", placement.ErrNoLiveStage)
@@ -123,7 +123,11 @@ func (o *Owner) plan(positions int, now clock.Time) (*placement.Replica, error) 
 	case (o.positions+positions)*model.TokenBytes > maxHistoryBytes:
 		return nil, fmt.Errorf("%w: this gateway holds its limit of tokens", placement.ErrOverloaded)
 	}
-	return o.pickRoute(positions)
+	home, err := o.pickRoute(positions)
+	if err == nil && !resume && o.behind(now) {
+		return nil, fmt.Errorf("%w: this gateway is behind with the generations that it has", placement.ErrOverloaded)
+	}
+	return home, err
 }
 
 func (o *Owner) pickRoute(positions int) (*placement.Replica, error) {
@@ -133,7 +137,7 @@ func (o *Owner) pickRoute(positions int) (*placement.Replica, error) {
 // Generate accepts a request or refuses it.
 func (o *Owner) Generate(request *Request, sink Sink, now clock.Time) (*Generation, error) {
 	positions := len(request.Prompt) + request.MaxTokens
-	home, err := o.plan(positions, now)
+	home, err := o.plan(positions, request.Earlier.Generation != 0, now)
 	if errors.Is(err, placement.ErrOverloaded) {
 		o.stats.RefusedOverloaded++
 		return nil, err
@@ -177,7 +181,9 @@ func (o *Owner) launch(g *Generation, home *placement.Replica, now clock.Time) {
 		})
 	}
 	g.setHome(home)
-	if g.earlier.Generation != 0 {
+	// A client that resumes often would otherwise keep a holder from ever leaving.
+	draining := slices.ContainsFunc(o.route, func(h *placement.Holder) bool { return h.Fitness == placement.Draining })
+	if g.earlier.Generation != 0 && !draining {
 		g.restUntil = now + restAfterResume/3 + time.Duration(o.config.Random.Int64N(int64(restAfterResume)))
 	}
 	for stage, h := range o.route {

@@ -85,7 +85,8 @@ type Owner struct {
 	fenceAt   clock.Time       // when the next suspect's permit ends, which streams are waiting for
 	waryUntil clock.Time       // see placement.Fleet.Wary
 	isolation
-	margins []time.Duration
+	strain
+	samples []time.Duration
 
 	massLossAt clock.Time // see noteEviction; 0 if there has been none
 

@@ -135,8 +135,10 @@ func (o *Owner) Closed(s *link.Session, why link.Reason, now clock.Time) {
 	// The dead session stays in p.link until the eviction, so that no order starts a new one.
 	p.gone, p.closed = p.gone || why == link.Exited || why == link.Refused, true
 	verdict := "its link ended"
-	if why == link.Exited || why == link.Left {
+	if why == link.Exited {
 		p.permitUntil, verdict = now, "it exited"
+	} else if why == link.Left {
+		p.permitUntil, verdict = now, "it said goodbye"
 	}
 	o.condemn(p, verdict, now)
 }

@@ -125,6 +125,7 @@ func (o *Owner) tendStage(g *Generation, stage int, now clock.Time) {
 	}
 	p := current.peer
 	switch {
+	case p.Fitness == placement.Suspect && p.verdict == "" && o.rebuildsWait():
 	case p.Fitness >= placement.Suspect:
 		o.addSpare(g, stage, wire.Rebuilding, now)
 	case current.cutOff:

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"fernhollow.example/baton/internal/clock"
+	"fernhollow.example/baton/internal/link"
 	"fernhollow.example/baton/internal/placement"
 	"fernhollow.example/baton/internal/wire"
 )
@@ -30,6 +31,7 @@ func (o *Owner) watchPeers(now clock.Time) {
 	o.measureMargin()
 	survey := o.survey(now)
 	doubt := survey.doubt(o.config.Permit)
+	o.measureStrain(doubt, now)
 	if doubt > 0 || o.margin > calmMargin {
 		o.calmUntil = now + calmAfterDoubt
 	}
@@ -68,16 +70,21 @@ func (p *peer) silence(now clock.Time) time.Duration { return min(p.link.Silence
 // measureMargin finds the margin that a quarter of the busy links need. A frozen holder
 // or a lost machine is too few to move it.
 func (o *Owner) measureMargin() {
-	margins := o.margins[:0]
-	for _, p := range o.linked {
-		if len(p.bindings) > 0 && p.link.Greeted() {
-			margins = append(margins, p.link.Margin())
-		}
-	}
-	if slices.Sort(margins); len(margins) > 0 {
+	if margins := o.sampleLinks((*link.Session).Margin); len(margins) > 0 {
 		o.margin = margins[(len(margins)-1)*3/4]
 	}
-	o.margins = margins
+}
+
+// sampleLinks returns a figure of each busy link, sorted. The next call overwrites them.
+func (o *Owner) sampleLinks(figure func(*link.Session) time.Duration) []time.Duration {
+	o.samples = o.samples[:0]
+	for _, p := range o.linked {
+		if len(p.bindings) > 0 && p.link.Greeted() {
+			o.samples = append(o.samples, figure(p.link))
+		}
+	}
+	slices.Sort(o.samples)
+	return o.samples
 }
 
 func (o *Owner) watchIdle(p *peer, now clock.Time) {

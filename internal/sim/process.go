@@ -101,7 +101,7 @@ func (w *world) startStage(replica, stage int, address string, incoming bool) *p
 func (w *world) startGateway(index int) {
 	p := w.newProcess(roster.GatewayName(index), roster.Info{Role: roster.Gateway, Replica: index}, "")
 	p.owner = owner.New(owner.Config{
-		Spec: w.spec, Permit: w.permit, Standby: w.standby, MaxGenerations: 100, Random: w.random, Audit: p, Logger: quiet,
+		Spec: w.spec, Permit: w.permit, Standby: w.standby, MaxGenerations: 1000, Random: w.random, Audit: p, Logger: quiet,
 	})
 	p.machine, p.view.told = p.owner, map[string]lease{}
 	p.begin(false)

@@ -214,6 +214,20 @@ func TestDrainOfALongGenerationEndsPromptly(t *testing.T) {
 	s.finishSmoothly()
 }
 
+func TestResumesDoNotHoldADrainOpen(t *testing.T) {
+	s := newScript(t, func(s *setup) { s.gateways = 2 })
+	c := s.streaming(100)
+	old := s.at(c, 1)
+	old.drain()
+	for range 4 {
+		c.hangUp(time.Millisecond)
+		c.connect()
+		s.runFor(700 * time.Millisecond)
+	}
+	s.expect(old.dead && !c.done, "the drain waited for the generation")
+	s.finish()
+}
+
 func TestOnlyReplicaOfAStageDies(t *testing.T) {
 	s := newScript(t, replicas(1))
 	accepted := s.request(10, 5)
