@@ -46,8 +46,13 @@ func (s *scene) makeRouter() {
 		s.abort(fmt.Errorf("%s needs a network namespace of its own", s.rec.Scene))
 	}
 	s.batch(tied("ip", "-batch", "-"), "link set lo up")
-	// Reverse-path filtering would make every one-way cut two-way.
-	for file, value := range map[string]string{"ip_forward": "1", "conf/all/rp_filter": "0", "conf/default/rp_filter": "0"} {
+	for file, value := range map[string]string{
+		"ip_forward": "1",
+		// Reverse-path filtering would make every one-way cut two-way.
+		"conf/all/rp_filter": "0", "conf/default/rp_filter": "0",
+		// Otherwise ss searches the table of every socket on the computer, and a reset takes most of a permit.
+		"tcp_child_ehash_entries": "1024",
+	} {
 		s.must(os.WriteFile("/proc/sys/net/ipv4/"+file, []byte(value), 0))
 	}
 }
