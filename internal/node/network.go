@@ -103,25 +103,23 @@ func (w *network) closeAll() {
 	}
 }
 
-// read answers a run of small frames once. If each cost a write, a starved gateway would fall ever
-// further behind its holders' reports, until its permits and proofs had run out before they arrived.
+// read takes a run of small frames in one turn, and answers it once. If each cost a turn and a write,
+// a starved gateway would fall ever further behind on its busiest links, until their proofs had run
+// out before they were read.
 func (w *network) read(c *conn, wire transport.Conn) {
 	buffered, _ := wire.(transport.Buffered)
-	defer w.node.Do(func(clock.Time) {}) // flushes, if the connection ended within a run
-	for open := true; open; {
+	for {
 		frame, err := wire.Receive()
-		if err != nil {
-			w.report(c, w.links.Broken)
-			return
-		}
-		receive := func(now clock.Time) {
-			if open = !c.closed; open {
-				w.links.Received(c.id, frame, now)
+		takeRun := func(id link.ConnID, now clock.Time) {
+			for ; err == nil; frame, err = wire.Receive() {
+				w.links.Received(id, frame, now)
+				if c.closed || len(frame) > smallFrame || buffered == nil || !buffered.HasFrame() {
+					return
+				}
 			}
+			w.links.Broken(id, now)
 		}
-		if len(frame) <= smallFrame && buffered != nil && buffered.HasFrame() {
-			w.node.doUnflushed(receive)
-		} else if !w.node.Do(receive) {
+		if !w.report(c, takeRun) || err != nil {
 			return
 		}
 	}

@@ -179,15 +179,6 @@ func (n *Node) do(event func(now clock.Time), batched bool) bool {
 	return true
 }
 
-// doUnflushed is Do for an event that another follows at once.
-func (n *Node) doUnflushed(event func(now clock.Time)) {
-	n.mu.Lock()
-	defer n.mu.Unlock()
-	if !n.stopped {
-		event(clock.Now())
-	}
-}
-
 func (n *Node) flush(now clock.Time) {
 	if now >= n.resumeAt {
 		n.links.Resume()

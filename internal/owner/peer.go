@@ -135,10 +135,12 @@ func (o *Owner) Closed(s *link.Session, why link.Reason, now clock.Time) {
 	// The dead session stays in p.link until the eviction, so that no order starts a new one.
 	p.gone, p.closed = p.gone || why == link.Exited || why == link.Refused, true
 	verdict := "its link ended"
-	if why == link.Exited {
+	switch why {
+	case link.Exited:
 		p.permitUntil, verdict = now, "it exited"
-	} else if why == link.Left {
+	case link.Left:
 		p.permitUntil, verdict = now, "it said goodbye"
+	default:
 	}
 	o.condemn(p, verdict, now)
 }
