@@ -2,62 +2,84 @@
 
 **The problem.** The checker, the simulator and the load generator all share code or assumptions with the product, so they can share its blind spots. And some checks had been changed after they failed.
 
-There have been two checks. The second listed the promises again from the brief and the docs before it looked at the first, and then took over and extended its program.
+There have been three checks. The first two used a program that was kept outside the repository, and is lost. The third listed the promises again from the brief and the docs before it read this page, and wrote a new one.
 
 ## Method
 
-A separate program, kept out of this repository, with the standard library only and its own fake model (checked against the test vectors). It records every request, event and ending that its clients see, and what `status`, `trace` and `/metrics` say. Then it judges the record, and runs `baton audit` on the nodes' own.
+[`test/promises`](../test/promises/README.md) has the program, its twelve scenes, its 27 promises and what it does not check. It uses only the standard library and its own fake model. It records every request, event and ending under load while nodes fail, judges that record, and runs `baton audit` on the nodes' own.
 
-A run is ten scenes, five at a time, and takes about 260 s on 8 cores. Each scene has a cluster of its own. All but `up` follow [deploy.md](../docs/deploy.md), with a key, API keys and a network namespace for each node, and a cut drops real packets. Clients mix completions and chat, streamed and not, stop strings, prompts of up to 28,000 tokens, hang-ups, slow readers and resumes. A seed picks the victims and the order.
+## The third check
 
-| Scene | What happens |
+### Runs
+
+On 10 cores of a shared machine, whose load average was 160 to 310. The upgrade was from 6de04d1. No run had a wrong token, a hang or a request that failed without a documented cause, and `baton audit` passed every scene that ended.
+
+| Seed | Commit | Requests; faults | Held, of 27 | Longest wait without an excuse | Not held |
+| --: | --- | --: | --: | --: | --- |
+| 100 | a65b534 | 10,541; 239 | 25 | 2.73 s | Finding 1. `cut-off`, by the check's mistake |
+| 101 | a65b534 | 10,546; 241 | 27 | 2.84 s | |
+| 103 | a65b534 | 11,506; 279 | 26 | 3.46 s | Finding 1, three times |
+| 105* | a65b534 | 8,647; 265 | 23 | 5.38 s | Findings 1, 3, 4 and 5. `cuts` did not start, by the check's mistake |
+| 106* | a65b534 | 9,282; 279 | 25 | 6.29 s | Findings 3 and 5 |
+| 107† | 15d9d73 | 11,310; 279 | 26 | 2.07 s | `reset`: once finding 4, and once the check's mistake |
+| 108† | 15d9d73 | 11,066; 279 | 26 | 2.38 s | `reset`, by the check's mistake |
+| 120 | 15d9d73 | 11,198; 279 | 27 | 2.61 s | |
+| 121 | 15d9d73 | 11,350; 279 | 27 | 1.67 s | |
+
+A run by itself took 174 to 186 s. Seeds 100 and 101 had no `restless` scene and only plain resets.
+
+\* Side by side, so that twelve scenes shared the 10 cores. The long prompt took 35 s, where it usually takes 8 to 12.
+
+† Side by side with `-parallel 3`, in 354 and 345 s.
+
+Single scenes were also run: `resets` and `restless` with seed 102 (finding 1), and `resets` with seed 104 at a65b534 and with 107 to 109 at 15d9d73, where it held.
+
+### Found
+
+| | What | Now |
+| --: | --- | --- |
+| 1 | A resume was placed on the holder of its state even if that was draining, and a client that resumed every 0.7 s left before each handover. A move was not over after 10 s, with or without a fault. The release has it too | Fixed in 15d9d73, and not seen in four runs since |
+| 2 | A gateway that was cut off from only the directory logged that all eight stages had "exited", as they freed its state. None had | No promise broke. The wording was changed in 15d9d73; no check covers it |
+| 3 | Four failovers, 0.3 and 0.75 s after a quorum came back, in both runs that were short of CPU | Not traced. None came in the 14 lost quorums of the other runs, nor in 36 more of 5 s each |
+| 4 | Failovers after a reset that both ends knew of: after two of 36 in seed 105, and one of 36 in seed 107. Both had `--tls`, and neither had any in the quiet times between | Not traced. In 107, the other gateway's streams also waited 240 ms just then, and `ss` took 100 ms, so a lack of CPU is likely. None in the five runs of the scene since resets became quick |
+| 5 | Seven first tokens, all of prompts of 20,000 tokens, came 5.4 to 6.3 s later than the prompt's own time | Only in the runs that were short of CPU, which the 5 s promise excludes |
+
+### Can the checks fail?
+
+`go test` spoils a good record in 41 ways, and pushes each kind of reading past its limit. That shows that the judge objects, but not that a scene would provoke a fault. These show it for real processes:
+
+| Build | Broke |
 | --- | --- |
-| `up` | `baton up` with 48 clients. For 70 s, two replicas, a gateway and a member are killed, frozen, drained or moved, all at once. Then scaling, a flood, a lost quorum, one stage frozen everywhere for 31, 3 and 6 s, and SIGINT |
-| `cuts` | 19 network faults in turn: a stage from everything, one way, from a gateway, the directory or its neighbours; a replica; a machine; the directory's leader; a gateway, in four shapes and for 32 s; resets. Odd seeds use `--tls` |
-| `disks` | A member returns with an empty, old or damaged disk, and another is killed as soon as it serves. All restart; two or all are wiped; all get old disks; no quorum for 12 and 34 s |
-| `resumes` | 12 resumes in a row; three beside a stream that is still being read; after one or two gateways die or freeze, with and without a stage's loss; drains and moves across those faults |
-| `long` | 131,072 positions at the model's default cost, through kills, a freeze, a move and its gateways' loss |
-| `alone` | One replica and small socket buffers: readers that stall for 45, 50 and 70 s, keys, limits, a drain with no peer, `--drain-timeout` |
-| `mayhem` | Five rounds of overlapping cuts, resets, kills, freezes and drains of every kind of node. The 5 s promise applies only once a round has healed |
-| `full` | Two replicas, as full of memory as they will accept, through each kind of loss |
-| `lease` | `--lease 8s` through a lost quorum and a freeze |
-| `upgrade` | From the release, cbee5f1: a rolling upgrade under load, with resumes and failovers between versions. All members restart on the other version's disks, both ways. The release's history, audit records and `up` folder must give the same answers |
+| `--work` off by one | `tokens`, `prefix` |
+| `--standby never` | `five-seconds`, with waits of 10 and 11.5 s in `long`, and `audit` |
+| No permit check, seal or lease proof | `step-once`, in each of `losses`, `cuts` and `mayhem`. **Not `old-epoch`**, so these scenes say little about that promise; the simulator's mutants do |
+| The release, 6de04d1 | `commands`, by finding 1. `reset`, in 5 of 12 resets that only one end knew of, in each of two runs |
 
-## The promises
+The release lost no work to plain resets, even in pairs, so the scene's first form would have passed it. Resets that only one end knows of were added for that reason. Some freezes and cuts were also lengthened to 6 s, because waiting out 3 s would have kept the 5 s promise.
 
-They make 55 checks.
+### Checks that changed after they failed
 
-| To | Promise |
-| --- | --- |
-| Clients | Completed tokens and text equal a failure-free run; a seen token is never changed, reordered or repeated |
-| | Every accepted request ends, within 30 s of progress: `[DONE]`, or an error and a cut body. None fails before an outage has lasted about 29 s |
-| | The next token within 5 s, and no failure, while a healthy peer exists: through cuts, at the longest context and with full memory too. A member's loss costs under 1 s |
-| | The order of a stream's events, one token to each; stop strings, `finish_reason` and `usage` |
-| | Refusals come at once, as 429 or 503 with a code and `Retry-After`, and only with cause. With no live stage or no quorum, requests are refused |
-| | A bad request, a cursor from another request or key, and an oversized or slow request get a 4xx |
-| | A resume completes, keeps the id and gives only the rest. Cursors and comments come only when asked for, and such a stream is never silent for 2.5 s |
-| | A cut-off gateway refuses work and lets resumable streams go. One that wakes, or whose cut heals, goes on with the others |
-| | Hanging up frees state within 10 s. A generation never waits for its reader; one with full buffers gets everything within 60 s and is cut after, or after 10 s at a shutdown |
-| Operators | No step runs twice; no reply from an older epoch is accepted. Clients cannot see these, so they rest on `baton audit` |
-| | Epochs rise, and none has two holders. A lost quorum keeps epochs, processes and routes, and `--lease` rides it out. A reset costs no failover |
-| | A member with a bad disk catches up before it counts. A wiped directory grants nothing for a lease, and then every node returns |
-| | `move`, `drain`, `start` and `scale` do what they say, at most 7 s and a lease later after a gateway's fault. SIGTERM exits 0; a stage with no peer finishes its work; `--drain-timeout` fails what is left |
-| | `up` restarts crashes; SIGINT ends streams with an error and leaves no process |
-| | A rolling upgrade fails no request, and stored data opens whole |
-| | Nothing listens beyond loopback, joins or commands without the key. API keys and the operator's token open only their own paths. Nodes with other TLS or model settings share no route, and say why |
-| | `status` answers in 1 s and fails with no quorum; `/health`, `/ready` and `/v1/models` |
-| | `trace` and metrics give true outcomes, and no memory stays reserved. Logs, history and the audit record hold no prompts or keys |
-| Not checked here | The 5 s promise at peak load; `status` at 1,000 stages and the age of `live`; lossy networks; slow disks; your own etcd; clock drift; limits on connections; history's retention; alerts; the Go API and client; models that are not deterministic. See [testing](../docs/testing.md) |
+| Seed | Change | Why the old check was wrong |
+| --: | --- | --- |
+| 100 | A resume that has already seen every token, and that completes, need not be refused in an outage or by a cut-off gateway | The docs refuse "new requests", and say that the rest of a resume "may be only the ending", which needs no stage. A resume with a token left must still be refused, and a test says so |
+| 105 | The set-up replaces a neighbour's entry, where it used to add one | A running node could make the kernel learn the entry first. No rule changed |
+| 107, 108 | Each namespace has its own table of sockets, so `ss -K` is quick | To hide a reset from the other end, the check drops that connection's packets while `ss` runs. That took 50 to 220 ms, which is a cut, and the two failures came at 78 and 80 ms. It now takes about 15 ms. The limit of no failover stands, all 48 resets are judged, and the release still fails |
 
-## Can the checks fail?
+One limit was set before any such failure: a hidden reset that drops packets for over 80 ms is noted and not judged. That left out 10 or 12 of 12 in each of seeds 105 to 108, and none since.
 
-On every run, each of the 18 rules about requests and epochs is also given a good record that has been spoiled, and must reject it.
+### A change to the simulator's check
 
-Two builds with 19 planted faults between them, and the release with its real ones, broke 35 of the 55 checks. The planted faults included a reset taken for an exit, no standbys, no quiet after a wipe, another cursor format and another history version. They also showed two checks to be too weak: the upgrade's passed though cursors were refused between versions, and the long context's passed a wait of 15 s. Both were tightened, and now fail.
+Seed 20158289 failed `awaitZeroState`, which was then changed. With the old rule put back, the last client leaves at 3.10 s, and a slowed model's call that holds one state runs until 16.01 s. The holder has dropped every binding by the limit, but closes states only between calls. So the old check was wrong: nothing could have met it.
 
-Of the other 20, eight reject a spoiled record. Twelve were not seen to fail in the second check: `/ready`, SIGINT, the flood, a gateway's waking, a generation not waiting for its reader, a lost quorum, bad requests, logs, metrics, the commands, full memory and `status`. The first check's build with ten planted faults had broken 10 of its 14 checks about operations.
+The new one excuses only the model's states, in a process whose call was already running and ends after the limit, and only until that call ends. Its further 10 ms is not needed for this seed, which passes with none. It also excuses states that the call does not use, which is right only because the model is never called twice at once.
 
-## Runs of the second check
+## The second check
+
+It had ten scenes and 55 checks, and took about 260 s on 8 cores. It also covered what the present program does not: readers with full buffers, damaged disks, `--lease`, `--drain-timeout`, a drain with no peer, keys and mismatched settings, and what logs hold.
+
+Eighteen of its rules rejected a spoiled record. Two builds with 19 planted faults, and the release cbee5f1 with its real ones, broke 35 of the 55 checks. They also showed two checks to be too weak, which were tightened: the upgrade's passed though cursors were refused between versions, and the long context's passed a wait of 15 s. Twelve checks were never seen to fail.
+
+### Runs
 
 On 8 cores that other work shared, at times heavily. No run had a wrong token or a needless failure, and `baton audit` passed every scene that ended.
 
@@ -107,7 +129,7 @@ Three of the first check's excuses were removed or narrowed. A 429 after an outa
 
 ## The first check
 
-It had only the scene `up`, and 31 checks.
+It had one scene, on `baton up`, and 31 checks. A build with ten planted faults broke 10 of its 14 checks about operations.
 
 ### Runs
 
@@ -152,7 +174,7 @@ Each old check was put back and run again.
 
 In the history of the other tests, one limit had been raised: a shared wait went from 15 s to 40 s for a new test of churn, and took the test that state is freed with it. That one now has the promised 10 s. Many end-to-end tests have used `--permit=2s` from their first commit, so they say nothing of false alarms at the default; the runs above use the default.
 
-## After the last fixes
+## The second check, after its fixes
 
 A reviewer who wrote neither the code nor the checks read every check that had been changed after it failed.
 
@@ -170,7 +192,7 @@ lease; and a connection that ended within a run of frames left them unflushed. A
 | --- | --- | --- |
 | 41, 42, 43 | 6fec480 | 55, 54 and 55 of 55. `baton audit` reported a wait of 18 s for a generation whose tokens had flowed: it ignored them if a binding made during a fault never got an heir. Fixed, tested and reviewed |
 | 51, 52, 53 | b58df76 | 55 of 55 each |
-| 61 | 5901e22 | 54 of 55, beside other work. Twelve reset connections cost ten failovers, where none is expected. Open, and not traced. A redial can wait 100 ms for a sweep, which may leave too little of a 120 ms permit |
+| 61 | 5901e22 | 54 of 55, beside other work. Twelve reset connections cost ten failovers, where none is expected. The guess was that a redial waits 100 ms for a sweep. [Two other ways](sessions.md#resets-that-cost-a-failover) were found and closed |
 
 Each fresh million of the simulator's seeds also found one fault. In 9326397, cuts came and went, and two gateways passed a client round for ten minutes.
 In 11933972, memory was full, so the reader of a dead link could only be replaced by itself, and its source was never blamed.
