@@ -51,10 +51,16 @@ help: ## List the targets
 referee: build ## Build bin/referee, which judges bin/baton on the files in bench/workloads
 	go build -C bench/referee -o "$(CURDIR)/bin/referee" .
 
-.PHONY: test-bench
-test-bench: ## Test the referee and the comparison with other libraries, which are modules of their own
+.PHONY: test-tools
+test-tools: ## Test the referee, the comparison with other libraries and the promise check, which are modules of their own
 	go test -C bench/referee ./...
 	go test -C bench/peers ./...
+	go test -C test/promises ./...
+
+.PHONY: promises
+promises: build ## Check the promises from outside, while real nodes fail; needs root. PROMISES=-help lists options
+	go build -C test/promises -o "$(CURDIR)/bin/promises" .
+	bin/promises -baton bin/baton $(PROMISES)
 
 .PHONY: bench-peers
 bench-peers: ## Compare a step's cost with gRPC, NATS, Proto.Actor and raw TCP; PEERS=-help lists options

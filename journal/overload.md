@@ -44,8 +44,36 @@ proofs keep coming, and each cost a write. Once it reads a link 2 s late, its pr
 | They do so only if it claims no lease; a run of small frames gets one answer; requests for proofs back off | 8 | 0 | 3 to 23 s |
 | And gateways and members in sessions of their own, so that Linux gives each the share of all the stages | 1 | 1, with 1,215 | 44 s |
 
-Runs differ so much that my first bisection blamed the wrong commit, which had only had the busiest cores. The 5 s promise fails in all of
-these runs: it rests on stages and gateways having the CPU that the load needs, and admission sees only the model's share of that.
+Runs differ so much that my first bisection blamed the wrong commit, which had only had the busiest cores. The 5 s promise failed in all of
+these runs.
+
+## A turn for each frame
+
+On a slower host, the same quarter collapsed outright, with 2,500 clients for 50 s. Stages reported a lag of 1 ms, while the gateway's round trips
+grew to seconds and it went on accepting 130 requests a second. A profile was flat. Runs are side by side in pairs, with three seeds.
+
+| Version | 4 cores: failed requests | Worst extra wait, s | 6 cores: worst extra wait, s | Refused |
+| --- | --: | --: | --: | --: |
+| 6de04d1 | 1,816; 2,579; 2,266 | 29; 29; 29 | 10.8; 10.2; 10.5 | 0 |
+| It refuses work while its links queue (15d9d73) | 0; 0; 60 | 28; 15; 29 | 2.7; 7.2; 2.7 | 9,000–11,000 |
+| And takes a run of frames in one turn of the lock (45eefcf) | 0; 0; 0 | 6.0; 4.6; 5.8 | 1.5; 2.5; 2.2 | 8,000–10,000 |
+| That, with no refusals | 490; 501; 0 | 46; 42; 25 | 4.7; 3.2; 4.4 | 0–52 |
+| That, refusing from 200 ms and down to 60 ms | 0; 0; 0 | 16; 17; 10 | 2.6; 3.3; 3.2 | 3,000–4,000 |
+| That, refusing from 250 ms, not 100, and down to 15 ms (chosen) | 0; 0; 0 | 4.0; 8.2; 8.5 | 3.3; 2.2; 2.2 | 3,000–13,000 |
+
+Both changes are needed. The clue to the second was that the slowest tenth of the links were read ten times later than the median. Go's mutex hands over
+in order once waiters starve, so each reader got one frame a round, and a link that brought more than that queued for ever.
+The threshold is 250 ms because a second series at 100 ms did about as well (8.6; 5.2; 4.0 s), and a needless refusal is a loss too.
+On 4 cores most requests are refused, and the 5 s promise is still missed in most runs.
+
+Tried in between, and not committed:
+
+- *The lateness of the gateway's own timer* as the signal, so that a jittery network would not look the same. It read 100 to 300 ms while links queued for
+  1.5 s, and was worse than round trips in all three pairs.
+- *Waiting eight times the queue before blaming a holder.* I thought that false evictions fed the collapse. No gain that could be told from noise.
+
+The same logs showed 493 suspicions and 2,600 new rebuilds within a second, after one hiccup. An owner that doubts itself started no spares at
+the first suspicion, but its regular round did. It no longer does: 342 spares became none in the simulator. Under lasting overload that changed nothing.
 
 **The lesson.** Every reaction to lateness is load: a spare, a new link, a copy, a move home. Each needed a
 reason to hold back when lateness is general.

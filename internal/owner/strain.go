@@ -12,7 +12,7 @@ import (
 
 const (
 	// An owner is strained once most links have queued for over maxQueueing throughout strainOnset.
-	maxQueueing = 100 * time.Millisecond
+	maxQueueing = 250 * time.Millisecond
 	strainOnset = time.Second
 	// Until strainLife after it last saw that much, it takes new work only while the queue is nearly empty.
 	strainLife    = 30 * time.Second

@@ -28,7 +28,7 @@ func (s *script) refusalsWithin(d time.Duration) (refusals int) {
 
 func TestGatewayThatIsBehindTakesOnlyResumes(t *testing.T) {
 	s, clients := busyScript(t, 120)
-	s.network.lag = 300 * time.Millisecond
+	s.network.lag = 700 * time.Millisecond
 	s.expect(s.refusalsWithin(time.Second) == 0, "it refused work after less than a second")
 	s.runFor(2 * time.Second)
 	s.expect(s.refusalsWithin(2*time.Second) == 20, "it took work while its links queued")
@@ -42,7 +42,7 @@ func TestGatewayThatIsBehindTakesOnlyResumes(t *testing.T) {
 
 func TestGatewayWithLittleWorkIsNeverBehind(t *testing.T) {
 	s, _ := busyScript(t, 20)
-	s.network.lag = 300 * time.Millisecond
+	s.network.lag = 700 * time.Millisecond
 	s.expect(s.refusalsWithin(5*time.Second) == 0, "it refused work because of the network")
 	s.finish()
 }
