@@ -44,4 +44,9 @@ failover. The simulator then showed two ways to get one, in 60 resets each:
 - *The dialer probes.* Chosen, since it stays within the link layer. It sends a bare header after 600 ms of quiet on a session that has users, and an owner
   also does at its first suspicion. Redials have their own deadline, 10 ms apart at first.
 
-Which of the two the check had met was not established.
+Which of the two the check had met was not established. The probes cost 2 to 5% of the CPU on `churn-1000`.
+
+The check then found a third way, always with `--tls`. A new connection is five round trips and a signature at each end, and a gateway makes
+dozens at once. On starved cores that outlasts a permit. A first connection already had two permits, and now every one has.
+The `resets` scene, with TLS and all on one core, broke in 3 of 8 runs before and in 0 of 16 after. With four cores it held in 8 of 8 before, which is
+why it had looked like chance. The price is a second permit when a holder's connection breaks and nothing vouches for its exit.

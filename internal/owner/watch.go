@@ -106,7 +106,7 @@ func (o *Owner) watchIdle(p *peer, now clock.Time) {
 func (o *Owner) watchBusy(p *peer, doubt time.Duration, now clock.Time) {
 	permit := o.permitFor(p)
 	silence := p.silence(now)
-	if !p.link.Greeted() {
+	if !p.link.Connected() {
 		permit = max(permit, o.handshakeTime())
 	}
 	stalled := p.link.Stalled(now) && p.link.Waiting(now) > permit
@@ -129,7 +129,7 @@ func (o *Owner) watchBusy(p *peer, doubt time.Duration, now clock.Time) {
 	}
 }
 
-// handshakeTime is how long a new link may take, judged by the links that the owner has.
+// handshakeTime is how long a new connection may take, judged by the links that the owner has.
 func (o *Owner) handshakeTime() time.Duration {
 	var total, count time.Duration
 	for _, p := range o.linked {
@@ -140,7 +140,7 @@ func (o *Owner) handshakeTime() time.Duration {
 	if count == 0 {
 		return selfDoubt
 	}
-	return 2 * total / count // a new link takes several round trips
+	return 2 * total / count // it takes several round trips
 }
 
 func (o *Owner) hasAlternative(p *peer) bool {

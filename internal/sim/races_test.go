@@ -116,11 +116,15 @@ func TestFirewallResetsConnectionsOfALiveHolder(t *testing.T) {
 }
 
 func TestResetsCostNoFailover(t *testing.T) {
+	refuseDials := func(d time.Duration) func(*script, *process) {
+		return func(s *script, p *process) {
+			s.after(d, s.network.partition(&cut{blocks: func(from, to *process) bool { return from == p || to == p }, resets: true}))
+		}
+	}
 	faults := map[string]func(*script, *process){
-		"only the holder is told": func(s *script, p *process) { s.network.forget(p) },
-		"dials are refused for a moment": func(s *script, p *process) {
-			s.after(30*time.Millisecond, s.network.partition(&cut{blocks: func(from, to *process) bool { return from == p || to == p }, resets: true}))
-		},
+		"only the holder is told":        func(s *script, p *process) { s.network.forget(p) },
+		"dials are refused for a moment": refuseDials(30 * time.Millisecond),
+		"reconnecting outlasts a permit": refuseDials(120 * time.Millisecond),
 	}
 	for name, fault := range faults {
 		t.Run(name, func(t *testing.T) {
