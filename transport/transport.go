@@ -50,6 +50,6 @@ type Conn interface {
 
 // Buffered is a Conn that reads ahead. A node that has fallen behind then answers a run of frames at once.
 type Buffered interface {
-	// HasFrame reports whether the next Receive will return a frame without waiting.
+	// HasFrame reports whether the next frame is already read, so that Receive will return it with no I/O.
 	HasFrame() bool
 }

@@ -22,7 +22,7 @@ const (
 )
 
 type strain struct {
-	queueing                time.Duration // the median of the busy links
+	queueing                time.Duration // what over half of the busy links have
 	keptUpAt, strainedUntil clock.Time
 	// doubting means that the owner may be the reason why many holders look late. See survey.doubt.
 	doubting bool
@@ -32,7 +32,7 @@ func (o *Owner) measureStrain(doubt time.Duration, now clock.Time) {
 	o.doubting = doubt == selfDoubt
 	o.queueing = 0
 	if queues := o.sampleLinks((*link.Session).Queueing); len(queues) > 0 {
-		o.queueing = queues[len(queues)/2]
+		o.queueing = queues[(len(queues)-1)/2]
 	}
 	if o.queueing <= maxQueueing || len(o.generations) <= fewGenerations {
 		o.keptUpAt = now

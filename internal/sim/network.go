@@ -256,7 +256,7 @@ func (e *end) carry(frame []byte) {
 			return
 		}
 	}
-	e.lastAt = max(e.lastAt, w.now+w.network.delay())
+	e.lastAt = max(e.lastAt, w.now+w.network.delay()+e.sockets.process.readsLateBy)
 	w.queue.push(e.lastAt, arrive)
 }
 

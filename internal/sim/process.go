@@ -66,9 +66,10 @@ type process struct {
 	deferred []func() // what has come up since, in no order
 	holding  bool     // sends go to unsent
 
-	draining bool
-	cutOff   int // faults that keep it from the directory
-	watchers []*end
+	draining    bool
+	cutOff      int // faults that keep it from the directory
+	watchers    []*end
+	readsLateBy time.Duration
 }
 
 func (w *world) newProcess(name string, info roster.Info, address string) *process {

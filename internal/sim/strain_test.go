@@ -1,27 +1,28 @@
 package sim
 
 import (
-	"errors"
 	"testing"
 	"time"
 
 	"fernhollow.example/baton/internal/audit"
-	"fernhollow.example/baton/internal/placement"
 )
 
-func busyScript(t *testing.T, generations int) (*script, []*client) {
+func busyScript(t *testing.T, generations int, change ...func(*setup)) (*script, []*client) {
 	t.Helper()
-	s := newScript(t, replicas(20), func(s *setup) { s.cost, s.stepDelay = 20*time.Microsecond, 100*time.Millisecond })
+	busy := func(s *setup) { s.replicas, s.cost, s.stepDelay = 20, 20*time.Microsecond, 100*time.Millisecond }
+	s := newScript(t, append([]func(*setup){busy}, change...)...)
 	return s, s.crowd(generations, 200)
 }
 
-// refusalsWithin counts how often a new request would be refused, of ten a second.
+// refusalsWithin counts how often a new request is refused, of ten a second.
 func (s *script) refusalsWithin(d time.Duration) (refusals int) {
 	for range d / (100 * time.Millisecond) {
-		s.runFor(100 * time.Millisecond)
-		if gateway := s.gateway(); errors.Is(gateway.owner.Admits(gateway.clock()), placement.ErrOverloaded) {
+		c := s.newClient(0, 1, 1)
+		c.refusals = maxRefusals // it tries once
+		if s.runFor(100 * time.Millisecond); c.refused {
 			refusals++
 		}
+		c.refusals = 0 // the caller judges this one
 	}
 	return refusals
 }
@@ -32,6 +33,7 @@ func TestGatewayThatIsBehindTakesOnlyResumes(t *testing.T) {
 	s.expect(s.refusalsWithin(time.Second) == 0, "it refused work after less than a second")
 	s.runFor(2 * time.Second)
 	s.expect(s.refusalsWithin(2*time.Second) == 20, "it took work while its links queued")
+	s.expect(s.gateway().owner.Admits(s.gateway().clock()) == nil, "a load balancer would send it no resumes")
 	clients[0].resume()
 	s.runFor(time.Second)
 	s.network.lag = 0
@@ -44,6 +46,17 @@ func TestGatewayWithLittleWorkIsNeverBehind(t *testing.T) {
 	s, _ := busyScript(t, 20)
 	s.network.lag = 700 * time.Millisecond
 	s.expect(s.refusalsWithin(5*time.Second) == 0, "it refused work because of the network")
+	s.finish()
+}
+
+func TestOneSlowReplicaOfTwoIsNotTheGatewaysFault(t *testing.T) {
+	s, _ := busyScript(t, 120, replicas(2), func(s *setup) { s.permit = 2 * time.Second })
+	for _, p := range s.processes {
+		if p.holder != nil && p.info.Replica == 0 {
+			p.readsLateBy = 400 * time.Millisecond
+		}
+	}
+	s.expect(s.refusalsWithin(4*time.Second) == 0, "it refused work that the other replica could take")
 	s.finish()
 }
 
