@@ -158,6 +158,14 @@ func TestASceneThatDoesNotEndFailsTheRun(t *testing.T) {
 	}
 }
 
+func TestHalfOfTheHiddenResetsMustBeJudged(t *testing.T) {
+	for judged, enough := range map[int]bool{0: false, 5: false, 6: true, 12: true} {
+		if err := enoughHiddenResets(judged); (err == nil) != enough {
+			t.Errorf("%d gave %v", judged, err)
+		}
+	}
+}
+
 func TestAuditStoriesGoToTheirPromises(t *testing.T) {
 	for report, promise := range map[string]string{
 		"broken: no step runs twice\ngeneration 1: stepped again\n":  "step-once",

@@ -42,9 +42,9 @@ func cuts(s *scene) {
 func resets(s *scene) {
 	const watch = 800 * time.Millisecond
 	s.open(3)
-	var connections int
+	var connections, hiddenJudged int
 	var unprovoked float64
-	for i := range 48 {
+	for i := range 36 + hiddenResets {
 		n, filter := s.victim(), ""
 		switch i % 4 {
 		case 1:
@@ -78,6 +78,9 @@ func resets(s *scene) {
 				s.note("a reset of %s is not judged: it took %v, and so was a cut", n.name, muted)
 				count = 0
 			}
+			if count > 0 {
+				hiddenJudged++
+			}
 		}
 		time.Sleep(watch)
 		if connections += count; count > 0 {
@@ -89,7 +92,20 @@ func resets(s *scene) {
 		s.abort(errors.New("ss -K reset nothing: the kernel needs CONFIG_INET_DIAG_DESTROY"))
 	}
 	s.note("%d connections were reset; %v failovers came in the quiet times between", connections, unprovoked)
-	s.finish()
+	s.note("%d of %d hidden resets were judged", hiddenJudged, hiddenResets)
+	s.finish() // first, so that the other promises are judged either way
+	s.must(enoughHiddenResets(hiddenJudged))
+}
+
+// hiddenResets is how many resets are kept from the other end.
+const hiddenResets = 12
+
+// enoughHiddenResets keeps a run from passing on a promise that it hardly tried.
+func enoughHiddenResets(judged int) error {
+	if 2*judged < hiddenResets {
+		return fmt.Errorf("only %d of %d hidden resets could be judged, and half must be: give the scene more CPU", judged, hiddenResets)
+	}
+	return nil
 }
 
 // gatewayLosses makes clients resume, after every way of losing a gateway.
