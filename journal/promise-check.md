@@ -2,11 +2,43 @@
 
 **The problem.** The checker, the simulator and the load generator all share code or assumptions with the product, so they can share its blind spots. And some checks had been changed after they failed.
 
-There have been three checks. The first two used a program that was kept outside the repository, and is lost. The third listed the promises again from the brief and the docs before it read this page, and wrote a new one.
+There have been five checks. The first two used a program that was kept outside the repository, and is lost. The third listed the promises again from the brief and the docs before it read this page, and wrote a new one, which the fourth and fifth ran again.
 
 ## Method
 
 [`test/promises`](../test/promises/README.md) has the program, its twelve scenes, its 27 promises and what it does not check. It uses only the standard library and its own fake model. It records every request, event and ending under load while nodes fail, judges that record, and runs `baton audit` on the nodes' own.
+
+## The fourth and fifth checks
+
+Each was made by a checker that wrote none of the product. Every run had 279 faults, and odd seeds had `--tls`. Seeds 401 to 406 ran three at a time, each on 10 cores of its own, in 166 to 175 s.
+
+| Seed | Commit | Requests | Held, of 27 | Longest wait without an excuse | Not held |
+| --: | --- | --: | --: | --: | --- |
+| 201 | 1dacdb8 | 10,735 | 26 | 2.73 s | `reset`: 12 failovers |
+| 202 | 1dacdb8 | 11,249 | 27 | 2.75 s | |
+| 203 | 1dacdb8 | 10,720 | 27 | 4.23 s | |
+| 204 | 1dacdb8 | 11,161 | 27 | 4.55 s | |
+| 205 | 1dacdb8 | 10,742 | 26 | 2.55 s | `reset`: 8 failovers |
+| 206 | 1dacdb8 | 11,094 | 27 | 2.73 s | |
+| 401 | d154d00 | 11,675 | 27 | 2.30 s | |
+| 402 | d154d00 | 11,809 | 27 | 2.62 s | |
+| 403 | d154d00 | 11,587 | 27 | 2.60 s | |
+| 404 | d154d00 | 11,878 | 27 | 2.65 s | |
+| 405 | d154d00 | 11,807 | 27 | 2.57 s | |
+| 406 | d154d00 | 11,513 | 27 | 1.42 s | |
+
+**The fourth.** Both breaks came after paired resets that both ends knew of, which is finding 4 of the third check. It reviewed the three checks that had changed after they failed, and found the changes justified. By reading, it found needless 429s when one of two replicas is slow, and that `/ready` failed while a gateway was behind, so a load balancer sent it no resumes. Both are fixed in d154d00.
+
+**The fifth** made the check stricter. `reset` could hold with none of the 12 hidden resets judged; now the scene counts as not ended unless 6 are. All 12 were in each run. The failovers after resets need starved cores, so three good runs with `--tls` say little about their fix. A simulator test fails without it.
+
+It also read c26d72b and d154d00. No promise broke by any of these:
+
+| | What, at d154d00 | Evidence |
+| --: | --- | --- |
+| 1 | A gateway that is behind stays in rotation, and `deploy/haproxy.cfg` retries 503 but not 429. So clients get its 429s while other gateways have room, and `leastconn` sends it more as it empties | By reading |
+| 2 | With a transport that cannot prove an exit, a kill costs two permits. [Extending](../docs/extending.md) says one | In the simulator, the median wait went from 142 to 267 ms |
+| 3 | "No failover if that takes under two permits" overstates: silence counts from the last frame, and redials back off | In the simulator, dials refused for 140 ms cost no failover in 60 resets, and for 160 ms cost 6 |
+| 4 | The simulator's probe for refusals counts any kind, where it counted only overload | A gateway that answers 503 when behind passes it, and failed the old one. Of seven other planted faults, the new probe catches all and the old one six |
 
 ## The third check
 
@@ -41,7 +73,7 @@ Single scenes were also run: `resets` and `restless` with seed 102 (finding 1), 
 | 1 | A resume was placed on the holder of its state even if that was draining, and a client that resumed every 0.7 s left before each handover. A move was not over after 10 s, with or without a fault. The release has it too | Fixed in 15d9d73, and not seen in four runs since |
 | 2 | A gateway that was cut off from only the directory logged that all eight stages had "exited", as they freed its state. None had | No promise broke. The wording was changed in 15d9d73; no check covers it |
 | 3 | Four failovers, 0.3 and 0.75 s after a quorum came back, in both runs that were short of CPU | Not traced. None came in the 14 lost quorums of the other runs, nor in 36 more of 5 s each |
-| 4 | Failovers after a reset that both ends knew of: after two of 36 in seed 105, and one of 36 in seed 107. Both had `--tls`, and neither had any in the quiet times between | Not traced. In 107, the other gateway's streams also waited 240 ms just then, and `ss` took 100 ms, so a lack of CPU is likely. None in the five runs of the scene since resets became quick |
+| 4 | Failovers after a reset that both ends knew of: after two of 36 in seed 105, and one of 36 in seed 107. Both had `--tls`, and neither had any in the quiet times between | Seen again in seeds 201 and 205, and [traced](sessions.md#resets-that-cost-a-failover): on starved cores, a TLS handshake outlasts a permit. Fixed in c26d72b |
 | 5 | Seven first tokens, all of prompts of 20,000 tokens, came 5.4 to 6.3 s later than the prompt's own time | Only in the runs that were short of CPU, which the 5 s promise excludes |
 
 ### Can the checks fail?
@@ -65,7 +97,7 @@ The release lost no work to plain resets, even in pairs, so the scene's first fo
 | 105 | The set-up replaces a neighbour's entry, where it used to add one | A running node could make the kernel learn the entry first. No rule changed |
 | 107, 108 | Each namespace has its own table of sockets, so `ss -K` is quick | To hide a reset from the other end, the check drops that connection's packets while `ss` runs. That took 50 to 220 ms, which is a cut, and the two failures came at 78 and 80 ms. It now takes about 15 ms. The limit of no failover stands, all 48 resets are judged, and the release still fails |
 
-One limit was set before any such failure: a hidden reset that drops packets for over 80 ms is noted and not judged. That left out 10 or 12 of 12 in each of seeds 105 to 108, and none since.
+One limit was set before any such failure: a hidden reset that drops packets for over 80 ms is noted and not judged. That left out 10 or 12 of 12 in each of seeds 105 to 108, and none in this check's later runs.
 
 ### A change to the simulator's check
 
