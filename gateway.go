@@ -187,8 +187,7 @@ func (g *Gateway) Name() string { return g.process.node.Name() }
 // Spec returns the spec of the model that the gateway serves.
 func (g *Gateway) Spec() model.Spec { return g.spec }
 
-// Ready returns nil if a small request would be accepted now, and otherwise the refusal. A gateway
-// that is short of CPU stays ready, because it still takes resumes.
+// Ready returns nil if a small request would be accepted now, and otherwise the refusal.
 func (g *Gateway) Ready() error {
 	return g.ifAccepting(g.owner.Admits)
 }

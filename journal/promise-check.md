@@ -40,6 +40,8 @@ It also read c26d72b and d154d00. No promise broke by any of these:
 | 3 | "No failover if that takes under two permits" overstates: silence counts from the last frame, and redials back off | In the simulator, dials refused for 140 ms cost no failover in 60 resets, and for 160 ms cost 6 |
 | 4 | The simulator's probe for refusals counts any kind, where it counted only overload | A gateway that answers 503 when behind passes it, and failed the old one. Of seven other planted faults, the new probe catches all and the old one six |
 
+All four are fixed. `/ready` fails again while a gateway is behind, as the contract says, and the load balancer falls back on any gateway when none is ready.
+
 ## The third check
 
 ### Runs

@@ -106,10 +106,9 @@ type Generation struct {
 // Sink returns the sink that the generation was started with.
 func (g *Generation) Sink() Sink { return g.sink }
 
-// Admits returns the refusal that a small resume would get now, or nil. A gateway that is behind
-// must stay in its load balancer's rotation, or the streams of a lost one would have nowhere to go.
+// Admits returns the refusal that a small request would get now, or nil.
 func (o *Owner) Admits(now clock.Time) error {
-	_, err := o.plan(2, true, now)
+	_, err := o.plan(2, false, now)
 	return err
 }
 

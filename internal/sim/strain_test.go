@@ -1,10 +1,12 @@
 package sim
 
 import (
+	"errors"
 	"testing"
 	"time"
 
 	"fernhollow.example/baton/internal/audit"
+	"fernhollow.example/baton/internal/placement"
 )
 
 func busyScript(t *testing.T, generations int, change ...func(*setup)) (*script, []*client) {
@@ -20,6 +22,7 @@ func (s *script) refusalsWithin(d time.Duration) (refusals int) {
 		c := s.newClient(0, 1, 1)
 		c.refusals = maxRefusals // it tries once
 		if s.runFor(100 * time.Millisecond); c.refused {
+			s.expect(errors.Is(c.err, placement.ErrOverloaded), "it refused work with %v", c.err)
 			refusals++
 		}
 		c.refusals = 0 // the caller judges this one
@@ -33,7 +36,7 @@ func TestGatewayThatIsBehindTakesOnlyResumes(t *testing.T) {
 	s.expect(s.refusalsWithin(time.Second) == 0, "it refused work after less than a second")
 	s.runFor(2 * time.Second)
 	s.expect(s.refusalsWithin(2*time.Second) == 20, "it took work while its links queued")
-	s.expect(s.gateway().owner.Admits(s.gateway().clock()) == nil, "a load balancer would send it no resumes")
+	s.expect(s.gateway().owner.Admits(s.gateway().clock()) != nil, "it says that it is ready")
 	clients[0].resume()
 	s.runFor(time.Second)
 	s.network.lag = 0

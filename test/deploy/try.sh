@@ -164,6 +164,20 @@ cut_after() {
 	await ask 1 >/dev/null 2>&1
 }
 
+refusal_is_a_gateways() {
+	on front curl -sS --max-time 5 http://127.0.0.1/v1/completions -H 'Authorization: Bearer secret' \
+		-d '{"model": "fake", "prompt": "Hello"}' | grep no_live_stage
+}
+
+# none_ready checks that requests reach a gateway even when every one fails its check, and one is dead.
+none_ready() {
+	local machine
+	for machine in 1 2 3; do stop "$machine-baton-stage@3"; done
+	stop 1-baton-gateway
+	sleep 2 # for the load balancer to notice
+	for _ in 1 2 3; do refusal_is_a_gateways; done
+}
+
 make_network
 configure
 if [[ -v ETCD ]]; then start_etcd; fi
@@ -180,4 +194,5 @@ under_load rolling_upgrade
 under_load add_and_remove_a_machine
 cut_after 3 ', "resumable": true'
 cut_after 35
+none_ready
 echo "the deployment works as written"
