@@ -42,6 +42,9 @@ const (
 	idleAfter      = 2 * time.Minute
 )
 
+// hopefulDials in a row may meet resets. More mean that nobody listens.
+const hopefulDials = 3
+
 // ConnID numbers a connection or a watch within one table.
 type ConnID uint64
 

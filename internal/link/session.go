@@ -115,6 +115,9 @@ func (s *Session) Ended() bool { return s.closed }
 // Connected reports whether the session has a connection, or lacks one only because of our new name.
 func (s *Session) Connected() bool { return s.up || s.regreeting }
 
+// Connecting reports whether the first connection is yet to be made, or another is likely to be.
+func (s *Session) Connecting() bool { return !s.everUp || !s.up && s.failures <= hopefulDials }
+
 // Settled reports whether the peer has everything that was sent.
 func (s *Session) Settled() bool { return s.up && s.out.bytes == 0 }
 

@@ -106,7 +106,7 @@ func (o *Owner) watchIdle(p *peer, now clock.Time) {
 func (o *Owner) watchBusy(p *peer, doubt time.Duration, now clock.Time) {
 	permit := o.permitFor(p)
 	silence := p.silence(now)
-	if !p.link.Connected() {
+	if p.link.Connecting() {
 		permit = max(permit, o.handshakeTime())
 	}
 	stalled := p.link.Stalled(now) && p.link.Waiting(now) > permit

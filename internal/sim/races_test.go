@@ -116,15 +116,18 @@ func TestFirewallResetsConnectionsOfALiveHolder(t *testing.T) {
 }
 
 func TestResetsCostNoFailover(t *testing.T) {
-	refuseDials := func(d time.Duration) func(*script, *process) {
-		return func(s *script, p *process) {
-			s.after(d, s.network.partition(&cut{blocks: func(from, to *process) bool { return from == p || to == p }, resets: true}))
-		}
+	around := func(p *process) func(from, to *process) bool {
+		return func(from, to *process) bool { return from == p || to == p }
 	}
 	faults := map[string]func(*script, *process){
-		"only the holder is told":        func(s *script, p *process) { s.network.forget(p) },
-		"dials are refused for a moment": refuseDials(30 * time.Millisecond),
-		"reconnecting outlasts a permit": refuseDials(120 * time.Millisecond),
+		"only the holder is told": func(s *script, p *process) { s.network.forget(p) },
+		"dials are refused for a moment": func(s *script, p *process) {
+			s.after(30*time.Millisecond, s.network.partition(&cut{blocks: around(p), resets: true}))
+		},
+		"reconnecting outlasts a permit": func(s *script, p *process) {
+			s.network.reset(around(p))
+			s.after(150*time.Millisecond, s.network.partition(&cut{blocks: around(p)}))
+		},
 	}
 	for name, fault := range faults {
 		t.Run(name, func(t *testing.T) {
@@ -140,6 +143,15 @@ func TestResetsCostNoFailover(t *testing.T) {
 			s.expect(stats.Failovers+stats.Handovers == 0, "%d failovers and %d handovers", stats.Failovers, stats.Handovers)
 		})
 	}
+}
+
+func TestKillWithNoProofOfExitCostsOnePermit(t *testing.T) {
+	s := newScript(t, func(s *setup) { s.vouches = false })
+	c := s.streaming(10)
+	s.kill(s.at(c, 1))
+	s.runFor(s.permit * 5 / 4)
+	s.expect(s.gateway().owner.Stats().Evictions == 1, "the dead stage still has its work")
+	s.finish()
 }
 
 func TestStageReachesNoHolderOfTheNext(t *testing.T) {
