@@ -23,6 +23,8 @@
 
 **Wrong guesses in the simulator.** It demanded that a drain causes no failover at all, but a bind can cross the goodbye of a holder that is already empty (seed 2902). It now demands that no state is lost and no step redone. Its watch missed a change that came while the gateway was paused (seed 359944), and its gateway waited for a name that a real one gives up (seed 63987). It demanded completion of a generation whose rebuild had diverged on the only healthy peer, and whose next rebuild needed 33 s on a stage at a hundredth of its speed (seed 950468). Such a generation may now end by the 30 s limit, if a stage is left slow.
 
+In seed 23527385, the only failure in two million, a move's newcomer died with a claim on its way. The claim then drained a process that had started after that death, which left the stage with no holder. A real newcomer looks the holder up and asks it afterwards, which a dead one cannot do.
+
 **Slow at prompts.** In that same seed, the slow stage kept its work for 34 s, because slowness was judged only by the lag of tokens. [The check of the promises](promise-check.md) has the fix, and reviews these changes to the checks.
 
 **Mutants.** When they were written, the first seed that caught each showed how rare the races are: permit 18, checksum 24, binding term 35, seal 353, lease proof 757, epoch check 1,345, cursor 4,885. The cursor is last because links already drop repeated frames, so it matters only when subscriptions overlap.

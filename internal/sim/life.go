@@ -80,7 +80,9 @@ func (p *process) claim(name string) {
 		if granted != nil {
 			p.Record(audit.Event{Kind: audit.Claimed, Until: w.now, Name: name, Epoch: granted.Epoch})
 		} else if old := w.directory.leases[name]; old != nil && p.lease != nil {
-			old.holder.drain()
+			if !p.dead { // asking takes a message of its own, after the claim
+				old.holder.drain()
+			}
 		} else if old != nil && p.rejoining {
 			p.later(0, func(clock.Time) { // another process has taken the name
 				p.die(false)

@@ -120,6 +120,7 @@ func TestSeedsThatOnceFailed(t *testing.T) {
 		"a reader never learned that its connection was reset":  {20159938},
 		"a failed call made the model look free":                {615160},
 		"a simulated gateway outlived its replacement":          {63987, 729979},
+		"a simulated newcomer asked for a drain once dead":      {23527385},
 	} {
 		for _, seed := range seeds {
 			if r := Run(seed, nil); !r.OK() {
