@@ -2,11 +2,52 @@
 
 **The problem.** The checker, the simulator and the load generator all share code or assumptions with the product, so they can share its blind spots. And some checks had been changed after they failed.
 
-There have been five checks. The first two used a program that was kept outside the repository, and is lost. The third listed the promises again from the brief and the docs before it read this page, and wrote a new one, which the fourth and fifth ran again.
+There have been six checks. The first two used a program that was kept outside the repository, and is lost. The third listed the promises again from the brief and the docs before it read this page, and wrote a new one, which the later ones ran again.
 
 ## Method
 
 [`test/promises`](../test/promises/README.md) has the program, its twelve scenes, its 27 promises and what it does not check. It uses only the standard library and its own fake model. It records every request, event and ending under load while nodes fail, judges that record, and runs `baton audit` on the nodes' own.
+
+## The sixth check
+
+At a3f74a4, by a checker that wrote none of the product. Six full runs went three at a time, each on 10 cores of its own, in 171 to 187 s. Each had 279 faults, and judged all 12 hidden resets.
+
+| Seed | Requests | Held, of 27 | Longest wait without an excuse |
+| --: | --: | --: | --: |
+| 501 | 11,497 | 27 | 2.49 s |
+| 502 | 11,417 | 27 | 2.05 s |
+| 503 | 11,336 | 27 | 2.61 s |
+| 504 | 11,765 | 27 | 2.33 s |
+| 505 | 11,196 | 27 | 2.60 s |
+| 506 | 12,073 | 27 | 2.49 s |
+
+Then `resets` ran alone, with `--tls` and on one core, where resets used to cost failovers. `reset` held in all eight runs, but **none of them passed**: six broke `five-seconds`, and six judged under half of their hidden resets, so the scene did not end.
+
+| Seed | Failovers after judged resets | After the others | Hidden resets judged, of 12 | Waits over 5 s | Longest wait without an excuse |
+| --: | --: | --: | --: | --: | --: |
+| 511 | 0 | 10 | 3 | 0 | 4.62 s |
+| 513 | 0 | 6 | 8 | 6 | 9.26 s |
+| 515 | 0 | 15 | 7 | 5 | 6.36 s |
+| 517 | 0 | 13 | 5 | 1 | 6.04 s |
+| 519 | 0 | 12 | 2 | 0 | 4.69 s |
+| 521 | 0 | 0 | 4 | 3 | 5.96 s |
+| 523 | 0 | 14 | 4 | 9 | 10.77 s |
+| 525 | 0 | 10 | 3 | 1 | 5.54 s |
+
+None of the 288 resets that both ends knew of cost a failover, nor did the 36 hidden ones that were judged. All 80 failovers came from 14 hidden resets that dropped the stage's packets for as long as 95 to 289 ms, and so were cuts. All 25 long waits were for the first token of a request or a resume with a prompt of 20,000 tokens. That is finding 5 of the third check: the whole cluster and its clients shared one core, and the promise needs CPU to spare. Seed 521 had such waits with no failover.
+
+It also read 9b0ffcf, 2d3f6be and a3f74a4.
+
+| | What, at a3f74a4 | Evidence |
+| --: | --- | --- |
+| 1 | The backends of `deploy/haproxy.cfg` lost `timeout http-request`, because `defaults gateways` does not inherit it. A client that trickles a body keeps its connection | With HAProxy 2.6.12 and mock gateways, a byte every 5 s got 408 after 10 s before 9b0ffcf, and was still connected after 70 s since. With the line added to `defaults gateways`, it gets 408 again |
+| 2 | [Architecture](../docs/architecture.md) says that a reset costs "no failover unless the stage stays silent for two permits". It leaves out the exception for refused dials, which its table has | In the simulator, dials refused for 60 ms cost no failover in 60 resets, for 70 ms cost 44, and for 120 ms cost 60. Under the rule of c26d72b, 150 ms cost none |
+
+| Test that changed | Verdict |
+| --- | --- |
+| A dead newcomer asks for no drain (seed 23527385) | The old simulator was wrong. The newcomer died at 2.568 s, and at 2.574 s drained a process that had started after that death. `TakeOver` looks the holder up and then asks that instance, so no real process could. No check changed, and a newcomer can still die just after it has asked |
+| `none_ready`, whose load balancer was changed after it failed | It can fail: it demands a gateway's refusal, and with mock gateways the earlier configuration gives HAProxy's own. The fallback is right. No test sends a resume through it to a gateway that is behind |
+| "Reconnecting outlasts a permit" has dials that hang for 150 ms, where they were refused for 120 | It fits the fault that was seen, a slow handshake, and fails with 60 failovers if a reconnection gets one permit. It is not as strict: the old case now fails, by design (finding 2). The new test of a kill fails under the rule of c26d72b |
 
 ## The fourth and fifth checks
 
