@@ -1,6 +1,6 @@
 # Many machines
 
-The aim was the promises on separate machines, and then 1,000 stages on 100 of them at 1,600,000 steps a second. Machines were scarce: five requests for them were refused, the sixth gave 47 small ones, and a request for 129 more was refused. So the first runs used network namespaces on one busy machine. Later the full load ran [on 44 larger machines](#the-full-load); 100 were never to be had. [docs/fleet.md](../docs/fleet.md) has the figures from separate machines.
+The aim was the promises on separate machines, and then 1,000 stages on 100 of them at 1,600,000 steps a second. Machines were scarce: five requests for them were refused, the sixth gave 47 small ones, and a request for 129 more was refused. So the first runs used network namespaces on one busy machine. Later the full load ran [on 44 larger machines](#the-full-load), and at last [on 113](#a-hundred-machines). [docs/fleet.md](../docs/fleet.md) has the figures from separate machines.
 
 `baton bench` was patched for the earlier runs to print each second's longest wait. Nothing else differed from the commits named.
 
@@ -81,6 +81,20 @@ The referee passed every run below. With `-urls` it does not judge lost connecti
 | 240 and 500 stages | b28c939 | In the manual |
 | 1,000 stages for 120 s; machines destroyed | b28c939 | 1,464 ms at worst, 13 s after the larger loss; 41.5 million tokens; at least 372 changes. The checker was reading the earlier records on a gateway's machine |
 
+The stages had 17 machines of 8 cores and 14 of 2. Gateways had from 7,800 streams down to 600. The two runs of 120 s, at 126af13 and b28c939:
+
+| From | What happens | Steps a second | p99 extra wait, ms | Longest, ms |
+| --: | --- | --: | --: | --: |
+| 31 s | Nothing | 1,724,000; 1,761,000 | 49; 27 | 323; 95 |
+| 45 s | Five changes a second | 1,655,000; 1,700,000 | 66; 39 | 408; 411 |
+| 64 s | A machine of 10 stages is lost | 1,657,000; 1,671,000 | 65; 55 | 382; 402 |
+| 77 s | A machine of 50 stages is lost | **1,473,000; 1,500,000** | 120; 180 | 793; 1,464 |
+| 95 s | Five machines of 10 stages are cut off | **1,258,000; 1,287,000** | 220; 200 | 1,006; 1,141 |
+| 103 s | The cut heals | **1,391,000; 1,377,000** | 140; 140 | 1,053; 1,365 |
+| | All, from 31 s to 120 s | **1,542,000; 1,560,000** | 120; 120 | 1,053; 1,464 |
+
+After the cut healed, the slowest first tokens took 7.4 s and 6.0 s. `baton audit --tolerance 120ms` read the 52 s run's 240 million events, 4 GiB, in 7 minutes; 21 of its 23,593 failovers were not explained by a fault. Clocks were within 66 ms.
+
 ### What a partition costs now
 
 In the 2.5 s run, the gateways' history shows that 96% of the failovers began within 0.65 s of the cut, so finding the fault is no longer the cost. The busiest survivors were 80 to 90% busy, and the run with fewer streams points to that too.
@@ -145,9 +159,15 @@ The 5,428 ms broke the 5 s promise, and the referee failed that run; it passed a
 
 100,000 seeds pass. Seeds give holders no machines, so they were run again with four.
 
+## A hundred machines
+
+A later request for 113 machines was granted whole. Three runs at 2d3f6be met both aims over the run, with the referee unpatched; the manual has the figures. They had 450, 447 and 443 changes. One machine was destroyed. The other losses were cuts that outlasted the run, which to the survivors is a power cut.
+
+The dip after the losses was 4%, where 44 machines had 12%, and 11% in the cut, against 25%. Four things differ, and they were not told apart: a fifth more cores for stages, ten stages to a machine, even gateways, and the rations above.
+
 ## Left open
 
 - The small cluster still misses 1.5 s in two runs of three.
 - Moves surge when the rations end, and first tokens are slow again then. A ration that grows, or ends when the stages' lag does, was not tried. The rule is off for the loss of one machine, after which first tokens took up to 5.2 s.
-- Throughput at 1,000 stages falls below 1,600,000 once 6% of the stages are gone. The median extra wait rises from 10 to 20 or 30 ms, and a closed loop slows with it. That size was not profiled or run again, and its faults may be too small a share to start the rations.
+- Throughput at 1,000 stages falls just below 1,600,000 while 11% of them are out of reach. Extra waits rise, and a closed loop slows with them. That size was not profiled.
 - A move took 5 s at the median and 31 s at worst, with streams flowing meanwhile.

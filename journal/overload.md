@@ -77,3 +77,21 @@ the first suspicion, but its regular round did. It no longer does: 342 spares be
 
 **The lesson.** Every reaction to lateness is load: a spare, a new link, a copy, a move home. Each needed a
 reason to hold back when lateness is general.
+
+## On a busy host
+
+The same code meets or misses goals with the host that its guest shares. Every run below kept the promises, except where it says so.
+
+| Commit | Workload | On a busy host | Goal |
+| --- | --- | --- | --: |
+| d67a639, three seeds | `peak`: worst wait; the baseline's, in turn | 430, 412, 372; 503, 329, 419 ms | 1,000 |
+| | `peak`: a join; first token, p99 | Once 109 ms; 1,367, 2,376, 2,616 ms | 50; 2,000 |
+| | `overhead`; the baseline's, in turn | 10.1, 9.9, 7.6; 14.3, 13.3, 13.2 µs | 6 |
+| | `wide` | 426, 568, 587 ms | 500 |
+| About d67a639 | `churn-1000` with `BATON_AUDIT`, which adds a sixth to its CPU | 3.8 s, and three wasted hops for one step | 1,000; 1 |
+| About 1dacdb8, four runs | `churn-1000`: p99; worst | 164, 233, 297, 300; 945, 1,528, 1,591, 2,167 ms. 1,300 to 6,600 refusals | 50; 1,000 |
+| 6de04d1, three runs | The same | 84; 970 ms once. Twice it **broke** the 5 s promise, with 16 and 29 s | |
+
+In those last runs 130 to 180 threads waited for a core, and the gateways spent most of their four cores on heartbeats. That cost follows the number of processes, and not the load, so refusing work does not lower it.
+
+On a quieter host, d154d00 and the baseline in turn gave 348, 341, 341 against 538, 462, 488 ms on `peak`, and 5.2, 4.2, 4.8 against 10.7, 8.1, 8.0 µs on `overhead`.

@@ -43,6 +43,8 @@ It also read 9b0ffcf, 2d3f6be and a3f74a4.
 | 1 | The backends of `deploy/haproxy.cfg` lost `timeout http-request`, because `defaults gateways` does not inherit it. A client that trickles a body keeps its connection | With HAProxy 2.6.12 and mock gateways, a byte every 5 s got 408 after 10 s before 9b0ffcf, and was still connected after 70 s since. With the line added to `defaults gateways`, it gets 408 again |
 | 2 | [Architecture](../docs/architecture.md) says that a reset costs "no failover unless the stage stays silent for two permits". It leaves out the exception for refused dials, which its table has | In the simulator, dials refused for 60 ms cost no failover in 60 resets, for 70 ms cost 44, and for 120 ms cost 60. Under the rule of c26d72b, 150 ms cost none |
 
+Both are fixed, in the configuration and the text. No Go code changed after this check.
+
 | Test that changed | Verdict |
 | --- | --- |
 | A dead newcomer asks for no drain (seed 23527385) | The old simulator was wrong. The newcomer died at 2.568 s, and at 2.574 s drained a process that had started after that death. `TakeOver` looks the holder up and then asks that instance, so no real process could. No check changed, and a newcomer can still die just after it has asked |
