@@ -169,6 +169,15 @@ refusal_is_a_gateways() {
 		-d '{"model": "fake", "prompt": "Hello"}' | grep no_live_stage
 }
 
+# slow_body checks that the load balancer gives up on a client that trickles its request.
+slow_body() {
+	local status
+	status=$(while sleep 1 && echo; do :; done | on front curl -s -o /dev/null -w '%{http_code}' --max-time 15 \
+		-X POST -T - -H 'Expect:' http://127.0.0.1/v1/completions) || true
+	echo "a slow body got $status"
+	[[ $status == 408 ]]
+}
+
 # none_ready checks that requests reach a gateway even when every one fails its check, and one is dead.
 none_ready() {
 	local machine
@@ -194,5 +203,6 @@ under_load rolling_upgrade
 under_load add_and_remove_a_machine
 cut_after 3 ', "resumable": true'
 cut_after 35
+slow_body
 none_ready
 echo "the deployment works as written"
