@@ -100,7 +100,7 @@ func cutOff(w *world, victim *process) func() {
 // isolate cuts the victim from every other process and from the directory.
 func isolate(w *world, victim *process) func() {
 	reconnect := loseDirectory(w, victim)
-	heal := w.network.partition(&cut{blocks: func(from, to *process) bool { return from == victim || to == victim }})
+	heal := w.network.partition(&cut{blocks: around(victim)})
 	return func() { reconnect(); heal() }
 }
 

@@ -26,6 +26,11 @@ type cut struct {
 	resets bool
 }
 
+// around matches all traffic to or from a process.
+func around(p *process) func(from, to *process) bool {
+	return func(from, to *process) bool { return from == p || to == p }
+}
+
 // sockets is one instance's [link.Network].
 type sockets struct {
 	process *process

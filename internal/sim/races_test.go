@@ -116,9 +116,6 @@ func TestFirewallResetsConnectionsOfALiveHolder(t *testing.T) {
 }
 
 func TestResetsCostNoFailover(t *testing.T) {
-	around := func(p *process) func(from, to *process) bool {
-		return func(from, to *process) bool { return from == p || to == p }
-	}
 	faults := map[string]func(*script, *process){
 		"only the holder is told": func(s *script, p *process) { s.network.forget(p) },
 		"dials are refused for a moment": func(s *script, p *process) {
