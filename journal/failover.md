@@ -132,6 +132,6 @@ generation's standby, which leaves it exposed for a moment, so generations that 
 
 ## A stage's loss just after a gateway's
 
-A run of 70 faults at 6fec480 had shown 287 ms for a kill and 494 ms for a gateway's death, and the README said so. One of 395 faults, at 2d3f6be, showed 653 and 1,781 ms.
+A run of 70 faults at 6fec480 had shown 287 ms for a kill and 494 ms for a gateway's death, and the README quoted such short runs. One of 395 faults, at 2d3f6be, showed 653 and 1,781 ms.
 The medians hardly moved, so the short run had probably only missed the tail. The five worst kills and freezes all came 4 s after a gateway was lost, when its resumed
 generations are still waiting for new standbys. That was not traced. Letting a resume adopt the old standbys is the next thing to try.

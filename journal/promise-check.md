@@ -43,7 +43,7 @@ It also read 9b0ffcf, 2d3f6be and a3f74a4.
 | 1 | The backends of `deploy/haproxy.cfg` lost `timeout http-request`, because `defaults gateways` does not inherit it. A client that trickles a body keeps its connection | With HAProxy 2.6.12 and mock gateways, a byte every 5 s got 408 after 10 s before 9b0ffcf, and was still connected after 70 s since. With the line added to `defaults gateways`, it gets 408 again |
 | 2 | [Architecture](../docs/architecture.md) says that a reset costs "no failover unless the stage stays silent for two permits". It leaves out the exception for refused dials, which its table has | In the simulator, dials refused for 60 ms cost no failover in 60 resets, for 70 ms cost 44, and for 120 ms cost 60. Under the rule of c26d72b, 150 ms cost none |
 
-Both are fixed, in the configuration and the text. No Go code changed after this check.
+Both are fixed, in the configuration and the text. The program did not change after this check.
 
 | Test that changed | Verdict |
 | --- | --- |
@@ -83,7 +83,7 @@ It also read c26d72b and d154d00. No promise broke by any of these:
 | 3 | "No failover if that takes under two permits" overstates: silence counts from the last frame, and redials back off | In the simulator, dials refused for 140 ms cost no failover in 60 resets, and for 160 ms cost 6 |
 | 4 | The simulator's probe for refusals counts any kind, where it counted only overload | A gateway that answers 503 when behind passes it, and failed the old one. Of seven other planted faults, the new probe catches all and the old one six |
 
-All four are fixed. `/ready` fails again while a gateway is behind, as the contract says, and the load balancer falls back on any gateway when none is ready.
+All four are fixed. `/ready` fails again while a gateway is behind, as the contract says, and the load balancer falls back on any gateway when none is ready. Unchecked `backup` servers were tried first: with one gateway dead, the test got no gateway's refusal through them. A second backend that checks `/health` passes.
 
 ## The third check
 

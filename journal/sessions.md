@@ -49,5 +49,6 @@ Which of the two the check had met was not established. The probes cost 2 to 5% 
 The check then found a third way, always with `--tls`. A new connection is five round trips and a signature at each end, and a gateway makes
 dozens at once. On starved cores that outlasts a permit. A first connection already had two permits, and now every one has,
 unless three dials in a row fail. Without that exception (c26d72b), a kill that no transport vouched for cost 267 ms in the simulator, not 142.
-With TLS and all on one core, the promise `reset` broke in 3 of 8 runs before and in 0 of 16 after. With four cores it held in 8 of 8 before, which is
+With TLS and all on one core, the promise `reset` broke in 3 of 8 runs before, in 0 of 16 at c26d72b, and in 0 of 8 with the exception, though [those runs failed otherwise](promise-check.md#the-sixth-check).
+With four cores it held in 8 of 8 before, which is
 why it had looked like chance.
