@@ -31,13 +31,13 @@ linters:
         control-layer:
           list-mode: lax
           files:
-            - "**/internal/link/**"
-            - "**/internal/node/**"
-            - "**/internal/wire/**"
-            - "**/internal/flow/**"
-            - "**/internal/holder/**"
-            - "**/internal/owner/**"
-            - "**/internal/placement/**"
+            - "**/internal/protocol/link/**"
+            - "**/internal/runtime/node/**"
+            - "**/internal/protocol/wire/**"
+            - "**/internal/protocol/flow/**"
+            - "**/internal/protocol/holder/**"
+            - "**/internal/protocol/owner/**"
+            - "**/internal/policy/placement/**"
             - "!$test"
           deny:
             - pkg: fernhollow.example/baton/transport/

@@ -14,12 +14,12 @@ test: ## Run the Go tests with the race detector
 
 .PHONY: sim
 sim: ## Simulate SEEDS (20000) seeded runs with faults, from FIRST (0); SEED=n replays one in full
-	go test ./internal/sim -count=1 -timeout 0 -v -run '^TestSeeds$$' -args \
+	go test ./internal/verify/sim -count=1 -timeout 0 -v -run '^TestSeeds$$' -args \
 		$(if $(SEED),-first $(SEED) -seeds 1 -trace,-first $(or $(FIRST),0) -seeds $(or $(SEEDS),20000))
 
 .PHONY: mutants
 mutants: ## Remove each safeguard in turn, and fail unless the checker notices
-	go test ./internal/sim -count=1 -timeout 1h -v -run '^TestMutants$$' -args -mutants
+	go test ./internal/verify/sim -count=1 -timeout 1h -v -run '^TestMutants$$' -args -mutants
 
 .PHONY: lint
 lint: ## Lint every Go module and shell script
@@ -35,7 +35,7 @@ dist: ## Build release archives in dist/
 	rm -rf dist
 	set -e; for platform in $(PLATFORMS); do \
 		os=$${platform%/*}; arch=$${platform#*/}; name=baton-$(VERSION)-$$os-$$arch; \
-		CGO_ENABLED=0 GOOS=$$os GOARCH=$$arch go build -trimpath -ldflags '-s -w -X main.version=$(VERSION)' \
+		CGO_ENABLED=0 GOOS=$$os GOARCH=$$arch go build -trimpath -ldflags '-s -w -X fernhollow.example/baton/cli.version=$(VERSION)' \
 			-o dist/$$name/baton ./cmd/baton; \
 		cp -R README.md docs deploy dist/$$name/; \
 		tar -C dist -czf dist/$$name.tar.gz $$name; \
@@ -80,7 +80,7 @@ test-sdk-node: build
 
 .PHONY: lint-page
 lint-page: ## Check the live page's script with tsc and eslint
-	cd internal/dashboard && npm ci --no-audit --no-fund && npm run check
+	cd internal/observe/dashboard && npm ci --no-audit --no-fund && npm run check
 
 .PHONY: lint-alerts
 lint-alerts: ## Check and test the alert rules with promtool

@@ -10,8 +10,8 @@ import (
 	"math/bits"
 	"time"
 
-	"fernhollow.example/baton/internal/owner"
-	"fernhollow.example/baton/internal/wire"
+	"fernhollow.example/baton/internal/protocol/owner"
+	"fernhollow.example/baton/internal/protocol/wire"
 )
 
 // A cursor is, in URL-safe base64 with no padding:

@@ -8,11 +8,11 @@ import (
 	"time"
 
 	"fernhollow.example/baton/directory"
-	"fernhollow.example/baton/internal/clock"
-	"fernhollow.example/baton/internal/node"
-	"fernhollow.example/baton/internal/owner"
-	"fernhollow.example/baton/internal/placement"
-	"fernhollow.example/baton/internal/roster"
+	"fernhollow.example/baton/internal/policy/placement"
+	"fernhollow.example/baton/internal/protocol/owner"
+	"fernhollow.example/baton/internal/protocol/roster"
+	"fernhollow.example/baton/internal/runtime/clock"
+	"fernhollow.example/baton/internal/runtime/node"
 	"fernhollow.example/baton/model"
 )
 

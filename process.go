@@ -9,11 +9,11 @@ import (
 	"time"
 
 	"fernhollow.example/baton/directory"
-	"fernhollow.example/baton/internal/audit"
-	"fernhollow.example/baton/internal/clock"
-	"fernhollow.example/baton/internal/link"
-	"fernhollow.example/baton/internal/node"
-	"fernhollow.example/baton/internal/roster"
+	"fernhollow.example/baton/internal/protocol/link"
+	"fernhollow.example/baton/internal/protocol/roster"
+	"fernhollow.example/baton/internal/runtime/clock"
+	"fernhollow.example/baton/internal/runtime/node"
+	"fernhollow.example/baton/internal/verify/audit"
 	"fernhollow.example/baton/model"
 )
 

@@ -6,8 +6,8 @@ import (
 	"math"
 	"slices"
 
-	"fernhollow.example/baton/internal/clock"
-	"fernhollow.example/baton/internal/owner"
+	"fernhollow.example/baton/internal/protocol/owner"
+	"fernhollow.example/baton/internal/runtime/clock"
 	"fernhollow.example/baton/model"
 )
 

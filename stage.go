@@ -6,11 +6,11 @@ import (
 	"errors"
 	"fmt"
 
-	"fernhollow.example/baton/internal/clock"
-	"fernhollow.example/baton/internal/holder"
-	"fernhollow.example/baton/internal/node"
-	"fernhollow.example/baton/internal/roster"
-	"fernhollow.example/baton/internal/tuning"
+	"fernhollow.example/baton/internal/protocol/holder"
+	"fernhollow.example/baton/internal/protocol/roster"
+	"fernhollow.example/baton/internal/runtime/clock"
+	"fernhollow.example/baton/internal/runtime/node"
+	"fernhollow.example/baton/internal/runtime/tuning"
 	"fernhollow.example/baton/model"
 )
 

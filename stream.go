@@ -7,10 +7,10 @@ import (
 	"sync"
 	"time"
 
-	"fernhollow.example/baton/internal/clock"
-	"fernhollow.example/baton/internal/link"
-	"fernhollow.example/baton/internal/owner"
-	"fernhollow.example/baton/internal/prefetch"
+	"fernhollow.example/baton/internal/base/prefetch"
+	"fernhollow.example/baton/internal/protocol/link"
+	"fernhollow.example/baton/internal/protocol/owner"
+	"fernhollow.example/baton/internal/runtime/clock"
 )
 
 // Stream is the output of one generation. The generation never waits for its reader: tokens are
@@ -28,6 +28,7 @@ type Stream struct {
 	tokens    []Token
 	err       error
 	endOfText bool
+	cached    int
 	where     owner.Whereabouts
 	route     []link.Identity
 
@@ -107,6 +108,13 @@ func (s *Stream) HitEndOfText() bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	return s.endOfText
+}
+
+// CachedTokens returns how much of the prompt was found stored. It is known from the first token on.
+func (s *Stream) CachedTokens() int {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.cached
 }
 
 // AppendCursor appends the cursor of a client that has the first n output tokens, those seen
@@ -195,6 +203,12 @@ func (k *sink) Routed(where owner.Whereabouts, route []link.Identity) {
 	k.mu.Lock()
 	defer k.mu.Unlock()
 	k.where, k.route = where, route
+}
+
+func (k *sink) Reused(positions int) {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	k.cached = min(positions, k.story.promptTokens)
 }
 
 func (k *sink) Moved(m owner.Move) {

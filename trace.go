@@ -9,11 +9,11 @@ import (
 	"sync"
 	"time"
 
-	"fernhollow.example/baton/internal/clock"
-	"fernhollow.example/baton/internal/link"
-	"fernhollow.example/baton/internal/node"
-	"fernhollow.example/baton/internal/owner"
-	"fernhollow.example/baton/internal/roster"
+	"fernhollow.example/baton/internal/protocol/link"
+	"fernhollow.example/baton/internal/protocol/owner"
+	"fernhollow.example/baton/internal/protocol/roster"
+	"fernhollow.example/baton/internal/runtime/clock"
+	"fernhollow.example/baton/internal/runtime/node"
 )
 
 const (

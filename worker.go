@@ -3,9 +3,9 @@ package baton
 import (
 	"runtime"
 
-	"fernhollow.example/baton/internal/clock"
-	"fernhollow.example/baton/internal/holder"
-	"fernhollow.example/baton/internal/node"
+	"fernhollow.example/baton/internal/protocol/holder"
+	"fernhollow.example/baton/internal/runtime/clock"
+	"fernhollow.example/baton/internal/runtime/node"
 	"fernhollow.example/baton/model"
 )
 

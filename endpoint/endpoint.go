@@ -18,9 +18,9 @@ import (
 	"time"
 
 	"fernhollow.example/baton/directory"
-	"fernhollow.example/baton/internal/clock"
-	"fernhollow.example/baton/internal/link"
-	"fernhollow.example/baton/internal/node"
+	"fernhollow.example/baton/internal/protocol/link"
+	"fernhollow.example/baton/internal/runtime/clock"
+	"fernhollow.example/baton/internal/runtime/node"
 	"fernhollow.example/baton/transport"
 	"fernhollow.example/baton/transport/tcp"
 )

@@ -15,7 +15,7 @@ import (
 	"os"
 	"strings"
 
-	"fernhollow.example/baton/internal/textfile"
+	"fernhollow.example/baton/internal/base/textfile"
 )
 
 const (

@@ -56,6 +56,14 @@ type Spec struct {
 	// StepDelay is the time that each stage adds to a position that yields a token, while its
 	// engine is free for other work. Most models leave it zero.
 	StepDelay time.Duration
+	// StateIgnoresSampling says that states and activations depend on the tokens alone, so that
+	// requests with different [Sampling] may share a stored prefix. Only the last stage's tokens
+	// may then depend on it.
+	StateIgnoresSampling bool
+	// Inexact says that the same inputs may give slightly different outputs, as on most GPUs. A
+	// rebuilt stage is then not compared with the one that it replaces. Tokens that a client has
+	// seen still never change, but later ones may differ from those of a run with no failure.
+	Inexact bool
 }
 
 // Validate reports the first field that baton cannot work with.
@@ -100,8 +108,36 @@ type Engine interface {
 	// NewState starts a generation with no positions.
 	NewState(sampling Sampling) State
 	// Run computes a batch, which has at most one step for each state. It must fill every Out and
-	// keep no reference to In or Out. After an error, the batch's generations move to a peer.
+	// keep no reference to In or Out.
+	//
+	// After an error or a panic, baton closes the batch's states and computes them again in smaller
+	// batches, until it knows whether one request or the engine is at fault. A [StepError] spares it that.
 	Run(batch []Step) error
+}
+
+// StepError is what Run returns when one step is bad, and every other step of the batch is done.
+type StepError struct {
+	// Index is the step's place in the batch.
+	Index int
+	Err   error
+}
+
+func (e *StepError) Error() string { return fmt.Sprintf("step %d: %v", e.Index, e.Err) }
+func (e *StepError) Unwrap() error { return e.Err }
+
+// ErrEngineLost, wrapped in an error from Run or Import, says that the engine can never work
+// again, as when its device or its process is gone. The stage then stops with that error.
+var ErrEngineLost = errors.New("the engine is lost")
+
+// Limited is an [Engine] that cannot take calls of any size.
+type Limited interface {
+	Limits() Limits
+}
+
+// Limits bound one call of Run. Zero is no limit.
+type Limits struct {
+	// Steps is the most generations in a batch, and Positions the most positions in all its steps.
+	Steps, Positions int
 }
 
 // State is what a stage keeps for one generation.

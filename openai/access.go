@@ -12,7 +12,7 @@ import (
 	"regexp"
 	"strings"
 
-	"fernhollow.example/baton/internal/textfile"
+	"fernhollow.example/baton/internal/base/textfile"
 )
 
 const maxKeyFileBytes = 1 << 20

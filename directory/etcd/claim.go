@@ -13,7 +13,7 @@ import (
 	"fernhollow.example/baton/directory"
 	"fernhollow.example/baton/directory/etcd/internal/txn"
 	"fernhollow.example/baton/directory/internal/tenure"
-	"fernhollow.example/baton/internal/clock"
+	"fernhollow.example/baton/internal/runtime/clock"
 )
 
 const (

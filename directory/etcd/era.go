@@ -12,7 +12,7 @@ import (
 	"go.etcd.io/etcd/api/v3/mvccpb"
 
 	"fernhollow.example/baton/directory/etcd/internal/txn"
-	"fernhollow.example/baton/internal/clock"
+	"fernhollow.example/baton/internal/runtime/clock"
 )
 
 // ErrFormat means that the directory holds data that this version cannot read.

@@ -12,7 +12,7 @@ import (
 
 	"fernhollow.example/baton/directory/etcd/internal/relay"
 	"fernhollow.example/baton/directory/etcd/internal/txn"
-	"fernhollow.example/baton/internal/clock"
+	"fernhollow.example/baton/internal/runtime/clock"
 )
 
 const (

@@ -3,7 +3,7 @@ package etcd
 import (
 	"time"
 
-	"fernhollow.example/baton/internal/clock"
+	"fernhollow.example/baton/internal/runtime/clock"
 )
 
 const (

@@ -16,7 +16,7 @@ import (
 	"fernhollow.example/baton/directory"
 	"fernhollow.example/baton/directory/etcd/internal/dial"
 	"fernhollow.example/baton/directory/etcd/internal/txn"
-	"fernhollow.example/baton/internal/clock"
+	"fernhollow.example/baton/internal/runtime/clock"
 )
 
 const (

@@ -5,7 +5,7 @@ import (
 	"encoding/binary"
 	"fmt"
 
-	"fernhollow.example/baton/internal/blocks"
+	"fernhollow.example/baton/internal/base/blocks"
 	"fernhollow.example/baton/model"
 )
 

@@ -18,7 +18,7 @@ import (
 	"fmt"
 	"time"
 
-	"fernhollow.example/baton/internal/blocks"
+	"fernhollow.example/baton/internal/base/blocks"
 	"fernhollow.example/baton/model"
 )
 

@@ -3,7 +3,7 @@ package tiny
 import (
 	"fmt"
 
-	"fernhollow.example/baton/internal/blocks"
+	"fernhollow.example/baton/internal/base/blocks"
 	"fernhollow.example/baton/model"
 )
 

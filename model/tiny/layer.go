@@ -3,7 +3,7 @@ package tiny
 import (
 	"math"
 
-	"fernhollow.example/baton/internal/blocks"
+	"fernhollow.example/baton/internal/base/blocks"
 )
 
 // layer is a pre-norm block of causal attention and a ReLU feed-forward network. Positions enter

@@ -4,7 +4,7 @@ import (
 	"math"
 	"testing"
 
-	"fernhollow.example/baton/internal/blocks"
+	"fernhollow.example/baton/internal/base/blocks"
 	"fernhollow.example/baton/model"
 )
 

@@ -9,7 +9,7 @@ package tiny
 import (
 	"fmt"
 
-	"fernhollow.example/baton/internal/blocks"
+	"fernhollow.example/baton/internal/base/blocks"
 	"fernhollow.example/baton/model"
 	"fernhollow.example/baton/model/internal/bytetext"
 )

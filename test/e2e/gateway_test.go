@@ -6,7 +6,7 @@ import (
 	"testing"
 
 	"fernhollow.example/baton/client"
-	"fernhollow.example/baton/internal/status"
+	"fernhollow.example/baton/internal/observe/status"
 )
 
 func TestClientsResumeWhenAGatewayFails(t *testing.T) {

@@ -6,7 +6,7 @@ import (
 	"sync"
 	"testing"
 
-	"fernhollow.example/baton/internal/status"
+	"fernhollow.example/baton/internal/observe/status"
 )
 
 // wantNothingRedone ends a test in which every change was planned.

@@ -10,9 +10,9 @@ import (
 	"testing"
 	"time"
 
-	"fernhollow.example/baton/internal/audit"
-	"fernhollow.example/baton/internal/cluster"
-	"fernhollow.example/baton/internal/status"
+	"fernhollow.example/baton/internal/observe/status"
+	"fernhollow.example/baton/internal/runtime/cluster"
+	"fernhollow.example/baton/internal/verify/audit"
 )
 
 // fleet is a cluster as on real machines: nodes that are started one by one, and no supervisor.

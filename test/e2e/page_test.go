@@ -19,11 +19,11 @@ import (
 	"fernhollow.example/baton/directory"
 	"fernhollow.example/baton/directory/etcd"
 	"fernhollow.example/baton/directory/memory"
-	"fernhollow.example/baton/internal/dashboard"
-	"fernhollow.example/baton/internal/metrics"
-	"fernhollow.example/baton/internal/operator"
-	"fernhollow.example/baton/internal/roster"
-	"fernhollow.example/baton/internal/status"
+	"fernhollow.example/baton/internal/observe/dashboard"
+	"fernhollow.example/baton/internal/observe/metrics"
+	"fernhollow.example/baton/internal/observe/operator"
+	"fernhollow.example/baton/internal/observe/status"
+	"fernhollow.example/baton/internal/protocol/roster"
 )
 
 // tab is a page in a real browser.

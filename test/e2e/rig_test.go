@@ -12,9 +12,9 @@ import (
 	"testing"
 	"time"
 
-	"fernhollow.example/baton/internal/audit"
-	"fernhollow.example/baton/internal/cluster"
-	"fernhollow.example/baton/internal/status"
+	"fernhollow.example/baton/internal/observe/status"
+	"fernhollow.example/baton/internal/runtime/cluster"
+	"fernhollow.example/baton/internal/verify/audit"
 	"fernhollow.example/baton/model"
 	"fernhollow.example/baton/model/fake"
 )

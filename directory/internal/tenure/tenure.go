@@ -10,7 +10,7 @@ import (
 	"time"
 
 	"fernhollow.example/baton/directory"
-	"fernhollow.example/baton/internal/clock"
+	"fernhollow.example/baton/internal/runtime/clock"
 )
 
 const (

@@ -1,0 +1,53 @@
+package cli
+
+import (
+	"encoding/json"
+	"os"
+	"reflect"
+	"testing"
+	"time"
+
+	"fernhollow.example/baton/internal/verify/load"
+)
+
+func TestPresetYieldsToFlagsAndTheEnvironment(t *testing.T) {
+	t.Setenv("BATON_GATEWAYS", "7")
+	c := parse(t, "chaos", "--replicas=2", "--rate=5").Chaos
+	if c.Replicas != 2 || c.Gateways != 7 || c.Work != 100 || c.Streams != nil || c.Rate != 5 {
+		t.Errorf("got %+v", c)
+	}
+}
+
+func TestPeakPresetIsThePeakWorkload(t *testing.T) {
+	type traffic struct {
+		Streams     int          `json:"streams"`
+		Ramp        float64      `json:"ramp_s"`
+		Prompt      load.Lengths `json:"prompt_tokens"`
+		Output      load.Lengths `json:"output_tokens"`
+		CancelShare float64      `json:"cancel_share"`
+		SlowShare   float64      `json:"slow_reader_share"`
+	}
+	type workload struct {
+		Cluster map[string]int `json:"cluster"`
+		Traffic []traffic      `json:"traffic"`
+	}
+	var want workload
+	text, err := os.ReadFile("../../bench/workloads/peak.json")
+	if err == nil {
+		err = json.Unmarshal(text, &want)
+	}
+	if err != nil {
+		t.Fatal(err)
+	}
+	c := parse(t, "chaos", "--preset=peak").Chaos
+	got := workload{
+		Cluster: map[string]int{
+			"replicas": c.Replicas, "stages": c.Stages, "gateways": c.Gateways, "work": c.Work, "state_bytes": c.StateBytes,
+			"activation_bytes": c.ActivationBytes, "step_delay_ms": int(c.StepDelay / time.Millisecond),
+		},
+		Traffic: []traffic{{*c.Streams, c.Ramp.Seconds(), load.Lengths(c.Prompt), load.Lengths(c.Output), c.CancelShare, c.SlowShare}},
+	}
+	if !reflect.DeepEqual(got, want) {
+		t.Errorf("the preset is %+v, and the workload %+v", got, want)
+	}
+}

@@ -1,0 +1,53 @@
+package cli
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"strings"
+
+	"fernhollow.example/baton/directory/etcd/member"
+)
+
+type directoryCommand struct {
+	Name       string            `default:"directory/0" help:"This member's name in --peers."`
+	DataDir    string            `default:"baton-directory" type:"path" help:"Where this member keeps its data. Each lease renewal waits for this disk, so give it a fast one. A member that loses it catches up from the others."`
+	Listen     string            `default:"127.0.0.1:2379" help:"Where nodes reach this member. Beyond loopback it needs --key."`
+	PeerListen string            `default:"127.0.0.1:2380" help:"Where the other members reach this one."`
+	Peers      map[string]string `mapsep:"," placeholder:"NAME=HOST:PORT,..." help:"Every member's name and --peer-listen, the same on all. Three members survive the loss of one, and five of two. Without it, this member is alone."`
+
+	commonFlags
+}
+
+func (c *directoryCommand) Validate() error {
+	peers := map[string]string{}
+	for name, address := range c.Peers { // lists are often written with a space after each comma
+		peers[strings.TrimSpace(name)] = strings.TrimSpace(address)
+	}
+	c.Peers = peers
+	if _, listed := c.Peers[c.Name]; !listed && len(c.Peers) > 0 {
+		return fmt.Errorf("--peers does not list this member, whose --name is %q", c.Name)
+	}
+	return cmp.Or(checkAddress("listen", c.Listen), checkAddress("peer-listen", c.PeerListen))
+}
+
+func (c *directoryCommand) Run(ctx context.Context) error {
+	c.publishVitals()
+	if err := cmp.Or(checkExposure("listen", c.Listen, "key", c.Key), checkExposure("peer-listen", c.PeerListen, "key", c.Key)); err != nil {
+		return err
+	}
+	config := member.Config{
+		Name: c.Name, DataDir: c.DataDir, ClientAddress: c.Listen, PeerAddress: c.PeerListen, Peers: c.Peers, Logger: c.startLogging(),
+	}
+	var err error
+	if config.TLS, err = c.keyTLS(); err != nil {
+		return err
+	}
+	joining, cancel := starting(ctx)
+	defer cancel()
+	running, err := member.Start(joining, config)
+	if err != nil {
+		return unlessStopped(joining, err)
+	}
+	return serve(ctx, func() { running.Close() }, running.Wait)
+}

@@ -1,0 +1,151 @@
+package cli
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"net"
+	"strconv"
+	"strings"
+	"sync"
+	"time"
+
+	"fernhollow.example/baton"
+	"fernhollow.example/baton/internal/protocol/roster"
+	"fernhollow.example/baton/openai"
+)
+
+// lastWords is the least that clients get to read the ends of their streams once the gateway has ended.
+const lastWords = 12 * time.Second
+
+// gatewayFlags are those that `up` passes on to gateways.
+type gatewayFlags struct {
+	APIKeys        string        `name:"api-keys" type:"path" placeholder:"FILE" help:"The keys that clients must send, one to a line. Without them, anyone on this machine may ask, and --http must be on loopback."`
+	MaxGenerations int           `default:"20000" help:"Generations that one gateway runs at once. Past it, requests get 429. Higher takes more memory, and puts more streams on one process."`
+	Standby        baton.Standby `default:"budget" help:"Which generations keep a copy of their state on a peer: never, always, or budget for those that would take long to rebuild. Copies cost memory and bandwidth, and shorten recovery."`
+	Permit         time.Duration `default:"120ms" help:"The shortest time that a silent stage keeps its work. Shorter recovers from a freeze sooner, and takes more hiccups for freezes."`
+	HistorySize    byteSize      `default:"4GiB" help:"The most disk for request history. A request takes about 110 bytes, so too little forgets it before a day has passed."`
+}
+
+func (f *gatewayFlags) check() error {
+	return cmp.Or(within("max-generations", f.MaxGenerations, 1, 10_000_000), within("permit", f.Permit, baton.MinPermit, 10*time.Second))
+}
+
+type gatewayCommand struct {
+	Name    string `placeholder:"NAME" help:"Take this name, such as gateway/0, and wait for it if it is held. Otherwise the lowest free one."`
+	HTTP    string `default:"127.0.0.1:8080" help:"Where clients connect. Beyond loopback it needs --api-keys."`
+	URL     string `placeholder:"URL" help:"The URL at which operators reach this gateway, if it does not follow from --http and --advertise."`
+	History string `type:"path" placeholder:"DIR" help:"Where to keep a day of history for \"baton trace\"; baton/history in the user's cache folder unless given. Gateways may share one, and then answer for each other."`
+
+	gatewayFlags `group:"gateway"`
+	nodeFlags
+}
+
+func (c *gatewayCommand) Validate() error {
+	_, err := c.index()
+	return cmp.Or(err, checkAddress("http", c.HTTP), c.gatewayFlags.check(), c.nodeFlags.check())
+}
+
+func (c *gatewayCommand) index() (int, error) {
+	if c.Name == "" {
+		return baton.AnyFree, nil
+	}
+	index, err := strconv.Atoi(c.Name[strings.LastIndexByte(c.Name, '/')+1:])
+	if err != nil || index < 0 || roster.GatewayName(index) != c.Name {
+		return 0, fmt.Errorf("%q is not a gateway's name, such as gateway/0", c.Name)
+	}
+	return index, nil
+}
+
+func (c *gatewayCommand) Run(ctx context.Context) error {
+	gatewayRuntime.Apply()
+	model, err := c.load()
+	if err != nil {
+		return err
+	}
+	config := baton.GatewayConfig{Model: model, MaxGenerations: c.MaxGenerations, Standby: c.Standby, Permit: c.Permit}
+	if config.Index, err = c.index(); err != nil {
+		return err
+	}
+	front := openai.Config{Tokenizer: model}
+	if c.APIKeys != "" {
+		if front.APIKeys, err = openai.LoadAPIKeys(c.APIKeys); err != nil {
+			return err
+		}
+	}
+	listener, err := c.listenHTTP()
+	if err != nil {
+		return err
+	}
+	defer listener.Close()
+	node, directory, err := c.join()
+	if err != nil {
+		return err
+	}
+	defer directory.Close()
+	config.Node, config.URL = node, c.publicURL(listener)
+
+	watched, err := c.observe(&config)
+	if err != nil {
+		return err
+	}
+	defer watched.history.Close()
+
+	claiming, cancel := starting(ctx)
+	defer cancel()
+	// Gateways reap too: an operator's own etcd has no member that would.
+	go directory.RunReaper(context.WithoutCancel(ctx))
+	stopRefusing := openai.RefuseWhileStarting(listener, node.Logger)
+	gateway, err := baton.StartGateway(claiming, config)
+	stopRefusing()
+	if err != nil {
+		return unlessStopped(claiming, err)
+	}
+
+	front.Gateway, front.Logger, front.Operator = gateway, node.Logger, watched.handler(ctx, gateway, model, directory)
+	server := openai.NewServer(front)
+	served := make(chan error, 1)
+	go func() {
+		served <- server.Serve(listener)
+		gateway.Close()
+	}()
+	drainBegan := sync.OnceValue(time.Now)
+	err = serve(ctx, func() { drainBegan(); gateway.Drain() }, gateway.Wait)
+	gateway.Close()
+	select {
+	case failure := <-served:
+		return fmt.Errorf("serve HTTP: %w", failure)
+	default:
+	}
+	// Generations never wait for their clients, so a slow one may still have much to read.
+	ending, cancel := context.WithTimeout(context.Background(), max(c.DrainTimeout-time.Since(drainBegan()), lastWords))
+	defer cancel()
+	_ = server.Shutdown(ending) // it cuts off what is left
+	return err
+}
+
+func (c *gatewayCommand) listenHTTP() (*net.TCPListener, error) {
+	if err := checkExposure("http", c.HTTP, "api-keys", c.APIKeys); err != nil {
+		return nil, err
+	}
+	address, err := net.ResolveTCPAddr("tcp", c.HTTP)
+	if err != nil {
+		return nil, err
+	}
+	listener, err := net.ListenTCP("tcp", address)
+	if err != nil {
+		return nil, fmt.Errorf("%w (choose another address with --http)", err)
+	}
+	return listener, nil
+}
+
+func (c *gatewayCommand) publicURL(listener net.Listener) string {
+	host, port, _ := net.SplitHostPort(listener.Addr().String())
+	if net.ParseIP(host).IsUnspecified() {
+		reachable := cmp.Or(c.Advertise, c.Listen)
+		if host, _, _ = net.SplitHostPort(reachable); host == "" {
+			host = reachable
+		}
+	}
+	return cmp.Or(c.URL, "http://"+net.JoinHostPort(host, port))
+}

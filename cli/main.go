@@ -1,0 +1,100 @@
+// Package cli is the baton program. It only wires flags to the other packages, with one file for
+// each command.
+package cli
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"os"
+	"os/signal"
+	"slices"
+	"syscall"
+
+	"github.com/alecthomas/kong"
+)
+
+// commands lists every command. Each has a Run method, which may ask for a context.Context that
+// ends at SIGINT or SIGTERM, and for an io.Writer that is the standard output.
+type commands struct {
+	Up    upCommand    `cmd:"" group:"local" help:"Run a whole cluster on this machine, each node as its own process."`
+	Start startCommand `cmd:"" group:"local" help:"Start a process for a name that is gone or leaving."`
+	Move  moveCommand  `cmd:"" group:"local" help:"Hand a stage's name and generations to a new process."`
+	Scale scaleCommand `cmd:"" group:"local" help:"Add or drain replicas."`
+	Chaos chaosCommand `cmd:"" group:"local" help:"Run a cluster of its own through load and faults, and check the promises."`
+
+	Status statusCommand `cmd:"" group:"any" help:"Show the cluster as it is now."`
+	Drain  drainCommand  `cmd:"" group:"any" help:"End a stage or a gateway, once its generations have moved or finished."`
+	Trace  traceCommand  `cmd:"" group:"any" help:"Tell where a request ran and why it moved, for a day after it ended."`
+	Token  tokenCommand  `cmd:"" group:"any" help:"Print the operator's token, which opens the live page, profiles and metrics."`
+	Bench  benchCommand  `cmd:"" group:"any" help:"Send load, check every token and measure the waits."`
+	Audit  auditCommand  `cmd:"" group:"any" help:"Check the records of a run against the promises."`
+
+	Directory directoryCommand `cmd:"" group:"machines" help:"Run a member of the directory, which grants names, leases and epochs."`
+	Gateway   gatewayCommand   `cmd:"" group:"machines" help:"Run a gateway, which serves the OpenAI API. SIGTERM drains it."`
+	Stage     stageCommand     `cmd:"" group:"machines" help:"Run a stage of the model. SIGTERM drains it."`
+	Keygen    keygenCommand    `cmd:"" group:"machines" help:"Make a cluster's key."`
+
+	Version versionCommand `cmd:"" help:"Print the version."`
+}
+
+const (
+	exitFailure = 1
+	exitUsage   = 2
+)
+
+// Main carries out the process's command line, and exits.
+func Main() {
+	ctx, _ := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	// A second Ctrl-C ends a drain. A second SIGTERM does not: both an operator and a supervisor may send one.
+	context.AfterFunc(ctx, func() { signal.Reset(os.Interrupt) })
+	os.Exit(run(ctx, os.Args[1:], os.Stdout, os.Stderr))
+}
+
+func newParser(into *commands, options ...kong.Option) *kong.Kong {
+	return kong.Must(into, append(options,
+		kong.Name("baton"),
+		kong.Description("Serve a model as a pipeline of processes that can join, leave, die or move in mid-generation."),
+		kong.DefaultEnvars("BATON"),
+		kong.ConfigureHelp(kong.HelpOptions{Compact: true, NoExpandSubcommands: true, WrapUpperBound: 120}),
+		helpGroups,
+		faultKinds,
+	)...)
+}
+
+// run carries out one command line and returns its exit code.
+func run(ctx context.Context, args []string, stdout, stderr io.Writer) int {
+	helped := false
+	parser := newParser(&commands{},
+		kong.Writers(stdout, stderr),
+		kong.Exit(func(int) { helped = true }),
+		kong.BindTo(ctx, (*context.Context)(nil)),
+		kong.BindTo(stdout, (*io.Writer)(nil)),
+	)
+	command, err := parser.Parse(expandAliases(args))
+	if helped {
+		return 0
+	}
+	if err != nil {
+		fmt.Fprintf(stderr, "baton: %v\nRun \"baton --help\" or \"baton COMMAND --help\" for usage.\n", err)
+		return exitUsage
+	}
+	if err := command.Run(); err != nil {
+		fmt.Fprintf(stderr, "baton: %v\n", err)
+		return exitFailure
+	}
+	return 0
+}
+
+// expandAliases takes the other usual ways to ask for help or the version.
+func expandAliases(args []string) []string {
+	switch {
+	case len(args) == 0:
+		return []string{"--help"}
+	case args[0] == "help":
+		return slices.Concat(args[1:], []string{"--help"})
+	case args[0] == "--version":
+		return []string{"version"}
+	}
+	return args
+}

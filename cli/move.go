@@ -1,0 +1,10 @@
+package cli
+
+import "context"
+
+type moveCommand struct {
+	Name string `arg:"" help:"A stage, such as fake/r0/s2. On real machines, use \"baton stage --replace\"."`
+	localFlags
+}
+
+func (c *moveCommand) Run(ctx context.Context) error { return c.cluster().Move(ctx, c.Name) }

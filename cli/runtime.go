@@ -1,0 +1,10 @@
+package cli
+
+import "fernhollow.example/baton/internal/runtime/tuning"
+
+var (
+	// One thread reads tokens and one writes them out. More only cost CPU, up to about 150,000 tokens a second.
+	gatewayRuntime = tuning.Settings{Threads: 2}
+	// The load generator's collections would show in the waits that it measures.
+	clientRuntime = tuning.Settings{GCPercent: 400}
+)

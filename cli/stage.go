@@ -1,0 +1,92 @@
+package cli
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+
+	"fernhollow.example/baton"
+	"fernhollow.example/baton/internal/observe/metrics"
+	"fernhollow.example/baton/internal/protocol/roster"
+	"fernhollow.example/baton/internal/runtime/tuning"
+)
+
+// stageFlags are those that `up` passes on to stages.
+type stageFlags struct {
+	Memory byteSize `default:"4GiB" help:"Memory for model state, logs and standby copies. Gateways refuse what would not fit, so too little wastes the machine and too much risks the kernel's killer."`
+}
+
+type stageCommand struct {
+	Stage   *int   `xor:"name" placeholder:"N" help:"Run this stage, from 0, in the lowest replica that lacks it. An autoscaler can start identical processes this way."`
+	Name    string `xor:"name" placeholder:"NAME" help:"Take this name, such as fake/r0/s2, and wait for it if it is held."`
+	Replace string `xor:"name" placeholder:"NAME" help:"Move this name and its generations here. Its present holder exits."`
+	Metrics string `placeholder:"HOST:PORT" help:"Serve Prometheus metrics and profiles here, at the cost of a port and a little memory. Profiles need the operator's token, and beyond loopback so do metrics."`
+
+	stageFlags `group:"stage"`
+	nodeFlags
+}
+
+func (c *stageCommand) Validate() error {
+	_, _, err := c.place()
+	if c.Metrics != "" {
+		err = cmp.Or(err, checkAddress("metrics", c.Metrics))
+	}
+	return cmp.Or(c.check(), err)
+}
+
+// place returns the replica and the stage that the flags ask for.
+func (c *stageCommand) place() (replica, stage int, err error) {
+	switch name := cmp.Or(c.Name, c.Replace); {
+	case c.Stage != nil:
+		replica, stage = baton.AnyFree, *c.Stage
+	case name == "":
+		return 0, 0, errors.New("give one of --stage, --name and --replace")
+	default:
+		var model string
+		if model, replica, stage, err = roster.ParseStageName(name); err != nil {
+			return 0, 0, err
+		}
+		if model != c.Model {
+			return 0, 0, fmt.Errorf("%s is a stage of the model %q, but --model is %q", name, model, c.Model)
+		}
+	}
+	if stage < 0 || stage >= c.Stages {
+		return 0, 0, fmt.Errorf("there is no stage %d: with --stages %d they run from 0 to %d", stage, c.Stages, c.Stages-1)
+	}
+	return replica, stage, nil
+}
+
+func (c *stageCommand) Run(ctx context.Context) error {
+	tuning.Stage.Apply()
+	config := baton.StageConfig{Replace: c.Replace != "", Memory: int64(c.Memory)}
+	var err error
+	if config.Replica, config.Stage, err = c.place(); err != nil {
+		return err
+	}
+	if config.Model, err = c.load(); err != nil {
+		return err
+	}
+	watched, err := c.listenMetrics()
+	if err != nil {
+		return err
+	}
+	node, directory, err := c.join()
+	if err != nil {
+		return err
+	}
+	defer directory.Close()
+	config.Node = node
+
+	claiming, cancel := starting(ctx)
+	defer cancel()
+	stage, err := baton.StartStage(claiming, config)
+	if err != nil {
+		return unlessStopped(claiming, err)
+	}
+	defer stage.Close()
+	if watched != nil {
+		defer watched.serve(metrics.Stage(stage, config, buildVersion()), node.Logger).Close()
+	}
+	return serve(ctx, stage.Drain, stage.Wait)
+}

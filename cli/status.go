@@ -1,0 +1,96 @@
+package cli
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"io"
+	"os"
+	"strings"
+	"time"
+
+	"golang.org/x/term"
+
+	"fernhollow.example/baton/internal/observe/status"
+)
+
+const watchInterval = 500 * time.Millisecond // as often as holders report their load
+
+type statusCommand struct {
+	JSON  bool `help:"Print JSON, for programs. With --watch, one object to a line."`
+	All   bool `help:"List every stage in full. Otherwise a large cluster is shown as a grid."`
+	Watch bool `short:"w" help:"Keep the status up to date, through outages too, until Ctrl-C."`
+
+	targetFlags
+}
+
+func (c *statusCommand) Run(ctx context.Context, stdout io.Writer) error {
+	read := c.cluster().Status
+	if !c.isLocal() {
+		directory, err := c.connect()
+		if err != nil {
+			return err
+		}
+		defer directory.Close()
+		read = func(ctx context.Context) (status.Report, error) { return c.readStatus(ctx, directory) }
+	}
+	for {
+		report, err := read(ctx)
+		switch {
+		case c.Watch && ctx.Err() != nil:
+			return nil
+		case c.Watch || err == nil:
+			err = c.show(stdout, report, err)
+		}
+		if err != nil || !c.Watch {
+			return err
+		}
+		select {
+		case <-time.After(watchInterval):
+		case <-ctx.Done():
+		}
+	}
+}
+
+// show prints a report or, while watching, the reason why there is none.
+func (c *statusCommand) show(stdout io.Writer, report status.Report, problem error) error {
+	if c.JSON && problem != nil {
+		return json.NewEncoder(stdout).Encode(map[string]string{"error": problem.Error()})
+	} else if c.JSON {
+		return json.NewEncoder(stdout).Encode(report)
+	}
+	width, height := terminalSize(stdout)
+	text := fmt.Sprintln(problem)
+	if problem == nil {
+		text = report.Text(status.Layout{Width: width, All: c.All})
+	}
+	if c.Watch {
+		text = time.Now().Format(time.TimeOnly) + "  " + text + "\n"
+	}
+	if c.Watch && height > 0 {
+		text = overwriteScreen(text, height)
+	}
+	_, err := io.WriteString(stdout, text)
+	return err
+}
+
+// terminalSize gives a height of 0 for a file or a pipe.
+func terminalSize(stdout io.Writer) (width, height int) {
+	if file, ok := stdout.(*os.File); ok {
+		if width, height, err := term.GetSize(int(file.Fd())); err == nil && width > 0 {
+			return width, height
+		}
+	}
+	return 120, 0
+}
+
+// overwriteScreen draws text over what is there, which flickers less than clearing first.
+func overwriteScreen(text string, height int) string {
+	const home, clearLine, clearBelow = "\x1b[H", "\x1b[K", "\x1b[J"
+	const wrapOff, wrapOn = "\x1b[?7l", "\x1b[?7h" // a line that wrapped would push the top off the screen
+	lines := strings.Split(strings.TrimRight(text, "\n"), "\n")
+	if room := max(height-2, 1); len(lines) > room+1 {
+		lines = append(lines[:room], fmt.Sprintf("and %d more lines", len(lines)-room))
+	}
+	return wrapOff + home + strings.Join(lines, clearLine+"\n") + clearLine + "\n" + clearBelow + wrapOn
+}

@@ -1,0 +1,93 @@
+package cli
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"log/slog"
+	"time"
+
+	"fernhollow.example/baton"
+	"fernhollow.example/baton/internal/observe/history"
+	"fernhollow.example/baton/internal/observe/status"
+	"fernhollow.example/baton/internal/runtime/cluster"
+)
+
+// lookupTime is how long gateways get to search their history. A frozen one takes all of it.
+const lookupTime = 5 * time.Second
+
+type traceCommand struct {
+	ID      string `arg:"" help:"The completion's id, such as cmpl-6b3cf1078f9722cd7917e402."`
+	JSON    bool   `help:"Print JSON, for programs: one trace for each time that the request was accepted or resumed."`
+	History string `type:"path" placeholder:"DIR" help:"Also read this folder, such as the --history of a gateway that is down."`
+	TLS     bool   `group:"directory" help:"Give this if the nodes run with --tls."`
+	targetFlags
+}
+
+func (c *traceCommand) Validate() (err error) {
+	if c.ID != "" {
+		c.ID, err = history.ParseID(c.ID)
+	}
+	return err
+}
+
+func (c *traceCommand) Run(ctx context.Context, stdout io.Writer) error {
+	// Gateways are asked first: a request that ends in between is then on disk, or was seen running.
+	folder := c.History
+	local := c.isLocal()
+	told, askErr := c.askGateways(ctx)
+	if folder == "" && local {
+		folder = cluster.HistoryDir(c.Dir)
+	}
+	var stored []baton.Trace
+	var readErr error
+	if folder != "" {
+		if stored, readErr = history.Read(folder, c.ID); c.History == "" && errors.Is(readErr, fs.ErrNotExist) {
+			readErr = nil
+		}
+	}
+	traces, gaps := history.Merge(told, stored), errors.Join(askErr, readErr)
+	switch {
+	case len(traces) == 0 && gaps != nil:
+		return fmt.Errorf("found no request %s, but could not look everywhere: %w", c.ID, gaps)
+	case len(traces) == 0:
+		return fmt.Errorf("found no request %s: the id is wrong, it ended over a day ago, or its gateway is down (read that one's folder with --history)", c.ID)
+	case gaps != nil:
+		slog.Warn("the story may be incomplete", "cause", gaps)
+	}
+	if c.JSON {
+		return json.NewEncoder(stdout).Encode(traces)
+	}
+	_, err := io.WriteString(stdout, history.Text(traces, time.Local))
+	return err
+}
+
+func (c *traceCommand) askGateways(ctx context.Context) ([]baton.Trace, error) {
+	target := c.targetFlags
+	if target.isLocal() {
+		report, err := c.cluster().Status(ctx)
+		if err != nil {
+			return nil, err
+		}
+		for _, member := range report.Directories {
+			if member.State == status.Serving {
+				target.Directory = append(target.Directory, member.Address)
+			}
+		}
+	}
+	directory, err := target.connect()
+	if err != nil {
+		return nil, err
+	}
+	defer directory.Close()
+	dataPlane, err := (&holderFlags{TLS: c.TLS}).dataPlane(c.keyFlag, nil)
+	if err != nil {
+		return nil, err
+	}
+	ctx, cancel := context.WithTimeout(ctx, lookupTime)
+	defer cancel()
+	return baton.Lookup(ctx, baton.Node{Directory: directory, Transport: dataPlane}, c.ID)
+}

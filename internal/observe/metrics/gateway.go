@@ -1,0 +1,80 @@
+package metrics
+
+import (
+	"net/http"
+	"strconv"
+
+	"fernhollow.example/baton"
+	"fernhollow.example/baton/internal/observe/history"
+	"fernhollow.example/baton/internal/policy/placement"
+)
+
+// GatewayConfig has the sources of a gateway's metrics.
+type GatewayConfig struct {
+	Gateway *baton.Gateway
+	Waits   *Waits
+	History *history.Store
+	Version string
+}
+
+// Gateway returns the handler of a gateway's /metrics.
+func Gateway(config GatewayConfig) http.Handler {
+	gateway := config.Gateway
+	return handler(nil, func(s scrape) {
+		stats := gateway.Stats()
+		s.node(gateway.Name(), config.Version, stats.Node, stats.Fenced)
+		s.generations(stats.OwnerStats)
+		s.holders(gateway.Holders(), gateway.Spec().Stages)
+		s.history(config.History.Stats())
+		s.add("gateway_longest_wait_seconds", "The longest that a generation has now been waiting since its last token.", gateway.LongestWait().Seconds())
+		var waits Waits
+		gateway.BetweenHooks(func() { waits = *config.Waits })
+		s.histogram("gateway_first_token_wait_seconds", "The wait from acceptance to the first token.", &waits.First)
+		s.histogram("gateway_token_wait_seconds", "The wait from one token to the next.", &waits.Between)
+	})
+}
+
+func (s scrape) generations(stats baton.OwnerStats) {
+	s.add("gateway_generations", "Generations that the gateway runs.", float64(stats.Live))
+	s.add("gateway_exposed_generations", "Generations that need a standby copy and lack one.", float64(stats.Exposed))
+	s.add("gateway_accepted_total", "Requests accepted. Each is running or has ended.", float64(stats.Accepted))
+	s.split("gateway_ended_total", "Generations that have ended.", "outcome", map[string]uint64{
+		"completed": stats.Completed, "cancelled": stats.Cancelled, "failed": stats.Failed,
+	})
+	s.split("gateway_refused_total", "Requests refused before acceptance.", "reason", map[string]uint64{
+		"no_live_stage": stats.RefusedNoStage, "overloaded": stats.RefusedOverloaded,
+	})
+	s.add("gateway_tokens_total", "Tokens released to clients.", float64(stats.Tokens))
+	s.split("gateway_moves_total", "Stages of generations that moved, without their holder's help or with it.", "kind", map[string]uint64{
+		"failover": stats.Failovers, "handover": stats.Handovers,
+	})
+	s.add("gateway_suspicions_total", "Times that a stage process went silent.", float64(stats.Suspicions))
+	s.add("gateway_evictions_total", "Times that all work was taken back from a stage process.", float64(stats.Evictions))
+	s.add("gateway_complaints_total", "Reports from a stage process that it cannot reach another.", float64(stats.Complaints))
+}
+
+func (s scrape) history(stats history.Stats) {
+	s.add("history_queued_records", "Records of requests that are waiting for the disk.", float64(stats.Queued))
+	s.add("history_dropped_records_total", "Records lost to a full queue or a failed write.", float64(stats.Dropped))
+	s.add("history_evicted_files_total", "Files removed for lack of room before they were a day old.", float64(stats.Evicted))
+	s.add("history_disk_bytes", "The size of the history's folder.", float64(stats.DiskBytes))
+}
+
+// holders reports zeroes too, so that a stage with no process left can raise an alert.
+func (s scrape) holders(views []baton.HolderView, stages int) {
+	type cell struct {
+		stage int
+		state string
+	}
+	counts := map[cell]float64{}
+	for _, view := range views {
+		counts[cell{view.Stage, view.State}]++
+	}
+	for stage := range stages {
+		for fitness := range placement.Gone + 1 {
+			state := fitness.String()
+			s.add("gateway_holders", "Stage processes, as the gateway judges them.", counts[cell{stage, state}],
+				"stage", strconv.Itoa(stage), "state", state)
+		}
+	}
+}

@@ -1,0 +1,160 @@
+package holder
+
+import (
+	"slices"
+	"time"
+
+	"fernhollow.example/baton/internal/base/codec"
+	"fernhollow.example/baton/internal/base/prefetch"
+	"fernhollow.example/baton/internal/protocol/link"
+	"fernhollow.example/baton/internal/protocol/wire"
+	"fernhollow.example/baton/internal/runtime/clock"
+	"fernhollow.example/baton/internal/verify/audit"
+)
+
+const checkLinksEvery = 200 * time.Millisecond
+
+// read points a binding at a source, or at none.
+func (h *Holder) read(b *binding, source wire.Source, now clock.Time) {
+	if source.Binding != 0 && source.Binding == b.in.Source {
+		h.grant(b, 1)
+		return
+	}
+	b.in.Seal(&h.coder)
+	b.in.Source, b.source, b.sealing = source.Binding, source, nil
+	h.connect(b, now)
+}
+
+func (h *Holder) connect(b *binding, now clock.Time) {
+	if b.in.Source == 0 {
+		return
+	}
+	s := b.owner.link
+	if b.source.Holder.Instance != 0 {
+		s = h.links.Open(b.source.Holder, now)
+	}
+	b.in.Subscribe(&h.coder, s, b.inSums.latest, h.creditFor(b), b.role == wire.Copying)
+}
+
+// window is how many positions a binding's source may send ahead of its log.
+func (h *Holder) window(b *binding) int {
+	if b.role == wire.Copying {
+		return 4 * h.transferLimit()
+	}
+	return h.inWindow
+}
+
+func (h *Holder) creditFor(b *binding) int {
+	credit := b.log.Len() + h.window(b)
+	if b.role == wire.Rebuilding {
+		return min(credit, b.limit) // beyond it, a rebuild could be a second run of a step
+	}
+	return credit
+}
+
+func (h *Holder) grant(b *binding, step int) {
+	credit := h.creditFor(b)
+	if b.role == wire.Rebuilding && credit == b.limit {
+		step = 1
+	}
+	b.in.Grant(&h.coder, credit, step)
+}
+
+// accept reports whether a binding takes a message. If not, the message is to be thrown away.
+func (h *Holder) accept(b *binding, s *link.Session, m *wire.Data, copying bool, now clock.Time) bool {
+	if copying != (b.role == wire.Copying) || !b.in.Accept(s, m) {
+		h.stats.Fenced += uint64(m.Count)
+		h.recordRead(audit.Fenced, b, s, m, 0, now)
+		return false
+	}
+	return true
+}
+
+// Preview implements link.Previewer. It fetches the bindings, and then what their steps will write to.
+func (h *Holder) Preview(messages [][]byte) {
+	due := make([]*binding, 0, link.PreviewSize)
+	for _, message := range messages {
+		if b := h.byID.Get(wire.ReaderOf(message)); b != nil {
+			prefetch.Object(b)
+			due = append(due, b)
+		}
+	}
+	for _, b := range due {
+		prefetch.End(b.inSums.at)
+		prefetch.End(b.logSums.at)
+		b.log.Prefetch()
+		if b.pins == 0 { // else a running job may be making the state
+			prefetch.Value(b.state)
+		}
+	}
+}
+
+func (h *Holder) takeData(s *link.Session, m *wire.Data, inputs []byte, now clock.Time) error {
+	if len(inputs) != m.Count*h.inBytes {
+		return codec.ErrMalformed
+	}
+	b := h.byID.Get(m.Reader)
+	if b == nil {
+		return nil
+	}
+	inputs = inputs[b.in.Trim(m)*h.inBytes:]
+	if !h.accept(b, s, m, false, now) {
+		return nil
+	}
+	b.inputs.add(inputs, m.From, m.Count)
+	b.inSums.extend(inputs, h.inBytes)
+	h.recordRead(audit.Accepted, b, s, m, b.inSums.latest, now)
+	h.finishSeal(b)
+	h.schedule(b, now)
+	return nil
+}
+
+func (h *Holder) seal(b *binding, m *wire.Seal) {
+	b.sealing = m
+	h.finishSeal(b)
+}
+
+func (h *Holder) finishSeal(b *binding) {
+	m := b.sealing
+	if m == nil || b.in.Source == m.Source && b.in.Cursor < m.At {
+		return
+	}
+	b.sealing = nil
+	b.in.Seal(&h.coder)
+	consumed := wire.Mark{Length: b.in.Cursor, Sum: b.inSums.latest}
+	h.coder.Send(b.owner.link, &wire.Sealed{Pair: m.Pair, Consumed: consumed, Number: m.Number})
+}
+
+// loseLink ends the subscriptions on a session. checkLinks makes a reader's again.
+func (h *Holder) loseLink(s *link.Session, why link.Reason) {
+	onLink := func(f *feed) bool { return f.Link == s }
+	h.early = slices.DeleteFunc(h.early, onLink)
+	for _, b := range h.bindings {
+		b.removeFeeds(onLink)
+		if b.in.Link == s {
+			b.in.Link = nil
+			if why == link.Refused {
+				h.coder.Send(b.owner.link, &wire.Complaint{Pair: b.in.Pair})
+			}
+		}
+	}
+}
+
+// checkLinks tells owners about links to other stages over which nothing gets through.
+func (h *Holder) checkLinks(now clock.Time) {
+	for _, b := range h.bindings {
+		complain := func(s *link.Session, pair wire.Pair) {
+			if s != b.owner.link && s.Stalled(now) && b.owner.link.Silence(now) < time.Second {
+				h.coder.Send(b.owner.link, &wire.Complaint{Pair: pair})
+			}
+		}
+		if b.in.Link == nil {
+			h.connect(b, now)
+		} else {
+			complain(b.in.Link, b.in.Pair)
+		}
+		for _, f := range b.feeds {
+			complain(f.Link, f.Pair())
+		}
+	}
+}

@@ -1,0 +1,133 @@
+package holder
+
+import (
+	"errors"
+	"slices"
+	"time"
+
+	"fernhollow.example/baton/internal/protocol/flow"
+	"fernhollow.example/baton/internal/protocol/link"
+	"fernhollow.example/baton/internal/protocol/wire"
+	"fernhollow.example/baton/internal/runtime/clock"
+)
+
+const (
+	maxEarly = 1 << 16
+	// promptChunkTime is how much of a prompt is computed before it is passed on. Less would
+	// wake the next stage more often, and more would leave it idle.
+	promptChunkTime = 4 * time.Millisecond
+)
+
+var errTooManyEarly = errors.New("too many subscriptions to bindings that do not exist")
+
+// feed is one reader of a binding's log.
+type feed struct {
+	flow.Feed
+	consumed  wire.Mark // what the reader had before; zero once the log has matched it
+	copying   bool
+	caughtUp  bool // a copying reader has been told that it had everything
+	exporting bool // a transfer for it is queued or running
+	closed    bool
+}
+
+func (h *Holder) subscribe(s *link.Session, m *wire.Subscribe, now clock.Time) error {
+	b := h.byID.Get(m.Source)
+	var f *feed
+	if b != nil && b.firstFeed.Link == nil {
+		f = &b.firstFeed
+	} else {
+		f = new(feed)
+	}
+	f.Feed, f.copying = flow.NewFeed(s, m), m.Copy
+	if !m.Copy {
+		f.consumed = wire.Mark{Length: m.From, Sum: m.Sum}
+	}
+	if b != nil {
+		if h.matches(b, &f.consumed, now) {
+			h.addFeed(b, f)
+		}
+		return nil
+	}
+	if len(h.early) >= maxEarly {
+		return errTooManyEarly
+	}
+	h.early = append(h.early, f)
+	return nil
+}
+
+func (h *Holder) adoptEarly(b *binding) {
+	h.early = slices.DeleteFunc(h.early, func(f *feed) bool {
+		if f.Pair().Source == b.id {
+			h.addFeed(b, f)
+		}
+		return f.Pair().Source == b.id
+	})
+}
+
+func (h *Holder) addFeed(b *binding, f *feed) {
+	b.removeFeeds(func(old *feed) bool { return old.Pair() == f.Pair() })
+	b.feeds = append(b.feeds, f)
+	h.pump(b)
+}
+
+func (b *binding) removeFeeds(matches func(*feed) bool) {
+	b.feeds = slices.DeleteFunc(b.feeds, func(f *feed) bool {
+		if f.closed = matches(f); f.closed && f.copying {
+			b.copied = 0
+		}
+		return f.closed
+	})
+}
+
+func (h *Holder) unsubscribe(s *link.Session, pair wire.Pair) {
+	matches := func(f *feed) bool { return f.Pair() == pair && f.Link == s }
+	if b := h.byID.Get(pair.Source); b != nil {
+		b.removeFeeds(matches)
+	} else {
+		h.early = slices.DeleteFunc(h.early, matches)
+	}
+}
+
+func (h *Holder) credit(m *wire.Credit) {
+	b, feeds := h.byID.Get(m.Source), h.early
+	if b != nil {
+		feeds = b.feeds
+	}
+	for _, f := range feeds {
+		if f.Pair() == m.Pair {
+			f.Credit = max(f.Credit, m.UpTo)
+		}
+	}
+	if b != nil {
+		h.pump(b)
+	}
+}
+
+// release lets readers have the log up to a length.
+func (h *Holder) release(b *binding, length int) {
+	if b.role != wire.Current || b.consumed.Length > 0 {
+		return
+	}
+	unsent := length - b.released
+	morePrompt := length < b.known-1 && b.log.Len() < b.in.Cursor && !b.yielding
+	if morePrompt && h.cost.of(unsent) < promptChunkTime && unsent*h.outBytes < h.config.Window/4 {
+		return
+	}
+	b.released = max(b.released, length)
+	h.pump(b)
+}
+
+// pump sends each reader what it may have.
+func (h *Holder) pump(b *binding) {
+	for _, f := range b.feeds {
+		var congested bool
+		if f.copying {
+			congested = h.offerCopy(b, f)
+		} else {
+			congested = f.Pump(&b.log, b.released)
+		}
+		if congested {
+			h.congested.Add(b)
+		}
+	}
+}

@@ -1,0 +1,148 @@
+package link
+
+import (
+	"encoding/binary"
+	"slices"
+
+	"fernhollow.example/baton/internal/runtime/clock"
+)
+
+// Received takes one frame from a connection. The frame is not kept.
+func (t *Table) Received(conn ConnID, frame []byte, now clock.Time) {
+	t.advance(now)
+	s := t.conns[conn]
+	switch {
+	case s == nil:
+		t.greet(conn, frame, now)
+	case !s.up:
+		s.takeAnswer(frame, now)
+	default:
+		s.takeFrame(frame, now)
+	}
+}
+
+func (s *Session) takeFrame(frame []byte, now clock.Time) {
+	t := s.table
+	var h header
+	t.codec.StartReading(frame)
+	h.fields(&t.codec)
+	body := t.codec.Rest()
+	numbered := h.kind == frameData || h.kind == frameBye
+	expected := s.received
+	if numbered {
+		expected++
+	}
+	if t.codec.Err() != nil || h.kind < frameData || h.kind > frameBye || h.sequence > expected || h.received > s.sent {
+		s.disconnect(now) // a frame is missing or broken; a new connection sends it again
+		return
+	}
+	s.takeHeader(&h, now)
+	if s.closed {
+		if s.out.bytes == 0 || h.kind == frameBye {
+			t.remove(s, true)
+		} else if numbered {
+			s.received = max(s.received, h.sequence)
+		}
+		return
+	}
+	s.deliverHeld(now)
+	if !numbered || h.sequence < expected || s.closed {
+		return
+	}
+	s.received++
+	if h.kind == frameBye {
+		s.takeBye(now)
+		return
+	}
+	if s.unacked == 0 {
+		s.unackedAt = now
+	}
+	t.busy = true
+	if s.unacked += len(frame); s.unacked >= ackBytes {
+		s.owesAck = true
+		s.touch()
+	}
+	if len(s.held) == 0 && s.Proven(now) {
+		s.deliver(body, now)
+		return
+	}
+	t.Stats.FramesHeld++
+	s.held = append(s.held, slices.Clone(body))
+	if s.heldBytes += len(frame); s.heldBytes > maxBufferedBytes {
+		t.end(s, Overflowed, now)
+	}
+}
+
+func (s *Session) takeHeader(h *header, now clock.Time) {
+	s.heardAt, s.failures = now, 0
+	if h.sentAt > s.nonce {
+		s.nonce, s.nonceAt = h.sentAt, now
+	}
+	if now-s.table.awakeAt > maxTickGap { // else the frame may have waited for us
+		s.roundTrips.add(now-h.echo, now)
+		s.queueing.add(now-h.echo, now)
+	}
+	if s.provenUntil = max(s.provenUntil, h.proof); now < s.provenUntil {
+		s.wantsProof = false
+	}
+	if s.out.ack(h.received) {
+		s.waitingAt = now
+	}
+	if h.kind == frameAsk {
+		s.peerAsked, s.owesAck = true, true
+		s.touch()
+	}
+}
+
+func (s *Session) deliverHeld(now clock.Time) {
+	if len(s.held) == 0 || !s.Proven(now) {
+		return
+	}
+	held := s.held
+	s.held, s.heldBytes = nil, 0
+	for _, body := range held {
+		s.deliver(body, now)
+	}
+}
+
+func (s *Session) deliver(body []byte, now clock.Time) {
+	t := s.table
+	for len(body) > 0 && !s.closed {
+		var messages [][]byte
+		if messages, body = split(t.previewed[:0], body); len(messages) == 0 {
+			t.end(s, Garbled, now)
+			return
+		}
+		if t.previewer != nil {
+			t.previewer.Preview(messages)
+		}
+		for _, message := range messages {
+			if !s.closed && t.handler.Message(s, message, now) != nil {
+				t.end(s, Garbled, now)
+			}
+		}
+		clear(messages)
+	}
+}
+
+// split cuts whole messages off a frame's body, as many as fit in the capacity of messages.
+func split(messages [][]byte, body []byte) (_ [][]byte, rest []byte) {
+	for len(messages) < cap(messages) && len(body) >= lengthBytes {
+		end := lengthBytes + int(binary.LittleEndian.Uint32(body))
+		if end > len(body) {
+			break
+		}
+		messages, body = append(messages, body[lengthBytes:end]), body[end:]
+	}
+	return messages, body
+}
+
+// takeBye acknowledges a goodbye, which tells the peer that we rely on its lease no more.
+func (s *Session) takeBye(now clock.Time) {
+	s.owesAck = true
+	s.flush(now)
+	// The peer hangs up, because our doing so could destroy the acknowledgement.
+	s.table.linger(s.conn, now)
+	s.conn, s.promised = 0, 0
+	s.table.end(s, Left, now)
+}

@@ -1,0 +1,93 @@
+package link
+
+import (
+	"slices"
+
+	"fernhollow.example/baton/internal/runtime/clock"
+)
+
+// Tick does what has come due. Call it after every event, and at [Table.Deadline].
+func (t *Table) Tick(now clock.Time) {
+	t.advance(now)
+	// Sweeping early, while the process is awake anyway, saves most wake-ups.
+	if now >= min(t.nextSweep()-sweepEvery/2, t.redialAt) {
+		t.sweep(now)
+	}
+}
+
+// Deadline is the latest time for the next Tick.
+func (t *Table) Deadline() clock.Time { return min(t.nextSweep(), t.redialAt) }
+
+func (t *Table) nextSweep() clock.Time {
+	switch {
+	case t.busy:
+		return t.sweptAt + sweepEvery
+	case len(t.sessions) > 0:
+		return t.sweptAt + idleSweepEvery
+	}
+	return clock.Never
+}
+
+// advance notes the time. A long gap means that this process was idle or frozen, and either way
+// it must listen for a while before it may call a peer silent.
+func (t *Table) advance(now clock.Time) {
+	if now-t.now > maxTickGap {
+		t.awakeAt = now
+	}
+	if t.now = now; !t.Leased(now) {
+		t.unleasedAt = now
+	}
+}
+
+func (t *Table) sweep(now clock.Time) {
+	elapsed := now - t.sweptAt
+	t.sweptAt, t.redialAt, t.busy = now, clock.Never, false
+	for len(t.loose) > 0 && now-max(t.loose[0].since, t.awakeAt) > connectTimeout {
+		t.network.Close(t.loose[0].conn)
+		t.loose = t.loose[1:]
+	}
+	t.sweeping = append(t.sweeping[:0], t.sessions...) // handlers may open and close sessions
+	for _, s := range t.sweeping {
+		s.roundTrips.fade(elapsed)
+		if !s.removed {
+			s.sweep(now)
+		}
+	}
+	clear(t.sweeping)
+	t.busy = t.busy || len(t.loose) > 0 || slices.ContainsFunc(t.sessions, (*Session).needsSweeps)
+}
+
+func (s *Session) needsSweeps() bool {
+	return !s.up || s.closed || s.out.bytes > 0 || s.unacked > 0 || s.wantsProof || s.vouch && s.watch == 0 || s.reliedOn()
+}
+
+// reliedOn reports whether someone may be waiting on a connection that only this side can remake.
+func (s *Session) reliedOn() bool { return s.dialer && s.users > 0 }
+
+func (s *Session) sweep(now clock.Time) {
+	t := s.table
+	sinceConn := now - max(s.connAt, t.awakeAt)
+	unused := s.dialer && s.users == 0
+	switch {
+	case s.closed && now >= s.promised:
+		t.remove(s, false)
+	case s.out.bytes > maxBufferedBytes:
+		t.end(s, Overflowed, now)
+	case !s.up && (unused && s.failures > 1 || !s.dialer && sinceConn > abandonAfter):
+		t.end(s, Abandoned, now)
+	case unused && !s.closed && now-s.usedAt > idleAfter:
+		s.Close()
+		t.handler.Closed(s, Abandoned, now)
+	case s.conn == 0:
+		s.redial(now)
+	case !s.up && sinceConn > connectTimeout, s.up && sinceConn > s.patience() && s.Stalled(now):
+		s.disconnect(now)
+	case s.up:
+		s.startWatch()
+		if s.unacked > 0 && now-s.unackedAt >= ackDelay || s.reliedOn() && now-max(s.heardAt, s.spokeAt) >= probeAfter {
+			s.Probe()
+		} else if s.owesAck || s.wantsProof || s.out.open() {
+			s.touch()
+		}
+	}
+}

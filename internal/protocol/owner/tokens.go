@@ -1,0 +1,125 @@
+package owner
+
+import (
+	"encoding/binary"
+	"fmt"
+	"slices"
+
+	"fernhollow.example/baton/internal/base/codec"
+	"fernhollow.example/baton/internal/base/prefetch"
+	"fernhollow.example/baton/internal/protocol/flow"
+	"fernhollow.example/baton/internal/protocol/link"
+	"fernhollow.example/baton/internal/protocol/wire"
+	"fernhollow.example/baton/internal/runtime/clock"
+	"fernhollow.example/baton/internal/verify/audit"
+	"fernhollow.example/baton/model"
+)
+
+// This file closes a generation's ring: tokens come from the last stage, and go to the stream and the first stage.
+
+// Preview implements link.Previewer. Each pass follows the pointers that the one before fetched.
+func (o *Owner) Preview(messages [][]byte) {
+	due := make([]*Generation, 0, link.PreviewSize)
+	for _, message := range messages {
+		if g := o.byID.Get(wire.ReaderOf(message)); g != nil {
+			prefetch.Object(g)
+			due = append(due, g)
+		}
+	}
+	for _, g := range due {
+		prefetch.Object(&g.slots[0])
+		prefetch.Object(&g.slots[len(g.slots)-1])
+		prefetch.Value(g.sink)
+		g.history.Prefetch()
+	}
+	for _, g := range due {
+		prefetch.Object(g.slots[0].current)
+		prefetch.Object(&g.slots[len(g.slots)-1].current.phase)
+		g.sink.Prefetch()
+	}
+}
+
+// takeTokens reads the last stage's log, where each position has the token that follows it.
+func (o *Owner) takeTokens(s *link.Session, m *wire.Data, tokens []byte, now clock.Time) error {
+	if len(tokens) != m.Count*model.TokenBytes {
+		return codec.ErrMalformed
+	}
+	g := o.byID.Get(m.Reader)
+	if g == nil || m.Count == 0 {
+		return nil
+	}
+	accepted, kind := g.in.Accept(s, m), audit.Fenced
+	if accepted {
+		g.inSum, g.progressAt, kind = flow.Extend(g.inSum, tokens), now, audit.Accepted
+	}
+	if o.config.Audit != nil {
+		o.record(audit.Event{
+			Kind: kind, Stage: len(g.slots), Source: m.Source, From: m.From, Count: m.Count, Value: uint64(g.inSum),
+			Name: s.Peer().Name, Epoch: s.Peer().Epoch,
+		}, g, now)
+	}
+	if !accepted {
+		o.stats.Fenced += uint64(m.Count)
+		return nil
+	}
+	if g.in.Cursor == g.history.Len() {
+		o.emit(g, binary.LittleEndian.Uint32(tokens[len(tokens)-model.TokenBytes:]), now)
+	}
+	if g.id != 0 && g.slots[len(g.slots)-1].current.phase == yielded {
+		o.repair(g, now)
+	}
+	return nil
+}
+
+func (o *Owner) emit(g *Generation, token model.Token, now clock.Time) {
+	if vocabulary := o.config.Spec.Vocabulary; int(token) >= vocabulary { // it could crash whatever looks it up
+		o.end(g, fmt.Errorf("%w: it gave token %d, outside its vocabulary of %d", ErrModel, token, vocabulary), false, now)
+		return
+	}
+	if !g.ignoreEndOfText && slices.Contains(o.config.Spec.EndOfText, token) {
+		o.end(g, nil, true, now)
+		return
+	}
+	if o.config.Audit != nil {
+		o.record(audit.Event{Kind: audit.Emitted, From: g.history.Len(), Value: uint64(token)}, g, now)
+	}
+	o.stats.Tokens++
+	g.append(token)
+	g.sink.Token(token, now)
+	if g.history.Len() == g.positions {
+		o.end(g, nil, false, now)
+	} else {
+		o.pump(g.slots[0].current)
+	}
+}
+
+// historySum returns the checksum of the history's first tokens.
+func (g *Generation) historySum(length int) (sum uint32) {
+	for from := 0; from < min(length, g.history.Len()); {
+		tokens, count := g.history.Run(from, length-from)
+		sum, from = flow.Extend(sum, tokens), from+count
+	}
+	return sum
+}
+
+func (o *Owner) subscribe(b *binding, m *wire.Subscribe, now clock.Time) {
+	if g := b.generation; g.reusing() && m.Sum != g.historySum(m.From) {
+		o.startAfresh(g, now)
+		return
+	}
+	b.feed = flow.NewFeed(b.peer.link, m)
+	o.pump(b)
+}
+
+func (o *Owner) credit(b *binding, m *wire.Credit) {
+	b.feed.Credit = max(b.feed.Credit, m.UpTo)
+	o.pump(b)
+}
+
+// pump sends a binding of the first stage what it lacks of the history.
+func (o *Owner) pump(b *binding) {
+	history := &b.generation.history
+	if b.feed.Link != nil && b.feed.Pump(history, history.Len()) {
+		o.congested.Add(b)
+	}
+}

@@ -1,0 +1,94 @@
+// Package roster says how stages and gateways are named and described in the directory.
+package roster
+
+import (
+	"crypto/sha256"
+	"encoding/hex"
+	"encoding/json"
+	"fmt"
+	"regexp"
+	"strconv"
+
+	"fernhollow.example/baton/directory"
+	"fernhollow.example/baton/model"
+)
+
+// Role is the job of a process.
+type Role string
+
+// The roles that hold names.
+const (
+	Stage   Role = "stage"
+	Gateway Role = "gateway"
+)
+
+// Info is the Meta of a stage's or a gateway's record.
+type Info struct {
+	Role Role `json:"role"`
+	// Model is the [Fingerprint] of the model that the process serves.
+	Model string `json:"model"`
+	// Protocol is the version of the wire protocol that the process speaks.
+	Protocol int    `json:"protocol"`
+	Replica  int    `json:"replica"`
+	Stage    int    `json:"stage"`
+	Draining bool   `json:"draining,omitempty"`
+	Host     string `json:"host,omitempty"`
+	Zone     string `json:"zone,omitempty"`
+	PID      int    `json:"pid"`
+	URL      string `json:"url,omitempty"`
+}
+
+// Encode returns the info as a record's Meta.
+func (i Info) Encode() []byte {
+	meta, _ := json.Marshal(i) // plain fields cannot fail
+	return meta
+}
+
+// Decode reads a record's Meta. It reports false for a name that is no stage or gateway.
+func Decode(record directory.Record) (Info, bool) {
+	var info Info
+	err := json.Unmarshal(record.Meta, &info)
+	return info, err == nil && (info.Role == Stage || info.Role == Gateway)
+}
+
+// MarkDraining returns a record's Meta with Draining set.
+func MarkDraining(meta []byte) []byte {
+	info, _ := Decode(directory.Record{Meta: meta})
+	info.Draining = true
+	return info.Encode()
+}
+
+// Fingerprint is equal for two specs only if their processes may share a route.
+func Fingerprint(spec model.Spec) string {
+	sum := sha256.Sum256(fmt.Appendf(nil, "%q %q %d %d %d %d %d %d %d", spec.Name, spec.Settings, spec.Stages,
+		spec.ActivationBytes, spec.StateBytes, spec.MaxPositions, spec.Vocabulary, spec.EndOfText, spec.StepDelay))
+	return hex.EncodeToString(sum[:8])
+}
+
+// StageName returns a stage's endpoint name, such as fake/r17/s2.
+func StageName(model string, replica, stage int) string {
+	return fmt.Sprintf("%s/r%d/s%d", model, replica, stage)
+}
+
+// GatewayPrefix starts the name of every gateway.
+const GatewayPrefix = "gateway/"
+
+// GatewayName returns a gateway's endpoint name, such as gateway/0.
+func GatewayName(index int) string { return GatewayPrefix + strconv.Itoa(index) }
+
+// Incoming returns the temporary name of the process that is taking over a name.
+// There is only one, so moves of a name take turns.
+func Incoming(name string) string { return name + "/incoming" }
+
+var stageName = regexp.MustCompile(`^(.+)/r(0|[1-9]\d{0,8})/s(0|[1-9]\d{0,8})$`)
+
+// ParseStageName is the inverse of [StageName].
+func ParseStageName(name string) (model string, replica, stage int, err error) {
+	parts := stageName.FindStringSubmatch(name)
+	if parts == nil {
+		return "", 0, 0, fmt.Errorf("%q is not a stage's name, such as fake/r0/s2", name)
+	}
+	replica, _ = strconv.Atoi(parts[2]) // the pattern admits only numbers
+	stage, _ = strconv.Atoi(parts[3])
+	return parts[1], replica, stage, nil
+}

@@ -1,0 +1,110 @@
+package wire
+
+import (
+	"encoding/binary"
+	"math"
+
+	"fernhollow.example/baton/internal/base/codec"
+)
+
+// Pair names a reader and the log that it reads. Each is a binding or, for the owner, the generation.
+// A binding stands for a generation and a stage, so with a position it makes a step's correlation id.
+type Pair struct {
+	Reader, Source uint64
+}
+
+func (p *Pair) fields(c *codec.Codec) {
+	c.Uint64(&p.Reader)
+	c.Uint64(&p.Source)
+}
+
+// Subscribe asks for a log from position From on, and below Credit.
+// It may arrive before the source's Bind.
+type Subscribe struct {
+	Pair
+	From, Credit int
+	// Sum is the checksum of what the reader has so far. A source whose log differs sends nothing.
+	Sum uint32
+	// Copy asks for the source's state as well as its log.
+	Copy bool
+}
+
+func (*Subscribe) kind() uint8 { return kindSubscribe }
+func (m *Subscribe) fields(c *codec.Codec) {
+	m.Pair.fields(c)
+	c.Count(&m.From)
+	c.Count(&m.Credit)
+	c.Uint32(&m.Sum)
+	c.Bool(&m.Copy)
+}
+
+// Credit lets a source send the positions below UpTo.
+type Credit struct {
+	Pair
+	UpTo int
+}
+
+func (*Credit) kind() uint8 { return kindCredit }
+func (m *Credit) fields(c *codec.Codec) {
+	m.Pair.fields(c)
+	c.Count(&m.UpTo)
+}
+
+// Unsubscribe ends a subscription.
+type Unsubscribe struct{ Pair }
+
+func (*Unsubscribe) kind() uint8 { return kindUnsubscribe }
+
+// Data carries positions of a log. Its payload is their outputs.
+type Data struct {
+	Pair
+	From, Count int
+}
+
+func (*Data) kind() uint8 { return kindData }
+func (m *Data) fields(c *codec.Codec) {
+	m.Pair.fields(c)
+	c.Count(&m.From)
+	c.Count(&m.Count)
+}
+
+// dataBytes is the size of a Data, with its kind and without its payload.
+const dataBytes = 1 + 8 + 8 + 4 + 4
+
+// put and get are fields written out, because every step pays for both.
+func (m *Data) put(b *[dataBytes]byte) {
+	b[0] = kindData
+	binary.LittleEndian.PutUint64(b[1:], m.Reader)
+	binary.LittleEndian.PutUint64(b[9:], m.Source)
+	binary.LittleEndian.PutUint32(b[17:], uint32(m.From))
+	binary.LittleEndian.PutUint32(b[21:], uint32(m.Count))
+}
+
+func (m *Data) get(b *[dataBytes]byte) (ok bool) {
+	from, count := binary.LittleEndian.Uint32(b[17:]), binary.LittleEndian.Uint32(b[21:])
+	m.Reader, m.Source = binary.LittleEndian.Uint64(b[1:]), binary.LittleEndian.Uint64(b[9:])
+	m.From, m.Count = int(from), int(count)
+	return max(from, count) <= math.MaxInt32
+}
+
+// ReaderOf returns the reader that an encoded [Data] is for, or 0 for any other message.
+func ReaderOf(message []byte) uint64 {
+	if len(message) < dataBytes || message[0] != kindData {
+		return 0
+	}
+	return binary.LittleEndian.Uint64(message[1:])
+}
+
+// Copy carries positions to a standby. Its payload is their state, then their outputs, then four
+// bytes for each: the checksum of the stage's input up to and including that position.
+type Copy struct {
+	Data
+	// CaughtUp says that the source had nothing more.
+	CaughtUp bool
+}
+
+func (*Copy) kind() uint8 { return kindCopy }
+func (m *Copy) fields(c *codec.Codec) {
+	m.Data.fields(c)
+	c.Bool(&m.CaughtUp)
+}

@@ -1,0 +1,180 @@
+package wire
+
+import (
+	"time"
+
+	"fernhollow.example/baton/internal/base/codec"
+	"fernhollow.example/baton/internal/protocol/link"
+	"fernhollow.example/baton/internal/runtime/clock"
+	"fernhollow.example/baton/model"
+)
+
+// This file has the messages from an owner to a holder.
+
+// Permit promises that the owner gives this holder's steps to nobody else before Until.
+type Permit struct {
+	// Term ends every binding of a lower term. It rises when the owner takes work back unasked.
+	Term uint32
+	// Until is by the holder's clock.
+	Until clock.Time
+	// ReportEvery is how often the owner wants a Report.
+	ReportEvery time.Duration
+	// CopyLag is how many positions a standby copy may fall behind.
+	CopyLag int
+}
+
+func (*Permit) kind() uint8 { return kindPermit }
+func (m *Permit) fields(c *codec.Codec) {
+	c.Uint32(&m.Term)
+	c.Duration(&m.Until)
+	c.Duration(&m.ReportEvery)
+	c.Count(&m.CopyLag)
+}
+
+// Role is what a binding does.
+type Role uint8
+
+// The roles. Only a current binding runs steps; the other two are spares.
+const (
+	Current    Role = iota // reads upstream and runs steps
+	Copying                // copies the current binding of its stage
+	Rebuilding             // reads upstream as far as Bind.Limit, and recomputes
+)
+
+// Source is a log to read. Zero is none. With no Holder, it is the owner's history.
+type Source struct {
+	Binding uint64
+	Holder  link.Peer
+}
+
+func (s *Source) fields(c *codec.Codec) {
+	c.Uint64(&s.Binding)
+	s.Holder.Fields(c)
+}
+
+// Tag stands for a request: who sent it, its prompt and its sampling.
+type Tag [2]uint64
+
+// Bind makes a binding.
+type Bind struct {
+	Binding, Generation uint64
+	Term                uint32
+	Role                Role
+	Source              Source
+	Sampling            model.Sampling
+	// Prompt is the prompt's length, and Known that of the history that the generation began with.
+	Prompt, Known int
+	// Positions is the most that the generation can reach.
+	Positions int
+	// Limit is how far a Rebuilding binding reads.
+	Limit int
+	// Force forbids declining for lack of memory, because no other holder has room.
+	Force bool
+	// Earlier is a generation whose state may be reused, if it has the same Tag.
+	Earlier uint64
+	Tag     Tag
+}
+
+func (*Bind) kind() uint8 { return kindBind }
+func (m *Bind) fields(c *codec.Codec) {
+	c.Uint64(&m.Binding)
+	c.Uint64(&m.Generation)
+	c.Uint32(&m.Term)
+	c.Byte((*uint8)(&m.Role))
+	m.Source.fields(c)
+	c.Float(&m.Sampling.Temperature)
+	c.Float(&m.Sampling.TopP)
+	c.Count(&m.Sampling.TopK)
+	c.Uint64(&m.Sampling.Seed)
+	c.Count(&m.Prompt)
+	c.Count(&m.Known)
+	c.Count(&m.Positions)
+	c.Count(&m.Limit)
+	c.Bool(&m.Force)
+	c.Uint64(&m.Earlier)
+	c.Uint64(&m.Tag[0])
+	c.Uint64(&m.Tag[1])
+}
+
+// Ref is the whole of a message that only names a binding.
+type Ref struct{ Binding uint64 }
+
+func (r *Ref) fields(c *codec.Codec) { c.Uint64(&r.Binding) }
+
+// Yield asks a binding to start no more steps, and to answer Yielded.
+type Yield struct{ Ref }
+
+func (*Yield) kind() uint8 { return kindYield }
+
+// Unbind frees a binding.
+type Unbind struct{ Ref }
+
+func (*Unbind) kind() uint8 { return kindUnbind }
+
+// Seal asks a reader to stop accepting its source once its cursor reaches At, and to answer Sealed.
+type Seal struct {
+	Pair
+	At int
+	// Number tells the answer from that to an earlier Seal, since which the reader may have read on.
+	Number int
+}
+
+func (*Seal) kind() uint8 { return kindSeal }
+func (m *Seal) fields(c *codec.Codec) {
+	m.Pair.fields(c)
+	c.Count(&m.At)
+	c.Count(&m.Number)
+}
+
+// Mark is a length of a log, with the checksum of the log up to there.
+type Mark struct {
+	Length int
+	Sum    uint32
+}
+
+func (m *Mark) fields(c *codec.Codec) {
+	c.Count(&m.Length)
+	c.Uint32(&m.Sum)
+}
+
+// Activate makes a spare the current binding.
+type Activate struct {
+	Binding uint64
+	// Resume is the first position that is a step. Those below it are rebuilds.
+	Resume int
+	// Consumed is what downstream has read, which the binding's log must match.
+	Consumed Mark
+	Source   Source
+}
+
+func (*Activate) kind() uint8 { return kindActivate }
+func (m *Activate) fields(c *codec.Codec) {
+	c.Uint64(&m.Binding)
+	c.Count(&m.Resume)
+	m.Consumed.fields(c)
+	m.Source.fields(c)
+}
+
+// Rewire gives a sealed reader its new source.
+type Rewire struct {
+	Binding uint64
+	Source  Source
+}
+
+func (*Rewire) kind() uint8 { return kindRewire }
+func (m *Rewire) fields(c *codec.Codec) {
+	c.Uint64(&m.Binding)
+	m.Source.fields(c)
+}
+
+// Warm asks a holder to open its link to a peer now, because a failover would need it.
+type Warm struct{ Peer link.Peer }
+
+func (*Warm) kind() uint8             { return kindWarm }
+func (m *Warm) fields(c *codec.Codec) { m.Peer.Fields(c) }
+
+// Reservation is the memory that a binding takes at a stage once it has all its positions.
+func Reservation(spec model.Spec, stage, positions int) int64 {
+	const checksums, fixed = 8, 16 << 10
+	return fixed + int64(positions)*int64(spec.StateBytes+spec.OutBytes(stage)+checksums)
+}

@@ -1,0 +1,182 @@
+package cluster
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"slices"
+	"time"
+
+	"fernhollow.example/baton/internal/observe/status"
+	"fernhollow.example/baton/internal/protocol/roster"
+)
+
+const (
+	pollInterval = 20 * time.Millisecond
+	// noticeTime lets a signal that was sent just before a start take effect.
+	noticeTime = time.Second
+	// exitTime is how long a process that has lost its name may take to exit, unless it is frozen.
+	exitTime = 2 * time.Second
+)
+
+// Signal sends a signal to the process that has a name, and returns its pid. During a move, that
+// is the old holder until the newcomer has taken over.
+func (c *Cluster) Signal(name string, signal os.Signal) (pid int, err error) {
+	s, err := c.find(name)
+	if err != nil {
+		return 0, err
+	}
+	running := c.running(s)
+	if len(running) == 0 {
+		return 0, noProcess(name)
+	}
+	holder := running[0]
+	for _, p := range running {
+		if p.isReady() {
+			holder = p
+		}
+	}
+	return holder.pid(), holder.cmd.Process.Signal(signal)
+}
+
+func noProcess(name string) error { return fmt.Errorf("%s has no process", name) }
+
+// Start gives a new process to a name that is gone or leaving, and returns once that one serves.
+func (c *Cluster) Start(ctx context.Context, name string) error {
+	s, err := c.find(name)
+	if err != nil {
+		return err
+	}
+	done, err := s.takeTurn(ctx)
+	if err != nil {
+		return err
+	}
+	defer done()
+	if err := c.awaitVacancy(ctx, s); err != nil {
+		return err
+	}
+	old := c.retire(s)
+	if s.role != roster.Stage { // the newcomer needs their ports
+		if err := awaitExit(ctx, old); err != nil {
+			return err
+		}
+	}
+	p, err := c.launch(s, whenFree)
+	if err != nil {
+		return err
+	}
+	return p.awaitReady(ctx)
+}
+
+// awaitVacancy fails if the name has a process that is not on its way out.
+func (c *Cluster) awaitVacancy(ctx context.Context, s *slot) error {
+	for deadline := time.Now().Add(noticeTime); ; {
+		staying := slices.DeleteFunc(c.running(s), func(p *process) bool { return p.retired.Load() || c.isLeaving(ctx, s, p) })
+		if len(staying) == 0 {
+			return nil
+		}
+		if time.Now().After(deadline) {
+			return fmt.Errorf("%s is already running as pid %d", s.name, staying[0].pid())
+		}
+		if err := sleep(ctx, 5*pollInterval); err != nil {
+			return err
+		}
+	}
+}
+
+// isLeaving reports whether someone else has drained the process, or it has lost its lease.
+func (c *Cluster) isLeaving(ctx context.Context, s *slot, p *process) bool {
+	if s.role == memberRole {
+		return false
+	}
+	report, err := c.Status(ctx)
+	return err == nil && slices.ContainsFunc(report.All(), func(row status.Process) bool {
+		return row.PID == p.pid() && (row.State == status.Draining || row.State == status.Lapsed)
+	})
+}
+
+// Move hands a stage's name and generations to a new process. It returns once that one holds the
+// name and the old one has exited. An old one that is frozen exits when it wakes.
+func (c *Cluster) Move(ctx context.Context, name string) error {
+	s, err := c.find(name)
+	if err != nil {
+		return err
+	}
+	if s.role != roster.Stage {
+		return fmt.Errorf("only a stage can move: drain %s and start it again", name)
+	}
+	done, err := s.takeTurn(ctx)
+	if err != nil {
+		return err
+	}
+	defer done()
+	old := c.running(s)
+	p, err := c.launch(s, takeOver)
+	if err != nil {
+		return err
+	}
+	if err := p.awaitReady(ctx); err != nil {
+		return err
+	}
+	old = slices.DeleteFunc(old, func(p *process) bool { return p.retired.Load() })
+	for _, p := range old {
+		p.retire()
+	}
+	exiting, cancel := context.WithTimeout(ctx, exitTime)
+	defer cancel()
+	if err := awaitExit(exiting, old); err != nil {
+		c.config.Logger.Warn("the old holder will leave when it wakes", "name", name)
+	}
+	return nil
+}
+
+// Drain ends the process of a name once it has handed over or finished its work.
+func (c *Cluster) Drain(ctx context.Context, name string) error {
+	s, err := c.find(name)
+	if err != nil {
+		return err
+	}
+	done, err := s.takeTurn(ctx)
+	if err != nil {
+		return err
+	}
+	leaving := c.retire(s)
+	done()
+	if len(leaving) == 0 {
+		return noProcess(name)
+	}
+	// Any earlier ones were replaced, and may be frozen for good.
+	last := leaving[len(leaving)-1]
+	if err := awaitExit(ctx, []*process{last}); err != nil {
+		return err
+	}
+	if last.isReady() && !last.cmd.ProcessState.Success() {
+		return last.failure()
+	}
+	return nil
+}
+
+// Scale starts or drains the highest replicas, and returns once they serve or have exited.
+func (c *Cluster) Scale(ctx context.Context, replicas int) error {
+	if err := c.config.checkReplicas(replicas); err != nil {
+		return err
+	}
+	leaving, err := c.resize(ctx, replicas)
+	if err != nil {
+		return err
+	}
+	return awaitExit(ctx, leaving)
+}
+
+func (c *Cluster) resize(ctx context.Context, replicas int) (leaving []*process, err error) {
+	c.scaling.Lock()
+	defer c.scaling.Unlock()
+	c.mu.Lock()
+	before := c.replicas
+	c.replicas = replicas
+	c.mu.Unlock()
+	for _, s := range c.replicaSlots(replicas, before) {
+		leaving = append(leaving, c.retire(s)...)
+	}
+	return leaving, c.launchAll(ctx, c.replicaSlots(before, replicas))
+}

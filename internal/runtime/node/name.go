@@ -1,0 +1,210 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"fernhollow.example/baton/directory"
+	"fernhollow.example/baton/internal/protocol/link"
+	"fernhollow.example/baton/internal/runtime/clock"
+	"fernhollow.example/baton/internal/verify/audit"
+)
+
+const (
+	claimEvery    = 50 * time.Millisecond
+	askTimeout    = time.Second
+	removeTimeout = 2 * time.Second
+)
+
+// Reasons for a node to stop.
+var (
+	ErrLeft     = errors.New("the node has left the cluster")
+	ErrReplaced = errors.New("another process has taken the name")
+)
+
+// TryClaim takes a name, or returns directory.ErrHeld. If the node has a name, it now goes by the
+// new one, and gives up the old once no peer can be relying on it.
+func (n *Node) TryClaim(ctx context.Context, name string) error { return n.tryClaim(ctx, name, true) }
+
+// tryClaim is TryClaim. Unless it may rename, a node that has got another name meanwhile keeps that.
+func (n *Node) tryClaim(ctx context.Context, name string, rename bool) error {
+	record := directory.Record{Name: name, Address: n.address}
+	var askedAt clock.Time
+	n.Inspect(func(now clock.Time) { record.Instance, record.Meta, askedAt = n.links.Instance(), n.config.Meta, now })
+	lease, err := n.config.Directory.Claim(ctx, record)
+	if err != nil {
+		return err
+	}
+	var old directory.Lease
+	taken := false
+	n.Do(func(now clock.Time) {
+		identity := link.PeerOf(lease.Record()).Identity
+		if n.config.Audit != nil {
+			n.config.Audit.Record(audit.Event{Kind: audit.Claimed, At: askedAt, Until: now, Name: name, Epoch: identity.Epoch})
+		}
+		if taken = n.links.Instance() == record.Instance && (rename || n.lease == nil); taken {
+			old, n.lease, n.name = n.lease, lease, name
+			n.links.SetName(identity, now+lease.Remaining(), now)
+		}
+	})
+	if !taken {
+		n.release(lease)
+		if err := context.Cause(n.ctx); err != nil {
+			return err
+		}
+		return directory.ErrHeld // by this claim, until just now
+	}
+	lease.ReportLoad(func() (load int) {
+		n.Inspect(func(clock.Time) { load = n.config.Load() })
+		return load
+	})
+	go n.follow(lease)
+	if old != nil {
+		go n.giveUp(old)
+	}
+	n.config.Logger.Info("claimed a name", "name", name, "epoch", lease.Record().Epoch.Number, "address", n.address)
+	return nil
+}
+
+// Claim takes a name, once it is free.
+func (n *Node) Claim(ctx context.Context, name string) error {
+	return n.claimWhenFree(ctx, name, func() {})
+}
+
+func (n *Node) claimWhenFree(ctx context.Context, name string, held func()) error {
+	for tries := 1; ; tries++ {
+		if err := n.TryClaim(ctx, name); !errors.Is(err, directory.ErrHeld) {
+			return err
+		}
+		if tries == int(2*directory.DefaultLease/claimEvery) {
+			n.config.Logger.Warn("waiting for a name that another process holds", "name", name)
+		}
+		if held(); !n.sleep(ctx, claimEvery) {
+			return errors.Join(ctx.Err(), context.Cause(n.ctx))
+		}
+	}
+}
+
+// TakeOver serves under a temporary name, asks the holder of a name to drain, and then claims it.
+// A holder that does not answer loses the name when its lease ends.
+func (n *Node) TakeOver(ctx context.Context, name, temporary string) error {
+	if err := n.Claim(ctx, temporary); err != nil {
+		return err
+	}
+	var draining uint64
+	return n.claimWhenFree(ctx, name, func() {
+		ctx, cancel := context.WithTimeout(ctx, askTimeout)
+		defer cancel()
+		holder, err := n.config.Directory.Lookup(ctx, name)
+		// The holder is this node if a try of a refused claim got through late. That lease runs out.
+		if err == nil && holder.Instance != draining && holder.Instance != n.instance() {
+			if _, err := Ask(ctx, n.config.Transport, holder, TopicDrain, ""); err == nil {
+				draining = holder.Instance
+			}
+		}
+	})
+}
+
+// giveUp frees an earlier name once the proofs given under it have run out.
+func (n *Node) giveUp(lease directory.Lease) {
+	if n.sleep(n.ctx, lease.Remaining()+claimEvery) {
+		n.release(lease)
+	} else {
+		lease.Abandon()
+	}
+}
+
+func (n *Node) release(lease directory.Lease) {
+	ctx, cancel := context.WithTimeout(context.Background(), removeTimeout)
+	defer cancel()
+	if err := lease.Release(ctx); err != nil {
+		n.config.Logger.Warn("a name was not released, and will expire", "name", lease.Record().Name, "error", err)
+	}
+}
+
+// follow passes a lease's renewals to the table, for as long as it is the node's lease.
+func (n *Node) follow(lease directory.Lease) {
+	for current := true; current; {
+		select {
+		case <-lease.Renewed():
+			n.Do(func(now clock.Time) {
+				if current = n.lease == lease; current {
+					n.links.Renew(now + lease.Remaining())
+				}
+			})
+		case <-lease.Lost():
+			n.rejoin(lease)
+			return
+		case <-n.ctx.Done():
+			return
+		}
+	}
+}
+
+// rejoin drops all that the node did under a lease that has ended, and claims the name again.
+func (n *Node) rejoin(lost directory.Lease) {
+	current, reclaim := false, false
+	n.Do(func(now clock.Time) {
+		if current, reclaim = n.lease == lost, n.config.Reclaim; current && reclaim {
+			n.lease = nil
+			n.stopInstance(now)
+			n.startInstance()
+		}
+	})
+	if !current {
+		return
+	}
+	name := lost.Record().Name
+	n.config.Logger.Warn("the lease ended", "name", name, "epoch", lost.Record().Epoch.Number)
+	err := directory.ErrLost
+	if reclaim {
+		err = n.tryClaim(n.ctx, name, false)
+	}
+	if errors.Is(err, directory.ErrHeld) {
+		err = ErrReplaced
+		if n.Name() != name {
+			return // it was a temporary name, and TakeOver has got the public one
+		}
+	}
+	if err != nil {
+		n.Stop(err)
+	}
+}
+
+// Describe sets the Meta of the node's later claims.
+func (n *Node) Describe(meta []byte) { n.Inspect(func(clock.Time) { n.config.Meta = meta }) }
+
+// Announce changes the Meta of a node that is about to leave. From then on it stops if its lease ends.
+func (n *Node) Announce(ctx context.Context, change func(meta []byte) []byte) error {
+	var lease directory.Lease
+	var meta []byte
+	n.Inspect(func(clock.Time) {
+		meta = change(n.config.Meta)
+		lease, n.config.Meta, n.config.Reclaim = n.lease, meta, false
+	})
+	if lease == nil {
+		return directory.ErrLost
+	}
+	return lease.SetMeta(ctx, meta)
+}
+
+// Leave says goodbye to every peer, frees the name once none relies on its lease, and stops the node.
+func (n *Node) Leave(ctx context.Context) {
+	var lease directory.Lease
+	n.Do(func(now clock.Time) {
+		n.config.Reclaim = false
+		n.links.Retire(now)
+	})
+	n.Until(ctx, func(now clock.Time) bool {
+		releasable := n.links.Releasable(now)
+		if releasable {
+			lease, n.lease = n.lease, nil
+		}
+		return releasable
+	})
+	if lease != nil {
+		n.release(lease)
+	}
+	n.Stop(ErrLeft)
+}

@@ -1,0 +1,180 @@
+package audit
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+	"time"
+
+	"fernhollow.example/baton/directory"
+	"fernhollow.example/baton/internal/runtime/clock"
+)
+
+const (
+	never = clock.Never
+	// linger is how long a finished generation is kept for stragglers.
+	linger = 5 * time.Second
+	// longLinger is how long it is kept while some live holder has not dropped it.
+	longLinger = 10 * time.Minute
+)
+
+// Checker holds a record to the promises.
+//
+// It gathers each generation's events, and judges them together once the generation is over. So
+// the verdict rests on the events' times, and not on the order in which processes are read.
+// All times are on one line: nanoseconds since 1970.
+type Checker struct {
+	options     Options
+	processes   []*Process
+	claims      map[string][]claim
+	generations map[uint64]*generation
+	report      Report
+}
+
+// claim is one granted epoch of a name. The grant lies between from and until.
+type claim struct {
+	epoch       directory.Epoch
+	from, until clock.Time
+	process     *Process
+}
+
+// NewChecker returns a checker with an empty record. Use [Check] for files.
+func NewChecker(options Options) *Checker {
+	return &Checker{options: options, claims: map[string][]claim{}, generations: map[uint64]*generation{}}
+}
+
+// AddFault tells of one more injected fault.
+func (c *Checker) AddFault(f Fault) { c.options.Faults = append(c.options.Faults, f) }
+
+// Process is the [Recorder] for the events of one process.
+type Process struct {
+	checker *Checker
+	machine string
+	pid     int
+	// end is where the record stops. If whole, the process itself ended there, in good order.
+	// If not, the process may have done more that the record has lost.
+	end   clock.Time
+	whole bool
+}
+
+// Process adds a process to the record.
+func (c *Checker) Process(machine string, pid int) *Process {
+	p := &Process{checker: c, machine: machine, pid: pid, end: never}
+	c.processes = append(c.processes, p)
+	c.report.Records++
+	return p
+}
+
+// Record takes the process's next event.
+func (p *Process) Record(e Event) {
+	c := p.checker
+	c.report.Events++
+	if e.Kind == Claimed {
+		c.claims[e.Name] = append(c.claims[e.Name], claim{e.Epoch, e.At, e.Until, p})
+		return
+	}
+	g := c.generations[e.Generation]
+	if g == nil {
+		g = newGeneration(e.Generation)
+		c.generations[e.Generation] = g
+	}
+	g.add(p, &e)
+}
+
+// End says where the process's record stops, and whether the process ended there in good order.
+func (p *Process) End(at clock.Time, whole bool) { p.end, p.whole = at, whole }
+
+// lostAfter reports whether the process may have done things by time t that its record lacks.
+func (p *Process) lostAfter(t clock.Time) bool { return p == nil || !p.whole && p.end <= t }
+
+// Finish judges what is left, as of now, and returns the verdict.
+func (c *Checker) Finish(now clock.Time) Report {
+	c.retire(now, slices.Collect(maps.Values(c.generations)))
+	return c.report
+}
+
+// sweep judges and forgets the generations to which nothing more can happen.
+func (c *Checker) sweep(now clock.Time) {
+	var over []*generation
+	for _, g := range c.generations {
+		quiet := now - g.last - c.options.Tolerance
+		owned := g.owner != nil && g.owner.end == never && g.ended == never
+		if !owned && quiet > linger && (quiet > longLinger || !g.held()) {
+			over = append(over, g)
+		}
+	}
+	c.retire(now, over)
+}
+
+func (c *Checker) retire(now clock.Time, over []*generation) {
+	slices.SortFunc(over, func(a, b *generation) int { return cmp.Or(cmp.Compare(a.last, b.last), cmp.Compare(a.id, b.id)) })
+	for _, g := range over {
+		delete(c.generations, g.id)
+		(&trial{Checker: c, generation: g, now: now}).run()
+	}
+}
+
+// slack is the doubt in comparing the times of two processes.
+func (c *Checker) slack(a, b *Process) time.Duration {
+	if a != nil && b != nil && a.machine == b.machine {
+		return 0
+	}
+	return c.options.Tolerance
+}
+
+// holderOf returns the process that was granted an epoch, or nil.
+func (c *Checker) holderOf(name string, epoch directory.Epoch) *Process {
+	for _, cl := range c.claims[name] {
+		if cl.epoch == epoch {
+			return cl.process
+		}
+	}
+	return nil
+}
+
+// successor returns the first claim of a name that is newer than an epoch.
+func (c *Checker) successor(name string, epoch directory.Epoch) claim {
+	claims, first := c.claims[name], claim{until: never}
+	// Incarnations have no order of their own, so they are ordered by the times of their grants.
+	granted := never
+	for _, cl := range claims {
+		if cl.epoch == epoch {
+			granted = cl.until
+		}
+	}
+	for _, cl := range claims {
+		newer := cl.epoch.Number > epoch.Number
+		if cl.epoch.Incarnation != epoch.Incarnation {
+			newer = cl.from-c.options.Tolerance > granted
+		}
+		if newer && cl.until < first.until {
+			first = cl
+		}
+	}
+	return first
+}
+
+// hits reports whether a fault was aimed at a process.
+func (c *Checker) hits(f *Fault, p *Process) bool {
+	if p == nil || f.PID != 0 {
+		return p != nil && p.pid == f.PID
+	}
+	var last claim
+	for _, cl := range c.claims[f.Name] {
+		if cl.from <= f.start() && cl.until >= last.until {
+			last = cl
+		}
+	}
+	return last.process == p
+}
+
+func (f *Fault) everywhere() bool { return f.PID == 0 && f.Name == "" }
+
+func (f *Fault) start() clock.Time { return clock.Time(f.At.UnixNano()) }
+
+func (f *Fault) end() clock.Time {
+	if f.Until.IsZero() {
+		return never
+	}
+	return clock.Time(f.Until.UnixNano())
+}

@@ -1,0 +1,88 @@
+// Package audit is the record of what a cluster did, and the checker that holds it to the promises.
+package audit
+
+import (
+	"fernhollow.example/baton/directory"
+	"fernhollow.example/baton/internal/runtime/clock"
+)
+
+// Kind says what an event records, and which of its fields are set.
+type Kind uint8
+
+// Events of any node. Name and Epoch are the node's own.
+const (
+	// Claimed: the directory granted Epoch of Name. The grant lies between At and Until.
+	Claimed Kind = iota + 1
+)
+
+// Events of an owner. All have Generation.
+const (
+	// Began: a request was accepted, with Count tokens of history. Value is the number of stages.
+	Began Kind = iota + 16
+	// Placed: Binding was sent to the holder of Name and Epoch, whose instance is Value, for Stage.
+	Placed
+	// Current: Binding became Stage's current binding, with resume point From.
+	Current
+	// Lost: the owner gave Binding up, because its holder failed or was cut off.
+	Lost
+	// Emitted: the token Value took place From in the history and went to the client.
+	Emitted
+	// Ended: the generation is over. Value is an [Ending].
+	Ended
+)
+
+// Events of a holder. All have Generation, Stage and Binding. Most cover Count positions from From.
+const (
+	// Stepped: the model was called for positions as steps. At is the time of the permit check.
+	Stepped Kind = iota + 32
+	// Rebuilt: the model was called for positions below the resume point.
+	Rebuilt
+	// Produced: the log got the positions, by any means. Value is its checksum up to their end.
+	Produced
+	// Reused: a new binding took its first Count positions from an earlier generation.
+	Reused
+	// Dropped: the holder freed Binding.
+	Dropped
+)
+
+// Events of a reader: a holder, or an owner, for which Binding is 0 and Stage is the number of stages.
+// Source is the sender's binding, 0 for the owner. Name and Epoch are those of the sender's lease proof.
+const (
+	// Accepted: the reader took the positions. Value is the checksum of all its input up to their end.
+	Accepted Kind = iota + 48
+	// Copied: a standby took a copy of the positions from a binding of its own stage.
+	Copied
+	// Fenced: the reader threw the positions away, because Source was sealed or replaced.
+	Fenced
+)
+
+// Ending is how a generation ended.
+type Ending uint64
+
+// The endings.
+const (
+	Completed Ending = iota
+	Cancelled
+	Failed
+)
+
+// Event is one thing that a node did. It is recorded before its effects leave the process.
+type Event struct {
+	Kind Kind
+	// At and Until are readings of the recording node's clock.
+	At, Until  clock.Time
+	Generation uint64
+	Stage      int
+	Binding    uint64
+	Source     uint64
+	From       int
+	Count      int
+	Value      uint64
+	Name       string
+	Epoch      directory.Epoch
+}
+
+// Recorder takes one node's events, one at a time.
+type Recorder interface {
+	Record(Event)
+}

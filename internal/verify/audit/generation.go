@@ -1,0 +1,172 @@
+package audit
+
+import (
+	"slices"
+
+	"fernhollow.example/baton/directory"
+	"fernhollow.example/baton/internal/runtime/clock"
+)
+
+// generation is all that the record says about one generation.
+type generation struct {
+	id uint64
+	// owner is nil if the record lacks the beginning.
+	owner          *Process
+	prompt, stages int
+	began, ended   clock.Time
+	last           clock.Time
+	ending         Ending
+	endings        int
+	// bindings includes the owner, as the reader of the last stage, with number 0.
+	bindings []*binding
+	// reigns lists the bindings that became current, in order.
+	reigns  []*binding
+	origins []origin
+	tokens  []entry
+}
+
+// binding is one binding as its owner and its holder saw it. A time is never if it did not come.
+type binding struct {
+	stage  int
+	number uint64
+	name   string
+	epoch  directory.Epoch
+	holder *Process
+	// before and after are its neighbours in time among the stage's current bindings.
+	before, after                  *binding
+	resume                         int
+	placed, current, lost, dropped clock.Time
+	// entries are the holder's events, in its own order.
+	entries []entry
+}
+
+// origin is the sender of accepted frames: a binding, nil for the owner, and its lease proof.
+type origin struct {
+	source *binding
+	name   string
+	epoch  directory.Epoch
+}
+
+// entry is an event about positions, kept small because millions are held at once.
+type entry struct {
+	at       clock.Time
+	value    uint64
+	from, to int32
+	origin   int32
+	kind     Kind
+}
+
+func newGeneration(id uint64) *generation { return &generation{id: id, began: never, ended: never} }
+
+func (g *generation) add(p *Process, e *Event) {
+	g.last = max(g.last, e.At)
+	switch e.Kind {
+	case Began:
+		g.owner, g.began, g.prompt, g.stages = p, e.At, e.Count, int(e.Value)
+	case Emitted:
+		g.tokens = append(g.tokens, entry{kind: Emitted, at: e.At, value: e.Value, from: int32(e.From), to: int32(e.From + 1)})
+	case Ended:
+		g.endings++
+		g.ended, g.ending = min(g.ended, e.At), Ending(e.Value)
+	case Placed:
+		b := g.binding(e.Stage, e.Binding)
+		b.placed, b.name, b.epoch = min(b.placed, e.At), e.Name, e.Epoch
+	case Current:
+		g.crown(g.binding(e.Stage, e.Binding), e)
+	case Lost:
+		b := g.binding(e.Stage, e.Binding)
+		b.lost = min(b.lost, e.At)
+	case Dropped:
+		b := g.binding(e.Stage, e.Binding)
+		b.holder, b.dropped = p, e.At
+	default:
+		g.addEntry(p, e)
+	}
+}
+
+func (g *generation) addEntry(p *Process, e *Event) {
+	b := g.binding(e.Stage, e.Binding)
+	b.holder = p
+	en := entry{kind: e.Kind, at: e.At, value: e.Value, from: int32(e.From), to: int32(e.From + e.Count)}
+	switch e.Kind {
+	case Accepted, Fenced:
+		en.origin = g.origin(e.Stage-1, e)
+	case Copied:
+		en.origin = g.origin(e.Stage, e)
+	default:
+	}
+	b.entries = append(b.entries, en)
+}
+
+func (g *generation) crown(b *binding, e *Event) {
+	if b.current != never {
+		return
+	}
+	b.current, b.resume = e.At, e.From
+	for _, old := range g.reigns {
+		if old.stage == b.stage && old.after == nil {
+			old.after, b.before = b, old
+		}
+	}
+	g.reigns = append(g.reigns, b)
+}
+
+func (g *generation) binding(stage int, number uint64) *binding {
+	for _, b := range g.bindings {
+		if b.number == number && b.stage == stage {
+			return b
+		}
+	}
+	b := &binding{stage: stage, number: number, placed: never, current: never, lost: never, dropped: never}
+	g.bindings = append(g.bindings, b)
+	return b
+}
+
+func (g *generation) origin(stage int, e *Event) int32 {
+	o := origin{name: e.Name, epoch: e.Epoch}
+	if e.Source != 0 {
+		o.source = g.binding(stage, e.Source)
+	}
+	if i := slices.Index(g.origins, o); i >= 0 {
+		return int32(i)
+	}
+	g.origins = append(g.origins, o)
+	return int32(len(g.origins) - 1)
+}
+
+// held reports whether a process that is still running has a binding that it has not dropped.
+func (g *generation) held() bool {
+	for _, b := range g.bindings {
+		if !b.isOwner() && b.holder != nil && b.holder.end == never && b.dropped == never {
+			return true
+		}
+	}
+	return false
+}
+
+func (b *binding) isOwner() bool { return b.number == 0 }
+
+// replaced is when the next binding of the stage became current.
+func (b *binding) replaced() clock.Time {
+	if b.after == nil {
+		return never
+	}
+	return b.after.current
+}
+
+// survives reports whether the binding is a consumer that the generation still rests on at time t:
+// the owner, a current binding, or a spare that goes on to become one.
+func (b *binding) survives(t clock.Time) bool {
+	return b.isOwner() || b.current != never && t < min(b.lost, b.replaced(), b.dropped)
+}
+
+// reach is the end of the positions that entries of one kind had covered before time t.
+func (b *binding) reach(kind Kind, t clock.Time) int32 {
+	var to int32
+	for i := range b.entries {
+		if e := &b.entries[i]; e.kind == kind && e.at < t {
+			to = max(to, e.to)
+		}
+	}
+	return to
+}

@@ -1,0 +1,175 @@
+package audit
+
+import (
+	"slices"
+	"time"
+
+	"fernhollow.example/baton/internal/runtime/clock"
+)
+
+const (
+	// stallLimit is the longest that a generation may go without progress.
+	stallLimit = 30 * time.Second
+	// waitLimit is the longest wait for a token after a covered fault.
+	waitLimit = 5 * time.Second
+)
+
+// horizon is the end of the generation or, if it has none, of what is known about its owner.
+func (t *trial) horizon() clock.Time { return min(t.ended, t.owner.end, t.now) }
+
+// checkEnding: a generation ends once, at most 30 s after its last progress.
+func (t *trial) checkEnding() {
+	switch {
+	case t.endings > 1:
+		t.fail(NothingHangs, "it ended %d times", t.endings)
+	case t.endings == 0 && t.owner.whole:
+		t.fail(NothingHangs, "its owner stopped in good order and never ended it")
+	}
+	end := t.horizon()
+	if end-t.began <= stallLimit {
+		return
+	}
+	last := t.began
+	for _, at := range append(t.progress(), end) {
+		at = min(at, end)
+		if at-last > stallLimit && at-t.ownerRunsFrom(last, at)-t.options.Tolerance > stallLimit {
+			t.fail(NothingHangs, "it went %v with no progress and no ending", at-last)
+		}
+		last = max(last, at)
+	}
+}
+
+// progress lists, in order, when a stage or the owner reached a new highest position.
+func (t *trial) progress() []clock.Time {
+	var times []clock.Time
+	highest := map[int]int32{}
+	for _, b := range t.reigns {
+		high := highest[b.stage]
+		for _, e := range b.entries {
+			if e.kind == Produced && e.to > high {
+				high, times = e.to, append(times, e.at)
+			}
+		}
+		highest[b.stage] = high
+	}
+	for _, e := range t.binding(t.stages, 0).entries {
+		if e.kind == Accepted {
+			times = append(times, e.at)
+		}
+	}
+	slices.Sort(times)
+	return times
+}
+
+// ownerRunsFrom is the earliest time, not before from, since which the owner ran freely until to.
+func (t *trial) ownerRunsFrom(from, to clock.Time) clock.Time {
+	for i := range t.options.Faults {
+		if f := &t.options.Faults[i]; !f.Cut && f.start() < to && f.end() > from && t.hits(f, t.owner) {
+			from = min(f.end(), to)
+		}
+	}
+	return from
+}
+
+// checkWaits: after a covered fault on a stage in its route, a generation goes on within 5 s.
+func (t *trial) checkWaits() {
+	for i := range t.options.Faults {
+		f := &t.options.Faults[i]
+		if !f.Covered || f.start() > t.horizon() || t.began > f.start()+waitLimit {
+			continue
+		}
+		for _, b := range t.reigns {
+			if b.current <= f.start()+waitLimit && b.replaced() > f.start() && f.end() > b.current && t.hits(f, b.holder) {
+				t.checkWait(f, b, max(f.start(), b.current))
+			}
+		}
+	}
+}
+
+// checkWait judges the waits that followed the loss of a binding's holder at start.
+func (t *trial) checkWait(f *Fault, b *binding, start clock.Time) {
+	if at := caughtUp(f, b); t.firstToken() > start && at != never {
+		t.judgeWait(start, min(at, t.horizon(), t.firstToken()))
+		return
+	}
+	var goesOn []clock.Time
+	for _, e := range t.tokens {
+		if e.at > start {
+			goesOn = append(goesOn, e.at)
+		}
+	}
+	last, worst := start, [2]clock.Time{start, start}
+	for _, at := range append(goesOn, t.horizon()) {
+		if last <= start+waitLimit && at-last > worst[1]-worst[0] {
+			worst = [2]clock.Time{last, at}
+		}
+		last = at
+	}
+	t.judgeWait(worst[0], worst[1])
+	recovered := len(goesOn) > 0 && goesOn[len(goesOn)-1] > min(b.replaced(), start+waitLimit)
+	if t.firstToken() > start && b.after != nil {
+		recovered = false // its heir never caught up, so any token was already under way
+	}
+	if t.ending == Failed && !recovered && !t.excused(start, t.ended) {
+		t.fail(NextToken, "it failed after the loss of %v, though a healthy peer was left", b)
+	}
+}
+
+// caughtUp is when a generation that was reading its prompt had made up for the loss of a binding:
+// when an heir had rebuilt as far as its resume point or, if none was needed, when the fault ended.
+func caughtUp(f *Fault, b *binding) clock.Time {
+	if b.after == nil && b.lost == never {
+		return f.end()
+	}
+	for heir := b.after; heir != nil; heir = heir.after {
+		if heir.resume == 0 && heir.lost == never {
+			return heir.current
+		}
+		for _, e := range heir.entries {
+			if e.kind == Produced && int(e.to) >= heir.resume {
+				return max(e.at, heir.current)
+			}
+		}
+	}
+	return never
+}
+
+func (t *trial) firstToken() clock.Time {
+	if len(t.tokens) == 0 {
+		return never
+	}
+	return t.tokens[0].at
+}
+
+func (t *trial) judgeWait(from, to clock.Time) {
+	if t.excused(from, to) {
+		return
+	}
+	// A further covered fault on the generation has 5 s of its own.
+	for i := range t.options.Faults {
+		if f := &t.options.Faults[i]; f.start() > from && f.start() < min(to, from+waitLimit) && t.touches(f) {
+			from = f.start()
+		}
+	}
+	t.report.CoveredWaits++
+	t.report.WorstWait = max(t.report.WorstWait, to-from)
+	if to-from-t.options.Tolerance > waitLimit {
+		t.fail(NextToken, "it waited %v from %s, after a fault that left a healthy peer", to-from, t.offset(from))
+	}
+}
+
+// excused reports whether a fault that the promise does not cover had a part in a wait.
+func (t *trial) excused(from, to clock.Time) bool {
+	for i := range t.options.Faults {
+		f := &t.options.Faults[i]
+		if !f.Covered && f.start() < min(to, from+waitLimit) && f.end() > from-waitLimit && t.touches(f) {
+			return true
+		}
+	}
+	return false
+}
+
+func (t *trial) touches(f *Fault) bool {
+	return f.everywhere() || t.hits(f, t.owner) ||
+		slices.ContainsFunc(t.bindings, func(b *binding) bool { return t.hits(f, b.holder) })
+}

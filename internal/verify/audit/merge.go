@@ -1,0 +1,134 @@
+package audit
+
+import (
+	"container/heap"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"path/filepath"
+	"strings"
+	"time"
+
+	"fernhollow.example/baton/internal/runtime/clock"
+)
+
+// sweepEvery is how much of the record's time passes between looks for finished generations.
+const sweepEvery = time.Second
+
+// Check reads every record file under the directories, merged by time, and returns the verdict.
+// Its memory grows with the generations that are live at one time, and not with the record.
+func Check(dirs []string, options Options) (Report, error) {
+	c := NewChecker(options)
+	var queue streams
+	defer func() {
+		for _, s := range queue {
+			s.close()
+		}
+	}()
+	for _, dir := range dirs {
+		if err := queue.open(c, dir); err != nil {
+			return Report{}, err
+		}
+	}
+	if len(queue) == 0 {
+		return Report{}, fmt.Errorf("no %s files under %s: were the nodes started with --audit?", extension, strings.Join(dirs, ", "))
+	}
+	heap.Init(&queue)
+	var now, nextSweep clock.Time
+	for len(queue) > 0 {
+		s := queue[0]
+		now = max(now, s.at)
+		if now >= nextSweep {
+			c.sweep(now)
+			nextSweep = now + sweepEvery
+		}
+		more, err := s.advance()
+		if err != nil {
+			return Report{}, fmt.Errorf("read %s: %w", s.file.Name(), err)
+		}
+		if more {
+			heap.Fix(&queue, 0)
+		} else {
+			heap.Pop(&queue)
+			s.close()
+		}
+	}
+	return c.Finish(now), nil
+}
+
+// stream feeds one file to the checker.
+type stream struct {
+	*reader
+	process *Process
+	// offset turns the process's clock into wall time.
+	offset time.Duration
+	// ahead is the next event, if any has been read, and at is the latest time read so far.
+	ahead Event
+	at    clock.Time
+}
+
+// advance hands over the event that is ahead, and reads another.
+func (s *stream) advance() (more bool, err error) {
+	if s.ahead.Kind != 0 {
+		s.process.Record(s.ahead)
+	}
+	s.ahead, err = s.next()
+	if errors.Is(err, io.EOF) {
+		s.process.End(s.at, false)
+		return false, nil
+	}
+	s.ahead.At += s.offset
+	s.ahead.Until += s.offset
+	s.at = max(s.at, s.ahead.At)
+	if s.ahead.Kind == closed {
+		s.process.End(s.at, true)
+		return false, nil
+	}
+	return true, err
+}
+
+// streams is a heap, earliest first.
+type streams []*stream
+
+func (q *streams) open(c *Checker, dir string) error {
+	return filepath.WalkDir(dir, func(path string, entry fs.DirEntry, err error) error {
+		if err != nil || entry.IsDir() || filepath.Ext(path) != extension {
+			return err
+		}
+		r, err := openRecord(path)
+		if errors.Is(err, errNoHeader) {
+			return nil
+		} else if err != nil {
+			return err
+		}
+		s := &stream{reader: r, at: clock.Time(r.Wall.UnixNano())}
+		s.offset = s.at - r.Clock
+		s.process = c.Process(q.shareClock(s), r.PID)
+		*q = append(*q, s)
+		return nil
+	})
+}
+
+// shareClock gives a stream the very offset of an earlier one from the same boot of the same
+// machine, so that their times compare exactly. It returns a name for that clock.
+func (q streams) shareClock(s *stream) string {
+	for _, other := range q {
+		if other.Machine == s.Machine && (other.offset-s.offset).Abs() < time.Second {
+			s.offset = other.offset
+			return other.process.machine
+		}
+	}
+	return fmt.Sprint(s.Machine, "@", s.offset)
+}
+
+func (q streams) Len() int           { return len(q) }
+func (q streams) Less(i, j int) bool { return q[i].at < q[j].at }
+func (q streams) Swap(i, j int)      { q[i], q[j] = q[j], q[i] }
+func (q *streams) Push(s any)        { *q = append(*q, s.(*stream)) }
+
+func (q *streams) Pop() any {
+	s := (*q)[len(*q)-1]
+	*q = (*q)[:len(*q)-1]
+	return s
+}

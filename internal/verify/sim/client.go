@@ -1,0 +1,192 @@
+package sim
+
+import (
+	"errors"
+	"slices"
+	"strings"
+	"time"
+
+	"fernhollow.example/baton/internal/protocol/link"
+	"fernhollow.example/baton/internal/protocol/owner"
+	"fernhollow.example/baton/internal/protocol/wire"
+	"fernhollow.example/baton/internal/runtime/clock"
+	"fernhollow.example/baton/model"
+)
+
+const (
+	maxRefusals  = 8
+	refusalPause = 400 * time.Millisecond
+)
+
+// client makes one request, and resumes it at another gateway if it loses its stream.
+type client struct {
+	world    *world
+	number   int
+	request  owner.Request
+	want     []model.Token // nil if the model is not deterministic
+	stream   *stream
+	refusals int
+	// resumedFrom is how many tokens the client sent when it last resumed.
+	resumedFrom int
+	// diverged: a rebuild has failed to match, so only the state that was lost could have gone on.
+	diverged bool
+	sentAway bool // by a gateway that took itself for cut off
+	// tokenAt is when the last token came, and longestWait the most time between two.
+	tokenAt, longestWait time.Duration
+	done                 bool
+	// err is nil after completion. refused means that it is a refusal, and not a failure.
+	err     error
+	refused bool
+}
+
+// stream is one attempt of a client, and the [owner.Sink] of one generation.
+type stream struct {
+	client     *client
+	gateway    *process
+	generation *owner.Generation
+	route      []link.Identity
+	where      owner.Whereabouts // the client learns it with the next token
+	ended      bool
+}
+
+// newClient makes a request after a delay.
+func (w *world) newClient(delay time.Duration, prompt, tokens int) *client {
+	c := &client{world: w, number: len(w.clients)}
+	seed := w.random.Uint32()
+	c.request = owner.Request{MaxTokens: tokens, Sampling: model.Sampling{Seed: uint64(seed)}, Tag: wire.Tag{uint64(c.number), 1}, Resumable: true}
+	for range prompt {
+		c.request.Prompt = append(c.request.Prompt, w.random.Uint32N(vocabulary))
+	}
+	if w.whimsy == 0 {
+		c.want = reference(w.stages, c.request.Prompt, tokens, seed)
+	}
+	w.clients = append(w.clients, c)
+	w.after(delay, c.connect)
+	return c
+}
+
+func (c *client) connect() {
+	w := c.world
+	gateway := w.pick(func(p *process) bool { return p.owner != nil && !p.paused })
+	if c.done {
+		return
+	}
+	if gateway == nil {
+		c.refuse(errors.New("no gateway answers"))
+		return
+	}
+	s := &stream{client: c, gateway: gateway}
+	c.stream = s
+	request := c.request
+	request.Seen = slices.Clone(request.Seen)
+	gateway.turn(func(now clock.Time) {
+		var err error
+		if s.generation, err = gateway.owner.Generate(&request, s, now); err != nil {
+			c.stream = nil
+			c.refuse(err)
+		}
+	})
+}
+
+func (c *client) refuse(err error) {
+	c.world.say("client %d is refused: %v", c.number, err)
+	if c.refusals++; c.refusals < maxRefusals {
+		c.world.after(refusalPause, c.connect)
+	} else {
+		c.done, c.err, c.refused = true, err, true
+	}
+}
+
+// hangUp leaves the present stream. Its gateway hears of that after a delay.
+func (c *client) hangUp(delay time.Duration) {
+	s := c.stream
+	if c.stream = nil; s != nil {
+		c.world.after(delay, func() {
+			s.gateway.turn(func(now clock.Time) { s.gateway.owner.Cancel(s.generation, owner.ErrCancelled, now) })
+		})
+	}
+}
+
+func (c *client) cancel() {
+	if !c.done {
+		c.world.say("client %d hangs up", c.number)
+		c.hangUp(0)
+		c.done, c.err = true, owner.ErrCancelled
+	}
+}
+
+// resume goes on at any gateway, while the old generation may still be running. The last few
+// tokens may not have reached the client.
+func (c *client) resume() {
+	if w := c.world; c.stream != nil && !c.done {
+		w.say("client %d resumes", c.number)
+		c.hangUp(between(w.random, time.Millisecond, time.Second))
+		seen := c.request.Seen
+		c.request.Seen = seen[:min(max(len(seen)-w.random.IntN(2), c.resumedFrom), c.request.MaxTokens-1)]
+		c.resumedFrom = len(c.request.Seen)
+		w.after(between(w.random, time.Millisecond, 300*time.Millisecond), c.connect)
+	}
+}
+
+func (c *client) gatewayDied(p *process) {
+	if c.stream != nil && c.stream.gateway == p {
+		c.resume()
+	}
+}
+
+func (s *stream) Routed(where owner.Whereabouts, route []link.Identity) {
+	s.where, s.route = where, route
+	if c := s.client; c.stream == s && c.number%2 == 1 { // fresher than any real cursor, as a restarted owner's is
+		c.request.Earlier = where
+	}
+}
+
+func (s *stream) Moved(move owner.Move) {
+	c := s.client
+	c.world.say("client %d: %+v", c.number, move)
+	c.diverged = c.diverged || c.want == nil && strings.Contains(move.Reason, "diverged")
+}
+
+func (*stream) Prefetch()  {}
+func (*stream) Reused(int) {}
+
+func (s *stream) Token(token model.Token, _ clock.Time) {
+	c := s.client
+	if s.ended {
+		c.world.problem("client %d got a token after the end", c.number)
+	}
+	if c.stream != s {
+		return
+	}
+	if i := len(c.request.Seen); c.want != nil && (i >= len(c.want) || c.want[i] != token) {
+		c.world.problem("token %d of client %d is not that of a run with no faults", i, c.number)
+	}
+	if len(c.request.Seen) > 0 {
+		c.longestWait = max(c.longestWait, c.world.now-c.tokenAt)
+	}
+	c.request.Seen, c.request.Earlier, c.tokenAt = append(c.request.Seen, token), s.where, c.world.now
+}
+
+func (s *stream) End(err error, endOfText bool) {
+	c := s.client
+	if s.ended {
+		c.world.problem("a stream of client %d ended twice", c.number)
+	}
+	if s.ended = true; c.stream != s {
+		return
+	}
+	if errors.Is(err, owner.ErrCutOff) && c.request.Resumable {
+		c.sentAway = true
+		c.resume()
+		return
+	}
+	c.world.say("client %d is done: %v", c.number, err)
+	c.stream, c.done, c.err = nil, true, err
+	want := c.request.MaxTokens
+	if i := slices.IndexFunc(c.want, func(t model.Token) bool { return slices.Contains(c.world.endOfText, t) }); i >= 0 {
+		want = i
+	}
+	if got := len(c.request.Seen); err == nil && got != want && (c.want != nil || !endOfText) {
+		c.world.problem("client %d completed with %d of %d tokens", c.number, got, want)
+	}
+}

@@ -1,0 +1,157 @@
+package sim
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"fernhollow.example/baton/directory"
+	"fernhollow.example/baton/internal/runtime/clock"
+)
+
+// store is the directory. It keeps the interface's one rule and no more: a name is free the very
+// moment that its lease has run out.
+type store struct {
+	world       *world
+	leases      map[string]*lease
+	incarnation uint64
+	epochs      uint64
+	outages     int
+	grantsFrom  clock.Time // a wiped directory grants nothing for one lease
+}
+
+type lease struct {
+	directory.Record
+	holder  *process
+	expires clock.Time
+	version int
+}
+
+func (s *store) reachable(p *process) bool { return s.outages == 0 && p.cutOff == 0 }
+
+func (s *store) claim(p *process, record directory.Record) *lease {
+	w := s.world
+	if s.leases[record.Name] != nil || w.now < s.grantsFrom {
+		return nil
+	}
+	s.epochs++
+	record.Epoch = directory.Epoch{Incarnation: s.incarnation, Number: s.epochs}
+	l := &lease{Record: record, holder: p, expires: w.now + w.lease}
+	w.say("%v gets %s under epoch %v", p, l.Name, l.Epoch)
+	s.leases[l.Name] = l
+	s.changed()
+	s.reap(l)
+	return l
+}
+
+func (s *store) renew(l *lease) bool {
+	l.expires = s.world.now + s.world.lease
+	return s.leases[l.Name] == l
+}
+
+func (s *store) reap(l *lease) {
+	w := s.world
+	switch {
+	case s.leases[l.Name] != l:
+	case s.outages > 0:
+		w.after(retryEvery, func() { s.reap(l) })
+	case w.now < l.expires:
+		w.after(l.expires-w.now, func() { s.reap(l) })
+	default:
+		s.release(l)
+	}
+}
+
+func (s *store) release(l *lease) {
+	if s.leases[l.Name] == l {
+		s.world.say("%s is free", l.Name)
+		delete(s.leases, l.Name)
+		s.changed()
+	}
+}
+
+func (s *store) markDraining(l *lease) {
+	info := l.holder.info
+	info.Draining = true
+	l.Meta = info.Encode()
+	l.version++
+	s.changed()
+}
+
+// outage takes the quorum away, and returns what brings it back. Leases do not age meanwhile.
+func (s *store) outage() (undo func()) {
+	began := s.world.now
+	s.outages++
+	return func() {
+		s.outages--
+		for _, l := range s.leases {
+			l.expires += s.world.now - began
+		}
+	}
+}
+
+func (s *store) wipe() {
+	// Incarnations are random numbers, so a later one may well be lower.
+	s.incarnation, s.epochs, s.grantsFrom = s.world.random.Uint64(), 0, s.world.now+s.world.lease
+	clear(s.leases)
+	s.changed()
+}
+
+func (s *store) changed() {
+	for _, p := range s.world.processes {
+		if p.owner != nil && !p.dead {
+			p.refreshView()
+		}
+	}
+}
+
+// view is what a gateway has been told of the directory.
+type view struct {
+	told    map[string]lease
+	pending bool
+	stale   int // faults that hold its watch up
+}
+
+// refreshView tells a gateway, after a delay, how the directory differs from its view. Changes
+// that come close together are merged, as they are after a compaction.
+func (p *process) refreshView() {
+	if !p.view.pending {
+		p.view.pending = true
+		p.readView(p.world.upTo(4 * p.world.latency))
+	}
+}
+
+func (p *process) readView(delay time.Duration) {
+	w := p.world
+	w.after(delay, func() {
+		if p.view.stale > 0 || !w.directory.reachable(p) {
+			p.readView(retryEvery)
+			return
+		}
+		changes := p.view.update(w.directory.leases)
+		readAt := w.now
+		p.turn(func(now clock.Time) {
+			p.owner.Apply(changes, now)
+			if p.view.pending = false; w.now > readAt {
+				p.refreshView() // more may have changed during a pause
+			}
+		})
+	})
+}
+
+func (v *view) update(leases map[string]*lease) []directory.Change {
+	var changes []directory.Change
+	for _, name := range slices.Sorted(maps.Keys(v.told)) {
+		if leases[name] == nil {
+			changes = append(changes, directory.Change{Record: v.told[name].Record, Gone: true})
+			delete(v.told, name)
+		}
+	}
+	for _, name := range slices.Sorted(maps.Keys(leases)) {
+		if l, old := leases[name], v.told[name]; l.Epoch != old.Epoch || l.version != old.version {
+			changes = append(changes, directory.Change{Record: l.Record})
+			v.told[name] = *l
+		}
+	}
+	return changes
+}

@@ -1,0 +1,193 @@
+package sim
+
+import (
+	"slices"
+	"time"
+
+	"fernhollow.example/baton/internal/runtime/clock"
+	"fernhollow.example/baton/internal/verify/audit"
+)
+
+// A fault does something to a victim, and returns what undoes it, or nil.
+type fault func(w *world, victim *process) (undo func())
+
+// pick returns a random live process of those that fit, or nil.
+func (w *world) pick(fits func(*process) bool) *process {
+	var chosen *process
+	seen := 0
+	for _, p := range w.processes {
+		if !p.dead && fits(p) {
+			if seen++; w.random.IntN(seen) == 0 {
+				chosen = p
+			}
+		}
+	}
+	return chosen
+}
+
+// report tells the checker of a fault on a process, from since until now. A dead one never recovers.
+func (w *world) report(p *process, since clock.Time, covered bool) {
+	f := audit.Fault{PID: p.pid, At: time.Unix(0, int64(since)), Covered: covered}
+	if !p.dead {
+		f.Until = time.Unix(0, int64(w.now))
+	}
+	w.checker.AddFault(f)
+}
+
+func (w *world) anyPoint() point { return oneOf(w.random, betweenTurns, beforeFlush, beforeSend) }
+
+// replace starts a process for a name whose holder has gone, perhaps at a dead process's address.
+func (w *world) replace(old *process) {
+	if old.owner != nil {
+		w.startGateway(old.info.Replica)
+		return
+	}
+	address := ""
+	for _, p := range w.processes {
+		if p.dead && w.byAddress[p.address] == p && w.chance(0.5) {
+			address = p.address
+		}
+	}
+	w.startStage(old.info.Replica, old.info.Stage, address, false)
+}
+
+func (w *world) crash(p *process, at point, silent, covered bool) (undo func()) {
+	p.stop(at, func() {
+		p.die(silent)
+		w.report(p, w.now, covered)
+	})
+	return func() {
+		p.halt()
+		w.replace(p)
+	}
+}
+
+func (w *world) freeze(p *process, at point, covered bool) (undo func()) {
+	if p.paused || p.stopAt != nowhere {
+		return nil
+	}
+	since := w.now
+	p.stop(at, func() { w.say("%v pauses at point %d", p, at) })
+	return func() {
+		p.halt()
+		w.report(p, since, covered)
+		p.wake()
+	}
+}
+
+func kill(w *world, p *process) func()     { return w.crash(p, w.anyPoint(), false, false) }
+func powerCut(w *world, p *process) func() { return w.crash(p, w.anyPoint(), true, false) }
+func pause(w *world, p *process) func()    { return w.freeze(p, w.anyPoint(), false) }
+
+// cutOff blocks traffic from the victim to some others, from them to it, or both.
+func cutOff(w *world, victim *process) func() {
+	one := w.pick(func(p *process) bool { return p != victim })
+	others := oneOf(w.random,
+		func(*process) bool { return true },
+		func(p *process) bool { return p == one },
+		func(p *process) bool { return p.owner != nil },
+		func(p *process) bool { return p.holder != nil },
+		func(p *process) bool { return p.holder != nil && p.info.Stage == victim.info.Stage+1 },
+		func(p *process) bool { return p.pid%2 == 0 },
+	)
+	out, in, resets := w.chance(0.75), w.chance(0.75), w.chance(0.2)
+	w.say("the cut is outward: %v, inward: %v, with resets: %v", out || !in, in, resets)
+	return w.network.partition(&cut{resets: resets, blocks: func(from, to *process) bool {
+		return (out || !in) && from == victim && others(to) || in && to == victim && others(from)
+	}})
+}
+
+// isolate cuts the victim from every other process and from the directory.
+func isolate(w *world, victim *process) func() {
+	reconnect := loseDirectory(w, victim)
+	heal := w.network.partition(&cut{blocks: around(victim)})
+	return func() { reconnect(); heal() }
+}
+
+func reset(w *world, victim *process) func() {
+	w.network.reset(func(from, _ *process) bool { return from == victim })
+	return nil
+}
+
+// resetAnyhow tells both ends, or for some victims only their own.
+func resetAnyhow(w *world, victim *process) func() {
+	if victim.pid%2 == 0 {
+		return reset(w, victim)
+	}
+	w.network.forget(victim)
+	return nil
+}
+
+func noise(w *world, _ *process) func() { return raise(&w.network.noise, 1) }
+
+func lag(w *world, _ *process) func() {
+	return raise(&w.network.lag, between(w.random, 10*time.Millisecond, 800*time.Millisecond))
+}
+
+func loseDirectory(_ *world, p *process) func() { return raise(&p.cutOff, 1) }
+
+func staleView(w *world, _ *process) func() {
+	if gateway := w.pick(func(p *process) bool { return p.owner != nil }); gateway != nil {
+		return raise(&gateway.view.stale, 1)
+	}
+	return nil
+}
+
+func outage(w *world, _ *process) func() { return w.directory.outage() }
+
+func wipe(w *world, _ *process) func() {
+	w.directory.wipe()
+	return nil
+}
+
+func slowModel(w *world, p *process) func() {
+	return raise(&p.engine.slowness, oneOf(w.random, 5, 20, 100))
+}
+
+func stuckModel(w *world, p *process) func() {
+	p.engine.stuckFor = between(w.random, 500*time.Millisecond, 5*time.Second)
+	return nil
+}
+
+func failModel(_ *world, p *process) func() {
+	p.engine.failsNext = true
+	return nil
+}
+
+func drain(w *world, p *process) func() {
+	if p.holder == nil || p.draining {
+		return nil
+	}
+	p.drain()
+	return func() { w.replace(p) }
+}
+
+func move(w *world, p *process) func() {
+	if p.holder != nil {
+		w.startStage(p.info.Replica, p.info.Stage, "", true)
+	}
+	return nil
+}
+
+func join(w *world, _ *process) func() {
+	w.replicas++
+	w.join(w.replicas - 1)
+	return nil
+}
+
+func cancel(w *world, _ *process) func() {
+	oneOf(w.random, w.clients...).cancel()
+	return nil
+}
+
+func resume(w *world, _ *process) func() {
+	if i := slices.IndexFunc(w.clients, func(c *client) bool { return c.stream != nil }); i >= 0 {
+		w.clients[i].resume()
+	}
+	return nil
+}
+
+func raise[T ~int | ~int64](level *T, by T) (undo func()) {
+	*level += by
+	return func() { *level -= by }
+}

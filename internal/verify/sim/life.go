@@ -1,0 +1,173 @@
+package sim
+
+import (
+	"time"
+
+	"fernhollow.example/baton/directory"
+	"fernhollow.example/baton/internal/protocol/link"
+	"fernhollow.example/baton/internal/protocol/roster"
+	"fernhollow.example/baton/internal/runtime/clock"
+	"fernhollow.example/baton/internal/verify/audit"
+)
+
+const (
+	renewEvery = 500 * time.Millisecond
+	retryEvery = 100 * time.Millisecond
+)
+
+// life is one instance of a process: it lasts until the process loses its name.
+type life struct {
+	links     *link.Table
+	sockets   *sockets
+	lease     *lease // of its present name
+	leaseEnd  clock.Time
+	retired   bool
+	rejoining bool // it lost its name, and gives up if it is not free
+}
+
+// begin starts a new instance, which claims the public name. An incoming one first takes the
+// temporary name, and asks the public name's holder to leave.
+func (p *process) begin(incoming bool) {
+	w := p.world
+	p.life = life{sockets: &sockets{process: p, ends: map[link.ConnID]*end{}}}
+	p.links = link.NewTable(w.random.Uint64(), p.sockets, p, w.random, quiet)
+	p.machine.Start(p.links)
+	if incoming {
+		p.claim(roster.Incoming(p.name))
+	} else {
+		p.claim(p.name)
+	}
+}
+
+// later gives this instance a turn after a while, if it is still the process's present one.
+func (p *process) later(d time.Duration, handle func(now clock.Time)) {
+	links := p.links
+	p.world.after(d, func() {
+		p.turn(func(now clock.Time) {
+			if p.links == links {
+				handle(now)
+			}
+		})
+	})
+}
+
+// ask makes a round trip to the directory. request runs there and returns whether to answer, and
+// answer learns when the lease would end that the request started or renewed.
+func (p *process) ask(request func() bool, answer func(leaseEnd, now clock.Time), retry func(clock.Time)) {
+	w, links := p.world, p.links
+	leaseEnd := p.clock() + clock.Shorten(p.world.lease)
+	w.after(w.upTo(w.latency), func() {
+		switch {
+		case p.links != links:
+		case w.directory.reachable(p) && request():
+			p.later(w.upTo(w.latency), func(now clock.Time) { answer(leaseEnd, now) })
+		default:
+			p.later(retryEvery, retry)
+		}
+	})
+}
+
+func (p *process) claim(name string) {
+	if p.retired {
+		return
+	}
+	w := p.world
+	var granted *lease
+	p.ask(func() bool {
+		info := p.info
+		info.Draining = p.draining
+		granted = w.directory.claim(p, directory.Record{Name: name, Address: p.address, Instance: p.links.Instance(), Meta: info.Encode()})
+		if granted != nil {
+			p.Record(audit.Event{Kind: audit.Claimed, Until: w.now, Name: name, Epoch: granted.Epoch})
+		} else if old := w.directory.leases[name]; old != nil && p.lease != nil {
+			if !p.dead { // asking takes a message of its own, after the claim
+				old.holder.drain()
+			}
+		} else if old != nil && p.rejoining {
+			p.later(0, func(clock.Time) { // another process has taken the name
+				p.die(false)
+				w.replace(p)
+			})
+		}
+		return granted != nil
+	}, func(leaseEnd, now clock.Time) {
+		if old := p.lease; old != nil {
+			p.later(max(p.leaseEnd-now, 0)*101/100, func(clock.Time) { w.directory.release(old) })
+		}
+		p.lease, p.leaseEnd = granted, leaseEnd
+		p.links.SetName(link.Identity{Name: name, Epoch: granted.Epoch}, leaseEnd, now)
+		p.renewLater(granted)
+		if name != p.name {
+			p.claim(p.name)
+		}
+	}, func(clock.Time) { p.claim(name) })
+}
+
+func (p *process) renewLater(l *lease) {
+	p.later(renewEvery-p.world.upTo(retryEvery), func(clock.Time) { p.renew(l) })
+}
+
+func (p *process) renew(l *lease) {
+	var held bool
+	p.ask(func() bool {
+		held = p.lease == l && p.world.directory.renew(l)
+		return true
+	}, func(leaseEnd, now clock.Time) {
+		switch {
+		case p.lease != l:
+		case held:
+			p.leaseEnd = leaseEnd
+			p.links.Renew(leaseEnd)
+			p.renewLater(l)
+		default:
+			p.startAgain(now)
+		}
+	}, func(clock.Time) { p.renew(l) })
+}
+
+// startAgain is what a process does when it learns that it has lost its name.
+func (p *process) startAgain(now clock.Time) {
+	p.world.say("%v has lost its name", p)
+	p.machine.Stop(now)
+	if p.draining {
+		p.die(false)
+		return
+	}
+	p.sockets.closeAll()
+	p.begin(false)
+	p.rejoining = true
+}
+
+// drain makes a stage hand its generations over, release its name and exit.
+func (p *process) drain() {
+	if p.draining {
+		return
+	}
+	w := p.world
+	w.say("%v drains", p)
+	p.draining = true
+	w.after(0, func() {
+		p.turn(func(now clock.Time) {
+			p.holder.Drain(now)
+			if p.lease != nil && w.directory.reachable(p) {
+				w.directory.markDraining(p.lease)
+			}
+			p.later(w.upTo(retryEvery), p.leave)
+		})
+	})
+}
+
+func (p *process) leave(now clock.Time) {
+	if !p.retired && p.holder.Empty() {
+		p.retired = true
+		p.links.Retire(now)
+	}
+	if !p.links.Releasable(now) {
+		p.later(retryEvery/4, p.leave)
+		return
+	}
+	if p.lease != nil && p.world.directory.reachable(p) {
+		p.world.directory.release(p.lease)
+	}
+	p.die(false)
+}

@@ -1,0 +1,176 @@
+package sim
+
+import (
+	"sync"
+	"time"
+
+	"fernhollow.example/baton/internal/verify/audit"
+)
+
+// mode is a kind of run: which faults it has, and so what it may demand.
+type mode struct {
+	name      string
+	faults    []namedFault
+	maxFaults int
+	replicas  int // at least
+	// gentle: nothing fails, so no state may be lost and no step redone.
+	gentle bool
+	// covered: each fault leaves a healthy peer, so the 5 s promise applies.
+	covered bool
+	// healing is the share of faults that are undone before the clients are done.
+	healing float64
+	// mayStall: what stays may leave no route, so generations may fail, but must still end.
+	mayStall bool
+	// stagesOnly: gateways are spared.
+	stagesOnly bool
+}
+
+type namedFault struct {
+	name string
+	do   fault
+}
+
+var (
+	planned  = []namedFault{{"drain", drain}, {"drain", drain}, {"move", move}, {"move", move}, {"join", join}, {"cancel", cancel}, {"resume", resume}}
+	losses   = []namedFault{{"loss of a stage", loseStage}, {"loss of a stage", loseStage}, {"loss of a replica", loseReplica}}
+	ailments = []namedFault{
+		{"cut", cutOff}, {"cut", cutOff}, {"cut", cutOff}, {"isolation", isolate}, {"cut from the directory", loseDirectory},
+		{"slow model", slowModel}, {"stuck model", stuckModel},
+	}
+	storm = append([]namedFault{
+		{"kill", kill}, {"kill", kill}, {"kill", kill}, {"power cut", powerCut}, {"pause", pause}, {"pause", pause}, {"pause", pause},
+		{"cut", cutOff}, {"cut", cutOff}, {"cut", cutOff}, {"cut", cutOff}, {"isolation", isolate}, {"reset", resetAnyhow},
+		{"noise", noise}, {"noise", noise}, {"lag", lag}, {"cut from the directory", loseDirectory}, {"stale view", staleView},
+		{"outage", outage}, {"wipe", wipe}, {"slow model", slowModel}, {"stuck model", stuckModel}, {"model failure", failModel},
+	}, planned...)
+
+	stormMode = mode{name: "storm", faults: storm, maxFaults: 8, healing: 1}
+	modes     = []mode{
+		stormMode, stormMode, stormMode, stormMode,
+		{name: "one bad stage", faults: ailments, maxFaults: 1, replicas: 2, stagesOnly: true},
+		{name: "unhealed", faults: storm, maxFaults: 5, healing: 0.3, mayStall: true},
+		{name: "planned", faults: planned, maxFaults: 5, healing: 1, gentle: true, replicas: 2},
+		{name: "one loss", faults: losses, maxFaults: 1, covered: true, replicas: 2, stagesOnly: true},
+	}
+)
+
+func loseStage(w *world, p *process) func() {
+	if w.chance(0.4) {
+		return w.freeze(p, w.anyPoint(), true)
+	}
+	return w.crash(p, w.anyPoint(), w.chance(0.3), true)
+}
+
+func loseReplica(w *world, victim *process) func() {
+	silent := w.chance(0.5)
+	for _, p := range w.processes {
+		if p.holder != nil && p.info.Replica == victim.info.Replica {
+			w.crash(p, betweenTurns, silent, true)
+		}
+	}
+	return nil
+}
+
+// nemesis injects a run's faults. Races hide in repairs, which are short, so about half of its
+// faults lie in wait for a sign of one and strike within a few round trips of it.
+type nemesis struct {
+	world         *world
+	mode          *mode
+	faults        []namedFault
+	left          int
+	ambush        bool
+	undos         []func()
+	modelFailures int
+	// current and reached are the bindings that became current, and that their holder had.
+	current, reached map[uint64]bool
+	// lostWork counts the bindings that were both, and were then given up as lost.
+	lostWork int
+	// leftSlow: a slow stage was never healed, so a rebuild that diverged elsewhere may not finish in time.
+	leftSlow bool
+}
+
+func newNemesis(w *world, m *mode) *nemesis {
+	n := &nemesis{world: w, mode: m, faults: m.faults, left: 1 + w.random.IntN(m.maxFaults)}
+	// Some runs use only a few kinds of fault, which makes a pile-up of those kinds far likelier.
+	if w.chance(0.5) {
+		n.faults = []namedFault{oneOf(w.random, m.faults...), oneOf(w.random, m.faults...), oneOf(w.random, m.faults...)}
+	}
+	w.watch = n.watch
+	n.current, n.reached = map[uint64]bool{}, map[uint64]bool{}
+	w.after(w.upTo(600*time.Millisecond), n.strike)
+	return n
+}
+
+func (n *nemesis) watch(p *process, e *audit.Event) {
+	w := n.world
+	switch {
+	case !n.mode.gentle:
+	case p.holder != nil:
+		n.reached[e.Binding] = true
+	case e.Kind == audit.Current:
+		n.current[e.Binding] = true
+	case e.Kind == audit.Lost && n.current[e.Binding] && n.reached[e.Binding]:
+		n.lostWork++
+	}
+	switch e.Kind {
+	case audit.Placed, audit.Lost, audit.Current, audit.Rebuilt, audit.Reused, audit.Fenced:
+		if n.ambush && w.chance(0.3) {
+			n.ambush = false
+			w.after(w.upTo(w.upTo(6*w.latency)), n.strike)
+		}
+	default:
+	}
+}
+
+func (n *nemesis) strike() {
+	w := n.world
+	if n.left == 0 {
+		return
+	}
+	n.left--
+	if victim := n.victim(); victim != nil {
+		n.inject(oneOf(w.random, n.faults...), victim)
+	}
+	if n.ambush = w.chance(0.5); !n.ambush {
+		w.after(between(w.random, 100*time.Microsecond, 2*time.Second), n.strike)
+	}
+}
+
+// victim prefers stages that have work.
+func (n *nemesis) victim() *process {
+	w := n.world
+	if w.chance(0.75) {
+		if p := w.pick(func(p *process) bool { return p.holder != nil && !p.holder.Empty() }); p != nil {
+			return p
+		}
+	}
+	return w.pick(func(p *process) bool { return p.holder != nil || !n.mode.stagesOnly })
+}
+
+func (n *nemesis) inject(f namedFault, victim *process) {
+	w := n.world
+	w.say("FAULT %s: %v", f.name, victim)
+	if f.name == "model failure" {
+		n.modelFailures++
+	}
+	undo := f.do(w, victim)
+	if undo == nil {
+		return
+	}
+	heal := sync.OnceFunc(func() {
+		w.say("HEAL %s: %v", f.name, victim)
+		undo()
+	})
+	n.undos = append(n.undos, heal)
+	if n.mode.healing == 1 || w.chance(n.mode.healing) {
+		// Most last for about a permit or a lease, where the close calls are.
+		w.after(oneOf(w.random, between(w.random, time.Millisecond, 10*time.Second), w.upTo(3*w.permit), w.upTo(4*time.Second)), heal)
+	}
+}
+
+func (n *nemesis) healAll() {
+	n.left = 0
+	for _, heal := range n.undos {
+		heal()
+	}
+}

@@ -1,0 +1,292 @@
+package sim
+
+import (
+	"slices"
+	"time"
+
+	"fernhollow.example/baton/internal/protocol/link"
+	"fernhollow.example/baton/internal/runtime/clock"
+)
+
+// network carries frames between processes. It does what a transport may do: it delays frames,
+// holds them through a cut and breaks connections. Under noise it also does what a transport must
+// not: it loses, repeats and reorders frames on a connection that stays up.
+type network struct {
+	world   *world
+	ends    []*end
+	cuts    []*cut
+	blocked []func() // to try again when a cut heals
+	noise   int      // faults that make it misbehave
+	lag     time.Duration
+}
+
+// cut blocks traffic in one direction. A firewall that resets also breaks connections and dials.
+type cut struct {
+	blocks func(from, to *process) bool
+	resets bool
+}
+
+// around matches all traffic to or from a process.
+func around(p *process) func(from, to *process) bool {
+	return func(from, to *process) bool { return from == p || to == p }
+}
+
+// sockets is one instance's [link.Network].
+type sockets struct {
+	process *process
+	ends    map[link.ConnID]*end
+	closed  bool
+}
+
+// end is one side of a connection, or a watch.
+type end struct {
+	sockets *sockets
+	id      link.ConnID
+	other   *end
+	inbox   [][]byte // has arrived, or would have but for a cut; nil is the end of the stream
+	lastAt  clock.Time
+	waiting bool // for a cut to heal
+	closed  bool
+	orphan  bool // the other end is gone, which only a write will show
+}
+
+func (n *network) delay() time.Duration {
+	w := n.world
+	return w.latency/8 + w.upTo(w.latency*7/8+n.lag)
+}
+
+func (n *network) cutBetween(from, to *process) *cut {
+	for _, c := range n.cuts {
+		if c.blocks(from, to) {
+			return c
+		}
+	}
+	return nil
+}
+
+// partition adds a cut, and returns what heals it.
+func (n *network) partition(c *cut) (undo func()) {
+	n.cuts = append(n.cuts, c)
+	if c.resets {
+		n.reset(c.blocks)
+	}
+	return func() {
+		n.cuts = slices.DeleteFunc(n.cuts, func(other *cut) bool { return other == c })
+		for _, retry := range n.blocked {
+			n.world.after(n.delay(), retry)
+		}
+		n.blocked = nil
+	}
+}
+
+// reset breaks connections, and loses what is on its way through them.
+func (n *network) reset(between func(from, to *process) bool) {
+	n.ends = slices.DeleteFunc(n.ends, func(e *end) bool { return e.closed })
+	for _, e := range n.ends {
+		if a, b := e.sockets.process, e.other.sockets.process; between(a, b) || between(b, a) {
+			e.fail()
+		}
+	}
+	for _, target := range n.world.processes {
+		target.watchers = slices.DeleteFunc(target.watchers, func(e *end) bool {
+			if between(e.sockets.process, target) || between(target, e.sockets.process) {
+				e.fail()
+			}
+			return e.closed
+		})
+	}
+}
+
+// forget breaks a process's connections as a firewall does that tells only that process.
+func (n *network) forget(p *process) {
+	for _, e := range n.ends {
+		if e.sockets.process == p && !e.closed {
+			e.fail()
+			e.other.orphan = true
+		}
+	}
+}
+
+// died closes a process's connections and ends the watches on it, unless its machine went too.
+func (n *network) died(p *process) {
+	if p.silent {
+		return
+	}
+	p.sockets.closeAll()
+	for _, e := range p.watchers {
+		n.cross(p, e.sockets.process, func(reset bool) {
+			if reset {
+				e.fail()
+			} else {
+				e.tell((*link.Table).Exited)
+			}
+		})
+	}
+}
+
+// cross calls arrived once a packet has got from one process to another, or has met a reset.
+func (n *network) cross(from, to *process, arrived func(reset bool)) {
+	var try func()
+	try = func() {
+		if c := n.cutBetween(from, to); c != nil && !c.resets {
+			n.blocked = append(n.blocked, try)
+		} else {
+			arrived(c != nil)
+		}
+	}
+	n.world.after(n.delay(), try)
+}
+
+// reach calls found with the process at an address, after a round trip, or else fails e.
+func (n *network) reach(e *end, address string, found func(*process)) {
+	from, to := e.sockets.process, n.world.byAddress[address]
+	if to == nil {
+		e.fail()
+		return
+	}
+	n.cross(from, to, func(resetThere bool) {
+		n.cross(to, from, func(resetBack bool) {
+			switch {
+			case e.closed || to.silent:
+			case resetThere || resetBack || to.dead:
+				e.fail()
+			default:
+				found(to)
+			}
+		})
+	})
+}
+
+func (s *sockets) open(id link.ConnID) *end {
+	e := &end{sockets: s, id: id}
+	s.ends[id] = e
+	return e
+}
+
+func (s *sockets) Dial(id link.ConnID, address string) {
+	n, e := &s.process.world.network, s.open(id)
+	n.reach(e, address, func(to *process) {
+		// The kernel accepts even for a process that is paused.
+		far := &end{sockets: to.sockets, other: e}
+		e.other, n.ends = far, append(n.ends, e, far)
+		to.turn(func(now clock.Time) {
+			if far.sockets = to.sockets; !far.closed {
+				far.id = to.links.Accepted(now)
+				to.sockets.ends[far.id] = far
+				n.world.after(0, far.deliver)
+			}
+		})
+		e.tell((*link.Table).Connected)
+	})
+}
+
+func (s *sockets) Watch(id link.ConnID, address string) {
+	if w, e := s.process.world, s.open(id); w.vouches {
+		w.network.reach(e, address, func(to *process) { to.watchers = append(to.watchers, e) })
+	}
+}
+
+func (s *sockets) Send(id link.ConnID, frames [][]byte) {
+	if e := s.ends[id]; e != nil {
+		for _, frame := range frames {
+			e.send(slices.Clone(frame))
+		}
+	}
+}
+
+func (s *sockets) Close(id link.ConnID) {
+	if e := s.ends[id]; e != nil {
+		delete(s.ends, id)
+		e.send(nil)
+		e.closed = true
+	}
+}
+
+func (s *sockets) closeAll() {
+	s.closed = true
+	for _, e := range s.process.world.network.ends {
+		if e.sockets == s && !e.closed {
+			e.send(nil)
+			e.closed = true
+		}
+	}
+}
+
+// tell gives the end's table news of it.
+func (e *end) tell(news func(*link.Table, link.ConnID, clock.Time)) {
+	p := e.sockets.process
+	p.turn(func(now clock.Time) {
+		if !e.sockets.closed && e.sockets.ends[e.id] == e {
+			news(p.links, e.id, now)
+		}
+	})
+}
+
+func (e *end) fail() {
+	if !e.closed {
+		w := e.sockets.process.world
+		e.closed = true
+		w.after(w.network.delay(), func() { e.tell((*link.Table).Broken) })
+	}
+}
+
+func (e *end) send(frame []byte) {
+	p := e.sockets.process
+	switch {
+	case e.closed || e.other == nil:
+	case e.orphan:
+		p.world.network.cross(p, e.other.sockets.process, func(bool) { e.fail() })
+	case p.holding || len(p.unsent) > 0 && !p.dead:
+		p.unsent = append(p.unsent, func() { e.other.carry(frame) })
+	default:
+		e.other.carry(frame)
+	}
+}
+
+// carry puts a frame on its way to this end.
+func (e *end) carry(frame []byte) {
+	w := e.sockets.process.world
+	arrive := func() {
+		e.inbox = append(e.inbox, frame)
+		e.deliver()
+	}
+	if w.network.noise > 0 && frame != nil {
+		switch w.random.IntN(12) {
+		case 0: // lost
+			return
+		case 1: // repeated, perhaps much later
+			w.after(between(w.random, w.latency, 3*time.Second), arrive)
+		case 2: // overtaken
+			w.after(between(w.random, w.latency, time.Second), arrive)
+			return
+		}
+	}
+	e.lastAt = max(e.lastAt, w.now+w.network.delay()+e.sockets.process.readsLateBy)
+	w.queue.push(e.lastAt, arrive)
+}
+
+// deliver hands the process what has arrived, as far as cuts and pauses allow.
+func (e *end) deliver() {
+	p := e.sockets.process
+	n := &p.world.network
+	for len(e.inbox) > 0 && !e.closed && !e.waiting && !p.dead && e.id != 0 {
+		retry := &p.deferred
+		if !p.paused {
+			retry = &n.blocked
+		}
+		if p.paused || n.cutBetween(e.other.sockets.process, p) != nil {
+			e.waiting = true
+			*retry = append(*retry, func() { e.waiting = false; e.deliver() })
+			return
+		}
+		frame := e.inbox[0]
+		e.inbox = slices.Delete(e.inbox, 0, 1)
+		if frame == nil {
+			e.closed = true
+			p.links.Broken(e.id, p.clock())
+		} else {
+			p.links.Received(e.id, frame, p.clock())
+		}
+		p.settle()
+	}
+}

@@ -1,0 +1,277 @@
+package sim
+
+import (
+	"fmt"
+	"log/slog"
+	"strconv"
+	"time"
+
+	"fernhollow.example/baton/internal/protocol/holder"
+	"fernhollow.example/baton/internal/protocol/link"
+	"fernhollow.example/baton/internal/protocol/owner"
+	"fernhollow.example/baton/internal/protocol/roster"
+	"fernhollow.example/baton/internal/protocol/wire"
+	"fernhollow.example/baton/internal/runtime/clock"
+	"fernhollow.example/baton/internal/runtime/node"
+	"fernhollow.example/baton/internal/verify/audit"
+)
+
+const (
+	// maxDriftPPM keeps any two clocks within clock.MaxDrift of each other.
+	maxDriftPPM = 1_000_000/(2*clock.MaxDrift) - 10
+	// timerSlack is the most that a timer fires late.
+	timerSlack = 200 * time.Microsecond
+)
+
+var quiet = slog.New(slog.DiscardHandler)
+
+// point is a place in a process's turn at which it can be stopped.
+type point uint8
+
+const (
+	nowhere      point = iota
+	betweenTurns       // with nothing half done
+	beforeFlush        // it has checked and acted, and its messages are still in its own queues
+	beforeSend         // it has written its proofs into frames, which have not left
+)
+
+// process is one simulated stage or gateway. It drives its machine as a real node does.
+type process struct {
+	world   *world
+	pid     int
+	name    string // the public name that it has or wants
+	info    roster.Info
+	address string
+	offset  time.Duration
+	ppm     int64
+	record  *audit.Process
+
+	machine    node.Machine
+	holder     *holder.Holder // nil in a gateway
+	engine     engine
+	working    bool
+	callEndsAt clock.Time
+	owner      *owner.Owner // nil in a stage
+	view       view
+	life       // its present instance
+
+	timerAt  clock.Time
+	onTimer  func()
+	dead     bool
+	silent   bool // it died with its machine, so nothing tells its peers
+	paused   bool
+	stopAt   point // where it is about to pause or die
+	onStop   func()
+	unsent   []func() // what it had not done yet when it paused, in order
+	deferred []func() // what has come up since, in no order
+	holding  bool     // sends go to unsent
+
+	draining    bool
+	cutOff      int // faults that keep it from the directory
+	watchers    []*end
+	readsLateBy time.Duration
+}
+
+func (w *world) newProcess(name string, info roster.Info, address string) *process {
+	p := &process{
+		world: w, pid: len(w.processes) + 1, name: name, info: info, address: address, timerAt: clock.Never,
+		offset: time.Minute + w.upTo(time.Hour), ppm: oneOf[int64](w.random, -maxDriftPPM, 0, maxDriftPPM),
+	}
+	p.info.Model, p.info.Protocol = roster.Fingerprint(w.spec), link.Protocol
+	if address == "" {
+		p.address = fmt.Sprint("p", p.pid)
+	}
+	p.record, p.onTimer = w.checker.Process("", p.pid), p.timerFired
+	w.processes, w.byAddress[p.address] = append(w.processes, p), p
+	return p
+}
+
+// startStage starts a process that claims its name when that is free. An empty address is a new one.
+func (w *world) startStage(replica, stage int, address string, incoming bool) *process {
+	p := w.newProcess(roster.StageName(w.spec.Name, replica, stage), roster.Info{Role: roster.Stage, Replica: replica, Stage: stage}, address)
+	if w.hosts > 0 {
+		p.info.Host = strconv.Itoa((replica + stage) % w.hosts)
+	}
+	p.engine = engine{process: p, stage: stage}
+	p.holder = holder.New(holder.Config{Spec: w.spec, Stage: stage, Memory: w.memory, Window: w.window, Audit: p, Logger: quiet})
+	p.machine = p.holder
+	p.begin(incoming)
+	return p
+}
+
+func (w *world) startGateway(index int) {
+	p := w.newProcess(roster.GatewayName(index), roster.Info{Role: roster.Gateway, Replica: index}, "")
+	p.owner = owner.New(owner.Config{
+		Spec: w.spec, Permit: w.permit, Standby: w.standby, MaxGenerations: 1000, Random: w.random, Audit: p, Logger: quiet,
+	})
+	p.machine, p.view.told = p.owner, map[string]lease{}
+	p.begin(false)
+	p.refreshView()
+}
+
+// join starts a whole replica.
+func (w *world) join(replica int) {
+	for stage := range w.stages {
+		w.startStage(replica, stage, "", false)
+	}
+}
+
+func (p *process) String() string { return fmt.Sprintf("%s(p%d)", p.name, p.pid) }
+
+// clock reads the process's own clock, which runs on through a pause.
+func (p *process) clock() clock.Time {
+	now := p.world.now
+	return p.offset + now + now*clock.Time(p.ppm)/1e6
+}
+
+// Record implements audit.Recorder. The record is kept in true time.
+func (p *process) Record(e audit.Event) {
+	w := p.world
+	e.At = w.now
+	w.digest = (w.digest ^ uint64(e.At) ^ e.Value ^ e.Binding<<8 ^ uint64(e.Kind)) * 0x100000001b3
+	p.record.Record(e)
+	if w.watch != nil {
+		w.watch(p, new(e))
+	}
+}
+
+// Preview implements link.Previewer.
+func (p *process) Preview(messages [][]byte) {
+	if previewer, ok := p.machine.(link.Previewer); ok {
+		previewer.Preview(messages)
+	}
+}
+
+// Message implements link.Handler, to trace what the machine is told.
+func (p *process) Message(s *link.Session, bytes []byte, now clock.Time) error {
+	if p.world.trace != nil {
+		m, _, _ := new(wire.Coder).Decode(bytes)
+		p.world.say("%v <- %s: %T%+v", p, s.Peer().Name, m, m)
+	}
+	err := p.machine.Message(s, bytes, now)
+	if err != nil {
+		p.world.problem("%v refused a message from %s: %v", p, s.Peer().Name, err)
+	}
+	return err
+}
+
+// Closed implements link.Handler.
+func (p *process) Closed(s *link.Session, why link.Reason, now clock.Time) {
+	p.world.say("%v: its session with %s ended, reason %d", p, s.Peer().Name, why)
+	p.machine.Closed(s, why, now)
+}
+
+// turn lets the process handle one event: now, after its pause, or never if it is dead.
+func (p *process) turn(handle func(now clock.Time)) {
+	switch {
+	case p.dead:
+	case p.paused:
+		p.deferred = append(p.deferred, func() { p.turn(handle) })
+	default:
+		handle(p.clock())
+		p.settle()
+	}
+}
+
+// settle does what follows every event.
+func (p *process) settle() {
+	if p.dead {
+		return
+	}
+	now := p.clock()
+	p.links.Tick(now)
+	p.machine.Tick(now)
+	p.work(now)
+	if p.stopAt != beforeFlush {
+		p.holding = p.stopAt == beforeSend
+		p.links.Flush(now)
+		p.holding = false
+	}
+	if p.stopAt != nowhere {
+		p.halt()
+		return
+	}
+	if deadline := min(p.links.Deadline(), p.machine.Deadline()); deadline != clock.Never {
+		wait := max(deadline-now, 0)
+		wait -= wait * clock.Time(p.ppm) / 1e6
+		if w := p.world; w.now+wait+timerSlack < p.timerAt {
+			p.timerAt = w.now + wait + 10*time.Microsecond + w.upTo(timerSlack/2)
+			w.queue.push(p.timerAt, p.onTimer)
+		}
+	}
+}
+
+func (p *process) timerFired() {
+	if p.world.now == p.timerAt {
+		p.timerAt = clock.Never
+		p.turn(func(clock.Time) {})
+	}
+}
+
+// work starts the model's next job. Other events go on until it ends.
+func (p *process) work(now clock.Time) {
+	if p.holder == nil || p.working || !p.holder.HasWork(now) {
+		return
+	}
+	job := p.holder.Next(now)
+	if job == nil {
+		return
+	}
+	job.Run(&p.engine)
+	elapsed := p.engine.elapsed()
+	p.working, p.callEndsAt = true, p.world.now+elapsed
+	p.world.after(elapsed, func() {
+		p.turn(func(now clock.Time) {
+			p.working = false
+			p.holder.Finish(job, now)
+		})
+	})
+}
+
+// stop pauses the process when it next reaches a point, and then calls stopped.
+func (p *process) stop(at point, stopped func()) {
+	p.stopAt, p.onStop = at, stopped
+	if at == betweenTurns || p.paused {
+		p.halt()
+	} else {
+		p.world.after(100*time.Millisecond, p.halt) // an idle process may not get there
+	}
+}
+
+func (p *process) halt() {
+	if p.stopAt != nowhere && !p.dead {
+		p.stopAt, p.paused = nowhere, true
+		p.onStop()
+	}
+}
+
+func (p *process) wake() {
+	if !p.paused || p.dead {
+		return
+	}
+	w := p.world
+	w.say("%v wakes", p)
+	p.paused = false
+	for _, send := range p.unsent {
+		send()
+	}
+	for _, do := range append(p.deferred, func() { p.turn(func(clock.Time) {}) }) {
+		w.after(w.upTo(time.Millisecond), do)
+	}
+	p.unsent, p.deferred = nil, nil
+}
+
+// die ends the process at once. If silent, its machine goes too, and nobody is told.
+func (p *process) die(silent bool) {
+	if p.dead {
+		return
+	}
+	w := p.world
+	w.say("%v is gone (silently: %v)", p, silent)
+	p.dead, p.silent = true, silent
+	p.record.End(w.now, false)
+	w.network.died(p)
+	for _, c := range w.clients {
+		c.gatewayDied(p)
+	}
+}

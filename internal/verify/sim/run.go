@@ -1,0 +1,199 @@
+package sim
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"runtime/debug"
+	"slices"
+	"strings"
+	"time"
+
+	"fernhollow.example/baton/internal/policy/placement"
+	"fernhollow.example/baton/internal/protocol/holder"
+	"fernhollow.example/baton/internal/protocol/owner"
+	"fernhollow.example/baton/internal/protocol/wire"
+	"fernhollow.example/baton/internal/runtime/clock"
+	"fernhollow.example/baton/internal/verify/audit"
+	"fernhollow.example/baton/model"
+)
+
+const (
+	// runLimit is far more than any client needs to get its ending.
+	runLimit = 10 * time.Minute
+	// freeLimit is how soon state must be freed once nobody wants it.
+	freeLimit = 10 * time.Second
+)
+
+// Result is the outcome of one seed.
+type Result struct {
+	Seed uint64
+	Mode string
+	// Report is the checker's verdict, and Problems are what the simulator itself saw go wrong.
+	Report   audit.Report
+	Problems []string
+	// Digest stands for the whole record.
+	Digest uint64
+	Events int
+}
+
+// OK reports whether all went well.
+func (r *Result) OK() bool { return r.Report.OK() && len(r.Problems) == 0 }
+
+func (r *Result) String() string {
+	return fmt.Sprintf("seed %d (%s)\n%s\n%v\nreplay: make sim SEED=%d", r.Seed, r.Mode, strings.Join(r.Problems, "\n"), r.Report, r.Seed)
+}
+
+// Run simulates the cluster, the load and the faults that a seed stands for. If trace is not nil,
+// every message and fault is written to it.
+func Run(seed uint64, trace io.Writer) (result Result) {
+	random := rand.New(rand.NewPCG(seed, 0xba707))
+	m := &modes[seed%uint64(len(modes))]
+	s := drawSetup(random, m)
+	crowd := stretch(&s, rand.New(rand.NewPCG(seed, 2)))
+	if seed/uint64(len(modes))%4 == 3 { // a quarter of each mode's seeds
+		s.hosts = 4
+	}
+	w := newWorld(s, random, trace)
+	w.say("%s: %+v", m.name, s)
+	defer func() {
+		if cause := recover(); cause != nil {
+			w.problem("panic: %v\n%s", cause, debug.Stack())
+		}
+		result.Seed, result.Mode, result.Problems, result.Digest, result.Events = seed, m.name, w.problems, w.digest, w.events
+	}()
+	w.warmUp()
+	for i := range 1 + random.IntN(4) + crowd {
+		c := w.newClient(w.upTo(w.upTo(time.Second)), 1+random.IntN(oneOf(random, 3, 20, 20, 200)), 1+random.IntN(24))
+		c.request.Resumable = i%3 != 2
+	}
+	n := newNemesis(w, m)
+	w.awaitClients()
+	n.leftSlow = slices.ContainsFunc(w.processes, func(p *process) bool { return p.holder != nil && p.engine.slowness > 0 })
+	n.healAll()
+	w.awaitZeroState()
+	result.Report = w.checker.Finish(w.now)
+	w.judgeEndings(m, n)
+	// The only failover allowed is of a bind that crossed the goodbye of an empty holder.
+	if r := &result.Report; m.gentle && n.lostWork+r.RedoneSteps+r.LostPositions > 0 && s.whimsy == 0 && s.memory == plenty {
+		w.problem("with no fault, %d bindings and %d positions were lost, and %d steps redone", n.lostWork, r.LostPositions, r.RedoneSteps)
+	}
+	return result
+}
+
+const plenty = 1 << 30
+
+func drawSetup(random *rand.Rand, m *mode) setup {
+	s := setup{
+		stages: oneOf(random, 1, 2, 2, 3, 3, 4), replicas: max(oneOf(random, 1, 2, 2, 3, 3), m.replicas), gateways: oneOf(random, 1, 2),
+		standby: oneOf(random, placement.ByBudget, placement.Always, placement.Never),
+		window:  oneOf(random, 1, 32, holder.DefaultWindow), memory: plenty,
+		permit:    oneOf(random, owner.DefaultPermit, owner.DefaultPermit, 2*owner.DefaultPermit),
+		stepDelay: oneOf(random, 0, 8*time.Millisecond, 30*time.Millisecond, 30*time.Millisecond),
+		cost:      between(random, 50*time.Microsecond, 5*time.Millisecond),
+		latency:   between(random, 200*time.Microsecond, 20*time.Millisecond),
+		vouches:   random.IntN(4) > 0,
+	}
+	if random.IntN(8) == 0 {
+		spec := model.Spec{Stages: s.stages, ActivationBytes: wordBytes, StateBytes: wordBytes}
+		s.memory = wire.Reservation(spec, 0, 40) * int64(2+random.IntN(3))
+	}
+	if random.IntN(6) == 0 && !m.covered {
+		s.whimsy = oneOf(random, 0.01, 0.1, 1)
+	}
+	return s
+}
+
+// stretch takes a few runs to a size that is costly to simulate, and that alone reaches some code.
+// It returns a number of extra clients.
+func stretch(s *setup, random *rand.Rand) (crowd int) {
+	switch n := random.IntN(256); {
+	case n < 2: // enough bytes to congest a link
+		s.padding, s.window, s.memory = 16<<10, 4*holder.DefaultWindow, plenty
+	case n < 6: // enough generations to rebalance, and to limit copies, on more replicas than one gateway uses
+		s.replicas, s.cost = oneOf(random, s.replicas, s.replicas, 10), s.cost/8
+		return 20 + random.IntN(40)
+	case n < 32:
+		for token := range model.Token(vocabulary / 32) {
+			s.endOfText = append(s.endOfText, token)
+		}
+	}
+	return 0
+}
+
+// warmUp waits until every gateway knows every stage.
+func (w *world) warmUp() { w.runFor(12 * w.latency) }
+
+// awaitClients runs until every client has its ending. A client gives up on a gateway that has
+// stayed frozen, as its read timeout would make it.
+func (w *world) awaitClients() {
+	for began := w.now; w.now-began < runLimit && w.events < maxEvents; {
+		if w.runUntil(3*time.Second, func() bool { return !slices.ContainsFunc(w.clients, func(c *client) bool { return !c.done }) }) {
+			return
+		}
+		for _, c := range w.clients {
+			if c.stream != nil && c.stream.gateway.paused {
+				c.resume()
+			}
+		}
+	}
+	w.problem("a client never got its ending")
+}
+
+// awaitZeroState runs until no live process holds anything for a generation.
+func (w *world) awaitZeroState() {
+	// A call of a slowed model may outlast the limit, and the state that it uses cannot go before it ends.
+	freeBy := map[*process]clock.Time{}
+	for _, p := range w.processes {
+		if p.working && p.callEndsAt > w.now+freeLimit {
+			freeBy[p] = p.callEndsAt + 10*time.Millisecond
+		}
+	}
+	holds := func(p *process) bool {
+		switch {
+		case p.dead:
+			return false
+		case p.owner != nil:
+			return p.owner.Live() > 0
+		}
+		return !p.holder.Empty() || p.engine.open > 0 && w.now >= freeBy[p]
+	}
+	w.runUntil(freeLimit, func() bool { return !slices.ContainsFunc(w.processes, holds) })
+	for _, p := range w.processes {
+		switch {
+		case p.dead:
+		case holds(p):
+			w.problem("%v still holds state, %v after the last client left", p, freeLimit)
+		case p.owner != nil:
+			if slices.ContainsFunc(p.owner.Holders(), func(h owner.HolderView) bool { return h.Bound != 0 }) {
+				w.problem("%v still counts bindings: %+v", p, p.owner.Holders())
+			}
+		default:
+			if s := p.holder.Stats(); s.Live != 0 || s.Spares != 0 || s.ReservedBytes != 0 {
+				w.problem("%v is empty and its gauges are not zero: %+v", p, s)
+			}
+		}
+	}
+	for _, p := range w.processes {
+		if by := freeBy[p]; by > 0 && !w.runUntil(by-w.now, func() bool { return p.dead || p.engine.open == 0 }) {
+			w.problem("%v still holds state after its model's last call", p)
+		}
+	}
+}
+
+// judgeEndings finds generations that failed though nothing forced them to.
+func (w *world) judgeEndings(m *mode, n *nemesis) {
+	for _, c := range w.clients {
+		switch {
+		case c.sentAway && (m.gentle || m.stagesOnly):
+			w.problem("client %d was sent away, though its gateway reached a whole route", c.number)
+		case c.err == nil, c.refused, errors.Is(c.err, owner.ErrCancelled):
+		case errors.Is(c.err, owner.ErrStalled) && (m.mayStall || c.diverged && n.leftSlow):
+		case errors.Is(c.err, owner.ErrDiverged) && w.whimsy > 0:
+		case errors.Is(c.err, owner.ErrModel) && (n.modelFailures > 1 || n.modelFailures > 0 && w.whimsy > 0):
+		default:
+			w.problem("client %d failed needlessly: %v", c.number, c.err)
+		}
+	}
+}

@@ -1,0 +1,145 @@
+package sim
+
+import (
+	"flag"
+	"fmt"
+	"io"
+	"maps"
+	"os"
+	"regexp"
+	"runtime"
+	"runtime/debug"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"fernhollow.example/baton/internal/verify/audit"
+)
+
+var (
+	firstSeed = flag.Uint64("first", 0, "the first seed that TestSeeds runs")
+	seedCount = flag.Uint64("seeds", 400, "how many seeds TestSeeds runs")
+	stopAt    = flag.String("until", "", "stop once the checker finds this promise broken")
+	traced    = flag.Bool("trace", false, "print every message and fault; for one seed or one test")
+)
+
+func tracer() io.Writer {
+	if *traced {
+		return os.Stdout
+	}
+	return nil
+}
+
+// tally sums up a batch of seeds.
+type tally struct {
+	mu                                  sync.Mutex
+	events, generations, failed         int
+	steps, redone, failovers, fenced, n int
+	worstWait                           time.Duration
+	failures                            map[string][]uint64 // by symptom
+	earliest                            *Result
+}
+
+var particulars = regexp.MustCompile(`(?s)\n.*|\d[\d.]*(ms|µs|ns|s)?`)
+
+func (t *tally) add(r *Result) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	f := &r.Report.Figures
+	t.n++
+	t.events, t.generations, t.failed = t.events+r.Events, t.generations+f.Generations, t.failed+f.Failed
+	t.steps, t.redone, t.failovers, t.fenced = t.steps+f.Steps, t.redone+f.RedoneSteps, t.failovers+f.Failovers, t.fenced+f.FencedFrames
+	t.worstWait = max(t.worstWait, f.WorstWait)
+	if r.OK() {
+		return
+	}
+	var symptom string
+	if r.Report.OK() {
+		symptom = "simulator: " + particulars.ReplaceAllString(r.Problems[0], "N")
+	} else {
+		v := r.Report.Violations[0]
+		symptom = fmt.Sprintf("checker: %s: %s", v.Promise, particulars.ReplaceAllString(v.What, "N"))
+	}
+	t.failures[symptom] = append(t.failures[symptom], r.Seed)
+	if t.earliest == nil || r.Seed < t.earliest.Seed {
+		t.earliest = r
+	}
+}
+
+func TestSeeds(t *testing.T) {
+	// The live heap is tiny, so by default the collector would run all the time.
+	defer debug.SetGCPercent(debug.SetGCPercent(-1))
+	defer debug.SetMemoryLimit(debug.SetMemoryLimit(int64(runtime.GOMAXPROCS(0)) << 27))
+	sum := tally{failures: map[string][]uint64{}}
+	var next atomic.Uint64
+	var workers sync.WaitGroup
+	for range runtime.GOMAXPROCS(0) {
+		workers.Go(func() {
+			for i := next.Add(1) - 1; i < *seedCount; i = next.Add(1) - 1 {
+				r := Run(*firstSeed+i, tracer())
+				if sum.add(&r); r.Report.Broken[audit.Promise(*stopAt)] > 0 {
+					t.Logf("caught at seed %d: %s", r.Seed, *stopAt)
+					next.Store(*seedCount)
+				}
+			}
+		})
+	}
+	workers.Wait()
+	t.Logf("%d seeds from %d: %d events, %d generations (%d failed), %d steps (%d redone), %d failovers, %d fenced frames, worst covered wait %v",
+		sum.n, *firstSeed, sum.events, sum.generations, sum.failed, sum.steps, sum.redone, sum.failovers, sum.fenced, sum.worstWait)
+	if sum.earliest != nil {
+		t.Error(sum.earliest)
+	}
+	for _, symptom := range slices.Sorted(maps.Keys(sum.failures)) {
+		seeds := slices.Sorted(slices.Values(sum.failures[symptom]))
+		t.Errorf("%d seeds, such as %v: %s", len(seeds), seeds[:min(len(seeds), 5)], symptom)
+	}
+}
+
+// TestSeedsThatOnceFailed runs every seed that is known to have found a bug. A change to the
+// protocol changes what a seed does, so the mutants and the scripted tests pin the bugs themselves.
+func TestSeedsThatOnceFailed(t *testing.T) {
+	for bug, seeds := range map[string][]uint64{
+		"a spare's answer to a seal was taken for a later one": {
+			551, 719, 879, 1189, 1301, 1447, 1709, 2551, 3160, 7560, 11058, 11319, 12028, 13123, 18239, 18611, 20836, 23183, 25251, 25784, 28687, 29647,
+		},
+		"reused state was spliced onto another log":             {1537, 4584, 7373, 11468, 17715},
+		"a stall from overlapping data or from a stale report":  {52568, 56498, 64098, 70424, 79440},
+		"a rename put off freeing a dead gateway's state":       {75330, 138866, 176331, 208268},
+		"a queued copy kept state while there was no lease":     {145217},
+		"a generation went home before its heir could complain": {1244, 1724, 3028, 3284, 3356},
+		"the simulated watch missed a change during a pause":    {359944},
+		"the checker or the simulator demanded the impossible":  {2749, 2902, 3606, 5182, 6086, 6454, 12709, 13533, 18021, 19069, 372604, 950468, 20158289},
+		"a reader had a position from reused state":             {909322, 1089138},
+		"state with a kept position was taken over again":       {68474},
+		"an owner with no permit yet looked out of touch":       {4078606},
+		"gateways passed a client round for ever":               {3957, 22085, 9326397},
+		"a reader with no room elsewhere was blamed for ever":   {11933972},
+		"a reader never learned that its connection was reset":  {20159938},
+		"a failed call made the model look free":                {615160},
+		"a simulated gateway outlived its replacement":          {63987, 729979},
+		"a simulated newcomer asked for a drain once dead":      {23527385},
+	} {
+		for _, seed := range seeds {
+			if r := Run(seed, nil); !r.OK() {
+				t.Errorf("%s:\n%v", bug, &r)
+			}
+		}
+	}
+}
+
+func TestSeedReplaysExactly(t *testing.T) {
+	digests := map[uint64]bool{}
+	for seed := range uint64(40) {
+		a, b := Run(seed, nil), Run(seed, io.Discard)
+		if a.Digest != b.Digest || a.Events != b.Events {
+			t.Errorf("seed %d ran in two ways", seed)
+		}
+		digests[a.Digest] = true
+	}
+	if len(digests) != 40 {
+		t.Errorf("40 seeds gave only %d different runs", len(digests))
+	}
+}

@@ -1,0 +1,134 @@
+// Package sim runs baton's own link, holder and owner code in a simulated cluster, under faults.
+//
+// Nothing here has a goroutine, a socket or a real clock. Everything that happens is an event on
+// one queue, and every choice comes from one seed, so a run replays exactly. Package audit judges
+// the record, as it does for real processes. The simulator adds what only it can know: the right
+// tokens, whether a failure was needless, and whether every holder returns to zero state.
+package sim
+
+import (
+	"cmp"
+	"fmt"
+	"io"
+	"math"
+	"math/rand/v2"
+	"time"
+
+	"fernhollow.example/baton/directory"
+	"fernhollow.example/baton/internal/policy/placement"
+	"fernhollow.example/baton/internal/runtime/clock"
+	"fernhollow.example/baton/internal/verify/audit"
+	"fernhollow.example/baton/model"
+)
+
+// maxEvents ends a run in which something spins.
+const maxEvents = 3_000_000
+
+// setup is the shape of a cluster.
+type setup struct {
+	stages, replicas, gateways int
+	standby                    placement.Standby
+	window                     int
+	memory                     int64
+	permit, lease              time.Duration
+	stepDelay                  time.Duration
+	cost                       time.Duration // of one position
+	latency                    time.Duration // the most that a frame takes, with no fault
+	vouches                    bool          // the transport can tell that a process has exited
+	hosts                      int           // if set, a replica's stages are spread over so many machines
+	padding                    int           // bytes of an activation, and of a position's state, beyond the one word that counts
+	endOfText                  []model.Token
+	// whimsy is the share of positions that a process computes in a way of its own.
+	whimsy float64
+}
+
+// world is a cluster and its one true time.
+type world struct {
+	setup
+	spec   model.Spec
+	random *rand.Rand
+	now    clock.Time
+	queue  eventQueue
+	events int
+
+	processes []*process
+	byAddress map[string]*process
+	directory store
+	network   network
+	clients   []*client
+
+	checker  *audit.Checker
+	digest   uint64
+	problems []string
+	trace    io.Writer
+	// watch, if set, sees each event of the record as it is made.
+	watch func(p *process, e *audit.Event)
+}
+
+func newWorld(s setup, random *rand.Rand, trace io.Writer) *world {
+	s.lease = cmp.Or(s.lease, directory.DefaultLease)
+	w := &world{
+		setup: s, random: random, trace: trace, byAddress: map[string]*process{}, checker: audit.NewChecker(audit.Options{}),
+		spec: model.Spec{
+			Name: "m", Stages: s.stages, ActivationBytes: wordBytes + s.padding, StateBytes: wordBytes + s.padding,
+			MaxPositions: 1 << 12, Vocabulary: vocabulary, StepDelay: s.stepDelay, EndOfText: s.endOfText,
+		},
+	}
+	w.directory = store{world: w, incarnation: 1, leases: map[string]*lease{}}
+	w.network = network{world: w}
+	for replica := range s.replicas {
+		w.join(replica)
+	}
+	for i := range s.gateways {
+		w.startGateway(i)
+	}
+	return w
+}
+
+// after schedules something to happen.
+func (w *world) after(d time.Duration, do func()) { w.queue.push(w.now+d, do) }
+
+// runUntil runs events until done says so, or for at most limit. It reports whether done did.
+func (w *world) runUntil(limit time.Duration, done func() bool) bool {
+	end := w.now + limit
+	for !done() {
+		if w.events++; w.events == maxEvents {
+			w.problem("something spins: %d events", maxEvents)
+		}
+		if w.events >= maxEvents || w.queue.next() > end {
+			w.now = max(w.now, min(end, w.queue.next()))
+			return false
+		}
+		var do func()
+		w.now, do = w.queue.pop()
+		do()
+	}
+	return true
+}
+
+func (w *world) runFor(d time.Duration) { w.runUntil(d, func() bool { return false }) }
+
+// problem notes something wrong that the record cannot show.
+func (w *world) problem(format string, args ...any) {
+	w.problems = append(w.problems, fmt.Sprintf("at %v: ", w.now)+fmt.Sprintf(format, args...))
+}
+
+func (w *world) say(format string, args ...any) {
+	if w.trace != nil {
+		fmt.Fprintf(w.trace, "%10.6f %s\n", w.now.Seconds(), fmt.Sprintf(format, args...))
+	}
+}
+
+func (w *world) chance(p float64) bool { return w.random.Float64() < p }
+
+// upTo draws a duration evenly from 0 to d.
+func (w *world) upTo(d time.Duration) time.Duration {
+	return time.Duration(w.random.Int64N(int64(d) + 1))
+}
+
+// between draws a duration for which each order of magnitude is as likely as any other.
+func between(random *rand.Rand, low, high time.Duration) time.Duration {
+	return time.Duration(float64(low) * math.Pow(float64(high)/float64(low), random.Float64()))
+}
+
+func oneOf[T any](random *rand.Rand, choices ...T) T { return choices[random.IntN(len(choices))] }
