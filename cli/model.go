@@ -16,6 +16,7 @@ type modelFlags struct {
 	StateBytes      int           `default:"256" help:"State kept per position per stage, a multiple of 32. It costs memory, and bandwidth in standby copies."`
 	ActivationBytes int           `default:"64" help:"Output passed on per position, a multiple of 32. It costs bandwidth, and memory in the logs."`
 	StepDelay       time.Duration `default:"8ms" help:"Idle time that each stage adds to a token. It slows each stream and uses no CPU."`
+	CallCost        time.Duration `default:"0s" help:"Behave like a device: each call of the engine blocks this long, using no CPU, and takes at most 2,048 positions."`
 }
 
 // servedModel is a model that can be served over HTTP.
@@ -29,7 +30,8 @@ func (f *modelFlags) load() (servedModel, error) {
 		return tiny.New(f.Stages)
 	}
 	return fake.New(fake.Config{
-		Stages: f.Stages, Work: f.Work, StateBytes: f.StateBytes, ActivationBytes: f.ActivationBytes, StepDelay: f.StepDelay,
+		Stages: f.Stages, Work: f.Work, StateBytes: f.StateBytes, ActivationBytes: f.ActivationBytes,
+		StepDelay: f.StepDelay, CallCost: f.CallCost,
 	})
 }
 

@@ -4,6 +4,7 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 	"fmt"
+	"time"
 
 	"fernhollow.example/baton/internal/base/blocks"
 	"fernhollow.example/baton/model"
@@ -20,7 +21,33 @@ func (e *engine) NewState(model.Sampling) model.State {
 	return &state{positions: e.model.states.NewArray(), positionBytes: e.model.spec.StateBytes}
 }
 
+// Limits implements [model.Limited].
+func (e *engine) Limits() model.Limits {
+	if e.model.callCost == 0 {
+		return model.Limits{}
+	}
+	return model.Limits{Positions: callPositions}
+}
+
+// occupyDevice pays for one call, and refuses one that is too large, as a device would.
+func (e *engine) occupyDevice(batch []model.Step) error {
+	positions := 0
+	for i := range batch {
+		positions += batch[i].Count
+	}
+	if positions > callPositions {
+		return fmt.Errorf("a call has %d positions, and the limit is %d", positions, callPositions)
+	}
+	time.Sleep(e.model.callCost)
+	return nil
+}
+
 func (e *engine) Run(batch []model.Step) error {
+	if e.model.callCost > 0 {
+		if err := e.occupyDevice(batch); err != nil {
+			return err
+		}
+	}
 	for i := range batch {
 		step := &batch[i]
 		s, ok := step.State.(*state)

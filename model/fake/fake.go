@@ -22,7 +22,11 @@ import (
 	"fernhollow.example/baton/model"
 )
 
-const maxPositions = 128 << 10
+const (
+	maxPositions = 128 << 10
+	// callPositions is the most that one call takes when calls have a cost.
+	callPositions = 2048
+)
 
 // Config is the model's shape and cost.
 type Config struct {
@@ -36,6 +40,9 @@ type Config struct {
 	ActivationBytes int
 	// StepDelay is the idle time that each stage adds to a position that yields a token.
 	StepDelay time.Duration
+	// CallCost makes the engine behave like a device: each call blocks for this long, using no CPU,
+	// and takes at most 2,048 positions. It does not change the tokens.
+	CallCost time.Duration
 }
 
 // Defaults returns the settings that the baton command uses.
@@ -45,15 +52,19 @@ func Defaults() Config {
 
 // Model is the fake model. It is a [model.Model] and a [model.Tokenizer].
 type Model struct {
-	spec   model.Spec
-	work   int
-	states *blocks.Pool
+	spec     model.Spec
+	work     int
+	callCost time.Duration
+	states   *blocks.Pool
 }
 
 // New returns the model, or an error that names the setting that is wrong.
 func New(config Config) (*Model, error) {
 	if config.Work < 0 {
 		return nil, fmt.Errorf("work is %d, want 0 or more", config.Work)
+	}
+	if config.CallCost < 0 {
+		return nil, fmt.Errorf("call cost is %v, want 0 or more", config.CallCost)
 	}
 	if err := checkSize("state bytes", config.StateBytes); err != nil {
 		return nil, err
@@ -70,11 +81,13 @@ func New(config Config) (*Model, error) {
 		MaxPositions:    maxPositions,
 		Vocabulary:      1 << 16,
 		StepDelay:       config.StepDelay,
+
+		StateIgnoresSampling: true,
 	}
 	if err := spec.Validate(); err != nil {
 		return nil, err
 	}
-	return &Model{spec: spec, work: config.Work, states: blocks.NewPool(config.StateBytes)}, nil
+	return &Model{spec: spec, work: config.Work, callCost: config.CallCost, states: blocks.NewPool(config.StateBytes)}, nil
 }
 
 func checkSize(name string, size int) error {

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"fernhollow.example/baton/model"
 	"fernhollow.example/baton/model/fake"
@@ -80,6 +81,7 @@ func TestEncodesAsVectorsDo(t *testing.T) {
 func TestBadSettingIsNamed(t *testing.T) {
 	for want, spoil := range map[string]func(*fake.Config){
 		"stages is 0":            func(c *fake.Config) { c.Stages = 0 },
+		"call cost is -1ns":      func(c *fake.Config) { c.CallCost = -1 },
 		"work is -1":             func(c *fake.Config) { c.Work = -1 },
 		"state bytes is 100":     func(c *fake.Config) { c.StateBytes = 100 },
 		"activation bytes is 0":  func(c *fake.Config) { c.ActivationBytes = 0 },
@@ -90,6 +92,39 @@ func TestBadSettingIsNamed(t *testing.T) {
 		spoil(&config)
 		if _, err := fake.New(config); err == nil || !strings.Contains(err.Error(), want) {
 			t.Errorf("got %v, want %q", err, want)
+		}
+	}
+}
+
+func TestCallCostBlocksAndKeepsTheTokens(t *testing.T) {
+	const cost, tokens = 2 * time.Millisecond, 3
+	v := readVectors(t)[0]
+	m := newModel(t, fake.Config{Stages: v.Stages, Work: v.Work, StateBytes: v.StateBytes, ActivationBytes: v.ActivationBytes, CallCost: cost})
+	began := time.Now()
+	got, err := model.Run(m, v.Prompt, tokens, model.Sampling{})
+	if err != nil || !slices.Equal(got, v.Tokens[:tokens]) {
+		t.Errorf("got %v, %v, want %v", got, err, v.Tokens[:tokens])
+	}
+	if took, least := time.Since(began), cost*time.Duration(tokens*v.Stages); took < least {
+		t.Errorf("the calls took %v, want at least %v", took, least)
+	}
+}
+
+func TestOnlyACallWithACostIsLimited(t *testing.T) {
+	for cost, limit := range map[time.Duration]int{0: 0, 1: 2048} {
+		engine, err := newModel(t, fake.Config{Stages: 1, StateBytes: 32, ActivationBytes: 32, CallCost: cost}).Load(0)
+		if err != nil {
+			t.Fatal(err)
+		}
+		if got := engine.(model.Limited).Limits(); got != (model.Limits{Positions: limit}) {
+			t.Errorf("cost %v: the limits are %+v, want %d positions", cost, got, limit)
+		}
+		for _, count := range []int{2048, 2049} {
+			tokens := make([]byte, count*model.TokenBytes)
+			err := engine.Run([]model.Step{{State: engine.NewState(model.Sampling{}), Count: count, In: tokens, Out: slices.Clone(tokens)}})
+			if tooLarge := limit > 0 && count > limit; (err != nil) != tooLarge {
+				t.Errorf("cost %v: a call of %d positions gave %v", cost, count, err)
+			}
 		}
 	}
 }

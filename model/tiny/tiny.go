@@ -55,6 +55,8 @@ func (m *Model) Spec() model.Spec {
 		MaxPositions:    maxPositions,
 		Vocabulary:      vocabulary,
 		EndOfText:       []model.Token{endOfText},
+
+		StateIgnoresSampling: true,
 	}
 }
 
