@@ -6,7 +6,6 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"net/http"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -28,6 +27,8 @@ type process struct {
 	Replica int    `json:"replica"`
 	Stage   int    `json:"stage"`
 	role    role
+	seat    string // on machines, what stays the same through restarts, moves and changes of name
+	ousted  bool   // a victim that lost its name to another process, and never came back
 }
 
 // role is the list in which a process appears.
@@ -63,11 +64,12 @@ func held(all []process) (n int) {
 
 const directoryMembers = 3
 
-// cluster is one `baton up`, driven only through its commands.
+// cluster is one `baton up` or one fleet, driven only through its commands.
 type cluster struct {
 	baton, dir string
 	up         *exec.Cmd
 	exited     chan struct{}
+	fleet      *fleet
 
 	cpu map[int]time.Duration // by pid, including processes that have since died
 
@@ -92,11 +94,9 @@ func startCluster(ctx context.Context, baton string, shape clusterShape, port in
 	defer log.Close()
 	c := &cluster{baton: baton, dir: dir, exited: make(chan struct{}), cpu: map[int]time.Duration{}}
 	c.up = exec.Command(baton, strings.Fields(fmt.Sprintf(
-		"up --no-restart --port %d --directories %d --gateways %d --replicas %d --stages %d "+
-			"--work %d --state-bytes %d --activation-bytes %d --step-delay %gms",
-		port, directoryMembers, shape.Gateways, shape.Replicas, shape.Stages,
-		shape.Work, shape.StateBytes, shape.ActivationBytes, shape.StepDelayMS))...)
-	c.up.Args = append(c.up.Args, "--dir", c.stateDir())
+		"up --no-restart --port %d --directories %d --gateways %d --replicas %d",
+		port, directoryMembers, shape.Gateways, shape.Replicas))...)
+	c.up.Args = slices.Concat(c.up.Args, shape.modelFlags(), shape.stageFlags(), c.locate())
 	c.up.Stdout, c.up.Stderr = log, log
 	c.up.SysProcAttr = &syscall.SysProcAttr{Setpgid: true, Pdeathsig: syscall.SIGTERM}
 	if err := c.up.Start(); err != nil {
@@ -123,27 +123,25 @@ func startCluster(ctx context.Context, baton string, shape clusterShape, port in
 
 // ready reports whether every node serves, the directory has a leader and every gateway passes /ready.
 func (s status) ready(shape clusterShape) bool {
-	client := http.Client{Timeout: 2 * time.Second, Transport: &http.Transport{DisableKeepAlives: true}}
-	notReady := func(gateway process) bool {
-		reply, err := client.Get(gateway.URL + "/ready")
-		if err != nil {
-			return true
-		}
-		defer reply.Body.Close()
-		return reply.StatusCode != http.StatusOK
-	}
+	notReady := func(gateway process) bool { return !answersReady(gateway.URL) }
 	return len(serving(s.Endpoints)) == shape.Replicas*shape.Stages && len(serving(s.Gateways)) == shape.Gateways &&
 		len(serving(s.Directories)) == directoryMembers &&
 		slices.ContainsFunc(s.Directories, func(p process) bool { return p.Leader }) &&
 		!slices.ContainsFunc(s.Gateways, notReady)
 }
 
-func (c *cluster) stateDir() string { return filepath.Join(c.dir, "cluster") }
+// locate returns the flags by which a command finds the cluster.
+func (c *cluster) locate() []string {
+	if c.fleet != nil {
+		return c.fleet.locate()
+	}
+	return []string{"--dir", filepath.Join(c.dir, "cluster")}
+}
 
 func (c *cluster) command(ctx context.Context, limit time.Duration, args ...string) ([]byte, error) {
 	ctx, cancel := context.WithTimeout(ctx, limit)
 	defer cancel()
-	cmd := exec.CommandContext(ctx, c.baton, append(args, "--dir", c.stateDir())...)
+	cmd := exec.CommandContext(ctx, c.baton, append(args, c.locate()...)...)
 	cmd.WaitDelay = time.Second
 	out, err := cmd.Output()
 	if exit, ok := errors.AsType[*exec.ExitError](err); ok {
@@ -179,6 +177,9 @@ func (c *cluster) refresh(ctx context.Context) error {
 	for i := range s.Directories {
 		s.Directories[i].role = directoryRole
 	}
+	if c.fleet != nil {
+		c.fleet.match(s)
+	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.last = s
@@ -186,9 +187,17 @@ func (c *cluster) refresh(ctx context.Context) error {
 	return nil
 }
 
-// usage returns the CPU time spent so far by `baton up` and all that it started, and their private memory now.
+// stats covers a fleet's nodes, or `baton up` and all that it started.
+func (c *cluster) stats() map[int]procStat {
+	if c.fleet != nil {
+		return c.fleet.stats()
+	}
+	return family(c.up.Process.Pid)
+}
+
+// usage returns the CPU time spent so far by the cluster's processes, and their private memory now.
 func (c *cluster) usage() (cpu time.Duration, memory int64) {
-	for pid, stat := range family(c.up.Process.Pid) {
+	for pid, stat := range c.stats() {
 		c.cpu[pid] = stat.cpu
 		memory += privateMemory(pid)
 	}
@@ -200,10 +209,14 @@ func (c *cluster) usage() (cpu time.Duration, memory int64) {
 
 // stop ends the cluster. It kills and counts the processes that are left once `baton up` has exited or had 30 s to.
 func (c *cluster) stop() (orphans int) {
-	_ = c.up.Process.Signal(os.Interrupt)
-	select {
-	case <-c.exited:
-	case <-time.After(30 * time.Second):
+	if c.fleet != nil {
+		c.fleet.stop()
+	} else {
+		_ = c.up.Process.Signal(os.Interrupt)
+		select {
+		case <-c.exited:
+		case <-time.After(30 * time.Second):
+		}
 	}
 	time.Sleep(200 * time.Millisecond)
 	for pid := range family(os.Getpid()) {

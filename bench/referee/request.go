@@ -101,7 +101,10 @@ func (d *driver) attempt(ctx context.Context, req *request, url string) {
 	unanswered := time.AfterFunc(answerLimit, hangUp)
 	defer unanswered.Stop()
 
-	fields := map[string]any{"model": "fake", "prompt": req.prompt, "max_tokens": req.want, "stream": true, "return_token_ids": true, "resumable": true}
+	fields := map[string]any{"model": "fake", "prompt": req.prompt, "max_tokens": req.want, "stream": true, "return_token_ids": true}
+	if !d.plain() {
+		fields["resumable"] = true
+	}
 	if len(req.tokens) > 0 {
 		fields["seen_token_ids"] = req.tokens
 	}
@@ -129,7 +132,9 @@ func (d *driver) attempt(ctx context.Context, req *request, url string) {
 	req.accepted = true
 	unanswered.Stop()
 	stream := &watched{body: reply.Body, clock: d.clock}
-	go stream.watch(connection, hangUp)
+	if !d.plain() {
+		go stream.watch(connection, hangUp)
+	}
 	if err := d.read(ctx, req, stream); req.outcome == running && ctx.Err() == nil {
 		req.cuts = append(req.cuts, cut{url, opened, d.clock(), err == nil})
 	}
@@ -183,7 +188,7 @@ func (d *driver) read(ctx context.Context, req *request, body io.Reader) error {
 			}
 			req.cursor, id = string(id), id[:0]
 			switch {
-			case req.cursor == "":
+			case req.cursor == "" && !d.plain():
 				req.end(malformed, "token %d has no id line", seen)
 			case now > d.w.Duration.duration() && len(req.tokens) < req.want:
 				req.outcome = unfinished
