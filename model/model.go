@@ -9,6 +9,7 @@
 package model
 
 import (
+	"context"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -129,6 +130,12 @@ func (e *StepError) Unwrap() error { return e.Err }
 // again, as when its device or its process is gone. The stage then stops with that error.
 var ErrEngineLost = errors.New("the engine is lost")
 
+// Watched is an [Engine] that can be lost between calls, as one in another process can.
+type Watched interface {
+	// Lifetime ends when the engine is lost, and its [context.Cause] then wraps [ErrEngineLost].
+	Lifetime() context.Context
+}
+
 // Limited is an [Engine] that cannot take calls of any size.
 type Limited interface {
 	Limits() Limits
@@ -143,7 +150,7 @@ type Limits struct {
 // State is what a stage keeps for one generation.
 type State interface {
 	// Export writes the state of count positions, starting at from, into dst.
-	// dst has Spec.StateBytes for each.
+	// dst has Spec.StateBytes for each. If it cannot, it panics with an error.
 	Export(dst []byte, from, count int)
 	// Import appends count positions that Export wrote, perhaps in another process.
 	Import(src []byte, count int) error
@@ -193,20 +200,4 @@ type Sampling struct {
 	// TopK keeps this many of the likeliest tokens. 0 keeps all.
 	TopK int
 	Seed uint64
-}
-
-// Tokenizer turns text into tokens and back. A model needs one only to be served over HTTP.
-// It must be safe for concurrent use.
-type Tokenizer interface {
-	// Encode returns the tokens of a text.
-	Encode(text string) []Token
-	// EncodeChat applies the chat template, and ends where the assistant's reply begins.
-	EncodeChat(messages []Message) []Token
-	// AppendText appends a token's bytes, which may be only part of a UTF-8 character.
-	AppendText(dst []byte, token Token) []byte
-}
-
-// Message is one turn of a chat.
-type Message struct {
-	Role, Content string
 }
