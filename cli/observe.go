@@ -1,17 +1,12 @@
 package cli
 
 import (
-	"cmp"
 	"context"
 	"fmt"
-	"io"
 	"log/slog"
-	"net"
 	"net/http"
 	"os"
 	"path/filepath"
-
-	"golang.org/x/net/netutil"
 
 	"fernhollow.example/baton"
 	"fernhollow.example/baton/internal/observe/dashboard"
@@ -76,37 +71,15 @@ func (o *gatewayObserver) handler(ctx context.Context, gateway *baton.Gateway, t
 	return operator.Handler(o.access)
 }
 
-// maxMetricsConnections keeps a stage's descriptors and memory for its work.
-const maxMetricsConnections = 64
-
-// metricsPort is where a stage serves its operators.
-type metricsPort struct {
-	listener net.Listener
-	access   operator.Config
-}
-
-// listenMetrics returns nil without --metrics. It comes before the stage takes a name, so that a
-// mistake moves no generation.
 func (c *stageCommand) listenMetrics() (*metricsPort, error) {
-	if c.Metrics == "" {
-		return nil, nil
-	}
 	token, err := c.loadToken(c.keyFlag)
-	if err = cmp.Or(err, checkExposure("metrics", c.Metrics, "key", string(token))); err != nil {
-		return nil, err
-	}
-	listener, err := net.Listen("tcp", c.Metrics)
 	if err != nil {
 		return nil, err
 	}
-	address, _ := listener.Addr().(*net.TCPAddr)
-	return &metricsPort{listener, operator.Config{Token: token, OpenMetrics: address.IP.IsLoopback()}}, nil
+	return openMetricsPort(c.Metrics, token, c.startLogging())
 }
 
-func (p *metricsPort) serve(handler http.Handler, logger *slog.Logger) io.Closer {
-	p.access.Metrics = handler
-	server := operator.NewServer(p.access, logger)
-	logger.Info("serving metrics and profiles", "url", "http://"+p.listener.Addr().String())
-	go server.Serve(netutil.LimitListener(p.listener, maxMetricsConnections)) //nolint:errcheck // it ends when closed
-	return server
+func (p *metricsPort) serve(metrics http.Handler, _ *slog.Logger) *http.Server {
+	p.show(metrics, operator.Probes{})
+	return p.server
 }

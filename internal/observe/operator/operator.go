@@ -28,6 +28,8 @@ type Config struct {
 	Metrics http.Handler
 	// OpenMetrics serves /metrics with no token. It is for a server that only loopback reaches.
 	OpenMetrics bool
+	// Probes is nil for a gateway, whose HTTP front has its own.
+	Probes *Probes
 	// Page has the live page's files, which hold no data and need no token. PageData has every path
 	// under /live/. A stage has neither.
 	Page, PageData http.Handler
@@ -48,6 +50,10 @@ func Handler(config Config) http.Handler {
 		"": pprof.Index, "profile": pprof.Profile, "symbol": pprof.Symbol, "trace": pprof.Trace,
 	} {
 		mux.Handle("/debug/pprof/"+path, closed(handler))
+	}
+	if config.Probes != nil {
+		mux.Handle("GET /livez", serveProbe(config.Probes.Live))
+		mux.Handle("GET /readyz", serveProbe(config.Probes.Ready))
 	}
 	if config.Page != nil {
 		mux.Handle("/live/", closed(config.PageData))

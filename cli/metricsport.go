@@ -1,0 +1,73 @@
+package cli
+
+import (
+	"errors"
+	"log/slog"
+	"net"
+	"net/http"
+	"sync/atomic"
+
+	"golang.org/x/net/netutil"
+
+	"fernhollow.example/baton/internal/observe/operator"
+)
+
+// maxMetricsConnections keeps a node's descriptors and memory for its work.
+const maxMetricsConnections = 64
+
+// metricsPort is where a stage or a directory member serves metrics, profiles and probes.
+// The nil port, which stands for no --metrics, does nothing.
+type metricsPort struct {
+	access  operator.Config
+	handler atomic.Pointer[http.Handler]
+	server  *http.Server
+}
+
+// openMetricsPort starts serving at once, so that a node that takes long to start is alive but not
+// ready. It returns nil if the address is empty.
+func openMetricsPort(address string, token operator.Token, logger *slog.Logger) (*metricsPort, error) {
+	if address == "" {
+		return nil, nil
+	}
+	if err := checkExposure("metrics", address, "key", string(token)); err != nil {
+		return nil, err
+	}
+	listener, err := net.Listen("tcp", address)
+	if err != nil {
+		return nil, err
+	}
+	bound, _ := listener.Addr().(*net.TCPAddr)
+	p := &metricsPort{access: operator.Config{Token: token, OpenMetrics: bound.IP.IsLoopback()}}
+	starting := errors.New("the node is starting")
+	noMetrics := func(w http.ResponseWriter, _ *http.Request) {
+		http.Error(w, starting.Error(), http.StatusServiceUnavailable)
+	}
+	p.show(http.HandlerFunc(noMetrics), operator.Probes{Ready: func() error { return starting }})
+
+	p.server = operator.NewServer(p.access, logger)
+	p.server.Handler = p
+	logger.Info("serving metrics, profiles and probes", "url", "http://"+listener.Addr().String())
+	go p.server.Serve(netutil.LimitListener(listener, maxMetricsConnections)) //nolint:errcheck // it ends when closed
+	return p, nil
+}
+
+// show gives the port the metrics and the probes of the node, once that has started.
+func (p *metricsPort) show(metrics http.Handler, probes operator.Probes) {
+	if p == nil {
+		return
+	}
+	access := p.access
+	access.Metrics, access.Probes = metrics, &probes
+	handler := operator.Handler(access)
+	p.handler.Store(&handler)
+}
+
+func (p *metricsPort) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+	(*p.handler.Load()).ServeHTTP(w, r)
+}
+
+func (p *metricsPort) close() {
+	if p != nil {
+		_ = p.server.Close() // the process is ending
+	}
+}
