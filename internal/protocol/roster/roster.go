@@ -36,6 +36,10 @@ type Info struct {
 	Zone     string `json:"zone,omitempty"`
 	PID      int    `json:"pid"`
 	URL      string `json:"url,omitempty"`
+	// Stages is the depth of the model's pipeline.
+	Stages int `json:"stages,omitempty"`
+	// Opinions are a gateway's. They are nil until it has had time to try every stage.
+	Opinions *Opinions `json:"opinions,omitempty"`
 }
 
 // Encode returns the info as a record's Meta.

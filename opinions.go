@@ -1,0 +1,50 @@
+package baton
+
+import (
+	"context"
+	"reflect"
+	"time"
+
+	"fernhollow.example/baton/directory"
+	"fernhollow.example/baton/internal/observe/opinion"
+	"fernhollow.example/baton/internal/protocol/roster"
+)
+
+const (
+	opinionInterval = 500 * time.Millisecond
+	publishTimeout  = 2 * time.Second
+)
+
+// publishOpinions keeps the stages that the gateway cannot use in its directory record, until it
+// stops. `baton status` reads them there, so it needs to reach no node.
+func (g *Gateway) publishOpinions() {
+	running := g.process.node.Context()
+	var settler opinion.Settler
+	var published *roster.Opinions
+	for ticks := time.Tick(opinionInterval); ; {
+		select {
+		case <-running.Done():
+			return
+		case <-ticks:
+		}
+		opinions, settled := settler.Look(g.Holders())
+		packed := roster.PackOpinions(opinions, g.spec.Stages)
+		if !settled || reflect.DeepEqual(packed, published) {
+			continue
+		}
+		published = packed
+		if err := g.publish(running, packed); err != nil {
+			published = nil // the write may or may not have happened
+		}
+	}
+}
+
+func (g *Gateway) publish(ctx context.Context, opinions *roster.Opinions) error {
+	ctx, cancel := context.WithTimeout(ctx, publishTimeout)
+	defer cancel()
+	return g.process.node.Amend(ctx, func(meta []byte) []byte {
+		info, _ := roster.Decode(directory.Record{Meta: meta})
+		info.Stages, info.Opinions = g.spec.Stages, opinions
+		return info.Encode()
+	})
+}
