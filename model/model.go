@@ -126,8 +126,8 @@ type StepError struct {
 func (e *StepError) Error() string { return fmt.Sprintf("step %d: %v", e.Index, e.Err) }
 func (e *StepError) Unwrap() error { return e.Err }
 
-// ErrEngineLost, wrapped in an error from Run or Import, says that the engine can never work
-// again, as when its device or its process is gone. The stage then stops with that error.
+// ErrEngineLost says that the engine can never work again, as when its device or its process is
+// gone. Run or Import returns an error that wraps it, and the stage then stops with that error.
 var ErrEngineLost = errors.New("the engine is lost")
 
 // Watched is an [Engine] that can be lost between calls, as one in another process can.

@@ -24,10 +24,14 @@ func Run(m Model, prompt []Token, maxTokens int, sampling Sampling) ([]Token, er
 		return nil, fmt.Errorf("prompt and output need %d positions, and the model has %d", len(prompt)+maxTokens, spec.MaxPositions)
 	}
 	stages := make([]localStage, spec.Stages)
+	chunkLength := referenceChunk
 	for i := range stages {
 		engine, err := m.Load(i)
 		if err != nil {
 			return nil, fmt.Errorf("load stage %d: %w", i, err)
+		}
+		if limited, ok := engine.(Limited); ok && limited.Limits().Positions > 0 {
+			chunkLength = min(chunkLength, limited.Limits().Positions)
 		}
 		state := engine.NewState(sampling)
 		defer state.Close()
@@ -36,7 +40,7 @@ func Run(m Model, prompt []Token, maxTokens int, sampling Sampling) ([]Token, er
 
 	history := slices.Clone(prompt)
 	for position := 0; len(history) < len(prompt)+maxTokens; {
-		chunk := history[position:min(position+referenceChunk, len(history))]
+		chunk := history[position:min(position+chunkLength, len(history))]
 		next, err := runStages(stages, chunk)
 		if err != nil {
 			return nil, err

@@ -48,6 +48,7 @@ func readVectors(t *testing.T) []vector {
 
 func TestConformance(t *testing.T) {
 	modeltest.Run(t, newModel(t, fake.Config{Stages: 3, Work: 2, StateBytes: 96, ActivationBytes: 160}))
+	modeltest.Run(t, newModel(t, fake.Config{Stages: 1, StateBytes: 32, ActivationBytes: 32, CallCost: time.Nanosecond}))
 }
 
 func TestMatchesVectors(t *testing.T) {

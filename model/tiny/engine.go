@@ -21,16 +21,29 @@ func (e *engine) NewState(sampling model.Sampling) model.State {
 }
 
 func (e *engine) Run(batch []model.Step) error {
+	var blame error
 	for i := range batch {
 		step := &batch[i]
 		s, ok := step.State.(*state)
 		if !ok {
 			return fmt.Errorf("a %T is not this model's state", step.State)
 		}
-		for offset := range step.Count {
-			if err := e.advance(s, step, offset); err != nil {
-				return err
-			}
+		err := e.runStep(s, step)
+		switch {
+		case err == nil:
+		case blame == nil:
+			blame = &model.StepError{Index: i, Err: err}
+		default:
+			return err // a step error would say that all the others are done
+		}
+	}
+	return blame
+}
+
+func (e *engine) runStep(s *state, step *model.Step) error {
+	for offset := range step.Count {
+		if err := e.advance(s, step, offset); err != nil {
+			return err
 		}
 	}
 	return nil

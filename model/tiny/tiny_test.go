@@ -3,6 +3,7 @@ package tiny_test
 import (
 	"crypto/sha256"
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"testing"
 
@@ -98,5 +99,27 @@ func TestBadInputIsRefused(t *testing.T) {
 	}
 	if _, err := model.Run(newModel(t, 2), []model.Token{257}, 1, model.Sampling{}); err == nil {
 		t.Error("a token outside the vocabulary was accepted")
+	}
+}
+
+func TestOnlyALoneBadStepIsBlamed(t *testing.T) {
+	engine, err := newModel(t, 1).Load(0)
+	if err != nil {
+		t.Fatal(err)
+	}
+	run := func(tokens ...model.Token) error {
+		var batch []model.Step
+		for _, token := range tokens {
+			in := binary.LittleEndian.AppendUint32(nil, token)
+			batch = append(batch, model.Step{State: engine.NewState(model.Sampling{}), Count: 1, In: in, Out: make([]byte, len(in))})
+		}
+		return engine.Run(batch)
+	}
+	if blame, ok := errors.AsType[*model.StepError](run(1, 257, 2)); !ok || blame.Index != 1 {
+		t.Errorf("one bad step gave %v, want a step error for step 1", blame)
+	}
+	err = run(257, 257)
+	if _, blamed := errors.AsType[*model.StepError](err); err == nil || blamed {
+		t.Errorf("two bad steps gave %v, want an error for the whole batch", err)
 	}
 }

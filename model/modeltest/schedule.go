@@ -1,0 +1,123 @@
+package modeltest
+
+import (
+	"bytes"
+	"fmt"
+	"slices"
+
+	"fernhollow.example/baton/model"
+)
+
+// schedule is one way to get through the generations.
+type schedule struct {
+	name       string
+	chunk      int  // positions to a step
+	together   bool // one batch holds a step of each generation
+	migrate    bool // states move to a fresh engine a third of the way, and again at two thirds
+	borrow     bool // until it first moves, a state has another generation's sampling
+	filler     byte // what Out holds before a step, and In after it
+	prompt     int  // the length of the prompt, if it is more than 1
+	firstToken int  // the last stage's outputs before this position may be anything
+}
+
+func (c checker) schedules() []schedule {
+	half := c.length / 2
+	plans := []schedule{
+		{name: "run again", chunk: 1},
+		{name: "given buffers with other contents", chunk: 1, filler: 0xa5},
+		{name: "run in chunks", chunk: 37},
+		{name: "batched with other generations", chunk: 3, together: true},
+		{name: "exported and imported", chunk: 1, together: true, migrate: true},
+		{name: "given a longer prompt", chunk: 7, prompt: half, firstToken: half - 1},
+	}
+	if c.spec.StateIgnoresSampling {
+		plans = append(plans, schedule{
+			name:  "started with other sampling, which the spec says that state ignores",
+			chunk: 1, migrate: true, borrow: true, firstToken: c.length / 3,
+		})
+	}
+	return plans
+}
+
+func (c checker) run(plan schedule) (trace, error) {
+	all := trace{c.prompts()}
+	for stage := range c.spec.Stages {
+		outputs, err := c.runStage(stage, all[stage], plan)
+		if err != nil {
+			return nil, fmt.Errorf("stage %d: %w", stage, err)
+		}
+		all = append(all, outputs)
+	}
+	return all, nil
+}
+
+func (c checker) runStage(stage int, inputs [][]byte, plan schedule) ([][]byte, error) {
+	first := samplings
+	if plan.borrow {
+		first = slices.Concat(samplings[1:], samplings[:1])
+	}
+	s, err := c.load(stage, first)
+	if err != nil {
+		return nil, err
+	}
+	defer s.close()
+	chunk := min(plan.chunk, s.most.Positions)
+	outputs := make([][]byte, len(inputs))
+	for position := 0; position < c.length; position += chunk {
+		if plan.migrate && (position == c.length/3 || position == 2*c.length/3) {
+			if err := c.migrate(s, position); err != nil {
+				return nil, err
+			}
+		}
+		count := min(chunk, c.length-position)
+		batch := make([]model.Step, len(inputs))
+		for i := range batch {
+			batch[i] = s.step(i, position, s.slice(inputs[i], position, count))
+			batch[i].PromptLength = max(plan.prompt, 1)
+			fill(batch[i].Out, plan.filler)
+		}
+		if err := s.run(batch, plan.together); err != nil {
+			return nil, err
+		}
+		for i, step := range batch {
+			if !bytes.Equal(step.In, s.slice(inputs[i], position, count)) {
+				return nil, fmt.Errorf("the engine changed its input at position %d", position)
+			}
+			outputs[i] = append(outputs[i], step.Out...)
+			fill(step.In, plan.filler)
+			fill(step.Out, plan.filler)
+		}
+	}
+	return outputs, nil
+}
+
+// migrate copies states to a fresh engine in pieces, as a standby copy is made, and puts that
+// engine in the old one's place.
+func (c checker) migrate(s *loadedStage, length int) error {
+	const piece = 16
+	fresh, err := c.load(s.index, samplings)
+	if err != nil {
+		return err
+	}
+	old := *s
+	defer old.close()
+	*s = *fresh
+	for i, state := range s.states {
+		for from := 0; from < length; from += piece {
+			count := min(piece, length-from)
+			data := make([]byte, count*c.spec.StateBytes)
+			old.states[i].Export(data, from, count)
+			if err := state.Import(data, count); err != nil {
+				return fmt.Errorf("import: %w", err)
+			}
+			clear(data)
+		}
+	}
+	return nil
+}
+
+func fill(data []byte, filler byte) {
+	for i := range data {
+		data[i] = filler
+	}
+}
