@@ -55,6 +55,8 @@ var (
 	ErrCancelled = owner.ErrCancelled
 	// ErrCutOff ends only resumable generations, so that they go on at another gateway.
 	ErrCutOff = owner.ErrCutOff
+	// ErrHandedOff is the ErrCutOff of a gateway that drains. Such an error matches both.
+	ErrHandedOff = owner.ErrHandedOff
 )
 
 // GatewayConfig sets a gateway up.
@@ -107,8 +109,8 @@ type Gateway struct {
 	spec    model.Spec
 
 	// Guarded by the node's lock.
-	owner    *owner.Owner
-	draining bool
+	owner *owner.Owner
+	departure
 }
 
 // StartGateway returns once the gateway holds its name and knows the cluster. ctx bounds only that.
@@ -117,7 +119,7 @@ func StartGateway(ctx context.Context, config GatewayConfig) (*Gateway, error) {
 	if err := config.validate(); err != nil {
 		return nil, err
 	}
-	g := &Gateway{config: config}
+	g := &Gateway{config: config, departure: departure{openGateways: map[string]struct{}{}}}
 	p := &g.process
 	var err error
 	if g.spec, err = p.prepare(config.Node, config.Model, roster.Info{Role: roster.Gateway, URL: config.URL}); err != nil {
@@ -164,7 +166,10 @@ func (g *Gateway) watch(ctx context.Context) error {
 	viewed, setViewed := context.WithCancel(n.Context())
 	defer setViewed()
 	go g.process.config.Directory.Watch(n.Context(), "", func(changes []directory.Change) {
-		n.Do(func(now clock.Time) { g.owner.Apply(changes, now) })
+		n.Do(func(now clock.Time) {
+			g.owner.Apply(changes, now)
+			g.noteGateways(changes)
+		})
 		setViewed()
 	})
 	select {
@@ -188,23 +193,37 @@ func (g *Gateway) Name() string { return g.process.node.Name() }
 func (g *Gateway) Spec() model.Spec { return g.spec }
 
 // Ready returns nil if a small request would be accepted now, and otherwise the refusal.
-func (g *Gateway) Ready() error {
-	return g.ifAccepting(g.owner.Admits)
-}
-
-func (g *Gateway) ifAccepting(admit func(now clock.Time) error) error {
-	err := ErrDraining
-	g.process.node.DoBatched(func(now clock.Time) {
-		if !g.draining {
-			err = admit(now)
-		}
-	})
+func (g *Gateway) Ready() (err error) {
+	g.process.node.Inspect(func(now clock.Time) { err = g.refusal(now) })
 	return err
 }
 
-// Drain makes the gateway refuse new requests, finish its generations and stop.
-func (g *Gateway) Drain() {
-	g.process.drain(func(clock.Time) { g.draining = true }, func(clock.Time) bool { return g.owner.Live() == 0 })
+func (g *Gateway) refusal(now clock.Time) error {
+	if g.closing() {
+		return ErrDraining
+	}
+	return g.owner.Admits(now)
+}
+
+// closing reports whether the gateway is draining or has stopped.
+func (g *Gateway) closing() bool { return g.draining || g.process.node.Context().Err() != nil }
+
+// Pulse is what a load balancer needs to know of a gateway.
+type Pulse struct {
+	// Ready means that a small request would be accepted.
+	Ready    bool
+	Draining bool
+	// Live counts generations.
+	Live int
+}
+
+// Pulse returns the gateway's present state. It takes the lock that every token needs, so it
+// does not return while the gateway is stuck.
+func (g *Gateway) Pulse() (pulse Pulse) {
+	g.process.node.Inspect(func(now clock.Time) {
+		pulse = Pulse{Ready: g.refusal(now) == nil, Draining: g.closing(), Live: g.owner.Live()}
+	})
+	return pulse
 }
 
 // Wait returns when the gateway has stopped. The error is nil if it was drained, closed or replaced.

@@ -83,12 +83,16 @@ func (g *Gateway) Generate(ctx context.Context, request Request) (*Stream, error
 	if order.Sampling.Seed == 0 {
 		order.Sampling.Seed = place.id.seed()
 	}
-	err = g.ifAccepting(func(now clock.Time) (err error) {
-		s.lastAt = now
-		if s.generation, err = g.owner.Generate(&order, (*sink)(s), now); err == nil {
+	err = ErrDraining
+	g.process.node.DoBatched(func(now clock.Time) {
+		if g.left || g.draining && request.Cursor == "" {
+			return
+		}
+		s.lastAt, s.mayHandOff = now, request.Resumable && !g.draining
+		s.generation, err = g.owner.Generate(&order, (*sink)(s), now)
+		if err == nil {
 			s.unwatch = context.AfterFunc(ctx, s.Close)
 		}
-		return err
 	})
 	if err != nil {
 		return nil, err

@@ -1,6 +1,7 @@
 package baton
 
 import (
+	"errors"
 	"io"
 	"iter"
 	"slices"
@@ -39,6 +40,7 @@ type Stream struct {
 	// Guarded by the node's lock.
 	generation *owner.Generation
 	unwatch    func() bool
+	mayHandOff bool
 	story      story
 }
 
@@ -220,6 +222,9 @@ func (k *sink) Moved(m owner.Move) {
 
 func (k *sink) End(err error, endOfText bool) {
 	k.unwatch()
+	if errors.Is(err, ErrHandedOff) {
+		err = handedOffError{}
+	}
 	if hook := k.gateway.config.OnEnd; hook != nil {
 		hook(k.trace().ended(err))
 	}

@@ -52,6 +52,7 @@ type Server struct {
 	bodies      *bodies
 	connections *connections
 	writers     *writers
+	pulses      *pulses
 	http        *http.Server
 }
 
@@ -69,6 +70,7 @@ func NewServer(config Config) *Server {
 		bodies:      newBodies(spec.MaxPositions),
 		connections: newConnections(logger),
 		writers:     startWriters(),
+		pulses:      newPulses(config.Gateway.Pulse),
 	}
 	s.http = &http.Server{
 		Handler:           http.HandlerFunc(s.serve),
@@ -99,6 +101,7 @@ func (s *Server) Serve(listener net.Listener) error {
 // Drain the gateway first, so that clients get a refusal while streams finish.
 func (s *Server) Shutdown(ctx context.Context) error {
 	s.connections.hurry()
+	s.pulses.stop()
 	defer s.writers.stop()
 	err := s.http.Shutdown(ctx)
 	if err != nil {
@@ -121,6 +124,9 @@ func (s *Server) route(w http.ResponseWriter, r *http.Request) error {
 	path := r.URL.Path
 	if path == "/health" || path == "/ready" {
 		return s.probe(w, r)
+	}
+	if path == "/pulse" {
+		return s.pulses.serve(w, r)
 	}
 	if err := s.access.checkBrowser(r); err != nil {
 		return err

@@ -39,9 +39,7 @@ type eventStream struct {
 
 // sendStream accepts the request, and sends its tokens and its ending.
 func sendStream(ctx context.Context, w http.ResponseWriter, c *completion, writers *writers) {
-	w.Header().Set("Content-Type", "text/event-stream")
-	w.Header().Set("Cache-Control", "no-cache")
-	w.Header().Set("X-Accel-Buffering", "no") // nginx would hold tokens back
+	setStreamHeaders(w, "text/event-stream")
 	s := &eventStream{
 		wake: make(chan struct{}, 1), completion: c,
 		w: w, control: http.NewResponseController(w), conn: connectionOf(ctx), began: time.Now(),
@@ -68,7 +66,8 @@ func sendStream(ctx context.Context, w http.ResponseWriter, c *completion, write
 	switch {
 	case s.broken:
 		panic(http.ErrAbortHandler)
-	case errors.Is(s.err, baton.ErrCutOff): // with no error event, as if the gateway had died, so the client resumes
+	case errors.Is(s.err, baton.ErrCutOff):
+		// There is no error event, as if the gateway had died, so that the client resumes.
 		s.send()
 		panic(http.ErrAbortHandler)
 	case s.err != nil:
@@ -76,6 +75,12 @@ func sendStream(ctx context.Context, w http.ResponseWriter, c *completion, write
 	default:
 		s.finish()
 	}
+}
+
+func setStreamHeaders(w http.ResponseWriter, contentType string) {
+	w.Header().Set("Content-Type", contentType)
+	w.Header().Set("Cache-Control", "no-cache")
+	w.Header().Set("X-Accel-Buffering", "no") // nginx would hold lines back
 }
 
 func (s *eventStream) poke() {

@@ -39,7 +39,7 @@ func TestClientsResumeWhenAGatewayFails(t *testing.T) {
 	}
 }
 
-func TestDrainingGatewayFinishesItsStreams(t *testing.T) {
+func TestDrainingGatewayFinishesTheStreamsOfClientsThatKnowNoOther(t *testing.T) {
 	r := newRig(t, shape{gateways: 2})
 	traffic := r.traffic()
 	leaving := r.awaitState("gateway/0", status.Serving)
@@ -54,6 +54,23 @@ func TestDrainingGatewayFinishesItsStreams(t *testing.T) {
 	wantExited(t, leaving)
 	traffic.round()
 	traffic.finish()
+}
+
+func TestDrainingGatewayHandsOffClientsThatKnowAnother(t *testing.T) {
+	r := newRig(t, shape{gateways: 2})
+	stream := open(t, newClient(t, r.cluster.URLs(), expectations{}), "move on", endless)
+	leaving := r.awaitState("gateway/0", status.Serving)
+	if leaving.URL != stream.URL() {
+		leaving = r.awaitState("gateway/1", status.Serving)
+	}
+	r.run("drain", leaving.Name)
+	wantExited(t, leaving)
+	for stream.Resumes() == 0 {
+		if !stream.Next() {
+			t.Fatalf("the stream ended with %v", stream.Err())
+		}
+	}
+	must(t, checkTokens(r.model, plain("move on", len(stream.Seen())), stream.Seen()))
 }
 
 func TestDrainTimeoutFailsWhatIsLeft(t *testing.T) {

@@ -24,7 +24,7 @@ const (
 
 // expectations say what clients may see besides right tokens, promptly, from one gateway.
 type expectations struct {
-	// resumes lets a stream go on at another gateway.
+	// resumes lets a stream go on at another gateway, though its own is not draining.
 	resumes bool
 	// outage lets streams wait, and new requests be refused.
 	outage bool
@@ -112,20 +112,31 @@ func (tr *traffic) ask(request client.Request, onToken func()) error {
 		return err
 	}
 	defer stream.Close()
+	url, resumes := stream.URL(), 0
 	for last := time.Now(); stream.Next(); last = time.Now() {
+		if stream.Resumes() > resumes && !tr.expect.resumes && isReady(url) {
+			return fmt.Errorf("%s lost its connection to a gateway that is not draining", stream.ID())
+		}
+		url, resumes = stream.URL(), stream.Resumes()
 		if wait := time.Since(last); wait > promisedWait && !tr.expect.outage {
 			return fmt.Errorf("%s: token %d took %v", stream.ID(), len(stream.Seen()), wait)
 		}
 		onToken()
 	}
 	tr.resumes.Add(int64(stream.Resumes()))
-	switch {
-	case stream.Err() != nil:
+	if stream.Err() != nil {
 		return fmt.Errorf("%s after %d tokens: %w", stream.ID(), len(stream.Seen()), stream.Err())
-	case stream.Resumes() > 0 && !tr.expect.resumes:
-		return fmt.Errorf("%s lost its connection", stream.ID())
 	}
 	return checkTokens(tr.model, request, stream.Seen())
+}
+
+func isReady(url string) bool {
+	reply, err := http.Get(url + "/ready") //nolint:noctx // a gateway answers this at once
+	if err != nil {
+		return false
+	}
+	defer reply.Body.Close()
+	return reply.StatusCode == http.StatusOK
 }
 
 func plain(prompt string, length int) client.Request {

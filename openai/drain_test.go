@@ -1,0 +1,96 @@
+package openai
+
+import (
+	"bufio"
+	"errors"
+	"io"
+	"strings"
+	"testing"
+	"time"
+
+	"fernhollow.example/baton"
+)
+
+// cursorsUntilCut reads a resumable stream that must be cut short with no error event.
+func (r response) cursorsUntilCut() (cursors []string) {
+	r.t.Helper()
+	body, err := io.ReadAll(r.Body)
+	if !errors.Is(err, io.ErrUnexpectedEOF) || strings.Contains(string(body), `"error"`) || !strings.HasSuffix(string(body), "\n") {
+		r.t.Fatalf("the stream ended with %v after %.2000s", err, body)
+	}
+	for line := range strings.Lines(string(body)) {
+		if cursor, ok := strings.CutPrefix(line, "id: "); ok {
+			cursors = append(cursors, strings.TrimSpace(cursor))
+		}
+	}
+	return cursors
+}
+
+func TestDrainingGatewayHandsOffOnlyResumableStreams(t *testing.T) {
+	c := newCluster(t).start(1)
+	staying, leaving := c.front(), c.front()
+	tokens, texts := c.reference("hi", 8)
+	release := c.holdAt(len("hi") + 2)
+	const members = `"prompt":"hi","max_tokens":8,"stream":true,"resumable":true`
+	resumable := leaving.post(ask(members))
+	await(t, "three tokens", func() bool { return leaving.gateway.Stats().Tokens == 3 })
+	plain := leaving.post(ask(`"prompt":"hi","max_tokens":8,"stream":true`))
+
+	leaving.gateway.Drain()
+	cursors := resumable.cursorsUntilCut()
+	if len(cursors) != 3 {
+		t.Fatalf("got %d cursors for 3 tokens", len(cursors))
+	}
+	resume := askf(members+`,"seen_token_ids":%v`, tokens[:3])
+	leaving.post(ask(members)).wantError(503, "draining")
+	release()
+	rest := staying.post(resume, "Last-Event-ID", cursors[2]).events()
+	if len(rest) != 5+2 || !strings.Contains(rest[0], texts[3]) {
+		t.Errorf("the rest is %q", rest)
+	}
+	if events := plain.events(); len(events) != 8+2 {
+		t.Errorf("the plain stream is %q", events)
+	}
+}
+
+func TestLoneGatewayFinishesResumableStreams(t *testing.T) {
+	c := newCluster(t).start(1)
+	f := c.front()
+	release := c.holdAt(len("hi") + 2)
+	stream := f.post(ask(`"prompt":"hi","max_tokens":8,"stream":true,"resumable":true`))
+	await(t, "three tokens", func() bool { return f.gateway.Stats().Tokens == 3 })
+	f.gateway.Drain()
+	time.Sleep(200 * time.Millisecond) // long enough for a hand-off
+	release()
+	if events := stream.events(); len(events) != 8+2 {
+		t.Errorf("the stream is %q", events)
+	}
+}
+
+func TestPulseFollowsTheGateway(t *testing.T) {
+	c := newCluster(t).start(1)
+	f := c.front()
+	lines := bufio.NewScanner(f.get("/pulse").Body)
+	awaitLine := func(want string) {
+		t.Helper()
+		await(t, want, func() bool { return lines.Scan() && lines.Text() == want })
+	}
+	awaitLine(`{"ready":true,"draining":false,"live":0}`)
+	defer c.holdAt(2)()
+	f.post(ask(`"prompt":"hi","stream":true`))
+	awaitLine(`{"ready":true,"draining":false,"live":1}`)
+	f.gateway.Drain()
+	awaitLine(`{"ready":false,"draining":true,"live":1}`)
+}
+
+func TestPulseIsSilentWhileTheGatewayIsStuck(t *testing.T) {
+	readings := make(chan baton.Pulse)
+	f := newCluster(t).front(func(s *Server) { s.pulses.read = func() baton.Pulse { return <-readings } })
+	defer close(readings)
+	conn := f.dial("GET /pulse HTTP/1.1\r\nHost: localhost\r\n\r\n")
+	readings <- baton.Pulse{Live: 7}
+	_ = conn.SetReadDeadline(time.Now().Add(10 * pulseInterval))
+	if body, _ := io.ReadAll(f.answer(conn).Body); string(body) != `{"ready":false,"draining":false,"live":7}`+"\n" {
+		t.Errorf("one reading gave %q", body)
+	}
+}

@@ -1,0 +1,75 @@
+package openai
+
+import (
+	"fmt"
+	"net/http"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+
+	"fernhollow.example/baton"
+)
+
+const (
+	pulseInterval = 50 * time.Millisecond
+	maxPulses     = 256
+)
+
+// pulses serves GET /pulse, by which a proxy learns quickly that a gateway has stopped.
+// Every line rests on a fresh reading under the gateway's lock, so a wedged gateway falls silent.
+type pulses struct {
+	read     func() baton.Pulse
+	slots    *semaphore.Weighted
+	stopping chan struct{}
+	stop     func()
+
+	mu     sync.Mutex
+	line   []byte
+	readAt time.Time
+}
+
+func newPulses(read func() baton.Pulse) *pulses {
+	p := &pulses{read: read, slots: semaphore.NewWeighted(maxPulses), stopping: make(chan struct{})}
+	p.stop = sync.OnceFunc(func() { close(p.stopping) })
+	return p
+}
+
+func (p *pulses) serve(w http.ResponseWriter, r *http.Request) error {
+	if err := requireMethod(w, r, http.MethodGet); err != nil {
+		return err
+	}
+	if !p.slots.TryAcquire(1) {
+		return overloaded(fmt.Sprintf("the gateway sends its limit of %d pulses", maxPulses))
+	}
+	defer p.slots.Release(1)
+	setStreamHeaders(w, "application/x-ndjson")
+	ticker := time.NewTicker(pulseInterval)
+	defer ticker.Stop()
+	for r.Method != http.MethodHead {
+		if _, err := w.Write(p.latest()); err != nil || http.NewResponseController(w).Flush() != nil {
+			break
+		}
+		select {
+		case <-ticker.C:
+		case <-r.Context().Done():
+			return nil
+		case <-p.stopping:
+			return nil
+		}
+	}
+	return nil
+}
+
+// latest returns the line to send. Listeners share readings, so that the gateway's lock is taken
+// no more often for many than for two.
+func (p *pulses) latest() []byte {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if time.Since(p.readAt) > pulseInterval/2 {
+		pulse := p.read()
+		p.line = fmt.Appendf(nil, `{"ready":%t,"draining":%t,"live":%d}`+"\n", pulse.Ready, pulse.Draining, pulse.Live)
+		p.readAt = time.Now()
+	}
+	return p.line
+}
