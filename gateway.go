@@ -87,6 +87,8 @@ type GatewayConfig struct {
 	OnEnd func(Trace)
 	// OnLookup answers [Lookup] for a generation that has ended. It runs with no lock held.
 	OnLookup func(id string) []Trace
+	// OnNews answers another gateway's live page, which asks for what this one has seen. It runs with no lock held.
+	OnNews func(since string) ([]byte, error)
 }
 
 type (
@@ -143,6 +145,7 @@ func StartGateway(ctx context.Context, config GatewayConfig) (*Gateway, error) {
 		g.Close()
 		return nil, err
 	}
+	go g.publishOpinions()
 	return g, nil
 }
 

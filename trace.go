@@ -20,6 +20,7 @@ const (
 	// maxMoves is how many of a generation's latest moves its trace keeps.
 	maxMoves    = 256
 	topicLookup = "lookup"
+	topicNews   = "news"
 )
 
 // Trace says where a generation ran and why it moved. It holds no text and no tokens.
@@ -130,6 +131,10 @@ func (g *Gateway) answer(question node.Question) ([]byte, error) {
 			traces = append(traces, g.config.OnLookup(question.Argument)...)
 		}
 		return json.Marshal(traces)
+	case topicNews:
+		if g.config.OnNews != nil {
+			return g.config.OnNews(question.Argument)
+		}
 	}
 	return nil, fmt.Errorf("a gateway knows nothing of %q", question.Topic)
 }

@@ -114,7 +114,7 @@ func (tr *traffic) ask(request client.Request, onToken func()) error {
 	defer stream.Close()
 	url, resumes := stream.URL(), 0
 	for last := time.Now(); stream.Next(); last = time.Now() {
-		if stream.Resumes() > resumes && !tr.expect.resumes && isReady(url) {
+		if stream.Resumes() > resumes && !tr.expect.resumes && checkReady(url) == nil {
 			return fmt.Errorf("%s lost its connection to a gateway that is not draining", stream.ID())
 		}
 		url, resumes = stream.URL(), stream.Resumes()
@@ -128,15 +128,6 @@ func (tr *traffic) ask(request client.Request, onToken func()) error {
 		return fmt.Errorf("%s after %d tokens: %w", stream.ID(), len(stream.Seen()), stream.Err())
 	}
 	return checkTokens(tr.model, request, stream.Seen())
-}
-
-func isReady(url string) bool {
-	reply, err := http.Get(url + "/ready") //nolint:noctx // a gateway answers this at once
-	if err != nil {
-		return false
-	}
-	defer reply.Body.Close()
-	return reply.StatusCode == http.StatusOK
 }
 
 func plain(prompt string, length int) client.Request {
@@ -236,16 +227,18 @@ func awaitRefusal(t *testing.T, c *client.Client, code string) {
 func awaitReady(t *testing.T, urls ...string) {
 	t.Helper()
 	for _, url := range urls {
-		eventually(t, func() error {
-			reply, err := http.Get(url + "/ready")
-			if err != nil {
-				return err
-			}
-			defer reply.Body.Close()
-			if reply.StatusCode != http.StatusOK {
-				return fmt.Errorf("%s/ready: %s", url, reply.Status)
-			}
-			return nil
-		})
+		eventually(t, func() error { return checkReady(url) })
 	}
+}
+
+func checkReady(url string) error {
+	reply, err := http.Get(url + "/ready")
+	if err != nil {
+		return err
+	}
+	defer reply.Body.Close()
+	if reply.StatusCode != http.StatusOK {
+		return fmt.Errorf("%s/ready: %s", url, reply.Status)
+	}
+	return nil
 }
