@@ -90,15 +90,16 @@ func ask[T any](ctx context.Context, p *pool, pace pace, try func(context.Contex
 	}
 
 	var none T
-	cause := "no answer"
+	trouble := newTrouble(p)
 	for launch(); ; {
 		select {
 		case <-ctx.Done():
 			if errors.Is(ctx.Err(), context.Canceled) {
 				return none, ctx.Err()
 			}
-			return none, fmt.Errorf("%w (%s): %w", ErrNoQuorum, cause, ctx.Err())
+			return none, fmt.Errorf("%w: %w", trouble.cause(), ctx.Err())
 		case <-timer.C:
+			trouble.logIfLong()
 			failures = 0
 			timer.Reset(jitter(pace.later))
 			launch()
@@ -106,13 +107,14 @@ func ask[T any](ctx context.Context, p *pool, pace pace, try func(context.Contex
 			switch {
 			case got.err == nil:
 				p.preferred.Store(got.member)
+				trouble.logEnd()
 				return got.answer, nil
 			case p.closed.Load():
 				return none, errClosed
 			case isRefusal(got.err):
 				return none, fmt.Errorf("the directory at %s refused: %w", got.member.address, got.err)
 			}
-			cause = got.member.address + ": " + status.Convert(got.err).Message()
+			trouble.last[got.member.index] = got.err
 			open--
 			asked[got.member.index].open--
 			if failures++; failures < len(p.members) {

@@ -1,6 +1,7 @@
 package etcd_test
 
 import (
+	"cmp"
 	"context"
 	"flag"
 	"fmt"
@@ -68,7 +69,7 @@ func (b bed) open(cfg etcd.Config) *etcd.Directory {
 	if cfg.Endpoints == nil {
 		cfg.Endpoints = b.members.Endpoints()
 	}
-	cfg.Logger = slog.New(slog.DiscardHandler)
+	cfg.Logger = cmp.Or(cfg.Logger, slog.New(slog.DiscardHandler))
 	dir, err := etcd.Open(cfg)
 	b.must(err)
 	b.Cleanup(func() { b.must(dir.Close()) })

@@ -6,7 +6,6 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
-	"time"
 
 	"go.etcd.io/etcd/api/v3/mvccpb"
 
@@ -16,12 +15,8 @@ import (
 	"fernhollow.example/baton/internal/runtime/clock"
 )
 
-const (
-	// maxWaiting bounds Directory.waiting. When it is full it is emptied, which only delays reaping.
-	maxWaiting = 1024
-	// complainAfter is how long a claim may go unanswered before that is logged.
-	complainAfter = 5 * time.Second
-)
+// maxWaiting bounds Directory.waiting. When it is full it is emptied, which only delays reaping.
+const maxWaiting = 1024
 
 // errReaped means that the claim should be tried again at once.
 var errReaped = errors.New("the name has just become free")
@@ -41,8 +36,6 @@ func (d *Directory) Claim(ctx context.Context, record directory.Record) (directo
 	}
 	ctx, cancel := d.whileOpen(ctx)
 	defer cancel()
-	complaint := time.AfterFunc(d.lease+complainAfter, func() { d.explainWait(ctx, record.Name) })
-	defer complaint.Stop()
 
 	record.Meta = bytes.Clone(record.Meta)
 	for {
@@ -55,13 +48,6 @@ func (d *Directory) Claim(ctx context.Context, record directory.Record) (directo
 		case !errors.Is(err, errEraOver) && !errors.Is(err, errReaped):
 			return nil, fmt.Errorf("claim %s: %w", record.Name, err)
 		}
-	}
-}
-
-// explainWait logs why a claim is stuck, since a wrong address or key looks like an outage.
-func (d *Directory) explainWait(ctx context.Context, name string) {
-	if _, err := d.Lookup(ctx, name); errors.Is(err, ErrNoQuorum) && ctx.Err() == nil {
-		d.log.Warn("still waiting to claim a name", "name", name, "error", err)
 	}
 }
 

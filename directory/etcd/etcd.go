@@ -39,8 +39,7 @@ type Config struct {
 	// Lease is how long this client's names outlive its last renewal. The default is
 	// [directory.DefaultLease]. Below that, an election may interrupt [directory.Lease.Remaining].
 	Lease time.Duration
-	// Prefix starts every key, so that several clusters can share one etcd. Embedded members
-	// reap only DefaultPrefix: under any other, some client must call [Directory.RunReaper].
+	// Prefix starts every key, so that several clusters can share one etcd.
 	Prefix string
 	// TLS, if set, is used for every connection.
 	TLS    *tls.Config
@@ -57,6 +56,9 @@ type Directory struct {
 	closed context.Context
 	close  context.CancelFunc
 
+	reaping chan struct{} // full while a call of RunReaper has its turn
+	onDuty  atomic.Bool
+
 	mu      sync.Mutex
 	waiting map[string]*sighting // by name: the holders that have stood in Claim's way
 }
@@ -71,13 +73,14 @@ func Open(cfg Config) (*Directory, error) {
 	if len(prefix) > maxPrefixBytes {
 		return nil, fmt.Errorf("the directory's prefix has %d bytes, and the limit is %d", len(prefix), maxPrefixBytes)
 	}
-	pool, err := newPool(cfg.Endpoints, cfg.TLS)
+	log := cmp.Or(cfg.Logger, slog.Default())
+	pool, err := newPool(cfg.Endpoints, cfg.TLS, log)
 	if err != nil {
 		return nil, err
 	}
 	d := &Directory{
-		lease: lease, keys: keys(prefix), log: cmp.Or(cfg.Logger, slog.Default()), pool: pool,
-		waiting: map[string]*sighting{},
+		lease: lease, keys: keys(prefix), log: log, pool: pool,
+		reaping: make(chan struct{}, 1), waiting: map[string]*sighting{},
 	}
 	d.closed, d.close = context.WithCancel(context.Background())
 	return d, nil

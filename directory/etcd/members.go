@@ -2,6 +2,8 @@ package etcd
 
 import (
 	"context"
+	"errors"
+	"fmt"
 	"slices"
 	"strings"
 	"sync"
@@ -21,59 +23,113 @@ type MemberStatus struct {
 	Leader  bool
 	// Serving means that the member answers, votes and knows the leader.
 	Serving bool
+	// Full means that the directory has reached its quota. It still answers reads, but renews no lease.
+	Full bool
+	// Problem says why the member does not serve, or what threatens it. It is empty if all is well.
+	Problem string
 }
 
-// Members returns the members, sorted by name, or ErrNoQuorum. A member that is joining is missing
-// for a moment.
+// report is what one address answered when asked for its status.
+type report struct {
+	address string
+	status  *pb.StatusResponse // nil if there is an error
+	err     error
+}
+
+// Members returns the members, sorted by name. A member that is joining is missing for a moment.
+// With no quorum it returns ErrNoQuorum, and the error's text says what is wrong at each address.
 func (d *Directory) Members(ctx context.Context) ([]MemberStatus, error) {
 	ctx, cancel := context.WithTimeout(ctx, readTimeout)
 	defer cancel()
-	statuses := make([]*pb.StatusResponse, len(d.pool.members))
+	reports := make([]report, len(d.pool.members))
 	var asking sync.WaitGroup
 	for i, member := range d.pool.members {
-		asking.Go(func() { statuses[i] = statusOf(ctx, member) })
+		asking.Go(func() { reports[i] = reportOf(ctx, member) })
 	}
 	listing, err := ask(ctx, d.pool, usualPace, func(ctx context.Context, member *endpoint) (*pb.MemberListResponse, error) {
 		return pb.NewClusterClient(member.conn).MemberList(ctx, &pb.MemberListRequest{Linearizable: true})
 	})
 	asking.Wait()
-	if err != nil {
+	if errors.Is(err, ErrNoQuorum) {
+		return nil, fmt.Errorf("%w (%s): %w", ErrNoQuorum, listProblems(reports), ctx.Err())
+	} else if err != nil {
 		return nil, err
 	}
 
 	listed := slices.DeleteFunc(listing.Members, func(m *pb.Member) bool { return len(m.ClientURLs) == 0 })
 	members := make([]MemberStatus, len(listed))
 	for i, member := range listed {
-		asking.Go(func() { members[i] = d.describe(ctx, member, statuses) })
+		asking.Go(func() { members[i] = describe(member, d.findReport(ctx, member, reports)) })
 	}
 	asking.Wait()
 	slices.SortFunc(members, func(a, b MemberStatus) int { return strings.Compare(a.Name, b.Name) })
 	return members, nil
 }
 
-// describe finds a member among the endpoints' statuses, or else asks it at the address that it
+// findReport finds a member among the endpoints' reports, or else asks it at the address that it
 // advertises, since a client may have been given only some of the members.
-func (d *Directory) describe(ctx context.Context, member *pb.Member, statuses []*pb.StatusResponse) MemberStatus {
-	described := MemberStatus{Name: member.Name, Address: hostPort(member.ClientURLs[0])}
-	var status *pb.StatusResponse
-	asked := slices.ContainsFunc(d.pool.members, func(e *endpoint) bool { return e.address == described.Address })
-	if i := slices.IndexFunc(statuses, func(s *pb.StatusResponse) bool { return s.GetHeader().GetMemberId() == member.ID }); i >= 0 {
-		status, described.Address = statuses[i], d.pool.members[i].address
-	} else if !asked {
-		if other, err := newEndpoint(0, described.Address, d.pool.members[0].tls); err == nil {
-			status = statusOf(ctx, other)
-			_ = other.conn.Close() // fails only if already closed
-		}
+func (d *Directory) findReport(ctx context.Context, member *pb.Member, reports []report) report {
+	if i := slices.IndexFunc(reports, func(r report) bool { return r.isFrom(member) }); i >= 0 {
+		return reports[i]
 	}
-	described.Serving = status.GetHeader().GetMemberId() == member.ID && status.GetLeader() != 0 && !member.IsLearner
-	described.Leader = described.Serving && status.GetLeader() == member.ID
+	address := hostPort(member.ClientURLs[0])
+	if i := slices.IndexFunc(reports, func(r report) bool { return r.address == address }); i >= 0 {
+		return reports[i]
+	}
+	other, err := newEndpoint(0, address, d.pool.members[0].tls)
+	if err != nil {
+		return report{address: address, err: err}
+	}
+	defer other.conn.Close()
+	return reportOf(ctx, other)
+}
+
+func describe(member *pb.Member, r report) MemberStatus {
+	described := MemberStatus{Name: member.Name, Address: r.address, Full: hasSpaceAlarm(r.status), Problem: r.problem()}
+	described.Serving = r.isFrom(member) && r.status.GetLeader() != 0 && !member.IsLearner
+	described.Leader = described.Serving && r.status.GetLeader() == member.ID
+	if !described.Serving && described.Problem == "" {
+		described.Problem = "it has no vote yet"
+	}
 	return described
 }
 
-// statusOf returns nil for a member that does not answer.
-func statusOf(ctx context.Context, member *endpoint) *pb.StatusResponse {
+func reportOf(ctx context.Context, member *endpoint) report {
 	ctx, cancel := context.WithTimeout(ctx, statusTimeout)
 	defer cancel()
-	status, _ := pb.NewMaintenanceClient(member.conn).Status(ctx, &pb.StatusRequest{})
-	return status
+	status, err := pb.NewMaintenanceClient(member.conn).Status(ctx, &pb.StatusRequest{})
+	return report{member.address, status, err}
+}
+
+func (r report) isFrom(member *pb.Member) bool {
+	return r.status.GetHeader().GetMemberId() == member.ID
+}
+
+// problem is empty for a member in good health.
+func (r report) problem() string {
+	switch {
+	case r.err != nil:
+		return explain(r.err)
+	case r.status.Leader == 0:
+		return "it is up, but cannot reach most of the other members"
+	case hasSpaceAlarm(r.status):
+		return ErrFull.Error()
+	case len(r.status.Errors) > 0:
+		return "etcd reports " + strings.Join(r.status.Errors, ", ")
+	case r.status.DbSizeQuota > 0 && shareInUse(r.status) >= nearlyFull:
+		return fmt.Sprintf("it has used %.0f%% of its quota, and will take no writes once that is reached", 100*shareInUse(r.status))
+	}
+	return ""
+}
+
+func listProblems(reports []report) string {
+	var problems []string
+	for _, r := range reports {
+		if problem := r.problem(); problem != "" {
+			problems = append(problems, r.address+": "+problem)
+		} else {
+			problems = append(problems, r.address+": it is up")
+		}
+	}
+	return strings.Join(problems, "; ")
 }

@@ -74,9 +74,9 @@ func (s *slow) Txn(ctx context.Context, request *pb.TxnRequest) (*pb.TxnResponse
 		return nil, ctx.Err()
 	case <-time.After(700 * time.Millisecond):
 	}
-	if len(request.Success) > 1 {
+	if len(request.Success[0].GetRequestRange().GetRangeEnd()) > 0 {
 		s.listings.Add(1)
-	} else {
+	} else if len(request.Success) == 1 { // the reaper's have more
 		s.probes.Add(1)
 	}
 	return &pb.TxnResponse{Header: &pb.ResponseHeader{Revision: 1}, Responses: make([]*pb.ResponseOp, len(request.Success))}, nil

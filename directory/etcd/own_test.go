@@ -23,7 +23,7 @@ import (
 )
 
 // ownEtcd starts a stock etcd, as an operator might have: no relay and no reaper.
-func ownEtcd(t *testing.T) (bed, []string) {
+func ownEtcd(t *testing.T, settings ...func(*embed.Config)) (bed, []string) {
 	t.Helper()
 	b := bed{T: t}
 	urls := func() []url.URL {
@@ -36,6 +36,9 @@ func ownEtcd(t *testing.T) (bed, []string) {
 	cfg.ListenClientUrls, cfg.ListenPeerUrls = urls(), urls()
 	cfg.AdvertiseClientUrls, cfg.AdvertisePeerUrls = cfg.ListenClientUrls, cfg.ListenPeerUrls
 	cfg.InitialCluster = cfg.InitialClusterFromName(cfg.Name)
+	for _, set := range settings {
+		set(cfg)
+	}
 	server, err := embed.StartEtcd(cfg)
 	b.must(err)
 	t.Cleanup(server.Close)
@@ -46,10 +49,15 @@ func ownEtcd(t *testing.T) (bed, []string) {
 // store reaches etcd's keys directly.
 func (b bed) store(address string) pb.KVClient {
 	b.Helper()
+	return pb.NewKVClient(b.connect(address))
+}
+
+func (b bed) connect(address string) *grpc.ClientConn {
+	b.Helper()
 	conn, err := grpc.NewClient(address, grpc.WithTransportCredentials(insecure.NewCredentials()))
 	b.must(err)
 	b.Cleanup(func() { conn.Close() })
-	return pb.NewKVClient(conn)
+	return conn
 }
 
 // serve returns the endpoints of a test's stand-in for a store.
@@ -113,31 +121,6 @@ func TestAWipeIsQuietForAHolderThatIsCutOff(t *testing.T) {
 	b.claim(dir, "a")
 	if early := held.Remaining(); early > 0 {
 		t.Errorf("the name was granted %v early", early)
-	}
-}
-
-func TestOnlyAStoreWithNoOtherUsersIsCompacted(t *testing.T) {
-	t.Parallel()
-	b, endpoints := ownEtcd(t)
-	dir, store := b.open(etcd.Config{Endpoints: endpoints}), b.store(endpoints[0])
-	write := func(op txn.Op) int64 {
-		reply, err := store.Txn(t.Context(), txn.If().Then(op))
-		b.must(err)
-		return reply.Header.Revision
-	}
-	old := write(txn.Put("baton/pulse", nil))
-	for _, theirs := range []string{"/registry/pods", "baton", "baton0", "other/format"} {
-		if err := etcd.Compact(dir, t.Context(), write(txn.Put(theirs, nil))); !errors.Is(err, etcd.ErrShared) {
-			t.Errorf("with the key %q, got %v", theirs, err)
-		}
-		write(txn.Delete(theirs))
-	}
-	if !etcd.Remembers(dir, t.Context(), old) {
-		t.Error("other users lost their history")
-	}
-	b.must(etcd.Compact(dir, t.Context(), write(txn.Put("baton/pulse", nil))))
-	if etcd.Remembers(dir, t.Context(), old) {
-		t.Error("a store of our own was not compacted")
 	}
 }
 

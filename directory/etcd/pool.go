@@ -5,6 +5,7 @@ import (
 	"crypto/tls"
 	"errors"
 	"fmt"
+	"log/slog"
 	"math/rand/v2"
 	"net"
 	"strconv"
@@ -13,6 +14,7 @@ import (
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"golang.org/x/time/rate"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/backoff"
 	"google.golang.org/grpc/credentials"
@@ -40,6 +42,9 @@ type pool struct {
 	preferred atomic.Pointer[endpoint] // the last to answer first
 	embedded  atomic.Bool              // the members are ours, and so have relays
 	closed    atomic.Bool
+
+	log        *slog.Logger
+	complaints rate.Sometimes
 }
 
 // endpoint is one member.
@@ -50,11 +55,11 @@ type endpoint struct {
 	conn    *grpc.ClientConn
 }
 
-func newPool(addresses []string, config *tls.Config) (*pool, error) {
+func newPool(addresses []string, config *tls.Config, log *slog.Logger) (*pool, error) {
 	if len(addresses) == 0 {
 		return nil, errors.New("the directory needs the address of at least one member")
 	}
-	p := &pool{}
+	p := &pool{log: log, complaints: rate.Sometimes{Interval: complainEvery}}
 	for i, address := range addresses {
 		member, err := newEndpoint(i, strings.TrimSpace(address), config)
 		if err != nil {
@@ -85,6 +90,7 @@ func newEndpoint(index int, address string, config *tls.Config) (*endpoint, erro
 			conn, err := dial.Member(ctx, address)
 			return struct{ net.Conn }{conn}, err // gRPC would overwrite the timeouts of a bare socket
 		}),
+		grpc.WithNoProxy(),
 		grpc.WithIdleTimeout(idleTimeout),
 		grpc.WithDefaultCallOptions(grpc.MaxCallRecvMsgSize(maxReplyBytes)),
 		grpc.WithKeepaliveParams(keepalive.ClientParameters{Time: 10 * time.Second, Timeout: dial.Patience}),

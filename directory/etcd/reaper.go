@@ -31,14 +31,23 @@ const (
 
 var errRelieved = errors.New("another reaper has taken over")
 
-// RunReaper frees the names of holders that have stopped renewing, and compacts a store that has
-// no other users, until ctx ends. Embedded members run it themselves; with any other etcd, some clients must.
+// RunReaper frees the names of holders that have stopped renewing, and keeps the store from filling
+// up, until ctx ends. Embedded members and [Directory.Watch] run it, so only a program that has
+// neither needs to call it.
 //
 // Any number may run. One is on duty, and each of the others reads one key every 600 ms.
 // Two on duty at once are safe, since each counts on its own clock and guards its deletes.
 func (d *Directory) RunReaper(ctx context.Context) {
 	ctx, cancel := d.whileOpen(ctx)
 	defer cancel()
+	select {
+	case d.reaping <- struct{}{}: // one at a time is enough for a client
+		defer func() { <-d.reaping }()
+	case <-ctx.Done():
+		return
+	}
+	go (&upkeep{dir: d}).run(ctx)
+
 	complained := false
 	for ctx.Err() == nil {
 		era, err := d.awaitDuty(ctx)
@@ -97,9 +106,8 @@ type suspect struct {
 }
 
 func (r *reaper) run(ctx context.Context) error {
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	go r.dir.keepCompacting(ctx, r.era)
+	r.dir.onDuty.Store(true)
+	defer r.dir.onDuty.Store(false)
 
 	key, id := r.dir.keys.pulse(), []byte(rand.Text())
 	pulse := txn.If().Then(txn.Put(key, id))

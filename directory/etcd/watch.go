@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -43,10 +44,14 @@ type watch struct {
 
 // Watch implements [directory.Directory]. It follows one member at a time, and lists again
 // whenever it has reason to doubt that member.
+//
+// A view is right only if somebody removes dead holders, so a watch also runs the reaper, unless
+// embedded members do that for its prefix.
 func (d *Directory) Watch(ctx context.Context, prefix string, apply func([]directory.Change)) {
 	ctx, cancel := d.whileOpen(ctx)
 	defer cancel()
 	w := &watch{dir: d, prefix: prefix, apply: apply}
+	startReaper := sync.OnceFunc(func() { go d.RunReaper(ctx) })
 	complained, timeout := false, readTimeout
 	for ctx.Err() == nil {
 		began := time.Now()
@@ -67,6 +72,9 @@ func (d *Directory) Watch(ctx context.Context, prefix string, apply func([]direc
 			continue
 		}
 		complained, timeout = false, readTimeout
+		if !d.pool.embedded.Load() || d.keys != DefaultPrefix {
+			startReaper()
+		}
 		err = w.follow(ctx, d.pool.preferred.Load(), listing)
 		d.log.Debug("listing the directory again", "cause", err)
 		sleep(ctx, jitter(patience/4))
