@@ -63,7 +63,11 @@ type Node struct {
 	Advertise string
 	// Host names the machine, so that standby copies go to others. The default is the host name.
 	Host string
-	// Logger defaults to slog.Default().
+	// Zone names a group of machines that may fail together, such as a rack or a data centre.
+	// Standby copies go to other zones where there are any. It may be empty.
+	Zone string
+	// Logger defaults to slog.Default(). It is called from a goroutine of its own, so it may block.
+	// Once it is 4,096 records behind, later ones are dropped and counted.
 	Logger *slog.Logger
 	// AuditDir, if set, gets a record of every step, for `baton audit`.
 	AuditDir string

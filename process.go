@@ -5,7 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
-	"sync"
+	"sync/atomic"
 	"time"
 
 	"fernhollow.example/baton/directory"
@@ -13,6 +13,7 @@ import (
 	"fernhollow.example/baton/internal/protocol/roster"
 	"fernhollow.example/baton/internal/runtime/clock"
 	"fernhollow.example/baton/internal/runtime/node"
+	"fernhollow.example/baton/internal/runtime/spool"
 	"fernhollow.example/baton/internal/verify/audit"
 	"fernhollow.example/baton/model"
 )
@@ -29,7 +30,9 @@ type process struct {
 	info     roster.Info
 	node     *node.Node
 	audit    *audit.File
-	draining sync.Once
+	flushLog func()
+	anyName  atomic.Pointer[func(number int) string] // set if any free name will do
+	draining atomic.Bool
 	done     chan struct{}
 }
 
@@ -50,7 +53,10 @@ func (p *process) prepare(config Node, m Model, info roster.Info) (spec model.Sp
 	if p.config, err = config.withDefaults(); err != nil {
 		return spec, err
 	}
-	info.Model, info.Protocol, info.Host, info.PID = roster.Fingerprint(spec), link.Protocol, p.config.Host, os.Getpid()
+	// The state machines log under the node's lock.
+	p.config.Logger, p.flushLog = spool.Logger(p.config.Logger)
+	info.Model, info.Stages, info.Protocol = roster.Fingerprint(spec), spec.Stages, link.Protocol
+	info.Host, info.Zone, info.PID = p.config.Host, p.config.Zone, os.Getpid()
 	p.info, p.done = info, make(chan struct{})
 	if config.AuditDir != "" {
 		p.audit, err = audit.Create(config.AuditDir)
@@ -68,7 +74,8 @@ func (p *process) recorder() audit.Recorder {
 func (p *process) listen(m machine, answer func(node.Question) ([]byte, error)) (err error) {
 	p.node, err = node.New(node.Config{
 		Directory: p.config.Directory, Transport: p.config.Transport, Listen: p.config.Listen, Advertise: p.config.Advertise,
-		Logger: p.config.Logger, Audit: p.recorder(), Meta: p.info.Encode(), Load: m.Live, Reclaim: true, Answer: answer,
+		Logger: p.config.Logger, Audit: p.recorder(), Meta: p.info.Encode(), Load: m.Live, Answer: answer,
+		Reclaim: true, Displaced: p.displaced,
 	}, m)
 	if err != nil {
 		p.finish()
@@ -78,43 +85,22 @@ func (p *process) listen(m machine, answer func(node.Question) ([]byte, error)) 
 	return nil
 }
 
-// claim takes the name with a number, waiting for it, or with AnyFree the first that is free.
-func (p *process) claim(ctx context.Context, number int, describe func(number int) string) error {
-	if number != AnyFree {
-		return p.node.Claim(ctx, describe(number))
-	}
-	entries, _ := p.config.Directory.List(ctx, "") // only a short cut: claiming decides
-	held := map[string]bool{}
-	for _, entry := range entries {
-		held[entry.Name] = true
-	}
-	for number = 0; ; number++ {
-		name := describe(number)
-		if held[name] || held[roster.Incoming(name)] {
-			continue
-		}
-		p.node.Describe(p.info.Encode())
-		if err := p.node.TryClaim(ctx, name); !errors.Is(err, directory.ErrHeld) {
-			return err
-		}
-	}
-}
-
 // drain leaves the cluster once a condition holds or the time is up. It returns at once.
 func (p *process) drain(begin func(now clock.Time), empty func(now clock.Time) bool) {
-	p.draining.Do(func() {
-		p.config.Logger.Info("draining")
-		p.node.Do(begin)
-		go func() {
-			ctx, cancel := context.WithTimeout(p.node.Context(), p.config.DrainTimeout)
-			defer cancel()
-			p.announceDrain(ctx)
-			if !p.node.Until(ctx, empty) && p.node.Context().Err() == nil {
-				p.config.Logger.Warn("the drain timed out; what is left fails", "timeout", p.config.DrainTimeout)
-			}
-			p.node.Leave(p.node.Context())
-		}()
-	})
+	if p.draining.Swap(true) {
+		return
+	}
+	p.config.Logger.Info("draining")
+	p.node.Do(begin)
+	go func() {
+		ctx, cancel := context.WithTimeout(p.node.Context(), p.config.DrainTimeout)
+		defer cancel()
+		p.announceDrain(ctx)
+		if !p.node.Until(ctx, empty) && p.node.Context().Err() == nil {
+			p.config.Logger.Warn("the drain timed out; what is left fails", "timeout", p.config.DrainTimeout)
+		}
+		p.node.Leave(p.node.Context())
+	}()
 }
 
 func (p *process) announceDrain(ctx context.Context) {
@@ -126,18 +112,24 @@ func (p *process) announceDrain(ctx context.Context) {
 	time.Sleep(noticeTime)
 }
 
-// finish ends the process, once its node has stopped and nothing of it runs any more.
+// finish ends the process, once its node has stopped.
 func (p *process) finish() {
 	if p.audit != nil {
 		if err := p.audit.Close(); err != nil {
 			p.config.Logger.Error("the audit record is incomplete", "error", err)
 		}
 	}
+	p.flushLog()
 	close(p.done)
 }
 
 func (p *process) wait() error {
 	<-p.done
+	return p.failure()
+}
+
+// failure returns why the node has stopped, or nil if it was drained, closed or replaced.
+func (p *process) failure() error {
 	err := context.Cause(p.node.Context())
 	for _, ordinary := range []error{node.ErrLeft, node.ErrReplaced, directory.ErrLost, ErrStopped} {
 		if errors.Is(err, ordinary) {

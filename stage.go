@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"time"
 
 	"fernhollow.example/baton/internal/protocol/holder"
 	"fernhollow.example/baton/internal/protocol/roster"
@@ -14,8 +15,15 @@ import (
 	"fernhollow.example/baton/model"
 )
 
-// DefaultMemory is the default of StageConfig.Memory.
-const DefaultMemory = 4 << 30
+// DefaultMemory, as StageConfig.Memory, means 60% of the limit of the process's cgroup. With no
+// such limit, it means 60% of the machine's memory, divided by the model's number of stages.
+const DefaultMemory = 0
+
+// DefaultKeepTurns is the default of StageConfig.KeepTurns.
+const DefaultKeepTurns = 5 * time.Minute
+
+// lastCallTimeout is how long a stage that has stopped in good order waits for its model to return.
+const lastCallTimeout = 30 * time.Second
 
 // StageConfig sets a stage up.
 type StageConfig struct {
@@ -26,10 +34,13 @@ type StageConfig struct {
 	// Replica is the replica's number, or AnyFree.
 	Replica int
 	// Replace takes the name, and its running generations, from the process that holds it.
+	// It fails if that process has other model settings or another protocol.
 	Replace bool
-	// Memory is the bytes for state and logs. New generations may reserve half of it. The rest is
-	// for standby copies and the generations of peers that fail.
+	// Memory is the most bytes of state and logs that the stage holds, or DefaultMemory.
 	Memory int64
+	// KeepTurns is how long a finished turn's state is kept for the conversation's next turn.
+	// Zero means DefaultKeepTurns, and a negative value keeps nothing.
+	KeepTurns time.Duration
 }
 
 // HolderStats are the figures of a stage's work.
@@ -45,20 +56,23 @@ type StageStats struct {
 type Stage struct {
 	process process
 	holder  *worker
+	// modelErr is set before process.done is closed.
+	modelErr error
 }
 
 // RunStage is the main function of a process that is one stage. The end of ctx drains the stage,
 // and RunStage returns when it has stopped.
 //
-// It sets the whole process to one thread unless the environment has GOMAXPROCS, and to frequent
-// garbage collection unless it has GOGC. An engine that computes on several goroutines wants
-// StartStage instead.
+// It sets the whole process to one thread, frequent garbage collection and a soft memory limit that
+// follows StageConfig.Memory. GOMAXPROCS, GOGC and GOMEMLIMIT in the environment take precedence.
+// An engine that computes on several goroutines wants StartStage instead.
 func RunStage(ctx context.Context, config StageConfig) error {
 	tuning.Stage.Apply()
 	stage, err := StartStage(ctx, config)
 	if err != nil {
 		return err
 	}
+	tuning.LimitMemory(stage.Memory())
 	defer context.AfterFunc(ctx, stage.Drain)()
 	return stage.Wait()
 }
@@ -77,8 +91,9 @@ func StartStage(ctx context.Context, config StageConfig) (*Stage, error) {
 		p.finish()
 		return nil, err
 	}
+	config = config.withDefaults(spec)
 	s.holder = &worker{wake: make(chan struct{}, 1), Holder: holder.New(holder.Config{
-		Spec: spec, Stage: config.Stage, Memory: cmp.Or(config.Memory, DefaultMemory), Window: holder.DefaultWindow,
+		Spec: spec, Stage: config.Stage, Memory: config.Memory, Window: holder.DefaultWindow,
 		Audit: p.recorder(), Logger: p.config.Logger,
 	})}
 	err = p.listen(s.holder, func(question node.Question) ([]byte, error) {
@@ -91,17 +106,14 @@ func StartStage(ctx context.Context, config StageConfig) (*Stage, error) {
 	if err != nil {
 		return nil, err
 	}
-	go func() {
-		s.holder.compute(p.node, engine)
-		p.finish()
-	}()
+	go s.run(engine)
 
 	name := func(replica int) string {
 		p.info.Replica = replica
 		return roster.StageName(spec.Name, replica, config.Stage)
 	}
 	if config.Replace {
-		err = p.node.TakeOver(ctx, name(config.Replica), roster.Incoming(name(config.Replica)))
+		err = p.replace(ctx, name(config.Replica))
 	} else {
 		err = p.claim(ctx, config.Replica, name)
 	}
@@ -111,6 +123,40 @@ func StartStage(ctx context.Context, config StageConfig) (*Stage, error) {
 		return nil, err
 	}
 	return s, nil
+}
+
+// run computes until the node stops, and then ends the process. After a failure it does not wait
+// for the model, which may be stuck in a call for ever.
+func (s *Stage) run(engine model.Engine) {
+	p := &s.process
+	defer p.finish()
+	if watched, ok := engine.(model.Watched); ok {
+		life := watched.Lifetime()
+		defer context.AfterFunc(life, func() { p.node.Stop(context.Cause(life)) })()
+	}
+	idle := make(chan struct{})
+	go func() {
+		s.holder.compute(p.node, engine)
+		close(idle)
+	}()
+	<-p.node.Context().Done()
+	if p.failure() != nil {
+		return
+	}
+	select {
+	case <-idle:
+	case <-time.After(lastCallTimeout):
+		s.modelErr = fmt.Errorf("the model is still in a call, %v after the stage stopped", lastCallTimeout)
+	}
+}
+
+// withDefaults returns a config whose Memory is in bytes, and whose KeepTurns is 0 to keep nothing.
+func (c StageConfig) withDefaults(spec model.Spec) StageConfig {
+	if c.Memory == DefaultMemory {
+		c.Memory = tuning.DefaultMemory(spec.Stages)
+	}
+	c.KeepTurns = max(cmp.Or(c.KeepTurns, DefaultKeepTurns), 0)
+	return c
 }
 
 func (c StageConfig) load(spec model.Spec) (model.Engine, error) {
@@ -140,9 +186,51 @@ func (s *Stage) Drain() {
 	s.process.drain(s.holder.Drain, func(clock.Time) bool { return s.holder.Empty() })
 }
 
-// Wait returns when the stage has stopped and its model is idle. The error is nil if it was
-// drained, closed or replaced.
-func (s *Stage) Wait() error { return s.process.wait() }
+// Wait returns when the stage has stopped. If it was drained, closed or replaced, the error is nil
+// and the model is idle. After an error, the model may still be in a call.
+func (s *Stage) Wait() error {
+	if err := s.process.wait(); err != nil {
+		return err
+	}
+	return s.modelErr
+}
+
+// Alive returns nil until the stage has stopped. Trouble elsewhere, such as an outage of the
+// directory, does not fail it, so it suits a liveness probe.
+func (s *Stage) Alive() error {
+	if !s.process.node.Do(func(clock.Time) {}) {
+		return errors.New("the stage has stopped")
+	}
+	return nil
+}
+
+// Ready returns nil if gateways may give the stage new work, and otherwise the reason.
+func (s *Stage) Ready() error {
+	if err := s.Alive(); err != nil {
+		return err
+	}
+	if s.process.draining.Load() {
+		return errors.New("the stage is draining")
+	}
+	if s.process.node.Stats().LeaseLeft <= 0 {
+		return errors.New("the stage has no lease from the directory")
+	}
+	return nil
+}
+
+// Memory returns the most bytes of state and logs that the stage holds.
+func (s *Stage) Memory() (bytes int64) {
+	s.process.node.Inspect(func(clock.Time) { bytes = s.holder.Memory() })
+	return bytes
+}
+
+// SetMemory changes that limit, as when more stages come to share the machine. Running generations
+// keep their state. A limit that is not above zero is ignored.
+func (s *Stage) SetMemory(bytes int64) {
+	if bytes > 0 {
+		s.process.node.Do(func(clock.Time) { s.holder.SetMemory(bytes) })
+	}
+}
 
 // Close stops the stage at once, as a crash would.
 func (s *Stage) Close() { s.process.node.Stop(ErrStopped) }

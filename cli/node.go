@@ -5,34 +5,15 @@ import (
 	"context"
 	"errors"
 	"log/slog"
-	"os"
 	"time"
 
 	"fernhollow.example/baton"
 	"fernhollow.example/baton/directory/etcd"
 	"fernhollow.example/baton/internal/runtime/cluster"
-	"fernhollow.example/baton/internal/runtime/floodgate"
 	"fernhollow.example/baton/transport"
 	"fernhollow.example/baton/transport/tcp"
 	"fernhollow.example/baton/transport/unix"
 )
-
-// logFlags choose what a process logs, on its standard error.
-type logFlags struct {
-	LogLevel  slog.Level `default:"info" help:"The least that is logged: debug, info, warn or error. Debug is too much for a loaded cluster."`
-	LogFormat string     `default:"text" enum:"text,json" help:"text for people, or json for a log collector."`
-}
-
-// startLogging also sets the default logger, for the libraries that use it.
-func (f *logFlags) startLogging() *slog.Logger {
-	options := &slog.HandlerOptions{Level: f.LogLevel}
-	if f.LogFormat == "json" {
-		slog.SetDefault(slog.New(floodgate.New(slog.NewJSONHandler(os.Stderr, options))))
-	} else {
-		slog.SetDefault(slog.New(floodgate.New(slog.NewTextHandler(os.Stderr, options))))
-	}
-	return slog.Default()
-}
 
 // commonFlags are those of every kind of node.
 type commonFlags struct {
@@ -60,7 +41,8 @@ func (f *holderFlags) check() error {
 type nodeFlags struct {
 	Listen    string `group:"node" default:"127.0.0.1:0" placeholder:"HOST:PORT" help:"Where other nodes reach this one; 127.0.0.1:0 unless given. Port 0 takes a free one, and a fixed one suits a firewall. Beyond loopback it needs --key."`
 	Advertise string `group:"node" placeholder:"HOST[:PORT]" help:"The address that other nodes dial, if it is not --listen, as behind NAT or with 0.0.0.0."`
-	Host      string `group:"node" placeholder:"NAME" help:"What fails together with this process; the host name unless given. Standby copies are kept off it, so a rack's name guards against losing a rack."`
+	Host      string `group:"node" placeholder:"NAME" help:"What fails together with this process; the host name unless given. Standby copies are kept off it. In a container, give the machine's name."`
+	Zone      string `group:"node" placeholder:"NAME" help:"A group of machines that may fail together, such as a rack or a data centre. Standby copies go to other zones where there are any."`
 
 	holderFlags    `group:"node"`
 	commonFlags    `group:"node"`
@@ -92,7 +74,7 @@ func (f *nodeFlags) join() (baton.Node, *etcd.Directory, error) {
 	}
 	logger.Info("starting", "version", buildVersion(), "directory", f.Directory)
 	return baton.Node{
-		Directory: directory, Transport: dataPlane, Listen: f.Listen, Advertise: f.Advertise, Host: f.Host,
+		Directory: directory, Transport: dataPlane, Listen: f.Listen, Advertise: f.Advertise, Host: f.Host, Zone: f.Zone,
 		Logger: logger, AuditDir: f.Audit, DrainTimeout: f.DrainTimeout,
 	}, directory, nil
 }
@@ -115,6 +97,7 @@ func (f *holderFlags) dataPlane(clusterKey keyFlag, logger *slog.Logger) (transp
 // serve returns when a node has ended, or its supervisor says stop. The end of ctx, which is a
 // signal, starts its drain.
 func serve(ctx context.Context, drain func(), wait func() error) error {
+	defer standardError.Flush()
 	lifeline := cluster.FindLifeline()
 	lifeline.Ready()
 	defer context.AfterFunc(ctx, drain)()
@@ -131,6 +114,7 @@ func serve(ctx context.Context, drain func(), wait func() error) error {
 // starting returns the context in which a node waits for its name. It also ends if a supervisor
 // stops the node.
 func starting(ctx context.Context) (context.Context, context.CancelFunc) {
+	surviveHangups()
 	ctx, cancel := context.WithCancel(ctx)
 	go func() {
 		select {

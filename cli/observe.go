@@ -70,16 +70,3 @@ func (o *gatewayObserver) handler(ctx context.Context, gateway *baton.Gateway, t
 	o.access.Metrics = metrics.Gateway(metrics.GatewayConfig{Gateway: gateway, Waits: &o.waits, History: o.history, Version: buildVersion()})
 	return operator.Handler(o.access)
 }
-
-func (c *stageCommand) listenMetrics() (*metricsPort, error) {
-	token, err := c.loadToken(c.keyFlag)
-	if err != nil {
-		return nil, err
-	}
-	return openMetricsPort(c.Metrics, token, c.startLogging())
-}
-
-func (p *metricsPort) serve(metrics http.Handler, _ *slog.Logger) *http.Server {
-	p.show(metrics, operator.Probes{})
-	return p.server
-}

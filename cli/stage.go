@@ -5,23 +5,29 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"time"
 
 	"fernhollow.example/baton"
 	"fernhollow.example/baton/internal/observe/metrics"
+	"fernhollow.example/baton/internal/observe/operator"
 	"fernhollow.example/baton/internal/protocol/roster"
+	"fernhollow.example/baton/internal/runtime/cluster"
 	"fernhollow.example/baton/internal/runtime/tuning"
 )
 
 // stageFlags are those that `up` passes on to stages.
 type stageFlags struct {
-	Memory byteSize `default:"4GiB" help:"Memory for model state, logs and standby copies. Gateways refuse what would not fit, so too little wastes the machine and too much risks the kernel's killer."`
+	Memory    byteSize      `placeholder:"SIZE" help:"The most memory for one stage's state, logs and standby copies; the process takes up to 1.5 times this. The default is 60% of the cgroup's limit, or else 60% of the machine shared among one replica's stages. \"up\" shares that among all its stages."`
+	KeepTurns time.Duration `default:"5m" help:"How long a finished turn's state is kept, in spare memory, so that the conversation's next turn need not compute it again. 0 keeps nothing."`
 }
+
+func (f *stageFlags) check() error { return within("keep-turns", f.KeepTurns, 0, 365*24*time.Hour) }
 
 type stageCommand struct {
 	Stage   *int   `xor:"name" placeholder:"N" help:"Run this stage, from 0, in the lowest replica that lacks it. An autoscaler can start identical processes this way."`
 	Name    string `xor:"name" placeholder:"NAME" help:"Take this name, such as fake/r0/s2, and wait for it if it is held."`
 	Replace string `xor:"name" placeholder:"NAME" help:"Move this name and its generations here. Its present holder exits."`
-	Metrics string `placeholder:"HOST:PORT" help:"Serve Prometheus metrics and profiles here, at the cost of a port and a little memory. Profiles need the operator's token, and beyond loopback so do metrics."`
+	Metrics string `placeholder:"HOST:PORT" help:"Serve Prometheus metrics, profiles, /livez and /readyz here, at the cost of a port and a little memory. Profiles need the operator's token, and beyond loopback so do metrics."`
 
 	stageFlags `group:"stage"`
 	nodeFlags
@@ -32,7 +38,7 @@ func (c *stageCommand) Validate() error {
 	if c.Metrics != "" {
 		err = cmp.Or(err, checkAddress("metrics", c.Metrics))
 	}
-	return cmp.Or(c.check(), err)
+	return cmp.Or(c.nodeFlags.check(), c.stageFlags.check(), err)
 }
 
 // place returns the replica and the stage that the flags ask for.
@@ -59,16 +65,23 @@ func (c *stageCommand) place() (replica, stage int, err error) {
 
 func (c *stageCommand) Run(ctx context.Context) error {
 	tuning.Stage.Apply()
-	config := baton.StageConfig{Replace: c.Replace != "", Memory: int64(c.Memory)}
+	surviveHangups()
+	// The flag keeps nothing at 0, and the library below 0.
+	config := baton.StageConfig{Replace: c.Replace != "", Memory: int64(c.Memory), KeepTurns: cmp.Or(c.KeepTurns, -1)}
 	var err error
 	if config.Replica, config.Stage, err = c.place(); err != nil {
 		return err
 	}
-	if config.Model, err = c.load(); err != nil {
+	token, err := c.loadToken(c.keyFlag)
+	if err != nil {
 		return err
 	}
-	watched, err := c.listenMetrics()
+	port, err := openMetricsPort(c.Metrics, token, c.startLogging())
 	if err != nil {
+		return err
+	}
+	defer port.close()
+	if config.Model, err = c.load(); err != nil {
 		return err
 	}
 	node, directory, err := c.join()
@@ -85,8 +98,17 @@ func (c *stageCommand) Run(ctx context.Context) error {
 		return unlessStopped(claiming, err)
 	}
 	defer stage.Close()
-	if watched != nil {
-		defer watched.serve(metrics.Stage(stage, config, buildVersion()), node.Logger).Close()
-	}
+	tuning.LimitMemory(stage.Memory())
+	go followMemoryShare(stage)
+	config.Memory = stage.Memory()
+	port.show(metrics.Stage(stage, config, buildVersion()), operator.Probes{Live: stage.Alive, Ready: stage.Ready})
 	return serve(ctx, stage.Drain, stage.Wait)
+}
+
+// followMemoryShare applies the limits that `up` sends as it is scaled.
+func followMemoryShare(stage *baton.Stage) {
+	for share := range cluster.FindLifeline().MemoryShares() {
+		stage.SetMemory(share)
+		tuning.LimitMemory(share)
+	}
 }

@@ -5,10 +5,15 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"os"
+	"os/signal"
 	"strings"
+	"syscall"
 	"time"
 
+	"fernhollow.example/baton"
 	"fernhollow.example/baton/internal/runtime/cluster"
+	"fernhollow.example/baton/internal/runtime/spool"
 	"fernhollow.example/baton/openai"
 )
 
@@ -28,7 +33,7 @@ type clusterFlags struct {
 }
 
 func (f *clusterFlags) check() error {
-	return cmp.Or(f.holderFlags.check(), f.gatewayFlags.check(), f.modelFlags.check(), f.shape().Validate())
+	return cmp.Or(f.holderFlags.check(), f.gatewayFlags.check(), f.stageFlags.check(), f.modelFlags.check(), f.shape().Validate())
 }
 
 func (f *clusterFlags) shape() cluster.Config {
@@ -41,6 +46,7 @@ func (f *clusterFlags) config() (cluster.Config, error) {
 	config.DirectoryFlags = commandLine(&f.commonFlags)
 	config.GatewayFlags = commandLine(&f.commonFlags, &f.holderFlags, &f.modelFlags, &f.gatewayFlags)
 	config.StageFlags = commandLine(&f.commonFlags, &f.holderFlags, &f.modelFlags, &f.stageFlags)
+	config.ShareMemory = f.Memory == baton.DefaultMemory
 	if f.StageMetrics {
 		config.StageFlags = append(config.StageFlags, "--metrics=127.0.0.1:0")
 	}
@@ -68,6 +74,9 @@ func (c *upCommand) Validate() error {
 }
 
 func (c *upCommand) Run(ctx context.Context, stdout io.Writer) error {
+	surviveHangups()
+	output := spool.NewWriter(stdout, func(int) {}) // two writes cannot fill it
+	defer output.Flush()
 	token, err := c.ensureToken(c.keyFlag, c.Dir)
 	if err != nil {
 		return err
@@ -77,7 +86,7 @@ func (c *upCommand) Run(ctx context.Context, stdout io.Writer) error {
 		return err
 	}
 	config.Dir, config.Port, config.Restart = c.Dir, c.Port, !c.NoRestart
-	fmt.Fprintf(stdout, "Starting %d directory, %d gateway and %d x %d stage processes, with logs in %s/logs\n",
+	fmt.Fprintf(output, "Starting %d directory, %d gateway and %d x %d stage processes, with logs in %s/logs\n",
 		c.Directories, c.Gateways, c.Replicas, c.Stages, c.Dir)
 	began := time.Now()
 	running, err := cluster.Start(ctx, config)
@@ -85,18 +94,27 @@ func (c *upCommand) Run(ctx context.Context, stdout io.Writer) error {
 		return unlessStopped(ctx, err)
 	}
 	defer running.Close()
+	hangups := make(chan os.Signal, 1)
+	signal.Notify(hangups, syscall.SIGHUP)
+	defer signal.Stop(hangups)
 
 	authorization := ""
 	if c.APIKeys != "" {
 		authorization = ` -H "Authorization: Bearer $API_KEY"`
 	}
-	fmt.Fprintf(stdout, `Ready in %.1f s at %s. Ctrl-C stops everything. Try:
+	fmt.Fprintf(output, `Ready in %.1f s at %s. Ctrl-C stops everything. Try:
 
   curl -N %s/v1/completions -H 'Content-Type: application/json'%s -d '{"model": %q, "prompt": "Hello", "max_tokens": 200, "stream": true}'
 
 The live page, for operators only: %s/#token=%s
 
 `, time.Since(began).Seconds(), strings.Join(running.URLs(), " "), running.URLs()[0], authorization, c.Model, running.URLs()[0], token)
-	<-ctx.Done()
-	return nil
+	for {
+		select {
+		case <-hangups:
+			running.ReloadGateways()
+		case <-ctx.Done():
+			return nil
+		}
+	}
 }

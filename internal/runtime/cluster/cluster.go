@@ -56,6 +56,8 @@ type Config struct {
 
 	// DirectoryFlags, GatewayFlags and StageFlags are added to each node's command line.
 	DirectoryFlags, GatewayFlags, StageFlags []string
+	// ShareMemory divides the machine's memory among the stages, however many there come to be.
+	ShareMemory bool
 	// DirectoryTLS lets the supervisor read the directory, if the flags give it a key.
 	DirectoryTLS *tls.Config
 

@@ -1,15 +1,16 @@
 package cluster
 
 import (
-	"io"
+	"encoding/binary"
+	"iter"
 	"os"
 	"sync"
 	"syscall"
 )
 
 // A lifeline is a socket pair between the supervisor and one child. The child writes one byte when
-// it holds its name. The end of the stream tells the supervisor that the child has exited, and
-// tells the child to stop at once.
+// it holds its name. The supervisor writes 8 bytes for each change of a stage's share of memory. The
+// end of the stream tells the supervisor that the child has exited, and tells the child to stop at once.
 const (
 	lifelineVariable   = "BATON_LIFELINE"
 	lifelineDescriptor = 3
@@ -39,10 +40,19 @@ func (p *process) dismiss() {
 	}
 }
 
+// sendMemory never blocks. A process that is frozen through hundreds of changes misses the last ones.
+func (p *process) sendMemory(share int64) {
+	message := binary.BigEndian.AppendUint64(nil, uint64(share))
+	if raw, err := p.line.SyscallConn(); err == nil {
+		_ = raw.Control(func(descriptor uintptr) { _, _ = syscall.Write(int(descriptor), message) })
+	}
+}
+
 // Lifeline is a node's tie to the supervisor that started it. With no supervisor it does nothing.
 type Lifeline struct {
-	file *os.File
-	cut  chan struct{}
+	file   *os.File
+	cut    chan struct{}
+	shares chan int64 // holds only the latest
 }
 
 // FindLifeline returns this process's lifeline, which stays open until the process exits.
@@ -50,13 +60,37 @@ var FindLifeline = sync.OnceValue(func() Lifeline {
 	if os.Getenv(lifelineVariable) == "" {
 		return Lifeline{}
 	}
-	l := Lifeline{file: polledFile(lifelineDescriptor), cut: make(chan struct{})}
-	go func() {
-		_, _ = io.Copy(io.Discard, l.file)
-		close(l.cut)
-	}()
+	l := Lifeline{file: polledFile(lifelineDescriptor), cut: make(chan struct{}), shares: make(chan int64, 1)}
+	go l.listen()
 	return l
 })
+
+func (l Lifeline) listen() {
+	defer close(l.cut)
+	defer close(l.shares)
+	var share int64
+	for binary.Read(l.file, binary.BigEndian, &share) == nil {
+		select {
+		case <-l.shares:
+		default:
+		}
+		l.shares <- share
+	}
+}
+
+// MemoryShares yields each memory limit that the supervisor gives a stage, until the lifeline is cut.
+func (l Lifeline) MemoryShares() iter.Seq[int64] {
+	return func(yield func(int64) bool) {
+		if l.file == nil {
+			return
+		}
+		for share := range l.shares {
+			if !yield(share) {
+				return
+			}
+		}
+	}
+}
 
 // Ready tells the supervisor that the node holds its name.
 func (l Lifeline) Ready() {

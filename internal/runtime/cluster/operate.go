@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"os"
 	"slices"
+	"syscall"
 	"time"
 
 	"fernhollow.example/baton/internal/observe/status"
@@ -37,6 +38,15 @@ func (c *Cluster) Signal(name string, signal os.Signal) (pid int, err error) {
 		}
 	}
 	return holder.pid(), holder.cmd.Process.Signal(signal)
+}
+
+// ReloadGateways sends SIGHUP to every gateway that serves. One that is starting reads its files anyway.
+func (c *Cluster) ReloadGateways() {
+	for _, p := range c.processes(roster.Gateway) {
+		if p.isReady() {
+			p.signal(syscall.SIGHUP)
+		}
+	}
 }
 
 func noProcess(name string) error { return fmt.Errorf("%s has no process", name) }
@@ -165,6 +175,7 @@ func (c *Cluster) Scale(ctx context.Context, replicas int) error {
 	if err != nil {
 		return err
 	}
+	defer c.shareMemory() // what the leavers had
 	return awaitExit(ctx, leaving)
 }
 
@@ -175,6 +186,9 @@ func (c *Cluster) resize(ctx context.Context, replicas int) (leaving []*process,
 	before := c.replicas
 	c.replicas = replicas
 	c.mu.Unlock()
+	if replicas > before {
+		c.shareMemory()
+	}
 	for _, s := range c.replicaSlots(replicas, before) {
 		leaving = append(leaving, c.retire(s)...)
 	}

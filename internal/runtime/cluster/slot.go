@@ -127,7 +127,7 @@ func (c *Cluster) launch(s *slot, how claim) (*process, error) {
 	if c.ctx.Err() != nil {
 		return nil, context.Cause(c.ctx)
 	}
-	args := slices.Concat([]string{string(s.role), string(how), s.name}, s.flags)
+	args := slices.Concat([]string{string(s.role), string(how), s.name}, s.flags, c.memoryFlags(s))
 	p, err := spawn(s.name, c.config.Program, args, c.home.log(s.name))
 	if err != nil {
 		return nil, err
@@ -135,6 +135,9 @@ func (c *Cluster) launch(s *slot, how claim) (*process, error) {
 	c.mu.Lock()
 	s.running, s.newest = append(s.running, p), p
 	away := c.scaledAway(s)
+	if c.config.ShareMemory && s.role == roster.Stage { // a scale may have changed it since the flag
+		p.sendMemory(c.memoryShare())
+	}
 	c.mu.Unlock()
 	if away { // a scale overtook this launch
 		p.retire()

@@ -69,10 +69,10 @@ func (n *Node) tryClaim(ctx context.Context, name string, rename bool) error {
 
 // Claim takes a name, once it is free.
 func (n *Node) Claim(ctx context.Context, name string) error {
-	return n.claimWhenFree(ctx, name, func() {})
+	return n.claimWhenFree(ctx, name, func() error { return nil })
 }
 
-func (n *Node) claimWhenFree(ctx context.Context, name string, held func()) error {
+func (n *Node) claimWhenFree(ctx context.Context, name string, held func() error) error {
 	for tries := 1; ; tries++ {
 		if err := n.TryClaim(ctx, name); !errors.Is(err, directory.ErrHeld) {
 			return err
@@ -80,29 +80,38 @@ func (n *Node) claimWhenFree(ctx context.Context, name string, held func()) erro
 		if tries == int(2*directory.DefaultLease/claimEvery) {
 			n.config.Logger.Warn("waiting for a name that another process holds", "name", name)
 		}
-		if held(); !n.sleep(ctx, claimEvery) {
+		if err := held(); err != nil {
+			return err
+		}
+		if !n.sleep(ctx, claimEvery) {
 			return errors.Join(ctx.Err(), context.Cause(n.ctx))
 		}
 	}
 }
 
 // TakeOver serves under a temporary name, asks the holder of a name to drain, and then claims it.
-// A holder that does not answer loses the name when its lease ends.
-func (n *Node) TakeOver(ctx context.Context, name, temporary string) error {
+// A holder that does not answer loses the name when its lease ends. If approve returns an error
+// for a holder, TakeOver leaves that holder alone and returns the error.
+func (n *Node) TakeOver(ctx context.Context, name, temporary string, approve func(holder directory.Record) error) error {
 	if err := n.Claim(ctx, temporary); err != nil {
 		return err
 	}
 	var draining uint64
-	return n.claimWhenFree(ctx, name, func() {
+	return n.claimWhenFree(ctx, name, func() error {
 		ctx, cancel := context.WithTimeout(ctx, askTimeout)
 		defer cancel()
 		holder, err := n.config.Directory.Lookup(ctx, name)
 		// The holder is this node if a try of a refused claim got through late. That lease runs out.
-		if err == nil && holder.Instance != draining && holder.Instance != n.instance() {
-			if _, err := Ask(ctx, n.config.Transport, holder, TopicDrain, ""); err == nil {
-				draining = holder.Instance
-			}
+		if err != nil || holder.Instance == draining || holder.Instance == n.instance() {
+			return nil //nolint:nilerr // the next try looks again
 		}
+		if err := approve(holder); err != nil {
+			return err
+		}
+		if _, err := Ask(ctx, n.config.Transport, holder, TopicDrain, ""); err == nil {
+			draining = holder.Instance
+		}
+		return nil
 	})
 }
 
@@ -162,9 +171,12 @@ func (n *Node) rejoin(lost directory.Lease) {
 		err = n.tryClaim(n.ctx, name, false)
 	}
 	if errors.Is(err, directory.ErrHeld) {
-		err = ErrReplaced
 		if n.Name() != name {
 			return // it was a temporary name, and TakeOver has got the public one
+		}
+		err = ErrReplaced
+		if n.config.Displaced != nil {
+			err = n.config.Displaced(n.ctx, name)
 		}
 	}
 	if err != nil {

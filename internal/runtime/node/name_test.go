@@ -75,7 +75,7 @@ func TestANewcomerDoesNotDrainItself(t *testing.T) {
 		drained.Store(true)
 		return nil, nil
 	})
-	must(t, n.TakeOver(t.Context(), "public", "temporary"))
+	must(t, n.TakeOver(t.Context(), "public", "temporary", func(directory.Record) error { return nil }))
 	if drained.Load() {
 		t.Error("the newcomer asked itself to drain")
 	}

@@ -56,6 +56,9 @@ type Config struct {
 	Load func() int
 	// Reclaim makes a node whose lease has ended claim its name again, as a new instance.
 	Reclaim bool
+	// Displaced is called if another process has that name by then. It claims another name, or returns
+	// the reason to stop. If it is nil, the reason is ErrReplaced.
+	Displaced func(ctx context.Context, name string) error
 	// Answer handles questions from [Ask]. It may be nil.
 	Answer func(Question) ([]byte, error)
 }

@@ -1,0 +1,87 @@
+package baton
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+
+	"fernhollow.example/baton/directory"
+	"fernhollow.example/baton/internal/protocol/roster"
+	"fernhollow.example/baton/internal/runtime/node"
+)
+
+// description is the Meta of a process's record.
+type description struct {
+	roster.Info
+	// Replacement tells an earlier holder that wakes from a pause that an operator has moved its name.
+	Replacement bool `json:"replacement,omitempty"`
+}
+
+// claim takes the name with a number, waiting for it, or with AnyFree the first that is free.
+// nameOf may change p.info to suit the number.
+func (p *process) claim(ctx context.Context, number int, nameOf func(number int) string) error {
+	if number != AnyFree {
+		return p.node.Claim(ctx, nameOf(number))
+	}
+	p.anyName.Store(&nameOf)
+	return p.claimAnyFree(ctx, nameOf)
+}
+
+func (p *process) claimAnyFree(ctx context.Context, nameOf func(number int) string) error {
+	entries, _ := p.config.Directory.List(ctx, "") // only a short cut: claiming decides
+	held := map[string]bool{}
+	for _, entry := range entries {
+		held[entry.Name] = true
+	}
+	for number := 0; ; number++ {
+		name := nameOf(number)
+		if held[name] || held[roster.Incoming(name)] {
+			continue
+		}
+		p.node.Describe(p.info.Encode())
+		if err := p.node.TryClaim(ctx, name); !errors.Is(err, directory.ErrHeld) {
+			return err
+		}
+	}
+}
+
+// replace takes a name and its generations from their holder, unless this process could not serve them.
+func (p *process) replace(ctx context.Context, name string) error {
+	meta, _ := json.Marshal(description{Info: p.info, Replacement: true}) // plain fields cannot fail
+	p.node.Describe(meta)
+	return p.node.TakeOver(ctx, name, roster.Incoming(name), func(holder directory.Record) error {
+		const advice = "start new stages and gateways beside the old ones, and then drain those"
+		theirs, _ := roster.Decode(holder)
+		switch {
+		case theirs.Protocol != p.info.Protocol:
+			return fmt.Errorf("cannot replace %s, which speaks protocol %d and not %d: %s", name, theirs.Protocol, p.info.Protocol, advice)
+		case theirs.Model != p.info.Model:
+			return fmt.Errorf("cannot replace %s, which has other model settings: give the same ones, or %s", name, advice)
+		}
+		return nil
+	})
+}
+
+// displaced decides what becomes of a process that finds its name taken after its lease has ended,
+// as after a pause. Unless an operator moved the name, the process is still wanted: it takes another
+// if it may, and otherwise fails, so that its supervisor starts it again.
+func (p *process) displaced(ctx context.Context, name string) error {
+	if p.wasMoved(ctx, name) || p.draining.Load() {
+		return node.ErrReplaced
+	}
+	nameOf := p.anyName.Load()
+	if nameOf == nil {
+		return fmt.Errorf("another process took the name %s after this one's lease had ended", name)
+	}
+	return p.claimAnyFree(ctx, *nameOf)
+}
+
+func (p *process) wasMoved(ctx context.Context, name string) bool {
+	holder, err := p.config.Directory.Lookup(ctx, name)
+	if err != nil {
+		return false
+	}
+	var theirs description
+	return json.Unmarshal(holder.Meta, &theirs) == nil && theirs.Replacement
+}

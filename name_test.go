@@ -1,0 +1,105 @@
+package baton_test
+
+import (
+	"context"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"fernhollow.example/baton"
+	"fernhollow.example/baton/directory"
+	"fernhollow.example/baton/directory/memory"
+	"fernhollow.example/baton/model/fake"
+)
+
+// pausable is one process's client of the directory. A pause ends its lease and holds up its claims.
+type pausable struct {
+	directory.Directory
+	mu    sync.Mutex
+	lease directory.Lease
+}
+
+func (p *pausable) Claim(ctx context.Context, record directory.Record) (directory.Lease, error) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	lease, err := p.Directory.Claim(ctx, record)
+	if err == nil {
+		p.lease = lease
+	}
+	return lease, err
+}
+
+func (p *pausable) pause(meanwhile func()) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.lease.Abandon()
+	<-p.lease.Lost()
+	meanwhile()
+}
+
+// withPausable returns an empty cluster with short leases, and a view of it through a pausable client.
+func withPausable(t *testing.T) (others, paused *cluster, client *pausable) {
+	others = newCluster(t, 0)
+	others.node.Directory = memory.New(500 * time.Millisecond)
+	client = &pausable{Directory: others.node.Directory}
+	paused = &cluster{t: t, model: others.model, node: others.node}
+	paused.node.Directory = client
+	return others, paused, client
+}
+
+func TestAPausedProcessTakesAnotherFreeName(t *testing.T) {
+	t.Parallel()
+	others, paused, client := withPausable(t)
+	stage := paused.startStage(baton.StageConfig{Replica: baton.AnyFree})
+	client.pause(func() { others.startStage(baton.StageConfig{Replica: 0}) })
+	eventually(t, 10*time.Second, "the stage is replica 1", func() bool { return stage.Name() == "fake/r1/s0" })
+
+	gateway := paused.startGateway(baton.GatewayConfig{})
+	client.pause(func() {
+		eventually(t, 10*time.Second, "the name is free", func() bool {
+			_, err := others.node.Directory.Lookup(t.Context(), "gateway/0")
+			return err != nil
+		})
+		others.startGateway(baton.GatewayConfig{})
+	})
+	eventually(t, 10*time.Second, "the gateway is number 1", func() bool { return gateway.Name() == "gateway/1" })
+
+	others.startStage(baton.StageConfig{Stage: 1, Replica: 1})
+	others.startStage(baton.StageConfig{Stage: 2, Replica: 1})
+	eventually(t, 10*time.Second, "the gateway is ready", func() bool { return gateway.Ready() == nil })
+	others.runThrough(gateway, func() {})
+}
+
+func TestAPausedStageThatLostItsOwnNameFails(t *testing.T) {
+	t.Parallel()
+	others, paused, client := withPausable(t)
+	stage := paused.startStage(baton.StageConfig{Replica: 0})
+	client.pause(func() { others.startStage(baton.StageConfig{Replica: 0}) })
+	if err := stage.Wait(); err == nil || !strings.Contains(err.Error(), "another process took the name fake/r0/s0") {
+		t.Errorf("Wait gives %v", err)
+	}
+}
+
+func TestAPausedStageThatWasMovedEndsWell(t *testing.T) {
+	t.Parallel()
+	for _, replica := range []int{0, baton.AnyFree} {
+		others, paused, client := withPausable(t)
+		stage := paused.startStage(baton.StageConfig{Replica: replica})
+		client.pause(func() { others.startStage(baton.StageConfig{Replica: 0, Replace: true}) })
+		must(t, stage.Wait())
+	}
+}
+
+func TestAStageWithOtherSettingsCannotReplace(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 1)
+	other, err := fake.New(fake.Config{Stages: 3, Work: 6, StateBytes: 64, ActivationBytes: 64, StepDelay: time.Millisecond})
+	must(t, err)
+	_, err = baton.StartStage(t.Context(), baton.StageConfig{Node: c.node, Model: other, Replace: true})
+	if err == nil || !strings.Contains(err.Error(), "other model settings") {
+		t.Errorf("StartStage gives %v", err)
+	}
+	must(t, c.stages[0][0].Ready())
+	c.runThrough(c.startGateway(baton.GatewayConfig{}), func() {})
+}
