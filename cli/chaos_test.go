@@ -2,18 +2,33 @@ package cli
 
 import (
 	"encoding/json"
+	"fmt"
 	"os"
 	"reflect"
 	"testing"
 	"time"
 
 	"fernhollow.example/baton/internal/verify/load"
+	"fernhollow.example/baton/model"
 )
+
+func fakeSpec(t *testing.T, c *chaosCommand) (spec model.Spec, work int) {
+	t.Helper()
+	m, err := c.load()
+	if err == nil {
+		_, err = fmt.Sscanf(m.Spec().Settings, "work=%d", &work)
+	}
+	if err != nil {
+		t.Fatal(err)
+	}
+	return m.Spec(), work
+}
 
 func TestPresetYieldsToFlagsAndTheEnvironment(t *testing.T) {
 	t.Setenv("BATON_GATEWAYS", "7")
 	c := parse(t, "chaos", "--replicas=2", "--rate=5").Chaos
-	if c.Replicas != 2 || c.Gateways != 7 || c.Work != 100 || c.Streams != nil || c.Rate != 5 {
+	_, work := fakeSpec(t, &c)
+	if c.Replicas != 2 || c.Gateways != 7 || work != 100 || c.Streams != nil || c.Rate != 5 {
 		t.Errorf("got %+v", c)
 	}
 }
@@ -32,7 +47,7 @@ func TestPeakPresetIsThePeakWorkload(t *testing.T) {
 		Traffic []traffic      `json:"traffic"`
 	}
 	var want workload
-	text, err := os.ReadFile("../../bench/workloads/peak.json")
+	text, err := os.ReadFile("../bench/workloads/peak.json")
 	if err == nil {
 		err = json.Unmarshal(text, &want)
 	}
@@ -40,10 +55,11 @@ func TestPeakPresetIsThePeakWorkload(t *testing.T) {
 		t.Fatal(err)
 	}
 	c := parse(t, "chaos", "--preset=peak").Chaos
+	spec, work := fakeSpec(t, &c)
 	got := workload{
 		Cluster: map[string]int{
-			"replicas": c.Replicas, "stages": c.Stages, "gateways": c.Gateways, "work": c.Work, "state_bytes": c.StateBytes,
-			"activation_bytes": c.ActivationBytes, "step_delay_ms": int(c.StepDelay / time.Millisecond),
+			"replicas": c.Replicas, "stages": c.Stages, "gateways": c.Gateways, "work": work, "state_bytes": spec.StateBytes,
+			"activation_bytes": spec.ActivationBytes, "step_delay_ms": int(spec.StepDelay / time.Millisecond),
 		},
 		Traffic: []traffic{{*c.Streams, c.Ramp.Seconds(), load.Lengths(c.Prompt), load.Lengths(c.Output), c.CancelShare, c.SlowShare}},
 	}
