@@ -58,7 +58,7 @@ func (w *world) newClient(delay time.Duration, prompt, tokens int) *client {
 		c.request.Prompt = append(c.request.Prompt, w.random.Uint32N(vocabulary))
 	}
 	if w.whimsy == 0 {
-		c.want = reference(w.stages, c.request.Prompt, tokens, seed)
+		c.want = w.reference(c.request.Prompt, tokens, seed)
 	}
 	w.clients = append(w.clients, c)
 	w.after(delay, c.connect)
@@ -189,4 +189,48 @@ func (s *stream) End(err error, endOfText bool) {
 	if got := len(c.request.Seen); err == nil && got != want && (c.want != nil || !endOfText) {
 		c.world.problem("client %d completed with %d of %d tokens", c.number, got, want)
 	}
+}
+
+// attempt is one connection of a [caller], and the [owner.Sink] of one generation.
+type attempt struct {
+	caller     *caller
+	front      *front
+	where      *owner.Whereabouts
+	openedAt   clock.Time
+	generation *owner.Generation
+	err        error // its ending
+}
+
+func (a *attempt) generate(now clock.Time) {
+	c := a.caller
+	if c.attempt != a {
+		return
+	}
+	request := c.request
+	request.Seen = slices.Clone(request.Seen)
+	var refusal error
+	a.generation, refusal = a.front.process.owner.Generate(&request, a, now)
+	c.answered(refusal)
+}
+
+func (a *attempt) cancel(now clock.Time) {
+	if a.generation != nil {
+		a.front.process.owner.Cancel(a.generation, owner.ErrCancelled, now)
+	}
+}
+
+func (a *attempt) Routed(where owner.Whereabouts, _ []link.Identity) { a.where = &where }
+
+func (a *attempt) Moved(move owner.Move) { a.caller.replay.noteMove(move.Reason) }
+
+func (*attempt) Prefetch()  {}
+func (*attempt) Reused(int) {}
+
+func (a *attempt) Token(token model.Token, _ clock.Time) {
+	a.front.post(news{attempt: a, token: token, where: a.where})
+}
+
+func (a *attempt) End(err error, _ bool) {
+	a.err, a.generation = err, nil
+	a.front.post(news{attempt: a})
 }

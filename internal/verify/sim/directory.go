@@ -16,6 +16,7 @@ type store struct {
 	leases      map[string]*lease
 	incarnation uint64
 	epochs      uint64
+	changes     int
 	outages     int
 	grantsFrom  clock.Time // a wiped directory grants nothing for one lease
 }
@@ -98,6 +99,7 @@ func (s *store) wipe() {
 }
 
 func (s *store) changed() {
+	s.changes++
 	for _, p := range s.world.processes {
 		if p.owner != nil && !p.dead {
 			p.refreshView()
@@ -129,11 +131,11 @@ func (p *process) readView(delay time.Duration) {
 			return
 		}
 		changes := p.view.update(w.directory.leases)
-		readAt := w.now
+		readAt, version := w.now, w.directory.changes
 		p.turn(func(now clock.Time) {
 			p.owner.Apply(changes, now)
-			if p.view.pending = false; w.now > readAt {
-				p.refreshView() // more may have changed during a pause
+			if p.view.pending = false; w.now > readAt && (p.host == nil || w.directory.changes > version) {
+				p.refreshView() // more may have changed during a pause, or the wait for a core
 			}
 		})
 	})

@@ -39,7 +39,7 @@ func (w *world) anyPoint() point { return oneOf(w.random, betweenTurns, beforeFl
 // replace starts a process for a name whose holder has gone, perhaps at a dead process's address.
 func (w *world) replace(old *process) {
 	if old.owner != nil {
-		w.startGateway(old.info.Replica)
+		w.startGateway(old.info.Replica).runOn(old.host)
 		return
 	}
 	address := ""
@@ -48,7 +48,7 @@ func (w *world) replace(old *process) {
 			address = p.address
 		}
 	}
-	w.startStage(old.info.Replica, old.info.Stage, address, false)
+	w.startStage(old.info.Replica, old.info.Stage, address, false).runOn(old.host)
 }
 
 func (w *world) crash(p *process, at point, silent, covered bool) (undo func()) {
@@ -164,7 +164,7 @@ func drain(w *world, p *process) func() {
 
 func move(w *world, p *process) func() {
 	if p.holder != nil {
-		w.startStage(p.info.Replica, p.info.Stage, "", true)
+		w.startStage(p.info.Replica, p.info.Stage, "", true).runOn(p.host)
 	}
 	return nil
 }

@@ -56,7 +56,7 @@ func (p *process) later(d time.Duration, handle func(now clock.Time)) {
 func (p *process) ask(request func() bool, answer func(leaseEnd, now clock.Time), retry func(clock.Time)) {
 	w, links := p.world, p.links
 	leaseEnd := p.clock() + clock.Shorten(p.world.lease)
-	w.after(w.upTo(w.latency), func() {
+	w.after(w.upTo(w.latency)+p.lossDelay(), func() {
 		switch {
 		case p.links != links:
 		case w.directory.reachable(p) && request():

@@ -21,110 +21,198 @@ type engine struct {
 	process *process
 	stage   int
 	open    int // states that are not closed
+	device
 
 	slowness  int           // times the usual cost
 	stuckFor  time.Duration // added to the next call
 	failsNext bool
-	// positions and words are the work of the present job.
-	positions, words int
+	broken    bool    // every call fails
+	flaky     float64 // the share of calls that fail
+
+	job usage
+}
+
+// device is how an engine differs from one that only computes. Its times pass with the CPU idle.
+type device struct {
+	callCost, exportCost time.Duration // of each, whatever its size
+	limits               model.Limits
+}
+
+// usage is what one job has asked of the engine.
+type usage struct {
+	positions, copied, states int
+	idle                      time.Duration
+	hangs, exits              bool
 }
 
 type state struct {
 	engine *engine
-	words  []uint32
+	last   uint32 // of words, or what stands before the first
 	seed   uint32
+	words  []uint32
 }
 
 func mix(a, b uint32) uint32 { return uint32((uint64(a)<<32|uint64(b)+1)*0x9e3779b97f4a7c15>>29) ^ a }
 
-// compute returns a position's state and output.
-func compute(last, input uint32, stage, stages int) (word, output uint32) {
-	word = mix(last+uint32(stage), input)
-	if output = mix(word, 1); stage == stages-1 {
-		output %= vocabulary
+// firstWord stands before a generation's first position.
+func (s *setup) firstWord(seed uint32) uint32 {
+	if s.stateIgnoresSampling {
+		return 0
 	}
-	return word, output
+	return seed
 }
 
-func put(dst []byte, word uint32) {
-	binary.LittleEndian.PutUint32(dst, word)
-	clear(dst[wordBytes:])
+// compute returns a position's state and output.
+func (s *setup) compute(last, input, seed uint32, stage int) (word, output uint32) {
+	word = mix(last+uint32(stage), input)
+	switch {
+	case stage < s.stages-1:
+		return word, mix(word, 1)
+	case s.stateIgnoresSampling:
+		return word, mix(mix(word, 1), seed) % vocabulary
+	}
+	return word, mix(word, 1) % vocabulary
+}
+
+// oracle runs one generation with no faults.
+type oracle struct {
+	setup *setup
+	seed  uint32
+	words []uint32    // by stage, of the last position
+	next  model.Token // what follows that position
+}
+
+func (s *setup) newOracle(prompt []model.Token, seed uint32) oracle {
+	o := oracle{setup: s, seed: seed, words: make([]uint32, s.stages)}
+	for stage := range o.words {
+		o.words[stage] = s.firstWord(seed)
+	}
+	for _, token := range prompt {
+		o.feed(token)
+	}
+	return o
+}
+
+func (o *oracle) feed(x uint32) {
+	for stage, last := range o.words {
+		o.words[stage], x = o.setup.compute(last, x, o.seed, stage)
+	}
+	o.next = x
 }
 
 // reference returns the tokens of a run with no faults.
-func reference(stages int, prompt []model.Token, count int, seed uint32) []model.Token {
-	history := append([]model.Token(nil), prompt...)
-	last := make([]uint32, stages)
-	for stage := range last {
-		last[stage] = seed
+func (s *setup) reference(prompt []model.Token, count int, seed uint32) []model.Token {
+	o := s.newOracle(prompt, seed)
+	tokens := make([]model.Token, count)
+	for i := range tokens {
+		tokens[i] = o.next
+		o.feed(o.next)
 	}
-	for position := 0; len(history) < len(prompt)+count; position++ {
-		x := history[position]
-		for stage := range stages {
-			last[stage], x = compute(last[stage], x, stage, stages)
-		}
-		if position == len(history)-1 {
-			history = append(history, x)
-		}
-	}
-	return history[len(prompt):]
+	return tokens
 }
 
 func (e *engine) NewState(sampling model.Sampling) model.State {
 	e.open++
-	return &state{engine: e, seed: uint32(sampling.Seed)}
+	e.job.states++
+	seed := uint32(sampling.Seed)
+	return &state{engine: e, seed: seed, last: e.process.world.firstWord(seed)}
 }
+
+// Limits implements model.Limited.
+func (e *engine) Limits() model.Limits { return e.limits }
 
 func (e *engine) Run(batch []model.Step) error {
 	w := e.process.world
-	if e.failsNext {
+	e.job.idle += e.callCost
+	e.checkLimits(batch)
+	if e.failsNext || e.broken || e.flaky > 0 && w.chance(e.flaky) {
 		e.failsNext = false
 		return errInjected
 	}
+	var blame error
 	for i := range batch {
-		step := &batch[i]
-		s, _ := step.State.(*state)
-		if s.engine == nil || step.Position != len(s.words) || step.Count < 1 {
-			w.problem("%v ran %d positions from %d on a state that has %d, or is closed", e.process, step.Count, step.Position, len(s.words))
+		bad := e.step(&batch[i])
+		switch {
+		case bad == nil:
+		case bad.effect == blamesStep && blame == nil:
+			blame = &model.StepError{Index: i, Err: errPoison}
+		default: // a StepError cannot name two steps
+			return e.succumb(bad.effect)
 		}
-		for j := range step.Count {
-			last := s.seed
-			if len(s.words) > 0 {
-				last = s.words[len(s.words)-1]
-			}
-			if w.whimsy > 0 && w.chance(w.whimsy) {
-				last += w.random.Uint32()
-			}
-			word, output := compute(last, binary.LittleEndian.Uint32(step.Input(j)), e.stage, w.stages)
-			s.words = append(s.words, word)
-			put(step.Output(j), output)
+	}
+	return blame
+}
+
+func (e *engine) checkLimits(batch []model.Step) {
+	if e.limits == (model.Limits{}) {
+		return
+	}
+	positions := 0
+	for i := range batch {
+		positions += batch[i].Count
+	}
+	if e.limits.Steps > 0 && len(batch) > e.limits.Steps || e.limits.Positions > 0 && positions > e.limits.Positions {
+		e.process.world.problem("%v ran %d steps of %d positions, over its limits %+v", e.process, len(batch), positions, e.limits)
+	}
+}
+
+// step computes a step's positions, up to any that is poisoned.
+func (e *engine) step(step *model.Step) *poison {
+	w := e.process.world
+	s, _ := step.State.(*state)
+	if s.engine == nil || step.Position != len(s.words) || step.Count < 1 {
+		w.problem("%v ran %d positions from %d on a state that has %d, or is closed", e.process, step.Count, step.Position, len(s.words))
+		return nil
+	}
+	inBytes, outBytes := w.spec.InBytes(e.stage), w.spec.OutBytes(e.stage)
+	clear(step.Out)
+	for i := range step.Count {
+		last := s.last
+		if w.whimsy > 0 && w.chance(w.whimsy) {
+			last += w.random.Uint32()
 		}
-		e.positions += step.Count
+		word, output := w.compute(last, binary.LittleEndian.Uint32(step.In[i*inBytes:]), s.seed, e.stage)
+		if bad := w.poisonAt(e.stage, step.Position+i, word); bad != nil {
+			return bad
+		}
+		s.last, s.words = word, append(s.words, word)
+		binary.LittleEndian.PutUint32(step.Out[i*outBytes:], output)
+		e.job.positions++
 	}
 	return nil
 }
 
-// elapsed returns the simulated time of the job that has just run.
-func (e *engine) elapsed() time.Duration {
-	cost := e.process.world.cost
-	d := (cost*time.Duration(e.positions)+cost*time.Duration(e.words)/16)*time.Duration(max(e.slowness, 1)) + e.stuckFor
-	e.positions, e.words, e.stuckFor = 0, 0, 0
-	return d
+// elapsed returns the simulated time of the job that has just run: computing, and then idle.
+func (e *engine) elapsed() (busy, idle time.Duration) {
+	w := e.process.world
+	busy = w.cost * time.Duration(e.job.positions)
+	if e.process.host == nil {
+		busy += w.cost * time.Duration(e.job.copied) / 16
+	} else {
+		busy += w.costs.ofBytes(e.job.copied*w.spec.StateBytes) + w.costs.newState*time.Duration(e.job.states)
+	}
+	idle = e.job.idle + e.stuckFor
+	e.stuckFor = 0
+	return busy * time.Duration(max(e.slowness, 1)), idle
 }
 
 func (s *state) Export(dst []byte, from, count int) {
 	size := len(dst) / count
+	clear(dst)
 	for i, word := range s.words[from : from+count] {
-		put(dst[i*size:][:size], word)
+		binary.LittleEndian.PutUint32(dst[i*size:], word)
 	}
-	s.engine.words += count
+	s.engine.job.copied += count
+	s.engine.job.idle += s.engine.exportCost
 }
 
 func (s *state) Import(src []byte, count int) error {
+	size := len(src) / max(count, 1)
 	for i := range count {
-		s.words = append(s.words, binary.LittleEndian.Uint32(src[i*len(src)/count:]))
+		s.last = binary.LittleEndian.Uint32(src[i*size:])
+		s.words = append(s.words, s.last)
 	}
-	s.engine.words += count
+	s.engine.job.copied += count
 	return nil
 }
 

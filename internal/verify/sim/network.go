@@ -18,6 +18,7 @@ type network struct {
 	blocked []func() // to try again when a cut heals
 	noise   int      // faults that make it misbehave
 	lag     time.Duration
+	frames  framePool
 }
 
 // cut blocks traffic in one direction. A firewall that resets also breaks connections and dials.
@@ -47,7 +48,8 @@ type end struct {
 	lastAt  clock.Time
 	waiting bool // for a cut to heal
 	closed  bool
-	orphan  bool // the other end is gone, which only a write will show
+	orphan  bool  // the other end is gone, which only a write will show
+	pipe    *pipe // in place of the inbox, between hosts
 }
 
 func (n *network) delay() time.Duration {
@@ -128,10 +130,15 @@ func (n *network) died(p *process) {
 func (n *network) cross(from, to *process, arrived func(reset bool)) {
 	var try func()
 	try = func() {
-		if c := n.cutBetween(from, to); c != nil && !c.resets {
+		switch c := n.cutBetween(from, to); {
+		case c != nil && c.resets:
+			arrived(true)
+		case from.host != nil && n.drops(from, to):
+			n.world.after(dialTimeout, try)
+		case c != nil:
 			n.blocked = append(n.blocked, try)
-		} else {
-			arrived(c != nil)
+		default:
+			arrived(false)
 		}
 	}
 	n.world.after(n.delay(), try)
@@ -169,6 +176,9 @@ func (s *sockets) Dial(id link.ConnID, address string) {
 		// The kernel accepts even for a process that is paused.
 		far := &end{sockets: to.sockets, other: e}
 		e.other, n.ends = far, append(n.ends, e, far)
+		if to.host != nil {
+			e.pipe, far.pipe = newPipe(e), newPipe(far)
+		}
 		to.turn(func(now clock.Time) {
 			if far.sockets = to.sockets; !far.closed {
 				far.id = to.links.Accepted(now)
@@ -188,8 +198,13 @@ func (s *sockets) Watch(id link.ConnID, address string) {
 
 func (s *sockets) Send(id link.ConnID, frames [][]byte) {
 	if e := s.ends[id]; e != nil {
+		w := s.process.world
+		s.process.charge(w.costs.write)
 		for _, frame := range frames {
-			e.send(slices.Clone(frame))
+			s.process.charge(w.costs.ofBytes(len(frame)))
+			w.counts.frames++
+			w.counts.bytes += len(frame)
+			e.send(w.network.frames.clone(frame))
 		}
 	}
 }
@@ -245,6 +260,10 @@ func (e *end) send(frame []byte) {
 
 // carry puts a frame on its way to this end.
 func (e *end) carry(frame []byte) {
+	if e.pipe != nil {
+		e.pipe.send(frame)
+		return
+	}
 	w := e.sockets.process.world
 	arrive := func() {
 		e.inbox = append(e.inbox, frame)
@@ -267,6 +286,10 @@ func (e *end) carry(frame []byte) {
 
 // deliver hands the process what has arrived, as far as cuts and pauses allow.
 func (e *end) deliver() {
+	if e.pipe != nil {
+		e.pipe.wakeReader()
+		return
+	}
 	p := e.sockets.process
 	n := &p.world.network
 	for len(e.inbox) > 0 && !e.closed && !e.waiting && !p.dead && e.id != 0 {
@@ -281,12 +304,7 @@ func (e *end) deliver() {
 		}
 		frame := e.inbox[0]
 		e.inbox = slices.Delete(e.inbox, 0, 1)
-		if frame == nil {
-			e.closed = true
-			p.links.Broken(e.id, p.clock())
-		} else {
-			p.links.Received(e.id, frame, p.clock())
-		}
+		e.take(frame, p.clock())
 		p.settle()
 	}
 }

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"fmt"
 	"log/slog"
 	"strconv"
@@ -49,13 +50,20 @@ type process struct {
 	machine    node.Machine
 	holder     *holder.Holder // nil in a gateway
 	engine     engine
+	job        *holder.Job
+	call       call
 	working    bool
 	callEndsAt clock.Time
 	owner      *owner.Owner // nil in a stage
 	view       view
 	life       // its present instance
 
+	host    *host     // may be nil
+	main    *thread   // runs the machine and the model, if there is a host
+	threads []*thread // main, and any others
+
 	timerAt  clock.Time
+	onSettle func()
 	onTimer  func()
 	dead     bool
 	silent   bool // it died with its machine, so nothing tells its peers
@@ -81,7 +89,7 @@ func (w *world) newProcess(name string, info roster.Info, address string) *proce
 	if address == "" {
 		p.address = fmt.Sprint("p", p.pid)
 	}
-	p.record, p.onTimer = w.checker.Process("", p.pid), p.timerFired
+	p.record, p.onTimer, p.onSettle = w.checker.Process("", p.pid), p.timerFired, p.settle
 	w.processes, w.byAddress[p.address] = append(w.processes, p), p
 	return p
 }
@@ -92,21 +100,47 @@ func (w *world) startStage(replica, stage int, address string, incoming bool) *p
 	if w.hosts > 0 {
 		p.info.Host = strconv.Itoa((replica + stage) % w.hosts)
 	}
-	p.engine = engine{process: p, stage: stage}
+	p.engine = engine{process: p, stage: stage, device: w.device}
+	p.call.init(p)
 	p.holder = holder.New(holder.Config{Spec: w.spec, Stage: stage, Memory: w.memory, Window: w.window, Audit: p, Logger: quiet})
 	p.machine = p.holder
 	p.begin(incoming)
 	return p
 }
 
-func (w *world) startGateway(index int) {
+func (w *world) startGateway(index int) *process {
 	p := w.newProcess(roster.GatewayName(index), roster.Info{Role: roster.Gateway, Replica: index}, "")
 	p.owner = owner.New(owner.Config{
-		Spec: w.spec, Permit: w.permit, Standby: w.standby, MaxGenerations: 1000, Random: w.random, Audit: p, Logger: quiet,
+		Spec: w.spec, Permit: w.permit, Standby: w.standby, MaxGenerations: cmp.Or(w.maxGenerations, 1000),
+		Random: w.random, Audit: p, Logger: quiet,
 	})
 	p.machine, p.view.told = p.owner, map[string]lease{}
 	p.begin(false)
 	p.refreshView()
+	return p
+}
+
+// runOn puts a process that has just been started on a host, unless that is nil.
+// Either all processes of a world have hosts, or none has.
+func (p *process) runOn(h *host) *process {
+	if h != nil {
+		p.host, p.info.Host = h, h.name
+		p.main = p.newThread()
+	}
+	return p
+}
+
+func (p *process) newThread() *thread {
+	t := &thread{host: p.host, process: p}
+	p.threads = append(p.threads, t)
+	return t
+}
+
+// charge adds to the CPU time of the present turn.
+func (p *process) charge(d time.Duration) {
+	if p.main != nil {
+		p.main.owed += d
+	}
 }
 
 // join starts a whole replica.
@@ -129,7 +163,12 @@ func (p *process) Record(e audit.Event) {
 	w := p.world
 	e.At = w.now
 	w.digest = (w.digest ^ uint64(e.At) ^ e.Value ^ e.Binding<<8 ^ uint64(e.Kind)) * 0x100000001b3
-	p.record.Record(e)
+	if p.host != nil {
+		w.counts.note(&e)
+	}
+	if !w.unchecked {
+		p.record.Record(e)
+	}
 	if w.watch != nil {
 		w.watch(p, new(e))
 	}
@@ -148,6 +187,10 @@ func (p *process) Message(s *link.Session, bytes []byte, now clock.Time) error {
 		m, _, _ := new(wire.Coder).Decode(bytes)
 		p.world.say("%v <- %s: %T%+v", p, s.Peer().Name, m, m)
 	}
+	if p.host != nil {
+		p.charge(p.world.costs.message)
+		p.world.counts.message(bytes)
+	}
 	err := p.machine.Message(s, bytes, now)
 	if err != nil {
 		p.world.problem("%v refused a message from %s: %v", p, s.Peer().Name, err)
@@ -165,6 +208,11 @@ func (p *process) Closed(s *link.Session, why link.Reason, now clock.Time) {
 func (p *process) turn(handle func(now clock.Time)) {
 	switch {
 	case p.dead:
+	case p.host != nil:
+		p.main.add(func() {
+			handle(p.clock())
+			p.settle()
+		})
 	case p.paused:
 		p.deferred = append(p.deferred, func() { p.turn(handle) })
 	default:
@@ -202,30 +250,57 @@ func (p *process) settle() {
 }
 
 func (p *process) timerFired() {
-	if p.world.now == p.timerAt {
-		p.timerAt = clock.Never
+	if p.world.now != p.timerAt {
+		return
+	}
+	if p.timerAt = clock.Never; p.host != nil && !p.dead {
+		p.main.add(p.onSettle)
+	} else {
 		p.turn(func(clock.Time) {})
 	}
 }
 
-// work starts the model's next job. Other events go on until it ends.
+// work starts the model's next job, if it is free.
 func (p *process) work(now clock.Time) {
-	if p.holder == nil || p.working || !p.holder.HasWork(now) {
-		return
+	if p.holder != nil && !p.working && p.holder.HasWork(now) {
+		p.call.request()
 	}
-	job := p.holder.Next(now)
-	if job == nil {
-		return
+}
+
+// runJob has the engine do the holder's next job, and reports whether there was one.
+func (p *process) runJob(now clock.Time) (ran bool) {
+	if p.job = p.holder.Next(now); p.job == nil {
+		return false
 	}
-	job.Run(&p.engine)
-	elapsed := p.engine.elapsed()
-	p.working, p.callEndsAt = true, p.world.now+elapsed
-	p.world.after(elapsed, func() {
-		p.turn(func(now clock.Time) {
-			p.working = false
-			p.holder.Finish(job, now)
-		})
-	})
+	p.engine.job, ran = usage{}, true
+	defer p.engine.exitOnPanic()
+	p.job.Run(&p.engine)
+	return ran
+}
+
+func (p *process) finishJob(now clock.Time) {
+	if p.working = false; p.engine.job.exits {
+		p.exit()
+	} else {
+		p.holder.Finish(p.job, now)
+	}
+}
+
+// live is the number of generations that the process runs.
+func (p *process) live() int {
+	if p.owner != nil {
+		return p.owner.Live()
+	}
+	return p.holder.Live()
+}
+
+// moves counts the stages of a gateway's generations that have changed their holder.
+func (p *process) moves() (failovers, handovers int) {
+	if p.owner == nil {
+		return 0, 0
+	}
+	stats := p.owner.Stats()
+	return int(stats.Failovers), int(stats.Handovers)
 }
 
 // stop pauses the process when it next reaches a point, and then calls stopped.
@@ -259,6 +334,9 @@ func (p *process) wake() {
 		w.after(w.upTo(time.Millisecond), do)
 	}
 	p.unsent, p.deferred = nil, nil
+	for _, t := range p.threads {
+		t.rouse()
+	}
 }
 
 // die ends the process at once. If silent, its machine goes too, and nobody is told.
@@ -273,5 +351,8 @@ func (p *process) die(silent bool) {
 	w.network.died(p)
 	for _, c := range w.clients {
 		c.gatewayDied(p)
+	}
+	if w.died != nil {
+		w.died(p)
 	}
 }

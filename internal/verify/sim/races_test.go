@@ -243,6 +243,6 @@ func TestResumeWithOtherTokensReusesNothing(t *testing.T) {
 	c.stream.gateway.die(false)
 	r := &c.request
 	r.Seen[0]++
-	c.want = append(slices.Clone(r.Seen), reference(s.stages, slices.Concat(r.Prompt, r.Seen), r.MaxTokens-len(r.Seen), uint32(r.Sampling.Seed))...)
+	c.want = append(slices.Clone(r.Seen), s.reference(slices.Concat(r.Prompt, r.Seen), r.MaxTokens-len(r.Seen), uint32(r.Sampling.Seed))...)
 	s.finish()
 }

@@ -128,7 +128,7 @@ func (w *world) warmUp() { w.runFor(12 * w.latency) }
 // awaitClients runs until every client has its ending. A client gives up on a gateway that has
 // stayed frozen, as its read timeout would make it.
 func (w *world) awaitClients() {
-	for began := w.now; w.now-began < runLimit && w.events < maxEvents; {
+	for began := w.now; w.now-began < runLimit && w.events < w.eventLimit; {
 		if w.runUntil(3*time.Second, func() bool { return !slices.ContainsFunc(w.clients, func(c *client) bool { return !c.done }) }) {
 			return
 		}

@@ -39,7 +39,16 @@ type setup struct {
 	padding                    int           // bytes of an activation, and of a position's state, beyond the one word that counts
 	endOfText                  []model.Token
 	// whimsy is the share of positions that a process computes in a way of its own.
-	whimsy float64
+	whimsy               float64
+	stateIgnoresSampling bool
+	device               device // of every engine, at its start
+
+	// These are for the scale of a workload. Zero suits a small run.
+	costs                        costs // for processes that have a host
+	activationBytes, stateBytes  int   // in place of one word
+	maxPositions, maxGenerations int
+	eventLimit                   int
+	unchecked                    bool // the checker gets no record
 }
 
 // world is a cluster and its one true time.
@@ -56,6 +65,10 @@ type world struct {
 	directory store
 	network   network
 	clients   []*client
+	poisons   []*poison
+	counts    counts
+	// died, if set, learns of each process's end.
+	died func(p *process)
 
 	checker  *audit.Checker
 	digest   uint64
@@ -67,15 +80,18 @@ type world struct {
 
 func newWorld(s setup, random *rand.Rand, trace io.Writer) *world {
 	s.lease = cmp.Or(s.lease, directory.DefaultLease)
+	s.eventLimit = cmp.Or(s.eventLimit, maxEvents)
 	w := &world{
 		setup: s, random: random, trace: trace, byAddress: map[string]*process{}, checker: audit.NewChecker(audit.Options{}),
 		spec: model.Spec{
-			Name: "m", Stages: s.stages, ActivationBytes: wordBytes + s.padding, StateBytes: wordBytes + s.padding,
-			MaxPositions: 1 << 12, Vocabulary: vocabulary, StepDelay: s.stepDelay, EndOfText: s.endOfText,
+			Name: "m", Stages: s.stages, MaxPositions: cmp.Or(s.maxPositions, 1<<12), Vocabulary: vocabulary,
+			ActivationBytes: max(s.activationBytes, wordBytes) + s.padding, StateBytes: max(s.stateBytes, wordBytes) + s.padding,
+			StepDelay: s.stepDelay, EndOfText: s.endOfText, StateIgnoresSampling: s.stateIgnoresSampling,
 		},
 	}
 	w.directory = store{world: w, incarnation: 1, leases: map[string]*lease{}}
 	w.network = network{world: w}
+	w.counts.stepped = map[uint64]int{}
 	for replica := range s.replicas {
 		w.join(replica)
 	}
@@ -92,10 +108,10 @@ func (w *world) after(d time.Duration, do func()) { w.queue.push(w.now+d, do) }
 func (w *world) runUntil(limit time.Duration, done func() bool) bool {
 	end := w.now + limit
 	for !done() {
-		if w.events++; w.events == maxEvents {
-			w.problem("something spins: %d events", maxEvents)
+		if w.events++; w.events == w.eventLimit {
+			w.problem("something spins: %d events", w.eventLimit)
 		}
-		if w.events >= maxEvents || w.queue.next() > end {
+		if w.events >= w.eventLimit || w.queue.next() > end {
 			w.now = max(w.now, min(end, w.queue.next()))
 			return false
 		}

@@ -1,0 +1,179 @@
+package sim
+
+import (
+	"math/bits"
+	"time"
+
+	"fernhollow.example/baton/internal/runtime/clock"
+)
+
+const (
+	// firstTimeout is when Linux sends a lost packet again, if no later one has shown the loss.
+	firstTimeout = 200 * time.Millisecond
+	// dialTimeout is the same for the first packet of a connection.
+	dialTimeout = time.Second
+	// congestionWindow is how many frames a sender gets through while no acknowledgement comes back.
+	congestionWindow = 10
+	// smallFrame is the size up to which a node takes the next frame in the same turn.
+	smallFrame = 4 << 10
+)
+
+// pipe is what goes to one end of a connection between processes that have hosts. As under TCP,
+// a lost frame comes late and holds up those behind it.
+type pipe struct {
+	to      *end
+	flying  fifo[[]byte]
+	arrived fifo[[]byte]
+	reading bool // the reader's thread has a task for it
+
+	held    [][]byte      // a lost frame, and those sent since
+	timeout time.Duration // until it is sent again
+	probed  bool          // it has been, so only the timer can help now
+	losses  int           // tells the present timer from older ones
+	unacked int
+
+	onArrival, onRead func()
+}
+
+func newPipe(to *end) *pipe {
+	p := &pipe{to: to}
+	p.onArrival, p.onRead = p.arrive, p.read
+	return p
+}
+
+// drops draws whether the network loses a packet.
+func (n *network) drops(from, to *process) bool {
+	return n.cutBetween(from, to) != nil || from.host != to.host && from.losesPacket()
+}
+
+func (p *process) losesPacket() bool {
+	return p.host != nil && p.host.loss > 0 && p.world.chance(p.host.loss)
+}
+
+// lossDelay draws the time that a lone packet of the process loses to retransmissions.
+func (p *process) lossDelay() (delay time.Duration) {
+	for timeout := firstTimeout; delay < time.Minute && p.losesPacket(); timeout *= 2 {
+		delay += timeout
+	}
+	return delay
+}
+
+func (p *pipe) loses() bool {
+	from, to := p.to.other.sockets.process, p.to.sockets.process
+	n := &to.world.network
+	if p.unacked++; n.cutBetween(to, from) == nil {
+		p.unacked = 0
+	}
+	return p.unacked > congestionWindow || n.drops(from, to)
+}
+
+func (p *pipe) send(frame []byte) {
+	lost := p.loses()
+	if len(p.held) == 0 && !lost {
+		p.launch(frame)
+		return
+	}
+	p.held = append(p.held, frame)
+	switch {
+	case len(p.held) == 1:
+		p.losses++
+		p.timeout, p.probed = firstTimeout, false
+		p.setTimer()
+	case !lost && !p.probed: // this frame shows the receiver the gap
+		p.retransmit()
+	}
+}
+
+func (p *pipe) setTimer() {
+	loss := p.losses
+	p.to.sockets.process.world.after(p.timeout, func() {
+		if p.losses != loss || len(p.held) == 0 || p.to.closed || p.to.other.sockets.process.silent {
+			return
+		}
+		if p.retransmit(); len(p.held) > 0 {
+			p.timeout *= 2
+			p.setTimer()
+		}
+	})
+}
+
+func (p *pipe) retransmit() {
+	if p.probed = true; p.loses() {
+		return
+	}
+	for _, frame := range p.held {
+		p.launch(frame)
+	}
+	p.held = nil
+}
+
+// launch sends a frame once its sender has worked off what came before it.
+func (p *pipe) launch(frame []byte) {
+	e := p.to
+	w := e.sockets.process.world
+	leavesAt := w.now + min(e.other.sockets.process.main.owed, timeSlice)
+	e.lastAt = max(e.lastAt, leavesAt+w.network.delay())
+	p.flying.push(frame)
+	w.queue.push(e.lastAt, p.onArrival)
+}
+
+func (p *pipe) arrive() {
+	p.arrived.push(p.flying.pop())
+	p.wakeReader()
+}
+
+func (p *pipe) wakeReader() {
+	if e := p.to; !p.reading && p.arrived.len() > 0 && e.id != 0 && !e.closed && !e.sockets.process.dead {
+		p.reading = true
+		e.sockets.process.main.add(p.onRead)
+	}
+}
+
+// read takes a run of small frames in one turn, as a node does.
+func (p *pipe) read() {
+	e := p.to
+	reader := e.sockets.process
+	w, now := reader.world, reader.clock()
+	reader.charge(w.costs.read)
+	for size := 0; size <= smallFrame && p.arrived.len() > 0 && !e.closed; {
+		frame := p.arrived.pop()
+		size = len(frame)
+		reader.charge(w.costs.ofBytes(size))
+		e.take(frame, now)
+		w.network.frames.recycle(frame)
+	}
+	reader.settle()
+	p.reading = false
+	p.wakeReader()
+}
+
+func (e *end) take(frame []byte, now clock.Time) {
+	links := e.sockets.process.links
+	if frame == nil {
+		e.closed = true
+		links.Broken(e.id, now)
+	} else {
+		links.Received(e.id, frame, now)
+	}
+}
+
+// framePool holds spare buffers of 1<<n bytes at n. Big runs would otherwise be mostly garbage collection.
+type framePool [32][][]byte
+
+func (p *framePool) clone(frame []byte) []byte {
+	class := bits.Len(uint(len(frame)))
+	last := len(p[class]) - 1
+	if last < 0 {
+		return append(make([]byte, 0, 1<<class), frame...)
+	}
+	buffer := p[class][last]
+	p[class] = p[class][:last]
+	return append(buffer[:0], frame...)
+}
+
+func (p *framePool) recycle(frame []byte) {
+	if frame != nil {
+		class := bits.Len(uint(len(frame)))
+		p[class] = append(p[class], frame)
+	}
+}

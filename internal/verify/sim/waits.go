@@ -1,0 +1,156 @@
+package sim
+
+import (
+	"math/bits"
+	"slices"
+	"time"
+)
+
+// waits is what a workload's callers have seen. Times count from the start of traffic.
+type waits struct {
+	bySecond []period
+	firsts   []firstWait
+	refusals []time.Duration // when each refused request was sent
+	// causes and moves count why requests were refused or failed, and why stages moved.
+	causes, moves map[string]int
+}
+
+// period is what callers saw between two times. A wait belongs to the period in which it ended.
+type period struct {
+	tokens  int
+	endings [outcomes]int
+	extras  histogram
+	firsts  []time.Duration
+}
+
+// firstWait is a request's wait for its first token or, if it got none, for its failure.
+type firstWait struct{ sentAt, wait time.Duration }
+
+func (w *waits) during(at time.Duration) *period {
+	second := int(at / time.Second)
+	for len(w.bySecond) <= second {
+		w.bySecond = append(w.bySecond, period{})
+	}
+	return &w.bySecond[second]
+}
+
+// between sums up whole seconds.
+func (w *waits) between(from, to seconds) (sum period) {
+	for second := int(from); second < min(int(to), len(w.bySecond)); second++ {
+		s := &w.bySecond[second]
+		sum.tokens += s.tokens
+		sum.extras.merge(&s.extras)
+		sum.firsts = append(sum.firsts, s.firsts...)
+		for o, n := range s.endings {
+			sum.endings[o] += n
+		}
+	}
+	return sum
+}
+
+// ofRequestsSent returns the waits for a first token, and the refusals, of the requests sent between two times.
+func (w *waits) ofRequestsSent(from, to time.Duration) (firsts []time.Duration, refusals int) {
+	for _, f := range w.firsts {
+		if f.sentAt >= from && f.sentAt < to {
+			firsts = append(firsts, f.wait)
+		}
+	}
+	for _, at := range w.refusals {
+		if at >= from && at < to {
+			refusals++
+		}
+	}
+	return firsts, refusals
+}
+
+func (r *replay) noteToken(c *caller, at time.Duration) {
+	s := r.waits.during(at)
+	s.tokens++
+	if len(c.request.Seen) > 0 {
+		r.noteWait(c.tokenAt, at)
+		return
+	}
+	s.firsts = append(s.firsts, at-c.sentAt)
+	r.waits.firsts = append(r.waits.firsts, firstWait{c.sentAt, at - c.sentAt})
+}
+
+func (r *replay) noteWait(from, to time.Duration) {
+	extra := max(to-from-r.file.Cluster.tokenTime(), 0)
+	r.waits.during(to).extras.add(extra)
+	for _, f := range r.fired {
+		if extra > f.worstExtra && to > f.at && from < f.until {
+			f.worstExtra = extra
+		}
+	}
+}
+
+func (r *replay) noteEnding(c *caller, at time.Duration, cause error) {
+	w := &r.waits
+	w.during(at).endings[c.outcome]++
+	if cause != nil {
+		countUp(&w.causes, cause.Error())
+	}
+	switch {
+	case c.outcome == refused:
+		w.refusals = append(w.refusals, c.sentAt)
+	case c.outcome != failed:
+	case len(c.request.Seen) > 0:
+		r.noteWait(c.tokenAt, at)
+	default:
+		w.firsts = append(w.firsts, firstWait{c.sentAt, at - c.sentAt})
+	}
+}
+
+func (r *replay) noteMove(reason string) { countUp(&r.waits.moves, reason) }
+
+func countUp(counts *map[string]int, key string) {
+	if *counts == nil {
+		*counts = map[string]int{}
+	}
+	(*counts)[key]++
+}
+
+// histogram counts microseconds, to within one part in 1<<precisionBits.
+type histogram struct {
+	bins  [32 << precisionBits]int
+	count int
+	worst time.Duration
+}
+
+const precisionBits = 5
+
+func (h *histogram) add(d time.Duration) {
+	micros := uint32(d / time.Microsecond)
+	shift := max(bits.Len32(micros)-precisionBits-1, 0)
+	h.bins[shift<<precisionBits+int(micros>>shift)]++
+	h.count++
+	h.worst = max(h.worst, d)
+}
+
+func (h *histogram) merge(other *histogram) {
+	for i, n := range other.bins {
+		h.bins[i] += n
+	}
+	h.count += other.count
+	h.worst = max(h.worst, other.worst)
+}
+
+func (h *histogram) quantile(q float64) time.Duration {
+	rank := int(q * float64(h.count-1))
+	for i, n := range h.bins {
+		if rank -= n; rank < 0 {
+			shift := max(i>>precisionBits-1, 0)
+			return time.Duration(i-shift<<precisionBits) << shift * time.Microsecond
+		}
+	}
+	return 0
+}
+
+// quantile sorts durations, and returns one.
+func quantile(durations []time.Duration, q float64) time.Duration {
+	if len(durations) == 0 {
+		return 0
+	}
+	slices.Sort(durations)
+	return durations[int(q*float64(len(durations)-1))]
+}
