@@ -6,56 +6,38 @@
 package client
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"encoding/json"
-	"errors"
-	"fmt"
 	"net/http"
-	"net/url"
-	"strings"
-	"sync/atomic"
 	"time"
 
+	"fernhollow.example/baton/internal/runtime/resume"
 	"fernhollow.example/baton/model"
 )
 
-// shunTime is how long a gateway that failed to answer is tried only after the others.
-const shunTime = 3 * time.Second
-
 // Config describes a [Client]. Only URLs is required.
 type Config struct {
-	// URLs are the gateways, such as "http://127.0.0.1:8080". Requests take them in turn.
+	// URLs are the gateways, such as "http://127.0.0.1:8080". A request goes to the least loaded
+	// that is ready. Each address of a name counts as a gateway, unless HTTPClient is given.
 	URLs []string
 	// APIKey is sent as a bearer token.
 	APIKey string
 	// HTTPClient must have no Timeout, which would cut long streams.
 	HTTPClient *http.Client
-	// Silence is how long a stream may say nothing before its gateway is given up. A live gateway
-	// speaks every second. A request gets twice this to be accepted. The default is 2.5 s.
+	// Silence is how long a stream may say nothing before it goes elsewhere. A live gateway speaks
+	// every second. A request gets twice this to be accepted. A seventh of it, and at least 350 ms,
+	// is enough when the gateway's pulse has stopped too. The default is 2.5 s.
 	Silence time.Duration
-	// Patience is how long a stream that was lost looks for a gateway. The default is 30 s.
+	// Patience is how long a stream that was lost looks for a gateway, and how long a request
+	// waits while every gateway is silent. The default is 30 s.
 	Patience time.Duration
 }
 
 // Client is safe for concurrent use.
 type Client struct {
-	config   Config
-	gateways []*gateway
-	turn     atomic.Uint32
-}
-
-type gateway struct {
-	url    string
-	failed atomic.Pointer[time.Time]
-}
-
-func (g *gateway) shun() { g.failed.Store(new(time.Now())) }
-
-func (g *gateway) shunned() bool {
-	failed := g.failed.Load()
-	return failed != nil && time.Since(*failed) < shunTime
+	pool   *resume.Pool
+	apiKey string
 }
 
 // Request asks for one completion. Give one of Prompt, PromptTokens and Messages.
@@ -72,94 +54,43 @@ type Request struct {
 	IgnoreEndOfText bool
 }
 
-// New returns a client. It does not contact the gateways.
+// New returns a client. It listens to the gateways' pulses from its first request until it has
+// been idle for 30 s.
 func New(config Config) (*Client, error) {
-	if len(config.URLs) == 0 {
-		return nil, errors.New("no gateway URL was given")
+	pool, err := resume.NewPool(resume.Config{
+		URLs: config.URLs, HTTPClient: config.HTTPClient, Silence: config.Silence, Patience: config.Patience,
+	})
+	if err != nil {
+		return nil, err
 	}
-	config.Silence = cmp.Or(config.Silence, 2500*time.Millisecond)
-	config.Patience = cmp.Or(config.Patience, 30*time.Second)
-	if config.HTTPClient == nil {
-		config.HTTPClient = &http.Client{Transport: &http.Transport{
-			Proxy:               http.ProxyFromEnvironment,
-			MaxIdleConnsPerHost: 1024,
-			IdleConnTimeout:     30 * time.Second,
-			DisableCompression:  true,
-		}}
-	}
-	c := &Client{config: config}
-	for _, address := range config.URLs {
-		if u, err := url.Parse(address); err != nil || u.Host == "" || u.Scheme != "http" && u.Scheme != "https" {
-			return nil, fmt.Errorf("gateway URL %q is not like http://host:port", address)
-		}
-		// OpenAI's SDKs take the base URL with /v1, so people paste it that way.
-		c.gateways = append(c.gateways, &gateway{url: strings.TrimSuffix(strings.TrimRight(address, "/"), "/v1")})
-	}
-	return c, nil
+	return &Client{pool, config.APIKey}, nil
 }
 
-// Close closes the connections that no stream is using.
-func (c *Client) Close() { c.config.HTTPClient.CloseIdleConnections() }
+// Close closes the client's connections, as soon as no stream is running.
+func (c *Client) Close() { c.pool.Close() }
 
-// Generate returns once a gateway has accepted the request. It asks each gateway at most once.
+// Generate returns once a gateway has accepted the request. It does not wait out a refusal.
 // The error is a [*Refusal], a [*StatusError], [ErrUnreachable] or that of ctx.
 // Ending ctx cancels the generation.
 func (c *Client) Generate(ctx context.Context, request Request) (*Stream, error) {
-	s := &Stream{client: c, ctx: ctx, request: request}
-	if err := s.connect(); err != nil {
+	path, body, err := request.encode()
+	if err != nil {
 		return nil, err
 	}
-	return s, nil
-}
-
-// order returns every gateway, starting with the next in turn and ending with the shunned.
-func (c *Client) order() []*gateway {
-	var trusted, shunned []*gateway
-	first := int(c.turn.Add(1) % uint32(len(c.gateways)))
-	for i := range c.gateways {
-		if g := c.gateways[(first+i)%len(c.gateways)]; g.shunned() {
-			shunned = append(shunned, g)
-		} else {
-			trusted = append(trusted, g)
-		}
+	header := http.Header{"Content-Type": {"application/json"}}
+	if c.apiKey != "" {
+		header.Set("Authorization", "Bearer "+c.apiKey)
 	}
-	return append(trusted, shunned...)
-}
-
-// post sends a request to one gateway, and returns its stream if the gateway accepts.
-func (c *Client) post(ctx context.Context, g *gateway, path string, body []byte, cursor string) (*connection, error) {
-	ctx, hangUp := context.WithCancelCause(ctx)
-	request, err := http.NewRequestWithContext(ctx, http.MethodPost, g.url+path, bytes.NewReader(body))
+	events, err := c.pool.Open(ctx, resume.Generation{Path: path, Header: header, Body: body})
 	if err != nil {
-		hangUp(nil)
-		return nil, err
+		return nil, translate(err)
 	}
-	request.Header.Set("Content-Type", "application/json")
-	if c.config.APIKey != "" {
-		request.Header.Set("Authorization", "Bearer "+c.config.APIKey)
-	}
-	if cursor != "" {
-		request.Header.Set("Last-Event-ID", cursor)
-	}
-	unanswered := time.AfterFunc(2*c.config.Silence, func() { hangUp(errSilent) })
-	defer unanswered.Stop()
-	reply, err := c.config.HTTPClient.Do(request)
-	if err != nil {
-		hangUp(nil)
-		return nil, fmt.Errorf("%w: %w", ErrUnreachable, err)
-	}
-	if reply.StatusCode != http.StatusOK {
-		defer hangUp(nil)
-		defer func() { _ = reply.Body.Close() }()
-		return nil, replyError(reply)
-	}
-	return newConnection(g, reply.Body, hangUp, c.config.Silence), nil
+	return &Stream{events: events}, nil
 }
 
-// encode returns the path and body that ask for what follows the seen tokens.
-func (r *Request) encode(seen []model.Token) (path string, body []byte, err error) {
+func (r *Request) encode() (path string, body []byte, err error) {
 	path = "/v1/completions"
-	fields := map[string]any{"model": r.Model, "stream": true, "resumable": true, "return_token_ids": true}
+	fields := map[string]any{"model": r.Model, "stream_options": map[string]bool{"include_usage": true}}
 	switch {
 	case len(r.Messages) > 0:
 		messages := make([]map[string]string, len(r.Messages))
@@ -186,9 +117,6 @@ func (r *Request) encode(seen []model.Token) (path string, body []byte, err erro
 	}
 	if r.IgnoreEndOfText {
 		fields["ignore_eos"] = true
-	}
-	if len(seen) > 0 {
-		fields["seen_token_ids"] = seen
 	}
 	body, err = json.Marshal(fields)
 	return path, body, err

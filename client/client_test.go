@@ -29,6 +29,7 @@ func script(from int) string {
 			"\n\n: keep-alive\n\n", token+1, token, token)
 	}
 	return events.String() + `data: {"id":"cmpl-1","choices":[{"text":"tail","token_ids":[],"finish_reason":"stop"}]}` +
+		"\n\n" + `data: {"id":"cmpl-1","choices":[],"usage":{"prompt_tokens_details":{"cached_tokens":7}}}` +
 		"\n\ndata: [DONE]\n\n"
 }
 
@@ -86,6 +87,10 @@ func newClient(t *testing.T, handlers ...http.HandlerFunc) *client.Client {
 	var urls []string
 	for range 2 {
 		server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			if r.URL.Path == "/pulse" {
+				http.NotFound(w, r)
+				return
+			}
 			handlers[min(int(requests.Add(1)), len(handlers))-1](w, r)
 		}))
 		t.Cleanup(server.Close)
@@ -117,8 +122,8 @@ func wantWhole(t *testing.T, stream *client.Stream, resumes int) {
 		text.WriteString(stream.Text())
 		tokens = append(tokens, stream.Tokens()...)
 	}
-	got := fmt.Sprint(text.String(), tokens, stream.ID(), stream.Err(), stream.FinishReason(), stream.Resumes())
-	if want := fmt.Sprint("<0><1><2>tail", []int{0, 1, 2}, "cmpl-1", nil, "stop", resumes); got != want {
+	got := fmt.Sprint(text.String(), tokens, stream.ID(), stream.Err(), stream.FinishReason(), stream.CachedTokens(), stream.Resumes())
+	if want := fmt.Sprint("<0><1><2>tail", []int{0, 1, 2}, "cmpl-1", nil, "stop", 7, resumes); got != want {
 		t.Errorf("got %s, want %s", got, want)
 	}
 }

@@ -1,25 +1,22 @@
 package client
 
 import (
-	"encoding/json"
 	"errors"
 	"fmt"
-	"io"
-	"net/http"
 	"strconv"
 	"time"
+
+	"fernhollow.example/baton/internal/runtime/resume"
 )
 
 var (
 	// ErrUnreachable means that no gateway answered.
-	ErrUnreachable = errors.New("no gateway answered")
+	ErrUnreachable = resume.ErrUnreachable
 	// ErrLost means that an accepted stream lost its gateway and no other took it on.
 	// It wraps the last answer.
 	ErrLost = errors.New("the stream lost its gateway and could not be resumed")
 	// ErrMalformed means that a stream held something that a gateway does not send.
-	ErrMalformed = errors.New("malformed stream")
-
-	errSilent = errors.New("the gateway fell silent")
+	ErrMalformed = resume.ErrMalformed
 )
 
 // Refusal means that the cluster cannot take the request now. Nothing ran.
@@ -49,25 +46,21 @@ type Failure struct { //nolint:errname // the docs call it a failure
 
 func (e *Failure) Error() string { return fmt.Sprintf("generation failed (%s): %s", e.Code, e.Message) }
 
-// codeGatewayStopped is the one failure that says nothing about the other gateways.
-const codeGatewayStopped = "gateway_stopped"
-
-func replyError(reply *http.Response) error {
-	var body struct {
-		Error struct{ Code, Message string }
+// translate turns an error of package resume into this package's.
+func translate(err error) error {
+	if lost, ok := errors.AsType[*resume.LostError](err); ok {
+		return fmt.Errorf("%w: %w", ErrLost, translate(lost.Answer))
 	}
-	if err := json.NewDecoder(io.LimitReader(reply.Body, 16<<10)).Decode(&body); err != nil || body.Error.Message == "" {
-		body.Error.Message = http.StatusText(reply.StatusCode) // a proxy's own page
+	if failed, ok := errors.AsType[*resume.FailedError](err); ok {
+		return &Failure{failed.Code, failed.Message}
 	}
-	if reply.StatusCode != http.StatusTooManyRequests && reply.StatusCode != http.StatusServiceUnavailable {
-		return &StatusError{reply.StatusCode, body.Error.Code, body.Error.Message}
+	reply, ok := errors.AsType[*resume.Reply](err)
+	switch {
+	case !ok:
+		return err
+	case !reply.IsRefusal():
+		return &StatusError{reply.Status, reply.Code, reply.Message}
 	}
 	seconds, _ := strconv.Atoi(reply.Header.Get("Retry-After"))
-	return &Refusal{reply.StatusCode, body.Error.Code, body.Error.Message, time.Duration(seconds) * time.Second}
-}
-
-// hopeless reports whether every gateway would give the same error.
-func hopeless(err error) bool {
-	status, ok := errors.AsType[*StatusError](err)
-	return ok && status.Status < http.StatusInternalServerError && status.Status != http.StatusRequestTimeout
+	return &Refusal{reply.Status, reply.Code, reply.Message, time.Duration(seconds) * time.Second}
 }

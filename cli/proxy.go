@@ -1,0 +1,60 @@
+package cli
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"net"
+	"time"
+
+	"fernhollow.example/baton/internal/runtime/tuning"
+	"fernhollow.example/baton/proxy"
+)
+
+// A proxy's tokens cost little but system calls, and each further thread adds wake-ups to them.
+var proxyRuntime = tuning.Settings{Threads: 2}
+
+type proxyCommand struct {
+	URLs         []string      `arg:"" name:"url" help:"The gateways, or a load balancer in front of them. Each address of a name counts as a gateway."`
+	HTTP         string        `default:"127.0.0.1:8000" help:"Where the application connects. Other machines are served only if the gateways have API keys."`
+	Patience     time.Duration `default:"30s" help:"How long an accepted request waits while no gateway can serve it. Longer rides out longer outages, and reports a lasting one later."`
+	DrainTimeout time.Duration `default:"15m" help:"How long running requests may take after SIGTERM. What is left then fails."`
+
+	logFlags
+}
+
+func (c *proxyCommand) Validate() error {
+	return cmp.Or(
+		checkAddress("http", c.HTTP),
+		within("patience", c.Patience, time.Second, 24*time.Hour),
+		within("drain-timeout", c.DrainTimeout, time.Millisecond, 24*time.Hour),
+	)
+}
+
+func (c *proxyCommand) Run(ctx context.Context) error {
+	proxyRuntime.Apply()
+	logger := c.startLogging()
+	server, err := proxy.NewServer(proxy.Config{URLs: c.URLs, Patience: c.Patience, Logger: logger})
+	if err != nil {
+		return err
+	}
+	listener, err := net.Listen("tcp", c.HTTP)
+	if err != nil {
+		return fmt.Errorf("%w (choose another address with --http)", err)
+	}
+	logger.Info("serving", "base_url", "http://"+listener.Addr().String()+"/v1", "version", buildVersion())
+	served := make(chan error, 1)
+	go func() { served <- server.Serve(listener) }()
+	select {
+	case err := <-served:
+		return fmt.Errorf("serve HTTP: %w", err)
+	case <-ctx.Done():
+	}
+	logger.Info("draining")
+	ending, cancel := context.WithTimeout(context.Background(), c.DrainTimeout)
+	defer cancel()
+	if server.Shutdown(ending) != nil {
+		logger.Warn("failed the requests that outlasted --drain-timeout")
+	}
+	return <-served
+}

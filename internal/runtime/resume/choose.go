@@ -1,0 +1,175 @@
+package resume
+
+import (
+	"context"
+	"errors"
+	"net/http"
+	"slices"
+	"time"
+)
+
+const (
+	// shunTime is how long a gateway that lost a request comes after the other ready ones.
+	shunTime = 3 * time.Second
+	// leastTries is how often a request may be sent when there are fewer URLs than that. One that
+	// lost a request and still answers is likely a load balancer, with other gateways behind it.
+	leastTries = 3
+
+	// A refused request goes to another gateway only while the pool has retries left. Each that is
+	// refused again costs one, and each accepted request earns a tenth. So an overloaded cluster
+	// sees at most one more request for each ten that it serves.
+	maxRetries  = 10
+	retryEarned = 0.1
+)
+
+// rank orders gateways, from the best.
+type rank int
+
+const (
+	rankReady rank = iota
+	rankShunned
+	rankFull
+	rankLeaving
+	rankSilent
+)
+
+func (w *watch) rank(g *gateway) rank {
+	switch {
+	case g.state == down || g.state != pulseless && g.quiet > 3*tick:
+		return rankSilent
+	case g.retired || g.beat.Draining:
+		return rankLeaving
+	case g.state != unknown && !g.beat.Ready:
+		return rankFull
+	case w.clock < g.shunnedUntil:
+		return rankShunned
+	}
+	return rankReady
+}
+
+// best returns the least loaded gateway of the best rank, or nil. Equals take turns.
+func (w *watch) best(eligible func(*gateway) bool) (best *gateway) {
+	w.turn++
+	for i := range w.gateways {
+		g := w.gateways[(w.turn+i)%len(w.gateways)]
+		if !eligible(g) {
+			continue
+		}
+		if best == nil || w.rank(g) < w.rank(best) || w.rank(g) == w.rank(best) && g.load() < best.load() {
+			best = g
+		}
+	}
+	return best
+}
+
+// search is one pass of a request over the gateways.
+type search struct {
+	*watch
+	resuming bool
+	tried    []*gateway
+	refused  bool
+	answer   error // the one that says most so far
+}
+
+// send returns the connection to the first gateway that answers 200.
+func (w *watch) send(ctx context.Context, request *Request, resuming bool) (*connection, error) {
+	s := search{watch: w, resuming: resuming}
+	for c := s.next(ctx); c != nil; c = s.next(ctx) {
+		err := c.send(request)
+		if err == nil {
+			w.earnRetry()
+			return c, nil
+		}
+		c.close()
+		if ctx.Err() != nil {
+			return nil, ctx.Err()
+		}
+		if final := s.note(c.gateway, err); final {
+			return nil, err
+		}
+	}
+	return nil, s.answer
+}
+
+// next returns an unsent connection to the next gateway that is worth asking, or nil.
+func (s *search) next(ctx context.Context) *connection {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	g := s.best(func(g *gateway) bool { return !slices.Contains(s.tried, g) })
+	switch {
+	case s.refused && !s.resuming:
+		if g == nil || s.rank(g) > rankShunned || s.retries < 1 {
+			return nil
+		}
+	case g == nil && !s.refused && len(s.tried) < leastTries:
+		g = s.best((*gateway).alive)
+	}
+	if g == nil {
+		return nil
+	}
+	s.tried = append(s.tried, g)
+	return s.newConnection(ctx, g)
+}
+
+// note records a gateway's answer, and reports whether the others would give the same.
+func (s *search) note(g *gateway, err error) (final bool) {
+	kind := classify(err)
+	if s.answer == nil || kind >= classify(s.answer) {
+		s.answer = err
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	switch kind {
+	case unanswered, failed, leaving:
+		g.shunnedUntil = s.clock + shunTime
+	case rejected:
+		return !s.resuming // during an upgrade, only some gateways can take a resume
+	case refused:
+		if s.refused && !s.resuming {
+			s.retries = max(0, s.retries-1)
+		}
+		s.refused = true
+	}
+	return errors.Is(err, errAllSilent)
+}
+
+func (w *watch) earnRetry() {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.retries = min(maxRetries, w.retries+retryEarned)
+}
+
+func (w *watch) shun(g *gateway) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	g.shunnedUntil = w.clock + shunTime
+}
+
+// outcome is why a gateway did not take a request. A later one says more to the caller.
+type outcome int
+
+const (
+	unanswered outcome = iota
+	failed             // such as a load balancer's 502
+	rejected           // the request is at fault
+	leaving
+	refused
+)
+
+func classify(err error) outcome {
+	reply, ok := errors.AsType[*Reply](err)
+	switch {
+	case !ok:
+		return unanswered
+	case reply.Code == "draining":
+		return leaving
+	case reply.IsRefusal():
+		return refused
+	case reply.Header.Get("X-Should-Retry") == "false":
+		return rejected
+	case reply.Status >= http.StatusInternalServerError && reply.Status != http.StatusLoopDetected,
+		reply.Status == http.StatusRequestTimeout:
+		return failed
+	}
+	return rejected
+}

@@ -1,0 +1,89 @@
+package resume
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"net/http"
+	"sync/atomic"
+	"time"
+)
+
+// connection is one request to one gateway, which the watch may hang up on.
+type connection struct {
+	watch   *watch
+	gateway *gateway
+	ctx     context.Context
+	hangUp  context.CancelCauseFunc
+	reply   *http.Response
+
+	// waits is odd while we wait for the gateway. A caller that stops reading so sees no silence.
+	waits    atomic.Uint64
+	answered atomic.Bool
+
+	// Guarded by the watch's lock.
+	lastWaits uint64
+	quiet     time.Duration
+}
+
+// newConnection puts a connection under watch. The caller holds the lock.
+func (w *watch) newConnection(ctx context.Context, g *gateway) *connection {
+	c := &connection{watch: w, gateway: g}
+	c.ctx, c.hangUp = context.WithCancelCause(ctx)
+	g.connections[c] = struct{}{}
+	return c
+}
+
+// send returns nil if the gateway answers 200, and otherwise a [*Reply] or [ErrUnreachable].
+func (c *connection) send(r *Request) error {
+	request, err := http.NewRequestWithContext(c.ctx, r.Method, c.gateway.base+r.Path, bytes.NewReader(r.Body))
+	if err != nil {
+		return err
+	}
+	if r.Header != nil {
+		request.Header = r.Header.Clone() // a client with cookies adds to it
+	}
+	c.waits.Add(1)
+	c.reply, err = c.gateway.client.Do(request) //nolint:bodyclose // close does
+	c.waits.Add(1)
+	c.answered.Store(true)
+	if err != nil {
+		return fmt.Errorf("%w: %w", ErrUnreachable, err)
+	}
+	if c.reply.StatusCode == http.StatusOK {
+		return nil
+	}
+	reply, err := c.readReply()
+	if err != nil {
+		return err
+	}
+	return reply
+}
+
+func (c *connection) Read(p []byte) (int, error) {
+	c.waits.Add(1)
+	defer c.waits.Add(1)
+	return c.reply.Body.Read(p)
+}
+
+// countSilence is called at every tick.
+func (c *connection) countSilence() {
+	waits := c.waits.Load()
+	if waits == c.lastWaits && waits%2 == 1 {
+		c.quiet += tick
+	} else {
+		c.lastWaits, c.quiet = waits, 0
+	}
+}
+
+// close returns how long the connection had been silent.
+func (c *connection) close() (quiet time.Duration) {
+	if c.reply != nil {
+		_ = c.reply.Body.Close()
+	}
+	c.hangUp(nil)
+	c.watch.mu.Lock()
+	defer c.watch.mu.Unlock()
+	delete(c.gateway.connections, c)
+	return c.quiet
+}

@@ -1,0 +1,119 @@
+package resume
+
+import (
+	"bufio"
+	"bytes"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"strconv"
+
+	"fernhollow.example/baton/model"
+)
+
+const maxLineBytes = 1 << 20
+
+// Event is one server-sent event or comment.
+type Event struct {
+	// Comment is a whole comment line. An event that has one has nothing else.
+	Comment []byte
+	// Data is a chunk's JSON.
+	Data []byte
+	// Cursor is the id line's value, which only a token has.
+	Cursor []byte
+	// HasToken says that the chunk carries the last of [Stream.Seen].
+	HasToken bool
+}
+
+// eventReader splits a body into events.
+type eventReader struct {
+	lines  *bufio.Scanner
+	cursor []byte
+}
+
+func newEventReader(body io.Reader) *eventReader {
+	r := &eventReader{lines: bufio.NewScanner(body)}
+	r.lines.Buffer(nil, maxLineBytes)
+	r.lines.Split(wholeLines)
+	return r
+}
+
+// wholeLines is [bufio.ScanLines], except that it drops a line that a cut left unfinished.
+func wholeLines(data []byte, _ bool) (advance int, line []byte, err error) {
+	return bufio.ScanLines(data, false)
+}
+
+// next returns an event that is valid until the next call.
+func (r *eventReader) next() (Event, error) {
+	for r.lines.Scan() {
+		line := r.lines.Bytes()
+		name, value, found := bytes.Cut(line, []byte(":"))
+		value = bytes.TrimSpace(value)
+		switch {
+		case found && len(name) == 0:
+			return Event{Comment: line}, nil
+		case string(name) == "id":
+			r.cursor = append(r.cursor[:0], value...)
+		case string(name) == "data":
+			event := Event{Data: value, Cursor: r.cursor}
+			r.cursor = r.cursor[:0]
+			return event, nil
+		}
+	}
+	switch err := r.lines.Err(); {
+	case err == nil:
+		return Event{}, io.ErrUnexpectedEOF
+	case errors.Is(err, bufio.ErrTooLong):
+		return Event{}, fmt.Errorf("%w: a line is over %d bytes", ErrMalformed, maxLineBytes)
+	default:
+		return Event{}, err
+	}
+}
+
+// CutTokenIDs splits a chunk around its "token_ids" member, and returns what is in the brackets.
+// Text cannot pass for the member, because its quotes are escaped.
+func CutTokenIDs(data []byte) (before, ids, after []byte, found bool) {
+	before, rest, found := bytes.Cut(data, []byte(`,"token_ids":[`))
+	if found {
+		ids, after, found = bytes.Cut(rest, []byte("]"))
+	}
+	return before, ids, after, found
+}
+
+// decode returns a chunk's token, if it has one. The error is a [*FailedError] or [ErrMalformed].
+func decode(data []byte) (token model.Token, found bool, err error) {
+	if _, ids, _, ok := CutTokenIDs(data); ok && len(ids) > 0 { // nearly every chunk, so spare it the decoder
+		if id, err := strconv.ParseUint(string(ids), 10, 32); err == nil {
+			return model.Token(id), true, nil
+		}
+	}
+	var chunk struct {
+		Error   *Cause
+		Choices []struct {
+			TokenIDs []model.Token `json:"token_ids"`
+		}
+	}
+	switch err := json.Unmarshal(data, &chunk); {
+	case err != nil:
+		return 0, false, fmt.Errorf("%w: %w", ErrMalformed, err)
+	case chunk.Error != nil:
+		return 0, false, &FailedError{*chunk.Error, bytes.Clone(data)}
+	case len(chunk.Choices) == 0 || len(chunk.Choices[0].TokenIDs) == 0:
+		return 0, false, nil
+	case len(chunk.Choices[0].TokenIDs) > 1:
+		return 0, false, fmt.Errorf("%w: several tokens in one event", ErrMalformed)
+	}
+	return chunk.Choices[0].TokenIDs[0], true, nil
+}
+
+// AppendTokens appends token ids with commas between them.
+func AppendTokens(dst []byte, tokens []model.Token) []byte {
+	for i, token := range tokens {
+		if i > 0 {
+			dst = append(dst, ',')
+		}
+		dst = strconv.AppendUint(dst, uint64(token), 10)
+	}
+	return dst
+}

@@ -1,0 +1,155 @@
+package resume
+
+import (
+	"bufio"
+	"cmp"
+	"context"
+	"encoding/json"
+	"fmt"
+	"io"
+	"net/http"
+	"time"
+)
+
+const (
+	// redialGap is the pause before a pulse that broke or was refused is asked for again.
+	redialGap = 100 * time.Millisecond
+	// pollGap is that pause at a URL that serves no pulse, or no more of them.
+	pollGap = time.Second
+	// pulseTimeout is when a silent pulse is dialled afresh. Its connection may be dead, or lead
+	// through a load balancer to the one gateway that froze.
+	pulseTimeout = 2 * time.Second
+	maxBeatBytes = 4 << 10
+)
+
+// state is what was last learnt from asking a gateway for its pulse.
+type state int
+
+const (
+	unknown   state = iota // no answer yet
+	beating                // it sends beats, or did until it fell silent
+	pulseless              // it answers, with something else: a load balancer may not pass /pulse
+	down                   // the connection failed
+)
+
+// beat is one line of a gateway's GET /pulse.
+type beat struct {
+	Ready    bool `json:"ready"`
+	Draining bool `json:"draining"`
+	Live     int  `json:"live"`
+}
+
+// gateway is one address of a target.
+type gateway struct {
+	target
+	ip     string // "" if the URL says where to dial
+	client *http.Client
+	stop   context.CancelFunc
+
+	// The rest is guarded by the watch's lock.
+	state        state
+	beat         beat
+	others       int           // generations that it ran for other clients at the last beat
+	quiet        time.Duration // since the last beat
+	shunnedUntil time.Duration
+	retired      bool
+	connections  map[*connection]struct{}
+}
+
+func (g *gateway) String() string {
+	if g.ip == "" {
+		return g.url.Redacted()
+	}
+	return fmt.Sprintf("%s (%s)", g.url.Redacted(), g.ip)
+}
+
+// load counts our own requests as they are sent, so that a crowd spreads out between two beats.
+func (g *gateway) load() int { return g.others + len(g.connections) }
+
+// alive reports whether the gateway is answering now. One beat may come a tick late.
+func (g *gateway) alive() bool {
+	return g.state == pulseless || g.state == beating && g.quiet <= 2*tick
+}
+
+// add starts listening to a gateway. The caller holds the lock.
+func (w *watch) add(t target, ip string) {
+	ctx, stop := context.WithCancel(w.ctx)
+	g := &gateway{target: t, ip: ip, stop: stop, connections: map[*connection]struct{}{}}
+	g.client = cmp.Or(w.config.HTTPClient, t.newClient(ip))
+	w.gateways = append(w.gateways, g)
+	go w.listen(ctx, g)
+}
+
+// listen follows a gateway's pulse until ctx ends.
+func (w *watch) listen(ctx context.Context, g *gateway) {
+	defer g.client.CloseIdleConnections()
+	for ctx.Err() == nil {
+		status, err := w.readPulse(ctx, g)
+		switch {
+		case ctx.Err() != nil:
+		case err != nil:
+			w.learn(g, down, beat{}, err)
+			sleep(ctx, redialGap, nil)
+		case status >= http.StatusInternalServerError:
+			w.learn(g, pulseless, beat{}, nil)
+			sleep(ctx, redialGap, nil)
+		default:
+			w.learn(g, pulseless, beat{Ready: true}, nil)
+			sleep(ctx, pollGap, nil)
+		}
+	}
+}
+
+// readPulse returns why the pulse broke, or the status of an answer that is not a pulse.
+func (w *watch) readPulse(ctx context.Context, g *gateway) (status int, err error) {
+	ctx, hangUp := context.WithCancelCause(ctx)
+	defer hangUp(nil)
+	silent := time.AfterFunc(pulseTimeout, func() { hangUp(errSilent) })
+	defer silent.Stop()
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, g.base+"/pulse", nil)
+	if err != nil {
+		return 0, err
+	}
+	reply, err := g.client.Do(request)
+	if err != nil {
+		return 0, err
+	}
+	defer reply.Body.Close()
+	lines := bufio.NewScanner(reply.Body)
+	lines.Buffer(nil, maxBeatBytes)
+	beats := 0
+	for ; reply.StatusCode == http.StatusOK && lines.Scan(); beats++ {
+		var b beat
+		if json.Unmarshal(lines.Bytes(), &b) != nil {
+			break
+		}
+		silent.Reset(pulseTimeout)
+		w.learn(g, beating, b, nil)
+	}
+	if beats == 0 && ctx.Err() == nil {
+		return reply.StatusCode, nil
+	}
+	return 0, cmp.Or(lines.Err(), io.EOF)
+}
+
+// learn records news of a gateway.
+func (w *watch) learn(g *gateway, now state, b beat, cause error) {
+	w.mu.Lock()
+	before := g.state
+	if b.Ready && !g.beat.Ready {
+		close(w.recovered)
+		w.recovered = make(chan struct{})
+	}
+	g.state, g.beat, g.others = now, b, max(0, b.Live-len(g.connections))
+	if now != down {
+		g.quiet, w.everHeard = 0, true
+	}
+	w.mu.Unlock()
+
+	switch {
+	case now == down && before != down:
+		w.config.Logger.Warn("a gateway does not answer", "gateway", g.String(), "error", cause)
+	case now != down && (before == down || before == unknown):
+		w.config.Logger.Info("a gateway answers", "gateway", g.String())
+	}
+}

@@ -1,0 +1,262 @@
+package resume
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"net/http"
+	"time"
+
+	"fernhollow.example/baton/model"
+)
+
+const (
+	// CursorHeader carries a cursor to a gateway.
+	CursorHeader = "Last-Event-ID"
+	// StartHeader carries from a gateway the cursor of a stream that has no token yet.
+	StartHeader = "Baton-Cursor"
+
+	// codeGatewayStopped is the one failure that says nothing about the other gateways.
+	codeGatewayStopped = "gateway_stopped"
+	// maxHeld bounds the events between two tokens. A gateway sends at most three.
+	maxHeld  = 16
+	maxPause = 500 * time.Millisecond
+)
+
+// Generation asks for a stream.
+type Generation struct {
+	Path string
+	// Header has a CursorHeader if the caller is itself resuming, after the tokens in Seen.
+	Header http.Header
+	Seen   []model.Token
+	// Body is a JSON object with at least one member. It must not have stream, resumable,
+	// return_token_ids or seen_token_ids, which the stream sets.
+	Body []byte
+}
+
+// Stream is one accepted generation, over as many connections as it takes. It is for one goroutine.
+//
+// A chunk with no token, such as the opening or the ending, comes again after a resume. So it is
+// held until a token or the end follows it, and the caller sees each chunk once.
+type Stream struct {
+	// BeforeWait, if set, is called whenever Next is about to wait.
+	BeforeWait func()
+
+	pool       *Pool
+	watch      *watch
+	ctx        context.Context
+	generation Generation
+	header     http.Header
+	cursor     []byte
+
+	conn   *connection // nil once the stream has ended
+	events *eventReader
+	url    string
+	held   []Event
+	due    []Event
+	err    error
+
+	resumes int
+	// Since the last token:
+	lostFor time.Duration
+	pause   time.Duration // before the next search
+}
+
+// Open returns once a gateway has accepted. The error is a [*Reply], [ErrUnreachable] or that of
+// ctx. Ending ctx cancels the generation.
+func (p *Pool) Open(ctx context.Context, generation Generation) (*Stream, error) {
+	s := &Stream{pool: p, watch: p.acquire(), ctx: ctx, generation: generation}
+	s.cursor = []byte(generation.Header.Get(CursorHeader))
+	if err := s.connect(false); err != nil {
+		p.release()
+		return nil, err
+	}
+	s.header = s.conn.reply.Header
+	return s, nil
+}
+
+// Next returns an event that is valid until the next call. The error is [io.EOF] after a
+// completion, and otherwise a [*FailedError], a [*LostError], [ErrMalformed] or that of the context.
+func (s *Stream) Next() (Event, error) {
+	for len(s.due) == 0 && s.conn != nil {
+		event, ok := s.read()
+		if ok && (event.Comment != nil || len(s.held) == 0) {
+			return event, nil
+		}
+		if ok {
+			s.held = append(s.held, event)
+			s.due, s.held = s.held, nil
+		}
+	}
+	if len(s.due) == 0 {
+		return Event{}, s.err
+	}
+	event := s.due[0]
+	s.due = s.due[1:]
+	return event, nil
+}
+
+// Header returns the headers with which the stream was first accepted.
+func (s *Stream) Header() http.Header { return s.header }
+
+// Seen returns every token so far. The slice is read-only.
+func (s *Stream) Seen() []model.Token { return s.generation.Seen }
+
+// Resumes counts the times that the stream has gone on over a new connection.
+func (s *Stream) Resumes() int { return s.resumes }
+
+// URL returns the gateway that serves the stream, or that served it last.
+func (s *Stream) URL() string { return s.url }
+
+// Close cancels the generation if it is still running.
+func (s *Stream) Close() {
+	if s.conn != nil {
+		s.held, s.due = nil, nil
+		s.end(context.Canceled)
+	}
+}
+
+// read acts on one event, and returns it if it is a token or a comment.
+func (s *Stream) read() (event Event, ok bool) {
+	event, err := s.events.next()
+	switch {
+	case errors.Is(err, ErrMalformed):
+		s.end(err)
+	case err != nil:
+		s.resume(err)
+	case event.Comment != nil:
+		return event, true
+	case string(event.Data) == "[DONE]":
+		_, _ = io.CopyN(io.Discard, s.conn, 512) // the body's end, which frees the socket for the next request
+		s.due = s.held
+		s.end(io.EOF)
+	default:
+		event.HasToken = s.takeChunk(event)
+	}
+	return event, event.HasToken
+}
+
+func (s *Stream) takeChunk(event Event) (hasToken bool) {
+	token, hasToken, err := decode(event.Data)
+	failure, failed := errors.AsType[*FailedError](err)
+	switch {
+	case hasToken:
+		s.generation.Seen = append(s.generation.Seen, token)
+		s.cursor = append(s.cursor[:0], event.Cursor...)
+		s.lostFor, s.pause = 0, 0
+	case failed && failure.Code == codeGatewayStopped:
+		s.resume(err)
+	case failed:
+		s.due = s.held
+		s.end(err)
+	case err != nil:
+		s.end(err)
+	case len(s.held) == maxHeld:
+		s.end(fmt.Errorf("%w: over %d events in a row have no token", ErrMalformed, maxHeld))
+	default:
+		s.held = append(s.held, Event{Data: bytes.Clone(event.Data)})
+	}
+	return hasToken
+}
+
+func (s *Stream) end(err error) {
+	if s.conn != nil {
+		s.conn.close()
+	}
+	s.conn, s.err = nil, err
+	s.pool.release()
+}
+
+// connect asks the gateways for what follows the seen tokens.
+func (s *Stream) connect(resuming bool) error {
+	request := Request{http.MethodPost, s.generation.Path, s.generation.Header, s.body()}
+	if len(s.cursor) > 0 {
+		request.Header = request.Header.Clone()
+		request.Header.Set(CursorHeader, string(s.cursor))
+	}
+	conn, err := s.watch.send(s.ctx, &request, resuming)
+	if err != nil {
+		return err
+	}
+	if len(s.cursor) == 0 {
+		s.cursor = []byte(conn.reply.Header.Get(StartHeader))
+	}
+	s.conn, s.url, s.events = conn, conn.gateway.base, newEventReader((*waiter)(s))
+	return nil
+}
+
+func (s *Stream) body() []byte {
+	const members = `,"stream":true,"resumable":true,"return_token_ids":true`
+	object, seen := s.generation.Body, s.generation.Seen
+	body := make([]byte, 0, len(object)+128+7*len(seen))
+	body = append(append(body, object[:len(object)-1]...), members...)
+	if len(seen) > 0 {
+		body = append(AppendTokens(append(body, `,"seen_token_ids":[`...), seen), ']')
+	}
+	return append(body, '}')
+}
+
+// resume replaces a lost connection, or ends the stream.
+func (s *Stream) resume(cause error) {
+	lost := s.conn.gateway
+	s.lostFor += s.conn.close()
+	s.conn, s.held = nil, nil
+	if s.ctx.Err() != nil {
+		s.end(s.ctx.Err())
+		return
+	}
+	s.watch.shun(lost)
+	s.beforeWait()
+	switch err := s.findGateway(cause); {
+	case s.ctx.Err() != nil:
+		s.end(s.ctx.Err())
+	case err != nil:
+		s.end(&LostError{err})
+	default:
+		s.resumes++
+		s.watch.config.Logger.Debug("resumed a stream", "request", s.header.Get("X-Request-Id"),
+			"from", lost, "to", s.conn.gateway, "tokens", len(s.generation.Seen), "cause", cause)
+	}
+}
+
+// findGateway searches until a gateway accepts or patience runs out. The first search comes at
+// once, unless the last resume brought no token.
+func (s *Stream) findGateway(cause error) error {
+	if errors.Is(cause, errAllSilent) {
+		return errAllSilent
+	}
+	var answer error
+	last, recovered := s.watch.now()
+	for s.ctx.Err() == nil && (s.pause == 0 || s.lostFor < s.watch.config.Patience) {
+		if s.pause > 0 {
+			sleep(s.ctx, s.pause/2+rand.N(s.pause/2), recovered)
+		}
+		_, recovered = s.watch.now()
+		answer = s.connect(true)
+		now, _ := s.watch.now()
+		s.lostFor, last = s.lostFor+now-last, now
+		s.pause = min(2*s.pause+tick, maxPause)
+		if answer == nil || classify(answer) == rejected {
+			return answer
+		}
+	}
+	return cmp.Or(answer, errLostAgain)
+}
+
+func (s *Stream) beforeWait() {
+	if s.BeforeWait != nil {
+		s.BeforeWait()
+	}
+}
+
+// waiter is a stream's connection as its event reader sees it.
+type waiter Stream
+
+func (w *waiter) Read(p []byte) (int, error) {
+	(*Stream)(w).beforeWait()
+	return w.conn.Read(p)
+}

@@ -1,0 +1,127 @@
+package resume
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"time"
+)
+
+const (
+	// tick is how often the watch looks, and how often a gateway beats.
+	tick = 50 * time.Millisecond
+	// leastFreeze is the shortest silence that is taken for a freeze. It outlasts one lost packet.
+	leastFreeze = 7 * tick
+)
+
+// watch decides whose fault a silence is. It has two rules.
+//
+// Time is counted in ticks, so a process that was itself frozen has seen no silence.
+//
+// Nobody is blamed unless some gateway has been answering for a while. If all are silent, the
+// cluster is paused or we are cut off. There is then nowhere to go, and hanging up would only throw
+// away generations that may be about to go on.
+type watch struct {
+	config Config
+	freeze time.Duration // the silence after which a gateway counts as frozen
+	ctx    context.Context
+	stop   context.CancelFunc
+
+	mu        sync.Mutex
+	gateways  []*gateway
+	clock     time.Duration
+	witnessed time.Duration // how long some gateway has been answering, with no break
+	everHeard bool
+	recovered chan struct{} // closed when a gateway becomes ready
+	turn      int
+	retries   float64 // see [maxRetries]
+}
+
+func startWatch(config Config, targets []target) *watch {
+	w := &watch{config: config, freeze: max(leastFreeze, config.Silence/7), recovered: make(chan struct{}), retries: maxRetries}
+	w.ctx, w.stop = context.WithCancel(context.Background())
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	for _, t := range targets {
+		w.add(t, "") // for a name, it serves until the first look-up is back
+		if config.HTTPClient == nil && t.isName() {
+			go w.followName(t)
+		}
+	}
+	go w.run()
+	return w
+}
+
+func (w *watch) run() {
+	ticker := time.NewTicker(tick)
+	defer ticker.Stop()
+	for {
+		select {
+		case <-w.ctx.Done():
+			return
+		case <-ticker.C:
+			w.look()
+		}
+	}
+}
+
+// look advances the clock by one tick, and hangs up on the connections that are lost.
+func (w *watch) look() {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.clock += tick
+	w.witnessed += tick
+	for _, g := range w.gateways {
+		g.quiet += tick
+	}
+	if w.everHeard && !slices.ContainsFunc(w.gateways, (*gateway).alive) {
+		w.witnessed = 0
+	}
+	for _, g := range w.gateways {
+		for c := range g.connections {
+			c.countSilence()
+			if cause := w.verdict(c); cause != nil {
+				c.hangUp(cause)
+			}
+		}
+	}
+	w.gateways = slices.DeleteFunc(w.gateways, func(g *gateway) bool {
+		done := g.retired && len(g.connections) == 0
+		if done {
+			g.stop()
+		}
+		return done
+	})
+}
+
+// verdict returns why a connection is lost, or nil.
+//
+// A silent pulse condemns only the connections that are silent too, and a live one excuses none.
+// Behind a load balancer, the pulse and a stream may come from different gateways.
+func (w *watch) verdict(c *connection) error {
+	limit := w.config.Silence
+	if !c.answered.Load() {
+		limit *= 2
+	}
+	frozen := w.everHeard && c.gateway.state != pulseless && c.gateway.quiet > w.freeze
+	switch {
+	case w.witnessed >= leastFreeze && (c.quiet >= limit || frozen && c.quiet >= w.freeze):
+		return errSilent
+	case c.quiet >= limit+w.config.Patience:
+		return errAllSilent
+	}
+	return nil
+}
+
+// now returns the watch's clock, and a channel that is closed when a gateway next becomes ready.
+func (w *watch) now() (clock time.Duration, recovered <-chan struct{}) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return w.clock, w.recovered
+}
+
+func (w *watch) ready() bool {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return slices.ContainsFunc(w.gateways, func(g *gateway) bool { return g.state == beating && g.alive() && g.beat.Ready })
+}

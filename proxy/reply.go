@@ -1,0 +1,84 @@
+package proxy
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"maps"
+	"net/http"
+	"strconv"
+	"time"
+
+	"fernhollow.example/baton/internal/runtime/resume"
+)
+
+var (
+	errDraining = newError(http.StatusServiceUnavailable, "draining", "the proxy is draining")
+	errStopped  = newError(http.StatusInternalServerError, "gateway_stopped", "the proxy stopped before the generation ended")
+	errOldHTTP  = newError(http.StatusUpgradeRequired, "http_version_not_supported",
+		"a stream needs HTTP/1.1, because in HTTP/1.0 a cut looks like an end; in nginx, set proxy_http_version 1.1")
+)
+
+func newReply(status int, body []byte) *resume.Reply {
+	header := http.Header{"Content-Type": {"application/json"}, "X-Content-Type-Options": {"nosniff"}}
+	return &resume.Reply{Status: status, Header: header, Body: append(body, '\n')}
+}
+
+// newError returns an error of the proxy's own, in OpenAI's shape.
+func newError(status int, code, format string, args ...any) *resume.Reply {
+	cause := resume.Cause{Type: "invalid_request_error", Code: code, Message: fmt.Sprintf(format, args...)}
+	switch {
+	case status == http.StatusTooManyRequests:
+		cause.Type = "rate_limit_error"
+	case status >= http.StatusInternalServerError:
+		cause.Type = "server_error"
+	}
+	message, _ := json.Marshal(cause.Message) // a string cannot fail
+	reply := newReply(status, fmt.Appendf(nil, `{"error":{"message":%s,"type":"%s","param":null,"code":"%s"}}`, message, cause.Type, code))
+	reply.Cause = cause
+	if reply.IsRefusal() {
+		reply.Header.Set("Retry-After", "1")
+	}
+	return reply
+}
+
+// explain returns the reply that tells a client of an error.
+func explain(ctx context.Context, err error) *resume.Reply {
+	if reply, ok := errors.AsType[*resume.Reply](err); ok {
+		return reply
+	}
+	if failed, ok := errors.AsType[*resume.FailedError](err); ok {
+		return failureReply(failed)
+	}
+	_, lost := errors.AsType[*resume.LostError](err)
+	switch {
+	case errors.Is(context.Cause(ctx), errStopped):
+		return errStopped
+	case lost || errors.Is(err, resume.ErrMalformed):
+		return newError(http.StatusBadGateway, "gateway_lost", "%v", err)
+	case errors.Is(err, context.DeadlineExceeded):
+		err = resume.ErrUnreachable
+	}
+	return newError(http.StatusServiceUnavailable, "no_gateway", "%v", err)
+}
+
+// failureReply returns what a gateway would have answered, had the request not been streamed.
+func failureReply(failed *resume.FailedError) *resume.Reply {
+	if failed.Code != "poisonous_request" {
+		return newReply(http.StatusInternalServerError, failed.Data)
+	}
+	reply := newReply(http.StatusUnprocessableEntity, failed.Data)
+	reply.Header.Set("X-Should-Retry", "false")
+	return reply
+}
+
+func writeReply(w http.ResponseWriter, reply *resume.Reply) {
+	maps.Copy(w.Header(), endToEnd(reply.Header))
+	if len(reply.Body) > 0 {
+		w.Header().Set("Content-Length", strconv.Itoa(len(reply.Body)))
+	}
+	_ = http.NewResponseController(w).SetWriteDeadline(time.Now().Add(stallLimit)) // a failure shows in the write
+	w.WriteHeader(reply.Status)
+	_, _ = w.Write(reply.Body) // a client that has left needs no answer
+}

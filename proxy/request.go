@@ -1,0 +1,63 @@
+package proxy
+
+import (
+	"bytes"
+	"encoding/json"
+	"net/http"
+	"unicode/utf8"
+
+	"fernhollow.example/baton/internal/runtime/resume"
+)
+
+// completion is a request for a generation, and the form in which its client wants the answer.
+type completion struct {
+	resume.Generation
+	chat, stream, resumable, tokenIDs bool
+}
+
+// parseCompletion reads only the members that decide the answer's form, and leaves the others as
+// they were sent. It returns false for any other request, and for one that a gateway will reject.
+func parseCompletion(r resume.Request) (*completion, bool) {
+	c := &completion{Generation: resume.Generation{Path: r.Path, Header: r.Header}, chat: r.Path == "/v1/chat/completions"}
+	if r.Method != http.MethodPost || !c.chat && r.Path != "/v1/completions" {
+		return nil, false
+	}
+	var members map[string]json.RawMessage
+	body := bytes.TrimPrefix(r.Body, []byte("\ufeff"))
+	if !utf8.Valid(body) || json.Unmarshal(body, &members) != nil || members["model"] == nil {
+		return nil, false
+	}
+	take := func(name string, value any) bool {
+		raw, present := members[name]
+		delete(members, name)
+		return !present || json.Unmarshal(raw, value) == nil
+	}
+	if !take("stream", &c.stream) || !take("resumable", &c.resumable) ||
+		!take("return_token_ids", &c.tokenIDs) || !take("seen_token_ids", &c.Seen) {
+		return nil, false
+	}
+	if !c.stream {
+		var ignored struct {
+			Usage      bool `json:"include_usage"`
+			Continuous bool `json:"continuous_usage_stats"`
+		}
+		if !take("stream_options", &ignored) {
+			return nil, false
+		}
+		members["stream_options"] = json.RawMessage(`{"include_usage":true}`)
+	}
+	c.Body = appendObject(make([]byte, 0, len(body)+64), members)
+	return c, true
+}
+
+// appendObject spares the values the second scan that [json.Marshal] would give them.
+func appendObject(dst []byte, members map[string]json.RawMessage) []byte {
+	separator := byte('{')
+	for name, value := range members {
+		quoted, _ := json.Marshal(name) // a string cannot fail
+		dst = append(append(dst, separator), quoted...)
+		dst = append(append(dst, ':'), value...)
+		separator = ','
+	}
+	return append(dst, '}')
+}

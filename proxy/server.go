@@ -1,0 +1,217 @@
+// Package proxy serves the OpenAI API in front of a cluster's gateways, and hides the loss of one
+// from clients that know nothing of resuming.
+//
+// Each completion becomes a resumable stream from some gateway (request.go), and is turned back
+// into the bytes that the client asked for: a stream (stream.go) or one object (whole.go).
+package proxy
+
+import (
+	"cmp"
+	"context"
+	"crypto/rand"
+	"errors"
+	"log/slog"
+	"net"
+	"net/http"
+	"path"
+	"slices"
+	"strings"
+	"sync/atomic"
+	"syscall"
+	"time"
+
+	"golang.org/x/net/netutil"
+	"golang.org/x/sync/semaphore"
+
+	"fernhollow.example/baton/internal/runtime/resume"
+)
+
+const (
+	maxRequests    = 20_000
+	maxHeaderBytes = 16 << 10
+	headerTimeout  = 5 * time.Second
+	bodyTimeout    = time.Minute
+	idleTimeout    = 2 * time.Minute
+	// probeTimeout is how long /ready asks the gateways, when no pulse says that one is ready.
+	probeTimeout = 500 * time.Millisecond
+	// lastWords is how long clients get to read that a drain has cut them off.
+	lastWords = time.Second
+)
+
+// Config describes a [Server]. Only URLs is required.
+type Config struct {
+	// URLs are gateways, or load balancers in front of some. Each address of a name is a gateway.
+	URLs []string
+	// Patience is how long an accepted request waits while no gateway can serve it. The default is 30 s.
+	Patience time.Duration
+	Logger   *slog.Logger
+}
+
+// Server is a proxy.
+type Server struct {
+	gateways *resume.Pool
+	via      string // names this proxy in the requests that it sends
+	access   access
+	http     *http.Server
+
+	limit    int64
+	requests *semaphore.Weighted
+	bodies   *semaphore.Weighted
+	draining atomic.Bool
+	cutOff   context.CancelCauseFunc
+}
+
+// NewServer returns a server that is not yet listening.
+func NewServer(config Config) (*Server, error) {
+	logger := cmp.Or(config.Logger, slog.Default())
+	gateways, err := resume.NewPool(resume.Config{URLs: config.URLs, Patience: config.Patience, Logger: logger})
+	if err != nil {
+		return nil, err
+	}
+	s := &Server{gateways: gateways, via: "1.1 baton-" + rand.Text(), limit: requestLimit()}
+	s.access.gateways = gateways
+	s.requests, s.bodies = semaphore.NewWeighted(s.limit), semaphore.NewWeighted(bodyBudget)
+	ctx, cutOff := context.WithCancelCause(context.Background())
+	s.cutOff = cutOff
+	s.http = &http.Server{
+		Handler:           http.HandlerFunc(s.serve),
+		BaseContext:       func(net.Listener) context.Context { return ctx },
+		MaxHeaderBytes:    maxHeaderBytes,
+		ReadHeaderTimeout: headerTimeout,
+		ReadTimeout:       bodyTimeout,
+		WriteTimeout:      bodyTimeout + stallLimit,
+		IdleTimeout:       idleTimeout,
+		ErrorLog:          slog.NewLogLogger(logger.Handler(), slog.LevelWarn),
+	}
+	return s, nil
+}
+
+// requestLimit leaves each request a descriptor for its gateway, and two for clients' connections.
+func requestLimit() int64 {
+	var files syscall.Rlimit
+	if syscall.Getrlimit(syscall.RLIMIT_NOFILE, &files) != nil {
+		return maxRequests
+	}
+	return int64(min(maxRequests, files.Cur/4))
+}
+
+// Serve answers requests until Shutdown, and then returns nil. It closes the listener.
+func (s *Server) Serve(listener net.Listener) error {
+	defer s.gateways.Close()
+	defer s.gateways.Hold()()
+	err := s.http.Serve(netutil.LimitListener(listener, int(2*s.limit)))
+	if errors.Is(err, http.ErrServerClosed) {
+		return nil
+	}
+	return err
+}
+
+// Shutdown refuses new requests, waits for the running ones, and stops listening. When ctx ends,
+// it fails those that are left and returns the error of ctx.
+func (s *Server) Shutdown(ctx context.Context) error {
+	s.draining.Store(true)
+	err := s.requests.Acquire(ctx, s.limit)
+	if err == nil {
+		s.requests.Release(s.limit)
+	}
+	s.cutOff(errStopped)
+	ending, cancel := context.WithTimeout(context.Background(), lastWords)
+	defer cancel()
+	if s.http.Shutdown(ending) != nil {
+		_ = s.http.Close() // some client is not reading
+	}
+	return err
+}
+
+func (s *Server) serve(w http.ResponseWriter, r *http.Request) {
+	if r.ContentLength != 0 {
+		w.Header().Set("Connection", "close") // until the body is read, or net/http would wait for it
+	}
+	if err := s.route(w, r); err != nil {
+		writeReply(w, explain(r.Context(), err))
+	}
+}
+
+func (s *Server) route(w http.ResponseWriter, r *http.Request) error {
+	switch p := r.URL.Path; {
+	case slices.ContainsFunc(r.Header["Via"], func(via string) bool { return strings.Contains(via, s.via) }):
+		return newError(http.StatusLoopDetected, "proxy_loop", "one of the proxy's gateway URLs leads back to the proxy")
+	case p == "/health" || p == "/livez" || p == "/ready" || p == "/readyz":
+		return s.probe(w, r)
+	case !strings.HasPrefix(path.Clean(p), "/v1/"):
+		return newError(http.StatusNotFound, "unknown_url",
+			"%.100q is not served; use /v1/completions, /v1/chat/completions or /v1/models", p)
+	}
+	admitted := s.requests.TryAcquire(1)
+	if admitted {
+		defer s.requests.Release(1)
+	}
+	switch {
+	case s.draining.Load():
+		return errDraining
+	case !admitted:
+		return newError(http.StatusTooManyRequests, "overloaded", "overloaded: the proxy has its limit of %d requests", s.limit)
+	}
+	if err := s.access.check(r, s.via); err != nil {
+		return err
+	}
+	return s.relay(w, r)
+}
+
+// probe answers /ready for the cluster, and the others for the proxy alone. An orchestrator that
+// watches /readyz must not take the application out of service because the cluster is full.
+func (s *Server) probe(w http.ResponseWriter, r *http.Request) error {
+	switch p := r.URL.Path; {
+	case r.Method != http.MethodGet && r.Method != http.MethodHead:
+		w.Header().Set("Allow", http.MethodGet)
+		return newError(http.StatusMethodNotAllowed, "method_not_allowed", "use GET, not %.20s", r.Method)
+	case s.draining.Load() && strings.HasPrefix(p, "/ready"):
+		return errDraining
+	case p == "/ready" && !s.gateways.Ready():
+		ctx, cancel := context.WithTimeout(r.Context(), probeTimeout)
+		defer cancel()
+		question := resume.Request{Method: http.MethodGet, Path: p, Header: http.Header{"Via": s.passedBy(r)}}
+		if _, err := s.gateways.Ask(ctx, question); err != nil {
+			return err
+		}
+	}
+	writeReply(w, newReply(http.StatusOK, []byte(`{"status":"ok"}`)))
+	return nil
+}
+
+// relay answers a request under /v1. It returns an error only if it has sent nothing.
+func (s *Server) relay(w http.ResponseWriter, r *http.Request) error {
+	body, release, err := s.readBody(w, r)
+	defer release()
+	if err != nil {
+		return err
+	}
+	request := resume.Request{Method: r.Method, Path: r.URL.EscapedPath(), Header: endToEnd(r.Header), Body: body}
+	request.Header["Via"] = s.passedBy(r)
+	c, ok := parseCompletion(request)
+	if !ok {
+		// It starts no generation. If it is a bad request, the gateway knows best what to say.
+		reply, err := s.gateways.Ask(r.Context(), request)
+		if err == nil {
+			writeReply(w, reply)
+		}
+		return err
+	}
+	if c.stream && !r.ProtoAtLeast(1, 1) {
+		return errOldHTTP
+	}
+	events, err := s.gateways.Open(r.Context(), c.Generation)
+	if err != nil {
+		return err
+	}
+	defer events.Close()
+	if c.stream {
+		sendStream(r.Context(), w, c, events)
+		return nil
+	}
+	return sendWhole(w, c, events)
+}
+
+func (s *Server) passedBy(r *http.Request) []string {
+	return append(slices.Clip(r.Header["Via"]), s.via)
+}
