@@ -1,0 +1,174 @@
+package external
+
+import (
+	"bufio"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"fernhollow.example/baton/model"
+)
+
+// conn is a connection to an engine. Calls take turns, and wait in Go's poller, so they hold no
+// thread. A goroutine reads all the time, which also shows an engine's death between calls.
+type conn struct {
+	socket *net.UnixConn
+	child  *child // nil if baton did not start the engine
+
+	lifetime context.Context // ends when the engine is lost
+	end      context.CancelCauseFunc
+	released chan struct{} // closed once the socket and the child are gone
+
+	turn    sync.Mutex
+	request []byte      // guarded by turn
+	awaited atomic.Bool // a call wants a reply, and is done with the last one's body
+	replies chan frame
+}
+
+type frame struct {
+	kind byte
+	body []byte
+}
+
+// call is one request and what to do with its reply.
+type call struct {
+	kind byte
+	// write appends the request's body, if it has one.
+	write func(dst []byte) []byte
+	// read gets the reply's body, and must not keep it. Its error means a broken engine.
+	read func(body []byte) error
+	// readStepError is like read, for a call that may have a step error.
+	readStepError func(body []byte) error
+	// timeout is how long the engine may take before it counts as lost. Zero is for ever.
+	timeout time.Duration
+}
+
+func newConn(socket *net.UnixConn, child *child) *conn {
+	c := &conn{socket: socket, child: child, released: make(chan struct{}), replies: make(chan frame, 1)}
+	c.lifetime, c.end = context.WithCancelCause(context.Background())
+	go c.follow()
+	return c
+}
+
+// do makes a call. An error that does not wrap [model.ErrEngineLost] leaves the engine usable.
+func (c *conn) do(request call) error {
+	c.turn.Lock()
+	defer c.turn.Unlock()
+	if request.timeout > 0 {
+		tooLate := fmt.Errorf("it did not answer in %v", request.timeout)
+		timer := time.AfterFunc(request.timeout, func() { _ = c.lose(tooLate) })
+		defer timer.Stop()
+	}
+	if err := c.send(request); err != nil {
+		return err
+	}
+	reply, ok := <-c.replies
+	if !ok {
+		return context.Cause(c.lifetime)
+	}
+	var err error
+	switch {
+	case reply.kind == replyError:
+		return errors.New(string(reply.body))
+	case reply.kind == replyLost:
+		return c.lose(errors.New(string(reply.body)))
+	case reply.kind == replyStepError && request.readStepError != nil:
+		err = request.readStepError(reply.body)
+	case reply.kind == replyStepError:
+		err = errors.New("is a step error")
+	case request.read != nil:
+		err = request.read(reply.body)
+	}
+	if err != nil {
+		return c.lose(fmt.Errorf("its reply to request %q %w", request.kind, err))
+	}
+	return nil
+}
+
+func (c *conn) send(request call) error {
+	if c.lifetime.Err() != nil {
+		return context.Cause(c.lifetime)
+	}
+	c.request = append(c.request[:0], request.kind, 0, 0, 0, 0)
+	if request.write != nil {
+		c.request = request.write(c.request)
+	}
+	size := len(c.request) - headerBytes
+	if size > maxBodyBytes {
+		c.request = nil
+		return fmt.Errorf("a request has %d bytes, and the limit is %d", size, maxBodyBytes)
+	}
+	littleEndian.PutUint32(c.request[1:], uint32(size))
+	c.awaited.Store(true)
+	if _, err := c.socket.Write(c.request); err != nil {
+		_ = c.socket.CloseRead() // the reader then finds out why
+	}
+	return nil
+}
+
+// follow passes replies on until the connection ends, and then cleans up.
+func (c *conn) follow() {
+	defer close(c.released)
+	err := c.readReplies()
+	c.socket.Close()
+	if c.child != nil {
+		exit := c.child.stop()
+		if exit != nil && errors.Is(err, errHungUp) {
+			err = exit
+		}
+	}
+	_ = c.lose(err)
+	close(c.replies)
+}
+
+var errHungUp = errors.New("it closed its socket")
+
+func (c *conn) readReplies() error {
+	reader := bufio.NewReaderSize(c.socket, 64<<10)
+	var header [headerBytes]byte
+	var body []byte
+	for {
+		if _, err := io.ReadFull(reader, header[:]); err != nil {
+			return errHungUp
+		}
+		kind, size := header[0], littleEndian.Uint32(header[1:])
+		known := kind == replyDone || kind == replyError || kind == replyStepError || kind == replyLost
+		if !known || size > maxBodyBytes {
+			return fmt.Errorf("it sent %q, which starts no reply of protocol %d", header, protocolVersion)
+		}
+		if !c.awaited.CompareAndSwap(true, false) {
+			return errors.New("it sent a reply to no request")
+		}
+		body = slices.Grow(body[:0], int(size))[:size]
+		if _, err := io.ReadFull(reader, body); err != nil {
+			return errHungUp
+		}
+		c.replies <- frame{kind, body}
+	}
+}
+
+// lose gives the engine up, and returns the first reason that there was for it.
+func (c *conn) lose(reason error) error {
+	c.end(fmt.Errorf("%w: %w", model.ErrEngineLost, reason))
+	c.socket.Close()
+	return context.Cause(c.lifetime)
+}
+
+// close returns once an engine that baton started is gone.
+func (c *conn) close(reason error) {
+	_ = c.lose(reason)
+	<-c.released
+}
+
+func wantSize(body []byte, size int) error {
+	if len(body) != size {
+		return fmt.Errorf("has %d bytes, want %d", len(body), size)
+	}
+	return nil
+}

@@ -1,0 +1,160 @@
+package external
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math"
+	"sync/atomic"
+
+	"fernhollow.example/baton/model"
+)
+
+// lastState numbers the states of this process, so that no two on a connection are alike.
+var lastState atomic.Uint64
+
+// engine is a stage that the other process has loaded.
+type engine struct {
+	conn   *conn
+	stage  int
+	limits model.Limits
+}
+
+func load(c *conn, stage int) (*engine, error) {
+	e := &engine{conn: c, stage: stage}
+	err := c.do(call{
+		kind:  askLoad,
+		write: func(dst []byte) []byte { return appendInt(dst, stage) },
+		read: func(body []byte) error {
+			if err := wantSize(body, 8); err != nil {
+				return err
+			}
+			e.limits = model.Limits{Steps: int(littleEndian.Uint32(body)), Positions: int(littleEndian.Uint32(body[4:]))}
+			return nil
+		},
+	})
+	return e, err
+}
+
+// Limits implements [model.Limited].
+func (e *engine) Limits() model.Limits { return e.limits }
+
+// Lifetime implements [model.Watched].
+func (e *engine) Lifetime() context.Context { return e.conn.lifetime }
+
+func (e *engine) NewState(sampling model.Sampling) model.State {
+	s := &state{conn: e.conn, id: lastState.Add(1)}
+	s.err = e.conn.do(call{kind: askNewState, write: func(dst []byte) []byte {
+		dst = littleEndian.AppendUint64(dst, s.id)
+		dst = appendInt(dst, e.stage)
+		dst = littleEndian.AppendUint64(dst, math.Float64bits(sampling.Temperature))
+		dst = littleEndian.AppendUint64(dst, math.Float64bits(sampling.TopP))
+		dst = appendInt(dst, min(sampling.TopK, math.MaxInt32))
+		return littleEndian.AppendUint64(dst, sampling.Seed)
+	}})
+	return s
+}
+
+func (e *engine) Run(batch []model.Step) error {
+	outBytes := 0
+	for i := range batch {
+		s, ok := batch[i].State.(*state)
+		if !ok {
+			return fmt.Errorf("a %T is not this model's state", batch[i].State)
+		}
+		if s.err != nil {
+			return s.err
+		}
+		outBytes += len(batch[i].Out)
+	}
+	if outBytes > maxBodyBytes {
+		return fmt.Errorf("a batch has %d bytes of output, and the limit is %d", outBytes, maxBodyBytes)
+	}
+	var blame error
+	err := e.conn.do(call{
+		kind:  askRun,
+		write: func(dst []byte) []byte { return appendBatch(appendInt(dst, e.stage), batch) },
+		read: func(body []byte) error {
+			if err := wantSize(body, outBytes); err != nil {
+				return err
+			}
+			fillOutputs(batch, body)
+			return nil
+		},
+		readStepError: func(body []byte) error {
+			if len(body) < outBytes+4 || int(littleEndian.Uint32(body[outBytes:])) >= len(batch) {
+				return errors.New("blames no step of the batch")
+			}
+			fillOutputs(batch, body)
+			index, message := littleEndian.Uint32(body[outBytes:]), body[outBytes+4:]
+			blame = &model.StepError{Index: int(index), Err: errors.New(string(message))}
+			return nil
+		},
+	})
+	if err != nil {
+		return err
+	}
+	return blame
+}
+
+func appendBatch(dst []byte, batch []model.Step) []byte {
+	dst = appendInt(dst, len(batch))
+	for i := range batch {
+		step := &batch[i]
+		dst = littleEndian.AppendUint64(dst, step.State.(*state).id)
+		dst = appendInt(dst, step.Position)
+		dst = appendInt(dst, step.Count)
+		dst = appendInt(dst, step.PromptLength)
+	}
+	for i := range batch {
+		dst = append(dst, batch[i].In...)
+	}
+	return dst
+}
+
+func fillOutputs(batch []model.Step, outputs []byte) {
+	for i := range batch {
+		outputs = outputs[copy(batch[i].Out, outputs):]
+	}
+}
+
+// state names a state that the other process keeps.
+type state struct {
+	conn *conn
+	id   uint64
+	err  error // why the engine could not make it, which its first use reports
+}
+
+func (s *state) do(request call) error {
+	if s.err != nil {
+		return s.err
+	}
+	return s.conn.do(request)
+}
+
+func (s *state) appendID(dst []byte) []byte { return littleEndian.AppendUint64(dst, s.id) }
+
+// Export panics if it fails, because whatever dst holds would otherwise become a standby copy.
+func (s *state) Export(dst []byte, from, count int) {
+	err := s.do(call{
+		kind:  askExport,
+		write: func(request []byte) []byte { return appendInt(appendInt(s.appendID(request), from), count) },
+		read: func(body []byte) error {
+			copy(dst, body)
+			return wantSize(body, len(dst))
+		},
+	})
+	if err != nil {
+		panic(fmt.Errorf("export: %w", err))
+	}
+}
+
+func (s *state) Import(src []byte, count int) error {
+	return s.do(call{kind: askImport, write: func(dst []byte) []byte {
+		return append(appendInt(s.appendID(dst), count), src...)
+	}})
+}
+
+func (s *state) Close() {
+	_ = s.do(call{kind: askClose, write: s.appendID}) // nothing more can be done for this state
+}

@@ -1,0 +1,160 @@
+// Package external is a model whose engine and tokenizer run in another process, in any language.
+// It speaks the protocol of docs/engines.md over a Unix socket.
+package external
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"net"
+	"strings"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/singleflight"
+
+	"fernhollow.example/baton/model"
+)
+
+// startTimeout is how long an engine may take to start and describe itself. Loading a stage comes
+// later, and has no limit.
+const startTimeout = 2 * time.Minute
+
+// Config says how to reach an engine.
+type Config struct {
+	// Engine is a shell command that starts the engine, or "unix:PATH" for one that listens there.
+	// An engine that baton starts writes to baton's standard error, and never outlives baton.
+	Engine string
+	// Stages is the depth of the pipeline, which the engine cuts its model into.
+	Stages int
+}
+
+// Model is a [model.Model], a [model.Tokenizer] and a [model.FallibleTokenizer]. It and its engines
+// are safe for concurrent use, though all their calls take turns.
+type Model struct {
+	config Config
+	spec   model.Spec
+	texts  vocabulary
+
+	lifetime context.Context // ends at Close
+	end      context.CancelFunc
+	restarts singleflight.Group
+
+	mu   sync.Mutex
+	conn *conn
+
+	loading sync.Mutex
+	engines map[int]*engine // guarded by loading
+}
+
+// Open starts or dials an engine, and asks for its spec and vocabulary. It loads no stage. ctx
+// bounds only that.
+func Open(ctx context.Context, config Config) (*Model, error) {
+	if config.Stages < 1 || config.Stages > model.MaxStages {
+		return nil, fmt.Errorf("stages is %d, want 1 to %d", config.Stages, model.MaxStages)
+	}
+	m := &Model{config: config, engines: map[int]*engine{}}
+	var err error
+	if m.conn, m.spec, err = connect(ctx, config); err != nil {
+		return nil, err
+	}
+	m.lifetime, m.end = context.WithCancel(context.Background())
+	defer context.AfterFunc(ctx, func() { m.Close() })()
+	if m.texts, err = askTexts(m.conn, m.spec.Vocabulary); err != nil {
+		m.Close()
+		return nil, err
+	}
+	return m, nil
+}
+
+// connect returns a connection whose engine has described itself.
+func connect(ctx context.Context, config Config) (*conn, model.Spec, error) {
+	c, err := reach(ctx, config.Engine)
+	if err != nil {
+		return nil, model.Spec{}, fmt.Errorf("%w: %w", model.ErrEngineLost, err)
+	}
+	defer context.AfterFunc(ctx, func() { c.close(context.Cause(ctx)) })()
+	spec, err := describe(c, config.Stages)
+	if err != nil {
+		c.close(err)
+		return nil, model.Spec{}, err
+	}
+	return c, spec, nil
+}
+
+func reach(ctx context.Context, engine string) (*conn, error) {
+	path, listens := strings.CutPrefix(engine, "unix:")
+	if !listens {
+		return start(engine)
+	}
+	socket, err := new(net.Dialer).DialContext(ctx, "unix", path)
+	if err != nil {
+		return nil, err
+	}
+	return newConn(socket.(*net.UnixConn), nil), nil
+}
+
+func describe(c *conn, stages int) (model.Spec, error) {
+	var described description
+	err := c.do(call{
+		kind: askDescribe, timeout: startTimeout,
+		write: appendJSON(greeting{Protocol: protocolVersion, Stages: stages}),
+		read: func(body []byte) error {
+			decoder := json.NewDecoder(bytes.NewReader(body))
+			decoder.DisallowUnknownFields() // a misspelt claim must not pass for an absent one
+			if err := decoder.Decode(&described); err != nil {
+				return fmt.Errorf("is no description: %w", err)
+			}
+			return nil
+		},
+	})
+	if err != nil {
+		return model.Spec{}, err
+	}
+	spec := described.spec(stages)
+	return spec, spec.Validate()
+}
+
+func appendJSON(value any) func(dst []byte) []byte {
+	text, _ := json.Marshal(value) // plain fields cannot fail
+	return func(dst []byte) []byte { return append(dst, text...) }
+}
+
+// Spec implements [model.Model].
+func (m *Model) Spec() model.Spec { return m.spec }
+
+// Load implements [model.Model]. Weights are large, so each stage is loaded only once.
+func (m *Model) Load(stage int) (model.Engine, error) {
+	if stage < 0 || stage >= m.spec.Stages {
+		return nil, fmt.Errorf("stage is %d, want 0 to %d", stage, m.spec.Stages-1)
+	}
+	m.loading.Lock()
+	defer m.loading.Unlock()
+	c := m.current()
+	if loaded := m.engines[stage]; loaded != nil && loaded.conn == c {
+		return loaded, nil
+	}
+	loaded, err := load(c, stage)
+	if err != nil {
+		return nil, err
+	}
+	m.engines[stage] = loaded
+	return loaded, nil
+}
+
+func (m *Model) current() *conn {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return m.conn
+}
+
+var errClosed = errors.New("it was closed")
+
+// Close hangs up, and ends an engine that baton started. Spec and AppendText go on working.
+func (m *Model) Close() error {
+	m.end()
+	m.current().close(errClosed)
+	return nil
+}

@@ -1,0 +1,142 @@
+package external
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"reflect"
+	"slices"
+	"time"
+
+	"fernhollow.example/baton/model"
+)
+
+// encodeTimeout is how long a tokenizer may take over one prompt, and how long a prompt waits for
+// a tokenizer that is starting again.
+const encodeTimeout = 10 * time.Second
+
+// vocabulary has the bytes of every token, so that a stream's tokens cost no calls.
+type vocabulary struct {
+	bytes []byte
+	ends  []uint32 // 0, and then where each token ends in bytes
+}
+
+func askTexts(c *conn, tokens int) (vocabulary, error) {
+	v := vocabulary{ends: []uint32{0}}
+	err := c.do(call{kind: askVocabulary, timeout: startTimeout, read: func(body []byte) error {
+		for len(body) >= 4 && int(littleEndian.Uint32(body)) <= len(body)-4 {
+			end := 4 + littleEndian.Uint32(body)
+			v.bytes = append(v.bytes, body[4:end]...)
+			v.ends = append(v.ends, uint32(len(v.bytes)))
+			body = body[end:]
+		}
+		if found := len(v.ends) - 1; found != tokens || len(body) > 0 {
+			return fmt.Errorf("has %d tokens and %d more bytes, want %d tokens", found, len(body), tokens)
+		}
+		return nil
+	}})
+	return v, err
+}
+
+// AppendText implements [model.Tokenizer]. A token outside the vocabulary has no text.
+func (m *Model) AppendText(dst []byte, token model.Token) []byte {
+	if int(token) >= m.spec.Vocabulary {
+		return dst
+	}
+	return append(dst, m.texts.bytes[m.texts.ends[token]:m.texts.ends[token+1]]...)
+}
+
+// Encode implements [model.Tokenizer]. It returns no tokens where TryEncode fails.
+func (m *Model) Encode(text string) []model.Token {
+	tokens, _ := m.TryEncode(text)
+	return tokens
+}
+
+// EncodeChat implements [model.Tokenizer]. It returns no tokens where TryEncodeChat fails.
+func (m *Model) EncodeChat(messages []model.Message) []model.Token {
+	tokens, _ := m.TryEncodeChat(messages)
+	return tokens
+}
+
+// TryEncode implements [model.FallibleTokenizer].
+func (m *Model) TryEncode(text string) ([]model.Token, error) {
+	return m.encode(askEncode, func(dst []byte) []byte { return append(dst, text...) })
+}
+
+// TryEncodeChat implements [model.FallibleTokenizer].
+func (m *Model) TryEncodeChat(messages []model.Message) ([]model.Token, error) {
+	chat := make([]chatMessage, len(messages))
+	for i, message := range messages {
+		chat[i] = chatMessage(message)
+	}
+	return m.encode(askEncodeChat, appendJSON(chat))
+}
+
+// encode tries once more with a new process if the engine is lost. A tokenizer keeps nothing, so
+// its death need not end the gateway and the streams that it serves.
+func (m *Model) encode(kind byte, write func(dst []byte) []byte) ([]model.Token, error) {
+	var tokens []model.Token
+	request := call{kind: kind, write: write, timeout: encodeTimeout, read: func(body []byte) (err error) {
+		tokens, err = m.readTokens(body)
+		return err
+	}}
+	err := m.current().do(request)
+	if !errors.Is(err, model.ErrEngineLost) {
+		return tokens, err
+	}
+	select {
+	case restart := <-m.restarts.DoChan("", func() (any, error) { return nil, m.restart() }):
+		if restart.Err != nil {
+			return nil, fmt.Errorf("%w; starting it again: %w", err, restart.Err)
+		}
+	case <-time.After(encodeTimeout):
+		return nil, fmt.Errorf("%w; it is starting again", err)
+	}
+	err = m.current().do(request)
+	return tokens, err
+}
+
+func (m *Model) readTokens(body []byte) ([]model.Token, error) {
+	if len(body)%model.TokenBytes != 0 {
+		return nil, fmt.Errorf("has %d bytes, which is no whole number of tokens", len(body))
+	}
+	tokens := make([]model.Token, 0, len(body)/model.TokenBytes)
+	for data := range slices.Chunk(body, model.TokenBytes) {
+		token := littleEndian.Uint32(data)
+		if int(token) >= m.spec.Vocabulary {
+			return nil, fmt.Errorf("has token %d, outside the vocabulary of %d", token, m.spec.Vocabulary)
+		}
+		tokens = append(tokens, token)
+	}
+	return tokens, nil
+}
+
+// restart replaces the connection if it is lost.
+func (m *Model) restart() error {
+	if m.lifetime.Err() != nil {
+		return errClosed
+	}
+	lost := m.current()
+	if lost.lifetime.Err() == nil {
+		return nil
+	}
+	slog.Warn("starting the tokenizer again", "error", context.Cause(lost.lifetime))
+	c, spec, err := connect(m.lifetime, m.config)
+	if err != nil {
+		return err
+	}
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	switch {
+	case m.lifetime.Err() != nil:
+		err = errClosed
+	case !reflect.DeepEqual(spec, m.spec):
+		err = fmt.Errorf("it now describes another model: %+v", spec)
+	default:
+		m.conn = c
+		return nil
+	}
+	c.close(err)
+	return err
+}
