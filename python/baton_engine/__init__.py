@@ -1,0 +1,35 @@
+"""Serve a model written in Python through baton.
+
+Implement Model, Engine and State, and end the program with `serve(MyModel)`. Then run
+`baton up --engine 'python3 my_model.py'`.
+"""
+
+from .model import (
+    Buffer,
+    Engine,
+    EngineLostError,
+    Limits,
+    Message,
+    Model,
+    Sampling,
+    Spec,
+    State,
+    Step,
+    StepError,
+)
+from .server import serve
+
+__all__ = [
+    "Buffer",
+    "Engine",
+    "EngineLostError",
+    "Limits",
+    "Message",
+    "Model",
+    "Sampling",
+    "Spec",
+    "State",
+    "Step",
+    "StepError",
+    "serve",
+]

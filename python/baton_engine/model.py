@@ -1,0 +1,149 @@
+"""What a model implements. baton calls a model, its engines and their states one at a time."""
+
+from abc import ABC, abstractmethod
+from collections.abc import Sequence
+from dataclasses import dataclass
+from typing import Any, Generic, TypeVar
+
+Buffer = bytes | bytearray | memoryview
+
+
+@dataclass(frozen=True, kw_only=True)
+class Spec:
+    """A model's shape. Processes share a route only if their specs are equal."""
+
+    name: str
+    """What clients ask for."""
+    settings: str = ""
+    """Whatever else changes the output, such as a digest of the weights and the tokenizer."""
+    activation_bytes: int
+    """What one stage passes to the next, per position."""
+    state_bytes: int
+    """What State.export gives for one position, at every stage."""
+    max_positions: int
+    """The most that a prompt and its output may have together."""
+    vocabulary: int
+    """The number of token ids."""
+    end_of_text: tuple[int, ...] = ()
+    """The tokens that end a generation."""
+    state_ignores_sampling: bool = False
+    """States and activations depend on the tokens alone, so requests may share a stored prefix."""
+    inexact: bool = False
+    """The same inputs may give slightly different outputs, as on most GPUs."""
+
+
+@dataclass(frozen=True)
+class Limits:
+    """The most that one call of Engine.run may hold. Zero is no limit."""
+
+    steps: int = 0
+    positions: int = 0
+
+
+@dataclass(frozen=True)
+class Sampling:
+    """A request's sampling. Draw randomness from the seed and the position alone."""
+
+    temperature: float = 0.0
+    """0 takes the likeliest token."""
+    top_p: float = 0.0
+    """0 and 1 keep all tokens."""
+    top_k: int = 0
+    """0 keeps all tokens."""
+    seed: int = 0
+
+
+@dataclass(frozen=True)
+class Message:
+    """One turn of a chat."""
+
+    role: str
+    content: str
+
+
+class State(ABC):
+    """What a stage keeps for one generation, such as a key-value cache."""
+
+    @abstractmethod
+    def export(self, start: int, count: int) -> Buffer:
+        """Return Spec.state_bytes for each of count positions."""
+
+    @abstractmethod
+    def extend(self, data: memoryview, count: int) -> None:
+        """Append count positions that export gave, perhaps in another process."""
+
+    def close(self) -> None:  # noqa: B027 - most states need only the garbage collector
+        """Free the state."""
+
+
+StateT = TypeVar("StateT", bound=State)
+
+
+@dataclass(slots=True)
+class Step(Generic[StateT]):
+    """The next positions of one generation: one while it decodes, many in a prompt."""
+
+    state: StateT
+    position: int
+    """The first position, which equals the number that the state already has."""
+    count: int
+    prompt_length: int
+    """The last stage may skip the tokens of positions below prompt_length - 1."""
+    inputs: memoryview
+    """count activations, or at the first stage count tokens as little-endian uint32."""
+    outputs: memoryview
+    """The place for count activations, or at the last stage the token after each position."""
+
+
+class Engine(ABC, Generic[StateT]):
+    """One stage of a model, with its weights loaded."""
+
+    limits: Limits = Limits()
+
+    @abstractmethod
+    def new_state(self, sampling: Sampling) -> StateT:
+        """Start a generation with no positions."""
+
+    @abstractmethod
+    def run(self, batch: Sequence[Step[StateT]]) -> None:
+        """Fill the outputs of every step.
+
+        After an exception, baton computes the batch again in smaller ones, until it knows whether
+        one request or the engine is at fault. A StepError spares it that.
+        """
+
+
+class Model(ABC):
+    """A model and its tokenizer. Gateways make one too, so leave the weights to load."""
+
+    @abstractmethod
+    def spec(self) -> Spec:
+        """Describe the model."""
+
+    @abstractmethod
+    def load(self, stage: int) -> Engine[Any]:
+        """Prepare one stage, counted from 0."""
+
+    @abstractmethod
+    def encode(self, text: str) -> Sequence[int]:
+        """Return the tokens of a text. A ValueError refuses it, and the client sees why."""
+
+    @abstractmethod
+    def encode_chat(self, messages: Sequence[Message]) -> Sequence[int]:
+        """Apply the chat template, up to where the reply begins. A ValueError refuses the chat."""
+
+    @abstractmethod
+    def token_bytes(self, token: int) -> bytes:
+        """Return a token's text, which may be only part of a UTF-8 character."""
+
+
+class StepError(Exception):
+    """Engine.run raises this when one step is bad, and every other step of the batch is done."""
+
+    def __init__(self, index: int, message: str) -> None:
+        super().__init__(message)
+        self.index = index
+
+
+class EngineLostError(Exception):
+    """The engine can never work again, as when its device is gone. Its stage then exits."""
