@@ -2,9 +2,7 @@ package cli
 
 import (
 	"fmt"
-	"reflect"
 	"regexp"
-	"strings"
 
 	"github.com/alecthomas/kong"
 	"github.com/dustin/go-humanize"
@@ -37,24 +35,6 @@ func (b *byteSize) UnmarshalText(text []byte) error {
 	}
 	*b = byteSize(size)
 	return nil
-}
-
-// commandLine turns pointers to parsed flag structs back into arguments, for `up` to pass on.
-func commandLine(groups ...any) []string {
-	var args []string
-	for _, group := range groups {
-		for _, flag := range kong.Must(group, kong.NoDefaultHelp(), helpGroups).Model.Flags {
-			if !flag.HasDefault && flag.Target.IsZero() {
-				continue
-			}
-			value := fmt.Sprint(flag.Target.Interface())
-			if list, ok := reflect.TypeAssert[[]string](flag.Target); ok {
-				value = strings.Join(list, ",")
-			}
-			args = append(args, "--"+flag.Name+"="+value)
-		}
-	}
-	return args
 }
 
 // within checks the range of a flag.

@@ -1,9 +1,13 @@
-// Package cli is the baton program. It only wires flags to the other packages, with one file for
-// each command.
+// Package cli is the whole baton program, for any model:
+//
+//	func main() { cli.Main(&myFlags{}) }
+//
+// It only wires flags to the other packages, with one file for each command.
 package cli
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"os"
@@ -12,6 +16,8 @@ import (
 	"syscall"
 
 	"github.com/alecthomas/kong"
+
+	"fernhollow.example/baton/model"
 )
 
 // commands lists every command. Each has a Run method, which may ask for a context.Context that
@@ -32,10 +38,14 @@ type commands struct {
 
 	Directory directoryCommand `cmd:"" group:"machines" help:"Run a member of the directory, which grants names, leases and epochs."`
 	Gateway   gatewayCommand   `cmd:"" group:"machines" help:"Run a gateway, which serves the OpenAI API. SIGTERM drains it."`
+	Proxy     proxyCommand     `cmd:"" group:"machines" help:"Run beside an application, so that its requests survive the loss of a gateway."`
 	Stage     stageCommand     `cmd:"" group:"machines" help:"Run a stage of the model. SIGTERM drains it."`
 	Keygen    keygenCommand    `cmd:"" group:"machines" help:"Make a cluster's key."`
 
-	Version versionCommand `cmd:"" help:"Print the version."`
+	Modeltest modeltestCommand `cmd:"" help:"Check that a model, such as an --engine, has what failover relies on."`
+	Version   versionCommand   `cmd:"" help:"Print the version."`
+
+	ctx context.Context // bounds the opening of the model, since kong gives Validate none
 }
 
 const (
@@ -43,16 +53,22 @@ const (
 	exitUsage   = 2
 )
 
-// Main carries out the process's command line, and exits.
-func Main() {
+// Main carries out the process's command line with the model that flags describe, and exits.
+// `up` and `chaos` start their nodes by running this same executable.
+func Main(flags ModelFlags) {
 	ctx, _ := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	// A second Ctrl-C ends a drain. A second SIGTERM does not: both an operator and a supervisor may send one.
 	context.AfterFunc(ctx, func() { signal.Reset(os.Interrupt) })
-	os.Exit(run(ctx, os.Args[1:], os.Stdout, os.Stderr))
+	code := runWith(ctx, flags, os.Args[1:], os.Stdout, standardError)
+	standardError.Flush()
+	os.Exit(code)
 }
 
-func newParser(into *commands, options ...kong.Option) *kong.Kong {
-	return kong.Must(into, append(options,
+func newParser(into *commands, flags ModelFlags, options ...kong.Option) (*kong.Kong, error) {
+	for _, user := range into.modelUsers() {
+		user.Flags = flags
+	}
+	return kong.New(into, append(options,
 		kong.Name("baton"),
 		kong.Description("Serve a model as a pipeline of processes that can join, leave, die or move in mid-generation."),
 		kong.DefaultEnvars("BATON"),
@@ -62,20 +78,37 @@ func newParser(into *commands, options ...kong.Option) *kong.Kong {
 	)...)
 }
 
-// run carries out one command line and returns its exit code.
-func run(ctx context.Context, args []string, stdout, stderr io.Writer) int {
+// runWith carries out one command line and returns its exit code.
+func runWith(ctx context.Context, flags ModelFlags, args []string, stdout, stderr io.Writer) int {
+	// kong goes on parsing after it has printed help, and that must open no model.
+	opening, skipOpening := context.WithCancel(ctx)
+	defer skipOpening()
 	helped := false
-	parser := newParser(&commands{},
+	parsed := &commands{ctx: opening}
+	parser, err := newParser(parsed, flags,
 		kong.Writers(stdout, stderr),
-		kong.Exit(func(int) { helped = true }),
+		kong.Exit(func(int) {
+			helped = true
+			skipOpening()
+		}),
 		kong.BindTo(ctx, (*context.Context)(nil)),
 		kong.BindTo(stdout, (*io.Writer)(nil)),
 	)
-	command, err := parser.Parse(expandAliases(args))
-	if helped {
-		return 0
-	}
 	if err != nil {
+		fmt.Fprintf(stderr, "baton: the model's flags do not fit beside baton's: %v\n", err)
+		return exitFailure
+	}
+	for _, user := range parsed.modelUsers() {
+		defer user.closeModel()
+	}
+	command, err := parser.Parse(expandAliases(args))
+	switch {
+	case helped:
+		return 0
+	case errors.Is(err, model.ErrEngineLost), errors.Is(err, context.Canceled):
+		fmt.Fprintf(stderr, "baton: %v\n", err)
+		return exitFailure
+	case err != nil:
 		fmt.Fprintf(stderr, "baton: %v\nRun \"baton --help\" or \"baton COMMAND --help\" for usage.\n", err)
 		return exitUsage
 	}

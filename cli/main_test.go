@@ -3,6 +3,7 @@ package cli
 import (
 	"bytes"
 	"context"
+	"io"
 	"net"
 	"os"
 	"path/filepath"
@@ -24,6 +25,10 @@ func TestMain(m *testing.M) {
 	m.Run()
 }
 
+func run(ctx context.Context, args []string, stdout, stderr io.Writer) int {
+	return runWith(ctx, &Builtin{}, args, stdout, stderr)
+}
+
 func runLine(t *testing.T, line string) (code int, stdout, stderr string) {
 	t.Helper()
 	var out, errs bytes.Buffer
@@ -35,16 +40,29 @@ func runLine(t *testing.T, line string) (code int, stdout, stderr string) {
 
 func parse(t *testing.T, args ...string) *commands {
 	t.Helper()
-	var parsed commands
-	if _, err := newParser(&parsed).Parse(args); err != nil {
+	return parseWith(t, &Builtin{}, args...)
+}
+
+func parseWith(t *testing.T, flags ModelFlags, args ...string) *commands {
+	t.Helper()
+	parsed := &commands{ctx: t.Context()}
+	parser, err := newParser(parsed, flags)
+	if err == nil {
+		_, err = parser.Parse(args)
+	}
+	if err != nil {
 		t.Fatal(err)
 	}
-	return &parsed
+	return parsed
 }
 
 func TestHelpExplainsEveryCommandAndFlag(t *testing.T) {
 	_, overview, _ := runLine(t, "")
-	for _, command := range newParser(&commands{}).Model.Leaves(true) {
+	parser, err := newParser(&commands{}, &Builtin{})
+	if err != nil {
+		t.Fatal(err)
+	}
+	for _, command := range parser.Model.Leaves(true) {
 		if command.Help == "" || !strings.Contains(overview, "\n  "+strings.Fields(command.Path())[0]+" ") {
 			t.Errorf("the overview does not explain %s", command.Path())
 		}
@@ -116,6 +134,9 @@ func TestMistakesAreNamed(t *testing.T) {
 		{"up --state-bytes 33", exitUsage, "multiple of 32"},
 		{"up --step-delay 8", exitUsage, "--step-delay"},
 		{"up --model gpt", exitUsage, "tiny"},
+		{"up --call-cost=-1ms", exitUsage, "call cost is -1ms"},
+		{"up --engine false", exitFailure, "exit status 1"},
+		{"up --engine unix:missing", exitFailure, "no such file"},
 		{"up --memory lots", exitUsage, "4GiB"},
 		{"up --memory 1,5GiB", exitUsage, "4GiB"},
 		{"up --standby sometimes", exitUsage, "--standby"},
@@ -166,7 +187,7 @@ func TestFlagsComeFromTheEnvironment(t *testing.T) {
 	t.Setenv("BATON_STAGE", "2")
 	t.Setenv("BATON_WORK", "5")
 	stage := parse(t, "stage", "--work=7").Stage
-	if len(stage.Directory) != 2 || *stage.Stage != 2 || stage.Work != 7 {
+	if len(stage.Directory) != 2 || *stage.Stage != 2 || stage.spec.Settings != "work=7" {
 		t.Errorf("got %+v", stage)
 	}
 }
@@ -183,7 +204,7 @@ func TestUpPassesItsFlagsOn(t *testing.T) {
 	if code := run(t.Context(), []string{"keygen", key}, t.Output(), t.Output()); code != 0 {
 		t.Fatal("keygen failed")
 	}
-	up := parse(t, "up", "--work=0", "--step-delay=0s", "--memory=300MB", "--standby=never", "--permit=1s", "--lease=5s",
+	up := parse(t, "up", "--work=0", "--step-delay=0s", "--call-cost=3ms", "--memory=300MB", "--standby=never", "--permit=1s", "--lease=5s",
 		"--transport=unix", "--tls", "--key", key, "--audit=records", "--log-level=warn").Up
 	config, err := up.config()
 	if err != nil {
@@ -194,7 +215,7 @@ func TestUpPassesItsFlagsOn(t *testing.T) {
 	member := parse(t, append([]string{"directory"}, config.DirectoryFlags...)...).Directory
 	for _, pair := range [][2]any{
 		{up.stageFlags, stage.stageFlags}, {up.gatewayFlags, gateway.gatewayFlags},
-		{up.modelFlags, stage.modelFlags}, {up.modelFlags, gateway.modelFlags},
+		{up.Flags, stage.Flags}, {up.Flags, gateway.Flags},
 		{up.holderFlags, stage.holderFlags}, {up.holderFlags, gateway.holderFlags},
 		{up.commonFlags, stage.commonFlags}, {up.commonFlags, gateway.commonFlags}, {up.commonFlags, member.commonFlags},
 	} {

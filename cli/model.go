@@ -1,41 +1,111 @@
 package cli
 
 import (
-	"time"
+	"context"
+	"fmt"
+	"io"
+	"reflect"
+
+	"github.com/alecthomas/kong"
 
 	"fernhollow.example/baton/model"
-	"fernhollow.example/baton/model/fake"
-	"fernhollow.example/baton/model/tiny"
 )
 
-// modelFlags choose the model.
-type modelFlags struct {
-	Model           string        `default:"fake" enum:"fake,tiny" help:"The model: fake is a hash with a transformer's costs; tiny is a real but untrained transformer, which uses only --stages."`
-	Stages          int           `default:"4" help:"Depth of the pipeline. More stages split the work further, and add a hop to each token."`
-	Work            int           `default:"600" help:"SHA-256 rounds per position per stage, paid again in a rebuild."`
-	StateBytes      int           `default:"256" help:"State kept per position per stage, a multiple of 32. It costs memory, and bandwidth in standby copies."`
-	ActivationBytes int           `default:"64" help:"Output passed on per position, a multiple of 32. It costs bandwidth, and memory in the logs."`
-	StepDelay       time.Duration `default:"8ms" help:"Idle time that each stage adds to a token. It slows each stream and uses no CPU."`
-	CallCost        time.Duration `default:"0s" help:"Behave like a device: each call of the engine blocks this long, using no CPU, and takes at most 2,048 positions."`
-}
-
-// servedModel is a model that can be served over HTTP.
-type servedModel interface {
+// Model is a model that can be served over HTTP. If it is an [io.Closer], it is closed when the
+// command has no more use for it.
+type Model interface {
 	model.Model
 	model.Tokenizer
 }
 
-func (f *modelFlags) load() (servedModel, error) {
-	if f.Model == "tiny" {
-		return tiny.New(f.Stages)
-	}
-	return fake.New(fake.Config{
-		Stages: f.Stages, Work: f.Work, StateBytes: f.StateBytes, ActivationBytes: f.ActivationBytes,
-		StepDelay: f.StepDelay, CallCost: f.CallCost,
-	})
+// ModelFlags is a pointer to a struct whose exported fields are a model's flags, with the tags of
+// [github.com/alecthomas/kong]. Every command that needs the model takes them, also as BATON_
+// variables, and `up` passes them on to its nodes. A field of a type of your own needs MarshalText
+// as well as UnmarshalText.
+type ModelFlags interface {
+	// Open returns the model that the flags describe. Gateways call it too, so it should leave the
+	// weights to [model.Model.Load].
+	Open(ctx context.Context) (Model, error)
 }
 
-func (f *modelFlags) check() error {
-	_, err := f.load()
-	return err
+// modelFlags is embedded in every command that needs the model.
+type modelFlags struct {
+	Flags ModelFlags `embed:""`
+
+	openedModel `kong:"-"`
+}
+
+// openedModel is set before the command is validated.
+type openedModel struct {
+	Model  string // the model's name
+	Stages int
+	spec   model.Spec
+	opened Model
+}
+
+// modelUser is a command that embeds modelFlags.
+type modelUser interface{ chosenModel() *modelFlags }
+
+func (f *modelFlags) chosenModel() *modelFlags { return f }
+
+// modelUsers returns the model's part of each command that has one.
+func (c *commands) modelUsers() []*modelFlags {
+	var all []*modelFlags
+	for field, value := range reflect.ValueOf(c).Elem().Fields() {
+		if !field.IsExported() {
+			continue
+		}
+		if user, ok := reflect.TypeAssert[modelUser](value.Addr()); ok {
+			all = append(all, user.chosenModel())
+		}
+	}
+	return all
+}
+
+// Validate opens the model. kong calls it before the chosen command's own Validate.
+func (c *commands) Validate(parsed *kong.Context) error {
+	command := parsed.Selected()
+	if command == nil {
+		return nil
+	}
+	user, ok := reflect.TypeAssert[modelUser](command.Target.Addr())
+	if !ok {
+		return nil
+	}
+	for _, flag := range command.Flags {
+		if flag.Required && !flag.Set { // kong would say so only later
+			return fmt.Errorf("%s: --%s is missing", command.Name, flag.Name)
+		}
+	}
+	if err := user.chosenModel().openModel(c.ctx); err != nil {
+		return fmt.Errorf("%s: %w", command.Name, err)
+	}
+	if user == &c.Up {
+		c.Up.closeModel() // it needs only the spec, and an engine's process is not small
+	}
+	return nil
+}
+
+func (f *modelFlags) openModel(ctx context.Context) error {
+	if err := ctx.Err(); err != nil {
+		return err
+	}
+	opened, err := f.Flags.Open(ctx)
+	if err != nil {
+		return err
+	}
+	f.opened, f.spec = opened, opened.Spec()
+	f.Model, f.Stages = f.spec.Name, f.spec.Stages
+	return f.check()
+}
+
+func (f *modelFlags) check() error { return f.spec.Validate() }
+
+func (f *modelFlags) load() (Model, error) { return f.opened, f.check() }
+
+func (f *modelFlags) closeModel() {
+	if closer, ok := f.opened.(io.Closer); ok {
+		closer.Close()
+	}
+	f.opened = nil
 }

@@ -4,4 +4,4 @@ package main
 
 import "fernhollow.example/baton/cli"
 
-func main() { cli.Main() }
+func main() { cli.Main(&cli.Builtin{}) }
