@@ -23,7 +23,7 @@ func batonNode(directory string) baton.Node {
 }
 
 func batonServe(s stageSpec) string {
-	config := baton.StageConfig{Node: batonNode(s.Next), Model: hashModel(s.Bytes), Stage: s.Stage, Replica: s.Replica}
+	config := baton.StageConfig{Node: batonNode(s.Next), Model: hashModel(s.run), Stage: s.Stage, Replica: s.Replica}
 	go func() { check(baton.RunStage(context.Background(), config)) }()
 	return s.Next
 }
@@ -39,11 +39,11 @@ func batonDrive(d *driver) {
 		Name: "only", DataDir: dataDir, ClientAddress: addresses[0], PeerAddress: addresses[1],
 		Peers: map[string]string{"only": addresses[1]},
 	}))
-	for replica := range replicas {
+	for replica := range d.Replicas {
 		d.spawnReplica(replica, addresses[0])
 	}
-	gateway := must(baton.StartGateway(ctx, baton.GatewayConfig{Node: node, Model: hashModel(d.Bytes)}))
-	for len(gateway.Holders()) < replicas*stages && ctx.Err() == nil {
+	gateway := must(baton.StartGateway(ctx, baton.GatewayConfig{Node: node, Model: hashModel(d.run)}))
+	for len(gateway.Holders()) < d.Replicas*stages && ctx.Err() == nil {
 		time.Sleep(10 * time.Millisecond)
 	}
 	go d.consume(gateway)
@@ -54,7 +54,7 @@ func batonDrive(d *driver) {
 func (d *driver) consume(gateway *baton.Gateway) {
 	due := make(chan int, d.Streams) // streams that need a new generation
 	for index := range d.Streams {
-		due <- index
+		time.AfterFunc(d.startOf(index), func() { due <- index })
 	}
 	generations := make([]int64, d.Streams)
 	for index := range due {

@@ -3,6 +3,7 @@ package main
 import (
 	"bufio"
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/json"
 	"fmt"
@@ -72,6 +73,9 @@ func self(args ...string) *exec.Cmd {
 // spawn starts a child and returns its address.
 func (d *driver) spawn(name string, spec stageSpec) string {
 	cmd := self(childCommand, toJSON(spec))
+	if spec.Delay > 0 { // as baton's stages do by themselves; more threads only cost a library more wake-ups
+		cmd.Env = append(os.Environ(), "GOMAXPROCS="+cmp.Or(os.Getenv("GOMAXPROCS"), "1"))
+	}
 	c := &child{name: name, cmd: cmd, in: must(cmd.StdinPipe()), out: bufio.NewReader(must(cmd.StdoutPipe()))}
 	check(cmd.Start())
 	d.children = append(d.children, c)

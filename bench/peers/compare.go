@@ -13,9 +13,10 @@ import (
 )
 
 const (
-	manyStreams = 1000
-	smallBytes  = 64
-	largeBytes  = 8192
+	denseStreams  = 1000
+	denseReplicas = 2
+	smallBytes    = 64
+	largeBytes    = 8192
 )
 
 // libraries are the peers that baton is held against. Raw TCP is the floor, and no library.
@@ -47,27 +48,55 @@ func parseProcs(list string) ([]int, error) {
 	return procs, nil
 }
 
-func (c comparison) rows() []row {
+// compare prints a table and a line of ratios for dense traffic, for paced traffic, or for both if none is named.
+func (c comparison) compare(w io.Writer, flags run, traffic string) {
+	if traffic != "paced" {
+		rows := c.measure(c.denseRows(flags.dense()))
+		printTable(w, rows, denseRatios(rows, flags.dense().Streams))
+	}
+	if traffic != "dense" {
+		rows := c.measure(pacedRows(flags.paced()))
+		printTable(w, rows, pacedRatio(rows))
+	}
+}
+
+func newRow(shape run, peer string, size, procs int) row {
+	shape.Peer, shape.Bytes = peer, size
+	return row{run: shape, procs: procs}
+}
+
+func (c comparison) denseRows(shape run) []row {
 	var rows []row
 	for _, size := range []int{smallBytes, largeBytes} {
-		rows = append(rows, row{run: run{"baton", manyStreams, size}}, row{run: run{"tcp", manyStreams, size}})
+		rows = append(rows, newRow(shape, "baton", size, 0), newRow(shape, "tcp", size, 0))
 		for _, library := range libraries {
 			for _, procs := range append([]int{0}, c.procs...) {
-				rows = append(rows, row{run: run{library, manyStreams, size}, procs: procs})
+				rows = append(rows, newRow(shape, library, size, procs))
 			}
 		}
 	}
-	return append(rows, row{run: run{"baton", 1, smallBytes}}, row{run: run{"tcp", 1, smallBytes}})
+	shape.Streams = 1
+	return append(rows, newRow(shape, "baton", smallBytes, 0), newRow(shape, "tcp", smallBytes, 0))
+}
+
+func pacedRows(shape run) []row {
+	var rows []row
+	for _, peer := range append([]string{"baton", "tcp"}, libraries...) {
+		rows = append(rows, newRow(shape, peer, smallBytes, 0))
+	}
+	return rows
 }
 
 // measure goes through all rows once per repeat, so that a noisy minute hurts every peer alike.
-func (c comparison) measure() []row {
-	rows := c.rows()
+func (c comparison) measure(rows []row) []row {
 	for repeat := range c.repeats {
 		for i := range rows {
 			r := &rows[i]
 			cmd := self("-json", "-peer", r.Peer, "-streams", strconv.Itoa(r.Streams),
-				"-bytes", strconv.Itoa(r.Bytes), "-window", c.window.String())
+				"-bytes", strconv.Itoa(r.Bytes), "-window", c.window.String(), "-replicas", strconv.Itoa(r.Replicas))
+			if r.Delay > 0 {
+				cmd.Args = append(cmd.Args, "-traffic", "paced", "-delay", r.Delay.String())
+			}
 			if r.procs > 0 {
 				cmd.Env = append(os.Environ(), "GOMAXPROCS="+strconv.Itoa(r.procs))
 			}
@@ -80,42 +109,52 @@ func (c comparison) measure() []row {
 	return rows
 }
 
-// print writes a table of medians and ranges, and then one line of ratios.
-func (comparison) print(w io.Writer, rows []row) {
+// printTable writes a table of medians and ranges, and then one line of ratios.
+func printTable(w io.Writer, rows []row, ratios string) {
 	must(fmt.Fprintln(w, "| Peer | Generations | Bytes | GOMAXPROCS | 1,000 steps/s | CPU µs/step | p50 µs/token |"))
 	must(fmt.Fprintln(w, "| --- | --: | --: | --: | --: | --: | --: |"))
 	for _, r := range rows {
 		must(fmt.Fprintf(w, "| %s | %d | %d | %s | %s | %s | %s |\n", r.Peer, r.Streams, r.Bytes, r.procsName(),
 			r.spread(kiloSteps, 0), r.spread(cpuPerStep, 2), r.spread(tokenTime, 0)))
 	}
-	must(fmt.Fprintln(w, "\n"+ratios(rows)))
+	must(fmt.Fprintln(w, "\n"+ratios+"\n"))
 }
 
-// ratios holds baton's medians against the best that any library reached at any GOMAXPROCS.
-func ratios(rows []row) string {
-	ratio := func(streams, size int, of metric, rivals []string, best func([]float64) float64) float64 {
-		var (
-			own    float64
-			theirs []float64
-		)
-		for _, r := range rows {
-			switch {
-			case r.Streams != streams || r.Bytes != size:
-			case r.Peer == "baton":
-				own = r.median(of)
-			case slices.Contains(rivals, r.Peer):
-				theirs = append(theirs, r.median(of))
-			}
+// ratio holds baton's median against the best that any rival reached at any GOMAXPROCS.
+func ratio(rows []row, streams, size int, of metric, rivals []string, best func([]float64) float64) float64 {
+	var (
+		own    float64
+		theirs []float64
+	)
+	for _, r := range rows {
+		switch {
+		case r.Streams != streams || r.Bytes != size:
+		case r.Peer == "baton":
+			own = r.median(of)
+		case slices.Contains(rivals, r.Peer):
+			theirs = append(theirs, r.median(of))
 		}
-		return own / best(theirs)
 	}
+	return own / best(theirs)
+}
+
+func denseRatios(rows []row, streams int) string {
 	return fmt.Sprintf("baton / best library: 64 B steps/s %.2fx; 64 B CPU/step %.2fx; "+
 		"8 KiB steps/s %.2fx, CPU/step %.2fx; lone token / raw TCP %.2fx",
-		ratio(manyStreams, smallBytes, kiloSteps, libraries, slices.Max),
-		ratio(manyStreams, smallBytes, cpuPerStep, libraries, slices.Min),
-		ratio(manyStreams, largeBytes, kiloSteps, libraries, slices.Max),
-		ratio(manyStreams, largeBytes, cpuPerStep, libraries, slices.Min),
-		ratio(1, smallBytes, tokenTime, []string{"tcp"}, slices.Min))
+		ratio(rows, streams, smallBytes, kiloSteps, libraries, slices.Max),
+		ratio(rows, streams, smallBytes, cpuPerStep, libraries, slices.Min),
+		ratio(rows, streams, largeBytes, kiloSteps, libraries, slices.Max),
+		ratio(rows, streams, largeBytes, cpuPerStep, libraries, slices.Min),
+		ratio(rows, 1, smallBytes, tokenTime, []string{"tcp"}, slices.Min))
+}
+
+// pacedRatio gives steps a second too, because a peer that falls behind gets larger batches for it.
+func pacedRatio(rows []row) string {
+	streams := rows[0].Streams
+	return fmt.Sprintf("paced, baton / best library: CPU/step %.2fx; steps/s %.2fx; CPU/step / raw TCP %.2fx",
+		ratio(rows, streams, smallBytes, cpuPerStep, libraries, slices.Min),
+		ratio(rows, streams, smallBytes, kiloSteps, libraries, slices.Max),
+		ratio(rows, streams, smallBytes, cpuPerStep, []string{"tcp"}, slices.Min))
 }
 
 type metric func(figures) float64

@@ -18,9 +18,12 @@ const (
 
 // A run is one peer under one load.
 type run struct {
-	Peer    string `json:"peer"`
-	Streams int    `json:"streams"`
-	Bytes   int    `json:"bytes"`
+	Peer     string `json:"peer"`
+	Streams  int    `json:"streams"`
+	Bytes    int    `json:"bytes"`
+	Replicas int    `json:"replicas"`
+	// Delay is the idle time that each stage adds to a token. With none, streams go as fast as they can.
+	Delay time.Duration `json:"delay_ns"`
 }
 
 // figures are what a run measured. The percentiles are of the time between one stream's tokens.
@@ -34,8 +37,8 @@ type figures struct {
 }
 
 func (f figures) String() string {
-	return fmt.Sprintf("peer=%s streams=%d bytes=%d p50_us=%.1f p99_us=%.1f steps_per_s=%.0f cpu_us_per_step=%.3f (driver %.3f) tokens=ok",
-		f.Peer, f.Streams, f.Bytes, f.P50, f.P99, f.Steps, f.CPU, f.DriverCPU)
+	return fmt.Sprintf("peer=%s streams=%d bytes=%d replicas=%d delay=%v p50_us=%.1f p99_us=%.1f steps_per_s=%.0f cpu_us_per_step=%.3f (driver %.3f) tokens=ok",
+		f.Peer, f.Streams, f.Bytes, f.Replicas, f.Delay, f.P50, f.P99, f.Steps, f.CPU, f.DriverCPU)
 }
 
 // The phases of a run.
@@ -106,7 +109,12 @@ func (r run) measure(window time.Duration, profiles string) figures {
 }
 
 // warmUp lasts until the streams are past their first generation, which pays for growing each heap.
+// Paced ones grow theirs during the ramp.
 func (d *driver) warmUp() {
+	if d.Delay > 0 {
+		time.Sleep(d.ramp() + leastWarmUp)
+		return
+	}
 	giveUp := time.Now().Add(mostWarmUp)
 	time.Sleep(leastWarmUp)
 	for d.sample().tokens < int64(d.Streams)*generationTokens && time.Now().Before(giveUp) {

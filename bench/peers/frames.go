@@ -42,7 +42,7 @@ func (s stageSpec) handler() handler {
 
 // start hands send the first frame of each stream of a replica.
 func (d *driver) start(replica int, send func(frame []byte)) {
-	for stream := replica; stream < d.Streams; stream += replicas {
+	for stream := replica; stream < d.Streams; stream += d.Replicas {
 		send(le.AppendUint32(le.AppendUint32(nil, uint32(stream)|freshBit), prompt(stream, 0)))
 	}
 }

@@ -25,6 +25,10 @@ func grpcOpen(address string) grpc.ClientStream {
 	return must(conn.NewStream(context.Background(), &flow, "/Stage/Flow"))
 }
 
+func grpcSender(out grpc.ClientStream) func(frame []byte) {
+	return func(frame []byte) { check(out.SendMsg(&message{Value: frame})) }
+}
+
 // grpcRelay serves one hop. It starts once it is given the stream to pass frames on to.
 func grpcRelay(handle handler) (address string, next chan<- grpc.ClientStream) {
 	successor, desc := make(chan grpc.ClientStream, 1), flow
@@ -46,16 +50,17 @@ func grpcRelay(handle handler) (address string, next chan<- grpc.ClientStream) {
 }
 
 func grpcServe(s stageSpec) string {
-	address, next := grpcRelay(s.handler())
-	next <- grpcOpen(s.Next)
+	out := grpcOpen(s.Next)
+	address, next := grpcRelay(s.pacedHandler(grpcSender(out), noFlush))
+	next <- out
 	return address
 }
 
 func grpcDrive(d *driver) {
-	for replica := range replicas {
+	for replica := range d.Replicas {
 		address, next := grpcRelay(d.turn)
 		out := grpcOpen(d.spawnReplica(replica, address))
-		d.start(replica, func(frame []byte) { check(out.SendMsg(&message{Value: frame})) })
+		d.start(replica, grpcSender(out))
 		next <- out
 	}
 }

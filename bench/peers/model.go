@@ -6,18 +6,18 @@ import (
 	"fernhollow.example/baton/model"
 )
 
-// hashModel is the benchmark's work as a baton model. Its value is the size of an activation.
-type hashModel int
+// hashModel is the benchmark's work as a baton model.
+type hashModel run
 
 func (m hashModel) Spec() model.Spec {
 	return model.Spec{
-		Name: "hash", Stages: stages, ActivationBytes: int(m), StateBytes: sha256.Size,
-		MaxPositions: 1 + generationTokens, Vocabulary: vocabulary,
+		Name: "hash", Stages: stages, ActivationBytes: m.Bytes, StateBytes: sha256.Size,
+		MaxPositions: 1 + generationTokens, Vocabulary: vocabulary, StepDelay: m.Delay,
 	}
 }
 
 func (m hashModel) Load(stage int) (model.Engine, error) {
-	return &hashEngine{stage: stage, padding: padding(int(m))}, nil
+	return &hashEngine{stage: stage, padding: padding(m.Bytes)}, nil
 }
 
 type hashEngine struct {

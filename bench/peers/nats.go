@@ -18,28 +18,39 @@ func natsBroker() string {
 	return s.ClientURL()
 }
 
-// natsRelay subscribes to one hop's subject and publishes to the next one's.
-func natsRelay(broker string, replica, stage int, handle handler) (send func(frame []byte)) {
-	conn, next := must(nats.Connect(broker)), hopName(replica, (stage+1)%(stages+1))
-	send = func(frame []byte) { check(conn.Publish(next, frame)) }
-	must(conn.Subscribe(hopName(replica, stage), func(m *nats.Msg) {
+// natsHop is one hop's connection. It subscribes to the hop's subject and publishes to the next one's.
+type natsHop struct {
+	conn          *nats.Conn
+	subject, next string
+}
+
+func natsConnect(broker string, replica, stage int) natsHop {
+	return natsHop{must(nats.Connect(broker)), hopName(replica, stage), hopName(replica, (stage+1)%(stages+1))}
+}
+
+func (h natsHop) send(frame []byte) { check(h.conn.Publish(h.next, frame)) }
+
+func (h natsHop) relay(handle handler) {
+	must(h.conn.Subscribe(h.subject, func(m *nats.Msg) {
 		if out := handle(m.Data); out != nil {
-			send(out)
+			h.send(out)
 		}
 	}))
-	check(conn.Flush())
-	return send
+	check(h.conn.Flush())
 }
 
 func natsServe(s stageSpec) string {
-	natsRelay(s.Next, s.Replica, s.Stage, s.handler())
+	hop := natsConnect(s.Next, s.Replica, s.Stage)
+	hop.relay(s.pacedHandler(hop.send, noFlush))
 	return s.Next
 }
 
 func natsDrive(d *driver) {
 	broker := d.spawn("broker", stageSpec{Broker: true})
-	for replica := range replicas {
+	for replica := range d.Replicas {
 		d.spawnReplica(replica, broker)
-		d.start(replica, natsRelay(broker, replica, stages, d.turn))
+		hop := natsConnect(broker, replica, stages)
+		hop.relay(d.turn)
+		d.start(replica, hop.send)
 	}
 }

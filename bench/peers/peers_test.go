@@ -29,9 +29,21 @@ func TestEveryPeerGivesTheRightTokens(t *testing.T) {
 	}
 }
 
+func TestEveryPeerKeepsToThePace(t *testing.T) {
+	t.Setenv(asProgram, "1")
+	const leastMicroseconds = stages * 1000
+	for name := range peers {
+		out, err := self("-json", "-peer", name, "-traffic", "paced", "-delay", "1ms", "-replicas", "1", "-streams", "5", "-window", "500ms").Output()
+		var f figures
+		if err != nil || json.Unmarshal(out, &f) != nil || f.P50 < leastMicroseconds {
+			t.Errorf("%s printed %q, with error %v", name, out, err)
+		}
+	}
+}
+
 func TestVerifyNoticesOneWrongToken(t *testing.T) {
 	for _, wrongAt := range []int{-1, generationTokens + 5} {
-		d := &driver{run: run{Streams: 1, Bytes: smallBytes}, streams: make([]stream, 1)}
+		d := &driver{run: run{Streams: 1, Replicas: 1, Bytes: smallBytes}, streams: make([]stream, 1)}
 		var frame []byte
 		d.start(0, func(first []byte) { frame = first })
 		var hops [stages]handler
@@ -54,7 +66,7 @@ func TestVerifyNoticesOneWrongToken(t *testing.T) {
 }
 
 func TestRatiosUseEachLibrarysBest(t *testing.T) {
-	rows := comparison{procs: []int{1}}.rows()
+	rows := comparison{procs: []int{1}}.denseRows(run{}.dense())
 	for i, r := range rows {
 		f := figures{Steps: 100, CPU: 8, P50: 300}
 		switch {
@@ -68,7 +80,7 @@ func TestRatiosUseEachLibrarysBest(t *testing.T) {
 		rows[i].repeats = []figures{{}, f, f}
 	}
 	want := "64 B steps/s 3.00x; 64 B CPU/step 0.50x; 8 KiB steps/s 6.00x, CPU/step 0.12x; lone token / raw TCP 1.10x"
-	if got := ratios(rows); !strings.HasSuffix(got, want) {
+	if got := denseRatios(rows, denseStreams); !strings.HasSuffix(got, want) {
 		t.Errorf("got %q, want %q", got, want)
 	}
 }

@@ -26,17 +26,22 @@ func actorRelay(system *actor.ActorSystem, name string, next *actor.PID, handle 
 	}), name))
 }
 
+func actorSender(system *actor.ActorSystem, to *actor.PID) func(frame []byte) {
+	return func(frame []byte) { system.Root.Send(to, &message{Value: frame}) }
+}
+
 func actorServe(s stageSpec) string {
 	system := actorSystem()
-	actorRelay(system, hopName(s.Replica, s.Stage), actor.NewPID(s.Next, hopName(s.Replica, s.Stage+1)), s.handler())
+	next := actor.NewPID(s.Next, hopName(s.Replica, s.Stage+1))
+	actorRelay(system, hopName(s.Replica, s.Stage), next, s.pacedHandler(actorSender(system, next), noFlush))
 	return system.Address()
 }
 
 func actorDrive(d *driver) {
 	system := actorSystem()
-	for replica := range replicas {
+	for replica := range d.Replicas {
 		first := actor.NewPID(d.spawnReplica(replica, system.Address()), hopName(replica, 0))
 		actorRelay(system, hopName(replica, stages), first, d.turn)
-		d.start(replica, func(frame []byte) { system.Root.Send(first, &message{Value: frame}) })
+		d.start(replica, actorSender(system, first))
 	}
 }

@@ -3,6 +3,7 @@ package main
 import (
 	"bufio"
 	"context"
+	"io"
 	"net"
 )
 
@@ -44,13 +45,18 @@ func pump(l net.Listener, w *bufio.Writer, handle handler) {
 }
 
 func tcpServe(s stageSpec) string {
-	l := listen()
-	go pump(l, tcpDial(s.Next), s.handler())
+	l, w := listen(), tcpDial(s.Next)
+	handle := s.pacedHandler(func(frame []byte) { writeFrame(w, frame) }, func() { check(w.Flush()) })
+	if s.Delay > 0 {
+		go pump(l, bufio.NewWriter(io.Discard), handle) // only the pacer writes
+	} else {
+		go pump(l, w, handle)
+	}
 	return l.Addr().String()
 }
 
 func tcpDrive(d *driver) {
-	for replica := range replicas {
+	for replica := range d.Replicas {
 		l := listen()
 		w := tcpDial(d.spawnReplica(replica, l.Addr().String()))
 		d.start(replica, func(frame []byte) { writeFrame(w, frame) })

@@ -10,16 +10,16 @@ import (
 // The work is the same for every peer. The first stage turns a token into an activation, each
 // stage replaces the activation's first 32 bytes and carries the rest, and the last gives a token.
 const (
-	replicas = 2
-	stages   = 4
+	stages = 4
 	// generationTokens is the mean output length of the Azure conversation trace.
 	generationTokens = 211
 	tokenBytes       = 4
 	vocabulary       = 1 << 31
 
-	minBytes   = sha256.Size + tokenBytes
-	maxBytes   = 64 << 10
-	maxStreams = 10_000
+	minBytes    = sha256.Size + tokenBytes
+	maxBytes    = 64 << 10
+	maxStreams  = 10_000
+	maxReplicas = 250
 )
 
 var le = binary.LittleEndian
