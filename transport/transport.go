@@ -13,6 +13,12 @@ const (
 	MaxQueued = 256 << 20
 )
 
+// MismatchError is a difference between two ends' settings, such as their keys, which no retry will
+// cure. Its text is fit to show to an operator.
+type MismatchError string
+
+func (e MismatchError) Error() string { return string(e) }
+
 // Transport opens connections. It is safe for concurrent use.
 type Transport interface {
 	// Listen accepts connections at host:port. Port 0 picks a free one.
@@ -21,8 +27,9 @@ type Transport interface {
 	Dial(ctx context.Context, address string) (Conn, error)
 	// AwaitExit returns nil once it can vouch that the listener that it found at address has been
 	// closed or its process has ended. It returns an error when it cannot tell: a reset or a
-	// refusal proves nothing, because a firewall can cause both. A transport that can never vouch
-	// returns errors.ErrUnsupported, and failover then waits for a permit to run out.
+	// refusal proves nothing, because a firewall can cause both, and nor does a close that a proxy
+	// may have made. Where it can never vouch, the error wraps errors.ErrUnsupported, and failover
+	// then waits for a permit to run out.
 	AwaitExit(ctx context.Context, address string) error
 }
 
@@ -35,6 +42,13 @@ type Listener interface {
 	Address() string
 	// Close stops accepting, and ends every AwaitExit on this listener. Connections stay open.
 	Close() error
+}
+
+// Advertiser is a Listener that proves to those who dial it which address is its own, so that nobody
+// can pass their connections on to another node. A Listener that wraps one must pass the call on.
+type Advertiser interface {
+	// Advertise gives the address that peers dial. Without it, they must dial the listener directly.
+	Advertise(address string)
 }
 
 // Conn carries frames both ways, whole and in order. One goroutine may send while another receives.

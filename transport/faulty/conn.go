@@ -77,6 +77,13 @@ func (l *listener) introduce(t *Transport, inner transport.Conn) {
 	}
 }
 
+// Advertise implements [transport.Advertiser].
+func (l *listener) Advertise(address string) {
+	if inner, ok := l.Listener.(transport.Advertiser); ok {
+		inner.Advertise(address)
+	}
+}
+
 func (l *listener) Accept() (transport.Conn, error) {
 	select {
 	case c := <-l.accepted:

@@ -3,9 +3,9 @@
 // Send puts frames on the wire from the caller's goroutine with one system call, and Receive
 // returns them in place. An idle connection holds no buffer and no goroutine.
 //
-// AwaitExit keeps a silent side connection that a listener closes in an orderly way only when it is
-// itself closed, as the kernel does when its process ends. So no proxy that ends TCP connections
-// may stand between the processes; routers, NAT and firewalls are fine.
+// AwaitExit keeps a silent side connection, which the kernel closes when the listener's process ends.
+// It works through routers, NAT and firewalls. It notices a proxy that ends TCP connections itself,
+// and then does not vouch for exits.
 package tcp
 
 import (

@@ -3,27 +3,36 @@ package socket
 // The handshake. The listener proves itself first, so a dialler can send frames after one round trip.
 //
 //	dialler  -> greeting
-//	listener -> greeting, proof("listener")    sent even on a mismatch, so that both can name it
+//	listener -> greeting, introduction, proof("listener")    even on a mismatch, so that both can name it
 //	dialler  -> purpose (1 byte), proof("dialler" + purpose)
 //	listener -> acknowledgement (1 byte)       only for purposeWatch
 //
 // A greeting is "baton", a version (1 byte), a mode (1), a nonce (16) and a local socket's id (16).
-// A proof is the HMAC-SHA256 of its label and both greetings. With no key, its secret is empty.
+// Its layout is the same in every version, so that any two can name their difference.
+// An introduction is the connection's segment size (2), a length (2) and the listener's address.
+// A proof is the HMAC-SHA256 of its label, both greetings and the introduction. With no key, its
+// secret is empty.
+//
+// The dialler gives its proof only to the listener whose address it dialled. So whoever takes a dead
+// node's port gains nothing by passing the handshake on to a live one.
 
 import (
 	"crypto/hmac"
 	"crypto/rand"
 	"crypto/sha256"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"io"
 	"net"
 	"slices"
+
+	"fernhollow.example/baton/transport"
 )
 
 const (
 	magic           = "baton"
-	version         = 1
+	version         = 2
 	acknowledgement = 0x06
 )
 
@@ -31,7 +40,7 @@ const (
 type purpose byte
 
 const (
-	purposeNone  purpose = iota // the dialler has moved to the local socket
+	purposeNone  purpose = iota // the dialler hangs up
 	purposeData                 // frames
 	purposeWatch                // silence, until the listener is closed
 )
@@ -59,13 +68,8 @@ func (m mode) String() string {
 
 var (
 	errForeign  = errors.New("the peer does not speak baton's link protocol")
-	errWrongKey = mismatchError("the peer has a different cluster key")
+	errWrongKey = transport.MismatchError("the peer has a different cluster key")
 )
-
-// mismatchError is a difference in settings, which no retry will cure.
-type mismatchError string
-
-func (e mismatchError) Error() string { return string(e) }
 
 type greeting struct {
 	version byte
@@ -114,11 +118,39 @@ func readGreeting(r io.Reader) (greeting, error) {
 func (g greeting) check(peer greeting) error {
 	switch {
 	case peer.version != g.version:
-		return mismatchError(fmt.Sprintf("the peer speaks version %d of the link protocol, and this process version %d", peer.version, g.version))
+		return transport.MismatchError(fmt.Sprintf("the peer is another release of baton: it speaks version %d of the link protocol, and this process version %d", peer.version, g.version))
 	case peer.mode != g.mode:
-		return mismatchError(fmt.Sprintf("the peer has %v, and this process has %v", peer.mode, g.mode))
+		return transport.MismatchError(fmt.Sprintf("the peer has %v, and this process has %v", peer.mode, g.mode))
 	}
 	return nil
+}
+
+// introduction is what a listener says of itself and of a connection.
+type introduction struct {
+	segmentSize int    // see exit.go
+	address     string // the advertised one, or else the connection's own end
+}
+
+// maxAddressBytes is more than any host name and port take.
+const maxAddressBytes = 512
+
+func (i introduction) encode() []byte {
+	encoded := binary.BigEndian.AppendUint16(nil, uint16(i.segmentSize))
+	encoded = binary.BigEndian.AppendUint16(encoded, uint16(len(i.address)))
+	return append(encoded, i.address...)
+}
+
+func readIntroduction(r io.Reader) (introduction, error) {
+	var head struct{ SegmentSize, AddressBytes uint16 }
+	if err := binary.Read(r, binary.BigEndian, &head); err != nil {
+		return introduction{}, err
+	}
+	if head.AddressBytes > maxAddressBytes {
+		return introduction{}, errForeign
+	}
+	address := make([]byte, head.AddressBytes)
+	_, err := io.ReadFull(r, address)
+	return introduction{segmentSize: int(head.SegmentSize), address: string(address)}, err
 }
 
 // call is one connection's handshake, as either end sees it.
@@ -126,11 +158,12 @@ type call struct {
 	socket        net.Conn
 	secret        []byte
 	hello, answer greeting // the dialler's and the listener's
+	introduction  introduction
 }
 
 func (c *call) proof(label string) []byte {
 	mac := hmac.New(sha256.New, c.secret)
-	mac.Write(slices.Concat([]byte(label), c.hello.encode(), c.answer.encode()))
+	mac.Write(slices.Concat([]byte(label), c.hello.encode(), c.answer.encode(), c.introduction.encode()))
 	return mac.Sum(nil)
 }
 
@@ -148,15 +181,34 @@ func (c *call) greet() (err error) {
 	if err := c.hello.check(c.answer); err != nil {
 		return err
 	}
+	if c.introduction, err = readIntroduction(c.socket); err != nil {
+		return fmt.Errorf("read the peer's introduction: %w", err)
+	}
 	proof := make([]byte, sha256.Size)
 	if _, err := io.ReadFull(c.socket, proof); err != nil {
 		return fmt.Errorf("read the peer's proof: %w", err)
 	}
 	if !hmac.Equal(proof, c.listenerProof()) {
-		_ = c.state(purposeNone) // fails there too, which puts the cause in the listener's log
+		// A proof of nothing, which puts the cause in the listener's log.
+		_, _ = c.socket.Write(make([]byte, 1+sha256.Size))
 		return errWrongKey
 	}
 	return nil
+}
+
+// checkAddress reports whether a proven listener is the one that was dialled. With no key, anyone
+// could say so, and nothing is checked.
+func (c *call) checkAddress(dialled string) error {
+	if own := c.introduction.address; c.secret != nil && own != dialled && own != c.socket.RemoteAddr().String() {
+		return transport.MismatchError(fmt.Sprintf("another node answers at its address: the one that advertises %q", own))
+	}
+	return nil
+}
+
+// hangUp ends a call that is not needed, in a way that keeps the listener's log quiet.
+func (c *call) hangUp() {
+	_ = c.state(purposeNone)
+	_ = c.socket.Close()
 }
 
 // state is the dialler's second half.
@@ -185,7 +237,7 @@ func (c *call) respond() (p purpose, err error) {
 	if c.hello, err = readGreeting(c.socket); err != nil {
 		return p, err
 	}
-	if _, err := c.socket.Write(append(c.answer.encode(), c.listenerProof()...)); err != nil {
+	if _, err := c.socket.Write(slices.Concat(c.answer.encode(), c.introduction.encode(), c.listenerProof())); err != nil {
 		return p, err
 	}
 	if err := c.answer.check(c.hello); err != nil {

@@ -138,13 +138,11 @@ func TestBothEndsNameAMismatch(t *testing.T) {
 		{Config{Key: ours}, Config{Key: ours, TLS: true}, "without TLS"},
 	} {
 		s := newServer(t, test.listener)
-		var log strings.Builder
-		test.dialler.Logger = slog.New(slog.NewTextHandler(&log, nil))
+		log := &server{}
+		test.dialler.Logger = slog.New(slog.NewTextHandler(log, nil))
 		_, err := New(test.dialler).Dial(t.Context(), s.Address())
 		wantError(t, err, test.cause)
-		if !strings.Contains(log.String(), test.cause) {
-			t.Errorf("the dialler's log lacks %q: %s", test.cause, &log)
-		}
+		log.awaitLog(t, test.cause)
 		wantError(t, New(test.dialler).AwaitExit(t.Context(), s.Address()), test.cause)
 		s.awaitLog(t, test.cause)
 		s.awaitConnections(t, 0)
@@ -154,13 +152,13 @@ func TestBothEndsNameAMismatch(t *testing.T) {
 func TestOtherVersionIsNamed(t *testing.T) {
 	s := newServer(t, Config{})
 	awaitHangUp(t, s.sendRaw(t, greeting{version: version + 1}.encode()))
-	s.awaitLog(t, "version 2")
+	s.awaitLog(t, "speaks version 3")
 }
 
 func TestListenerTakesOnlyAFreshProof(t *testing.T) {
 	config := Config{Key: key.Generate(), Local: true}
 	s := newServer(t, config)
-	earlier, err := New(config).call(t.Context(), "tcp", s.Address())
+	earlier, err := New(config).call(t.Context(), net.Dialer{}, "tcp", s.Address())
 	must(t, err)
 	defer earlier.socket.Close()
 	for network, address := range map[string]string{"tcp": s.Address(), "unix": s.local.path()} {
@@ -225,7 +223,10 @@ func TestSilentPeersLockNobodyOut(t *testing.T) {
 func TestConnectionsAreLimited(t *testing.T) {
 	s, dialler := newServer(t, Config{}, func(l *limits) { l.connections = 1 }), New(Config{})
 	_, accepted := s.connect(t, dialler)
-	wantError(t, dialler.AwaitExit(t.Context(), s.Address()), "acknowledgement")
+	call, err := dialler.callNode(t.Context(), net.Dialer{}, s.Address())
+	must(t, err)
+	defer call.socket.Close()
+	wantError(t, call.beginWatch(), "acknowledgement")
 	s.awaitLog(t, "limit of 1 connections")
 	must(t, accepted.Close())
 	s.connect(t, dialler)

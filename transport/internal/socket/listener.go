@@ -1,6 +1,7 @@
 package socket
 
 import (
+	"cmp"
 	"container/list"
 	"context"
 	"crypto/tls"
@@ -33,6 +34,7 @@ type listener struct {
 	mu          sync.Mutex
 	handshakes  list.List // of context.CancelCauseFunc, oldest first
 	connections int
+	advertised  string
 }
 
 // Listen implements [transport.Transport].
@@ -71,6 +73,20 @@ func (t *Transport) Listen(address string) (transport.Listener, error) {
 }
 
 func (l *listener) Address() string { return l.sockets[0].Addr().String() }
+
+// Advertise implements [transport.Advertiser].
+func (l *listener) Advertise(address string) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.advertised = address
+}
+
+func (l *listener) introduce(c *conn) introduction {
+	size := segmentSize(c.raw)
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return introduction{segmentSize: size, address: cmp.Or(l.advertised, c.socket.LocalAddr().String())}
+}
 
 func (l *listener) Accept() (transport.Conn, error) {
 	select {
@@ -136,7 +152,7 @@ func (l *listener) beginHandshake() (ctx context.Context, finish func()) {
 
 func (l *listener) handshake(ctx context.Context, c *conn) (p purpose, err error) {
 	t := l.transport
-	call := &call{socket: c.socket, secret: t.secret, answer: t.greeting(l.local)}
+	call := &call{socket: c.socket, secret: t.secret, answer: t.greeting(l.local), introduction: l.introduce(c)}
 	err = t.bounded(ctx, c.socket, func() (err error) {
 		if p, err = call.respond(); err != nil || p != purposeData || t.tls == nil {
 			return err

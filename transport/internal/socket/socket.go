@@ -5,15 +5,17 @@
 package socket
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"errors"
 	"fmt"
-	"io"
 	"log/slog"
 	"net"
+	"sync"
 	"time"
 
+	"fernhollow.example/baton/internal/runtime/spool"
 	"fernhollow.example/baton/key"
 	"fernhollow.example/baton/transport"
 )
@@ -47,18 +49,17 @@ type Transport struct {
 	limits   limits
 	refusals refusalLog // of its own dials
 	err      error      // what is wrong with the Config
+
+	reportIndirect sync.Once
 }
 
 // New returns a transport. If config is invalid, each of its methods says why.
 func New(config Config) *Transport {
 	t := &Transport{
 		local:  config.Local,
-		logger: config.Logger,
 		limits: limits{handshakeTime: 5 * time.Second, handshakes: 2048, connections: 32768},
 	}
-	if t.logger == nil {
-		t.logger = slog.Default()
-	}
+	t.logger, _ = spool.Logger(cmp.Or(config.Logger, slog.Default())) // a stuck log must not stop accepts
 	t.refusals.logger = t.logger
 	if config.Key != nil {
 		t.secret = config.Key.Derive("baton link handshake")
@@ -75,17 +76,12 @@ func New(config Config) *Transport {
 
 // Dial implements [transport.Transport].
 func (t *Transport) Dial(ctx context.Context, address string) (transport.Conn, error) {
-	call, err := t.call(ctx, "tcp", address)
+	call, err := t.callNode(ctx, net.Dialer{}, address)
 	if err != nil {
 		return nil, err
 	}
 	if t.local && call.answer.local != (localID{}) {
-		// Only a process on the listener's host can reach this socket. Others stay on TCP.
-		if nearer, err := t.call(ctx, "unix", call.answer.local.path()); err == nil {
-			_ = call.state(purposeNone) // a courtesy that keeps the listener's log quiet
-			_ = call.socket.Close()
-			call = nearer
-		}
+		call = t.preferLocal(ctx, call)
 	}
 	c := newConn(call.socket)
 	err = t.bounded(ctx, call.socket, func() error {
@@ -100,50 +96,47 @@ func (t *Transport) Dial(ctx context.Context, address string) (transport.Conn, e
 	return c, nil
 }
 
-// AwaitExit implements [transport.Transport]. It vouches only for an orderly close that follows
-// the listener's acknowledgement, since before that the close may be a mere refusal.
-func (t *Transport) AwaitExit(ctx context.Context, address string) error {
-	call, err := t.call(ctx, "tcp", address)
+// preferLocal moves a call to the listener's Unix socket, which only a process on its host can reach.
+func (t *Transport) preferLocal(ctx context.Context, remote *call) *call {
+	nearer, err := t.call(ctx, net.Dialer{}, "unix", remote.answer.local.path())
 	if err != nil {
-		return err
+		return remote
 	}
-	if err = t.bounded(ctx, call.socket, call.beginWatch); err == nil {
-		err = awaitOrderlyClose(ctx, call.socket)
+	if nearer.answer.local != remote.answer.local { // someone has taken the socket's name, and relays it
+		_ = nearer.socket.Close()
+		return remote
 	}
-	if err != nil {
-		return fmt.Errorf("watch %s: %w", address, err)
-	}
-	return nil
+	remote.hangUp()
+	return nearer
 }
 
-func awaitOrderlyClose(ctx context.Context, socket net.Conn) error {
-	defer reset(socket)
-	defer context.AfterFunc(ctx, func() { reset(socket) })()
-	_, err := socket.Read(make([]byte, 1))
-	switch {
-	case errors.Is(err, io.EOF):
-		return nil
-	case ctx.Err() != nil:
-		return ctx.Err()
-	case err == nil:
-		return errors.New("the listener broke its silence")
+// callNode calls the node that has an address, and no other.
+func (t *Transport) callNode(ctx context.Context, dialer net.Dialer, address string) (*call, error) {
+	c, err := t.call(ctx, dialer, "tcp", address)
+	if err != nil {
+		return nil, err
 	}
-	return err
+	if err := c.checkAddress(address); err != nil {
+		_ = c.socket.Close() // with no proof of ours, which a relay could use
+		t.refusals.add(c.socket.RemoteAddr(), err)
+		return nil, fmt.Errorf("dial %s: %w", address, err)
+	}
+	return c, nil
 }
 
 // call connects to a listener and checks its answer.
-func (t *Transport) call(ctx context.Context, network, address string) (*call, error) {
+func (t *Transport) call(ctx context.Context, dialer net.Dialer, network, address string) (*call, error) {
 	if t.err != nil {
 		return nil, t.err
 	}
-	dialer := net.Dialer{KeepAlive: keepAlive}
+	dialer.KeepAlive = keepAlive
 	socket, err := dialer.DialContext(ctx, network, address)
 	if err != nil {
 		return nil, err
 	}
 	c := &call{socket: socket, secret: t.secret, hello: t.greeting(localID{})}
 	if err := t.bounded(ctx, socket, c.greet); err != nil {
-		if _, mismatch := errors.AsType[mismatchError](err); mismatch {
+		if _, mismatch := errors.AsType[transport.MismatchError](err); mismatch {
 			t.refusals.add(socket.RemoteAddr(), err)
 		}
 		return nil, fmt.Errorf("dial %s: %w", address, err)

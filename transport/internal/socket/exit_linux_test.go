@@ -41,11 +41,11 @@ func TestAwaitExitTellsAKillFromAFreeze(t *testing.T) {
 	address, err := bufio.NewReader(output).ReadString('\n')
 	must(t, err)
 
-	call, err := New(Config{}).call(t.Context(), "tcp", strings.TrimSpace(address))
+	watcher := New(Config{})
+	call, err := watcher.watch(t.Context(), strings.TrimSpace(address))
 	must(t, err)
-	must(t, call.beginWatch())
 	done := make(chan error, 1)
-	go func() { done <- awaitOrderlyClose(t.Context(), call.socket) }()
+	go func() { done <- watcher.awaitExit(t.Context(), call.socket) }()
 
 	must(t, child.Process.Signal(syscall.SIGSTOP))
 	select {
@@ -62,13 +62,15 @@ func TestAwaitExitVouchesOnlyForAnOrderlyCloseAfterTheAcknowledgement(t *testing
 	for name, test := range map[string]struct {
 		reply   []byte
 		end     func(net.Conn)
+		listens bool
 		vouches bool
 	}{
-		"close":             {[]byte{acknowledgement}, orderly, true},
-		"reset":             {[]byte{acknowledgement}, reset, false},
-		"close before it":   {nil, orderly, false},
-		"some other byte":   {[]byte{1}, orderly, false},
-		"bytes, then close": {[]byte{acknowledgement, 1}, orderly, false},
+		"close":                          {[]byte{acknowledgement}, orderly, false, true},
+		"reset":                          {[]byte{acknowledgement}, reset, false, false},
+		"close before it":                {nil, orderly, false, false},
+		"some other byte":                {[]byte{1}, orderly, false, false},
+		"bytes, then close":              {[]byte{acknowledgement, 1}, orderly, false, false},
+		"close by a listener that stays": {[]byte{acknowledgement}, orderly, true, false},
 	} {
 		mock, err := net.Listen("tcp", "127.0.0.1:0")
 		must(t, err)
@@ -76,15 +78,41 @@ func TestAwaitExitVouchesOnlyForAnOrderlyCloseAfterTheAcknowledgement(t *testing
 		go func() { done <- New(Config{}).AwaitExit(t.Context(), mock.Addr().String()) }()
 		socket, err := mock.Accept()
 		must(t, err)
-		_, err = (&call{socket: socket, answer: greeting{version: version}}).respond()
-		must(t, err)
+		must(t, respond(socket))
+		if test.listens {
+			go func() {
+				if again, err := mock.Accept(); err == nil {
+					_ = errors.Join(respond(again), again.Close())
+				}
+			}()
+		} else {
+			must(t, mock.Close())
+		}
 		_, err = socket.Write(test.reply)
 		must(t, err)
 		test.end(socket)
 		if err := <-done; (err == nil) != test.vouches {
 			t.Errorf("%s: got %v", name, err)
 		}
-		must(t, mock.Close())
+		_ = mock.Close()
+	}
+}
+
+// respond is a listener's handshake with no key.
+func respond(socket net.Conn) error {
+	c := &call{socket: socket, answer: greeting{version: version}, introduction: introduction{segmentSize: segmentSize(newConn(socket).raw)}}
+	_, err := c.respond()
+	return err
+}
+
+// An unmarked SYN is what a listener gets from a proxy, even one that keeps both addresses.
+func TestOnlyAMarkedConnectionHasTheMarkedSize(t *testing.T) {
+	s := newServer(t, Config{})
+	plain, err := New(Config{}).callNode(t.Context(), net.Dialer{}, s.Address())
+	must(t, err)
+	defer plain.hangUp()
+	if size := plain.introduction.segmentSize; size <= markedSegment {
+		t.Errorf("an unmarked connection has segments of %d bytes", size)
 	}
 }
 
@@ -94,9 +122,8 @@ func TestLiveListenerDropsAWatcherOnlyByReset(t *testing.T) {
 		"speaks":      func(c *net.TCPConn) { _, _ = c.Write([]byte{1}) },
 		"half-closes": func(c *net.TCPConn) { _ = c.CloseWrite() },
 	} {
-		call, err := New(Config{}).call(t.Context(), "tcp", s.Address())
+		call, err := New(Config{}).watch(t.Context(), s.Address())
 		must(t, err)
-		must(t, call.beginWatch())
 		misbehave(call.socket.(*net.TCPConn))
 		if err := awaitOrderlyClose(t.Context(), call.socket); !errors.Is(err, syscall.ECONNRESET) {
 			t.Errorf("a watcher that %s: got %v, want a reset", name, err)
