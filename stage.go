@@ -15,7 +15,7 @@ import (
 	"fernhollow.example/baton/model"
 )
 
-// DefaultMemory, as StageConfig.Memory, means 60% of the limit of the process's cgroup. With no
+// DefaultMemory as StageConfig.Memory means 60% of the limit of the process's cgroup. With no
 // such limit, it means 60% of the machine's memory, divided by the model's number of stages.
 const DefaultMemory = 0
 

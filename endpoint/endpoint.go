@@ -21,6 +21,7 @@ import (
 	"fernhollow.example/baton/internal/protocol/link"
 	"fernhollow.example/baton/internal/runtime/clock"
 	"fernhollow.example/baton/internal/runtime/node"
+	"fernhollow.example/baton/internal/runtime/spool"
 	"fernhollow.example/baton/transport"
 	"fernhollow.example/baton/transport/tcp"
 )
@@ -70,10 +71,11 @@ func Claim(ctx context.Context, name string, config Config) (*Endpoint, error) {
 		config.Transport = tcp.New(tcp.Config{})
 	}
 	e := &Endpoint{directory: config.Directory, incoming: make(chan *Link, maxUnaccepted)}
+	logger, _ := spool.Logger(cmp.Or(config.Logger, slog.Default())) // the node logs under its lock
 	var err error
 	e.node, err = node.New(node.Config{
 		Directory: config.Directory, Transport: config.Transport, Listen: cmp.Or(config.Listen, "127.0.0.1:0"),
-		Advertise: config.Advertise, Logger: cmp.Or(config.Logger, slog.Default()), Load: func() int { return e.links.Sessions() },
+		Advertise: config.Advertise, Logger: logger, Load: func() int { return e.links.Sessions() },
 	}, (*machine)(e))
 	if err != nil {
 		return nil, err

@@ -103,7 +103,7 @@ func (n *Node) TakeOver(ctx context.Context, name, temporary string, approve fun
 		holder, err := n.config.Directory.Lookup(ctx, name)
 		// The holder is this node if a try of a refused claim got through late. That lease runs out.
 		if err != nil || holder.Instance == draining || holder.Instance == n.instance() {
-			return nil //nolint:nilerr // the next try looks again
+			return nil
 		}
 		if err := approve(holder); err != nil {
 			return err

@@ -46,7 +46,9 @@ func (w *network) begin(id link.ConnID) (*conn, context.Context) {
 func (w *network) Dial(id link.ConnID, address string) {
 	c, ctx := w.begin(id)
 	go func() {
+		began := clock.Now()
 		wire, err := w.node.config.Transport.Dial(ctx, address)
+		w.node.Inspect(func(now clock.Time) { w.node.noteDial(address, err, now-began) })
 		if err != nil {
 			w.node.config.Logger.Debug("a dial failed", "address", address, "error", err)
 			w.report(c, w.links.Broken)

@@ -9,10 +9,8 @@ import (
 	"context"
 	crand "crypto/rand"
 	"encoding/binary"
-	"fmt"
 	"log/slog"
 	"math/rand/v2"
-	"net"
 	"sync"
 	"time"
 
@@ -84,6 +82,8 @@ type Node struct {
 	wakeAt    clock.Time
 	batchedAt clock.Time
 	resumeAt  clock.Time // when postponed messages go
+
+	dialErrors map[string]error // by address
 }
 
 // NewRandom returns a generator with an unguessable seed.
@@ -104,6 +104,9 @@ func New(config Config, machine Machine) (*Node, error) {
 		_ = listener.Close()
 		return nil, err
 	}
+	if advertiser, ok := listener.(transport.Advertiser); ok {
+		advertiser.Advertise(address)
+	}
 	alarm, err := clock.NewAlarm()
 	if err != nil {
 		_ = listener.Close()
@@ -111,7 +114,7 @@ func New(config Config, machine Machine) (*Node, error) {
 	}
 	n := &Node{
 		config: config, machine: machine, listener: listener, address: address, random: NewRandom(),
-		alarm: alarm, wakeAt: clock.Never, resumeAt: clock.Never,
+		alarm: alarm, wakeAt: clock.Never, resumeAt: clock.Never, dialErrors: map[string]error{},
 	}
 	n.ctx, n.stop = context.WithCancelCause(context.Background())
 	n.startInstance()
@@ -122,20 +125,6 @@ func New(config Config, machine Machine) (*Node, error) {
 func (n *Node) Start() {
 	go n.accept()
 	go n.keepTime()
-}
-
-func advertised(advertise, bound string) (string, error) {
-	if _, _, err := net.SplitHostPort(advertise); err == nil {
-		return advertise, nil
-	}
-	host, port, err := net.SplitHostPort(bound)
-	switch {
-	case advertise != "":
-		return net.JoinHostPort(advertise, port), err
-	case net.ParseIP(host).IsUnspecified():
-		return "", fmt.Errorf("peers cannot dial %s: give an address to advertise", bound)
-	}
-	return bound, nil
 }
 
 func (n *Node) startInstance() {
