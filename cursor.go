@@ -1,13 +1,14 @@
 package baton
 
 import (
+	"crypto/hmac"
 	"crypto/rand"
 	"crypto/sha256"
 	"encoding/base64"
 	"encoding/binary"
 	"encoding/hex"
 	"fmt"
-	"math/bits"
+	"hash"
 	"time"
 
 	"fernhollow.example/baton/internal/protocol/owner"
@@ -16,14 +17,28 @@ import (
 
 // A cursor is, in URL-safe base64 with no padding:
 //
+//	1 byte        the version
 //	12 bytes      the completion id
+//	4 bytes       the start of the model's fingerprint
+//	4 bytes       when it was issued, in seconds
+//	4 bytes       the number of output tokens
+//	4 bytes       the prompt tokens that the first acceptance found stored
+//	1 byte        how many times the completion has been resumed
 //	8 bytes       the generation
 //	4 bytes each  its holders, by stage
-//	8 bytes       a digest of the request, the generation and the output so far
+//	8 bytes       the check
+//	12 bytes      the signature
 //
-// It grants nothing. The digest only catches a cursor that is sent with the wrong request or
-// tokens. What guards a generation's state is the tag: holders let only a request with the same
-// client, prompt and sampling reuse it.
+// The check is a digest of the fields above, the whole model, the request and the output so far.
+// It keeps one answer from being joined to another, and needs no secret. The signature proves that
+// the cluster accepted the work, and decides only whether a resume may be refused for load.
+// Neither guards a generation's state: holders give that only to a request with the same tag.
+const (
+	cursorVersion  = 2
+	headBytes      = 38 // up to the holders
+	checkBytes     = 8
+	signatureBytes = 12
+)
 
 // completionID is the time in seconds, then random bytes.
 type completionID [12]byte
@@ -43,59 +58,123 @@ func (id completionID) created() time.Time {
 
 // cursor is a place in a completion.
 type cursor struct {
-	id     completionID
-	tag    wire.Tag
-	tokens int
-	digest uint64
+	id        completionID
+	model     [4]byte
+	tag       wire.Tag
+	tokens    int
+	maxTokens int
+	resumes   uint8
+	digest    [sha256.Size]byte // of the request and the tokens
+
+	signer  hash.Hash
+	scratch []byte
 }
 
-func (c *cursor) advance(tokens []Token) {
-	for _, token := range tokens {
-		c.digest = bits.RotateLeft64((c.digest^uint64(token))*0x9e3779b97f4a7c15, 29)
-	}
-	c.tokens += len(tokens)
+// receipt is what a cursor says of the time when it was issued.
+type receipt struct {
+	where  owner.Whereabouts
+	cached int
+	issued time.Time
+	// signed means that a gateway with this one's secret issued it, for the same MaxTokens.
+	signed bool
 }
 
-func (c *cursor) encode(dst []byte, where owner.Whereabouts) []byte {
-	raw := append(make([]byte, 0, 64), c.id[:]...)
-	raw = binary.LittleEndian.AppendUint64(raw, where.Generation)
-	for _, holder := range where.Holders {
-		raw = binary.LittleEndian.AppendUint32(raw, holder)
+// startingCursor returns the place where a request starts, and the receipt of the cursor that it brought.
+func (g *Gateway) startingCursor(r *Request) (cursor, receipt, error) {
+	c := cursor{id: newCompletionID(), maxTokens: r.MaxTokens}
+	if !r.Resumable && r.Cursor == "" {
+		return c, receipt{}, nil
 	}
-	return base64.RawURLEncoding.AppendEncode(dst, binary.LittleEndian.AppendUint64(raw, c.digest^where.Generation))
-}
-
-// startingCursor returns the place where a request starts, and where its state may still be held.
-func startingCursor(r *Request, stages int) (c cursor, where owner.Whereabouts, err error) {
-	if r.Resumable || r.Cursor != "" {
-		c.tag = tagOf(r)
-	}
+	fingerprint := sha256.Sum256([]byte(g.fingerprint))
+	c.model, c.signer = [4]byte(fingerprint[:]), hmac.New(sha256.New, g.config.CursorSecret)
+	c.tag = tagOf(r, g.fingerprint)
+	c.digest = sha256.Sum256(fmt.Appendf(nil, "%x %t %q", c.tag, r.IgnoreEndOfText, r.Format))
 	if r.Cursor == "" {
-		c.id = newCompletionID()
-		c.digest = c.tag[0] ^ c.id.seed()
-		return c, where, nil
+		return c, receipt{}, nil
 	}
-	raw, err := base64.RawURLEncoding.DecodeString(r.Cursor)
-	if err != nil || len(raw) != len(c.id)+8+4*stages+8 {
-		return c, where, invalid("the cursor is malformed")
-	}
-	raw = raw[copy(c.id[:], raw):]
-	where.Generation = binary.LittleEndian.Uint64(raw)
-	for raw = raw[8:]; len(raw) > 8; raw = raw[4:] {
-		where.Holders = append(where.Holders, binary.LittleEndian.Uint32(raw))
-	}
-	c.digest = c.tag[0] ^ c.id.seed()
-	if c.advance(r.Seen); c.digest^where.Generation != binary.LittleEndian.Uint64(raw) {
-		return c, where, invalid("the cursor does not match this request and the tokens seen")
-	}
-	return c, where, nil
+	c.advance(r.Seen)
+	brought, err := c.decode(r.Cursor)
+	brought.signed = brought.signed && len(g.config.CursorSecret) > 0
+	return c, brought, err
 }
 
-func tagOf(r *Request) wire.Tag {
-	bytes := fmt.Appendf(make([]byte, 0, 128+4*len(r.Prompt)), "%q %v\n", r.Client, r.Sampling)
+func tagOf(r *Request, fingerprint string) wire.Tag {
+	bytes := fmt.Appendf(make([]byte, 0, 192+4*len(r.Prompt)), "%s %q %v\n", fingerprint, r.Client, r.Sampling)
 	for _, token := range r.Prompt {
 		bytes = binary.LittleEndian.AppendUint32(bytes, token)
 	}
 	sum := sha256.Sum256(bytes)
 	return wire.Tag{binary.LittleEndian.Uint64(sum[:]), binary.LittleEndian.Uint64(sum[8:])}
+}
+
+func (c *cursor) advance(tokens []Token) {
+	var link [sha256.Size + 4]byte
+	for _, token := range tokens {
+		copy(link[:], c.digest[:])
+		binary.LittleEndian.PutUint32(link[sha256.Size:], token)
+		c.digest = sha256.Sum256(link[:])
+	}
+	c.tokens += len(tokens)
+}
+
+func (c *cursor) encode(dst []byte, r receipt) []byte {
+	raw := c.scratch[:0]
+	raw = append(raw, cursorVersion)
+	raw = append(append(raw, c.id[:]...), c.model[:]...)
+	raw = binary.LittleEndian.AppendUint32(raw, uint32(r.issued.Unix()))
+	raw = binary.LittleEndian.AppendUint32(raw, uint32(c.tokens))
+	raw = binary.LittleEndian.AppendUint32(raw, uint32(r.cached))
+	raw = append(raw, c.resumes)
+	raw = binary.LittleEndian.AppendUint64(raw, r.where.Generation)
+	for _, holder := range r.where.Holders {
+		raw = binary.LittleEndian.AppendUint32(raw, holder)
+	}
+	c.scratch = c.seal(raw)
+	return base64.RawURLEncoding.AppendEncode(dst, c.scratch)
+}
+
+// seal appends the check and the signature to a cursor's fields.
+func (c *cursor) seal(fields []byte) []byte {
+	size := len(fields)
+	fields = append(fields, c.digest[:]...)
+	check := sha256.Sum256(fields)
+	fields = append(fields[:size], check[:]...)
+	fields = binary.LittleEndian.AppendUint32(fields, uint32(c.maxTokens))
+	c.signer.Reset()
+	c.signer.Write(fields[size:])
+	return c.signer.Sum(fields[:size+checkBytes])[:size+checkBytes+signatureBytes]
+}
+
+// decode checks a client's cursor against c, which has advanced over the tokens seen, and takes its id.
+func (c *cursor) decode(text string) (receipt, error) {
+	raw, err := base64.RawURLEncoding.DecodeString(text)
+	size := len(raw) - checkBytes - signatureBytes
+	switch {
+	case err == nil && isFirstVersion(raw):
+		return receipt{}, fmt.Errorf("%w: an older version of baton issued it, and it does not name its model", ErrOtherModel)
+	case err != nil || size < headBytes || (size-headBytes)%4 != 0 || raw[0] != cursorVersion:
+		return receipt{}, invalid("the cursor is malformed")
+	case [4]byte(raw[13:]) != c.model:
+		return receipt{}, fmt.Errorf("%w: the gateway that issued it has other model settings", ErrOtherModel)
+	}
+	number := func(at int) uint32 { return binary.LittleEndian.Uint32(raw[at:]) }
+	if tokens := int(number(21)); tokens != c.tokens {
+		return receipt{}, invalid("the cursor follows %d tokens, but %d were given as seen", tokens, c.tokens)
+	}
+	want := c.seal(raw[:size:size])
+	if !hmac.Equal(want[:size+checkBytes], raw[:size+checkBytes]) {
+		return receipt{}, invalid("the cursor does not match this request, the tokens seen, or this gateway's tokenizer")
+	}
+	c.id, c.resumes = completionID(raw[1:]), min(raw[29], maxResumes)+1
+	r := receipt{issued: time.Unix(int64(number(17)), 0), cached: int(number(25)), signed: hmac.Equal(want, raw)}
+	r.where.Generation = binary.LittleEndian.Uint64(raw[30:])
+	for at := headBytes; at < size; at += 4 {
+		r.where.Holders = append(r.where.Holders, number(at))
+	}
+	return r, nil
+}
+
+// isFirstVersion recognizes the cursors that had no version byte, and were whole words long.
+func isFirstVersion(raw []byte) bool {
+	return len(raw) >= 32 && len(raw)%4 == 0 && raw[0] != cursorVersion
 }

@@ -18,16 +18,23 @@ import (
 
 // Standby says which generations have their state copied to a peer in the background, so that
 // losing a stage costs little however long they are.
-type Standby = placement.Standby
+type Standby uint8
+
+func (s Standby) String() string { return placement.Standby(s).String() }
+
+// UnmarshalText reads budget, always or never.
+func (s *Standby) UnmarshalText(text []byte) error {
+	return (*placement.Standby)(s).UnmarshalText(text)
+}
 
 // The standby policies.
 const (
 	// StandbyByBudget copies the longer generations, until the rest are quick to recompute.
-	StandbyByBudget = placement.ByBudget
+	StandbyByBudget = Standby(placement.ByBudget)
 	// StandbyAlways copies every generation.
-	StandbyAlways = placement.Always
+	StandbyAlways = Standby(placement.Always)
 	// StandbyNever halves memory, but recovery then takes as long as recomputing does, and may exceed 5 s.
-	StandbyNever = placement.Never
+	StandbyNever = Standby(placement.Never)
 )
 
 // Defaults of GatewayConfig.
@@ -45,7 +52,30 @@ var (
 	ErrOverloaded     = placement.ErrOverloaded
 	ErrDraining       = errors.New("the gateway is draining")
 	ErrInvalidRequest = errors.New("invalid request")
+	// ErrTooLarge is for a request that no stage could hold, even if it were idle.
+	ErrTooLarge = placement.ErrTooLarge
+	// ErrOtherModel is for a resume whose answer another model began. Another gateway may take it.
+	ErrOtherModel = errors.New("the cursor is not of this gateway's model")
 )
+
+// OverloadedError is an [ErrOverloaded] with its cause, and a guess at when there will be room.
+type OverloadedError struct {
+	Cause      string
+	RetryAfter time.Duration
+}
+
+func (e *OverloadedError) Error() string { return (*placement.OverloadedError)(e).Error() }
+
+// Unwrap returns ErrOverloaded.
+func (e *OverloadedError) Unwrap() error { return ErrOverloaded }
+
+// publicRefusal gives an owner's refusal a type that callers can name.
+func publicRefusal(err error) error {
+	if overloaded, ok := errors.AsType[*placement.OverloadedError](err); ok {
+		return (*OverloadedError)(overloaded)
+	}
+	return err
+}
 
 // Failures of an accepted generation, besides ErrStopped.
 var (
@@ -53,6 +83,8 @@ var (
 	ErrDiverged  = owner.ErrDiverged
 	ErrModel     = owner.ErrModel
 	ErrCancelled = owner.ErrCancelled
+	// ErrPoisonous is the request's own fault. Generate refuses with it while it remembers the request.
+	ErrPoisonous = owner.ErrPoisonous
 	// ErrCutOff ends only resumable generations, so that they go on at another gateway.
 	ErrCutOff = owner.ErrCutOff
 	// ErrHandedOff is the ErrCutOff of a gateway that drains. Such an error matches both.
@@ -75,7 +107,13 @@ type GatewayConfig struct {
 	// Links with long round trips get more.
 	Permit time.Duration
 
-	// The hooks may be nil. They run under the gateway's lock, so they must not block or call it.
+	// CursorSecret signs cursors, and must be the same at every gateway: derive it from the cluster's
+	// key. A resume with a signed cursor is not refused for load. With none, it is admitted like a new request.
+	CursorSecret []byte
+
+	// The hooks may be nil. OnToken, OnStart, OnMove and OnEnd run one at a time, some 10 ms after
+	// the fact, and may call the gateway. One that blocks holds up only the other hooks, whose calls
+	// are dropped once a million tokens or 65,536 other calls are waiting.
 
 	// OnToken gets each token's wait since the last one, or since acceptance.
 	OnToken func(wait time.Duration, first bool)
@@ -91,28 +129,20 @@ type GatewayConfig struct {
 	OnNews func(since string) ([]byte, error)
 }
 
-type (
-	// OwnerStats are the figures of a gateway's generations.
-	OwnerStats = owner.Stats
-	// HolderView is a gateway's opinion of one stage process.
-	HolderView = owner.HolderView
-)
-
-// GatewayStats are a gateway's gauges and counters.
-type GatewayStats struct {
-	OwnerStats
-	Node NodeStats
-}
-
 // Gateway is a running gateway. It is safe for concurrent use.
 type Gateway struct {
-	process process
-	config  GatewayConfig
-	spec    model.Spec
+	process     process
+	config      GatewayConfig
+	spec        model.Spec
+	fingerprint string
+	hooks       hooks
+	notifier    notifier
 
 	// Guarded by the node's lock.
 	owner *owner.Owner
 	departure
+	resumes  resumeLedger
+	troubles troubles
 }
 
 // StartGateway returns once the gateway holds its name and knows the cluster. ctx bounds only that.
@@ -127,15 +157,17 @@ func StartGateway(ctx context.Context, config GatewayConfig) (*Gateway, error) {
 	if g.spec, err = p.prepare(config.Node, config.Model, roster.Info{Role: roster.Gateway, URL: config.URL}); err != nil {
 		return nil, err
 	}
+	g.fingerprint, g.hooks.gateway = roster.Fingerprint(g.spec), g
 	g.owner = owner.New(owner.Config{
-		Spec: g.spec, Permit: config.Permit, Standby: config.Standby, MaxGenerations: config.MaxGenerations,
+		Spec: g.spec, Permit: config.Permit, Standby: placement.Standby(config.Standby), MaxGenerations: config.MaxGenerations,
 		Random: node.NewRandom(), Audit: p.recorder(), Logger: p.config.Logger,
 	})
-	if err := p.listen(g.owner, g.answer); err != nil {
+	if err := p.listen(gatewayMachine{g.owner, g}, g.answer); err != nil {
 		return nil, err
 	}
 	context.AfterFunc(p.node.Context(), func() {
 		p.node.Inspect(g.failAll)
+		g.hooks.catchUp()
 		p.finish()
 	})
 	if err = p.claim(ctx, config.Index, roster.GatewayName); err == nil {
@@ -187,6 +219,26 @@ func (g *Gateway) failAll(now clock.Time) {
 	for _, generation := range g.owner.Generations() {
 		g.owner.Cancel(generation, ErrStopped, now)
 	}
+	g.notifier.run()
+}
+
+// gatewayMachine is the owner, with what the gateway adds to the end of each event.
+type gatewayMachine struct {
+	*owner.Owner
+	gateway *Gateway
+}
+
+func (m gatewayMachine) Tick(now clock.Time) {
+	m.gateway.lookForTrouble(now)
+	m.Owner.Tick(now)
+	m.gateway.notifier.run()
+}
+
+func (m gatewayMachine) Deadline() clock.Time {
+	if len(m.gateway.notifier.due) > 0 {
+		return clock.Now()
+	}
+	return m.Owner.Deadline()
 }
 
 // Name returns the gateway's endpoint name, such as gateway/0.
@@ -205,7 +257,7 @@ func (g *Gateway) refusal(now clock.Time) error {
 	if g.closing() {
 		return ErrDraining
 	}
-	return g.owner.Admits(now)
+	return publicRefusal(g.owner.Admits(now))
 }
 
 // closing reports whether the gateway is draining or has stopped.
@@ -234,31 +286,3 @@ func (g *Gateway) Wait() error { return g.process.wait() }
 
 // Close stops the gateway at once. Its generations fail with ErrStopped.
 func (g *Gateway) Close() { g.process.node.Stop(ErrStopped) }
-
-// Stats returns the present figures.
-func (g *Gateway) Stats() GatewayStats {
-	stats := GatewayStats{Node: g.process.node.Stats()}
-	g.process.node.Inspect(func(clock.Time) { stats.OwnerStats = g.owner.Stats() })
-	return stats
-}
-
-// LongestWait returns the longest that a generation has now been waiting since its last token.
-func (g *Gateway) LongestWait() (longest time.Duration) {
-	g.process.node.Inspect(func(now clock.Time) {
-		for _, generation := range g.owner.Generations() {
-			if k, ok := generation.Sink().(*sink); ok && len(k.tokens) > 0 {
-				longest = max(longest, now-k.lastAt)
-			}
-		}
-	})
-	return longest
-}
-
-// BetweenHooks runs read under the lock that the hooks run under, so that they can keep plain counters.
-func (g *Gateway) BetweenHooks(read func()) { g.process.node.Inspect(func(clock.Time) { read() }) }
-
-// Holders returns the gateway's view of every stage process, by replica and stage.
-func (g *Gateway) Holders() (views []HolderView) {
-	g.process.node.Inspect(func(clock.Time) { views = g.owner.Holders() })
-	return views
-}

@@ -64,7 +64,7 @@ func (g *Gateway) noteGateways(changes []directory.Change) {
 	for _, change := range changes {
 		delete(g.openGateways, change.Name)
 		info, ok := roster.Decode(change.Record)
-		compatible := ok && info.Model == roster.Fingerprint(g.spec) && info.Protocol == link.Protocol
+		compatible := ok && info.Model == g.fingerprint && info.Protocol == link.Protocol
 		if !change.Gone && compatible && info.Role == roster.Gateway && !info.Draining {
 			g.openGateways[change.Name] = struct{}{}
 		}

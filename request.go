@@ -1,10 +1,12 @@
 package baton
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"math"
 	"slices"
+	"time"
 
 	"fernhollow.example/baton/internal/protocol/owner"
 	"fernhollow.example/baton/internal/runtime/clock"
@@ -21,12 +23,20 @@ type Request struct {
 	// IgnoreEndOfText goes on to MaxTokens whatever the model says.
 	IgnoreEndOfText bool
 
+	// Client says who asks. Clients never share stored state, and under overload they share the
+	// cluster in proportion to Weight, which defaults to 1.
+	Client string
+	Weight float64
+	// ClientName and RequestID go into the request's trace, and [Lookup] finds it by RequestID.
+	ClientName, RequestID string
+
 	// Resumable allows [Stream.AppendCursor].
 	Resumable bool
-	// Client says who asks. A cursor works only with the same Client, Prompt and Sampling.
-	Client string
-	// Cursor and Seen resume a stream that was lost, at any gateway. Seen is the output so far,
-	// and Cursor that of its last token. The new stream has the rest, under the same id.
+	// Format is whatever else shapes the answer that the client sees, such as stop strings.
+	Format string
+	// Cursor and Seen resume a stream that was lost, at any gateway of the same model. Seen is the
+	// output so far, and Cursor that of its end. The new stream has the rest, under the same id.
+	// Client, Prompt, Sampling, IgnoreEndOfText and Format must be as they were.
 	Cursor string
 	Seen   []Token
 }
@@ -43,7 +53,7 @@ func (r *Request) validate(spec *model.Spec) error {
 		return invalid("%d tokens of prompt and %d of output exceed the model's %d positions", len(r.Prompt), r.MaxTokens, spec.MaxPositions)
 	case len(r.Seen) > r.MaxTokens:
 		return invalid("%d tokens were seen, but max tokens is %d", len(r.Seen), r.MaxTokens)
-	case (r.Cursor == "") != (len(r.Seen) == 0):
+	case r.Cursor == "" && len(r.Seen) > 0:
 		return invalid("resuming takes both the cursor and the tokens seen")
 	case slices.ContainsFunc(r.Prompt, outside) || slices.ContainsFunc(r.Seen, outside):
 		return invalid("a token id is outside the vocabulary of %d", spec.Vocabulary)
@@ -51,6 +61,8 @@ func (r *Request) validate(spec *model.Spec) error {
 		return invalid("temperature is %v, want 0 or more", sampling.Temperature)
 	case !(sampling.TopP >= 0 && sampling.TopP <= 1):
 		return invalid("top-p is %v, want 0 to 1", sampling.TopP)
+	case !(r.Weight >= 0) || math.IsInf(r.Weight, 1):
+		return invalid("weight is %v, want 0 or more", r.Weight)
 	case sampling.TopK < 0:
 		return invalid("top-k is %d, want 0 or more", sampling.TopK)
 	}
@@ -67,18 +79,19 @@ func (g *Gateway) Generate(ctx context.Context, request Request) (*Stream, error
 	if err := request.validate(&g.spec); err != nil {
 		return nil, err
 	}
-	place, earlier, err := startingCursor(&request, g.spec.Stages)
+	place, brought, err := g.startingCursor(&request)
 	if err != nil {
 		return nil, err
 	}
-	s := newStream(g, &request, place)
+	s := newStream(g, &request, place, brought)
 	if len(request.Seen) == request.MaxTokens {
 		s.finish(nil, false)
 		return s, nil
 	}
 	order := owner.Request{
 		Prompt: request.Prompt, Seen: request.Seen, MaxTokens: request.MaxTokens, Sampling: request.Sampling,
-		IgnoreEndOfText: request.IgnoreEndOfText, Tag: place.tag, Resumable: request.Resumable, Earlier: earlier,
+		IgnoreEndOfText: request.IgnoreEndOfText, Tag: place.tag, Resumable: request.Resumable, Earlier: brought.where,
+		Client: request.Client, Weight: cmp.Or(request.Weight, 1),
 	}
 	if order.Sampling.Seed == 0 {
 		order.Sampling.Seed = place.id.seed()
@@ -88,14 +101,47 @@ func (g *Gateway) Generate(ctx context.Context, request Request) (*Stream, error
 		if g.left || g.draining && request.Cursor == "" {
 			return
 		}
-		s.lastAt, s.mayHandOff = now, request.Resumable && !g.draining
-		s.generation, err = g.owner.Generate(&order, (*sink)(s), now)
+		order.Resumed = g.resumes.privileged(&place, brought, now)
+		err = (*sink)(s).start(&order, now)
 		if err == nil {
 			s.unwatch = context.AfterFunc(ctx, s.Close)
 		}
 	})
 	if err != nil {
-		return nil, err
+		return nil, publicRefusal(err)
 	}
 	return s, nil
+}
+
+// start offers a generation to the owner.
+func (k *sink) start(order *owner.Request, now clock.Time) (err error) {
+	g := k.gateway
+	k.lastAt, k.story.beganAt, k.story.began, k.story.ahead = now, now, time.Now(), g.troubles.prompts
+	if g.owner.Live() == 0 {
+		g.troubles.awakeAt, g.troubles.lookAt = now, now // an idle gateway's sleep is no pause
+	}
+	k.mayHandOff = order.Resumable && !g.draining
+	k.generation, err = g.owner.Generate(order, k, now)
+	if err != nil {
+		return err
+	}
+	k.countPrompt(+1)
+	if order.Resumed {
+		g.resumes.add(k.story.id)
+	}
+	return nil
+}
+
+// Continues reports whether a request resumes work that the cluster has accepted, so that Generate
+// would not refuse it for load. A server in front of the gateway can then spare it too.
+func (g *Gateway) Continues(request Request) (privileged bool) {
+	if request.Cursor == "" {
+		return false
+	}
+	place, brought, err := g.startingCursor(&request)
+	if err != nil {
+		return false
+	}
+	g.process.node.Inspect(func(now clock.Time) { privileged = g.resumes.privileged(&place, brought, now) })
+	return privileged
 }

@@ -1,7 +1,6 @@
 package baton_test
 
 import (
-	"encoding/base64"
 	"errors"
 	"slices"
 	"testing"
@@ -52,38 +51,24 @@ func TestOnlyTheSameClientResumesFromAGenerationsState(t *testing.T) {
 	first, second := c.startGateway(baton.GatewayConfig{}), c.startGateway(baton.GatewayConfig{})
 	request := baton.Request{Prompt: prompt(1, 500), MaxTokens: 100_000, Resumable: true, Client: "ann"}
 	ann := c.interrupted(first, request)
+
 	request.Client = "bob"
 	bob := c.interrupted(first, request)
+	// The check is no secret, so it is the stages that must refuse.
+	bob.Cursor = baton.PointCursorAt(second, bob, ann)
+	if c.goOn(second, bob) > 0 {
+		t.Error("another client's state was reused")
+	}
 
 	borrowed := ann
 	borrowed.Client = "bob"
 	if _, err := second.Generate(t.Context(), borrowed); !errors.Is(err, baton.ErrInvalidRequest) {
 		t.Errorf("another client's cursor gave %v", err)
 	}
-	// The digest is no secret, so it is the stages that must refuse.
-	if bob.Cursor = pointAt(t, bob.Cursor, ann.Cursor); c.goOn(second, bob) > 0 {
-		t.Error("another client's state was reused")
-	}
-
 	first.Close()
 	if got, want := c.goOn(second, ann), uint64(3*(500+len(ann.Seen)-1)); got != want {
 		t.Errorf("%d positions were reused, want %d", got, want)
 	}
-}
-
-// pointAt returns a valid cursor that names another cursor's generation.
-func pointAt(t *testing.T, cursor, other string) string {
-	t.Helper()
-	raw, err := base64.RawURLEncoding.DecodeString(cursor)
-	must(t, err)
-	theirs, err := base64.RawURLEncoding.DecodeString(other)
-	must(t, err)
-	const idBytes = 12
-	for i := range 8 {
-		raw[len(raw)-8+i] ^= raw[idBytes+i] ^ theirs[idBytes+i]
-		raw[idBytes+i] = theirs[idBytes+i]
-	}
-	return base64.RawURLEncoding.EncodeToString(raw)
 }
 
 // scripted is a model with no state, whose every call runs a test's function.

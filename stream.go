@@ -23,13 +23,16 @@ type Stream struct {
 	ready   chan struct{}
 	notify  func()     // set under the node's lock
 	lastAt  clock.Time // guarded by the node's lock
+	longest span       // between two tokens; guarded by the node's lock
 	taken   int
 
 	mu        sync.Mutex
 	tokens    []Token
+	signalled bool // since the last Take
 	err       error
 	endOfText bool
-	cached    int
+	cached    int // of the prompt, when the completion was first accepted
+	reused    int // positions that this generation found stored
 	where     owner.Whereabouts
 	route     []link.Identity
 
@@ -44,11 +47,14 @@ type Stream struct {
 	story      story
 }
 
-func newStream(g *Gateway, request *Request, place cursor) *Stream {
+func newStream(g *Gateway, request *Request, place cursor, brought receipt) *Stream {
 	return &Stream{
-		gateway: g, ready: make(chan struct{}, 1), seen: place.tokens, cursor: place,
+		gateway: g, ready: make(chan struct{}, 1), seen: place.tokens, cursor: place, cached: brought.cached,
 		tokens: make([]Token, 0, min(request.MaxTokens, 256)),
-		story:  story{id: place.id, began: time.Now(), promptTokens: len(request.Prompt)},
+		story: story{
+			id: place.id, requestID: request.RequestID, clientName: request.ClientName,
+			promptTokens: len(request.Prompt), seenTokens: len(request.Seen),
+		},
 	}
 }
 
@@ -74,7 +80,7 @@ func (s *Stream) Tokens() iter.Seq2[Token, error] {
 				if err != io.EOF { //nolint:errorlint // Take returns it bare
 					yield(0, err)
 				}
-				s.signal() // so that a second loop ends too
+				s.setReady() // so that a second loop ends too
 				return
 			}
 		}
@@ -84,23 +90,12 @@ func (s *Stream) Tokens() iter.Seq2[Token, error] {
 // Ready gets a value when Take has news.
 func (s *Stream) Ready() <-chan struct{} { return s.ready }
 
-// Notify has f called whenever Take has news, so that one goroutine can serve many streams. It
-// also calls f once before it returns, for earlier news. Ready and Tokens must not be used after it.
-//
-// f runs under the gateway's lock, so it must not block or call the gateway, or any method of
-// the stream but Take.
-func (s *Stream) Notify(f func()) {
-	s.gateway.process.node.Inspect(func(clock.Time) {
-		s.notify = f
-		f()
-	})
-}
-
 // Take returns the tokens that are new since the last call, which the caller must not change.
 // With the last of them comes io.EOF, or the failure. It never blocks.
 func (s *Stream) Take() (tokens []Token, err error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	s.signalled = false
 	tokens, s.taken = slices.Clip(s.tokens[s.taken:]), len(s.tokens)
 	return tokens, s.err
 }
@@ -112,7 +107,8 @@ func (s *Stream) HitEndOfText() bool {
 	return s.endOfText
 }
 
-// CachedTokens returns how much of the prompt was found stored. It is known from the first token on.
+// CachedTokens returns how much of the prompt was found stored. It is known from the first
+// token on, and stays the same after a resume.
 func (s *Stream) CachedTokens() int {
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -121,11 +117,12 @@ func (s *Stream) CachedTokens() int {
 
 // AppendCursor appends the cursor of a client that has the first n output tokens, those seen
 // before a resume included. n must not fall from call to call, or exceed what has been taken.
+// The request must be Resumable.
 func (s *Stream) AppendCursor(dst []byte, n int) []byte {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.cursor.advance(s.tokens[s.cursor.tokens-s.seen : n-s.seen])
-	return s.cursor.encode(dst, s.where)
+	return s.cursor.encode(dst, receipt{where: s.where, cached: s.cached, issued: time.Now()})
 }
 
 // Route returns the names of the holders that run the generation, by stage.
@@ -155,11 +152,16 @@ func (s *Stream) end(err error) {
 	}
 }
 
+// signal tells the reader of news.
 func (s *Stream) signal() {
 	if s.notify != nil {
 		s.notify()
-		return
+	} else {
+		s.setReady()
 	}
+}
+
+func (s *Stream) setReady() {
 	select {
 	case s.ready <- struct{}{}:
 	default:
@@ -180,14 +182,32 @@ func (s *Stream) finish(err error, endOfText bool) {
 type sink Stream
 
 func (k *sink) Token(token Token, now clock.Time) {
-	if hook := k.gateway.config.OnToken; hook != nil {
-		hook(now-k.lastAt, len(k.tokens) == 0)
-	}
+	wait, first := span{k.lastAt, now}, len(k.tokens) == 0
 	k.lastAt = now
+	if first {
+		k.story.firstAt = now
+		k.countPrompt(-1)
+	} else if wait.length() > k.longest.length() {
+		k.longest = wait
+	}
+	if k.gateway.config.OnToken != nil {
+		k.gateway.hooks.addToken(wait.length(), first)
+	}
 	k.mu.Lock()
 	k.tokens = append(k.tokens, token)
+	signalled := k.signalled
+	k.signalled = true
 	k.mu.Unlock()
-	(*Stream)(k).signal()
+	if !signalled || k.notify == nil {
+		(*Stream)(k).signal()
+	}
+}
+
+// countPrompt adds the generation to those that wait for a first token, or takes it away.
+func (k *sink) countPrompt(sign int) {
+	waiting := &k.gateway.troubles.prompts
+	waiting.count += sign
+	waiting.tokens += sign * (k.story.promptTokens + k.story.seenTokens)
 }
 
 func (k *sink) Prefetch() {
@@ -199,7 +219,8 @@ func (k *sink) Routed(where owner.Whereabouts, route []link.Identity) {
 	if k.story.route == nil {
 		k.story.route = route
 		if hook := k.gateway.config.OnStart; hook != nil {
-			hook(k.trace())
+			trace := k.trace()
+			k.gateway.hooks.add(func() { hook(trace) })
 		}
 	}
 	k.mu.Lock()
@@ -210,23 +231,30 @@ func (k *sink) Routed(where owner.Whereabouts, route []link.Identity) {
 func (k *sink) Reused(positions int) {
 	k.mu.Lock()
 	defer k.mu.Unlock()
-	k.cached = min(positions, k.story.promptTokens)
+	k.reused = positions
+	if k.seen == 0 && len(k.tokens) == 0 {
+		k.cached = min(positions, k.story.promptTokens)
+	}
 }
 
 func (k *sink) Moved(m owner.Move) {
 	move := k.story.add(m)
 	if hook := k.gateway.config.OnMove; hook != nil {
-		hook(move)
+		k.gateway.hooks.add(func() { hook(move) })
 	}
 }
 
 func (k *sink) End(err error, endOfText bool) {
 	k.unwatch()
+	if len(k.tokens) == 0 {
+		k.countPrompt(-1)
+	}
 	if errors.Is(err, ErrHandedOff) {
 		err = handedOffError{}
 	}
 	if hook := k.gateway.config.OnEnd; hook != nil {
-		hook(k.trace().ended(err))
+		trace := k.traceWithWaits(clock.Now()).ended(err)
+		k.gateway.hooks.add(func() { hook(trace) })
 	}
 	(*Stream)(k).finish(err, endOfText)
 }

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -18,26 +19,36 @@ import (
 
 const (
 	// maxMoves is how many of a generation's latest moves its trace keeps.
-	maxMoves    = 256
+	maxMoves = 256
+	// maxFound is how many running generations a lookup returns. Clients may reuse a request id.
+	maxFound    = 64
 	topicLookup = "lookup"
 	topicNews   = "news"
 )
 
 // Trace says where a generation ran and why it moved. It holds no text and no tokens.
 type Trace struct {
-	ID           string    `json:"id"`
+	ID string `json:"id"`
+	// RequestID and Client are the request's RequestID and ClientName.
+	RequestID    string    `json:"request_id,omitempty"`
+	Client       string    `json:"client,omitempty"`
 	Gateway      string    `json:"gateway"`
 	Began        time.Time `json:"began"`
 	Ended        time.Time `json:"ended,omitzero"`
 	PromptTokens int       `json:"prompt_tokens"`
+	// CachedTokens is how much of the prompt was found stored.
+	CachedTokens int `json:"cached_tokens,omitempty"`
 	// Tokens counts the output, with what was seen before a resume.
 	Tokens int `json:"tokens"`
-	// Outcome is running, completed, cancelled or failed.
+	// Outcome is running, completed, cancelled, handed off or failed.
 	Outcome string `json:"outcome"`
 	Error   string `json:"error,omitempty"`
 	// Route is as first placed, by stage.
 	Route []Placement `json:"route"`
 	Moves []Move      `json:"moves,omitempty"`
+	// FirstToken is the wait from acceptance, and LongestGap the longest wait since.
+	FirstToken Wait `json:"first_token,omitzero"`
+	LongestGap Wait `json:"longest_gap,omitzero"`
 }
 
 // Placement is a holder.
@@ -61,11 +72,14 @@ type Move struct {
 
 // story is what a stream remembers for its trace.
 type story struct {
-	id           completionID
-	began        time.Time
-	promptTokens int
-	route        []link.Identity
-	moves        []Move
+	id                       completionID
+	requestID, clientName    string
+	began                    time.Time
+	beganAt, firstAt         clock.Time
+	promptTokens, seenTokens int
+	ahead                    prompts // at acceptance
+	route                    []link.Identity
+	moves                    []Move
 }
 
 func placementOf(holder link.Identity) Placement {
@@ -85,10 +99,18 @@ func (k *sink) trace() Trace {
 	t := Trace{
 		ID: k.story.id.String(), Gateway: k.gateway.owner.Name(), Began: k.story.began, PromptTokens: k.story.promptTokens,
 		Tokens: k.seen + len(k.tokens), Outcome: "running", Moves: slices.Clone(k.story.moves),
+		RequestID: k.story.requestID, Client: k.story.clientName, CachedTokens: k.cached,
 	}
 	for _, holder := range k.story.route {
 		t.Route = append(t.Route, placementOf(holder))
 	}
+	return t
+}
+
+func (k *sink) traceWithWaits(now clock.Time) Trace {
+	k.gateway.notePause(now)
+	t := k.trace()
+	t.FirstToken, t.LongestGap = k.waits(now)
 	return t
 }
 
@@ -97,6 +119,8 @@ func (t Trace) ended(err error) Trace {
 	switch {
 	case err == nil:
 		t.Outcome = "completed"
+	case errors.Is(err, ErrHandedOff):
+		t.Outcome = "handed off"
 	case errors.Is(err, ErrCancelled):
 		t.Outcome = "cancelled"
 	default:
@@ -105,16 +129,27 @@ func (t Trace) ended(err error) Trace {
 	return t
 }
 
-// Trace returns the trace of a generation that this gateway is running.
+// Trace returns the trace of a generation that this gateway is running, by its id or its RequestID.
 func (g *Gateway) Trace(id string) (trace Trace, found bool) {
-	g.process.node.Inspect(func(clock.Time) {
+	if traces := g.runningTraces(id); len(traces) > 0 {
+		return traces[0], true
+	}
+	return Trace{}, false
+}
+
+func (g *Gateway) runningTraces(id string) (traces []Trace) {
+	g.process.node.Inspect(func(now clock.Time) {
 		for _, generation := range g.owner.Generations() {
-			if k, ok := generation.Sink().(*sink); ok && k.story.id.String() == id {
-				trace, found = k.trace(), true
+			if k, ok := generation.Sink().(*sink); ok && k.story.isCalled(id) && len(traces) < maxFound {
+				traces = append(traces, k.traceWithWaits(now))
 			}
 		}
 	})
-	return trace, found
+	return traces
+}
+
+func (s *story) isCalled(id string) bool {
+	return id != "" && (s.id.String() == id || strings.EqualFold(s.requestID, id))
 }
 
 func (g *Gateway) answer(question node.Question) ([]byte, error) {
@@ -123,11 +158,9 @@ func (g *Gateway) answer(question node.Question) ([]byte, error) {
 		g.Drain()
 		return nil, nil
 	case topicLookup:
-		var traces []Trace
-		if trace, running := g.Trace(question.Argument); running {
-			traces = append(traces, trace)
-		}
+		traces := g.runningTraces(question.Argument)
 		if g.config.OnLookup != nil {
+			g.hooks.catchUp() // or one that has just ended would be in neither place
 			traces = append(traces, g.config.OnLookup(question.Argument)...)
 		}
 		return json.Marshal(traces)
@@ -139,7 +172,7 @@ func (g *Gateway) answer(question node.Question) ([]byte, error) {
 	return nil, fmt.Errorf("a gateway knows nothing of %q", question.Topic)
 }
 
-// Lookup asks every gateway about a completion id. It returns a trace for each time that the
+// Lookup asks every gateway about a completion id or a RequestID. It returns a trace for each time that the
 // request was accepted or resumed, oldest first, and an error for gateways that did not answer.
 func Lookup(ctx context.Context, config Node, id string) ([]Trace, error) {
 	config, err := config.withDefaults()

@@ -67,6 +67,9 @@ func (c *gatewayCommand) Run(ctx context.Context) error {
 	if config.Index, err = c.index(); err != nil {
 		return err
 	}
+	if config.CursorSecret, err = c.cursorSecret(); err != nil {
+		return err
+	}
 	front := openai.Config{Tokenizer: model}
 	if c.APIKeys != "" {
 		if front.APIKeys, err = openai.LoadAPIKeys(c.APIKeys); err != nil {
@@ -93,8 +96,6 @@ func (c *gatewayCommand) Run(ctx context.Context) error {
 
 	claiming, cancel := starting(ctx)
 	defer cancel()
-	// Gateways reap too: an operator's own etcd has no member that would.
-	go directory.RunReaper(context.WithoutCancel(ctx))
 	stopRefusing := openai.RefuseWhileStarting(listener, node.Logger)
 	gateway, err := baton.StartGateway(claiming, config)
 	stopRefusing()
@@ -122,6 +123,18 @@ func (c *gatewayCommand) Run(ctx context.Context) error {
 	defer cancel()
 	_ = server.Shutdown(ending) // it cuts off what is left
 	return err
+}
+
+// cursorSecret returns nil if the gateways share no secret, and clients might forge cursors to get ahead of each other.
+func (c *gatewayCommand) cursorSecret() ([]byte, error) {
+	clusterKey, err := c.loadKey()
+	switch {
+	case clusterKey != nil:
+		return clusterKey.Derive("cursors"), nil
+	case c.APIKeys == "":
+		return []byte("every client is on this machine, and trusted"), err
+	}
+	return nil, err
 }
 
 func (c *gatewayCommand) listenHTTP() (*net.TCPListener, error) {

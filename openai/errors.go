@@ -59,6 +59,8 @@ func explain(err error) *apiError {
 		return newError(http.StatusServiceUnavailable, "draining", "%v", err)
 	case errors.Is(err, baton.ErrOverloaded):
 		return newError(http.StatusTooManyRequests, "overloaded", "%v", err)
+	case errors.Is(err, baton.ErrOtherModel):
+		return newError(http.StatusConflict, "other_model", "%v", err)
 	case errors.Is(err, baton.ErrInvalidRequest):
 		return newError(http.StatusBadRequest, "invalid_request", "%v", err)
 	}

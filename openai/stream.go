@@ -5,7 +5,6 @@ import (
 	"errors"
 	"net/http"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"fernhollow.example/baton"
@@ -19,8 +18,7 @@ const keepAliveGap = time.Second
 // the socket takes them at once. The request's own goroutine does all that may block: the opening,
 // the ending, comments, and tokens for a client that is behind.
 type eventStream struct {
-	queued atomic.Bool   // with the writers
-	wake   chan struct{} // the request's goroutine
+	wake chan struct{} // the request's goroutine
 
 	mu sync.Mutex // held by whoever is writing
 	*completion
@@ -50,7 +48,7 @@ func sendStream(ctx context.Context, w http.ResponseWriter, c *completion, write
 	}
 	s.send()
 
-	c.generation.Notify(func() { writers.add(s) })
+	baton.Announce(c.generation, writers.line, s)
 	defer context.AfterFunc(ctx, s.poke)()
 	timer := time.AfterFunc(keepAliveGap, s.poke)
 	defer timer.Stop()
@@ -59,7 +57,10 @@ func sendStream(ctx context.Context, w http.ResponseWriter, c *completion, write
 			timer.Reset(s.keepAlive())
 		}
 		s.mu.Unlock()
-		<-s.wake
+		select {
+		case <-s.wake:
+		case <-c.generation.Ready(): // the writers' line was full
+		}
 		s.mu.Lock()
 		s.broken = s.broken || ctx.Err() != nil || s.conn.writeBacklog() != nil
 	}

@@ -30,7 +30,8 @@ func startWriters() *writers {
 		for {
 			select {
 			case s := <-w.line:
-				w.serve(s)
+				w.recruit()
+				s.trySendNews()
 			case <-ctx.Done():
 				return
 			}
@@ -39,17 +40,8 @@ func startWriters() *writers {
 	return w
 }
 
-// add puts a stream in line, unless it is there. It never blocks.
-func (w *writers) add(s *eventStream) {
-	if s.queued.Swap(true) {
-		return
-	}
-	select {
-	case w.line <- s:
-	default:
-		s.queued.Store(false)
-		s.poke()
-	}
+// recruit starts another writer if the line is long.
+func (w *writers) recruit() {
 	if n := w.extra.Load(); len(w.line) > int(n+1)*streamsPerWriter && n < w.most && w.extra.CompareAndSwap(n, n+1) {
 		go w.help()
 	}
@@ -61,13 +53,8 @@ func (w *writers) help() {
 	for len(w.line) > streamsPerWriter/2 {
 		select {
 		case s := <-w.line:
-			w.serve(s)
+			s.trySendNews()
 		default:
 		}
 	}
-}
-
-func (*writers) serve(s *eventStream) {
-	s.queued.Store(false) // first, so that a token that comes during the write is not missed
-	s.trySendNews()
 }

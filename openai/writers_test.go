@@ -11,14 +11,13 @@ func TestALongLineGetsMoreWriters(t *testing.T) {
 	w := &writers{line: make(chan *eventStream, 2*streamsPerWriter), most: 1}
 	first := &eventStream{wake: make(chan struct{}, 1)}
 	first.mu.Lock() // as if its own goroutine were writing, so that its turn only wakes that
-	w.add(first)
-	w.add(first)
-	wantSame(t, len(w.line), 1)
+	w.line <- first
 	for range streamsPerWriter {
 		next := &eventStream{}
 		next.mu.Lock()
-		w.add(next)
+		w.line <- next
 	}
+	w.recruit()
 	await(t, "the first stream's turn", func() bool { return len(first.wake) == 1 })
 	await(t, "the extra writer to end", func() bool { return w.extra.Load() == 0 })
 }

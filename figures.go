@@ -1,0 +1,69 @@
+package baton
+
+import (
+	"time"
+
+	"fernhollow.example/baton/internal/protocol/owner"
+	"fernhollow.example/baton/internal/runtime/clock"
+)
+
+// OwnerStats and HolderView repeat the owner's types, so that their fields show in the
+// documentation. The conversions below stop compiling when the two differ.
+
+// OwnerStats are the figures of a gateway's generations.
+type OwnerStats struct {
+	// Live counts generations. Exposed ones should have a standby for some stage and lack it.
+	Live, Exposed                          int
+	Accepted, Completed, Cancelled, Failed uint64
+	RefusedNoStage, RefusedOverloaded      uint64
+	Tokens                                 uint64
+	// Fenced counts positions that were thrown away because their holder had been replaced.
+	Fenced uint64
+	// Failovers and Handovers count stages of generations that moved, without and with the help
+	// of their holder. Evictions count holders that lost all of this gateway's work at once.
+	Failovers, Handovers, Evictions uint64
+	// Suspicions count holders that fell silent, and Complaints reports that one cannot reach another.
+	Suspicions, Complaints uint64
+	// ReplicasNeeded is this gateway's part of the replicas that the demand needs, refused demand included.
+	ReplicasNeeded float64
+}
+
+// HolderView is a gateway's opinion of one stage process.
+type HolderView = owner.HolderView
+
+// GatewayStats are a gateway's gauges and counters.
+type GatewayStats struct {
+	OwnerStats
+	Node NodeStats
+	// DroppedHookCalls were never made, because a hook had blocked for too long.
+	DroppedHookCalls uint64
+}
+
+// Stats returns the present figures.
+func (g *Gateway) Stats() GatewayStats {
+	stats := GatewayStats{Node: g.process.node.Stats()}
+	g.process.node.Inspect(func(clock.Time) {
+		stats.OwnerStats, stats.DroppedHookCalls = OwnerStats(g.owner.Stats()), g.hooks.dropped
+	})
+	return stats
+}
+
+// LongestWait returns the longest that a generation has now been waiting since its last token.
+func (g *Gateway) LongestWait() (longest time.Duration) {
+	g.process.node.Inspect(func(now clock.Time) {
+		for _, generation := range g.owner.Generations() {
+			if k, ok := generation.Sink().(*sink); ok && len(k.tokens) > 0 {
+				longest = max(longest, now-k.lastAt)
+			}
+		}
+	})
+	return longest
+}
+
+// Holders returns the gateway's view of every stage process, by replica and stage.
+func (g *Gateway) Holders() []HolderView { return g.ownerViews() }
+
+func (g *Gateway) ownerViews() (views []owner.HolderView) {
+	g.process.node.Inspect(func(clock.Time) { views = g.owner.Holders() })
+	return views
+}

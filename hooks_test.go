@@ -1,0 +1,135 @@
+package baton_test
+
+import (
+	"errors"
+	"slices"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"fernhollow.example/baton"
+	"fernhollow.example/baton/model"
+)
+
+func TestHooksMayCallTheGateway(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 2)
+	var started atomic.Pointer[baton.Gateway]
+	tokens, starts, moves, ends := 0, 0, 0, 0
+	count := func(calls *int) {
+		started.Load().Stats()
+		*calls++
+	}
+	gateway := c.startGateway(baton.GatewayConfig{
+		OnToken: func(time.Duration, bool) { count(&tokens) },
+		OnStart: func(baton.Trace) { count(&starts) },
+		OnMove:  func(baton.Move) { count(&moves) },
+		OnEnd:   func(baton.Trace) { count(&ends) },
+	})
+	started.Store(gateway)
+	c.runThrough(gateway, c.stages[0][1].Close)
+	stats := gateway.Stats()
+	gateway.BetweenHooks(func() {
+		if uint64(tokens) != stats.Tokens || uint64(starts) != stats.Accepted || ends != starts || moves == 0 {
+			t.Errorf("%d tokens, %d starts, %d moves and %d ends for %+v", tokens, starts, moves, ends, stats)
+		}
+	})
+}
+
+func TestCallbacksThatBlockStopNoGeneration(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 1)
+	gateway := c.startGateway(baton.GatewayConfig{OnStart: func(baton.Trace) { <-t.Context().Done() }})
+	stuck, err := gateway.Generate(t.Context(), baton.Request{Prompt: prompt(1, 3), MaxTokens: 50})
+	must(t, err)
+	stuck.Notify(func() { <-t.Context().Done() })
+	c.runThrough(gateway, func() {})
+	gateway.Drain()
+	must(t, gateway.Wait())
+}
+
+func TestNotifyMayCallTheStreamAndTheGateway(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 1)
+	gateway := c.startGateway(baton.GatewayConfig{})
+	request := baton.Request{Prompt: prompt(1, 3), MaxTokens: 100_000}
+	stream, err := gateway.Generate(t.Context(), request)
+	must(t, err)
+	var got []baton.Token
+	ended := make(chan error, 2)
+	stream.Notify(func() {
+		tokens, err := stream.Take()
+		got = append(got, tokens...)
+		if err != nil {
+			ended <- err
+		} else if len(got) >= 10 && gateway.Stats().Live == 1 {
+			stream.Close()
+		}
+	})
+	err = <-ended
+	request.MaxTokens = 10
+	if !errors.Is(err, baton.ErrCancelled) || !slices.Equal(got[:10], c.want(request)) {
+		t.Errorf("got %v, %v", got, err)
+	}
+}
+
+// traceOf runs a request to its end, calling fault after its third token.
+func (c *cluster) traceOf(request baton.Request, fault func(*baton.Gateway)) baton.Trace {
+	c.t.Helper()
+	ended := make(chan baton.Trace, 1)
+	gateway := c.startGateway(baton.GatewayConfig{OnEnd: func(trace baton.Trace) { ended <- trace }})
+	stream, err := gateway.Generate(c.t.Context(), request)
+	must(c.t, err)
+	tokens := 0
+	for _, err := range stream.Tokens() {
+		must(c.t, err)
+		if tokens++; tokens == 3 {
+			fault(gateway)
+		}
+	}
+	return <-ended
+}
+
+func wantWait(t *testing.T, wait baton.Wait, cause string) {
+	t.Helper()
+	if wait.Duration < faultTime-50*time.Millisecond || !strings.Contains(strings.Join(wait.Causes, "; "), cause) {
+		t.Errorf("got %+v, want a wait of %v because %s", wait, faultTime, cause)
+	}
+}
+
+const faultTime = 600 * time.Millisecond
+
+func TestTraceExplainsItsWaits(t *testing.T) {
+	request := baton.Request{Prompt: prompt(1, 7), MaxTokens: 300, RequestID: "order-17", ClientName: "ann"}
+	t.Run("a slow prompt", func(t *testing.T) {
+		t.Parallel()
+		c := newClusterOf(t, scripted{1, func(_ int, step *model.Step) {
+			if step.Position == 0 {
+				time.Sleep(faultTime)
+			}
+		}}, 1)
+		trace := c.traceOf(request, func(*baton.Gateway) {})
+		wantWait(t, trace.FirstToken, "7 tokens had to be read")
+		if trace.RequestID != "order-17" || trace.Client != "ann" {
+			t.Errorf("the trace is %+v", trace)
+		}
+	})
+	t.Run("a lost stage", func(t *testing.T) {
+		t.Parallel()
+		c := newCluster(t, 1)
+		trace := c.traceOf(request, func(gateway *baton.Gateway) {
+			c.stages[0][1].Close()
+			time.Sleep(faultTime)
+			running, _ := gateway.Trace("order-17")
+			wantWait(t, running.LongestGap, "")
+			c.startStage(baton.StageConfig{Stage: 1, Replica: 1})
+		})
+		wantWait(t, trace.LongestGap, "stage 1 left fake/r0/s1")
+	})
+	t.Run("the gateway's own pause", func(t *testing.T) {
+		t.Parallel()
+		trace := newCluster(t, 1).traceOf(request, func(gateway *baton.Gateway) { baton.Pause(gateway, faultTime) })
+		wantWait(t, trace.LongestGap, "the gateway itself was paused")
+	})
+}

@@ -1,0 +1,93 @@
+package baton
+
+import (
+	"encoding/base64"
+	"testing"
+	"time"
+)
+
+// PointCursorAt forges a cursor for one request that names the generation of another.
+func PointCursorAt(g *Gateway, request, other Request) string {
+	place, _, _ := g.startingCursor(&request)
+	_, theirs, _ := g.startingCursor(&other)
+	return string(place.encode(nil, theirs))
+}
+
+func gatewayWithSecret(secret string) *Gateway {
+	return &Gateway{fingerprint: "m", config: GatewayConfig{CursorSecret: []byte(secret)}}
+}
+
+// issue returns a request that resumes a new completion, with a cursor of some age.
+func issue(g *Gateway, age time.Duration) Request {
+	request := Request{Prompt: []Token{1}, MaxTokens: 9, Resumable: true}
+	place, _, _ := g.startingCursor(&request)
+	request.Cursor = string(place.encode(nil, receipt{issued: time.Now().Add(-age)}))
+	return request
+}
+
+// resume reports whether a resume is privileged, and returns the request for the next.
+func resume(t *testing.T, g *Gateway, request Request) (bool, Request) {
+	t.Helper()
+	place, brought, err := g.startingCursor(&request)
+	if err != nil {
+		t.Fatal(err)
+	}
+	privileged := g.resumes.privileged(&place, brought, 0)
+	if privileged {
+		g.resumes.add(place.id)
+	}
+	request.Cursor = string(place.encode(nil, receipt{issued: time.Now()}))
+	return privileged, request
+}
+
+func TestOnlyAFreshSignedCursorIsPrivileged(t *testing.T) {
+	ours, keyless := gatewayWithSecret("ours"), gatewayWithSecret("")
+	longer := issue(ours, 0)
+	longer.MaxTokens++
+	for name, test := range map[string]struct {
+		at      *Gateway
+		request Request
+		want    bool
+	}{
+		"fresh":           {gatewayWithSecret("ours"), issue(ours, time.Minute), true},
+		"old":             {ours, issue(ours, 3*time.Minute), false},
+		"from the future": {ours, issue(ours, -3*time.Minute), false},
+		"another secret":  {ours, issue(gatewayWithSecret("theirs"), 0), false},
+		"no secret":       {keyless, issue(keyless, 0), false},
+		"more tokens":     {ours, longer, false},
+	} {
+		if got, _ := resume(t, test.at, test.request); got != test.want {
+			t.Errorf("%s: privileged is %v", name, got)
+		}
+	}
+}
+
+func TestReplayedCursorsLoseTheirPrivilege(t *testing.T) {
+	g := gatewayWithSecret("ours")
+	request := issue(g, 0)
+	for i := range 2 * maxResumesHere {
+		if got, _ := resume(t, g, request); got != (i < maxResumesHere) {
+			t.Errorf("replay %d at one gateway: privileged is %v", i, got)
+		}
+	}
+	for i := range 300 { // past what the cursor's byte can count
+		var got bool
+		if got, request = resume(t, gatewayWithSecret("ours"), request); got != (i < maxResumes) {
+			t.Errorf("resume %d of a chain: privileged is %v", i, got)
+		}
+	}
+}
+
+func TestNoBitOfACursorCanChangeUnnoticed(t *testing.T) {
+	g := gatewayWithSecret("ours")
+	request := issue(g, 0)
+	raw, _ := base64.RawURLEncoding.DecodeString(request.Cursor)
+	for bit := range 8 * len(raw) {
+		raw[bit/8] ^= 1 << (bit % 8)
+		request.Cursor = base64.RawURLEncoding.EncodeToString(raw)
+		raw[bit/8] ^= 1 << (bit % 8)
+		if _, brought, err := g.startingCursor(&request); brought.signed || err == nil && bit/8 < len(raw)-signatureBytes {
+			t.Errorf("with bit %d changed: signed %v, error %v", bit, brought.signed, err)
+		}
+	}
+}

@@ -1,0 +1,160 @@
+package baton
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"fernhollow.example/baton/internal/protocol/link"
+	"fernhollow.example/baton/internal/protocol/roster"
+	"fernhollow.example/baton/internal/runtime/clock"
+)
+
+// This file explains waits. The gateway notes its troubles as they happen, and a trace names those
+// that overlap its own waits, so a token pays for nothing but a comparison.
+
+const (
+	// notableWait is the least that a trace explains, and how often the gateway looks for trouble.
+	notableWait = 200 * time.Millisecond
+	maxTroubles = 1024
+	maxCauses   = 8
+)
+
+// Wait is a time in which a generation gave no token.
+type Wait struct {
+	// After is the time from acceptance to the start of the wait.
+	After    time.Duration `json:"after_ns"`
+	Duration time.Duration `json:"duration_ns"`
+	// Causes are clauses for people to read. A wait of under 200 ms has none.
+	Causes []string `json:"causes,omitempty"`
+}
+
+// span is a stretch of the gateway's clock.
+type span struct{ from, to clock.Time }
+
+func (s span) length() time.Duration    { return s.to - s.from }
+func (s span) overlaps(other span) bool { return s.from < other.to && other.from < s.to }
+
+// trouble is something that held generations up: those on one holder, or with no holder all.
+type trouble struct {
+	span
+	holder, cause string
+}
+
+// prompts counts generations that have yet to give a token.
+type prompts struct{ count, tokens int }
+
+// troubles are a gateway's latest troubles, oldest first. They are guarded by the node's lock.
+type troubles struct {
+	list            []trouble
+	awakeAt, lookAt clock.Time
+	prompts         prompts
+}
+
+// note adds a trouble, or lengthens the same one if it has gone on since.
+func (t *troubles) note(fresh trouble) {
+	for i, old := range slices.Backward(t.list) {
+		if old.to >= fresh.from && old.holder == fresh.holder && old.cause == fresh.cause {
+			t.list[i].to = fresh.to
+			return
+		}
+	}
+	t.list = append(t.list[max(len(t.list)+1-maxTroubles, 0):], fresh)
+}
+
+// notePause relies on the owner's timer, which ticks many times in a notableWait while there are generations.
+func (g *Gateway) notePause(now clock.Time) {
+	t := &g.troubles
+	asleep := span{t.awakeAt, now}
+	t.awakeAt = max(t.awakeAt, now)
+	if asleep.length() > notableWait {
+		t.note(trouble{span: asleep, cause: "the gateway itself was paused, or had no CPU"})
+		t.lookAt = now // what it knows of others is stale for a moment
+	}
+}
+
+// lookForTrouble is called at every event.
+func (g *Gateway) lookForTrouble(now clock.Time) {
+	t := &g.troubles
+	if g.owner.Live() == 0 {
+		return
+	}
+	g.notePause(now)
+	since := span{t.lookAt, now}
+	if since.length() < notableWait {
+		return
+	}
+	t.lookAt = now
+	if err := g.owner.Admits(now); err != nil {
+		t.note(trouble{span: since, cause: "the gateway was refusing requests (" + err.Error() + ")"})
+	}
+	for _, holder := range g.owner.Holders() {
+		if holder.Bound > 0 && holder.State != "serving" {
+			cause := strings.TrimSuffix(fmt.Sprintf("%s was %s: %s", publicName(holder.Name), holder.State, holder.Reason), ": ")
+			t.note(trouble{since, holder.Name, cause})
+		}
+	}
+}
+
+// publicName is the name that a holder has, or is taking over.
+func publicName(name string) string { return strings.TrimSuffix(name, roster.Incoming("")) }
+
+// waits returns the wait for the first token, and the longest since. A wait that is not over counts.
+func (k *sink) waits(now clock.Time) (first, longest Wait) {
+	story, open := &k.story, span{k.lastAt, now}
+	if len(k.tokens) == 0 {
+		return k.explain(open, story.promptCause(k.reused)), Wait{}
+	}
+	gap := k.longest
+	if open.length() > gap.length() {
+		gap = open
+	}
+	return k.explain(span{story.beganAt, story.firstAt}, story.promptCause(k.reused)), k.explain(gap, nil)
+}
+
+// explain gives the faults in a wait, and then its ordinary cause, which may be nil.
+func (k *sink) explain(s span, ordinary func() string) Wait {
+	wait := Wait{After: max(s.from-k.story.beganAt, 0), Duration: s.length()}
+	if wait.Duration < notableWait {
+		return wait
+	}
+	add := func(cause string) {
+		if len(wait.Causes) < maxCauses && !slices.Contains(wait.Causes, cause) {
+			wait.Causes = append(wait.Causes, cause)
+		}
+	}
+	for _, move := range k.story.moves {
+		at := k.story.beganAt + move.At.Sub(k.story.began)
+		if s.overlaps(span{at, at}) {
+			add(fmt.Sprintf("stage %d left %s: %s", move.Stage, publicName(move.From.Name), move.Reason))
+		}
+	}
+	for _, t := range k.gateway.troubles.list {
+		if s.overlaps(t.span) && (t.holder == "" || k.story.ranOn(t.holder)) {
+			add(t.cause)
+		}
+	}
+	switch {
+	case ordinary != nil:
+		add(ordinary())
+	case len(wait.Causes) == 0:
+		add("no fault was seen, so the stages were busy with other work, or the model is slow")
+	}
+	return wait
+}
+
+func (s *story) promptCause(reused int) func() string {
+	return func() string {
+		cause := fmt.Sprintf("%d tokens had to be read", max(s.promptTokens+s.seenTokens-reused, 1))
+		if s.ahead.count > 0 {
+			cause += fmt.Sprintf(", and this gateway had %d earlier prompts of %d tokens under way", s.ahead.count, s.ahead.tokens)
+		}
+		return cause
+	}
+}
+
+func (s *story) ranOn(name string) bool {
+	return slices.ContainsFunc(s.route, func(holder link.Identity) bool { return holder.Name == name }) ||
+		slices.ContainsFunc(s.moves, func(move Move) bool { return move.To.Name == name })
+}
