@@ -6,6 +6,7 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
+	"fmt"
 	"slices"
 	"strings"
 	"sync"
@@ -27,7 +28,12 @@ const (
 	Serving     State = "serving"
 	Draining    State = "draining"    // handing over or finishing its work
 	Joining     State = "joining"     // taking over the name from its holder
-	Unreachable State = "unreachable" // a directory member that does not answer
+	Unreachable State = "unreachable" // a member that does not answer, or a stage that answers no gateway
+	Broken      State = "broken"      // its engine fails or is stuck
+	Ignored     State = "ignored"     // no gateway has its model settings and its protocol
+
+	// slow is only ever a reason: gateways still use a slow stage when they need it.
+	slow State = "slow"
 )
 
 // The states that only the supervisor of a local cluster knows.
@@ -39,10 +45,13 @@ const (
 
 // Process is one directory member, gateway or stage. Fields that its role lacks are zero.
 type Process struct {
-	Name    string `json:"name"`
-	PID     int    `json:"pid"`
-	State   State  `json:"state"`
+	Name  string `json:"name"`
+	PID   int    `json:"pid"`
+	State State  `json:"state"`
+	// Reason explains a bad state, or says what is wrong with a process that still serves.
+	Reason  string `json:"reason,omitempty"`
 	Host    string `json:"host,omitempty"`
+	Zone    string `json:"zone,omitempty"`
 	Address string `json:"address,omitempty"`
 	Leader  bool   `json:"leader,omitempty"`
 	URL     string `json:"url,omitempty"`
@@ -52,7 +61,10 @@ type Process struct {
 	// Live counts the generations that it is running.
 	Live int `json:"live,omitempty"`
 	// Model is the fingerprint of its model's settings. Only equal ones share a route.
-	Model string `json:"model,omitempty"`
+	Model    string `json:"model,omitempty"`
+	Protocol int    `json:"protocol,omitempty"`
+	// Stages is the depth of its model's pipeline.
+	Stages int `json:"stages,omitempty"`
 }
 
 // Report is a cluster at one moment. A name has several rows while it changes hands.
@@ -60,6 +72,8 @@ type Report struct {
 	Directories []Process `json:"directories"`
 	Gateways    []Process `json:"gateways"`
 	Endpoints   []Process `json:"endpoints"`
+	// DirectoryFault says why the directory cannot take writes, if it cannot.
+	DirectoryFault string `json:"directory_fault,omitempty"`
 }
 
 // Source is the part of the directory's client that a report is read from.
@@ -102,6 +116,7 @@ func Read(ctx context.Context, source Source) (Report, error) {
 }
 
 func (r *Report) addHolders(entries []directory.Entry) {
+	var judges []judge
 	holders := make(map[string]uint64, len(entries))
 	for _, entry := range entries {
 		holders[entry.Name] = entry.Instance
@@ -114,6 +129,7 @@ func (r *Report) addHolders(entries []directory.Entry) {
 		row := Process{
 			Name: entry.Name, PID: info.PID, State: Serving, Host: info.Host, Address: entry.Address, URL: info.URL,
 			Replica: info.Replica, Stage: info.Stage, Epoch: entry.Epoch.Number, Live: entry.Load, Model: info.Model,
+			Zone: info.Zone, Protocol: info.Protocol, Stages: info.Stages,
 		}
 		if name, incoming := strings.CutSuffix(entry.Name, roster.Incoming("")); incoming {
 			if instance, held := holders[name]; held && instance == entry.Instance {
@@ -126,9 +142,17 @@ func (r *Report) addHolders(entries []directory.Entry) {
 		}
 		if info.Role == roster.Gateway {
 			row.Replica, row.Stage = 0, 0
-			r.Gateways = append(r.Gateways, row)
+			if info.Opinions != nil && info.Opinions.Omitted > 0 {
+				row.Reason = fmt.Sprintf("unable to use %d more stages than it can list", info.Opinions.Omitted)
+			}
+			r.Gateways, judges = append(r.Gateways, row), append(judges, newJudge(row.Name, info))
 		} else {
 			r.Endpoints = append(r.Endpoints, row)
+		}
+	}
+	for i := range r.Endpoints {
+		if stage := &r.Endpoints[i]; stage.serves() {
+			stage.State, stage.Reason = judgeStage(*stage, judges)
 		}
 	}
 }
@@ -138,13 +162,10 @@ func (r Report) All() []Process { return slices.Concat(r.Directories, r.Gateways
 
 // Sort puts the rows in the order of their numbers. A name's serving holder is its first row.
 func (r Report) Sort() {
-	rank := func(p Process) int {
-		return slices.Index([]State{Serving, Draining, Joining, Starting, Lapsed, Unreachable, Gone}, p.State)
-	}
 	for _, rows := range [][]Process{r.Directories, r.Gateways, r.Endpoints} {
 		slices.SortFunc(rows, func(a, b Process) int {
 			return cmp.Or(a.Replica-b.Replica, a.Stage-b.Stage, len(a.Name)-len(b.Name), strings.Compare(a.Name, b.Name),
-				rank(a)-rank(b), a.PID-b.PID)
+				rank(a.State)-rank(b.State), a.PID-b.PID)
 		})
 	}
 }
@@ -167,13 +188,16 @@ func (r Report) MarshalJSON() ([]byte, error) {
 		Live    int    `json:"live"`
 	}
 	return json.Marshal(struct {
-		Directories []member   `json:"directories"`
-		Gateways    []gateway  `json:"gateways"`
-		Endpoints   []endpoint `json:"endpoints"`
+		Directories    []member   `json:"directories"`
+		Gateways       []gateway  `json:"gateways"`
+		Endpoints      []endpoint `json:"endpoints"`
+		DirectoryFault string     `json:"directory_fault,omitempty"`
+		Warnings       []string   `json:"warnings,omitempty"`
 	}{
 		convert(r.Directories, func(p Process) member { return member{p, p.Leader} }),
 		convert(r.Gateways, func(p Process) gateway { return gateway{p, p.Live} }),
 		convert(r.Endpoints, func(p Process) endpoint { return endpoint{p, p.Replica, p.Stage, p.Epoch, p.Live} }),
+		r.DirectoryFault, r.Warnings(),
 	})
 }
 

@@ -48,7 +48,8 @@ func read(t *testing.T, entries ...directory.Entry) status.Report {
 func TestJSONHasItsDocumentedFieldsEvenWhenZero(t *testing.T) {
 	got, _ := json.Marshal(read(t, stage(0, 0, 13), directory.Entry{Record: directory.Record{Name: "someone/else"}}))
 	want := `{"directories":[{"name":"directory/0","pid":0,"state":"serving","leader":false}],"gateways":[],` +
-		`"endpoints":[{"name":"fake/r0/s0","pid":13,"state":"serving","replica":0,"stage":0,"epoch":0,"live":0}]}`
+		`"endpoints":[{"name":"fake/r0/s0","pid":13,"state":"serving","replica":0,"stage":0,"epoch":0,"live":0}],` +
+		`"warnings":["no gateway is serving, so requests are refused"]}`
 	if string(got) != want {
 		t.Errorf("got  %s\nwant %s", got, want)
 	}
@@ -103,7 +104,7 @@ func TestTextWarnsAndKeepsTheTerminalSafe(t *testing.T) {
 		entry("fake/r0/s1", roster.Info{Role: roster.Stage, Stage: 1, Model: "a", Host: "\x1b[2Jhost"}),
 		entry("gateway/0", roster.Info{Role: roster.Gateway, Model: "b"}),
 	).Text(status.Layout{})
-	for _, want := range []string{"no replica serves stage 0", "2 different model settings", "?[2Jhost"} {
+	for _, want := range []string{"no replica serves stage 0", "fake/r0/s1 on ?[2Jhost is ignored (no gateway has the same model settings)"} {
 		if !strings.Contains(text, want) {
 			t.Errorf("no %q in:\n%s", want, text)
 		}

@@ -18,6 +18,7 @@ const (
 	tableRows = 24
 	// exceptionRows is the most stages that are listed under a grid for not serving.
 	exceptionRows = 12
+	warningRows   = 8
 )
 
 // Layout says how to show a report as text.
@@ -71,25 +72,12 @@ func (r Report) summarise(b *strings.Builder) {
 	fmt.Fprintf(b, "%d live; %s stages, %s gateways, %s directory members\n",
 		live, serving(r.Endpoints), serving(r.Gateways), serving(r.Directories))
 
-	replicas, models := map[int]int{}, map[string]bool{}
-	for _, p := range r.Endpoints {
-		replicas[p.Stage] += 0
-		if p.serves() {
-			replicas[p.Stage]++
-		}
+	warnings := r.Warnings()
+	for _, warning := range warnings[:min(len(warnings), warningRows)] {
+		fmt.Fprintf(b, "warning: %s\n", printable(warning))
 	}
-	for _, p := range r.All() {
-		if p.Model != "" {
-			models[p.Model] = true
-		}
-	}
-	for stage := range slices.Max(append(slices.Collect(maps.Keys(replicas)), 0)) + 1 {
-		if replicas[stage] == 0 {
-			fmt.Fprintf(b, "warning: no replica serves stage %d, so requests are refused\n", stage)
-		}
-	}
-	if len(models) > 1 {
-		fmt.Fprintf(b, "warning: %d different model settings are running, and only equal ones share a route; --json shows each\n", len(models))
+	if more := len(warnings) - warningRows; more > 0 {
+		fmt.Fprintf(b, "and %d more warnings; --json has all\n", more)
 	}
 }
 

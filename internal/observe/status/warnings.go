@@ -1,0 +1,150 @@
+package status
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+)
+
+// mostNamed is how many things a sentence names before it counts the rest.
+const mostNamed = 3
+
+// Outages returns a sentence for each thing that stops all requests, for some model.
+func (r Report) Outages() []string {
+	if !slices.ContainsFunc(r.Gateways, Process.serves) {
+		return append(r.missingStages(""), "no gateway is serving")
+	}
+	var models, outages []string
+	for _, gateway := range r.Gateways {
+		if gateway.serves() && !slices.Contains(models, gateway.Model) {
+			models = append(models, gateway.Model)
+		}
+	}
+	for _, model := range models {
+		for _, outage := range r.missingStages(model) {
+			if len(models) > 1 {
+				outage += " with the model settings " + model
+			}
+			outages = append(outages, outage)
+		}
+	}
+	return outages
+}
+
+// missingStages looks at the processes of one model, or with "" at all.
+func (r Report) missingStages(model string) []string {
+	depth, served := 1, map[int]bool{}
+	for _, p := range slices.Concat(r.Gateways, r.Endpoints) {
+		if model == "" || p.Model == model {
+			depth = max(depth, p.Stages, p.Stage+1)
+		}
+	}
+	for _, p := range r.Endpoints {
+		if (model == "" || p.Model == model) && (p.serves() || p.State == Joining) {
+			served[p.Stage] = true
+		}
+	}
+	var missing []string
+	for stage := range depth {
+		if !served[stage] {
+			missing = append(missing, fmt.Sprint(stage))
+		}
+	}
+	switch len(missing) {
+	case 0:
+		return nil
+	case 1:
+		return []string{"no replica serves stage " + missing[0]}
+	}
+	return []string{"no replica serves stages " + Listed(missing)}
+}
+
+// Faults returns a sentence for each other thing that needs an operator. Processes with the same
+// trouble share one.
+func (r Report) Faults() (faults []string) {
+	if r.DirectoryFault != "" {
+		faults = append(faults, "the directory cannot take writes: "+r.DirectoryFault)
+	}
+	for _, kind := range []struct {
+		plural string
+		rows   []Process
+	}{{"directory members", r.Directories}, {"gateways", r.Gateways}, {"stages", r.Endpoints}} {
+		troubled := slices.DeleteFunc(slices.Clone(kind.rows), func(p Process) bool { return p.trouble() == "" })
+		slices.SortStableFunc(troubled, func(a, b Process) int { return rank(b.State) - rank(a.State) })
+		var troubles []string
+		sufferers := map[string][]Process{}
+		for _, p := range troubled {
+			trouble := p.trouble()
+			if sufferers[trouble] == nil {
+				troubles = append(troubles, trouble)
+			}
+			sufferers[trouble] = append(sufferers[trouble], p)
+		}
+		for _, trouble := range troubles {
+			faults = append(faults, Subject(sufferers[trouble], kind.plural)+" "+trouble)
+		}
+	}
+	return faults
+}
+
+// Warnings returns the outages and then the faults.
+func (r Report) Warnings() []string {
+	var warnings []string
+	for _, outage := range r.Outages() {
+		warnings = append(warnings, outage+", so requests are refused")
+	}
+	return append(warnings, r.Faults()...)
+}
+
+// trouble completes "it is", or is empty. A process that is gone for no known reason may have been stopped on purpose.
+func (p Process) trouble() string {
+	switch {
+	case p.serves():
+		return p.Reason
+	case p.Reason != "" || p.State == Unreachable || p.State == Lapsed:
+		return Explained(string(p.State), p.Reason)
+	}
+	return ""
+}
+
+// Subject starts a sentence about processes of one kind, such as "8 stages on rack-3 are".
+func Subject(processes []Process, plural string) string {
+	var names, hosts []string
+	for _, p := range processes {
+		names = append(names, p.Name)
+		if p.Host != "" {
+			hosts = append(hosts, p.Host)
+		}
+	}
+	subject := Listed(names)
+	if len(names) > mostNamed {
+		subject = fmt.Sprintf("%d %s", len(names), plural)
+	}
+	if len(hosts) > 0 {
+		slices.Sort(hosts)
+		subject += " on " + Listed(slices.Compact(hosts))
+	}
+	if len(names) == 1 {
+		return subject + " is"
+	}
+	return subject + " are"
+}
+
+// Listed joins words as a sentence would. It counts all but the first few.
+func Listed(words []string) string {
+	switch last := len(words) - 1; {
+	case len(words) > mostNamed:
+		return fmt.Sprintf("%s and %d more", strings.Join(words[:mostNamed-1], ", "), len(words)-mostNamed+1)
+	case last > 0:
+		return strings.Join(words[:last], ", ") + " and " + words[last]
+	}
+	return strings.Join(words, "")
+}
+
+// Explained adds a reason to a statement, if there is one.
+func Explained(statement, reason string) string {
+	if reason == "" {
+		return statement
+	}
+	return statement + " (" + reason + ")"
+}
