@@ -21,7 +21,9 @@ import (
 type gatewayObserver struct {
 	access  operator.Config
 	waits   metrics.Waits
-	moves   dashboard.Moves
+	page    *dashboard.Dashboard
+	node    baton.Node
+	dir     string
 	history *history.Store
 }
 
@@ -32,40 +34,39 @@ func (c *gatewayCommand) observe(config *baton.GatewayConfig) (*gatewayObserver,
 		return nil, err
 	}
 	// With no API keys, whoever reaches the gateway is on this machine and trusted to use it.
-	o := &gatewayObserver{access: operator.Config{Token: token, OpenMetrics: c.APIKeys == ""}}
-	if o.history, err = c.openHistory(config.Logger); err != nil {
+	o := &gatewayObserver{access: operator.Config{Token: token, OpenMetrics: c.APIKeys == ""}, page: dashboard.New(), node: config.Node}
+	if o.dir, err = c.historyDir(); err != nil {
 		return nil, err
 	}
+	if o.history, err = history.Open(o.dir, int64(c.HistorySize), config.Logger); err != nil {
+		return nil, fmt.Errorf("%w (choose another folder with --history)", err)
+	}
+	config.OnNews = o.page.News
 	config.OnToken = o.waits.Observe
 	config.OnStart, config.OnEnd, config.OnLookup = o.history.AddTrace, o.history.AddTrace, o.history.Lookup
 	config.OnMove = func(move baton.Move) {
 		o.history.AddMove(move)
-		o.moves.Add(move)
+		o.page.AddMove(move)
 	}
 	return o, nil
 }
 
-func (c *gatewayCommand) openHistory(logger *slog.Logger) (*history.Store, error) {
-	dir := c.History
-	if dir == "" {
-		cache, err := os.UserCacheDir()
-		if err != nil {
-			return nil, fmt.Errorf("choose a folder for request history with --history: %w", err)
-		}
-		dir = filepath.Join(cache, "baton", "history")
+func (c *gatewayCommand) historyDir() (string, error) {
+	if c.History != "" {
+		return c.History, nil
 	}
-	store, err := history.Open(dir, int64(c.HistorySize), logger)
+	cache, err := os.UserCacheDir()
 	if err != nil {
-		return nil, fmt.Errorf("%w (choose another folder with --history)", err)
+		return "", fmt.Errorf("choose a folder for request history with --history: %w", err)
 	}
-	return store, nil
+	return filepath.Join(cache, "baton", "history"), nil
 }
 
 // handler serves the operator's paths. The live page goes on through a drain, so it ignores the end of ctx.
 func (o *gatewayObserver) handler(ctx context.Context, gateway *baton.Gateway, tokenizer model.Tokenizer, directory status.Source) http.Handler {
 	o.access.Page = dashboard.Files()
-	o.access.PageData = dashboard.Data(context.WithoutCancel(ctx), dashboard.Config{
-		Gateway: gateway, Tokenizer: tokenizer, Directory: directory, Waits: &o.waits, Moves: &o.moves,
+	o.access.PageData = o.page.Start(context.WithoutCancel(ctx), dashboard.Config{
+		Gateway: gateway, Node: o.node, Tokenizer: tokenizer, Status: directory, Waits: &o.waits, History: o.history, Dir: o.dir,
 	})
 	o.access.Metrics = metrics.Gateway(metrics.GatewayConfig{Gateway: gateway, Waits: &o.waits, History: o.history, Version: buildVersion()})
 	return operator.Handler(o.access)

@@ -1,9 +1,9 @@
-// Package dashboard is a gateway's live page: the fleet, failovers as they happen, the wait between
-// tokens, and a box to send a prompt. The page is the files in web/, which need no build step and
-// nothing from outside. It polls /live/state once a second.
+// Package dashboard is the live page: whether the cluster is well, its fleet, its incidents, the
+// wait between tokens, and boxes to look up a request and to send a prompt. The page is the files in
+// web/, which need no build step and nothing from outside. It polls /live/state once a second.
 //
-// The fleet comes from the directory, so it is the whole cluster's. The rest is this gateway's own.
-// Nothing here checks who is asking: package operator does.
+// Any gateway shows the whole cluster. Each records what it sees itself, and asks the others for
+// their news while somebody looks. Nothing here checks who is asking: package operator does.
 package dashboard
 
 import (
@@ -16,13 +16,19 @@ import (
 	"time"
 
 	"fernhollow.example/baton"
+	"fernhollow.example/baton/directory"
+	"fernhollow.example/baton/internal/observe/chronicle"
+	"fernhollow.example/baton/internal/observe/history"
 	"fernhollow.example/baton/internal/observe/metrics"
 	"fernhollow.example/baton/internal/observe/status"
 	"fernhollow.example/baton/model"
 )
 
-// reportLife is how long one reading of the directory serves all viewers.
-const reportLife = 500 * time.Millisecond
+const (
+	// stateLife is how long one state serves all viewers.
+	stateLife    = 500 * time.Millisecond
+	maxBodyBytes = 1 << 20
+)
 
 //go:embed web/*.html web/*.css web/*.js web/*.svg
 var embedded embed.FS
@@ -35,90 +41,103 @@ func Files() http.Handler {
 
 // Config has the page's sources.
 type Config struct {
-	Gateway   *baton.Gateway
+	Gateway *baton.Gateway
+	// Node is the gateway's. Its Directory, Transport and Logger must be set.
+	Node      baton.Node
 	Tokenizer model.Tokenizer
-	Directory status.Source
-	// Waits and Moves get the gateway's OnToken and OnMove.
-	Waits *metrics.Waits
-	Moves *Moves
+	Status    status.Source
+	// Waits gets the gateway's OnToken.
+	Waits   *metrics.Waits
+	History *history.Store
+	// Dir is where the page keeps its past.
+	Dir string
 }
 
-type dashboard struct {
-	Config
-	timeline timeline
+// Dashboard is one gateway's part of the live page. It is safe for concurrent use.
+type Dashboard struct {
+	config    Config
+	chronicle *chronicle.Chronicle
+	recorder  *chronicle.Recorder
+	sampler   sampler
+	view      view
 
-	mu      sync.Mutex
-	report  status.Report // the last that could be read
-	problem error
-	readAt  time.Time
+	stateMu sync.Mutex
+	state   []byte
+	stateAt time.Time
 }
 
-// Data returns the handler of the paths under /live/. It samples the waits until ctx ends.
-func Data(ctx context.Context, config Config) http.Handler {
-	d := &dashboard{Config: config}
-	go d.timeline.follow(ctx, config.Gateway, config.Waits)
+// New returns a dashboard whose hooks can be given to a gateway that has yet to start.
+func New() *Dashboard {
+	c := chronicle.New()
+	return &Dashboard{chronicle: c, recorder: chronicle.NewRecorder(c), view: view{listings: map[string]*listing{}}}
+}
+
+// AddMove is a gateway's OnMove hook.
+func (d *Dashboard) AddMove(move baton.Move) { d.recorder.Move(move.From.Name, move.Reason, move.At) }
+
+// Start watches the cluster until ctx ends, and returns the handler of the paths under /live/.
+func (d *Dashboard) Start(ctx context.Context, config Config) http.Handler {
+	d.config = config
+	d.sample(time.Now())
+	go d.keepSampling(ctx)
+	go d.watchForPauses(ctx)
+
+	var viewed sync.Once
+	go config.Node.Directory.Watch(ctx, "", func(changes []directory.Change) {
+		d.apply(changes)
+		viewed.Do(func() {
+			go d.chronicle.Keep(ctx, config.Dir, config.Gateway.Name(), config.Node.Logger)
+			go d.keepInTouch(ctx)
+		})
+	})
+
 	mux := http.NewServeMux()
 	mux.HandleFunc("GET /live/state", d.serveState)
+	mux.HandleFunc("GET /live/trace", d.serveTrace)
+	mux.HandleFunc("POST /live/dismiss", d.serveDismissal)
 	mux.HandleFunc("POST /live/generate", d.serveGeneration)
 	return mux
 }
 
-// state is all that the page shows. web/types.d.ts mirrors it.
-type state struct {
-	Now     int64  `json:"now"`
-	Gateway string `json:"gateway"`
-	Model   string `json:"model"`
-	Stages  int    `json:"stages"`
-
-	Cluster status.Report `json:"cluster"`
-	// Problem says why Cluster is old.
-	Problem string `json:"problem"`
-	// Doubts are the holders that the gateway does not take for healthy. It knows of a crash a whole
-	// lease before the directory does.
-	Doubts []doubt `json:"doubts"`
-
-	Exposed int    `json:"exposed"`
-	Failed  uint64 `json:"failed"`
-	Refused uint64 `json:"refused"`
-
-	Seconds []second `json:"seconds"`
-	Moves   []wave   `json:"moves"`
-}
-
-type doubt struct {
-	Name  string `json:"name"`
-	Epoch uint64 `json:"epoch"`
-	State string `json:"state"`
-}
-
-func (d *dashboard) serveState(w http.ResponseWriter, r *http.Request) {
-	report, problem := d.readCluster(context.WithoutCancel(r.Context())) // other viewers share the answer
-	spec, stats := d.Gateway.Spec(), d.Gateway.Stats()
-	s := state{
-		Now: time.Now().UnixMilli(), Gateway: d.Gateway.Name(), Model: spec.Name, Stages: spec.Stages, Cluster: report, Doubts: []doubt{},
-		Exposed: stats.Exposed, Failed: stats.Failed, Refused: stats.RefusedNoStage + stats.RefusedOverloaded,
-		Seconds: d.timeline.recent(), Moves: d.Moves.recent(),
-	}
-	if problem != nil {
-		s.Problem = problem.Error()
-	}
-	for _, view := range d.Gateway.Holders() {
-		if view.State != string(status.Serving) {
-			s.Doubts = append(s.Doubts, doubt{view.Name, view.Epoch, view.State})
-		}
-	}
+func (d *Dashboard) serveState(w http.ResponseWriter, r *http.Request) {
 	w.Header().Set("Content-Type", "application/json")
-	_ = json.NewEncoder(w).Encode(s) // the viewer may have left
+	_, _ = w.Write(d.encodedState(context.WithoutCancel(r.Context()))) // other viewers share the answer, and this one may have left
 }
 
-func (d *dashboard) readCluster(ctx context.Context) (status.Report, error) {
-	d.mu.Lock()
-	defer d.mu.Unlock()
-	if time.Since(d.readAt) > reportLife {
-		report, err := status.Read(ctx, d.Directory)
-		if d.problem, d.readAt = err, time.Now(); err == nil {
-			d.report = report
+func (d *Dashboard) encodedState(ctx context.Context) []byte {
+	d.stateMu.Lock()
+	defer d.stateMu.Unlock()
+	if time.Since(d.stateAt) > stateLife {
+		d.state, _ = json.Marshal(d.gather(ctx)) // plain fields cannot fail
+		d.stateAt = time.Now()
+	}
+	return d.state
+}
+
+// serveDismissal takes the names of missing processes that are not coming back.
+func (d *Dashboard) serveDismissal(w http.ResponseWriter, r *http.Request) {
+	var names []string
+	if readJSON(w, r, &names) {
+		d.chronicle.Excuse(names)
+	}
+}
+
+// readJSON answers the request itself if it reports false.
+func readJSON(w http.ResponseWriter, r *http.Request, into any) bool {
+	err := json.NewDecoder(http.MaxBytesReader(w, r.Body, maxBodyBytes)).Decode(into)
+	if err != nil {
+		http.Error(w, "the request is not the expected JSON, or is over 1 MiB", http.StatusBadRequest)
+	}
+	return err == nil
+}
+
+// repeat calls f at once and then at every interval, until ctx ends.
+func repeat(ctx context.Context, interval time.Duration, f func()) {
+	for ticks := time.Tick(interval); ctx.Err() == nil; {
+		f()
+		select {
+		case <-ticks:
+		case <-ctx.Done():
 		}
 	}
-	return d.report, d.problem
 }

@@ -7,9 +7,9 @@ import (
 	"net/http"
 
 	"fernhollow.example/baton"
+	"fernhollow.example/baton/internal/protocol/roster"
+	"fernhollow.example/baton/model"
 )
-
-const maxPromptBytes = 1 << 20
 
 // progress is one line of the answer to /live/generate. The last has Done or Error.
 type progress struct {
@@ -23,16 +23,20 @@ type progress struct {
 }
 
 // serveGeneration runs a prompt. Unlike the public API, it tells the route.
-func (d *dashboard) serveGeneration(w http.ResponseWriter, r *http.Request) {
+func (d *Dashboard) serveGeneration(w http.ResponseWriter, r *http.Request) {
 	var asked struct {
 		Prompt    string `json:"prompt"`
 		MaxTokens int    `json:"maxTokens"`
 	}
-	if err := json.NewDecoder(http.MaxBytesReader(w, r.Body, maxPromptBytes)).Decode(&asked); err != nil {
-		http.Error(w, "unreadable request: "+err.Error(), http.StatusBadRequest)
+	if !readJSON(w, r, &asked) {
 		return
 	}
-	stream, err := d.Gateway.Generate(r.Context(), baton.Request{Prompt: d.Tokenizer.Encode(asked.Prompt), MaxTokens: asked.MaxTokens})
+	prompt, err := model.Encode(d.config.Tokenizer, asked.Prompt)
+	if err != nil {
+		http.Error(w, "the tokenizer failed: "+err.Error(), http.StatusServiceUnavailable)
+		return
+	}
+	stream, err := d.config.Gateway.Generate(r.Context(), baton.Request{Prompt: prompt, MaxTokens: asked.MaxTokens})
 	if errors.Is(err, baton.ErrInvalidRequest) {
 		http.Error(w, err.Error(), http.StatusBadRequest)
 		return
@@ -48,8 +52,11 @@ func (d *dashboard) serveGeneration(w http.ResponseWriter, r *http.Request) {
 	for {
 		tokens, err := stream.Take()
 		line.Route, line.Text, line.Tokens, line.Done = stream.Route(), line.Text[:0], line.Tokens+len(tokens), errors.Is(err, io.EOF)
+		for stage, name := range line.Route {
+			line.Route[stage] = roster.PublicName(name)
+		}
 		for _, token := range tokens {
-			line.Text = d.Tokenizer.AppendText(line.Text, token)
+			line.Text = d.config.Tokenizer.AppendText(line.Text, token)
 		}
 		if err != nil && !line.Done {
 			line.Error = err.Error()

@@ -92,7 +92,7 @@ func Read(ctx context.Context, source Source) (Report, error) {
 	both.Go(func() { members, membersErr = source.Members(asking) })
 	entries, err := source.List(asking, "")
 	both.Wait()
-	if err = cmp.Or(err, membersErr); err != nil {
+	if err = cmp.Or(membersErr, err); err != nil {
 		if ctx.Err() != nil {
 			return Report{}, context.Cause(ctx)
 		}
@@ -102,17 +102,32 @@ func Read(ctx context.Context, source Source) (Report, error) {
 		return Report{}, err
 	}
 
+	return Of(members, entries), nil
+}
+
+// Of returns the report on a directory's members and entries.
+func Of(members []etcd.MemberStatus, entries []directory.Entry) Report {
 	var report Report
 	for _, member := range members {
-		row := Process{Name: member.Name, State: Unreachable, Address: member.Address, Leader: member.Leader}
-		if member.Serving {
-			row.State = Serving
-		}
-		report.Directories = append(report.Directories, row)
+		report.addMember(member)
 	}
 	report.addHolders(entries)
 	report.Sort()
-	return report, nil
+	return report
+}
+
+func (r *Report) addMember(member etcd.MemberStatus) {
+	row := Process{Name: member.Name, State: Unreachable, Reason: member.Problem, Address: member.Address, Leader: member.Leader}
+	if member.Serving {
+		row.State = Serving
+	}
+	if member.Serving && member.Problem != "" {
+		row.Reason = Explained("in trouble", member.Problem)
+	}
+	if member.Full {
+		r.DirectoryFault = cmp.Or(member.Problem, "its store is full")
+	}
+	r.Directories = append(r.Directories, row)
 }
 
 func (r *Report) addHolders(entries []directory.Entry) {

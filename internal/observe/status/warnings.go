@@ -11,6 +11,9 @@ const mostNamed = 3
 
 // Outages returns a sentence for each thing that stops all requests, for some model.
 func (r Report) Outages() []string {
+	if r.DirectoryFault != "" {
+		return []string{Explained("the directory cannot take writes", r.DirectoryFault)}
+	}
 	if !slices.ContainsFunc(r.Gateways, Process.serves) {
 		return append(r.missingStages(""), "no gateway is serving")
 	}
@@ -62,9 +65,6 @@ func (r Report) missingStages(model string) []string {
 // Faults returns a sentence for each other thing that needs an operator. Processes with the same
 // trouble share one.
 func (r Report) Faults() (faults []string) {
-	if r.DirectoryFault != "" {
-		faults = append(faults, "the directory cannot take writes: "+r.DirectoryFault)
-	}
 	for _, kind := range []struct {
 		plural string
 		rows   []Process
@@ -81,7 +81,7 @@ func (r Report) Faults() (faults []string) {
 			sufferers[trouble] = append(sufferers[trouble], p)
 		}
 		for _, trouble := range troubles {
-			faults = append(faults, Subject(sufferers[trouble], kind.plural)+" "+trouble)
+			faults = append(faults, Sentence(sufferers[trouble], kind.plural, trouble))
 		}
 	}
 	return faults
@@ -107,8 +107,16 @@ func (p Process) trouble() string {
 	return ""
 }
 
-// Subject starts a sentence about processes of one kind, such as "8 stages on rack-3 are".
-func Subject(processes []Process, plural string) string {
+// Sentence says what processes of one kind are, such as "8 stages on rack-3 are missing".
+func Sentence(processes []Process, plural, predicate string) string {
+	if len(processes) == 1 {
+		return Describe(processes, plural) + " is " + predicate
+	}
+	return Describe(processes, plural) + " are " + predicate
+}
+
+// Describe names or counts processes of one kind, with their hosts.
+func Describe(processes []Process, plural string) string {
 	var names, hosts []string
 	for _, p := range processes {
 		names = append(names, p.Name)
@@ -124,10 +132,7 @@ func Subject(processes []Process, plural string) string {
 		slices.Sort(hosts)
 		subject += " on " + Listed(slices.Compact(hosts))
 	}
-	if len(names) == 1 {
-		return subject + " is"
-	}
-	return subject + " are"
+	return subject
 }
 
 // Listed joins words as a sentence would. It counts all but the first few.

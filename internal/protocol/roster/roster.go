@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"regexp"
 	"strconv"
+	"strings"
 
 	"fernhollow.example/baton/directory"
 	"fernhollow.example/baton/model"
@@ -83,6 +84,9 @@ func GatewayName(index int) string { return GatewayPrefix + strconv.Itoa(index) 
 // Incoming returns the temporary name of the process that is taking over a name.
 // There is only one, so moves of a name take turns.
 func Incoming(name string) string { return name + "/incoming" }
+
+// PublicName returns the name that a holder has or, if it is [Incoming], is taking over.
+func PublicName(name string) string { return strings.TrimSuffix(name, Incoming("")) }
 
 var stageName = regexp.MustCompile(`^(.+)/r(0|[1-9]\d{0,8})/s(0|[1-9]\d{0,8})$`)
 

@@ -6,6 +6,11 @@ const storageKey = "baton-operator-token";
 /** The gateway wants another token. */
 export class Locked extends Error {}
 
+/** The gateway has said no, and why. */
+export class Refused extends Error {}
+
+const silence = "the gateway does not answer";
+
 /** @param {string} token */
 export function setToken(token) {
   sessionStorage.setItem(storageKey, encodeURIComponent(token.trim())); // so that a stray character cannot break a header
@@ -29,7 +34,11 @@ export function adoptToken() {
 export async function call(path, options) {
   const reply = await fetch(path, { ...options, headers: { Authorization: `Bearer ${sessionStorage.getItem(storageKey) ?? ""}` } });
   if (reply.status === 401) throw new Locked("That is not this cluster’s operator token.");
-  if (!reply.ok) throw new Error((await reply.text()).trim().slice(0, 300));
+  if (!reply.ok) {
+    // The gateway explains itself in plain text. Anything else is a proxy's page.
+    const plain = reply.headers.get("Content-Type")?.startsWith("text/plain");
+    throw new Refused(plain ? (await reply.text()).trim().slice(0, 300) : silence);
+  }
   return reply;
 }
 
@@ -47,5 +56,8 @@ export async function* lines(reply) {
   }
 }
 
-/** @param {unknown} error */
-export const explain = (error) => (error instanceof Error ? error.message : String(error));
+/**
+ * Says what went wrong, and never in the browser's own words.
+ * @param {unknown} error
+ */
+export const explain = (error) => (error instanceof Refused || error instanceof Locked ? error.message : silence);

@@ -2,6 +2,7 @@
 /** @import { State } from "./types.js" */
 
 import { counted, duration, element, fill, find, number } from "./dom.js";
+import { wordFor } from "./fleet.js";
 import { promisedWait } from "./waits.js";
 
 /**
@@ -15,17 +16,20 @@ function figure(label, value, worrying = false) {
 
 /**
  * @param {State} state
- * @param {{ serving: number, places: number }} fleet
+ * @param {{ serving: number, expected: number }} fleet
  */
-export function showFigures(state, { serving, places }) {
+export function showFigures(state, { serving, expected }) {
   const longest = Math.max(0, ...state.seconds.map((second) => second.longest));
+  const total = (/** @type {"failed" | "refused"} */ count) => state.seconds.reduce((sum, second) => sum + second[count], 0);
+  const [failed, refused] = [total("failed"), total("refused")];
+  const running = state.cluster.gateways.reduce((sum, gateway) => sum + gateway.live, 0);
   fill(find("#figures", HTMLElement), [
-    figure("Stages serving", `${number(serving)} of ${number(places)}`, serving < places || places === 0),
-    figure("Generations in the cluster", number(state.cluster.gateways.reduce((sum, gateway) => sum + gateway.live, 0))),
-    figure("Tokens a second here", number(state.seconds.at(-1)?.tokens ?? 0)),
-    figure("Longest wait, last 2 min", longest ? duration(longest) : "none", longest > promisedWait),
+    figure("Stages serving", state.stale ? "unknown" : `${number(serving)} of ${number(expected)}`, serving < expected || expected === 0),
+    figure("Generations", state.stale ? "unknown" : number(running)),
+    figure("Tokens a second", number(state.tokensPerSecond)),
+    figure("Longest wait, 2 min", longest ? duration(longest) : "none", longest > promisedWait),
     figure("Lacking a standby copy", number(state.exposed), state.exposed > 0),
-    figure("Failed / refused here", `${number(state.failed)} / ${number(state.refused)}`, state.failed > 0),
+    figure("Failed / refused, 2 min", `${number(failed)} / ${number(refused)}`, failed + refused > 0),
   ]);
 }
 
@@ -37,11 +41,11 @@ export function showControlPlane({ cluster }) {
    * @param {string} note
    */
   const chip = (name, state, note) =>
-    element("li", `chip ${state}`, name, " ", element("span", "quiet", state === "serving" ? note : `${state}, ${note}`));
-  const gateways = cluster.gateways.map(({ name, state, live, url = "" }) => {
+    element("li", `chip ${state}`, name, " ", element("span", "quiet", state === "serving" ? note : `${wordFor(state)}, ${note}`));
+  const gateways = cluster.gateways.map(({ name, state, live, host = "?", url = "" }) => {
     const link = element("a", "", name);
     if (/^https?:\/\//.test(url)) link.href = url;
-    return chip(link, state, counted(live, "generation"));
+    return chip(link, state, state === "gone" ? `was on ${host}` : counted(live, "generation"));
   });
   const members = cluster.directories.map(({ name, state, leader }) => chip(name, state, leader ? "leader" : "member"));
   fill(find("#control", HTMLElement), [...gateways, ...members]);

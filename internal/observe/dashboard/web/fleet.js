@@ -7,14 +7,16 @@ import { counted, element, fill, find } from "./dom.js";
 /**
  * @typedef {object} Place One stage of one replica.
  * @property {string} name
- * @property {string} state
+ * @property {string} state A process's state, or "vacant" if none is expected.
  * @property {number} live
  * @property {Holder} [holder]
  * @property {Holder} [newcomer] The process that is taking the name over.
  */
 
-const most = { cardReplicas: 8, cardStages: 6, numberedPlaces: 320, exceptions: 5, emptyReplicas: 32 };
+const most = { cardReplicas: 8, numberedPlaces: 320, exceptions: 5 };
 const replicasPerBlock = 10;
+// In pixels.
+const [narrowestCard, labelWidth] = [74, 20];
 
 const fleet = find("#fleet", HTMLElement);
 /** @type {Map<string, HTMLButtonElement>} */
@@ -25,31 +27,23 @@ let places = new Map();
 let route = [];
 let [layoutKey, chosen] = ["", ""];
 
-/**
- * Returns the replicas' numbers, gaps included, so that losing a whole replica shows as a hole.
- * @param {Holder[]} holders
- */
-function replicasOf(holders) {
-  const present = [...new Set(holders.map((holder) => holder.replica))];
-  const span = (present.at(-1) ?? -1) + 1;
-  return span - present.length > most.emptyReplicas ? present : Array.from({ length: span }, (_, replica) => replica);
-}
+/** @param {string} state */
+export const wordFor = (state) => (state === "gone" ? "missing" : state);
 
 /**
  * @param {State} state
  * @returns {{ replica: number, row: Place[] }[]}
  */
-function placesOf({ cluster, doubts, model, stages }) {
-  const byName = Map.groupBy(cluster.endpoints, (holder) => holder.name);
-  const doubted = new Map(doubts.map((doubt) => [`${doubt.name} ${doubt.epoch}`, doubt.state]));
-  return replicasOf(cluster.endpoints).map((replica) => ({
+function placesOf({ cluster, model, stages }) {
+  const holders = cluster.endpoints.filter((holder) => holder.name.startsWith(`${model}/r`));
+  const byName = Map.groupBy(holders, (holder) => holder.name);
+  return [...new Set(holders.map((holder) => holder.replica))].map((replica) => ({
     replica,
     row: Array.from({ length: stages }, (_, stage) => {
       const name = `${model}/r${replica}/s${stage}`;
       const [holder, newcomer] = byName.get(name) ?? [];
-      const state = holder ? (doubted.get(`${name} ${holder.epoch}`) ?? holder.state) : "gone";
-      // The directory shows a dead holder's last load until its lease ends.
-      return { name, holder, newcomer, state, live: holder && state !== "gone" ? holder.live : 0 };
+      const state = holder?.state === "serving" && holder.reason ? "doubted" : (holder?.state ?? "vacant");
+      return { name, holder, newcomer, state, live: holder?.live ?? 0 };
     }),
   }));
 }
@@ -60,8 +54,10 @@ const processOf = (holder) => `${holder.host ?? "?"}, pid ${holder.pid}`;
 /** @param {Place} place */
 function describe({ state, live, holder, newcomer }) {
   if (!holder) return "no process holds this name";
+  if (state === "gone") return `missing · was on ${processOf(holder)}`;
   const moving = newcomer ? ` · moving to ${processOf(newcomer)}` : "";
-  return `${state} · ${counted(live, "generation")} · epoch ${holder.epoch} · ${processOf(holder)}${moving}`;
+  const why = holder.reason ? `: ${holder.reason}` : "";
+  return `${holder.state}${why} · ${counted(live, "generation")} · epoch ${holder.epoch} · ${processOf(holder)}${moving}`;
 }
 
 function showDetail() {
@@ -113,19 +109,19 @@ function layOut(replicas, stages, density) {
  * @param {string} density
  */
 function contentOf({ state, live, holder, newcomer }, density) {
+  if (!holder) return density === "cards" ? [element("small", "", "vacant")] : [];
   if (density !== "cards") return [state === "gone" ? "×" : density === "numbers" ? String(live) : state === "serving" ? "" : "!"];
-  if (!holder) return [element("b", "", "–"), element("span", "state", "gone"), element("small", "", "no holder"), element("small", "", "\u00a0")];
   return [
-    element("span", "quiet", element("b", "", String(live)), " live"),
-    element("span", "state", newcomer ? "moving" : state),
+    element("span", "quiet", element("b", "", String(live)), element("span", "unit", " live")),
+    element("span", "state", newcomer ? "moving" : wordFor(state)),
     element("small", "", holder.host ?? "?"),
-    element("small", "", `pid ${holder.pid} · epoch ${holder.epoch}`),
+    element("small", "process", `pid ${holder.pid} · epoch ${holder.epoch}`),
   ];
 }
 
 /** @param {number} busiest */
 function showLegend(busiest) {
-  const keys = { load: `0 to ${counted(busiest, "generation")}`, draining: "draining or joining", suspect: "slow or silent", gone: "gone", routed: "your prompt" };
+  const keys = { load: `0 to ${counted(busiest, "generation")}`, draining: "draining", doubted: "doubted", gone: "missing or unusable", routed: "your prompt" };
   fill(find("#legend", HTMLElement), Object.entries(keys).map(([kind, text]) => element("span", `key ${kind}`, text)));
 }
 
@@ -133,7 +129,7 @@ function showLegend(busiest) {
 function showExceptions(troubled) {
   const worstFirst = troubled.toSorted((a, b) => Number(b.state === "gone") - Number(a.state === "gone"));
   const rows = worstFirst.slice(0, most.exceptions).map((place) => element("li", `key ${place.state}`, element("b", "", place.name), ` ${describe(place)}`));
-  if (troubled.length > rows.length) rows.push(element("li", "quiet", `and ${troubled.length - rows.length} more that are not serving`));
+  if (troubled.length > rows.length) rows.push(element("li", "quiet", `and ${troubled.length - rows.length} more`));
   fill(find("#exceptions", HTMLElement), rows);
 }
 
@@ -143,7 +139,7 @@ function showExceptions(troubled) {
  */
 export function showRoute(names) {
   for (const name of route) cells.get(name)?.removeAttribute("data-routed");
-  route = names.map((name) => name.replace(/\/incoming$/, ""));
+  route = names;
   for (const name of route) cells.get(name)?.setAttribute("data-routed", "");
 }
 
@@ -152,9 +148,9 @@ export function showFleet(state) {
   const replicas = placesOf(state);
   const all = replicas.flatMap(({ row }) => row);
   places = new Map(all.map((place) => [place.name, place]));
-  const small = replicas.length <= most.cardReplicas && state.stages <= most.cardStages;
+  const small = replicas.length <= most.cardReplicas && state.stages * narrowestCard <= fleet.clientWidth - labelWidth;
   const density = small ? "cards" : all.length <= most.numberedPlaces ? "numbers" : "dots";
-  const key = ["places", ...places.keys()].join();
+  const key = [density, ...places.keys()].join();
   if (key !== layoutKey) {
     layoutKey = key;
     layOut(replicas, state.stages, density);
@@ -170,9 +166,10 @@ export function showFleet(state) {
     cell.style.setProperty("--load", String(place.live / busiest));
     fill(cell, contentOf(place, density));
   }
-  const troubled = all.filter((place) => place.state !== "serving");
+  const troubled = all.filter((place) => place.holder && place.state !== "serving");
   showLegend(busiest);
   showDetail();
-  showExceptions(small ? [] : troubled);
-  return { serving: all.length - troubled.length, places: all.length };
+  showExceptions(small ? troubled.filter((place) => place.holder?.reason) : troubled);
+  const holders = all.flatMap((place) => place.holder ?? []);
+  return { serving: holders.filter((holder) => holder.state === "serving").length, expected: holders.length };
 }

@@ -5,8 +5,10 @@ import { Locked, adoptToken, call, explain, hasToken, setToken } from "./api.js"
 import { find } from "./dom.js";
 import { showControlPlane, showFigures } from "./figures.js";
 import { showFleet } from "./fleet.js";
-import { showMoves } from "./moves.js";
+import { showIncidents } from "./incidents.js";
+import { startLookupBox } from "./lookup.js";
 import { startPromptBox } from "./prompt.js";
+import { showVerdict } from "./verdict.js";
 import { showWaits } from "./waits.js";
 
 const pollMilliseconds = 1000;
@@ -26,14 +28,14 @@ function showProblem(text) {
 /** @param {State} state */
 function show(state) {
   [main.hidden, signIn.hidden] = [false, true];
-  main.className = state.problem ? "old-fleet" : "";
-  document.title = `baton · ${state.gateway}`;
+  main.className = state.stale ? "old-fleet" : "";
   find("#subject", HTMLElement).textContent = `model ${state.model}, seen from ${state.gateway}`;
-  showProblem(state.problem && `The fleet is shown as it last was, because the directory cannot be read: ${state.problem}`);
+  showProblem("");
+  showVerdict(state.verdict, state.missing);
   showFigures(state, showFleet(state));
   showControlPlane(state);
   showWaits(state);
-  showMoves(state);
+  showIncidents(state);
 }
 
 async function refresh() {
@@ -45,9 +47,11 @@ async function refresh() {
     if (error instanceof Locked) {
       [main.hidden, signIn.hidden] = [true, false];
       showProblem(error.message);
+    } else if (main.hidden) {
+      showProblem(explain(error));
     } else {
       main.className = "old";
-      showProblem(`No news from the gateway: ${explain(error)}`);
+      showVerdict({ level: "unknown", reasons: ["no news from this gateway, so the page is as it last was", "the links below lead to the others"] }, []);
     }
   }
 }
@@ -59,6 +63,7 @@ signIn.addEventListener("submit", (event) => {
 });
 addEventListener("hashchange", adoptToken);
 adoptToken();
+startLookupBox();
 startPromptBox();
 for (;;) {
   if (!document.hidden) await refresh();

@@ -1,7 +1,7 @@
 // The box that sends a prompt and shows its route.
 /** @import { Progress } from "./types.js" */
 
-import { call, explain, lines } from "./api.js";
+import { Refused, call, explain, lines } from "./api.js";
 import { counted, element, fill, find } from "./dom.js";
 import { showRoute } from "./fleet.js";
 
@@ -46,7 +46,7 @@ async function generate(signal) {
     route = progress.route;
     answer.append(decoder.decode(Uint8Array.from(atob(progress.text ?? ""), (byte) => byte.charCodeAt(0)), { stream: !progress.done }));
     if (following) answer.scrollTop = answer.scrollHeight;
-    if (progress.error) throw new Error(progress.error);
+    if (progress.error) throw new Refused(progress.error);
     if (progress.done) return `completed, ${counted(progress.tokens, "token")}`;
     outcome.textContent = counted(progress.tokens, "token");
   }

@@ -4,6 +4,7 @@ export interface Process {
   name: string;
   pid: number;
   state: string;
+  reason?: string;
   host?: string;
 }
 
@@ -20,16 +21,29 @@ export interface Second {
   mean: number;
   longest: number;
   longestFirst: number;
+  failed: number;
+  refused: number;
 }
 
-export interface Wave {
+export interface Incident {
+  kind: string;
+  planned: boolean;
   began: number;
   ended: number;
-  reason: string;
-  planned: boolean;
-  count: number;
-  from: string[];
-  to: string[];
+  at: number;
+  title: string;
+  why: string;
+  cost: { moves?: number; cut?: number; longestWait?: number; failed?: number; refused?: number };
+}
+
+export interface Verdict {
+  level: string;
+  reasons: string[];
+}
+
+export interface Story {
+  text: string;
+  partial: boolean;
 }
 
 export interface State {
@@ -42,13 +56,13 @@ export interface State {
     gateways: (Process & { live: number; url?: string })[];
     endpoints: Holder[];
   };
-  problem: string;
-  doubts: { name: string; epoch: number; state: string }[];
+  verdict: Verdict;
+  stale: boolean;
+  missing: string[];
   exposed: number;
-  failed: number;
-  refused: number;
+  tokensPerSecond: number;
   seconds: Second[];
-  moves: Wave[];
+  incidents: Incident[];
 }
 
 export interface Progress {

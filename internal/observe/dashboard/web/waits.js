@@ -21,7 +21,7 @@ function shape(tag, attributes, text = "") {
 }
 
 /** @param {State} state */
-export function showWaits({ now, seconds, moves }) {
+export function showWaits({ now, seconds, incidents }) {
   const chart = find("#waits", SVGSVGElement);
   const [left, right, top, bottom] = [margin.left, chart.clientWidth - margin.right, margin.top, chart.clientHeight - margin.bottom];
   const x = (/** @type {number} */ at) => right - ((now - at) / 1000 / spanSeconds) * (right - left);
@@ -32,12 +32,12 @@ export function showWaits({ now, seconds, moves }) {
     shape("path", { class: wait === promisedWait ? "promise" : "rule", d: `M${left} ${y(wait)}H${right}` }),
     shape("text", { x: left - 6, y: y(wait) + 4, "text-anchor": "end" }, duration(wait)),
   ]);
-  const times = [120, 90, 60, 30, 0].map((ago) =>
+  const times = (right - left < 340 ? [120, 60, 0] : [120, 90, 60, 30, 0]).map((ago) =>
     shape("text", { x: x(now - ago * 1000), y: bottom + 16, "text-anchor": ago ? "middle" : "end" }, ago ? `${ago} s ago` : "now"),
   );
-  const failovers = moves
-    .filter((wave) => !wave.planned && x(wave.began) >= left)
-    .map((wave) => shape("path", { class: "failover", d: `M${x(wave.began)} ${top}V${bottom}` }));
+  const marks = incidents
+    .filter(({ planned, began }) => !planned && x(began) >= left)
+    .map(({ began }) => shape("path", { class: "incident", d: `M${x(began)} ${top}V${bottom}` }));
 
   /**
    * A second with no tokens leaves a gap. "h0" makes a lone second a dot.
@@ -55,7 +55,7 @@ export function showWaits({ now, seconds, moves }) {
   chart.replaceChildren(
     ...levels,
     ...times,
-    ...failovers,
+    ...marks,
     shape("path", { class: "rule", d: `M${left} ${bottom}H${right}` }),
     shape("text", { x: left + 4, y: y(promisedWait) - 5 }, "the promise"),
     series("first", (second) => second.longestFirst),

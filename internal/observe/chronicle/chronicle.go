@@ -1,0 +1,131 @@
+// Package chronicle is a cluster's recent past: what happened, what it cost, and which processes
+// have gone missing.
+//
+// Each gateway keeps a copy. It adds what it sees itself, and merges in what other gateways and its
+// own files tell it. Merging in any order gives the same result, so no copy is the master.
+package chronicle
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+)
+
+// The limits of a chronicle. Past them the oldest entries go. Together they keep an excerpt within one frame.
+const (
+	Retention     = 7 * 24 * time.Hour
+	maxUnplanned  = 200
+	maxPlanned    = 100
+	maxSubjects   = 10_000
+	maxDepartures = 5_000
+)
+
+// Excerpt is part or all of a chronicle, as it is sent and stored.
+type Excerpt struct {
+	Events  []Event  `json:"events,omitempty"`
+	Tenants []Tenant `json:"tenants,omitempty"`
+	// Revision is the argument of Since that gives what came after this.
+	Revision uint64 `json:"revision"`
+}
+
+// revised is a value with the chronicle's revision at its last change.
+type revised[T any] struct {
+	value    T
+	revision uint64
+}
+
+// Chronicle is safe for concurrent use.
+type Chronicle struct {
+	changed chan struct{}
+
+	mu          sync.Mutex
+	revision    uint64
+	incarnation uint64
+	events      map[eventKey]revised[Event]
+	tenants     map[string]revised[Tenant]
+}
+
+// New returns an empty chronicle.
+func New() *Chronicle {
+	return &Chronicle{changed: make(chan struct{}, 1), events: map[eventKey]revised[Event]{}, tenants: map[string]revised[Tenant]{}}
+}
+
+func (c *Chronicle) nextRevision() uint64 {
+	c.revision++
+	select {
+	case c.changed <- struct{}{}:
+	default:
+	}
+	return c.revision
+}
+
+// Since returns the events and the departures that have changed after a revision.
+func (c *Chronicle) Since(revision uint64) Excerpt {
+	return c.excerpt(revision, Tenant.departed)
+}
+
+func (c *Chronicle) excerpt(after uint64, wanted func(Tenant) bool) Excerpt {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	excerpt := Excerpt{Revision: c.revision}
+	for _, event := range c.events {
+		if event.revision > after {
+			excerpt.Events = append(excerpt.Events, event.value)
+		}
+	}
+	for _, tenant := range c.tenants {
+		if tenant.revision > after && wanted(tenant.value) {
+			excerpt.Tenants = append(excerpt.Tenants, tenant.value)
+		}
+	}
+	return excerpt
+}
+
+// Merge takes in whatever an excerpt knows better.
+func (c *Chronicle) Merge(excerpt Excerpt, now time.Time) {
+	if len(excerpt.Events)+len(excerpt.Tenants) == 0 {
+		return
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for _, event := range excerpt.Events {
+		if known, found := c.events[event.key()]; !found || event.Version > known.value.Version {
+			c.events[event.key()] = revised[Event]{event, c.nextRevision()}
+		}
+	}
+	for _, tenant := range excerpt.Tenants {
+		known, found := c.tenants[tenant.Name]
+		if tenant.departed() && tenant.Epoch.Incarnation == c.incarnation && (!found || tenant.supersedes(known.value)) {
+			c.put(tenant)
+		}
+	}
+	oldest := now.Add(-Retention).UnixMilli()
+	c.trimEvents(oldest)
+	c.trimDepartures(oldest)
+}
+
+// trimEvents counts planned events apart, so that rebalancing cannot push a failure out.
+func (c *Chronicle) trimEvents(oldest int64) {
+	newestFirst := slices.SortedFunc(maps.Values(c.events), func(a, b revised[Event]) int { return cmp.Compare(b.value.Ended, a.value.Ended) })
+	room, subjects := map[bool]int{false: maxUnplanned, true: maxPlanned}, 0
+	for _, entry := range newestFirst {
+		event := entry.value
+		room[event.Kind.planned()]--
+		subjects += len(event.Subjects)
+		if event.Ended < oldest || room[event.Kind.planned()] < 0 || subjects > maxSubjects {
+			delete(c.events, event.key())
+		}
+	}
+}
+
+func (c *Chronicle) trimDepartures(oldest int64) {
+	departures := c.selectTenants(Tenant.departed)
+	slices.SortFunc(departures, func(a, b Tenant) int { return cmp.Compare(b.GoneAt, a.GoneAt) })
+	for i, tenant := range departures {
+		if tenant.GoneAt < oldest || i >= maxDepartures {
+			delete(c.tenants, tenant.Name)
+		}
+	}
+}

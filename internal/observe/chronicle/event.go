@@ -1,0 +1,59 @@
+package chronicle
+
+// Kind says what sort of thing an event is.
+type Kind string
+
+// The kinds of events.
+const (
+	Failover    Kind = "failover"     // generations left stages that had failed
+	Drain       Kind = "drain"        // generations left stages that were draining
+	Rebalancing Kind = "rebalancing"  // generations moved to even out the load
+	StageLost   Kind = "stage-lost"   // the leases of stages ended with no drain
+	GatewayLost Kind = "gateway-lost" // the same, of gateways
+	Pause       Kind = "pause"        // the gateway itself did not run
+	NoLease     Kind = "no-lease"     // the gateway could not renew its lease
+	Outage      Kind = "outage"       // the gateway had no route for any request
+	Overload    Kind = "overload"     // the gateway refused requests for lack of room
+	Unexplained Kind = "unexplained"  // requests failed or stalled while nothing else happened
+)
+
+func (k Kind) planned() bool { return k == Drain || k == Rebalancing }
+
+// Event is something that one gateway saw. Times are milliseconds since 1970, by its clock.
+type Event struct {
+	Gateway string `json:"gateway"`
+	Kind    Kind   `json:"kind"`
+	Reason  string `json:"reason,omitempty"`
+	Began   int64  `json:"began"`
+	Ended   int64  `json:"ended"`
+	// Version rises as the gateway learns more.
+	Version  int       `json:"version"`
+	Subjects []Subject `json:"subjects,omitempty"`
+	Cost     Cost      `json:"cost"`
+}
+
+type eventKey struct {
+	gateway, reason string
+	kind            Kind
+	began           int64
+}
+
+func (e Event) key() eventKey { return eventKey{e.Gateway, e.Reason, e.Kind, e.Began} }
+
+// Subject is a process that an event is about.
+type Subject struct {
+	Name string `json:"name"`
+	Host string `json:"host,omitempty"`
+}
+
+// Cost is what clients went through.
+type Cost struct {
+	// Moves counts stages of generations that changed their holder.
+	Moves int `json:"moves,omitempty"`
+	// Cut counts the streams that a lost gateway last said it had.
+	Cut int `json:"cut,omitempty"`
+	// The rest are of all the gateway's streams while the event lasted. LongestWait is in seconds.
+	LongestWait float64 `json:"longestWait,omitempty"`
+	Failed      uint64  `json:"failed,omitempty"`
+	Refused     uint64  `json:"refused,omitempty"`
+}

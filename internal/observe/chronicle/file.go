@@ -1,0 +1,101 @@
+package chronicle
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"strings"
+	"time"
+
+	"golang.org/x/time/rate"
+)
+
+// A file is an Excerpt in JSON, named live-v1-INCARNATION-GATEWAY.json. The directory's incarnation
+// keeps clusters apart that share a folder.
+const (
+	filePrefix = "live-v1-"
+	// saveRest is the least time between two writes.
+	saveRest = 500 * time.Millisecond
+	// touchInterval is the most, so that a file's age says when its gateway last ran.
+	touchInterval = time.Hour
+)
+
+// Keep merges in the files that the cluster's gateways left in a folder, and then keeps this
+// gateway's file up to date until ctx ends. It must come after the first Apply. A bad disk costs
+// only the files.
+func (c *Chronicle) Keep(ctx context.Context, dir, gateway string, logger *slog.Logger) {
+	if err := c.load(dir, time.Now()); err != nil {
+		logger.Warn("the live page has lost some of its past", "dir", dir, "error", err)
+	}
+	warning := rate.Sometimes{Interval: touchInterval}
+	for touches := time.Tick(touchInterval); ; time.Sleep(saveRest) {
+		select {
+		case <-c.changed:
+		case <-touches:
+		case <-ctx.Done():
+		}
+		if ctx.Err() != nil {
+			return
+		}
+		if err := c.save(dir, gateway); err != nil {
+			warning.Do(func() { logger.Warn("the live page cannot save its past", "dir", dir, "error", err) })
+		}
+	}
+}
+
+func (c *Chronicle) clusterPrefix() string {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return fmt.Sprintf("%s%x-", filePrefix, c.incarnation)
+}
+
+func (c *Chronicle) save(dir, gateway string) error {
+	encoded, _ := json.Marshal(c.excerpt(0, func(Tenant) bool { return true })) // plain fields cannot fail
+	path := filepath.Join(dir, c.clusterPrefix()+strings.ReplaceAll(gateway, "/", "-")+".json")
+	if err := os.WriteFile(path+".new", encoded, 0o600); err != nil {
+		return err
+	}
+	return os.Rename(path+".new", path)
+}
+
+// load also removes old files, of any cluster.
+func (c *Chronicle) load(dir string, now time.Time) error {
+	files, err := os.ReadDir(dir)
+	for _, file := range files {
+		if !strings.HasPrefix(file.Name(), filePrefix) {
+			continue
+		}
+		path := filepath.Join(dir, file.Name())
+		switch info, failure := file.Info(); {
+		case failure != nil: // another gateway has just renamed or removed it
+		case now.Sub(info.ModTime()) > Retention:
+			_ = os.Remove(path) // it is tried again at the next start
+		case strings.HasPrefix(file.Name(), c.clusterPrefix()) && strings.HasSuffix(path, ".json"):
+			err = errors.Join(err, c.loadFile(path, info.ModTime(), now))
+		}
+	}
+	return err
+}
+
+func (c *Chronicle) loadFile(path string, savedAt, now time.Time) error {
+	encoded, err := os.ReadFile(path)
+	if err != nil {
+		return err
+	}
+	var excerpt Excerpt
+	if err := json.Unmarshal(encoded, &excerpt); err != nil {
+		return fmt.Errorf("%s: %w", path, err)
+	}
+	// Those that were there then have gone since, unless the directory lists them, which Merge checks.
+	for i, tenant := range excerpt.Tenants {
+		if !tenant.departed() {
+			excerpt.Tenants[i].GoneAt = savedAt.UnixMilli()
+		}
+	}
+	c.Merge(excerpt, now)
+	return nil
+}

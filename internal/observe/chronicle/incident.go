@@ -1,0 +1,187 @@
+package chronicle
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"fernhollow.example/baton/internal/observe/status"
+)
+
+const (
+	// aftermath is how long after its own trouble a gateway still takes healthy stages for failed.
+	aftermath = 3 * time.Second
+	// leaseLag is how long after a failover the end of its stage's lease is taken for the same incident.
+	leaseLag = time.Minute
+)
+
+// Incident is the events, of all gateways, that had one cause.
+type Incident struct {
+	Kind    Kind  `json:"kind"`
+	Planned bool  `json:"planned"`
+	Began   int64 `json:"began"`
+	Ended   int64 `json:"ended"`
+	// At is the time to file it under: its beginning or, since rebalancing trickles on, that one's latest move.
+	At    int64  `json:"at"`
+	Title string `json:"title"`
+	// Why has the reasons that gateways gave.
+	Why  string `json:"why"`
+	Cost Cost   `json:"cost"`
+}
+
+// Incidents returns the latest incidents, newest first.
+func (c *Chronicle) Incidents(most int) []Incident {
+	events := c.excerpt(0, func(Tenant) bool { return false }).Events
+	slices.SortFunc(events, func(a, b Event) int {
+		return cmp.Or(cmp.Compare(a.Began, b.Began), cmp.Compare(a.Kind, b.Kind), cmp.Compare(a.Gateway, b.Gateway))
+	})
+	incidents := []Incident{}
+	for _, g := range groupEvents(events) {
+		incidents = append(incidents, g.incident())
+	}
+	slices.SortStableFunc(incidents, func(a, b Incident) int { return cmp.Compare(b.At, a.At) })
+	return incidents[:min(len(incidents), most)]
+}
+
+// group is the events of one incident. The first is the cause.
+type group []Event
+
+func groupEvents(events []Event) (groups []group) {
+	for _, event := range events {
+		joined := false
+		for i := len(groups) - 1; i >= 0 && !joined; i-- {
+			joined = slices.ContainsFunc(groups[i], func(earlier Event) bool {
+				return earlier.sameAs(event) || earlier.causes(event, events)
+			})
+			if joined {
+				groups[i] = append(groups[i], event)
+			}
+		}
+		if !joined {
+			groups = append(groups, group{event})
+		}
+	}
+	return groups
+}
+
+func (e Event) within(lag time.Duration, later Event) bool {
+	return later.Began >= e.Began && later.Began <= e.Ended+lag.Milliseconds()
+}
+
+func (e Event) about(name string) bool {
+	return slices.ContainsFunc(e.Subjects, func(s Subject) bool { return s.Name == name })
+}
+
+func (e Event) sharesSubject(other Event) bool {
+	return slices.ContainsFunc(other.Subjects, func(s Subject) bool { return e.about(s.Name) })
+}
+
+// sameAs reports whether a later event is another view of this one.
+func (e Event) sameAs(later Event) bool {
+	switch {
+	case e.Kind == Failover && later.Kind == StageLost:
+		return e.within(leaseLag, later) && e.sharesSubject(later)
+	case e.Kind == later.Kind, e.Kind == StageLost && later.Kind == Failover:
+		return e.within(eventGap, later) && (len(e.Subjects) == 0 || e.sharesSubject(later))
+	}
+	return false
+}
+
+// causes reports whether this is a gateway's own trouble, and a later event only a symptom of it.
+func (e Event) causes(later Event, all []Event) bool {
+	if e.Kind != Pause && e.Kind != NoLease || !e.within(aftermath, later) {
+		return false
+	}
+	switch later.Kind {
+	case GatewayLost:
+		return len(later.Subjects) == 1 && later.about(e.Gateway)
+	case Failover:
+		reallyLost := func(loss Event) bool { return loss.Kind == StageLost && (later.sameAs(loss) || loss.sameAs(later)) }
+		return later.Gateway == e.Gateway && !slices.ContainsFunc(all, reallyLost)
+	case NoLease, Outage, Unexplained:
+		return later.Gateway == e.Gateway
+	}
+	return false
+}
+
+func (g group) incident() Incident {
+	cause := g[0]
+	incident := Incident{Kind: cause.Kind, Planned: cause.Kind.planned(), Began: cause.Began, Cost: g.cost()}
+	var gateways, reasons []string
+	var subjects []Subject
+	for _, event := range g {
+		if event.Kind == StageLost {
+			incident.Kind = StageLost
+		}
+		if event.Kind == cause.Kind {
+			incident.Ended, gateways = max(incident.Ended, event.Ended), append(gateways, event.Gateway)
+		}
+		if event.Reason != "" && cause.Kind != Pause && cause.Kind != NoLease {
+			reasons = append(reasons, event.Reason)
+		}
+		subjects = append(subjects, event.Subjects...)
+	}
+	incident.At = incident.Began
+	if incident.Kind == Rebalancing {
+		incident.At = incident.Ended
+	}
+	incident.Why = strings.Join(distinct(reasons), "; ")
+	incident.Title = title(incident, status.Listed(distinct(gateways)), subjects)
+	return incident
+}
+
+func distinct(words []string) []string { return slices.Compact(slices.Sorted(slices.Values(words))) }
+
+// cost counts a failure or a refusal once, though several events of its gateway were charged with it.
+func (g group) cost() (total Cost) {
+	byGateway := map[string]Cost{}
+	for _, event := range g {
+		total.Moves += event.Cost.Moves
+		total.LongestWait = max(total.LongestWait, event.Cost.LongestWait)
+		if g[0].Kind == GatewayLost { // one that only paused has kept its streams
+			total.Cut = max(total.Cut, event.Cost.Cut)
+		}
+		most := byGateway[event.Gateway]
+		byGateway[event.Gateway] = Cost{Failed: max(most.Failed, event.Cost.Failed), Refused: max(most.Refused, event.Cost.Refused)}
+	}
+	for _, cost := range byGateway {
+		total.Failed += cost.Failed
+		total.Refused += cost.Refused
+	}
+	return total
+}
+
+func title(incident Incident, gateways string, subjects []Subject) string {
+	switch incident.Kind {
+	case Failover:
+		return "Failover from " + describe(subjects, "stages")
+	case Drain:
+		return "Drain of " + describe(subjects, "stages")
+	case Rebalancing:
+		return "Rebalancing"
+	case StageLost:
+		return "Lost " + describe(subjects, "stages")
+	case GatewayLost:
+		return "Lost " + describe(subjects, "gateways")
+	case Pause:
+		return fmt.Sprintf("%s froze for %.1f s", gateways, float64(incident.Ended-incident.Began)/1000)
+	case NoLease:
+		return gateways + " could not reach the directory"
+	case Outage:
+		return gateways + " refused every request"
+	case Overload:
+		return gateways + " had no room for some requests"
+	}
+	return "Requests failed or stalled at " + gateways
+}
+
+func describe(subjects []Subject, plural string) string {
+	slices.SortFunc(subjects, func(a, b Subject) int { return cmp.Or(cmp.Compare(a.Name, b.Name), cmp.Compare(b.Host, a.Host)) })
+	var processes []status.Process
+	for _, subject := range slices.CompactFunc(subjects, func(a, b Subject) bool { return a.Name == b.Name }) {
+		processes = append(processes, status.Process{Name: subject.Name, Host: subject.Host})
+	}
+	return status.Describe(processes, plural)
+}

@@ -1,0 +1,110 @@
+package chronicle
+
+import (
+	"cmp"
+	"slices"
+	"strings"
+	"time"
+
+	"fernhollow.example/baton/directory"
+	"fernhollow.example/baton/internal/protocol/roster"
+)
+
+// This file remembers who held each name, since the directory knows only who holds it now.
+
+// Tenant is the last process that held a name.
+type Tenant struct {
+	Subject
+	Epoch   directory.Epoch `json:"epoch"`
+	Role    roster.Role     `json:"role"`
+	Replica int             `json:"replica,omitempty"`
+	Stage   int             `json:"stage,omitempty"`
+	PID     int             `json:"pid"`
+	// Excused means that it drained, or that an operator does not expect it back.
+	Excused bool `json:"excused,omitempty"`
+	// GoneAt is 0 while it holds the name.
+	GoneAt int64 `json:"goneAt,omitempty"`
+}
+
+func (t Tenant) departed() bool { return t.GoneAt != 0 }
+func (t Tenant) missing() bool  { return t.departed() && !t.Excused }
+
+// supersedes never holds against a present holder, of which the directory is the only judge.
+func (t Tenant) supersedes(known Tenant) bool {
+	if !known.departed() {
+		return false
+	}
+	if t.Epoch == known.Epoch {
+		return t.Excused && !known.Excused
+	}
+	return t.Epoch.Incarnation != known.Epoch.Incarnation || t.Epoch.Number > known.Epoch.Number
+}
+
+func (c *Chronicle) put(tenant Tenant) {
+	if c.tenants[tenant.Name].value != tenant {
+		c.tenants[tenant.Name] = revised[Tenant]{tenant, c.nextRevision()}
+	}
+}
+
+// Apply takes changes from the directory, and returns the processes that they show to be lost.
+func (c *Chronicle) Apply(changes []directory.Change, now time.Time) (lost []Tenant) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for _, change := range changes {
+		known, found := c.tenants[change.Name]
+		last := known.value
+		if found && !last.departed() && (change.Gone || change.Epoch != last.Epoch) {
+			last.GoneAt = now.UnixMilli()
+			c.put(last)
+			if last.missing() {
+				lost = append(lost, last)
+			}
+		}
+		info, ok := roster.Decode(change.Record)
+		if ok && !change.Gone && !strings.HasSuffix(change.Name, roster.Incoming("")) {
+			c.incarnation = change.Epoch.Incarnation
+			c.put(Tenant{
+				Subject: Subject{change.Name, info.Host}, Epoch: change.Epoch,
+				Role: info.Role, Replica: info.Replica, Stage: info.Stage, PID: info.PID, Excused: info.Draining,
+			})
+		}
+	}
+	return lost
+}
+
+// Missing returns the processes that went with no drain and have no successor, by name.
+func (c *Chronicle) Missing() []Tenant {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	missing := c.selectTenants(Tenant.missing)
+	slices.SortFunc(missing, func(a, b Tenant) int { return cmp.Compare(a.Name, b.Name) })
+	return missing
+}
+
+// Excuse stops expecting processes back. It passes over names that are not missing.
+func (c *Chronicle) Excuse(names []string) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for _, name := range names {
+		if tenant := c.tenants[name].value; tenant.missing() {
+			tenant.Excused = true
+			c.put(tenant)
+		}
+	}
+}
+
+// subject returns a holder under its public name, and with its host.
+func (c *Chronicle) subject(name string) Subject {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return Subject{roster.PublicName(name), c.tenants[name].value.Host}
+}
+
+func (c *Chronicle) selectTenants(wanted func(Tenant) bool) (tenants []Tenant) {
+	for _, tenant := range c.tenants {
+		if wanted(tenant.value) {
+			tenants = append(tenants, tenant.value)
+		}
+	}
+	return tenants
+}

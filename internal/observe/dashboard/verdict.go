@@ -1,0 +1,114 @@
+package dashboard
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+
+	"fernhollow.example/baton/internal/observe/chronicle"
+	"fernhollow.example/baton/internal/observe/status"
+)
+
+// harmSeconds is how long a failed request or a broken promise keeps the cluster degraded.
+const harmSeconds = 10
+
+// verdict is the line at the top of the page.
+type verdict struct {
+	// Level is down if no request can be served, and degraded if anything needs an operator.
+	Level string `json:"level"`
+	// Reasons has the worst first.
+	Reasons []string `json:"reasons"`
+}
+
+func judge(s state, conditions map[string]*condition) verdict {
+	var outages []string
+	if s.Stale {
+		outages = append(outages, "the directory does not answer "+s.Gateway)
+	}
+	outages = append(outages, s.Cluster.Outages()...)
+	down := !accepting(conditions) || !s.Stale && len(outages) > 0 && oneModel(s.Cluster.Gateways)
+
+	reasons := outages
+	if !down || len(outages) == 0 { // otherwise gateways only repeat the outage
+		reasons = append(reasons, refusalsOf(conditions)...)
+	}
+	reasons = slices.Concat(reasons, missing(s.Cluster.Gateways, "gateways"), missing(s.Cluster.Endpoints, "stages"),
+		s.Cluster.Faults(), recentHarm(s))
+	switch {
+	case down && len(reasons) == 0:
+		return verdict{"down", []string{"every gateway is draining"}}
+	case down:
+		return verdict{"down", reasons}
+	case len(reasons) > 0:
+		return verdict{"degraded", reasons}
+	}
+	return verdict{"healthy", []string{"requests are accepted, and nothing is missing"}}
+}
+
+// accepting reports whether some gateway serves. One that is full still does.
+func accepting(conditions map[string]*condition) bool {
+	for _, c := range conditions {
+		if c != nil && !c.Draining && (c.Trouble == "" || c.Trouble == chronicle.Overload) {
+			return true
+		}
+	}
+	return false
+}
+
+// oneModel reports whether an outage of one model is an outage of all.
+func oneModel(gateways []status.Process) bool {
+	models := map[string]bool{}
+	for _, gateway := range gateways {
+		if gateway.State == status.Serving {
+			models[gateway.Model] = true
+		}
+	}
+	return len(models) <= 1
+}
+
+func refusalsOf(conditions map[string]*condition) (sentences []string) {
+	predicates := map[chronicle.Kind]string{
+		chronicle.NoLease:  "cut off from the directory",
+		chronicle.Outage:   "refusing every request",
+		chronicle.Overload: "refusing requests for lack of room",
+	}
+	gateways := map[string][]status.Process{}
+	for _, name := range slices.Sorted(maps.Keys(conditions)) {
+		if c := conditions[name]; c != nil && predicates[c.Trouble] != "" {
+			predicate := status.Explained(predicates[c.Trouble], c.Reason)
+			gateways[predicate] = append(gateways[predicate], status.Process{Name: name})
+		}
+	}
+	for _, predicate := range slices.Sorted(maps.Keys(gateways)) {
+		sentences = append(sentences, status.Sentence(gateways[predicate], "gateways", predicate))
+	}
+	return sentences
+}
+
+// missing leaves those with a reason to the report's own faults.
+func missing(rows []status.Process, plural string) []string {
+	gone := slices.DeleteFunc(slices.Clone(rows), func(p status.Process) bool { return p.State != status.Gone || p.Reason != "" })
+	if len(gone) == 0 {
+		return nil
+	}
+	return []string{status.Sentence(gone, plural, "missing")}
+}
+
+func recentHarm(s state) (sentences []string) {
+	var recent second
+	for _, sample := range s.Seconds {
+		if s.Now-sample.At <= harmSeconds*1000 {
+			recent = recent.plus(sample)
+		}
+	}
+	if recent.Longest > chronicle.PromisedWait.Seconds() {
+		sentences = append(sentences, fmt.Sprintf("a stream has waited %.0f s for a token", recent.Longest))
+	}
+	switch {
+	case recent.Failed == 1:
+		sentences = append(sentences, "a request has just failed")
+	case recent.Failed > 1:
+		sentences = append(sentences, fmt.Sprintf("%d requests have just failed", recent.Failed))
+	}
+	return sentences
+}

@@ -1,0 +1,47 @@
+// The list of incidents, each with its cost.
+/** @import { Incident, State } from "./types.js" */
+
+import { counted, duration, element, fill, find } from "./dom.js";
+
+/** The kinds that last, as opposed to those that happen at one moment. */
+const lasting = ["no-lease", "outage", "overload", "unexplained", "rebalancing"];
+
+/** @param {Incident} incident */
+function costOf({ kind, began, ended, cost: { moves, cut, longestWait, failed, refused } }) {
+  const parts = [
+    lasting.includes(kind) && ended - began >= 1000 && `for ${duration((ended - began) / 1000)}`,
+    cut && `${counted(cut, "stream")} cut`,
+    moves && counted(moves, "move"),
+    longestWait && `longest wait ${duration(longestWait)}`,
+    failed && `${counted(failed, "request")} failed`,
+    refused && `${counted(refused, "request")} refused`,
+  ].filter(Boolean);
+  if (kind === "stage-lost" && !moves) return "no stream was moved";
+  if (kind === "gateway-lost" && !cut) return "no streams known to be cut";
+  return [...parts, ...(failed || cut ? [] : ["none failed"])].join(" · ");
+}
+
+/**
+ * @param {Incident} incident
+ * @param {number} now
+ */
+function timeOf(incident, now) {
+  const at = new Date(incident.at);
+  const today = at.toDateString() === new Date(now).toDateString();
+  const day = today ? "" : `${at.toLocaleDateString("en-GB", { day: "numeric", month: "short" })}\n`;
+  return day + at.toLocaleTimeString("en-GB");
+}
+
+/** @param {State} state */
+export function showIncidents({ incidents, now }) {
+  const rows = incidents.map((incident) =>
+    element(
+      "li",
+      incident.planned ? "draining" : "gone",
+      element("time", "quiet", timeOf(incident, now)),
+      element("span", "", element("b", "", incident.title), incident.why && `: ${incident.why}`),
+      element("span", "quiet", costOf(incident)),
+    ),
+  );
+  fill(find("#incidents", HTMLElement), rows.length ? rows : [element("li", "none quiet", "Nothing has happened yet.")]);
+}

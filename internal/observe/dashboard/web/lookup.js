@@ -1,0 +1,37 @@
+// The box that looks a request up.
+/** @import { Story } from "./types.js" */
+
+import { call, explain } from "./api.js";
+import { find } from "./dom.js";
+
+const field = find("#request", HTMLInputElement);
+const output = find("#story", HTMLElement);
+
+/** @param {Story} story */
+function tell({ text, partial }) {
+  const gap = partial ? "Some gateway could not be asked, so this may not be all." : "";
+  return (text || "No such request. The id is wrong, the request was refused or ended over a day ago, or its gateway is down.\n") + gap;
+}
+
+export function startLookupBox() {
+  /** @type {AbortController | undefined} */
+  let running;
+
+  async function run() {
+    running?.abort();
+    const { signal } = (running = new AbortController());
+    output.hidden = false;
+    output.textContent = "Looking…";
+    try {
+      const reply = await call(`live/trace?${new URLSearchParams({ id: field.value })}`, { signal });
+      output.textContent = tell(/** @type {Story} */ (await reply.json()));
+    } catch (error) {
+      if (!signal.aborted) output.textContent = explain(error);
+    }
+  }
+
+  find("#lookup", HTMLFormElement).addEventListener("submit", (event) => {
+    event.preventDefault();
+    void run();
+  });
+}
