@@ -12,6 +12,7 @@ import (
 	"testing"
 
 	"fernhollow.example/baton"
+	"fernhollow.example/baton/internal/observe/status"
 )
 
 func get(t *testing.T, url, token string) (status int, body string) {
@@ -140,5 +141,23 @@ func TestTraceTellsAStoryAcrossTheDeathOfItsGateway(t *testing.T) {
 				t.Errorf("%s has a line with a prompt or no structure: %s", log, line)
 			}
 		}
+	}
+}
+
+func TestStatusShowsStagesThatNoGatewayCanUse(t *testing.T) {
+	r := newRig(t, shape{gateways: 2, nodeFlags: []string{"--lease=12s"}}) // so that a frozen stage stays listed
+	remote := observer{t, []string{"--directory", r.cluster.Endpoints()[0]}}
+	traffic := r.traffic()
+	victim := r.busy(1).Name
+	wake := r.freeze(victim)
+	remote.awaitState(victim, status.Unreachable)
+	wake()
+	remote.awaitState(victim, status.Serving)
+	traffic.finish()
+
+	background(t, append([]string{"stage", "--name", stageName(7, 0), "--work=21"}, remote.flags...)...)
+	remote.awaitState(stageName(7, 0), status.Ignored)
+	if text := succeeds(t, append([]string{"status"}, remote.flags...)...); !strings.Contains(text, "no gateway has the same model settings") {
+		t.Errorf("status does not say why:\n%s", text)
 	}
 }

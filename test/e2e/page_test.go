@@ -4,9 +4,11 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"log/slog"
 	"net/http"
 	"net/http/httptest"
 	"os"
+	"path/filepath"
 	"strings"
 	"syscall"
 	"testing"
@@ -32,14 +34,27 @@ type tab struct {
 	t *testing.T
 }
 
-func newTab(t *testing.T) tab {
+// needBrowser returns the browser's program, or skips the test.
+func needBrowser(t *testing.T) string {
 	t.Helper()
 	program, found := launcher.LookPath()
 	if !found {
 		t.Skip("this test needs Chromium or Chrome")
 	}
+	return program
+}
+
+// newTab begins a test.
+func newTab(t *testing.T) tab {
+	t.Helper()
+	needBrowser(t)
 	begin(t)
-	starter := launcher.New().Bin(program).Leakless(false).NoSandbox(os.Geteuid() == 0).Set("disable-component-update").Set("disable-quic")
+	return openTab(t)
+}
+
+func openTab(t *testing.T) tab {
+	t.Helper()
+	starter := launcher.New().Bin(needBrowser(t)).Leakless(false).NoSandbox(os.Geteuid() == 0).Set("disable-component-update").Set("disable-quic")
 	url, err := starter.Launch()
 	must(t, err)
 	t.Cleanup(func() {
@@ -67,6 +82,22 @@ func (p tab) await(condition string) {
 	})
 }
 
+// fitsEveryScreen checks that nothing is cut off, at the widths of a phone, a tablet and a laptop.
+// With PAGE_PICTURES set to a folder, it leaves a picture of each there.
+func (p tab) fitsEveryScreen(name string) {
+	p.t.Helper()
+	for _, width := range []int{390, 1024, 1360} {
+		p.MustSetViewport(width, 800, 1, false)
+		p.await(`document.documentElement.scrollWidth <= innerWidth &&
+			$$("#waits text").every((label) => label.getBoundingClientRect().right <= $("#waits").getBoundingClientRect().right) &&
+			$("#waits .promise").getBoundingClientRect().width > $("#waits").clientWidth - 70 &&
+			$$(".panel, .cell, .cell *, .chip, dd, #verdict, #incidents, pre").every((e) => e.scrollWidth <= e.clientWidth + 1)`)
+		if folder := os.Getenv("PAGE_PICTURES"); folder != "" {
+			p.MustScreenshotFullPage(filepath.Join(folder, fmt.Sprintf("%s-%d.png", name, width)))
+		}
+	}
+}
+
 func TestLivePageFollowsAPromptThroughAKill(t *testing.T) {
 	page := newTab(t)
 	d, cluster := up(t, t.TempDir(), "--replicas=3", "--no-restart", calm[0])
@@ -86,10 +117,10 @@ func TestLivePageFollowsAPromptThroughAKill(t *testing.T) {
 	page.MustElement("#send").MustClick()
 	page.await(`$$(".cell[data-routed]").length === 4 && $(".series.mean").getAttribute("d")`)
 	victim := cluster.awaitState(page.MustElement("#route .chip:nth-child(3)").MustText(), status.Serving)
-	page.await(fmt.Sprintf(`$('[data-name=%q]').innerText.includes("pid %d · epoch %d")`, victim.Name, victim.PID, victim.Epoch))
+	page.await(fmt.Sprintf(`$('[data-name=%q]').innerText.includes("pid %d epoch %d")`, victim.Name, victim.PID, victim.Epoch))
 	must(t, syscall.Kill(victim.PID, syscall.SIGKILL))
-	page.await(fmt.Sprintf(`$('.gone[data-name=%q]:not([data-routed])') && $$(".cell[data-routed]").length === 4 && $(".failover") &&
-		$("#moves").innerText.includes(%[1]q) && $("#answer mark").innerText.includes(%[1]q)`, victim.Name))
+	page.await(fmt.Sprintf(`$('.gone[data-name=%q]:not([data-routed])') && $$(".cell[data-routed]").length === 4 && $(".incident") &&
+		$("#incidents").innerText.includes(%[1]q) && $("#answer mark").innerText.includes(%[1]q)`, victim.Name))
 	page.MustElement("#send").MustClick()
 	page.await(`$("#outcome").innerText === "stopped" && $("#control").innerText.includes("0 generations")`)
 
@@ -110,15 +141,17 @@ func TestLivePageFollowsAPromptThroughAKill(t *testing.T) {
 	page.await(`$$(".worrying").some((figure) => figure.innerText.includes("Longest wait"))`)
 
 	d.signal(syscall.SIGTERM)
-	page.await(`$("#problem").innerText.includes("No news")`)
+	page.await(`$("#verdict.unknown").innerText.includes("no news")`)
 }
 
 // largeFleet is a directory with 250 replicas, in which one name is free and one holder is draining.
-type largeFleet struct{}
+type largeFleet struct {
+	opinions []roster.Opinion // of its one gateway
+}
 
 func (largeFleet) Members(context.Context) ([]etcd.MemberStatus, error) { return nil, nil }
 
-func (largeFleet) List(context.Context, string) (entries []directory.Entry, _ error) {
+func (f largeFleet) List(context.Context, string) (entries []directory.Entry, _ error) {
 	for i := range 250 * stages {
 		info := roster.Info{Role: roster.Stage, Replica: i / stages, Stage: i % stages, Host: "<b>host</b>", PID: i, Draining: i == 501}
 		if i != 77 {
@@ -126,16 +159,20 @@ func (largeFleet) List(context.Context, string) (entries []directory.Entry, _ er
 			entries = append(entries, directory.Entry{Record: record, Load: i % 50})
 		}
 	}
+	gateway := roster.Info{Role: roster.Gateway, Stages: stages, Opinions: roster.PackOpinions(f.opinions, stages)}
+	entries = append(entries, directory.Entry{Record: directory.Record{Name: "gateway/0", Meta: gateway.Encode()}})
 	return entries, nil
 }
 
-// servePage serves the live page of a large fleet, and returns its link.
-func servePage(t *testing.T) string {
+// servePage serves the live page of a directory, and returns its link.
+func servePage(t *testing.T, source status.Source) string {
 	t.Helper()
-	gateway, err := baton.StartGateway(t.Context(), baton.GatewayConfig{Node: baton.Node{Directory: memory.New(time.Minute)}, Model: fakeModel})
+	dir := t.TempDir()
+	node := baton.Node{Directory: memory.New(time.Minute), Logger: slog.New(slog.DiscardHandler)}
+	gateway, err := baton.StartGateway(t.Context(), baton.GatewayConfig{Node: node, Model: fakeModel})
 	must(t, err)
 	t.Cleanup(gateway.Close)
-	data := dashboard.Data(t.Context(), dashboard.Config{Gateway: gateway, Directory: largeFleet{}, Waits: &metrics.Waits{}, Moves: &dashboard.Moves{}})
+	data := dashboard.New().Start(t.Context(), dashboard.Config{Gateway: gateway, Node: node, Status: source, Waits: &metrics.Waits{}, Dir: dir})
 	server := httptest.NewServer(operator.Handler(operator.Config{Token: "secret", Page: dashboard.Files(), PageData: data}))
 	t.Cleanup(server.Close)
 	return server.URL + "/#token=secret"
@@ -143,16 +180,17 @@ func servePage(t *testing.T) string {
 
 func TestLivePageFitsAThousandStagesOnOneScreen(t *testing.T) {
 	page := newTab(t)
-	page.MustNavigate(servePage(t))
-	page.await(`$$(".cell").length === 1000 && $("#figures").innerText.includes("998 of 1,000") &&
+	page.MustNavigate(servePage(t, largeFleet{}))
+	page.await(`$$(".cell").length === 1000 && $("#figures").innerText.includes("998 of 999") &&
 		$$(".cell").map((cell) => cell.getBoundingClientRect()).every((box) => box.width >= 10 && box.bottom < innerHeight && box.right < innerWidth)`)
-	page.await(`$$("#exceptions li").length === 2 && $("#exceptions").innerText.match(/r19.s1 no process[^]*r125.s1 draining/)`)
+	page.await(`$$("#exceptions li").length === 1 && $("#exceptions").innerText.includes("r125/s1 draining") && $('.vacant[data-name="fake/r19/s1"]')`)
 	page.MustElement(`[data-name="fake/r200/s3"]`).MustHover()
 	page.await(`$("#detail").innerText === "fake/r200/s3 serving · 3 generations · epoch 0 · <b>host</b>, pid 803"`)
+	page.fitsEveryScreen("thousand")
 }
 
 func TestAnotherWebPageCannotUseTheLivePage(t *testing.T) {
-	page, link := newTab(t), servePage(t)
+	page, link := newTab(t), servePage(t, largeFleet{})
 	page.MustNavigate(link)
 	page.await(`$(".cell")`)
 

@@ -6,7 +6,6 @@ import (
 
 	"fernhollow.example/baton"
 	"fernhollow.example/baton/internal/observe/history"
-	"fernhollow.example/baton/internal/policy/placement"
 )
 
 // GatewayConfig has the sources of a gateway's metrics.
@@ -37,6 +36,7 @@ func Gateway(config GatewayConfig) http.Handler {
 func (s scrape) generations(stats baton.OwnerStats) {
 	s.add("gateway_generations", "Generations that the gateway runs.", float64(stats.Live))
 	s.add("gateway_exposed_generations", "Generations that need a standby copy and lack one.", float64(stats.Exposed))
+	s.add("gateway_replicas_needed", "This gateway's part of the replicas that demand needs. Scale on its sum over gateways.", stats.ReplicasNeeded)
 	s.add("gateway_accepted_total", "Requests accepted. Each is running or has ended.", float64(stats.Accepted))
 	s.split("gateway_ended_total", "Generations that have ended.", "outcome", map[string]uint64{
 		"completed": stats.Completed, "cancelled": stats.Cancelled, "failed": stats.Failed,
@@ -71,8 +71,7 @@ func (s scrape) holders(views []baton.HolderView, stages int) {
 		counts[cell{view.Stage, view.State}]++
 	}
 	for stage := range stages {
-		for fitness := range placement.Gone + 1 {
-			state := fitness.String()
+		for _, state := range []string{"serving", "slow", "draining", "suspect", "unreachable", "broken", "gone"} {
 			s.add("gateway_holders", "Stage processes, as the gateway judges them.", counts[cell{stage, state}],
 				"stage", strconv.Itoa(stage), "state", state)
 		}

@@ -11,6 +11,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
 	"fernhollow.example/baton"
+	"fernhollow.example/baton/internal/runtime/spool"
 )
 
 // maxScrapes bounds the scrapes in progress, since each takes the node's lock.
@@ -68,6 +69,7 @@ func (s scrape) split(name, help, label string, values map[string]uint64) {
 // node reports what gateways and stages have in common.
 func (s scrape) node(name, version string, stats baton.NodeStats, fenced uint64) {
 	s.add("info", "Always 1, with the name that the process holds and its version.", 1, "name", name, "version", version)
+	s.add("log_dropped_lines_total", "Log lines dropped because nothing was reading them.", float64(spool.Dropped()))
 	s.add("lease_left_seconds", "How long the name is certain to stay with this process. At 0 it does no work.", stats.LeaseLeft.Seconds())
 	s.add("fenced_positions_total", "Positions thrown away because their sender had been replaced.", float64(fenced))
 	s.add("link_frames_held_total", "Frames held back because their sender could not prove its lease.", float64(stats.FramesHeld))

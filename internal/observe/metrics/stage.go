@@ -14,7 +14,7 @@ func Stage(stage *baton.Stage, config baton.StageConfig, version string) http.Ha
 	return handler(prometheus.Labels{"stage": strconv.Itoa(config.Stage)}, func(s scrape) {
 		stats := stage.Stats()
 		s.node(stage.Name(), version, stats.Node, stats.Fenced)
-		s.add("stage_busy_seconds_total", "Time spent in the model. Its rate is the figure to scale on.", stats.Busy.Seconds())
+		s.add("stage_busy_seconds_total", "Time spent in the model.", stats.Busy.Seconds())
 		s.add("stage_batches_total", "Calls of the model.", float64(stats.Batches))
 		s.split("stage_positions_total", "Positions by how the stage got their state. Only a step is new work.", "kind", map[string]uint64{
 			"step": stats.Steps, "rebuilt": stats.Rebuilt, "copied": stats.Copied, "reused": stats.Reused,
@@ -26,7 +26,7 @@ func Stage(stage *baton.Stage, config baton.StageConfig, version string) http.Ha
 		s.add("stage_spares", "Standby copies, and rebuilds that have not taken over yet.", float64(stats.Spares))
 		s.add("stage_reserved_bytes", "Memory reserved for state and logs.", float64(stats.ReservedBytes))
 		s.add("stage_held_bytes", "The state and logs that generations and spares have so far.", float64(stats.HeldBytes))
-		s.add("stage_memory_limit_bytes", "The most that may be reserved. New generations get half of it.", float64(config.Memory))
+		s.add("stage_memory_limit_bytes", "The most that may be reserved: --memory.", float64(stage.Memory()))
 		s.add("stage_waiting_generations", "Generations that are waiting for the model.", float64(stats.Waiting))
 		s.add("stage_backlog_seconds", "The model's time for the prompts and rebuilds that are waiting.", stats.Backlog.Seconds())
 		s.add("stage_lag_seconds", "How long a token's step has lately taken, with its wait for the model.", stats.Lag.Seconds())

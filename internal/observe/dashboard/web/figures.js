@@ -9,9 +9,11 @@ import { promisedWait } from "./waits.js";
  * @param {string} label
  * @param {string} value
  * @param {boolean} worrying
+ * @param {string} period
  */
-function figure(label, value, worrying = false) {
-  return element("div", worrying ? "panel worrying" : "panel", element("dt", "quiet", label), element("dd", "", value));
+function figure(label, value, worrying = false, period = "") {
+  const amount = element("dd", "", value, " ", element("small", "quiet", period));
+  return element("div", worrying ? "panel worrying" : "panel", element("dt", "quiet", label), amount);
 }
 
 /**
@@ -27,9 +29,9 @@ export function showFigures(state, { serving, expected }) {
     figure("Stages serving", state.stale ? "unknown" : `${number(serving)} of ${number(expected)}`, serving < expected || expected === 0),
     figure("Generations", state.stale ? "unknown" : number(running)),
     figure("Tokens a second", number(state.tokensPerSecond)),
-    figure("Longest wait, 2 min", longest ? duration(longest) : "none", longest > promisedWait),
-    figure("Lacking a standby copy", number(state.exposed), state.exposed > 0),
-    figure("Failed / refused, 2 min", `${number(failed)} / ${number(refused)}`, failed + refused > 0),
+    figure("Longest wait", longest ? duration(longest) : "none", longest > promisedWait, "in 2 min"),
+    figure("Lacking a standby", number(state.exposed), state.exposed > 0),
+    figure("Failed / refused", `${number(failed)} / ${number(refused)}`, failed + refused > 0, "in 2 min"),
   ]);
 }
 

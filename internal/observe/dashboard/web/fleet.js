@@ -115,7 +115,7 @@ function contentOf({ state, live, holder, newcomer }, density) {
     element("span", "quiet", element("b", "", String(live)), element("span", "unit", " live")),
     element("span", "state", newcomer ? "moving" : wordFor(state)),
     element("small", "", holder.host ?? "?"),
-    element("small", "process", `pid ${holder.pid} · epoch ${holder.epoch}`),
+    element("small", "process", element("span", "", `pid ${holder.pid}`), " ", element("span", "", `epoch ${holder.epoch}`)),
   ];
 }
 

@@ -1,0 +1,162 @@
+package e2e
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"fernhollow.example/baton/internal/observe/operator"
+	"fernhollow.example/baton/internal/protocol/roster"
+)
+
+// watchedRig is a cluster on the host "rack-7", with the live page of gateway/0 open.
+func watchedRig(t *testing.T, s shape) (*rig, tab) {
+	t.Helper()
+	needBrowser(t)
+	tokenFile := filepath.Join(t.TempDir(), "token")
+	must(t, operator.EnsureToken(tokenFile))
+	s.nodeFlags = append(s.nodeFlags, "--operator-token", tokenFile, "--host", "rack-7")
+	r := newRig(t, s)
+	page := openTab(t)
+	page.MustNavigate(r.cluster.URLs()[0] + "/#token=" + strings.TrimSpace(readText(t, tokenFile)))
+	page.awaitVerdict("Healthy: requests are accepted, and nothing is missing")
+	return r, page
+}
+
+// awaitVerdict waits for a top line that starts with a regular expression.
+func (p tab) awaitVerdict(pattern string) {
+	p.t.Helper()
+	p.await(fmt.Sprintf(`new RegExp(%q).test($("#verdict p").innerText)`, "^"+pattern))
+}
+
+// awaitIncident waits for a row that has a regular expression.
+func (p tab) awaitIncident(pattern string) {
+	p.t.Helper()
+	p.await(fmt.Sprintf(`$$("#incidents li").some((row) => new RegExp(%q, "s").test(row.innerText))`, pattern))
+}
+
+func (p tab) lookUp(id string) {
+	p.t.Helper()
+	p.MustElement("#request").MustSelectAllText().MustInput(id)
+	p.MustElement("#lookup button").MustClick()
+}
+
+func replicaNames(replica int) (names []string) {
+	for stage := range stages {
+		names = append(names, stageName(replica, stage))
+	}
+	return names
+}
+
+func TestLivePageKnowsWhatIsMissingThroughARestart(t *testing.T) {
+	r, page := watchedRig(t, shape{replicas: 3, gatewayFlags: calm})
+	r.run("drain", stageName(0, 1))
+	r.run("move", stageName(1, 1))
+	page.await(`$('.vacant[data-name="fake/r0/s1"]') && $("#figures").innerText.includes("11 of 11") && $("#verdict.healthy")`)
+
+	r.kill(replicaNames(2)...)
+	const verdict, incident = "Degraded: 4 stages on rack-7 are missing", "Lost 4 stages on rack-7"
+	page.awaitIncident(incident)
+	page.awaitVerdict(verdict)
+	page.await(`$("#figures").innerText.includes("7 of 11") && $('.gone[data-name="fake/r2/s3"]').innerText.includes("rack-7")`)
+	page.fitsEveryScreen("missing")
+
+	eventually(t, func() error {
+		files, _ := filepath.Glob(filepath.Join(r.dir, "history", "live-*.json"))
+		if len(files) != 1 || !strings.Contains(readText(t, files[0]), "stage-lost") {
+			return os.ErrNotExist
+		}
+		return nil
+	})
+	r.kill("gateway/0")
+	page.awaitVerdict("Unknown: no news")
+	r.start("gateway/0")
+	page.awaitVerdict(verdict)
+	page.awaitIncident(incident)
+
+	r.start(stageName(2, 0))
+	page.awaitVerdict("Degraded: fake/r2/s1, fake/r2/s2 and fake/r2/s3 on rack-7 are missing")
+	page.MustElement("#dismiss").MustClick()
+	page.await(`$("#verdict.healthy") && $("#dismiss").hidden && $("#figures").innerText.includes("8 of 8")`)
+}
+
+func TestLivePageShowsAnotherGatewaysFailoverAndDeath(t *testing.T) {
+	r, page := watchedRig(t, shape{gateways: 2, gatewayFlags: calm})
+	stream := open(t, newClient(t, r.cluster.URLs()[1:], expectations{}), "elsewhere", endless)
+	victim := r.busy(2).Name
+	page.await(`$(".series.mean").getAttribute("d")`)
+	r.freeze(victim)
+	page.awaitIncident("Lost " + victim + ` on rack-7: .*1 move · longest wait [\d.]+ s · none failed`)
+	page.await(`/Longest wait\s+[\d.]+ s/.test($("#figures").innerText) && $$("#incidents li.gone").length === 1`)
+	r.kill(victim)
+
+	page.lookUp(" " + stream.ID())
+	page.await(fmt.Sprintf(`$("#story").innerText.includes("by gateway/1") && $("#story").innerText.includes("left %s")`, victim))
+	page.fitsEveryScreen("lookup")
+	page.lookUp("cmpl-000000000000000000000000")
+	page.await(`$("#story").innerText.startsWith("No such request")`)
+
+	r.kill("gateway/1")
+	page.awaitVerdict("Degraded: gateway/1 on rack-7 is missing")
+	page.awaitIncident("Lost gateway/1 on rack-7.*1 stream cut")
+	page.awaitIncident(victim + ".*1 move") // which only the dead gateway saw
+	page.await(`$("#control .gone").innerText.includes("was on rack-7")`)
+}
+
+func TestLivePageSaysDownAndCountsTheRefusals(t *testing.T) {
+	r, page := watchedRig(t, shape{gatewayFlags: calm})
+	r.kill(stageName(0, 3), stageName(1, 3))
+	page.awaitVerdict("Down: no replica serves stage 3; fake/r0/s3 and fake/r1/s3 on rack-7 are missing")
+	page.awaitIncident("gateway/0 refused every request")
+	page.MustElement("#send").MustClick()
+	page.awaitIncident("refused every request.*1 request refused")
+	page.fitsEveryScreen("down")
+	r.start(stageName(0, 3), stageName(1, 3))
+	page.awaitVerdict("Healthy")
+	page.awaitIncident("refused every request")
+}
+
+func TestLivePageSaysThatGatewaysAreFull(t *testing.T) {
+	r, page := watchedRig(t, shape{gatewayFlags: append([]string{"--max-generations=1"}, calm...)})
+	open(t, newClient(t, r.cluster.URLs(), expectations{}), "the only one", endless)
+	page.awaitVerdict("Degraded: gateway/0 is refusing requests for lack of room")
+	page.awaitIncident("gateway/0 had no room")
+}
+
+func TestLivePageDoesNotBlameAStageForTheGatewaysFreeze(t *testing.T) {
+	r, page := watchedRig(t, shape{})
+	open(t, newClient(t, r.cluster.URLs(), expectations{}), "wait for me", endless)
+	r.busy(0)
+	r.pause("gateway/0")
+	page.awaitIncident(`gateway/0 froze for [\d.]+ s.*longest wait [\d.]+ s`)
+	page.awaitVerdict("Healthy")
+	page.await(`!/fake.r|stages|Lost/.test($("#incidents").innerText)`)
+}
+
+func TestLivePageOutlastsTheDirectory(t *testing.T) {
+	r, page := watchedRig(t, shape{directories: 3, gatewayFlags: calm})
+	r.outage(func() {
+		wakeFirst := r.freeze("directory/2")
+		page.awaitVerdict("Degraded: .*directory/2 is unreachable")
+		wakeSecond := r.freeze("directory/1")
+		page.awaitVerdict(`Down: the directory does not answer gateway/0[^:]*$`)
+		page.await(`$$(".cell").length === 8 && /Stages serving\s+unknown/.test($("#figures").innerText)`)
+		page.awaitIncident("gateway/0 could not reach the directory")
+		wakeFirst()
+		wakeSecond()
+		page.awaitVerdict("Healthy")
+	})
+}
+
+func TestLivePageShowsBrokenUnreachableAndSlowStages(t *testing.T) {
+	page := newTab(t)
+	page.MustNavigate(servePage(t, largeFleet{[]roster.Opinion{
+		{Replica: 1, State: "broken", Reason: "its engine <i>fails</i>"}, {Replica: 2, State: "unreachable"}, {Replica: 3, State: "slow"},
+	}}))
+	page.await(`$('.broken[data-name="fake/r1/s0"]') && $('.unreachable[data-name="fake/r2/s0"]') && $('.doubted[data-name="fake/r3/s0"]') &&
+		$("#figures").innerText.includes("996 of 999") && $("#exceptions").innerText.includes("slow for gateway/0") &&
+		$("#verdict").innerText.includes("fake/r1/s0 on <b>host</b> is broken (its engine <i>fails</i>)")`)
+	page.fitsEveryScreen("unusable")
+}
