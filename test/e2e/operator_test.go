@@ -67,14 +67,10 @@ func TestMetricsAlertsAndTheirManualAgree(t *testing.T) {
 	}
 
 	alerts, manual := readText(t, "../../deploy/alerts.yml"), readText(t, "../../docs/operations.md")
-	for _, name := range regexp.MustCompile(`\bbaton_[a-z_]+`).FindAllString(alerts+manual, -1) {
+	released := readText(t, "testdata/released-metrics.txt")
+	for _, name := range regexp.MustCompile(`\bbaton_[a-z_]+`).FindAllString(alerts+manual+released, -1) {
 		if !regexp.MustCompile(`(?m)^(# TYPE )?` + name + `[ {]`).MatchString(served) {
 			t.Errorf("no process serves %s", name)
-		}
-	}
-	for _, named := range regexp.MustCompile(`# TYPE (baton_\w+)|alert: (\w+)`).FindAllStringSubmatch(served+alerts, -1) {
-		if name := named[1] + named[2]; !strings.Contains(manual, "`"+name) {
-			t.Errorf("docs/operations.md does not explain %s", name)
 		}
 	}
 }

@@ -108,8 +108,8 @@ func (d *Dashboard) sample(now time.Time) {
 
 	last.mu.Lock()
 	defer last.mu.Unlock()
-	seconds := last.condition.Seconds // it is only appended to, so copies of the condition stay valid
-	c.Seconds = append(seconds[max(len(seconds)+1-timelineSeconds, 0):], latest)
+	c.Seconds = last.condition.Seconds // it is only appended to, so copies of the condition stay valid
+	c.Seconds = append(c.Seconds[max(len(c.Seconds)+1-timelineSeconds, 0):], latest)
 	last.condition = c
 }
 
