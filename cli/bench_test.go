@@ -18,6 +18,10 @@ func TestBenchExitsWithFailureWhenStreamsEndInErrors(t *testing.T) {
 	}
 	// This gateway gives one right token, which is all that the trial request asks for.
 	gateway := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.Method != http.MethodPost {
+			http.NotFound(w, r)
+			return
+		}
 		var body struct {
 			Prompt    []model.Token
 			MaxTokens int `json:"max_tokens"`

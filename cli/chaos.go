@@ -45,7 +45,7 @@ type chaosCommand struct {
 }
 
 // BeforeResolve applies the preset. The command line and the environment come before it.
-func (c *chaosCommand) BeforeResolve(parsed *kong.Context) error { //nolint:unparam // kong fixes the signature
+func (c *chaosCommand) BeforeResolve(parsed *kong.Context) error {
 	given := map[string]any{}
 	for _, flag := range parsed.Flags() {
 		given[flag.Name] = parsed.FlagValue(flag)

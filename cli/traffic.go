@@ -24,7 +24,7 @@ type trafficFlags struct {
 	Output      lengthsFlag   `default:"200,0.8,1000" help:"Output tokens, in the same form."`
 	CancelShare float64       `placeholder:"0..1" help:"The share of clients that hang up in mid-stream."`
 	SlowShare   float64       `placeholder:"0..1" help:"The share of clients that stop reading for 3 s."`
-	Seed        uint64        `default:"1" help:"Fixes prompts, lengths, arrivals and the order of faults."`
+	Seed        uint64        `default:"1" help:"Fixes lengths, arrivals and the order of faults."`
 	APIKey      string        `name:"api-key" placeholder:"KEY" help:"The key to send. In the environment, other users cannot see it."`
 	JSON        bool          `name:"json" help:"Print the report as JSON. Its text then goes to the standard error, with the progress."`
 }

@@ -49,6 +49,7 @@ type Config struct {
 // means that there was no proper run; [Report.Err] judges one that there was. Ending ctx in mid-run
 // gives the report so far.
 func Run(ctx context.Context, config Config) (Report, error) {
+	config.Load.Scripted = !config.Load.Model.Spec().Inexact // every token is checked if it can be, however long the run
 	deck, err := config.check()
 	if err != nil {
 		return Report{}, err

@@ -1,7 +1,10 @@
-// Package load sends traffic to a cluster's gateways, checks every token, and measures the waits.
+// Package load sends traffic to a cluster's gateways, checks the tokens, and measures the waits.
 //
-// Its memory does not grow with the length of a run: answers come from a few scripts that are
-// computed first, and waits go into histograms.
+// Prompts are new to the cluster, so that it can reuse only what the traffic is meant to repeat.
+// Checking an answer then costs what computing it did, so a [sample] is checked after the run.
+// [Traffic.Scripted] trades that for prompts whose answers are known, and checks every token.
+//
+// Memory does not grow with the length of a run: the sample is bounded, and waits go into histograms.
 package load
 
 import (
@@ -29,8 +32,11 @@ type Config struct {
 	// Duration includes the ramp. When it is up, each client hangs up at its next token, so every
 	// wait is seen to its end. A trace may end sooner.
 	Duration time.Duration
-	// Seed fixes prompts, lengths and arrival times.
+	// Seed fixes lengths, arrival times and scripts. Other prompts differ in each run, or a second
+	// run would find them stored.
 	Seed uint64
+	// CheckTime bounds the time after the run in which checks of answers may start.
+	CheckTime time.Duration
 	// Progress gets a line every few seconds.
 	Progress io.Writer
 
@@ -46,6 +52,9 @@ func (c Config) Validate() error {
 	if c.Duration <= c.Ramp {
 		return fmt.Errorf("--duration is %v, and must be longer than --ramp, which is %v", c.Duration, c.Ramp)
 	}
+	if c.Scripted && c.Model.Spec().Inexact {
+		return errors.New("the model is not exact, so its answers cannot be known beforehand")
+	}
 	return c.validate(c.Model.Spec().MaxPositions)
 }
 
@@ -54,6 +63,8 @@ type run struct {
 	tally
 	spec        model.Spec
 	scripts     scripts
+	prompts     prompts
+	sample      sample
 	began, ends time.Time
 }
 
@@ -68,9 +79,12 @@ func Run(ctx context.Context, config Config) (Report, error) {
 	if err != nil {
 		return Report{}, err
 	}
-	fmt.Fprintf(r.Progress, "computing the right answers for up to %d tokens a request\n", r.longest())
-	if r.scripts, err = writeScripts(ctx, r.Model, r.longest(), r.Seed); err != nil {
-		return Report{}, err
+	r.prompts = prompts{vocabulary: r.spec.Vocabulary, salt: rand.Uint64()}
+	if r.Scripted {
+		fmt.Fprintf(r.Progress, "computing the right answers for up to %d tokens a request\n", r.longest())
+		if r.scripts, err = writeScripts(ctx, r.Model, r.longest(), r.Seed); err != nil {
+			return Report{}, err
+		}
 	}
 
 	r.began = time.Now()
@@ -92,7 +106,12 @@ func Run(ctx context.Context, config Config) (Report, error) {
 	measured := min(time.Since(r.began), r.Duration) - r.Ramp
 	stop()
 	watchers.Wait()
-	return r.report(measured, r.spec.Stages), err
+	if err == nil {
+		err = r.checkSample()
+	}
+	report := r.report(measured, r.spec.Stages)
+	report.Inexact = r.spec.Inexact
+	return report, err
 }
 
 // probe sends one small request, so that a wrong URL, key or model flag is one quick error.
@@ -102,7 +121,11 @@ func (r *run) probe(ctx context.Context) error {
 		return err
 	}
 	trial := &run{Config: Config{Client: r.Client}, spec: r.spec}
-	switch err := trial.stream(ctx, request{prompt: s[:seedTokens], answer: s[seedTokens:]}); {
+	q := request{prompt: s[:seedTokens], output: 1}
+	if !r.spec.Inexact {
+		q.answer = s[seedTokens:]
+	}
+	switch _, err := trial.stream(ctx, q); {
 	case errors.Is(err, errWrong):
 		return fmt.Errorf("the cluster's model is not the one expected; give the model flags that it was started with (%w)", err)
 	case err != nil:
@@ -118,7 +141,7 @@ func (r *run) closedLoop(ctx context.Context, index int) {
 	random := r.random(index)
 	at := r.Ramp / time.Duration(r.Streams) * time.Duration(index)
 	for r.await(ctx, at) {
-		served := r.send(ctx, r.newRequest(random, r.draw(random, at)))
+		served := r.converse(ctx, random, r.draw(random, at))
 		if at = time.Since(r.began); !served {
 			at += time.Second/2 + rand.N(time.Second)
 		}
@@ -132,11 +155,11 @@ func (r *run) openLoop(ctx context.Context, clients *sync.WaitGroup) (err error)
 			return false
 		}
 		if r.open.Load() >= maxInFlight {
-			err = fmt.Errorf("%d requests are open at once; lower the rate", maxInFlight)
+			err = fmt.Errorf("%d clients are active at once; lower the rate", maxInFlight)
 			return false
 		}
-		q := r.newRequest(random, a)
-		clients.Go(func() { r.send(ctx, q) })
+		own := rand.New(rand.NewPCG(r.Seed, random.Uint64()))
+		clients.Go(func() { r.converse(ctx, own, a) })
 		return true
 	})
 	return err

@@ -47,6 +47,11 @@ func honest(w http.ResponseWriter, tokens []model.Token) {
 // configFor starts a gateway that computes each answer afresh. It is honest in the trial request.
 func configFor(t *testing.T, key string, answer reply) Config {
 	t.Helper()
+	return configWithPrompts(t, key, func(w http.ResponseWriter, _, tokens []model.Token) { answer(w, tokens) })
+}
+
+func configWithPrompts(t *testing.T, key string, answer func(w http.ResponseWriter, prompt, tokens []model.Token)) Config {
+	t.Helper()
 	m := cheapModel(t, 1)
 	var requests atomic.Int64
 	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
@@ -65,7 +70,7 @@ func configFor(t *testing.T, key string, answer reply) Config {
 		if requests.Add(1) == 1 {
 			honest(w, tokens)
 		} else {
-			answer(w, tokens)
+			answer(w, body.Prompt, tokens)
 		}
 	}))
 	t.Cleanup(server.Close)
@@ -74,8 +79,8 @@ func configFor(t *testing.T, key string, answer reply) Config {
 		t.Fatal(err)
 	}
 	return Config{
-		Traffic: Traffic{Trace: []Arrival{{0, 1, 9}, {0, 700, 30}, {time.Millisecond, 20, 11}}},
-		Client:  c, Model: m, Duration: time.Minute, Progress: io.Discard,
+		Traffic: Traffic{Trace: []Arrival{{Prompt: 1, Output: 9}, {Prompt: 700, Output: 30}, {At: time.Millisecond, Prompt: 20, Output: 11}}},
+		Client:  c, Model: m, Duration: time.Minute, CheckTime: time.Minute, Progress: io.Discard,
 	}
 }
 
@@ -112,9 +117,13 @@ func TestEachEndingIsCounted(t *testing.T) {
 		"refusal":               {func(w http.ResponseWriter, _ []model.Token) { w.WriteHeader(http.StatusTooManyRequests) }, Outcomes{Refused: 3}},
 	} {
 		t.Run(name, func(t *testing.T) {
-			report := mustRun(t, configFor(t, testKey, c.reply))
-			if report.Outcomes != c.want || (report.Err() == nil) != (name == "honest") {
-				t.Errorf("got %+v and error %v, want %+v", report.Outcomes, report.Err(), c.want)
+			for _, scripted := range []bool{false, true} {
+				config := configFor(t, testKey, c.reply)
+				config.Scripted = scripted
+				report := mustRun(t, config)
+				if report.Outcomes != c.want || (report.Err() == nil) != (name == "honest") {
+					t.Errorf("scripted %v: got %+v and error %v, want %+v", scripted, report.Outcomes, report.Err(), c.want)
+				}
 			}
 		})
 	}
@@ -129,7 +138,7 @@ func TestWaitsAreTimed(t *testing.T) {
 	var heard atomic.Int64
 	config.OnWait = func(time.Time, time.Duration) { heard.Add(1) }
 	r := mustRun(t, config)
-	if r.Tokens != 50 || r.FirstToken.Count != 3 || r.BetweenTokens.Count != 47 || heard.Load() != 47 || r.FirstToken.P50 < Milliseconds(pause) {
+	if r.Tokens != 50 || r.CheckedTokens != 50 || r.FirstToken.Count != 3 || r.BetweenTokens.Count != 47 || heard.Load() != 47 || r.FirstToken.P50 < Milliseconds(pause) {
 		t.Errorf("OnWait heard %d, and the report is %+v", heard.Load(), r)
 	}
 }
@@ -161,6 +170,9 @@ func TestMistakesStopTheRunAtOnce(t *testing.T) {
 		"model flags":      func(c *Config) { c.Model = cheapModel(t, 2) },
 		"exactly one":      func(c *Config) { c.Streams = 1 },
 		"model's limit":    func(c *Config) { c.Trace[0].Prompt = 200_000 },
+		"retries is -1":    func(c *Config) { c.Retries = -1 },
+		"takes no turns":   func(c *Config) { c.Chat = &Chat{} },
+		"hash_ids":         func(c *Config) { c.Scripted, c.Trace[0].Blocks = true, []uint64{1} },
 		"longer than":      func(c *Config) { c.Ramp = c.Duration },
 		"rate is NaN":      func(c *Config) { c.Traffic = Traffic{Rate: math.NaN()} },
 		"must be at least": func(c *Config) { c.Traffic = Traffic{Streams: 1} },

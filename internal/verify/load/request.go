@@ -27,77 +27,106 @@ var (
 
 // request is one generation, and what its client will do.
 type request struct {
-	prompt, answer []model.Token
-	// due is when it should be sent. Counting from there keeps a late sender from hiding a wait.
-	due time.Time
+	prompt []model.Token
+	output int
+	// answer is the right tokens, if they are known beforehand.
+	answer []model.Token
+	// due is when this try should be sent, and firstDue the first one. Counting from there keeps a
+	// late sender from hiding a wait.
+	due, firstDue time.Time
 	// The client hangs up after cancelAt tokens and dawdles after dawdleAt. 0 is never.
 	cancelAt, dawdleAt int
 }
 
-func (r *run) newRequest(random *rand.Rand, a Arrival) request {
-	q := request{due: r.began.Add(a.At)}
-	q.prompt, q.answer = r.scripts.cut(random, a)
+// response is what one try got.
+type response struct {
+	id     string
+	tokens []model.Token
+	// measured counts the tokens that came between the ramp and the end of the run.
+	measured int
+	// cached counts the prompt's tokens that the cluster says it did not compute.
+	cached int
+}
+
+func (r *run) newRequest(random *rand.Rand, at time.Duration, prompt []model.Token, output int) request {
+	due := r.began.Add(at)
+	q := request{prompt: prompt, output: output, due: due, firstDue: due}
 	if random.Float64() < r.CancelShare {
-		q.cancelAt = 1 + random.IntN(len(q.answer))
+		q.cancelAt = 1 + random.IntN(output)
 	}
 	if random.Float64() < r.SlowReaderShare {
-		q.dawdleAt = 1 + random.IntN(len(q.answer))
+		q.dawdleAt = 1 + random.IntN(output)
 	}
 	return q
 }
 
 // send plays one request and counts its outcome. It reports whether the cluster served it.
-func (r *run) send(ctx context.Context, q request) (served bool) {
-	r.open.Add(1)
-	defer r.open.Add(-1)
-	err := r.stream(ctx, q)
-	_, refused := errors.AsType[*client.Refusal](err)
-	at, outcomes := time.Since(r.began), &r.outcomes
+func (r *run) send(ctx context.Context, q request) (tokens []model.Token, served bool) {
+	got, err := r.streamWithRetries(ctx, q)
+	outcome := &r.outcomes.Failed
 	switch {
 	case err == nil:
-		r.count(&outcomes.Completed, at, nil)
-		return true
+		outcome, served = &r.outcomes.Completed, true
+		r.countCompletion(q, got)
 	case errors.Is(err, errWrong):
-		r.count(&outcomes.Wrong, at, err)
+		outcome = &r.outcomes.Wrong
 	case errors.Is(err, errHungUp), ctx.Err() != nil && errors.Is(err, context.Cause(ctx)):
-		r.count(&outcomes.Cancelled, at, nil)
-		return true
-	case refused && !errors.Is(err, client.ErrLost):
-		r.count(&outcomes.Refused, at, nil)
-	default:
-		r.count(&outcomes.Failed, at, err)
+		outcome, served, err = &r.outcomes.Cancelled, true, nil
+	case refusalIn(err) != nil:
+		outcome, err = &r.outcomes.Refused, nil
 	}
-	return false
+	r.count(outcome, time.Since(r.began), err)
+	r.countOffer(q, outcome == &r.outcomes.Refused)
+	if served {
+		r.goodTokens.Add(int64(got.measured))
+	}
+	if q.answer == nil && len(got.tokens) > 0 && outcome != &r.outcomes.Wrong && !r.spec.Inexact {
+		r.sample.offer(exchange{prompt: q.prompt, got: got, outcome: outcome, ended: time.Since(r.began)})
+	}
+	return got.tokens, served
 }
 
-func (r *run) stream(ctx context.Context, q request) error {
+func (r *run) stream(ctx context.Context, q request) (response, error) {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	watchdog := time.AfterFunc(hangLimit, func() { cancel(errHung) })
 	defer watchdog.Stop()
-	s, err := r.generate(ctx, q)
+	s, err := r.Client.Generate(ctx, client.Request{
+		Model: r.spec.Name, PromptTokens: q.prompt, MaxTokens: q.output,
+		Sampling: &model.Sampling{}, IgnoreEndOfText: true,
+	})
 	if err != nil {
-		return cmp.Or(context.Cause(ctx), err)
+		return response{}, cmp.Or(context.Cause(ctx), err)
 	}
-	defer func() {
-		s.Close()
-		r.resumes.Add(int64(s.Resumes()))
-	}()
+	defer s.Close()
+	measured, err := r.read(ctx, q, s, watchdog)
+	r.resumes.Add(int64(s.Resumes()))
+	return response{id: s.ID(), tokens: s.Seen(), measured: measured, cached: s.CachedTokens()}, err
+}
 
+// read takes a stream's tokens, and returns how many came in the measured part of the run.
+func (r *run) read(ctx context.Context, q request, s *client.Stream, watchdog *time.Timer) (measured int, err error) {
 	last, seen := q.due, 0
 	for s.Next() {
 		if err := q.check(s, seen); err != nil {
-			return err
+			return measured, err
 		}
 		now := time.Now()
-		r.countToken(now)
+		r.tokens.Add(1)
+		if q.answer != nil {
+			r.checkedTokens.Add(1)
+		}
+		if r.measuring(now) {
+			r.measuredTokens.Add(1)
+			measured++
+		}
 		r.timeWait(q, seen, last, now)
 		last, seen = now, seen+1
 		watchdog.Reset(hangLimit)
 		switch {
-		case seen == len(q.answer):
+		case seen == q.output:
 		case seen == q.cancelAt, now.After(r.ends):
-			return errHungUp
+			return measured, errHungUp
 		case seen == q.dawdleAt:
 			Sleep(ctx, dawdleTime)
 		}
@@ -105,37 +134,47 @@ func (r *run) stream(ctx context.Context, q request) error {
 	switch {
 	case s.Err() != nil:
 		r.timeWait(q, seen, last, time.Now()) // or the worst waits would be the ones left out
-		return fmt.Errorf("%s, after %d tokens: %w", cmp.Or(s.ID(), "a request"), seen, cmp.Or(context.Cause(ctx), s.Err()))
-	case seen < len(q.answer):
-		return fmt.Errorf("%s ended after %d of %d tokens", s.ID(), seen, len(q.answer))
+		return measured, fmt.Errorf("%s, after %d tokens: %w", cmp.Or(s.ID(), "a request"), seen, cmp.Or(context.Cause(ctx), s.Err()))
+	case seen < q.output:
+		return measured, fmt.Errorf("%s ended after %d of %d tokens", s.ID(), seen, q.output)
 	}
-	return nil
+	return measured, nil
 }
 
-func (r *run) generate(ctx context.Context, q request) (*client.Stream, error) {
-	return r.Client.Generate(ctx, client.Request{
-		Model: r.spec.Name, PromptTokens: q.prompt, MaxTokens: len(q.answer),
-		Sampling: &model.Sampling{}, IgnoreEndOfText: true,
-	})
-}
-
-// check holds the stream's current piece to the answer's token at index.
+// check holds the stream's current piece to what is known of the token at index.
 func (q request) check(s *client.Stream, index int) error {
 	switch got := s.Tokens(); {
-	case index >= len(q.answer) || len(got) != 1:
-		return fmt.Errorf("%w: %s went on after %d tokens, of %d asked for", errWrong, s.ID(), index, len(q.answer))
-	case got[0] != q.answer[index]:
-		return fmt.Errorf("%w: token %d of %s is %d, want %d", errWrong, index, s.ID(), got[0], q.answer[index])
+	case index >= q.output || len(got) != 1:
+		return fmt.Errorf("%w: %s went on after %d tokens, of %d asked for", errWrong, s.ID(), index, q.output)
+	case q.answer != nil && got[0] != q.answer[index]:
+		return wrongToken(s.ID(), index, got[0], q.answer[index])
 	}
 	return nil
 }
 
-func (r *run) countToken(now time.Time) {
-	r.tokens.Add(1)
-	if !r.ramping(now) && !now.After(r.ends) {
-		r.measuredTokens.Add(1)
+func wrongToken(id string, index int, got, want model.Token) error {
+	return fmt.Errorf("%w: token %d of %s is %d, want %d", errWrong, index, id, got, want)
+}
+
+func (r *run) countCompletion(q request, got response) {
+	r.promptTokens.Add(int64(len(q.prompt)))
+	r.cachedTokens.Add(int64(got.cached))
+	if r.measuring(time.Now()) {
+		r.measuredCompletions.Add(1)
 	}
 }
+
+func (r *run) countOffer(q request, refused bool) {
+	if !r.measuring(q.firstDue) {
+		return
+	}
+	r.offered.add(q)
+	if refused {
+		r.refused.add(q)
+	}
+}
+
+func (r *run) measuring(now time.Time) bool { return !r.ramping(now) && !now.After(r.ends) }
 
 func (r *run) ramping(now time.Time) bool { return now.Before(r.began.Add(r.Ramp)) }
 
@@ -146,6 +185,7 @@ func (r *run) timeWait(q request, index int, since, now time.Time) {
 	case q.dawdleAt > 0 && index >= q.dawdleAt: // a slow reader's waits are its own doing
 	case index == 0:
 		r.first.add(wait)
+		r.firstWithRetries.add(now.Sub(q.firstDue))
 	default:
 		usual := time.Duration(r.spec.Stages) * r.spec.StepDelay
 		extra := max(wait-usual, 0)

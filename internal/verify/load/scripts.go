@@ -59,9 +59,14 @@ func (s script) write(m model.Model, r *rand.Rand) error {
 	for i := range seed {
 		seed[i] = model.Token(r.IntN(m.Spec().Vocabulary))
 	}
-	rest, err := model.Run(endless{m}, seed, len(s)-len(seed), model.Sampling{})
+	rest, err := rightAnswer(m, seed, len(s)-len(seed))
 	copy(s[len(seed):], rest)
 	return err
+}
+
+// rightAnswer returns the n tokens that the cluster must give for a prompt.
+func rightAnswer(m model.Model, prompt []model.Token, n int) ([]model.Token, error) {
+	return model.Run(endless{m}, prompt, n, model.Sampling{})
 }
 
 // endless is a model that writes on past an end-of-text token, as the requests ask for.

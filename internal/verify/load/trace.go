@@ -4,12 +4,10 @@ import (
 	"bufio"
 	"bytes"
 	"cmp"
-	"encoding/csv"
 	"errors"
 	"fmt"
 	"io"
 	"slices"
-	"strconv"
 	"strings"
 	"time"
 
@@ -17,11 +15,20 @@ import (
 	"golang.org/x/text/transform"
 )
 
-// maxTraceRows bounds a trace's memory at about 1 GB.
-const maxTraceRows = 30_000_000
+const (
+	// maxTraceRows and maxTraceBlocks bound a trace's memory at about 3 GB.
+	maxTraceRows   = 30_000_000
+	maxTraceBlocks = 100_000_000
+	maxRowBytes    = 1 << 20
+	// maxTraceSpan catches a mistyped date, and keeps the slowest replay within a [time.Duration].
+	maxTraceSpan = 90 * 24 * time.Hour
+)
 
-// traceColumns are those of the Azure LLM inference traces.
-var traceColumns = [...]string{"TIMESTAMP", "ContextTokens", "GeneratedTokens"}
+var (
+	errTooManyRows = fmt.Errorf("the trace has more than %d requests", maxTraceRows)
+	errLongRow     = fmt.Errorf("a row is longer than %d bytes", maxRowBytes)
+	errLongSpan    = fmt.Errorf("this is over %.0f days from the first request", maxTraceSpan.Hours()/24)
+)
 
 // Arrival is one request of a trace.
 type Arrival struct {
@@ -29,102 +36,87 @@ type Arrival struct {
 	At time.Duration
 	// Prompt and Output are lengths in tokens.
 	Prompt, Output int
+	// Blocks, if the trace has them, name each 512 tokens of the prompt. Equal names are equal tokens.
+	Blocks []uint64
 }
 
-// ReadTrace reads a CSV file with the columns TIMESTAMP, ContextTokens and GeneratedTokens, in any
-// order and among any others. It returns the requests in time order.
-func ReadTrace(in io.Reader) ([]Arrival, error) {
-	rows := newRows(in)
-	var (
-		header *traceHeader
-		trace  []Arrival
-		origin time.Time
-	)
-	for {
-		row, err := rows.Read()
-		if errors.Is(err, io.EOF) {
-			break
-		}
-		if err != nil {
-			return nil, err
-		}
-		var (
-			at      time.Time
-			arrival Arrival
-		)
-		switch {
-		case strings.TrimSpace(strings.Join(row, "")) == "":
-		case header == nil:
-			header, err = parseTraceHeader(row)
-		case len(trace) == maxTraceRows:
-			err = fmt.Errorf("the trace has more than %d requests", maxTraceRows)
-		default:
-			if at, arrival, err = header.parse(row); len(trace) == 0 {
-				origin = at
-			}
-			arrival.At = at.Sub(origin)
-			trace = append(trace, arrival)
-		}
-		if err != nil {
-			line, _ := rows.FieldPos(0)
-			return nil, fmt.Errorf("line %d: %w", line, err)
-		}
+func (a Arrival) namesBlocks() bool { return len(a.Blocks) > 0 }
+
+// ReadTrace reads a trace in Mooncake's JSON lines, or a table with the columns of the Azure traces.
+// It returns the requests in time order, and says on notes what it had to make up for.
+func ReadTrace(in io.Reader, notes io.Writer) ([]Arrival, error) {
+	text := newLines(in)
+	text.nextFilled()
+	read := readTable
+	if strings.HasPrefix(strings.TrimSpace(text.line), "{") {
+		read = readMooncake
+	}
+	trace, err := read(text, notes)
+	if err = cmp.Or(text.err, err); err != nil {
+		return nil, err
 	}
 	if len(trace) == 0 {
 		return nil, errors.New("the trace has no requests")
 	}
 	slices.SortStableFunc(trace, func(a, b Arrival) int { return cmp.Compare(a.At, b.At) })
-	first := trace[0].At
+	first, silent := trace[0].At, 0
 	for i := range trace {
 		trace[i].At -= first
+		if trace[i].Output == 0 {
+			trace[i].Output = 1
+			silent++
+		}
+	}
+	if silent > 0 {
+		fmt.Fprintf(notes, "%d of the trace's requests had no output; each asks for 1 token, so that its prompt is still read\n", silent)
 	}
 	return trace, nil
 }
 
-// newRows splits rows at whichever of a comma, a semicolon and a tab comes first.
-func newRows(in io.Reader) *csv.Reader {
-	text := bufio.NewReader(transform.NewReader(in, unicode.BOMOverride(transform.Nop)))
-	rows := csv.NewReader(text)
-	start, _ := text.Peek(text.Size()) // a short file is no error, and Read meets any other again
-	if i := bytes.IndexAny(start, ",;\t"); i >= 0 {
-		rows.Comma = rune(start[i])
-	}
-	rows.TrimLeadingSpace, rows.FieldsPerRecord = rows.Comma != '\t', -1
-	return rows
+// lines is a text with any of the three line ends.
+type lines struct {
+	scanner *bufio.Scanner
+	line    string
+	number  int
+	err     error
 }
 
-type traceHeader struct {
-	width   int
-	columns [len(traceColumns)]int
+func newLines(in io.Reader) *lines {
+	scanner := bufio.NewScanner(transform.NewReader(in, unicode.BOMOverride(transform.Nop)))
+	scanner.Buffer(nil, maxRowBytes)
+	scanner.Split(splitLines)
+	return &lines{scanner: scanner}
 }
 
-func parseTraceHeader(row []string) (*traceHeader, error) {
-	h := &traceHeader{width: len(row)}
-	for i, name := range traceColumns {
-		h.columns[i] = slices.IndexFunc(row, func(cell string) bool { return strings.EqualFold(strings.TrimSpace(cell), name) })
-		if h.columns[i] < 0 {
-			return nil, fmt.Errorf("no column %s in %.80q; the file must begin with a header such as %s",
-				name, strings.Join(row, ","), strings.Join(traceColumns[:], ","))
-		}
+// splitLines is [bufio.ScanLines], except that a carriage return alone ends a line too.
+func splitLines(data []byte, atEOF bool) (advance int, line []byte, err error) {
+	if end := bytes.IndexAny(data, "\r\n"); end >= 0 && end+1 < len(data) && data[end] == '\r' && data[end+1] != '\n' {
+		return end + 1, data[:end], nil
 	}
-	return h, nil
+	return bufio.ScanLines(data, atEOF)
 }
 
-func (h *traceHeader) parse(row []string) (at time.Time, arrival Arrival, err error) {
-	// An unquoted 1,020 would otherwise be read as two lengths.
-	if len(row) <= slices.Max(h.columns[:]) || strings.Join(row[min(h.width, len(row)):], "") != "" {
-		return at, arrival, fmt.Errorf("%d fields, but the header has %d", len(row), h.width)
+func (l *lines) next() bool {
+	if l.err != nil {
+		return false
 	}
-	cell := func(i int) string { return strings.TrimSpace(row[h.columns[i]]) }
-	for i, length := range []*int{&arrival.Prompt, &arrival.Output} {
-		if *length, err = strconv.Atoi(strings.TrimSuffix(cell(i+1), ".0")); err != nil || *length < 1 || *length > maxLength {
-			return at, arrival, fmt.Errorf("%s is %.40q, want plain digits from 1 to %d", traceColumns[i+1], cell(i+1), maxLength)
-		}
+	more := l.scanner.Scan()
+	l.line = l.scanner.Text()
+	l.number++
+	if l.err = l.scanner.Err(); errors.Is(l.err, bufio.ErrTooLong) {
+		l.err = onLine(l.number, errLongRow)
 	}
-	for _, layout := range []string{time.DateTime, time.DateTime + "Z07:00"} {
-		if at, err = time.Parse(layout, strings.Replace(cell(0), "T", " ", 1)); err == nil {
-			return at, arrival, nil
-		}
-	}
-	return at, arrival, fmt.Errorf("%s is %.40q, want a time such as 2023-11-16 18:15:46.68", traceColumns[0], cell(0))
+	return more
 }
+
+// nextFilled skips lines that hold nothing.
+func (l *lines) nextFilled() bool {
+	for l.next() {
+		if strings.TrimSpace(l.line) != "" {
+			return true
+		}
+	}
+	return false
+}
+
+func onLine(number int, err error) error { return fmt.Errorf("line %d: %w", number, err) }

@@ -5,13 +5,14 @@ import (
 	"fmt"
 	"math"
 	"math/rand/v2"
+	"slices"
 	"time"
 )
 
 const (
 	// maxLength bounds one prompt or output, whatever the model allows.
 	maxLength = 1 << 30
-	// maxInFlight bounds the requests that a run has open at once.
+	// maxInFlight bounds the clients that a run has at once.
 	maxInFlight = 100_000
 )
 
@@ -30,6 +31,14 @@ type Traffic struct {
 	Prompt, Output Lengths
 	// CancelShare of the clients hang up in mid-stream, and SlowReaderShare stop reading for a while.
 	CancelShare, SlowReaderShare float64
+	// Retries is how often a client sends a refused request again.
+	Retries int
+
+	// Chat, if set, makes each request of Streams or Rate the first turn of a conversation.
+	Chat *Chat
+	// Scripted cuts prompts from a few texts whose answers are computed before the run. Every token is
+	// then checked at any load, but prompts share prefixes, which the cluster may reuse.
+	Scripted bool
 }
 
 // Lengths is a log-normal distribution of token counts, clipped to 1..Max.
@@ -67,16 +76,24 @@ func (t Traffic) validate(positions int) error {
 		return fmt.Errorf("ramp is %v, want 0 or more", t.Ramp)
 	case t.Trace == nil && (!t.Prompt.valid() || !t.Output.valid()):
 		return errors.New("prompt and output lengths must be at least 1, and their spread 0 or more")
+	case t.Retries < 0 || t.Retries > maxRetries:
+		return fmt.Errorf("retries is %d, want 0 to %d", t.Retries, maxRetries)
+	case t.Chat != nil && t.Trace != nil:
+		return errors.New("a trace gives its own prompts, so it takes no turns and no system prompt")
+	case t.Scripted && (t.Chat != nil || slices.ContainsFunc(t.Trace, Arrival.namesBlocks)):
+		return errors.New("scripted prompts share prefixes of their own, so they suit neither conversations nor a trace with hash_ids")
+	case t.Chat != nil && !t.Chat.valid():
+		return errors.New("turns and message lengths must be at least 1, and the system prompt and the time to think 0 or more")
 	case t.longest() > positions:
 		return fmt.Errorf("a prompt and its output may take %d tokens, but the model's limit is %d", t.longest(), positions)
 	}
 	return nil
 }
 
-// longest is the most tokens that a prompt and its output may have together.
+// longest is the most tokens that a prompt and its output may have together, in a first turn.
 func (t Traffic) longest() int {
 	if t.Trace == nil {
-		return t.Prompt.Max + t.Output.Max
+		return t.Chat.systemTokens() + t.Prompt.Max + t.Output.Max
 	}
 	longest := 0
 	for _, a := range t.Trace {
