@@ -24,7 +24,7 @@ mutants: ## Remove each safeguard in turn, and fail unless the checker notices
 .PHONY: lint
 lint: ## Lint every Go module and shell script
 	failed=0; for module in $(MODULES); do (cd $$module && golangci-lint run ./...) || failed=1; done; exit $$failed
-	shellcheck .ci/run $$(git ls-files '*.sh')
+	shellcheck -x .ci/run $$(git ls-files '*.sh')
 
 .PHONY: cross
 cross: ## Check that everything compiles for macOS and arm64
