@@ -3,19 +3,30 @@ package cli
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
+	"os"
 	"strings"
 
 	"fernhollow.example/baton/directory/etcd/member"
+	"fernhollow.example/baton/internal/observe/metrics"
+	"fernhollow.example/baton/internal/observe/operator"
+	"fernhollow.example/baton/internal/runtime/tuning"
 )
+
+// etcd passes each message through several goroutines, and Go wakes a spare thread at each pass.
+// It applies writes on one, so more would not carry more holders.
+var memberRuntime = tuning.Settings{Threads: 2}
 
 type directoryCommand struct {
 	Name       string            `default:"directory/0" help:"This member's name in --peers."`
 	DataDir    string            `default:"baton-directory" type:"path" help:"Where this member keeps its data. Each lease renewal waits for this disk, so give it a fast one. A member that loses it catches up from the others."`
 	Listen     string            `default:"127.0.0.1:2379" help:"Where nodes reach this member. Beyond loopback it needs --key."`
 	PeerListen string            `default:"127.0.0.1:2380" help:"Where the other members reach this one."`
-	Peers      map[string]string `mapsep:"," placeholder:"NAME=HOST:PORT,..." help:"Every member's name and --peer-listen, the same on all. Three members survive the loss of one, and five of two. Without it, this member is alone."`
+	Peers      map[string]string `mapsep:"," placeholder:"NAME=HOST:PORT,..." help:"Every member's name and --peer-listen. Three members survive the loss of one, and five of two. Without it, this member is alone. To change the members, restart each in turn with the new list, and then stop those that it leaves out."`
+	Metrics    string            `placeholder:"HOST:PORT" help:"Serve Prometheus metrics, profiles, /livez and /readyz here. Profiles need the operator's token, and beyond loopback so do metrics."`
 
+	tokenFlag
 	commonFlags
 }
 
@@ -28,10 +39,20 @@ func (c *directoryCommand) Validate() error {
 	if _, listed := c.Peers[c.Name]; !listed && len(c.Peers) > 0 {
 		return fmt.Errorf("--peers does not list this member, whose --name is %q", c.Name)
 	}
+	if c.Metrics != "" {
+		if err := checkAddress("metrics", c.Metrics); err != nil {
+			return err
+		}
+	}
 	return cmp.Or(checkAddress("listen", c.Listen), checkAddress("peer-listen", c.PeerListen))
 }
 
 func (c *directoryCommand) Run(ctx context.Context) error {
+	memberRuntime.Apply()
+	// A member calls only other members, and also those that --peers leaves out.
+	if err := errors.Join(os.Setenv("NO_PROXY", "*"), os.Setenv("no_proxy", "*")); err != nil {
+		return err
+	}
 	c.publishVitals()
 	if err := cmp.Or(checkExposure("listen", c.Listen, "key", c.Key), checkExposure("peer-listen", c.PeerListen, "key", c.Key)); err != nil {
 		return err
@@ -43,11 +64,23 @@ func (c *directoryCommand) Run(ctx context.Context) error {
 	if config.TLS, err = c.keyTLS(); err != nil {
 		return err
 	}
+	token, err := c.loadToken(c.keyFlag)
+	if err != nil {
+		return err
+	}
+	port, err := openMetricsPort(c.Metrics, token, config.Logger)
+	if err != nil {
+		return err
+	}
+	defer port.close()
+
 	joining, cancel := starting(ctx)
 	defer cancel()
 	running, err := member.Start(joining, config)
 	if err != nil {
 		return unlessStopped(joining, err)
 	}
+	port.show(metrics.Member(func() metrics.MemberStats { return metrics.MemberStats(running.Stats()) }, buildVersion()),
+		operator.Probes{Ready: running.Ready})
 	return serve(ctx, func() { running.Close() }, running.Wait)
 }

@@ -68,7 +68,7 @@ func explain(err error) string {
 		return noAnswer
 	}
 	text := status.Convert(err).Message()
-	if strings.Contains(text, "connection refused") {
+	if strings.HasPrefix(text, "connection error") && strings.Contains(text, "connection refused") {
 		return "connection refused" // gRPC buries this under four prefixes
 	}
 	return cmp.Or(text, noAnswer)

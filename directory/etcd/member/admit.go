@@ -25,6 +25,8 @@ type applicant struct {
 	Name      string `json:"name"`
 	PeerURL   string `json:"peer_url"`
 	ClientURL string `json:"client_url"`
+	// Listed has the names in its list of peers.
+	Listed []string `json:"listed"`
 }
 
 // admission is what a member needs to start with an empty disk. A founder's has no ID.
@@ -46,6 +48,22 @@ func (s *server) caughtUp(ctx context.Context) bool {
 	}
 	_, err := s.confirmQuorum(ctx, struct{}{})
 	return err == nil
+}
+
+// admit lets an applicant in. If it comes in place of a voter that is gone, that one goes first, since
+// a quorum of both would have no member to spare.
+func (m *Member) admit(ctx context.Context, who applicant) (admission, error) {
+	server := m.server.Load()
+	if server == nil {
+		return admission{}, errNotRunning
+	}
+	self := m.standing()
+	self.Listed = who.Listed
+	if slices.ContainsFunc(self.voterNames(), self.leavesOut) {
+		others, silent := m.survey(ctx)
+		m.retireAbsent(ctx, server, self, others, silent)
+	}
+	return server.admit(ctx, who)
 }
 
 // admit removes an applicant's former self, and adds it as a learner under a new id.
@@ -98,15 +116,22 @@ func (s *server) promote(ctx context.Context, id uint64) (struct{}, error) {
 	return struct{}{}, err
 }
 
-// learning reports whether this member has no vote yet, and the leader's name.
+// learning reports whether this member has no vote yet, and the leader's peer address.
 func (s *server) learning() (leader string, learning bool) {
 	if member := s.etcd.Cluster().Member(s.etcd.Leader()); member != nil {
-		leader = member.Name
+		leader = addressOf(member.PeerURLs[0])
 	}
 	self := s.etcd.Cluster().Member(s.etcd.MemberID())
 	return leader, self == nil || self.IsLearner
 }
 
-func (s *server) voters() int {
-	return len(slices.DeleteFunc(s.etcd.Cluster().Members(), func(m *membership.Member) bool { return m.IsLearner }))
+// voters returns the peer address of each voter, by name.
+func (s *server) voters() map[string]string {
+	voters := map[string]string{}
+	for _, member := range s.etcd.Cluster().Members() {
+		if !member.IsLearner {
+			voters[member.Name] = addressOf(member.PeerURLs[0])
+		}
+	}
+	return voters
 }

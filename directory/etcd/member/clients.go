@@ -12,7 +12,9 @@ import (
 	"go.etcd.io/etcd/server/v3/etcdserver/api/v3rpc"
 	"golang.org/x/net/netutil"
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/keepalive"
+	"google.golang.org/grpc/status"
 
 	"fernhollow.example/baton/directory/etcd"
 	"fernhollow.example/baton/directory/etcd/internal/dial"
@@ -23,30 +25,46 @@ import (
 // maxClients bounds open connections. Further ones wait in the kernel's queue.
 const maxClients = 1 << 16
 
-// serve opens a server to clients and starts its relay and its reaper.
+// serve opens a server to clients and starts its reaper.
 func (m *Member) serve(s *server) error {
 	dir, err := etcd.Open(etcd.Config{Endpoints: []string{m.clientAddress()}, TLS: m.cfg.TLS, Logger: m.log})
 	if err != nil {
 		return err
 	}
-	s.relay = relay.NewServer(s.commit)
-	s.grpc = &handOff{Listener: m.clients, conns: make(chan net.Conn), running: s.running}
-	rpc := v3rpc.Server(s.etcd, nil, offerRelay,
+	s.serving.Store(true)
+	rpc := v3rpc.Server(s.etcd, nil, s.intercept,
 		grpc.WaitForHandlers(true), // none may touch the store after it has closed
 		grpc.ConnectionTimeout(dial.Patience),
 		grpc.KeepaliveEnforcementPolicy(keepalive.EnforcementPolicy{MinTime: 5 * time.Second}))
-	s.serving.Store(true)
-
-	s.workers.Go(func() { s.relay.Run(s.running) })
-	s.workers.Go(func() {
-		_ = rpc.Serve(s.grpc) // it returns when the clients are dismissed
-		rpc.Stop()
-	})
+	s.workers.Go(m.sendClientsTo(s.running, rpc))
 	s.workers.Go(func() {
 		dir.RunReaper(s.running)
 		_ = dir.Close() // it holds no names
 	})
 	return nil
+}
+
+// refuseClients answers each call with the reason why the member does not serve.
+func (m *Member) refuseClients() {
+	refuse := func(any, grpc.ServerStream) error {
+		return status.Errorf(codes.Unavailable, "it is not serving: %v", m.condition.problem())
+	}
+	run := m.sendClientsTo(context.Background(), grpc.NewServer(grpc.UnknownServiceHandler(refuse), grpc.ConnectionTimeout(dial.Patience)))
+	go run()
+}
+
+// sendClientsTo dismisses the clients of the last gRPC server, and gives new ones to this one.
+// The function that it returns serves them until ctx ends or they are dismissed in their turn.
+func (m *Member) sendClientsTo(ctx context.Context, rpc *grpc.Server) (run func()) {
+	front := &handOff{Listener: m.clients, conns: make(chan net.Conn)}
+	front.open, front.dismiss = context.WithCancel(ctx)
+	if last := m.front.Swap(front); last != nil {
+		last.dismiss()
+	}
+	return func() {
+		_ = rpc.Serve(front) // it returns when the clients are dismissed
+		rpc.Stop()
+	}
 }
 
 // beginQuiet stops a directory that resumed from granting names for a lease, and reports whether
@@ -61,14 +79,28 @@ func (s *server) beginQuiet(ctx context.Context) bool {
 	return err == nil
 }
 
-func offerRelay(ctx context.Context, request any, _ *grpc.UnaryServerInfo, next grpc.UnaryHandler) (any, error) {
+// intercept offers the relay with each reply. It also keeps calls from a server that has been
+// removed from the directory, since etcd would panic.
+func (s *server) intercept(ctx context.Context, request any, _ *grpc.UnaryServerInfo, next grpc.UnaryHandler) (any, error) {
+	if !s.etcd.IsMemberExist(s.etcd.MemberID()) {
+		return nil, status.Error(codes.Unavailable, "it has left the directory")
+	}
 	if err := grpc.SetHeader(ctx, relay.Offer()); err != nil {
 		return nil, err
 	}
 	return next(ctx, request)
 }
 
-// commit applies a relay's batch. A proposal sent to a leader that has failed is lost without a
+// commit applies a batch of the relay, which keeps its connections while etcd comes and goes.
+func (m *Member) commit(ctx context.Context, request *pb.TxnRequest) (*pb.TxnResponse, error) {
+	server := m.server.Load()
+	if server == nil || !server.serving.Load() {
+		return nil, errNotRunning
+	}
+	return server.commit(ctx, request)
+}
+
+// commit applies a transaction. A proposal sent to a leader that has failed is lost without a
 // word, so it is sent again the moment that there is a new one.
 func (s *server) commit(ctx context.Context, request *pb.TxnRequest) (*pb.TxnResponse, error) {
 	for {
@@ -91,7 +123,7 @@ func (s *server) commit(ctx context.Context, request *pb.TxnRequest) (*pb.TxnRes
 }
 
 // acceptClients runs until the client port is closed.
-func (m *Member) acceptClients() {
+func (m *Member) acceptClients(ctx context.Context) {
 	listener := netutil.LimitListener(m.clients, maxClients)
 	if m.cfg.TLS != nil {
 		config := m.cfg.TLS.Clone()
@@ -108,7 +140,7 @@ func (m *Member) acceptClients() {
 			continue
 		}
 		go func() {
-			if server := m.server.Load(); server == nil || !server.serving.Load() || !server.take(conn) {
+			if !m.take(ctx, conn) {
 				_ = conn.Close() // the client tries the next member
 			}
 		}()
@@ -116,7 +148,7 @@ func (m *Member) acceptClients() {
 }
 
 // take gives a connection to the relay or to gRPC, by its first byte, and reports whether it did.
-func (s *server) take(conn net.Conn) bool {
+func (m *Member) take(ctx context.Context, conn net.Conn) bool {
 	first := make([]byte, 1)
 	if conn.SetDeadline(time.Now().Add(dial.Patience)) != nil {
 		return false
@@ -126,13 +158,14 @@ func (s *server) take(conn net.Conn) bool {
 	}
 	conn = &peeked{conn, first}
 	if first[0] == relay.Greeting[0] {
-		s.relay.Serve(s.running, conn)
+		m.relay.Serve(ctx, conn)
 		return true
 	}
+	front := m.front.Load()
 	select {
-	case s.grpc.conns <- conn:
+	case front.conns <- conn:
 		return true
-	case <-s.running.Done():
+	case <-front.open.Done():
 		return false
 	}
 }
@@ -152,18 +185,19 @@ func (p *peeked) Read(into []byte) (int, error) {
 	return n, nil
 }
 
-// handOff is the listener that one server's gRPC sees. The real one outlives it.
+// handOff is the listener that one gRPC server sees. The real one outlives it.
 type handOff struct {
 	net.Listener
 	conns   chan net.Conn
-	running context.Context
+	open    context.Context
+	dismiss context.CancelFunc
 }
 
 func (h *handOff) Accept() (net.Conn, error) {
 	select {
 	case conn := <-h.conns:
 		return conn, nil
-	case <-h.running.Done():
+	case <-h.open.Done():
 		return nil, net.ErrClosed
 	}
 }

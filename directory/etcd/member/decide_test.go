@@ -1,6 +1,9 @@
 package member
 
-import "testing"
+import (
+	"strings"
+	"testing"
+)
 
 func TestDecide(t *testing.T) {
 	empty := func(name string) standing { return standing{Name: name} }
@@ -34,7 +37,8 @@ func TestDecide(t *testing.T) {
 		{"a lone member resumes", 1, []standing{voter("a", 1)}, resume, ""},
 		{"five survive two lost disks", 5, []standing{empty("a"), empty("b"), voter("c", 1)}, wait, ""},
 	} {
-		if got, leader := decide(test.present[0], test.present[1:], test.size); got != test.want || leader.Name != test.leader {
+		test.present[0].Listed = []string{"a", "b", "c", "d", "e"}[:test.size]
+		if got, leader := decide(test.present[0], test.present[1:]); got != test.want || leader.Name != test.leader {
 			t.Errorf("%s: got course %d and leader %q", test.story, got, leader.Name)
 		}
 	}
@@ -47,5 +51,59 @@ func TestOnlyAWitnessOfTheSameClusterCounts(t *testing.T) {
 	}
 	if !forgot(self, saw(1, 11)) || forgot(self, saw(1, 10)) || forgot(self, saw(2, 11)) {
 		t.Error("a disk is old exactly if a member of its own cluster saw it further on")
+	}
+}
+
+// stands returns a member with a list of peers and the voters that it remembers, each a string of one-letter names.
+// If it remembers any, it has their data.
+func stands(name, listed, voters string) standing {
+	s := standing{Name: name, Listed: strings.Split(listed, ""), Voters: map[string]string{}}
+	for _, voter := range voters {
+		s.Voters[string(voter)], s.Voter, s.Cluster = "address", true, 1
+	}
+	return s
+}
+
+func TestDecideWhileTheListsChange(t *testing.T) {
+	joining := stands("a", "a", "abc")
+	joining.Voter, joining.Cluster = false, 0
+	for _, test := range []struct {
+		story   string
+		present []standing // the first decides
+		want    course
+	}{
+		{"one member that grows to three keeps its data", []standing{stands("a", "abc", "a"), stands("b", "abc", ""), stands("c", "abc", "")}, resume},
+		{"and the newcomers wait for it", []standing{stands("a", "abc", ""), stands("b", "abc", ""), stands("c", "abc", "c")}, wait},
+		{"a short list founds nothing beside the voters", []standing{joining}, wait},
+		{"nor do members that have left", []standing{stands("b", "abc", "abc"), stands("c", "abc", "ac")}, resume},
+		{"nor two new names beside one old", []standing{stands("a", "ade", ""), stands("d", "ade", ""), stands("e", "ade", "bce")}, wait},
+		{"empty members with different lists found nothing", []standing{stands("a", "abc", ""), stands("b", "abd", "")}, wait},
+	} {
+		if got, _ := decide(test.present[0], test.present[1:]); got != test.want {
+			t.Errorf("%s: got course %d", test.story, got)
+		}
+	}
+}
+
+func TestAVoterRetiresOnlyIfUnwantedAndNotNeeded(t *testing.T) {
+	serving := func(name, listed string) standing {
+		s := stands(name, listed, "abc")
+		s.Serving = true
+		return s
+	}
+	for _, test := range []struct {
+		story   string
+		present []standing
+		want    bool
+	}{
+		{"one list leaves it out", []standing{serving("a", "abc"), serving("b", "ab")}, true},
+		{"all lists have it", []standing{serving("a", "abc"), serving("b", "abc")}, false},
+		{"the rest are no quorum", []standing{serving("a", "ab")}, false},
+		{"one of the rest is restarting", []standing{serving("a", "ab"), stands("b", "ab", "abc")}, false},
+		{"only a stranger leaves it out", []standing{serving("a", "abc"), serving("b", "abc"), serving("x", "ax")}, false},
+	} {
+		if got := mayRetire("c", test.present[0], test.present[1:]); got != test.want {
+			t.Errorf("%s: got %v", test.story, got)
+		}
 	}
 }

@@ -27,6 +27,7 @@ const (
 	tlsFolder   = "baton-tls"
 	voterFile   = "voter.json"     // a voterMark; without it, etcdFolder counts for nothing
 	witnessFile = "witnessed.json" // standing.Witnessed
+	membersFile = "members.json"   // standing.Voters; it outlasts a wipe, so that a member that is joining never founds
 
 	folderVersion = 1
 )
@@ -40,17 +41,18 @@ type voterMark struct {
 
 // disk is the data folder. Only the supervisor changes it.
 type disk struct {
-	root string
-	mark voterMark // as it should be
-	lock *fileutil.LockedFile
-	log  *slog.Logger
+	root   string
+	mark   voterMark // as it should be
+	listed []string
+	lock   *fileutil.LockedFile
+	log    *slog.Logger
 
 	mu   sync.Mutex
-	self standing // its map is replaced, never changed
+	self standing // its maps are replaced, never changed
 }
 
 func openDisk(cfg Config, log *slog.Logger) (*disk, error) {
-	d := &disk{root: cfg.DataDir, log: log, mark: voterMark{folderVersion, cfg.Name, cfg.peerURLs()}}
+	d := &disk{root: cfg.DataDir, log: log, listed: cfg.names(), mark: voterMark{folderVersion, cfg.Name, cfg.peerURLs()}}
 	if err := os.MkdirAll(d.root, 0o700); err != nil {
 		return nil, fmt.Errorf("%w: %w", errDisk, err)
 	}
@@ -82,7 +84,7 @@ func (d *disk) standing() standing {
 func (d *disk) setStanding(self standing) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	self.Name = d.mark.Name
+	self.Name, self.Listed = d.mark.Name, d.listed
 	d.self = self
 }
 
@@ -92,6 +94,10 @@ func (d *disk) inspect() {
 	if err != nil {
 		d.log.Warn("the data folder cannot be used, so this member will start empty", "cause", err)
 		self = standing{}
+	}
+	if data, err := os.ReadFile(d.path(membersFile)); err == nil {
+		self.Voters = nil
+		_ = json.Unmarshal(data, &self.Voters) // without it, the list of peers has to do
 	}
 	d.setStanding(self)
 }
@@ -103,13 +109,16 @@ func (d *disk) read() (standing, error) {
 	} else if err != nil {
 		return standing{}, err
 	}
-	if !maps.Equal(mark.Peers, d.mark.Peers) {
-		return standing{}, fmt.Errorf("it was written when the peers were %v", mark.Peers)
+	if was := mark.Peers[mark.Name]; was != d.mark.Peers[mark.Name] {
+		return standing{}, fmt.Errorf("it was written when this member's address was %s", was)
 	}
 	if _, err := os.Stat(datadir.ToBackendFileName(d.path(etcdFolder))); err != nil {
 		return standing{}, err
 	}
-	self := standing{Voter: true}
+	self := standing{Voter: true, Voters: map[string]string{}}
+	for name, url := range mark.Peers { // for a folder that has no membersFile
+		self.Voters[name] = addressOf(url)
+	}
 	if data, err := os.ReadFile(d.path(witnessFile)); err == nil {
 		_ = json.Unmarshal(data, &self.Witnessed) // without it, this member is only a weaker witness
 	}
@@ -147,7 +156,7 @@ func readLog(folder string) (cluster, index uint64, err error) {
 
 // wipe empties the folder. The mark goes first, so that a crash cannot leave half a voter.
 func (d *disk) wipe() error {
-	d.setStanding(standing{})
+	d.setStanding(standing{Voters: d.standing().Voters})
 	err := errors.Join(os.RemoveAll(d.path(voterFile)), flush(d.root))
 	if err == nil {
 		err = errors.Join(os.RemoveAll(d.path(witnessFile)), os.RemoveAll(d.path(etcdFolder)))
@@ -162,8 +171,21 @@ func (d *disk) markVoter(cluster uint64) error {
 	if err := errors.Join(d.replace(voterFile, d.mark), flush(d.root)); err != nil {
 		return fmt.Errorf("%w: %w", errDisk, err)
 	}
-	d.setStanding(standing{Cluster: cluster, Voter: true})
+	d.setStanding(standing{Cluster: cluster, Voter: true, Voters: d.standing().Voters})
 	return nil
+}
+
+// noteVoters stores who the voters are, if that has changed.
+func (d *disk) noteVoters(voters map[string]string) {
+	self := d.standing()
+	if maps.Equal(self.Voters, voters) {
+		return
+	}
+	if err := d.replace(membersFile, voters); err != nil {
+		d.log.Warn("cannot note the directory's members", "error", err)
+	}
+	self.Voters = voters
+	d.setStanding(self)
 }
 
 // witness stores how far the others' logs have got, and how long storing that took.

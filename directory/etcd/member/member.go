@@ -13,14 +13,19 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"maps"
 	"net"
 	"net/http"
+	"slices"
 	"strconv"
+	"strings"
 	"sync"
 	"sync/atomic"
 
 	"go.etcd.io/etcd/client/pkg/v3/transport"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/rafthttp"
+
+	"fernhollow.example/baton/directory/etcd/internal/relay"
 )
 
 // maxMembers is the most that etcd recommends.
@@ -34,7 +39,8 @@ type Config struct {
 	// ClientAddress and PeerAddress are where the member listens, each host:port.
 	ClientAddress, PeerAddress string
 	// Peers maps the name of every member, this one included, to the peer address by which the
-	// others reach it. It must be the same on all members. If empty, this member is the only one.
+	// others reach it. If empty, this member is the only one. To change the members, restart each in
+	// turn with the new list: one that the list leaves out loses its place when it stops.
 	Peers map[string]string
 	// TLS, if set, guards both ports and must ask for client certificates. All members must have
 	// the same certificate, or ones whose chains end in the same authority and share a DNS name.
@@ -44,13 +50,16 @@ type Config struct {
 
 // Member is a running member.
 type Member struct {
-	cfg     Config
-	log     *slog.Logger
-	disk    *disk
-	peerTLS transport.TLSInfo
-	peers   *http.Client
-	clients net.Listener
-	server  atomic.Pointer[server] // nil while etcd is not running
+	cfg       Config
+	log       *slog.Logger
+	disk      *disk
+	peerTLS   transport.TLSInfo
+	peers     *http.Client
+	clients   net.Listener
+	relay     *relay.Server
+	server    atomic.Pointer[server]  // nil while etcd is not running
+	front     atomic.Pointer[handOff] // where gRPC connections go
+	condition condition
 
 	stop context.CancelFunc
 	done chan struct{}
@@ -67,6 +76,9 @@ func Start(ctx context.Context, cfg Config) (_ *Member, err error) {
 		return nil, err
 	}
 	m := &Member{cfg: cfg, log: cmp.Or(cfg.Logger, slog.Default()), peers: newPeerClient(cfg.TLS), done: make(chan struct{})}
+	m.relay = relay.NewServer(m.commit)
+	m.condition.note(errors.New("it is starting"))
+	bypassProxy(cfg, m.log)
 	var opened []func() error
 	closeAll := func() (err error) {
 		for _, closeOne := range opened {
@@ -107,9 +119,14 @@ func Start(ctx context.Context, cfg Config) (_ *Member, err error) {
 	m.stop = stop
 	go func() {
 		var ports sync.WaitGroup
-		ports.Go(m.acceptClients)
+		open, dismiss := context.WithCancel(context.Background())
+		m.refuseClients()
+		ports.Go(func() { m.relay.Run(open) })
+		ports.Go(func() { m.acceptClients(open) })
 		ports.Go(func() { _ = peerServer.Serve(peerListener) }) // it fails only when closed
 		m.err = errors.Join(m.supervise(running), closeAll())
+		dismiss()
+		m.front.Load().dismiss()
 		ports.Wait()
 		m.peers.CloseIdleConnections()
 		close(m.done)
@@ -162,6 +179,14 @@ func (c Config) url(address string) string {
 	}
 	return "http://" + address
 }
+
+// addressOf undoes url.
+func addressOf(url string) string {
+	_, address, _ := strings.Cut(url, "://")
+	return address
+}
+
+func (c Config) names() []string { return slices.Sorted(maps.Keys(c.Peers)) }
 
 // peerURLs returns every member's, by name.
 func (c Config) peerURLs() map[string]string {

@@ -10,7 +10,6 @@ import (
 	"io"
 	"log/slog"
 	"net/http"
-	"sync"
 	"time"
 )
 
@@ -24,10 +23,8 @@ const (
 )
 
 const (
-	// surveyTimeout is how long a member has to answer before it counts as absent.
-	surveyTimeout = time.Second
-	callTimeout   = 5 * time.Second
-	maxCallBytes  = 64 << 10
+	callTimeout  = 5 * time.Second
+	maxCallBytes = 64 << 10
 )
 
 func newPeerClient(config *tls.Config) *http.Client {
@@ -38,7 +35,7 @@ func (m *Member) newPeerServer() *http.Server {
 	mux := http.NewServeMux()
 	handle(mux, standingPath, func(context.Context, struct{}) (standing, error) { return m.standing(), nil })
 	handle(mux, quorumPath, whileRunning(m, (*server).confirmQuorum))
-	handle(mux, admitPath, whileRunning(m, (*server).admit))
+	handle(mux, admitPath, m.admit)
 	handle(mux, promotePath, whileRunning(m, (*server).promote))
 	mux.HandleFunc("/", func(w http.ResponseWriter, r *http.Request) {
 		if server := m.server.Load(); server != nil {
@@ -81,12 +78,8 @@ func handle[In, Out any](mux *http.ServeMux, path string, answer func(context.Co
 	})
 }
 
-// call makes one of the calls above to a named member.
-func (m *Member) call(ctx context.Context, name, path string, in, out any) error {
-	address, known := m.cfg.Peers[name]
-	if !known {
-		return fmt.Errorf("the member %q is not among this one's peers", name)
-	}
+// call makes one of the calls above to the member at a peer address.
+func (m *Member) call(ctx context.Context, address, path string, in, out any) error {
 	body, err := json.Marshal(in)
 	if err != nil {
 		return err
@@ -97,41 +90,14 @@ func (m *Member) call(ctx context.Context, name, path string, in, out any) error
 	}
 	response, err := m.peers.Do(request)
 	if err != nil {
-		return fmt.Errorf("%s: %w", name, err)
+		return errors.Unwrap(err) // without the URL, which says nothing more than the address
 	}
 	body, err = io.ReadAll(io.LimitReader(response.Body, maxCallBytes))
 	if err := errors.Join(err, response.Body.Close()); err != nil {
-		return fmt.Errorf("%s: %w", name, err)
+		return fmt.Errorf("%s: %w", address, err)
 	}
 	if response.StatusCode != http.StatusOK {
-		return fmt.Errorf("%s: %q", name, bytes.TrimSpace(body))
+		return fmt.Errorf("%s: %q", address, bytes.TrimSpace(body))
 	}
 	return json.Unmarshal(body, out)
-}
-
-// survey returns the standings of the other members that answer, and why the rest did not.
-func (m *Member) survey(ctx context.Context) (others []standing, silence error) {
-	ctx, cancel := context.WithTimeout(ctx, surveyTimeout)
-	defer cancel()
-	var mu sync.Mutex
-	var asking sync.WaitGroup
-	for name := range m.cfg.Peers {
-		if name == m.cfg.Name {
-			continue
-		}
-		asking.Go(func() {
-			var other standing
-			err := m.call(ctx, name, standingPath, struct{}{}, &other)
-			if err == nil && other.Name != name {
-				err = fmt.Errorf("%s: the member at its address is %q", name, other.Name)
-			}
-			mu.Lock()
-			defer mu.Unlock()
-			if silence = errors.Join(silence, err); err == nil {
-				others = append(others, other)
-			}
-		})
-	}
-	asking.Wait()
-	return others, silence
 }

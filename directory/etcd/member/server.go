@@ -16,8 +16,6 @@ import (
 	"go.etcd.io/etcd/server/v3/etcdserver/api/etcdhttp"
 	"go.etcd.io/etcd/server/v3/features"
 	"go.etcd.io/etcd/server/v3/storage/wal"
-
-	"fernhollow.example/baton/directory/etcd/internal/relay"
 )
 
 const (
@@ -37,17 +35,16 @@ var shrinkWAL = sync.OnceFunc(func() { wal.SegmentSizeBytes = walSegmentBytes })
 
 // server is one run of etcd. A member may go through several.
 type server struct {
-	etcd    *etcdserver.EtcdServer
-	raft    http.Handler
-	resumed bool // from the disk
+	etcd        *etcdserver.EtcdServer
+	raft        http.Handler
+	resumed     bool // from the disk
+	established bool // the directory was serving before this member joined it
 
 	running context.Context // ends when clients must leave
 	dismiss context.CancelFunc
 	workers sync.WaitGroup
 
-	serving atomic.Bool // set after the next two
-	relay   *relay.Server
-	grpc    *handOff
+	serving atomic.Bool
 
 	changing     sync.Mutex // one change of membership at a time
 	lastAdmitted time.Time
@@ -124,17 +121,22 @@ func (s *server) handOver(ctx context.Context, name string) {
 	}
 }
 
-// stop hands over leadership, sends the clients away and stops etcd.
-func (s *server) stop() {
+// stepDown gives leadership to any other voter, if this member has it. Failing that, there will be an election.
+func (s *server) stepDown() {
 	handedOver := make(chan struct{})
 	go func() {
-		_ = s.etcd.TryTransferLeadershipOnShutdown() // failing that, there is an election
+		_ = s.etcd.TryTransferLeadershipOnShutdown()
 		close(handedOver)
 	}()
 	select {
 	case <-handedOver:
 	case <-time.After(handOverTimeout):
 	}
+}
+
+// stop hands over leadership, sends the clients away and stops etcd.
+func (s *server) stop() {
+	s.stepDown()
 	s.dismiss()
 	s.workers.Wait()
 	s.etcd.HardStop()

@@ -1,0 +1,68 @@
+package member
+
+import (
+	"context"
+	"errors"
+	"time"
+)
+
+// A voter loses its place when it is gone and some other voter's list of peers leaves it out. One
+// that runs is never removed, so a wrong list costs nothing, and lists can change in any order.
+
+// retireAbsent has the leader remove the voters that are unwanted and did not answer a survey.
+func (m *Member) retireAbsent(ctx context.Context, server *server, self standing, others []standing, silent silence) {
+	self.Voters = server.voters()
+	for _, name := range self.voterNames() {
+		if silent[name] == nil || !mayRetire(name, self, others) {
+			continue
+		}
+		if err := server.remove(ctx, name); err != nil {
+			m.log.Debug("cannot remove a member yet", "name", name, "error", err)
+			return
+		}
+		m.log.Info("removed a member that is gone, and that a list of peers leaves out", "name", name)
+		self.Voters = server.voters()
+	}
+}
+
+// leave gives up this member's place before it stops, if it is unwanted. The leader would do that
+// a moment later, but only if the rest are a quorum that counts this member.
+func (m *Member) leave(ctx context.Context, server *server) {
+	ctx, cancel := context.WithTimeout(ctx, changeTimeout)
+	defer cancel()
+	for ctx.Err() == nil && m.standing().Serving {
+		others, _ := m.survey(ctx)
+		self := m.standing()
+		self.Voters = server.voters()
+		if self.Voters[self.Name] == "" || !mayRetire(self.Name, self, others) {
+			return
+		}
+		m.log.Info("leaving the directory, since a list of peers leaves this member out")
+		server.stepDown()
+		server.dismiss()
+		server.workers.Wait()
+		// Raft drops a change while another is under way, so each try is short.
+		try, stop := context.WithTimeout(ctx, quorumTimeout)
+		_ = server.remove(try, self.Name) // a member does not always hear of its own removal
+		stop()
+		select {
+		case <-server.etcd.StoppingNotify():
+			return
+		case <-time.After(searchInterval):
+		}
+	}
+}
+
+func (s *server) remove(ctx context.Context, name string) error {
+	s.changing.Lock()
+	defer s.changing.Unlock()
+	ctx, cancel := context.WithTimeout(ctx, changeTimeout)
+	defer cancel()
+	for _, member := range s.etcd.Cluster().Members() {
+		if member.Name == name && !member.IsLearner {
+			_, err := s.etcd.RemoveMember(ctx, uint64(member.ID))
+			return err
+		}
+	}
+	return errors.New("it is no voter")
+}
