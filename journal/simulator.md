@@ -28,3 +28,62 @@ In seed 23527385, the only failure in two million, a move's newcomer died with a
 **Slow at prompts.** In that same seed, the slow stage kept its work for 34 s, because slowness was judged only by the lag of tokens. [The check of the promises](promise-check.md) has the fix, and reviews these changes to the checks.
 
 **Mutants.** When they were written, the first seed that caught each showed how rare the races are: permit 18, checksum 24, binding term 35, seal 353, lease proof 757, epoch check 1,345, cursor 4,885. The cursor is last because links already drop repeated frames, so it matters only when subscriptions overlap.
+
+## Machines and workloads
+
+**The problem.** A message cost no CPU, and no run reached 100 generations. Of 16 policies switched off in turn, the simulator missed 10, and it showed none of the waits that whole machines cause.
+
+**What it models.** A process may have a host, whose cores go in slices of 3 ms to the waiting thread that has had least. A stage has one thread for its turns and its model, as a real one has. A gateway has two more, for requests and for tokens. Between hosts a lost frame holds up those behind it, until a later frame shows the gap or a timeout of 200 ms, doubling, ends. A cut is the same with every frame lost. A process with no host pays nothing: 3,000 seeds gave the same events, steps and failovers before and after.
+
+`TestWorkload` replays a file of `bench/workloads`, checks every token, and prints what the referee would:
+
+    go test ./internal/verify/sim -v -run 'TestWorkload$' -args -workload machines-lost -seed 3 -scale 0.25 -timeline
+
+**Costs.** They are fitted, not measured one by one. A first guess left the stage machines of `machines-lost` 28% busy, where real ones are 40 to 45%. The second gives 38 to 39%. On a quarter of `real-speed`, which was not used for the fit, it gives 31 µs a step, where real processes take 30 to 32.
+
+| | First guess | Chosen |
+| --- | --: | --: |
+| A position, in rounds of 85 ns | work + 6 | work + 8 |
+| A wake-up | 10 µs | 20 µs |
+| A write, and a read | 7 and 3 µs | 14 and 5 µs |
+| A message | 1 µs | 2 µs |
+| A KiB, at each end | 0.4 µs | 1 µs |
+| A gateway's token, and its request | 10 and 150 µs | The same |
+
+**Against real processes,** both with the code of 24fc50b. Worst extra wait in ms, one run each, with the workload's own seed:
+
+| Event | Real | Simulated | `-scale 0.25` | And `-load 1.12` |
+| --- | --: | --: | --: | --: |
+| Stage machines busy | 40 to 45% | 38 to 39% | 36 to 40% | 39 to 43% |
+| Machines drain or join | 450 | 308 | 597 | 760 |
+| First token after a join, p99 | 4,800 | 5,189 | 3,405 | 4,658 |
+| A machine's processes die, and return | 1,700 | 1,201 | 1,016 | 1,220 |
+| It loses power, or freezes | 1,300 | 1,566 | 1,569 | 1,634 |
+| A third of the machines are cut off | 9,000 to 14,400 | 7,539 | 10,482 | 14,833 |
+| Cut from the directory only | 670 | 406 | 403 | 694 |
+| Cut from other stages only | 2,600 | 1,487 | 1,537 | 1,472 |
+| 10% loss | 1,500 | 614 | 610 | 613 |
+
+| Workload, at full scale | Real | Simulated |
+| --- | --- | --- |
+| `gateway-loss`, a gateway with stages | 1.6 s | 0.34 s with one stage, 1.8 s with a replica |
+| `saturated`, with no fault | Waits of 29 s; 1,842 requests fail | Waits of 27 s, and 5,715 moves from "slow" holders; 1 fails |
+| `overload`, first tokens | 25 to 108 s, and 30 s after the crowd; goodput falls to a quarter | p99 of 17 to 23 s, and 20 s after; goodput holds |
+| `dense` | Refusals from about 250 streams | About 240 are served (4,660 steps/s), and the rest refused |
+| `device` | A prompt of 4,000 tokens takes 5.5 s | First token p50 of 23 s, and 1,000 steps/s of the 24,000 wanted |
+
+So it shows every kind of wait, but it is too kind to packet loss, to dead links and to overload. Causes that are likely, and not checked: TCP's window does not shrink after a loss, and a busy process has no garbage collector and no colder caches. It also leaves out slow readers, the 2 ms for which a gateway gathers new requests, directory members, proxies and a gateway's drain.
+
+**Speed.** The profile is flat, and mostly the protocol's own code missing the cache, since one core holds the logs of 144 stages. Times are from a machine with more work than cores.
+
+| Run | Time |
+| --- | --: |
+| `overload`, `saturated`, `device`, `chat`, `dense`, `gateway-loss` | 8 to 24 s |
+| A `machines-*` workload | 200 to 270 s |
+| With `-scale 0.25` | 46 to 78 s |
+| And `-fault`, for one event | 30 s |
+| `machines-lost` with `-scale 0.1` | 29 s |
+
+- `-scale` runs fewer streams at a higher cost each. It keeps queues, but one prompt or one rebuild takes longer: with no fault, the first token's p99 is 0.18 s, 0.52 s at 0.25, and 3.5 s at 0.1. So judge goals at full scale. It does not scale a call's fixed cost, so it makes `device` lighter.
+- `-shrink 8` holds an eighth of the bytes at the same simulated cost, and saved 15 to 20% of the time. It is not the default, because policies read the model's sizes.
+- Huge pages for the heap saved under 10%, which is within the noise, and were dropped.
