@@ -27,7 +27,7 @@ func (g *Gateway) publishOpinions() {
 			return
 		case <-ticks:
 		}
-		opinions, settled := settler.Look(g.Holders())
+		opinions, settled := settler.Look(g.ownerViews())
 		packed := roster.PackOpinions(opinions, g.spec.Stages)
 		if !settled || reflect.DeepEqual(packed, published) {
 			continue

@@ -117,6 +117,17 @@ func TestAGatewaysOwnFreezeBlamesOnlyStagesThatAreReallyLost(t *testing.T) {
 	other.expectIncidents(t, "Lost b on rack-1: it exited {moves:1,longestWait:4.5}", "gateway/0 froze for 4.0 s:  {moves:1,longestWait:4.5}")
 }
 
+func TestAGatewaysFreezeHidesNoFailoverThatAHealthyGatewayMadeToo(t *testing.T) {
+	frozen, healthy := newGateway(0), newGateway(1)
+	frozen.Condition(Pause, "", at(0), at(1))
+	for _, g := range []gateway{frozen, healthy} {
+		g.Move("a", "it stopped answering", at(1.5))
+		g.second(2, 0, 0)
+	}
+	healthy.hears(frozen)
+	healthy.expectIncidents(t, "Failover from a on rack-1: it stopped answering {moves:2}", "gateway/0 froze for 1.0 s:  {}")
+}
+
 func TestFailuresWithNoOtherCauseLeaveARow(t *testing.T) {
 	g := newGateway(0)
 	g.second(1, 0, 2)

@@ -91,19 +91,34 @@ func (e Event) sameAs(later Event) bool {
 
 // causes reports whether this is a gateway's own trouble, and a later event only a symptom of it.
 func (e Event) causes(later Event, all []Event) bool {
-	if e.Kind != Pause && e.Kind != NoLease || !e.within(aftermath, later) {
+	if !e.clouds(later) {
 		return false
 	}
 	switch later.Kind {
 	case GatewayLost:
 		return len(later.Subjects) == 1 && later.about(e.Gateway)
 	case Failover:
-		reallyLost := func(loss Event) bool { return loss.Kind == StageLost && (later.sameAs(loss) || loss.sameAs(later)) }
-		return later.Gateway == e.Gateway && !slices.ContainsFunc(all, reallyLost)
+		return later.Gateway == e.Gateway && !later.confirmed(all)
 	case NoLease, Outage, Unexplained:
 		return later.Gateway == e.Gateway
 	}
 	return false
+}
+
+// clouds reports whether this is a gateway's own trouble, and a later event came during or just after it.
+func (e Event) clouds(later Event) bool {
+	return (e.Kind == Pause || e.Kind == NoLease) && e.within(aftermath, later)
+}
+
+// confirmed reports whether the directory, or a gateway with no trouble of its own, also saw a failover's stage fail.
+func (e Event) confirmed(all []Event) bool {
+	return slices.ContainsFunc(all, func(witness Event) bool {
+		if !e.sameAs(witness) && !witness.sameAs(e) {
+			return false
+		}
+		clouded := func(trouble Event) bool { return trouble.Gateway == witness.Gateway && trouble.clouds(witness) }
+		return witness.Kind == StageLost || !slices.ContainsFunc(all, clouded)
+	})
 }
 
 func (g group) incident() Incident {

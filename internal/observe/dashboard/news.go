@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"math/rand/v2"
 	"strconv"
+	"strings"
 	"sync"
 	"time"
 
@@ -17,6 +18,8 @@ import (
 
 const (
 	topicNews = "news"
+	// noSuchTopic is in the answer of a gateway that has no live page, or an older one.
+	noSuchTopic = "knows nothing of"
 	// newsTimeout is how long a frozen gateway may hold the page up.
 	newsTimeout = time.Second
 	// gossipSeconds is how often a gateway asks one other while nobody looks, so that what a
@@ -45,6 +48,9 @@ func (d *Dashboard) ask(ctx context.Context, other listing) *condition {
 	defer cancel()
 	var told news
 	body, err := node.Ask(ctx, d.config.Node.Transport, other.Record, topicNews, strconv.FormatUint(other.heard, 10))
+	if err != nil && strings.Contains(err.Error(), noSuchTopic) {
+		return &condition{Unknown: true}
+	}
 	if err == nil {
 		err = json.Unmarshal(body, &told)
 	}

@@ -40,8 +40,10 @@ type condition struct {
 	Trouble  chronicle.Kind `json:"trouble,omitempty"`
 	Reason   string         `json:"reason,omitempty"`
 	Draining bool           `json:"draining,omitempty"`
-	Exposed  int            `json:"exposed"`
-	Seconds  []second       `json:"seconds"`
+	// Unknown is for a gateway that answers but keeps no figures, as one built from the Go API.
+	Unknown bool     `json:"-"`
+	Exposed int      `json:"exposed"`
+	Seconds []second `json:"seconds"`
 }
 
 type sampler struct {

@@ -48,7 +48,7 @@ func judge(s state, conditions map[string]*condition) verdict {
 // accepting reports whether some gateway serves. One that is full still does.
 func accepting(conditions map[string]*condition) bool {
 	for _, c := range conditions {
-		if c != nil && !c.Draining && (c.Trouble == "" || c.Trouble == chronicle.Overload) {
+		if c != nil && !c.Unknown && !c.Draining && (c.Trouble == "" || c.Trouble == chronicle.Overload) {
 			return true
 		}
 	}

@@ -24,6 +24,7 @@ func Gateway(config GatewayConfig) http.Handler {
 		s.node(gateway.Name(), config.Version, stats.Node, stats.Fenced)
 		s.generations(stats.OwnerStats)
 		s.holders(gateway.Holders(), gateway.Spec().Stages)
+		s.add("gateway_dropped_hook_calls_total", "Tokens, moves and traces that went unrecorded because the recording fell behind.", float64(stats.DroppedHookCalls))
 		s.history(config.History.Stats())
 		s.add("gateway_longest_wait_seconds", "The longest that a generation has now been waiting since its last token.", gateway.LongestWait().Seconds())
 		var waits Waits
