@@ -103,7 +103,7 @@ func runWith(ctx context.Context, flags ModelFlags, args []string, stdout, stder
 	}
 	command, err := parser.Parse(expandAliases(args))
 	switch {
-	case helped:
+	case helped, errors.Is(err, errStoppedEarly):
 		return 0
 	case errors.Is(err, model.ErrEngineLost), errors.Is(err, context.Canceled):
 		fmt.Fprintf(stderr, "baton: %v\n", err)

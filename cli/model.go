@@ -2,6 +2,7 @@ package cli
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"reflect"
@@ -62,6 +63,9 @@ func (c *commands) modelUsers() []*modelFlags {
 	return all
 }
 
+// errStoppedEarly is no failure: a signal is how a command that serves is meant to end.
+var errStoppedEarly = errors.New("stopped while the model was being opened")
+
 // Validate opens the model. kong calls it before the chosen command's own Validate.
 func (c *commands) Validate(parsed *kong.Context) error {
 	command := parsed.Selected()
@@ -77,7 +81,12 @@ func (c *commands) Validate(parsed *kong.Context) error {
 			return fmt.Errorf("%s: --%s is missing", command.Name, flag.Name)
 		}
 	}
-	if err := user.chosenModel().openModel(c.ctx); err != nil {
+	err := user.chosenModel().openModel(c.ctx)
+	serves := user == &c.Up || user == &c.Stage || user == &c.Gateway
+	switch {
+	case serves && c.ctx.Err() != nil:
+		return errStoppedEarly
+	case err != nil:
 		return fmt.Errorf("%s: %w", command.Name, err)
 	}
 	if user == &c.Up {

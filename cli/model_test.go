@@ -96,6 +96,16 @@ func TestAModelIsOpenedOnlyWhenNeededAndThenClosed(t *testing.T) {
 	}
 }
 
+func TestASignalWhileAnEngineStartsIsNoFailureOfANode(t *testing.T) {
+	for command, want := range map[string]int{"stage": 0, "modeltest": exitFailure} {
+		ctx, signal := context.WithCancel(t.Context())
+		time.AfterFunc(20*time.Millisecond, signal)
+		if code := run(ctx, []string{command, "--engine=sleep 600"}, t.Output(), t.Output()); code != want {
+			t.Errorf("%s: exit code %d, want %d", command, code, want)
+		}
+	}
+}
+
 type clashingFlags struct{ Memory int }
 
 func (*clashingFlags) Open(context.Context) (Model, error) { return nil, errors.ErrUnsupported }
