@@ -1,0 +1,191 @@
+"""The example under the stock baton program, which `make build` puts in bin/. It needs ps."""
+
+import json
+import os
+import re
+import shlex
+import signal
+import subprocess
+import sys
+import time
+import urllib.request
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager
+from pathlib import Path
+from typing import Any
+
+import pytest
+
+ROOT = Path(__file__).resolve().parents[2]
+BATON = ROOT / "bin" / "baton"
+EXAMPLE = [sys.executable, str(ROOT / "python" / "example.py")]
+PATIENCE = 60  # seconds for anything that must happen; it is no speed goal
+TOKENS = 400
+
+Process = dict[str, Any]
+"""An entry of `baton status --json`."""
+
+
+def baton(*args: str) -> str:
+    return subprocess.run([BATON, *args], stdout=subprocess.PIPE, text=True, check=True, timeout=120).stdout
+
+
+def eventually(condition: Callable[[], object]) -> None:
+    deadline = time.monotonic() + PATIENCE
+    while not condition():
+        assert time.monotonic() < deadline
+        time.sleep(0.05)
+
+
+def running() -> dict[int, tuple[int, str]]:
+    """Return the parent and the command of every process that has not exited."""
+    table = subprocess.check_output(["ps", "-Aww", "-o", "pid=,ppid=,stat=,args="], text=True)
+    rows = (line.split(maxsplit=3) for line in table.splitlines())
+    return {int(pid): (int(parent), args) for pid, parent, state, args in rows if not state.startswith("Z")}
+
+
+def descendants(pid: int) -> list[int]:
+    processes = running()
+    found = [pid]
+    for ancestor in found:
+        found += [child for child, (parent, _) in processes.items() if parent == ancestor]
+    return found[1:]
+
+
+def python_of(node: Process) -> int:
+    processes = running()
+    (pid,) = (pid for pid in descendants(node["pid"]) if processes[pid][1].startswith(sys.executable))
+    return pid
+
+
+class Cluster:
+    def __init__(self, folder: Path, url: str) -> None:
+        self.folder = folder
+        self.url = url
+
+    def command(self, *args: str) -> str:
+        return baton(*args, f"--dir={self.folder}")
+
+    def nodes(self, kind: str = "endpoints") -> list[Process]:
+        status = json.loads(self.command("status", "--json"))
+        return [node for node in status[kind] if node["state"] == "serving"]
+
+    def busy_stage(self) -> Process:
+        """Return the process that runs the second stage of the one generation."""
+        deadline = time.monotonic() + PATIENCE
+        while len(busy := [node for node in self.nodes() if node["stage"] == 1 and node["live"]]) != 1:
+            assert time.monotonic() < deadline
+        return busy[0]
+
+    def await_replacement(self, stage: Process) -> None:
+        eventually(lambda: any(n["name"] == stage["name"] and n["pid"] != stage["pid"] for n in self.nodes()))
+
+    def chat(self, tokens: int = TOKENS, role: str = "user") -> Iterator[str]:
+        body = {
+            "model": "example",
+            "messages": [{"role": role, "content": "Why do ferns like the shade?"}],
+            "stream": True,
+            "seed": 7,
+            "max_tokens": tokens,
+            "ignore_eos": True,
+            "return_token_ids": True,
+        }
+        headers = {"Content-Type": "application/json"}
+        request = urllib.request.Request(
+            f"{self.url}/v1/chat/completions", json.dumps(body).encode(), headers
+        )
+        with urllib.request.build_opener(urllib.request.ProxyHandler({})).open(
+            request, timeout=PATIENCE
+        ) as reply:
+            for line in filter(bytes.strip, reply):
+                if line.strip() == b"data: [DONE]":
+                    return
+                (choice,) = json.loads(line.removeprefix(b"data: "))["choices"]
+                if choice.get("token_ids"):
+                    yield choice["delta"].get("content", "")
+        pytest.fail("the stream was cut short")
+
+    def chat_through(self, fault: Callable[[Process], object]) -> list[str]:
+        """The first stage is held still while the fault is aimed, so that the chat cannot end first."""
+        stream = self.chat()
+        first_stages = [python_of(node) for node in self.nodes() if node["stage"] == 0]
+        text = [next(stream) for _ in range(20)]
+        for pid in first_stages:
+            os.kill(pid, signal.SIGSTOP)
+        try:
+            victim = self.busy_stage()
+            fault(victim)
+        finally:
+            for pid in first_stages:
+                os.kill(pid, signal.SIGCONT)
+        return [*text, *stream]
+
+
+@contextmanager
+def up(folder: Path, engine: str) -> Iterator[Cluster]:
+    flags = [f"--dir={folder}", "--port=0", "--directories=1", "--stages=2", f"--engine={engine}"]
+    with subprocess.Popen([BATON, "up", *flags], stdout=subprocess.PIPE, text=True) as process:
+        assert process.stdout is not None
+        try:
+            ready = next(line for line in process.stdout if line.startswith("Ready"))
+            yield Cluster(folder, re.findall(r"http://[\d.]+:\d+", ready)[0])
+        finally:
+            started = set(descendants(process.pid))
+            process.terminate()
+    eventually(lambda: not started & running().keys())
+
+
+@pytest.fixture
+def cluster(tmp_path: Path) -> Iterator[Cluster]:
+    with up(tmp_path, shlex.join(EXAMPLE)) as started:
+        yield started
+
+
+@pytest.mark.parametrize(("flags", "verdict"), [([], "as an exact"), (["--inexact"], "as an inexact")])
+def test_modeltest_passes(flags: list[str], verdict: str) -> None:
+    assert verdict in baton("modeltest", "--stages=3", f"--engine={shlex.join(EXAMPLE + flags)}")
+
+
+@pytest.mark.parametrize("fault", ["kill", "drain", "kill python"])
+def test_a_chat_goes_on_through(cluster: Cluster, fault: str) -> None:
+    ended: set[int] = set()
+
+    def strike(stage: Process) -> None:
+        ended.update([stage["pid"], *descendants(stage["pid"])])
+        target = python_of(stage) if fault == "kill python" else stage["pid"]
+        os.kill(target, signal.SIGTERM if fault == "drain" else signal.SIGKILL)
+
+    expected = list(cluster.chat())
+    assert len(expected) == TOKENS
+    assert cluster.chat_through(strike) == expected
+    eventually(lambda: not ended & running().keys())
+
+
+def test_an_inexact_chat_goes_on_through_a_kill(tmp_path: Path) -> None:
+    with up(tmp_path, shlex.join([*EXAMPLE, "--inexact"])) as cluster:
+        assert len(cluster.chat_through(lambda stage: os.kill(stage["pid"], signal.SIGKILL))) == TOKENS
+
+
+def test_an_idle_stage_is_replaced_when_its_python_dies(cluster: Cluster) -> None:
+    stage = cluster.nodes()[0]
+    os.kill(python_of(stage), signal.SIGKILL)
+    cluster.await_replacement(stage)
+
+
+def test_a_gateway_outlives_its_python(cluster: Cluster) -> None:
+    expected = list(cluster.chat(10))
+    (gateway,) = cluster.nodes("gateways")
+    os.kill(python_of(gateway), signal.SIGKILL)
+    assert list(cluster.chat(10)) == expected
+    assert [node["pid"] for node in cluster.nodes("gateways")] == [gateway["pid"]]
+
+
+def test_an_engine_that_listens_serves_every_node(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> None:
+    monkeypatch.chdir(tmp_path)  # a whole path may be too long for a socket
+    with subprocess.Popen([*EXAMPLE, "--listen", "engine.sock"]) as engine:
+        try:
+            eventually(Path("engine.sock").exists)
+            with up(tmp_path / "cluster", "unix:engine.sock") as cluster:
+                assert len(list(cluster.chat(10))) == 10
+        finally:
+            engine.kill()
