@@ -110,3 +110,15 @@ func TestTextWarnsAndKeepsTheTerminalSafe(t *testing.T) {
 		}
 	}
 }
+
+func TestTextSaysWhyTheDirectoryTakesNoWrites(t *testing.T) {
+	text := status.Of([]etcd.MemberStatus{
+		{Name: "directory/0", Serving: true, Full: true, Problem: "its store is over its quota"},
+		{Name: "directory/1", Problem: "its disk is full"},
+	}, nil).Text(status.Layout{})
+	for _, want := range []string{"warning: the directory cannot take writes (its store is over its quota)", "warning: directory/1 is unreachable (its disk is full)"} {
+		if !strings.Contains(text, want) {
+			t.Errorf("no %q in:\n%s", want, text)
+		}
+	}
+}
