@@ -32,6 +32,7 @@ func (c *proxyCommand) Validate() error {
 }
 
 func (c *proxyCommand) Run(ctx context.Context) error {
+	surviveHangups()
 	proxyRuntime.Apply()
 	logger := c.startLogging()
 	server, err := proxy.NewServer(proxy.Config{URLs: c.URLs, Patience: c.Patience, Logger: logger})

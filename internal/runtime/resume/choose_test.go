@@ -1,0 +1,120 @@
+package resume
+
+import (
+	"errors"
+	"net/http"
+	"slices"
+	"testing"
+	"testing/synctest"
+	"time"
+)
+
+func wantPosts(t *testing.T, gateways []*fake, want ...int) {
+	t.Helper()
+	var got []int
+	for _, f := range gateways {
+		got = append(got, f.postCount())
+	}
+	if !slices.Equal(got, want) {
+		t.Errorf("the gateways got %v requests, want %v", got, want)
+	}
+}
+
+func wantStatus(t *testing.T, err error, status int) {
+	t.Helper()
+	if reply, ok := errors.AsType[*Reply](err); !ok || reply.Status != status {
+		t.Fatalf("got %v, want HTTP %d", err, status)
+	}
+}
+
+func TestRequestsLevelTheLoadOfHealthyGateways(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		idle, busy, draining, full, frozen := newFake(), newFake(), newFake(), newFake(), newFake()
+		busy.beat.Live, draining.beat, full.beat = 10, beat{Draining: true}, beat{}
+		all := []*fake{idle, busy, draining, full, frozen}
+		p := newPool(t, direct(all...))
+		frozen.freeze()
+		time.Sleep(210 * ms)
+		began := time.Now()
+		for range 30 {
+			open(t, p)
+		}
+		wantPosts(t, all, 20, 10, 0, 0, 0)
+		wantBetween(t, time.Since(began), 0, tick)
+	})
+}
+
+func TestARefusalTriesAnotherGatewayOnlyIfItIsReady(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		a, b := newFake(), newFake()
+		a.refuse(http.StatusTooManyRequests, "overloaded")
+		b.beat.Live = 1000
+		p := newPool(t, direct(a, b))
+		for range 100 {
+			open(t, p)
+		}
+		wantPosts(t, []*fake{a, b}, 100, 100)
+
+		b.with(func() { b.beat.Ready = false })
+		time.Sleep(2 * tick)
+		_, err := tryOpen(t, p)
+		wantStatus(t, err, http.StatusTooManyRequests)
+		wantPosts(t, []*fake{a, b}, 101, 100)
+	})
+}
+
+func TestOverloadIsNotMultiplied(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		all := []*fake{newFake(), newFake(), newFake()}
+		for _, f := range all {
+			f.refuse(http.StatusTooManyRequests, "overloaded") // while it says ready, as it does when one API key floods it
+		}
+		p := newPool(t, direct(all...))
+		for range 1000 {
+			_, err := tryOpen(t, p)
+			wantStatus(t, err, http.StatusTooManyRequests)
+		}
+		if got := all[0].postCount() + all[1].postCount() + all[2].postCount(); got != 1000+maxRetries {
+			t.Errorf("1,000 requests became %d", got)
+		}
+	})
+}
+
+func TestABadRequestIsSentOnce(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		a, b := newFake(), newFake()
+		a.refuse(http.StatusBadRequest, "invalid_value")
+		b.beat.Live = 1
+		_, err := tryOpen(t, newPool(t, direct(a, b)))
+		wantStatus(t, err, http.StatusBadRequest)
+		wantPosts(t, []*fake{a, b}, 1, 0)
+	})
+}
+
+func TestAResumeLooksPastAGatewayOfAnotherModel(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		a, upgraded, full := newFake(), newFake(), newFake()
+		s := openAt(t, newPool(t, direct(a, upgraded, full)), upgraded, full)
+		upgraded.refuse(http.StatusConflict, "other_model")
+		full.with(func() { full.beat.Ready = false })
+		time.AfterFunc(550*ms, a.kill)
+		wantWhole(t, s, 1)
+		wantPosts(t, []*fake{a, upgraded, full}, 1, 1, 1)
+	})
+}
+
+func TestAResumeThatEveryGatewayRejectsEndsAtOnce(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		a, upgraded := newFake(), newFake()
+		s := openAt(t, newPool(t, direct(a, upgraded)), upgraded)
+		upgraded.refuse(http.StatusConflict, "other_model")
+		a.kill()
+		waited, err := drain(s)
+		lost, ok := errors.AsType[*LostError](err)
+		if !ok {
+			t.Fatalf("got %v, want a LostError", err)
+		}
+		wantStatus(t, lost.Answer, http.StatusConflict)
+		wantBetween(t, waited, 0, tick)
+	})
+}
