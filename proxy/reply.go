@@ -65,11 +65,14 @@ func explain(ctx context.Context, err error) *resume.Reply {
 
 // failureReply returns what a gateway would have answered, had the request not been streamed.
 func failureReply(failed *resume.FailedError) *resume.Reply {
-	if failed.Code != "poisonous_request" {
-		return newReply(http.StatusInternalServerError, failed.Data)
+	reply := newReply(http.StatusInternalServerError, failed.Data)
+	switch failed.Code {
+	case "poisonous_request":
+		reply.Status = http.StatusUnprocessableEntity
+		reply.Header.Set("X-Should-Retry", "false")
+	case "request_too_large_for_stage":
+		reply.Status = http.StatusBadRequest
 	}
-	reply := newReply(http.StatusUnprocessableEntity, failed.Data)
-	reply.Header.Set("X-Should-Retry", "false")
 	return reply
 }
 

@@ -62,7 +62,7 @@ func wantFailedStream(t *testing.T, got answer, code string) {
 }
 
 func TestFailuresPassThrough(t *testing.T) {
-	for code, status := range map[string]int{"stalled": 500, "poisonous_request": 422} {
+	for code, status := range map[string]int{"stalled": 500, "poisonous_request": 422, "request_too_large_for_stage": 400} {
 		failure := `{"error":{"message":"m","code":"` + code + `"}}`
 		_, proxy := start(t, scripted(t, func(w http.ResponseWriter, _ *http.Request) { fmt.Fprint(w, "data: ", failure, "\n\n") }))
 		wantFailedStream(t, post(t, proxy, streamed), code)

@@ -5,6 +5,7 @@ import (
 	"bytes"
 	"encoding/json"
 	"fmt"
+	"math/rand/v2"
 	"net"
 	"net/http"
 	"os/exec"
@@ -27,24 +28,31 @@ type cluster struct {
 
 type process struct {
 	Pid, Stage, Live int
-	State            string
+	State, URL       string
 }
 
-// up starts a cluster of two stages that restarts nothing.
-func up(t *testing.T, replicas int) *cluster {
-	t.Helper()
-	probe, err := net.Listen("tcp", "127.0.0.1:0")
-	if err != nil {
-		t.Fatal(err)
+// freePorts returns the first of some ports in a row that are free.
+func freePorts(count int) int {
+	for {
+		first, free := 20_000+rand.N(10_000), 0
+		for port := first; port < first+count; port++ {
+			if probe, err := net.Listen("tcp", fmt.Sprint("127.0.0.1:", port)); err == nil && probe.Close() == nil {
+				free++
+			}
+		}
+		if free == count {
+			return first
+		}
 	}
-	port := probe.Addr().(*net.TCPAddr).Port
-	_ = probe.Close()
+}
 
-	c := &cluster{t: t, dir: t.TempDir(), url: fmt.Sprintf("http://127.0.0.1:%d", port)}
-	c.Client = openai.NewClient(option.WithBaseURL(c.url+"/v1"), option.WithAPIKey("unused"), option.WithMaxRetries(0))
+func urlOf(port int) string { return fmt.Sprint("http://127.0.0.1:", port) }
+
+// run keeps a baton command running until the test ends.
+func run(t *testing.T, args ...string) {
+	t.Helper()
 	var output bytes.Buffer
-	command := exec.Command(baton, "up", "--dir", c.dir, "--port", strconv.Itoa(port), "--no-restart",
-		"--replicas", strconv.Itoa(replicas), "--stages", "2", "--gateways", "1", "--directories", "1")
+	command := exec.Command(baton, args...)
 	command.Stdout, command.Stderr = &output, &output
 	if err := command.Start(); err != nil {
 		t.Fatalf("%v; run `make test-sdk`, which builds it", err)
@@ -52,14 +60,58 @@ func up(t *testing.T, replicas int) *cluster {
 	t.Cleanup(func() {
 		_ = command.Process.Signal(syscall.SIGTERM)
 		if err := command.Wait(); err != nil || t.Failed() {
-			t.Errorf("baton up: %v\n%s", err, &output)
+			t.Errorf("baton %s: %v\n%s", args[0], err, &output)
 		}
 	})
+}
+
+// up starts a cluster of two stages that restarts nothing. The SDK talks to its first gateway.
+func up(t *testing.T, replicas, gateways int, flags ...string) *cluster {
+	t.Helper()
+	port := freePorts(gateways)
+	c := (&cluster{t: t, dir: t.TempDir()}).at(urlOf(port))
+	run(t, append([]string{"up", "--dir", c.dir, "--port", strconv.Itoa(port), "--no-restart", "--stages", "2",
+		"--replicas", strconv.Itoa(replicas), "--gateways", strconv.Itoa(gateways), "--directories", "1"}, flags...)...)
 	c.await("every stage to serve", func() bool {
 		_, stages := c.status()
-		return len(stages) == 2*replicas && c.ready() == http.StatusOK
+		return len(stages) == 2*replicas
 	})
+	for i := range gateways {
+		c.await("a gateway", func() bool { return c.at(urlOf(port+i)).ready() == http.StatusOK })
+	}
 	return c
+}
+
+// at returns the same cluster, with the SDK's base URL changed.
+func (c *cluster) at(url string) *cluster {
+	return &cluster{c.t, c.dir, url, openai.NewClient(option.WithBaseURL(url+"/v1"), option.WithAPIKey("unused"), option.WithMaxRetries(0))}
+}
+
+// proxy starts a proxy in front of some gateways, and returns the cluster as seen through it.
+func (c *cluster) proxy(a, b process) *cluster {
+	c.t.Helper()
+	port := freePorts(1)
+	run(c.t, "proxy", "--http", fmt.Sprint("127.0.0.1:", port), a.URL, b.URL)
+	proxied := c.at(urlOf(port))
+	c.await("the proxy", func() bool { return proxied.ready() == http.StatusOK })
+	return proxied
+}
+
+// awaitLive waits until a gateway is ready and runs so many generations.
+func (c *cluster) awaitLive(gateway process, count int) {
+	c.t.Helper()
+	c.await(fmt.Sprint(count, " generations at ", gateway.URL), func() bool {
+		reply, err := http.Get(gateway.URL + "/pulse")
+		if err != nil {
+			return false
+		}
+		defer reply.Body.Close()
+		var beat struct {
+			Ready bool
+			Live  int
+		}
+		return json.NewDecoder(reply.Body).Decode(&beat) == nil && beat.Ready && beat.Live == count
+	})
 }
 
 func (c *cluster) await(what string, done func() bool) {
@@ -95,12 +147,12 @@ func (c *cluster) status() (gateways, stages []process) {
 	return status.Gateways, stages
 }
 
-func (c *cluster) kill(p process) {
+func (c *cluster) signal(p process, signal syscall.Signal) {
 	c.t.Helper()
 	if p.Pid <= 0 {
 		c.t.Fatalf("status gave no pid: %+v", p)
 	}
-	if err := syscall.Kill(p.Pid, syscall.SIGKILL); err != nil {
+	if err := syscall.Kill(p.Pid, signal); err != nil {
 		c.t.Fatal(err)
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"net/http"
 	"strings"
+	"syscall"
 	"testing"
 
 	"github.com/openai/openai-go/v3"
@@ -126,7 +127,7 @@ func (c *cluster) startAll() map[string]<-chan outcome {
 
 func TestAnswersSurviveAKill(t *testing.T) {
 	t.Parallel()
-	c := up(t, len(calls)+1)
+	c := up(t, len(calls)+1, 1)
 	models, err := c.Models.List(t.Context())
 	if err != nil || len(models.Data) != 1 || models.Data[0].ID != "fake" {
 		t.Fatalf("models: %+v, %v", models, err)
@@ -145,7 +146,7 @@ func TestAnswersSurviveAKill(t *testing.T) {
 			return len(stages) > 0 && live == 0
 		})
 		done := c.start(call)
-		c.kill(c.busyStage(1))
+		c.signal(c.busyStage(1), syscall.SIGKILL)
 		if len(done) > 0 {
 			t.Errorf("%s ended before the kill", name)
 		}
@@ -157,9 +158,9 @@ func TestAnswersSurviveAKill(t *testing.T) {
 
 func TestLosingTheOnlyReplicaIsAnError(t *testing.T) {
 	t.Parallel()
-	c := up(t, 1)
+	c := up(t, 1, 1)
 	running := c.startAll()
-	c.kill(c.busyStage(len(calls)))
+	c.signal(c.busyStage(len(calls)), syscall.SIGKILL)
 
 	c.await("refusals", func() bool { return c.ready() == http.StatusServiceUnavailable })
 	for name, done := range c.startAll() {
@@ -183,14 +184,45 @@ func TestLosingTheOnlyReplicaIsAnError(t *testing.T) {
 
 func TestLosingTheGatewayIsAnError(t *testing.T) {
 	t.Parallel()
-	c := up(t, 1)
+	c := up(t, 1, 1)
 	gateways, _ := c.status()
 	running := c.startAll()
 	c.busyStage(len(calls))
-	c.kill(gateways[0])
+	c.signal(gateways[0], syscall.SIGKILL)
 	for name, done := range running {
 		if got := <-done; got.err == nil {
 			t.Errorf("%s was taken for a success: %+v", name, got)
+		}
+	}
+}
+
+func TestTheProxyHidesAFreezeAndAKillOfGateways(t *testing.T) {
+	t.Parallel()
+	c := up(t, 1, 3, "--step-delay", "20ms")
+	gateways, _ := c.status()
+	a, b := gateways[0], gateways[1]
+	t.Cleanup(func() { _, _ = syscall.Kill(a.Pid, syscall.SIGCONT), syscall.Kill(b.Pid, syscall.SIGCONT) })
+	clean := c.at(gateways[2].URL).start(completion)
+	running := c.proxy(a, b).startAll()
+
+	// Whichever gateway a call starts at, it meets a freeze and then the kill.
+	for _, pair := range [][2]process{{a, b}, {b, a}} {
+		frozen, other := pair[0], pair[1]
+		c.signal(frozen, syscall.SIGSTOP)
+		c.awaitLive(other, len(calls))
+		c.signal(frozen, syscall.SIGCONT)
+		c.awaitLive(frozen, 0)
+	}
+	c.signal(a, syscall.SIGKILL)
+	c.awaitLive(b, len(calls))
+
+	want := <-clean
+	if want.err != nil || want.tokens != tokens {
+		t.Fatalf("clean run: %+v", want)
+	}
+	for name, done := range running {
+		if got := <-done; got != want {
+			t.Errorf("%s: got %+v, want %+v", name, got, want)
 		}
 	}
 }

@@ -2,7 +2,7 @@ import assert from "node:assert/strict";
 import { describe, it } from "node:test";
 import type OpenAI from "openai";
 import { APIError } from "openai";
-import { Cluster, kill, until } from "./cluster.js";
+import { Cluster, kill, signal, until, untilLive } from "./cluster.js";
 
 /** Enough for a request to last about four seconds. */
 const tokens = 250;
@@ -88,5 +88,30 @@ void describe("OpenAI's Node SDK", { concurrency: true }, () => {
     await cluster.busyStage(callCount);
     kill(gateways[0]);
     await accepted;
+  });
+
+  void it("gets the same answer through the proxy, across a freeze and a kill of gateways", async (t) => {
+    const cluster = await Cluster.up(t, 1, 3, ["--step-delay", "20ms"]);
+    const [a, b, untouched] = (await cluster.status()).gateways;
+    assert(a && b && untouched?.url);
+    const proxied = await cluster.proxy(t, [a, b]);
+    const clean = calls.completion(cluster.at(untouched.url));
+    const answers = Promise.all(Object.values(calls).map((call) => call(proxied)));
+
+    // Whichever gateway a call starts at, it meets a freeze and then the kill.
+    for (const [frozen, other] of [[a, b], [b, a]] as const) {
+      signal(frozen, "SIGSTOP");
+      try {
+        await untilLive(other, callCount);
+      } finally {
+        signal(frozen, "SIGCONT");
+      }
+      await untilLive(frozen, 0);
+    }
+    kill(a);
+    await untilLive(b, callCount);
+
+    assert.equal((await clean).tokens, tokens);
+    assert.deepEqual(await answers, Array(callCount).fill(await clean));
   });
 });

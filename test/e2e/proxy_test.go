@@ -1,0 +1,32 @@
+package e2e
+
+import (
+	"regexp"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+)
+
+func TestAProxySleepsWithoutBlameAndDrainsOnSIGTERM(t *testing.T) {
+	r := newRig(t, shape{replicas: 1})
+	proxy := background(t, "proxy", "--http=127.0.0.1:0", "--log-level=debug", r.cluster.URLs()[0])
+	proxy.awaitOutput("a gateway answers")
+	url := regexp.MustCompile(`base_url=(\S+)`).FindStringSubmatch(proxy.output())[1]
+	through := newClient(t, []string{url}, expectations{})
+	stream, holdsItOpen := open(t, through, "to the end", 300), open(t, through, "stay", endless)
+
+	proxy.signal(syscall.SIGHUP)
+	proxy.signal(syscall.SIGSTOP)
+	time.Sleep(3 * time.Second) // longer than any silence that it allows a gateway
+	proxy.signal(syscall.SIGCONT)
+	proxy.signal(syscall.SIGTERM)
+	awaitRefusal(t, through, "draining")
+	completes(t, stream, "to the end", 300)
+	holdsItOpen.Close()
+	proxy.awaitExit(0)
+	if stream.Resumes() > 0 || strings.Contains(proxy.output(), "resumed a stream") {
+		t.Error("a stream was moved, though its gateway never fell silent")
+	}
+	r.awaitIdle()
+}
