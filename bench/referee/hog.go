@@ -5,7 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
-	"os/exec"
+	"referee/testbed"
 	"strconv"
 	"sync"
 	"syscall"
@@ -23,10 +23,9 @@ func squeeze(ctx context.Context, machines []*machine, share float64, lasts time
 	var mu sync.Mutex
 	var failures error
 	for _, m := range machines {
-		for _, core := range m.cores {
-			cmd := exec.CommandContext(ctx, "nice", "-n", "-40", "taskset", "-c", strconv.Itoa(core), fmt.Sprintf("/proc/%d/exe", os.Getpid()))
+		for _, core := range m.Cores {
+			cmd := testbed.Tied(ctx, "nice", "-n", "-40", "taskset", "-c", strconv.Itoa(core), fmt.Sprintf("/proc/%d/exe", os.Getpid()))
 			cmd.Env = append(os.Environ(), fmt.Sprintf("%s=%g", hogVariable, share))
-			cmd.SysProcAttr = &syscall.SysProcAttr{Setpgid: true, Pdeathsig: syscall.SIGKILL}
 			wg.Go(func() {
 				if out, err := cmd.CombinedOutput(); ctx.Err() == nil || len(out) > 0 {
 					mu.Lock()

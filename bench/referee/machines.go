@@ -4,15 +4,14 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"os"
+	"referee/testbed"
 	"slices"
-	"sync/atomic"
 )
 
 // machineShape spreads a cluster over machines, each a network namespace with cores of its own.
 type machineShape struct {
-	Count           int    `json:"count"` // stage machines, which share the replicas equally
-	Cores           int    `json:"cores"`
+	Count           int    `json:"count"`  // stage machines, which share the replicas equally
+	Cores           int    `json:"cores"`  // 0, with no gateway_cores either, lets all machines share all cores
 	Spares          int    `json:"spares"` // more stage machines, off until they join
 	Layout          string `json:"layout"` // packed: whole replicas, by --name; auto: by --stage
 	GatewayMachines int    `json:"gateway_machines"`
@@ -20,9 +19,18 @@ type machineShape struct {
 	DirectoryCores  int    `json:"directory_cores"` // shared by the members' machines; 0 means 1
 }
 
+func (m machineShape) sharesCores() bool { return m.Cores == 0 }
+
+func (m machineShape) directoryCores() int {
+	if m.sharesCores() {
+		return 0
+	}
+	return cmp.Or(m.DirectoryCores, 1)
+}
+
 // coresNeeded leaves out the referee's own.
 func (m machineShape) coresNeeded() int {
-	return (m.Count+m.Spares)*m.Cores + m.GatewayMachines*m.GatewayCores + cmp.Or(m.DirectoryCores, 1)
+	return (m.Count+m.Spares)*m.Cores + m.GatewayMachines*m.GatewayCores + m.directoryCores()
 }
 
 func (c clusterShape) replicasPerMachine() int { return c.Replicas / c.Machines.Count }
@@ -30,8 +38,10 @@ func (c clusterShape) replicasPerMachine() int { return c.Replicas / c.Machines.
 func (c clusterShape) validateMachines() error {
 	switch m := c.Machines; {
 	case m == nil:
-	case min(m.Count, m.Cores, m.GatewayMachines, m.GatewayCores) < 1 || min(m.Spares, m.DirectoryCores) < 0:
-		return errors.New("machines need a count, cores, gateway_machines and gateway_cores")
+	case min(m.Count, m.GatewayMachines) < 1 || min(m.Spares, m.Cores, m.GatewayCores, m.DirectoryCores) < 0:
+		return errors.New("machines need a count and gateway_machines, and no negative number")
+	case m.sharesCores() != (m.GatewayCores == 0) || m.sharesCores() && m.DirectoryCores > 0:
+		return errors.New("give machines both cores and gateway_cores, or no cores at all")
 	case max(m.Count+m.Spares, m.GatewayMachines) > 250:
 		return errors.New("at most 250 machines of a kind")
 	case m.Layout != "packed" && m.Layout != "auto":
@@ -44,43 +54,25 @@ func (c clusterShape) validateMachines() error {
 	return nil
 }
 
-// machine is one host. It runs processes of one role.
-type machine struct {
-	role  role
-	index int // among those of its role
-	cores []int
-
-	namespace atomic.Pointer[os.File] // the only thing but its processes that keeps the namespace alive
-	off       atomic.Bool             // it has lost power
-}
-
-func (m *machine) name() string {
-	return fmt.Sprintf("%s%d", [...]string{stageRole: "m", gatewayRole: "gw", directoryRole: "dir"}[m.role], m.index)
-}
-
-func (m *machine) address() string { return fmt.Sprintf("10.0.%d.%d", m.role+1, m.index+1) }
-
-func subnet(r role) string { return fmt.Sprintf("10.0.%d.0/24", r+1) }
-
 // layOut deals cores to machines, by role, and returns the cores that are left. Spares come last among the stages'.
-func (m machineShape) layOut(cores []int) (machines map[role][]*machine, left []int) {
+func (m machineShape) layOut(cores []int) (machines map[testbed.Role][]*machine, left []int) {
 	take := func(n int) (taken []int) {
 		cores, taken = cores[:len(cores)-n], slices.Clone(cores[len(cores)-n:])
 		return taken
 	}
-	machines = map[role][]*machine{}
-	add := func(r role, cores []int) {
-		machines[r] = append(machines[r], &machine{role: r, index: len(machines[r]), cores: cores})
+	machines = map[testbed.Role][]*machine{}
+	add := func(r testbed.Role, cores []int) {
+		machines[r] = append(machines[r], &machine{Role: r, Index: len(machines[r]), Cores: cores})
 	}
 	for range m.Count + m.Spares {
-		add(stageRole, take(m.Cores))
+		add(testbed.Stage, take(m.Cores))
 	}
 	for range m.GatewayMachines {
-		add(gatewayRole, take(m.GatewayCores))
+		add(testbed.Gateway, take(m.GatewayCores))
 	}
-	shared := take(cmp.Or(m.DirectoryCores, 1))
+	shared := take(m.directoryCores())
 	for range directoryMembers {
-		add(directoryRole, shared)
+		add(testbed.Directory, shared)
 	}
 	return machines, cores
 }

@@ -9,9 +9,9 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"referee/oracle"
 	"runtime"
 	"slices"
-	"strings"
 	"sync/atomic"
 	"time"
 )
@@ -233,9 +233,8 @@ func (req *request) take(data []byte, now time.Duration) {
 	}
 	seen := len(req.tokens)
 	for _, choice := range event.Choices {
-		var text strings.Builder
+		text := oracle.Spell(choice.TokenIDs)
 		for _, token := range choice.TokenIDs {
-			text.WriteString(spell(token))
 			req.tokens, req.arrivals = append(req.tokens, token), append(req.arrivals, now)
 		}
 		switch {
@@ -243,8 +242,8 @@ func (req *request) take(data []byte, now time.Duration) {
 			req.end(malformed, "more than the %d tokens asked for", req.want)
 		case len(req.tokens) > seen+1:
 			req.end(malformed, "several tokens in one event")
-		case text.String() != choice.Text:
-			req.end(malformed, "token %d has text %q, want %q", seen, choice.Text, text.String())
+		case text != choice.Text:
+			req.end(malformed, "token %d has text %q, want %q", seen, choice.Text, text)
 		}
 	}
 }

@@ -1,0 +1,165 @@
+package scenes
+
+// The scenes that follow an operator: a rolling upgrade, and the commands of "baton up".
+
+import (
+	"cmp"
+	"fmt"
+	"referee/testbed"
+	"slices"
+	"strings"
+	"syscall"
+	"time"
+)
+
+// upgrade follows docs/deploy.md from the older program. Halfway, it makes a failover and
+// resumes cross between the versions.
+func upgrade(s *scene) {
+	s.prepare(6000, 20000)
+	s.deploy(s.old, 3)
+	s.load(32)
+	time.Sleep(pastLease)
+	traces := s.traces(s.old)
+	members, gateways := s.role(testbed.Directory), s.role(testbed.Gateway)
+	for machine := range 3 {
+		for _, n := range slices.Concat(members[machine:machine+1], s.replica(machine), gateways[min(machine, 2):min(machine+1, 2)]) {
+			n.binary = s.baton
+			s.restart(n, gatewayDrainLimit)
+			s.settle()
+		}
+		if machine == 0 {
+			s.rest()
+			s.shuffled(
+				func() { s.kill(covered, briefly, s.busiest(s.replica(0))) },
+				func() { s.freeze(covered, pastLease, s.busiest(s.replica(1))) },
+				func() { s.kill(gatewayDead, briefly, gateways[1]) })
+		}
+	}
+	s.hangUp()
+	verdicts := judge(&s.rec)
+	s.read("upgrade", float64(verdicts["survives"].Broken+verdicts["resume"].Broken), 0, "requests that failed in the upgrade")
+	s.checkTraces(traces)
+	s.finish()
+}
+
+// traces returns what a program says of some requests that have ended.
+func (s *scene) traces(binary string) map[string]string {
+	traces := map[string]string{}
+	for id := range s.traceable() {
+		out, err := s.run(binary, "trace", id, "--json")
+		s.must(err)
+		traces[id] = out
+	}
+	return traces
+}
+
+func (s *scene) checkTraces(before map[string]string) {
+	for id, was := range before {
+		out, err := s.run(s.baton, "trace", id, "--json")
+		s.expect("upgrade", out == was, "a trace was %s and is now %s (%v)", was, out, err)
+	}
+}
+
+// up drives "baton up", on a folder that the older program wrote if there is one.
+func up(s *scene) {
+	s.prepare(6000, 20000)
+	s.configure("BATON_DIR=up")
+	replicas := 2
+	s.gateways = []string{"gateway/0", "gateway/1"}
+	s.url = func(gateway string) string { return "http://127.0.0.1:808" + strings.TrimPrefix(gateway, "gateway/") }
+	s.wanted = func() []string {
+		wanted := append([]string{"directory/0", "directory/1", "directory/2"}, s.gateways...)
+		for i := range replicas * stages {
+			wanted = append(wanted, fmt.Sprintf("fake/r%d/s%d", i/stages, i%stages))
+		}
+		return wanted
+	}
+	stage := func() string { return fmt.Sprintf("fake/r%d/s%d", s.random.IntN(2), s.random.IntN(stages)) }
+	command := func(args ...string) {
+		f := s.begin(strings.Join(args, " "), planned)
+		s.operate(args...)
+		s.undone(f)
+	}
+	kill := func(e effect, name string) {
+		pid := s.settle()[name].PID
+		if !testbed.Owned(pid) {
+			s.abort(fmt.Errorf("status gives %s the pid %d, which is not of this cluster", name, pid))
+		}
+		f := s.begin("kill", e)
+		f.Names, f.PIDs = []string{name}, []int{pid}
+		testbed.Signal(pid, syscall.SIGKILL)
+		poll(lease, func() bool { return !testbed.Owned(pid) })
+		s.undone(f)
+	}
+
+	first := cmp.Or(s.old, s.baton)
+	supervisor, before := s.startUp(first)
+	time.Sleep(pastLease)
+	traces := s.traces(first)
+	s.interrupt(supervisor)
+	report, _ := s.run(first, "audit", "audit") // checkAudit judges it
+	again, _ := s.run(s.baton, "audit", "audit")
+
+	supervisor, after := s.startUp(s.baton)
+	if s.old != "" {
+		s.expect("upgrade", report != "" && again == report, "the audit of old records was %q and is now %q", report, again)
+		s.checkTraces(traces)
+		for name, was := range before {
+			s.expect("upgrade", was.Epoch == 0 || after[name].Epoch > was.Epoch, "%s went from epoch %d to %d", name, was.Epoch, after[name].Epoch)
+		}
+	}
+	s.shuffled(
+		func() { kill(covered, stage()) },
+		func() { kill(gatewayDead, pick(s, s.gateways)) },
+		func() { kill(memberLost, fmt.Sprint("directory/", s.random.IntN(3))) },
+		func() { command("move", stage()) },
+		func() {
+			name := stage()
+			s.together(func() { command("move", name) }, func() { command("move", name) })
+		},
+		func() {
+			name := stage()
+			command("drain", name)
+			s.rest()
+			command("start", name)
+		},
+		func() {
+			command("scale", "4")
+			replicas = 4
+			s.settle()
+			time.Sleep(pastLease)
+			command("scale", "2")
+			replicas = 2
+			s.expect("commands", len(s.settle()) == len(s.wanted()), "stages still serve after scaling down")
+		})
+	s.interrupt(supervisor)
+	s.checkAudit()
+}
+
+func (s *scene) startUp(binary string) (*process, map[string]testbed.Row) {
+	started, err := s.site.Launch("up", binary, "up", "--gateways", "2")
+	s.must(err)
+	supervisor := s.watch("up", started)
+	serving := s.settle()
+	s.load(32)
+	return supervisor, serving
+}
+
+// interrupt sends SIGINT under load, which "ends running streams with an error and stops every process".
+func (s *scene) interrupt(supervisor *process) {
+	serving := s.settle()
+	f := s.begin("interrupt", gatewayDead)
+	f.Names = s.gateways
+	supervisor.signal(syscall.SIGINT)
+	s.awaitExit(supervisor, 15*time.Second, "SIGINT")
+	s.undone(f)
+	s.hangUp()
+	for name, row := range serving {
+		s.expect("commands", syscall.Kill(row.PID, 0) != nil, "%s outlived baton up", name)
+	}
+	for r, a := range s.rec.attempts() {
+		if r.Stream && a.Status == 200 && a.End == cut && a.Ended >= f.At {
+			s.expect("commands", a.find(errorEvent) != nil, "SIGINT cut a stream with no error: %s", r.describe(a))
+		}
+	}
+}

@@ -1,3 +1,0 @@
-module promises
-
-go 1.26
