@@ -31,13 +31,9 @@ linters:
         control-layer:
           list-mode: lax
           files:
-            - "**/internal/protocol/link/**"
+            - "**/internal/protocol/**"
+            - "**/internal/policy/**"
             - "**/internal/runtime/node/**"
-            - "**/internal/protocol/wire/**"
-            - "**/internal/protocol/flow/**"
-            - "**/internal/protocol/holder/**"
-            - "**/internal/protocol/owner/**"
-            - "**/internal/policy/placement/**"
             - "!$test"
           deny:
             - pkg: fernhollow.example/baton/transport/

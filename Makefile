@@ -2,7 +2,8 @@
 
 VERSION   ?= $(shell git describe --tags --always --dirty)
 PLATFORMS ?= linux/amd64 linux/arm64 darwin/amd64 darwin/arm64
-MODULES   := $(dir $(shell git ls-files go.mod '*/go.mod'))
+
+folders_with = $(dir $(shell git ls-files $(1) '*/$(1)'))
 
 .PHONY: build
 build: ## Build bin/baton
@@ -23,7 +24,7 @@ mutants: ## Remove each safeguard in turn, and fail unless the checker notices
 
 .PHONY: lint
 lint: ## Lint every Go module and shell script
-	failed=0; for module in $(MODULES); do (cd $$module && golangci-lint run ./...) || failed=1; done; exit $$failed
+	failed=0; for module in $(call folders_with,go.mod); do (cd $$module && golangci-lint run ./...) || failed=1; done; exit $$failed
 	shellcheck -x .ci/run $$(git ls-files '*.sh')
 
 .PHONY: cross
@@ -37,7 +38,7 @@ dist: ## Build release archives in dist/
 		os=$${platform%/*}; arch=$${platform#*/}; name=baton-$(VERSION)-$$os-$$arch; \
 		CGO_ENABLED=0 GOOS=$$os GOARCH=$$arch go build -trimpath -ldflags '-s -w -X fernhollow.example/baton/cli.version=$(VERSION)' \
 			-o dist/$$name/baton ./cmd/baton; \
-		cp -R README.md docs deploy dist/$$name/; \
+		cp -R README.md docs deploy python dist/$$name/; \
 		tar -C dist -czf dist/$$name.tar.gz $$name; \
 		rm -r dist/$$name; \
 	done
@@ -48,19 +49,21 @@ help: ## List the targets
 	@awk -F ':.*## ' '/^[a-z-]+:.*## / { printf "%-14s %s\n", $$1, $$2 }' $(MAKEFILE_LIST)
 
 .PHONY: referee
-referee: build ## Build bin/referee, which judges bin/baton on the files in bench/workloads
+referee: build ## Build bin/referee, which judges bin/baton from outside
 	go build -C bench/referee -o "$(CURDIR)/bin/referee" .
 
 .PHONY: test-tools
-test-tools: ## Test the referee, the comparison with other libraries and the promise check, which are modules of their own
+test-tools: ## Test the referee and the comparison with other libraries, which are modules of their own
 	go test -C bench/referee ./...
 	go test -C bench/peers ./...
-	go test -C test/promises ./...
+
+.PHONY: test-machines
+test-machines: referee ## Lose whole machines for a minute, and judge the promises; needs root, ip and nft
+	bin/referee bench/workloads/machines-smoke.json
 
 .PHONY: promises
-promises: build ## Check the promises from outside, while real nodes fail; needs root. PROMISES=-help lists options
-	go build -C test/promises -o "$(CURDIR)/bin/promises" .
-	bin/promises -baton bin/baton $(PROMISES)
+promises: referee ## Check each documented promise while real nodes fail; needs the same. PROMISES=-help lists options
+	bin/referee scenes $(PROMISES)
 
 .PHONY: bench-peers
 bench-peers: ## Compare a step's cost with gRPC, NATS, Proto.Actor and raw TCP; PEERS=-help lists options
@@ -71,16 +74,31 @@ bench-peers: ## Compare a step's cost with gRPC, NATS, Proto.Actor and raw TCP; 
 test-deploy: build ## Try docs/deploy.md in network namespaces; needs root and haproxy
 	test/deploy/try.sh
 
-.PHONY: test-sdk test-sdk-go test-sdk-node
-test-sdk: test-sdk-go test-sdk-node ## Drive a real cluster with OpenAI's SDKs for Go and Node
+.PHONY: test-sdk test-sdk-go test-sdk-node test-sdk-python
+test-sdk: test-sdk-go test-sdk-node test-sdk-python ## Drive a real cluster with OpenAI's SDKs for Go, Node and Python
 test-sdk-go: build
 	go test -C test/sdk/go -count=1 ./...
-test-sdk-node: build
-	cd test/sdk/node && npm ci --no-audit --no-fund && npm test
+test-sdk-node: build test/sdk/node/node_modules
+	cd test/sdk/node && npm test
+test-sdk-python: build
+	cd test/sdk/python && python -m unittest
+
+.PHONY: test-python
+test-python: build ## Test the Python package, and its example through faults; needs numpy and pytest
+	cd python && pytest -q
+
+.PHONY: lint-python
+lint-python: ## Check all Python with ruff and mypy
+	set -e; for project in $(call folders_with,pyproject.toml); do (cd $$project && ruff check && ruff format --check && mypy .); done
 
 .PHONY: lint-page
-lint-page: ## Check the live page's script with tsc and eslint
-	cd internal/observe/dashboard && npm ci --no-audit --no-fund && npm run check
+lint-page: internal/observe/dashboard/node_modules ## Check the live page's script with tsc and eslint
+	cd internal/observe/dashboard && npm run check
+
+.PHONY: npm-packages
+npm-packages: $(addsuffix node_modules,$(call folders_with,package.json))
+%/node_modules: %/package-lock.json
+	cd $* && npm ci --no-audit --no-fund
 
 .PHONY: lint-alerts
 lint-alerts: ## Check and test the alert rules with promtool
