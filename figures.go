@@ -29,7 +29,18 @@ type OwnerStats struct {
 }
 
 // HolderView is a gateway's opinion of one stage process.
-type HolderView = owner.HolderView
+type HolderView struct {
+	Name           string
+	Epoch          uint64
+	Replica, Stage int
+	Host           string
+	// State is serving, slow, draining, suspect, unreachable, broken or gone, and Reason says why.
+	State, Reason string
+	// Live counts the generations of all gateways, if this one has a recent report, and Bound its own.
+	Live, Bound int
+	// Permit is the present length of the holder's permits, or 0 if there is no link.
+	Permit time.Duration
+}
 
 // GatewayStats are a gateway's gauges and counters.
 type GatewayStats struct {
@@ -61,7 +72,12 @@ func (g *Gateway) LongestWait() (longest time.Duration) {
 }
 
 // Holders returns the gateway's view of every stage process, by replica and stage.
-func (g *Gateway) Holders() []HolderView { return g.ownerViews() }
+func (g *Gateway) Holders() (views []HolderView) {
+	for _, view := range g.ownerViews() {
+		views = append(views, HolderView(view))
+	}
+	return views
+}
 
 func (g *Gateway) ownerViews() (views []owner.HolderView) {
 	g.process.node.Inspect(func(clock.Time) { views = g.owner.Holders() })

@@ -20,11 +20,11 @@ const lastWords = 12 * time.Second
 
 // gatewayFlags are those that `up` passes on to gateways.
 type gatewayFlags struct {
-	APIKeys        string        `name:"api-keys" type:"path" placeholder:"FILE" help:"The keys that clients must send, one to a line. Without them, anyone on this machine may ask, and --http must be on loopback."`
+	APIKeys        string        `name:"api-keys" type:"path" placeholder:"FILE" help:"The keys that clients must send, one to a line, each perhaps with name=NAME and weight=NUMBER. SIGHUP reads it again. Without them, anyone on this machine may ask, and --http must be on loopback."`
 	MaxGenerations int           `default:"20000" help:"Generations that one gateway runs at once. Past it, requests get 429. Higher takes more memory, and puts more streams on one process."`
 	Standby        baton.Standby `default:"budget" help:"Which generations keep a copy of their state on a peer: never, always, or budget for those that would take long to rebuild. Copies cost memory and bandwidth, and shorten recovery."`
 	Permit         time.Duration `default:"120ms" help:"The shortest time that a silent stage keeps its work. Shorter recovers from a freeze sooner, and takes more hiccups for freezes."`
-	HistorySize    byteSize      `default:"4GiB" help:"The most disk for request history. A request takes about 110 bytes, so too little forgets it before a day has passed."`
+	HistorySize    byteSize      `default:"4GiB" help:"The most disk for request history. A request takes about 150 bytes, so too little forgets it before a day has passed."`
 }
 
 func (f *gatewayFlags) check() error {
@@ -59,6 +59,10 @@ func (c *gatewayCommand) index() (int, error) {
 
 func (c *gatewayCommand) Run(ctx context.Context) error {
 	gatewayRuntime.Apply()
+	keys, err := openKeyFile(c.APIKeys)
+	if err != nil {
+		return err
+	}
 	model, err := c.load()
 	if err != nil {
 		return err
@@ -69,12 +73,6 @@ func (c *gatewayCommand) Run(ctx context.Context) error {
 	}
 	if config.CursorSecret, err = c.cursorSecret(); err != nil {
 		return err
-	}
-	front := openai.Config{Tokenizer: model}
-	if c.APIKeys != "" {
-		if front.APIKeys, err = openai.LoadAPIKeys(c.APIKeys); err != nil {
-			return err
-		}
 	}
 	listener, err := c.listenHTTP()
 	if err != nil {
@@ -93,6 +91,7 @@ func (c *gatewayCommand) Run(ctx context.Context) error {
 		return err
 	}
 	defer watched.history.Close()
+	logEndings(&config)
 
 	claiming, cancel := starting(ctx)
 	defer cancel()
@@ -103,8 +102,13 @@ func (c *gatewayCommand) Run(ctx context.Context) error {
 		return unlessStopped(claiming, err)
 	}
 
-	front.Gateway, front.Logger, front.Operator = gateway, node.Logger, watched.handler(ctx, gateway, model, directory)
-	server := openai.NewServer(front)
+	server := openai.NewServer(openai.Config{
+		Gateway: gateway, Tokenizer: model, Logger: node.Logger, Operator: watched.handler(ctx, gateway, model, directory),
+	})
+	if err := keys.serve(server, node.Logger); err != nil {
+		gateway.Close()
+		return err
+	}
 	served := make(chan error, 1)
 	go func() {
 		served <- server.Serve(listener)
@@ -157,7 +161,7 @@ func (c *gatewayCommand) publicURL(listener net.Listener) string {
 	if net.ParseIP(host).IsUnspecified() {
 		reachable := cmp.Or(c.Advertise, c.Listen)
 		if host, _, _ = net.SplitHostPort(reachable); host == "" {
-			host = reachable
+			host = strings.Trim(reachable, "[]")
 		}
 	}
 	return cmp.Or(c.URL, "http://"+net.JoinHostPort(host, port))

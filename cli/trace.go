@@ -20,7 +20,7 @@ import (
 const lookupTime = 5 * time.Second
 
 type traceCommand struct {
-	ID      string `arg:"" help:"The completion's id, such as cmpl-6b3cf1078f9722cd7917e402."`
+	ID      string `arg:"" help:"The completion's id, such as cmpl-6b3cf1078f9722cd7917e402, or the X-Request-Id that its client sent."`
 	JSON    bool   `help:"Print JSON, for programs: one trace for each time that the request was accepted or resumed."`
 	History string `type:"path" placeholder:"DIR" help:"Also read this folder, such as the --history of a gateway that is down."`
 	TLS     bool   `group:"directory" help:"Give this if the nodes run with --tls."`
@@ -90,4 +90,29 @@ func (c *traceCommand) askGateways(ctx context.Context) ([]baton.Trace, error) {
 	ctx, cancel := context.WithTimeout(ctx, lookupTime)
 	defer cancel()
 	return baton.Lookup(ctx, baton.Node{Directory: directory, Transport: dataPlane}, c.ID)
+}
+
+// slowWait is the least wait for which a request is logged at the default level.
+const slowWait = 5 * time.Second
+
+// logEndings logs requests with their ids: those that failed or were slow, and at debug level all.
+func logEndings(config *baton.GatewayConfig) {
+	record, logger := config.OnEnd, config.Logger
+	config.OnEnd = func(trace baton.Trace) {
+		record(trace)
+		worst := trace.FirstToken
+		if trace.LongestGap.Duration > worst.Duration {
+			worst = trace.LongestGap
+		}
+		level, message := slog.LevelDebug, "a request ended"
+		if trace.Error != "" {
+			level, message = slog.LevelWarn, "a request failed"
+		} else if worst.Duration >= slowWait {
+			level, message = slog.LevelInfo, "a request was slow"
+		}
+		if logger.Enabled(context.Background(), level) {
+			logger.Log(context.Background(), level, message, "id", trace.ID, "request_id", trace.RequestID, "key", trace.Client,
+				"outcome", trace.Outcome, "error", trace.Error, "wait", worst.Duration, "causes", worst.Causes)
+		}
+	}
 }

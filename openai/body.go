@@ -1,10 +1,13 @@
 package openai
 
 import (
+	"bytes"
+	"compress/gzip"
 	"errors"
 	"io"
 	"net/http"
 	"os"
+	"strings"
 	"time"
 
 	"golang.org/x/sync/semaphore"
@@ -14,8 +17,8 @@ const (
 	// A body may take bodyBytesPerPosition for each position of the model, and at least minBodyLimit.
 	bodyBytesPerPosition = 32
 	minBodyLimit         = 1 << 20
-	// bodyBudget bounds the bodies that are in memory at once. The first smallBody bytes of each
-	// are outside it, so that ordinary requests get through while large ones are refused.
+	// bodyBudget bounds the bodies that are in memory at once, with half as much again for resumes.
+	// The first smallBody bytes of each are outside it, so that ordinary requests always get through.
 	bodyBudget = 128 << 20
 	smallBody  = 16 << 10
 	// Parsing takes several times a body's size and a whole core, so large bodies take turns.
@@ -28,61 +31,106 @@ const (
 // bodies reads request bodies within limits on size, time and total memory.
 type bodies struct {
 	limit   int
-	budget  *semaphore.Weighted
+	memory  resource
 	parsing *semaphore.Weighted
 }
 
 func newBodies(maxPositions int) *bodies {
 	limit := max(minBodyLimit, min(maxPositions, bodyBudget/4/bodyBytesPerPosition)*bodyBytesPerPosition)
-	return &bodies{limit, semaphore.NewWeighted(bodyBudget), semaphore.NewWeighted(maxLargeParses)}
+	return &bodies{limit, resource{newPool(bodyBudget), newPool(bodyBudget / 2)}, semaphore.NewWeighted(maxLargeParses)}
 }
 
-// read calls parse with the whole body, which parse must not keep. Memory is charged as bytes
-// arrive, so a Content-Length alone reserves nothing.
-func (b *bodies) read(w http.ResponseWriter, r *http.Request, parse func([]byte) error) error {
+// read calls parse with the whole body, which parse must not keep.
+func (b *bodies) read(w http.ResponseWriter, r *http.Request, memory *claim, parse func([]byte) error) error {
+	gzipped, err := isGzipped(w, r)
+	if err != nil {
+		return err
+	}
+	defer memory.release()
+	body, err := b.receive(w, r, memory)
+	if err != nil {
+		return err
+	}
+	if gzipped || len(body) > smallBody {
+		// A key first waits for its own turn, so that its line does not stand before other keys.
+		for _, turn := range []*semaphore.Weighted{memory.account.parsing, b.parsing} {
+			if err := turn.Acquire(r.Context(), 1); err != nil {
+				return err
+			}
+			defer turn.Release(1)
+		}
+	}
+	if gzipped {
+		if body, err = b.unzip(body); err != nil {
+			return err
+		}
+	}
+	return parse(body)
+}
+
+// receive charges memory as bytes arrive, so a Content-Length alone reserves nothing.
+func (b *bodies) receive(w http.ResponseWriter, r *http.Request, memory *claim) ([]byte, error) {
 	if r.ContentLength > int64(b.limit) {
-		return b.tooLarge()
+		return nil, b.tooLarge()
 	}
 	most := b.limit + 1 // the spare byte leaves room to find the end
 	if r.ContentLength >= 0 {
 		most = int(r.ContentLength) + 1
 	}
 	body := make([]byte, 0, min(most, smallBody))
-	free := cap(body)
-	defer func() { b.budget.Release(int64(cap(body) - free)) }()
-
 	control, began := http.NewResponseController(w), time.Now()
-	for done := false; !done; {
+	for {
 		if len(body) == cap(body) {
 			size := min(most, 2*cap(body))
-			if !b.budget.TryAcquire(int64(size - cap(body))) {
-				return overloaded("too many large requests are being received")
+			if !memory.grow(int64(size - cap(body))) {
+				return nil, errNoMemory
 			}
 			body = append(make([]byte, 0, size), body...)
 		}
 		// net/http clears this deadline when the body ends.
 		_ = control.SetReadDeadline(time.Now().Add(min(bodyIdleTimeout, bodyTimeout-time.Since(began))))
 		n, err := r.Body.Read(body[len(body):cap(body)])
-		body, done = body[:len(body)+n], errors.Is(err, io.EOF)
+		body = body[:len(body)+n]
 		switch {
 		case len(body) > b.limit:
-			return b.tooLarge()
+			return nil, b.tooLarge()
+		case errors.Is(err, io.EOF):
+			return body, nil
 		case errors.Is(err, os.ErrDeadlineExceeded):
-			return newError(http.StatusRequestTimeout, "request_timeout",
+			return nil, newError(http.StatusRequestTimeout, "request_timeout",
 				"the request body must come within %v, with no pause of %v", bodyTimeout, bodyIdleTimeout)
-		case err != nil && !done:
-			return newError(http.StatusBadRequest, "invalid_request", "reading the request body: %v", err)
+		case err != nil:
+			return nil, newError(http.StatusBadRequest, "invalid_request", "reading the request body: %v", err)
 		}
 	}
-	w.Header().Del("Connection")
+}
 
-	if len(body) > smallBody {
-		if err := b.parsing.Acquire(r.Context(), 1); err != nil {
-			return err
-		}
-		defer b.parsing.Release(1)
+func isGzipped(w http.ResponseWriter, r *http.Request) (bool, error) {
+	encoding := strings.ToLower(strings.Join(r.Header.Values("Content-Encoding"), ", "))
+	switch encoding {
+	case "", "identity":
+		return false, nil
+	case "gzip", "x-gzip":
+		return true, nil
 	}
-	return parse(body)
+	w.Header().Set("Accept-Encoding", "gzip")
+	return false, newError(http.StatusUnsupportedMediaType, "unsupported_encoding",
+		"Content-Encoding %.40q is not supported; send the body plain or with gzip", encoding)
+}
+
+// unzip needs a turn at parsing, which bounds the memory that it takes.
+func (b *bodies) unzip(zipped []byte) (body []byte, err error) {
+	reader, err := gzip.NewReader(bytes.NewReader(zipped))
+	if err == nil {
+		body, err = io.ReadAll(io.LimitReader(reader, int64(b.limit)+1))
+	}
+	switch {
+	case err != nil:
+		return nil, newError(http.StatusBadRequest, "invalid_request", "the request body is not valid gzip: %v", err)
+	case len(body) > b.limit:
+		return nil, b.tooLarge()
+	}
+	return body, nil
 }
 
 func (b *bodies) tooLarge() error {

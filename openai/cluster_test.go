@@ -26,6 +26,8 @@ type cluster struct {
 	node      baton.Node
 	model     model.Model
 	tokenizer model.Tokenizer
+	// maxGenerations is for the gateways that start next.
+	maxGenerations int
 
 	mu     sync.Mutex
 	stages []*baton.Stage
@@ -133,7 +135,9 @@ type front struct {
 // front starts a gateway. Each change is applied to its server before it listens.
 func (c *cluster) front(changes ...func(*Server)) *front {
 	c.t.Helper()
-	gateway, err := baton.StartGateway(c.t.Context(), baton.GatewayConfig{Node: c.node, Model: c.model, Index: baton.AnyFree})
+	gateway, err := baton.StartGateway(c.t.Context(), baton.GatewayConfig{
+		Node: c.node, Model: c.model, Index: baton.AnyFree, CursorSecret: []byte("secret"), MaxGenerations: c.maxGenerations,
+	})
 	if err != nil {
 		c.t.Fatal(err)
 	}
@@ -239,7 +243,7 @@ func (r response) wantError(status int, code string) {
 // events returns a whole stream's events, without its comments.
 func (r response) events() []string {
 	r.t.Helper()
-	return strings.Split(strings.TrimSuffix(strings.ReplaceAll(r.body(), ": keep-alive\n\n", ""), "\n\n"), "\n\n")
+	return strings.Split(strings.TrimSuffix(strings.ReplaceAll(r.body(), ": keep-alive\n", ""), "\n\n"), "\n\n")
 }
 
 // reference returns the tokens that follow a prompt, and the text of each.

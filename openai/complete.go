@@ -1,14 +1,19 @@
 package openai
 
 import (
+	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"io"
+	"log/slog"
 	"net/http"
 
 	"fernhollow.example/baton"
 	"fernhollow.example/baton/model"
 )
+
+const cursorHeader = "Last-Event-ID"
 
 // completion is one request's generation, on its way to the client.
 type completion struct {
@@ -19,30 +24,33 @@ type completion struct {
 	count      int // tokens so far, the seen ones included
 }
 
+// Refusals by the server itself, of a key that holds its share.
+var (
+	errNoConnection = overloaded("the gateway has no connection to spare for this API key")
+	errNoMemory     = overloaded("too many large requests of this API key are being received")
+)
+
 // complete answers a completion or chat request. It returns an error only if it has sent nothing.
-func (s *Server) complete(w http.ResponseWriter, r *http.Request, client string, chat bool) error {
+func (s *Server) complete(w http.ResponseWriter, r *http.Request, account *account, chat bool) error {
 	if err := requireMethod(w, r, http.MethodPost); err != nil {
 		return err
 	}
-	c := &completion{}
-	err := s.bodies.read(w, r, func(body []byte) (err error) {
-		c.request, err = parseRequest(body, chat, s.spec, s.tokenizer)
-		return err
-	})
+	resume := r.Header.Get(cursorHeader) != ""
+	slot := &claim{resource: s.connections.requests, account: account, resume: resume}
+	defer slot.release()
+	c, err := s.accept(w, r, slot, chat)
 	if err != nil {
-		return err
+		return s.turnAway(r, account, err)
 	}
-	c.Client, c.Cursor = client, r.Header.Get("Last-Event-ID")
-	c.speller = speller{tokenizer: s.tokenizer, stops: c.stops}
-	if err := c.catchUp(); err != nil {
-		return err
+	account.accepted.Add(1)
+	account.live.Add(1)
+	defer c.close(account)
+
+	c.reply = newReply(c.request, s.spec.Name, c.generation)
+	w.Header().Set(requestIDHeader, cmp.Or(c.RequestID, c.generation.ID()))
+	if c.hasNames {
+		s.reportNames(w)
 	}
-	if c.generation, err = s.gateway.Generate(r.Context(), c.Request); err != nil {
-		return err
-	}
-	defer c.generation.Close()
-	c.reply = newReply(c.request, s.spec.Name, c.generation.ID(), c.generation.Created())
-	w.Header().Set("X-Request-Id", c.generation.ID())
 	if c.stream {
 		sendStream(r.Context(), w, c, s.writers)
 		return nil
@@ -50,13 +58,79 @@ func (s *Server) complete(w http.ResponseWriter, r *http.Request, client string,
 	return c.sendWhole(r.Context(), w)
 }
 
+// accept reads a request and starts its generation.
+func (s *Server) accept(w http.ResponseWriter, r *http.Request, slot *claim, chat bool) (*completion, error) {
+	if !slot.grow(1) {
+		return nil, errNoConnection
+	}
+	s.connections.pin(connectionOf(r.Context()))
+	c, memory := &completion{}, &claim{resource: s.bodies.memory, account: slot.account, resume: slot.resume}
+	err := s.bodies.read(w, r, memory, func(body []byte) (err error) {
+		if !s.connections.crowded() {
+			w.Header().Del("Connection")
+		}
+		c.request, err = parseRequest(body, chat, s.spec, s.tokenizer)
+		return err
+	})
+	if err != nil {
+		return nil, err
+	}
+	if c.stream && !r.ProtoAtLeast(1, 1) {
+		w.Header().Set("Upgrade", "HTTP/1.1")
+		return nil, errOldHTTP
+	}
+	c.Client, c.ClientName, c.Weight = slot.account.client, slot.account.name, slot.account.weight
+	c.RequestID, c.Cursor = requestID(r), r.Header.Get(cursorHeader)
+	if c.Resumable || slot.resume {
+		c.Format = fmt.Sprintf("%q %s", c.stops, s.spelling())
+	}
+	if slot.reserved+memory.reserved > 0 && !s.gateway.Continues(c.Request) {
+		return nil, overloaded("the gateway has room only for resumes with a recent cursor")
+	}
+	c.speller = speller{tokenizer: s.tokenizer, stops: c.stops}
+	if err := c.catchUp(); err != nil {
+		return nil, err
+	}
+	c.generation, err = s.gateway.Generate(r.Context(), c.Request)
+	return c, err
+}
+
+// turnAway accounts for a request that was not accepted.
+func (s *Server) turnAway(r *http.Request, account *account, err error) error {
+	answer, level := explain(err), slog.LevelDebug
+	if answer.isRefusal() {
+		account.refused.Add(1)
+	}
+	if errors.Is(err, model.ErrEngineLost) {
+		level = slog.LevelError
+	}
+	if s.logger.Enabled(r.Context(), level) {
+		s.logger.Log(r.Context(), level, "a request was not accepted", "request_id", requestID(r), "key", account.name, "status", answer.status, "error", err)
+	}
+	return answer
+}
+
+// reportNames tells the client, and once the operator, that the names of messages had no effect.
+// Refusing them would shut out load generators, which send a name that means nothing.
+func (s *Server) reportNames(w http.ResponseWriter) {
+	w.Header().Set("Baton-Ignored", "messages[].name")
+	s.namesWarning.Do(func() { s.logger.Warn("clients send messages[].name, which the chat template does not use") })
+}
+
+func (c *completion) close(account *account) {
+	c.generation.Close()
+	account.live.Add(-1)
+	account.tokens.Add(uint64(c.count - len(c.Seen)))
+	if c.Cursor == "" {
+		account.promptTokens.Add(uint64(len(c.Prompt)))
+		account.cachedTokens.Add(uint64(c.generation.CachedTokens()))
+	}
+}
+
 // catchUp brings a resumed request to where its last stream was cut.
 func (c *completion) catchUp() error {
 	if len(c.Seen) > 0 && c.Cursor == "" {
 		return badField("seen_token_ids", "invalid_value", "needs the cursor of its last token in the Last-Event-ID header")
-	}
-	if len(c.Seen) == 0 && c.Cursor != "" {
-		return badField("seen_token_ids", "missing_required_parameter", "is required with the Last-Event-ID header")
 	}
 	for _, token := range c.Seen {
 		if c.speller.stopped {

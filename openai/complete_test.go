@@ -91,7 +91,7 @@ func TestBytesOfEachKindOfReply(t *testing.T) {
 	tokens, texts := c.reference(chatPrompt, 1)
 	expand := strings.NewReplacer(
 		"TEXT", texts[0], "TOKEN", fmt.Sprint(tokens[0]),
-		"USAGE", `"usage":{"prompt_tokens":19,"completion_tokens":1,"total_tokens":20}`,
+		"USAGE", `"usage":{"prompt_tokens":19,"completion_tokens":1,"total_tokens":20,"prompt_tokens_details":{"cached_tokens":0}}`,
 		"PLAIN", `"id":"cmpl-0","object":"text_completion","created":0,"model":"fake"`,
 		"CHUNK", `"id":"chatcmpl-0","object":"chat.completion.chunk","created":0,"model":"fake"`,
 	)
@@ -233,7 +233,26 @@ func TestACursorIsOnlyForItsOwnRequest(t *testing.T) {
 	resume("alice", "Hi", cursor, seen[:1]).wantError(400, "invalid_request")
 	resume("alice", "Hi", cursor, []model.Token{seen[1], seen[0]}).wantError(400, "invalid_request")
 	resume("alice", "Hi", "", seen).wantError(400, "invalid_value")
-	resume("alice", "Hi", cursor, nil).wantError(400, "missing_required_parameter")
+	resume("alice", "Hi", cursor, nil).wantError(400, "invalid_request")
+	for _, change := range []string{`"stop":"x"`, `"ignore_eos":true`, `"seed":1`} {
+		body := askf(everything+`,"seen_token_ids":%v,`+change, seen)
+		f.post(body, "Authorization", "Bearer alice", "Last-Event-ID", cursor).wantError(400, "invalid_request")
+	}
+}
+
+func TestAResumeNeedsTheSameTokenizer(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t).start(1)
+	body := ask(chatHi + "," + everything + `,"max_tokens":5`)
+	first := c.front().post(body)
+	cursor := first.Header.Get("Baton-Cursor")
+	// With no token seen, all of it comes again under the same id.
+	again := c.front().post(body, "Last-Event-ID", cursor)
+	wantSame(t, again.Header.Get("X-Request-Id"), first.Header.Get("X-Request-Id"))
+	wantSame(t, transcript(t, again.events()...), transcript(t, first.events()...))
+
+	c.tokenizer = respelt{c.tokenizer, nil}
+	c.front().post(body, "Last-Event-ID", cursor).wantError(400, "invalid_request")
 }
 
 func TestOnlyResumableStreamsGetComments(t *testing.T) {
@@ -243,7 +262,7 @@ func TestOnlyResumableStreamsGetComments(t *testing.T) {
 	release := c.holdAt(0)
 	plain := f.post(ask(`"stream":true`))
 	lines := bufio.NewScanner(f.post(ask(everything)).Body)
-	for _, want := range []string{": keep-alive", "", ": keep-alive"} {
+	for _, want := range []string{": keep-alive", ": keep-alive"} {
 		if !lines.Scan() || lines.Text() != want {
 			t.Fatalf("got %q, want %q", lines.Text(), want)
 		}
@@ -312,6 +331,8 @@ func TestRefusals(t *testing.T) {
 	f := c.front()
 	refuses := func(code string) {
 		f.get("/health").body()
+		f.get("/livez").body()
+		f.get("/readyz").wantError(http.StatusServiceUnavailable, code)
 		f.get("/ready").wantError(http.StatusServiceUnavailable, code)
 		f.post(ask(`"stream":true`)).wantError(http.StatusServiceUnavailable, code)
 	}

@@ -1,6 +1,7 @@
 package openai
 
 import (
+	"container/list"
 	"context"
 	"net"
 	"syscall"
@@ -16,6 +17,11 @@ type connection struct {
 	net.Conn
 	all   *connections
 	armed time.Time // when the deadline was last moved
+
+	// Guarded by all.mu. place is nil while the connection is pinned.
+	place      *list.Element
+	unpinnedAt time.Time
+	asked      bool // it has had a request
 
 	// While eager is set, Write never blocks or fails, and keeps what the socket would not take.
 	eager   bool
@@ -95,9 +101,18 @@ func (c *connection) CloseWrite() error {
 	return nil
 }
 
+// hasUnread reports whether the client has sent bytes that the server has not read.
+func (c *connection) hasUnread() (unread bool) {
+	if c.socket != nil {
+		_ = c.socket.Control(func(fd uintptr) { // a closed socket has none
+			n, _, _ := syscall.Recvfrom(int(fd), make([]byte, 1), syscall.MSG_PEEK|syscall.MSG_DONTWAIT)
+			unread = n > 0
+		})
+	}
+	return unread
+}
+
 func (c *connection) Close() error {
-	c.all.mu.Lock()
-	delete(c.all.open, c)
-	c.all.mu.Unlock()
+	c.all.forget(c)
 	return c.Conn.Close()
 }

@@ -3,22 +3,28 @@ package openai
 import (
 	"errors"
 	"fmt"
+	"math"
 	"net/http"
 	"strconv"
+	"time"
 
 	"fernhollow.example/baton"
+	"fernhollow.example/baton/model"
 )
 
-// retryAfter is the seconds that a refused client is told to wait. Room frees up and stages join
-// within about that time.
-const retryAfter = "1"
+// A refused client is told to wait at least a second, and at most what the SDKs still honour.
+const minRetryAfter, maxRetryAfter = time.Second, time.Minute
+
+var errOldHTTP = newError(http.StatusUpgradeRequired, "http_1_1_required",
+	"a stream needs HTTP/1.1, because over HTTP/1.0 one that is cut short looks complete; in nginx, set proxy_http_version 1.1")
 
 // apiError is an error as the client sees it.
 type apiError struct {
-	status  int
-	code    string
-	param   string // the field at fault, if one is
-	message string
+	status     int
+	code       string
+	param      string // the field at fault, if one is
+	message    string
+	retryAfter time.Duration
 }
 
 func (e *apiError) Error() string { return e.message }
@@ -29,7 +35,7 @@ func newError(status int, code, format string, args ...any) *apiError {
 
 // badField returns a 400 whose message is the field's name followed by the complaint.
 func badField(name, code, format string, args ...any) *apiError {
-	return &apiError{http.StatusBadRequest, code, name, name + " " + fmt.Sprintf(format, args...)}
+	return &apiError{status: http.StatusBadRequest, code: code, param: name, message: name + " " + fmt.Sprintf(format, args...)}
 }
 
 func overloaded(cause string) *apiError {
@@ -58,7 +64,13 @@ func explain(err error) *apiError {
 	case errors.Is(err, baton.ErrDraining), errors.Is(err, baton.ErrStopped):
 		return newError(http.StatusServiceUnavailable, "draining", "%v", err)
 	case errors.Is(err, baton.ErrOverloaded):
-		return newError(http.StatusTooManyRequests, "overloaded", "%v", err)
+		refusal := &apiError{status: http.StatusTooManyRequests, code: "overloaded", message: err.Error()}
+		if estimate, ok := errors.AsType[*baton.OverloadedError](err); ok {
+			refusal.retryAfter = estimate.RetryAfter
+		}
+		return refusal
+	case errors.Is(err, model.ErrEngineLost):
+		return newError(http.StatusServiceUnavailable, "no_tokenizer", "this gateway's tokenizer is not running")
 	case errors.Is(err, baton.ErrOtherModel):
 		return newError(http.StatusConflict, "other_model", "%v", err)
 	case errors.Is(err, baton.ErrInvalidRequest):
@@ -71,6 +83,10 @@ func explain(err error) *apiError {
 func failure(err error) *apiError {
 	code := "generation_failed"
 	switch {
+	case errors.Is(err, baton.ErrPoisonous):
+		return newError(http.StatusUnprocessableEntity, "poisonous_request", "%v", err)
+	case errors.Is(err, baton.ErrTooLarge):
+		return newError(http.StatusBadRequest, "request_too_large_for_stage", "%v", err)
 	case errors.Is(err, baton.ErrStalled):
 		code = "stalled"
 	case errors.Is(err, baton.ErrDiverged):
@@ -95,11 +111,18 @@ func (e *apiError) appendJSON(dst []byte) []byte {
 	return fmt.Appendf(dst, `{"error":{"message":%s,"type":"%s","param":%s,"code":"%s"}}`, quote(e.message), kind, param, e.code)
 }
 
+func (e *apiError) isRefusal() bool {
+	return e.status == http.StatusTooManyRequests || e.status == http.StatusServiceUnavailable
+}
+
 func (e *apiError) write(w http.ResponseWriter) {
-	switch e.status {
-	case http.StatusTooManyRequests, http.StatusServiceUnavailable:
-		w.Header().Set("Retry-After", retryAfter)
-	case http.StatusUnauthorized:
+	switch {
+	case e.isRefusal():
+		wait := min(max(e.retryAfter, minRetryAfter), maxRetryAfter)
+		w.Header().Set("Retry-After", strconv.Itoa(int(math.Ceil(wait.Seconds()))))
+	case e.status == http.StatusUnprocessableEntity:
+		w.Header().Set("X-Should-Retry", "false")
+	case e.status == http.StatusUnauthorized:
 		w.Header().Set("WWW-Authenticate", "Bearer")
 	}
 	writeJSON(w, e.status, e.appendJSON(nil))

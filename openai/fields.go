@@ -73,6 +73,9 @@ func newFields(body []byte) (*fields, error) {
 		return newError(http.StatusBadRequest, "invalid_json", "the request body "+format, args...)
 	}
 	body = bytes.TrimPrefix(body, []byte("\ufeff"))
+	if bytes.HasPrefix(body, []byte("\x1f\x8b")) {
+		return nil, malformed("is gzipped, so it needs the header Content-Encoding: gzip")
+	}
 	if !utf8.Valid(body) {
 		return nil, malformed("is not UTF-8") // encoding/json would change the prompt without a word
 	}

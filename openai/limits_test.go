@@ -3,13 +3,10 @@ package openai
 import (
 	"io"
 	"net/http"
-	"slices"
 	"strings"
 	"sync"
 	"testing"
 	"time"
-
-	"golang.org/x/sync/semaphore"
 
 	"fernhollow.example/baton/model"
 )
@@ -56,25 +53,20 @@ func TestOversizedRequests(t *testing.T) {
 func TestLargeBodiesShareABudget(t *testing.T) {
 	t.Parallel()
 	const budget = 8*smallBody - smallBody
-	f := newCluster(t).start(1).front(func(s *Server) { s.bodies.budget = semaphore.NewWeighted(budget) })
-	available := func(bytes int64) bool {
-		ok := f.bodies.budget.TryAcquire(bytes)
-		if ok {
-			f.bodies.budget.Release(bytes)
-		}
-		return ok
-	}
+	f := newCluster(t).start(1).front()
+	memory := f.bodies.memory.common
+	memory.resize(budget)
 	large := ask(`"n":1`) + strings.Repeat(" ", 5*smallBody)
 	f.dial(postHeader(f.bodies.limit)) // reserves nothing
 	f.post(large).body()
 
-	if !f.bodies.budget.TryAcquire(budget - smallBody) {
+	if !memory.take(f.access.anonymous, budget-smallBody) {
 		t.Fatal("the budget was not given back")
 	}
 	f.post(large).wantError(http.StatusTooManyRequests, "overloaded")
 	f.post(ask(`"n":1`)).body()
-	f.bodies.budget.Release(budget - smallBody)
-	await(t, "the whole budget", func() bool { return available(budget) })
+	memory.give(f.access.anonymous, budget-smallBody)
+	await(t, "the whole budget", func() bool { return f.Stats().BodyBytes == 0 })
 }
 
 func TestSlowSendersAreCutOff(t *testing.T) {
@@ -92,35 +84,31 @@ func TestSlowSendersAreCutOff(t *testing.T) {
 	waiting.body() // the deadlines of a request do not apply to its reply
 }
 
-func (f *front) openConnections() int {
-	f.connections.mu.Lock()
-	defer f.connections.mu.Unlock()
-	return len(f.connections.open)
-}
-
-func TestTooManyConnections(t *testing.T) {
+func TestAFullClusterIsStillReadyForKubernetes(t *testing.T) {
 	t.Parallel()
-	f := newCluster(t).start(1).front(func(s *Server) { s.connections.max = 2 })
-	first := f.dial("")
-	f.dial("")
-	f.post(ask(`"n":1`)).wantError(http.StatusTooManyRequests, "overloaded")
-	_ = first.Close()
-	await(t, "room", func() bool { return f.openConnections() < 2 })
-	f.post(ask(`"n":1`)).body()
+	c := newCluster(t).start(1)
+	c.maxGenerations = 1
+	f := c.front()
+	defer c.holdAt(2)()
+	f.post(ask(`"stream":true`))
+	f.get("/ready").wantError(http.StatusTooManyRequests, "overloaded")
+	f.get("/readyz").body()
 }
 
 // wordy makes each token so long that a few hundred fill every buffer on the way to a client.
 type wordy struct{ model.Tokenizer }
 
+var longWord = strings.Repeat("x", 32<<10)
+
 func (wordy) AppendText(dst []byte, _ model.Token) []byte {
-	return append(dst, slices.Repeat([]byte("x"), 32<<10)...)
+	return append(dst, longWord...)
 }
 
 func TestSlowReaders(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t).start(1)
 	c.tokenizer = wordy{c.tokenizer}
-	streamed, whole := postOf(ask(everything+`,"max_tokens":300`)), postOf(ask(`"max_tokens":300`))
+	streamed, whole := postOf(ask(everything+`,"resumable":false,"max_tokens":300`)), postOf(ask(`"max_tokens":300`))
 
 	t.Run("a pause loses nothing, and a shutdown waits for nobody who has stopped", func(t *testing.T) {
 		t.Parallel()
@@ -144,7 +132,7 @@ func TestSlowReaders(t *testing.T) {
 		t.Parallel()
 		f := c.front(func(s *Server) { s.connections.stall.Store(int64(2 * time.Second)) }).in(t)
 		stopped := f.answer(f.dial(streamed))
-		await(t, "the connection to be closed", func() bool { return f.openConnections() == 0 })
+		await(t, "the connection to be closed", func() bool { return f.Stats().Connections == 0 })
 		if _, err := io.Copy(io.Discard, stopped.Body); err == nil {
 			t.Error("the body ended as if it were whole")
 		}

@@ -1,8 +1,8 @@
 package openai
 
 import (
-	"fmt"
-	"io"
+	"container/list"
+	"errors"
 	"log/slog"
 	"net"
 	"sync"
@@ -15,46 +15,90 @@ import (
 
 const (
 	// maxConnections leaves room above a gateway's default of 20,000 generations.
-	maxConnections = 25_000
-	// maxRefusing bounds the connections that are being told that there are too many. Beyond it,
-	// they are closed without a word.
-	maxRefusing  = 128
-	refusingTime = 250 * time.Millisecond
+	maxConnections = 32_000
+	// A gateway needs descriptors for the directory and its files, and for a link and a watch to each stage.
+	ownDescriptors, descriptorsPerStage = 64, 2
+
+	// evictionGrace is the time that a client has to begin a request, even at the limit.
+	evictionGrace = 20 * time.Millisecond
 
 	// A client whose buffers are full is cut off after stallLimit, or drainStallLimit in a shutdown.
 	stallLimit      = time.Minute
 	drainStallLimit = 10 * time.Second
+	// firstRequestInDrain is how long a shutdown waits for a new connection's request.
+	firstRequestInDrain = 100 * time.Millisecond
 	// sendBufferBytes keeps the kernel from growing megabytes of buffer for each slow reader.
 	sendBufferBytes = 64 << 10
 )
 
 // connections bounds how many clients are connected, and how long each may block a write.
+//
+// No connection is refused, since nobody knows whose it is until its request has come. Instead
+// requests may pin only part of the limit, and at the limit a new connection takes the place of the
+// one that has been unpinned for longest. So probes and keys under their share always get in.
 type connections struct {
-	logger   *slog.Logger
-	warning  rate.Sometimes
-	max      int
-	refusing chan struct{}
-	stall    atomic.Int64 // a time.Duration
+	logger  *slog.Logger
+	warning rate.Sometimes
+	stall   atomic.Int64 // a time.Duration
 
-	mu   sync.Mutex
-	open map[*connection]struct{}
+	// The parts of the limit. What they leave, 3/32, is for connections that have yet to ask.
+	requests       resource
+	pulses, probes *pool
+
+	mu       sync.Mutex
+	max      int
+	open     map[*connection]struct{}
+	unpinned list.List // of *connection, oldest first
 }
 
 func newConnections(logger *slog.Logger) *connections {
 	c := &connections{
 		logger:   logger,
 		warning:  rate.Sometimes{Interval: 10 * time.Second},
-		max:      maxConnections,
-		refusing: make(chan struct{}, maxRefusing),
+		requests: resource{newPool(0), newPool(0)},
+		pulses:   newPool(0),
+		probes:   newPool(0),
 		open:     map[*connection]struct{}{},
 	}
-	// Clients must not take the descriptors that the gateway needs to reach stages.
-	var files syscall.Rlimit
-	if syscall.Getrlimit(syscall.RLIMIT_NOFILE, &files) == nil {
-		c.max = int(min(maxConnections, files.Cur/4*3))
-	}
+	c.setLimit(connectionLimit(descriptorLimit(), 0))
 	c.stall.Store(int64(stallLimit))
 	return c
+}
+
+func descriptorLimit() int {
+	files := syscall.Rlimit{Cur: 1024}
+	_ = syscall.Getrlimit(syscall.RLIMIT_NOFILE, &files) // it cannot fail for this resource
+	return int(min(files.Cur, 1<<30))
+}
+
+// connectionLimit keeps clients from taking the descriptors that the gateway needs to reach stages.
+// A sixteenth is spare, for stages that join.
+func connectionLimit(descriptors, stages int) int {
+	left := descriptors - descriptors/16 - ownDescriptors - descriptorsPerStage*stages
+	return min(max(left, descriptors/8), maxConnections)
+}
+
+func (c *connections) setLimit(limit int) {
+	c.mu.Lock()
+	c.max = limit
+	c.mu.Unlock()
+	part := func(thirtySeconds int) int64 { return int64(max(limit*thirtySeconds/32, 1)) }
+	c.requests.common.resize(part(24))
+	c.requests.reserve.resize(part(2))
+	c.pulses.resize(part(2))
+	c.probes.resize(part(1))
+}
+
+func (c *connections) count() (open, limit int) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return len(c.open), c.max
+}
+
+// crowded reports whether a connection that stays idle would soon be closed under its client.
+func (c *connections) crowded() bool {
+	open, limit := c.count()
+	return open >= limit-limit/32
 }
 
 // hurry shortens the wait for clients that have stopped reading, those already blocked included.
@@ -65,46 +109,101 @@ func (c *connections) hurry() {
 	defer c.mu.Unlock()
 	for conn := range c.open {
 		_ = conn.Conn.SetWriteDeadline(time.Now().Add(stall))
+		if !conn.asked { // net/http would wait 5 s for a connection that a client opened in reserve
+			_ = conn.SetReadDeadline(time.Now().Add(firstRequestInDrain))
+		}
 	}
 }
 
-func (c *connections) limit(inner net.Listener) net.Listener { return &listener{inner, c} }
-
-// admit returns nil if there is no room.
-func (c *connections) admit(raw net.Conn) *connection {
+// pin keeps a connection from being evicted until unpin. The caller holds a part of the limit for it.
+func (c *connections) pin(conn *connection) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if len(c.open) >= c.max {
-		return nil
+	c.unlist(conn)
+	conn.asked = true
+}
+
+func (c *connections) unpin(conn *connection) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.unlist(conn)
+	conn.asked = true
+	if _, open := c.open[conn]; open {
+		c.enlist(conn)
 	}
+}
+
+func (c *connections) enlist(conn *connection) {
+	conn.place, conn.unpinnedAt = c.unpinned.PushBack(conn), time.Now()
+}
+
+func (c *connections) unlist(conn *connection) {
+	if conn.place != nil {
+		c.unpinned.Remove(conn.place)
+		conn.place = nil
+	}
+}
+
+func (c *connections) forget(conn *connection) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.unlist(conn)
+	delete(c.open, conn)
+}
+
+// admit makes room for a connection, which takes a moment at most.
+func (c *connections) admit(raw net.Conn) *connection {
 	conn := newConnection(raw, c)
-	c.open[conn] = struct{}{}
+	for !c.tryAdmit(conn) {
+		c.evict()
+	}
 	return conn
 }
 
-// refuse answers 429 without waiting for the request.
-func (c *connections) refuse(raw net.Conn) {
-	c.warning.Do(func() { c.logger.Warn("refusing HTTP connections", "limit", c.max) })
-	select {
-	case c.refusing <- struct{}{}:
-	default:
-		_ = raw.Close()
+func (c *connections) tryAdmit(conn *connection) bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	// The limit falls when stages join, and pinned connections may then fill it.
+	if len(c.open) >= c.max && c.unpinned.Len() > c.max/32 {
+		return false
+	}
+	c.open[conn] = struct{}{}
+	c.enlist(conn)
+	return true
+}
+
+// evict closes one connection, or waits a little if none has had its grace yet.
+func (c *connections) evict() {
+	victim := c.pickVictim()
+	if victim == nil {
+		time.Sleep(time.Millisecond)
 		return
 	}
-	go func() {
-		defer func() { <-c.refusing }()
-		defer raw.Close()
-		_ = raw.SetDeadline(time.Now().Add(refusingTime))
-		// Clients drop an answer that comes before their request has begun.
-		_, _ = raw.Read(make([]byte, 1))
-		_ = raw.SetDeadline(time.Now().Add(refusingTime))
-		body := overloaded(fmt.Sprintf("the gateway has its limit of %d connections", c.max)).appendJSON(nil)
-		fmt.Fprintf(raw, "HTTP/1.1 429 Too Many Requests\r\nRetry-After: %s\r\nConnection: close\r\n"+
-			"Content-Type: application/json\r\nContent-Length: %d\r\n\r\n%s", retryAfter, len(body), body)
-		// Closing with bytes unread sends a reset, which can overtake the answer.
-		_, _ = io.Copy(io.Discard, raw)
-	}()
+	_ = victim.Close()
+	c.warning.Do(func() {
+		open, limit := c.count()
+		c.logger.Warn("closing idle HTTP connections to make room", "open", open, "limit", limit, "descriptors", descriptorLimit())
+	})
 }
+
+func (c *connections) pickVictim() *connection {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for place := c.unpinned.Front(); place != nil; place = place.Next() {
+		conn := place.Value.(*connection)
+		age := time.Since(conn.unpinnedAt)
+		if age < evictionGrace {
+			break
+		}
+		// A request that the server has been too busy to read is not its client's fault.
+		if age > time.Second || !conn.hasUnread() {
+			return conn
+		}
+	}
+	return nil
+}
+
+func (c *connections) limit(inner net.Listener) net.Listener { return &listener{inner, c} }
 
 type listener struct {
 	net.Listener
@@ -114,12 +213,13 @@ type listener struct {
 func (l *listener) Accept() (net.Conn, error) {
 	for {
 		raw, err := l.Listener.Accept()
-		if err != nil {
+		switch {
+		case err == nil:
+			return l.all.admit(raw), nil
+		case errors.Is(err, syscall.EMFILE), errors.Is(err, syscall.ENFILE):
+			l.all.evict() // net/http would only sleep, while clients hang in the queue
+		default:
 			return nil, err
 		}
-		if conn := l.all.admit(raw); conn != nil {
-			return conn, nil
-		}
-		l.all.refuse(raw)
 	}
 }

@@ -3,6 +3,7 @@ package openai
 import (
 	"bytes"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -13,9 +14,9 @@ import (
 var roles = []string{"system", "developer", "user", "assistant", "tool", "function"}
 
 // readPrompt returns the tokens of a completion's prompt or a chat's messages.
-func readPrompt(f *fields, chat bool, spec model.Spec, tokenizer model.Tokenizer) []model.Token {
+func (r *request) readPrompt(f *fields, spec model.Spec, tokenizer model.Tokenizer) []model.Token {
 	name, other, otherPath := "prompt", "messages", "/v1/chat/completions"
-	if chat {
+	if r.chat {
 		name, other, otherPath = other, name, "/v1/completions"
 	}
 	raw := f.take(name)
@@ -29,8 +30,8 @@ func readPrompt(f *fields, chat bool, spec model.Spec, tokenizer model.Tokenizer
 		return nil // spare the tokenizer
 	case raw == nil:
 		err = badField(name, "missing_required_parameter", "is required")
-	case chat:
-		tokens, err = parseChat(raw, tokenizer)
+	case r.chat:
+		tokens, err = r.parseChat(raw, tokenizer)
 	default:
 		tokens, err = parsePrompt(raw, spec, tokenizer)
 	}
@@ -62,16 +63,25 @@ func parsePrompt(raw json.RawMessage, spec model.Spec, tokenizer model.Tokenizer
 	if json.Unmarshal(raw, &text) != nil {
 		return nil, mustBe("prompt", "a string or an array of token ids", raw)
 	}
-	return tokenizer.Encode(text), nil
+	tokens, err := model.Encode(tokenizer, text)
+	return tokens, tokenizerError("prompt", err)
 }
 
-func parseChat(raw json.RawMessage, tokenizer model.Tokenizer) ([]model.Token, error) {
+// tokenizerError blames a field, unless the tokenizer itself has failed.
+func tokenizerError(field string, err error) error {
+	if err == nil || errors.Is(err, model.ErrEngineLost) {
+		return err
+	}
+	return badField(field, "invalid_value", "was refused by the tokenizer: %.500s", err.Error())
+}
+
+func (r *request) parseChat(raw json.RawMessage, tokenizer model.Tokenizer) ([]model.Token, error) {
 	if raw[0] != '[' {
 		return nil, mustBe("messages", "an array", raw)
 	}
 	var messages []model.Message
 	for items := arrayItems(raw); items.More(); {
-		message, err := parseMessage(fmt.Sprintf("messages[%d]", len(messages)), items)
+		message, err := r.parseMessage(fmt.Sprintf("messages[%d]", len(messages)), items)
 		if err != nil {
 			return nil, err
 		}
@@ -80,19 +90,20 @@ func parseChat(raw json.RawMessage, tokenizer model.Tokenizer) ([]model.Token, e
 	if len(messages) == 0 {
 		return nil, nil
 	}
-	return tokenizer.EncodeChat(messages), nil
+	tokens, err := model.EncodeChat(tokenizer, messages)
+	return tokens, tokenizerError("messages", err)
 }
 
-func parseMessage(name string, items *json.Decoder) (model.Message, error) {
+func (r *request) parseMessage(name string, items *json.Decoder) (model.Message, error) {
 	var message struct {
-		Role         string
+		Role, Name   string
 		Content      json.RawMessage
 		ToolCalls    [1]json.RawMessage `json:"tool_calls"`
 		FunctionCall *struct{}          `json:"function_call"`
 	}
 	switch {
 	case items.Decode(&message) != nil:
-		return model.Message{}, badField(name, "invalid_type", "must be an object with a string role and a content")
+		return model.Message{}, badField(name, "invalid_type", "must be an object with a string role, a content, and perhaps a string name")
 	case !slices.Contains(roles, message.Role):
 		return model.Message{}, badField(name+".role", "invalid_value", "must be one of %s, not %.40q", strings.Join(roles, ", "), message.Role)
 	case message.ToolCalls[0] != nil || message.FunctionCall != nil:
@@ -100,6 +111,7 @@ func parseMessage(name string, items *json.Decoder) (model.Message, error) {
 	case message.Content == nil:
 		return model.Message{}, badField(name+".content", "missing_required_parameter", "is required")
 	}
+	r.hasNames = r.hasNames || message.Name != ""
 	content, err := parseContent(name+".content", message.Content, message.Role == "assistant")
 	return model.Message{Role: message.Role, Content: content}, err
 }

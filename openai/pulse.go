@@ -6,21 +6,15 @@ import (
 	"sync"
 	"time"
 
-	"golang.org/x/sync/semaphore"
-
 	"fernhollow.example/baton"
 )
 
-const (
-	pulseInterval = 50 * time.Millisecond
-	maxPulses     = 256
-)
+const pulseInterval = 50 * time.Millisecond
 
 // pulses serves GET /pulse, by which a proxy learns quickly that a gateway has stopped.
 // Every line rests on a fresh reading under the gateway's lock, so a wedged gateway falls silent.
 type pulses struct {
 	read     func() baton.Pulse
-	slots    *semaphore.Weighted
 	stopping chan struct{}
 	stop     func()
 
@@ -30,7 +24,7 @@ type pulses struct {
 }
 
 func newPulses(read func() baton.Pulse) *pulses {
-	p := &pulses{read: read, slots: semaphore.NewWeighted(maxPulses), stopping: make(chan struct{})}
+	p := &pulses{read: read, stopping: make(chan struct{})}
 	p.stop = sync.OnceFunc(func() { close(p.stopping) })
 	return p
 }
@@ -39,10 +33,6 @@ func (p *pulses) serve(w http.ResponseWriter, r *http.Request) error {
 	if err := requireMethod(w, r, http.MethodGet); err != nil {
 		return err
 	}
-	if !p.slots.TryAcquire(1) {
-		return overloaded(fmt.Sprintf("the gateway sends its limit of %d pulses", maxPulses))
-	}
-	defer p.slots.Release(1)
 	setStreamHeaders(w, "application/x-ndjson")
 	ticker := time.NewTicker(pulseInterval)
 	defer ticker.Stop()

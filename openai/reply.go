@@ -3,8 +3,8 @@ package openai
 import (
 	"fmt"
 	"strconv"
-	"time"
 
+	"fernhollow.example/baton"
 	"fernhollow.example/baton/model"
 )
 
@@ -16,10 +16,11 @@ type reply struct {
 	tokenIDs        bool
 	continuousUsage bool
 	promptTokens    int
+	generation      *baton.Stream
 }
 
-func newReply(r *request, modelName, id string, created time.Time) reply {
-	p := reply{tokenIDs: r.tokenIDs, continuousUsage: r.continuousUsage || !r.stream, promptTokens: len(r.Prompt)}
+func newReply(r *request, modelName string, generation *baton.Stream) reply {
+	p := reply{tokenIDs: r.tokenIDs, continuousUsage: r.continuousUsage || !r.stream, promptTokens: len(r.Prompt), generation: generation}
 	prefix, object := "chatcmpl-", "chat.completion"
 	switch {
 	case !r.chat:
@@ -32,7 +33,7 @@ func newReply(r *request, modelName, id string, created time.Time) reply {
 		p.open, p.close = `{"index":0,"message":{"role":"assistant","content":`, `,"refusal":null},"logprobs":null`
 	}
 	p.head = fmt.Appendf(nil, `{"id":"%s%s","object":"%s","created":%d,"model":%s,"choices":[`,
-		prefix, id, object, created.Unix(), quote(modelName))
+		prefix, generation.ID(), object, generation.Created().Unix(), quote(modelName))
 	return p
 }
 
@@ -68,19 +69,24 @@ func (p *reply) appendChoiceEnd(dst []byte, tokens []model.Token, finish string,
 		dst = append(append(append(dst, `,"finish_reason":"`...), finish...), `"}]`...)
 	}
 	if p.continuousUsage {
-		dst = p.appendUsage(dst, count)
+		dst = p.appendUsage(dst, count, finish != "")
 	}
 	return append(dst, '}')
 }
 
 // appendUsageChunk appends the chunk with no choices that follows the finish reason.
 func (p *reply) appendUsageChunk(dst []byte, count int) []byte {
-	return append(p.appendUsage(append(append(dst, p.head...), ']'), count), '}')
+	return append(p.appendUsage(append(append(dst, p.head...), ']'), count, true), '}')
 }
 
-func (p *reply) appendUsage(dst []byte, count int) []byte {
+func (p *reply) appendUsage(dst []byte, count int, ended bool) []byte {
 	dst = strconv.AppendInt(append(dst, `,"usage":{"prompt_tokens":`...), int64(p.promptTokens), 10)
 	dst = strconv.AppendInt(append(dst, `,"completion_tokens":`...), int64(count), 10)
 	dst = strconv.AppendInt(append(dst, `,"total_tokens":`...), int64(p.promptTokens+count), 10)
-	return append(dst, '}')
+	cached := 0
+	if count > 0 || ended { // earlier, it would depend on timing
+		cached = p.generation.CachedTokens()
+	}
+	dst = strconv.AppendInt(append(dst, `,"prompt_tokens_details":{"cached_tokens":`...), int64(cached), 10)
+	return append(dst, "}}"...)
 }

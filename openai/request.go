@@ -21,6 +21,7 @@ type request struct {
 	baton.Request
 	chat, stream    bool
 	stops           [][]byte
+	hasNames        bool // some message has a name
 	tokenIDs        bool
 	usage           bool // a stream ends with a usage chunk
 	continuousUsage bool // and every chunk has the usage so far
@@ -44,7 +45,7 @@ func parseRequest(body []byte, chat bool, spec model.Spec, tokenizer model.Token
 	r.Sampling = readSampling(f)
 	r.stops = readStops(f)
 	r.readStreamOptions(f)
-	r.Prompt = readPrompt(f, chat, spec, tokenizer)
+	r.Prompt = r.readPrompt(f, spec, tokenizer)
 	r.readLength(f, spec)
 	if raw := f.take("seen_token_ids"); raw != nil {
 		r.Seen, err = parseTokens("seen_token_ids", raw, spec)

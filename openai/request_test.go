@@ -127,6 +127,14 @@ func TestHarmlessFieldsAreAccepted(t *testing.T) {
 	}
 }
 
+// Stored state is found by its tokens, so a turn can reuse only what it repeats exactly.
+func TestEachTurnOfAChatBeginsWithTheLastTurnsPrompt(t *testing.T) {
+	first := mustParse(t, ask(`"messages":[{"role":"user","content":"Hi"}]`)).Prompt
+	second := mustParse(t, ask(`"messages":[{"role":"user","name":"u","content":[{"type":"text","text":"H"},{"type":"text","text":"i"}]},
+		{"role":"assistant","content":" lusab"},{"role":"user","content":"Go on"}]`)).Prompt
+	wantSame(t, second[:len(first)], first)
+}
+
 func TestSpellingsOfOnePrompt(t *testing.T) {
 	for _, prompt := range []string{`"Hi"`, `"\u0048i"`, `["Hi"]`, `[72,105]`, "[ 72 ,\r\n\t105 ]", `[ [72,105] ]`} {
 		if r := mustParse(t, "\ufeff"+ask(`"prompt": `+prompt)); !slices.Equal(r.Prompt, []model.Token{72, 105}) {

@@ -1,10 +1,10 @@
 // Package openai serves a gateway over the OpenAI HTTP API.
 //
 // A request passes through these files in turn: listener.go bounds connections, access.go decides
-// who may ask, body.go reads within a budget, request.go parses, and complete.go starts the
-// generation. Its tokens become text in text.go and JSON in reply.go, which stream.go sends
-// with the help of writers.go. That last part runs for every token, so it does not allocate,
-// use reflection or touch a timer.
+// who may ask, body.go reads within the key's share of memory (shares.go), request.go parses, and
+// complete.go starts the generation. Its tokens become text in text.go and JSON in reply.go, which
+// stream.go sends with the help of writers.go. That last part runs for every token, so it does not
+// allocate, use reflection or touch a timer.
 package openai
 
 import (
@@ -16,13 +16,17 @@ import (
 	"net"
 	"net/http"
 	"strings"
+	"sync"
 	"time"
 
 	"fernhollow.example/baton"
+	"fernhollow.example/baton/internal/base/requestid"
 	"fernhollow.example/baton/model"
 )
 
 const (
+	requestIDHeader = "X-Request-Id"
+
 	maxHeaderBytes = 16 << 10
 	headerTimeout  = 5 * time.Second
 	idleTimeout    = 2 * time.Minute // longer than the usual load balancer's, so that it closes first
@@ -33,9 +37,10 @@ type Config struct {
 	Gateway   *baton.Gateway
 	Tokenizer model.Tokenizer
 	// APIKeys are the bearer tokens that may use /v1. With none, the server serves only loopback.
+	// [Server.SetKeys] gives keys names and weights, and changes them while the server runs.
 	APIKeys []string
 	Logger  *slog.Logger
-	// Operator gets every path that is not /v1/*, /health or /ready. API keys do not apply to it,
+	// Operator gets every path that is not /v1/*, a probe or /pulse. API keys do not apply to it,
 	// so it must check its own callers.
 	Operator http.Handler
 }
@@ -47,13 +52,18 @@ type Server struct {
 	tokenizer model.Tokenizer
 	operator  http.Handler
 	started   time.Time
+	logger    *slog.Logger
+	// spelling returns a digest of the tokenizer's texts.
+	spelling     func() string
+	namesWarning sync.Once
 
-	access      *access
-	bodies      *bodies
-	connections *connections
-	writers     *writers
-	pulses      *pulses
-	http        *http.Server
+	access          *access
+	bodies          *bodies
+	connections     *connections
+	connectionLimit func() int
+	writers         *writers
+	pulses          *pulses
+	http            *http.Server
 }
 
 // NewServer returns a server that is not yet listening.
@@ -66,12 +76,15 @@ func NewServer(config Config) *Server {
 		tokenizer:   config.Tokenizer,
 		operator:    config.Operator,
 		started:     time.Now(),
+		logger:      logger,
+		spelling:    sync.OnceValue(func() string { return digestTexts(config.Tokenizer, spec.Vocabulary) }),
 		access:      newAccess(config.APIKeys),
 		bodies:      newBodies(spec.MaxPositions),
 		connections: newConnections(logger),
 		writers:     startWriters(),
 		pulses:      newPulses(config.Gateway.Pulse),
 	}
+	s.connectionLimit = func() int { return connectionLimit(descriptorLimit(), len(s.gateway.Holders())) }
 	s.http = &http.Server{
 		Handler:           http.HandlerFunc(s.serve),
 		ConnContext:       withConnection,
@@ -91,10 +104,42 @@ func (s *Server) Serve(listener net.Listener) error {
 		_ = listener.Close()
 		return fmt.Errorf("refusing to serve HTTP on %s without API keys: give some, or listen on loopback", listener.Addr())
 	}
+	serving, stop := context.WithCancel(context.Background())
+	defer stop()
+	go s.followStages(serving)
 	if err := s.http.Serve(s.connections.limit(listener)); !errors.Is(err, http.ErrServerClosed) {
 		return err
 	}
 	return nil
+}
+
+// followStages lowers the limit on connections as stages join, and raises it as they leave.
+func (s *Server) followStages(ctx context.Context) {
+	ticks := time.Tick(time.Second)
+	for ctx.Err() == nil {
+		s.connections.setLimit(s.connectionLimit())
+		select {
+		case <-ticks:
+		case <-ctx.Done():
+		}
+	}
+}
+
+// Stats are a server's gauges and counters.
+type Stats struct {
+	Connections, ConnectionLimit int
+	// BodyBytes is the memory of request bodies, beyond the first 16 KiB of each.
+	BodyBytes int64
+	// Keys are those that have been used, by name.
+	Keys []KeyStats
+}
+
+// Stats returns the present figures.
+func (s *Server) Stats() Stats {
+	common, _ := s.bodies.memory.common.usage()
+	reserve, _ := s.bodies.memory.reserve.usage()
+	open, limit := s.connections.count()
+	return Stats{Connections: open, ConnectionLimit: limit, BodyBytes: common + reserve, Keys: s.access.keyStats()}
 }
 
 // Shutdown stops listening and waits for the replies in progress. When ctx ends, it cuts them.
@@ -111,57 +156,78 @@ func (s *Server) Shutdown(ctx context.Context) error {
 }
 
 func (s *Server) serve(w http.ResponseWriter, r *http.Request) {
-	if r.ContentLength != 0 {
+	defer s.connections.unpin(connectionOf(r.Context()))
+	if r.ContentLength != 0 || s.connections.crowded() {
 		// Unless the body gets read, close. Otherwise net/http waits for it before it answers.
 		w.Header().Set("Connection", "close")
+	}
+	if id := requestID(r); id != "" {
+		w.Header().Set(requestIDHeader, id)
 	}
 	if err := s.route(w, r); err != nil {
 		explain(err).write(w)
 	}
 }
 
+// requestID returns the client's own name for a request, or "" if it has none that is fit to repeat.
+func requestID(r *http.Request) string {
+	id := r.Header.Get(requestIDHeader)
+	if !requestid.Valid(id) {
+		return ""
+	}
+	return id
+}
+
 func (s *Server) route(w http.ResponseWriter, r *http.Request) error {
 	path := r.URL.Path
-	if path == "/health" || path == "/ready" {
-		return s.probe(w, r)
-	}
 	if path == "/pulse" {
-		return s.pulses.serve(w, r)
+		return s.pulse(w, r)
+	}
+	if !strings.HasPrefix(path, "/v1/") {
+		return s.serveOperator(w, r)
 	}
 	if err := s.access.checkBrowser(r); err != nil {
 		return err
 	}
-	if !strings.HasPrefix(path, "/v1/") {
-		if s.operator == nil {
-			return unknownPath(path)
-		}
-		s.operator.ServeHTTP(w, r)
-		return nil
-	}
-	client, err := s.access.identify(r)
+	account, err := s.access.identify(r)
 	switch {
 	case err != nil:
 		return err
 	case path == "/v1/completions":
-		return s.complete(w, r, client, false)
+		return s.complete(w, r, account, false)
 	case path == "/v1/chat/completions":
-		return s.complete(w, r, client, true)
+		return s.complete(w, r, account, true)
 	case path == "/v1/models" || strings.HasPrefix(path, "/v1/models/"):
 		return s.models(w, r)
 	}
 	return unknownPath(path)
 }
 
-func (s *Server) probe(w http.ResponseWriter, r *http.Request) error {
-	if err := requireMethod(w, r, http.MethodGet); err != nil {
+func (s *Server) pulse(w http.ResponseWriter, r *http.Request) error {
+	if !s.connections.pulses.take(s.access.anonymous, 1) {
+		return overloaded("the gateway sends its limit of pulses")
+	}
+	defer s.connections.pulses.give(s.access.anonymous, 1)
+	s.connections.pin(connectionOf(r.Context()))
+	return s.pulses.serve(w, r)
+}
+
+// serveOperator never refuses for load. Past the probes' part of the limit, it only risks eviction.
+func (s *Server) serveOperator(w http.ResponseWriter, r *http.Request) error {
+	if s.connections.probes.take(s.access.anonymous, 1) {
+		defer s.connections.probes.give(s.access.anonymous, 1)
+		s.connections.pin(connectionOf(r.Context()))
+	}
+	if check := s.probe(r.URL.Path); check != nil {
+		return answerProbe(w, r, check)
+	}
+	if err := s.access.checkBrowser(r); err != nil {
 		return err
 	}
-	if r.URL.Path == "/ready" {
-		if err := s.gateway.Ready(); err != nil {
-			return err
-		}
+	if s.operator == nil {
+		return unknownPath(r.URL.Path)
 	}
-	writeJSON(w, http.StatusOK, []byte(`{"status":"ok"}`))
+	s.operator.ServeHTTP(w, r)
 	return nil
 }
 

@@ -12,13 +12,17 @@ import (
 	"fernhollow.example/baton"
 )
 
-// RefuseWhileStarting answers every request on a listener with 503, until stop is called. A gateway
-// can wait long for its name or the directory, and clients would hang in the listener's queue.
+// RefuseWhileStarting answers every request on a listener but /livez with 503, until stop is called.
+// A gateway can wait long for its name or the directory, and clients would hang in the listener's queue.
 // The listener stays open, for [Server.Serve].
 func RefuseWhileStarting(listener *net.TCPListener, logger *slog.Logger) (stop func()) {
 	refusal := explain(fmt.Errorf("%w: this gateway is starting, and waits for the directory or its name", baton.ErrNoLiveStage))
 	server := &http.Server{
-		Handler:           http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { refusal.write(w) }),
+		Handler: http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			if r.URL.Path != "/livez" || answerProbe(w, r, func() error { return nil }) != nil {
+				refusal.write(w)
+			}
+		}),
 		MaxHeaderBytes:    maxHeaderBytes,
 		ReadHeaderTimeout: headerTimeout,
 		ReadTimeout:       headerTimeout,

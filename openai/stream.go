@@ -38,6 +38,9 @@ type eventStream struct {
 // sendStream accepts the request, and sends its tokens and its ending.
 func sendStream(ctx context.Context, w http.ResponseWriter, c *completion, writers *writers) {
 	setStreamHeaders(w, "text/event-stream")
+	if c.Resumable {
+		w.Header().Set("Baton-Cursor", string(c.generation.AppendCursor(nil, c.count)))
+	}
 	s := &eventStream{
 		wake: make(chan struct{}, 1), completion: c,
 		w: w, control: http.NewResponseController(w), conn: connectionOf(ctx), began: time.Now(),
@@ -142,7 +145,8 @@ func (s *eventStream) keepAlive() time.Duration {
 	if silent := time.Since(s.began) - s.sentAt; silent < keepAliveGap {
 		return keepAliveGap - silent
 	}
-	s.buffer = append(s.buffer, ": keep-alive\n\n"...)
+	// With a blank line after it, the Python SDK would take it for an event with the last id and no data.
+	s.buffer = append(s.buffer, ": keep-alive\n"...)
 	s.send()
 	return keepAliveGap
 }

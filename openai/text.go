@@ -2,6 +2,9 @@ package openai
 
 import (
 	"bytes"
+	"crypto/sha256"
+	"encoding/binary"
+	"encoding/hex"
 	"unicode/utf8"
 
 	"fernhollow.example/baton/model"
@@ -74,7 +77,7 @@ func wholeCharacters(text []byte) int {
 
 // appendString appends text as a JSON string. Each byte that is not UTF-8 becomes U+FFFD.
 func appendString(dst, text []byte) []byte {
-	const hex = "0123456789abcdef"
+	const digits = "0123456789abcdef"
 	dst = append(dst, '"')
 	for len(text) > 0 {
 		r, size := utf8.DecodeRune(text)
@@ -84,7 +87,7 @@ func appendString(dst, text []byte) []byte {
 		case r == '\n':
 			dst = append(dst, '\\', 'n')
 		case r < ' ' || r == '\u0085' || r == '\u2028' || r == '\u2029': // some clients end a line at these
-			dst = append(dst, '\\', 'u', hex[r>>12], hex[r>>8&15], hex[r>>4&15], hex[r&15])
+			dst = append(dst, '\\', 'u', digits[r>>12], digits[r>>8&15], digits[r>>4&15], digits[r&15])
 		default:
 			dst = utf8.AppendRune(dst, r)
 		}
@@ -93,3 +96,18 @@ func appendString(dst, text []byte) []byte {
 }
 
 func quote(text string) []byte { return appendString(nil, []byte(text)) }
+
+// maxDigestedTokens is above any real vocabulary, and keeps an absurd one from taking minutes.
+const maxDigestedTokens = 1 << 20
+
+// digestTexts tells tokenizers apart by how they spell. How they encode shows in a prompt's tokens.
+func digestTexts(tokenizer model.Tokenizer, vocabulary int) string {
+	digest := sha256.New()
+	var text []byte
+	for token := range min(vocabulary, maxDigestedTokens) {
+		text = tokenizer.AppendText(text[:0], model.Token(token))
+		text = binary.LittleEndian.AppendUint32(text, uint32(len(text)))
+		digest.Write(text)
+	}
+	return hex.EncodeToString(digest.Sum(nil))
+}

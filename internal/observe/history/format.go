@@ -8,6 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"maps"
 	"os"
 	"path/filepath"
 	"regexp"
@@ -17,6 +18,7 @@ import (
 	"time"
 
 	"fernhollow.example/baton"
+	"fernhollow.example/baton/internal/base/requestid"
 )
 
 // A file is named VERSION-BUCKET-WRITER.jsonl.gz, such as v1-20270105T1328Z-K7Q2M4XA.jsonl.gz.
@@ -25,6 +27,7 @@ import (
 // so a lookup needs no index. WRITER is random, so that gateways can share a folder and nothing is
 // ever appended to a write that a crash tore. Each flush appends one gzip member, with one [record]
 // to a line. A change that an older reader would get wrong takes a new VERSION.
+// index.go describes the files that stand beside these.
 const (
 	version = "v1"
 	suffix  = ".jsonl.gz"
@@ -38,7 +41,7 @@ const (
 )
 
 // fileName matches the files of any version, and nothing else that may be in the folder.
-var fileName = regexp.MustCompile(`^(v\d+)-(\w+)-\w+\.jsonl\.gz$`)
+var fileName = regexp.MustCompile(`^(v\d+)-(\w+)-\w+(\.jsonl\.gz|\.ids)$`)
 
 // record has one of its fields: a trace at its start or its end, or a move in between.
 type record struct {
@@ -55,13 +58,17 @@ func (r record) id() string {
 
 var completionID = regexp.MustCompile(`^(?:cmpl-|chatcmpl-)?([0-9a-f]{24})$`)
 
-// ParseID returns the bare id in what a client was given.
+// ParseID returns what to look up for a completion id as a client was given it, or a client's own X-Request-Id.
 func ParseID(text string) (string, error) {
-	parts := completionID.FindStringSubmatch(strings.ToLower(strings.TrimSpace(text)))
-	if parts == nil {
-		return "", fmt.Errorf("%.80q is not a completion id: want cmpl- or chatcmpl-, then 24 hexadecimal digits", text)
+	text = strings.TrimSpace(text)
+	if parts := completionID.FindStringSubmatch(strings.ToLower(text)); parts != nil {
+		return parts[1], nil
 	}
-	return parts[1], nil
+	if !requestid.Valid(text) {
+		return "", fmt.Errorf("%.80q is not a completion id, such as cmpl-6b3cf1078f9722cd7917e402, or an X-Request-Id of up to %d ASCII characters",
+			text, requestid.MaxBytes)
+	}
+	return text, nil
 }
 
 func acceptedAt(id string) time.Time {
@@ -71,18 +78,33 @@ func acceptedAt(id string) time.Time {
 
 func bucketAt(t time.Time) string { return t.UTC().Format("20060102T1504Z") }
 
-// Read returns what a folder has on an id, and an error for files that it could not read.
-func Read(dir, id string) ([]baton.Trace, error) {
-	files, err := os.ReadDir(dir)
-	errs, bucket := []error{err}, bucketAt(acceptedAt(id))
-	var traces []baton.Trace
+// Read returns what a folder has on a completion id, or else on a request id, and an error for
+// files that it could not read.
+func Read(dir, id string) (traces []baton.Trace, err error) {
+	files, listErr := os.ReadDir(dir)
+	if completionID.MatchString(id) {
+		traces, err = readCompletions(dir, files, []string{id})
+	}
+	if len(traces) == 0 && err == nil {
+		traces, err = readByRequestID(dir, files, id)
+	}
+	return traces, errors.Join(listErr, err)
+}
+
+func readCompletions(dir string, files []fs.DirEntry, ids []string) (traces []baton.Trace, err error) {
+	byBucket := map[string][]string{strayBucket: ids}
+	for _, id := range ids {
+		bucket := bucketAt(acceptedAt(id))
+		byBucket[bucket] = append(byBucket[bucket], id)
+	}
+	var errs []error
 	for _, file := range files {
 		switch parts := fileName.FindStringSubmatch(file.Name()); {
-		case parts == nil || parts[2] != bucket && parts[2] != strayBucket:
+		case parts == nil || parts[3] != suffix || len(byBucket[parts[2]]) == 0:
 		case parts[1] != version:
 			errs = append(errs, fmt.Errorf("%s has another version of the format; this program reads %s", file.Name(), version))
 		default:
-			found, err := readFile(filepath.Join(dir, file.Name()), id)
+			found, err := readFile(filepath.Join(dir, file.Name()), byBucket[parts[2]])
 			traces, errs = Merge(traces, found), append(errs, err)
 		}
 	}
@@ -90,7 +112,7 @@ func Read(dir, id string) ([]baton.Trace, error) {
 }
 
 // readFile stops without an error at a torn write, which only a file's last one can be.
-func readFile(path, id string) ([]baton.Trace, error) {
+func readFile(path string, ids []string) ([]baton.Trace, error) {
 	file, err := os.Open(path)
 	if errors.Is(err, fs.ErrNotExist) { // it has just expired
 		return nil, nil
@@ -102,16 +124,19 @@ func readFile(path, id string) ([]baton.Trace, error) {
 	if err != nil {
 		return nil, nil // its first write is torn, or under way
 	}
-	var traces []baton.Trace
-	lines, wanted := bufio.NewScanner(text), []byte(`"id":"`+id+`"`)
+	byID := map[string][]baton.Trace{}
+	lines := bufio.NewScanner(text)
 	lines.Buffer(nil, maxLineBytes)
 	for lines.Scan() {
+		// Only the wanted lines are worth decoding. A record's first id is its completion's.
+		_, rest, _ := bytes.Cut(lines.Bytes(), []byte(`"id":"`))
+		id, _, _ := bytes.Cut(rest, []byte(`"`))
 		var r record
-		if bytes.Contains(lines.Bytes(), wanted) && json.Unmarshal(lines.Bytes(), &r) == nil {
-			traces = r.applyTo(traces)
+		if slices.Contains(ids, string(id)) && json.Unmarshal(lines.Bytes(), &r) == nil {
+			byID[string(id)] = r.applyTo(byID[string(id)])
 		}
 	}
-	return traces, nil
+	return slices.Concat(slices.Collect(maps.Values(byID))...), nil
 }
 
 func (r record) applyTo(traces []baton.Trace) []baton.Trace {
@@ -150,6 +175,6 @@ func Merge(sources ...[]baton.Trace) []baton.Trace {
 		}
 		return knowledge(b) - knowledge(a)
 	})
-	all = slices.CompactFunc(all, func(a, b baton.Trace) bool { return a.Began.Equal(b.Began) && a.Gateway == b.Gateway })
+	all = slices.CompactFunc(all, func(a, b baton.Trace) bool { return a.Began.Equal(b.Began) && a.Gateway == b.Gateway && a.ID == b.ID })
 	return all[max(len(all)-maxAttempts, 0):]
 }

@@ -20,8 +20,10 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -37,6 +39,9 @@ const (
 	pruneInterval = time.Minute
 	// maxQueued is about 30 MB. Past it, as when the disk hangs, new records are dropped and counted.
 	maxQueued = 1 << 16
+	// diskPatience is how long a lookup, or the gateway's exit, waits for a disk that may have hung.
+	diskPatience = 3 * time.Second
+	maxLookups   = 4
 	// maxClockLead is how far ahead of this gateway's clock another's is expected to be.
 	maxClockLead = time.Hour
 	// blockBytes is the least that a file takes on a disk.
@@ -51,6 +56,7 @@ type Store struct {
 	warning  rate.Sometimes
 	stop     context.CancelFunc
 	stopped  chan struct{}
+	lookups  chan struct{} // those under way
 
 	dropped, evicted atomic.Uint64
 	diskBytes        atomic.Int64
@@ -68,17 +74,31 @@ type Store struct {
 // Open starts a store in a folder, which other gateways may share. Once the folder's files pass
 // maxBytes, the oldest go early.
 func Open(dir string, maxBytes int64, logger *slog.Logger) (*Store, error) {
-	if err := os.MkdirAll(dir, 0o700); err != nil {
+	if err := makeFolder(dir); err != nil {
 		return nil, fmt.Errorf("request history: %w", err)
 	}
 	ctx, stop := context.WithCancel(context.Background())
 	s := &Store{
 		dir: dir, maxBytes: maxBytes, logger: logger, warning: rate.Sometimes{Interval: time.Minute},
-		stop: stop, stopped: make(chan struct{}), writer: newWriterName(),
+		stop: stop, stopped: make(chan struct{}), writer: newWriterName(), lookups: make(chan struct{}, maxLookups),
 	}
 	s.compressor, _ = gzip.NewWriterLevel(nil, gzip.BestSpeed) // the level is valid
 	go s.run(ctx)
 	return s, nil
+}
+
+// makeFolder reports only what the operator must correct. A gateway serves with its disk full or hung.
+func makeFolder(dir string) error {
+	made := make(chan error, 1)
+	go func() { made <- os.MkdirAll(dir, 0o700) }()
+	select {
+	case err := <-made:
+		if !errors.Is(err, syscall.ENOSPC) && !errors.Is(err, syscall.EDQUOT) {
+			return err
+		}
+	case <-time.After(diskPatience):
+	}
+	return nil
 }
 
 func newWriterName() string { return rand.Text()[:8] }
@@ -99,18 +119,44 @@ func (s *Store) add(r record) {
 	}
 }
 
-// Lookup is a gateway's OnLookup hook. It also finds what others wrote to the folder.
+// Lookup is a gateway's OnLookup hook. It also finds what others wrote to the folder, and nothing
+// if the disk does not answer in time.
 func (s *Store) Lookup(id string) []baton.Trace {
+	found, late := make(chan []baton.Trace, 1), time.After(diskPatience)
+	// Each lookup on a hung disk keeps a thread, so only a few may start.
+	for turn := s.lookups; ; turn = nil {
+		select {
+		case turn <- struct{}{}:
+			go func() {
+				defer func() { <-s.lookups }()
+				found <- s.read(id)
+			}()
+		case traces := <-found:
+			return traces
+		case <-late:
+			s.warn("cannot read the request history", errSlowDisk)
+			return nil
+		}
+	}
+}
+
+var errSlowDisk = errors.New("the disk did not answer in time")
+
+func (s *Store) read(id string) []baton.Trace {
 	s.flush(time.Now())
 	traces, err := Read(s.dir, id)
 	s.warn("cannot read all of the request history", err)
 	return traces
 }
 
-// Close writes what is queued, and stops.
+// Close writes what is queued, if the disk takes it in time, and stops.
 func (s *Store) Close() {
 	s.stop()
-	<-s.stopped
+	select {
+	case <-s.stopped:
+	case <-time.After(diskPatience):
+		s.warn("cannot write the last of the request history", errSlowDisk)
+	}
 }
 
 // Stats are a store's figures.
@@ -197,11 +243,21 @@ func (s *Store) write(path string, records []record) error {
 	if err := os.MkdirAll(s.dir, 0o700); err != nil { // an operator may have cleared it away
 		return err
 	}
+	if index := indexOf(records); len(index) > 0 {
+		s.written += int64(len(index))
+		if err := appendTo(strings.TrimSuffix(path, suffix)+indexSuffix, index); err != nil {
+			return err
+		}
+	}
+	return appendTo(path, member.Bytes())
+}
+
+func appendTo(path string, data []byte) error {
 	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
 	if err != nil {
 		return err
 	}
-	_, err = file.Write(member.Bytes())
+	_, err = file.Write(data)
 	return errors.Join(err, file.Close())
 }
 

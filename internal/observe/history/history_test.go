@@ -7,6 +7,7 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -203,10 +204,52 @@ func TestAnotherVersionIsReported(t *testing.T) {
 	}
 }
 
+func TestAHungDiskHoldsUpNeitherLookupsNorTheExit(t *testing.T) {
+	t.Parallel()
+	s, trace := open(t, t.TempDir(), 1<<30), started(time.Now())
+	s.diskMu.Lock()
+	defer s.diskMu.Unlock()
+	s.AddTrace(trace)
+	var calls sync.WaitGroup
+	for range 2 * maxLookups {
+		calls.Go(func() { wantOutcomes(t, s.Lookup(trace.ID), "") })
+	}
+	calls.Go(s.Close)
+	calls.Wait()
+}
+
+func TestARequestIDFindsEveryCompletionThatHadIt(t *testing.T) {
+	s := open(t, t.TempDir(), 1<<20)
+	first, retry, other := started(time.Now().Add(-time.Hour)), started(time.Now()), started(time.Now())
+	first.RequestID, retry.RequestID, other.RequestID = `../"id":"17`, `../"id":"17`, "18"
+	for _, trace := range []baton.Trace{first, retry, other} {
+		s.AddTrace(trace)
+	}
+	retry.LongestGap = baton.Wait{After: time.Second, Duration: 1500 * time.Millisecond, Causes: []string{"a pause"}}
+	s.AddTrace(ended(retry))
+	traces := s.Lookup(`../"ID":"17`)
+	wantOutcomes(t, traces, "interrupted completed")
+	text := Text(traces, time.UTC)
+	if strings.Contains(text, "resumed") || !strings.Contains(text, "its longest gap: 1.500 s, from +1.000 s\n    - a pause\n") {
+		t.Errorf("the text is\n%s", text)
+	}
+	wantOutcomes(t, s.Lookup("19"), "")
+}
+
+func TestHistoryWithNoWaitsOrIndexIsRead(t *testing.T) {
+	traces, err := Read("testdata", "6b3e122c12cb4ff3d07cf38b")
+	must(t, err)
+	wantOutcomes(t, traces, "completed")
+	if got := traces[0]; got.Tokens != 7 || got.PromptTokens != 5 || len(got.Route) != 4 {
+		t.Errorf("got %+v", got)
+	}
+}
+
 func TestParseID(t *testing.T) {
 	const id = "6b3cf1078f9722cd7917e402"
 	for text, want := range map[string]string{
-		id: id, "cmpl-" + id: id, " chatcmpl-" + strings.ToUpper(id) + "\r\n": id, "": "", "cmpl-": "", id + "0": "", "../" + id: "",
+		id: id, "cmpl-" + id: id, " chatcmpl-" + strings.ToUpper(id) + "\r\n": id,
+		"": "", "a\x1b[0m": "", strings.Repeat("x", 201): "", "Order 17": "Order 17",
 	} {
 		if got, err := ParseID(text); got != want || (err == nil) != (want != "") {
 			t.Errorf("ParseID(%q) = %q, %v", text, got, err)

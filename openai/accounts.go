@@ -1,0 +1,101 @@
+package openai
+
+import (
+	"cmp"
+	"crypto/sha256"
+	"encoding/hex"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"sync/atomic"
+
+	"golang.org/x/sync/semaphore"
+)
+
+// account is an API key as the server knows it. It is never changed: a new set of keys has new
+// accounts, which take over the tallies of the old.
+type account struct {
+	// client stands for the key, and is the same at every gateway.
+	client string
+	name   string
+	weight float64
+	// alone means that there is no other key to keep room for.
+	alone bool
+	*tally
+}
+
+// tally is what a key is doing and has done.
+type tally struct {
+	parsing                            *semaphore.Weighted
+	live                               atomic.Int64
+	accepted, refused                  atomic.Uint64
+	promptTokens, cachedTokens, tokens atomic.Uint64
+}
+
+func newTally() *tally { return &tally{parsing: semaphore.NewWeighted(maxLargeParses)} }
+
+// accounts are found by their key's digest, so the time of a lookup says nothing about any key.
+type accounts map[[sha256.Size]byte]*account
+
+// SetKeys replaces the keys that may use /v1. Requests under way go on. There must be at least one
+// key, so that a mistake cannot open the server to everyone.
+func (s *Server) SetKeys(keys []Key) error {
+	if len(keys) == 0 {
+		return errors.New("API keys: there are none")
+	}
+	for i, key := range keys {
+		if err := key.check(); err != nil {
+			return fmt.Errorf("API keys: key %d %w", i+1, err)
+		}
+	}
+	s.access.set(keys)
+	return nil
+}
+
+func (a *access) set(keys []Key) {
+	old, fresh := *a.accounts.Load(), accounts{}
+	for _, key := range keys {
+		digest := key.digest()
+		client := hex.EncodeToString(digest[:])
+		next := &account{client: client, name: cmp.Or(key.Name, "key-"+client[:8]), weight: cmp.Or(key.Weight, 1), alone: len(keys) == 1}
+		if earlier := old[digest]; earlier != nil {
+			next.tally = earlier.tally
+		} else {
+			next.tally = newTally()
+		}
+		fresh[digest] = next
+	}
+	a.accounts.Store(&fresh)
+}
+
+// KeyStats are the figures of the keys with one name. With no keys, the name is "anonymous".
+type KeyStats struct {
+	Name   string
+	Weight float64
+	// Live counts accepted requests that have not ended. Refused counts answers of 429 and 503.
+	Live              int
+	Accepted, Refused uint64
+	// These grow when a request ends. A resume adds only its new Tokens.
+	PromptTokens, CachedTokens, Tokens uint64
+}
+
+// keyStats leaves out keys that have never been used, since there may be thousands.
+func (a *access) keyStats() []KeyStats {
+	byName := map[string]KeyStats{}
+	for _, account := range append(slices.Collect(maps.Values(*a.accounts.Load())), a.anonymous) {
+		accepted, refused := account.accepted.Load(), account.refused.Load()
+		if accepted+refused == 0 {
+			continue
+		}
+		sum := byName[account.name]
+		byName[account.name] = KeyStats{
+			Name: account.name, Weight: sum.Weight + account.weight, Live: sum.Live + int(account.live.Load()),
+			Accepted: sum.Accepted + accepted, Refused: sum.Refused + refused,
+			PromptTokens: sum.PromptTokens + account.promptTokens.Load(),
+			CachedTokens: sum.CachedTokens + account.cachedTokens.Load(),
+			Tokens:       sum.Tokens + account.tokens.Load(),
+		}
+	}
+	return slices.SortedFunc(maps.Values(byName), func(a, b KeyStats) int { return cmp.Compare(a.Name, b.Name) })
+}

@@ -1,0 +1,122 @@
+package openai
+
+import (
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"regexp"
+	"strconv"
+	"strings"
+
+	"fernhollow.example/baton/internal/base/textfile"
+)
+
+const (
+	maxKeyFileBytes      = 1 << 20
+	minWeight, maxWeight = 0.001, 1e6
+)
+
+var (
+	// bearerToken is RFC 6750's syntax. It leaves out quotes, commas and NAME=value, so that a file in
+	// another format is refused and not taken for keys that nobody has.
+	bearerToken = regexp.MustCompile(`^[A-Za-z0-9._~+/-]+=*$`)
+	keyName     = regexp.MustCompile(`^[\pL\pM\pN._@/-]{1,64}$`)
+	lineEnd     = regexp.MustCompile(`\r\n?|\n`)
+)
+
+// Key is an API key.
+type Key struct {
+	// Secret is the bearer token.
+	Secret string
+	// Name stands for the key in metrics, traces and logs. The default is "key-" and the first
+	// eight hexadecimal digits of the secret's SHA-256.
+	Name string
+	// Weight is the key's share of an overloaded cluster, relative to other keys. The default is 1.
+	Weight float64
+}
+
+// LoadKeys reads a file whose lines are "KEY [name=NAME] [weight=NUMBER]". Blank lines and comments,
+// which begin with #, are skipped. A file with no key is an error, and errors never quote the file.
+func LoadKeys(path string) ([]Key, error) {
+	text, err := textfile.Read(path, maxKeyFileBytes)
+	if err != nil {
+		return nil, fmt.Errorf("API keys: %w", err)
+	}
+	var keys []Key
+	bySecret := map[string]Key{}
+	for i, line := range lineEnd.Split(text, -1) {
+		words := wordsOf(line)
+		if len(words) == 0 {
+			continue
+		}
+		key, err := parseKey(words)
+		if earlier, repeated := bySecret[key.Secret]; err == nil && repeated && earlier != key {
+			err = errors.New("repeats an earlier key with another name or weight")
+		}
+		if err != nil {
+			return nil, fmt.Errorf("API keys: line %d of %s %w", i+1, path, err)
+		}
+		keys, bySecret[key.Secret] = append(keys, key), key
+	}
+	if len(keys) == 0 {
+		return nil, fmt.Errorf("API keys: %s has no key; write one to a line", path)
+	}
+	return keys, nil
+}
+
+// LoadAPIKeys is [LoadKeys] for Config.APIKeys. It leaves out names and weights.
+func LoadAPIKeys(path string) (secrets []string, err error) {
+	keys, err := LoadKeys(path)
+	for _, key := range keys {
+		secrets = append(secrets, key.Secret)
+	}
+	return secrets, err
+}
+
+// wordsOf returns a line's words, up to a comment.
+func wordsOf(line string) []string {
+	words := strings.Fields(line)
+	for i, word := range words {
+		if word[0] == '#' {
+			return words[:i]
+		}
+	}
+	return words
+}
+
+func parseKey(words []string) (Key, error) {
+	key := Key{Secret: words[0]}
+	if !bearerToken.MatchString(key.Secret) {
+		return key, errors.New("must begin with a key, of letters, digits and -._~+/, with no quotes")
+	}
+	for _, word := range words[1:] {
+		switch setting, value, _ := strings.Cut(word, "="); {
+		case strings.EqualFold(setting, "name") && key.Name == "" && value != "":
+			key.Name = value
+		case strings.EqualFold(setting, "weight") && key.Weight == 0:
+			key.Weight, _ = strconv.ParseFloat(value, 64)
+			if key.Weight == 0 {
+				return key, errBadWeight
+			}
+		default:
+			return key, errors.New("may have only name=NAME and weight=NUMBER after its key, once each, with no spaces inside")
+		}
+	}
+	return key, key.check()
+}
+
+var errBadWeight = errors.New("must have a weight from 0.001 to 1000000, written like 2 or 0.5")
+
+func (k Key) check() error {
+	switch {
+	case k.Name != "" && !keyName.MatchString(k.Name):
+		return errors.New("must have a name of at most 64 letters, digits and -._@/, with no quotes")
+	case k.Name != "" && k.Name == k.Secret:
+		return errors.New("must not have the key as its name, because names are shown")
+	case k.Weight != 0 && !(k.Weight >= minWeight && k.Weight <= maxWeight):
+		return errBadWeight
+	}
+	return nil
+}
+
+func (k Key) digest() [sha256.Size]byte { return sha256.Sum256([]byte(k.Secret)) }

@@ -1,0 +1,57 @@
+package openai
+
+import (
+	"net/http"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+)
+
+func TestLoadKeysWithNamesAndWeights(t *testing.T) {
+	load := func(text string) ([]Key, error) {
+		path := filepath.Join(t.TempDir(), "keys")
+		if err := os.WriteFile(path, []byte(text), 0o600); err != nil {
+			t.Fatal(err)
+		}
+		return LoadKeys(path)
+	}
+	for _, text := range []string{
+		"a name=søk weight=0.5\nb=", "\ufeffa\tWeight=.5  NAME=søk # the search team\r\nb=\u00a0\r\n",
+	} {
+		keys, err := load(text)
+		wantSame(t, []any{keys, err}, []any{[]Key{{"a", "søk", 0.5}, {Secret: "b="}}, nil})
+	}
+	for text, want := range map[string]string{
+		"alice secret": "only name=NAME", "secret name=a name=b": "once each", "secret name=two words": "no spaces",
+		"secret weight=0": "weight from", "secret weight=1,5": "weight from", "secret weight=NaN": "weight from",
+		"secret weight=-1": "weight from", `secret name="a"`: "no quotes", "secret name=secret": "names are shown",
+		"secret\nsecret weight=2": "line 2", "name=a secret": "must begin with a key",
+	} {
+		if _, err := load(text); err == nil || !strings.Contains(err.Error(), want) || strings.Contains(err.Error(), "secret") {
+			t.Errorf("%q: got %v, want %q and no key", text, err, want)
+		}
+	}
+}
+
+func TestKeysChangeUnderRunningStreams(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t).start(1)
+	f := c.front(withKeys("old", "kept"))
+	f.post(ask(`"max_tokens":3`), "Authorization", "Bearer kept").body()
+	release := c.holdAt(4)
+	running := f.post(ask(everything), "Authorization", "Bearer old", requestIDHeader, "order 17")
+
+	if f.SetKeys(nil) == nil || f.SetKeys([]Key{{Secret: "new", Weight: -1}}) == nil {
+		t.Error("bad keys were taken")
+	}
+	wantSame(t, f.SetKeys([]Key{{"kept", "search", 3}, {Secret: "new"}}), nil)
+	f.get("/v1/models", "Authorization", "Bearer old").wantError(http.StatusUnauthorized, "invalid_api_key")
+	f.get("/v1/models", "Authorization", "Bearer new").body()
+
+	trace, _ := f.gateway.Trace("order 17")
+	wantSame(t, []string{running.Header.Get(requestIDHeader), trace.Client}, []string{"order 17", "key-cba06b57"})
+	release()
+	wantSame(t, summarize(t, running.events()...).used, defaultCompletionTokens)
+	wantSame(t, f.Stats().Keys, []KeyStats{{Name: "search", Weight: 3, Accepted: 1, PromptTokens: 2, Tokens: 3}})
+}
