@@ -4,6 +4,7 @@ import (
 	"os"
 	"runtime"
 	"syscall"
+	"time"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
@@ -31,10 +32,13 @@ func NewAlarm() (*Alarm, error) {
 }
 
 // Set replaces the time of the alarm. It must not be called after Close.
-func (a *Alarm) Set(at Time) {
-	spec := unix.ItimerSpec{Value: unix.NsecToTimespec(int64(max(at, 1)))}
+// While a time daemon speeds the kernel's timers up, it goes off early by that share of the wait.
+func (a *Alarm) Set(at Time) { a.set(0, max(at, 0)-Now()) }
+
+func (a *Alarm) set(flags uintptr, value time.Duration) {
+	spec := unix.ItimerSpec{Value: unix.NsecToTimespec(int64(max(value, 1)))} // zero would mean never
 	// It fails only for a bad descriptor or time.
-	_, _, _ = unix.RawSyscall6(unix.SYS_TIMERFD_SETTIME, a.fd, unix.TFD_TIMER_ABSTIME, uintptr(unsafe.Pointer(&spec)), 0, 0, 0)
+	_, _, _ = unix.RawSyscall6(unix.SYS_TIMERFD_SETTIME, a.fd, flags, uintptr(unsafe.Pointer(&spec)), 0, 0, 0)
 }
 
 // Wait returns true when the alarm goes off, and false once it is closed.
@@ -52,7 +56,7 @@ func (a *Alarm) Yield() {
 	set := false
 	_ = a.raw.Read(func(uintptr) bool {
 		if set = !set; set {
-			a.Set(0)
+			a.set(unix.TFD_TIMER_ABSTIME, 0)
 		}
 		return !set
 	})

@@ -1,6 +1,7 @@
 // Package clock is the local clock that leases and permits are timed by.
 //
-// It keeps counting while the machine is suspended, which Go's own monotonic clock does not.
+// It keeps counting while the machine is suspended, and no time daemon can change its rate.
+// Go's own monotonic clock has neither property.
 // Readings of different machines cannot be compared.
 package clock
 

@@ -73,3 +73,20 @@ func TestYieldLetsAWaitingGoroutineRunOnOneThread(t *testing.T) {
 		t.Error("a goroutine whose descriptor was ready did not run")
 	}
 }
+
+func TestOnlyAForwardJumpOfTheWallClockIsReported(t *testing.T) {
+	var detector clock.JumpDetector
+	wall, now := time.Unix(1e9, 0), clock.Time(0)
+	for _, step := range []struct{ wall, own, want time.Duration }{
+		{0, 0, 0},
+		{550 * time.Millisecond, 500 * time.Millisecond, 0},
+		{66 * time.Second, time.Minute, 0},
+		{-time.Hour, time.Second, 0},
+		{31 * time.Second, time.Second, 30 * time.Second},
+	} {
+		wall, now = wall.Add(step.wall), now+step.own
+		if got := detector.Observe(wall, now); got != step.want {
+			t.Errorf("%+v: got %v", step, got)
+		}
+	}
+}

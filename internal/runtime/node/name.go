@@ -134,9 +134,11 @@ func (n *Node) release(lease directory.Lease) {
 
 // follow passes a lease's renewals to the table, for as long as it is the node's lease.
 func (n *Node) follow(lease directory.Lease) {
+	var jumps clock.JumpDetector
 	for current := true; current; {
 		select {
 		case <-lease.Renewed():
+			n.warnOfJump(&jumps)
 			n.Do(func(now clock.Time) {
 				if current = n.lease == lease; current {
 					n.links.Renew(now + lease.Remaining())
@@ -148,6 +150,12 @@ func (n *Node) follow(lease directory.Lease) {
 		case <-n.ctx.Done():
 			return
 		}
+	}
+}
+
+func (n *Node) warnOfJump(jumps *clock.JumpDetector) {
+	if jump := jumps.Observe(time.Now(), clock.Now()); jump > 0 {
+		n.config.Logger.Warn("the wall clock jumped ahead; if this machine was paused with its clocks, a step may have run twice", "by", jump)
 	}
 }
 
