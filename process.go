@@ -74,7 +74,7 @@ func (p *process) recorder() audit.Recorder {
 func (p *process) listen(m machine, answer func(node.Question) ([]byte, error)) (err error) {
 	p.node, err = node.New(node.Config{
 		Directory: p.config.Directory, Transport: p.config.Transport, Listen: p.config.Listen, Advertise: p.config.Advertise,
-		Logger: p.config.Logger, Audit: p.recorder(), Meta: p.info.Encode(), Load: m.Live, Answer: answer,
+		Logger: p.config.Logger, Audit: p.audit, Meta: p.info.Encode(), Load: m.Live, Answer: answer,
 		Reclaim: true, Displaced: p.displaced,
 	}, m)
 	if err != nil {

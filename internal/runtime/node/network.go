@@ -79,6 +79,7 @@ func (w *network) Watch(id link.ConnID, address string) {
 }
 
 func (w *network) Send(id link.ConnID, frames [][]byte) {
+	w.node.commitAudit()
 	if c := w.conns[id]; c != nil && c.wire.Send(frames...) != nil {
 		_ = c.wire.Close() // its reader reports the break
 	}

@@ -47,8 +47,9 @@ type Config struct {
 	// Advertise is a host, or host:port. If empty, it is the address that the listener is bound to.
 	Advertise string
 	Logger    *slog.Logger
-	// Audit may be nil. It is called under the node's lock.
-	Audit audit.Recorder
+	// Audit may be nil. It is the record that the machine writes to, and the node commits it before
+	// anything is sent and at the end of every turn.
+	Audit *audit.File
 	// Meta describes the node in the directory, and Load is its figure there. Load runs under the lock.
 	Meta []byte
 	Load func() int
@@ -156,6 +157,7 @@ func (n *Node) do(event func(now clock.Time), batched bool) bool {
 	if n.stopped {
 		return false
 	}
+	defer n.commitAudit()
 	now := clock.Now()
 	event(now)
 	if batched && now-n.batchedAt <= crowdGap {
@@ -194,6 +196,13 @@ func (n *Node) Inspect(look func(now clock.Time)) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	look(clock.Now())
+	n.commitAudit()
+}
+
+func (n *Node) commitAudit() {
+	if n.config.Audit != nil {
+		n.config.Audit.Commit()
+	}
 }
 
 func (n *Node) keepTime() {

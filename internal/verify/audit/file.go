@@ -9,16 +9,13 @@ import (
 	"sync"
 	"time"
 
-	"golang.org/x/sys/unix"
-
 	"fernhollow.example/baton/internal/runtime/clock"
+	"fernhollow.example/baton/internal/runtime/spool"
 )
 
 const (
 	format    = "baton audit 1"
 	extension = ".audit"
-	// windowSize is how much of a file is mapped at a time.
-	windowSize = 512 << 10
 )
 
 // header is the first line of a record file.
@@ -33,17 +30,15 @@ type header struct {
 
 // File is a [Recorder] that writes one node's events to a file. It is safe for concurrent use.
 //
-// It writes through a shared memory mapping, so an event costs no system call, and belongs to the
-// kernel as soon as Record returns. SIGKILL loses nothing. A power cut loses the unsynced tail.
+// Events belong to the kernel once Commit has returned, so SIGKILL loses none whose effects have left
+// the process. A power cut loses the unsynced tail, and a full or hung disk ends the record early.
 type File struct {
-	mu     sync.Mutex
-	file   *os.File
-	window []byte
-	base   int64 // the window's offset in the file
-	used   int   // bytes of the window
-	codec  codec
-	entry  []byte
-	err    error // once set, events are dropped
+	name string
+	out  *spool.File
+
+	mu    sync.Mutex
+	codec codec
+	entry []byte
 }
 
 // Create starts a new record file in dir, which is made if it is missing.
@@ -62,74 +57,31 @@ func Create(dir string) (*File, error) {
 	head := header{Format: format, Machine: machine, PID: os.Getpid(), Clock: clock.Now(), Wall: time.Now()}
 	line, _ := json.Marshal(head) // plain fields cannot fail
 	line = append(line, '\n')
-	f := &File{file: file, used: len(line)}
-	if _, err = file.Write(line); err == nil {
-		err = f.slide()
-	}
-	if err != nil {
+	if _, err := file.Write(line); err != nil {
 		return nil, fmt.Errorf("audit record: %w", errors.Join(err, file.Close()))
 	}
-	return f, nil
+	return &File{name: file.Name(), out: spool.NewFile(file), entry: make([]byte, lengthBytes)}, nil
 }
 
 // Record appends an event. After a failure, such as a full disk, it does nothing, and Close reports why.
 func (f *File) Record(e Event) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	if f.err == nil && f.used+maxEntrySize > len(f.window) {
-		f.err = f.slide()
-	}
-	if f.err != nil {
-		return
-	}
-	f.entry = f.codec.appendBody(f.entry[:0], &e)
-	binary.LittleEndian.PutUint16(f.window[f.used:], uint16(len(f.entry)))
-	f.used += lengthBytes
-	f.used += copy(f.window[f.used:], f.entry)
-	f.window[f.used] = checkByte(f.entry)
-	f.used++
+	f.entry = f.codec.appendBody(f.entry[:lengthBytes], &e)
+	body := f.entry[lengthBytes:]
+	binary.LittleEndian.PutUint16(f.entry, uint16(len(body)))
+	f.entry = append(f.entry, checkByte(body))
+	f.out.Append(f.entry)
 }
 
-// slide maps the part of the file that comes next.
-func (f *File) slide() error {
-	if err := f.unmap(); err != nil {
-		return err
-	}
-	behind := f.used - f.used%os.Getpagesize()
-	f.base += int64(behind)
-	f.used -= behind
-	// Real zeros, not a hole: a full disk then fails here, and not with SIGBUS in Record.
-	if _, err := f.file.WriteAt(zeros[f.used:], f.base+int64(f.used)); err != nil {
-		return err
-	}
-	var err error
-	f.window, err = unix.Mmap(int(f.file.Fd()), f.base, windowSize, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED)
-	return err
-}
-
-var zeros [windowSize]byte
-
-func (f *File) unmap() error {
-	window := f.window
-	if window == nil {
-		return nil
-	}
-	f.window = nil
-	return unix.Munmap(window)
-}
+// Commit writes the events so far. It does not wait for a disk that has fallen behind.
+func (f *File) Commit() { f.out.Commit() }
 
 // Close marks the record as whole. Later events are dropped.
 func (f *File) Close() error {
 	f.Record(Event{Kind: closed, At: clock.Now()})
-	f.mu.Lock()
-	defer f.mu.Unlock()
-	if errors.Is(f.err, os.ErrClosed) {
-		return nil
-	}
-	err := errors.Join(f.err, f.unmap(), f.file.Truncate(f.base+int64(f.used)), f.file.Close())
-	f.err = os.ErrClosed
-	if err != nil {
-		return fmt.Errorf("audit record %s: %w", f.file.Name(), err)
+	if err := f.out.Close(); err != nil {
+		return fmt.Errorf("audit record %s: %w", f.name, err)
 	}
 	return nil
 }

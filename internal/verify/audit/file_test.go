@@ -41,6 +41,7 @@ func write(t testing.TB, dir string, events []Event) *File {
 	for _, e := range events {
 		f.Record(e)
 	}
+	f.Commit()
 	return f
 }
 
@@ -73,7 +74,7 @@ func readBack(t *testing.T, dir string) []Event {
 }
 
 func TestRecordSurvivesSIGKILL(t *testing.T) {
-	want := someEvents(50_000) // several windows
+	want := someEvents(50_000)
 	if dir := os.Getenv("AUDIT_TEST_DIR"); dir != "" {
 		write(t, dir, want)
 		_ = syscall.Kill(os.Getpid(), syscall.SIGKILL)
@@ -153,6 +154,6 @@ func BenchmarkRecord(b *testing.B) {
 	defer f.Close()
 	for i := 0; b.Loop(); i++ {
 		f.Record(Event{Kind: Stepped, At: clock.Time(i) * 5000, Generation: uint64(i % 150), Binding: 3, From: i / 150, Count: 1})
+		f.Commit()
 	}
-	b.ReportMetric(float64(f.base+int64(f.used))/float64(b.N), "file-B/op")
 }
