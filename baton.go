@@ -39,9 +39,21 @@ type (
 	Model = model.Model
 	// Token is a token id.
 	Token = model.Token
-	// NodeStats are the figures of a process's links and lease.
-	NodeStats = node.Stats
 )
+
+// NodeStats are the figures of a process's links and lease.
+type NodeStats struct {
+	// Reconnects counts connections that were made again after a break.
+	Reconnects uint64
+	// Refusals counts dials that reached the wrong process, because a route was stale.
+	Refusals uint64
+	// FramesHeld counts frames that arrived with no live lease proof, and waited for one.
+	FramesHeld uint64
+	// Sessions is the number of links to other nodes, and QueuedBytes what they have yet to deliver.
+	Sessions, QueuedBytes int
+	// LeaseLeft is how long the process is sure to keep its name. It is 0 while the directory is down.
+	LeaseLeft time.Duration
+}
 
 // AnyFree takes the lowest replica, or gateway index, whose name is free.
 const AnyFree = -1

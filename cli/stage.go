@@ -100,7 +100,6 @@ func (c *stageCommand) Run(ctx context.Context) error {
 	defer stage.Close()
 	tuning.LimitMemory(stage.Memory())
 	go followMemoryShare(stage)
-	config.Memory = stage.Memory()
 	port.show(metrics.Stage(stage, config, buildVersion()), operator.Probes{Live: stage.Alive, Ready: stage.Ready})
 	return serve(ctx, stage.Drain, stage.Wait)
 }

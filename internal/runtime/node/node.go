@@ -222,17 +222,22 @@ func (n *Node) instance() (instance uint64) {
 	return instance
 }
 
-// Stats are the figures of a node's links and lease.
-type Stats struct {
-	link.Stats
-	Sessions, QueuedBytes int
-	LeaseLeft             time.Duration
+// Stats are the figures of a node's links and lease. The type has no name of its own, so that it is
+// assignable to the public one, which documents the fields.
+type Stats = struct {
+	Reconnects, Refusals, FramesHeld uint64
+	Sessions, QueuedBytes            int
+	LeaseLeft                        time.Duration
 }
 
 // Stats returns the present figures.
 func (n *Node) Stats() (stats Stats) {
 	n.Inspect(func(clock.Time) {
-		stats = Stats{Stats: n.linkStats(), Sessions: n.links.Sessions(), QueuedBytes: n.links.QueuedBytes()}
+		links := n.linkStats()
+		stats = Stats{
+			Reconnects: links.Reconnects, Refusals: links.Refusals, FramesHeld: links.FramesHeld,
+			Sessions: n.links.Sessions(), QueuedBytes: n.links.QueuedBytes(),
+		}
 		if n.lease != nil {
 			stats.LeaseLeft = n.lease.Remaining()
 		}

@@ -11,6 +11,7 @@ import (
 	"sync"
 	"syscall"
 
+	"fernhollow.example/baton/internal/runtime/rawio"
 	"fernhollow.example/baton/transport"
 )
 
@@ -113,7 +114,7 @@ func (c *conn) fill() {
 // edge-triggered and hides which event woke it, so a close that arrived with the last bytes would
 // otherwise never be seen.
 func (c *conn) readSocket(fd uintptr) bool {
-	n, err := receive(fd, c.inbox.space())
+	n, err := rawio.Read(fd, c.inbox.space())
 	switch {
 	case err == syscall.EAGAIN: //nolint:errorlint // A bare Errno, on the hot path.
 		c.inbox.rest()

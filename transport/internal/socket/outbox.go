@@ -7,6 +7,7 @@ import (
 	"sync"
 	"syscall"
 
+	"fernhollow.example/baton/internal/runtime/rawio"
 	"fernhollow.example/baton/transport"
 )
 
@@ -27,7 +28,7 @@ type outbox struct {
 
 	mu      sync.Mutex
 	err     error
-	writer  vectorWriter
+	writer  rawio.VectorWriter
 	pending [][]byte  // what the present call has yet to write
 	chunks  []*[]byte // the queue; each is full but the last
 	filled  int       // of the last chunk
@@ -65,7 +66,7 @@ func (o *outbox) write(pieces [][]byte) error {
 func (o *outbox) writePending(fd uintptr) {
 	for len(o.pending) > 0 {
 		offered := o.pending[:min(len(o.pending), maxPieces)]
-		n, err := o.writer.write(fd, offered)
+		n, err := o.writer.Write(fd, offered)
 		if err != nil {
 			if err != syscall.EAGAIN && err != syscall.EINTR { //nolint:errorlint // A bare Errno.
 				o.err = fmt.Errorf("send to %v: %w", o.socket.RemoteAddr(), os.NewSyscallError("write", err))

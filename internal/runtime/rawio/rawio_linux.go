@@ -1,8 +1,4 @@
-package socket
-
-// These calls never block, so they skip the runtime's bookkeeping for calls that might. That
-// bookkeeping wakes the runtime's monitor thread, which in a mostly idle process costs more than
-// the call itself.
+package rawio
 
 import (
 	"syscall"
@@ -11,7 +7,8 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-func receive(fd uintptr, buffer []byte) (int, error) {
+// Read takes what a socket has, into a buffer that is not empty.
+func Read(fd uintptr, buffer []byte) (int, error) {
 	n, _, errno := syscall.RawSyscall6(unix.SYS_RECVFROM, fd, uintptr(unsafe.Pointer(&buffer[0])), uintptr(len(buffer)), 0, 0, 0)
 	if errno != 0 {
 		return 0, errno
@@ -19,12 +16,22 @@ func receive(fd uintptr, buffer []byte) (int, error) {
 	return int(n), nil
 }
 
-// vectorWriter writes many pieces with one call.
-type vectorWriter struct {
+// Write gives a socket as much of data as it will take.
+func Write(fd uintptr, data []byte) (int, error) {
+	n, _, errno := syscall.RawSyscall6(unix.SYS_SENDTO, fd, uintptr(unsafe.Pointer(unsafe.SliceData(data))), uintptr(len(data)), unix.MSG_NOSIGNAL, 0, 0)
+	if errno != 0 {
+		return 0, errno
+	}
+	return int(n), nil
+}
+
+// VectorWriter writes many pieces with one call.
+type VectorWriter struct {
 	vectors []unix.Iovec
 }
 
-func (w *vectorWriter) write(fd uintptr, pieces [][]byte) (int, error) {
+// Write gives a socket as much of the pieces as it will take. There must be at least one.
+func (w *VectorWriter) Write(fd uintptr, pieces [][]byte) (int, error) {
 	w.vectors = w.vectors[:0]
 	for _, piece := range pieces {
 		vector := unix.Iovec{Base: unsafe.SliceData(piece)}

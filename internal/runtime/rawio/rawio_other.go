@@ -1,0 +1,19 @@
+//go:build !linux
+
+package rawio
+
+import "golang.org/x/sys/unix"
+
+// Read takes what a socket has, into a buffer that is not empty.
+func Read(fd uintptr, buffer []byte) (int, error) { return unix.Read(int(fd), buffer) }
+
+// Write gives a socket as much of data as it will take.
+func Write(fd uintptr, data []byte) (int, error) { return unix.Write(int(fd), data) }
+
+// VectorWriter writes many pieces with one call.
+type VectorWriter struct{}
+
+// Write gives a socket as much of the pieces as it will take. There must be at least one.
+func (VectorWriter) Write(fd uintptr, pieces [][]byte) (int, error) {
+	return unix.Writev(int(fd), pieces)
+}
