@@ -66,7 +66,7 @@ func (s *Stream) Next() bool {
 			}
 			s.data = event.Data
 			return true
-		case event.Data != nil:
+		default:
 			c := decode(event.Data)
 			s.id, s.cached = c.ID, c.Usage.Details.Cached
 			if c.Choices[0].FinishReason != "" {

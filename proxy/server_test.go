@@ -81,15 +81,24 @@ func TestAStreamThatNoGatewayResumesFails(t *testing.T) {
 }
 
 func TestOnlyAResumableStreamHasComments(t *testing.T) {
-	ended := make(chan struct{})
-	close(ended)
-	_, proxy := start(t, scripted(t, endsAt(ended)))
-	if got := post(t, proxy, streamed); got.body != plainEvents+"data: [DONE]\n\n" {
+	t.Parallel()
+	release := make(chan struct{})
+	_, proxy := start(t, scripted(t, endsAt(release)))
+	plain := begin(t, http.MethodPost, proxy+"/v1/completions", streamed) //nolint:bodyclose // read does
+	resumable := begin(t, http.MethodPost, proxy+"/v1/completions", ask(prompt, `"stream":true,"resumable":true,"return_token_ids":true`))
+	defer resumable.Body.Close()
+	wantNext(t, resumable.Body, roleEvent+tokenEvent+": keep-alive\n") // though the gateway is silent
+	close(release)
+	if got := read(plain); got.body != plainEvents+"data: [DONE]\n\n" {
 		t.Errorf("a plain stream is %q", got.body)
 	}
-	got := post(t, proxy, ask(prompt, `"stream":true,"resumable":true,"return_token_ids":true`))
-	if got.body != ": keep-alive\n"+roleEvent+tokenEvent+"data: [DONE]\n\n" {
-		t.Errorf("a resumable stream is %q", got.body)
+}
+
+func wantNext(t *testing.T, body io.Reader, want string) {
+	t.Helper()
+	got := make([]byte, len(want))
+	if _, err := io.ReadFull(body, got); err != nil || string(got) != want {
+		t.Errorf("got %q, %v; want %q", got, err, want)
 	}
 }
 
@@ -100,10 +109,7 @@ func TestTokensComeAtOnceAndHangingUpCancels(t *testing.T) {
 		close(cancelled)
 	}))
 	reply := begin(t, http.MethodPost, proxy+"/v1/completions", streamed)
-	got := make([]byte, len(plainEvents))
-	if _, err := io.ReadFull(reply.Body, got); err != nil || string(got) != plainEvents {
-		t.Errorf("got %q, %v", got, err)
-	}
+	wantNext(t, reply.Body, plainEvents)
 	must(t, reply.Body.Close())
 	<-cancelled
 }

@@ -7,22 +7,29 @@ import (
 	"io"
 	"maps"
 	"net/http"
+	"sync"
 	"time"
 
 	"fernhollow.example/baton/internal/runtime/resume"
 )
 
-// stallLimit is how long a client whose buffers are full may keep its request.
-const stallLimit = time.Minute
+const (
+	// stallLimit is how long a client whose buffers are full may keep its request.
+	stallLimit = time.Minute
+	// keepAliveGap is the longest that a resumable stream stays silent.
+	keepAliveGap = time.Second
+)
 
 // eventWriter sends events to a client. Those that came in one read go out in one write, and none
 // waits for a later one.
 type eventWriter struct {
 	*completion
+	buffer []byte
+
+	mu      sync.Mutex // held by whoever is writing
 	w       http.ResponseWriter
 	control *http.ResponseController
-	buffer  []byte
-	opened  bool
+	sentAt  time.Time
 	armed   time.Time // when the write deadline was last moved
 }
 
@@ -33,7 +40,11 @@ func sendStream(ctx context.Context, w http.ResponseWriter, c *completion, event
 		w.Header().Del(resume.StartHeader)
 	}
 	e := &eventWriter{completion: c, w: w, control: http.NewResponseController(w)}
+	e.send(nil)
 	events.BeforeWait = e.flush
+	if c.resumable {
+		defer e.keepAlive(ctx)()
+	}
 	for {
 		event, err := events.Next()
 		switch {
@@ -41,7 +52,7 @@ func sendStream(ctx context.Context, w http.ResponseWriter, c *completion, event
 			e.add(event)
 		case errors.Is(err, io.EOF):
 			e.add(resume.Event{Data: []byte("[DONE]")})
-			e.write() // net/http adds the end of the body to the same packet
+			e.write(e.buffer) // net/http adds the body's end to the same packet, so the client keeps its connection
 			return
 		default:
 			e.add(resume.Event{Data: bytes.TrimSpace(explain(ctx, err).Body)})
@@ -53,12 +64,6 @@ func sendStream(ctx context.Context, w http.ResponseWriter, c *completion, event
 
 // add leaves out what only the proxy asked for.
 func (e *eventWriter) add(event resume.Event) {
-	if event.Comment != nil {
-		if e.resumable {
-			e.buffer = append(append(e.buffer, event.Comment...), '\n')
-		}
-		return
-	}
 	if e.resumable && len(event.Cursor) > 0 {
 		e.buffer = append(append(append(e.buffer, "id: "...), event.Cursor...), '\n')
 	}
@@ -72,17 +77,54 @@ func (e *eventWriter) add(event resume.Event) {
 }
 
 func (e *eventWriter) flush() {
-	if len(e.buffer) > 0 || !e.opened {
-		e.write()
-		_ = e.control.Flush()
+	if len(e.buffer) > 0 {
+		e.send(e.buffer)
+		e.buffer = e.buffer[:0]
 	}
 }
 
-func (e *eventWriter) write() {
-	if time.Since(e.armed) > time.Second {
-		e.armed = time.Now()
+func (e *eventWriter) send(lines []byte) {
+	e.write(lines)
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	_ = e.control.Flush()
+}
+
+func (e *eventWriter) write(lines []byte) {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	e.sentAt = time.Now()
+	if e.sentAt.Sub(e.armed) > time.Second {
+		e.armed = e.sentAt
 		_ = e.control.SetWriteDeadline(e.armed.Add(stallLimit))
 	}
-	_, _ = e.w.Write(e.buffer)
-	e.buffer, e.opened = e.buffer[:0], true
+	_, _ = e.w.Write(lines)
+}
+
+// keepAlive fills silences with comments until stop returns. The gateway's own would not do: they
+// cease just when the client should stay and let the proxy resume.
+func (e *eventWriter) keepAlive(ctx context.Context) (stop func()) {
+	ctx, cancel := context.WithCancel(ctx)
+	var running sync.WaitGroup
+	running.Go(func() {
+		for ctx.Err() == nil {
+			if e.silence() >= keepAliveGap {
+				e.send([]byte(": keep-alive\n"))
+			}
+			select {
+			case <-ctx.Done():
+			case <-time.After(keepAliveGap - e.silence()):
+			}
+		}
+	})
+	return func() {
+		cancel()
+		running.Wait()
+	}
+}
+
+func (e *eventWriter) silence() time.Duration {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	return time.Since(e.sentAt)
 }

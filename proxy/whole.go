@@ -45,9 +45,6 @@ func sendWhole(w http.ResponseWriter, c *completion, events *resume.Stream) erro
 }
 
 func (a *whole) add(data []byte) error {
-	if data == nil {
-		return nil
-	}
 	var chunk struct {
 		Usage   json.RawMessage
 		Choices [1]struct {

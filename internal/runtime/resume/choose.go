@@ -22,6 +22,17 @@ const (
 	retryEarned = 0.1
 )
 
+// search is one pass of a request over the gateways.
+type search struct {
+	*watch
+	lost    *gateway // where the stream was, if this is a resume
+	tried   []*gateway
+	refused bool
+	answer  error // the one that says most so far
+}
+
+func (s *search) resuming() bool { return s.lost != nil }
+
 // rank orders gateways, from the best.
 type rank int
 
@@ -33,47 +44,38 @@ const (
 	rankSilent
 )
 
-func (w *watch) rank(g *gateway) rank {
+func (s *search) rank(g *gateway) rank {
 	switch {
 	case g.state == down || g.state != pulseless && g.quiet > 3*tick:
 		return rankSilent
-	case g.retired || g.beat.Draining:
+	case g.retired || g.beat.Draining || g == s.lost: // a drain's cut may come before the beat that tells of it
 		return rankLeaving
 	case g.state != unknown && !g.beat.Ready:
 		return rankFull
-	case w.clock < g.shunnedUntil:
+	case s.clock < g.shunnedUntil:
 		return rankShunned
 	}
 	return rankReady
 }
 
 // best returns the least loaded gateway of the best rank, or nil. Equals take turns.
-func (w *watch) best(eligible func(*gateway) bool) (best *gateway) {
-	w.turn++
-	for i := range w.gateways {
-		g := w.gateways[(w.turn+i)%len(w.gateways)]
+func (s *search) best(eligible func(*gateway) bool) (best *gateway) {
+	s.turn++
+	for i := range s.gateways {
+		g := s.gateways[(s.turn+i)%len(s.gateways)]
 		if !eligible(g) {
 			continue
 		}
-		if best == nil || w.rank(g) < w.rank(best) || w.rank(g) == w.rank(best) && g.load() < best.load() {
+		if best == nil || s.rank(g) < s.rank(best) || s.rank(g) == s.rank(best) && g.load() < best.load() {
 			best = g
 		}
 	}
 	return best
 }
 
-// search is one pass of a request over the gateways.
-type search struct {
-	*watch
-	resuming bool
-	tried    []*gateway
-	refused  bool
-	answer   error // the one that says most so far
-}
-
 // send returns the connection to the first gateway that answers 200.
-func (w *watch) send(ctx context.Context, request *Request, resuming bool) (*connection, error) {
-	s := search{watch: w, resuming: resuming}
+func (w *watch) send(ctx context.Context, request *Request, lost *gateway) (*connection, error) {
+	s := search{watch: w, lost: lost}
 	for c := s.next(ctx); c != nil; c = s.next(ctx) {
 		err := c.send(request)
 		if err == nil {
@@ -97,7 +99,7 @@ func (s *search) next(ctx context.Context) *connection {
 	defer s.mu.Unlock()
 	g := s.best(func(g *gateway) bool { return !slices.Contains(s.tried, g) })
 	switch {
-	case s.refused && !s.resuming:
+	case s.refused && !s.resuming():
 		if g == nil || s.rank(g) > rankShunned || s.retries < 1 {
 			return nil
 		}
@@ -123,9 +125,9 @@ func (s *search) note(g *gateway, err error) (final bool) {
 	case unanswered, failed, leaving:
 		g.shunnedUntil = s.clock + shunTime
 	case rejected:
-		return !s.resuming // during an upgrade, only some gateways can take a resume
+		return !s.resuming() // during an upgrade, only some gateways can take a resume
 	case refused:
-		if s.refused && !s.resuming {
+		if s.refused && !s.resuming() {
 			s.retries = max(0, s.retries-1)
 		}
 		s.refused = true

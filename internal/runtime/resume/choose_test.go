@@ -2,6 +2,7 @@ package resume
 
 import (
 	"errors"
+	"io"
 	"net/http"
 	"slices"
 	"testing"
@@ -100,6 +101,17 @@ func TestAResumeLooksPastAGatewayOfAnotherModel(t *testing.T) {
 		time.AfterFunc(550*ms, a.kill)
 		wantWhole(t, s, 1)
 		wantPosts(t, []*fake{a, upgraded, full}, 1, 1, 1)
+	})
+}
+
+func TestAResumeDoesNotGoBackToTheGatewayThatCutIt(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		leaving, full := newFake(), newFake()
+		full.beat = beat{Live: 1000}
+		s := open(t, newPool(t, direct(leaving, full)))
+		leaving.with(func() { leaving.sessions[1].CloseWithError(io.ErrUnexpectedEOF) }) // while its pulse says ready
+		wantWhole(t, s, 1)
+		wantPosts(t, []*fake{leaving, full}, 1, 1)
 	})
 }
 

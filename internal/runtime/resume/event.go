@@ -14,10 +14,8 @@ import (
 
 const maxLineBytes = 1 << 20
 
-// Event is one server-sent event or comment.
+// Event is one server-sent event.
 type Event struct {
-	// Comment is a whole comment line. An event that has one has nothing else.
-	Comment []byte
 	// Data is a chunk's JSON.
 	Data []byte
 	// Cursor is the id line's value, which only a token has.
@@ -47,15 +45,12 @@ func wholeLines(data []byte, _ bool) (advance int, line []byte, err error) {
 // next returns an event that is valid until the next call.
 func (r *eventReader) next() (Event, error) {
 	for r.lines.Scan() {
-		line := r.lines.Bytes()
-		name, value, found := bytes.Cut(line, []byte(":"))
+		name, value, _ := bytes.Cut(r.lines.Bytes(), []byte(":"))
 		value = bytes.TrimSpace(value)
-		switch {
-		case found && len(name) == 0:
-			return Event{Comment: line}, nil
-		case string(name) == "id":
+		switch string(name) {
+		case "id":
 			r.cursor = append(r.cursor[:0], value...)
-		case string(name) == "data":
+		case "data":
 			event := Event{Data: value, Cursor: r.cursor}
 			r.cursor = r.cursor[:0]
 			return event, nil

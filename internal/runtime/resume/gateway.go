@@ -51,6 +51,8 @@ type gateway struct {
 	beat         beat
 	others       int           // generations that it ran for other clients at the last beat
 	quiet        time.Duration // since the last beat
+	dialledAt    time.Duration // when the pulse was last asked for
+	hangUpPulse  context.CancelCauseFunc
 	shunnedUntil time.Duration
 	retired      bool
 	connections  map[*connection]struct{}
@@ -74,7 +76,7 @@ func (g *gateway) alive() bool {
 // add starts listening to a gateway. The caller holds the lock.
 func (w *watch) add(t target, ip string) {
 	ctx, stop := context.WithCancel(w.ctx)
-	g := &gateway{target: t, ip: ip, stop: stop, connections: map[*connection]struct{}{}}
+	g := &gateway{target: t, ip: ip, stop: stop, hangUpPulse: func(error) {}, connections: map[*connection]struct{}{}}
 	g.client = cmp.Or(w.config.HTTPClient, t.newClient(ip))
 	w.gateways = append(w.gateways, g)
 	go w.listen(ctx, g)
@@ -104,8 +106,9 @@ func (w *watch) listen(ctx context.Context, g *gateway) {
 func (w *watch) readPulse(ctx context.Context, g *gateway) (status int, err error) {
 	ctx, hangUp := context.WithCancelCause(ctx)
 	defer hangUp(nil)
-	silent := time.AfterFunc(pulseTimeout, func() { hangUp(errSilent) })
-	defer silent.Stop()
+	w.mu.Lock()
+	g.hangUpPulse, g.dialledAt = hangUp, w.clock
+	w.mu.Unlock()
 	request, err := http.NewRequestWithContext(ctx, http.MethodGet, g.base+"/pulse", nil)
 	if err != nil {
 		return 0, err
@@ -123,7 +126,6 @@ func (w *watch) readPulse(ctx context.Context, g *gateway) (status int, err erro
 		if json.Unmarshal(lines.Bytes(), &b) != nil {
 			break
 		}
-		silent.Reset(pulseTimeout)
 		w.learn(g, beating, b, nil)
 	}
 	if beats == 0 && ctx.Err() == nil {

@@ -38,7 +38,7 @@ func (r *Reply) IsRefusal() bool {
 func (p *Pool) Ask(ctx context.Context, request Request) (*Reply, error) {
 	w := p.acquire()
 	defer p.release()
-	c, err := w.send(ctx, &request, false)
+	c, err := w.send(ctx, &request, nil)
 	if err != nil {
 		return nil, err
 	}

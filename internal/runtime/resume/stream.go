@@ -71,7 +71,7 @@ type Stream struct {
 func (p *Pool) Open(ctx context.Context, generation Generation) (*Stream, error) {
 	s := &Stream{pool: p, watch: p.acquire(), ctx: ctx, generation: generation}
 	s.cursor = []byte(generation.Header.Get(CursorHeader))
-	if err := s.connect(false); err != nil {
+	if err := s.connect(nil); err != nil {
 		p.release()
 		return nil, err
 	}
@@ -83,11 +83,11 @@ func (p *Pool) Open(ctx context.Context, generation Generation) (*Stream, error)
 // completion, and otherwise a [*FailedError], a [*LostError], [ErrMalformed] or that of the context.
 func (s *Stream) Next() (Event, error) {
 	for len(s.due) == 0 && s.conn != nil {
-		event, ok := s.read()
-		if ok && (event.Comment != nil || len(s.held) == 0) {
+		switch event := s.read(); {
+		case !event.HasToken:
+		case len(s.held) == 0:
 			return event, nil
-		}
-		if ok {
+		default:
 			s.held = append(s.held, event)
 			s.due, s.held = s.held, nil
 		}
@@ -120,16 +120,14 @@ func (s *Stream) Close() {
 	}
 }
 
-// read acts on one event, and returns it if it is a token or a comment.
-func (s *Stream) read() (event Event, ok bool) {
+// read acts on one event, and returns it.
+func (s *Stream) read() Event {
 	event, err := s.events.next()
 	switch {
 	case errors.Is(err, ErrMalformed):
 		s.end(err)
 	case err != nil:
 		s.resume(err)
-	case event.Comment != nil:
-		return event, true
 	case string(event.Data) == "[DONE]":
 		_, _ = io.CopyN(io.Discard, s.conn, 512) // the body's end, which frees the socket for the next request
 		s.due = s.held
@@ -137,7 +135,7 @@ func (s *Stream) read() (event Event, ok bool) {
 	default:
 		event.HasToken = s.takeChunk(event)
 	}
-	return event, event.HasToken
+	return event
 }
 
 func (s *Stream) takeChunk(event Event) (hasToken bool) {
@@ -171,14 +169,14 @@ func (s *Stream) end(err error) {
 	s.pool.release()
 }
 
-// connect asks the gateways for what follows the seen tokens.
-func (s *Stream) connect(resuming bool) error {
+// connect asks the gateways for what follows the seen tokens. lost is nil the first time.
+func (s *Stream) connect(lost *gateway) error {
 	request := Request{http.MethodPost, s.generation.Path, s.generation.Header, s.body()}
 	if len(s.cursor) > 0 {
 		request.Header = request.Header.Clone()
 		request.Header.Set(CursorHeader, string(s.cursor))
 	}
-	conn, err := s.watch.send(s.ctx, &request, resuming)
+	conn, err := s.watch.send(s.ctx, &request, lost)
 	if err != nil {
 		return err
 	}
@@ -211,7 +209,7 @@ func (s *Stream) resume(cause error) {
 	}
 	s.watch.shun(lost)
 	s.beforeWait()
-	switch err := s.findGateway(cause); {
+	switch err := s.findGateway(lost, cause); {
 	case s.ctx.Err() != nil:
 		s.end(s.ctx.Err())
 	case err != nil:
@@ -225,7 +223,7 @@ func (s *Stream) resume(cause error) {
 
 // findGateway searches until a gateway accepts or patience runs out. The first search comes at
 // once, unless the last resume brought no token.
-func (s *Stream) findGateway(cause error) error {
+func (s *Stream) findGateway(lost *gateway, cause error) error {
 	if errors.Is(cause, errAllSilent) {
 		return errAllSilent
 	}
@@ -236,7 +234,7 @@ func (s *Stream) findGateway(cause error) error {
 			sleep(s.ctx, s.pause/2+rand.N(s.pause/2), recovered)
 		}
 		_, recovered = s.watch.now()
-		answer = s.connect(true)
+		answer = s.connect(lost)
 		now, _ := s.watch.now()
 		s.lostFor, last = s.lostFor+now-last, now
 		s.pause = min(2*s.pause+tick, maxPause)

@@ -73,6 +73,9 @@ func (w *watch) look() {
 	w.witnessed += tick
 	for _, g := range w.gateways {
 		g.quiet += tick
+		if min(g.quiet, w.clock-g.dialledAt) > pulseTimeout {
+			g.hangUpPulse(errSilent)
+		}
 	}
 	if w.everHeard && !slices.ContainsFunc(w.gateways, (*gateway).alive) {
 		w.witnessed = 0

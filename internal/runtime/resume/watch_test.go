@@ -93,15 +93,16 @@ func TestAStreamGoesOnAsSoonAsAGatewayIsBack(t *testing.T) {
 	})
 }
 
-// balancer sends pulses to one gateway, and posts to the others in turn and then to the last.
-func balancer(pulse *fake, posts ...*fake) func(*http.Request) *fake {
+// balancer sends pulses to some gateways and posts to others: in turn, and then always to the last.
+func balancer(pulses []*fake, posts ...*fake) func(*http.Request) *fake {
 	return func(r *http.Request) *fake {
+		list := &posts
 		if r.URL.Path == "/pulse" {
-			return pulse
+			list = &pulses
 		}
-		next := posts[0]
-		if len(posts) > 1 {
-			posts = posts[1:]
+		next := (*list)[0]
+		if len(*list) > 1 {
+			*list = (*list)[1:]
 		}
 		return next
 	}
@@ -112,7 +113,7 @@ func TestALivePulseDoesNotExcuseASilentStream(t *testing.T) {
 		synctest.Test(t, func(t *testing.T) {
 			a, b := newFake(), newFake()
 			b.noPulse = noPulse
-			s := open(t, newPool(t, routes{"balancer": balancer(b, a, b)}))
+			s := open(t, newPool(t, routes{"balancer": balancer([]*fake{b}, a, b)}))
 			time.AfterFunc(550*ms, a.freeze)
 			wantBetween(t, wantWhole(t, s, 1), 2500*ms, 2800*ms)
 		})
@@ -123,10 +124,19 @@ func TestASilentPulseDoesNotCondemnALiveStream(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		a, b, other := newFake(), newFake(), newFake()
 		both := direct(other)
-		both["balancer"] = balancer(a, b)
+		both["balancer"] = balancer([]*fake{a}, b)
 		s := openAt(t, newPool(t, both), other)
 		a.freeze()
 		wantWhole(t, s, 0)
+	})
+}
+
+func TestAPulseFromTheFrozenGatewayBehindABalancerIsDialledAfresh(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		a, b := newFake(), newFake()
+		s := open(t, newPool(t, routes{"balancer": balancer([]*fake{a, b}, a, b)}))
+		time.AfterFunc(550*ms, a.freeze)
+		wantBetween(t, wantWhole(t, s, 1), 2500*ms, 2800*ms)
 	})
 }
 
@@ -135,7 +145,7 @@ func TestABalancerIsAskedAgain(t *testing.T) {
 		dead, draining, good := newFake(), newFake(), newFake()
 		dead.kill()
 		draining.refuse(http.StatusServiceUnavailable, "draining")
-		wantWhole(t, open(t, newPool(t, routes{"balancer": balancer(good, dead, draining, good)})), 0)
+		wantWhole(t, open(t, newPool(t, routes{"balancer": balancer([]*fake{good}, dead, draining, good)})), 0)
 	})
 }
 
