@@ -16,8 +16,8 @@ import (
 var (
 	errDraining = newError(http.StatusServiceUnavailable, "draining", "the proxy is draining")
 	errStopped  = newError(http.StatusInternalServerError, "gateway_stopped", "the proxy stopped before the generation ended")
-	errOldHTTP  = newError(http.StatusUpgradeRequired, "http_version_not_supported",
-		"a stream needs HTTP/1.1, because in HTTP/1.0 a cut looks like an end; in nginx, set proxy_http_version 1.1")
+	errOldHTTP  = newError(http.StatusUpgradeRequired, "http_1_1_required",
+		"the proxy streams only over HTTP/1.1, which can tell a cut from an end; in nginx, set proxy_http_version 1.1")
 )
 
 func newReply(status int, body []byte) *resume.Reply {

@@ -23,6 +23,7 @@ import (
 	"golang.org/x/net/netutil"
 	"golang.org/x/sync/semaphore"
 
+	"fernhollow.example/baton/internal/base/requestid"
 	"fernhollow.example/baton/internal/runtime/resume"
 )
 
@@ -127,6 +128,9 @@ func (s *Server) serve(w http.ResponseWriter, r *http.Request) {
 	if r.ContentLength != 0 {
 		w.Header().Set("Connection", "close") // until the body is read, or net/http would wait for it
 	}
+	if id := r.Header.Get("X-Request-Id"); requestid.Valid(id) {
+		w.Header().Set("X-Request-Id", id) // on the proxy's own errors too
+	}
 	if err := s.route(w, r); err != nil {
 		writeReply(w, explain(r.Context(), err))
 	}
@@ -198,6 +202,7 @@ func (s *Server) relay(w http.ResponseWriter, r *http.Request) error {
 		return err
 	}
 	if c.stream && !r.ProtoAtLeast(1, 1) {
+		w.Header().Set("Upgrade", "HTTP/1.1")
 		return errOldHTTP
 	}
 	events, err := s.gateways.Open(r.Context(), c.Generation)

@@ -140,7 +140,11 @@ func TestRefusalsPassThrough(t *testing.T) {
 
 func TestWithNoGatewayRequestsAreRefused(t *testing.T) {
 	_, proxy := start(t, serve(t, func(http.ResponseWriter, *http.Request) { panic(http.ErrAbortHandler) }))
-	wantError(t, post(t, proxy, streamed), http.StatusServiceUnavailable, "no_gateway")
+	got := post(t, proxy, streamed, "X-Request-Id", "mine")
+	wantError(t, got, http.StatusServiceUnavailable, "no_gateway")
+	if id := got.header.Get("X-Request-Id"); id != "mine" {
+		t.Errorf("the refusal has the request id %q", id)
+	}
 	wantProbes(t, proxy, "[200 200 200 503]")
 }
 

@@ -17,7 +17,7 @@ import (
 const (
 	// CursorHeader carries a cursor to a gateway.
 	CursorHeader = "Last-Event-ID"
-	// StartHeader carries from a gateway the cursor of a stream that has no token yet.
+	// StartHeader carries from a gateway the cursor that serves until its first token.
 	StartHeader = "Baton-Cursor"
 
 	// codeGatewayStopped is the one failure that says nothing about the other gateways.
@@ -180,8 +180,8 @@ func (s *Stream) connect(lost *gateway) error {
 	if err != nil {
 		return err
 	}
-	if len(s.cursor) == 0 {
-		s.cursor = []byte(conn.reply.Header.Get(StartHeader))
+	if fresh := conn.reply.Header.Get(StartHeader); fresh != "" {
+		s.cursor = []byte(fresh)
 	}
 	s.conn, s.url, s.events = conn, conn.gateway.base, newEventReader((*waiter)(s))
 	return nil
