@@ -1,5 +1,6 @@
 // Package fake is a stand-in for a transformer. Each token is a hash of the whole history, and a
-// stage's state grows with every position and costs real CPU to recompute.
+// stage's state grows with every position and costs real CPU to recompute. It has up to 131,072
+// positions, ignores sampling, and has no end-of-text token.
 //
 // For position p at stage s, with H for SHA-256 and + for concatenation:
 //

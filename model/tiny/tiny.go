@@ -1,6 +1,7 @@
 // Package tiny is a real decoder-only transformer, small enough for any CPU. Its weights come from
 // a seed and not from training, so it writes nonsense, but it has what a real engine has: a
-// key-value cache, sampling, an end-of-text token and a chat template.
+// key-value cache, sampling, an end-of-text token and a chat template. It has 8 layers of width 32,
+// and up to 4,096 positions.
 //
 // Its output is the same to the bit however it is split into stages, however positions are batched,
 // and on every architecture. math.go says what that takes.
