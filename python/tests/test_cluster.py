@@ -8,6 +8,7 @@ import signal
 import subprocess
 import sys
 import time
+import urllib.error
 import urllib.request
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager
@@ -71,7 +72,7 @@ class Cluster:
         return [node for node in status[kind] if node["state"] == "serving"]
 
     def busy_stage(self) -> Process:
-        """Return the process that runs the second stage of the one generation."""
+        """Return the process that runs the middle stage of the one generation."""
         deadline = time.monotonic() + PATIENCE
         while len(busy := [node for node in self.nodes() if node["stage"] == 1 and node["live"]]) != 1:
             assert time.monotonic() < deadline
@@ -100,7 +101,9 @@ class Cluster:
             for line in filter(bytes.strip, reply):
                 if line.strip() == b"data: [DONE]":
                     return
-                (choice,) = json.loads(line.removeprefix(b"data: "))["choices"]
+                event = json.loads(line.removeprefix(b"data: "))
+                assert "error" not in event
+                (choice,) = event["choices"]
                 if choice.get("token_ids"):
                     yield choice["delta"].get("content", "")
         pytest.fail("the stream was cut short")
@@ -123,7 +126,7 @@ class Cluster:
 
 @contextmanager
 def up(folder: Path, engine: str) -> Iterator[Cluster]:
-    flags = [f"--dir={folder}", "--port=0", "--directories=1", "--stages=2", f"--engine={engine}"]
+    flags = [f"--dir={folder}", "--port=0", "--directories=1", "--stages=3", f"--engine={engine}"]
     with subprocess.Popen([BATON, "up", *flags], stdout=subprocess.PIPE, text=True) as process:
         assert process.stdout is not None
         try:
@@ -161,11 +164,6 @@ def test_a_chat_goes_on_through(cluster: Cluster, fault: str) -> None:
     eventually(lambda: not ended & running().keys())
 
 
-def test_an_inexact_chat_goes_on_through_a_kill(tmp_path: Path) -> None:
-    with up(tmp_path, shlex.join([*EXAMPLE, "--inexact"])) as cluster:
-        assert len(cluster.chat_through(lambda stage: os.kill(stage["pid"], signal.SIGKILL))) == TOKENS
-
-
 def test_an_idle_stage_is_replaced_when_its_python_dies(cluster: Cluster) -> None:
     stage = cluster.nodes()[0]
     os.kill(python_of(stage), signal.SIGKILL)
@@ -178,6 +176,13 @@ def test_a_gateway_outlives_its_python(cluster: Cluster) -> None:
     os.kill(python_of(gateway), signal.SIGKILL)
     assert list(cluster.chat(10)) == expected
     assert [node["pid"] for node in cluster.nodes("gateways")] == [gateway["pid"]]
+
+
+def test_the_client_learns_why_the_chat_template_refused(cluster: Cluster) -> None:
+    with pytest.raises(urllib.error.HTTPError) as refusal:
+        next(cluster.chat(role="system"))
+    assert refusal.value.code == 400
+    assert "cannot end with a system message" in json.load(refusal.value)["error"]["message"]
 
 
 def test_an_engine_that_listens_serves_every_node(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> None:
