@@ -19,6 +19,7 @@ import (
 	"time"
 
 	"fernhollow.example/baton/directory"
+	"fernhollow.example/baton/internal/runtime/spool"
 )
 
 // DefaultPrefix starts every key, unless [Config] says otherwise.
@@ -48,13 +49,14 @@ type Config struct {
 
 // Directory implements [directory.Directory].
 type Directory struct {
-	lease  time.Duration
-	keys   keys
-	log    *slog.Logger
-	pool   *pool
-	era    atomic.Pointer[era] // nil until the first claim or pulse
-	closed context.Context
-	close  context.CancelFunc
+	lease    time.Duration
+	keys     keys
+	log      *slog.Logger
+	flushLog func()
+	pool     *pool
+	era      atomic.Pointer[era] // nil until the first claim or pulse
+	closed   context.Context
+	close    context.CancelFunc
 
 	reaping chan struct{} // full while a call of RunReaper has its turn
 	onDuty  atomic.Bool
@@ -73,13 +75,13 @@ func Open(cfg Config) (*Directory, error) {
 	if len(prefix) > maxPrefixBytes {
 		return nil, fmt.Errorf("the directory's prefix has %d bytes, and the limit is %d", len(prefix), maxPrefixBytes)
 	}
-	log := cmp.Or(cfg.Logger, slog.Default())
+	log, flushLog := spool.Logger(cmp.Or(cfg.Logger, slog.Default())) // a log that blocks must stop no renewal
 	pool, err := newPool(cfg.Endpoints, cfg.TLS, log)
 	if err != nil {
 		return nil, err
 	}
 	d := &Directory{
-		lease: lease, keys: keys(prefix), log: log, pool: pool,
+		lease: lease, keys: keys(prefix), log: log, flushLog: flushLog, pool: pool,
 		reaping: make(chan struct{}, 1), waiting: map[string]*sighting{},
 	}
 	d.closed, d.close = context.WithCancel(context.Background())
@@ -89,6 +91,7 @@ func Open(cfg Config) (*Directory, error) {
 // Close abandons the leases that are still held, and ends every call.
 func (d *Directory) Close() error {
 	d.close()
+	d.flushLog()
 	return d.pool.close()
 }
 

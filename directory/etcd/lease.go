@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"math/rand/v2"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -63,18 +62,18 @@ func (l *lease) keepRenewing(ctx context.Context, sent clock.Time) {
 		time.AfterFunc(l.Remaining(), l.End)
 	}()
 	interval := tenure.Interval(l.dir.lease)
-	// A random phase, so that holders that started together do not renew together.
-	next, reported := sent+rand.N(interval), 0
-	for sleep(ctx, next-clock.Now()) {
-		next = clock.Now() + interval
+	rhythm := newRhythm(interval)
+	defer rhythm.close()
+	next, reported := min(sent+interval, rhythm.next(l.dir.pool.embedded.Load(), l.latency)), 0
+	for rhythm.wait(ctx, next) {
+		next = rhythm.next(l.dir.pool.embedded.Load(), l.latency)
 		load := l.Load()
 		if load == reported && l.Remaining() > l.dir.lease*9/10 && l.dir.lease/10 > interval {
 			continue // a long lease with nothing to report
 		}
-		sent, err := l.renew(ctx, load)
-		switch {
+		switch _, err := l.renew(ctx, load); {
 		case err == nil:
-			next, reported = sent+interval, load
+			reported = load
 		case errors.Is(err, directory.ErrLost):
 			l.End()
 			l.announceLease()

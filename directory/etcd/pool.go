@@ -91,6 +91,7 @@ func newEndpoint(index int, address string, config *tls.Config) (*endpoint, erro
 			return struct{ net.Conn }{conn}, err // gRPC would overwrite the timeouts of a bare socket
 		}),
 		grpc.WithNoProxy(),
+		grpc.WithStaticStreamWindowSize(dial.Window), grpc.WithStaticConnWindowSize(dial.Window),
 		grpc.WithIdleTimeout(idleTimeout),
 		grpc.WithDefaultCallOptions(grpc.MaxCallRecvMsgSize(maxReplyBytes)),
 		grpc.WithKeepaliveParams(keepalive.ClientParameters{Time: 10 * time.Second, Timeout: dial.Patience}),

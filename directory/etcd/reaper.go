@@ -9,22 +9,23 @@ import (
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/mvccpb"
 
 	"fernhollow.example/baton/directory/etcd/internal/relay"
 	"fernhollow.example/baton/directory/etcd/internal/txn"
+	"fernhollow.example/baton/directory/internal/tenure"
 	"fernhollow.example/baton/internal/runtime/clock"
 )
 
 const (
 	// pulseInterval is the time between the writes by which the reaper on duty sees the directory
-	// working. It is also the precision of expiry.
-	pulseInterval = 2 * relay.BatchInterval
+	// working, and pulseOffset puts each just after the batch that has most renewals.
+	pulseInterval = tenure.MaxInterval
+	pulseOffset   = relay.BatchInterval * 3 / 2
 	// standbyInterval is how long the pulse must stand still for another reaper to take over.
-	standbyInterval = 600 * time.Millisecond
-	// scanEvery is the number of pulses between two searches for silent holders.
-	scanEvery = 4
+	standbyInterval = 2 * pulseInterval
 	// suspectAfter is the number of pulses that a holder must have missed for a search to return it.
-	suspectAfter = 4
+	suspectAfter = 2
 	// maxReaped is the most names that one transaction removes. etcd allows 128 operations.
 	maxReaped = 100
 )
@@ -35,7 +36,7 @@ var errRelieved = errors.New("another reaper has taken over")
 // up, until ctx ends. Embedded members and [Directory.Watch] run it, so only a program that has
 // neither needs to call it.
 //
-// Any number may run. One is on duty, and each of the others reads one key every 600 ms.
+// Any number may run. One is on duty, and each of the others reads one key every 800 ms.
 // Two on duty at once are safe, since each counts on its own clock and guards its deletes.
 func (d *Directory) RunReaper(ctx context.Context) {
 	ctx, cancel := d.whileOpen(ctx)
@@ -110,23 +111,29 @@ func (r *reaper) run(ctx context.Context) error {
 	defer r.dir.onDuty.Store(false)
 
 	key, id := r.dir.keys.pulse(), []byte(rand.Text())
-	pulse := txn.If().Then(txn.Put(key, id))
-	for count := 1; ; count++ {
-		now, err := r.pulse(ctx, pulse)
-		if err == nil && count%scanEvery == 0 {
-			err = r.scan(ctx)
-		}
+	var guards []*pb.Compare // none for the first pulse, which takes the duty
+	for {
+		now, err := r.pulse(ctx, txn.If(guards...).Then(txn.Put(key, id)))
 		if err == nil {
 			err = r.reapDue(ctx, now)
 		}
 		if err != nil {
 			return err
 		}
-		pulse = txn.If(txn.Equals(key, id)).Then(txn.Put(key, id))
-		if !sleep(ctx, relay.UntilNext(pulseInterval)) {
+		guards = []*pb.Compare{txn.Equals(key, id)}
+		if !sleep(ctx, r.untilNextPulse(now)) {
 			return ctx.Err()
 		}
 	}
+}
+
+// untilNextPulse adds a pulse for a suspect that comes due between two regular ones.
+func (r *reaper) untilNextPulse(now time.Duration) time.Duration {
+	wait := relay.UntilNext(pulseInterval, pulseOffset)
+	for _, found := range r.suspects {
+		wait = min(wait, max(found.due-now, relay.BatchInterval/2))
+	}
+	return wait
 }
 
 // ask runs a transaction. If that ran into an outage, the reaper forgets what it has counted.
@@ -139,8 +146,14 @@ func (r *reaper) ask(ctx context.Context, request *pb.TxnRequest) (*pb.TxnRespon
 	return reply, err
 }
 
-// pulse writes to the store and returns the time on the stopwatch.
+// pulse writes to the store, finds the heartbeats that have not been written lately, and returns
+// the time on the stopwatch.
 func (r *reaper) pulse(ctx context.Context, request *pb.TxnRequest) (time.Duration, error) {
+	searching := len(r.pulses) >= suspectAfter
+	if searching {
+		before := r.pulses[len(r.pulses)-suspectAfter].revision
+		request.Success = append(request.Success, txn.GetOlder(r.dir.keys.beats(""), before))
+	}
 	reply, err := r.ask(ctx, request)
 	if err != nil {
 		return 0, err
@@ -150,22 +163,17 @@ func (r *reaper) pulse(ctx context.Context, request *pb.TxnRequest) (time.Durati
 	}
 	now := r.working.tick(clock.Now())
 	r.pulses = append(r.pulses, moment{reply.Header.Revision, now})
-	r.pulses = r.pulses[max(0, len(r.pulses)-suspectAfter-2*scanEvery):]
+	if searching {
+		r.suspect(txn.All(reply, 1))
+	}
+	r.pulses = r.pulses[max(0, len(r.pulses)-suspectAfter):]
 	return now, nil
 }
 
-// scan finds the heartbeats that have not been written lately.
-func (r *reaper) scan(ctx context.Context) error {
-	if len(r.pulses) <= suspectAfter {
-		return nil
-	}
-	before := r.pulses[len(r.pulses)-1-suspectAfter].revision
-	reply, err := r.ask(ctx, txn.If().Then(txn.GetOlder(r.dir.keys.beats(""), before)))
-	if err != nil || len(r.pulses) == 0 {
-		return err
-	}
+// suspect replaces the suspects. A heartbeat's lease counts from the first pulse that came after it.
+func (r *reaper) suspect(beats []*mvccpb.KeyValue) {
 	suspects := map[string]suspect{}
-	for _, beat := range txn.All(reply, 0) {
+	for _, beat := range beats {
 		found := r.suspects[string(beat.Key)]
 		if found.revision != beat.ModRevision {
 			first := slices.IndexFunc(r.pulses, func(m moment) bool { return m.revision >= beat.ModRevision })
@@ -175,7 +183,6 @@ func (r *reaper) scan(ctx context.Context) error {
 		suspects[string(beat.Key)] = found
 	}
 	r.suspects = suspects
-	return nil
 }
 
 func (r *reaper) reapDue(ctx context.Context, now time.Duration) error {

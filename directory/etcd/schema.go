@@ -16,7 +16,7 @@ import (
 //
 //	format            a storedFormat
 //	quiet             a duration; exists while a new or restarted directory grants nothing
-//	pulse             the id of the reaper on duty, rewritten six times a second
+//	pulse             the id of the reaper on duty, rewritten every 400 ms
 //	names/NAME        a storedRecord; the revision that created it is the epoch's number
 //	beats/NAME#TOKEN  the heartbeat: "LEASE LOAD", with the lease in nanoseconds
 //

@@ -8,7 +8,7 @@ import (
 
 const (
 	// maxStep is the most that one gap between commits counts for.
-	maxStep = 250 * time.Millisecond
+	maxStep = pulseInterval * 5 / 4
 	// outageTime is how long a write must take for all holders to get a whole new lease, because
 	// they may need time to find the members again.
 	outageTime = time.Second

@@ -16,13 +16,12 @@ import (
 
 	"fernhollow.example/baton/directory"
 	"fernhollow.example/baton/directory/etcd/internal/dial"
+	"fernhollow.example/baton/directory/etcd/internal/relay"
 	"fernhollow.example/baton/directory/etcd/internal/txn"
 	"fernhollow.example/baton/internal/runtime/clock"
 )
 
 const (
-	// probeInterval is the pause between checks that a watch is current.
-	probeInterval = 250 * time.Millisecond
 	// minProbeTimeout is how long a member that has been quick has to show that it is in touch with a quorum.
 	minProbeTimeout = 400 * time.Millisecond
 	// maxLag is how long a stream may stay behind a revision that its member is known to have.
@@ -193,10 +192,11 @@ func probeTimeout(latency time.Duration) time.Duration {
 
 // probe returns once a stream may be stale. etcd says nothing when a member is frozen or cut off,
 // so this reads through the same member, which needs a quorum, and has the stream show its progress.
+// It keeps the reaper's time, when the members are awake anyway.
 func (w *watch) probe(ctx context.Context, member *endpoint, stream pb.Watch_WatchClient, listing *pb.TxnResponse, reached *atomic.Int64, latency time.Duration) error {
 	format := txn.One(listing, 1).GetValue()
 	target, since := listing.Header.Revision, time.Now()
-	for sleep(ctx, probeInterval) {
+	for sleep(ctx, relay.UntilNext(pulseInterval, pulseOffset)) {
 		began := time.Now()
 		readCtx, cancel := context.WithTimeout(ctx, probeTimeout(latency))
 		reply, err := w.dir.pool.txnAt(readCtx, member, txn.If().Then(txn.Get(w.dir.keys.format())))

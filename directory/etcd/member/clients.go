@@ -35,13 +35,40 @@ func (m *Member) serve(s *server) error {
 	rpc := v3rpc.Server(s.etcd, nil, s.intercept,
 		grpc.WaitForHandlers(true), // none may touch the store after it has closed
 		grpc.ConnectionTimeout(dial.Patience),
+		grpc.StaticStreamWindowSize(dial.Window), grpc.StaticConnWindowSize(dial.Window),
 		grpc.KeepaliveEnforcementPolicy(keepalive.EnforcementPolicy{MinTime: 5 * time.Second}))
 	s.workers.Go(m.sendClientsTo(s.running, rpc))
 	s.workers.Go(func() {
-		dir.RunReaper(s.running)
+		s.whileLeading(dir.RunReaper)
 		_ = dir.Close() // it holds no names
 	})
 	return nil
+}
+
+// whileLeading runs a job whenever this member leads, until the clients are dismissed. Raft already
+// replaces a leader that fails, so the others need not watch its reaper.
+func (s *server) whileLeading(job func(context.Context)) {
+	for s.running.Err() == nil {
+		term, cancel := s.untilLeaderChanges(s.running)
+		if s.etcd.Leader() == s.etcd.MemberID() {
+			job(term)
+		}
+		<-term.Done()
+		cancel()
+	}
+}
+
+func (s *server) untilLeaderChanges(ctx context.Context) (context.Context, context.CancelFunc) {
+	changed := s.etcd.LeaderChangedNotify()
+	term, cancel := context.WithCancel(ctx)
+	go func() {
+		select {
+		case <-changed:
+			cancel()
+		case <-term.Done():
+		}
+	}()
+	return term, cancel
 }
 
 // refuseClients answers each call with the reason why the member does not serve.
@@ -104,15 +131,7 @@ func (m *Member) commit(ctx context.Context, request *pb.TxnRequest) (*pb.TxnRes
 // word, so it is sent again the moment that there is a new one.
 func (s *server) commit(ctx context.Context, request *pb.TxnRequest) (*pb.TxnResponse, error) {
 	for {
-		changed := s.etcd.LeaderChangedNotify()
-		term, cancel := context.WithCancel(ctx)
-		go func() {
-			select {
-			case <-changed:
-				cancel()
-			case <-term.Done():
-			}
-		}()
+		term, cancel := s.untilLeaderChanges(ctx)
 		response, err := s.etcd.Txn(term, request)
 		again := err != nil && term.Err() != nil && ctx.Err() == nil
 		cancel()

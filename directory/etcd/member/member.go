@@ -26,6 +26,7 @@ import (
 	"go.etcd.io/etcd/server/v3/etcdserver/api/rafthttp"
 
 	"fernhollow.example/baton/directory/etcd/internal/relay"
+	"fernhollow.example/baton/internal/runtime/spool"
 )
 
 // maxMembers is the most that etcd recommends.
@@ -75,7 +76,8 @@ func Start(ctx context.Context, cfg Config) (_ *Member, err error) {
 	if err := cfg.check(); err != nil {
 		return nil, err
 	}
-	m := &Member{cfg: cfg, log: cmp.Or(cfg.Logger, slog.Default()), peers: newPeerClient(cfg.TLS), done: make(chan struct{})}
+	log, flushLog := spool.Logger(cmp.Or(cfg.Logger, slog.Default())) // a log that blocks must not stop Raft
+	m := &Member{cfg: cfg, log: log, peers: newPeerClient(cfg.TLS), done: make(chan struct{})}
 	m.relay = relay.NewServer(m.commit)
 	m.condition.note(errors.New("it is starting"))
 	bypassProxy(cfg, m.log)
@@ -129,6 +131,7 @@ func Start(ctx context.Context, cfg Config) (_ *Member, err error) {
 		m.front.Load().dismiss()
 		ports.Wait()
 		m.peers.CloseIdleConnections()
+		flushLog()
 		close(m.done)
 	}()
 	return m, nil

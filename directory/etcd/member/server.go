@@ -20,12 +20,12 @@ import (
 
 const (
 	// electionTimeout is short so that an election, of one to two of these, fits well inside a lease.
-	electionTimeout = 300 * time.Millisecond
-	electionTicks   = 6
+	electionTimeout = 320 * time.Millisecond
+	electionTicks   = 4 // each is a heartbeat, which wakes every member
 	// handOverTimeout bounds the wait for a successor, who may be stopping too.
 	handOverTimeout = 2 * electionTimeout
 	// logEntries is how much of the Raft log is kept in memory, and between two snapshots. Relays
-	// write some 40 entries a second, so this is about 25 seconds.
+	// write 10 to 40 entries a second, so this is at least 25 seconds.
 	logEntries = 1000
 	// walSegmentBytes is an eighth of etcd's own, since a restart reads every segment.
 	walSegmentBytes = 8 << 20
@@ -98,7 +98,7 @@ func (m *Member) etcdConfig(admitted admission) (config.ServerConfig, error) {
 
 		SnapshotCount: logEntries, SnapshotCatchUpEntries: logEntries, MaxSnapFiles: 2, MaxWALFiles: 2,
 		BackendFreelistType:  "hashmap",
-		BackendBatchInterval: 500 * time.Millisecond, // what is not yet in the database is safe in the log
+		BackendBatchInterval: 2 * time.Second, // what is not yet in the database is safe in the log
 
 		// etcd's defaults.
 		MaxTxnOps: 128, MaxRequestBytes: 3 << 19, MaxConcurrentStreams: 1 << 16,

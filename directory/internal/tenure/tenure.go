@@ -17,8 +17,8 @@ const (
 	maxTextBytes = 256
 	maxMetaBytes = 4 << 10
 
-	// maxInterval keeps the load that a renewal carries under 500 ms old.
-	maxInterval = 400 * time.Millisecond
+	// MaxInterval keeps the load that a renewal carries under 500 ms old.
+	MaxInterval = 400 * time.Millisecond
 )
 
 // Check reports why a record cannot be stored.
@@ -37,7 +37,7 @@ func Check(record directory.Record) error {
 }
 
 // Interval is the time between two renewals of a lease.
-func Interval(lease time.Duration) time.Duration { return min(lease/5, maxInterval) }
+func Interval(lease time.Duration) time.Duration { return min(lease/5, MaxInterval) }
 
 // Tenure implements the methods of [directory.Lease] that need no store.
 type Tenure struct {

@@ -16,6 +16,8 @@ const (
 	// Patience is how long either end waits for a process whose kernel still answers. It is not
 	// endless, since that kernel may be a proxy's.
 	Patience = 30 * time.Second
+	// Window is how many bytes gRPC may have in flight. With no fixed size, it pings after every message to find one.
+	Window = 1 << 20
 	// pathTimeout is how long the kernel at the other end has. After it a new connection, which
 	// has not backed off, is the quickest way to learn that the path works again.
 	pathTimeout = 2 * time.Second

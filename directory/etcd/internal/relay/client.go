@@ -76,8 +76,12 @@ func (c *Client) exchange(renewal Renewal, reply []byte) error {
 // connect leaves the TLS handshake to the first write.
 func (c *Client) connect() (net.Conn, error) {
 	conn, err := dial.Member(context.Background(), c.address)
-	if err != nil || c.tls == nil {
-		return conn, err
+	if err != nil {
+		return nil, err
+	}
+	conn = dial.Raw(conn)
+	if c.tls == nil {
+		return conn, nil
 	}
 	config := c.tls.Clone()
 	if config.ServerName == "" {

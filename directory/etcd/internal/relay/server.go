@@ -83,7 +83,7 @@ func (s *Server) Run(ctx context.Context) {
 			batch = append(batch[:0], first)
 		}
 		if len(s.queue) < maxBatch && !behind {
-			time.Sleep(UntilNext(BatchInterval))
+			time.Sleep(UntilNext(BatchInterval, 0))
 		}
 		began := time.Now()
 		for len(batch) < maxBatch && len(s.queue) > 0 {
@@ -94,10 +94,10 @@ func (s *Server) Run(ctx context.Context) {
 	}
 }
 
-// UntilNext returns the time until the wall clock shows a multiple of an interval. Writers that go
-// by it share rounds of Raft, as far as their clocks agree.
-func UntilNext(interval time.Duration) time.Duration {
-	return interval - time.Duration(time.Now().UnixNano())%interval
+// UntilNext returns the time until the wall clock is at an offset after a multiple of an interval.
+// Writers that go by it share rounds of Raft, as far as their clocks agree. No lease depends on that.
+func UntilNext(interval, offset time.Duration) time.Duration {
+	return interval - (time.Duration(time.Now().UnixNano())-offset)%interval
 }
 
 // settle commits a batch and answers it.
