@@ -73,8 +73,11 @@ func (d *Directory) enterOpen(ctx context.Context) (*era, error) {
 			return era, err
 		}
 		wait := quietTime(quiet)
-		if !sleep(ctx, wait+wait/clock.MaxDrift+rand.N(patience/2)) {
-			return nil, ctx.Err()
+		// Go's timers may run fast, so the leases' own clock has the last word.
+		for end := clock.Now() + wait + wait/clock.MaxDrift + rand.N(patience/2); clock.Now() < end; {
+			if !sleep(ctx, end-clock.Now()) {
+				return nil, ctx.Err()
+			}
 		}
 		open := txn.If(d.during(era), txn.WrittenAt(d.keys.quiet(), quiet.ModRevision)).Then(txn.Delete(d.keys.quiet()))
 		if _, err := d.pool.txn(ctx, open); err != nil {
