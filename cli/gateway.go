@@ -105,6 +105,7 @@ func (c *gatewayCommand) Run(ctx context.Context) error {
 	server := openai.NewServer(openai.Config{
 		Gateway: gateway, Tokenizer: model, Logger: node.Logger, Operator: watched.handler(ctx, gateway, model, directory),
 	})
+	watched.front = server
 	if err := keys.serve(server, node.Logger); err != nil {
 		gateway.Close()
 		return err

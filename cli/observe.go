@@ -14,6 +14,7 @@ import (
 	"fernhollow.example/baton/internal/observe/operator"
 	"fernhollow.example/baton/internal/observe/status"
 	"fernhollow.example/baton/model"
+	"fernhollow.example/baton/openai"
 )
 
 // gatewayObserver is all that a gateway keeps for its operators.
@@ -24,6 +25,8 @@ type gatewayObserver struct {
 	node    baton.Node
 	dir     string
 	history *history.Store
+	// front must be set before the handler serves.
+	front *openai.Server
 }
 
 // observe sets the hooks of a gateway that is about to start.
@@ -67,6 +70,9 @@ func (o *gatewayObserver) handler(ctx context.Context, gateway *baton.Gateway, t
 	o.access.PageData = o.page.Start(context.WithoutCancel(ctx), dashboard.Config{
 		Gateway: gateway, Node: o.node, Tokenizer: tokenizer, Status: directory, Waits: &o.waits, History: o.history, Dir: o.dir,
 	})
-	o.access.Metrics = metrics.Gateway(metrics.GatewayConfig{Gateway: gateway, Waits: &o.waits, History: o.history, Version: buildVersion()})
+	o.access.Metrics = metrics.Gateway(metrics.GatewayConfig{
+		Gateway: gateway, Waits: &o.waits, History: o.history, Version: buildVersion(),
+		Front: func() openai.Stats { return o.front.Stats() },
+	})
 	return operator.Handler(o.access)
 }

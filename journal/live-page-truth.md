@@ -56,14 +56,3 @@ An event's cost is not measured over a fixed window. It stays open until every s
 
 The chart's two minutes are not saved. A pause under 0.5 s is not noticed as the gateway's own.
 `status --directory` does not know what is missing, since that is not in the directory.
-
-## The request history at 24fc50b
-
-From `go test -bench . ./internal/observe/history` on an AMD EPYC, before traces had waits and request ids.
-
-| Requests a second at a gateway | Disk for each | CPU for each | 4 GiB lasts |
-| --- | --- | --- | --- |
-| 25 | 112 bytes | 19 µs | 17 days |
-| 5,000 | 67 bytes | 10 µs | 3.5 hours |
-
-At 5,000 a second, a lookup took 0.4 s.

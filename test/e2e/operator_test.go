@@ -60,6 +60,7 @@ func TestMetricsAlertsAndTheirManualAgree(t *testing.T) {
 	for _, want := range []string{
 		`baton_gateway_ended_total{outcome="completed"} 1`, "baton_gateway_first_token_wait_seconds_count 1",
 		"baton_gateway_token_wait_seconds_count 19", `baton_stage_positions_total{kind="step",stage="0"} 27`,
+		`baton_key_tokens_total{key="anonymous"} 20`, `baton_key_prompt_tokens_total{key="anonymous"} 8`,
 	} {
 		if !strings.Contains(served, "\n"+want+"\n") {
 			t.Errorf("no %s in:\n%s", want, served)

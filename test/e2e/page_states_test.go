@@ -2,6 +2,7 @@ package e2e
 
 import (
 	"fmt"
+	"net/http"
 	"os"
 	"path/filepath"
 	"strings"
@@ -41,6 +42,19 @@ func (p tab) lookUp(id string) {
 	p.t.Helper()
 	p.MustElement("#request").MustSelectAllText().MustInput(id)
 	p.MustElement("#lookup button").MustClick()
+}
+
+// completeAs runs a request of three tokens under an X-Request-Id.
+func completeAs(t *testing.T, url, requestID string) {
+	t.Helper()
+	body := strings.NewReader(`{"model": "fake", "prompt": "hello", "max_tokens": 3}`)
+	request, err := http.NewRequestWithContext(t.Context(), http.MethodPost, url+"/v1/completions", body)
+	must(t, err)
+	request.Header.Set("Content-Type", "application/json")
+	request.Header.Set("X-Request-Id", requestID)
+	reply, err := http.DefaultClient.Do(request)
+	must(t, err)
+	must(t, reply.Body.Close())
 }
 
 func replicaNames(replica int) (names []string) {
@@ -95,6 +109,9 @@ func TestLivePageShowsAnotherGatewaysFailoverAndDeath(t *testing.T) {
 	page.lookUp(" " + stream.ID())
 	page.await(fmt.Sprintf(`$("#story").innerText.includes("by gateway/1") && $("#story").innerText.includes("left %s")`, victim))
 	page.fitsEveryScreen("lookup")
+	completeAs(t, r.cluster.URLs()[1], "order<i>&17")
+	page.lookUp("order<i>&17")
+	page.await(`$("#story").innerText.includes("order<i>&17") && $("#story").innerText.includes("completed after 3 tokens")`)
 	page.lookUp("cmpl-000000000000000000000000")
 	page.await(`$("#story").innerText.startsWith("No such request")`)
 

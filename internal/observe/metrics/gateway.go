@@ -3,9 +3,11 @@ package metrics
 import (
 	"net/http"
 	"strconv"
+	"strings"
 
 	"fernhollow.example/baton"
 	"fernhollow.example/baton/internal/observe/history"
+	"fernhollow.example/baton/openai"
 )
 
 // GatewayConfig has the sources of a gateway's metrics.
@@ -13,6 +15,7 @@ type GatewayConfig struct {
 	Gateway *baton.Gateway
 	Waits   *Waits
 	History *history.Store
+	Front   func() openai.Stats
 	Version string
 }
 
@@ -25,6 +28,7 @@ func Gateway(config GatewayConfig) http.Handler {
 		s.generations(stats.OwnerStats)
 		s.holders(gateway.Holders(), gateway.Spec().Stages)
 		s.add("gateway_dropped_hook_calls_total", "Tokens, moves and traces that went unrecorded because the recording fell behind.", float64(stats.DroppedHookCalls))
+		s.front(config.Front())
 		s.history(config.History.Stats())
 		s.add("gateway_longest_wait_seconds", "The longest that a generation has now been waiting since its last token.", gateway.LongestWait().Seconds())
 		var waits Waits
@@ -52,6 +56,23 @@ func (s scrape) generations(stats baton.OwnerStats) {
 	s.add("gateway_suspicions_total", "Times that a stage process went silent.", float64(stats.Suspicions))
 	s.add("gateway_evictions_total", "Times that all work was taken back from a stage process.", float64(stats.Evictions))
 	s.add("gateway_complaints_total", "Reports from a stage process that it cannot reach another.", float64(stats.Complaints))
+}
+
+func (s scrape) front(stats openai.Stats) {
+	s.add("http_connections", "Open connections of clients.", float64(stats.Connections))
+	s.add("http_connection_limit", "The most connections that the gateway takes.", float64(stats.ConnectionLimit))
+	s.add("http_body_bytes", "Memory held by large request bodies.", float64(stats.BodyBytes))
+	for _, key := range stats.Keys {
+		name := strings.ToValidUTF8(key.Name, "?")
+		add := func(metric, help string, value float64) { s.add(metric, help, value, "key", name) }
+		add("key_weight", "An API key's share, relative to other keys, when the cluster is full.", key.Weight)
+		add("key_generations", "Generations that an API key is running.", float64(key.Live))
+		add("key_accepted_total", "An API key's requests that were accepted.", float64(key.Accepted))
+		add("key_refused_total", "An API key's requests that were refused.", float64(key.Refused))
+		add("key_prompt_tokens_total", "Tokens in an API key's prompts.", float64(key.PromptTokens))
+		add("key_cached_tokens_total", "Prompt tokens of an API key whose state was found stored.", float64(key.CachedTokens))
+		add("key_tokens_total", "Tokens generated for an API key.", float64(key.Tokens))
+	}
 }
 
 func (s scrape) history(stats history.Stats) {

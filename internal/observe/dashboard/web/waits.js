@@ -23,6 +23,7 @@ function shape(tag, attributes, text = "") {
 /** @param {State} state */
 export function showWaits({ now, seconds, incidents }) {
   const chart = find("#waits", SVGSVGElement);
+  chart.setAttribute("viewBox", `0 0 ${chart.clientWidth} ${chart.clientHeight}`); // it then follows a resize until it is next drawn
   const [left, right, top, bottom] = [margin.left, chart.clientWidth - margin.right, margin.top, chart.clientHeight - margin.bottom];
   const x = (/** @type {number} */ at) => right - ((now - at) / 1000 / spanSeconds) * (right - left);
   const y = (/** @type {number} */ wait) =>
