@@ -26,3 +26,22 @@ each figure separately, and baton with its default only. That default is one thr
 [the cost of a step](cost-of-a-step.md) has the figures without it.
 
 Ray, unary gRPC and TCP through a hub were dropped: each was slower than a peer that stays, so none could set a ratio.
+
+## Paced traffic
+
+Dense traffic hides the cost of waking a process. Paced traffic has 160 stage processes and 6,000 streams, and each stage holds an
+output for 11 ms. baton's tokens cannot be paced from the driver, so the libraries' stages hold theirs too, in a queue with one timer.
+They get the two savings that baton has: one thread, and outputs that leave together if they are due within a quarter of the delay.
+Streams start evenly over one generation's length, or they would stay in one crowd.
+
+One run at the start of this work, on 20 cores of a busy machine:
+
+| Peer | Steps/s | CPU µs/step |
+| --- | --: | --: |
+| baton | 484,000 | 7.8 |
+| Raw TCP | 511,000 | 4.3 |
+| gRPC streams | 458,000 | 11.0 |
+| NATS | 354,000 | 10.0 |
+| Proto.Actor | 464,000 | 10.6 |
+
+NATS fell behind the pace, which gave it larger batches. The line of ratios therefore shows steps a second beside CPU.

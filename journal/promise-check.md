@@ -6,7 +6,7 @@ There have been six checks. The first two used a program that was kept outside t
 
 ## Method
 
-[`test/promises`](../test/promises/README.md) has the program, its twelve scenes, its 27 promises and what it does not check. It uses only the standard library and its own fake model. It records every request, event and ending under load while nodes fail, judges that record, and runs `baton audit` on the nodes' own.
+[`bench/referee/scenes`](../bench/referee/scenes/README.md), then `test/promises`, has the program, its twelve scenes, its 27 promises and what it does not check. It uses only the standard library and its own fake model. It records every request, event and ending under load while nodes fail, judges that record, and runs `baton audit` on the nodes' own.
 
 ## The sixth check
 
