@@ -10,7 +10,9 @@ import (
 	"fernhollow.example/baton"
 	"fernhollow.example/baton/directory"
 	"fernhollow.example/baton/directory/memory"
+	"fernhollow.example/baton/key"
 	"fernhollow.example/baton/model/fake"
+	"fernhollow.example/baton/transport/tcp"
 )
 
 // pausable is one process's client of the directory. A pause ends its lease and holds up its claims.
@@ -99,6 +101,12 @@ func TestAStageWithOtherSettingsCannotReplace(t *testing.T) {
 	_, err = baton.StartStage(t.Context(), baton.StageConfig{Node: c.node, Model: other, Replace: true})
 	if err == nil || !strings.Contains(err.Error(), "other model settings") {
 		t.Errorf("StartStage gives %v", err)
+	}
+	withKey := c.node
+	withKey.Transport = tcp.New(tcp.Config{Key: key.Generate(), Logger: c.node.Logger})
+	_, err = baton.StartStage(t.Context(), baton.StageConfig{Node: withKey, Model: c.model, Replace: true})
+	if err == nil || !strings.Contains(err.Error(), "no cluster key") {
+		t.Errorf("with a key, StartStage gives %v", err)
 	}
 	must(t, c.stages[0][0].Ready())
 	c.runThrough(c.startGateway(baton.GatewayConfig{}), func() {})

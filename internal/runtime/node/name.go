@@ -9,6 +9,7 @@ import (
 	"fernhollow.example/baton/internal/protocol/link"
 	"fernhollow.example/baton/internal/runtime/clock"
 	"fernhollow.example/baton/internal/verify/audit"
+	"fernhollow.example/baton/transport"
 )
 
 const (
@@ -91,7 +92,7 @@ func (n *Node) claimWhenFree(ctx context.Context, name string, held func() error
 
 // TakeOver serves under a temporary name, asks the holder of a name to drain, and then claims it.
 // A holder that does not answer loses the name when its lease ends. If approve returns an error
-// for a holder, TakeOver leaves that holder alone and returns the error.
+// for a holder, or the holder's transport has other settings, TakeOver leaves it alone and fails.
 func (n *Node) TakeOver(ctx context.Context, name, temporary string, approve func(holder directory.Record) error) error {
 	if err := n.Claim(ctx, temporary); err != nil {
 		return err
@@ -108,7 +109,11 @@ func (n *Node) TakeOver(ctx context.Context, name, temporary string, approve fun
 		if err := approve(holder); err != nil {
 			return err
 		}
-		if _, err := Ask(ctx, n.config.Transport, holder, TopicDrain, ""); err == nil {
+		_, err = Ask(ctx, n.config.Transport, holder, TopicDrain, "")
+		if _, mismatch := errors.AsType[transport.MismatchError](err); mismatch {
+			return err
+		}
+		if err == nil {
 			draining = holder.Instance
 		}
 		return nil
