@@ -1,5 +1,5 @@
-# Prometheus alert rules for baton. docs/operations.md says what each means and what to do.
-# They expect gateways under job="baton-gateway" and stages under job="baton-stage", scraped every 15 s.
+# Prometheus alert rules for baton, for the jobs in prometheus.yml. A crash that is survived fires none.
+# With the severity "page" users are affected, and with "ticket" the next failure may affect them.
 groups:
   - name: baton-promises
     rules:
@@ -12,12 +12,16 @@ groups:
         labels: {severity: page}
         annotations:
           summary: "Streams at {{ $labels.instance }} waited over 5 s for a token."
+          action: >-
+            See on the live page what failed then. If it was one machine, look for exposed generations or busy stages before it. If nothing moved, look for a lapsed lease.
 
       - alert: BatonGenerationsFailing
         expr: increase(baton_gateway_ended_total{outcome="failed"}[5m]) > 0
         labels: {severity: page}
         annotations:
           summary: "Requests that {{ $labels.instance }} had accepted have failed."
+          action: >-
+            "baton trace" gives the cause for an id. Usually a stage or the directory was missing for 30 s.
 
       - alert: BatonStageMissing
         expr: sum without (state) (baton_gateway_holders{state=~"serving|slow"}) == 0
@@ -25,12 +29,16 @@ groups:
         labels: {severity: page}
         annotations:
           summary: "{{ $labels.instance }} has no process for stage {{ $labels.stage }}, and refuses requests."
+          action: >-
+            Start one. If "baton status" shows some, it also says why the gateway cannot use them.
 
       - alert: BatonRebuildDiverged
         expr: increase(baton_stage_diverged_total[15m]) > 0
         labels: {severity: page}
         annotations:
           summary: "{{ $labels.instance }} computed another result than its peer had."
+          action: >-
+            No client saw it. Drain the one that differs, and look for other weights, another build, a model that is not exact, or bad memory.
 
       - alert: BatonLeaseLapsed
         expr: baton_lease_left_seconds == 0
@@ -38,6 +46,17 @@ groups:
         labels: {severity: page}
         annotations:
           summary: "{{ $labels.instance }} cannot renew its lease, and does no work."
+          action: >-
+            Its log has the cause. If it is every process, restore the directory, since streams fail after 29 s. If it is one, check its path to the directory.
+
+      - alert: BatonDirectoryDown
+        # With your own etcd there is no such job, and BatonLeaseLapsed reports an outage.
+        expr: count(up{job="baton-directory"}) unless sum(baton_directory_serving) > 0
+        for: 15s
+        labels: {severity: page}
+        annotations:
+          summary: "No directory member serves, so every stream is paused."
+          action: '"baton status" says what is wrong at each member. Most of them must be up.'
 
       - alert: BatonGatewayDown
         expr: up{job="baton-gateway"} == 0 or absent(up{job="baton-gateway"})
@@ -45,6 +64,8 @@ groups:
         labels: {severity: page}
         annotations:
           summary: "A gateway does not answer Prometheus. {{ $labels.instance }}"
+          action: >-
+            Restart it, or check Prometheus's token. Its clients must resume or retry.
 
       - alert: BatonRefusingRequests
         expr: |
@@ -54,6 +75,8 @@ groups:
         labels: {severity: page}
         annotations:
           summary: "{{ $value | humanizePercentage }} of requests are refused."
+          action: >-
+            The error that clients get names the limit. Add replicas or gateways, or raise --memory.
 
   - name: baton-margins
     rules:
@@ -63,6 +86,8 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: "Stage {{ $labels.stage }} has one process, so it cannot fail over."
+          action: >-
+            Start another, on another machine.
 
       - alert: BatonExposedGenerations
         expr: baton_gateway_exposed_generations > 0.1 * baton_gateway_generations
@@ -70,6 +95,8 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: "{{ $value }} generations at {{ $labels.instance }} lack a standby copy that they need."
+          action: >-
+            A crash may now cost more than 5 s. Give the peers memory or bandwidth, or add replicas.
 
       - alert: BatonFailoversRepeating
         expr: increase(baton_gateway_evictions_total[10m]) > 20
@@ -77,6 +104,8 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: "{{ $labels.instance }} keeps taking work back from stages."
+          action: >-
+            The gateway's log names them and says why. For pauses that you cannot cure, raise --permit.
 
       - alert: BatonFencingOften
         expr: sum(rate(baton_fenced_positions_total[2m])) > 0
@@ -84,13 +113,48 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: "Late replies from replaced stages have been thrown away for half an hour."
+          action: >-
+            Tokens stay right. Look for a machine that swaps or pauses, or a link with long delays.
 
-      - alert: BatonStageBusy
-        expr: avg by (stage) (rate(baton_stage_busy_seconds_total[1m])) > 0.8
+      - alert: BatonTooFewReplicas
+        expr: sum(baton_gateway_replicas_needed) > 0.9 * min(max by (stage) (baton_gateway_holders{state="serving"}))
         for: 10m
         labels: {severity: ticket}
         annotations:
-          summary: "Stage {{ $labels.stage }} is busy {{ $value | humanizePercentage }} of the time."
+          summary: 'Demand needs {{ $value | printf "%.1f" }} replicas, which is about all that there are.'
+          action: Add replicas.
+
+      - alert: BatonStageUnusable
+        expr: sum by (stage, state) (baton_gateway_holders{state=~"unreachable|broken"}) > 0
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: "A process for stage {{ $labels.stage }} is {{ $labels.state }}."
+          action: '"baton status" names it and gives the cause.'
+
+      - alert: BatonDirectoryMemberDown
+        expr: up{job="baton-directory"} == 0 or baton_directory_serving == 0
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: "The directory member at {{ $labels.instance }} does not serve."
+          action: '"baton status" and its log give the cause. Start it again, or replace it as docs/directory.md says.'
+
+      - alert: BatonDirectoryDiskLow
+        expr: baton_directory_disk_free_bytes < 256 * 1024 * 1024
+        for: 1m
+        labels: {severity: ticket}
+        annotations:
+          summary: "The directory member at {{ $labels.instance }} has {{ $value | humanize1024 }}B of disk left."
+          action: Free some room. The member stops serving below 10 MiB, and comes back by itself.
+
+      - alert: BatonDirectoryDiskSlow
+        expr: avg_over_time(baton_directory_flush_seconds[5m]) > 0.08
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: "A flush takes {{ $value | humanizeDuration }} at the directory member {{ $labels.instance }}."
+          action: Renewals wait for flushes. Give the member a faster disk, or one of its own.
 
       - alert: BatonStageBacklog
         expr: baton_stage_backlog_seconds > 10
@@ -98,6 +162,8 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: "{{ $labels.instance }} has {{ $value | humanizeDuration }} of prompts and rebuilds waiting."
+          action: >-
+            Add replicas, or drain this process if it alone is slow.
 
       - alert: BatonStageMemoryFull
         expr: baton_stage_reserved_bytes > 0.9 * baton_stage_memory_limit_bytes
@@ -105,9 +171,13 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: "{{ $labels.instance }} has little room left for a failed peer's generations."
+          action: >-
+            Raise --memory, or add replicas.
 
       - alert: BatonHistoryIncomplete
         expr: increase(baton_history_dropped_records_total[15m]) > 0 or increase(baton_history_evicted_files_total[15m]) > 0
         labels: {severity: ticket}
         annotations:
           summary: "{{ $labels.instance }} keeps less than a full day of request history."
+          action: >-
+            Raise --history-size, or fix the disk.

@@ -17,7 +17,11 @@ tests:
       - {series: baton_gateway_exposed_generations, values: 0x150 60 60 0x50}
       - {series: baton_gateway_accepted_total, values: 0+10x200}
       - {series: 'baton_gateway_refused_total{reason="overloaded"}', values: 0x200}
-      - {series: 'baton_stage_busy_seconds_total{stage="0"}', values: 0+7x200}
+      - {series: baton_gateway_replicas_needed, values: 0.9x200}
+      - {series: 'up{job="baton-directory",instance="a"}', values: 1x150 0 0 1x50}
+      - {series: 'up{job="baton-directory",instance="b"}', values: 1x200}
+      - {series: 'baton_directory_serving{instance="a"}', values: 1x150 stale _ 0 1x50}
+      - {series: 'baton_directory_serving{instance="b"}', values: 1x200}
     promql_expr_test:
       - {expr: 'count_over_time(ALERTS{alertstate="firing"}[1h])', eval_time: 50m, exp_samples: []}
 
@@ -39,7 +43,12 @@ tests:
       - {series: baton_gateway_accepted_total, values: 0+10x200}
       - {series: 'baton_gateway_refused_total{reason="overloaded"}', values: 0+1x200}
       - {series: baton_history_evicted_files_total, values: 0+1x200}
-      - {series: 'baton_stage_busy_seconds_total{stage="0"}', values: 0+14x200}
+      - {series: 'baton_gateway_holders{stage="1",state="broken"}', values: 1x200}
+      - {series: baton_gateway_replicas_needed, values: 3x200}
+      - {series: 'up{job="baton-directory"}', values: 1x200}
+      - {series: baton_directory_serving, values: 0x200}
+      - {series: baton_directory_disk_free_bytes, values: 1000x200}
+      - {series: baton_directory_flush_seconds, values: 0.2x200}
       - {series: baton_stage_diverged_total, values: 0+1x200}
       - {series: baton_stage_backlog_seconds, values: 20x200}
       - {series: baton_stage_reserved_bytes, values: 95x200}
@@ -47,4 +56,13 @@ tests:
     promql_expr_test:
       - expr: count(count by (alertname) (ALERTS{alertstate="firing"}))
         eval_time: 50m
-        exp_samples: [{labels: "{}", value: 15}]
+        exp_samples: [{labels: "{}", value: 20}]
+
+  - name: the directory is down when no member even answers
+    interval: 15s
+    input_series:
+      - {series: 'up{job="baton-directory"}', values: 0x20}
+    promql_expr_test:
+      - expr: count(ALERTS{alertname="BatonDirectoryDown",alertstate="firing"})
+        eval_time: 1m
+        exp_samples: [{labels: "{}", value: 1}]

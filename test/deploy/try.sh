@@ -1,12 +1,14 @@
 #!/usr/bin/env bash
 # Tries docs/deploy.md with the files in deploy/, on four machines that are network namespaces.
 # It needs root, iproute2, haproxy, curl and bin/baton. With ETCD set to an etcd program it uses
-# that, with its own TLS files from openssl, in place of `baton directory`.
+# that, with its own TLS files from openssl, in place of `baton directory`. With OLD set to an
+# earlier baton, it starts with that, and upgrades as for a change of protocol.
 #
 # No systemd runs here: `unit` runs a unit's ExecStart line with its environment file.
 set -euo pipefail
 cd "$(dirname "$0")/../.."
 baton=$PWD/bin/baton
+installed=${OLD:-$baton}
 work=$(mktemp -d)
 prefix=baton$$
 declare -A pids
@@ -58,9 +60,10 @@ launch() {
 unit() {
 	local line
 	line=$(sed -n "s|^ExecStart=/usr/local/bin/baton ||p" "deploy/systemd/${2/@*/@}.service" |
-		sed "s|%i|${2#*@}|; s|\${ADDRESS}|10.0.0.$1|g; s|/var/lib|$work/$1|")
+		sed "s|%i|${2#*@}|g; s|\${ADDRESS}|10.0.0.$1|g; s|/var/lib|$work/$1|")
+	[[ $installed == "$baton" ]] || line=${line% --metrics*} # the first release's units had none
 	# shellcheck disable=SC2086 # the line is split into words, as systemd would
-	launch "$1-$2" "$1" "$baton" $line
+	launch "$1-$2" "$1" "$installed" $line
 }
 
 # stop NAME, as in `systemctl stop`. The process must exit 0.
@@ -134,6 +137,25 @@ rolling_upgrade() {
 	done
 }
 
+ready() { on front curl -sf -o /dev/null "http://10.0.0.$1:8080/ready"; }
+
+upgrade_across_protocols() {
+	local machine service
+	installed=$baton
+	for machine in 1 2 3; do
+		for service in baton-gateway baton-stage@{0..3}; do stop "$machine-$service"; done
+		if [[ ! -v ETCD ]]; then
+			stop "$machine-baton-directory@$((machine - 1))"
+			unit "$machine" "baton-directory@$((machine - 1))"
+			await status_has '3/3 directory members'
+		fi
+		for service in baton-stage@{0..3} baton-gateway; do unit "$machine" "$service"; done
+		await ready "$machine"
+		sleep 1 # for the load balancer to notice the gateway
+	done
+	await serving 12
+}
+
 add_and_remove_a_machine() {
 	local stage name
 	for stage in 0 1 2 3; do unit 4 "baton-stage@$stage"; done
@@ -199,6 +221,7 @@ on front "$baton" status
 launch haproxy front haproxy -f deploy/haproxy.cfg
 await ask 1 >/dev/null 2>&1
 
+if [[ -v OLD ]]; then under_load upgrade_across_protocols; fi
 under_load rolling_upgrade
 under_load add_and_remove_a_machine
 cut_after 3 ', "resumable": true'

@@ -70,6 +70,9 @@ func TestMetricsAlertsAndTheirManualAgree(t *testing.T) {
 	alerts, manual := readText(t, "../../deploy/alerts.yml"), readText(t, "../../docs/operations.md")
 	released := readText(t, "testdata/released-metrics.txt")
 	for _, name := range regexp.MustCompile(`\bbaton_[a-z_]+`).FindAllString(alerts+manual+released, -1) {
+		if strings.HasPrefix(name, "baton_directory_") {
+			continue // "up" gives members no metrics port, so test/deploy checks these
+		}
 		if !regexp.MustCompile(`(?m)^(# TYPE )?` + name + `[ {]`).MatchString(served) {
 			t.Errorf("no process serves %s", name)
 		}

@@ -1,0 +1,99 @@
+package deploy
+
+import (
+	"bufio"
+	"context"
+	"io"
+	"net/http"
+	"strings"
+	"testing"
+	"time"
+)
+
+func TestTokensComeThroughOneByOne(t *testing.T) {
+	const tokens = 60
+	s := newSite(t).startAll()
+	response, err := s.complete(t.Context(), "Hello", `"max_tokens": 60, "stream": true`)
+	check(err)
+	defer response.Body.Close()
+	// A token takes at least 32 ms, so one that comes right after another was held back.
+	events, bunched, last := 0, 0, time.Time{}
+	for lines := bufio.NewScanner(response.Body); lines.Scan(); {
+		if strings.HasPrefix(lines.Text(), "data: {") {
+			if time.Since(last) < 5*time.Millisecond {
+				bunched++
+			}
+			events, last = events+1, time.Now()
+		}
+	}
+	if events < tokens/2 || bunched > events/4 {
+		t.Errorf("of %d events, %d came in a bunch", events, bunched)
+	}
+}
+
+func TestHangingUpCancelsAnUnstreamedRequest(t *testing.T) {
+	s := newSite(t).startAll()
+	for _, prompt := range []string{"Hello", strings.Repeat("long ", 8000)} {
+		ctx, hangUp := context.WithCancel(t.Context())
+		go func() {
+			if response, err := s.complete(ctx, prompt, `"max_tokens": 10000`); err == nil {
+				response.Body.Close()
+			}
+		}()
+		await(t, "the generation runs", func() bool { return s.generations() == 1 })
+		hangUp()
+		await(t, "the generation is cancelled", func() bool { return s.generations() == 0 })
+	}
+}
+
+func TestAFrozenGatewaysStreamsTimeOutWhateverTheirSize(t *testing.T) {
+	s := newSite(t, "BATON_WORK=1").startAll()
+	// Spaces after a field make a body as large as a gateway takes, without the work of such a prompt.
+	long, padding := strings.Repeat("long ", 8000), strings.Repeat(" ", 4<<20-200)
+	requests := []struct {
+		name, prompt, fields string
+		timeout              time.Duration
+	}{
+		{"short and resumable", "Hello", `"stream": true, "resumable": true`, 3 * time.Second},
+		{"long and resumable", long, `"stream": true, "resumable": true`, 3 * time.Second},
+		{"largest and resumable", "Hello", padding + `"stream": true, "resumable": true`, 3 * time.Second},
+		{"long", long, `"stream": true`, 35 * time.Second},
+	}
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	var streams []io.Reader
+	for _, request := range requests {
+		response, err := s.complete(ctx, request.prompt, `"max_tokens": 10000, `+request.fields)
+		check(err)
+		defer response.Body.Close()
+		if response.StatusCode != http.StatusOK {
+			t.Fatalf("%s: got %s", request.name, must(io.ReadAll(response.Body)))
+		}
+		streams = append(streams, response.Body)
+	}
+	s.freezeGateways()
+	frozen := time.Now()
+	for i, request := range requests {
+		_, err := io.Copy(io.Discard, streams[i])
+		if waited := time.Since(frozen); err == nil || (waited-request.timeout).Abs() > 2*time.Second {
+			t.Errorf("%s: the stream ended after %v with %v, want a cut after %v", request.name, waited, err, request.timeout)
+		}
+	}
+}
+
+func TestClientsReachOnlyTheAPIAndThePulse(t *testing.T) {
+	s := newSite(t).startAll()
+	for _, path := range []string{"/", "/metrics", "/live/state", "/debug/pprof/"} {
+		if status, _ := s.get(s.balancer(), path, s.token); status != http.StatusNotFound {
+			t.Errorf("%s gives %d", path, status)
+		}
+	}
+	request := must(http.NewRequestWithContext(t.Context(), http.MethodHead, "http://"+s.balancer()+"/pulse", nil))
+	request.Header.Set("Authorization", "Bearer "+apiKey)
+	response, err := http.DefaultClient.Do(request)
+	check(err)
+	defer response.Body.Close()
+	if response.StatusCode != http.StatusOK {
+		t.Errorf("/pulse gives %s", response.Status)
+	}
+}

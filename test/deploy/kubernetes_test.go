@@ -1,0 +1,142 @@
+package deploy
+
+import (
+	"maps"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+
+	apps "k8s.io/api/apps/v1"
+	autoscaling "k8s.io/api/autoscaling/v2"
+	core "k8s.io/api/core/v1"
+	policy "k8s.io/api/policy/v1"
+	"k8s.io/apimachinery/pkg/labels"
+	"k8s.io/apimachinery/pkg/runtime"
+	"k8s.io/apimachinery/pkg/runtime/serializer"
+)
+
+// decode reads a manifest into Kubernetes' own types, and refuses any field that they lack.
+func decode(text string) ([]runtime.Object, error) {
+	scheme := runtime.NewScheme()
+	groups := runtime.NewSchemeBuilder(core.AddToScheme, apps.AddToScheme, policy.AddToScheme, autoscaling.AddToScheme)
+	check(groups.AddToScheme(scheme))
+	decoder := serializer.NewCodecFactory(scheme, serializer.EnableStrict).UniversalDeserializer()
+
+	var objects []runtime.Object
+	for documents := strings.Split(text, "\n---\n"); len(documents) > 0; documents = documents[1:] {
+		object, _, err := decoder.Decode([]byte(documents[0]), nil, nil)
+		if err != nil {
+			return nil, err
+		}
+		if list, isList := object.(*core.List); isList {
+			for _, item := range list.Items {
+				documents = append(documents, string(item.Raw))
+			}
+		} else {
+			objects = append(objects, object)
+		}
+	}
+	return objects, nil
+}
+
+// manifests is what the shipped files describe.
+type manifests struct {
+	objects  []runtime.Object
+	pods     map[string]core.PodTemplateSpec // by the name of their owner
+	settings map[string]map[string]string    // by the name of their config map
+}
+
+func readManifests(t *testing.T) manifests {
+	t.Helper()
+	m := manifests{pods: map[string]core.PodTemplateSpec{}, settings: map[string]map[string]string{}}
+	for _, pattern := range []string{"kubernetes/*.yaml", "kubernetes/examples/*.yaml"} {
+		for _, file := range must(filepath.Glob(filepath.Join(shipped, pattern))) {
+			objects, err := decode(string(must(os.ReadFile(file))))
+			if err != nil {
+				t.Fatalf("%s: %v", file, err)
+			}
+			m.objects = append(m.objects, objects...)
+		}
+	}
+	for _, object := range m.objects {
+		switch object := object.(type) {
+		case *apps.Deployment:
+			m.pods[object.Name] = object.Spec.Template
+		case *apps.StatefulSet:
+			m.pods[object.Name] = object.Spec.Template
+		case *core.ConfigMap:
+			m.settings[object.Name] = object.Data
+		}
+	}
+	if len(m.pods) != 7 {
+		t.Fatalf("want members, gateways, four stages and an application, got %v", slices.Collect(maps.Keys(m.pods)))
+	}
+	return m
+}
+
+func TestTheSchemaCheckRefusesAMistake(t *testing.T) {
+	stages := string(must(os.ReadFile(filepath.Join(shipped, "kubernetes/stages.yaml"))))
+	for right, wrong := range map[string]string{"livenessProbe": "livenessprobe", "replicas: 3": "replicas: three", "apps/v1": "apps/v0"} {
+		if _, err := decode(strings.Replace(stages, right, wrong, 1)); err == nil {
+			t.Errorf("%q passed", wrong)
+		}
+	}
+}
+
+func TestEverySelectorFindsItsPods(t *testing.T) {
+	m := readManifests(t)
+	all := slices.Collect(maps.Keys(m.pods))
+	expect := func(owner string, selector map[string]string, among ...string) {
+		matches := func(name string) bool {
+			return labels.SelectorFromSet(selector).Matches(labels.Set(m.pods[name].Labels))
+		}
+		if !slices.ContainsFunc(among, matches) {
+			t.Errorf("%s selects no pod with %v", owner, selector)
+		}
+	}
+	for _, object := range m.objects {
+		switch object := object.(type) {
+		case *apps.Deployment:
+			expect(object.Name, object.Spec.Selector.MatchLabels, object.Name)
+		case *apps.StatefulSet:
+			expect(object.Name, object.Spec.Selector.MatchLabels, object.Name)
+		case *core.Service:
+			expect(object.Name, object.Spec.Selector, all...)
+		case *policy.PodDisruptionBudget:
+			expect(object.Name, object.Spec.Selector.MatchLabels, all...)
+		case *autoscaling.HorizontalPodAutoscaler:
+			expect(object.Name, map[string]string{"app": "baton-stage"}, object.Spec.ScaleTargetRef.Name)
+		}
+	}
+}
+
+func TestContainersUseOnlyFlagsAndVariablesThatBatonHas(t *testing.T) {
+	m := readManifests(t)
+	for owner, pod := range m.pods {
+		containers := slices.Concat(pod.Spec.InitContainers, pod.Spec.Containers)
+		container := containers[slices.IndexFunc(containers, func(c core.Container) bool { return c.Name == "baton" })]
+		help := string(must(exec.Command(program, container.Args[0], "--help").Output()))
+		var used []string
+		for _, argument := range container.Args {
+			if flag, _, hasValue := strings.Cut(argument, "="); hasValue {
+				used = append(used, flag+"=")
+			}
+		}
+		for _, variable := range container.Env {
+			used = append(used, "($"+variable.Name+")")
+		}
+		for _, source := range container.EnvFrom {
+			for name := range m.settings[source.ConfigMapRef.Name] {
+				used = append(used, "($"+name+")")
+			}
+		}
+		for _, setting := range used {
+			if !strings.Contains(help, setting) {
+				t.Errorf("%s: baton %s has no %s", owner, container.Args[0], setting)
+			}
+		}
+	}
+}
