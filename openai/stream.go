@@ -4,6 +4,8 @@ import (
 	"context"
 	"errors"
 	"net/http"
+	"slices"
+	"strconv"
 	"sync"
 	"time"
 
@@ -22,12 +24,11 @@ type eventStream struct {
 
 	mu sync.Mutex // held by whoever is writing
 	*completion
-	w       http.ResponseWriter
-	control *http.ResponseController
-	conn    *connection
-	buffer  []byte
-	began   time.Time
-	sentAt  time.Duration // since began, which reads one clock and not two
+	w      http.ResponseWriter
+	conn   *connection
+	buffer []byte
+	began  time.Time
+	sentAt time.Duration // since began, which reads one clock and not two
 
 	// Any of these ends the stream.
 	reason string
@@ -43,13 +44,13 @@ func sendStream(ctx context.Context, w http.ResponseWriter, c *completion, write
 	}
 	s := &eventStream{
 		wake: make(chan struct{}, 1), completion: c,
-		w: w, control: http.NewResponseController(w), conn: connectionOf(ctx), began: time.Now(),
+		w: w, conn: connectionOf(ctx), began: time.Now(),
 	}
 	s.mu.Lock() // and not released at the end, which keeps the writers off a finished reply
 	if c.chat && len(c.Seen) == 0 {
 		s.endEvent(s.reply.appendRole(s.beginEvent()))
 	}
-	s.send()
+	s.open()
 
 	baton.Announce(c.generation, writers.line, s)
 	defer context.AfterFunc(ctx, s.poke)()
@@ -169,10 +170,22 @@ func (s *eventStream) fail() {
 	panic(http.ErrAbortHandler)
 }
 
+// open sends the headers and what is in the buffer, and leaves net/http's own buffers empty.
+func (s *eventStream) open() {
+	_, err := s.w.Write(s.buffer)
+	s.broken = err != nil || http.NewResponseController(s.w).Flush() != nil
+	s.buffer = s.buffer[:0]
+}
+
+// send writes the buffer as a chunk of the body, which over HTTP/1.1 is always chunked. Going round
+// net/http spares each token two more buffers, which are cold when there are many streams.
 func (s *eventStream) send() {
-	if !s.broken {
-		_, err := s.w.Write(s.buffer)
-		s.broken = err != nil || s.control.Flush() != nil
+	if size := len(s.buffer); size > 0 && !s.broken {
+		var room [18]byte
+		head := append(strconv.AppendInt(room[:0], int64(size), 16), "\r\n"...)
+		s.buffer = append(slices.Insert(s.buffer, 0, head...), "\r\n"...)
+		_, err := s.conn.Write(s.buffer)
+		s.broken = err != nil
 	}
 	s.buffer, s.sentAt = s.buffer[:0], time.Since(s.began)
 }
