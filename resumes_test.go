@@ -91,3 +91,22 @@ func TestNoBitOfACursorCanChangeUnnoticed(t *testing.T) {
 		}
 	}
 }
+
+func TestAResumeReportsTheCachedTokensOfTheFirstAcceptance(t *testing.T) {
+	g, request := gatewayWithSecret("ours"), Request{Prompt: []Token{1, 2, 3}, MaxTokens: 9, Resumable: true}
+	start := func(reused int) *Stream {
+		place, brought, err := g.startingCursor(&request)
+		if err != nil {
+			t.Fatal(err)
+		}
+		s := newStream(g, &request, place, brought)
+		(*sink)(s).Reused(reused)
+		(*sink)(s).Token(7, 0)
+		return s
+	}
+	first := start(2)
+	request.Cursor, request.Seen = string(first.AppendCursor(nil, 1)), []Token{7}
+	if before, after := first.CachedTokens(), start(3).CachedTokens(); before != 2 || after != 2 {
+		t.Errorf("%d tokens were cached, and %d after the resume", before, after)
+	}
+}

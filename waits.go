@@ -17,8 +17,10 @@ import (
 const (
 	// notableWait is the least that a trace explains, and how often the gateway looks for trouble.
 	notableWait = 200 * time.Millisecond
-	maxTroubles = 1024
-	maxCauses   = 8
+	// waitPrecision keeps digits that mean nothing out of the history, where they do not compress.
+	waitPrecision = 100 * time.Microsecond
+	maxTroubles   = 1024
+	maxCauses     = 8
 )
 
 // Wait is a time in which a generation gave no token.
@@ -115,7 +117,7 @@ func (k *sink) waits(now clock.Time) (first, longest Wait) {
 
 // explain gives the faults in a wait, and then its ordinary cause, which may be nil.
 func (k *sink) explain(s span, ordinary func() string) Wait {
-	wait := Wait{After: max(s.from-k.story.beganAt, 0), Duration: s.length()}
+	wait := Wait{After: max(s.from-k.story.beganAt, 0).Round(waitPrecision), Duration: s.length().Round(waitPrecision)}
 	if wait.Duration < notableWait {
 		return wait
 	}

@@ -24,7 +24,7 @@ type gatewayFlags struct {
 	MaxGenerations int           `default:"20000" help:"Generations that one gateway runs at once. Past it, requests get 429. Higher takes more memory, and puts more streams on one process."`
 	Standby        baton.Standby `default:"budget" help:"Which generations keep a copy of their state on a peer: never, always, or budget for those that would take long to rebuild. Copies cost memory and bandwidth, and shorten recovery."`
 	Permit         time.Duration `default:"120ms" help:"The shortest time that a silent stage keeps its work. Shorter recovers from a freeze sooner, and takes more hiccups for freezes."`
-	HistorySize    byteSize      `default:"4GiB" help:"The most disk for request history. A request takes about 150 bytes, so too little forgets it before a day has passed."`
+	HistorySize    byteSize      `default:"4GiB" help:"The most disk for request history. A request takes about 140 bytes, so too little forgets it before a day has passed."`
 }
 
 func (f *gatewayFlags) check() error {

@@ -6,6 +6,8 @@ import (
 	"net"
 	"syscall"
 	"time"
+
+	"fernhollow.example/baton/internal/runtime/rawio"
 )
 
 // writeBytes is the most that is written under one deadline, and that a stream formats at a time.
@@ -47,7 +49,7 @@ func newConnection(raw net.Conn, all *connections) *connection {
 		c.socket, _ = socket.SyscallConn()
 	}
 	c.writeOnce = func(fd uintptr) {
-		if n, err := syscall.Write(int(fd), c.offered); err == nil {
+		if n, err := rawio.Write(fd, c.offered); err == nil {
 			c.offered = c.offered[n:]
 		}
 	}

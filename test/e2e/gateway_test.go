@@ -2,6 +2,11 @@ package e2e
 
 import (
 	"errors"
+	"fmt"
+	"net/http"
+	"os"
+	"path/filepath"
+	"strings"
 	"syscall"
 	"testing"
 
@@ -84,4 +89,41 @@ func TestDrainTimeoutFailsWhatIsLeft(t *testing.T) {
 		t.Errorf("the stream ended with %v", err)
 	}
 	r.awaitIdle()
+}
+
+func TestSIGHUPReadsTheKeysAgainAndTracesShowTheirNames(t *testing.T) {
+	keys := filepath.Join(t.TempDir(), "api-keys")
+	must(t, os.WriteFile(keys, []byte("old\n"), 0o600))
+	r := newRig(t, shape{replicas: 1, gatewayFlags: []string{"--api-keys", keys}})
+	gateway := r.awaitState("gateway/0", status.Serving)
+	reload := func(text string) {
+		must(t, os.WriteFile(keys, []byte(text), 0o600))
+		must(t, syscall.Kill(gateway.PID, syscall.SIGHUP))
+	}
+	running := open(t, newClient(t, []string{gateway.URL}, expectations{apiKey: "old"}), "goes on", 50)
+
+	reload("new weight=none\n")
+	completes(t, running, "goes on", 50)
+	if code, _ := get(t, gateway.URL+"/v1/models", "old"); code != http.StatusOK {
+		t.Errorf("after a bad file, the old key gets %d", code)
+	}
+
+	reload("new name=search\n")
+	eventually(t, func() error {
+		if code, _ := get(t, gateway.URL+"/v1/models", "old"); code != http.StatusUnauthorized {
+			return fmt.Errorf("the old key gets %d", code)
+		}
+		return nil
+	})
+	request, err := http.NewRequestWithContext(t.Context(), http.MethodPost, gateway.URL+"/v1/completions",
+		strings.NewReader(`{"model":"fake","prompt":"Hi"}`))
+	must(t, err)
+	request.Header = http.Header{"Authorization": {"Bearer new"}, "X-Request-Id": {"order-17"}}
+	reply, err := http.DefaultClient.Do(request)
+	must(t, err)
+	must(t, reply.Body.Close())
+	story := succeeds(t, "trace", "order-17", "--dir", r.dir)
+	if !strings.Contains(story, `request "order-17", key "search"`) || !strings.Contains(story, "the wait for its first token") {
+		t.Errorf("the trace is\n%s", story)
+	}
 }

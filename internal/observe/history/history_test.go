@@ -4,6 +4,7 @@ import (
 	"crypto/rand"
 	"fmt"
 	"log/slog"
+	mathrand "math/rand/v2"
 	"os"
 	"path/filepath"
 	"strings"
@@ -41,6 +42,14 @@ func started(at time.Time) baton.Trace {
 
 func ended(trace baton.Trace) baton.Trace {
 	trace.Ended, trace.Outcome, trace.Tokens = trace.Began.Add(3*time.Second), "completed", 90
+	return trace
+}
+
+// withWaits adds waits that differ from request to request, as real ones do.
+func withWaits(trace baton.Trace) baton.Trace {
+	jitter := time.Duration(mathrand.N(200)) * 100 * time.Microsecond
+	trace.FirstToken = baton.Wait{Duration: 40*time.Millisecond + jitter}
+	trace.LongestGap = baton.Wait{After: 97 * jitter, Duration: 50*time.Millisecond + jitter}
 	return trace
 }
 
@@ -268,7 +277,7 @@ func BenchmarkRequest(b *testing.B) {
 			}
 			for i := 0; b.Loop(); i++ {
 				slot := &running[i%len(running)]
-				s.AddTrace(ended(*slot))
+				s.AddTrace(withWaits(ended(*slot)))
 				*slot = started(time.Now())
 				if s.AddTrace(*slot); i%batch == 0 {
 					s.flush(time.Now())
