@@ -31,6 +31,14 @@ to one never reached the other.
 Every check of the workloads stayed where it was. On 24fc50b with seed 501, the scenes gave 27 promises held over 279 faults in
 191 s, with all 12 hidden resets judged. The sixth check of the promises had the same counts, in 171 to 187 s.
 
+## What changed in the scenes afterwards
+
+| Change | Why |
+| --- | --- |
+| A draining gateway may cut a resumable stream that has a cursor | It now hands such streams on, by design. A cut of any other stream still breaks `survives`, and two new tests show it |
+| The scene `upgrade` is now `rolling`, and starts from an older release only with `-same-protocol` | 24fc50b speaks another protocol, and its cursors do not name their model. No failover or resume can cross between it and this version |
+| A new `upgrade` goes a machine at a time, as the deployment guide says for such a change | It holds that no request fails, and that stored traces stay the same. Its clients do not change gateways by choice |
+
 ## Options
 
 | Option | Outcome |

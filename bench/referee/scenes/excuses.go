@@ -28,7 +28,7 @@ const (
 	// "It refuses new requests with 503 and, if there is another gateway, cuts its resumable streams
 	// as if it had died. Other streams wait for the cut to heal, and fail after 29 s."
 	gatewayCutOff effect = "gateway cut off"
-	// commands.md: "Refuses new requests, finishes its streams and exits."
+	// http.md: "A draining gateway cuts its resumable streams at once if there is another gateway. It finishes the rest."
 	gatewayDraining effect = "gateway draining"
 	// "With no live replica of a stage, new requests are refused, and accepted ones wait that long
 	// for one." With no quorum: "Streams pause when leases can no longer be proven, and new requests
@@ -101,7 +101,10 @@ func (rec *Record) mayBreak(r *Request, a *Attempt) bool {
 	for _, e := range a.Events {
 		from -= e.Paused
 	}
+	// Only a token's cursor lets a client go on elsewhere.
+	canResume := r.Resumable && a.Status == 200 && (a.Seen > 0 || a.find(tokenEvent) != nil)
 	return rec.any(a.Gateway, max(from, a.Sent), a.Ended, gatewayDead) ||
+		canResume && rec.any(a.Gateway, max(from, a.Sent), a.Ended, gatewayDraining) ||
 		unaccepted && rec.any(a.Gateway, a.Sent, a.Ended, gatewayDraining) ||
 		r.Resumable && a.Status == 200 && rec.any(a.Gateway, max(from, a.Sent), a.Ended, gatewayCutOff)
 }

@@ -89,11 +89,16 @@ const stageDrainLimit, gatewayDrainLimit = 10 * time.Second, 45 * time.Second
 
 // restart drains a node with SIGTERM and starts it again, as systemctl does.
 func (s *scene) restart(n *node, limit time.Duration) {
+	f := s.drain(n, limit)
+	s.start(n)
+	s.undone(f)
+}
+
+func (s *scene) drain(n *node, limit time.Duration) *Fault {
 	f := s.begin("drain", map[testbed.Role]effect{testbed.Directory: memberLost, testbed.Gateway: gatewayDraining, testbed.Stage: planned}[n.Role], n)
 	n.process.signal(syscall.SIGTERM)
 	s.awaitExit(n.process, limit, "SIGTERM")
-	s.start(n)
-	s.undone(f)
+	return f
 }
 
 // retire drains stages from another machine, and leaves them away.

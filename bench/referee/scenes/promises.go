@@ -38,7 +38,7 @@ var promises = []promise{
 	{"commands", "drains, moves and scaling finish, and processes exit 0", nil},
 	{"memory", "a stage keeps within --memory, and refuses the rest", nil},
 	{"accounts", "metrics and traces agree with what clients saw", nil},
-	{"upgrade", "a rolling upgrade fails no request, and stored data opens whole", nil},
+	{"upgrade", "an upgrade fails no request, and stored data opens whole", nil},
 }
 
 // Verdict is how one promise fared.

@@ -30,8 +30,9 @@ const Command = "scenes"
 const insideVariable = "REFEREE_SCENE"
 
 type options struct {
-	baton, old string
-	seed       uint64
+	baton, old   string
+	sameProtocol bool
+	seed         uint64
 }
 
 // Main plays the scenes that the arguments ask for, and returns the exit code.
@@ -40,6 +41,7 @@ func Main(args []string) int {
 	flags := flag.NewFlagSet("referee scenes", flag.ExitOnError)
 	flags.StringVar(&o.baton, "baton", "bin/baton", "the program under test")
 	flags.StringVar(&o.old, "old", "", "an older release, to upgrade from")
+	flags.BoolVar(&o.sameProtocol, "same-protocol", false, "-old speaks the same protocol, so the scene rolling starts from it")
 	flags.Uint64Var(&o.seed, "seed", 1, "picks requests, victims and their order; an odd one adds --tls")
 	list := flags.String("scenes", strings.Join(sceneNames(), ","), "the scenes to play")
 	parallel := flags.Int("parallel", 6, "how many scenes play at once")
@@ -116,7 +118,8 @@ func run(o options, chosen []string, parallel int, keep bool) (err error) {
 func playOutside(ctx context.Context, name, dir string, o options) Result {
 	ctx, cancel := context.WithTimeout(ctx, 5*time.Minute)
 	defer cancel()
-	cmd := testbed.Tied(ctx, "/proc/self/exe", Command, "-baton", o.baton, "-old", o.old, "-seed", fmt.Sprint(o.seed))
+	cmd := testbed.Tied(ctx, "/proc/self/exe", Command, "-baton", o.baton, "-old", o.old,
+		fmt.Sprint("-same-protocol=", o.sameProtocol), "-seed", fmt.Sprint(o.seed))
 	cmd.Dir, cmd.Stderr, cmd.Env = dir, os.Stderr, append(os.Environ(), insideVariable+"="+name)
 	cmd.SysProcAttr.Cloneflags = syscall.CLONE_NEWNET
 	result := Result{Scene: name}

@@ -18,6 +18,7 @@ var scenes = []struct {
 	{"full", fullMemory},
 	{"up", up},
 	{"upgrade", upgrade},
+	{"rolling", rolling},
 	{"restless", restless},
 }
 

@@ -1,6 +1,6 @@
 package scenes
 
-// The scenes that follow an operator: a rolling upgrade, and the commands of "baton up".
+// The scenes that follow an operator: upgrades, and the commands of "baton up".
 
 import (
 	"cmp"
@@ -12,14 +12,54 @@ import (
 	"time"
 )
 
-// upgrade follows docs/deploy.md from the older program. Halfway, it makes a failover and
-// resumes cross between the versions.
+// upgrade follows docs/deploy.md from an older program whose protocol may differ. Each machine stops
+// its gateway and its stages, and starts the new ones. The last old gateway goes with the last old replica.
 func upgrade(s *scene) {
 	s.prepare(6000, 20000)
 	s.deploy(s.old, 3)
+	s.cursorsStayHome = true
 	s.load(32)
 	time.Sleep(pastLease)
 	traces := s.traces(s.old)
+	// Status does not count a stage as serving while a gateway cannot use it.
+	s.wanted = func() []string {
+		return names(s.where(func(n *node) bool { return n.Role != testbed.Stage || n.binary == s.baton }))
+	}
+	members, gateways := s.role(testbed.Directory), s.role(testbed.Gateway)
+	for machine, gateway := range [][]*node{gateways[:1], nil, gateways[1:]} {
+		nodes := slices.Concat(gateway, s.replica(machine))
+		var drains []*Fault
+		for _, n := range nodes {
+			drains = append(drains, s.drain(n, gatewayDrainLimit))
+			n.binary = s.baton
+		}
+		members[machine].binary = s.baton
+		s.restart(members[machine], gatewayDrainLimit)
+		s.start(nodes...)
+		for _, f := range drains {
+			s.undone(f)
+		}
+		s.settle()
+		s.rest()
+		if machine == 1 {
+			s.shuffled(func() { s.kill(covered, briefly, s.busiest(s.replica(0))) })
+		}
+	}
+	s.finishUpgrade(traces)
+}
+
+// rolling restarts one process at a time, from an older program if it has the same protocol. Halfway,
+// it makes a failover and resumes cross between the two.
+func rolling(s *scene) {
+	first := s.baton
+	if s.sameProtocol {
+		first = cmp.Or(s.old, first)
+	}
+	s.prepare(6000, 20000)
+	s.deploy(first, 3)
+	s.load(32)
+	time.Sleep(pastLease)
+	traces := s.traces(first)
 	members, gateways := s.role(testbed.Directory), s.role(testbed.Gateway)
 	for machine := range 3 {
 		for _, n := range slices.Concat(members[machine:machine+1], s.replica(machine), gateways[min(machine, 2):min(machine+1, 2)]) {
@@ -35,6 +75,10 @@ func upgrade(s *scene) {
 				func() { s.kill(gatewayDead, briefly, gateways[1]) })
 		}
 	}
+	s.finishUpgrade(traces)
+}
+
+func (s *scene) finishUpgrade(traces map[string]string) {
 	s.hangUp()
 	verdicts := judge(&s.rec)
 	s.read("upgrade", float64(verdicts["survives"].Broken+verdicts["resume"].Broken), 0, "requests that failed in the upgrade")

@@ -26,6 +26,9 @@ func (s *scene) load(clients int) {
 			var cursor string
 			for ctx.Err() == nil {
 				r := randomRequest(random, s.prompts)
+				if s.cursorsStayHome {
+					r.switchEvery, cursor = 0, ""
+				}
 				if random.IntN(15) == 0 {
 					r = badRequest(random, cursor)
 				}
