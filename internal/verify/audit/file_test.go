@@ -2,6 +2,7 @@ package audit
 
 import (
 	"errors"
+	"fmt"
 	"io"
 	"math/rand/v2"
 	"os"
@@ -132,6 +133,35 @@ func TestCheckMergesFiles(t *testing.T) {
 	// On one machine, a nanosecond is enough, whatever the tolerance.
 	r, err := Check([]string{dir}, Options{Tolerance: time.Second})
 	if err != nil || r.Events != 6 || r.Broken[StepOnce] != 1 {
+		t.Errorf("got %v, error %v", r, err)
+	}
+}
+
+func TestARecordWithTheSlewedClockIsPlacedByWallTime(t *testing.T) {
+	const lead = 900 * time.Millisecond
+	dir, now := t.TempDir(), clock.Now()
+	owner := write(t, dir, []Event{
+		{Kind: Began, At: now, Generation: 1, Count: 1, Value: 1},
+		{Kind: Current, At: now, Generation: 1, Binding: 1},
+		{Kind: Current, At: now + lead, Generation: 1, Binding: 2},
+		{Kind: Ended, At: now + 2*lead, Generation: 1},
+	})
+	// It steps halfway through its turn, by a clock that is ahead.
+	stageDir := filepath.Join(dir, "stage")
+	stage := write(t, stageDir, []Event{
+		{Kind: Accepted, At: now + lead/2 + lead, Generation: 1, Binding: 1, Count: 1},
+		{Kind: Stepped, At: now + lead/2 + lead, Generation: 1, Binding: 1, Count: 1},
+	})
+	closing := errors.Join(owner.Close(), stage.Close())
+	data, reading := os.ReadFile(onlyFile(t, stageDir))
+	machine, naming := os.Hostname()
+	_, events, _ := strings.Cut(string(data), "\n")
+	oldHeader := fmt.Sprintf(`{"format":"baton audit 1","machine":%q,"pid":1,"clock":%d,"wall":%q}`,
+		machine, clock.Now()+lead, time.Now().Format(time.RFC3339Nano))
+	if err := errors.Join(closing, reading, naming, os.WriteFile(onlyFile(t, stageDir), []byte(oldHeader+"\n"+events), 0o600)); err != nil {
+		t.Fatal(err)
+	}
+	if r, err := Check([]string{dir}, Options{}); err != nil || r.Events != 6 || r.Broken[StepOnce] != 0 {
 		t.Errorf("got %v, error %v", r, err)
 	}
 }

@@ -110,11 +110,11 @@ func (q *streams) open(c *Checker, dir string) error {
 	})
 }
 
-// shareClock gives a stream the very offset of an earlier one from the same boot of the same
-// machine, so that their times compare exactly. It returns a name for that clock.
+// shareClock gives a stream the very offset of an earlier one with the same clock in the same boot
+// of the same machine, so that their times compare exactly. It returns a name for that clock.
 func (q streams) shareClock(s *stream) string {
 	for _, other := range q {
-		if other.Machine == s.Machine && (other.offset-s.offset).Abs() < time.Second {
+		if other.Machine == s.Machine && other.RawClock == s.RawClock && (other.offset-s.offset).Abs() < time.Second {
 			s.offset = other.offset
 			return other.process.machine
 		}
