@@ -70,8 +70,12 @@ bench-peers: ## Compare a step's cost with gRPC, NATS, Proto.Actor and raw TCP; 
 	go build -C bench/peers -o "$(CURDIR)/bin/peers" .
 	bin/peers $(PEERS)
 
+.PHONY: test-deploy-files
+test-deploy-files: build ## Test the units, alerts, manifests and HAProxy file in deploy/; needs haproxy
+	go test -C test/deploy -count=1 ./...
+
 .PHONY: test-deploy
-test-deploy: build ## Try docs/deploy.md in network namespaces; needs root and haproxy
+test-deploy: test-deploy-files ## Do that, and then try docs/deploy.md in network namespaces; needs root and haproxy
 	test/deploy/try.sh
 
 .PHONY: test-sdk test-sdk-go test-sdk-node test-sdk-python
