@@ -51,4 +51,4 @@ TCP stays the default, so that one machine behaves as many do.
 
 ## Proof of exit
 
-The side connection is always plain TCP, under TLS and Unix sockets too. A dead process sends no TLS alert, and a Unix socket cannot be reset on purpose, which is how a live listener drops a watcher without seeming to have exited.
+[What counts as evidence](evidence-of-exit.md) has its own page. The side connection is always plain TCP, under TLS and Unix sockets too. A dead process sends no TLS alert, and a Unix socket cannot be reset on purpose, which is how a live listener drops a watcher without seeming to have exited.
