@@ -85,6 +85,10 @@ type Node struct {
 	AuditDir string
 	// DrainTimeout is how long a drain may take before what is left fails.
 	DrainTimeout time.Duration
+	// FailIfNameTaken makes Wait return an error if the process wakes from a pause to find that another
+	// has claimed its fixed name without Replace. Set it under a supervisor that restarts only failures.
+	// Otherwise that counts as being replaced. With AnyFree, the process takes another name instead.
+	FailIfNameTaken bool
 }
 
 func (n Node) withDefaults() (Node, error) {

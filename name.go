@@ -65,16 +65,18 @@ func (p *process) replace(ctx context.Context, name string) error {
 
 // displaced decides what becomes of a process that finds its name taken after its lease has ended,
 // as after a pause. Unless an operator moved the name, the process is still wanted: it takes another
-// if it may, and otherwise fails, so that its supervisor starts it again.
+// if it may, and can otherwise fail, so that its supervisor starts it again.
 func (p *process) displaced(ctx context.Context, name string) error {
 	if p.wasMoved(ctx, name) || p.draining.Load() {
 		return node.ErrReplaced
 	}
-	nameOf := p.anyName.Load()
-	if nameOf == nil {
+	if nameOf := p.anyName.Load(); nameOf != nil {
+		return p.claimAnyFree(ctx, *nameOf)
+	}
+	if p.config.FailIfNameTaken {
 		return fmt.Errorf("another process took the name %s after this one's lease had ended", name)
 	}
-	return p.claimAnyFree(ctx, *nameOf)
+	return node.ErrReplaced
 }
 
 func (p *process) wasMoved(ctx context.Context, name string) bool {

@@ -73,13 +73,19 @@ func TestAPausedProcessTakesAnotherFreeName(t *testing.T) {
 	others.runThrough(gateway, func() {})
 }
 
-func TestAPausedStageThatLostItsOwnNameFails(t *testing.T) {
+func TestAPausedStageThatLostItsOwnNameFailsIfItShould(t *testing.T) {
 	t.Parallel()
-	others, paused, client := withPausable(t)
-	stage := paused.startStage(baton.StageConfig{Replica: 0})
-	client.pause(func() { others.startStage(baton.StageConfig{Replica: 0}) })
-	if err := stage.Wait(); err == nil || !strings.Contains(err.Error(), "another process took the name fake/r0/s0") {
-		t.Errorf("Wait gives %v", err)
+	for _, shouldFail := range []bool{false, true} {
+		others, paused, client := withPausable(t)
+		paused.node.FailIfNameTaken = shouldFail
+		stage := paused.startStage(baton.StageConfig{Replica: 0})
+		client.pause(func() { others.startStage(baton.StageConfig{Replica: 0}) })
+		err := stage.Wait()
+		if !shouldFail {
+			must(t, err)
+		} else if err == nil || !strings.Contains(err.Error(), "another process took the name fake/r0/s0") {
+			t.Errorf("Wait gives %v", err)
+		}
 	}
 }
 
@@ -87,6 +93,7 @@ func TestAPausedStageThatWasMovedEndsWell(t *testing.T) {
 	t.Parallel()
 	for _, replica := range []int{0, baton.AnyFree} {
 		others, paused, client := withPausable(t)
+		paused.node.FailIfNameTaken = true
 		stage := paused.startStage(baton.StageConfig{Replica: replica})
 		client.pause(func() { others.startStage(baton.StageConfig{Replica: 0, Replace: true}) })
 		must(t, stage.Wait())

@@ -75,7 +75,7 @@ func (f *nodeFlags) join() (baton.Node, *etcd.Directory, error) {
 	logger.Info("starting", "version", buildVersion(), "directory", f.Directory)
 	return baton.Node{
 		Directory: directory, Transport: dataPlane, Listen: f.Listen, Advertise: f.Advertise, Host: f.Host, Zone: f.Zone,
-		Logger: logger, AuditDir: f.Audit, DrainTimeout: f.DrainTimeout,
+		Logger: logger, AuditDir: f.Audit, DrainTimeout: f.DrainTimeout, FailIfNameTaken: true,
 	}, directory, nil
 }
 

@@ -28,7 +28,7 @@ A virtual machine that is paused with its clocks leaves no trace until its wall 
 
 ## A name that was taken during a pause
 
-The process exited 0, as if it had been moved, so systemd left it down. Now a replacement marks its record. A process that wakes to find that mark exits 0. Otherwise it takes another name if any will do, or fails.
+The process exited 0, as if it had been moved, so systemd left it down. Now a replacement marks its record. A process that wakes to find that mark exits 0. Otherwise it takes another name if any will do. With a fixed name, the commands exit 1. The Go API does so only with `FailIfNameTaken`, because existing programs expect no error from `Wait` there.
 
 ## The default memory
 
