@@ -5,14 +5,15 @@ import (
 	"context"
 	"fmt"
 	"net"
+	"runtime"
 	"time"
 
 	"fernhollow.example/baton/internal/runtime/tuning"
 	"fernhollow.example/baton/proxy"
 )
 
-// A proxy's tokens cost little but system calls, and each further thread adds wake-ups to them.
-var proxyRuntime = tuning.Settings{Threads: 2}
+// Four threads get a crowd of resumes out sooner than two. More only add CPU to every token.
+var proxyRuntime = tuning.Settings{Threads: min(4, runtime.GOMAXPROCS(0))}
 
 type proxyCommand struct {
 	URLs         []string      `arg:"" name:"url" help:"The gateways, or a load balancer in front of them. Each address of a name counts as a gateway."`

@@ -217,7 +217,7 @@ func (s *Stream) resume(cause error) {
 	default:
 		s.resumes++
 		s.watch.config.Logger.Debug("resumed a stream", "request", s.header.Get("X-Request-Id"),
-			"from", lost, "to", s.conn.gateway, "tokens", len(s.generation.Seen), "cause", cause)
+			"from", lost.String(), "to", s.conn.gateway.String(), "tokens", len(s.generation.Seen), "cause", cause)
 	}
 }
 
