@@ -78,7 +78,10 @@ func CutTokenIDs(data []byte) (before, ids, after []byte, found bool) {
 
 // decode returns a chunk's token, if it has one. The error is a [*FailedError] or [ErrMalformed].
 func decode(data []byte) (token model.Token, found bool, err error) {
-	if _, ids, _, ok := CutTokenIDs(data); ok && len(ids) > 0 { // nearly every chunk, so spare it the decoder
+	if _, ids, _, ok := CutTokenIDs(data); ok { // nearly every chunk, so spare it the decoder
+		if len(ids) == 0 {
+			return 0, false, nil
+		}
 		if id, err := strconv.ParseUint(string(ids), 10, 32); err == nil {
 			return model.Token(id), true, nil
 		}
