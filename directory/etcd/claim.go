@@ -93,7 +93,8 @@ func (d *Directory) lookFirst(ctx context.Context, era *era, name string) error 
 		return nil
 	}
 	sent := clock.Now()
-	reply, err := d.write(ctx, era, txn.If().Then(txn.GetAll(d.keys.beat(name, ""))))
+	// The empty transaction sends this through Raft's log, so that its answer shows that a holder could have renewed.
+	reply, err := d.write(ctx, era, txn.If().Then(txn.GetAll(d.keys.beat(name, "")), txn.Nest(txn.If().Then())))
 	if err != nil {
 		return err
 	}

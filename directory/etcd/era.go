@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"math/rand/v2"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -124,20 +125,22 @@ func (d *Directory) checkRevision(ctx context.Context, era *era, floor, revision
 	return errEraOver
 }
 
-// write runs a transaction within an era, or returns errEraOver.
+// write runs a transaction within an era, or returns errEraOver. Its Else must only read.
+//
+// It does not nest the transaction, since etcd before 3.6 takes nested writes even when it is full.
+// A reaper would then see a working store, and end the leases that nobody can renew.
 func (d *Directory) write(ctx context.Context, era *era, request *pb.TxnRequest) (*pb.TxnResponse, error) {
 	floor := era.revision.Load()
-	reply, err := d.pool.txn(ctx, txn.If(d.during(era)).Then(txn.Nest(request)))
+	guarded := txn.If(append([]*pb.Compare{d.during(era)}, request.Compare...)...).Then(request.Success...)
+	reply, err := d.pool.txn(ctx, txn.Else(guarded, append(slices.Clone(request.Failure), txn.Get(d.keys.format()))...))
 	if err != nil {
 		return nil, err
 	}
-	if !reply.Succeeded {
+	if !reply.Succeeded && !bytes.Equal(txn.One(reply, len(request.Failure)).GetValue(), era.format) {
 		return nil, errEraOver
 	}
 	if err := d.checkRevision(ctx, era, floor, reply.Header.Revision); err != nil {
 		return nil, err
 	}
-	inner := reply.Responses[0].GetResponseTxn()
-	inner.Header = reply.Header
-	return inner, nil
+	return reply, nil
 }

@@ -10,6 +10,8 @@ import (
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 )
 
 const (
@@ -48,10 +50,8 @@ func (d *Directory) makeRoom(ctx context.Context, revision int64) error {
 		return err
 	}
 	for _, member := range members {
-		if !member.Serving {
-			continue // if it comes back full, it raises the alarm again
-		}
-		if err := d.defragment(ctx, member.Address); err != nil {
+		// A member that is down raises the alarm again if it comes back full.
+		if err := d.defragment(ctx, member.Address); err != nil && status.Code(err) != codes.Unavailable {
 			return fmt.Errorf("%s: %w", member.Name, err)
 		}
 	}
@@ -69,9 +69,9 @@ func (d *Directory) defragment(ctx context.Context, address string) error {
 	if _, err := maintenance.Defragment(ctx, &pb.DefragmentRequest{}); err != nil {
 		return fmt.Errorf("defragment: %w", err)
 	}
-	status, err := maintenance.Status(ctx, &pb.StatusRequest{})
-	if err == nil && status.DbSizeQuota > 0 && shareInUse(status) >= nearlyFull {
-		return fmt.Errorf("its keys alone take %.0f%% of its quota", 100*shareInUse(status))
+	after, err := maintenance.Status(ctx, &pb.StatusRequest{})
+	if err == nil && after.DbSizeQuota > 0 && shareInUse(after) >= nearlyFull {
+		return fmt.Errorf("its keys alone take %.0f%% of its quota", 100*shareInUse(after))
 	}
 	return err
 }

@@ -4,7 +4,9 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -143,4 +145,31 @@ func TestADeniedCompactionIsLoggedAtOnce(t *testing.T) {
 	var log testbed.Log
 	go b.open(etcd.Config{Endpoints: endpoints, Logger: log.Logger()}).RunReaper(t.Context())
 	conformance.Eventually(t, "the remedy is logged", log.Has("WARN.*auto-compaction-retention.*permission denied"))
+}
+
+// oldAndFull is an etcd before version 3.6. Once it is full, it refuses only the writes that are not nested.
+type oldAndFull struct {
+	tap
+	full atomic.Bool
+}
+
+func (o *oldAndFull) Txn(ctx context.Context, request *pb.TxnRequest) (*pb.TxnResponse, error) {
+	if o.full.Load() && slices.ContainsFunc(request.Success, func(op txn.Op) bool { return op.GetRequestPut() != nil }) {
+		return nil, rpctypes.ErrGRPCNoSpace
+	}
+	return o.store.Txn(ctx, request)
+}
+
+func TestAFullStoreExpiresNobody(t *testing.T) {
+	t.Parallel()
+	b, endpoints := ownEtcd(t)
+	store := &oldAndFull{tap: tap{store: b.store(endpoints[0])}}
+	dir := b.open(etcd.Config{Endpoints: b.serve(store)})
+	go dir.RunReaper(t.Context())
+	held := b.claim(dir, "a")
+	time.Sleep(lease) // for the reaper to go on duty
+	store.full.Store(true)
+	time.Sleep(2 * lease)
+	store.full.Store(false)
+	b.expectHeld([]directory.Lease{held})
 }

@@ -3,9 +3,11 @@ package deploy
 import (
 	"bufio"
 	"context"
+	"fmt"
 	"io"
 	"net/http"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
 )
@@ -55,9 +57,10 @@ func TestAFrozenGatewaysStreamsTimeOutWhateverTheirSize(t *testing.T) {
 		timeout              time.Duration
 	}{
 		{"short and resumable", "Hello", `"stream": true, "resumable": true`, 3 * time.Second},
-		{"long and resumable", long, `"stream": true, "resumable": true`, 3 * time.Second},
-		{"largest and resumable", "Hello", padding + `"stream": true, "resumable": true`, 3 * time.Second},
-		{"long", long, `"stream": true`, 35 * time.Second},
+		{"long and resumable", long, `"stream": true, "resumable": true`, 8 * time.Second},
+		{"long", long, `"stream": true`, 8 * time.Second},
+		{"largest", "Hello", padding + `"stream": true`, 8 * time.Second},
+		{"short", "Hello", `"stream": true`, 35 * time.Second},
 	}
 	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 	defer cancel()
@@ -71,12 +74,47 @@ func TestAFrozenGatewaysStreamsTimeOutWhateverTheirSize(t *testing.T) {
 		}
 		streams = append(streams, response.Body)
 	}
+	time.Sleep(4 * time.Second) // HAProxy is quicker to give up on a gateway that has passed few checks
 	s.freezeGateways()
 	frozen := time.Now()
 	for i, request := range requests {
 		_, err := io.Copy(io.Discard, streams[i])
 		if waited := time.Since(frozen); err == nil || (waited-request.timeout).Abs() > 2*time.Second {
 			t.Errorf("%s: the stream ended after %v with %v, want a cut after %v", request.name, waited, err, request.timeout)
+		}
+	}
+}
+
+func TestADrainingGatewayFinishesLongRequestsAndGetsNoMore(t *testing.T) {
+	s := newSite(t, "BATON_WORK=1").startAll()
+	ask := func(tokens int) error {
+		response, err := s.complete(t.Context(), strings.Repeat("long ", 8000), fmt.Sprintf(`"max_tokens": %d`, tokens))
+		if err != nil {
+			return err
+		}
+		defer response.Body.Close()
+		body, err := io.ReadAll(response.Body)
+		if err == nil && response.StatusCode != http.StatusOK {
+			err = fmt.Errorf("%s: %s", response.Status, body)
+		}
+		return err
+	}
+	// Each gateway gets one request, which lasts longer than a frozen gateway is given.
+	outcomes := make(chan error, len(s.gateways))
+	for running := range len(s.gateways) {
+		go func() { outcomes <- ask(400) }()
+		await(t, "the generation runs", func() bool { return s.generations() == running+1 })
+	}
+	check(s.gateways[0].Signal(syscall.SIGTERM))
+	time.Sleep(2 * time.Second) // for the load balancer to notice
+	for range 6 {
+		if err := ask(1); err != nil {
+			t.Error("a new request failed:", err)
+		}
+	}
+	for range s.gateways {
+		if err := <-outcomes; err != nil {
+			t.Error("a running request failed:", err)
 		}
 	}
 }
