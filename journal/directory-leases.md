@@ -35,7 +35,7 @@ The last was left out, since it puts every connection on one member. The rest we
 
 The first run with 10,000 holders collapsed, with claims unanswered for over 7 s. The apply thread took 18 µs a renewal, so it had room for about twice the load. But a holder asked one more member every 200 ms. The likely cause is that, once latency passed 200 ms, each renewal was committed three times, which kept it there.
 
-A relay already sees a renewal through an election, so holders now wait twice their last latency (200 to 600 ms) for the second member and 600 ms more for the third. With that and the changes above, three runs lost and interrupted no lease, with at least 1.01 s (at `GOGC=200`), 0.24 s and 0.88 s left. The 0.24 s came before the fault. One write for each batch would remove the per-holder cost, at the price of a second kind of lease; [docs/directory.md](../docs/directory.md#the-next-limit) has the design.
+A relay already sees a renewal through an election, so holders now wait twice their last latency (200 to 600 ms) for the second member and 600 ms more for the third. With that and the changes above, three runs lost and interrupted no lease, with at least 1.01 s (at `GOGC=200`), 0.24 s and 0.88 s left. The 0.24 s came before the fault. One write for each batch would remove the per-holder cost, at the price of a second kind of lease; [directory-idle.md](directory-idle.md#the-next-limit) has the design.
 
 ## A slow disk on the leader
 
@@ -64,3 +64,13 @@ Seconds from the thaw until every holder had a lease, one run each unless two ar
 The last row is slow because its work, up to 8,000 handshakes on three quarters of a core, still comes ahead of renewals, but that work now ends. In one of its runs, 7 leases ran out as the holders first joined, before any fault, while other work had filled their cores. The watch's change was not measured by itself.
 
 The guess that batches which miss their second are the waste was wrong: they do so without TLS too, and that run recovered at once. Renewals do not back off, since they must get through within a lease of an outage's end; a relay takes one at a time from each holder, which bounds them. Nothing here touches how a lease is counted. Letting renewals pass new connections inside the member would be the next step.
+
+## Figures of the first release
+
+Three members on 16 shared cores, at a load average of 85 to 145, one run each.
+
+| Holders | Leader | Cores a member | Memory a member | Least lease left | Claim to watcher, p99 |
+| --: | --- | --: | --: | --: | --: |
+| 1,000 | Killed | 0.25 | 82 MB | 1.20 s | 35 ms |
+| 10,000 | Killed | 1.2 | 300 MB | 0.24 s | 295 ms |
+| 10,000 | Frozen | 1.3 | 270 MB | 0.88 s | 172 ms |

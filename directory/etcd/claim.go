@@ -129,7 +129,7 @@ func (d *Directory) outwait(ctx context.Context, era *era, beat *mvccpb.KeyValue
 		seen = &sighting{key: key, revision: beat.ModRevision}
 		d.waiting[name] = seen
 	}
-	expired := seen.stood.tick(clock.Now()) >= lease
+	expired := seen.stood.tick(asked, clock.Now()) >= lease
 	d.mu.Unlock()
 
 	if !expired {

@@ -154,6 +154,7 @@ func (r *reaper) pulse(ctx context.Context, request *pb.TxnRequest) (time.Durati
 		before := r.pulses[len(r.pulses)-suspectAfter].revision
 		request.Success = append(request.Success, txn.GetOlder(r.dir.keys.beats(""), before))
 	}
+	sent := clock.Now()
 	reply, err := r.ask(ctx, request)
 	if err != nil {
 		return 0, err
@@ -161,7 +162,7 @@ func (r *reaper) pulse(ctx context.Context, request *pb.TxnRequest) (time.Durati
 	if !reply.Succeeded {
 		return 0, errRelieved
 	}
-	now := r.working.tick(clock.Now())
+	now := r.working.tick(sent, clock.Now())
 	r.pulses = append(r.pulses, moment{reply.Header.Revision, now})
 	if searching {
 		r.suspect(txn.All(reply, 1))

@@ -7,8 +7,10 @@ import (
 )
 
 const (
-	// maxStep is the most that one gap between commits counts for.
-	maxStep = pulseInterval * 5 / 4
+	// maxStep is the most that one gap between commits counts for, and slowStep the same if the
+	// second was slow. Holders whose writes are slow too then get more time.
+	maxStep  = pulseInterval * 5 / 4
+	slowStep = pulseInterval / 2
 	// outageTime is how long a write must take for all holders to get a whole new lease, because
 	// they may need time to find the members again.
 	outageTime = time.Second
@@ -21,10 +23,14 @@ type stopwatch struct {
 	elapsed time.Duration
 }
 
-// tick records that a write has just been answered, and returns the time since the first tick.
-func (s *stopwatch) tick(now clock.Time) time.Duration {
+// tick records that a write, sent at some time, has been answered now. It returns the time since the first tick.
+func (s *stopwatch) tick(sent, now clock.Time) time.Duration {
+	limit := maxStep
+	if now-sent > slowRenewal {
+		limit = slowStep
+	}
 	if s.last != 0 {
-		s.elapsed += min(now-s.last, maxStep)
+		s.elapsed += min(now-s.last, limit)
 	}
 	s.last = now
 	return s.elapsed

@@ -20,8 +20,8 @@ import (
 
 const (
 	// electionTimeout is short so that an election, of one to two of these, fits well inside a lease.
-	electionTimeout = 320 * time.Millisecond
-	electionTicks   = 4 // each is a heartbeat, which wakes every member
+	electionTimeout = 300 * time.Millisecond
+	electionTicks   = 6 // each is a heartbeat, which wakes every member
 	// handOverTimeout bounds the wait for a successor, who may be stopping too.
 	handOverTimeout = 2 * electionTimeout
 	// logEntries is how much of the Raft log is kept in memory, and between two snapshots. Relays
