@@ -3,11 +3,11 @@ package baton
 import (
 	"time"
 
-	"fernhollow.example/baton/internal/protocol/owner"
+	"fernhollow.example/baton/internal/policy/steer"
 	"fernhollow.example/baton/internal/runtime/clock"
 )
 
-// OwnerStats and HolderView repeat the owner's types, so that their fields show in the
+// OwnerStats, HolderStats and HolderView repeat internal types, so that their fields show in the
 // documentation. The conversions below stop compiling when the two differ.
 
 // OwnerStats are the figures of a gateway's generations.
@@ -28,6 +28,29 @@ type OwnerStats struct {
 	ReplicasNeeded float64
 }
 
+// HolderStats are the figures of a stage's work.
+type HolderStats struct {
+	// Live and Spares count the generations that the stage runs, and its copies and rebuilds of others.
+	Live, Spares int
+	// ReservedBytes is what the live ones are expected to grow to.
+	ReservedBytes int64
+	// HeldBytes is the state, logs and stored chunks in memory, and DiskBytes the chunks on the disk.
+	HeldBytes, DiskBytes int64
+	// KeptBytes is the finished turns, wherever they are.
+	KeptBytes int64
+	// Steps, Rebuilt, Copied, Reused and Fenced count positions.
+	Steps, Rebuilt, Copied, Reused, Fenced uint64
+	Batches, Declined, Diverged            uint64
+	// FailedCalls counts the engine's errors and panics, and PagedOut the times that a generation
+	// had to wait on the disk for memory.
+	FailedCalls, PagedOut uint64
+	// Busy is the time spent in the model.
+	Busy time.Duration
+	// Waiting is the number of generations with work to do, and Backlog the model's time for it.
+	Waiting      int
+	Backlog, Lag time.Duration
+}
+
 // HolderView is a gateway's opinion of one stage process.
 type HolderView struct {
 	Name           string
@@ -36,7 +59,7 @@ type HolderView struct {
 	Host           string
 	// State is serving, slow, draining, suspect, unreachable, broken or gone, and Reason says why.
 	State, Reason string
-	// Live counts the generations of all gateways, if this one has a recent report, and Bound its own.
+	// Live counts the generations of all gateways, and Bound this one's.
 	Live, Bound int
 	// Permit is the present length of the holder's permits, or 0 if there is no link.
 	Permit time.Duration
@@ -79,7 +102,7 @@ func (g *Gateway) Holders() (views []HolderView) {
 	return views
 }
 
-func (g *Gateway) ownerViews() (views []owner.HolderView) {
+func (g *Gateway) ownerViews() (views []steer.HolderView) {
 	g.process.node.Inspect(func(clock.Time) { views = g.owner.Holders() })
 	return views
 }

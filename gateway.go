@@ -5,15 +5,18 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"syscall"
 	"time"
 
 	"fernhollow.example/baton/directory"
 	"fernhollow.example/baton/internal/policy/placement"
+	"fernhollow.example/baton/internal/policy/steer"
 	"fernhollow.example/baton/internal/protocol/owner"
 	"fernhollow.example/baton/internal/protocol/roster"
 	"fernhollow.example/baton/internal/runtime/clock"
 	"fernhollow.example/baton/internal/runtime/node"
 	"fernhollow.example/baton/model"
+	"fernhollow.example/baton/transport"
 )
 
 // Standby says which generations have their state copied to a peer in the background, so that
@@ -33,13 +36,13 @@ const (
 	StandbyByBudget = Standby(placement.ByBudget)
 	// StandbyAlways copies every generation.
 	StandbyAlways = Standby(placement.Always)
-	// StandbyNever halves memory, but recovery then takes as long as recomputing does, and may exceed 5 s.
+	// StandbyNever saves the copies, but recovery then takes as long as recomputing does, and may exceed 5 s.
 	StandbyNever = Standby(placement.Never)
 )
 
 // Defaults of GatewayConfig.
 const (
-	DefaultPermit         = owner.DefaultPermit
+	DefaultPermit         = steer.DefaultPermit
 	DefaultMaxGenerations = 20000
 )
 
@@ -139,7 +142,7 @@ type Gateway struct {
 	notifier    notifier
 
 	// Guarded by the node's lock.
-	owner *owner.Owner
+	owner *steer.Gateway
 	departure
 	resumes  resumeLedger
 	troubles troubles
@@ -158,9 +161,9 @@ func StartGateway(ctx context.Context, config GatewayConfig) (*Gateway, error) {
 		return nil, err
 	}
 	g.fingerprint, g.hooks.gateway = roster.Fingerprint(g.spec), g
-	g.owner = owner.New(owner.Config{
+	g.owner = steer.New(steer.Config{
 		Spec: g.spec, Permit: config.Permit, Standby: placement.Standby(config.Standby), MaxGenerations: config.MaxGenerations,
-		Random: node.NewRandom(), Audit: p.recorder(), Logger: p.config.Logger,
+		Random: node.NewRandom(), Audit: p.recorder(), Logger: p.config.Logger, WhyUnreachable: g.whyUnreachable,
 	})
 	if err := p.listen(gatewayMachine{g.owner, g}, g.answer); err != nil {
 		return nil, err
@@ -177,6 +180,7 @@ func StartGateway(ctx context.Context, config GatewayConfig) (*Gateway, error) {
 		g.Close()
 		return nil, err
 	}
+	g.awaitStages(ctx)
 	go g.publishOpinions()
 	return g, nil
 }
@@ -215,6 +219,30 @@ func (g *Gateway) watch(ctx context.Context) error {
 	}
 }
 
+// awaitStages gives the stages a moment to answer, since no request goes to one that has not.
+func (g *Gateway) awaitStages(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, steer.FirstAnswerTime)
+	defer cancel()
+	g.process.node.Until(ctx, func(clock.Time) bool { return g.owner.Settled() })
+}
+
+// whyUnreachable puts the cause of a failed dial into words for operators.
+func (g *Gateway) whyUnreachable(address string) string {
+	err := g.process.node.DialError(address)
+	if mismatch, ok := errors.AsType[transport.MismatchError](err); ok {
+		return mismatch.Error()
+	}
+	for _, cause := range []error{node.ErrLoopback, node.ErrNoAnswer} {
+		if errors.Is(err, cause) {
+			return cause.Error()
+		}
+	}
+	if errors.Is(err, syscall.ECONNREFUSED) {
+		return "it refuses connections"
+	}
+	return ""
+}
+
 func (g *Gateway) failAll(now clock.Time) {
 	for _, generation := range g.owner.Generations() {
 		g.owner.Cancel(generation, ErrStopped, now)
@@ -224,13 +252,13 @@ func (g *Gateway) failAll(now clock.Time) {
 
 // gatewayMachine is the owner, with what the gateway adds to the end of each event.
 type gatewayMachine struct {
-	*owner.Owner
+	*steer.Gateway
 	gateway *Gateway
 }
 
 func (m gatewayMachine) Tick(now clock.Time) {
 	m.gateway.lookForTrouble(now)
-	m.Owner.Tick(now)
+	m.Gateway.Tick(now)
 	m.gateway.notifier.run()
 }
 
@@ -238,7 +266,7 @@ func (m gatewayMachine) Deadline() clock.Time {
 	if len(m.gateway.notifier.due) > 0 {
 		return clock.Now()
 	}
-	return m.Owner.Deadline()
+	return m.Gateway.Deadline()
 }
 
 // Name returns the gateway's endpoint name, such as gateway/0.

@@ -25,7 +25,7 @@ type departure struct {
 
 // Drain makes the gateway refuse new requests, and stop once it has no generation left.
 // Resumable generations end with ErrHandedOff if there is another gateway. The rest finish here,
-// and so does any that resumes here, since its client has found nowhere better.
+// and so does any that comes straight back, since its client has found nowhere better.
 func (g *Gateway) Drain() {
 	g.process.drain(func(clock.Time) { g.draining = true }, func(now clock.Time) bool {
 		g.handOff(now)
@@ -43,7 +43,7 @@ func (g *Gateway) handOff(now clock.Time) {
 	for _, generation := range g.owner.Generations() {
 		// Before its first token a client has no cursor, and would come back as a new request.
 		if k, ok := generation.Sink().(*sink); ok && k.mayHandOff && k.seen+len(k.tokens) > 0 {
-			g.owner.Cancel(generation, errors.Join(ErrHandedOff, ErrCancelled), now) // it is no failure
+			g.owner.Cancel(generation, ErrHandedOff, now)
 			g.stayUntil = now + returnTime
 		}
 	}

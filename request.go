@@ -96,9 +96,10 @@ func (g *Gateway) Generate(ctx context.Context, request Request) (*Stream, error
 	if order.Sampling.Seed == 0 {
 		order.Sampling.Seed = place.id.seed()
 	}
+	owner.NameRequest(&order, g.spec, request.Sampling.Seed != 0)
 	err = ErrDraining
 	g.process.node.DoBatched(func(now clock.Time) {
-		if g.left || g.draining && request.Cursor == "" {
+		if g.left || g.draining && (request.Cursor == "" || now >= g.stayUntil) {
 			return
 		}
 		order.Resumed = g.resumes.privileged(&place, brought, now)

@@ -5,12 +5,14 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"runtime"
 	"time"
 
 	"fernhollow.example/baton/internal/protocol/holder"
 	"fernhollow.example/baton/internal/protocol/roster"
 	"fernhollow.example/baton/internal/runtime/clock"
 	"fernhollow.example/baton/internal/runtime/node"
+	"fernhollow.example/baton/internal/runtime/scratch"
 	"fernhollow.example/baton/internal/runtime/tuning"
 	"fernhollow.example/baton/model"
 )
@@ -41,10 +43,16 @@ type StageConfig struct {
 	// KeepTurns is how long a finished turn's state is kept for the conversation's next turn.
 	// Zero means DefaultKeepTurns, and a negative value keeps nothing.
 	KeepTurns time.Duration
+	// Store is the folder for standby copies and finished turns, or StoreInMemory. They go in a file
+	// with no name, of at most four times Memory. The default is /var/tmp if that can be written.
+	Store string
 }
 
-// HolderStats are the figures of a stage's work.
-type HolderStats = holder.Stats
+// StoreInMemory as StageConfig.Store keeps everything in memory, where it counts against Memory.
+const StoreInMemory = "memory"
+
+// defaultStore is on a disk by convention, where /tmp is often in memory.
+const defaultStore = "/var/tmp"
 
 // StageStats are a stage's gauges and counters.
 type StageStats struct {
@@ -56,6 +64,7 @@ type StageStats struct {
 type Stage struct {
 	process process
 	holder  *worker
+	store   *scratch.File // may be nil
 	// modelErr is set before process.done is closed.
 	modelErr error
 }
@@ -92,10 +101,20 @@ func StartStage(ctx context.Context, config StageConfig) (*Stage, error) {
 		return nil, err
 	}
 	config = config.withDefaults(spec)
-	s.holder = &worker{wake: make(chan struct{}, 1), Holder: holder.New(holder.Config{
-		Spec: spec, Stage: config.Stage, Memory: config.Memory, Window: holder.DefaultWindow,
-		Audit: p.recorder(), Logger: p.config.Logger,
-	})}
+	settings := holder.Config{
+		Spec: spec, Stage: config.Stage, Memory: config.Memory, KeepTurns: config.KeepTurns, Cores: runtime.NumCPU(),
+		Window: holder.DefaultWindow, Audit: p.recorder(), Logger: p.config.Logger,
+	}
+	if limited, ok := engine.(model.Limited); ok {
+		settings.Limits = limited.Limits()
+	}
+	if err := s.openStore(config.Store); err != nil {
+		p.finish()
+		return nil, err
+	} else if s.store != nil {
+		settings.Disk = s.store
+	}
+	s.holder = &worker{wake: make(chan struct{}, 1), Holder: holder.New(settings)}
 	err = p.listen(s.holder, func(question node.Question) ([]byte, error) {
 		if question.Topic != node.TopicDrain {
 			return nil, fmt.Errorf("a stage knows nothing of %q", question.Topic)
@@ -104,7 +123,11 @@ func StartStage(ctx context.Context, config StageConfig) (*Stage, error) {
 		return nil, nil
 	})
 	if err != nil {
+		s.closeStore()
 		return nil, err
+	}
+	if s.store != nil {
+		s.store.Run(p.node.Context(), p.node.Do)
 	}
 	go s.run(engine)
 
@@ -125,11 +148,33 @@ func StartStage(ctx context.Context, config StageConfig) (*Stage, error) {
 	return s, nil
 }
 
+func (s *Stage) openStore(dir string) (err error) {
+	if dir == StoreInMemory {
+		return nil
+	}
+	s.store, err = scratch.Create(cmp.Or(dir, defaultStore))
+	switch {
+	case err == nil:
+	case dir != "":
+		return fmt.Errorf("store: %w", err)
+	default:
+		s.process.config.Logger.Warn("standby copies and finished turns stay in memory", "error", err)
+	}
+	return nil
+}
+
+func (s *Stage) closeStore() {
+	if s.store != nil {
+		s.store.Close()
+	}
+}
+
 // run computes until the node stops, and then ends the process. After a failure it does not wait
 // for the model, which may be stuck in a call for ever.
 func (s *Stage) run(engine model.Engine) {
 	p := &s.process
 	defer p.finish()
+	defer s.closeStore()
 	if watched, ok := engine.(model.Watched); ok {
 		life := watched.Lifetime()
 		defer context.AfterFunc(life, func() { p.node.Stop(context.Cause(life)) })()
@@ -238,6 +283,6 @@ func (s *Stage) Close() { s.process.node.Stop(ErrStopped) }
 // Stats returns the present figures.
 func (s *Stage) Stats() StageStats {
 	stats := StageStats{Node: s.process.node.Stats()}
-	s.process.node.Inspect(func(clock.Time) { stats.HolderStats = s.holder.Stats() })
+	s.process.node.Inspect(func(clock.Time) { stats.HolderStats = HolderStats(s.holder.Stats()) })
 	return stats
 }

@@ -44,12 +44,13 @@ type Stream struct {
 	generation *owner.Generation
 	unwatch    func() bool
 	mayHandOff bool
+	resumed    bool
 	story      story
 }
 
 func newStream(g *Gateway, request *Request, place cursor, brought receipt) *Stream {
 	return &Stream{
-		gateway: g, ready: make(chan struct{}, 1), seen: place.tokens, cursor: place, cached: brought.cached,
+		gateway: g, ready: make(chan struct{}, 1), seen: place.tokens, cursor: place, cached: brought.cached, resumed: request.Cursor != "",
 		tokens: make([]Token, 0, min(request.MaxTokens, 256)),
 		story: story{
 			id: place.id, requestID: request.RequestID, clientName: request.ClientName,
@@ -232,7 +233,7 @@ func (k *sink) Reused(positions int) {
 	k.mu.Lock()
 	defer k.mu.Unlock()
 	k.reused = positions
-	if k.seen == 0 && len(k.tokens) == 0 {
+	if !k.resumed && len(k.tokens) == 0 { // a resume's own earlier state is no hit
 		k.cached = min(positions, k.story.promptTokens)
 	}
 }

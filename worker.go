@@ -15,10 +15,15 @@ type worker struct {
 	*holder.Holder
 	idle bool // guarded by the node's lock
 	wake chan struct{}
+	stop func(error) // guarded by the node's lock
 }
 
 func (w *worker) Tick(now clock.Time) {
 	w.Holder.Tick(now)
+	if err := w.Failure(); err != nil && w.stop != nil {
+		go w.stop(err) // it takes the lock
+		w.stop = nil
+	}
 	if w.idle && w.HasWork(now) {
 		w.idle = false
 		w.wake <- struct{}{}
@@ -33,12 +38,17 @@ func (w *worker) compute(n *node.Node, engine model.Engine) {
 			defer turns.Close()
 		}
 	}
+	n.Inspect(func(clock.Time) { w.stop = n.Stop })
 	for stopped := false; ; {
 		var job *holder.Job
+		var tick bool
 		n.Inspect(func(now clock.Time) {
-			job = w.Next(now)
+			job, tick = w.Next(now)
 			w.idle = job == nil
 		})
+		if tick {
+			n.Do(func(clock.Time) {})
+		}
 		switch {
 		case job != nil:
 			w.run(n, engine, job, turns)

@@ -18,7 +18,8 @@ import (
 // stageFlags are those that `up` passes on to stages.
 type stageFlags struct {
 	Memory    byteSize      `placeholder:"SIZE" help:"The most memory for one stage's state, logs and standby copies; the process takes up to 1.5 times this. The default is 60% of the cgroup's limit, or else 60% of the machine shared among one replica's stages. \"up\" shares that among all its stages."`
-	KeepTurns time.Duration `default:"5m" help:"How long a finished turn's state is kept, in spare memory, so that the conversation's next turn need not compute it again. 0 keeps nothing."`
+	KeepTurns time.Duration `default:"5m" help:"How long a finished turn's state is kept, so that the conversation's next turn need not compute it again. 0 keeps nothing."`
+	Store     string        `placeholder:"DIR" help:"The folder for standby copies and finished turns; /var/tmp unless given. They go in a file with no name, of at most four times --memory. \"memory\" keeps them in --memory instead, which spares the disk and leaves room for fewer."`
 }
 
 func (f *stageFlags) check() error { return within("keep-turns", f.KeepTurns, 0, 365*24*time.Hour) }
@@ -67,7 +68,7 @@ func (c *stageCommand) Run(ctx context.Context) error {
 	tuning.Stage.Apply()
 	surviveHangups()
 	// The flag keeps nothing at 0, and the library below 0.
-	config := baton.StageConfig{Replace: c.Replace != "", Memory: int64(c.Memory), KeepTurns: cmp.Or(c.KeepTurns, -1)}
+	config := baton.StageConfig{Replace: c.Replace != "", Memory: int64(c.Memory), KeepTurns: cmp.Or(c.KeepTurns, -1), Store: c.Store}
 	var err error
 	if config.Replica, config.Stage, err = c.place(); err != nil {
 		return err

@@ -127,3 +127,18 @@ func (c *Codec) String(v *string) {
 		c.buf = append(c.buf, *v...)
 	}
 }
+
+// List is a Count and that many items, none of which is empty.
+func List[T any](c *Codec, v *[]T, item func(*Codec, *T)) {
+	n := len(*v)
+	c.Count(&n)
+	if c.reading {
+		if c.failed = c.failed || n > len(c.buf); c.failed || n == 0 {
+			return
+		}
+		*v = make([]T, n)
+	}
+	for i := range *v {
+		item(c, &(*v)[i])
+	}
+}

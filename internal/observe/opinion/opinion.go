@@ -5,7 +5,7 @@ package opinion
 import (
 	"strings"
 
-	"fernhollow.example/baton/internal/protocol/owner"
+	"fernhollow.example/baton/internal/policy/steer"
 	"fernhollow.example/baton/internal/protocol/roster"
 )
 
@@ -33,7 +33,7 @@ type Settler struct {
 
 // Look takes the gateway's present view, and returns its lasting opinions in the same order.
 // settled is false until there have been enough looks for an empty answer to mean that all is well.
-func (s *Settler) Look(views []owner.HolderView) (opinions []roster.Opinion, settled bool) {
+func (s *Settler) Look(views []steer.HolderView) (opinions []roster.Opinion, settled bool) {
 	next := map[process]judgement{}
 	for _, view := range views {
 		if strings.HasSuffix(view.Name, roster.Incoming("")) {
@@ -52,7 +52,7 @@ func (s *Settler) Look(views []owner.HolderView) (opinions []roster.Opinion, set
 	return opinions, s.looks == settleLooks
 }
 
-func (j judgement) after(view owner.HolderView) judgement {
+func (j judgement) after(view steer.HolderView) judgement {
 	seen := roster.Opinion{Replica: view.Replica, Stage: view.Stage, Epoch: view.Epoch, State: view.State, Reason: view.Reason}
 	switch view.State {
 	case "serving", "draining":

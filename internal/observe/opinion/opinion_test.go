@@ -4,7 +4,7 @@ import (
 	"strings"
 	"testing"
 
-	"fernhollow.example/baton/internal/protocol/owner"
+	"fernhollow.example/baton/internal/policy/steer"
 )
 
 func TestOnlyWhatLastsBecomesAnOpinion(t *testing.T) {
@@ -19,7 +19,7 @@ func TestOnlyWhatLastsBecomesAnOpinion(t *testing.T) {
 		var settler Settler
 		var got strings.Builder
 		for _, look := range looks {
-			opinions, _ := settler.Look([]owner.HolderView{{Name: "m/r0/s0", State: states[look]}})
+			opinions, _ := settler.Look([]steer.HolderView{{Name: "m/r0/s0", State: states[look]}})
 			if len(opinions) == 0 {
 				got.WriteByte('.')
 			} else {
@@ -34,10 +34,10 @@ func TestOnlyWhatLastsBecomesAnOpinion(t *testing.T) {
 
 func TestANewProcessStartsWithACleanRecord(t *testing.T) {
 	var settler Settler
-	if _, settled := settler.Look([]owner.HolderView{{Name: "m/r0/s0", Epoch: 1, State: "broken"}}); settled {
+	if _, settled := settler.Look([]steer.HolderView{{Name: "m/r0/s0", Epoch: 1, State: "broken"}}); settled {
 		t.Error("one look has settled the opinions")
 	}
-	if opinions, _ := settler.Look([]owner.HolderView{{Name: "m/r0/s0", Epoch: 2, State: "serving"}}); len(opinions) > 0 {
+	if opinions, _ := settler.Look([]steer.HolderView{{Name: "m/r0/s0", Epoch: 2, State: "serving"}}); len(opinions) > 0 {
 		t.Errorf("the successor inherits %v", opinions)
 	}
 }

@@ -2,19 +2,21 @@ package placement
 
 import (
 	"errors"
-	"fmt"
-	"math"
 	"time"
+
+	"fernhollow.example/baton/internal/runtime/clock"
 )
 
-// Limits on one holder. They leave room to take over a failed peer's load within five seconds.
+// Limits on one holder.
 const (
-	// maxRound is the model's time for one token of every generation. A failure may double it.
-	maxRound = time.Second
-	// maxBacklog is the model's time for waiting prompts.
-	maxBacklog = 30 * time.Second
-	// maxCrowd is how long those prompts may make a new one take. See wire.Report.Crowd.
-	maxCrowd = 4 * time.Second
+	// maxWait is how long a new prompt may have to wait for others. See wire.Report.Wait.
+	maxWait = 2 * time.Second
+	// A round is one token of every generation. It may take as long as a token does on an idle
+	// pipeline, within these bounds, and a holder runs minLive if that is within the upper one.
+	minRound, maxRound = 25 * time.Millisecond, time.Second
+	minLive            = 32
+	// minLag is the standing queue, of tokens or for a core, that is never held against a holder.
+	minLag = 25 * time.Millisecond
 	// maxExposed is the rebuild time that the holder's death may put on each peer.
 	maxExposed = 2500 * time.Millisecond
 )
@@ -35,100 +37,59 @@ type OverloadedError struct {
 func (e *OverloadedError) Error() string { return ErrOverloaded.Error() + ": " + e.Cause }
 func (e *OverloadedError) Unwrap() error { return ErrOverloaded }
 
-// Route picks a home and a holder for each stage of a new generation, or refuses it.
-// bytes gives the generation's reservation at a stage. Stages that the home lacks are borrowed.
-func (f *Fleet) Route(route []*Holder, bytes func(stage int) int64) (*Replica, error) {
-	var borrowed []*Holder // by stage, once looked for
-	var refusal error
-	borrow := func(stage int) *Holder {
-		if borrowed == nil {
-			borrowed = make([]*Holder, f.stages)
-		}
-		if borrowed[stage] == nil && refusal == nil {
-			borrowed[stage], refusal = f.anyHolder(stage, bytes(stage))
-		}
-		return borrowed[stage]
-	}
-	holderAt := func(r *Replica, stage int) *Holder {
-		if h := r.At(stage); h != nil && f.admits(h, bytes(stage)) == "" {
-			return h
-		}
-		return borrow(stage)
-	}
-
-	var home *Replica
-	least, start := math.MaxInt, f.random.IntN(max(f.arc, 1))
-	for i := range f.arc {
-		r, load := f.ring[(start+i)%f.arc], 0
-		for stage := range f.stages {
-			h := holderAt(r, stage)
-			if h == nil {
-				return nil, refusal
-			}
-			if f.Recovering { // or a holder that looks empty gets all new prompts, and is slow to read them
-				load += int(h.Report.Backlog / recoveringBacklogPerGeneration)
-			}
-			if load += h.load(); h.Replica != r.Number {
-				load += 2 // a borrowed stage costs two more links
-			}
-		}
-		if load < least {
-			home, least = r, load
-		}
-	}
-	if home == nil {
-		return nil, fmt.Errorf("%w of any stage", ErrNoLiveStage)
-	}
-	for stage := range route {
-		route[stage] = holderAt(home, stage)
-	}
-	return home, nil
+// limit is one that a holder has reached, and how soon it may have room again.
+type limit struct {
+	cause string
+	lasts time.Duration
 }
 
-// anyHolder returns the best holder of a stage that admits a new generation. A silent one counts
-// as a last resort, because it is live until the directory says otherwise.
-func (f *Fleet) anyHolder(stage int, bytes int64) (*Holder, error) {
-	if h := f.Peer(Need{Stage: stage, Bytes: bytes}); h != nil && f.admits(h, bytes) == "" {
-		return h, nil
-	}
-	var best *Holder
-	var full string
-	f.Column(stage, func(h *Holder) {
-		if h.Fitness == Draining || h.Fitness == Gone {
-			return
-		}
-		if why := f.admits(h, bytes); why != "" {
-			full = why
-		} else if best == nil || h.Fitness < best.Fitness {
-			best = h
-		}
-	})
+var (
+	memoryLimit  = &limit{"lacks the memory for this request", time.Second}
+	tokenLimit   = &limit{"runs all the generations that it can", time.Second}
+	promptLimit  = &limit{"has too many prompts waiting", maxWait / 2}
+	exposedLimit = &limit{"holds more uncopied state than its peers could rebuild in time", time.Second}
+)
+
+// idleInterval is the time between two tokens on an idle pipeline of such holders.
+func (f *Fleet) idleInterval(h *Holder) time.Duration {
+	return time.Duration(f.spec.Stages) * (f.spec.StepDelay + h.Report.Call)
+}
+
+// MaxLive is how many generations a holder can run at about their full speed.
+func (f *Fleet) MaxLive(h *Holder) int {
+	step := max(h.Report.Position, 1)
+	round := min(max(f.idleInterval(h), minRound), maxRound)
+	return max(int(round/step), min(minLive, int(maxRound/step)), f.spec.Stages)
+}
+
+// admits returns the limit that keeps a holder from taking a generation with some positions to
+// compute, or nil. It predicts two things: when the first token would come, and whether the
+// running streams would slow down.
+func (f *Fleet) admits(h *Holder, request *Request, positions int, now clock.Time) *limit {
+	r := &h.Report
+	stretch := func(d time.Duration) time.Duration { return time.Duration(float64(d) * request.Leeway) }
+	lag := stretch(2*r.Call + max(f.idleInterval(h)/time.Duration(2*f.spec.Stages), minLag))
+	own, backlog := timeFor(h, positions), drained(h, r.Backlog, now)
 	switch {
-	case best != nil && (best.Fitness < Suspect || full == ""):
-		return best, nil
-	case full != "":
-		return nil, fmt.Errorf("%w: every replica of stage %d %s", ErrOverloaded, stage, full)
+	case f.bytes(h.Stage, request.Positions) > r.Memory:
+		return memoryLimit
+	case request.Accepted:
+		return nil
+	case float64(r.Reserved+f.bytes(h.Stage, request.Expected)) > float64(r.Memory)*(1+(request.Leeway-1)/10):
+		return memoryLimit
+	case float64(Live(h)) >= float64(f.MaxLive(h))*request.Leeway || Live(h) > minLive && max(r.Lag, r.Delay) > lag:
+		return tokenLimit
+	case drained(h, r.Wait, now) > stretch(maxWait):
+		return promptLimit
+	case own > maxWait && backlog > stretch(maxWait)+own: // a long prompt may wait as long again as it takes
+		return &limit{promptLimit.cause, backlog - own}
+	case len(f.columns[h.Stage]) > 1 && r.Exposed > maxExposed*time.Duration(min(len(f.columns[h.Stage])-1, maxPartners)):
+		return exposedLimit
 	}
-	return nil, fmt.Errorf("%w of stage %d", ErrNoLiveStage, stage)
+	return nil
 }
 
 // NeedsStandbys reports whether a holder has half of the uncopied state at which it would refuse work.
 func (f *Fleet) NeedsStandbys(h *Holder) bool {
-	return 2*h.Report.Exposed > maxExposed*time.Duration(f.Peers())
-}
-
-// admits returns why a holder can take no new generation, or "" if it can.
-func (f *Fleet) admits(h *Holder, bytes int64) string {
-	report := &h.Report
-	switch {
-	case report.Memory > 0 && report.ReservedCurrent+bytes > report.Memory/2, !h.HasRoom(bytes):
-		return "lacks the memory for this request" // the other half is for standbys and orphans
-	case time.Duration(h.Live())*report.Cost > maxRound || report.Lag > maxRound:
-		return "runs all the generations that it can"
-	case report.Backlog > maxBacklog || report.Crowd > maxCrowd:
-		return "has too many prompts waiting"
-	case len(f.ring) > 1 && report.Exposed > maxExposed*time.Duration(f.Peers()):
-		return "holds more uncopied state than its peers could rebuild in time"
-	}
-	return ""
+	return float64(2*h.Report.Exposed) > float64(maxExposed)*f.spread(h)
 }

@@ -1,73 +1,52 @@
-// Package placement decides where generations run: which replica is a generation's home, which
-// peer takes an orphan or a standby copy, and whether a request is admitted at all.
+// Package placement chooses holders: for a new generation, for its standby copies and for an orphan.
+// It also says whether a request can be admitted at all. It starts nothing.
 //
-// Each gateway decides alone, from the directory and from its holders' reports.
+// Each gateway chooses alone, from the directory and from its holders' reports.
 package placement
 
 import (
 	"time"
 
-	"fernhollow.example/baton/internal/protocol/wire"
+	"fernhollow.example/baton/internal/policy/health"
+	"fernhollow.example/baton/internal/runtime/clock"
 )
 
-// Fitness is how good a place a holder is for new work, best first.
-type Fitness uint8
+// Holder is one stage process.
+type Holder = health.Holder
 
-// The degrees of fitness.
-const (
-	Healthy  Fitness = iota
-	Shunned          // answers, but has lately been slow or unreachable
-	Draining         // answers, but wants to leave
-	Suspect          // silent
-	Gone
-)
+// warmUpTime is how long a newcomer takes to get its full share. If it got all new prompts until it
+// had caught up, it would be the busiest holder by far, with the coldest memory.
+const warmUpTime = 15 * time.Second
 
-func (f Fitness) String() string {
-	return [...]string{"serving", "slow", "draining", "suspect", "gone"}[f]
+// Live is the number of generations that a holder runs.
+func Live(h *Holder) int { return h.Link.Running() + h.Report.Others }
+
+// load is Live, plus the part of the usual load that a newcomer is not yet ready for.
+func (f *Fleet) load(h *Holder, now clock.Time) float64 {
+	cold := 1 - min(float64(now-h.ServingSince)/float64(warmUpTime), 1)
+	return float64(Live(h)) + cold*f.usualLoad
 }
 
-// The waiting work that weighs as much as one running generation, as a rule and in Fleet.Recovering.
-const (
-	backlogPerGeneration           = 200 * time.Millisecond
-	recoveringBacklogPerGeneration = time.Millisecond
-)
-
-// Holder is what a gateway knows of one stage process.
-type Holder struct {
-	Instance       uint64
-	Replica, Stage int
-	Host           string
-	Fitness        Fitness
-	// Answering means that its last report is fresh. A holder that the gateway does not use sends none.
-	Answering bool
-	// Mine is the number of this gateway's generations that the holder runs.
-	Mine int
-	// Report is the latest, plus what this gateway has placed since. It is zero when unknown.
-	Report wire.Report
-}
-
-// Live is the number of generations that the holder runs.
-func (h *Holder) Live() int { return h.Mine + h.Report.Others }
-
-func (h *Holder) load() int { return h.Live() + int(h.Report.Backlog/backlogPerGeneration) }
-
-// HasRoom reports whether the holder can reserve more bytes.
-func (h *Holder) HasRoom(bytes int64) bool {
-	return h.Report.Memory == 0 || h.Report.Reserved+bytes <= h.Report.Memory
-}
-
-// Charge adds a binding that the holder's last report could not know of.
-func (h *Holder) Charge(role wire.Role, bytes int64, positions int) {
-	h.Report.Reserved += bytes
-	if role == wire.Current {
-		h.Report.ReservedCurrent += bytes
+// drained is what is left by now of some waiting work in a holder's last report.
+func drained(h *Holder, work time.Duration, now clock.Time) time.Duration {
+	if h.Link.Running() > 0 {
+		return work // the report is fresh, and has been charged since
 	}
-	if role != wire.Copying {
-		work := time.Duration(positions) * max(h.Report.Cost, time.Microsecond)
-		h.Report.Backlog += work
-		h.Report.Crowd += min(work, wire.CrowdShare)
-	}
+	return max(work-(now-h.HeardAt), 0)
 }
 
-// sharesHost reports whether two holders are known to die with the same machine.
-func (h *Holder) sharesHost(other *Holder) bool { return h.Host != "" && h.Host == other.Host }
+// HasRoom reports whether a holder's current bindings leave some bytes free.
+func HasRoom(h *Holder, bytes int64) bool { return h.Report.Reserved+bytes <= h.Report.Memory }
+
+// timeFor is how long a holder will take for some positions of a prompt or a rebuild.
+func timeFor(h *Holder, positions int) time.Duration {
+	return time.Duration(positions) * max(h.Report.Pace, time.Microsecond)
+}
+
+// Charge adds work that a holder's last report could not know of.
+func Charge(h *Holder, bytes int64, positions int) {
+	r, own := &h.Report, timeFor(h, positions)
+	r.Reserved += bytes
+	r.Backlog += own
+	r.Wait = max(r.Wait, min(r.Wait+own, r.Backlog-2*own))
+}

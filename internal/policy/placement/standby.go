@@ -5,6 +5,8 @@ import (
 	"math"
 	"slices"
 	"time"
+
+	"fernhollow.example/baton/internal/protocol/wire"
 )
 
 // Standby says which generations have their state copied to a peer in the background.
@@ -31,29 +33,49 @@ func (s *Standby) UnmarshalText(text []byte) error {
 	return nil
 }
 
-// A budget is the rebuild time that a holder's death may put on any one peer.
+// A budget is the rebuild time that a machine's loss may put on any one core of the survivors.
 const (
 	budget = 25 * time.Millisecond
 	// dearBudget applies where a copy costs about as much as the rebuild that it would save.
 	// It only keeps the five-second promise.
 	dearBudget = 2 * time.Second
+	// loadBudget is the same for bringing stored standbys into their engines.
+	loadBudget = 50 * time.Millisecond
 	// byteCost is roughly the CPU time to move one byte to another process.
 	byteCost = time.Nanosecond
 )
 
 // Allowance is how many positions of each of a holder's generations may lack a copy. A longer
 // generation gets a standby, which may fall that far behind. Together they then fit the budget.
-// inBytes is the size of a position's input, which a rebuild moves, and copyBytes that of its copy.
-func (f *Fleet) Allowance(h *Holder, inBytes, copyBytes int) int {
-	if h.Report.Cost == 0 {
+func (f *Fleet) Allowance(h *Holder) int {
+	r := &h.Report
+	if r.Bulk == 0 {
 		return math.MaxInt32
 	}
-	limit := budget
-	if 4*time.Duration(copyBytes)*byteCost > h.Report.Cost {
-		limit = dearBudget
+	rebuild := r.Bulk + time.Duration(f.spec.InBytes(h.Stage))*byteCost
+	within := func(limit time.Duration) float64 {
+		return float64(limit) * f.spread(h) / float64(max(Live(h), 1)) / float64(rebuild)
 	}
-	rebuild := h.Report.Cost + time.Duration(inBytes)*byteCost
-	return int(min(limit*time.Duration(f.Peers())/time.Duration(max(h.Live(), 1))/rebuild, math.MaxInt32))
+	// However few positions it has, a rebuild takes a call.
+	positions := max(within(max(budget, r.Call)), min(within(dearBudget), f.worthCopying(h)))
+	return int(min(positions, math.MaxInt32))
+}
+
+// worthCopying is the fewest positions whose copy costs a quarter of their rebuild. There may be none.
+func (f *Fleet) worthCopying(h *Holder) float64 {
+	saved := h.Report.Bulk/4 - time.Duration(wire.CopyBytes(f.spec, h.Stage))*byteCost
+	if saved <= 0 {
+		return math.Inf(1)
+	}
+	return float64(h.Report.Export) / float64(saved)
+}
+
+// KeepsLoaded reports whether a standby of some length should be in its holder's engine, because
+// loading all of a lost machine's from the store would take too long, and there is memory to spare.
+func (f *Fleet) KeepsLoaded(from, to *Holder, length int) bool {
+	own := f.bytes(from.Stage, length)
+	loading := max(float64(from.Report.Reserved)/f.spread(from), float64(own)) * float64(byteCost)
+	return loading > float64(loadBudget) && 4*(to.Report.Held+own) < 3*to.Report.Memory
 }
 
 // Wants reports whether a generation of some length should have a standby.

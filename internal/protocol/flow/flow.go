@@ -59,11 +59,19 @@ type Inlet struct {
 	credit int
 }
 
-// Subscribe starts reading the inlet's Source at the cursor, up to credit. sum covers what it has read.
-func (in *Inlet) Subscribe(coder *wire.Coder, s *link.Session, sum uint32, credit int, copying bool) {
-	in.Link, in.credit = s, credit
+// Subscribe starts reading the inlet's Source at the cursor, on the terms in m.
+func (in *Inlet) Subscribe(coder *wire.Coder, s *link.Session, m wire.Subscribe) {
+	in.Link, in.credit = s, m.Credit
+	m.Pair, m.From = in.Pair, in.Cursor
 	s.Hold()
-	coder.Send(s, &wire.Subscribe{Pair: in.Pair, From: in.Cursor, Credit: credit, Sum: sum, Copy: copying})
+	coder.Send(s, &m)
+}
+
+// CatchUp asks the source of a copy for all that it has.
+func (in *Inlet) CatchUp(coder *wire.Coder) {
+	if in.Link != nil {
+		coder.Send(in.Link, &wire.Credit{Pair: in.Pair, UpTo: in.credit, CatchUp: true})
+	}
 }
 
 // Grant raises the credit, once that would add at least step positions.

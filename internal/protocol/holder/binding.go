@@ -6,6 +6,7 @@ import (
 	"fernhollow.example/baton/internal/base/blocks"
 	"fernhollow.example/baton/internal/base/codec"
 	"fernhollow.example/baton/internal/protocol/flow"
+	"fernhollow.example/baton/internal/protocol/store"
 	"fernhollow.example/baton/internal/protocol/wire"
 	"fernhollow.example/baton/internal/runtime/clock"
 	"fernhollow.example/baton/internal/verify/audit"
@@ -18,16 +19,21 @@ import (
 // released (readable by others).
 type binding struct {
 	// What every step touches comes first, to share cache lines.
-	owner             *owner
+	owner             *owner // nil once retired
 	role              wire.Role
-	queued            bool
-	flow.Place        // among those that wait for a congested link
+	queued            bool // or parked, or in a job: something will schedule it again
+	flow.Place             // among those that wait for a congested link
 	stepping          bool
 	delayed           bool // the last position waits out the step delay
 	yielding, yielded bool
 	dropped           bool
+	pagingOut, paged  bool // see memory.go
 	queuedAt          clock.Time
-	pins              int // jobs and reusers that need the state
+	pins              int // jobs and clones that need the state
+	room              int // the positions that memory is claimed for
+	// The positions from loadFrom to loadTo are in stored, and not in the engine.
+	loadFrom, loadTo int
+	trial            wire.Trial // whose Positions counts from 0
 
 	prompt   int
 	known    int       // positions from known-1 on yield tokens
@@ -38,7 +44,7 @@ type binding struct {
 
 	in      flow.Inlet
 	sealing *wire.Seal // waits for the cursor
-	imports []transfer // accepted as copies and not yet imported
+	clones  []transfer // from an earlier generation that still runs
 	kept    *kept
 	inSums  sums
 	inputs  inputs
@@ -51,83 +57,111 @@ type binding struct {
 	feedRoom  [2]*feed // for feeds, which rarely needs more
 	firstFeed feed
 
-	id, generation uint64
-	index          int // in Holder.bindings
-	source         wire.Source
-	target         int  // the length at which no prompt or rebuild is left
-	copied         int  // the positions sent to a standby
-	caughtUp       bool // a copying spare has once had all that its source had
-	sampling       model.Sampling
-	tag            wire.Tag
-	reserved       int64
+	id, generation      uint64
+	index               int // in Holder.bindings
+	source              wire.Source
+	positions, expected int
+	target              int  // the length at which no prompt or rebuild is left
+	copied              int  // the positions sent to a standby
+	caughtUp            bool // a copying spare has had all that its source had
+	sampling            model.Sampling
+	tag                 wire.Tag
+	claimed, reserved   int64
+
+	stored  []*store.Chunk // by number; nil once used
+	fetched int            // the number of the first chunk that has not been fetched
+	saving  *saving
+
+	cold        bool // a standby that stays in the store
+	urgent      bool // see wire.Bind
+	awaited     bool // a spare that a stream waits for, or soon will
+	shelved     bool // in memory.spares
+	inLoads     bool // queued in scheduler.loads
+	workSince   clock.Time
+	workFrom    int // the position at workSince
+	residentAt  clock.Time
+	retireUntil clock.Time
 }
 
 func (h *Holder) bind(o *owner, m *wire.Bind, now clock.Time) error {
 	if h.byID.Get(m.Binding) != nil || m.Role > wire.Rebuilding || m.Prompt < 1 || m.Known < m.Prompt ||
-		m.Positions < m.Known || m.Positions > h.config.Spec.MaxPositions {
+		m.Positions < m.Known || m.Positions > h.config.Spec.MaxPositions || m.Limit > m.Positions {
 		return codec.ErrMalformed
 	}
 	h.raiseTerm(o, m.Term, now)
-	reserved := wire.Reservation(h.config.Spec, h.config.Stage, m.Positions)
-	if !m.Force && h.stats.ReservedBytes+reserved > h.config.Memory {
+	if !h.takes(m) {
 		h.stats.Declined++
 		h.report(o, now)
 		h.coder.Send(o.link, &wire.Dropped{Binding: m.Binding, Cause: wire.Full})
 		return nil
 	}
-	expected := min(m.Positions, m.Known+256)
+	likely := min(m.Positions, m.Known+256)
 	b := &binding{
 		id: m.Binding, generation: m.Generation, owner: o, role: m.Role, index: len(h.bindings),
 		inputs: inputs{queue: h.inputPool.NewArray()}, log: h.logPool.NewArray(),
-		inSums: newSums(expected), logSums: newSums(expected),
-		prompt: m.Prompt, known: m.Known, readyAt: -1, sampling: m.Sampling, tag: m.Tag, reserved: reserved,
+		inSums: newSums(likely), logSums: newSums(likely),
+		prompt: m.Prompt, known: m.Known, readyAt: -1, sampling: m.Sampling, tag: m.Tag,
+		positions: m.Positions, expected: min(m.Expected, m.Positions), urgent: m.Urgent, workSince: now,
 	}
 	b.in.Reader, b.feeds = b.id, b.feedRoom[:0]
 	h.bindings = append(h.bindings, b)
 	h.byID.Put(b.id, b)
-	h.count(b, +1)
-	if o.bindings == 1 {
-		o.boundAt, o.reportAt = now, now // the report brings a permit
-	}
+	h.count(b, +1, now)
 	switch b.role {
 	case wire.Current:
 		b.target = b.known
-		h.reuse(b, m.Earlier, now)
+		h.reuse(b, m, b.known-1, now)
 	case wire.Rebuilding:
-		b.limit, b.target, b.readyAt = m.Limit, m.Limit, m.Limit
+		b.limit, b.target, b.readyAt, b.awaited = m.Limit, m.Limit, m.Limit, true
+		h.reuseStored(b, m.Keys, m.Limit, now)
 		h.reportReady(b)
 	case wire.Copying:
+		b.cold = m.Stored
+		h.reuse(b, m, 0, now)
 	}
+	b.workFrom = b.in.Cursor
 	h.byGeneration[b.generation] = b
+	if !b.cold {
+		h.claim(b, b.in.Cursor+1, now)
+	}
 	h.read(b, m.Source, now)
 	h.adoptEarly(b)
+	h.schedule(b, now)
 	return nil
 }
 
 // count adds a binding to the gauges, or with -1 takes it off them.
-func (h *Holder) count(b *binding, sign int) {
-	b.owner.bindings += sign
-	h.stats.ReservedBytes += int64(sign) * b.reserved
-	if b.role != wire.Current {
-		h.stats.Spares += sign
-		return
+func (h *Holder) count(b *binding, sign int, now clock.Time) {
+	o := b.owner
+	if o.bindings == 0 {
+		o.boundAt = now
 	}
-	b.owner.live += sign
-	h.stats.Live += sign
-	h.reservedCurrent += int64(sign) * b.reserved
+	o.bindings += sign
+	if b.role == wire.Current {
+		o.live += sign
+		h.stats.Live += sign
+		h.reserve(b, sign > 0)
+	} else {
+		h.stats.Spares += sign
+	}
+	h.loadChanged(o, now)
 }
 
 // activate makes a spare current.
 func (h *Holder) activate(b *binding, m *wire.Activate, now clock.Time) {
-	h.count(b, -1)
-	b.role, b.readyAt = wire.Current, -1
-	h.count(b, +1)
+	h.count(b, -1, now)
+	b.role, b.readyAt, b.cold = wire.Current, -1, false
 	b.resume, b.consumed = max(m.Resume, m.Consumed.Length, b.in.Cursor), m.Consumed
-	b.target = max(b.resume, b.known)
+	b.target, b.workSince, b.workFrom = max(b.resume, b.known), now, b.log.Len()
+	h.count(b, +1, now)
+	if m.Trial.Positions > 0 {
+		b.trial = wire.Trial{Positions: min(b.resume+m.Trial.Positions, max(b.resume+1, b.known)), Alone: m.Trial.Alone}
+	}
+	h.claim(b, b.target, now)
 	h.read(b, m.Source, now)
 	if h.verify(b, now) {
 		h.release(b, b.log.Len())
-		h.schedule(b, now)
+		h.reschedule(b, now)
 	}
 }
 
@@ -147,7 +181,7 @@ func (h *Holder) matches(b *binding, mark *wire.Mark, now clock.Time) bool {
 	if mark.Length == 0 || b.log.Len() < mark.Length {
 		return true
 	}
-	if b.logSums.at[mark.Length] != mark.Sum {
+	if b.logSums.at[mark.Length] != mark.Sum && !h.config.Spec.Inexact {
 		h.stats.Diverged++
 		h.giveUp(b, wire.Diverged, now)
 		return false
@@ -177,41 +211,56 @@ func (b *binding) finalLength() int {
 	return b.log.Len()
 }
 
+// reportReady tells the owner once a spare has caught up. A cold one has then only stored its positions.
 func (h *Holder) reportReady(b *binding) {
-	if b.readyAt >= 0 && b.log.Len() >= b.readyAt {
+	if b.readyAt >= 0 && (b.cold || b.log.Len() >= b.readyAt) {
 		b.readyAt = -1
-		h.coder.Send(b.owner.link, &wire.Ready{Ref: wire.Ref{Binding: b.id}})
+		h.coder.Send(b.owner.link, &wire.Ready{Ref: wire.Ref{Binding: b.id}, Loaded: b.awaited || b.urgent && !b.cold})
 	}
 }
 
 func (h *Holder) giveUp(b *binding, cause wire.Cause, now clock.Time) {
-	h.coder.Send(b.owner.link, &wire.Dropped{Binding: b.id, Cause: cause})
+	h.giveUpWith(b, wire.Dropped{Cause: cause}, now)
+}
+
+func (h *Holder) giveUpWith(b *binding, m wire.Dropped, now clock.Time) {
+	if b.owner != nil {
+		m.Binding, h.unflushed = b.id, true
+		h.coder.Send(b.owner.link, &m)
+	}
 	h.drop(b, now)
 }
 
-func (h *Holder) drop(b *binding, now clock.Time) {
+// retire ends a binding as far as its owner and its readers are concerned. Its state stays until drop.
+func (h *Holder) retire(b *binding, now clock.Time) {
 	h.record(audit.Dropped, b, 0, 0, 0, now)
-	b.dropped, b.feeds = true, nil
+	b.removeFeeds(func(*feed) bool { return true })
 	b.in.Seal(&h.coder)
-	h.count(b, -1)
+	h.count(b, -1, now)
+	h.byID.Delete(b.id)
+	b.owner = nil
+}
 
+func (h *Holder) drop(b *binding, now clock.Time) {
+	if b.dropped {
+		return
+	}
+	if b.owner != nil {
+		h.retire(b, now)
+	}
+	b.dropped = true
 	last := h.bindings[len(h.bindings)-1]
 	h.bindings[b.index], last.index = last, b.index
 	h.bindings = slices.Delete(h.bindings, len(h.bindings)-1, len(h.bindings))
-	if len(h.bindings) == 0 {
-		h.lag = 0 // nothing would correct it, and after a freeze it would have the holder shunned as slow
-	}
-	h.byID.Delete(b.id)
 	if h.byGeneration[b.generation] == b {
 		delete(h.byGeneration, b.generation)
 	}
-
-	for _, t := range b.imports {
-		if t.from != nil {
-			h.unpin(t.from)
-		}
+	for _, t := range b.clones {
+		h.unpin(t.from)
 	}
-	b.imports = nil
+	b.clones = nil
+	h.releaseStored(b)
+	h.stopSaving(b, now)
 	b.pins++
 	h.unpin(b)
 }
@@ -223,6 +272,11 @@ func (h *Holder) unpin(b *binding) {
 	}
 	b.log.Free()
 	b.inputs.queue.Free()
+	h.closeState(b)
+	h.setClaim(b, 0, 0)
+}
+
+func (h *Holder) closeState(b *binding) {
 	if b.state != nil {
 		h.closing, b.state = append(h.closing, b.state), nil
 	}

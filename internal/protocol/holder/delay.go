@@ -54,7 +54,7 @@ func (d *delayLine) deadline() clock.Time {
 func (h *Holder) releaseDue(now clock.Time) {
 	for h.delays.deadline() <= now {
 		convoy := h.delays.convoys.pop()
-		h.noteLag(now - convoy.due)
+		h.noteDelay(convoy.due, now)
 		for range convoy.count {
 			b := h.delays.bindings.pop()
 			if b.delayed = false; !b.dropped {

@@ -7,6 +7,7 @@
 //   - A step starts only under a live lease, a live permit and a current binding, checked in Next.
 //   - Nothing beyond what downstream consumed is computed or served before the log has matched it.
 //   - A binding's log is kept until its owner unbinds it or is lost, so any reader can start over.
+//   - A position enters the engine only once memory has been claimed for it.
 package holder
 
 import (
@@ -18,6 +19,7 @@ import (
 	"fernhollow.example/baton/internal/base/ids"
 	"fernhollow.example/baton/internal/protocol/flow"
 	"fernhollow.example/baton/internal/protocol/link"
+	"fernhollow.example/baton/internal/protocol/store"
 	"fernhollow.example/baton/internal/protocol/wire"
 	"fernhollow.example/baton/internal/runtime/clock"
 	"fernhollow.example/baton/internal/verify/audit"
@@ -29,11 +31,18 @@ const DefaultWindow = 512 << 10
 
 // Config sets a holder up.
 type Config struct {
-	Spec  model.Spec
-	Stage int
-	// Memory is the most bytes that bindings may reserve for state and logs.
+	Spec   model.Spec
+	Stage  int
+	Limits model.Limits
+	// Memory is the most bytes for state, logs and the store.
 	Memory int64
-	// Window is the bytes that a binding lets its source send ahead.
+	// Disk takes what the store need not keep in memory. It may be nil.
+	Disk store.Disk
+	// KeepTurns is how long a finished turn is stored. 0 stores none.
+	KeepTurns time.Duration
+	// Cores is the number that the machine has, or 0 if it is unknown.
+	Cores int
+	// Window is the bytes that a binding lets its source send ahead, at least.
 	Window int
 	// Audit may be nil.
 	Audit  audit.Recorder
@@ -43,12 +52,19 @@ type Config struct {
 // Stats are a holder's gauges and counters.
 type Stats struct {
 	// Live and Spares count bindings.
-	Live, Spares  int
+	Live, Spares int
+	// ReservedBytes is what the live ones are expected to grow to.
 	ReservedBytes int64
-	HeldBytes     int64 // the state and logs of the positions that bindings have so far
+	// HeldBytes is the state, logs and stored chunks in memory, and DiskBytes the chunks on the disk.
+	HeldBytes, DiskBytes int64
+	// KeptBytes is the finished turns, wherever they are.
+	KeptBytes int64
 	// Steps, Rebuilt, Copied, Reused and Fenced count positions.
 	Steps, Rebuilt, Copied, Reused, Fenced uint64
 	Batches, Declined, Diverged            uint64
+	// FailedCalls counts the engine's errors and panics, and PagedOut the times that a generation
+	// had to wait on the disk for memory.
+	FailedCalls, PagedOut uint64
 	// Busy is the time spent in the model.
 	Busy time.Duration
 	// Waiting is the number of bindings with work to do, and Backlog the model's time for it.
@@ -62,10 +78,11 @@ type Holder struct {
 	links  *link.Table
 	coder  wire.Coder
 	stats  Stats
+	store  *store.Store
 
-	inputPool, logPool *blocks.Pool
-	inBytes, outBytes  int
-	inWindow           int // Config.Window in positions
+	inputPool, logPool           *blocks.Pool
+	inBytes, outBytes, copyBytes int // of one position
+	chunkPositions               int
 
 	owners       []*owner
 	bindings     []*binding
@@ -73,48 +90,60 @@ type Holder struct {
 	byGeneration map[uint64]*binding
 	delayedKept  []*binding // see kept.delayedIn
 	early        []*feed    // subscriptions that came before their source's Bind
+	fetching     []*binding // waiting for the store
 	congested    flow.Waiting[*binding]
 
-	reservedCurrent int64
-	draining        bool
-	checkedAt       clock.Time
+	draining            bool
+	tickedAt, checkedAt clock.Time
 
 	scheduler
-	delays delayLine
+	delays  delayLine
+	engine  engineRecord
+	memory  memory
+	turns   turns
+	bequest bequest
+	reports reports
+	unheard map[*link.Session]clock.Time // see checkLinks
 }
 
 // New returns a holder, which does nothing until Start.
 func New(config Config) *Holder {
+	spec := config.Spec
 	h := &Holder{
-		config: config, inBytes: config.Spec.InBytes(config.Stage), outBytes: config.Spec.OutBytes(config.Stage),
-		byGeneration: map[uint64]*binding{},
+		config: config, inBytes: spec.InBytes(config.Stage), outBytes: spec.OutBytes(config.Stage),
+		copyBytes: wire.CopyBytes(spec, config.Stage), chunkPositions: wire.ChunkPositions(spec),
+		byGeneration: map[uint64]*binding{}, unheard: map[*link.Session]clock.Time{},
+		turns: turns{credit: firstKeepCredit}, reports: newReports(),
 	}
-	h.inWindow = max(config.Window/h.inBytes, 2)
 	h.inputPool, h.logPool = blocks.NewPool(h.inBytes), blocks.NewPool(h.outBytes)
+	h.store = store.New(store.Config{
+		ChunkBytes: h.chunkPositions * h.copyBytes, Disk: config.Disk, DiskBytes: diskPerMemory * config.Memory, Changed: h.storeChanged,
+	})
 	return h
 }
 
 // Start gives the holder the links of a new instance.
 func (h *Holder) Start(links *link.Table) { h.links = links }
 
-// Stop drops everything, because the instance is over. Its table is thrown away unflushed.
+// Stop drops every binding, because the instance is over. Its table is thrown away unflushed.
 func (h *Holder) Stop(now clock.Time) {
 	for len(h.owners) > 0 {
 		h.loseOwner(h.owners[0], now)
 	}
+	h.dropRetired(now)
+	h.endBequest()
 	h.early = nil
+	clear(h.unheard)
 }
 
 // Drain tells owners to move their generations elsewhere.
 func (h *Holder) Drain(now clock.Time) {
 	h.draining = true
-	for _, o := range h.owners {
-		h.report(o, now)
-	}
+	h.reportToAll(now)
 }
 
-// Empty reports whether the holder has no bindings.
-func (h *Holder) Empty() bool { return len(h.bindings) == 0 }
+// Empty reports whether the holder has no bindings, and nothing left to hand on.
+func (h *Holder) Empty() bool { return len(h.bindings) == 0 && !h.bequest.pending() }
 
 // Live is the number of generations that the holder runs.
 func (h *Holder) Live() int { return h.stats.Live }
@@ -122,14 +151,14 @@ func (h *Holder) Live() int { return h.stats.Live }
 // Stats returns the present figures.
 func (h *Holder) Stats() Stats {
 	stats := h.stats
-	var report wire.Report
-	h.weigh(&report)
-	stats.Backlog, stats.Lag = report.Backlog, h.lag
-	for i := range h.queues {
-		stats.Waiting += h.queues[i].len()
-	}
+	stats.Backlog, stats.Lag = h.weigh(h.tickedAt).backlog, h.reports.lag.Delay(h.tickedAt)
+	stats.Waiting = h.tokens.len() + h.trials.len() + h.loads.len() + len(h.rebuilds) + len(h.prompts) + len(h.memory.waiting)
+	stats.HeldBytes, stats.DiskBytes, stats.KeptBytes = h.store.Memory(), h.store.OnDisk(), h.store.Kept()
 	for _, b := range h.bindings {
-		stats.HeldBytes += int64(b.log.Len()) * int64(h.config.Spec.StateBytes+h.outBytes)
+		stats.HeldBytes += int64(b.log.Len()) * int64(h.outBytes)
+		if !b.paged {
+			stats.HeldBytes += int64(b.log.Len()) * int64(h.config.Spec.StateBytes)
+		}
 	}
 	return stats
 }
@@ -152,9 +181,9 @@ func (h *Holder) Message(s *link.Session, bytes []byte, now clock.Time) error {
 	case *wire.Unsubscribe:
 		h.unsubscribe(s, m.Pair)
 	case *wire.Permit:
-		h.permit(h.ownerOf(s), m, now)
+		h.permit(h.ownerOf(s, now), m, now)
 	case *wire.Bind:
-		return h.bind(h.ownerOf(s), m, now)
+		return h.bind(h.ownerOf(s, now), m, now)
 	case *wire.Warm:
 		h.links.Open(m.Peer, now)
 	case *wire.Yield:
@@ -166,7 +195,19 @@ func (h *Holder) Message(s *link.Session, bytes []byte, now clock.Time) error {
 	case *wire.Rewire:
 		h.with(m.Binding, func(b *binding) { h.read(b, m.Source, now) })
 	case *wire.Unbind:
-		h.with(m.Binding, func(b *binding) { h.drop(b, now) })
+		h.with(m.Binding, func(b *binding) { h.unbind(b, m, now) })
+	case *wire.Load:
+		h.with(m.Binding, func(b *binding) { h.load(b, m.Now, now) })
+	case *wire.Abandon:
+		h.abandon(h.ownerOf(s, now), now)
+	case *wire.Quit:
+		h.engine.fail(ErrBroken)
+	case *wire.Ban:
+		h.tellOwners(m, s)
+	case *wire.Bequeath:
+		h.bequeath(m.Heir)
+	case *wire.Chunk:
+		return h.inherit(m, payload, now)
 	default:
 		return codec.ErrMalformed
 	}
@@ -185,27 +226,40 @@ func (h *Holder) Closed(s *link.Session, why link.Reason, now clock.Time) {
 	if o, ok := s.User.(*owner); ok {
 		h.loseOwner(o, now)
 	}
-	h.loseLink(s, why)
+	h.loseLink(s, why, now)
 }
 
 // Tick does what has come due. Call it after every event, and at Deadline.
 func (h *Holder) Tick(now clock.Time) {
+	h.watchEngine(now)
+	h.tickedAt = now
 	h.releaseDue(now)
 	h.congested.Retry(h.pump)
 	h.tendOwners(now)
-	if now-h.checkedAt >= checkLinksEvery {
+	if now-h.checkedAt >= checkEvery {
 		h.checkedAt = now
+		h.freeOutlived(now)
 		h.checkLinks(now)
+		h.expireRetired(now)
+		h.giveUpOnSlowReads(now)
+		h.memory.retry = true
 	}
+	h.grantMemory(now)
+	h.tendBequest(now)
+	h.store.Tick(now)
 }
+
+// checkEvery spaces out the checks that look at every binding or link. Reports wake the holder for them.
+const checkEvery = 40 * time.Millisecond
 
 // Deadline is the latest time for the next Tick.
 func (h *Holder) Deadline() clock.Time {
-	deadline := h.delays.deadline()
-	for _, o := range h.owners {
-		if o.bindings > 0 {
-			deadline = min(deadline, o.reportAt)
-		}
+	deadline := min(h.delays.deadline(), h.reports.next, h.store.Deadline())
+	if h.hasPacedWork() && !h.running && h.budget.FreeAt() > h.tickedAt {
+		deadline = min(deadline, h.budget.FreeAt())
+	}
+	if h.running || len(h.turns.retired)+len(h.fetching)+len(h.unheard) > 0 || h.bequest.pending() {
+		deadline = min(deadline, h.tickedAt+watchEvery)
 	}
 	return deadline
 }

@@ -36,12 +36,20 @@ func (in *inputs) next(position, most int) (records []byte, count int) {
 
 // done frees what next returned, which ended at a position.
 func (in *inputs) done(position int) {
+	in.loneAt = 0
 	switch used := position - in.queueBase; {
-	case in.loneAt > 0:
-		in.loneAt = 0
+	case in.queue.Len() == 0:
 	case used == in.queue.Len():
 		in.queue.Free()
 	default:
 		in.queue.Forget(used)
 	}
+}
+
+// copyTo gathers inputs that do not lie together.
+func (in *inputs) copyTo(dst []byte, position, count, size int) {
+	if in.loneAt > 0 {
+		dst, position, count = dst[copy(dst, in.lone[:size]):], position+1, count-1
+	}
+	in.queue.CopyTo(dst, position-in.queueBase, count)
 }

@@ -14,36 +14,49 @@ const (
 	// within that time finds the state still here.
 	ownerSilence = 7 * time.Second
 	// ownerUnleased is the same time, for an owner whose last proof ran for the usual lease.
-	ownerUnleased  = 5 * time.Second
-	minReportEvery = 10 * time.Millisecond
+	ownerUnleased = 5 * time.Second
 )
 
 // owner is a gateway, as one holder knows it.
 type owner struct {
-	link           *link.Session
-	term           uint32
-	permitUntil    clock.Time
-	parked         []*binding // waiting for a permit
-	reportEvery    time.Duration
-	reportAt       clock.Time
-	copyLag        int
-	bindings, live int
-	boundAt        clock.Time // when bindings last rose from zero
+	link                 *link.Session
+	term                 uint32
+	permitUntil          clock.Time
+	parked               []*binding // waiting for a permit
+	reportEvery          time.Duration
+	reportAt, reportedAt clock.Time
+	copyLag              int
+	bindings, live       int
+	boundAt              clock.Time // when bindings last rose from zero
 }
 
-func (h *Holder) ownerOf(s *link.Session) *owner {
+func (h *Holder) ownerOf(s *link.Session, now clock.Time) *owner {
 	o, ok := s.User.(*owner)
 	if !ok {
-		o = &owner{link: s, reportEvery: minReportEvery}
+		o = &owner{link: s, reportEvery: minReportEvery, reportAt: clock.Never, reportedAt: now - idleReportEvery}
 		s.User, h.owners = o, append(h.owners, o)
+		h.tellOfTurns(o)
 	}
 	return o
+}
+
+// tellOwners sends a message to every owner but the one on a link.
+func (h *Holder) tellOwners(m wire.Message, except *link.Session) {
+	for _, o := range h.owners {
+		if o.link != except {
+			h.coder.Send(o.link, m)
+		}
+	}
 }
 
 func (h *Holder) permit(o *owner, m *wire.Permit, now clock.Time) {
 	h.raiseTerm(o, m.Term, now)
 	o.permitUntil = max(o.permitUntil, m.Until)
 	o.reportEvery, o.copyLag = max(m.ReportEvery, minReportEvery), m.CopyLag
+	h.reports.latestEvery = o.reportEvery
+	if m.Poll {
+		h.report(o, now)
+	}
 	parked := o.parked
 	o.parked = nil
 	for _, b := range parked {
@@ -73,23 +86,13 @@ func (h *Holder) loseOwner(o *owner, now clock.Time) {
 	h.owners = slices.DeleteFunc(h.owners, func(other *owner) bool { return other == o })
 }
 
-func (h *Holder) tendOwners(now clock.Time) {
-	for _, o := range h.owners {
-		// A report that is nearly due goes now, which saves a wake-up.
-		if o.bindings == 0 || now < o.reportAt-o.reportEvery/4 {
-			continue
-		}
+func (h *Holder) freeOutlived(now clock.Time) {
+	for _, o := range slices.Backward(h.owners) {
 		if h.outlived(o, now) {
 			h.config.Logger.Warn("a gateway is silent; freeing its state", "gateway", o.link.Peer().Name, "bindings", o.bindings)
 			h.loseOwner(o, now)
 			o.link.Close()
-			return // h.owners has changed
 		}
-		// A late report shows a starved process. Punctual ones must not drown out the tokens' own lag.
-		if late := now - o.reportAt; late > h.lag || late >= 0 && now-h.tokensAt > time.Second {
-			h.noteLag(late)
-		}
-		h.report(o, now)
 	}
 }
 
@@ -97,32 +100,5 @@ func (h *Holder) tendOwners(now clock.Time) {
 // directory works. In the second case its frames still arrive, but its orders must wait.
 func (h *Holder) outlived(o *owner, now clock.Time) bool {
 	unleased := min(o.link.Unproven(now), h.links.LeasedFor(now)) > ownerUnleased
-	return now-o.boundAt > ownerSilence && (unleased || o.link.Silence(now) > ownerSilence)
-}
-
-func (h *Holder) report(o *owner, now clock.Time) {
-	report := wire.Report{
-		Others: h.stats.Live - o.live, Memory: h.config.Memory, Reserved: h.stats.ReservedBytes,
-		ReservedCurrent: h.reservedCurrent, Cost: h.cost.perPosition(), Lag: h.lag, Draining: h.draining,
-	}
-	h.weigh(&report)
-	if h.running {
-		report.Running = now - h.job.startedAt
-	}
-	o.reportAt = now + o.reportEvery
-	h.coder.Send(o.link, &report)
-}
-
-// weigh fills in a report's figures for the work that waits, and the work that a crash would lose.
-func (h *Holder) weigh(report *wire.Report) {
-	share := max(h.cost.positionsIn(wire.CrowdShare), 1)
-	var backlog, crowd, exposed int
-	for _, b := range h.bindings {
-		waiting := max(b.target-b.log.Len(), 0)
-		backlog, crowd = backlog+waiting, crowd+min(waiting, share)
-		if b.role == wire.Current {
-			exposed += max(b.log.Len()-b.copied, 0)
-		}
-	}
-	report.Backlog, report.Crowd, report.Exposed = h.cost.of(backlog), h.cost.of(crowd), h.cost.of(exposed)
+	return o.bindings > 0 && now-o.boundAt > ownerSilence && (unleased || o.link.Silence(now) > ownerSilence)
 }

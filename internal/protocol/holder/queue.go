@@ -1,5 +1,7 @@
 package holder
 
+import "fernhollow.example/baton/internal/runtime/clock"
+
 // queue is first in, first out.
 type queue[T any] struct {
 	items []T
@@ -29,4 +31,43 @@ func (q *queue[T]) pop() T {
 		q.items, q.head = q.items[:left], 0
 	}
 	return item
+}
+
+func (q *queue[T]) peek() T { return q.items[q.head] }
+
+// dueHeap is bindings, the earliest due first. container/heap would allocate for each.
+type dueHeap []dueBinding
+
+type dueBinding struct {
+	at clock.Time
+	*binding
+}
+
+func (d *dueHeap) len() int       { return len(*d) }
+func (d *dueHeap) peek() *binding { return (*d)[0].binding }
+
+func (d *dueHeap) push(b *binding, at clock.Time) {
+	h := append(*d, dueBinding{at, b})
+	for i := len(h) - 1; i > 0 && h[i].at < h[(i-1)/2].at; i = (i - 1) / 2 {
+		h[i], h[(i-1)/2] = h[(i-1)/2], h[i]
+	}
+	*d = h
+}
+
+func (d *dueHeap) pop() *binding {
+	h, last := *d, len(*d)-1
+	first := h[0].binding
+	h[0], h[last] = h[last], dueBinding{}
+	h = h[:last]
+	for i, child := 0, 1; child < last; i, child = child, 2*child+1 {
+		if child+1 < last && h[child+1].at < h[child].at {
+			child++
+		}
+		if h[i].at <= h[child].at {
+			break
+		}
+		h[i], h[child] = h[child], h[i]
+	}
+	*d = h
+	return first
 }

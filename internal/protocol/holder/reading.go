@@ -1,9 +1,6 @@
 package holder
 
 import (
-	"slices"
-	"time"
-
 	"fernhollow.example/baton/internal/base/codec"
 	"fernhollow.example/baton/internal/base/prefetch"
 	"fernhollow.example/baton/internal/protocol/link"
@@ -12,7 +9,8 @@ import (
 	"fernhollow.example/baton/internal/verify/audit"
 )
 
-const checkLinksEvery = 200 * time.Millisecond
+// maxWindow bounds the bytes of input that a binding takes ahead to fill large calls.
+const maxWindow = 8 << 20
 
 // read points a binding at a source, or at none.
 func (h *Holder) read(b *binding, source wire.Source, now clock.Time) {
@@ -33,19 +31,25 @@ func (h *Holder) connect(b *binding, now clock.Time) {
 	if b.source.Holder.Instance != 0 {
 		s = h.links.Open(b.source.Holder, now)
 	}
-	b.in.Subscribe(&h.coder, s, b.inSums.latest, h.creditFor(b), b.role == wire.Copying)
+	b.in.Subscribe(&h.coder, s, wire.Subscribe{Sum: b.inSums.latest, Credit: h.creditFor(b), Copy: b.role == wire.Copying, CatchUp: b.urgent})
 }
 
-// window is how many positions a binding's source may send ahead of its log.
+// window is how many positions a binding's source may send ahead of what it has dealt with.
 func (h *Holder) window(b *binding) int {
 	if b.role == wire.Copying {
-		return 4 * h.transferLimit()
+		return max(4*h.config.Window/h.copyBytes, 4)
 	}
-	return h.inWindow
+	return max(h.config.Window/h.inBytes, min(2*h.sizes.slice, maxWindow/h.inBytes), 2)
 }
 
 func (h *Holder) creditFor(b *binding) int {
 	credit := b.log.Len() + h.window(b)
+	switch {
+	case b.cold:
+		credit = b.in.Cursor + h.window(b)
+	case b.room == 0:
+		credit = b.in.Cursor + 1 // inputs take memory too
+	}
 	if b.role == wire.Rebuilding {
 		return min(credit, b.limit) // beyond it, a rebuild could be a second run of a step
 	}
@@ -123,38 +127,4 @@ func (h *Holder) finishSeal(b *binding) {
 	b.in.Seal(&h.coder)
 	consumed := wire.Mark{Length: b.in.Cursor, Sum: b.inSums.latest}
 	h.coder.Send(b.owner.link, &wire.Sealed{Pair: m.Pair, Consumed: consumed, Number: m.Number})
-}
-
-// loseLink ends the subscriptions on a session. checkLinks makes a reader's again.
-func (h *Holder) loseLink(s *link.Session, why link.Reason) {
-	onLink := func(f *feed) bool { return f.Link == s }
-	h.early = slices.DeleteFunc(h.early, onLink)
-	for _, b := range h.bindings {
-		b.removeFeeds(onLink)
-		if b.in.Link == s {
-			b.in.Link = nil
-			if why == link.Refused {
-				h.coder.Send(b.owner.link, &wire.Complaint{Pair: b.in.Pair})
-			}
-		}
-	}
-}
-
-// checkLinks tells owners about links to other stages over which nothing gets through.
-func (h *Holder) checkLinks(now clock.Time) {
-	for _, b := range h.bindings {
-		complain := func(s *link.Session, pair wire.Pair) {
-			if s != b.owner.link && s.Stalled(now) && b.owner.link.Silence(now) < time.Second {
-				h.coder.Send(b.owner.link, &wire.Complaint{Pair: pair})
-			}
-		}
-		if b.in.Link == nil {
-			h.connect(b, now)
-		} else {
-			complain(b.in.Link, b.in.Pair)
-		}
-		for _, f := range b.feeds {
-			complain(f.Link, f.Pair())
-		}
-	}
 }

@@ -20,55 +20,111 @@ type kept struct {
 	delayedIn *binding
 }
 
-// reuse starts a binding from the state that an earlier generation of the same request left here.
+// reuse starts a binding from what an earlier generation of the same request left here, or else from
+// up to some positions of a stored turn.
 //
-// If that generation's owner is out of touch, the binding takes the state itself, since copying all
-// of a dead gateway's state at once would be a herd. Otherwise it reads a copy, and disturbs nothing.
-func (h *Holder) reuse(b *binding, earlier uint64, now clock.Time) {
-	old := h.byGeneration[earlier]
-	if old == nil || old.tag != b.tag || old.consumed.Length > 0 {
+// If the earlier generation has ended or its owner is out of touch, the binding takes the state itself,
+// since copying all of a dead gateway's state at once would be a herd. Otherwise it reads a copy, and
+// disturbs nothing.
+func (h *Holder) reuse(b *binding, m *wire.Bind, storedMost int, now clock.Time) {
+	old := h.byGeneration[m.Earlier]
+	switch {
+	case old == nil || old.tag != b.tag || old.consumed.Length > 0 || old.paged || old.pagingOut:
+	case h.takeOver(b, old, now):
+		return
+	case b.role == wire.Current && h.clone(b, old, now):
 		return
 	}
-	length := min(old.log.Len(), b.known-1)
-	if length == 0 {
-		return
-	}
+	h.reuseStored(b, m.Keys, storedMost, now)
+}
+
+// begin gives a binding the cursor of an earlier one that has some positions. It returns how many
+// of those the binding will use, which may be one more than its cursor.
+func (h *Holder) begin(b, old *binding, has int, now clock.Time) int {
+	length := min(has, b.known-1)
 	b.in.Cursor = length
 	for _, sum := range old.inSums.at[1 : length+1] {
 		b.inSums.push(sum)
 	}
-	h.stats.Reused += uint64(length)
-	h.record(audit.Reused, b, 0, length, 0, now)
-	if old.log.Len() > length {
+	h.noteReuse(b, true, now)
+	if has > length {
 		b.kept = &kept{position: length, inSum: old.inSums.at[length+1]}
-		if length++; old.delayed && old.log.Len() == length {
+		if length++; old.delayed && has == length {
 			b.kept.delayedIn, h.delayedKept = old, append(h.delayedKept, b)
 		}
 	}
-	if old.owner.outOfTouch(now) && old.pins == 0 && old.kept == nil && old.log.Len() <= b.known {
-		h.takeOver(b, old, now)
-		return
+	return length
+}
+
+func (h *Holder) clone(b, old *binding, now clock.Time) bool {
+	// With no memory for the copy, pinning the original would keep that from ever coming free.
+	if min(old.log.Len(), b.known-1) == 0 || old.known > b.known || !h.claim(b, b.known, now) || old.dropped {
+		return false
 	}
-	for start := 0; start < length; start += h.transferLimit() {
+	length, limit := h.begin(b, old, old.log.Len(), now), h.transferLimit(&h.engine.export)
+	for start := 0; start < length; start += limit {
 		old.pins++
-		b.imports = append(b.imports, transfer{from: old, to: b, start: start, count: min(h.transferLimit(), length-start)})
+		b.clones = append(b.clones, transfer{from: old, to: b, start: start, count: min(limit, length-start)})
 	}
-	h.schedule(b, now)
+	return true
+}
+
+func (h *Holder) startClone(b *binding) {
+	t := b.clones[0]
+	b.clones = slices.Delete(b.clones, 0, 1)
+	h.addTransfer(t)
+	h.unpin(t.from)
 }
 
 func (o *owner) outOfTouch(now clock.Time) bool {
-	return !o.link.Connected() || now >= o.permitUntil && o.link.Silence(now) > time.Second
+	return o == nil || !o.link.Connected() || o.permitUntil > 0 && now >= o.permitUntil && o.link.Silence(now) > o.patience()
 }
 
-func (h *Holder) takeOver(b, old *binding, now clock.Time) {
-	length := b.in.Cursor
+// patience is how long the owner may be silent while it is well.
+func (o *owner) patience() time.Duration { return 3*o.reportInterval() + o.link.Margin() }
+
+// takeOver moves an earlier binding's state to a new one, if that is possible.
+func (h *Holder) takeOver(b, old *binding, now clock.Time) bool {
+	has := max(old.log.Len(), old.loadTo)
+	fits := old.known <= b.known && (has < b.known || has == b.known && b.role == wire.Current && !old.loading())
+	// Losing a standby costs a generation that still runs nothing but a new copy.
+	mayTake := old.role == wire.Copying && !old.urgent || old.owner.outOfTouch(now)
+	if !fits || !mayTake || min(has, b.known-1) == 0 || old.pins > 0 || old.kept != nil || len(old.clones) > 0 {
+		return false
+	}
+	h.begin(b, old, has, now)
 	b.state, old.state = old.state, nil
 	b.log, old.log = old.log, b.log
-	b.logSums = sums{latest: old.logSums.at[length], at: old.logSums.at[:length+1]}
+	b.stored, b.fetched, b.loadFrom, b.loadTo = old.stored, old.fetched, old.loadFrom, old.loadTo
+	old.stored, b.cold = nil, b.cold && b.log.Len() == 0
+	room, claimed := old.room, old.claimed
+	h.setClaim(old, 0, 0)
+	h.setClaim(b, room, claimed)
+	b.residentAt = now
 	b.setKeptAside()
+	b.logSums = old.logSums
+	h.reblank(b, min(old.known-1, b.log.Len()))
 	h.giveUp(old, wire.TakenOver, now)
-	h.record(audit.Produced, b, 0, length, b.logSums.latest, now)
-	h.release(b, length)
+	if length := b.log.Len(); length > 0 {
+		h.record(audit.Produced, b, 0, length, b.logSums.latest, now)
+		h.release(b, length)
+	}
+	return true
+}
+
+// reblank makes a log that was taken over, and its checksums, what the binding would have computed.
+// Below a position, they are so already.
+func (h *Holder) reblank(b *binding, from int) {
+	if h.config.Stage < h.config.Spec.Stages-1 {
+		from = b.log.Len()
+	}
+	b.logSums = sums{latest: b.logSums.at[from], at: b.logSums.at[:from+1]}
+	for from < b.log.Len() {
+		outputs, count := b.log.Run(from, b.log.Len()-from)
+		h.blank(b, outputs, from)
+		b.logSums.extend(outputs, h.outBytes)
+		from += count
+	}
 }
 
 // setKeptAside turns the kept position back into space, if the log has reached it, and returns 1 if so.

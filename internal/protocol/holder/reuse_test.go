@@ -108,7 +108,8 @@ func TestAResumeTakesStateOnlyFromAnOwnerThatIsOutOfTouch(t *testing.T) {
 
 			const first, resumed = 100, 200
 			conn := bindFrom(stage, first, 0, 1)
-			h.Finish(h.Next(now), now)
+			job, _ := h.Next(now)
+			h.Finish(job, now)
 			test.happen(stage, conn)
 			bindFrom(stage, resumed, first, 2)
 

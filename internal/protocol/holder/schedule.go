@@ -1,8 +1,11 @@
 package holder
 
 import (
+	"cmp"
+	"math"
 	"time"
 
+	"fernhollow.example/baton/internal/policy/pace"
 	"fernhollow.example/baton/internal/protocol/wire"
 	"fernhollow.example/baton/internal/runtime/clock"
 	"fernhollow.example/baton/internal/verify/audit"
@@ -10,63 +13,71 @@ import (
 )
 
 const (
-	// sliceTime is the longest that a prompt or a rebuild holds up other streams' tokens.
-	sliceTime = time.Millisecond
-	// minSlice keeps slices useful for a model whose calls have a large fixed cost.
-	minSlice      = 16
-	maxBatch      = 128
-	maxBatchBytes = 256 << 10
-	// A batch of a model so cheap that waking the next stage costs as much may be larger. Beyond
-	// maxCheapBatch, too few batches go round to keep every stage busy.
-	maxCheapBatch  = 256
-	cheapBatchTime = 150 * time.Microsecond
+	// promptShare is the least of the engine's time that prompts get, as one part in this many.
+	promptShare = 5
+	// maxPassedOver is how long a long prompt may make way for short ones before it gets a slice.
+	maxPassedOver = time.Second
+	// maxTokenDeferral is the longest that tokens wait at one stage for other streams' rebuilds.
+	maxTokenDeferral = 50 * time.Millisecond
+	// transferTime is how long a job goes on taking transfers.
+	transferTime = 300 * time.Microsecond
 )
 
-// class is a kind of work, most urgent first.
+// class is a kind of work.
 type class uint8
 
 const (
 	tokenWork   class = iota
+	trialWork         // see failure.go
 	rebuildWork       // a stream waits for it, or soon will
-	standbyWork
+	loadWork          // a spare's import, which can wait
 	promptWork
 	noWork
 )
 
 // scheduler decides what the model does next.
 //
-// Waiting tokens always form the next batch. But between two such batches comes one slice of other
-// work, so that a stage that is saturated with tokens still finishes prompts. Rebuilds go first,
-// and those that a stream is waiting for go one at a time, because it gains nothing from half of one.
-// Prompts take turns with each other and with standby copies, so that a short prompt never waits
-// for a long one.
+// Tokens go first, and between two batches of them comes at most one slice of other work: what a
+// stream waits for, then copies as far as the budget allows, then prompts. Rebuilds and prompts are
+// each due after twice their own time, and the earliest due goes first. So a short one passes a long
+// one, and those of a size finish one after another instead of all being late together.
 type scheduler struct {
-	queues  [noWork]queue[*binding]
-	exports queue[transfer]
-	closing []model.State
+	tokens, trials, loads queue[*binding]
+	rebuilds, prompts     dueHeap
+	exports               [awaitedExport + 1]queue[export]
+	closing               []model.State
 
 	job        Job
 	running    bool
-	tokensLast bool
-	copiesLast bool
+	unflushed  bool
+	tokensLast bool // the last job had only tokens
+	// promptsSince is when prompts last began to wait for a call, and promptsTook how long their last took.
+	promptsSince, rebuildsSince clock.Time
+	promptsTook                 time.Duration
 
-	cost     costMeter
-	lag      time.Duration
-	tokensAt clock.Time // the end of the last batch of tokens
+	budget  pace.Budget
+	sizes   sizes
+	stretch stretch
 }
 
 func (h *Holder) classify(b *binding) class {
 	position := b.log.Len()
 	switch {
-	case b.dropped || b.yielding || position == b.in.Cursor:
+	case b.owner == nil || b.cold || b.pagingOut:
 		return noWork
-	case b.role == wire.Copying:
-		return standbyWork
-	case len(b.imports) > 0:
+	case b.paged:
+		return rebuildWork // even if it is yielding, since its standby needs the state
+	case b.yielding || position == b.in.Cursor:
+		return noWork
+	case b.role == wire.Copying && !b.awaited:
+		return loadWork
+	case b.role != wire.Current || len(b.clones) > 0:
 		return rebuildWork
-	case position >= max(b.resume, b.limit, b.known-1):
+	case position < b.trial.Positions && position >= b.resume:
+		return trialWork
+	case position >= max(b.resume, b.known-1):
 		return tokenWork
-	case max(b.resume, b.limit) >= b.known:
+	case b.resume >= b.known || b.urgent:
 		return rebuildWork
 	}
 	return promptWork
@@ -82,96 +93,199 @@ func (h *Holder) schedule(b *binding, now clock.Time) {
 		return
 	}
 	b.queued, b.queuedAt = true, now
-	if class == rebuildWork && b.role == wire.Current && b.in.Cursor > b.resume {
-		h.queues[class].pushFront(b) // a step is already waiting behind this one
-	} else {
-		h.queues[class].push(b)
+	switch class {
+	case tokenWork:
+		h.tokens.push(b)
+	case trialWork:
+		h.trials.push(b)
+	case rebuildWork:
+		if len(h.rebuilds) == 0 && !h.job.hasRebuilds {
+			h.rebuildsSince = now
+		}
+		h.rebuilds.push(b, h.dueAt(b))
+	case loadWork:
+		if b.inLoads = true; b.urgent {
+			h.loads.pushFront(b)
+		} else {
+			h.loads.push(b)
+		}
+	default:
+		if len(h.prompts) == 0 && h.job.promptPositions == 0 {
+			h.promptsSince = now
+		}
+		h.prompts.push(b, min(h.dueAt(b), now+maxPassedOver))
 	}
+}
+
+// reschedule is schedule for a binding that may have become more urgent.
+func (h *Holder) reschedule(b *binding, now clock.Time) {
+	if b.inLoads || b.shelved {
+		b.queued, b.inLoads, b.shelved = false, false, false
+	}
+	h.schedule(b, now)
+}
+
+func (h *Holder) dueAt(b *binding) clock.Time {
+	return b.workSince + 2*time.Duration(max(b.target-max(b.workFrom, b.loadTo), 0))*h.sizes.pace
 }
 
 // HasWork reports whether Next may return a job.
 func (h *Holder) HasWork(now clock.Time) bool {
-	return len(h.closing) > 0 || h.links.Leased(now) && (h.queues[tokenWork].len() > 0 || h.hasBackground())
+	return len(h.closing) > 0 || h.links.Leased(now) && h.engine.failure == nil &&
+		(h.tokens.len()+len(h.prompts) > 0 || h.hasAwaitedWork() || h.mayDoPacedWork(now))
 }
 
-func (h *Holder) hasBackground() bool {
-	return h.queues[rebuildWork].len()+h.queues[standbyWork].len()+h.queues[promptWork].len()+h.exports.len() > 0
+func (h *Holder) hasAwaitedWork() bool {
+	return h.exports[awaitedExport].len()+h.trials.len()+len(h.rebuilds) > 0
+}
+
+func (h *Holder) hasPacedWork() bool {
+	return h.exports[catchUpExport].len()+h.exports[routineExport].len()+h.loads.len() > 0
+}
+
+func (h *Holder) mayDoPacedWork(now clock.Time) bool {
+	return h.hasPacedWork() && now >= h.budget.FreeAt()
 }
 
 // Next returns what the model should do now, or nil. The job must be run at once, since its
-// permits were checked at now, and handed to Finish before the next call.
-func (h *Holder) Next(now clock.Time) *Job {
-	job := &h.job
+// permits were checked at now, and handed to Finish before the next call. If tick is set, Next has
+// been an event like any other, whose messages must go out before the job runs.
+func (h *Holder) Next(now clock.Time) (job *Job, tick bool) {
+	if h.sizes.batch == 0 {
+		h.resize()
+	}
+	job = &h.job
 	job.closing, h.closing = h.closing, job.closing[:0]
-	for job.empty() && h.links.Leased(now) {
-		tokens, background := h.queues[tokenWork].len() > 0, h.hasBackground()
-		if !tokens && !background {
-			break
-		}
-		if h.tokensLast = tokens && (!h.tokensLast || !background); h.tokensLast {
-			h.fill(tokenWork, h.tokenBatch(), now)
-		} else {
-			h.fillBackground(now)
+	for job.empty() && h.HasWork(now) {
+		h.fillJob(now)
+		if len(h.closing) > 0 {
+			job.closing, h.closing = append(job.closing, h.closing...), h.closing[:0]
 		}
 	}
+	h.store.StartReads(now)
+	tick, h.unflushed = h.unflushed, false
 	if job.empty() && len(job.closing) == 0 {
-		return nil
+		return nil, tick
 	}
-	h.running, job.startedAt, job.tokens = true, now, h.tokensLast
-	job.stateBytes, job.Long = h.config.Spec.StateBytes, job.positions > h.cost.positionsIn(5*sliceTime)
-	return job
+	h.startJob(now)
+	return job, tick
 }
 
-// tokenBatch is the most tokens in one call. A step delay stands for a device's fixed latency, so
-// a model that has one gains nothing from a long call, and every token in it would wait for the last.
-func (h *Holder) tokenBatch() int {
-	if h.config.Spec.StepDelay == 0 {
-		return min(max(h.cost.positionsIn(cheapBatchTime), maxBatch), maxCheapBatch)
+func (h *Holder) fillJob(now clock.Time) {
+	slice := h.sizes.slice
+	if h.stats.Live <= len(h.prompts)+len(h.rebuilds) {
+		slice = h.sizes.bulkSlice
 	}
-	return min(max(h.cost.positionsIn(maxConvoyWork), minSlice/2), maxBatch)
-}
-
-func (h *Holder) fillBackground(now clock.Time) {
-	slice := max(h.cost.positionsIn(sliceTime), minSlice)
-	copies := h.exports.len()+h.queues[standbyWork].len() > 0
 	switch {
-	case h.queues[rebuildWork].len() > 0:
-		h.fill(rebuildWork, slice, now)
-	case copies && (!h.copiesLast || h.queues[promptWork].len() == 0):
-		h.copiesLast = true
-		for bytes := 0; h.exports.len() > 0 && bytes < maxBatchBytes; {
-			bytes += h.startTransfer(h.exports.pop())
-		}
-		h.fill(standbyWork, slice, now)
+	case h.tokens.len() > 0 && h.tokensGoFirst(now):
+		h.fillTokens(now)
+	case h.exports[awaitedExport].len() > 0:
+		h.fillExports(awaitedExport, now)
+	case h.trials.len() > 0:
+		h.fillTrial(h.sizes.bulkSlice, now)
+	case len(h.rebuilds) > 0:
+		h.fill(&h.rebuilds, rebuildWork, h.sizes.bulkSlice, now)
+	case h.mayDoPacedWork(now):
+		h.fillPaced(now)
 	default:
-		h.copiesLast = false
-		h.fill(promptWork, slice, now)
+		h.fill(&h.prompts, promptWork, slice, now)
 	}
 }
 
-// fill adds work of one class to the job, up to a number of positions.
-func (h *Holder) fill(wanted class, positions int, now clock.Time) {
-	queue := &h.queues[wanted]
-	for bytes := 0; queue.len() > 0 && positions > 0 && bytes < maxBatchBytes; {
-		b := queue.pop()
-		switch {
-		case h.classify(b) != wanted:
-			b.queued = false
-			h.schedule(b, now)
-		case len(b.imports) > 0:
-			bytes += h.startTransfer(b.imports[0])
-			b.imports[0] = transfer{}
-			b.imports = b.imports[1:]
-		case b.role == wire.Current && b.log.Len() >= b.resume && now >= b.owner.permitUntil:
-			b.owner.parked = append(b.owner.parked, b)
-		case b.kept != nil:
-			h.startKept(b, now)
-		default:
-			count := h.startStep(b, positions, now)
-			positions, bytes = positions-count, bytes+count*max(h.inBytes, h.outBytes)
+func (h *Holder) tokensGoFirst(now clock.Time) bool {
+	switch {
+	case h.tokensLast && (h.hasAwaitedWork() || h.mayDoPacedWork(now)):
+		return h.sizes.rider > 0 && h.trials.len()+h.exports[awaitedExport].len() == 0 && !h.mayDoPacedWork(now) && !h.rebuilds.peek().loading()
+	case h.tokensLast:
+		return len(h.prompts) == 0 || h.sizes.rider > 0 && !h.prompts.peek().loading() || now-h.promptsSince < (promptShare-1)*h.promptsTook
+	case len(h.rebuilds) > 0 && h.rebuilds.peek().role == wire.Current && h.sizes.rider == 0:
+		// Over a whole pipeline, a stream that was spared waits half as long as one that was hit.
+		deferral := min((now-h.rebuildsSince)/time.Duration(2*h.config.Spec.Stages), maxTokenDeferral)
+		return now-h.tokens.peek().queuedAt >= deferral
+	}
+	return true
+}
+
+func (h *Holder) fillTokens(now clock.Time) {
+	job := &h.job
+	queuedAt := h.tokens.peek().queuedAt
+	h.fill(&h.tokens, tokenWork, h.sizes.batch, now)
+	if job.tokens = !job.empty(); !job.tokens {
+		return
+	}
+	h.reports.lag.Observe(now-queuedAt, now)
+	if rider := h.sizes.rider; rider > 0 {
+		tokens, limit := job.positions, cmp.Or(h.config.Limits.Positions, math.MaxInt32)
+		h.fill(&h.rebuilds, rebuildWork, min(tokens+h.sizes.bulkSlice, limit), now)
+		h.fill(&h.prompts, promptWork, min(tokens+rider, limit), now)
+	}
+}
+
+func (h *Holder) fillPaced(now clock.Time) {
+	h.job.paced = true
+	h.fillExports(catchUpExport, now)
+	for h.loads.len() > 0 && h.takesTransfers() {
+		if b := h.loads.pop(); b.inLoads {
+			b.inLoads = false
+			h.start(b, loadWork, 0, now)
+		}
+	}
+	h.fillExports(routineExport, now)
+	h.job.paced = !h.job.empty()
+}
+
+// takesTransfers reports whether the job has room for another. It never has both transfers and steps,
+// so that the cost of each can be learned.
+func (h *Holder) takesTransfers() bool {
+	return len(h.job.steps) == 0 && h.job.transferTime < max(transferTime, h.engine.run.call()/4)
+}
+
+// line is bindings that wait their turn.
+type line interface {
+	len() int
+	pop() *binding
+	// peek returns the next one.
+	peek() *binding
+}
+
+// fill adds work of one class to the job, until it has a number of positions.
+func (h *Holder) fill(waiting line, wanted class, positions int, now clock.Time) {
+	job := &h.job
+	steps := cmp.Or(h.config.Limits.Steps, math.MaxInt)
+	for waiting.len() > 0 && job.positions < positions && job.bytes < h.sizes.bytes && len(job.steps) < steps {
+		if loading := waiting.peek().loading(); loading && !h.takesTransfers() || !loading && len(job.transfers) > 0 {
+			return
+		}
+		h.start(waiting.pop(), wanted, positions-job.positions, now)
+	}
+}
+
+// start adds a binding's next piece of work to the job, or leaves it to wait for what it lacks.
+func (h *Holder) start(b *binding, wanted class, most int, now clock.Time) {
+	position := b.log.Len()
+	switch {
+	case h.classify(b) != wanted:
+		b.queued = false
+		h.schedule(b, now)
+	case b.needs() > b.room && !h.claim(b, b.needs(), now):
+		h.awaitMemory(b, now)
+	case len(b.clones) > 0:
+		h.startClone(b)
+	case b.loadFrom < b.loadTo:
+		h.startImport(b, now)
+	case b.role == wire.Current && position >= b.resume && now >= b.owner.permitUntil:
+		b.owner.parked = append(b.owner.parked, b)
+	case b.kept != nil:
+		h.startKept(b, now)
+	default:
+		count := h.startStep(b, min(most, b.room-position), now)
+		if h.job.hasRebuilds = h.job.hasRebuilds || wanted == rebuildWork; wanted == promptWork {
+			h.job.promptPositions += count
 		}
 	}
 }
+
+func (b *binding) loading() bool { return b.loadFrom < b.loadTo || len(b.clones) > 0 }
 
 // startStep adds a binding's next positions to the job: all steps, or all rebuilds.
 func (h *Holder) startStep(b *binding, most int, now clock.Time) int {
@@ -180,18 +294,7 @@ func (h *Holder) startStep(b *binding, most int, now clock.Time) int {
 		kind, counter = audit.Rebuilt, &h.stats.Rebuilt
 		most = min(most, max(b.resume, b.limit)-position)
 	}
-	in, count := b.inputs.next(position, most)
-	out, count := b.log.Space(count)
-	if len(h.job.steps) == 0 {
-		h.job.queuedAt = b.queuedAt
-	}
-	b.stepping = true
-	b.pins++
-	h.job.positions += count
-	h.job.bindings = append(h.job.bindings, b)
-	h.job.steps = append(h.job.steps, model.Step{
-		Position: position, Count: count, PromptLength: b.prompt, In: in[:count*h.inBytes], Out: out,
-	})
+	count := h.addStep(b, min(most, b.in.Cursor-position))
 	*counter += uint64(count)
 	h.record(kind, b, position, count, 0, now)
 	return count

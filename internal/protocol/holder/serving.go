@@ -25,8 +25,10 @@ type feed struct {
 	flow.Feed
 	consumed  wire.Mark // what the reader had before; zero once the log has matched it
 	copying   bool
-	caughtUp  bool // a copying reader has been told that it had everything
-	exporting bool // a transfer for it is queued or running
+	caughtUp  bool    // a copying reader has been told that it had everything
+	catchUp   bool    // the reader is about to take over
+	exporting bool    // a transfer for it is running
+	waiting   urgency // of the export that is queued for it
 	closed    bool
 }
 
@@ -38,7 +40,7 @@ func (h *Holder) subscribe(s *link.Session, m *wire.Subscribe, now clock.Time) e
 	} else {
 		f = new(feed)
 	}
-	f.Feed, f.copying = flow.NewFeed(s, m), m.Copy
+	f.Feed, f.copying, f.catchUp = flow.NewFeed(s, m), m.Copy, m.CatchUp
 	if !m.Copy {
 		f.consumed = wire.Mark{Length: m.From, Sum: m.Sum}
 	}
@@ -96,6 +98,9 @@ func (h *Holder) credit(m *wire.Credit) {
 	for _, f := range feeds {
 		if f.Pair() == m.Pair {
 			f.Credit = max(f.Credit, m.UpTo)
+			if m.CatchUp {
+				f.catchUp, f.caughtUp = true, false
+			}
 		}
 	}
 	if b != nil {
@@ -105,12 +110,12 @@ func (h *Holder) credit(m *wire.Credit) {
 
 // release lets readers have the log up to a length.
 func (h *Holder) release(b *binding, length int) {
-	if b.role != wire.Current || b.consumed.Length > 0 {
+	if b.role != wire.Current || b.consumed.Length > 0 || b.owner == nil {
 		return
 	}
 	unsent := length - b.released
 	morePrompt := length < b.known-1 && b.log.Len() < b.in.Cursor && !b.yielding
-	if morePrompt && h.cost.of(unsent) < promptChunkTime && unsent*h.outBytes < h.config.Window/4 {
+	if morePrompt && h.engine.run.of(unsent) < promptChunkTime && unsent*h.outBytes < h.config.Window/4 {
 		return
 	}
 	b.released = max(b.released, length)

@@ -18,6 +18,7 @@ func (t *Table) Accepted(now clock.Time) ConnID {
 func (t *Table) Connected(conn ConnID, now clock.Time) {
 	t.advance(now)
 	if s := t.conns[conn]; s != nil {
+		s.unanswered = 0
 		s.sendGreeting(frameHello, now)
 	}
 }
@@ -81,6 +82,7 @@ func (s *Session) dial(now clock.Time) {
 	s.conn, s.connAt = t.newConn(), now
 	s.attempt++
 	s.failures++
+	s.unanswered++
 	t.conns[s.conn] = s
 	t.network.Dial(s.conn, s.target.Address)
 }
@@ -191,7 +193,7 @@ func (s *Session) establish(g *greeting, now clock.Time) {
 	s.peer, s.up, s.everUp, s.connAt, s.heardAt = g.from, true, true, now, now
 	s.nonce, s.nonceAt, s.regreeting = g.sentAt, now, false
 	if s.out.ack(g.received) {
-		s.waitingAt = now
+		s.waitingAt, s.ackedAt = now, now
 	}
 	s.sent, s.owesAck = s.out.acked, true
 	s.touch()

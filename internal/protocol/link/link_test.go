@@ -105,7 +105,7 @@ func TestAMessageWaitsForALeaseProof(t *testing.T) {
 	if len(b.messages) > 0 {
 		t.Fatal("a message was delivered after its sender's lease")
 	}
-	a.Renew(lapsed + 2*time.Second)
+	a.Renew(lapsed+2*time.Second, lapsed)
 	exchange(a, b, lapsed, nil)
 	if len(b.messages) != 1 {
 		t.Error("the renewal did not deliver the message")

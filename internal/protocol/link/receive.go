@@ -58,7 +58,7 @@ func (s *Session) takeFrame(frame []byte, now clock.Time) {
 		s.unackedAt = now
 	}
 	t.busy = true
-	if s.unacked += len(frame); s.unacked >= ackBytes {
+	if s.unacked += len(frame); s.unacked >= ackBytes || now-s.unackedAt >= ackDelay {
 		s.owesAck = true
 		s.touch()
 	}
@@ -86,7 +86,7 @@ func (s *Session) takeHeader(h *header, now clock.Time) {
 		s.wantsProof = false
 	}
 	if s.out.ack(h.received) {
-		s.waitingAt = now
+		s.waitingAt, s.ackedAt = now, now
 	}
 	if h.kind == frameAsk {
 		s.peerAsked, s.owesAck = true, true

@@ -58,4 +58,5 @@ func (q *queueing) add(sample time.Duration, now clock.Time) {
 	q.latest, q.quickest = sample, min(q.quickest, sample)
 }
 
-func (q *queueing) time() time.Duration { return q.latest - min(q.quickest, q.quickestBefore) }
+func (q *queueing) least() time.Duration { return min(q.quickest, q.quickestBefore) }
+func (q *queueing) time() time.Duration  { return q.latest - q.least() }

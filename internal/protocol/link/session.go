@@ -25,6 +25,7 @@ type Session struct {
 	attempt    uint32
 	connAt     clock.Time // when conn was made, or lost
 	failures   int        // connections since a frame last arrived
+	unanswered int        // dials since one connected
 	vouch      bool
 	watch      ConnID
 	users      int
@@ -36,6 +37,7 @@ type Session struct {
 	out        outbox
 	sent       uint64 // the last frame put on conn
 	spokeAt    clock.Time
+	ackedAt    clock.Time
 	waitingAt  clock.Time // since when the outbox has had no acknowledgement
 
 	received    uint64
@@ -118,8 +120,14 @@ func (s *Session) Connected() bool { return s.up || s.regreeting }
 // Connecting reports whether the first connection is yet to be made, or another is likely to be.
 func (s *Session) Connecting() bool { return !s.everUp || !s.up && s.failures <= hopefulDials }
 
+// Refusing reports whether several dials in a row have failed, as when nobody listens.
+func (s *Session) Refusing() bool { return !s.closed && s.unanswered > hopefulDials }
+
 // Settled reports whether the peer has everything that was sent.
 func (s *Session) Settled() bool { return s.up && s.out.bytes == 0 }
+
+// Acknowledged reports whether the peer has acknowledged a frame after a time.
+func (s *Session) Acknowledged(after clock.Time) bool { return s.ackedAt > after }
 
 // Silence is how long nothing has arrived, leaving out time when this process was not running.
 func (s *Session) Silence(now clock.Time) time.Duration {
@@ -146,6 +154,9 @@ func (s *Session) Margin() time.Duration { return s.roundTrips.margin() }
 
 // Queueing is how long the latest round trip spent waiting, on the way or to be read.
 func (s *Session) Queueing() time.Duration { return s.queueing.time() }
+
+// Quickest is the shortest recent round trip.
+func (s *Session) Quickest() time.Duration { return s.queueing.least() }
 
 // Translate turns a deadline on our clock into one on the peer's clock that comes no later.
 //

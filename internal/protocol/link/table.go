@@ -14,11 +14,12 @@ import (
 type Table struct {
 	Stats Stats
 
-	instance uint64
-	names    []Identity // every name that the instance has had; the last is the present one
-	leaseEnd clock.Time
-	retired  bool
-	owedTill clock.Time // the end of the proofs that were given and not handed back
+	instance  uint64
+	names     []Identity // every name that the instance has had; the last is the present one
+	leaseEnd  clock.Time
+	renewedAt clock.Time
+	retired   bool
+	owedTill  clock.Time // the end of the proofs that were given and not handed back
 
 	network   Network
 	handler   Handler
@@ -76,7 +77,7 @@ func (t *Table) SetName(name Identity, leaseEnd, now clock.Time) {
 	if len(t.names) == 0 {
 		t.awakeAt = now // nobody could be heard without a name
 	}
-	t.names, t.leaseEnd = append(t.names, name), leaseEnd
+	t.names, t.leaseEnd, t.renewedAt = append(t.names, name), leaseEnd, now
 	// Proofs are for the name in a connection's greeting, so every session greets again.
 	for _, s := range t.sessions {
 		s.failures, s.regreeting = 0, s.up
@@ -85,8 +86,10 @@ func (t *Table) SetName(name Identity, leaseEnd, now clock.Time) {
 }
 
 // Renew extends the lease of the present name.
-func (t *Table) Renew(leaseEnd clock.Time) {
-	t.leaseEnd = max(t.leaseEnd, leaseEnd)
+func (t *Table) Renew(leaseEnd, now clock.Time) {
+	if leaseEnd > t.leaseEnd {
+		t.leaseEnd, t.renewedAt = leaseEnd, now
+	}
 	for _, s := range t.sessions {
 		if s.peerAsked {
 			s.peerAsked, s.owesAck = false, true
@@ -101,11 +104,21 @@ func (t *Table) Leased(now clock.Time) bool { return now < t.leaseEnd }
 // LeaseLeft is how long the lease is certain to run. It is negative once that has passed.
 func (t *Table) LeaseLeft(now clock.Time) time.Duration { return t.leaseEnd - now }
 
+// SinceRenewal is how long ago the lease was last extended.
+func (t *Table) SinceRenewal(now clock.Time) time.Duration { return now - t.renewedAt }
+
 // LeasedFor is how long this process has been running with a lease that never lapsed.
 func (t *Table) LeasedFor(now clock.Time) time.Duration { return now - max(t.unleasedAt, t.awakeAt) }
 
 // Sessions returns the number of sessions.
 func (t *Table) Sessions() int { return len(t.sessions) }
+
+// Each calls visit with every session. visit must not open or close one.
+func (t *Table) Each(visit func(*Session)) {
+	for _, s := range t.sessions {
+		visit(s)
+	}
+}
 
 // QueuedBytes returns what all sessions have yet to get acknowledged.
 func (t *Table) QueuedBytes() (bytes int) {

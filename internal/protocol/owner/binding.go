@@ -3,7 +3,6 @@ package owner
 import (
 	"slices"
 
-	"fernhollow.example/baton/internal/policy/placement"
 	"fernhollow.example/baton/internal/protocol/flow"
 	"fernhollow.example/baton/internal/protocol/wire"
 	"fernhollow.example/baton/internal/runtime/clock"
@@ -12,9 +11,13 @@ import (
 
 // slot is one stage of one generation.
 type slot struct {
-	current *binding // never nil while the generation has a route; it may be lost
-	spare   *binding
-	avoid   *peer // failed this generation last time
+	current *Binding // never nil while the generation has a route; it may be lost
+	spare   *Binding
+	trial   wire.Trial // for the next binding that becomes current
+	// reused is how many positions the first binding began with. continues means that they were
+	// those of the generation's earlier self, of which the earlier standby is a copy.
+	reused    int
+	continues bool
 }
 
 // phase is how far a binding is on its way out. From yielded on, it is fenced.
@@ -27,36 +30,88 @@ const (
 	lost           // starts no more steps, and nothing more can be had from it
 )
 
-type binding struct {
+// loadLevel is what a spare has been asked to do to get ready.
+type loadLevel uint8
+
+const (
+	standingBy loadLevel = iota
+	catchingUp
+	loadingAtOnce
+)
+
+// Binding is one generation's use of one holder.
+type Binding struct {
 	id         uint64
 	generation *Generation
 	stage      int
-	peer       *peer
+	peer       *Peer
 	index      int // in peer.bindings; -1 once the binding has ended
 	role       wire.Role
 	phase      phase
 	reason     string // why it is being replaced
+	abrupt     bool
+	leftAt     clock.Time // when it last changed its phase
+	trying     bool       // its holder has announced a call of it alone
 
 	source  uint64 // the log that it was last told to read, or 0
 	resume  int
 	final   int   // the log's length, once yielded
-	copying *peer // whom it copies from, until it is ready
-	ready   bool
+	copying *Peer // whom it copies from, until it is ready
+	loading loadLevel
+	// ready means that it has caught up once, and loaded that it has done what loading asks.
+	ready, loaded bool
 	// announcedAt is the history's length when cursors began to name this spare, or 0.
 	announcedAt int
-	// cutOff means that a link to another stage is dead. stranded means that it is the one downstream.
-	cutOff, stranded bool
 
 	seal   wire.Seal // the last one sent
 	sealed *wire.Sealed
+	// paused is what it had read when it became current with no source. It stands in for a seal.
+	paused *wire.Mark
 
 	feed       flow.Feed // at the first stage
 	flow.Place           // among those that wait for a congested link
 }
 
-func (o *Owner) reservation(g *Generation, stage int) int64 {
-	return wire.Reservation(o.config.Spec, stage, g.positions)
+// Loss is how a binding ended unasked.
+type Loss struct {
+	// Dropped is the holder's own word, or nil.
+	Dropped *wire.Dropped
+	// Died means that its process ended, and Trying that it was then in a call of this binding alone.
+	Died, Trying bool
 }
+
+// Generation returns the binding's generation.
+func (b *Binding) Generation() *Generation { return b.generation }
+
+// Stage returns the binding's stage.
+func (b *Binding) Stage() int { return b.stage }
+
+// Peer returns the binding's holder.
+func (b *Binding) Peer() *Peer { return b.peer }
+
+// Role returns what the binding does.
+func (b *Binding) Role() wire.Role { return b.role }
+
+// Serving reports whether the binding has not been asked to hand back, and is not lost.
+func (b *Binding) Serving() bool { return b.phase == serving }
+
+// Fenced reports whether the binding starts no more steps.
+func (b *Binding) Fenced() bool { return b.phase >= yielded }
+
+// Lost reports whether nothing more can be had from the binding.
+func (b *Binding) Lost() bool { return b.phase == lost }
+
+// LeftAt is when the binding was asked to hand back, or when it did.
+func (b *Binding) LeftAt() clock.Time { return b.leftAt }
+
+// Ready reports whether a spare has once caught up.
+func (b *Binding) Ready() bool { return b.ready }
+
+// Urgent reports whether a spare was made or asked to take over.
+func (b *Binding) Urgent() bool { return b.loading > standingBy }
+
+// Loaded reports whether an urgent spare could take over at once.
+func (b *Binding) Loaded() bool { return b.loaded }
 
 // upstream is the log that a stage should read now. There is none while its writer is lost.
 func (g *Generation) upstream(stage int) wire.Source {
@@ -66,99 +121,104 @@ func (g *Generation) upstream(stage int) wire.Source {
 	return g.slots[stage-1].current.asSource()
 }
 
-func (b *binding) asSource() wire.Source {
+func (b *Binding) asSource() wire.Source {
 	if b.phase == lost {
 		return wire.Source{}
 	}
-	return wire.Source{Binding: b.id, Holder: b.peer.address}
+	return wire.Source{Binding: b.id, Holder: b.peer.Address}
 }
 
-// bind makes a stage's first binding, or its spare.
-func (o *Owner) bind(g *Generation, stage int, p *peer, role wire.Role, now clock.Time) *binding {
-	slot, bytes := &g.slots[stage], o.reservation(g, stage)
-	b := &binding{id: o.newID(), generation: g, stage: stage, peer: p, index: len(p.bindings), role: role}
-	m := wire.Bind{
-		Binding: b.id, Generation: g.id, Term: p.term, Role: role, Source: g.upstream(stage), Sampling: g.sampling,
-		Prompt: g.prompt, Known: g.known, Positions: g.positions, Tag: g.tag,
-	}
-	work := g.history.Len()
-	switch role {
+// bind makes a stage's first binding, or its spare. m has the role and its options.
+func (o *Owner) bind(g *Generation, stage int, p *Peer, m wire.Bind, now clock.Time) *Binding {
+	slot := &g.slots[stage]
+	b := &Binding{id: o.newID(), generation: g, stage: stage, peer: p, index: len(p.bindings), role: m.Role}
+	m.Binding, m.Generation, m.Term, m.Source = b.id, g.id, p.permit.term, g.upstream(stage)
+	m.Sampling, m.Tag = g.sampling, g.tag
+	m.Prompt, m.Known, m.Positions, m.Expected = g.prompt, g.known, g.positions, g.expected
+	switch m.Role {
 	case wire.Current:
-		slot.current, m.Earlier = b, g.earlier.Generation
-		if p.Mine++; g.earlier.names(&p.Holder) {
-			work = 0 // or a crowd of resumes would look like a backlog, and be refused
-		}
+		slot.current, m.Earlier, m.Keys, m.Force = b, g.earlier.Generation, g.keysToFind(), g.resumed
+		o.startRunning(p, now)
 	case wire.Copying:
-		slot.spare, m.Source, b.copying = b, slot.current.asSource(), slot.current.peer
-		b.copying.unready++
-		p.unready++
+		slot.spare, m.Source = b, slot.current.asSource()
+		if b.startCopying(slot.current.peer); m.Urgent {
+			b.loading = catchingUp
+		}
 	case wire.Rebuilding:
 		// Whatever the owner has read from the last stage, every stage has consumed.
-		slot.spare, m.Limit = b, g.in.Cursor
-		m.Force = slot.current.phase >= yielded && !p.HasRoom(bytes)
+		slot.spare, m.Limit, m.Keys, b.loading = b, g.in.Cursor, g.keysToFind(), loadingAtOnce
 	}
 	b.source = m.Source.Binding
-	if len(p.bindings) == 0 {
-		p.boundAt = now
-	}
 	p.bindings, o.bindings[b.id] = append(p.bindings, b), b
-	p.Charge(role, bytes, work)
 	o.record(audit.Event{
-		Kind: audit.Placed, Stage: stage, Binding: b.id, Name: p.address.Name, Epoch: p.address.Epoch, Value: p.Instance,
+		Kind: audit.Placed, Stage: stage, Binding: b.id, Name: p.Address.Name, Epoch: p.Address.Epoch, Value: p.Address.Instance,
 	}, g, now)
 	o.send(p, &m, now)
 	return b
 }
 
 // unbind frees a binding, if there is one and it has not ended.
-func (o *Owner) unbind(b *binding, now clock.Time) {
-	if b != nil && b.index >= 0 {
-		o.coder.SendLater(b.peer.link, &wire.Unbind{Ref: wire.Ref{Binding: b.id}})
-		o.forget(b, now)
+func (o *Owner) unbind(b *Binding, m wire.Unbind, now clock.Time) {
+	if b == nil || b.index < 0 {
+		return
 	}
-}
-
-// lose gives up a binding that is fenced and can serve nothing more.
-func (o *Owner) lose(b *binding, reason string, now clock.Time) {
-	o.record(audit.Event{Kind: audit.Lost, Stage: b.stage, Binding: b.id}, b.generation, now)
-	b.phase, b.reason = lost, reason
+	if m.Binding = b.id; m.Linger || len(m.Keys) > 0 { // the next request may be here in a moment
+		o.coder.Send(b.peer.link, &m)
+	} else {
+		o.coder.SendLater(b.peer.link, &m)
+	}
 	o.forget(b, now)
 }
 
-func (o *Owner) forget(b *binding, now clock.Time) {
+// lose gives up a binding that is fenced and can serve nothing more.
+func (o *Owner) lose(b *Binding, reason string, how Loss, now clock.Time) {
+	g := b.generation
+	o.record(audit.Event{Kind: audit.Lost, Stage: b.stage, Binding: b.id}, g, now)
+	o.forget(b, now)
+	b.phase, b.reason = lost, reason
+	trial, err := o.config.Policy.Lost(b, how, now)
+	switch {
+	case b.role != wire.Current:
+	case err != nil:
+		o.end(g, err, false, now)
+	default:
+		g.slots[b.stage].trial = trial
+	}
+	o.config.Policy.Changed(g)
+}
+
+func (o *Owner) forget(b *Binding, now clock.Time) {
 	p, slot := b.peer, &b.generation.slots[b.stage]
 	last := p.bindings[len(p.bindings)-1]
 	p.bindings[b.index], last.index = last, b.index
-	if p.bindings = slices.Delete(p.bindings, len(p.bindings)-1, len(p.bindings)); len(p.bindings) == 0 {
-		p.boundAt = now
-	}
+	p.bindings = slices.Delete(p.bindings, len(p.bindings)-1, len(p.bindings))
 	b.index, b.feed.Link = -1, nil
 	delete(o.bindings, b.id)
 	b.stopCopying()
 	if b.role == wire.Current {
-		p.Mine--
+		if p.running--; b.phase != serving {
+			p.leaving--
+		}
+		p.watch(now)
 	} else if slot.spare == b {
-		if slot.spare = nil; b.announcedAt > 0 {
+		if slot.spare = nil; b.ready && b.generation.resumable && b.generation.id != 0 {
 			o.announceRoute(b.generation)
 		}
 	}
 }
 
-func (b *binding) stopCopying() {
-	if b.copying != nil {
-		b.copying.unready--
-		b.peer.unready--
-		b.copying = nil
+func (b *Binding) startCopying(from *Peer) {
+	if b.copying == nil {
+		b.copying = from
+		from.copies++
+		b.peer.copies++
 	}
 }
 
-// choose returns the holder for a stage's spare, or nil if none is fit enough.
-func (o *Owner) choose(g *Generation, stage int, worst placement.Fitness) *peer {
-	slot := &g.slots[stage]
-	need := placement.Need{Stage: stage, Bytes: o.reservation(g, stage), Away: &slot.current.peer.Holder, Worst: worst}
-	if avoid := slot.avoid; avoid != nil && avoid.Fitness == placement.Healthy {
-		avoid.Fitness = placement.Shunned // for this one choice
-		defer func() { avoid.Fitness = placement.Healthy }()
+func (b *Binding) stopCopying() {
+	if b.copying != nil {
+		b.copying.copies--
+		b.peer.copies--
+		b.copying = nil
 	}
-	return o.peerOf(o.fleet.Peer(need))
 }

@@ -3,12 +3,10 @@ package owner
 import (
 	"encoding/binary"
 	"errors"
-	"fmt"
 	"slices"
 	"time"
 
 	"fernhollow.example/baton/internal/base/blocks"
-	"fernhollow.example/baton/internal/policy/placement"
 	"fernhollow.example/baton/internal/protocol/flow"
 	"fernhollow.example/baton/internal/protocol/link"
 	"fernhollow.example/baton/internal/protocol/wire"
@@ -20,8 +18,8 @@ import (
 // progressLimit leaves time to notice, within the promised 30 s.
 const progressLimit = 29 * time.Second
 
-// maxHistoryBytes bounds what all generations' histories may grow to.
-const maxHistoryBytes = 2 << 30
+// checkStallsEvery spaces out the passes over all generations.
+const checkStallsEvery = 200 * time.Millisecond
 
 // Ways in which an accepted generation ends without completing.
 var (
@@ -53,16 +51,15 @@ type Request struct {
 	Weight float64
 	// Earlier says where state may still be held. It may be zero.
 	Earlier Whereabouts
+	// Names is filled in by [NameRequest].
+	Names Names
 }
 
-// Whereabouts is where a generation's state is: its id, and the low bits of each holder's instance.
+// Whereabouts is where a generation's state is.
 type Whereabouts struct {
 	Generation uint64
-	Holders    []uint32
-}
-
-func (w Whereabouts) names(h *placement.Holder) bool {
-	return h.Stage < len(w.Holders) && w.Holders[h.Stage] == uint32(h.Instance)
+	// Holders has the low bits of an instance for each stage, and then of each stage's standby, or 0.
+	Holders []uint32
 }
 
 // Move is a stage of a generation changing its holder.
@@ -102,74 +99,69 @@ type Generation struct {
 	known      int // the history's length when the route was made
 	positions  int // the history's length when it is complete
 
-	home, backup *placement.Replica
-	restUntil    clock.Time // no optional copy starts before then
-	failures     int
+	// Plan is for the policy.
+	Plan any
 
-	prompt          int
-	sampling        model.Sampling
-	ignoreEndOfText bool
-	resumable       bool
-	tag             wire.Tag
-	earlier         Whereabouts
+	prompt, expected   int
+	sampling           model.Sampling
+	ignoreEndOfText    bool
+	resumable, resumed bool
+	tag                wire.Tag
+	names              Names
+	earlier            Whereabouts
+	// reused means that some stage began with state that it did not compute, and afresh that none may.
+	reused, afresh bool
 }
 
 // Sink returns the sink that the generation was started with.
 func (g *Generation) Sink() Sink { return g.sink }
 
-// Admits returns the refusal that a small request would get now, or nil.
-func (o *Owner) Admits(now clock.Time) error {
-	_, err := o.plan(2, false, now)
-	return err
-}
+// Routed reports whether the generation has bindings.
+func (g *Generation) Routed() bool { return g.id != 0 }
 
-func (o *Owner) plan(positions int, resume bool, now clock.Time) (*placement.Replica, error) {
-	switch {
-	case !o.links.Leased(now):
-		return nil, fmt.Errorf("%w: this gateway cannot reach the directory", placement.ErrNoLiveStage)
-	case o.darkStage != noStage:
-		return nil, fmt.Errorf("%w of stage %d that this gateway can reach", placement.ErrNoLiveStage, o.darkStage)
-	case len(o.generations) > o.config.MaxGenerations-1:
-		return nil, fmt.Errorf("%w: this gateway runs its limit of %d generations", placement.ErrOverloaded, o.config.MaxGenerations)
-	case (o.positions+positions)*model.TokenBytes > maxHistoryBytes:
-		return nil, fmt.Errorf("%w: this gateway holds its limit of tokens", placement.ErrOverloaded)
-	}
-	home, err := o.pickRoute(positions)
-	if err == nil && !resume && o.behind(now) {
-		return nil, fmt.Errorf("%w: this gateway is behind with the generations that it has", placement.ErrOverloaded)
-	}
-	return home, err
-}
+// Ended reports whether the generation is over.
+func (g *Generation) Ended() bool { return g.index < 0 }
 
-func (o *Owner) pickRoute(positions int) (*placement.Replica, error) {
-	return o.fleet.Route(o.route, func(stage int) int64 { return wire.Reservation(o.config.Spec, stage, positions) })
-}
+// Current returns a stage's current binding, which a routed generation always has.
+func (g *Generation) Current(stage int) *Binding { return g.slots[stage].current }
 
-// Generate accepts a request or refuses it.
-func (o *Owner) Generate(request *Request, sink Sink, now clock.Time) (*Generation, error) {
-	positions := len(request.Prompt) + request.MaxTokens
-	home, err := o.plan(positions, request.Earlier.Generation != 0, now)
-	if errors.Is(err, placement.ErrOverloaded) {
-		o.stats.RefusedOverloaded++
-		return nil, err
-	} else if err != nil {
-		o.stats.RefusedNoStage++
-		return nil, err
-	}
+// Spare returns a stage's spare, or nil.
+func (g *Generation) Spare(stage int) *Binding { return g.slots[stage].spare }
+
+// Length is that of the history.
+func (g *Generation) Length() int { return g.history.Len() }
+
+// Fresh reports whether the route has given no token yet.
+func (g *Generation) Fresh() bool { return g.history.Len() == g.known }
+
+// Resumable reports whether the client can go on at another gateway.
+func (g *Generation) Resumable() bool { return g.resumable }
+
+// ProgressAt is when the last stage last gave something new.
+func (g *Generation) ProgressAt() clock.Time { return g.progressAt }
+
+// Earlier says where state may be left of the generation's earlier self.
+func (g *Generation) Earlier() Whereabouts { return g.earlier }
+
+// Continues reports whether a stage runs on from that state.
+func (g *Generation) Continues(stage int) bool { return g.slots[stage].continues }
+
+// Accept makes a generation, which waits for Launch. It is likely to reach expected positions.
+func (o *Owner) Accept(request *Request, expected int, sink Sink, now clock.Time) *Generation {
 	g := &Generation{
-		index: len(o.generations), sink: sink, history: o.historyPool.NewArray(), progressAt: now, positions: positions,
+		index: len(o.generations), sink: sink, history: o.historyPool.NewArray(), progressAt: now,
+		positions: len(request.Prompt) + request.MaxTokens, expected: expected,
 		slots: make([]slot, o.config.Spec.Stages), prompt: len(request.Prompt), sampling: request.Sampling,
-		ignoreEndOfText: request.IgnoreEndOfText, resumable: request.Resumable, tag: request.Tag, earlier: request.Earlier,
+		ignoreEndOfText: request.IgnoreEndOfText, resumable: request.Resumable, resumed: request.Resumed,
+		tag: request.Tag, names: request.Names, earlier: request.Earlier,
 	}
 	for _, tokens := range [][]model.Token{request.Prompt, request.Seen} {
 		for _, token := range tokens {
 			g.append(token)
 		}
 	}
-	o.generations, o.positions = append(o.generations, g), o.positions+positions
-	o.stats.Accepted++
-	o.launch(g, home, now)
-	return g, nil
+	o.generations = append(o.generations, g)
+	return g
 }
 
 func (g *Generation) append(token model.Token) {
@@ -178,78 +170,37 @@ func (g *Generation) append(token model.Token) {
 	g.history.Commit(1)
 }
 
-// launch binds the route in o.route, except where an earlier generation's holder can be had.
-func (o *Owner) launch(g *Generation, home *placement.Replica, now clock.Time) {
-	g.id, g.known, g.inSum = o.newID(), g.history.Len(), 0
-	g.in = flow.Inlet{Pair: wire.Pair{Reader: g.id}}
-	o.byID.Put(g.id, g)
-	o.record(audit.Event{Kind: audit.Began, Count: g.known, Value: uint64(len(g.slots))}, g, now)
-	for stage := range g.earlier.Holders {
-		o.fleet.Column(stage, func(h *placement.Holder) {
-			if g.earlier.names(h) && o.peerOf(h).worthTrying() && h.HasRoom(o.reservation(g, stage)) {
-				o.route[stage], home = h, o.fleet.Replica(h)
-			}
-		})
-	}
-	g.setHome(home)
-	// A client that resumes often would otherwise keep a holder from ever leaving.
-	draining := slices.ContainsFunc(o.route, func(h *placement.Holder) bool { return h.Fitness == placement.Draining })
-	if g.earlier.Generation != 0 && !draining {
-		g.restUntil = now + restAfterResume/3 + time.Duration(o.config.Random.Int64N(int64(restAfterResume)))
-	}
-	for stage, h := range o.route {
-		b := o.bind(g, stage, o.peerOf(h), wire.Current, now)
-		o.record(audit.Event{Kind: audit.Current, Stage: stage, Binding: b.id}, g, now)
-	}
-	o.readLastStage(g)
-	o.announceRoute(g)
-}
-
-func (g *Generation) setHome(home *placement.Replica) {
-	if g.home != nil {
-		g.home.Homed--
-	}
-	if g.home = home; home != nil {
-		home.Homed++
-	}
-}
-
 func (o *Owner) readLastStage(g *Generation) {
 	last := g.slots[len(g.slots)-1].current
 	g.in.Source = last.id
-	g.in.Subscribe(&o.coder, last.peer.link, g.inSum, g.positions, false)
+	g.in.Subscribe(&o.coder, last.peer.link, wire.Subscribe{Sum: g.inSum, Credit: g.positions})
 }
 
 func (o *Owner) announceRoute(g *Generation) {
 	route := make([]link.Identity, len(g.slots))
 	for stage, slot := range g.slots {
-		route[stage] = slot.current.peer.address.Identity
+		route[stage] = slot.current.peer.Address.Identity
 	}
 	g.sink.Routed(g.whereabouts(), route)
 }
 
 func (g *Generation) whereabouts() Whereabouts {
-	where := Whereabouts{Generation: g.id, Holders: make([]uint32, len(g.slots))}
+	where := Whereabouts{Generation: g.id, Holders: make([]uint32, 2*len(g.slots))}
 	for stage, slot := range g.slots {
-		b := slot.current
-		if slot.spare != nil && slot.spare.announcedAt > 0 {
-			b = slot.spare
+		holder, standby := slot.current, slot.spare
+		if standby != nil && standby.announcedAt > 0 {
+			holder, standby = standby, holder
 		}
-		where.Holders[stage] = uint32(b.peer.Instance)
+		if where.Holders[stage] = uint32(holder.peer.Address.Instance); standby != nil {
+			where.Holders[len(g.slots)+stage] = uint32(standby.peer.Address.Instance)
+		}
 	}
 	return where
 }
 
-// Cancel ends a generation early, unless it has ended. With no error, it counts as completed.
-func (o *Owner) Cancel(g *Generation, err error, now clock.Time) {
-	if g.index >= 0 {
-		o.end(g, err, false, now)
-	}
-}
-
 // endStalled goes by the clock and not by rounds, which take longer when the process is starved.
 func (o *Owner) endStalled(now clock.Time) {
-	if now-o.stallsCheckedAt < ticksPerRound*tickEvery {
+	if now-o.stallsCheckedAt < checkStallsEvery {
 		return
 	}
 	o.stallsCheckedAt = now
@@ -261,46 +212,55 @@ func (o *Owner) endStalled(now clock.Time) {
 }
 
 func (o *Owner) end(g *Generation, err error, endOfText bool, now clock.Time) {
-	ending, counter := audit.Failed, &o.stats.Failed
-	if err == nil {
-		ending, counter = audit.Completed, &o.stats.Completed
-	} else if errors.Is(err, ErrCancelled) {
-		ending, counter = audit.Cancelled, &o.stats.Cancelled
+	ending, counter, leaves := audit.Cancelled, &o.counts.Cancelled, wire.Unbind{}
+	switch {
+	case err == nil:
+		ending, counter, leaves.Keys = audit.Completed, &o.counts.Completed, o.keysToKeep(g)
+	case errors.Is(err, ErrHandedOff):
+		leaves.Linger = true
+	case errors.Is(err, ErrCancelled): // a client that hangs up may be about to resume
+		leaves.Linger, leaves.Keys = g.resumable, o.keysToKeep(g)
+	default:
+		ending, counter, leaves.Linger = audit.Failed, &o.counts.Failed, errors.Is(err, ErrCutOff)
 	}
 	*counter++
-	o.unroute(g, ending, now)
+	o.unroute(g, ending, leaves, now)
 	last := o.generations[len(o.generations)-1]
 	o.generations[g.index], last.index = last, g.index
 	o.generations = slices.Delete(o.generations, len(o.generations)-1, len(o.generations))
-	g.index, o.positions = -1, o.positions-g.positions
+	g.index = -1
+	o.config.Policy.Ended(g, err, now)
 	g.history.Free()
 	g.sink.End(err, endOfText)
 }
 
-// unroute ends a generation as the holders know it.
-func (o *Owner) unroute(g *Generation, ending audit.Ending, now clock.Time) {
+// unroute ends a generation as the holders know it. leaves says what they keep of it.
+func (o *Owner) unroute(g *Generation, ending audit.Ending, leaves wire.Unbind, now clock.Time) {
 	if g.id == 0 {
 		return
 	}
 	o.record(audit.Event{Kind: audit.Ended, Value: uint64(ending)}, g, now)
 	g.earlier = g.whereabouts()
 	g.in.Seal(&o.coder)
-	for _, slot := range g.slots {
-		o.unbind(slot.spare, now)
-		o.unbind(slot.current, now)
-	}
-	clear(g.slots)
-	g.setHome(nil)
 	o.byID.Delete(g.id)
 	g.id = 0
+	// Backwards, so that all stages have the turn before the first tells other owners of it.
+	for stage, slot := range slices.Backward(g.slots) {
+		if stage == 0 && len(leaves.Keys) > 0 {
+			leaves.Route = g.earlier.Holders[:len(g.slots)]
+		}
+		o.unbind(slot.spare, wire.Unbind{Linger: leaves.Linger}, now)
+		o.unbind(slot.current, leaves, now)
+	}
+	clear(g.slots)
 }
 
-// reusing reports whether the route may hold an earlier generation's state that no token rests on yet.
-func (g *Generation) reusing() bool { return g.earlier.Generation != 0 && g.history.Len() == g.known }
+// reusing reports whether the route may hold state from elsewhere that no token rests on yet.
+func (g *Generation) reusing() bool { return (g.reused || g.earlier.Generation != 0) && g.Fresh() }
 
 // startAfresh gives up reused state that turned out to belong to another history.
 func (o *Owner) startAfresh(g *Generation, now clock.Time) {
-	o.unroute(g, audit.Cancelled, now)
-	g.earlier = Whereabouts{}
-	o.relaunch(g, now)
+	o.unroute(g, audit.Cancelled, wire.Unbind{}, now)
+	g.earlier, g.afresh = Whereabouts{}, true
+	o.config.Policy.Changed(g)
 }

@@ -1,7 +1,8 @@
-// Package owner is a gateway's state machine: it routes the generations that it accepted, repairs
-// their routes and releases their tokens. It does no I/O.
+// Package owner is the safety half of a gateway: it holds generations and their bindings, replaces
+// bindings, and releases tokens. It does no I/O, and it decides nothing. Where things run, and when a
+// holder is given up, is for a [Policy], which acts through the methods in verbs.go.
 //
-// Its invariants:
+// Its invariants hold whatever the policy does:
 //
 //   - A generation's history only grows.
 //   - Each stage of a generation has one current binding and at most one spare.
@@ -15,137 +16,108 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"slices"
-	"time"
 
 	"fernhollow.example/baton/internal/base/blocks"
 	"fernhollow.example/baton/internal/base/codec"
 	"fernhollow.example/baton/internal/base/ids"
-	"fernhollow.example/baton/internal/policy/placement"
 	"fernhollow.example/baton/internal/protocol/flow"
 	"fernhollow.example/baton/internal/protocol/link"
-	"fernhollow.example/baton/internal/protocol/roster"
 	"fernhollow.example/baton/internal/protocol/wire"
 	"fernhollow.example/baton/internal/runtime/clock"
 	"fernhollow.example/baton/internal/verify/audit"
 	"fernhollow.example/baton/model"
 )
 
-// DefaultPermit is the usual Config.Permit.
-const DefaultPermit = 120 * time.Millisecond
-
-const (
-	tickEvery = 20 * time.Millisecond
-	// ticksPerRound is how many ticks it takes to tend every generation once.
-	ticksPerRound = 10
-)
+// Policy is told what happens. Its methods must not call the owner's verbs.
+type Policy interface {
+	// Terms gives what a holder's next permit should say.
+	Terms(p *Peer) Terms
+	// Heard gets a holder's wire.Report, wire.Kept and wire.Ban messages.
+	Heard(p *Peer, m wire.Message, now clock.Time)
+	// Closed reports the end of a holder's session, and Evicted that it has lost all of this owner's work.
+	Closed(p *Peer, why link.Reason, now clock.Time)
+	Evicted(p *Peer, now clock.Time)
+	// Lost reports a binding that ended unasked. If it was current, the policy says how its heir
+	// is to be tried, or with an error that the generation is to fail.
+	Lost(b *Binding, how Loss, now clock.Time) (wire.Trial, error)
+	// Cleared reports that a stage of a generation has passed its trial.
+	Cleared(g *Generation, stage int, now clock.Time)
+	// Changed reports that a generation's bindings have changed, or that it has lost its route.
+	Changed(g *Generation)
+	Ended(g *Generation, err error, now clock.Time)
+}
 
 // Config sets an owner up.
 type Config struct {
-	Spec model.Spec
-	// Permit is the length of a permit on a quiet link.
-	Permit         time.Duration
-	Standby        placement.Standby
-	MaxGenerations int
-	Random         *rand.Rand
+	Spec   model.Spec
+	Policy Policy
+	Random *rand.Rand
 	// Audit may be nil.
 	Audit  audit.Recorder
 	Logger *slog.Logger
 }
 
-// Stats are an owner's gauges and counters.
-type Stats struct {
-	// Live counts generations. Exposed ones should have a standby for some stage and lack it.
-	Live, Exposed                          int
-	Accepted, Completed, Cancelled, Failed uint64
-	RefusedNoStage, RefusedOverloaded      uint64
-	Tokens                                 uint64
+// Counts are an owner's counters.
+type Counts struct {
+	Completed, Cancelled, Failed, Tokens uint64
 	// Fenced counts positions that came from a binding after it was sealed.
 	Fenced uint64
 	// Failovers and Handovers count stages of generations that moved, without and with the help
 	// of their holder. Evictions count holders that lost all of this owner's work at once.
 	Failovers, Handovers, Evictions uint64
-	Suspicions, Complaints          uint64
-	// ReplicasNeeded is this gateway's part of the replicas that the demand needs, refused demand included.
-	ReplicasNeeded float64
 }
 
 // Owner owns generations. It is not safe for concurrent use.
 type Owner struct {
 	config      Config
-	fingerprint string
 	links       *link.Table
 	coder       wire.Coder
 	historyPool *blocks.Pool
-	stats       Stats
+	counts      Counts
 
-	view      view
-	fleet     *placement.Fleet
-	peers     map[uint64]*peer // by instance
-	linked    []*peer          // those with a session
-	margin    time.Duration    // see measureMargin
-	calmUntil clock.Time       // no move that can wait starts before then
-	fenceAt   clock.Time       // when the next suspect's permit ends, which streams are waiting for
-	waryUntil clock.Time       // see placement.Fleet.Wary
-	isolation
-	strain
-	samples []time.Duration
-
-	massLossAt clock.Time // see noteEviction; 0 if there has been none
+	linked  []*Peer
+	revoked []*Peer // whose permits are running out
 
 	generations []*Generation
 	byID        ids.Map[Generation]
-	bindings    map[uint64]*binding
-	congested   flow.Waiting[*binding]
-	positions   int // what all histories may grow to
+	bindings    map[uint64]*Binding
+	congested   flow.Waiting[*Binding]
 	lastID      uint64
-	route       []*placement.Holder
 
-	tickedAt, stallsCheckedAt clock.Time
-	round                     round
+	stallsCheckedAt clock.Time
 }
 
 // New returns an owner, which does nothing until Start.
 func New(config Config) *Owner {
 	return &Owner{
-		config: config, fingerprint: roster.Fingerprint(config.Spec), historyPool: blocks.NewPool(model.TokenBytes),
-		fleet: placement.NewFleet(config.Spec.Stages, config.Random), peers: map[uint64]*peer{},
-		view: view{stages: map[string]*peer{}}, bindings: map[uint64]*binding{},
-		isolation: isolation{darkStage: noStage}, fenceAt: clock.Never, lastID: config.Random.Uint64() >> 1, route: make([]*placement.Holder, config.Spec.Stages),
+		config: config, historyPool: blocks.NewPool(model.TokenBytes), bindings: map[uint64]*Binding{}, lastID: config.Random.Uint64() >> 1,
 	}
 }
 
-// Stop parts every generation from its route, because the instance is over. Its table is thrown
-// away unflushed, so holders keep their state for a while.
-func (o *Owner) Stop(now clock.Time) {
-	for _, g := range o.generations {
-		o.unroute(g, audit.Cancelled, now)
-	}
-	for _, p := range o.linked {
-		p.link, p.health, p.permitUntil, p.Answering = nil, health{}, 0, false
-		p.Report = wire.Report{} // with no link, nothing would ever correct it
-		p.refit(now)
-	}
-	o.linked, o.darkStage = nil, noStage
-}
-
-// Start gives the owner the links of a new instance. Generations that outlived the last one go on
-// as a client's resume would: under new ids, from the state that stages still hold.
+// Start gives the owner the links of a new instance.
 func (o *Owner) Start(links *link.Table) { o.links = links }
 
-// Name is the name that the owner holds, if any.
-func (o *Owner) Name() string { return o.links.Identity().Name }
+// Stop parts every generation from its route, because the instance is over. Its table is thrown
+// away unflushed, so holders keep their state for a while, and a new Launch finds it as a resume would.
+func (o *Owner) Stop(now clock.Time) {
+	for _, g := range o.generations {
+		o.unroute(g, audit.Cancelled, wire.Unbind{}, now)
+		g.resumed = true
+	}
+	for _, p := range o.linked {
+		p.link, p.permit, p.awaited, p.held = nil, permit{term: p.permit.term}, false, false
+	}
+	o.linked, o.revoked = nil, nil
+}
+
+// Counts returns the counters.
+func (o *Owner) Counts() Counts { return o.counts }
 
 // Live is the number of generations.
 func (o *Owner) Live() int { return len(o.generations) }
 
-// Stats returns the present figures.
-func (o *Owner) Stats() Stats {
-	stats := o.stats
-	if stats.Live = len(o.generations); stats.Live == 0 {
-		stats.Exposed = 0
-	}
-	return stats
-}
+// Generation returns one of the live generations, whose order changes when one ends.
+func (o *Owner) Generation(index int) *Generation { return o.generations[index] }
 
 // Generations returns the live generations.
 func (o *Owner) Generations() []*Generation { return slices.Clone(o.generations) }
@@ -158,7 +130,7 @@ func (o *Owner) newID() uint64 {
 // Message implements link.Handler.
 func (o *Owner) Message(s *link.Session, bytes []byte, now clock.Time) error {
 	message, payload, err := o.coder.Decode(bytes)
-	p, ok := s.User.(*peer)
+	p, ok := s.User.(*Peer)
 	if err != nil || !ok {
 		return codec.ErrMalformed
 	}
@@ -166,23 +138,27 @@ func (o *Owner) Message(s *link.Session, bytes []byte, now clock.Time) error {
 	case *wire.Data:
 		return o.takeTokens(s, m, payload, now)
 	case *wire.Subscribe:
-		o.with(m.Reader, func(b *binding) { o.subscribe(b, m, now) })
+		o.with(m.Reader, func(b *Binding) { o.subscribe(b, m, now) })
 	case *wire.Credit:
-		o.with(m.Reader, func(b *binding) { o.credit(b, m) })
+		o.with(m.Reader, func(b *Binding) { o.credit(b, m) })
 	case *wire.Unsubscribe:
-		o.with(m.Reader, func(b *binding) { b.feed.Link = nil })
+		o.with(m.Reader, func(b *Binding) { b.feed.Link = nil })
 	case *wire.Report:
 		o.takeReport(p, m, now)
+	case *wire.Kept, *wire.Ban:
+		o.config.Policy.Heard(p, m, now)
 	case *wire.Ready:
-		o.with(m.Binding, func(b *binding) { o.takeReady(b, now) })
+		o.with(m.Binding, func(b *Binding) { o.takeReady(b, m) })
+	case *wire.Reused:
+		o.with(m.Binding, func(b *Binding) { o.takeReused(b, m) })
+	case *wire.Trying:
+		o.with(m.Binding, func(b *Binding) { o.takeTrying(b, m, now) })
 	case *wire.Yielded:
-		o.with(m.Binding, func(b *binding) { o.takeYielded(b, m, now) })
+		o.with(m.Binding, func(b *Binding) { o.takeYielded(b, m, now) })
 	case *wire.Sealed:
-		o.with(m.Reader, func(b *binding) { o.takeSealed(b, m, now) })
+		o.with(m.Reader, func(b *Binding) { o.takeSealed(b, m, now) })
 	case *wire.Dropped:
-		o.with(m.Binding, func(b *binding) { o.takeDropped(b, m.Cause, now) })
-	case *wire.Complaint:
-		o.takeComplaint(o.bindings[m.Reader], o.bindings[m.Source], now)
+		o.with(m.Binding, func(b *Binding) { o.takeDropped(b, m, now) })
 	default:
 		return codec.ErrMalformed
 	}
@@ -190,35 +166,29 @@ func (o *Owner) Message(s *link.Session, bytes []byte, now clock.Time) error {
 }
 
 // with applies a reply, unless the owner has ended the binding since the holder sent it.
-func (o *Owner) with(id uint64, apply func(*binding)) {
+func (o *Owner) with(id uint64, apply func(*Binding)) {
 	if b := o.bindings[id]; b != nil {
 		apply(b)
 	}
 }
 
-// Tick does what has come due. Call it after every event, and at Deadline.
+// Tick does what has come due. Call it after every event, at Deadline, and often while there are generations.
 func (o *Owner) Tick(now clock.Time) {
 	o.congested.Retry(o.pump)
-	if now >= o.nextTick() {
-		o.tickedAt = now
-		o.watchPeers(now)
-		o.endStalled(now)
-		o.tendSome(now)
+	if len(o.revoked) > 0 {
+		o.evictFenced(now)
 	}
+	o.endStalled(now)
 }
 
-// Deadline is the latest time for the next Tick.
+// Deadline is when the next revoked permit ends.
 func (o *Owner) Deadline() clock.Time {
-	switch {
-	case len(o.generations) > 0:
-		return o.nextTick()
-	case len(o.linked) > 0:
-		return o.tickedAt + time.Second
+	deadline := clock.Never
+	for _, p := range o.revoked {
+		deadline = min(deadline, p.permit.until)
 	}
-	return clock.Never
+	return deadline
 }
-
-func (o *Owner) nextTick() clock.Time { return min(o.tickedAt+tickEvery, o.fenceAt) }
 
 func (o *Owner) record(event audit.Event, g *Generation, now clock.Time) {
 	if o.config.Audit != nil {

@@ -4,193 +4,189 @@ import (
 	"slices"
 	"time"
 
-	"fernhollow.example/baton/internal/policy/placement"
 	"fernhollow.example/baton/internal/protocol/link"
 	"fernhollow.example/baton/internal/protocol/wire"
 	"fernhollow.example/baton/internal/runtime/clock"
-	"fernhollow.example/baton/model"
 )
 
-const (
-	reportsPerPermit = 3
-	maxReportEvery   = 250 * time.Millisecond
-	// In a large fleet, permits grow by permitPerHolder for each, since heartbeats and false alarms both multiply.
-	permitPerHolder  = 750 * time.Microsecond
-	maxCrowdedPermit = 300 * time.Millisecond
-	maxPermit        = 2500 * time.Millisecond
-)
-
-// peer is a holder, with this owner's link to it and the promises made over that link.
-type peer struct {
-	placement.Holder
-	address link.Peer
-	names   int // in the view
-
-	link        *link.Session
-	term        uint32
-	permitUntil clock.Time // the end of the longest permit given
-	bindings    []*binding
-	boundAt     clock.Time // when bindings last rose from zero, or fell to it
-	reportedAt  clock.Time
-	reportEvery time.Duration
-	allowance   int // see placement.Fleet.Allowance
-	unready     int // copies that are catching up, to or from this holder
-
-	draining, gone bool
-	health
+// Terms are the parts of a permit that are a matter of policy. See wire.Permit.
+type Terms struct {
+	Permit, ReportEvery time.Duration
+	CopyLag             int
 }
 
-// health is what the owner holds against a peer.
-type health struct {
-	suspect bool
-	closed  bool // the session has ended
-	// verdict, if set, is why the holder gets no more permits, and loses its work when the last ends.
-	verdict      string
-	shunnedUntil clock.Time
-	shunnedFor   string
-	slowSince    clock.Time
-	cost         time.Duration // as last reported, and kept when the report is forgotten
-	blame        []accusation
+// Peer is a holder, with this owner's link to it and the promises made over that link.
+type Peer struct {
+	// User is for the policy.
+	User any
+	// Address may change its name and epoch, but not its instance.
+	Address link.Peer
+	Stage   int
+
+	link     *link.Session
+	permit   permit
+	reason   string // why the permit is revoked
+	died     bool   // the process seems to have ended
+	bindings []*Binding
+	// running counts the current bindings, leaving those of them that are being handed over, and
+	// copies the spares that are catching up, on this holder or from it.
+	running, leaving, copies int
+
+	awaited   bool // it has been polled, and has not answered
+	held      bool
+	watchedAt clock.Time // since when news of it has been due
 }
 
-func (p *peer) refit(now clock.Time) {
+// Bindings returns the peer's bindings. The caller must not keep or change the slice.
+func (p *Peer) Bindings() []*Binding { return p.bindings }
+
+// Running is the number of current bindings.
+func (p *Peer) Running() int { return p.running }
+
+// Leaving is the number of current bindings that are being handed over.
+func (p *Peer) Leaving() int { return p.leaving }
+
+// Copies is the number of copies that are catching up, to or from the peer.
+func (p *Peer) Copies() int { return p.copies }
+
+// Awaited reports whether a poll is unanswered.
+func (p *Peer) Awaited() bool { return p.awaited }
+
+// Revoked reports whether the peer is about to lose its work.
+func (p *Peer) Revoked() bool { return p.permit.revoked }
+
+// Session returns the link, for its timings. It is nil if there is none.
+func (p *Peer) Session() *link.Session { return p.link }
+
+// Silence is how long news has been due and none has come, or the peer has not taken what it was sent.
+func (p *Peer) Silence(now clock.Time) time.Duration {
 	switch {
-	case p.gone:
-		p.Fitness = placement.Gone
-	case p.suspect || p.verdict != "":
-		p.Fitness = placement.Suspect
-	case p.draining:
-		p.Fitness = placement.Draining
-	case now < p.shunnedUntil:
-		p.Fitness = placement.Shunned
-	default:
-		p.Fitness = placement.Healthy
+	case !p.held:
+		return 0
+	case p.link.Stalled(now):
+		return p.link.Waiting(now)
 	}
+	return min(p.link.Silence(now), now-p.watchedAt)
 }
 
-// worthTrying includes a suspect that has not lost its work yet. A crowd of resumes makes a gateway
-// late itself, and a wrong guess costs one permit, where giving up the holder's state costs a rebuild.
-func (p *peer) worthTrying() bool {
-	return p.Fitness <= placement.Draining || p.Fitness == placement.Suspect && p.verdict == "" && len(p.bindings) > 0
-}
-
-func (o *Owner) peerOf(h *placement.Holder) *peer {
-	if h == nil {
-		return nil
+// watch keeps the link connected for as long as news is due over it.
+func (p *Peer) watch(now clock.Time) {
+	switch due := p.link != nil && (p.running > 0 || p.awaited); {
+	case due && !p.held:
+		p.link.Hold()
+		p.held, p.watchedAt = true, now
+	case !due && p.held:
+		p.link.Release()
+		p.held = false
 	}
-	return o.peers[h.Instance]
 }
 
 // send queues an order, and dials the holder if need be.
-func (o *Owner) send(p *peer, m wire.Message, now clock.Time) {
+func (o *Owner) send(p *Peer, m wire.Message, now clock.Time) {
 	if p.link == nil {
-		p.link = o.links.Dial(p.address, true, now)
+		p.link = o.links.Dial(p.Address, true, now)
 		p.link.User = p
-		p.link.Hold()
-		p.boundAt = now
-		if !slices.Contains(o.linked, p) {
-			o.linked = append(o.linked, p)
-		}
+		o.linked = append(o.linked, p)
 	}
+	p.watch(now)
 	o.coder.Send(p.link, m)
 }
 
-// permitFor is as short as the link's recent round trips allow. A shorter one would fence a
-// frozen holder sooner, but healthy ones would run out of it and stall.
-//
-// What most links have met counts for all. Otherwise each holder on a starved machine or a lossy
-// network would lose its work once before its own link had shown the danger.
-func (o *Owner) permitFor(p *peer) time.Duration {
-	crowded := min(time.Duration(len(o.view.listed))*permitPerHolder, maxCrowdedPermit)
-	return max(o.config.Permit, crowded, min(o.config.Permit/2+max(p.link.Margin(), o.margin), maxPermit))
-}
-
-func (o *Owner) takeReport(p *peer, m *wire.Report, now clock.Time) {
-	p.Report, p.reportedAt, p.draining = *m, now, p.draining || m.Draining
-	spec := &o.config.Spec
-	p.allowance = o.fleet.Allowance(&p.Holder, spec.InBytes(p.Stage), spec.StateBytes+spec.OutBytes(p.Stage)+model.TokenBytes)
-	o.judgeSpeed(p, now)
-	p.refit(now)
-	if p.verdict == "" && len(p.bindings) > 0 {
-		p.permitUntil = max(p.permitUntil, now+o.permitFor(p))
-		o.sendPermit(p, p.link.Translate(p.permitUntil), now)
+func (o *Owner) takeReport(p *Peer, m *wire.Report, now clock.Time) {
+	if m.Term == p.permit.term { // an older one may have sat in a buffer, and shows nothing
+		p.awaited = false
+		p.watch(now)
+		o.config.Policy.Heard(p, m, now)
+	}
+	if p.running > 0 {
+		o.grant(p, now)
 	}
 }
 
-func (o *Owner) sendPermit(p *peer, until, now clock.Time) {
-	permit := o.config.Permit
-	if p.link != nil {
-		permit = o.permitFor(p)
+func (o *Owner) grant(p *Peer, now clock.Time) {
+	terms := o.config.Policy.Terms(p)
+	if p.permit.extend(now + terms.Permit) {
+		o.sendPermit(p, terms, p.link.Translate(p.permit.until), false, now)
 	}
-	p.reportEvery = min(permit/reportsPerPermit, maxReportEvery)
-	o.send(p, &wire.Permit{Term: p.term, Until: until, ReportEvery: p.reportEvery, CopyLag: p.allowance}, now)
+}
+
+func (o *Owner) sendPermit(p *Peer, terms Terms, until clock.Time, poll bool, now clock.Time) {
+	o.send(p, &wire.Permit{Term: p.permit.term, Until: until, ReportEvery: terms.ReportEvery, CopyLag: terms.CopyLag, Poll: poll}, now)
+}
+
+// startRunning counts a current binding. The first brings a permit, which saves it a round trip.
+func (o *Owner) startRunning(p *Peer, now clock.Time) {
+	if p.running++; p.running == 1 && p.link != nil && p.link.Greeted() {
+		o.grant(p, now)
+	}
 }
 
 // Closed implements link.Handler.
 func (o *Owner) Closed(s *link.Session, why link.Reason, now clock.Time) {
-	p, ok := s.User.(*peer)
+	p, ok := s.User.(*Peer)
 	if !ok {
 		return
 	}
-	// The dead session stays in p.link until the eviction, so that no order starts a new one.
-	p.gone, p.closed = p.gone || why == link.Exited || why == link.Refused, true
-	verdict := "its link ended"
+	reason := "its link ended"
 	switch why {
 	case link.Exited:
-		p.permitUntil, verdict = now, "it exited"
+		p.permit.surrender(now)
+		reason, p.died = "it exited", true
 	case link.Left:
-		p.permitUntil, verdict = now, "it said goodbye"
+		p.permit.surrender(now)
+		reason = "it said goodbye"
 	default:
 	}
-	o.condemn(p, verdict, now)
+	// The dead session stays in p.link until the eviction, so that no order starts a new one.
+	o.config.Policy.Closed(p, why, now)
+	o.Revoke(p, reason, now)
 }
 
-// condemn stops a holder's permits.
-func (o *Owner) condemn(p *peer, verdict string, now clock.Time) {
-	if p.verdict == "" {
-		p.verdict = verdict
-	}
-	p.refit(now)
-	if now >= p.permitUntil {
-		o.evict(p, now)
-	} else {
-		o.prepareSpares(p, now)
-	}
-}
-
-// evict takes all work back from a holder whose permit is over.
-func (o *Owner) evict(p *peer, now clock.Time) {
-	verdict, lost := p.verdict, slices.Clone(p.bindings)
-	if len(lost) > 0 {
-		o.stats.Evictions++
-		o.config.Logger.Warn("taking work back from a stage", "stage", p.address.Name, "because", verdict, "generations", p.Mine)
-	}
-	p.term++
-	p.verdict, p.suspect = "", true
-	if p.link != nil && (p.closed || p.gone) {
-		p.link.Close()
-		p.link, p.closed = nil, false
-	}
-	p.refit(now)
-	for _, b := range lost {
-		o.lose(b, verdict, now)
-	}
-	if !p.gone {
-		o.sendPermit(p, 0, now) // ends the old term, and its acknowledgement shows that the holder is back
+func (o *Owner) evictFenced(now clock.Time) {
+	var fenced []*Peer
+	o.revoked = slices.DeleteFunc(o.revoked, func(p *Peer) bool {
+		if p.permit.fence(now) {
+			fenced = append(fenced, p)
+		}
+		return !p.permit.revoked
+	})
+	// All lose their bindings first, so that no repair rests on one that is about to go.
+	var lost []*Binding
+	for _, p := range fenced {
+		lost = append(lost, o.evict(p, now)...)
 	}
 	for _, b := range lost {
 		o.repair(b.generation, now)
 	}
 }
 
-// prepareSpares starts rebuilding a holder's generations elsewhere while its permit runs out.
-func (o *Owner) prepareSpares(p *peer, now clock.Time) {
-	for _, b := range slices.Clone(p.bindings) {
-		o.tendStage(b.generation, b.stage, now)
+// evict takes all work back from a holder whose term has ended, and returns it.
+func (o *Owner) evict(p *Peer, now clock.Time) []*Binding {
+	lost := slices.Clone(p.bindings)
+	if p.running > 0 {
+		o.counts.Evictions++
+		o.config.Logger.Warn("taking work back from a stage", "stage", p.Address.Name, "because", p.reason, "generations", p.running)
 	}
+	// Where no exit can be proven, dials that keep being refused are the next best sign of one.
+	died := p.died || p.link != nil && p.link.Refusing()
+	o.config.Policy.Evicted(p, now)
+	for _, b := range lost {
+		if b.index >= 0 { // its generation may have failed with the one before
+			o.lose(b, p.reason, Loss{Died: died, Trying: b.trying}, now)
+		}
+	}
+	if p.died = false; p.link != nil && p.link.Ended() {
+		o.unlink(p, now)
+	} else if p.link != nil {
+		o.Poll(p, now) // which ends the old term
+	}
+	return lost
 }
 
-func (p *peer) shun(d time.Duration, reason string, now clock.Time) {
-	p.shunnedUntil, p.shunnedFor = max(p.shunnedUntil, now+d), reason
-	p.refit(now)
+func (o *Owner) unlink(p *Peer, now clock.Time) {
+	p.awaited = false
+	p.watch(now)
+	p.link.Close()
+	p.link = nil
+	o.linked = slices.DeleteFunc(o.linked, func(other *Peer) bool { return other == p })
 }

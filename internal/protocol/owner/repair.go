@@ -1,14 +1,10 @@
 package owner
 
 import (
-	"fernhollow.example/baton/internal/policy/placement"
 	"fernhollow.example/baton/internal/protocol/wire"
 	"fernhollow.example/baton/internal/runtime/clock"
 	"fernhollow.example/baton/internal/verify/audit"
 )
-
-// maxFailures is how often a generation's model may fail or diverge before the generation does.
-const maxFailures = 2
 
 // repair takes the replacement of each fenced binding as far as it can go now. It looks only at
 // the route's state, so it can be called after any event, and events may race in any order.
@@ -21,19 +17,8 @@ func (o *Owner) repair(g *Generation, now clock.Time) {
 	switched := false
 	for stage := len(g.slots) - 1; stage >= 0; stage-- {
 		slot := &g.slots[stage]
-		if old := slot.current; old.phase == yielded && old.stranded {
-			o.send(old.peer, &wire.Unbind{Ref: wire.Ref{Binding: old.id}}, now)
-			o.lose(old, old.reason, now)
-		}
-		if slot.current.phase < yielded {
+		if slot.current.phase < yielded || slot.spare == nil {
 			continue
-		}
-		if slot.spare == nil {
-			p := o.choose(g, stage, placement.Draining)
-			if p == nil {
-				continue
-			}
-			o.bind(g, stage, p, wire.Rebuilding, now)
 		}
 		if order, ok := o.sealReaders(g, stage, now); ok {
 			o.activate(g, stage, order, now)
@@ -42,6 +27,7 @@ func (o *Owner) repair(g *Generation, now clock.Time) {
 	}
 	if switched {
 		o.announceRoute(g)
+		o.config.Policy.Changed(g)
 	}
 }
 
@@ -57,7 +43,7 @@ func (o *Owner) sealReaders(g *Generation, stage int, now clock.Time) (order wir
 	done = true
 	if spare.source == old.id {
 		copyAt := at
-		if old.cutOff || old.peer.Fitness == placement.Shunned {
+		if old.abrupt {
 			copyAt = 0 // recomputing the tail is quicker than waiting for its copy
 		}
 		if done = o.seal(spare, old, copyAt, now); done {
@@ -78,10 +64,15 @@ func (o *Owner) sealReaders(g *Generation, stage int, now clock.Time) (order wir
 		if next.spare != nil && next.spare.source == old.id {
 			done = o.seal(next.spare, old, 0, now) && done
 		}
-		if !o.seal(next.current, old, at, now) {
+		switch reader := next.current; {
+		case reader.paused != nil:
+			order.Consumed = *reader.paused
+		case o.seal(reader, old, at, now):
+			order.Consumed = reader.sealed.Consumed
+		default:
 			return order, false
 		}
-		order.Consumed, order.Resume = next.current.sealed.Consumed, max(order.Resume, next.current.resume)
+		order.Resume = max(order.Resume, next.current.resume)
 	}
 	// The owner can be ahead of the next stage if a later one reused an earlier generation's state.
 	order.Resume = max(order.Resume, order.Consumed.Length, g.in.Cursor)
@@ -89,7 +80,7 @@ func (o *Owner) sealReaders(g *Generation, stage int, now clock.Time) (order wir
 }
 
 // seal sends a Seal unless that is done already, and reports whether the reader has answered.
-func (o *Owner) seal(reader, source *binding, at int, now clock.Time) bool {
+func (o *Owner) seal(reader, source *Binding, at int, now clock.Time) bool {
 	if reader.sealed != nil && reader.sealed.Source == source.id {
 		return true
 	}
@@ -105,71 +96,93 @@ func (o *Owner) activate(g *Generation, stage int, order wire.Activate, now cloc
 	slot := &g.slots[stage]
 	old, b := slot.current, slot.spare
 	if old.phase == lost {
-		o.stats.Failovers++
+		o.counts.Failovers++
 	} else {
-		o.stats.Handovers++
+		o.counts.Handovers++
 	}
-	o.unbind(old, now)
+	o.unbind(old, wire.Unbind{}, now)
 	b.stopCopying()
-	b.peer.Mine++
-	order.Binding, order.Source = b.id, g.upstream(stage)
+	o.startRunning(b.peer, now)
+	order.Binding, order.Source, order.Trial = b.id, g.upstream(stage), slot.trial
+	if order.Source.Binding == 0 && b.sealed != nil && b.sealed.Source == b.source {
+		b.paused = &b.sealed.Consumed
+	}
 	b.role, b.resume, b.source = wire.Current, order.Resume, order.Source.Binding
 	b.seal.Source, b.sealed = 0, nil // it reads again, so what it said as a spare no longer holds
-	slot.current, slot.spare = b, nil
+	slot.current, slot.spare, slot.continues = b, nil, false
 	o.record(audit.Event{Kind: audit.Current, Stage: stage, Binding: b.id, From: order.Resume}, g, now)
 	o.send(b.peer, &order, now)
 
 	if stage == len(g.slots)-1 {
 		o.readLastStage(g)
 	} else {
-		for _, reader := range []*binding{g.slots[stage+1].current, g.slots[stage+1].spare} {
+		for _, reader := range []*Binding{g.slots[stage+1].current, g.slots[stage+1].spare} {
 			if reader != nil && reader.role != wire.Copying {
-				reader.source = b.id
+				reader.source, reader.paused = b.id, nil
 				o.send(reader.peer, &wire.Rewire{Binding: reader.id, Source: b.asSource()}, now)
 			}
 		}
 	}
-	g.restUntil = now + restAfterMove
-	g.sink.Moved(Move{Stage: stage, From: old.peer.address.Identity, To: b.peer.address.Identity, Reason: old.reason, Position: order.Resume})
+	g.sink.Moved(Move{Stage: stage, From: old.peer.Address.Identity, To: b.peer.Address.Identity, Reason: old.reason, Position: order.Resume})
 }
 
-func (o *Owner) takeReady(b *binding, now clock.Time) {
-	b.ready = true
-	b.stopCopying()
-	o.tendStage(b.generation, b.stage, now)
+func (o *Owner) takeReady(b *Binding, m *wire.Ready) {
+	if b.role == wire.Current {
+		return
+	}
+	g, first := b.generation, !b.ready
+	if b.ready, b.loaded = true, m.Loaded; b.loaded || !b.Urgent() {
+		b.stopCopying()
+	}
+	if first && g.resumable {
+		o.announceRoute(g)
+	}
+	o.config.Policy.Changed(g)
 }
 
-func (o *Owner) takeYielded(b *binding, m *wire.Yielded, now clock.Time) {
-	b.phase, b.final = yielded, m.Length
-	o.repair(b.generation, now)
+func (o *Owner) takeReused(b *Binding, m *wire.Reused) {
+	slot := &b.generation.slots[b.stage]
+	b.generation.reused, slot.reused, slot.continues = true, m.Length, m.Earlier
+	o.config.Policy.Changed(b.generation)
 }
 
-func (o *Owner) takeSealed(b *binding, m *wire.Sealed, now clock.Time) {
+func (o *Owner) takeTrying(b *Binding, m *wire.Trying, now clock.Time) {
+	if b.trying = m.Stage == wire.CallBegins; m.Stage == wire.Cleared {
+		b.generation.slots[b.stage].trial = wire.Trial{}
+		o.config.Policy.Cleared(b.generation, b.stage, now)
+	}
+}
+
+func (o *Owner) takeYielded(b *Binding, m *wire.Yielded, now clock.Time) {
+	if b.phase == yielding {
+		b.phase, b.final, b.leftAt = yielded, m.Length, now
+		o.repair(b.generation, now)
+		o.config.Policy.Changed(b.generation)
+	}
+}
+
+func (o *Owner) takeSealed(b *Binding, m *wire.Sealed, now clock.Time) {
 	if m.Pair == b.seal.Pair && m.Number == b.seal.Number {
 		b.sealed = m
 		o.repair(b.generation, now)
 	}
 }
 
-func (o *Owner) takeDropped(b *binding, cause wire.Cause, now clock.Time) {
-	g, reason, err := b.generation, "it had no room", error(nil)
-	switch cause {
-	case wire.Diverged:
-		reason, err = "its rebuild diverged", ErrDiverged
-	case wire.ModelFailed:
-		reason, err = "its model failed", ErrModel
-	case wire.TakenOver:
-		reason = "its state went to a resume of the request"
-	case wire.Full:
-	}
-	g.slots[b.stage].avoid = b.peer
-	o.lose(b, reason, now)
-	if cause == wire.Diverged && g.reusing() {
+// reasons say of a holder why it dropped a binding.
+var reasons = map[wire.Cause]string{
+	wire.Full: "it had no room", wire.Diverged: "its rebuild diverged",
+	wire.ModelFailed: "its model failed", wire.ModelPanicked: "its model failed", wire.StepFailed: "its model failed",
+	wire.ModelStuck: "its model is stuck", wire.Abandoned: "its model is stuck",
+	wire.TakenOver: "its state went to a resume of the request", wire.Unreadable: "its stored state could not be read",
+}
+
+func (o *Owner) takeDropped(b *Binding, m *wire.Dropped, now clock.Time) {
+	g := b.generation
+	if m.Cause == wire.Diverged && g.reusing() {
+		o.record(audit.Event{Kind: audit.Lost, Stage: b.stage, Binding: b.id}, g, now)
 		o.startAfresh(g, now)
-	} else if err != nil && b.role == wire.Current {
-		if g.failures++; g.failures >= maxFailures {
-			o.end(g, err, false, now)
-		}
+		return
 	}
+	o.lose(b, reasons[m.Cause], Loss{Dropped: m}, now)
 	o.repair(g, now)
 }

@@ -59,7 +59,7 @@ func (o *Owner) takeTokens(s *link.Session, m *wire.Data, tokens []byte, now clo
 		}, g, now)
 	}
 	if !accepted {
-		o.stats.Fenced += uint64(m.Count)
+		o.counts.Fenced += uint64(m.Count)
 		return nil
 	}
 	if g.in.Cursor == g.history.Len() {
@@ -83,7 +83,10 @@ func (o *Owner) emit(g *Generation, token model.Token, now clock.Time) {
 	if o.config.Audit != nil {
 		o.record(audit.Event{Kind: audit.Emitted, From: g.history.Len(), Value: uint64(token)}, g, now)
 	}
-	o.stats.Tokens++
+	if g.reused && g.Fresh() {
+		g.sink.Reused(slices.MinFunc(g.slots, func(a, b slot) int { return a.reused - b.reused }).reused)
+	}
+	o.counts.Tokens++
 	g.append(token)
 	g.sink.Token(token, now)
 	if g.history.Len() == g.positions {
@@ -102,7 +105,7 @@ func (g *Generation) historySum(length int) (sum uint32) {
 	return sum
 }
 
-func (o *Owner) subscribe(b *binding, m *wire.Subscribe, now clock.Time) {
+func (o *Owner) subscribe(b *Binding, m *wire.Subscribe, now clock.Time) {
 	if g := b.generation; g.reusing() && m.Sum != g.historySum(m.From) {
 		o.startAfresh(g, now)
 		return
@@ -111,13 +114,13 @@ func (o *Owner) subscribe(b *binding, m *wire.Subscribe, now clock.Time) {
 	o.pump(b)
 }
 
-func (o *Owner) credit(b *binding, m *wire.Credit) {
+func (o *Owner) credit(b *Binding, m *wire.Credit) {
 	b.feed.Credit = max(b.feed.Credit, m.UpTo)
 	o.pump(b)
 }
 
 // pump sends a binding of the first stage what it lacks of the history.
-func (o *Owner) pump(b *binding) {
+func (o *Owner) pump(b *Binding) {
 	history := &b.generation.history
 	if b.feed.Link != nil && b.feed.Pump(history, history.Len()) {
 		o.congested.Add(b)

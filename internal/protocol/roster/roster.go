@@ -65,8 +65,9 @@ func MarkDraining(meta []byte) []byte {
 
 // Fingerprint is equal for two specs only if their processes may share a route.
 func Fingerprint(spec model.Spec) string {
-	sum := sha256.Sum256(fmt.Appendf(nil, "%q %q %d %d %d %d %d %d %d", spec.Name, spec.Settings, spec.Stages,
-		spec.ActivationBytes, spec.StateBytes, spec.MaxPositions, spec.Vocabulary, spec.EndOfText, spec.StepDelay))
+	sum := sha256.Sum256(fmt.Appendf(nil, "%q %q %d %d %d %d %d %d %d %t %t", spec.Name, spec.Settings, spec.Stages,
+		spec.ActivationBytes, spec.StateBytes, spec.MaxPositions, spec.Vocabulary, spec.EndOfText, spec.StepDelay,
+		spec.StateIgnoresSampling, spec.Inexact))
 	return hex.EncodeToString(sum[:8])
 }
 

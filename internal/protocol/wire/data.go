@@ -3,6 +3,7 @@ package wire
 import (
 	"encoding/binary"
 	"math"
+	"time"
 
 	"fernhollow.example/baton/internal/base/codec"
 )
@@ -25,8 +26,8 @@ type Subscribe struct {
 	From, Credit int
 	// Sum is the checksum of what the reader has so far. A source whose log differs sends nothing.
 	Sum uint32
-	// Copy asks for the source's state as well as its log.
-	Copy bool
+	// Copy asks for the source's state as well as its log. CatchUp is as in [Credit].
+	Copy, CatchUp bool
 }
 
 func (*Subscribe) kind() uint8 { return kindSubscribe }
@@ -36,18 +37,22 @@ func (m *Subscribe) fields(c *codec.Codec) {
 	c.Count(&m.Credit)
 	c.Uint32(&m.Sum)
 	c.Bool(&m.Copy)
+	c.Bool(&m.CatchUp)
 }
 
 // Credit lets a source send the positions below UpTo.
 type Credit struct {
 	Pair
 	UpTo int
+	// CatchUp asks the source of a copy for all that it has, ahead of other copies.
+	CatchUp bool
 }
 
 func (*Credit) kind() uint8 { return kindCredit }
 func (m *Credit) fields(c *codec.Codec) {
 	m.Pair.fields(c)
 	c.Count(&m.UpTo)
+	c.Bool(&m.CatchUp)
 }
 
 // Unsubscribe ends a subscription.
@@ -107,4 +112,19 @@ func (*Copy) kind() uint8 { return kindCopy }
 func (m *Copy) fields(c *codec.Codec) {
 	m.Data.fields(c)
 	c.Bool(&m.CaughtUp)
+}
+
+// Chunk carries one stored chunk from a draining holder to its heir. Its payload is the chunk's bytes.
+type Chunk struct {
+	Key Key
+	// Hinted means that owners are to be told of it. For is how long it may still be kept.
+	Hinted bool
+	For    time.Duration
+}
+
+func (*Chunk) kind() uint8 { return kindChunk }
+func (m *Chunk) fields(c *codec.Codec) {
+	keyFields(c, &m.Key)
+	c.Bool(&m.Hinted)
+	c.Span(&m.For)
 }

@@ -17,10 +17,12 @@ type Permit struct {
 	Term uint32
 	// Until is by the holder's clock.
 	Until clock.Time
-	// ReportEvery is how often the owner wants a Report.
+	// ReportEvery is how often the owner wants a Report, for as long as the holder runs its steps.
 	ReportEvery time.Duration
 	// CopyLag is how many positions a standby copy may fall behind.
 	CopyLag int
+	// Poll asks for a Report now.
+	Poll bool
 }
 
 func (*Permit) kind() uint8 { return kindPermit }
@@ -29,6 +31,7 @@ func (m *Permit) fields(c *codec.Codec) {
 	c.Duration(&m.Until)
 	c.Duration(&m.ReportEvery)
 	c.Count(&m.CopyLag)
+	c.Bool(&m.Poll)
 }
 
 // Role is what a binding does.
@@ -64,15 +67,21 @@ type Bind struct {
 	Sampling            model.Sampling
 	// Prompt is the prompt's length, and Known that of the history that the generation began with.
 	Prompt, Known int
-	// Positions is the most that the generation can reach.
-	Positions int
+	// Positions is the most that the generation can reach, and Expected what it probably will.
+	Positions, Expected int
 	// Limit is how far a Rebuilding binding reads.
 	Limit int
 	// Force forbids declining for lack of memory, because no other holder has room.
 	Force bool
+	// Stored keeps a Copying binding's positions out of the engine until a Load.
+	Stored bool
+	// Urgent puts the binding's first work ahead of other work of its kind.
+	Urgent bool
 	// Earlier is a generation whose state may be reused, if it has the same Tag.
 	Earlier uint64
 	Tag     Tag
+	// Keys name the history's chunks, of which the holder may have the first ones stored.
+	Keys []Key
 }
 
 func (*Bind) kind() uint8 { return kindBind }
@@ -89,11 +98,15 @@ func (m *Bind) fields(c *codec.Codec) {
 	c.Count(&m.Prompt)
 	c.Count(&m.Known)
 	c.Count(&m.Positions)
+	c.Count(&m.Expected)
 	c.Count(&m.Limit)
 	c.Bool(&m.Force)
+	c.Bool(&m.Stored)
+	c.Bool(&m.Urgent)
 	c.Uint64(&m.Earlier)
 	c.Uint64(&m.Tag[0])
 	c.Uint64(&m.Tag[1])
+	codec.List(c, &m.Keys, keyFields)
 }
 
 // Ref is the whole of a message that only names a binding.
@@ -106,10 +119,56 @@ type Yield struct{ Ref }
 
 func (*Yield) kind() uint8 { return kindYield }
 
-// Unbind frees a binding.
-type Unbind struct{ Ref }
+// Load asks a copying spare to get ready to run, and to answer Ready.
+type Load struct {
+	Ref
+	// Now means that the current binding is in trouble. The spare loads what it has, ahead of other
+	// work. Otherwise it first catches up.
+	Now bool
+}
+
+func (*Load) kind() uint8 { return kindLoad }
+func (m *Load) fields(c *codec.Codec) {
+	m.Ref.fields(c)
+	c.Bool(&m.Now)
+}
+
+// Unbind ends a binding.
+type Unbind struct {
+	Ref
+	// Linger leaves the state where it is for a few seconds, because a resume may come for it.
+	Linger bool
+	// Keys name the history's chunks, for the holder to store until the conversation's next turn.
+	Keys []Key
+	// Route is for the first stage, which tells every owner where the turn is. See [Kept].
+	Route []uint32
+}
 
 func (*Unbind) kind() uint8 { return kindUnbind }
+func (m *Unbind) fields(c *codec.Codec) {
+	m.Ref.fields(c)
+	c.Bool(&m.Linger)
+	codec.List(c, &m.Keys, keyFields)
+	codec.List(c, &m.Route, (*codec.Codec).Uint32)
+}
+
+// Abandon asks a holder whose engine is stuck to drop the owner's bindings, except one on trial.
+type Abandon struct{}
+
+func (*Abandon) kind() uint8         { return kindAbandon }
+func (*Abandon) fields(*codec.Codec) {}
+
+// Quit tells a holder that its engine fails requests that others serve. It stops, with a failure.
+type Quit struct{}
+
+func (*Quit) kind() uint8         { return kindQuit }
+func (*Quit) fields(*codec.Codec) {}
+
+// Bequeath tells a draining holder where to send the turns that it has stored.
+type Bequeath struct{ Heir link.Peer }
+
+func (*Bequeath) kind() uint8             { return kindBequeath }
+func (m *Bequeath) fields(c *codec.Codec) { m.Heir.Fields(c) }
 
 // Seal asks a reader to stop accepting its source once its cursor reaches At, and to answer Sealed.
 type Seal struct {
@@ -137,6 +196,15 @@ func (m *Mark) fields(c *codec.Codec) {
 	c.Uint32(&m.Sum)
 }
 
+// Trial isolates a generation that may be what made an engine fail.
+type Trial struct {
+	// Positions is how many are on trial, from the resume point on. 0 is no trial.
+	Positions int
+	// Alone gives them calls of their own, each announced by [Trying]. Otherwise they may share
+	// calls with others on trial, where calls are too slow to make one for each.
+	Alone bool
+}
+
 // Activate makes a spare the current binding.
 type Activate struct {
 	Binding uint64
@@ -145,6 +213,7 @@ type Activate struct {
 	// Consumed is what downstream has read, which the binding's log must match.
 	Consumed Mark
 	Source   Source
+	Trial    Trial
 }
 
 func (*Activate) kind() uint8 { return kindActivate }
@@ -153,6 +222,8 @@ func (m *Activate) fields(c *codec.Codec) {
 	c.Count(&m.Resume)
 	m.Consumed.fields(c)
 	m.Source.fields(c)
+	c.Count(&m.Trial.Positions)
+	c.Bool(&m.Trial.Alone)
 }
 
 // Rewire gives a sealed reader its new source.

@@ -1,6 +1,7 @@
 package wire
 
 import (
+	"cmp"
 	"time"
 
 	"fernhollow.example/baton/internal/base/codec"
@@ -8,51 +9,132 @@ import (
 
 // This file has the messages from a holder to an owner.
 
-// CrowdShare is the most that one generation adds to Report.Crowd.
-const CrowdShare = 500 * time.Millisecond
-
 // Report is a holder's heartbeat, with its load. The owner answers with a Permit.
 type Report struct {
+	// Term is the owner's latest that the holder knows of.
+	Term uint32
 	// Others is the number of current bindings that belong to other owners.
 	Others int
-	// Memory is the holder's limit. Reserved is what all its bindings may grow to, and
-	// ReservedCurrent leaves out the spares.
-	Memory, Reserved, ReservedCurrent int64
-	// Cost is the model's time for one position, or 0 before the first.
-	Cost time.Duration
-	// Backlog is the model's time for the prompts and rebuilds that are waiting.
+	// Cores is the number that the holder's machine has, or 0 if it is unknown.
+	Cores int
+	// Memory is the holder's limit, and Reserved what its current bindings are expected to grow to.
+	// Held is what all bindings have now, and Kept what the store has of finished turns.
+	Memory, Reserved, Held, Kept int64
+
+	Costs
+	// Backlog is the time that the waiting prompts and rebuilds will take.
 	Backlog time.Duration
-	// Crowd is Backlog with no generation counted for more than CrowdShare: roughly how long a new
-	// prompt of ordinary length would take, since prompts take turns.
-	Crowd time.Duration
+	// Wait is how much of that a new prompt of ordinary length cannot pass. Queueing that has
+	// lasted counts twice, so that a limit on Wait lets bursts in and keeps standing queues short.
+	Wait time.Duration
 	// Exposed is the model's time for the positions that have no copy.
 	Exposed time.Duration
-	// Lag is the recent delay of a token here, beyond the model's step delay.
+	// Lag is the least that tokens have lately waited here: a queue that does not go away.
 	Lag time.Duration
-	// Running is how long the present call of the model has lasted.
-	Running  time.Duration
+	// Delay is how long the process has lately waited for a core.
+	Delay time.Duration
+
+	// Running is how long the present call of the engine has lasted. Expected is the most that it
+	// should take, or 0 if the engine has made no call yet.
+	Running, Expected time.Duration
+	// Unrenewed is how long the holder's lease has been running down, and LeaseLeft what is left.
+	Unrenewed, LeaseLeft time.Duration
+	// Unheard lists the instances of other holders to which nothing gets through.
+	Unheard  []uint64
 	Draining bool
+}
+
+// StuckAfter is how long a call of the engine may last, given Report.Expected.
+func StuckAfter(expected time.Duration) time.Duration {
+	const unknown = 700 * time.Millisecond
+	return time.Second + 10*cmp.Or(expected, unknown)
+}
+
+// Costs are what a holder has learned of its engine. They are zero before the first call.
+type Costs struct {
+	// A call takes Call, and Position more for each position.
+	Call, Position time.Duration
+	// Bulk is the time for a position of a prompt or a rebuild, with its share of the call.
+	Bulk time.Duration
+	// Pace is Bulk, stretched by whatever else the engine and the machine have to do.
+	Pace time.Duration
+	// Export is what an export takes, however small.
+	Export time.Duration
+	// The latest calls had RecentPositions and took RecentTime, on average.
+	RecentTime      time.Duration
+	RecentPositions int
+	// Span is the most positions that the holder computes before it passes any on.
+	Span int
 }
 
 func (*Report) kind() uint8 { return kindReport }
 func (m *Report) fields(c *codec.Codec) {
-	c.Count(&m.Others)
-	c.Int64(&m.Memory)
-	c.Int64(&m.Reserved)
-	c.Int64(&m.ReservedCurrent)
-	c.Span(&m.Cost)
-	c.Duration(&m.Backlog)
-	c.Duration(&m.Crowd)
-	c.Duration(&m.Exposed)
-	c.Duration(&m.Lag)
-	c.Duration(&m.Running)
+	c.Uint32(&m.Term)
+	for _, count := range []*int{&m.Others, &m.Cores, &m.RecentPositions, &m.Span} {
+		c.Count(count)
+	}
+	for _, bytes := range []*int64{&m.Memory, &m.Reserved, &m.Held, &m.Kept} {
+		c.Int64(bytes)
+	}
+	for _, span := range []*time.Duration{
+		&m.Call, &m.Position, &m.Bulk, &m.Pace, &m.Export, &m.RecentTime,
+		&m.Backlog, &m.Wait, &m.Exposed, &m.Lag, &m.Delay, &m.Running, &m.Expected, &m.Unrenewed, &m.LeaseLeft,
+	} {
+		c.Span(span)
+	}
+	codec.List(c, &m.Unheard, (*codec.Codec).Uint64)
 	c.Bool(&m.Draining)
 }
 
+// Reused says that a new binding began with Length positions that it did not have to compute.
+type Reused struct {
+	Binding uint64
+	Length  int
+	// Earlier means that they are those of Bind.Earlier, and not of the store.
+	Earlier bool
+}
+
+func (*Reused) kind() uint8 { return kindReused }
+func (m *Reused) fields(c *codec.Codec) {
+	c.Uint64(&m.Binding)
+	c.Count(&m.Length)
+	c.Bool(&m.Earlier)
+}
+
+// TrialStage is how far a [Trial] has come.
+type TrialStage uint8
+
+// The stages.
+const (
+	CallBegins TrialStage = iota // the engine is about to run the binding alone
+	CallEnded
+	Cleared // every position on trial has been computed
+)
+
+// Trying is news of a binding's [Trial].
+type Trying struct {
+	Binding uint64
+	Stage   TrialStage
+}
+
+func (*Trying) kind() uint8 { return kindTrying }
+func (m *Trying) fields(c *codec.Codec) {
+	c.Uint64(&m.Binding)
+	c.Byte((*uint8)(&m.Stage))
+}
+
 // Ready says that a spare has caught up.
-type Ready struct{ Ref }
+type Ready struct {
+	Ref
+	// Loaded means that it was urgent, and has its positions in the engine.
+	Loaded bool
+}
 
 func (*Ready) kind() uint8 { return kindReady }
+func (m *Ready) fields(c *codec.Codec) {
+	m.Ref.fields(c)
+	c.Bool(&m.Loaded)
+}
 
 // Yielded hands a binding back, with the final length of its log.
 type Yielded struct {
@@ -87,25 +169,56 @@ type Cause uint8
 
 // The causes.
 const (
-	Full        Cause = iota // the holder has no room
-	Diverged                 // the rebuilt log is not what downstream consumed
-	ModelFailed              // the model returned an error
-	TakenOver                // the request was resumed elsewhere while its owner was out of touch
+	Full          Cause = iota // the holder has no room
+	Diverged                   // the rebuilt log is not what downstream consumed
+	ModelFailed                // the engine returned an error
+	StepFailed                 // the engine returned an error that blames this binding
+	ModelPanicked              // the engine panicked
+	ModelStuck                 // the binding is in a call that does not return
+	Abandoned                  // the engine is stuck on other bindings
+	TakenOver                  // the request was resumed elsewhere while its owner was out of touch
+	Unreadable                 // stored positions were damaged, or too slow to read
 )
 
 // Dropped says that a holder has freed a binding of its own accord.
 type Dropped struct {
 	Binding uint64
 	Cause   Cause
+	// Call numbers the engine's call that failed. Alone means that nothing else can have caused it.
+	Call  uint32
+	Alone bool
+	// Worked means that the engine's call before that one succeeded.
+	Worked bool
 }
 
 func (*Dropped) kind() uint8 { return kindDropped }
 func (m *Dropped) fields(c *codec.Codec) {
 	c.Uint64(&m.Binding)
 	c.Byte((*uint8)(&m.Cause))
+	c.Uint32(&m.Call)
+	c.Bool(&m.Alone)
+	c.Bool(&m.Worked)
 }
 
-// Complaint says that nothing gets through between a reader and its source. Either may send it.
-type Complaint struct{ Pair }
+// Kept tells owners where a finished turn is stored, so that the next finds it at any gateway.
+type Kept struct {
+	// Hints stand for some of the turn's chunks. See [Key.Hint].
+	Hints []uint64
+	// Holders has the low bits of each stage's instance, or 0 for a stage of which this says nothing.
+	Holders []uint32
+	// For is how long the turn is kept at most.
+	For time.Duration
+}
 
-func (*Complaint) kind() uint8 { return kindComplaint }
+func (*Kept) kind() uint8 { return kindKept }
+func (m *Kept) fields(c *codec.Codec) {
+	codec.List(c, &m.Hints, (*codec.Codec).Uint64)
+	codec.List(c, &m.Holders, (*codec.Codec).Uint32)
+	c.Span(&m.For)
+}
+
+// Ban names a request that makes engines fail. Its owner sends it to holders, and they to all other owners.
+type Ban struct{ Request Key }
+
+func (*Ban) kind() uint8             { return kindBan }
+func (m *Ban) fields(c *codec.Codec) { keyFields(c, &m.Request) }

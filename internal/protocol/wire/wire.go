@@ -46,7 +46,15 @@ const (
 	kindYielded
 	kindSealed
 	kindDropped
-	kindComplaint
+	kindLoad
+	kindAbandon
+	kindQuit
+	kindBequeath
+	kindChunk
+	kindReused
+	kindTrying
+	kindKept
+	kindBan
 )
 
 var makers = [...]func() Message{
@@ -55,7 +63,9 @@ var makers = [...]func() Message{
 	kindYield: maker[Yield], kindSeal: maker[Seal], kindActivate: maker[Activate],
 	kindRewire: maker[Rewire], kindUnbind: maker[Unbind], kindWarm: maker[Warm],
 	kindReport: maker[Report], kindReady: maker[Ready], kindYielded: maker[Yielded],
-	kindSealed: maker[Sealed], kindDropped: maker[Dropped], kindComplaint: maker[Complaint],
+	kindSealed: maker[Sealed], kindDropped: maker[Dropped], kindLoad: maker[Load],
+	kindAbandon: maker[Abandon], kindQuit: maker[Quit], kindBequeath: maker[Bequeath], kindChunk: maker[Chunk],
+	kindReused: maker[Reused], kindTrying: maker[Trying], kindKept: maker[Kept], kindBan: maker[Ban],
 }
 
 func maker[T any, P interface {
@@ -82,7 +92,7 @@ func SendData(s *link.Session, m *Data, payload []byte) {
 	s.Send(head[:], payload)
 }
 
-// SendWith queues a [Copy] with its payload.
+// SendWith queues a [Copy] or a [Chunk] with its payload.
 func (c *Coder) SendWith(s *link.Session, m Message, payload []byte) { s.Send(c.encode(m), payload) }
 
 // SendLater queues a message that may wait a tenth of a second for company.

@@ -33,7 +33,7 @@ func FuzzDecode(f *testing.F) {
 
 // An owner divides by the cost plus a little.
 func TestANegativeCostIsMalformed(t *testing.T) {
-	if _, _, err := new(Coder).Decode(new(Coder).encode(&Report{Cost: -4})); !errors.Is(err, codec.ErrMalformed) {
+	if _, _, err := new(Coder).Decode(new(Coder).encode(&Report{Costs: Costs{Bulk: -4}})); !errors.Is(err, codec.ErrMalformed) {
 		t.Errorf("got %v", err)
 	}
 }

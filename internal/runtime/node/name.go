@@ -146,7 +146,7 @@ func (n *Node) follow(lease directory.Lease) {
 			n.warnOfJump(&jumps)
 			n.Do(func(now clock.Time) {
 				if current = n.lease == lease; current {
-					n.links.Renew(now + lease.Remaining())
+					n.links.Renew(now+lease.Remaining(), now)
 				}
 			})
 		case <-lease.Lost():

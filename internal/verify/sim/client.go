@@ -78,7 +78,8 @@ func (c *client) connect() {
 	s := &stream{client: c, gateway: gateway}
 	c.stream = s
 	request := c.request
-	request.Seen = slices.Clone(request.Seen)
+	request.Seen, request.Resumed = slices.Clone(request.Seen), request.Earlier.Generation != 0
+	owner.NameRequest(&request, w.spec, true)
 	gateway.turn(func(now clock.Time) {
 		var err error
 		if s.generation, err = gateway.owner.Generate(&request, s, now); err != nil {
@@ -208,6 +209,7 @@ func (a *attempt) generate(now clock.Time) {
 	}
 	request := c.request
 	request.Seen = slices.Clone(request.Seen)
+	owner.NameRequest(&request, c.replay.spec, false)
 	var refusal error
 	a.generation, refusal = a.front.process.owner.Generate(&request, a, now)
 	c.answered(refusal)

@@ -9,9 +9,9 @@ import (
 	"fernhollow.example/baton/internal/runtime/clock"
 )
 
-// store is the directory. It keeps the interface's one rule and no more: a name is free the very
+// registry is the directory. It keeps the interface's one rule and no more: a name is free the very
 // moment that its lease has run out.
-type store struct {
+type registry struct {
 	world       *world
 	leases      map[string]*lease
 	incarnation uint64
@@ -28,9 +28,9 @@ type lease struct {
 	version int
 }
 
-func (s *store) reachable(p *process) bool { return s.outages == 0 && p.cutOff == 0 }
+func (s *registry) reachable(p *process) bool { return s.outages == 0 && p.cutOff == 0 }
 
-func (s *store) claim(p *process, record directory.Record) *lease {
+func (s *registry) claim(p *process, record directory.Record) *lease {
 	w := s.world
 	if s.leases[record.Name] != nil || w.now < s.grantsFrom {
 		return nil
@@ -45,12 +45,12 @@ func (s *store) claim(p *process, record directory.Record) *lease {
 	return l
 }
 
-func (s *store) renew(l *lease) bool {
+func (s *registry) renew(l *lease) bool {
 	l.expires = s.world.now + s.world.lease
 	return s.leases[l.Name] == l
 }
 
-func (s *store) reap(l *lease) {
+func (s *registry) reap(l *lease) {
 	w := s.world
 	switch {
 	case s.leases[l.Name] != l:
@@ -63,7 +63,7 @@ func (s *store) reap(l *lease) {
 	}
 }
 
-func (s *store) release(l *lease) {
+func (s *registry) release(l *lease) {
 	if s.leases[l.Name] == l {
 		s.world.say("%s is free", l.Name)
 		delete(s.leases, l.Name)
@@ -71,7 +71,7 @@ func (s *store) release(l *lease) {
 	}
 }
 
-func (s *store) markDraining(l *lease) {
+func (s *registry) markDraining(l *lease) {
 	info := l.holder.info
 	info.Draining = true
 	l.Meta = info.Encode()
@@ -80,7 +80,7 @@ func (s *store) markDraining(l *lease) {
 }
 
 // outage takes the quorum away, and returns what brings it back. Leases do not age meanwhile.
-func (s *store) outage() (undo func()) {
+func (s *registry) outage() (undo func()) {
 	began := s.world.now
 	s.outages++
 	return func() {
@@ -91,14 +91,14 @@ func (s *store) outage() (undo func()) {
 	}
 }
 
-func (s *store) wipe() {
+func (s *registry) wipe() {
 	// Incarnations are random numbers, so a later one may well be lower.
 	s.incarnation, s.epochs, s.grantsFrom = s.world.random.Uint64(), 0, s.world.now+s.world.lease
 	clear(s.leases)
 	s.changed()
 }
 
-func (s *store) changed() {
+func (s *registry) changed() {
 	s.changes++
 	for _, p := range s.world.processes {
 		if p.owner != nil && !p.dead {

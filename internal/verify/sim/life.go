@@ -117,7 +117,7 @@ func (p *process) renew(l *lease) {
 		case p.lease != l:
 		case held:
 			p.leaseEnd = leaseEnd
-			p.links.Renew(leaseEnd)
+			p.links.Renew(leaseEnd, now)
 			p.renewLater(l)
 		default:
 			p.startAgain(now)

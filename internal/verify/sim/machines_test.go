@@ -48,31 +48,20 @@ func TestSeveralMachinesAreCutOffTogether(t *testing.T) {
 	}
 }
 
-func TestStandbysWaitForRebuildsAfterAMassLoss(t *testing.T) {
+func TestStandbysReturnAfterAMassLoss(t *testing.T) {
 	const places, clients = 8, 40
-	for name, c := range map[string]struct {
-		hosts int
-		after time.Duration
-		waits bool
-	}{
-		"on several machines": {places, 1700 * time.Millisecond, true},
-		"on one machine":      {1, 2500 * time.Millisecond, false}, // the owner first doubts itself
-	} {
-		s := newScript(t, replicas(places), standbys, func(s *setup) { s.hosts, s.cost, s.stepDelay = c.hosts, 20*time.Microsecond, 30*time.Millisecond })
+	for name, hosts := range map[string]int{"on several machines": places, "on one machine": 1} {
+		s := newScript(t, replicas(places), standbys, func(s *setup) { s.hosts, s.cost, s.stepDelay = hosts, 20*time.Microsecond, 30*time.Millisecond })
 		s.crowd(clients, 200)
 		for _, p := range s.processes {
 			if p.holder != nil && (p.info.Replica+p.info.Stage)%(places/2) == 0 {
 				s.after(15*time.Second, isolate(s.world, p))
 			}
 		}
-		exposedAfter := func(d time.Duration) int {
-			s.runFor(d)
-			return s.gateway().owner.Stats().Exposed
-		}
-		exposed := exposedAfter(c.after)
-		s.expect((exposed > clients/2) == c.waits, "%s, %d generations lack a standby", name, exposed)
-		exposed = exposedAfter(8 * time.Second)
-		s.expect(exposed == 0, "%s, %d generations still lack a standby", name, exposed)
+		s.runFor(3 * time.Second)
+		stats := s.gateway().owner.Stats()
+		s.expect(stats.Failovers > clients/2, "%s, only %d stages failed over", name, stats.Failovers)
+		s.expect(stats.Exposed == 0, "%s, %d generations still lack a standby", name, stats.Exposed)
 		s.finish()
 	}
 }

@@ -81,6 +81,8 @@ type nemesis struct {
 	ambush        bool
 	undos         []func()
 	modelFailures int
+	// deaths counts the faults that look like an engine ending its process.
+	deaths int
 	// current and reached are the bindings that became current, and that their holder had.
 	current, reached map[uint64]bool
 	// lostWork counts the bindings that were both, and were then given up as lost.
@@ -154,6 +156,9 @@ func (n *nemesis) inject(f namedFault, victim *process) {
 		n.modelFailures++
 	}
 	undo := f.do(w, victim)
+	if cuts := w.network.cuts; f.name == "kill" || f.name == "stuck model" || f.name == "power cut" || f.name == "cut" && cuts[len(cuts)-1].resets {
+		n.deaths++
+	}
 	if undo == nil {
 		return
 	}

@@ -7,9 +7,9 @@ import (
 	"strconv"
 	"time"
 
+	"fernhollow.example/baton/internal/policy/steer"
 	"fernhollow.example/baton/internal/protocol/holder"
 	"fernhollow.example/baton/internal/protocol/link"
-	"fernhollow.example/baton/internal/protocol/owner"
 	"fernhollow.example/baton/internal/protocol/roster"
 	"fernhollow.example/baton/internal/protocol/wire"
 	"fernhollow.example/baton/internal/runtime/clock"
@@ -50,11 +50,12 @@ type process struct {
 	machine    node.Machine
 	holder     *holder.Holder // nil in a gateway
 	engine     engine
+	disk       disk
 	job        *holder.Job
 	call       call
 	working    bool
 	callEndsAt clock.Time
-	owner      *owner.Owner // nil in a stage
+	owner      *steer.Gateway // nil in a stage
 	view       view
 	life       // its present instance
 
@@ -102,7 +103,7 @@ func (w *world) startStage(replica, stage int, address string, incoming bool) *p
 	}
 	p.engine = engine{process: p, stage: stage, device: w.device}
 	p.call.init(p)
-	p.holder = holder.New(holder.Config{Spec: w.spec, Stage: stage, Memory: w.memory, Window: w.window, Audit: p, Logger: quiet})
+	p.holder = holder.New(p.holderConfig())
 	p.machine = p.holder
 	p.begin(incoming)
 	return p
@@ -110,7 +111,7 @@ func (w *world) startStage(replica, stage int, address string, incoming bool) *p
 
 func (w *world) startGateway(index int) *process {
 	p := w.newProcess(roster.GatewayName(index), roster.Info{Role: roster.Gateway, Replica: index}, "")
-	p.owner = owner.New(owner.Config{
+	p.owner = steer.New(steer.Config{
 		Spec: w.spec, Permit: w.permit, Standby: w.standby, MaxGenerations: cmp.Or(w.maxGenerations, 1000),
 		Random: w.random, Audit: p, Logger: quiet,
 	})
@@ -229,6 +230,11 @@ func (p *process) settle() {
 	now := p.clock()
 	p.links.Tick(now)
 	p.machine.Tick(now)
+	if p.holder != nil && p.holder.Failure() != nil {
+		p.world.say("%v stops: %v", p, p.holder.Failure())
+		p.exit()
+		return
+	}
 	p.work(now)
 	if p.stopAt != beforeFlush {
 		p.holding = p.stopAt == beforeSend
@@ -269,7 +275,11 @@ func (p *process) work(now clock.Time) {
 
 // runJob has the engine do the holder's next job, and reports whether there was one.
 func (p *process) runJob(now clock.Time) (ran bool) {
-	if p.job = p.holder.Next(now); p.job == nil {
+	var tick bool
+	if p.job, tick = p.holder.Next(now); tick && p.stopAt == nowhere {
+		p.links.Flush(now)
+	}
+	if p.job == nil {
 		return false
 	}
 	p.engine.job, ran = usage{}, true

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"fernhollow.example/baton/internal/protocol/owner"
+	"fernhollow.example/baton/internal/runtime/clock"
 	"fernhollow.example/baton/internal/verify/audit"
 )
 
@@ -40,8 +41,15 @@ func TestUpstreamFailsWhileAReplacementCatchesUp(t *testing.T) {
 	s := newScript(t, func(s *setup) { s.window = 32 })
 	c := s.streaming(1000)
 	upstream := s.at(c, 0)
-	// A slow stage keeps serving while its replacement rebuilds, so the upstream has two readers.
-	s.at(c, 1).engine.slowness = 100
+	// A draining stage keeps serving while its replacement rebuilds, so the upstream has two readers.
+	leaving, gateway := s.at(c, 1), s.gateway()
+	gateway.turn(func(now clock.Time) {
+		peers := gateway.owner.Peers()
+		heir := peers[slices.IndexFunc(peers, func(p *owner.Peer) bool { return p.Stage == 1 && p.Running() == 0 })]
+		s.directory.markDraining(leaving.lease)
+		gateway.owner.Apply(gateway.view.update(s.directory.leases), now)
+		gateway.owner.AddSpare(c.stream.generation, 1, heir, owner.Spare{}, now)
+	})
 	spare := s.next(audit.Rebuilt, 1).by
 	s.freezeFor(upstream, beforeSend, time.Second)
 	s.next(audit.Current, 0)

@@ -9,8 +9,8 @@ import (
 	"slices"
 	"time"
 
+	"fernhollow.example/baton/internal/policy/steer"
 	"fernhollow.example/baton/internal/protocol/holder"
-	"fernhollow.example/baton/internal/protocol/owner"
 	"fernhollow.example/baton/internal/protocol/roster"
 	"fernhollow.example/baton/internal/runtime/clock"
 )
@@ -76,8 +76,13 @@ func (w *workload) setup(options replayOptions) setup {
 	costs := realCosts.forShare(options.scale)
 	costs.kibibyte *= time.Duration(options.shrink)
 	memory := float64(cmp.Or(c.MemoryMiB<<20, defaultMemory)) * options.scale / float64(options.shrink)
+	cores := loneCores
+	if c.Machines != nil {
+		cores = c.Machines.Cores
+	}
 	return setup{
-		stages: c.Stages, window: holder.DefaultWindow / options.shrink, memory: int64(memory), permit: owner.DefaultPermit,
+		disks: true, keepTurns: 5 * time.Minute, cores: cores,
+		stages: c.Stages, window: holder.DefaultWindow / options.shrink, memory: int64(memory), permit: steer.DefaultPermit,
 		stepDelay: milliseconds(c.StepDelayMS), cost: times(positionCost(c.Work), 1/options.scale), costs: costs,
 		device: device{callCost: milliseconds(c.CallCostMS)}, latency: 100 * time.Microsecond, vouches: true,
 		activationBytes: c.ActivationBytes / options.shrink, stateBytes: c.StateBytes / options.shrink, stateIgnoresSampling: true,

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"fernhollow.example/baton/internal/policy/placement"
+	"fernhollow.example/baton/internal/policy/steer"
 	"fernhollow.example/baton/internal/protocol/holder"
 	"fernhollow.example/baton/internal/protocol/owner"
 	"fernhollow.example/baton/internal/protocol/wire"
@@ -52,6 +53,8 @@ func Run(seed uint64, trace io.Writer) (result Result) {
 	m := &modes[seed%uint64(len(modes))]
 	s := drawSetup(random, m)
 	crowd := stretch(&s, rand.New(rand.NewPCG(seed, 2)))
+	stores := rand.New(rand.NewPCG(seed, 3))
+	s.disks, s.keepTurns, s.stateIgnoresSampling = stores.IntN(4) > 0, oneOf(stores, 0, time.Minute, time.Minute), stores.IntN(2) == 0
 	if seed/uint64(len(modes))%4 == 3 { // a quarter of each mode's seeds
 		s.hosts = 4
 	}
@@ -89,7 +92,7 @@ func drawSetup(random *rand.Rand, m *mode) setup {
 		stages: oneOf(random, 1, 2, 2, 3, 3, 4), replicas: max(oneOf(random, 1, 2, 2, 3, 3), m.replicas), gateways: oneOf(random, 1, 2),
 		standby: oneOf(random, placement.ByBudget, placement.Always, placement.Never),
 		window:  oneOf(random, 1, 32, holder.DefaultWindow), memory: plenty,
-		permit:    oneOf(random, owner.DefaultPermit, owner.DefaultPermit, 2*owner.DefaultPermit),
+		permit:    oneOf(random, steer.DefaultPermit, steer.DefaultPermit, 2*steer.DefaultPermit),
 		stepDelay: oneOf(random, 0, 8*time.Millisecond, 30*time.Millisecond, 30*time.Millisecond),
 		cost:      between(random, 50*time.Microsecond, 5*time.Millisecond),
 		latency:   between(random, 200*time.Microsecond, 20*time.Millisecond),
@@ -123,7 +126,12 @@ func stretch(s *setup, random *rand.Rand) (crowd int) {
 }
 
 // warmUp waits until every gateway knows every stage.
-func (w *world) warmUp() { w.runFor(12 * w.latency) }
+func (w *world) warmUp() {
+	w.runFor(12 * w.latency)
+	w.runUntil(time.Second, func() bool {
+		return !slices.ContainsFunc(w.processes, func(p *process) bool { return p.owner != nil && !p.owner.Settled() })
+	})
+}
 
 // awaitClients runs until every client has its ending. A client gives up on a gateway that has
 // stayed frozen, as its read timeout would make it.
@@ -166,7 +174,7 @@ func (w *world) awaitZeroState() {
 		case holds(p):
 			w.problem("%v still holds state, %v after the last client left", p, freeLimit)
 		case p.owner != nil:
-			if slices.ContainsFunc(p.owner.Holders(), func(h owner.HolderView) bool { return h.Bound != 0 }) {
+			if slices.ContainsFunc(p.owner.Holders(), func(h steer.HolderView) bool { return h.Bound != 0 }) {
 				w.problem("%v still counts bindings: %+v", p, p.owner.Holders())
 			}
 		default:
@@ -191,7 +199,9 @@ func (w *world) judgeEndings(m *mode, n *nemesis) {
 		case c.err == nil, c.refused, errors.Is(c.err, owner.ErrCancelled):
 		case errors.Is(c.err, owner.ErrStalled) && (m.mayStall || c.diverged && n.leftSlow):
 		case errors.Is(c.err, owner.ErrDiverged) && w.whimsy > 0:
-		case errors.Is(c.err, owner.ErrModel) && (n.modelFailures > 1 || n.modelFailures > 0 && w.whimsy > 0):
+		// A second death, in the very call that a request has to itself, cannot be told from its own doing.
+		case errors.Is(c.err, owner.ErrPoisonous) && (n.deaths > 1 || n.modelFailures > 2):
+		case errors.Is(c.err, owner.ErrModel) && n.modelFailures > 5:
 		default:
 			w.problem("client %d failed needlessly: %v", c.number, c.err)
 		}

@@ -7,8 +7,8 @@ import (
 	"time"
 
 	"fernhollow.example/baton/internal/policy/placement"
+	"fernhollow.example/baton/internal/policy/steer"
 	"fernhollow.example/baton/internal/protocol/holder"
-	"fernhollow.example/baton/internal/protocol/owner"
 	"fernhollow.example/baton/internal/verify/audit"
 )
 
@@ -29,7 +29,7 @@ func newScript(t *testing.T, change ...func(*setup)) *script {
 	t.Helper()
 	config := setup{
 		stages: 3, replicas: 3, gateways: 1, standby: placement.Never, window: holder.DefaultWindow, memory: plenty,
-		permit: owner.DefaultPermit, stepDelay: 10 * time.Millisecond, cost: time.Millisecond, latency: time.Millisecond, vouches: true,
+		permit: steer.DefaultPermit, stepDelay: 10 * time.Millisecond, cost: time.Millisecond, latency: time.Millisecond, vouches: true,
 	}
 	for _, f := range change {
 		f(&config)

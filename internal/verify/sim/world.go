@@ -37,6 +37,9 @@ type setup struct {
 	vouches                    bool          // the transport can tell that a process has exited
 	hosts                      int           // if set, a replica's stages are spread over so many machines
 	padding                    int           // bytes of an activation, and of a position's state, beyond the one word that counts
+	disks                      bool          // stages have one for their stores
+	keepTurns                  time.Duration
+	cores                      int // of a stage's machine, as it reports them
 	endOfText                  []model.Token
 	// whimsy is the share of positions that a process computes in a way of its own.
 	whimsy               float64
@@ -62,7 +65,7 @@ type world struct {
 
 	processes []*process
 	byAddress map[string]*process
-	directory store
+	directory registry
 	network   network
 	clients   []*client
 	poisons   []*poison
@@ -89,7 +92,7 @@ func newWorld(s setup, random *rand.Rand, trace io.Writer) *world {
 			StepDelay: s.stepDelay, EndOfText: s.endOfText, StateIgnoresSampling: s.stateIgnoresSampling,
 		},
 	}
-	w.directory = store{world: w, incarnation: 1, leases: map[string]*lease{}}
+	w.directory = registry{world: w, incarnation: 1, leases: map[string]*lease{}}
 	w.network = network{world: w}
 	w.counts.stepped = map[uint64]int{}
 	for replica := range s.replicas {

@@ -1,0 +1,157 @@
+package health
+
+import (
+	"slices"
+	"time"
+
+	"fernhollow.example/baton/internal/runtime/clock"
+)
+
+// This file judges dead links between holders that both still answer the gateway. Whatever is an end
+// of the most dead links is blamed, its links are set aside, and the rest are judged again.
+
+const (
+	// A link is dead for certain after certainAfter. Before then it may only have lost packets.
+	certainAfter = 700 * time.Millisecond
+	// edgeMemory is how long a link that works again still counts, so that lasting loss adds up.
+	edgeMemory = time.Second
+	// A machine is blamed early if it is an end of manyEdges, and of far more than its share of all.
+	manyEdges       = 8
+	isolatedPenalty = 2 * time.Second
+	isolatedReason  = "its peers cannot reach it"
+)
+
+type edge struct {
+	from, to      *Holder
+	since, seenAt clock.Time
+	open          bool // from still reports it
+	counts        bool // both ends answer
+	explained     bool
+}
+
+// isolation is the blame on a machine.
+type isolation struct {
+	edges, dead int
+	others      []*domain
+	cutAt       clock.Time // when nothing last got through to it
+}
+
+func (e *edge) certain(now clock.Time) bool { return e.counts && e.open && now-e.since >= certainAfter }
+
+func (d *Detector) noteEdges(h *Holder, now clock.Time) {
+	for _, e := range d.edges {
+		if e.from == h {
+			e.open = e.open && slices.Contains(h.Report.Unheard, e.to.Instance)
+		}
+	}
+	for _, instance := range h.Report.Unheard {
+		to := d.byInstance[instance]
+		if to != nil && to != h && !slices.ContainsFunc(d.edges, func(e *edge) bool { return e.open && e.from == h && e.to == to }) {
+			d.edges = append(d.edges, &edge{from: h, to: to, since: now, seenAt: now, open: true})
+			d.DeadLinks++
+			d.pollAll([]*Holder{to}, now) // it is more likely dead than cut off
+		}
+	}
+}
+
+func (d *Detector) judgeEdges(now clock.Time) {
+	if len(d.edges) == 0 {
+		return
+	}
+	d.edges = slices.DeleteFunc(d.edges, func(e *edge) bool {
+		// An end that has been silent explains the link, also for a moment after it is back.
+		if e.explained = false; e.from.suspect || e.to.suspect || e.from.down || e.to.down {
+			e.since, e.seenAt = now+certainAfter, 0
+		} else if e.open && now >= e.since {
+			e.seenAt = now
+		}
+		if e.counts = now >= e.since && e.to.HeardAt >= e.since && e.seenAt > 0; !e.counts && e.open && now >= e.since {
+			d.pollAll([]*Holder{e.to, e.from}, now)
+		}
+		return !e.open && now-e.seenAt > edgeMemory || e.from.Delisted || e.to.Delisted
+	})
+	for d.machines && d.blameMachine(now) {
+	}
+	for d.blameHolder(now) {
+	}
+}
+
+func (d *Detector) blameMachine(now clock.Time) bool {
+	for _, m := range d.domains {
+		m.isolation = isolation{cutAt: m.isolation.cutAt, others: m.isolation.others[:0]}
+	}
+	total, certain := 0, map[*domain]int{}
+	for _, e := range d.edges {
+		if !e.counts || e.explained || e.from.Together(e.to) {
+			continue
+		}
+		total++
+		for _, ends := range [][2]*domain{{e.from.domain, e.to.domain}, {e.to.domain, e.from.domain}} {
+			blame := &ends[0].isolation
+			if blame.edges++; e.open {
+				blame.dead++
+			}
+			if e.certain(now) {
+				certain[ends[0]]++
+			}
+			if !slices.Contains(blame.others, ends[1]) {
+				blame.others = append(blame.others, ends[1])
+			}
+		}
+	}
+	worst := slices.MaxFunc(d.domains, func(a, b *domain) int { return a.isolation.edges - b.isolation.edges })
+	blame := &worst.isolation
+	fairShare := 2 / float64(len(d.domains))
+	early := blame.edges >= manyEdges && float64(blame.edges) >= min(3*fairShare, 0.8)*float64(total)
+	if len(blame.others) < 2 || !early && certain[worst] < 2 {
+		return false
+	}
+	if blame.dead >= manyEdges || certain[worst] >= 2 {
+		blame.cutAt = now
+	}
+	for _, h := range worst.holders {
+		d.blame(h, now)
+	}
+	return true
+}
+
+func (d *Detector) blameHolder(now clock.Time) bool {
+	var worst *Holder
+	others := map[*Holder][]*Holder{}
+	for _, e := range d.edges {
+		for _, ends := range [][2]*Holder{{e.from, e.to}, {e.to, e.from}} {
+			if h := ends[0]; e.certain(now) && !e.explained && !slices.Contains(others[h], ends[1]) {
+				if others[h] = append(others[h], ends[1]); len(others[h]) > len(others[worst]) {
+					worst = h
+				}
+			}
+		}
+	}
+	if len(others[worst]) < 2 {
+		return false
+	}
+	d.blame(worst, now)
+	return true
+}
+
+func (d *Detector) blame(h *Holder, now clock.Time) {
+	h.penalty.impose(Isolated, isolatedReason, isolatedPenalty, now)
+	for _, e := range d.edges {
+		e.explained = e.explained || e.from == h || e.to == h
+	}
+}
+
+// Dead reports whether nothing can be expected to get through between two holders.
+func (d *Detector) Dead(a, b *Holder, now clock.Time) bool {
+	if len(d.edges) == 0 {
+		return false
+	}
+	cut := func(h *Holder) bool { return h.Verdict == Isolated && now-h.domain.isolation.cutAt < certainAfter }
+	if !a.Together(b) && (cut(a) || cut(b)) {
+		return true
+	}
+	return slices.ContainsFunc(d.edges, func(e *edge) bool {
+		between := e.from == a && e.to == b || e.from == b && e.to == a
+		return between && (e.certain(now) || e.open && e.counts && e.explained)
+	})
+}

@@ -1,0 +1,271 @@
+// Package health answers one question: whose fault is this? Evidence goes in, and a verdict on each
+// holder comes out. It acts on nothing.
+//
+// Evidence is about an edge between two things that fail separately: this gateway, the directory, a
+// machine, a holder or a request. Silence may be the gateway's own fault, a dead link has two ends,
+// and an error may be the request's. So each kind is judged by what the others show.
+package health
+
+import (
+	"log/slog"
+	"math/rand/v2"
+	"slices"
+	"strconv"
+	"time"
+
+	"fernhollow.example/baton/internal/protocol/link"
+	"fernhollow.example/baton/internal/protocol/wire"
+	"fernhollow.example/baton/internal/runtime/clock"
+)
+
+// Verdict is how good a place a holder is for work, best first.
+type Verdict uint8
+
+// The verdicts. Up to Broken, the holder answers.
+const (
+	Serving     Verdict = iota
+	Slow                // or it has only just come back
+	Draining            // it wants to leave, or is about to lose its lease
+	Isolated            // its peers cannot reach it
+	Broken              // its engine has failed, or is stuck
+	Suspect             // an answer is late
+	Unreachable         // it has never answered, has lost its work, or has long been silent
+	Gone                // it has exited, or left the directory
+)
+
+func (v Verdict) String() string {
+	return [...]string{"serving", "slow", "draining", "unreachable", "broken", "suspect", "unreachable", "gone"}[v]
+}
+
+// Link is what the gateway's end of a holder's link shows.
+type Link interface {
+	// Running is the number of the gateway's generations that the holder runs.
+	Running() int
+	// Awaited reports whether a poll is unanswered, and Revoked whether the holder is about to lose its work.
+	Awaited() bool
+	Revoked() bool
+	Silence(now clock.Time) time.Duration
+	// Session may return nil.
+	Session() *link.Session
+}
+
+// Holder is what a gateway knows of one stage process.
+type Holder struct {
+	Link           Link
+	Name           string
+	Instance       uint64
+	Replica, Stage int
+	Host, Zone     string
+	// Leaving means that the holder has said so, and Delisted that it has no name any more.
+	Leaving, Delisted bool
+	// Report is the latest, plus whatever the gateway has placed since. HeardAt is 0 before the first.
+	Report  wire.Report
+	HeardAt clock.Time
+
+	Verdict Verdict
+	Reason  string
+	// ServingSince is when the holder last came back, with nothing to do.
+	ServingSince clock.Time
+	// Poll, Revoke and Quit are what the latest Judge advises.
+	Poll, Revoke, Quit bool
+
+	domain *domain
+	silence
+	engine
+	slowSince clock.Time
+	quickest  wire.Costs // that it has reported
+	penalty   penalty
+}
+
+// domain is holders that are likely to fail together: a machine or, if all share one, a replica.
+type domain struct {
+	holders            []*Holder
+	heardAt, troubleAt clock.Time
+	unrenewedAt        clock.Time
+	asked              bool // in the latest round of polls
+	isolation          isolation
+}
+
+// Together reports whether two holders are likely to fail together.
+func (h *Holder) Together(other *Holder) bool { return h.domain == other.domain }
+
+// Neighbours returns the holders that are likely to fail with this one, itself included.
+func (h *Holder) Neighbours() []*Holder { return h.domain.holders }
+
+// penalty keeps work off a holder for a time that doubles if it offends again soon.
+type penalty struct {
+	verdict Verdict
+	reason  string
+	until   clock.Time
+	length  time.Duration
+}
+
+const (
+	maxPenalty    = 32 * time.Second
+	penaltyMemory = time.Minute
+)
+
+func (p *penalty) impose(verdict Verdict, reason string, least time.Duration, now clock.Time) {
+	switch {
+	case now-p.until > penaltyMemory:
+		p.length = least
+	case now >= p.until:
+		p.length = min(max(2*p.length, least), maxPenalty)
+	}
+	p.verdict, p.reason, p.until = verdict, reason, now+max(p.length, least)
+}
+
+// Config sets a detector up.
+type Config struct {
+	// Permit is the length of a permit on a quiet link.
+	Permit time.Duration
+	Stages int
+	Random *rand.Rand
+	Logger *slog.Logger
+}
+
+// Detector judges the holders of one gateway. It is not safe for concurrent use.
+type Detector struct {
+	// Suspicions counts the times that a holder's answer was late, and DeadLinks the links between
+	// holders that were reported dead.
+	Suspicions, DeadLinks uint64
+
+	config     Config
+	links      *link.Table
+	holders    []*Holder
+	byInstance map[uint64]*Holder
+	byStage    [][]*Holder
+	domains    []*domain
+	byPlace    map[string]*domain
+	machines   bool // the domains are machines
+
+	observer
+	edges   []*edge
+	reach   reach
+	samples []time.Duration
+}
+
+// New returns a detector with no holders.
+func New(config Config) *Detector {
+	return &Detector{config: config, byStage: make([][]*Holder, config.Stages), reach: reach{darkStage: NoStage}}
+}
+
+// Start gives the detector the links of a new instance of the gateway, which has heard from nobody.
+func (d *Detector) Start(links *link.Table) {
+	d.links, d.edges, d.reach.darkStage = links, nil, NoStage
+	for _, h := range d.holders {
+		h.silence, h.HeardAt = silence{}, 0
+		h.Verdict = max(h.Verdict, Unreachable)
+	}
+}
+
+// Machines reports whether the holders are on more than one.
+func (d *Detector) Machines() bool { return d.machines }
+
+// Set replaces the holders.
+func (d *Detector) Set(holders []*Holder) {
+	d.holders, d.byInstance, d.domains = holders, make(map[uint64]*Holder, len(holders)), nil
+	d.machines = slices.ContainsFunc(holders, func(h *Holder) bool { return h.Host != holders[0].Host })
+	clear(d.byStage)
+	before := d.byPlace
+	d.byPlace = map[string]*domain{}
+	for _, h := range holders {
+		place := "host " + h.Host
+		if !d.machines {
+			place = strconv.Itoa(h.Replica)
+		}
+		if d.byPlace[place] == nil {
+			if d.byPlace[place] = before[place]; before[place] == nil {
+				d.byPlace[place] = &domain{}
+			}
+			d.byPlace[place].holders = nil
+			d.domains = append(d.domains, d.byPlace[place])
+		}
+		h.domain = d.byPlace[place]
+		h.domain.holders = append(h.domain.holders, h)
+		d.byInstance[h.Instance], d.byStage[h.Stage] = h, append(d.byStage[h.Stage], h)
+	}
+}
+
+// Heard takes a report.
+func (d *Detector) Heard(h *Holder, report *wire.Report, now clock.Time) {
+	if h.Delisted {
+		return
+	}
+	if h.evicted {
+		h.penalty.impose(Slow, "it was unreachable", time.Second, now)
+	}
+	h.Report, h.HeardAt, h.domain.heardAt = *report, now, now
+	h.Leaving, h.silence = h.Leaving || report.Draining, silence{}
+	d.noteEdges(h, now)
+	d.judgeSpeed(h, now)
+	d.decide(h, now)
+}
+
+// Judge brings every verdict up to date. It reports whether an answer is late, so that the next
+// call should come soon.
+func (d *Detector) Judge(now clock.Time) (late bool) {
+	late = d.judgeSilence(now)
+	d.judgeEdges(now)
+	for _, h := range d.holders {
+		h.Quit = h.engine.broken(now)
+		d.decide(h, now)
+	}
+	d.judgeReach(now)
+	return late
+}
+
+// decide picks the worst that is known of a holder.
+func (d *Detector) decide(h *Holder, now clock.Time) {
+	before := h.Verdict
+	h.Verdict, h.Reason = d.verdict(h, now)
+	if h.Verdict == Serving && before != Serving && h.Link.Running()+h.Report.Others == 0 && before != Suspect {
+		h.ServingSince = now
+	}
+}
+
+func (d *Detector) verdict(h *Holder, now clock.Time) (Verdict, string) {
+	switch {
+	case h.Delisted || h.exited:
+		return Gone, "it exited"
+	case h.HeardAt == 0:
+		return Unreachable, "it has never answered"
+	case h.down || h.suspect && now-h.silentSince > unreachableAfter:
+		return Unreachable, "it stopped answering"
+	case h.suspect || h.Link.Revoked() || h.inDoubt():
+		return Suspect, "its answer is late"
+	case d.Stuck(h):
+		return Broken, "its model is stuck"
+	case now < h.penalty.until && h.penalty.verdict > Draining:
+		return h.penalty.verdict, h.penalty.reason
+	case h.Leaving:
+		return Draining, "it was draining"
+	case d.losingLease(h, now):
+		return Draining, "it cannot reach the directory"
+	case now < h.penalty.until:
+		return h.penalty.verdict, h.penalty.reason
+	}
+	return Serving, ""
+}
+
+// HasPeer reports whether another holder of the same stage answers, so that work has somewhere to go.
+func (d *Detector) HasPeer(h *Holder) bool {
+	return slices.ContainsFunc(d.byStage[h.Stage], func(other *Holder) bool {
+		return other != h && other.Verdict <= Broken && !d.Stuck(other)
+	})
+}
+
+// quantile returns the figure that some share of the holders have at most, of those that have one.
+func (d *Detector) quantile(holders []*Holder, share float64, figure func(*Holder) (time.Duration, bool)) (time.Duration, bool) {
+	d.samples = d.samples[:0]
+	for _, h := range holders {
+		if sample, ok := figure(h); ok {
+			d.samples = append(d.samples, sample)
+		}
+	}
+	if len(d.samples) == 0 {
+		return 0, false
+	}
+	slices.Sort(d.samples)
+	return d.samples[int(share*float64(len(d.samples)-1))], true
+}

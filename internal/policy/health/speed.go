@@ -1,0 +1,103 @@
+package health
+
+import (
+	"time"
+
+	"fernhollow.example/baton/internal/protocol/wire"
+	"fernhollow.example/baton/internal/runtime/clock"
+)
+
+// This file finds holders that answer and still hold streams up, or soon will. Busy is not slow, so
+// no queue is ever compared: only the wait for a core, and what the same call would cost elsewhere.
+
+const (
+	// A holder is starved if it waits for a core delayFactor times as long as others do, plus slowMargin.
+	delayFactor = 3
+	slowMargin  = 15 * time.Millisecond
+	// costFactor is more than healthy machines of different makes are likely to differ by.
+	costFactor  = 10
+	slowTime    = 200 * time.Millisecond
+	slowPenalty = 8 * time.Second
+	// leaseNewsLife is how long a holder's failure to renew counts against its neighbours.
+	leaseNewsLife = 3 * time.Second
+)
+
+func (d *Detector) judgeSpeed(h *Holder, now clock.Time) {
+	switch {
+	case h.Link.Running() == 0 || !d.starved(h) && !d.costly(h):
+		h.slowSince = 0
+	case h.slowSince == 0:
+		h.slowSince = now
+	case now-h.slowSince >= slowTime && (h.Verdict == Slow || d.canSpare(h)):
+		if h.Verdict == Serving {
+			d.config.Logger.Warn("moving work off a slow stage", "stage", h.Name, "wait_for_core", h.Report.Delay, "call", h.Report.RecentTime)
+		}
+		h.penalty.impose(Slow, "it is slow", slowPenalty, now)
+	}
+}
+
+func (d *Detector) starved(h *Holder) bool {
+	if h.Report.Delay <= slowMargin {
+		return false
+	}
+	usual, known := d.quantile(d.byStage[h.Stage], 0.5, func(other *Holder) (time.Duration, bool) {
+		return other.Report.Delay, !other.Together(h) && other.Verdict == Serving
+	})
+	return known && h.Report.Delay > slowMargin+delayFactor*usual
+}
+
+func (d *Detector) costly(h *Holder) bool {
+	r := &h.Report
+	if r.RecentPositions > 0 && (h.quickest.RecentPositions == 0 || r.RecentTime < mostFor(&h.quickest, r.RecentPositions)/2) {
+		h.quickest = r.Costs
+	}
+	if r.RecentTime <= slowMargin {
+		return false
+	}
+	usual, known := d.peersTime(h, r.RecentPositions)
+	if !known { // no peer has run anything, so there is only its own past
+		usual = mostFor(&h.quickest, r.RecentPositions)
+	}
+	return r.RecentTime > costFactor*usual
+}
+
+// mostFor is the most that a call of some positions would take, going by an engine's recent ones.
+func mostFor(c *wire.Costs, positions int) time.Duration {
+	return max(c.RecentTime, c.RecentTime*time.Duration(positions)/time.Duration(max(c.RecentPositions, 1)))
+}
+
+// peersTime is the most that a call of some positions would take on a typical peer.
+func (d *Detector) peersTime(h *Holder, positions int) (time.Duration, bool) {
+	return d.quantile(d.byStage[h.Stage], 0.5, func(other *Holder) (time.Duration, bool) {
+		return mostFor(&other.Report.Costs, positions), other != h && other.Report.RecentPositions > 0
+	})
+}
+
+// canSpare keeps a chain of verdicts from emptying a stage.
+func (d *Detector) canSpare(h *Holder) bool {
+	serving, slow := 0, 0
+	for _, other := range d.byStage[h.Stage] {
+		switch {
+		case other == h:
+		case other.Verdict == Serving:
+			serving++
+		case other.Verdict == Slow:
+			slow++
+		}
+	}
+	return serving > 3*slow
+}
+
+// losingLease reports whether a holder cannot renew its lease while the directory works. It then
+// has about a second left in which to hand its work over.
+func (d *Detector) losingLease(h *Holder, now clock.Time) bool {
+	r := &h.Report
+	// A working directory never lets a lease run down by nearly half. That it works shows in its having
+	// renewed the gateway's own, after the holder's was overdue.
+	lease, unrenewed := r.Unrenewed+r.LeaseLeft, r.Unrenewed+now-h.HeardAt
+	if 9*r.Unrenewed > 4*lease && d.links.SinceRenewal(now) < unrenewed-lease/4 && d.links.LeaseLeft(now) > r.LeaseLeft {
+		h.domain.unrenewedAt = max(h.domain.unrenewedAt, h.HeardAt)
+		return true
+	}
+	return d.machines && h.HeardAt < h.domain.unrenewedAt && now-h.domain.unrenewedAt < leaseNewsLife && h.Link.Running() == 0
+}

@@ -1,0 +1,28 @@
+package pace
+
+import "time"
+
+// Class is a kind of copy that a gateway starts, most urgent first. What a stream waits for has no
+// class, because it is never held back.
+type Class uint8
+
+// The classes.
+const (
+	Needed    Class = iota // for a drain, or for the five-second promise
+	Standby                // to shorten a failover
+	Rebalance              // to even out load, or to make a route shorter
+)
+
+// Window is how many copies may be under way to or from one holder when one of a class starts.
+// They share one count, so a busy class shuts out those after it.
+func (b *Budget) Window(class Class) int {
+	most := [...]float64{Needed: 32, Standby: 8, Rebalance: 2}[class]
+	window := int(most * b.Share() / maxShare)
+	if class == Rebalance {
+		return window
+	}
+	return max(window, 2)
+}
+
+// Calm reports whether a process with some delay has time for rebalancing.
+func Calm(delay time.Duration) bool { return delay <= target }

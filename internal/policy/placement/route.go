@@ -1,0 +1,159 @@
+package placement
+
+import (
+	"fmt"
+	"math"
+	"time"
+
+	"fernhollow.example/baton/internal/policy/health"
+	"fernhollow.example/baton/internal/protocol/wire"
+	"fernhollow.example/baton/internal/runtime/clock"
+)
+
+// A holder's score is its load as a multiple of the usual one, plus these. The lowest wins.
+const (
+	// Each gateway leans towards its own part of the ring, and towards the replicas where it has most
+	// of the work. So gateways share few holders, which keeps heartbeats few and batches full.
+	nearPreference = 0.25
+	ownPreference  = 0.15
+	// borrowCost is for a stage that the home lacks, which costs two more links.
+	borrowCost = 0.2
+	// Waiting prompts count beyond freeBacklog, and each backlogUnit of them as much as the usual load.
+	freeBacklog = 100 * time.Millisecond
+	backlogUnit = 250 * time.Millisecond
+	// A stored prefix is worth storedPreference and the time that it saves, up to maxStoredPreference.
+	storedPreference    = 0.5
+	maxStoredPreference = 4
+	// fewGenerations are so few that balance matters less than the number of links.
+	fewGenerations = 8
+)
+
+// Request is a generation that needs a route.
+type Request struct {
+	// Known positions are to be computed first. The generation will probably reach Expected, and at most Positions.
+	Known, Expected, Positions int
+	// Warm has a holder for each stage that has Stored of the positions, or nil. It may be empty.
+	Warm   []*Holder
+	Stored int
+	// Accepted means that it is no new work: it goes to the warm holders, and no load refuses it.
+	Accepted bool
+	// Leeway stretches the limits of admission, for a client that has had less than its share. It is 1 or more.
+	Leeway float64
+}
+
+func (f *Fleet) bytes(stage, positions int) int64 { return wire.Reservation(f.spec, stage, positions) }
+
+func (f *Fleet) score(h *Holder, crowding time.Duration, now clock.Time) float64 {
+	r := &h.Report
+	backlog := max(drained(h, r.Backlog, now), crowding)
+	full := float64(r.Reserved) / float64(max(r.Memory, 1))
+	return f.load(h, now)/(f.usualLoad+fewGenerations) + float64(max(backlog-freeBacklog, 0))/float64(backlogUnit) + 2*full*full*full*full
+}
+
+// Route picks a home and a holder for each stage of a generation, or refuses it. Stages that the
+// home lacks are borrowed.
+func (f *Fleet) Route(route []*Holder, request *Request, now clock.Time) (*Replica, error) {
+	borrowed := make([]*Holder, len(route)) // by stage, once looked for
+	holderAt := func(r *Replica, stage int) (h *Holder, refusal error) {
+		if h := r.At(stage); h != nil && f.admits(h, request, request.Known, now) == nil {
+			return h, nil
+		}
+		if borrowed[stage] == nil {
+			borrowed[stage], refusal = f.anyHolder(stage, request, now)
+		}
+		return borrowed[stage], refusal
+	}
+	var home *Replica
+	least, start := math.Inf(1), f.random.IntN(max(len(f.ring), 1))
+	for i := range f.ring {
+		r, score := f.ring[(start+i)%len(f.ring)], 0.0
+		for stage := range route {
+			h, refusal := holderAt(r, stage)
+			if h == nil {
+				return f.routeWarm(route, request, math.Inf(1), refusal, now)
+			}
+			if score += f.score(h, r.crowding, now) - ownPreference*float64(h.Link.Running())/float64(Live(h)+1); h.Replica != r.Number {
+				score += borrowCost
+			}
+		}
+		if score = score/float64(len(route)) + nearPreference*r.distance; score < least {
+			home, least = r, score
+		}
+	}
+	if home == nil {
+		return nil, fmt.Errorf("%w of any stage", ErrNoLiveStage)
+	}
+	for stage := range route {
+		route[stage], _ = holderAt(home, stage)
+	}
+	if warm, _ := f.routeWarm(route, request, least, nil, now); warm != nil {
+		return warm, nil
+	}
+	return home, nil
+}
+
+// routeWarm puts the warm holders into a route, unless they are much busier than a route with some
+// score. With a refusal there is no such route, and every stage has to be warm.
+func (f *Fleet) routeWarm(route []*Holder, request *Request, best float64, refusal error, now clock.Time) (*Replica, error) {
+	var home *Replica
+	usable := func(h *Holder) bool {
+		if h == nil || request.Accepted {
+			return h != nil
+		}
+		worth := min(storedPreference+float64(timeFor(h, request.Stored))/float64(backlogUnit), maxStoredPreference)
+		return h.Verdict == health.Serving && f.admits(h, request, request.Known-request.Stored, now) == nil &&
+			f.score(h, f.Replica(h).crowding, now) <= best+worth
+	}
+	for _, h := range request.Warm {
+		if !usable(h) && (refusal != nil || h != nil && h.Verdict == health.Serving) {
+			return nil, refusal // or the other stages would spread out, to save nothing on this one
+		}
+	}
+	for stage, h := range request.Warm {
+		if usable(h) {
+			if route[stage] = h; home == nil {
+				home = f.Replica(h)
+			}
+		}
+	}
+	if home == nil {
+		return nil, refusal
+	}
+	return home, nil
+}
+
+// anyHolder returns the best holder of a stage that admits a generation. A suspect counts as a last
+// resort, since most answer a moment later.
+func (f *Fleet) anyHolder(stage int, request *Request, now clock.Time) (*Holder, error) {
+	var best *Holder
+	var full *limit
+	least, fits, answers := math.Inf(1), false, false
+	for _, h := range f.columns[stage] {
+		if h.Verdict > health.Suspect || h.Leaving && !request.Accepted {
+			continue
+		}
+		answers = true
+		if f.bytes(stage, request.Positions) > h.Report.Memory {
+			continue
+		}
+		fits = true
+		if limit := f.admits(h, request, request.Known, now); limit != nil {
+			if h.Verdict == health.Serving || full == nil {
+				full = limit
+			}
+		} else if score := f.score(h, 0, now) + 1000*float64(h.Verdict); score < least {
+			best, least = h, score
+		}
+	}
+	switch {
+	case best != nil && (best.Verdict < health.Isolated || full == nil):
+		return best, nil
+	case full != nil:
+		return nil, &OverloadedError{Cause: fmt.Sprintf("every replica of stage %d %s", stage, full.cause), RetryAfter: full.lasts}
+	case answers && !fits:
+		return nil, fmt.Errorf("%w: %d positions take %d MiB at stage %d", ErrTooLarge, request.Positions, f.bytes(stage, request.Positions)>>20, stage)
+	case len(f.columns[stage]) > 0:
+		return nil, fmt.Errorf("%w of stage %d that this gateway can use", ErrNoLiveStage, stage)
+	}
+	return nil, fmt.Errorf("%w of stage %d", ErrNoLiveStage, stage)
+}

@@ -1,0 +1,204 @@
+package steer
+
+import (
+	"errors"
+	"fmt"
+	"time"
+
+	"fernhollow.example/baton/internal/policy/health"
+	"fernhollow.example/baton/internal/policy/pace"
+	"fernhollow.example/baton/internal/policy/placement"
+	"fernhollow.example/baton/internal/protocol/owner"
+	"fernhollow.example/baton/internal/protocol/wire"
+	"fernhollow.example/baton/internal/runtime/clock"
+	"fernhollow.example/baton/model"
+)
+
+// This file accepts or refuses requests. Package placement knows the holders' limits, and this the gateway's own.
+
+const (
+	// maxHistoryBytes bounds what all generations' histories may grow to.
+	maxHistoryBytes = 2 << 30
+	// firstOutput is the output that requests are expected to have, until some have finished.
+	firstOutput = 256
+	// The gateway is behind while round trips queue for over maxQueueing on most of its links, without a break.
+	maxQueueing = 100 * time.Millisecond
+	// fewGenerations are not the cause of any queue.
+	fewGenerations = 100
+	// windowGrowth is how fast the gateway takes on more once it has caught up, as a share each second.
+	windowGrowth = 0.25
+)
+
+type admission struct {
+	accepted, refusedNoStage, refusedOverloaded uint64
+
+	positions int     // what all histories may grow to
+	output    float64 // of a typical request
+	route     []*placement.Holder
+
+	// window is the most generations that the gateway's CPU is thought to carry, or 0 if no limit is known.
+	window     float64
+	queueing   pace.Standing
+	observedAt clock.Time
+
+	shares shares
+	demand demand
+}
+
+func newAdmission(spec model.Spec) admission {
+	return admission{output: firstOutput, route: make([]*placement.Holder, spec.Stages), queueing: pace.Standing{Period: 500 * time.Millisecond}}
+}
+
+func (a *admission) observe(queueing time.Duration, live int, now clock.Time) {
+	a.queueing.Observe(queueing, now)
+	switch {
+	case a.queueing.Delay(now) > maxQueueing && live > fewGenerations:
+		a.window = max(0.95*float64(live), fewGenerations)
+	case a.window > 2*float64(live):
+		a.window = 0
+	default:
+		a.window *= 1 + windowGrowth*min(now-a.observedAt, time.Second).Seconds()
+	}
+	a.demand.observe(live, now-a.observedAt)
+	a.observedAt = now
+}
+
+func (a *admission) ended(p *plan, length int, err error) {
+	if a.positions -= p.positions; err == nil {
+		a.output += (float64(length-p.prompt) - a.output) / 64
+	}
+	a.demand.ended(length, length-p.prompt)
+}
+
+// Admits returns the refusal that a small request would get now, or nil.
+func (s *Gateway) Admits(now clock.Time) error {
+	_, err := s.admit(&placement.Request{Known: 1, Expected: 2, Positions: 2, Leeway: 1}, now)
+	return err
+}
+
+// admit leaves a route in s.admission.route, and returns its home.
+func (s *Gateway) admit(request *placement.Request, now clock.Time) (*placement.Replica, error) {
+	a, live := &s.admission, float64(s.Live())
+	overloaded := func(cause string) error { return &placement.OverloadedError{Cause: cause, RetryAfter: time.Second} }
+	// Some of each hard limit is kept for clients that have had less than their share.
+	share := 1.0
+	if a.shares.contested() && !request.Accepted {
+		share = 0.9 + (request.Leeway-1)/(maxLeeway-1)/10
+	}
+	switch {
+	case !s.links.Leased(now):
+		return nil, fmt.Errorf("%w: this gateway cannot reach the directory", placement.ErrNoLiveStage)
+	case live >= share*float64(s.config.MaxGenerations):
+		return nil, overloaded(fmt.Sprintf("this gateway runs its limit of %d generations", s.config.MaxGenerations))
+	case float64((a.positions+request.Positions)*model.TokenBytes) > share*maxHistoryBytes:
+		return nil, overloaded("this gateway holds its limit of tokens")
+	}
+	home, err := s.fleet.Route(a.route, request, now)
+	if err == nil && a.window > 0 && live >= a.window*(1+(request.Leeway-1)/5) && !request.Accepted {
+		return nil, overloaded("this gateway is behind with the generations that it has")
+	}
+	return home, err
+}
+
+// Generate accepts a request or refuses it.
+func (s *Gateway) Generate(r *owner.Request, sink owner.Sink, now clock.Time) (*owner.Generation, error) {
+	if s.bans.has(r.Names.Request, now) {
+		return nil, fmt.Errorf("%w, as it did a short while ago", owner.ErrPoisonous)
+	}
+	a := &s.admission
+	known, positions := len(r.Prompt)+len(r.Seen), len(r.Prompt)+r.MaxTokens
+	request := placement.Request{
+		Known: known, Positions: positions, Expected: min(positions, max(len(r.Prompt)+int(a.output), known+1)),
+		Accepted: r.Resumed, Leeway: a.shares.leeway(r.Client, now),
+	}
+	s.findWarm(&request, r.Earlier, r.Names.Chunks, now)
+	home, err := s.admit(&request, now)
+	switch {
+	case errors.Is(err, placement.ErrOverloaded):
+		a.refusedOverloaded++
+		a.demand.refused(r.Names.Request, known-request.Stored)
+		return nil, err
+	case errors.Is(err, placement.ErrNoLiveStage):
+		a.refusedNoStage++
+		return nil, err
+	case err != nil:
+		return nil, err
+	}
+	a.accepted++
+	a.positions += positions
+	a.shares.charge(r.Client, r.Weight, request.Expected-request.Stored)
+	if !r.Resumed {
+		a.demand.accepted(r.Names.Request, known-request.Stored)
+	}
+	g := s.Accept(r, request.Expected, sink, now)
+	g.Plan = &plan{request: r.Names.Request, prompt: len(r.Prompt), expected: request.Expected, positions: positions}
+	s.launch(g, home, &request, now)
+	s.tickBy(now+tickEvery, now)
+	return g, nil
+}
+
+// findWarm looks for the state of the request's earlier self, or else for a stored prefix.
+func (s *Gateway) findWarm(request *placement.Request, earlier owner.Whereabouts, keys []wire.Key, now clock.Time) {
+	stages := s.config.Spec.Stages
+	if earlier.Generation != 0 {
+		request.Warm, request.Stored = make([]*health.Holder, stages), request.Known-1
+		for stage := range stages {
+			// A crowd of resumes makes a gateway late itself, so a suspect is tried. A wrong guess costs
+			// one permit, where giving up the holder's state may cost a rebuild.
+			holder, standby := s.earlierHolders(earlier, stage)
+			switch {
+			case holder != nil && holder.Verdict <= health.Suspect && !s.health.Stuck(holder) && !holder.Link.Revoked():
+				request.Warm[stage] = holder
+			case standby != nil && standby.Verdict <= health.Draining:
+				request.Warm[stage] = standby
+			}
+		}
+		return
+	}
+	size := wire.ChunkPositions(s.config.Spec)
+	holders, chunks := s.turns.Find(keys[:min(len(keys), (request.Known-1)/size)], now)
+	request.Stored = chunks * size
+	for stage, bits := range holders {
+		request.Warm = append(request.Warm, s.fleet.Find(stage, bits))
+	}
+}
+
+// earlierHolders returns where a stage's current binding and its standby were. Either may be nil.
+func (s *Gateway) earlierHolders(where owner.Whereabouts, stage int) (holder, standby *health.Holder) {
+	find := func(index int) *health.Holder {
+		if index >= len(where.Holders) {
+			return nil
+		}
+		return s.fleet.Find(stage, where.Holders[index])
+	}
+	return find(stage), find(s.config.Spec.Stages + stage)
+}
+
+func (s *Gateway) launch(g *owner.Generation, home *placement.Replica, request *placement.Request, now clock.Time) {
+	route := make([]*owner.Peer, len(s.admission.route))
+	for stage, h := range s.admission.route {
+		positions := request.Known
+		if stage < len(request.Warm) && request.Warm[stage] == h {
+			positions -= request.Stored
+		}
+		placement.Charge(h, wire.Reservation(s.config.Spec, stage, request.Expected), positions)
+		route[stage] = peerOf(h)
+	}
+	planOf(g).setHome(home)
+	s.Launch(g, route, now)
+}
+
+// relaunch routes a generation that has lost its route, as when it outlived the gateway's last instance.
+func (s *Gateway) relaunch(g *owner.Generation, now clock.Time) {
+	p := planOf(g)
+	request := placement.Request{Known: g.Length(), Expected: p.expected, Positions: p.positions, Accepted: true, Leeway: 1}
+	for stage := range s.config.Spec.Stages {
+		if h, _ := s.earlierHolders(g.Earlier(), stage); h != nil && h.HeardAt == 0 && h.Link.Silence(now) < FirstAnswerTime && h.Verdict != health.Gone {
+			return // its state is worth waiting a moment for
+		}
+	}
+	s.findWarm(&request, g.Earlier(), nil, now)
+	if home, err := s.fleet.Route(s.admission.route, &request, now); err == nil && s.links.Leased(now) {
+		s.launch(g, home, &request, now)
+	}
+}

@@ -1,0 +1,98 @@
+package steer
+
+import (
+	"time"
+
+	"fernhollow.example/baton/internal/policy/health"
+	"fernhollow.example/baton/internal/policy/pace"
+	"fernhollow.example/baton/internal/policy/placement"
+	"fernhollow.example/baton/internal/protocol/owner"
+	"fernhollow.example/baton/internal/protocol/wire"
+	"fernhollow.example/baton/internal/runtime/clock"
+)
+
+// plan is where a generation should be, and what is held against it.
+type plan struct {
+	changed      bool // it is in Gateway.changed
+	rebalanced   bool // once is all, so that rebalancing comes to rest
+	home, backup *placement.Replica
+
+	request                     wire.Key
+	prompt, expected, positions int
+	stages                      []stagePlan // nil until something has gone wrong
+}
+
+type stagePlan struct {
+	record health.Record
+	// refused last declined or dropped the stage, and is not asked again before retryAt.
+	refused  *health.Holder
+	retryAt  clock.Time
+	diverged int
+}
+
+func planOf(g *owner.Generation) *plan {
+	p, _ := g.Plan.(*plan)
+	return p
+}
+
+func (s *Gateway) stagePlan(g *owner.Generation, stage int) *stagePlan {
+	p := planOf(g)
+	if p.stages == nil {
+		p.stages = make([]stagePlan, s.config.Spec.Stages)
+	}
+	return &p.stages[stage]
+}
+
+// avoids reports whether a holder has lately failed the generation.
+func (p *plan) avoids(h *health.Holder) bool {
+	return p.stages != nil && (p.stages[h.Stage].refused == h || p.stages[h.Stage].record.FailedAt(h))
+}
+
+func (p *plan) rests(stage int, now clock.Time) bool {
+	return p.stages != nil && now < p.stages[stage].retryAt
+}
+
+func (p *plan) setHome(home *placement.Replica) {
+	if p.home != nil {
+		p.home.Homed--
+	}
+	if p.home = home; home != nil {
+		home.Homed++
+	}
+}
+
+func (p *plan) setBackup(backup *placement.Replica) {
+	if p.backup != nil {
+		p.backup.Backed--
+	}
+	if p.backup = backup; backup != nil {
+		backup.Backed++
+	}
+}
+
+// maxMovedRebuild keeps very long generations where they are, since a move gives up the standby for a moment.
+const maxMovedRebuild = time.Second
+
+func movable(g *owner.Generation, from *health.Holder) bool {
+	return time.Duration(g.Length())*from.Report.Bulk < maxMovedRebuild
+}
+
+// rehome gives a generation a new home if its own is gone or crowded. tend then moves it there.
+func (s *Gateway) rehome(g *owner.Generation, now clock.Time) {
+	if !g.Routed() {
+		return
+	}
+	p, first := planOf(g), holderOf(g.Current(0).Peer())
+	if p.home.Abandoned() {
+		if home := s.fleet.Replica(first); home != nil && home.Viable() {
+			p.setHome(home) // wherever it has ended up
+		}
+		return
+	}
+	if !p.rebalanced && s.budget.Window(pace.Rebalance) > 0 && movable(g, first) {
+		if home := s.fleet.Relief(p.home, now); home != nil {
+			p.rebalanced = true
+			p.setHome(home)
+		}
+	}
+}

@@ -1,0 +1,264 @@
+// Package steer is the policy half of a gateway. It compares the route that each generation should
+// have with the one that it has, and calls the owner's verbs to close the gap. Package health says
+// who is at fault, placement where things go, and pace how much may start.
+//
+// Nothing here can break a promise of safety: the simulator calls the verbs at random to show that.
+package steer
+
+import (
+	"log/slog"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"fernhollow.example/baton/internal/policy/health"
+	"fernhollow.example/baton/internal/policy/pace"
+	"fernhollow.example/baton/internal/policy/placement"
+	"fernhollow.example/baton/internal/protocol/link"
+	"fernhollow.example/baton/internal/protocol/owner"
+	"fernhollow.example/baton/internal/protocol/roster"
+	"fernhollow.example/baton/internal/protocol/wire"
+	"fernhollow.example/baton/internal/runtime/clock"
+	"fernhollow.example/baton/internal/verify/audit"
+	"fernhollow.example/baton/model"
+)
+
+// DefaultPermit is the usual Config.Permit.
+const DefaultPermit = 120 * time.Millisecond
+
+const (
+	// The gateway looks at its holders every tickEvery while it has generations, every lateTickEvery
+	// while an answer is late, and otherwise every idleTickEvery.
+	tickEvery     = 20 * time.Millisecond
+	lateTickEvery = 5 * time.Millisecond
+	idleTickEvery = 500 * time.Millisecond
+	// roundTime is how long it takes to tend every generation once.
+	roundTime = 200 * time.Millisecond
+)
+
+// Config sets a gateway up.
+type Config struct {
+	Spec model.Spec
+	// Permit is the length of a permit on a quiet link.
+	Permit         time.Duration
+	Standby        placement.Standby
+	MaxGenerations int
+	Random         *rand.Rand
+	// WhyUnreachable gives the cause of the latest failed dial of an address, or "". It may be nil.
+	WhyUnreachable func(address string) string
+	// Audit may be nil.
+	Audit  audit.Recorder
+	Logger *slog.Logger
+}
+
+// Gateway is a gateway's whole state machine. It is not safe for concurrent use.
+type Gateway struct {
+	*owner.Owner
+
+	config      Config
+	fingerprint string
+	links       *link.Table
+	health      *health.Detector
+	fleet       *placement.Fleet
+	budget      pace.Budget
+	turns       placement.Turns
+
+	view      view
+	admission admission
+	bans      bans
+	isolation isolation
+
+	changed          []*owner.Generation
+	unadvised        []wire.Key // bans that holders have not been told of
+	round            round
+	tickedAt, tickAt clock.Time
+	exposed          int
+}
+
+// round is one pass over all generations.
+type round struct {
+	began   clock.Time
+	next    int
+	exposed int
+}
+
+// New returns a gateway, which does nothing until Start.
+func New(config Config) *Gateway {
+	s := &Gateway{
+		config: config, fingerprint: roster.Fingerprint(config.Spec), fleet: placement.NewFleet(config.Spec, config.Random),
+		health: health.New(health.Config{Permit: config.Permit, Stages: config.Spec.Stages, Random: config.Random, Logger: config.Logger}),
+		view:   view{byName: map[string]*listing{}, byInstance: map[uint64]*listing{}}, admission: newAdmission(config.Spec),
+	}
+	s.Owner = owner.New(owner.Config{Spec: config.Spec, Policy: policy{s}, Random: config.Random, Audit: config.Audit, Logger: config.Logger})
+	return s
+}
+
+// Start gives the gateway the links of a new instance. Generations that outlived the last one go on
+// as a client's resume would: under new ids, from the state that stages still hold.
+func (s *Gateway) Start(links *link.Table) {
+	s.links, s.tickAt = links, 0
+	s.Owner.Start(links)
+	s.health.Start(links)
+}
+
+// Name is the name that the gateway holds, if any.
+func (s *Gateway) Name() string { return s.links.Identity().Name }
+
+// Tick does what has come due. Call it after every event, and at Deadline.
+func (s *Gateway) Tick(now clock.Time) {
+	due := now >= s.tickAt
+	if due {
+		s.lookAtHolders(now)
+	}
+	s.Owner.Tick(now)
+	if due {
+		s.tendSome(now)
+	}
+	for i := 0; i < len(s.changed); i++ { // tending one may change it again
+		g := s.changed[i]
+		planOf(g).changed = false
+		s.tend(g, now)
+	}
+	clear(s.changed)
+	s.changed = s.changed[:0]
+}
+
+// Deadline is the latest time for the next Tick.
+func (s *Gateway) Deadline() clock.Time { return min(s.tickAt, s.Owner.Deadline()) }
+
+// lookAtHolders asks for the verdicts, and does what they call for.
+func (s *Gateway) lookAtHolders(now clock.Time) {
+	if s.tickAt > s.tickedAt {
+		s.budget.Observe(now-s.tickAt, now)
+	}
+	late := s.health.Judge(now)
+	s.fleet.Survey(now)
+	s.admission.observe(s.health.Queueing(), s.Live(), now)
+	s.sendAway(now)
+	for _, l := range s.view.listed {
+		s.follow(l, now)
+	}
+	s.unadvised = s.unadvised[:0]
+	switch s.tickedAt = now; {
+	case late:
+		s.tickAt = now + lateTickEvery
+	case s.Live() > 0:
+		s.tickAt = now + tickEvery
+	default:
+		s.tickAt = now + idleTickEvery
+	}
+}
+
+// follow carries out the advice on one holder.
+func (s *Gateway) follow(l *listing, now clock.Time) {
+	h, p := &l.Holder, &l.peer
+	if h.Poll && s.Name() != "" {
+		s.Poll(p, now)
+	}
+	if h.Poll = false; h.Revoke {
+		s.Revoke(p, "it stopped answering", now)
+	}
+	if h.Verdict <= health.Broken && len(s.unadvised) > 0 && h.Stage == 0 {
+		for _, key := range s.unadvised {
+			s.Advise(p, &wire.Ban{Request: key}, now)
+		}
+	}
+	if h.Verdict == health.Serving && !h.Quit {
+		return
+	}
+	if h.HeardAt > l.advisedAt && h.Verdict <= health.Broken {
+		l.advisedAt = h.HeardAt
+		s.advise(l, now)
+	}
+	for _, b := range p.Bindings() {
+		s.noteChange(b.Generation())
+	}
+}
+
+// advise answers a report that calls for more than a permit.
+func (s *Gateway) advise(l *listing, now clock.Time) {
+	h := &l.Holder
+	switch {
+	case h.Quit:
+		s.config.Logger.Warn("stopping a stage whose model fails on requests that others serve", "stage", h.Name)
+		s.Advise(&l.peer, &wire.Quit{}, now)
+	case s.health.Stuck(h) && len(l.peer.Bindings()) > 0 && s.health.HasPeer(h):
+		s.Advise(&l.peer, &wire.Abandon{}, now)
+	case h.Report.Draining:
+		if heir := s.fleet.Legatee(h); heir != nil {
+			s.Advise(&l.peer, &wire.Bequeath{Heir: peerOf(heir).Address}, now)
+		}
+	}
+}
+
+// tendSome keeps the round up with the clock.
+func (s *Gateway) tendSome(now clock.Time) {
+	r := &s.round
+	for due := int(int64(s.Live()) * int64(min(now-r.began+tickEvery, roundTime)) / int64(roundTime)); r.next < min(due, s.Live()); r.next++ {
+		g := s.Generation(r.next)
+		s.rehome(g, now)
+		if s.tend(g, now); s.isExposed(g) {
+			r.exposed++
+		}
+	}
+	if now-r.began >= roundTime {
+		s.exposed, *r = r.exposed, round{began: now}
+	}
+}
+
+func (s *Gateway) noteChange(g *owner.Generation) {
+	if plan := planOf(g); !plan.changed {
+		plan.changed, s.changed = true, append(s.changed, g)
+	}
+}
+
+// policy is the gateway as its owner sees it.
+type policy struct{ *Gateway }
+
+func (s policy) Terms(p *owner.Peer) owner.Terms {
+	l := listingOf(p)
+	permit := s.health.Permit(&l.Holder)
+	return owner.Terms{Permit: permit, ReportEvery: health.ReportEvery(permit), CopyLag: l.allowance}
+}
+
+func (s policy) Heard(p *owner.Peer, message wire.Message, now clock.Time) {
+	l := listingOf(p)
+	switch m := message.(type) {
+	case *wire.Report:
+		before := l.Verdict
+		s.health.Heard(&l.Holder, m, now)
+		if l.allowance = s.fleet.Allowance(&l.Holder); l.Verdict != before {
+			s.tickBy(s.tickedAt+lateTickEvery, now)
+		}
+	case *wire.Kept:
+		if len(m.Holders) == s.config.Spec.Stages {
+			s.turns.Add(m, now)
+		}
+	case *wire.Ban:
+		s.bans.add(m.Request, now)
+		s.health.Banned(now)
+	}
+}
+
+func (s *Gateway) tickBy(at, now clock.Time) { s.tickAt = min(s.tickAt, max(at, now)) }
+
+func (s policy) Closed(p *owner.Peer, why link.Reason, now clock.Time) {
+	s.health.Closed(holderOf(p), why, now)
+	s.tickBy(s.tickedAt+time.Millisecond, now)
+}
+
+func (s policy) Evicted(p *owner.Peer, now clock.Time) { s.health.Evicted(holderOf(p), now) }
+
+func (s policy) Changed(g *owner.Generation) { s.noteChange(g) }
+
+func (s policy) Ended(g *owner.Generation, err error, _ clock.Time) {
+	plan := planOf(g)
+	plan.setHome(nil)
+	plan.setBackup(nil)
+	s.admission.ended(plan, g.Length(), err)
+}
+
+// Settled reports whether every listed holder has answered.
+func (s *Gateway) Settled() bool {
+	return !slices.ContainsFunc(s.view.listed, func(l *listing) bool { return l.HeardAt == 0 && l.Verdict != health.Gone })
+}

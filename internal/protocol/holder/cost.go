@@ -1,0 +1,182 @@
+package holder
+
+import (
+	"cmp"
+	"math"
+	"time"
+
+	"fernhollow.example/baton/internal/protocol/wire"
+)
+
+// This file learns what the engine's calls cost, and sizes calls by that.
+
+const (
+	// sliceTime is the longest that a prompt or a rebuild holds up tokens, if calls have no fixed cost.
+	sliceTime = time.Millisecond
+	// Otherwise positions may double a call, or beyond maxSliceTime add a quarter to it.
+	maxSliceTime = 50 * time.Millisecond
+	// With no token to hold up, a call may have bulkShare times its fixed cost in positions, up to maxBulkTime.
+	bulkShare   = 4
+	maxBulkTime = 250 * time.Millisecond
+	// The first call has firstSlice positions, and each may have maxGrowth times the largest so far.
+	firstSlice = 4
+	maxGrowth  = 8
+
+	minBatch, maxBatch = 8, 128
+	// A batch of a model so cheap that waking the next stage costs as much may be larger. Beyond
+	// maxCheapBatch, too few batches go round to keep every stage busy.
+	maxCheapBatch  = 256
+	cheapBatchTime = 150 * time.Microsecond
+	// A call's inputs or outputs stay in the processor's cache, unless its fixed cost outweighs that.
+	minCallBytes, maxCallBytes = 256 << 10, 16 << 20
+	// maxTransferBytes keeps a copy within one message.
+	maxTransferBytes = 2 << 20
+	// byteTime is roughly the CPU time to move a byte to another process or to the disk.
+	byteTime = time.Nanosecond
+)
+
+// sample is a running mean of calls.
+type sample struct{ positions, time float64 }
+
+func (s *sample) blend(positions, took, weight float64) {
+	s.positions += (positions - s.positions) * weight
+	s.time += (took - s.time) * weight
+}
+
+// costModel is a fixed time for each call and a time for each position: the line through a typical
+// small call and a typical large one. A regression would forget one of the two whenever all calls
+// are alike for a while.
+type costModel struct {
+	small, large, recent sample
+	calls                int
+	fixed, slope         float64
+}
+
+func (c *costModel) add(took time.Duration, positions int) {
+	n, t := float64(positions), float64(max(took, 1))
+	if c.calls++; c.calls > 1 {
+		t = min(t, 4*float64(c.most(positions))) // a freeze is not the engine's doing
+	}
+	switch {
+	case c.calls == 1:
+		c.small, c.large, c.recent = sample{n, t}, sample{n, t}, sample{n, t}
+	case n > 2*c.large.positions:
+		c.large = sample{n, t}
+	case 2*n < c.small.positions:
+		c.small.blend(n, t, 0.5)
+	case n*n > c.small.positions*c.large.positions:
+		c.large.blend(n, t, 1.0/8)
+	default:
+		c.small.blend(n, t, 1.0/8)
+	}
+	c.recent.blend(n, t, 1.0/8)
+
+	c.slope = c.large.time / c.large.positions / maxGrowth
+	if c.knowsSlope() {
+		c.slope = max(c.slope, (c.large.time-c.small.time)/(c.large.positions-c.small.positions))
+	}
+	c.slope = max(min(c.slope, c.small.time/c.small.positions), 1)
+	c.fixed = max(min(c.small.time-c.slope*c.small.positions, c.large.time), 0)
+}
+
+func (c *costModel) knowsSlope() bool { return c.large.positions >= 2*c.small.positions }
+
+func (c *costModel) call() time.Duration     { return time.Duration(c.fixed) }
+func (c *costModel) position() time.Duration { return time.Duration(c.slope) }
+
+// of is the likely time of one call.
+func (c *costModel) of(positions int) time.Duration {
+	return time.Duration(c.fixed + c.slope*float64(positions))
+}
+
+// most is the time of a call if none of the cost is fixed beyond what has been seen, or 0 if nothing has.
+func (c *costModel) most(positions int) time.Duration {
+	if c.calls == 0 {
+		return 0
+	}
+	return max(c.of(positions), time.Duration(c.large.time*float64(positions)/c.large.positions))
+}
+
+// positionsIn is how many positions add some time to a call, as far as the calls so far can tell.
+func (c *costModel) positionsIn(d time.Duration) int {
+	if c.calls == 0 {
+		return firstSlice
+	}
+	growth := float64(maxGrowth)
+	if !c.knowsSlope() && c.large.time > float64(maxBulkTime)/2 {
+		growth = 2.5 // all of that time may be for the positions
+	}
+	return int(max(min(float64(d)/c.slope, math.Ceil(growth*c.large.positions), math.MaxInt32), 1))
+}
+
+// sizes are what follows from the costs. They change with each call, and are read far more often.
+type sizes struct {
+	batch int // tokens in a call
+	// slice is the other positions in a call while tokens are about, and bulkSlice otherwise.
+	slice, bulkSlice int
+	// rider is the other positions that join a call of tokens, because its fixed cost is paid anyway.
+	rider int
+	bytes int
+	// bulk and pace are as in wire.Costs.
+	bulk, pace time.Duration
+}
+
+func (h *Holder) resize() {
+	run, s := &h.engine.run, &h.sizes
+	limit := cmp.Or(h.config.Limits.Positions, math.MaxInt32)
+	s.bytes = min(minCallBytes+int(run.call()/byteTime), maxCallBytes)
+	bulkLimit := min(limit, max(s.bytes/max(h.inBytes, h.outBytes), 1))
+	s.slice = min(run.positionsIn(max(sliceTime, run.call()/4, min(run.call(), maxSliceTime))), bulkLimit)
+	s.bulkSlice = min(run.positionsIn(max(sliceTime, run.call(), min(bulkShare*run.call(), maxBulkTime))), bulkLimit)
+	if s.rider = 0; run.call() >= sliceTime {
+		s.rider = s.slice
+	}
+	// A step delay stands for a device's fixed latency, so a model that has one gains nothing from
+	// a long call, and every token in it would wait for the last.
+	if h.config.Spec.StepDelay == 0 {
+		s.batch = min(max(run.positionsIn(cheapBatchTime), maxBatch), maxCheapBatch)
+	} else {
+		s.batch = min(max(run.positionsIn(maxConvoyWork), minBatch), maxBatch)
+	}
+	if s.rider > 0 {
+		s.batch = max(s.batch, s.bulkSlice)
+	}
+	s.batch = min(s.batch, limit)
+	if run.calls > 0 {
+		s.bulk = max(run.of(s.bulkSlice)/time.Duration(s.bulkSlice), 1)
+		s.pace = time.Duration(float64(s.bulk) * h.stretch.factor())
+	}
+}
+
+// transferLimit is the most positions in one export or import.
+func (h *Holder) transferLimit(cost *costModel) int {
+	bytes := min(max(h.config.Window/8, int(cost.call()/byteTime)), maxTransferBytes)
+	if h.config.Window < DefaultWindow {
+		bytes = h.config.Window / 8
+	}
+	return max(bytes/h.copyBytes, 1)
+}
+
+func (h *Holder) costs() wire.Costs {
+	run := &h.engine.run
+	return wire.Costs{
+		Call: run.call(), Position: run.position(), Bulk: h.sizes.bulk, Pace: h.sizes.pace, Export: h.engine.export.call(),
+		RecentTime: time.Duration(run.recent.time), RecentPositions: int(math.Ceil(run.recent.positions)),
+		Span: 2*h.sizes.bulkSlice + run.positionsIn(promptChunkTime),
+	}
+}
+
+// stretch is how much longer prompts take than their own calls, because of everything else.
+type stretch struct{ elapsed, own float64 }
+
+func (s *stretch) add(elapsed, own time.Duration) {
+	const memory, most = float64(time.Second), 16
+	spent := float64(min(elapsed, most*own))
+	keep := max(1-spent/memory, 0.5)
+	s.elapsed, s.own = s.elapsed*keep+spent, s.own*keep+float64(own)
+}
+
+func (s *stretch) factor() float64 {
+	const prior = float64(20 * time.Millisecond) // so that a few slices say little
+	return max((s.elapsed+prior)/(s.own+prior), 1)
+}

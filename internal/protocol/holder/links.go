@@ -1,0 +1,97 @@
+package holder
+
+import (
+	"slices"
+	"time"
+
+	"fernhollow.example/baton/internal/protocol/link"
+	"fernhollow.example/baton/internal/runtime/clock"
+)
+
+// This file watches the links to other holders, so that reports can name the dead ones.
+
+const (
+	// ackAllowance is how long a peer may sit on an acknowledgement.
+	ackAllowance = 100 * time.Millisecond
+	// unheardLife is how long a dead link is retried. Until it works again, owners keep work off it.
+	unheardLife = time.Minute
+	// reconnectEvery spaces out new sessions to a source whose last one ended.
+	reconnectEvery = 200 * time.Millisecond
+	maxUnheard     = 256
+)
+
+// loseLink ends the subscriptions on a session. checkLinks makes a reader's again.
+func (h *Holder) loseLink(s *link.Session, why link.Reason, now clock.Time) {
+	onLink := func(f *feed) bool { return f.Link == s }
+	h.early = slices.DeleteFunc(h.early, onLink)
+	read := false
+	for _, b := range h.bindings {
+		b.removeFeeds(onLink)
+		if b.in.Link == s {
+			b.in.Link, read = nil, true
+		}
+	}
+	if why == link.Refused && read && len(h.unheard) < maxUnheard {
+		known := slices.Contains(h.unheardInstances(), s.Peer().Instance)
+		if h.unheard[s] = now; !known {
+			h.reportToAll(now)
+		}
+	}
+}
+
+// checkLinks notes the links over which nothing gets through, and those that work again.
+func (h *Holder) checkLinks(now clock.Time) {
+	if now-h.reports.reconnectedAt >= reconnectEvery {
+		h.reports.reconnectedAt = now
+		for _, b := range h.bindings {
+			if b.in.Link == nil && b.owner != nil {
+				h.connect(b, now)
+			}
+		}
+	}
+	before := h.unheardInstances()
+	for s, since := range h.unheard {
+		if !h.staysUnheard(s, now-since, now) {
+			if !s.Ended() {
+				s.Release()
+			}
+			delete(h.unheard, s)
+		}
+	}
+	h.links.Each(func(s *link.Session) {
+		if s.User != nil || s.Ended() || !h.isDead(s, now) || len(h.unheard) >= maxUnheard {
+			return
+		}
+		if _, known := h.unheard[s]; !known {
+			s.Hold()
+			h.unheard[s] = now
+		}
+	})
+	if !slices.Equal(before, h.unheardInstances()) {
+		h.reportToAll(now)
+	}
+}
+
+func (h *Holder) staysUnheard(s *link.Session, age time.Duration, now clock.Time) bool {
+	if s.Ended() {
+		return age <= 3*reconnectEvery // long enough to be refused again
+	}
+	return age <= unheardLife && !s.Acknowledged(now-age)
+}
+
+// isDead gives a link the patience that owners have with the holder, which follows the network's jitter.
+func (h *Holder) isDead(s *link.Session, now clock.Time) bool {
+	patience := 2*h.reports.latestEvery + ackAllowance + s.Quickest()
+	if !s.Greeted() {
+		patience *= 2
+	}
+	return s.Waiting(now) > patience
+}
+
+func (h *Holder) unheardInstances() (instances []uint64) {
+	for s := range h.unheard {
+		instances = append(instances, s.Peer().Instance)
+	}
+	slices.Sort(instances)
+	return slices.Compact(instances)
+}

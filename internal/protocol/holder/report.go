@@ -1,0 +1,159 @@
+package holder
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"fernhollow.example/baton/internal/policy/pace"
+	"fernhollow.example/baton/internal/protocol/wire"
+	"fernhollow.example/baton/internal/runtime/clock"
+)
+
+// This file tells owners how the holder is. Only an owner whose steps it runs needs heartbeats.
+
+const (
+	minReportEvery = 10 * time.Millisecond
+	// spareReportEvery is for an owner that has only spares here, and idleReportEvery for one that
+	// has nothing. The second is sent only if the load has changed.
+	spareReportEvery = time.Second
+	idleReportEvery  = 2 * time.Second
+)
+
+type reports struct {
+	next        clock.Time    // no owner's is due before then
+	latestEvery time.Duration // as the latest permit asked
+	idleAreDue  bool          // every idle owner will be told of the latest change
+
+	lag, wait  pace.Standing
+	longestEnd clock.Time // when the last long job ended
+
+	weighedAt, reconnectedAt clock.Time
+	load                     load
+	dues                     []due
+}
+
+func newReports() reports {
+	return reports{
+		next: clock.Never, latestEvery: 60 * time.Millisecond,
+		lag: pace.Standing{Period: 250 * time.Millisecond}, wait: pace.Standing{Period: 2 * time.Second},
+	}
+}
+
+func (o *owner) reportInterval() time.Duration {
+	switch {
+	case o.live > 0:
+		return o.reportEvery
+	case o.bindings > 0:
+		return spareReportEvery
+	}
+	return idleReportEvery
+}
+
+func (h *Holder) reportBy(o *owner, at clock.Time) {
+	o.reportAt = min(o.reportAt, at)
+	h.reports.next = min(h.reports.next, at)
+}
+
+// loadChanged sees to it that every owner hears of a change in the bindings of one.
+func (h *Holder) loadChanged(changed *owner, now clock.Time) {
+	h.reports.weighedAt = 0
+	h.reportBy(changed, max(now, changed.reportedAt+changed.reportInterval()))
+	if !h.reports.idleAreDue {
+		h.reports.idleAreDue = true
+		for _, o := range h.owners {
+			h.reportBy(o, max(now, o.reportedAt+o.reportInterval()))
+		}
+	}
+}
+
+func (h *Holder) reportToAll(now clock.Time) {
+	for _, o := range h.owners {
+		h.report(o, now)
+	}
+}
+
+func (h *Holder) tendOwners(now clock.Time) {
+	// A report that is nearly due goes now, which saves a wake-up.
+	early := h.reports.latestEvery / 8
+	if now+early < h.reports.next {
+		return
+	}
+	h.noteDelay(h.reports.next, now)
+	h.reports.next = clock.Never
+	for _, o := range h.owners {
+		switch {
+		case now+early < o.reportAt:
+			h.reportBy(o, o.reportAt)
+		case o.bindings == 0 && o.link.Stalled(now): // or reports would pile up for a frozen owner
+			o.reportAt, h.reports.idleAreDue = clock.Never, false
+		default:
+			h.report(o, now)
+		}
+	}
+}
+
+// noteDelay takes the lateness of a timer as the wait for a core, unless the engine may have caused it.
+func (h *Holder) noteDelay(due, now clock.Time) {
+	if now >= due && !h.running && due > h.reports.longestEnd {
+		h.budget.Observe(now-due, now)
+	}
+}
+
+func (h *Holder) report(o *owner, now clock.Time) {
+	r := &h.reports
+	if now-r.weighedAt > minReportEvery {
+		r.load, r.weighedAt = h.weigh(now), now
+		r.wait.Observe(r.load.wait, now)
+	}
+	leaseLeft := max(h.links.LeaseLeft(now), 0)
+	report := wire.Report{
+		Term: o.term, Others: h.stats.Live - o.live, Cores: h.config.Cores,
+		Memory: h.capacity(), Reserved: h.stats.ReservedBytes, Held: h.capacity() - h.free() - h.store.Spare(), Kept: h.store.Kept(),
+		Costs:   h.costs(),
+		Backlog: r.load.backlog, Wait: r.load.wait + r.wait.Delay(now), Exposed: r.load.exposed,
+		Lag: r.lag.Delay(now), Delay: h.budget.Delay(),
+		Unrenewed: max(h.links.SinceRenewal(now), 0), LeaseLeft: leaseLeft,
+		Unheard: h.unheardInstances(), Draining: h.draining,
+	}
+	if h.running {
+		report.Running, report.Expected = max(now-h.job.startedAt, 0), h.job.expected
+	}
+	h.coder.Send(o.link, &report)
+	o.reportedAt, o.reportAt = now, clock.Never
+	if o.bindings > 0 || len(h.bindings) > 0 || h.running || len(h.unheard) > 0 {
+		h.reportBy(o, now+o.reportInterval())
+	} else {
+		r.idleAreDue = false
+	}
+}
+
+// load is the work that waits, and the work that a crash would lose. See wire.Report.
+type load struct{ backlog, wait, exposed time.Duration }
+
+type due struct {
+	at   clock.Time
+	work time.Duration
+}
+
+func (h *Holder) weigh(now clock.Time) (l load) {
+	dues, exposed := h.reports.dues[:0], 0
+	for _, b := range h.bindings {
+		if b.owner == nil {
+			continue
+		}
+		if waiting := b.target - max(b.log.Len(), b.loadTo); waiting > 0 {
+			dues = append(dues, due{h.dueAt(b), time.Duration(waiting) * h.sizes.pace})
+		}
+		if b.role == wire.Current {
+			exposed += max(b.log.Len()-b.copied, 0)
+		}
+	}
+	slices.SortFunc(dues, func(a, b due) int { return cmp.Compare(a.at, b.at) })
+	for _, d := range dues {
+		l.backlog += d.work
+		l.wait = max(l.wait, l.backlog-max(d.at-now, 0))
+	}
+	h.reports.dues, l.exposed = dues, time.Duration(exposed)*h.sizes.bulk
+	return l
+}

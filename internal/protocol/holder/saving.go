@@ -1,0 +1,103 @@
+package holder
+
+import (
+	"slices"
+
+	"fernhollow.example/baton/internal/protocol/store"
+	"fernhollow.example/baton/internal/protocol/wire"
+	"fernhollow.example/baton/internal/runtime/clock"
+)
+
+// This file takes positions out of the engine into the store: a finished turn, or a generation
+// whose memory is needed.
+
+// saving is the positions from next to end, on their way into chunks.
+type saving struct {
+	chunks    []*store.Chunk // by number; nil where the store has it already
+	next, end int
+	waiting   urgency
+	running   bool
+	awaited   bool
+}
+
+func (h *Holder) offerSave(b *binding) {
+	switch s := b.saving; {
+	case s == nil || s.running:
+	case s.awaited:
+		h.queueExport(export{from: b}, awaitedExport)
+	default:
+		h.queueExport(export{from: b}, routineExport)
+	}
+}
+
+func (h *Holder) startSave(b *binding, now clock.Time) {
+	s, size := b.saving, h.chunkPositions
+	for s.chunks[s.next/size] == nil {
+		s.next += size
+	}
+	end := s.next
+	for limit := min(s.end, s.next+h.transferLimit(&h.engine.export)); end < limit && s.chunks[end/size] != nil; {
+		end = min((end/size+1)*size, limit)
+	}
+	switch spills := h.store.Spills(now); {
+	case spills && h.store.Behind():
+		h.store.Flush(now)
+		h.turns.heldUp, h.unflushed = append(h.turns.heldUp, b), true
+	case !spills && (b.pagingOut || !h.shrinkStore(int64((end-s.next+size)*h.copyBytes))):
+		h.giveUp(b, wire.Full, now)
+	default:
+		s.running = true
+		h.addTransfer(transfer{from: b, start: s.next, count: end - s.next})
+	}
+}
+
+func (h *Holder) finishSave(t *transfer, now clock.Time) {
+	b, s, size := t.from, t.from.saving, h.chunkPositions
+	if s == nil {
+		return
+	}
+	for s.running = false; s.next < t.start+t.count; {
+		c, offset := s.chunks[s.next/size], s.next%size
+		count := min(size-offset, t.start+t.count-s.next)
+		h.store.Allocate(c)
+		h.copyPositions(c.Bytes, offset, *t.bytes, s.next-t.start, count)
+		if s.next += count; offset+count == size || s.next == s.end {
+			h.store.Filled(c, now)
+		}
+	}
+	switch {
+	case s.next < s.end:
+		h.offerSave(b)
+	case b.pagingOut:
+		h.store.Flush(now)
+		h.memory.retry = true
+	default:
+		h.stopSaving(b, now)
+		h.finishRetiring(b, now)
+	}
+	if s.awaited {
+		h.storeChanged(now)
+	}
+}
+
+// stopSaving lets go of a binding's chunks. Those that it has not filled are lost.
+func (h *Holder) stopSaving(b *binding, now clock.Time) {
+	s := b.saving
+	if s == nil {
+		return
+	}
+	b.saving = nil
+	// Backwards, so that a turn's end is forgotten before its beginning, without which it is useless.
+	for _, c := range slices.Backward(s.chunks) {
+		if c == nil {
+			continue
+		}
+		if c.Filler != nil {
+			h.store.Lose(c)
+		}
+		h.store.Release(c, false)
+	}
+	if s.awaited {
+		h.storeChanged(now)
+	}
+}

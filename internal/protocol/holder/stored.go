@@ -1,0 +1,183 @@
+package holder
+
+import (
+	"encoding/binary"
+	"slices"
+
+	"fernhollow.example/baton/internal/protocol/store"
+	"fernhollow.example/baton/internal/protocol/wire"
+	"fernhollow.example/baton/internal/runtime/clock"
+	"fernhollow.example/baton/internal/verify/audit"
+)
+
+// This file brings positions from the store into the engine. A failover, a conversation's next turn
+// and a generation that had to wait for memory all go this way.
+
+const (
+	// diskPerMemory is how many bytes the store may put on the disk for each byte of Config.Memory.
+	diskPerMemory = 4
+	// readAhead is how far a binding fetches ahead of the engine, at least.
+	readAhead = 512 << 10
+)
+
+// reuseStored starts a binding from the longest stored prefix of its history, of at most some positions.
+func (h *Holder) reuseStored(b *binding, keys []wire.Key, most int, now clock.Time) {
+	if h.store.Slow(now) {
+		return
+	}
+	for _, key := range keys[:min(len(keys), most/h.chunkPositions)] {
+		c := h.store.Find(key, now)
+		if c == nil {
+			break
+		}
+		b.stored = append(b.stored, c)
+	}
+	length := len(b.stored) * h.chunkPositions
+	if length == 0 {
+		return
+	}
+	b.loadTo, b.in.Cursor = length, length
+	b.inSums.at = append(b.inSums.at, make([]uint32, length-1)...) // imports fill these in
+	b.inSums.push(b.stored[len(b.stored)-1].InSum)
+	h.turns.earn(length)
+	h.noteReuse(b, false, now)
+}
+
+func (h *Holder) noteReuse(b *binding, earlier bool, now clock.Time) {
+	h.stats.Reused += uint64(b.in.Cursor)
+	h.record(audit.Reused, b, 0, b.in.Cursor, 0, now)
+	if b.role == wire.Current {
+		h.coder.Send(b.owner.link, &wire.Reused{Binding: b.id, Length: b.in.Cursor, Earlier: earlier})
+	}
+}
+
+// storeCopy adds the positions of a copy to a binding's chunks.
+func (h *Holder) storeCopy(b *binding, from int, payload []byte, now clock.Time) {
+	b.loadTo = from + len(payload)/h.copyBytes
+	for position := from; position < b.loadTo; {
+		number, offset := position/h.chunkPositions, position%h.chunkPositions
+		if number >= len(b.stored) {
+			b.stored = append(b.stored, make([]*store.Chunk, number+1-len(b.stored))...)
+		}
+		if b.stored[number] == nil {
+			b.stored[number] = h.store.Promise(nil)
+			h.store.Allocate(b.stored[number])
+			if b.fetched = min(b.fetched, number); !b.cold {
+				h.fetchUpTo(b, number+1)
+			}
+		}
+		c, count := b.stored[number], min(h.chunkPositions-offset, b.loadTo-position)
+		h.copyPositions(c.Bytes, offset, payload, position-from, count)
+		if position += count; offset+count == h.chunkPositions {
+			h.store.Filled(c, now)
+		}
+	}
+}
+
+func (h *Holder) fetchUpTo(b *binding, end int) {
+	for ; b.fetched < min(end, len(b.stored)); b.fetched++ {
+		if c := b.stored[b.fetched]; c != nil {
+			h.store.Fetch(c)
+		}
+	}
+}
+
+// startImport adds a binding's next stored positions to the job, or has it wait for them.
+func (h *Holder) startImport(b *binding, now clock.Time) {
+	size, limit := h.chunkPositions, h.transferLimit(&h.engine.load)
+	h.fetchUpTo(b, (b.loadFrom+max(2*limit, readAhead/h.copyBytes))/size+1)
+	end := b.loadFrom
+	for end < min(b.loadTo, b.loadFrom+limit) && b.stored[end/size].Ready() {
+		end = min((end/size+1)*size, b.loadTo, b.loadFrom+limit)
+	}
+	if end == b.loadFrom {
+		h.awaitChunk(b, b.stored[end/size], now)
+		return
+	}
+	h.job.hasRebuilds = h.job.hasRebuilds || !h.job.paced
+	bytes := h.addTransfer(transfer{to: b, start: b.loadFrom, count: end - b.loadFrom})
+	for start := b.loadFrom; b.loadFrom < end; {
+		number, offset := b.loadFrom/size, b.loadFrom%size
+		count := min(size-offset, end-b.loadFrom)
+		h.copyPositions(bytes, b.loadFrom-start, b.stored[number].Bytes, offset, count)
+		if b.loadFrom += count; offset+count == size || b.loadFrom == b.loadTo {
+			h.store.Release(b.stored[number], true)
+			b.stored[number] = nil
+		}
+	}
+}
+
+func (h *Holder) awaitChunk(b *binding, c *store.Chunk, now clock.Time) {
+	if c.Lost() {
+		h.config.Logger.Warn("stored state cannot be read, and will be computed again")
+		h.giveUp(b, wire.Unreadable, now)
+		return
+	}
+	if filler, ok := c.Filler.(*binding); ok {
+		filler.saving.awaited = true
+		h.offerSave(filler)
+	}
+	h.fetching, h.unflushed = append(h.fetching, b), true
+}
+
+func (h *Holder) finishImport(t *transfer, parts layout, now clock.Time) {
+	b := t.to
+	if b.queued = false; b.dropped {
+		return
+	}
+	if b.paged { // its log never left
+		if b.paged = b.loadFrom < b.loadTo; !b.paged {
+			b.residentAt = now
+			h.pump(b)
+		}
+		h.schedule(b, now)
+		return
+	}
+	if t.from == nil {
+		for i := range t.count {
+			b.inSums.at[t.start+1+i] = binary.LittleEndian.Uint32(parts.inSums[i*wire.SumBytes:])
+		}
+	}
+	h.blank(b, parts.log, t.start)
+	b.log.Append(parts.log, t.count)
+	count := t.count - b.setKeptAside()
+	h.extended(b, parts.log[:count*h.outBytes], count, false, now)
+}
+
+// storeChanged gives another turn to whatever waited for the store.
+func (h *Holder) storeChanged(now clock.Time) {
+	waiting := h.fetching
+	h.fetching, h.memory.retry = nil, true
+	for _, b := range waiting {
+		b.queued = false
+		h.schedule(b, now)
+	}
+	held := h.turns.heldUp
+	h.turns.heldUp = nil
+	for _, b := range held {
+		h.offerSave(b)
+	}
+}
+
+// giveUpOnSlowReads has streams recompute what the disk takes too long to give back.
+func (h *Holder) giveUpOnSlowReads(now clock.Time) {
+	if !h.store.Slow(now) {
+		return
+	}
+	for _, b := range slices.Clone(h.fetching) {
+		recompute := h.sizes.bulk * clock.Time(b.loadTo-b.loadFrom)
+		if !b.dropped && now-b.queuedAt > min(recompute, maxPassedOver) {
+			h.giveUp(b, wire.Unreadable, now)
+		}
+	}
+	h.fetching = slices.DeleteFunc(h.fetching, func(b *binding) bool { return b.dropped })
+}
+
+func (h *Holder) releaseStored(b *binding) {
+	for number, c := range slices.Backward(b.stored) {
+		if c != nil {
+			h.store.Release(c, number < b.fetched)
+		}
+	}
+	b.stored, b.fetched = nil, 0
+}

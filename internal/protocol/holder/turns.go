@@ -1,0 +1,144 @@
+package holder
+
+import (
+	"slices"
+	"time"
+
+	"fernhollow.example/baton/internal/protocol/store"
+	"fernhollow.example/baton/internal/protocol/wire"
+	"fernhollow.example/baton/internal/runtime/clock"
+)
+
+// This file keeps what an ended generation leaves, for a resume or the conversation's next turn.
+
+const (
+	// lingerTime is how long state stays in the engine for a resume. saveTime is how long saving
+	// a turn may be put off.
+	lingerTime = 5 * time.Second
+	saveTime   = 5 * time.Second
+
+	// Storing turns is paid for with credit, in positions. A hit earns far more than it cost, so
+	// conversations are all kept, while traffic that never comes back soon costs next to nothing.
+	firstKeepCredit   = 128 << 10
+	keepCreditPerHit  = 8
+	keepCreditEvery   = 4 * time.Millisecond
+	maxKeepCredit     = 1 << 30
+	hintEvery         = 512 // positions
+	maxHintsInMessage = 64 << 10
+)
+
+type turns struct {
+	retired    []*binding
+	heldUp     []*binding // saves that wait for the disk
+	credit     int
+	creditedAt clock.Time
+}
+
+func (t *turns) earn(positions int) {
+	t.credit = min(t.credit+keepCreditPerHit*positions, maxKeepCredit)
+}
+
+func (t *turns) hasCredit(now clock.Time) bool {
+	if t.creditedAt > 0 && t.credit < firstKeepCredit {
+		t.credit = min(t.credit+int((now-t.creditedAt)/keepCreditEvery), firstKeepCredit)
+	}
+	t.creditedAt = now - (now-t.creditedAt)%keepCreditEvery
+	return t.credit > 0
+}
+
+func (h *Holder) unbind(b *binding, m *wire.Unbind, now clock.Time) {
+	if b.pagingOut || b.paged || b.consumed.Length > 0 || len(b.clones) > 0 {
+		h.drop(b, now)
+		return
+	}
+	h.retire(b, now)
+	if m.Linger && !h.draining {
+		b.retireUntil = now + lingerTime
+	}
+	if hints := h.keep(b, m.Keys, now); len(hints) > 0 && len(m.Route) > 0 {
+		h.tellOwners(&wire.Kept{Hints: hints, Holders: m.Route, For: h.config.KeepTurns}, nil)
+	}
+	b.workSince = now
+	if h.finishRetiring(b, now); !b.dropped {
+		h.turns.retired = append(h.turns.retired, b)
+	}
+}
+
+func (h *Holder) finishRetiring(b *binding, now clock.Time) {
+	if b.saving == nil && now >= b.retireUntil {
+		h.drop(b, now)
+	}
+}
+
+// keep names a binding's whole chunks, starts saving those that the store lacks, and returns hints for owners.
+func (h *Holder) keep(b *binding, keys []wire.Key, now clock.Time) (hints []uint64) {
+	size := h.chunkPositions
+	keys = keys[:min(len(keys), b.log.Len()/size)]
+	worthIt := 2*h.engine.export.of(len(keys)*size) < h.engine.run.of(len(keys)*size)
+	if h.config.KeepTurns == 0 || len(keys) == 0 || !worthIt || !h.turns.hasCredit(now) {
+		return nil
+	}
+	s := &saving{chunks: make([]*store.Chunk, len(keys))}
+	for number, key := range slices.Backward(keys) {
+		end := (number + 1) * size
+		c := h.store.Find(key, now)
+		isNew := c == nil
+		if isNew {
+			c = h.store.Promise(b)
+			c.InSum, s.chunks[number], s.end = b.inSums.at[end], c, max(s.end, end)
+			h.turns.credit -= size
+		}
+		h.store.Name(c, key, now+h.config.KeepTurns)
+		// The next turn repeats all of this one, or its prompt, or some part that only a trace knows.
+		if number == len(keys)-1 || number == b.prompt/size-1 || isNew && end%hintEvery == 0 {
+			c.Hinted, hints = true, append(hints, key.Hint())
+		}
+		if !isNew {
+			h.store.Release(c, false)
+		}
+	}
+	if s.end > 0 {
+		b.saving = s
+		h.offerSave(b)
+	}
+	return hints
+}
+
+func (h *Holder) expireRetired(now clock.Time) {
+	h.turns.retired = slices.DeleteFunc(h.turns.retired, func(b *binding) bool {
+		if now >= b.workSince+saveTime || h.draining && b.saving == nil {
+			h.drop(b, now)
+		} else {
+			h.finishRetiring(b, now)
+		}
+		return b.dropped
+	})
+}
+
+func (h *Holder) dropRetired(now clock.Time) {
+	for _, b := range h.turns.retired {
+		h.drop(b, now)
+	}
+	h.turns.retired = nil
+}
+
+// tellOfTurns tells a new owner what is stored here.
+func (h *Holder) tellOfTurns(o *owner) {
+	var hints []uint64
+	h.store.Each(func(c *store.Chunk) {
+		if c.Hinted && len(hints) < maxHintsInMessage {
+			hints = append(hints, c.Key().Hint())
+		}
+	})
+	if len(hints) > 0 {
+		slices.Sort(hints)
+		h.coder.Send(o.link, h.keptHere(hints))
+	}
+}
+
+// keptHere is news of this stage alone.
+func (h *Holder) keptHere(hints []uint64) *wire.Kept {
+	holders := make([]uint32, h.config.Spec.Stages)
+	holders[h.config.Stage] = uint32(h.links.Instance())
+	return &wire.Kept{Hints: hints, Holders: holders, For: h.config.KeepTurns}
+}

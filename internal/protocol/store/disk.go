@@ -1,0 +1,178 @@
+package store
+
+import (
+	"hash/crc32"
+	"time"
+
+	"fernhollow.example/baton/internal/runtime/clock"
+)
+
+const (
+	noSlot = -1
+	// Full chunks are written together, once they add up to writeBytes or the first is writeDelay old.
+	writeBytes = 512 << 10
+	writeDelay = 500 * time.Millisecond
+	// maxWriting bounds the bytes that the disk has been given and has not taken.
+	maxWriting = 8 << 20
+	// restAfterError is how long the disk is left alone after a write has failed, as when it is full.
+	restAfterError = 5 * time.Second
+	// SlowRead is how long reads may go unanswered before recomputing is the better bet.
+	SlowRead = 250 * time.Millisecond
+)
+
+var castagnoli = crc32.MakeTable(crc32.Castagnoli)
+
+// Transfer is one read or write of a whole chunk.
+type Transfer struct {
+	Offset int64
+	Bytes  []byte
+	// Err is for the disk to set.
+	Err   error
+	chunk *Chunk
+}
+
+// Disk is a scratch file. Its methods return at once, and later call done as an event of the store's
+// process. Reads must not wait behind writes.
+type Disk interface {
+	Write(batch []Transfer, done func(now clock.Time))
+	Read(batch []Transfer, done func(now clock.Time))
+}
+
+// disk is what the store knows of its Disk.
+type disk struct {
+	slots     int
+	freeSlots []int
+
+	unwritten []*Chunk
+	writeAt   clock.Time
+	writing   int // chunks
+	restUntil clock.Time
+
+	unread     []Transfer
+	reading    int // batches
+	answeredAt clock.Time
+}
+
+// Spills reports whether a full chunk can be expected to give its memory back.
+func (s *Store) Spills(now clock.Time) bool {
+	room := len(s.freeSlots) + s.idleOnDisk.Len()
+	return s.config.Disk != nil && now >= s.restUntil && (room > 0 || s.bytesOf(s.slots+1) <= s.config.DiskBytes)
+}
+
+// Slow reports whether reads are taking too long.
+func (s *Store) Slow(now clock.Time) bool { return s.reading > 0 && now-s.answeredAt > SlowRead }
+
+// Behind reports whether the disk has as much to write as it may be given.
+func (s *Store) Behind() bool { return s.bytesOf(s.writing+len(s.unwritten)) >= maxWriting }
+
+// OnDisk is the bytes that the disk holds.
+func (s *Store) OnDisk() int64 { return s.bytesOf(s.slots - len(s.freeSlots)) }
+
+func (s *Store) queueWrite(c *Chunk, now clock.Time) {
+	if s.config.Disk == nil || c.fetchers > 0 && c.expires == 0 { // the second is about to be used up
+		return
+	}
+	s.unwritten = append(s.unwritten, c)
+	if s.writeAt = min(s.writeAt, now+writeDelay); s.bytesOf(len(s.unwritten)) >= writeBytes {
+		s.writeAt = now
+	}
+}
+
+// Flush starts writing the full chunks now.
+func (s *Store) Flush(now clock.Time) {
+	var batch []Transfer
+	waiting := s.unwritten[:0]
+	for _, c := range s.unwritten {
+		switch {
+		case c.Bytes == nil || c.lost:
+		case s.bytesOf(s.writing+len(batch)) >= maxWriting || !s.Spills(now):
+			waiting = append(waiting, c)
+		default:
+			c.slot, c.sum, c.busy = s.takeSlot(), crc32.Checksum(c.Bytes, castagnoli), true
+			s.settle(c)
+			batch = append(batch, Transfer{Offset: s.bytesOf(c.slot), Bytes: c.Bytes, chunk: c})
+		}
+	}
+	clear(s.unwritten[len(waiting):])
+	if s.unwritten, s.writeAt = waiting, clock.Never; len(waiting) > 0 {
+		s.writeAt = now + writeDelay
+	}
+	if len(batch) > 0 {
+		s.writing += len(batch)
+		s.config.Disk.Write(batch, func(now clock.Time) { s.written(batch, now) })
+	}
+}
+
+func (s *Store) written(batch []Transfer, now clock.Time) {
+	s.writing -= len(batch)
+	for _, t := range batch {
+		c := t.chunk
+		if c.busy = false; t.Err != nil {
+			s.freeSlot(c)
+			s.restUntil, s.unwritten = now+restAfterError, append(s.unwritten, c)
+		}
+		s.settle(c)
+	}
+	if len(s.unwritten) > 0 && s.writing == 0 {
+		s.writeAt = now
+	}
+	s.config.Changed(now)
+}
+
+func (s *Store) takeSlot() int {
+	if len(s.freeSlots) == 0 && s.bytesOf(s.slots+1) > s.config.DiskBytes {
+		s.forgetOldest(&s.idleOnDisk)
+	}
+	last := len(s.freeSlots) - 1
+	if last < 0 {
+		s.slots++
+		return s.slots - 1
+	}
+	slot := s.freeSlots[last]
+	s.freeSlots = s.freeSlots[:last]
+	return slot
+}
+
+func (s *Store) freeSlot(c *Chunk) {
+	if c.slot != noSlot {
+		s.freeSlots, c.slot = append(s.freeSlots, c.slot), noSlot
+	}
+}
+
+// Fetch brings a chunk into memory, and keeps it there until the user's Release. Reading begins at
+// the next StartReads.
+func (s *Store) Fetch(c *Chunk) {
+	if c.fetchers++; c.Bytes == nil && c.slot != noSlot && !c.lost {
+		s.Allocate(c)
+		c.busy, c.full = true, false
+		s.unread = append(s.unread, Transfer{Offset: s.bytesOf(c.slot), Bytes: c.Bytes, chunk: c})
+	}
+}
+
+// Ready reports whether a fetched chunk's bytes can be used, as far as they are filled.
+func (c *Chunk) Ready() bool {
+	return !c.lost && c.Bytes != nil && c.Filler == nil && (c.full || c.slot == noSlot)
+}
+
+// StartReads hands the disk what has been fetched.
+func (s *Store) StartReads(now clock.Time) {
+	batch := s.unread
+	if len(batch) == 0 {
+		return
+	}
+	if s.reading == 0 {
+		s.answeredAt = now
+	}
+	s.unread, s.reading = nil, s.reading+1
+	s.config.Disk.Read(batch, func(now clock.Time) {
+		s.reading, s.answeredAt = s.reading-1, now
+		for _, t := range batch {
+			c := t.chunk
+			if c.busy, c.full = false, true; t.Err != nil || crc32.Checksum(c.Bytes, castagnoli) != c.sum {
+				s.Lose(c)
+			}
+			s.settle(c)
+		}
+		s.config.Changed(now)
+	})
+}

@@ -1,0 +1,226 @@
+// Package store keeps a stage's state that is not running: standby copies, finished turns, and
+// generations that wait for memory. It does no I/O of its own.
+//
+// State is kept in chunks of opaque bytes. A full chunk goes to a [Disk] and gives its memory back.
+// If there is no disk, or it is full or slow, the chunk stays in memory. A chunk that has a name
+// outlives its users, until it expires or its room is needed.
+package store
+
+import (
+	"container/list"
+	"sync"
+	"time"
+
+	"fernhollow.example/baton/internal/protocol/wire"
+	"fernhollow.example/baton/internal/runtime/clock"
+)
+
+// Chunk is a fixed number of positions.
+type Chunk struct {
+	// Bytes is nil while the chunk is not in memory. See [Store.Fetch].
+	Bytes []byte
+	// InSum is the checksum of the stage's input up to the chunk's end.
+	InSum uint32
+	// Hinted means that owners are told where the chunk is.
+	Hinted bool
+	// Filler is whoever has promised the bytes, until the chunk is full.
+	Filler any
+
+	key     wire.Key
+	expires clock.Time // 0 if it has no name
+	idle    *list.Element
+	idleIn  *list.List
+
+	users, fetchers int
+	full, lost      bool
+	busy            bool // being read or written
+	slot            int  // on the disk, or noSlot
+	sum             uint32
+}
+
+// Key returns the chunk's name.
+func (c *Chunk) Key() wire.Key { return c.key }
+
+// Expires is when the chunk loses its name.
+func (c *Chunk) Expires() clock.Time { return c.expires }
+
+// Lost reports that the bytes can never be had.
+func (c *Chunk) Lost() bool { return c.lost }
+
+// Config sets a store up.
+type Config struct {
+	ChunkBytes int
+	// Disk may be nil. DiskBytes is the most that it is given.
+	Disk      Disk
+	DiskBytes int64
+	// Changed is called when a chunk has been read, written or lost.
+	Changed func(now clock.Time)
+}
+
+// Store is not safe for concurrent use.
+type Store struct {
+	config  Config
+	buffers sync.Pool
+	memory  int64
+
+	named map[wire.Key]*Chunk
+	// Named chunks with no user, least recently used first.
+	idleInMemory, idleOnDisk list.List
+	expireAt                 clock.Time
+
+	disk
+}
+
+// New returns an empty store.
+func New(config Config) *Store {
+	return &Store{config: config, named: map[wire.Key]*Chunk{}, expireAt: clock.Never, disk: disk{writeAt: clock.Never}}
+}
+
+// Memory is the bytes of all chunks that are in memory.
+func (s *Store) Memory() int64 { return s.memory }
+
+// Spare is how much of Memory Shrink could free.
+func (s *Store) Spare() int64 { return s.bytesOf(s.idleInMemory.Len()) }
+
+// Kept is the bytes of all named chunks.
+func (s *Store) Kept() int64 { return s.bytesOf(len(s.named)) }
+
+func (s *Store) bytesOf(chunks int) int64 { return int64(chunks) * int64(s.config.ChunkBytes) }
+
+// Promise returns a chunk with one user and no bytes yet.
+func (s *Store) Promise(filler any) *Chunk { return &Chunk{users: 1, slot: noSlot, Filler: filler} }
+
+// Allocate gives a promised chunk its memory, for its user to fill.
+func (s *Store) Allocate(c *Chunk) {
+	if c.Bytes != nil {
+		return
+	}
+	if buffer, ok := s.buffers.Get().(*[]byte); ok {
+		c.Bytes = *buffer
+	} else {
+		c.Bytes = make([]byte, s.config.ChunkBytes)
+	}
+	s.memory += s.bytesOf(1)
+}
+
+// Filled says that a chunk will change no more, so that it may go to the disk.
+func (s *Store) Filled(c *Chunk, now clock.Time) {
+	c.full, c.Filler = true, nil
+	s.queueWrite(c, now)
+}
+
+// Name makes a chunk findable until a time.
+func (s *Store) Name(c *Chunk, key wire.Key, expires clock.Time) {
+	if expired := s.named[key]; expired != nil && expired != c {
+		s.unname(expired)
+	}
+	c.key, c.expires, s.named[key] = key, max(c.expires, expires), c
+	s.expireAt = min(s.expireAt, c.expires)
+}
+
+// Find returns the chunk of a name with one more user, or nil.
+func (s *Store) Find(key wire.Key, now clock.Time) *Chunk {
+	c := s.named[key]
+	if c == nil || now >= c.expires {
+		return nil
+	}
+	c.users++
+	s.settle(c)
+	return c
+}
+
+// Each calls visit with every named chunk.
+func (s *Store) Each(visit func(*Chunk)) {
+	for _, c := range s.named {
+		visit(c)
+	}
+}
+
+// Release takes a user away. If it had fetched the chunk, that ends too.
+func (s *Store) Release(c *Chunk, fetched bool) {
+	if c.users--; fetched {
+		c.fetchers--
+	}
+	s.settle(c)
+}
+
+// Lose gives up a chunk's bytes, for all its users.
+func (s *Store) Lose(c *Chunk) {
+	c.lost = true
+	s.unname(c)
+}
+
+// Shrink forgets named chunks until it has freed some bytes of memory, or none is left to free.
+func (s *Store) Shrink(bytes int64) {
+	for goal := s.memory - bytes; s.memory > goal && s.forgetOldest(&s.idleInMemory); {
+	}
+}
+
+func (s *Store) forgetOldest(idle *list.List) bool {
+	if idle.Len() == 0 {
+		return false
+	}
+	c, _ := idle.Front().Value.(*Chunk)
+	s.unname(c)
+	return true
+}
+
+// Clear forgets every name.
+func (s *Store) Clear() { s.Each(s.unname) }
+
+func (s *Store) unname(c *Chunk) {
+	if s.named[c.key] == c {
+		delete(s.named, c.key)
+	}
+	c.expires = 0
+	s.settle(c)
+}
+
+// settle frees what nothing needs of a chunk, and files it among the idle ones if it is one.
+func (s *Store) settle(c *Chunk) {
+	if c.idle != nil {
+		c.idleIn.Remove(c.idle)
+		c.idle = nil
+	}
+	if c.busy {
+		return
+	}
+	wanted := c.users > 0 || c.expires > 0
+	if c.Bytes != nil && (!wanted || c.slot != noSlot && c.fetchers == 0) {
+		s.buffers.Put(new(c.Bytes))
+		c.Bytes, s.memory = nil, s.memory-s.bytesOf(1)
+	}
+	switch {
+	case !wanted:
+		s.freeSlot(c)
+	case c.users == 0:
+		if c.idleIn = &s.idleOnDisk; c.Bytes != nil {
+			c.idleIn = &s.idleInMemory
+		}
+		c.idle = c.idleIn.PushBack(c)
+	}
+}
+
+// Tick does what has come due. Call it at Deadline.
+func (s *Store) Tick(now clock.Time) {
+	if now >= s.writeAt {
+		s.Flush(now)
+	}
+	if now < s.expireAt {
+		return
+	}
+	s.expireAt = clock.Never
+	s.Each(func(c *Chunk) {
+		if now >= c.expires {
+			s.unname(c)
+		} else {
+			s.expireAt = min(s.expireAt, max(c.expires, now+expireEvery))
+		}
+	})
+}
+
+// expireEvery spaces out the passes over all names. Find never returns an expired chunk.
+const expireEvery = 5 * time.Second
+
+// Deadline is the latest time for the next Tick.
+func (s *Store) Deadline() clock.Time { return min(s.writeAt, s.expireAt) }

@@ -1,0 +1,50 @@
+package wire
+
+import (
+	"crypto/sha256"
+	"encoding/binary"
+	"math/bits"
+
+	"fernhollow.example/baton/internal/base/codec"
+	"fernhollow.example/baton/model"
+)
+
+const (
+	// SumBytes is the size of a position's checksum in a copy or a chunk.
+	SumBytes = 4
+	// MaxKeys is the most chunks of one history that get a name.
+	MaxKeys = 1 << 16
+
+	maxChunkPositions = 64
+	maxChunkBytes     = 256 << 10
+)
+
+// CopyBytes is the size of one position of a stage in a copy or a chunk.
+func CopyBytes(spec model.Spec, stage int) int {
+	return spec.StateBytes + spec.OutBytes(stage) + SumBytes
+}
+
+// ChunkPositions is the unit in which state is stored and named. It is a power of two.
+func ChunkPositions(spec model.Spec) int {
+	fitting := min(max(maxChunkBytes/CopyBytes(spec, 0), 1), maxChunkPositions)
+	return 1 << (bits.Len(uint(fitting)) - 1)
+}
+
+// Key names a chunk by all that its contents depend on: who asked, and every token up to its end.
+type Key [2]uint64
+
+// Next returns the key that follows when some bytes are added.
+func (k Key) Next(more []byte) Key {
+	text := make([]byte, 0, 16+maxChunkPositions*model.TokenBytes)
+	text = binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint64(text, k[0]), k[1])
+	sum := sha256.Sum256(append(text, more...))
+	return Key{binary.LittleEndian.Uint64(sum[:]), binary.LittleEndian.Uint64(sum[8:])}
+}
+
+// Hint is enough of a key to route by. A wrong guess costs only a recomputation.
+func (k Key) Hint() uint64 { return k[0] }
+
+func keyFields(c *codec.Codec, k *Key) {
+	c.Uint64(&k[0])
+	c.Uint64(&k[1])
+}

@@ -1,0 +1,65 @@
+package sim
+
+import (
+	"time"
+
+	"fernhollow.example/baton/internal/protocol/holder"
+	"fernhollow.example/baton/internal/protocol/store"
+	"fernhollow.example/baton/internal/runtime/clock"
+)
+
+// diskLatency is how long a healthy disk takes to answer, from its cache.
+const diskLatency = 200 * time.Microsecond
+
+// disk is a stage's scratch file.
+type disk struct {
+	process *process
+	slots   map[int64][]byte
+	// Faults that make it full, that damage what it gives back, and the time that they add.
+	full, damaging int
+	slowness       time.Duration
+}
+
+func (p *process) holderConfig() holder.Config {
+	w := p.world
+	config := holder.Config{
+		Spec: w.spec, Stage: p.info.Stage, Limits: p.engine.limits, Memory: w.memory, KeepTurns: w.keepTurns, Cores: w.cores,
+		Window: w.window, Audit: p, Logger: quiet,
+	}
+	if p.disk = (disk{process: p, slots: map[int64][]byte{}}); w.disks {
+		config.Disk = &p.disk
+	}
+	return config
+}
+
+func (d *disk) Write(batch []store.Transfer, done func(clock.Time)) {
+	d.do(batch, done, func(t *store.Transfer) {
+		if d.full > 0 {
+			t.Err = errInjected
+		} else {
+			d.slots[t.Offset] = append(d.slots[t.Offset][:0], t.Bytes...)
+		}
+	})
+}
+
+func (d *disk) Read(batch []store.Transfer, done func(clock.Time)) {
+	d.do(batch, done, func(t *store.Transfer) {
+		if copy(t.Bytes, d.slots[t.Offset]); d.damaging > 0 {
+			t.Bytes[d.process.world.random.IntN(len(t.Bytes))]++
+		}
+	})
+}
+
+func (d *disk) do(batch []store.Transfer, done func(clock.Time), transfer func(*store.Transfer)) {
+	p := d.process
+	p.world.after(diskLatency+d.slowness, func() {
+		p.turn(func(now clock.Time) {
+			for i := range batch {
+				if transfer(&batch[i]); p.host != nil {
+					p.main.owed += p.world.costs.ofBytes(len(batch[i].Bytes))
+				}
+			}
+			done(now)
+		})
+	})
+}
