@@ -125,9 +125,9 @@ class Cluster:
 
 
 @contextmanager
-def up(folder: Path, engine: str) -> Iterator[Cluster]:
+def up(folder: Path, engine: str, *more_flags: str) -> Iterator[Cluster]:
     flags = [f"--dir={folder}", "--port=0", "--directories=1", "--stages=3", f"--engine={engine}"]
-    with subprocess.Popen([BATON, "up", *flags], stdout=subprocess.PIPE, text=True) as process:
+    with subprocess.Popen([BATON, "up", *flags, *more_flags], stdout=subprocess.PIPE, text=True) as process:
         assert process.stdout is not None
         try:
             ready = next(line for line in process.stdout if line.startswith("Ready"))
@@ -162,6 +162,12 @@ def test_a_chat_goes_on_through(cluster: Cluster, fault: str) -> None:
     assert len(expected) == TOKENS
     assert cluster.chat_through(strike) == expected
     eventually(lambda: not ended & running().keys())
+
+
+def test_an_inexact_chat_goes_on_through_a_kill(tmp_path: Path) -> None:
+    # With no standby copy the stage is rebuilt in chunks, which gives other bytes.
+    with up(tmp_path, shlex.join([*EXAMPLE, "--inexact"]), "--standby=never") as cluster:
+        assert len(cluster.chat_through(lambda stage: os.kill(stage["pid"], signal.SIGKILL))) == TOKENS
 
 
 def test_an_idle_stage_is_replaced_when_its_python_dies(cluster: Cluster) -> None:
