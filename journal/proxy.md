@@ -45,6 +45,8 @@ A crowd of resumes is bound by CPU. With 1,200 streams and one of three gateways
 
 The proxy takes four. With 900 steady streams and two threads a token cost 45 µs. A profile put two thirds of that in system calls, a read and a write about equally, so the plain `net/http` path stayed. Spare connections to each gateway were not tried.
 
+Resumes first went to the least loaded gateway, like new requests. After a restart one gateway is nearly empty, and in `stock-clients` it took 295 of a drain's 338 resumes, over 198 ms. Now a resume joins the gateway with the fewest unanswered requests. In two runs the crowd split evenly and took 105 and 135 ms, and the drain's worst extra wait went from 185 and 220 ms to 127 and 160. That still misses the goal of 100 ms.
+
 Time added to the first line of a one-token answer, as the difference of medians of 1,000 alternating requests, with four threads:
 
 | Prompt | The proxy, over several runs | HAProxy, one run |

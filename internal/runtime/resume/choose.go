@@ -1,6 +1,7 @@
 package resume
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"net/http"
@@ -58,7 +59,17 @@ func (s *search) rank(g *gateway) rank {
 	return rankReady
 }
 
-// best returns the least loaded gateway of the best rank, or nil. Equals take turns.
+// compare puts the better gateway first. Resumes come in a crowd whose clients are all waiting, so
+// they join the shortest line, and leave it to later requests to level the load.
+func (s *search) compare(a, b *gateway) int {
+	line := 0
+	if s.resuming() {
+		line = cmp.Compare(a.asking.Load(), b.asking.Load())
+	}
+	return cmp.Or(cmp.Compare(s.rank(a), s.rank(b)), line, cmp.Compare(a.load(), b.load()))
+}
+
+// best returns the best eligible gateway, or nil. Equals take turns.
 func (s *search) best(eligible func(*gateway) bool) (best *gateway) {
 	s.turn++
 	for i := range s.gateways {
@@ -66,7 +77,7 @@ func (s *search) best(eligible func(*gateway) bool) (best *gateway) {
 		if !eligible(g) {
 			continue
 		}
-		if best == nil || s.rank(g) < s.rank(best) || s.rank(g) == s.rank(best) && g.load() < best.load() {
+		if best == nil || s.compare(g, best) < 0 {
 			best = g
 		}
 	}
@@ -78,6 +89,7 @@ func (w *watch) send(ctx context.Context, request *Request, lost *gateway) (*con
 	s := search{watch: w, lost: lost}
 	for c := s.next(ctx); c != nil; c = s.next(ctx) {
 		err := c.send(request)
+		c.gateway.asking.Add(-1)
 		if err == nil {
 			w.earnRetry()
 			return c, nil
@@ -110,6 +122,7 @@ func (s *search) next(ctx context.Context) *connection {
 		return nil
 	}
 	s.tried = append(s.tried, g)
+	g.asking.Add(1)
 	return s.newConnection(ctx, g)
 }
 

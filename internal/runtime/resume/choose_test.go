@@ -5,6 +5,7 @@ import (
 	"io"
 	"net/http"
 	"slices"
+	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -112,6 +113,22 @@ func TestAResumeDoesNotGoBackToTheGatewayThatCutIt(t *testing.T) {
 		leaving.with(func() { leaving.sessions[1].CloseWithError(io.ErrUnexpectedEOF) }) // while its pulse says ready
 		wantWhole(t, s, 1)
 		wantPosts(t, []*fake{leaving, full}, 1, 1)
+	})
+}
+
+func TestACrowdOfResumesIsSpreadEvenly(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		dying, idle, busy := newFake(), newFake(), newFake()
+		idle.beat.Live, busy.beat.Live = 100, 1000
+		p := newPool(t, direct(dying, idle, busy))
+		var readers sync.WaitGroup
+		for range 20 {
+			s := open(t, p)
+			readers.Go(func() { wantWhole(t, s, 1) })
+		}
+		dying.kill()
+		readers.Wait()
+		wantPosts(t, []*fake{dying, idle, busy}, 20, 10, 10)
 	})
 }
 

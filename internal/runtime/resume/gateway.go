@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"sync/atomic"
 	"time"
 )
 
@@ -45,6 +46,7 @@ type gateway struct {
 	ip     string // "" if the URL says where to dial
 	client *http.Client
 	stop   context.CancelFunc
+	asking atomic.Int32 // our requests that it has yet to answer
 
 	// The rest is guarded by the watch's lock.
 	state        state
