@@ -32,6 +32,17 @@ One run of 24fc50b, on 8 cores of a busy machine, took 209 s and found a capacit
 | 5 | 3,731 | 84% | 18.8 | 43 |
 | 10 | 4,342 | 92% | 18.8 | 44 |
 
+## The example autoscaler
+
+It adds replicas at once, and removes them only when none of the last 20 readings wanted them. Two runs of the 180 s day, on shared cores:
+
+| Load average on 32 cores | Most replicas | Changes of direction | Completed | Refused | Failed |
+| --- | --: | --: | --: | --: | --: |
+| About 19 | 7 | 1 | 8,142 | 0 | 0 |
+| 59 to 79 | 8, its limit | 3 | 7,435 | 315 | 0 |
+
+A day has one change of direction. In the second case other work took the stages' CPU in bursts, which probably moved the cost of a position, and so the figure.
+
 ## Traces from spreadsheets
 
 `01/02/2024` has two meanings, but only the differences between times matter. So the column is read both ways, and the file is

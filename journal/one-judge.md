@@ -38,6 +38,7 @@ Every check of the workloads stayed where it was. On 24fc50b with seed 501, the 
 | A draining gateway may cut a resumable stream that has a cursor | It now hands such streams on, by design. A cut of any other stream still breaks `survives`, and two new tests show it |
 | The scene `upgrade` is now `rolling`, and starts from an older release only with `-same-protocol` | 24fc50b speaks another protocol, and its cursors do not name their model. No failover or resume can cross between it and this version |
 | A new `upgrade` goes a machine at a time, as the deployment guide says for such a change | It holds that no request fails, and that stored traces stay the same. Its clients do not change gateways by choice |
+| `long`, and half of the seeds, keep no finished turns | Clients draw from 62 prompts. With reuse these are nearly always stored, so no fault would strike during one |
 
 ## Options
 

@@ -42,8 +42,14 @@ func (s *scene) connect() {
 	s.must(err)
 }
 
+const noReuse = "BATON_KEEP_TURNS=0"
+
 // configure sets what every baton process of the scene shares.
 func (s *scene) configure(settings ...string) {
+	// Clients draw from few prompts. If those were always stored, no fault would strike in the middle of one.
+	if s.seed%4 >= 2 {
+		settings = append(settings, noReuse)
+	}
 	s.must(s.site.Secure(s.baton))
 	s.site.Env = slices.Concat(s.site.Env, settings,
 		[]string{"BATON_AUDIT=audit", "BATON_TLS=" + strconv.FormatBool(s.seed%2 == 1), "BATON_WORK=" + strconv.Itoa(s.model.Work)})

@@ -60,7 +60,7 @@ func longContext(s *scene) {
 	s.model.Work = 600
 	s.prompts = []*prompt{newPrompt(s.random, s.model, 50, longestAnswer)}
 	long := newPrompt(s.random, s.model, positions-output, output)
-	s.deploy(s.baton, 3)
+	s.deploy(s.baton, 3, noReuse)    // or the trial would leave no prompt to compute
 	s.begin("long prompts", atLimit) // "State with no copy: 2.5 s of rebuilding for each peer"
 	s.load(2)
 
