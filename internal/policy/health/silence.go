@@ -65,7 +65,7 @@ func (d *Detector) Permit(h *Holder) time.Duration {
 	base := max(d.config.Permit, min(time.Duration(len(d.holders))*permitPerHolder, maxCrowdedPermit))
 	margin := d.margin
 	if s := h.Link.Session(); s != nil {
-		margin = max(margin, min(s.Margin(), base+4*s.Quickest()))
+		margin = max(margin, min(s.Margin(), 2*base+4*s.Quickest()))
 	}
 	return max(base, min(d.config.Permit/2+margin, maxPermit))
 }
@@ -171,6 +171,14 @@ func (d *Detector) watch(h *Holder, now clock.Time) (late bool) {
 	return silence < selfDoubt
 }
 
+// delay is the longest that any of a domain's holders lately waited for a core.
+func (m *domain) delay() (longest time.Duration) {
+	for _, h := range m.holders {
+		longest = max(longest, h.Report.Delay)
+	}
+	return longest
+}
+
 // beginRound polls one holder in each of some domains.
 func (d *Detector) beginRound(now clock.Time) {
 	d.roundAt = now
@@ -218,6 +226,11 @@ func (d *Detector) judgeSuspects(suspects []*Holder, now clock.Time) {
 		patience := permit
 		if h.Link.Session().Connecting() {
 			patience *= 2 // a handshake takes several round trips
+		}
+		// A machine that still answers has not failed, so its process has more likely had to wait for a
+		// core or a page than frozen. How long its neighbours wait says how long that can take.
+		if !d.machines || h.domain.heardAt >= d.roundAt {
+			patience = max(patience, min(permit*3/2+4*h.domain.delay(), selfDoubt))
 		}
 		patience = max(patience, min(time.Duration(stretch)*permit, selfDoubt))
 		if !d.trusted {

@@ -16,6 +16,8 @@ const (
 	// of the work. So gateways share few holders, which keeps heartbeats few and batches full.
 	nearPreference = 0.25
 	ownPreference  = 0.15
+	// firstCost is for a holder where the gateway runs nothing, and which would start sending it heartbeats.
+	firstCost = 0.15
 	// borrowCost is for a stage that the home lacks, which costs two more links.
 	borrowCost = 0.2
 	// Waiting prompts count beyond freeBacklog, and each backlogUnit of them as much as the usual load.
@@ -74,6 +76,9 @@ func (f *Fleet) Route(route []*Holder, request *Request, now clock.Time) (*Repli
 			}
 			if score += f.score(h, r.crowding, now) - ownPreference*float64(h.Link.Running())/float64(Live(h)+1); h.Replica != r.Number {
 				score += borrowCost
+			}
+			if h.Link.Running() == 0 && Live(h) > 0 {
+				score += firstCost
 			}
 		}
 		if score = score/float64(len(route)) + nearPreference*r.distance; score < least {

@@ -13,8 +13,10 @@ const (
 	// maxPartners is how many replicas keep the standbys of one. More would spread a loss more
 	// thinly, and each costs every holder several links.
 	maxPartners = 10
+	// maxHeirs is how many peers share the orphans that have no standby.
+	maxHeirs = 40
 	// newLinkCost is the rebuild time that it is worth waiting to avoid a holder to which there is no link yet.
-	newLinkCost = 20 * time.Millisecond
+	newLinkCost = 4 * time.Millisecond
 	// generationCost is the rebuild time that one more running generation on a peer is taken to equal.
 	generationCost = 200 * time.Microsecond
 )
@@ -83,19 +85,19 @@ func (f *Fleet) Backup(home *Replica) *Replica {
 	return best
 }
 
-// spread is how many cores share the orphans of one holder, when it is lost with its whole machine.
-func (f *Fleet) spread(h *Holder) float64 {
-	home := f.Replica(h)
-	if home == nil {
-		return 1
-	}
-	partners := float64(max(len(f.partnersOf(home)), 1))
-	if !f.machines || h.Report.Cores == 0 {
-		return partners
+// spread is how many cores share the orphans of one holder, when it is lost with its whole machine
+// and they go to some of its peers.
+func (f *Fleet) spread(h *Holder, peers int) float64 {
+	cores, heirs := float64(h.Report.Cores), float64(max(min(peers, len(f.columns[h.Stage])-1), 1))
+	switch {
+	case cores == 0:
+		return heirs
+	case !f.machines:
+		return min(heirs, max(cores/2, 1)) // the others are likely to be busy
 	}
 	neighbours := float64(len(h.Neighbours()))
 	otherMachines := max(float64(len(f.ring)*f.spec.Stages)/neighbours-1, 1)
-	return min(partners, min(otherMachines, partners)*float64(h.Report.Cores)/neighbours)
+	return min(heirs, min(otherMachines, heirs)*cores/neighbours)
 }
 
 // Need describes a spare that has to go somewhere.
@@ -133,7 +135,7 @@ func (f *Fleet) Heir(need Need, now clock.Time) *Holder {
 		score := max(drained(h, h.Report.Backlog, now), r.crowding) + time.Duration(Live(h)+f.random.IntN(8))*generationCost
 		score += 2 * tier * time.Duration(h.Verdict)
 		if r != need.Backup {
-			score += newLinkCost
+			score += newLinkCost / 2
 		}
 		if !slices.Contains(partners, r) {
 			score += newLinkCost

@@ -43,6 +43,8 @@ const (
 	loadBudget = 50 * time.Millisecond
 	// byteCost is roughly the CPU time to move one byte to another process.
 	byteCost = time.Nanosecond
+	// loadCost is that to load one, which is mostly the kernel finding a page for it.
+	loadCost = 4 * time.Nanosecond
 )
 
 // Allowance is how many positions of each of a holder's generations may lack a copy. A longer
@@ -54,7 +56,12 @@ func (f *Fleet) Allowance(h *Holder) int {
 	}
 	rebuild := r.Bulk + time.Duration(f.spec.InBytes(h.Stage))*byteCost
 	within := func(limit time.Duration) float64 {
-		return float64(limit) * f.spread(h) / float64(max(Live(h), 1)) / float64(rebuild)
+		return float64(limit) * f.spread(h, maxPartners) / float64(max(Live(h), 1)) / float64(rebuild)
+	}
+	// If all that the holder has could be rebuilt in time, only a very long generation needs a copy.
+	held := float64(r.Reserved) / float64(f.bytes(h.Stage, 1)-f.bytes(h.Stage, 0))
+	if held*float64(rebuild) <= 2*float64(budget)*f.spread(h, maxHeirs) {
+		return int(max(2*budget, r.Call) / rebuild)
 	}
 	// However few positions it has, a rebuild takes a call.
 	positions := max(within(max(budget, r.Call)), min(within(dearBudget), f.worthCopying(h)))
@@ -74,7 +81,7 @@ func (f *Fleet) worthCopying(h *Holder) float64 {
 // loading all of a lost machine's from the store would take too long, and there is memory to spare.
 func (f *Fleet) KeepsLoaded(from, to *Holder, length int) bool {
 	own := f.bytes(from.Stage, length)
-	loading := max(float64(from.Report.Reserved)/f.spread(from), float64(own)) * float64(byteCost)
+	loading := max(float64(from.Report.Reserved)/f.spread(from, maxPartners), float64(own)) * float64(loadCost)
 	return loading > float64(loadBudget) && 4*(to.Report.Held+own) < 3*to.Report.Memory
 }
 

@@ -145,7 +145,7 @@ func (s *Gateway) prepareHeir(p *place, lastResort bool) {
 		return
 	}
 	if p.current.Serving() {
-		s.Load(p.g, p.stage, true, p.now)
+		s.Load(p.g, p.stage, wire.AtOnce, p.now)
 	}
 	// It may have been lost too, and sends no heartbeats that would show it.
 	if h := holderOf(spare.Peer()); spare.Peer().Running() == 0 && !spare.Peer().Awaited() && p.now-h.HeardAt > s.config.Permit/2 {
@@ -206,7 +206,7 @@ func (s *Gateway) drain(p *place) {
 	case spare == nil:
 		s.startCopy(p, s.standbyHolder(p, true), pace.Needed, owner.Spare{Urgent: true})
 	case !spare.Ready() || s.mayCopy(p.holder, holderOf(spare.Peer()), pace.Needed):
-		s.Load(p.g, p.stage, false, p.now)
+		s.Load(p.g, p.stage, wire.CatchingUp, p.now)
 	}
 }
 
@@ -231,11 +231,14 @@ func (s *Gateway) settle(p *place) {
 			s.handOver(p, "rebalancing")
 		}
 	case home != nil && s.shouldGoHome(p, home) && spare != nil && holderOf(spare.Peer()) == home:
-		s.Load(p.g, p.stage, false, p.now)
+		s.Load(p.g, p.stage, wire.CatchingUp, p.now)
 	case home != nil && s.shouldGoHome(p, home):
 		s.startCopy(p, home, pace.Rebalance, owner.Spare{Urgent: true})
 	case spare == nil && s.wantsStandby(p.g, p.holder):
 		s.addStandby(p)
+	case spare != nil && spare.Stored() && s.fleet.KeepsLoaded(p.holder, holderOf(spare.Peer()), p.g.Length()):
+		holderOf(spare.Peer()).Report.Held += wire.Reservation(s.config.Spec, p.stage, p.g.Length())
+		s.Load(p.g, p.stage, wire.InTime, p.now)
 	}
 }
 

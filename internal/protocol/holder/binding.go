@@ -74,6 +74,7 @@ type binding struct {
 
 	cold        bool // a standby that stays in the store
 	urgent      bool // see wire.Bind
+	pacedLoad   bool // a standby that is leaving the store at no one's cost
 	awaited     bool // a spare that a stream waits for, or soon will
 	shelved     bool // in memory.spares
 	inLoads     bool // queued in scheduler.loads

@@ -43,10 +43,24 @@ func (h *Holder) offerCopy(b *binding, f *feed) (congested bool) {
 		return true
 	case f.catchUp:
 		h.queueExport(e, catchUpExport)
-	default:
-		h.queueExport(e, routineExport)
+	case f.waiting == notQueued:
+		if h.queueExport(e, routineExport); f.caughtUp && b.released >= b.known {
+			h.queueCompany(f.Link, lag/4)
+		}
 	}
 	return false
+}
+
+// queueCompany queues every copy on a link that is behind by some positions. A frame costs far more
+// than the few positions of one copy, so all that share a link go together, and then come due together.
+func (h *Holder) queueCompany(s *link.Session, least int) {
+	for _, b := range h.bindings {
+		for _, f := range b.feeds {
+			if f.Link == s && f.copying && !f.exporting && b.released-f.Next() > least {
+				h.queueExport(export{b, f}, routineExport)
+			}
+		}
+	}
 }
 
 func (h *Holder) startCopy(b *binding, f *feed) {
@@ -59,7 +73,7 @@ func (h *Holder) startCopy(b *binding, f *feed) {
 
 func (h *Holder) finishCopy(t *transfer) {
 	if t.feed.exporting = false; !t.feed.closed {
-		h.sendCopy(t.from, t.feed, t.count, *t.bytes, t.all)
+		h.sendCopy(t.from, t.feed, t.count, t.bytes, t.all)
 		h.pump(t.from)
 	}
 }
@@ -101,18 +115,21 @@ func (h *Holder) takeCopy(s *link.Session, m *wire.Copy, payload []byte, now clo
 	return nil
 }
 
-// load has a copying spare get ready to run. See wire.Load.
-func (h *Holder) load(b *binding, atOnce bool, now clock.Time) {
+// load takes a standby out of the store. See wire.Load.
+func (h *Holder) load(b *binding, how wire.Haste, now clock.Time) {
 	if b.role != wire.Copying {
 		return
 	}
-	b.cold, b.urgent, b.awaited, b.workSince = false, true, b.awaited || atOnce, now
-	if atOnce {
-		b.caughtUp, b.readyAt = true, b.in.Cursor
+	b.pacedLoad = how != wire.AtOnce && (b.cold || b.pacedLoad)
+	b.cold, b.urgent, b.workSince = false, b.urgent || how > wire.InTime, now
+	switch how {
+	case wire.AtOnce:
+		b.caughtUp, b.readyAt, b.awaited = true, b.in.Cursor, true
 		h.reportReady(b)
-	} else {
+	case wire.CatchingUp:
 		b.caughtUp, b.readyAt = false, -1
 		b.in.CatchUp(&h.coder)
+	case wire.InTime:
 	}
 	h.reschedule(b, now)
 }

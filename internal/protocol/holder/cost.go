@@ -151,9 +151,6 @@ func (h *Holder) resize() {
 // transferLimit is the most positions in one export or import.
 func (h *Holder) transferLimit(cost *costModel) int {
 	bytes := min(max(h.config.Window/8, int(cost.call()/byteTime)), maxTransferBytes)
-	if h.config.Window < DefaultWindow {
-		bytes = h.config.Window / 8
-	}
 	return max(bytes/h.copyBytes, 1)
 }
 

@@ -152,7 +152,7 @@ func (h *Holder) Live() int { return h.stats.Live }
 func (h *Holder) Stats() Stats {
 	stats := h.stats
 	stats.Backlog, stats.Lag = h.weigh(h.tickedAt).backlog, h.reports.lag.Delay(h.tickedAt)
-	stats.Waiting = h.tokens.len() + h.trials.len() + h.loads.len() + len(h.rebuilds) + len(h.prompts) + len(h.memory.waiting)
+	stats.Waiting = h.tokens.len() + h.trials.len() + h.loads.len() + len(h.imports) + len(h.rebuilds) + len(h.prompts) + len(h.memory.waiting)
 	stats.HeldBytes, stats.DiskBytes, stats.KeptBytes = h.store.Memory(), h.store.OnDisk(), h.store.Kept()
 	for _, b := range h.bindings {
 		stats.HeldBytes += int64(b.log.Len()) * int64(h.outBytes)
@@ -197,7 +197,7 @@ func (h *Holder) Message(s *link.Session, bytes []byte, now clock.Time) error {
 	case *wire.Unbind:
 		h.with(m.Binding, func(b *binding) { h.unbind(b, m, now) })
 	case *wire.Load:
-		h.with(m.Binding, func(b *binding) { h.load(b, m.Now, now) })
+		h.with(m.Binding, func(b *binding) { h.load(b, m.Haste, now) })
 	case *wire.Abandon:
 		h.abandon(h.ownerOf(s, now), now)
 	case *wire.Quit:

@@ -36,7 +36,7 @@ type reports struct {
 func newReports() reports {
 	return reports{
 		next: clock.Never, latestEvery: 60 * time.Millisecond,
-		lag: pace.Standing{Period: 250 * time.Millisecond}, wait: pace.Standing{Period: 2 * time.Second},
+		lag: pace.Standing{Period: 250 * time.Millisecond}, wait: pace.Standing{Period: 1500 * time.Millisecond},
 	}
 }
 
@@ -111,7 +111,7 @@ func (h *Holder) report(o *owner, now clock.Time) {
 		Term: o.term, Others: h.stats.Live - o.live, Cores: h.config.Cores,
 		Memory: h.capacity(), Reserved: h.stats.ReservedBytes, Held: h.capacity() - h.free() - h.store.Spare(), Kept: h.store.Kept(),
 		Costs:   h.costs(),
-		Backlog: r.load.backlog, Wait: r.load.wait + r.wait.Delay(now), Exposed: r.load.exposed,
+		Backlog: r.load.backlog, Wait: r.load.wait + 2*r.wait.Delay(now), Exposed: r.load.exposed,
 		Lag: r.lag.Delay(now), Delay: h.budget.Delay(),
 		Unrenewed: max(h.links.SinceRenewal(now), 0), LeaseLeft: leaseLeft,
 		Unheard: h.unheardInstances(), Draining: h.draining,

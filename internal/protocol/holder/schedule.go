@@ -20,7 +20,7 @@ const (
 	// maxTokenDeferral is the longest that tokens wait at one stage for other streams' rebuilds.
 	maxTokenDeferral = 50 * time.Millisecond
 	// transferTime is how long a job goes on taking transfers.
-	transferTime = 300 * time.Microsecond
+	transferTime = 500 * time.Microsecond
 )
 
 // class is a kind of work.
@@ -28,9 +28,10 @@ type class uint8
 
 const (
 	tokenWork   class = iota
+	importWork        // from the store, or from a copy that was paced at its source
 	trialWork         // see failure.go
 	rebuildWork       // a stream waits for it, or soon will
-	loadWork          // a spare's import, which can wait
+	loadWork          // a stored standby's import, which can wait
 	promptWork
 	noWork
 )
@@ -42,10 +43,10 @@ const (
 // each due after twice their own time, and the earliest due goes first. So a short one passes a long
 // one, and those of a size finish one after another instead of all being late together.
 type scheduler struct {
-	tokens, trials, loads queue[*binding]
-	rebuilds, prompts     dueHeap
-	exports               [awaitedExport + 1]queue[export]
-	closing               []model.State
+	tokens, trials, loads      queue[*binding]
+	imports, rebuilds, prompts dueHeap
+	exports                    [awaitedExport + 1]queue[export]
+	closing                    []model.State
 
 	job        Job
 	running    bool
@@ -66,12 +67,14 @@ func (h *Holder) classify(b *binding) class {
 	case b.owner == nil || b.cold || b.pagingOut:
 		return noWork
 	case b.paged:
-		return rebuildWork // even if it is yielding, since its standby needs the state
+		return importWork // even if it is yielding, since its standby needs the state
 	case b.yielding || position == b.in.Cursor:
 		return noWork
-	case b.role == wire.Copying && !b.awaited:
+	case b.role == wire.Copying && b.pacedLoad:
 		return loadWork
-	case b.role != wire.Current || len(b.clones) > 0:
+	case b.loading():
+		return importWork
+	case b.role != wire.Current:
 		return rebuildWork
 	case position < b.trial.Positions && position >= b.resume:
 		return trialWork
@@ -98,11 +101,15 @@ func (h *Holder) schedule(b *binding, now clock.Time) {
 		h.tokens.push(b)
 	case trialWork:
 		h.trials.push(b)
-	case rebuildWork:
-		if len(h.rebuilds) == 0 && !h.job.hasRebuilds {
+	case importWork, rebuildWork:
+		if len(h.imports)+len(h.rebuilds) == 0 && !h.job.hasRebuilds {
 			h.rebuildsSince = now
 		}
-		h.rebuilds.push(b, h.dueAt(b))
+		if class == importWork {
+			h.imports.push(b, b.workSince+2*time.Duration(b.loadTo*h.copyBytes)*byteTime)
+		} else {
+			h.rebuilds.push(b, h.dueAt(b))
+		}
 	case loadWork:
 		if b.inLoads = true; b.urgent {
 			h.loads.pushFront(b)
@@ -136,7 +143,7 @@ func (h *Holder) HasWork(now clock.Time) bool {
 }
 
 func (h *Holder) hasAwaitedWork() bool {
-	return h.exports[awaitedExport].len()+h.trials.len()+len(h.rebuilds) > 0
+	return h.exports[awaitedExport].len()+len(h.imports)+h.trials.len()+len(h.rebuilds) > 0
 }
 
 func (h *Holder) hasPacedWork() bool {
@@ -181,6 +188,10 @@ func (h *Holder) fillJob(now clock.Time) {
 		h.fillTokens(now)
 	case h.exports[awaitedExport].len() > 0:
 		h.fillExports(awaitedExport, now)
+	case len(h.imports) > 0:
+		for len(h.imports) > 0 && h.job.transferTime < max(sliceTime, h.engine.run.call()) {
+			h.start(h.imports.pop(), importWork, 0, now)
+		}
 	case h.trials.len() > 0:
 		h.fillTrial(h.sizes.bulkSlice, now)
 	case len(h.rebuilds) > 0:
@@ -194,11 +205,13 @@ func (h *Holder) fillJob(now clock.Time) {
 
 func (h *Holder) tokensGoFirst(now clock.Time) bool {
 	switch {
-	case h.tokensLast && (h.hasAwaitedWork() || h.mayDoPacedWork(now)):
-		return h.sizes.rider > 0 && h.trials.len()+h.exports[awaitedExport].len() == 0 && !h.mayDoPacedWork(now) && !h.rebuilds.peek().loading()
+	case h.tokensLast && (h.exports[awaitedExport].len()+len(h.imports)+h.trials.len() > 0 || h.mayDoPacedWork(now)):
+		return false
+	case h.sizes.rider > 0: // other steps join the tokens' call
+		return true
 	case h.tokensLast:
-		return len(h.prompts) == 0 || h.sizes.rider > 0 && !h.prompts.peek().loading() || now-h.promptsSince < (promptShare-1)*h.promptsTook
-	case len(h.rebuilds) > 0 && h.rebuilds.peek().role == wire.Current && h.sizes.rider == 0:
+		return len(h.rebuilds) == 0 && (len(h.prompts) == 0 || now-h.promptsSince < (promptShare-1)*h.promptsTook)
+	case len(h.rebuilds) > 0 && h.rebuilds.peek().role == wire.Current || len(h.imports) > 0 && h.imports.peek().role == wire.Current:
 		// Over a whole pipeline, a stream that was spared waits half as long as one that was hit.
 		deferral := min((now-h.rebuildsSince)/time.Duration(2*h.config.Spec.Stages), maxTokenDeferral)
 		return now-h.tokens.peek().queuedAt >= deferral
@@ -234,18 +247,16 @@ func (h *Holder) fillPaced(now clock.Time) {
 	h.job.paced = !h.job.empty()
 }
 
-// takesTransfers reports whether the job has room for another. It never has both transfers and steps,
-// so that the cost of each can be learned.
+// takesTransfers reports whether the job has room for another. A job never has both transfers and
+// steps, so that the cost of each can be learned.
 func (h *Holder) takesTransfers() bool {
-	return len(h.job.steps) == 0 && h.job.transferTime < max(transferTime, h.engine.run.call()/4)
+	return h.job.transferTime < max(transferTime, h.engine.run.call()/4)
 }
 
 // line is bindings that wait their turn.
 type line interface {
 	len() int
 	pop() *binding
-	// peek returns the next one.
-	peek() *binding
 }
 
 // fill adds work of one class to the job, until it has a number of positions.
@@ -253,9 +264,6 @@ func (h *Holder) fill(waiting line, wanted class, positions int, now clock.Time)
 	job := &h.job
 	steps := cmp.Or(h.config.Limits.Steps, math.MaxInt)
 	for waiting.len() > 0 && job.positions < positions && job.bytes < h.sizes.bytes && len(job.steps) < steps {
-		if loading := waiting.peek().loading(); loading && !h.takesTransfers() || !loading && len(job.transfers) > 0 {
-			return
-		}
 		h.start(waiting.pop(), wanted, positions-job.positions, now)
 	}
 }

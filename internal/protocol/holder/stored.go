@@ -53,6 +53,9 @@ func (h *Holder) noteReuse(b *binding, earlier bool, now clock.Time) {
 
 // storeCopy adds the positions of a copy to a binding's chunks.
 func (h *Holder) storeCopy(b *binding, from int, payload []byte, now clock.Time) {
+	if b.loadFrom == b.loadTo { // what it has so far may have been computed here
+		b.loadFrom = from
+	}
 	b.loadTo = from + len(payload)/h.copyBytes
 	for position := from; position < b.loadTo; {
 		number, offset := position/h.chunkPositions, position%h.chunkPositions
@@ -138,6 +141,7 @@ func (h *Holder) finishImport(t *transfer, parts layout, now clock.Time) {
 			b.inSums.at[t.start+1+i] = binary.LittleEndian.Uint32(parts.inSums[i*wire.SumBytes:])
 		}
 	}
+	b.pacedLoad = b.pacedLoad && b.loading()
 	h.blank(b, parts.log, t.start)
 	b.log.Append(parts.log, t.count)
 	count := t.count - b.setKeptAside()

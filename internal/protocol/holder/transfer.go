@@ -2,7 +2,6 @@ package holder
 
 import (
 	"encoding/binary"
-	"sync"
 	"time"
 
 	"fernhollow.example/baton/internal/protocol/wire"
@@ -19,7 +18,7 @@ type transfer struct {
 	from, to     *binding
 	feed         *feed
 	start, count int
-	bytes        *[]byte
+	bytes        []byte
 	all          bool // the source had no more when the transfer began
 	err          error
 }
@@ -48,16 +47,10 @@ func lastInSum(bytes []byte) uint32 {
 	return binary.LittleEndian.Uint32(bytes[len(bytes)-wire.SumBytes:])
 }
 
-var transferBuffers = sync.Pool{New: func() any { return new([]byte) }}
-
 // addTransfer gives a transfer its buffer, pins its bindings and adds it to the job.
 func (h *Holder) addTransfer(t transfer) []byte {
 	size := t.count * h.copyBytes
-	t.bytes, _ = transferBuffers.Get().(*[]byte)
-	if cap(*t.bytes) < size {
-		*t.bytes = make([]byte, size)
-	}
-	*t.bytes = (*t.bytes)[:size]
+	t.bytes = h.job.space(size)
 	cost := h.costOf(&t)
 	if cost.calls == 0 {
 		h.job.transferTime += unknownTransfer
@@ -69,7 +62,7 @@ func (h *Holder) addTransfer(t transfer) []byte {
 		}
 	}
 	h.job.transfers = append(h.job.transfers, t)
-	return *t.bytes
+	return t.bytes
 }
 
 func (h *Holder) costOf(t *transfer) *costModel {
@@ -80,7 +73,7 @@ func (h *Holder) costOf(t *transfer) *costModel {
 }
 
 func (t *transfer) run(engine model.Engine, stateBytes int) error {
-	state := (*t.bytes)[:t.count*stateBytes]
+	state := t.bytes[:t.count*stateBytes]
 	if t.from != nil {
 		t.from.state.Export(state, t.start, t.count)
 	}
@@ -107,7 +100,7 @@ func (h *Holder) finishTransfers(job *Job, took time.Duration, now clock.Time) {
 }
 
 func (h *Holder) finishTransfer(t *transfer, now clock.Time) {
-	parts := h.layoutOf(*t.bytes)
+	parts := h.layoutOf(t.bytes)
 	if t.err != nil {
 		b := t.to
 		if b == nil {
@@ -136,7 +129,6 @@ func (h *Holder) finishTransfer(t *transfer, now clock.Time) {
 			h.unpin(b)
 		}
 	}
-	transferBuffers.Put(t.bytes)
 }
 
 // urgency says which queue an export waits in.

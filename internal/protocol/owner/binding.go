@@ -30,15 +30,6 @@ const (
 	lost           // starts no more steps, and nothing more can be had from it
 )
 
-// loadLevel is what a spare has been asked to do to get ready.
-type loadLevel uint8
-
-const (
-	standingBy loadLevel = iota
-	catchingUp
-	loadingAtOnce
-)
-
 // Binding is one generation's use of one holder.
 type Binding struct {
 	id         uint64
@@ -55,9 +46,9 @@ type Binding struct {
 
 	source  uint64 // the log that it was last told to read, or 0
 	resume  int
-	final   int   // the log's length, once yielded
-	copying *Peer // whom it copies from, until it is ready
-	loading loadLevel
+	final   int        // the log's length, once yielded
+	copying *Peer      // whom it copies from, until it is ready
+	loading wire.Haste // NoHaste while it is stored
 	// ready means that it has caught up once, and loaded that it has done what loading asks.
 	ready, loaded bool
 	// announcedAt is the history's length when cursors began to name this spare, or 0.
@@ -108,7 +99,10 @@ func (b *Binding) LeftAt() clock.Time { return b.leftAt }
 func (b *Binding) Ready() bool { return b.ready }
 
 // Urgent reports whether a spare was made or asked to take over.
-func (b *Binding) Urgent() bool { return b.loading > standingBy }
+func (b *Binding) Urgent() bool { return b.loading >= wire.CatchingUp }
+
+// Stored reports whether a standby has not been asked to be in its holder's engine.
+func (b *Binding) Stored() bool { return b.loading == wire.NoHaste }
 
 // Loaded reports whether an urgent spare could take over at once.
 func (b *Binding) Loaded() bool { return b.loaded }
@@ -142,11 +136,13 @@ func (o *Owner) bind(g *Generation, stage int, p *Peer, m wire.Bind, now clock.T
 	case wire.Copying:
 		slot.spare, m.Source = b, slot.current.asSource()
 		if b.startCopying(slot.current.peer); m.Urgent {
-			b.loading = catchingUp
+			b.loading = wire.CatchingUp
+		} else if !m.Stored {
+			b.loading = wire.InTime
 		}
 	case wire.Rebuilding:
 		// Whatever the owner has read from the last stage, every stage has consumed.
-		slot.spare, m.Limit, m.Keys, b.loading = b, g.in.Cursor, g.keysToFind(), loadingAtOnce
+		slot.spare, m.Limit, m.Keys, b.loading = b, g.in.Cursor, g.keysToFind(), wire.AtOnce
 	}
 	b.source = m.Source.Binding
 	p.bindings, o.bindings[b.id] = append(p.bindings, b), b

@@ -72,18 +72,16 @@ func (o *Owner) DropSpare(g *Generation, stage int, now clock.Time) {
 	o.unbind(g.slots[stage].spare, wire.Unbind{}, now)
 }
 
-// Load has a stage's standby get ready to run. See wire.Load.
-func (o *Owner) Load(g *Generation, stage int, atOnce bool, now clock.Time) {
-	b, level := g.slots[stage].spare, catchingUp
-	if atOnce {
-		level = loadingAtOnce
-	}
-	if b == nil || b.role != wire.Copying || b.loading >= level {
+// Load has a stage's standby leave the store. See wire.Load.
+func (o *Owner) Load(g *Generation, stage int, haste wire.Haste, now clock.Time) {
+	b := g.slots[stage].spare
+	if b == nil || b.role != wire.Copying || b.loading >= haste {
 		return
 	}
-	b.loading, b.loaded = level, false
-	b.startCopying(g.slots[stage].current.peer)
-	o.send(b.peer, &wire.Load{Ref: wire.Ref{Binding: b.id}, Now: atOnce}, now)
+	if b.loading, b.loaded = haste, false; b.Urgent() {
+		b.startCopying(g.slots[stage].current.peer)
+	}
+	o.send(b.peer, &wire.Load{Ref: wire.Ref{Binding: b.id}, Haste: haste}, now)
 }
 
 // HandOver asks a stage's current binding to hand back, so that its spare takes over. If abrupt, the

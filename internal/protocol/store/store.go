@@ -8,12 +8,15 @@ package store
 
 import (
 	"container/list"
-	"sync"
 	"time"
 
 	"fernhollow.example/baton/internal/protocol/wire"
 	"fernhollow.example/baton/internal/runtime/clock"
 )
+
+// maxFreeBytes bounds the buffers that are kept for reuse. A sync.Pool would lose them at every
+// collection, and memory that is new to the process costs several times as much to fill.
+const maxFreeBytes = 1 << 20
 
 // Chunk is a fixed number of positions.
 type Chunk struct {
@@ -60,7 +63,7 @@ type Config struct {
 // Store is not safe for concurrent use.
 type Store struct {
 	config  Config
-	buffers sync.Pool
+	buffers [][]byte // free ones
 	memory  int64
 
 	named map[wire.Key]*Chunk
@@ -95,8 +98,8 @@ func (s *Store) Allocate(c *Chunk) {
 	if c.Bytes != nil {
 		return
 	}
-	if buffer, ok := s.buffers.Get().(*[]byte); ok {
-		c.Bytes = *buffer
+	if last := len(s.buffers) - 1; last >= 0 {
+		c.Bytes, s.buffers = s.buffers[last], s.buffers[:last]
 	} else {
 		c.Bytes = make([]byte, s.config.ChunkBytes)
 	}
@@ -187,7 +190,9 @@ func (s *Store) settle(c *Chunk) {
 	}
 	wanted := c.users > 0 || c.expires > 0
 	if c.Bytes != nil && (!wanted || c.slot != noSlot && c.fetchers == 0) {
-		s.buffers.Put(new(c.Bytes))
+		if s.bytesOf(len(s.buffers)) < maxFreeBytes {
+			s.buffers = append(s.buffers, c.Bytes)
+		}
 		c.Bytes, s.memory = nil, s.memory-s.bytesOf(1)
 	}
 	switch {

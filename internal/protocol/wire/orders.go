@@ -119,18 +119,27 @@ type Yield struct{ Ref }
 
 func (*Yield) kind() uint8 { return kindYield }
 
-// Load asks a copying spare to get ready to run, and to answer Ready.
+// Haste says why a standby is to be loaded.
+type Haste uint8
+
+// The degrees of haste. From CatchingUp on, the standby answers Ready.
+const (
+	NoHaste    Haste = iota
+	InTime           // loading it after a failure would take too long
+	CatchingUp       // it is about to be handed the generation, and first gets all that its source has
+	AtOnce           // the current binding is in trouble, so it loads what it has, ahead of other work
+)
+
+// Load asks a copying spare to keep its positions in the engine.
 type Load struct {
 	Ref
-	// Now means that the current binding is in trouble. The spare loads what it has, ahead of other
-	// work. Otherwise it first catches up.
-	Now bool
+	Haste Haste
 }
 
 func (*Load) kind() uint8 { return kindLoad }
 func (m *Load) fields(c *codec.Codec) {
 	m.Ref.fields(c)
-	c.Bool(&m.Now)
+	c.Byte((*uint8)(&m.Haste))
 }
 
 // Unbind ends a binding.

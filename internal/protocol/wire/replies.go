@@ -25,7 +25,7 @@ type Report struct {
 	// Backlog is the time that the waiting prompts and rebuilds will take.
 	Backlog time.Duration
 	// Wait is how much of that a new prompt of ordinary length cannot pass. Queueing that has
-	// lasted counts twice, so that a limit on Wait lets bursts in and keeps standing queues short.
+	// lasted counts three times, so that a limit on Wait lets bursts in and keeps standing queues short.
 	Wait time.Duration
 	// Exposed is the model's time for the positions that have no copy.
 	Exposed time.Duration

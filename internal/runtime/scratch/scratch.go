@@ -12,6 +12,9 @@ import (
 	"fernhollow.example/baton/internal/runtime/clock"
 )
 
+// turnBytes is how much is moved before the process's one thread is offered to its sockets.
+const turnBytes = 256 << 10
+
 // File implements store.Disk.
 type File struct {
 	file          *os.File
@@ -70,7 +73,11 @@ func (l *lane) add(b batch) {
 }
 
 func (l *lane) run(ctx context.Context, transfer func([]byte, int64) (int, error), do func(func(clock.Time)) bool) {
-	for {
+	turns, _ := clock.NewAlarm() // without one, the runtime interrupts a long batch, only later
+	if turns != nil {
+		defer turns.Close()
+	}
+	for moved := 0; ; {
 		select {
 		case <-l.wake:
 		case <-ctx.Done():
@@ -84,6 +91,10 @@ func (l *lane) run(ctx context.Context, transfer func([]byte, int64) (int, error
 			for i := range b.transfers {
 				t := &b.transfers[i]
 				_, t.Err = transfer(t.Bytes, t.Offset)
+				if moved += len(t.Bytes); moved >= turnBytes && turns != nil {
+					moved = 0
+					turns.Yield()
+				}
 			}
 			do(b.done)
 		}
