@@ -55,12 +55,17 @@ func (f *Fleet) idleInterval(h *Holder) time.Duration {
 	return time.Duration(f.spec.Stages) * (f.spec.StepDelay + h.Report.Call)
 }
 
-// MaxLive is how many generations a holder can run at about their full speed.
-func (f *Fleet) MaxLive(h *Holder) int {
+// MaxLive is how many generations a holder can run at about their full speed. See Request.Leeway.
+func (f *Fleet) MaxLive(h *Holder, leeway float64) int {
 	step := max(h.Report.Position, 1)
 	round := min(max(f.idleInterval(h), minRound), maxRound)
-	return max(int(round/step), min(minLive, int(maxRound/step)), f.spec.Stages)
+	stretched := func(round time.Duration) int { return int(float64(round) * leeway / float64(step)) }
+	return max(stretched(round), min(fewLive(leeway), stretched(maxRound)), int(float64(f.spec.Stages)*leeway))
 }
+
+// fewLive is how many generations are not the cause of a holder's delay. So few are measured badly,
+// and may have got in under a far higher limit, so a modest client gets more room above them.
+func fewLive(leeway float64) int { return int(minLive * leeway * leeway) }
 
 // admits returns the limit that keeps a holder from taking a generation with some positions to
 // compute, or nil. It predicts two things: when the first token would come, and whether the
@@ -77,7 +82,7 @@ func (f *Fleet) admits(h *Holder, request *Request, positions int, now clock.Tim
 		return nil
 	case float64(r.Reserved+f.bytes(h.Stage, request.Expected)) > float64(r.Memory)*(1+(request.Leeway-1)/10):
 		return memoryLimit
-	case float64(Live(h)) >= float64(f.MaxLive(h))*request.Leeway || Live(h) > minLive && max(r.Lag, r.Delay) > lag:
+	case Live(h) >= f.MaxLive(h, request.Leeway) || Live(h) > fewLive(request.Leeway) && max(r.Lag, r.Delay) > lag:
 		return tokenLimit
 	case drained(h, r.Wait, now) > stretch(maxWait):
 		return promptLimit

@@ -164,15 +164,26 @@ func (s *Gateway) follow(l *listing, now clock.Time) {
 		}
 	}
 	if h.Verdict == health.Serving && !h.Quit {
+		l.standing = standing{}
 		return
 	}
 	if h.HeardAt > l.advisedAt && h.Verdict <= health.Broken {
 		l.advisedAt = h.HeardAt
 		s.advise(l, now)
 	}
-	for _, b := range p.Bindings() {
-		s.noteChange(b.Generation())
+	// While an answer is late the gateway looks far more often than it could tend all this work.
+	if seen := (standing{h.Verdict, p.Revoked(), s.health.Trusted()}); seen != l.standing || now-l.tendedAt >= tickEvery {
+		l.standing, l.tendedAt = seen, now
+		for _, b := range p.Bindings() {
+			s.noteChange(b.Generation())
+		}
 	}
+}
+
+// standing is what decides the fate of a troubled holder's work.
+type standing struct {
+	verdict          health.Verdict
+	revoked, trusted bool
 }
 
 // advise answers a report that calls for more than a permit.

@@ -31,6 +31,8 @@ type listing struct {
 	allowance int // see placement.Fleet.Allowance
 	advisedAt clock.Time
 	listedAt  clock.Time
+	standing  standing // when its work was last tended, at tendedAt
+	tendedAt  clock.Time
 }
 
 func listingOf(p *owner.Peer) *listing {

@@ -18,8 +18,10 @@ const (
 	// The store's buffers get a share of the memory, so that paging never lacks room to work in.
 	bufferShare = 16
 	maxBuffers  = 32 << 20
-	// minResidence is how long a generation runs before it may be paged out.
-	minResidence = time.Second
+	// Before it may be paged out, a generation runs for residencePerByte of its size, so that paging
+	// takes a small part of the time. Longer turns would add up, since it may wait at every stage.
+	residencePerByte           = 50 * time.Nanosecond
+	minResidence, maxResidence = 50 * time.Millisecond, time.Second
 )
 
 type memory struct {
@@ -196,11 +198,15 @@ func (h *Holder) pageOut(waiting *binding, now clock.Time) {
 	switch {
 	case victim == nil || !h.store.Spills(now):
 		h.displace(now)
-	case now-victim.residentAt >= minResidence && !victim.loading() && !victim.paged && !victim.yielding && victim.kept == nil:
+	case now-victim.residentAt >= victim.residence() && !victim.loading() && !victim.paged && !victim.yielding && victim.kept == nil:
 		victim.pagingOut, h.memory.victim = true, victim
 		h.stats.PagedOut++
 		h.finishPagingOut(now)
 	}
+}
+
+func (b *binding) residence() time.Duration {
+	return min(max(time.Duration(b.claimed)*residencePerByte, minResidence), maxResidence)
 }
 
 // displace is for when paging cannot help: there is no disk, or the logs alone leave no room. One
