@@ -34,15 +34,22 @@ func (t *Table) Broken(conn ConnID, now clock.Time) {
 	case s.watch == conn:
 		t.hangUp(&s.watch)
 		t.busy = true
+	case s.exitedAt > 0:
+		t.end(s, Exited, now)
 	default:
 		s.disconnect(now)
 	}
 }
 
-// Exited reports that a watch has seen its process end.
+// Exited reports that a watch has seen its process end. The news may have overtaken the process's
+// last words, which can say what ended it. So a connection that is up is first read to its end.
 func (t *Table) Exited(conn ConnID, now clock.Time) {
 	t.advance(now)
-	if s := t.conns[conn]; s != nil {
+	switch s := t.conns[conn]; {
+	case s == nil:
+	case s.up:
+		s.exitedAt, t.redialAt = now, min(t.redialAt, now+lastWordsTime)
+	default:
 		t.end(s, Exited, now)
 	}
 }

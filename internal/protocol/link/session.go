@@ -28,6 +28,7 @@ type Session struct {
 	unanswered int        // dials since one connected
 	vouch      bool
 	watch      ConnID
+	exitedAt   clock.Time // when the watch saw the peer end, or 0
 	users      int
 	usedAt     clock.Time
 	closed     bool

@@ -69,6 +69,10 @@ func (s *Session) sweep(now clock.Time) {
 	sinceConn := now - max(s.connAt, t.awakeAt)
 	unused := s.dialer && s.users == 0
 	switch {
+	case s.exitedAt > 0 && now < s.exitedAt+lastWordsTime:
+		t.redialAt = min(t.redialAt, s.exitedAt+lastWordsTime)
+	case s.exitedAt > 0:
+		t.end(s, Exited, now)
 	case s.closed && now >= s.promised:
 		t.remove(s, false)
 	case s.out.bytes > maxBufferedBytes:
