@@ -135,6 +135,8 @@ func (o *Owner) Closed(s *link.Session, why link.Reason, now clock.Time) {
 	case link.Left:
 		p.permit.surrender(now)
 		reason = "it said goodbye"
+	case link.Refused: // another instance has its address
+		p.died = true
 	default:
 	}
 	// The dead session stays in p.link until the eviction, so that no order starts a new one.

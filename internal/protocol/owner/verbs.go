@@ -122,6 +122,7 @@ func (o *Owner) Revoke(p *Peer, reason string, now clock.Time) {
 // Forget ends the link to a holder that has left the directory, and takes its work back.
 func (o *Owner) Forget(p *Peer, reason string, now clock.Time) {
 	if p.link != nil {
+		p.died = p.died || p.link.Refusing()
 		p.link.Close()
 		o.Revoke(p, reason, now)
 	}
