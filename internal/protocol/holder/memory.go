@@ -96,7 +96,7 @@ func (h *Holder) claim(b *binding, positions int, now clock.Time) bool {
 	size := h.chunkPositions
 	room := max(min((max(positions, b.target, b.loadTo)+size-1)/size*size, b.positions), positions)
 	more := h.bytesFor(room) - b.claimed
-	if !h.makeRoom(more, now) && (b.role != wire.Current || !h.dropStandbys(more, now)) {
+	if !h.makeRoom(more, now) && (b.role != wire.Current || !h.dropStandbys(more, now) && h.free()+h.freedByLoading(b) < more) {
 		return false
 	}
 	first := b.room == 0
@@ -108,6 +108,17 @@ func (h *Holder) claim(b *binding, positions int, now clock.Time) bool {
 		h.grant(b, 1)
 	}
 	return true
+}
+
+// freedByLoading is the memory that a binding's own chunks give back as they enter the engine. Those
+// that cannot go to the disk would otherwise keep it waiting for ever.
+func (h *Holder) freedByLoading(b *binding) (bytes int64) {
+	for _, c := range b.stored {
+		if c != nil && c.Expires() == 0 {
+			bytes += int64(len(c.Bytes))
+		}
+	}
+	return min(bytes, max(h.store.Memory()-h.buffers(), 0))
 }
 
 // shrinkStore forgets finished turns until some bytes are free, and reports whether they are.
