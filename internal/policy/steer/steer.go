@@ -142,7 +142,7 @@ func (s *Gateway) lookAtHolders(now clock.Time) {
 	switch s.tickedAt = now; {
 	case late:
 		s.tickAt = now + lateTickEvery
-	case s.Live() > 0:
+	case s.Live() > 0 || s.Name() == "":
 		s.tickAt = now + tickEvery
 	default:
 		s.tickAt = now + idleTickEvery
@@ -152,10 +152,11 @@ func (s *Gateway) lookAtHolders(now clock.Time) {
 // follow carries out the advice on one holder.
 func (s *Gateway) follow(l *listing, now clock.Time) {
 	h, p := &l.Holder, &l.peer
-	if h.Poll && s.Name() != "" {
+	if h.Poll && s.Name() != "" { // or else it waits for the name
+		h.Poll = false
 		s.Poll(p, now)
 	}
-	if h.Poll = false; h.Revoke {
+	if h.Revoke {
 		s.Revoke(p, "it stopped answering", now)
 	}
 	if h.Verdict <= health.Broken && len(s.unadvised) > 0 && h.Stage == 0 {
