@@ -2,6 +2,7 @@ package sim
 
 import (
 	"errors"
+	"fmt"
 	"slices"
 	"strings"
 	"time"
@@ -26,6 +27,12 @@ type client struct {
 	want     []model.Token // nil if the model is not deterministic
 	stream   *stream
 	refusals int
+	// follows is the conversation's last turn, if there was one.
+	follows   *client
+	turnsLeft int
+	// generations are all that the request has had, and reused is how many positions the last was spared.
+	generations []uint64
+	reused      int
 	// resumedFrom is how many tokens the client sent when it last resumed.
 	resumedFrom int
 	// diverged: a rebuild has failed to match, so only the state that was lost could have gone on.
@@ -51,18 +58,42 @@ type stream struct {
 
 // newClient makes a request after a delay.
 func (w *world) newClient(delay time.Duration, prompt, tokens int) *client {
-	c := &client{world: w, number: len(w.clients)}
-	seed := w.random.Uint32()
-	c.request = owner.Request{MaxTokens: tokens, Sampling: model.Sampling{Seed: uint64(seed)}, Tag: wire.Tag{uint64(c.number), 1}, Resumable: true}
+	request := owner.Request{MaxTokens: tokens, Sampling: model.Sampling{Seed: uint64(w.random.Uint32())}, Resumable: true}
 	for range prompt {
-		c.request.Prompt = append(c.request.Prompt, w.random.Uint32N(vocabulary))
+		request.Prompt = append(request.Prompt, w.random.Uint32N(vocabulary))
 	}
+	return w.send(delay, request)
+}
+
+func (w *world) send(delay time.Duration, request owner.Request) *client {
+	c := &client{world: w, number: len(w.clients), request: request}
+	c.request.Tag = wire.Tag{uint64(c.number), 1}
 	if w.whimsy == 0 {
-		c.want = w.reference(c.request.Prompt, tokens, seed)
+		c.want = w.reference(request.Prompt, request.MaxTokens, c.seed())
 	}
 	w.clients = append(w.clients, c)
 	w.after(delay, c.connect)
 	return c
+}
+
+func (c *client) seed() uint32 { return uint32(c.request.Sampling.Seed) }
+
+// followUp makes the conversation's next turn, whose prompt repeats this one's and its answer.
+// Now and then it comes under another key, which has stored nothing.
+func (c *client) followUp() {
+	w, last := c.world, &c.request
+	request := owner.Request{
+		Prompt:    slices.Concat(last.Prompt, last.Seen, randomPrompt(w.random, 1+w.random.IntN(70))),
+		MaxTokens: 1 + w.random.IntN(24), Sampling: last.Sampling, Resumable: last.Resumable, Client: last.Client,
+	}
+	if w.chance(0.1) {
+		request.Client = fmt.Sprint("key ", len(w.clients))
+	}
+	if w.stateIgnoresSampling {
+		request.Sampling.Seed = uint64(w.random.Uint32())
+	}
+	next := w.send(between(w.random, time.Millisecond, 2*time.Second), request)
+	next.turnsLeft, next.follows = c.turnsLeft-1, c
 }
 
 func (c *client) connect() {
@@ -137,6 +168,9 @@ func (c *client) gatewayDied(p *process) {
 
 func (s *stream) Routed(where owner.Whereabouts, route []link.Identity) {
 	s.where, s.route = where, route
+	if c := s.client; !slices.Contains(c.generations, where.Generation) {
+		c.generations = append(c.generations, where.Generation)
+	}
 	if c := s.client; c.stream == s && c.number%2 == 1 { // fresher than any real cursor, as a restarted owner's is
 		c.request.Earlier = where
 	}
@@ -148,8 +182,18 @@ func (s *stream) Moved(move owner.Move) {
 	c.diverged = c.diverged || c.want == nil && strings.Contains(move.Reason, "diverged")
 }
 
-func (*stream) Prefetch()  {}
-func (*stream) Reused(int) {}
+func (*stream) Prefetch() {}
+
+func (s *stream) Reused(positions int) {
+	c := s.client
+	switch c.reused = positions; {
+	case positions == 0 || len(c.generations) > 1: // it may have found its own state
+	case c.follows == nil || c.follows.request.Client != c.request.Client:
+		c.world.problem("client %d reused %d positions, and its key had stored none", c.number, positions)
+	default:
+		c.world.reach(storedPrefix)
+	}
+}
 
 func (s *stream) Token(token model.Token, _ clock.Time) {
 	c := s.client
@@ -189,6 +233,9 @@ func (s *stream) End(err error, endOfText bool) {
 	}
 	if got := len(c.request.Seen); err == nil && got != want && (c.want != nil || !endOfText) {
 		c.world.problem("client %d completed with %d of %d tokens", c.number, got, want)
+	}
+	if err == nil && c.turnsLeft > 0 {
+		c.followUp()
 	}
 }
 

@@ -18,6 +18,7 @@ type disk struct {
 	// Faults that make it full, that damage what it gives back, and the time that they add.
 	full, damaging int
 	slowness       time.Duration
+	damaged        bool // it has given back wrong bytes
 }
 
 func (p *process) holderConfig() holder.Config {
@@ -36,6 +37,7 @@ func (d *disk) Write(batch []store.Transfer, done func(clock.Time)) {
 	d.do(batch, done, func(t *store.Transfer) {
 		if d.full > 0 {
 			t.Err = errInjected
+			d.process.world.reach(fullDisk)
 		} else {
 			d.slots[t.Offset] = append(d.slots[t.Offset][:0], t.Bytes...)
 		}
@@ -43,9 +45,14 @@ func (d *disk) Write(batch []store.Transfer, done func(clock.Time)) {
 }
 
 func (d *disk) Read(batch []store.Transfer, done func(clock.Time)) {
+	if d.slowness > store.SlowRead {
+		d.process.world.reach(slowRead)
+	}
 	d.do(batch, done, func(t *store.Transfer) {
 		if copy(t.Bytes, d.slots[t.Offset]); d.damaging > 0 {
 			t.Bytes[d.process.world.random.IntN(len(t.Bytes))]++
+			d.damaged = true
+			d.process.world.reach(damagedRead)
 		}
 	})
 }

@@ -154,6 +154,49 @@ func failModel(_ *world, p *process) func() {
 	return nil
 }
 
+func breakModel(_ *world, p *process) func() {
+	p.engine.broken = true
+	return func() { p.engine.broken = false }
+}
+
+// breakReplica is a bad rollout: all of one replica's engines fail.
+func breakReplica(w *world, victim *process) func() {
+	stages := slices.DeleteFunc(slices.Clone(w.processes), func(p *process) bool { return p.info.Replica != victim.info.Replica })
+	return forAll(stages, func(p *process) func() { return breakModel(w, p) })
+}
+
+func flakyModel(w *world, p *process) func() {
+	p.engine.flaky = oneOf(w.random, 0.02, 0.2, 0.6)
+	return func() { p.engine.flaky = 0 }
+}
+
+func hangModel(_ *world, p *process) func() {
+	p.engine.hangsNext = true
+	return nil
+}
+
+func fillDisk(w *world, victim *process) func() {
+	return toDisks(w, victim, func(d *disk) func() { return raise(&d.full, 1) })
+}
+
+func damageDisk(w *world, victim *process) func() {
+	return toDisks(w, victim, func(d *disk) func() { return raise(&d.damaging, 1) })
+}
+
+func slowDisk(w *world, victim *process) func() {
+	by := between(w.random, 20*time.Millisecond, 3*time.Second)
+	return toDisks(w, victim, func(d *disk) func() { return raise(&d.slowness, by) })
+}
+
+// toDisks does something to the victim's disk, or to all, as if they were one.
+func toDisks(w *world, victim *process, do func(*disk) (undo func())) (undo func()) {
+	victims := []*process{victim}
+	if w.chance(0.5) {
+		victims = w.processes
+	}
+	return forAll(victims, func(p *process) func() { return do(&p.disk) })
+}
+
 func drain(w *world, p *process) func() {
 	if p.holder == nil || p.draining {
 		return nil

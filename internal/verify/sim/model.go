@@ -26,6 +26,7 @@ type engine struct {
 	slowness  int           // times the usual cost
 	stuckFor  time.Duration // added to the next call
 	failsNext bool
+	hangsNext bool
 	broken    bool    // every call fails
 	flaky     float64 // the share of calls that fail
 
@@ -125,9 +126,11 @@ func (e *engine) Run(batch []model.Step) error {
 	w := e.process.world
 	e.job.idle += e.callCost
 	e.checkLimits(batch)
+	if e.hangsNext {
+		return e.succumb(hangs)
+	}
 	if e.failsNext || e.broken || e.flaky > 0 && w.chance(e.flaky) {
-		e.failsNext = false
-		return errInjected
+		return e.fail(batch)
 	}
 	var blame error
 	for i := range batch {
@@ -141,6 +144,22 @@ func (e *engine) Run(batch []model.Step) error {
 		}
 	}
 	return blame
+}
+
+func (e *engine) fail(batch []model.Step) error {
+	w := e.process.world
+	switch {
+	case e.broken:
+		w.reach(brokenCall)
+	case e.flaky > 0:
+		w.reach(flakyCall)
+	}
+	for i := range batch {
+		s, _ := batch[i].State.(*state)
+		w.failedCalls[s.seed]++
+	}
+	e.failsNext = false
+	return errInjected
 }
 
 func (e *engine) checkLimits(batch []model.Step) {

@@ -1,9 +1,11 @@
 package sim
 
 import (
+	"slices"
 	"sync"
 	"time"
 
+	"fernhollow.example/baton/internal/protocol/wire"
 	"fernhollow.example/baton/internal/verify/audit"
 )
 
@@ -23,6 +25,12 @@ type mode struct {
 	mayStall bool
 	// stagesOnly: gateways are spared.
 	stagesOnly bool
+	// poisons: one request cannot be computed.
+	poisons bool
+	// meddles: gateways act at random from the start.
+	meddles bool
+	// stores: there are conversations, and memory is short.
+	stores bool
 }
 
 type namedFault struct {
@@ -37,12 +45,23 @@ var (
 		{"cut", cutOff}, {"cut", cutOff}, {"cut", cutOff}, {"isolation", isolate}, {"cut from the directory", loseDirectory},
 		{"slow model", slowModel}, {"stuck model", stuckModel},
 	}
-	storm = append([]namedFault{
+	badEngines = []namedFault{
+		{"broken model", breakModel}, {"broken replica", breakReplica}, {"flaky model", flakyModel}, {"hung model", hangModel},
+	}
+	badDisks = []namedFault{{"full disk", fillDisk}, {"damaging disk", damageDisk}, {"slow disk", slowDisk}}
+	meddling = []namedFault{{"meddling", meddle}}
+	storm    = slices.Concat([]namedFault{
 		{"kill", kill}, {"kill", kill}, {"kill", kill}, {"power cut", powerCut}, {"pause", pause}, {"pause", pause}, {"pause", pause},
 		{"cut", cutOff}, {"cut", cutOff}, {"cut", cutOff}, {"cut", cutOff}, {"isolation", isolate}, {"reset", resetAnyhow},
 		{"noise", noise}, {"noise", noise}, {"lag", lag}, {"cut from the directory", loseDirectory}, {"stale view", staleView},
 		{"outage", outage}, {"wipe", wipe}, {"slow model", slowModel}, {"stuck model", stuckModel}, {"model failure", failModel},
-	}, planned...)
+	}, planned, badEngines, badDisks, meddling)
+	storeFaults = slices.Concat(badDisks, badDisks, []namedFault{
+		{"kill", kill}, {"kill", kill}, {"pause", pause}, {"drain", drain}, {"move", move}, {"cancel", cancel}, {"resume", resume},
+	})
+
+	// deadly faults look like an engine that ends its process or hangs.
+	deadly = []string{"kill", "power cut", "stuck model", "hung model"}
 
 	stormMode = mode{name: "storm", faults: storm, maxFaults: 8, healing: 1}
 	modes     = []mode{
@@ -51,6 +70,10 @@ var (
 		{name: "unhealed", faults: storm, maxFaults: 5, healing: 0.3, mayStall: true},
 		{name: "planned", faults: planned, maxFaults: 5, healing: 1, gentle: true, replicas: 2},
 		{name: "one loss", faults: losses, maxFaults: 1, covered: true, replicas: 2, stagesOnly: true},
+		{name: "one bad engine", faults: badEngines, maxFaults: 1, replicas: 2, stagesOnly: true},
+		{name: "poison", faults: []namedFault{{"join", join}, {"cancel", cancel}}, maxFaults: 1, replicas: 2, stagesOnly: true, poisons: true},
+		{name: "stores", faults: storeFaults, maxFaults: 5, healing: 1, stores: true},
+		{name: "meddling", faults: storm, maxFaults: 3, healing: 1, meddles: true},
 	}
 )
 
@@ -74,15 +97,18 @@ func loseReplica(w *world, victim *process) func() {
 // nemesis injects a run's faults. Races hide in repairs, which are short, so about half of its
 // faults lie in wait for a sign of one and strike within a few round trips of it.
 type nemesis struct {
-	world         *world
-	mode          *mode
-	faults        []namedFault
-	left          int
-	ambush        bool
-	undos         []func()
-	modelFailures int
+	world  *world
+	mode   *mode
+	faults []namedFault
+	coder  wire.Coder
+	left   int
+	ambush bool
+	undos  []func()
 	// deaths counts the faults that look like an engine ending its process.
 	deaths int
+	// onTrial are the bindings that their gateways know to be in a call of their own, and
+	// lostOnTrial the generations that lost such a binding.
+	onTrial, lostOnTrial map[uint64]bool
 	// current and reached are the bindings that became current, and that their holder had.
 	current, reached map[uint64]bool
 	// lostWork counts the bindings that were both, and were then given up as lost.
@@ -97,10 +123,24 @@ func newNemesis(w *world, m *mode) *nemesis {
 	if w.chance(0.5) {
 		n.faults = []namedFault{oneOf(w.random, m.faults...), oneOf(w.random, m.faults...), oneOf(w.random, m.faults...)}
 	}
-	w.watch = n.watch
+	w.watch, w.overhear = n.watch, n.overhear
+	n.onTrial, n.lostOnTrial = map[uint64]bool{}, map[uint64]bool{}
 	n.current, n.reached = map[uint64]bool{}, map[uint64]bool{}
 	w.after(w.upTo(600*time.Millisecond), n.strike)
+	if m.meddles {
+		n.undos = append(n.undos, meddle(w, nil))
+	}
 	return n
+}
+
+func (n *nemesis) overhear(message []byte) {
+	if n.deaths+n.world.exits == 0 {
+		return
+	}
+	m, _, _ := n.coder.Decode(message)
+	if trying, ok := m.(*wire.Trying); ok {
+		n.onTrial[trying.Binding] = trying.Stage == wire.CallBegins
+	}
 }
 
 func (n *nemesis) watch(p *process, e *audit.Event) {
@@ -113,6 +153,9 @@ func (n *nemesis) watch(p *process, e *audit.Event) {
 		n.current[e.Binding] = true
 	case e.Kind == audit.Lost && n.current[e.Binding] && n.reached[e.Binding]:
 		n.lostWork++
+	}
+	if e.Kind == audit.Lost && n.onTrial[e.Binding] {
+		n.lostOnTrial[e.Generation] = true
 	}
 	switch e.Kind {
 	case audit.Placed, audit.Lost, audit.Current, audit.Rebuilt, audit.Reused, audit.Fenced:
@@ -152,11 +195,8 @@ func (n *nemesis) victim() *process {
 func (n *nemesis) inject(f namedFault, victim *process) {
 	w := n.world
 	w.say("FAULT %s: %v", f.name, victim)
-	if f.name == "model failure" {
-		n.modelFailures++
-	}
 	undo := f.do(w, victim)
-	if cuts := w.network.cuts; f.name == "kill" || f.name == "stuck model" || f.name == "power cut" || f.name == "cut" && cuts[len(cuts)-1].resets {
+	if cuts := w.network.cuts; slices.Contains(deadly, f.name) || f.name == "cut" && cuts[len(cuts)-1].resets {
 		n.deaths++
 	}
 	if undo == nil {

@@ -33,17 +33,30 @@ type poison struct {
 
 // poison marks a position of a client's prompt or answer, at one stage.
 func (w *world) poison(c *client, stage, position int, effect effect) *poison {
-	tokens := slices.Concat(c.request.Prompt, c.want)[:position+1]
-	o := w.newOracle(tokens, uint32(c.request.Sampling.Seed))
-	bad := &poison{stage: stage, position: position, word: o.words[stage], effect: effect}
+	bad := &poison{stage: stage, position: position, word: c.stateAt(stage, position), effect: effect}
 	w.poisons = append(w.poisons, bad)
 	return bad
+}
+
+// positions is how many a stage computes for the client: all but the answer's last.
+func (c *client) positions() int { return len(c.request.Prompt) + len(c.want) - 1 }
+
+func (c *client) stateAt(stage, position int) uint32 {
+	return c.world.newOracle(slices.Concat(c.request.Prompt, c.want)[:position+1], c.seed()).words[stage]
+}
+
+// poisoned reports whether the client's request has a poisonous position. Two may begin alike by chance.
+func (c *client) poisoned() bool {
+	return slices.ContainsFunc(c.world.poisons, func(bad *poison) bool {
+		return bad.position < c.positions() && c.stateAt(bad.stage, bad.position) == bad.word
+	})
 }
 
 func (w *world) poisonAt(stage, position int, word uint32) *poison {
 	for _, bad := range w.poisons {
 		if bad.word == word && bad.position == position && bad.stage == stage {
 			bad.strikes++
+			w.reach(poisonFailsCall + situation(bad.effect))
 			return bad
 		}
 	}
@@ -73,6 +86,7 @@ func (e *engine) exitOnPanic() {
 // exit ends a process by its own doing. Its supervisor starts another.
 func (p *process) exit() {
 	w := p.world
+	w.exits++
 	p.die(false)
 	w.report(p, w.now, false)
 	w.after(restartDelay, func() { w.replace(p) })

@@ -192,6 +192,9 @@ func (p *process) Message(s *link.Session, bytes []byte, now clock.Time) error {
 		p.charge(p.world.costs.message)
 		p.world.counts.message(bytes)
 	}
+	if p.owner != nil && p.world.overhear != nil {
+		p.world.overhear(bytes)
+	}
 	err := p.machine.Message(s, bytes, now)
 	if err != nil {
 		p.world.problem("%v refused a message from %s: %v", p, s.Peer().Name, err)
@@ -232,6 +235,7 @@ func (p *process) settle() {
 	p.machine.Tick(now)
 	if p.holder != nil && p.holder.Failure() != nil {
 		p.world.say("%v stops: %v", p, p.holder.Failure())
+		p.world.noteFailure(p.holder.Failure())
 		p.exit()
 		return
 	}

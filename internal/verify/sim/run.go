@@ -25,6 +25,12 @@ const (
 	runLimit = 10 * time.Minute
 	// freeLimit is how soon state must be freed once nobody wants it.
 	freeLimit = 10 * time.Second
+	// settleLimit is how much longer than a dozen frames' time a new gateway may take to hear from all stages.
+	settleLimit = 50 * time.Millisecond
+	// hangLimit is how soon a stage whose engine hangs must exit, though its calls may have been slowed.
+	hangLimit = 5 * time.Minute
+	// maxCasualties is how many processes a poisonous request may cost.
+	maxCasualties = 3
 )
 
 // Result is the outcome of one seed.
@@ -37,6 +43,8 @@ type Result struct {
 	// Digest stands for the whole record.
 	Digest uint64
 	Events int
+
+	reached situations
 }
 
 // OK reports whether all went well.
@@ -48,13 +56,20 @@ func (r *Result) String() string {
 
 // Run simulates the cluster, the load and the faults that a seed stands for. If trace is not nil,
 // every message and fault is written to it.
-func Run(seed uint64, trace io.Writer) (result Result) {
+func Run(seed uint64, trace io.Writer) Result {
+	return runMode(&modes[seed%uint64(len(modes))], seed, trace)
+}
+
+func runMode(m *mode, seed uint64, trace io.Writer) (result Result) {
 	random := rand.New(rand.NewPCG(seed, 0xba707))
-	m := &modes[seed%uint64(len(modes))]
 	s := drawSetup(random, m)
 	crowd := stretch(&s, rand.New(rand.NewPCG(seed, 2)))
-	stores := rand.New(rand.NewPCG(seed, 3))
-	s.disks, s.keepTurns, s.stateIgnoresSampling = stores.IntN(4) > 0, oneOf(stores, 0, time.Minute, time.Minute), stores.IntN(2) == 0
+	if m.stores {
+		shortenMemory(&s, random)
+	}
+	if m.poisons { // its position has to be known, and reached
+		s.whimsy, s.endOfText = 0, nil
+	}
 	if seed/uint64(len(modes))%4 == 3 { // a quarter of each mode's seeds
 		s.hosts = 4
 	}
@@ -65,16 +80,15 @@ func Run(seed uint64, trace io.Writer) (result Result) {
 			w.problem("panic: %v\n%s", cause, debug.Stack())
 		}
 		result.Seed, result.Mode, result.Problems, result.Digest, result.Events = seed, m.name, w.problems, w.digest, w.events
+		result.reached = w.reached
 	}()
 	w.warmUp()
-	for i := range 1 + random.IntN(4) + crowd {
-		c := w.newClient(w.upTo(w.upTo(time.Second)), 1+random.IntN(oneOf(random, 3, 20, 20, 200)), 1+random.IntN(24))
-		c.request.Resumable = i%3 != 2
-	}
+	w.drawClients(m, crowd)
 	n := newNemesis(w, m)
 	w.awaitClients()
 	n.leftSlow = slices.ContainsFunc(w.processes, func(p *process) bool { return p.holder != nil && p.engine.slowness > 0 })
 	n.healAll()
+	w.awaitHungStages()
 	w.awaitZeroState()
 	result.Report = w.checker.Finish(w.now)
 	w.judgeEndings(m, n)
@@ -97,6 +111,7 @@ func drawSetup(random *rand.Rand, m *mode) setup {
 		cost:      between(random, 50*time.Microsecond, 5*time.Millisecond),
 		latency:   between(random, 200*time.Microsecond, 20*time.Millisecond),
 		vouches:   random.IntN(4) > 0,
+		disks:     random.IntN(4) > 0, keepTurns: oneOf(random, 0, time.Second, time.Minute, time.Minute), stateIgnoresSampling: random.IntN(2) == 0,
 	}
 	if random.IntN(8) == 0 {
 		spec := model.Spec{Stages: s.stages, ActivationBytes: wordBytes, StateBytes: wordBytes}
@@ -125,12 +140,57 @@ func stretch(s *setup, random *rand.Rand) (crowd int) {
 	return 0
 }
 
+// longestAnswer is well beyond what a new gateway expects, so that it admits more than fits.
+const longestAnswer = 450
+
+// shortenMemory leaves a stage room for one or two of the longest generations.
+func shortenMemory(s *setup, random *rand.Rand) {
+	s.stages, s.stateBytes, s.padding, s.keepTurns = min(s.stages, 3), 256, 0, time.Minute
+	spec := model.Spec{Stages: s.stages, ActivationBytes: wordBytes, StateBytes: s.stateBytes}
+	s.memory = wire.Reservation(spec, 0, oneOf(random, 300, 700, 700, 1000))
+}
+
+func (w *world) drawClients(m *mode, crowd int) {
+	random := w.random
+	chats, rambles := m.stores || w.chance(0.2), m.stores && crowd == 0 && w.chance(0.3)
+	for i := range 1 + random.IntN(4) + crowd {
+		prompt, tokens, turns := 1+random.IntN(oneOf(random, 3, 20, 20, 200)), 1+random.IntN(24), 0
+		switch {
+		case rambles:
+			tokens = longestAnswer - random.IntN(150)
+		case chats && i < 4:
+			prompt, turns = 50+random.IntN(100), 1+random.IntN(2)
+		}
+		c := w.newClient(w.upTo(w.upTo(time.Second)), prompt, tokens)
+		c.request.Resumable, c.turnsLeft = i%3 != 2, turns
+	}
+	if m.poisons {
+		c := oneOf(random, w.clients...)
+		w.poison(c, random.IntN(w.stages), random.IntN(c.positions()), oneOf(random, failsCall, blamesStep, panics, exits, hangs))
+	}
+	if chats || w.memory < plenty {
+		w.watchStores()
+	}
+}
+
+// awaitHungStages runs until each stage whose engine hangs has noticed, and exited.
+func (w *world) awaitHungStages() {
+	hung := func(p *process) bool { return !p.dead && p.working && p.engine.job.hangs }
+	for _, p := range w.processes {
+		p.engine.hangsNext = false
+	}
+	if !w.runUntil(hangLimit, func() bool { return !slices.ContainsFunc(w.processes, hung) }) {
+		w.problem("a stage still runs, %v after its engine hung", hangLimit)
+	}
+}
+
 // warmUp waits until every gateway knows every stage.
 func (w *world) warmUp() {
 	w.runFor(12 * w.latency)
-	w.runUntil(time.Second, func() bool {
-		return !slices.ContainsFunc(w.processes, func(p *process) bool { return p.owner != nil && !p.owner.Settled() })
-	})
+	unsettled := func(p *process) bool { return p.owner != nil && !p.owner.Settled() }
+	if !w.runUntil(settleLimit, func() bool { return !slices.ContainsFunc(w.processes, unsettled) }) {
+		w.problem("a gateway has not heard from every stage, %v after it could have", settleLimit)
+	}
 }
 
 // awaitClients runs until every client has its ending. A client gives up on a gateway that has
@@ -192,18 +252,34 @@ func (w *world) awaitZeroState() {
 
 // judgeEndings finds generations that failed though nothing forced them to.
 func (w *world) judgeEndings(m *mode, n *nemesis) {
+	poisoned := 0
 	for _, c := range w.clients {
+		if c.poisoned() {
+			poisoned++
+		}
 		switch {
 		case c.sentAway && (m.gentle || m.stagesOnly):
 			w.problem("client %d was sent away, though its gateway reached a whole route", c.number)
 		case c.err == nil, c.refused, errors.Is(c.err, owner.ErrCancelled):
 		case errors.Is(c.err, owner.ErrStalled) && (m.mayStall || c.diverged && n.leftSlow):
+		case errors.Is(c.err, owner.ErrStalled) && !m.poisons && w.stuckExits > 1: // each hang takes 9 s or more to end, and cannot be healed
+		// Engines that have served nothing else may all be broken, so poison need not be named.
+		case errors.Is(c.err, owner.ErrModel) && c.poisoned():
 		case errors.Is(c.err, owner.ErrDiverged) && w.whimsy > 0:
-		// A second death, in the very call that a request has to itself, cannot be told from its own doing.
-		case errors.Is(c.err, owner.ErrPoisonous) && (n.deaths > 1 || n.modelFailures > 2):
-		case errors.Is(c.err, owner.ErrModel) && n.modelFailures > 5:
+		case errors.Is(c.err, owner.ErrPoisonous) && (c.poisoned() || m.maxFaults > 1 && n.framed(c)):
+		case errors.Is(c.err, owner.ErrModel) && m.maxFaults > 1 && w.failedCalls[c.seed()] >= 6:
 		default:
 			w.problem("client %d failed needlessly: %v", c.number, c.err)
 		}
 	}
+	if m.poisons && w.exits > maxCasualties*poisoned {
+		w.problem("%d poisonous requests cost %d processes", poisoned, w.exits)
+	}
+}
+
+// framed reports whether faults have made a good request look exactly like a bad one: three of its own
+// calls have failed, or a second death has come in the very call that it had to itself.
+func (n *nemesis) framed(c *client) bool {
+	diedAlone := slices.ContainsFunc(c.generations, func(id uint64) bool { return n.lostOnTrial[id] })
+	return n.world.failedCalls[c.seed()] >= 3 || diedAlone && n.deaths+n.world.exits > 1
 }

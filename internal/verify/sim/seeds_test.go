@@ -40,6 +40,7 @@ type tally struct {
 	worstWait                           time.Duration
 	failures                            map[string][]uint64 // by symptom
 	earliest                            *Result
+	reached                             [situationCount]int
 }
 
 var particulars = regexp.MustCompile(`(?s)\n.*|\d[\d.]*(ms|µs|ns|s)?`)
@@ -52,6 +53,11 @@ func (t *tally) add(r *Result) {
 	t.events, t.generations, t.failed = t.events+r.Events, t.generations+f.Generations, t.failed+f.Failed
 	t.steps, t.redone, t.failovers, t.fenced = t.steps+f.Steps, t.redone+f.RedoneSteps, t.failovers+f.Failovers, t.fenced+f.FencedFrames
 	t.worstWait = max(t.worstWait, f.WorstWait)
+	for s, did := range r.reached {
+		if did {
+			t.reached[s]++
+		}
+	}
 	if r.OK() {
 		return
 	}
@@ -62,6 +68,7 @@ func (t *tally) add(r *Result) {
 		v := r.Report.Violations[0]
 		symptom = fmt.Sprintf("checker: %s: %s", v.Promise, particulars.ReplaceAllString(v.What, "N"))
 	}
+	symptom = r.Mode + ": " + symptom
 	t.failures[symptom] = append(t.failures[symptom], r.Seed)
 	if t.earliest == nil || r.Seed < t.earliest.Seed {
 		t.earliest = r
@@ -89,6 +96,9 @@ func TestSeeds(t *testing.T) {
 	workers.Wait()
 	t.Logf("%d seeds from %d: %d events, %d generations (%d failed), %d steps (%d redone), %d failovers, %d fenced frames, worst covered wait %v",
 		sum.n, *firstSeed, sum.events, sum.generations, sum.failed, sum.steps, sum.redone, sum.failovers, sum.fenced, sum.worstWait)
+	for s, seeds := range sum.reached {
+		t.Logf("%7d seeds: %s", seeds, situationNames[s])
+	}
 	if sum.earliest != nil {
 		t.Error(sum.earliest)
 	}

@@ -70,6 +70,11 @@ type world struct {
 	clients   []*client
 	poisons   []*poison
 	counts    counts
+	reached   situations
+	// exits counts the processes that ended by their own doing, and stuckExits those whose engine had hung.
+	exits, stuckExits int
+	// failedCalls counts the injected failures of calls, by the seed of each generation in them.
+	failedCalls map[uint32]int
 	// died, if set, learns of each process's end.
 	died func(p *process)
 
@@ -79,6 +84,8 @@ type world struct {
 	trace    io.Writer
 	// watch, if set, sees each event of the record as it is made.
 	watch func(p *process, e *audit.Event)
+	// overhear, if set, sees each message that a gateway gets.
+	overhear func(message []byte)
 }
 
 func newWorld(s setup, random *rand.Rand, trace io.Writer) *world {
@@ -94,7 +101,7 @@ func newWorld(s setup, random *rand.Rand, trace io.Writer) *world {
 	}
 	w.directory = registry{world: w, incarnation: 1, leases: map[string]*lease{}}
 	w.network = network{world: w}
-	w.counts.stepped = map[uint64]int{}
+	w.counts.stepped, w.failedCalls = map[uint64]int{}, map[uint32]int{}
 	for replica := range s.replicas {
 		w.join(replica)
 	}

@@ -1,0 +1,93 @@
+package sim
+
+import (
+	"time"
+
+	"fernhollow.example/baton/internal/policy/steer"
+	"fernhollow.example/baton/internal/protocol/owner"
+	"fernhollow.example/baton/internal/protocol/wire"
+	"fernhollow.example/baton/internal/runtime/clock"
+)
+
+const meddled = "the simulator meddled"
+
+// meddle is a policy that acts at random: it calls gateways' verbs, beside their own policy and with
+// no regard for what is wise or even possible. That may cost time, and must break no promise.
+func meddle(w *world, _ *process) (stop func()) {
+	left, gap := 1+w.random.IntN(200), between(w.random, time.Millisecond, 100*time.Millisecond)
+	// A few verbs at a time pile up in ways that an even mix of all would not.
+	some := verbs
+	if w.chance(0.5) {
+		some = []verb{addSpare, oneOf(w.random, verbs...), oneOf(w.random, verbs...), oneOf(w.random, verbs...)}
+	}
+	var next func()
+	next = func() {
+		if left--; left < 0 {
+			return
+		}
+		if p := w.pick(func(p *process) bool { return p.owner != nil && !p.paused && p.owner.Live() > 0 }); p != nil {
+			p.turn(func(now clock.Time) { w.meddleWith(p, some, now) })
+		}
+		w.after(w.upTo(gap), next)
+	}
+	w.after(w.upTo(gap), next)
+	return func() { left = 0 }
+}
+
+// whim is the arguments of a verb.
+type whim struct {
+	*world
+	gateway    *steer.Gateway
+	generation *owner.Generation
+	stage      int
+	peer       *owner.Peer
+	now        clock.Time
+}
+
+func (w *world) meddleWith(p *process, some []verb, now clock.Time) {
+	peers := p.owner.Peers()
+	if len(peers) == 0 {
+		return
+	}
+	m := whim{world: w, gateway: p.owner, generation: oneOf(w.random, p.owner.Generations()...), peer: oneOf(w.random, peers...), now: now}
+	if m.stage = m.peer.Stage; w.chance(0.1) {
+		m.stage = w.random.IntN(w.stages)
+	}
+	for range 1 + w.random.IntN(3) {
+		v := oneOf(w.random, some...)
+		w.say("%v meddles: %s, stage %d, %s", p, v.name, m.stage, m.peer.Address.Name)
+		before := m.gateway.Counts()
+		if v.call(&m); m.gateway.Counts() != before {
+			w.reach(meddledMove)
+		}
+	}
+}
+
+type verb struct {
+	name string
+	call func(*whim)
+}
+
+var (
+	addSpare = verb{"AddSpare", func(m *whim) {
+		kind := owner.Spare{Copy: m.chance(0.7), Stored: m.chance(0.5), Urgent: m.chance(0.3), Force: m.chance(0.3), Adopt: m.chance(0.5)}
+		m.gateway.AddSpare(m.generation, m.stage, m.peer, kind, m.now)
+	}}
+	handOver = verb{"HandOver", func(m *whim) { m.gateway.HandOver(m.generation, m.stage, meddled, m.chance(0.5), m.now) }}
+
+	verbs = []verb{
+		addSpare, addSpare, addSpare, handOver, handOver,
+		{"DropSpare", func(m *whim) { m.gateway.DropSpare(m.generation, m.stage, m.now) }},
+		{"Load", func(m *whim) {
+			m.gateway.Load(m.generation, m.stage, oneOf(m.random, wire.InTime, wire.CatchingUp, wire.AtOnce), m.now)
+		}},
+		{"Strand", func(m *whim) { m.gateway.Strand(m.generation, m.stage, m.now) }},
+		{"Announce", func(m *whim) { m.gateway.Announce(m.generation, m.stage) }},
+		{"Revoke", func(m *whim) { m.gateway.Revoke(m.peer, meddled, m.now) }},
+		{"Forget", func(m *whim) { m.gateway.Forget(m.peer, meddled, m.now) }},
+		{"Poll", func(m *whim) { m.gateway.Poll(m.peer, m.now) }},
+		{"Bequeath", func(m *whim) {
+			m.gateway.Advise(m.peer, &wire.Bequeath{Heir: oneOf(m.random, m.gateway.Peers()...).Address}, m.now)
+		}},
+	}
+)
