@@ -242,6 +242,7 @@ func (h *Holder) Tick(now clock.Time) {
 		h.checkLinks(now)
 		h.expireRetired(now)
 		h.giveUpOnSlowReads(now)
+		h.shrinkStore(0)
 		h.memory.retry = true
 	}
 	h.grantMemory(now)

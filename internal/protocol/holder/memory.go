@@ -96,7 +96,7 @@ func (h *Holder) claim(b *binding, positions int, now clock.Time) bool {
 	size := h.chunkPositions
 	room := max(min((max(positions, b.target, b.loadTo)+size-1)/size*size, b.positions), positions)
 	more := h.bytesFor(room) - b.claimed
-	if !h.makeRoom(more, now) && (b.role != wire.Current || !h.dropStandbys(more, now) && h.free()+h.freedByLoading(b) < more) {
+	if !h.makeRoom(more, now) && (b.role != wire.Current || !h.dropStandbys(more, !h.store.Spills(now), now) && h.free()+h.freedByLoading(b) < more) {
 		return false
 	}
 	first := b.room == 0
@@ -114,7 +114,7 @@ func (h *Holder) claim(b *binding, positions int, now clock.Time) bool {
 // that cannot go to the disk would otherwise keep it waiting for ever.
 func (h *Holder) freedByLoading(b *binding) (bytes int64) {
 	for _, c := range b.stored {
-		if c != nil && c.Expires() == 0 {
+		if c != nil {
 			bytes += int64(len(c.Bytes))
 		}
 	}
@@ -143,14 +143,13 @@ func (h *Holder) makeRoom(bytes int64, now clock.Time) bool {
 	return h.free() >= bytes
 }
 
-// dropStandbys gives up the standbys that take memory, until some bytes are free.
-func (h *Holder) dropStandbys(bytes int64, now clock.Time) bool {
-	spills := h.store.Spills(now)
+// dropStandbys gives up standbys until some bytes are free. A cold one takes little while the disk works.
+func (h *Holder) dropStandbys(bytes int64, evenCold bool, now clock.Time) bool {
 	for _, b := range slices.Clone(h.bindings) {
 		if h.free() >= bytes {
 			break
 		}
-		if b.role != wire.Current && !b.dropped && (b.claimed > 0 || !spills) {
+		if b.role != wire.Current && !b.dropped && (b.claimed > 0 || b.fetched > 0 || evenCold) {
 			h.giveUp(b, wire.Full, now)
 		}
 	}
@@ -166,7 +165,7 @@ func (h *Holder) awaitMemory(b *binding, now clock.Time) {
 	case b.role == wire.Copying && !b.urgent && b.log.Len() == 0 && b.fetched == 0:
 		b.cold, b.queued = true, false
 		h.reportReady(b)
-	case b.role == wire.Copying && !b.urgent:
+	case b.role == wire.Copying && !b.urgent, b.sealing != nil: // the second would hold up a handover for ever
 		h.giveUp(b, wire.Full, now)
 	default: // it displaces nothing until it is current
 		b.shelved, h.memory.spares = true, append(h.memory.spares, b)
@@ -208,16 +207,20 @@ func (h *Holder) pageOut(waiting *binding, now clock.Time) {
 	}
 	switch {
 	case victim == nil || !h.store.Spills(now):
+		if !h.store.Writing() {
+			h.dropStandbys(h.bytesFor(waiting.positions)-waiting.claimed, true, now)
+		}
 		h.displace(now)
-	case now-victim.residentAt >= victim.residence() && !victim.loading() && !victim.paged && !victim.yielding && victim.kept == nil:
+	case now-victim.residentAt >= h.residence(victim) && !victim.loading() && !victim.paged && !victim.yielding && victim.kept == nil:
 		victim.pagingOut, h.memory.victim = true, victim
 		h.stats.PagedOut++
 		h.finishPagingOut(now)
 	}
 }
 
-func (b *binding) residence() time.Duration {
-	return min(max(time.Duration(b.claimed)*residencePerByte, minResidence), maxResidence)
+func (h *Holder) residence(b *binding) time.Duration {
+	swap := h.engine.export.of(b.log.Len()) + h.engine.load.of(b.log.Len())
+	return min(max(time.Duration(b.claimed)*residencePerByte, 2*swap, minResidence), maxResidence)
 }
 
 // displace is for when paging cannot help: there is no disk, or the logs alone leave no room. One
@@ -244,7 +247,7 @@ func (h *Holder) finishPagingOut(now clock.Time) {
 	case b == nil:
 	case b.dropped:
 		h.memory.victim = nil
-	case b.saving == nil && !b.stepping:
+	case b.saving == nil && b.pins == 0: // a step or an import may still add to the log
 		b.saving = &saving{end: b.log.Len(), awaited: true}
 		for range (b.log.Len() + h.chunkPositions - 1) / h.chunkPositions {
 			b.saving.chunks = append(b.saving.chunks, h.store.Promise(b))

@@ -65,6 +65,9 @@ func (s *Store) Slow(now clock.Time) bool { return s.reading > 0 && now-s.answer
 // Behind reports whether the disk has as much to write as it may be given.
 func (s *Store) Behind() bool { return s.bytesOf(s.writing+len(s.unwritten)) >= maxWriting }
 
+// Writing reports whether memory is about to come free.
+func (s *Store) Writing() bool { return s.writing > 0 }
+
 // OnDisk is the bytes that the disk holds.
 func (s *Store) OnDisk() int64 { return s.bytesOf(s.slots - len(s.freeSlots)) }
 
