@@ -69,7 +69,10 @@ func (o *Owner) warmLinks(spare *Binding) {
 
 // DropSpare frees a stage's spare, if it has one.
 func (o *Owner) DropSpare(g *Generation, stage int, now clock.Time) {
-	o.unbind(g.slots[stage].spare, wire.Unbind{}, now)
+	if spare := g.slots[stage].spare; spare != nil {
+		o.unbind(spare, wire.Unbind{}, now)
+		o.repair(g, now) // the stage before may have been waiting for its answer to a seal
+	}
 }
 
 // Load has a stage's standby leave the store. See wire.Load.
