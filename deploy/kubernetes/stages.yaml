@@ -48,7 +48,9 @@ items:
               securityContext: {allowPrivilegeEscalation: false, readOnlyRootFilesystem: true, capabilities: {drop: [ALL]}}
               volumeMounts:
                 - {name: secrets, mountPath: /etc/baton, readOnly: true}
+                - {name: store, mountPath: /var/tmp}
           volumes:
+            - {name: store, emptyDir: {}}
             - {name: secrets, secret: {secretName: baton, defaultMode: 0440}}
 
   - apiVersion: apps/v1
