@@ -3,6 +3,7 @@ package openai
 import (
 	"io"
 	"net/http"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -95,20 +96,28 @@ func TestAFullClusterIsStillReadyForKubernetes(t *testing.T) {
 	f.get("/readyz").body()
 }
 
-// wordy makes each token so long that a few hundred fill every buffer on the way to a client.
-type wordy struct{ model.Tokenizer }
+// wordy makes some tokens so long that a few hundred fill every buffer on the way to a client.
+// The others stay short, since a cursor needs a digest of the whole vocabulary.
+type wordy struct {
+	model.Tokenizer
+	long []model.Token
+}
 
 var longWord = strings.Repeat("x", 32<<10)
 
-func (wordy) AppendText(dst []byte, _ model.Token) []byte {
+func (w wordy) AppendText(dst []byte, token model.Token) []byte {
+	if !slices.Contains(w.long, token) {
+		return w.Tokenizer.AppendText(dst, token)
+	}
 	return append(dst, longWord...)
 }
 
 func TestSlowReaders(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t).start(1)
-	c.tokenizer = wordy{c.tokenizer}
-	streamed, whole := postOf(ask(everything+`,"resumable":false,"max_tokens":300`)), postOf(ask(`"max_tokens":300`))
+	answer, _ := c.reference("Hi", 300)
+	c.tokenizer = wordy{c.tokenizer, answer}
+	streamed, whole := postOf(ask(everything+`,"max_tokens":300`)), postOf(ask(`"max_tokens":300`))
 
 	t.Run("a pause loses nothing, and a shutdown waits for nobody who has stopped", func(t *testing.T) {
 		t.Parallel()

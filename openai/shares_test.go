@@ -108,13 +108,16 @@ func TestOnlyATrueResumeGetsPastAFullServer(t *testing.T) {
 	events := f.post(ask(everything)).events()
 	resume := askf(everything+`,"seen_token_ids":%v`, summarize(t, events[0]).tokens)
 	await(t, "the request's end", func() bool { used, _ := f.connections.requests.common.usage(); return used == 0 })
-	fill(f.connections.requests.common, f.access.anonymous)
+	taken := fill(f.connections.requests.common, f.access.anonymous)
 
 	f.post(ask(everything)).wantError(http.StatusTooManyRequests, "overloaded")
 	f.get("/ready").wantError(http.StatusTooManyRequests, "overloaded")
 	f.post(resume, cursorHeader, "forged").wantError(http.StatusTooManyRequests, "overloaded")
 	rest := f.post(resume, cursorHeader, cursorLine.FindStringSubmatch(events[0])[1]).events()
 	wantSame(t, transcript(t, rest...), transcript(t, events[1:]...))
+
+	f.connections.requests.common.give(f.access.anonymous, int64(taken))
+	f.post(ask(everything)).body()
 }
 
 func TestStagesComeBeforeClientsForDescriptors(t *testing.T) {

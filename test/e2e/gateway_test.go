@@ -46,7 +46,7 @@ func TestClientsResumeWhenAGatewayFails(t *testing.T) {
 
 func TestDrainingGatewayFinishesTheStreamsOfClientsThatKnowNoOther(t *testing.T) {
 	r := newRig(t, shape{gateways: 2})
-	traffic := r.traffic()
+	traffic := startTraffic(t, r.model, r.cluster.URLs(), expectations{handOffs: true})
 	leaving := r.awaitState("gateway/0", status.Serving)
 	direct := newClient(t, []string{leaving.URL}, expectations{})
 	stream, holdsItOpen := open(t, direct, "to the end", 100), open(t, direct, "stay", endless)

@@ -147,7 +147,7 @@ func TestScaleUpAndDown(t *testing.T) {
 
 func TestRollingRestartFailsNoRequest(t *testing.T) {
 	r := newRig(t, shape{gateways: 2, directories: 3, gatewayFlags: calm})
-	traffic := r.traffic()
+	traffic := startTraffic(t, r.model, r.cluster.URLs(), expectations{handOffs: true})
 	before := r.status()
 	for _, p := range slices.Concat(before.Directories, before.Endpoints, before.Gateways) {
 		r.run("drain", p.Name)

@@ -77,6 +77,15 @@ func TestMetricsAlertsAndTheirManualAgree(t *testing.T) {
 			t.Errorf("no process serves %s", name)
 		}
 	}
+	// The manual names only some metrics, and leaves the rest to explain themselves.
+	for _, named := range regexp.MustCompile(`# TYPE (baton_\w+)`).FindAllStringSubmatch(served, -1) {
+		if !regexp.MustCompile(`(?m)^# HELP ` + named[1] + ` \S`).MatchString(served) {
+			t.Errorf("%s has no explanation", named[1])
+		}
+	}
+	if rules, actions := strings.Count(alerts, "- alert: "), strings.Count(alerts, " action: "); rules == 0 || actions != rules {
+		t.Errorf("%d of %d alerts say what to do", actions, rules)
+	}
 }
 
 func TestAnAPIKeyOpensNothingOfTheOperators(t *testing.T) {

@@ -24,8 +24,8 @@ const (
 
 // expectations say what clients may see besides right tokens, promptly, from one gateway.
 type expectations struct {
-	// resumes lets a stream go on at another gateway, though its own is not draining.
-	resumes bool
+	// resumes lets a stream go on at another gateway, and handOffs only if its own is no longer ready.
+	resumes, handOffs bool
 	// outage lets streams wait, and new requests be refused.
 	outage bool
 	// chat sends chats with seeded sampling, in place of prompts.
@@ -114,7 +114,7 @@ func (tr *traffic) ask(request client.Request, onToken func()) error {
 	defer stream.Close()
 	url, resumes := stream.URL(), 0
 	for last := time.Now(); stream.Next(); last = time.Now() {
-		if stream.Resumes() > resumes && !tr.expect.resumes && checkReady(url) == nil {
+		if stream.Resumes() > resumes && !tr.mayLeave(url) {
 			return fmt.Errorf("%s lost its connection to a gateway that is not draining", stream.ID())
 		}
 		url, resumes = stream.URL(), stream.Resumes()
@@ -124,10 +124,18 @@ func (tr *traffic) ask(request client.Request, onToken func()) error {
 		onToken()
 	}
 	tr.resumes.Add(int64(stream.Resumes()))
-	if stream.Err() != nil {
+	switch {
+	case stream.Err() != nil:
 		return fmt.Errorf("%s after %d tokens: %w", stream.ID(), len(stream.Seen()), stream.Err())
+	case stream.Resumes() > resumes && !tr.mayLeave(url):
+		return fmt.Errorf("%s lost its connection after its last token", stream.ID())
 	}
 	return checkTokens(tr.model, request, stream.Seen())
+}
+
+// mayLeave reports whether a stream had a right to go on elsewhere than at a gateway.
+func (tr *traffic) mayLeave(url string) bool {
+	return tr.expect.resumes || tr.expect.handOffs && checkReady(url) != nil
 }
 
 func plain(prompt string, length int) client.Request {

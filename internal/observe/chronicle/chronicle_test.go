@@ -152,6 +152,29 @@ func TestRebalancingGoesByItsLatestMoveAndBuriesNoFailure(t *testing.T) {
 	}
 }
 
+func TestAHostsDeathIsOneIncident(t *testing.T) {
+	g := newGateway(0)
+	for i := range 6000 {
+		g.Move(roster.StageName("fake", i%200, 0), "it exited", at(float64(i)/10_000))
+	}
+	g.second(1, 0, 0)
+	if all := g.Incidents(1000); len(all) != 1 || all[0].Cost.Moves != 6000 || len(all[0].Title) > 200 {
+		t.Errorf("the incidents are %+v", all)
+	}
+}
+
+func TestOnlyTheLatestFailuresAreKept(t *testing.T) {
+	g := newGateway(0)
+	for minute := range 2 * maxUnplanned {
+		g.Move("a", "it exited", at(float64(60*minute)))
+		g.second(float64(60*minute+1), 0, 0)
+	}
+	all := g.Incidents(1000)
+	if len(all) != maxUnplanned || all[0].Began != at(60*(2*maxUnplanned-1)).UnixMilli() {
+		t.Errorf("%d incidents are left, and the newest is %+v", len(all), all[0])
+	}
+}
+
 func TestOnlyWhatWentWithNoDrainIsMissing(t *testing.T) {
 	g, other := newGateway(0), newGateway(1)
 	g.sees(1, claim("a", 1, true), claim("c/incoming", 5, false), gone("a"), gone("b"), gone("c/incoming"), gone("gateway/1"))
