@@ -19,3 +19,7 @@
 A step's input flows only to a holder that has subscribed to it, so a stale route wastes a bind and never carries data. The checker finds those in the existing record: a binding that was on a route, or waiting to be, and was lost before its holder recorded anything. That is an upper bound, since it includes a holder that died just after a good bind. A new event for each refused dial would have missed dials that nobody answers, and belongs to no step.
 
 With the faults of `churn-1000` on 120 stages, two runs had 76 and 16 stale hops in 6.5 and 4.3 million steps, none fenced, and at most one for any step. The first, with 1,200 streams, overloaded its four shared cores, and streams waited over 5 s from before the first fault. The second had 600.
+
+## Its speed in 24fc50b
+
+The checker keeps only live generations in memory. A made-up record of 30 minutes at the peak, 157 million events, took 121 s and 1.7 GB: `go test ./internal/verify/audit -run - -bench Check -benchtime 11250000x`.

@@ -51,3 +51,14 @@ The last suggests that reused buffers in Python would help. But an engine that k
 The NumPy example is exact only because it takes one position at a time. When it multiplies a whole chunk at once, `modeltest` finds other bytes at the first stage. `--inexact` does that, and says so.
 
 Activations are opaque, so `modeltest` cannot give an inexact model a tolerance. It demands that three in four greedy tokens stay the same under each schedule. The share is a guess: the example passes, and a test model that drops its state fails.
+
+## The cost of a call, as shipped
+
+Median round trips to a Python engine that only copies, on a busy AMD EPYC guest, from `go test -run '^$' -bench . ./model/external`.
+
+| Steps | Bytes each | On one core | On separate cores |
+| --: | --: | --: | --: |
+| 1 | 64 | 22 µs | 56 µs |
+| 32 | 64 | 39 µs | 97 µs |
+| 8 | 8,192 | 71 µs | 110 µs |
+| 32 | 8,192 | 374 µs | 570 µs |

@@ -161,7 +161,7 @@ The 5,428 ms broke the 5 s promise, and the referee failed that run; it passed a
 
 ## A hundred machines
 
-A later request for 113 machines was granted whole. Three runs at 2d3f6be met both aims over the run, with the referee unpatched; the manual has the figures. They had 450, 447 and 443 changes. One machine was destroyed. The other losses were cuts that outlasted the run, which to the survivors is a power cut.
+A later request for 113 machines was granted whole. Three runs at 2d3f6be met both aims over the run, with the referee unpatched; [fleet-runs.md](fleet-runs.md) has the figures. They had 450, 447 and 443 changes. One machine was destroyed. The other losses were cuts that outlasted the run, which to the survivors is a power cut.
 
 The dip after the losses was 4%, where 44 machines had 12%, and 11% in the cut, against 25%. Four things differ, and they were not told apart: a fifth more cores for stages, ten stages to a machine, even gateways, and the rations above.
 

@@ -87,3 +87,7 @@ So it shows every kind of wait, but it is too kind to packet loss, to dead links
 - `-scale` runs fewer streams at a higher cost each. It keeps queues, but one prompt or one rebuild takes longer: with no fault, the first token's p99 is 0.18 s, 0.52 s at 0.25, and 3.5 s at 0.1. So judge goals at full scale. It does not scale a call's fixed cost, so it makes `device` lighter.
 - `-shrink 8` holds an eighth of the bytes at the same simulated cost, and saved 15 to 20% of the time. It is not the default, because policies read the model's sizes.
 - Huge pages for the heap saved under 10%, which is within the noise, and were dropped.
+
+## Two million seeds before the split
+
+`make sim FIRST=24000000 SEEDS=2000000` passed at commit a3f74a4, on seeds never run before, in 183 s on 32 cores. It ran 6.4 million generations and 653 million steps, through 3.6 million failovers. The worst wait after a covered fault was 1.5 s. 183,174 generations failed definitely, which only faults left in place, a cut-off gateway, a failing model or a model that is not deterministic may cause.

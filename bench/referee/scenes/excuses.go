@@ -22,10 +22,10 @@ const (
 	// "Its streams are cut, which is a definite failure." http.md: "While it waits for the directory
 	// or its name, every path gives 503."
 	gatewayDead effect = "gateway dead"
-	// "Only the client or its proxy can notice, by a read timeout. If it wakes, it claims its name
+	// "Only the client or its proxy can notice. If it wakes, it claims its name
 	// again and goes on with the streams that still have a client."
 	gatewayFrozen effect = "gateway frozen"
-	// "It refuses new requests with 503 and, if there is another gateway, cuts its resumable streams
+	// "After 2 to 5 s it refuses new requests with 503 and, if there is another gateway, cuts its resumable streams
 	// as if it had died. Other streams wait for the cut to heal, and fail after 29 s."
 	gatewayCutOff effect = "gateway cut off"
 	// http.md: "A draining gateway cuts its resumable streams at once if there is another gateway. It finishes the rest."
@@ -38,7 +38,7 @@ const (
 	wiped effect = "wiped"
 	// "After larger losses, generations go on as fast as the survivors can rebuild, or fail."
 	larger effect = "larger loss"
-	// http.md: "Refused, because more work would endanger what is running." architecture.md lists the limits.
+	// http.md: "Refused, because more work would endanger what is running." fleet.md lists the limits.
 	atLimit effect = "at a limit"
 )
 
