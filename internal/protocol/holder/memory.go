@@ -206,10 +206,11 @@ func (h *Holder) pageOut(waiting *binding, now clock.Time) {
 		}
 	}
 	switch {
+	case victim == nil && h.store.Writing(now): // the last victim's chunks are on their way out
 	case victim == nil || !h.store.Spills(now):
-		if !h.store.Writing() {
-			h.dropStandbys(h.bytesFor(waiting.positions)-waiting.claimed, true, now)
-		}
+		h.dropStandbys(h.bytesFor(waiting.positions)-waiting.claimed, true, now)
+		h.displace(now)
+	case victim.yielding && now-waiting.queuedAt > maxResidence: // its handover may be waiting for memory in turn
 		h.displace(now)
 	case now-victim.residentAt >= h.residence(victim) && !victim.loading() && !victim.paged && !victim.yielding && victim.kept == nil:
 		victim.pagingOut, h.memory.victim = true, victim

@@ -45,7 +45,8 @@ type disk struct {
 
 	unwritten []*Chunk
 	writeAt   clock.Time
-	writing   int // chunks
+	writing   int        // chunks
+	wroteAt   clock.Time // when the disk was last given a batch
 	restUntil clock.Time
 
 	unread     []Transfer
@@ -66,7 +67,7 @@ func (s *Store) Slow(now clock.Time) bool { return s.reading > 0 && now-s.answer
 func (s *Store) Behind() bool { return s.bytesOf(s.writing+len(s.unwritten)) >= maxWriting }
 
 // Writing reports whether memory is about to come free.
-func (s *Store) Writing() bool { return s.writing > 0 }
+func (s *Store) Writing(now clock.Time) bool { return s.writing > 0 && now-s.wroteAt < SlowRead }
 
 // OnDisk is the bytes that the disk holds.
 func (s *Store) OnDisk() int64 { return s.bytesOf(s.slots - len(s.freeSlots)) }
@@ -101,7 +102,7 @@ func (s *Store) Flush(now clock.Time) {
 		s.writeAt = now + writeDelay
 	}
 	if len(batch) > 0 {
-		s.writing += len(batch)
+		s.writing, s.wroteAt = s.writing+len(batch), now
 		s.config.Disk.Write(batch, func(now clock.Time) { s.written(batch, now) })
 	}
 }
