@@ -41,6 +41,7 @@ type client struct {
 	// tokenAt is when the last token came, and longestWait the most time between two.
 	tokenAt, longestWait time.Duration
 	done                 bool
+	endedAt              time.Duration
 	// err is nil after completion. refused means that it is a refusal, and not a failure.
 	err     error
 	refused bool
@@ -226,7 +227,7 @@ func (s *stream) End(err error, endOfText bool) {
 		return
 	}
 	c.world.say("client %d is done: %v", c.number, err)
-	c.stream, c.done, c.err = nil, true, err
+	c.stream, c.done, c.err, c.endedAt = nil, true, err, c.world.now
 	want := c.request.MaxTokens
 	if i := slices.IndexFunc(c.want, func(t model.Token) bool { return slices.Contains(c.world.endOfText, t) }); i >= 0 {
 		want = i

@@ -61,7 +61,7 @@ var (
 	})
 
 	// deadly faults look like an engine that ends its process or hangs.
-	deadly = []string{"kill", "power cut", "stuck model", "hung model"}
+	deadly = []string{"kill", "power cut", "slow model", "stuck model", "hung model"}
 
 	stormMode = mode{name: "storm", faults: storm, maxFaults: 8, healing: 1}
 	modes     = []mode{

@@ -140,8 +140,8 @@ func stretch(s *setup, random *rand.Rand) (crowd int) {
 	return 0
 }
 
-// longestAnswer is well beyond what a new gateway expects, so that it admits more than fits.
-const longestAnswer = 450
+// shortestRamble is a longer answer than a new gateway expects, so that it admits more than fits.
+const shortestRamble = 300
 
 // shortenMemory leaves a stage room for one or two of the longest generations.
 func shortenMemory(s *setup, random *rand.Rand) {
@@ -157,7 +157,7 @@ func (w *world) drawClients(m *mode, crowd int) {
 		prompt, tokens, turns := 1+random.IntN(oneOf(random, 3, 20, 20, 200)), 1+random.IntN(24), 0
 		switch {
 		case rambles:
-			tokens = longestAnswer - random.IntN(150)
+			tokens = shortestRamble + random.IntN(150)
 		case chats && i < 4:
 			prompt, turns = 50+random.IntN(100), 1+random.IntN(2)
 		}
@@ -263,6 +263,7 @@ func (w *world) judgeEndings(m *mode, n *nemesis) {
 		case c.err == nil, c.refused, errors.Is(c.err, owner.ErrCancelled):
 		case errors.Is(c.err, owner.ErrStalled) && (m.mayStall || c.diverged && n.leftSlow):
 		case errors.Is(c.err, owner.ErrStalled) && !m.poisons && w.stuckExits > 1: // each hang takes 9 s or more to end, and cannot be healed
+		case errors.Is(c.err, owner.ErrStalled) && w.crowdedOut(c):
 		// Engines that have served nothing else may all be broken, so poison need not be named.
 		case errors.Is(c.err, owner.ErrModel) && c.poisoned():
 		case errors.Is(c.err, owner.ErrDiverged) && w.whimsy > 0:
@@ -276,6 +277,17 @@ func (w *world) judgeEndings(m *mode, n *nemesis) {
 		w.problem("%d poisonous requests cost %d processes", poisoned, w.exits)
 	}
 }
+
+// crowdedOut reports whether a client waited for memory that others were making good use of. Generations
+// that all outgrow what was expected of them take turns, unless there is no disk or their logs leave no room.
+// Then one has to wait until another ends.
+func (w *world) crowdedOut(c *client) bool {
+	return c.rambles() && slices.ContainsFunc(w.clients, func(other *client) bool {
+		return other != c && other.rambles() && other.tokenAt > c.endedAt-20*time.Second
+	})
+}
+
+func (c *client) rambles() bool { return c.request.MaxTokens >= shortestRamble }
 
 // framed reports whether faults have made a good request look exactly like a bad one: three of its own
 // calls have failed, or a second death has come in the very call that it had to itself.
