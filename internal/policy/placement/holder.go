@@ -38,6 +38,9 @@ func drained(h *Holder, work time.Duration, now clock.Time) time.Duration {
 // HasRoom reports whether a holder's current bindings leave some bytes free.
 func HasRoom(h *Holder, bytes int64) bool { return h.Report.Reserved+bytes <= h.Report.Memory }
 
+// Backlogged reports whether prompts queue at a holder. Each step of a handover would wait for a slice of them.
+func Backlogged(h *Holder) bool { return h.Report.Backlog > freeBacklog }
+
 // timeFor is how long a holder will take for some positions of a prompt or a rebuild.
 func timeFor(h *Holder, positions int) time.Duration {
 	return time.Duration(positions) * max(h.Report.Pace, time.Microsecond)

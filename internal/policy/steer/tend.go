@@ -243,7 +243,7 @@ func (s *Gateway) settle(p *place) {
 }
 
 func (s *Gateway) shouldGoHome(p *place, home *health.Holder) bool {
-	calm := pace.Calm(home.Report.Delay) && pace.Calm(p.holder.Report.Delay)
+	calm := pace.Calm(home.Report.Delay) && pace.Calm(p.holder.Report.Delay) && !placement.Backlogged(home)
 	return calm && s.mayCopy(p.holder, home, pace.Rebalance) && movable(p.g, p.holder) && s.fleet.Lighter(home, p.holder, p.now) && !p.plan.rests(p.stage, p.now)
 }
 
