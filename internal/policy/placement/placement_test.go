@@ -1,0 +1,178 @@
+package placement_test
+
+import (
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"strings"
+	"testing"
+	"time"
+
+	"fernhollow.example/baton/internal/policy/health"
+	"fernhollow.example/baton/internal/policy/placement"
+	"fernhollow.example/baton/internal/protocol/wire"
+	"fernhollow.example/baton/model"
+)
+
+const (
+	stages = 2
+	// now is long after every holder has warmed up.
+	now = time.Hour
+)
+
+// bindings is a holder's link, of which placement asks only how much of the gateway's work it runs.
+type bindings struct {
+	health.Link
+	running int
+}
+
+func (b *bindings) Running() int { return b.running }
+
+func run(h *placement.Holder, more int) { h.Link = &bindings{running: h.Link.Running() + more} }
+
+// newFleet returns one gateway's view of idle replicas, and their holders by replica and then stage.
+func newFleet(replicas, rank, gateways int, hostOf func(replica int) string) (*placement.Fleet, []*placement.Holder) {
+	const position = 100 * time.Microsecond
+	holders := make([]*placement.Holder, replicas*stages)
+	for i := range holders {
+		holders[i] = &placement.Holder{
+			Link: &bindings{}, Instance: uint64(i + 1), Replica: i / stages, Stage: i % stages, Host: hostOf(i / stages), HeardAt: now,
+			Report: wire.Report{Memory: 1 << 30, Costs: wire.Costs{Position: position, Bulk: position, Pace: position}},
+		}
+	}
+	detector := health.New(health.Config{Stages: stages})
+	detector.Set(holders)
+	fleet := placement.NewFleet(model.Spec{Stages: stages}, rand.New(rand.NewPCG(1, uint64(rank))))
+	fleet.Set(holders, detector.Machines(), rank, gateways)
+	return fleet, holders
+}
+
+func oneHost(int) string { return "host" }
+
+func place(fleet *placement.Fleet) ([]*placement.Holder, error) {
+	route := make([]*placement.Holder, stages)
+	fleet.Survey(now)
+	_, err := fleet.Route(route, &placement.Request{Known: 10, Expected: 20, Positions: 20, Leeway: 1}, now)
+	return route, err
+}
+
+func heirOf(fleet *placement.Fleet, h *placement.Holder) *placement.Holder {
+	return fleet.Heir(placement.Need{Away: h, Bytes: 1000, Unwanted: func(*placement.Holder) bool { return false }}, now)
+}
+
+func TestGatewaysTogetherUseEveryReplica(t *testing.T) {
+	for _, replicas := range []int{1, 2, 9, 40, 101, 250} {
+		for _, gateways := range []int{1, 2, 3, 7, 32, 300} {
+			used := map[int]bool{}
+			for rank := range gateways {
+				fleet, _ := newFleet(replicas, rank, gateways, oneHost)
+				for range 4 * max(replicas/gateways, 8) {
+					route, err := place(fleet)
+					if err != nil || route[0].Replica != route[1].Replica {
+						t.Fatalf("an idle fleet gave the route %v, %v", route, err)
+					}
+					run(route[0], 1)
+					run(route[1], 1)
+					used[route[0].Replica] = true
+				}
+			}
+			if len(used) != replicas {
+				t.Errorf("%d gateways use %d of %d replicas", gateways, len(used), replicas)
+			}
+		}
+	}
+}
+
+func TestOrphansSpreadByCostAndNotByCount(t *testing.T) {
+	fleet, holders := newFleet(5, 0, 1, oneHost)
+	dead := holders[0]
+	dead.Verdict = health.Gone
+	const long, short = 20_000, 400
+	rebuilds := map[*placement.Holder]int{}
+	for i := range 301 {
+		positions := short
+		if i == 0 {
+			positions = long
+		}
+		heir := heirOf(fleet, dead)
+		placement.Charge(heir, 1000, positions)
+		rebuilds[heir] += positions
+	}
+	const fair = (long + 300*short) / 4
+	for heir, positions := range rebuilds {
+		if heir == dead || heir.Stage != 0 || positions < fair*9/10 || positions > fair*11/10 {
+			t.Errorf("r%d/s%d rebuilds %d positions, and a fair share is %d", heir.Replica, heir.Stage, positions, fair)
+		}
+	}
+}
+
+func TestStandbysAvoidTheHoldersHost(t *testing.T) {
+	fleet, holders := newFleet(6, 0, 1, func(replica int) string { return fmt.Sprint("host", replica/5) }) // only the last is elsewhere
+	run(holders[5*stages], 500)
+	home := holders[0]
+	for range 50 {
+		if backup := fleet.Backup(fleet.Replica(home)); backup.Number != 5 {
+			t.Fatalf("the backup is replica %d", backup.Number)
+		}
+		if heir := heirOf(fleet, home); heir.Replica != 5 {
+			t.Fatalf("the heir is in replica %d", heir.Replica)
+		}
+	}
+	holders[5*stages].Verdict = health.Gone
+	if heir := heirOf(fleet, home); heir == nil || heir == home {
+		t.Error("with no other host, a peer on the same one must do")
+	}
+}
+
+func TestARefusalNamesItsCause(t *testing.T) {
+	for _, test := range []struct {
+		spoil func(*placement.Holder)
+		want  error
+		cause string
+	}{
+		{func(h *placement.Holder) { h.Verdict = health.Gone }, placement.ErrNoLiveStage, "stage 1"},
+		{func(h *placement.Holder) { h.Verdict, h.Leaving = health.Draining, true }, placement.ErrNoLiveStage, "stage 1"},
+		{func(h *placement.Holder) { h.Report.Memory = 1 }, placement.ErrTooLarge, "stage 1"},
+		{func(h *placement.Holder) { h.Report.Reserved = h.Report.Memory }, placement.ErrOverloaded, "stage 1 lacks the memory"},
+		{func(h *placement.Holder) { h.Report.Others = 1e6 }, placement.ErrOverloaded, "all the generations"},
+		{func(h *placement.Holder) { h.Report.Backlog, h.Report.Wait = time.Hour, time.Hour }, placement.ErrOverloaded, "too many prompts"},
+		{func(h *placement.Holder) { h.Report.Exposed = time.Hour }, placement.ErrOverloaded, "uncopied state"},
+	} {
+		fleet, holders := newFleet(2, 0, 1, oneHost)
+		test.spoil(holders[1])
+		if route, err := place(fleet); err != nil || route[1] != holders[3] {
+			t.Errorf("%s: with one good replica left, got %v, %v", test.cause, route, err)
+		}
+		test.spoil(holders[3])
+		if _, err := place(fleet); !errors.Is(err, test.want) || !strings.Contains(err.Error(), test.cause) {
+			t.Errorf("got %v, want %v with %q", err, test.want, test.cause)
+		}
+	}
+	empty, _ := newFleet(0, 0, 1, oneHost)
+	if _, err := place(empty); !errors.Is(err, placement.ErrNoLiveStage) {
+		t.Errorf("an empty fleet gave %v", err)
+	}
+}
+
+func TestPromptsGoPastALongBacklogOnly(t *testing.T) {
+	fleet, holders := newFleet(2, 0, 1, oneHost)
+	run(holders[stages], 100)
+	for backlog, want := range map[time.Duration]int{400 * time.Millisecond: 0, time.Second: 1} {
+		holders[0].Report.Backlog = backlog
+		if route, err := place(fleet); err != nil || route[0].Replica != want {
+			t.Errorf("with a backlog of %v, the route is in replica %d, %v", backlog, route[0].Replica, err)
+		}
+	}
+}
+
+func TestHolderNeedsStandbysBeforeItRefusesWork(t *testing.T) {
+	fleet, holders := newFleet(2, 0, 1, oneHost)
+	for exposed, want := range map[time.Duration]bool{time.Second: false, 2 * time.Second: true} {
+		for _, h := range holders {
+			h.Report.Exposed = exposed
+		}
+		if _, err := place(fleet); err != nil || fleet.NeedsStandbys(holders[0]) != want {
+			t.Errorf("with %v uncopied, NeedsStandbys is not %v, or a request gets %v", exposed, want, err)
+		}
+	}
+}
