@@ -19,8 +19,8 @@ sim: ## Simulate SEEDS (20000) seeded runs with faults, from FIRST (0); SEED=n r
 		$(if $(SEED),-first $(SEED) -seeds 1 -trace,-first $(or $(FIRST),0) -seeds $(or $(SEEDS),20000))
 
 .PHONY: mutants
-mutants: ## Remove each safeguard in turn, and fail unless the checker notices
-	go test ./internal/verify/sim -count=1 -timeout 1h -v -run '^TestMutants$$' -args -mutants
+mutants: ## Remove each safeguard and each policy in turn, and fail unless the simulator notices
+	go test ./internal/verify/sim -count=1 -timeout 1h -v -run '^TestMutants' -args -mutants
 
 .PHONY: lint
 lint: ## Lint every Go module and shell script

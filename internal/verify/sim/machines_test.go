@@ -62,6 +62,7 @@ func TestStandbysReturnAfterAMassLoss(t *testing.T) {
 		stats := s.gateway().owner.Stats()
 		s.expect(stats.Failovers > clients/2, "%s, only %d stages failed over", name, stats.Failovers)
 		s.expect(stats.Exposed == 0, "%s, %d generations still lack a standby", name, stats.Exposed)
+		s.expect(longestWait(s.clients) < time.Second, "%s, a stream waited %v while standbys were made", name, longestWait(s.clients))
 		s.finish()
 	}
 }

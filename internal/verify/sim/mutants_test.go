@@ -1,12 +1,14 @@
 package sim
 
 import (
+	"bytes"
 	"encoding/json"
 	"flag"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"regexp"
+	"strconv"
 	"strings"
 	"testing"
 
@@ -28,33 +30,104 @@ var mutants = []struct {
 	patches []patch
 }{
 	{"seal", audit.NoOldEpoch, []patch{
-		{"holder/reading.go", "b.sealing = nil\n\tb.in.Seal(&h.coder)", "b.sealing = nil"},
+		{"protocol/holder/reading.go", "b.sealing = nil\n\tb.in.Seal(&h.coder)", "b.sealing = nil"},
 	}},
 	{"lease proof", audit.NoOldEpoch, []patch{
-		{"link/session.go", "if now < s.provenUntil {", "if true {"},
+		{"protocol/link/session.go", "if now < s.provenUntil {", "if true {"},
 	}},
 	{"permit", audit.StepOnce, []patch{
-		{"holder/schedule.go", "now >= b.owner.permitUntil", "false"},
+		{"protocol/holder/schedule.go", "now >= b.owner.permitUntil", "false"},
 	}},
 	{"cursor", audit.SameTokens, []patch{
-		{"flow/flow.go", "m.From != in.Cursor || ", ""},
-		{"flow/flow.go", "had <= 0 || had >= m.Count", "true"},
+		{"protocol/flow/flow.go", "m.From != in.Cursor || ", ""},
+		{"protocol/flow/flow.go", "had <= 0 || had >= m.Count", "true"},
 	}},
 	{"epoch check", audit.NoOldEpoch, []patch{
-		{"link/connect.go", "hello.to.Instance == t.instance && slices.Contains(t.names, hello.to.Identity)", "len(t.names) > 0"},
+		{"protocol/link/connect.go", "hello.to.Instance == t.instance && slices.Contains(t.names, hello.to.Identity)", "len(t.names) > 0"},
 	}},
 	{"binding term", audit.StepOnce, []patch{
-		{"holder/owners.go", "if term > o.term {", "if false {"},
+		{"protocol/holder/owners.go", "if term > o.term {", "if false {"},
 	}},
 	{"checksum", audit.SameTokens, []patch{
-		{"holder/binding.go", "b.logSums.at[mark.Length] != mark.Sum", "false"},
+		{"protocol/holder/binding.go", "b.logSums.at[mark.Length] != mark.Sum", "false"},
 	}},
 	{"hand-back", audit.StepOnce, []patch{
-		{"owner/repair.go", "= old.final, ", "= 0, "},
+		{"protocol/owner/repair.go", "= old.final, ", "= 0, "},
 	}},
 	{"seal number", audit.StepOnce, []patch{
-		{"owner/repair.go", " && m.Number == b.seal.Number", ""},
+		{"protocol/owner/repair.go", " && m.Number == b.seal.Number", ""},
 	}},
+}
+
+// A policy's mutant keeps every promise of safety, and makes users wait. So a test catches it, and not the checker.
+var policyMutants = []struct {
+	name, test string
+	patches    []patch
+}{
+	{"self-doubt", "TestGatewayThatHearsFewMachinesDoubtsItself", []patch{
+		{"policy/health/silence.go", "d.trusted = 2*answered >= asked && answered > 0", "d.trusted = true"},
+	}},
+	{"slow verdict", "TestStarvedMachineLosesItsWork", []patch{
+		{"policy/health/health.go", "d.judgeSpeed(h, now)", ""},
+	}},
+	{"dead links", "TestMachineCutFromOtherStagesLosesItsWork", []patch{
+		{"policy/health/health.go", "d.noteEdges(h, now)", ""},
+	}},
+	{"lease loss", "TestMachineCutFromTheDirectoryHandsOver", []patch{
+		{"policy/health/health.go", "case d.losingLease(h, now):", "case false:"},
+	}},
+	{"broken engine", "TestFlakyEngineIsLeftAloneAndExits", []patch{
+		{"policy/health/engine.go", `h.penalty.impose(Broken, "its model has failed", time.Second, now)`, ""},
+		{"policy/health/health.go", "h.Quit = h.engine.broken(now)", ""},
+	}},
+	{"budget", "TestSlowCopiesLeaveTimeForPrompts", []patch{
+		{"policy/pace/pace.go", "func (b *Budget) FreeAt() clock.Time { return b.freeAt }", "func (b *Budget) FreeAt() clock.Time { return 0 }"},
+		{"policy/pace/classes.go", "window := int(most * b.Share() / maxShare)", "window := int(most) << 20"},
+	}},
+	{"placement across machines", "TestStandbysSurviveTheirHoldersMachine", []patch{
+		{"policy/placement/spares.go", "f.machines && holders[0].Together(others[0])", "false"},
+		{"policy/placement/spares.go", "f.machines && h.Together(need.Away)", "false"},
+		{"policy/steer/tend.go", "!(s.health.Machines() && h.Together(p.holder))", "true"},
+	}},
+	{"standbys", "TestStandbysSurviveTheirHoldersMachine", []patch{
+		{"policy/placement/standby.go", "s == ByBudget && length > allowance", "false"},
+	}},
+	{"slow start", "TestNewcomerIsNotRushed", []patch{
+		{"policy/placement/holder.go", "cold*f.usualLoad", "cold*0"},
+	}},
+	{"admission", "TestOverloadKeepsGoodputAndSpeed", []patch{
+		{"policy/placement/admission.go", "case request.Accepted:", "case true:"},
+	}},
+	{"shares", "TestKeyThatFloodsLeavesAnotherItsShare", []patch{
+		{"policy/steer/shares.go", "if s.most == 0 {", "if true {"},
+	}},
+	{"poison trials", "TestPoisonFailsAlone", []patch{
+		{"policy/health/engine.go", "return wire.Trial{Positions: max(h.Report.Span, firstSpan), Alone: true}, Undecided", "return wire.Trial{}, Undecided"},
+	}},
+}
+
+var figures = regexp.MustCompile(`measured: .*`)
+
+// TestMutantsOfThePolicy always checks that each patch still applies. With -mutants, it also demands
+// that the mutant's test fails, and prints what that measured.
+func TestMutantsOfThePolicy(t *testing.T) {
+	for _, m := range policyMutants {
+		t.Run(m.name, func(t *testing.T) {
+			overlay := writeOverlay(t, m.patches)
+			if !*runMutants {
+				return
+			}
+			out, _ := exec.CommandContext(t.Context(), "go", "test", "-vet=off", "-v", "-overlay", overlay, "-run", "^"+m.test+"$", ".",
+				"-args", "-seed", strconv.FormatUint(*workloadSeed, 10)).CombinedOutput()
+			lines := figures.FindAll(out, -1)
+			for _, line := range lines {
+				t.Logf("%s", line)
+			}
+			if len(lines) == 0 || !bytes.Contains(out, []byte("--- FAIL: "+m.test)) {
+				t.Errorf("%s did not catch it:\n%s", m.test, out[max(len(out)-2000, 0):])
+			}
+		})
+	}
 }
 
 var caught = regexp.MustCompile(`caught at seed .*`)
@@ -90,7 +163,7 @@ func writeOverlay(t *testing.T, patches []patch) string {
 	}
 	dir, replace := t.TempDir(), map[string]string{}
 	for _, p := range patches {
-		original, err := filepath.Abs(filepath.Join("..", "..", "protocol", p.file))
+		original, err := filepath.Abs(filepath.Join("..", "..", p.file))
 		must(err)
 		patched := filepath.Join(dir, strings.ReplaceAll(p.file, "/", "-"))
 		source, err := os.ReadFile(patched)

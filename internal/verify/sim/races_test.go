@@ -254,3 +254,24 @@ func TestResumeWithOtherTokensReusesNothing(t *testing.T) {
 	c.want = append(slices.Clone(r.Seen), s.reference(slices.Concat(r.Prompt, r.Seen), r.MaxTokens-len(r.Seen), uint32(r.Sampling.Seed))...)
 	s.finish()
 }
+
+func TestSpareIsDroppedWhileItsSealIsAwaited(t *testing.T) {
+	s := newScript(t)
+	c := s.streaming(10)
+	gateway, g := s.gateway(), c.stream.generation
+	deaf := s.pick(func(p *process) bool { return p.holder != nil && p.info.Stage == 2 && p != s.at(c, 2) })
+	peers := gateway.owner.Peers()
+	peerOf := func(p *process) *owner.Peer {
+		return peers[slices.IndexFunc(peers, func(peer *owner.Peer) bool { return peer.Address.Instance == p.links.Instance() })]
+	}
+	heir := s.pick(func(p *process) bool { return p.holder != nil && p.info.Stage == 1 && p != s.at(c, 1) })
+	s.block(gateway, deaf)
+	gateway.turn(func(now clock.Time) {
+		gateway.owner.AddSpare(g, 2, peerOf(deaf), owner.Spare{}, now)
+		gateway.owner.AddSpare(g, 1, peerOf(heir), owner.Spare{}, now)
+		gateway.owner.HandOver(g, 1, "a test", false, now)
+	})
+	s.awaitTokens(c, 3)
+	s.expect(s.at(c, 1) == heir && c.longestWait < time.Second, "the stream waited %v", c.longestWait)
+	s.finish()
+}

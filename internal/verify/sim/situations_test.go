@@ -45,3 +45,12 @@ func TestRandomPolicyBreaksNoPromise(t *testing.T) {
 		t.Errorf("a random verb moved a stage at once in %d runs, and there were %d failovers: too few to show anything", moved, failovers)
 	}
 }
+
+func TestPoisonCostsAtMostThreeProcesses(t *testing.T) {
+	m := &modes[slices.IndexFunc(modes, func(m mode) bool { return m.poisons })]
+	for seed := range uint64(300) {
+		if r := runMode(m, seed, tracer()); !r.OK() {
+			t.Fatalf("with poison, seed %d: %q\n%v", seed, r.Problems, r.Report)
+		}
+	}
+}

@@ -5,7 +5,9 @@ import (
 	"testing"
 	"time"
 
+	"fernhollow.example/baton/internal/protocol/wire"
 	"fernhollow.example/baton/internal/verify/audit"
+	"fernhollow.example/baton/model"
 )
 
 func TestStandbyAdoptsStateThatItsHolderComputed(t *testing.T) {
@@ -30,4 +32,18 @@ func TestStandbyAdoptsStateThatItsHolderComputed(t *testing.T) {
 	s.kill(heir)
 	s.awaitTokens(c, 2)
 	s.expect(s.at(c, 0) == old && s.finish().Completed == 1, "the stream did not end at the standby")
+}
+
+func TestStoredStateLoadsIntoItsOwnMemory(t *testing.T) {
+	// With no disk, a stage has room for a generation in its engine or in its store, and not in both.
+	tight := func(s *setup) {
+		s.stages, s.stateBytes, s.keepTurns = 1, 256, time.Minute
+		s.memory = wire.Reservation(model.Spec{Stages: 1, StateBytes: s.stateBytes}, 0, 600)
+	}
+	s := newScript(t, replicas(2), standbys, tight)
+	c := s.request(400, 100)
+	s.awaitTokens(c, 50)
+	s.kill(s.at(c, 0))
+	f := s.finish()
+	s.expect(f.Completed == 1 && f.RebuiltPositions < 100, "the standby did not take over: %+v", f)
 }

@@ -120,8 +120,8 @@ func (s *summary) period(name string, from, to seconds, goals waitGoals) (rate f
 	return rate
 }
 
-func (s *summary) repairs(from, to seconds) string {
-	a, b := s.sampleAt(from), s.sampleAt(to)
+func (r *replay) repairs(from, to seconds) string {
+	a, b := r.sampleAt(from), r.sampleAt(to)
 	return fmt.Sprintf("%d failovers, %d handovers, %d steps redone; positions: %d rebuilt, %d copied, %d reused",
 		b.failovers-a.failovers, b.handovers-a.handovers, b.redone-a.redone, b.rebuilt-a.rebuilt, b.copied-a.copied, b.reused-a.reused)
 }

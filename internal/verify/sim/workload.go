@@ -38,6 +38,7 @@ type clusterShape struct {
 	ActivationBytes int           `json:"activation_bytes"`
 	StepDelayMS     float64       `json:"step_delay_ms"`
 	CallCostMS      float64       `json:"call_cost_ms"`
+	ExportCostMS    float64       `json:"export_cost_ms"`
 	MemoryMiB       int           `json:"memory_mib"`
 	Proxies         int           `json:"proxies"`
 	Machines        *machineShape `json:"machines"` // without it, all share one machine
