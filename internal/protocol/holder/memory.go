@@ -210,7 +210,7 @@ func (h *Holder) pageOut(waiting *binding, now clock.Time) {
 	case victim == nil || !h.store.Spills(now):
 		h.dropStandbys(h.bytesFor(waiting.positions)-waiting.claimed, true, now)
 		h.displace(now)
-	case victim.yielding && now-waiting.queuedAt > maxResidence: // its handover may be waiting for memory in turn
+	case (victim.yielding || victim.kept != nil) && now-waiting.queuedAt > maxResidence: // it waits for a stage that may wait for memory too
 		h.displace(now)
 	case now-victim.residentAt >= h.residence(victim) && !victim.loading() && !victim.paged && !victim.yielding && victim.kept == nil:
 		victim.pagingOut, h.memory.victim = true, victim

@@ -57,8 +57,10 @@ func (r *Result) String() string {
 // Run simulates the cluster, the load and the faults that a seed stands for. If trace is not nil,
 // every message and fault is written to it.
 func Run(seed uint64, trace io.Writer) Result {
-	return runMode(&modes[seed%uint64(len(modes))], seed, trace)
+	return runMode(modeOf(seed), seed, trace)
 }
+
+func modeOf(seed uint64) *mode { return &modes[seed%uint64(len(modes))] }
 
 func runMode(m *mode, seed uint64, trace io.Writer) (result Result) {
 	random := rand.New(rand.NewPCG(seed, 0xba707))

@@ -21,6 +21,7 @@ import (
 var (
 	firstSeed = flag.Uint64("first", 0, "the first seed that TestSeeds runs")
 	seedCount = flag.Uint64("seeds", 400, "how many seeds TestSeeds runs")
+	onlyMode  = flag.String("mode", "", "skip the seeds of other modes")
 	stopAt    = flag.String("until", "", "stop once the checker finds this promise broken")
 	traced    = flag.Bool("trace", false, "print every message and fault; for one seed or one test")
 )
@@ -85,6 +86,9 @@ func TestSeeds(t *testing.T) {
 	for range runtime.GOMAXPROCS(0) {
 		workers.Go(func() {
 			for i := next.Add(1) - 1; i < *seedCount; i = next.Add(1) - 1 {
+				if *onlyMode != "" && modeOf(*firstSeed+i).name != *onlyMode {
+					continue
+				}
 				r := Run(*firstSeed+i, tracer())
 				if sum.add(&r); r.Report.Broken[audit.Promise(*stopAt)] > 0 {
 					t.Logf("caught at seed %d: %s", r.Seed, *stopAt)
