@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"fernhollow.example/baton/internal/policy/steer"
 	"fernhollow.example/baton/internal/protocol/owner"
 	"fernhollow.example/baton/internal/runtime/clock"
 	"fernhollow.example/baton/internal/verify/audit"
@@ -255,6 +256,12 @@ func TestResumeWithOtherTokensReusesNothing(t *testing.T) {
 	s.finish()
 }
 
+// unsteered is a gateway whose policy does nothing.
+type unsteered struct{ *steer.Gateway }
+
+func (u unsteered) Tick(now clock.Time)  { u.Owner.Tick(now) }
+func (u unsteered) Deadline() clock.Time { return u.Owner.Deadline() }
+
 func TestSpareIsDroppedWhileItsSealIsAwaited(t *testing.T) {
 	s := newScript(t)
 	c := s.streaming(10)
@@ -266,12 +273,16 @@ func TestSpareIsDroppedWhileItsSealIsAwaited(t *testing.T) {
 	}
 	heir := s.pick(func(p *process) bool { return p.holder != nil && p.info.Stage == 1 && p != s.at(c, 1) })
 	s.block(gateway, deaf)
+	gateway.machine = unsteered{gateway.owner}
 	gateway.turn(func(now clock.Time) {
 		gateway.owner.AddSpare(g, 2, peerOf(deaf), owner.Spare{}, now)
 		gateway.owner.AddSpare(g, 1, peerOf(heir), owner.Spare{}, now)
 		gateway.owner.HandOver(g, 1, "a test", false, now)
 	})
-	s.awaitTokens(c, 3)
-	s.expect(s.at(c, 1) == heir && c.longestWait < time.Second, "the stream waited %v", c.longestWait)
+	s.runFor(100 * time.Millisecond)
+	s.expect(s.at(c, 1) != heir, "the handover did not wait for the spare that reads its stage")
+	gateway.turn(func(now clock.Time) { gateway.owner.DropSpare(g, 2, now) })
+	s.expect(s.at(c, 1) == heir, "the handover still waits")
+	gateway.machine = gateway.owner
 	s.finish()
 }

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"fernhollow.example/baton/internal/protocol/owner"
 	"fernhollow.example/baton/internal/protocol/wire"
 	"fernhollow.example/baton/internal/verify/audit"
 	"fernhollow.example/baton/model"
@@ -46,4 +47,30 @@ func TestStoredStateLoadsIntoItsOwnMemory(t *testing.T) {
 	s.kill(s.at(c, 0))
 	f := s.finish()
 	s.expect(f.Completed == 1 && f.RebuiltPositions < 100, "the standby did not take over: %+v", f)
+}
+
+func TestMemoryRunsOutDuringTheLastImport(t *testing.T) {
+	s := newScript(t, replicas(1), func(s *setup) {
+		s.stages, s.stateBytes, s.cost, s.disks, s.keepTurns = 1, 256, 20*time.Microsecond, true, time.Minute
+		s.memory = wire.Reservation(model.Spec{Stages: 1, StateBytes: s.stateBytes}, 0, 700)
+	})
+	first := s.request(390, 5)
+	stage := s.at(first, 0)
+	s.awaitClients()
+	s.runFor(time.Second)
+	turn := first.request
+	turn.Prompt, turn.Seen, turn.Earlier, turn.MaxTokens = slices.Concat(turn.Prompt, turn.Seen), nil, owner.Whereabouts{}, 40
+	// The next turn's prefix takes two imports, of which the second is slow. A rival, which nothing may
+	// refuse, asks for memory while the prefix is read.
+	stage.disk.slowness = 100 * time.Millisecond
+	s.send(0, turn).follows = first
+	turn.Earlier.Generation = 1
+	s.send(50*time.Millisecond, turn).follows = first
+	s.watch = func(_ *process, e *audit.Event) {
+		if e.Kind == audit.Produced {
+			stage.engine.stuckFor, s.watch = 900*time.Millisecond, nil
+		}
+	}
+	f := s.finish()
+	s.expect(f.ReusedPositions == 2*384 && stage.holder.Stats().PagedOut > 0, "want two hits, and too little memory for both: %+v", f)
 }
