@@ -28,7 +28,7 @@ type scene struct {
 	url      func(gateway string) string
 	wanted   func() []string // the names that should be serving
 
-	// cursorsStayHome keeps clients from taking a cursor to another gateway by choice, since it may be of another release.
+	// cursorsStayHome keeps clients from taking a cursor to another gateway, since it may be of another release.
 	cursorsStayHome bool
 
 	clients     sync.WaitGroup

@@ -41,11 +41,22 @@ func upgrade(s *scene) {
 		}
 		s.settle()
 		s.rest()
-		if machine == 1 {
-			s.shuffled(func() { s.kill(covered, briefly, s.busiest(s.replica(0))) })
+		switch machine {
+		case 0:
+			s.disturbMixed(1, 2, gateways[1])
+		case 1:
+			s.disturbMixed(0, 1, gateways[0])
 		}
 	}
 	s.finishUpgrade(traces)
+}
+
+// disturbMixed kills a stage of one replica, freezes a stage of another and kills a gateway, while two versions serve.
+func (s *scene) disturbMixed(killed, frozen int, gateway *node) {
+	s.shuffled(
+		func() { s.kill(covered, briefly, s.busiest(s.replica(killed))) },
+		func() { s.freeze(covered, pastLease, s.busiest(s.replica(frozen))) },
+		func() { s.kill(gatewayDead, briefly, gateway) })
 }
 
 // rolling restarts one process at a time, from an older program if it has the same protocol. Halfway,
@@ -69,10 +80,7 @@ func rolling(s *scene) {
 		}
 		if machine == 0 {
 			s.rest()
-			s.shuffled(
-				func() { s.kill(covered, briefly, s.busiest(s.replica(0))) },
-				func() { s.freeze(covered, pastLease, s.busiest(s.replica(1))) },
-				func() { s.kill(gatewayDead, briefly, gateways[1]) })
+			s.disturbMixed(0, 1, gateways[1])
 		}
 	}
 	s.finishUpgrade(traces)

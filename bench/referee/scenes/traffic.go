@@ -48,7 +48,7 @@ func (s *scene) hangUp() {
 // pursue sees a request through as docs/http.md says, and returns its last cursor.
 func (s *scene) pursue(ctx context.Context, r *Request, gateway int) (cursor string) {
 	var seen []uint16
-	for refusals := 0; refusals < 3 || len(seen) > 0; gateway++ {
+	for refusals := 0; refusals < 3 || len(seen) > 0; {
 		a := s.exchange(ctx, r, s.gateways[gateway%len(s.gateways)], seen, cursor)
 		r.Attempts = append(r.Attempts, a)
 		for _, e := range a.Events {
@@ -65,6 +65,9 @@ func (s *scene) pursue(ctx context.Context, r *Request, gateway int) (cursor str
 		if turnedAway {
 			refusals++
 			time.Sleep(time.Duration(refusals%4) * 100 * time.Millisecond)
+		}
+		if !s.cursorsStayHome || cursor == "" {
+			gateway++
 		}
 	}
 	s.mu.Lock()
