@@ -2,6 +2,7 @@ package placement
 
 import (
 	"errors"
+	"math"
 	"time"
 
 	"fernhollow.example/baton/internal/runtime/clock"
@@ -67,6 +68,12 @@ func (f *Fleet) MaxLive(h *Holder, leeway float64) int {
 // and may have got in under a far higher limit, so a modest client gets more room above them.
 func fewLive(leeway float64) int { return int(minLive * leeway * leeway) }
 
+// waitLimit is the most reported wait at which a client's prompt is taken. A queue that stands is
+// reported three times over, so a modest client needs far more room above it than above other limits.
+func waitLimit(leeway float64) time.Duration {
+	return time.Duration(float64(maxWait) * math.Pow(leeway, 4))
+}
+
 // admits returns the limit that keeps a holder from taking a generation with some positions to
 // compute, or nil. It predicts two things: when the first token would come, and whether the
 // running streams would slow down.
@@ -84,7 +91,7 @@ func (f *Fleet) admits(h *Holder, request *Request, positions int, now clock.Tim
 		return memoryLimit
 	case Live(h) >= f.MaxLive(h, request.Leeway) || Live(h) > fewLive(request.Leeway) && max(r.Lag, r.Delay) > lag:
 		return tokenLimit
-	case drained(h, r.Wait, now) > stretch(maxWait):
+	case drained(h, r.Wait, now) > waitLimit(request.Leeway):
 		return promptLimit
 	case own > maxWait && backlog > stretch(maxWait)+own: // a long prompt may wait as long again as it takes
 		return &limit{promptLimit.cause, backlog - own}

@@ -124,6 +124,29 @@ func TestStandbysAvoidTheHoldersHost(t *testing.T) {
 	}
 }
 
+func TestAModestClientPassesAStandingQueueOfPrompts(t *testing.T) {
+	for _, test := range []struct {
+		queue  time.Duration
+		leeway float64
+		want   error
+	}{
+		{time.Second / 2, 1, nil},
+		{2500 * time.Millisecond, 1, placement.ErrOverloaded},
+		{2500 * time.Millisecond, 1.5, nil},
+		{4 * time.Second, 1.5, placement.ErrOverloaded},
+	} {
+		fleet, holders := newFleet(2, 0, 1, oneHost)
+		for _, h := range holders {
+			h.Report.Wait = 3 * test.queue // as a holder reports a queue that stands
+		}
+		fleet.Survey(now)
+		request := &placement.Request{Known: 10, Expected: 20, Positions: 20, Leeway: test.leeway}
+		if _, err := fleet.Route(make([]*placement.Holder, stages), request, now); !errors.Is(err, test.want) {
+			t.Errorf("a queue of %v and a leeway of %v gave %v, want %v", test.queue, test.leeway, err, test.want)
+		}
+	}
+}
+
 func TestARefusalNamesItsCause(t *testing.T) {
 	for _, test := range []struct {
 		spoil func(*placement.Holder)
