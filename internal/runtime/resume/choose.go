@@ -10,7 +10,7 @@ import (
 )
 
 const (
-	// shunTime is how long a gateway that lost a request comes after the other ready ones.
+	// shunTime is how long a gateway that lost a request, or could serve none, comes after its like.
 	shunTime = 3 * time.Second
 	// leastTries is how often a request may be sent when there are fewer URLs than that. One that
 	// lost a request and still answers is likely a load balancer, with other gateways behind it.
@@ -41,6 +41,7 @@ const (
 	rankReady rank = iota
 	rankShunned
 	rankFull
+	rankUnable
 	rankLeaving
 	rankSilent
 )
@@ -51,6 +52,8 @@ func (s *search) rank(g *gateway) rank {
 		return rankSilent
 	case g.retired || g.beat.Draining || g == s.lost: // a drain's cut may come before the beat that tells of it
 		return rankLeaving
+	case g.state != unknown && !g.beat.Ready && s.clock < g.shunnedUntil:
+		return rankUnable // it is idle, so its load would put it before those that are only full
 	case g.state != unknown && !g.beat.Ready:
 		return rankFull
 	case s.clock < g.shunnedUntil:
@@ -140,6 +143,9 @@ func (s *search) note(g *gateway, err error) (final bool) {
 	case rejected:
 		return !s.resuming() // during an upgrade, only some gateways can take a resume
 	case refused:
+		if reply, ok := errors.AsType[*Reply](err); ok && reply.Status == http.StatusServiceUnavailable {
+			g.shunnedUntil = s.clock + shunTime
+		}
 		if s.refused && !s.resuming() {
 			s.retries = max(0, s.retries-1)
 		}

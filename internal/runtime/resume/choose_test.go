@@ -65,6 +65,22 @@ func TestARefusalTriesAnotherGatewayOnlyIfItIsReady(t *testing.T) {
 	})
 }
 
+func TestAFullGatewayComesBeforeOneThatCannotServe(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		starting, full := newFake(), newFake()
+		starting.refuse(http.StatusServiceUnavailable, "no_live_stage")
+		starting.beat, full.beat = beat{}, beat{Live: 1000}
+		p := newPool(t, direct(starting, full))
+		time.Sleep(2 * tick)
+		_, err := tryOpen(t, p)
+		wantStatus(t, err, http.StatusServiceUnavailable)
+		for range 10 {
+			open(t, p)
+		}
+		wantPosts(t, []*fake{starting, full}, 1, 10)
+	})
+}
+
 func TestOverloadIsNotMultiplied(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		all := []*fake{newFake(), newFake(), newFake()}
