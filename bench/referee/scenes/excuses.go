@@ -28,7 +28,7 @@ const (
 	// "After 2 to 5 s it refuses new requests with 503 and, if there is another gateway, cuts its resumable streams
 	// as if it had died. Other streams wait for the cut to heal, and fail after 29 s."
 	gatewayCutOff effect = "gateway cut off"
-	// http.md: "A draining gateway cuts its resumable streams at once if there is another gateway. It finishes the rest."
+	// http.md: "If there is another gateway, a draining one cuts each resumable stream as soon as it has a token. It finishes the rest."
 	gatewayDraining effect = "gateway draining"
 	// "With no live replica of a stage, new requests are refused, and accepted ones wait that long
 	// for one." With no quorum: "Streams pause when leases can no longer be proven, and new requests
