@@ -23,6 +23,8 @@ const (
 	maxFailures = 6
 	// maxCasualties is how many processes one request may end or hang.
 	maxCasualties = 3
+	// longestCall leaves a generation time to move before it has been without progress for 30 s.
+	longestCall = 20 * time.Second
 	// anySpan is the positions to try when it is not known how many the lost holder was computing.
 	anySpan = 256
 )
@@ -53,7 +55,7 @@ func (d *Detector) Stuck(h *Holder) bool {
 	if expected == 0 {
 		expected, _ = d.peersTime(h, 4)
 	}
-	return r.Running > wire.StuckAfter(expected)
+	return r.Running > min(wire.StuckAfter(expected), longestCall)
 }
 
 // Record is what is held against one stage of a generation since its last token. The zero value is clean.
@@ -138,7 +140,10 @@ func (d *Detector) Struck(r *Record, h *Holder, stuck, fresh, trying bool, lengt
 			peers++
 		}
 	}
-	if stuck || r.casualties >= maxCasualties-1 || fresh && peers < maxCasualties {
+	if r.casualties >= maxCasualties-1 { // the lost holder may have got further than it had reported
+		return wire.Trial{Positions: length, Alone: true}, Undecided
+	}
+	if stuck || fresh && peers < maxCasualties {
 		return wire.Trial{Positions: max(h.Report.Span, firstSpan), Alone: true}, Undecided
 	}
 	return wire.Trial{}, Undecided
@@ -156,7 +161,7 @@ func (d *Detector) Cleared(r *Record, now clock.Time) {
 			e.faults = append(e.faults, fault{f.Call, now})
 		}
 	}
-	*r = Record{}
+	r.failures = nil // casualties stay until the next token, since the poison may lie beyond the trial
 }
 
 // Banned takes the news that a request has been found to be bad, which explains recent failures.
