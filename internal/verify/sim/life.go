@@ -129,6 +129,7 @@ func (p *process) renew(l *lease) {
 func (p *process) startAgain(now clock.Time) {
 	p.world.say("%v has lost its name", p)
 	p.machine.Stop(now)
+	p.world.restarts++
 	if p.draining {
 		p.die(false)
 		return

@@ -77,18 +77,29 @@ var (
 	}
 )
 
+// survivorsHaveRoom reports whether the accepted work fits all replicas but one, as the 5 s promise assumes.
+func (w *world) survivorsHaveRoom() bool {
+	var needed int64
+	for _, c := range w.clients {
+		if c.stream != nil {
+			needed += wire.Reservation(w.spec, 0, len(c.request.Prompt)+c.request.MaxTokens)
+		}
+	}
+	return needed <= int64(w.replicas-1)*w.memory
+}
+
 func loseStage(w *world, p *process) func() {
 	if w.chance(0.4) {
-		return w.freeze(p, w.anyPoint(), true)
+		return w.freeze(p, w.anyPoint(), w.survivorsHaveRoom())
 	}
-	return w.crash(p, w.anyPoint(), w.chance(0.3), true)
+	return w.crash(p, w.anyPoint(), w.chance(0.3), w.survivorsHaveRoom())
 }
 
 func loseReplica(w *world, victim *process) func() {
 	silent := w.chance(0.5)
 	for _, p := range w.processes {
 		if p.holder != nil && p.info.Replica == victim.info.Replica {
-			w.crash(p, betweenTurns, silent, true)
+			w.crash(p, betweenTurns, silent, w.survivorsHaveRoom())
 		}
 	}
 	return nil
@@ -133,8 +144,10 @@ func newNemesis(w *world, m *mode) *nemesis {
 	return n
 }
 
+func (n *nemesis) seemingDeaths() int { return n.deaths + n.world.exits + n.world.restarts }
+
 func (n *nemesis) overhear(message []byte) {
-	if n.deaths+n.world.exits == 0 {
+	if n.seemingDeaths() == 0 {
 		return
 	}
 	m, _, _ := n.coder.Decode(message)

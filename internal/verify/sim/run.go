@@ -309,5 +309,5 @@ func (c *client) rambles() bool { return c.request.MaxTokens >= shortestRamble }
 // calls have failed, or a second death has come in the very call that it had to itself.
 func (n *nemesis) framed(c *client) bool {
 	diedAlone := slices.ContainsFunc(c.generations, func(id uint64) bool { return n.lostOnTrial[id] })
-	return n.world.failedCalls[c.seed()] >= 3 || diedAlone && n.deaths+n.world.exits > 1
+	return n.world.failedCalls[c.seed()] >= 3 || diedAlone && n.seemingDeaths() > 1
 }

@@ -73,6 +73,8 @@ type world struct {
 	reached   situations
 	// exits counts the processes that ended by their own doing, and stuckExits those whose engine had hung.
 	exits, stuckExits int
+	// restarts counts the instances that lost their names. A peer cannot tell the next from a new process.
+	restarts int
 	// failedCalls counts the injected failures of calls, by the seed of each generation in them.
 	failedCalls map[uint32]int
 	// died, if set, learns of each process's end.
