@@ -66,7 +66,9 @@ type Fleet struct {
 	columns  [][]*Holder // by stage
 	machines bool
 
-	usualLoad float64
+	// The means over serving holders.
+	usualLoad    float64
+	usualBacklog time.Duration
 }
 
 // NewFleet returns a fleet with no holders.
@@ -121,14 +123,18 @@ func (f *Fleet) Survey(now clock.Time) {
 		}
 	}
 	f.usualLoad = float64(total) / float64(max(serving, 1))
+	backlog := time.Duration(0)
 	for _, r := range f.ring {
 		r.crowding = 0
-		for stage := 0; stage < len(r.stages) && len(crowding) > 0; stage++ {
+		own := time.Duration(0)
+		for stage := range r.stages {
 			if h := r.At(stage); h != nil {
-				r.crowding = max(r.crowding, crowding[h.Host])
+				r.crowding, own = max(r.crowding, crowding[h.Host]), max(own, drained(h, h.Report.Backlog, now))
 			}
 		}
+		backlog += max(r.crowding, own)
 	}
+	f.usualBacklog = backlog / time.Duration(max(len(f.ring), 1))
 }
 
 // Replica returns the replica of a holder, or nil if it has left the fleet.
@@ -153,7 +159,8 @@ func (f *Fleet) Lighter(to, from *Holder, now clock.Time) bool {
 // Relief returns a replica to which a generation should move from a crowded home, or nil.
 func (f *Fleet) Relief(home *Replica, now clock.Time) *Replica {
 	// The gap is wider than any that the choice of homes leaves on purpose.
-	const factor, margin = 1.5, 8
+	const factor = 1.5
+	margin := minSlack + min(f.usualLoad, maxSlack)/4
 	load := func(r *Replica) float64 {
 		others, most := 0.0, 0.0
 		for stage := range r.stages {

@@ -14,20 +14,21 @@ import (
 const (
 	// Each gateway leans towards its own part of the ring, and towards the replicas where it has most
 	// of the work. So gateways share few holders, which keeps heartbeats few and batches full.
-	nearPreference = 0.25
+	nearPreference = 0.4
 	ownPreference  = 0.15
 	// firstCost is for a holder where the gateway runs nothing, and which would start sending it heartbeats.
-	firstCost = 0.15
+	firstCost = 0.2
 	// borrowCost is for a stage that the home lacks, which costs two more links.
 	borrowCost = 0.2
 	// Waiting prompts count beyond freeBacklog, and each backlogUnit of them as much as the usual load.
+	// Both grow with the usual backlog, or a busy fleet's noise would scatter every gateway over all of it.
 	freeBacklog = 100 * time.Millisecond
 	backlogUnit = 250 * time.Millisecond
 	// A stored prefix is worth storedPreference and the time that it saves, up to maxStoredPreference.
 	storedPreference    = 0.5
 	maxStoredPreference = 4
-	// fewGenerations are so few that balance matters less than the number of links.
-	fewGenerations = 8
+	// Balance matters less than the number of links, within a tenth of what a holder can run and these bounds.
+	minSlack, maxSlack = 8, 64
 )
 
 // Request is a generation that needs a route.
@@ -49,7 +50,8 @@ func (f *Fleet) score(h *Holder, crowding time.Duration, now clock.Time) float64
 	r := &h.Report
 	backlog := max(drained(h, r.Backlog, now), crowding)
 	full := float64(r.Reserved) / float64(max(r.Memory, 1))
-	return f.load(h, now)/(f.usualLoad+fewGenerations) + float64(max(backlog-freeBacklog, 0))/float64(backlogUnit) + 2*full*full*full*full
+	slack := min(max(f.MaxLive(h, 1)/10, minSlack), maxSlack)
+	return f.load(h, now)/(f.usualLoad+float64(slack)) + float64(max(backlog-freeBacklog-2*f.usualBacklog, 0))/float64(backlogUnit+2*f.usualBacklog) + 2*full*full*full*full
 }
 
 // Route picks a home and a holder for each stage of a generation, or refuses it. Stages that the

@@ -12,7 +12,7 @@ import (
 
 const (
 	// ackAllowance is how long a peer may sit on an acknowledgement.
-	ackAllowance = 100 * time.Millisecond
+	ackAllowance = 160 * time.Millisecond
 	// unheardLife is how long a dead link is retried. Until it works again, owners keep work off it.
 	unheardLife = time.Minute
 	// reconnectEvery spaces out new sessions to a source whose last one ended.

@@ -27,7 +27,7 @@ const (
 	ackBytes         = 256 << 10 // received bytes that are acknowledged at once
 	maxBufferedBytes = 128 << 20 // unacknowledged, or waiting for a proof; beyond it the session ends
 
-	ackDelay    = 40 * time.Millisecond  // for a frame going the other way to carry the acknowledgement
+	ackDelay    = 100 * time.Millisecond // for a frame going the other way to carry the acknowledgement
 	probeAfter  = 600 * time.Millisecond // of quiet; less than minStall, so a reset is not taken for a cut
 	askEvery    = 50 * time.Millisecond
 	maxAskEvery = time.Second
