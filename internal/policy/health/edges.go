@@ -38,16 +38,17 @@ type isolation struct {
 
 func (e *edge) certain(now clock.Time) bool { return e.counts && e.open && now-e.since >= certainAfter }
 
+func (h *Holder) ails() bool { return h.suspect || h.down || h.Report.Delay > 2*slowMargin }
+
 func (d *Detector) noteEdges(h *Holder, now clock.Time) {
-	for _, e := range d.edges {
-		if e.from == h {
-			e.open = e.open && slices.Contains(h.Report.Unheard, e.to.Instance)
-		}
+	for _, e := range h.edges {
+		e.open = e.open && slices.Contains(h.Report.Unheard, e.to.Instance)
 	}
 	for _, instance := range h.Report.Unheard {
 		to := d.byInstance[instance]
-		if to != nil && to != h && !slices.ContainsFunc(d.edges, func(e *edge) bool { return e.open && e.from == h && e.to == to }) {
-			d.edges = append(d.edges, &edge{from: h, to: to, since: now, seenAt: now, open: true})
+		if to != nil && to != h && !slices.ContainsFunc(h.edges, func(e *edge) bool { return e.open && e.to == to }) {
+			e := &edge{from: h, to: to, since: now, seenAt: now, open: true}
+			d.edges, h.edges = append(d.edges, e), append(h.edges, e)
 			d.DeadLinks++
 			d.pollAll([]*Holder{to}, now) // it is more likely dead than cut off
 		}
@@ -59,8 +60,8 @@ func (d *Detector) judgeEdges(now clock.Time) {
 		return
 	}
 	d.edges = slices.DeleteFunc(d.edges, func(e *edge) bool {
-		// An end that has been silent explains the link, also for a moment after it is back.
-		if e.explained = false; e.from.suspect || e.to.suspect || e.from.down || e.to.down {
+		// An end that has been silent or starved explains the link, also for a moment after it is back.
+		if e.explained = false; e.from.ails() || e.to.ails() {
 			e.since, e.seenAt = now+certainAfter, 0
 		} else if e.open && now >= e.since {
 			e.seenAt = now
@@ -68,7 +69,11 @@ func (d *Detector) judgeEdges(now clock.Time) {
 		if e.counts = now >= e.since && e.to.HeardAt >= e.since && e.seenAt > 0; !e.counts && e.open && now >= e.since {
 			d.pollAll([]*Holder{e.to, e.from}, now)
 		}
-		return !e.open && now-e.seenAt > edgeMemory || e.from.Delisted || e.to.Delisted
+		over := !e.open && now-e.seenAt > edgeMemory || e.from.Delisted || e.to.Delisted
+		if over {
+			e.from.edges = slices.DeleteFunc(e.from.edges, func(other *edge) bool { return other == e })
+		}
+		return over
 	})
 	for d.machines && d.blameMachine(now) {
 	}
@@ -150,8 +155,11 @@ func (d *Detector) Dead(a, b *Holder, now clock.Time) bool {
 	if !a.Together(b) && (cut(a) || cut(b)) {
 		return true
 	}
-	return slices.ContainsFunc(d.edges, func(e *edge) bool {
-		between := e.from == a && e.to == b || e.from == b && e.to == a
-		return between && (e.certain(now) || e.open && e.counts && e.explained)
+	return a.cannotHear(b, now) || b.cannotHear(a, now)
+}
+
+func (h *Holder) cannotHear(other *Holder, now clock.Time) bool {
+	return slices.ContainsFunc(h.edges, func(e *edge) bool {
+		return e.to == other && (e.certain(now) || e.open && e.counts && e.explained)
 	})
 }

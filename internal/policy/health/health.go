@@ -71,6 +71,7 @@ type Holder struct {
 
 	domain *domain
 	silence
+	edges []*edge // the dead links that it reports
 	engine
 	slowSince clock.Time
 	quickest  wire.Costs // that it has reported

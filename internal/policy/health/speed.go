@@ -40,7 +40,7 @@ func (d *Detector) starved(h *Holder) bool {
 	if h.Report.Delay <= slowMargin {
 		return false
 	}
-	usual, known := d.quantile(d.byStage[h.Stage], 0.5, func(other *Holder) (time.Duration, bool) {
+	usual, known := d.quantile(d.byStage[h.Stage], 0.8, func(other *Holder) (time.Duration, bool) {
 		return other.Report.Delay, !other.Together(h) && other.Verdict == Serving
 	})
 	return known && h.Report.Delay > slowMargin+delayFactor*usual

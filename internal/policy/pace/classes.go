@@ -24,5 +24,9 @@ func (b *Budget) Window(class Class) int {
 	return max(window, 2)
 }
 
+// PromptRest is how long prompts stay off the core after a slice. The kernel shares a busy core equally,
+// so this is how one process's prompts make way for another's tokens and rebuilds.
+func (b *Budget) PromptRest() time.Duration { return 3 * max(b.delay-2*target, 0) }
+
 // Calm reports whether a process with some delay has time for rebalancing.
 func Calm(delay time.Duration) bool { return delay <= target }

@@ -32,6 +32,7 @@ type Budget struct {
 	total   time.Duration
 	samples int
 	delay   time.Duration
+	spent   time.Duration
 }
 
 // Observe takes one sample of how long the process waited for a core.
@@ -46,8 +47,12 @@ func (b *Budget) Observe(delay time.Duration, now clock.Time) {
 	} else {
 		b.share = min(b.Share()*growth, maxShare)
 	}
+	// Calm says nothing about a share that was not used, so a burst of work has to earn its own.
+	if b.freeAt > 0 {
+		b.share = min(b.share, max(2*float64(b.spent)/float64(now-b.since), minShare))
+	}
 	b.delay += (mean - b.delay) / 2
-	b.since, b.total, b.samples = now, 0, 0
+	b.since, b.total, b.samples, b.spent = now, 0, 0, 0
 }
 
 // Delay is the recent average of the samples.
@@ -67,6 +72,7 @@ func (b *Budget) FreeAt() clock.Time { return b.freeAt }
 // Spend accounts for a piece of work that took some time. Up to slack of earlier idle time counts
 // towards the rest that follows, for a process that seldom gets to ask.
 func (b *Budget) Spend(took, slack time.Duration, now clock.Time) {
+	b.spent += took
 	rest := min(time.Duration(float64(took)/b.Share()), took+max(took, time.Second))
 	b.freeAt = max(b.freeAt, now-took-slack) + rest
 }

@@ -65,6 +65,7 @@ type Fleet struct {
 	ring     []*Replica
 	columns  [][]*Holder // by stage
 	machines bool
+	gateways int
 
 	// The means over serving holders.
 	usualLoad    float64
@@ -83,6 +84,7 @@ func (f *Fleet) Set(holders []*Holder, machines bool, rank, gateways int) {
 	}
 	clear(f.columns)
 	before := f.byNumber
+	f.gateways = gateways
 	f.byNumber, f.byBits, f.ring, f.machines = map[int]*Replica{}, map[uint32]*Holder{}, nil, machines
 	for _, h := range holders {
 		r := f.byNumber[h.Replica]

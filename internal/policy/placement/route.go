@@ -14,10 +14,10 @@ import (
 const (
 	// Each gateway leans towards its own part of the ring, and towards the replicas where it has most
 	// of the work. So gateways share few holders, which keeps heartbeats few and batches full.
-	nearPreference = 0.4
-	ownPreference  = 0.15
+	nearPreference = 0.15
+	ownPreference  = 0.1
 	// firstCost is for a holder where the gateway runs nothing, and which would start sending it heartbeats.
-	firstCost = 0.2
+	firstCost = 0.15
 	// borrowCost is for a stage that the home lacks, which costs two more links.
 	borrowCost = 0.2
 	// Waiting prompts count beyond freeBacklog, and each backlogUnit of them as much as the usual load.
@@ -51,7 +51,7 @@ func (f *Fleet) score(h *Holder, crowding time.Duration, now clock.Time) float64
 	backlog := max(drained(h, r.Backlog, now), crowding)
 	full := float64(r.Reserved) / float64(max(r.Memory, 1))
 	slack := min(max(f.MaxLive(h, 1)/10, minSlack), maxSlack)
-	return f.load(h, now)/(f.usualLoad+float64(slack)) + float64(max(backlog-freeBacklog-2*f.usualBacklog, 0))/float64(backlogUnit+2*f.usualBacklog) + 2*full*full*full*full
+	return f.load(h, now)/max(f.usualLoad+minSlack, float64(slack)) + float64(max(backlog-freeBacklog-2*f.usualBacklog, 0))/float64(backlogUnit+2*f.usualBacklog) + 2*full*full*full*full
 }
 
 // Route picks a home and a holder for each stage of a generation, or refuses it. Stages that the

@@ -106,6 +106,8 @@ type Need struct {
 	Away *Holder
 	// Bytes are what it takes now, and Most what it could grow to.
 	Bytes, Most int64
+	// Positions are to be recomputed.
+	Positions int
 	// Backup is preferred. It may be nil.
 	Backup *Replica
 	// LastResort accepts any holder that answers, even Away, or one that is short of room.
@@ -116,8 +118,8 @@ type Need struct {
 
 // Heir returns the holder that would have a spare ready soonest, or nil.
 //
-// Each orphan is placed by itself and charged to its heir, so a herd spreads by cost. Some noise
-// keeps gateways, which do not see each other's choices, from agreeing on one victim.
+// Each orphan is placed by itself and charged to its heir, so a herd spreads by cost. Noise, as large as
+// what the other gateways may be sending unseen, keeps them from agreeing on one victim.
 func (f *Fleet) Heir(need Need, now clock.Time) *Holder {
 	const tier = time.Hour
 	var best *Holder
@@ -133,6 +135,7 @@ func (f *Fleet) Heir(need Need, now clock.Time) *Holder {
 		}
 		r := f.Replica(h)
 		score := max(drained(h, h.Report.Backlog, now), r.crowding) + time.Duration(Live(h)+f.random.IntN(8))*generationCost
+		score += time.Duration(f.random.Float64() * float64(f.gateways*f.spec.Stages) * float64(timeFor(h, need.Positions)))
 		score += 2 * tier * time.Duration(h.Verdict)
 		if r != need.Backup {
 			score += newLinkCost / 2

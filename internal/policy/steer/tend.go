@@ -155,7 +155,7 @@ func (s *Gateway) prepareHeir(p *place, lastResort bool) {
 
 func (s *Gateway) startRebuild(p *place, lastResort bool) {
 	need := s.need(p)
-	need.LastResort = lastResort
+	need.LastResort, need.Positions = lastResort, p.g.Length()
 	h := s.fleet.Heir(need, p.now)
 	if h == nil || s.health.Stuck(h) || p.plan.avoids(h) && p.plan.rests(p.stage, p.now) {
 		return

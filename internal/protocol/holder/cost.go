@@ -33,6 +33,8 @@ const (
 	maxTransferBytes = 2 << 20
 	// byteTime is roughly the CPU time to move a byte to another process or to the disk.
 	byteTime = time.Nanosecond
+	// pacedByteTime adds what the other end spends on it, mostly on finding it a page.
+	pacedByteTime = 3 * time.Nanosecond
 )
 
 // sample is a running mean of calls.

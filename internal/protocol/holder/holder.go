@@ -259,6 +259,9 @@ func (h *Holder) Deadline() clock.Time {
 	if h.hasPacedWork() && !h.running && h.budget.FreeAt() > h.tickedAt {
 		deadline = min(deadline, h.budget.FreeAt())
 	}
+	if len(h.prompts) > 0 && !h.running && h.promptsRestUntil > h.tickedAt {
+		deadline = min(deadline, h.promptsRestUntil)
+	}
 	if h.running || len(h.turns.retired)+len(h.fetching)+len(h.unheard) > 0 || h.bequest.pending() {
 		deadline = min(deadline, h.tickedAt+watchEvery)
 	}

@@ -155,6 +155,7 @@ func (h *Holder) finishSteps(job *Job, took time.Duration, now clock.Time) {
 	if job.promptPositions > 0 {
 		h.stretch.add(now-h.promptsSince, h.engine.run.of(job.promptPositions))
 		h.promptsSince, h.promptsTook = now, min(took, 2*h.engine.run.of(job.positions))
+		h.promptsRestUntil = now + h.budget.PromptRest()
 	}
 	h.resize()
 }

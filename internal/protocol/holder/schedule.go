@@ -55,6 +55,7 @@ type scheduler struct {
 	// promptsSince is when prompts last began to wait for a call, and promptsTook how long their last took.
 	promptsSince, rebuildsSince clock.Time
 	promptsTook                 time.Duration
+	promptsRestUntil            clock.Time // see pace.Budget.PromptRest
 
 	budget  pace.Budget
 	sizes   sizes
@@ -139,7 +140,11 @@ func (h *Holder) dueAt(b *binding) clock.Time {
 // HasWork reports whether Next may return a job.
 func (h *Holder) HasWork(now clock.Time) bool {
 	return len(h.closing) > 0 || h.links.Leased(now) && h.engine.failure == nil &&
-		(h.tokens.len()+len(h.prompts) > 0 || h.hasAwaitedWork() || h.mayDoPacedWork(now))
+		(h.tokens.len() > 0 || h.mayDoPrompts(now) || h.hasAwaitedWork() || h.mayDoPacedWork(now))
+}
+
+func (h *Holder) mayDoPrompts(now clock.Time) bool {
+	return len(h.prompts) > 0 && now >= h.promptsRestUntil
 }
 
 func (h *Holder) hasAwaitedWork() bool {
@@ -210,7 +215,7 @@ func (h *Holder) tokensGoFirst(now clock.Time) bool {
 	case h.sizes.rider > 0: // other steps join the tokens' call
 		return true
 	case h.tokensLast:
-		return len(h.rebuilds) == 0 && (len(h.prompts) == 0 || now-h.promptsSince < (promptShare-1)*h.promptsTook)
+		return len(h.rebuilds) == 0 && (!h.mayDoPrompts(now) || now-h.promptsSince < (promptShare-1)*h.promptsTook)
 	case len(h.rebuilds) > 0 && h.rebuilds.peek().role == wire.Current || len(h.imports) > 0 && h.imports.peek().role == wire.Current:
 		// Over a whole pipeline, a stream that was spared waits half as long as one that was hit.
 		deferral := min((now-h.rebuildsSince)/time.Duration(2*h.config.Spec.Stages), maxTokenDeferral)

@@ -95,7 +95,7 @@ func (h *Holder) finishTransfers(job *Job, took time.Duration, now clock.Time) {
 		cost.add(took/time.Duration(calls), (positions+calls-1)/calls)
 	}
 	if job.paced {
-		h.budget.Spend(took+time.Duration(positions*h.copyBytes)*byteTime, 2*h.engine.run.call(), now)
+		h.budget.Spend(took+time.Duration(positions*h.copyBytes)*pacedByteTime, 2*h.engine.run.call(), now)
 	}
 }
 

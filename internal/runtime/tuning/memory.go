@@ -4,7 +4,6 @@ import (
 	"os"
 	"runtime"
 	"runtime/debug"
-	"runtime/metrics"
 	"sync"
 
 	"github.com/KimMachineGun/automemlimit/memlimit"
@@ -76,11 +75,10 @@ func LimitMemory(state int64) {
 }
 
 func applySoftLimit() {
-	live := []metrics.Sample{{Name: "/gc/heap/live:bytes"}}
-	metrics.Read(live)
+	live := liveHeap()
 	softLimit.mu.Lock()
 	defer softLimit.mu.Unlock()
-	limit := softLimitFor(softLimit.state, int64(live[0].Value.Uint64()))
+	limit := softLimitFor(softLimit.state, live)
 	if limit != softLimit.applied {
 		softLimit.applied = limit
 		debug.SetMemoryLimit(limit)

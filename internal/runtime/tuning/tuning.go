@@ -5,18 +5,22 @@ import (
 	"os"
 	"runtime"
 	"runtime/debug"
+	"runtime/metrics"
 )
 
 // Settings are for one kind of process. Zero keeps Go's default.
 type Settings struct {
 	Threads   int
 	GCPercent int
+	// MinGarbage raises GCPercent for a small heap, so that it may grow by this many bytes between collections.
+	MinGarbage int64
 }
 
 // Stage is for a stage, which computes on one core. With a second thread, Go wakes it for every
 // frame and moves the work between cores, which triples the cost of a cheap step. Nearly all of
-// the heap is state with no pointers, so collecting often is cheap and keeps memory tight.
-var Stage = Settings{Threads: 1, GCPercent: 10}
+// the heap is state with no pointers, so collecting often is cheap and keeps memory tight. But each
+// collection also scans every link's stack, which a newcomer would do for every few prompts.
+var Stage = Settings{Threads: 1, GCPercent: 10, MinGarbage: 12 << 20}
 
 // Apply leaves alone what the environment sets.
 func (s Settings) Apply() {
@@ -24,6 +28,18 @@ func (s Settings) Apply() {
 		runtime.GOMAXPROCS(s.Threads)
 	}
 	if s.GCPercent > 0 && os.Getenv("GOGC") == "" {
-		debug.SetGCPercent(s.GCPercent)
+		s.applyGCPercent()
+		afterEachCollection(s.applyGCPercent)
 	}
+}
+
+func (s Settings) applyGCPercent() {
+	const leastHeap = 4 << 20 // the runtime scales its first target from this
+	debug.SetGCPercent(max(s.GCPercent, int(100*s.MinGarbage/max(liveHeap(), leastHeap))))
+}
+
+func liveHeap() int64 {
+	live := []metrics.Sample{{Name: "/gc/heap/live:bytes"}}
+	metrics.Read(live)
+	return int64(live[0].Value.Uint64())
 }
