@@ -48,7 +48,7 @@ func (b *Budget) Observe(delay time.Duration, now clock.Time) {
 		b.share = min(b.Share()*growth, maxShare)
 	}
 	// Calm says nothing about a share that was not used, so a burst of work has to earn its own.
-	if b.freeAt > 0 {
+	if b.freeAt > 0 && b.freeAt < now {
 		b.share = min(b.share, max(2*float64(b.spent)/float64(now-b.since), minShare))
 	}
 	b.delay += (mean - b.delay) / 2

@@ -50,7 +50,10 @@ func (f *Fleet) score(h *Holder, crowding time.Duration, now clock.Time) float64
 	r := &h.Report
 	backlog := max(drained(h, r.Backlog, now), crowding)
 	full := float64(r.Reserved) / float64(max(r.Memory, 1))
-	slack := min(max(f.MaxLive(h, 1)/10, minSlack), maxSlack)
+	slack := minSlack
+	if r.Position > 0 {
+		slack = min(f.MaxLive(h, 1)/10, maxSlack)
+	}
 	return f.load(h, now)/max(f.usualLoad+minSlack, float64(slack)) + float64(max(backlog-freeBacklog-2*f.usualBacklog, 0))/float64(backlogUnit+2*f.usualBacklog) + 2*full*full*full*full
 }
 

@@ -231,7 +231,9 @@ func (h *Holder) fillTokens(now clock.Time) {
 	if job.tokens = !job.empty(); !job.tokens {
 		return
 	}
-	h.reports.lag.Observe(now-queuedAt, now)
+	if len(h.rebuilds) == 0 { // or tokens have waited on purpose, which says nothing of the load
+		h.reports.lag.Observe(now-queuedAt, now)
+	}
 	if rider := h.sizes.rider; rider > 0 {
 		tokens, limit := job.positions, cmp.Or(h.config.Limits.Positions, math.MaxInt32)
 		h.fill(&h.rebuilds, rebuildWork, min(tokens+h.sizes.bulkSlice, limit), now)
