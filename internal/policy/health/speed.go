@@ -63,7 +63,8 @@ func (d *Detector) costly(h *Holder) bool {
 
 // mostFor is the most that a call of some positions would take, going by an engine's recent ones.
 func mostFor(c *wire.Costs, positions int) time.Duration {
-	return max(c.RecentTime, c.RecentTime*time.Duration(positions)/time.Duration(max(c.RecentPositions, 1)))
+	scaled := c.RecentTime * time.Duration(positions) / time.Duration(max(c.RecentPositions, 1))
+	return max(c.RecentTime, scaled, c.Position*time.Duration(positions))
 }
 
 // peersTime is the most that a call of some positions would take on a typical peer.

@@ -14,8 +14,8 @@ import (
 // Replica is the holders that share a replica number. Links between them carry full batches.
 type Replica struct {
 	Number int
-	// Homed and Backed count this gateway's generations whose home this is, and whose standbys are here.
-	Homed, Backed int
+	// Homed counts this gateway's generations whose home this is.
+	Homed int
 
 	place    int         // on the ring
 	distance float64     // from the gateway's point on it, from 0 to 1

@@ -72,17 +72,19 @@ func mix(x uint64) uint64 {
 
 // Backup returns a replica for a generation's standby copies, or nil. All its stages go there if they
 // can, so that the loss of its whole home leaves it on one replica again.
+// It is picked at random: the one with the fewest copies would be a newcomer, and the next drain would flood it.
 func (f *Fleet) Backup(home *Replica) *Replica {
-	var best *Replica
-	partners, seen := f.partnersOf(home), 0
-	for i, start := 0, f.random.IntN(max(len(partners), 1)); i < len(partners) && seen < 3; i++ {
-		if r := partners[(start+i)%len(partners)]; r.Viable() {
-			if seen++; best == nil || r.Backed < best.Backed {
-				best = r
-			}
+	var picked *Replica
+	seen := 0
+	for _, r := range f.partnersOf(home) {
+		if !r.Viable() {
+			continue
+		}
+		if seen++; f.random.IntN(seen) == 0 {
+			picked = r
 		}
 	}
-	return best
+	return picked
 }
 
 // spread is how many cores share the orphans of one holder, when it is lost with its whole machine

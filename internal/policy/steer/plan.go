@@ -61,15 +61,6 @@ func (p *plan) setHome(home *placement.Replica) {
 	}
 }
 
-func (p *plan) setBackup(backup *placement.Replica) {
-	if p.backup != nil {
-		p.backup.Backed--
-	}
-	if p.backup = backup; backup != nil {
-		backup.Backed++
-	}
-}
-
 // maxMovedRebuild keeps very long generations where they are, since a move gives up the standby for a moment.
 const maxMovedRebuild = time.Second
 

@@ -266,7 +266,6 @@ func (s policy) Changed(g *owner.Generation) { s.noteChange(g) }
 func (s policy) Ended(g *owner.Generation, err error, _ clock.Time) {
 	plan := planOf(g)
 	plan.setHome(nil)
-	plan.setBackup(nil)
 	s.admission.ended(plan, g.Length(), err)
 }
 

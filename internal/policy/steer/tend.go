@@ -166,7 +166,7 @@ func (s *Gateway) startRebuild(p *place, lastResort bool) {
 	kind := owner.Spare{Force: !p.current.Serving()}
 	placement.Charge(h, need.Bytes, p.g.Length())
 	if p.plan.backup == nil {
-		p.plan.setBackup(s.fleet.Replica(h)) // so that its other stages follow
+		p.plan.backup = s.fleet.Replica(h) // so that its other stages follow
 	}
 	s.AddSpare(p.g, p.stage, peerOf(h), kind, p.now)
 }
@@ -198,14 +198,18 @@ func (s *Gateway) handOver(p *place, reason string) {
 // drain moves a stage to the process that is taking over its holder's name, or else to its standby.
 func (s *Gateway) drain(p *place) {
 	spare, home := p.spare(), s.homeOf(p)
+	class := pace.Needed
+	if p.holder.Leaving { // it serves well meanwhile, so there is no hurry
+		class = pace.Standby
+	}
 	switch {
 	case spare != nil && spare.Urgent():
 		s.handOver(p, p.holder.Reason)
 	case home != nil && home.Replica == p.holder.Replica && (spare == nil || movable(p.g, p.holder)):
-		s.startCopy(p, home, pace.Needed, owner.Spare{Urgent: true})
+		s.startCopy(p, home, class, owner.Spare{Urgent: true})
 	case spare == nil:
-		s.startCopy(p, s.standbyHolder(p, true), pace.Needed, owner.Spare{Urgent: true})
-	case !spare.Ready() || s.mayCopy(p.holder, holderOf(spare.Peer()), pace.Needed):
+		s.startCopy(p, s.standbyHolder(p, true), class, owner.Spare{Urgent: true})
+	case !spare.Ready() || s.mayCopy(p.holder, holderOf(spare.Peer()), class):
 		s.Load(p.g, p.stage, wire.CatchingUp, p.now)
 	}
 }
@@ -264,7 +268,7 @@ func (s *Gateway) addStandby(p *place) {
 	if _, earlier := s.earlierHolders(p.g.Earlier(), p.stage); p.g.Continues(p.stage) && earlier != nil && earlier != p.holder &&
 		earlier.Verdict == health.Serving && !p.plan.avoids(earlier) {
 		// It has nearly everything already, so this is no new copy.
-		p.plan.setBackup(s.fleet.Replica(earlier))
+		p.plan.backup = s.fleet.Replica(earlier)
 		stored := !s.fleet.KeepsLoaded(p.holder, earlier, p.g.Length())
 		s.AddSpare(p.g, p.stage, peerOf(earlier), owner.Spare{Copy: true, Adopt: true, Stored: stored}, p.now)
 		return
@@ -284,7 +288,7 @@ func (s *Gateway) addStandby(p *place) {
 // standbyHolder returns the stage's holder in the generation's backup replica, or another, or nil.
 func (s *Gateway) standbyHolder(p *place, toRun bool) *health.Holder {
 	if backup := p.plan.backup; backup == nil || backup.Number == p.holder.Replica && backup == p.plan.home || !backup.Viable() {
-		p.plan.setBackup(s.fleet.Backup(p.plan.home))
+		p.plan.backup = s.fleet.Backup(p.plan.home)
 	}
 	need := s.need(p)
 	if unwanted := need.Unwanted; !toRun {
@@ -302,7 +306,7 @@ func (s *Gateway) standbyHolder(p *place, toRun bool) *health.Holder {
 }
 
 func (s *Gateway) mayCopy(from, to *health.Holder, class pace.Class) bool {
-	return max(peerOf(from).Copies(), peerOf(to).Copies()) < s.budget.Window(class)
+	return max(peerOf(from).Copies(), peerOf(to).Copies()) < s.budget.WindowBetween(class, max(from.Report.Delay, to.Report.Delay))
 }
 
 // startCopy replaces a stage's spare by a copy on a holder, if there is one and the budget allows.

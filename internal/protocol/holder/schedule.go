@@ -143,8 +143,10 @@ func (h *Holder) HasWork(now clock.Time) bool {
 		(h.tokens.len() > 0 || h.mayDoPrompts(now) || h.hasAwaitedWork() || h.mayDoPacedWork(now))
 }
 
+// mayDoPrompts lets an overdue prompt skip its rest. Resting for good would hide from owners that
+// the machine is starved.
 func (h *Holder) mayDoPrompts(now clock.Time) bool {
-	return len(h.prompts) > 0 && now >= h.promptsRestUntil
+	return len(h.prompts) > 0 && (now >= h.promptsRestUntil || now-h.prompts.peek().workSince > maxPassedOver)
 }
 
 func (h *Holder) hasAwaitedWork() bool {
