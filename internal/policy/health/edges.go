@@ -13,6 +13,10 @@ import (
 const (
 	// A link is dead for certain after certainAfter. Before then it may only have lost packets.
 	certainAfter = 700 * time.Millisecond
+	// Links between starved processes stall without being dead, and moving work would starve them
+	// further. Such a link gets a grace, in proportion to their wait for a core.
+	gracePerDelay = 200
+	maxGrace      = 2 * time.Second
 	// edgeMemory is how long a link that works again still counts, so that lasting loss adds up.
 	edgeMemory = time.Second
 	// A machine is blamed early if it is an end of manyEdges, and of far more than its share of all.
@@ -24,6 +28,7 @@ const (
 type edge struct {
 	from, to      *Holder
 	since, seenAt clock.Time
+	grace         time.Duration
 	open          bool // from still reports it
 	counts        bool // both ends answer
 	explained     bool
@@ -36,9 +41,9 @@ type isolation struct {
 	cutAt       clock.Time // when nothing last got through to it
 }
 
-func (e *edge) certain(now clock.Time) bool { return e.counts && e.open && now-e.since >= certainAfter }
-
-func (h *Holder) ails() bool { return h.suspect || h.down || h.Report.Delay > 2*slowMargin }
+func (e *edge) certain(now clock.Time) bool {
+	return e.counts && e.open && now-e.since >= e.grace+certainAfter
+}
 
 func (d *Detector) noteEdges(h *Holder, now clock.Time) {
 	for _, e := range h.edges {
@@ -59,11 +64,14 @@ func (d *Detector) judgeEdges(now clock.Time) {
 	if len(d.edges) == 0 {
 		return
 	}
+	usualDelay, _ := d.quantile(d.holders, 0.5, func(h *Holder) (time.Duration, bool) { return h.Report.Delay, h.Link.Running() > 0 })
 	d.edges = slices.DeleteFunc(d.edges, func(e *edge) bool {
-		// An end that has been silent or starved explains the link, also for a moment after it is back.
-		if e.explained = false; e.from.ails() || e.to.ails() {
+		delay := max(e.from.Report.Delay, e.to.Report.Delay, 2*usualDelay)
+		e.grace = max(e.grace, min(gracePerDelay*(delay-slowMargin), maxGrace))
+		// An end that has been silent explains the link, also for a moment after it is back.
+		if e.explained = false; e.from.suspect || e.to.suspect || e.from.down || e.to.down {
 			e.since, e.seenAt = now+certainAfter, 0
-		} else if e.open && now >= e.since {
+		} else if e.open && now >= e.since+e.grace {
 			e.seenAt = now
 		}
 		if e.counts = now >= e.since && e.to.HeardAt >= e.since && e.seenAt > 0; !e.counts && e.open && now >= e.since {
@@ -75,9 +83,8 @@ func (d *Detector) judgeEdges(now clock.Time) {
 		}
 		return over
 	})
-	for d.machines && d.blameMachine(now) {
-	}
-	for d.blameHolder(now) {
+	for blamed := true; blamed; {
+		blamed = d.machines && d.blameMachine(now) || d.blameHolder(now)
 	}
 }
 

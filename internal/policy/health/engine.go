@@ -104,7 +104,7 @@ func (d *Detector) Failed(r *Record, h *Holder, m *wire.Dropped, length int, now
 		if f.Alone && f.Worked || f.Cause == wire.StepFailed {
 			proofs++
 		}
-		elsewhere = elsewhere || f.holder != h && !(d.machines && f.holder.Together(h))
+		elsewhere = elsewhere || f.holder != h && (!d.machines || !f.holder.Together(h))
 	}
 	// An error costs little and may pass, so it takes the most proof. A panic may leave an engine
 	// damaged, so it is not risked a third time.

@@ -209,7 +209,7 @@ func (d *Detector) Judge(now clock.Time) (late bool) {
 	late = d.judgeSilence(now)
 	d.judgeEdges(now)
 	for _, h := range d.holders {
-		h.Quit = h.engine.broken(now)
+		h.Quit = h.broken(now)
 		d.decide(h, now)
 	}
 	d.judgeReach(now)

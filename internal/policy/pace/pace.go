@@ -21,12 +21,14 @@ const (
 	minShare = 1.0 / 64
 	maxShare = 1.0 / 2
 	growth   = 1.25
+
+	safeExposure = 500 * time.Millisecond
 )
 
 // Budget is the share of a process's time that goes to work that can wait. The zero value is ready.
 type Budget struct {
-	share  float64
-	freeAt clock.Time
+	share, floor float64
+	freeAt       clock.Time
 
 	since   clock.Time
 	total   time.Duration
@@ -63,7 +65,13 @@ func (b *Budget) Share() float64 {
 	if b.share == 0 {
 		return maxShare
 	}
-	return b.share
+	return max(b.share, b.floor)
+}
+
+// Expose takes the rebuild time that a crash would now cause. Beyond safeExposure, copies are what
+// keeps the five-second promise, so they get a growing share whatever the delay.
+func (b *Budget) Expose(rebuild time.Duration) {
+	b.floor = min(float64(rebuild-safeExposure)/float64(4*safeExposure), maxShare)
 }
 
 // FreeAt is when the next piece of work may start.

@@ -164,10 +164,10 @@ func (f *Fleet) Relief(home *Replica, now clock.Time) *Replica {
 	const factor = 1.5
 	margin := minSlack + min(f.usualLoad, maxSlack)/4
 	load := func(r *Replica) float64 {
-		others, most := 0.0, 0.0
+		most := 0.0
 		for stage := range r.stages {
 			if h := r.At(stage); h != nil {
-				others = f.load(h, now) - float64(h.Link.Running())
+				others := f.load(h, now) - float64(h.Link.Running())
 				most = max(most, others+float64(r.Homed))
 			}
 		}

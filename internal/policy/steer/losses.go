@@ -111,7 +111,7 @@ func (s *Gateway) sendAway(now clock.Time) {
 	// If cuts come and go with no token between, gateways would pass a client round for ever.
 	flapping := i.healedAt > 0 && now-i.healedAt < time.Minute && tokens == i.healedTokens
 	for _, g := range s.Generations() {
-		if g.Resumable() && !(flapping && g.Fresh()) && now-g.ProgressAt() > health.CutOffTime {
+		if g.Resumable() && (!flapping || !g.Fresh()) && now-g.ProgressAt() > health.CutOffTime {
 			s.Cancel(g, owner.ErrCutOff, now)
 		}
 	}

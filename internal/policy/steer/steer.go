@@ -114,7 +114,7 @@ func (s *Gateway) Tick(now clock.Time) {
 	if due {
 		s.tendSome(now)
 	}
-	for i := 0; i < len(s.changed); i++ { // tending one may change it again
+	for i := 0; i < len(s.changed); i++ { //nolint:intrange // tending one may add to the list
 		g := s.changed[i]
 		planOf(g).changed = false
 		s.tend(g, now)
@@ -157,7 +157,7 @@ func (s *Gateway) follow(l *listing, now clock.Time) {
 		s.Poll(p, now)
 	}
 	if h.Revoke {
-		s.Revoke(p, "it stopped answering", now)
+		s.Revoke(p, "it stopped answering")
 	}
 	if h.Verdict <= health.Broken && len(s.unadvised) > 0 && h.Stage == 0 {
 		for _, key := range s.unadvised {

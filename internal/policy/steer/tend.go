@@ -298,7 +298,7 @@ func (s *Gateway) standbyHolder(p *place, toRun bool) *health.Holder {
 	if p.plan.backup != nil {
 		h := p.plan.backup.At(p.stage)
 		if h != nil && h != p.holder && !need.Unwanted(h) && placement.HasRoom(h, need.Bytes) && need.Most <= h.Report.Memory &&
-			!(s.health.Machines() && h.Together(p.holder)) {
+			(!s.health.Machines() || !h.Together(p.holder)) {
 			return h
 		}
 	}

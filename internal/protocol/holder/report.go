@@ -105,6 +105,7 @@ func (h *Holder) report(o *owner, now clock.Time) {
 	if now-r.weighedAt > minReportEvery {
 		r.load, r.weighedAt = h.weigh(now), now
 		r.wait.Observe(r.load.wait, now)
+		h.budget.Expose(r.load.exposed)
 	}
 	leaseLeft := max(h.links.LeaseLeft(now), 0)
 	report := wire.Report{

@@ -141,7 +141,7 @@ func (o *Owner) Closed(s *link.Session, why link.Reason, now clock.Time) {
 	}
 	// The dead session stays in p.link until the eviction, so that no order starts a new one.
 	o.config.Policy.Closed(p, why, now)
-	o.Revoke(p, reason, now)
+	o.Revoke(p, reason)
 }
 
 func (o *Owner) evictFenced(now clock.Time) {

@@ -115,7 +115,7 @@ func (o *Owner) Strand(g *Generation, stage int, now clock.Time) {
 }
 
 // Revoke gives a holder no more permits. It loses all of this owner's work when the last one ends.
-func (o *Owner) Revoke(p *Peer, reason string, now clock.Time) {
+func (o *Owner) Revoke(p *Peer, reason string) {
 	if !p.permit.revoked {
 		p.permit.revoked, p.reason = true, reason
 		o.revoked = append(o.revoked, p)
@@ -127,7 +127,7 @@ func (o *Owner) Forget(p *Peer, reason string, now clock.Time) {
 	if p.link != nil {
 		p.died = p.died || p.link.Refusing()
 		p.link.Close()
-		o.Revoke(p, reason, now)
+		o.Revoke(p, reason)
 	}
 }
 

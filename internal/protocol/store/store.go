@@ -155,7 +155,10 @@ func (s *Store) Lose(c *Chunk) {
 
 // Shrink forgets named chunks until it has freed some bytes of memory, or none is left to free.
 func (s *Store) Shrink(bytes int64) {
-	for goal := s.memory - bytes; s.memory > goal && s.forgetOldest(&s.idleInMemory); {
+	for goal := s.memory - bytes; s.memory > goal; {
+		if !s.forgetOldest(&s.idleInMemory) {
+			break
+		}
 	}
 }
 
