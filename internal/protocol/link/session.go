@@ -140,7 +140,7 @@ func (s *Session) Stalled(now clock.Time) bool { return s.Waiting(now) > s.patie
 
 // Waiting is how long frames have been out with no acknowledgement.
 func (s *Session) Waiting(now clock.Time) time.Duration {
-	if len(s.out.frames) == 0 {
+	if len(s.out.frames) == 0 || s.up && s.sent == s.out.acked { // what SendLater holds back is not late
 		return 0
 	}
 	return now - max(s.waitingAt, s.table.awakeAt)
