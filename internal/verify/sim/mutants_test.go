@@ -78,7 +78,7 @@ var policyMutants = []struct {
 	}},
 	{"broken engine", "TestFlakyEngineIsLeftAloneAndExits", []patch{
 		{"policy/health/engine.go", `h.penalty.impose(Broken, "its model has failed", time.Second, now)`, ""},
-		{"policy/health/health.go", "h.Quit = h.engine.broken(now)", ""},
+		{"policy/health/health.go", "h.Quit = h.broken(now)", ""},
 	}},
 	{"budget", "TestSlowCopiesLeaveTimeForPrompts", []patch{
 		{"policy/pace/pace.go", "func (b *Budget) FreeAt() clock.Time { return b.freeAt }", "func (b *Budget) FreeAt() clock.Time { return 0 }"},
@@ -87,7 +87,7 @@ var policyMutants = []struct {
 	{"placement across machines", "TestStandbysSurviveTheirHoldersMachine", []patch{
 		{"policy/placement/spares.go", "f.machines && holders[0].Together(others[0])", "false"},
 		{"policy/placement/spares.go", "f.machines && h.Together(need.Away)", "false"},
-		{"policy/steer/tend.go", "!(s.health.Machines() && h.Together(p.holder))", "true"},
+		{"policy/steer/tend.go", "(!s.health.Machines() || !h.Together(p.holder))", "true"},
 	}},
 	{"standbys", "TestStandbysSurviveTheirHoldersMachine", []patch{
 		{"policy/placement/standby.go", "s == ByBudget && length > allowance", "false"},
