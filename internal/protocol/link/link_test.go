@@ -228,3 +228,19 @@ func FuzzFrames(f *testing.F) {
 		}
 	})
 }
+
+func TestAMessageThatWaitsForCompanyIsNotLate(t *testing.T) {
+	a, b := newSide("a", 1), newSide("b", 2)
+	session := a.Dial(b.self, false, began)
+	exchange(a, b, began, nil)
+	const quiet = 150 * time.Millisecond
+	session.SendLater([]byte("later"))
+	if waiting := session.Waiting(began + quiet); waiting != 0 {
+		t.Errorf("a message that has not been sent has waited %v for its acknowledgement", waiting)
+	}
+	session.Send([]byte("now"), nil)
+	a.Flush(began + quiet)
+	if waiting := session.Waiting(began + 2*quiet); waiting != quiet {
+		t.Errorf("a message that was sent %v ago has waited %v", quiet, waiting)
+	}
+}
