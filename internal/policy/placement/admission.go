@@ -74,6 +74,20 @@ func waitLimit(leeway float64) time.Duration {
 	return time.Duration(float64(maxWait) * math.Pow(leeway, 4))
 }
 
+// unmeasuredWait guesses the wait at a holder that reports none because its engine has yet to finish
+// a call. Its generations count as prompts of some length, at a peer's pace.
+func (f *Fleet) unmeasuredWait(h *Holder, positions int) time.Duration {
+	if h.Report.Pace > 0 || Live(h) == 0 {
+		return 0
+	}
+	for _, peer := range f.columns[h.Stage] {
+		if peer.Report.Pace > 0 {
+			return timeFor(peer, Live(h)*positions)
+		}
+	}
+	return 0
+}
+
 // admits returns the limit that keeps a holder from taking a generation with some positions to
 // compute, or nil. It predicts two things: when the first token would come, and whether the
 // running streams would slow down.
@@ -91,7 +105,7 @@ func (f *Fleet) admits(h *Holder, request *Request, positions int, now clock.Tim
 		return memoryLimit
 	case Live(h) >= f.MaxLive(h, request.Leeway) || Live(h) > fewLive(request.Leeway) && max(r.Lag, r.Delay) > lag:
 		return tokenLimit
-	case drained(h, r.Wait, now) > waitLimit(request.Leeway):
+	case max(drained(h, r.Wait, now), f.unmeasuredWait(h, positions)) > waitLimit(request.Leeway):
 		return promptLimit
 	case own > maxWait && backlog > stretch(maxWait)+own: // a long prompt may wait as long again as it takes
 		return &limit{promptLimit.cause, backlog - own}

@@ -147,6 +147,26 @@ func TestAModestClientPassesAStandingQueueOfPrompts(t *testing.T) {
 	}
 }
 
+func TestANewcomerTakesNoMorePromptsThanAPeerCould(t *testing.T) {
+	fleet, holders := newFleet(2, 0, 1, oneHost)
+	for stage := range stages {
+		holders[stage].Report.Wait = time.Minute
+		holders[stages+stage].Report.Costs = wire.Costs{}
+	}
+	fleet.Survey(now)
+	route, taken := make([]*placement.Holder, stages), 0
+	for ; taken < 1000; taken++ {
+		if _, err := fleet.Route(route, &placement.Request{Known: 5000, Expected: 5010, Positions: 5010, Leeway: 1}, now); err != nil {
+			break
+		}
+		run(route[0], 1)
+		run(route[1], 1)
+	}
+	if taken != 5 { // each takes half a second, and may wait two
+		t.Errorf("a replica that has made no call took %d prompts, want 5", taken)
+	}
+}
+
 func TestARefusalNamesItsCause(t *testing.T) {
 	for _, test := range []struct {
 		spoil func(*placement.Holder)
