@@ -103,6 +103,7 @@ var policyMutants = []struct {
 	}},
 	{"poison trials", "TestPoisonFailsAlone", []patch{
 		{"policy/health/engine.go", "return wire.Trial{Positions: max(h.Report.Span, firstSpan), Alone: true}, Undecided", "return wire.Trial{}, Undecided"},
+		{"policy/health/engine.go", "return wire.Trial{Positions: length, Alone: true}, Undecided", "return wire.Trial{}, Undecided"},
 	}},
 }
 
