@@ -177,7 +177,7 @@ func (o *Owner) lose(b *Binding, reason string, how Loss, now clock.Time) {
 	case b.role != wire.Current:
 	case err != nil:
 		o.end(g, err, false, now)
-	default:
+	case trial.Positions > 0: // a trial that is still owed outlasts any other loss
 		g.slots[b.stage].trial = trial
 	}
 	o.config.Policy.Changed(g)

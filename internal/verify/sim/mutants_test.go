@@ -87,7 +87,7 @@ var policyMutants = []struct {
 	{"placement across machines", "TestStandbysSurviveTheirHoldersMachine", []patch{
 		{"policy/placement/spares.go", "f.machines && holders[0].Together(others[0])", "false"},
 		{"policy/placement/spares.go", "f.machines && h.Together(need.Away)", "false"},
-		{"policy/steer/tend.go", "(!s.health.Machines() || !h.Together(p.holder))", "true"},
+		{"policy/steer/tend.go", "\t(!s.health.Machines() || !h.Together(p.holder))", "true"},
 	}},
 	{"standbys", "TestStandbysSurviveTheirHoldersMachine", []patch{
 		{"policy/placement/standby.go", "s == ByBudget && length > allowance", "false"},

@@ -137,6 +137,7 @@ func TestSeedsThatOnceFailed(t *testing.T) {
 		"memory that waited for a handover, which waited for memory": {195, 77291, 81419, 111958},
 		"poison lay beyond the end of its trial":                     {1031481, 1037049},
 		"one long call made a hung one look usual":                   {1014339},
+		"a hung trial's exit went unproven":                          {2065665, 2111829},
 		"a simulated newcomer asked for a drain once dead":           {23527385},
 	} {
 		for _, seed := range seeds {
