@@ -54,7 +54,7 @@ func (h *Holder) tendBequest(now clock.Time) {
 		}
 		c := q.chunks[0]
 		if c.Ready() {
-			h.coder.SendWith(q.link, &wire.Chunk{Key: c.Key(), Hinted: c.Hinted, For: max(c.Expires()-now, 0)}, c.Bytes)
+			h.coder.SendWith(q.link, &wire.Chunk{Stage: h.config.Stage, Key: c.Key(), Hinted: c.Hinted, For: max(c.Expires()-now, 0)}, c.Bytes)
 		} else if !c.Lost() {
 			break
 		}
@@ -91,6 +91,9 @@ func (h *Holder) endBequest() {
 }
 
 func (h *Holder) inherit(m *wire.Chunk, bytes []byte, now clock.Time) error {
+	if m.Stage != h.config.Stage { // keys are the same at every stage, and state is not
+		return nil
+	}
 	if len(bytes) != h.chunkPositions*h.copyBytes {
 		return codec.ErrMalformed
 	}

@@ -116,7 +116,8 @@ func (m *Copy) fields(c *codec.Codec) {
 
 // Chunk carries one stored chunk from a draining holder to its heir. Its payload is the chunk's bytes.
 type Chunk struct {
-	Key Key
+	Stage int
+	Key   Key
 	// Hinted means that owners are to be told of it. For is how long it may still be kept.
 	Hinted bool
 	For    time.Duration
@@ -124,6 +125,7 @@ type Chunk struct {
 
 func (*Chunk) kind() uint8 { return kindChunk }
 func (m *Chunk) fields(c *codec.Codec) {
+	c.Count(&m.Stage)
 	keyFields(c, &m.Key)
 	c.Bool(&m.Hinted)
 	c.Span(&m.For)

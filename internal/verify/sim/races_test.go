@@ -267,16 +267,12 @@ func TestSpareIsDroppedWhileItsSealIsAwaited(t *testing.T) {
 	c := s.streaming(10)
 	gateway, g := s.gateway(), c.stream.generation
 	deaf := s.pick(func(p *process) bool { return p.holder != nil && p.info.Stage == 2 && p != s.at(c, 2) })
-	peers := gateway.owner.Peers()
-	peerOf := func(p *process) *owner.Peer {
-		return peers[slices.IndexFunc(peers, func(peer *owner.Peer) bool { return peer.Address.Instance == p.links.Instance() })]
-	}
 	heir := s.pick(func(p *process) bool { return p.holder != nil && p.info.Stage == 1 && p != s.at(c, 1) })
 	s.block(gateway, deaf)
 	gateway.machine = unsteered{gateway.owner}
 	gateway.turn(func(now clock.Time) {
-		gateway.owner.AddSpare(g, 2, peerOf(deaf), owner.Spare{}, now)
-		gateway.owner.AddSpare(g, 1, peerOf(heir), owner.Spare{}, now)
+		gateway.owner.AddSpare(g, 2, s.peerOf(deaf), owner.Spare{}, now)
+		gateway.owner.AddSpare(g, 1, s.peerOf(heir), owner.Spare{}, now)
 		gateway.owner.HandOver(g, 1, "a test", false, now)
 	})
 	s.runFor(100 * time.Millisecond)

@@ -9,6 +9,7 @@ import (
 	"fernhollow.example/baton/internal/policy/placement"
 	"fernhollow.example/baton/internal/policy/steer"
 	"fernhollow.example/baton/internal/protocol/holder"
+	"fernhollow.example/baton/internal/protocol/owner"
 	"fernhollow.example/baton/internal/verify/audit"
 )
 
@@ -106,6 +107,12 @@ func (s *script) at(c *client, stage int) *process {
 }
 
 func (s *script) gateway() *process { return s.pick(func(p *process) bool { return p.owner != nil }) }
+
+// peerOf returns a gateway's handle on a stage.
+func (s *script) peerOf(stage *process) *owner.Peer {
+	peers := s.gateway().owner.Peers()
+	return peers[slices.IndexFunc(peers, func(p *owner.Peer) bool { return p.Address.Instance == stage.links.Instance() })]
+}
 
 // kill and freeze are faults that the 5 s promise covers.
 func (s *script) kill(p *process) { s.crash(p, betweenTurns, false, true) }

@@ -7,6 +7,7 @@ import (
 
 	"fernhollow.example/baton/internal/protocol/owner"
 	"fernhollow.example/baton/internal/protocol/wire"
+	"fernhollow.example/baton/internal/runtime/clock"
 	"fernhollow.example/baton/internal/verify/audit"
 	"fernhollow.example/baton/model"
 )
@@ -73,4 +74,19 @@ func TestMemoryRunsOutDuringTheLastImport(t *testing.T) {
 	}
 	f := s.finish()
 	s.expect(f.ReusedPositions == 2*384 && stage.holder.Stats().PagedOut > 0, "want two hits, and too little memory for both: %+v", f)
+}
+
+func TestTurnsLeftToAnotherStageAreIgnored(t *testing.T) {
+	s := newScript(t, replicas(1), func(s *setup) { s.stages, s.keepTurns = 2, time.Minute })
+	leaving, gateway := s.at(s.request(100, 5), 1), s.gateway()
+	s.awaitClients()
+	stranger := s.startStage(1, 0, "", false)
+	s.runFor(time.Second)
+	gateway.turn(func(now clock.Time) {
+		leaving.holder.Drain(leaving.clock())
+		gateway.owner.Advise(s.peerOf(leaving), &wire.Bequeath{Heir: s.peerOf(stranger).Address}, now)
+	})
+	s.runFor(time.Second)
+	kept := stranger.holder.Stats().KeptBytes
+	s.expect(leaving.holder.Stats().KeptBytes > 0 && kept == 0, "stage 0 has %d bytes of stage 1's state", kept)
 }
