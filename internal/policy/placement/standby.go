@@ -38,7 +38,7 @@ const (
 	budget = 25 * time.Millisecond
 	// dearBudget applies where a copy costs about as much as the rebuild that it would save.
 	// It only keeps the five-second promise.
-	dearBudget = time.Second
+	dearBudget = 2 * time.Second
 	// loadBudget is the same for bringing stored standbys into their engines.
 	loadBudget = 50 * time.Millisecond
 	// byteCost is roughly the CPU time to move one byte to another process.
@@ -64,10 +64,7 @@ func (f *Fleet) Allowance(h *Holder) int {
 		return int(max(2*budget, r.Call) / rebuild)
 	}
 	// However few positions it has, a rebuild takes a call.
-	positions := within(max(budget, r.Call))
-	// Where positions are large, most of a rebuild goes to finding pages for them.
-	paged := rebuild + time.Duration(wire.CopyBytes(f.spec, h.Stage))*loadCost
-	positions = max(positions, min(within(dearBudget)*float64(rebuild)/float64(paged), f.worthCopying(h)))
+	positions := max(within(max(budget, r.Call)), min(within(dearBudget), f.worthCopying(h)))
 	return int(min(positions, math.MaxInt32))
 }
 

@@ -155,6 +155,6 @@ func (h *Holder) weigh(now clock.Time) (l load) {
 		l.backlog += d.work
 		l.wait = max(l.wait, l.backlog-max(d.at-now, 0))
 	}
-	h.reports.dues, l.exposed = dues, time.Duration(exposed)*(h.sizes.bulk+time.Duration(h.copyBytes)*pacedByteTime)
+	h.reports.dues, l.exposed = dues, time.Duration(exposed)*h.sizes.bulk
 	return l
 }
