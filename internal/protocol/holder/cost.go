@@ -169,7 +169,7 @@ func (h *Holder) costs() wire.Costs {
 type stretch struct{ elapsed, own float64 }
 
 func (s *stretch) add(elapsed, own time.Duration) {
-	const memory, most = float64(time.Second), 16
+	const memory, most = float64(5 * time.Second), 16
 	spent := float64(min(elapsed, most*own))
 	keep := max(1-spent/memory, 0.5)
 	s.elapsed, s.own = s.elapsed*keep+spent, s.own*keep+float64(own)

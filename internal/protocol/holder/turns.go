@@ -74,7 +74,8 @@ func (h *Holder) finishRetiring(b *binding, now clock.Time) {
 func (h *Holder) keep(b *binding, keys []wire.Key, now clock.Time) (hints []uint64) {
 	size := h.chunkPositions
 	keys = keys[:min(len(keys), b.log.Len()/size)]
-	worthIt := 2*h.engine.export.of(len(keys)*size) < h.engine.run.of(len(keys)*size)
+	positions := len(keys) * size
+	worthIt := 2*h.engine.export.of(positions)+time.Duration(positions*h.copyBytes)*pacedByteTime < h.engine.run.of(positions)
 	if h.config.KeepTurns == 0 || len(keys) == 0 || !worthIt || !h.turns.hasCredit(now) {
 		return nil
 	}
