@@ -107,8 +107,8 @@ func (f *Fleet) admits(h *Holder, request *Request, positions int, now clock.Tim
 		return tokenLimit
 	case max(drained(h, r.Wait, now), f.unmeasuredWait(h, positions)) > waitLimit(request.Leeway):
 		return promptLimit
-	case own > maxWait && backlog > stretch(maxWait)+2*own: // a long prompt may wait for two of its kind
-		return &limit{promptLimit.cause, backlog - 2*own}
+	case own > maxWait && backlog > stretch(maxWait)+own: // a long prompt may wait as long again as it takes
+		return &limit{promptLimit.cause, backlog - own}
 	case len(f.columns[h.Stage]) > 1 && r.Exposed > maxExposed*time.Duration(min(len(f.columns[h.Stage])-1, maxPartners)):
 		return exposedLimit
 	}
