@@ -67,9 +67,9 @@ type Fleet struct {
 	machines bool
 	gateways int
 
-	// The means over serving holders.
-	usualLoad    float64
-	usualBacklog time.Duration
+	usualLoad    float64       // the mean over serving holders
+	usualBacklog time.Duration // the median over replicas
+	unseenLoad   float64       // see unseenShare
 }
 
 // NewFleet returns a fleet with no holders.
@@ -112,20 +112,23 @@ func (f *Fleet) apart(a, b int) float64 {
 
 // Survey works out the figures that all choices share. Call it many times a second.
 func (f *Fleet) Survey(now clock.Time) {
-	total, serving := 0, 0
+	total, serving, measured, unseen := 0, 0, 0, 0
 	crowding := map[string]time.Duration{}
 	for _, column := range f.columns {
 		for _, h := range column {
 			if h.Verdict == health.Serving {
 				total, serving = total+Live(h), serving+1
 			}
+			if h.Report.Position > 0 {
+				measured, unseen = measured+1, unseen+min(f.MaxLive(h, 1)/unseenShare, maxUnseen)
+			}
 			if h.Verdict <= health.Broken && f.machines && h.Report.Cores > 0 && h.Report.Backlog > 0 {
 				crowding[h.Host] += drained(h, h.Report.Backlog, now) / time.Duration(h.Report.Cores)
 			}
 		}
 	}
-	f.usualLoad = float64(total) / float64(max(serving, 1))
-	backlog := time.Duration(0)
+	f.usualLoad, f.unseenLoad = float64(total)/float64(max(serving, 1)), float64(unseen)/float64(max(measured, 1))
+	backlogs := make([]time.Duration, 0, len(f.ring))
 	for _, r := range f.ring {
 		r.crowding = 0
 		own := time.Duration(0)
@@ -134,9 +137,11 @@ func (f *Fleet) Survey(now clock.Time) {
 				r.crowding, own = max(r.crowding, crowding[h.Host]), max(own, drained(h, h.Report.Backlog, now))
 			}
 		}
-		backlog += max(r.crowding, own)
+		backlogs = append(backlogs, max(r.crowding, own))
 	}
-	f.usualBacklog = backlog / time.Duration(max(len(f.ring), 1))
+	if slices.Sort(backlogs); len(backlogs) > 0 {
+		f.usualBacklog = backlogs[(len(backlogs)-1)/2]
+	}
 }
 
 // Replica returns the replica of a holder, or nil if it has left the fleet.
@@ -162,7 +167,7 @@ func (f *Fleet) Lighter(to, from *Holder, now clock.Time) bool {
 func (f *Fleet) Relief(home *Replica, now clock.Time) *Replica {
 	// The gap is wider than any that the choice of homes leaves on purpose.
 	const factor = 1.5
-	margin := minSlack + min(f.usualLoad, maxSlack)/4
+	margin := fewGenerations + f.unseenLoad
 	load := func(r *Replica) float64 {
 		most := 0.0
 		for stage := range r.stages {

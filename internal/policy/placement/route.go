@@ -27,8 +27,10 @@ const (
 	// A stored prefix is worth storedPreference and the time that it saves, up to maxStoredPreference.
 	storedPreference    = 0.5
 	maxStoredPreference = 4
-	// Balance matters less than the number of links, within a tenth of what a holder can run and these bounds.
-	minSlack, maxSlack = 8, 64
+	// fewGenerations are so few that balance matters less than the number of links.
+	fewGenerations = 8
+	// A holder that only other gateways use counts as having more: one part in unseenShare of what it can run, up to maxUnseen.
+	unseenShare, maxUnseen = 30, 20
 )
 
 // Request is a generation that needs a route.
@@ -50,11 +52,11 @@ func (f *Fleet) score(h *Holder, crowding time.Duration, now clock.Time) float64
 	r := &h.Report
 	backlog := max(drained(h, r.Backlog, now), crowding)
 	full := float64(r.Reserved) / float64(max(r.Memory, 1))
-	slack := minSlack
-	if r.Position > 0 {
-		slack = min(f.MaxLive(h, 1)/10, maxSlack)
+	load := f.load(h, now)
+	if h.Link.Running() == 0 && r.Others > 0 {
+		load += f.unseenLoad // its report may be seconds old, and other gateways have been adding to it
 	}
-	return f.load(h, now)/max(f.usualLoad+minSlack, float64(slack)) + float64(max(backlog-freeBacklog-2*f.usualBacklog, 0))/float64(backlogUnit+2*f.usualBacklog) + 2*full*full*full*full
+	return load/(f.usualLoad+fewGenerations) + float64(max(backlog-freeBacklog-2*f.usualBacklog, 0))/float64(backlogUnit+2*f.usualBacklog) + 2*full*full*full*full
 }
 
 // Route picks a home and a holder for each stage of a generation, or refuses it. Stages that the

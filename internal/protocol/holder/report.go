@@ -18,12 +18,17 @@ const (
 	// has nothing. The second is sent only if the load has changed.
 	spareReportEvery = time.Second
 	idleReportEvery  = 2 * time.Second
+	// When the load doubles, every owner is told at once, but no more often than this.
+	minToldEvery = 250 * time.Millisecond
 )
 
 type reports struct {
 	next        clock.Time    // no owner's is due before then
 	latestEvery time.Duration // as the latest permit asked
 	idleAreDue  bool          // every idle owner will be told of the latest change
+
+	toldLive int // the load when every owner was last told of a rise, at toldAt
+	toldAt   clock.Time
 
 	lag, wait  pace.Standing
 	longestEnd clock.Time // when the last long job ended
@@ -59,6 +64,14 @@ func (h *Holder) reportBy(o *owner, at clock.Time) {
 func (h *Holder) loadChanged(changed *owner, now clock.Time) {
 	h.reports.weighedAt = 0
 	h.reportBy(changed, max(now, changed.reportedAt+changed.reportInterval()))
+	// Idle owners hear seldom, and would all send work to a holder that they still took for empty.
+	h.reports.toldLive = min(h.reports.toldLive, h.stats.Live)
+	if h.stats.Live > 2*h.reports.toldLive && now-h.reports.toldAt > minToldEvery {
+		h.reports.toldLive, h.reports.toldAt = h.stats.Live, now
+		for _, o := range h.owners {
+			h.reportBy(o, now)
+		}
+	}
 	if !h.reports.idleAreDue {
 		h.reports.idleAreDue = true
 		for _, o := range h.owners {
