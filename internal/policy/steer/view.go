@@ -76,7 +76,7 @@ func (s *Gateway) Apply(changes []directory.Change, now clock.Time) {
 		if l.Delisted = l.names == 0; l.Delisted {
 			l.Verdict = health.Gone
 			delete(v.byInstance, l.Instance)
-			s.Forget(&l.peer, "its lease ended", now)
+			s.Forget(&l.peer, "its lease ended")
 			for _, b := range l.peer.Bindings() {
 				s.noteChange(b.Generation())
 			}

@@ -126,7 +126,7 @@ func (h *Holder) bind(o *owner, m *wire.Bind, now clock.Time) error {
 		h.claim(b, b.in.Cursor+1, now)
 	}
 	h.read(b, m.Source, now)
-	h.adoptEarly(b)
+	h.adoptEarly(b, now)
 	h.schedule(b, now)
 	return nil
 }

@@ -57,13 +57,22 @@ func (h *Holder) subscribe(s *link.Session, m *wire.Subscribe, now clock.Time) e
 	return nil
 }
 
-func (h *Holder) adoptEarly(b *binding) {
+// adoptEarly serves the readers that subscribed before a binding existed. It may have begun with
+// an earlier one's log, so what they have is checked first.
+func (h *Holder) adoptEarly(b *binding, now clock.Time) {
+	var readers []*feed
 	h.early = slices.DeleteFunc(h.early, func(f *feed) bool {
 		if f.Pair().Source == b.id {
-			h.addFeed(b, f)
+			readers = append(readers, f)
 		}
 		return f.Pair().Source == b.id
 	})
+	for _, f := range readers {
+		if !h.matches(b, &f.consumed, now) {
+			return
+		}
+		h.addFeed(b, f)
+	}
 }
 
 func (h *Holder) addFeed(b *binding, f *feed) {

@@ -84,7 +84,7 @@ var (
 		{"Strand", func(m *whim) { m.gateway.Strand(m.generation, m.stage, m.now) }},
 		{"Announce", func(m *whim) { m.gateway.Announce(m.generation, m.stage) }},
 		{"Revoke", func(m *whim) { m.gateway.Revoke(m.peer, meddled) }},
-		{"Forget", func(m *whim) { m.gateway.Forget(m.peer, meddled, m.now) }},
+		{"Forget", func(m *whim) { m.gateway.Forget(m.peer, meddled) }},
 		{"Poll", func(m *whim) { m.gateway.Poll(m.peer, m.now) }},
 		{"Bequeath", func(m *whim) {
 			m.gateway.Advise(m.peer, &wire.Bequeath{Heir: oneOf(m.random, m.gateway.Peers()...).Address}, m.now)
