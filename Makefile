@@ -10,8 +10,9 @@ build: ## Build bin/baton
 	go build -o bin/baton ./cmd/baton
 
 .PHONY: test
-test: ## Run the Go tests with the race detector
-	go test -race -timeout 30m ./...
+test: ## Run the Go tests, with the race detector except in the simulator, whose runs have one thread
+	go test -race -timeout 30m $$(go list ./... | grep -v /verify/sim$$)
+	go test ./internal/verify/sim
 
 .PHONY: sim
 sim: ## Simulate SEEDS (20000) seeded runs with faults, from FIRST (0); SEED=n replays one in full

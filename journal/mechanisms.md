@@ -29,7 +29,7 @@ The replays are small: 240 to 260 streams on 24 stage processes and six cores, a
 
 **The budget** shows only where copies are dear. With exports of 3 ms, a drain or a kill cost the same without it, within the spread of seeds. With 2 KiB of state a position on twelve replicas, a drain's worst wait was 65-75 ms against 91-92 ms.
 
-**Slow start** saves handovers and about 13 ms. In a cluster of six machines a newcomer is a seventh of the whole, so it is not swamped either way. The gain in first tokens that it was made for needs a larger fleet, and was not measured here.
+**Slow start** saves handovers and about 13 ms. In a cluster of six machines a newcomer is a seventh of the whole, so it is not swamped either way. Since holders tell idle gateways of a rising load, it saves no handovers, and its gain is in the worst first token: 680-764 ms, against 935-1,101 ms. The table's other figures are from before that change.
 
 **The slow verdict** does nothing for the worst wait between tokens, which comes before any verdict. It keeps prompts off the slow machine.
 
