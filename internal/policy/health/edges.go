@@ -16,7 +16,10 @@ const (
 	// Links between starved processes stall without being dead, and moving work would starve them
 	// further. Such a link gets a grace, in proportion to their wait for a core.
 	gracePerDelay = 200
-	maxGrace      = 2 * time.Second
+	maxGrace      = 3 * time.Second
+	// For overloadTime after the loss of several machines, every link gets the longest grace. The
+	// survivors are then short of CPU, and one that is busy with rebuilds cannot measure its wait.
+	overloadTime = 20 * time.Second
 	// edgeMemory is how long a link that works again still counts, so that lasting loss adds up.
 	edgeMemory = time.Second
 	// A machine is blamed early if it is an end of manyEdges, and of far more than its share of all.
@@ -45,6 +48,14 @@ func (e *edge) certain(now clock.Time) bool {
 	return e.counts && e.open && now-e.since >= e.grace+certainAfter
 }
 
+// delay is how long a holder waits for a core, by its own account or by the gateway's round trips.
+func (h *Holder) delay() time.Duration {
+	if h.Link.Running() == 0 {
+		return h.Report.Delay
+	}
+	return max(h.Report.Delay, h.Link.Session().Queueing()/4)
+}
+
 func (d *Detector) noteEdges(h *Holder, now clock.Time) {
 	for _, e := range h.edges {
 		e.open = e.open && slices.Contains(h.Report.Unheard, e.to.Instance)
@@ -60,14 +71,31 @@ func (d *Detector) noteEdges(h *Holder, now clock.Time) {
 	}
 }
 
+// noteLosses sees whether several machines, with an eighth of all holders, are out of reach.
+func (d *Detector) noteLosses(now clock.Time) {
+	machines, holders := 0, 0
+	for _, m := range d.domains {
+		if !slices.ContainsFunc(m.holders, func(h *Holder) bool { return !h.suspect && !h.down || h.Leaving || h.HeardAt == 0 }) {
+			machines, holders = machines+1, holders+len(m.holders)
+		}
+	}
+	if d.machines && machines > 1 && 8*holders >= len(d.holders) {
+		d.overloadedUntil = now + overloadTime
+	}
+}
+
 func (d *Detector) judgeEdges(now clock.Time) {
+	d.noteLosses(now)
 	if len(d.edges) == 0 {
 		return
 	}
 	usualDelay, _ := d.quantile(d.holders, 0.5, func(h *Holder) (time.Duration, bool) { return h.Report.Delay, h.Link.Running() > 0 })
 	d.edges = slices.DeleteFunc(d.edges, func(e *edge) bool {
-		delay := max(e.from.Report.Delay, e.to.Report.Delay, 2*usualDelay)
+		delay := max(e.from.delay(), e.to.delay(), 2*usualDelay)
 		e.grace = max(e.grace, min(gracePerDelay*(delay-slowMargin), maxGrace))
+		if now < d.overloadedUntil {
+			e.grace = maxGrace
+		}
 		// An end that has been silent explains the link, also for a moment after it is back.
 		if e.explained = false; e.from.suspect || e.to.suspect || e.from.down || e.to.down {
 			e.since, e.seenAt = now+certainAfter, 0

@@ -141,9 +141,10 @@ type Detector struct {
 	machines   bool // the domains are machines
 
 	observer
-	edges   []*edge
-	reach   reach
-	samples []time.Duration
+	edges           []*edge
+	overloadedUntil clock.Time // see overloadTime
+	reach           reach
+	samples         []time.Duration
 }
 
 // New returns a detector with no holders.
