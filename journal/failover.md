@@ -64,7 +64,7 @@ About 1,500 clients resume at once. Measured with `baton chaos --preset peak` on
 | --- | --: |
 | Each stage clones the old state | 10,028 ms, and 1,624 false failovers |
 | It takes the state over, if the old owner is out of touch | 1,207 and 2,850 ms |
-| And new standbys wait 1 to 4 s | 1,180 ms in the first such fault; see [performance](../docs/performance.md) |
+| And new standbys wait 1 to 4 s | 1,180 ms in the first such fault; see [that release's figures](first-release-figures.md) |
 
 I had thought a clone cheap beside a rebuild, and it is. But 6,000 clones and 6,000 new standbys touch 5 GB of fresh
 memory at once. The state usually has one position more than the client can vouch for, which is why I first cloned a
