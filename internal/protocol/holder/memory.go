@@ -232,7 +232,7 @@ func (h *Holder) displace(now clock.Time) {
 	slices.SortFunc(waiting, func(a, b *binding) int { return cmp.Compare(a.generation, b.generation) })
 	last := waiting[0]
 	for _, b := range h.bindings {
-		if b.claimed > 0 && b.generation > last.generation && b.owner != nil {
+		if (b.claimed > 0 || len(b.stored) > 0) && b.generation > last.generation && b.owner != nil {
 			last = b
 		}
 	}
