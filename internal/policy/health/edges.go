@@ -17,9 +17,10 @@ const (
 	// further. Such a link gets a grace, in proportion to their wait for a core.
 	gracePerDelay = 200
 	maxGrace      = 3 * time.Second
-	// For overloadTime after the loss of several machines, every link gets the longest grace. The
+	// For overloadTime after the loss of several machines, every link gets overloadGrace. The
 	// survivors are then short of CPU, and one that is busy with rebuilds cannot measure its wait.
-	overloadTime = 20 * time.Second
+	overloadTime  = 20 * time.Second
+	overloadGrace = 5 * time.Second
 	// edgeMemory is how long a link that works again still counts, so that lasting loss adds up.
 	edgeMemory = time.Second
 	// A machine is blamed early if it is an end of manyEdges, and of far more than its share of all.
@@ -94,7 +95,7 @@ func (d *Detector) judgeEdges(now clock.Time) {
 		delay := max(e.from.delay(), e.to.delay(), 2*usualDelay)
 		e.grace = max(e.grace, min(gracePerDelay*(delay-slowMargin), maxGrace))
 		if now < d.overloadedUntil {
-			e.grace = maxGrace
+			e.grace = overloadGrace
 		}
 		// An end that has been silent explains the link, also for a moment after it is back.
 		if e.explained = false; e.from.suspect || e.to.suspect || e.from.down || e.to.down {

@@ -109,7 +109,7 @@ func (f *Fleet) admits(h *Holder, request *Request, positions int, now clock.Tim
 		return promptLimit
 	case own > maxWait && backlog > stretch(maxWait)+own: // a long prompt may wait as long again as it takes
 		return &limit{promptLimit.cause, backlog - own}
-	case len(f.columns[h.Stage]) > 1 && r.Exposed > maxExposed*time.Duration(min(len(f.columns[h.Stage])-1, maxPartners)):
+	case len(f.columns[h.Stage]) > 1 && r.Exposed > stretch(maxExposed)*time.Duration(min(len(f.columns[h.Stage])-1, maxPartners)):
 		return exposedLimit
 	}
 	return nil
