@@ -14,7 +14,7 @@ and no safety promise breaks. [Each mechanism's gain](mechanisms.md) has its own
 
 | Lines without tests; numeric constants | 24fc50b | Now |
 | --- | --: | --: |
-| Modes of the gateway | 12 | none; a holder has one of 8 verdicts |
+| Modes of the gateway | 12 | one, after a large loss; a holder has one of 8 verdicts |
 | Owner | 2,144; 49 | 1,459; 2 |
 | Placement, now all policy | 503; 13 | 3,429; 92 |
 | Holder and store | 1,698; 18 | 4,016; 63 |
@@ -54,6 +54,9 @@ halved the steps a second of `wide`, from 253,000 to 130,000, and left `device` 
 
 **"Patience is free."** Waiting one and a half permits for a lone silent process slowed every freeze. The wait now grows only
 with the delay that the process's machine reports.
+
+**"Delay shows a starved machine."** On separate machines, survivors of a large cut that were busy with rebuilds reported little delay, and were taken for cut off.
+Dead links now get 5 s of grace for 20 s after several machines are lost. That is a mode of the kind that this design set out to remove. Only a grace of 3 s was [run on real machines](separate-machines.md).
 
 ## Known weakness
 
