@@ -49,7 +49,7 @@ The grace has stayed, and its gain by itself has not been measured.
 **"Stronger preferences keep gateways apart."** With a preference of 0.4 for near replicas, the busiest gateway crowded its
 own two, and rebalancing moved the work away again. Gateways still share most holders, so heartbeats did not fall to a third.
 
-**"Large positions need standbys too."** Counting fresh pages in a rebuild's cost (the commit "Try: count fresh pages")
+**"Large positions need standbys too."** Counting fresh pages in a rebuild's cost (0733d4f)
 halved the steps a second of `wide`, from 253,000 to 130,000, and left `device` where it was. It was reverted.
 
 **"Patience is free."** Waiting one and a half permits for a lone silent process slowed every freeze. The wait now grows only
