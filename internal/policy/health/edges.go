@@ -7,8 +7,10 @@ import (
 	"fernhollow.example/baton/internal/runtime/clock"
 )
 
-// This file judges dead links between holders that both still answer the gateway. Whatever is an end
-// of the most dead links is blamed, its links are set aside, and the rest are judged again.
+// This file judges dead links between holders that both still answer the gateway. A dead link moves
+// only the generations that use it. A machine or a holder is blamed, and loses all its work, only by
+// the share of links that are dead: links stall here and there all over a fleet that is short of
+// CPU, and blame by their number would take one machine after another out of it.
 
 const (
 	// A link is dead for certain after certainAfter. Before then it may only have lost packets.
@@ -17,44 +19,29 @@ const (
 	// further. Such a link gets a grace, in proportion to their wait for a core.
 	gracePerDelay = 200
 	maxGrace      = 3 * time.Second
-	// For overloadTime after the loss of several machines, every link gets overloadGrace. The
-	// survivors are then short of CPU, and one that is busy with rebuilds cannot measure its wait.
-	overloadTime  = 20 * time.Second
-	overloadGrace = 5 * time.Second
 	// edgeMemory is how long a link that works again still counts, so that lasting loss adds up.
 	edgeMemory = time.Second
-	// A machine is blamed early if it is an end of manyEdges, and of far more than its share of all.
-	manyEdges       = 8
+	// manyEdges are enough to blame a machine before any of them is certain.
+	manyEdges = 8
+	// A machine loses packets if it is an end of lossyShare of all the links that have lately stalled.
+	lossyShare      = 0.8
 	isolatedPenalty = 2 * time.Second
 	isolatedReason  = "its peers cannot reach it"
 )
 
 type edge struct {
-	from, to      *Holder
-	since, seenAt clock.Time
-	grace         time.Duration
-	open          bool // from still reports it
-	counts        bool // both ends answer
-	explained     bool
-}
-
-// isolation is the blame on a machine.
-type isolation struct {
-	edges, dead int
-	others      []*domain
-	cutAt       clock.Time // when nothing last got through to it
+	from, to *Holder
+	since    clock.Time
+	grace    time.Duration
+	// seenAt is when it was last open beyond its grace, or 0.
+	seenAt    clock.Time
+	open      bool // from still reports it
+	counts    bool // both ends answer
+	explained bool
 }
 
 func (e *edge) certain(now clock.Time) bool {
 	return e.counts && e.open && now-e.since >= e.grace+certainAfter
-}
-
-// delay is how long a holder waits for a core, by its own account or by the gateway's round trips.
-func (h *Holder) delay() time.Duration {
-	if h.Link.Running() == 0 {
-		return h.Report.Delay
-	}
-	return max(h.Report.Delay, h.Link.Session().Queueing()/4)
 }
 
 func (d *Detector) noteEdges(h *Holder, now clock.Time) {
@@ -64,7 +51,7 @@ func (d *Detector) noteEdges(h *Holder, now clock.Time) {
 	for _, instance := range h.Report.Unheard {
 		to := d.byInstance[instance]
 		if to != nil && to != h && !slices.ContainsFunc(h.edges, func(e *edge) bool { return e.open && e.to == to }) {
-			e := &edge{from: h, to: to, since: now, seenAt: now, open: true}
+			e := &edge{from: h, to: to, since: now, open: true}
 			d.edges, h.edges = append(d.edges, e), append(h.edges, e)
 			d.DeadLinks++
 			d.pollAll([]*Holder{to}, now) // it is more likely dead than cut off
@@ -72,38 +59,28 @@ func (d *Detector) noteEdges(h *Holder, now clock.Time) {
 	}
 }
 
-// noteLosses sees whether several machines, with an eighth of all holders, are out of reach.
-func (d *Detector) noteLosses(now clock.Time) {
-	machines, holders := 0, 0
-	for _, m := range d.domains {
-		if !slices.ContainsFunc(m.holders, func(h *Holder) bool { return !h.suspect && !h.down || h.Leaving || h.HeardAt == 0 }) {
-			machines, holders = machines+1, holders+len(m.holders)
-		}
-	}
-	if d.machines && machines > 1 && 8*holders >= len(d.holders) {
-		d.overloadedUntil = now + overloadTime
-	}
-}
-
 func (d *Detector) judgeEdges(now clock.Time) {
-	d.noteLosses(now)
 	if len(d.edges) == 0 {
 		return
 	}
+	d.ageEdges(now)
+	for blamed := true; blamed; {
+		blamed = d.machines && d.blameMachine(now) || d.blameHolder(now)
+	}
+}
+
+func (d *Detector) ageEdges(now clock.Time) {
 	usualDelay, _ := d.quantile(d.holders, 0.5, func(h *Holder) (time.Duration, bool) { return h.Report.Delay, h.Link.Running() > 0 })
 	d.edges = slices.DeleteFunc(d.edges, func(e *edge) bool {
-		delay := max(e.from.delay(), e.to.delay(), 2*usualDelay)
+		delay := max(e.from.Report.Delay, e.to.Report.Delay, 2*usualDelay)
 		e.grace = max(e.grace, min(gracePerDelay*(delay-slowMargin), maxGrace))
-		if now < d.overloadedUntil {
-			e.grace = overloadGrace
-		}
 		// An end that has been silent explains the link, also for a moment after it is back.
 		if e.explained = false; e.from.suspect || e.to.suspect || e.from.down || e.to.down {
 			e.since, e.seenAt = now+certainAfter, 0
 		} else if e.open && now >= e.since+e.grace {
 			e.seenAt = now
 		}
-		if e.counts = now >= e.since && e.to.HeardAt >= e.since && e.seenAt > 0; !e.counts && e.open && now >= e.since {
+		if e.counts = now >= e.since && e.to.HeardAt >= e.since; !e.counts && e.open && now >= e.since {
 			d.pollAll([]*Holder{e.to, e.from}, now)
 		}
 		over := !e.open && now-e.seenAt > edgeMemory || e.from.Delisted || e.to.Delisted
@@ -112,43 +89,68 @@ func (d *Detector) judgeEdges(now clock.Time) {
 		}
 		return over
 	})
-	for blamed := true; blamed; {
-		blamed = d.machines && d.blameMachine(now) || d.blameHolder(now)
+}
+
+// evidence is the unexplained links that have one end at a machine.
+type evidence struct {
+	stalled, dead, certain int
+	others                 []*domain
+}
+
+func (v *evidence) add(e *edge, other *domain, now clock.Time) {
+	if e.seenAt > 0 {
+		v.stalled++
 	}
+	if e.open {
+		v.dead++
+	}
+	if e.certain(now) {
+		v.certain++
+	}
+	if !slices.Contains(v.others, other) {
+		v.others = append(v.others, other)
+	}
+}
+
+// cut reports whether most of the machine's links are dead.
+func (m *domain) cut() bool {
+	working := 0
+	for _, h := range m.holders {
+		working += h.Report.Working
+	}
+	return m.evidence.dead > working && (m.evidence.dead >= manyEdges || m.evidence.certain >= 2)
 }
 
 func (d *Detector) blameMachine(now clock.Time) bool {
 	for _, m := range d.domains {
-		m.isolation = isolation{cutAt: m.isolation.cutAt, others: m.isolation.others[:0]}
+		m.evidence = evidence{others: m.evidence.others[:0]}
 	}
-	total, certain := 0, map[*domain]int{}
+	stalled := 0
 	for _, e := range d.edges {
-		if !e.counts || e.explained || e.from.Together(e.to) {
+		if !e.counts || e.from.Together(e.to) {
 			continue
 		}
-		total++
-		for _, ends := range [][2]*domain{{e.from.domain, e.to.domain}, {e.to.domain, e.from.domain}} {
-			blame := &ends[0].isolation
-			if blame.edges++; e.open {
-				blame.dead++
-			}
-			if e.certain(now) {
-				certain[ends[0]]++
-			}
-			if !slices.Contains(blame.others, ends[1]) {
-				blame.others = append(blame.others, ends[1])
-			}
+		if e.seenAt > 0 {
+			stalled++
+		}
+		if !e.explained {
+			e.from.domain.evidence.add(e, e.to.domain, now)
+			e.to.domain.evidence.add(e, e.from.domain, now)
 		}
 	}
-	worst := slices.MaxFunc(d.domains, func(a, b *domain) int { return a.isolation.edges - b.isolation.edges })
-	blame := &worst.isolation
-	fairShare := 2 / float64(len(d.domains))
-	early := blame.edges >= manyEdges && float64(blame.edges) >= min(3*fairShare, 0.8)*float64(total)
-	if len(blame.others) < 2 || !early && certain[worst] < 2 {
+	var worst *domain
+	for _, m := range d.domains {
+		v := &m.evidence
+		lossy := v.stalled >= manyEdges && float64(v.stalled) >= lossyShare*float64(stalled)
+		if len(v.others) >= 2 && (lossy || m.cut()) && (worst == nil || v.dead > worst.evidence.dead) {
+			worst = m
+		}
+	}
+	if worst == nil {
 		return false
 	}
-	if blame.dead >= manyEdges || certain[worst] >= 2 {
-		blame.cutAt = now
+	if worst.cut() {
+		worst.cutAt = now
 	}
 	for _, h := range worst.holders {
 		d.blame(h, now)
@@ -162,7 +164,7 @@ func (d *Detector) blameHolder(now clock.Time) bool {
 	for _, e := range d.edges {
 		for _, ends := range [][2]*Holder{{e.from, e.to}, {e.to, e.from}} {
 			if h := ends[0]; e.certain(now) && !e.explained && !slices.Contains(others[h], ends[1]) {
-				if others[h] = append(others[h], ends[1]); len(others[h]) > len(others[worst]) {
+				if others[h] = append(others[h], ends[1]); len(others[h]) > max(len(others[worst]), h.Report.Working) {
 					worst = h
 				}
 			}
@@ -187,7 +189,7 @@ func (d *Detector) Dead(a, b *Holder, now clock.Time) bool {
 	if len(d.edges) == 0 {
 		return false
 	}
-	cut := func(h *Holder) bool { return h.Verdict == Isolated && now-h.domain.isolation.cutAt < certainAfter }
+	cut := func(h *Holder) bool { return h.Verdict == Isolated && now-h.domain.cutAt < certainAfter }
 	if !a.Together(b) && (cut(a) || cut(b)) {
 		return true
 	}

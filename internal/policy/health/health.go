@@ -84,7 +84,8 @@ type domain struct {
 	heardAt, troubleAt clock.Time
 	unrenewedAt        clock.Time
 	asked              bool // in the latest round of polls
-	isolation          isolation
+	evidence           evidence
+	cutAt              clock.Time // when nothing last got through to it
 }
 
 // Together reports whether two holders are likely to fail together.
@@ -141,10 +142,9 @@ type Detector struct {
 	machines   bool // the domains are machines
 
 	observer
-	edges           []*edge
-	overloadedUntil clock.Time // see overloadTime
-	reach           reach
-	samples         []time.Duration
+	edges   []*edge
+	reach   reach
+	samples []time.Duration
 }
 
 // New returns a detector with no holders.

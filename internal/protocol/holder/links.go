@@ -58,13 +58,16 @@ func (h *Holder) checkLinks(now clock.Time) {
 			delete(h.unheard, s)
 		}
 	}
+	h.reports.working = 0
 	h.links.Each(func(s *link.Session) {
-		if s.User != nil || s.Ended() || !h.isDead(s, now) || len(h.unheard) >= maxUnheard {
-			return
-		}
-		if _, known := h.unheard[s]; !known {
+		_, known := h.unheard[s]
+		switch patience := h.patience(s); {
+		case s.User != nil || s.Ended() || known:
+		case s.Waiting(now) > patience && len(h.unheard) < maxUnheard:
 			s.Hold()
 			h.unheard[s] = now
+		case s.Greeted() && s.Silence(now) < patience:
+			h.reports.working++
 		}
 	})
 	if !slices.Equal(before, h.unheardInstances()) {
@@ -79,13 +82,13 @@ func (h *Holder) staysUnheard(s *link.Session, age time.Duration, now clock.Time
 	return age <= unheardLife && !s.Acknowledged(now-age)
 }
 
-// isDead gives a link the patience that owners have with the holder, which follows the network's jitter.
-func (h *Holder) isDead(s *link.Session, now clock.Time) bool {
+// patience is what owners have with the holder, which follows the network's jitter.
+func (h *Holder) patience(s *link.Session) time.Duration {
 	patience := 2*h.reports.latestEvery + ackAllowance + s.Quickest()
 	if !s.Greeted() {
 		patience *= 2
 	}
-	return s.Waiting(now) > patience
+	return patience
 }
 
 func (h *Holder) unheardInstances() (instances []uint64) {

@@ -33,6 +33,8 @@ type reports struct {
 	lag, wait  pace.Standing
 	longestEnd clock.Time // when the last long job ended
 
+	working int // see wire.Report
+
 	weighedAt, reconnectedAt clock.Time
 	load                     load
 	dues                     []due
@@ -128,7 +130,7 @@ func (h *Holder) report(o *owner, now clock.Time) {
 		Backlog: r.load.backlog, Wait: r.load.wait + 2*r.wait.Delay(now), Exposed: r.load.exposed,
 		Lag: r.lag.Delay(now), Delay: h.budget.Delay(),
 		Unrenewed: max(h.links.SinceRenewal(now), 0), LeaseLeft: leaseLeft,
-		Unheard: h.unheardInstances(), Draining: h.draining,
+		Unheard: h.unheardInstances(), Working: r.working, Draining: h.draining,
 	}
 	if h.running {
 		report.Running, report.Expected = max(now-h.job.startedAt, 0), h.job.expected

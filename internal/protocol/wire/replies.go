@@ -40,7 +40,9 @@ type Report struct {
 	// Unrenewed is how long the holder's lease has been running down, and LeaseLeft what is left.
 	Unrenewed, LeaseLeft time.Duration
 	// Unheard lists the instances of other holders to which nothing gets through.
+	// Working counts those that have lately been heard.
 	Unheard  []uint64
+	Working  int
 	Draining bool
 }
 
@@ -83,6 +85,7 @@ func (m *Report) fields(c *codec.Codec) {
 		c.Span(span)
 	}
 	codec.List(c, &m.Unheard, (*codec.Codec).Uint64)
+	c.Count(&m.Working)
 	c.Bool(&m.Draining)
 }
 
