@@ -43,10 +43,19 @@ func batonDrive(d *driver) {
 		d.spawnReplica(replica, addresses[0])
 	}
 	gateway := must(baton.StartGateway(ctx, baton.GatewayConfig{Node: node, Model: hashModel(d.run)}))
-	for len(gateway.Holders()) < d.Replicas*stages && ctx.Err() == nil {
+	for serving(gateway) < d.Replicas*stages && ctx.Err() == nil {
 		time.Sleep(10 * time.Millisecond)
 	}
 	go d.consume(gateway)
+}
+
+func serving(gateway *baton.Gateway) (count int) {
+	for _, holder := range gateway.Holders() {
+		if holder.State == "serving" {
+			count++
+		}
+	}
+	return count
 }
 
 // consume runs every stream's generations. Tokens are taken in the goroutine that read them from
