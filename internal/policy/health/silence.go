@@ -48,6 +48,7 @@ type observer struct {
 	roundAt  clock.Time
 	trusted  bool
 	blindAt  clock.Time // when nobody at all last answered
+	doubtAt  clock.Time // when most last failed to
 }
 
 // Trusted reports whether the gateway hears most of the fleet, so that a suspect is probably at fault.
@@ -221,6 +222,9 @@ func (d *Detector) judgeSuspects(suspects []*Holder, now clock.Time) {
 		d.blindAt = now
 		d.pollAll(d.holders, now)
 	}
+	if !d.trusted && now-d.roundAt > d.config.Permit {
+		d.doubtAt = now
+	}
 	for _, h := range suspects {
 		permit := d.Permit(h)
 		patience := permit
@@ -235,6 +239,9 @@ func (d *Detector) judgeSuspects(suspects []*Holder, now clock.Time) {
 		patience = max(patience, min(time.Duration(stretch)*permit, selfDoubt))
 		if !d.trusted {
 			patience = max(patience, selfDoubt)
+		} else if outage := d.doubtAt - h.silentSince; outage > 0 {
+			// TCP backs off, so after the gateway's own outage some links stay silent for as long again.
+			patience = max(patience, 2*(min(outage, selfDoubt)+permit))
 		}
 		// Without a lease, our own hellos and orders may be what is missing.
 		silence := min(h.Link.Silence(now), d.links.LeasedFor(now), now-d.blindAt)
