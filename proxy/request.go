@@ -1,11 +1,10 @@
 package proxy
 
 import (
-	"bytes"
 	"encoding/json"
 	"net/http"
-	"unicode/utf8"
 
+	"fernhollow.example/baton/internal/base/jsonobject"
 	"fernhollow.example/baton/internal/runtime/resume"
 )
 
@@ -22,9 +21,8 @@ func parseCompletion(r resume.Request) (*completion, bool) {
 	if r.Method != http.MethodPost || !c.chat && r.Path != "/v1/completions" {
 		return nil, false
 	}
-	var members map[string]json.RawMessage
-	body := bytes.TrimPrefix(r.Body, []byte("\ufeff"))
-	if !utf8.Valid(body) || json.Unmarshal(body, &members) != nil || members["model"] == nil {
+	members, err := jsonobject.Members(r.Body)
+	if err != nil || members["model"] == nil {
 		return nil, false
 	}
 	take := func(name string, value any) bool {
@@ -46,7 +44,7 @@ func parseCompletion(r resume.Request) (*completion, bool) {
 		}
 		members["stream_options"] = json.RawMessage(`{"include_usage":true}`)
 	}
-	c.Body = appendObject(make([]byte, 0, len(body)+64), members)
+	c.Body = appendObject(make([]byte, 0, len(r.Body)+64), members)
 	return c, true
 }
 
