@@ -294,7 +294,9 @@ func (g *Gateway) closing() bool { return g.draining || g.process.node.Context()
 // Pulse is what a load balancer needs to know of a gateway.
 type Pulse struct {
 	// Ready means that a small request would be accepted.
-	Ready    bool
+	Ready bool
+	// Serving means that it would be accepted, or refused only for load.
+	Serving  bool
 	Draining bool
 	// Live counts generations.
 	Live int
@@ -304,7 +306,8 @@ type Pulse struct {
 // does not return while the gateway is stuck.
 func (g *Gateway) Pulse() (pulse Pulse) {
 	g.process.node.Inspect(func(now clock.Time) {
-		pulse = Pulse{Ready: g.refusal(now) == nil, Draining: g.closing(), Live: g.owner.Live()}
+		refusal := g.refusal(now)
+		pulse = Pulse{Ready: refusal == nil, Serving: refusal == nil || errors.Is(refusal, ErrOverloaded), Draining: g.closing(), Live: g.owner.Live()}
 	})
 	return pulse
 }

@@ -58,7 +58,7 @@ func (p *pulses) latest() []byte {
 	defer p.mu.Unlock()
 	if time.Since(p.readAt) > pulseInterval/2 {
 		pulse := p.read()
-		p.line = fmt.Appendf(nil, `{"ready":%t,"draining":%t,"live":%d}`+"\n", pulse.Ready, pulse.Draining, pulse.Live)
+		p.line = fmt.Appendf(nil, `{"ready":%t,"serving":%t,"draining":%t,"live":%d}`+"\n", pulse.Ready, pulse.Serving, pulse.Draining, pulse.Live)
 		p.readAt = time.Now()
 	}
 	return p.line

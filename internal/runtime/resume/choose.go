@@ -28,7 +28,8 @@ type search struct {
 	*watch
 	lost    *gateway // where the stream was, if this is a resume
 	tried   []*gateway
-	refused bool
+	unable  bool  // some gateway said that it can serve nobody
+	refused bool  // for load
 	answer  error // the one that says most so far
 }
 
@@ -52,7 +53,7 @@ func (s *search) rank(g *gateway) rank {
 		return rankSilent
 	case g.retired || g.beat.Draining || g == s.lost: // a drain's cut may come before the beat that tells of it
 		return rankLeaving
-	case g.state != unknown && !g.beat.Ready && s.clock < g.shunnedUntil:
+	case g.state != unknown && !g.beat.Ready && !g.beat.Serving:
 		return rankUnable // it is idle, so its load would put it before those that are only full
 	case g.state != unknown && !g.beat.Ready:
 		return rankFull
@@ -112,21 +113,38 @@ func (w *watch) send(ctx context.Context, request *Request, lost *gateway) (*con
 func (s *search) next(ctx context.Context) *connection {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	g := s.best(func(g *gateway) bool { return !slices.Contains(s.tried, g) })
-	switch {
-	case s.refused && !s.resuming():
-		if g == nil || s.rank(g) > rankShunned || s.retries < 1 {
-			return nil
-		}
-	case g == nil && !s.refused && len(s.tried) < leastTries:
-		g = s.best((*gateway).alive)
-	}
+	g := s.choose()
 	if g == nil {
 		return nil
 	}
 	s.tried = append(s.tried, g)
 	g.asking.Add(1)
 	return s.newConnection(ctx, g)
+}
+
+// choose returns the next gateway that is worth asking, or nil.
+func (s *search) choose() *gateway {
+	untried := func(g *gateway) bool { return !slices.Contains(s.tried, g) }
+	g := s.best(untried)
+	switch {
+	case s.resuming():
+	case s.refused:
+		if g == nil || s.rank(g) > rankShunned || s.retries < 1 {
+			return nil
+		}
+	case s.unable:
+		// A 503 speaks for one gateway only. In an outage the pulses say the same, and end the search.
+		g = s.best(func(g *gateway) bool { return untried(g) && s.mayServe(g) })
+	}
+	if g == nil && !s.refused && len(s.tried) < leastTries {
+		return s.best(func(g *gateway) bool { return g.alive() && (!s.unable || s.mayServe(g)) })
+	}
+	return g
+}
+
+// mayServe reports whether nothing is known against a gateway, except that it is full or late.
+func (s *search) mayServe(g *gateway) bool {
+	return g.state == unknown || g.beat.Serving && (g.state == pulseless || g.quiet <= s.freeze)
 }
 
 // note records a gateway's answer, and reports whether the others would give the same.
@@ -140,12 +158,12 @@ func (s *search) note(g *gateway, err error) (final bool) {
 	switch kind {
 	case unanswered, failed, leaving:
 		g.shunnedUntil = s.clock + shunTime
+	case unable:
+		g.shunnedUntil = s.clock + shunTime
+		s.unable = true
 	case rejected:
 		return !s.resuming() // during an upgrade, only some gateways can take a resume
 	case refused:
-		if reply, ok := errors.AsType[*Reply](err); ok && reply.Status == http.StatusServiceUnavailable {
-			g.shunnedUntil = s.clock + shunTime
-		}
 		if s.refused && !s.resuming() {
 			s.retries = max(0, s.retries-1)
 		}
@@ -174,7 +192,8 @@ const (
 	failed             // such as a load balancer's 502
 	rejected           // the request is at fault
 	leaving
-	refused
+	unable  // to serve anybody, as while it starts
+	refused // for load
 )
 
 func classify(err error) outcome {
@@ -184,6 +203,8 @@ func classify(err error) outcome {
 		return unanswered
 	case reply.Code == "draining":
 		return leaving
+	case reply.Status == http.StatusServiceUnavailable:
+		return unable
 	case reply.IsRefusal():
 		return refused
 	case reply.Header.Get("X-Should-Retry") == "false":

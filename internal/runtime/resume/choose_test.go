@@ -32,7 +32,7 @@ func wantStatus(t *testing.T, err error, status int) {
 func TestRequestsLevelTheLoadOfHealthyGateways(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		idle, busy, draining, full, frozen := newFake(), newFake(), newFake(), newFake(), newFake()
-		busy.beat.Live, draining.beat, full.beat = 10, beat{Draining: true}, beat{}
+		busy.beat.Live, draining.beat, full.beat = 10, beat{Draining: true}, beat{Serving: true}
 		all := []*fake{idle, busy, draining, full, frozen}
 		p := newPool(t, direct(all...))
 		frozen.freeze()
@@ -69,15 +69,61 @@ func TestAFullGatewayComesBeforeOneThatCannotServe(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		starting, full := newFake(), newFake()
 		starting.refuse(http.StatusServiceUnavailable, "no_live_stage")
-		starting.beat, full.beat = beat{}, beat{Live: 1000}
+		starting.beat, full.beat = beat{}, beat{Serving: true, Live: 1000}
 		p := newPool(t, direct(starting, full))
-		time.Sleep(2 * tick)
-		_, err := tryOpen(t, p)
-		wantStatus(t, err, http.StatusServiceUnavailable)
 		for range 10 {
 			open(t, p)
 		}
-		wantPosts(t, []*fake{starting, full}, 1, 10)
+		wantPosts(t, []*fake{starting, full}, 0, 10)
+	})
+}
+
+func TestNoRequestGets503WhileAGatewayServes(t *testing.T) {
+	for name, upset := range map[string]func(unable, serving *fake){
+		"the pulse has yet to say so, and the other is full": func(_, serving *fake) {
+			serving.with(func() { serving.beat.Ready = false })
+			time.Sleep(2 * tick)
+		},
+		"the other's pulse is late": func(unable, serving *fake) {
+			unable.with(func() { unable.beat = beat{} })
+			serving.freeze()
+			time.Sleep(5 * tick)
+			time.AfterFunc(10*ms, serving.thaw)
+		},
+		"it is the second choice": func(unable, _ *fake) {
+			unable.with(func() { unable.beat.Live = 2000 })
+			time.Sleep(2 * tick)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				unable, serving := newFake(), newFake()
+				unable.refuse(http.StatusServiceUnavailable, "no_live_stage")
+				serving.refuse(http.StatusTooManyRequests, "overloaded")
+				serving.beat.Live = 1000
+				p := newPool(t, direct(unable, serving))
+				upset(unable, serving)
+				_, err := tryOpen(t, p)
+				wantStatus(t, err, http.StatusTooManyRequests)
+				wantPosts(t, []*fake{unable, serving}, 1, 1)
+			})
+		})
+	}
+}
+
+func TestAnOutageIsNotMultiplied(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		all := []*fake{newFake(), newFake(), newFake()}
+		for _, f := range all {
+			f.refuse(http.StatusServiceUnavailable, "no_live_stage")
+			f.beat = beat{}
+		}
+		p := newPool(t, direct(all...))
+		for range 300 {
+			_, err := tryOpen(t, p)
+			wantStatus(t, err, http.StatusServiceUnavailable)
+		}
+		wantPosts(t, all, 100, 100, 100)
 	})
 }
 
@@ -124,7 +170,7 @@ func TestAResumeLooksPastAGatewayOfAnotherModel(t *testing.T) {
 func TestAResumeDoesNotGoBackToTheGatewayThatCutIt(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		leaving, full := newFake(), newFake()
-		full.beat = beat{Live: 1000}
+		full.beat = beat{Serving: true, Live: 1000}
 		s := open(t, newPool(t, direct(leaving, full)))
 		leaving.with(func() { leaving.sessions[1].CloseWithError(io.ErrUnexpectedEOF) }) // while its pulse says ready
 		wantWhole(t, s, 1)

@@ -36,6 +36,7 @@ const (
 // beat is one line of a gateway's GET /pulse.
 type beat struct {
 	Ready    bool `json:"ready"`
+	Serving  bool `json:"serving"` // though perhaps full
 	Draining bool `json:"draining"`
 	Live     int  `json:"live"`
 }
@@ -98,7 +99,7 @@ func (w *watch) listen(ctx context.Context, g *gateway) {
 			w.learn(g, pulseless, beat{}, nil)
 			sleep(ctx, redialGap, nil)
 		default:
-			w.learn(g, pulseless, beat{Ready: true}, nil)
+			w.learn(g, pulseless, beat{Ready: true, Serving: true}, nil)
 			sleep(ctx, pollGap, nil)
 		}
 	}

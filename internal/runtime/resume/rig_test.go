@@ -35,7 +35,7 @@ type fake struct {
 const streamTokens = 20
 
 func newFake() *fake {
-	f := &fake{awake: make(chan struct{}), beat: beat{Ready: true}, gap: 100 * time.Millisecond}
+	f := &fake{awake: make(chan struct{}), beat: beat{Ready: true, Serving: true}, gap: 100 * time.Millisecond}
 	close(f.awake)
 	return f
 }
