@@ -2,20 +2,29 @@ package baton
 
 import (
 	"errors"
+	"slices"
 	"time"
 
 	"fernhollow.example/baton/directory"
 	"fernhollow.example/baton/internal/protocol/link"
+	"fernhollow.example/baton/internal/protocol/owner"
 	"fernhollow.example/baton/internal/protocol/roster"
 	"fernhollow.example/baton/internal/runtime/clock"
 )
 
-// returnTime is how long a gateway stays after a hand-off, for clients that can reach no other.
-const returnTime = 250 * time.Millisecond
+const (
+	// handOffTime is the time over which a drain's cuts are spread. A resume that comes alone takes
+	// a few milliseconds, where a crowd of them would queue for the other gateways' cores.
+	handOffTime = 450 * time.Millisecond
+	// returnTime is how long a gateway stays after a hand-off, for clients that can reach no other.
+	returnTime = 250 * time.Millisecond
+)
 
 // departure is how far a gateway's drain has come.
 type departure struct {
 	draining bool
+	// The present hand-off was last worked on at handedAt, and is to be over at handOffEnd. Both are 0 between hand-offs.
+	handedAt, handOffEnd clock.Time
 	// stayUntil is the earliest that the gateway may leave, and left says that it has decided to.
 	stayUntil clock.Time
 	left      bool
@@ -34,19 +43,42 @@ func (g *Gateway) Drain() {
 	})
 }
 
-// handOff ends the generations whose clients can go on at another gateway.
+// handOff ends the share that is now due of the generations whose clients can go on at another gateway.
 func (g *Gateway) handOff(now clock.Time) {
-	// In an outage the others would refuse the resumes, while here the generations can wait it out.
-	if !g.hasSuccessor() || errors.Is(g.owner.Admits(now), ErrNoLiveStage) {
+	movable := g.movable(now)
+	if len(movable) == 0 {
+		g.handedAt, g.handOffEnd = 0, 0
 		return
 	}
-	for _, generation := range g.owner.Generations() {
-		// Before its first token a client has no cursor, and would come back as a new request.
-		if k, ok := generation.Sink().(*sink); ok && k.mayHandOff && k.seen+len(k.tokens) > 0 {
-			g.owner.Cancel(generation, ErrHandedOff, now)
-			g.stayUntil = now + returnTime
-		}
+	if g.handOffEnd == 0 {
+		g.handedAt, g.handOffEnd = now, now+handOffTime
 	}
+	due := dueShare(len(movable), now-g.handedAt, g.handOffEnd-g.handedAt)
+	for _, generation := range movable[:due] {
+		g.owner.Cancel(generation, ErrHandedOff, now)
+	}
+	g.handedAt, g.stayUntil = now, now+returnTime
+}
+
+// dueShare is how many of some things are due once a part of the time for all has passed. It is at least one.
+func dueShare(count int, passed, whole time.Duration) int {
+	if passed >= whole {
+		return count
+	}
+	return int(time.Duration(count)*passed/whole) + 1
+}
+
+// movable returns the generations that another gateway would take on.
+func (g *Gateway) movable(now clock.Time) []*owner.Generation {
+	// In an outage the others would refuse the resumes, while here the generations can wait it out.
+	if !g.hasSuccessor() || errors.Is(g.owner.Admits(now), ErrNoLiveStage) {
+		return nil
+	}
+	return slices.DeleteFunc(g.owner.Generations(), func(generation *owner.Generation) bool {
+		k, ok := generation.Sink().(*sink)
+		// A client with no cursor would come back as a new request, and might be refused.
+		return !ok || !k.mayHandOff || !k.hasCursor && len(k.tokens) == 0
+	})
 }
 
 // hasSuccessor reports whether the directory lists another gateway that would take a resume.

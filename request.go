@@ -32,6 +32,9 @@ type Request struct {
 
 	// Resumable allows [Stream.AppendCursor].
 	Resumable bool
+	// KeepsStartCursor says that the client keeps the cursor of the stream's start, so that a drain
+	// can hand it off before its first token.
+	KeepsStartCursor bool
 	// Format is whatever else shapes the answer that the client sees, such as stop strings.
 	Format string
 	// Cursor and Seen resume a stream that was lost, at any gateway of the same model. Seen is the

@@ -13,7 +13,11 @@ import (
 	"fernhollow.example/baton/model"
 )
 
-const cursorHeader = "Last-Event-ID"
+const (
+	cursorHeader = "Last-Event-ID"
+	// startHeader has the cursor of a stream's start. A client sends "keep" in it to say that it will use that.
+	startHeader = "Baton-Cursor"
+)
 
 // completion is one request's generation, on its way to the client.
 type completion struct {
@@ -81,6 +85,7 @@ func (s *Server) accept(w http.ResponseWriter, r *http.Request, slot *claim, cha
 	}
 	c.Client, c.ClientName, c.Weight = slot.account.client, slot.account.name, slot.account.weight
 	c.RequestID, c.Cursor = requestID(r), r.Header.Get(cursorHeader)
+	c.KeepsStartCursor = r.Header.Get(startHeader) == "keep"
 	if c.Resumable || slot.resume {
 		c.Format = fmt.Sprintf("%q %s", c.stops, s.spelling())
 	}

@@ -15,7 +15,7 @@ import (
 func (r response) cursorsUntilCut() (cursors []string) {
 	r.t.Helper()
 	body, err := io.ReadAll(r.Body)
-	if !errors.Is(err, io.ErrUnexpectedEOF) || strings.Contains(string(body), `"error"`) || !strings.HasSuffix(string(body), "\n") {
+	if !errors.Is(err, io.ErrUnexpectedEOF) || strings.Contains(string(body), `"error"`) || len(body) > 0 && body[len(body)-1] != '\n' {
 		r.t.Fatalf("the stream ended with %v after %.2000s", err, body)
 	}
 	for line := range strings.Lines(string(body)) {
@@ -75,12 +75,12 @@ func TestPulseFollowsTheGateway(t *testing.T) {
 		t.Helper()
 		await(t, want, func() bool { return lines.Scan() && lines.Text() == want })
 	}
-	awaitLine(`{"ready":true,"draining":false,"live":0}`)
+	awaitLine(`{"ready":true,"serving":true,"draining":false,"live":0}`)
 	defer c.holdAt(2)()
 	f.post(ask(`"prompt":"hi","stream":true`))
-	awaitLine(`{"ready":true,"draining":false,"live":1}`)
+	awaitLine(`{"ready":true,"serving":true,"draining":false,"live":1}`)
 	f.gateway.Drain()
-	awaitLine(`{"ready":false,"draining":true,"live":1}`)
+	awaitLine(`{"ready":false,"serving":false,"draining":true,"live":1}`)
 }
 
 func TestPulseIsSilentWhileTheGatewayIsStuck(t *testing.T) {
@@ -90,7 +90,24 @@ func TestPulseIsSilentWhileTheGatewayIsStuck(t *testing.T) {
 	conn := f.dial("GET /pulse HTTP/1.1\r\nHost: localhost\r\n\r\n")
 	readings <- baton.Pulse{Live: 7}
 	_ = conn.SetReadDeadline(time.Now().Add(10 * pulseInterval))
-	if body, _ := io.ReadAll(f.answer(conn).Body); string(body) != `{"ready":false,"draining":false,"live":7}`+"\n" {
+	if body, _ := io.ReadAll(f.answer(conn).Body); string(body) != `{"ready":false,"serving":false,"draining":false,"live":7}`+"\n" {
 		t.Errorf("one reading gave %q", body)
 	}
+}
+
+func TestADrainWaitsForAFirstTokenOnlyIfTheClientHasNoCursor(t *testing.T) {
+	c := newCluster(t).start(1)
+	staying, leaving := c.front(), c.front()
+	release := c.holdAt(1)
+	body := ask(`"prompt":"hi","max_tokens":8,"stream":true,"resumable":true`)
+	keeps, ignores := leaving.post(body, startHeader, "keep"), leaving.post(body)
+
+	leaving.gateway.Drain()
+	wantSame(t, len(keeps.cursorsUntilCut()), 0)
+	wantSame(t, leaving.gateway.Pulse().Live, 1)
+	rest := staying.post(body, cursorHeader, keeps.Header.Get(startHeader))
+	wantSame(t, rest.Header.Get(requestIDHeader), keeps.Header.Get(requestIDHeader))
+	release()
+	wantSame(t, len(rest.events()), 8+2)
+	_ = ignores.Body.Close()
 }

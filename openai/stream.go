@@ -40,7 +40,7 @@ type eventStream struct {
 func sendStream(ctx context.Context, w http.ResponseWriter, c *completion, writers *writers) {
 	setStreamHeaders(w, "text/event-stream")
 	if c.Resumable {
-		w.Header().Set("Baton-Cursor", string(c.generation.AppendCursor(nil, c.count)))
+		w.Header().Set(startHeader, string(c.generation.AppendCursor(nil, c.count)))
 	}
 	s := &eventStream{
 		wake: make(chan struct{}, 1), completion: c,

@@ -17,7 +17,8 @@ import (
 const (
 	// CursorHeader carries a cursor to a gateway.
 	CursorHeader = "Last-Event-ID"
-	// StartHeader carries from a gateway the cursor that serves until its first token.
+	// StartHeader carries from a gateway the cursor that serves until its first token. In a
+	// request it says that we keep that cursor, so a drain need not wait for the token.
 	StartHeader = "Baton-Cursor"
 
 	// codeGatewayStopped is the one failure that says nothing about the other gateways.
@@ -171,9 +172,9 @@ func (s *Stream) end(err error) {
 
 // connect asks the gateways for what follows the seen tokens. lost is nil the first time.
 func (s *Stream) connect(lost *gateway) error {
-	request := Request{http.MethodPost, s.generation.Path, s.generation.Header, s.body()}
+	request := Request{http.MethodPost, s.generation.Path, s.generation.Header.Clone(), s.body()}
+	request.Header.Set(StartHeader, "keep")
 	if len(s.cursor) > 0 {
-		request.Header = request.Header.Clone()
 		request.Header.Set(CursorHeader, string(s.cursor))
 	}
 	conn, err := s.watch.send(s.ctx, &request, lost)
