@@ -35,20 +35,28 @@ func NewPool(recordBytes int) *Pool {
 	return p
 }
 
+func (p *Pool) get() *[]byte {
+	block, _ := p.free.Get().(*[]byte)
+	return block
+}
+
 // NewArray returns an empty array.
 func (p *Pool) NewArray() Array { return Array{pool: p} }
 
 // Array is a sequence of records. It is not safe for concurrent use.
 type Array struct {
-	pool      *Pool
-	blocks    []*[]byte
-	last      []byte // the last block, so that the newest records are one load away
-	length    int
-	forgotten int // blocks
+	pool   *Pool
+	blocks []*[]byte
+	last   []byte // the last block, so that the newest records are one load away
+	length int
+	first  int // the records below it are gone
 }
 
 // Len returns the number of records.
 func (a *Array) Len() int { return a.length }
+
+// First returns the lowest index that can be read.
+func (a *Array) First() int { return a.first }
 
 // Space returns room for between 1 and want more records, with arbitrary contents.
 // They count once Commit is called.
@@ -57,7 +65,7 @@ func (a *Array) Space(want int) (room []byte, count int) {
 	offset := a.length & (1<<p.shift - 1)
 	count = min(want, 1<<p.shift-offset)
 	if a.length>>p.shift == len(a.blocks) {
-		block, _ := p.free.Get().(*[]byte)
+		block := p.get()
 		a.blocks, a.last = append(a.blocks, block), *block
 	}
 	return a.last[offset*p.recordBytes : (offset+count)*p.recordBytes], count
@@ -66,7 +74,7 @@ func (a *Array) Space(want int) (room []byte, count int) {
 // Prefetch fetches the start of the next Space.
 func (a *Array) Prefetch() {
 	p := a.pool
-	if start := a.length & (1<<p.shift - 1) * p.recordBytes; start > 0 {
+	if start := a.length & (1<<p.shift - 1) * p.recordBytes; start > 0 && a.last != nil {
 		prefetch.Bytes(a.last[start : start+min(p.recordBytes, maxPrefetchBytes)])
 	}
 }
@@ -109,16 +117,54 @@ func (a *Array) CopyTo(dst []byte, from, count int) {
 	}
 }
 
-// Forget gives back the blocks that hold only records below index, which must not be read again.
+// Forget gives back the blocks that hold only records below index.
 func (a *Array) Forget(index int) {
-	for ; a.forgotten < index>>a.pool.shift; a.forgotten++ {
-		a.pool.free.Put(a.blocks[a.forgotten])
-		a.blocks[a.forgotten] = nil
+	shift := a.pool.shift
+	a.giveBack(a.first>>shift, index>>shift)
+	a.first = max(a.first, index>>shift<<shift)
+}
+
+func (a *Array) giveBack(from, to int) {
+	for i := from; i < to; i++ {
+		if a.blocks[i] != nil {
+			a.pool.free.Put(a.blocks[i])
+			a.blocks[i] = nil
+		}
+	}
+}
+
+// Skip forgets every record, and adds count more that are forgotten already.
+func (a *Array) Skip(count int) {
+	shift := a.pool.shift
+	a.giveBack(a.first>>shift, len(a.blocks))
+	a.length += count
+	a.blocks = append(a.blocks, make([]*[]byte, max(a.length>>shift-len(a.blocks), 0))...)[:a.length>>shift]
+	a.last, a.first = nil, a.length
+}
+
+// Restore undoes Forget. It must be given all records in order, from index 0, and takes those that
+// it lacks. First is 0 once it has them all.
+func (a *Array) Restore(src []byte, from, count int) {
+	p := a.pool
+	for end := min(from+count, a.first); from < end; {
+		index, offset := from>>p.shift, from&(1<<p.shift-1)
+		if a.blocks[index] == nil {
+			a.blocks[index] = p.get()
+		}
+		n := min(end-from, 1<<p.shift-offset)
+		src = src[copy((*a.blocks[index])[offset*p.recordBytes:], src[:n*p.recordBytes]):]
+		if index == len(a.blocks)-1 {
+			a.last = *a.blocks[index]
+		}
+		from += n
+		if from == a.first {
+			a.first = 0
+		}
 	}
 }
 
 // Free empties the array and gives its blocks back to the pool.
 func (a *Array) Free() {
-	a.Forget(len(a.blocks) << a.pool.shift)
-	a.blocks, a.last, a.length, a.forgotten = a.blocks[:0], nil, 0, 0
+	a.giveBack(0, len(a.blocks))
+	a.blocks, a.last, a.length, a.first = a.blocks[:0], nil, 0, 0
 }

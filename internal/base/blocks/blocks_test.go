@@ -50,3 +50,39 @@ func TestRecordsStayInPlaceAndSpaceCountsOnlyOnceCommitted(t *testing.T) {
 		t.Error("a record moved or changed")
 	}
 }
+
+func TestForgottenRecordsCanBeRestored(t *testing.T) {
+	want := make([]byte, 512)
+	_, _ = rand.NewChaCha8([32]byte{}).Read(want)
+	for _, forgotten := range []int{0, 130, 512} {
+		array := blocks.NewPool(1).NewArray()
+		array.Append(want, len(want))
+		array.Forget(forgotten)
+		if array.First() != forgotten/128*128 {
+			t.Fatalf("after Forget(%d), the first record is %d", forgotten, array.First())
+		}
+		for from := 0; from < len(want); from += 32 {
+			array.Restore(want[from:from+32], from, 32)
+		}
+		got := make([]byte, len(want))
+		array.CopyTo(got, 0, len(want))
+		if array.First() != 0 || !bytes.Equal(got, want) {
+			t.Errorf("the first %d records did not come back", forgotten)
+		}
+	}
+}
+
+func TestAnArrayGoesOnAfterSkippedRecords(t *testing.T) {
+	for _, skipped := range []int{0, 5, 125, 1000} {
+		array := blocks.NewPool(1).NewArray()
+		array.Append([]byte("abc"), 3)
+		array.Skip(skipped)
+		array.Prefetch()
+		array.Append(bytes.Repeat([]byte("d"), 200), 200)
+		got := make([]byte, 200)
+		array.CopyTo(got, 3+skipped, 200)
+		if array.First() != 3+skipped || array.Len() != 203+skipped || bytes.Count(got, []byte("d")) != 200 {
+			t.Errorf("after %d skipped, records %d to %d are %q", skipped, array.First(), array.Len(), got)
+		}
+	}
+}

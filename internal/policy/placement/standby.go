@@ -54,7 +54,7 @@ func (f *Fleet) Allowance(h *Holder) int {
 	if r.Bulk == 0 {
 		return math.MaxInt32
 	}
-	rebuild := r.Bulk + time.Duration(f.spec.InBytes(h.Stage))*byteCost
+	rebuild := f.rebuildCost(h)
 	within := func(limit time.Duration) float64 {
 		return float64(limit) * f.spread(h, maxPartners) / float64(max(Live(h), 1)) / float64(rebuild)
 	}
@@ -68,9 +68,14 @@ func (f *Fleet) Allowance(h *Holder) int {
 	return int(min(positions, math.MaxInt32))
 }
 
+// rebuildCost is the time to fetch one position's input and compute it again.
+func (f *Fleet) rebuildCost(h *Holder) time.Duration {
+	return h.Report.Bulk + time.Duration(f.spec.InBytes(h.Stage))*byteCost
+}
+
 // worthCopying is the fewest positions whose copy costs a quarter of their rebuild. There may be none.
 func (f *Fleet) worthCopying(h *Holder) float64 {
-	saved := h.Report.Bulk/4 - time.Duration(wire.CopyBytes(f.spec, h.Stage))*byteCost
+	saved := f.rebuildCost(h)/4 - time.Duration(wire.CopyBytes(f.spec, h.Stage))*byteCost
 	if saved <= 0 {
 		return math.Inf(1)
 	}
@@ -80,7 +85,7 @@ func (f *Fleet) worthCopying(h *Holder) float64 {
 // KeepsLoaded reports whether a standby of some length should be in its holder's engine, because
 // loading all of a lost machine's from the store would take too long, and there is memory to spare.
 func (f *Fleet) KeepsLoaded(from, to *Holder, length int) bool {
-	own := f.bytes(from.Stage, length)
+	own := int64(length) * int64(wire.CopyBytes(f.spec, from.Stage))
 	loading := max(float64(from.Report.Reserved)/f.spread(from, maxPartners), float64(own)) * float64(loadCost)
 	return loading > float64(loadBudget) && 4*(to.Report.Held+own) < 3*to.Report.Memory
 }

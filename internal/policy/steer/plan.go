@@ -28,6 +28,8 @@ type stagePlan struct {
 	refused  *health.Holder
 	retryAt  clock.Time
 	diverged int
+	// roomlessSince is when a drain first found no memory for the stage, or 0.
+	roomlessSince clock.Time
 }
 
 func planOf(g *owner.Generation) *plan {

@@ -203,6 +203,8 @@ func (s *Gateway) drain(p *place) {
 		class = pace.Standby
 	}
 	switch {
+	case s.waitedForRoom(p):
+		s.HandOver(p.g, p.stage, p.holder.Reason, false, p.now)
 	case spare != nil && spare.Urgent():
 		s.handOver(p, p.holder.Reason)
 	case home != nil && home.Replica == p.holder.Replica && (spare == nil || movable(p.g, p.holder)):

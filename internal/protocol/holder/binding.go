@@ -62,25 +62,30 @@ type binding struct {
 	source              wire.Source
 	positions, expected int
 	target              int  // the length at which no prompt or rebuild is left
+	sourceFrom          int  // the cursor when it began to read its source
+	toldSecured         int  // see tellSecured
 	copied              int  // the positions sent to a standby
 	caughtUp            bool // a copying spare has had all that its source had
 	sampling            model.Sampling
 	tag                 wire.Tag
 	claimed, reserved   int64
 
-	stored  []*store.Chunk // by number; nil once used
-	fetched int            // the number of the first chunk that has not been fetched
-	saving  *saving
+	stored    []*store.Chunk // by number; nil once used
+	fetched   int            // the number of the first chunk that has not been fetched
+	saving    *saving
+	undecided *wire.Bind // see reuseWhenRead
 
 	cold        bool // a standby that stays in the store
 	urgent      bool // see wire.Bind
 	pacedLoad   bool // a standby that is leaving the store at no one's cost
 	awaited     bool // a spare that a stream waits for, or soon will
 	shelved     bool // in memory.spares
+	cloned      bool // another binding copies its log
 	inLoads     bool // queued in scheduler.loads
 	workSince   clock.Time
 	workFrom    int // the position at workSince
 	residentAt  clock.Time
+	turnFrom    int // the position at residentAt
 	retireUntil clock.Time
 }
 
@@ -111,10 +116,14 @@ func (h *Holder) bind(o *owner, m *wire.Bind, now clock.Time) error {
 	switch b.role {
 	case wire.Current:
 		b.target = b.known
-		h.reuse(b, m, b.known-1, now)
+		if !h.reuseWhenRead(b, m) {
+			h.reuse(b, m, b.known-1, now)
+		}
 	case wire.Rebuilding:
 		b.limit, b.target, b.readyAt, b.awaited = m.Limit, m.Limit, m.Limit, true
-		h.reuseStored(b, m.Keys, m.Limit, now)
+		if h.copiesLog { // or else it may be rebuilt for the sake of its log
+			h.reuseStored(b, m.Keys, m.Limit, now)
+		}
 		h.reportReady(b)
 	case wire.Copying:
 		b.cold = m.Stored
@@ -170,7 +179,7 @@ func (h *Holder) activate(b *binding, m *wire.Activate, now clock.Time) {
 // subscribed. It drops the binding and returns false if they differ.
 func (h *Holder) verify(b *binding, now clock.Time) bool {
 	for _, f := range b.feeds {
-		if !h.matches(b, &f.consumed, now) {
+		if !h.canServe(b, f, now) {
 			return false
 		}
 	}
@@ -191,10 +200,13 @@ func (h *Holder) matches(b *binding, mark *wire.Mark, now clock.Time) bool {
 	return true
 }
 
+// owes reports whether a binding has inputs that an heir could not get, since its source may have no log of them.
+func (h *Holder) owes(b *binding) bool { return !h.sourceCopiesLog && b.log.Len() < b.sourceFrom }
+
 // yield hands a binding back, as soon as the model is not running it.
 func (h *Holder) yield(b *binding) {
 	b.yielding = true
-	if !b.stepping && !b.yielded {
+	if !b.stepping && !b.yielded && !h.owes(b) {
 		b.yielded = true
 		h.coder.Send(b.owner.link, &wire.Yielded{Binding: b.id, Length: b.finalLength()})
 		if !b.delayed {

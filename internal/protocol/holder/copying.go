@@ -1,7 +1,6 @@
 package holder
 
 import (
-	"encoding/binary"
 	"time"
 
 	"fernhollow.example/baton/internal/base/codec"
@@ -30,10 +29,11 @@ func (h *Holder) offerCopy(b *binding, f *feed) (congested bool) {
 	if f.catchUp { // so that what is left for the handover fits one export
 		lag = min(lag, h.transferLimit(&h.engine.export)/2)
 	}
-	if behind <= 0 && !f.caughtUp {
+	copyable := h.copyable(b, f)
+	if copyable <= f.Next() && !f.caughtUp {
 		h.sendCopy(b, f, 0, nil, true)
 	}
-	if behind <= 0 || f.Credit <= f.Next() || behind <= lag && f.caughtUp && !b.yielding {
+	if min(copyable, f.Credit) <= f.Next() || behind <= lag && f.caughtUp && !b.yielding {
 		return false
 	}
 	switch e := (export{b, f}); {
@@ -64,10 +64,11 @@ func (h *Holder) queueCompany(s *link.Session, least int) {
 }
 
 func (h *Holder) startCopy(b *binding, f *feed) {
-	end := min(b.released, f.Credit, f.Next()+h.transferLimit(&h.engine.export))
+	copyable := h.copyable(b, f)
+	end := min(copyable, f.Credit, f.Next()+h.transferLimit(&h.engine.export))
 	if !f.closed && !b.paged && end > f.Next() {
 		f.exporting = true
-		h.addTransfer(transfer{from: b, feed: f, start: f.Next(), count: end - f.Next(), all: end == b.released})
+		h.addTransfer(transfer{from: b, feed: f, start: f.Next(), count: end - f.Next(), all: end == copyable})
 	}
 }
 
@@ -94,19 +95,20 @@ func (h *Holder) takeCopy(s *link.Session, m *wire.Copy, payload []byte, now clo
 		return nil
 	}
 	if m.Count > 0 {
-		for inSums := h.layoutOf(payload).inSums; len(inSums) > 0; inSums = inSums[wire.SumBytes:] {
-			b.inSums.push(binary.LittleEndian.Uint32(inSums))
-		}
+		b.inSums.decode(h.layoutOf(payload).inSums)
 		h.storeCopy(b, m.From, payload, now)
 		h.stats.Copied += uint64(m.Count)
 		h.recordRead(audit.Copied, b, s, &m.Data, b.inSums.latest, now)
+		if !h.sourceCopiesLog {
+			h.tellSecured(b, b.in.Cursor)
+		}
 	}
 	if m.CaughtUp && !b.caughtUp {
 		b.caughtUp, b.readyAt = true, b.in.Cursor
 		h.reportReady(b)
 	}
 	h.finishSeal(b)
-	if b.cold && !h.makeRoom(0, now) {
+	if !h.keepsCopy(b, now) {
 		h.giveUp(b, wire.Full, now)
 		return nil
 	}

@@ -6,7 +6,7 @@
 //   - A binding computes each position once, in order.
 //   - A step starts only under a live lease, a live permit and a current binding, checked in Next.
 //   - Nothing beyond what downstream consumed is computed or served before the log has matched it.
-//   - A binding's log is kept until its owner unbinds it or is lost, so any reader can start over.
+//   - A binding serves a reader from wherever it asks, or else gives up and is rebuilt. See logs.go.
 //   - A position enters the engine only once memory has been claimed for it.
 package holder
 
@@ -83,6 +83,8 @@ type Holder struct {
 	inputPool, logPool           *blocks.Pool
 	inBytes, outBytes, copyBytes int // of one position
 	chunkPositions               int
+	// copiesLog is as in wire.CopiesLog, and sourceCopiesLog is that of the stage before.
+	copiesLog, sourceCopiesLog bool
 
 	owners       []*owner
 	bindings     []*binding
@@ -112,6 +114,7 @@ func New(config Config) *Holder {
 	h := &Holder{
 		config: config, inBytes: spec.InBytes(config.Stage), outBytes: spec.OutBytes(config.Stage),
 		copyBytes: wire.CopyBytes(spec, config.Stage), chunkPositions: wire.ChunkPositions(spec),
+		copiesLog: wire.CopiesLog(spec, config.Stage), sourceCopiesLog: config.Stage == 0 || wire.CopiesLog(spec, config.Stage-1),
 		byGeneration: map[uint64]*binding{}, unheard: map[*link.Session]clock.Time{},
 		turns: turns{credit: firstKeepCredit}, reports: newReports(),
 	}
@@ -155,10 +158,7 @@ func (h *Holder) Stats() Stats {
 	stats.Waiting = h.tokens.len() + h.trials.len() + h.loads.len() + len(h.imports) + len(h.rebuilds) + len(h.prompts) + len(h.memory.waiting)
 	stats.HeldBytes, stats.DiskBytes, stats.KeptBytes = h.store.Memory(), h.store.OnDisk(), h.store.Kept()
 	for _, b := range h.bindings {
-		stats.HeldBytes += int64(b.log.Len()) * int64(h.outBytes)
-		if !b.paged {
-			stats.HeldBytes += int64(b.log.Len()) * int64(h.config.Spec.StateBytes)
-		}
+		stats.HeldBytes += h.heldBy(b)
 	}
 	return stats
 }
@@ -178,6 +178,8 @@ func (h *Holder) Message(s *link.Session, bytes []byte, now clock.Time) error {
 		return h.subscribe(s, m, now)
 	case *wire.Credit:
 		h.credit(m)
+	case *wire.Secured:
+		h.with(m.Source, func(b *binding) { h.takeSecured(b, m) })
 	case *wire.Unsubscribe:
 		h.unsubscribe(s, m.Pair)
 	case *wire.Permit:
@@ -242,6 +244,7 @@ func (h *Holder) Tick(now clock.Time) {
 		h.checkLinks(now)
 		h.expireRetired(now)
 		h.giveUpOnSlowReads(now)
+		h.retrySaves()
 		h.shrinkStore(0)
 		h.memory.retry = true
 	}
@@ -262,7 +265,7 @@ func (h *Holder) Deadline() clock.Time {
 	if len(h.prompts) > 0 && !h.running && h.promptsRestUntil > h.tickedAt {
 		deadline = min(deadline, h.promptsRestUntil)
 	}
-	if h.running || len(h.turns.retired)+len(h.fetching)+len(h.unheard) > 0 || h.bequest.pending() {
+	if h.running || len(h.turns.retired)+len(h.turns.heldUp)+len(h.fetching)+len(h.memory.waiting)+len(h.unheard) > 0 || h.bequest.pending() {
 		deadline = min(deadline, h.tickedAt+watchEvery)
 	}
 	return deadline

@@ -151,6 +151,7 @@ func (h *Holder) finishSteps(job *Job, took time.Duration, now clock.Time) {
 		return // a call that fails at once says nothing of the cost
 	}
 	h.stats.Batches++
+	h.memory.steppedAt = now
 	h.engine.run.add(took, job.positions)
 	if job.promptPositions > 0 {
 		h.stretch.add(now-h.promptsSince, h.engine.run.of(job.promptPositions))
@@ -174,7 +175,8 @@ func (h *Holder) finishStep(b *binding, step *model.Step, gathered bool, now clo
 			h.advanceTrial(b)
 		}
 		yieldsToken := b.role == wire.Current && b.log.Len() >= b.known && b.log.Len() > b.resume && b.kept == nil
-		h.extended(b, step.Out, step.Count, yieldsToken && h.config.Spec.StepDelay > 0, now)
+		b.logSums.extend(step.Out, h.outBytes)
+		h.extended(b, step.Count, yieldsToken && h.config.Spec.StepDelay > 0, now)
 		if b.yielding && b.owner != nil {
 			h.yield(b)
 		}
@@ -191,9 +193,8 @@ func (h *Holder) blank(b *binding, outputs []byte, from int) {
 }
 
 // extended does what follows when a binding's log has grown by count outputs.
-func (h *Holder) extended(b *binding, outputs []byte, count int, delayLast bool, now clock.Time) {
+func (h *Holder) extended(b *binding, count int, delayLast bool, now clock.Time) {
 	length := b.log.Len()
-	b.logSums.extend(outputs, h.outBytes)
 	if b.owner == nil {
 		return
 	}

@@ -24,9 +24,10 @@ func (h *Holder) read(b *binding, source wire.Source, now clock.Time) {
 }
 
 func (h *Holder) connect(b *binding, now clock.Time) {
-	if b.in.Source == 0 {
+	if b.in.Source == 0 || b.undecided != nil {
 		return
 	}
+	b.sourceFrom, b.toldSecured = b.in.Cursor, 0
 	s := b.owner.link
 	if b.source.Holder.Instance != 0 {
 		s = h.links.Open(b.source.Holder, now)
@@ -125,6 +126,7 @@ func (h *Holder) finishSeal(b *binding) {
 	}
 	b.sealing = nil
 	b.in.Seal(&h.coder)
+	b.undecided = nil // the answer must stay true
 	consumed := wire.Mark{Length: b.in.Cursor, Sum: b.inSums.latest}
 	h.coder.Send(b.owner.link, &wire.Sealed{Pair: m.Pair, Consumed: consumed, Number: m.Number})
 }

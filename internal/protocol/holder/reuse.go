@@ -30,12 +30,32 @@ func (h *Holder) reuse(b *binding, m *wire.Bind, storedMost int, now clock.Time)
 	old := h.byGeneration[m.Earlier]
 	switch {
 	case old == nil || old.tag != b.tag || old.consumed.Length > 0 || old.paged || old.pagingOut:
+	case b.role == wire.Current && h.logStart(old) > storedMost:
 	case h.takeOver(b, old, now):
 		return
 	case b.role == wire.Current && h.clone(b, old, now):
 		return
 	}
 	h.reuseStored(b, m.Keys, storedMost, now)
+}
+
+// reuseWhenRead reports whether a binding has to wait for its reader before it reuses anything. State
+// that comes with no log cannot feed a reader that has less.
+func (h *Holder) reuseWhenRead(b *binding, m *wire.Bind) bool {
+	if !h.copiesLog && (h.byGeneration[m.Earlier] != nil || len(m.Keys) > 0 && h.store.Has(m.Keys[0])) {
+		b.undecided = m
+	}
+	return b.undecided != nil
+}
+
+// reuseForReader starts such a binding, now that its reader has asked for the log from a position on.
+func (h *Holder) reuseForReader(b *binding, from int, now clock.Time) {
+	m := b.undecided
+	b.undecided = nil
+	h.reuse(b, m, min(from, b.known-1), now)
+	b.workFrom = b.in.Cursor
+	h.connect(b, now)
+	h.schedule(b, now)
 }
 
 // begin gives a binding the cursor of an earlier one that has some positions. It returns how many
@@ -61,6 +81,7 @@ func (h *Holder) clone(b, old *binding, now clock.Time) bool {
 	if min(old.log.Len(), b.known-1) == 0 || old.known > b.known || !h.claim(b, b.known, now) || old.dropped {
 		return false
 	}
+	old.cloned = true
 	length, limit := h.begin(b, old, old.log.Len(), now), h.transferLimit(&h.engine.export)
 	for start := 0; start < length; start += limit {
 		old.pins++

@@ -17,6 +17,7 @@ type saving struct {
 	next, end int
 	waiting   urgency
 	running   bool
+	heldUp    bool // by the disk
 	awaited   bool
 }
 
@@ -36,18 +37,37 @@ func (h *Holder) startSave(b *binding, now clock.Time) {
 		s.next += size
 	}
 	end := s.next
-	for limit := min(s.end, s.next+h.transferLimit(&h.engine.export)); end < limit && s.chunks[end/size] != nil; {
+	most := min(h.transferLimit(&h.engine.export), max(int(h.buffers()/2)/(size*h.copyBytes), 1)*size)
+	for limit := min(s.end, s.next+most); end < limit && s.chunks[end/size] != nil; {
 		end = min((end/size+1)*size, limit)
 	}
-	switch spills := h.store.Spills(now); {
-	case spills && h.store.Behind():
+	chunks := s.chunks[s.next/size : (end-1)/size+1]
+	bytes := int64(len(chunks) * size * h.copyBytes)
+	h.shrinkStore(bytes)
+	spills, fits := h.store.Spills(now), h.storeRoom() >= bytes
+	unwritten := h.store.Unwritten()
+	s.heldUp = spills && unwritten > 0 && (!fits || unwritten+bytes > h.buffers()/2)
+	switch {
+	case s.heldUp:
 		h.store.Flush(now)
 		h.turns.heldUp, h.unflushed = append(h.turns.heldUp, b), true
-	case !spills && (b.pagingOut || !h.shrinkStore(int64((end-s.next+size)*h.copyBytes))):
-		h.giveUp(b, wire.Full, now)
+	case b.pagingOut && !spills, !b.pagingOut && (!fits || !spills && h.free() < bytes):
+		h.giveUp(b, wire.Displaced, now)
 	default:
+		for _, c := range chunks {
+			h.store.Allocate(c)
+		}
 		s.running = true
 		h.addTransfer(transfer{from: b, start: s.next, count: end - s.next})
+	}
+}
+
+// retrySaves gives another turn to the saves that wait for the disk.
+func (h *Holder) retrySaves() {
+	held := h.turns.heldUp
+	h.turns.heldUp = nil
+	for _, b := range held {
+		h.offerSave(b)
 	}
 }
 
@@ -59,7 +79,6 @@ func (h *Holder) finishSave(t *transfer, now clock.Time) {
 	for s.running = false; s.next < t.start+t.count; {
 		c, offset := s.chunks[s.next/size], s.next%size
 		count := min(size-offset, t.start+t.count-s.next)
-		h.store.Allocate(c)
 		h.copyPositions(c.Bytes, offset, t.bytes, s.next-t.start, count)
 		if s.next += count; offset+count == size || s.next == s.end {
 			h.store.Filled(c, now)

@@ -67,9 +67,9 @@ func (h *Holder) classify(b *binding) class {
 	switch {
 	case b.owner == nil || b.cold || b.pagingOut:
 		return noWork
-	case b.paged:
-		return importWork // even if it is yielding, since its standby needs the state
-	case b.yielding || position == b.in.Cursor:
+	case b.paged && b.isWanted():
+		return importWork
+	case b.paged || b.yielding && (b.yielded || !h.owes(b)) || position == b.in.Cursor:
 		return noWork
 	case b.role == wire.Copying && b.pacedLoad:
 		return loadWork

@@ -24,6 +24,7 @@ var errTooManyEarly = errors.New("too many subscriptions to bindings that do not
 type feed struct {
 	flow.Feed
 	consumed  wire.Mark // what the reader had before; zero once the log has matched it
+	secured   int       // see wire.Secured
 	copying   bool
 	caughtUp  bool    // a copying reader has been told that it had everything
 	catchUp   bool    // the reader is about to take over
@@ -45,9 +46,7 @@ func (h *Holder) subscribe(s *link.Session, m *wire.Subscribe, now clock.Time) e
 		f.consumed = wire.Mark{Length: m.From, Sum: m.Sum}
 	}
 	if b != nil {
-		if h.matches(b, &f.consumed, now) {
-			h.addFeed(b, f)
-		}
+		h.addFeed(b, f, now)
 		return nil
 	}
 	if len(h.early) >= maxEarly {
@@ -68,14 +67,19 @@ func (h *Holder) adoptEarly(b *binding, now clock.Time) {
 		return f.Pair().Source == b.id
 	})
 	for _, f := range readers {
-		if !h.matches(b, &f.consumed, now) {
-			return
+		if !b.dropped {
+			h.addFeed(b, f, now)
 		}
-		h.addFeed(b, f)
 	}
 }
 
-func (h *Holder) addFeed(b *binding, f *feed) {
+func (h *Holder) addFeed(b *binding, f *feed, now clock.Time) {
+	if b.undecided != nil && !f.copying {
+		h.reuseForReader(b, f.Next(), now)
+	}
+	if !h.canServe(b, f, now) {
+		return
+	}
 	b.removeFeeds(func(old *feed) bool { return old.Pair() == f.Pair() })
 	b.feeds = append(b.feeds, f)
 	h.pump(b)
@@ -137,11 +141,20 @@ func (h *Holder) pump(b *binding) {
 		var congested bool
 		if f.copying {
 			congested = h.offerCopy(b, f)
-		} else {
+		} else if f.Next() >= b.log.First() {
 			congested = f.Pump(&b.log, b.released)
 		}
 		if congested {
 			h.congested.Add(b)
 		}
+	}
+	if !h.copiesLog {
+		h.forgetLog(b, b.secured())
+	}
+	if !h.sourceCopiesLog && b.role == wire.Current {
+		h.tellSecured(b, b.standbyLength())
+	}
+	if b.paged {
+		h.schedule(b, h.tickedAt)
 	}
 }

@@ -91,7 +91,7 @@ func (h *Holder) startImport(b *binding, now clock.Time) {
 	h.fetchUpTo(b, (b.loadFrom+max(2*limit, readAhead/h.copyBytes))/size+1)
 	end := b.loadFrom
 	for end < min(b.loadTo, b.loadFrom+limit) && b.stored[end/size].Ready() {
-		end = min((end/size+1)*size, b.loadTo, b.loadFrom+limit)
+		end = min((end/size+1)*size, b.loadTo) // whole chunks, or the engine and the store would both hold a part
 	}
 	if end == b.loadFrom {
 		h.awaitChunk(b, b.stored[end/size], now)
@@ -113,7 +113,7 @@ func (h *Holder) startImport(b *binding, now clock.Time) {
 func (h *Holder) awaitChunk(b *binding, c *store.Chunk, now clock.Time) {
 	if c.Lost() {
 		h.config.Logger.Warn("stored state cannot be read, and will be computed again")
-		h.giveUp(b, wire.Unreadable, now)
+		h.giveUpReading(b, now)
 		return
 	}
 	if filler, ok := c.Filler.(*binding); ok {
@@ -128,12 +128,8 @@ func (h *Holder) finishImport(t *transfer, parts layout, now clock.Time) {
 	if b.queued = false; b.dropped {
 		return
 	}
-	if b.paged { // its log never left
-		if b.paged = b.loadFrom < b.loadTo; !b.paged {
-			b.residentAt = now
-			h.pump(b)
-		}
-		h.schedule(b, now)
+	if b.paged {
+		h.finishPagingIn(t, parts, now)
 		return
 	}
 	if t.from == nil {
@@ -142,10 +138,36 @@ func (h *Holder) finishImport(t *transfer, parts layout, now clock.Time) {
 		}
 	}
 	b.pacedLoad = b.pacedLoad && b.loading()
-	h.blank(b, parts.log, t.start)
-	b.log.Append(parts.log, t.count)
-	count := t.count - b.setKeptAside()
-	h.extended(b, parts.log[:count*h.outBytes], count, false, now)
+	h.extended(b, h.importLog(t, parts), false, now)
+	if b.yielding && b.owner != nil {
+		h.yield(b)
+	}
+}
+
+// importLog adds an import's positions to the log, and returns by how many it has grown.
+func (h *Holder) importLog(t *transfer, parts layout) (count int) {
+	b := t.to
+	if h.copiesLog {
+		h.blank(b, parts.log, t.start)
+		b.log.Append(parts.log, t.count)
+		count = t.count - b.setKeptAside()
+		b.logSums.extend(parts.log[:count*h.outBytes], h.outBytes)
+		return count
+	}
+	end, gone := t.start+t.count, t.count
+	if t.from != nil {
+		gone = min(t.from.log.First()-t.start, t.count)
+	}
+	if gone > 0 {
+		b.log.Skip(gone)
+		h.lowerClaim(b)
+	}
+	for b.log.Len() < end {
+		b.log.Append(t.from.log.Run(b.log.Len(), end-b.log.Len()))
+	}
+	count = t.count - b.setKeptAside()
+	b.logSums.decode(parts.log[:count*wire.SumBytes])
+	return count
 }
 
 // storeChanged gives another turn to whatever waited for the store.
@@ -156,11 +178,7 @@ func (h *Holder) storeChanged(now clock.Time) {
 		b.queued = false
 		h.schedule(b, now)
 	}
-	held := h.turns.heldUp
-	h.turns.heldUp = nil
-	for _, b := range held {
-		h.offerSave(b)
-	}
+	h.retrySaves()
 }
 
 // giveUpOnSlowReads has streams recompute what the disk takes too long to give back.
@@ -171,10 +189,18 @@ func (h *Holder) giveUpOnSlowReads(now clock.Time) {
 	for _, b := range slices.Clone(h.fetching) {
 		recompute := h.sizes.bulk * clock.Time(b.loadTo-b.loadFrom)
 		if !b.dropped && now-b.queuedAt > min(recompute, maxPassedOver) {
-			h.giveUp(b, wire.Unreadable, now)
+			h.giveUpReading(b, now)
 		}
 	}
 	h.fetching = slices.DeleteFunc(h.fetching, func(b *binding) bool { return b.dropped })
+}
+
+func (h *Holder) giveUpReading(b *binding, now clock.Time) {
+	if b.paged {
+		h.giveUp(b, wire.Displaced, now)
+	} else {
+		h.giveUp(b, wire.Unreadable, now)
+	}
 }
 
 func (h *Holder) releaseStored(b *binding) {

@@ -1,6 +1,11 @@
 package holder
 
-import "fernhollow.example/baton/internal/protocol/flow"
+import (
+	"encoding/binary"
+
+	"fernhollow.example/baton/internal/protocol/flow"
+	"fernhollow.example/baton/internal/protocol/wire"
+)
 
 // sums is the checksum of a sequence of records at each of its lengths.
 type sums struct {
@@ -15,5 +20,19 @@ func (s *sums) push(sum uint32) { s.latest, s.at = sum, append(s.at, sum) }
 func (s *sums) extend(records []byte, size int) {
 	for ; len(records) > 0; records = records[size:] {
 		s.push(flow.Extend(s.latest, records[:size]))
+	}
+}
+
+// encode fills dst with the checksum up to each of the records from one on.
+func (s *sums) encode(dst []byte, from int) {
+	for i, sum := range s.at[from+1:][:len(dst)/wire.SumBytes] {
+		binary.LittleEndian.PutUint32(dst[i*wire.SumBytes:], sum)
+	}
+}
+
+// decode adds checksums that encode wrote.
+func (s *sums) decode(src []byte) {
+	for ; len(src) > 0; src = src[wire.SumBytes:] {
+		s.push(binary.LittleEndian.Uint32(src))
 	}
 }

@@ -23,13 +23,13 @@ type transfer struct {
 	err          error
 }
 
-// layout is the parts of a copy's payload or of a chunk, each with a record for every position.
+// layout is the parts of a copy's payload or of a chunk, each with a record for every position. See wire.LogBytes.
 type layout struct{ state, log, inSums []byte }
 
 func (h *Holder) layoutOf(bytes []byte) layout {
 	count := len(bytes) / h.copyBytes
 	logAt := count * h.config.Spec.StateBytes
-	sumsAt := logAt + count*h.outBytes
+	sumsAt := len(bytes) - count*wire.SumBytes
 	return layout{bytes[:logAt], bytes[logAt:sumsAt], bytes[sumsAt:]}
 }
 
@@ -38,7 +38,7 @@ func (h *Holder) copyPositions(dst []byte, dstAt int, src []byte, srcAt, count i
 	to, from := h.layoutOf(dst), h.layoutOf(src)
 	part := func(dst, src []byte, size int) { copy(dst[dstAt*size:], src[srcAt*size:][:count*size]) }
 	part(to.state, from.state, h.config.Spec.StateBytes)
-	part(to.log, from.log, h.outBytes)
+	part(to.log, from.log, h.copyBytes-h.config.Spec.StateBytes-wire.SumBytes)
 	part(to.inSums, from.inSums, wire.SumBytes)
 }
 
@@ -110,9 +110,11 @@ func (h *Holder) finishTransfer(t *transfer, now clock.Time) {
 			h.giveUpWith(b, failure, now)
 		}
 	} else if t.from != nil {
-		t.from.log.CopyTo(parts.log, t.start, t.count)
-		for i, sum := range t.from.inSums.at[t.start+1 : t.start+1+t.count] {
-			binary.LittleEndian.PutUint32(parts.inSums[i*wire.SumBytes:], sum)
+		t.from.inSums.encode(parts.inSums, t.start)
+		if h.copiesLog {
+			t.from.log.CopyTo(parts.log, t.start, t.count)
+		} else {
+			t.from.logSums.encode(parts.log, t.start)
 		}
 	}
 	switch {

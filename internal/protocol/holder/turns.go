@@ -58,6 +58,9 @@ func (h *Holder) unbind(b *binding, m *wire.Unbind, now clock.Time) {
 	if hints := h.keep(b, m.Keys, now); len(hints) > 0 && len(m.Route) > 0 {
 		h.tellOwners(&wire.Kept{Hints: hints, Holders: m.Route, For: h.config.KeepTurns}, nil)
 	}
+	if !m.Linger {
+		h.forgetWholeLog(b)
+	}
 	b.workSince = now
 	if h.finishRetiring(b, now); !b.dropped {
 		h.turns.retired = append(h.turns.retired, b)

@@ -1,6 +1,8 @@
 package owner
 
 import (
+	"slices"
+
 	"fernhollow.example/baton/internal/protocol/wire"
 	"fernhollow.example/baton/internal/runtime/clock"
 	"fernhollow.example/baton/internal/verify/audit"
@@ -170,7 +172,7 @@ func (o *Owner) takeSealed(b *Binding, m *wire.Sealed, now clock.Time) {
 
 // reasons say of a holder why it dropped a binding.
 var reasons = map[wire.Cause]string{
-	wire.Full: "it had no room", wire.Diverged: "its rebuild diverged",
+	wire.Full: "it had no room", wire.Displaced: "it had no room", wire.Diverged: "its rebuild diverged",
 	wire.ModelFailed: "its model failed", wire.ModelPanicked: "its model failed", wire.StepFailed: "its model failed",
 	wire.ModelStuck: "its model is stuck", wire.Abandoned: "its model is stuck",
 	wire.TakenOver: "its state went to a resume of the request", wire.Unreadable: "its stored state could not be read",
@@ -178,6 +180,11 @@ var reasons = map[wire.Cause]string{
 
 func (o *Owner) takeDropped(b *Binding, m *wire.Dropped, now clock.Time) {
 	g := b.generation
+	if m.Cause == wire.Displaced && b.role == wire.Current && !slices.ContainsFunc(g.slots, slot.onTrial) {
+		o.record(audit.Event{Kind: audit.Lost, Stage: b.stage, Binding: b.id}, g, now)
+		o.requeue(g, now)
+		return
+	}
 	if m.Cause == wire.Diverged && g.reusing() {
 		o.record(audit.Event{Kind: audit.Lost, Stage: b.stage, Binding: b.id}, g, now)
 		o.startAfresh(g, now)
@@ -185,4 +192,13 @@ func (o *Owner) takeDropped(b *Binding, m *wire.Dropped, now clock.Time) {
 	}
 	o.lose(b, reasons[m.Cause], Loss{Dropped: m}, now)
 	o.repair(g, now)
+}
+
+func (s slot) onTrial() bool { return s.trial.Positions > 0 }
+
+// requeue frees a generation's memory at every stage, and has it launched again as accepted work.
+// If it kept the other stages, those that wait for them could not use the one that it has given up.
+func (o *Owner) requeue(g *Generation, now clock.Time) {
+	g.resumed = true
+	o.startAfresh(g, now)
 }

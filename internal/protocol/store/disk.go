@@ -63,8 +63,11 @@ func (s *Store) Spills(now clock.Time) bool {
 // Slow reports whether reads are taking too long.
 func (s *Store) Slow(now clock.Time) bool { return s.reading > 0 && now-s.answeredAt > SlowRead }
 
-// Behind reports whether the disk has as much to write as it may be given.
-func (s *Store) Behind() bool { return s.bytesOf(s.writing+len(s.unwritten)) >= maxWriting }
+// Unwritten is the bytes of the full chunks that the disk has yet to take.
+func (s *Store) Unwritten() int64 { return s.bytesOf(s.writing + len(s.unwritten)) }
+
+// RestDisk leaves the disk alone for a while, because it has failed or is too slow.
+func (s *Store) RestDisk(now clock.Time) { s.restUntil = now + restAfterError }
 
 // Writing reports whether memory is about to come free.
 func (s *Store) Writing(now clock.Time) bool { return s.writing > 0 && now-s.wroteAt < SlowRead }
@@ -113,7 +116,8 @@ func (s *Store) written(batch []Transfer, now clock.Time) {
 		c := t.chunk
 		if c.busy = false; t.Err != nil {
 			s.freeSlot(c)
-			s.restUntil, s.unwritten = now+restAfterError, append(s.unwritten, c)
+			s.RestDisk(now)
+			s.unwritten = append(s.unwritten, c)
 		}
 		s.settle(c)
 	}

@@ -132,6 +132,19 @@ func (s *Store) Find(key wire.Key, now clock.Time) *Chunk {
 	return c
 }
 
+// Has reports whether Find may find a name.
+func (s *Store) Has(key wire.Key) bool { return s.named[key] != nil }
+
+// Monopolize makes sure that a chunk's memory is freed when its user releases it. It reports false
+// if the chunk has other users, or the disk is at it.
+func (s *Store) Monopolize(c *Chunk) bool {
+	if c.users > 1 || c.busy {
+		return false
+	}
+	s.unname(c)
+	return true
+}
+
 // Each calls visit with every named chunk.
 func (s *Store) Each(visit func(*Chunk)) {
 	for _, c := range s.named {

@@ -55,6 +55,19 @@ func (m *Credit) fields(c *codec.Codec) {
 	c.Bool(&m.CatchUp)
 }
 
+// Secured says how many positions a standby has: from the standby to its source, and from there to the
+// stage before. It goes back to 0 when the standby is lost. See [CopiesLog].
+type Secured struct {
+	Pair
+	Length int
+}
+
+func (*Secured) kind() uint8 { return kindSecured }
+func (m *Secured) fields(c *codec.Codec) {
+	m.Pair.fields(c)
+	c.Count(&m.Length)
+}
+
 // Unsubscribe ends a subscription.
 type Unsubscribe struct{ Pair }
 
@@ -100,8 +113,8 @@ func ReaderOf(message []byte) uint64 {
 	return binary.LittleEndian.Uint64(message[1:])
 }
 
-// Copy carries positions to a standby. Its payload is their state, then their outputs, then four
-// bytes for each: the checksum of the stage's input up to and including that position.
+// Copy carries positions to a standby. Its payload is their state, then [LogBytes] for each, then
+// four bytes for each: the checksum of the stage's input up to and including that position.
 type Copy struct {
 	Data
 	// CaughtUp says that the source had nothing more.

@@ -17,11 +17,26 @@ const (
 
 	maxChunkPositions = 64
 	maxChunkBytes     = 256 << 10
+	// smallOutput is too little to be worth the messages that leaving it out takes.
+	smallOutput = 128
 )
+
+// CopiesLog reports whether a stage's copies and chunks have its outputs. They do unless those outweigh the state.
+func CopiesLog(spec model.Spec, stage int) bool {
+	return stage == spec.Stages-1 || spec.OutBytes(stage) <= max(spec.StateBytes, smallOutput)
+}
+
+// LogBytes is what a copy or a chunk has of one position's output: all of it, or the log's checksum up to there.
+func LogBytes(spec model.Spec, stage int) int {
+	if CopiesLog(spec, stage) {
+		return spec.OutBytes(stage)
+	}
+	return SumBytes
+}
 
 // CopyBytes is the size of one position of a stage in a copy or a chunk.
 func CopyBytes(spec model.Spec, stage int) int {
-	return spec.StateBytes + spec.OutBytes(stage) + SumBytes
+	return spec.StateBytes + LogBytes(spec, stage) + SumBytes
 }
 
 // ChunkPositions is the unit in which state is stored and named. It is a power of two.

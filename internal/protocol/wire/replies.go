@@ -181,6 +181,7 @@ const (
 	Abandoned                  // the engine is stuck on other bindings
 	TakenOver                  // the request was resumed elsewhere while its owner was out of touch
 	Unreadable                 // stored positions were damaged, or too slow to read
+	Displaced                  // its turn is over, and it is to free its memory at every stage
 )
 
 // Dropped says that a holder has freed a binding of its own accord.

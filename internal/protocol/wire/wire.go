@@ -55,6 +55,7 @@ const (
 	kindTrying
 	kindKept
 	kindBan
+	kindSecured
 )
 
 var makers = [...]func() Message{
@@ -66,6 +67,7 @@ var makers = [...]func() Message{
 	kindSealed: maker[Sealed], kindDropped: maker[Dropped], kindLoad: maker[Load],
 	kindAbandon: maker[Abandon], kindQuit: maker[Quit], kindBequeath: maker[Bequeath], kindChunk: maker[Chunk],
 	kindReused: maker[Reused], kindTrying: maker[Trying], kindKept: maker[Kept], kindBan: maker[Ban],
+	kindSecured: maker[Secured],
 }
 
 func maker[T any, P interface {

@@ -71,6 +71,9 @@ func runMode(m *mode, seed uint64, trace io.Writer) (result Result) {
 	if m.stores {
 		shortenMemory(&s, random)
 	}
+	if rand.New(rand.NewPCG(seed, 3)).IntN(4) == 0 {
+		widen(&s)
+	}
 	if m.poisons { // its position has to be known, and reached
 		s.whimsy, s.endOfText = 0, nil
 	}
@@ -144,6 +147,21 @@ func stretch(s *setup, random *rand.Rand) (crowd int) {
 	return 0
 }
 
+// widen makes activations outweigh the state, so that stages keep only the ends of their logs.
+func widen(s *setup) {
+	if s.padding > 0 {
+		return
+	}
+	before := model.Spec{Stages: 2, ActivationBytes: wordBytes, StateBytes: max(s.stateBytes, wordBytes)}
+	after := before
+	after.ActivationBytes = 2 * max(before.StateBytes, 128)
+	s.activationBytes = after.ActivationBytes
+	if s.memory != plenty { // it holds as many positions
+		perPosition := wire.Reservation(before, 0, 1) - wire.Reservation(before, 0, 0)
+		s.memory = wire.Reservation(after, 0, int((s.memory-wire.Reservation(before, 0, 0))/perPosition))
+	}
+}
+
 // shortestRamble is a longer answer than a new gateway expects, so that it admits more than fits.
 const shortestRamble = 300
 
@@ -179,14 +197,15 @@ func (w *world) drawClients(m *mode, crowd int) {
 
 // awaitHungStages runs until each stage whose engine hangs has noticed, and exited.
 func (w *world) awaitHungStages() {
-	hung := func(p *process) bool { return !p.dead && p.working && p.engine.job.hangs }
 	for _, p := range w.processes {
 		p.engine.hangsNext = false
 	}
-	if !w.runUntil(hangLimit, func() bool { return !slices.ContainsFunc(w.processes, hung) }) {
+	if !w.runUntil(hangLimit, func() bool { return !slices.ContainsFunc(w.processes, (*process).hung) }) {
 		w.problem("a stage still runs, %v after its engine hung", hangLimit)
 	}
 }
+
+func (p *process) hung() bool { return !p.dead && p.working && p.engine.job.hangs }
 
 // warmUp waits until every gateway knows every stage.
 func (w *world) warmUp() {
@@ -232,6 +251,9 @@ func (w *world) awaitZeroState() {
 		return !p.holder.Empty() && !p.bequeaths() || p.engine.open > 0 && w.now >= freeBy[p]
 	}
 	w.runUntil(freeLimit, func() bool { return !slices.ContainsFunc(w.processes, holds) })
+	if slices.ContainsFunc(w.processes, (*process).hung) { // on an input that was on its way when the last client left
+		w.awaitHungStages()
+	}
 	for _, p := range w.processes {
 		switch {
 		case p.dead:
@@ -279,7 +301,6 @@ func (w *world) judgeEndings(m *mode, n *nemesis) {
 		case c.err == nil, c.refused, errors.Is(c.err, owner.ErrCancelled):
 		case errors.Is(c.err, owner.ErrStalled) && (m.mayStall || c.diverged && n.leftSlow):
 		case errors.Is(c.err, owner.ErrStalled) && !m.poisons && w.stuckExits > 1: // each hang takes 9 s or more to end, and cannot be healed
-		case errors.Is(c.err, owner.ErrStalled) && w.crowdedOut(c):
 		// Engines that have served nothing else may all be broken, so poison need not be named.
 		case errors.Is(c.err, owner.ErrModel) && c.poisoned():
 		case errors.Is(c.err, owner.ErrDiverged) && w.whimsy > 0:
@@ -293,17 +314,6 @@ func (w *world) judgeEndings(m *mode, n *nemesis) {
 		w.problem("%d poisonous requests cost %d processes", poisoned, w.exits)
 	}
 }
-
-// crowdedOut reports whether a client waited for memory that others were making good use of. Generations
-// that all outgrow what was expected of them take turns, unless there is no disk or their logs leave no room.
-// Then one has to wait until another ends.
-func (w *world) crowdedOut(c *client) bool {
-	return c.rambles() && slices.ContainsFunc(w.clients, func(other *client) bool {
-		return other != c && other.rambles() && other.tokenAt > c.endedAt-20*time.Second
-	})
-}
-
-func (c *client) rambles() bool { return c.request.MaxTokens >= shortestRamble }
 
 // framed reports whether faults have made a good request look exactly like a bad one: three of its own
 // calls have failed, or a second death has come in the very call that it had to itself.

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"fernhollow.example/baton/internal/protocol/holder"
+	"fernhollow.example/baton/internal/protocol/wire"
 )
 
 // situation is something that seeded runs must get into. A fault that is drawn may still miss, so
@@ -60,6 +61,9 @@ func (w *world) watchStores() {
 				continue
 			}
 			stats := p.holder.Stats()
+			if over := stats.HeldBytes - w.memory; over > w.chunkOverdraft() && !p.dead {
+				w.problem("%v holds %d bytes more than its limit", p, over)
+			}
 			if stats.PagedOut > 0 {
 				w.reach(pagedOut)
 			}
@@ -78,4 +82,14 @@ func (w *world) watchStores() {
 		}
 	}
 	look()
+}
+
+// chunkOverdraft is what a stage may hold beyond a limit that is too small for its buffers: one chunk on
+// its way to the disk, and one on its way back.
+func (w *world) chunkOverdraft() int64 {
+	chunk := int64(wire.ChunkPositions(w.spec) * wire.CopyBytes(w.spec, 0))
+	if w.memory >= 32*chunk {
+		return 0
+	}
+	return 2 * chunk
 }

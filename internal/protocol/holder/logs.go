@@ -1,0 +1,127 @@
+package holder
+
+import (
+	"math"
+
+	"fernhollow.example/baton/internal/protocol/wire"
+	"fernhollow.example/baton/internal/runtime/clock"
+)
+
+// This file is for a stage whose outputs outweigh its state. It keeps only the end of each log.
+//
+// A log is there for the next stage's replacement. If that stage has a standby, the replacement needs
+// nothing below the standby's length, which comes here in a wire.Secured. So the log forgets those
+// positions, and this stage's own standby copies their state and no outputs. That standby never gets
+// ahead of the next stage's, so each can feed the next after the loss of both.
+//
+// A reader that asks for more than is left, as after the loss of a stage and its standby, makes the
+// binding give up. Its owner then has this stage rebuilt as well.
+
+// logStart is the first position whose output the binding has, or will have without being rebuilt.
+func (h *Holder) logStart(b *binding) int {
+	switch {
+	case h.copiesLog:
+		return 0
+	case b.paged:
+		return b.log.First()
+	}
+	return max(b.log.First(), b.loadTo)
+}
+
+// canServe drops a binding and returns false if a reader needs outputs that are gone, or has different ones.
+func (h *Holder) canServe(b *binding, f *feed, now clock.Time) bool {
+	if !f.copying && f.Next() < h.logStart(b) {
+		h.giveUp(b, wire.Unreadable, now)
+		return false
+	}
+	return h.matches(b, &f.consumed, now)
+}
+
+func (h *Holder) takeSecured(b *binding, m *wire.Secured) {
+	for _, f := range b.feeds {
+		if f.Pair() == m.Pair {
+			f.secured = m.Length
+		}
+	}
+	h.pump(b)
+}
+
+// tellSecured tells a binding's source that a standby has some positions, if that is news.
+func (h *Holder) tellSecured(b *binding, length int) {
+	if b.in.Link != nil && length != b.toldSecured {
+		b.toldSecured = length
+		h.coder.Send(b.in.Link, &wire.Secured{Pair: b.in.Pair, Length: length})
+	}
+}
+
+// standbyLength is how many positions the binding's standby has confirmed.
+func (b *binding) standbyLength() (length int) {
+	for _, f := range b.feeds {
+		if f.copying {
+			length = f.secured
+		}
+	}
+	return length
+}
+
+// leastOfReaders is the lowest of some mark among the readers of a binding's log, or 0 if it has none.
+func (b *binding) leastOfReaders(mark func(*feed) int) int {
+	least := math.MaxInt
+	for _, f := range b.feeds {
+		if !f.copying {
+			least = min(least, mark(f))
+		}
+	}
+	if least == math.MaxInt {
+		return 0
+	}
+	return min(least, b.log.Len())
+}
+
+// sent is how much of the log every reader has been sent.
+func (b *binding) sent() int { return b.leastOfReaders((*feed).Next) }
+
+// secured is how much of the log no reader's replacement will ask for.
+func (b *binding) secured() int {
+	return b.leastOfReaders(func(f *feed) int { return min(f.secured, f.Next()) })
+}
+
+// copyable is how far a standby may be brought.
+func (h *Holder) copyable(b *binding, f *feed) int {
+	if h.copiesLog || f.catchUp || b.yielding {
+		return b.released
+	}
+	if secured := b.secured(); secured > 0 {
+		return min(secured, b.released)
+	}
+	return min(b.sent(), b.released)
+}
+
+// forgetLog frees a log's blocks below a position.
+func (h *Holder) forgetLog(b *binding, below int) {
+	first := b.log.First()
+	if b.cloned || b.paged {
+		return
+	}
+	b.log.Forget(below)
+	if b.log.First() != first {
+		h.lowerClaim(b)
+	}
+}
+
+// forgetWholeLog is for a binding that is only being saved.
+func (h *Holder) forgetWholeLog(b *binding) {
+	if !h.copiesLog {
+		h.forgetLog(b, b.log.Len())
+	}
+}
+
+// forgetSentLogs frees outputs that only a rebuild would read, until some bytes are free.
+func (h *Holder) forgetSentLogs(bytes int64) {
+	for _, b := range h.bindings {
+		if h.copiesLog || h.free() >= bytes {
+			return
+		}
+		h.forgetLog(b, b.sent())
+	}
+}

@@ -1,0 +1,182 @@
+package holder
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"fernhollow.example/baton/internal/protocol/store"
+	"fernhollow.example/baton/internal/protocol/wire"
+	"fernhollow.example/baton/internal/runtime/clock"
+)
+
+// This file has generations take turns when they do not all fit. The one that has been in memory
+// longest makes way. It is paged out to the store or, if the disk cannot take it, computed again.
+
+const (
+	// A turn lasts residencePerByte of the generation's size, so that swapping takes a small part of the time.
+	residencePerByte = 50 * time.Nanosecond
+	minResidence     = 50 * time.Millisecond
+	// A token may wait for a turn at every stage, so the stages share roundTime, and none has over maxResidence.
+	roundTime, maxResidence = 2 * time.Second, time.Second
+)
+
+// grantMemory serves those that wait, in order, and makes way for the first that cannot be served.
+func (h *Holder) grantMemory(now clock.Time) {
+	m := &h.memory
+	if !m.retry {
+		return
+	}
+	h.finishPagingOut(now)
+	for len(m.waiting) > 0 {
+		b := m.waiting[0]
+		if b.owner != nil && !b.pagingOut && !h.claim(b, b.needs(), now) {
+			h.makeWay(b, now)
+			if !h.claim(b, b.needs(), now) {
+				break
+			}
+		}
+		m.waiting, b.queued = slices.DeleteFunc(m.waiting, func(other *binding) bool { return other == b }), false
+		h.schedule(b, now)
+	}
+	for _, b := range m.spares {
+		h.reschedule(b, now)
+	}
+	m.spares, m.retry = nil, false
+}
+
+func (h *Holder) makeWay(waiting *binding, now clock.Time) {
+	if paging := h.memory.victim; paging != nil {
+		if paging.saving != nil && paging.saving.heldUp && now-h.memory.pagingSince > max(store.SlowRead, h.rebuildTime(paging)) {
+			h.store.RestDisk(now)
+			h.giveUp(paging, wire.Displaced, now)
+		}
+		return
+	}
+	spills := h.store.Spills(now)
+	victim := h.longestResident(waiting, spills)
+	if victim == nil && h.store.Writing(now) {
+		return // the last victim's chunks are on their way out
+	}
+	if (victim == nil || !spills) && h.dropStandbys(h.bytesFor(waiting.positions)-waiting.claimed, true, now) {
+		return
+	}
+	switch {
+	case victim == nil:
+		if now-max(waiting.queuedAt, h.memory.steppedAt) > roundTime/2 {
+			h.displace(now)
+		}
+	case now-victim.residentAt < h.residence(victim, spills, now-waiting.queuedAt):
+	case spills:
+		victim.pagingOut, h.memory.victim, h.memory.pagingSince = true, victim, now
+		h.stats.PagedOut++
+		h.finishPagingOut(now)
+	case !victim.stepping: // its memory could not go, and its owner would not learn how the call ended
+		h.stats.PagedOut++
+		h.giveUp(victim, wire.Displaced, now)
+	}
+}
+
+// longestResident returns the next binding to make way, or nil.
+func (h *Holder) longestResident(waiting *binding, spills bool) (victim *binding) {
+	for _, b := range h.bindings {
+		if b.owner == nil || b.role != wire.Current || b.room == 0 || b == waiting || b.loading() || b.paged || b.yielding || b.kept != nil {
+			continue
+		}
+		// A rebuild would be wasted unless a token has gone round since, which its second step shows.
+		if !spills && b.log.Len() < max(b.turnFrom, b.target)+2 {
+			continue
+		}
+		if victim == nil || b.residentAt < victim.residentAt {
+			victim = b
+		}
+	}
+	return victim
+}
+
+func (h *Holder) longestTurn() time.Duration {
+	return min(roundTime/time.Duration(h.config.Spec.Stages), maxResidence)
+}
+
+func (h *Holder) rebuildTime(b *binding) time.Duration {
+	return h.sizes.bulk * time.Duration(b.log.Len())
+}
+
+// residence is how long a binding's turn lasts. It is cut short once the next in line has waited long, so
+// that a longer line makes for shorter turns, and not for longer waits.
+func (h *Holder) residence(b *binding, spills bool, waited time.Duration) time.Duration {
+	least, wanted := 2*h.rebuildTime(b), h.longestTurn()
+	if spills {
+		least = min(2*(h.engine.export.of(b.log.Len())+h.engine.load.of(b.log.Len())), wanted)
+		wanted = min(time.Duration(b.claimed)*residencePerByte, wanted)
+	}
+	if waited > roundTime/2 {
+		wanted = 0
+	}
+	return max(wanted, least, minResidence)
+}
+
+// displace is for when no turn can end, since those that have the memory wait for other stages. Every
+// holder gives up the same generations, those with the highest ids, or two could each hold one stage
+// and wait for another.
+func (h *Holder) displace(now clock.Time) {
+	first := slices.MinFunc(h.memory.waiting, func(a, b *binding) int { return cmp.Compare(a.generation, b.generation) })
+	last := first
+	for _, b := range h.bindings {
+		if (b.claimed > 0 || len(b.stored) > 0) && b.generation > last.generation && b.owner != nil {
+			last = b
+		}
+	}
+	waiting := h.memory.waiting
+	at := slices.Index(waiting, first)
+	copy(waiting[1:], waiting[:at])
+	waiting[0] = first
+	if last != first && !last.stepping && first.owner != nil && !h.claim(first, first.needs(), now) {
+		h.giveUp(last, wire.Full, now)
+	}
+}
+
+// finishPagingOut takes the victim through its stages: no job uses it, it is saved, its state is closed.
+func (h *Holder) finishPagingOut(now clock.Time) {
+	b := h.memory.victim
+	switch {
+	case b == nil:
+	case b.dropped:
+		h.memory.victim = nil
+	case b.saving == nil && b.pins == 0: // a step or an import may still add to the log
+		b.saving = &saving{end: b.log.Len(), awaited: true}
+		for range (b.log.Len() + h.chunkPositions - 1) / h.chunkPositions {
+			b.saving.chunks = append(b.saving.chunks, h.store.Promise(b))
+		}
+		if b.log.Len() > 0 {
+			h.offerSave(b)
+		}
+	case b.saving != nil && b.saving.next == b.saving.end && b.pins == 0:
+		b.stored, b.fetched, b.loadFrom, b.loadTo = b.saving.chunks, 0, 0, b.saving.end
+		b.saving, b.pagingOut, b.paged, h.memory.victim = nil, false, b.loadTo > 0, nil
+		h.closeState(b)
+		b.log.Forget(b.sent())
+		checksums := int64(2 * wire.SumBytes * b.log.Len())
+		h.setClaim(b, 0, h.heldBy(b)+checksums)
+		h.schedule(b, now)
+	}
+}
+
+// isWanted reports whether anything waits for a paged binding to come back.
+func (b *binding) isWanted() bool {
+	lacks := func(f *feed) bool { return f.catchUp || !f.copying && f.Next() < b.log.First() }
+	return b.room > 0 || b.log.Len() < b.in.Cursor || b.yielding || slices.ContainsFunc(b.feeds, lacks)
+}
+
+func (h *Holder) finishPagingIn(t *transfer, parts layout, now clock.Time) {
+	b := t.to
+	if h.copiesLog {
+		b.log.Restore(parts.log, t.start, t.count)
+	}
+	if b.loadFrom == b.loadTo {
+		b.paged, b.residentAt = false, now
+		b.loadFrom, b.loadTo = 0, 0
+		h.pump(b)
+	}
+	h.schedule(b, now)
+}

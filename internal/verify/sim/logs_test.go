@@ -1,0 +1,60 @@
+package sim
+
+import (
+	"testing"
+	"time"
+)
+
+// wideActivations are 64 times the state.
+func wideActivations(s *setup) { s.stateBytes, s.activationBytes, s.disks = 128, 8192, true }
+
+func TestAStageForgetsTheLogThatAStandbyCovers(t *testing.T) {
+	s := newScript(t, standbys, wideActivations)
+	c := s.streaming(1000)
+	s.awaitTokens(c, 100)
+	held := s.at(c, 0).holder.Stats().HeldBytes
+	s.expect(held < 1000*8192/4, "stage 0 holds %d bytes, and its whole log is %d", held, 1000*8192)
+	s.kill(s.at(c, 1))
+	f := s.finish()
+	s.expect(f.Failovers == 1 && f.RebuiltPositions < 200, "want one failover, to a standby: %+v", f)
+}
+
+func TestStandbysWithNoLogsFeedEachOther(t *testing.T) {
+	for tokens := 50; tokens < 150; tokens += 7 {
+		s := newScript(t, standbys, wideActivations)
+		c := s.streaming(1000)
+		s.awaitTokens(c, tokens)
+		for _, p := range []*process{s.at(c, 0), s.at(c, 1), s.at(c, 2)} {
+			s.kill(p)
+		}
+		f := s.finish()
+		s.expect(f.Failovers == 3 && f.RebuiltPositions < 600, "after %d tokens, want three failovers to standbys: %+v", tokens, f)
+	}
+}
+
+func TestAForgottenLogIsRebuiltForAReaderThatNeedsIt(t *testing.T) {
+	s := newScript(t, standbys, wideActivations)
+	c := s.streaming(1000)
+	s.awaitTokens(c, 100)
+	standby := s.pick(func(p *process) bool { return p.holder != nil && p.info.Stage == 1 && p.holder.Stats().Spares > 0 })
+	s.kill(s.at(c, 1))
+	s.kill(standby)
+	f := s.finish()
+	s.expect(f.Completed == 1 && f.RebuiltPositions > 2000, "want stages 0 and 1 to be rebuilt: %+v", f)
+}
+
+func TestATurnWithNoLogIsReusedOnlyAsFarAsItsReaderHasIt(t *testing.T) {
+	s := newScript(t, replicas(1), wideActivations, func(s *setup) { s.stages, s.keepTurns = 2, time.Minute })
+	first := s.request(300, 5)
+	last := s.at(first, 1)
+	s.awaitClients()
+	s.runFor(time.Second)
+	first.followUp()
+	s.awaitClients()
+	s.expect(s.clients[1].reused == 256, "the second turn reused %d positions", s.clients[1].reused)
+	last.exit()
+	s.runFor(5 * time.Second)
+	s.clients[1].followUp()
+	f := s.finish()
+	s.expect(f.Completed == 3 && f.Failovers == 0 && s.clients[2].reused == 0, "want the third turn to be computed, with no failover: %+v", f)
+}

@@ -1,0 +1,78 @@
+package sim
+
+import (
+	"testing"
+	"time"
+
+	"fernhollow.example/baton/internal/runtime/clock"
+)
+
+// outgrown starts two replicas, and generations that will need four times the memory of one.
+func outgrown(t *testing.T, change func(*setup)) *script {
+	t.Helper()
+	s := newScript(t, replicas(2), func(s *setup) {
+		s.disks, s.stateBytes, s.activationBytes, s.memory = true, 2048, 64, 5<<20
+		s.cost, s.stepDelay, s.latency = 80*time.Microsecond, 4*time.Millisecond, 200*time.Microsecond
+	}, change)
+	for i := range 14 {
+		s.newClient(time.Duration(i)*5*time.Millisecond, 20, 700)
+	}
+	s.watchStores()
+	s.await("paging", func() bool { return s.reached[pagedOut] })
+	return s
+}
+
+func (s *script) eachDisk(change func(*disk)) {
+	for _, p := range s.processes {
+		if p.holder != nil {
+			p.turn(func(clock.Time) { change(&p.disk) })
+		}
+	}
+}
+
+// finishInTurns demands that every stream completed, and that none broke the promise.
+func (s *script) finishInTurns() {
+	s.t.Helper()
+	s.awaitClients()
+	s.eachDisk(func(d *disk) { d.slowness = 0 })
+	f := s.verdict()
+	s.expect(f.Failed == 0 && f.Completed >= 6, "want at least six requests to be admitted, and all of those to complete: %+v", f)
+	for _, c := range s.clients {
+		s.expect(c.longestWait < 5*time.Second, "client %d waited %v", c.number, c.longestWait)
+	}
+}
+
+// watchStores also holds each stage to its limit.
+func TestGenerationsThatDoNotFitTakeTurnsWithinThePromise(t *testing.T) {
+	disks := map[string]func(*disk){
+		"a good disk":    func(*disk) {},
+		"no disk":        nil,
+		"a full disk":    func(d *disk) { d.full = 1 },
+		"a slow disk":    func(d *disk) { d.slowness = 200 * time.Millisecond },
+		"a stalled disk": func(d *disk) { d.slowness = 20 * time.Second },
+	}
+	shapes := map[string][2]int{"large state": {2048, 64}, "logs as large": {1024, 1024}, "larger logs": {2048, 3072}}
+	for name, fault := range disks {
+		for shape, bytes := range shapes {
+			t.Run(name+" and "+shape, func(t *testing.T) {
+				t.Parallel()
+				s := outgrown(t, func(s *setup) { s.disks, s.stateBytes, s.activationBytes = fault != nil, bytes[0], bytes[1] })
+				if fault != nil {
+					s.eachDisk(fault)
+				}
+				s.runFor(time.Second)
+				s.kill(s.pick(func(p *process) bool { return p.holder != nil && p.info.Stage == 1 }))
+				s.finishInTurns()
+			})
+		}
+	}
+}
+
+func TestADrainDoesNotWaitLongForAFullPeer(t *testing.T) {
+	s := outgrown(t, func(s *setup) { s.stages, s.stepDelay = 2, 50*time.Millisecond })
+	leaving, began := s.pick(func(p *process) bool { return p.holder != nil && p.live() > 0 }), s.now
+	leaving.drain()
+	s.await("the drain", func() bool { return leaving.dead })
+	s.expect(s.now-began < 15*time.Second, "the drain took %v", s.now-began)
+	s.finishInTurns()
+}
