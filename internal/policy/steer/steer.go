@@ -168,6 +168,9 @@ func (s *Gateway) follow(l *listing, now clock.Time) {
 		l.standing = standing{}
 		return
 	}
+	if h.Leaving {
+		l.drain.Begin(placement.Live(h), now)
+	}
 	if h.HeardAt > l.advisedAt && h.Verdict <= health.Broken {
 		l.advisedAt = h.HeardAt
 		s.advise(l, now)

@@ -34,6 +34,12 @@ type place struct {
 
 func (p *place) spare() *owner.Binding { return p.g.Spare(p.stage) }
 
+// mayLinger reports whether a holder is leaving, and the generation's turn to go has not come.
+func (p *place) mayLinger(h *health.Holder) bool {
+	l := listingOf(peerOf(h))
+	return h.Leaving && h.Verdict == health.Draining && !l.drain.Due(p.g.ID(), p.now)
+}
+
 func (s *Gateway) tend(g *owner.Generation, now clock.Time) {
 	if !g.Routed() && !g.Ended() {
 		s.relaunch(g, now)
@@ -83,6 +89,8 @@ func (s *Gateway) worthKeeping(p *place, spare *owner.Binding) bool {
 		return h.Verdict == health.Serving || h.Verdict == health.Suspect
 	case (spare.Role() == wire.Copying || p.stage > 0) && s.health.Dead(source, h, p.now):
 		return false
+	case p.holder.Verdict == health.Serving && spare.Ready() && !spare.Urgent() && p.mayLinger(h):
+		return true
 	}
 	return h.Verdict == health.Serving || h.Verdict == health.Suspect || h.Verdict == health.Broken && !s.health.Stuck(h)
 }
@@ -201,6 +209,9 @@ func (s *Gateway) drain(p *place) {
 	class := pace.Needed
 	if p.holder.Leaving { // it serves well meanwhile, so there is no hurry
 		class = pace.Standby
+	}
+	if p.mayLinger(p.holder) && (spare == nil || !spare.Urgent()) {
+		return
 	}
 	switch {
 	case s.waitedForRoom(p):

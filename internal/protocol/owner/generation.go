@@ -116,6 +116,9 @@ type Generation struct {
 // Sink returns the sink that the generation was started with.
 func (g *Generation) Sink() Sink { return g.sink }
 
+// ID is the generation's number on its present route, or 0.
+func (g *Generation) ID() uint64 { return g.id }
+
 // Routed reports whether the generation has bindings.
 func (g *Generation) Routed() bool { return g.id != 0 }
 
