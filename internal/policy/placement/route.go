@@ -16,8 +16,9 @@ const (
 	// of the work. So gateways share few holders, which keeps heartbeats few and batches full.
 	nearPreference = 0.15
 	ownPreference  = 0.1
-	// firstCost is for a holder where the gateway runs nothing, and which would start sending it heartbeats.
-	firstCost = 0.15
+	// guestCost is for a holder where the gateway runs nothing, and fades until it has one generation
+	// in guestShare. So the few that a failover left there do not draw more, and their heartbeats end.
+	guestCost, guestShare = 0.15, 3
 	// borrowCost is for a stage that the home lacks, which costs two more links.
 	borrowCost = 0.2
 	// Waiting prompts count beyond freeBacklog, and each backlogUnit of them as much as the usual load.
@@ -84,8 +85,8 @@ func (f *Fleet) Route(route []*Holder, request *Request, now clock.Time) (*Repli
 			if score += f.score(h, r.crowding, now) - ownPreference*float64(h.Link.Running())/float64(Live(h)+1); h.Replica != r.Number {
 				score += borrowCost
 			}
-			if h.Link.Running() == 0 && Live(h) > 0 {
-				score += firstCost
+			if Live(h) > 0 {
+				score += guestCost * max(1-float64(guestShare*h.Link.Running())/float64(Live(h)), 0)
 			}
 		}
 		if score = score/float64(len(route)) + nearPreference*r.distance; score < least {
