@@ -12,7 +12,11 @@ import (
 	"fernhollow.example/baton"
 )
 
-// RefuseWhileStarting answers every request on a listener but /livez with 503, until stop is called.
+// usualStart is how long clients stay in the listener's queue. Most starts are over by then, and so refuse nobody.
+const usualStart = 700 * time.Millisecond
+
+// RefuseWhileStarting answers every request on a listener but /livez with 503, from a moment
+// after the call until stop is called.
 // A gateway can wait long for its name or the directory, and clients would hang in the listener's queue.
 // The listener stays open, for [Server.Serve].
 func RefuseWhileStarting(listener *net.TCPListener, logger *slog.Logger) (stop func()) {
@@ -30,11 +34,14 @@ func RefuseWhileStarting(listener *net.TCPListener, logger *slog.Logger) (stop f
 	}
 	server.SetKeepAlivesEnabled(false)
 	stopped := make(chan struct{})
-	go func() {
+	refusing := time.AfterFunc(usualStart, func() {
 		defer close(stopped)
 		_ = server.Serve(newConnections(logger).limit(borrowed{listener})) // it ends at stop
-	}()
+	})
 	return func() {
+		if refusing.Stop() {
+			return
+		}
 		_ = listener.SetDeadline(time.Now())
 		<-stopped
 		_ = listener.SetDeadline(time.Time{})
