@@ -3,6 +3,7 @@ package baton
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"math"
 	"slices"
@@ -12,6 +13,9 @@ import (
 	"fernhollow.example/baton/internal/runtime/clock"
 	"fernhollow.example/baton/model"
 )
+
+// newcomerTime is the longest that a request waits for a new stage. It leaves time to refuse within a second.
+const newcomerTime = 800 * time.Millisecond
 
 // Request asks for a generation.
 type Request struct {
@@ -76,8 +80,8 @@ func invalid(format string, args ...any) error {
 	return fmt.Errorf("%w: %s", ErrInvalidRequest, fmt.Sprintf(format, args...))
 }
 
-// Generate accepts a request or refuses it, at once. An accepted one completes or fails; ending
-// ctx cancels it.
+// Generate accepts a request or refuses it, at once unless it needs a stage that is just joining.
+// An accepted one completes or fails; ending ctx cancels it.
 func (g *Gateway) Generate(ctx context.Context, request Request) (*Stream, error) {
 	if err := request.validate(&g.spec); err != nil {
 		return nil, err
@@ -100,21 +104,41 @@ func (g *Gateway) Generate(ctx context.Context, request Request) (*Stream, error
 		order.Sampling.Seed = place.id.seed()
 	}
 	owner.NameRequest(&order, g.spec, request.Sampling.Seed != 0)
-	err = ErrDraining
-	g.process.node.DoBatched(func(now clock.Time) {
-		if g.left || g.draining && (request.Cursor == "" || now >= g.stayUntil) {
-			return
-		}
-		order.Resumed = g.resumes.privileged(&place, brought, now)
-		err = (*sink)(s).start(&order, now)
-		if err == nil {
-			s.unwatch = context.AfterFunc(ctx, s.Close)
-		}
-	})
-	if err != nil {
+	if err := (*sink)(s).offer(ctx, &order, brought); err != nil {
 		return nil, publicRefusal(err)
 	}
 	return s, nil
+}
+
+// offer starts a generation or refuses it. If all that it lacks may be the first answer of a stage
+// that has just joined, it waits for that.
+func (k *sink) offer(ctx context.Context, order *owner.Request, brought receipt) error {
+	g, err, early := k.gateway, ErrDraining, false
+	try := func(now clock.Time) {
+		if g.left || g.draining && (!k.resumed || now >= g.stayUntil) {
+			return
+		}
+		order.Resumed = g.resumes.privileged(&k.cursor, brought, now)
+		if err = k.start(order, now); err == nil {
+			k.unwatch = context.AfterFunc(ctx, (*Stream)(k).Close)
+		}
+	}
+	g.process.node.DoBatched(func(now clock.Time) {
+		if early = g.expectsStage(now); !early {
+			try(now)
+		}
+	})
+	if early {
+		waiting, cancel := context.WithTimeout(ctx, newcomerTime)
+		defer cancel()
+		g.process.node.Until(waiting, func(now clock.Time) bool { return !g.expectsStage(now) })
+		g.process.node.Do(try)
+	}
+	return err
+}
+
+func (g *Gateway) expectsStage(now clock.Time) bool {
+	return g.owner.Expects(now) && errors.Is(g.owner.Admits(now), ErrNoLiveStage)
 }
 
 // start offers a generation to the owner.

@@ -139,6 +139,13 @@ type HolderView struct {
 // FirstAnswerTime is how long a new holder may take to answer before it is shown as unreachable.
 const FirstAnswerTime = time.Second
 
+// Expects reports whether some holder was listed within FirstAnswerTime, and has yet to answer.
+func (s *Gateway) Expects(now clock.Time) bool {
+	return slices.ContainsFunc(s.view.listed, func(l *listing) bool {
+		return l.HeardAt == 0 && l.Verdict != health.Gone && now-l.listedAt < FirstAnswerTime
+	})
+}
+
 // Holders returns a view of each holder, by replica and stage.
 func (s *Gateway) Holders() []HolderView {
 	views := make([]HolderView, 0, len(s.view.listed))
