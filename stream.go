@@ -151,7 +151,7 @@ func (s *Stream) end(err error) {
 	ended := s.err != nil
 	s.mu.Unlock()
 	if !ended {
-		s.gateway.process.node.Do(func(now clock.Time) { s.gateway.owner.Cancel(s.generation, err, now) })
+		s.gateway.process.node.DoBatched(func(now clock.Time) { s.gateway.owner.Cancel(s.generation, err, now) })
 	}
 }
 
