@@ -147,6 +147,9 @@ func (s *Gateway) replace(p *place) {
 
 // prepareHeir has a stage's spare get ready at once, or starts a rebuild. A stream waits, or soon will.
 func (s *Gateway) prepareHeir(p *place, lastResort bool) {
+	if p.spare() == nil && s.adoptStandby(p, true) && p.g.Current(p.stage) != p.current {
+		return // it has taken over already
+	}
 	spare := p.spare()
 	if spare == nil {
 		s.startRebuild(p, lastResort)
@@ -278,12 +281,8 @@ func (s *Gateway) isExposed(g *owner.Generation) bool {
 }
 
 func (s *Gateway) addStandby(p *place) {
-	if _, earlier := s.earlierHolders(p.g.Earlier(), p.stage); p.g.Continues(p.stage) && earlier != nil && earlier != p.holder &&
-		earlier.Verdict == health.Serving && !p.plan.avoids(earlier) {
-		// It has nearly everything already, so this is no new copy.
-		p.plan.backup = s.fleet.Replica(earlier)
-		stored := !s.fleet.KeepsLoaded(p.holder, earlier, p.g.Length())
-		s.AddSpare(p.g, p.stage, peerOf(earlier), owner.Spare{Copy: true, Adopt: true, Stored: stored}, p.now)
+	// Resumes come in a crowd, so their standbys wait for the first token. A loss meanwhile finds the old one.
+	if p.g.Fresh() && s.earlierStandby(p) != nil || s.adoptStandby(p, false) {
 		return
 	}
 	class := pace.Standby

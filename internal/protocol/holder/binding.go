@@ -102,6 +102,9 @@ func (h *Holder) bind(o *owner, m *wire.Bind, now clock.Time) error {
 		return nil
 	}
 	likely := min(m.Positions, m.Known+256)
+	if h.byGeneration[m.Earlier] != nil {
+		likely = 0 // it will probably take the earlier binding's checksums
+	}
 	b := &binding{
 		id: m.Binding, generation: m.Generation, owner: o, role: m.Role, index: len(h.bindings),
 		inputs: inputs{queue: h.inputPool.NewArray()}, log: h.logPool.NewArray(),

@@ -31,7 +31,7 @@ func (h *Holder) reuse(b *binding, m *wire.Bind, storedMost int, now clock.Time)
 	switch {
 	case old == nil || old.tag != b.tag || old.consumed.Length > 0 || old.paged || old.pagingOut:
 	case b.role == wire.Current && h.logStart(old) > storedMost:
-	case h.takeOver(b, old, now):
+	case h.takeOver(b, old, m.Limit >= b.known, now):
 		return
 	case b.role == wire.Current && h.clone(b, old, now):
 		return
@@ -58,14 +58,14 @@ func (h *Holder) reuseForReader(b *binding, from int, now clock.Time) {
 	h.schedule(b, now)
 }
 
-// begin gives a binding the cursor of an earlier one that has some positions. It returns how many
-// of those the binding will use, which may be one more than its cursor.
-func (h *Holder) begin(b, old *binding, has int, now clock.Time) int {
-	length := min(has, b.known-1)
-	b.in.Cursor = length
-	for _, sum := range old.inSums.at[1 : length+1] {
-		b.inSums.push(sum)
+// begin gives a binding the cursor of an earlier one that has some positions, and takes inSums for
+// its own. It returns how many of the positions the binding will use, which may be one more than its cursor.
+func (h *Holder) begin(b, old *binding, has int, inSums []uint32, now clock.Time) int {
+	length := has
+	if b.role == wire.Current {
+		length = min(has, b.known-1)
 	}
+	b.in.Cursor, b.inSums = length, sums{latest: inSums[length], at: inSums[:length+1]}
 	h.noteReuse(b, true, now)
 	if has > length {
 		b.kept = &kept{position: length, inSum: old.inSums.at[length+1]}
@@ -82,7 +82,7 @@ func (h *Holder) clone(b, old *binding, now clock.Time) bool {
 		return false
 	}
 	old.cloned = true
-	length, limit := h.begin(b, old, old.log.Len(), now), h.transferLimit(&h.engine.export)
+	length, limit := h.begin(b, old, old.log.Len(), slices.Clone(old.inSums.at), now), h.transferLimit(&h.engine.export)
 	for start := 0; start < length; start += limit {
 		old.pins++
 		b.clones = append(b.clones, transfer{from: old, to: b, start: start, count: min(limit, length-start)})
@@ -104,16 +104,17 @@ func (o *owner) outOfTouch(now clock.Time) bool {
 // patience is how long the owner may be silent while it is well.
 func (o *owner) patience() time.Duration { return 3*o.reportInterval() + o.link.Margin() }
 
-// takeOver moves an earlier binding's state to a new one, if that is possible.
-func (h *Holder) takeOver(b, old *binding, now clock.Time) bool {
+// takeOver moves an earlier binding's state to a new one, if that is possible. confirmed means that
+// the new generation has had its first token, so that a standby need not keep that position aside.
+func (h *Holder) takeOver(b, old *binding, confirmed bool, now clock.Time) bool {
 	has := max(old.log.Len(), old.loadTo)
-	fits := old.known <= b.known && (has < b.known || has == b.known && b.role == wire.Current && !old.loading())
+	fits := old.known <= b.known && (has < b.known || has == b.known && (confirmed || b.role == wire.Current && !old.loading()))
 	// Losing a standby costs a generation that still runs nothing but a new copy.
 	mayTake := old.role == wire.Copying && !old.urgent || old.owner.outOfTouch(now)
 	if !fits || !mayTake || min(has, b.known-1) == 0 || old.pins > 0 || old.kept != nil || len(old.clones) > 0 {
 		return false
 	}
-	h.begin(b, old, has, now)
+	h.begin(b, old, has, old.inSums.at, now)
 	b.state, old.state = old.state, nil
 	b.log, old.log = old.log, b.log
 	b.stored, b.fetched, b.loadFrom, b.loadTo = old.stored, old.fetched, old.loadFrom, old.loadTo

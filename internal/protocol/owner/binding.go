@@ -18,6 +18,7 @@ type slot struct {
 	// those of the generation's earlier self, of which the earlier standby is a copy.
 	reused    int
 	continues bool
+	adopted   bool // that standby has been asked for
 }
 
 // phase is how far a binding is on its way out. From yielded on, it is fenced.

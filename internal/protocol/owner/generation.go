@@ -146,8 +146,19 @@ func (g *Generation) ProgressAt() clock.Time { return g.progressAt }
 // Earlier says where state may be left of the generation's earlier self.
 func (g *Generation) Earlier() Whereabouts { return g.earlier }
 
-// Continues reports whether a stage runs on from that state.
-func (g *Generation) Continues(stage int) bool { return g.slots[stage].continues }
+// MayAdopt reports whether a stage may take over the standby of that earlier self. A copy is not
+// compared with its source, so the current binding must run on from the same state, or else have
+// been lost at once by a resume whose cursor vouches for the history.
+func (g *Generation) MayAdopt(stage int) bool {
+	slot := &g.slots[stage]
+	switch {
+	case g.id == 0 || g.earlier.Generation == 0 || slot.adopted:
+		return false
+	case slot.current.phase == lost:
+		return slot.continues || g.resumed && g.Fresh()
+	}
+	return slot.continues && slot.current.phase == serving
+}
 
 // Accept makes a generation, which waits for Launch. It is likely to reach expected positions.
 func (o *Owner) Accept(request *Request, expected int, sink Sink, now clock.Time) *Generation {

@@ -32,22 +32,23 @@ type Spare struct {
 	Copy bool
 	// Stored, Urgent and Force are as in wire.Bind.
 	Stored, Urgent, Force bool
-	// Adopt takes over the standby that the generation's earlier self had on that holder.
+	// Adopt takes over the standby that the generation's earlier self had on that holder. See [Generation.MayAdopt].
 	Adopt bool
 }
 
 // AddSpare gives a stage that has no spare one on a holder.
 func (o *Owner) AddSpare(g *Generation, stage int, p *Peer, kind Spare, now clock.Time) {
 	slot := &g.slots[stage]
-	if g.id == 0 || slot.spare != nil || p.Stage != stage || kind.Copy && slot.current.phase != serving {
+	adopts := kind.Copy && kind.Adopt && g.MayAdopt(stage)
+	if g.id == 0 || slot.spare != nil || p.Stage != stage || kind.Copy && !adopts && slot.current.phase != serving {
 		return
 	}
 	m := wire.Bind{Role: wire.Rebuilding, Force: kind.Force}
 	if kind.Copy {
 		m.Role, m.Stored, m.Urgent = wire.Copying, kind.Stored && !kind.Urgent, kind.Urgent
 	}
-	if kind.Copy && kind.Adopt && slot.continues {
-		m.Earlier = g.earlier.Generation
+	if adopts {
+		m.Earlier, m.Limit, slot.adopted = g.earlier.Generation, g.in.Cursor, true
 	}
 	b := o.bind(g, stage, p, m, now)
 	if kind.Copy {

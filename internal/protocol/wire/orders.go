@@ -69,7 +69,7 @@ type Bind struct {
 	Prompt, Known int
 	// Positions is the most that the generation can reach, and Expected what it probably will.
 	Positions, Expected int
-	// Limit is how far a Rebuilding binding reads.
+	// Limit is how far every stage has got, and so how far a Rebuilding binding reads.
 	Limit int
 	// Force forbids declining for lack of memory, because no other holder has room.
 	Force bool

@@ -1,0 +1,33 @@
+package steer
+
+import (
+	"fernhollow.example/baton/internal/policy/health"
+	"fernhollow.example/baton/internal/protocol/owner"
+)
+
+// This file gives a resume the standbys of its earlier self.
+
+// earlierStandby returns the holder of that standby if it could be used, and otherwise nil.
+func (s *Gateway) earlierStandby(p *place) *health.Holder {
+	_, h := s.earlierHolders(p.g.Earlier(), p.stage)
+	if h == nil || h == p.holder || h.Verdict != health.Serving || p.plan.avoids(h) || s.unreachable(p, h) {
+		return nil
+	}
+	return h
+}
+
+// adoptStandby reports whether it has made that standby the stage's spare. It has nearly everything
+// already, so this is no new copy and needs no budget. awaited means that a stream waits for it, or soon will.
+func (s *Gateway) adoptStandby(p *place, awaited bool) bool {
+	if !p.g.MayAdopt(p.stage) {
+		return false
+	}
+	h := s.earlierStandby(p)
+	if h == nil {
+		return false
+	}
+	p.plan.backup = s.fleet.Replica(h)
+	stored := !awaited && !s.fleet.KeepsLoaded(p.holder, h, p.g.Length())
+	s.AddSpare(p.g, p.stage, peerOf(h), owner.Spare{Copy: true, Adopt: true, Stored: stored, Force: p.current.Lost()}, p.now)
+	return true
+}
