@@ -23,8 +23,6 @@ const (
 	maxFailures = 6
 	// maxCasualties is how many processes one request may end or hang.
 	maxCasualties = 3
-	// longestCall leaves a generation time to move before it has been without progress for 30 s.
-	longestCall = 20 * time.Second
 	// anySpan is the positions to try when it is not known how many the lost holder was computing.
 	anySpan = 256
 )
@@ -55,7 +53,7 @@ func (d *Detector) Stuck(h *Holder) bool {
 	if expected == 0 {
 		expected, _ = d.peersTime(h, 4)
 	}
-	return r.Running > min(wire.StuckAfter(expected), longestCall)
+	return r.Running > wire.StuckAfter(expected)
 }
 
 // Record is what is held against one stage of a generation since its last token. The zero value is clean.

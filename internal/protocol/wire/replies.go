@@ -49,7 +49,9 @@ type Report struct {
 // StuckAfter is how long a call of the engine may last, given Report.Expected.
 func StuckAfter(expected time.Duration) time.Duration {
 	const unknown = 700 * time.Millisecond
-	return time.Second + 10*cmp.Or(expected, unknown)
+	// longest leaves time for the stage to exit and start again, before a generation gives up at 30 s.
+	const longest = 12 * time.Second
+	return min(time.Second+10*cmp.Or(expected, unknown), longest)
 }
 
 // Costs are what a holder has learned of its engine. They are zero before the first call.
