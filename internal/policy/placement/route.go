@@ -19,8 +19,10 @@ const (
 	// guestCost is for a holder where the gateway runs nothing, and fades until it has one generation
 	// in guestShare. So the few that a failover left there do not draw more, and their heartbeats end.
 	guestCost, guestShare = 0.15, 3
-	// borrowCost is for a stage that the home lacks, which costs two more links.
-	borrowCost = 0.2
+	// A stage that the home lacks has to be borrowed, and its tokens then travel nearly alone. That
+	// costs about borrowTime for each, where a step in a batch costs stepTime beyond the model's.
+	borrowTime, stepTime = 40 * time.Microsecond, 8 * time.Microsecond
+	minBorrowCost        = 0.2
 	// Waiting prompts count beyond freeBacklog, and each backlogUnit of them as much as the usual load.
 	// Both grow with the usual backlog, or a busy fleet's noise would scatter every gateway over all of it.
 	freeBacklog = 100 * time.Millisecond
@@ -83,7 +85,7 @@ func (f *Fleet) Route(route []*Holder, request *Request, now clock.Time) (*Repli
 				return f.routeWarm(route, request, math.Inf(1), refusal, now)
 			}
 			if score += f.score(h, r.crowding, now) - ownPreference*float64(h.Link.Running())/float64(Live(h)+1); h.Replica != r.Number {
-				score += borrowCost
+				score += max(float64(borrowTime)/float64(stepTime+h.Report.Position), minBorrowCost)
 			}
 			if Live(h) > 0 {
 				score += guestCost * max(1-float64(guestShare*h.Link.Running())/float64(Live(h)), 0)

@@ -253,7 +253,7 @@ func (s *Gateway) settle(p *place) {
 	case home != nil && s.shouldGoHome(p, home) && spare != nil && holderOf(spare.Peer()) == home:
 		s.Load(p.g, p.stage, wire.CatchingUp, p.now)
 	case home != nil && s.shouldGoHome(p, home):
-		s.startCopy(p, home, pace.Rebalance, owner.Spare{Urgent: true})
+		s.startCopy(p, home, s.homecoming(p, home), owner.Spare{Urgent: true})
 	case spare == nil && s.wantsStandby(p.g, p.holder):
 		s.addStandby(p)
 	case spare != nil && spare.Stored() && s.fleet.KeepsLoaded(p.holder, holderOf(spare.Peer()), p.g.Length()):
@@ -262,9 +262,21 @@ func (s *Gateway) settle(p *place) {
 	}
 }
 
+// homecoming is the class of a stage's move to its home. If the rest of the route is there already, the
+// move soon saves more packets than it costs, so a busy fleet needs it all the more.
+func (s *Gateway) homecoming(p *place, home *health.Holder) pace.Class {
+	for stage := range s.config.Spec.Stages {
+		if holderOf(p.g.Current(stage).Peer()).Replica == home.Replica {
+			return pace.Standby
+		}
+	}
+	return pace.Rebalance
+}
+
 func (s *Gateway) shouldGoHome(p *place, home *health.Holder) bool {
-	calm := pace.Calm(home.Report.Delay) && pace.Calm(p.holder.Report.Delay) && !placement.Backlogged(home)
-	return calm && s.mayCopy(p.holder, home, pace.Rebalance) && movable(p.g, p.holder) && s.fleet.Lighter(home, p.holder, p.now) && !p.plan.rests(p.stage, p.now)
+	class := s.homecoming(p, home)
+	calm := class != pace.Rebalance || pace.Calm(home.Report.Delay) && pace.Calm(p.holder.Report.Delay)
+	return calm && !placement.Backlogged(home) && s.mayCopy(p.holder, home, class) && movable(p.g, p.holder) && s.fleet.Lighter(home, p.holder, p.now) && !p.plan.rests(p.stage, p.now)
 }
 
 func (s *Gateway) wantsStandby(g *owner.Generation, h *health.Holder) bool {
