@@ -15,10 +15,6 @@ import (
 const (
 	// A link is dead for certain after certainAfter. Before then it may only have lost packets.
 	certainAfter = 700 * time.Millisecond
-	// Links between starved processes stall without being dead, and moving work would starve them
-	// further. Such a link gets a grace, in proportion to their wait for a core.
-	gracePerDelay = 200
-	maxGrace      = 3 * time.Second
 	// edgeMemory is how long a link that works again still counts, so that lasting loss adds up.
 	edgeMemory = time.Second
 	// manyEdges are enough to blame a machine before any of them is certain.
@@ -36,7 +32,7 @@ type edge struct {
 	// seenAt is when it was last open beyond its grace, or 0.
 	seenAt    clock.Time
 	open      bool // from still reports it
-	counts    bool // both ends answer
+	counts    bool // both ends answer, and it has outlasted its grace
 	explained bool
 }
 
@@ -70,17 +66,15 @@ func (d *Detector) judgeEdges(now clock.Time) {
 }
 
 func (d *Detector) ageEdges(now clock.Time) {
-	usualDelay, _ := d.quantile(d.holders, 0.5, func(h *Holder) (time.Duration, bool) { return h.Report.Delay, h.Link.Running() > 0 })
 	d.edges = slices.DeleteFunc(d.edges, func(e *edge) bool {
-		delay := max(e.from.Report.Delay, e.to.Report.Delay, 2*usualDelay)
-		e.grace = max(e.grace, min(gracePerDelay*(delay-slowMargin), maxGrace))
+		e.grace = max(e.grace, d.grace(e.from), d.grace(e.to))
 		// An end that has been silent explains the link, also for a moment after it is back.
 		if e.explained = false; e.from.suspect || e.to.suspect || e.from.down || e.to.down {
 			e.since, e.seenAt = now+certainAfter, 0
 		} else if e.open && now >= e.since+e.grace {
 			e.seenAt = now
 		}
-		if e.counts = now >= e.since && e.to.HeardAt >= e.since; !e.counts && e.open && now >= e.since {
+		if e.counts = now >= e.since && e.to.HeardAt >= e.since && e.seenAt > 0; e.to.HeardAt < e.since && e.open && now >= e.since {
 			d.pollAll([]*Holder{e.to, e.from}, now)
 		}
 		over := !e.open && now-e.seenAt > edgeMemory || e.from.Delisted || e.to.Delisted
@@ -98,9 +92,7 @@ type evidence struct {
 }
 
 func (v *evidence) add(e *edge, other *domain, now clock.Time) {
-	if e.seenAt > 0 {
-		v.stalled++
-	}
+	v.stalled++
 	if e.open {
 		v.dead++
 	}
@@ -130,9 +122,7 @@ func (d *Detector) blameMachine(now clock.Time) bool {
 		if !e.counts || e.from.Together(e.to) {
 			continue
 		}
-		if e.seenAt > 0 {
-			stalled++
-		}
+		stalled++
 		if !e.explained {
 			e.from.domain.evidence.add(e, e.to.domain, now)
 			e.to.domain.evidence.add(e, e.from.domain, now)

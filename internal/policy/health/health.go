@@ -82,6 +82,7 @@ type Holder struct {
 type domain struct {
 	holders            []*Holder
 	heardAt, troubleAt clock.Time
+	strain             time.Duration
 	unrenewedAt        clock.Time
 	asked              bool // in the latest round of polls
 	evidence           evidence
@@ -142,9 +143,10 @@ type Detector struct {
 	machines   bool // the domains are machines
 
 	observer
-	edges   []*edge
-	reach   reach
-	samples []time.Duration
+	edges       []*edge
+	usualStrain time.Duration
+	reach       reach
+	samples     []time.Duration
 }
 
 // New returns a detector with no holders.
@@ -197,7 +199,9 @@ func (d *Detector) Heard(h *Holder, report *wire.Report, now clock.Time) {
 	if h.evicted {
 		h.penalty.impose(Slow, "it was unreachable", time.Second, now)
 	}
-	h.Report, h.HeardAt, h.domain.heardAt = *report, now, now
+	h.Report = *report
+	h.domain.noteStrain(h, now)
+	h.HeardAt, h.domain.heardAt = now, now
 	h.Leaving, h.silence = h.Leaving || report.Draining, silence{}
 	d.noteEdges(h, now)
 	d.judgeSpeed(h, now)
@@ -207,6 +211,7 @@ func (d *Detector) Heard(h *Holder, report *wire.Report, now clock.Time) {
 // Judge brings every verdict up to date. It reports whether an answer is late, so that the next
 // call should come soon.
 func (d *Detector) Judge(now clock.Time) (late bool) {
+	d.judgeStrain()
 	late = d.judgeSilence(now)
 	d.judgeEdges(now)
 	for _, h := range d.holders {

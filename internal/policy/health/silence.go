@@ -234,7 +234,7 @@ func (d *Detector) judgeSuspects(suspects []*Holder, now clock.Time) {
 		// A machine that still answers has not failed, so its process has more likely had to wait for a
 		// core or a page than frozen. How long its neighbours wait says how long that can take.
 		if !d.machines || h.domain.heardAt >= d.roundAt {
-			patience = max(patience, min(permit+4*h.domain.delay(), selfDoubt))
+			patience = max(patience, min(permit+4*h.domain.delay()+d.grace(h), selfDoubt))
 		}
 		patience = max(patience, min(time.Duration(stretch)*permit, selfDoubt))
 		if !d.trusted {

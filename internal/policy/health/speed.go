@@ -74,7 +74,7 @@ func (d *Detector) peersTime(h *Holder, positions int) (time.Duration, bool) {
 	})
 }
 
-// canSpare keeps a chain of verdicts from emptying a stage.
+// canSpare keeps a chain of verdicts from emptying a stage, and work from moving round a starved fleet.
 func (d *Detector) canSpare(h *Holder) bool {
 	serving, slow := 0, 0
 	for _, other := range d.byStage[h.Stage] {
@@ -86,7 +86,7 @@ func (d *Detector) canSpare(h *Holder) bool {
 			slow++
 		}
 	}
-	return serving > 3*slow
+	return serving > 3*slow && d.usualStrain <= calmStrain
 }
 
 // losingLease reports whether a holder cannot renew its lease while the directory works. It then
@@ -96,7 +96,7 @@ func (d *Detector) losingLease(h *Holder, now clock.Time) bool {
 	// A working directory never lets a lease run down by nearly half. That it works shows in its having
 	// renewed the gateway's own, after the holder's was overdue.
 	lease, unrenewed := r.Unrenewed+r.LeaseLeft, r.Unrenewed+now-h.HeardAt
-	if 9*r.Unrenewed > 4*lease && d.links.SinceRenewal(now) < unrenewed-lease/4 && d.links.LeaseLeft(now) > r.LeaseLeft {
+	if 9*(r.Unrenewed-d.grace(h)) > 4*lease && d.links.SinceRenewal(now) < unrenewed-lease/4 && d.links.LeaseLeft(now) > r.LeaseLeft {
 		h.domain.unrenewedAt = max(h.domain.unrenewedAt, h.HeardAt)
 		return true
 	}

@@ -23,10 +23,13 @@ const (
 // WindowBetween is Window for two holders, the worse of which has some delay. Copies from many
 // sources meet at one target, which none of their own budgets can see.
 func (b *Budget) WindowBetween(class Class, delay time.Duration) int {
-	if class != Needed && delay > strained {
+	switch {
+	case class == Needed || delay <= strained:
+		return b.Window(class)
+	case delay <= starved:
 		return min(b.Window(class), 1)
 	}
-	return b.Window(class)
+	return 0
 }
 
 // Window is how many copies may be under way to or from one holder when one of a class starts.

@@ -34,3 +34,6 @@ func (d *Drain) Due(generation uint64, now clock.Time) bool {
 	turn := float64(generation*goldenRatio) / (1 << 64)
 	return now-d.began >= time.Duration(turn*float64(d.length))
 }
+
+// Overdue reports whether a drain has been held back for so long that it has to go on whatever the load.
+func (d *Drain) Overdue(now clock.Time) bool { return d.began > 0 && now-d.began > 2*maxDrainTime }

@@ -136,8 +136,8 @@ func (f *Fleet) Heir(need Need, now clock.Time) *Holder {
 			continue
 		}
 		r := f.Replica(h)
-		score := max(drained(h, h.Report.Backlog, now), r.crowding) + time.Duration(Live(h)+f.random.IntN(8))*generationCost
-		score += time.Duration(f.random.Float64() * float64(f.gateways*f.spec.Stages) * float64(timeFor(h, need.Positions)))
+		score := max(drained(h, h.Report.Backlog, now), r.crowding) + time.Duration(int(f.load(h, now))+f.random.IntN(8))*generationCost
+		score += time.Duration(f.random.Float64() * float64(f.gateways*f.spec.Stages) * float64(timeFor(need.Away, need.Positions)))
 		score += 2 * tier * time.Duration(h.Verdict)
 		if r != need.Backup {
 			score += newLinkCost / 2

@@ -210,7 +210,7 @@ func (s *Gateway) handOver(p *place, reason string) {
 func (s *Gateway) drain(p *place) {
 	spare, home := p.spare(), s.homeOf(p)
 	class := pace.Needed
-	if p.holder.Leaving { // it serves well meanwhile, so there is no hurry
+	if p.holder.Leaving && !listingOf(p.current.Peer()).drain.Overdue(p.now) { // it serves well meanwhile
 		class = pace.Standby
 	}
 	if p.mayLinger(p.holder) && (spare == nil || !spare.Urgent()) {
@@ -330,7 +330,7 @@ func (s *Gateway) standbyHolder(p *place, toRun bool) *health.Holder {
 }
 
 func (s *Gateway) mayCopy(from, to *health.Holder, class pace.Class) bool {
-	return max(peerOf(from).Copies(), peerOf(to).Copies()) < s.budget.WindowBetween(class, max(from.Report.Delay, to.Report.Delay))
+	return max(peerOf(from).Copies(), peerOf(to).Copies()) < s.budget.WindowBetween(class, max(from.Strain(), to.Strain()))
 }
 
 // startCopy replaces a stage's spare by a copy on a holder, if there is one and the budget allows.
