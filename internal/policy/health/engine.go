@@ -53,7 +53,7 @@ func (d *Detector) Stuck(h *Holder) bool {
 	if expected == 0 {
 		expected, _ = d.peersTime(h, 4)
 	}
-	return r.Running > wire.StuckAfter(expected)
+	return r.Running > wire.StuckAfter(expected)+d.grace(h)
 }
 
 // Record is what is held against one stage of a generation since its last token. The zero value is clean.

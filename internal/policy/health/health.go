@@ -83,6 +83,7 @@ type domain struct {
 	holders            []*Holder
 	heardAt, troubleAt clock.Time
 	strain             time.Duration
+	repairingUntil     clock.Time
 	unrenewedAt        clock.Time
 	asked              bool // in the latest round of polls
 	evidence           evidence

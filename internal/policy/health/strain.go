@@ -13,6 +13,8 @@ import (
 const (
 	// strainMemory is long enough that one hiccup counts for little.
 	strainMemory = 400 * time.Millisecond
+	// repairNewsLife is about as long as it takes to hear again from a busy holder.
+	repairNewsLife = 200 * time.Millisecond
 	// The grace is gracePerStrain times the strain beyond calmStrain.
 	calmStrain     = 8 * time.Millisecond
 	gracePerStrain = 100
@@ -22,10 +24,16 @@ const (
 // Strain is how long the processes of the holder's machine have lately waited for a core.
 func (h *Holder) Strain() time.Duration { return h.domain.strain }
 
+// Repairing reports whether streams wait for a repair on the holder's machine.
+func (h *Holder) Repairing(now clock.Time) bool { return now < h.domain.repairingUntil }
+
 // noteStrain takes a holder's report, before the domain counts as heard. Time without reports says nothing.
 func (m *domain) noteStrain(h *Holder, now clock.Time) {
 	weight := min(float64(now-m.heardAt)/float64(strainMemory), 0.5)
 	m.strain += time.Duration(weight * float64(h.Report.Delay-m.strain))
+	if h.Report.Repairing {
+		m.repairingUntil = now + repairNewsLife
+	}
 }
 
 // judgeStrain finds what half of the machines in use have.

@@ -225,7 +225,7 @@ func (s *Gateway) drain(p *place) {
 		s.startCopy(p, home, class, owner.Spare{Urgent: true})
 	case spare == nil:
 		s.startCopy(p, s.standbyHolder(p, true), class, owner.Spare{Urgent: true})
-	case !spare.Ready() || s.mayCopy(p.holder, holderOf(spare.Peer()), class):
+	case !spare.Ready() || s.mayCopy(p, holderOf(spare.Peer()), class):
 		s.Load(p.g, p.stage, wire.CatchingUp, p.now)
 	}
 }
@@ -276,7 +276,7 @@ func (s *Gateway) homecoming(p *place, home *health.Holder) pace.Class {
 func (s *Gateway) shouldGoHome(p *place, home *health.Holder) bool {
 	class := s.homecoming(p, home)
 	calm := class != pace.Rebalance || pace.Calm(home.Report.Delay) && pace.Calm(p.holder.Report.Delay)
-	return calm && !placement.Backlogged(home) && s.mayCopy(p.holder, home, class) && movable(p.g, p.holder) && s.fleet.Lighter(home, p.holder, p.now) && !p.plan.rests(p.stage, p.now)
+	return calm && !placement.Backlogged(home) && s.mayCopy(p, home, class) && movable(p.g, p.holder) && s.fleet.Lighter(home, p.holder, p.now) && !p.plan.rests(p.stage, p.now)
 }
 
 func (s *Gateway) wantsStandby(g *owner.Generation, h *health.Holder) bool {
@@ -329,13 +329,19 @@ func (s *Gateway) standbyHolder(p *place, toRun bool) *health.Holder {
 	return s.fleet.Heir(need, p.now)
 }
 
-func (s *Gateway) mayCopy(from, to *health.Holder, class pace.Class) bool {
+// mayCopy reports whether a copy of the stage may start. The kernel shares a machine's cores equally,
+// so repairs get them first only if no copy starts there. Work that flees a failing holder still goes.
+func (s *Gateway) mayCopy(p *place, to *health.Holder, class pace.Class) bool {
+	from := p.holder
+	if flees := class == pace.Needed && from.Verdict != health.Serving; !flees && (from.Repairing(p.now) || to.Repairing(p.now)) {
+		return false
+	}
 	return max(peerOf(from).Copies(), peerOf(to).Copies()) < s.budget.WindowBetween(class, max(from.Strain(), to.Strain()))
 }
 
 // startCopy replaces a stage's spare by a copy on a holder, if there is one and the budget allows.
 func (s *Gateway) startCopy(p *place, to *health.Holder, class pace.Class, kind owner.Spare) {
-	if to == nil || !s.mayCopy(p.holder, to, class) || p.plan.rests(p.stage, p.now) {
+	if to == nil || !s.mayCopy(p, to, class) || p.plan.rests(p.stage, p.now) {
 		return
 	}
 	bytes := wire.Reservation(s.config.Spec, p.stage, p.g.Length())

@@ -130,7 +130,7 @@ func (h *Holder) report(o *owner, now clock.Time) {
 		Backlog: r.load.backlog, Wait: r.load.wait + 2*r.wait.Delay(now), Exposed: r.load.exposed,
 		Lag: r.lag.Delay(now), Delay: h.budget.Delay(),
 		Unrenewed: max(h.links.SinceRenewal(now), 0), LeaseLeft: leaseLeft,
-		Unheard: h.unheardInstances(), Working: r.working, Draining: h.draining,
+		Unheard: h.unheardInstances(), Working: r.working, Repairing: h.repairing(), Draining: h.draining,
 	}
 	if h.running {
 		report.Running, report.Expected = max(now-h.job.startedAt, 0), h.job.expected

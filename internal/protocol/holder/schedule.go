@@ -28,10 +28,10 @@ type class uint8
 
 const (
 	tokenWork   class = iota
-	importWork        // from the store, or from a copy that was paced at its source
+	importWork        // a stream waits for it, or a handover does
 	trialWork         // see failure.go
 	rebuildWork       // a stream waits for it, or soon will
-	loadWork          // a stored standby's import, which can wait
+	loadWork          // a standby's import, which can wait
 	promptWork
 	noWork
 )
@@ -71,7 +71,7 @@ func (h *Holder) classify(b *binding) class {
 		return importWork
 	case b.paged || b.yielding && (b.yielded || !h.owes(b)) || position == b.in.Cursor:
 		return noWork
-	case b.role == wire.Copying && b.pacedLoad:
+	case b.role == wire.Copying && (b.pacedLoad || b.loading() && !b.urgent):
 		return loadWork
 	case b.loading():
 		return importWork
@@ -151,6 +151,11 @@ func (h *Holder) mayDoPrompts(now clock.Time) bool {
 
 func (h *Holder) hasAwaitedWork() bool {
 	return h.exports[awaitedExport].len()+len(h.imports)+h.trials.len()+len(h.rebuilds) > 0
+}
+
+// repairing reports whether a stream that has lost a stage waits for this holder.
+func (h *Holder) repairing() bool {
+	return len(h.rebuilds) > 0 || len(h.imports) > 0 && h.imports.peek().resume > 0
 }
 
 func (h *Holder) hasPacedWork() bool {

@@ -41,9 +41,11 @@ type Report struct {
 	Unrenewed, LeaseLeft time.Duration
 	// Unheard lists the instances of other holders to which nothing gets through.
 	// Working counts those that have lately been heard.
-	Unheard  []uint64
-	Working  int
-	Draining bool
+	Unheard []uint64
+	Working int
+	// Repairing means that streams wait for it to rebuild or load their state.
+	Repairing bool
+	Draining  bool
 }
 
 // StuckAfter is how long a call of the engine may last, given Report.Expected.
@@ -88,6 +90,7 @@ func (m *Report) fields(c *codec.Codec) {
 	}
 	codec.List(c, &m.Unheard, (*codec.Codec).Uint64)
 	c.Count(&m.Working)
+	c.Bool(&m.Repairing)
 	c.Bool(&m.Draining)
 }
 
