@@ -18,6 +18,7 @@ const (
 	costFactor  = 10
 	slowTime    = 200 * time.Millisecond
 	slowPenalty = 8 * time.Second
+	slowReason  = "it is slow"
 	// leaseNewsLife is how long a holder's failure to renew counts against its neighbours.
 	leaseNewsLife = 3 * time.Second
 )
@@ -32,7 +33,28 @@ func (d *Detector) judgeSpeed(h *Holder, now clock.Time) {
 		if h.Verdict == Serving {
 			d.config.Logger.Warn("moving work off a slow stage", "stage", h.Name, "wait_for_core", h.Report.Delay, "call", h.Report.RecentTime)
 		}
-		h.penalty.impose(Slow, "it is slow", slowPenalty, now)
+		h.penalty.impose(Slow, slowReason, slowPenalty, now)
+		d.judgeMachineSpeed(h.domain, now)
+	}
+}
+
+// judgeMachineSpeed calls a whole machine slow if half of its holders are. The rest may be too
+// starved to measure themselves, or idle, and would get the work that the others shed.
+func (d *Detector) judgeMachineSpeed(m *domain, now clock.Time) {
+	slow := 0
+	for _, h := range m.holders {
+		if h.slowSince > 0 || h.penalty.reason == slowReason && now < h.penalty.until {
+			slow++
+		}
+	}
+	if !d.machines || slow < 2 || 2*slow < len(m.holders) {
+		return
+	}
+	for _, h := range m.holders {
+		if h.Verdict == Serving && d.canSpare(h) {
+			h.penalty.impose(Slow, slowReason, slowPenalty, now)
+			d.decide(h, now)
+		}
 	}
 }
 

@@ -17,6 +17,7 @@ import (
 	"fernhollow.example/baton/internal/base/blocks"
 	"fernhollow.example/baton/internal/base/codec"
 	"fernhollow.example/baton/internal/base/ids"
+	"fernhollow.example/baton/internal/policy/pace"
 	"fernhollow.example/baton/internal/protocol/flow"
 	"fernhollow.example/baton/internal/protocol/link"
 	"fernhollow.example/baton/internal/protocol/store"
@@ -126,7 +127,10 @@ func New(config Config) *Holder {
 }
 
 // Start gives the holder the links of a new instance.
-func (h *Holder) Start(links *link.Table) { h.links = links }
+func (h *Holder) Start(links *link.Table) {
+	h.links = links
+	h.budget = pace.Budget{} // or the freeze that ended the last instance would count as a wait for a core
+}
 
 // Stop drops every binding, because the instance is over. Its table is thrown away unflushed.
 func (h *Holder) Stop(now clock.Time) {
