@@ -66,6 +66,8 @@ func (s *Gateway) tendStage(p *place) {
 		if s.prepareHeir(p, true); p.spare() != nil {
 			s.HandOver(p.g, p.stage, deadLink, true, p.now)
 		}
+	case (verdict == health.Slow || verdict == health.Draining) && !p.holder.Leaving && p.needsNoCopy():
+		s.flee(p)
 	case verdict == health.Slow || verdict == health.Draining:
 		s.drain(p)
 	default:
@@ -203,6 +205,27 @@ func (s *Gateway) handOver(p *place, reason string) {
 	}
 	if time.Duration(p.current.Peer().Leaving())*p.holder.Report.Export <= handoverTime {
 		s.HandOver(p.g, p.stage, reason, false, p.now)
+	}
+}
+
+// needsNoCopy reports whether another holder could soon go on with no help from this one.
+func (p *place) needsNoCopy() bool {
+	return p.spare() != nil && p.spare().Ready() || p.g.Fresh() && movable(p.g, p.holder)
+}
+
+// flee moves a stage off a holder that is failing, and so would be slow to copy. As in a failover,
+// the heir computes what it lacks, but the stream goes on until the heir is loaded, and no step is redone.
+func (s *Gateway) flee(p *place) {
+	switch spare := p.spare(); {
+	case spare == nil || !spare.Ready():
+		s.DropSpare(p.g, p.stage, p.now)
+		if s.startRebuild(p, false); p.spare() != nil {
+			s.HandOver(p.g, p.stage, p.holder.Reason, true, p.now)
+		}
+	case spare.Loaded() || spare.Role() == wire.Rebuilding:
+		s.HandOver(p.g, p.stage, p.holder.Reason, true, p.now)
+	default:
+		s.Load(p.g, p.stage, wire.AtOnce, p.now)
 	}
 }
 
