@@ -58,6 +58,7 @@ func (c *gatewayCommand) index() (int, error) {
 }
 
 func (c *gatewayCommand) Run(ctx context.Context) error {
+	sprinter := gatewayRuntime.NewSprinter(resumeThreads, time.Second)
 	gatewayRuntime.Apply()
 	keys, err := openKeyFile(c.APIKeys)
 	if err != nil {
@@ -104,6 +105,7 @@ func (c *gatewayCommand) Run(ctx context.Context) error {
 
 	server := openai.NewServer(openai.Config{
 		Gateway: gateway, Tokenizer: model, Logger: node.Logger, Operator: watched.handler(ctx, gateway, model, directory),
+		OnResume: sprinter.Sprint,
 	})
 	watched.front = server
 	if err := keys.serve(server, node.Logger); err != nil {

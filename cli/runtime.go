@@ -4,7 +4,12 @@ import "fernhollow.example/baton/internal/runtime/tuning"
 
 var (
 	// One thread reads tokens and one writes them out. More only cost CPU, up to about 150,000 tokens a second.
-	gatewayRuntime = tuning.Settings{Threads: 2}
+	// MinGarbage has room for a crowd of resumes, which would otherwise nearly always meet a collection.
+	gatewayRuntime = tuning.Settings{Threads: 2, GCPercent: 100, MinGarbage: 64 << 20}
 	// The load generator's collections would show in the waits that it measures.
 	clientRuntime = tuning.Settings{GCPercent: 400}
 )
+
+// resumeThreads are what a gateway uses for a second after a resume. That is likely the first of a
+// lost gateway's streams, whose requests can be read side by side.
+const resumeThreads = 8

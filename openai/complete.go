@@ -40,6 +40,9 @@ func (s *Server) complete(w http.ResponseWriter, r *http.Request, account *accou
 		return err
 	}
 	resume := r.Header.Get(cursorHeader) != ""
+	if resume && s.onResume != nil {
+		s.onResume()
+	}
 	slot := &claim{resource: s.connections.requests, account: account, resume: resume}
 	defer slot.release()
 	c, err := s.accept(w, r, slot, chat)

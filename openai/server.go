@@ -43,6 +43,8 @@ type Config struct {
 	// Operator gets every path that is not /v1/*, a probe or /pulse. API keys do not apply to it,
 	// so it must check its own callers.
 	Operator http.Handler
+	// OnResume, if set, is called as a request with a cursor begins. A crowd of them may follow.
+	OnResume func()
 }
 
 // Server is the HTTP front of one gateway.
@@ -51,6 +53,7 @@ type Server struct {
 	spec      model.Spec
 	tokenizer model.Tokenizer
 	operator  http.Handler
+	onResume  func()
 	started   time.Time
 	logger    *slog.Logger
 	// spelling returns a digest of the tokenizer's texts.
@@ -75,6 +78,7 @@ func NewServer(config Config) *Server {
 		spec:        spec,
 		tokenizer:   config.Tokenizer,
 		operator:    config.Operator,
+		onResume:    config.OnResume,
 		started:     time.Now(),
 		logger:      logger,
 		spelling:    sync.OnceValue(func() string { return digestTexts(config.Tokenizer, spec.Vocabulary) }),

@@ -168,7 +168,7 @@ func (n *Node) do(event func(now clock.Time), batched bool) bool {
 		n.flush(now)
 	}
 	if batched {
-		n.batchedAt = now
+		n.batchedAt = clock.Now() // a flush that took long must not make the next event seem alone
 	}
 	return true
 }
