@@ -92,6 +92,19 @@ var policyMutants = []struct {
 	{"standbys", "TestStandbysSurviveTheirHoldersMachine", []patch{
 		{"policy/placement/standby.go", "s == ByBudget && length > allowance", "false"},
 	}},
+	{"spread drain", "TestDrainTakesItsTime", []patch{
+		{"policy/pace/drain.go", "turn*float64(d.length)", "turn*0"},
+	}},
+	{"flight", "TestFailingMachineIsLeftWithoutCopying", []patch{
+		{"policy/steer/tend.go", "!p.holder.Leaving && p.needsNoCopy()", "false"},
+	}},
+	{"repairs first", "TestRepairsGoBeforeNewStandbys", []patch{
+		{"policy/health/strain.go", "return now < h.domain.repairingUntil", "return false"},
+		{"protocol/holder/schedule.go", " || b.loading() && !b.urgent", ""},
+	}},
+	{"homecoming", "TestBentRoutesComeHomeOnABusyFleet", []patch{
+		{"policy/steer/tend.go", "return pace.Standby", "return pace.Rebalance"},
+	}},
 	{"slow start", "TestNewcomerIsNotRushed", []patch{
 		{"policy/placement/holder.go", "cold*f.usualLoad", "cold*0"},
 	}},
