@@ -2,7 +2,7 @@
 
 The aim was the events of `machines-planned`, `machines-lost` and `machines-gray` on 25 separate machines, within twice those files' goals, and then 1,000 stages on 100. **It was missed.** Four of eleven events met their goal when packed, and one when spread. Cutting off a third of the machines broke the 5 s promise in both layouts, and still did at 769f9d6, the last commit measured. No token was wrong.
 
-So the run of 1,000 stages was not made, and the time went to finding the cause.
+The cause was found later, and is not the one guessed at below: see [large losses](large-losses.md).
 
 ## Method
 
