@@ -62,6 +62,13 @@ type Conn interface {
 	Close() error
 }
 
+// Lossy is a Conn that can tell when the network loses packets. A node then waits for their repair
+// before it takes a silent peer for failed.
+type Lossy interface {
+	// Gaps is a count that grows when data arrives while earlier data is missing.
+	Gaps() int
+}
+
 // Buffered is a Conn that reads ahead. A node that has fallen behind then answers a run of frames at once.
 type Buffered interface {
 	// HasFrame reports whether the next frame is already read, so that Receive will return it with no I/O.

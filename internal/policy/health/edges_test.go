@@ -73,7 +73,7 @@ func TestBlameGoesByTheShareOfDeadLinks(t *testing.T) {
 		"links stall all over":                   {5 * time.Second, 0, func(from, to int) bool { return (to-from+machineCount)%machineCount <= 2 }, nil},
 		"the link between two machines is dead":  {5 * time.Second, 0, func(from, to int) bool { return from+to == 1 }, nil},
 		"a starved machine's links stall":        {2 * time.Second, 50 * time.Millisecond, oneIsCut, nil},
-		"a starved machine is cut off, for good": {3 * time.Second, 50 * time.Millisecond, oneIsCut, []int{5}},
+		"a starved machine is cut off, for good": {maxGrace + time.Second/2, 50 * time.Millisecond, oneIsCut, []int{5}},
 	} {
 		if got := isolatedMachines(test.length, test.delay, test.dead); !slices.Equal(got, test.want) {
 			t.Errorf("%s: blamed %v, want %v", name, got, test.want)

@@ -84,6 +84,7 @@ type domain struct {
 	heardAt, troubleAt clock.Time
 	strain             time.Duration
 	repairingUntil     clock.Time
+	lossyUntil         clock.Time
 	unrenewedAt        clock.Time
 	asked              bool // in the latest round of polls
 	evidence           evidence
@@ -144,10 +145,12 @@ type Detector struct {
 	machines   bool // the domains are machines
 
 	observer
-	edges       []*edge
-	usualStrain time.Duration
-	reach       reach
-	samples     []time.Duration
+	edges        []*edge
+	lossy        bool // the whole network loses packets
+	lossLookedAt clock.Time
+	usualStrain  time.Duration
+	reach        reach
+	samples      []time.Duration
 }
 
 // New returns a detector with no holders.
@@ -212,7 +215,7 @@ func (d *Detector) Heard(h *Holder, report *wire.Report, now clock.Time) {
 // Judge brings every verdict up to date. It reports whether an answer is late, so that the next
 // call should come soon.
 func (d *Detector) Judge(now clock.Time) (late bool) {
-	d.judgeStrain()
+	d.judgeStrain(now)
 	late = d.judgeSilence(now)
 	d.judgeEdges(now)
 	for _, h := range d.holders {

@@ -37,6 +37,7 @@ type silence struct {
 	evicted     bool // while it was silent
 	exited      bool
 	silentSince clock.Time
+	suspectedAt clock.Time
 	polledAt    clock.Time
 	polls       int
 }
@@ -163,6 +164,7 @@ func (d *Detector) watch(h *Holder, now clock.Time) (late bool) {
 	}
 	if !h.suspect && silence > due+3*slack {
 		h.suspect, h.silentSince, h.domain.troubleAt = true, now-silence, now
+		h.suspectedAt = now
 		d.Suspicions++
 		d.pollAll(h.domain.holders, now)
 		if now-d.roundAt > permit/2 {
@@ -233,8 +235,8 @@ func (d *Detector) judgeSuspects(suspects []*Holder, now clock.Time) {
 		}
 		// A machine that still answers has not failed, so its process has more likely had to wait for a
 		// core or a page than frozen. How long its neighbours wait says how long that can take.
-		if !d.machines || h.domain.heardAt >= d.roundAt {
-			patience = max(patience, min(permit+4*h.domain.delay()+d.grace(h), selfDoubt))
+		if !d.machines || h.domain.heardAt >= h.suspectedAt || len(h.domain.holders) == 1 {
+			patience = max(patience, min(permit+4*h.domain.delay(), selfDoubt)+d.grace(h))
 		}
 		patience = max(patience, min(time.Duration(stretch)*permit, selfDoubt))
 		if !d.trusted {

@@ -6,9 +6,9 @@ import (
 	"fernhollow.example/baton/internal/runtime/clock"
 )
 
-// This file measures how short of CPU each machine is. A starved machine answers late, its links
-// stall and its leases run down, all without a fault, and moving its work would starve the next one.
-// So all such evidence against it gets one grace.
+// This file finds out when signs of a fault mean little. On a machine that is short of CPU, or a
+// network that loses packets, answers are late, links stall and leases run down, and the work would
+// fare no better elsewhere. So all such evidence gets one grace.
 
 const (
 	// strainMemory is long enough that one hiccup counts for little.
@@ -18,7 +18,10 @@ const (
 	// The grace is gracePerStrain times the strain beyond calmStrain.
 	calmStrain     = 8 * time.Millisecond
 	gracePerStrain = 100
-	maxGrace       = 2500 * time.Millisecond
+	// maxGrace is about when TCP sends a packet for the fifth time.
+	maxGrace = 3 * time.Second
+	// lossMemory is how long a lost packet says something about the network.
+	lossMemory, lossLookEvery = 15 * time.Second, 200 * time.Millisecond
 )
 
 // Strain is how long the processes of the holder's machine have lately waited for a core.
@@ -36,13 +39,31 @@ func (m *domain) noteStrain(h *Holder, now clock.Time) {
 	}
 }
 
-// judgeStrain finds what half of the machines in use have.
-func (d *Detector) judgeStrain() {
+// lookForLoss asks the links in use whether they have lost packets.
+func (d *Detector) lookForLoss(now clock.Time) {
+	d.lossLookedAt = now
+	for _, h := range d.holders {
+		if h.Link.Running() > 0 && h.Link.Session().LostPackets() {
+			h.domain.lossyUntil = now + lossMemory
+		}
+	}
+	lossyUntil, _ := d.quantile(d.holders, 0.4, func(h *Holder) (time.Duration, bool) { return h.domain.lossyUntil, h.Link.Running() > 0 })
+	d.lossy = now < lossyUntil
+}
+
+// judgeStrain finds what most of the machines in use have. One that loses packets alone is better left.
+func (d *Detector) judgeStrain(now clock.Time) {
+	if now-d.lossLookedAt >= lossLookEvery {
+		d.lookForLoss(now)
+	}
 	d.usualStrain, _ = d.quantile(d.holders, 0.5, func(h *Holder) (time.Duration, bool) { return h.Strain(), h.Link.Running() > 0 })
 }
 
 // grace is how much longer than usual evidence against a holder has to last. It goes by the whole
 // fleet too, since the most starved machine is the last to say so.
 func (d *Detector) grace(h *Holder) time.Duration {
+	if d.lossy {
+		return maxGrace
+	}
 	return min(gracePerStrain*max(max(h.Strain(), d.usualStrain)-calmStrain, 0), maxGrace)
 }

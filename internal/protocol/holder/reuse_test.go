@@ -28,6 +28,7 @@ type network struct {
 }
 
 func (n *network) Dial(conn link.ConnID, _ string) { n.dialed = conn }
+func (*network) Gaps(link.ConnID) int              { return 0 }
 func (*network) Watch(link.ConnID, string)         {}
 func (*network) Close(link.ConnID)                 {}
 

@@ -58,6 +58,8 @@ type Network interface {
 	Watch(conn ConnID, address string)
 	// Send sends frames without keeping them.
 	Send(conn ConnID, frames [][]byte)
+	// Gaps is a count that grows when a connection has lost packets on their way here.
+	Gaps(conn ConnID) int
 	// Close ends a connection, a dial or a watch. It may be called twice.
 	Close(conn ConnID)
 }

@@ -47,6 +47,7 @@ func (s *side) Closed(_ *Session, why Reason, _ clock.Time) { s.endings = append
 type sideNetwork side
 
 func (n *sideNetwork) Dial(conn ConnID, _ string) { n.conn, n.dialing, n.unsent = conn, true, nil }
+func (*sideNetwork) Gaps(ConnID) int              { return 0 }
 func (*sideNetwork) Watch(ConnID, string)         {}
 func (*sideNetwork) Close(ConnID)                 {}
 

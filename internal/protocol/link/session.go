@@ -50,6 +50,7 @@ type Session struct {
 	nonceAt     clock.Time // when it arrived, by ours
 	roundTrips  roundTrips
 	queueing    queueing
+	gaps        int // see Network.Gaps
 	provenUntil clock.Time
 	promised    clock.Time // the end of the longest proof that we gave, by our clock
 	held        [][]byte   // frames that wait for a proof
@@ -148,6 +149,13 @@ func (s *Session) Waiting(now clock.Time) time.Duration {
 
 func (s *Session) patience() time.Duration {
 	return minStall + s.roundTrips.peak + s.roundTrips.repeated
+}
+
+// LostPackets reports whether the network has lost any from the peer since the last call.
+func (s *Session) LostPackets() bool {
+	before := s.gaps
+	s.gaps = s.table.network.Gaps(s.conn)
+	return s.gaps > before
 }
 
 // Margin is what a deadline should allow for the session's delays, up to four seconds.

@@ -85,6 +85,15 @@ func (w *network) Send(id link.ConnID, frames [][]byte) {
 	}
 }
 
+func (w *network) Gaps(id link.ConnID) int {
+	if c := w.conns[id]; c != nil {
+		if wire, ok := c.wire.(transport.Lossy); ok {
+			return wire.Gaps()
+		}
+	}
+	return 0
+}
+
 func (w *network) Close(id link.ConnID) {
 	c := w.conns[id]
 	if c == nil {

@@ -47,3 +47,12 @@ func (w *VectorWriter) Write(fd uintptr, pieces [][]byte) (int, error) {
 	}
 	return int(n), nil
 }
+
+// OutOfOrder is how many packets a TCP socket has received ahead of a missing one. Other sockets have none.
+func OutOfOrder(fd uintptr) int {
+	info, err := unix.GetsockoptTCPInfo(int(fd), unix.IPPROTO_TCP, unix.TCP_INFO)
+	if err != nil {
+		return 0
+	}
+	return int(info.Rcv_ooopack)
+}

@@ -17,3 +17,6 @@ type VectorWriter struct{}
 func (VectorWriter) Write(fd uintptr, pieces [][]byte) (int, error) {
 	return unix.Writev(int(fd), pieces)
 }
+
+// OutOfOrder is known only on Linux.
+func OutOfOrder(uintptr) int { return 0 }

@@ -51,3 +51,11 @@ func TestBentRoutesComeHomeOnABusyFleet(t *testing.T) {
 		t.Error("want at least half to come home")
 	}
 }
+
+func TestLossyNetworkCausesNoFailover(t *testing.T) {
+	file := fleetWorkload("auto", faultPlan{Do: "loss", Target: "machine", Count: 6, Percent: 2, For: 120})
+	file.Cluster.Work, file.Duration = 20, 137
+	if failovers := expectHarm(t, file, harm{}); failovers > 0 {
+		t.Errorf("%d stages failed over", failovers)
+	}
+}

@@ -105,6 +105,9 @@ var policyMutants = []struct {
 	{"homecoming", "TestBentRoutesComeHomeOnABusyFleet", []patch{
 		{"policy/steer/tend.go", "return pace.Standby", "return pace.Rebalance"},
 	}},
+	{"grace", "TestLossyNetworkCausesNoFailover", []patch{
+		{"policy/health/strain.go", "d.lossy = now < lossyUntil", "d.lossy = now < 0*lossyUntil"},
+	}},
 	{"slow start", "TestNewcomerIsNotRushed", []patch{
 		{"policy/placement/holder.go", "cold*f.usualLoad", "cold*0"},
 	}},

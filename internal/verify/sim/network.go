@@ -209,6 +209,13 @@ func (s *sockets) Send(id link.ConnID, frames [][]byte) {
 	}
 }
 
+func (s *sockets) Gaps(id link.ConnID) int {
+	if e := s.ends[id]; e != nil && e.pipe != nil {
+		return e.pipe.gaps
+	}
+	return 0
+}
+
 func (s *sockets) Close(id link.ConnID) {
 	if e := s.ends[id]; e != nil {
 		delete(s.ends, id)

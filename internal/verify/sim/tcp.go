@@ -31,6 +31,7 @@ type pipe struct {
 	probed  bool          // it has been, so only the timer can help now
 	losses  int           // tells the present timer from older ones
 	unacked int
+	gaps    int // frames that got through behind a lost one
 
 	onArrival, onRead func()
 }
@@ -73,7 +74,9 @@ func (p *pipe) send(frame []byte) {
 		p.launch(frame)
 		return
 	}
-	p.held = append(p.held, frame)
+	if p.held = append(p.held, frame); !lost {
+		p.gaps++
+	}
 	switch {
 	case len(p.held) == 1:
 		p.losses++

@@ -93,6 +93,14 @@ func (c *conn) Receive() ([]byte, error) {
 
 func (c *conn) HasFrame() bool { return c.inbox.hasFrame() }
 
+// Gaps implements transport.Lossy.
+func (c *conn) Gaps() (gaps int) {
+	if c.raw != nil {
+		_ = c.raw.Control(func(fd uintptr) { gaps = rawio.OutOfOrder(fd) }) // a closed socket has none
+	}
+	return gaps
+}
+
 // fill waits for more bytes, or sets readErr.
 func (c *conn) fill() {
 	if c.tls == nil {
