@@ -133,11 +133,14 @@ func (h *Holder) claim(b *binding, positions int, now clock.Time) bool {
 	return true
 }
 
+// runningFit reports whether the running generations would all fit, if nothing else took memory.
+func (h *Holder) runningFit() bool { return h.stats.ReservedBytes <= h.capacity() }
+
 // insistOnRoom frees what only a failover would miss, and reports whether a binding can then have some more bytes.
 func (h *Holder) insistOnRoom(b *binding, bytes int64, now clock.Time) bool {
 	h.takeBackUnused(b, bytes)
 	h.forgetSentLogs(bytes)
-	if h.dropStandbys(bytes, !h.store.Spills(now), now) {
+	if h.dropStandbys(bytes, !h.store.Spills(now) || h.runningFit() && !h.store.Writing(now), now) {
 		return true
 	}
 	// Its own chunks give their memory back as they enter the engine. Those that cannot go to the

@@ -55,8 +55,8 @@ func (h *Holder) makeWay(waiting *binding, now clock.Time) {
 	}
 	spills := h.store.Spills(now)
 	victim := h.longestResident(waiting, spills)
-	if victim == nil && h.store.Writing(now) {
-		return // the last victim's chunks are on their way out
+	if (victim == nil || h.runningFit()) && h.store.Writing(now) {
+		return // the chunks that take the room are on their way out
 	}
 	if (victim == nil || !spills) && h.dropStandbys(h.bytesFor(waiting.positions)-waiting.claimed, true, now) {
 		return
