@@ -7,11 +7,14 @@ import (
 )
 
 const (
-	// A token may wait this share of the step delay, and at most maxConvoyWait, for the next.
-	convoyWaitShare = 4
-	maxConvoyWait   = 12 * time.Millisecond
+	// A token may wait maxConvoyWait for later ones. A convoy's tokens together wait at most maxJoinWait
+	// for one more, so a few join a crowd, and a crowd does not wait for a few.
+	maxConvoyWait = 12 * time.Millisecond
+	maxJoinWait   = 150 * time.Millisecond
 	// maxConvoyWork is the model's time beyond which a larger convoy saves little and waits longer.
-	maxConvoyWork = 500 * time.Microsecond
+	maxConvoyWork = 150 * time.Microsecond
+	// maxBatchWork is the same for one call, which takes whatever tokens wait.
+	maxBatchWork = 500 * time.Microsecond
 )
 
 // delayLine holds each token's output for the model's step delay.
@@ -34,7 +37,7 @@ func (d *delayLine) add(b *binding, now clock.Time, delay, cost time.Duration) {
 	d.bindings.push(b)
 	if d.convoys.len() > 0 {
 		last := d.convoys.last()
-		near := due-last.firstDue <= min(delay/convoyWaitShare, maxConvoyWait)
+		near := due-last.firstDue <= maxConvoyWait && time.Duration(last.count)*(due-last.due) <= maxJoinWait
 		if due == last.due || near && time.Duration(last.count)*cost < maxConvoyWork {
 			last.due = due
 			last.count++
