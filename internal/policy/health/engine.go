@@ -84,6 +84,9 @@ func (r *Record) FailedAt(h *Holder) bool {
 	return slices.ContainsFunc(r.failures, func(f failure) bool { return f.holder == h })
 }
 
+// LastChance reports whether the generation may cost only one more process.
+func (r *Record) LastChance() bool { return r.casualties >= maxCasualties-1 }
+
 func (r *Record) since(length int) {
 	if r.length != length {
 		*r = Record{length: length}

@@ -25,7 +25,9 @@ const (
 
 func (s policy) Lost(b *owner.Binding, how owner.Loss, now clock.Time) (wire.Trial, error) {
 	g, h := b.Generation(), holderOf(b.Peer())
-	how.Died = how.Died || how.Trying && s.health.Stuck(h) // a stuck stage exits, and there may be no proof of that
+	if how.Trying && (s.health.Stuck(h) || how.HungUp && s.stagePlan(g, b.Stage()).record.LastChance()) {
+		how.Died = true // a stuck stage exits too, and there may be no proof of an exit
+	}
 	if how.Dropped == nil && (!how.Died || b.Role() != wire.Current) {
 		return wire.Trial{}, nil
 	}

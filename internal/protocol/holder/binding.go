@@ -85,7 +85,8 @@ type binding struct {
 	workSince   clock.Time
 	workFrom    int // the position at workSince
 	residentAt  clock.Time
-	turnFrom    int // the position at residentAt
+	startingAt  clock.Time // when it was last seen waiting for the first token of its turn
+	turnFrom    int        // the position at residentAt
 	retireUntil clock.Time
 }
 
@@ -95,7 +96,7 @@ func (h *Holder) bind(o *owner, m *wire.Bind, now clock.Time) error {
 		return codec.ErrMalformed
 	}
 	h.raiseTerm(o, m.Term, now)
-	if !h.takes(m) {
+	if !h.takes(m, now) {
 		h.stats.Declined++
 		h.report(o, now)
 		h.coder.Send(o.link, &wire.Dropped{Binding: m.Binding, Cause: wire.Full})

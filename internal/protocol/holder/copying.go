@@ -95,6 +95,10 @@ func (h *Holder) takeCopy(s *link.Session, m *wire.Copy, payload []byte, now clo
 		return nil
 	}
 	if m.Count > 0 {
+		if !h.hasRoomForCopy(b, m.From, m.From+m.Count, now) {
+			h.giveUp(b, wire.Full, now)
+			return nil
+		}
 		b.inSums.decode(h.layoutOf(payload).inSums)
 		h.storeCopy(b, m.From, payload, now)
 		h.stats.Copied += uint64(m.Count)
@@ -108,10 +112,6 @@ func (h *Holder) takeCopy(s *link.Session, m *wire.Copy, payload []byte, now clo
 		h.reportReady(b)
 	}
 	h.finishSeal(b)
-	if !h.keepsCopy(b, now) {
-		h.giveUp(b, wire.Full, now)
-		return nil
-	}
 	h.grant(b, h.window(b)/2)
 	h.schedule(b, now)
 	return nil

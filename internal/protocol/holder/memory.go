@@ -70,16 +70,25 @@ func (h *Holder) bytesOf(b *binding, positions int) int64 {
 }
 
 // takes reports whether there is room for a new binding.
-func (h *Holder) takes(m *wire.Bind) bool {
+func (h *Holder) takes(m *wire.Bind, now clock.Time) bool {
 	switch {
 	case h.bytesFor(m.Positions) > h.capacity():
 		return false
-	case m.Force || m.Role == wire.Copying && m.Stored:
+	case m.Force:
 		return true
+	case m.Role == wire.Copying && m.Stored:
+		return h.store.Spills(now) || h.keepsInMemory(m)
 	case m.Role == wire.Current:
 		return h.stats.ReservedBytes+h.bytesFor(m.Expected) <= h.capacity()
 	}
 	return h.stats.ReservedBytes+h.bytesFor(max(m.Known, m.Limit)) <= h.capacity()
+}
+
+// keepsInMemory reports whether a standby that cannot go to the disk is likely to last. One that only just
+// fits would soon be dropped, and copied again.
+func (h *Holder) keepsInMemory(m *wire.Bind) bool {
+	used := max(h.stats.ReservedBytes, h.memory.claimed) + h.store.Memory() - h.store.Spare()
+	return used+int64(m.Expected*h.copyBytes) <= h.capacity()-h.capacity()/8
 }
 
 // reserve counts what a current binding is expected to grow to, or takes it off the count.
@@ -167,9 +176,16 @@ func (h *Holder) takeBackUnused(needy *binding, bytes int64) {
 	}
 }
 
-// keepsCopy reports whether there is room for the chunks that a standby has just filled.
-func (h *Holder) keepsCopy(b *binding, now clock.Time) bool {
-	return h.makeRoom(0, now) || !b.cold && h.storeRoom() >= 0
+// hasRoomForCopy reports whether the store can take a standby's positions up to a length.
+func (h *Holder) hasRoomForCopy(b *binding, from, end int, now clock.Time) bool {
+	var bytes int64
+	for number := from / h.chunkPositions; number*h.chunkPositions < end; number++ {
+		if number >= len(b.stored) || b.stored[number] == nil {
+			bytes += int64(h.chunkPositions * h.copyBytes)
+		}
+	}
+	unusedBuffers := max(h.buffers()/2-h.store.Memory(), 0)
+	return h.makeRoom(max(bytes-unusedBuffers, 0), now) || !b.cold && h.storeRoom() >= bytes
 }
 
 // shrinkStore forgets finished turns until some bytes are free, and reports whether they are.

@@ -54,7 +54,7 @@ func (h *Holder) makeWay(waiting *binding, now clock.Time) {
 		return
 	}
 	spills := h.store.Spills(now)
-	victim := h.longestResident(waiting, spills)
+	victim := h.longestResident(waiting, spills, now)
 	if (victim == nil || h.runningFit()) && h.store.Writing(now) {
 		return // the chunks that take the room are on their way out
 	}
@@ -78,13 +78,14 @@ func (h *Holder) makeWay(waiting *binding, now clock.Time) {
 }
 
 // longestResident returns the next binding to make way, or nil.
-func (h *Holder) longestResident(waiting *binding, spills bool) (victim *binding) {
+func (h *Holder) longestResident(waiting *binding, spills bool, now clock.Time) (victim *binding) {
 	for _, b := range h.bindings {
 		if b.owner == nil || b.role != wire.Current || b.room == 0 || b == waiting || b.loading() || b.paged || b.yielding || b.kept != nil {
 			continue
 		}
 		// A rebuild would be wasted unless a token has gone round since, which its second step shows.
 		if !spills && b.log.Len() < max(b.turnFrom, b.target)+2 {
+			b.startingAt = now
 			continue
 		}
 		if victim == nil || b.residentAt < victim.residentAt {
@@ -105,7 +106,8 @@ func (h *Holder) rebuildTime(b *binding) time.Duration {
 // residence is how long a binding's turn lasts. It is cut short once the next in line has waited long, so
 // that a longer line makes for shorter turns, and not for longer waits.
 func (h *Holder) residence(b *binding, spills bool, waited time.Duration) time.Duration {
-	least, wanted := 2*h.rebuildTime(b), h.longestTurn()
+	start := max(b.startingAt-b.residentAt, 0)
+	least, wanted := max(2*h.rebuildTime(b), start+min(start/2, h.longestTurn())), h.longestTurn()
 	if spills {
 		least = min(2*(h.engine.export.of(b.log.Len())+h.engine.load.of(b.log.Len())), wanted)
 		wanted = min(time.Duration(b.claimed)*residencePerByte, wanted)

@@ -197,6 +197,7 @@ func (h *Holder) giveUpOnSlowReads(now clock.Time) {
 
 func (h *Holder) giveUpReading(b *binding, now clock.Time) {
 	if b.paged {
+		h.store.RestDisk(now) // or it might be paged out again before it has had a token
 		h.giveUp(b, wire.Displaced, now)
 	} else {
 		h.giveUp(b, wire.Unreadable, now)

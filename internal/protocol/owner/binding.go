@@ -70,6 +70,8 @@ type Loss struct {
 	Dropped *wire.Dropped
 	// Died means that its process ended, and Trying that it was then in a call of this binding alone.
 	Died, Trying bool
+	// HungUp means that its connection had closed, which is a weak sign of a death.
+	HungUp bool
 }
 
 // Generation returns the binding's generation.

@@ -171,10 +171,11 @@ func (o *Owner) evict(p *Peer, now clock.Time) []*Binding {
 	}
 	// Where no exit can be proven, dials that keep being refused are the next best sign of one.
 	died := p.died || p.link != nil && p.link.Refusing()
+	hungUp := p.link != nil && !p.link.Connected() && !p.link.Ended()
 	o.config.Policy.Evicted(p, now)
 	for _, b := range lost {
 		if b.index >= 0 { // its generation may have failed with the one before
-			o.lose(b, p.reason, Loss{Died: died, Trying: b.trying}, now)
+			o.lose(b, p.reason, Loss{Died: died, HungUp: hungUp, Trying: b.trying}, now)
 		}
 	}
 	if p.died = false; p.link != nil && p.link.Ended() {
