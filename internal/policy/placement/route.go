@@ -55,11 +55,16 @@ func (f *Fleet) score(h *Holder, crowding time.Duration, now clock.Time) float64
 	r := &h.Report
 	backlog := max(drained(h, r.Backlog, now), crowding)
 	full := float64(r.Reserved) / float64(max(r.Memory, 1))
-	load := f.load(h, now)
-	if h.Link.Running() == 0 && r.Others > 0 {
-		load += f.unseenLoad // its report may be seconds old, and other gateways have been adding to it
+	return f.load(h, now)/(f.usualLoad+fewGenerations) + f.unseen(h) + float64(max(backlog-freeBacklog-2*f.usualBacklog, 0))/float64(backlogUnit+2*f.usualBacklog) + 2*full*full*full*full
+}
+
+// unseen is the part of a score that is a guess: the holder's report may be seconds old, and other
+// gateways may have been adding to it.
+func (f *Fleet) unseen(h *Holder) float64 {
+	if h.Link.Running() > 0 || h.Report.Others == 0 {
+		return 0
 	}
-	return load/(f.usualLoad+fewGenerations) + float64(max(backlog-freeBacklog-2*f.usualBacklog, 0))/float64(backlogUnit+2*f.usualBacklog) + 2*full*full*full*full
+	return f.unseenLoad / (f.usualLoad + fewGenerations)
 }
 
 // Route picks a home and a holder for each stage of a generation, or refuses it. Stages that the
@@ -117,7 +122,7 @@ func (f *Fleet) routeWarm(route []*Holder, request *Request, best float64, refus
 		}
 		worth := min(storedPreference+float64(timeFor(h, request.Stored))/float64(backlogUnit), maxStoredPreference)
 		return h.Verdict == health.Serving && f.admits(h, request, request.Known-request.Stored, now) == nil &&
-			f.score(h, f.Replica(h).crowding, now) <= best+worth
+			f.score(h, f.Replica(h).crowding, now) <= best+worth+f.unseen(h) // a guess does not outweigh a sure saving
 	}
 	for _, h := range request.Warm {
 		if !usable(h) && (refusal != nil || h != nil && h.Verdict == health.Serving) {

@@ -141,7 +141,9 @@ func (s *Store) Monopolize(c *Chunk) bool {
 	if c.users > 1 || c.busy {
 		return false
 	}
-	s.unname(c)
+	if c.Bytes != nil && c.slot == noSlot {
+		s.unname(c)
+	}
 	return true
 }
 
