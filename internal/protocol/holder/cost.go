@@ -138,7 +138,7 @@ func (h *Holder) resize() {
 	if h.config.Spec.StepDelay == 0 {
 		s.batch = min(max(run.positionsIn(cheapBatchTime), maxBatch), maxCheapBatch)
 	} else {
-		s.batch = min(max(run.positionsIn(maxBatchWork), minBatch), maxBatch)
+		s.batch = min(max(run.positionsIn(maxConvoyWork), minBatch), maxBatch)
 	}
 	if s.rider > 0 {
 		s.batch = max(s.batch, s.bulkSlice)

@@ -7,14 +7,13 @@ import (
 )
 
 const (
-	// A token may wait maxConvoyWait for later ones. A convoy's tokens together wait at most maxJoinWait
-	// for one more, so a few join a crowd, and a crowd does not wait for a few.
-	maxConvoyWait = 12 * time.Millisecond
-	maxJoinWait   = 150 * time.Millisecond
+	// A token may wait this share of the step delay, and at most maxConvoyWait, for the next.
+	convoyWaitShare = 4
+	maxConvoyWait   = 12 * time.Millisecond
 	// maxConvoyWork is the model's time beyond which a larger convoy saves little and waits longer.
-	maxConvoyWork = 150 * time.Microsecond
-	// maxBatchWork is the same for one call, which takes whatever tokens wait.
-	maxBatchWork = 500 * time.Microsecond
+	maxConvoyWork = 500 * time.Microsecond
+	// maxConvoy is the same for cheap steps, since the gateway spends more on a token than such a stage does.
+	maxConvoy = 48
 )
 
 // delayLine holds each token's output for the model's step delay.
@@ -37,8 +36,8 @@ func (d *delayLine) add(b *binding, now clock.Time, delay, cost time.Duration) {
 	d.bindings.push(b)
 	if d.convoys.len() > 0 {
 		last := d.convoys.last()
-		near := due-last.firstDue <= maxConvoyWait && time.Duration(last.count)*(due-last.due) <= maxJoinWait
-		if due == last.due || near && time.Duration(last.count)*cost < maxConvoyWork {
+		near := due-last.firstDue <= min(delay/convoyWaitShare, maxConvoyWait)
+		if due == last.due || near && last.count < maxConvoy && time.Duration(last.count)*cost < maxConvoyWork {
 			last.due = due
 			last.count++
 			return
