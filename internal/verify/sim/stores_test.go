@@ -90,3 +90,42 @@ func TestTurnsLeftToAnotherStageAreIgnored(t *testing.T) {
 	kept := stranger.holder.Stats().KeptBytes
 	s.expect(leaving.holder.Stats().KeptBytes > 0 && kept == 0, "stage 0 has %d bytes of stage 1's state", kept)
 }
+
+func TestAMovedStageLeavesAllItsTurnsToItsSuccessor(t *testing.T) {
+	s := newScript(t, replicas(1), func(s *setup) {
+		s.stages, s.stateBytes, s.cost, s.keepTurns = 1, 1024, 20*time.Microsecond, time.Minute
+	})
+	first := s.request(3000, 5)
+	stage := s.at(first, 0)
+	s.awaitClients()
+	s.runFor(5 * time.Second)
+	s.startStage(0, 0, "", true)
+	s.runFor(time.Second)
+	stage.drain()
+	s.await("the move", func() bool { return stage.dead })
+	s.runFor(time.Second)
+	first.followUp()
+	s.finish()
+	s.expect(s.clients[1].reused == 3000/64*64, "the next turn reused %d positions", s.clients[1].reused)
+}
+
+func TestATurnFindsItsPrefixOnAReplicaThatOnlyAnotherGatewayUses(t *testing.T) {
+	s := newScript(t, func(s *setup) {
+		s.stages, s.gateways, s.cost, s.keepTurns = 1, 2, 20*time.Microsecond, time.Minute
+	})
+	s.newClient(0, 10, 3000)
+	var firsts []*client
+	for i := range 12 {
+		firsts = append(firsts, s.newClient(time.Duration(i)*100*time.Millisecond, 200, 5))
+	}
+	s.runFor(3 * time.Second)
+	for _, first := range firsts {
+		turn := first.request
+		turn.Seen, turn.Earlier = nil, owner.Whereabouts{}
+		next := s.send(0, turn)
+		next.follows = first
+		s.runFor(time.Second)
+		s.expect(next.reused == 192, "client %d reused %d positions", next.number, next.reused)
+	}
+	s.finish()
+}
