@@ -28,6 +28,7 @@ func TestTheDefaultFollowsTheCgroupOrElseTheMachine(t *testing.T) {
 
 func TestTheSoftLimitFollowsStateButStaysAboveTheLiveHeap(t *testing.T) {
 	t.Setenv("GOMEMLIMIT", "")
+	runtime.GC() // or the live heap is that of an earlier run
 	LimitMemory(10 * mib)
 	defer LimitMemory(math.MaxInt64 / 2)
 	if got := debug.SetMemoryLimit(-1); got != 12*mib+runtimeBytes {

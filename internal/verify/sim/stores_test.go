@@ -95,6 +95,7 @@ func TestAMovedStageLeavesAllItsTurnsToItsSuccessor(t *testing.T) {
 	s := newScript(t, replicas(1), func(s *setup) {
 		s.stages, s.stateBytes, s.cost, s.keepTurns = 1, 1024, 20*time.Microsecond, time.Minute
 	})
+	s.request(10, 600) // keeps the stage awake
 	first := s.request(3000, 5)
 	stage := s.at(first, 0)
 	s.awaitClients()
@@ -106,7 +107,7 @@ func TestAMovedStageLeavesAllItsTurnsToItsSuccessor(t *testing.T) {
 	s.runFor(time.Second)
 	first.followUp()
 	s.finish()
-	s.expect(s.clients[1].reused == 3000/64*64, "the next turn reused %d positions", s.clients[1].reused)
+	s.expect(s.clients[2].reused == 3000/64*64, "the next turn reused %d positions", s.clients[2].reused)
 }
 
 func TestATurnFindsItsPrefixOnAReplicaThatOnlyAnotherGatewayUses(t *testing.T) {
