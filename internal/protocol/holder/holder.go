@@ -64,7 +64,7 @@ type Stats struct {
 	Steps, Rebuilt, Copied, Reused, Fenced uint64
 	Batches, Declined, Diverged            uint64
 	// FailedCalls counts the engine's errors and panics, and PagedOut the times that a generation
-	// had to wait on the disk for memory.
+	// gave up its memory for another's turn.
 	FailedCalls, PagedOut uint64
 	// Busy is the time spent in the model.
 	Busy time.Duration

@@ -46,14 +46,10 @@ func (h *Holder) grantMemory(now clock.Time) {
 }
 
 func (h *Holder) makeWay(waiting *binding, now clock.Time) {
-	if paging := h.memory.victim; paging != nil {
-		if paging.saving != nil && paging.saving.heldUp && now-h.memory.pagingSince > max(store.SlowRead, h.rebuildTime(paging)) {
-			h.store.RestDisk(now)
-			h.giveUp(paging, wire.Displaced, now)
-		}
+	if h.memory.victim != nil {
 		return
 	}
-	spills := h.store.Spills(now)
+	spills := h.store.Spills(now) && !h.store.Behind(now)
 	victim := h.longestResident(waiting, spills, now)
 	if (victim == nil || h.runningFit()) && h.store.Writing(now) {
 		return // the chunks that take the room are on their way out
@@ -145,6 +141,10 @@ func (h *Holder) finishPagingOut(now clock.Time) {
 	case b == nil:
 	case b.dropped:
 		h.memory.victim = nil
+	case b.saving != nil && b.saving.heldUp && now-h.memory.pagingSince > max(store.SlowRead, h.rebuildTime(b)):
+		h.memory.victim = nil
+		h.store.RestDisk(now)
+		h.giveUp(b, wire.Displaced, now)
 	case b.saving == nil && b.pins == 0: // a step or an import may still add to the log
 		b.saving = &saving{end: b.log.Len(), awaited: true}
 		for range (b.log.Len() + h.chunkPositions - 1) / h.chunkPositions {

@@ -72,6 +72,9 @@ func (s *Store) RestDisk(now clock.Time) { s.restUntil = now + restAfterError }
 // Writing reports whether memory is about to come free.
 func (s *Store) Writing(now clock.Time) bool { return s.writing > 0 && now-s.wroteAt < SlowRead }
 
+// Behind reports whether the disk is late with what it has been given to write.
+func (s *Store) Behind(now clock.Time) bool { return s.writing > 0 && !s.Writing(now) }
+
 // OnDisk is the bytes that the disk holds.
 func (s *Store) OnDisk() int64 { return s.bytesOf(s.slots - len(s.freeSlots)) }
 

@@ -76,3 +76,16 @@ func TestADrainDoesNotWaitLongForAFullPeer(t *testing.T) {
 	s.expect(s.now-began < 15*time.Second, "the drain took %v", s.now-began)
 	s.finishInTurns()
 }
+
+func TestAStalledDiskHoldsUpNoStreamOnceItsRivalHasGone(t *testing.T) {
+	s := newScript(t, replicas(1), func(s *setup) {
+		s.stages, s.disks, s.stateBytes, s.memory, s.cost = 1, true, 2048, 5<<20, 20*time.Microsecond
+	})
+	older, rival := s.request(20, 2000), s.request(400, 1600) // the rival outgrows its room first
+	stage := s.at(older, 0)
+	stage.disk.slowness = time.Minute
+	s.await("paging", func() bool { return stage.holder.Stats().PagedOut > 0 })
+	rival.cancel()
+	s.awaitClients()
+	s.expect(older.err == nil && older.longestWait < time.Second, "the stream waited %v, and ended with %v", older.longestWait, older.err)
+}

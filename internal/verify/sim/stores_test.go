@@ -91,6 +91,15 @@ func TestTurnsLeftToAnotherStageAreIgnored(t *testing.T) {
 	s.expect(leaving.holder.Stats().KeptBytes > 0 && kept == 0, "stage 0 has %d bytes of stage 1's state", kept)
 }
 
+// repeat sends a client's prompt again, as a new request.
+func (s *script) repeat(c *client) *client {
+	turn := c.request
+	turn.Seen, turn.Earlier = nil, owner.Whereabouts{}
+	next := s.send(0, turn)
+	next.follows = c
+	return next
+}
+
 func TestAMovedStageLeavesAllItsTurnsToItsSuccessor(t *testing.T) {
 	s := newScript(t, replicas(1), func(s *setup) {
 		s.stages, s.stateBytes, s.cost, s.keepTurns = 1, 1024, 20*time.Microsecond, time.Minute
@@ -105,9 +114,9 @@ func TestAMovedStageLeavesAllItsTurnsToItsSuccessor(t *testing.T) {
 	stage.drain()
 	s.await("the move", func() bool { return stage.dead })
 	s.runFor(time.Second)
-	first.followUp()
+	next := s.repeat(first)
 	s.finish()
-	s.expect(s.clients[2].reused == 3000/64*64, "the next turn reused %d positions", s.clients[2].reused)
+	s.expect(next.reused == 3000/64*64, "the next turn reused %d positions", next.reused)
 }
 
 func TestATurnFindsItsPrefixOnAReplicaThatOnlyAnotherGatewayUses(t *testing.T) {
@@ -121,10 +130,7 @@ func TestATurnFindsItsPrefixOnAReplicaThatOnlyAnotherGatewayUses(t *testing.T) {
 	}
 	s.runFor(3 * time.Second)
 	for _, first := range firsts {
-		turn := first.request
-		turn.Seen, turn.Earlier = nil, owner.Whereabouts{}
-		next := s.send(0, turn)
-		next.follows = first
+		next := s.repeat(first)
 		s.runFor(time.Second)
 		s.expect(next.reused == 192, "client %d reused %d positions", next.number, next.reused)
 	}
