@@ -107,11 +107,8 @@ func TestAMovedStageLeavesAllItsTurnsToItsSuccessor(t *testing.T) {
 	s.request(10, 600) // keeps the stage awake
 	first := s.request(3000, 5)
 	stage := s.at(first, 0)
-	s.awaitClients()
 	s.runFor(5 * time.Second)
-	s.startStage(0, 0, "", true)
-	s.runFor(time.Second)
-	stage.drain()
+	move(s.world, stage)
 	s.await("the move", func() bool { return stage.dead })
 	s.runFor(time.Second)
 	next := s.repeat(first)
