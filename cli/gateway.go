@@ -12,6 +12,7 @@ import (
 
 	"fernhollow.example/baton"
 	"fernhollow.example/baton/internal/protocol/roster"
+	"fernhollow.example/baton/internal/runtime/tuning"
 	"fernhollow.example/baton/openai"
 )
 
@@ -58,7 +59,7 @@ func (c *gatewayCommand) index() (int, error) {
 }
 
 func (c *gatewayCommand) Run(ctx context.Context) error {
-	sprinter := gatewayRuntime.NewSprinter(resumeThreads, time.Second)
+	sprinter := tuning.NewSprinter(resumeThreads, time.Second)
 	gatewayRuntime.Apply()
 	keys, err := openKeyFile(c.APIKeys)
 	if err != nil {

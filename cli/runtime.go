@@ -4,8 +4,7 @@ import "fernhollow.example/baton/internal/runtime/tuning"
 
 var (
 	// One thread reads tokens and one writes them out. More only cost CPU, up to about 150,000 tokens a second.
-	// MinGarbage has room for a crowd of resumes, which would otherwise nearly always meet a collection.
-	gatewayRuntime = tuning.Settings{Threads: 2, GCPercent: 100, MinGarbage: 64 << 20}
+	gatewayRuntime = tuning.Settings{Threads: 2}
 	// The load generator's collections would show in the waits that it measures.
 	clientRuntime = tuning.Settings{GCPercent: 400}
 )
