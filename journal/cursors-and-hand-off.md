@@ -18,7 +18,7 @@ An age limit alone bounds nothing, since each resume brings fresh cursors. So th
 
 The first version cut every resumable stream that had a token, and refused all requests. An existing test then failed: its client knew one gateway's URL, and lost a stream that used to finish. Now a resume that comes back to a draining gateway is accepted and finished there, and the gateway stays 250 ms for such clients. Clients that know another gateway try that first. A load balancer that still sends a resume back makes the drain as long as it used to be.
 
-A stream with no token is not handed off, since most clients would return as a new request and could be refused.
+A stream with no token is handed off only if its client says that it keeps the start cursor. Others would return as a new request, and could be refused. [A crowd of resumes](crowd-of-resumes.md) has the timing of the cuts.
 
 ## HTTP/1.0
 

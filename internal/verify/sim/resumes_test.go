@@ -33,7 +33,7 @@ func TestAResumeThatLosesAStageFindsTheOldStandby(t *testing.T) {
 			s.kill(holder)
 			figures := s.finish()
 			s.expect(figures.Completed == 1, "the stream did not complete")
-			s.expect(figures.RebuiltPositions+figures.OtherRebuiltPositions < 100 && figures.Steps < s.setup.stages*1500,
+			s.expect(figures.RebuiltPositions+figures.OtherRebuiltPositions < 100 && figures.Steps < s.stages*1500,
 				"the stage computed its prompt again: %+v", figures)
 		})
 	}
