@@ -2,16 +2,23 @@ package placement
 
 import (
 	"errors"
-	"math"
 	"time"
 
+	"fernhollow.example/baton/internal/protocol/wire"
 	"fernhollow.example/baton/internal/runtime/clock"
 )
 
 // Limits on one holder.
 const (
-	// maxWait is how long a new prompt may have to wait for others. See wire.Report.Wait.
-	maxWait = 2 * time.Second
+	// What stands of a queue counts standingWeight times more against wire.MaxWait. So a burst may use all of
+	// that, and an overload settles at a third. That keeps the engine busy, and more would only delay first tokens.
+	standingWeight = 2
+	// Two or three long prompts are no overload, so one may also wait longPatience times its own time.
+	// That goes in an overload, since a longer queue would then serve no more of it.
+	longPatience = 2
+	// spareMemory is the share of memory that an overload may not fill. It is for a lost machine's
+	// generations, for modest clients, and so that a long prompt fits as often as a short one.
+	spareMemory = 0.1
 	// A round is one token of every generation. It may take as long as a token does on an idle
 	// pipeline, within these bounds, and a holder runs minLive if that is within the upper one.
 	minRound, maxRound = 25 * time.Millisecond, time.Second
@@ -47,7 +54,6 @@ type limit struct {
 var (
 	memoryLimit  = &limit{"lacks the memory for this request", time.Second}
 	tokenLimit   = &limit{"runs all the generations that it can", time.Second}
-	promptLimit  = &limit{"has too many prompts waiting", maxWait / 2}
 	exposedLimit = &limit{"holds more uncopied state than its peers could rebuild in time", time.Second}
 )
 
@@ -56,22 +62,50 @@ func (f *Fleet) idleInterval(h *Holder) time.Duration {
 	return time.Duration(f.spec.Stages) * (f.spec.StepDelay + h.Report.Call)
 }
 
-// MaxLive is how many generations a holder can run at about their full speed. See Request.Leeway.
-func (f *Fleet) MaxLive(h *Holder, leeway float64) int {
+// MaxLive is how many generations a holder can run at about their full speed.
+func (f *Fleet) MaxLive(h *Holder) int { return f.liveLimit(h, 0) }
+
+func (f *Fleet) liveLimit(h *Holder, leeway float64) int {
 	step := max(h.Report.Position, 1)
 	round := min(max(f.idleInterval(h), minRound), maxRound)
-	stretched := func(round time.Duration) int { return int(float64(round) * leeway / float64(step)) }
-	return max(stretched(round), min(fewLive(leeway), stretched(maxRound)), int(float64(f.spec.Stages)*leeway))
+	within := func(round time.Duration) int { return int(stretched(round, leeway) / step) }
+	return max(within(round), min(fewLive(leeway), within(maxRound)), stretched(f.spec.Stages, leeway))
 }
+
+func times[T ~int | ~int64](amount T, factor float64) T { return T(float64(amount) * factor) }
+
+// stretched is a soft limit for a request with some leeway.
+func stretched[T ~int | ~int64](limit T, leeway float64) T { return times(limit, 1+leeway/2) }
+
+// blame is 1 in an overload, for the client that has had most. It falls to 0 with either.
+func (r *Request) blame() float64 { return r.Overload * (1 - r.Leeway) }
 
 // fewLive is how many generations are not the cause of a holder's delay. So few are measured badly,
 // and may have got in under a far higher limit, so a modest client gets more room above them.
-func fewLive(leeway float64) int { return int(minLive * leeway * leeway) }
+func fewLive(leeway float64) int { return stretched(stretched(minLive, leeway), leeway) }
 
-// waitLimit is the most reported wait at which a client's prompt is taken. A queue that stands is
-// reported three times over, so a modest client needs far more room above it than above other limits.
-func waitLimit(leeway float64) time.Duration {
-	return time.Duration(float64(maxWait) * math.Pow(leeway, 4))
+// Charge adds work that a holder's last report could not know of.
+func Charge(h *Holder, bytes int64, positions int) {
+	r, own := &h.Report, timeFor(h, positions)
+	r.Reserved += bytes
+	r.Backlog += own
+	for size := wire.PromptSize(own); size < len(r.Waits); size++ {
+		r.Waits[size] += own
+	}
+}
+
+// excessWait is how far a prompt's wait would be over its limit, or 0. A long prompt has to pass the
+// limits of shorter ones too, so that an overload refuses all lengths alike.
+func (f *Fleet) excessWait(h *Holder, request *Request, positions int, now clock.Time) time.Duration {
+	r, own := &h.Report, timeFor(h, positions)
+	standing := times(drained(h, r.Standing, now), 1-request.Leeway)
+	wait := max(drained(h, r.Waits[0], now)+standingWeight*standing, f.unmeasuredWait(h, positions))
+	if size := wire.PromptSize(own); size > 0 {
+		// It passes longer prompts only in the time that shorter ones leave, and an overload leaves none.
+		ahead := max(r.Waits[size], times(r.Backlog, request.blame()))
+		wait = max(wait, drained(h, ahead, now)-times(longPatience*own, 1-request.blame()))
+	}
+	return max(wait-stretched(wire.MaxWait, request.Leeway), 0)
 }
 
 // unmeasuredWait guesses the wait at a holder that reports none because its engine has yet to finish
@@ -92,25 +126,24 @@ func (f *Fleet) unmeasuredWait(h *Holder, positions int) time.Duration {
 // compute, or nil. It predicts two things: when the first token would come, and whether the
 // running streams would slow down.
 func (f *Fleet) admits(h *Holder, request *Request, positions int, now clock.Time) *limit {
-	r := &h.Report
-	stretch := func(d time.Duration) time.Duration { return time.Duration(float64(d) * request.Leeway) }
-	lag := stretch(2*r.Call + max(f.idleInterval(h)/time.Duration(2*f.spec.Stages), minLag))
-	own, backlog := timeFor(h, positions), drained(h, r.Backlog, now)
+	r, leeway := &h.Report, request.Leeway
+	lag := stretched(2*r.Call+max(f.idleInterval(h)/time.Duration(2*f.spec.Stages), minLag), leeway)
+	spare := times(r.Memory, spareMemory*request.blame())
+	peers := min(len(f.columns[h.Stage])-1, maxPartners)
 	switch {
 	case f.bytes(h.Stage, request.Positions) > r.Memory:
 		return memoryLimit
 	case request.Accepted:
 		return nil
-	case float64(r.Reserved+f.bytes(h.Stage, request.Expected)) > float64(r.Memory)*(1+(request.Leeway-1)/10):
+	case !HasRoom(h, max(f.bytes(h.Stage, request.Expected), spare)):
 		return memoryLimit
-	case Live(h) >= f.MaxLive(h, request.Leeway) || Live(h) > fewLive(request.Leeway) && max(r.Lag, r.Delay) > lag:
+	case Live(h) >= f.liveLimit(h, leeway) || Live(h) > fewLive(leeway) && max(r.Lag, r.Delay) > lag:
 		return tokenLimit
-	case max(drained(h, r.Wait, now), f.unmeasuredWait(h, positions)) > waitLimit(request.Leeway):
-		return promptLimit
-	case own > maxWait && backlog > stretch(maxWait)+own: // a long prompt may wait as long again as it takes
-		return &limit{promptLimit.cause, backlog - own}
-	case len(f.columns[h.Stage]) > 1 && r.Exposed > stretch(maxExposed)*time.Duration(min(len(f.columns[h.Stage])-1, maxPartners)):
+	case peers > 0 && r.Exposed > stretched(maxExposed, leeway)*time.Duration(peers):
 		return exposedLimit
+	}
+	if excess := f.excessWait(h, request, positions, now); excess > 0 {
+		return &limit{"has too many prompts waiting", excess}
 	}
 	return nil
 }

@@ -120,7 +120,7 @@ func (f *Fleet) Survey(now clock.Time) {
 				total, serving = total+Live(h), serving+1
 			}
 			if h.Report.Position > 0 {
-				measured, unseen = measured+1, unseen+min(f.MaxLive(h, 1)/unseenShare, maxUnseen)
+				measured, unseen = measured+1, unseen+min(f.MaxLive(h)/unseenShare, maxUnseen)
 			}
 			if h.Verdict <= health.Broken && f.machines && h.Report.Cores > 0 && h.Report.Backlog > 0 {
 				crowding[h.Host] += drained(h, h.Report.Backlog, now) / time.Duration(h.Report.Cores)

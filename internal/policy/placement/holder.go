@@ -45,11 +45,3 @@ func Backlogged(h *Holder) bool { return h.Report.Backlog > freeBacklog }
 func timeFor(h *Holder, positions int) time.Duration {
 	return time.Duration(positions) * max(h.Report.Pace, time.Microsecond)
 }
-
-// Charge adds work that a holder's last report could not know of.
-func Charge(h *Holder, bytes int64, positions int) {
-	r, own := &h.Report, timeFor(h, positions)
-	r.Reserved += bytes
-	r.Backlog += own
-	r.Wait = max(r.Wait, min(r.Wait+own, r.Backlog-2*own))
-}

@@ -52,7 +52,7 @@ func oneHost(int) string { return "host" }
 func place(fleet *placement.Fleet) ([]*placement.Holder, error) {
 	route := make([]*placement.Holder, stages)
 	fleet.Survey(now)
-	_, err := fleet.Route(route, &placement.Request{Known: 10, Expected: 20, Positions: 20, Leeway: 1}, now)
+	_, err := fleet.Route(route, &placement.Request{Known: 10, Expected: 20, Positions: 20}, now)
 	return route, err
 }
 
@@ -124,39 +124,16 @@ func TestStandbysAvoidTheHoldersHost(t *testing.T) {
 	}
 }
 
-func TestAModestClientPassesAStandingQueueOfPrompts(t *testing.T) {
-	for _, test := range []struct {
-		queue  time.Duration
-		leeway float64
-		want   error
-	}{
-		{time.Second / 2, 1, nil},
-		{2500 * time.Millisecond, 1, placement.ErrOverloaded},
-		{2500 * time.Millisecond, 1.5, nil},
-		{4 * time.Second, 1.5, placement.ErrOverloaded},
-	} {
-		fleet, holders := newFleet(2, 0, 1, oneHost)
-		for _, h := range holders {
-			h.Report.Wait = 3 * test.queue // as a holder reports a queue that stands
-		}
-		fleet.Survey(now)
-		request := &placement.Request{Known: 10, Expected: 20, Positions: 20, Leeway: test.leeway}
-		if _, err := fleet.Route(make([]*placement.Holder, stages), request, now); !errors.Is(err, test.want) {
-			t.Errorf("a queue of %v and a leeway of %v gave %v, want %v", test.queue, test.leeway, err, test.want)
-		}
-	}
-}
-
 func TestANewcomerTakesNoMorePromptsThanAPeerCould(t *testing.T) {
 	fleet, holders := newFleet(2, 0, 1, oneHost)
 	for stage := range stages {
-		holders[stage].Report.Wait = time.Minute
+		holders[stage].Report.Waits[0] = time.Minute
 		holders[stages+stage].Report.Costs = wire.Costs{}
 	}
 	fleet.Survey(now)
 	route, taken := make([]*placement.Holder, stages), 0
 	for ; taken < 1000; taken++ {
-		if _, err := fleet.Route(route, &placement.Request{Known: 5000, Expected: 5010, Positions: 5010, Leeway: 1}, now); err != nil {
+		if _, err := fleet.Route(route, &placement.Request{Known: 5000, Expected: 5010, Positions: 5010}, now); err != nil {
 			break
 		}
 		run(route[0], 1)
@@ -178,7 +155,7 @@ func TestARefusalNamesItsCause(t *testing.T) {
 		{func(h *placement.Holder) { h.Report.Memory = 1 }, placement.ErrTooLarge, "stage 1"},
 		{func(h *placement.Holder) { h.Report.Reserved = h.Report.Memory }, placement.ErrOverloaded, "stage 1 lacks the memory"},
 		{func(h *placement.Holder) { h.Report.Others = 1e6 }, placement.ErrOverloaded, "all the generations"},
-		{func(h *placement.Holder) { h.Report.Backlog, h.Report.Wait = time.Hour, time.Hour }, placement.ErrOverloaded, "too many prompts"},
+		{func(h *placement.Holder) { h.Report.Waits[0] = time.Hour }, placement.ErrOverloaded, "too many prompts"},
 		{func(h *placement.Holder) { h.Report.Exposed = time.Hour }, placement.ErrOverloaded, "uncopied state"},
 	} {
 		fleet, holders := newFleet(2, 0, 1, oneHost)

@@ -45,8 +45,10 @@ type Request struct {
 	Stored int
 	// Accepted means that it is no new work: it goes to the warm holders, and no load refuses it.
 	Accepted bool
-	// Leeway stretches the limits of admission, for a client that has had less than its share. It is 1 or more.
+	// Leeway stretches the limits of admission, for a client that has had less than its share. It is from 0 to 1.
 	Leeway float64
+	// Overload is 0 if the gateway has lately refused nothing, and 1 if it has refused several requests.
+	Overload float64
 }
 
 func (f *Fleet) bytes(stage, positions int) int64 { return wire.Reservation(f.spec, stage, positions) }
@@ -158,7 +160,7 @@ func (f *Fleet) anyHolder(stage int, request *Request, now clock.Time) (*Holder,
 		}
 		fits = true
 		if limit := f.admits(h, request, request.Known, now); limit != nil {
-			if h.Verdict == health.Serving || full == nil {
+			if full == nil || h.Verdict == health.Serving && limit.lasts <= full.lasts {
 				full = limit
 			}
 		} else if score := f.score(h, 0, now) + 1000*float64(h.Verdict); score < least {
@@ -166,7 +168,7 @@ func (f *Fleet) anyHolder(stage int, request *Request, now clock.Time) (*Holder,
 		}
 	}
 	switch {
-	case best != nil && (best.Verdict < health.Isolated || full == nil):
+	case best != nil && (best.Verdict == health.Serving || full == nil): // what others take is soon moved to the full ones
 		return best, nil
 	case full != nil:
 		return nil, &OverloadedError{Cause: fmt.Sprintf("every replica of stage %d %s", stage, full.cause), RetryAfter: full.lasts}

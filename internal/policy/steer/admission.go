@@ -3,6 +3,7 @@ package steer
 import (
 	"errors"
 	"fmt"
+	"math"
 	"time"
 
 	"fernhollow.example/baton/internal/policy/health"
@@ -27,6 +28,10 @@ const (
 	fewGenerations = 100
 	// windowGrowth is how fast the gateway takes on more once it has caught up, as a share each second.
 	windowGrowth = 0.25
+	// Refusals fade with refusalMemory, and manyRefusals are an overload. They are counted only up to
+	// twice that, so that it soon ends when a crowd has left.
+	refusalMemory = 5 * time.Second
+	manyRefusals  = 3
 )
 
 type admission struct {
@@ -40,6 +45,8 @@ type admission struct {
 	window     float64
 	queueing   pace.Standing
 	observedAt clock.Time
+
+	refusals float64 // recent ones, for load
 
 	shares shares
 	demand demand
@@ -59,9 +66,13 @@ func (a *admission) observe(queueing time.Duration, live int, now clock.Time) {
 	default:
 		a.window *= 1 + windowGrowth*min(now-a.observedAt, time.Second).Seconds()
 	}
+	a.refusals *= math.Exp(-float64(now-a.observedAt) / float64(refusalMemory))
 	a.demand.observe(live, now-a.observedAt)
 	a.observedAt = now
 }
+
+// overload is as in placement.Request.
+func (a *admission) overload() float64 { return min(a.refusals/manyRefusals, 1) }
 
 func (a *admission) ended(p *plan, length int, err error) {
 	if a.positions -= p.positions; err == nil {
@@ -72,7 +83,7 @@ func (a *admission) ended(p *plan, length int, err error) {
 
 // Admits returns the refusal that a small request would get now, or nil.
 func (s *Gateway) Admits(now clock.Time) error {
-	_, err := s.admit(&placement.Request{Known: 1, Expected: 2, Positions: 2, Leeway: 1}, now)
+	_, err := s.admit(&placement.Request{Known: 1, Expected: 2, Positions: 2}, now)
 	return err
 }
 
@@ -83,7 +94,7 @@ func (s *Gateway) admit(request *placement.Request, now clock.Time) (*placement.
 	// Some of each hard limit is kept for clients that have had less than their share.
 	share := 1.0
 	if a.shares.contested() && !request.Accepted {
-		share = 0.9 + (request.Leeway-1)/(maxLeeway-1)/10
+		share = 0.9 + request.Leeway/10
 	}
 	switch {
 	case !s.links.Leased(now):
@@ -94,7 +105,7 @@ func (s *Gateway) admit(request *placement.Request, now clock.Time) (*placement.
 		return nil, overloaded("this gateway holds its limit of tokens")
 	}
 	home, err := s.fleet.Route(a.route, request, now)
-	if err == nil && a.window > 0 && live >= a.window*(1+(request.Leeway-1)/5) && !request.Accepted {
+	if err == nil && a.window > 0 && live >= a.window*(1+request.Leeway/10) && !request.Accepted {
 		return nil, overloaded("this gateway is behind with the generations that it has")
 	}
 	return home, err
@@ -109,13 +120,16 @@ func (s *Gateway) Generate(r *owner.Request, sink owner.Sink, now clock.Time) (*
 	known, positions := len(r.Prompt)+len(r.Seen), len(r.Prompt)+r.MaxTokens
 	request := placement.Request{
 		Known: known, Positions: positions, Expected: min(positions, max(len(r.Prompt)+int(a.output), known+1)),
-		Accepted: r.Resumed, Leeway: a.shares.leeway(r.Client, now),
+		Accepted: r.Resumed, Overload: a.overload(),
 	}
 	s.findWarm(&request, r.Earlier, r.Names.Chunks, now)
+	cost := costOf(request.Expected-request.Stored, r.Weight)
+	request.Leeway = a.shares.leeway(r.Client, cost, now)
 	home, err := s.admit(&request, now)
 	switch {
 	case errors.Is(err, placement.ErrOverloaded):
 		a.refusedOverloaded++
+		a.refusals = min(a.refusals+1, 2*manyRefusals)
 		a.demand.refused(r.Names.Request, known-request.Stored)
 		return nil, err
 	case errors.Is(err, placement.ErrNoLiveStage):
@@ -126,7 +140,7 @@ func (s *Gateway) Generate(r *owner.Request, sink owner.Sink, now clock.Time) (*
 	}
 	a.accepted++
 	a.positions += positions
-	a.shares.charge(r.Client, r.Weight, request.Expected-request.Stored)
+	a.shares.charge(r.Client, cost)
 	if !r.Resumed {
 		a.demand.accepted(r.Names.Request, known-request.Stored)
 	}
@@ -191,7 +205,7 @@ func (s *Gateway) launch(g *owner.Generation, home *placement.Replica, request *
 // relaunch routes a generation that has lost its route, as when it outlived the gateway's last instance.
 func (s *Gateway) relaunch(g *owner.Generation, now clock.Time) {
 	p := planOf(g)
-	request := placement.Request{Known: g.Length(), Expected: p.expected, Positions: p.positions, Accepted: true, Leeway: 1}
+	request := placement.Request{Known: g.Length(), Expected: p.expected, Positions: p.positions, Accepted: true}
 	for stage := range s.config.Spec.Stages {
 		if h, _ := s.earlierHolders(g.Earlier(), stage); h != nil && h.HeardAt == 0 && h.Link.Silence(now) < FirstAnswerTime && h.Verdict != health.Gone {
 			return // its state is worth waiting a moment for

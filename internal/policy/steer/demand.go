@@ -85,7 +85,7 @@ func (s *Gateway) replicasNeeded() (needed float64) {
 			}
 			holders++
 			time += sharers * (d.prompts*r.Bulk.Seconds() + d.offered*d.output*r.Position.Seconds()) / d.time
-			generations += live / float64(s.fleet.MaxLive(h, 1))
+			generations += live / float64(s.fleet.MaxLive(h))
 			memory += live * float64(wire.Reservation(s.config.Spec, stage, int(d.length))) / float64(max(r.Memory, 1))
 		}
 		needed = max(needed, max(time, generations, memory)/max(holders, 1)/targetUse)

@@ -1,6 +1,7 @@
 package steer
 
 import (
+	"cmp"
 	"math"
 	"time"
 
@@ -12,8 +13,7 @@ import (
 // they have had. So an idle share is lent, and nothing is set aside for it.
 
 const (
-	maxLeeway   = 1.5
-	shareMemory = 10 * time.Second
+	shareMemory = 20 * time.Second
 	// maxClients bounds the table. Beyond it, a new client counts as one that has had nothing.
 	maxClients = 1 << 16
 )
@@ -27,14 +27,17 @@ type shares struct {
 
 func (s *shares) contested() bool { return len(s.had) > 1 }
 
-func (s *shares) leeway(client string, now clock.Time) float64 {
+// leeway is 0 for a client that would have had most, with a request of some cost. It rises steeply from
+// there, so that clients that all ask for too much differ little in what they get for their weight.
+func (s *shares) leeway(client string, cost float64, now clock.Time) float64 {
 	if now-s.fadedAt >= time.Second {
 		s.fade(now)
 	}
-	if s.most == 0 {
-		return 1
+	had := s.had[client] + cost
+	if had >= s.most {
+		return 0
 	}
-	return maxLeeway - (maxLeeway-1)*s.had[client]/s.most
+	return math.Sqrt(1 - had/s.most)
 }
 
 func (s *shares) fade(now clock.Time) {
@@ -49,15 +52,17 @@ func (s *shares) fade(now clock.Time) {
 	}
 }
 
-func (s *shares) charge(client string, weight float64, positions int) {
+// costOf is what a request adds to its client's account.
+func costOf(positions int, weight float64) float64 {
+	return float64(positions) / cmp.Or(max(weight, 0), 1)
+}
+
+func (s *shares) charge(client string, cost float64) {
 	if s.had == nil {
 		s.had = map[string]float64{}
 	}
 	if had, known := s.had[client]; known || len(s.had) < maxClients {
-		if weight <= 0 {
-			weight = 1
-		}
-		s.had[client] = had + float64(positions)/weight
+		s.had[client] = had + cost
 		s.most = max(s.most, s.had[client])
 	}
 }

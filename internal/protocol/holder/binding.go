@@ -134,6 +134,7 @@ func (h *Holder) bind(o *owner, m *wire.Bind, now clock.Time) error {
 		h.reuse(b, m, 0, now)
 	}
 	b.workFrom = b.in.Cursor
+	h.notePrompt(b, now)
 	h.byGeneration[b.generation] = b
 	if !b.cold {
 		h.claim(b, b.in.Cursor+1, now)

@@ -146,7 +146,7 @@ func (h *Holder) resize() {
 	s.batch = min(s.batch, limit)
 	if run.calls > 0 {
 		s.bulk = max(run.of(s.bulkSlice)/time.Duration(s.bulkSlice), 1)
-		s.pace = time.Duration(float64(s.bulk) * h.stretch.factor())
+		s.pace = h.promptPace()
 	}
 }
 

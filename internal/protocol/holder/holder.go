@@ -158,8 +158,9 @@ func (h *Holder) Live() int { return h.stats.Live }
 // Stats returns the present figures.
 func (h *Holder) Stats() Stats {
 	stats := h.stats
-	stats.Backlog, stats.Lag = h.weigh(h.tickedAt).backlog, h.reports.lag.Delay(h.tickedAt)
-	stats.Waiting = h.tokens.len() + h.trials.len() + h.loads.len() + len(h.imports) + len(h.rebuilds) + len(h.prompts) + len(h.memory.waiting)
+	h.weigh(max(h.tickedAt, h.backlog.weighedAt))
+	stats.Backlog, stats.Lag = h.backlog.total, h.reports.lag.Delay(h.tickedAt)
+	stats.Waiting = h.tokens.len() + h.trials.len() + h.loads.len() + len(h.imports) + len(h.rebuilds) + h.prompts.len() + len(h.memory.waiting)
 	stats.HeldBytes, stats.DiskBytes, stats.KeptBytes = h.store.Memory(), h.store.OnDisk(), h.store.Kept()
 	for _, b := range h.bindings {
 		stats.HeldBytes += h.heldBy(b)
@@ -266,7 +267,7 @@ func (h *Holder) Deadline() clock.Time {
 	if h.hasPacedWork() && !h.running && h.budget.FreeAt() > h.tickedAt {
 		deadline = min(deadline, h.budget.FreeAt())
 	}
-	if len(h.prompts) > 0 && !h.running && h.promptsRestUntil > h.tickedAt {
+	if h.prompts.len() > 0 && !h.running && h.promptsRestUntil > h.tickedAt {
 		deadline = min(deadline, h.promptsRestUntil)
 	}
 	if h.running || len(h.turns.retired)+len(h.turns.heldUp)+len(h.fetching)+len(h.memory.waiting)+len(h.unheard) > 0 || h.bequest.pending() {

@@ -159,6 +159,7 @@ func (h *Holder) finishSteps(job *Job, took time.Duration, now clock.Time) {
 		h.promptsRestUntil = now + h.budget.PromptRest()
 	}
 	h.resize()
+	h.tellOfBurst(now)
 }
 
 func (h *Holder) finishStep(b *binding, step *model.Step, gathered bool, now clock.Time) {

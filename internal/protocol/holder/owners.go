@@ -54,6 +54,7 @@ func (h *Holder) permit(o *owner, m *wire.Permit, now clock.Time) {
 	o.permitUntil = max(o.permitUntil, m.Until)
 	o.reportEvery, o.copyLag = max(m.ReportEvery, minReportEvery), m.CopyLag
 	h.reports.latestEvery = o.reportEvery
+	h.backlog.noteRefusals(m.Refusing, now)
 	if m.Poll {
 		h.report(o, now)
 	}

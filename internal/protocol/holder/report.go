@@ -1,8 +1,6 @@
 package holder
 
 import (
-	"cmp"
-	"slices"
 	"time"
 
 	"fernhollow.example/baton/internal/policy/pace"
@@ -30,20 +28,18 @@ type reports struct {
 	toldLive int // the load when every owner was last told of a rise, at toldAt
 	toldAt   clock.Time
 
-	lag, wait  pace.Standing
+	lag        pace.Standing
 	longestEnd clock.Time // when the last long job ended
 
 	working int // see wire.Report
 
 	weighedAt, reconnectedAt clock.Time
-	load                     load
-	dues                     []due
 }
 
 func newReports() reports {
 	return reports{
 		next: clock.Never, latestEvery: 60 * time.Millisecond,
-		lag: pace.Standing{Period: 250 * time.Millisecond}, wait: pace.Standing{Period: 1500 * time.Millisecond},
+		lag: pace.Standing{Period: 250 * time.Millisecond},
 	}
 }
 
@@ -118,16 +114,16 @@ func (h *Holder) noteDelay(due, now clock.Time) {
 func (h *Holder) report(o *owner, now clock.Time) {
 	r := &h.reports
 	if now-r.weighedAt > minReportEvery {
-		r.load, r.weighedAt = h.weigh(now), now
-		r.wait.Observe(r.load.wait, now)
-		h.budget.Expose(r.load.exposed)
+		r.weighedAt = now
+		h.weigh(now)
+		h.budget.Expose(h.backlog.exposed)
 	}
 	leaseLeft := max(h.links.LeaseLeft(now), 0)
 	report := wire.Report{
 		Term: o.term, Others: h.stats.Live - o.live, Cores: h.config.Cores,
 		Memory: h.capacity(), Reserved: h.stats.ReservedBytes, Held: h.capacity() - h.free() - h.store.Spare(), Kept: h.store.Kept(),
 		Costs:   h.costs(),
-		Backlog: r.load.backlog, Wait: r.load.wait + 2*r.wait.Delay(now), Exposed: r.load.exposed,
+		Backlog: h.backlog.total, Waits: h.backlog.waits, Standing: h.backlog.standing, Exposed: h.backlog.exposed,
 		Lag: r.lag.Delay(now), Delay: h.budget.Delay(),
 		Unrenewed: max(h.links.SinceRenewal(now), 0), LeaseLeft: leaseLeft,
 		Unheard: h.unheardInstances(), Working: r.working, Repairing: h.repairing(), Draining: h.draining,
@@ -142,34 +138,4 @@ func (h *Holder) report(o *owner, now clock.Time) {
 	} else {
 		r.idleAreDue = false
 	}
-}
-
-// load is the work that waits, and the work that a crash would lose. See wire.Report.
-type load struct{ backlog, wait, exposed time.Duration }
-
-type due struct {
-	at   clock.Time
-	work time.Duration
-}
-
-func (h *Holder) weigh(now clock.Time) (l load) {
-	dues, exposed := h.reports.dues[:0], 0
-	for _, b := range h.bindings {
-		if b.owner == nil {
-			continue
-		}
-		if waiting := b.target - max(b.log.Len(), b.loadTo); waiting > 0 {
-			dues = append(dues, due{h.dueAt(b), time.Duration(waiting) * h.sizes.pace})
-		}
-		if b.role == wire.Current {
-			exposed += max(b.log.Len()-b.copied, 0)
-		}
-	}
-	slices.SortFunc(dues, func(a, b due) int { return cmp.Compare(a.at, b.at) })
-	for _, d := range dues {
-		l.backlog += d.work
-		l.wait = max(l.wait, l.backlog-max(d.at-now, 0))
-	}
-	h.reports.dues, l.exposed = dues, time.Duration(exposed)*h.sizes.bulk
-	return l
 }

@@ -43,10 +43,11 @@ const (
 // each due after twice their own time, and the earliest due goes first. So a short one passes a long
 // one, and those of a size finish one after another instead of all being late together.
 type scheduler struct {
-	tokens, trials, loads      queue[*binding]
-	imports, rebuilds, prompts dueHeap
-	exports                    [awaitedExport + 1]queue[export]
-	closing                    []model.State
+	tokens, trials, loads queue[*binding]
+	imports, rebuilds     dueHeap
+	prompts               promptLine
+	exports               [awaitedExport + 1]queue[export]
+	closing               []model.State
 
 	job        Job
 	running    bool
@@ -60,6 +61,7 @@ type scheduler struct {
 	budget  pace.Budget
 	sizes   sizes
 	stretch stretch
+	backlog backlog
 }
 
 func (h *Holder) classify(b *binding) class {
@@ -118,10 +120,10 @@ func (h *Holder) schedule(b *binding, now clock.Time) {
 			h.loads.push(b)
 		}
 	default:
-		if len(h.prompts) == 0 && h.job.promptPositions == 0 {
+		if h.prompts.len() == 0 && h.job.promptPositions == 0 {
 			h.promptsSince = now
 		}
-		h.prompts.push(b, min(h.dueAt(b), now+maxPassedOver))
+		h.queuePrompt(b, now)
 	}
 }
 
@@ -133,10 +135,6 @@ func (h *Holder) reschedule(b *binding, now clock.Time) {
 	h.schedule(b, now)
 }
 
-func (h *Holder) dueAt(b *binding) clock.Time {
-	return b.workSince + 2*time.Duration(max(b.target-max(b.workFrom, b.loadTo), 0))*h.sizes.pace
-}
-
 // HasWork reports whether Next may return a job.
 func (h *Holder) HasWork(now clock.Time) bool {
 	return len(h.closing) > 0 || h.links.Leased(now) && h.engine.failure == nil &&
@@ -146,7 +144,7 @@ func (h *Holder) HasWork(now clock.Time) bool {
 // mayDoPrompts lets an overdue prompt skip its rest. Resting for good would hide from owners that
 // the machine is starved.
 func (h *Holder) mayDoPrompts(now clock.Time) bool {
-	return len(h.prompts) > 0 && (now >= h.promptsRestUntil || now-h.prompts.peek().workSince > maxPassedOver)
+	return h.prompts.len() > 0 && (now >= h.promptsRestUntil || now-h.prompts.peek().workSince > maxPassedOver)
 }
 
 func (h *Holder) hasAwaitedWork() bool {
@@ -192,7 +190,7 @@ func (h *Holder) Next(now clock.Time) (job *Job, tick bool) {
 
 func (h *Holder) fillJob(now clock.Time) {
 	slice := h.sizes.slice
-	if h.stats.Live <= len(h.prompts)+len(h.rebuilds) {
+	if h.stats.Live <= h.prompts.len()+len(h.rebuilds) {
 		slice = h.sizes.bulkSlice
 	}
 	switch {
@@ -303,6 +301,7 @@ func (h *Holder) start(b *binding, wanted class, most int, now clock.Time) {
 		count := h.startStep(b, min(most, b.room-position), now)
 		if h.job.hasRebuilds = h.job.hasRebuilds || wanted == rebuildWork; wanted == promptWork {
 			h.job.promptPositions += count
+			h.prompts.served(count)
 		}
 	}
 }

@@ -13,6 +13,7 @@ import (
 type Terms struct {
 	Permit, ReportEvery time.Duration
 	CopyLag             int
+	Refusing            bool
 }
 
 // Peer is a holder, with this owner's link to it and the promises made over that link.
@@ -111,7 +112,7 @@ func (o *Owner) grant(p *Peer, now clock.Time) {
 }
 
 func (o *Owner) sendPermit(p *Peer, terms Terms, until clock.Time, poll bool, now clock.Time) {
-	o.send(p, &wire.Permit{Term: p.permit.term, Until: until, ReportEvery: terms.ReportEvery, CopyLag: terms.CopyLag, Poll: poll}, now)
+	o.send(p, &wire.Permit{Term: p.permit.term, Until: until, ReportEvery: terms.ReportEvery, CopyLag: terms.CopyLag, Refusing: terms.Refusing, Poll: poll}, now)
 }
 
 // startRunning counts a current binding. The first brings a permit, which saves it a round trip.

@@ -21,6 +21,8 @@ type Permit struct {
 	ReportEvery time.Duration
 	// CopyLag is how many positions a standby copy may fall behind.
 	CopyLag int
+	// Refusing says that the owner is refusing requests for load.
+	Refusing bool
 	// Poll asks for a Report now.
 	Poll bool
 }
@@ -31,6 +33,7 @@ func (m *Permit) fields(c *codec.Codec) {
 	c.Duration(&m.Until)
 	c.Duration(&m.ReportEvery)
 	c.Count(&m.CopyLag)
+	c.Bool(&m.Refusing)
 	c.Bool(&m.Poll)
 }
 

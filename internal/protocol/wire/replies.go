@@ -24,9 +24,10 @@ type Report struct {
 	Costs
 	// Backlog is the time that the waiting prompts and rebuilds will take.
 	Backlog time.Duration
-	// Wait is how much of that a new prompt of ordinary length cannot pass. Queueing that has
-	// lasted counts three times, so that a limit on Wait lets bursts in and keeps standing queues short.
-	Wait time.Duration
+	// Waits is how much of that a new prompt could not pass, by its PromptSize.
+	Waits [PromptSizes]time.Duration
+	// Standing slowly follows the first of them while some owner is refusing requests, and otherwise falls to 0.
+	Standing time.Duration
 	// Exposed is the model's time for the positions that have no copy.
 	Exposed time.Duration
 	// Lag is the least that tokens have lately waited here: a queue that does not go away.
@@ -84,9 +85,12 @@ func (m *Report) fields(c *codec.Codec) {
 	}
 	for _, span := range []*time.Duration{
 		&m.Call, &m.Position, &m.Bulk, &m.Pace, &m.Export, &m.RecentTime,
-		&m.Backlog, &m.Wait, &m.Exposed, &m.Lag, &m.Delay, &m.Running, &m.Expected, &m.Unrenewed, &m.LeaseLeft,
+		&m.Backlog, &m.Standing, &m.Exposed, &m.Lag, &m.Delay, &m.Running, &m.Expected, &m.Unrenewed, &m.LeaseLeft,
 	} {
 		c.Span(span)
+	}
+	for size := range m.Waits {
+		c.Span(&m.Waits[size])
 	}
 	codec.List(c, &m.Unheard, (*codec.Codec).Uint64)
 	c.Count(&m.Working)

@@ -115,7 +115,7 @@ var policyMutants = []struct {
 		{"policy/placement/admission.go", "case request.Accepted:", "case true:"},
 	}},
 	{"shares", "TestKeyThatFloodsLeavesAnotherItsShare", []patch{
-		{"policy/steer/shares.go", "if s.most == 0 {", "if true {"},
+		{"policy/steer/shares.go", "if had >= s.most {", "if true {"},
 	}},
 	{"poison trials", "TestPoisonFailsAlone", []patch{
 		{"policy/health/engine.go", "return wire.Trial{Positions: max(h.Report.Span, firstSpan), Alone: true}, Undecided", "return wire.Trial{}, Undecided"},

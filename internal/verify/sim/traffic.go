@@ -74,6 +74,7 @@ func (t *traffic) firstPrompt(random *rand.Rand) []model.Token {
 
 func (t *traffic) send(prompt []model.Token, random *rand.Rand, ended func(*caller)) {
 	c := t.replay.newCaller(prompt, t.Output.draw(random), random, ended)
+	c.request.Client, c.request.Weight = t.Key, t.Weight
 	if random.Float64() < t.CancelShare {
 		c.cancelAt = random.IntN(c.request.MaxTokens)
 	}

@@ -9,8 +9,7 @@ import (
 // waits is what a workload's callers have seen. Times count from the start of traffic.
 type waits struct {
 	bySecond []period
-	firsts   []firstWait
-	refusals []time.Duration // when each refused request was sent
+	answers  []answer
 	// causes and moves count why requests were refused or failed, and why stages moved.
 	causes, moves map[string]int
 }
@@ -23,8 +22,22 @@ type period struct {
 	firsts  []time.Duration
 }
 
-// firstWait is a request's wait for its first token or, if it got none, for its failure.
-type firstWait struct{ sentAt, wait time.Duration }
+// answer is the first that a request got: a refusal, a token or a failure.
+type answer struct {
+	sentAt, wait time.Duration
+	key          string
+	prompt       int
+	refused      bool
+}
+
+func (w *waits) noteAnswer(c *caller, at time.Duration) {
+	w.answers = append(w.answers, answer{c.sentAt, at - c.sentAt, c.request.Client, len(c.request.Prompt), c.outcome == refused})
+}
+
+// answersTo returns those of the requests sent between two times.
+func (w *waits) answersTo(from, to time.Duration) []answer {
+	return slices.DeleteFunc(slices.Clone(w.answers), func(a answer) bool { return a.sentAt < from || a.sentAt >= to })
+}
 
 func (w *waits) during(at time.Duration) *period {
 	second := int(at / time.Second)
@@ -50,14 +63,11 @@ func (w *waits) between(from, to seconds) (sum period) {
 
 // ofRequestsSent returns the waits for a first token, and the refusals, of the requests sent between two times.
 func (w *waits) ofRequestsSent(from, to time.Duration) (firsts []time.Duration, refusals int) {
-	for _, f := range w.firsts {
-		if f.sentAt >= from && f.sentAt < to {
-			firsts = append(firsts, f.wait)
-		}
-	}
-	for _, at := range w.refusals {
-		if at >= from && at < to {
+	for _, a := range w.answersTo(from, to) {
+		if a.refused {
 			refusals++
+		} else {
+			firsts = append(firsts, a.wait)
 		}
 	}
 	return firsts, refusals
@@ -71,7 +81,7 @@ func (r *replay) noteToken(c *caller, at time.Duration) {
 		return
 	}
 	s.firsts = append(s.firsts, at-c.sentAt)
-	r.waits.firsts = append(r.waits.firsts, firstWait{c.sentAt, at - c.sentAt})
+	r.waits.noteAnswer(c, at)
 }
 
 func (r *replay) noteWait(from, to time.Duration) {
@@ -92,12 +102,12 @@ func (r *replay) noteEnding(c *caller, at time.Duration, cause error) {
 	}
 	switch {
 	case c.outcome == refused:
-		w.refusals = append(w.refusals, c.sentAt)
+		w.noteAnswer(c, at)
 	case c.outcome != failed:
 	case len(c.request.Seen) > 0:
 		r.noteWait(c.tokenAt, at)
 	default:
-		w.firsts = append(w.firsts, firstWait{c.sentAt, at - c.sentAt})
+		w.noteAnswer(c, at)
 	}
 }
 

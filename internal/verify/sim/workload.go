@@ -69,6 +69,9 @@ type trafficClass struct {
 	SamePromptShare float64 `json:"same_prompt_share"`
 	CancelShare     float64 `json:"cancel_share"`
 	Chat            *chat   `json:"chat"`
+	// Key and Weight are those of the class's API key. Only tests set them.
+	Key    string  `json:"-"`
+	Weight float64 `json:"-"`
 }
 
 // chat makes each prompt of a closed-loop client the last prompt, its answer and a new message.
