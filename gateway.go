@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -134,12 +135,13 @@ type GatewayConfig struct {
 
 // Gateway is a running gateway. It is safe for concurrent use.
 type Gateway struct {
-	process     process
-	config      GatewayConfig
-	spec        model.Spec
-	fingerprint string
-	hooks       hooks
-	notifier    notifier
+	process      process
+	config       GatewayConfig
+	spec         model.Spec
+	fingerprint  string
+	hooks        hooks
+	notifier     notifier
+	deliveryWait atomic.Int64 // a time.Duration
 
 	// Guarded by the node's lock.
 	owner *steer.Gateway
@@ -164,6 +166,7 @@ func StartGateway(ctx context.Context, config GatewayConfig) (*Gateway, error) {
 	g.owner = steer.New(steer.Config{
 		Spec: g.spec, Permit: config.Permit, Standby: placement.Standby(config.Standby), MaxGenerations: config.MaxGenerations,
 		Random: node.NewRandom(), Audit: p.recorder(), Logger: p.config.Logger, WhyUnreachable: g.whyUnreachable,
+		DeliveryWait: func() time.Duration { return time.Duration(g.deliveryWait.Load()) },
 	})
 	if err := p.listen(gatewayMachine{g.owner, g}, g.answer); err != nil {
 		return nil, err
@@ -280,6 +283,10 @@ func (g *Gateway) Ready() (err error) {
 	g.process.node.Inspect(func(now clock.Time) { err = g.refusal(now) })
 	return err
 }
+
+// NoteDeliveryWait tells the gateway how long tokens now wait for the server in front of it to send them,
+// not counting slow clients. While that stays long, the gateway takes on no more generations.
+func (g *Gateway) NoteDeliveryWait(wait time.Duration) { g.deliveryWait.Store(int64(wait)) }
 
 func (g *Gateway) refusal(now clock.Time) error {
 	if g.closing() {

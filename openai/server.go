@@ -85,7 +85,7 @@ func NewServer(config Config) *Server {
 		access:      newAccess(config.APIKeys),
 		bodies:      newBodies(spec.MaxPositions),
 		connections: newConnections(logger),
-		writers:     startWriters(),
+		writers:     startWriters(config.Gateway.NoteDeliveryWait),
 		pulses:      newPulses(config.Gateway.Pulse),
 	}
 	s.connectionLimit = func() int { return connectionLimit(descriptorLimit(), len(s.gateway.Holders())) }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"runtime"
 	"sync/atomic"
+	"time"
 )
 
 // streamsPerWriter is how long the line may get before another writer starts. A write takes about
@@ -23,14 +24,17 @@ type writers struct {
 	stop  func()
 }
 
-func startWriters() *writers {
+// startWriters tells noteWait how long streams wait in line.
+func startWriters(noteWait func(time.Duration)) *writers {
 	ctx, stop := context.WithCancel(context.Background())
 	w := &writers{line: make(chan *eventStream, maxConnections), most: int32(runtime.GOMAXPROCS(0) - 1), stop: stop}
 	go func() {
+		lap := lap{report: noteWait}
 		for {
 			select {
 			case s := <-w.line:
 				w.recruit()
+				lap.advance(len(w.line) / int(w.extra.Load()+1))
 				s.trySendNews()
 			case <-ctx.Done():
 				return
@@ -57,4 +61,24 @@ func (w *writers) help() {
 		default:
 		}
 	}
+}
+
+// lap times how long a writer takes for its part of the line, which is what the last in it waits.
+type lap struct {
+	report       func(time.Duration)
+	began        time.Time
+	length, left int
+}
+
+// advance counts one write, with some more in line.
+func (l *lap) advance(inLine int) {
+	if l.left--; l.left > 0 {
+		return
+	}
+	now := time.Now()
+	if l.length == 0 {
+		l.began = now // the time since was idle
+	}
+	l.report(now.Sub(l.began))
+	l.began, l.length, l.left = now, inLine, inLine
 }

@@ -22,7 +22,7 @@ const (
 	maxHistoryBytes = 2 << 30
 	// firstOutput is the output that requests are expected to have, until some have finished.
 	firstOutput = 256
-	// The gateway is behind while round trips queue for over maxQueueing on most of its links, without a break.
+	// The gateway is behind while round trips on most of its links, or tokens for clients, queue for over maxQueueing.
 	maxQueueing = 100 * time.Millisecond
 	// fewGenerations are not the cause of any queue.
 	fewGenerations = 100
@@ -42,9 +42,9 @@ type admission struct {
 	route     []*placement.Holder
 
 	// window is the most generations that the gateway's CPU is thought to carry, or 0 if no limit is known.
-	window     float64
-	queueing   pace.Standing
-	observedAt clock.Time
+	window            float64
+	inbound, outbound pace.Standing
+	observedAt        clock.Time
 
 	refusals float64 // recent ones, for load
 
@@ -53,13 +53,30 @@ type admission struct {
 }
 
 func newAdmission(spec model.Spec) admission {
-	return admission{output: firstOutput, route: make([]*placement.Holder, spec.Stages), queueing: pace.Standing{Period: 500 * time.Millisecond}}
+	return admission{
+		output: firstOutput, route: make([]*placement.Holder, spec.Stages),
+		// Round trips may also be slow because of the network, so they get longer to recover.
+		inbound: pace.Standing{Period: 500 * time.Millisecond}, outbound: pace.Standing{Period: 200 * time.Millisecond},
+	}
+}
+
+// observeLoad looks at how long work waits for the gateway, on its way in from stages and out to clients.
+func (s *Gateway) observeLoad(now clock.Time) {
+	a, in, out := &s.admission, s.health.Queueing(), time.Duration(0)
+	if s.config.DeliveryWait != nil {
+		out = s.config.DeliveryWait()
+	}
+	a.inbound.Observe(in, now)
+	a.outbound.Observe(out, now)
+	if a.overload() < 1 { // it may be a hiccup
+		in, out = a.inbound.Delay(now), a.outbound.Delay(now)
+	}
+	a.observe(max(in, out), s.Live(), now)
 }
 
 func (a *admission) observe(queueing time.Duration, live int, now clock.Time) {
-	a.queueing.Observe(queueing, now)
 	switch {
-	case a.queueing.Delay(now) > maxQueueing && live > fewGenerations:
+	case queueing > maxQueueing && live > fewGenerations:
 		a.window = max(0.95*float64(live), fewGenerations)
 	case a.window > 2*float64(live):
 		a.window = 0

@@ -46,6 +46,8 @@ type Config struct {
 	Random         *rand.Rand
 	// WhyUnreachable gives the cause of the latest failed dial of an address, or "". It may be nil.
 	WhyUnreachable func(address string) string
+	// DeliveryWait is how long tokens wait to be sent to clients. It may be nil.
+	DeliveryWait func() time.Duration
 	// Audit may be nil.
 	Audit  audit.Recorder
 	Logger *slog.Logger
@@ -133,7 +135,7 @@ func (s *Gateway) lookAtHolders(now clock.Time) {
 	}
 	late := s.health.Judge(now)
 	s.fleet.Survey(now)
-	s.admission.observe(s.health.Queueing(), s.Live(), now)
+	s.observeLoad(now)
 	s.sendAway(now)
 	for _, l := range s.view.listed {
 		s.follow(l, now)
