@@ -103,7 +103,7 @@ func (f *Fleet) excessWait(h *Holder, request *Request, positions int, now clock
 	if size := wire.PromptSize(own); size > 0 {
 		// It passes longer prompts only in the time that shorter ones leave, and an overload leaves none.
 		ahead := max(r.Waits[size], times(r.Backlog, request.blame()))
-		wait = max(wait, drained(h, ahead, now)-times(longPatience*own, 1-request.blame()))
+		wait = max(wait, drained(h, ahead, now)+standing-times(longPatience*own, 1-request.blame()))
 	}
 	return max(wait-stretched(wire.MaxWait, request.Leeway), 0)
 }

@@ -114,6 +114,12 @@ var policyMutants = []struct {
 	{"admission", "TestOverloadKeepsGoodputAndSpeed", []patch{
 		{"policy/placement/admission.go", "case request.Accepted:", "case true:"},
 	}},
+	{"short prompts' part", "TestShortPromptsPassOverdueLongOnes", []patch{
+		{"protocol/holder/prompts.go", " && l.owed <= 0", ""},
+	}},
+	{"spare memory", "TestOverloadLeavesMemoryForALostMachine", []patch{
+		{"policy/placement/admission.go", "spareMemory = 0.1", "spareMemory = 0.0"},
+	}},
 	{"shares", "TestKeyThatFloodsLeavesAnotherItsShare", []patch{
 		{"policy/steer/shares.go", "if had >= s.most {", "if true {"},
 	}},

@@ -1,0 +1,109 @@
+package sim
+
+import (
+	"testing"
+	"time"
+)
+
+// crowdedWorkload has two replicas, each on a machine with a core for each stage.
+func crowdedWorkload(duration seconds, traffic ...trafficClass) *workload {
+	return &workload{
+		Name: "crowded", Seed: max(*workloadSeed, 1), Duration: duration, Traffic: traffic,
+		Cluster: clusterShape{
+			Replicas: 2, Stages: 2, Gateways: 2, Work: 1200, StateBytes: 16, ActivationBytes: 16, StepDelayMS: 25,
+			Machines: &machineShape{Count: 2, Cores: 2, Layout: "packed", GatewayMachines: 1, GatewayCores: 2},
+		},
+	}
+}
+
+var (
+	shortAnswer = lengths{40, 0.3, 100}
+	shortPrompt = lengths{400, 0.5, 2000}
+)
+
+// fate sums up how some requests were answered.
+type fate struct {
+	asked, served float64
+	// late is the longest wait for a first token, less the prompt's own time at one stage.
+	late time.Duration
+}
+
+// fateOf is for the requests that were sent from some time on, and that pass a filter.
+func (r *replay) fateOf(from time.Duration, counts func(answer) bool) (f fate) {
+	for _, a := range r.waits.answersTo(from, r.file.Duration.duration()) {
+		if !counts(a) {
+			continue
+		}
+		if f.asked++; !a.refused {
+			f.served++
+			f.late = max(f.late, a.wait-time.Duration(a.prompt)*positionCost(r.file.Cluster.Work))
+		}
+	}
+	return f
+}
+
+func isLong(a answer) bool  { return a.prompt > shortPrompt.Max }
+func isShort(a answer) bool { return !isLong(a) }
+
+func TestShortPromptsPassOverdueLongOnes(t *testing.T) {
+	file := crowdedWorkload(45,
+		trafficClass{Rate: 2, Prompt: shortPrompt, Output: shortAnswer},
+		trafficClass{Streams: 6, Start: 2, Ramp: 6, Stop: 9, Prompt: lengths{50_000, 0, 50_000}, Output: shortAnswer})
+	file.Cluster.Machines.Cores = 1 // so the last long prompts are overdue
+	r := play(t, file, replayOptions{})
+	short, long := r.fateOf(0, isShort), r.fateOf(0, isLong)
+	measured(t, "short prompts %+v, long ones %+v", short, long)
+	if short.served < short.asked || long.served < 6 || short.late > 3*time.Second {
+		t.Error("want no refusal, and every short prompt within 3 s and its own time")
+	}
+}
+
+func TestLongPromptsKeepTheirShareOfAnOverload(t *testing.T) {
+	r := play(t, crowdedWorkload(60,
+		trafficClass{Rate: 90, Prompt: shortPrompt, Output: shortAnswer},
+		trafficClass{Rate: 1, Prompt: lengths{20_000, 0.2, 30_000}, Output: shortAnswer},
+	), replayOptions{})
+	short, long := r.fateOf(5*time.Second, isShort), r.fateOf(5*time.Second, isLong)
+	measured(t, "short prompts %+v, long ones %+v", short, long)
+	if short.served > short.asked/2 || long.served/long.asked < short.served/short.asked/2 || max(short.late, long.late) > 3*time.Second {
+		t.Error("want long prompts served about as often as short ones, each within 3 s and its own time")
+	}
+}
+
+func TestBurstAtAnEngineThatBatchesGetsTimelyFirstTokens(t *testing.T) {
+	file := crowdedWorkload(20,
+		trafficClass{Rate: 2, Prompt: shortPrompt, Output: shortAnswer},
+		trafficClass{Streams: 400, Start: 3, Ramp: 1, Prompt: lengths{400, 0, 400}, Output: lengths{150, 0.3, 400}})
+	file.Cluster.Work, file.Cluster.CallCostMS, file.Cluster.StepDelayMS = 2350, 3, 0
+	all := play(t, file, replayOptions{}).fateOf(0, isShort)
+	measured(t, "%+v", all)
+	if all.served < 100 || all.late > 3*time.Second {
+		t.Error("want a hundred requests served, each within 3 s and its own time")
+	}
+}
+
+func TestKeysShareAnOverloadByWeight(t *testing.T) {
+	r := play(t, crowdedWorkload(40,
+		trafficClass{Key: "one", Weight: 1, Rate: 150, Prompt: shortPrompt, Output: shortAnswer},
+		trafficClass{Key: "three", Weight: 3, Rate: 75, Prompt: shortPrompt, Output: shortAnswer},
+		trafficClass{Key: "light", Weight: 1, Rate: 2, Prompt: shortPrompt, Output: shortAnswer},
+	), replayOptions{})
+	of := func(key string) fate { return r.fateOf(0, func(a answer) bool { return a.key == key }) }
+	ratio, light := of("three").served/of("one").served, of("light")
+	measured(t, "weights of 3 to 1 gave %.2f to 1; the light key %+v", ratio, light)
+	if ratio < 2.6 || ratio > 3.4 || light.served < light.asked {
+		t.Error("want about 3 to 1, and all of the light key's requests")
+	}
+}
+
+func TestOverloadLeavesMemoryForALostMachine(t *testing.T) {
+	file := crowdedWorkload(16, trafficClass{Rate: 300, Prompt: lengths{500, 0.3, 1000}, Output: lengths{60, 0.1, 80}})
+	file.Cluster.Replicas, file.Cluster.Machines.Count, file.Cluster.Work, file.Cluster.StateBytes, file.Cluster.MemoryMiB = 12, 12, 20, 512, 12
+	file.Faults = []faultPlan{{At: 11, Do: "kill", Target: "machine"}}
+	r := play(t, file, replayOptions{})
+	all := r.waits.between(0, 60).endings
+	measured(t, "worst extra wait %.0f ms; %d refused", ms(r.fired[0].worstExtra), all[refused])
+	if all[refused] == 0 || all[failed] > 0 || r.fired[0].worstExtra > 100*time.Millisecond {
+		t.Errorf("want refusals, no failure and no extra wait over 100 ms: %v", r.waits.causes)
+	}
+}
