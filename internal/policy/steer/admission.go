@@ -100,7 +100,7 @@ func (a *admission) ended(p *plan, length int, err error) {
 
 // Admits returns the refusal that a small request would get now, or nil.
 func (s *Gateway) Admits(now clock.Time) error {
-	_, err := s.admit(&placement.Request{Known: 1, Expected: 2, Positions: 2}, now)
+	_, err := s.admit(&placement.Request{Known: 1, Expected: 2, Positions: 2, Overload: s.admission.overload()}, now)
 	return err
 }
 

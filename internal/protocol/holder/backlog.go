@@ -36,8 +36,11 @@ type due struct {
 	work time.Duration
 }
 
-// notePrompt counts a new binding's positions.
+// notePrompt counts a new binding, if it has a prompt.
 func (h *Holder) notePrompt(b *binding, now clock.Time) {
+	if !b.isPrompt() {
+		return
+	}
 	h.backlog.prompts++
 	h.backlog.positions += max(b.target-max(b.log.Len(), b.loadTo), 0)
 	h.tellOfBurst(now)
@@ -46,7 +49,8 @@ func (h *Holder) notePrompt(b *binding, now clock.Time) {
 // tellOfBurst has every owner told at once if more prompts, or a slower pace, have added much to the backlog.
 func (h *Holder) tellOfBurst(now clock.Time) {
 	l := &h.backlog
-	total := time.Duration(l.positions) * h.sizes.pace
+	// In a longer backlog, mere noise in the pace would look like one burst after another.
+	total := min(time.Duration(l.positions)*h.sizes.pace, wire.MaxWait+2*untoldBacklog)
 	if total <= l.told+untoldBacklog {
 		return
 	}
