@@ -13,7 +13,7 @@ Three things failed on the way:
 - The pace of prompts was forgotten within a second. It is quick while no tokens share the calls, so bursts of 40 prompts got in, and waited 9 to 13 s. It is now remembered for five.
 - A fixed share for each key wastes an idle key's. Instead, a key that has had less may go further past each limit.
 
-No room is kept for the loss of a machine. A cluster that runs at its limit is slow after one.
+This rule was later reworked: see [admission-by-size.md](admission-by-size.md).
 
 ## Poison
 
