@@ -108,9 +108,11 @@ func (s *Gateway) Admits(now clock.Time) error {
 func (s *Gateway) admit(request *placement.Request, now clock.Time) (*placement.Replica, error) {
 	a, live := &s.admission, float64(s.Live())
 	overloaded := func(cause string) error { return &placement.OverloadedError{Cause: cause, RetryAfter: time.Second} }
-	// Some of each hard limit is kept for clients that have had less than their share.
 	share := 1.0
-	if a.shares.contested() && !request.Accepted {
+	switch {
+	case request.Accepted: // a lost gateway's streams must fit in one that is full
+		share = 2
+	case a.shares.contested(): // some of each hard limit is kept for clients that have had less than their share
 		share = 0.9 + request.Leeway/10
 	}
 	switch {
