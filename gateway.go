@@ -104,7 +104,7 @@ type GatewayConfig struct {
 	Index int
 	// URL is where clients reach the gateway, for status to show.
 	URL string
-	// MaxGenerations is the most that the gateway runs at once.
+	// MaxGenerations is the most that the gateway runs at once. Signed resumes may double it.
 	MaxGenerations int
 	Standby        Standby
 	// Permit is how long a stage on a quiet link may be silent before it loses its work.

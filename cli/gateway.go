@@ -22,7 +22,7 @@ const lastWords = 12 * time.Second
 // gatewayFlags are those that `up` passes on to gateways.
 type gatewayFlags struct {
 	APIKeys        string        `name:"api-keys" type:"path" placeholder:"FILE" help:"The keys that clients must send, one to a line, each perhaps with name=NAME and weight=NUMBER. SIGHUP reads it again. Without them, anyone on this machine may ask, and --http must be on loopback."`
-	MaxGenerations int           `default:"20000" help:"Generations that one gateway runs at once. Past it, requests get 429. Higher takes more memory, and puts more streams on one process."`
+	MaxGenerations int           `default:"20000" help:"Generations that one gateway runs at once. Past it, new requests get 429; resumes may double it. Higher takes more memory, and puts more streams on one process."`
 	Standby        baton.Standby `default:"budget" help:"Which generations keep a copy of their state on a peer: never, always, or budget for those that would take long to rebuild. Copies cost memory and bandwidth, and shorten recovery."`
 	Permit         time.Duration `default:"120ms" help:"The shortest time that a silent stage keeps its work. Shorter recovers from a freeze sooner, and takes more hiccups for freezes."`
 	HistorySize    byteSize      `default:"4GiB" help:"The most disk for request history. A request takes about 140 bytes, so too little forgets it before a day has passed."`

@@ -52,6 +52,7 @@ A standby's copy is not compared with its source. So a resume adopts one only if
 | One in `gateway-loss` | A new request reached a restarted gateway in the moment before it had its name | Clients wait in the listener's queue for the first 0.7 s |
 | Stray 503s through the proxy | From reading, not from the run's record: a 503 ended the search unless another gateway was ready, and could replace a 429 | The pulse tells full from unable, and a 503 tries any gateway that serves |
 | A request for a stage that had just joined | It had not answered its first poll | The request waits for that answer, for up to 0.8 s |
+| A resume at a gateway with `--max-generations` | The limit was hard for all | Resumes may double it |
 
 ## Results
 

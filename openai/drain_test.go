@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"errors"
 	"io"
+	"net/http"
 	"strings"
 	"testing"
 	"time"
@@ -110,4 +111,19 @@ func TestADrainWaitsForAFirstTokenOnlyIfTheClientHasNoCursor(t *testing.T) {
 	release()
 	wantSame(t, len(rest.events()), 8+2)
 	_ = ignores.Body.Close()
+}
+
+func TestAFullGatewayTakesAsManyResumesAgain(t *testing.T) {
+	c := newCluster(t).start(1)
+	lost := c.front()
+	c.maxGenerations = 1
+	full := c.front()
+	defer c.holdAt(1)()
+	body := ask(`"prompt":"hi","stream":true,"resumable":true`)
+	first, second := lost.post(body), lost.post(body)
+	full.post(body)
+
+	full.post(body).wantError(http.StatusTooManyRequests, "overloaded")
+	wantSame(t, full.post(body, cursorHeader, first.Header.Get(startHeader)).StatusCode, http.StatusOK)
+	full.post(body, cursorHeader, second.Header.Get(startHeader)).wantError(http.StatusTooManyRequests, "overloaded")
 }
