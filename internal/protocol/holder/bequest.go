@@ -62,9 +62,7 @@ func (h *Holder) tendBequest(now clock.Time) {
 		q.chunks, q.fetched = q.chunks[1:], q.fetched-1
 	}
 	h.store.StartReads(now)
-	// A new link counts as stalled until its first frame has left.
-	stalled := q.link.Stalled(now) && now-(q.endAt-bequestTime) > time.Second
-	if len(q.chunks) == 0 && q.link.Settled() || q.link.Ended() || stalled || now >= q.endAt {
+	if len(q.chunks) == 0 && q.link.Settled() || q.link.Ended() || q.link.Stalled(now) || now >= q.endAt {
 		h.endBequest()
 	}
 }

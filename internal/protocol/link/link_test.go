@@ -96,6 +96,21 @@ func TestMessagesArriveOnceAcrossABrokenConnection(t *testing.T) {
 	}
 }
 
+func TestANewSessionWithBulkDataHasNotWaited(t *testing.T) {
+	a, b := newSide("a", 1), newSide("b", 2)
+	now := began
+	for ; now < began+minStall*3/2; now += sweepEvery {
+		a.Tick(now)
+	}
+	session := a.Dial(b.self, false, now)
+	for range 2 { // the second closes the first one's frame
+		session.Send(make([]byte, maxChunkBytes), nil)
+	}
+	if a.Flush(now); session.Waiting(now) != 0 {
+		t.Errorf("it has waited %v", session.Waiting(now))
+	}
+}
+
 func TestAMessageWaitsForALeaseProof(t *testing.T) {
 	a, b := newSide("a", 1), newSide("b", 2)
 	session := a.Dial(b.self, false, began)

@@ -67,7 +67,7 @@ func (s *Session) Peer() Peer { return s.peer }
 // Send queues one message, given in two parts. It goes out at the next [Table.Flush].
 func (s *Session) Send(head, body []byte) {
 	if !s.closed {
-		s.out.add(head, body)
+		s.queue(head, body)
 		s.touch()
 	}
 }
@@ -76,9 +76,16 @@ func (s *Session) Send(head, body []byte) {
 // next sweep, and so saves the peer a wake-up.
 func (s *Session) SendLater(message []byte) {
 	if !s.closed {
-		s.out.add(message, nil)
+		s.queue(message, nil)
 		s.table.busy = true
 	}
+}
+
+func (s *Session) queue(head, body []byte) {
+	if s.out.bytes == 0 {
+		s.waitingAt = clock.Never // until the next flush
+	}
+	s.out.add(head, body)
 }
 
 func (s *Session) touch() {
@@ -208,7 +215,7 @@ func (s *Session) Close() {
 // flush sends new frames, or a bare header if the peer is owed one.
 func (s *Session) flush(now clock.Time) {
 	t := s.table
-	if s.sent == s.out.acked && (s.up || len(s.out.frames) == 0) {
+	if s.waitingAt == clock.Never || s.sent == s.out.acked && (s.up || len(s.out.frames) == 0) {
 		s.waitingAt = now
 	}
 	s.out.closeFrame()
