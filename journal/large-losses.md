@@ -10,7 +10,7 @@ Two words from those logs recur below. A *bend* is a hop between two replicas. A
 
 ## The cause
 
-The guess had been that a timer's lateness hides starvation. That is true, but it was not the cause. Within half a second of the cut, gateways had blamed a quarter of the *survivors* for "its peers cannot reach it", and half a second later two thirds.
+The guess had been that a timer's lateness hides starvation. That is true, but it was not the cause. Just after the cut, gateways began to blame *survivors* for "its peers cannot reach it": a fifth of them after one second, and over half after two.
 
 - A link counted against a machine from the moment that it was reported. The graces of 3 s and 5 s, both added for this very event, never applied to that path.
 - A machine was blamed if it had three times its fair share of the links that were *not yet explained*. Each verdict shrank that total, so the next machine qualified too.
@@ -56,6 +56,39 @@ The worst waits in those runs, 2 to 3 s, were all at newcomers. An empty process
 ## Fleeing
 
 A machine that was slow, or had lost the directory, was drained by copying from it, which is just what such a machine does badly. If a standby is ready, the heir now computes the last few positions itself. With exports of 5 ms, the simulator shows 39 ms and no failover, against 175 ms and 15. On separate machines it gained nothing (612 against 545), since there the heirs' fresh pages set the wait.
+
+## On one host
+
+`machines-lost` on a 32-core guest, one run each. The host starved the second run, whose stages were 76% busy against 52%, so it is no clean control.
+
+| Commit | Power loss | Kill | Freeze | A third cut off |
+| --- | --: | --: | --: | --: |
+| fdad873: blame by share | 318 | 420 | 335 | 6,675 |
+| d4bf5e3: and the one grace | 384 | 553 | 723 | 3,586 |
+| 7cb6de2: and repairs first | 241 | 274 | 256 | 747 |
+
+**Floors.** When a whole replica goes silent, a stream can lose the token that was in flight (80 ms) and wait out a permit (120 ms). The heirs then compute about 30 positions for each of 2,000 bindings, which is 14 ms on eleven cores. That is 215 ms, and power loss and freeze are within a fifth of it. A kill could skip the permit, but twelve processes that die on one core take longer than a permit to free their memory, and only then do their sockets close. So its floor is the same, and the goal of 150 ms is below it. A cut from other stages needs a link's patience (280 ms) and its next check (up to 100 ms). A drain or a join has no floor but the 50 to 100 ms that some stream waits in any second.
+
+## A lossy network
+
+With 2% of every machine's packets lost, four machines and 32 stages had 88 needless evictions in 7.5 minutes. A heartbeat that is lost twice waits for TCP's timer, 200 ms and then 400, and a permit is shorter. Round trips cannot tell that from a busy fleet, since the quick repairs are only tens of milliseconds. The kernel can: it counts packets that arrive out of order. If most machines show some, all evidence gets the full grace. A stage that really freezes on such a network is then found by its lease, in about 2 s.
+
+Asking the kernel only when an answer was late did not work (104 failovers in the simulator, against 159 without and 0 now). Most links were never asked in time.
+
+## 1,000 stages
+
+125 machines of 2 cores, 25 gateways on machines of 6, 3 directory members, and 20 referees on 10 machines of 8; 40,000 streams, packed. For 25 s there were five changes a second (a kill, a drain and a move in turn), and then five machines lost power. The guests were noisy: four of them lost 27 to 45% of their time to the host.
+
+| Commit | No fault | Churn | Five machines | Tokens a second, no fault | Stage CPU, no fault |
+| --- | --: | --: | --: | --: | --: |
+| 24fc50b | 1,488 | 1,800 | 8,426 | 436,000 | 38% |
+| 9e4812e, with `--audit` | 2,145 | 4,627 | 3,719 | 385,000 | 62% |
+| With gateways kept more firmly to their own part of the ring; not kept | 1,915 | 5,383 | 7,161 | 409,000 | 53% |
+| 2098fc8 | 3,453 | 3,121 | 2,349 | 426,000 | 49% |
+
+Only in the audited run did the referees check every token, and all were right. The goals of 300 and 750 ms were missed, and churn is worse than the release's.
+
+The longest waits that were traced all passed through one sick machine. Leaving it took a second or two for each stage, because each had to deliver its last output first. 2098fc8 gives that output up after a second. The machine still got work back each time its penalty ended, since it looks well when idle. A penalty that gateways share, or a probation with a few streams, would be the next thing to try. The extra CPU is standbys for every generation, and pairs, which grew from 1,000 to 8,700.
 
 ## What failed
 

@@ -18,6 +18,11 @@ The replays are small: 240 to 260 streams on 24 stage processes and six cores, a
 | Budget | One machine of three dies; an export takes 12 ms | 697-1,045 ms | 920-926 ms | Worst first token 1.8-2.3 s, against 0.8-1.0 s |
 | Placement across machines | One machine of three dies; replicas span machines | 81-134 ms | 1,215-1,359 ms | |
 | Standbys | The same | 81-134 ms | 3,165-3,794 ms | |
+| Spread drain | A machine drains | 20 ms | 23 ms | All 386 moves come in the first second, against 80. The gain is on [real machines](large-losses.md#drains) |
+| Flight | A machine is cut from the directory; an export takes 5 ms | 39 ms | 175 ms | 15 failovers, against none |
+| Repairs first | Two machines of six lose power | 1,472 ms | 1,387 ms | Five times as much is copied meanwhile. The gain is with [real processes](large-losses.md#on-one-host) |
+| Homecoming | Four stages restart on a busy fleet | | | 9 stages come home, against 279 |
+| Grace | Every machine loses 2% of its packets for 2 minutes | 337 ms | 924 ms | 159 failovers, against none |
 | Slow start | A machine joins | 34-38 ms | 46-52 ms | 21-32 handovers, against none; first tokens are the same |
 | Admission | 10 times the load, short of CPU for tokens | 98-129 ms | 344-662 ms | First token p99 13 s against 0.5 s; a third fewer complete |
 | | 10 times, short of CPU for prompts | 18-58 ms | 16-20 ms | First token p99 13 s, against 2.4-4.3 s |
