@@ -37,3 +37,21 @@ A ring of 12 processes on one core passed 1 KiB round with a timer at each hop. 
 Dropping the timerfd's reads, the empty read of a socket and half of the clock's readings would gain about 1% of a step together, by the shares above. They were not built.
 
 What remains is the number of messages. At one stage, about 30% of sends went to peers other than its two busiest, and 43% were under 150 bytes.
+
+## The wait at the end of a run, and the size of a convoy
+
+`real-speed` had a worst wait of 300 to 600 ms outside its faults. It came when all clients hang up together: each cancel wrote to four stages under the gateway's lock.
+Cancels are now batched, as new requests are. On 14 replicas the worst wait fell from 219 and 251 ms to between 43 and 94.
+
+Larger convoys save nothing more. With about 140 tokens in each, CPU a step stayed within the noise, and each token waited 0.7 ms at every stage for the rest of its convoy.
+So a convoy now has at most 48. On 32 cores, three runs each in turn:
+
+| Version | Steps/s | CPU a step, µs | Memory, GiB | Worst extra wait, ms |
+| --- | --- | --- | --- | --- |
+| 24fc50b | 459,000; 482,000; 482,000 | 34.5; 31.0; 31.2 | 17.7 | 218; 137; 124 |
+| 03c7234 | 488,000; 489,000; 490,000 | 30.9; 30.8; 30.0 | 11.9 | 140; 149; 135 |
+
+The goal of 0.65 would leave 20 µs. The model is 31% of all samples, and the one write to a client for each token is 10%, which together are 13 µs. Sending between
+processes is 9%, waiting and waking 9%, and the rest is spread thinly. Most of a stage's 300 wake-ups a second are not for tokens, but for prompts, copies and heartbeats.
+
+Collecting a small heap after 6 MB of garbage, not 12, did not lower the memory of `peak` (14.9 and 15.2 GiB), and was taken back.
