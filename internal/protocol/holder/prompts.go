@@ -89,6 +89,9 @@ func (h *Holder) dueAt(b *binding) clock.Time {
 // little after a burst, because each prompt that ends becomes a stream, and slows those behind it.
 func (h *Holder) promptPace() time.Duration {
 	run, s, spec := &h.engine.run, &h.sizes, &h.config.Spec
+	if run.calls < 2 { // one small call cannot tell its fixed cost from that of its positions
+		return 0
+	}
 	// On average, half of the prompts that wait will have become streams.
 	streams := max(h.stats.Live-h.backlog.prompts/2, 0)
 	slice := run.of(s.slice)
