@@ -30,7 +30,7 @@ The first rule gave each holder one wait, and refused all prompts when it passed
 
 A holder cannot see an overload alone: the queue stands at the last stage, and the first went on letting short prompts pass. The last row also has a fix to the quarter, which had been a half. A limit that each gateway lowers by its own refusals was rejected on paper, since the gateway that refuses least would take everything.
 
-**Pace.** A memory of 0.5 s for the measured pace, in place of 5 s, changed nothing. Predicting it from the streams did.
+**Pace.** A memory of 0.5 s for the measured pace, in place of 5 s, changed nothing. Predicting it from the streams did. The first call gives no pace at all, since it made a device look so slow that 7 of 200 starts refused a request.
 
 **Room for a lost machine.** Keeping one of N machines free costs more than a tenth of the goodput below ten machines, and refuses work below 80% with fewer than five. So only a tenth of memory is kept, and only in an overload. Kept always, it refused work at 80% in the sweep. With twelve full machines, a kill costs 27 to 71 ms with that tenth, and 168 ms without. Engines need no reserve, since tokens go before prompts.
 
@@ -41,3 +41,4 @@ A holder cannot see an overload alone: the queue stands at the last stage, and t
 - A stage whose memory holds only 20 requests has a tenth that holds two. A key at half of its share lost 13 to 50% of its requests there, and at most 1.2% where 80 fit.
 - An engine that has never run has no pace, so all that comes in its first milliseconds is taken: 11.7 s for 400 conversations at once.
 - A flood of only long prompts at twice the capacity is refused too seldom to end their patience, and they wait up to three times their own time.
+- Refusing is not free. At a gateway with one core and 400-token answers, goodput held at 1,000 requests a second (real), but at 2,000 with retries, refusals took most of the core and it fell to about a third.
