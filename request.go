@@ -39,6 +39,8 @@ type Request struct {
 	// KeepsStartCursor says that the client keeps the cursor of the stream's start, so that a drain
 	// can hand it off before its first token.
 	KeepsStartCursor bool
+	// Stays says that the client can reach no other gateway, so a drain finishes the stream here.
+	Stays bool
 	// Format is whatever else shapes the answer that the client sees, such as stop strings.
 	Format string
 	// Cursor and Seen resume a stream that was lost, at any gateway of the same model. Seen is the
@@ -148,7 +150,7 @@ func (k *sink) start(order *owner.Request, now clock.Time) (err error) {
 	if g.owner.Live() == 0 {
 		g.troubles.awakeAt, g.troubles.lookAt = now, now // an idle gateway's sleep is no pause
 	}
-	k.mayHandOff = order.Resumable && !g.draining
+	k.mayHandOff = k.mayHandOff && !g.draining
 	k.generation, err = g.owner.Generate(order, k, now)
 	if err != nil {
 		return err

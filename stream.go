@@ -52,8 +52,9 @@ type Stream struct {
 func newStream(g *Gateway, request *Request, place cursor, brought receipt) *Stream {
 	return &Stream{
 		gateway: g, ready: make(chan struct{}, 1), seen: place.tokens, cursor: place, cached: brought.cached, resumed: request.Cursor != "",
-		hasCursor: request.KeepsStartCursor || request.Cursor != "",
-		tokens:    make([]Token, 0, min(request.MaxTokens, 256)),
+		mayHandOff: request.Resumable && !request.Stays,
+		hasCursor:  request.KeepsStartCursor || request.Cursor != "",
+		tokens:     make([]Token, 0, min(request.MaxTokens, 256)),
 		story: story{
 			id: place.id, requestID: request.RequestID, clientName: request.ClientName,
 			promptTokens: len(request.Prompt), seenTokens: len(request.Seen),

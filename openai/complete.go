@@ -15,7 +15,8 @@ import (
 
 const (
 	cursorHeader = "Last-Event-ID"
-	// startHeader has the cursor of a stream's start. A client sends "keep" in it to say that it will use that.
+	// startHeader has the cursor of a stream's start. A client sends "keep" in it to say that it will use that,
+	// or "stay" to say that it knows no other gateway.
 	startHeader = "Baton-Cursor"
 )
 
@@ -89,6 +90,7 @@ func (s *Server) accept(w http.ResponseWriter, r *http.Request, slot *claim, cha
 	c.Client, c.ClientName, c.Weight = slot.account.client, slot.account.name, slot.account.weight
 	c.RequestID, c.Cursor = requestID(r), r.Header.Get(cursorHeader)
 	c.KeepsStartCursor = r.Header.Get(startHeader) == "keep"
+	c.Stays = r.Header.Get(startHeader) == "stay"
 	if c.Resumable || slot.resume {
 		c.Format = fmt.Sprintf("%q %s", c.stops, s.spelling())
 	}

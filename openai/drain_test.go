@@ -54,6 +54,21 @@ func TestDrainingGatewayHandsOffOnlyResumableStreams(t *testing.T) {
 	}
 }
 
+func TestDrainingGatewayFinishesAStreamThatAsksToStay(t *testing.T) {
+	c := newCluster(t).start(1)
+	_, leaving := c.front(), c.front()
+	release := c.holdAt(len("hi") + 2)
+	body := ask(`"prompt":"hi","max_tokens":8,"stream":true,"resumable":true`)
+	stays := leaving.post(body, startHeader, "stay")
+	await(t, "three tokens", func() bool { return leaving.gateway.Stats().Tokens == 3 })
+	goes := leaving.post(body, startHeader, "keep")
+	leaving.gateway.Drain()
+	goes.cursorsUntilCut()
+	time.Sleep(600 * time.Millisecond) // longer than a hand-off
+	release()
+	wantSame(t, len(stays.events()), 8+2)
+}
+
 func TestLoneGatewayFinishesResumableStreams(t *testing.T) {
 	c := newCluster(t).start(1)
 	f := c.front()

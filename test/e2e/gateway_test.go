@@ -9,6 +9,7 @@ import (
 	"strings"
 	"syscall"
 	"testing"
+	"time"
 
 	"fernhollow.example/baton/client"
 	"fernhollow.example/baton/internal/observe/status"
@@ -53,6 +54,7 @@ func TestDrainingGatewayFinishesTheStreamsOfClientsThatKnowNoOther(t *testing.T)
 	must(t, syscall.Kill(leaving.PID, syscall.SIGTERM))
 	awaitRefusal(t, direct, "draining")
 	r.awaitState(leaving.Name, status.Draining)
+	time.Sleep(time.Second) // a reader may come back long after a hand-off would be over
 	completes(t, stream, "to the end", 100)
 	holdsItOpen.Close()
 	r.start(leaving.Name)

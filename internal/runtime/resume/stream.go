@@ -18,7 +18,8 @@ const (
 	// CursorHeader carries a cursor to a gateway.
 	CursorHeader = "Last-Event-ID"
 	// StartHeader carries from a gateway the cursor that serves until its first token. In a
-	// request it says that we keep that cursor, so a drain need not wait for the token.
+	// request it says that we keep that cursor, so a drain need not wait for the token, or that
+	// a drain should not cut the stream at all.
 	StartHeader = "Baton-Cursor"
 
 	// codeGatewayStopped is the one failure that says nothing about the other gateways.
@@ -174,6 +175,9 @@ func (s *Stream) end(err error) {
 func (s *Stream) connect(lost *gateway) error {
 	request := Request{http.MethodPost, s.generation.Path, s.generation.Header.Clone(), s.body()}
 	request.Header.Set(StartHeader, "keep")
+	if !s.watch.hasChoice() { // a hand-off would lose the stream, unless its reader came back at once
+		request.Header.Set(StartHeader, "stay")
+	}
 	if len(s.cursor) > 0 {
 		request.Header.Set(CursorHeader, string(s.cursor))
 	}

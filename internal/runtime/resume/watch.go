@@ -97,6 +97,13 @@ func (w *watch) look() {
 	})
 }
 
+// hasChoice reports whether there is more than one address to ask.
+func (w *watch) hasChoice() bool {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return len(w.gateways) > 1
+}
+
 // verdict returns why a connection is lost, or nil.
 //
 // A silent pulse condemns only the connections that are silent too, and a live one excuses none.
