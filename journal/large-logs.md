@@ -24,9 +24,10 @@ Single runs on 8 cores of a shared machine. Waits are the worst extra ms.
 | Workload | Version | Kill | Freeze | Memory, GiB | Steps/s | CPU a step, µs |
 | --- | --- | --- | --- | --- | --- | --- |
 | `device` | 0a7693a | 516 | 1,581 | 20.6 | 31,600 | 101 |
-| | After, three seeds | 169; 178; 148 | 465; 262; 515 | 6.5 to 6.7 | 31,900 to 32,400 | 78 to 82 |
+| | After, four seeds | 169; 178; 148; 154 | 465; 262; 515; 497 | 6.4 to 6.7 | 31,900 to 32,400 | 78 to 86 |
 | `wide` | 24fc50b | 594 | | 4.8 | 166,000 | 37 |
 | | 0a7693a | 866 | | 5.5 | 182,000 | 35 |
-| | After, three runs | 412; 652; 474 | | 6.0 to 6.6 | 179,000 to 182,000 | 34 to 35 |
+| | After, five runs | 412; 652; 476; 474; 495 | | 5.3 to 6.6 | 181,000; 182,000; 143,000; 179,000; 155,000 | 34 to 44 |
 
 `wide` saturates its cores, so copies get little time, few logs are covered, and it saves no memory. It takes more than before, probably for finished turns that wait to be saved.
+A linter ran beside its two slow runs, on other cores. Whether that explains them was not checked.
