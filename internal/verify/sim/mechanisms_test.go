@@ -90,7 +90,7 @@ func TestStandbysSurviveTheirHoldersMachine(t *testing.T) {
 func TestNewcomerIsNotRushed(t *testing.T) {
 	file := fleetWorkload("packed", faultPlan{Do: "join"})
 	file.Traffic[0].Streams, file.Traffic[0].Output = 260, lengths{60, 0.5, 400}
-	expectHarm(t, file, harm{extra: 100 * time.Millisecond, first: 850 * time.Millisecond, moves: 12})
+	expectHarm(t, file, harm{extra: 100 * time.Millisecond, first: 750 * time.Millisecond, moves: 12})
 }
 
 func TestGatewayThatHearsFewMachinesDoubtsItself(t *testing.T) {
