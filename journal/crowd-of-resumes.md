@@ -77,3 +77,15 @@ On real processes, with the same cluster:
 | Every node is stopped for 3 s, and for 8 s, under 600 streams | The pause and 316 and 312 ms for clients that resume; 137 and 114 ms through the proxy |
 | Time that the proxy adds to the headers, as a difference of medians of 60 requests, each on an idle machine | 0.78 and 0.72 ms for a completion and a chat of 20 bytes; 0.76 and 1.01 ms for 4,000 |
 | A name's one address changes twice, and each old gateway is then killed or drained, under 30 streams on two replicas | No stream is lost; worst extra wait 41 ms |
+
+## Thirty minutes of chaos
+
+`baton chaos --preset peak --replicas 12 --streams 1800 --seed 9171` is 30% of peak, and left the 8 cores half idle. Builds and tests ran beside it at idle priority for about a third of the time.
+
+| Fault | Count | Median, worst extra ms | Goal |
+| --- | --: | --- | --- |
+| A gateway dies | 19 | 246, 474 | 940, one token's time |
+| A stage dies | 38 | 293, **731**; two were over 400 | 400 |
+| Two neighbours; a stage and its heir; a replica | 19 each | 566, 777; 526, 1,109; 1,109, 1,581 | |
+
+Of 44,917 failovers, 86 were not explained by a fault. No token was wrong, but one request of 17,354 failed as diverged. Its prompt was a whole number of chunks, and the rebuild of its last stage reused them all. The last of those positions yields the first token, and the stored turn had left it blank. A rebuild now reuses only the positions before it. That cause is read from the record, and the run was not repeated.

@@ -126,7 +126,8 @@ func (h *Holder) bind(o *owner, m *wire.Bind, now clock.Time) error {
 	case wire.Rebuilding:
 		b.limit, b.target, b.readyAt, b.awaited = m.Limit, m.Limit, m.Limit, true
 		if h.copiesLog { // or else it may be rebuilt for the sake of its log
-			h.reuseStored(b, m.Keys, m.Limit, now)
+			// The last known position yields a token, which a turn with a longer prompt did not store.
+			h.reuseStored(b, m.Keys, min(m.Limit, b.known-1), now)
 		}
 		h.reportReady(b)
 	case wire.Copying:
