@@ -13,7 +13,7 @@ import (
 func TestBenchReplaysATrace(t *testing.T) {
 	r := newRig(t, shape{gateways: 2})
 	bench := slices.Concat([]string{"bench"}, r.cluster.URLs(), modelFlags)
-	output := succeeds(t, append(bench, "--json", "--trace=../../internal/verify/load/testdata/azure-conv-sample.csv", "--speed=20")...)
+	output := succeeds(t, append(bench, "--json", "--trace=../../internal/verify/load/testdata/azure-conv-sample.csv", "--speed=20", "--retries=10")...)
 	var report load.Report
 	must(t, json.Unmarshal([]byte(output), &report))
 	if report.Outcomes != (load.Outcomes{Completed: 40}) || report.FirstToken.Count != 40 || report.BetweenTokens.Count != report.Tokens-40 {

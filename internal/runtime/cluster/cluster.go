@@ -173,11 +173,11 @@ func (c *Cluster) startNodes(ctx context.Context) error {
 	c.scaling.Lock()
 	defer c.scaling.Unlock()
 	stages := c.replicaSlots(0, c.config.Replicas)
-	if err := c.launchAll(ctx, members); err != nil {
-		return err
-	}
-	if err := c.launchAll(ctx, slices.Concat(gateways, stages)); err != nil {
-		return err
+	// Gateways go last, so that each one's first view of the directory has every stage.
+	for _, slots := range [][]*slot{members, stages, gateways} {
+		if err := c.launchAll(ctx, slots); err != nil {
+			return err
+		}
 	}
 	if len(stages) == 0 {
 		return nil
