@@ -55,6 +55,7 @@ func sends(text string) http.HandlerFunc {
 
 func cutAfter(text string) http.HandlerFunc {
 	return func(w http.ResponseWriter, r *http.Request) {
+		_, _ = io.Copy(io.Discard, r.Body) // or the close would be a reset, which can overtake the text
 		sends(text)(w, r)
 		_ = http.NewResponseController(w).Flush()
 		panic(http.ErrAbortHandler)

@@ -87,6 +87,9 @@ func (c *client) followUp() {
 		Prompt:    slices.Concat(last.Prompt, last.Seen, randomPrompt(w.random, 1+w.random.IntN(70))),
 		MaxTokens: 1 + w.random.IntN(24), Sampling: last.Sampling, Resumable: last.Resumable, Client: last.Client,
 	}
+	if whole := len(last.Prompt) / 64 * 64; whole > 0 && w.chance(0.15) { // an edit that ends where a chunk does
+		request.Prompt = request.Prompt[:whole]
+	}
 	if w.chance(0.1) {
 		request.Client = fmt.Sprint("key ", len(w.clients))
 	}

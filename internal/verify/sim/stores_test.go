@@ -133,3 +133,22 @@ func TestATurnFindsItsPrefixOnAReplicaThatOnlyAnotherGatewayUses(t *testing.T) {
 	}
 	s.finish()
 }
+
+func TestARebuildTakesNoTokenFromALongerTurn(t *testing.T) {
+	s := newScript(t, replicas(2), func(s *setup) { s.stages, s.cost, s.keepTurns = 1, 20*time.Microsecond, time.Minute })
+	longer := s.newClient(0, 200, 5)
+	for range 30 { // so that both replicas store it
+		s.repeat(longer)
+	}
+	s.awaitClients()
+	s.runFor(time.Second)
+	turn := longer.request
+	turn.Prompt, turn.Seen, turn.Earlier, turn.MaxTokens = turn.Prompt[:128], nil, owner.Whereabouts{}, 40
+	c := s.send(0, turn)
+	c.follows = longer
+	s.awaitTokens(c, 10)
+	s.kill(s.at(c, 0))
+	reused := s.next(audit.Reused, 0)
+	s.finish()
+	s.expect(c.err == nil && reused.Count == 64, "it ended with %v, after a rebuild that reused %d positions", c.err, reused.Count)
+}
