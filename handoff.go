@@ -77,7 +77,8 @@ func (g *Gateway) movable(now clock.Time) []*owner.Generation {
 	return slices.DeleteFunc(g.owner.Generations(), func(generation *owner.Generation) bool {
 		k, ok := generation.Sink().(*sink)
 		// A client with no cursor would come back as a new request, and might be refused.
-		return !ok || !k.mayHandOff || !k.hasCursor && len(k.tokens) == 0
+		// One that has just resumed may be in the middle of a rebuild, and has waited enough.
+		return !ok || !k.mayHandOff || (!k.hasCursor || k.resumed) && generation.Fresh()
 	})
 }
 
