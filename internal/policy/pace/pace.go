@@ -22,7 +22,8 @@ const (
 	maxShare = 1.0 / 2
 	growth   = 1.25
 
-	safeExposure = 500 * time.Millisecond
+	// SafeExposure is the rebuild time that may wait for a calm moment to be copied.
+	SafeExposure = 500 * time.Millisecond
 )
 
 // Budget is the share of a process's time that goes to work that can wait. The zero value is ready.
@@ -68,10 +69,10 @@ func (b *Budget) Share() float64 {
 	return max(b.share, b.floor)
 }
 
-// Expose takes the rebuild time that a crash would now cause. Beyond safeExposure, copies are what
+// Expose takes the rebuild time that a crash would now cause. Beyond SafeExposure, copies are what
 // keeps the five-second promise, so they get a growing share whatever the delay.
 func (b *Budget) Expose(rebuild time.Duration) {
-	b.floor = min(float64(rebuild-safeExposure)/float64(4*safeExposure), maxShare)
+	b.floor = min(float64(rebuild-SafeExposure)/float64(4*SafeExposure), maxShare)
 }
 
 // FreeAt is when the next piece of work may start.

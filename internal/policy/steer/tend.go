@@ -36,6 +36,9 @@ type place struct {
 
 func (p *place) spare() *owner.Binding { return p.g.Spare(p.stage) }
 
+// slowToRebuild reports whether the stage is too long to go without a standby. Peers cannot share one rebuild.
+func (p *place) slowToRebuild() bool { return !movable(p.g, p.holder) }
+
 // mayLinger reports whether a holder is leaving, and the generation's turn to go has not come.
 func (p *place) mayLinger(h *health.Holder) bool {
 	l := listingOf(peerOf(h))
@@ -325,7 +328,7 @@ func (s *Gateway) addStandby(p *place) {
 		return
 	}
 	class := pace.Standby
-	if s.fleet.NeedsStandbys(p.holder) {
+	if s.fleet.NeedsStandbys(p.holder) || p.slowToRebuild() {
 		class = pace.Needed
 	}
 	if p.current.Peer().Copies() >= s.budget.Window(class) {
@@ -357,10 +360,11 @@ func (s *Gateway) standbyHolder(p *place, toRun bool) *health.Holder {
 }
 
 // mayCopy reports whether a copy of the stage may start. The kernel shares a machine's cores equally,
-// so repairs get them first only if no copy starts there. Work that flees a failing holder still goes.
+// so repairs get them first only if no copy starts there. What the five-second promise needs still goes.
 func (s *Gateway) mayCopy(p *place, to *health.Holder, class pace.Class) bool {
 	from := p.holder
-	if flees := class == pace.Needed && from.Verdict != health.Serving; !flees && (from.Repairing(p.now) || to.Repairing(p.now)) {
+	vital := class == pace.Needed && (from.Verdict != health.Serving || p.slowToRebuild())
+	if !vital && (from.Repairing(p.now) || to.Repairing(p.now)) {
 		return false
 	}
 	return max(peerOf(from).Copies(), peerOf(to).Copies()) < s.budget.WindowBetween(class, max(from.Strain(), to.Strain()))

@@ -73,7 +73,7 @@ func (h *Holder) classify(b *binding) class {
 		return importWork
 	case b.paged || b.yielding && (b.yielded || !h.owes(b)) || position == b.in.Cursor:
 		return noWork
-	case b.role == wire.Copying && (b.pacedLoad || b.loading() && !b.urgent):
+	case b.role == wire.Copying && (b.pacedLoad || b.loading() && !b.urgent && !h.slowToRebuild(b)):
 		return loadWork
 	case b.loading():
 		return importWork
@@ -87,6 +87,11 @@ func (h *Holder) classify(b *binding) class {
 		return rebuildWork
 	}
 	return promptWork
+}
+
+// slowToRebuild reports whether the five-second promise needs a standby, so that only its source may pace it.
+func (h *Holder) slowToRebuild(b *binding) bool {
+	return time.Duration(max(b.known, b.loadTo))*h.sizes.bulk > pace.SafeExposure
 }
 
 // schedule queues a binding if it has work.

@@ -100,7 +100,7 @@ var policyMutants = []struct {
 	}},
 	{"repairs first", "TestRepairsGoBeforeNewStandbys", []patch{
 		{"policy/health/strain.go", "return now < h.domain.repairingUntil", "return false"},
-		{"protocol/holder/schedule.go", " || b.loading() && !b.urgent", ""},
+		{"protocol/holder/schedule.go", " || b.loading() && !b.urgent && !h.slowToRebuild(b)", ""},
 	}},
 	{"homecoming", "TestBentRoutesComeHomeOnABusyFleet", []patch{
 		{"policy/steer/tend.go", "return pace.Standby", "return pace.Rebalance"},
