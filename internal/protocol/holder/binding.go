@@ -167,6 +167,7 @@ func (h *Holder) count(b *binding, sign int, now clock.Time) {
 func (h *Holder) activate(b *binding, m *wire.Activate, now clock.Time) {
 	h.count(b, -1, now)
 	b.role, b.readyAt, b.cold = wire.Current, -1, false
+	b.urgent = b.urgent && b.known > b.prompt // the rest of a new prompt takes its turn among the others
 	b.resume, b.consumed = max(m.Resume, m.Consumed.Length, b.in.Cursor), m.Consumed
 	b.target, b.workSince, b.workFrom = max(b.resume, b.known), now, b.log.Len()
 	h.count(b, +1, now)

@@ -59,3 +59,15 @@ func TestLossyNetworkCausesNoFailover(t *testing.T) {
 		t.Errorf("%d stages failed over", failovers)
 	}
 }
+
+func TestAPromptThatFailedOverHoldsUpNoShorterOne(t *testing.T) {
+	s := newScript(t, replicas(2), standbys, func(s *setup) { s.stages, s.cost = 1, 4*time.Millisecond })
+	long := s.request(1000, 5)
+	s.runFor(time.Second)
+	s.freezeFor(s.at(long, 0), betweenTurns, 10*time.Second)
+	s.runFor(time.Second)
+	short := s.newClient(0, 20, 5)
+	s.runFor(time.Second)
+	s.expect(short.done && short.err == nil && !long.done, "after a second, the short request is done: %v, with %v", short.done, short.err)
+	s.finish()
+}
