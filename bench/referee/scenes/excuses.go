@@ -19,8 +19,8 @@ const (
 	planned effect = "planned"
 	// "A directory member, the leader included: Nothing."
 	memberLost effect = "member lost"
-	// "Its streams are cut, which is a definite failure." http.md: "While it waits for the directory
-	// or its name, every path gives 503."
+	// "Its streams are cut, which is a definite failure." http.md: "A starting gateway lets clients
+	// wait for up to 0.7 s, and then answers 503."
 	gatewayDead effect = "gateway dead"
 	// "Only the client or its proxy can notice. If it wakes, it claims its name
 	// again and goes on with the streams that still have a client."
@@ -28,7 +28,7 @@ const (
 	// "After 2 to 5 s it refuses new requests with 503 and, if there is another gateway, cuts its resumable streams
 	// as if it had died. Other streams wait for the cut to heal, and fail after 29 s."
 	gatewayCutOff effect = "gateway cut off"
-	// http.md: "If there is another gateway, a draining one cuts each resumable stream as soon as it has a token. It finishes the rest."
+	// http.md: "If there is another gateway, a draining one cuts its resumable streams one by one over 450 ms."
 	gatewayDraining effect = "gateway draining"
 	// "With no live replica of a stage, new requests are refused, and accepted ones wait that long
 	// for one." With no quorum: "Streams pause when leases can no longer be proven, and new requests
