@@ -21,12 +21,13 @@ const (
 )
 
 // WindowBetween is Window for two holders, the worse of which has some delay. Copies from many
-// sources meet at one target, which none of their own budgets can see.
-func (b *Budget) WindowBetween(class Class, delay time.Duration) int {
+// sources meet at one target, which none of their own budgets can see. Cheap copies never stop,
+// since a starved machine could least afford the rebuilds that they save.
+func (b *Budget) WindowBetween(class Class, delay time.Duration, cheap bool) int {
 	switch {
 	case class == Needed || delay <= strained:
 		return b.Window(class)
-	case delay <= starved:
+	case delay <= starved || cheap:
 		return min(b.Window(class), 1)
 	}
 	return 0

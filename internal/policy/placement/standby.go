@@ -82,6 +82,11 @@ func (f *Fleet) worthCopying(h *Holder) float64 {
 	return float64(h.Report.Export) / float64(saved)
 }
 
+// CopiesCheaply reports whether a holder's state costs under a tenth as much to copy and load as to rebuild.
+func (f *Fleet) CopiesCheaply(h *Holder) bool {
+	return 10*time.Duration(wire.CopyBytes(f.spec, h.Stage))*(byteCost+loadCost) < f.rebuildCost(h)
+}
+
 // KeepsLoaded reports whether a standby of some length should be in its holder's engine, because
 // loading all of a lost machine's from the store would take too long, and there is memory to spare.
 func (f *Fleet) KeepsLoaded(from, to *Holder, length int) bool {

@@ -367,7 +367,7 @@ func (s *Gateway) mayCopy(p *place, to *health.Holder, class pace.Class) bool {
 	if !vital && (from.Repairing(p.now) || to.Repairing(p.now)) {
 		return false
 	}
-	return max(peerOf(from).Copies(), peerOf(to).Copies()) < s.budget.WindowBetween(class, max(from.Strain(), to.Strain()))
+	return max(peerOf(from).Copies(), peerOf(to).Copies()) < s.budget.WindowBetween(class, max(from.Strain(), to.Strain()), s.fleet.CopiesCheaply(from))
 }
 
 // startCopy replaces a stage's spare by a copy on a holder, if there is one and the budget allows.
