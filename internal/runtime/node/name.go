@@ -78,7 +78,7 @@ func (n *Node) claimWhenFree(ctx context.Context, name string, held func() error
 		if err := n.TryClaim(ctx, name); !errors.Is(err, directory.ErrHeld) {
 			return err
 		}
-		if tries == int(5*directory.DefaultLease/claimEvery) { // longer than a usual drain
+		if tries == int(8*directory.DefaultLease/claimEvery) { // longer than a usual drain
 			n.config.Logger.Warn("waiting for a name that another process holds", "name", name)
 		}
 		if err := held(); err != nil {
