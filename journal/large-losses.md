@@ -39,7 +39,9 @@ Two machines used to drain in 1.3 s. That is 8,000 copies, four times the usual 
 | As fast as the budget allows | 1,312 | 714 |
 | Spread over 6 s | 136 | 178, and one wait of 705 |
 
-The cost is that a drain takes up to 6 s, and a process that waits for the name waits that long.
+That left a wait of up to 2 s at the very end of a drain, outside the referee's window for the fault, which was long taken for noise. The stages were handing their stored turns on, about 300 MB for a machine, all to one heir at once. With `--keep-turns 0` it vanished. Turns now go at 4 MiB a second for each stage, and the worst wait in the 6 s that followed was 86 ms, in one short run. A whole run of `machines-planned` still had one wait of 820 ms outside its events, against 1,814 before.
+
+The cost is that a drain takes up to about 15 s, and a process that waits for the name waits that long.
 
 ## Bends
 
@@ -71,7 +73,7 @@ A machine that was slow, or had lost the directory, was drained by copying from 
 
 ## A lossy network
 
-With 2% of every machine's packets lost, four machines and 32 stages had 88 needless evictions in 7.5 minutes. A heartbeat that is lost twice waits for TCP's timer, 200 ms and then 400, and a permit is shorter. Round trips cannot tell that from a busy fleet, since the quick repairs are only tens of milliseconds. The kernel can: it counts packets that arrive out of order. If most machines show some, all evidence gets the full grace. A stage that really freezes on such a network is then found by its lease, in about 2 s.
+With 2% of every machine's packets lost, four machines and 32 stages had 88 needless evictions in 7.5 minutes. A heartbeat that is lost twice waits for TCP's timer, 200 ms and then 400, and a permit is shorter. Round trips cannot tell that from a busy fleet, since the quick repairs are only tens of milliseconds. The kernel can: it counts packets that arrive out of order. If most machines show some, all evidence gets the full grace. A stage that really freezes on such a network is then found by its lease, in about 2 s. The same cluster then had no eviction in 30 minutes, at the price of waits of up to 2.7 s. Nor did `saturated`, or 35% of `peak`, have any in 30 minutes with no fault.
 
 Asking the kernel only when an answer was late did not work (104 failovers in the simulator, against 159 without and 0 now). Most links were never asked in time.
 
@@ -86,12 +88,14 @@ Asking the kernel only when an answer was late did not work (104 failovers in th
 | With gateways kept more firmly to their own part of the ring; not kept | 1,915 | 5,383 | 7,161 | 409,000 | 53% |
 | 2098fc8 | 3,453 | 3,121 | 2,349 | 426,000 | 49% |
 
-Only in the audited run did the referees check every token, and all were right. The goals of 300 and 750 ms were missed, and churn is worse than the release's.
+Only in the audited run did the referees check every token, and all were right. The audit found no broken promise in 382 million events, and at most one wasted hop for a step. It had no list of faults, so it did not judge waits. The goals of 300 and 750 ms were missed, and churn is worse than the release's.
 
 The longest waits that were traced all passed through one sick machine. Leaving it took a second or two for each stage, because each had to deliver its last output first. 2098fc8 gives that output up after a second. The machine still got work back each time its penalty ended, since it looks well when idle. A penalty that gateways share, or a probation with a few streams, would be the next thing to try. The extra CPU is standbys for every generation, and pairs, which grew from 1,000 to 8,700.
 
 ## What failed
 
 - **Twelve stages pinned to one core of each of twelve machines.** That fleet is saturated before any fault. One power loss cost 30 s before the one grace, and 2.1 to 2.6 s after it. A third cut off still cost 13 to 17 s. The median wait for a core read 2 to 8 ms throughout, so the signal is indeed weak. The kernel's run-queue time would be better, and has not been tried.
+- **No standbys at all on a starved machine.** With `peak` on 16 cores, half of what its ramp needs, false evictions then cost whole rebuilds, and 256 requests failed. Copies that cost under a tenth of their rebuild now go on. The same seed then failed none, and its worst wait was 5.7 s. The release waits 3.2 s there, with first tokens of 80 s.
+- **Pacing every standby's import** left a context of 100,000 positions without a copy, and it waited 6.6 s. That cause was found by reading. Long generations are now exempt.
 - **Rebuilding a slow machine's prompts elsewhere** gained nothing by itself: first tokens were late because the verdict was. A machine is now slow as a whole once half of its stages are.
 - **Pairs only grow.** They went from 300 to 1,700 over six events, and fall only as generations end. Each costs heartbeats. Making a gateway's few orphans draw no more work there helped a little (948 against 1,265 after five events).

@@ -56,7 +56,7 @@ halved the steps a second of `wide`, from 253,000 to 130,000, and left `device` 
 with the delay that the process's machine reports.
 
 **"Delay shows a starved machine."** On separate machines, survivors of a large cut that were busy with rebuilds reported little delay, and were taken for cut off.
-Dead links now get 5 s of grace for 20 s after several machines are lost. That is a mode of the kind that this design set out to remove. Only a grace of 3 s was [run on real machines](separate-machines.md).
+Dead links were given 5 s of grace for 20 s after several machines are lost. That was a mode of the kind that this design set out to remove, and it [never applied to the real cause](large-losses.md). It is gone.
 
 ## Known weakness
 
