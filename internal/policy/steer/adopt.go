@@ -10,7 +10,7 @@ import (
 // earlierStandby returns the holder of that standby if it could be used, and otherwise nil.
 func (s *Gateway) earlierStandby(p *place) *health.Holder {
 	_, h := s.earlierHolders(p.g.Earlier(), p.stage)
-	if h == nil || h == p.holder || h.Verdict != health.Serving || p.plan.avoids(h) || s.unreachable(p, h) {
+	if h == nil || h == p.holder || h.Verdict > health.Suspect || s.health.Stuck(h) || p.plan.avoids(h) || s.unreachable(p, h) {
 		return nil
 	}
 	return h
@@ -23,7 +23,7 @@ func (s *Gateway) adoptStandby(p *place, awaited bool) bool {
 		return false
 	}
 	h := s.earlierStandby(p)
-	if h == nil {
+	if h == nil || !awaited && h.Verdict != health.Serving {
 		return false
 	}
 	p.plan.backup = s.fleet.Replica(h)

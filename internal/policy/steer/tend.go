@@ -161,7 +161,10 @@ func (s *Gateway) prepareHeir(p *place, lastResort bool) {
 	}
 	spare := p.spare()
 	if spare == nil {
-		s.startRebuild(p, lastResort)
+		// A rebuild would take the place of the earlier standby, which has nearly everything.
+		if lastResort || !p.g.MayAdoptOnceLost(p.stage) || s.earlierStandby(p) == nil {
+			s.startRebuild(p, lastResort)
+		}
 		return
 	}
 	if p.current.Serving() {

@@ -57,8 +57,9 @@ func (s *Session) takeFrame(frame []byte, now clock.Time) {
 	if s.unacked == 0 {
 		s.unackedAt = now
 	}
-	t.busy = true
-	if s.unacked += len(frame); s.unacked >= ackBytes || now-s.unackedAt >= ackDelay {
+	t.busy, s.usedAt = true, now
+	s.unacked += len(frame)
+	if s.unacked >= ackBytes || now-s.unackedAt >= ackDelay {
 		s.owesAck = true
 		s.touch()
 	}

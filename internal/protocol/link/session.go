@@ -108,7 +108,7 @@ func (s *Session) Hold() {
 	s.table.busy = true
 }
 
-// Release undoes one Hold. A session with no users closes after a while.
+// Release undoes one Hold. A session with no users closes once no message has come for a while.
 func (s *Session) Release() {
 	s.users--
 	s.usedAt = s.table.now

@@ -151,13 +151,13 @@ func (g *Generation) Earlier() Whereabouts { return g.earlier }
 // been lost at once by a resume whose cursor vouches for the history.
 func (g *Generation) MayAdopt(stage int) bool {
 	slot := &g.slots[stage]
-	switch {
-	case g.id == 0 || g.earlier.Generation == 0 || slot.adopted:
-		return false
-	case slot.current.phase == lost:
-		return slot.continues || g.resumed && g.Fresh()
-	}
-	return slot.continues && slot.current.phase == serving
+	return g.MayAdoptOnceLost(stage) && (slot.current.phase == lost || slot.continues && slot.current.phase == serving)
+}
+
+// MayAdoptOnceLost is what MayAdopt would report if the stage's current binding were lost now.
+func (g *Generation) MayAdoptOnceLost(stage int) bool {
+	slot := &g.slots[stage]
+	return g.id != 0 && g.earlier.Generation != 0 && !slot.adopted && (slot.continues || g.resumed && g.Fresh())
 }
 
 // Accept makes a generation, which waits for Launch. It is likely to reach expected positions.

@@ -1,0 +1,35 @@
+package sim
+
+import (
+	"testing"
+	"time"
+
+	"fernhollow.example/baton/internal/verify/audit"
+)
+
+func TestResumeFindsTheOldStandbyOfAStageThatFrozeWithItsGateway(t *testing.T) {
+	for _, after := range []time.Duration{0, 50 * time.Millisecond, 150 * time.Millisecond, 400 * time.Millisecond} {
+		for stage := range 3 {
+			s := newScript(t, replicas(3), standbys, func(s *setup) { s.gateways = 2 })
+			c := s.streaming(1000)
+			s.runFor(300 * time.Millisecond)
+			s.freezeFor(s.at(c, stage), betweenTurns, 3*time.Second)
+			lost := c.stream.gateway
+			c.hangUp(time.Hour)
+			lost.die(false)
+			s.runFor(after)
+			c.connect()
+			f := s.finish()
+			s.expect(f.Completed == 1 && f.RebuiltPositions+f.OtherRebuiltPositions < 100 && f.Steps < s.stages*1300,
+				"stage %d, resumed after %v, computed its prompt again: %+v", stage, after, f)
+		}
+	}
+}
+
+func TestStandbysOutlastAnIdleLink(t *testing.T) {
+	s := newScript(t, replicas(2), standbys, func(s *setup) { s.stages, s.stepDelay = 1, 100*time.Millisecond })
+	c := s.request(500, 3000)
+	s.runFor(5 * time.Minute)
+	s.finishSmoothly()
+	s.expect(c.err == nil && s.count(audit.Placed, s.gateway()) == 2, "the gateway made %d bindings, want one and its standby", s.count(audit.Placed, s.gateway()))
+}
