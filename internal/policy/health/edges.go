@@ -47,26 +47,37 @@ func (d *Detector) noteEdges(h *Holder, now clock.Time) {
 	for _, instance := range h.Report.Unheard {
 		to := d.byInstance[instance]
 		if to != nil && to != h && !slices.ContainsFunc(h.edges, func(e *edge) bool { return e.open && e.to == to }) {
-			e := &edge{from: h, to: to, since: now, open: true}
-			d.edges, h.edges = append(d.edges, e), append(h.edges, e)
+			h.edges = append(h.edges, &edge{from: h, to: to, since: now, open: true})
 			d.DeadLinks++
 			d.pollAll([]*Holder{to}, now) // it is more likely dead than cut off
 		}
 	}
 }
 
-func (d *Detector) judgeEdges(now clock.Time) {
-	if len(d.edges) == 0 {
-		return
+// edges yields every holder's dead links.
+func (d *Detector) edges(yield func(*edge) bool) {
+	for _, h := range d.holders {
+		for _, e := range h.edges {
+			if !yield(e) {
+				return
+			}
+		}
 	}
-	d.ageEdges(now)
-	for blamed := true; blamed; {
+}
+
+func (d *Detector) judgeEdges(now clock.Time) {
+	left := 0
+	for _, h := range d.holders {
+		d.ageEdges(h, now)
+		left += len(h.edges)
+	}
+	for blamed := left > 0; blamed; {
 		blamed = d.machines && d.blameMachine(now) || d.blameHolder(now)
 	}
 }
 
-func (d *Detector) ageEdges(now clock.Time) {
-	d.edges = slices.DeleteFunc(d.edges, func(e *edge) bool {
+func (d *Detector) ageEdges(h *Holder, now clock.Time) {
+	h.edges = slices.DeleteFunc(h.edges, func(e *edge) bool {
 		e.grace = max(e.grace, d.grace(e.from), d.grace(e.to))
 		// An end that has been silent explains the link, also for a moment after it is back.
 		if e.explained = false; e.from.suspect || e.to.suspect || e.from.down || e.to.down {
@@ -77,11 +88,7 @@ func (d *Detector) ageEdges(now clock.Time) {
 		if e.counts = now >= e.since && e.to.HeardAt >= e.since && e.seenAt > 0; e.to.HeardAt < e.since && e.open && now >= e.since {
 			d.pollAll([]*Holder{e.to, e.from}, now)
 		}
-		over := !e.open && now-e.seenAt > edgeMemory || e.from.Delisted || e.to.Delisted
-		if over {
-			e.from.edges = slices.DeleteFunc(e.from.edges, func(other *edge) bool { return other == e })
-		}
-		return over
+		return !e.open && now-e.seenAt > edgeMemory || e.from.Delisted || e.to.Delisted
 	})
 }
 
@@ -118,7 +125,7 @@ func (d *Detector) blameMachine(now clock.Time) bool {
 		m.evidence = evidence{others: m.evidence.others[:0]}
 	}
 	stalled := 0
-	for _, e := range d.edges {
+	for e := range d.edges {
 		if !e.counts || e.from.Together(e.to) {
 			continue
 		}
@@ -151,7 +158,7 @@ func (d *Detector) blameMachine(now clock.Time) bool {
 func (d *Detector) blameHolder(now clock.Time) bool {
 	var worst *Holder
 	others := map[*Holder][]*Holder{}
-	for _, e := range d.edges {
+	for e := range d.edges {
 		for _, ends := range [][2]*Holder{{e.from, e.to}, {e.to, e.from}} {
 			if h := ends[0]; e.certain(now) && !e.explained && !slices.Contains(others[h], ends[1]) {
 				if others[h] = append(others[h], ends[1]); len(others[h]) > max(len(others[worst]), h.Report.Working) {
@@ -169,16 +176,13 @@ func (d *Detector) blameHolder(now clock.Time) bool {
 
 func (d *Detector) blame(h *Holder, now clock.Time) {
 	h.penalty.impose(Isolated, isolatedReason, isolatedPenalty, now)
-	for _, e := range d.edges {
+	for e := range d.edges {
 		e.explained = e.explained || e.from == h || e.to == h
 	}
 }
 
 // Dead reports whether nothing can be expected to get through between two holders.
 func (d *Detector) Dead(a, b *Holder, now clock.Time) bool {
-	if len(d.edges) == 0 {
-		return false
-	}
 	cut := func(h *Holder) bool { return h.Verdict == Isolated && now-h.domain.cutAt < certainAfter }
 	if !a.Together(b) && (cut(a) || cut(b)) {
 		return true

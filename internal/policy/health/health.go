@@ -145,7 +145,6 @@ type Detector struct {
 	machines   bool // the domains are machines
 
 	observer
-	edges        []*edge
 	lossy        bool // the whole network loses packets
 	lossLookedAt clock.Time
 	usualStrain  time.Duration
@@ -160,9 +159,9 @@ func New(config Config) *Detector {
 
 // Start gives the detector the links of a new instance of the gateway, which has heard from nobody.
 func (d *Detector) Start(links *link.Table) {
-	d.links, d.edges, d.reach.darkStage = links, nil, NoStage
+	d.links, d.reach.darkStage = links, NoStage
 	for _, h := range d.holders {
-		h.silence, h.HeardAt = silence{}, 0
+		h.silence, h.edges, h.HeardAt = silence{}, nil, 0
 		h.Verdict = max(h.Verdict, Unreachable)
 	}
 }
