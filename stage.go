@@ -8,6 +8,7 @@ import (
 	"runtime"
 	"time"
 
+	"fernhollow.example/baton/internal/policy/schedule"
 	"fernhollow.example/baton/internal/protocol/holder"
 	"fernhollow.example/baton/internal/protocol/roster"
 	"fernhollow.example/baton/internal/runtime/clock"
@@ -114,7 +115,7 @@ func StartStage(ctx context.Context, config StageConfig) (*Stage, error) {
 	} else if s.store != nil {
 		settings.Disk = s.store
 	}
-	s.holder = &worker{wake: make(chan struct{}, 1), Holder: holder.New(settings)}
+	s.holder = &worker{wake: make(chan struct{}, 1), Holder: holder.New(settings, schedule.New)}
 	err = p.listen(s.holder, func(question node.Question) ([]byte, error) {
 		if question.Topic != node.TopicDrain {
 			return nil, fmt.Errorf("a stage knows nothing of %q", question.Topic)

@@ -22,6 +22,7 @@ type binding struct {
 	owner             *owner // nil once retired
 	role              wire.Role
 	queued            bool // or parked, or in a job: something will schedule it again
+	offered, putOff   bool // see Scheduler.Queue
 	flow.Place             // among those that wait for a congested link
 	stepping          bool
 	delayed           bool // the last position waits out the step delay
@@ -75,13 +76,13 @@ type binding struct {
 	saving    *saving
 	undecided *wire.Bind // see reuseWhenRead
 
-	cold        bool // a standby that stays in the store
-	urgent      bool // see wire.Bind
-	pacedLoad   bool // a standby that is leaving the store at no one's cost
-	awaited     bool // a spare that a stream waits for, or soon will
-	shelved     bool // in memory.spares
-	cloned      bool // another binding copies its log
-	inLoads     bool // queued in scheduler.loads
+	cold        bool  // a standby that stays in the store
+	urgent      bool  // see wire.Bind
+	pacedLoad   bool  // a standby that is leaving the store at no one's cost
+	awaited     bool  // a spare that a stream waits for, or soon will
+	shelved     bool  // in memory.spares
+	cloned      bool  // another binding copies its log
+	saveMark    uint8 // see Export.Mark
 	workSince   clock.Time
 	workFrom    int // the position at workSince
 	residentAt  clock.Time
@@ -135,7 +136,7 @@ func (h *Holder) bind(o *owner, m *wire.Bind, now clock.Time) error {
 		h.reuse(b, m, 0, now)
 	}
 	b.workFrom = b.in.Cursor
-	h.notePrompt(b, now)
+	h.scheduler.Bound(b, now)
 	h.byGeneration[b.generation] = b
 	if !b.cold {
 		h.claim(b, b.in.Cursor+1, now)

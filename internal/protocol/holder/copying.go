@@ -1,8 +1,6 @@
 package holder
 
 import (
-	"time"
-
 	"fernhollow.example/baton/internal/base/codec"
 	"fernhollow.example/baton/internal/protocol/link"
 	"fernhollow.example/baton/internal/protocol/wire"
@@ -13,59 +11,21 @@ import (
 // This file has the two ends of a standby's copy. What arrives goes to the store, and from there to
 // the engine unless the standby is cold.
 
-// promptCopyTime is how far a copy may fall behind a prompt. No stream waits on it yet.
-const promptCopyTime = 50 * time.Millisecond
-
-// offerCopy queues an export if a standby has fallen far enough behind. It reports whether the
-// link is too congested for that.
+// offerCopy offers the scheduler what a standby lacks. It reports whether the link is too congested for that.
 func (h *Holder) offerCopy(b *binding, f *feed) (congested bool) {
 	if f.exporting || b.paged {
 		return false
-	}
-	behind, lag := b.released-f.Next(), b.owner.copyLag
-	if b.released < b.known-1 {
-		lag = max(lag, int(promptCopyTime/max(h.sizes.bulk, 1)))
-	}
-	if f.catchUp { // so that what is left for the handover fits one export
-		lag = min(lag, h.transferLimit(&h.engine.export)/2)
 	}
 	copyable := h.copyable(b, f)
 	if copyable <= f.Next() && !f.caughtUp {
 		h.sendCopy(b, f, 0, nil, true)
 	}
-	if min(copyable, f.Credit) <= f.Next() || behind <= lag && f.caughtUp && !b.yielding {
-		return false
-	}
-	switch e := (export{b, f}); {
-	case b.yielding:
-		h.queueExport(e, awaitedExport)
-	case f.Link.Congested():
-		return true
-	case f.catchUp:
-		h.queueExport(e, catchUpExport)
-	case f.waiting == notQueued:
-		if h.queueExport(e, routineExport); f.caughtUp && b.released >= b.known {
-			h.queueCompany(f.Link, lag/4)
-		}
-	}
-	return false
+	return min(copyable, f.Credit) > f.Next() && h.scheduler.QueueExport(Export{b, f})
 }
 
-// queueCompany queues every copy on a link that is behind by some positions. A frame costs far more
-// than the few positions of one copy, so all that share a link go together, and then come due together.
-func (h *Holder) queueCompany(s *link.Session, least int) {
-	for _, b := range h.bindings {
-		for _, f := range b.feeds {
-			if f.Link == s && f.copying && !f.exporting && b.released-f.Next() > least {
-				h.queueExport(export{b, f}, routineExport)
-			}
-		}
-	}
-}
-
-func (h *Holder) startCopy(b *binding, f *feed) {
+func (h *Holder) startCopy(b *binding, f *feed, most int) {
 	copyable := h.copyable(b, f)
-	end := min(copyable, f.Credit, f.Next()+h.transferLimit(&h.engine.export))
+	end := min(copyable, f.Credit, f.Next()+most)
 	if !f.closed && !b.paged && end > f.Next() {
 		f.exporting = true
 		h.addTransfer(transfer{from: b, feed: f, start: f.Next(), count: end - f.Next(), all: end == copyable})
@@ -73,7 +33,8 @@ func (h *Holder) startCopy(b *binding, f *feed) {
 }
 
 func (h *Holder) finishCopy(t *transfer) {
-	if t.feed.exporting = false; !t.feed.closed {
+	t.feed.exporting = false
+	if !t.feed.closed {
 		h.sendCopy(t.from, t.feed, t.count, t.bytes, t.all)
 		h.pump(t.from)
 	}

@@ -3,63 +3,65 @@ package holder
 import (
 	"time"
 
+	"fernhollow.example/baton/internal/base/fifo"
 	"fernhollow.example/baton/internal/runtime/clock"
 )
 
 const (
-	// A token may wait this share of the step delay, and at most maxConvoyWait, for the next.
-	convoyWaitShare = 4
-	maxConvoyWait   = 12 * time.Millisecond
-	// maxConvoyWork is the model's time beyond which a larger convoy saves little and waits longer.
-	maxConvoyWork = 500 * time.Microsecond
-	// maxConvoy is the same for cheap steps, since the gateway spends more on a token than such a stage does.
-	maxConvoy = 48
+	// A token may wait this share of the step delay, and at most maxBatchWait, for the next.
+	batchWaitShare = 4
+	maxBatchWait   = 12 * time.Millisecond
+	// MaxBatchWork is the model's time beyond which a larger batch saves little and waits longer.
+	MaxBatchWork = 500 * time.Microsecond
+	// maxBatch is the same for cheap steps, since the gateway spends more on a token than such a stage does.
+	maxBatch = 48
 )
 
 // delayLine holds each token's output for the model's step delay.
 //
 // Waking a process costs far more than a cheap step, so outputs that come due close together leave
 // together. They then arrive together at every later stage and for every later token, so the wait
-// to join such a convoy is paid about once per generation. A lone token never waits.
+// to join such a batch is paid about once per generation. A lone token never waits.
 type delayLine struct {
-	bindings queue[*binding]
-	convoys  queue[convoy]
+	bindings fifo.Queue[*binding]
+	batches  fifo.Queue[batch]
 }
 
-type convoy struct {
+type batch struct {
 	firstDue, due clock.Time
 	count         int
 }
 
 func (d *delayLine) add(b *binding, now clock.Time, delay, cost time.Duration) {
 	due := now + delay
-	d.bindings.push(b)
-	if d.convoys.len() > 0 {
-		last := d.convoys.last()
-		near := due-last.firstDue <= min(delay/convoyWaitShare, maxConvoyWait)
-		if due == last.due || near && last.count < maxConvoy && time.Duration(last.count)*cost < maxConvoyWork {
+	d.bindings.Push(b)
+	if d.batches.Len() > 0 {
+		last := d.batches.Last()
+		near := due-last.firstDue <= min(delay/batchWaitShare, maxBatchWait)
+		if due == last.due || near && last.count < maxBatch && time.Duration(last.count)*cost < MaxBatchWork {
 			last.due = due
 			last.count++
 			return
 		}
 	}
-	d.convoys.push(convoy{firstDue: due, due: due, count: 1})
+	d.batches.Push(batch{firstDue: due, due: due, count: 1})
 }
 
 func (d *delayLine) deadline() clock.Time {
-	if d.convoys.len() == 0 {
+	if d.batches.Len() == 0 {
 		return clock.Never
 	}
-	return d.convoys.first().due
+	return d.batches.First().due
 }
 
 func (h *Holder) releaseDue(now clock.Time) {
 	for h.delays.deadline() <= now {
-		convoy := h.delays.convoys.pop()
-		h.noteDelay(convoy.due, now)
-		for range convoy.count {
-			b := h.delays.bindings.pop()
-			if b.delayed = false; !b.dropped {
+		batch := h.delays.batches.Pop()
+		h.noteDelay(batch.due, now)
+		for range batch.count {
+			b := h.delays.bindings.Pop()
+			b.delayed = false
+			if !b.dropped {
 				h.release(b, b.log.Len())
 			}
 		}

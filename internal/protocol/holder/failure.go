@@ -22,8 +22,6 @@ const (
 	// maxFailedInARow is how many generations may fail with no good call between them. It is for an
 	// engine that has no peer to be compared with.
 	maxFailedInARow = 16
-	// trialTime is how long the fixed cost of the calls for all bindings on trial may take.
-	trialTime = 500 * time.Millisecond
 	// watchEvery is how often the holder wakes while it waits for something that may never come.
 	watchEvery = 200 * time.Millisecond
 )
@@ -36,8 +34,6 @@ var (
 
 // engineRecord is what the holder has seen of its engine.
 type engineRecord struct {
-	run, export, load costModel
-
 	calls   uint32
 	worked  bool     // the last call did
 	failed  []uint64 // the generations that have failed since a call worked
@@ -131,27 +127,6 @@ func (h *Holder) abandon(o *owner, now clock.Time) {
 			h.giveUpWith(b, wire.Dropped{Cause: wire.ModelStuck, Call: h.engine.calls + 1}, now)
 		default:
 			h.giveUp(b, wire.Abandoned, now)
-		}
-	}
-}
-
-// fillTrial makes a call of bindings on trial, and of as few as there is time for.
-func (h *Holder) fillTrial(positions int, now clock.Time) {
-	job := &h.job
-	company := int(time.Duration(h.trials.len())*h.engine.run.call()/trialTime) + 1
-	if steps := h.config.Limits.Steps; steps > 0 {
-		company = min(company, steps)
-	}
-	for h.trials.len() > 0 && len(job.steps) < company && job.positions < positions {
-		b := h.trials.peek()
-		if b.trial.Alone && !job.empty() {
-			return
-		}
-		h.start(h.trials.pop(), trialWork, max(min(positions-job.positions, b.trial.Positions-b.log.Len()), 1), now)
-		if b.trial.Alone && len(job.steps) > 0 {
-			job.trying, h.unflushed = b, true
-			h.coder.Send(b.owner.link, &wire.Trying{Binding: b.id, Stage: wire.CallBegins})
-			return
 		}
 	}
 }

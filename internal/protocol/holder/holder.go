@@ -1,10 +1,11 @@
 // Package holder is a stage's state machine. It does no I/O and never calls the model itself:
-// its driver takes a [Job] from Next, runs it, and hands it to Finish.
+// its driver takes a [Job] from Next, runs it, and hands it to Finish. A [Scheduler] chooses
+// what goes into each job.
 //
 // Its invariants:
 //
 //   - A binding computes each position once, in order.
-//   - A step starts only under a live lease, a live permit and a current binding, checked in Next.
+//   - A step starts only under a live lease, a live permit and a current binding, checked in verbs.go.
 //   - Nothing beyond what downstream consumed is computed or served before the log has matched it.
 //   - A binding serves a reader from wherever it asks, or else gives up and is rebuilt. See logs.go.
 //   - A position enters the engine only once memory has been claimed for it.
@@ -17,7 +18,6 @@ import (
 	"fernhollow.example/baton/internal/base/blocks"
 	"fernhollow.example/baton/internal/base/codec"
 	"fernhollow.example/baton/internal/base/ids"
-	"fernhollow.example/baton/internal/policy/pace"
 	"fernhollow.example/baton/internal/protocol/flow"
 	"fernhollow.example/baton/internal/protocol/link"
 	"fernhollow.example/baton/internal/protocol/store"
@@ -99,7 +99,13 @@ type Holder struct {
 	draining            bool
 	tickedAt, checkedAt clock.Time
 
-	scheduler
+	scheduler Scheduler
+	costs     Costs
+	job       Job
+	running   bool
+	unflushed bool // Next has sent messages
+	closing   []model.State
+
 	delays  delayLine
 	engine  engineRecord
 	memory  memory
@@ -110,7 +116,7 @@ type Holder struct {
 }
 
 // New returns a holder, which does nothing until Start.
-func New(config Config) *Holder {
+func New(config Config, newScheduler func(*Holder) Scheduler) *Holder {
 	spec := config.Spec
 	h := &Holder{
 		config: config, inBytes: spec.InBytes(config.Stage), outBytes: spec.OutBytes(config.Stage),
@@ -123,13 +129,15 @@ func New(config Config) *Holder {
 	h.store = store.New(store.Config{
 		ChunkBytes: h.chunkPositions * h.copyBytes, Disk: config.Disk, DiskBytes: diskPerMemory * config.Memory, Changed: h.storeChanged,
 	})
+	h.SetCosts(Costs{})
+	h.scheduler = newScheduler(h)
 	return h
 }
 
 // Start gives the holder the links of a new instance.
 func (h *Holder) Start(links *link.Table) {
 	h.links = links
-	h.budget = pace.Budget{} // or the freeze that ended the last instance would count as a wait for a core
+	h.scheduler.Restarted()
 }
 
 // Stop drops every binding, because the instance is over. Its table is thrown away unflushed.
@@ -158,12 +166,14 @@ func (h *Holder) Live() int { return h.stats.Live }
 // Stats returns the present figures.
 func (h *Holder) Stats() Stats {
 	stats := h.stats
-	h.weigh(max(h.tickedAt, h.backlog.weighedAt))
-	stats.Backlog, stats.Lag = h.backlog.total, h.reports.lag.Delay(h.tickedAt)
-	stats.Waiting = h.tokens.len() + h.trials.len() + h.loads.len() + len(h.imports) + len(h.rebuilds) + h.prompts.len() + len(h.memory.waiting)
+	load := h.scheduler.Report(true, h.tickedAt)
+	stats.Backlog, stats.Lag, stats.Waiting = load.Backlog, load.Lag, len(h.memory.waiting)
 	stats.HeldBytes, stats.DiskBytes, stats.KeptBytes = h.store.Memory(), h.store.OnDisk(), h.store.Kept()
 	for _, b := range h.bindings {
 		stats.HeldBytes += h.heldBy(b)
+		if b.offered {
+			stats.Waiting++
+		}
 	}
 	return stats
 }
@@ -264,11 +274,8 @@ const checkEvery = 40 * time.Millisecond
 // Deadline is the latest time for the next Tick.
 func (h *Holder) Deadline() clock.Time {
 	deadline := min(h.delays.deadline(), h.reports.next, h.store.Deadline())
-	if h.hasPacedWork() && !h.running && h.budget.FreeAt() > h.tickedAt {
-		deadline = min(deadline, h.budget.FreeAt())
-	}
-	if h.prompts.len() > 0 && !h.running && h.promptsRestUntil > h.tickedAt {
-		deadline = min(deadline, h.promptsRestUntil)
+	if !h.running {
+		deadline = min(deadline, h.scheduler.Deadline(h.tickedAt))
 	}
 	if h.running || len(h.turns.retired)+len(h.turns.heldUp)+len(h.fetching)+len(h.memory.waiting)+len(h.unheard) > 0 || h.bequest.pending() {
 		deadline = min(deadline, h.tickedAt+watchEvery)

@@ -12,11 +12,11 @@ import (
 )
 
 // longJob is the time beyond which a job would hold up timers and I/O if it had the only thread.
-const longJob = 3 * sliceTime
+const longJob = 3 * time.Millisecond
 
-// Job is one turn of the model. Run may be called while other goroutines use the holder.
+// Job is what the model does at one go. Run may be called while other goroutines use the holder.
 type Job struct {
-	// Long is set if the job may take much more than a slice.
+	// Long is set if the job may take over longJob.
 	Long bool
 
 	closing    []model.State
@@ -29,14 +29,18 @@ type Job struct {
 	stateBytes int
 	err        error // of the steps
 
-	positions, promptPositions, bytes int // of steps
-	tokens, hasRebuilds, paced        bool
-	trying                            *binding // whose owner has been told of this call
-	transferTime, expected            time.Duration
-	startedAt                         clock.Time
+	open                   bool     // verbs may add to it
+	positions, transferred int      // of steps, and of transfers
+	trying                 *binding // whose owner has been told of this call
+	expected               time.Duration
+	startedAt              clock.Time
 }
 
-func (j *Job) empty() bool { return len(j.steps)+len(j.transfers)+len(j.kept) == 0 }
+// Empty reports whether nothing has been added to the job.
+func (j *Job) Empty() bool { return len(j.steps)+len(j.transfers)+len(j.kept) == 0 }
+
+// Size is the number of steps in the job, and of their positions.
+func (j *Job) Size() (steps, positions int) { return len(j.steps), j.positions }
 
 // Run does the job. It touches only the states and buffers that Next pinned for it.
 func (j *Job) Run(engine model.Engine) {
@@ -65,13 +69,11 @@ func (b *binding) stateIn(engine model.Engine) model.State {
 }
 
 // addStep puts up to most of a binding's waiting positions into the job, and returns how many.
-func (h *Holder) addStep(b *binding, most int) int {
+func (h *Holder) addStep(b *binding, most int, mayGather bool) int {
 	job, position := &h.job, b.log.Len()
-	most = min(most, max((h.sizes.bytes-job.bytes)/max(h.inBytes, h.outBytes), 1))
 	in, count := b.inputs.next(position, most)
 	out, count := b.log.Space(count)
-	// Copying is worth it only to save a call that costs something by itself.
-	gather := count < most && h.sizes.rider > 0
+	gather := count < most && mayGather
 	if gather {
 		count, in, out = most, job.space(most*h.inBytes), job.space(most*h.outBytes)
 		b.inputs.copyTo(in, position, count, h.inBytes)
@@ -79,7 +81,6 @@ func (h *Holder) addStep(b *binding, most int) int {
 	b.stepping = true
 	b.pins++
 	job.positions += count
-	job.bytes += count * max(h.inBytes, h.outBytes)
 	job.bindings, job.gathered = append(job.bindings, b), append(job.gathered, gather)
 	job.steps = append(job.steps, model.Step{
 		Position: position, Count: count, PromptLength: b.prompt, In: in[:count*h.inBytes], Out: out,
@@ -94,16 +95,32 @@ func (j *Job) space(size int) []byte {
 	return j.scratch[used : used+size : used+size]
 }
 
-func (h *Holder) startJob(now clock.Time) {
-	job := &h.job
-	h.running, h.tokensLast = true, job.tokens
-	job.startedAt, job.stateBytes = now, h.config.Spec.StateBytes
-	if len(job.steps) > 0 {
-		job.expected = h.engine.run.most(job.positions)
-	} else if job.transferTime < unknownTransfer {
-		job.expected = max(job.transferTime, h.engine.run.call(), 1)
+// HasWork reports whether Next may return a job.
+func (h *Holder) HasWork(now clock.Time) bool { return len(h.closing) > 0 || h.mayFill(now) }
+
+func (h *Holder) mayFill(now clock.Time) bool {
+	return h.links.Leased(now) && h.engine.failure == nil && h.scheduler.HasWork(now)
+}
+
+// Next returns what the model should do now, or nil. The job must be run at once, since its
+// permits were checked at now, and handed to Finish before the next call. If tick is set, Next has
+// been an event like any other, whose messages must go out before the job runs.
+func (h *Holder) Next(now clock.Time) (job *Job, tick bool) {
+	job = &h.job
+	job.startedAt, job.stateBytes, job.expected = now, h.config.Spec.StateBytes, max(h.costs.Run.Of(0), 1)
+	for job.Empty() && h.mayFill(now) {
+		job.open = true
+		job.expected = h.scheduler.Fill(now)
+		job.open = false
 	}
-	job.Long = job.expected == 0 || job.expected > longJob
+	job.closing, h.closing = h.closing, job.closing[:0]
+	h.store.StartReads(now)
+	tick, h.unflushed = h.unflushed, false
+	if job.Empty() && len(job.closing) == 0 {
+		return nil, tick
+	}
+	h.running, job.Long = true, job.expected == 0 || job.expected > longJob
+	return job, tick
 }
 
 // Finish takes the results of the job that Next returned.
@@ -115,14 +132,17 @@ func (h *Holder) Finish(job *Job, now clock.Time) {
 		h.reports.longestEnd = now
 	}
 	if len(job.steps) > 0 {
-		h.finishSteps(job, took, now)
+		h.finishSteps(job, now)
 	}
 	for _, b := range job.kept {
 		h.finishKept(b, now)
 	}
-	if len(job.transfers) > 0 {
-		h.finishTransfers(job, took, now)
+	failed := job.err != nil
+	for i := range job.transfers {
+		failed = failed || job.transfers[i].err != nil
+		h.finishTransfer(&job.transfers[i], now)
 	}
+	h.scheduler.Finished(took, failed, now)
 	clear(job.closing)
 	clear(job.transfers)
 	clear(job.steps)
@@ -133,7 +153,7 @@ func (h *Holder) Finish(job *Job, now clock.Time) {
 	}
 }
 
-func (h *Holder) finishSteps(job *Job, took time.Duration, now clock.Time) {
+func (h *Holder) finishSteps(job *Job, now clock.Time) {
 	failure, culprit := h.judgeCall(job.err, job.bindings), -1
 	if blamed, ok := errors.AsType[*model.StepError](job.err); ok && blamed.Index >= 0 && blamed.Index < len(job.steps) {
 		culprit, failure.Cause, failure.Alone = blamed.Index, wire.StepFailed, true
@@ -147,19 +167,10 @@ func (h *Holder) finishSteps(job *Job, took time.Duration, now clock.Time) {
 		}
 		h.finishStep(b, &job.steps[i], job.gathered[i], now)
 	}
-	if job.err != nil {
-		return // a call that fails at once says nothing of the cost
+	if job.err == nil {
+		h.stats.Batches++
+		h.memory.steppedAt = now
 	}
-	h.stats.Batches++
-	h.memory.steppedAt = now
-	h.engine.run.add(took, job.positions)
-	if job.promptPositions > 0 {
-		h.stretch.add(now-h.promptsSince, h.engine.run.of(job.promptPositions))
-		h.promptsSince, h.promptsTook = now, min(took, 2*h.engine.run.of(job.positions))
-		h.promptsRestUntil = now + h.budget.PromptRest()
-	}
-	h.resize()
-	h.tellOfBurst(now)
 }
 
 func (h *Holder) finishStep(b *binding, step *model.Step, gathered bool, now clock.Time) {
@@ -205,7 +216,7 @@ func (h *Holder) extended(b *binding, count int, delayLast bool, now clock.Time)
 	}
 	if delayLast {
 		b.delayed = true
-		h.delays.add(b, now, h.config.Spec.StepDelay, h.engine.run.position())
+		h.delays.add(b, now, h.config.Spec.StepDelay, time.Duration(h.costs.Run.Slope))
 		length--
 	}
 	if length > b.released {

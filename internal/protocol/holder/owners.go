@@ -19,9 +19,8 @@ const (
 
 // owner is a gateway, as one holder knows it.
 type owner struct {
-	link                 *link.Session
-	term                 uint32
-	permitUntil          clock.Time
+	link *link.Session
+	permit
 	parked               []*binding // waiting for a permit
 	reportEvery          time.Duration
 	reportAt, reportedAt clock.Time
@@ -51,10 +50,12 @@ func (h *Holder) tellOwners(m wire.Message, except *link.Session) {
 
 func (h *Holder) permit(o *owner, m *wire.Permit, now clock.Time) {
 	h.raiseTerm(o, m.Term, now)
-	o.permitUntil = max(o.permitUntil, m.Until)
+	o.extend(m.Until)
 	o.reportEvery, o.copyLag = max(m.ReportEvery, minReportEvery), m.CopyLag
 	h.reports.latestEvery = o.reportEvery
-	h.backlog.noteRefusals(m.Refusing, now)
+	if m.Refusing {
+		h.scheduler.Overloaded(now)
+	}
 	if m.Poll {
 		h.report(o, now)
 	}
@@ -68,8 +69,7 @@ func (h *Holder) permit(o *owner, m *wire.Permit, now clock.Time) {
 
 // raiseTerm drops the bindings that the owner took back while it could not reach us.
 func (h *Holder) raiseTerm(o *owner, term uint32, now clock.Time) {
-	if term > o.term {
-		o.term = term
+	if o.raise(term) {
 		h.dropAll(o, now)
 	}
 }

@@ -96,7 +96,7 @@ func (h *Holder) longestTurn() time.Duration {
 }
 
 func (h *Holder) rebuildTime(b *binding) time.Duration {
-	return h.sizes.bulk * time.Duration(b.log.Len())
+	return h.costs.Bulk * time.Duration(b.log.Len())
 }
 
 // residence is how long a binding's turn lasts. It is cut short once the next in line has waited long, so
@@ -105,7 +105,7 @@ func (h *Holder) residence(b *binding, spills bool, waited time.Duration) time.D
 	start := max(b.startingAt-b.residentAt, 0)
 	least, wanted := max(2*h.rebuildTime(b), start+min(start/2, h.longestTurn())), h.longestTurn()
 	if spills {
-		least = min(2*(h.engine.export.of(b.log.Len())+h.engine.load.of(b.log.Len())), wanted)
+		least = min(2*(h.costs.Export.Of(b.log.Len())+h.costs.Import.Of(b.log.Len())), wanted)
 		wanted = min(time.Duration(b.claimed)*residencePerByte, wanted)
 	}
 	if waited > roundTime/2 {

@@ -40,7 +40,7 @@ func (h *Holder) window(b *binding) int {
 	if b.role == wire.Copying {
 		return max(4*h.config.Window/h.copyBytes, 4)
 	}
-	return max(h.config.Window/h.inBytes, min(2*h.sizes.slice, maxWindow/h.inBytes), 2)
+	return max(h.config.Window/h.inBytes, min(2*h.costs.Slice, maxWindow/h.inBytes), 2)
 }
 
 func (h *Holder) creditFor(b *binding) int {

@@ -3,8 +3,6 @@ package holder
 import (
 	"time"
 
-	"fernhollow.example/baton/internal/policy/pace"
-	"fernhollow.example/baton/internal/protocol/wire"
 	"fernhollow.example/baton/internal/runtime/clock"
 )
 
@@ -28,7 +26,6 @@ type reports struct {
 	toldLive int // the load when every owner was last told of a rise, at toldAt
 	toldAt   clock.Time
 
-	lag        pace.Standing
 	longestEnd clock.Time // when the last long job ended
 
 	working int // see wire.Report
@@ -39,7 +36,6 @@ type reports struct {
 func newReports() reports {
 	return reports{
 		next: clock.Never, latestEvery: 60 * time.Millisecond,
-		lag: pace.Standing{Period: 250 * time.Millisecond},
 	}
 }
 
@@ -107,27 +103,22 @@ func (h *Holder) tendOwners(now clock.Time) {
 // noteDelay takes the lateness of a timer as the wait for a core, unless the engine may have caused it.
 func (h *Holder) noteDelay(due, now clock.Time) {
 	if now >= due && !h.running && due > h.reports.longestEnd {
-		h.budget.Observe(now-due, now)
+		h.scheduler.WaitedForCore(now-due, now)
 	}
 }
 
 func (h *Holder) report(o *owner, now clock.Time) {
 	r := &h.reports
-	if now-r.weighedAt > minReportEvery {
+	fresh := now-r.weighedAt > minReportEvery
+	if fresh {
 		r.weighedAt = now
-		h.weigh(now)
-		h.budget.Expose(h.backlog.exposed)
 	}
-	leaseLeft := max(h.links.LeaseLeft(now), 0)
-	report := wire.Report{
-		Term: o.term, Others: h.stats.Live - o.live, Cores: h.config.Cores,
-		Memory: h.capacity(), Reserved: h.stats.ReservedBytes, Held: h.capacity() - h.free() - h.store.Spare(), Kept: h.store.Kept(),
-		Costs:   h.costs(),
-		Backlog: h.backlog.total, Waits: h.backlog.waits, Standing: h.backlog.standing, Exposed: h.backlog.exposed,
-		Lag: r.lag.Delay(now), Delay: h.budget.Delay(),
-		Unrenewed: max(h.links.SinceRenewal(now), 0), LeaseLeft: leaseLeft,
-		Unheard: h.unheardInstances(), Working: r.working, Repairing: h.repairing(), Draining: h.draining,
-	}
+	report := h.scheduler.Report(fresh, now)
+	report.Term, report.Others, report.Cores = o.term, h.stats.Live-o.live, h.config.Cores
+	report.Memory, report.Reserved = h.capacity(), h.stats.ReservedBytes
+	report.Held, report.Kept = h.capacity()-h.free()-h.store.Spare(), h.store.Kept()
+	report.Unrenewed, report.LeaseLeft = max(h.links.SinceRenewal(now), 0), max(h.links.LeaseLeft(now), 0)
+	report.Unheard, report.Working, report.Draining = h.unheardInstances(), r.working, h.draining
 	if h.running {
 		report.Running, report.Expected = max(now-h.job.startedAt, 0), h.job.expected
 	}

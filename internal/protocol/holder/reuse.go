@@ -82,7 +82,7 @@ func (h *Holder) clone(b, old *binding, now clock.Time) bool {
 		return false
 	}
 	old.cloned = true
-	length, limit := h.begin(b, old, old.log.Len(), slices.Clone(old.inSums.at), now), h.transferLimit(&h.engine.export)
+	length, limit := h.begin(b, old, old.log.Len(), slices.Clone(old.inSums.at), now), h.costs.MaxExport
 	for start := 0; start < length; start += limit {
 		old.pins++
 		b.clones = append(b.clones, transfer{from: old, to: b, start: start, count: min(limit, length-start)})

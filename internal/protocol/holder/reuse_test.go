@@ -1,4 +1,4 @@
-package holder
+package holder_test
 
 import (
 	"log/slog"
@@ -8,6 +8,8 @@ import (
 	"time"
 
 	"fernhollow.example/baton/directory"
+	"fernhollow.example/baton/internal/policy/schedule"
+	"fernhollow.example/baton/internal/protocol/holder"
 	"fernhollow.example/baton/internal/protocol/link"
 	"fernhollow.example/baton/internal/protocol/wire"
 	"fernhollow.example/baton/internal/runtime/clock"
@@ -103,7 +105,7 @@ func TestAResumeTakesStateOnlyFromAnOwnerThatIsOutOfTouch(t *testing.T) {
 	} {
 		t.Run(test.story, func(t *testing.T) {
 			spec := model.Spec{Stages: 1, MaxPositions: 10}
-			h := New(Config{Spec: spec, Memory: 1 << 30, Window: DefaultWindow, Logger: quiet})
+			h := holder.New(holder.Config{Spec: spec, Memory: 1 << 30, Window: holder.DefaultWindow, Logger: quiet}, schedule.New)
 			stage := newProcess("old", 1, h)
 			h.Start(stage.Table)
 
@@ -114,10 +116,10 @@ func TestAResumeTakesStateOnlyFromAnOwnerThatIsOutOfTouch(t *testing.T) {
 			test.happen(stage, conn)
 			bindFrom(stage, resumed, first, 2)
 
-			if h.stats.Reused != 1 {
-				t.Fatalf("the resume reused %d positions, want 1", h.stats.Reused)
+			if h.Stats().Reused != 1 {
+				t.Fatalf("the resume reused %d positions, want 1", h.Stats().Reused)
 			}
-			if takenOver := h.byGeneration[first] == nil; takenOver != test.takenOver {
+			if takenOver := h.Live() == 1; takenOver != test.takenOver {
 				t.Errorf("taken over is %v, want %v", takenOver, test.takenOver)
 			}
 		})

@@ -15,29 +15,24 @@ import (
 type saving struct {
 	chunks    []*store.Chunk // by number; nil where the store has it already
 	next, end int
-	waiting   urgency
 	running   bool
 	heldUp    bool // by the disk
 	awaited   bool
 }
 
 func (h *Holder) offerSave(b *binding) {
-	switch s := b.saving; {
-	case s == nil || s.running:
-	case s.awaited:
-		h.queueExport(export{from: b}, awaitedExport)
-	default:
-		h.queueExport(export{from: b}, routineExport)
+	if b.saving != nil && !b.saving.running {
+		h.scheduler.QueueExport(Export{from: b})
 	}
 }
 
-func (h *Holder) startSave(b *binding, now clock.Time) {
+func (h *Holder) startSave(b *binding, most int, now clock.Time) {
 	s, size := b.saving, h.chunkPositions
 	for s.chunks[s.next/size] == nil {
 		s.next += size
 	}
 	end := s.next
-	most := min(h.transferLimit(&h.engine.export), max(int(h.buffers()/2)/(size*h.copyBytes), 1)*size)
+	most = min(most, max(int(h.buffers()/2)/(size*h.copyBytes), 1)*size)
 	for limit := min(s.end, s.next+most); end < limit && s.chunks[end/size] != nil; {
 		end = min((end/size+1)*size, limit)
 	}

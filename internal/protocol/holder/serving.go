@@ -13,9 +13,9 @@ import (
 
 const (
 	maxEarly = 1 << 16
-	// promptChunkTime is how much of a prompt is computed before it is passed on. Less would
+	// PromptChunkTime is how much of a prompt is computed before it is passed on. Less would
 	// wake the next stage more often, and more would leave it idle.
-	promptChunkTime = 4 * time.Millisecond
+	PromptChunkTime = 4 * time.Millisecond
 )
 
 var errTooManyEarly = errors.New("too many subscriptions to bindings that do not exist")
@@ -26,10 +26,10 @@ type feed struct {
 	consumed  wire.Mark // what the reader had before; zero once the log has matched it
 	secured   int       // see wire.Secured
 	copying   bool
-	caughtUp  bool    // a copying reader has been told that it had everything
-	catchUp   bool    // the reader is about to take over
-	exporting bool    // a transfer for it is running
-	waiting   urgency // of the export that is queued for it
+	caughtUp  bool  // a copying reader has been told that it had everything
+	catchUp   bool  // the reader is about to take over
+	exporting bool  // a transfer for it is running
+	mark      uint8 // see Export.Mark
 	closed    bool
 }
 
@@ -128,7 +128,7 @@ func (h *Holder) release(b *binding, length int) {
 	}
 	unsent := length - b.released
 	morePrompt := length < b.known-1 && b.log.Len() < b.in.Cursor && !b.yielding
-	if morePrompt && h.engine.run.of(unsent) < promptChunkTime && unsent*h.outBytes < h.config.Window/4 {
+	if morePrompt && h.costs.Run.Of(unsent) < PromptChunkTime && unsent*h.outBytes < h.config.Window/4 {
 		return
 	}
 	b.released = max(b.released, length)

@@ -3,6 +3,7 @@ package holder
 import (
 	"encoding/binary"
 	"slices"
+	"time"
 
 	"fernhollow.example/baton/internal/protocol/store"
 	"fernhollow.example/baton/internal/protocol/wire"
@@ -86,8 +87,8 @@ func (h *Holder) fetchUpTo(b *binding, end int) {
 }
 
 // startImport adds a binding's next stored positions to the job, or has it wait for them.
-func (h *Holder) startImport(b *binding, now clock.Time) {
-	size, limit := h.chunkPositions, h.transferLimit(&h.engine.load)
+func (h *Holder) startImport(b *binding, limit int, now clock.Time) {
+	size := h.chunkPositions
 	h.fetchUpTo(b, (b.loadFrom+max(2*limit, readAhead/h.copyBytes))/size+1)
 	end := b.loadFrom
 	for end < min(b.loadTo, b.loadFrom+limit) && b.stored[end/size].Ready() {
@@ -97,7 +98,6 @@ func (h *Holder) startImport(b *binding, now clock.Time) {
 		h.awaitChunk(b, b.stored[end/size], now)
 		return
 	}
-	h.job.hasRebuilds = h.job.hasRebuilds || !h.job.paced
 	bytes := h.addTransfer(transfer{to: b, start: b.loadFrom, count: end - b.loadFrom})
 	for start := b.loadFrom; b.loadFrom < end; {
 		number, offset := b.loadFrom/size, b.loadFrom%size
@@ -187,8 +187,8 @@ func (h *Holder) giveUpOnSlowReads(now clock.Time) {
 		return
 	}
 	for _, b := range slices.Clone(h.fetching) {
-		recompute := h.sizes.bulk * clock.Time(b.loadTo-b.loadFrom)
-		if !b.dropped && now-b.queuedAt > min(recompute, maxPassedOver) {
+		recompute := h.costs.Bulk * clock.Time(b.loadTo-b.loadFrom)
+		if !b.dropped && now-b.queuedAt > min(recompute, time.Second) {
 			h.giveUpReading(b, now)
 		}
 	}

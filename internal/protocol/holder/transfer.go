@@ -9,8 +9,8 @@ import (
 	"fernhollow.example/baton/model"
 )
 
-// unknownTransfer stands for the time of a kind of transfer that has never been made. It fills a job.
-const unknownTransfer = time.Hour
+// CopyByteTime is roughly the CPU time that both ends spend on a byte of a copy, mostly on finding it a page.
+const CopyByteTime = 3 * time.Nanosecond
 
 // transfer moves positions of state out of the engine (from), into it (to), or both.
 // What leaves goes to a standby (feed), or with neither feed nor to, into the store.
@@ -49,13 +49,8 @@ func lastInSum(bytes []byte) uint32 {
 
 // addTransfer gives a transfer its buffer, pins its bindings and adds it to the job.
 func (h *Holder) addTransfer(t transfer) []byte {
-	size := t.count * h.copyBytes
-	t.bytes = h.job.space(size)
-	cost := h.costOf(&t)
-	if cost.calls == 0 {
-		h.job.transferTime += unknownTransfer
-	}
-	h.job.transferTime += max(cost.of(t.count), time.Duration(size)*byteTime)
+	t.bytes = h.job.space(t.count * h.copyBytes)
+	h.job.transferred += t.count
 	for _, b := range []*binding{t.from, t.to} {
 		if b != nil {
 			b.pins++
@@ -63,13 +58,6 @@ func (h *Holder) addTransfer(t transfer) []byte {
 	}
 	h.job.transfers = append(h.job.transfers, t)
 	return t.bytes
-}
-
-func (h *Holder) costOf(t *transfer) *costModel {
-	if t.from != nil {
-		return &h.engine.export
-	}
-	return &h.engine.load
 }
 
 func (t *transfer) run(engine model.Engine, stateBytes int) error {
@@ -81,22 +69,6 @@ func (t *transfer) run(engine model.Engine, stateBytes int) error {
 		return nil
 	}
 	return t.to.stateIn(engine).Import(state, t.count)
-}
-
-func (h *Holder) finishTransfers(job *Job, took time.Duration, now clock.Time) {
-	positions, alike := 0, true
-	cost := h.costOf(&job.transfers[0])
-	for i := range job.transfers {
-		t := &job.transfers[i]
-		positions, alike = positions+t.count, alike && h.costOf(t) == cost && t.err == nil
-		h.finishTransfer(t, now)
-	}
-	if calls := len(job.transfers); alike {
-		cost.add(took/time.Duration(calls), (positions+calls-1)/calls)
-	}
-	if job.paced {
-		h.budget.Spend(took+time.Duration(positions*h.copyBytes)*pacedByteTime, 2*h.engine.run.call(), now)
-	}
 }
 
 func (h *Holder) finishTransfer(t *transfer, now clock.Time) {
@@ -129,51 +101,6 @@ func (h *Holder) finishTransfer(t *transfer, now clock.Time) {
 	for _, b := range []*binding{t.from, t.to} {
 		if b != nil {
 			h.unpin(b)
-		}
-	}
-}
-
-// urgency says which queue an export waits in.
-type urgency uint8
-
-const (
-	notQueued     urgency = iota
-	routineExport         // within the budget
-	catchUpExport         // within the budget, but first
-	awaitedExport         // a stream waits for it
-)
-
-// export is a feed that is due a copy or, with no feed, a binding that is being saved.
-type export struct {
-	from *binding
-	feed *feed
-}
-
-func (e export) waiting() *urgency {
-	if e.feed != nil {
-		return &e.feed.waiting
-	}
-	return &e.from.saving.waiting
-}
-
-// queueExport queues an export, or moves it up. The entry that it leaves behind no longer matches.
-func (h *Holder) queueExport(e export, u urgency) {
-	if waiting := e.waiting(); u > *waiting {
-		*waiting = u
-		h.exports[u].push(e)
-	}
-}
-
-func (h *Holder) fillExports(u urgency, now clock.Time) {
-	for h.exports[u].len() > 0 && h.takesTransfers() {
-		e := h.exports[u].pop()
-		if e.from.dropped || e.feed == nil && e.from.saving == nil || *e.waiting() != u {
-			continue
-		}
-		if *e.waiting() = notQueued; e.feed != nil {
-			h.startCopy(e.from, e.feed)
-		} else {
-			h.startSave(e.from, now)
 		}
 	}
 }

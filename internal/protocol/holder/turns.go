@@ -78,7 +78,7 @@ func (h *Holder) keep(b *binding, keys []wire.Key, now clock.Time) (hints []uint
 	size := h.chunkPositions
 	keys = keys[:min(len(keys), b.log.Len()/size)]
 	positions := len(keys) * size
-	worthIt := 2*h.engine.export.of(positions)+time.Duration(positions*h.copyBytes)*pacedByteTime < h.engine.run.of(positions)
+	worthIt := 2*h.costs.Export.Of(positions)+time.Duration(positions*h.copyBytes)*CopyByteTime < h.costs.Run.Of(positions)
 	if h.config.KeepTurns == 0 || len(keys) == 0 || !worthIt || !h.turns.hasCredit(now) {
 		return nil
 	}

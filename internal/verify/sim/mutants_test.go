@@ -36,7 +36,7 @@ var mutants = []struct {
 		{"protocol/link/session.go", "if now < s.provenUntil {", "if true {"},
 	}},
 	{"permit", audit.StepOnce, []patch{
-		{"protocol/holder/schedule.go", "now >= b.owner.permitUntil", "false"},
+		{"protocol/holder/verbs.go", "!b.owner.covers(now)", "false"},
 	}},
 	{"cursor", audit.SameTokens, []patch{
 		{"protocol/flow/flow.go", "m.From != in.Cursor || ", ""},
@@ -46,7 +46,7 @@ var mutants = []struct {
 		{"protocol/link/connect.go", "hello.to.Instance == t.instance && slices.Contains(t.names, hello.to.Identity)", "len(t.names) > 0"},
 	}},
 	{"binding term", audit.StepOnce, []patch{
-		{"protocol/holder/owners.go", "if term > o.term {", "if false {"},
+		{"protocol/holder/owners.go", "if o.raise(term) {", "if false {"},
 	}},
 	{"checksum", audit.SameTokens, []patch{
 		{"protocol/holder/binding.go", "b.logSums.at[mark.Length] != mark.Sum", "false"},
@@ -100,7 +100,7 @@ var policyMutants = []struct {
 	}},
 	{"repairs first", "TestRepairsGoBeforeNewStandbys", []patch{
 		{"policy/health/strain.go", "return now < h.domain.repairingUntil", "return false"},
-		{"protocol/holder/schedule.go", " || b.loading() && !b.urgent && !h.slowToRebuild(b)", ""},
+		{"policy/schedule/transfers.go", "!v.Urgent && !slowToRebuild", "false && !slowToRebuild"},
 	}},
 	{"homecoming", "TestBentRoutesComeHomeOnABusyFleet", []patch{
 		{"policy/steer/tend.go", "return pace.Standby", "return pace.Rebalance"},
@@ -115,7 +115,7 @@ var policyMutants = []struct {
 		{"policy/placement/admission.go", "case request.Accepted:", "case true:"},
 	}},
 	{"short prompts' part", "TestShortPromptsPassOverdueLongOnes", []patch{
-		{"protocol/holder/prompts.go", " && l.owed <= 0", ""},
+		{"policy/schedule/prompts.go", " && l.owed <= 0", ""},
 	}},
 	{"spare memory", "TestOverloadLeavesMemoryForALostMachine", []patch{
 		{"policy/placement/admission.go", "spareMemory = 0.1", "spareMemory = 0.0"},

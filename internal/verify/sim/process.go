@@ -7,6 +7,7 @@ import (
 	"strconv"
 	"time"
 
+	"fernhollow.example/baton/internal/policy/schedule"
 	"fernhollow.example/baton/internal/policy/steer"
 	"fernhollow.example/baton/internal/protocol/holder"
 	"fernhollow.example/baton/internal/protocol/link"
@@ -103,7 +104,7 @@ func (w *world) startStage(replica, stage int, address string, incoming bool) *p
 	}
 	p.engine = engine{process: p, stage: stage, device: w.device}
 	p.call.init(p)
-	p.holder = holder.New(p.holderConfig())
+	p.holder = holder.New(p.holderConfig(), schedule.New)
 	p.machine = p.holder
 	p.begin(incoming)
 	return p

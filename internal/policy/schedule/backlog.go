@@ -1,10 +1,12 @@
-package holder
+package schedule
 
 import (
 	"cmp"
+	"math"
 	"slices"
 	"time"
 
+	"fernhollow.example/baton/internal/protocol/holder"
 	"fernhollow.example/baton/internal/protocol/wire"
 	"fernhollow.example/baton/internal/runtime/clock"
 )
@@ -36,55 +38,69 @@ type due struct {
 	work time.Duration
 }
 
-// notePrompt counts a new binding, if it has a prompt.
-func (h *Holder) notePrompt(b *binding, now clock.Time) {
-	if !b.isPrompt() {
-		return
+// Bound counts a new binding, if it has a prompt.
+func (s *scheduler) Bound(b *holder.Binding, now clock.Time) {
+	if v := b.View(); isPrompt(&v) {
+		s.backlog.prompts++
+		s.backlog.positions += max(v.Target-max(v.Length, v.LoadTo), 0)
+		s.tellOfBurst(now)
 	}
-	h.backlog.prompts++
-	h.backlog.positions += max(b.target-max(b.log.Len(), b.loadTo), 0)
-	h.tellOfBurst(now)
+}
+
+func (s *scheduler) Report(fresh bool, now clock.Time) wire.Report {
+	l, run := &s.backlog, &s.run
+	if fresh {
+		s.weigh(max(now, l.weighedAt))
+		s.expose(l.exposed)
+	}
+	return wire.Report{
+		Costs: wire.Costs{
+			Call: run.call(), Position: run.position(), Bulk: s.sizes.bulk, Pace: s.sizes.pace, Export: s.export.call(),
+			RecentTime: time.Duration(run.recent.time), RecentPositions: int(math.Ceil(run.recent.positions)),
+			Span: 2*s.sizes.bulkSlice + run.positionsIn(holder.PromptChunkTime),
+		},
+		Backlog: l.total, Waits: l.waits, Standing: l.standing, Exposed: l.exposed, Lag: s.lag.Delay(now), Delay: s.cpuWait(),
+		Repairing: len(s.rebuilds) > 0 || len(s.imports) > 0 && s.imports.First().View().Resume > 0,
+	}
 }
 
 // tellOfBurst has every owner told at once if more prompts, or a slower pace, have added much to the backlog.
-func (h *Holder) tellOfBurst(now clock.Time) {
-	l := &h.backlog
+func (s *scheduler) tellOfBurst(now clock.Time) {
+	l := &s.backlog
 	// In a longer backlog, mere noise in the pace would look like one burst after another.
-	total := min(time.Duration(l.positions)*h.sizes.pace, wire.MaxWait+2*untoldBacklog)
-	if total <= l.told+untoldBacklog {
-		return
-	}
-	l.told, h.reports.weighedAt = total, 0
-	for _, o := range h.owners {
-		h.reportBy(o, now)
+	total := min(time.Duration(l.positions)*s.sizes.pace, wire.MaxWait+2*untoldBacklog)
+	if total > l.told+untoldBacklog {
+		l.told = total
+		s.holder.ReportSoon(now)
 	}
 }
 
-// weigh brings h.backlog up to date.
-func (h *Holder) weigh(now clock.Time) {
-	l := &h.backlog
+// weigh brings s.backlog up to date.
+func (s *scheduler) weigh(now clock.Time) {
+	l := &s.backlog
 	l.dues, l.prompts, l.positions = l.dues[:0], 0, 0
 	var bySize [wire.PromptSizes]time.Duration
 	exposed := 0
-	for _, b := range h.bindings {
-		if b.owner == nil {
+	for _, b := range s.holder.Bindings() {
+		v := b.View()
+		if v.Retired {
 			continue
 		}
-		if waiting := b.target - max(b.log.Len(), b.loadTo); waiting > 0 {
-			work := time.Duration(waiting) * h.sizes.pace
-			l.dues, l.positions = append(l.dues, due{h.dueAt(b), work}), l.positions+waiting
-			if b.isPrompt() {
+		if waiting := v.Target - max(v.Length, v.LoadTo); waiting > 0 {
+			work := time.Duration(waiting) * s.sizes.pace
+			l.dues, l.positions = append(l.dues, due{s.dueAt(&v), work}), l.positions+waiting
+			if isPrompt(&v) {
 				l.prompts++
-				bySize[wire.PromptSize(h.ownTime(b))] += work
+				bySize[wire.PromptSize(s.ownTime(&v))] += work
 			} else {
 				bySize[0] += work // every prompt waits for a rebuild
 			}
 		}
-		if b.role == wire.Current {
-			exposed += max(b.log.Len()-b.copied, 0)
+		if v.Role == wire.Current {
+			exposed += max(v.Length-v.Copied, 0)
 		}
 	}
-	l.total, l.exposed = time.Duration(l.positions)*h.sizes.pace, time.Duration(exposed)*h.sizes.bulk
+	l.total, l.exposed = time.Duration(l.positions)*s.sizes.pace, time.Duration(exposed)*s.sizes.bulk
 	l.told = min(l.told, l.total)
 	l.updateWaits(bySize, now)
 }
@@ -105,12 +121,8 @@ func (l *backlog) updateWaits(bySize [wire.PromptSizes]time.Duration, now clock.
 	l.standing, l.weighedAt = min(max(goal, l.standing-step), l.standing+step), now
 }
 
-// noteRefusals takes an owner's word that there is an overload. Only the fullest stage of a route would see it.
-func (l *backlog) noteRefusals(refusing bool, now clock.Time) {
-	if refusing {
-		l.overloadedUntil = now + time.Second
-	}
-}
+// Overloaded takes an owner's word for it, because only the busiest stage of a route could measure an overload.
+func (s *scheduler) Overloaded(now clock.Time) { s.backlog.overloadedUntil = now + time.Second }
 
 // pressure is 0 while short prompts need not wait, and 1 in an overload.
 func (l *backlog) pressure() float64 {

@@ -1,11 +1,10 @@
-package holder
+package schedule
 
 import (
-	"cmp"
 	"math"
 	"time"
 
-	"fernhollow.example/baton/internal/protocol/wire"
+	"fernhollow.example/baton/internal/protocol/holder"
 )
 
 // This file learns what the engine's calls cost, and sizes calls by that.
@@ -13,7 +12,8 @@ import (
 const (
 	// sliceTime is the longest that a prompt or a rebuild holds up tokens, if calls have no fixed cost.
 	sliceTime = time.Millisecond
-	// Otherwise positions may double a call, or beyond maxSliceTime add a quarter to it.
+	// Otherwise positions may double a call, or beyond maxSliceTime add a quarter to it. No token waits
+	// longer than that at one stage for other streams' rebuilds.
 	maxSliceTime = 50 * time.Millisecond
 	// With no token to hold up, a call may have bulkShare times its fixed cost in positions, up to maxBulkTime.
 	bulkShare   = 4
@@ -29,12 +29,8 @@ const (
 	cheapBatchTime = 150 * time.Microsecond
 	// A call's inputs or outputs stay in the processor's cache, unless its fixed cost outweighs that.
 	minCallBytes, maxCallBytes = 256 << 10, 16 << 20
-	// maxTransferBytes keeps a copy within one message.
-	maxTransferBytes = 2 << 20
 	// byteTime is roughly the CPU time to move a byte to another process or to the disk.
 	byteTime = time.Nanosecond
-	// pacedByteTime adds what the other end spends on it, mostly on finding it a page.
-	pacedByteTime = 3 * time.Nanosecond
 )
 
 // sample is a running mean of calls.
@@ -51,12 +47,13 @@ func (s *sample) blend(positions, took, weight float64) {
 type costModel struct {
 	small, large, recent sample
 	calls                int
-	fixed, slope         float64
+	holder.Cost
 }
 
 func (c *costModel) add(took time.Duration, positions int) {
 	n, t := float64(positions), float64(max(took, 1))
-	if c.calls++; c.calls > 1 {
+	c.calls++
+	if c.calls > 1 {
 		t = min(t, 4*float64(c.most(positions))) // a freeze is not the engine's doing
 	}
 	switch {
@@ -73,30 +70,25 @@ func (c *costModel) add(took time.Duration, positions int) {
 	}
 	c.recent.blend(n, t, 1.0/8)
 
-	c.slope = c.large.time / c.large.positions / maxGrowth
+	c.Slope = c.large.time / c.large.positions / maxGrowth
 	if c.knowsSlope() {
-		c.slope = max(c.slope, (c.large.time-c.small.time)/(c.large.positions-c.small.positions))
+		c.Slope = max(c.Slope, (c.large.time-c.small.time)/(c.large.positions-c.small.positions))
 	}
-	c.slope = max(min(c.slope, c.small.time/c.small.positions), 1)
-	c.fixed = max(min(c.small.time-c.slope*c.small.positions, c.large.time), 0)
+	c.Slope = max(min(c.Slope, c.small.time/c.small.positions), 1)
+	c.Fixed = max(min(c.small.time-c.Slope*c.small.positions, c.large.time), 0)
 }
 
 func (c *costModel) knowsSlope() bool { return c.large.positions >= 2*c.small.positions }
 
-func (c *costModel) call() time.Duration     { return time.Duration(c.fixed) }
-func (c *costModel) position() time.Duration { return time.Duration(c.slope) }
-
-// of is the likely time of one call.
-func (c *costModel) of(positions int) time.Duration {
-	return time.Duration(c.fixed + c.slope*float64(positions))
-}
+func (c *costModel) call() time.Duration     { return time.Duration(c.Fixed) }
+func (c *costModel) position() time.Duration { return time.Duration(c.Slope) }
 
 // most is the time of a call if none of the cost is fixed beyond what has been seen, or 0 if nothing has.
 func (c *costModel) most(positions int) time.Duration {
 	if c.calls == 0 {
 		return 0
 	}
-	return max(c.of(positions), time.Duration(c.large.time*float64(positions)/c.large.positions))
+	return max(c.Of(positions), time.Duration(c.large.time*float64(positions)/c.large.positions))
 }
 
 // positionsIn is how many positions add some time to a call, as far as the calls so far can tell.
@@ -108,7 +100,7 @@ func (c *costModel) positionsIn(d time.Duration) int {
 	if !c.knowsSlope() && c.large.time > float64(maxBulkTime)/2 {
 		growth = 2.5 // all of that time may be for the positions
 	}
-	return int(max(min(float64(d)/c.slope, math.Ceil(growth*c.large.positions), math.MaxInt32), 1))
+	return int(max(min(float64(d)/c.Slope, math.Ceil(growth*c.large.positions), math.MaxInt32), 1))
 }
 
 // sizes are what follows from the costs. They change with each call, and are read far more often.
@@ -116,53 +108,45 @@ type sizes struct {
 	batch int // tokens in a call
 	// slice is the other positions in a call while tokens are about, and bulkSlice otherwise.
 	slice, bulkSlice int
-	// rider is the other positions that join a call of tokens, because its fixed cost is paid anyway.
-	rider int
-	bytes int
+	// mixed is set if other positions join a call of tokens, because its fixed cost is paid anyway.
+	mixed bool
+	// bytes is the most inputs or outputs in a call, and positions is how many fit in that.
+	bytes, positions int
 	// bulk and pace are as in wire.Costs.
 	bulk, pace time.Duration
 }
 
-func (h *Holder) resize() {
-	run, s := &h.engine.run, &h.sizes
-	limit := cmp.Or(h.config.Limits.Positions, math.MaxInt32)
-	s.bytes = min(minCallBytes+int(run.call()/byteTime), maxCallBytes)
-	bulkLimit := min(limit, max(s.bytes/max(h.inBytes, h.outBytes), 1))
-	s.slice = min(run.positionsIn(max(sliceTime, run.call()/4, min(run.call(), maxSliceTime))), bulkLimit)
-	s.bulkSlice = min(run.positionsIn(max(sliceTime, run.call(), min(bulkShare*run.call(), maxBulkTime))), bulkLimit)
-	if s.rider = 0; run.call() >= sliceTime {
-		s.rider = s.slice
-	}
+func (s *scheduler) resize() {
+	run, z := &s.run, &s.sizes
+	z.bytes = min(minCallBytes+int(run.call()/byteTime), maxCallBytes)
+	z.positions = max(z.bytes/s.stepBytes, 1)
+	bulkLimit := min(s.limits.Positions, z.positions)
+	z.slice = min(run.positionsIn(max(sliceTime, run.call()/4, min(run.call(), maxSliceTime))), bulkLimit)
+	z.bulkSlice = min(run.positionsIn(max(sliceTime, run.call(), min(bulkShare*run.call(), maxBulkTime))), bulkLimit)
+	z.mixed = run.call() >= sliceTime
 	// A step delay stands for a device's fixed latency, so a model that has one gains nothing from
 	// a long call, and every token in it would wait for the last.
-	if h.config.Spec.StepDelay == 0 {
-		s.batch = min(max(run.positionsIn(cheapBatchTime), maxBatch), maxCheapBatch)
+	if s.spec.StepDelay == 0 {
+		z.batch = min(max(run.positionsIn(cheapBatchTime), maxBatch), maxCheapBatch)
 	} else {
-		s.batch = min(max(run.positionsIn(maxConvoyWork), minBatch), maxBatch)
+		z.batch = min(max(run.positionsIn(holder.MaxBatchWork), minBatch), maxBatch)
 	}
-	if s.rider > 0 {
-		s.batch = max(s.batch, s.bulkSlice)
+	if z.mixed {
+		z.batch = max(z.batch, z.bulkSlice)
 	}
-	s.batch = min(s.batch, limit)
+	z.batch = min(z.batch, s.limits.Positions)
 	if run.calls > 0 {
-		s.bulk = max(run.of(s.bulkSlice)/time.Duration(s.bulkSlice), 1)
-		s.pace = h.promptPace()
+		z.bulk = max(run.Of(z.bulkSlice)/time.Duration(z.bulkSlice), 1)
+		z.pace = s.promptPace()
 	}
+	s.shareCosts()
 }
 
-// transferLimit is the most positions in one export or import.
-func (h *Holder) transferLimit(cost *costModel) int {
-	bytes := min(max(h.config.Window/8, int(cost.call()/byteTime)), maxTransferBytes)
-	return max(bytes/h.copyBytes, 1)
-}
-
-func (h *Holder) costs() wire.Costs {
-	run := &h.engine.run
-	return wire.Costs{
-		Call: run.call(), Position: run.position(), Bulk: h.sizes.bulk, Pace: h.sizes.pace, Export: h.engine.export.call(),
-		RecentTime: time.Duration(run.recent.time), RecentPositions: int(math.Ceil(run.recent.positions)),
-		Span: 2*h.sizes.bulkSlice + run.positionsIn(promptChunkTime),
-	}
+func (s *scheduler) shareCosts() {
+	s.holder.SetCosts(holder.Costs{
+		Run: s.run.Cost, Export: s.export.Cost, Import: s.load.Cost,
+		Bulk: s.sizes.bulk, Slice: s.sizes.slice, MaxExport: s.transferLimit(&s.export),
+	})
 }
 
 // stretch is how much longer prompts take than their own calls, because of everything else.

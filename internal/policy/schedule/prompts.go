@@ -1,8 +1,9 @@
-package holder
+package schedule
 
 import (
 	"time"
 
+	"fernhollow.example/baton/internal/protocol/holder"
 	"fernhollow.example/baton/internal/protocol/wire"
 	"fernhollow.example/baton/internal/runtime/clock"
 )
@@ -21,36 +22,36 @@ type promptLine struct {
 	poppedShortest bool
 }
 
-func (l *promptLine) len() (count int) {
+func (l *promptLine) Len() (count int) {
 	for size := range l.bySize {
 		count += len(l.bySize[size])
 	}
 	return count
 }
 
-// next returns the size whose turn it is, and the shortest that waits.
-func (l *promptLine) next() (turn, shortest int) {
+// next returns the size that goes next, and the shortest that waits.
+func (l *promptLine) next() (chosen, shortest int) {
 	for len(l.bySize[shortest]) == 0 {
 		shortest++
 	}
-	turn = shortest
+	chosen = shortest
 	for size := shortest + 1; size < len(l.bySize) && l.owed <= 0; size++ {
-		if len(l.bySize[size]) > 0 && l.bySize[size][0].at < l.bySize[turn][0].at {
-			turn = size
+		if len(l.bySize[size]) > 0 && l.bySize[size][0].at < l.bySize[chosen][0].at {
+			chosen = size
 		}
 	}
-	return turn, shortest
+	return chosen, shortest
 }
 
-func (l *promptLine) peek() *binding {
-	turn, _ := l.next()
-	return l.bySize[turn].peek()
+func (l *promptLine) First() *holder.Binding {
+	chosen, _ := l.next()
+	return l.bySize[chosen].First()
 }
 
-func (l *promptLine) pop() *binding {
-	turn, shortest := l.next()
-	l.poppedShortest = turn == shortest
-	return l.bySize[turn].pop()
+func (l *promptLine) Pop() *holder.Binding {
+	chosen, shortest := l.next()
+	l.poppedShortest = chosen == shortest
+	return l.bySize[chosen].Pop()
 }
 
 // served counts the positions that the prompt popped last has got.
@@ -63,47 +64,51 @@ func (l *promptLine) served(positions int) {
 }
 
 // queuePrompt puts a prompt in line for its next slice.
-func (h *Holder) queuePrompt(b *binding, now clock.Time) {
-	h.prompts.bySize[wire.PromptSize(h.ownTime(b))].push(b, min(h.dueAt(b), now+maxPassedOver))
+func (s *scheduler) queuePrompt(b *holder.Binding, now clock.Time) {
+	if s.prompts.Len() == 0 && s.job.promptPositions == 0 {
+		s.promptsSince = now
+	}
+	v := b.View()
+	s.prompts.bySize[wire.PromptSize(s.ownTime(&v))].push(b, min(s.dueAt(&v), now+maxPassedOver))
 }
 
 // isPrompt tells a prompt from a rebuild, for a binding that is short of its target.
-func (b *binding) isPrompt() bool { return b.role == wire.Current && b.resume < b.known && !b.urgent }
+func isPrompt(v *holder.View) bool { return v.Role == wire.Current && v.Resume < v.Known && !v.Urgent }
 
 // ownTime is how long the whole of a binding's prompt or rebuild takes, at the present pace.
-func (h *Holder) ownTime(b *binding) time.Duration {
-	return time.Duration(max(b.target-max(b.workFrom, b.loadTo), 0)) * h.sizes.pace
+func (s *scheduler) ownTime(v *holder.View) time.Duration {
+	return time.Duration(max(v.Target-max(v.WorkFrom, v.LoadTo), 0)) * s.sizes.pace
 }
 
 // dueAt gives work twice its own time, so that shorter work can pass. Under overload there is always
 // shorter work, so prompts then go in the order in which they came.
-func (h *Holder) dueAt(b *binding) clock.Time {
-	allowed := 2 * h.ownTime(b)
-	if b.isPrompt() {
-		allowed -= time.Duration(float64(allowed) * h.backlog.pressure())
+func (s *scheduler) dueAt(v *holder.View) clock.Time {
+	allowed := 2 * s.ownTime(v)
+	if isPrompt(v) {
+		allowed -= time.Duration(float64(allowed) * s.backlog.pressure())
 	}
-	return b.workSince + allowed
+	return v.WorkSince + allowed
 }
 
 // promptPace predicts the time for a position of a prompt. What recent prompts have met says too
 // little after a burst, because each prompt that ends becomes a stream, and slows those behind it.
-func (h *Holder) promptPace() time.Duration {
-	run, s, spec := &h.engine.run, &h.sizes, &h.config.Spec
+func (s *scheduler) promptPace() time.Duration {
+	run, z, spec := &s.run, &s.sizes, &s.spec
 	if run.calls < 2 { // one small call cannot tell its fixed cost from that of its positions
 		return 0
 	}
 	// On average, half of the prompts that wait will have become streams.
-	streams := max(h.stats.Live-h.backlog.prompts/2, 0)
-	slice := run.of(s.slice)
-	// A turn is a slice and the tokens that have come since the last. A stream's tokens come once in
-	// a turn and a step delay at each stage. A few rounds of substitution solve that well enough.
-	turn := slice
+	streams := max(s.holder.Live()-s.backlog.prompts/2, 0)
+	slice := run.Of(z.slice)
+	// A round is a slice and the tokens that have come since the last. A stream's tokens come once in
+	// a round and a step delay at each stage. A few rounds of substitution solve that well enough.
+	round := slice
 	for range 4 {
-		tokens := float64(streams) * float64(turn) / float64(time.Duration(spec.Stages)*(spec.StepDelay+turn))
-		turn = slice + time.Duration(tokens*float64(run.position()))
+		tokens := float64(streams) * float64(round) / float64(time.Duration(spec.Stages)*(spec.StepDelay+round))
+		round = slice + time.Duration(tokens*float64(run.position()))
 	}
-	if s.rider == 0 {
-		turn = min(turn, promptShare*slice)
+	if !z.mixed {
+		round = min(round, promptShare*slice)
 	}
-	return max(turn, time.Duration(float64(slice)*h.stretch.factor())) / time.Duration(s.slice)
+	return max(round, time.Duration(float64(slice)*s.stretch.factor())) / time.Duration(z.slice)
 }

@@ -1,0 +1,262 @@
+// Package schedule decides what a stage's engine does next, and predicts how long new work would wait.
+// It acts only through the verbs of package holder, so a wrong decision costs time and nothing else.
+//
+// Tokens go first, and between two batches of them comes at most one slice of other work: what a
+// stream waits for, then background transfers, then prompts. Rebuilds and prompts are each due after
+// twice their own time, and the earliest due goes first. So a short one passes a long one, and those
+// of a size finish one after another instead of all being late together.
+package schedule
+
+import (
+	"cmp"
+	"math"
+	"time"
+
+	"fernhollow.example/baton/internal/base/fifo"
+	"fernhollow.example/baton/internal/policy/pace"
+	"fernhollow.example/baton/internal/protocol/holder"
+	"fernhollow.example/baton/internal/protocol/wire"
+	"fernhollow.example/baton/internal/runtime/clock"
+	"fernhollow.example/baton/model"
+)
+
+const (
+	// promptShare is the least of the engine's time that prompts get, as one part in this many.
+	promptShare = 5
+	// maxPassedOver is how long a long prompt may make way for short ones before it gets a slice.
+	maxPassedOver = time.Second
+	// trialTime is how long the fixed cost of the calls for all bindings on trial may take.
+	trialTime = 500 * time.Millisecond
+)
+
+type scheduler struct {
+	holder *holder.Holder
+	spec   model.Spec
+	limits model.Limits // with no zeroes
+	window int
+	// stepBytes and copyBytes are the size of a position in a call and in a transfer.
+	stepBytes, copyBytes int
+
+	tokens, trials    fifo.Queue[*holder.Binding]
+	imports, rebuilds dueHeap
+	prompts           promptLine
+	background
+
+	job        job
+	tokensLast bool // the last job had tokens
+	// promptsSince is when prompts last began to wait for a call, and promptsTook how long their last took.
+	promptsSince, rebuildsSince clock.Time
+	promptsTook                 time.Duration
+	promptsRestUntil            clock.Time
+
+	run, export, load costModel
+	sizes             sizes
+	stretch           stretch
+	backlog           backlog
+	lag               pace.Standing
+}
+
+// job is what the scheduler has put into the holder's job. It never has both transfers and steps, so
+// that the cost of each can be learned.
+type job struct {
+	tokens, rebuilds, background bool
+	promptPositions              int
+
+	transfers, transferred int
+	transferTime           time.Duration
+	transferCost           *costModel // nil if they are not all of one kind
+}
+
+// New returns the scheduler for a holder.
+func New(h *holder.Holder) holder.Scheduler {
+	c := h.Config()
+	c.Limits.Steps, c.Limits.Positions = cmp.Or(c.Limits.Steps, math.MaxInt32), cmp.Or(c.Limits.Positions, math.MaxInt32)
+	s := &scheduler{
+		holder: h, spec: c.Spec, limits: c.Limits, window: c.Window, lag: pace.Standing{Period: 250 * time.Millisecond},
+		stepBytes: max(c.Spec.InBytes(c.Stage), c.Spec.OutBytes(c.Stage)), copyBytes: wire.CopyBytes(c.Spec, c.Stage),
+	}
+	s.shareCosts()
+	return s
+}
+
+func (s *scheduler) Queue(b *holder.Binding, work holder.Work, now clock.Time) (putOff bool) {
+	if work == holder.Import && s.queueLoad(b) {
+		return true
+	}
+	if (work == holder.Import || work == holder.Rebuild) && len(s.imports)+len(s.rebuilds) == 0 && !s.job.rebuilds {
+		s.rebuildsSince = now
+	}
+	switch work {
+	case holder.Token:
+		s.tokens.Push(b)
+	case holder.Trial:
+		s.trials.Push(b)
+	case holder.Import:
+		v := b.View()
+		s.imports.push(b, v.WorkSince+2*time.Duration(v.LoadTo*s.copyBytes)*byteTime)
+	case holder.Rebuild:
+		s.rebuilds.push(b, s.dueAt(new(b.View())))
+	default:
+		s.queuePrompt(b, now)
+	}
+	return false
+}
+
+func (s *scheduler) HasWork(now clock.Time) bool {
+	return s.tokens.Len()+len(s.rebuilds) > 0 || s.mayDoPrompts(now) || s.needsOwnJob(now)
+}
+
+// needsOwnJob reports whether there is work to do that cannot join a call of tokens.
+func (s *scheduler) needsOwnJob(now clock.Time) bool {
+	return s.hasAwaitedExports() || len(s.imports)+s.trials.Len() > 0 || s.backgroundAt() <= now
+}
+
+// mayDoPrompts lets an overdue prompt skip its rest. Resting for good would hide from owners that
+// the machine is starved.
+func (s *scheduler) mayDoPrompts(now clock.Time) bool {
+	return s.prompts.Len() > 0 && (now >= s.promptsRestUntil || now-s.prompts.First().View().WorkSince > maxPassedOver)
+}
+
+func (s *scheduler) Deadline(now clock.Time) clock.Time {
+	deadline := s.backgroundAt()
+	if deadline <= now {
+		deadline = clock.Never
+	}
+	if s.promptsRestUntil > now && s.prompts.Len() > 0 {
+		return min(deadline, s.promptsRestUntil)
+	}
+	return deadline
+}
+
+func (s *scheduler) Fill(now clock.Time) (expected time.Duration) {
+	if s.sizes.batch == 0 {
+		s.resize()
+	}
+	switch {
+	case s.tokens.Len() > 0 && s.tokensGoFirst(now):
+		s.fillTokens(now)
+	case s.hasAwaitedExports():
+		s.fillExports(awaitedExport)
+	case len(s.imports) > 0:
+		for len(s.imports) > 0 && s.job.transferTime < max(sliceTime, s.run.call()) {
+			s.addImport(s.imports.Pop(), false)
+		}
+	case s.trials.Len() > 0:
+		s.fillTrial()
+	case len(s.rebuilds) > 0:
+		s.fill(&s.rebuilds, holder.Rebuild, s.sizes.bulkSlice)
+	case s.backgroundAt() <= now:
+		s.fillBackground()
+	case s.holder.Live() <= s.prompts.Len(): // no token would be held up
+		s.fill(&s.prompts, holder.Prompt, s.sizes.bulkSlice)
+	default:
+		s.fill(&s.prompts, holder.Prompt, s.sizes.slice)
+	}
+	if steps, positions := s.holder.Job().Size(); steps > 0 {
+		return s.run.most(positions)
+	}
+	if s.job.transferTime >= unknownTransfer {
+		return 0
+	}
+	return max(s.job.transferTime, s.run.call(), 1)
+}
+
+func (s *scheduler) tokensGoFirst(now clock.Time) bool {
+	switch {
+	case s.tokensLast && s.needsOwnJob(now):
+		return false
+	case s.sizes.mixed:
+		return true
+	case s.tokensLast:
+		return len(s.rebuilds) == 0 && (!s.mayDoPrompts(now) || now-s.promptsSince < (promptShare-1)*s.promptsTook)
+	case len(s.rebuilds) > 0 && s.rebuilds.First().View().Role == wire.Current || len(s.imports) > 0 && s.imports.First().View().Role == wire.Current:
+		// Over a whole pipeline, a stream that was spared waits half as long as one that was hit.
+		deferral := min((now-s.rebuildsSince)/time.Duration(2*s.spec.Stages), maxSliceTime)
+		return now-s.tokens.First().View().QueuedAt >= deferral
+	}
+	return true
+}
+
+func (s *scheduler) fillTokens(now clock.Time) {
+	queuedAt := s.tokens.First().View().QueuedAt
+	s.fill(&s.tokens, holder.Token, s.sizes.batch)
+	if s.holder.Job().Empty() {
+		return
+	}
+	s.job.tokens = true
+	if len(s.rebuilds) == 0 { // or tokens have waited on purpose, which says nothing of the load
+		s.lag.Observe(now-queuedAt, now)
+	}
+	if s.sizes.mixed {
+		_, tokens := s.holder.Job().Size()
+		s.fill(&s.rebuilds, holder.Rebuild, min(tokens+s.sizes.bulkSlice, s.limits.Positions))
+		s.fill(&s.prompts, holder.Prompt, min(tokens+s.sizes.slice, s.limits.Positions))
+	}
+}
+
+// line is bindings that wait for the engine.
+type line interface {
+	Len() int
+	Pop() *holder.Binding
+}
+
+// fill adds steps of one kind to the job, until it has a number of positions.
+func (s *scheduler) fill(waiting line, work holder.Work, most int) {
+	for waiting.Len() > 0 {
+		steps, positions := s.holder.Job().Size()
+		if positions >= most || positions*s.stepBytes >= s.sizes.bytes || steps >= s.limits.Steps {
+			return
+		}
+		s.addSteps(waiting.Pop(), work, most)
+	}
+}
+
+// fillTrial makes a call of bindings on trial, and of as few as there is time for.
+func (s *scheduler) fillTrial() {
+	company := min(int(time.Duration(s.trials.Len())*s.run.call()/trialTime)+1, s.limits.Steps)
+	for s.trials.Len() > 0 {
+		alone := s.trials.First().View().Trial.Alone
+		steps, positions := s.holder.Job().Size()
+		if steps >= company || positions >= s.sizes.bulkSlice || alone && !s.holder.Job().Empty() {
+			return
+		}
+		if s.addSteps(s.trials.Pop(), holder.Trial, s.sizes.bulkSlice) > 0 && alone {
+			return
+		}
+	}
+}
+
+// addSteps lets a binding fill the job up to a number of positions, and returns how many it has added.
+func (s *scheduler) addSteps(b *holder.Binding, work holder.Work, most int) int {
+	_, positions := s.holder.Job().Size()
+	// Gathering is worth it only to save a call that costs something by itself.
+	count := s.holder.AddSteps(b, work, min(most-positions, max(s.sizes.positions-positions, 1)), s.sizes.mixed)
+	switch {
+	case count == 0:
+	case work == holder.Rebuild:
+		s.job.rebuilds = true
+	case work == holder.Prompt:
+		s.job.promptPositions += count
+		s.prompts.served(count)
+	}
+	return count
+}
+
+func (s *scheduler) Finished(took time.Duration, failed bool, now clock.Time) {
+	done := s.job
+	s.job, s.tokensLast = job{}, done.tokens
+	if done.transfers > 0 {
+		s.finishTransfers(&done, took, failed, now)
+	}
+	// A call that fails at once says nothing of the cost.
+	if _, positions := s.holder.Job().Size(); positions > 0 && !failed {
+		s.run.add(took, positions)
+		if done.promptPositions > 0 {
+			s.stretch.add(now-s.promptsSince, s.run.Of(done.promptPositions))
+			s.promptsSince, s.promptsTook = now, min(took, 2*s.run.Of(positions))
+			s.promptsRestUntil = now + s.promptRest()
+		}
+		s.resize()
+		s.tellOfBurst(now)
+	}
+}

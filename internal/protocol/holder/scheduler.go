@@ -1,0 +1,196 @@
+package holder
+
+import (
+	"time"
+
+	"fernhollow.example/baton/internal/protocol/link"
+	"fernhollow.example/baton/internal/protocol/wire"
+	"fernhollow.example/baton/internal/runtime/clock"
+)
+
+// This file is what a scheduler is told and can see. What it can do is in verbs.go.
+
+// Scheduler decides what the engine does next.
+type Scheduler interface {
+	// Queue offers a binding's next work, once. The scheduler takes the offer with a verb, in some later
+	// Fill. Work that it reports as put off is offered again if it may have become urgent.
+	Queue(b *Binding, work Work, now clock.Time) (putOff bool)
+	// QueueExport offers an export, whenever there is more of it. If the scheduler reports that the link is
+	// too congested, it is offered again when the link has room.
+	QueueExport(e Export) (congested bool)
+	// HasWork reports whether Fill would take an offer, and Deadline is when that may next become true.
+	HasWork(now clock.Time) bool
+	Deadline(now clock.Time) clock.Time
+	// Fill adds work to the empty job, and returns the most that it should take, or 0 if that is unknown.
+	Fill(now clock.Time) (expected time.Duration)
+	// Finished ends every job, after the work that follows from it has been offered.
+	Finished(took time.Duration, failed bool, now clock.Time)
+	Gauge
+}
+
+// Gauge is the part of a scheduler that measures the load.
+type Gauge interface {
+	// Restarted, Bound, WaitedForCore and Overloaded tell of a new instance, a new binding, a late
+	// timer and an owner that refuses requests.
+	Restarted()
+	Bound(b *Binding, now clock.Time)
+	WaitedForCore(delay time.Duration, now clock.Time)
+	Overloaded(now clock.Time)
+	// Report returns a report with only its costs and its load. It looks at every binding if fresh is set.
+	Report(fresh bool, now clock.Time) wire.Report
+}
+
+// Cost is the nanoseconds that one kind of call takes: Fixed, and Slope more for each position.
+type Cost struct{ Fixed, Slope float64 }
+
+// Of is the likely time of one call.
+func (c Cost) Of(positions int) time.Duration {
+	return time.Duration(c.Fixed + c.Slope*float64(positions))
+}
+
+// Costs is what the scheduler has learned of the engine. The holder's timing depends on it, and its safety does not.
+type Costs struct {
+	Run, Export, Import Cost
+	// Bulk is as in wire.Costs.
+	Bulk time.Duration
+	// Slice is the positions of prompts in one call, and MaxExport the positions in one export.
+	Slice, MaxExport int
+}
+
+// Work is a kind of work that a binding has.
+type Work uint8
+
+// The kinds of work. All but the first two are steps.
+const (
+	NoWork Work = iota
+	Import
+	Token
+	Trial   // see failure.go
+	Rebuild // a stream waits for it, or soon will
+	Prompt
+)
+
+// Binding is the name that schedulers know a binding by.
+type Binding = binding
+
+// View is a binding as a scheduler sees it. Its fields are those of the binding.
+type View struct {
+	Role                                wire.Role
+	Length, Known, Resume, Target       int
+	WorkFrom, LoadTo, Copied            int
+	WorkSince, QueuedAt                 clock.Time
+	Trial                               wire.Trial
+	Retired, Urgent, PacedLoad, Cloning bool
+	PutOff                              bool
+}
+
+// View returns the binding's present state.
+func (b *binding) View() View {
+	return View{
+		Role: b.role, Length: b.log.Len(), Known: b.known, Resume: b.resume, Target: b.target,
+		WorkFrom: b.workFrom, LoadTo: b.loadTo, Copied: b.copied, WorkSince: b.workSince, QueuedAt: b.queuedAt, Trial: b.trial,
+		Retired: b.owner == nil, Urgent: b.urgent, PacedLoad: b.pacedLoad, Cloning: len(b.clones) > 0, PutOff: b.putOff,
+	}
+}
+
+// Bindings returns all bindings, in a slice that the caller must not change.
+func (h *Holder) Bindings() []*Binding { return h.bindings }
+
+// Config returns the holder's settings.
+func (h *Holder) Config() Config { return h.config }
+
+// Job returns the job that is being filled.
+func (h *Holder) Job() *Job { return &h.job }
+
+// Export is a feed that is due a copy or, with no feed, a binding that is being saved.
+type Export struct {
+	from *binding
+	feed *feed
+}
+
+// ExportView is an export as a scheduler sees it. A save has no link, and only Awaited is set.
+type ExportView struct {
+	Link *link.Session
+	// Behind is the positions that the standby lacks, and Lag how many its owner allows.
+	Behind, Lag int
+	// PromptLeft is the positions of its history that the source has not yet passed on.
+	PromptLeft int
+	// Awaited is set if a stream waits for the export. The others are as in feed.
+	Awaited, CatchUp, CaughtUp bool
+}
+
+// View returns the state of an export that is being offered.
+func (e Export) View() ExportView {
+	b, f := e.from, e.feed
+	if f == nil {
+		return ExportView{Awaited: b.saving.awaited}
+	}
+	return ExportView{
+		Link: f.Link, Behind: b.released - f.Next(), Lag: b.owner.copyLag, PromptLeft: b.known - b.released,
+		Awaited: b.yielding, CatchUp: f.catchUp, CaughtUp: f.caughtUp,
+	}
+}
+
+// Mark points to a byte that stays with the export, for the scheduler's own use.
+func (e Export) Mark() *uint8 {
+	if e.feed != nil {
+		return &e.feed.mark
+	}
+	return &e.from.saveMark
+}
+
+// EachCopy visits the copies on a link that are behind by more than some positions.
+func (h *Holder) EachCopy(s *link.Session, behind int, visit func(Export)) {
+	for _, b := range h.bindings {
+		for _, f := range b.feeds {
+			if f.Link == s && f.copying && !f.exporting && b.released-f.Next() > behind {
+				visit(Export{b, f})
+			}
+		}
+	}
+}
+
+// workOf tells what a binding may do next, by its role and its phase.
+func (h *Holder) workOf(b *binding) Work {
+	position := b.log.Len()
+	switch {
+	case b.owner == nil || b.cold || b.pagingOut:
+		return NoWork
+	case b.paged && b.isWanted():
+		return Import
+	case b.paged || b.yielding && (b.yielded || !h.owes(b)) || position == b.in.Cursor:
+		return NoWork
+	case b.loading():
+		return Import
+	case b.role != wire.Current:
+		return Rebuild
+	case position < b.trial.Positions && position >= b.resume:
+		return Trial
+	case position >= max(b.resume, b.known-1):
+		return Token
+	case b.resume >= b.known || b.urgent:
+		return Rebuild
+	}
+	return Prompt
+}
+
+func (b *binding) loading() bool { return b.loadFrom < b.loadTo || len(b.clones) > 0 }
+
+// schedule offers a binding to the scheduler if it has work.
+func (h *Holder) schedule(b *binding, now clock.Time) {
+	if b.queued {
+		return
+	}
+	if work := h.workOf(b); work != NoWork {
+		b.queued, b.offered, b.queuedAt = true, true, now
+		b.putOff = h.scheduler.Queue(b, work, now)
+	}
+}
+
+// reschedule is schedule for a binding that may have become more urgent.
+func (h *Holder) reschedule(b *binding, now clock.Time) {
+	if b.putOff || b.shelved {
+		b.queued, b.offered, b.putOff, b.shelved = false, false, false, false
+	}
+	h.schedule(b, now)
+}
