@@ -17,6 +17,7 @@ type machineShape struct {
 	GatewayMachines int    `json:"gateway_machines"`
 	GatewayCores    int    `json:"gateway_cores"`
 	DirectoryCores  int    `json:"directory_cores"` // shared by the members' machines; 0 means 1
+	Mbit            int    `json:"mbit"`            // what a stage machine can send, and receive, each second; 0 is no limit
 }
 
 func (m machineShape) sharesCores() bool { return m.Cores == 0 }
@@ -38,7 +39,7 @@ func (c clusterShape) replicasPerMachine() int { return c.Replicas / c.Machines.
 func (c clusterShape) validateMachines() error {
 	switch m := c.Machines; {
 	case m == nil:
-	case min(m.Count, m.GatewayMachines) < 1 || min(m.Spares, m.Cores, m.GatewayCores, m.DirectoryCores) < 0:
+	case min(m.Count, m.GatewayMachines) < 1 || min(m.Spares, m.Cores, m.GatewayCores, m.DirectoryCores, m.Mbit) < 0:
 		return errors.New("machines need a count and gateway_machines, and no negative number")
 	case m.sharesCores() != (m.GatewayCores == 0) || m.sharesCores() && m.DirectoryCores > 0:
 		return errors.New("give machines both cores and gateway_cores, or no cores at all")
@@ -66,6 +67,9 @@ func (m machineShape) layOut(cores []int) (machines map[testbed.Role][]*machine,
 	}
 	for range m.Count + m.Spares {
 		add(testbed.Stage, take(m.Cores))
+	}
+	for _, stage := range machines[testbed.Stage] {
+		stage.Mbit = m.Mbit
 	}
 	for range m.GatewayMachines {
 		add(testbed.Gateway, take(m.GatewayCores))

@@ -100,8 +100,14 @@ func (n *Network) PlugIn(m *Machine) error {
 	if _, err := Tool(port, "ip", "-batch", "-"); err != nil {
 		return err
 	}
-	_, err = m.Tool(n.hostSetup(m.Address()), "ip", "-batch", "-")
-	return err
+	if _, err := m.Tool(n.hostSetup(m.Address()), "ip", "-batch", "-"); err != nil || m.Mbit == 0 {
+		return err
+	}
+	// Each direction of the cable is a plain queue, in which tokens wait behind copies.
+	const queue = "qdisc add dev %s root tbf rate %dmbit burst 256kb latency 50ms\n"
+	_, inward := Tool(fmt.Sprintf(queue, m.Name(), m.Mbit), "tc", "-batch", "-")
+	_, outward := m.Tool(fmt.Sprintf(queue, "eth0", m.Mbit), "tc", "-batch", "-")
+	return errors.Join(inward, outward)
 }
 
 // Drop has the switch lose the packets that match, until heal is called. A sender's own filter would tell it of the loss.

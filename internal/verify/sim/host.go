@@ -26,6 +26,7 @@ type host struct {
 	pace    time.Duration // the time that its busy threads have had
 	busy    time.Duration // of all cores together, hogs aside
 	loss    float64       // the share of its packets that the network drops
+	in, out cable
 }
 
 // core runs one thread at a time.
@@ -190,6 +191,8 @@ type fifo[T any] struct {
 }
 
 func (q *fifo[T]) len() int { return len(q.items) - q.head }
+
+func (q *fifo[T]) first() T { return q.items[q.head] }
 
 func (q *fifo[T]) push(item T) {
 	if len(q.items) == cap(q.items) && q.head > q.len() {

@@ -84,7 +84,8 @@ func (w *workload) setup(options replayOptions) setup {
 		disks: true, keepTurns: 5 * time.Minute, cores: cores,
 		stages: c.Stages, window: holder.DefaultWindow / options.shrink, memory: int64(memory), permit: steer.DefaultPermit,
 		stepDelay: milliseconds(c.StepDelayMS), cost: times(positionCost(c.Work), 1/options.scale), costs: costs,
-		device: device{callCost: milliseconds(c.CallCostMS), exportCost: milliseconds(c.ExportCostMS)}, latency: 100 * time.Microsecond, vouches: true,
+		byteWeight: float64(options.shrink) / options.scale,
+		device:     device{callCost: milliseconds(c.CallCostMS), exportCost: milliseconds(c.ExportCostMS)}, latency: 100 * time.Microsecond, vouches: true,
 		activationBytes: c.ActivationBytes / options.shrink, stateBytes: c.StateBytes / options.shrink, stateIgnoresSampling: true,
 		maxPositions: 128 << 10, maxGenerations: int(math.Ceil(20_000 * options.scale)), eventLimit: math.MaxInt, unchecked: !options.check,
 	}
@@ -111,6 +112,7 @@ func (r *replay) addMachines(count int) (added []*host) {
 	c := &r.file.Cluster
 	for range count {
 		h := r.newHost(fmt.Sprint("m", len(r.stageHosts)), c.Machines.Cores)
+		h.plugIn(c.Machines.Mbit)
 		r.stageHosts, added = append(r.stageHosts, h), append(added, h)
 	}
 	r.addReplicas(c.Replicas/c.Machines.Count, added)

@@ -110,7 +110,7 @@ func TestSummaryNamesMissedGoals(t *testing.T) {
 }
 
 func TestWorkloadFilesLoad(t *testing.T) {
-	for _, name := range []string{"machines-planned", "machines-lost", "machines-gray", "overload", "saturated", "device", "chat", "dense", "gateway-loss"} {
+	for _, name := range []string{"machines-planned", "machines-lost", "machines-gray", "machines-wire", "overload", "saturated", "device", "chat", "dense", "gateway-loss"} {
 		if file, err := loadWorkload(workloadPath(name)); err != nil || file.Name != name {
 			t.Errorf("%s: %v", name, err)
 		}

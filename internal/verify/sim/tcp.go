@@ -22,6 +22,7 @@ const (
 // a lost frame comes late and holds up those behind it.
 type pipe struct {
 	to      *end
+	flow    *flow // nil if no cable limits it
 	flying  fifo[[]byte]
 	arrived fifo[[]byte]
 	reading bool // the reader's thread has a task for it
@@ -39,6 +40,7 @@ type pipe struct {
 func newPipe(to *end) *pipe {
 	p := &pipe{to: to}
 	p.onArrival, p.onRead = p.arrive, p.read
+	p.flow = newFlow(p, to.other.sockets.process.host, to.sockets.process.host)
 	return p
 }
 
@@ -117,7 +119,11 @@ func (p *pipe) launch(frame []byte) {
 	leavesAt := w.now + min(e.other.sockets.process.main.owed, timeSlice)
 	e.lastAt = max(e.lastAt, leavesAt+w.network.delay())
 	p.flying.push(frame)
-	w.queue.push(e.lastAt, p.onArrival)
+	if p.flow == nil {
+		w.queue.push(e.lastAt, p.onArrival)
+	} else {
+		w.queue.push(e.lastAt, func() { p.flow.add(len(frame)) })
+	}
 }
 
 func (p *pipe) arrive() {

@@ -55,6 +55,7 @@ type machineShape struct {
 	Layout          string `json:"layout"` // packed: whole replicas; auto: a stage takes the first free name
 	GatewayMachines int    `json:"gateway_machines"`
 	GatewayCores    int    `json:"gateway_cores"`
+	Mbit            int    `json:"mbit"` // what a stage machine can send, and receive, each second; 0 is no limit
 }
 
 type trafficClass struct {

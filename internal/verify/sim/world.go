@@ -47,8 +47,9 @@ type setup struct {
 	device               device // of every engine, at its start
 
 	// These are for the scale of a workload. Zero suits a small run.
-	costs                        costs // for processes that have a host
-	activationBytes, stateBytes  int   // in place of one word
+	costs                        costs   // for processes that have a host
+	byteWeight                   float64 // how many bytes on a cable one simulated byte stands for
+	activationBytes, stateBytes  int     // in place of one word
 	maxPositions, maxGenerations int
 	eventLimit                   int
 	unchecked                    bool // the checker gets no record
