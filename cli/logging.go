@@ -10,7 +10,18 @@ import (
 
 // standardError never blocks, so that a stuck log collector can neither freeze a node nor keep it
 // from exiting.
-var standardError = spool.NewWriter(os.Stderr, func(lines int) { spool.LogDropped(slog.Default(), lines) })
+var standardError = spool.Stderr
+
+// spoolPrints does the same for what a model in this process prints, until stop is called. The
+// runtime still writes a crash to the real standard error.
+func spoolPrints() (stop func()) {
+	pipe, err := standardError.Pipe()
+	if err != nil {
+		return func() {} // a process with no descriptors left soon fails with a better message
+	}
+	os.Stdout, os.Stderr = pipe.File, pipe.File
+	return pipe.Close
+}
 
 // logFlags choose what a process logs, on its standard error.
 type logFlags struct {

@@ -7,6 +7,8 @@ import (
 	"os/exec"
 	"syscall"
 	"time"
+
+	"fernhollow.example/baton/internal/runtime/spool"
 )
 
 const (
@@ -22,6 +24,7 @@ const (
 // of baton's, so a terminal's Ctrl-C drains the stage and leaves the engine to finish that work.
 type child struct {
 	engine, guard *exec.Cmd
+	output        *spool.Pipe
 	exited        chan struct{}
 }
 
@@ -32,9 +35,15 @@ func start(command string) (*conn, error) {
 		return nil, err
 	}
 	defer theirs.Close()
-	c := &child{exited: make(chan struct{})}
+	output, err := spool.Stderr.Pipe()
+	if err != nil {
+		ours.Close()
+		return nil, err
+	}
+	c := &child{output: output, exited: make(chan struct{})}
 	if err := c.start(command, theirs); err != nil {
 		ours.Close()
+		output.Close()
 		return nil, err
 	}
 	go func() {
@@ -56,7 +65,7 @@ func (c *child) start(command string, socket *os.File) error {
 	}
 	c.engine = exec.Command(shell, "-c", command)
 	c.engine.SysProcAttr = &syscall.SysProcAttr{Setpgid: true, Pgid: c.guard.Process.Pid}
-	c.engine.Stdout, c.engine.Stderr = os.Stderr, os.Stderr
+	c.engine.Stdout, c.engine.Stderr = c.output.File, c.output.File
 	c.engine.ExtraFiles = []*os.File{socket}
 	c.engine.Env = append(os.Environ(), socketVariable+"=3")
 	if err := c.engine.Start(); err != nil {
@@ -69,6 +78,7 @@ func (c *child) start(command string, socket *os.File) error {
 // stop ends the engine and all that it started. It returns how the engine exited, or nil if it
 // had to be killed.
 func (c *child) stop() error {
+	defer c.output.Close()
 	defer c.killGroup()
 	select {
 	case <-c.exited:

@@ -104,3 +104,23 @@ func TestNothingOutlivesAKilledBaton(t *testing.T) {
 		t.Errorf("a process still holds the engine's output open: %v", err)
 	}
 }
+
+func TestAnEngineThatPrintsDoesNotWaitForItsLog(t *testing.T) {
+	const roleVariable = "ACT_AS_BATON"
+	if os.Getenv(roleVariable) != "" {
+		open(t, "yes | head -c 1000000; yes | head -c 1000000 >&2; exec "+ownCommand())
+		return
+	}
+	unread, log, err := os.Pipe()
+	must(0, err)
+	defer unread.Close()
+	defer log.Close()
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	baton := exec.CommandContext(ctx, must(os.Executable()), "-test.run=^"+t.Name()+"$")
+	baton.Env = append(os.Environ(), roleVariable+"=1")
+	baton.Stderr = log
+	if output, err := baton.Output(); err != nil {
+		t.Errorf("the engine did not start: %v: %s", err, output)
+	}
+}

@@ -3,7 +3,12 @@ package spool
 import (
 	"bytes"
 	"io"
+	"log/slog"
+	"os"
 )
+
+// Stderr is the process's standard error.
+var Stderr = NewWriter(os.Stderr, func(lines int) { LogDropped(slog.Default(), lines) })
 
 // Writer is an [io.Writer] that neither blocks nor fails. Each write is kept or dropped whole.
 type Writer struct {
