@@ -128,6 +128,7 @@ func New(config Config, newScheduler func(*Holder) Scheduler) *Holder {
 	h.inputPool, h.logPool = blocks.NewPool(h.inBytes), blocks.NewPool(h.outBytes)
 	h.store = store.New(store.Config{
 		ChunkBytes: h.chunkPositions * h.copyBytes, Disk: config.Disk, DiskBytes: diskPerMemory * config.Memory, Changed: h.storeChanged,
+		Logger: config.Logger,
 	})
 	h.SetCosts(Costs{})
 	h.scheduler = newScheduler(h)

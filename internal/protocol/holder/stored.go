@@ -112,7 +112,6 @@ func (h *Holder) startImport(b *binding, limit int, now clock.Time) {
 
 func (h *Holder) awaitChunk(b *binding, c *store.Chunk, now clock.Time) {
 	if c.Lost() {
-		h.config.Logger.Warn("stored state cannot be read, and will be computed again")
 		h.giveUpReading(b, now)
 		return
 	}

@@ -1,6 +1,8 @@
 package store
 
 import (
+	"cmp"
+	"errors"
 	"hash/crc32"
 	"time"
 
@@ -20,7 +22,10 @@ const (
 	SlowRead = 250 * time.Millisecond
 )
 
-var castagnoli = crc32.MakeTable(crc32.Castagnoli)
+var (
+	castagnoli = crc32.MakeTable(crc32.Castagnoli)
+	errDamaged = errors.New("its checksum is wrong")
+)
 
 // Transfer is one read or write of a whole chunk.
 type Transfer struct {
@@ -40,8 +45,7 @@ type Disk interface {
 
 // disk is what the store knows of its Disk.
 type disk struct {
-	slots     int
-	freeSlots []int
+	space
 
 	unwritten []*Chunk
 	writeAt   clock.Time
@@ -56,8 +60,7 @@ type disk struct {
 
 // Spills reports whether a full chunk can be expected to give its memory back.
 func (s *Store) Spills(now clock.Time) bool {
-	room := len(s.freeSlots) + s.idleOnDisk.Len()
-	return s.config.Disk != nil && now >= s.restUntil && (room > 0 || s.bytesOf(s.slots+1) <= s.config.DiskBytes)
+	return s.config.Disk != nil && now >= s.restUntil && s.hasRoom()
 }
 
 // Slow reports whether reads are taking too long.
@@ -74,9 +77,6 @@ func (s *Store) Writing(now clock.Time) bool { return s.writing > 0 && now-s.wro
 
 // Behind reports whether the disk is late with what it has been given to write.
 func (s *Store) Behind(now clock.Time) bool { return s.writing > 0 && !s.Writing(now) }
-
-// OnDisk is the bytes that the disk holds.
-func (s *Store) OnDisk() int64 { return s.bytesOf(s.slots - len(s.freeSlots)) }
 
 func (s *Store) queueWrite(c *Chunk, now clock.Time) {
 	if s.config.Disk == nil || c.fetchers > 0 && c.expires == 0 { // the second is about to be used up
@@ -117,7 +117,9 @@ func (s *Store) written(batch []Transfer, now clock.Time) {
 	s.writing -= len(batch)
 	for _, t := range batch {
 		c := t.chunk
-		if c.busy = false; t.Err != nil {
+		c.busy = false
+		if t.Err != nil {
+			s.shortage = t.Err
 			s.freeSlot(c)
 			s.RestDisk(now)
 			s.unwritten = append(s.unwritten, c)
@@ -128,26 +130,6 @@ func (s *Store) written(batch []Transfer, now clock.Time) {
 		s.writeAt = now
 	}
 	s.config.Changed(now)
-}
-
-func (s *Store) takeSlot() int {
-	if len(s.freeSlots) == 0 && s.bytesOf(s.slots+1) > s.config.DiskBytes {
-		s.forgetOldest(&s.idleOnDisk)
-	}
-	last := len(s.freeSlots) - 1
-	if last < 0 {
-		s.slots++
-		return s.slots - 1
-	}
-	slot := s.freeSlots[last]
-	s.freeSlots = s.freeSlots[:last]
-	return slot
-}
-
-func (s *Store) freeSlot(c *Chunk) {
-	if c.slot != noSlot {
-		s.freeSlots, c.slot = append(s.freeSlots, c.slot), noSlot
-	}
 }
 
 // Fetch brings a chunk into memory, and keeps it there until the user's Release. Reading begins at
@@ -177,12 +159,18 @@ func (s *Store) StartReads(now clock.Time) {
 	s.unread, s.reading = nil, s.reading+1
 	s.config.Disk.Read(batch, func(now clock.Time) {
 		s.reading, s.answeredAt = s.reading-1, now
+		var failure error
 		for _, t := range batch {
 			c := t.chunk
-			if c.busy, c.full = false, true; t.Err != nil || crc32.Checksum(c.Bytes, castagnoli) != c.sum {
+			c.busy, c.full = false, true
+			if t.Err != nil || crc32.Checksum(c.Bytes, castagnoli) != c.sum {
+				failure = cmp.Or(t.Err, errDamaged)
 				s.Lose(c)
 			}
 			s.settle(c)
+		}
+		if failure != nil {
+			s.config.Logger.Warn("stored state cannot be read, and will be computed again", "error", failure)
 		}
 		s.config.Changed(now)
 	})

@@ -8,6 +8,7 @@ package store
 
 import (
 	"container/list"
+	"log/slog"
 	"time"
 
 	"fernhollow.example/baton/internal/protocol/wire"
@@ -58,6 +59,8 @@ type Config struct {
 	DiskBytes int64
 	// Changed is called when a chunk has been read, written or lost.
 	Changed func(now clock.Time)
+	// Logger may be nil.
+	Logger *slog.Logger
 }
 
 // Store is not safe for concurrent use.
@@ -76,7 +79,13 @@ type Store struct {
 
 // New returns an empty store.
 func New(config Config) *Store {
-	return &Store{config: config, named: map[wire.Key]*Chunk{}, expireAt: clock.Never, disk: disk{writeAt: clock.Never}}
+	if config.Logger == nil {
+		config.Logger = slog.New(slog.DiscardHandler)
+	}
+	s := &Store{config: config, named: map[wire.Key]*Chunk{}, expireAt: clock.Never}
+	s.writeAt, s.discardAt = clock.Never, clock.Never
+	s.shared, _ = config.Disk.(SharedDisk)
+	return s
 }
 
 // Memory is the bytes of all chunks that are in memory.
@@ -174,6 +183,7 @@ func (s *Store) Shrink(bytes int64) {
 		if !s.forgetOldest(&s.idleInMemory) {
 			break
 		}
+		s.shortage = errMemoryLimit
 	}
 }
 
@@ -185,9 +195,6 @@ func (s *Store) forgetOldest(idle *list.List) bool {
 	s.unname(c)
 	return true
 }
-
-// Clear forgets every name.
-func (s *Store) Clear() { s.Each(s.unname) }
 
 func (s *Store) unname(c *Chunk) {
 	if s.named[c.key] == c {
@@ -229,9 +236,14 @@ func (s *Store) Tick(now clock.Time) {
 	if now >= s.writeAt {
 		s.Flush(now)
 	}
-	if now < s.expireAt {
-		return
+	if now >= s.expireAt {
+		s.expire(now)
 	}
+	s.giveBackSpace(now)
+	s.warnIfFull(now)
+}
+
+func (s *Store) expire(now clock.Time) {
 	s.expireAt = clock.Never
 	s.Each(func(c *Chunk) {
 		if now >= c.expires {
@@ -246,4 +258,4 @@ func (s *Store) Tick(now clock.Time) {
 const expireEvery = 5 * time.Second
 
 // Deadline is the latest time for the next Tick.
-func (s *Store) Deadline() clock.Time { return min(s.writeAt, s.expireAt) }
+func (s *Store) Deadline() clock.Time { return min(s.writeAt, s.expireAt, s.discardAt) }

@@ -5,8 +5,10 @@ package scratch
 import (
 	"context"
 	"errors"
+	"math"
 	"os"
 	"sync"
+	"sync/atomic"
 
 	"fernhollow.example/baton/internal/protocol/store"
 	"fernhollow.example/baton/internal/runtime/clock"
@@ -15,26 +17,34 @@ import (
 // turnBytes is how much is moved before the process's one thread is offered to its sockets.
 const turnBytes = 256 << 10
 
-// File implements store.Disk.
+// File implements store.SharedDisk.
 type File struct {
 	file          *os.File
+	measure       func(*os.File) (usage, error)
+	do            func(event func(now clock.Time)) bool
+	limit         atomic.Int64
 	reads, writes lane
 }
 
-// lane is batches that one goroutine does in order. The store bounds how many there are.
+// lane is jobs that one goroutine does in order. The store bounds how many there are.
 type lane struct {
 	mu      sync.Mutex
-	waiting []batch
+	waiting []func()
 	wake    chan struct{}
+
+	// These belong to that goroutine.
+	turns *clock.Alarm
+	moved int // bytes in this turn
 }
 
-type batch struct {
-	transfers []store.Transfer
-	done      func(now clock.Time)
-}
+// ErrInMemory is the error for a folder whose files take memory that the kernel cannot reclaim.
+var ErrInMemory = errors.New("the folder is on a tmpfs, where files take memory")
 
 // Create makes the file in a folder. Nothing is read or written until Run.
 func Create(dir string) (*File, error) {
+	if inMemory(dir) {
+		return nil, ErrInMemory
+	}
 	file, err := os.CreateTemp(dir, "baton-store-")
 	if err != nil {
 		return nil, err
@@ -42,61 +52,109 @@ func Create(dir string) (*File, error) {
 	if err := os.Remove(file.Name()); err != nil {
 		return nil, errors.Join(err, file.Close())
 	}
-	return &File{file: file, reads: lane{wake: make(chan struct{}, 1)}, writes: lane{wake: make(chan struct{}, 1)}}, nil
+	return newFile(file, measureDisk), nil
+}
+
+func newFile(file *os.File, measure func(*os.File) (usage, error)) *File {
+	f := &File{file: file, measure: measure, reads: lane{wake: make(chan struct{}, 1)}, writes: lane{wake: make(chan struct{}, 1)}}
+	f.limit.Store(math.MaxInt64)
+	f.lookAtDisk()
+	return f
 }
 
 // Run does the transfers until ctx ends, and reports each batch through do. It returns at once.
 func (f *File) Run(ctx context.Context, do func(event func(now clock.Time)) bool) {
-	go f.reads.run(ctx, f.file.ReadAt, do)
-	go f.writes.run(ctx, f.file.WriteAt, do)
+	f.do = do
+	go f.reads.run(ctx)
+	go f.writes.run(ctx)
+	go f.watchDisk(ctx)
 }
 
 // Close frees the file.
 func (f *File) Close() { _ = f.file.Close() } // nothing in it is wanted
 
 func (f *File) Read(transfers []store.Transfer, done func(now clock.Time)) {
-	f.reads.add(batch{transfers, done})
+	f.reads.add(func() {
+		for i := range transfers {
+			t := &transfers[i]
+			_, t.Err = f.file.ReadAt(t.Bytes, t.Offset)
+			f.reads.count(len(t.Bytes))
+		}
+		f.do(done)
+	})
 }
 
 func (f *File) Write(transfers []store.Transfer, done func(now clock.Time)) {
-	f.writes.add(batch{transfers, done})
+	f.writes.add(func() {
+		var refusal error
+		for i := range transfers {
+			if i == 0 || f.writes.moved == 0 { // other stages may be filling the disk too
+				refusal = f.checkRoom()
+			}
+			t := &transfers[i]
+			t.Err = refusal
+			if refusal == nil {
+				_, t.Err = f.file.WriteAt(t.Bytes, t.Offset)
+			}
+			f.writes.count(len(t.Bytes))
+		}
+		f.do(done)
+	})
 }
 
-func (l *lane) add(b batch) {
+// Discard implements store.SharedDisk.
+func (f *File) Discard(offset, bytes int64) {
+	f.writes.add(func() {
+		// If either fails, the space stays the file's and is used again.
+		info, err := f.file.Stat()
+		if err == nil && offset+bytes >= info.Size() {
+			_ = f.file.Truncate(min(offset, info.Size()))
+		} else {
+			_ = punchHole(f.file, offset, bytes)
+		}
+		f.writes.count(int(bytes))
+	})
+}
+
+func (l *lane) add(job func()) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	l.waiting = append(l.waiting, b)
+	l.waiting = append(l.waiting, job)
 	select {
 	case l.wake <- struct{}{}:
 	default:
 	}
 }
 
-func (l *lane) run(ctx context.Context, transfer func([]byte, int64) (int, error), do func(func(clock.Time)) bool) {
-	turns, _ := clock.NewAlarm() // without one, the runtime interrupts a long batch, only later
-	if turns != nil {
-		defer turns.Close()
+func (l *lane) run(ctx context.Context) {
+	l.turns, _ = clock.NewAlarm() // without one, the runtime interrupts a long batch, only later
+	if l.turns != nil {
+		defer l.turns.Close()
 	}
-	for moved := 0; ; {
+	for {
 		select {
 		case <-l.wake:
 		case <-ctx.Done():
 			return
 		}
 		l.mu.Lock()
-		batches := l.waiting
+		jobs := l.waiting
 		l.waiting = nil
 		l.mu.Unlock()
-		for _, b := range batches {
-			for i := range b.transfers {
-				t := &b.transfers[i]
-				_, t.Err = transfer(t.Bytes, t.Offset)
-				if moved += len(t.Bytes); moved >= turnBytes && turns != nil {
-					moved = 0
-					turns.Yield()
-				}
-			}
-			do(b.done)
+		for _, job := range jobs {
+			job()
 		}
+	}
+}
+
+// count ends the lane's turn once it has moved enough bytes.
+func (l *lane) count(bytes int) {
+	l.moved += bytes
+	if l.moved < turnBytes {
+		return
+	}
+	l.moved = 0
+	if l.turns != nil {
+		l.turns.Yield()
 	}
 }

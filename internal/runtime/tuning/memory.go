@@ -24,7 +24,8 @@ func SharedMemory(stages int) int64 {
 }
 
 // DefaultMemory returns the memory limit for a stage that was started by itself. A cgroup with a
-// limit, such as a container, is taken to be its own. A bare machine is taken to run one replica.
+// limit, such as a container, is taken to be its own until [ShareCgroup] finds otherwise. A bare
+// machine is taken to run one replica.
 func DefaultMemory(stagesInReplica int) int64 {
 	machine, cgroup := memorySizes()
 	return defaultShare(machine, cgroup, stagesInReplica)
@@ -71,6 +72,16 @@ func LimitMemory(state int64) {
 	applySoftLimit()
 	if first {
 		afterEachCollection(applySoftLimit)
+	}
+}
+
+// changeMemoryLimit is LimitMemory for a process that has called it, and nothing for any other.
+func changeMemoryLimit(state int64) {
+	softLimit.mu.Lock()
+	limited := softLimit.state != 0
+	softLimit.mu.Unlock()
+	if limited {
+		LimitMemory(state)
 	}
 }
 
