@@ -23,7 +23,7 @@ func TestABlockedLoggerStopsNoFailover(t *testing.T) {
 	must(t, gateway.Wait())
 }
 
-// doomedModel is a model whose engine never returns from its first call, and is then lost.
+// doomedModel is a model whose engine never returns from its call for a prompt of 4 tokens, and is then lost.
 type doomedModel struct {
 	model.Model
 	testEnded <-chan struct{}
@@ -44,7 +44,10 @@ func (m doomedModel) Load(stage int) (model.Engine, error) {
 
 func (e doomedEngine) Lifetime() context.Context { return e.life }
 
-func (e doomedEngine) Run([]model.Step) error {
+func (e doomedEngine) Run(batch []model.Step) error {
+	if batch[0].PromptLength != 4 { // a warm-up
+		return e.Engine.Run(batch)
+	}
 	e.lose(model.ErrEngineLost)
 	<-e.testEnded
 	return model.ErrEngineLost

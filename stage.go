@@ -18,8 +18,9 @@ import (
 	"fernhollow.example/baton/model"
 )
 
-// DefaultMemory as StageConfig.Memory means 60% of the limit of the process's cgroup. With no
-// such limit, it means 60% of the machine's memory, divided by the model's number of stages.
+// DefaultMemory as StageConfig.Memory means 60% of the limit of the process's cgroup, divided among
+// the stages in it that use this default. With no such limit, it means 60% of the machine's memory,
+// divided by the model's number of stages.
 const DefaultMemory = 0
 
 // DefaultKeepTurns is the default of StageConfig.KeepTurns.
@@ -46,6 +47,7 @@ type StageConfig struct {
 	KeepTurns time.Duration
 	// Store is the folder for standby copies and finished turns, or StoreInMemory. They go in a file
 	// with no name, of at most four times Memory. The default is /var/tmp if that can be written.
+	// A folder on a tmpfs means StoreInMemory.
 	Store string
 }
 
@@ -87,8 +89,8 @@ func RunStage(ctx context.Context, config StageConfig) error {
 	return stage.Wait()
 }
 
-// StartStage starts a stage beside whatever else the process does. It returns once the stage holds
-// its name, waiting for the name to be free. ctx bounds only that.
+// StartStage starts a stage beside whatever else the process does. It loads the engine, warms it up,
+// and returns once the stage holds its name, waiting for the name to be free. ctx bounds only that.
 func StartStage(ctx context.Context, config StageConfig) (*Stage, error) {
 	s := &Stage{}
 	p := &s.process
@@ -96,11 +98,12 @@ func StartStage(ctx context.Context, config StageConfig) (*Stage, error) {
 	if err != nil {
 		return nil, err
 	}
-	engine, err := config.load(spec)
+	engine, err := s.load(ctx, config, spec)
 	if err != nil {
 		p.finish()
 		return nil, err
 	}
+	sharesMemory := config.Memory == DefaultMemory
 	config = config.withDefaults(spec)
 	settings := holder.Config{
 		Spec: spec, Stage: config.Stage, Memory: config.Memory, KeepTurns: config.KeepTurns, Cores: runtime.NumCPU(),
@@ -130,6 +133,9 @@ func StartStage(ctx context.Context, config StageConfig) (*Stage, error) {
 	if s.store != nil {
 		s.store.Run(p.node.Context(), p.node.Do)
 	}
+	if sharesMemory {
+		tuning.ShareCgroup(p.node.Context(), s.SetMemory)
+	}
 	go s.run(engine)
 
 	name := func(replica int) string {
@@ -146,7 +152,29 @@ func StartStage(ctx context.Context, config StageConfig) (*Stage, error) {
 		<-p.done
 		return nil, err
 	}
+	// A peer with other weights may have started at the same moment.
+	if err := p.checkWeights(ctx, spec); err != nil {
+		s.Close() // a drain would hand it this stage's state
+		<-p.done
+		return nil, err
+	}
 	return s, nil
+}
+
+// load returns an engine that is ready for requests, and may share state with the stage's peers.
+func (s *Stage) load(ctx context.Context, config StageConfig, spec model.Spec) (model.Engine, error) {
+	p := &s.process
+	if err := config.validate(spec); err != nil {
+		return nil, err
+	}
+	prepared, err := p.awaitEngine(ctx, config.Model, spec)
+	if err != nil {
+		return nil, err
+	}
+	if err := p.describeWeights(spec, prepared.sample); err != nil {
+		return nil, err
+	}
+	return prepared.engine, p.checkWeights(ctx, spec)
 }
 
 func (s *Stage) openStore(dir string) (err error) {
@@ -156,6 +184,8 @@ func (s *Stage) openStore(dir string) (err error) {
 	s.store, err = scratch.Create(cmp.Or(dir, defaultStore))
 	switch {
 	case err == nil:
+	case errors.Is(err, scratch.ErrInMemory):
+		s.process.config.Logger.Info("standby copies and finished turns count as memory", "reason", err)
 	case dir != "":
 		return fmt.Errorf("store: %w", err)
 	default:
@@ -205,22 +235,18 @@ func (c StageConfig) withDefaults(spec model.Spec) StageConfig {
 	return c
 }
 
-func (c StageConfig) load(spec model.Spec) (model.Engine, error) {
+func (c StageConfig) validate(spec model.Spec) error {
 	switch {
 	case c.Stage < 0 || c.Stage >= spec.Stages:
-		return nil, fmt.Errorf("stage is %d, but the model has stages 0 to %d", c.Stage, spec.Stages-1)
+		return fmt.Errorf("stage is %d, but the model has stages 0 to %d", c.Stage, spec.Stages-1)
 	case c.Replica < AnyFree:
-		return nil, fmt.Errorf("replica is %d, want 0 or more", c.Replica)
+		return fmt.Errorf("replica is %d, want 0 or more", c.Replica)
 	case c.Replace && c.Replica == AnyFree:
-		return nil, errors.New("to replace a stage, say which replica")
+		return errors.New("to replace a stage, say which replica")
 	case c.Memory < 0:
-		return nil, fmt.Errorf("memory is %d bytes, want more than 0", c.Memory)
+		return fmt.Errorf("memory is %d bytes, want more than 0", c.Memory)
 	}
-	engine, err := c.Model.Load(c.Stage)
-	if err != nil {
-		return nil, fmt.Errorf("load stage %d: %w", c.Stage, err)
-	}
-	return engine, nil
+	return nil
 }
 
 // Name returns the stage's endpoint name, such as fake/r0/s2.

@@ -59,7 +59,12 @@ func Main(flags ModelFlags) {
 	ctx, _ := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	// A second Ctrl-C ends a drain. A second SIGTERM does not: both an operator and a supervisor may send one.
 	context.AfterFunc(ctx, func() { signal.Reset(os.Interrupt) })
-	code := runWith(ctx, flags, os.Args[1:], os.Stdout, standardError)
+	stdout, stopSpooling := os.Stdout, func() {}
+	if len(os.Args) > 1 && (os.Args[1] == "stage" || os.Args[1] == "gateway") {
+		stopSpooling = spoolPrints()
+	}
+	code := runWith(ctx, flags, os.Args[1:], stdout, standardError)
+	stopSpooling()
 	standardError.Flush()
 	os.Exit(code)
 }
@@ -101,6 +106,7 @@ func runWith(ctx context.Context, flags ModelFlags, args []string, stdout, stder
 	for _, user := range parsed.modelUsers() {
 		defer user.closeModel()
 	}
+	defer func() { parsed.Stage.port.close() }()
 	command, err := parser.Parse(expandAliases(args))
 	switch {
 	case helped, errors.Is(err, errStoppedEarly):

@@ -81,6 +81,9 @@ func (c *commands) Validate(parsed *kong.Context) error {
 			return fmt.Errorf("%s: --%s is missing", command.Name, flag.Name)
 		}
 	}
+	if user == &c.Stage && c.ctx.Err() == nil {
+		c.Stage.openPort()
+	}
 	err := user.chosenModel().openModel(c.ctx)
 	serves := user == &c.Up || user == &c.Stage || user == &c.Gateway
 	switch {

@@ -17,9 +17,9 @@ import (
 
 // stageFlags are those that `up` passes on to stages.
 type stageFlags struct {
-	Memory    byteSize      `placeholder:"SIZE" help:"The most memory for one stage's state, logs and standby copies; the process takes up to 1.5 times this. The default is 60% of the cgroup's limit, or else 60% of the machine shared among one replica's stages. \"up\" shares that among all its stages."`
+	Memory    byteSize      `placeholder:"SIZE" help:"The most memory for one stage's state, logs and standby copies; the process takes up to 1.5 times this. The default is 60% of the cgroup's limit, shared among the stages in it, or else 60% of the machine shared among one replica's stages. \"up\" shares that among all its stages."`
 	KeepTurns time.Duration `default:"5m" help:"How long a finished turn's state is kept, so that the conversation's next turn need not compute it again. 0 keeps nothing."`
-	Store     string        `placeholder:"DIR" help:"The folder for standby copies and finished turns; /var/tmp unless given. They go in a file with no name, of at most four times --memory. \"memory\" keeps them in --memory instead, which spares the disk and leaves room for fewer."`
+	Store     string        `placeholder:"DIR" help:"The folder for standby copies and finished turns; /var/tmp unless given. They go in a file with no name, of at most four times --memory. \"memory\" keeps them in --memory instead, which spares the disk and leaves room for fewer. So does a folder on a tmpfs."`
 }
 
 func (f *stageFlags) check() error { return within("keep-turns", f.KeepTurns, 0, 365*24*time.Hour) }
@@ -32,6 +32,18 @@ type stageCommand struct {
 
 	stageFlags `group:"stage"`
 	nodeFlags
+
+	port    *metricsPort
+	portErr error // for Run to report
+}
+
+// openPort comes before the model is opened, so that liveness probes pass while an engine starts.
+func (c *stageCommand) openPort() {
+	token, err := c.loadToken(c.keyFlag)
+	if err == nil {
+		c.port, err = openMetricsPort(c.Metrics, token, c.startLogging())
+	}
+	c.portErr = err
 }
 
 func (c *stageCommand) Validate() error {
@@ -73,15 +85,9 @@ func (c *stageCommand) Run(ctx context.Context) error {
 	if config.Replica, config.Stage, err = c.place(); err != nil {
 		return err
 	}
-	token, err := c.loadToken(c.keyFlag)
-	if err != nil {
-		return err
+	if c.portErr != nil {
+		return c.portErr
 	}
-	port, err := openMetricsPort(c.Metrics, token, c.startLogging())
-	if err != nil {
-		return err
-	}
-	defer port.close()
 	if config.Model, err = c.load(); err != nil {
 		return err
 	}
@@ -101,7 +107,7 @@ func (c *stageCommand) Run(ctx context.Context) error {
 	defer stage.Close()
 	tuning.LimitMemory(stage.Memory())
 	go followMemoryShare(stage)
-	port.show(metrics.Stage(stage, config, buildVersion()), operator.Probes{Live: stage.Alive, Ready: stage.Ready})
+	c.port.show(metrics.Stage(stage, config, buildVersion()), operator.Probes{Live: stage.Alive, Ready: stage.Ready})
 	return serve(ctx, stage.Drain, stage.Wait)
 }
 

@@ -40,7 +40,9 @@ type Model interface {
 type Spec struct {
 	// Name is what clients ask for, and the first part of each stage's endpoint name.
 	Name string
-	// Settings holds whatever else changes the output, such as a digest of the weights.
+	// Settings holds whatever else changes the output, such as a digest of the weights. Only a model
+	// whose weights are part of its program may leave it empty. Its stage is then refused beside a
+	// peer that is another build, or is seen to compute differently.
 	Settings string
 	// Stages is the depth of the pipeline.
 	Stages int
@@ -105,6 +107,10 @@ func (s Spec) OutBytes(stage int) int {
 }
 
 // Engine runs one stage. baton calls an engine and its states from one goroutine at a time.
+//
+// Before a stage takes requests, it warms its engine up with a few calls on made-up input, which
+// may take any time and may fail. Past the first stage, only a [Watched] engine gets more than
+// one position. Any other can warm up further in [Model.Load].
 type Engine interface {
 	// NewState starts a generation with no positions.
 	NewState(sampling Sampling) State

@@ -44,6 +44,7 @@ spec:
           whenUnsatisfiable: ScheduleAnyway
           labelSelector:
             matchLabels: {app: baton-gateway}
+          matchLabelKeys: [pod-template-hash]
       containers:
         - name: baton
           image: baton
@@ -57,6 +58,8 @@ spec:
             - {name: BATON_ZONE, valueFrom: {fieldRef: {fieldPath: "metadata.labels['topology.kubernetes.io/zone']"}}}
           ports:
             - {name: http, containerPort: 8080}
+          # The port opens once the engine has given its spec and its vocabulary, within 2 minutes each.
+          startupProbe: {httpGet: {path: /livez, port: http}, periodSeconds: 2, failureThreshold: 150}
           livenessProbe: {httpGet: {path: /livez, port: http}, timeoutSeconds: 5}
           readinessProbe: {httpGet: {path: /readyz, port: http}, periodSeconds: 2}
           # A draining gateway refuses new requests, so it waits until the service sends it none.

@@ -24,7 +24,7 @@ items:
               topologyKey: kubernetes.io/hostname
               whenUnsatisfiable: ScheduleAnyway
               labelSelector: {matchLabels: {app: baton-stage}}
-              matchLabelKeys: [stage]
+              matchLabelKeys: [stage, pod-template-hash]
           containers:
             - name: baton
               image: baton
@@ -39,11 +39,13 @@ items:
                 - {name: BATON_ZONE, valueFrom: {fieldRef: {fieldPath: "metadata.labels['topology.kubernetes.io/zone']"}}}
               ports:
                 - {name: metrics, containerPort: 2810}
+              # /livez answers while the engine starts, loads and warms up, however long that takes.
               livenessProbe: {httpGet: {path: /livez, port: metrics}, timeoutSeconds: 5}
               readinessProbe: {httpGet: {path: /readyz, port: metrics}, periodSeconds: 2}
               # --memory follows the limit. CPU has none, since a throttled stage looks frozen.
+              # The kubelet cannot see the store's file, so the pod asks for its most: four times --memory.
               resources:
-                requests: {cpu: "1", memory: 6Gi}
+                requests: {cpu: "1", memory: 6Gi, ephemeral-storage: 15Gi}
                 limits: {memory: 6Gi}
               securityContext: {allowPrivilegeEscalation: false, readOnlyRootFilesystem: true, capabilities: {drop: [ALL]}}
               volumeMounts:

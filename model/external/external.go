@@ -15,6 +15,7 @@ import (
 
 	"golang.org/x/sync/singleflight"
 
+	"fernhollow.example/baton/internal/runtime/spool"
 	"fernhollow.example/baton/model"
 )
 
@@ -25,7 +26,8 @@ const startTimeout = 2 * time.Minute
 // Config says how to reach an engine.
 type Config struct {
 	// Engine is a shell command that starts the engine, or "unix:PATH" for one that listens there.
-	// An engine that baton starts writes to baton's standard error, and never outlives baton.
+	// An engine that baton starts never outlives baton. Its output goes to baton's standard error,
+	// or is dropped while that is not being read.
 	Engine string
 	// Stages is the depth of the pipeline, which the engine cuts its model into.
 	Stages int
@@ -79,6 +81,7 @@ func connect(ctx context.Context, config Config) (*conn, model.Spec, error) {
 	spec, err := describe(c, config.Stages)
 	if err != nil {
 		c.close(err)
+		spool.Stderr.Flush() // the engine has probably said why, and the caller may exit
 		return nil, model.Spec{}, err
 	}
 	return c, spec, nil
@@ -114,8 +117,17 @@ func describe(c *conn, stages int) (model.Spec, error) {
 		return model.Spec{}, err
 	}
 	spec := described.spec(stages)
-	return spec, spec.Validate()
+	if err := spec.Validate(); err != nil {
+		return model.Spec{}, err
+	}
+	if spec.Settings == "" {
+		return model.Spec{}, errNoSettings
+	}
+	return spec, nil
 }
+
+// errNoSettings refuses an engine that baton could not tell from one with other weights.
+var errNoSettings = errors.New(`the engine does not identify its weights: set "settings" in its spec to something that changes with them, such as their digest`)
 
 func appendJSON(value any) func(dst []byte) []byte {
 	text, _ := json.Marshal(value) // plain fields cannot fail
@@ -156,5 +168,6 @@ var errClosed = errors.New("it was closed")
 func (m *Model) Close() error {
 	m.end()
 	m.current().close(errClosed)
+	spool.Stderr.Flush()
 	return nil
 }

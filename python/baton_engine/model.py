@@ -15,7 +15,10 @@ class Spec:
     name: str
     """What clients ask for."""
     settings: str = ""
-    """Whatever else changes the output, such as a digest of the weights and the tokenizer."""
+    """Whatever else changes the output, such as a digest of the weights and the tokenizer.
+
+    Stages with equal specs trust each other's state, so baton refuses a model that leaves this empty.
+    """
     activation_bytes: int
     """What one stage passes to the next, per position."""
     state_bytes: int

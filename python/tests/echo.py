@@ -30,7 +30,12 @@ class Echo(Model, Engine[Record]):
 
     def spec(self) -> Spec:
         return Spec(
-            name="echo", activation_bytes=self.activation_bytes, state_bytes=1, max_positions=99, vocabulary=3
+            name="echo",
+            settings="no weights",
+            activation_bytes=self.activation_bytes,
+            state_bytes=1,
+            max_positions=99,
+            vocabulary=3,
         )
 
     def load(self, stage: int) -> "Echo":

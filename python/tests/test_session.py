@@ -71,7 +71,7 @@ def baton() -> Iterator[Baton]:
 def test_describes_the_model(baton: Baton) -> None:
     assert baton.description == {
         "name": "echo",
-        "settings": "",
+        "settings": "no weights",
         "activation_bytes": 2,
         "state_bytes": 1,
         "max_positions": 99,

@@ -28,6 +28,10 @@ type Info struct {
 	Role Role `json:"role"`
 	// Model is the [Fingerprint] of the model that the process serves.
 	Model string `json:"model"`
+	// Program and Sample stand in for a model's Settings where it has none. They are digests of the
+	// stage's executable, and of what its engine computes from a fixed input, if that is repeatable.
+	Program string `json:"program,omitempty"`
+	Sample  string `json:"sample,omitempty"`
 	// Protocol is the version of the wire protocol that the process speaks.
 	Protocol int    `json:"protocol"`
 	Replica  int    `json:"replica"`

@@ -1,0 +1,69 @@
+package baton
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"fernhollow.example/baton/internal/runtime/warmup"
+	"fernhollow.example/baton/model"
+)
+
+// waitingEvery is how often a stage says that it still waits for its engine.
+const waitingEvery = 10 * time.Second
+
+// preparedEngine is an engine that is loaded and warm.
+type preparedEngine struct {
+	engine model.Engine
+	sample string // as in roster.Info
+}
+
+// awaitEngine loads the stage's engine and warms it up, for as long as that takes. If ctx ends
+// first, the engine may still be in a call.
+func (p *process) awaitEngine(ctx context.Context, m Model, spec model.Spec) (preparedEngine, error) {
+	ctx, giveUp := context.WithCancelCause(ctx)
+	defer giveUp(nil)
+	var prepared preparedEngine
+	done := make(chan error, 1)
+	go func() {
+		var err error
+		prepared, err = p.prepareEngine(m, spec, giveUp)
+		done <- err
+	}()
+	began, reminders := time.Now(), time.NewTicker(waitingEvery)
+	defer reminders.Stop()
+	for {
+		p.config.Logger.Info("waiting for the engine to load and warm up", "waited", time.Since(began).Round(time.Second))
+		select {
+		case err := <-done:
+			return prepared, err
+		case <-ctx.Done():
+			return preparedEngine{}, context.Cause(ctx)
+		case <-reminders.C:
+		}
+	}
+}
+
+// prepareEngine calls lost if the engine is lost meanwhile, since its call may then never return.
+func (p *process) prepareEngine(m Model, spec model.Spec, lost func(cause error)) (prepared preparedEngine, err error) {
+	stage := p.info.Stage
+	prepared.engine, err = m.Load(stage)
+	if err != nil {
+		return prepared, fmt.Errorf("load stage %d: %w", stage, err)
+	}
+	if watched, ok := prepared.engine.(model.Watched); ok {
+		life := watched.Lifetime()
+		defer context.AfterFunc(life, func() { lost(context.Cause(life)) })()
+	}
+	switch err := warmup.Run(prepared.engine, spec, stage); {
+	case errors.Is(err, model.ErrEngineLost):
+		return prepared, fmt.Errorf("warm up stage %d: %w", stage, err)
+	case err != nil: // the input was made up, so only real requests can show that the engine is broken
+		p.config.Logger.Warn("the engine failed its warm-up, so its first requests may be slow", "error", err)
+	}
+	if spec.Settings == "" {
+		prepared.sample = warmup.Sample(prepared.engine, spec, stage)
+	}
+	return prepared, nil
+}

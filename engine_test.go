@@ -1,0 +1,99 @@
+package baton_test
+
+import (
+	"context"
+	"errors"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"fernhollow.example/baton"
+	"fernhollow.example/baton/internal/protocol/roster"
+	"fernhollow.example/baton/model"
+)
+
+func TestAStageClaimsItsNameOnlyOnceItsEngineIsWarm(t *testing.T) {
+	t.Parallel()
+	compiling, compiled := make(chan struct{}), make(chan struct{})
+	compile := sync.OnceFunc(func() {
+		close(compiling)
+		<-compiled
+	})
+	c := newClusterOf(t, scripted{1, func(_ int, step *model.Step) {
+		if step.Count > 32 {
+			compile()
+		}
+	}}, 0)
+	started := make(chan struct{})
+	go func() {
+		defer close(started)
+		c.startStage(baton.StageConfig{})
+	}()
+	select {
+	case <-compiling:
+	case <-started:
+		t.Fatal("the stage started with a cold engine")
+	}
+	if names, err := c.node.Directory.List(t.Context(), ""); err != nil || len(names) > 0 {
+		t.Errorf("while the engine compiles, the directory has %v, %v", names, err)
+	}
+	close(compiled)
+	<-started
+}
+
+func TestAStageCanBeStoppedWhileItsEngineWarmsUp(t *testing.T) {
+	t.Parallel()
+	ctx, cancel := context.WithCancel(t.Context())
+	c := newClusterOf(t, scripted{1, func(int, *model.Step) {
+		cancel()
+		<-t.Context().Done()
+	}}, 0)
+	if _, err := baton.StartStage(ctx, baton.StageConfig{Node: c.node, Model: c.model}); !errors.Is(err, context.Canceled) {
+		t.Errorf("StartStage gives %v", err)
+	}
+}
+
+func TestOnlyALostEngineFailsAWarmUp(t *testing.T) {
+	t.Parallel()
+	c := newClusterOf(t, scripted{1, func(int, *model.Step) { panic("this input makes no sense") }}, 1)
+	lost := scripted{1, func(int, *model.Step) { panic(model.ErrEngineLost) }}
+	if _, err := baton.StartStage(t.Context(), baton.StageConfig{Node: c.node, Model: lost, Replica: 1}); !errors.Is(err, model.ErrEngineLost) {
+		t.Errorf("StartStage gives %v", err)
+	}
+}
+
+func withWeights(weights byte) scripted {
+	return scripted{2, func(_ int, step *model.Step) { step.Out[0] = weights }}
+}
+
+func TestOtherWeightsWithNoSettingsAreRefused(t *testing.T) {
+	t.Parallel()
+	c := newClusterOf(t, withWeights(1), 2)
+	for _, config := range []baton.StageConfig{{Replica: baton.AnyFree}, {Stage: 1, Replica: 7}, {Stage: 1, Replace: true}} {
+		config.Node, config.Model = c.node, withWeights(2)
+		if _, err := baton.StartStage(t.Context(), config); err == nil || !strings.Contains(err.Error(), "set Spec.Settings") {
+			t.Errorf("stage %d of replica %d gives %v", config.Stage, config.Replica, err)
+		}
+	}
+	must(t, c.stages[0][1].Ready())
+}
+
+func TestAnotherBuildWithNoSettingsIsRefused(t *testing.T) {
+	t.Parallel()
+	c := newClusterOf(t, withWeights(1), 1)
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	record, err := c.node.Directory.Lookup(ctx, c.stages[0][0].Name())
+	must(t, err)
+	info, _ := roster.Decode(record)
+	info.Program, info.Replica = "another", 1
+	record.Name, record.Meta = roster.StageName("scripted", 1, 0), info.Encode()
+	lease, err := c.node.Directory.Claim(ctx, record)
+	must(t, err)
+	defer lease.Abandon()
+	_, err = baton.StartStage(ctx, baton.StageConfig{Node: c.node, Model: c.model, Replica: 2})
+	if err == nil || !strings.Contains(err.Error(), "another build") {
+		t.Errorf("StartStage gives %v", err)
+	}
+}

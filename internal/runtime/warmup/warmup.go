@@ -1,0 +1,166 @@
+// Package warmup makes an engine's first calls, on made-up input, before any request waits for them.
+// Engines compile kernels and allocate pools in those calls, which can take minutes.
+package warmup
+
+import (
+	"bytes"
+	"cmp"
+	"crypto/sha256"
+	"encoding/binary"
+	"encoding/hex"
+	"fmt"
+	"math"
+	"math/rand/v2"
+
+	"fernhollow.example/baton/model"
+)
+
+const (
+	// promptPositions is long enough that an engine takes the path that it has for prompts.
+	promptPositions = 48
+	// filler is the seed at later stages, and begins each made-up activation. Its bytes are a small
+	// number in every floating-point format. With zeros alone, many layers would ignore their weights.
+	filler = 0x3c3c3c3c3c3c3c3c
+	// tokens is how many different tokens are used.
+	tokens = 16
+)
+
+// Run gives an engine a token, a prompt, a copy of that prompt's state, and a batch.
+//
+// A later stage in this process gets only the token. It may check that an activation belongs to
+// its position, and take the process down if not. See [model.Engine].
+func Run(engine model.Engine, spec model.Spec, stage int) (err error) {
+	defer catch(&err)
+	r := newRehearsal(engine, spec, stage)
+	defer r.close()
+	first := r.newGeneration(1, r.newSeed())
+	if _, err := r.run(1, first); err != nil {
+		return err
+	}
+	_, separate := engine.(model.Watched)
+	if stage > 0 && !separate {
+		return nil
+	}
+
+	length := min(promptPositions, r.limits.Positions, spec.MaxPositions-1)
+	seed := r.newSeed()
+	original := r.newGeneration(length, seed)
+	if _, err := r.run(length, original); err != nil {
+		return err
+	}
+	duplicate := r.newGeneration(length, seed)
+	if err := duplicate.State.Import(r.export(original), length); err != nil {
+		return err
+	}
+	duplicate.Position = length
+	batch := []*model.Step{duplicate, first}
+	_, err = r.run(1, batch[:min(len(batch), r.limits.Steps, r.limits.Positions)]...)
+	return err
+}
+
+// Sample returns a digest of what an engine computes from a fixed input. It returns "" if the
+// engine fails, or does not compute the same twice.
+func Sample(engine model.Engine, spec model.Spec, stage int) string {
+	first, err := sample(engine, spec, stage)
+	if err != nil {
+		return ""
+	}
+	second, err := sample(engine, spec, stage)
+	if err != nil || !bytes.Equal(first, second) {
+		return ""
+	}
+	sum := sha256.Sum256(first)
+	return hex.EncodeToString(sum[:8])
+}
+
+func sample(engine model.Engine, spec model.Spec, stage int) (computed []byte, err error) {
+	defer catch(&err)
+	r := newRehearsal(engine, spec, stage)
+	defer r.close()
+	generation := r.newGeneration(1, r.newSeed())
+	output, err := r.run(1, generation)
+	if err != nil {
+		return nil, err
+	}
+	return append(output, r.export(generation)...), nil
+}
+
+func catch(err *error) {
+	switch value := recover().(type) {
+	case nil:
+	case error:
+		*err = fmt.Errorf("panic: %w", value)
+	default:
+		*err = fmt.Errorf("panic: %v", value)
+	}
+}
+
+// rehearsal is some made-up generations, each of which is kept as its next step.
+type rehearsal struct {
+	engine model.Engine
+	spec   model.Spec
+	stage  int
+	limits model.Limits
+	states []model.State
+}
+
+func newRehearsal(engine model.Engine, spec model.Spec, stage int) *rehearsal {
+	r := &rehearsal{engine: engine, spec: spec, stage: stage}
+	if limited, ok := engine.(model.Limited); ok {
+		r.limits = limited.Limits()
+	}
+	r.limits = model.Limits{Steps: cmp.Or(r.limits.Steps, math.MaxInt), Positions: cmp.Or(r.limits.Positions, math.MaxInt)}
+	return r
+}
+
+// newSeed differs for each generation, as a request's does, unless it has to go with made-up activations.
+func (r *rehearsal) newSeed() uint64 {
+	if r.stage > 0 {
+		return filler
+	}
+	return rand.Uint64()
+}
+
+func (r *rehearsal) newGeneration(promptLength int, seed uint64) *model.Step {
+	state := r.engine.NewState(model.Sampling{Seed: seed})
+	r.states = append(r.states, state)
+	return &model.Step{State: state, PromptLength: promptLength}
+}
+
+// run adds some positions to each generation, in one call, and returns the outputs of the first.
+func (r *rehearsal) run(count int, generations ...*model.Step) ([]byte, error) {
+	var batch []model.Step
+	for _, generation := range generations {
+		step := *generation
+		step.Count, step.In, step.Out = count, r.inputs(step.Position, count), make([]byte, count*r.spec.OutBytes(r.stage))
+		batch = append(batch, step)
+		generation.Position += count
+	}
+	output := batch[0].Out
+	return output, r.engine.Run(batch)
+}
+
+func (r *rehearsal) inputs(from, count int) []byte {
+	size := r.spec.InBytes(r.stage)
+	in := make([]byte, count*size)
+	for i := range count {
+		word := uint64(filler)
+		if r.stage == 0 {
+			word = uint64((from + i + 1) % min(tokens, r.spec.Vocabulary))
+		}
+		copy(in[i*size:(i+1)*size], binary.LittleEndian.AppendUint64(nil, word))
+	}
+	return in
+}
+
+func (r *rehearsal) export(generation *model.Step) []byte {
+	state := make([]byte, generation.Position*r.spec.StateBytes)
+	generation.State.Export(state, 0, generation.Position)
+	return state
+}
+
+func (r *rehearsal) close() {
+	for _, state := range r.states {
+		state.Close()
+	}
+}
