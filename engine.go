@@ -21,14 +21,14 @@ type preparedEngine struct {
 
 // awaitEngine loads the stage's engine and warms it up, for as long as that takes. If ctx ends
 // first, the engine may still be in a call.
-func (p *process) awaitEngine(ctx context.Context, m Model, spec model.Spec) (preparedEngine, error) {
+func (p *process) awaitEngine(ctx context.Context, config StageConfig, spec model.Spec) (preparedEngine, error) {
 	ctx, giveUp := context.WithCancelCause(ctx)
 	defer giveUp(nil)
 	var prepared preparedEngine
 	done := make(chan error, 1)
 	go func() {
 		var err error
-		prepared, err = p.prepareEngine(m, spec, giveUp)
+		prepared, err = p.prepareEngine(config, spec, giveUp)
 		done <- err
 	}()
 	began, reminders := time.Now(), time.NewTicker(waitingEvery)
@@ -46,11 +46,14 @@ func (p *process) awaitEngine(ctx context.Context, m Model, spec model.Spec) (pr
 }
 
 // prepareEngine calls lost if the engine is lost meanwhile, since its call may then never return.
-func (p *process) prepareEngine(m Model, spec model.Spec, lost func(cause error)) (prepared preparedEngine, err error) {
-	stage := p.info.Stage
-	prepared.engine, err = m.Load(stage)
+func (p *process) prepareEngine(config StageConfig, spec model.Spec, lost func(cause error)) (prepared preparedEngine, err error) {
+	stage := config.Stage
+	prepared.engine, err = config.Model.Load(stage)
 	if err != nil {
 		return prepared, fmt.Errorf("load stage %d: %w", stage, err)
+	}
+	if spec.Settings == "" && !config.WarmUp {
+		return prepared, nil
 	}
 	if watched, ok := prepared.engine.(model.Watched); ok {
 		life := watched.Lifetime()

@@ -28,7 +28,7 @@ func TestAStageClaimsItsNameOnlyOnceItsEngineIsWarm(t *testing.T) {
 	started := make(chan struct{})
 	go func() {
 		defer close(started)
-		c.startStage(baton.StageConfig{})
+		c.startStage(baton.StageConfig{WarmUp: true})
 	}()
 	select {
 	case <-compiling:
@@ -49,16 +49,17 @@ func TestAStageCanBeStoppedWhileItsEngineWarmsUp(t *testing.T) {
 		cancel()
 		<-t.Context().Done()
 	}}, 0)
-	if _, err := baton.StartStage(ctx, baton.StageConfig{Node: c.node, Model: c.model}); !errors.Is(err, context.Canceled) {
+	if _, err := baton.StartStage(ctx, baton.StageConfig{Node: c.node, Model: c.model, WarmUp: true}); !errors.Is(err, context.Canceled) {
 		t.Errorf("StartStage gives %v", err)
 	}
 }
 
 func TestOnlyALostEngineFailsAWarmUp(t *testing.T) {
 	t.Parallel()
-	c := newClusterOf(t, scripted{1, func(int, *model.Step) { panic("this input makes no sense") }}, 1)
+	c := newClusterOf(t, scripted{1, func(int, *model.Step) { panic("this input makes no sense") }}, 0)
+	c.startStage(baton.StageConfig{WarmUp: true})
 	lost := scripted{1, func(int, *model.Step) { panic(model.ErrEngineLost) }}
-	if _, err := baton.StartStage(t.Context(), baton.StageConfig{Node: c.node, Model: lost, Replica: 1}); !errors.Is(err, model.ErrEngineLost) {
+	if _, err := baton.StartStage(t.Context(), baton.StageConfig{Node: c.node, Model: lost, Replica: 1, WarmUp: true}); !errors.Is(err, model.ErrEngineLost) {
 		t.Errorf("StartStage gives %v", err)
 	}
 }
@@ -69,14 +70,18 @@ func withWeights(weights byte) scripted {
 
 func TestOtherWeightsWithNoSettingsAreRefused(t *testing.T) {
 	t.Parallel()
-	c := newClusterOf(t, withWeights(1), 2)
+	c := newClusterOf(t, withWeights(1), 0)
+	var last *baton.Stage
+	for _, stage := range []int{0, 0, 1} {
+		last = c.startStage(baton.StageConfig{Stage: stage, Replica: baton.AnyFree, WarmUp: true})
+	}
 	for _, config := range []baton.StageConfig{{Replica: baton.AnyFree}, {Stage: 1, Replica: 7}, {Stage: 1, Replace: true}} {
-		config.Node, config.Model = c.node, withWeights(2)
+		config.Node, config.Model, config.WarmUp = c.node, withWeights(2), true
 		if _, err := baton.StartStage(t.Context(), config); err == nil || !strings.Contains(err.Error(), "set Spec.Settings") {
 			t.Errorf("stage %d of replica %d gives %v", config.Stage, config.Replica, err)
 		}
 	}
-	must(t, c.stages[0][1].Ready())
+	must(t, last.Ready())
 }
 
 func TestAnotherBuildWithNoSettingsIsRefused(t *testing.T) {

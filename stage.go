@@ -49,6 +49,11 @@ type StageConfig struct {
 	// with no name, of at most four times Memory. The default is /var/tmp if that can be written.
 	// A folder on a tmpfs means StoreInMemory.
 	Store string
+	// WarmUp has the engine warmed up even if its model has no Settings, and so claims to have no
+	// weights to prepare. The stage then also compares what it computes with what its peers do.
+	// It is off because such an engine may rely on every call being a request's. See
+	// journal/weights-and-warm-up.md.
+	WarmUp bool
 }
 
 // StoreInMemory as StageConfig.Store keeps everything in memory, where it counts against Memory.
@@ -167,7 +172,7 @@ func (s *Stage) load(ctx context.Context, config StageConfig, spec model.Spec) (
 	if err := config.validate(spec); err != nil {
 		return nil, err
 	}
-	prepared, err := p.awaitEngine(ctx, config.Model, spec)
+	prepared, err := p.awaitEngine(ctx, config, spec)
 	if err != nil {
 		return nil, err
 	}

@@ -52,9 +52,8 @@ func TestOneThreadSendsHeartbeatsDuringAModelCall(t *testing.T) {
 		for _, position := range []int{0, 50} { // expected to be long, and a surprise after cheap calls
 			t.Run(fmt.Sprint(name, " at ", position), func(t *testing.T) {
 				var sends atomic.Int64
-				var warm atomic.Bool
 				c := newClusterOf(t, scripted{1, func(_ int, step *model.Step) {
-					for enough, began := sends.Load()+10, time.Now(); warm.Load() && step.Position == position && sends.Load() < enough; wait() {
+					for enough, began := sends.Load()+10, time.Now(); step.Position == position && sends.Load() < enough; wait() {
 						if time.Since(began) > 15*time.Second {
 							t.Error("the stage is silent")
 							return
@@ -63,7 +62,6 @@ func TestOneThreadSendsHeartbeatsDuringAModelCall(t *testing.T) {
 				}}, 0)
 				c.node.Transport = overheard{tcp.New(tcp.Config{}), func() { sends.Add(1) }}
 				c.startStage(baton.StageConfig{})
-				warm.Store(true)
 				stream, err := c.startGateway(baton.GatewayConfig{}).Generate(t.Context(), baton.Request{Prompt: prompt(1, 1), MaxTokens: 60})
 				must(t, err)
 				for _, err := range stream.Tokens() {

@@ -13,12 +13,14 @@ other weights, which then gave the old model's answer.
 | Refuse a stage whose peer is another build, or computes something else from a fixed input | Chosen for Go |
 
 The last is evidence and not proof, for a Go model that reads weights from a file against the rules. It misses a change
-that leaves the first position alone, an engine that does not repeat itself, and a peer that is not in the directory at the time.
+that leaves a short prompt's result alone, an engine that does not repeat itself, and a peer that is not in the directory at the time.
 
 ## Warming up
 
 A stage makes three calls and one copy before it claims a name, with no time limit. A failed warm-up only warns, since the
 input is made up. Loading the earlier stages would give real activations, but takes their memory.
 
-A later stage of a Go model gets only one position. Engines exist that check an activation against its position, and they
-share the stage's process. An engine that takes 20 s over its first call never served before, and now serves with no exit.
+Warming up every engine was tried first. It crashed a program that embeds baton and takes each call for a request's, as the
+released interface allowed. So through the Go API, a model with no `Settings` is warmed up only with `StageConfig.WarmUp`.
+
+An engine that takes 20 s over its first call never served before, and now serves with no exit.

@@ -109,8 +109,7 @@ func (s Spec) OutBytes(stage int) int {
 // Engine runs one stage. baton calls an engine and its states from one goroutine at a time.
 //
 // Before a stage takes requests, it warms its engine up with a few calls on made-up input, which
-// may take any time and may fail. Past the first stage, only a [Watched] engine gets more than
-// one position. Any other can warm up further in [Model.Load].
+// may take any time and may fail.
 type Engine interface {
 	// NewState starts a generation with no positions.
 	NewState(sampling Sampling) State

@@ -18,32 +18,24 @@ import (
 const (
 	// promptPositions is long enough that an engine takes the path that it has for prompts.
 	promptPositions = 48
-	// filler is the seed at later stages, and begins each made-up activation. Its bytes are a small
-	// number in every floating-point format. With zeros alone, many layers would ignore their weights.
-	filler = 0x3c3c3c3c3c3c3c3c
+	// filler is each byte of a made-up activation, which is a small number in every floating-point
+	// format. With zeros, many layers would ignore their weights.
+	filler = 0x3c
 	// tokens is how many different tokens are used.
 	tokens = 16
 )
 
 // Run gives an engine a token, a prompt, a copy of that prompt's state, and a batch.
-//
-// A later stage in this process gets only the token. It may check that an activation belongs to
-// its position, and take the process down if not. See [model.Engine].
 func Run(engine model.Engine, spec model.Spec, stage int) (err error) {
 	defer catch(&err)
 	r := newRehearsal(engine, spec, stage)
 	defer r.close()
-	first := r.newGeneration(1, r.newSeed())
+	first := r.newGeneration(1, rand.Uint64())
 	if _, err := r.run(1, first); err != nil {
 		return err
 	}
-	_, separate := engine.(model.Watched)
-	if stage > 0 && !separate {
-		return nil
-	}
-
-	length := min(promptPositions, r.limits.Positions, spec.MaxPositions-1)
-	seed := r.newSeed()
+	length := r.promptLength()
+	seed := rand.Uint64()
 	original := r.newGeneration(length, seed)
 	if _, err := r.run(length, original); err != nil {
 		return err
@@ -77,8 +69,8 @@ func sample(engine model.Engine, spec model.Spec, stage int) (computed []byte, e
 	defer catch(&err)
 	r := newRehearsal(engine, spec, stage)
 	defer r.close()
-	generation := r.newGeneration(1, r.newSeed())
-	output, err := r.run(1, generation)
+	generation := r.newGeneration(1, rand.Uint64())
+	output, err := r.run(r.promptLength(), generation)
 	if err != nil {
 		return nil, err
 	}
@@ -113,12 +105,8 @@ func newRehearsal(engine model.Engine, spec model.Spec, stage int) *rehearsal {
 	return r
 }
 
-// newSeed differs for each generation, as a request's does, unless it has to go with made-up activations.
-func (r *rehearsal) newSeed() uint64 {
-	if r.stage > 0 {
-		return filler
-	}
-	return rand.Uint64()
+func (r *rehearsal) promptLength() int {
+	return min(promptPositions, r.limits.Positions, r.spec.MaxPositions-1)
 }
 
 func (r *rehearsal) newGeneration(promptLength int, seed uint64) *model.Step {
@@ -141,14 +129,12 @@ func (r *rehearsal) run(count int, generations ...*model.Step) ([]byte, error) {
 }
 
 func (r *rehearsal) inputs(from, count int) []byte {
-	size := r.spec.InBytes(r.stage)
-	in := make([]byte, count*size)
+	if r.stage > 0 {
+		return bytes.Repeat([]byte{filler}, count*r.spec.ActivationBytes)
+	}
+	var in []byte
 	for i := range count {
-		word := uint64(filler)
-		if r.stage == 0 {
-			word = uint64((from + i + 1) % min(tokens, r.spec.Vocabulary))
-		}
-		copy(in[i*size:(i+1)*size], binary.LittleEndian.AppendUint64(nil, word))
+		in = binary.LittleEndian.AppendUint32(in, model.Token((from+i)%min(tokens, r.spec.Vocabulary)))
 	}
 	return in
 }
