@@ -26,6 +26,7 @@ const (
 // search is one pass of a request over the gateways.
 type search struct {
 	*watch
+	cursor  bool     // the request has one, so only gateways of the same model can take it
 	lost    *gateway // where the stream was, if this is a resume
 	tried   []*gateway
 	unable  bool  // some gateway said that it can serve nobody
@@ -90,7 +91,7 @@ func (s *search) best(eligible func(*gateway) bool) (best *gateway) {
 
 // send returns the connection to the first gateway that answers 200.
 func (w *watch) send(ctx context.Context, request *Request, lost *gateway) (*connection, error) {
-	s := search{watch: w, lost: lost}
+	s := search{watch: w, cursor: request.Header.Get(CursorHeader) != "", lost: lost}
 	for c := s.next(ctx); c != nil; c = s.next(ctx) {
 		err := c.send(request)
 		c.gateway.asking.Add(-1)
@@ -162,7 +163,7 @@ func (s *search) note(g *gateway, err error) (final bool) {
 		g.shunnedUntil = s.clock + shunTime
 		s.unable = true
 	case rejected:
-		return !s.resuming() // during an upgrade, only some gateways can take a resume
+		return !s.resuming() && !s.cursor // during an upgrade, only some gateways can take a resume
 	case refused:
 		if s.refused && !s.resuming() {
 			s.retries = max(0, s.retries-1)
@@ -207,11 +208,17 @@ func classify(err error) outcome {
 		return unable
 	case reply.IsRefusal():
 		return refused
-	case reply.Header.Get("X-Should-Retry") == "false":
+	case isFinal(err):
 		return rejected
 	case reply.Status >= http.StatusInternalServerError && reply.Status != http.StatusLoopDetected,
 		reply.Status == http.StatusRequestTimeout:
 		return failed
 	}
 	return rejected
+}
+
+// isFinal reports whether a gateway has said that the request must not be sent again, anywhere.
+func isFinal(err error) bool {
+	reply, ok := errors.AsType[*Reply](err)
+	return ok && reply.Header.Get("X-Should-Retry") == "false"
 }

@@ -194,18 +194,57 @@ func TestACrowdOfResumesIsSpreadEvenly(t *testing.T) {
 	})
 }
 
-func TestAResumeThatEveryGatewayRejectsEndsAtOnce(t *testing.T) {
+func TestARejectedResumeWaitsForItsOwnGateway(t *testing.T) {
+	for _, status := range []int{http.StatusConflict, http.StatusBadRequest, http.StatusUnauthorized, http.StatusNotFound} {
+		synctest.Test(t, func(t *testing.T) {
+			a, upgraded := newFake(), newFake()
+			s := openAt(t, newPool(t, direct(a, upgraded)), upgraded)
+			upgraded.refuse(status, "")
+			a.freeze()
+			time.AfterFunc(1500*ms, a.thaw)
+			wantWhole(t, s, 1)
+		})
+		synctest.Test(t, func(t *testing.T) {
+			a, upgraded := newFake(), newFake()
+			s := openAt(t, newPool(t, direct(a, upgraded)), upgraded)
+			upgraded.refuse(status, "")
+			a.kill()
+			time.AfterFunc(10*time.Second, func() { a.with(func() { a.dead = false }) })
+			wantWhole(t, s, 1)
+		})
+	}
+}
+
+func TestACallersOwnResumeLooksPastAGatewayOfAnotherModel(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		a, upgraded := newFake(), newFake()
-		s := openAt(t, newPool(t, direct(a, upgraded)), upgraded)
+		upgraded, busy := newFake(), newFake()
 		upgraded.refuse(http.StatusConflict, "other_model")
-		a.kill()
-		waited, err := drain(s)
-		lost, ok := errors.AsType[*LostError](err)
-		if !ok {
-			t.Fatalf("got %v, want a LostError", err)
+		busy.beat.Live = 100
+		header := http.Header{}
+		header.Set(CursorHeader, "start")
+		s, err := newPool(t, direct(upgraded, busy)).Open(t.Context(), Generation{Header: header, Body: []byte(`{"model":"fake"}`)})
+		if err != nil {
+			t.Fatal(err)
 		}
-		wantStatus(t, lost.Answer, http.StatusConflict)
-		wantBetween(t, waited, 0, tick)
+		wantWhole(t, s, 0)
+		wantPosts(t, []*fake{upgraded, busy}, 1, 1)
 	})
+}
+
+func TestAResumeThatStaysRejectedEndsWithThatAnswer(t *testing.T) {
+	for status, wait := range map[int]time.Duration{http.StatusConflict: 30 * time.Second, http.StatusUnprocessableEntity: 0} {
+		synctest.Test(t, func(t *testing.T) {
+			a, b := newFake(), newFake()
+			s := openAt(t, newPool(t, direct(a, b)), b)
+			b.refuse(status, "")
+			a.kill()
+			waited, err := drain(s)
+			lost, ok := errors.AsType[*LostError](err)
+			if !ok {
+				t.Fatalf("got %v, want a LostError", err)
+			}
+			wantStatus(t, lost.Answer, status)
+			wantBetween(t, waited, wait-tick, wait+maxPause+tick)
+		})
+	}
 }

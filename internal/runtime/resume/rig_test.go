@@ -86,7 +86,11 @@ func (f *fake) RoundTrip(r *http.Request) (*http.Response, error) {
 	defer f.mu.Unlock()
 	answer := func(status int) (*http.Response, error) {
 		text := fmt.Sprintf(`{"error":{"code":%q,"message":"no"}}`, f.code)
-		return &http.Response{StatusCode: status, Body: io.NopCloser(strings.NewReader(text))}, nil
+		header := http.Header{}
+		if status == http.StatusUnprocessableEntity {
+			header.Set("X-Should-Retry", "false")
+		}
+		return &http.Response{StatusCode: status, Header: header, Body: io.NopCloser(strings.NewReader(text))}, nil
 	}
 	switch {
 	case f.dead:

@@ -228,6 +228,9 @@ func (s *Stream) resume(cause error) {
 
 // findGateway searches until a gateway accepts or patience runs out. The first search comes at
 // once, unless the last resume brought no token.
+//
+// A rejection does not end the search. The request was good enough to be accepted, so whoever rejects
+// it now has another model, version or key file, and a gateway that would take it may be about to return.
 func (s *Stream) findGateway(lost *gateway, cause error) error {
 	if errors.Is(cause, errAllSilent) {
 		return errAllSilent
@@ -243,7 +246,7 @@ func (s *Stream) findGateway(lost *gateway, cause error) error {
 		now, _ := s.watch.now()
 		s.lostFor, last = s.lostFor+now-last, now
 		s.pause = min(2*s.pause+tick, maxPause)
-		if answer == nil || classify(answer) == rejected {
+		if answer == nil || isFinal(answer) {
 			return answer
 		}
 	}
