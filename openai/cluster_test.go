@@ -234,6 +234,9 @@ func (r response) wantError(status int, code string) {
 	if e := body.Error; err != nil || r.StatusCode != status || e.Code != code || e.Message == "" || e.Type == "" {
 		r.t.Errorf("got HTTP %d %+v, %v; want %d %s", r.StatusCode, e, err, status, code)
 	}
+	if status == http.StatusServiceUnavailable && !r.Close {
+		r.t.Errorf("the 503 %s leaves its connection open", code)
+	}
 	refusal := status == http.StatusTooManyRequests || status == http.StatusServiceUnavailable
 	if retry := r.Header.Get("Retry-After"); refusal != (retry != "") {
 		r.t.Errorf("HTTP %d has Retry-After %q", status, retry)

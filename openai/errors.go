@@ -125,6 +125,10 @@ func (e *apiError) write(w http.ResponseWriter) {
 	case e.status == http.StatusUnauthorized:
 		w.Header().Set("WWW-Authenticate", "Bearer")
 	}
+	if e.status == http.StatusServiceUnavailable {
+		// A load balancer moves only new connections, so a client that kept this one would be refused again.
+		w.Header().Set("Connection", "close")
+	}
 	writeJSON(w, e.status, e.appendJSON(nil))
 }
 

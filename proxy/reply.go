@@ -78,6 +78,10 @@ func failureReply(failed *resume.FailedError) *resume.Reply {
 
 func writeReply(w http.ResponseWriter, reply *resume.Reply) {
 	maps.Copy(w.Header(), endToEnd(reply.Header))
+	if reply.Status == http.StatusServiceUnavailable {
+		// A load balancer moves only new connections, so a client that kept this one would be refused again.
+		w.Header().Set("Connection", "close")
+	}
 	if len(reply.Body) > 0 {
 		w.Header().Set("Content-Length", strconv.Itoa(len(reply.Body)))
 	}

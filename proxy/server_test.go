@@ -157,6 +157,10 @@ func TestADrainFinishesWhatRunsAndRefusesTheRest(t *testing.T) {
 	await(t, "the drain", server.draining.Load)
 	wantProbes(t, proxy, "[200 200 503 503]")
 	wantError(t, post(t, proxy, streamed), http.StatusServiceUnavailable, "draining")
+	refused := begin(t, http.MethodGet, proxy+"/v1/models", "") //nolint:bodyclose // read does
+	if got := read(refused); !refused.Close {
+		t.Errorf("the connection stays open after %s", got)
+	}
 	close(release)
 	if got := read(running); got.body != plainEvents+"data: [DONE]\n\n" || got.cut {
 		t.Errorf("got %s", got)
