@@ -37,7 +37,9 @@ func (s *Server) readBody(w http.ResponseWriter, r *http.Request) (body []byte, 
 	_, tooLarge := errors.AsType[*http.MaxBytesError](err)
 	switch {
 	case err == nil:
-		w.Header().Del("Connection")
+		if !s.connections.Crowded() {
+			w.Header().Del("Connection")
+		}
 	case tooLarge:
 		err = newError(http.StatusRequestEntityTooLarge, "request_too_large", "the request body is over the limit of %d bytes", maxBodyBytes)
 	case errors.Is(err, os.ErrDeadlineExceeded):

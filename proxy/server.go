@@ -17,13 +17,12 @@ import (
 	"slices"
 	"strings"
 	"sync/atomic"
-	"syscall"
 	"time"
 
-	"golang.org/x/net/netutil"
 	"golang.org/x/sync/semaphore"
 
 	"fernhollow.example/baton/internal/base/requestid"
+	"fernhollow.example/baton/internal/runtime/connlimit"
 	"fernhollow.example/baton/internal/runtime/resume"
 )
 
@@ -55,11 +54,12 @@ type Server struct {
 	access   access
 	http     *http.Server
 
-	limit    int64
-	requests *semaphore.Weighted
-	bodies   *semaphore.Weighted
-	draining atomic.Bool
-	cutOff   context.CancelCauseFunc
+	connections *connlimit.Limiter
+	limit       int64
+	requests    *semaphore.Weighted
+	bodies      *semaphore.Weighted
+	draining    atomic.Bool
+	cutOff      context.CancelCauseFunc
 }
 
 // NewServer returns a server that is not yet listening.
@@ -70,13 +70,14 @@ func NewServer(config Config) (*Server, error) {
 		return nil, err
 	}
 	s := &Server{gateways: gateways, via: "1.1 baton-" + rand.Text(), limit: requestLimit()}
-	s.access.gateways = gateways
+	s.access.gateways, s.connections = gateways, connlimit.New(int(2*s.limit), logger)
 	s.requests, s.bodies = semaphore.NewWeighted(s.limit), semaphore.NewWeighted(bodyBudget)
 	ctx, cutOff := context.WithCancelCause(context.Background())
 	s.cutOff = cutOff
 	s.http = &http.Server{
 		Handler:           http.HandlerFunc(s.serve),
 		BaseContext:       func(net.Listener) context.Context { return ctx },
+		ConnContext:       withConnection,
 		MaxHeaderBytes:    maxHeaderBytes,
 		ReadHeaderTimeout: headerTimeout,
 		ReadTimeout:       bodyTimeout,
@@ -88,19 +89,24 @@ func NewServer(config Config) (*Server, error) {
 }
 
 // requestLimit leaves each request a descriptor for its gateway, and two for clients' connections.
-func requestLimit() int64 {
-	var files syscall.Rlimit
-	if syscall.Getrlimit(syscall.RLIMIT_NOFILE, &files) != nil {
-		return maxRequests
-	}
-	return int64(min(maxRequests, files.Cur/4))
+func requestLimit() int64 { return int64(min(maxRequests, connlimit.Descriptors()/4)) }
+
+type connectionKey struct{}
+
+func withConnection(ctx context.Context, conn net.Conn) context.Context {
+	return context.WithValue(ctx, connectionKey{}, conn)
+}
+
+func connectionOf(r *http.Request) *connlimit.Conn {
+	conn, _ := r.Context().Value(connectionKey{}).(*connlimit.Conn)
+	return conn
 }
 
 // Serve answers requests until Shutdown, and then returns nil. It closes the listener.
 func (s *Server) Serve(listener net.Listener) error {
 	defer s.gateways.Close()
 	defer s.gateways.Hold()()
-	err := s.http.Serve(netutil.LimitListener(listener, int(2*s.limit)))
+	err := s.http.Serve(s.connections.Listen(listener))
 	if errors.Is(err, http.ErrServerClosed) {
 		return nil
 	}
@@ -125,7 +131,10 @@ func (s *Server) Shutdown(ctx context.Context) error {
 }
 
 func (s *Server) serve(w http.ResponseWriter, r *http.Request) {
-	if r.ContentLength != 0 {
+	if conn := connectionOf(r); conn != nil {
+		defer conn.Unpin()
+	}
+	if r.ContentLength != 0 || s.connections.Crowded() {
 		w.Header().Set("Connection", "close") // until the body is read, or net/http would wait for it
 	}
 	if id := r.Header.Get("X-Request-Id"); requestid.Valid(id) {
@@ -155,6 +164,9 @@ func (s *Server) route(w http.ResponseWriter, r *http.Request) error {
 		return errDraining
 	case !admitted:
 		return newError(http.StatusTooManyRequests, "overloaded", "overloaded: the proxy has its limit of %d requests", s.limit)
+	}
+	if conn := connectionOf(r); conn != nil {
+		conn.Pin()
 	}
 	if err := s.access.check(r, s.via); err != nil {
 		return err

@@ -208,6 +208,32 @@ func TestLimits(t *testing.T) {
 	wantError(t, do(t, http.MethodGet, proxy+"/v1/../metrics", ""), http.StatusNotFound, "unknown_url")
 }
 
+func TestIdleConnectionsMakeRoomAndARunningStreamKeepsItsOwn(t *testing.T) {
+	t.Parallel()
+	const limit = 8
+	release := make(chan struct{})
+	server, proxy := start(t, scripted(t, endsAt(release)))
+	server.connections.SetLimit(limit)
+	running := begin(t, http.MethodPost, proxy+"/v1/completions", streamed) //nolint:bodyclose // read does
+	const probe = "GET /livez HTTP/1.1\r\nHost: localhost\r\n\r\n"
+	for _, request := range []string{probe, ""} {
+		for range 2 * limit {
+			conn, err := net.Dial("tcp", strings.TrimPrefix(proxy, "http://"))
+			must(t, err)
+			t.Cleanup(func() { _ = conn.Close() })
+			fmt.Fprint(conn, request)
+		}
+		got := raw(t, proxy, probe)
+		if open, _ := server.connections.Count(); got.status != http.StatusOK || open > limit {
+			t.Errorf("with %d connections open, /livez gets %s", open, got)
+		}
+	}
+	close(release)
+	if got := read(running); got.cut {
+		t.Errorf("got %s", got)
+	}
+}
+
 func raw(t *testing.T, url, request string) answer {
 	t.Helper()
 	conn, err := net.Dial("tcp", strings.TrimPrefix(url, "http://"))

@@ -1,0 +1,113 @@
+package connlimit
+
+import (
+	"container/list"
+	"fmt"
+	"net"
+	"syscall"
+	"time"
+)
+
+const refusalBody = `{"error":{"message":"overloaded: there is no room for a connection that has sent no request",` +
+	`"type":"rate_limit_error","param":null,"code":"overloaded"}}` + "\n"
+
+// refusal is what a client that asks too late finds waiting for it.
+var refusal = fmt.Appendf(nil, "HTTP/1.1 429 Too Many Requests\r\nConnection: close\r\nRetry-After: 1\r\n"+
+	"Content-Type: application/json\r\nContent-Length: %d\r\n\r\n%s", len(refusalBody), refusalBody)
+
+// Conn is a client's connection.
+type Conn struct {
+	net.Conn
+	limiter *Limiter
+	socket  syscall.RawConn // nil if Conn is not a plain socket
+
+	// Guarded by the limiter's lock. place is nil while the connection is pinned.
+	place    *list.Element
+	graceEnd time.Time
+	asked    bool
+}
+
+func newConn(raw net.Conn, limiter *Limiter) *Conn {
+	c := &Conn{Conn: raw, limiter: limiter}
+	if socket, ok := raw.(*net.TCPConn); ok {
+		c.socket, _ = socket.SyscallConn()
+	}
+	return c
+}
+
+// Pin keeps the connection from being evicted until Unpin.
+func (c *Conn) Pin() {
+	c.limiter.mu.Lock()
+	defer c.limiter.mu.Unlock()
+	c.limiter.unlist(c)
+	c.asked = true
+}
+
+// Unpin must follow every request, pinned or not. It starts a new grace.
+func (c *Conn) Unpin() {
+	l := c.limiter
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.unlist(c)
+	c.asked = true
+	if _, open := l.open[c]; open {
+		l.enlist(c, grace)
+	}
+}
+
+// Asked reports whether the connection has had a request.
+func (c *Conn) Asked() bool {
+	c.limiter.mu.Lock()
+	defer c.limiter.mu.Unlock()
+	return c.asked
+}
+
+// Close also frees the connection's place.
+func (c *Conn) Close() error {
+	c.limiter.mu.Lock()
+	c.limiter.unlist(c)
+	delete(c.limiter.open, c)
+	c.limiter.mu.Unlock()
+	return c.Conn.Close()
+}
+
+// CloseWrite lets net/http deliver a refusal to a client that is still sending.
+func (c *Conn) CloseWrite() error {
+	if half, ok := c.Conn.(interface{ CloseWrite() error }); ok {
+		return half.CloseWrite()
+	}
+	return nil
+}
+
+// dismiss answers a first request in advance. Clients expect a connection that has served them to be
+// closed when idle, and dial again, but they take the loss of a new one for a failure.
+func (c *Conn) dismiss() {
+	if !c.asked {
+		c.control(func(fd int) {
+			_, _ = syscall.Write(fd, refusal) // The socket never blocks, and its buffer is empty.
+			_ = syscall.Shutdown(fd, syscall.SHUT_WR)
+		})
+	}
+}
+
+// hasUnread reports whether the client has sent bytes that the server has not read.
+func (c *Conn) hasUnread() (unread bool) {
+	c.control(func(fd int) {
+		n, _, _ := syscall.Recvfrom(fd, make([]byte, 1), syscall.MSG_PEEK|syscall.MSG_DONTWAIT)
+		unread = n > 0
+	})
+	return unread
+}
+
+// age returns how long ago a connection that we have not written to was made, or 0 if that is not known.
+func (c *Conn) age() (age time.Duration) {
+	c.control(func(fd int) { age = sinceLastSent(fd) })
+	return age
+}
+
+// control does nothing unless the connection is an open socket.
+func (c *Conn) control(do func(fd int)) {
+	if c.socket != nil {
+		_ = c.socket.Control(func(fd uintptr) { do(int(fd)) })
+	}
+}
