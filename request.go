@@ -31,6 +31,8 @@ type Request struct {
 	// cluster in proportion to Weight, which defaults to 1.
 	Client string
 	Weight float64
+	// CacheSalt divides a client's stored state further: only requests with the same salt share any.
+	CacheSalt string
 	// ClientName and RequestID go into the request's trace, and [Lookup] finds it by RequestID.
 	ClientName, RequestID string
 
@@ -45,7 +47,7 @@ type Request struct {
 	Format string
 	// Cursor and Seen resume a stream that was lost, at any gateway of the same model. Seen is the
 	// output so far, and Cursor that of its end. The new stream has the rest, under the same id.
-	// Client, Prompt, Sampling, IgnoreEndOfText and Format must be as they were.
+	// Client, CacheSalt, Prompt, Sampling, IgnoreEndOfText and Format must be as they were.
 	Cursor string
 	Seen   []Token
 }
@@ -78,6 +80,14 @@ func (r *Request) validate(spec *model.Spec) error {
 	return nil
 }
 
+// tenant names those with whom the request may share state.
+func (r *Request) tenant() string {
+	if r.CacheSalt == "" {
+		return r.Client
+	}
+	return fmt.Sprintf("%q salt %q", r.Client, r.CacheSalt)
+}
+
 func invalid(format string, args ...any) error {
 	return fmt.Errorf("%w: %s", ErrInvalidRequest, fmt.Sprintf(format, args...))
 }
@@ -100,12 +110,13 @@ func (g *Gateway) Generate(ctx context.Context, request Request) (*Stream, error
 	order := owner.Request{
 		Prompt: request.Prompt, Seen: request.Seen, MaxTokens: request.MaxTokens, Sampling: request.Sampling,
 		IgnoreEndOfText: request.IgnoreEndOfText, Tag: place.tag, Resumable: request.Resumable, Earlier: brought.where,
-		Client: request.Client, Weight: cmp.Or(request.Weight, 1),
+		Client: request.tenant(), Weight: cmp.Or(request.Weight, 1),
 	}
 	if order.Sampling.Seed == 0 {
 		order.Sampling.Seed = place.id.seed()
 	}
 	owner.NameRequest(&order, g.spec, request.Sampling.Seed != 0)
+	order.Client = request.Client // The names have the salt now, and a new salt must not earn a new share.
 	if err := (*sink)(s).offer(ctx, &order, brought); err != nil {
 		return nil, publicRefusal(err)
 	}

@@ -52,6 +52,8 @@ type Request struct {
 	// Sampling is nil for the gateway's defaults. A Seed of 0 lets the gateway choose.
 	Sampling        *model.Sampling
 	IgnoreEndOfText bool
+	// CacheSalt keeps stored prompts from requests with the same API key and another salt.
+	CacheSalt string
 }
 
 // New returns a client. It listens to the gateways' pulses from its first request until it has
@@ -117,6 +119,9 @@ func (r *Request) encode() (path string, body []byte, err error) {
 	}
 	if r.IgnoreEndOfText {
 		fields["ignore_eos"] = true
+	}
+	if r.CacheSalt != "" {
+		fields["cache_salt"] = r.CacheSalt
 	}
 	body, err = json.Marshal(fields)
 	return path, body, err

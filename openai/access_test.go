@@ -92,3 +92,14 @@ func TestPathsAndMethods(t *testing.T) {
 	f.get("/metrics").wantError(http.StatusNotFound, "unknown_url")
 	f.get("/v1/completions").wantError(http.StatusMethodNotAllowed, "method_not_allowed")
 }
+
+func TestOnlyTheSameKeyAndSaltShareAStoredPrompt(t *testing.T) {
+	t.Parallel()
+	f := newCluster(t).start(1).front(withKeys("alice", "bob"))
+	reuses := func(key string, salt any) bool {
+		body := askf(`"prompt":%v,"seed":1,"max_tokens":1,"cache_salt":%v`, strings.Repeat("a long prompt ", 200), salt)
+		return !strings.Contains(f.post(body, "Authorization", "Bearer "+key).body(), `"cached_tokens":0`)
+	}
+	await(t, "the same salt to reuse the prompt", func() bool { return reuses("alice", "one") })
+	wantSame(t, []bool{reuses("alice", "two"), reuses("alice", nil), reuses("bob", "one")}, []bool{false, false, false})
+}

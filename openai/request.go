@@ -14,6 +14,7 @@ const (
 	defaultChatTokens       = 4096
 	maxStops                = 16
 	maxStopBytes            = 256
+	maxSaltBytes            = 1024
 )
 
 // request is a completion or chat request that has been checked.
@@ -43,6 +44,7 @@ func parseRequest(body []byte, chat bool, spec model.Spec, tokenizer model.Token
 	r.Resumable = f.boolean("resumable") && r.stream
 	r.IgnoreEndOfText = f.boolean("ignore_eos")
 	r.Sampling = readSampling(f)
+	r.CacheSalt = readSalt(f)
 	r.stops = readStops(f)
 	r.readStreamOptions(f)
 	r.Prompt = r.readPrompt(f, spec, tokenizer)
@@ -74,6 +76,14 @@ func readSampling(f *fields) model.Sampling {
 		sampling.Seed = cmp.Or(uint64(seed), math.MaxInt64)
 	}
 	return sampling
+}
+
+// readSalt refuses an empty salt, which is likely a tenant's id that went missing.
+func readSalt(f *fields) (salt string) {
+	if f.decode("cache_salt", "a string", &salt) && (salt == "" || len(salt) > maxSaltBytes) {
+		f.fail(badField("cache_salt", "invalid_value", "must have from 1 to %d bytes, not %d", maxSaltBytes, len(salt)))
+	}
+	return salt
 }
 
 func readStops(f *fields) [][]byte {

@@ -49,6 +49,9 @@ var badRequests = map[string]string{
 	`null`:                     "must be a JSON object",
 	`[]`:                       "must be a JSON object",
 	ask("\"prompt\":\"\xe9\""): "not UTF-8",
+	ask(`"cache_salt":""`):     "cache_salt must have",
+	ask(`"cache_salt":7`):      "cache_salt must be a string",
+	ask(`"cacheSalt":"a"`):     "misspelt",
 	`{"prompt":"Hi"}`:          "model is required",
 	`{"model":"fake"}`:         "prompt is required",
 
