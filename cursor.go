@@ -27,17 +27,21 @@ import (
 //	8 bytes       the generation
 //	4 bytes each  its holders, by stage
 //	8 bytes       the check
-//	12 bytes      the signature
+//	12 bytes      the signature, which ends with the 4 bytes of the pass
 //
 // The check is a digest of the fields above, the whole model, the request and the output so far.
 // It keeps one answer from being joined to another, and needs no secret. The signature proves that
-// the cluster accepted the work, and decides only whether a resume may be refused for load.
-// Neither guards a generation's state: holders give that only to a request with the same tag.
+// the cluster accepted the work, so that a resume is not refused for load or for a revoked key. Checking
+// it takes the whole request, so the pass signs just the id, the time and the client: a server can
+// then turn a stranger away unread. None of them guards a generation's state: holders give that only
+// to a request with the same tag.
 const (
 	cursorVersion  = 2
 	headBytes      = 38 // up to the holders
+	stampBytes     = 21 // up to the end of the time
 	checkBytes     = 8
 	signatureBytes = 12
+	passBytes      = 4
 )
 
 // completionID is the time in seconds, then random bytes.
@@ -66,6 +70,11 @@ type cursor struct {
 	resumes   uint8
 	digest    [sha256.Size]byte // of the request and the tokens
 
+	client string
+	// pass is that of the cursors that begin with stamp. It changes once a second, and not with each token.
+	stamp [stampBytes]byte
+	pass  [passBytes]byte
+
 	signer  hash.Hash
 	scratch []byte
 }
@@ -81,7 +90,7 @@ type receipt struct {
 
 // startingCursor returns the place where a request starts, and the receipt of the cursor that it brought.
 func (g *Gateway) startingCursor(r *Request) (cursor, receipt, error) {
-	c := cursor{id: newCompletionID(), maxTokens: r.MaxTokens}
+	c := cursor{id: newCompletionID(), maxTokens: r.MaxTokens, client: r.Client}
 	if !r.Resumable && r.Cursor == "" {
 		return c, receipt{}, nil
 	}
@@ -99,7 +108,7 @@ func (g *Gateway) startingCursor(r *Request) (cursor, receipt, error) {
 }
 
 func tagOf(r *Request, fingerprint string) wire.Tag {
-	bytes := fmt.Appendf(make([]byte, 0, 192+4*len(r.Prompt)), "%s %q %v\n", fingerprint, r.Client, r.Sampling)
+	bytes := fmt.Appendf(make([]byte, 0, 192+4*len(r.Prompt)), "%s %q %v\n", fingerprint, r.tenant(), r.Sampling)
 	for _, token := range r.Prompt {
 		bytes = binary.LittleEndian.AppendUint32(bytes, token)
 	}
@@ -135,6 +144,9 @@ func (c *cursor) encode(dst []byte, r receipt) []byte {
 
 // seal appends the check and the signature to a cursor's fields.
 func (c *cursor) seal(fields []byte) []byte {
+	if stamp := [stampBytes]byte(fields); stamp != c.stamp {
+		c.stamp, c.pass = stamp, passOf(c.signer, stamp, c.client)
+	}
 	size := len(fields)
 	fields = append(fields, c.digest[:]...)
 	check := sha256.Sum256(fields)
@@ -142,7 +154,29 @@ func (c *cursor) seal(fields []byte) []byte {
 	fields = binary.LittleEndian.AppendUint32(fields, uint32(c.maxTokens))
 	c.signer.Reset()
 	c.signer.Write(fields[size:])
-	return c.signer.Sum(fields[:size+checkBytes])[:size+checkBytes+signatureBytes]
+	signed := c.signer.Sum(fields[:size+checkBytes])[:size+checkBytes+signatureBytes-passBytes]
+	return append(signed, c.pass[:]...)
+}
+
+func passOf(signer hash.Hash, stamp [stampBytes]byte, client string) [passBytes]byte {
+	signer.Reset()
+	_, _ = fmt.Fprintf(signer, "pass %x %q", stamp, client) // a hash cannot fail
+	return [passBytes]byte(signer.Sum(nil))
+}
+
+func issuedAt(raw []byte) time.Time {
+	return time.Unix(int64(binary.LittleEndian.Uint32(raw[stampBytes-4:])), 0)
+}
+
+// Issued reports whether the cluster recently gave a cursor to a client. It needs no more of the
+// request, so a server can ask before it reads a body. [Gateway.Continues] has the last word.
+func (g *Gateway) Issued(cursor, client string) bool {
+	raw, err := base64.RawURLEncoding.DecodeString(cursor)
+	if err != nil || len(raw) < headBytes || len(g.config.CursorSecret) == 0 {
+		return false
+	}
+	pass := passOf(hmac.New(sha256.New, g.config.CursorSecret), [stampBytes]byte(raw), client)
+	return hmac.Equal(pass[:], raw[len(raw)-passBytes:]) && time.Since(issuedAt(raw)).Abs() <= resumeWindow
 }
 
 // decode checks a client's cursor against c, which has advanced over the tokens seen, and takes its id.
@@ -166,7 +200,7 @@ func (c *cursor) decode(text string) (receipt, error) {
 		return receipt{}, invalid("the cursor does not match this request, the tokens seen, or this gateway's tokenizer")
 	}
 	c.id, c.resumes = completionID(raw[1:]), min(raw[29], maxResumes)+1
-	r := receipt{issued: time.Unix(int64(number(17)), 0), cached: int(number(25)), signed: hmac.Equal(want, raw)}
+	r := receipt{issued: issuedAt(raw), cached: int(number(25)), signed: hmac.Equal(want, raw)}
 	r.where.Generation = binary.LittleEndian.Uint64(raw[30:])
 	for at := headBytes; at < size; at += 4 {
 		r.where.Holders = append(r.where.Holders, number(at))

@@ -26,6 +26,7 @@ func TestAResumeNeedsTheSameModelAndRequest(t *testing.T) {
 	for name, change := range map[string]func(*baton.Request){
 		"prompt":      func(r *baton.Request) { r.Prompt = prompt(2, 5) },
 		"sampling":    func(r *baton.Request) { r.Sampling.TopK = 3 },
+		"salt":        func(r *baton.Request) { r.CacheSalt = "another customer" },
 		"end of text": func(r *baton.Request) { r.IgnoreEndOfText = true },
 		"format":      func(r *baton.Request) { r.Format = "other stop strings" },
 		"seen":        func(r *baton.Request) { r.Seen = slices.Concat([]baton.Token{r.Seen[0] ^ 1}, r.Seen[1:]) },

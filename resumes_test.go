@@ -110,3 +110,22 @@ func TestAResumeReportsTheCachedTokensOfTheFirstAcceptance(t *testing.T) {
 		t.Errorf("%d tokens were cached, and %d after the resume", before, after)
 	}
 }
+
+func TestACursorAloneShowsWhoWasGivenItAndWhen(t *testing.T) {
+	ours, keyless := gatewayWithSecret("ours"), gatewayWithSecret("")
+	fresh := issue(ours, time.Minute)
+	if !ours.Issued(fresh.Cursor, fresh.Client) {
+		t.Error("a fresh cursor does not count")
+	}
+	for name, issued := range map[string]bool{
+		"another client": ours.Issued(fresh.Cursor, "stranger"),
+		"old":            ours.Issued(issue(ours, 2*resumeWindow).Cursor, fresh.Client),
+		"another secret": ours.Issued(issue(gatewayWithSecret("theirs"), 0).Cursor, fresh.Client),
+		"no secret":      keyless.Issued(issue(keyless, 0).Cursor, fresh.Client),
+		"short":          ours.Issued(fresh.Cursor[:8], fresh.Client),
+	} {
+		if issued {
+			t.Errorf("%s: the cursor counts", name)
+		}
+	}
+}

@@ -21,7 +21,7 @@ const lastWords = 12 * time.Second
 
 // gatewayFlags are those that `up` passes on to gateways.
 type gatewayFlags struct {
-	APIKeys        string        `name:"api-keys" type:"path" placeholder:"FILE" help:"The keys that clients must send, one to a line, each perhaps with name=NAME and weight=NUMBER. SIGHUP reads it again. Without them, anyone on this machine may ask, and --http must be on loopback."`
+	APIKeys        string        `name:"api-keys" type:"path" placeholder:"FILE" help:"The keys that clients must send, one to a line, each perhaps with name=NAME and weight=NUMBER. A change takes effect within a second, or at once on SIGHUP. Without them, anyone on this machine may ask, and --http must be on loopback."`
 	MaxGenerations int           `default:"20000" help:"Generations that one gateway runs at once. Past it, new requests get 429; resumes may double it. Higher takes more memory, and puts more streams on one process."`
 	Standby        baton.Standby `default:"budget" help:"Which generations keep a copy of their state on a peer: never, always, or budget for those that would take long to rebuild. Copies cost memory and bandwidth, and shorten recovery."`
 	Permit         time.Duration `default:"120ms" help:"The shortest time that a silent stage keeps its work. Shorter recovers from a freeze sooner, and takes more hiccups for freezes."`
@@ -61,7 +61,7 @@ func (c *gatewayCommand) index() (int, error) {
 func (c *gatewayCommand) Run(ctx context.Context) error {
 	sprinter := tuning.NewSprinter(resumeThreads, time.Second)
 	gatewayRuntime.Apply()
-	keys, err := openKeyFile(c.APIKeys)
+	followKeys, err := openKeyFile(ctx, c.APIKeys)
 	if err != nil {
 		return err
 	}
@@ -71,9 +71,6 @@ func (c *gatewayCommand) Run(ctx context.Context) error {
 	}
 	config := baton.GatewayConfig{Model: model, MaxGenerations: c.MaxGenerations, Standby: c.Standby, Permit: c.Permit}
 	if config.Index, err = c.index(); err != nil {
-		return err
-	}
-	if config.CursorSecret, err = c.cursorSecret(); err != nil {
 		return err
 	}
 	listener, err := c.listenHTTP()
@@ -93,6 +90,10 @@ func (c *gatewayCommand) Run(ctx context.Context) error {
 		return err
 	}
 	defer watched.history.Close()
+	config.CursorSecret, err = c.cursorSecret(watched.dir, node.Logger)
+	if err != nil {
+		return err
+	}
 	logEndings(&config)
 
 	claiming, cancel := starting(ctx)
@@ -109,10 +110,7 @@ func (c *gatewayCommand) Run(ctx context.Context) error {
 		OnResume: sprinter.Sprint,
 	})
 	watched.front = server
-	if err := keys.serve(server, node.Logger); err != nil {
-		gateway.Close()
-		return err
-	}
+	followKeys(server)
 	served := make(chan error, 1)
 	go func() {
 		served <- server.Serve(listener)
@@ -131,18 +129,6 @@ func (c *gatewayCommand) Run(ctx context.Context) error {
 	defer cancel()
 	_ = server.Shutdown(ending) // it cuts off what is left
 	return err
-}
-
-// cursorSecret returns nil if the gateways share no secret, and clients might forge cursors to get ahead of each other.
-func (c *gatewayCommand) cursorSecret() ([]byte, error) {
-	clusterKey, err := c.loadKey()
-	switch {
-	case clusterKey != nil:
-		return clusterKey.Derive("cursors"), nil
-	case c.APIKeys == "":
-		return []byte("every client is on this machine, and trusted"), err
-	}
-	return nil, err
 }
 
 func (c *gatewayCommand) listenHTTP() (*net.TCPListener, error) {

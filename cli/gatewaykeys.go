@@ -1,7 +1,7 @@
 package cli
 
 import (
-	"log/slog"
+	"context"
 	"os"
 	"os/signal"
 	"syscall"
@@ -9,48 +9,14 @@ import (
 	"fernhollow.example/baton/openai"
 )
 
-// keyFile is a gateway's --api-keys, which SIGHUP reads again.
-type keyFile struct {
-	path    string
-	keys    []openai.Key
-	hangups chan os.Signal
-}
-
-// openKeyFile listens for SIGHUP from now on, so that one that comes while the gateway starts is not lost.
-// The path may be empty.
-func openKeyFile(path string) (f *keyFile, err error) {
-	f = &keyFile{path: path, hangups: make(chan os.Signal, 1)}
-	signal.Notify(f.hangups, syscall.SIGHUP)
-	if path != "" {
-		f.keys, err = openai.LoadKeys(path)
+// openKeyFile checks a gateway's --api-keys, which may be empty. It listens for SIGHUP from now on, so
+// that one that comes while the gateway starts is not lost. follow lasts through a drain.
+func openKeyFile(ctx context.Context, path string) (follow func(*openai.Server), err error) {
+	hangups := make(chan os.Signal, 1)
+	signal.Notify(hangups, syscall.SIGHUP)
+	if path == "" {
+		return func(*openai.Server) {}, nil
 	}
-	return f, err
-}
-
-// serve gives the server its keys, now and at each SIGHUP for the life of the process.
-func (f *keyFile) serve(server *openai.Server, logger *slog.Logger) error {
-	if f.path == "" {
-		return nil
-	}
-	if err := server.SetKeys(f.keys); err != nil {
-		return err
-	}
-	go func() {
-		for range f.hangups {
-			f.reload(server, logger)
-		}
-	}()
-	return nil
-}
-
-func (f *keyFile) reload(server *openai.Server, logger *slog.Logger) {
-	keys, err := openai.LoadKeys(f.path)
-	if err == nil {
-		err = server.SetKeys(keys)
-	}
-	if err != nil {
-		logger.Error("keeping the old API keys", "error", err)
-		return
-	}
-	logger.Info("read the API keys again", "keys", len(keys))
+	file, err := openai.OpenKeyFile(path)
+	return func(server *openai.Server) { server.FollowKeys(context.WithoutCancel(ctx), file, hangups) }, err
 }

@@ -9,17 +9,25 @@ import (
 	"sync/atomic"
 )
 
+var errUnknownKey = newError(http.StatusUnauthorized, "invalid_api_key", "the API key is not one of this gateway's")
+
 // access decides who may use the server.
 type access struct {
 	accounts atomic.Pointer[accounts]
 	// anonymous is everyone, when there are no keys.
 	anonymous *account
-	origins   *http.CrossOriginProtection
+	// revoked is shared by all the keys that have been taken out, and may only finish what they began.
+	revoked *tally
+	// issued is [baton.Gateway.Issued].
+	issued  func(cursor, client string) bool
+	origins *http.CrossOriginProtection
 }
 
-func newAccess(secrets []string) *access {
+func newAccess(secrets []string, issued func(cursor, client string) bool) *access {
 	a := &access{
 		anonymous: &account{name: "anonymous", weight: 1, alone: true, tally: newTally()},
+		revoked:   newTally(),
+		issued:    issued,
 		origins:   http.NewCrossOriginProtection(),
 	}
 	a.accounts.Store(&accounts{})
@@ -43,11 +51,17 @@ func (a *access) identify(r *http.Request) (*account, error) {
 	if secret == "" || !strings.EqualFold(scheme, "Bearer") {
 		return nil, newError(http.StatusUnauthorized, "invalid_api_key", "no API key was given; send the header Authorization: Bearer KEY")
 	}
-	found := (*a.accounts.Load())[Key{Secret: secret}.digest()]
-	if found == nil {
-		return nil, newError(http.StatusUnauthorized, "invalid_api_key", "the API key is not one of this gateway's")
+	digest := Key{Secret: secret}.digest()
+	if found := (*a.accounts.Load())[digest]; found != nil {
+		return found, nil
 	}
-	return found, nil
+	// The cursor is the proof that the key was once good, so this works at a gateway that never knew it.
+	former := newAccount(Key{Secret: secret}, a.revoked)
+	if !a.issued(r.Header.Get(cursorHeader), former.client) {
+		return nil, errUnknownKey
+	}
+	former.revoked = true
+	return former, nil
 }
 
 // checkBrowser keeps other web pages away from a server that has only loopback to protect it.

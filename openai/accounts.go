@@ -22,7 +22,15 @@ type account struct {
 	weight float64
 	// alone means that there is no other key to keep room for.
 	alone bool
+	// revoked means that the key is no longer listed, and may only resume what was accepted.
+	revoked bool
 	*tally
+}
+
+func newAccount(key Key, tally *tally) *account {
+	digest := key.digest()
+	client := hex.EncodeToString(digest[:])
+	return &account{client: client, name: cmp.Or(key.Name, "key-"+client[:8]), weight: cmp.Or(key.Weight, 1), tally: tally}
 }
 
 // tally is what a key is doing and has done.
@@ -38,8 +46,8 @@ func newTally() *tally { return &tally{parsing: semaphore.NewWeighted(maxLargePa
 // accounts are found by their key's digest, so the time of a lookup says nothing about any key.
 type accounts map[[sha256.Size]byte]*account
 
-// SetKeys replaces the keys that may use /v1. Requests under way go on. There must be at least one
-// key, so that a mistake cannot open the server to everyone.
+// SetKeys replaces the keys that may use /v1. Requests under way go on, and may be resumed. There must be
+// at least one key, so that a mistake cannot open the server to everyone.
 func (s *Server) SetKeys(keys []Key) error {
 	if len(keys) == 0 {
 		return errors.New("API keys: there are none")
@@ -56,9 +64,8 @@ func (s *Server) SetKeys(keys []Key) error {
 func (a *access) set(keys []Key) {
 	old, fresh := *a.accounts.Load(), accounts{}
 	for _, key := range keys {
-		digest := key.digest()
-		client := hex.EncodeToString(digest[:])
-		next := &account{client: client, name: cmp.Or(key.Name, "key-"+client[:8]), weight: cmp.Or(key.Weight, 1), alone: len(keys) == 1}
+		digest, next := key.digest(), newAccount(key, nil)
+		next.alone = len(keys) == 1
 		if earlier := old[digest]; earlier != nil {
 			next.tally = earlier.tally
 		} else {

@@ -165,7 +165,9 @@ func (c *cluster) front(changes ...func(*Server)) *front {
 	return &front{server, c.t, listener.Addr().String()}
 }
 
-func withKeys(keys ...string) func(*Server) { return func(s *Server) { s.access = newAccess(keys) } }
+func withKeys(keys ...string) func(*Server) {
+	return func(s *Server) { s.access = newAccess(keys, s.gateway.Issued) }
+}
 
 func await(t *testing.T, what string, done func() bool) {
 	t.Helper()

@@ -56,6 +56,9 @@ func (s *Server) complete(w http.ResponseWriter, r *http.Request, account *accou
 
 	c.reply = newReply(c.request, s.spec.Name, c.generation)
 	w.Header().Set(requestIDHeader, cmp.Or(c.RequestID, c.generation.ID()))
+	if account.revoked {
+		s.logger.Info("resumed a request whose API key has been revoked", "id", c.generation.ID(), "request_id", c.RequestID, "key", account.name)
+	}
 	if c.hasNames {
 		s.reportNames(w)
 	}
@@ -71,10 +74,10 @@ func (s *Server) accept(w http.ResponseWriter, r *http.Request, slot *claim, cha
 	if !slot.grow(1) {
 		return nil, errNoConnection
 	}
-	s.connections.pin(connectionOf(r.Context()))
+	connectionOf(r.Context()).Pin()
 	c, memory := &completion{}, &claim{resource: s.bodies.memory, account: slot.account, resume: slot.resume}
 	err := s.bodies.read(w, r, memory, func(body []byte) (err error) {
-		if !s.connections.crowded() {
+		if !s.connections.Crowded() {
 			w.Header().Del("Connection")
 		}
 		c.request, err = parseRequest(body, chat, s.spec, s.tokenizer)
@@ -93,6 +96,10 @@ func (s *Server) accept(w http.ResponseWriter, r *http.Request, slot *claim, cha
 	c.Stays = r.Header.Get(startHeader) == "stay"
 	if c.Resumable || slot.resume {
 		c.Format = fmt.Sprintf("%q %s", c.stops, s.spelling())
+	}
+	if slot.account.revoked && !s.gateway.Continues(c.Request) {
+		s.reportUnknownKey(r)
+		return nil, errUnknownKey
 	}
 	if slot.reserved+memory.reserved > 0 && !s.gateway.Continues(c.Request) {
 		return nil, overloaded("the gateway has room only for resumes with a recent cursor")

@@ -1,12 +1,12 @@
 package openai
 
 import (
-	"container/list"
 	"context"
 	"net"
 	"syscall"
 	"time"
 
+	"fernhollow.example/baton/internal/runtime/connlimit"
 	"fernhollow.example/baton/internal/runtime/rawio"
 )
 
@@ -16,14 +16,9 @@ const writeBytes = 16 << 10
 // connection is a client's socket. It keeps its own write deadline, and can be written without
 // blocking. One goroutine writes at a time.
 type connection struct {
-	net.Conn
+	*connlimit.Conn
 	all   *connections
 	armed time.Time // when the deadline was last moved
-
-	// Guarded by all.mu. place is nil while the connection is pinned.
-	place      *list.Element
-	unpinnedAt time.Time
-	asked      bool // it has had a request
 
 	// While eager is set, Write never blocks or fails, and keeps what the socket would not take.
 	eager   bool
@@ -42,9 +37,9 @@ func withConnection(ctx context.Context, conn net.Conn) context.Context {
 
 func connectionOf(ctx context.Context) *connection { return ctx.Value(connectionKey{}).(*connection) }
 
-func newConnection(raw net.Conn, all *connections) *connection {
-	c := &connection{Conn: raw, all: all}
-	if socket, ok := raw.(*net.TCPConn); ok {
+func newConnection(conn *connlimit.Conn, all *connections) *connection {
+	c := &connection{Conn: conn, all: all}
+	if socket, ok := conn.Conn.(*net.TCPConn); ok {
 		_ = socket.SetWriteBuffer(sendBufferBytes) // only a saving
 		c.socket, _ = socket.SyscallConn()
 	}
@@ -94,27 +89,3 @@ func (c *connection) writeAll(p []byte) (int, error) {
 
 // SetWriteDeadline does nothing, because net/http would clear the deadline after each reply.
 func (c *connection) SetWriteDeadline(time.Time) error { return nil }
-
-// CloseWrite lets net/http deliver a refusal to a client that is still sending.
-func (c *connection) CloseWrite() error {
-	if half, ok := c.Conn.(interface{ CloseWrite() error }); ok {
-		return half.CloseWrite()
-	}
-	return nil
-}
-
-// hasUnread reports whether the client has sent bytes that the server has not read.
-func (c *connection) hasUnread() (unread bool) {
-	if c.socket != nil {
-		_ = c.socket.Control(func(fd uintptr) { // a closed socket has none
-			n, _, _ := syscall.Recvfrom(int(fd), make([]byte, 1), syscall.MSG_PEEK|syscall.MSG_DONTWAIT)
-			unread = n > 0
-		})
-	}
-	return unread
-}
-
-func (c *connection) Close() error {
-	c.all.forget(c)
-	return c.Conn.Close()
-}

@@ -35,17 +35,41 @@ type Key struct {
 	Weight float64
 }
 
-// LoadKeys reads a file whose lines are "KEY [name=NAME] [weight=NUMBER]". Blank lines and comments,
-// which begin with #, are skipped. A file with no key is an error, and errors never quote the file.
+// LoadKeys reads a file whose lines are "KEY [name=NAME] [weight=NUMBER]". It skips blank lines,
+// headings, rules, and comments, which begin with #. A file with no key is an error, and errors never
+// quote the file.
 func LoadKeys(path string) ([]Key, error) {
+	keys, _, err := readKeyFile(path).parse()
+	return keys, err
+}
+
+// keyText is one reading of a key file.
+type keyText struct {
+	path, text string
+	err        error
+}
+
+func (f keyText) equal(other keyText) bool {
+	return f.text == other.text && fmt.Sprint(f.err) == fmt.Sprint(other.err)
+}
+
+func readKeyFile(path string) keyText {
 	text, err := textfile.Read(path, maxKeyFileBytes)
-	if err != nil {
-		return nil, fmt.Errorf("API keys: %w", err)
+	return keyText{path, text, err}
+}
+
+// parse also returns the numbers of the lines that it took for headings or rules.
+func (f keyText) parse() (keys []Key, skipped []int, err error) {
+	if f.err != nil {
+		return nil, nil, fmt.Errorf("API keys: %w", f.err)
 	}
-	var keys []Key
+	var lines [][]string
+	for _, line := range lineEnd.Split(f.text, -1) {
+		lines = append(lines, wordsOf(line))
+	}
+	skipped = dropHeadings(lines)
 	bySecret := map[string]Key{}
-	for i, line := range lineEnd.Split(text, -1) {
-		words := wordsOf(line)
+	for i, words := range lines {
 		if len(words) == 0 {
 			continue
 		}
@@ -54,14 +78,14 @@ func LoadKeys(path string) ([]Key, error) {
 			err = errors.New("repeats an earlier key with another name or weight")
 		}
 		if err != nil {
-			return nil, fmt.Errorf("API keys: line %d of %s %w", i+1, path, err)
+			return nil, nil, fmt.Errorf("API keys: line %d of %s %w", i+1, f.path, err)
 		}
 		keys, bySecret[key.Secret] = append(keys, key), key
 	}
 	if len(keys) == 0 {
-		return nil, fmt.Errorf("API keys: %s has no key; write one to a line", path)
+		return nil, nil, fmt.Errorf("API keys: %s has no key; write one to a line, such as from openssl rand -hex 24", f.path)
 	}
-	return keys, nil
+	return keys, skipped, nil
 }
 
 // LoadAPIKeys is [LoadKeys] for Config.APIKeys. It leaves out names and weights.

@@ -55,3 +55,26 @@ func TestKeysChangeUnderRunningStreams(t *testing.T) {
 	wantSame(t, summarize(t, running.events()...).used, defaultCompletionTokens)
 	wantSame(t, f.Stats().Keys, []KeyStats{{Name: "search", Weight: 3, Accepted: 1, PromptTokens: 2, Tokens: 3}})
 }
+
+func TestARevokedKeyMayOnlyFinishWhatWasAccepted(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t).start(1)
+	events := c.front(withKeys("old")).post(ask(everything), "Authorization", "Bearer old").events()
+	seen, cursor := summarize(t, events[0]).tokens, cursorLine.FindStringSubmatch(events[0])[1]
+	resume, old := askf(everything+`,"seen_token_ids":%v`, seen), []string{"Authorization", "Bearer old", cursorHeader, cursor}
+	f := c.front(withKeys("new")) // It never knew the old key.
+
+	for _, refused := range []response{
+		f.post(ask(everything), old[:2]...),
+		f.get("/v1/models", old...),
+		f.post(askf(everything+`,"max_tokens":999,"seen_token_ids":%v`, seen), old...),
+		f.post(askf(everything+`,"prompt":"Another","seen_token_ids":%v`, seen), old...),
+		f.answer(f.dial(from("stranger\r\n"+cursorHeader+": "+cursor, postHeader(100)))), // Its body is not waited for.
+	} {
+		refused.wantError(http.StatusUnauthorized, "invalid_api_key")
+	}
+	for range 4 {
+		wantSame(t, transcript(t, f.post(resume, old...).events()...), transcript(t, events[1:]...))
+	}
+	f.post(resume, old...).wantError(http.StatusUnauthorized, "invalid_api_key")
+}

@@ -21,6 +21,7 @@ import (
 
 	"fernhollow.example/baton"
 	"fernhollow.example/baton/internal/base/requestid"
+	"fernhollow.example/baton/internal/runtime/connlimit"
 	"fernhollow.example/baton/model"
 )
 
@@ -82,13 +83,13 @@ func NewServer(config Config) *Server {
 		started:     time.Now(),
 		logger:      logger,
 		spelling:    sync.OnceValue(func() string { return digestTexts(config.Tokenizer, spec.Vocabulary) }),
-		access:      newAccess(config.APIKeys),
+		access:      newAccess(config.APIKeys, config.Gateway.Issued),
 		bodies:      newBodies(spec.MaxPositions),
 		connections: newConnections(logger),
 		writers:     startWriters(config.Gateway.NoteDeliveryWait),
 		pulses:      newPulses(config.Gateway.Pulse),
 	}
-	s.connectionLimit = func() int { return connectionLimit(descriptorLimit(), len(s.gateway.Holders())) }
+	s.connectionLimit = func() int { return connectionLimit(connlimit.Descriptors(), len(s.gateway.Holders())) }
 	s.http = &http.Server{
 		Handler:           http.HandlerFunc(s.serve),
 		ConnContext:       withConnection,
@@ -142,7 +143,7 @@ type Stats struct {
 func (s *Server) Stats() Stats {
 	common, _ := s.bodies.memory.common.usage()
 	reserve, _ := s.bodies.memory.reserve.usage()
-	open, limit := s.connections.count()
+	open, limit := s.connections.Count()
 	return Stats{Connections: open, ConnectionLimit: limit, BodyBytes: common + reserve, Keys: s.access.keyStats()}
 }
 
@@ -160,8 +161,8 @@ func (s *Server) Shutdown(ctx context.Context) error {
 }
 
 func (s *Server) serve(w http.ResponseWriter, r *http.Request) {
-	defer s.connections.unpin(connectionOf(r.Context()))
-	if r.ContentLength != 0 || s.connections.crowded() {
+	defer connectionOf(r.Context()).Unpin()
+	if r.ContentLength != 0 || s.connections.Crowded() {
 		// Unless the body gets read, close. Otherwise net/http waits for it before it answers.
 		w.Header().Set("Connection", "close")
 	}
@@ -196,15 +197,26 @@ func (s *Server) route(w http.ResponseWriter, r *http.Request) error {
 	account, err := s.access.identify(r)
 	switch {
 	case err != nil:
+		s.reportUnknownKey(r)
 		return err
 	case path == "/v1/completions":
 		return s.complete(w, r, account, false)
 	case path == "/v1/chat/completions":
 		return s.complete(w, r, account, true)
+	case account.revoked:
+		return errUnknownKey
 	case path == "/v1/models" || strings.HasPrefix(path, "/v1/models/"):
 		return s.models(w, r)
 	}
 	return unknownPath(path)
+}
+
+// reportUnknownKey logs a resume that was turned away for its key, because that may end an accepted stream.
+func (s *Server) reportUnknownKey(r *http.Request) {
+	if r.Header.Get(cursorHeader) != "" {
+		s.logger.Warn("refused a resume whose API key is not listed, and whose cursor does not prove that it was accepted",
+			"request_id", requestID(r), "from", r.RemoteAddr)
+	}
 }
 
 func (s *Server) pulse(w http.ResponseWriter, r *http.Request) error {
@@ -212,7 +224,7 @@ func (s *Server) pulse(w http.ResponseWriter, r *http.Request) error {
 		return overloaded("the gateway sends its limit of pulses")
 	}
 	defer s.connections.pulses.give(s.access.anonymous, 1)
-	s.connections.pin(connectionOf(r.Context()))
+	connectionOf(r.Context()).Pin()
 	return s.pulses.serve(w, r)
 }
 
@@ -220,7 +232,7 @@ func (s *Server) pulse(w http.ResponseWriter, r *http.Request) error {
 func (s *Server) serveOperator(w http.ResponseWriter, r *http.Request) error {
 	if s.connections.probes.take(s.access.anonymous, 1) {
 		defer s.connections.probes.give(s.access.anonymous, 1)
-		s.connections.pin(connectionOf(r.Context()))
+		connectionOf(r.Context()).Pin()
 	}
 	if check := s.probe(r.URL.Path); check != nil {
 		return answerProbe(w, r, check)

@@ -6,6 +6,7 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"syscall"
 	"testing"
@@ -91,6 +92,31 @@ func TestDrainTimeoutFailsWhatIsLeft(t *testing.T) {
 		t.Errorf("the stream ended with %v", err)
 	}
 	r.awaitIdle()
+}
+
+func TestAStreamOutlivesItsAPIKeyAndItsGateway(t *testing.T) {
+	keys := filepath.Join(t.TempDir(), "api-keys")
+	must(t, os.WriteFile(keys, []byte("old\n"), 0o600))
+	r := newRig(t, shape{replicas: 1, gateways: 2, gatewayFlags: []string{"--api-keys", keys}})
+	gateways := []string{r.awaitState("gateway/0", status.Serving).URL, r.awaitState("gateway/1", status.Serving).URL}
+	running := open(t, newClient(t, gateways, expectations{apiKey: "old"}), "goes on", endless)
+
+	must(t, os.WriteFile(keys, []byte("new\n"), 0o600))
+	for _, gateway := range gateways {
+		eventually(t, func() error {
+			if code, _ := get(t, gateway+"/v1/models", "old"); code != http.StatusUnauthorized {
+				return fmt.Errorf("the old key gets %d", code)
+			}
+			return nil
+		})
+	}
+	r.run("drain", fmt.Sprint("gateway/", slices.Index(gateways, running.URL())))
+	for running.Resumes() == 0 {
+		if !running.Next() {
+			t.Fatalf("the stream ended with %v", running.Err())
+		}
+	}
+	running.Close()
 }
 
 func TestSIGHUPReadsTheKeysAgainAndTracesShowTheirNames(t *testing.T) {

@@ -1,0 +1,48 @@
+package cli
+
+import (
+	"crypto/rand"
+	"errors"
+	"io/fs"
+	"log/slog"
+	"os"
+	"path/filepath"
+)
+
+// cursorSecret returns what the gateways sign cursors with. A cluster with no key is all on one
+// machine, so its gateways keep a secret in the history folder, which they share by default.
+func (c *gatewayCommand) cursorSecret(historyDir string, logger *slog.Logger) ([]byte, error) {
+	clusterKey, err := c.loadKey()
+	switch {
+	case err != nil:
+		return nil, err
+	case clusterKey != nil:
+		return clusterKey.Derive("cursors"), nil
+	case c.APIKeys == "":
+		return []byte("every client is on this machine, and trusted"), nil
+	}
+	secret, err := sharedSecret(filepath.Join(historyDir, "cursor-secret"))
+	if err != nil {
+		// A full disk must not keep a gateway from serving.
+		logger.Warn("cursors are not signed, so resumes count as new requests; give the cluster a --key", "error", err)
+	}
+	return secret, nil
+}
+
+// sharedSecret reads a file, which the first process to come fills with random text.
+func sharedSecret(path string) ([]byte, error) {
+	secret, err := os.ReadFile(path)
+	if !errors.Is(err, fs.ErrNotExist) {
+		return secret, err
+	}
+	draft := path + "." + rand.Text()
+	defer os.Remove(draft)
+	err = os.WriteFile(draft, []byte(rand.Text()), 0o600)
+	if err == nil {
+		err = os.Link(draft, path) // Unlike a rename, this cannot replace a secret that is in use.
+	}
+	if err != nil && !errors.Is(err, fs.ErrExist) {
+		return nil, err
+	}
+	return os.ReadFile(path)
+}
