@@ -8,6 +8,7 @@ import (
 	"io"
 	"log/slog"
 	"net/http"
+	"time"
 
 	"fernhollow.example/baton"
 	"fernhollow.example/baton/model"
@@ -71,6 +72,11 @@ func (s *Server) complete(w http.ResponseWriter, r *http.Request, account *accou
 
 // accept reads a request and starts its generation.
 func (s *Server) accept(w http.ResponseWriter, r *http.Request, slot *claim, chat bool) (*completion, error) {
+	mayParse := s.gateway.Issued(r.Header.Get(cursorHeader), slot.account.client) || s.mayParse(slot.account)
+	if !mayParse {
+		s.skipBody(w)
+		return nil, errNoCPU
+	}
 	if !slot.grow(1) {
 		return nil, errNoConnection
 	}
@@ -110,6 +116,15 @@ func (s *Server) accept(w http.ResponseWriter, r *http.Request, slot *claim, cha
 	}
 	c.generation, err = s.gateway.Generate(r.Context(), c.Request)
 	return c, err
+}
+
+// skipBody has net/http discard a request's body and keep the connection, since a client that
+// dials again costs more than that. It still closes the connection after a large body.
+func (s *Server) skipBody(w http.ResponseWriter) {
+	if !s.connections.Crowded() {
+		_ = http.NewResponseController(w).SetReadDeadline(time.Now().Add(bodyIdleTimeout)) // a failure shows in the read
+		w.Header().Del("Connection")
+	}
 }
 
 // turnAway accounts for a request that was not accepted.

@@ -3,6 +3,7 @@ package openai
 import (
 	"context"
 	"net"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -19,6 +20,9 @@ type connection struct {
 	*connlimit.Conn
 	all   *connections
 	armed time.Time // when the deadline was last moved
+
+	turns   turns
+	hasTurn atomic.Bool // the present request has had its turn
 
 	// While eager is set, Write never blocks or fails, and keeps what the socket would not take.
 	eager   bool
@@ -37,8 +41,8 @@ func withConnection(ctx context.Context, conn net.Conn) context.Context {
 
 func connectionOf(ctx context.Context) *connection { return ctx.Value(connectionKey{}).(*connection) }
 
-func newConnection(conn *connlimit.Conn, all *connections) *connection {
-	c := &connection{Conn: conn, all: all}
+func newConnection(conn *connlimit.Conn, all *connections, turns turns) *connection {
+	c := &connection{Conn: conn, all: all, turns: turns}
 	if socket, ok := conn.Conn.(*net.TCPConn); ok {
 		_ = socket.SetWriteBuffer(sendBufferBytes) // only a saving
 		c.socket, _ = socket.SyscallConn()
@@ -49,6 +53,20 @@ func newConnection(conn *connlimit.Conn, all *connections) *connection {
 		}
 	}
 	return c
+}
+
+func (c *connection) Read(p []byte) (int, error) {
+	n, err := c.Conn.Read(p)
+	if n > 0 && !c.hasTurn.Load() {
+		c.hasTurn.Store(true)
+		c.turns.await(p[:n])
+	}
+	return n, err
+}
+
+func (c *connection) endRequest() {
+	c.hasTurn.Store(false)
+	c.Unpin()
 }
 
 func (c *connection) Write(p []byte) (int, error) {

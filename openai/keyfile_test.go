@@ -59,9 +59,9 @@ func TestKeysFollowTheirFile(t *testing.T) {
 		}
 		var log strings.Builder
 		s := &Server{access: newAccess(nil, func(_, _ string) bool { return false }), logger: slog.New(slog.NewTextHandler(&log, nil))}
-		wantAfter := func(polls time.Duration, want string) {
+		wantAfter := func(polls int, want string) {
 			t.Helper()
-			time.Sleep(polls * keyFilePoll)
+			time.Sleep(time.Duration(polls) * keyFilePoll)
 			synctest.Wait()
 			for _, key := range []string{"one", "two", "th", "three"} {
 				_, err := s.access.identify(&http.Request{Header: http.Header{"Authorization": {"Bearer " + key}}})

@@ -76,11 +76,15 @@ func (c *connections) hurry() {
 	}
 }
 
-func (c *connections) limit(inner net.Listener) net.Listener { return &listener{c.Listen(inner), c} }
+// limit returns a listener whose requests take turns, unless turns is nil.
+func (c *connections) limit(inner net.Listener, turns turns) net.Listener {
+	return &listener{c.Listen(inner), c, turns}
+}
 
 type listener struct {
 	net.Listener
-	all *connections
+	all   *connections
+	turns turns
 }
 
 func (l *listener) Accept() (net.Conn, error) {
@@ -88,5 +92,5 @@ func (l *listener) Accept() (net.Conn, error) {
 	if err != nil {
 		return nil, err
 	}
-	return newConnection(conn.(*connlimit.Conn), l.all), nil
+	return newConnection(conn.(*connlimit.Conn), l.all, l.turns), nil
 }

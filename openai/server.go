@@ -1,10 +1,10 @@
 // Package openai serves a gateway over the OpenAI HTTP API.
 //
-// A request passes through these files in turn: listener.go bounds connections, access.go decides
-// who may ask, body.go reads within the key's share of memory (shares.go), request.go parses, and
-// complete.go starts the generation. Its tokens become text in text.go and JSON in reply.go, which
-// stream.go sends with the help of writers.go. That last part runs for every token, so it does not
-// allocate, use reflection or touch a timer.
+// A request passes through these files in turn: listener.go bounds connections, turns.go paces a crowd,
+// access.go decides who may ask, intake.go refuses what there is no CPU to read, body.go reads within
+// the key's share of memory (shares.go), request.go parses, and complete.go starts the generation. Its
+// tokens become text in text.go and JSON in reply.go, which stream.go sends with the help of writers.go.
+// That last part runs for every token, so it does not allocate, use reflection or touch a timer.
 package openai
 
 import (
@@ -65,6 +65,8 @@ type Server struct {
 	bodies          *bodies
 	connections     *connections
 	connectionLimit func() int
+	mayParse        func(*account) bool
+	intake          *intake
 	writers         *writers
 	pulses          *pulses
 	http            *http.Server
@@ -86,10 +88,12 @@ func NewServer(config Config) *Server {
 		access:      newAccess(config.APIKeys, config.Gateway.Issued),
 		bodies:      newBodies(spec.MaxPositions),
 		connections: newConnections(logger),
+		intake:      newIntake(),
 		writers:     startWriters(config.Gateway.NoteDeliveryWait),
 		pulses:      newPulses(config.Gateway.Pulse),
 	}
 	s.connectionLimit = func() int { return connectionLimit(connlimit.Descriptors(), len(s.gateway.Holders())) }
+	s.mayParse = s.intake.take
 	s.http = &http.Server{
 		Handler:           http.HandlerFunc(s.serve),
 		ConnContext:       withConnection,
@@ -111,11 +115,24 @@ func (s *Server) Serve(listener net.Listener) error {
 	}
 	serving, stop := context.WithCancel(context.Background())
 	defer stop()
+	turns, err := startTurns(serving)
+	if err == nil {
+		err = watchCPUWait(serving, s.noteCPUWait)
+	}
+	if err != nil {
+		_ = listener.Close()
+		return err
+	}
 	go s.followStages(serving)
-	if err := s.http.Serve(s.connections.limit(listener)); !errors.Is(err, http.ErrServerClosed) {
+	if err := s.http.Serve(s.connections.limit(listener, turns)); !errors.Is(err, http.ErrServerClosed) {
 		return err
 	}
 	return nil
+}
+
+func (s *Server) noteCPUWait(wait time.Duration) {
+	s.writers.cpuWait.Store(int64(wait))
+	s.intake.observe(wait)
 }
 
 // followStages lowers the limit on connections as stages join, and raises it as they leave.
@@ -161,7 +178,7 @@ func (s *Server) Shutdown(ctx context.Context) error {
 }
 
 func (s *Server) serve(w http.ResponseWriter, r *http.Request) {
-	defer connectionOf(r.Context()).Unpin()
+	defer connectionOf(r.Context()).endRequest()
 	if r.ContentLength != 0 || s.connections.Crowded() {
 		// Unless the body gets read, close. Otherwise net/http waits for it before it answers.
 		w.Header().Set("Connection", "close")

@@ -36,7 +36,7 @@ func RefuseWhileStarting(listener *net.TCPListener, logger *slog.Logger) (stop f
 	stopped := make(chan struct{})
 	refusing := time.AfterFunc(usualStart, func() {
 		defer close(stopped)
-		_ = server.Serve(newConnections(logger).limit(borrowed{listener})) // it ends at stop
+		_ = server.Serve(newConnections(logger).limit(borrowed{listener}, nil)) // it ends at stop
 	})
 	return func() {
 		if refusing.Stop() {

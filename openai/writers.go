@@ -22,6 +22,8 @@ type writers struct {
 	extra atomic.Int32
 	most  int32
 	stop  func()
+	// cpuWait is a time.Duration. A writer waits that long to start a lap, however short the line is.
+	cpuWait atomic.Int64
 }
 
 // startWriters tells noteWait how long streams wait in line.
@@ -29,7 +31,7 @@ func startWriters(noteWait func(time.Duration)) *writers {
 	ctx, stop := context.WithCancel(context.Background())
 	w := &writers{line: make(chan *eventStream, maxConnections), most: int32(runtime.GOMAXPROCS(0) - 1), stop: stop}
 	go func() {
-		lap := lap{report: noteWait}
+		lap := lap{report: func(wait time.Duration) { noteWait(max(wait, time.Duration(w.cpuWait.Load()))) }}
 		for {
 			select {
 			case s := <-w.line:

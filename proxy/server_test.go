@@ -157,7 +157,7 @@ func TestADrainFinishesWhatRunsAndRefusesTheRest(t *testing.T) {
 	await(t, "the drain", server.draining.Load)
 	wantProbes(t, proxy, "[200 200 503 503]")
 	wantError(t, post(t, proxy, streamed), http.StatusServiceUnavailable, "draining")
-	refused := begin(t, http.MethodGet, proxy+"/v1/models", "") //nolint:bodyclose // read does
+	refused := begin(t, http.MethodGet, proxy+"/v1/models", "")
 	if got := read(refused); !refused.Close {
 		t.Errorf("the connection stays open after %s", got)
 	}

@@ -4,11 +4,12 @@ import (
 	"container/list"
 	"fmt"
 	"net"
+	"sync/atomic"
 	"syscall"
 	"time"
 )
 
-const refusalBody = `{"error":{"message":"overloaded: there is no room for a connection that has sent no request",` +
+const refusalBody = `{"error":{"message":"overloaded: the server has no room for this connection",` +
 	`"type":"rate_limit_error","param":null,"code":"overloaded"}}` + "\n"
 
 // refusal is what a client that asks too late finds waiting for it.
@@ -20,6 +21,9 @@ type Conn struct {
 	net.Conn
 	limiter *Limiter
 	socket  syscall.RawConn // nil if Conn is not a plain socket
+
+	// answered means that the server has spoken last, so the client is waiting for nothing.
+	answered atomic.Bool
 
 	// Guarded by the limiter's lock. place is nil while the connection is pinned.
 	place    *list.Element
@@ -33,6 +37,19 @@ func newConn(raw net.Conn, limiter *Limiter) *Conn {
 		c.socket, _ = socket.SyscallConn()
 	}
 	return c
+}
+
+func (c *Conn) Read(p []byte) (int, error) {
+	n, err := c.Conn.Read(p)
+	if n > 0 {
+		c.answered.Store(false)
+	}
+	return n, err
+}
+
+func (c *Conn) Write(p []byte) (int, error) {
+	c.answered.Store(true)
+	return c.Conn.Write(p)
 }
 
 // Pin keeps the connection from being evicted until Unpin.
@@ -79,12 +96,12 @@ func (c *Conn) CloseWrite() error {
 	return nil
 }
 
-// dismiss answers a first request in advance. Clients expect a connection that has served them to be
-// closed when idle, and dial again, but they take the loss of a new one for a failure.
+// dismiss answers a request that has begun, or a first one in advance. Clients expect a connection that
+// has served them to be closed when idle, and dial again, but they take any other loss for a failure.
 func (c *Conn) dismiss() {
-	if !c.asked {
+	if !c.answered.Load() {
 		c.control(func(fd int) {
-			_, _ = syscall.Write(fd, refusal) // The socket never blocks, and its buffer is empty.
+			_, _ = syscall.Write(fd, refusal) // The socket never blocks.
 			_ = syscall.Shutdown(fd, syscall.SHUT_WR)
 		})
 	}

@@ -68,10 +68,12 @@ func TestAnIdleConnectionGoesQuietlyAndAPinnedOneStays(t *testing.T) {
 	pinned := r.accept()
 	pinned.Pin()
 	idle := r.dial()
-	r.accept().Unpin()
+	served := r.accept()
+	_, _ = io.WriteString(served, "a reply")
+	served.Unpin()
 	r.dial()
 	r.accept()
-	if rest, err := io.ReadAll(idle); err != nil || len(rest) > 0 {
+	if rest, err := io.ReadAll(idle); err != nil || string(rest) != "a reply" {
 		t.Errorf("the idle connection got %q, %v", rest, err)
 	}
 	if _, err := io.WriteString(pinned, "still here"); err != nil {

@@ -1,0 +1,71 @@
+package openai
+
+import (
+	"context"
+	"math"
+	"sync/atomic"
+	"time"
+)
+
+const (
+	// cpuWaitPeriod is the pause between two readings of the wait for the CPU.
+	cpuWaitPeriod = 50 * time.Millisecond
+	// maxCPUWait is the wait beyond which the server reads fewer new requests. A token meets it
+	// on its way in and again on its way out, and the gateway allows it 100 ms in all.
+	maxCPUWait = 50 * time.Millisecond
+	// leastIntake is how many it reads in a period at any load. It is enough to share among keys.
+	leastIntake = 16
+	noLimit     = math.MaxInt32
+)
+
+var errNoCPU = overloaded("the gateway is too busy to read more requests of this API key")
+
+// intake bounds how many new requests are parsed in each period between two readings of the wait for the CPU.
+//
+// The gateway can judge a request only once it is parsed and tokenized, and in a flood that alone takes
+// the CPU from the running streams. So while input waits too long, the number is halved, and the rest
+// are refused unparsed. It then grows again, until it is no longer reached. Keys share it as they do
+// connections, so one that floods is refused first.
+type intake struct{ period atomic.Pointer[pool] }
+
+func newIntake() *intake {
+	i := &intake{}
+	i.period.Store(newPool(noLimit))
+	return i
+}
+
+func (i *intake) take(a *account) bool { return i.period.Load().take(a, 1) }
+
+// observe ends a period.
+func (i *intake) observe(cpuWait time.Duration) {
+	used, capacity := i.period.Load().usage()
+	switch {
+	case cpuWait > maxCPUWait:
+		capacity = max(used/2, leastIntake)
+	case used < capacity/2:
+		capacity = noLimit
+	default:
+		capacity += capacity / 16
+	}
+	i.period.Store(newPool(capacity))
+}
+
+// watchCPUWait reports how long input waits before this process gets to it, until ctx ends.
+// Each report is the lesser of two readings, so that one pause of the process does not count.
+func watchCPUWait(ctx context.Context, report func(time.Duration)) error {
+	line, err := openInputLine(ctx)
+	if err != nil {
+		return err
+	}
+	go func() {
+		for before := time.Duration(0); ctx.Err() == nil; {
+			due := time.Now().Add(cpuWaitPeriod)
+			time.Sleep(cpuWaitPeriod)
+			line.wait()
+			wait := time.Since(due)
+			report(min(wait, before))
+			before = wait
+		}
+	}()
+	return nil
+}
