@@ -78,7 +78,7 @@ func (g *Gateway) movable(now clock.Time) []*owner.Generation {
 		k, ok := generation.Sink().(*sink)
 		// A client with no cursor would come back as a new request, and might be refused.
 		// One that has just resumed may be in the middle of a rebuild, and has waited enough.
-		return !ok || !k.mayHandOff || (!k.hasCursor || k.resumed) && generation.Fresh()
+		return !ok || !k.mayHandOff || !generation.Findable() || (!k.hasCursor || k.resumed) && generation.Fresh()
 	})
 }
 

@@ -134,16 +134,13 @@ func (s *scheduler) fillExports(queue uint8) {
 
 // addImport adds a binding's next import to the job, unless its urgency has changed since it was queued.
 func (s *scheduler) addImport(b *holder.Binding, putOff bool) {
-	switch v := b.View(); {
-	case s.canWait(&v) != putOff:
+	if v := b.View(); s.canWait(&v) != putOff {
 		s.holder.Requeue(b)
-	case v.Cloning:
-		s.countTransfer(&s.export, s.holder.AddImport(b, s.transferLimit(&s.export)))
-	default:
-		count := s.holder.AddImport(b, s.transferLimit(&s.load))
-		s.countTransfer(&s.load, count)
-		s.job.rebuilds = s.job.rebuilds || count > 0 && !putOff
+		return
 	}
+	count := s.holder.AddImport(b, s.transferLimit(&s.load))
+	s.countTransfer(&s.load, count)
+	s.job.rebuilds = s.job.rebuilds || count > 0 && !putOff
 }
 
 // transferLimit is the most positions in one export or import.

@@ -17,8 +17,6 @@ import (
 const (
 	// strandAfter is how long a reader gets to say that it has everything, before a dead link is given up.
 	strandAfter = 30 * time.Millisecond
-	// slowStrandAfter is how long a stream waits for a slow holder's last output, before that step is redone.
-	slowStrandAfter = time.Second
 	// handoverTime is how long the last exports of all handovers from one holder may hold up its tokens.
 	handoverTime = 10 * time.Millisecond
 	deadLink     = "a link to its neighbour was dead"
@@ -147,9 +145,8 @@ func (s *Gateway) replace(p *place) {
 		s.HandOver(p.g, p.stage, deadLink, true, p.now)
 	}
 	down := s.neighbour(p, +1)
-	if down != nil && p.now-p.current.LeftAt() > strandAfter && p.g.Current(p.stage+1).Serving() && s.health.Dead(p.holder, down, p.now) {
-		s.Strand(p.g, p.stage, p.now)
-	} else if p.holder.Verdict == health.Slow && !p.g.Fresh() && p.now-p.g.ProgressAt() > slowStrandAfter && p.now-p.current.LeftAt() > strandAfter {
+	undeliverable := down != nil && p.g.Current(p.stage+1).Serving() && s.health.Dead(p.holder, down, p.now)
+	if p.now-p.current.LeftAt() > strandAfter && (undeliverable || !p.current.Fenced() && s.cutOff(p)) {
 		s.Strand(p.g, p.stage, p.now)
 	}
 }

@@ -16,7 +16,7 @@ import (
 // binding is one generation's use of this holder.
 //
 // Positions pass three marks: in.Cursor (accepted), log.Len() (computed or imported) and
-// released (readable by others).
+// released (readable by others). Only after a takeover can the log be ahead of the cursor: see reuse.go.
 type binding struct {
 	// What every step touches comes first, to share cache lines.
 	owner             *owner // nil once retired
@@ -30,7 +30,7 @@ type binding struct {
 	dropped           bool
 	pagingOut, paged  bool // see memory.go
 	queuedAt          clock.Time
-	pins              int // jobs and clones that need the state
+	pins              int // jobs that need the state
 	room              int // the positions that memory is claimed for
 	// The positions from loadFrom to loadTo are in stored, and not in the engine.
 	loadFrom, loadTo int
@@ -45,8 +45,6 @@ type binding struct {
 
 	in      flow.Inlet
 	sealing *wire.Seal // waits for the cursor
-	clones  []transfer // from an earlier generation that still runs
-	kept    *kept
 	inSums  sums
 	inputs  inputs
 
@@ -74,14 +72,14 @@ type binding struct {
 	stored    []*store.Chunk // by number; nil once used
 	fetched   int            // the number of the first chunk that has not been fetched
 	saving    *saving
-	undecided *wire.Bind // see reuseWhenRead
+	undecided []wire.Key // see startFromStore
 
 	cold        bool  // a standby that stays in the store
 	urgent      bool  // see wire.Bind
 	pacedLoad   bool  // a standby that is leaving the store at no one's cost
 	awaited     bool  // a spare that a stream waits for, or soon will
 	shelved     bool  // in memory.spares
-	cloned      bool  // another binding copies its log
+	handedOff   bool  // see wire.Unbind
 	saveMark    uint8 // see Export.Mark
 	workSince   clock.Time
 	workFrom    int // the position at workSince
@@ -103,48 +101,55 @@ func (h *Holder) bind(o *owner, m *wire.Bind, now clock.Time) error {
 		h.coder.Send(o.link, &wire.Dropped{Binding: m.Binding, Cause: wire.Full})
 		return nil
 	}
-	likely := min(m.Positions, m.Known+256)
-	if h.byGeneration[m.Earlier] != nil {
-		likely = 0 // it will probably take the earlier binding's checksums
-	}
-	b := &binding{
-		id: m.Binding, generation: m.Generation, owner: o, role: m.Role, index: len(h.bindings),
-		inputs: inputs{queue: h.inputPool.NewArray()}, log: h.logPool.NewArray(),
-		inSums: newSums(likely), logSums: newSums(likely),
-		prompt: m.Prompt, known: m.Known, readyAt: -1, sampling: m.Sampling, tag: m.Tag,
-		positions: m.Positions, expected: min(m.Expected, m.Positions), urgent: m.Urgent, workSince: now,
-	}
-	b.in.Reader, b.feeds = b.id, b.feedRoom[:0]
-	h.bindings = append(h.bindings, b)
-	h.byID.Put(b.id, b)
-	h.count(b, +1, now)
-	switch b.role {
-	case wire.Current:
-		b.target = b.known
-		if !h.reuseWhenRead(b, m) {
-			h.reuse(b, m, b.known-1, now)
-		}
-	case wire.Rebuilding:
-		b.limit, b.target, b.readyAt, b.awaited = m.Limit, m.Limit, m.Limit, true
-		if h.copiesLog { // or else it may be rebuilt for the sake of its log
-			// The last known position yields a token, which a turn with a longer prompt did not store.
-			h.reuseStored(b, m.Keys, min(m.Limit, b.known-1), now)
-		}
-		h.reportReady(b)
-	case wire.Copying:
-		b.cold = m.Stored
-		h.reuse(b, m, 0, now)
+	b := h.earlierSelf(m)
+	if b != nil {
+		oldKnown := b.known
+		h.detach(b, now)
+		h.assign(b, o, m, now)
+		h.takeOver(b, m, oldKnown, now)
+	} else {
+		b = h.newBinding(m)
+		h.assign(b, o, m, now)
+		h.startFromStore(b, m, now)
 	}
 	b.workFrom = b.in.Cursor
 	h.scheduler.Bound(b, now)
-	h.byGeneration[b.generation] = b
 	if !b.cold {
 		h.claim(b, b.in.Cursor+1, now)
 	}
 	h.read(b, m.Source, now)
 	h.adoptEarly(b, now)
-	h.schedule(b, now)
+	h.reschedule(b, now)
 	return nil
+}
+
+func (h *Holder) newBinding(m *wire.Bind) *binding {
+	likely := min(m.Positions, m.Known+256)
+	b := &binding{
+		index: len(h.bindings), sampling: m.Sampling, tag: m.Tag, prompt: m.Prompt,
+		inputs: inputs{queue: h.inputPool.NewArray()}, log: h.logPool.NewArray(),
+		inSums: newSums(likely), logSums: newSums(likely),
+	}
+	b.feeds = b.feedRoom[:0]
+	h.bindings = append(h.bindings, b)
+	return b
+}
+
+// assign gives a binding its generation and its role.
+func (h *Holder) assign(b *binding, o *owner, m *wire.Bind, now clock.Time) {
+	b.id, b.in.Reader, b.generation, b.owner, b.role = m.Binding, m.Binding, m.Generation, o, m.Role
+	b.known, b.positions, b.expected = m.Known, m.Positions, min(m.Expected, m.Positions)
+	b.readyAt, b.urgent, b.cold, b.workSince = -1, m.Urgent, m.Stored && m.Role == wire.Copying, now
+	h.byID.Put(b.id, b)
+	h.byGeneration[b.generation] = b
+	h.count(b, +1, now)
+	switch b.role {
+	case wire.Current:
+		b.target = b.known
+	case wire.Rebuilding:
+		b.limit, b.target, b.readyAt, b.awaited = m.Limit, m.Limit, m.Limit, true
+	case wire.Copying:
+	}
 }
 
 // count adds a binding to the gauges, or with -1 takes it off them.
@@ -178,7 +183,7 @@ func (h *Holder) activate(b *binding, m *wire.Activate, now clock.Time) {
 	h.claim(b, b.target, now)
 	h.read(b, m.Source, now)
 	if h.verify(b, now) {
-		h.release(b, b.log.Len())
+		h.release(b)
 		h.reschedule(b, now)
 	}
 }
@@ -208,19 +213,28 @@ func (h *Holder) matches(b *binding, mark *wire.Mark, now clock.Time) bool {
 	return true
 }
 
-// owes reports whether a binding has inputs that an heir could not get, since its source may have no log of them.
-func (h *Holder) owes(b *binding) bool { return !h.sourceCopiesLog && b.log.Len() < b.sourceFrom }
+// owes reports whether a binding cannot hand back yet. Either it has inputs that an heir could not get,
+// since its source may have no log of them, or outputs that it may not release and an heir would compute again.
+func (h *Holder) owes(b *binding) bool {
+	return !h.sourceCopiesLog && b.log.Len() < b.sourceFrom || b.replaying()
+}
 
-// yield hands a binding back, as soon as the model is not running it.
-func (h *Holder) yield(b *binding) {
+// takeYield gives a binding up if it would otherwise wait for inputs that cannot come.
+func (h *Holder) takeYield(b *binding, m *wire.Yield, now clock.Time) {
 	b.yielding = true
-	if !b.stepping && !b.yielded && !h.owes(b) {
+	if m.CutOff && b.replaying() {
+		h.giveUp(b, wire.CutOff, now)
+		return
+	}
+	h.finishYield(b)
+}
+
+// finishYield hands a binding back if that was asked for, and the model is not running it.
+func (h *Holder) finishYield(b *binding) {
+	if b.yielding && !b.yielded && !b.stepping && b.owner != nil && !h.owes(b) {
 		b.yielded = true
 		h.coder.Send(b.owner.link, &wire.Yielded{Binding: b.id, Length: b.finalLength()})
-		if !b.delayed {
-			h.release(b, b.log.Len())
-		}
-		h.pump(b)
+		h.release(b)
 	}
 }
 
@@ -259,6 +273,9 @@ func (h *Holder) retire(b *binding, now clock.Time) {
 	b.in.Seal(&h.coder)
 	h.count(b, -1, now)
 	h.byID.Delete(b.id)
+	if i := slices.Index(b.owner.parked, b); i >= 0 { // another owner may take it over
+		b.owner.parked, b.queued = slices.Delete(b.owner.parked, i, i+1), false
+	}
 	b.owner = nil
 }
 
@@ -276,10 +293,6 @@ func (h *Holder) drop(b *binding, now clock.Time) {
 	if h.byGeneration[b.generation] == b {
 		delete(h.byGeneration, b.generation)
 	}
-	for _, t := range b.clones {
-		h.unpin(t.from)
-	}
-	b.clones = nil
 	h.releaseStored(b)
 	h.stopSaving(b, now)
 	b.pins++

@@ -61,10 +61,7 @@ func (h *Holder) releaseDue(now clock.Time) {
 		for range batch.count {
 			b := h.delays.bindings.Pop()
 			b.delayed = false
-			if !b.dropped {
-				h.release(b, b.log.Len())
-			}
+			h.release(b)
 		}
-		h.wakeKept(now)
 	}
 }

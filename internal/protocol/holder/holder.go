@@ -91,7 +91,6 @@ type Holder struct {
 	bindings     []*binding
 	byID         ids.Map[binding]
 	byGeneration map[uint64]*binding
-	delayedKept  []*binding // see kept.delayedIn
 	early        []*feed    // subscriptions that came before their source's Bind
 	fetching     []*binding // waiting for the store
 	congested    flow.Waiting[*binding]
@@ -188,6 +187,8 @@ func (h *Holder) Message(s *link.Session, bytes []byte, now clock.Time) error {
 	switch m := message.(type) {
 	case *wire.Data:
 		return h.takeData(s, m, payload, now)
+	case *wire.Repeat:
+		return h.takeRepeat(s, m, now)
 	case *wire.Copy:
 		return h.takeCopy(s, m, payload, now)
 	case *wire.Subscribe:
@@ -205,7 +206,7 @@ func (h *Holder) Message(s *link.Session, bytes []byte, now clock.Time) error {
 	case *wire.Warm:
 		h.links.Open(m.Peer, now)
 	case *wire.Yield:
-		h.with(m.Binding, func(b *binding) { h.yield(b) })
+		h.with(m.Binding, func(b *binding) { h.takeYield(b, m, now) })
 	case *wire.Seal:
 		h.with(m.Reader, func(b *binding) { h.seal(b, m) })
 	case *wire.Activate:

@@ -25,7 +25,6 @@ type Job struct {
 	bindings   []*binding // of steps
 	gathered   []bool     // by step: its In and Out are in scratch, since they span blocks
 	scratch    []byte
-	kept       []*binding // see type kept
 	stateBytes int
 	err        error // of the steps
 
@@ -37,7 +36,7 @@ type Job struct {
 }
 
 // Empty reports whether nothing has been added to the job.
-func (j *Job) Empty() bool { return len(j.steps)+len(j.transfers)+len(j.kept) == 0 }
+func (j *Job) Empty() bool { return len(j.steps)+len(j.transfers) == 0 }
 
 // Size is the number of steps in the job, and of their positions.
 func (j *Job) Size() (steps, positions int) { return len(j.steps), j.positions }
@@ -134,9 +133,6 @@ func (h *Holder) Finish(job *Job, now clock.Time) {
 	if len(job.steps) > 0 {
 		h.finishSteps(job, now)
 	}
-	for _, b := range job.kept {
-		h.finishKept(b, now)
-	}
 	failed := job.err != nil
 	for i := range job.transfers {
 		failed = failed || job.transfers[i].err != nil
@@ -186,12 +182,9 @@ func (h *Holder) finishStep(b *binding, step *model.Step, gathered bool, now clo
 		if b.trial.Positions > 0 {
 			h.advanceTrial(b)
 		}
-		yieldsToken := b.role == wire.Current && b.log.Len() >= b.known && b.log.Len() > b.resume && b.kept == nil
+		yieldsToken := b.role == wire.Current && b.log.Len() >= b.known && b.log.Len() > b.resume
 		b.logSums.extend(step.Out, h.outBytes)
 		h.extended(b, step.Count, yieldsToken && h.config.Spec.StepDelay > 0, now)
-		if b.yielding && b.owner != nil {
-			h.yield(b)
-		}
 	}
 	h.unpin(b)
 }
@@ -199,7 +192,7 @@ func (h *Holder) finishStep(b *binding, step *model.Step, gathered bool, now clo
 // blank clears the last stage's outputs that nobody reads, given from a position on. The model may
 // have left anything there, and stored ones may be another request's tokens.
 func (h *Holder) blank(b *binding, outputs []byte, from int) {
-	if unread := b.known - 1 - from; unread > 0 && h.config.Stage == h.config.Spec.Stages-1 {
+	if unread := b.known - 1 - from; unread > 0 && h.isLast() {
 		clear(outputs[:min(unread*h.outBytes, len(outputs))])
 	}
 }
@@ -210,6 +203,9 @@ func (h *Holder) extended(b *binding, count int, delayLast bool, now clock.Time)
 	if b.owner == nil {
 		return
 	}
+	if length <= b.resume {
+		b.residentAt = now // a rebuild gives its stream nothing, so the turn in memory begins when it ends
+	}
 	h.record(audit.Produced, b, length-count, count, b.logSums.latest, now)
 	if !h.verify(b, now) {
 		return
@@ -217,12 +213,10 @@ func (h *Holder) extended(b *binding, count int, delayLast bool, now clock.Time)
 	if delayLast {
 		b.delayed = true
 		h.delays.add(b, now, h.config.Spec.StepDelay, time.Duration(h.costs.Run.Slope))
-		length--
 	}
-	if length > b.released {
-		h.release(b, length)
-	}
+	h.release(b)
 	h.reportReady(b)
 	h.grant(b, h.window(b)/2)
+	h.finishYield(b)
 	h.schedule(b, now)
 }

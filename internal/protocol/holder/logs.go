@@ -30,11 +30,20 @@ func (h *Holder) logStart(b *binding) int {
 
 // canServe drops a binding and returns false if a reader needs outputs that are gone, or has different ones.
 func (h *Holder) canServe(b *binding, f *feed, now clock.Time) bool {
-	if !f.copying && f.Next() < h.logStart(b) {
+	if !f.copying && max(f.Next(), f.has) < h.logStart(b) {
 		h.giveUp(b, wire.Unreadable, now)
 		return false
 	}
 	return h.matches(b, &f.consumed, now)
+}
+
+// repeat serves a reader that wants outputs again, which it has and the log has forgotten.
+func (h *Holder) repeat(b *binding, f *feed) {
+	end := min(b.log.First(), f.has, b.released, f.Credit)
+	if end > f.Next() {
+		h.coder.Send(f.Link, &wire.Repeat{Data: wire.Data{Pair: f.Pair(), From: f.Next(), Count: end - f.Next()}, Sum: b.logSums.at[end]})
+		f.Skip(end - f.Next())
+	}
 }
 
 func (h *Holder) takeSecured(b *binding, m *wire.Secured) {
@@ -100,7 +109,7 @@ func (h *Holder) copyable(b *binding, f *feed) int {
 // forgetLog frees a log's blocks below a position.
 func (h *Holder) forgetLog(b *binding, below int) {
 	first := b.log.First()
-	if b.cloned || b.paged {
+	if b.paged {
 		return
 	}
 	b.log.Forget(below)

@@ -203,7 +203,7 @@ func (h *Holder) makeRoom(bytes int64, now clock.Time) bool {
 	}
 	h.store.Flush(now)
 	for _, b := range h.turns.retired {
-		if h.free() < bytes {
+		if h.free() < bytes && !b.handedOff {
 			h.drop(b, now)
 		}
 	}

@@ -76,7 +76,7 @@ func (h *Holder) makeWay(waiting *binding, now clock.Time) {
 // longestResident returns the next binding to make way, or nil.
 func (h *Holder) longestResident(waiting *binding, spills bool, now clock.Time) (victim *binding) {
 	for _, b := range h.bindings {
-		if b.owner == nil || b.role != wire.Current || b.room == 0 || b == waiting || b.loading() || b.paged || b.yielding || b.kept != nil {
+		if b.owner == nil || b.role != wire.Current || b.room == 0 || b == waiting || b.loading() || b.paged || b.yielding {
 			continue
 		}
 		// A rebuild would be wasted unless a token has gone round since, which its second step shows.
@@ -157,7 +157,9 @@ func (h *Holder) finishPagingOut(now clock.Time) {
 		b.stored, b.fetched, b.loadFrom, b.loadTo = b.saving.chunks, 0, 0, b.saving.end
 		b.saving, b.pagingOut, b.paged, h.memory.victim = nil, false, b.loadTo > 0, nil
 		h.closeState(b)
-		b.log.Forget(b.sent())
+		if !h.isLast() { // tokens take no room, and a takeover reads them
+			b.log.Forget(b.sent())
+		}
 		checksums := int64(2 * wire.SumBytes * b.log.Len())
 		h.setClaim(b, 0, h.heldBy(b)+checksums)
 		h.schedule(b, now)
@@ -172,7 +174,7 @@ func (b *binding) isWanted() bool {
 
 func (h *Holder) finishPagingIn(t *transfer, parts layout, now clock.Time) {
 	b := t.to
-	if h.copiesLog {
+	if h.copiesLog && !h.isLast() {
 		b.log.Restore(parts.log, t.start, t.count)
 	}
 	if b.loadFrom == b.loadTo {

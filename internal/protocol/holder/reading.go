@@ -3,6 +3,7 @@ package holder
 import (
 	"fernhollow.example/baton/internal/base/codec"
 	"fernhollow.example/baton/internal/base/prefetch"
+	"fernhollow.example/baton/internal/protocol/flow"
 	"fernhollow.example/baton/internal/protocol/link"
 	"fernhollow.example/baton/internal/protocol/wire"
 	"fernhollow.example/baton/internal/runtime/clock"
@@ -32,7 +33,9 @@ func (h *Holder) connect(b *binding, now clock.Time) {
 	if b.source.Holder.Instance != 0 {
 		s = h.links.Open(b.source.Holder, now)
 	}
-	b.in.Subscribe(&h.coder, s, wire.Subscribe{Sum: b.inSums.latest, Credit: h.creditFor(b), Copy: b.role == wire.Copying, CatchUp: b.urgent})
+	b.in.Subscribe(&h.coder, s, wire.Subscribe{
+		Sum: b.inSums.at[b.in.Cursor], Has: b.received(), Credit: h.creditFor(b), Copy: b.role == wire.Copying, CatchUp: b.urgent,
+	})
 }
 
 // window is how many positions a binding's source may send ahead of what it has dealt with.
@@ -106,12 +109,39 @@ func (h *Holder) takeData(s *link.Session, m *wire.Data, inputs []byte, now cloc
 	if !h.accept(b, s, m, false, now) {
 		return nil
 	}
-	b.inputs.add(inputs, m.From, m.Count)
-	b.inSums.extend(inputs, h.inBytes)
-	h.recordRead(audit.Accepted, b, s, m, b.inSums.latest, now)
-	h.finishSeal(b)
-	h.schedule(b, now)
+	again := min(b.received()-m.From, m.Count)
+	if again > 0 && !h.confirm(b, m.From+again, flow.Extend(b.inSums.at[m.From], inputs[:again*h.inBytes]), now) {
+		return nil
+	}
+	if again < m.Count {
+		b.inputs.add(inputs[again*h.inBytes:], m.From+again, m.Count-again)
+		b.inSums.extend(inputs[again*h.inBytes:], h.inBytes)
+	}
+	h.accepted(b, s, m, now)
 	return nil
+}
+
+func (h *Holder) takeRepeat(s *link.Session, m *wire.Repeat, now clock.Time) error {
+	b := h.byID.Get(m.Reader)
+	if b == nil {
+		return nil
+	}
+	if m.From+m.Count > b.received() {
+		return codec.ErrMalformed
+	}
+	b.in.Trim(&m.Data)
+	if h.accept(b, s, &m.Data, false, now) && h.confirm(b, b.in.Cursor, m.Sum, now) {
+		h.accepted(b, s, &m.Data, now)
+	}
+	return nil
+}
+
+// accepted does what follows when a binding's cursor has moved over a message.
+func (h *Holder) accepted(b *binding, s *link.Session, m *wire.Data, now clock.Time) {
+	h.recordRead(audit.Accepted, b, s, m, b.inSums.at[b.in.Cursor], now)
+	h.finishSeal(b)
+	h.finishYield(b)
+	h.schedule(b, now)
 }
 
 func (h *Holder) seal(b *binding, m *wire.Seal) {
@@ -127,6 +157,6 @@ func (h *Holder) finishSeal(b *binding) {
 	b.sealing = nil
 	b.in.Seal(&h.coder)
 	b.undecided = nil // the answer must stay true
-	consumed := wire.Mark{Length: b.in.Cursor, Sum: b.inSums.latest}
+	consumed := wire.Mark{Length: b.in.Cursor, Sum: b.inSums.at[b.in.Cursor]}
 	h.coder.Send(b.owner.link, &wire.Sealed{Pair: m.Pair, Consumed: consumed, Number: m.Number})
 }

@@ -2,143 +2,92 @@ package holder
 
 import (
 	"slices"
-	"time"
 
 	"fernhollow.example/baton/internal/protocol/wire"
 	"fernhollow.example/baton/internal/runtime/clock"
 	"fernhollow.example/baton/internal/verify/audit"
-	"fernhollow.example/baton/model"
 )
 
-// kept is the position that yields a resumed generation's first token, when the state that the
-// generation reuses already has it. It counts only once the same input has come again, so that
-// the token still depends on every stage having checked its source.
-type kept struct {
-	position int
-	inSum    uint32
-	// delayedIn is the earlier binding, for as long as the position waits out its step delay there.
-	delayedIn *binding
-}
-
-// reuse starts a binding from what an earlier generation of the same request left here, or else from
-// up to some positions of a stored turn.
+// This file gives a resumed request the binding that its earlier generation had here.
 //
-// If the earlier generation has ended or its owner is out of touch, the binding takes the state itself,
-// since copying all of a dead gateway's state at once would be a herd. Otherwise it reads a copy, and
-// disturbs nothing.
-func (h *Holder) reuse(b *binding, m *wire.Bind, storedMost int, now clock.Time) {
-	old := h.byGeneration[m.Earlier]
+// The binding itself changes hands, so a call in flight ends as it would have, and no state is copied.
+// It may have more positions than the client has vouched for. Its cursor goes back to the client's,
+// it reads those inputs again, and it releases each output only once the same input has come. So a
+// token still depends on every stage having checked its source.
+
+// earlierSelf returns the binding that a Bind takes over, or nil.
+func (h *Holder) earlierSelf(m *wire.Bind) *binding {
+	b := h.byGeneration[m.Earlier]
 	switch {
-	case old == nil || old.tag != b.tag || old.consumed.Length > 0 || old.paged || old.pagingOut:
-	case b.role == wire.Current && h.logStart(old) > storedMost:
-	case h.takeOver(b, old, m.Limit >= b.known, now):
-		return
-	case b.role == wire.Current && h.clone(b, old, now):
-		return
+	case b == nil || b.tag != m.Tag || b.consumed.Length > 0 || b.known > m.Known || b.received() == 0:
+		return nil
+	case m.Role == wire.Current:
+		return b
+	case m.Role != wire.Copying || b.received() > b.computed() || b.pagingOut || b.paged: // a standby runs no steps, and takes no turns
+		return nil
+	case m.Source.Binding == 0 || b.received() <= max(m.Known-1, m.Limit): // a copy cannot be read again
+		return b
 	}
-	h.reuseStored(b, m.Keys, storedMost, now)
+	return nil
 }
 
-// reuseWhenRead reports whether a binding has to wait for its reader before it reuses anything. State
-// that comes with no log cannot feed a reader that has less.
-func (h *Holder) reuseWhenRead(b *binding, m *wire.Bind) bool {
-	if !h.copiesLog && (h.byGeneration[m.Earlier] != nil || len(m.Keys) > 0 && h.store.Has(m.Keys[0])) {
-		b.undecided = m
+// detach parts a binding from its generation. It keeps its state, its log and its inputs.
+func (h *Holder) detach(b *binding, now clock.Time) {
+	if o := b.owner; o != nil {
+		h.coder.Send(o.link, &wire.Dropped{Binding: b.id, Cause: wire.TakenOver})
+		h.retire(b, now)
+	} else {
+		h.turns.retired = slices.DeleteFunc(h.turns.retired, func(other *binding) bool { return other == b })
 	}
-	return b.undecided != nil
+	if !b.pagingOut {
+		h.stopSaving(b, now)
+	}
+	delete(h.byGeneration, b.generation)
+	b.yielding, b.yielded, b.trial, b.sealing, b.undecided = false, false, wire.Trial{}, nil, nil
+	b.resume, b.limit, b.released, b.target = 0, 0, 0, 0
+	b.caughtUp, b.pacedLoad, b.awaited, b.handedOff, b.retireUntil = false, false, false, false, 0
 }
 
-// reuseForReader starts such a binding, now that its reader has asked for the log from a position on.
-func (h *Holder) reuseForReader(b *binding, from int, now clock.Time) {
-	m := b.undecided
-	b.undecided = nil
-	h.reuse(b, m, min(from, b.known-1), now)
-	b.workFrom = b.in.Cursor
-	h.connect(b, now)
-	h.schedule(b, now)
-}
-
-// begin gives a binding the cursor of an earlier one that has some positions, and takes inSums for
-// its own. It returns how many of the positions the binding will use, which may be one more than its cursor.
-func (h *Holder) begin(b, old *binding, has int, inSums []uint32, now clock.Time) int {
-	length := has
-	if b.role == wire.Current {
-		length = min(has, b.known-1)
-	}
-	b.in.Cursor, b.inSums = length, sums{latest: inSums[length], at: inSums[:length+1]}
+// takeOver starts a detached binding in its new generation. The earlier one began with a history of oldKnown.
+func (h *Holder) takeOver(b *binding, m *wire.Bind, oldKnown int, now clock.Time) {
+	b.in.Cursor = min(b.computed(), max(b.known-1, m.Limit))
+	b.cold = b.cold && b.log.Len() == 0 && b.fetched == 0
+	h.reblank(b, min(oldKnown-1, b.log.Len()))
 	h.noteReuse(b, true, now)
-	if has > length {
-		b.kept = &kept{position: length, inSum: old.inSums.at[length+1]}
-		if length++; old.delayed && has == length {
-			b.kept.delayedIn, h.delayedKept = old, append(h.delayedKept, b)
+	if h.config.Audit != nil {
+		for from, to := 0, max(min(b.in.Cursor, b.log.Len()), 1); to <= b.log.Len(); from, to = to, to+1 {
+			h.record(audit.Produced, b, from, to-from, b.logSums.at[to], now)
 		}
 	}
-	return length
+	h.release(b)
 }
 
-func (h *Holder) clone(b, old *binding, now clock.Time) bool {
-	// With no memory for the copy, pinning the original would keep that from ever coming free.
-	if min(old.log.Len(), b.known-1) == 0 || old.known > b.known || !h.claim(b, b.known, now) || old.dropped {
+// received is the number of inputs that the binding has had, in any generation.
+func (b *binding) received() int { return len(b.inSums.at) - 1 }
+
+// computed is the number of positions that the binding has, in the engine or in the store.
+func (b *binding) computed() int { return max(b.log.Len(), b.loadTo) }
+
+// replaying reports whether the binding has outputs whose inputs have yet to come again.
+func (b *binding) replaying() bool { return b.in.Cursor < b.computed() }
+
+// confirm compares inputs that have come again, up to a length, with those that the binding had.
+// It drops the binding and returns false if they differ.
+func (h *Holder) confirm(b *binding, length int, sum uint32, now clock.Time) bool {
+	if sum != b.inSums.at[length] {
+		h.giveUp(b, wire.Diverged, now)
 		return false
 	}
-	old.cloned = true
-	length, limit := h.begin(b, old, old.log.Len(), slices.Clone(old.inSums.at), now), h.costs.MaxExport
-	for start := 0; start < length; start += limit {
-		old.pins++
-		b.clones = append(b.clones, transfer{from: old, to: b, start: start, count: min(limit, length-start)})
-	}
-	return true
-}
-
-func (h *Holder) startClone(b *binding) {
-	t := b.clones[0]
-	b.clones = slices.Delete(b.clones, 0, 1)
-	h.addTransfer(t)
-	h.unpin(t.from)
-}
-
-func (o *owner) outOfTouch(now clock.Time) bool {
-	return o == nil || !o.link.Connected() || o.permitUntil > 0 && now >= o.permitUntil && o.link.Silence(now) > o.patience()
-}
-
-// patience is how long the owner may be silent while it is well.
-func (o *owner) patience() time.Duration { return 3*o.reportInterval() + o.link.Margin() }
-
-// takeOver moves an earlier binding's state to a new one, if that is possible. confirmed means that
-// the new generation has had its first token, so that a standby need not keep that position aside.
-func (h *Holder) takeOver(b, old *binding, confirmed bool, now clock.Time) bool {
-	has := max(old.log.Len(), old.loadTo)
-	fits := old.known <= b.known && (has < b.known || has == b.known && (confirmed || b.role == wire.Current && !old.loading()))
-	// Losing a standby costs a generation that still runs nothing but a new copy.
-	mayTake := old.role == wire.Copying && !old.urgent || old.owner.outOfTouch(now)
-	if !fits || !mayTake || min(has, b.known-1) == 0 || old.pins > 0 || old.kept != nil || len(old.clones) > 0 {
-		return false
-	}
-	h.begin(b, old, has, old.inSums.at, now)
-	b.state, old.state = old.state, nil
-	b.log, old.log = old.log, b.log
-	b.stored, b.fetched, b.loadFrom, b.loadTo = old.stored, old.fetched, old.loadFrom, old.loadTo
-	old.stored, b.cold = nil, b.cold && b.log.Len() == 0
-	room, claimed := old.room, old.claimed
-	h.setClaim(old, 0, 0)
-	h.setClaim(b, room, claimed)
-	b.residentAt = now
-	b.setKeptAside()
-	b.logSums = old.logSums
-	h.reblank(b, min(old.known-1, b.log.Len()))
-	h.giveUp(old, wire.TakenOver, now)
-	if length := b.log.Len(); length > 0 {
-		h.record(audit.Produced, b, 0, length, b.logSums.latest, now)
-		h.release(b, length)
-	}
+	h.release(b)
+	h.grant(b, 1)
 	return true
 }
 
 // reblank makes a log that was taken over, and its checksums, what the binding would have computed.
 // Below a position, they are so already.
 func (h *Holder) reblank(b *binding, from int) {
-	if h.config.Stage < h.config.Spec.Stages-1 {
-		from = b.log.Len()
+	if !h.isLast() {
+		return
 	}
 	b.logSums = sums{latest: b.logSums.at[from], at: b.logSums.at[:from+1]}
 	for from < b.log.Len() {
@@ -149,45 +98,4 @@ func (h *Holder) reblank(b *binding, from int) {
 	}
 }
 
-// setKeptAside turns the kept position back into space, if the log has reached it, and returns 1 if so.
-func (b *binding) setKeptAside() (count int) {
-	if b.kept == nil || b.log.Len() <= b.kept.position {
-		return 0
-	}
-	b.log.Commit(-1)
-	return 1
-}
-
-// wakeKept goes on with the kept positions whose step delay has ended.
-func (h *Holder) wakeKept(now clock.Time) {
-	h.delayedKept = slices.DeleteFunc(h.delayedKept, func(b *binding) bool {
-		if b.kept.delayedIn.delayed {
-			return false
-		}
-		b.kept.delayedIn = nil
-		h.schedule(b, now)
-		return true
-	})
-}
-
-// startKept begins the step of the kept position, which needs no call of the model.
-func (h *Holder) startKept(b *binding, now clock.Time) {
-	if b.kept.delayedIn != nil {
-		b.queued = false
-		return
-	}
-	b.stepping = true
-	b.pins++
-	h.job.kept = append(h.job.kept, b)
-	h.record(audit.Stepped, b, b.log.Len(), 1, 0, now)
-}
-
-func (h *Holder) finishKept(b *binding, now clock.Time) {
-	step := model.Step{Position: b.log.Len(), Count: 1}
-	step.Out, _ = b.log.Space(1)
-	if !b.dropped && b.inSums.at[step.Position+1] != b.kept.inSum {
-		h.giveUp(b, wire.Diverged, now)
-	}
-	h.finishStep(b, &step, false, now)
-	b.kept = nil
-}
+func (h *Holder) isLast() bool { return h.config.Stage == h.config.Spec.Stages-1 }

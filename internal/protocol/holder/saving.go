@@ -68,7 +68,7 @@ func (h *Holder) retrySaves() {
 
 func (h *Holder) finishSave(t *transfer, now clock.Time) {
 	b, s, size := t.from, t.from.saving, h.chunkPositions
-	if s == nil {
+	if s == nil || !s.running { // the save was stopped, and perhaps another begun
 		return
 	}
 	for s.running = false; s.next < t.start+t.count; {

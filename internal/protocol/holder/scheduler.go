@@ -75,13 +75,13 @@ type Binding = binding
 
 // View is a binding as a scheduler sees it. Its fields are those of the binding.
 type View struct {
-	Role                                wire.Role
-	Length, Known, Resume, Target       int
-	WorkFrom, LoadTo, Copied            int
-	WorkSince, QueuedAt                 clock.Time
-	Trial                               wire.Trial
-	Retired, Urgent, PacedLoad, Cloning bool
-	PutOff                              bool
+	Role                          wire.Role
+	Length, Known, Resume, Target int
+	WorkFrom, LoadTo, Copied      int
+	WorkSince, QueuedAt           clock.Time
+	Trial                         wire.Trial
+	Retired, Urgent, PacedLoad    bool
+	PutOff                        bool
 }
 
 // View returns the binding's present state.
@@ -89,7 +89,7 @@ func (b *binding) View() View {
 	return View{
 		Role: b.role, Length: b.log.Len(), Known: b.known, Resume: b.resume, Target: b.target,
 		WorkFrom: b.workFrom, LoadTo: b.loadTo, Copied: b.copied, WorkSince: b.workSince, QueuedAt: b.queuedAt, Trial: b.trial,
-		Retired: b.owner == nil, Urgent: b.urgent, PacedLoad: b.pacedLoad, Cloning: len(b.clones) > 0, PutOff: b.putOff,
+		Retired: b.owner == nil, Urgent: b.urgent, PacedLoad: b.pacedLoad, PutOff: b.putOff,
 	}
 }
 
@@ -158,10 +158,12 @@ func (h *Holder) workOf(b *binding) Work {
 		return NoWork
 	case b.paged && b.isWanted():
 		return Import
-	case b.paged || b.yielding && (b.yielded || !h.owes(b)) || position == b.in.Cursor:
+	case b.paged || b.yielding && (b.yielded || !h.owes(b)):
 		return NoWork
 	case b.loading():
 		return Import
+	case position >= b.in.Cursor:
+		return NoWork
 	case b.role != wire.Current:
 		return Rebuild
 	case position < b.trial.Positions && position >= b.resume:
@@ -174,7 +176,7 @@ func (h *Holder) workOf(b *binding) Work {
 	return Prompt
 }
 
-func (b *binding) loading() bool { return b.loadFrom < b.loadTo || len(b.clones) > 0 }
+func (b *binding) loading() bool { return b.loadFrom < b.loadTo }
 
 // schedule offers a binding to the scheduler if it has work.
 func (h *Holder) schedule(b *binding, now clock.Time) {

@@ -24,6 +24,7 @@ var errTooManyEarly = errors.New("too many subscriptions to bindings that do not
 type feed struct {
 	flow.Feed
 	consumed  wire.Mark // what the reader had before; zero once the log has matched it
+	has       int       // see wire.Subscribe
 	secured   int       // see wire.Secured
 	copying   bool
 	caughtUp  bool  // a copying reader has been told that it had everything
@@ -43,7 +44,7 @@ func (h *Holder) subscribe(s *link.Session, m *wire.Subscribe, now clock.Time) e
 	}
 	f.Feed, f.copying, f.catchUp = flow.NewFeed(s, m), m.Copy, m.CatchUp
 	if !m.Copy {
-		f.consumed = wire.Mark{Length: m.From, Sum: m.Sum}
+		f.consumed, f.has = wire.Mark{Length: m.From, Sum: m.Sum}, m.Has
 	}
 	if b != nil {
 		h.addFeed(b, f, now)
@@ -121,9 +122,17 @@ func (h *Holder) credit(m *wire.Credit) {
 	}
 }
 
-// release lets readers have the log up to a length.
-func (h *Holder) release(b *binding, length int) {
+// release lets readers have the outputs that have waited out the step delay, and whose inputs are accepted.
+func (h *Holder) release(b *binding) {
 	if b.role != wire.Current || b.consumed.Length > 0 || b.owner == nil {
+		return
+	}
+	length := b.log.Len()
+	if b.delayed {
+		length--
+	}
+	length = min(length, b.in.Cursor)
+	if length <= b.released && !b.yielding {
 		return
 	}
 	unsent := length - b.released
@@ -141,8 +150,9 @@ func (h *Holder) pump(b *binding) {
 		var congested bool
 		if f.copying {
 			congested = h.offerCopy(b, f)
-		} else if f.Next() >= b.log.First() {
-			congested = f.Pump(&b.log, b.released)
+		} else {
+			h.repeat(b, f)
+			congested = f.Next() >= b.log.First() && f.Pump(&b.log, b.released)
 		}
 		if congested {
 			h.congested.Add(b)

@@ -21,6 +21,33 @@ const (
 	readAhead = 512 << 10
 )
 
+// startFromStore starts a new binding from a stored turn, if there is one.
+func (h *Holder) startFromStore(b *binding, m *wire.Bind, now clock.Time) {
+	// The last known position yields a token, which a turn with a longer prompt did not store.
+	switch {
+	case b.role == wire.Rebuilding:
+		if h.copiesLog { // or else it may be rebuilt for the sake of its log
+			h.reuseStored(b, m.Keys, min(m.Limit, b.known-1), now)
+		}
+		h.reportReady(b)
+	case h.copiesLog:
+		h.reuseStored(b, m.Keys, b.known-1, now)
+	case len(m.Keys) > 0 && h.store.Has(m.Keys[0]):
+		b.undecided = m.Keys // state that comes with no log cannot feed a reader that has less
+	}
+}
+
+// reuseForReader starts an undecided binding, now that its reader has asked for the log from a position on.
+func (h *Holder) reuseForReader(b *binding, from int, now clock.Time) {
+	keys := b.undecided
+	b.undecided = nil
+	h.reuseStored(b, keys, min(from, b.known-1), now)
+	b.workFrom = b.in.Cursor
+	h.connect(b, now)
+	h.finishSeal(b)
+	h.schedule(b, now)
+}
+
 // reuseStored starts a binding from the longest stored prefix of its history, of at most some positions.
 func (h *Holder) reuseStored(b *binding, keys []wire.Key, most int, now clock.Time) {
 	if h.store.Slow(now) {
@@ -46,7 +73,11 @@ func (h *Holder) reuseStored(b *binding, keys []wire.Key, most int, now clock.Ti
 
 func (h *Holder) noteReuse(b *binding, earlier bool, now clock.Time) {
 	h.stats.Reused += uint64(b.in.Cursor)
-	h.record(audit.Reused, b, 0, b.in.Cursor, 0, now)
+	if h.config.Audit != nil {
+		event := h.event(audit.Reused, b, 0, b.in.Cursor, 0, now)
+		event.Value = uint64(b.received())
+		h.config.Audit.Record(event)
+	}
 	if b.role == wire.Current {
 		h.coder.Send(b.owner.link, &wire.Reused{Binding: b.id, Length: b.in.Cursor, Earlier: earlier})
 	}
@@ -131,42 +162,20 @@ func (h *Holder) finishImport(t *transfer, parts layout, now clock.Time) {
 		h.finishPagingIn(t, parts, now)
 		return
 	}
-	if t.from == nil {
-		for i := range t.count {
-			b.inSums.at[t.start+1+i] = binary.LittleEndian.Uint32(parts.inSums[i*wire.SumBytes:])
-		}
+	for i := range t.count {
+		b.inSums.at[t.start+1+i] = binary.LittleEndian.Uint32(parts.inSums[i*wire.SumBytes:])
 	}
 	b.pacedLoad = b.pacedLoad && b.loading()
-	h.extended(b, h.importLog(t, parts), false, now)
-	if b.yielding && b.owner != nil {
-		h.yield(b)
-	}
-}
-
-// importLog adds an import's positions to the log, and returns by how many it has grown.
-func (h *Holder) importLog(t *transfer, parts layout) (count int) {
-	b := t.to
 	if h.copiesLog {
 		h.blank(b, parts.log, t.start)
 		b.log.Append(parts.log, t.count)
-		count = t.count - b.setKeptAside()
-		b.logSums.extend(parts.log[:count*h.outBytes], h.outBytes)
-		return count
-	}
-	end, gone := t.start+t.count, t.count
-	if t.from != nil {
-		gone = min(t.from.log.First()-t.start, t.count)
-	}
-	if gone > 0 {
-		b.log.Skip(gone)
+		b.logSums.extend(parts.log, h.outBytes)
+	} else {
+		b.log.Skip(t.count)
+		b.logSums.decode(parts.log)
 		h.lowerClaim(b)
 	}
-	for b.log.Len() < end {
-		b.log.Append(t.from.log.Run(b.log.Len(), end-b.log.Len()))
-	}
-	count = t.count - b.setKeptAside()
-	b.logSums.decode(parts.log[:count*wire.SumBytes])
-	return count
+	h.extended(b, t.count, false, now)
 }
 
 // storeChanged gives another turn to whatever waited for the store.

@@ -1,6 +1,7 @@
 package holder
 
 import (
+	"cmp"
 	"encoding/binary"
 	"time"
 
@@ -12,8 +13,8 @@ import (
 // CopyByteTime is roughly the CPU time that both ends spend on a byte of a copy, mostly on finding it a page.
 const CopyByteTime = 3 * time.Nanosecond
 
-// transfer moves positions of state out of the engine (from), into it (to), or both.
-// What leaves goes to a standby (feed), or with neither feed nor to, into the store.
+// transfer moves positions of state out of the engine (from) or into it (to).
+// What leaves goes to a standby (feed), or else into the store.
 type transfer struct {
 	from, to     *binding
 	feed         *feed
@@ -51,21 +52,17 @@ func lastInSum(bytes []byte) uint32 {
 func (h *Holder) addTransfer(t transfer) []byte {
 	t.bytes = h.job.space(t.count * h.copyBytes)
 	h.job.transferred += t.count
-	for _, b := range []*binding{t.from, t.to} {
-		if b != nil {
-			b.pins++
-		}
-	}
+	t.binding().pins++
 	h.job.transfers = append(h.job.transfers, t)
 	return t.bytes
 }
+
+func (t *transfer) binding() *binding { return cmp.Or(t.from, t.to) }
 
 func (t *transfer) run(engine model.Engine, stateBytes int) error {
 	state := t.bytes[:t.count*stateBytes]
 	if t.from != nil {
 		t.from.state.Export(state, t.start, t.count)
-	}
-	if t.to == nil {
 		return nil
 	}
 	return t.to.stateIn(engine).Import(state, t.count)
@@ -74,10 +71,7 @@ func (t *transfer) run(engine model.Engine, stateBytes int) error {
 func (h *Holder) finishTransfer(t *transfer, now clock.Time) {
 	parts := h.layoutOf(t.bytes)
 	if t.err != nil {
-		b := t.to
-		if b == nil {
-			b = t.from
-		}
+		b := t.binding()
 		if failure := h.judgeCall(t.err, []*binding{b}); h.engine.failure == nil {
 			h.giveUpWith(b, failure, now)
 		}
@@ -98,9 +92,5 @@ func (h *Holder) finishTransfer(t *transfer, now clock.Time) {
 	default:
 		h.finishSave(t, now)
 	}
-	for _, b := range []*binding{t.from, t.to} {
-		if b != nil {
-			h.unpin(b)
-		}
-	}
+	h.unpin(t.binding())
 }

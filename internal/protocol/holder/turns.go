@@ -47,12 +47,13 @@ func (t *turns) hasCredit(now clock.Time) bool {
 }
 
 func (h *Holder) unbind(b *binding, m *wire.Unbind, now clock.Time) {
-	if b.pagingOut || b.paged || b.consumed.Length > 0 || len(b.clones) > 0 {
+	if b.consumed.Length > 0 {
 		h.drop(b, now)
 		return
 	}
 	h.retire(b, now)
-	if m.Linger && !h.draining {
+	b.handedOff = m.HandedOff
+	if m.Linger {
 		b.retireUntil = now + lingerTime
 	}
 	if hints := h.keep(b, m.Keys, now); len(hints) > 0 && len(m.Route) > 0 {
@@ -62,13 +63,14 @@ func (h *Holder) unbind(b *binding, m *wire.Unbind, now clock.Time) {
 		h.forgetWholeLog(b)
 	}
 	b.workSince = now
-	if h.finishRetiring(b, now); !b.dropped {
+	h.finishRetiring(b, now)
+	if !b.dropped {
 		h.turns.retired = append(h.turns.retired, b)
 	}
 }
 
 func (h *Holder) finishRetiring(b *binding, now clock.Time) {
-	if b.saving == nil && now >= b.retireUntil {
+	if (b.saving == nil || b.pagingOut) && (now >= b.retireUntil || h.draining && !b.handedOff) {
 		h.drop(b, now)
 	}
 }
@@ -79,7 +81,7 @@ func (h *Holder) keep(b *binding, keys []wire.Key, now clock.Time) (hints []uint
 	keys = keys[:min(len(keys), b.log.Len()/size)]
 	positions := len(keys) * size
 	worthIt := 2*h.costs.Export.Of(positions)+time.Duration(positions*h.copyBytes)*CopyByteTime < h.costs.Run.Of(positions)
-	if h.config.KeepTurns == 0 || len(keys) == 0 || !worthIt || !h.turns.hasCredit(now) {
+	if h.config.KeepTurns == 0 || len(keys) == 0 || b.pagingOut || b.paged || !worthIt || !h.turns.hasCredit(now) {
 		return nil
 	}
 	s := &saving{chunks: make([]*store.Chunk, len(keys))}
@@ -110,7 +112,7 @@ func (h *Holder) keep(b *binding, keys []wire.Key, now clock.Time) (hints []uint
 
 func (h *Holder) expireRetired(now clock.Time) {
 	h.turns.retired = slices.DeleteFunc(h.turns.retired, func(b *binding) bool {
-		if now >= b.workSince+saveTime || h.draining && b.saving == nil {
+		if now >= b.workSince+saveTime {
 			h.drop(b, now)
 		} else {
 			h.finishRetiring(b, now)

@@ -43,10 +43,6 @@ func (h *Holder) AddSteps(b *Binding, work Work, most int, gather bool) int {
 	case work == Trial:
 		most = min(most, b.trial.Positions-position)
 	}
-	if b.kept != nil {
-		h.startKept(b, now)
-		return 0
-	}
 	count := h.addStep(b, min(most, b.room-position, b.in.Cursor-position), gather)
 	*counter += uint64(count)
 	h.record(kind, b, position, count, 0, now)
@@ -58,14 +54,10 @@ func (h *Holder) AddSteps(b *Binding, work Work, most int, gather bool) int {
 }
 
 // AddImport adds about some positions to the job, of those that a binding has to read from the
-// store or from an earlier binding.
+// store.
 func (h *Holder) AddImport(b *Binding, most int) int {
 	before := h.job.transferred
-	switch {
-	case !h.take(b, Import):
-	case len(b.clones) > 0:
-		h.startClone(b)
-	default:
+	if h.take(b, Import) {
 		h.startImport(b, h.transferSize(most), h.job.startedAt)
 	}
 	return h.job.transferred - before

@@ -97,7 +97,10 @@ type Generation struct {
 	slots      []slot
 	progressAt clock.Time
 	known      int // the history's length when the route was made
+	movedAt    int // its length when a stage last changed its holder
 	positions  int // the history's length when it is complete
+
+	takenOverAt clock.Time
 
 	// Plan is for the policy.
 	Plan any
@@ -140,8 +143,18 @@ func (g *Generation) Fresh() bool { return g.history.Len() == g.known }
 // Resumable reports whether the client can go on at another gateway.
 func (g *Generation) Resumable() bool { return g.resumable }
 
+// Findable reports whether the client's latest cursor names the holders that run the generation,
+// and will go on doing so. A resume that looked elsewhere would run their steps again.
+func (g *Generation) Findable() bool {
+	moving := func(s slot) bool { return s.current.phase != serving || s.spare != nil && s.spare.announcedAt > 0 }
+	return g.id == 0 || g.history.Len() > g.movedAt && !slices.ContainsFunc(g.slots, moving)
+}
+
 // ProgressAt is when the last stage last gave something new.
 func (g *Generation) ProgressAt() clock.Time { return g.progressAt }
+
+// TakenOverAt is when a resume of the same request last took the generation's state, or 0.
+func (g *Generation) TakenOverAt() clock.Time { return g.takenOverAt }
 
 // Earlier says where state may be left of the generation's earlier self.
 func (g *Generation) Earlier() Whereabouts { return g.earlier }
@@ -231,7 +244,7 @@ func (o *Owner) end(g *Generation, err error, endOfText bool, now clock.Time) {
 	case err == nil:
 		ending, counter, leaves.Keys = audit.Completed, &o.counts.Completed, o.keysToKeep(g)
 	case errors.Is(err, ErrHandedOff):
-		leaves.Linger = true
+		leaves.Linger, leaves.HandedOff = true, true
 	case errors.Is(err, ErrCancelled): // a client that hangs up may be about to resume
 		leaves.Linger, leaves.Keys = g.resumable, o.keysToKeep(g)
 	default:
@@ -272,9 +285,9 @@ func (o *Owner) unroute(g *Generation, ending audit.Ending, leaves wire.Unbind, 
 // reusing reports whether the route may hold state from elsewhere that no token rests on yet.
 func (g *Generation) reusing() bool { return (g.reused || g.earlier.Generation != 0) && g.Fresh() }
 
-// startAfresh gives up reused state that turned out to belong to another history.
-func (o *Owner) startAfresh(g *Generation, now clock.Time) {
-	o.unroute(g, audit.Cancelled, wire.Unbind{}, now)
+// startAfresh parts a generation from all its state, and has it launched again.
+func (o *Owner) startAfresh(g *Generation, leaves wire.Unbind, now clock.Time) {
+	o.unroute(g, audit.Cancelled, leaves, now)
 	g.earlier, g.afresh = Whereabouts{}, true
 	o.config.Policy.Changed(g)
 }

@@ -111,7 +111,7 @@ func (o *Owner) activate(g *Generation, stage int, order wire.Activate, now cloc
 	}
 	b.role, b.resume, b.source = wire.Current, order.Resume, order.Source.Binding
 	b.seal.Source, b.sealed = 0, nil // it reads again, so what it said as a spare no longer holds
-	slot.current, slot.spare, slot.continues = b, nil, false
+	slot.current, slot.spare, slot.continues, g.movedAt = b, nil, false, g.history.Len()
 	o.record(audit.Event{Kind: audit.Current, Stage: stage, Binding: b.id, From: order.Resume}, g, now)
 	o.send(b.peer, &order, now)
 
@@ -176,6 +176,7 @@ var reasons = map[wire.Cause]string{
 	wire.ModelFailed: "its model failed", wire.ModelPanicked: "its model failed", wire.StepFailed: "its model failed",
 	wire.ModelStuck: "its model is stuck", wire.Abandoned: "its model is stuck",
 	wire.TakenOver: "its state went to a resume of the request", wire.Unreadable: "its stored state could not be read",
+	wire.CutOff: "it was cut off",
 }
 
 func (o *Owner) takeDropped(b *Binding, m *wire.Dropped, now clock.Time) {
@@ -185,9 +186,15 @@ func (o *Owner) takeDropped(b *Binding, m *wire.Dropped, now clock.Time) {
 		o.requeue(g, now)
 		return
 	}
+	if m.Cause == wire.TakenOver && b.role == wire.Current {
+		// The resume is coming for the other stages too. If this client still listens, it has made two requests.
+		g.resumed, g.takenOverAt = true, now
+		o.startAfresh(g, wire.Unbind{Linger: true, HandedOff: true}, now)
+		return
+	}
 	if m.Cause == wire.Diverged && g.reusing() {
 		o.record(audit.Event{Kind: audit.Lost, Stage: b.stage, Binding: b.id}, g, now)
-		o.startAfresh(g, now)
+		o.startAfresh(g, wire.Unbind{}, now)
 		return
 	}
 	o.lose(b, reasons[m.Cause], Loss{Dropped: m}, now)
@@ -200,5 +207,5 @@ func (s slot) onTrial() bool { return s.trial.Positions > 0 }
 // If it kept the other stages, those that wait for them could not use the one that it has given up.
 func (o *Owner) requeue(g *Generation, now clock.Time) {
 	g.resumed = true
-	o.startAfresh(g, now)
+	o.startAfresh(g, wire.Unbind{}, now)
 }

@@ -107,7 +107,7 @@ func (g *Generation) historySum(length int) (sum uint32) {
 
 func (o *Owner) subscribe(b *Binding, m *wire.Subscribe, now clock.Time) {
 	if g := b.generation; g.reusing() && m.Sum != g.historySum(m.From) {
-		o.startAfresh(g, now)
+		o.startAfresh(g, wire.Unbind{}, now)
 		return
 	}
 	b.feed = flow.NewFeed(b.peer.link, m)

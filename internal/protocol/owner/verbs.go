@@ -106,9 +106,14 @@ func (o *Owner) HandOver(g *Generation, stage int, reason string, abrupt bool, n
 	}
 }
 
-// Strand gives up what a stage's binding has handed back and not delivered.
+// Strand is for a stage that is being handed over, and whose holder is cut off from a neighbour.
+// It gives up the outputs that the holder cannot deliver.
 func (o *Owner) Strand(g *Generation, stage int, now clock.Time) {
-	if b := g.slots[stage].current; g.id != 0 && b.phase == yielded {
+	switch b := g.slots[stage].current; {
+	case g.id == 0:
+	case b.phase == yielding:
+		o.send(b.peer, &wire.Yield{Ref: wire.Ref{Binding: b.id}, CutOff: true}, now)
+	case b.phase == yielded:
 		o.send(b.peer, &wire.Unbind{Ref: wire.Ref{Binding: b.id}}, now)
 		o.lose(b, b.reason, Loss{}, now)
 		o.repair(g, now)

@@ -26,6 +26,8 @@ type Subscribe struct {
 	From, Credit int
 	// Sum is the checksum of what the reader has so far. A source whose log differs sends nothing.
 	Sum uint32
+	// Has is how many positions the reader has had, which is more than From after a takeover. See [Repeat].
+	Has int
 	// Copy asks for the source's state as well as its log. CatchUp is as in [Credit].
 	Copy, CatchUp bool
 }
@@ -36,6 +38,7 @@ func (m *Subscribe) fields(c *codec.Codec) {
 	c.Count(&m.From)
 	c.Count(&m.Credit)
 	c.Uint32(&m.Sum)
+	c.Count(&m.Has)
 	c.Bool(&m.Copy)
 	c.Bool(&m.CatchUp)
 }
@@ -111,6 +114,19 @@ func ReaderOf(message []byte) uint64 {
 		return 0
 	}
 	return binary.LittleEndian.Uint64(message[1:])
+}
+
+// Repeat stands for a [Data] whose reader has had the outputs, and whose source has forgotten them.
+type Repeat struct {
+	Data
+	// Sum is the checksum of the log up to their end.
+	Sum uint32
+}
+
+func (*Repeat) kind() uint8 { return kindRepeat }
+func (m *Repeat) fields(c *codec.Codec) {
+	m.Data.fields(c)
+	c.Uint32(&m.Sum)
 }
 
 // Copy carries positions to a standby. Its payload is their state, then [LogBytes] for each, then

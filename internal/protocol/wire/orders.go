@@ -80,7 +80,7 @@ type Bind struct {
 	Stored bool
 	// Urgent puts the binding's first work ahead of other work of its kind.
 	Urgent bool
-	// Earlier is a generation whose state may be reused, if it has the same Tag.
+	// Earlier is a generation whose binding is to be taken over, if it has the same Tag.
 	Earlier uint64
 	Tag     Tag
 	// Keys name the history's chunks, of which the holder may have the first ones stored.
@@ -118,9 +118,17 @@ type Ref struct{ Binding uint64 }
 func (r *Ref) fields(c *codec.Codec) { c.Uint64(&r.Binding) }
 
 // Yield asks a binding to start no more steps, and to answer Yielded.
-type Yield struct{ Ref }
+type Yield struct {
+	Ref
+	// CutOff says that the holder cannot reach its neighbours, so it must not wait for them.
+	CutOff bool
+}
 
 func (*Yield) kind() uint8 { return kindYield }
+func (m *Yield) fields(c *codec.Codec) {
+	m.Ref.fields(c)
+	c.Bool(&m.CutOff)
+}
 
 // Haste says why a standby is to be loaded.
 type Haste uint8
@@ -150,6 +158,8 @@ type Unbind struct {
 	Ref
 	// Linger leaves the state where it is for a few seconds, because a resume may come for it.
 	Linger bool
+	// HandedOff says that one is on its way. The state then stays even if the holder drains, or lacks room.
+	HandedOff bool
 	// Keys name the history's chunks, for the holder to store until the conversation's next turn.
 	Keys []Key
 	// Route is for the first stage, which tells every owner where the turn is. See [Kept].
@@ -160,6 +170,7 @@ func (*Unbind) kind() uint8 { return kindUnbind }
 func (m *Unbind) fields(c *codec.Codec) {
 	m.Ref.fields(c)
 	c.Bool(&m.Linger)
+	c.Bool(&m.HandedOff)
 	codec.List(c, &m.Keys, keyFields)
 	codec.List(c, &m.Route, (*codec.Codec).Uint32)
 }

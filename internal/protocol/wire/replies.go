@@ -188,9 +188,10 @@ const (
 	ModelPanicked              // the engine panicked
 	ModelStuck                 // the binding is in a call that does not return
 	Abandoned                  // the engine is stuck on other bindings
-	TakenOver                  // the request was resumed elsewhere while its owner was out of touch
+	TakenOver                  // the request was resumed elsewhere
 	Unreadable                 // stored positions were damaged, or too slow to read
 	Displaced                  // its turn is over, and it is to free its memory at every stage
+	CutOff                     // see [Yield]
 )
 
 // Dropped says that a holder has freed a binding of its own accord.

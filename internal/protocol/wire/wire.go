@@ -56,6 +56,7 @@ const (
 	kindKept
 	kindBan
 	kindSecured
+	kindRepeat
 )
 
 var makers = [...]func() Message{
@@ -67,7 +68,7 @@ var makers = [...]func() Message{
 	kindSealed: maker[Sealed], kindDropped: maker[Dropped], kindLoad: maker[Load],
 	kindAbandon: maker[Abandon], kindQuit: maker[Quit], kindBequeath: maker[Bequeath], kindChunk: maker[Chunk],
 	kindReused: maker[Reused], kindTrying: maker[Trying], kindKept: maker[Kept], kindBan: maker[Ban],
-	kindSecured: maker[Secured],
+	kindSecured: maker[Secured], kindRepeat: maker[Repeat],
 }
 
 func maker[T any, P interface {

@@ -40,6 +40,7 @@ const (
 	// Produced: the log got the positions, by any means. Value is its checksum up to their end.
 	Produced
 	// Reused: a new binding took its first Count positions from an earlier generation.
+	// That one had had Value inputs, whose outputs the binding may produce with no step of its own.
 	Reused
 	// Dropped: the holder freed Binding.
 	Dropped

@@ -84,11 +84,13 @@ func (t *trial) checkEpochs() {
 
 // checkCursor: a binding accepts each position once and in order, and then computes it once.
 func (t *trial) checkCursor(b *binding) {
-	var cursor, computed int32
+	var cursor, computed, inherited int32
 	for i, e := range b.entries {
 		switch e.kind {
 		case Reused:
-			cursor, computed = e.to, e.to
+			cursor, computed, inherited = e.to, e.to, int32(e.value)
+		case Produced:
+			computed = max(computed, min(e.to, inherited))
 		case Copied:
 			if e.from != computed {
 				t.fail(SameTokens, "%v took a copy of %v when it had %d positions", b, e.span(), computed)

@@ -34,6 +34,7 @@ func (c *call) start() {
 	if p.working = p.runJob(now); !p.working {
 		return
 	}
+	w.noteHang(p)
 	c.busy, c.idle = p.engine.elapsed()
 	p.callEndsAt = w.now + c.busy + c.idle
 	switch {

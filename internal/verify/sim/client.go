@@ -27,12 +27,16 @@ type client struct {
 	want     []model.Token // nil if the model is not deterministic
 	stream   *stream
 	refusals int
+	// refusedBy is the gateway that last refused it. As the proxy does, it tries another first.
+	refusedBy *process
 	// follows is the conversation's last turn, if there was one.
 	follows   *client
 	turnsLeft int
 	// generations are all that the request has had, and reused is how many positions the last was spared.
 	generations []uint64
 	reused      int
+	// holders are the names that have been in its routes.
+	holders []string
 	// resumedFrom is how many tokens the client sent when it last resumed.
 	resumedFrom int
 	// diverged: a rebuild has failed to match, so only the state that was lost could have gone on.
@@ -102,7 +106,11 @@ func (c *client) followUp() {
 
 func (c *client) connect() {
 	w := c.world
-	gateway := w.pick(func(p *process) bool { return p.owner != nil && !p.paused })
+	answers := func(p *process) bool { return p.owner != nil && !p.paused }
+	gateway := w.pick(func(p *process) bool { return answers(p) && p != c.refusedBy })
+	if gateway == nil {
+		gateway = w.pick(answers)
+	}
 	if c.done {
 		return
 	}
@@ -118,7 +126,7 @@ func (c *client) connect() {
 	gateway.turn(func(now clock.Time) {
 		var err error
 		if s.generation, err = gateway.owner.Generate(&request, s, now); err != nil {
-			c.stream = nil
+			c.stream, c.refusedBy = nil, gateway
 			c.refuse(err)
 		}
 	})
@@ -164,6 +172,16 @@ func (c *client) resume() {
 	}
 }
 
+// handOff is what a draining gateway does to a stream.
+func (c *client) handOff() {
+	s := c.stream
+	if s == nil || !c.request.Resumable || c.request.Earlier.Generation != s.generation.ID() || !s.generation.Findable() {
+		return
+	}
+	c.world.say("client %d is handed off", c.number)
+	s.gateway.turn(func(now clock.Time) { s.gateway.owner.Cancel(s.generation, owner.ErrHandedOff, now) })
+}
+
 func (c *client) gatewayDied(p *process) {
 	if c.stream != nil && c.stream.gateway == p {
 		c.resume()
@@ -172,6 +190,11 @@ func (c *client) gatewayDied(p *process) {
 
 func (s *stream) Routed(where owner.Whereabouts, route []link.Identity) {
 	s.where, s.route = where, route
+	for _, holder := range route {
+		if c := s.client; !slices.Contains(c.holders, holder.Name) {
+			c.holders = append(c.holders, holder.Name)
+		}
+	}
 	if c := s.client; !slices.Contains(c.generations, where.Generation) {
 		c.generations = append(c.generations, where.Generation)
 	}
@@ -222,6 +245,11 @@ func (s *stream) End(err error, endOfText bool) {
 		c.world.problem("a stream of client %d ended twice", c.number)
 	}
 	if s.ended = true; c.stream != s {
+		return
+	}
+	if errors.Is(err, owner.ErrHandedOff) {
+		c.stream = nil
+		c.world.after(between(c.world.random, 100*time.Microsecond, 300*time.Millisecond), c.connect)
 		return
 	}
 	if errors.Is(err, owner.ErrCutOff) && c.request.Resumable {

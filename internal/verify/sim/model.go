@@ -51,6 +51,7 @@ type state struct {
 	last   uint32 // of words, or what stands before the first
 	seed   uint32
 	words  []uint32
+	spoilt bool
 }
 
 func mix(a, b uint32) uint32 { return uint32((uint64(a)<<32|uint64(b)+1)*0x9e3779b97f4a7c15>>29) ^ a }
@@ -122,7 +123,32 @@ func (e *engine) NewState(sampling model.Sampling) model.State {
 // Limits implements model.Limited.
 func (e *engine) Limits() model.Limits { return e.limits }
 
+// Run spoils every state that a failed call may, so that any later use of one gives wrong tokens.
 func (e *engine) Run(batch []model.Step) error {
+	spoilt := batch
+	defer func() { // also after a panic
+		for i := range spoilt {
+			s, _ := spoilt[i].State.(*state)
+			s.spoil()
+		}
+	}()
+	err := e.run(batch)
+	if blamed, ok := errors.AsType[*model.StepError](err); ok {
+		spoilt = batch[blamed.Index:][:1]
+	} else if err == nil {
+		spoilt = nil
+	}
+	return err
+}
+
+func (s *state) spoil() {
+	s.last, s.spoilt = ^s.last, true
+	for i := range s.words {
+		s.words[i] = ^s.words[i]
+	}
+}
+
+func (e *engine) run(batch []model.Step) error {
 	w := e.process.world
 	e.job.idle += e.callCost
 	e.checkLimits(batch)
@@ -216,6 +242,9 @@ func (e *engine) elapsed() (busy, idle time.Duration) {
 }
 
 func (s *state) Export(dst []byte, from, count int) {
+	if s.spoilt {
+		s.engine.process.world.problem("%v exported a state that a failed call has spoilt", s.engine.process)
+	}
 	size := len(dst) / count
 	clear(dst)
 	for i, word := range s.words[from : from+count] {

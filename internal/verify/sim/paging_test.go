@@ -89,3 +89,21 @@ func TestAStalledDiskHoldsUpNoStreamOnceItsRivalHasGone(t *testing.T) {
 	s.awaitClients()
 	s.expect(older.err == nil && older.longestWait < time.Second, "the stream waited %v, and ended with %v", older.longestWait, older.err)
 }
+
+// Each round trip brings the rebuild two positions, so a short turn in memory would get it nowhere.
+func TestARebuildKeepsItsMemoryUntilItEnds(t *testing.T) {
+	s := newScript(t, replicas(2), func(s *setup) {
+		s.stages, s.disks, s.stateBytes, s.memory, s.window = 2, true, 256, 200<<10, 1
+		s.cost, s.stepDelay, s.latency = 5*time.Millisecond, 0, 13*time.Millisecond
+	})
+	var clients []*client
+	for range 4 {
+		clients = append(clients, s.request(10, 440))
+	}
+	s.awaitTokens(clients[0], 320)
+	s.crash(s.at(clients[0], 0), betweenTurns, false, false)
+	s.expect(s.finish().Completed == 4, "not all streams completed")
+	for _, c := range clients {
+		s.expect(c.longestWait < 15*time.Second, "client %d waited %v", c.number, c.longestWait)
+	}
+}

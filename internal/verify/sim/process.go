@@ -68,6 +68,7 @@ type process struct {
 	onSettle func()
 	onTimer  func()
 	dead     bool
+	diedAt   clock.Time
 	silent   bool // it died with its machine, so nothing tells its peers
 	paused   bool
 	stopAt   point // where it is about to pause or die
@@ -361,7 +362,7 @@ func (p *process) die(silent bool) {
 	}
 	w := p.world
 	w.say("%v is gone (silently: %v)", p, silent)
-	p.dead, p.silent = true, silent
+	p.dead, p.diedAt, p.silent = true, w.now, silent
 	p.record.End(w.now, false)
 	w.network.died(p)
 	for _, c := range w.clients {

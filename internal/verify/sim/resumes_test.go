@@ -4,6 +4,8 @@ import (
 	"testing"
 	"time"
 
+	"fernhollow.example/baton/internal/protocol/owner"
+	"fernhollow.example/baton/internal/runtime/clock"
 	"fernhollow.example/baton/internal/verify/audit"
 )
 
@@ -37,4 +39,107 @@ func TestAResumeThatLosesAStageFindsTheOldStandby(t *testing.T) {
 				"the stage computed its prompt again: %+v", figures)
 		})
 	}
+}
+
+func slowCalls(s *setup) { s.gateways, s.device.callCost = 2, 50*time.Millisecond }
+
+func TestAResumeTakesOverTheCallInFlight(t *testing.T) {
+	cuts := map[string]func(*script, *client){
+		"its gateway drains": func(_ *script, c *client) { c.handOff() },
+		"its gateway and its stages drain": func(s *script, c *client) {
+			leaving := []*process{s.at(c, 0), s.at(c, 1), s.at(c, 2)}
+			c.handOff()
+			for _, p := range leaving {
+				p.drain()
+			}
+		},
+		"its gateway freezes": func(s *script, c *client) {
+			s.freezeFor(c.stream.gateway, betweenTurns, 100*time.Millisecond)
+			c.hangUp(0)
+			c.connect()
+		},
+		"its gateway dies with three tokens unsent": func(_ *script, c *client) {
+			lost := c.stream.gateway
+			c.hangUp(time.Hour)
+			lost.die(false)
+			c.request.Seen = c.request.Seen[:len(c.request.Seen)-3]
+			c.connect()
+		},
+	}
+	// An output of this size fills a block, so logs forget all that a standby covers.
+	wide := func(s *setup) { s.stateBytes, s.activationBytes = 128, 64<<10 }
+	for name, cut := range cuts {
+		for shape, change := range map[string]func(*setup){"whole logs": func(*setup) {}, "large logs": wide} {
+			t.Run(name+", with "+shape, func(t *testing.T) {
+				for stage := range 3 {
+					s := newScript(t, slowCalls, standbys, change)
+					c := s.request(20, 40)
+					s.awaitTokens(c, 15)
+					s.next(audit.Stepped, stage)
+					cut(s, c)
+					f := s.finishSmoothly()
+					s.expect(len(c.generations) == 2 && f.Steps == s.stages*c.positions(),
+						"cut in a call of stage %d: %d generations ran %d steps, want 2 and %d", stage, len(c.generations), f.Steps, s.stages*c.positions())
+				}
+			})
+		}
+	}
+}
+
+func TestAResumeDoesNotUseAStateThatAFailedCallSpoilt(t *testing.T) {
+	for name, await := range map[string]func(*script, *process){
+		"the call was in flight": func(s *script, p *process) {
+			s.await("the failing call", func() bool { return !p.engine.failsNext })
+		},
+		"the call comes next": func(*script, *process) {},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newScript(t, replicas(2), slowCalls, func(s *setup) { s.stages, s.stateBytes, s.device.exportCost = 2, 4096, 2*time.Millisecond })
+			c := s.streaming(1000)
+			holder := s.at(c, 1)
+			holder.engine.failsNext = true
+			await(s, holder)
+			c.hangUp(time.Second)
+			c.connect()
+			s.expect(s.finish().Completed == 1 && s.failedCalls[c.seed()] == 1, "want one failed call, and the stream to complete")
+		})
+	}
+}
+
+func TestAStreamThatIsResumedAndStaysOpenGoesOn(t *testing.T) {
+	s := newScript(t, slowCalls)
+	first := s.streaming(20)
+	second := s.send(time.Hour, first.request)
+	second.request.Tag, second.request.Seen = first.request.Tag, first.request.Seen[:2:2]
+	second.generations = first.generations[:1:1]
+	second.connect()
+	s.expect(s.finish().Completed == 2, "both streams should complete")
+}
+
+func TestAResumeThatIsCutOffWhileItReplaysMovesOn(t *testing.T) {
+	s := newScript(t, slowCalls)
+	c := s.streaming(20)
+	s.block(s.at(c, 0), s.at(c, 1))
+	c.request.Seen = c.request.Seen[:2]
+	c.handOff()
+	s.expect(s.finish().Completed == 1 && c.longestWait < 5*time.Second, "the stream waited %v", c.longestWait)
+}
+
+// Stage 1 waits for its reader before it uses a stored turn, and then has all that a seal waits for.
+func TestAStageThatStartsFromAStoredTurnAnswersAnEarlierSeal(t *testing.T) {
+	s := newScript(t, replicas(1), wideActivations, func(s *setup) { s.keepTurns = time.Minute })
+	first := s.request(300, 5)
+	route := []*process{s.at(first, 0), s.at(first, 1), s.at(first, 2)}
+	s.awaitClients()
+	route[0].exit() // its successor has no turn, and starts at once
+	s.runFor(5 * time.Second)
+	s.after(100*time.Millisecond, s.block(route[2], route[1]))
+	c := s.repeat(first)
+	s.next(audit.Produced, 0)
+	gateway, peer := c.stream.gateway, s.peerOf(s.at(c, 0))
+	gateway.turn(func(now clock.Time) {
+		gateway.owner.HandOver(c.stream.generation, 0, "a test", true, now)
+		gateway.owner.AddSpare(c.stream.generation, 0, peer, owner.Spare{Force: true}, now)
+	})
+	s.expect(s.finish().Completed == 2, "the second turn did not complete")
 }

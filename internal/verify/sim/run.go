@@ -300,7 +300,7 @@ func (w *world) judgeEndings(m *mode, n *nemesis) {
 			w.problem("client %d was sent away, though its gateway reached a whole route", c.number)
 		case c.err == nil, c.refused, errors.Is(c.err, owner.ErrCancelled):
 		case errors.Is(c.err, owner.ErrStalled) && (m.mayStall || c.diverged && n.leftSlow):
-		case errors.Is(c.err, owner.ErrStalled) && !m.poisons && w.stuckExits > 1: // each hang takes 9 s or more to end, and cannot be healed
+		case errors.Is(c.err, owner.ErrStalled) && !m.poisons && w.heldUpByEngines(c):
 		// Engines that have served nothing else may all be broken, so poison need not be named.
 		case errors.Is(c.err, owner.ErrModel) && c.poisoned():
 		case errors.Is(c.err, owner.ErrDiverged) && w.whimsy > 0:

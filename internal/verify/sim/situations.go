@@ -39,7 +39,6 @@ func (w *world) reach(s situation) { w.reached[s] = true }
 
 func (w *world) noteFailure(err error) {
 	if errors.Is(err, holder.ErrStuck) {
-		w.stuckExits++
 		w.reach(stuckExit)
 	} else {
 		w.reach(brokenExit)

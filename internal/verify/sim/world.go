@@ -72,8 +72,9 @@ type world struct {
 	poisons   []*poison
 	counts    counts
 	reached   situations
-	// exits counts the processes that ended by their own doing, and stuckExits those whose engine had hung.
-	exits, stuckExits int
+	// exits counts the processes that ended by their own doing.
+	exits int
+	hangs []hang
 	// restarts counts the instances that lost their names. A peer cannot tell the next from a new process.
 	restarts int
 	// failedCalls counts the injected failures of calls, by the seed of each generation in them.
