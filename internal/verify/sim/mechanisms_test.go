@@ -37,17 +37,18 @@ func fleetWorkload(layout string, fault faultPlan) *workload {
 type harm struct {
 	extra, first time.Duration // the worst wait between tokens beyond the usual, and for a first token
 	moves        int
+	failovers    int // of the moves
 }
 
 // expectHarm replays a workload's one fault. No request may fail or be refused.
-func expectHarm(t *testing.T, file *workload, limit harm) (failovers int) {
+func expectHarm(t *testing.T, file *workload, limit harm) harm {
 	t.Helper()
 	r := play(t, file, replayOptions{})
 	f, all := r.fired[0], r.waits.between(0, 60).endings
 	firsts, _ := r.waits.ofRequestsSent(f.at, f.until)
 	before, after := r.sampleAt(f.plan.At), r.sampleAt(file.Duration)
-	failovers = after.failovers - before.failovers
-	got := harm{extra: f.worstExtra, first: quantile(firsts, 1), moves: failovers + after.handovers - before.handovers}
+	failovers := after.failovers - before.failovers
+	got := harm{extra: f.worstExtra, first: quantile(firsts, 1), moves: failovers + after.handovers - before.handovers, failovers: failovers}
 	measured(t, "worst extra wait %.0f ms, worst first token %.0f ms; %s", ms(got.extra), ms(got.first), r.repairs(f.plan.At, file.Duration))
 	if got.extra > cmp.Or(limit.extra, got.extra) || got.first > cmp.Or(limit.first, got.first) || got.moves > cmp.Or(limit.moves, got.moves) {
 		t.Errorf("got %+v, want at most %+v", got, limit)
@@ -55,7 +56,7 @@ func expectHarm(t *testing.T, file *workload, limit harm) (failovers int) {
 	if all[failed]+all[refused] > 0 {
 		t.Errorf("requests failed or were refused: %v", r.waits.causes)
 	}
-	return failovers
+	return got
 }
 
 func TestStarvedMachineLosesItsWork(t *testing.T) {
@@ -70,7 +71,7 @@ func TestMachineCutFromOtherStagesLosesItsWork(t *testing.T) {
 
 func TestMachineCutFromTheDirectoryHandsOver(t *testing.T) {
 	file := fleetWorkload("auto", faultPlan{Do: "cut", Target: "machine", From: "directory", For: 5})
-	if failovers := expectHarm(t, file, harm{extra: 150 * time.Millisecond}); failovers > 0 {
+	if failovers := expectHarm(t, file, harm{extra: 150 * time.Millisecond}).failovers; failovers > 0 {
 		t.Errorf("%d stages had not moved when their lease ended", failovers)
 	}
 }
@@ -87,10 +88,19 @@ func TestStandbysSurviveTheirHoldersMachine(t *testing.T) {
 	expectHarm(t, file, harm{extra: 400 * time.Millisecond})
 }
 
+// One run's worst first token is from 0.6 to 1.8 s by chance alone, so only a mean shows the slow start.
 func TestNewcomerIsNotRushed(t *testing.T) {
-	file := fleetWorkload("packed", faultPlan{Do: "join"})
-	file.Traffic[0].Streams, file.Traffic[0].Output = 260, lengths{60, 0.5, 400}
-	expectHarm(t, file, harm{extra: 100 * time.Millisecond, first: 750 * time.Millisecond, moves: 12})
+	const runs, limit = 12, 1100 * time.Millisecond
+	var mean time.Duration
+	for run := range uint64(runs) {
+		file := fleetWorkload("packed", faultPlan{Do: "join"})
+		file.Seed += run
+		file.Traffic[0].Streams, file.Traffic[0].Output = 260, lengths{60, 0.5, 400}
+		mean += expectHarm(t, file, harm{extra: 100 * time.Millisecond, moves: 12}).first / runs
+	}
+	if mean > limit {
+		t.Errorf("the worst first token took %v on average, want at most %v", mean, limit)
+	}
 }
 
 func TestGatewayThatHearsFewMachinesDoubtsItself(t *testing.T) {

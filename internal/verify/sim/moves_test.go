@@ -22,7 +22,7 @@ func TestDrainTakesItsTime(t *testing.T) {
 func TestFailingMachineIsLeftWithoutCopying(t *testing.T) {
 	file := fleetWorkload("auto", faultPlan{Do: "cut", Target: "machine", From: "directory", For: 5})
 	file.Cluster.ExportCostMS = 5
-	if failovers := expectHarm(t, file, harm{}); failovers > 0 {
+	if failovers := expectHarm(t, file, harm{}).failovers; failovers > 0 {
 		t.Errorf("%d stages had not moved when their lease ended", failovers)
 	}
 }
@@ -55,7 +55,7 @@ func TestBentRoutesComeHomeOnABusyFleet(t *testing.T) {
 func TestLossyNetworkCausesNoFailover(t *testing.T) {
 	file := fleetWorkload("auto", faultPlan{Do: "loss", Target: "machine", Count: 6, Percent: 2, For: 120})
 	file.Cluster.Work, file.Duration = 20, 137
-	if failovers := expectHarm(t, file, harm{}); failovers > 0 {
+	if failovers := expectHarm(t, file, harm{}).failovers; failovers > 0 {
 		t.Errorf("%d stages failed over", failovers)
 	}
 }
