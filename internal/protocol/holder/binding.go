@@ -90,7 +90,7 @@ type binding struct {
 }
 
 func (h *Holder) bind(o *owner, m *wire.Bind, now clock.Time) error {
-	if h.byID.Get(m.Binding) != nil || m.Role > wire.Rebuilding || m.Prompt < 1 || m.Known < m.Prompt ||
+	if m.Stage != h.config.Stage || h.byID.Get(m.Binding) != nil || m.Role > wire.Rebuilding || m.Prompt < 1 || m.Known < m.Prompt ||
 		m.Positions < m.Known || m.Positions > h.config.Spec.MaxPositions || m.Limit > m.Positions {
 		return codec.ErrMalformed
 	}

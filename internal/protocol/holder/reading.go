@@ -34,7 +34,8 @@ func (h *Holder) connect(b *binding, now clock.Time) {
 		s = h.links.Open(b.source.Holder, now)
 	}
 	b.in.Subscribe(&h.coder, s, wire.Subscribe{
-		Sum: b.inSums.at[b.in.Cursor], Has: b.received(), Credit: h.creditFor(b), Copy: b.role == wire.Copying, CatchUp: b.urgent,
+		Sum: b.inSums.at[b.in.Cursor], Has: b.received(), Credit: h.creditFor(b),
+		Stage: h.config.Stage, Copy: b.role == wire.Copying, CatchUp: b.urgent,
 	})
 }
 

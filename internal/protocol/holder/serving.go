@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"fernhollow.example/baton/internal/base/codec"
 	"fernhollow.example/baton/internal/protocol/flow"
 	"fernhollow.example/baton/internal/protocol/link"
 	"fernhollow.example/baton/internal/protocol/wire"
@@ -35,6 +36,9 @@ type feed struct {
 }
 
 func (h *Holder) subscribe(s *link.Session, m *wire.Subscribe, now clock.Time) error {
+	if m.SourceStage() != h.config.Stage {
+		return codec.ErrMalformed
+	}
 	b := h.byID.Get(m.Source)
 	var f *feed
 	if b != nil && b.firstFeed.Link == nil {

@@ -130,7 +130,7 @@ func (o *Owner) bind(g *Generation, stage int, p *Peer, m wire.Bind, now clock.T
 	slot := &g.slots[stage]
 	b := &Binding{id: o.newID(), generation: g, stage: stage, peer: p, index: len(p.bindings), role: m.Role}
 	m.Binding, m.Generation, m.Term, m.Source = b.id, g.id, p.permit.term, g.upstream(stage)
-	m.Sampling, m.Tag = g.sampling, g.tag
+	m.Stage, m.Sampling, m.Tag = stage, g.sampling, g.tag
 	m.Prompt, m.Known, m.Positions, m.Expected = g.prompt, g.known, g.positions, g.expected
 	switch m.Role {
 	case wire.Current:

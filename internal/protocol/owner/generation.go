@@ -200,7 +200,7 @@ func (g *Generation) append(token model.Token) {
 func (o *Owner) readLastStage(g *Generation) {
 	last := g.slots[len(g.slots)-1].current
 	g.in.Source = last.id
-	g.in.Subscribe(&o.coder, last.peer.link, wire.Subscribe{Sum: g.inSum, Credit: g.positions})
+	g.in.Subscribe(&o.coder, last.peer.link, wire.Subscribe{Sum: g.inSum, Credit: g.positions, Stage: len(g.slots)})
 }
 
 func (o *Owner) announceRoute(g *Generation) {

@@ -138,6 +138,9 @@ func (o *Owner) Message(s *link.Session, bytes []byte, now clock.Time) error {
 	case *wire.Data:
 		return o.takeTokens(s, m, payload, now)
 	case *wire.Subscribe:
+		if m.SourceStage() >= 0 {
+			return codec.ErrMalformed
+		}
 		o.with(m.Reader, func(b *Binding) { o.subscribe(b, m, now) })
 	case *wire.Credit:
 		o.with(m.Reader, func(b *Binding) { o.credit(b, m) })

@@ -11,7 +11,7 @@ import (
 
 // Launch gives a generation that has no route a holder for each stage.
 func (o *Owner) Launch(g *Generation, route []*Peer, now clock.Time) {
-	if g.index < 0 || g.id != 0 {
+	if g.index < 0 || g.id != 0 || !o.isRoute(route) {
 		return
 	}
 	g.id, g.known, g.inSum, g.reused = o.newID(), g.history.Len(), 0, false
@@ -24,6 +24,16 @@ func (o *Owner) Launch(g *Generation, route []*Peer, now clock.Time) {
 	}
 	o.readLastStage(g)
 	o.announceRoute(g)
+}
+
+// isRoute reports whether some holders are one of each stage, in order.
+func (o *Owner) isRoute(route []*Peer) bool {
+	for stage, p := range route {
+		if p == nil || p.Stage != stage {
+			return false
+		}
+	}
+	return len(route) == o.config.Spec.Stages
 }
 
 // Spare says what kind of spare to make.

@@ -30,6 +30,17 @@ type Subscribe struct {
 	Has int
 	// Copy asks for the source's state as well as its log. CatchUp is as in [Credit].
 	Copy, CatchUp bool
+	// Stage is the reader's. The owner counts as the stage after the last.
+	Stage int
+}
+
+// SourceStage is the only stage that may serve the reader: its own for a copy, or else the one
+// before. The owner's history counts as stage -1.
+func (m *Subscribe) SourceStage() int {
+	if m.Copy {
+		return m.Stage
+	}
+	return m.Stage - 1
 }
 
 func (*Subscribe) kind() uint8 { return kindSubscribe }
@@ -39,6 +50,7 @@ func (m *Subscribe) fields(c *codec.Codec) {
 	c.Count(&m.Credit)
 	c.Uint32(&m.Sum)
 	c.Count(&m.Has)
+	c.Count(&m.Stage)
 	c.Bool(&m.Copy)
 	c.Bool(&m.CatchUp)
 }

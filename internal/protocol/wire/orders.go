@@ -65,9 +65,11 @@ type Tag [2]uint64
 type Bind struct {
 	Binding, Generation uint64
 	Term                uint32
-	Role                Role
-	Source              Source
-	Sampling            model.Sampling
+	// Stage is the one that the owner takes the holder for. A holder of another refuses the message.
+	Stage    int
+	Role     Role
+	Source   Source
+	Sampling model.Sampling
 	// Prompt is the prompt's length, and Known that of the history that the generation began with.
 	Prompt, Known int
 	// Positions is the most that the generation can reach, and Expected what it probably will.
@@ -92,6 +94,7 @@ func (m *Bind) fields(c *codec.Codec) {
 	c.Uint64(&m.Binding)
 	c.Uint64(&m.Generation)
 	c.Uint32(&m.Term)
+	c.Count(&m.Stage)
 	c.Byte((*uint8)(&m.Role))
 	m.Source.fields(c)
 	c.Float(&m.Sampling.Temperature)

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"slices"
 	"time"
 
 	"fernhollow.example/baton/internal/policy/steer"
@@ -11,8 +12,8 @@ import (
 
 const meddled = "the simulator meddled"
 
-// meddle is a policy that acts at random: it calls gateways' verbs, beside their own policy and with
-// no regard for what is wise or even possible. That may cost time, and must break no promise.
+// meddle is a policy that acts at random: it calls gateways' and stages' verbs, beside their own policies
+// and with no regard for what is wise or even possible. That may cost time, and must break no promise.
 func meddle(w *world, _ *process) (stop func()) {
 	left, gap := 1+w.random.IntN(200), between(w.random, time.Millisecond, 100*time.Millisecond)
 	// A few verbs at a time pile up in ways that an even mix of all would not.
@@ -28,10 +29,14 @@ func meddle(w *world, _ *process) (stop func()) {
 		if p := w.pick(func(p *process) bool { return p.owner != nil && !p.paused && p.owner.Live() > 0 }); p != nil {
 			p.turn(func(now clock.Time) { w.meddleWith(p, some, now) })
 		}
+		if p := w.pick(func(p *process) bool { return p.holder != nil && !p.paused && !p.holder.Empty() }); p != nil {
+			p.turn(p.scheduler.interrupt)
+		}
 		w.after(w.upTo(gap), next)
 	}
 	w.after(w.upTo(gap), next)
-	return func() { left = 0 }
+	w.randomJobs = oneOf(w.random, 0, 0.2, 1)
+	return func() { left, w.randomJobs = 0, 0 }
 }
 
 // whim is the arguments of a verb.
@@ -53,6 +58,9 @@ func (w *world) meddleWith(p *process, some []verb, now clock.Time) {
 	if m.stage = m.peer.Stage; w.chance(0.1) {
 		m.stage = w.random.IntN(w.stages)
 	}
+	if !m.generation.Routed() {
+		m.launchWrongly()
+	}
 	for range 1 + w.random.IntN(3) {
 		v := oneOf(w.random, some...)
 		w.say("%v meddles: %s, stage %d, %s", p, v.name, m.stage, m.peer.Address.Name)
@@ -61,6 +69,24 @@ func (w *world) meddleWith(p *process, some []verb, now clock.Time) {
 			w.reach(meddledMove)
 		}
 	}
+}
+
+// launchWrongly offers a route that has two stages swapped, or one too few or too many.
+func (m *whim) launchWrongly() {
+	route := make([]*owner.Peer, m.stages)
+	for _, p := range m.gateway.Peers() {
+		route[p.Stage] = p
+	}
+	switch a, b := m.random.IntN(m.stages), m.random.IntN(m.stages); {
+	case a != b:
+		route[a], route[b] = route[b], route[a]
+	case m.chance(0.5):
+		route = slices.Delete(route, a, a+1)
+	default:
+		route = append(route, m.peer)
+	}
+	m.reach(wrongRoute)
+	m.gateway.Launch(m.generation, route, m.now)
 }
 
 type verb struct {

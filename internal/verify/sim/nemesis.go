@@ -27,7 +27,7 @@ type mode struct {
 	stagesOnly bool
 	// poisons: one request cannot be computed.
 	poisons bool
-	// meddles: gateways act at random from the start.
+	// meddles: gateways and stages act at random from the start.
 	meddles bool
 	// stores: there are conversations, and memory is short.
 	stores bool
@@ -56,7 +56,7 @@ var (
 		{"noise", noise}, {"noise", noise}, {"lag", lag}, {"cut from the directory", loseDirectory}, {"stale view", staleView},
 		{"outage", outage}, {"wipe", wipe}, {"slow model", slowModel}, {"stuck model", stuckModel}, {"model failure", failModel},
 	}, planned, badEngines, badDisks, meddling)
-	storeFaults = slices.Concat(badDisks, badDisks, []namedFault{
+	storeFaults = slices.Concat(badDisks, badDisks, meddling, []namedFault{
 		{"kill", kill}, {"kill", kill}, {"pause", pause}, {"drain", drain}, {"move", move}, {"cancel", cancel}, {"resume", resume},
 	})
 

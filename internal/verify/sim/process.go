@@ -7,7 +7,6 @@ import (
 	"strconv"
 	"time"
 
-	"fernhollow.example/baton/internal/policy/schedule"
 	"fernhollow.example/baton/internal/policy/steer"
 	"fernhollow.example/baton/internal/protocol/holder"
 	"fernhollow.example/baton/internal/protocol/link"
@@ -50,6 +49,7 @@ type process struct {
 
 	machine    node.Machine
 	holder     *holder.Holder // nil in a gateway
+	scheduler  *randomScheduler
 	engine     engine
 	disk       disk
 	job        *holder.Job
@@ -105,7 +105,7 @@ func (w *world) startStage(replica, stage int, address string, incoming bool) *p
 	}
 	p.engine = engine{process: p, stage: stage, device: w.device}
 	p.call.init(p)
-	p.holder = holder.New(p.holderConfig(), schedule.New)
+	p.holder = holder.New(p.holderConfig(), p.newScheduler)
 	p.machine = p.holder
 	p.begin(incoming)
 	return p

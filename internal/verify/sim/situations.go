@@ -30,6 +30,8 @@ const (
 	brokenExit
 	stuckExit
 	meddledMove
+	randomJob
+	wrongRoute
 	situationCount
 )
 

@@ -12,6 +12,7 @@ var situationNames = [situationCount]string{
 	poisonExits: "poison ends a process", poisonHangs: "poison hangs",
 	brokenCall: "a broken engine fails a call", flakyCall: "a flaky engine fails a call",
 	brokenExit: "a bad engine's stage exits", stuckExit: "a hung engine's stage exits", meddledMove: "a random verb moves a stage",
+	randomJob: "a job is filled at random", wrongRoute: "a generation is offered a wrong route",
 }
 
 func TestSeedsReachEverySituation(t *testing.T) {

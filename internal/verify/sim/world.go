@@ -82,10 +82,11 @@ type world struct {
 	// died, if set, learns of each process's end.
 	died func(p *process)
 
-	checker  *audit.Checker
-	digest   uint64
-	problems []string
-	trace    io.Writer
+	checker    *audit.Checker
+	randomJobs float64 // the share of jobs that are filled at random
+	digest     uint64
+	problems   []string
+	trace      io.Writer
 	// watch, if set, sees each event of the record as it is made.
 	watch func(p *process, e *audit.Event)
 	// overhear, if set, sees each message that a gateway gets.
