@@ -145,7 +145,7 @@ func (s *scheduler) resize() {
 func (s *scheduler) shareCosts() {
 	s.holder.SetCosts(holder.Costs{
 		Run: s.run.Cost, Export: s.export.Cost, Import: s.load.Cost,
-		Bulk: s.sizes.bulk, Slice: s.sizes.slice, MaxExport: s.transferLimit(&s.export),
+		Bulk: s.sizes.bulk, Slice: s.sizes.slice,
 	})
 }
 

@@ -71,12 +71,10 @@ type job struct {
 func New(h *holder.Holder) holder.Scheduler {
 	c := h.Config()
 	c.Limits.Steps, c.Limits.Positions = cmp.Or(c.Limits.Steps, math.MaxInt32), cmp.Or(c.Limits.Positions, math.MaxInt32)
-	s := &scheduler{
+	return &scheduler{
 		holder: h, spec: c.Spec, limits: c.Limits, window: c.Window, lag: pace.Standing{Period: 250 * time.Millisecond},
 		stepBytes: max(c.Spec.InBytes(c.Stage), c.Spec.OutBytes(c.Stage)), copyBytes: wire.CopyBytes(c.Spec, c.Stage),
 	}
-	s.shareCosts()
-	return s
 }
 
 func (s *scheduler) Queue(b *holder.Binding, work holder.Work, now clock.Time) (putOff bool) {

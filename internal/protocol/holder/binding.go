@@ -302,7 +302,8 @@ func (h *Holder) drop(b *binding, now clock.Time) {
 // unpin frees a dropped binding's memory when nothing needs it any more.
 func (h *Holder) unpin(b *binding) {
 	h.memory.retry = h.memory.retry || b.pagingOut
-	if b.pins--; b.pins > 0 || !b.dropped {
+	b.pins--
+	if b.pins > 0 || !b.dropped {
 		return
 	}
 	b.log.Free()

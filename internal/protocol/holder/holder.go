@@ -129,7 +129,6 @@ func New(config Config, newScheduler func(*Holder) Scheduler) *Holder {
 		ChunkBytes: h.chunkPositions * h.copyBytes, Disk: config.Disk, DiskBytes: diskPerMemory * config.Memory, Changed: h.storeChanged,
 		Logger: config.Logger,
 	})
-	h.SetCosts(Costs{})
 	h.scheduler = newScheduler(h)
 	return h
 }

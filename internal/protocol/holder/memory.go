@@ -132,7 +132,8 @@ func (h *Holder) claim(b *binding, positions int, now clock.Time) bool {
 		return false
 	}
 	first := b.room == 0
-	if h.setClaim(b, room, h.bytesOf(b, room)); b.role == wire.Current {
+	h.setClaim(b, room, h.bytesOf(b, room))
+	if b.role == wire.Current {
 		h.reserve(b, true)
 	}
 	if first {

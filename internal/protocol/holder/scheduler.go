@@ -53,8 +53,8 @@ type Costs struct {
 	Run, Export, Import Cost
 	// Bulk is as in wire.Costs.
 	Bulk time.Duration
-	// Slice is the positions of prompts in one call, and MaxExport the positions in one export.
-	Slice, MaxExport int
+	// Slice is the positions of prompts in one call.
+	Slice int
 }
 
 // Work is a kind of work that a binding has.

@@ -92,7 +92,8 @@ func (h *Holder) addFeed(b *binding, f *feed, now clock.Time) {
 
 func (b *binding) removeFeeds(matches func(*feed) bool) {
 	b.feeds = slices.DeleteFunc(b.feeds, func(f *feed) bool {
-		if f.closed = matches(f); f.closed && f.copying {
+		f.closed = matches(f)
+		if f.closed && f.copying {
 			b.copied = 0
 		}
 		return f.closed

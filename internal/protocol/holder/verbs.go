@@ -53,8 +53,7 @@ func (h *Holder) AddSteps(b *Binding, work Work, most int, gather bool) int {
 	return count
 }
 
-// AddImport adds about some positions to the job, of those that a binding has to read from the
-// store.
+// AddImport adds about some positions to the job, of those that a binding has in the store.
 func (h *Holder) AddImport(b *Binding, most int) int {
 	before := h.job.transferred
 	if h.take(b, Import) {
@@ -63,11 +62,11 @@ func (h *Holder) AddImport(b *Binding, most int) int {
 	return h.job.transferred - before
 }
 
-// AddExport adds up to some positions of an export to the job.
+// AddExport adds up to some positions of an export to the job. Those of a dropped binding have ended.
 func (h *Holder) AddExport(e Export, most int) int {
 	b, before := e.from, h.job.transferred
 	switch {
-	case !h.job.open || b.dropped:
+	case !h.job.open:
 	case e.feed != nil && !e.feed.exporting:
 		h.startCopy(b, e.feed, h.transferSize(most))
 	case e.feed == nil && b.saving != nil && !b.saving.running && b.saving.next < b.saving.end:
@@ -85,10 +84,7 @@ func (h *Holder) Requeue(b *Binding) {
 }
 
 // SetCosts tells the holder what the engine's calls take.
-func (h *Holder) SetCosts(costs Costs) {
-	h.costs = costs
-	h.costs.MaxExport = h.transferSize(costs.MaxExport)
-}
+func (h *Holder) SetCosts(costs Costs) { h.costs = costs }
 
 // ReportSoon has every owner sent a fresh report at the next Tick.
 func (h *Holder) ReportSoon(now clock.Time) {

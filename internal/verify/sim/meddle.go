@@ -35,8 +35,8 @@ func meddle(w *world, _ *process) (stop func()) {
 		w.after(w.upTo(gap), next)
 	}
 	w.after(w.upTo(gap), next)
-	w.randomJobs = oneOf(w.random, 0, 0.2, 1)
-	return func() { left, w.randomJobs = 0, 0 }
+	w.meddling, w.randomJobs = true, oneOf(w.random, 0, 0.2, 1)
+	return func() { left, w.meddling, w.randomJobs = 0, false, 0 }
 }
 
 // whim is the arguments of a verb.
@@ -58,9 +58,6 @@ func (w *world) meddleWith(p *process, some []verb, now clock.Time) {
 	if m.stage = m.peer.Stage; w.chance(0.1) {
 		m.stage = w.random.IntN(w.stages)
 	}
-	if !m.generation.Routed() {
-		m.launchWrongly()
-	}
 	for range 1 + w.random.IntN(3) {
 		v := oneOf(w.random, some...)
 		w.say("%v meddles: %s, stage %d, %s", p, v.name, m.stage, m.peer.Address.Name)
@@ -71,22 +68,29 @@ func (w *world) meddleWith(p *process, some []verb, now clock.Time) {
 	}
 }
 
-// launchWrongly offers a route that has two stages swapped, or one too few or too many.
-func (m *whim) launchWrongly() {
-	route := make([]*owner.Peer, m.stages)
-	for _, p := range m.gateway.Peers() {
-		route[p.Stage] = p
+// launchWrongly offers a generation that has no route one with two stages swapped, or with one too few
+// or too many. It follows every event, because the gateway's own policy would soon give it a right one.
+func (w *world) launchWrongly(gateway *steer.Gateway, now clock.Time) {
+	for i := range gateway.Live() {
+		g := gateway.Generation(i)
+		if g.Routed() {
+			continue
+		}
+		route := make([]*owner.Peer, w.stages)
+		for _, p := range gateway.Peers() {
+			route[p.Stage] = p
+		}
+		switch a, b := w.random.IntN(w.stages), w.random.IntN(w.stages); {
+		case a != b:
+			route[a], route[b] = route[b], route[a]
+		case w.chance(0.5):
+			route = slices.Delete(route, a, a+1)
+		default:
+			route = append(route, route[a])
+		}
+		w.reach(wrongRoute)
+		gateway.Launch(g, route, now)
 	}
-	switch a, b := m.random.IntN(m.stages), m.random.IntN(m.stages); {
-	case a != b:
-		route[a], route[b] = route[b], route[a]
-	case m.chance(0.5):
-		route = slices.Delete(route, a, a+1)
-	default:
-		route = append(route, m.peer)
-	}
-	m.reach(wrongRoute)
-	m.gateway.Launch(m.generation, route, m.now)
 }
 
 type verb struct {

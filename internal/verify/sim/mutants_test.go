@@ -23,10 +23,14 @@ const mutantSeeds = "100000"
 // patch replaces the one place where a file under internal/ has some text.
 type patch struct{ file, old, new string }
 
+const wrongToken = "is not that of a run with no faults"
+
+var launchAnyRoute = patch{"protocol/owner/verbs.go", " || p.Stage != stage {\n\t\t\treturn false", " || stage < 0 {\n\t\t\treturn false"}
+
 // A mutant is the protocol without one safeguard. It exists only as an overlay for the compiler.
 var mutants = []struct {
 	name    string
-	breaks  audit.Promise
+	breaks  audit.Promise // or the words of one of the simulator's own problems
 	patches []patch
 }{
 	{"seal", audit.NoOldEpoch, []patch{
@@ -37,6 +41,50 @@ var mutants = []struct {
 	}},
 	{"permit", audit.StepOnce, []patch{
 		{"protocol/holder/verbs.go", "!b.owner.covers(now)", "false"},
+	}},
+	{"one offer", audit.StepOnce, []patch{
+		{"protocol/holder/verbs.go", "!b.offered || work", "work"},
+	}},
+	{"kind of work", audit.StepOnce, []patch{
+		{"protocol/holder/verbs.go", " || work != h.workOf(b)", ""},
+	}},
+	{"steps only", "panic", []patch{
+		{"protocol/holder/verbs.go", "work <= Import || ", ""},
+	}},
+	{"phase", audit.StepOnce, []patch{
+		{"protocol/holder/scheduler.go", "b.yielding && (b.yielded || !h.owes(b))", "false"},
+	}},
+	{"end of a rebuild", audit.StepOnce, []patch{
+		{"protocol/holder/verbs.go", "most = min(most, max(b.resume, b.limit)-position)", ""},
+	}},
+	{"open job", wrongToken, []patch{
+		{"protocol/holder/verbs.go", "!h.job.open || !b.offered", "!b.offered"},
+	}},
+	{"open job for an export", wrongToken, []patch{
+		{"protocol/holder/verbs.go", "case !h.job.open:", ""},
+	}},
+	{"one export", wrongToken, []patch{
+		{"protocol/holder/verbs.go", " && !e.feed.exporting", ""},
+	}},
+	{"memory claim", "more than its limit", []patch{
+		{"protocol/holder/verbs.go", "b.needs() > b.room && !h.claim(b, b.needs(), h.job.startedAt)", "false"},
+		{"protocol/holder/verbs.go", "b.room-position, ", ""},
+	}},
+	{"empty step", "ran 0 positions", []patch{
+		{"protocol/holder/verbs.go", "most < 1 || ", ""},
+	}},
+	{"engine's limit on positions", "over its limits", []patch{
+		{"protocol/holder/verbs.go", "cmp.Or(limits.Positions, math.MaxInt)-job.positions", "most"},
+	}},
+	{"engine's limit on steps", "over its limits", []patch{
+		{"protocol/holder/verbs.go", " || len(job.steps) >= cmp.Or(limits.Steps, math.MaxInt)", ""},
+	}},
+	{"route at the owner", "refused a message", []patch{launchAnyRoute}},
+	{"route at both ends", wrongToken, []patch{
+		launchAnyRoute,
+		{"protocol/holder/binding.go", "m.Stage != h.config.Stage || ", ""},
+		{"protocol/holder/serving.go", "m.SourceStage() != h.config.Stage", "false"},
+		{"protocol/owner/owner.go", "m.SourceStage() >= 0", "false"},
 	}},
 	{"cursor", audit.SameTokens, []patch{
 		{"protocol/flow/flow.go", "m.From != in.Cursor || ", ""},
@@ -155,8 +203,8 @@ func TestMutantsOfThePolicy(t *testing.T) {
 
 var caught = regexp.MustCompile(`caught at seed .*`)
 
-// TestMutants always checks that each patch still applies. With -mutants, it also demands that the
-// checker itself, and not just a crash or a wrong token, catches each mutant.
+// TestMutants always checks that each patch still applies. With -mutants, it also demands that each
+// mutant breaks the promise that it names, and not just any.
 func TestMutants(t *testing.T) {
 	for _, m := range mutants {
 		t.Run(m.name, func(t *testing.T) {
@@ -168,7 +216,7 @@ func TestMutants(t *testing.T) {
 				"-args", "-until", string(m.breaks), "-seeds", mutantSeeds).CombinedOutput()
 			line := caught.Find(out)
 			if line == nil {
-				t.Fatalf("the checker never found %q broken:\n%s", m.breaks, out[max(len(out)-2000, 0):])
+				t.Fatalf("no seed showed %q:\n%s", m.breaks, out[max(len(out)-2000, 0):])
 			}
 			t.Logf("%s", line)
 		})

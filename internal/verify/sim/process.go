@@ -234,6 +234,9 @@ func (p *process) settle() {
 	}
 	now := p.clock()
 	p.links.Tick(now)
+	if p.owner != nil && p.world.meddling {
+		p.world.launchWrongly(p.owner, now)
+	}
 	p.machine.Tick(now)
 	if p.holder != nil && p.holder.Failure() != nil {
 		p.world.say("%v stops: %v", p, p.holder.Failure())

@@ -74,6 +74,9 @@ func runMode(m *mode, seed uint64, trace io.Writer) (result Result) {
 	if rand.New(rand.NewPCG(seed, 3)).IntN(4) == 0 {
 		widen(&s)
 	}
+	if m.meddles && random.IntN(4) == 0 {
+		s.device.limits = model.Limits{Steps: 2, Positions: 20}
+	}
 	if m.poisons { // its position has to be known, and reached
 		s.whimsy, s.endOfText = 0, nil
 	}

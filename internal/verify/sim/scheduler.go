@@ -83,7 +83,7 @@ func (s *randomScheduler) callVerbs(now clock.Time) {
 			h.Requeue(b)
 		case random.IntN(8) == 0:
 			cost := holder.Cost{Fixed: float64(s.world.upTo(10 * time.Millisecond)), Slope: float64(s.world.upTo(time.Millisecond))}
-			h.SetCosts(holder.Costs{Run: cost, Import: cost, Bulk: cost.Of(1), Slice: random.IntN(100), MaxExport: most})
+			h.SetCosts(holder.Costs{Run: cost, Import: cost, Bulk: cost.Of(1), Slice: random.IntN(100)})
 			h.ReportSoon(now)
 		}
 	}

@@ -10,6 +10,7 @@ import (
 	"runtime"
 	"runtime/debug"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -22,7 +23,7 @@ var (
 	firstSeed = flag.Uint64("first", 0, "the first seed that TestSeeds runs")
 	seedCount = flag.Uint64("seeds", 400, "how many seeds TestSeeds runs")
 	onlyMode  = flag.String("mode", "", "skip the seeds of other modes")
-	stopAt    = flag.String("until", "", "stop once the checker finds this promise broken")
+	stopAt    = flag.String("until", "", "stop once the checker finds this promise broken, or the simulator a problem with this text")
 	traced    = flag.Bool("trace", false, "print every message and fault; for one seed or one test")
 )
 
@@ -90,7 +91,8 @@ func TestSeeds(t *testing.T) {
 					continue
 				}
 				r := Run(*firstSeed+i, tracer())
-				if sum.add(&r); r.Report.Broken[audit.Promise(*stopAt)] > 0 {
+				sum.add(&r)
+				if r.Report.Broken[audit.Promise(*stopAt)] > 0 || *stopAt != "" && strings.Contains(fmt.Sprint(r.Problems), *stopAt) {
 					t.Logf("caught at seed %d: %s", r.Seed, *stopAt)
 					next.Store(*seedCount)
 				}

@@ -83,6 +83,7 @@ type world struct {
 	died func(p *process)
 
 	checker    *audit.Checker
+	meddling   bool
 	randomJobs float64 // the share of jobs that are filled at random
 	digest     uint64
 	problems   []string
