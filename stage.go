@@ -12,6 +12,7 @@ import (
 	"fernhollow.example/baton/internal/protocol/holder"
 	"fernhollow.example/baton/internal/protocol/roster"
 	"fernhollow.example/baton/internal/runtime/clock"
+	"fernhollow.example/baton/internal/runtime/cputime"
 	"fernhollow.example/baton/internal/runtime/node"
 	"fernhollow.example/baton/internal/runtime/scratch"
 	"fernhollow.example/baton/internal/runtime/tuning"
@@ -112,7 +113,7 @@ func StartStage(ctx context.Context, config StageConfig) (*Stage, error) {
 	config = config.withDefaults(spec)
 	settings := holder.Config{
 		Spec: spec, Stage: config.Stage, Memory: config.Memory, KeepTurns: config.KeepTurns, Cores: runtime.NumCPU(),
-		Window: holder.DefaultWindow, Audit: p.recorder(), Logger: p.config.Logger,
+		CPUTimes: cputime.Read, Window: holder.DefaultWindow, Audit: p.recorder(), Logger: p.config.Logger,
 	}
 	if limited, ok := engine.(model.Limited); ok {
 		settings.Limits = limited.Limits()

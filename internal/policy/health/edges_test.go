@@ -37,7 +37,7 @@ func isolatedMachines(length, delay time.Duration, dead func(from, to int) bool)
 	const failAt = 2 * time.Second
 	for now := time.Millisecond; now < failAt+length; now += 50 * time.Millisecond {
 		for _, h := range holders {
-			report := wire.Report{Delay: delay}
+			report := wire.Report{CPUWait: delay}
 			for _, other := range holders {
 				switch {
 				case other.Stage != h.Stage || other == h:

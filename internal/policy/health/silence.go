@@ -177,7 +177,7 @@ func (d *Detector) watch(h *Holder, now clock.Time) (late bool) {
 // delay is the longest that any of a domain's holders lately waited for a core.
 func (m *domain) delay() (longest time.Duration) {
 	for _, h := range m.holders {
-		longest = max(longest, h.Report.Delay)
+		longest = max(longest, h.Report.CPUWait)
 	}
 	return longest
 }

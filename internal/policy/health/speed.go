@@ -31,7 +31,7 @@ func (d *Detector) judgeSpeed(h *Holder, now clock.Time) {
 		h.slowSince = now
 	case now-h.slowSince >= slowTime && (h.Verdict == Slow || d.canSpare(h)):
 		if h.Verdict == Serving {
-			d.config.Logger.Warn("moving work off a slow stage", "stage", h.Name, "wait_for_core", h.Report.Delay, "call", h.Report.RecentTime)
+			d.config.Logger.Warn("moving work off a slow stage", "stage", h.Name, "wait_for_core", h.Report.CPUWait, "call", h.Report.RecentTime)
 		}
 		h.penalty.impose(Slow, slowReason, slowPenalty, now)
 		d.judgeMachineSpeed(h.domain, now)
@@ -59,13 +59,13 @@ func (d *Detector) judgeMachineSpeed(m *domain, now clock.Time) {
 }
 
 func (d *Detector) starved(h *Holder) bool {
-	if h.Report.Delay <= slowMargin {
+	if h.Report.CPUWait <= slowMargin {
 		return false
 	}
 	usual, known := d.quantile(d.byStage[h.Stage], 0.8, func(other *Holder) (time.Duration, bool) {
-		return other.Report.Delay, !other.Together(h) && other.Verdict == Serving
+		return other.Report.CPUWait, !other.Together(h) && other.Verdict == Serving
 	})
-	return known && h.Report.Delay > slowMargin+delayFactor*usual
+	return known && h.Report.CPUWait > slowMargin+delayFactor*usual
 }
 
 func (d *Detector) costly(h *Holder) bool {

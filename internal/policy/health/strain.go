@@ -33,7 +33,7 @@ func (h *Holder) Repairing(now clock.Time) bool { return now < h.domain.repairin
 // noteStrain takes a holder's report, before the domain counts as heard. Time without reports says nothing.
 func (m *domain) noteStrain(h *Holder, now clock.Time) {
 	weight := min(float64(now-m.heardAt)/float64(strainMemory), 0.5)
-	m.strain += time.Duration(weight * float64(h.Report.Delay-m.strain))
+	m.strain += time.Duration(weight * float64(h.Report.CPUWait-m.strain))
 	if h.Report.Repairing {
 		m.repairingUntil = now + repairNewsLife
 	}

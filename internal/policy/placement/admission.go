@@ -137,7 +137,7 @@ func (f *Fleet) admits(h *Holder, request *Request, positions int, now clock.Tim
 		return nil
 	case !HasRoom(h, max(f.bytes(h.Stage, request.Expected), spare)):
 		return memoryLimit
-	case Live(h) >= f.liveLimit(h, leeway) || Live(h) > fewLive(leeway) && max(r.Lag, r.Delay) > lag:
+	case Live(h) >= f.liveLimit(h, leeway) || Live(h) > fewLive(leeway) && max(r.Lag, r.CPUWait) > lag:
 		return tokenLimit
 	case peers > 0 && r.Exposed > stretched(maxExposed, leeway)*time.Duration(peers):
 		return exposedLimit

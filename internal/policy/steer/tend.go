@@ -305,7 +305,7 @@ func (s *Gateway) homecoming(p *place, home *health.Holder) pace.Class {
 
 func (s *Gateway) shouldGoHome(p *place, home *health.Holder) bool {
 	class := s.homecoming(p, home)
-	calm := class != pace.Rebalance || pace.Calm(home.Report.Delay) && pace.Calm(p.holder.Report.Delay)
+	calm := class != pace.Rebalance || pace.Calm(home.Report.CPUWait) && pace.Calm(p.holder.Report.CPUWait)
 	return calm && !placement.Backlogged(home) && s.mayCopy(p, home, class) && movable(p.g, p.holder) && s.fleet.Lighter(home, p.holder, p.now) && !p.plan.rests(p.stage, p.now)
 }
 

@@ -57,7 +57,6 @@ func (d *delayLine) deadline() clock.Time {
 func (h *Holder) releaseDue(now clock.Time) {
 	for h.delays.deadline() <= now {
 		batch := h.delays.batches.Pop()
-		h.noteDelay(batch.due, now)
 		for range batch.count {
 			b := h.delays.bindings.Pop()
 			b.delayed = false

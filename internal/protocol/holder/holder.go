@@ -23,6 +23,7 @@ import (
 	"fernhollow.example/baton/internal/protocol/store"
 	"fernhollow.example/baton/internal/protocol/wire"
 	"fernhollow.example/baton/internal/runtime/clock"
+	"fernhollow.example/baton/internal/runtime/cputime"
 	"fernhollow.example/baton/internal/verify/audit"
 	"fernhollow.example/baton/model"
 )
@@ -43,6 +44,8 @@ type Config struct {
 	KeepTurns time.Duration
 	// Cores is the number that the machine has, or 0 if it is unknown.
 	Cores int
+	// CPUTimes reads the process's totals. It may be nil.
+	CPUTimes func() cputime.Times
 	// Window is the bytes that a binding lets its source send ahead, at least.
 	Window int
 	// Audit may be nil.
@@ -111,6 +114,7 @@ type Holder struct {
 	turns   turns
 	bequest bequest
 	reports reports
+	cpu     cpuMeter
 	unheard map[*link.Session]clock.Time // see checkLinks
 }
 
@@ -249,6 +253,7 @@ func (h *Holder) Closed(s *link.Session, why link.Reason, now clock.Time) {
 
 // Tick does what has come due. Call it after every event, and at Deadline.
 func (h *Holder) Tick(now clock.Time) {
+	h.measureCPU(now)
 	h.watchEngine(now)
 	h.tickedAt = now
 	h.releaseDue(now)
@@ -274,7 +279,7 @@ const checkEvery = 40 * time.Millisecond
 
 // Deadline is the latest time for the next Tick.
 func (h *Holder) Deadline() clock.Time {
-	deadline := min(h.delays.deadline(), h.reports.next, h.store.Deadline())
+	deadline := min(h.delays.deadline(), h.reports.next, h.canaryAt(), h.store.Deadline())
 	if !h.running {
 		deadline = min(deadline, h.scheduler.Deadline(h.tickedAt))
 	}

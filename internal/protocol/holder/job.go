@@ -127,9 +127,6 @@ func (h *Holder) Finish(job *Job, now clock.Time) {
 	took := now - job.startedAt
 	h.running = false
 	h.stats.Busy += took
-	if job.Long {
-		h.reports.longestEnd = now
-	}
 	if len(job.steps) > 0 {
 		h.finishSteps(job, now)
 	}

@@ -26,8 +26,6 @@ type reports struct {
 	toldLive int // the load when every owner was last told of a rise, at toldAt
 	toldAt   clock.Time
 
-	longestEnd clock.Time // when the last long job ended
-
 	working int // see wire.Report
 
 	weighedAt, reconnectedAt clock.Time
@@ -62,15 +60,19 @@ func (h *Holder) loadChanged(changed *owner, now clock.Time) {
 	h.reports.toldLive = min(h.reports.toldLive, h.stats.Live)
 	if h.stats.Live > 2*h.reports.toldLive && now-h.reports.toldAt > minToldEvery {
 		h.reports.toldLive, h.reports.toldAt = h.stats.Live, now
-		for _, o := range h.owners {
-			h.reportBy(o, now)
-		}
+		h.reportToAllSoon(now)
 	}
 	if !h.reports.idleAreDue {
 		h.reports.idleAreDue = true
 		for _, o := range h.owners {
 			h.reportBy(o, max(now, o.reportedAt+o.reportInterval()))
 		}
+	}
+}
+
+func (h *Holder) reportToAllSoon(now clock.Time) {
+	for _, o := range h.owners {
+		h.reportBy(o, now)
 	}
 }
 
@@ -86,7 +88,6 @@ func (h *Holder) tendOwners(now clock.Time) {
 	if now+early < h.reports.next {
 		return
 	}
-	h.noteDelay(h.reports.next, now)
 	h.reports.next = clock.Never
 	for _, o := range h.owners {
 		switch {
@@ -97,13 +98,6 @@ func (h *Holder) tendOwners(now clock.Time) {
 		default:
 			h.report(o, now)
 		}
-	}
-}
-
-// noteDelay takes the lateness of a timer as the wait for a core, unless the engine may have caused it.
-func (h *Holder) noteDelay(due, now clock.Time) {
-	if now >= due && !h.running && due > h.reports.longestEnd {
-		h.scheduler.WaitedForCore(now-due, now)
 	}
 }
 
@@ -119,6 +113,7 @@ func (h *Holder) report(o *owner, now clock.Time) {
 	report.Held, report.Kept = h.capacity()-h.free()-h.store.Spare(), h.store.Kept()
 	report.Unrenewed, report.LeaseLeft = max(h.links.SinceRenewal(now), 0), max(h.links.LeaseLeft(now), 0)
 	report.Unheard, report.Working, report.Draining = h.unheardInstances(), r.working, h.draining
+	report.CPU = h.cpu.reading()
 	if h.running {
 		report.Running, report.Expected = max(now-h.job.startedAt, 0), h.job.expected
 	}

@@ -30,8 +30,8 @@ type Scheduler interface {
 
 // Gauge is the part of a scheduler that measures the load.
 type Gauge interface {
-	// Restarted, Bound, WaitedForCore and Overloaded tell of a new instance, a new binding, a late
-	// timer and an owner that refuses requests.
+	// Restarted, Bound, WaitedForCore and Overloaded tell of a new instance, a new binding, a sample
+	// of the wait for a core, and an owner that refuses requests.
 	Restarted()
 	Bound(b *Binding, now clock.Time)
 	WaitedForCore(delay time.Duration, now clock.Time)

@@ -32,8 +32,9 @@ type Report struct {
 	Exposed time.Duration
 	// Lag is the least that tokens have lately waited here: a queue that does not go away.
 	Lag time.Duration
-	// Delay is how long the process has lately waited for a core.
-	Delay time.Duration
+	// CPUWait is how long the process has lately waited for a core, each time that it wanted one.
+	CPUWait time.Duration
+	CPU     CPU
 
 	// Running is how long the present call of the engine has lasted. Expected is the most that it
 	// should take, or 0 if the engine has made no call yet.
@@ -85,7 +86,7 @@ func (m *Report) fields(c *codec.Codec) {
 	}
 	for _, span := range []*time.Duration{
 		&m.Call, &m.Position, &m.Bulk, &m.Pace, &m.Export, &m.RecentTime,
-		&m.Backlog, &m.Standing, &m.Exposed, &m.Lag, &m.Delay, &m.Running, &m.Expected, &m.Unrenewed, &m.LeaseLeft,
+		&m.Backlog, &m.Standing, &m.Exposed, &m.Lag, &m.CPUWait, &m.Running, &m.Expected, &m.Unrenewed, &m.LeaseLeft,
 	} {
 		c.Span(span)
 	}
@@ -94,6 +95,7 @@ func (m *Report) fields(c *codec.Codec) {
 	}
 	codec.List(c, &m.Unheard, (*codec.Codec).Uint64)
 	c.Count(&m.Working)
+	m.CPU.fields(c)
 	c.Bool(&m.Repairing)
 	c.Bool(&m.Draining)
 }

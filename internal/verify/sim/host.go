@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"fernhollow.example/baton/internal/runtime/clock"
+	"fernhollow.example/baton/internal/runtime/cputime"
 )
 
 const (
@@ -46,6 +47,9 @@ type thread struct {
 	owed    time.Duration // CPU time that must pass before the next task
 	had     time.Duration
 	active  bool // it has a core, or waits for one
+
+	queuedAt clock.Time
+	times    cputime.Times
 }
 
 func (w *world) newHost(name string, cores int) *host {
@@ -74,6 +78,14 @@ func (h *host) squeeze(share float64) (undo func()) {
 		h.world.after(h.world.upTo(hogPeriod), spin)
 	}
 	return func() { over = true }
+}
+
+// cpuTimes is what the kernel would say of a stage.
+func (p *process) cpuTimes() cputime.Times {
+	if p.main == nil {
+		return cputime.Times{}
+	}
+	return p.main.times
 }
 
 func (t *thread) add(task func()) {
@@ -108,7 +120,7 @@ func (t *thread) rouse() {
 }
 
 func (h *host) enqueue(t *thread) {
-	h.waiting = append(h.waiting, t)
+	h.waiting, t.queuedAt = append(h.waiting, t), h.world.now
 	if t.hog() {
 		h.hogs++
 	}
@@ -128,6 +140,8 @@ func (h *host) dequeue() *thread {
 	}
 	t := h.waiting[best]
 	h.waiting = slices.Delete(h.waiting, best, best+1)
+	t.times.Queued += h.world.now - t.queuedAt
+	t.times.Waits++
 	if !t.hog() {
 		h.pace = max(h.pace, t.had)
 	}
@@ -147,6 +161,7 @@ func (c *core) run() {
 		t.owed -= spent
 		if !t.hog() {
 			t.had += spent
+			t.times.Ran += spent
 			h.busy += spent
 		}
 		h.world.after(spent, c.onFree)

@@ -1,0 +1,87 @@
+package holder
+
+import (
+	"time"
+
+	"fernhollow.example/baton/internal/protocol/wire"
+	"fernhollow.example/baton/internal/runtime/clock"
+	"fernhollow.example/baton/internal/runtime/cputime"
+)
+
+// This file measures whether the process gets a core when it wants one. The kernel counts the time in
+// its run queue. Time that a hypervisor steals or a quota withholds shows as timers that are late
+// although the process neither ran nor queued.
+
+const (
+	// A sample covers at least sampleTime. A sign counts once it has shown in cpuSamples in a row, so
+	// that one stall of any length is not taken for sickness.
+	sampleTime = 30 * time.Millisecond
+	cpuSamples = 3
+	// canaryEvery is how often an idle holder wakes to see whether it is still short of CPU. A timer
+	// that is later than that counts as late.
+	canaryEvery = 5 * time.Millisecond
+)
+
+type cpuMeter struct {
+	sampledAt clock.Time
+	total     cputime.Times
+	// late is how long so many lateTimers have been overdue since sampledAt.
+	late       time.Duration
+	lateTimers int64
+
+	samples [cpuSamples]wire.CPU // the latest first
+	shortAt clock.Time           // when the reading last showed a shortage, or 0
+	toldAt  clock.Time           // when every owner was last told so
+}
+
+// sample ends the present sample, and returns its mean wait for a core.
+func (m *cpuMeter) sample(total cputime.Times, now clock.Time) (cpuWait time.Duration) {
+	got, elapsed := total.Since(m.total), now-m.sampledAt
+	stopped := max(m.late-got.Ran-got.Queued, 0)
+	copy(m.samples[1:], m.samples[:])
+	m.samples[0] = wire.CPU{Used: float64(got.Ran) / float64(elapsed), Queued: 2*got.Queued > elapsed, Stopped: 3*stopped > elapsed}
+	cpuWait = (got.Queued + stopped) / time.Duration(max(got.Waits, m.lateTimers, 1))
+	m.sampledAt, m.total, m.late, m.lateTimers = now, total, 0, 0
+	return min(cpuWait, sampleTime)
+}
+
+// reading is the best that the samples show.
+func (m *cpuMeter) reading() wire.CPU {
+	best := m.samples[0]
+	for _, s := range m.samples[1:] {
+		best = wire.CPU{Used: max(best.Used, s.Used), Queued: best.Queued && s.Queued, Stopped: best.Stopped && s.Stopped}
+	}
+	return best
+}
+
+// measureCPU must come before the timers that are due are served.
+func (h *Holder) measureCPU(now clock.Time) {
+	m := &h.cpu
+	due := max(min(h.delays.deadline(), h.reports.next, h.canaryAt()), h.tickedAt)
+	if late := now - due; late > canaryEvery {
+		m.late += late
+		m.lateTimers++
+	}
+	if h.config.CPUTimes == nil || now-m.sampledAt < sampleTime {
+		return
+	}
+	wasShort := m.reading().Short()
+	h.scheduler.WaitedForCore(m.sample(h.config.CPUTimes(), now), now)
+	if !m.reading().Short() {
+		return
+	}
+	// Owners with no work here hear seldom, and would otherwise learn it by sending some.
+	m.shortAt = now
+	if since := now - m.toldAt; since > spareReportEvery || !wasShort && since > minToldEvery {
+		m.toldAt = now
+		h.reportToAllSoon(now)
+	}
+}
+
+// canaryAt keeps a holder measuring after owners have left it, since a process that sleeps never waits for a core.
+func (h *Holder) canaryAt() clock.Time {
+	if h.stats.Live > 0 || h.cpu.shortAt == 0 || h.tickedAt-h.cpu.shortAt > wire.Probation {
+		return clock.Never
+	}
+	return h.tickedAt + canaryEvery
+}

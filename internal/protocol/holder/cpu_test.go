@@ -1,0 +1,43 @@
+package holder
+
+import (
+	"testing"
+	"time"
+
+	"fernhollow.example/baton/internal/protocol/wire"
+	"fernhollow.example/baton/internal/runtime/clock"
+)
+
+func TestCPUMeterTellsLastingShortagesFromStalls(t *testing.T) {
+	type sample struct{ elapsed, ran, queued, late int } // in milliseconds, with two waits
+	calm, squeezed, stolen := sample{40, 24, 2, 0}, sample{40, 8, 32, 30}, sample{40, 8, 0, 30}
+	for name, test := range map[string]struct {
+		samples []sample
+		want    wire.CPU
+		wait    time.Duration
+	}{
+		"calm":                        {[]sample{calm, calm, calm}, wire.CPU{Used: 0.6}, time.Millisecond},
+		"a hog has just begun":        {[]sample{calm, squeezed, squeezed}, wire.CPU{Used: 0.6}, 16 * time.Millisecond},
+		"a hog goes on":               {[]sample{calm, squeezed, squeezed, squeezed}, wire.CPU{Used: 0.2, Queued: true}, 16 * time.Millisecond},
+		"a hog has just ended":        {[]sample{squeezed, squeezed, squeezed, calm}, wire.CPU{Used: 0.6}, time.Millisecond},
+		"time is stolen":              {[]sample{stolen, stolen, stolen}, wire.CPU{Used: 0.2, Stopped: true}, 11 * time.Millisecond},
+		"one long stall":              {[]sample{calm, calm, {1000, 10, 0, 990}}, wire.CPU{Used: 0.6}, sampleTime},
+		"long calls make timers late": {[]sample{{40, 40, 0, 35}, {40, 40, 0, 35}, {40, 40, 0, 35}}, wire.CPU{Used: 1}, 0},
+	} {
+		var m cpuMeter
+		var now clock.Time
+		var wait time.Duration
+		for _, s := range test.samples {
+			total := m.total
+			total.Ran += time.Duration(s.ran) * time.Millisecond
+			total.Queued += time.Duration(s.queued) * time.Millisecond
+			total.Waits += 2
+			now += time.Duration(s.elapsed) * time.Millisecond
+			m.late = time.Duration(s.late) * time.Millisecond
+			wait = m.sample(total, now)
+		}
+		if got := m.reading(); got != test.want || wait != test.wait {
+			t.Errorf("%s: got %+v and a wait of %v, want %+v and %v", name, got, wait, test.want, test.wait)
+		}
+	}
+}

@@ -1,0 +1,29 @@
+package wire
+
+import (
+	"time"
+
+	"fernhollow.example/baton/internal/base/codec"
+)
+
+// Probation is how long a holder must look well before gateways use it again.
+const Probation = 3 * time.Second
+
+// CPU is how a process has fared throughout about the last tenth of a second.
+type CPU struct {
+	// Used is the most cores that it has had.
+	Used float64
+	// Queued means that it spent most of the time waiting for a core, which its neighbours may have had.
+	Queued bool
+	// Stopped means that it was often kept from running at all, as by a hypervisor or a quota.
+	Stopped bool
+}
+
+// Short reports whether the process wants much more CPU than it gets.
+func (m CPU) Short() bool { return m.Queued || m.Stopped }
+
+func (m *CPU) fields(c *codec.Codec) {
+	c.Float(&m.Used)
+	c.Bool(&m.Queued)
+	c.Bool(&m.Stopped)
+}

@@ -1,0 +1,32 @@
+// Package cputime asks the kernel how long this process has run, and how long it has waited for a core.
+package cputime
+
+import (
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+// Times are totals, of which only differences mean anything.
+type Times struct {
+	// Ran is the CPU time of all threads.
+	Ran time.Duration
+	// Queued is the time that the working threads spent in the kernel's run queue, over so many Waits.
+	// Only Linux counts these.
+	Queued time.Duration
+	Waits  int64
+}
+
+// Read returns the present totals. It takes some microseconds, and is safe for concurrent use.
+func Read() Times {
+	var ran unix.Timespec
+	_ = unix.ClockGettime(unix.CLOCK_PROCESS_CPUTIME_ID, &ran) // every supported system has this clock
+	times := readRunQueue()
+	times.Ran = time.Duration(ran.Nano())
+	return times
+}
+
+// Since returns what has been added to earlier totals.
+func (t Times) Since(earlier Times) Times {
+	return Times{Ran: t.Ran - earlier.Ran, Queued: t.Queued - earlier.Queued, Waits: t.Waits - earlier.Waits}
+}

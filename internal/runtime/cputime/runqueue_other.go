@@ -1,0 +1,5 @@
+//go:build !linux
+
+package cputime
+
+func readRunQueue() Times { return Times{} }
