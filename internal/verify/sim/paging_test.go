@@ -100,7 +100,9 @@ func TestARebuildKeepsItsMemoryUntilItEnds(t *testing.T) {
 	for range 4 {
 		clients = append(clients, s.request(10, 440))
 	}
-	s.awaitTokens(clients[0], 320)
+	for range 16 { // turns in memory make the whole way take about a minute
+		s.awaitTokens(clients[0], 20)
+	}
 	s.crash(s.at(clients[0], 0), betweenTurns, false, false)
 	s.expect(s.finish().Completed == 4, "not all streams completed")
 	for _, c := range clients {
