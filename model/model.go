@@ -116,8 +116,9 @@ type Engine interface {
 	// Run computes a batch, which has at most one step for each state. It must fill every Out and
 	// keep no reference to In or Out.
 	//
-	// After an error or a panic, baton closes the batch's states and computes them again in smaller
-	// batches, until it knows whether one request or the engine is at fault. A [StepError] spares it that.
+	// After an error or a panic, baton closes the batch's states and computes them again elsewhere,
+	// in ever smaller batches. A [StepError] spares the other steps that. The next call is of one
+	// position on a new state, and the stage stops if that fails too.
 	Run(batch []Step) error
 }
 

@@ -66,13 +66,12 @@ type Holder struct {
 	Reason  string
 	// ServingSince is when the holder last came back, with nothing to do.
 	ServingSince clock.Time
-	// Poll, Revoke and Quit are what the latest Judge advises.
-	Poll, Revoke, Quit bool
+	// Poll and Revoke are what the latest Judge advises.
+	Poll, Revoke bool
 
 	domain *domain
 	silence
-	edges []*edge // the dead links that it reports
-	engine
+	edges     []*edge // the dead links that it reports
 	slowSince clock.Time
 	quickest  wire.Costs // that it has reported
 	penalty   penalty
@@ -218,7 +217,6 @@ func (d *Detector) Judge(now clock.Time) (late bool) {
 	late = d.judgeSilence(now)
 	d.judgeEdges(now)
 	for _, h := range d.holders {
-		h.Quit = h.broken(now)
 		d.decide(h, now)
 	}
 	d.judgeReach(now)

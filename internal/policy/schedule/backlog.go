@@ -57,7 +57,6 @@ func (s *scheduler) Report(fresh bool, now clock.Time) wire.Report {
 		Costs: wire.Costs{
 			Call: run.call(), Position: run.position(), Bulk: s.sizes.bulk, Pace: s.sizes.pace, Export: s.export.call(),
 			RecentTime: time.Duration(run.recent.time), RecentPositions: int(math.Ceil(run.recent.positions)),
-			Span: 2*s.sizes.bulkSlice + run.positionsIn(holder.PromptChunkTime),
 		},
 		Backlog: l.total, Waits: l.waits, Standing: l.standing, Exposed: l.exposed, Lag: s.lag.Delay(now), CPUWait: s.cpuWait(),
 		Repairing: len(s.rebuilds) > 0 || len(s.imports) > 0 && s.imports.First().View().Resume > 0,

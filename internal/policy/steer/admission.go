@@ -132,8 +132,9 @@ func (s *Gateway) admit(request *placement.Request, now clock.Time) (*placement.
 
 // Generate accepts a request or refuses it.
 func (s *Gateway) Generate(r *owner.Request, sink owner.Sink, now clock.Time) (*owner.Generation, error) {
-	if s.bans.has(r.Names.Request, now) {
-		return nil, fmt.Errorf("%w, as it did a short while ago", owner.ErrPoisonous)
+	record, err := s.priorStrikes(r, now)
+	if err != nil {
+		return nil, err
 	}
 	a := &s.admission
 	known, positions := len(r.Prompt)+len(r.Seen), len(r.Prompt)+r.MaxTokens
@@ -164,7 +165,7 @@ func (s *Gateway) Generate(r *owner.Request, sink owner.Sink, now clock.Time) (*
 		a.demand.accepted(r.Names.Request, known-request.Stored)
 	}
 	g := s.Accept(r, request.Expected, sink, now)
-	g.Plan = &plan{request: r.Names.Request, prompt: len(r.Prompt), expected: request.Expected, positions: positions}
+	g.Plan = &plan{request: r.Names.Request, sampling: r.Sampling, record: record, prompt: len(r.Prompt), expected: request.Expected, positions: positions}
 	s.launch(g, home, &request, now)
 	s.tickBy(now+tickEvery, now)
 	return g, nil

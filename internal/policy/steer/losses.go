@@ -18,78 +18,84 @@ const (
 	maxDivergences = 2
 	// retryAfter spaces out the tries of a holder that has declined or dropped a stage.
 	retryAfter = 100 * time.Millisecond
-	// A bad request is remembered for banTime. So are at most maxBans.
-	banTime = 10 * time.Minute
-	maxBans = 1 << 16
 )
 
-func (s policy) Lost(b *owner.Binding, how owner.Loss, now clock.Time) (wire.Trial, error) {
-	g, h := b.Generation(), holderOf(b.Peer())
-	if how.Trying && (s.health.Stuck(h) || how.HungUp && s.stagePlan(g, b.Stage()).record.LastChance()) {
-		how.Died = true // a stuck stage exits too, and there may be no proof of an exit
-	}
-	if how.Dropped == nil && (!how.Died || b.Role() != wire.Current) {
-		return wire.Trial{}, nil
+func (s policy) Lost(b *owner.Binding, how owner.Loss, now clock.Time) error {
+	g, h, m := b.Generation(), holderOf(b.Peer()), how.Dropped
+	if m == nil {
+		// Each call of a trial is announced, so a death outside one is not this generation's doing.
+		if b.Role() == wire.Copying || b.Call() == 0 && (!how.Died || tried(b)) {
+			return nil
+		}
+		s.strike(b, s.unfinished(b), now)
+		return s.judge(planOf(g).record, b.Stage())
 	}
 	stage := s.stagePlan(g, b.Stage())
-	var trial wire.Trial
-	var finding health.Finding
-	switch m := how.Dropped; {
-	case m == nil || m.Cause == wire.ModelStuck && b.Role() == wire.Current:
-		trial, finding = s.health.Struck(&stage.record, h, m != nil, g.Fresh(), how.Trying, g.Length())
-	case (m.Cause == wire.ModelFailed || m.Cause == wire.ModelPanicked || m.Cause == wire.StepFailed) && b.Role() == wire.Current:
-		stage.retryAt = now + retryAfter
-		trial, finding = s.health.Failed(&stage.record, h, m, g.Length(), now)
-	case m.Cause == wire.Diverged && b.Role() == wire.Current && stage.diverged+1 >= maxDivergences:
-		return trial, owner.ErrDiverged
-	case m.Cause == wire.Diverged && b.Role() == wire.Current:
+	stage.retryAt = now + retryAfter
+	if m.Cause == wire.ModelFailed && b.Role() != wire.Copying {
+		s.health.Failed(h, now)
+		s.strike(b, wire.Strike{Call: m.Call, Alone: m.Alone}, now)
+		return s.judge(planOf(g).record, b.Stage())
+	}
+	stage.refused = h
+	if m.Cause == wire.Diverged && b.Role() == wire.Current {
 		stage.diverged++
-		fallthrough
-	default:
-		stage.refused, stage.retryAt = h, now+retryAfter
 	}
-	switch finding {
-	case health.Poisonous:
-		s.ban(planOf(g).request, now)
-		return trial, fmt.Errorf("%w at stage %d", owner.ErrPoisonous, b.Stage())
-	case health.Hopeless:
-		return trial, fmt.Errorf("%w at stage %d, wherever it was tried", owner.ErrModel, b.Stage())
-	default:
-		return trial, nil
+	if stage.diverged >= maxDivergences {
+		return owner.ErrDiverged
+	}
+	return nil
+}
+
+// tried reports whether all of a binding's calls are announced.
+func tried(b *owner.Binding) bool { return b.Trial().Positions >= b.Generation().Length() }
+
+// unfinished is the strike for a call that has not returned.
+func (s *Gateway) unfinished(b *owner.Binding) wire.Strike {
+	return wire.Strike{Alone: b.Call() == 1, Tried: tried(b), Stuck: b.Call() > 0 && s.health.Stuck(holderOf(b.Peer()))}
+}
+
+// judge returns the ending of a generation that has had all its tries at a stage. There is none while
+// a holder that it seems to have ended may yet answer again.
+func (s *Gateway) judge(record health.Record, stage int) error {
+	if !record.Certain().Spent(stage) {
+		return nil
+	}
+	record.Excuse()
+	if !s.health.Convict(record, stage) {
+		return fmt.Errorf("%w at stage %d, wherever it was tried", owner.ErrModel, stage)
+	}
+	s.config.Logger.Warn("a request makes the model fail, and is refused from now on", "for", chargeTime)
+	return fmt.Errorf("%w at stage %d", owner.ErrPoisonous, stage)
+}
+
+// strike holds the failure of a binding's holder against its generation. Every death strikes many
+// generations once, so other gateways are told only when a trial begins.
+func (s *Gateway) strike(b *owner.Binding, strike wire.Strike, now clock.Time) {
+	g, h := b.Generation(), holderOf(b.Peer())
+	p := planOf(g)
+	strike.Instance, strike.Stage, strike.Stream, strike.Length = h.Instance, b.Stage(), streamOf(p.sampling), g.Length()
+	p.record = s.recordOf(g, now).With(strike, h, now)
+	if p.onTrial(b.Stage()) {
+		s.charge(p.request, p.record, false, now)
 	}
 }
 
-func (s policy) Cleared(g *owner.Generation, stage int, now clock.Time) {
-	s.health.Cleared(&s.stagePlan(g, stage).record, now)
+// inStuckCall reports whether a binding is in a call that should long have returned. That is a strike
+// for as long as it lasts, since the client may retry before the holder exits.
+func (s *Gateway) inStuckCall(b *owner.Binding, now clock.Time) bool {
+	h := holderOf(b.Peer())
+	if b.Call() == 0 || b.Lost() || !s.health.Stuck(h) {
+		return false
+	}
+	if !planOf(b.Generation()).record.FailedAt(h) {
+		s.strike(b, s.unfinished(b), now)
+	}
+	return true
 }
 
-func (s *Gateway) ban(request wire.Key, now clock.Time) {
-	s.config.Logger.Warn("a request makes the model fail, and is refused from now on", "for", banTime)
-	s.bans.add(request, now)
-	s.health.Banned(now)
-	s.unadvised = append(s.unadvised, request)
-	s.tickBy(now, now)
-}
-
-// bans are the requests that are known to make engines fail.
-type bans struct {
-	until map[wire.Key]clock.Time
-	order []wire.Key
-}
-
-func (b *bans) has(request wire.Key, now clock.Time) bool { return now < b.until[request] }
-
-func (b *bans) add(request wire.Key, now clock.Time) {
-	if b.until == nil {
-		b.until = map[wire.Key]clock.Time{}
-	}
-	for len(b.order) > 0 && (len(b.order) >= maxBans || !b.has(b.order[0], now)) {
-		delete(b.until, b.order[0])
-		b.order = b.order[1:]
-	}
-	if !b.has(request, now) {
-		b.until[request], b.order = now+banTime, append(b.order, request)
-	}
+func (s policy) Trial(g *owner.Generation, stage int) wire.Trial {
+	return s.recordOf(g, s.tickedAt).Trial(stage)
 }
 
 // isolation is what the gateway remembers of being cut off.

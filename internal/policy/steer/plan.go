@@ -9,6 +9,7 @@ import (
 	"fernhollow.example/baton/internal/protocol/owner"
 	"fernhollow.example/baton/internal/protocol/wire"
 	"fernhollow.example/baton/internal/runtime/clock"
+	"fernhollow.example/baton/model"
 )
 
 // plan is where a generation should be, and what is held against it.
@@ -18,12 +19,13 @@ type plan struct {
 	home, backup *placement.Replica
 
 	request                     wire.Key
+	sampling                    model.Sampling
+	record                      health.Record
 	prompt, expected, positions int
 	stages                      []stagePlan // nil until something has gone wrong
 }
 
 type stagePlan struct {
-	record health.Record
 	// refused last declined or dropped the stage, and is not asked again before retryAt.
 	refused  *health.Holder
 	retryAt  clock.Time
@@ -47,8 +49,11 @@ func (s *Gateway) stagePlan(g *owner.Generation, stage int) *stagePlan {
 
 // avoids reports whether a holder has lately failed the generation.
 func (p *plan) avoids(h *health.Holder) bool {
-	return p.stages != nil && (p.stages[h.Stage].refused == h || p.stages[h.Stage].record.FailedAt(h))
+	return p.stages != nil && p.stages[h.Stage].refused == h || p.record.FailedAt(h)
 }
+
+// onTrial reports whether a stage is on trial. It then gets no spare that could take over before its next loss is judged.
+func (p *plan) onTrial(stage int) bool { return p.record.Trial(stage).Positions > 0 }
 
 func (p *plan) rests(stage int, now clock.Time) bool {
 	return p.stages != nil && now < p.stages[stage].retryAt

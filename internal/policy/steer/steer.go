@@ -67,11 +67,10 @@ type Gateway struct {
 
 	view      view
 	admission admission
-	bans      bans
+	charges   charges
 	isolation isolation
 
 	changed          []*owner.Generation
-	unadvised        []wire.Key // bans that holders have not been told of
 	round            round
 	tickedAt, tickAt clock.Time
 	exposed          int
@@ -88,8 +87,9 @@ type round struct {
 func New(config Config) *Gateway {
 	s := &Gateway{
 		config: config, fingerprint: roster.Fingerprint(config.Spec), fleet: placement.NewFleet(config.Spec, config.Random),
-		health: health.New(health.Config{Permit: config.Permit, Stages: config.Spec.Stages, Random: config.Random, Logger: config.Logger}),
-		view:   view{byName: map[string]*listing{}, byInstance: map[uint64]*listing{}}, admission: newAdmission(config.Spec),
+		health:  health.New(health.Config{Permit: config.Permit, Stages: config.Spec.Stages, Random: config.Random, Logger: config.Logger}),
+		charges: charges{byRequest: map[wire.Key]*charged{}},
+		view:    view{byName: map[string]*listing{}, byInstance: map[uint64]*listing{}}, admission: newAdmission(config.Spec),
 	}
 	s.Owner = owner.New(owner.Config{Spec: config.Spec, Policy: policy{s}, Random: config.Random, Audit: config.Audit, Logger: config.Logger})
 	return s
@@ -123,6 +123,7 @@ func (s *Gateway) Tick(now clock.Time) {
 	}
 	clear(s.changed)
 	s.changed = s.changed[:0]
+	s.sendCharges(now)
 }
 
 // Deadline is the latest time for the next Tick.
@@ -137,10 +138,10 @@ func (s *Gateway) lookAtHolders(now clock.Time) {
 	s.fleet.Survey(now)
 	s.observeLoad(now)
 	s.sendAway(now)
+	s.followLeftCalls(now)
 	for _, l := range s.view.listed {
 		s.follow(l, now)
 	}
-	s.unadvised = s.unadvised[:0]
 	switch s.tickedAt = now; {
 	case late:
 		s.tickAt = now + lateTickEvery
@@ -161,12 +162,7 @@ func (s *Gateway) follow(l *listing, now clock.Time) {
 	if h.Revoke {
 		s.Revoke(p, "it stopped answering")
 	}
-	if h.Verdict <= health.Broken && len(s.unadvised) > 0 && h.Stage == 0 {
-		for _, key := range s.unadvised {
-			s.Advise(p, &wire.Ban{Request: key}, now)
-		}
-	}
-	if h.Verdict == health.Serving && !h.Quit {
+	if h.Verdict == health.Serving {
 		l.standing = standing{}
 		return
 	}
@@ -195,16 +191,11 @@ type standing struct {
 // advise answers a report that calls for more than a permit.
 func (s *Gateway) advise(l *listing, now clock.Time) {
 	h := &l.Holder
-	switch {
-	case h.Quit:
-		s.config.Logger.Warn("stopping a stage whose model fails on requests that others serve", "stage", h.Name)
-		s.Advise(&l.peer, &wire.Quit{}, now)
-	case s.health.Stuck(h) && len(l.peer.Bindings()) > 0 && s.health.HasPeer(h):
-		s.Advise(&l.peer, &wire.Abandon{}, now)
-	case h.Report.Draining:
-		if heir := s.fleet.Legatee(h); heir != nil {
-			s.Advise(&l.peer, &wire.Bequeath{Heir: peerOf(heir).Address}, now)
-		}
+	if !h.Report.Draining {
+		return
+	}
+	if heir := s.fleet.Legatee(h); heir != nil {
+		s.Advise(&l.peer, &wire.Bequeath{Heir: peerOf(heir).Address}, now)
 	}
 }
 
@@ -251,9 +242,8 @@ func (s policy) Heard(p *owner.Peer, message wire.Message, now clock.Time) {
 		if len(m.Holders) == s.config.Spec.Stages {
 			s.turns.Add(m, now)
 		}
-	case *wire.Ban:
-		s.bans.add(m.Request, now)
-		s.health.Banned(now)
+	case *wire.Charge:
+		s.takeCharge(m, now)
 	}
 }
 
@@ -268,7 +258,8 @@ func (s policy) Evicted(p *owner.Peer, now clock.Time) { s.health.Evicted(holder
 
 func (s policy) Changed(g *owner.Generation) { s.noteChange(g) }
 
-func (s policy) Ended(g *owner.Generation, err error, _ clock.Time) {
+func (s policy) Ended(g *owner.Generation, err error, now clock.Time) {
+	s.closeRecord(g, err, now)
 	plan := planOf(g)
 	plan.setHome(nil)
 	s.admission.ended(plan, g.Length(), err)

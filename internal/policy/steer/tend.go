@@ -44,6 +44,7 @@ func (p *place) mayLinger(h *health.Holder) bool {
 }
 
 func (s *Gateway) tend(g *owner.Generation, now clock.Time) {
+	s.dropPassedStrikes(planOf(g), g.Length(), now)
 	if !g.Routed() && !g.Ended() {
 		s.relaunch(g, now)
 	}
@@ -59,11 +60,21 @@ func (s *Gateway) tendStage(p *place) {
 		s.DropSpare(p.g, p.stage, p.now)
 	}
 	switch verdict := p.holder.Verdict; {
+	case p.current.Lost() && p.plan.record.Spent(p.stage):
+		if err := s.judge(p.plan.record, p.stage); err != nil {
+			s.Cancel(p.g, err, p.now)
+		}
+	case verdict == health.Broken && s.inStuckCall(p.current, p.now): // it is waited for, or its steps would run twice
 	case !p.current.Serving():
 		s.replace(p)
 	case verdict >= health.Suspect:
 		if s.health.Trusted() || verdict == health.Gone || p.current.Peer().Revoked() {
 			s.prepareHeir(p, false)
+		}
+	case verdict == health.Broken && s.health.Stuck(p.holder):
+		s.prepareHeir(p, true)
+		if p.spare() != nil {
+			s.HandOver(p.g, p.stage, p.holder.Reason, true, p.now)
 		}
 	case s.cutOff(p):
 		if s.prepareHeir(p, true); p.spare() != nil {
@@ -73,7 +84,7 @@ func (s *Gateway) tendStage(p *place) {
 		s.flee(p)
 	case verdict == health.Slow || verdict == health.Draining:
 		s.drain(p)
-	default:
+	case !p.plan.onTrial(p.stage):
 		s.settle(p)
 	}
 }
@@ -86,6 +97,8 @@ func (s *Gateway) worthKeeping(p *place, spare *owner.Binding) bool {
 		source = holderOf(p.g.Current(p.stage - 1).Peer())
 	}
 	switch {
+	case s.inStuckCall(spare, p.now):
+		return true // its rebuild may be the cause, and would hang the next holder too
 	case !p.current.Serving() || p.holder.Verdict >= health.Suspect:
 		return !s.health.Stuck(h) || !s.health.HasPeer(h) // it is all that there is
 	case spare.Role() == wire.Rebuilding && p.holder.Verdict == health.Serving:
@@ -174,6 +187,9 @@ func (s *Gateway) prepareHeir(p *place, lastResort bool) {
 }
 
 func (s *Gateway) startRebuild(p *place, lastResort bool) {
+	if !p.current.Lost() && p.holder.Verdict >= health.Suspect && p.plan.onTrial(p.stage) {
+		return // the silence may be its doing, and has yet to be counted
+	}
 	need := s.need(p)
 	need.LastResort, need.Positions = lastResort, p.g.Length()
 	h := s.fleet.Heir(need, p.now)

@@ -25,6 +25,7 @@ type binding struct {
 	offered, putOff   bool // see Scheduler.Queue
 	flow.Place             // among those that wait for a congested link
 	stepping          bool
+	announced         bool // its owner has been told of the call that it is in
 	delayed           bool // the last position waits out the step delay
 	yielding, yielded bool
 	dropped           bool
@@ -34,7 +35,7 @@ type binding struct {
 	room              int // the positions that memory is claimed for
 	// The positions from loadFrom to loadTo are in stored, and not in the engine.
 	loadFrom, loadTo int
-	trial            wire.Trial // whose Positions counts from 0
+	trial            wire.Trial
 
 	prompt   int
 	known    int       // positions from known-1 on yield tokens
@@ -138,7 +139,7 @@ func (h *Holder) newBinding(m *wire.Bind) *binding {
 // assign gives a binding its generation and its role.
 func (h *Holder) assign(b *binding, o *owner, m *wire.Bind, now clock.Time) {
 	b.id, b.in.Reader, b.generation, b.owner, b.role = m.Binding, m.Binding, m.Generation, o, m.Role
-	b.known, b.positions, b.expected = m.Known, m.Positions, min(m.Expected, m.Positions)
+	b.known, b.positions, b.expected, b.trial = m.Known, m.Positions, min(m.Expected, m.Positions), m.Trial
 	b.readyAt, b.urgent, b.cold, b.workSince = -1, m.Urgent, m.Stored && m.Role == wire.Copying, now
 	h.byID.Put(b.id, b)
 	h.byGeneration[b.generation] = b
@@ -177,9 +178,7 @@ func (h *Holder) activate(b *binding, m *wire.Activate, now clock.Time) {
 	b.resume, b.consumed = max(m.Resume, m.Consumed.Length, b.in.Cursor), m.Consumed
 	b.target, b.workSince, b.workFrom = max(b.resume, b.known), now, b.log.Len()
 	h.count(b, +1, now)
-	if m.Trial.Positions > 0 {
-		b.trial = wire.Trial{Positions: min(b.resume+m.Trial.Positions, max(b.resume+1, b.known)), Alone: m.Trial.Alone}
-	}
+	b.trial = m.Trial
 	h.claim(b, b.target, now)
 	h.read(b, m.Source, now)
 	if h.verify(b, now) {

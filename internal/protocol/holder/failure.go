@@ -1,10 +1,10 @@
 package holder
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"runtime/debug"
-	"slices"
 	"time"
 
 	"fernhollow.example/baton/internal/protocol/wire"
@@ -12,32 +12,26 @@ import (
 	"fernhollow.example/baton/model"
 )
 
-// This file deals with an engine that fails. The holder only reports what happened: whether a request
-// or the engine is to blame shows when the request has been tried elsewhere, which only its owner sees.
+// This file deals with an engine that fails or hangs. The holder judges only its engine, by a canary:
+// a call that no request takes part in. Whether a request is to blame shows when it has been tried
+// elsewhere, which only its owner sees.
 
-const (
-	// stuckGrace is how long the holder goes on once a call is stuck, so that one that was only very
-	// slow costs no process.
-	stuckGrace = 8 * time.Second
-	// maxFailedInARow is how many generations may fail with no good call between them. It is for an
-	// engine that has no peer to be compared with.
-	maxFailedInARow = 16
-	// watchEvery is how often the holder wakes while it waits for something that may never come.
-	watchEvery = 200 * time.Millisecond
-)
+// watchEvery is how often the holder wakes while it waits for something that may never come.
+const watchEvery = 200 * time.Millisecond
 
 // Reasons for a holder to stop.
 var (
-	ErrBroken = errors.New("the engine fails on requests that are not at fault")
+	ErrBroken = errors.New("the engine fails even on a call that no request takes part in")
 	ErrStuck  = errors.New("the engine is stuck in a call")
 )
 
 // engineRecord is what the holder has seen of its engine.
 type engineRecord struct {
-	calls   uint32
-	worked  bool     // the last call did
-	failed  []uint64 // the generations that have failed since a call worked
-	failure error
+	// doubted means that a call has failed, so the next one is a canary.
+	doubted bool
+	// goodInput is a first position that the engine has computed, or nil. A made-up one could fail by itself.
+	goodInput []byte
+	failure   error
 }
 
 func (e *engineRecord) fail(err error) {
@@ -71,36 +65,50 @@ func guard(call func() error) (err error) {
 	return call()
 }
 
-// judgeCall notes the outcome of a call for some bindings. If it failed, it returns what to tell their owners.
-func (h *Holder) judgeCall(err error, bindings []*binding) wire.Dropped {
-	e := &h.engine
-	e.calls++
-	m := wire.Dropped{Cause: wire.ModelFailed, Call: e.calls, Alone: len(bindings) == 1, Worked: e.worked}
-	_, oneStep := errors.AsType[*model.StepError](err)
-	if e.worked = err == nil || oneStep && len(bindings) > 1; e.worked {
-		e.failed = e.failed[:0]
-	}
-	if err == nil {
-		return m
-	}
+// callFailed notes the failure of a call for some number of bindings, and returns what to tell their owners.
+func (h *Holder) callFailed(err error, bindings int) wire.Dropped {
 	h.stats.FailedCalls++
-	logger := h.config.Logger.With("error", err, "generations", len(bindings))
+	logger := h.config.Logger.With("error", err, "generations", bindings)
 	if panicked, ok := errors.AsType[*panicError](err); ok {
-		m.Cause, logger = wire.ModelPanicked, logger.With("stack", string(panicked.stack))
+		logger = logger.With("stack", string(panicked.stack))
 	}
 	logger.Error("the model failed")
-	if !slices.Contains(e.failed, bindings[0].generation) && !oneStep {
-		e.failed = append(e.failed, bindings[0].generation)
-	}
 	if errors.Is(err, model.ErrEngineLost) {
-		e.fail(err)
-	} else if len(e.failed) >= maxFailedInARow {
-		e.fail(fmt.Errorf("%w: %w", ErrBroken, err))
+		h.engine.fail(err)
 	}
-	return m
+	h.engine.doubted = h.engine.failure == nil
+	return wire.Dropped{Cause: wire.ModelFailed, Call: uint32(h.stats.FailedCalls), Alone: bindings == 1}
 }
 
-// watchEngine stops the holder if a call does not return. Time that the process was frozen does not count.
+// callWorked keeps the input for a canary.
+func (h *Holder) callWorked(step *model.Step) {
+	if h.engine.goodInput == nil && step.Position == 0 {
+		h.engine.goodInput = bytes.Clone(step.Input(0))
+	}
+}
+
+// newCanary returns a step that a working engine can compute.
+func (h *Holder) newCanary() *model.Step {
+	step := &model.Step{Count: 1, PromptLength: 1, In: make([]byte, h.inBytes), Out: make([]byte, h.outBytes)}
+	copy(step.In, h.engine.goodInput)
+	return step
+}
+
+func runCanary(engine model.Engine, step model.Step) error {
+	step.State = engine.NewState(model.Sampling{})
+	defer step.State.Close()
+	return engine.Run([]model.Step{step})
+}
+
+func (h *Holder) finishCanary(err error) {
+	h.engine.doubted = false
+	if err != nil {
+		h.engine.fail(fmt.Errorf("%w: %w", ErrBroken, err))
+	}
+}
+
+// watchEngine tells owners of a long call, and stops the holder if it is past hope. Until then its
+// bindings stay here, or their steps would run twice. Time that the process was frozen does not count.
 func (h *Holder) watchEngine(now clock.Time) {
 	job := &h.job
 	if !h.running {
@@ -109,35 +117,25 @@ func (h *Holder) watchEngine(now clock.Time) {
 	if gap := now - max(h.tickedAt, job.startedAt); gap > 2*watchEvery {
 		job.startedAt += gap
 	}
-	if now-job.startedAt > wire.StuckAfter(job.expected)+stuckGrace {
+	if job.trial || now-job.startedAt >= wire.LongCall { // again, for a resume that has taken a binding over
+		h.announce(true)
+	}
+	if now-job.startedAt > wire.HopelessCall {
 		h.engine.fail(ErrStuck)
 	}
 }
 
-// abandon drops an owner's bindings, so that they go on elsewhere. One on trial stays, since only
-// the end of the call or of the process can tell whether it is to blame.
-func (h *Holder) abandon(o *owner, now clock.Time) {
-	if !h.running {
-		return
+// announce tells the owners of the job's steps that their call runs or has returned, unless they know.
+func (h *Holder) announce(running bool) {
+	m := wire.InCall{}
+	if running {
+		m.Steps = len(h.job.bindings)
 	}
-	for _, b := range slices.Backward(h.bindings) {
-		switch {
-		case b.owner != o || b == h.job.trying:
-		case b.stepping:
-			h.giveUpWith(b, wire.Dropped{Cause: wire.ModelStuck, Call: h.engine.calls + 1}, now)
-		default:
-			h.giveUp(b, wire.Abandoned, now)
+	for _, b := range h.job.bindings {
+		if b.announced != running && b.owner != nil {
+			m.Binding = b.id
+			h.coder.Send(b.owner.link, new(m))
 		}
-	}
-}
-
-func (h *Holder) advanceTrial(b *binding) {
-	switch {
-	case b.owner == nil:
-	case b.log.Len() >= b.trial.Positions:
-		b.trial = wire.Trial{}
-		h.coder.Send(b.owner.link, &wire.Trying{Binding: b.id, Stage: wire.Cleared})
-	case b == h.job.trying:
-		h.coder.Send(b.owner.link, &wire.Trying{Binding: b.id, Stage: wire.CallEnded})
+		b.announced = running
 	}
 }

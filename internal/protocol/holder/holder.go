@@ -220,11 +220,7 @@ func (h *Holder) Message(s *link.Session, bytes []byte, now clock.Time) error {
 		h.with(m.Binding, func(b *binding) { h.unbind(b, m, now) })
 	case *wire.Load:
 		h.with(m.Binding, func(b *binding) { h.load(b, m.Haste, now) })
-	case *wire.Abandon:
-		h.abandon(h.ownerOf(s, now), now)
-	case *wire.Quit:
-		h.engine.fail(ErrBroken)
-	case *wire.Ban:
+	case *wire.Charge:
 		h.tellOwners(m, s)
 	case *wire.Bequeath:
 		h.bequeath(m.Heir)

@@ -26,11 +26,12 @@ type Job struct {
 	gathered   []bool     // by step: its In and Out are in scratch, since they span blocks
 	scratch    []byte
 	stateBytes int
-	err        error // of the steps
+	canary     *model.Step // in place of all other work but closing
+	err        error       // of the steps, or of the canary
 
-	open                   bool     // verbs may add to it
-	positions, transferred int      // of steps, and of transfers
-	trying                 *binding // whose owner has been told of this call
+	open                   bool // verbs may add to it
+	positions, transferred int  // of steps, and of transfers
+	trial                  bool // its steps are on trial
 	expected               time.Duration
 	startedAt              clock.Time
 }
@@ -49,6 +50,9 @@ func (j *Job) Run(engine model.Engine) {
 	for i := range j.transfers {
 		t := &j.transfers[i]
 		t.err = guard(func() error { return t.run(engine, j.stateBytes) })
+	}
+	if j.canary != nil {
+		j.err = guard(func() error { return runCanary(engine, *j.canary) })
 	}
 	if len(j.steps) > 0 {
 		j.err = guard(func() error {
@@ -95,7 +99,9 @@ func (j *Job) space(size int) []byte {
 }
 
 // HasWork reports whether Next may return a job.
-func (h *Holder) HasWork(now clock.Time) bool { return len(h.closing) > 0 || h.mayFill(now) }
+func (h *Holder) HasWork(now clock.Time) bool {
+	return len(h.closing) > 0 || h.engine.doubted || h.mayFill(now)
+}
 
 func (h *Holder) mayFill(now clock.Time) bool {
 	return h.links.Leased(now) && h.engine.failure == nil && h.scheduler.HasWork(now)
@@ -107,15 +113,22 @@ func (h *Holder) mayFill(now clock.Time) bool {
 func (h *Holder) Next(now clock.Time) (job *Job, tick bool) {
 	job = &h.job
 	job.startedAt, job.stateBytes, job.expected = now, h.config.Spec.StateBytes, max(h.costs.Run.Of(0), 1)
-	for job.Empty() && h.mayFill(now) {
+	if h.engine.doubted {
+		job.canary = h.newCanary()
+	}
+	for job.Empty() && job.canary == nil && h.mayFill(now) {
 		job.open = true
 		job.expected = h.scheduler.Fill(now)
 		job.open = false
 	}
+	if job.trial { // the call may end the process
+		h.announce(true)
+		h.unflushed = true
+	}
 	job.closing, h.closing = h.closing, job.closing[:0]
 	h.store.StartReads(now)
 	tick, h.unflushed = h.unflushed, false
-	if job.Empty() && len(job.closing) == 0 {
+	if job.Empty() && len(job.closing) == 0 && job.canary == nil {
 		return nil, tick
 	}
 	h.running, job.Long = true, job.expected == 0 || job.expected > longJob
@@ -127,6 +140,9 @@ func (h *Holder) Finish(job *Job, now clock.Time) {
 	took := now - job.startedAt
 	h.running = false
 	h.stats.Busy += took
+	if job.canary != nil {
+		h.finishCanary(job.err)
+	}
 	if len(job.steps) > 0 {
 		h.finishSteps(job, now)
 	}
@@ -147,13 +163,20 @@ func (h *Holder) Finish(job *Job, now clock.Time) {
 }
 
 func (h *Holder) finishSteps(job *Job, now clock.Time) {
-	failure, culprit := h.judgeCall(job.err, job.bindings), -1
+	var failure wire.Dropped
+	if job.err != nil {
+		failure = h.callFailed(job.err, len(job.bindings))
+	} else {
+		h.callWorked(&job.steps[0])
+	}
+	culprit := -1
 	if blamed, ok := errors.AsType[*model.StepError](job.err); ok && blamed.Index >= 0 && blamed.Index < len(job.steps) {
-		culprit, failure.Cause, failure.Alone = blamed.Index, wire.StepFailed, true
+		culprit, failure.Alone = blamed.Index, true
 	}
 	if h.engine.failure != nil {
 		return // the stage is stopping, and owners will take that for the call's doing
 	}
+	h.announce(false)
 	for i, b := range job.bindings {
 		if job.err != nil && (culprit < 0 || culprit == i) && !b.dropped {
 			h.giveUpWith(b, failure, now)
@@ -176,9 +199,6 @@ func (h *Holder) finishStep(b *binding, step *model.Step, gathered bool, now clo
 			b.log.Commit(step.Count)
 		}
 		b.inputs.done(b.log.Len())
-		if b.trial.Positions > 0 {
-			h.advanceTrial(b)
-		}
 		yieldsToken := b.role == wire.Current && b.log.Len() >= b.known && b.log.Len() > b.resume
 		b.logSums.extend(step.Out, h.outBytes)
 		h.extended(b, step.Count, yieldsToken && h.config.Spec.StepDelay > 0, now)

@@ -43,7 +43,7 @@ func (h *Holder) detach(b *binding, now clock.Time) {
 		h.stopSaving(b, now)
 	}
 	delete(h.byGeneration, b.generation)
-	b.yielding, b.yielded, b.trial, b.sealing, b.undecided = false, false, wire.Trial{}, nil, nil
+	b.yielding, b.yielded, b.announced, b.sealing, b.undecided = false, false, false, nil, nil
 	b.resume, b.limit, b.released, b.target = 0, 0, 0, 0
 	b.caughtUp, b.pacedLoad, b.awaited, b.handedOff, b.retireUntil = false, false, false, false, 0
 }

@@ -164,10 +164,10 @@ func (h *Holder) workOf(b *binding) Work {
 		return Import
 	case position >= b.in.Cursor:
 		return NoWork
+	case position < b.trial.Positions:
+		return Trial
 	case b.role != wire.Current:
 		return Rebuild
-	case position < b.trial.Positions && position >= b.resume:
-		return Trial
 	case position >= max(b.resume, b.known-1):
 		return Token
 	case b.resume >= b.known || b.urgent:

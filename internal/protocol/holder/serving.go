@@ -14,9 +14,9 @@ import (
 
 const (
 	maxEarly = 1 << 16
-	// PromptChunkTime is how much of a prompt is computed before it is passed on. Less would
+	// promptChunkTime is how much of a prompt is computed before it is passed on. Less would
 	// wake the next stage more often, and more would leave it idle.
-	PromptChunkTime = 4 * time.Millisecond
+	promptChunkTime = 4 * time.Millisecond
 )
 
 var errTooManyEarly = errors.New("too many subscriptions to bindings that do not exist")
@@ -142,7 +142,7 @@ func (h *Holder) release(b *binding) {
 	}
 	unsent := length - b.released
 	morePrompt := length < b.known-1 && b.log.Len() < b.in.Cursor && !b.yielding
-	if morePrompt && h.costs.Run.Of(unsent) < PromptChunkTime && unsent*h.outBytes < h.config.Window/4 {
+	if morePrompt && h.costs.Run.Of(unsent) < promptChunkTime && unsent*h.outBytes < h.config.Window/4 {
 		return
 	}
 	b.released = max(b.released, length)

@@ -72,7 +72,8 @@ func (h *Holder) finishTransfer(t *transfer, now clock.Time) {
 	parts := h.layoutOf(t.bytes)
 	if t.err != nil {
 		b := t.binding()
-		if failure := h.judgeCall(t.err, []*binding{b}); h.engine.failure == nil {
+		failure := h.callFailed(t.err, 1)
+		if h.engine.failure == nil {
 			h.giveUpWith(b, failure, now)
 		}
 	} else if t.from != nil {

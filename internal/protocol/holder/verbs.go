@@ -46,10 +46,7 @@ func (h *Holder) AddSteps(b *Binding, work Work, most int, gather bool) int {
 	count := h.addStep(b, min(most, b.room-position, b.in.Cursor-position), gather)
 	*counter += uint64(count)
 	h.record(kind, b, position, count, 0, now)
-	if alone {
-		job.trying, job.open, h.unflushed = b, false, true
-		h.coder.Send(b.owner.link, &wire.Trying{Binding: b.id, Stage: wire.CallBegins})
-	}
+	job.trial, job.open = job.trial || work == Trial, !alone
 	return count
 }
 

@@ -13,7 +13,6 @@ import (
 type slot struct {
 	current *Binding // never nil while the generation has a route; it may be lost
 	spare   *Binding
-	trial   wire.Trial // for the next binding that becomes current
 	// reused is how many positions the first binding began with. continues means that they were
 	// those of the generation's earlier self, of which the earlier standby is a copy.
 	reused    int
@@ -43,7 +42,8 @@ type Binding struct {
 	reason     string // why it is being replaced
 	abrupt     bool
 	leftAt     clock.Time // when it last changed its phase
-	trying     bool       // its holder has announced a call of it alone
+	trial      wire.Trial
+	call       int // see wire.InCall.Steps
 
 	source  uint64 // the log that it was last told to read, or 0
 	resume  int
@@ -68,10 +68,8 @@ type Binding struct {
 type Loss struct {
 	// Dropped is the holder's own word, or nil.
 	Dropped *wire.Dropped
-	// Died means that its process ended, and Trying that it was then in a call of this binding alone.
-	Died, Trying bool
-	// HungUp means that its connection had closed, which is a weak sign of a death.
-	HungUp bool
+	// Died means that its process ended, or that its connection had closed, which is a weaker sign of that.
+	Died bool
 }
 
 // Generation returns the binding's generation.
@@ -97,6 +95,12 @@ func (b *Binding) Lost() bool { return b.phase == lost }
 
 // LeftAt is when the binding was asked to hand back, or when it did.
 func (b *Binding) LeftAt() clock.Time { return b.leftAt }
+
+// Trial is how the binding was told to run.
+func (b *Binding) Trial() wire.Trial { return b.trial }
+
+// Call is the number of bindings in the call of the engine that this one is known to be in, or 0.
+func (b *Binding) Call() int { return b.call }
 
 // Ready reports whether a spare has once caught up.
 func (b *Binding) Ready() bool { return b.ready }
@@ -147,7 +151,8 @@ func (o *Owner) bind(g *Generation, stage int, p *Peer, m wire.Bind, now clock.T
 		// Whatever the owner has read from the last stage, every stage has consumed.
 		slot.spare, m.Limit, m.Keys, b.loading = b, g.in.Cursor, g.keysToFind(), wire.AtOnce
 	}
-	b.source = m.Source.Binding
+	m.Trial = o.config.Policy.Trial(g, stage)
+	b.source, b.trial = m.Source.Binding, m.Trial
 	p.bindings, o.bindings[b.id] = append(p.bindings, b), b
 	o.record(audit.Event{
 		Kind: audit.Placed, Stage: stage, Binding: b.id, Name: p.Address.Name, Epoch: p.Address.Epoch, Value: p.Address.Instance,
@@ -175,13 +180,8 @@ func (o *Owner) lose(b *Binding, reason string, how Loss, now clock.Time) {
 	o.record(audit.Event{Kind: audit.Lost, Stage: b.stage, Binding: b.id}, g, now)
 	o.forget(b, now)
 	b.phase, b.reason = lost, reason
-	trial, err := o.config.Policy.Lost(b, how, now)
-	switch {
-	case b.role != wire.Current:
-	case err != nil:
+	if err := o.config.Policy.Lost(b, how, now); err != nil {
 		o.end(g, err, false, now)
-	case trial.Positions > 0: // a trial that is still owed outlasts any other loss
-		g.slots[b.stage].trial = trial
 	}
 	o.config.Policy.Changed(g)
 }

@@ -251,12 +251,12 @@ func (o *Owner) end(g *Generation, err error, endOfText bool, now clock.Time) {
 		ending, counter, leaves.Linger = audit.Failed, &o.counts.Failed, errors.Is(err, ErrCutOff)
 	}
 	*counter++
+	o.config.Policy.Ended(g, err, now)
 	o.unroute(g, ending, leaves, now)
 	last := o.generations[len(o.generations)-1]
 	o.generations[g.index], last.index = last, g.index
 	o.generations = slices.Delete(o.generations, len(o.generations)-1, len(o.generations))
 	g.index = -1
-	o.config.Policy.Ended(g, err, now)
 	g.history.Free()
 	g.sink.End(err, endOfText)
 }

@@ -32,18 +32,18 @@ import (
 type Policy interface {
 	// Terms gives what a holder's next permit should say.
 	Terms(p *Peer) Terms
-	// Heard gets a holder's wire.Report, wire.Kept and wire.Ban messages.
+	// Heard gets a holder's wire.Report, wire.Kept and wire.Charge messages.
 	Heard(p *Peer, m wire.Message, now clock.Time)
 	// Closed reports the end of a holder's session, and Evicted that it has lost all of this owner's work.
 	Closed(p *Peer, why link.Reason, now clock.Time)
 	Evicted(p *Peer, now clock.Time)
-	// Lost reports a binding that ended unasked. If it was current, the policy says how its heir
-	// is to be tried, or with an error that the generation is to fail.
-	Lost(b *Binding, how Loss, now clock.Time) (wire.Trial, error)
-	// Cleared reports that a stage of a generation has passed its trial.
-	Cleared(g *Generation, stage int, now clock.Time)
+	// Lost reports a binding that ended unasked. An error makes its generation fail.
+	Lost(b *Binding, how Loss, now clock.Time) error
+	// Trial says how a stage's next binding is to run.
+	Trial(g *Generation, stage int) wire.Trial
 	// Changed reports that a generation's bindings have changed, or that it has lost its route.
 	Changed(g *Generation)
+	// Ended is called while the generation still has its bindings.
 	Ended(g *Generation, err error, now clock.Time)
 }
 
@@ -148,14 +148,14 @@ func (o *Owner) Message(s *link.Session, bytes []byte, now clock.Time) error {
 		o.with(m.Reader, func(b *Binding) { b.feed.Link = nil })
 	case *wire.Report:
 		o.takeReport(p, m, now)
-	case *wire.Kept, *wire.Ban:
+	case *wire.Kept, *wire.Charge:
 		o.config.Policy.Heard(p, m, now)
 	case *wire.Ready:
 		o.with(m.Binding, func(b *Binding) { o.takeReady(b, m) })
 	case *wire.Reused:
 		o.with(m.Binding, func(b *Binding) { o.takeReused(b, m) })
-	case *wire.Trying:
-		o.with(m.Binding, func(b *Binding) { o.takeTrying(b, m, now) })
+	case *wire.InCall:
+		o.with(m.Binding, func(b *Binding) { b.call = m.Steps })
 	case *wire.Yielded:
 		o.with(m.Binding, func(b *Binding) { o.takeYielded(b, m, now) })
 	case *wire.Sealed:

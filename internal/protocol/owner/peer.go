@@ -176,7 +176,7 @@ func (o *Owner) evict(p *Peer, now clock.Time) []*Binding {
 	o.config.Policy.Evicted(p, now)
 	for _, b := range lost {
 		if b.index >= 0 { // its generation may have failed with the one before
-			o.lose(b, p.reason, Loss{Died: died, HungUp: hungUp, Trying: b.trying}, now)
+			o.lose(b, p.reason, Loss{Died: died || hungUp}, now)
 		}
 	}
 	if p.died = false; p.link != nil && p.link.Ended() {

@@ -1,8 +1,6 @@
 package owner
 
 import (
-	"slices"
-
 	"fernhollow.example/baton/internal/protocol/wire"
 	"fernhollow.example/baton/internal/runtime/clock"
 	"fernhollow.example/baton/internal/verify/audit"
@@ -105,11 +103,11 @@ func (o *Owner) activate(g *Generation, stage int, order wire.Activate, now cloc
 	o.unbind(old, wire.Unbind{}, now)
 	b.stopCopying()
 	o.startRunning(b.peer, now)
-	order.Binding, order.Source, order.Trial = b.id, g.upstream(stage), slot.trial
+	order.Binding, order.Source, order.Trial = b.id, g.upstream(stage), o.config.Policy.Trial(g, stage)
 	if order.Source.Binding == 0 && b.sealed != nil && b.sealed.Source == b.source {
 		b.paused = &b.sealed.Consumed
 	}
-	b.role, b.resume, b.source = wire.Current, order.Resume, order.Source.Binding
+	b.role, b.resume, b.source, b.trial = wire.Current, order.Resume, order.Source.Binding, order.Trial
 	b.seal.Source, b.sealed = 0, nil // it reads again, so what it said as a spare no longer holds
 	slot.current, slot.spare, slot.continues, g.movedAt = b, nil, false, g.history.Len()
 	o.record(audit.Event{Kind: audit.Current, Stage: stage, Binding: b.id, From: order.Resume}, g, now)
@@ -148,13 +146,6 @@ func (o *Owner) takeReused(b *Binding, m *wire.Reused) {
 	o.config.Policy.Changed(b.generation)
 }
 
-func (o *Owner) takeTrying(b *Binding, m *wire.Trying, now clock.Time) {
-	if b.trying = m.Stage == wire.CallBegins; m.Stage == wire.Cleared {
-		b.generation.slots[b.stage].trial = wire.Trial{}
-		o.config.Policy.Cleared(b.generation, b.stage, now)
-	}
-}
-
 func (o *Owner) takeYielded(b *Binding, m *wire.Yielded, now clock.Time) {
 	if b.phase == yielding {
 		b.phase, b.final, b.leftAt = yielded, m.Length, now
@@ -173,15 +164,13 @@ func (o *Owner) takeSealed(b *Binding, m *wire.Sealed, now clock.Time) {
 // reasons say of a holder why it dropped a binding.
 var reasons = map[wire.Cause]string{
 	wire.Full: "it had no room", wire.Displaced: "it had no room", wire.Diverged: "its rebuild diverged",
-	wire.ModelFailed: "its model failed", wire.ModelPanicked: "its model failed", wire.StepFailed: "its model failed",
-	wire.ModelStuck: "its model is stuck", wire.Abandoned: "its model is stuck",
+	wire.ModelFailed: "its model failed", wire.CutOff: "it was cut off",
 	wire.TakenOver: "its state went to a resume of the request", wire.Unreadable: "its stored state could not be read",
-	wire.CutOff: "it was cut off",
 }
 
 func (o *Owner) takeDropped(b *Binding, m *wire.Dropped, now clock.Time) {
 	g := b.generation
-	if m.Cause == wire.Displaced && b.role == wire.Current && !slices.ContainsFunc(g.slots, slot.onTrial) {
+	if m.Cause == wire.Displaced && b.role == wire.Current {
 		o.record(audit.Event{Kind: audit.Lost, Stage: b.stage, Binding: b.id}, g, now)
 		o.requeue(g, now)
 		return
@@ -200,8 +189,6 @@ func (o *Owner) takeDropped(b *Binding, m *wire.Dropped, now clock.Time) {
 	o.lose(b, reasons[m.Cause], Loss{Dropped: m}, now)
 	o.repair(g, now)
 }
-
-func (s slot) onTrial() bool { return s.trial.Positions > 0 }
 
 // requeue frees a generation's memory at every stage, and has it launched again as accepted work.
 // If it kept the other stages, those that wait for them could not use the one that it has given up.

@@ -153,10 +153,10 @@ func (o *Owner) Poll(p *Peer, now clock.Time) {
 	o.sendPermit(p, o.config.Policy.Terms(p), 0, true, now)
 }
 
-// Advise sends a holder a wire.Abandon, wire.Quit, wire.Bequeath or wire.Ban. None of them needs fencing.
+// Advise sends a holder a wire.Bequeath or a wire.Charge. Neither needs fencing.
 func (o *Owner) Advise(p *Peer, m wire.Message, now clock.Time) {
 	switch m.(type) {
-	case *wire.Abandon, *wire.Quit, *wire.Bequeath, *wire.Ban:
+	case *wire.Bequeath, *wire.Charge:
 		o.send(p, m, now)
 	}
 }

@@ -86,7 +86,8 @@ type Bind struct {
 	Earlier uint64
 	Tag     Tag
 	// Keys name the history's chunks, of which the holder may have the first ones stored.
-	Keys []Key
+	Keys  []Key
+	Trial Trial
 }
 
 func (*Bind) kind() uint8 { return kindBind }
@@ -112,6 +113,7 @@ func (m *Bind) fields(c *codec.Codec) {
 	c.Uint64(&m.Earlier)
 	c.Uint64(&m.Tag[0])
 	c.Uint64(&m.Tag[1])
+	m.Trial.fields(c)
 	codec.List(c, &m.Keys, keyFields)
 }
 
@@ -178,18 +180,6 @@ func (m *Unbind) fields(c *codec.Codec) {
 	codec.List(c, &m.Route, (*codec.Codec).Uint32)
 }
 
-// Abandon asks a holder whose engine is stuck to drop the owner's bindings, except one on trial.
-type Abandon struct{}
-
-func (*Abandon) kind() uint8         { return kindAbandon }
-func (*Abandon) fields(*codec.Codec) {}
-
-// Quit tells a holder that its engine fails requests that others serve. It stops, with a failure.
-type Quit struct{}
-
-func (*Quit) kind() uint8         { return kindQuit }
-func (*Quit) fields(*codec.Codec) {}
-
 // Bequeath tells a draining holder where to send the turns that it has stored.
 type Bequeath struct{ Heir link.Peer }
 
@@ -222,15 +212,6 @@ func (m *Mark) fields(c *codec.Codec) {
 	c.Uint32(&m.Sum)
 }
 
-// Trial isolates a generation that may be what made an engine fail.
-type Trial struct {
-	// Positions is how many are on trial, from the resume point on. 0 is no trial.
-	Positions int
-	// Alone gives them calls of their own, each announced by [Trying]. Otherwise they may share
-	// calls with others on trial, where calls are too slow to make one for each.
-	Alone bool
-}
-
 // Activate makes a spare the current binding.
 type Activate struct {
 	Binding uint64
@@ -248,8 +229,7 @@ func (m *Activate) fields(c *codec.Codec) {
 	c.Count(&m.Resume)
 	m.Consumed.fields(c)
 	m.Source.fields(c)
-	c.Count(&m.Trial.Positions)
-	c.Bool(&m.Trial.Alone)
+	m.Trial.fields(c)
 }
 
 // Rewire gives a sealed reader its new source.

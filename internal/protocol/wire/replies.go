@@ -1,7 +1,6 @@
 package wire
 
 import (
-	"cmp"
 	"time"
 
 	"fernhollow.example/baton/internal/base/codec"
@@ -50,14 +49,6 @@ type Report struct {
 	Draining  bool
 }
 
-// StuckAfter is how long a call of the engine may last, given Report.Expected.
-func StuckAfter(expected time.Duration) time.Duration {
-	const unknown = 700 * time.Millisecond
-	// longest leaves time for the stage to exit and start again, before a generation gives up at 30 s.
-	const longest = 12 * time.Second
-	return min(time.Second+10*cmp.Or(expected, unknown), longest)
-}
-
 // Costs are what a holder has learned of its engine. They are zero before the first call.
 type Costs struct {
 	// A call takes Call, and Position more for each position.
@@ -71,14 +62,12 @@ type Costs struct {
 	// The latest calls had RecentPositions and took RecentTime, on average.
 	RecentTime      time.Duration
 	RecentPositions int
-	// Span is the most positions that the holder computes before it passes any on.
-	Span int
 }
 
 func (*Report) kind() uint8 { return kindReport }
 func (m *Report) fields(c *codec.Codec) {
 	c.Uint32(&m.Term)
-	for _, count := range []*int{&m.Others, &m.Cores, &m.RecentPositions, &m.Span} {
+	for _, count := range []*int{&m.Others, &m.Cores, &m.RecentPositions} {
 		c.Count(count)
 	}
 	for _, bytes := range []*int64{&m.Memory, &m.Reserved, &m.Held, &m.Kept} {
@@ -113,28 +102,6 @@ func (m *Reused) fields(c *codec.Codec) {
 	c.Uint64(&m.Binding)
 	c.Count(&m.Length)
 	c.Bool(&m.Earlier)
-}
-
-// TrialStage is how far a [Trial] has come.
-type TrialStage uint8
-
-// The stages.
-const (
-	CallBegins TrialStage = iota // the engine is about to run the binding alone
-	CallEnded
-	Cleared // every position on trial has been computed
-)
-
-// Trying is news of a binding's [Trial].
-type Trying struct {
-	Binding uint64
-	Stage   TrialStage
-}
-
-func (*Trying) kind() uint8 { return kindTrying }
-func (m *Trying) fields(c *codec.Codec) {
-	c.Uint64(&m.Binding)
-	c.Byte((*uint8)(&m.Stage))
 }
 
 // Ready says that a spare has caught up.
@@ -183,17 +150,13 @@ type Cause uint8
 
 // The causes.
 const (
-	Full          Cause = iota // the holder has no room
-	Diverged                   // the rebuilt log is not what downstream consumed
-	ModelFailed                // the engine returned an error
-	StepFailed                 // the engine returned an error that blames this binding
-	ModelPanicked              // the engine panicked
-	ModelStuck                 // the binding is in a call that does not return
-	Abandoned                  // the engine is stuck on other bindings
-	TakenOver                  // the request was resumed elsewhere
-	Unreadable                 // stored positions were damaged, or too slow to read
-	Displaced                  // its turn is over, and it is to free its memory at every stage
-	CutOff                     // see [Yield]
+	Full        Cause = iota // the holder has no room
+	Diverged                 // the rebuilt log is not what downstream consumed
+	ModelFailed              // the engine returned an error, or panicked
+	TakenOver                // the request was resumed elsewhere
+	Unreadable               // stored positions were damaged, or too slow to read
+	Displaced                // its turn is over, and it is to free its memory at every stage
+	CutOff                   // see [Yield]
 )
 
 // Dropped says that a holder has freed a binding of its own accord.
@@ -203,8 +166,6 @@ type Dropped struct {
 	// Call numbers the engine's call that failed. Alone means that nothing else can have caused it.
 	Call  uint32
 	Alone bool
-	// Worked means that the engine's call before that one succeeded.
-	Worked bool
 }
 
 func (*Dropped) kind() uint8 { return kindDropped }
@@ -213,7 +174,6 @@ func (m *Dropped) fields(c *codec.Codec) {
 	c.Byte((*uint8)(&m.Cause))
 	c.Uint32(&m.Call)
 	c.Bool(&m.Alone)
-	c.Bool(&m.Worked)
 }
 
 // Kept tells owners where a finished turn is stored, so that the next finds it at any gateway.
@@ -232,9 +192,3 @@ func (m *Kept) fields(c *codec.Codec) {
 	codec.List(c, &m.Holders, (*codec.Codec).Uint32)
 	c.Span(&m.For)
 }
-
-// Ban names a request that makes engines fail. Its owner sends it to holders, and they to all other owners.
-type Ban struct{ Request Key }
-
-func (*Ban) kind() uint8             { return kindBan }
-func (m *Ban) fields(c *codec.Codec) { keyFields(c, &m.Request) }

@@ -47,14 +47,12 @@ const (
 	kindSealed
 	kindDropped
 	kindLoad
-	kindAbandon
-	kindQuit
 	kindBequeath
 	kindChunk
 	kindReused
-	kindTrying
+	kindInCall
 	kindKept
-	kindBan
+	kindCharge
 	kindSecured
 	kindRepeat
 )
@@ -66,8 +64,8 @@ var makers = [...]func() Message{
 	kindRewire: maker[Rewire], kindUnbind: maker[Unbind], kindWarm: maker[Warm],
 	kindReport: maker[Report], kindReady: maker[Ready], kindYielded: maker[Yielded],
 	kindSealed: maker[Sealed], kindDropped: maker[Dropped], kindLoad: maker[Load],
-	kindAbandon: maker[Abandon], kindQuit: maker[Quit], kindBequeath: maker[Bequeath], kindChunk: maker[Chunk],
-	kindReused: maker[Reused], kindTrying: maker[Trying], kindKept: maker[Kept], kindBan: maker[Ban],
+	kindBequeath: maker[Bequeath], kindChunk: maker[Chunk],
+	kindReused: maker[Reused], kindInCall: maker[InCall], kindKept: maker[Kept], kindCharge: maker[Charge],
 	kindSecured: maker[Secured], kindRepeat: maker[Repeat],
 }
 

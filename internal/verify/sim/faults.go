@@ -145,7 +145,7 @@ func slowModel(w *world, p *process) func() {
 }
 
 func stuckModel(w *world, p *process) func() {
-	p.engine.stuckFor = between(w.random, 500*time.Millisecond, 5*time.Second)
+	p.engine.stuckFor = between(w.random, 500*time.Millisecond, oneOf(w.random, 5*time.Second, 20*time.Second))
 	return nil
 }
 

@@ -217,7 +217,7 @@ func (e *engine) step(step *model.Step) *poison {
 			last += w.random.Uint32()
 		}
 		word, output := w.compute(last, binary.LittleEndian.Uint32(step.In[i*inBytes:]), s.seed, e.stage)
-		if bad := w.poisonAt(e.stage, step.Position+i, word); bad != nil {
+		if bad := e.poisonAt(step.Position+i, word); bad != nil {
 			return bad
 		}
 		s.last, s.words = word, append(s.words, word)

@@ -126,7 +126,9 @@ var policyMutants = []struct {
 	}},
 	{"broken engine", "TestFlakyEngineIsLeftAloneAndExits", []patch{
 		{"policy/health/engine.go", `h.penalty.impose(Broken, "its model has failed", time.Second, now)`, ""},
-		{"policy/health/health.go", "h.Quit = h.broken(now)", ""},
+	}},
+	{"canary", "TestFlakyEngineIsLeftAloneAndExits", []patch{
+		{"protocol/holder/failure.go", "h.engine.doubted = h.engine.failure == nil", ""},
 	}},
 	{"budget", "TestSlowCopiesLeaveTimeForPrompts", []patch{
 		{"policy/pace/pace.go", "func (b *Budget) FreeAt() clock.Time { return b.freeAt }", "func (b *Budget) FreeAt() clock.Time { return 0 }"},
@@ -172,8 +174,25 @@ var policyMutants = []struct {
 		{"policy/steer/shares.go", "if had >= s.most {", "if true {"},
 	}},
 	{"poison trials", "TestPoisonFailsAlone", []patch{
-		{"policy/health/engine.go", "return wire.Trial{Positions: max(h.Report.Span, firstSpan), Alone: true}, Undecided", "return wire.Trial{}, Undecided"},
-		{"policy/health/engine.go", "return wire.Trial{Positions: length, Alone: true}, Undecided", "return wire.Trial{}, Undecided"},
+		{"policy/health/strikes.go", "	return trial\n", "	return wire.Trial{}\n"},
+	}},
+	{"trials of rebuilds", "TestBadRequestEndsAtMostFourProcesses", []patch{
+		{"protocol/holder/scheduler.go", "case position < b.trial.Positions:", "case position < b.trial.Positions && position >= b.resume:"},
+	}},
+	{"strikes outlast a generation", "TestBadRequestEndsAtMostFourProcesses", []patch{
+		{"policy/steer/steer.go", "s.takeCharge(m, now)", ""},
+	}},
+	{"four strikes", "TestDoubleFaultsConvictNobody", []patch{
+		{"policy/health/strikes.go", "return len(strikes) >= maxStrikes &&", "return len(strikes) >= 2 &&"},
+	}},
+	{"lost machines prove nothing", "TestLostMachinesConvictNobody", []patch{
+		{"policy/health/strikes.go", "s.holder == nil || machineLost", "s.holder == nil || machineLost && false"},
+	}},
+	{"slow calls prove nothing", "TestSlowCallsAreNotHeldAgainstARequest", []patch{
+		{"policy/health/strikes.go", "return s.Call != 0 ||", "return true ||"},
+	}},
+	{"leaving a stuck holder", "TestSlowCallIsWaitedForWhileOthersMove", []patch{
+		{"policy/steer/tend.go", "case verdict == health.Broken && s.health.Stuck(p.holder):", "case false:"},
 	}},
 }
 

@@ -71,7 +71,7 @@ var (
 		{name: "planned", faults: planned, maxFaults: 5, healing: 1, gentle: true, replicas: 2},
 		{name: "one loss", faults: losses, maxFaults: 1, covered: true, replicas: 2, stagesOnly: true},
 		{name: "one bad engine", faults: badEngines, maxFaults: 1, replicas: 2, stagesOnly: true},
-		{name: "poison", faults: []namedFault{{"join", join}, {"cancel", cancel}}, maxFaults: 1, replicas: 2, stagesOnly: true, poisons: true},
+		{name: "poison", faults: []namedFault{{"join", join}, {"cancel", cancel}, {"resume", resume}}, maxFaults: 1, replicas: 2, stagesOnly: true, poisons: true},
 		{name: "stores", faults: storeFaults, maxFaults: 5, healing: 1, stores: true},
 		{name: "meddling", faults: storm, maxFaults: 3, healing: 1, meddles: true},
 	}
@@ -111,15 +111,11 @@ type nemesis struct {
 	world  *world
 	mode   *mode
 	faults []namedFault
-	coder  wire.Coder
 	left   int
 	ambush bool
 	undos  []func()
 	// deaths counts the faults that look like an engine ending its process.
 	deaths int
-	// onTrial are the bindings that their gateways know to be in a call of their own, and
-	// lostOnTrial the generations that lost such a binding.
-	onTrial, lostOnTrial map[uint64]bool
 	// current and reached are the bindings that became current, and that their holder had.
 	current, reached map[uint64]bool
 	// lostWork counts the bindings that were both, and were then given up as lost.
@@ -134,8 +130,7 @@ func newNemesis(w *world, m *mode) *nemesis {
 	if w.chance(0.5) {
 		n.faults = []namedFault{oneOf(w.random, m.faults...), oneOf(w.random, m.faults...), oneOf(w.random, m.faults...)}
 	}
-	w.watch, w.overhear = n.watch, n.overhear
-	n.onTrial, n.lostOnTrial = map[uint64]bool{}, map[uint64]bool{}
+	w.watch = n.watch
 	n.current, n.reached = map[uint64]bool{}, map[uint64]bool{}
 	w.after(w.upTo(600*time.Millisecond), n.strike)
 	if m.meddles {
@@ -145,16 +140,6 @@ func newNemesis(w *world, m *mode) *nemesis {
 }
 
 func (n *nemesis) seemingDeaths() int { return n.deaths + n.world.exits + n.world.restarts }
-
-func (n *nemesis) overhear(message []byte) {
-	if n.seemingDeaths() == 0 {
-		return
-	}
-	m, _, _ := n.coder.Decode(message)
-	if trying, ok := m.(*wire.Trying); ok {
-		n.onTrial[trying.Binding] = trying.Stage == wire.CallBegins
-	}
-}
 
 func (n *nemesis) watch(p *process, e *audit.Event) {
 	w := n.world
@@ -166,9 +151,6 @@ func (n *nemesis) watch(p *process, e *audit.Event) {
 		n.current[e.Binding] = true
 	case e.Kind == audit.Lost && n.current[e.Binding] && n.reached[e.Binding]:
 		n.lostWork++
-	}
-	if e.Kind == audit.Lost && n.onTrial[e.Binding] {
-		n.lostOnTrial[e.Generation] = true
 	}
 	switch e.Kind {
 	case audit.Placed, audit.Lost, audit.Current, audit.Rebuilt, audit.Reused, audit.Fenced:

@@ -29,6 +29,9 @@ type poison struct {
 	word            uint32
 	effect          effect
 	strikes         int
+	// onSpared, if set, lets the position be computed once, and is then called. So only a rebuild meets the poison.
+	onSpared func(*process)
+	computed bool
 }
 
 // poison marks a position of a client's prompt or answer, at one stage.
@@ -36,6 +39,17 @@ func (w *world) poison(c *client, stage, position int, effect effect) *poison {
 	bad := &poison{stage: stage, position: position, word: c.stateAt(stage, position), effect: effect}
 	w.poisons = append(w.poisons, bad)
 	return bad
+}
+
+// drawPoison poisons one client. Sometimes the poison strikes only in a rebuild, which a death soon forces.
+func (w *world) drawPoison() {
+	c := oneOf(w.random, w.clients...)
+	bad := w.poison(c, w.random.IntN(w.stages), w.random.IntN(c.positions()), oneOf(w.random, failsCall, blamesStep, panics, exits, hangs))
+	if w.chance(0.3) {
+		bad.onSpared = func(p *process) {
+			w.after(w.upTo(200*time.Millisecond), func() { w.after(restartDelay, w.crash(p, betweenTurns, false, false)) })
+		}
+	}
 }
 
 // positions is how many a stage computes for the client: all but the answer's last.
@@ -52,11 +66,20 @@ func (c *client) poisoned() bool {
 	})
 }
 
-func (w *world) poisonAt(stage, position int, word uint32) *poison {
+func (e *engine) poisonAt(position int, word uint32) *poison {
+	w := e.process.world
 	for _, bad := range w.poisons {
-		if bad.word == word && bad.position == position && bad.stage == stage {
+		switch spared := bad.onSpared; {
+		case bad.word != word || bad.position != position || bad.stage != e.stage:
+		case spared != nil:
+			bad.onSpared, bad.computed = nil, true
+			spared(e.process)
+		default:
 			bad.strikes++
 			w.reach(poisonFailsCall + situation(bad.effect))
+			if bad.computed {
+				w.reach(poisonedRebuild)
+			}
 			return bad
 		}
 	}

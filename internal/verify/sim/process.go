@@ -194,9 +194,6 @@ func (p *process) Message(s *link.Session, bytes []byte, now clock.Time) error {
 		p.charge(p.world.costs.message)
 		p.world.counts.message(bytes)
 	}
-	if p.owner != nil && p.world.overhear != nil {
-		p.world.overhear(bytes)
-	}
 	err := p.machine.Message(s, bytes, now)
 	if err != nil {
 		p.world.problem("%v refused a message from %s: %v", p, s.Peer().Name, err)

@@ -32,7 +32,7 @@ const (
 	// hangLimit is how soon a stage whose engine hangs must exit, though its calls may have been slowed.
 	hangLimit = 5 * time.Minute
 	// maxCasualties is how many processes a poisonous request may cost.
-	maxCasualties = 3
+	maxCasualties = 4
 )
 
 // Result is the outcome of one seed.
@@ -190,8 +190,7 @@ func (w *world) drawClients(m *mode, crowd int) {
 		c.request.Resumable, c.turnsLeft = i%3 != 2, turns
 	}
 	if m.poisons {
-		c := oneOf(random, w.clients...)
-		w.poison(c, random.IntN(w.stages), random.IntN(c.positions()), oneOf(random, failsCall, blamesStep, panics, exits, hangs))
+		w.drawPoison()
 	}
 	if chats || w.memory < plenty {
 		w.watchStores()
@@ -201,7 +200,7 @@ func (w *world) drawClients(m *mode, crowd int) {
 // awaitHungStages runs until each stage whose engine hangs has noticed, and exited.
 func (w *world) awaitHungStages() {
 	for _, p := range w.processes {
-		p.engine.hangsNext = false
+		p.engine.hangsNext, p.engine.stuckFor = false, 0
 	}
 	if !w.runUntil(hangLimit, func() bool { return !slices.ContainsFunc(w.processes, (*process).hung) }) {
 		w.problem("a stage still runs, %v after its engine hung", hangLimit)
@@ -303,12 +302,10 @@ func (w *world) judgeEndings(m *mode, n *nemesis) {
 			w.problem("client %d was sent away, though its gateway reached a whole route", c.number)
 		case c.err == nil, c.refused, errors.Is(c.err, owner.ErrCancelled):
 		case errors.Is(c.err, owner.ErrStalled) && (m.mayStall || c.diverged && n.leftSlow):
-		case errors.Is(c.err, owner.ErrStalled) && !m.poisons && w.heldUpByEngines(c):
-		// Engines that have served nothing else may all be broken, so poison need not be named.
-		case errors.Is(c.err, owner.ErrModel) && c.poisoned():
+		case errors.Is(c.err, owner.ErrStalled) && (m.maxFaults > 1 || c.poisoned()) && w.heldUpByEngines(c):
 		case errors.Is(c.err, owner.ErrDiverged) && w.whimsy > 0:
-		case errors.Is(c.err, owner.ErrPoisonous) && (c.poisoned() || m.maxFaults > 1 && n.framed(c)):
-		case errors.Is(c.err, owner.ErrModel) && m.maxFaults > 1 && w.failedCalls[c.seed()] >= 6:
+		// Poison that has failed on only one machine is not named.
+		case (errors.Is(c.err, owner.ErrPoisonous) || errors.Is(c.err, owner.ErrModel)) && (c.poisoned() || m.maxFaults > 1 && n.framed(c)):
 		default:
 			w.problem("client %d failed needlessly: %v", c.number, c.err)
 		}
@@ -318,9 +315,7 @@ func (w *world) judgeEndings(m *mode, n *nemesis) {
 	}
 }
 
-// framed reports whether faults have made a good request look exactly like a bad one: three of its own
-// calls have failed, or a second death has come in the very call that it had to itself.
+// framed reports whether a good request has met as many failures as a bad one may cause.
 func (n *nemesis) framed(c *client) bool {
-	diedAlone := slices.ContainsFunc(c.generations, func(id uint64) bool { return n.lostOnTrial[id] })
-	return n.world.failedCalls[c.seed()] >= 3 || diedAlone && n.seemingDeaths() > 1
+	return n.world.failedCalls[c.seed()]+n.seemingDeaths() >= maxCasualties
 }

@@ -174,16 +174,6 @@ func TestPeerSaturatedWithRebuildsIsNotTakenForDead(t *testing.T) {
 	s.expect(f.RebuiltPositions > 1500 && f.HealthyFailovers == 0, "want over 1.5 s of rebuilds, and no second failover: %+v", f)
 }
 
-func TestStuckModelLosesItsRequests(t *testing.T) {
-	s := newScript(t)
-	c := s.streaming(10)
-	stuck, began := s.at(c, 1), s.now
-	stuck.engine.stuckFor = 6 * time.Second
-	s.awaitTokens(c, 3)
-	s.expect(s.at(c, 1) != stuck && s.now-began < 2*time.Second, "the stream waited %v", s.now-began)
-	s.finish()
-}
-
 func TestStageThatIsSlowAtPromptsLosesThem(t *testing.T) {
 	for _, slowness := range []int{1, 8, 40} {
 		s := newScript(t, func(s *setup) { s.cost = 500 * time.Microsecond })

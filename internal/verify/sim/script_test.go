@@ -28,6 +28,11 @@ type recorded struct {
 // newScript starts three replicas of three stages and one gateway, unless change says otherwise.
 func newScript(t *testing.T, change ...func(*setup)) *script {
 	t.Helper()
+	return newSeededScript(t, 1, change...)
+}
+
+func newSeededScript(t *testing.T, seed uint64, change ...func(*setup)) *script {
+	t.Helper()
 	config := setup{
 		stages: 3, replicas: 3, gateways: 1, standby: placement.Never, window: holder.DefaultWindow, memory: plenty,
 		permit: steer.DefaultPermit, stepDelay: 10 * time.Millisecond, cost: time.Millisecond, latency: time.Millisecond, vouches: true,
@@ -35,7 +40,7 @@ func newScript(t *testing.T, change ...func(*setup)) *script {
 	for _, f := range change {
 		f(&config)
 	}
-	s := &script{world: newWorld(config, rand.New(rand.NewPCG(1, 1)), tracer()), t: t}
+	s := &script{world: newWorld(config, rand.New(rand.NewPCG(seed, 1)), tracer()), t: t}
 	s.watch = func(p *process, e *audit.Event) { s.record = append(s.record, recorded{*e, p}) }
 	s.warmUp()
 	return s

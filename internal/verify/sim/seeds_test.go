@@ -142,6 +142,8 @@ func TestSeedsThatOnceFailed(t *testing.T) {
 		"poison lay beyond the end of its trial":                                {1031481, 1037049},
 		"one long call made a hung one look usual":                              {1014339},
 		"a hung trial's exit went unproven":                                     {2065665, 2111829},
+		"a spare took over before poison was judged":                            {393, 2337, 7173},
+		"a client hung up just as its poison struck":                            {1245, 18693, 21093},
 		"a simulated newcomer asked for a drain once dead":                      {23527385},
 	} {
 		for _, seed := range seeds {

@@ -25,6 +25,7 @@ const (
 	poisonPanics
 	poisonExits
 	poisonHangs
+	poisonedRebuild
 	brokenCall
 	flakyCall
 	brokenExit

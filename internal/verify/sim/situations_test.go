@@ -9,7 +9,7 @@ var situationNames = [situationCount]string{
 	storedPrefix: "a turn reuses a stored prefix", eviction: "a turn is evicted", lostStore: "a store dies in mid-conversation",
 	pagedOut: "a generation is paged out", fullDisk: "a write finds the disk full", damagedRead: "a read is damaged", slowRead: "a read is slow",
 	poisonFailsCall: "poison fails a call", poisonBlamesStep: "poison fails a step", poisonPanics: "poison panics",
-	poisonExits: "poison ends a process", poisonHangs: "poison hangs",
+	poisonExits: "poison ends a process", poisonHangs: "poison hangs", poisonedRebuild: "poison strikes only in a rebuild",
 	brokenCall: "a broken engine fails a call", flakyCall: "a flaky engine fails a call",
 	brokenExit: "a bad engine's stage exits", stuckExit: "a hung engine's stage exits", meddledMove: "a random verb moves a stage",
 	randomJob: "a job is filled at random", wrongRoute: "a generation is offered a wrong route",
@@ -47,7 +47,7 @@ func TestRandomPolicyBreaksNoPromise(t *testing.T) {
 	}
 }
 
-func TestPoisonCostsAtMostThreeProcesses(t *testing.T) {
+func TestPoisonCostsAtMostFourProcesses(t *testing.T) {
 	m := &modes[slices.IndexFunc(modes, func(m mode) bool { return m.poisons })]
 	for seed := range uint64(300) {
 		if r := runMode(m, seed, tracer()); !r.OK() {

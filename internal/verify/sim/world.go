@@ -90,8 +90,6 @@ type world struct {
 	trace      io.Writer
 	// watch, if set, sees each event of the record as it is made.
 	watch func(p *process, e *audit.Event)
-	// overhear, if set, sees each message that a gateway gets.
-	overhear func(message []byte)
 }
 
 func newWorld(s setup, random *rand.Rand, trace io.Writer) *world {

@@ -1,0 +1,159 @@
+package health
+
+import (
+	"cmp"
+	"slices"
+
+	"fernhollow.example/baton/internal/protocol/wire"
+	"fernhollow.example/baton/internal/runtime/clock"
+)
+
+// This file tells a bad request from bad luck, by one rule. Each engine that fails under a generation
+// is a strike against it, until the generation gets further. Two strikes put it on trial, a third
+// gives it calls of its own, and a fourth in such a call ends it.
+//
+// Most failures are no request's doing, and trials slow a failover, so they begin as late as the limit allows.
+
+// maxStrikes is also the most processes that one request can end.
+const maxStrikes = 4
+
+// Record is the strikes against a request. The zero value is clean.
+type Record []strike
+
+type strike struct {
+	wire.Strike
+	at clock.Time
+	// holder is nil if this gateway does not know it, and witness, a process that would be lost with
+	// its machine, if there is none.
+	holder, witness *Holder
+}
+
+// Instance returns a listed holder, or nil.
+func (d *Detector) Instance(instance uint64) *Holder { return d.byInstance[instance] }
+
+// With returns the record with one more strike, or with newer details of one that it has. h may be nil.
+func (r Record) With(news wire.Strike, h *Holder, now clock.Time) Record {
+	s := strike{Strike: news, at: now, holder: h}
+	if h != nil {
+		for _, other := range h.Neighbours() {
+			if other != h && (s.witness == nil || other.Verdict < s.witness.Verdict) {
+				s.witness = other
+			}
+		}
+	}
+	return r.Merge(Record{s})
+}
+
+// Merge returns the latest strikes of both records, each once.
+func (r Record) Merge(other Record) Record {
+	if len(r) == 0 {
+		return other
+	}
+	both := slices.Concat(r.Without(other), other)
+	return both[max(len(both)-4*maxStrikes, 0):]
+}
+
+// Without returns the strikes that another record does not have.
+func (r Record) Without(other Record) Record {
+	return r.Where(func(s wire.Strike) bool {
+		return !slices.ContainsFunc(other, func(o strike) bool { return o.Instance == s.Instance && o.Call == s.Call })
+	})
+}
+
+// Where returns the strikes that stand, and fit a condition.
+func (r Record) Where(fits func(wire.Strike) bool) (kept Record) {
+	for _, s := range r {
+		if s.stands() && fits(s.Strike) {
+			kept = append(kept, s)
+		}
+	}
+	return kept
+}
+
+// stands is false for a holder that seemed lost or stuck, and whose engine has been free since.
+func (s strike) stands() bool {
+	return s.Call != 0 || s.holder == nil || s.holder.FreeAt() <= s.at
+}
+
+// Ahead returns the strikes that a history of some length has not got past. The first token after
+// a strike may have been on its way already, so only the second shows that the stage works again.
+func (r Record) Ahead(length int) Record {
+	return r.Where(func(s wire.Strike) bool { return length <= s.Length+1 })
+}
+
+// at returns the strikes that count at a stage. A machine's loss strikes several stages at once, and
+// must count only once at each.
+func (r Record) at(stage int) Record {
+	return r.Where(func(s wire.Strike) bool { return s.Stage == stage || s.Tried })
+}
+
+// FailedAt reports whether a holder is one of the strikes.
+func (r Record) FailedAt(h *Holder) bool {
+	return slices.ContainsFunc(r, func(s strike) bool { return s.holder == h && s.stands() })
+}
+
+// Trial says how a stage of the request is to be run. Those who shared a stuck call with it have no
+// time for a second, so that gives it calls of its own at once.
+func (r Record) Trial(stage int) (trial wire.Trial) {
+	strikes := r.at(stage)
+	for _, s := range strikes {
+		trial.Positions = max(trial.Positions, s.Length)
+		trial.Alone = trial.Alone || s.Stuck || len(strikes) >= maxStrikes-1
+	}
+	if len(strikes) < maxStrikes-2 && !trial.Alone {
+		return wire.Trial{}
+	}
+	return trial
+}
+
+// Spent reports whether the request has had all its tries at a stage.
+func (r Record) Spent(stage int) bool {
+	strikes := r.at(stage)
+	return len(strikes) >= maxStrikes && slices.ContainsFunc(strikes, func(s strike) bool { return s.Alone })
+}
+
+// Convict marks a spent record, and reports true, if it shows the request to be at fault: engines have
+// failed under it on two machines, which were not lost themselves.
+func (d *Detector) Convict(r Record, stage int) bool {
+	var first *Holder
+	for _, s := range r.at(stage) {
+		machineLost := s.witness != nil && s.witness.Verdict >= Unreachable && s.witness.HeardAt <= s.at
+		if s.holder == nil || machineLost {
+			continue
+		}
+		first = cmp.Or(first, s.holder)
+		if s.holder != first && (!d.machines || s.holder.Host != first.Host) {
+			for i := range r {
+				r[i].Convicts = true
+			}
+			return true
+		}
+	}
+	return false
+}
+
+// Convicted reports whether the request has been found to be poisonous.
+func (r Record) Convicted() bool {
+	return len(r.Where(func(s wire.Strike) bool { return s.Convicts })) > 0
+}
+
+// Certain leaves out the holders that are only silent or stuck.
+func (r Record) Certain() Record {
+	return slices.DeleteFunc(slices.Clone(r), func(s strike) bool { return s.Call == 0 && !s.gone() })
+}
+
+func (s strike) gone() bool { return s.holder == nil || s.holder.Verdict == Gone }
+
+// Barred reports whether the request may not run again: it is poisonous, or has cost all the processes that it may.
+func (r Record) Barred() bool {
+	costly := slices.DeleteFunc(slices.Clone(r), func(s strike) bool { return s.Call != 0 && !s.gone() })
+	return r.Convicted() || slices.ContainsFunc(costly, func(s strike) bool { return costly.Spent(s.Stage) })
+}
+
+// Strikes returns the record as other gateways are told it.
+func (r Record) Strikes() (strikes []wire.Strike) {
+	for _, s := range r {
+		strikes = append(strikes, s.Strike)
+	}
+	return strikes
+}

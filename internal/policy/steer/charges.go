@@ -1,0 +1,183 @@
+package steer
+
+import (
+	"fmt"
+	"math"
+	"slices"
+	"time"
+
+	"fernhollow.example/baton/internal/policy/health"
+	"fernhollow.example/baton/internal/protocol/owner"
+	"fernhollow.example/baton/internal/protocol/wire"
+	"fernhollow.example/baton/internal/runtime/clock"
+	"fernhollow.example/baton/model"
+)
+
+// This file makes the strikes against a request outlast its generation, so that a resume or a retry
+// at any gateway goes on from them.
+
+const (
+	// The strikes against a prompt are remembered for chargeTime, and those of at most maxCharged prompts.
+	chargeTime = 10 * time.Minute
+	maxCharged = 1 << 16
+	// relays is how many holders pass a charge on to the other gateways.
+	relays = 3
+)
+
+// charges are the strikes against each prompt of each client.
+type charges struct {
+	byRequest map[wire.Key]*charged
+	order     []wire.Key
+	unsent    []*wire.Charge
+	left      []leftCall
+}
+
+// leftCall is a call that a generation may have been in when it ended early. It is a strike if it never returns.
+type leftCall struct {
+	plan   *plan
+	holder *health.Holder
+	length int
+	// by is when the holder has surely heard of the ending.
+	by clock.Time
+}
+
+type charged struct {
+	record health.Record
+	until  clock.Time
+}
+
+func (c *charges) of(request wire.Key, now clock.Time) health.Record {
+	if entry := c.byRequest[request]; entry != nil && now < entry.until {
+		return entry.record
+	}
+	return nil
+}
+
+// apply adds some strikes to those against a request, or withdraws them. Nothing but time lifts a bar.
+func (c *charges) apply(request wire.Key, strikes health.Record, withdrawn bool, now clock.Time) {
+	record := c.of(request, now)
+	if withdrawn {
+		if len(record) > 0 && !record.Barred() {
+			c.byRequest[request].record = record.Without(strikes)
+		}
+		return
+	}
+	for len(c.order) > 0 && (len(c.order) >= maxCharged || len(c.of(c.order[0], now)) == 0) {
+		delete(c.byRequest, c.order[0])
+		c.order = c.order[1:]
+	}
+	if c.byRequest[request] == nil {
+		c.order = append(c.order, request)
+	}
+	c.byRequest[request] = &charged{record.Merge(strikes), now + chargeTime}
+}
+
+// charge applies strikes here, and has the other gateways told.
+func (s *Gateway) charge(request wire.Key, strikes health.Record, withdrawn bool, now clock.Time) {
+	s.charges.apply(request, strikes, withdrawn, now)
+	s.charges.unsent = append(s.charges.unsent, &wire.Charge{Request: request, Strikes: strikes.Strikes(), Withdrawn: withdrawn})
+}
+
+func (s *Gateway) takeCharge(m *wire.Charge, now clock.Time) {
+	var strikes health.Record
+	for _, strike := range m.Strikes {
+		strikes = strikes.With(strike, s.health.Instance(strike.Instance), now)
+	}
+	s.charges.apply(m.Request, strikes, m.Withdrawn, now)
+}
+
+// sendCharges gives the news to a few holders. If none answers, it keeps it for later.
+func (s *Gateway) sendCharges(now clock.Time) {
+	unsent, listed, told := s.charges.unsent, s.view.listed, 0
+	if len(unsent) == 0 || len(listed) == 0 {
+		return
+	}
+	start := s.config.Random.IntN(len(listed))
+	for i := 0; i < len(listed) && told < relays; i++ {
+		if l := listed[(start+i)%len(listed)]; l.Verdict <= health.Broken {
+			told++
+			for _, m := range unsent {
+				s.Advise(&l.peer, m, now)
+			}
+		}
+	}
+	if told > 0 {
+		s.charges.unsent = nil
+	}
+}
+
+// streamOf is as in wire.Strike.
+func streamOf(sampling model.Sampling) uint64 { return wire.Key{}.Next(fmt.Append(nil, sampling))[0] }
+
+// priorStrikes returns the record that a request begins with, or an error if that bars it. A new request
+// answers for all with its prompt, since a retry has another seed. One that was accepted answers only for itself.
+func (s *Gateway) priorStrikes(r *owner.Request, now clock.Time) (health.Record, error) {
+	record := s.charges.of(r.Names.Request, now).Ahead(len(r.Prompt) + len(r.Seen))
+	if r.Resumed || r.Earlier.Generation != 0 || len(r.Seen) > 0 {
+		record = record.Where(func(strike wire.Strike) bool { return strike.Stream == streamOf(r.Sampling) })
+	}
+	switch {
+	case record.Convicted():
+		return nil, fmt.Errorf("%w, as it did a short while ago", owner.ErrPoisonous)
+	case record.Barred():
+		return nil, fmt.Errorf("%w wherever this request was tried, a short while ago", owner.ErrModel)
+	}
+	return record, nil
+}
+
+// recordOf returns the strikes that a generation has yet to get past. If its client has resumed it,
+// some may have been made elsewhere since it began here.
+func (s *Gateway) recordOf(g *owner.Generation, now clock.Time) health.Record {
+	p := planOf(g)
+	elsewhere := s.charges.of(p.request, now).Where(func(strike wire.Strike) bool { return strike.Stream == streamOf(p.sampling) })
+	return elsewhere.Merge(p.record).Ahead(g.Length())
+}
+
+// dropPassedStrikes withdraws the strikes that a generation has got past.
+func (s *Gateway) dropPassedStrikes(p *plan, length int, now clock.Time) {
+	ahead := p.record.Ahead(length)
+	if passed := p.record.Without(ahead); len(passed) > 0 && len(s.charges.of(p.request, now)) > 0 {
+		s.charge(p.request, passed, true, now)
+	}
+	p.record = ahead
+}
+
+// closeRecord leaves the strikes of a generation that did not complete for its resume or its retry.
+func (s *Gateway) closeRecord(g *owner.Generation, err error, now clock.Time) {
+	p := planOf(g)
+	if err == nil {
+		s.dropPassedStrikes(p, math.MaxInt, now)
+		return
+	}
+	s.dropPassedStrikes(p, g.Length(), now)
+	if len(p.record) > 0 {
+		s.charge(p.request, p.record, false, now)
+	}
+	for stage := 0; stage < s.config.Spec.Stages && g.Routed(); stage++ {
+		if b := g.Current(stage); !b.Lost() {
+			h := holderOf(b.Peer())
+			s.charges.left = append(s.charges.left, leftCall{p, h, g.Length(), now + 2*s.health.Permit(h)})
+		}
+	}
+}
+
+// followLeftCalls charges a request with the holders that fail just as its client hangs up.
+func (s *Gateway) followLeftCalls(now clock.Time) {
+	s.charges.left = slices.DeleteFunc(s.charges.left, func(c leftCall) bool {
+		h, p := c.holder, c.plan
+		stuck := h.Report.Running > wire.LongCall
+		switch {
+		case h.FreeAt() > c.by || h.Leaving || now-c.by > wire.HopelessCall:
+			return true
+		case !stuck && h.Verdict < health.Suspect:
+			return false
+		}
+		strike := wire.Strike{
+			Instance: h.Instance, Stage: h.Stage, Stream: streamOf(p.sampling), Length: c.length, Alone: p.record.Trial(h.Stage).Alone, Stuck: stuck,
+		}
+		if !p.record.FailedAt(h) {
+			s.charge(p.request, health.Record{}.With(strike, h, now), false, now)
+		}
+		return true
+	})
+}

@@ -1,0 +1,88 @@
+package wire
+
+import (
+	"time"
+
+	"fernhollow.example/baton/internal/base/codec"
+)
+
+// This file has the messages that tell a bad request from a bad engine.
+
+const (
+	// LongCall is how long a call of the engine lasts before its holder says which bindings are in it.
+	LongCall = time.Second
+	// HopelessCall is how long it may last before the holder exits. That leaves the generations in it
+	// time to go on elsewhere, or in a restarted process, before they give up at 30 s.
+	HopelessCall = 23 * time.Second
+)
+
+// Trial isolates a generation that may be what made engines fail. The zero value is no trial.
+type Trial struct {
+	// Positions is how many are on trial, from the first on, whether they are rebuilds or steps.
+	// They share no call with others, and each call is announced by [InCall] before it begins.
+	Positions int
+	// Alone gives them calls of their own. Otherwise they may share calls with other generations on
+	// trial, where calls are too slow to make one for each.
+	Alone bool
+}
+
+func (t *Trial) fields(c *codec.Codec) {
+	c.Count(&t.Positions)
+	c.Bool(&t.Alone)
+}
+
+// InCall says that a binding is in a call of the engine that is long, or part of a [Trial].
+type InCall struct {
+	Binding uint64
+	// Steps is the number of bindings in the call, or 0 once the call has returned.
+	Steps int
+}
+
+func (*InCall) kind() uint8 { return kindInCall }
+func (m *InCall) fields(c *codec.Codec) {
+	c.Uint64(&m.Binding)
+	c.Count(&m.Steps)
+}
+
+// Strike is a failure of an engine that a generation may have caused.
+type Strike struct {
+	// Instance is the holder. Call numbers its call that failed, and is 0 if the holder was lost or is stuck.
+	Instance uint64
+	Call     uint32
+	Stage    int
+	// Stream tells generations with one prompt apart, and stays the same in a resume.
+	Stream uint64
+	// Length is that of the generation's history.
+	Length int
+	// Alone means that no other generation can have caused it, Tried that the holder was lost in a call
+	// of a trial, and Stuck that the call did not return.
+	Alone, Tried, Stuck bool
+	// Convicts means that the request has been found to be poisonous.
+	Convicts bool
+}
+
+func strikeFields(c *codec.Codec, s *Strike) {
+	c.Uint64(&s.Instance)
+	c.Uint32(&s.Call)
+	c.Count(&s.Stage)
+	c.Uint64(&s.Stream)
+	c.Count(&s.Length)
+	for _, flag := range []*bool{&s.Alone, &s.Tried, &s.Stuck, &s.Convicts} {
+		c.Bool(flag)
+	}
+}
+
+// Charge spreads the strikes against a request. Its owner sends it to some holders, and they to all other owners.
+type Charge struct {
+	Request Key
+	Strikes []Strike
+	// Withdrawn means that the request has since got past them.
+	Withdrawn bool
+}
+
+func (*Charge) kind() uint8 { return kindCharge }
+func (m *Charge) fields(c *codec.Codec) {
+	keyFields(c, &m.Request)
+	codec.List(c, &m.Strikes, strikeFields)
+	c.Bool(&m.Withdrawn)
+}

@@ -1,0 +1,262 @@
+package sim
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"fernhollow.example/baton/internal/protocol/owner"
+)
+
+// These tests are about slow calls, and about whom to blame when an engine fails.
+
+func countFailed(clients []*client) int {
+	return len(slices.DeleteFunc(slices.Clone(clients), func(c *client) bool { return c.err == nil }))
+}
+
+// retry sends a client's request again as a new one, which gets another seed unless it had chosen one.
+func (s *script) retry(c *client, seed uint64) *client {
+	request := c.request
+	request.Seen, request.Earlier, request.Sampling.Seed = nil, owner.Whereabouts{}, seed
+	return s.send(100*time.Millisecond, request)
+}
+
+func TestSlowCallIsWaitedForWhileOthersMove(t *testing.T) {
+	for _, length := range []time.Duration{2 * time.Second, 6 * time.Second, 20 * time.Second} {
+		s := newScript(t)
+		s.crowd(12, 300)
+		slow := s.at(s.clients[0], 1)
+		here := slices.DeleteFunc(slices.Clone(s.clients), func(c *client) bool { return s.at(c, 1) != slow })
+		slow.engine.stuckFor = length
+		s.await("the call", func() bool { return slow.engine.stuckFor == 0 })
+		inCall, _ := slow.job.Size()
+		f := s.finish()
+		waited := len(slices.DeleteFunc(slices.Clone(here), func(c *client) bool { return c.longestWait < 1500*time.Millisecond }))
+		measured(t, "a call of %v had %d of %d streams; %d waited for it, %d steps redone", length, inCall, len(here), waited, f.RedoneSteps)
+		s.expect(inCall < len(here) && waited == inCall, "want only the streams in the call to wait")
+		s.expect(f.RedoneSteps == 0 && s.exits == 0, "%d steps were redone, and %d processes exited", f.RedoneSteps, s.exits)
+	}
+}
+
+func TestEnginesThatAllCompileServeWithoutAnExit(t *testing.T) {
+	for _, n := range []int{1, 3} {
+		s := newScript(t, replicas(n))
+		for _, p := range s.processes {
+			if p.holder != nil && p.info.Stage == 1 {
+				p.engine.stuckFor = 20 * time.Second
+			}
+		}
+		for i := range 10 {
+			s.newClient(time.Duration(i)*time.Second, 20, 20)
+		}
+		f := s.finish()
+		s.expect(f.RedoneSteps == 0 && s.exits == 0, "%d steps were redone, and %d processes exited", f.RedoneSteps, s.exits)
+	}
+}
+
+func TestHopelessCallEndsItsHolderBeforeItsStepsMove(t *testing.T) {
+	for _, n := range []int{1, 3} {
+		s := newScript(t, replicas(n))
+		c := s.streaming(10)
+		hung, began := s.at(c, 1), s.now
+		hung.engine.hangsNext = true
+		s.await("a move", func() bool { return s.at(c, 1) != hung })
+		s.expect(hung.dead && s.now-began > 20*time.Second, "it moved after %v, and its holder is dead: %v", s.now-began, hung.dead)
+		s.finish()
+	}
+}
+
+func TestSlowCallsAreNotHeldAgainstARequest(t *testing.T) {
+	s := newScript(t, replicas(8))
+	s.crowd(16, 20)
+	s.awaitClients()
+	c := s.request(10, 20)
+	for range 2 * maxCasualties { // an impatient client, with very bad luck
+		s.at(c, 1).engine.stuckFor = 3 * time.Second
+		s.runFor(2500 * time.Millisecond)
+		c.cancel()
+		s.runFor(4 * time.Second)
+		c = s.retry(c, c.request.Sampling.Seed)
+		s.await("an answer", func() bool { return c.done || c.stream != nil && c.stream.route != nil })
+		if c.done {
+			break
+		}
+	}
+	s.verdict()
+	measured(t, "the last try ended with %v", c.err)
+	s.expect(c.err == nil, "slow calls were held against it")
+}
+
+// A double fault is aimed where it does most harm: the second part strikes whichever holder has taken
+// over a stream from the first, at a random moment of that repair.
+func TestDoubleFaultsConvictNobody(t *testing.T) {
+	loseMachine := func(silent bool) fault {
+		return func(w *world, victim *process) func() {
+			for _, p := range w.processes {
+				if p.holder != nil && p.info.Host == victim.info.Host {
+					w.crash(p, betweenTurns, silent, false)
+				}
+			}
+			return nil
+		}
+	}
+	slowCall := func(w *world, p *process) func() {
+		p.engine.stuckFor = between(w.random, time.Second, 10*time.Second)
+		return nil
+	}
+	faults := []fault{kill, kill, powerCut, pause, loseMachine(false), loseMachine(true), slowCall, failModel, breakModel, flakyModel}
+	failures, struckTwice := 0, 0
+	for seed := range uint64(1000) {
+		s := newSeededScript(t, seed, func(s *setup) {
+			s.hosts, s.vouches, s.cost = 3, seed%4 > 0, 100*time.Microsecond
+			s.device.callCost = []time.Duration{0, 5 * time.Millisecond, 40 * time.Millisecond}[seed%3]
+			if seed%5 < 2 {
+				standbys(s)
+			}
+		})
+		for range 6 {
+			s.newClient(0, 10, 12)
+		}
+		s.await("tokens", func() bool {
+			return !slices.ContainsFunc(s.clients, func(c *client) bool { return len(c.request.Seen) < 2 })
+		})
+		c, stage := oneOf(s.random, s.clients...), s.random.IntN(s.stages)
+		first := s.at(c, stage)
+		oneOf(s.random, faults...)(s.world, first)
+		s.runUntil(12*time.Second, func() bool { return c.done || s.at(c, stage) != first })
+		if !c.done {
+			tokens := len(c.request.Seen)
+			second := s.at(c, stage)
+			s.runFor(s.upTo(s.upTo(5*time.Millisecond + 3*s.device.callCost)))
+			oneOf(s.random, faults...)(s.world, second)
+			if len(c.request.Seen) == tokens {
+				struckTwice++
+			}
+		}
+		s.awaitClients()
+		for _, c := range s.clients {
+			if c.err != nil {
+				failures++
+				t.Errorf("seed %d: client %d ended with: %v", seed, c.number, c.err)
+			}
+		}
+		s.expect(len(s.problems) == 0, "seed %d: %q", seed, s.problems)
+	}
+	measured(t, "%d requests failed; in %d of 1000 runs a stream met both faults with no token between", failures, struckTwice)
+	if struckTwice < 500 {
+		t.Error("too few to show anything")
+	}
+}
+
+func TestLostMachinesConvictNobody(t *testing.T) {
+	s := newScript(t, replicas(8), func(s *setup) { s.hosts, s.device.callCost = 8, 20*time.Millisecond })
+	c := s.streaming(200)
+	for range maxCasualties {
+		victim := s.at(c, 1)
+		s.await("a call", func() bool { return victim.working })
+		s.runFor(5 * time.Millisecond)
+		for _, p := range s.processes {
+			if p.holder != nil && p.info.Host == victim.info.Host {
+				s.crash(p, betweenTurns, false, false)
+			}
+		}
+		s.await("a move", func() bool { return c.done || s.at(c, 1) != victim })
+	}
+	s.verdict()
+	measured(t, "it ended with %v", c.err)
+	s.expect(!errors.Is(c.err, owner.ErrPoisonous), "it was convicted")
+}
+
+func TestBadRequestEndsAtMostFourProcesses(t *testing.T) {
+	places := map[string]int{"prompt": 20, "token": 85, "rebuild": 60}
+	// What the client does after each process that it has ended or hung.
+	habits := map[string]func(*script, *client) *client{
+		"waits":   func(_ *script, c *client) *client { return c },
+		"resumes": func(_ *script, c *client) *client { c.resume(); return c },
+		"retries": func(s *script, c *client) *client {
+			c.cancel()
+			if len(c.request.Seen) > 0 { // another seed would give other tokens, with no poison in them
+				return s.retry(c, c.request.Sampling.Seed)
+			}
+			return s.retry(c, uint64(s.random.Uint32()))
+		},
+	}
+	for place, position := range places {
+		for habit, react := range habits {
+			for name, effect := range map[string]effect{"exits": exits, "hangs": hangs} {
+				t.Run(fmt.Sprint(place, " ", name, ", client ", habit), func(t *testing.T) {
+					poisonAmongOthers(t, position, place == "rebuild", effect, react)
+				})
+			}
+		}
+	}
+}
+
+func poisonAmongOthers(t *testing.T, position int, onlyRebuild bool, effect effect, react func(*script, *client) *client) {
+	s := newScript(t, replicas(8), func(s *setup) { s.gateways, s.stateIgnoresSampling = 2, true })
+	s.crowd(16, 1500)
+	c := s.newClient(0, 80, 400)
+	first := c
+	if onlyRebuild {
+		s.awaitTokens(c, 30)
+		s.kill(s.at(c, 1))
+	}
+	bad := s.poison(c, 1, position, effect)
+	for began := s.now; s.now-began < 2*time.Minute; {
+		before := bad.strikes
+		s.runUntil(30*time.Second, func() bool { return c.done || bad.strikes > before })
+		if effect == hangs {
+			s.runFor(3 * time.Second) // a client's timeout
+		}
+		if c.done {
+			c = s.retry(c, first.request.Sampling.Seed)
+			s.runFor(time.Second)
+		} else {
+			s.runFor(2 * s.latency)
+			c = react(s, c)
+		}
+	}
+	s.awaitClients()
+	others := s.clients[:16]
+	measured(t, "%d processes ended; %d others failed; the last try ended with: %v", bad.strikes, countFailed(others), c.err)
+	s.expect(bad.strikes <= maxCasualties && s.exits <= maxCasualties, "it ended %d processes, and %d exited", bad.strikes, s.exits)
+	s.expect(c.refused && countFailed(others) == 0, "want it refused, and the others served")
+}
+
+func TestBanSparesAnAcceptedStream(t *testing.T) {
+	s := newScript(t, replicas(4), func(s *setup) { s.gateways = 2 })
+	good := s.request(50, 600)
+	s.awaitTokens(good, 1)
+	bad := s.retry(good, good.request.Sampling.Seed+1)
+	s.poison(bad, 1, 300, blamesStep) // beyond where the other resumes
+	good.hangUp(0)
+	s.await("the ban", func() bool { return bad.done })
+	again := s.retry(bad, 7)
+	s.after(time.Second, good.connect)
+	s.verdict()
+	s.expect(errors.Is(bad.err, owner.ErrPoisonous) && errors.Is(again.err, owner.ErrPoisonous), "it ended with %v, and then with %v", bad.err, again.err)
+	s.expect(good.err == nil, "an innocent stream with the same prompt ended with: %v", good.err)
+}
+
+func TestBadRequestsStopNoHealthyStage(t *testing.T) {
+	for _, n := range []int{1, 3} {
+		for _, effect := range []effect{failsCall, blamesStep, panics} {
+			s := newScript(t, replicas(n))
+			for i := range 40 {
+				s.poison(s.newClient(time.Duration(i)*time.Second, 3, 5), 1, 0, effect)
+			}
+			good := s.newClient(40*time.Second, 10, 5)
+			s.verdict()
+			s.expect(s.exits == 0 && good.err == nil, "%d healthy stages exited, and a good request ended with %v", s.exits, good.err)
+			want := owner.ErrPoisonous
+			if n == 1 { // with no peer to compare it to, the engine may be at fault
+				want = owner.ErrModel
+			}
+			for _, c := range s.clients[:40] {
+				s.expect(errors.Is(c.err, want), "with %d replicas, a bad request ended with %v", n, c.err)
+			}
+		}
+	}
+}
