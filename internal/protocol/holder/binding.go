@@ -30,6 +30,7 @@ type binding struct {
 	yielding, yielded bool
 	dropped           bool
 	pagingOut, paged  bool // see memory.go
+	stateless         bool // see handBack
 	queuedAt          clock.Time
 	pins              int // jobs that need the state
 	room              int // the positions that memory is claimed for
@@ -215,7 +216,7 @@ func (h *Holder) matches(b *binding, mark *wire.Mark, now clock.Time) bool {
 // owes reports whether a binding cannot hand back yet. Either it has inputs that an heir could not get,
 // since its source may have no log of them, or outputs that it may not release and an heir would compute again.
 func (h *Holder) owes(b *binding) bool {
-	return !h.sourceCopiesLog && b.log.Len() < b.sourceFrom || b.replaying()
+	return !h.sourceCopiesLog && b.log.Len() < b.sourceFrom && !b.stateless || b.replaying()
 }
 
 // takeYield gives a binding up if it would otherwise wait for inputs that cannot come.
@@ -228,11 +229,13 @@ func (h *Holder) takeYield(b *binding, m *wire.Yield, now clock.Time) {
 	h.finishYield(b)
 }
 
-// finishYield hands a binding back if that was asked for, and the model is not running it.
+// finishYield hands a binding back, once the model is not running it, if that was asked for or it has
+// an input and no state.
 func (h *Holder) finishYield(b *binding) {
+	b.yielding = b.yielding || b.stateless && b.log.Len() < b.in.Cursor
 	if b.yielding && !b.yielded && !b.stepping && b.owner != nil && !h.owes(b) {
 		b.yielded = true
-		h.coder.Send(b.owner.link, &wire.Yielded{Binding: b.id, Length: b.finalLength()})
+		h.coder.Send(b.owner.link, &wire.Yielded{Binding: b.id, Length: b.finalLength(), Stateless: b.stateless})
 		h.release(b)
 	}
 }
@@ -272,6 +275,9 @@ func (h *Holder) retire(b *binding, now clock.Time) {
 	b.in.Seal(&h.coder)
 	h.count(b, -1, now)
 	h.byID.Delete(b.id)
+	if h.memory.victim == b && !b.pagingOut {
+		h.memory.victim, h.memory.retry = nil, true
+	}
 	if i := slices.Index(b.owner.parked, b); i >= 0 { // another owner may take it over
 		b.owner.parked, b.queued = slices.Delete(b.owner.parked, i, i+1), false
 	}
@@ -286,6 +292,7 @@ func (h *Holder) drop(b *binding, now clock.Time) {
 		h.retire(b, now)
 	}
 	b.dropped = true
+	h.record(audit.Freed, b, 0, 0, 0, now)
 	last := h.bindings[len(h.bindings)-1]
 	h.bindings[b.index], last.index = last, b.index
 	h.bindings = slices.Delete(h.bindings, len(h.bindings)-1, len(h.bindings))

@@ -20,7 +20,7 @@ import (
 // logStart is the first position whose output the binding has, or will have without being rebuilt.
 func (h *Holder) logStart(b *binding) int {
 	switch {
-	case h.copiesLog:
+	case h.copiesLog && !b.stateless:
 		return 0
 	case b.paged:
 		return b.log.First()
@@ -31,7 +31,7 @@ func (h *Holder) logStart(b *binding) int {
 // canServe drops a binding and returns false if a reader needs outputs that are gone, or has different ones.
 func (h *Holder) canServe(b *binding, f *feed, now clock.Time) bool {
 	if !f.copying && max(f.Next(), f.has) < h.logStart(b) {
-		h.giveUp(b, wire.Unreadable, now)
+		h.giveUp(b, wire.LogGone, now)
 		return false
 	}
 	return h.matches(b, &f.consumed, now)
@@ -109,7 +109,7 @@ func (h *Holder) copyable(b *binding, f *feed) int {
 // forgetLog frees a log's blocks below a position.
 func (h *Holder) forgetLog(b *binding, below int) {
 	first := b.log.First()
-	if b.paged {
+	if b.paged && !b.stateless {
 		return
 	}
 	b.log.Forget(below)

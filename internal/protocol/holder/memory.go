@@ -23,7 +23,7 @@ type memory struct {
 	claimed     int64
 	waiting     []*binding // for memory, in order
 	spares      []*binding // that wait for memory to come free
-	victim      *binding   // being paged out, since pagingSince
+	victim      *binding   // making way, since pagingSince
 	pagingSince clock.Time
 	steppedAt   clock.Time // when the engine last ran any steps
 	retry       bool
@@ -108,6 +108,10 @@ func (h *Holder) setClaim(b *binding, room int, bytes int64) {
 
 // lowerClaim gives back the memory of the outputs that a binding's log has lost.
 func (h *Holder) lowerClaim(b *binding) {
+	if b.stateless {
+		h.freeState(b)
+		return
+	}
 	h.setClaim(b, b.room, min(b.claimed, h.bytesOf(b, b.room)))
 	if b.role == wire.Current && b.owner != nil {
 		h.reserve(b, true)
@@ -119,7 +123,7 @@ func (b *binding) needs() int { return max(b.log.Len()+1, b.loadTo) }
 
 // claim gets memory for a binding's first positions, and for all that it is known to need.
 func (h *Holder) claim(b *binding, positions int, now clock.Time) bool {
-	if positions <= b.room {
+	if positions <= b.room || b.stateless {
 		return true
 	}
 	if b.room == 0 && b.role == wire.Current && len(h.memory.waiting) > 0 && h.memory.waiting[0] != b {

@@ -11,7 +11,7 @@ import (
 )
 
 // This file has generations take turns when they do not all fit. The one that has been in memory
-// longest makes way. It is paged out to the store or, if the disk cannot take it, computed again.
+// longest makes way. It is paged out to the store or, if the disk cannot take it, rebuilt later: see handback.go.
 
 const (
 	// A turn lasts residencePerByte of the generation's size, so that swapping takes a small part of the time.
@@ -46,7 +46,10 @@ func (h *Holder) grantMemory(now clock.Time) {
 }
 
 func (h *Holder) makeWay(waiting *binding, now clock.Time) {
-	if h.memory.victim != nil {
+	if victim := h.memory.victim; victim != nil {
+		if !victim.pagingOut {
+			h.awaitToken(victim, now)
+		}
 		return
 	}
 	spills := h.store.Spills(now) && !h.store.Behind(now)
@@ -63,14 +66,26 @@ func (h *Holder) makeWay(waiting *binding, now clock.Time) {
 			h.displace(now)
 		}
 	case now-victim.residentAt < h.residence(victim, spills, now-waiting.queuedAt):
-	case spills:
-		victim.pagingOut, h.memory.victim, h.memory.pagingSince = true, victim, now
+	default:
+		victim.pagingOut, h.memory.victim, h.memory.pagingSince = spills, victim, now
 		h.stats.PagedOut++
-		h.finishPagingOut(now)
-	case !victim.stepping: // its memory could not go, and its owner would not learn how the call ended
-		h.stats.PagedOut++
-		h.giveUp(victim, wire.Displaced, now)
+		if spills {
+			h.finishPagingOut(now)
+		} else {
+			h.endTurn(victim)
+			h.awaitToken(victim, now)
+		}
 	}
+}
+
+// stopPagingOut lets a binding go on with the state that it still has.
+func (h *Holder) stopPagingOut(b *binding, now clock.Time) {
+	if h.memory.victim == b {
+		h.memory.victim, h.memory.retry = nil, true
+	}
+	b.pagingOut = false
+	h.stopSaving(b, now)
+	h.schedule(b, now)
 }
 
 // longestResident returns the next binding to make way, or nil.
@@ -79,8 +94,8 @@ func (h *Holder) longestResident(waiting *binding, spills bool, now clock.Time) 
 		if b.owner == nil || b.role != wire.Current || b.room == 0 || b == waiting || b.loading() || b.paged || b.yielding {
 			continue
 		}
-		// A rebuild would be wasted unless a token has gone round since, which its second step shows.
-		if !spills && b.log.Len() < max(b.turnFrom, b.target)+2 {
+		// A rebuild would be wasted unless a step has followed it.
+		if !spills && b.log.Len() < max(b.turnFrom+1, b.resume+1, b.known) {
 			b.startingAt = now
 			continue
 		}
@@ -115,13 +130,14 @@ func (h *Holder) residence(b *binding, spills bool, waited time.Duration) time.D
 }
 
 // displace is for when no turn can end, since those that have the memory wait for other stages. Every
-// holder gives up the same generations, those with the highest ids, or two could each hold one stage
+// holder favours the same generations, those with the lowest ids, or two could each hold one stage
 // and wait for another.
 func (h *Holder) displace(now clock.Time) {
 	first := slices.MinFunc(h.memory.waiting, func(a, b *binding) int { return cmp.Compare(a.generation, b.generation) })
-	last := first
+	var last *binding
 	for _, b := range h.bindings {
-		if (b.claimed > 0 || len(b.stored) > 0) && b.generation > last.generation && b.owner != nil {
+		holds := (b.claimed > 0 || len(b.stored) > 0) && b.owner != nil && !b.stateless
+		if holds && b != first && (last == nil || b.generation > last.generation) {
 			last = b
 		}
 	}
@@ -129,8 +145,8 @@ func (h *Holder) displace(now clock.Time) {
 	at := slices.Index(waiting, first)
 	copy(waiting[1:], waiting[:at])
 	waiting[0] = first
-	if last != first && !last.stepping && first.owner != nil && !h.claim(first, first.needs(), now) {
-		h.giveUp(last, wire.Full, now)
+	if last != nil && first.owner != nil && !h.claim(first, first.needs(), now) {
+		h.handBack(last, now)
 	}
 }
 
@@ -141,10 +157,10 @@ func (h *Holder) finishPagingOut(now clock.Time) {
 	case b == nil:
 	case b.dropped:
 		h.memory.victim = nil
+	case !b.pagingOut: // its owner ends its turn
 	case b.saving != nil && b.saving.heldUp && now-h.memory.pagingSince > max(store.SlowRead, h.rebuildTime(b)):
-		h.memory.victim = nil
 		h.store.RestDisk(now)
-		h.giveUp(b, wire.Displaced, now)
+		h.stopPagingOut(b, now)
 	case b.saving == nil && b.pins == 0: // a step or an import may still add to the log
 		b.saving = &saving{end: b.log.Len(), awaited: true}
 		for range (b.log.Len() + h.chunkPositions - 1) / h.chunkPositions {
@@ -156,12 +172,10 @@ func (h *Holder) finishPagingOut(now clock.Time) {
 	case b.saving != nil && b.saving.next == b.saving.end && b.pins == 0:
 		b.stored, b.fetched, b.loadFrom, b.loadTo = b.saving.chunks, 0, 0, b.saving.end
 		b.saving, b.pagingOut, b.paged, h.memory.victim = nil, false, b.loadTo > 0, nil
-		h.closeState(b)
 		if !h.isLast() { // tokens take no room, and a takeover reads them
 			b.log.Forget(b.sent())
 		}
-		checksums := int64(2 * wire.SumBytes * b.log.Len())
-		h.setClaim(b, 0, h.heldBy(b)+checksums)
+		h.freeState(b)
 		h.schedule(b, now)
 	}
 }
@@ -169,7 +183,7 @@ func (h *Holder) finishPagingOut(now clock.Time) {
 // isWanted reports whether anything waits for a paged binding to come back.
 func (b *binding) isWanted() bool {
 	lacks := func(f *feed) bool { return f.catchUp || !f.copying && f.Next() < b.log.First() }
-	return b.room > 0 || b.log.Len() < b.in.Cursor || b.yielding || slices.ContainsFunc(b.feeds, lacks)
+	return !b.stateless && (b.room > 0 || b.log.Len() < b.in.Cursor || b.yielding || slices.ContainsFunc(b.feeds, lacks))
 }
 
 func (h *Holder) finishPagingIn(t *transfer, parts layout, now clock.Time) {

@@ -19,7 +19,7 @@ import (
 func (h *Holder) earlierSelf(m *wire.Bind) *binding {
 	b := h.byGeneration[m.Earlier]
 	switch {
-	case b == nil || b.tag != m.Tag || b.consumed.Length > 0 || b.known > m.Known || b.received() == 0:
+	case b == nil || b.tag != m.Tag || b.consumed.Length > 0 || b.known > m.Known:
 		return nil
 	case m.Role == wire.Current:
 		return b
@@ -42,6 +42,7 @@ func (h *Holder) detach(b *binding, now clock.Time) {
 	if !b.pagingOut {
 		h.stopSaving(b, now)
 	}
+	h.record(audit.Freed, b, 0, 0, 1, now)
 	delete(h.byGeneration, b.generation)
 	b.yielding, b.yielded, b.announced, b.sealing, b.undecided = false, false, false, nil, nil
 	b.resume, b.limit, b.released, b.target = 0, 0, 0, 0
@@ -50,6 +51,10 @@ func (h *Holder) detach(b *binding, now clock.Time) {
 
 // takeOver starts a detached binding in its new generation. The earlier one began with a history of oldKnown.
 func (h *Holder) takeOver(b *binding, m *wire.Bind, oldKnown int, now clock.Time) {
+	if b.received() == 0 {
+		h.startFromStore(b, m, now)
+		return
+	}
 	b.in.Cursor = min(b.computed(), max(b.known-1, m.Limit))
 	b.cold = b.cold && b.log.Len() == 0 && b.fetched == 0
 	h.reblank(b, min(oldKnown-1, b.log.Len()))

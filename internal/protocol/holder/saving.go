@@ -4,7 +4,6 @@ import (
 	"slices"
 
 	"fernhollow.example/baton/internal/protocol/store"
-	"fernhollow.example/baton/internal/protocol/wire"
 	"fernhollow.example/baton/internal/runtime/clock"
 )
 
@@ -46,8 +45,11 @@ func (h *Holder) startSave(b *binding, most int, now clock.Time) {
 	case s.heldUp:
 		h.store.Flush(now)
 		h.turns.heldUp, h.unflushed = append(h.turns.heldUp, b), true
-	case b.pagingOut && !spills, !b.pagingOut && (!fits || !spills && h.free() < bytes):
-		h.giveUp(b, wire.Displaced, now)
+	case b.pagingOut && !spills:
+		h.stopPagingOut(b, now)
+	case !b.pagingOut && (!fits || !spills && h.free() < bytes):
+		h.stopSaving(b, now)
+		h.finishRetiring(b, now)
 	default:
 		for _, c := range chunks {
 			h.store.Allocate(c)

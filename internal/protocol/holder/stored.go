@@ -79,7 +79,7 @@ func (h *Holder) noteReuse(b *binding, earlier bool, now clock.Time) {
 		h.config.Audit.Record(event)
 	}
 	if b.role == wire.Current {
-		h.coder.Send(b.owner.link, &wire.Reused{Binding: b.id, Length: b.in.Cursor, Earlier: earlier})
+		h.coder.Send(b.owner.link, &wire.Reused{Binding: b.id, Length: b.in.Cursor, Inherited: b.received(), Earlier: earlier})
 	}
 }
 
@@ -200,13 +200,14 @@ func (h *Holder) giveUpOnSlowReads(now clock.Time) {
 			h.giveUpReading(b, now)
 		}
 	}
-	h.fetching = slices.DeleteFunc(h.fetching, func(b *binding) bool { return b.dropped })
+	h.fetching = slices.DeleteFunc(h.fetching, func(b *binding) bool { return b.dropped || b.stateless })
 }
 
 func (h *Holder) giveUpReading(b *binding, now clock.Time) {
 	if b.paged {
 		h.store.RestDisk(now) // or it might be paged out again before it has had a token
-		h.giveUp(b, wire.Displaced, now)
+		b.queued = false
+		h.handBack(b, now)
 	} else {
 		h.giveUp(b, wire.Unreadable, now)
 	}

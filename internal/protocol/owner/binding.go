@@ -16,6 +16,7 @@ type slot struct {
 	// reused is how many positions the first binding began with. continues means that they were
 	// those of the generation's earlier self, of which the earlier standby is a copy.
 	reused    int
+	inherited int // see wire.Reused
 	continues bool
 	adopted   bool // that standby has been asked for
 }
@@ -175,15 +176,19 @@ func (o *Owner) unbind(b *Binding, m wire.Unbind, now clock.Time) {
 }
 
 // lose gives up a binding that is fenced and can serve nothing more.
-func (o *Owner) lose(b *Binding, reason string, how Loss, now clock.Time) {
+func (o *Owner) lose(b *Binding, reason string, cause audit.Cause, how Loss, now clock.Time) {
 	g := b.generation
-	o.record(audit.Event{Kind: audit.Lost, Stage: b.stage, Binding: b.id}, g, now)
+	o.recordLoss(b, cause, now)
 	o.forget(b, now)
 	b.phase, b.reason = lost, reason
 	if err := o.config.Policy.Lost(b, how, now); err != nil {
 		o.end(g, err, false, now)
 	}
 	o.config.Policy.Changed(g)
+}
+
+func (o *Owner) recordLoss(b *Binding, cause audit.Cause, now clock.Time) {
+	o.record(audit.Event{Kind: audit.Lost, Stage: b.stage, Binding: b.id, Value: uint64(cause)}, b.generation, now)
 }
 
 func (o *Owner) forget(b *Binding, now clock.Time) {

@@ -101,6 +101,9 @@ type Generation struct {
 	positions  int // the history's length when it is complete
 
 	takenOverAt clock.Time
+	// turnOver is as in wire.TurnOver, and requeuedFrom is the id that it had when it last obeyed.
+	turnOver     bool
+	requeuedFrom uint64
 
 	// Plan is for the policy.
 	Plan any
@@ -244,7 +247,7 @@ func (o *Owner) end(g *Generation, err error, endOfText bool, now clock.Time) {
 	case err == nil:
 		ending, counter, leaves.Keys = audit.Completed, &o.counts.Completed, o.keysToKeep(g)
 	case errors.Is(err, ErrHandedOff):
-		leaves.Linger, leaves.HandedOff = true, true
+		ending, leaves.Linger, leaves.HandedOff = audit.HandedOff, true, true
 	case errors.Is(err, ErrCancelled): // a client that hangs up may be about to resume
 		leaves.Linger, leaves.Keys = g.resumable, o.keysToKeep(g)
 	default:

@@ -7,6 +7,7 @@ import (
 	"fernhollow.example/baton/internal/protocol/link"
 	"fernhollow.example/baton/internal/protocol/wire"
 	"fernhollow.example/baton/internal/runtime/clock"
+	"fernhollow.example/baton/internal/verify/audit"
 )
 
 // Terms are the parts of a permit that are a matter of policy. See wire.Permit.
@@ -176,7 +177,7 @@ func (o *Owner) evict(p *Peer, now clock.Time) []*Binding {
 	o.config.Policy.Evicted(p, now)
 	for _, b := range lost {
 		if b.index >= 0 { // its generation may have failed with the one before
-			o.lose(b, p.reason, Loss{Died: died || hungUp}, now)
+			o.lose(b, p.reason, audit.Gone, Loss{Died: died || hungUp}, now)
 		}
 	}
 	if p.died = false; p.link != nil && p.link.Ended() {

@@ -142,11 +142,14 @@ func (o *Owner) takeReady(b *Binding, m *wire.Ready) {
 
 func (o *Owner) takeReused(b *Binding, m *wire.Reused) {
 	slot := &b.generation.slots[b.stage]
-	b.generation.reused, slot.reused, slot.continues = true, m.Length, m.Earlier
+	b.generation.reused, slot.reused, slot.inherited, slot.continues = true, m.Length, m.Inherited, m.Earlier
 	o.config.Policy.Changed(b.generation)
 }
 
 func (o *Owner) takeYielded(b *Binding, m *wire.Yielded, now clock.Time) {
+	if m.Stateless && b.role == wire.Current {
+		o.HandOver(b.generation, b.stage, reasons[wire.Full], true, now)
+	}
 	if b.phase == yielding {
 		b.phase, b.final, b.leftAt = yielded, m.Length, now
 		o.repair(b.generation, now)
@@ -163,18 +166,27 @@ func (o *Owner) takeSealed(b *Binding, m *wire.Sealed, now clock.Time) {
 
 // reasons say of a holder why it dropped a binding.
 var reasons = map[wire.Cause]string{
-	wire.Full: "it had no room", wire.Displaced: "it had no room", wire.Diverged: "its rebuild diverged",
+	wire.Full: "it had no room", wire.LogGone: "it had forgotten its log", wire.Diverged: "its rebuild diverged",
 	wire.ModelFailed: "its model failed", wire.CutOff: "it was cut off",
 	wire.TakenOver: "its state went to a resume of the request", wire.Unreadable: "its stored state could not be read",
 }
 
+// causeOf puts a holder's word in the record's terms.
+func causeOf(cause wire.Cause) audit.Cause {
+	switch cause {
+	case wire.Full, wire.Unreadable, wire.TakenOver:
+		return audit.GivenUp
+	case wire.LogGone:
+		return audit.LogGone
+	case wire.CutOff:
+		return audit.CutOff
+	default:
+		return audit.CallFailed
+	}
+}
+
 func (o *Owner) takeDropped(b *Binding, m *wire.Dropped, now clock.Time) {
 	g := b.generation
-	if m.Cause == wire.Displaced && b.role == wire.Current {
-		o.record(audit.Event{Kind: audit.Lost, Stage: b.stage, Binding: b.id}, g, now)
-		o.requeue(g, now)
-		return
-	}
 	if m.Cause == wire.TakenOver && b.role == wire.Current {
 		// The resume is coming for the other stages too. If this client still listens, it has made two requests.
 		g.resumed, g.takenOverAt = true, now
@@ -182,17 +194,22 @@ func (o *Owner) takeDropped(b *Binding, m *wire.Dropped, now clock.Time) {
 		return
 	}
 	if m.Cause == wire.Diverged && g.reusing() {
-		o.record(audit.Event{Kind: audit.Lost, Stage: b.stage, Binding: b.id}, g, now)
+		o.recordLoss(b, audit.CallFailed, now)
 		o.startAfresh(g, wire.Unbind{}, now)
 		return
 	}
-	o.lose(b, reasons[m.Cause], Loss{Dropped: m}, now)
+	o.lose(b, reasons[m.Cause], causeOf(m.Cause), Loss{Dropped: m}, now)
 	o.repair(g, now)
 }
 
+// replays reports whether a stage has outputs of an earlier generation that it has yet to release.
+func (g *Generation) replays(s slot) bool { return s.inherited >= g.history.Len() }
+
 // requeue frees a generation's memory at every stage, and has it launched again as accepted work.
+// It is for just after a token, when no step is under way.
 // If it kept the other stages, those that wait for them could not use the one that it has given up.
 func (o *Owner) requeue(g *Generation, now clock.Time) {
-	g.resumed = true
+	id := g.id
 	o.startAfresh(g, wire.Unbind{}, now)
+	g.resumed, g.requeuedFrom = true, id
 }

@@ -89,9 +89,12 @@ func (o *Owner) emit(g *Generation, token model.Token, now clock.Time) {
 	o.counts.Tokens++
 	g.append(token)
 	g.sink.Token(token, now)
-	if g.history.Len() == g.positions {
+	switch {
+	case g.history.Len() == g.positions:
 		o.end(g, nil, false, now)
-	} else {
+	case g.turnOver && !slices.ContainsFunc(g.slots, g.replays):
+		o.requeue(g, now)
+	default:
 		o.pump(g.slots[0].current)
 	}
 }

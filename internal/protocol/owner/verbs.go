@@ -17,7 +17,12 @@ func (o *Owner) Launch(g *Generation, route []*Peer, now clock.Time) {
 	g.id, g.known, g.inSum, g.reused = o.newID(), g.history.Len(), 0, false
 	g.in.Pair, g.in.Cursor = wire.Pair{Reader: g.id}, 0
 	o.byID.Put(g.id, g)
-	o.record(audit.Event{Kind: audit.Began, Count: g.known, Value: uint64(len(g.slots))}, g, now)
+	began := audit.Event{Kind: audit.Began, Count: g.known, Value: uint64(len(g.slots)), Source: g.earlier.Generation}
+	if g.requeuedFrom != 0 {
+		began.Source, began.From = g.requeuedFrom, 1
+	}
+	o.record(began, g, now)
+	g.turnOver, g.requeuedFrom = false, 0
 	for stage, p := range route {
 		b := o.bind(g, stage, p, wire.Bind{Role: wire.Current, Urgent: g.resumed}, now)
 		o.record(audit.Event{Kind: audit.Current, Stage: stage, Binding: b.id}, g, now)
@@ -125,7 +130,7 @@ func (o *Owner) Strand(g *Generation, stage int, now clock.Time) {
 		o.send(b.peer, &wire.Yield{Ref: wire.Ref{Binding: b.id}, CutOff: true}, now)
 	case b.phase == yielded:
 		o.send(b.peer, &wire.Unbind{Ref: wire.Ref{Binding: b.id}}, now)
-		o.lose(b, b.reason, Loss{}, now)
+		o.lose(b, b.reason, audit.CutOff, Loss{}, now)
 		o.repair(g, now)
 	}
 }

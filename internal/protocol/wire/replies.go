@@ -93,6 +93,8 @@ func (m *Report) fields(c *codec.Codec) {
 type Reused struct {
 	Binding uint64
 	Length  int
+	// Inherited is how many inputs it has had, of which those beyond Length must come again.
+	Inherited int
 	// Earlier means that they are those of Bind.Earlier, and not of the store.
 	Earlier bool
 }
@@ -101,6 +103,7 @@ func (*Reused) kind() uint8 { return kindReused }
 func (m *Reused) fields(c *codec.Codec) {
 	c.Uint64(&m.Binding)
 	c.Count(&m.Length)
+	c.Count(&m.Inherited)
 	c.Bool(&m.Earlier)
 }
 
@@ -121,13 +124,21 @@ func (m *Ready) fields(c *codec.Codec) {
 type Yielded struct {
 	Binding uint64
 	Length  int
+	// Stateless says that the holder had no room for the state, and has only the log. It may then come unasked.
+	Stateless bool
 }
 
 func (*Yielded) kind() uint8 { return kindYielded }
 func (m *Yielded) fields(c *codec.Codec) {
 	c.Uint64(&m.Binding)
 	c.Count(&m.Length)
+	c.Bool(&m.Stateless)
 }
+
+// TurnOver asks the owner to free a generation's memory at every stage after its next token, and to launch it again.
+type TurnOver struct{ Ref }
+
+func (*TurnOver) kind() uint8 { return kindTurnOver }
 
 // Sealed says that a reader accepts no more from a source.
 type Sealed struct {
@@ -155,7 +166,7 @@ const (
 	ModelFailed              // the engine returned an error, or panicked
 	TakenOver                // the request was resumed elsewhere
 	Unreadable               // stored positions were damaged, or too slow to read
-	Displaced                // its turn is over, and it is to free its memory at every stage
+	LogGone                  // a reader needs outputs that the log has forgotten
 	CutOff                   // see [Yield]
 )
 

@@ -55,6 +55,7 @@ const (
 	kindCharge
 	kindSecured
 	kindRepeat
+	kindTurnOver
 )
 
 var makers = [...]func() Message{
@@ -66,7 +67,7 @@ var makers = [...]func() Message{
 	kindSealed: maker[Sealed], kindDropped: maker[Dropped], kindLoad: maker[Load],
 	kindBequeath: maker[Bequeath], kindChunk: maker[Chunk],
 	kindReused: maker[Reused], kindInCall: maker[InCall], kindKept: maker[Kept], kindCharge: maker[Charge],
-	kindSecured: maker[Secured], kindRepeat: maker[Repeat],
+	kindSecured: maker[Secured], kindRepeat: maker[Repeat], kindTurnOver: maker[TurnOver],
 }
 
 func maker[T any, P interface {

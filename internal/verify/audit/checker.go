@@ -28,6 +28,7 @@ type Checker struct {
 	processes   []*Process
 	claims      map[string][]claim
 	generations map[uint64]*generation
+	remains     map[uint64]*remains // of generations that were judged, and may be resumed
 	report      Report
 }
 
@@ -40,7 +41,7 @@ type claim struct {
 
 // NewChecker returns a checker with an empty record. Use [Check] for files.
 func NewChecker(options Options) *Checker {
-	return &Checker{options: options, claims: map[string][]claim{}, generations: map[uint64]*generation{}}
+	return &Checker{options: options, claims: map[string][]claim{}, generations: map[uint64]*generation{}, remains: map[uint64]*remains{}}
 }
 
 // AddFault tells of one more injected fault.
@@ -96,13 +97,16 @@ func (c *Checker) Finish(now clock.Time) Report {
 // sweep judges and forgets the generations to which nothing more can happen.
 func (c *Checker) sweep(now clock.Time) {
 	var over []*generation
+	resumed := map[uint64]bool{}
 	for _, g := range c.generations {
+		resumed[g.earlier] = true
 		quiet := now - g.last - c.options.Tolerance
 		owned := g.owner != nil && g.owner.end == never && g.ended == never
 		if !owned && quiet > linger && (quiet > longLinger || !g.held()) {
 			over = append(over, g)
 		}
 	}
+	maps.DeleteFunc(c.remains, func(id uint64, r *remains) bool { return now-r.last > longLinger && !resumed[id] })
 	c.retire(now, over)
 }
 
@@ -111,6 +115,9 @@ func (c *Checker) retire(now clock.Time, over []*generation) {
 	for _, g := range over {
 		delete(c.generations, g.id)
 		(&trial{Checker: c, generation: g, now: now}).run()
+		if g.owner != nil && (g.ended == never || g.ending != Completed) {
+			c.remains[g.id] = g.remains()
+		}
 	}
 }
 

@@ -13,14 +13,15 @@ import (
 // Binding n lives in process n, under the name "n". The owner is process 0, with pid 100.
 type scene struct {
 	*Checker
-	now   clock.Time
-	procs []*Process
+	now        clock.Time
+	generation uint64
+	procs      []*Process
 }
 
 var first = directory.Epoch{Incarnation: 7, Number: 1}
 
 func newScene(options Options) *scene {
-	s := &scene{Checker: NewChecker(options), now: time.Hour}
+	s := &scene{Checker: NewChecker(options), now: time.Hour, generation: 0xabc}
 	for i := range 5 {
 		s.procs = append(s.procs, s.Process(nameOf(i), 100+i))
 		s.do(i, Event{Kind: Claimed, Until: s.now, Name: nameOf(i), Epoch: first})
@@ -35,7 +36,7 @@ func nameOf(process int) string { return string(rune('0' + process)) }
 
 func (s *scene) do(process int, e Event) {
 	s.now += time.Millisecond
-	e.At, e.Generation = s.now, 0xabc
+	e.At, e.Generation = s.now, s.generation
 	s.procs[process].Record(e)
 }
 
@@ -44,8 +45,10 @@ func (s *scene) bind(stage, binding, resume int) {
 	s.do(0, Event{Kind: Current, Stage: stage, Binding: uint64(binding), From: resume})
 }
 
-func (s *scene) lose(stage, binding int) {
-	s.do(0, Event{Kind: Lost, Stage: stage, Binding: uint64(binding)})
+func (s *scene) lose(stage, binding int) { s.loseFor(Gone, stage, binding) }
+
+func (s *scene) loseFor(cause Cause, stage, binding int) {
+	s.do(0, Event{Kind: Lost, Stage: stage, Binding: uint64(binding), Value: uint64(cause)})
 }
 
 func (s *scene) accept(stage, binding, source, position int) {

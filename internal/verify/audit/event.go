@@ -18,12 +18,13 @@ const (
 // Events of an owner. All have Generation.
 const (
 	// Began: a request was accepted, with Count tokens of history. Value is the number of stages.
+	// Source is the generation that it goes on from, or 0. From is 1 if the owner itself had ended that one, for a turn in memory.
 	Began Kind = iota + 16
 	// Placed: Binding was sent to the holder of Name and Epoch, whose instance is Value, for Stage.
 	Placed
 	// Current: Binding became Stage's current binding, with resume point From.
 	Current
-	// Lost: the owner gave Binding up, because its holder failed or was cut off.
+	// Lost: the owner gave Binding up. Value is a [Cause].
 	Lost
 	// Emitted: the token Value took place From in the history and went to the client.
 	Emitted
@@ -42,8 +43,10 @@ const (
 	// Reused: a new binding took its first Count positions from an earlier generation.
 	// That one had had Value inputs, whose outputs the binding may produce with no step of its own.
 	Reused
-	// Dropped: the holder freed Binding.
+	// Dropped: the holder ended Binding.
 	Dropped
+	// Freed: it let go of the state too, so no later resume can take that over. Value is 1 if one just has.
+	Freed
 )
 
 // Events of a reader: a holder, or an owner, for which Binding is 0 and Stage is the number of stages.
@@ -65,6 +68,20 @@ const (
 	Completed Ending = iota
 	Cancelled
 	Failed
+	HandedOff // cancelled by a draining owner, for a resume
+)
+
+// Cause is why a binding was lost.
+type Cause uint64
+
+// The causes.
+const (
+	Unrecorded Cause = iota // as in the records of older versions
+	Gone                    // its process exited, or its permit ran out
+	CutOff                  // its holder could not reach a neighbour
+	CallFailed              // its engine failed a call, or gave a wrong result
+	LogGone                 // a later stage's heir needed outputs that a large log had forgotten
+	GivenUp                 // nothing failed
 )
 
 // Event is one thing that a node did. It is recorded before its effects leave the process.

@@ -12,7 +12,7 @@ func (t *trial) count() {
 		r.Unfinished++
 	case t.ending == Completed:
 		r.Completed++
-	case t.ending == Cancelled:
+	case t.ending == Cancelled || t.ending == HandedOff:
 		r.Cancelled++
 	default:
 		r.Failed++

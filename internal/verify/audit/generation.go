@@ -14,7 +14,10 @@ type generation struct {
 	owner          *Process
 	prompt, stages int
 	began, ended   clock.Time
+	takenOver      clock.Time
 	last           clock.Time
+	earlier        uint64 // the generation that it goes on from
+	requeued       bool
 	ending         Ending
 	endings        int
 	// bindings includes the owner, as the reader of the last stage, with number 0.
@@ -36,6 +39,8 @@ type binding struct {
 	before, after                  *binding
 	resume                         int
 	placed, current, lost, dropped clock.Time
+	freed                          clock.Time
+	cause                          Cause
 	// entries are the holder's events, in its own order.
 	entries []entry
 }
@@ -56,13 +61,16 @@ type entry struct {
 	kind     Kind
 }
 
-func newGeneration(id uint64) *generation { return &generation{id: id, began: never, ended: never} }
+func newGeneration(id uint64) *generation {
+	return &generation{id: id, began: never, ended: never, takenOver: never}
+}
 
 func (g *generation) add(p *Process, e *Event) {
 	g.last = max(g.last, e.At)
 	switch e.Kind {
 	case Began:
 		g.owner, g.began, g.prompt, g.stages = p, e.At, e.Count, int(e.Value)
+		g.earlier, g.requeued = e.Source, e.From == 1
 	case Emitted:
 		g.tokens = append(g.tokens, entry{kind: Emitted, at: e.At, value: e.Value, from: int32(e.From), to: int32(e.From + 1)})
 	case Ended:
@@ -75,10 +83,15 @@ func (g *generation) add(p *Process, e *Event) {
 		g.crown(g.binding(e.Stage, e.Binding), e)
 	case Lost:
 		b := g.binding(e.Stage, e.Binding)
-		b.lost = min(b.lost, e.At)
+		b.lost, b.cause = min(b.lost, e.At), Cause(e.Value)
 	case Dropped:
 		b := g.binding(e.Stage, e.Binding)
 		b.holder, b.dropped = p, e.At
+	case Freed:
+		g.binding(e.Stage, e.Binding).freed = e.At
+		if e.Value == 1 {
+			g.takenOver = min(g.takenOver, e.At)
+		}
 	default:
 		g.addEntry(p, e)
 	}
@@ -117,7 +130,7 @@ func (g *generation) binding(stage int, number uint64) *binding {
 			return b
 		}
 	}
-	b := &binding{stage: stage, number: number, placed: never, current: never, lost: never, dropped: never}
+	b := &binding{stage: stage, number: number, placed: never, current: never, lost: never, dropped: never, freed: never}
 	g.bindings = append(g.bindings, b)
 	return b
 }

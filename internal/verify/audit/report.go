@@ -68,7 +68,7 @@ type Figures struct {
 	Failed      int `json:"failed"`
 	Unfinished  int `json:"unfinished"`
 	Tokens      int `json:"tokens"`
-	// Steps counts positions run as steps. RedoneSteps had been started before, by a lost holder.
+	// Steps counts positions run as steps. RedoneSteps had been started before, by a lost holder or before a resume.
 	Steps       int `json:"steps"`
 	RedoneSteps int `json:"redone_steps"`
 	// LostPositions were held by current bindings when they were lost. RebuiltPositions were

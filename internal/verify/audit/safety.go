@@ -34,6 +34,7 @@ func (t *trial) run() {
 		t.checkTurn(b)
 		t.checkRedone(b)
 	}
+	t.checkResume()
 	t.checkHistory()
 	t.checkEnding()
 	t.checkWaits()
@@ -184,47 +185,6 @@ func (t *trial) checkTurn(b *binding) {
 			t.fail(StepOnce, "%v stepped %v, %v after %v took its place", b, e.span(), e.at-b.replaced(), b.after)
 		}
 	}
-}
-
-// checkRedone: a step starts again only after a loss, and only if no surviving consumer has its
-// result. Any later stage counts as a consumer, since it could not have the position otherwise.
-func (t *trial) checkRedone(b *binding) {
-	first := slices.IndexFunc(b.entries, func(e entry) bool { return e.kind == Stepped })
-	if first < 0 || b.before == nil {
-		return
-	}
-	e, last := b.entries[first], b.reach(Stepped, never)
-	lost, redone := false, e.from
-	for old := b.before; old != nil; old = old.before {
-		lost = lost || old.lost != never
-		reach := old.reach(Stepped, never)
-		if reach > e.from && !lost {
-			t.fail(StepOnce, "%v stepped position %d again, though %v had stepped it and was not lost", b, e.from, old)
-		}
-		redone = max(redone, min(reach, last))
-	}
-	t.report.RedoneSteps += int(redone - e.from)
-	if !t.ownerKnown(b.holder, e.at) {
-		return
-	}
-	for _, reader := range t.bindings {
-		if reader.stage > b.stage && reader.survives(e.at+t.options.Tolerance) &&
-			reader.reach(Accepted, e.at-t.slack(b.holder, reader.holder)) > e.from && !t.cameFromReuse(reader, b.stage, e.from) {
-			t.fail(StepOnce, "%v stepped position %d again, though %v had its result", b, e.from, reader)
-		}
-	}
-}
-
-// cameFromReuse follows a position back from a reader towards a stage. It reports whether a binding
-// on the way had it from an earlier generation, so that it owes nothing to that stage's step.
-func (t *trial) cameFromReuse(reader *binding, stage int, position int32) bool {
-	i := slices.IndexFunc(reader.entries, func(e entry) bool { return (e.kind == Accepted || e.kind == Copied) && e.to > position })
-	if i < 0 {
-		return false
-	}
-	e := reader.entries[i]
-	source, position := t.origins[e.origin].source, max(position, e.from)
-	return source != nil && source.stage > stage && (source.reach(Reused, never) > position || t.cameFromReuse(source, stage, position))
 }
 
 // checkHistory: the owner's history only grows, by tokens that it has accepted, until the end.

@@ -17,7 +17,7 @@ var verbs = map[Kind]string{
 	Accepted: "accepted", Copied: "copied", Fenced: "fenced",
 }
 
-var endings = map[Ending]string{Completed: "completed", Cancelled: "was cancelled", Failed: "failed"}
+var endings = map[Ending]string{Completed: "completed", Cancelled: "was cancelled", Failed: "failed", HandedOff: "was handed off"}
 
 func (b *binding) String() string {
 	if b == nil || b.isOwner() {

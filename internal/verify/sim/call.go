@@ -37,6 +37,7 @@ func (c *call) start() {
 	w.noteHang(p)
 	c.busy, c.idle = p.engine.elapsed()
 	p.callEndsAt = w.now + c.busy + c.idle
+	w.handOffDue(c.busy + c.idle)
 	switch {
 	case p.engine.job.hangs:
 	case p.host == nil:

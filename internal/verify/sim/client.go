@@ -26,6 +26,7 @@ type client struct {
 	request  owner.Request
 	want     []model.Token // nil if the model is not deterministic
 	stream   *stream
+	leaving  *stream // whose gateway drains
 	refusals int
 	// refusedBy is the gateway that last refused it. As the proxy does, it tries another first.
 	refusedBy *process
@@ -175,10 +176,11 @@ func (c *client) resume() {
 // handOff is what a draining gateway does to a stream.
 func (c *client) handOff() {
 	s := c.stream
-	if s == nil || !c.request.Resumable || c.request.Earlier.Generation != s.generation.ID() || !s.generation.Findable() {
+	if s == nil || s.generation == nil || s.gateway.paused || !c.request.Resumable || c.request.Earlier.Generation != s.generation.ID() || !s.generation.Findable() {
 		return
 	}
 	c.world.say("client %d is handed off", c.number)
+	c.world.reach(handedOff)
 	s.gateway.turn(func(now clock.Time) { s.gateway.owner.Cancel(s.generation, owner.ErrHandedOff, now) })
 }
 

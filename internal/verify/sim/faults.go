@@ -226,8 +226,29 @@ func cancel(w *world, _ *process) func() {
 func resume(w *world, _ *process) func() {
 	if i := slices.IndexFunc(w.clients, func(c *client) bool { return c.stream != nil }); i >= 0 {
 		w.clients[i].resume()
+		w.clientResumed = true
 	}
 	return nil
+}
+
+// drainGateway hands a gateway's streams off, each as soon as it may be after some stage has begun a call.
+func drainGateway(w *world, _ *process) func() {
+	gateway := w.pick(func(p *process) bool { return p.owner != nil && p.owner.Live() > 0 })
+	for _, c := range w.clients {
+		if s := c.stream; s != nil && s.gateway == gateway {
+			c.leaving = s
+		}
+	}
+	return nil
+}
+
+// handOffDue cuts the streams of draining gateways, at some time during a call that has just begun.
+func (w *world) handOffDue(call time.Duration) {
+	for _, c := range w.clients {
+		if c.leaving != nil && c.leaving == c.stream && w.chance(0.3) {
+			w.after(w.upTo(call), c.handOff)
+		}
+	}
 }
 
 func raise[T ~int | ~int64](level *T, by T) (undo func()) {

@@ -102,6 +102,12 @@ var mutants = []struct {
 	{"hand-back", audit.StepOnce, []patch{
 		{"protocol/owner/repair.go", "= old.final, ", "= 0, "},
 	}},
+	{"takeover of a call", audit.StepOnce, []patch{
+		{"protocol/holder/reuse.go", "b == nil || ", "b == nil || b.stepping || "},
+	}},
+	{"delivery before memory is freed", audit.StepOnce, []patch{
+		{"protocol/holder/handback.go", "b.log.Len() <= b.resume:", "true:"},
+	}},
 	{"seal number", audit.StepOnce, []patch{
 		{"protocol/owner/repair.go", " && m.Number == b.seal.Number", ""},
 	}},

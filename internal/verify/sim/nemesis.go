@@ -39,7 +39,9 @@ type namedFault struct {
 }
 
 var (
-	planned  = []namedFault{{"drain", drain}, {"drain", drain}, {"move", move}, {"move", move}, {"join", join}, {"cancel", cancel}, {"resume", resume}}
+	gatewayDrain = namedFault{"drain of a gateway", drainGateway}
+
+	planned  = []namedFault{{"drain", drain}, {"drain", drain}, {"move", move}, {"move", move}, {"join", join}, {"cancel", cancel}, {"resume", resume}, gatewayDrain}
 	losses   = []namedFault{{"loss of a stage", loseStage}, {"loss of a stage", loseStage}, {"loss of a replica", loseReplica}}
 	ailments = []namedFault{
 		{"cut", cutOff}, {"cut", cutOff}, {"cut", cutOff}, {"isolation", isolate}, {"cut from the directory", loseDirectory},
@@ -57,8 +59,11 @@ var (
 		{"outage", outage}, {"wipe", wipe}, {"slow model", slowModel}, {"stuck model", stuckModel}, {"model failure", failModel},
 	}, planned, badEngines, badDisks, meddling)
 	storeFaults = slices.Concat(badDisks, badDisks, meddling, []namedFault{
-		{"kill", kill}, {"kill", kill}, {"pause", pause}, {"drain", drain}, {"move", move}, {"cancel", cancel}, {"resume", resume},
+		{"kill", kill}, {"kill", kill}, {"pause", pause}, {"drain", drain}, {"move", move}, {"cancel", cancel}, {"resume", resume}, gatewayDrain,
 	})
+
+	// harmless faults let no step run twice.
+	harmless = slices.Concat(planned, badDisks, []namedFault{{"slow model", slowModel}, {"stuck model", stuckModel}})
 
 	// deadly faults look like an engine that ends its process or hangs.
 	deadly = []string{"kill", "power cut", "slow model", "stuck model", "hung model"}
@@ -120,6 +125,8 @@ type nemesis struct {
 	current, reached map[uint64]bool
 	// lostWork counts the bindings that were both, and were then given up as lost.
 	lostWork int
+	// harmed: a fault was not harmless. logGone: a stage was rebuilt for the sake of its large log.
+	harmed, logGone bool
 	// leftSlow: a slow stage was never healed, so a rebuild that diverged elsewhere may not finish in time.
 	leftSlow bool
 }
@@ -152,6 +159,7 @@ func (n *nemesis) watch(p *process, e *audit.Event) {
 	case e.Kind == audit.Lost && n.current[e.Binding] && n.reached[e.Binding]:
 		n.lostWork++
 	}
+	n.logGone = n.logGone || e.Kind == audit.Lost && audit.Cause(e.Value) == audit.LogGone
 	switch e.Kind {
 	case audit.Placed, audit.Lost, audit.Current, audit.Rebuilt, audit.Reused, audit.Fenced:
 		if n.ambush && w.chance(0.3) {
@@ -190,6 +198,7 @@ func (n *nemesis) victim() *process {
 func (n *nemesis) inject(f namedFault, victim *process) {
 	w := n.world
 	w.say("FAULT %s: %v", f.name, victim)
+	n.harmed = n.harmed || !slices.ContainsFunc(harmless, func(other namedFault) bool { return other.name == f.name })
 	undo := f.do(w, victim)
 	if cuts := w.network.cuts; slices.Contains(deadly, f.name) || f.name == "cut" && cuts[len(cuts)-1].resets {
 		n.deaths++

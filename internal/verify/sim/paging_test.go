@@ -109,3 +109,21 @@ func TestARebuildKeepsItsMemoryUntilItEnds(t *testing.T) {
 		s.expect(c.longestWait < 15*time.Second, "client %d waited %v", c.number, c.longestWait)
 	}
 }
+
+func TestTurnsInMemoryRedoNoStep(t *testing.T) {
+	for name, fault := range map[string]func(*disk){
+		"a full disk":     func(d *disk) { d.full = 1 },
+		"a stalled disk":  func(d *disk) { d.slowness = 20 * time.Second },
+		"a damaging disk": func(d *disk) { d.damaging = 1 },
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := outgrown(t, func(s *setup) { s.replicas = 1 })
+			s.eachDisk(fault)
+			s.awaitClients()
+			s.eachDisk(func(d *disk) { d.slowness = 0 })
+			f := s.verdict()
+			s.expect(f.Failed == 0 && f.Generations+f.RebuiltPositions+f.OtherRebuiltPositions > len(s.clients) && f.RedoneSteps == 0,
+				"want state to be dropped and rebuilt, and no step redone: %+v", f)
+		})
+	}
+}

@@ -83,6 +83,10 @@ func runMode(m *mode, seed uint64, trace io.Writer) (result Result) {
 	if seed/uint64(len(modes))%4 == 3 { // a quarter of each mode's seeds
 		s.hosts = 4
 	}
+	long := !m.stores && rand.New(rand.NewPCG(seed, 4)).IntN(longRunEvery) == 0
+	if long {
+		lengthen(&s)
+	}
 	w := newWorld(s, random, trace)
 	w.say("%s: %+v", m.name, s)
 	defer func() {
@@ -93,6 +97,9 @@ func runMode(m *mode, seed uint64, trace io.Writer) (result Result) {
 		result.reached = w.reached
 	}()
 	w.warmUp()
+	if long {
+		w.streamCalmly()
+	}
 	w.drawClients(m, crowd)
 	n := newNemesis(w, m)
 	w.awaitClients()
@@ -100,13 +107,29 @@ func runMode(m *mode, seed uint64, trace io.Writer) (result Result) {
 	n.healAll()
 	w.awaitHungStages()
 	w.awaitZeroState()
+	if long {
+		w.restAndServe()
+	}
 	result.Report = w.checker.Finish(w.now)
 	w.judgeEndings(m, n)
-	// The only failover allowed is of a bind that crossed the goodbye of an empty holder.
-	if r := &result.Report; m.gentle && n.lostWork+r.RedoneSteps+r.LostPositions > 0 && s.whimsy == 0 && s.memory == plenty {
-		w.problem("with no fault, %d bindings and %d positions were lost, and %d steps redone", n.lostWork, r.LostPositions, r.RedoneSteps)
-	}
+	n.judgeLosses(&result.Report)
 	return result
+}
+
+// judgeLosses holds the causes in the record to what really happened.
+func (n *nemesis) judgeLosses(r *audit.Report) {
+	w, m := n.world, n.mode
+	if n.harmed || w.exits > 0 || m.poisons || m.meddles || w.whimsy > 0 {
+		return
+	}
+	if r.RedoneSteps > 0 && !n.logGone {
+		w.problem("%d steps were redone, though nothing died, paused, failed or was cut off", r.RedoneSteps)
+	}
+	// The only failover allowed is of a bind that crossed the goodbye of an empty holder.
+	// A client that resumes of its own accord may miss a stage that has moved, whose source then lacks the log for it.
+	if m.gentle && n.lostWork+r.LostPositions > 0 && w.memory == plenty && (!n.logGone || !w.clientResumed) {
+		w.problem("with no fault, %d bindings and %d positions were lost", n.lostWork, r.LostPositions)
+	}
 }
 
 const plenty = 1 << 30

@@ -33,6 +33,8 @@ const (
 	meddledMove
 	randomJob
 	wrongRoute
+	handedOff
+	outlasted
 	situationCount
 )
 

@@ -13,6 +13,7 @@ var situationNames = [situationCount]string{
 	brokenCall: "a broken engine fails a call", flakyCall: "a flaky engine fails a call",
 	brokenExit: "a bad engine's stage exits", stuckExit: "a hung engine's stage exits", meddledMove: "a random verb moves a stage",
 	randomJob: "a job is filled at random", wrongRoute: "a generation is offered a wrong route",
+	handedOff: "a draining gateway hands a stream off", outlasted: "a run outlasts every timer",
 }
 
 func TestSeedsReachEverySituation(t *testing.T) {

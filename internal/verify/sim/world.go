@@ -75,6 +75,8 @@ type world struct {
 	// exits counts the processes that ended by their own doing.
 	exits int
 	hangs []hang
+	// clientResumed is set once a client has left a stream that still ran, to resume it.
+	clientResumed bool
 	// restarts counts the instances that lost their names. A peer cannot tell the next from a new process.
 	restarts int
 	// failedCalls counts the injected failures of calls, by the seed of each generation in them.

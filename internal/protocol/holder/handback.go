@@ -1,0 +1,50 @@
+package holder
+
+import (
+	"fernhollow.example/baton/internal/protocol/wire"
+	"fernhollow.example/baton/internal/runtime/clock"
+)
+
+// This file frees the memory of a running generation whose state cannot go to the disk, and loses no
+// output that has not been delivered. The best time is just after a token, when no stage has one.
+
+// endTurn asks a binding's owner to free it at that time.
+func (h *Holder) endTurn(b *binding) {
+	h.unflushed = true
+	h.coder.Send(b.owner.link, &wire.TurnOver{Ref: wire.Ref{Binding: b.id}})
+}
+
+// awaitToken stops waiting for a binding's next token once that is late. It may wait for memory too.
+func (h *Holder) awaitToken(b *binding, now clock.Time) {
+	spec := &h.config.Spec
+	if now-b.queuedAt > minResidence+clock.Time(spec.Stages)*spec.StepDelay {
+		h.handBack(b, now)
+	}
+}
+
+// handBack frees a binding's state, unless a job uses it. A current one goes on serving its log,
+// and yields when its next input comes, so that its heir only rebuilds.
+func (h *Holder) handBack(b *binding, now clock.Time) {
+	switch {
+	case b.pins > 0:
+	case b.role != wire.Current || b.owner == nil || b.log.Len() <= b.resume: // it has stepped nothing
+		h.giveUp(b, wire.Full, now)
+	default:
+		h.stopPagingOut(b, now)
+		h.releaseStored(b)
+		b.loadFrom, b.loadTo, b.paged, b.stateless = 0, 0, true, true
+		h.freeState(b)
+		b.yielded = false // or its owner would wait for a copy of the state
+		h.endTurn(b)
+		if h.verify(b, now) { // a reader may be waiting for outputs that only the store had
+			h.finishYield(b)
+		}
+	}
+}
+
+// freeState leaves a binding only the memory of its log.
+func (h *Holder) freeState(b *binding) {
+	h.closeState(b)
+	checksums := int64(2 * wire.SumBytes * b.log.Len())
+	h.setClaim(b, 0, h.heldBy(b)+checksums)
+}

@@ -1,0 +1,84 @@
+package audit
+
+import "testing"
+
+// redo has binding 3 take the place of binding 1, and run position 1.
+func (s *scene) redo() {
+	s.bind(0, 3, 1)
+	s.step(Rebuilt, 0, 3, 0, 0)
+	s.step(Stepped, 0, 3, 0, 1)
+}
+
+// resume ends the generation, and begins one that goes on from it, with its first stage in some process.
+func (s *scene) resume(ending Ending, requeued, process int) {
+	s.end(ending)
+	s.generation++
+	s.do(0, Event{Kind: Began, Count: 2, Value: 2, Source: s.generation - 1, From: requeued})
+	s.bind(0, process, 0)
+}
+
+func (s *scene) recompute(process int) {
+	s.step(Stepped, 0, process, 0, 0)
+	s.step(Stepped, 0, process, 0, 1)
+}
+
+func TestAStepIsRedoneOnlyForACause(t *testing.T) {
+	free := func(s *scene) { s.do(1, Event{Kind: Freed, Binding: 1}) }
+	tests := []struct {
+		name   string
+		play   func(s *scene) // once binding 1 has stepped position 1
+		redone int
+		broken bool
+	}{
+		{"its holder is gone", func(s *scene) { s.loseFor(Gone, 0, 1); s.redo() }, 1, false},
+		{"its holder is cut off", func(s *scene) { s.loseFor(CutOff, 0, 1); s.redo() }, 1, false},
+		{"its call fails", func(s *scene) { s.loseFor(CallFailed, 0, 1); s.redo() }, 1, false},
+		{"its holder gives it up", func(s *scene) { s.loseFor(GivenUp, 0, 1); s.redo() }, 1, true},
+		{"its log is gone, and nobody needs it", func(s *scene) { s.loseFor(LogGone, 0, 1); s.redo() }, 1, true},
+		{"a later stage's heir needs its log", func(s *scene) {
+			s.lose(1, 2)
+			s.bind(1, 4, 1)
+			s.loseFor(LogGone, 0, 1)
+			s.redo()
+		}, 1, false},
+		{"a resume takes it over", func(s *scene) {
+			s.resume(HandedOff, 0, 1)
+			s.do(1, Event{Kind: Reused, Binding: 1, Count: 1, Value: 2})
+			s.do(1, Event{Kind: Produced, Binding: 1, Count: 2})
+			s.accept(0, 1, 0, 1)
+			s.step(Stepped, 0, 1, 0, 2)
+		}, 0, false},
+		{"an heir repeats what a resume took over", func(s *scene) {
+			s.resume(HandedOff, 0, 1)
+			s.do(1, Event{Kind: Reused, Binding: 1, Count: 1, Value: 2})
+			s.do(1, Event{Kind: Produced, Binding: 1, Count: 2})
+			s.redo()
+		}, 1, true},
+		{"a resume repeats it beside its result", func(s *scene) { s.resume(HandedOff, 0, 1); s.recompute(1) }, 1, true},
+		{"a resume comes too late", func(s *scene) { free(s); s.resume(HandedOff, 0, 1); s.recompute(1) }, 1, false},
+		{"a resume goes elsewhere", func(s *scene) { s.resume(HandedOff, 0, 3); s.recompute(3) }, 1, false},
+		{"a client hangs up and asks again", func(s *scene) { s.resume(Cancelled, 0, 3); s.recompute(3) }, 0, false},
+		{"its turn in memory ends", func(s *scene) { free(s); s.resume(Cancelled, 1, 3); s.recompute(3) }, 1, true},
+	}
+	for _, test := range tests {
+		t.Run(test.name, func(t *testing.T) {
+			s := newScene(Options{})
+			s.token(1, 0)
+			s.step(Stepped, 0, 1, 0, 1)
+			test.play(s)
+			s.end(Completed)
+			r := s.Finish(s.now)
+			if r.RedoneSteps != test.redone || (r.Broken[StepOnce] > 0) != test.broken || r.OK() == test.broken {
+				t.Errorf("want %d redone, and broken to be %v; got\n%v", test.redone, test.broken, r)
+			}
+		})
+	}
+}
+
+// The record was written before losses had causes. It has one failover, which redoes a step.
+func TestARecordWithoutCausesStillOpens(t *testing.T) {
+	r, err := Check([]string{"testdata/no-causes"}, Options{})
+	if err != nil || !r.OK() || r.Completed != 1 || r.RedoneSteps != 1 {
+		t.Errorf("got %v\n%v", err, r)
+	}
+}
