@@ -50,6 +50,14 @@ func (r Record) Merge(other Record) Record {
 		return other
 	}
 	both := slices.Concat(r.Without(other), other)
+	for i := range both {
+		for _, old := range r {
+			// A resume may have fewer tokens than the generation that met the failure.
+			if old.Instance == both[i].Instance && old.Stream == both[i].Stream {
+				both[i].Length = max(both[i].Length, old.Length)
+			}
+		}
+	}
 	return both[max(len(both)-4*maxStrikes, 0):]
 }
 

@@ -32,7 +32,7 @@ type charges struct {
 	left      []leftCall
 }
 
-// leftCall is a call that a generation may have been in when it ended early. It is a strike if it never returns.
+// leftCall is a call that a generation may have been in when it gave up its route. It is a strike if it never returns.
 type leftCall struct {
 	plan   *plan
 	holder *health.Holder
@@ -125,27 +125,29 @@ func (s *Gateway) priorStrikes(r *owner.Request, now clock.Time) (health.Record,
 	return record, nil
 }
 
-// recordOf returns the strikes that a generation has yet to get past. If its client has resumed it,
-// some may have been made elsewhere since it began here.
-func (s *Gateway) recordOf(g *owner.Generation, now clock.Time) health.Record {
-	p := planOf(g)
+// recordOf returns the strikes against a generation. If its client has resumed it, some may have been
+// made elsewhere since it began here.
+func (s *Gateway) recordOf(p *plan, now clock.Time) health.Record {
 	elsewhere := s.charges.of(p.request, now).Where(func(strike wire.Strike) bool { return strike.Stream == streamOf(p.sampling) })
-	return elsewhere.Merge(p.record).Ahead(g.Length())
+	return elsewhere.Merge(p.record)
 }
 
 // dropPassedStrikes withdraws the strikes that a generation has got past.
 func (s *Gateway) dropPassedStrikes(p *plan, length int, now clock.Time) {
-	ahead := p.record.Ahead(length)
-	if passed := p.record.Without(ahead); len(passed) > 0 && len(s.charges.of(p.request, now)) > 0 {
+	if len(p.record) == 0 {
+		return
+	}
+	record := s.recordOf(p, now)
+	p.record = record.Ahead(length)
+	if passed := record.Without(p.record); len(passed) > 0 && len(s.charges.of(p.request, now)) > 0 {
 		s.charge(p.request, passed, true, now)
 	}
-	p.record = ahead
 }
 
-// closeRecord leaves the strikes of a generation that did not complete for its resume or its retry.
-func (s *Gateway) closeRecord(g *owner.Generation, err error, now clock.Time) {
+// Unrouted leaves the strikes of a generation that did not complete for its resume or its retry.
+func (s policy) Unrouted(g *owner.Generation, completed bool, now clock.Time) {
 	p := planOf(g)
-	if err == nil {
+	if completed {
 		s.dropPassedStrikes(p, math.MaxInt, now)
 		return
 	}
@@ -153,7 +155,7 @@ func (s *Gateway) closeRecord(g *owner.Generation, err error, now clock.Time) {
 	if len(p.record) > 0 {
 		s.charge(p.request, p.record, false, now)
 	}
-	for stage := 0; stage < s.config.Spec.Stages && g.Routed(); stage++ {
+	for stage := range s.config.Spec.Stages {
 		if b := g.Current(stage); !b.Lost() {
 			h := holderOf(b.Peer())
 			s.charges.left = append(s.charges.left, leftCall{p, h, g.Length(), now + 2*s.health.Permit(h)})

@@ -75,7 +75,7 @@ func (s *Gateway) strike(b *owner.Binding, strike wire.Strike, now clock.Time) {
 	g, h := b.Generation(), holderOf(b.Peer())
 	p := planOf(g)
 	strike.Instance, strike.Stage, strike.Stream, strike.Length = h.Instance, b.Stage(), streamOf(p.sampling), g.Length()
-	p.record = s.recordOf(g, now).With(strike, h, now)
+	p.record = s.recordOf(p, now).Ahead(g.Length()).With(strike, h, now)
 	if p.onTrial(b.Stage()) {
 		s.charge(p.request, p.record, false, now)
 	}
@@ -95,7 +95,7 @@ func (s *Gateway) inStuckCall(b *owner.Binding, now clock.Time) bool {
 }
 
 func (s policy) Trial(g *owner.Generation, stage int) wire.Trial {
-	return s.recordOf(g, s.tickedAt).Trial(stage)
+	return s.recordOf(planOf(g), s.tickedAt).Ahead(g.Length()).Trial(stage)
 }
 
 // isolation is what the gateway remembers of being cut off.

@@ -258,8 +258,7 @@ func (s policy) Evicted(p *owner.Peer, now clock.Time) { s.health.Evicted(holder
 
 func (s policy) Changed(g *owner.Generation) { s.noteChange(g) }
 
-func (s policy) Ended(g *owner.Generation, err error, now clock.Time) {
-	s.closeRecord(g, err, now)
+func (s policy) Ended(g *owner.Generation, err error, _ clock.Time) {
 	plan := planOf(g)
 	plan.setHome(nil)
 	s.admission.ended(plan, g.Length(), err)

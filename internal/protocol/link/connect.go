@@ -18,7 +18,6 @@ func (t *Table) Accepted(now clock.Time) ConnID {
 func (t *Table) Connected(conn ConnID, now clock.Time) {
 	t.advance(now)
 	if s := t.conns[conn]; s != nil {
-		s.unanswered = 0
 		s.sendGreeting(frameHello, now)
 	}
 }
@@ -89,7 +88,6 @@ func (s *Session) dial(now clock.Time) {
 	s.conn, s.connAt = t.newConn(), now
 	s.attempt++
 	s.failures++
-	s.unanswered++
 	t.conns[s.conn] = s
 	t.network.Dial(s.conn, s.target.Address)
 }

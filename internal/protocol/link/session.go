@@ -25,7 +25,6 @@ type Session struct {
 	attempt    uint32
 	connAt     clock.Time // when conn was made, or lost
 	failures   int        // connections since a frame last arrived
-	unanswered int        // dials since one connected
 	vouch      bool
 	watch      ConnID
 	exitedAt   clock.Time // when the watch saw the peer end, or 0
@@ -128,9 +127,6 @@ func (s *Session) Connected() bool { return s.up || s.regreeting }
 
 // Connecting reports whether the first connection is yet to be made, or another is likely to be.
 func (s *Session) Connecting() bool { return !s.everUp || !s.up && s.failures <= hopefulDials }
-
-// Refusing reports whether several dials in a row have failed, as when nobody listens.
-func (s *Session) Refusing() bool { return !s.closed && s.unanswered > hopefulDials }
 
 // Settled reports whether the peer has everything that was sent.
 func (s *Session) Settled() bool { return s.up && s.out.bytes == 0 }

@@ -254,12 +254,12 @@ func (o *Owner) end(g *Generation, err error, endOfText bool, now clock.Time) {
 		ending, counter, leaves.Linger = audit.Failed, &o.counts.Failed, errors.Is(err, ErrCutOff)
 	}
 	*counter++
-	o.config.Policy.Ended(g, err, now)
 	o.unroute(g, ending, leaves, now)
 	last := o.generations[len(o.generations)-1]
 	o.generations[g.index], last.index = last, g.index
 	o.generations = slices.Delete(o.generations, len(o.generations)-1, len(o.generations))
 	g.index = -1
+	o.config.Policy.Ended(g, err, now)
 	g.history.Free()
 	g.sink.End(err, endOfText)
 }
@@ -269,6 +269,7 @@ func (o *Owner) unroute(g *Generation, ending audit.Ending, leaves wire.Unbind, 
 	if g.id == 0 {
 		return
 	}
+	o.config.Policy.Unrouted(g, ending == audit.Completed, now)
 	o.record(audit.Event{Kind: audit.Ended, Value: uint64(ending)}, g, now)
 	g.earlier = g.whereabouts()
 	g.in.Seal(&o.coder)

@@ -43,7 +43,8 @@ type Policy interface {
 	Trial(g *Generation, stage int) wire.Trial
 	// Changed reports that a generation's bindings have changed, or that it has lost its route.
 	Changed(g *Generation)
-	// Ended is called while the generation still has its bindings.
+	// Unrouted reports that a generation is about to give up all its bindings. It may then end, or be launched again.
+	Unrouted(g *Generation, completed bool, now clock.Time)
 	Ended(g *Generation, err error, now clock.Time)
 }
 

@@ -137,9 +137,8 @@ func (o *Owner) Closed(s *link.Session, why link.Reason, now clock.Time) {
 	case link.Left:
 		p.permit.surrender(now)
 		reason = "it said goodbye"
-	case link.Refused: // another instance has its address
+	default: // where no exit can be proven, this is how one looks
 		p.died = true
-	default:
 	}
 	// The dead session stays in p.link until the eviction, so that no order starts a new one.
 	o.config.Policy.Closed(p, why, now)
@@ -171,13 +170,11 @@ func (o *Owner) evict(p *Peer, now clock.Time) []*Binding {
 		o.counts.Evictions++
 		o.config.Logger.Warn("taking work back from a stage", "stage", p.Address.Name, "because", p.reason, "generations", p.running)
 	}
-	// Where no exit can be proven, dials that keep being refused are the next best sign of one.
-	died := p.died || p.link != nil && p.link.Refusing()
-	hungUp := p.link != nil && !p.link.Connected() && !p.link.Ended()
+	died := p.died || p.link != nil && !p.link.Connected() && !p.link.Ended()
 	o.config.Policy.Evicted(p, now)
 	for _, b := range lost {
 		if b.index >= 0 { // its generation may have failed with the one before
-			o.lose(b, p.reason, audit.Gone, Loss{Died: died || hungUp}, now)
+			o.lose(b, p.reason, audit.Gone, Loss{Died: died}, now)
 		}
 	}
 	if p.died = false; p.link != nil && p.link.Ended() {

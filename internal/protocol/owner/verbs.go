@@ -146,7 +146,7 @@ func (o *Owner) Revoke(p *Peer, reason string) {
 // Forget ends the link to a holder that has left the directory, and takes its work back.
 func (o *Owner) Forget(p *Peer, reason string) {
 	if p.link != nil {
-		p.died = p.died || p.link.Refusing()
+		p.died = p.died || !p.link.Connected() && !p.link.Ended()
 		p.link.Close()
 		o.Revoke(p, reason)
 	}

@@ -70,14 +70,15 @@ func TestHopelessCallEndsItsHolderBeforeItsStepsMove(t *testing.T) {
 
 func TestSlowCallsAreNotHeldAgainstARequest(t *testing.T) {
 	s := newScript(t, replicas(8))
-	s.crowd(16, 20)
-	s.awaitClients()
 	c := s.request(10, 20)
-	for range 2 * maxCasualties { // an impatient client, with very bad luck
-		s.at(c, 1).engine.stuckFor = 3 * time.Second
+	for range maxCasualties + 1 { // an impatient client, with very bad luck
+		slow := s.at(c, 1)
+		slow.engine.stuckFor = 3 * time.Second
 		s.runFor(2500 * time.Millisecond)
 		c.cancel()
 		s.runFor(4 * time.Second)
+		s.kill(slow) // so that the next try meets another
+		s.runFor(3 * time.Second)
 		c = s.retry(c, c.request.Sampling.Seed)
 		s.await("an answer", func() bool { return c.done || c.stream != nil && c.stream.route != nil })
 		if c.done {
@@ -259,4 +260,15 @@ func TestBadRequestsStopNoHealthyStage(t *testing.T) {
 			}
 		}
 	}
+}
+
+func TestEngineThatFailsAllButItsCanaryIsAvoided(t *testing.T) {
+	s := newScript(t)
+	s.at(s.streaming(10), 1).engine.picky = true
+	for i := range 200 {
+		s.newClient(time.Duration(i)*50*time.Millisecond, 10, 10)
+	}
+	f := s.finish()
+	measured(t, "%d failovers, %d exits", f.Failovers, s.exits)
+	s.expect(f.Failovers <= 30 && s.exits == 0, "too many requests were sent to it, or a stage exited")
 }

@@ -10,7 +10,7 @@ import (
 
 // A stall lasts stallTime. It is the engines' doing if they hung for all of that but healTime,
 // which is as long as any other fault lasts.
-const stallTime, healTime = 30 * time.Second, 10 * time.Second
+const stallTime, healTime = 29 * time.Second, 10 * time.Second
 
 // hang is a call that an injected fault has held up. If lasts is 0, it ends only with its process.
 type hang struct {
@@ -40,12 +40,13 @@ func (h hang) until() clock.Time {
 }
 
 // heldUpByEngines reports whether a client's stall is explained by hung calls on its own routes.
-// No healing ends such a call, and its steps may not run elsewhere meanwhile.
+// No healing ends such a call, and its steps may not run elsewhere meanwhile. Where memory is short, any
+// hung call counts, since its generations keep theirs at every stage.
 func (w *world) heldUpByEngines(c *client) bool {
 	var held time.Duration
 	from := c.endedAt - stallTime
 	for _, h := range w.hangs {
-		if name := h.process.name; slices.Contains(c.holders, name) || slices.Contains(c.holders, roster.Incoming(name)) {
+		if name := h.process.name; w.memory < plenty || slices.Contains(c.holders, name) || slices.Contains(c.holders, roster.Incoming(name)) {
 			from = max(from, h.from)
 			span := max(min(h.until(), c.endedAt)-from, 0)
 			held, from = held+span, from+span

@@ -28,6 +28,7 @@ type engine struct {
 	failsNext bool
 	hangsNext bool
 	broken    bool    // every call fails
+	picky     bool    // every call fails, except for a first position
 	flaky     float64 // the share of calls that fail
 
 	job usage
@@ -155,7 +156,7 @@ func (e *engine) run(batch []model.Step) error {
 	if e.hangsNext {
 		return e.succumb(hangs)
 	}
-	if e.failsNext || e.broken || e.flaky > 0 && w.chance(e.flaky) {
+	if e.failsNext || e.broken || e.picky && batch[0].Position+batch[0].Count > 1 || e.flaky > 0 && w.chance(e.flaky) {
 		return e.fail(batch)
 	}
 	var blame error

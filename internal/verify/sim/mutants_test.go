@@ -130,8 +130,8 @@ var policyMutants = []struct {
 	{"lease loss", "TestMachineCutFromTheDirectoryHandsOver", []patch{
 		{"policy/health/health.go", "case d.losingLease(h, now):", "case false:"},
 	}},
-	{"broken engine", "TestFlakyEngineIsLeftAloneAndExits", []patch{
-		{"policy/health/engine.go", `h.penalty.impose(Broken, "its model has failed", time.Second, now)`, ""},
+	{"broken engine", "TestEngineThatFailsAllButItsCanaryIsAvoided", []patch{
+		{"policy/health/engine.go", `h.penalty.impose(Broken, "its model has failed", time.Second, now)`, "_ = time.Second"},
 	}},
 	{"canary", "TestFlakyEngineIsLeftAloneAndExits", []patch{
 		{"protocol/holder/failure.go", "h.engine.doubted = h.engine.failure == nil", ""},

@@ -144,6 +144,8 @@ func TestSeedsThatOnceFailed(t *testing.T) {
 		"a hung trial's exit went unproven":                                     {2065665, 2111829},
 		"a spare took over before poison was judged":                            {393, 2337, 7173},
 		"a client hung up just as its poison struck":                            {1245, 18693, 21093},
+		"poison ended a spare whose link then just lapsed":                      {101445, 146289, 159393},
+		"a resume got past a strike that lay ahead of it":                       {142461},
 		"a simulated newcomer asked for a drain once dead":                      {23527385},
 	} {
 		for _, seed := range seeds {
