@@ -19,7 +19,7 @@ import (
 func (h *Holder) earlierSelf(m *wire.Bind) *binding {
 	b := h.byGeneration[m.Earlier]
 	switch {
-	case b == nil || b.tag != m.Tag || b.consumed.Length > 0 || b.known > m.Known:
+	case b == nil || b.tag != m.Tag || b.known > m.Known:
 		return nil
 	case m.Role == wire.Current:
 		return b
@@ -45,6 +45,7 @@ func (h *Holder) detach(b *binding, now clock.Time) {
 	h.record(audit.Freed, b, 0, 0, 1, now)
 	delete(h.byGeneration, b.generation)
 	b.yielding, b.yielded, b.announced, b.sealing, b.undecided = false, false, false, nil, nil
+	b.consumed = wire.Mark{} // its new reader says what it has
 	b.resume, b.limit, b.released, b.target = 0, 0, 0, 0
 	b.caughtUp, b.pacedLoad, b.awaited, b.handedOff, b.retireUntil = false, false, false, false, 0
 }

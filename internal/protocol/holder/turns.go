@@ -47,10 +47,6 @@ func (t *turns) hasCredit(now clock.Time) bool {
 }
 
 func (h *Holder) unbind(b *binding, m *wire.Unbind, now clock.Time) {
-	if b.consumed.Length > 0 {
-		h.drop(b, now)
-		return
-	}
 	h.retire(b, now)
 	b.handedOff = m.HandedOff
 	if m.Linger {
@@ -81,7 +77,7 @@ func (h *Holder) keep(b *binding, keys []wire.Key, now clock.Time) (hints []uint
 	keys = keys[:min(len(keys), b.log.Len()/size)]
 	positions := len(keys) * size
 	worthIt := 2*h.costs.Export.Of(positions)+time.Duration(positions*h.copyBytes)*CopyByteTime < h.costs.Run.Of(positions)
-	if h.config.KeepTurns == 0 || len(keys) == 0 || b.pagingOut || b.paged || !worthIt || !h.turns.hasCredit(now) {
+	if h.config.KeepTurns == 0 || len(keys) == 0 || b.pagingOut || b.paged || b.consumed.Length > 0 || !worthIt || !h.turns.hasCredit(now) {
 		return nil
 	}
 	s := &saving{chunks: make([]*store.Chunk, len(keys))}

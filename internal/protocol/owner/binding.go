@@ -205,7 +205,11 @@ func (o *Owner) forget(b *Binding, now clock.Time) {
 		}
 		p.watch(now)
 	} else if slot.spare == b {
-		if slot.spare = nil; b.ready && b.generation.resumable && b.generation.id != 0 {
+		slot.spare = nil
+		if b.announcedAt > 0 {
+			b.generation.movedAt = b.generation.history.Len()
+		}
+		if b.ready && b.generation.resumable && b.generation.id != 0 {
 			o.announceRoute(b.generation)
 		}
 	}

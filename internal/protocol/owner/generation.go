@@ -97,7 +97,7 @@ type Generation struct {
 	slots      []slot
 	progressAt clock.Time
 	known      int // the history's length when the route was made
-	movedAt    int // its length when a stage last changed its holder
+	movedAt    int // its length when cursors last named a holder that is not the present one
 	positions  int // the history's length when it is complete
 
 	takenOverAt clock.Time
