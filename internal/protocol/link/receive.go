@@ -79,7 +79,9 @@ func (s *Session) takeHeader(h *header, now clock.Time) {
 	if h.sentAt > s.nonce {
 		s.nonce, s.nonceAt = h.sentAt, now
 	}
-	if now-s.table.awakeAt > maxTickGap { // else the frame may have waited for us
+	// An echo counts from our last frame by the peer's clock, so after a long quiet it measures only their drift.
+	fresh := h.echo-s.spokeAt < minStall && h.echo <= now
+	if fresh && now-s.table.awakeAt > maxTickGap { // else the frame may have waited for us
 		s.roundTrips.add(now-h.echo, now)
 		s.queueing.add(now-h.echo, now)
 	}

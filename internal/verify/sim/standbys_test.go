@@ -33,3 +33,28 @@ func TestStandbysOutlastAnIdleLink(t *testing.T) {
 	s.finishSmoothly()
 	s.expect(c.err == nil && s.count(audit.Placed, s.gateway()) == 2, "the gateway made %d bindings, want one and its standby", s.count(audit.Placed, s.gateway()))
 }
+
+// A standby's holder probes a quiet link, and gets no answer. Its clock's lead must not count as a round trip.
+func TestClockDriftDoesNotMakeAQuietLinkDead(t *testing.T) {
+	s := newScript(t, replicas(2), standbys, func(s *setup) { s.stepDelay, s.cost = 100*time.Millisecond, 20*time.Microsecond })
+	c := s.request(200, 600)
+	for _, p := range s.processes {
+		if p.holder != nil && p.info.Replica != s.at(c, 0).info.Replica {
+			p.setDrift(maxDriftPPM)
+		} else {
+			p.setDrift(-maxDriftPPM)
+		}
+	}
+	s.runFor(150 * time.Second)
+	for stage := range s.stages {
+		s.expect(c.stream.generation.Spare(stage) != nil, "stage %d has lost its standby", stage)
+	}
+	s.finishSmoothly()
+}
+
+// setDrift changes the rate of a process's clock, and keeps its reading.
+func (p *process) setDrift(ppm int64) {
+	before := p.clock()
+	p.ppm = ppm
+	p.offset += before - p.clock()
+}
