@@ -38,9 +38,9 @@ func (o *Owner) sealReaders(g *Generation, stage int, now clock.Time) (order wir
 	// What a binding computed before it handed back is read to the end, so that no step is redone.
 	at := 0
 	if old.phase == yielded {
-		at, order.Resume = old.final, old.resume
+		at = old.final
 	}
-	done = true
+	order.Resume, done = old.resume, true
 	if spare.source == old.id {
 		copyAt := at
 		if old.abrupt {

@@ -14,7 +14,6 @@ type generation struct {
 	owner          *Process
 	prompt, stages int
 	began, ended   clock.Time
-	takenOver      clock.Time
 	last           clock.Time
 	earlier        uint64 // the generation that it goes on from
 	requeued       bool
@@ -41,6 +40,7 @@ type binding struct {
 	placed, current, lost, dropped clock.Time
 	freed                          clock.Time
 	cause                          Cause
+	takenOver                      bool
 	// entries are the holder's events, in its own order.
 	entries []entry
 }
@@ -62,7 +62,7 @@ type entry struct {
 }
 
 func newGeneration(id uint64) *generation {
-	return &generation{id: id, began: never, ended: never, takenOver: never}
+	return &generation{id: id, began: never, ended: never}
 }
 
 func (g *generation) add(p *Process, e *Event) {
@@ -88,10 +88,8 @@ func (g *generation) add(p *Process, e *Event) {
 		b := g.binding(e.Stage, e.Binding)
 		b.holder, b.dropped = p, e.At
 	case Freed:
-		g.binding(e.Stage, e.Binding).freed = e.At
-		if e.Value == 1 {
-			g.takenOver = min(g.takenOver, e.At)
-		}
+		b := g.binding(e.Stage, e.Binding)
+		b.freed, b.takenOver = e.At, e.Value == 1
 	default:
 		g.addEntry(p, e)
 	}

@@ -78,9 +78,9 @@ func (t *trial) cameFromReuse(reader *binding, stage int, position int32) bool {
 
 // remains is what the trial of a resume needs of the earlier generation.
 type remains struct {
-	last, takenOver clock.Time
-	prompt          int
-	accepted        int32 // by the owner
+	last     clock.Time
+	prompt   int
+	accepted int32 // by the owner
 	// hungUp means that its client left it. failed means that one of its bindings did.
 	hungUp, failed bool
 	bindings       []relic // in the order in which they were placed
@@ -93,10 +93,11 @@ type relic struct {
 	// It held state from began until freed.
 	began, freed clock.Time
 	stepped      int32
+	takenOver    bool
 }
 
 func (g *generation) remains() *remains {
-	r := &remains{last: g.last, takenOver: g.takenOver, prompt: g.prompt, hungUp: g.ended != never && g.ending == Cancelled}
+	r := &remains{last: g.last, prompt: g.prompt, hungUp: g.ended != never && g.ending == Cancelled}
 	byPlacement := func(a, b *binding) int {
 		return cmp.Or(cmp.Compare(a.placed, b.placed), cmp.Compare(a.number, b.number))
 	}
@@ -110,9 +111,29 @@ func (g *generation) remains() *remains {
 		if len(b.entries) > 0 {
 			began = b.entries[0].at
 		}
-		r.bindings = append(r.bindings, relic{b.stage, b.holder, began, b.freed, b.stepped()})
+		r.bindings = append(r.bindings, relic{b.stage, b.holder, began, b.freed, b.stepped(), b.takenOver})
 	}
 	return r
+}
+
+// leftTo returns the end of the earlier steps of a binding's stage, and of those that its holder still had when
+// it began. taken means that another resume had been there first.
+func (r *remains) leftTo(b *binding) (stepped, kept int32, taken bool) {
+	for _, old := range r.bindings {
+		if old.stage != b.stage {
+			continue
+		}
+		stepped = max(stepped, old.stepped)
+		if old.holder != b.holder {
+			continue
+		}
+		gone := old.freed < b.entries[0].at
+		kept, taken = old.stepped, gone && old.takenOver
+		if gone || old.began >= b.placed {
+			kept = 0
+		}
+	}
+	return stepped, kept, taken
 }
 
 // checkResume: a generation that goes on from another repeats none of its steps that no token had come of,
@@ -131,19 +152,7 @@ func (t *trial) checkResume() {
 			continue
 		}
 		from := max(b.entries[first].from, min(int32(t.prompt)-1, earlier.accepted))
-		var stepped, kept int32
-		for _, old := range earlier.bindings {
-			if old.stage != b.stage {
-				continue
-			}
-			stepped = max(stepped, old.stepped)
-			if old.holder == b.holder {
-				kept = 0
-				if old.began < b.placed && old.freed >= b.entries[0].at {
-					kept = old.stepped
-				}
-			}
-		}
+		stepped, kept, taken := earlier.leftTo(b)
 		end := b.reach(Stepped, never)
 		redone := int(max(min(stepped, end)-from, 0))
 		switch {
@@ -152,7 +161,7 @@ func (t *trial) checkResume() {
 			t.fail(StepOnce, "%v stepped position %d again, though its holder had the result from before the resume", b, from)
 		case t.requeued && !earlier.failed:
 			t.fail(StepOnce, "%v stepped position %d again, which was under way when the turn in memory ended", b, from)
-		case earlier.hungUp && !t.requeued, earlier.takenOver < t.began:
+		case earlier.hungUp && !t.requeued, taken:
 			continue // the client asked again, with a cursor that no longer led to the state
 		}
 		t.report.RedoneSteps += redone

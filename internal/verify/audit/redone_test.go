@@ -58,6 +58,11 @@ func TestAStepIsRedoneOnlyForACause(t *testing.T) {
 		{"a resume comes too late", func(s *scene) { free(s); s.resume(HandedOff, 0, 1); s.recompute(1) }, 1, false},
 		{"a resume goes elsewhere", func(s *scene) { s.resume(HandedOff, 0, 3); s.recompute(3) }, 1, false},
 		{"a client hangs up and asks again", func(s *scene) { s.resume(Cancelled, 0, 3); s.recompute(3) }, 0, false},
+		{"a client resumes twice from one cursor", func(s *scene) {
+			s.do(1, Event{Kind: Freed, Binding: 1, Value: 1})
+			s.resume(HandedOff, 0, 1)
+			s.recompute(1)
+		}, 0, false},
 		{"its turn in memory ends", func(s *scene) { free(s); s.resume(Cancelled, 1, 3); s.recompute(3) }, 1, true},
 	}
 	for _, test := range tests {

@@ -100,7 +100,7 @@ var mutants = []struct {
 		{"protocol/holder/binding.go", "b.logSums.at[mark.Length] != mark.Sum", "false"},
 	}},
 	{"hand-back", audit.StepOnce, []patch{
-		{"protocol/owner/repair.go", "= old.final, ", "= 0, "},
+		{"protocol/owner/repair.go", "at = old.final", "at = 0"},
 	}},
 	{"takeover of a call", audit.StepOnce, []patch{
 		{"protocol/holder/reuse.go", "b == nil || ", "b == nil || b.stepping || "},
