@@ -2,6 +2,7 @@ package rawio
 
 import (
 	"syscall"
+	"time"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
@@ -55,4 +56,10 @@ func OutOfOrder(fd uintptr) int {
 		return 0
 	}
 	return int(info.Rcv_ooopack)
+}
+
+// SetMinRetransmit sets the least time after which a TCP socket sends a lost packet again. The kernel
+// shortens its own delayed acknowledgements to match. Linux before 6.15 ignores it.
+func SetMinRetransmit(fd uintptr, least time.Duration) {
+	_ = unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_RTO_MIN_US, int(least.Microseconds()))
 }

@@ -2,7 +2,11 @@
 
 package rawio
 
-import "golang.org/x/sys/unix"
+import (
+	"time"
+
+	"golang.org/x/sys/unix"
+)
 
 // Read takes what a socket has, into a buffer that is not empty.
 func Read(fd uintptr, buffer []byte) (int, error) { return unix.Read(int(fd), buffer) }
@@ -20,3 +24,6 @@ func (VectorWriter) Write(fd uintptr, pieces [][]byte) (int, error) {
 
 // OutOfOrder is known only on Linux.
 func OutOfOrder(uintptr) int { return 0 }
+
+// SetMinRetransmit works only on Linux.
+func SetMinRetransmit(uintptr, time.Duration) {}

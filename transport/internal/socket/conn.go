@@ -10,10 +10,15 @@ import (
 	"os"
 	"sync"
 	"syscall"
+	"time"
 
 	"fernhollow.example/baton/internal/runtime/rawio"
 	"fernhollow.example/baton/transport"
 )
+
+// minRetransmit replaces TCP's 200 ms, which is longer than a permit. Most frames travel alone, so only
+// that timer can repair their loss.
+const minRetransmit = 20 * time.Millisecond
 
 // conn is a data connection.
 type conn struct {
@@ -40,6 +45,7 @@ func newConn(socket net.Conn) *conn {
 	c := &conn{socket: socket}
 	if s, ok := socket.(syscall.Conn); ok {
 		c.raw, _ = s.SyscallConn() // fails only for a zero value
+		_ = c.raw.Control(func(fd uintptr) { rawio.SetMinRetransmit(fd, minRetransmit) })
 	}
 	if local, ok := socket.(*net.UnixConn); ok {
 		// Unlike TCP's, its buffer does not grow by itself, and the default is less than one batch
