@@ -27,8 +27,8 @@ var (
 
 // engineRecord is what the holder has seen of its engine.
 type engineRecord struct {
-	// doubted means that a call has failed, so the next one is a canary.
-	doubted bool
+	// canaries is how many of the next calls are canaries, since a call has failed.
+	canaries int
 	// goodInput is a first position that the engine has computed, or nil. A made-up one could fail by itself.
 	goodInput []byte
 	failure   error
@@ -76,7 +76,11 @@ func (h *Holder) callFailed(err error, bindings int) wire.Dropped {
 	if errors.Is(err, model.ErrEngineLost) {
 		h.engine.fail(err)
 	}
-	h.engine.doubted = h.engine.failure == nil
+	if h.engine.failure == nil {
+		// One would seldom catch an engine that fails now and then. Streams wait meanwhile, so a slow engine gets few.
+		const most = 32
+		h.engine.canaries = int(min(checkEvery/max(h.costs.Run.Of(1), 1)+1, most))
+	}
 	return wire.Dropped{Cause: wire.ModelFailed, Call: uint32(h.stats.FailedCalls), Alone: bindings == 1}
 }
 
@@ -101,8 +105,9 @@ func runCanary(engine model.Engine, step model.Step) error {
 }
 
 func (h *Holder) finishCanary(err error) {
-	h.engine.doubted = false
+	h.engine.canaries--
 	if err != nil {
+		h.engine.canaries = 0
 		h.engine.fail(fmt.Errorf("%w: %w", ErrBroken, err))
 	}
 }

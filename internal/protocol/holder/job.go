@@ -100,7 +100,7 @@ func (j *Job) space(size int) []byte {
 
 // HasWork reports whether Next may return a job.
 func (h *Holder) HasWork(now clock.Time) bool {
-	return len(h.closing) > 0 || h.engine.doubted || h.mayFill(now)
+	return len(h.closing) > 0 || h.engine.canaries > 0 || h.mayFill(now)
 }
 
 func (h *Holder) mayFill(now clock.Time) bool {
@@ -113,7 +113,7 @@ func (h *Holder) mayFill(now clock.Time) bool {
 func (h *Holder) Next(now clock.Time) (job *Job, tick bool) {
 	job = &h.job
 	job.startedAt, job.stateBytes, job.expected = now, h.config.Spec.StateBytes, max(h.costs.Run.Of(0), 1)
-	if h.engine.doubted {
+	if h.engine.canaries > 0 {
 		job.canary = h.newCanary()
 	}
 	for job.Empty() && job.canary == nil && h.mayFill(now) {
