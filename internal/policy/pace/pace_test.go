@@ -5,54 +5,9 @@ import (
 	"time"
 
 	"fernhollow.example/baton/internal/policy/pace"
-	"fernhollow.example/baton/internal/runtime/clock"
 )
 
 const start = time.Hour
-
-// observe gives a budget the same delay every 10 ms for some time, and returns when that is over.
-func observe(b *pace.Budget, delay, length time.Duration, now clock.Time) clock.Time {
-	for end := now + length; now < end; now += 10 * time.Millisecond {
-		b.Observe(delay, now)
-	}
-	return now
-}
-
-func TestBudgetShrinksUnderDelayAndRecovers(t *testing.T) {
-	var b pace.Budget
-	idle := [3]int{b.Window(pace.Needed), b.Window(pace.Standby), b.Window(pace.Rebalance)}
-	if b.Share() != 0.5 || idle[0] <= idle[1] || idle[1] <= idle[2] || idle[2] == 0 {
-		t.Errorf("a new budget has the share %v and the windows %v", b.Share(), idle)
-	}
-	now := observe(&b, 20*time.Millisecond, 500*time.Millisecond, start)
-	if b.Share() != 1.0/64 || b.Window(pace.Rebalance) != 0 || b.Window(pace.Standby) == 0 || pace.Calm(b.Delay()) {
-		t.Errorf("under delay, the share is %v: want the least, at which standbys go on and rebalancing stops", b.Share())
-	}
-	if observe(&b, time.Millisecond, time.Second, now); b.Share() != 0.5 || !pace.Calm(b.Delay()) {
-		t.Errorf("a second later, the share is %v and the delay %v", b.Share(), b.Delay())
-	}
-}
-
-func TestOneFreezeOnlyHalvesTheShare(t *testing.T) {
-	var b pace.Budget
-	now := observe(&b, 0, time.Second, start) + 5*time.Second
-	if b.Observe(5*time.Second, now); b.Share() != 0.25 || b.Delay() > 50*time.Millisecond {
-		t.Errorf("the share is %v and the delay %v", b.Share(), b.Delay())
-	}
-}
-
-func TestSpendingKeepsToTheShare(t *testing.T) {
-	var b pace.Budget
-	const piece = 2 * time.Millisecond
-	var worked time.Duration
-	for now := start; now < start+time.Second; now = max(now, b.FreeAt()) {
-		now, worked = now+piece, worked+piece
-		b.Spend(piece, 0, now)
-	}
-	if worked != 500*time.Millisecond {
-		t.Errorf("it worked for %v of a second, want half", worked)
-	}
-}
 
 func TestStandingDelayIgnoresABurst(t *testing.T) {
 	s, now := pace.Standing{Period: 100 * time.Millisecond}, start
@@ -71,5 +26,48 @@ func TestStandingDelayIgnoresABurst(t *testing.T) {
 	}
 	if got := s.Delay(now + 2*s.Period); got != 0 {
 		t.Errorf("with no more samples, got %v", got)
+	}
+}
+
+// copyFor has a sender use all of its rate for some time, on round trips that queue for a delay.
+func copyFor(r *pace.Rate, delay, exposed, length, now time.Duration) (bytes int, end time.Duration) {
+	const piece = 16 << 10
+	for end = now + length; now < end; now = max(now, r.FreeAt(pace.Sending)) {
+		r.Observe(delay, exposed, now)
+		r.Spend(pace.Sending, piece, 0, now)
+		bytes += piece
+	}
+	return bytes, end
+}
+
+func TestRateFollowsDelay(t *testing.T) {
+	const produced, least = 50 << 20, 2 << 20
+	for _, test := range []struct {
+		name           string
+		delay, exposed time.Duration
+		want           int
+	}{
+		{"no queue", time.Millisecond, 0, 2 * produced},
+		{"a queue", 10 * time.Millisecond, 0, least},
+		{"a queue, and much at stake", 10 * time.Millisecond, time.Second, 2 * produced},
+		{"a queue that would delay heartbeats", 30 * time.Millisecond, time.Hour, least},
+	} {
+		r := pace.Rate{Produced: produced}
+		_, now := copyFor(&r, test.delay, test.exposed, 3*time.Second, start)
+		if got, _ := copyFor(&r, test.delay, test.exposed, time.Second, now); got < test.want*95/100 || got > test.want*105/100 {
+			t.Errorf("with %s, it sent %d bytes in a second, want %d", test.name, got, test.want)
+		}
+	}
+}
+
+func TestUnusedRateIsNotSavedForABurst(t *testing.T) {
+	r := pace.Rate{Produced: 1 << 30}
+	_, now := copyFor(&r, 0, 0, 2*time.Second, start)
+	earned := r.BytesPerSecond()
+	for end := now + 10*time.Second; now < end; now += 50 * time.Millisecond {
+		r.Observe(0, 0, now)
+	}
+	if r.BytesPerSecond() > earned/10 {
+		t.Errorf("of %.0f bytes a second, %.0f are left after 10 s of rest", earned, r.BytesPerSecond())
 	}
 }

@@ -147,8 +147,3 @@ func (f *Fleet) admits(h *Holder, request *Request, positions int, now clock.Tim
 	}
 	return nil
 }
-
-// NeedsStandbys reports whether a holder has half of the uncopied state at which it would refuse work.
-func (f *Fleet) NeedsStandbys(h *Holder) bool {
-	return float64(2*h.Report.Exposed) > float64(maxExposed)*f.spread(h, maxPartners)
-}

@@ -2,6 +2,7 @@ package placement
 
 import (
 	"cmp"
+	"maps"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -66,6 +67,10 @@ type Fleet struct {
 	columns  [][]*Holder // by stage
 	machines bool
 	gateways int
+	// orphansUntil is when a holder will have rebuilt what other gateways have probably sent it.
+	orphansUntil map[*Holder]clock.Time
+	// heat is by host: how much busier than the usual its engines are.
+	heat map[string]float64
 
 	usualLoad    float64       // the mean over serving holders
 	usualBacklog time.Duration // the median over replicas
@@ -74,7 +79,7 @@ type Fleet struct {
 
 // NewFleet returns a fleet with no holders.
 func NewFleet(spec model.Spec, random *rand.Rand) *Fleet {
-	return &Fleet{spec: spec, random: random, byNumber: map[int]*Replica{}, columns: make([][]*Holder, spec.Stages)}
+	return &Fleet{spec: spec, random: random, byNumber: map[int]*Replica{}, orphansUntil: map[*Holder]clock.Time{}, columns: make([][]*Holder, spec.Stages)}
 }
 
 // Set replaces the holders, which may be on several machines. The gateway is number rank of so many.
@@ -112,6 +117,8 @@ func (f *Fleet) apart(a, b int) float64 {
 
 // Survey works out the figures that all choices share. Call it many times a second.
 func (f *Fleet) Survey(now clock.Time) {
+	maps.DeleteFunc(f.orphansUntil, func(_ *Holder, until clock.Time) bool { return until < now })
+	f.surveyHeat()
 	total, serving, measured, unseen := 0, 0, 0, 0
 	crowding := map[string]time.Duration{}
 	for _, column := range f.columns {
@@ -144,6 +151,24 @@ func (f *Fleet) Survey(now clock.Time) {
 	}
 }
 
+// surveyHeat finds the machines that are much busier than the others. Prompts take most of the time, so
+// a machine that got them all until it had its share of the streams would have no core left.
+func (f *Fleet) surveyHeat() {
+	f.heat = map[string]float64{}
+	usual, serving := 0.0, 0.0
+	for _, column := range f.columns {
+		for _, h := range column {
+			if f.machines && h.Verdict == health.Serving {
+				usual, serving = usual+h.Report.Busy.Seconds(), serving+1
+				f.heat[h.Host] += h.Report.Busy.Seconds() / float64(len(h.Neighbours()))
+			}
+		}
+	}
+	for host, busy := range f.heat {
+		f.heat[host] = max(busy/(usual/serving+0.05)-1, 0)
+	}
+}
+
 // Replica returns the replica of a holder, or nil if it has left the fleet.
 func (f *Fleet) Replica(h *Holder) *Replica { return f.byNumber[h.Replica] }
 
@@ -160,7 +185,7 @@ func (f *Fleet) Find(stage int, bits uint32) *Holder {
 
 // Lighter reports whether a generation would be better off on one holder than on another.
 func (f *Fleet) Lighter(to, from *Holder, now clock.Time) bool {
-	return f.load(to, now) <= f.load(from, now)*(1+ownPreference)+1
+	return f.heat[to.Host] == 0 && f.load(to, now) <= f.load(from, now)*(1+ownPreference)+1
 }
 
 // Relief returns a replica to which a generation should move from a crowded home, or nil.

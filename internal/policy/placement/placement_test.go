@@ -57,7 +57,11 @@ func place(fleet *placement.Fleet) ([]*placement.Holder, error) {
 }
 
 func heirOf(fleet *placement.Fleet, h *placement.Holder) *placement.Holder {
-	return fleet.Heir(placement.Need{Away: h, Bytes: 1000, Unwanted: func(*placement.Holder) bool { return false }}, now)
+	return fleet.Heir(needOf(h), now)
+}
+
+func needOf(h *placement.Holder) placement.Need {
+	return placement.Need{Away: h, Bytes: 1000, Unwanted: func(*placement.Holder) bool { return false }}
 }
 
 func TestGatewaysTogetherUseEveryReplica(t *testing.T) {
@@ -95,7 +99,9 @@ func TestOrphansSpreadByCostAndNotByCount(t *testing.T) {
 			positions = long
 		}
 		heir := heirOf(fleet, dead)
-		placement.Charge(heir, 1000, positions)
+		need := needOf(dead)
+		need.Positions = positions
+		fleet.ChargeRebuild(heir, need, now)
 		rebuilds[heir] += positions
 	}
 	const fair = (long + 300*short) / 4
@@ -110,9 +116,9 @@ func TestStandbysAvoidTheHoldersHost(t *testing.T) {
 	fleet, holders := newFleet(6, 0, 1, func(replica int) string { return fmt.Sprint("host", replica/5) }) // only the last is elsewhere
 	run(holders[5*stages], 500)
 	home := holders[0]
-	for range 50 {
-		if backup := fleet.Backup(fleet.Replica(home)); backup.Number != 5 {
-			t.Fatalf("the backup is replica %d", backup.Number)
+	for generation := range uint64(50) {
+		if standby := fleet.Partner(needOf(home), generation, now); standby.Replica != 5 {
+			t.Fatalf("the standby is in replica %d", standby.Replica)
 		}
 		if heir := heirOf(fleet, home); heir.Replica != 5 {
 			t.Fatalf("the heir is in replica %d", heir.Replica)
@@ -185,14 +191,20 @@ func TestPromptsGoPastALongBacklogOnly(t *testing.T) {
 	}
 }
 
-func TestHolderNeedsStandbysBeforeItRefusesWork(t *testing.T) {
-	fleet, holders := newFleet(2, 0, 1, oneHost)
-	for exposed, want := range map[time.Duration]bool{time.Second: false, 2 * time.Second: true} {
-		for _, h := range holders {
-			h.Report.Exposed = exposed
-		}
-		if _, err := place(fleet); err != nil || fleet.NeedsStandbys(holders[0]) != want {
-			t.Errorf("with %v uncopied, NeedsStandbys is not %v, or a request gets %v", exposed, want, err)
+func TestStandbysSpreadEvenly(t *testing.T) {
+	for _, replicas := range []int{2, 5, 12, 40, 44, 250} {
+		for _, perHost := range []int{1, 2, 3} {
+			fleet, holders := newFleet(replicas, 0, 1, func(replica int) string { return fmt.Sprint("host", replica/perHost) })
+			const each = 1000
+			standbys := map[*placement.Holder]int{}
+			for i := range each * replicas {
+				standbys[fleet.Partner(needOf(holders[i%replicas*stages]), uint64(i), now)]++
+			}
+			for h, count := range standbys {
+				if count > each*16/10 || replicas >= 40 && count > each*12/10 {
+					t.Errorf("of %d replicas, %d to a host, number %d has %d standbys, and the mean is %d", replicas, perHost, h.Replica, count, each)
+				}
+			}
 		}
 	}
 }

@@ -30,6 +30,8 @@ const (
 	// A stored prefix is worth storedPreference and the time that it saves, up to maxStoredPreference.
 	storedPreference    = 0.5
 	maxStoredPreference = 4
+	// A machine that is busier than the usual by one part in heatCost counts as having the usual load more.
+	heatCost = 4
 	// fewGenerations are so few that balance matters less than the number of links.
 	fewGenerations = 8
 	// A holder that only other gateways use counts as having more: one part in unseenShare of what it can run, up to maxUnseen.
@@ -57,7 +59,7 @@ func (f *Fleet) score(h *Holder, crowding time.Duration, now clock.Time) float64
 	r := &h.Report
 	backlog := max(drained(h, r.Backlog, now), crowding)
 	full := float64(r.Reserved) / float64(max(r.Memory, 1))
-	return f.load(h, now)/(f.usualLoad+fewGenerations) + f.unseen(h) + float64(max(backlog-freeBacklog-2*f.usualBacklog, 0))/float64(backlogUnit+2*f.usualBacklog) + 2*full*full*full*full
+	return f.load(h, now)/(f.usualLoad+fewGenerations) + f.unseen(h) + heatCost*f.heat[h.Host] + float64(max(backlog-freeBacklog-2*f.usualBacklog, 0))/float64(backlogUnit+2*f.usualBacklog) + 2*full*full*full*full
 }
 
 // unseen is the part of a score that is a guess: the holder's report may be seconds old, and other

@@ -1,90 +1,86 @@
 package placement
 
 import (
-	"cmp"
-	"slices"
+	"math"
+	"math/rand/v2"
 	"time"
 
 	"fernhollow.example/baton/internal/policy/health"
 	"fernhollow.example/baton/internal/runtime/clock"
 )
 
-const (
-	// maxPartners is how many replicas keep the standbys of one. More would spread a loss more
-	// thinly, and each costs every holder several links.
-	maxPartners = 10
-	// maxHeirs is how many peers share the orphans that have no standby.
-	maxHeirs = 40
-	// newLinkCost is the rebuild time that it is worth waiting to avoid a holder to which there is no link yet.
-	newLinkCost = 4 * time.Millisecond
-	// generationCost is the rebuild time that one more running generation on a peer is taken to equal.
-	generationCost = 200 * time.Microsecond
-)
+// maxPartners is how many replicas keep the standbys of one. More would spread a loss more
+// thinly, and each costs every holder several links.
+const maxPartners = 10
 
-// partnersOf returns the replicas that keep a replica's standbys: in other zones if there are any, on
-// other machines, and on the far half of the ring, since neighbours were often started together and
-// fail together. Among those a hash decides, so every gateway picks the same and a join changes few.
+// partnersOf returns the replicas that keep a replica's standbys: on other machines, and in other zones
+// if there are any. They are evenly spaced, so every gateway picks the same, every replica is picked
+// equally often, and a lost machine has few of any one's. In a large fleet they are on the far half of
+// the ring, since neighbours were often started together and fail together.
 func (f *Fleet) partnersOf(home *Replica) []*Replica {
 	if home.partners != nil {
 		return home.partners
 	}
-	const near, sameZone, sameMachine = 1, 2, 4
-	type candidate struct {
-		*Replica
-		drawbacks int
-		hash      uint64
-	}
-	var candidates []candidate
-	for _, r := range f.ring {
-		c := candidate{Replica: r, hash: mix(uint64(home.Number)<<32 | uint64(r.Number))}
-		if f.apart(home.place, r.place) < 0.5 {
-			c.drawbacks |= near
+	var safest []*Replica
+	least := math.MaxInt
+	near := (len(f.ring) - max(len(f.ring)/2, maxPartners)) / 2
+	for steps := 1; steps < len(f.ring); steps++ {
+		r := f.ring[(home.place+steps)%len(f.ring)]
+		risk := 2 * f.sharedRisk(home, r)
+		if min(steps, len(f.ring)-steps) <= near {
+			risk++
 		}
-		for stage, holders := range home.stages {
-			if others := r.stages[stage]; len(holders) > 0 && len(others) > 0 {
-				if holders[0].Zone == others[0].Zone {
-					c.drawbacks |= sameZone
-				}
-				if f.machines && holders[0].Together(others[0]) {
-					c.drawbacks |= sameMachine
-				}
-			}
+		if risk < least {
+			least, safest = risk, nil
 		}
-		if r != home {
-			candidates = append(candidates, c)
+		if risk == least {
+			safest = append(safest, r)
 		}
 	}
-	slices.SortFunc(candidates, func(a, b candidate) int { return cmp.Or(a.drawbacks-b.drawbacks, cmp.Compare(a.hash, b.hash)) })
-	home.partners = []*Replica{}
-	for _, c := range candidates[:min(len(candidates), maxPartners)] {
-		if c.drawbacks|near == candidates[0].drawbacks|near {
-			home.partners = append(home.partners, c.Replica)
-		}
+	home.partners = make([]*Replica, min(len(safest), maxPartners))
+	for i := range home.partners {
+		home.partners[i] = safest[(2*i+1)*len(safest)/(2*len(home.partners))]
 	}
 	return home.partners
 }
 
-func mix(x uint64) uint64 {
-	x = (x ^ x>>30) * 0xbf58476d1ce4e5b9
-	x = (x ^ x>>27) * 0x94d049bb133111eb
-	return x ^ x>>31
-}
-
-// Backup returns a replica for a generation's standby copies, or nil. All its stages go there if they
-// can, so that the loss of its whole home leaves it on one replica again.
-// It is picked at random: the one with the fewest copies would be a newcomer, and the next drain would flood it.
-func (f *Fleet) Backup(home *Replica) *Replica {
-	var picked *Replica
-	seen := 0
-	for _, r := range f.partnersOf(home) {
-		if !r.Viable() {
-			continue
-		}
-		if seen++; f.random.IntN(seen) == 0 {
-			picked = r
+// sharedRisk is higher the more likely it is that some stage of two replicas is lost at once.
+func (f *Fleet) sharedRisk(a, b *Replica) (risk int) {
+	const sameZone, sameMachine = 1, 2
+	for stage, holders := range a.stages {
+		if others := b.stages[stage]; len(holders) > 0 && len(others) > 0 {
+			if holders[0].Zone == others[0].Zone {
+				risk |= sameZone
+			}
+			if f.machines && holders[0].Together(others[0]) {
+				risk |= sameMachine
+			}
 		}
 	}
-	return picked
+	return risk
+}
+
+// Partner returns a holder for a generation's standby, or nil. The generation's number draws it, so all
+// its stages go to one replica if they can, and the loss of its whole home leaves it on one again.
+// The draw ignores load: the least loaded is a newcomer, which every gateway would flood at once.
+// It only passes over one that cannot keep up with the copies that it has.
+func (f *Fleet) Partner(need Need, generation uint64, now clock.Time) (best *Holder) {
+	if home := f.Replica(need.Away); home != nil {
+		partners, draws := f.partnersOf(home), rand.NewPCG(generation, 0)
+		for range partners {
+			switch h := partners[draws.Uint64()%uint64(len(partners))].At(need.Away.Stage); {
+			case h == nil || !need.fits(h) || f.machines && h.Together(need.Away):
+			case h.Report.GrantWait < freeBacklog:
+				return h
+			case best == nil:
+				best = h
+			}
+		}
+	}
+	if best == nil {
+		return f.Heir(need, now)
+	}
+	return best
 }
 
 // spread is how many cores share the orphans of one holder, when it is lost with its whole machine
@@ -118,34 +114,31 @@ type Need struct {
 	Unwanted func(*Holder) bool
 }
 
+func (n *Need) fits(h *Holder) bool {
+	return h != n.Away && HasRoom(h, n.Bytes) && n.Most <= h.Report.Memory && !n.Unwanted(h)
+}
+
 // Heir returns the holder that would have a spare ready soonest, or nil.
 //
-// Each orphan is placed by itself and charged to its heir, so a herd spreads by cost. Noise, as large as
-// what the other gateways may be sending unseen, keeps them from agreeing on one victim.
+// Each orphan is placed by itself and charged to its heir, so a herd spreads by cost. The other gateways
+// are doing the same unseen, so the charge counts once for each, and noise keeps them out of step.
 func (f *Fleet) Heir(need Need, now clock.Time) *Holder {
 	const tier = time.Hour
 	var best *Holder
 	var least time.Duration
-	var partners []*Replica
-	if home := f.Replica(need.Away); home != nil {
-		partners = f.partnersOf(home)
-	}
+	own := time.Duration(f.gateways) * max(time.Duration(need.Positions)*need.Away.Report.Bulk, borrowTime)
 	for _, h := range f.columns[need.Away.Stage] {
-		unwanted := h == need.Away || !HasRoom(h, need.Bytes) || need.Unwanted(h)
-		if h.Verdict > health.Broken || need.Most > h.Report.Memory || !need.LastResort && (unwanted || h.Verdict != health.Serving) {
+		fits := need.fits(h)
+		if h.Verdict > health.Broken || need.Most > h.Report.Memory || !need.LastResort && (!fits || h.Verdict != health.Serving) {
 			continue
 		}
-		r := f.Replica(h)
-		score := max(drained(h, h.Report.Backlog, now), r.crowding) + time.Duration(int(f.load(h, now))+f.random.IntN(8))*generationCost
-		score += time.Duration(f.random.Float64() * float64(f.gateways*f.spec.Stages) * float64(timeFor(need.Away, need.Positions)))
+		// Prompts make way for rebuilds, and tokens do not.
+		score := drained(h, h.Report.Rebuilds, now) + max(f.orphansUntil[h]-now, 0) + timeFor(h, Live(h))
 		score += 2 * tier * time.Duration(h.Verdict)
-		if r != need.Backup {
-			score += newLinkCost / 2
+		if f.Replica(h) != need.Backup {
+			score += time.Duration(f.random.Float64() * float64(own))
 		}
-		if !slices.Contains(partners, r) {
-			score += newLinkCost
-		}
-		if unwanted {
+		if !fits {
 			score += 3 * tier
 		}
 		if f.machines && h.Together(need.Away) {
@@ -156,6 +149,13 @@ func (f *Fleet) Heir(need Need, now clock.Time) *Holder {
 		}
 	}
 	return best
+}
+
+// ChargeRebuild is Charge for an orphan of some holder.
+func (f *Fleet) ChargeRebuild(h *Holder, need Need, now clock.Time) {
+	Charge(h, need.Bytes, need.Positions)
+	h.Report.Rebuilds += time.Duration(need.Positions) * need.Away.Report.Bulk
+	f.orphansUntil[h] = max(f.orphansUntil[h], now) + time.Duration((f.gateways-1)*need.Positions)*need.Away.Report.Bulk
 }
 
 // Legatee returns the holder to which a draining one should leave its stored turns, or nil: its own

@@ -60,7 +60,7 @@ func (f *Fleet) Allowance(h *Holder) int {
 	}
 	// If all that the holder has could be rebuilt in time, only a very long generation needs a copy.
 	held := float64(r.Reserved) / float64(f.bytes(h.Stage, 1)-f.bytes(h.Stage, 0))
-	if held*float64(rebuild) <= 2*float64(budget)*f.spread(h, maxHeirs) {
+	if held*float64(rebuild) <= 2*float64(budget)*f.spread(h, 4*maxPartners) {
 		return int(max(2*budget, r.Call) / rebuild)
 	}
 	// However few positions it has, a rebuild takes a call.
@@ -82,11 +82,6 @@ func (f *Fleet) worthCopying(h *Holder) float64 {
 	return float64(h.Report.Export) / float64(saved)
 }
 
-// CopiesCheaply reports whether a holder's state costs under a tenth as much to copy and load as to rebuild.
-func (f *Fleet) CopiesCheaply(h *Holder) bool {
-	return 10*time.Duration(wire.CopyBytes(f.spec, h.Stage))*(byteCost+loadCost) < f.rebuildCost(h)
-}
-
 // KeepsLoaded reports whether a standby of some length should be in its holder's engine, because
 // loading all of a lost machine's from the store would take too long, and there is memory to spare.
 func (f *Fleet) KeepsLoaded(from, to *Holder, length int) bool {
@@ -98,4 +93,10 @@ func (f *Fleet) KeepsLoaded(from, to *Holder, length int) bool {
 // Wants reports whether a generation of some length should have a standby.
 func (s Standby) Wants(length, allowance int) bool {
 	return s == Always || s == ByBudget && length > allowance
+}
+
+// Repays reports whether a stage that moves to its home would save more, on the tokens that it has left,
+// than it costs to copy some positions there and to a new standby.
+func (f *Fleet) Repays(from *Holder, positions, left int) bool {
+	return time.Duration(left)*borrowTime > time.Duration(2*positions*wire.CopyBytes(f.spec, from.Stage))*(byteCost+loadCost)
 }

@@ -23,6 +23,7 @@ const (
 
 // backlog is the work that waits, and the work that a crash would lose. See wire.Report.
 type backlog struct {
+	rebuilds                   time.Duration
 	total, standing, exposed   time.Duration
 	waits                      [wire.PromptSizes]time.Duration
 	weighedAt, overloadedUntil clock.Time
@@ -51,14 +52,15 @@ func (s *scheduler) Report(fresh bool, now clock.Time) wire.Report {
 	l, run := &s.backlog, &s.run
 	if fresh {
 		s.weigh(max(now, l.weighedAt))
-		s.expose(l.exposed)
+		s.rate.Produced = float64(s.copyBytes) / max(s.sizes.bulk, 1).Seconds()
 	}
 	return wire.Report{
 		Costs: wire.Costs{
 			Call: run.call(), Position: run.position(), Bulk: s.sizes.bulk, Pace: s.sizes.pace, Export: s.export.call(),
 			RecentTime: time.Duration(run.recent.time), RecentPositions: int(math.Ceil(run.recent.positions)),
 		},
-		Backlog: l.total, Waits: l.waits, Standing: l.standing, Exposed: l.exposed, Lag: s.lag.Delay(now), CPUWait: s.cpuWait(),
+		Busy: s.busy.at(now), Rebuilds: l.rebuilds, GrantWait: s.grantWait(now),
+		Backlog: l.total, Waits: l.waits, Standing: l.standing, Exposed: l.exposed, Lag: s.lag.Delay(now),
 		Repairing: len(s.rebuilds) > 0 || len(s.imports) > 0 && s.imports.First().View().Resume > 0,
 	}
 }
@@ -77,7 +79,7 @@ func (s *scheduler) tellOfBurst(now clock.Time) {
 // weigh brings s.backlog up to date.
 func (s *scheduler) weigh(now clock.Time) {
 	l := &s.backlog
-	l.dues, l.prompts, l.positions = l.dues[:0], 0, 0
+	l.dues, l.prompts, l.positions, l.rebuilds = l.dues[:0], 0, 0, 0
 	var bySize [wire.PromptSizes]time.Duration
 	exposed := 0
 	for _, b := range s.holder.Bindings() {
@@ -93,6 +95,7 @@ func (s *scheduler) weigh(now clock.Time) {
 				bySize[wire.PromptSize(s.ownTime(&v))] += work
 			} else {
 				bySize[0] += work // every prompt waits for a rebuild
+				l.rebuilds += time.Duration(waiting) * s.sizes.bulk
 			}
 		}
 		if v.Role == wire.Current {
@@ -141,3 +144,15 @@ func (l *backlog) lateness(now clock.Time) (late time.Duration) {
 	}
 	return late
 }
+
+// fading is a sum of time that loses most of its weight within a second.
+type fading struct {
+	sum     time.Duration
+	fadedAt clock.Time
+}
+
+func (f *fading) at(now clock.Time) time.Duration {
+	return time.Duration(float64(f.sum) * math.Exp(-max(now-f.fadedAt, 0).Seconds()))
+}
+
+func (f *fading) add(more time.Duration, now clock.Time) { f.sum, f.fadedAt = f.at(now)+more, now }

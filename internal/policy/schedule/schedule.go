@@ -47,12 +47,12 @@ type scheduler struct {
 	// promptsSince is when prompts last began to wait for a call, and promptsTook how long their last took.
 	promptsSince, rebuildsSince clock.Time
 	promptsTook                 time.Duration
-	promptsRestUntil            clock.Time
 
 	run, export, load costModel
 	sizes             sizes
 	stretch           stretch
 	backlog           backlog
+	busy              fading
 	lag               pace.Standing
 }
 
@@ -61,6 +61,7 @@ type scheduler struct {
 type job struct {
 	tokens, rebuilds, background bool
 	promptPositions              int
+	lane                         pace.Lane // of a background job
 
 	transfers, transferred int
 	transferTime           time.Duration
@@ -101,7 +102,7 @@ func (s *scheduler) Queue(b *holder.Binding, work holder.Work, now clock.Time) (
 }
 
 func (s *scheduler) HasWork(now clock.Time) bool {
-	return s.tokens.Len()+len(s.rebuilds) > 0 || s.mayDoPrompts(now) || s.needsOwnJob(now)
+	return s.tokens.Len()+len(s.rebuilds)+s.prompts.Len() > 0 || s.needsOwnJob(now)
 }
 
 // needsOwnJob reports whether there is work to do that cannot join a call of tokens.
@@ -109,21 +110,11 @@ func (s *scheduler) needsOwnJob(now clock.Time) bool {
 	return s.hasAwaitedExports() || len(s.imports)+s.trials.Len() > 0 || s.backgroundAt() <= now
 }
 
-// mayDoPrompts lets an overdue prompt skip its rest. Resting for good would hide from owners that
-// the machine is starved.
-func (s *scheduler) mayDoPrompts(now clock.Time) bool {
-	return s.prompts.Len() > 0 && (now >= s.promptsRestUntil || now-s.prompts.First().View().WorkSince > maxPassedOver)
-}
-
 func (s *scheduler) Deadline(now clock.Time) clock.Time {
-	deadline := s.backgroundAt()
-	if deadline <= now {
-		deadline = clock.Never
+	if at := s.backgroundAt(); at > now {
+		return min(at, s.grantAt())
 	}
-	if s.promptsRestUntil > now && s.prompts.Len() > 0 {
-		return min(deadline, s.promptsRestUntil)
-	}
-	return deadline
+	return s.grantAt()
 }
 
 func (s *scheduler) Fill(now clock.Time) (expected time.Duration) {
@@ -134,7 +125,7 @@ func (s *scheduler) Fill(now clock.Time) (expected time.Duration) {
 	case s.tokens.Len() > 0 && s.tokensGoFirst(now):
 		s.fillTokens(now)
 	case s.hasAwaitedExports():
-		s.fillExports(awaitedExport)
+		s.fillExports(awaitedRank)
 	case len(s.imports) > 0:
 		for len(s.imports) > 0 && s.job.transferTime < max(sliceTime, s.run.call()) {
 			s.addImport(s.imports.Pop(), false)
@@ -166,7 +157,7 @@ func (s *scheduler) tokensGoFirst(now clock.Time) bool {
 	case s.sizes.mixed:
 		return true
 	case s.tokensLast:
-		return len(s.rebuilds) == 0 && (!s.mayDoPrompts(now) || now-s.promptsSince < (promptShare-1)*s.promptsTook)
+		return len(s.rebuilds) == 0 && (s.prompts.Len() == 0 || now-s.promptsSince < (promptShare-1)*s.promptsTook)
 	case len(s.rebuilds) > 0 && s.rebuilds.First().View().Role == wire.Current || len(s.imports) > 0 && s.imports.First().View().Role == wire.Current:
 		// Over a whole pipeline, a stream that was spared waits half as long as one that was hit.
 		deferral := min((now-s.rebuildsSince)/time.Duration(2*s.spec.Stages), maxSliceTime)
@@ -249,10 +240,10 @@ func (s *scheduler) Finished(took time.Duration, failed bool, now clock.Time) {
 	// A call that fails at once says nothing of the cost.
 	if _, positions := s.holder.Job().Size(); positions > 0 && !failed {
 		s.run.add(took, positions)
+		s.busy.add(time.Duration(positions)*s.run.position(), now)
 		if done.promptPositions > 0 {
 			s.stretch.add(now-s.promptsSince, s.run.Of(done.promptPositions))
 			s.promptsSince, s.promptsTook = now, min(took, 2*s.run.Of(positions))
-			s.promptsRestUntil = now + s.promptRest()
 		}
 		s.resize()
 		s.tellOfBurst(now)

@@ -1,11 +1,13 @@
 package schedule
 
 import (
+	"math/bits"
 	"time"
 
 	"fernhollow.example/baton/internal/base/fifo"
 	"fernhollow.example/baton/internal/policy/pace"
 	"fernhollow.example/baton/internal/protocol/holder"
+	"fernhollow.example/baton/internal/protocol/link"
 	"fernhollow.example/baton/internal/protocol/wire"
 	"fernhollow.example/baton/internal/runtime/clock"
 )
@@ -19,80 +21,108 @@ const (
 	unknownTransfer = time.Hour
 )
 
-// An export's mark says which queue it waits in.
+// Exports wait in queues by rank, and the highest goes first. An export's mark is its rank. A copy ranks
+// by how far it is behind, since that is how long its stream would wait if this holder died now.
 const (
-	notQueued     uint8 = iota
-	routineExport       // within the budget
-	catchUpExport       // within the budget, but first
-	awaitedExport       // a stream waits for it
+	notQueued uint8 = iota
+	saveRank
+	copyRank                        // plus the bits of the number of positions
+	handoverRank = copyRank + 32    // the last piece before a handover
+	awaitedRank  = handoverRank + 1 // a stream waits for it, so it is not paced
 )
 
-type background struct {
-	exports [awaitedExport + 1]fifo.Queue[holder.Export]
-	loads   fifo.Queue[*holder.Binding] // imports that can wait
-	budget  pace.Budget
+// grant is a link whose window has waited to be opened since some time.
+type grant struct {
+	link  *link.Session
+	since clock.Time
 }
 
-// Restarted forgets the delays, or the freeze that ended the last instance would count as a wait for a core.
-func (g *background) Restarted() { g.budget = pace.Budget{} }
+type background struct {
+	exports [awaitedRank + 1]fifo.Queue[holder.Export]
+	ranks   uint64                      // has a bit for each queue that is not empty
+	loads   fifo.Queue[*holder.Binding] // imports that can wait
+	grants  fifo.Queue[grant]
+	rate    pace.Rate
+}
 
-func (g *background) WaitedForCore(delay time.Duration, now clock.Time) { g.budget.Observe(delay, now) }
+func (g *background) Queued(delay, exposed time.Duration, now clock.Time) {
+	g.rate.Observe(delay, exposed, now)
+}
+func (g *background) QueueGrant(s *link.Session, now clock.Time) { g.grants.Push(grant{s, now}) }
+func (g *background) hasAwaitedExports() bool                    { return g.exports[awaitedRank].Len() > 0 }
 
-func (g *background) expose(rebuild time.Duration) { g.budget.Expose(rebuild) }
-func (g *background) cpuWait() time.Duration       { return g.budget.Delay() }
-func (g *background) promptRest() time.Duration    { return g.budget.PromptRest() }
-func (g *background) hasAwaitedExports() bool      { return g.exports[awaitedExport].Len() > 0 }
+// freeAt is when the next piece of a lane may start, if it has any work.
+func (g *background) freeAt(lane pace.Lane, hasWork bool) clock.Time {
+	if !hasWork {
+		return clock.Never
+	}
+	return g.rate.FreeAt(lane)
+}
 
 // backgroundAt is when the next transfer that no stream waits for may start.
 func (g *background) backgroundAt() clock.Time {
-	if g.exports[catchUpExport].Len()+g.exports[routineExport].Len()+g.loads.Len() == 0 {
-		return clock.Never
+	return min(g.freeAt(pace.Sending, g.ranks != 0), g.freeAt(pace.Loading, g.loads.Len() > 0))
+}
+
+// grantAt is when the next grant is due. A holder takes no copies while streams wait for its rebuilds.
+func (s *scheduler) grantAt() clock.Time {
+	return s.freeAt(pace.Receiving, s.grants.Len() > 0 && len(s.rebuilds) == 0 && !s.job.rebuilds)
+}
+
+// grantWait is as in wire.Report.
+func (g *background) grantWait(now clock.Time) time.Duration {
+	if g.grants.Len() == 0 {
+		return 0
 	}
-	return g.budget.FreeAt()
+	return now - g.grants.First().since
+}
+
+func (s *scheduler) Tick(now clock.Time) {
+	for s.grantAt() <= now {
+		s.rate.Spend(pace.Receiving, s.holder.Grant(s.grants.Pop().link), 0, now)
+	}
 }
 
 // QueueExport queues a save, or a copy whose standby has fallen far enough behind.
-func (s *scheduler) QueueExport(e holder.Export) (congested bool) {
-	v := e.View()
+func (s *scheduler) QueueExport(e holder.Export) {
+	v, piece := e.View(), s.transferLimit(&s.export)
 	if v.PromptLeft > 1 {
 		v.Lag = max(v.Lag, int(promptCopyTime/max(s.sizes.bulk, 1)))
 	}
 	if v.CatchUp { // so that what is left for the handover fits one export
-		v.Lag = min(v.Lag, s.transferLimit(&s.export)/2)
+		v.Lag = min(v.Lag, piece/2)
 	}
 	switch {
 	case v.Awaited:
-		s.queueExport(e, awaitedExport)
+		s.queueExport(e, awaitedRank)
 	case v.Link == nil:
-		s.queueExport(e, routineExport)
+		s.queueExport(e, saveRank)
 	case v.Behind <= v.Lag && v.CaughtUp:
-	case v.Link.Congested():
-		return true
-	case v.CatchUp:
-		s.queueExport(e, catchUpExport)
-	case *e.Mark() == notQueued:
-		s.queueExport(e, routineExport)
+	case v.CatchUp && v.Behind <= piece:
+		s.queueExport(e, handoverRank)
+	default:
 		// A frame costs far more than the few positions of one copy, so all that share a link go
 		// together, and then come due together.
-		if v.CaughtUp && v.PromptLeft <= 0 {
-			s.holder.EachCopy(v.Link, v.Lag/4, func(other holder.Export) { s.queueExport(other, routineExport) })
+		rank := copyRank + uint8(bits.Len32(uint32(v.Behind)))
+		if *e.Mark() == notQueued && v.CaughtUp && v.PromptLeft <= 0 && v.Behind <= v.Lag+1 {
+			s.holder.EachCopy(v.Link, v.Lag/4, func(other holder.Export) { s.queueExport(other, rank) })
 		}
+		s.queueExport(e, rank)
 	}
-	return false
 }
 
 // queueExport queues an export, or moves it up. The entry that it leaves behind no longer matches its mark.
-func (g *background) queueExport(e holder.Export, queue uint8) {
-	if mark := e.Mark(); queue > *mark {
-		*mark = queue
-		g.exports[queue].Push(e)
+func (g *background) queueExport(e holder.Export, rank uint8) {
+	if mark := e.Mark(); rank > *mark {
+		*mark = rank
+		g.exports[rank].Push(e)
+		g.ranks |= 1 << rank
 	}
 }
 
-// canWait reports whether an import is a standby's, and of one that the five-second promise does not need.
+// canWait reports whether an import is of a standby that no stream waits for.
 func (s *scheduler) canWait(v *holder.View) bool {
-	slowToRebuild := time.Duration(max(v.Known, v.LoadTo))*s.sizes.bulk > pace.SafeExposure
-	return v.Role == wire.Copying && (v.PacedLoad || !v.Urgent && !slowToRebuild)
+	return v.Role == wire.Copying && (v.PacedLoad || !v.Urgent)
 }
 
 // queueLoad queues an import if it can wait, and reports whether it has.
@@ -108,24 +138,35 @@ func (s *scheduler) queueLoad(b *holder.Binding) bool {
 	return true
 }
 
+// fillBackground serves the lane that has been free for longest.
 func (s *scheduler) fillBackground() {
-	s.fillExports(catchUpExport)
-	for s.loads.Len() > 0 && s.takesTransfers() {
-		if b := s.loads.Pop(); b.View().PutOff {
-			s.addImport(b, true)
+	if s.backgroundAt() == s.freeAt(pace.Sending, s.ranks != 0) {
+		s.job.lane = pace.Sending
+		s.fillExports(saveRank)
+	} else {
+		s.job.lane = pace.Loading
+		for s.loads.Len() > 0 && s.takesTransfers() {
+			if b := s.loads.Pop(); b.View().PutOff {
+				s.addImport(b, true)
+			}
 		}
 	}
-	s.fillExports(routineExport)
 	s.job.background = s.job.transfers > 0
 }
 
 func (s *scheduler) takesTransfers() bool {
-	return s.job.transferTime < max(sliceTime/2, s.run.call()/4)
+	return s.job.transferTime < max(sliceTime/4, s.run.call()/4)
 }
 
-func (s *scheduler) fillExports(queue uint8) {
-	for s.exports[queue].Len() > 0 && s.takesTransfers() {
-		if e := s.exports[queue].Pop(); *e.Mark() == queue {
+// fillExports adds exports of at least some rank to the job.
+func (s *scheduler) fillExports(least uint8) {
+	for s.ranks>>least != 0 && s.takesTransfers() {
+		rank := uint8(bits.Len64(s.ranks) - 1)
+		e := s.exports[rank].Pop()
+		if s.exports[rank].Len() == 0 {
+			s.ranks &^= 1 << rank
+		}
+		if *e.Mark() == rank {
 			*e.Mark() = notQueued
 			s.countTransfer(&s.export, s.holder.AddExport(e, s.transferLimit(&s.export)))
 		}
@@ -169,6 +210,6 @@ func (s *scheduler) finishTransfers(job *job, took time.Duration, failed bool, n
 		s.shareCosts()
 	}
 	if job.background {
-		s.budget.Spend(took+time.Duration(job.transferred*s.copyBytes)*holder.CopyByteTime, 2*s.run.call(), now)
+		s.rate.Spend(job.lane, job.transferred*s.copyBytes, took, now) // so prompts get the engine in between
 	}
 }

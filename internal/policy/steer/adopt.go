@@ -26,7 +26,6 @@ func (s *Gateway) adoptStandby(p *place, awaited bool) bool {
 	if h == nil || !awaited && h.Verdict != health.Serving {
 		return false
 	}
-	p.plan.backup = s.fleet.Replica(h)
 	stored := !awaited && !s.fleet.KeepsLoaded(p.holder, h, p.g.Length())
 	s.AddSpare(p.g, p.stage, peerOf(h), owner.Spare{Copy: true, Adopt: true, Stored: stored, Force: p.current.Lost()}, p.now)
 	return true

@@ -4,7 +4,6 @@ import (
 	"time"
 
 	"fernhollow.example/baton/internal/policy/health"
-	"fernhollow.example/baton/internal/policy/pace"
 	"fernhollow.example/baton/internal/policy/placement"
 	"fernhollow.example/baton/internal/protocol/owner"
 	"fernhollow.example/baton/internal/protocol/wire"
@@ -14,9 +13,10 @@ import (
 
 // plan is where a generation should be, and what is held against it.
 type plan struct {
-	changed      bool // it is in Gateway.changed
-	rebalanced   bool // once is all, so that rebalancing comes to rest
-	home, backup *placement.Replica
+	changed    bool // it is in Gateway.changed
+	rebalanced bool // once is all, so that rebalancing comes to rest
+	home       *placement.Replica
+	backup     *placement.Replica // that has got one of its rebuilds
 
 	request                     wire.Key
 	sampling                    model.Sampling
@@ -87,7 +87,7 @@ func (s *Gateway) rehome(g *owner.Generation, now clock.Time) {
 		}
 		return
 	}
-	if !p.rebalanced && s.budget.Window(pace.Rebalance) > 0 && movable(g, first) {
+	if !p.rebalanced && s.repaysMove(g, first) {
 		if home := s.fleet.Relief(p.home, now); home != nil {
 			p.rebalanced = true
 			p.setHome(home)

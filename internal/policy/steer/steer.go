@@ -1,6 +1,7 @@
 // Package steer is the policy half of a gateway. It compares the route that each generation should
 // have with the one that it has, and calls the owner's verbs to close the gap. Package health says
-// who is at fault, placement where things go, and pace how much may start.
+// who is at fault, and placement where things go. It says which copies are wanted, and
+// leaves it to the stages when their bytes are sent.
 //
 // Nothing here can break a promise of safety: the simulator calls the verbs at random to show that.
 package steer
@@ -12,7 +13,6 @@ import (
 	"time"
 
 	"fernhollow.example/baton/internal/policy/health"
-	"fernhollow.example/baton/internal/policy/pace"
 	"fernhollow.example/baton/internal/policy/placement"
 	"fernhollow.example/baton/internal/protocol/link"
 	"fernhollow.example/baton/internal/protocol/owner"
@@ -62,7 +62,6 @@ type Gateway struct {
 	links       *link.Table
 	health      *health.Detector
 	fleet       *placement.Fleet
-	budget      pace.Budget
 	turns       placement.Turns
 
 	view      view
@@ -131,9 +130,6 @@ func (s *Gateway) Deadline() clock.Time { return min(s.tickAt, s.Owner.Deadline(
 
 // lookAtHolders asks for the verdicts, and does what they call for.
 func (s *Gateway) lookAtHolders(now clock.Time) {
-	if s.tickAt > s.tickedAt {
-		s.budget.Observe(now-s.tickAt, now)
-	}
 	late := s.health.Judge(now)
 	s.fleet.Survey(now)
 	s.observeLoad(now)
@@ -165,9 +161,6 @@ func (s *Gateway) follow(l *listing, now clock.Time) {
 	if h.Verdict == health.Serving {
 		l.standing = standing{}
 		return
-	}
-	if h.Leaving {
-		l.drain.Begin(placement.Live(h), now)
 	}
 	if h.HeardAt > l.advisedAt && h.Verdict <= health.Broken {
 		l.advisedAt = h.HeardAt
@@ -226,7 +219,7 @@ type policy struct{ *Gateway }
 func (s policy) Terms(p *owner.Peer) owner.Terms {
 	l := listingOf(p)
 	permit := s.health.Permit(&l.Holder)
-	return owner.Terms{Permit: permit, ReportEvery: health.ReportEvery(permit), CopyLag: l.allowance, Refusing: s.admission.overload() == 1}
+	return owner.Terms{Permit: permit, ReportEvery: health.ReportEvery(permit), CopyLag: l.allowance / 2, Refusing: s.admission.overload() == 1}
 }
 
 func (s policy) Heard(p *owner.Peer, message wire.Message, now clock.Time) {

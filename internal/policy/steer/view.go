@@ -8,7 +8,6 @@ import (
 
 	"fernhollow.example/baton/directory"
 	"fernhollow.example/baton/internal/policy/health"
-	"fernhollow.example/baton/internal/policy/pace"
 	"fernhollow.example/baton/internal/policy/placement"
 	"fernhollow.example/baton/internal/protocol/link"
 	"fernhollow.example/baton/internal/protocol/owner"
@@ -30,7 +29,6 @@ type listing struct {
 	peer      owner.Peer
 	names     int
 	allowance int // see placement.Fleet.Allowance
-	drain     pace.Drain
 	advisedAt clock.Time
 	listedAt  clock.Time
 	standing  standing // when its work was last tended, at tendedAt

@@ -14,14 +14,8 @@ import (
 
 // This file hands a draining holder's finished turns to a peer, once its generations have left.
 
-const (
-	// bequestTime is the most that handing turns on adds to a drain.
-	bequestTime = 10 * time.Second
-	// Turns go at bequestRate bytes a second, or faster if they would not all fit in bequestSpread.
-	// A whole machine's may have one heir, whose streams would wait while it found pages for them.
-	bequestRate   = 4 << 20
-	bequestSpread = 8 * time.Second
-)
+// bequestTime is the most that handing turns on adds to a drain.
+const bequestTime = 10 * time.Second
 
 type bequest struct {
 	heir    link.Peer
@@ -29,10 +23,7 @@ type bequest struct {
 	chunks  []*store.Chunk
 	fetched int // of chunks
 	endAt   clock.Time
-	// The next chunk is due at nextAt, and one more after each interval.
-	nextAt   clock.Time
-	interval time.Duration
-	over     bool
+	over    bool
 
 	inherited []uint64 // hints that owners have not been told of
 }
@@ -57,18 +48,19 @@ func (h *Holder) tendBequest(now clock.Time) {
 	if q.link == nil {
 		h.beginBequest(now)
 	}
-	for len(q.chunks) > 0 && !q.link.Congested() && now >= q.nextAt {
+	for len(q.chunks) > 0 && !q.link.Ended() && h.mayCopy(q.link) {
 		for ; q.fetched < min(len(q.chunks), readAhead/(h.chunkPositions*h.copyBytes)+1); q.fetched++ {
 			h.store.Fetch(q.chunks[q.fetched])
 		}
 		c := q.chunks[0]
 		if c.Ready() {
 			h.coder.SendWith(q.link, &wire.Chunk{Stage: h.config.Stage, Key: c.Key(), Hinted: c.Hinted, For: max(c.Expires()-now, 0)}, c.Bytes)
+			h.windowOf(q.link).sent += len(c.Bytes)
 		} else if !c.Lost() {
 			break
 		}
 		h.store.Release(c, true)
-		q.chunks, q.fetched, q.nextAt = q.chunks[1:], q.fetched-1, q.nextAt+q.interval
+		q.chunks, q.fetched = q.chunks[1:], q.fetched-1
 	}
 	h.store.StartReads(now)
 	if len(q.chunks) == 0 && q.link.Settled() || q.link.Ended() || q.link.Stalled(now) || now >= q.endAt {
@@ -85,8 +77,6 @@ func (h *Holder) beginBequest(now clock.Time) {
 			q.chunks = append(q.chunks, c)
 		}
 	})
-	atRate := time.Duration(h.chunkPositions*h.copyBytes) * time.Second / bequestRate
-	q.nextAt, q.interval = now, min(atRate, bequestSpread/time.Duration(max(len(q.chunks), 1)))
 	slices.SortFunc(q.chunks, func(a, b *store.Chunk) int {
 		return cmp.Or(cmp.Compare(b.Expires(), a.Expires()), cmp.Compare(a.Key()[0], b.Key()[0]))
 	})

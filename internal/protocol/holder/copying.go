@@ -11,22 +11,24 @@ import (
 // This file has the two ends of a standby's copy. What arrives goes to the store, and from there to
 // the engine unless the standby is cold.
 
-// offerCopy offers the scheduler what a standby lacks. It reports whether the link is too congested for that.
-func (h *Holder) offerCopy(b *binding, f *feed) (congested bool) {
+// offerCopy offers the scheduler what a standby lacks.
+func (h *Holder) offerCopy(b *binding, f *feed) {
 	if f.exporting || b.paged {
-		return false
+		return
 	}
 	copyable := h.copyable(b, f)
 	if copyable <= f.Next() && !f.caughtUp {
 		h.sendCopy(b, f, 0, nil, true)
 	}
-	return min(copyable, f.Credit) > f.Next() && h.scheduler.QueueExport(Export{b, f})
+	if min(copyable, f.Credit) > f.Next() {
+		h.scheduler.QueueExport(Export{b, f})
+	}
 }
 
 func (h *Holder) startCopy(b *binding, f *feed, most int) {
 	copyable := h.copyable(b, f)
 	end := min(copyable, f.Credit, f.Next()+most)
-	if !f.closed && !b.paged && end > f.Next() {
+	if !f.closed && !b.paged && end > f.Next() && (b.yielding || h.mayCopy(f.Link)) {
 		f.exporting = true
 		h.addTransfer(transfer{from: b, feed: f, start: f.Next(), count: end - f.Next(), all: end == copyable})
 	}
@@ -41,8 +43,9 @@ func (h *Holder) finishCopy(t *transfer) {
 }
 
 func (h *Holder) sendCopy(b *binding, f *feed, count int, payload []byte, all bool) {
-	m := wire.Copy{Data: wire.Data{Pair: f.Pair(), From: f.Next(), Count: count}, CaughtUp: all}
+	m := wire.Copy{Data: wire.Data{Pair: f.Pair(), From: f.Next(), Count: count}, CaughtUp: all, Exposed: h.reports.exposed}
 	f.Skip(count)
+	h.windowOf(f.Link).sent += len(payload)
 	f.caughtUp, b.copied = f.caughtUp || all, f.Next()
 	h.coder.SendWith(f.Link, &m, payload)
 }

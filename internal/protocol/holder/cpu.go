@@ -30,6 +30,7 @@ type cpuMeter struct {
 	lateTimers int64
 
 	samples [cpuSamples]wire.CPU // the latest first
+	wait    time.Duration        // for a core, lately
 	shortAt clock.Time           // when the reading last showed a shortage, or 0
 	toldAt  clock.Time           // when every owner was last told so
 }
@@ -66,7 +67,7 @@ func (h *Holder) measureCPU(now clock.Time) {
 		return
 	}
 	wasShort := m.reading().Short()
-	h.scheduler.WaitedForCore(m.sample(h.config.CPUTimes(), now), now)
+	m.wait += (m.sample(h.config.CPUTimes(), now) - m.wait) / 4
 	if !m.reading().Short() {
 		return
 	}

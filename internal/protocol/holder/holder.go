@@ -115,7 +115,9 @@ type Holder struct {
 	bequest bequest
 	reports reports
 	cpu     cpuMeter
-	unheard map[*link.Session]clock.Time // see checkLinks
+
+	copyWindows map[*link.Session]*copyWindow
+	unheard     map[*link.Session]clock.Time // see checkLinks
 }
 
 // New returns a holder, which does nothing until Start.
@@ -125,7 +127,7 @@ func New(config Config, newScheduler func(*Holder) Scheduler) *Holder {
 		config: config, inBytes: spec.InBytes(config.Stage), outBytes: spec.OutBytes(config.Stage),
 		copyBytes: wire.CopyBytes(spec, config.Stage), chunkPositions: wire.ChunkPositions(spec),
 		copiesLog: wire.CopiesLog(spec, config.Stage), sourceCopiesLog: config.Stage == 0 || wire.CopiesLog(spec, config.Stage-1),
-		byGeneration: map[uint64]*binding{}, unheard: map[*link.Session]clock.Time{},
+		byGeneration: map[uint64]*binding{}, copyWindows: map[*link.Session]*copyWindow{}, unheard: map[*link.Session]clock.Time{},
 		turns: turns{credit: firstKeepCredit}, reports: newReports(),
 	}
 	h.inputPool, h.logPool = blocks.NewPool(h.inBytes), blocks.NewPool(h.outBytes)
@@ -140,7 +142,7 @@ func New(config Config, newScheduler func(*Holder) Scheduler) *Holder {
 // Start gives the holder the links of a new instance.
 func (h *Holder) Start(links *link.Table) {
 	h.links = links
-	h.scheduler.Restarted()
+	h.cpu.wait = 0 // or the freeze that ended the last instance would count
 }
 
 // Stop drops every binding, because the instance is over. Its table is thrown away unflushed.
@@ -151,6 +153,7 @@ func (h *Holder) Stop(now clock.Time) {
 	h.dropRetired(now)
 	h.endBequest()
 	h.early = nil
+	clear(h.copyWindows)
 	clear(h.unheard)
 }
 
@@ -193,6 +196,7 @@ func (h *Holder) Message(s *link.Session, bytes []byte, now clock.Time) error {
 	case *wire.Repeat:
 		return h.takeRepeat(s, m, now)
 	case *wire.Copy:
+		h.received(s, len(payload), m.Exposed, now)
 		return h.takeCopy(s, m, payload, now)
 	case *wire.Subscribe:
 		return h.subscribe(s, m, now)
@@ -225,7 +229,10 @@ func (h *Holder) Message(s *link.Session, bytes []byte, now clock.Time) error {
 	case *wire.Bequeath:
 		h.bequeath(m.Heir)
 	case *wire.Chunk:
+		h.received(s, len(payload), 0, now)
 		return h.inherit(m, payload, now)
+	case *wire.Grant:
+		h.takeGrant(s, m.Bytes, now)
 	default:
 		return codec.ErrMalformed
 	}
@@ -245,6 +252,7 @@ func (h *Holder) Closed(s *link.Session, why link.Reason, now clock.Time) {
 		h.loseOwner(o, now)
 	}
 	h.loseLink(s, why, now)
+	delete(h.copyWindows, s)
 }
 
 // Tick does what has come due. Call it after every event, and at Deadline.
@@ -267,6 +275,7 @@ func (h *Holder) Tick(now clock.Time) {
 	}
 	h.grantMemory(now)
 	h.tendBequest(now)
+	h.scheduler.Tick(now)
 	h.store.Tick(now)
 }
 
@@ -275,10 +284,7 @@ const checkEvery = 40 * time.Millisecond
 
 // Deadline is the latest time for the next Tick.
 func (h *Holder) Deadline() clock.Time {
-	deadline := min(h.delays.deadline(), h.reports.next, h.canaryAt(), h.store.Deadline())
-	if !h.running {
-		deadline = min(deadline, h.scheduler.Deadline(h.tickedAt))
-	}
+	deadline := min(h.delays.deadline(), h.reports.next, h.canaryAt(), h.store.Deadline(), h.scheduler.Deadline(h.tickedAt))
 	if h.running || len(h.turns.retired)+len(h.turns.heldUp)+len(h.fetching)+len(h.memory.waiting)+len(h.unheard) > 0 || h.bequest.pending() {
 		deadline = min(deadline, h.tickedAt+watchEvery)
 	}

@@ -26,7 +26,8 @@ type reports struct {
 	toldLive int // the load when every owner was last told of a rise, at toldAt
 	toldAt   clock.Time
 
-	working int // see wire.Report
+	exposed time.Duration // in the latest report
+	working int
 
 	weighedAt, reconnectedAt clock.Time
 }
@@ -108,6 +109,7 @@ func (h *Holder) report(o *owner, now clock.Time) {
 		r.weighedAt = now
 	}
 	report := h.scheduler.Report(fresh, now)
+	r.exposed, report.CPUWait = report.Exposed, h.cpu.wait
 	report.Term, report.Others, report.Cores = o.term, h.stats.Live-o.live, h.config.Cores
 	report.Memory, report.Reserved = h.capacity(), h.stats.ReservedBytes
 	report.Held, report.Kept = h.capacity()-h.free()-h.store.Spare(), h.store.Kept()

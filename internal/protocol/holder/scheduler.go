@@ -15,9 +15,11 @@ type Scheduler interface {
 	// Queue offers a binding's next work, once. The scheduler takes the offer with a verb, in some later
 	// Fill. Work that it reports as put off is offered again if it may have become urgent.
 	Queue(b *Binding, work Work, now clock.Time) (putOff bool)
-	// QueueExport offers an export, whenever there is more of it. If the scheduler reports that the link is
-	// too congested, it is offered again when the link has room.
-	QueueExport(e Export) (congested bool)
+	// QueueExport offers an export, whenever there is more of it.
+	QueueExport(e Export)
+	// QueueGrant offers a grant for a link, once. The scheduler takes the offer in some later Tick.
+	QueueGrant(s *link.Session, now clock.Time)
+	Tick(now clock.Time)
 	// HasWork reports whether Fill would take an offer, and Deadline is when that may next become true.
 	HasWork(now clock.Time) bool
 	Deadline(now clock.Time) clock.Time
@@ -30,12 +32,11 @@ type Scheduler interface {
 
 // Gauge is the part of a scheduler that measures the load.
 type Gauge interface {
-	// Restarted, Bound, WaitedForCore and Overloaded tell of a new instance, a new binding, a sample
-	// of the wait for a core, and an owner that refuses requests.
-	Restarted()
+	// Bound and Overloaded tell of a new binding, and of an owner that refuses requests.
 	Bound(b *Binding, now clock.Time)
-	WaitedForCore(delay time.Duration, now clock.Time)
 	Overloaded(now clock.Time)
+	// Queued tells how long a round trip of a copy has queued, and its sender's wire.Report.Exposed.
+	Queued(delay, exposed time.Duration, now clock.Time)
 	// Report returns a report with only its costs and its load. It looks at every binding if fresh is set.
 	Report(fresh bool, now clock.Time) wire.Report
 }

@@ -152,14 +152,12 @@ func (h *Holder) release(b *binding) {
 // pump sends each reader what it may have.
 func (h *Holder) pump(b *binding) {
 	for _, f := range b.feeds {
-		var congested bool
 		if f.copying {
-			congested = h.offerCopy(b, f)
-		} else {
-			h.repeat(b, f)
-			congested = f.Next() >= b.log.First() && f.Pump(&b.log, b.released)
+			h.offerCopy(b, f)
+			continue
 		}
-		if congested {
+		h.repeat(b, f)
+		if f.Next() >= b.log.First() && f.Pump(&b.log, b.released) {
 			h.congested.Add(b)
 		}
 	}

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"math"
 
+	"fernhollow.example/baton/internal/protocol/link"
 	"fernhollow.example/baton/internal/protocol/wire"
 	"fernhollow.example/baton/internal/runtime/clock"
 	"fernhollow.example/baton/internal/verify/audit"
@@ -70,6 +71,15 @@ func (h *Holder) AddExport(e Export, most int) int {
 		h.startSave(b, h.transferSize(most), h.job.startedAt)
 	}
 	return h.job.transferred - before
+}
+
+// Grant opens a link's window again, and returns by how many bytes. It needs no open job.
+func (h *Holder) Grant(s *link.Session) (bytes int) {
+	if w := h.copyWindows[s]; w != nil {
+		bytes, w.received = w.received, 0
+		h.coder.Send(s, &wire.Grant{Bytes: bytes})
+	}
+	return bytes
 }
 
 // Requeue hands an offer back, so that the binding is offered again with the work that it has now.

@@ -147,12 +147,15 @@ type Copy struct {
 	Data
 	// CaughtUp says that the source had nothing more.
 	CaughtUp bool
+	// Exposed is as in the source's latest [Report].
+	Exposed time.Duration
 }
 
 func (*Copy) kind() uint8 { return kindCopy }
 func (m *Copy) fields(c *codec.Codec) {
 	m.Data.fields(c)
 	c.Bool(&m.CaughtUp)
+	c.Span(&m.Exposed)
 }
 
 // Chunk carries one stored chunk from a draining holder to its heir. Its payload is the chunk's bytes.
@@ -171,3 +174,9 @@ func (m *Chunk) fields(c *codec.Codec) {
 	c.Bool(&m.Hinted)
 	c.Span(&m.For)
 }
+
+// Grant lets a peer send as many more bytes of [Copy] and [Chunk] over a link as have arrived.
+type Grant struct{ Bytes int }
+
+func (*Grant) kind() uint8             { return kindGrant }
+func (m *Grant) fields(c *codec.Codec) { c.Count(&m.Bytes) }

@@ -23,12 +23,16 @@ type Report struct {
 	Costs
 	// Backlog is the time that the waiting prompts and rebuilds will take.
 	Backlog time.Duration
+	// Rebuilds is the model's time for the rebuilds among them, and Busy that for the positions of a recent second.
+	Rebuilds, Busy time.Duration
 	// Waits is how much of that a new prompt could not pass, by its PromptSize.
 	Waits [PromptSizes]time.Duration
 	// Standing slowly follows the first of them while some owner is refusing requests, and otherwise falls to 0.
 	Standing time.Duration
 	// Exposed is the model's time for the positions that have no copy.
 	Exposed time.Duration
+	// GrantWait is how long it has kept a peer waiting to send more copies.
+	GrantWait time.Duration
 	// Lag is the least that tokens have lately waited here: a queue that does not go away.
 	Lag time.Duration
 	// CPUWait is how long the process has lately waited for a core, each time that it wanted one.
@@ -75,7 +79,7 @@ func (m *Report) fields(c *codec.Codec) {
 	}
 	for _, span := range []*time.Duration{
 		&m.Call, &m.Position, &m.Bulk, &m.Pace, &m.Export, &m.RecentTime,
-		&m.Backlog, &m.Standing, &m.Exposed, &m.Lag, &m.CPUWait, &m.Running, &m.Expected, &m.Unrenewed, &m.LeaseLeft,
+		&m.Backlog, &m.Rebuilds, &m.Busy, &m.GrantWait, &m.Standing, &m.Exposed, &m.Lag, &m.CPUWait, &m.Running, &m.Expected, &m.Unrenewed, &m.LeaseLeft,
 	} {
 		c.Span(span)
 	}

@@ -55,6 +55,7 @@ const (
 	kindCharge
 	kindSecured
 	kindRepeat
+	kindGrant
 	kindTurnOver
 )
 
@@ -67,7 +68,7 @@ var makers = [...]func() Message{
 	kindSealed: maker[Sealed], kindDropped: maker[Dropped], kindLoad: maker[Load],
 	kindBequeath: maker[Bequeath], kindChunk: maker[Chunk],
 	kindReused: maker[Reused], kindInCall: maker[InCall], kindKept: maker[Kept], kindCharge: maker[Charge],
-	kindSecured: maker[Secured], kindRepeat: maker[Repeat], kindTurnOver: maker[TurnOver],
+	kindSecured: maker[Secured], kindRepeat: maker[Repeat], kindGrant: maker[Grant], kindTurnOver: maker[TurnOver],
 }
 
 func maker[T any, P interface {

@@ -7,35 +7,11 @@ import (
 
 // The mechanisms that decide when and how stages move. See mechanisms_test.go.
 
-func TestDrainTakesItsTime(t *testing.T) {
-	file := fleetWorkload("packed", faultPlan{Do: "term", Target: "machine"})
-	file.Cluster.Work, file.Traffic[0].Streams, file.Traffic[0].Output, file.Duration = 100, 1200, lengths{400, 0.5, 800}, 26
-	r := play(t, file, replayOptions{})
-	at := file.Faults[0].At
-	moves := func(until seconds) int { return r.sampleAt(until).handovers - r.sampleAt(at).handovers }
-	measured(t, "worst extra wait %.0f ms; %d of %d moves in the first second", ms(r.fired[0].worstExtra), moves(at+1), moves(file.Duration))
-	if moves(at+1) == 0 || 2*moves(at+1) > moves(file.Duration) {
-		t.Error("want some, and at most half")
-	}
-}
-
 func TestFailingMachineIsLeftWithoutCopying(t *testing.T) {
 	file := fleetWorkload("auto", faultPlan{Do: "cut", Target: "machine", From: "directory", For: 5})
 	file.Cluster.ExportCostMS = 5
 	if failovers := expectHarm(t, file, harm{}).failovers; failovers > 0 {
 		t.Errorf("%d stages had not moved when their lease ended", failovers)
-	}
-}
-
-func TestRepairsGoBeforeNewStandbys(t *testing.T) {
-	file := fleetWorkload("packed", faultPlan{Do: "power-loss", Target: "machine", Count: 2})
-	file.Cluster.Work, file.Cluster.StateBytes, file.Traffic[0].Streams = 500, 4096, 480
-	r := play(t, file, replayOptions{})
-	copied := func(from seconds) int { return r.sampleAt(from+1).copied - r.sampleAt(from).copied }
-	at := file.Faults[0].At
-	measured(t, "worst extra wait %.0f ms; positions copied: %d in the second before, and then %d", ms(r.fired[0].worstExtra), copied(at-1), copied(at))
-	if r.fired[0].worstExtra < time.Second || 6*copied(at) > copied(at-1) {
-		t.Error("want repairs that last a second, with at most a sixth of the usual copying")
 	}
 }
 

@@ -134,32 +134,33 @@ var policyMutants = []struct {
 		{"policy/health/engine.go", `h.penalty.impose(Broken, "its model has failed", time.Second, now)`, "_ = time.Second"},
 	}},
 	{"canary", "TestFlakyEngineIsLeftAloneAndExits", []patch{
-		{"protocol/holder/failure.go", "h.engine.doubted = h.engine.failure == nil", ""},
+		{"protocol/holder/failure.go", "checkEvery/max(h.costs.Run.Of(1), 1)+1, most)", "0, most)"},
 	}},
-	{"budget", "TestSlowCopiesLeaveTimeForPrompts", []patch{
-		{"policy/pace/pace.go", "func (b *Budget) FreeAt() clock.Time { return b.freeAt }", "func (b *Budget) FreeAt() clock.Time { return 0 }"},
-		{"policy/pace/classes.go", "window := int(most * b.Share() / maxShare)", "window := int(most) << 20"},
+	{"engine time for prompts", "TestSlowCopiesLeaveTimeForPrompts", []patch{
+		{"policy/pace/rate.go", "+rest, now+least)", "+rest, 0*least)"},
 	}},
 	{"placement across machines", "TestStandbysSurviveTheirHoldersMachine", []patch{
 		{"policy/placement/spares.go", "f.machines && holders[0].Together(others[0])", "false"},
-		{"policy/placement/spares.go", "f.machines && h.Together(need.Away)", "false"},
-		{"policy/steer/tend.go", "\t(!s.health.Machines() || !h.Together(p.holder))", "true"},
+		{"policy/placement/spares.go", "f.machines && h.Together(need.Away) {", "false {"},
+		{"policy/placement/spares.go", " || f.machines && h.Together(need.Away):", ":"},
 	}},
 	{"standbys", "TestStandbysSurviveTheirHoldersMachine", []patch{
 		{"policy/placement/standby.go", "s == ByBudget && length > allowance", "false"},
 	}},
-	{"spread drain", "TestDrainTakesItsTime", []patch{
-		{"policy/pace/drain.go", "turn*float64(d.length)", "turn*0"},
+	{"copy rate", "TestCopiesLeaveTheCableToTokens", []patch{
+		{"policy/pace/rate.go", "{ return r.freeAt[lane] }", "{ return 0 }"},
+	}},
+	{"delay feedback", "TestCopiesLeaveTheCableToTokens", []patch{
+		{"policy/pace/rate.go", "4*r.late > 3*r.samples", "false"},
 	}},
 	{"flight", "TestFailingMachineIsLeftWithoutCopying", []patch{
 		{"policy/steer/tend.go", "!p.holder.Leaving && p.needsNoCopy()", "false"},
 	}},
-	{"repairs first", "TestRepairsGoBeforeNewStandbys", []patch{
-		{"policy/health/strain.go", "return now < h.domain.repairingUntil", "return false"},
-		{"policy/schedule/transfers.go", "!v.Urgent && !slowToRebuild", "false && !slowToRebuild"},
+	{"order of copies", "TestLongestRebuildIsCopiedFirst", []patch{
+		{"policy/schedule/transfers.go", "uint8(bits.Len32(uint32(v.Behind)))", "0"},
 	}},
 	{"homecoming", "TestBentRoutesComeHomeOnABusyFleet", []patch{
-		{"policy/steer/tend.go", "return pace.Standby", "return pace.Rebalance"},
+		{"policy/steer/moves.go", "home != nil && s.shouldGoHome(p, home)", "false"},
 	}},
 	{"grace", "TestLossyNetworkCausesNoFailover", []patch{
 		{"policy/health/strain.go", "d.lossy = now < lossyUntil", "d.lossy = now < 0*lossyUntil"},

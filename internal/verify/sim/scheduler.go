@@ -33,11 +33,11 @@ func (s *randomScheduler) Bound(b *holder.Binding, now clock.Time) {
 	s.Scheduler.Bound(b, now)
 }
 
-func (s *randomScheduler) QueueExport(e holder.Export) (congested bool) {
+func (s *randomScheduler) QueueExport(e holder.Export) {
 	if s.world.randomJobs > 0 {
 		s.exports = remember(s.exports, e)
 	}
-	return s.Scheduler.QueueExport(e)
+	s.Scheduler.QueueExport(e)
 }
 
 func (s *randomScheduler) HasWork(now clock.Time) bool { return s.eager || s.Scheduler.HasWork(now) }

@@ -1,0 +1,123 @@
+package steer
+
+import (
+	"time"
+
+	"fernhollow.example/baton/internal/policy/health"
+	"fernhollow.example/baton/internal/policy/placement"
+	"fernhollow.example/baton/internal/protocol/owner"
+	"fernhollow.example/baton/internal/protocol/wire"
+)
+
+// This file moves a stage whose holder still works: off one that is leaving or failing, or back to its home.
+
+const (
+	// handoverTime is how long the last exports of all handovers from one holder may hold up its tokens.
+	handoverTime = 10 * time.Millisecond
+	// maxMoves is how many whole copies leave a draining holder at once. Each has given up its standby meanwhile.
+	maxMoves = 8
+)
+
+// handOver starts the switch to a spare that is loaded, at one stage of a generation at a time.
+func (s *Gateway) handOver(p *place, reason string) {
+	spare := p.spare()
+	if spare == nil || !spare.Loaded() || holderOf(spare.Peer()).Verdict != health.Serving {
+		return
+	}
+	for stage := range s.config.Spec.Stages {
+		if !p.g.Current(stage).Serving() {
+			return
+		}
+	}
+	if time.Duration(p.current.Peer().Leaving())*p.holder.Report.Export <= handoverTime {
+		s.HandOver(p.g, p.stage, reason, false, p.now)
+	}
+}
+
+// needsNoCopy reports whether another holder could soon go on with no help from this one.
+func (p *place) needsNoCopy() bool {
+	return p.spare() != nil && p.spare().Ready() || p.g.Fresh() && movable(p.g, p.holder)
+}
+
+// moveWithoutCopy moves a stage off a holder that is failing, and so would be slow to copy. As in a failover,
+// the heir computes what it lacks, but the stream goes on until the heir is loaded, and no step is redone.
+func (s *Gateway) moveWithoutCopy(p *place) {
+	switch spare := p.spare(); {
+	case spare == nil || !spare.Ready():
+		s.DropSpare(p.g, p.stage, p.now)
+		s.startRebuild(p, false)
+		if p.spare() != nil {
+			s.HandOver(p.g, p.stage, p.holder.Reason, true, p.now)
+		}
+	case spare.Loaded() || spare.Role() == wire.Rebuilding:
+		s.HandOver(p.g, p.stage, p.holder.Reason, true, p.now)
+	default:
+		s.Load(p.g, p.stage, wire.AtOnce, p.now)
+	}
+}
+
+// drain moves a stage to the process that is taking over its holder's name, or else to its standby.
+func (s *Gateway) drain(p *place) {
+	spare, home := p.spare(), s.homeOf(p)
+	toSuccessor := home != nil && home.Replica == p.holder.Replica && (spare == nil || movable(p.g, p.holder))
+	switch {
+	case s.waitedForRoom(p):
+		s.HandOver(p.g, p.stage, p.holder.Reason, false, p.now)
+	case spare != nil && spare.Urgent():
+		s.handOver(p, p.holder.Reason)
+	case spare != nil && (!toSuccessor || !spare.Ready()):
+		s.Load(p.g, p.stage, wire.CatchingUp, p.now)
+	case p.current.Peer().Copies() >= maxMoves:
+	case toSuccessor:
+		s.startCopy(p, home, owner.Spare{Urgent: true})
+	default:
+		s.startCopy(p, s.standbyHolder(p, true), owner.Spare{Urgent: true})
+	}
+}
+
+// homeOf returns the holder at the generation's home if the stage could move there, and otherwise nil.
+func (s *Gateway) homeOf(p *place) *health.Holder {
+	home := p.plan.home.At(p.stage)
+	if home == nil || home == p.holder {
+		return nil
+	}
+	if need := s.need(p); need.Unwanted(home) || !placement.HasRoom(home, need.Bytes) || need.Most > home.Report.Memory {
+		return nil
+	}
+	return home
+}
+
+// reconcileHealthy is for a stage whose holder is well: it goes home if it is away, and otherwise gets a standby.
+func (s *Gateway) reconcileHealthy(p *place) {
+	spare, home := p.spare(), s.homeOf(p)
+	goesHome := home != nil && s.shouldGoHome(p, home)
+	switch {
+	case spare != nil && spare.Urgent() && holderOf(spare.Peer()) == home:
+		if spare.Loaded() && s.Announce(p.g, p.stage) {
+			s.handOver(p, "rebalancing")
+		}
+	case goesHome && spare != nil && holderOf(spare.Peer()) == home:
+		s.Load(p.g, p.stage, wire.CatchingUp, p.now)
+	case goesHome:
+		s.startCopy(p, home, owner.Spare{Urgent: true})
+	case spare == nil && s.wantsStandby(p.g, p.holder):
+		s.addStandby(p)
+	case spare != nil && spare.Stored() && s.fleet.KeepsLoaded(p.holder, holderOf(spare.Peer()), p.g.Length()):
+		holderOf(spare.Peer()).Report.Held += wire.Reservation(s.config.Spec, p.stage, p.g.Length())
+		s.Load(p.g, p.stage, wire.InTime, p.now)
+	}
+}
+
+// shouldGoHome lets a move that nothing forces start only while no copy is behind at either end.
+func (s *Gateway) shouldGoHome(p *place, home *health.Holder) bool {
+	return p.current.Peer().Copies()+peerOf(home).Copies() == 0 && s.repaysMove(p.g, p.holder) &&
+		!placement.Backlogged(home) && s.fleet.Lighter(home, p.holder, p.now) && !p.plan.rests(p.stage, p.now)
+}
+
+// repaysMove reports whether a generation is likely to last long enough to be worth copying again.
+func (s *Gateway) repaysMove(g *owner.Generation, from *health.Holder) bool {
+	plan := planOf(g)
+	// One that has outlasted most others will probably last as long again.
+	left := min(plan.positions-g.Length(), max(int(s.admission.output), g.Length()-plan.prompt))
+	return movable(g, from) && s.fleet.Repays(from, g.Length(), left)
+}

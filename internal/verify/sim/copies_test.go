@@ -1,0 +1,53 @@
+package sim
+
+import (
+	"testing"
+	"time"
+
+	"fernhollow.example/baton/internal/verify/audit"
+)
+
+// The mechanisms that decide how much is copied, and what. See mechanisms_test.go.
+
+// cableWorkload has machines whose cable carries about three times their usual traffic.
+func cableWorkload(fault faultPlan) *workload {
+	file := fleetWorkload("auto", fault)
+	file.Cluster.Work, file.Cluster.StateBytes, file.Cluster.Machines.Mbit = 500, 2048, 300
+	file.Traffic[0].Streams, file.Traffic[0].Output = 360, lengths{200, 0.5, 600}
+	return file
+}
+
+func TestCopiesLeaveTheCableToTokens(t *testing.T) {
+	if got := expectHarm(t, cableWorkload(faultPlan{Do: "term", Target: "machine"}), harm{extra: 120 * time.Millisecond}); got.failovers > 0 {
+		t.Errorf("%d stages failed over", got.failovers)
+	}
+}
+
+func TestLongestRebuildIsCopiedFirst(t *testing.T) {
+	s := newScript(t, replicas(1), standbys, func(s *setup) {
+		s.stages, s.stateBytes, s.cost, s.stepDelay = 1, 8192, time.Millisecond, time.Second
+	})
+	for range 20 {
+		s.awaitTokens(s.request(200, 300), 1)
+	}
+	s.awaitTokens(s.request(2000, 60), 1)
+	s.startStage(1, 0, "", false)
+	s.runFor(1500 * time.Millisecond)
+	lengths, copied := map[uint64]int{}, map[uint64]int{}
+	for _, e := range s.record {
+		switch e.Kind {
+		case audit.Stepped:
+			lengths[e.Generation] += e.Count
+		case audit.Copied:
+			copied[e.Generation] += e.Count
+		default:
+		}
+	}
+	worst, total := 0, 0
+	for generation, length := range lengths {
+		worst, total = max(worst, length-copied[generation]), total+length-copied[generation]
+	}
+	measured(t, "%d positions have no copy, and at most %d of one generation", total, worst)
+	s.expect(total > 3000 && worst < 1000, "want most positions still to be copied, and most of the long generation's done")
+	s.finish()
+}
