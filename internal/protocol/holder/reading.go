@@ -139,7 +139,7 @@ func (h *Holder) takeRepeat(s *link.Session, m *wire.Repeat, now clock.Time) err
 
 // accepted does what follows when a binding's cursor has moved over a message.
 func (h *Holder) accepted(b *binding, s *link.Session, m *wire.Data, now clock.Time) {
-	h.recordRead(audit.Accepted, b, s, m, b.inSums.at[b.in.Cursor], now)
+	h.recordRead(audit.Accepted, b, s, m, b.inSums.at[m.From+m.Count], now)
 	h.finishSeal(b)
 	h.finishYield(b)
 	h.schedule(b, now)

@@ -81,7 +81,7 @@ type remains struct {
 	last     clock.Time
 	prompt   int
 	accepted int32 // by the owner
-	// hungUp means that its client left it. failed means that one of its bindings did.
+	// hungUp means that it ended without being handed off, so its client left it. failed means that one of its bindings did.
 	hungUp, failed bool
 	bindings       []relic // in the order in which they were placed
 }
@@ -97,7 +97,7 @@ type relic struct {
 }
 
 func (g *generation) remains() *remains {
-	r := &remains{last: g.last, prompt: g.prompt, hungUp: g.ended != never && g.ending == Cancelled}
+	r := &remains{last: g.last, prompt: g.prompt, hungUp: g.ended != never && g.ending != HandedOff}
 	byPlacement := func(a, b *binding) int {
 		return cmp.Or(cmp.Compare(a.placed, b.placed), cmp.Compare(a.number, b.number))
 	}
@@ -124,13 +124,14 @@ func (r *remains) leftTo(b *binding) (stepped, kept int32, taken bool) {
 			continue
 		}
 		stepped = max(stepped, old.stepped)
-		if old.holder != b.holder {
-			continue
-		}
 		gone := old.freed < b.entries[0].at
-		kept, taken = old.stepped, gone && old.takenOver
-		if gone || old.began >= b.placed {
+		taken = taken || gone && old.takenOver
+		switch {
+		case old.holder != b.holder:
+		case gone || old.began >= b.placed:
 			kept = 0
+		default:
+			kept = old.stepped
 		}
 	}
 	return stepped, kept, taken
