@@ -110,6 +110,9 @@ func (s *Gateway) reconcileHealthy(p *place) {
 
 // shouldGoHome lets a move that nothing forces start only while no copy is behind at either end.
 func (s *Gateway) shouldGoHome(p *place, home *health.Holder) bool {
+	if !p.g.Findable() {
+		return false // it has had no token since its last move, and might never get one
+	}
 	return p.current.Peer().Copies()+peerOf(home).Copies() == 0 && s.repaysMove(p.g, p.holder) &&
 		!placement.Backlogged(home) && s.fleet.Lighter(home, p.holder, p.now) && !p.plan.rests(p.stage, p.now)
 }

@@ -146,6 +146,9 @@ func TestSeedsThatOnceFailed(t *testing.T) {
 		"a client hung up just as its poison struck":                            {1245, 18693, 21093},
 		"poison ended a spare whose link then just lapsed":                      {101445, 146289, 159393},
 		"a resume got past a strike that lay ahead of it":                       {142461},
+		"a stage went home to a slow holder before its heir had caught up":      {3096220, 3118024},
+		"a resume passed over state that was still there":                       {5310, 13926, 1007856, 1033426},
+		"a reader waited for a log that only a damaged store had":               {2038, 58714, 118486},
 		"a simulated newcomer asked for a drain once dead":                      {23527385},
 	} {
 		for _, seed := range seeds {
