@@ -113,7 +113,7 @@ func StartStage(ctx context.Context, config StageConfig) (*Stage, error) {
 	config = config.withDefaults(spec)
 	settings := holder.Config{
 		Spec: spec, Stage: config.Stage, Memory: config.Memory, KeepTurns: config.KeepTurns, Cores: runtime.NumCPU(),
-		CPUTimes: cputime.Read, Window: holder.DefaultWindow, Audit: p.recorder(), Logger: p.config.Logger,
+		CPUTimes: cputime.Read, IdleTime: cputime.Idle, Window: holder.DefaultWindow, Audit: p.recorder(), Logger: p.config.Logger,
 	}
 	if limited, ok := engine.(model.Limited); ok {
 		settings.Limits = limited.Limits()

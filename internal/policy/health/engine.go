@@ -2,7 +2,6 @@ package health
 
 import (
 	"cmp"
-	"time"
 
 	"fernhollow.example/baton/internal/protocol/wire"
 	"fernhollow.example/baton/internal/runtime/clock"
@@ -20,7 +19,7 @@ func (d *Detector) Stuck(h *Holder) bool {
 	if expected == 0 {
 		expected, _ = d.peersTime(h, 4)
 	}
-	return r.Running > min(wire.LongCall+costFactor*cmp.Or(expected, wire.LongCall), wire.HopelessCall/2)+d.grace(h)
+	return r.Running > min(wire.LongCall+costFactor*cmp.Or(expected, wire.LongCall), wire.HopelessCall/2)
 }
 
 // FreeAt is the latest time at which the holder's engine is known to have been between calls.
@@ -28,15 +27,15 @@ func (h *Holder) FreeAt() clock.Time { return h.HeardAt - h.Report.Running }
 
 // Failed takes an error or a panic of a holder's engine.
 func (d *Detector) Failed(h *Holder, now clock.Time) {
-	h.penalty.impose(Broken, "its model has failed", time.Second, now)
+	h.brokenUntil = now + wire.Probation
 	d.decide(h, now)
 }
 
-// Excuse lifts that penalty from the holders on which a request failed, since it fails everywhere.
+// Excuse lifts that verdict from the holders on which a request failed, since it fails everywhere.
 func (r Record) Excuse() {
 	for _, s := range r {
-		if s.holder != nil && s.holder.penalty.verdict == Broken {
-			s.holder.penalty = penalty{}
+		if s.holder != nil {
+			s.holder.brokenUntil = 0
 		}
 	}
 }

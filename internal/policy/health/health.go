@@ -7,6 +7,7 @@
 package health
 
 import (
+	"cmp"
 	"log/slog"
 	"math/rand/v2"
 	"slices"
@@ -24,7 +25,7 @@ type Verdict uint8
 // The verdicts. Up to Broken, the holder answers.
 const (
 	Serving     Verdict = iota
-	Slow                // or it has only just come back
+	Slow                // it is short of CPU, or its engine is
 	Draining            // it wants to leave, or is about to lose its lease
 	Isolated            // its peers cannot reach it
 	Broken              // its engine has failed, or is stuck
@@ -71,23 +72,23 @@ type Holder struct {
 
 	domain *domain
 	silence
-	edges     []*edge // the dead links that it reports
-	slowSince clock.Time
-	quickest  wire.Costs // that it has reported
-	penalty   penalty
+	deadLinks              []*deadLink // that it reports
+	costlySince            clock.Time
+	slowUntil, brokenUntil clock.Time
 }
 
 // domain is holders that are likely to fail together: a machine or, if all share one, a replica.
 type domain struct {
-	holders            []*Holder
-	heardAt, troubleAt clock.Time
-	strain             time.Duration
-	repairingUntil     clock.Time
-	lossyUntil         clock.Time
-	unrenewedAt        clock.Time
-	asked              bool // in the latest round of polls
-	evidence           evidence
-	cutAt              clock.Time // when nothing last got through to it
+	holders           []*Holder
+	heardAt, failedAt clock.Time
+	// asked and troubled are its part in the latest round of probes.
+	asked, troubled bool
+	troubledUntil   clock.Time
+	queuedAt        clock.Time // since when its reports have been gathered to see whether it is starved, or 0
+	unrenewedAt     clock.Time
+	evidence        evidence
+	// It was last blamed for dead links at blamedAt, and most of them were dead at cutAt.
+	blamedAt, cutAt clock.Time
 }
 
 // Together reports whether two holders are likely to fail together.
@@ -95,29 +96,6 @@ func (h *Holder) Together(other *Holder) bool { return h.domain == other.domain 
 
 // Neighbours returns the holders that are likely to fail with this one, itself included.
 func (h *Holder) Neighbours() []*Holder { return h.domain.holders }
-
-// penalty keeps work off a holder for a time that doubles if it offends again soon.
-type penalty struct {
-	verdict Verdict
-	reason  string
-	until   clock.Time
-	length  time.Duration
-}
-
-const (
-	maxPenalty    = 32 * time.Second
-	penaltyMemory = time.Minute
-)
-
-func (p *penalty) impose(verdict Verdict, reason string, least time.Duration, now clock.Time) {
-	switch {
-	case now-p.until > penaltyMemory:
-		p.length = least
-	case now >= p.until:
-		p.length = min(max(2*p.length, least), maxPenalty)
-	}
-	p.verdict, p.reason, p.until = verdict, reason, now+max(p.length, least)
-}
 
 // Config sets a detector up.
 type Config struct {
@@ -143,24 +121,22 @@ type Detector struct {
 	byPlace    map[string]*domain
 	machines   bool // the domains are machines
 
-	observer
-	lossy        bool // the whole network loses packets
-	lossLookedAt clock.Time
-	usualStrain  time.Duration
-	reach        reach
-	samples      []time.Duration
+	probes   probes
+	cutOff   bool
+	inStepAt clock.Time // when the gateway last had a lease, or its holders had none either
+	samples  []time.Duration
 }
 
 // New returns a detector with no holders.
 func New(config Config) *Detector {
-	return &Detector{config: config, byStage: make([][]*Holder, config.Stages), reach: reach{darkStage: NoStage}}
+	return &Detector{config: config, byStage: make([][]*Holder, config.Stages)}
 }
 
 // Start gives the detector the links of a new instance of the gateway, which has heard from nobody.
 func (d *Detector) Start(links *link.Table) {
-	d.links, d.reach.darkStage = links, NoStage
+	d.links, d.probes = links, probes{}
 	for _, h := range d.holders {
-		h.silence, h.edges, h.HeardAt = silence{}, nil, 0
+		h.silence, h.deadLinks, h.HeardAt = silence{}, nil, 0
 		h.Verdict = max(h.Verdict, Unreachable)
 	}
 }
@@ -181,9 +157,7 @@ func (d *Detector) Set(holders []*Holder) {
 			place = strconv.Itoa(h.Replica)
 		}
 		if d.byPlace[place] == nil {
-			if d.byPlace[place] = before[place]; before[place] == nil {
-				d.byPlace[place] = &domain{}
-			}
+			d.byPlace[place] = cmp.Or(before[place], &domain{})
 			d.byPlace[place].holders = nil
 			d.domains = append(d.domains, d.byPlace[place])
 		}
@@ -198,14 +172,14 @@ func (d *Detector) Heard(h *Holder, report *wire.Report, now clock.Time) {
 	if h.Delisted {
 		return
 	}
-	if h.evicted {
-		h.penalty.impose(Slow, "it was unreachable", time.Second, now)
+	if h.down && h.suspect { // it lost its work for being silent, and may soon again
+		h.slowUntil = max(h.slowUntil, now+lateMemory)
 	}
 	h.Report = *report
-	h.domain.noteStrain(h, now)
+	h.noteTrouble(now)
 	h.HeardAt, h.domain.heardAt = now, now
 	h.Leaving, h.silence = h.Leaving || report.Draining, silence{}
-	d.noteEdges(h, now)
+	d.noteLinks(h, now)
 	d.judgeSpeed(h, now)
 	d.decide(h, now)
 }
@@ -213,13 +187,16 @@ func (d *Detector) Heard(h *Holder, report *wire.Report, now clock.Time) {
 // Judge brings every verdict up to date. It reports whether an answer is late, so that the next
 // call should come soon.
 func (d *Detector) Judge(now clock.Time) (late bool) {
-	d.judgeStrain(now)
-	late = d.judgeSilence(now)
-	d.judgeEdges(now)
 	for _, h := range d.holders {
+		late = d.watch(h, now) || late
+	}
+	d.countTrouble(now)
+	d.judgeLinks(now)
+	d.judgeReach(now)
+	for _, h := range d.holders {
+		h.Revoke = d.timedOut(h, now)
 		d.decide(h, now)
 	}
-	d.judgeReach(now)
 	return late
 }
 
@@ -227,6 +204,9 @@ func (d *Detector) Judge(now clock.Time) (late bool) {
 func (d *Detector) decide(h *Holder, now clock.Time) {
 	before := h.Verdict
 	h.Verdict, h.Reason = d.verdict(h, now)
+	if h.Verdict == Slow && before == Serving {
+		d.config.Logger.Warn("moving work off a slow stage", "stage", h.Name, "wait_for_core", h.Report.CPUWait, "call", h.Report.RecentTime)
+	}
 	if h.Verdict == Serving && before != Serving && h.Link.Running()+h.Report.Others == 0 && before != Suspect {
 		h.ServingSince = now
 	}
@@ -238,20 +218,22 @@ func (d *Detector) verdict(h *Holder, now clock.Time) (Verdict, string) {
 		return Gone, "it exited"
 	case h.HeardAt == 0:
 		return Unreachable, "it has never answered"
-	case h.down || h.suspect && now-h.silentSince > unreachableAfter:
+	case h.down || h.suspect && (d.cutOff || now-h.suspectedAt > unreachableAfter):
 		return Unreachable, "it stopped answering"
-	case h.suspect || h.Link.Revoked() || h.inDoubt():
+	case h.suspect || h.Link.Revoked() || h.questioned():
 		return Suspect, "its answer is late"
 	case d.Stuck(h):
 		return Broken, "its model is stuck"
-	case now < h.penalty.until && h.penalty.verdict > Draining:
-		return h.penalty.verdict, h.penalty.reason
+	case now < h.brokenUntil:
+		return Broken, "its model has failed"
+	case h.domain.isolated(now):
+		return Isolated, "its peers cannot reach it"
 	case h.Leaving:
 		return Draining, "it was draining"
 	case d.losingLease(h, now):
 		return Draining, "it cannot reach the directory"
-	case now < h.penalty.until:
-		return h.penalty.verdict, h.penalty.reason
+	case now < h.slowUntil && d.maySpare(h, now):
+		return Slow, "it is slow"
 	}
 	return Serving, ""
 }
@@ -263,8 +245,19 @@ func (d *Detector) HasPeer(h *Holder) bool {
 	})
 }
 
-// quantile returns the figure that some share of the holders have at most, of those that have one.
-func (d *Detector) quantile(holders []*Holder, share float64, figure func(*Holder) (time.Duration, bool)) (time.Duration, bool) {
+// Queueing is how long round trips wait on most of the gateway's busy links.
+func (d *Detector) Queueing() time.Duration {
+	queueing, _ := d.median(d.holders, func(h *Holder) (time.Duration, bool) {
+		if h.Link.Running() == 0 || !h.Link.Session().Greeted() {
+			return 0, false
+		}
+		return h.Link.Session().Queueing(), true
+	})
+	return queueing
+}
+
+// median returns the middle figure of the holders that have one.
+func (d *Detector) median(holders []*Holder, figure func(*Holder) (time.Duration, bool)) (time.Duration, bool) {
 	d.samples = d.samples[:0]
 	for _, h := range holders {
 		if sample, ok := figure(h); ok {
@@ -275,5 +268,5 @@ func (d *Detector) quantile(holders []*Holder, share float64, figure func(*Holde
 		return 0, false
 	}
 	slices.Sort(d.samples)
-	return d.samples[int(share*float64(len(d.samples)-1))], true
+	return d.samples[(len(d.samples)-1)/2], true
 }

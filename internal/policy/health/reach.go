@@ -10,47 +10,51 @@ import (
 // This file finds out that the gateway itself is cut off, while its clients still reach it.
 
 const (
-	// CutOffTime is how long a gateway with no lease waits to be sure that the fault is its own.
-	CutOffTime  = 2 * time.Second
-	minDarkTime = 4 * time.Second
-	// NoStage is the DarkStage of a gateway that reaches them all.
-	NoStage = -1
+	// CutOffTime is how long a gateway must hear nothing at all.
+	CutOffTime = 500 * time.Millisecond
+	// usualLease is how long the directory needs to tell whose fault a smaller cut is.
+	usualLease = 2 * time.Second
 )
 
-type reach struct {
-	alone     bool
-	darkStage int
-	inStepAt  clock.Time // when the gateway last had a lease, or its holders had none either
-}
-
 // CutOff reports whether the gateway cannot serve while others probably can.
-func (d *Detector) CutOff() bool { return d.reach.alone || d.reach.darkStage != NoStage }
+func (d *Detector) CutOff() bool { return d.cutOff }
 
 func (d *Detector) judgeReach(now clock.Time) {
-	d.reach.darkStage, d.reach.alone = d.findDarkStage(now), d.aloneWithoutLease(now)
+	unleased := d.aloneWithoutLease(now)
+	d.cutOff = unleased || d.hearsNothing(now) || slices.ContainsFunc(d.byStage, func(stage []*Holder) bool { return d.missesStage(stage, now) })
 }
 
-// findDarkStage returns a stage whose holders have their leases, and of which none answers.
-func (d *Detector) findDarkStage(now clock.Time) int {
-	// The directory drops dead holders within two leases, of which the gateway's own is a sample.
-	darkTime := max(2*d.links.LeaseLeft(now), minDarkTime)
-	if d.reach.darkStage != NoStage {
-		darkTime = minDarkTime // or each renewal would undo the finding
-	}
-	for stage, holders := range d.byStage {
-		answers := slices.ContainsFunc(holders, func(h *Holder) bool { return h.Verdict < Unreachable })
-		if !answers && slices.ContainsFunc(holders, func(h *Holder) bool { return h.Verdict == Unreachable && h.Link.Silence(now) > darkTime }) {
-			return stage
+// hearsNothing reports whether every holder has been asked, and none has sent a byte. With all of them
+// in one domain, they may as well have failed.
+func (d *Detector) hearsNothing(now clock.Time) bool {
+	overdue := false
+	for _, h := range d.holders {
+		s := h.Link.Session()
+		if s != nil && s.Greeted() && !h.exited && (s.Silence(now) < CutOffTime || h.Verdict < Suspect) {
+			return false
 		}
+		// A connection that breaks this soon was closed by the other side.
+		overdue = overdue || h.suspect && h.Link.Silence(now) >= CutOffTime && (d.cutOff || s.Connected())
 	}
-	return NoStage
+	return overdue && len(d.domains) > 1
+}
+
+// missesStage reports whether a stage's holders keep their leases, and none of them answers.
+func (d *Detector) missesStage(holders []*Holder, now clock.Time) bool {
+	// The directory drops dead holders within two leases, of which the gateway's own is a sample.
+	wait := 2 * usualLease
+	if !d.cutOff { // or each renewal would undo the finding
+		wait = max(wait, 2*d.links.LeaseLeft(now))
+	}
+	answers := slices.ContainsFunc(holders, func(h *Holder) bool { return h.Verdict < Unreachable })
+	return !answers && slices.ContainsFunc(holders, func(h *Holder) bool { return h.Verdict == Unreachable && h.Link.Silence(now) > wait })
 }
 
 // aloneWithoutLease tells a cut from the loss of the directory's quorum. In that, holders go on
 // answering, and their leases lapse and return with the gateway's.
 func (d *Detector) aloneWithoutLease(now clock.Time) bool {
 	if d.links.Leased(now) {
-		d.reach.inStepAt = now
+		d.inStepAt = now
 		return false
 	}
 	watched, silent, proven := 0, 0, 0
@@ -58,14 +62,15 @@ func (d *Detector) aloneWithoutLease(now clock.Time) bool {
 		if h.Link.Running() == 0 && !h.Link.Awaited() {
 			continue
 		}
-		if watched++; h.Link.Session().Silence(now) > CutOffTime {
+		watched++
+		if h.Link.Session().Silence(now) > usualLease {
 			silent++
 		} else if h.Link.Session().Proven(now) {
 			proven++
 		}
 	}
 	if 2*proven <= watched {
-		d.reach.inStepAt = now
+		d.inStepAt = now
 	}
-	return 2*silent > watched || now-d.reach.inStepAt > CutOffTime
+	return 2*silent > watched || now-d.inStepAt > usualLease
 }

@@ -61,7 +61,6 @@ func (s *scheduler) Report(fresh bool, now clock.Time) wire.Report {
 		},
 		Busy: s.busy.at(now), Rebuilds: l.rebuilds, GrantWait: s.grantWait(now),
 		Backlog: l.total, Waits: l.waits, Standing: l.standing, Exposed: l.exposed, Lag: s.lag.Delay(now),
-		Repairing: len(s.rebuilds) > 0 || len(s.imports) > 0 && s.imports.First().View().Resume > 0,
 	}
 }
 

@@ -2,7 +2,6 @@ package steer
 
 import (
 	"fmt"
-	"slices"
 	"time"
 
 	"fernhollow.example/baton/internal/policy/health"
@@ -96,32 +95,4 @@ func (s *Gateway) inStuckCall(b *owner.Binding, now clock.Time) bool {
 
 func (s policy) Trial(g *owner.Generation, stage int) wire.Trial {
 	return s.recordOf(planOf(g), s.tickedAt).Ahead(g.Length()).Trial(stage)
-}
-
-// isolation is what the gateway remembers of being cut off.
-type isolation struct {
-	cutOff bool
-	// When the last cut ended, and the count of tokens then.
-	healedAt     clock.Time
-	healedTokens uint64
-}
-
-// sendAway ends the stuck generations that can be resumed, if this gateway is cut off and there is
-// another. Their clients could not tell that from a slow model.
-func (s *Gateway) sendAway(now clock.Time) {
-	i, tokens := &s.isolation, s.Counts().Tokens
-	if i.cutOff && !s.health.CutOff() {
-		i.healedAt, i.healedTokens = now, tokens
-	}
-	i.cutOff = s.health.CutOff()
-	if !i.cutOff || !slices.ContainsFunc(s.view.gateways, func(name string) bool { return name != s.Name() }) {
-		return
-	}
-	// If cuts come and go with no token between, gateways would pass a client round for ever.
-	flapping := i.healedAt > 0 && now-i.healedAt < time.Minute && tokens == i.healedTokens
-	for _, g := range s.Generations() {
-		if g.Resumable() && (!flapping || !g.Fresh()) && now-g.ProgressAt() > health.CutOffTime {
-			s.Cancel(g, owner.ErrCutOff, now)
-		}
-	}
 }

@@ -67,7 +67,7 @@ type Gateway struct {
 	view      view
 	admission admission
 	charges   charges
-	isolation isolation
+	sentAway  map[departure]clock.Time
 
 	changed          []*owner.Generation
 	round            round
@@ -89,6 +89,7 @@ func New(config Config) *Gateway {
 		health:  health.New(health.Config{Permit: config.Permit, Stages: config.Spec.Stages, Random: config.Random, Logger: config.Logger}),
 		charges: charges{byRequest: map[wire.Key]*charged{}},
 		view:    view{byName: map[string]*listing{}, byInstance: map[uint64]*listing{}}, admission: newAdmission(config.Spec),
+		sentAway: map[departure]clock.Time{},
 	}
 	s.Owner = owner.New(owner.Config{Spec: config.Spec, Policy: policy{s}, Random: config.Random, Audit: config.Audit, Logger: config.Logger})
 	return s

@@ -17,7 +17,7 @@ const (
 	// that one stall of any length is not taken for sickness.
 	sampleTime = 30 * time.Millisecond
 	cpuSamples = 3
-	// canaryEvery is how often an idle holder wakes to see whether it is still short of CPU. A timer
+	// canaryEvery is how often a holder wakes to see whether it is still short of CPU. A timer
 	// that is later than that counts as late.
 	canaryEvery = 5 * time.Millisecond
 )
@@ -25,6 +25,7 @@ const (
 type cpuMeter struct {
 	sampledAt clock.Time
 	total     cputime.Times
+	idle      time.Duration // the machine's total at sampledAt, or 0 if it was not read
 	// late is how long so many lateTimers have been overdue since sampledAt.
 	late       time.Duration
 	lateTimers int64
@@ -46,13 +47,14 @@ func (m *cpuMeter) sample(total cputime.Times, now clock.Time) (cpuWait time.Dur
 	return min(cpuWait, sampleTime)
 }
 
-// reading is the best that the samples show.
+// reading has the samples' mean use, and the signs that all of them show.
 func (m *cpuMeter) reading() wire.CPU {
-	best := m.samples[0]
-	for _, s := range m.samples[1:] {
-		best = wire.CPU{Used: max(best.Used, s.Used), Queued: best.Queued && s.Queued, Stopped: best.Stopped && s.Stopped}
+	all := wire.CPU{Queued: true, Stopped: true}
+	for _, s := range m.samples {
+		all = wire.CPU{Used: all.Used + s.Used, Queued: all.Queued && s.Queued, Stopped: all.Stopped && s.Stopped}
 	}
-	return best
+	all.Used /= cpuSamples
+	return all
 }
 
 // measureCPU must come before the timers that are due are served.
@@ -67,7 +69,9 @@ func (h *Holder) measureCPU(now clock.Time) {
 		return
 	}
 	wasShort := m.reading().Short()
+	crowded := h.crowded(now)
 	m.wait += (m.sample(h.config.CPUTimes(), now) - m.wait) / 4
+	m.samples[0].Queued = m.samples[0].Queued || crowded
 	if !m.reading().Short() {
 		return
 	}
@@ -79,10 +83,28 @@ func (h *Holder) measureCPU(now clock.Time) {
 	}
 }
 
-// canaryAt keeps a holder measuring after owners have left it, since a process that sleeps never waits for a core.
-func (h *Holder) canaryAt() clock.Time {
-	if h.stats.Live > 0 || h.cpu.shortAt == 0 || h.tickedAt-h.cpu.shortAt > wire.Probation {
-		return clock.Never
+// crowded reports whether a holder that owners have left would queue again if they came back. Its own
+// brief turns say little, since they find the gaps that a hog leaves.
+func (h *Holder) crowded(now clock.Time) bool {
+	m := &h.cpu
+	before := m.idle
+	m.idle = 0
+	if !h.leftIdle() {
+		return false
 	}
-	return h.tickedAt + canaryEvery
+	m.idle = h.config.IdleTime()
+	return before > 0 && float64(m.idle-before) < wire.StarvedShare*float64(now-m.sampledAt)*float64(h.config.Cores)
+}
+
+// leftIdle reports whether the holder has no work, and was lately short of CPU.
+func (h *Holder) leftIdle() bool {
+	return h.stats.Live == 0 && h.cpu.shortAt > 0 && h.tickedAt-h.cpu.shortAt <= wire.Probation
+}
+
+// canaryAt is a timer that only measures, for a holder whose other timers are too few to show a shortage.
+func (h *Holder) canaryAt() clock.Time {
+	if h.leftIdle() || h.cpu.samples[0].Stopped || h.cpu.samples[1].Stopped {
+		return h.tickedAt + canaryEvery
+	}
+	return clock.Never
 }

@@ -46,6 +46,8 @@ type Config struct {
 	Cores int
 	// CPUTimes reads the process's totals. It may be nil.
 	CPUTimes func() cputime.Times
+	// IdleTime reads the total of the machine's cores, or 0 if it is unknown. It must be set if CPUTimes is.
+	IdleTime func() time.Duration
 	// Window is the bytes that a binding lets its source send ahead, at least.
 	Window int
 	// Audit may be nil.

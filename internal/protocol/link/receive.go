@@ -82,7 +82,7 @@ func (s *Session) takeHeader(h *header, now clock.Time) {
 	// An echo counts from our last frame by the peer's clock, so after a long quiet it measures only their drift.
 	fresh := h.echo-s.spokeAt < minStall && h.echo <= now
 	if fresh && now-s.table.awakeAt > maxTickGap { // else the frame may have waited for us
-		s.roundTrips.add(now-h.echo, now)
+		s.roundTrips.add(now - h.echo)
 		s.queueing.add(now-h.echo, now)
 	}
 	if s.provenUntil = max(s.provenUntil, h.proof); now < s.provenUntil {

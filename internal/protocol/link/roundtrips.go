@@ -8,42 +8,22 @@ import (
 )
 
 const (
-	maxRoundTrip    = time.Second
-	roundTripMemory = 15 * time.Second
-	// hiccup is how far apart two slow round trips must be to have separate causes.
-	hiccup          = time.Second
-	maxHiccupMargin = 600 * time.Millisecond
+	maxRoundTrip = time.Second
 	// quickestFor is short, so that a path that has become longer is not taken for a queue.
 	quickestFor = 5 * time.Second
 )
 
-// roundTrips remembers a session's slowest recent round trips.
-type roundTrips struct {
-	peak     time.Duration
-	repeated time.Duration // reached again, at least a hiccup after peak had been that high
-	// The peak as it was one to two hiccups ago, and at shiftedAt.
-	older, newer time.Duration
-	shiftedAt    clock.Time
+// roundTrips follows a session's round trips as TCP does (RFC 6298). So one hiccup is soon forgotten,
+// and does not make the next failover slow.
+type roundTrips struct{ mean, deviation time.Duration }
+
+func (r *roundTrips) add(sample time.Duration) {
+	off := min(sample, maxRoundTrip) - r.mean
+	r.mean += off / 8
+	r.deviation += (off.Abs() - r.deviation) / 4
 }
 
-func (r *roundTrips) add(sample time.Duration, now clock.Time) {
-	if now-r.shiftedAt >= hiccup {
-		r.older, r.newer, r.shiftedAt = min(r.newer, r.peak), r.peak, now
-	}
-	sample = min(sample, maxRoundTrip)
-	r.peak, r.repeated = max(r.peak, sample), max(r.repeated, min(sample, r.older))
-}
-
-// margin counts one hiccup for less than delays that recur, or every freeze or healed cut would
-// make the next failover slow.
-func (r *roundTrips) margin() time.Duration {
-	return max(min(2*r.peak, maxHiccupMargin), 4*r.repeated)
-}
-
-func (r *roundTrips) fade(elapsed time.Duration) {
-	left := 1 - min(float64(elapsed)/float64(roundTripMemory), 0.5)
-	r.peak, r.repeated = time.Duration(float64(r.peak)*left), time.Duration(float64(r.repeated)*left)
-}
+func (r *roundTrips) margin() time.Duration { return r.mean + 4*r.deviation }
 
 // queueing tracks how much longer the latest round trip took than the quickest recent one.
 type queueing struct {

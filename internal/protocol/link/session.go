@@ -151,7 +151,7 @@ func (s *Session) Waiting(now clock.Time) time.Duration {
 }
 
 func (s *Session) patience() time.Duration {
-	return minStall + s.roundTrips.peak + s.roundTrips.repeated
+	return minStall + min(s.Margin(), 2*maxRoundTrip)
 }
 
 // LostPackets reports whether the network has lost any from the peer since the last call.
@@ -161,7 +161,7 @@ func (s *Session) LostPackets() bool {
 	return s.gaps > before
 }
 
-// Margin is what a deadline should allow for the session's delays, up to four seconds.
+// Margin is what a deadline should allow for the session's delays.
 func (s *Session) Margin() time.Duration { return s.roundTrips.margin() }
 
 // Queueing is how long the latest round trip spent waiting, on the way or to be read.

@@ -40,7 +40,6 @@ func (t *Table) advance(now clock.Time) {
 }
 
 func (t *Table) sweep(now clock.Time) {
-	elapsed := now - t.sweptAt
 	t.sweptAt, t.redialAt, t.busy = now, clock.Never, false
 	for len(t.loose) > 0 && now-max(t.loose[0].since, t.awakeAt) > connectTimeout {
 		t.network.Close(t.loose[0].conn)
@@ -48,7 +47,6 @@ func (t *Table) sweep(now clock.Time) {
 	}
 	t.sweeping = append(t.sweeping[:0], t.sessions...) // handlers may open and close sessions
 	for _, s := range t.sweeping {
-		s.roundTrips.fade(elapsed)
 		if !s.removed {
 			s.sweep(now)
 		}

@@ -9,11 +9,15 @@ import (
 // Probation is how long a holder must look well before gateways use it again.
 const Probation = 3 * time.Second
 
+// StarvedShare is the share of a machine's cores below which it is not worth using.
+const StarvedShare = 1.0 / 3
+
 // CPU is how a process has fared throughout about the last tenth of a second.
 type CPU struct {
-	// Used is the most cores that it has had.
+	// Used is how many cores it has had.
 	Used float64
-	// Queued means that it spent most of the time waiting for a core, which its neighbours may have had.
+	// Queued means that it spent most of the time waiting for a core, or would have with work to do.
+	// Its neighbours may have had the cores.
 	Queued bool
 	// Stopped means that it was often kept from running at all, as by a hypervisor or a quota.
 	Stopped bool

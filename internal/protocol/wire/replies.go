@@ -46,11 +46,9 @@ type Report struct {
 	Unrenewed, LeaseLeft time.Duration
 	// Unheard lists the instances of other holders to which nothing gets through.
 	// Working counts those that have lately been heard.
-	Unheard []uint64
-	Working int
-	// Repairing means that streams wait for it to rebuild or load their state.
-	Repairing bool
-	Draining  bool
+	Unheard  []uint64
+	Working  int
+	Draining bool
 }
 
 // Costs are what a holder has learned of its engine. They are zero before the first call.
@@ -89,7 +87,6 @@ func (m *Report) fields(c *codec.Codec) {
 	codec.List(c, &m.Unheard, (*codec.Codec).Uint64)
 	c.Count(&m.Working)
 	m.CPU.fields(c)
-	c.Bool(&m.Repairing)
 	c.Bool(&m.Draining)
 }
 

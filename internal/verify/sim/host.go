@@ -26,7 +26,8 @@ type host struct {
 	hogs    int           // of those waiting
 	pace    time.Duration // the time that its busy threads have had
 	busy    time.Duration // of all cores together, hogs aside
-	loss    float64       // the share of its packets that the network drops
+	hogged  time.Duration
+	loss    float64 // the share of its packets that the network drops
 	in, out cable
 }
 
@@ -86,6 +87,13 @@ func (p *process) cpuTimes() cputime.Times {
 		return cputime.Times{}
 	}
 	return p.main.times
+}
+
+func (p *process) idleTime() time.Duration {
+	if p.host == nil {
+		return 0
+	}
+	return p.world.now*time.Duration(p.host.cores) - p.host.busy - p.host.hogged
 }
 
 func (t *thread) add(task func()) {
@@ -163,6 +171,8 @@ func (c *core) run() {
 			t.had += spent
 			t.times.Ran += spent
 			h.busy += spent
+		} else {
+			h.hogged += spent
 		}
 		h.world.after(spent, c.onFree)
 		return

@@ -119,19 +119,19 @@ var policyMutants = []struct {
 	patches    []patch
 }{
 	{"self-doubt", "TestGatewayThatHearsFewMachinesDoubtsItself", []patch{
-		{"policy/health/silence.go", "d.trusted = 2*answered >= asked && answered > 0", "d.trusted = true"},
+		{"policy/health/doubt.go", "share*share*share*", "0*share*"},
 	}},
 	{"slow verdict", "TestStarvedMachineLosesItsWork", []patch{
 		{"policy/health/health.go", "d.judgeSpeed(h, now)", ""},
 	}},
 	{"dead links", "TestMachineCutFromOtherStagesLosesItsWork", []patch{
-		{"policy/health/health.go", "d.noteEdges(h, now)", ""},
+		{"policy/health/health.go", "d.noteLinks(h, now)", ""},
 	}},
 	{"lease loss", "TestMachineCutFromTheDirectoryHandsOver", []patch{
 		{"policy/health/health.go", "case d.losingLease(h, now):", "case false:"},
 	}},
 	{"broken engine", "TestEngineThatFailsAllButItsCanaryIsAvoided", []patch{
-		{"policy/health/engine.go", `h.penalty.impose(Broken, "its model has failed", time.Second, now)`, "_ = time.Second"},
+		{"policy/health/engine.go", "h.brokenUntil = now + wire.Probation", ""},
 	}},
 	{"canary", "TestFlakyEngineIsLeftAloneAndExits", []patch{
 		{"protocol/holder/failure.go", "checkEvery/max(h.costs.Run.Of(1), 1)+1, most)", "0, most)"},
@@ -162,8 +162,26 @@ var policyMutants = []struct {
 	{"homecoming", "TestBentRoutesComeHomeOnABusyFleet", []patch{
 		{"policy/steer/moves.go", "home != nil && s.shouldGoHome(p, home)", "false"},
 	}},
-	{"grace", "TestLossyNetworkCausesNoFailover", []patch{
-		{"policy/health/strain.go", "d.lossy = now < lossyUntil", "d.lossy = now < 0*lossyUntil"},
+	{"lost packets", "TestLossyNetworkCausesNoFailover", []patch{
+		{"policy/health/doubt.go", "m.troubledUntil = now + lossMemory", ""},
+	}},
+	{"stalls", "TestProcessThatStallsBesideItsNeighboursKeepsItsWork", []patch{
+		{"policy/health/silence.go", "timeout += ReportEvery(permit)", ""},
+	}},
+	{"busy is not sick", "TestMachineThatIsBusyWithItsOwnWorkKeepsIt", []patch{
+		{"policy/health/slow.go", "used += other.Report.CPU.Used", ""},
+	}},
+	{"idle time", "TestSickMachineIsLeftAtOnceAndUntilItIsWell", []patch{
+		{"protocol/holder/cpu.go", "m.samples[0].Queued || crowded", "m.samples[0].Queued || crowded && false"},
+	}},
+	{"stopped time", "TestThrottledProcessIsLeft", []patch{
+		{"policy/health/slow.go", "h.Report.CPU.Stopped || ", ""},
+	}},
+	{"one departure", "TestGatewaysDoNotPassAClientRoundForEver", []patch{
+		{"policy/steer/cutoff.go", "sent && g.Fresh()", "false && sent && g.Fresh()"},
+	}},
+	{"hearing nothing", "TestGatewayThatHearsNothingHandsItsStreamsOnQuickly", []patch{
+		{"policy/health/reach.go", "d.hearsNothing(now) || ", ""},
 	}},
 	{"slow start", "TestNewcomerIsNotRushed", []patch{
 		{"policy/placement/holder.go", "cold*f.usualLoad", "cold*0"},

@@ -58,3 +58,13 @@ func BenchmarkRead(b *testing.B) {
 		Read()
 	}
 }
+
+func TestIdleCountsOnlyAllowedCores(t *testing.T) {
+	const stat = "cpu  9 9 9 900 90 0 0 7\ncpu0 3 3 3 100 10 0 0 1\ncpu1 3 3 3 300 30 0 0 2\ncpu2 3 3 3 500 50 0 0 4\nintr 1 2 3 4 5 6\n"
+	if got := idleIn(stat, func(core int) bool { return core != 1 }); got != 6600*time.Millisecond {
+		t.Errorf("got %v", got)
+	}
+	if Idle() == 0 {
+		t.Error("this machine's idle time is unknown")
+	}
+}

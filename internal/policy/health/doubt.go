@@ -1,0 +1,105 @@
+package health
+
+import (
+	"slices"
+	"time"
+
+	"fernhollow.example/baton/internal/runtime/clock"
+)
+
+// This file finds out how far the gateway can trust what it hears. One silent machine has probably
+// failed. But the gateway would see the same if it were itself starved or cut off, or if the network
+// lost packets, and moving work would make that worse. So each suspicion has it probe other machines,
+// and every timeout stretches with the share of those that are in trouble too, as in Lifeguard
+// (Dadgar, Phillips and Currey, 2018).
+
+const (
+	// witnesses is how many machines a round of probes asks.
+	witnesses = 16
+	// maxTimeout is about when TCP sends a packet for the fifth time.
+	maxTimeout = 3 * time.Second
+	// A machine counts as troubled for lateMemory after a late answer, and for lossMemory after a lost
+	// packet, which is seen far less often than it matters.
+	lateMemory, lossMemory = time.Second, 15 * time.Second
+)
+
+// probes is the latest round of probes, and what it has shown.
+type probes struct {
+	sentAt clock.Time
+	// asked and troubled count machines.
+	asked, troubled int
+	answered        bool
+	unansweredAt    clock.Time // when a round was last overdue with no answer at all
+}
+
+// Trusted reports whether most machines answer in time, so that a suspect is probably at fault.
+func (d *Detector) Trusted() bool { return 2*d.probes.troubled <= d.probes.asked && d.probes.answered }
+
+// stretch returns a timeout for evidence against a holder. It grows with the cube of the share of other
+// machines that are troubled: a few that fail together cost little, and half of them make it four times as long.
+func (d *Detector) stretch(h *Holder, timeout time.Duration) time.Duration {
+	others := d.probes.troubled
+	if h.domain.troubled {
+		others--
+	}
+	share := float64(others) / float64(max(d.probes.asked, 1))
+	return timeout + time.Duration(share*share*share*float64(max(maxTimeout-timeout, 0)))
+}
+
+// probe polls one holder on each of some machines, unless it has just done so.
+func (d *Detector) probe(now clock.Time) {
+	if now-d.probes.sentAt < d.config.Permit/2 {
+		return
+	}
+	d.probes.sentAt = now
+	left := witnesses
+	for i, m := range d.domains {
+		m.asked = false
+		if d.config.Random.IntN(len(d.domains)-i) >= left {
+			continue
+		}
+		start := d.config.Random.IntN(len(m.holders))
+		for _, h := range slices.Concat(m.holders[start:], m.holders[:start]) {
+			if !h.down && h.HeardAt > 0 {
+				m.asked, h.Poll = true, true
+				left--
+				break
+			}
+		}
+	}
+}
+
+// countTrouble brings the round of probes up to date.
+func (d *Detector) countTrouble(now clock.Time) {
+	p := &d.probes
+	p.asked, p.troubled, p.answered = 0, 0, false
+	for _, m := range d.domains {
+		heard := m.heardAt >= p.sentAt
+		p.answered = p.answered || heard
+		m.troubled = false
+		if !m.asked || !slices.ContainsFunc(m.holders, func(h *Holder) bool { return !h.down }) {
+			continue
+		}
+		p.asked++
+		m.troubled = !heard || now < m.troubledUntil || slices.ContainsFunc(m.holders, func(h *Holder) bool { return h.suspect && !h.down })
+		if m.troubled {
+			p.troubled++
+		}
+	}
+	if !p.answered && now-p.sentAt > d.config.Permit/2 {
+		p.unansweredAt = now
+		d.poll(now, d.holders...)
+	}
+}
+
+// noteTrouble takes the arrival of a holder's report.
+func (h *Holder) noteTrouble(now clock.Time) {
+	m := h.domain
+	if h.suspect && !h.down {
+		// TCP backs off, so after an outage other links may stay silent for as long again.
+		m.troubledUntil = max(m.troubledUntil, now+min(max(now-h.suspectedAt, lateMemory), maxTimeout))
+	}
+	if s := h.Link.Session(); s != nil && s.LostPackets() {
+		m.troubledUntil = now + lossMemory
+	}
+}

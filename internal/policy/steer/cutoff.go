@@ -1,0 +1,41 @@
+package steer
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"fernhollow.example/baton/internal/policy/health"
+	"fernhollow.example/baton/internal/protocol/owner"
+	"fernhollow.example/baton/internal/protocol/wire"
+	"fernhollow.example/baton/internal/runtime/clock"
+)
+
+// departureMemory outlasts the time for which a generation may go without a token.
+const departureMemory = time.Minute
+
+// departure is a request that was sent to another gateway, with its length then.
+type departure struct {
+	request wire.Key
+	length  int
+}
+
+// sendAway ends the stuck generations that can be resumed, if this gateway is cut off and there is
+// another. Their clients could not tell that from a slow model.
+//
+// One that comes back with no new token stays, so that gateways cannot pass a client round for ever.
+func (s *Gateway) sendAway(now clock.Time) {
+	if !s.health.CutOff() || !slices.ContainsFunc(s.view.gateways, func(name string) bool { return name != s.Name() }) {
+		return
+	}
+	maps.DeleteFunc(s.sentAway, func(_ departure, at clock.Time) bool { return now-at > departureMemory })
+	for _, g := range s.Generations() {
+		key := departure{planOf(g).request, g.Length()}
+		sentAt, sent := s.sentAway[key]
+		cameBack := sent && g.Fresh() && g.ProgressAt() > sentAt
+		if g.Resumable() && !cameBack && now-g.ProgressAt() > health.CutOffTime {
+			s.sentAway[key] = now
+			s.Cancel(g, owner.ErrCutOff, now)
+		}
+	}
+}

@@ -1,0 +1,10 @@
+//go:build !linux
+
+package cputime
+
+import "time"
+
+func readRunQueue() Times { return Times{} }
+
+// Idle is known only on Linux.
+func Idle() time.Duration { return 0 }

@@ -1,5 +1,0 @@
-//go:build !linux
-
-package cputime
-
-func readRunQueue() Times { return Times{} }
