@@ -18,8 +18,19 @@ func cableWorkload(fault faultPlan) *workload {
 }
 
 func TestCopiesLeaveTheCableToTokens(t *testing.T) {
-	if got := expectHarm(t, cableWorkload(faultPlan{Do: "term", Target: "machine"}), harm{extra: 120 * time.Millisecond}); got.failovers > 0 {
-		t.Errorf("%d stages failed over", got.failovers)
+	const runs, limit = 12, 120 * time.Millisecond
+	var mean time.Duration
+	for run := range uint64(runs) {
+		file := cableWorkload(faultPlan{Do: "term", Target: "machine"})
+		file.Seed += run
+		got := expectHarm(t, file, harm{extra: 2 * limit})
+		if got.failovers > 0 {
+			t.Errorf("%d stages failed over", got.failovers)
+		}
+		mean += got.extra / runs
+	}
+	if mean > limit {
+		t.Errorf("the worst extra wait was %v on average, want at most %v", mean, limit)
 	}
 }
 

@@ -23,11 +23,11 @@ var bottlenecks = []bottleneck{
 }
 
 // offer returns what callers saw once a load had lasted for some time.
-func (b *bottleneck) offer(t *testing.T, load float64) (seen period) {
+func (b *bottleneck) offer(t *testing.T, load float64, run uint64) (seen period) {
 	t.Helper()
 	const settled, end = 7, 15
 	file := &workload{
-		Name: b.name, Seed: max(*workloadSeed, 1), Duration: end,
+		Name: b.name, Seed: max(*workloadSeed, 1) + run, Duration: end,
 		Cluster: clusterShape{
 			Replicas: 2, Stages: 2, Gateways: 2, Work: 1200, StateBytes: 16, ActivationBytes: 16, StepDelayMS: ms(sweptTokenTime) / 2,
 			Machines: &machineShape{Count: 2, Cores: 1, Layout: "packed", GatewayMachines: 1, GatewayCores: 2},
@@ -48,8 +48,13 @@ func TestOverloadKeepsGoodputAndSpeed(t *testing.T) {
 			var best int
 			var gapAtCapacity time.Duration
 			for _, load := range []float64{0.5, 0.8, 1, 2, 5, 10} {
-				seen := b.offer(t, load)
+				seen := b.offer(t, load, 0)
 				served, refusals := seen.endings[completed], seen.endings[refused]
+				const runs = 4 // one run's goodput varies by a tenth
+				for run := range uint64(runs - 1) {
+					served += b.offer(t, load, run+1).endings[completed]
+				}
+				served /= runs
 				gap, first := sweptTokenTime+seen.extras.quantile(0.99), quantile(seen.firsts, 0.99)
 				measured(t, "%s at %gx: %d completed, %d refused, p99 between tokens %.0f ms (worst %.0f), p99 first token %.0f ms",
 					b.name, load, served, refusals, ms(gap), ms(sweptTokenTime+seen.extras.worst), ms(first))
