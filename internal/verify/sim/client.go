@@ -179,6 +179,9 @@ func (c *client) handOff() {
 	if s == nil || s.generation == nil || s.gateway.paused || !c.request.Resumable || c.request.Earlier.Generation != s.generation.ID() || !s.generation.Findable() {
 		return
 	}
+	if s.generation.Earlier().Generation != 0 && s.generation.Fresh() {
+		return // a real gateway keeps a resume until its first token
+	}
 	c.world.say("client %d is handed off", c.number)
 	c.world.reach(handedOff)
 	s.gateway.turn(func(now clock.Time) { s.gateway.owner.Cancel(s.generation, owner.ErrHandedOff, now) })
