@@ -94,7 +94,8 @@ func (f *Fleet) Set(holders []*Holder, machines bool, rank, gateways int) {
 	for _, h := range holders {
 		r := f.byNumber[h.Replica]
 		if r == nil {
-			if r = before[h.Replica]; r == nil {
+			r = before[h.Replica]
+			if r == nil {
 				r = &Replica{Number: h.Replica, stages: make([][]*Holder, f.spec.Stages)}
 			}
 			f.byNumber[r.Number], f.ring = r, append(f.ring, r)
@@ -146,7 +147,8 @@ func (f *Fleet) Survey(now clock.Time) {
 		}
 		backlogs = append(backlogs, max(r.crowding, own))
 	}
-	if slices.Sort(backlogs); len(backlogs) > 0 {
+	slices.Sort(backlogs)
+	if len(backlogs) > 0 {
 		f.usualBacklog = backlogs[(len(backlogs)-1)/2]
 	}
 }

@@ -93,14 +93,16 @@ func (f *Fleet) Route(route []*Holder, request *Request, now clock.Time) (*Repli
 			if h == nil {
 				return f.routeWarm(route, request, math.Inf(1), refusal, now)
 			}
-			if score += f.score(h, r.crowding, now) - ownPreference*float64(h.Link.Running())/float64(Live(h)+1); h.Replica != r.Number {
+			score += f.score(h, r.crowding, now) - ownPreference*float64(h.Link.Running())/float64(Live(h)+1)
+			if h.Replica != r.Number {
 				score += max(float64(borrowTime)/float64(stepTime+h.Report.Position), minBorrowCost)
 			}
 			if Live(h) > 0 {
 				score += guestCost * max(1-float64(guestShare*h.Link.Running())/float64(Live(h)), 0)
 			}
 		}
-		if score = score/float64(len(route)) + nearPreference*r.distance; score < least {
+		score = score/float64(len(route)) + nearPreference*r.distance
+		if score < least {
 			home, least = r, score
 		}
 	}
@@ -135,7 +137,8 @@ func (f *Fleet) routeWarm(route []*Holder, request *Request, best float64, refus
 	}
 	for stage, h := range request.Warm {
 		if usable(h) {
-			if route[stage] = h; home == nil {
+			route[stage] = h
+			if home == nil {
 				home = f.Replica(h)
 			}
 		}

@@ -92,7 +92,8 @@ func (a *admission) observe(queueing time.Duration, live int, now clock.Time) {
 func (a *admission) overload() float64 { return min(a.refusals/manyRefusals, 1) }
 
 func (a *admission) ended(p *plan, length int, err error) {
-	if a.positions -= p.positions; err == nil {
+	a.positions -= p.positions
+	if err == nil {
 		a.output += (float64(length-p.prompt) - a.output) / 64
 	}
 	a.demand.ended(length, length-p.prompt)

@@ -63,7 +63,8 @@ func (p *plan) setHome(home *placement.Replica) {
 	if p.home != nil {
 		p.home.Homed--
 	}
-	if p.home = home; home != nil {
+	p.home = home
+	if home != nil {
 		home.Homed++
 	}
 }

@@ -44,7 +44,8 @@ func (s *shares) fade(now clock.Time) {
 	left := math.Exp(-float64(now-s.fadedAt) / float64(shareMemory))
 	s.most, s.fadedAt = 0, now
 	for client, had := range s.had {
-		if had *= left; had < 0.01 {
+		had *= left
+		if had < 0.01 {
 			delete(s.had, client)
 		} else {
 			s.had[client], s.most = had, max(s.most, had)

@@ -139,7 +139,8 @@ func (s *Gateway) lookAtHolders(now clock.Time) {
 	for _, l := range s.view.listed {
 		s.follow(l, now)
 	}
-	switch s.tickedAt = now; {
+	s.tickedAt = now
+	switch {
 	case late:
 		s.tickAt = now + lateTickEvery
 	case s.Live() > 0 || s.Name() == "":
@@ -199,7 +200,8 @@ func (s *Gateway) tendSome(now clock.Time) {
 	for due := int(int64(s.Live()) * int64(min(now-r.began+tickEvery, roundTime)) / int64(roundTime)); r.next < min(due, s.Live()); r.next++ {
 		g := s.Generation(r.next)
 		s.rehome(g, now)
-		if s.tend(g, now); s.isExposed(g) {
+		s.tend(g, now)
+		if s.isExposed(g) {
 			r.exposed++
 		}
 	}
@@ -229,7 +231,8 @@ func (s policy) Heard(p *owner.Peer, message wire.Message, now clock.Time) {
 	case *wire.Report:
 		before := l.Verdict
 		s.health.Heard(&l.Holder, m, now)
-		if l.allowance = s.fleet.Allowance(&l.Holder); l.Verdict != before {
+		l.allowance = s.fleet.Allowance(&l.Holder)
+		if l.Verdict != before {
 			s.tickBy(s.tickedAt+lateTickEvery, now)
 		}
 	case *wire.Kept:

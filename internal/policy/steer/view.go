@@ -73,7 +73,8 @@ func (s *Gateway) Apply(changes []directory.Change, now clock.Time) {
 	}
 	var holders []*health.Holder
 	v.listed = slices.DeleteFunc(v.listed, func(l *listing) bool {
-		if l.Delisted = l.names == 0; l.Delisted {
+		l.Delisted = l.names == 0
+		if l.Delisted {
 			l.Verdict = health.Gone
 			delete(v.byInstance, l.Instance)
 			s.Forget(&l.peer, "its lease ended")

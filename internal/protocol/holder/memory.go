@@ -94,7 +94,8 @@ func (h *Holder) keepsInMemory(m *wire.Bind) bool {
 // reserve counts what a current binding is expected to grow to, or takes it off the count.
 func (h *Holder) reserve(b *binding, counted bool) {
 	h.stats.ReservedBytes -= b.reserved
-	if b.reserved = 0; counted {
+	b.reserved = 0
+	if counted {
 		b.reserved = h.bytesOf(b, max(b.expected, b.target, b.room))
 	}
 	h.stats.ReservedBytes += b.reserved

@@ -77,7 +77,8 @@ func (h *Holder) finishSave(t *transfer, now clock.Time) {
 		c, offset := s.chunks[s.next/size], s.next%size
 		count := min(size-offset, t.start+t.count-s.next)
 		h.copyPositions(c.Bytes, offset, t.bytes, s.next-t.start, count)
-		if s.next += count; offset+count == size || s.next == s.end {
+		s.next += count
+		if offset+count == size || s.next == s.end {
 			h.store.Filled(c, now)
 		}
 	}

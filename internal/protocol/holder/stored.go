@@ -97,13 +97,15 @@ func (h *Holder) storeCopy(b *binding, from int, payload []byte, now clock.Time)
 		if b.stored[number] == nil {
 			b.stored[number] = h.store.Promise(nil)
 			h.store.Allocate(b.stored[number])
-			if b.fetched = min(b.fetched, number); !b.cold {
+			b.fetched = min(b.fetched, number)
+			if !b.cold {
 				h.fetchUpTo(b, number+1)
 			}
 		}
 		c, count := b.stored[number], min(h.chunkPositions-offset, b.loadTo-position)
 		h.copyPositions(c.Bytes, offset, payload, position-from, count)
-		if position += count; offset+count == h.chunkPositions {
+		position += count
+		if offset+count == h.chunkPositions {
 			h.store.Filled(c, now)
 		}
 	}
@@ -134,7 +136,8 @@ func (h *Holder) startImport(b *binding, limit int, now clock.Time) {
 		number, offset := b.loadFrom/size, b.loadFrom%size
 		count := min(size-offset, end-b.loadFrom)
 		h.copyPositions(bytes, b.loadFrom-start, b.stored[number].Bytes, offset, count)
-		if b.loadFrom += count; offset+count == size || b.loadFrom == b.loadTo {
+		b.loadFrom += count
+		if offset+count == size || b.loadFrom == b.loadTo {
 			h.store.Release(b.stored[number], true)
 			b.stored[number] = nil
 		}
@@ -155,7 +158,8 @@ func (h *Holder) awaitChunk(b *binding, c *store.Chunk, now clock.Time) {
 
 func (h *Holder) finishImport(t *transfer, parts layout, now clock.Time) {
 	b := t.to
-	if b.queued = false; b.dropped {
+	b.queued = false
+	if b.dropped {
 		return
 	}
 	if b.paged {

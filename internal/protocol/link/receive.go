@@ -69,7 +69,8 @@ func (s *Session) takeFrame(frame []byte, now clock.Time) {
 	}
 	t.Stats.FramesHeld++
 	s.held = append(s.held, slices.Clone(body))
-	if s.heldBytes += len(frame); s.heldBytes > maxBufferedBytes {
+	s.heldBytes += len(frame)
+	if s.heldBytes > maxBufferedBytes {
 		t.end(s, Overflowed, now)
 	}
 }
@@ -85,7 +86,8 @@ func (s *Session) takeHeader(h *header, now clock.Time) {
 		s.roundTrips.add(now - h.echo)
 		s.queueing.add(now-h.echo, now)
 	}
-	if s.provenUntil = max(s.provenUntil, h.proof); now < s.provenUntil {
+	s.provenUntil = max(s.provenUntil, h.proof)
+	if now < s.provenUntil {
 		s.wantsProof = false
 	}
 	if s.out.ack(h.received) {
@@ -112,7 +114,8 @@ func (s *Session) deliver(body []byte, now clock.Time) {
 	t := s.table
 	for len(body) > 0 && !s.closed {
 		var messages [][]byte
-		if messages, body = split(t.previewed[:0], body); len(messages) == 0 {
+		messages, body = split(t.previewed[:0], body)
+		if len(messages) == 0 {
 			t.end(s, Garbled, now)
 			return
 		}

@@ -34,7 +34,8 @@ func (t *Table) advance(now clock.Time) {
 	if now-t.now > maxTickGap {
 		t.awakeAt = now
 	}
-	if t.now = now; !t.Leased(now) {
+	t.now = now
+	if !t.Leased(now) {
 		t.unleasedAt = now
 	}
 }

@@ -154,7 +154,8 @@ func (t *Table) Open(peer Peer, now clock.Time) *Session {
 // Flush sends what sessions have queued. Call it last, after every event.
 func (t *Table) Flush(now clock.Time) {
 	for _, s := range t.dirty {
-		if s.dirty = false; !s.removed {
+		s.dirty = false
+		if !s.removed {
 			s.flush(now)
 			t.busy = t.busy || s.needsSweeps()
 		}
@@ -167,7 +168,8 @@ func (t *Table) Flush(now clock.Time) {
 // on a session that has something newer to send.
 func (t *Table) Postpone() {
 	for _, s := range t.dirty {
-		if s.dirty = false; !s.postponed {
+		s.dirty = false
+		if !s.postponed {
 			s.postponed, t.postponed = true, append(t.postponed, s)
 		}
 	}

@@ -143,7 +143,8 @@ func (o *Owner) bind(g *Generation, stage int, p *Peer, m wire.Bind, now clock.T
 		o.startRunning(p, now)
 	case wire.Copying:
 		slot.spare, m.Source = b, slot.current.asSource()
-		if b.startCopying(slot.current.peer); m.Urgent {
+		b.startCopying(slot.current.peer)
+		if m.Urgent {
 			b.loading = wire.CatchingUp
 		} else if !m.Stored {
 			b.loading = wire.InTime
@@ -167,7 +168,8 @@ func (o *Owner) unbind(b *Binding, m wire.Unbind, now clock.Time) {
 	if b == nil || b.index < 0 {
 		return
 	}
-	if m.Binding = b.id; m.Linger || len(m.Keys) > 0 { // the next request may be here in a moment
+	m.Binding = b.id
+	if m.Linger || len(m.Keys) > 0 { // the next request may be here in a moment
 		o.coder.Send(b.peer.link, &m)
 	} else {
 		o.coder.SendLater(b.peer.link, &m)
@@ -200,7 +202,8 @@ func (o *Owner) forget(b *Binding, now clock.Time) {
 	delete(o.bindings, b.id)
 	b.stopCopying()
 	if b.role == wire.Current {
-		if p.running--; b.phase != serving {
+		p.running--
+		if b.phase != serving {
 			p.leaving--
 		}
 		p.watch(now)

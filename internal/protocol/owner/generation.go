@@ -221,7 +221,8 @@ func (g *Generation) whereabouts() Whereabouts {
 		if standby != nil && standby.announcedAt > 0 {
 			holder, standby = standby, holder
 		}
-		if where.Holders[stage] = uint32(holder.peer.Address.Instance); standby != nil {
+		where.Holders[stage] = uint32(holder.peer.Address.Instance)
+		if standby != nil {
 			where.Holders[len(g.slots)+stage] = uint32(standby.peer.Address.Instance)
 		}
 	}

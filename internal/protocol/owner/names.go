@@ -29,7 +29,8 @@ func NameRequest(r *Request, spec model.Spec, ownSeed bool) {
 	}
 	client := wire.Key{}.Next(fmt.Appendf(nil, "client %q", r.Client))
 	r.Names = Names{Request: client.Next(tokens[:len(r.Prompt)*model.TokenBytes]), shared: spec.StateIgnoresSampling || ownSeed}
-	if r.Names.root = client.Next(nil); !spec.StateIgnoresSampling {
+	r.Names.root = client.Next(nil)
+	if !spec.StateIgnoresSampling {
 		r.Names.root = client.Next(fmt.Appendf(nil, "sampling %v", r.Sampling))
 	}
 	r.Names.extend(tokens, wire.ChunkPositions(spec))

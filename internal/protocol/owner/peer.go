@@ -118,7 +118,8 @@ func (o *Owner) sendPermit(p *Peer, terms Terms, until clock.Time, poll bool, no
 
 // startRunning counts a current binding. The first brings a permit, which saves it a round trip.
 func (o *Owner) startRunning(p *Peer, now clock.Time) {
-	if p.running++; p.running == 1 && p.link != nil && p.link.Greeted() {
+	p.running++
+	if p.running == 1 && p.link != nil && p.link.Greeted() {
 		o.grant(p, now)
 	}
 }
@@ -177,7 +178,8 @@ func (o *Owner) evict(p *Peer, now clock.Time) []*Binding {
 			o.lose(b, p.reason, audit.Gone, Loss{Died: died}, now)
 		}
 	}
-	if p.died = false; p.link != nil && p.link.Ended() {
+	p.died = false
+	if p.link != nil && p.link.Ended() {
 		o.unlink(p, now)
 	} else if p.link != nil {
 		o.Poll(p, now) // which ends the old term

@@ -46,7 +46,8 @@ func (o *Owner) sealReaders(g *Generation, stage int, now clock.Time) (order wir
 		if old.abrupt {
 			copyAt = 0 // recomputing the tail is quicker than waiting for its copy
 		}
-		if done = o.seal(spare, old, copyAt, now); done {
+		done = o.seal(spare, old, copyAt, now)
+		if done {
 			order.Resume = max(order.Resume, spare.sealed.Consumed.Length)
 		}
 	}
@@ -131,7 +132,8 @@ func (o *Owner) takeReady(b *Binding, m *wire.Ready) {
 		return
 	}
 	g, first := b.generation, !b.ready
-	if b.ready, b.loaded = true, m.Loaded; b.loaded || !b.Urgent() {
+	b.ready, b.loaded = true, m.Loaded
+	if b.loaded || !b.Urgent() {
 		b.stopCopying()
 	}
 	if first && g.resumable {

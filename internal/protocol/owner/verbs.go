@@ -97,7 +97,8 @@ func (o *Owner) Load(g *Generation, stage int, haste wire.Haste, now clock.Time)
 	if b == nil || b.role != wire.Copying || b.loading >= haste {
 		return
 	}
-	if b.loading, b.loaded = haste, false; b.Urgent() {
+	b.loading, b.loaded = haste, false
+	if b.Urgent() {
 		b.startCopying(g.slots[stage].current.peer)
 	}
 	o.send(b.peer, &wire.Load{Ref: wire.Ref{Binding: b.id}, Haste: haste}, now)

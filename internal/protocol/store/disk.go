@@ -83,7 +83,8 @@ func (s *Store) queueWrite(c *Chunk, now clock.Time) {
 		return
 	}
 	s.unwritten = append(s.unwritten, c)
-	if s.writeAt = min(s.writeAt, now+writeDelay); s.bytesOf(len(s.unwritten)) >= writeBytes {
+	s.writeAt = min(s.writeAt, now+writeDelay)
+	if s.bytesOf(len(s.unwritten)) >= writeBytes {
 		s.writeAt = now
 	}
 }
@@ -104,7 +105,8 @@ func (s *Store) Flush(now clock.Time) {
 		}
 	}
 	clear(s.unwritten[len(waiting):])
-	if s.unwritten, s.writeAt = waiting, clock.Never; len(waiting) > 0 {
+	s.unwritten, s.writeAt = waiting, clock.Never
+	if len(waiting) > 0 {
 		s.writeAt = now + writeDelay
 	}
 	if len(batch) > 0 {
@@ -135,7 +137,8 @@ func (s *Store) written(batch []Transfer, now clock.Time) {
 // Fetch brings a chunk into memory, and keeps it there until the user's Release. Reading begins at
 // the next StartReads.
 func (s *Store) Fetch(c *Chunk) {
-	if c.fetchers++; c.Bytes == nil && c.slot != noSlot && !c.lost {
+	c.fetchers++
+	if c.Bytes == nil && c.slot != noSlot && !c.lost {
 		s.Allocate(c)
 		c.busy, c.full = true, false
 		s.unread = append(s.unread, Transfer{Offset: s.bytesOf(c.slot), Bytes: c.Bytes, chunk: c})

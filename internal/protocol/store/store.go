@@ -165,7 +165,8 @@ func (s *Store) Each(visit func(*Chunk)) {
 
 // Release takes a user away. If it had fetched the chunk, that ends too.
 func (s *Store) Release(c *Chunk, fetched bool) {
-	if c.users--; fetched {
+	c.users--
+	if fetched {
 		c.fetchers--
 	}
 	s.settle(c)
@@ -224,7 +225,8 @@ func (s *Store) settle(c *Chunk) {
 	case !wanted:
 		s.freeSlot(c)
 	case c.users == 0:
-		if c.idleIn = &s.idleOnDisk; c.Bytes != nil {
+		c.idleIn = &s.idleOnDisk
+		if c.Bytes != nil {
 			c.idleIn = &s.idleInMemory
 		}
 		c.idle = c.idleIn.PushBack(c)
