@@ -158,9 +158,9 @@ func (f *Fleet) ChargeRebuild(h *Holder, need Need, now clock.Time) {
 	f.orphansUntil[h] = max(f.orphansUntil[h], now) + time.Duration((f.gateways-1)*need.Positions)*need.Away.Report.Bulk
 }
 
-// Legatee returns the holder to which a draining one should leave its stored turns, or nil: its own
+// CacheTarget returns the holder to which a draining one should leave its stored turns, or nil: its own
 // successor, or else the peer that has the fewest.
-func (f *Fleet) Legatee(h *Holder) (best *Holder) {
+func (f *Fleet) CacheTarget(h *Holder) (best *Holder) {
 	for _, other := range f.columns[h.Stage] {
 		switch {
 		case other.Verdict != health.Serving:

@@ -191,7 +191,7 @@ func (s *Gateway) findWarm(request *placement.Request, earlier owner.Whereabouts
 		return
 	}
 	size := wire.ChunkPositions(s.config.Spec)
-	holders, chunks := s.turns.Find(keys[:min(len(keys), (request.Known-1)/size)], now)
+	holders, chunks := s.prefixes.Find(keys[:min(len(keys), (request.Known-1)/size)], now)
 	request.Stored = chunks * size
 	for stage, bits := range holders {
 		request.Warm = append(request.Warm, s.fleet.Find(stage, bits))

@@ -10,7 +10,7 @@ import (
 // roomPatience is how long a drain waits for a peer's memory to come free. Supervisors commonly kill after 30 s.
 const roomPatience = 10 * time.Second
 
-// waitedForRoom reports whether a draining stage should go to a peer that is full, and take turns there.
+// waitedForRoom reports whether a draining stage should go to a peer that is full, and be paged there.
 func (s *Gateway) waitedForRoom(p *place) bool {
 	if p.holder.Verdict != health.Draining || !s.lacksRoom(p) {
 		return false

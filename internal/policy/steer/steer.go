@@ -62,7 +62,7 @@ type Gateway struct {
 	links       *link.Table
 	health      *health.Detector
 	fleet       *placement.Fleet
-	turns       placement.Turns
+	prefixes    placement.Prefixes
 
 	view      view
 	admission admission
@@ -189,8 +189,8 @@ func (s *Gateway) advise(l *listing, now clock.Time) {
 	if !h.Report.Draining {
 		return
 	}
-	if heir := s.fleet.Legatee(h); heir != nil {
-		s.Advise(&l.peer, &wire.Bequeath{Heir: peerOf(heir).Address}, now)
+	if target := s.fleet.CacheTarget(h); target != nil {
+		s.Advise(&l.peer, &wire.SendCache{To: peerOf(target).Address}, now)
 	}
 }
 
@@ -237,7 +237,7 @@ func (s policy) Heard(p *owner.Peer, message wire.Message, now clock.Time) {
 		}
 	case *wire.Kept:
 		if len(m.Holders) == s.config.Spec.Stages {
-			s.turns.Add(m, now)
+			s.prefixes.Add(m, now)
 		}
 	case *wire.Charge:
 		s.takeCharge(m, now)

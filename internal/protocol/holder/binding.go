@@ -76,19 +76,19 @@ type binding struct {
 	saving    *saving
 	undecided []wire.Key // see startFromStore
 
-	cold        bool  // a standby that stays in the store
-	urgent      bool  // see wire.Bind
-	pacedLoad   bool  // a standby that is leaving the store at no one's cost
-	awaited     bool  // a spare that a stream waits for, or soon will
-	shelved     bool  // in memory.spares
-	handedOff   bool  // see wire.Unbind
-	saveMark    uint8 // see Export.Mark
-	workSince   clock.Time
-	workFrom    int // the position at workSince
-	residentAt  clock.Time
-	startingAt  clock.Time // when it was last seen waiting for the first token of its turn
-	turnFrom    int        // the position at residentAt
-	retireUntil clock.Time
+	cold         bool  // a standby that stays in the store
+	urgent       bool  // see wire.Bind
+	pacedLoad    bool  // a standby that is leaving the store at no one's cost
+	awaited      bool  // a spare that a stream waits for, or soon will
+	shelved      bool  // in memory.spares
+	handedOff    bool  // see wire.Unbind
+	saveMark     uint8 // see Export.Mark
+	workSince    clock.Time
+	workFrom     int // the position at workSince
+	residentAt   clock.Time
+	startingAt   clock.Time // when it was last seen waiting for the first token of its residence
+	residentFrom int        // the position at residentAt
+	retireUntil  clock.Time
 }
 
 func (h *Holder) bind(o *owner, m *wire.Bind, now clock.Time) error {
@@ -175,7 +175,7 @@ func (h *Holder) count(b *binding, sign int, now clock.Time) {
 func (h *Holder) activate(b *binding, m *wire.Activate, now clock.Time) {
 	h.count(b, -1, now)
 	b.role, b.readyAt, b.cold = wire.Current, -1, false
-	b.urgent = b.urgent && b.known > b.prompt // the rest of a new prompt takes its turn among the others
+	b.urgent = b.urgent && b.known > b.prompt // the rest of a new prompt waits in line with the others
 	b.resume, b.consumed = max(m.Resume, m.Consumed.Length, b.in.Cursor), m.Consumed
 	b.target, b.workSince, b.workFrom = max(b.resume, b.known), now, b.log.Len()
 	h.count(b, +1, now)

@@ -5,13 +5,13 @@ import (
 	"fernhollow.example/baton/internal/runtime/clock"
 )
 
-// This file frees the memory of a running generation whose state cannot go to the disk, and loses no
-// output that has not been delivered. The best time is just after a token, when no stage has one.
+// This file frees the memory of a running generation whose state cannot go to the disk. It must lose no
+// undelivered output, so the best time is just after a token has reached the owner, when no stage holds any.
 
-// endTurn asks a binding's owner to free it at that time.
-func (h *Holder) endTurn(b *binding) {
+// askToRequeue asks a binding's owner to free it at that time.
+func (h *Holder) askToRequeue(b *binding) {
 	h.unflushed = true
-	h.coder.Send(b.owner.link, &wire.TurnOver{Ref: wire.Ref{Binding: b.id}})
+	h.coder.Send(b.owner.link, &wire.Requeue{Ref: wire.Ref{Binding: b.id}})
 }
 
 // awaitToken stops waiting for a binding's next token once that is late. It may wait for memory too.
@@ -35,7 +35,7 @@ func (h *Holder) handBack(b *binding, now clock.Time) {
 		b.loadFrom, b.loadTo, b.paged, b.stateless = 0, 0, true, true
 		h.freeState(b)
 		b.yielded = false // or its owner would wait for a copy of the state
-		h.endTurn(b)
+		h.askToRequeue(b)
 		if h.verify(b, now) { // a reader may be waiting for outputs that only the store had
 			h.finishYield(b)
 		}

@@ -69,7 +69,7 @@ type Stats struct {
 	Steps, Rebuilt, Copied, Reused, Fenced uint64
 	Batches, Declined, Diverged            uint64
 	// FailedCalls counts the engine's errors and panics, and PagedOut the times that a generation
-	// gave up its memory for another's turn.
+	// gave up its memory for another.
 	FailedCalls, PagedOut uint64
 	// Busy is the time spent in the model.
 	Busy time.Duration
@@ -110,13 +110,13 @@ type Holder struct {
 	unflushed bool // Next has sent messages
 	closing   []model.State
 
-	delays  delayLine
-	engine  engineRecord
-	memory  memory
-	turns   turns
-	bequest bequest
-	reports reports
-	cpu     cpuMeter
+	delays    delayLine
+	engine    engineRecord
+	memory    memory
+	cache     cache
+	cacheMove cacheMove
+	reports   reports
+	cpu       cpuMeter
 
 	copyWindows map[*link.Session]*copyWindow
 	unheard     map[*link.Session]clock.Time // see checkLinks
@@ -130,7 +130,7 @@ func New(config Config, newScheduler func(*Holder) Scheduler) *Holder {
 		copyBytes: wire.CopyBytes(spec, config.Stage), chunkPositions: wire.ChunkPositions(spec),
 		copiesLog: wire.CopiesLog(spec, config.Stage), sourceCopiesLog: config.Stage == 0 || wire.CopiesLog(spec, config.Stage-1),
 		byGeneration: map[uint64]*binding{}, copyWindows: map[*link.Session]*copyWindow{}, unheard: map[*link.Session]clock.Time{},
-		turns: turns{credit: firstKeepCredit}, reports: newReports(),
+		cache: cache{credit: firstKeepCredit}, reports: newReports(),
 	}
 	h.inputPool, h.logPool = blocks.NewPool(h.inBytes), blocks.NewPool(h.outBytes)
 	h.store = store.New(store.Config{
@@ -153,7 +153,7 @@ func (h *Holder) Stop(now clock.Time) {
 		h.loseOwner(h.owners[0], now)
 	}
 	h.dropRetired(now)
-	h.endBequest()
+	h.endCacheMove()
 	h.early = nil
 	clear(h.copyWindows)
 	clear(h.unheard)
@@ -166,7 +166,7 @@ func (h *Holder) Drain(now clock.Time) {
 }
 
 // Empty reports whether the holder has no bindings, and nothing left to hand on.
-func (h *Holder) Empty() bool { return len(h.bindings) == 0 && !h.bequest.pending() }
+func (h *Holder) Empty() bool { return len(h.bindings) == 0 && !h.cacheMove.pending() }
 
 // Live is the number of generations that the holder runs.
 func (h *Holder) Live() int { return h.stats.Live }
@@ -228,11 +228,11 @@ func (h *Holder) Message(s *link.Session, bytes []byte, now clock.Time) error {
 		h.with(m.Binding, func(b *binding) { h.load(b, m.Haste, now) })
 	case *wire.Charge:
 		h.tellOwners(m, s)
-	case *wire.Bequeath:
-		h.bequeath(m.Heir)
+	case *wire.SendCache:
+		h.setCacheTarget(m.To)
 	case *wire.Chunk:
 		h.received(s, len(payload), 0, now)
-		return h.inherit(m, payload, now)
+		return h.takeCachedChunk(m, payload, now)
 	case *wire.Grant:
 		h.takeGrant(s, m.Bytes, now)
 	default:
@@ -276,7 +276,7 @@ func (h *Holder) Tick(now clock.Time) {
 		h.memory.retry = true
 	}
 	h.grantMemory(now)
-	h.tendBequest(now)
+	h.moveCache(now)
 	h.scheduler.Tick(now)
 	h.store.Tick(now)
 }
@@ -287,7 +287,7 @@ const checkEvery = 40 * time.Millisecond
 // Deadline is the latest time for the next Tick.
 func (h *Holder) Deadline() clock.Time {
 	deadline := min(h.delays.deadline(), h.reports.next, h.canaryAt(), h.store.Deadline(), h.scheduler.Deadline(h.tickedAt))
-	if h.running || len(h.turns.retired)+len(h.turns.heldUp)+len(h.fetching)+len(h.memory.waiting)+len(h.unheard) > 0 || h.bequest.pending() {
+	if h.running || len(h.cache.retired)+len(h.cache.heldUp)+len(h.fetching)+len(h.memory.waiting)+len(h.unheard) > 0 || h.cacheMove.pending() {
 		deadline = min(deadline, h.tickedAt+watchEvery)
 	}
 	return deadline

@@ -221,7 +221,7 @@ func (h *Holder) extended(b *binding, count int, delayLast bool, now clock.Time)
 		return
 	}
 	if length <= b.resume {
-		b.residentAt = now // a rebuild gives its stream nothing, so the turn in memory begins when it ends
+		b.residentAt = now // a rebuild gives its stream nothing, so its residence begins when it ends
 	}
 	h.record(audit.Produced, b, length-count, count, b.logSums.latest, now)
 	if !h.verify(b, now) {

@@ -10,7 +10,7 @@ import (
 // This file keeps Config.Memory. Generations are admitted on the length that they are expected to
 // reach, and claim memory as they grow. When it runs out, the cheapest thing goes first: finished
 // turns, then state that waits for a resume, then large logs, then standbys. After that, running
-// generations take turns: see paging.go.
+// generations are paged out: see paging.go.
 
 // The store's buffers get a share of the memory. Half of that is only for chunks on their way
 // between the engine and the disk, so that paging never lacks room to work in.
@@ -142,7 +142,7 @@ func (h *Holder) claim(b *binding, positions int, now clock.Time) bool {
 		h.reserve(b, true)
 	}
 	if first {
-		b.residentAt, b.turnFrom, h.unflushed = now, b.log.Len(), true
+		b.residentAt, b.residentFrom, h.unflushed = now, b.log.Len(), true
 		h.grant(b, 1)
 	}
 	return true
@@ -208,7 +208,7 @@ func (h *Holder) makeRoom(bytes int64, now clock.Time) bool {
 		return true
 	}
 	h.store.Flush(now)
-	for _, b := range h.turns.retired {
+	for _, b := range h.cache.retired {
 		if h.free() < bytes && !b.handedOff {
 			h.drop(b, now)
 		}

@@ -34,7 +34,7 @@ func (h *Holder) ownerOf(s *link.Session, now clock.Time) *owner {
 	if !ok {
 		o = &owner{link: s, reportEvery: minReportEvery, reportAt: clock.Never, reportedAt: now - idleReportEvery}
 		s.User, h.owners = o, append(h.owners, o)
-		h.tellOfTurns(o)
+		h.announceCache(o)
 	}
 	return o
 }

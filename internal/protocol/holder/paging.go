@@ -10,14 +10,15 @@ import (
 	"fernhollow.example/baton/internal/runtime/clock"
 )
 
-// This file has generations take turns when they do not all fit. The one that has been in memory
-// longest makes way. It is paged out to the store or, if the disk cannot take it, rebuilt later: see handback.go.
+// This file shares memory over time among generations that do not all fit. A generation's time in memory
+// is its residence, and the longest resident makes way. It is paged out to the store or, if the disk
+// cannot take it, rebuilt later: see handback.go.
 
 const (
-	// A turn lasts residencePerByte of the generation's size, so that swapping takes a small part of the time.
+	// A residence lasts residencePerByte of the generation's size, so that swapping takes a small part of the time.
 	residencePerByte = 50 * time.Nanosecond
 	minResidence     = 50 * time.Millisecond
-	// A token may wait for a turn at every stage, so the stages share roundTime, and none has over maxResidence.
+	// A token may wait for memory at every stage, so the stages share roundTime, and none has over maxResidence.
 	roundTime, maxResidence = 2 * time.Second, time.Second
 )
 
@@ -72,7 +73,7 @@ func (h *Holder) makeWay(waiting *binding, now clock.Time) {
 		if spills {
 			h.finishPagingOut(now)
 		} else {
-			h.endTurn(victim)
+			h.askToRequeue(victim)
 			h.awaitToken(victim, now)
 		}
 	}
@@ -95,7 +96,7 @@ func (h *Holder) longestResident(waiting *binding, spills bool, now clock.Time) 
 			continue
 		}
 		// A rebuild would be wasted unless a step has followed it.
-		if !spills && b.log.Len() < max(b.turnFrom+1, b.resume+1, b.known) {
+		if !spills && b.log.Len() < max(b.residentFrom+1, b.resume+1, b.known) {
 			b.startingAt = now
 			continue
 		}
@@ -106,7 +107,7 @@ func (h *Holder) longestResident(waiting *binding, spills bool, now clock.Time) 
 	return victim
 }
 
-func (h *Holder) longestTurn() time.Duration {
+func (h *Holder) longestResidence() time.Duration {
 	return min(roundTime/time.Duration(h.config.Spec.Stages), maxResidence)
 }
 
@@ -114,11 +115,11 @@ func (h *Holder) rebuildTime(b *binding) time.Duration {
 	return h.costs.Bulk * time.Duration(b.log.Len())
 }
 
-// residence is how long a binding's turn lasts. It is cut short once the next in line has waited long, so
-// that a longer line makes for shorter turns, and not for longer waits.
+// residence is how long a binding stays in memory. It is cut short once the next in line has waited long, so
+// that a longer line makes for shorter residences, and not for longer waits.
 func (h *Holder) residence(b *binding, spills bool, waited time.Duration) time.Duration {
 	start := max(b.startingAt-b.residentAt, 0)
-	least, wanted := max(2*h.rebuildTime(b), start+min(start/2, h.longestTurn())), h.longestTurn()
+	least, wanted := max(2*h.rebuildTime(b), start+min(start/2, h.longestResidence())), h.longestResidence()
 	if spills {
 		least = min(2*(h.costs.Export.Of(b.log.Len())+h.costs.Import.Of(b.log.Len())), wanted)
 		wanted = min(time.Duration(b.claimed)*residencePerByte, wanted)
@@ -129,7 +130,7 @@ func (h *Holder) residence(b *binding, spills bool, waited time.Duration) time.D
 	return max(wanted, least, minResidence)
 }
 
-// displace is for when no turn can end, since those that have the memory wait for other stages. Every
+// displace breaks a deadlock, in which all that have memory here wait for other stages. Every
 // holder favours the same generations, those with the lowest ids, or two could each hold one stage
 // and wait for another.
 func (h *Holder) displace(now clock.Time) {
@@ -157,7 +158,7 @@ func (h *Holder) finishPagingOut(now clock.Time) {
 	case b == nil:
 	case b.dropped:
 		h.memory.victim = nil
-	case !b.pagingOut: // its owner ends its turn
+	case !b.pagingOut: // its owner will requeue it
 	case b.saving != nil && b.saving.heldUp && now-h.memory.pagingSince > max(store.SlowRead, h.rebuildTime(b)):
 		h.store.RestDisk(now)
 		h.stopPagingOut(b, now)

@@ -23,7 +23,7 @@ func (h *Holder) earlierSelf(m *wire.Bind) *binding {
 		return nil
 	case m.Role == wire.Current:
 		return b
-	case m.Role != wire.Copying || b.received() > b.computed() || b.pagingOut || b.paged: // a standby runs no steps, and takes no turns
+	case m.Role != wire.Copying || b.received() > b.computed() || b.pagingOut || b.paged: // a standby runs no steps, and is not paged
 		return nil
 	case m.Source.Binding == 0 || b.received() <= max(m.Known-1, m.Limit): // a copy cannot be read again
 		return b
@@ -37,7 +37,7 @@ func (h *Holder) detach(b *binding, now clock.Time) {
 		h.coder.Send(o.link, &wire.Dropped{Binding: b.id, Cause: wire.TakenOver})
 		h.retire(b, now)
 	} else {
-		h.turns.retired = slices.DeleteFunc(h.turns.retired, func(other *binding) bool { return other == b })
+		h.cache.retired = slices.DeleteFunc(h.cache.retired, func(other *binding) bool { return other == b })
 	}
 	if !b.pagingOut {
 		h.stopSaving(b, now)

@@ -44,7 +44,7 @@ func (h *Holder) startSave(b *binding, most int, now clock.Time) {
 	switch {
 	case s.heldUp:
 		h.store.Flush(now)
-		h.turns.heldUp, h.unflushed = append(h.turns.heldUp, b), true
+		h.cache.heldUp, h.unflushed = append(h.cache.heldUp, b), true
 	case b.pagingOut && !spills:
 		h.stopPagingOut(b, now)
 	case !b.pagingOut && (!fits || !spills && h.free() < bytes):
@@ -59,10 +59,10 @@ func (h *Holder) startSave(b *binding, most int, now clock.Time) {
 	}
 }
 
-// retrySaves gives another turn to the saves that wait for the disk.
+// retrySaves offers the saves that wait for the disk again.
 func (h *Holder) retrySaves() {
-	held := h.turns.heldUp
-	h.turns.heldUp = nil
+	held := h.cache.heldUp
+	h.cache.heldUp = nil
 	for _, b := range held {
 		h.offerSave(b)
 	}

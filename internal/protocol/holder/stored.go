@@ -67,7 +67,7 @@ func (h *Holder) reuseStored(b *binding, keys []wire.Key, most int, now clock.Ti
 	b.loadTo, b.in.Cursor = length, length
 	b.inSums.at = append(b.inSums.at, make([]uint32, length-1)...) // imports fill these in
 	b.inSums.push(b.stored[len(b.stored)-1].InSum)
-	h.turns.earn(length)
+	h.cache.earn(length)
 	h.noteReuse(b, false, now)
 }
 
@@ -182,7 +182,7 @@ func (h *Holder) finishImport(t *transfer, parts layout, now clock.Time) {
 	h.extended(b, t.count, false, now)
 }
 
-// storeChanged gives another turn to whatever waited for the store.
+// storeChanged reschedules whatever waited for the store.
 func (h *Holder) storeChanged(now clock.Time) {
 	waiting := h.fetching
 	h.fetching, h.memory.retry = nil, true

@@ -101,8 +101,8 @@ type Generation struct {
 	positions  int // the history's length when it is complete
 
 	takenOverAt clock.Time
-	// turnOver is as in wire.TurnOver, and requeuedFrom is the id that it had when it last obeyed.
-	turnOver     bool
+	// requeueAsked is as in wire.Requeue, and requeuedFrom is the id that it had when it last obeyed.
+	requeueAsked bool
 	requeuedFrom uint64
 
 	// Plan is for the policy.

@@ -159,8 +159,8 @@ func (o *Owner) Message(s *link.Session, bytes []byte, now clock.Time) error {
 		o.with(m.Binding, func(b *Binding) { b.call = m.Steps })
 	case *wire.Yielded:
 		o.with(m.Binding, func(b *Binding) { o.takeYielded(b, m, now) })
-	case *wire.TurnOver:
-		o.with(m.Binding, func(b *Binding) { b.generation.turnOver = true })
+	case *wire.Requeue:
+		o.with(m.Binding, func(b *Binding) { b.generation.requeueAsked = true })
 	case *wire.Sealed:
 		o.with(m.Reader, func(b *Binding) { o.takeSealed(b, m, now) })
 	case *wire.Dropped:

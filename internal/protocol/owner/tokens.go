@@ -92,7 +92,7 @@ func (o *Owner) emit(g *Generation, token model.Token, now clock.Time) {
 	switch {
 	case g.history.Len() == g.positions:
 		o.end(g, nil, false, now)
-	case g.turnOver && !slices.ContainsFunc(g.slots, g.replays):
+	case g.requeueAsked && !slices.ContainsFunc(g.slots, g.replays):
 		o.requeue(g, now)
 	default:
 		o.pump(g.slots[0].current)

@@ -22,7 +22,7 @@ func (o *Owner) Launch(g *Generation, route []*Peer, now clock.Time) {
 		began.Source, began.From = g.requeuedFrom, 1
 	}
 	o.record(began, g, now)
-	g.turnOver, g.requeuedFrom = false, 0
+	g.requeueAsked, g.requeuedFrom = false, 0
 	for stage, p := range route {
 		b := o.bind(g, stage, p, wire.Bind{Role: wire.Current, Urgent: g.resumed}, now)
 		o.record(audit.Event{Kind: audit.Current, Stage: stage, Binding: b.id}, g, now)
@@ -159,10 +159,10 @@ func (o *Owner) Poll(p *Peer, now clock.Time) {
 	o.sendPermit(p, o.config.Policy.Terms(p), 0, true, now)
 }
 
-// Advise sends a holder a wire.Bequeath or a wire.Charge. Neither needs fencing.
+// Advise sends a holder a wire.SendCache or a wire.Charge. Neither needs fencing.
 func (o *Owner) Advise(p *Peer, m wire.Message, now clock.Time) {
 	switch m.(type) {
-	case *wire.Bequeath, *wire.Charge:
+	case *wire.SendCache, *wire.Charge:
 		o.send(p, m, now)
 	}
 }

@@ -180,11 +180,11 @@ func (m *Unbind) fields(c *codec.Codec) {
 	codec.List(c, &m.Route, (*codec.Codec).Uint32)
 }
 
-// Bequeath tells a draining holder where to send the turns that it has stored.
-type Bequeath struct{ Heir link.Peer }
+// SendCache tells a draining holder where to send the turns that it has stored.
+type SendCache struct{ To link.Peer }
 
-func (*Bequeath) kind() uint8             { return kindBequeath }
-func (m *Bequeath) fields(c *codec.Codec) { m.Heir.Fields(c) }
+func (*SendCache) kind() uint8             { return kindSendCache }
+func (m *SendCache) fields(c *codec.Codec) { m.To.Fields(c) }
 
 // Seal asks a reader to stop accepting its source once its cursor reaches At, and to answer Sealed.
 type Seal struct {

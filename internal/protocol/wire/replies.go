@@ -136,10 +136,10 @@ func (m *Yielded) fields(c *codec.Codec) {
 	c.Bool(&m.Stateless)
 }
 
-// TurnOver asks the owner to free a generation's memory at every stage after its next token, and to launch it again.
-type TurnOver struct{ Ref }
+// Requeue asks the owner to free a generation's memory at every stage after its next token, and to launch it again.
+type Requeue struct{ Ref }
 
-func (*TurnOver) kind() uint8 { return kindTurnOver }
+func (*Requeue) kind() uint8 { return kindRequeue }
 
 // Sealed says that a reader accepts no more from a source.
 type Sealed struct {

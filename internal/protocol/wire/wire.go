@@ -47,7 +47,7 @@ const (
 	kindSealed
 	kindDropped
 	kindLoad
-	kindBequeath
+	kindSendCache
 	kindChunk
 	kindReused
 	kindInCall
@@ -56,7 +56,7 @@ const (
 	kindSecured
 	kindRepeat
 	kindGrant
-	kindTurnOver
+	kindRequeue
 )
 
 var makers = [...]func() Message{
@@ -66,9 +66,9 @@ var makers = [...]func() Message{
 	kindRewire: maker[Rewire], kindUnbind: maker[Unbind], kindWarm: maker[Warm],
 	kindReport: maker[Report], kindReady: maker[Ready], kindYielded: maker[Yielded],
 	kindSealed: maker[Sealed], kindDropped: maker[Dropped], kindLoad: maker[Load],
-	kindBequeath: maker[Bequeath], kindChunk: maker[Chunk],
+	kindSendCache: maker[SendCache], kindChunk: maker[Chunk],
 	kindReused: maker[Reused], kindInCall: maker[InCall], kindKept: maker[Kept], kindCharge: maker[Charge],
-	kindSecured: maker[Secured], kindRepeat: maker[Repeat], kindGrant: maker[Grant], kindTurnOver: maker[TurnOver],
+	kindSecured: maker[Secured], kindRepeat: maker[Repeat], kindGrant: maker[Grant], kindRequeue: maker[Requeue],
 }
 
 func maker[T any, P interface {

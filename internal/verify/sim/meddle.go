@@ -116,8 +116,8 @@ var (
 		{"Revoke", func(m *whim) { m.gateway.Revoke(m.peer, meddled) }},
 		{"Forget", func(m *whim) { m.gateway.Forget(m.peer, meddled) }},
 		{"Poll", func(m *whim) { m.gateway.Poll(m.peer, m.now) }},
-		{"Bequeath", func(m *whim) {
-			m.gateway.Advise(m.peer, &wire.Bequeath{Heir: oneOf(m.random, m.gateway.Peers()...).Address}, m.now)
+		{"SendCache", func(m *whim) {
+			m.gateway.Advise(m.peer, &wire.SendCache{To: oneOf(m.random, m.gateway.Peers()...).Address}, m.now)
 		}},
 	}
 )

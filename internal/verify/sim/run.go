@@ -25,8 +25,8 @@ const (
 	runLimit = 10 * time.Minute
 	// freeLimit is how soon state must be freed once nobody wants it.
 	freeLimit = 10 * time.Second
-	// bequestLimit is how long a draining stage may try to reach the heir of its stored turns.
-	bequestLimit = 11 * time.Second
+	// cacheMoveLimit is how long a draining stage may try to reach the heir of its stored turns.
+	cacheMoveLimit = 11 * time.Second
 	// settleLimit is how much longer than a dozen frames' time a new gateway may take to hear from all stages.
 	settleLimit = 50 * time.Millisecond
 	// hangLimit is how soon a stage whose engine hangs must exit, though its calls may have been slowed.
@@ -273,7 +273,7 @@ func (w *world) awaitZeroState() {
 		case p.owner != nil:
 			return p.owner.Live() > 0
 		}
-		return !p.holder.Empty() && !p.bequeaths() || p.engine.open > 0 && w.now >= freeBy[p]
+		return !p.holder.Empty() && !p.movesCache() || p.engine.open > 0 && w.now >= freeBy[p]
 	}
 	w.runUntil(freeLimit, func() bool { return !slices.ContainsFunc(w.processes, holds) })
 	if slices.ContainsFunc(w.processes, (*process).hung) { // on an input that was on its way when the last client left
@@ -299,13 +299,13 @@ func (w *world) awaitZeroState() {
 			w.problem("%v still holds state after its model's last call", p)
 		}
 	}
-	if !w.runUntil(bequestLimit, func() bool { return !slices.ContainsFunc(w.processes, (*process).bequeaths) }) {
-		w.problem("a draining stage still hands its stored turns on, after %v", bequestLimit)
+	if !w.runUntil(cacheMoveLimit, func() bool { return !slices.ContainsFunc(w.processes, (*process).movesCache) }) {
+		w.problem("a draining stage still hands its stored turns on, after %v", cacheMoveLimit)
 	}
 }
 
-// bequeaths reports whether all that a draining stage has left is stored turns, on their way to a peer.
-func (p *process) bequeaths() bool {
+// movesCache reports whether all that a draining stage has left is stored turns, on their way to a peer.
+func (p *process) movesCache() bool {
 	if p.dead || !p.draining || p.holder.Empty() {
 		return false
 	}

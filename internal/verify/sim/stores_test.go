@@ -84,7 +84,7 @@ func TestTurnsLeftToAnotherStageAreIgnored(t *testing.T) {
 	s.runFor(time.Second)
 	gateway.turn(func(now clock.Time) {
 		leaving.holder.Drain(leaving.clock())
-		gateway.owner.Advise(s.peerOf(leaving), &wire.Bequeath{Heir: s.peerOf(stranger).Address}, now)
+		gateway.owner.Advise(s.peerOf(leaving), &wire.SendCache{To: s.peerOf(stranger).Address}, now)
 	})
 	s.runFor(time.Second)
 	kept := stranger.holder.Stats().KeptBytes

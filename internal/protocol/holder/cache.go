@@ -27,23 +27,23 @@ const (
 	maxHintsInMessage = 64 << 10
 )
 
-type turns struct {
+type cache struct {
 	retired    []*binding
 	heldUp     []*binding // saves that wait for the disk
 	credit     int
 	creditedAt clock.Time
 }
 
-func (t *turns) earn(positions int) {
-	t.credit = min(t.credit+keepCreditPerHit*positions, maxKeepCredit)
+func (c *cache) earn(positions int) {
+	c.credit = min(c.credit+keepCreditPerHit*positions, maxKeepCredit)
 }
 
-func (t *turns) hasCredit(now clock.Time) bool {
-	if t.creditedAt > 0 && t.credit < firstKeepCredit {
-		t.credit = min(t.credit+int((now-t.creditedAt)/keepCreditEvery), firstKeepCredit)
+func (c *cache) hasCredit(now clock.Time) bool {
+	if c.creditedAt > 0 && c.credit < firstKeepCredit {
+		c.credit = min(c.credit+int((now-c.creditedAt)/keepCreditEvery), firstKeepCredit)
 	}
-	t.creditedAt = now - (now-t.creditedAt)%keepCreditEvery
-	return t.credit > 0
+	c.creditedAt = now - (now-c.creditedAt)%keepCreditEvery
+	return c.credit > 0
 }
 
 func (h *Holder) unbind(b *binding, m *wire.Unbind, now clock.Time) {
@@ -61,7 +61,7 @@ func (h *Holder) unbind(b *binding, m *wire.Unbind, now clock.Time) {
 	b.workSince = now
 	h.finishRetiring(b, now)
 	if !b.dropped {
-		h.turns.retired = append(h.turns.retired, b)
+		h.cache.retired = append(h.cache.retired, b)
 	}
 }
 
@@ -77,7 +77,7 @@ func (h *Holder) keep(b *binding, keys []wire.Key, now clock.Time) (hints []uint
 	keys = keys[:min(len(keys), b.log.Len()/size)]
 	positions := len(keys) * size
 	worthIt := 2*h.costs.Export.Of(positions)+time.Duration(positions*h.copyBytes)*CopyByteTime < h.costs.Run.Of(positions)
-	if h.config.KeepTurns == 0 || len(keys) == 0 || b.pagingOut || b.paged || b.consumed.Length > 0 || !worthIt || !h.turns.hasCredit(now) {
+	if h.config.KeepTurns == 0 || len(keys) == 0 || b.pagingOut || b.paged || b.consumed.Length > 0 || !worthIt || !h.cache.hasCredit(now) {
 		return nil
 	}
 	s := &saving{chunks: make([]*store.Chunk, len(keys))}
@@ -88,7 +88,7 @@ func (h *Holder) keep(b *binding, keys []wire.Key, now clock.Time) (hints []uint
 		if isNew {
 			c = h.store.Promise(b)
 			c.InSum, s.chunks[number], s.end = b.inSums.at[end], c, max(s.end, end)
-			h.turns.credit -= size
+			h.cache.credit -= size
 		}
 		h.store.Name(c, key, now+h.config.KeepTurns)
 		// The next turn repeats all of this one, or its prompt, or some part that only a trace knows.
@@ -107,7 +107,7 @@ func (h *Holder) keep(b *binding, keys []wire.Key, now clock.Time) (hints []uint
 }
 
 func (h *Holder) expireRetired(now clock.Time) {
-	h.turns.retired = slices.DeleteFunc(h.turns.retired, func(b *binding) bool {
+	h.cache.retired = slices.DeleteFunc(h.cache.retired, func(b *binding) bool {
 		if now >= b.workSince+saveTime {
 			h.drop(b, now)
 		} else {
@@ -118,14 +118,14 @@ func (h *Holder) expireRetired(now clock.Time) {
 }
 
 func (h *Holder) dropRetired(now clock.Time) {
-	for _, b := range h.turns.retired {
+	for _, b := range h.cache.retired {
 		h.drop(b, now)
 	}
-	h.turns.retired = nil
+	h.cache.retired = nil
 }
 
-// tellOfTurns tells a new owner what is stored here.
-func (h *Holder) tellOfTurns(o *owner) {
+// announceCache tells a new owner what is stored here.
+func (h *Holder) announceCache(o *owner) {
 	var hints []uint64
 	h.store.Each(func(c *store.Chunk) {
 		if c.Hinted && len(hints) < maxHintsInMessage {

@@ -14,39 +14,39 @@ import (
 
 // This file hands a draining holder's finished turns to a peer, once its generations have left.
 
-// bequestTime is the most that handing turns on adds to a drain.
-const bequestTime = 10 * time.Second
+// cacheMoveTime is the most that handing turns on adds to a drain.
+const cacheMoveTime = 10 * time.Second
 
-type bequest struct {
-	heir    link.Peer
+type cacheMove struct {
+	target  link.Peer
 	link    *link.Session // nil until it begins
 	chunks  []*store.Chunk
 	fetched int // of chunks
 	endAt   clock.Time
 	over    bool
 
-	inherited []uint64 // hints that owners have not been told of
+	received []uint64 // hints that owners have not been told of
 }
 
-func (q *bequest) pending() bool { return q.heir.Instance != 0 && !q.over }
+func (q *cacheMove) pending() bool { return q.target.Instance != 0 && !q.over }
 
-func (h *Holder) bequeath(heir link.Peer) {
-	if h.draining && h.bequest.link == nil && h.store.Kept() > 0 {
-		h.bequest.heir = heir
+func (h *Holder) setCacheTarget(target link.Peer) {
+	if h.draining && h.cacheMove.link == nil && h.store.Kept() > 0 {
+		h.cacheMove.target = target
 	}
 }
 
-func (h *Holder) tendBequest(now clock.Time) {
-	q := &h.bequest
-	if len(q.inherited) > 0 {
-		h.tellOwners(h.keptHere(q.inherited), nil)
-		q.inherited = nil
+func (h *Holder) moveCache(now clock.Time) {
+	q := &h.cacheMove
+	if len(q.received) > 0 {
+		h.tellOwners(h.keptHere(q.received), nil)
+		q.received = nil
 	}
 	if !q.pending() || q.link == nil && len(h.bindings) > 0 {
 		return
 	}
 	if q.link == nil {
-		h.beginBequest(now)
+		h.beginCacheMove(now)
 	}
 	for len(q.chunks) > 0 && !q.link.Ended() && h.mayCopy(q.link) {
 		for ; q.fetched < min(len(q.chunks), readAhead/(h.chunkPositions*h.copyBytes)+1); q.fetched++ {
@@ -64,14 +64,14 @@ func (h *Holder) tendBequest(now clock.Time) {
 	}
 	h.store.StartReads(now)
 	if len(q.chunks) == 0 && q.link.Settled() || q.link.Ended() || q.link.Stalled(now) || now >= q.endAt {
-		h.endBequest()
+		h.endCacheMove()
 	}
 }
 
-// beginBequest lines the chunks up, the most recently used first, in case time runs out.
-func (h *Holder) beginBequest(now clock.Time) {
-	q := &h.bequest
-	q.link, q.endAt = h.links.Open(q.heir, now), now+bequestTime
+// beginCacheMove lines the chunks up, the most recently used first, in case time runs out.
+func (h *Holder) beginCacheMove(now clock.Time) {
+	q := &h.cacheMove
+	q.link, q.endAt = h.links.Open(q.target, now), now+cacheMoveTime
 	h.store.Each(func(c *store.Chunk) {
 		if h.store.Find(c.Key(), now) != nil {
 			q.chunks = append(q.chunks, c)
@@ -82,16 +82,16 @@ func (h *Holder) beginBequest(now clock.Time) {
 	})
 }
 
-func (h *Holder) endBequest() {
-	q := &h.bequest
+func (h *Holder) endCacheMove() {
+	q := &h.cacheMove
 	for i, c := range q.chunks {
 		h.store.Release(c, i < q.fetched)
 	}
 	q.chunks, q.over = nil, q.link != nil
-	q.heir = link.Peer{}
+	q.target = link.Peer{}
 }
 
-func (h *Holder) inherit(m *wire.Chunk, bytes []byte, now clock.Time) error {
+func (h *Holder) takeCachedChunk(m *wire.Chunk, bytes []byte, now clock.Time) error {
 	if m.Stage != h.config.Stage { // keys are the same at every stage, and state is not
 		return nil
 	}
@@ -111,7 +111,7 @@ func (h *Holder) inherit(m *wire.Chunk, bytes []byte, now clock.Time) error {
 		h.store.Filled(c, now)
 	}
 	if m.Hinted {
-		c.Hinted, h.bequest.inherited = true, append(h.bequest.inherited, m.Key.Hint())
+		c.Hinted, h.cacheMove.received = true, append(h.cacheMove.received, m.Key.Hint())
 	}
 	h.store.Release(c, false)
 	return nil

@@ -14,35 +14,35 @@ const (
 	commonAfter = 3
 )
 
-// Turns is a gateway's index of where finished turns are stored, made from what holders announce.
+// Prefixes is a gateway's index of where prompt prefixes are stored, made from what holders announce.
 // It is only a hint: a holder that lacks a prefix computes it. The zero value is empty.
-type Turns struct{ newer, older map[uint64]turn }
+type Prefixes struct{ newer, older map[uint64]prefix }
 
-type turn struct {
+type prefix struct {
 	holders []uint32 // by stage; shared with other entries
 	expires clock.Time
 	stored  int // by how many replicas
 }
 
-func (t *Turns) get(hint uint64, now clock.Time) (turn, bool) {
-	entry, ok := t.newer[hint]
+func (p *Prefixes) get(hint uint64, now clock.Time) (prefix, bool) {
+	entry, ok := p.newer[hint]
 	if !ok {
-		entry, ok = t.older[hint]
+		entry, ok = p.older[hint]
 	}
 	return entry, ok && now < entry.expires
 }
 
 // Add takes an announcement.
-func (t *Turns) Add(m *wire.Kept, now clock.Time) {
+func (p *Prefixes) Add(m *wire.Kept, now clock.Time) {
 	whole := !slices.Contains(m.Holders, 0)
 	for _, hint := range m.Hints {
-		if t.newer == nil || len(t.newer) >= maxHints {
-			t.newer, t.older = map[uint64]turn{}, t.newer
+		if p.newer == nil || len(p.newer) >= maxHints {
+			p.newer, p.older = map[uint64]prefix{}, p.newer
 		}
-		entry, known := t.get(hint, now)
+		entry, known := p.get(hint, now)
 		switch {
 		case !known:
-			entry = turn{holders: m.Holders, stored: 1}
+			entry = prefix{holders: m.Holders, stored: 1}
 		case whole:
 			if entry.holders[0] != m.Holders[0] {
 				entry.stored++
@@ -57,14 +57,14 @@ func (t *Turns) Add(m *wire.Kept, now clock.Time) {
 			}
 		}
 		entry.expires = max(entry.expires, now+m.For)
-		t.newer[hint] = entry
+		p.newer[hint] = entry
 	}
 }
 
 // Find returns where the most of a request's chunks are stored, and how many that is.
-func (t *Turns) Find(keys []wire.Key, now clock.Time) (holders []uint32, chunks int) {
+func (p *Prefixes) Find(keys []wire.Key, now clock.Time) (holders []uint32, chunks int) {
 	for i, key := range slices.Backward(keys) {
-		if entry, ok := t.get(key.Hint(), now); ok && entry.stored < commonAfter {
+		if entry, ok := p.get(key.Hint(), now); ok && entry.stored < commonAfter {
 			return entry.holders, i + 1
 		} else if ok {
 			break
