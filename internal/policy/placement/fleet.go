@@ -192,8 +192,7 @@ func (f *Fleet) Lighter(to, from *Holder, now clock.Time) bool {
 
 // Relief returns a replica to which a generation should move from a crowded home, or nil.
 func (f *Fleet) Relief(home *Replica, now clock.Time) *Replica {
-	// The gap is wider than any that the choice of homes leaves on purpose.
-	const factor = 1.5
+	// A smaller gap may be on purpose, for the sake of stored prefixes.
 	margin := fewGenerations + f.unseenLoad
 	load := func(r *Replica) float64 {
 		most := 0.0
@@ -210,7 +209,7 @@ func (f *Fleet) Relief(home *Replica, now clock.Time) *Replica {
 		return nil
 	}
 	var best *Replica
-	least := (crowded - margin) / factor
+	least := (crowded - margin) / (1 + storedPreference)
 	for _, r := range f.ring {
 		if l := load(r); l < least && r.Viable() {
 			best, least = r, l

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"fernhollow.example/baton/internal/protocol/holder"
 	"fernhollow.example/baton/internal/protocol/wire"
 )
 
@@ -41,10 +42,6 @@ const (
 	dearBudget = 2 * time.Second
 	// loadBudget is the same for bringing stored standbys into their engines.
 	loadBudget = 50 * time.Millisecond
-	// byteCost is roughly the CPU time to move one byte to another process.
-	byteCost = time.Nanosecond
-	// loadCost is that to load one, which is mostly the kernel finding a page for it.
-	loadCost = 4 * time.Nanosecond
 )
 
 // Allowance is how many positions of each of a holder's generations may lack a copy. A longer
@@ -70,12 +67,12 @@ func (f *Fleet) Allowance(h *Holder) int {
 
 // rebuildCost is the time to fetch one position's input and compute it again.
 func (f *Fleet) rebuildCost(h *Holder) time.Duration {
-	return h.Report.Bulk + time.Duration(f.spec.InBytes(h.Stage))*byteCost
+	return h.Report.Bulk + time.Duration(f.spec.InBytes(h.Stage))*holder.ByteTime
 }
 
 // worthCopying is the fewest positions whose copy costs a quarter of their rebuild. There may be none.
 func (f *Fleet) worthCopying(h *Holder) float64 {
-	saved := f.rebuildCost(h)/4 - time.Duration(wire.CopyBytes(f.spec, h.Stage))*byteCost
+	saved := f.rebuildCost(h)/4 - time.Duration(wire.CopyBytes(f.spec, h.Stage))*holder.ByteTime
 	if saved <= 0 {
 		return math.Inf(1)
 	}
@@ -86,7 +83,7 @@ func (f *Fleet) worthCopying(h *Holder) float64 {
 // loading all of a lost machine's from the store would take too long, and there is memory to spare.
 func (f *Fleet) KeepsLoaded(from, to *Holder, length int) bool {
 	own := int64(length) * int64(wire.CopyBytes(f.spec, from.Stage))
-	loading := max(float64(from.Report.Reserved)/f.spread(from, maxPartners), float64(own)) * float64(loadCost)
+	loading := max(float64(from.Report.Reserved)/f.spread(from, maxPartners), float64(own)) * float64(holder.ByteTime+holder.FreshByteTime)
 	return loading > float64(loadBudget) && 4*(to.Report.Held+own) < 3*to.Report.Memory
 }
 
@@ -98,5 +95,5 @@ func (s Standby) Wants(length, allowance int) bool {
 // Repays reports whether a stage that moves to its home would save more, on the tokens that it has left,
 // than it costs to copy some positions there and to a new standby.
 func (f *Fleet) Repays(from *Holder, positions, left int) bool {
-	return time.Duration(left)*borrowTime > time.Duration(2*positions*wire.CopyBytes(f.spec, from.Stage))*(byteCost+loadCost)
+	return time.Duration(left)*borrowTime > time.Duration(2*positions*wire.CopyBytes(f.spec, from.Stage))*(holder.ByteTime+holder.FreshByteTime)
 }

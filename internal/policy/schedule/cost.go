@@ -29,8 +29,6 @@ const (
 	cheapBatchTime = 150 * time.Microsecond
 	// A call's inputs or outputs stay in the processor's cache, unless its fixed cost outweighs that.
 	minCallBytes, maxCallBytes = 256 << 10, 16 << 20
-	// byteTime is roughly the CPU time to move a byte to another process or to the disk.
-	byteTime = time.Nanosecond
 )
 
 // sample is a running mean of calls.
@@ -118,7 +116,7 @@ type sizes struct {
 
 func (s *scheduler) resize() {
 	run, z := &s.run, &s.sizes
-	z.bytes = min(minCallBytes+int(run.call()/byteTime), maxCallBytes)
+	z.bytes = min(minCallBytes+int(run.call()/holder.ByteTime), maxCallBytes)
 	z.positions = max(z.bytes/s.stepBytes, 1)
 	bulkLimit := min(s.limits.Positions, z.positions)
 	z.slice = min(run.positionsIn(max(sliceTime, run.call()/4, min(run.call(), maxSliceTime))), bulkLimit)

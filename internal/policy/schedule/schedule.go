@@ -92,7 +92,7 @@ func (s *scheduler) Queue(b *holder.Binding, work holder.Work, now clock.Time) (
 		s.trials.Push(b)
 	case holder.Import:
 		v := b.View()
-		s.imports.push(b, v.WorkSince+2*time.Duration(v.LoadTo*s.copyBytes)*byteTime)
+		s.imports.push(b, v.WorkSince+2*time.Duration(v.LoadTo*s.copyBytes)*holder.ByteTime)
 	case holder.Rebuild:
 		s.rebuilds.push(b, s.dueAt(new(b.View())))
 	default:

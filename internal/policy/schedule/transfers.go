@@ -186,7 +186,7 @@ func (s *scheduler) addImport(b *holder.Binding, putOff bool) {
 
 // transferLimit is the most positions in one export or import.
 func (s *scheduler) transferLimit(cost *costModel) int {
-	return max(min(max(s.window/8, int(cost.call()/byteTime)), holder.MaxTransferBytes)/s.copyBytes, 1)
+	return max(min(max(s.window/8, int(cost.call()/holder.ByteTime)), holder.MaxTransferBytes)/s.copyBytes, 1)
 }
 
 func (s *scheduler) countTransfer(cost *costModel, positions int) {
@@ -197,7 +197,7 @@ func (s *scheduler) countTransfer(cost *costModel, positions int) {
 	if cost.calls == 0 {
 		job.transferTime += unknownTransfer
 	}
-	job.transferTime += max(cost.Of(positions), time.Duration(positions*s.copyBytes)*byteTime)
+	job.transferTime += max(cost.Of(positions), time.Duration(positions*s.copyBytes)*holder.ByteTime)
 	if job.transfers > 0 && job.transferCost != cost {
 		cost = nil
 	}

@@ -20,6 +20,8 @@ import (
 const (
 	// maxHistoryBytes bounds what all generations' histories may grow to.
 	maxHistoryBytes = 2 << 30
+	// maxRemembered bounds each table that clients can fill: of shares, refusals and strikes.
+	maxRemembered = 1 << 16
 	// firstOutput is the output that requests are expected to have, until some have finished.
 	firstOutput = 256
 	// The gateway is behind while round trips on most of its links, or tokens for clients, queue for over maxQueueing.

@@ -17,9 +17,8 @@ import (
 // at any gateway goes on from them.
 
 const (
-	// The strikes against a prompt are remembered for chargeTime, and those of at most maxCharged prompts.
+	// The strikes against a prompt are remembered for chargeTime.
 	chargeTime = 10 * time.Minute
-	maxCharged = 1 << 16
 	// relays is how many holders pass a charge on to the other gateways.
 	relays = 3
 )
@@ -62,7 +61,7 @@ func (c *charges) apply(request wire.Key, strikes health.Record, withdrawn bool,
 		}
 		return
 	}
-	for len(c.order) > 0 && (len(c.order) >= maxCharged || len(c.of(c.order[0], now)) == 0) {
+	for len(c.order) > 0 && (len(c.order) >= maxRemembered || len(c.of(c.order[0], now)) == 0) {
 		delete(c.byRequest, c.order[0])
 		c.order = c.order[1:]
 	}

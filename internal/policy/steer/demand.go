@@ -15,8 +15,6 @@ const (
 	demandMemory = 10 * time.Second
 	// targetUse is how full the needed replicas would be. The rest is for bursts and for a lost machine.
 	targetUse = 0.7
-	// recentRefusals is the size of the table that keeps a retry from counting as new demand.
-	recentRefusals = 1 << 14
 )
 
 // demand is sums that fade with demandMemory.
@@ -27,7 +25,7 @@ type demand struct {
 	// length and output are those of a typical generation at its end.
 	length, output float64
 	ends           int
-	refusals       *[recentRefusals]uint32
+	refusals       *[maxRemembered]uint32 // keeps a retry from counting as new demand
 }
 
 func (d *demand) observe(live int, elapsed time.Duration) {
@@ -46,9 +44,9 @@ func (d *demand) ended(length, output int) {
 // offer counts a request, unless it was refused a moment ago. It returns the request's place in the table.
 func (d *demand) offer(request wire.Key, prompt int) *uint32 {
 	if d.refusals == nil {
-		d.refusals = new([recentRefusals]uint32)
+		d.refusals = new([maxRemembered]uint32)
 	}
-	seen := &d.refusals[request[0]%recentRefusals]
+	seen := &d.refusals[request[0]%maxRemembered]
 	if *seen != uint32(request[1])|1 {
 		d.offered, d.prompts = d.offered+1, d.prompts+float64(prompt)
 	}

@@ -12,14 +12,10 @@ import (
 // weight, meets the limits of admission first. The others may go beyond them, the further the less
 // they have had. So an idle share is lent, and nothing is set aside for it.
 
-const (
-	shareMemory = 20 * time.Second
-	// maxClients bounds the table. Beyond it, a new client counts as one that has had nothing.
-	maxClients = 1 << 16
-)
+const shareMemory = 20 * time.Second
 
 type shares struct {
-	// had is by client: positions for each unit of weight, as of fadedAt.
+	// had is by client: positions for each unit of weight, as of fadedAt. If it is full, a new client counts as having had none.
 	had     map[string]float64
 	most    float64
 	fadedAt clock.Time
@@ -62,7 +58,7 @@ func (s *shares) charge(client string, cost float64) {
 	if s.had == nil {
 		s.had = map[string]float64{}
 	}
-	if had, known := s.had[client]; known || len(s.had) < maxClients {
+	if had, known := s.had[client]; known || len(s.had) < maxRemembered {
 		s.had[client] = had + cost
 		s.most = max(s.most, s.had[client])
 	}

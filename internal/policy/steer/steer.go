@@ -32,8 +32,6 @@ const (
 	tickEvery     = 20 * time.Millisecond
 	lateTickEvery = 5 * time.Millisecond
 	idleTickEvery = 500 * time.Millisecond
-	// roundTime is how long it takes to tend every generation once.
-	roundTime = 200 * time.Millisecond
 )
 
 // Config sets a gateway up.
@@ -197,7 +195,7 @@ func (s *Gateway) advise(l *listing, now clock.Time) {
 // tendSome keeps the round up with the clock.
 func (s *Gateway) tendSome(now clock.Time) {
 	r := &s.round
-	for due := int(int64(s.Live()) * int64(min(now-r.began+tickEvery, roundTime)) / int64(roundTime)); r.next < min(due, s.Live()); r.next++ {
+	for due := int(int64(s.Live()) * int64(min(now-r.began+tickEvery, owner.RoundTime)) / int64(owner.RoundTime)); r.next < min(due, s.Live()); r.next++ {
 		g := s.Generation(r.next)
 		s.rehome(g, now)
 		s.tend(g, now)
@@ -205,7 +203,7 @@ func (s *Gateway) tendSome(now clock.Time) {
 			r.exposed++
 		}
 	}
-	if now-r.began >= roundTime {
+	if now-r.began >= owner.RoundTime {
 		s.exposed, *r = r.exposed, round{began: now}
 	}
 }

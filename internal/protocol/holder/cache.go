@@ -12,17 +12,14 @@ import (
 // This file keeps what an ended generation leaves, for a resume or the conversation's next turn.
 
 const (
-	// lingerTime is how long state stays in the engine for a resume. saveTime is how long saving
-	// a turn may be put off.
+	// lingerTime is how long an ended generation's state stays in the engine, for a resume or until it is saved.
 	lingerTime = 5 * time.Second
-	saveTime   = 5 * time.Second
 
-	// Storing turns is paid for with credit, in positions. A hit earns far more than it cost, so
-	// conversations are all kept, while traffic that never comes back soon costs next to nothing.
+	// Storing a position costs one credit. A hit earns several, so all conversations are stored, while
+	// traffic that never hits soon runs out. Credit also refills slowly, in case the traffic changes.
 	firstKeepCredit   = 128 << 10
 	keepCreditPerHit  = 8
 	keepCreditEvery   = 4 * time.Millisecond
-	maxKeepCredit     = 1 << 30
 	hintEvery         = 512 // positions
 	maxHintsInMessage = 64 << 10
 )
@@ -32,10 +29,6 @@ type cache struct {
 	heldUp     []*binding // saves that wait for the disk
 	credit     int
 	creditedAt clock.Time
-}
-
-func (c *cache) earn(positions int) {
-	c.credit = min(c.credit+keepCreditPerHit*positions, maxKeepCredit)
 }
 
 func (c *cache) hasCredit(now clock.Time) bool {
@@ -76,7 +69,7 @@ func (h *Holder) keep(b *binding, keys []wire.Key, now clock.Time) (hints []uint
 	size := h.chunkPositions
 	keys = keys[:min(len(keys), b.log.Len()/size)]
 	positions := len(keys) * size
-	worthIt := 2*h.costs.Export.Of(positions)+time.Duration(positions*h.copyBytes)*CopyByteTime < h.costs.Run.Of(positions)
+	worthIt := 2*h.costs.Export.Of(positions)+time.Duration(positions*h.copyBytes)*FreshByteTime < h.costs.Run.Of(positions)
 	if h.config.KeepTurns == 0 || len(keys) == 0 || b.pagingOut || b.paged || b.consumed.Length > 0 || !worthIt || !h.cache.hasCredit(now) {
 		return nil
 	}
@@ -108,7 +101,7 @@ func (h *Holder) keep(b *binding, keys []wire.Key, now clock.Time) (hints []uint
 
 func (h *Holder) expireRetired(now clock.Time) {
 	h.cache.retired = slices.DeleteFunc(h.cache.retired, func(b *binding) bool {
-		if now >= b.workSince+saveTime {
+		if now >= b.workSince+lingerTime {
 			h.drop(b, now)
 		} else {
 			h.finishRetiring(b, now)

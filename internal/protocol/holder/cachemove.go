@@ -49,7 +49,7 @@ func (h *Holder) moveCache(now clock.Time) {
 		h.beginCacheMove(now)
 	}
 	for len(q.chunks) > 0 && !q.link.Ended() && h.mayCopy(q.link) {
-		for ; q.fetched < min(len(q.chunks), readAhead/(h.chunkPositions*h.copyBytes)+1); q.fetched++ {
+		for ; q.fetched < min(len(q.chunks), DefaultWindow/(h.chunkPositions*h.copyBytes)+1); q.fetched++ {
 			h.store.Fetch(q.chunks[q.fetched])
 		}
 		c := q.chunks[0]

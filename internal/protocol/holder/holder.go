@@ -28,7 +28,7 @@ import (
 	"fernhollow.example/baton/model"
 )
 
-// DefaultWindow is the usual Config.Window.
+// DefaultWindow is the usual Config.Window, and how far the store is read ahead.
 const DefaultWindow = 512 << 10
 
 // Config sets a holder up.

@@ -9,13 +9,9 @@ import (
 	"fernhollow.example/baton/internal/runtime/clock"
 )
 
-const (
-	// ownerSilence is how long state outlives its owner. A client that resumes at another gateway
-	// within that time finds the state still here.
-	ownerSilence = 7 * time.Second
-	// ownerUnleased is the same time, for an owner whose last proof ran for the usual lease.
-	ownerUnleased = 5 * time.Second
-)
+// ownerSilence is how long state outlives its owner: lingerTime after the usual lease has ended.
+// A client that resumes at another gateway within that time finds the state still here.
+const ownerSilence = 7 * time.Second
 
 // owner is a gateway, as one holder knows it.
 type owner struct {
@@ -100,6 +96,6 @@ func (h *Holder) freeOutlived(now clock.Time) {
 // outlived reports whether an owner has long been silent, or has long had no lease though the
 // directory works. In the second case its frames still arrive, but its orders must wait.
 func (h *Holder) outlived(o *owner, now clock.Time) bool {
-	unleased := min(o.link.Unproven(now), h.links.LeasedFor(now)) > ownerUnleased
+	unleased := min(o.link.Unproven(now), h.links.LeasedFor(now)) > lingerTime
 	return o.bindings > 0 && now-o.boundAt > ownerSilence && (unleased || o.link.Silence(now) > ownerSilence)
 }

@@ -18,8 +18,8 @@ const (
 	// A residence lasts residencePerByte of the generation's size, so that swapping takes a small part of the time.
 	residencePerByte = 50 * time.Nanosecond
 	minResidence     = 50 * time.Millisecond
-	// A token may wait for memory at every stage, so the stages share roundTime, and none has over maxResidence.
-	roundTime, maxResidence = 2 * time.Second, time.Second
+	// maxMemoryWait is how long a generation may wait for memory at one stage.
+	maxMemoryWait = time.Second
 )
 
 // grantMemory serves those that wait, in order, and makes way for the first that cannot be served.
@@ -63,7 +63,7 @@ func (h *Holder) makeWay(waiting *binding, now clock.Time) {
 	}
 	switch {
 	case victim == nil:
-		if now-max(waiting.queuedAt, h.memory.steppedAt) > roundTime/2 {
+		if now-max(waiting.queuedAt, h.memory.steppedAt) > maxMemoryWait {
 			h.displace(now)
 		}
 	case now-victim.residentAt < h.residence(victim, spills, now-waiting.queuedAt):
@@ -107,8 +107,9 @@ func (h *Holder) longestResident(waiting *binding, spills bool, now clock.Time) 
 	return victim
 }
 
+// longestResidence is shorter in a deep pipeline, since one token may wait for memory at every stage.
 func (h *Holder) longestResidence() time.Duration {
-	return min(roundTime/time.Duration(h.config.Spec.Stages), maxResidence)
+	return min(2*maxMemoryWait/time.Duration(h.config.Spec.Stages), maxMemoryWait)
 }
 
 func (h *Holder) rebuildTime(b *binding) time.Duration {
@@ -124,7 +125,7 @@ func (h *Holder) residence(b *binding, spills bool, waited time.Duration) time.D
 		least = min(2*(h.costs.Export.Of(b.log.Len())+h.costs.Import.Of(b.log.Len())), wanted)
 		wanted = min(time.Duration(b.claimed)*residencePerByte, wanted)
 	}
-	if waited > roundTime/2 {
+	if waited > maxMemoryWait {
 		wanted = 0
 	}
 	return max(wanted, least, minResidence)

@@ -14,12 +14,8 @@ import (
 // This file brings positions from the store into the engine. A failover, a conversation's next turn
 // and a generation that had to wait for memory all go this way.
 
-const (
-	// diskPerMemory is how many bytes the store may put on the disk for each byte of Config.Memory.
-	diskPerMemory = 4
-	// readAhead is how far a binding fetches ahead of the engine, at least.
-	readAhead = 512 << 10
-)
+// diskPerMemory is how many bytes the store may put on the disk for each byte of Config.Memory.
+const diskPerMemory = 4
 
 // startFromStore starts a new binding from a stored turn, if there is one.
 func (h *Holder) startFromStore(b *binding, m *wire.Bind, now clock.Time) {
@@ -67,7 +63,7 @@ func (h *Holder) reuseStored(b *binding, keys []wire.Key, most int, now clock.Ti
 	b.loadTo, b.in.Cursor = length, length
 	b.inSums.at = append(b.inSums.at, make([]uint32, length-1)...) // imports fill these in
 	b.inSums.push(b.stored[len(b.stored)-1].InSum)
-	h.cache.earn(length)
+	h.cache.credit += keepCreditPerHit * length
 	h.noteReuse(b, false, now)
 }
 
@@ -122,7 +118,7 @@ func (h *Holder) fetchUpTo(b *binding, end int) {
 // startImport adds a binding's next stored positions to the job, or has it wait for them.
 func (h *Holder) startImport(b *binding, limit int, now clock.Time) {
 	size := h.chunkPositions
-	h.fetchUpTo(b, (b.loadFrom+max(2*limit, readAhead/h.copyBytes))/size+1)
+	h.fetchUpTo(b, (b.loadFrom+max(2*limit, DefaultWindow/h.copyBytes))/size+1)
 	end := b.loadFrom
 	for end < min(b.loadTo, b.loadFrom+limit) && b.stored[end/size].Ready() {
 		end = min((end/size+1)*size, b.loadTo) // whole chunks, or the engine and the store would both hold a part

@@ -10,8 +10,13 @@ import (
 	"fernhollow.example/baton/model"
 )
 
-// CopyByteTime is roughly the CPU time that both ends spend on a byte of a copy, mostly on finding it a page.
-const CopyByteTime = 3 * time.Nanosecond
+// What moving state costs, roughly, in CPU time for each byte.
+const (
+	// ByteTime is for a move to another process or to the disk.
+	ByteTime = time.Nanosecond
+	// FreshByteTime is for a move into memory that the kernel has yet to find pages for.
+	FreshByteTime = 3 * time.Nanosecond
+)
 
 // transfer moves positions of state out of the engine (from) or into it (to).
 // What leaves goes to a standby (feed), or else into the store.

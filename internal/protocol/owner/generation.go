@@ -18,8 +18,8 @@ import (
 // progressLimit leaves time to notice, within the promised 30 s.
 const progressLimit = 29 * time.Second
 
-// checkStallsEvery spaces out the passes over all generations.
-const checkStallsEvery = 200 * time.Millisecond
+// RoundTime spaces out the passes over all generations, by the owner and by its policy.
+const RoundTime = 200 * time.Millisecond
 
 // Ways in which an accepted generation ends without completing.
 var (
@@ -231,7 +231,7 @@ func (g *Generation) whereabouts() Whereabouts {
 
 // endStalled goes by the clock and not by rounds, which take longer when the process is starved.
 func (o *Owner) endStalled(now clock.Time) {
-	if now-o.stallsCheckedAt < checkStallsEvery {
+	if now-o.stallsCheckedAt < RoundTime {
 		return
 	}
 	o.stallsCheckedAt = now

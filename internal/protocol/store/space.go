@@ -11,9 +11,9 @@ import (
 // This file divides the disk into slots of one chunk each, and takes no more of it than is in use.
 
 const (
-	// discardDelay is how long a free slot keeps its space. Most are used again sooner, which is
-	// cheaper than having the disk find new space.
-	discardDelay = 5 * time.Second
+	// tidyEvery spaces out the passes that drop expired names and give free slots back to the disk.
+	// Most slots are used again sooner, which is cheaper than having the disk find new space.
+	tidyEvery = 5 * time.Second
 	// warnEvery spaces out the warnings of a store that stays full.
 	warnEvery = time.Minute
 )
@@ -106,7 +106,7 @@ func (s *Store) giveBackSpace(now clock.Time) {
 		s.discardAt = clock.Never
 		return
 	}
-	s.discardAt = min(s.discardAt, now+discardDelay)
+	s.discardAt = min(s.discardAt, now+tidyEvery)
 	if now >= s.discardAt || s.bytesOf(s.slots-len(s.holes)) > s.shared.Limit() {
 		s.discardFreeSlots()
 	}

@@ -9,7 +9,6 @@ package store
 import (
 	"container/list"
 	"log/slog"
-	"time"
 
 	"fernhollow.example/baton/internal/protocol/wire"
 	"fernhollow.example/baton/internal/runtime/clock"
@@ -251,13 +250,10 @@ func (s *Store) expire(now clock.Time) {
 		if now >= c.expires {
 			s.unname(c)
 		} else {
-			s.expireAt = min(s.expireAt, max(c.expires, now+expireEvery))
+			s.expireAt = min(s.expireAt, max(c.expires, now+tidyEvery))
 		}
 	})
 }
-
-// expireEvery spaces out the passes over all names. Find never returns an expired chunk.
-const expireEvery = 5 * time.Second
 
 // Deadline is the latest time for the next Tick.
 func (s *Store) Deadline() clock.Time { return min(s.writeAt, s.expireAt, s.discardAt) }
