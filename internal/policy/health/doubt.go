@@ -81,7 +81,7 @@ func (d *Detector) countTrouble(now clock.Time) {
 			continue
 		}
 		p.asked++
-		m.troubled = !heard || now < m.troubledUntil || slices.ContainsFunc(m.holders, func(h *Holder) bool { return h.suspect && !h.down })
+		m.troubled = !heard || now < m.troubledUntil || slices.ContainsFunc(m.holders, func(h *Holder) bool { return d.overdue(h, now) })
 		if m.troubled {
 			p.troubled++
 		}
@@ -92,10 +92,16 @@ func (d *Detector) countTrouble(now clock.Time) {
 	}
 }
 
+// overdue reports whether a suspect has been silent for a whole permit. Less is no trouble: the work that a
+// lost machine leaves makes survivors that late, and would then delay giving up the rest of it.
+func (d *Detector) overdue(h *Holder, now clock.Time) bool {
+	return h.suspect && !h.down && now-h.suspectedAt > d.config.Permit/4
+}
+
 // noteTrouble takes the arrival of a holder's report.
-func (h *Holder) noteTrouble(now clock.Time) {
+func (d *Detector) noteTrouble(h *Holder, now clock.Time) {
 	m := h.domain
-	if h.suspect && !h.down {
+	if d.overdue(h, now) {
 		// TCP backs off, so after an outage other links may stay silent for as long again.
 		m.troubledUntil = max(m.troubledUntil, now+min(max(now-h.suspectedAt, lateMemory), maxTimeout))
 	}

@@ -72,9 +72,9 @@ type Holder struct {
 
 	domain *domain
 	silence
-	deadLinks              []*deadLink // that it reports
-	costlySince            clock.Time
-	slowUntil, brokenUntil clock.Time
+	deadLinks                         []*deadLink // that it reports
+	costlySince                       clock.Time
+	slowUntil, leftUntil, brokenUntil clock.Time
 }
 
 // domain is holders that are likely to fail together: a machine or, if all share one, a replica.
@@ -173,10 +173,10 @@ func (d *Detector) Heard(h *Holder, report *wire.Report, now clock.Time) {
 		return
 	}
 	if h.down && h.suspect { // it lost its work for being silent, and may soon again
-		h.slowUntil = max(h.slowUntil, now+lateMemory)
+		d.markSlow(lateMemory, now, h)
 	}
 	h.Report = *report
-	h.noteTrouble(now)
+	d.noteTrouble(h, now)
 	h.HeardAt, h.domain.heardAt = now, now
 	h.Leaving, h.silence = h.Leaving || report.Draining, silence{}
 	d.noteLinks(h, now)
@@ -232,7 +232,7 @@ func (d *Detector) verdict(h *Holder, now clock.Time) (Verdict, string) {
 		return Draining, "it was draining"
 	case d.losingLease(h, now):
 		return Draining, "it cannot reach the directory"
-	case now < h.slowUntil && d.maySpare(h, now):
+	case now < h.leftUntil && d.maySpare(h, now):
 		return Slow, "it is slow"
 	}
 	return Serving, ""

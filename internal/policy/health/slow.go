@@ -2,7 +2,6 @@ package health
 
 import (
 	"cmp"
-	"slices"
 	"time"
 
 	"fernhollow.example/baton/internal/protocol/wire"
@@ -22,6 +21,8 @@ const (
 	costlyTime = 200 * time.Millisecond
 	// At most one in maxSlowPart of a stage's holders is left for being slow.
 	maxSlowPart = 5
+	// A holder that waits maxFitWait for a core has none to spare.
+	maxFitWait = 3 * time.Millisecond
 )
 
 // judgeSpeed takes a holder's report.
@@ -32,10 +33,10 @@ func (d *Detector) judgeSpeed(h *Holder, now clock.Time) {
 		h.costlySince = now
 	}
 	if h.Report.CPU.Stopped || h.costlySince > 0 && now-h.costlySince >= costlyTime {
-		d.markSlow(now, h)
+		d.markSlow(wire.Probation, now, h)
 	}
 	if d.machines && d.starved(h, now) {
-		d.markSlow(now, h.domain.holders...)
+		d.markSlow(wire.Probation, now, h.domain.holders...)
 	}
 }
 
@@ -84,29 +85,36 @@ func (d *Detector) peersTime(h *Holder, positions int) (time.Duration, bool) {
 	})
 }
 
-func (d *Detector) markSlow(now clock.Time, holders ...*Holder) {
+// markSlow notes a finding against holders, and leaves those that can be spared now.
+func (d *Detector) markSlow(lasts time.Duration, now clock.Time, holders ...*Holder) {
 	for _, h := range holders {
-		h.slowUntil = now + wire.Probation
+		h.slowUntil = max(h.slowUntil, now+lasts)
 	}
 	for _, h := range holders {
+		if d.maySpare(h, now) {
+			h.leftUntil = h.slowUntil
+		}
 		d.decide(h, now)
 	}
 }
 
 // maySpare reports whether a stage can do without a slow holder: it is one of a few, or they are all on
-// one machine. If most are slow, the work would fare no better elsewhere.
+// one machine. If most of its peers wait for cores too, the work would fare no better there.
 func (d *Detector) maySpare(h *Holder, now clock.Time) bool {
 	peers := d.byStage[h.Stage]
-	slow, left := 0, 1
+	elsewhere, fit, left, alone := 0, 0, 1, true
 	for _, other := range peers {
-		if other != h && now < other.slowUntil {
-			slow++
-			if other.Verdict == Slow {
-				left++
-			}
+		slow := now < other.slowUntil
+		if other == h || other.Verdict > Slow || slow && other.Together(h) {
+			continue
+		}
+		elsewhere++
+		alone = alone && !slow
+		if now < other.leftUntil {
+			left++
+		} else if !slow && other.Report.CPUWait < maxFitWait {
+			fit++
 		}
 	}
-	alone := !slices.ContainsFunc(peers, func(other *Holder) bool { return now < other.slowUntil && !other.Together(h) })
-	fit := slices.ContainsFunc(peers, func(other *Holder) bool { return other.Verdict == Serving && now >= other.slowUntil })
-	return fit && (alone || 2*slow < len(peers) && (h.Verdict == Slow || maxSlowPart*left <= len(peers)))
+	return 2*fit > elsewhere && (alone || now < h.leftUntil || maxSlowPart*left <= len(peers))
 }

@@ -61,3 +61,20 @@ func TestWhoIsLeftForBeingSlow(t *testing.T) {
 		}
 	}
 }
+
+func TestSlowHolderStaysIfItsPeersWaitForCoresToo(t *testing.T) {
+	d, holders := newFleet()
+	hear := func(wait, now time.Duration) {
+		for _, h := range holders {
+			d.Heard(h, &wire.Report{CPUWait: wait}, now)
+		}
+	}
+	hear(maxFitWait, time.Second)
+	d.Heard(holders[0], &wire.Report{CPU: wire.CPU{Stopped: true}}, time.Second)
+	during := holders[0].Verdict
+	hear(0, 2*time.Second)
+	hear(0, 2*time.Second)
+	if during != Serving || holders[0].Verdict != Serving {
+		t.Errorf("it was %v in the shortage, and %v after it", during, holders[0].Verdict)
+	}
+}
