@@ -29,9 +29,11 @@ var (
 type engineRecord struct {
 	// canaries is how many of the next calls are canaries, since a call has failed.
 	canaries int
-	// goodInput is a first position that the engine has computed, or nil. A made-up one could fail by itself.
-	goodInput []byte
-	failure   error
+	// goodInput is a first position that the engine has computed, or nil. A made-up one could fail by itself,
+	// and so could this one under another sampling than goodSampling.
+	goodInput    []byte
+	goodSampling model.Sampling
+	failure      error
 }
 
 func (e *engineRecord) fail(err error) {
@@ -85,23 +87,28 @@ func (h *Holder) callFailed(err error, bindings int) wire.Dropped {
 }
 
 // callWorked keeps the input for a canary.
-func (h *Holder) callWorked(step *model.Step) {
+func (h *Holder) callWorked(step *model.Step, sampling model.Sampling) {
 	if h.engine.goodInput == nil && step.Position == 0 {
-		h.engine.goodInput = bytes.Clone(step.Input(0))
+		h.engine.goodInput, h.engine.goodSampling = bytes.Clone(step.Input(0)), sampling
 	}
 }
 
 // newCanary returns a step that a working engine can compute.
-func (h *Holder) newCanary() *model.Step {
-	step := &model.Step{Count: 1, PromptLength: 1, In: make([]byte, h.inBytes), Out: make([]byte, h.outBytes)}
+func (h *Holder) newCanary() *canaryStep {
+	step := model.Step{Count: 1, PromptLength: 1, In: make([]byte, h.inBytes), Out: make([]byte, h.outBytes)}
 	copy(step.In, h.engine.goodInput)
-	return step
+	return &canaryStep{step, h.engine.goodSampling}
 }
 
-func runCanary(engine model.Engine, step model.Step) error {
-	step.State = engine.NewState(model.Sampling{})
-	defer step.State.Close()
-	return engine.Run([]model.Step{step})
+type canaryStep struct {
+	model.Step
+	sampling model.Sampling
+}
+
+func (c *canaryStep) run(engine model.Engine) error {
+	c.State = engine.NewState(c.sampling)
+	defer c.State.Close()
+	return engine.Run([]model.Step{c.Step})
 }
 
 func (h *Holder) finishCanary(err error) {

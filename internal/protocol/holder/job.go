@@ -26,7 +26,7 @@ type Job struct {
 	gathered   []bool     // by step: its In and Out are in scratch, since they span blocks
 	scratch    []byte
 	stateBytes int
-	canary     *model.Step // in place of all other work but closing
+	canary     *canaryStep // in place of all other work but closing
 	err        error       // of the steps, or of the canary
 
 	open                   bool // verbs may add to it
@@ -52,7 +52,7 @@ func (j *Job) Run(engine model.Engine) {
 		t.err = guard(func() error { return t.run(engine, j.stateBytes) })
 	}
 	if j.canary != nil {
-		j.err = guard(func() error { return runCanary(engine, *j.canary) })
+		j.err = guard(func() error { return j.canary.run(engine) })
 	}
 	if len(j.steps) > 0 {
 		j.err = guard(func() error {
@@ -167,7 +167,7 @@ func (h *Holder) finishSteps(job *Job, now clock.Time) {
 	if job.err != nil {
 		failure = h.callFailed(job.err, len(job.bindings))
 	} else {
-		h.callWorked(&job.steps[0])
+		h.callWorked(&job.steps[0], job.bindings[0].sampling)
 	}
 	culprit := -1
 	if blamed, ok := errors.AsType[*model.StepError](job.err); ok && blamed.Index >= 0 && blamed.Index < len(job.steps) {
