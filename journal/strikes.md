@@ -27,3 +27,4 @@ The simulator's random runs found each of these.
 - A fifth process died when a spare took over before the fourth loss was judged: a rebuild that was begun on suspicion, or a copy on its way home. A stage on trial now gets neither.
 - A client that hung up just before a crash or a hang left no strike. The gateway now follows the holders of a generation that ends early, until each is heard working.
 - On a lossy network, four silent holders ended an innocent request. A spent generation now waits until they are gone or back.
+- A death in a trial once counted at every stage, to limit a request that is bad at several. The third of three lost replicas then counted twice or more, and ended an innocent request in 15 of 100 runs. Now each stage counts alone. A prompt that is bad at all of four stages ended up to 10 processes before, and up to 16 now. Eight are unavoidable, since its first two rounds look like two lost replicas.

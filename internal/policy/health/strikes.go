@@ -14,7 +14,7 @@ import (
 //
 // Most failures are no request's doing, and trials slow a failover, so they begin as late as the limit allows.
 
-// maxStrikes is also the most processes that one request can end.
+// maxStrikes is also the most processes of a stage that one request can end.
 const maxStrikes = 4
 
 // Record is the strikes against a request. The zero value is clean.
@@ -92,7 +92,7 @@ func (r Record) Ahead(length int) Record {
 // at returns the strikes that count at a stage. A machine's loss strikes several stages at once, and
 // must count only once at each.
 func (r Record) at(stage int) Record {
-	return r.Where(func(s wire.Strike) bool { return s.Stage == stage || s.Tried })
+	return r.Where(func(s wire.Strike) bool { return s.Stage == stage })
 }
 
 // FailedAt reports whether a holder is one of the strikes.

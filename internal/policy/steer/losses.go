@@ -51,7 +51,7 @@ func tried(b *owner.Binding) bool { return b.Trial().Positions >= b.Generation()
 
 // unfinished is the strike for a call that has not returned.
 func (s *Gateway) unfinished(b *owner.Binding) wire.Strike {
-	return wire.Strike{Alone: b.Call() == 1, Tried: tried(b), Stuck: b.Call() > 0 && s.health.Stuck(holderOf(b.Peer()))}
+	return wire.Strike{Alone: b.Call() == 1, Stuck: b.Call() > 0 && s.health.Stuck(holderOf(b.Peer()))}
 }
 
 // judge returns the ending of a generation that has had all its tries at a stage. There is none while

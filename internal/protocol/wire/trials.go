@@ -54,9 +54,8 @@ type Strike struct {
 	Stream uint64
 	// Length is that of the generation's history.
 	Length int
-	// Alone means that no other generation can have caused it, Tried that the holder was lost in a call
-	// of a trial, and Stuck that the call did not return.
-	Alone, Tried, Stuck bool
+	// Alone means that no other generation can have caused it, and Stuck that the call did not return.
+	Alone, Stuck bool
 	// Convicts means that the request has been found to be poisonous.
 	Convicts bool
 }
@@ -67,7 +66,7 @@ func strikeFields(c *codec.Codec, s *Strike) {
 	c.Count(&s.Stage)
 	c.Uint64(&s.Stream)
 	c.Count(&s.Length)
-	for _, flag := range []*bool{&s.Alone, &s.Tried, &s.Stuck, &s.Convicts} {
+	for _, flag := range []*bool{&s.Alone, &s.Stuck, &s.Convicts} {
 		c.Bool(flag)
 	}
 }

@@ -151,6 +151,38 @@ func TestDoubleFaultsConvictNobody(t *testing.T) {
 	}
 }
 
+// Each loss takes a whole replica, while several stages of a stream are being rebuilt there.
+func TestThreeLostReplicasEndNoRequest(t *testing.T) {
+	struckThrice := 0
+	for seed := range uint64(100) {
+		s := newSeededScript(t, seed, replicas(5), func(s *setup) {
+			s.hosts, s.device.callCost = []int{0, 5}[seed%2], []time.Duration{0, 5 * time.Millisecond, 40 * time.Millisecond}[seed%3]
+		})
+		c := s.request(500, 30)
+		s.awaitTokens(c, 2)
+		stage, tokens := s.random.IntN(s.stages), len(c.request.Seen)
+		for range maxCasualties - 1 {
+			victim := s.at(c, stage)
+			for _, p := range s.processes {
+				if p.holder != nil && !p.dead && p.info.Replica == victim.info.Replica {
+					s.crash(p, betweenTurns, seed%4 < 2, false)
+				}
+			}
+			s.await("a move", func() bool { return c.done || s.at(c, stage) != victim })
+			s.runFor(s.upTo(300 * time.Millisecond))
+		}
+		if len(c.request.Seen) <= tokens+1 {
+			struckThrice++
+		}
+		s.verdict()
+		s.expect(c.err == nil, "seed %d: it ended with: %v", seed, c.err)
+	}
+	measured(t, "in %d of 100 runs the stream met all three losses in one repair", struckThrice)
+	if struckThrice < 50 {
+		t.Error("too few to show anything")
+	}
+}
+
 func TestLostMachinesConvictNobody(t *testing.T) {
 	s := newScript(t, replicas(8), func(s *setup) { s.hosts, s.device.callCost = 8, 20*time.Millisecond })
 	c := s.streaming(200)
@@ -224,6 +256,22 @@ func poisonAmongOthers(t *testing.T, position int, onlyRebuild bool, effect effe
 	measured(t, "%d processes ended; %d others failed; the last try ended with: %v", bad.strikes, countFailed(others), c.err)
 	s.expect(bad.strikes <= maxCasualties && s.exits <= maxCasualties, "it ended %d processes, and %d exited", bad.strikes, s.exits)
 	s.expect(c.refused && countFailed(others) == 0, "want it refused, and the others served")
+}
+
+// A prompt is in several stages at once, so it can end them side by side.
+func TestRequestThatIsBadAtEveryStageEndsAtMostFourOfEach(t *testing.T) {
+	for seed := range uint64(40) {
+		s := newSeededScript(t, seed, replicas(8))
+		c := s.newClient(0, 900, 40)
+		for stage := range s.stages {
+			s.poison(c, stage, s.random.IntN(900), exits)
+		}
+		s.verdict()
+		s.expect(errors.Is(c.err, owner.ErrPoisonous), "seed %d: it ended with: %v", seed, c.err)
+		for _, bad := range s.poisons {
+			s.expect(bad.strikes <= maxCasualties, "seed %d: it ended %d processes of stage %d", seed, bad.strikes, bad.stage)
+		}
+	}
 }
 
 func TestBanSparesAnAcceptedStream(t *testing.T) {

@@ -210,6 +210,9 @@ var policyMutants = []struct {
 	{"four strikes", "TestDoubleFaultsConvictNobody", []patch{
 		{"policy/health/strikes.go", "return len(strikes) >= maxStrikes &&", "return len(strikes) >= 2 &&"},
 	}},
+	{"strikes by stage", "TestThreeLostReplicasEndNoRequest", []patch{
+		{"policy/health/strikes.go", "return s.Stage == stage", "return true"},
+	}},
 	{"lost machines prove nothing", "TestLostMachinesConvictNobody", []patch{
 		{"policy/health/strikes.go", "s.holder == nil || machineLost", "s.holder == nil || machineLost && false"},
 	}},
