@@ -23,6 +23,9 @@ func (s *scene) checkAudit() {
 		return
 	}
 	s.note("audit: %d steps, %d redone, %d failovers, %d of them from healthy stages", figures.Steps, figures.Redone, figures.Failovers, figures.Healthy)
+	if s.harmless {
+		s.read("no-redo", float64(figures.Redone), 0, "steps that ran twice, though nothing died, paused or was cut off")
+	}
 	s.read("audit", float64(s.tokens.Load()-figures.Tokens), 0, "tokens that clients got and the record lacks")
 	var report string
 	if err != nil {

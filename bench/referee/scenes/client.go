@@ -43,7 +43,7 @@ func (s *scene) exchange(ctx context.Context, r *Request, gateway string, seen [
 		defer time.AfterFunc(20*time.Millisecond, func() { cancel(nil) }).Stop()
 	}
 
-	err := x.send(r.encode(ctx, s.url(gateway), s.site.APIKey, seen, cursor))
+	err := x.send(r.encode(ctx, s.url(gateway), seen, cursor))
 	x.a.Ended = s.now()
 	var cause endingError
 	var failed *net.OpError

@@ -20,7 +20,8 @@ type node struct {
 	replica, stage int
 	process        *process
 	starts         int
-	retired        bool // it is meant to stay away
+	retired        bool     // it is meant to stay away
+	flags          []string // beyond the usual
 }
 
 const memberCount, gatewayCount, mostReplicas = 3, 2, 4
@@ -51,8 +52,11 @@ func (s *scene) configure(settings ...string) {
 		settings = append(settings, noReuse)
 	}
 	s.must(s.site.Secure(s.baton))
-	s.site.Env = slices.Concat(s.site.Env, settings,
-		[]string{"BATON_AUDIT=audit", "BATON_TLS=" + strconv.FormatBool(s.seed%2 == 1), "BATON_WORK=" + strconv.Itoa(s.model.Work)})
+	s.apiKey.Store(&s.site.APIKey)
+	s.site.Env = slices.Concat(s.site.Env, settings, []string{
+		"BATON_AUDIT=audit", "BATON_TLS=" + strconv.FormatBool(s.seed%2 == 1),
+		"BATON_WORK=" + strconv.Itoa(s.model.Work), "BATON_STATE_BYTES=" + strconv.Itoa(s.model.StateBytes),
+	})
 	token, err := s.run(s.baton, "token")
 	s.must(err)
 	s.token = strings.TrimSpace(token)
@@ -99,7 +103,7 @@ func (s *scene) start(nodes ...*node) {
 
 func (s *scene) startAs(n *node, nameFlag string) {
 	n.starts++
-	flags := []string{nameFlag, n.name}
+	flags := append([]string{nameFlag, n.name}, n.flags...)
 	switch n.Role {
 	case testbed.Gateway:
 		flags = append(flags, "--http", n.Address()+":8080", "--host", n.Name())

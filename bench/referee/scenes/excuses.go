@@ -25,8 +25,8 @@ const (
 	// "Only the client or its proxy can notice. If it wakes, it claims its name
 	// again and goes on with the streams that still have a client."
 	gatewayFrozen effect = "gateway frozen"
-	// "After 2 to 5 s it refuses new requests with 503 and, if there is another gateway, cuts its resumable streams
-	// as if it had died. Other streams wait for the cut to heal, and fail after 29 s."
+	// "It refuses new requests with 503 and, if there is another gateway, cuts its resumable streams as if
+	// it had died. [...] Other streams wait for the cut to heal, and fail after 29 s."
 	gatewayCutOff effect = "gateway cut off"
 	// http.md: "If there is another gateway, a draining one cuts its resumable streams one by one over 450 ms."
 	gatewayDraining effect = "gateway draining"
@@ -38,7 +38,7 @@ const (
 	wiped effect = "wiped"
 	// "After larger losses, generations go on as fast as the survivors can rebuild, or fail."
 	larger effect = "larger loss"
-	// http.md: "Refused, because more work would endanger what is running." fleet.md lists the limits.
+	// fleet.md: "A request gets 429, with `Retry-After` and the cause, if the gateway or every replica of some stage is at a limit".
 	atLimit effect = "at a limit"
 )
 

@@ -27,6 +27,7 @@ var promises = []promise{
 	{"member", "streams do not notice a directory member's loss", memberUnnoticed},
 	{"epochs", "a name's epoch only rises, and has one holder", epochsRise},
 	{"step-once", "no step runs twice", nil},
+	{"no-redo", "drains, moves, resumes, slow calls and full memory redo no step", nil},
 	{"old-epoch", "no reply from an older epoch is accepted", nil},
 	{"audit", "the nodes' record is whole and shows no other violation", nil},
 	{"freed", "hanging up frees state within 10 s", nil},
@@ -37,6 +38,7 @@ var promises = []promise{
 	{"recovers", "every node serves again after a fault, and none crashes", nil},
 	{"commands", "drains, moves and scaling finish, and processes exit 0", nil},
 	{"memory", "a stage keeps within --memory, and refuses the rest", nil},
+	{"revoked", "a revoked key finishes what it began, and starts nothing", nil},
 	{"accounts", "metrics and traces agree with what clients saw", nil},
 	{"upgrade", "an upgrade fails no request, and stored data opens whole", nil},
 }

@@ -30,6 +30,7 @@ type Request struct {
 	Attempts                            []*Attempt
 
 	prompt      *prompt
+	apiKey      string
 	hangUpAfter int // tokens, or -1
 	switchEvery int // tokens between resumes that nothing forced, or 0
 	pauseAfter  int // tokens, or 0

@@ -120,8 +120,8 @@ func badRequest(random *rand.Rand, cursor string) *Request {
 	return &Request{Bad: &all[random.IntN(len(all))], hangUpAfter: -1}
 }
 
-func (r *Request) encode(ctx context.Context, url, apiKey string, seen []uint16, cursor string) *http.Request {
-	header := http.Header{"Authorization": {"Bearer " + apiKey}, "Content-Type": {"application/json"}}
+func (r *Request) encode(ctx context.Context, url string, seen []uint16, cursor string) *http.Request {
+	header := http.Header{"Authorization": {"Bearer " + r.apiKey}, "Content-Type": {"application/json"}}
 	path := "/v1/completions"
 	var body []byte
 	if r.Bad != nil {

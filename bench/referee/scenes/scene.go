@@ -30,6 +30,11 @@ type scene struct {
 
 	// cursorsStayHome keeps clients from taking a cursor to another gateway, since it may be of another release.
 	cursorsStayHome bool
+	// fewResumes keeps clients from resuming unforced, which could use up their signed resumes.
+	fewResumes bool
+	// harmless means that no fault of the scene lets a step run twice.
+	harmless bool
+	apiKey   atomic.Pointer[string] // for new requests
 
 	clients     sync.WaitGroup
 	loadContext context.Context

@@ -14,11 +14,16 @@ var scenes = []struct {
 	{"losses", losses},
 	{"resets", resets},
 	{"mayhem", mayhem},
+	{"unlucky", unlucky},
+	{"smooth", smooth},
+	{"crowded", crowded},
+	{"heavy", heavyContexts},
 	{"disks", disks},
 	{"full", fullMemory},
 	{"up", up},
 	{"upgrade", upgrade},
 	{"rolling", rolling},
+	{"keys", keyChanges},
 	{"restless", restless},
 }
 

@@ -113,7 +113,7 @@ func enoughHiddenResets(judged int) error {
 func gatewayLosses(s *scene) {
 	s.open(2)
 	gateway := func() *node { return pick(s, s.role(testbed.Gateway)) }
-	// The documents give 2 s and 5 s. One more is for noticing.
+	// The documents give 0.5 s and 5 s. One more is for noticing.
 	cutFrom := func(others []*node, refuseAfter time.Duration) func() {
 		return func() {
 			s.cut(gatewayCutOff, refuseAfter+3*time.Second, testbed.BothWays, one(gateway()), others).RefuseAfter = refuseAfter + time.Second
@@ -127,15 +127,15 @@ func gatewayLosses(s *scene) {
 		func() { s.freeze(gatewayFrozen, 3*pastLease, gateway()) }, // stages have freed its state
 		func() { s.restart(gateway(), gatewayDrainLimit) },
 		func() {
-			g, n := gateway(), s.victim()
-			s.together(func() { s.kill(gatewayDead, briefly, g) }, func() { s.kill(larger, briefly, n) })
+			g, n := gateway(), s.victim() // as if they shared a machine
+			s.together(func() { s.kill(gatewayDead, briefly, g) }, func() { s.kill(covered, briefly, n) })
 		},
 		func() {
 			g, n := gateway(), s.victim()
 			s.together(func() { s.freeze(gatewayFrozen, tooLong, g) }, func() { s.move(n, stageDrainLimit) })
 		},
-		cutFrom(s.all(), 2*time.Second), cutFrom(s.role(testbed.Directory), 5*time.Second),
-		cutFrom(s.role(testbed.Stage), 5*time.Second), cutFrom(s.holders(s.random.IntN(stages)), 5*time.Second))
+		cutFrom(s.all(), briefly), cutFrom(s.role(testbed.Directory), 5*time.Second),
+		cutFrom(s.role(testbed.Stage), briefly), cutFrom(s.holders(s.random.IntN(stages)), 5*time.Second))
 
 	// Neither gateway can tell the stages that its clients have gone.
 	both := s.role(testbed.Gateway)

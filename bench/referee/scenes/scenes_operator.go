@@ -4,7 +4,9 @@ package scenes
 
 import (
 	"cmp"
+	"crypto/rand"
 	"fmt"
+	"os"
 	"referee/testbed"
 	"slices"
 	"strings"
@@ -109,6 +111,69 @@ func (s *scene) checkTraces(before map[string]string) {
 	for id, was := range before {
 		out, err := s.run(s.baton, "trace", id, "--json")
 		s.expect("upgrade", out == was, "a trace was %s and is now %s (%v)", was, out, err)
+	}
+}
+
+// keyChanges replaces the API key under running streams, and then makes them resume.
+func keyChanges(s *scene) {
+	const noticed = time.Second // "A change to the file takes effect within a second"
+	s.fewResumes = true
+	s.prepare()
+	s.deploy(s.baton, 2)
+	s.load(32)
+	list := func(keys ...string) {
+		s.must(os.WriteFile("api-keys.new", []byte(strings.Join(keys, "\n")), 0o600))
+		s.must(os.Rename("api-keys.new", "api-keys"))
+		time.Sleep(noticed + briefly/2)
+	}
+	replaced := func(loseGateway func(*node)) func() {
+		return func() {
+			old, fresh := *s.apiKey.Load(), rand.Text()
+			list(old, fresh)
+			s.apiKey.Store(&fresh)
+			earlier := plainRequest(s.prompts[0], 1)
+			earlier.Resumable, earlier.apiKey = true, old
+			cursor := s.pursue(s.loadContext, earlier, 0)
+			time.Sleep(briefly) // for requests that are on their way
+			list(fresh)
+			revokedAt := s.now()
+			s.checkRevoked(old, cursor)
+			loseGateway(pick(s, s.role(testbed.Gateway)))
+			s.clients.Go(func() {
+				<-s.loadContext.Done()
+				s.checkResumedAfter(old, revokedAt)
+			})
+		}
+	}
+	drain := replaced(func(n *node) { s.restart(n, gatewayDrainLimit) })
+	kill := replaced(func(n *node) { s.kill(gatewayDead, briefly, n) })
+	s.shuffled(drain, drain, kill, kill)
+	time.Sleep(pastLease)
+	s.finish()
+}
+
+// checkRevoked has a revoked key start something new, also with a cursor that it was given.
+func (s *scene) checkRevoked(key, cursor string) {
+	for gateway := range s.gateways {
+		for _, header := range []string{"", "Last-Event-ID"} {
+			r := &Request{apiKey: key, hangUpAfter: -1, Bad: &Bad{
+				Path: "/v1/completions", Body: `{"model":"fake","prompt":"a","stream":true,"resumable":true,"seen_token_ids":[1]}`,
+				Header: header, Value: cursor, Status: 401, Code: "invalid_api_key",
+			}}
+			s.pursue(s.loadContext, r, gateway)
+			s.expect("revoked", r.last().Status == 401, "a revoked key got %d: %s", r.last().Status, r.describe(r.last()))
+		}
+	}
+}
+
+func (s *scene) checkResumedAfter(key string, revokedAt time.Duration) {
+	s.mu.Lock()
+	rec := Record{Requests: slices.Clone(s.rec.Requests)}
+	s.mu.Unlock()
+	for r, a := range rec.attempts() {
+		if r.apiKey == key && a.Seen > 0 && a.Sent > revokedAt && a.Status != 0 {
+			s.expect("revoked", a.Status != 401, "an accepted stream could not resume: %s", r.describe(a))
+		}
 	}
 }
 

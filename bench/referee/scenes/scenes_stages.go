@@ -102,6 +102,34 @@ func longContext(s *scene) {
 	s.finish()
 }
 
+// heavyContexts kills a stage just after the first tokens of long prompts, whose state is large.
+// A rebuild would take too long, so the paced copies must have kept up with the prompts.
+func heavyContexts(s *scene) {
+	const positions, output, atOnce = 100_000, 250, 2
+	s.model.Work, s.model.StateBytes = 1000, 2048
+	long := newPrompt(s.random, s.model, positions, output)
+	s.note("rebuilding a stage would take about %.1f s", long.time.Seconds())
+	s.deploy(s.baton, 3, noReuse)
+	s.begin("long prompts", atLimit)
+	s.load(0)
+	for _, lost := range []func(*node) []*node{one, func(n *node) []*node { return s.replica(n.replica) }} {
+		before := s.tokens.Load()
+		scripts := []func(){func() {
+			poll(patience, func() bool { return s.tokens.Load() > before })
+			s.kill(covered, briefly, lost(s.victim())...)
+		}}
+		for gateway := range atOnce {
+			r := plainRequest(long, output)
+			r.PromptTime = patience // only the waits between tokens are judged
+			scripts = append(scripts, func() { s.pursue(s.loadContext, r, gateway) })
+		}
+		s.together(scripts...)
+		s.settle()
+		s.rest()
+	}
+	s.finish()
+}
+
 // weight is highest for the stage that runs the long generation. A standby holds as much, but is a spare.
 func (s *scene) weight(n *node) int {
 	m := s.scrape(n)
@@ -137,6 +165,34 @@ func fullMemory(s *scene) {
 		measured(func() { s.kill(gatewayDead, briefly, pick(s, s.role(testbed.Gateway))) }))
 	refused := s.sum(s.scrape(s.role(testbed.Gateway)...), `baton_gateway_refused_total{reason="overloaded"}`)
 	s.expect("memory", refused > 0, "nothing was refused, though clients asked for more than fits")
+	s.finish()
+}
+
+// unlucky loses two or three holders of a stage, each while it repairs the last one's streams.
+// That is what a request that crashes engines looks like, and here there is none.
+func unlucky(s *scene) {
+	s.prepare(6000, 6000, 6000, 20000, 20000)
+	s.deploy(s.baton, mostReplicas, "BATON_CALL_COST=10ms")
+	s.load(32)
+	for round := range 20 {
+		stage, whole := s.random.IntN(stages), s.random.IntN(3) > 0
+		var victims []*node
+		var faults []*Fault
+		for _, replica := range s.random.Perm(mostReplicas)[:2+min(round%4, 1)] {
+			lost := s.replica(replica)
+			if !whole {
+				lost = lost[stage : stage+1]
+			}
+			victims, faults = append(victims, lost...), append(faults, s.crash(larger, lost...))
+			time.Sleep(time.Duration(s.random.IntN(150)) * time.Millisecond)
+		}
+		s.start(victims...)
+		for _, f := range faults {
+			s.undone(f)
+		}
+		s.settle()
+		s.rest()
+	}
 	s.finish()
 }
 

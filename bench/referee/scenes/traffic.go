@@ -1,6 +1,7 @@
 package scenes
 
 import (
+	"cmp"
 	"context"
 	"math/rand/v2"
 	"time"
@@ -29,6 +30,9 @@ func (s *scene) load(clients int) {
 				if s.cursorsStayHome {
 					r.switchEvery, cursor = 0, ""
 				}
+				if s.fewResumes {
+					r.switchEvery = 0
+				}
 				if random.IntN(15) == 0 {
 					r = badRequest(random, cursor)
 				}
@@ -47,6 +51,7 @@ func (s *scene) hangUp() {
 
 // pursue sees a request through as docs/http.md says, and returns its last cursor.
 func (s *scene) pursue(ctx context.Context, r *Request, gateway int) (cursor string) {
+	r.apiKey = cmp.Or(r.apiKey, *s.apiKey.Load())
 	var seen []uint16
 	for refusals := 0; refusals < 3 || len(seen) > 0; {
 		a := s.exchange(ctx, r, s.gateways[gateway%len(s.gateways)], seen, cursor)
