@@ -34,6 +34,24 @@ func TestCopiesLeaveTheCableToTokens(t *testing.T) {
 	}
 }
 
+func TestBusyMachineDrainsUnnoticed(t *testing.T) {
+	file := fleetWorkload("packed", faultPlan{Do: "term", Target: "machine"})
+	file.Cluster.Work, file.Traffic[0].Streams, file.Traffic[0].Output, file.Duration = 100, 1200, lengths{400, 0.5, 800}, 26
+	if got := expectHarm(t, file, harm{extra: 50 * time.Millisecond}); got.moves == 0 || got.failovers > 0 {
+		t.Errorf("got %+v, want handovers only", got)
+	}
+}
+
+func TestNewStandbysDoNotHoldUpRepairs(t *testing.T) {
+	file := fleetWorkload("packed", faultPlan{Do: "power-loss", Target: "machine", Count: 2})
+	file.Cluster.Work, file.Cluster.StateBytes, file.Traffic[0].Streams = 500, 4096, 480
+	r := play(t, file, replayOptions{})
+	measured(t, "worst extra wait %.0f ms", ms(r.fired[0].worstExtra))
+	if r.fired[0].worstExtra > 1500*time.Millisecond || r.waits.between(0, 60).endings[failed] > 0 {
+		t.Errorf("want at most 1.5 s, and no failure: %v", r.waits.causes)
+	}
+}
+
 func TestLongestRebuildIsCopiedFirst(t *testing.T) {
 	s := newScript(t, replicas(1), standbys, func(s *setup) {
 		s.stages, s.stateBytes, s.cost, s.stepDelay = 1, 8192, time.Millisecond, time.Second

@@ -96,7 +96,7 @@ func TestNewcomerIsNotRushed(t *testing.T) {
 		file := fleetWorkload("packed", faultPlan{Do: "join"})
 		file.Seed += run
 		file.Traffic[0].Streams, file.Traffic[0].Output = 260, lengths{60, 0.5, 400}
-		mean += expectHarm(t, file, harm{extra: 100 * time.Millisecond, moves: 12}).first / runs
+		mean += expectHarm(t, file, harm{extra: 100 * time.Millisecond, first: 2 * time.Second, moves: 12}).first / runs
 	}
 	if mean > limit {
 		t.Errorf("the worst first token took %v on average, want at most %v", mean, limit)

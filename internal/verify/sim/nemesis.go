@@ -65,8 +65,8 @@ var (
 	// harmless faults let no step run twice.
 	harmless = slices.Concat(planned, badDisks, []namedFault{{"slow model", slowModel}, {"stuck model", stuckModel}})
 
-	// deadly faults look like an engine that ends its process or hangs.
-	deadly = []string{"kill", "power cut", "slow model", "stuck model", "hung model"}
+	// deadly faults look like an engine that ends its process or hangs. One that is only slow does not.
+	deadly = []string{"kill", "power cut", "hung model"}
 
 	stormMode = mode{name: "storm", faults: storm, maxFaults: 8, healing: 1}
 	modes     = []mode{
@@ -121,8 +121,12 @@ type nemesis struct {
 	undos  []func()
 	// deaths counts the faults that look like an engine ending its process.
 	deaths int
+	// injected counts all faults.
+	injected int
 	// current and reached are the bindings that became current, and that their holder had.
 	current, reached map[uint64]bool
+	// lost counts the bindings that were given up.
+	lost map[stageOf]int
 	// lostWork counts the bindings that were both, and were then given up as lost.
 	lostWork int
 	// harmed: a fault was not harmless. logGone: a stage was rebuilt for the sake of its large log.
@@ -131,13 +135,18 @@ type nemesis struct {
 	leftSlow bool
 }
 
+type stageOf struct {
+	generation uint64
+	stage      int
+}
+
 func newNemesis(w *world, m *mode) *nemesis {
 	n := &nemesis{world: w, mode: m, faults: m.faults, left: 1 + w.random.IntN(m.maxFaults)}
 	// Some runs use only a few kinds of fault, which makes a pile-up of those kinds far likelier.
 	if w.chance(0.5) {
 		n.faults = []namedFault{oneOf(w.random, m.faults...), oneOf(w.random, m.faults...), oneOf(w.random, m.faults...)}
 	}
-	w.watch = n.watch
+	w.watch, n.lost = n.watch, map[stageOf]int{}
 	n.current, n.reached = map[uint64]bool{}, map[uint64]bool{}
 	w.after(w.upTo(600*time.Millisecond), n.strike)
 	if m.meddles {
@@ -158,6 +167,9 @@ func (n *nemesis) watch(p *process, e *audit.Event) {
 		n.current[e.Binding] = true
 	case e.Kind == audit.Lost && n.current[e.Binding] && n.reached[e.Binding]:
 		n.lostWork++
+	}
+	if e.Kind == audit.Lost {
+		n.lost[stageOf{e.Generation, e.Stage}]++
 	}
 	n.logGone = n.logGone || e.Kind == audit.Lost && audit.Cause(e.Value) == audit.LogGone
 	switch e.Kind {
@@ -199,6 +211,7 @@ func (n *nemesis) inject(f namedFault, victim *process) {
 	w := n.world
 	w.say("FAULT %s: %v", f.name, victim)
 	n.harmed = n.harmed || !slices.ContainsFunc(harmless, func(other namedFault) bool { return other.name == f.name })
+	n.injected++
 	undo := f.do(w, victim)
 	if cuts := w.network.cuts; slices.Contains(deadly, f.name) || f.name == "cut" && cuts[len(cuts)-1].resets {
 		n.deaths++

@@ -325,7 +325,7 @@ func (w *world) judgeEndings(m *mode, n *nemesis) {
 			w.problem("client %d was sent away, though its gateway reached a whole route", c.number)
 		case c.err == nil, c.refused, errors.Is(c.err, owner.ErrCancelled):
 		case errors.Is(c.err, owner.ErrStalled) && (m.mayStall || c.diverged && n.leftSlow):
-		case errors.Is(c.err, owner.ErrStalled) && (m.maxFaults > 1 || c.poisoned()) && w.heldUpByEngines(c):
+		case errors.Is(c.err, owner.ErrStalled) && (n.injected > 1 || c.poisoned()) && w.heldUpByEngines(c):
 		case errors.Is(c.err, owner.ErrDiverged) && w.whimsy > 0:
 		// Poison that has failed on only one machine is not named.
 		case (errors.Is(c.err, owner.ErrPoisonous) || errors.Is(c.err, owner.ErrModel)) && (c.poisoned() || m.maxFaults > 1 && n.framed(c)):
@@ -338,7 +338,15 @@ func (w *world) judgeEndings(m *mode, n *nemesis) {
 	}
 }
 
-// framed reports whether a good request has met as many failures as a bad one may cause.
+// framed reports whether a good request has met as many failures at one stage as a bad one may cause.
 func (n *nemesis) framed(c *client) bool {
-	return n.world.failedCalls[c.seed()]+n.seemingDeaths() >= maxCasualties
+	most := 0
+	for stage := range n.world.stages {
+		met := len(c.generations) - 1 // a failure just as it resumed may not be in the record
+		for _, id := range c.generations {
+			met += n.lost[stageOf{id, stage}]
+		}
+		most = max(most, met)
+	}
+	return min(most, n.world.failedCalls[c.seed()]+n.seemingDeaths()) >= maxCasualties
 }
