@@ -7,6 +7,7 @@ var scenes = []struct {
 	name   string
 	script func(*scene)
 }{
+	{"heavy", heavyContexts},
 	{"outages", outages},
 	{"gateways", gatewayLosses},
 	{"cuts", cuts},
@@ -17,7 +18,6 @@ var scenes = []struct {
 	{"unlucky", unlucky},
 	{"smooth", smooth},
 	{"crowded", crowded},
-	{"heavy", heavyContexts},
 	{"disks", disks},
 	{"full", fullMemory},
 	{"up", up},
