@@ -161,7 +161,7 @@ func TestThreeLostReplicasEndNoRequest(t *testing.T) {
 		c := s.request(500, 30)
 		s.awaitTokens(c, 2)
 		stage, tokens := s.random.IntN(s.stages), len(c.request.Seen)
-		for range maxCasualties - 1 {
+		for losses := 0; losses < maxCasualties-1 && !c.done; losses++ {
 			victim := s.at(c, stage)
 			for _, p := range s.processes {
 				if p.holder != nil && !p.dead && p.info.Replica == victim.info.Replica {

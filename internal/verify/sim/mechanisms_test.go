@@ -88,15 +88,32 @@ func TestStandbysSurviveTheirHoldersMachine(t *testing.T) {
 	expectHarm(t, file, harm{extra: 400 * time.Millisecond})
 }
 
-// One run's worst first token is from 0.6 to 1.8 s by chance alone, so only a mean shows the slow start.
+func joinWorkload(run uint64) *workload {
+	file := fleetWorkload("packed", faultPlan{Do: "join"})
+	file.Seed += run
+	file.Traffic[0].Streams, file.Traffic[0].Output = 260, lengths{60, 0.5, 400}
+	return file
+}
+
 func TestNewcomerIsNotRushed(t *testing.T) {
+	for run := range uint64(2) {
+		r := play(t, joinWorkload(run), replayOptions{})
+		at := r.fired[0].plan.At
+		usual, _ := r.busy(r.stageHosts, at-3, at)
+		newcomer, _ := r.busy(r.fired[0].hosts, at, at+5)
+		measured(t, "it was %.0f%% busy in its first 5 s, where %.0f%% was usual", newcomer, usual)
+		if newcomer > usual*0.9 {
+			t.Error("want it to get clearly less than the others had")
+		}
+	}
+}
+
+// One run's worst first token is from 0.6 to 1.8 s by chance alone, so it takes a mean to judge it.
+func TestJoinDelaysNobody(t *testing.T) {
 	const runs, limit = 12, 1100 * time.Millisecond
 	var mean time.Duration
 	for run := range uint64(runs) {
-		file := fleetWorkload("packed", faultPlan{Do: "join"})
-		file.Seed += run
-		file.Traffic[0].Streams, file.Traffic[0].Output = 260, lengths{60, 0.5, 400}
-		mean += expectHarm(t, file, harm{extra: 100 * time.Millisecond, first: 2 * time.Second, moves: 12}).first / runs
+		mean += expectHarm(t, joinWorkload(run), harm{extra: 100 * time.Millisecond, first: 2 * time.Second, moves: 12}).first / runs
 	}
 	if mean > limit {
 		t.Errorf("the worst first token took %v on average, want at most %v", mean, limit)
