@@ -10,11 +10,11 @@ import (
 
 // Limits on one holder.
 const (
-	// What stands of a queue counts standingWeight times more against wire.MaxWait. So a burst may use all of
-	// that, and an overload settles at a third. That keeps the engine busy, and more would only delay first tokens.
+	// A queue that persists in an overload counts standingWeight more times against wire.MaxWait. So a burst may
+	// use the whole limit, while an overload settles at a third of it, which is enough to keep the engine busy.
 	standingWeight = 2
-	// Two or three long prompts are no overload, so one may also wait longPatience times its own time.
-	// That goes in an overload, since a longer queue would then serve no more of it.
+	// A long prompt may also wait longPatience times its own time, since two or three of them are no overload.
+	// It loses that in an overload, where a longer queue would only add delay.
 	longPatience = 2
 	// spareMemory is the share of memory that an overload may not fill. It is for a lost machine's
 	// generations, for modest clients, and so that a long prompt fits as often as a short one.
@@ -77,11 +77,12 @@ func times[T ~int | ~int64](amount T, factor float64) T { return T(float64(amoun
 // stretched is a soft limit for a request with some leeway.
 func stretched[T ~int | ~int64](limit T, leeway float64) T { return times(limit, 1+leeway/2) }
 
-// blame is 1 in an overload, for the client that has had most. It falls to 0 with either.
+// blame is how far a request's client is held responsible for an overload: 1 for the client that has
+// used most, and 0 for one that has used nothing or when there is no overload.
 func (r *Request) blame() float64 { return r.Overload * (1 - r.Leeway) }
 
-// fewLive is how many generations are not the cause of a holder's delay. So few are measured badly,
-// and may have got in under a far higher limit, so a modest client gets more room above them.
+// fewLive is the number of generations below which a holder's delay does not refuse a request. Costs are
+// measured badly with so few, so a client with leeway gets it twice here.
 func fewLive(leeway float64) int { return stretched(stretched(minLive, leeway), leeway) }
 
 // Charge adds work that a holder's last report could not know of.
@@ -101,7 +102,7 @@ func (f *Fleet) excessWait(h *Holder, request *Request, positions int, now clock
 	standing := times(drained(h, r.Standing, now), 1-request.Leeway)
 	wait := max(drained(h, r.Waits[0], now)+standingWeight*standing, f.unmeasuredWait(h, positions))
 	if size := wire.PromptSize(own); size > 0 {
-		// It passes longer prompts only in the time that shorter ones leave, and an overload leaves none.
+		// In an overload short prompts use all the spare time, so this one waits for the whole backlog.
 		ahead := max(r.Waits[size], times(r.Backlog, request.blame()))
 		wait = max(wait, drained(h, ahead, now)+standing-times(longPatience*own, 1-request.blame()))
 	}

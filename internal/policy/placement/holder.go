@@ -27,7 +27,7 @@ func (f *Fleet) load(h *Holder, now clock.Time) float64 {
 	return float64(Live(h)) + cold*f.usualLoad
 }
 
-// drained is what is left by now of some waiting work in a holder's last report.
+// drained is how much of some reported work a holder still has, given the report's age.
 func drained(h *Holder, work time.Duration, now clock.Time) time.Duration {
 	if h.Link.Running() > 0 {
 		return work // the report is fresh, and has been charged since

@@ -16,21 +16,21 @@ const (
 	// of the work. So gateways share few holders, which keeps heartbeats few and batches full.
 	nearPreference = 0.15
 	ownPreference  = 0.1
-	// guestCost is for a holder where the gateway runs nothing, and fades until it has one generation
-	// in guestShare. So the few that a failover left there do not draw more, and their heartbeats end.
+	// guestCost is for a holder where the gateway has less than one generation in guestShare. It keeps
+	// the few that a failover left there from drawing more, so that the holder's heartbeats end with them.
 	guestCost, guestShare = 0.15, 3
-	// A stage that the home lacks has to be borrowed, and its tokens then travel nearly alone. That
-	// costs about borrowTime for each, where a step in a batch costs stepTime beyond the model's.
+	// A stage that the home lacks is borrowed from another replica, so its tokens travel outside full batches.
+	// That costs about borrowTime of CPU for each token, against stepTime in a batch.
 	borrowTime, stepTime = 40 * time.Microsecond, 8 * time.Microsecond
 	minBorrowCost        = 0.2
-	// Waiting prompts count beyond freeBacklog, and each backlogUnit of them as much as the usual load.
-	// Both grow with the usual backlog, or a busy fleet's noise would scatter every gateway over all of it.
+	// A backlog beyond freeBacklog adds 1 for each backlogUnit. Both grow with the fleet's usual backlog,
+	// or random differences on a busy fleet would scatter every gateway over all of it.
 	freeBacklog = 100 * time.Millisecond
 	backlogUnit = 250 * time.Millisecond
 	// A stored prefix is worth storedPreference and the time that it saves, up to maxStoredPreference.
 	storedPreference    = 0.5
 	maxStoredPreference = 4
-	// A machine that is busier than the usual by one part in heatCost counts as having the usual load more.
+	// heatCost is for a machine whose engines are twice as busy as the usual.
 	heatCost = 4
 	// fewGenerations are so few that balance matters less than the number of links.
 	fewGenerations = 8
@@ -132,7 +132,7 @@ func (f *Fleet) routeWarm(route []*Holder, request *Request, best float64, refus
 	}
 	for _, h := range request.Warm {
 		if !usable(h) && (refusal != nil || h != nil && h.Verdict == health.Serving) {
-			return nil, refusal // or the other stages would spread out, to save nothing on this one
+			return nil, refusal // one busy stage must compute the whole prompt, so the others' prefixes save no time
 		}
 	}
 	for stage, h := range request.Warm {
@@ -173,7 +173,7 @@ func (f *Fleet) anyHolder(stage int, request *Request, now clock.Time) (*Holder,
 		}
 	}
 	switch {
-	case best != nil && (best.Verdict == health.Serving || full == nil): // what others take is soon moved to the full ones
+	case best != nil && (best.Verdict == health.Serving || full == nil): // work that an unwell holder took would soon move to the full ones
 		return best, nil
 	case full != nil:
 		return nil, &OverloadedError{Cause: fmt.Sprintf("every replica of stage %d %s", stage, full.cause), RetryAfter: full.lasts}

@@ -55,7 +55,7 @@ func (f *Fleet) Allowance(h *Holder) int {
 	within := func(limit time.Duration) float64 {
 		return float64(limit) * f.spread(h, maxPartners) / float64(max(Live(h), 1)) / float64(rebuild)
 	}
-	// If all that the holder has could be rebuilt in time, only a very long generation needs a copy.
+	// If the holder's whole state could be rebuilt within the budget, only a very long generation needs a copy.
 	held := float64(r.Reserved) / float64(f.bytes(h.Stage, 1)-f.bytes(h.Stage, 0))
 	if held*float64(rebuild) <= 2*float64(budget)*f.spread(h, 4*maxPartners) {
 		return int(max(2*budget, r.Call) / rebuild)

@@ -14,7 +14,7 @@ import (
 // This file weighs the work that waits, from which gateways predict a new request's first token.
 
 const (
-	// The standing wait changes by at most one part in standingInertia of the time that passes.
+	// standingInertia slows wire.Report.Standing: it takes this many seconds to change by one second.
 	standingInertia = 3
 	// untoldBacklog is how far the backlog may grow before all owners are told. Each knows only what it
 	// has added itself, so in a burst each would fill the whole queue.
@@ -67,7 +67,7 @@ func (s *scheduler) Report(fresh bool, now clock.Time) wire.Report {
 // tellOfBurst has every owner told at once if more prompts, or a slower pace, have added much to the backlog.
 func (s *scheduler) tellOfBurst(now clock.Time) {
 	l := &s.backlog
-	// In a longer backlog, mere noise in the pace would look like one burst after another.
+	// The cap keeps noise in the pace of a long backlog from looking like one burst after another.
 	total := min(time.Duration(l.positions)*s.sizes.pace, wire.MaxWait+2*untoldBacklog)
 	if total > l.told+untoldBacklog {
 		l.told = total
@@ -122,7 +122,7 @@ func (l *backlog) updateWaits(bySize [wire.PromptSizes]time.Duration, now clock.
 	l.standing, l.weighedAt = min(max(goal, l.standing-step), l.standing+step), now
 }
 
-// Overloaded takes an owner's word for it, because only the busiest stage of a route could measure an overload.
+// Overloaded is a gateway's news of an overload. It tells every stage, because only the busiest could measure it.
 func (s *scheduler) Overloaded(now clock.Time) { s.backlog.overloadedUntil = now + time.Second }
 
 // pressure is 0 while short prompts need not wait, and 1 in an overload.

@@ -12,8 +12,8 @@ import (
 const (
 	// sliceTime is the longest that a prompt or a rebuild holds up tokens, if calls have no fixed cost.
 	sliceTime = time.Millisecond
-	// Otherwise positions may double a call, or beyond maxSliceTime add a quarter to it. No token waits
-	// longer than that at one stage for other streams' rebuilds.
+	// If calls have a fixed cost, a slice may add as much again, up to maxSliceTime, or a quarter of it if
+	// that is more. No token waits longer than that at one stage for other streams' rebuilds.
 	maxSliceTime = 50 * time.Millisecond
 	// With no token to hold up, a call may have bulkShare times its fixed cost in positions, up to maxBulkTime.
 	bulkShare   = 4
@@ -52,7 +52,7 @@ func (c *costModel) add(took time.Duration, positions int) {
 	n, t := float64(positions), float64(max(took, 1))
 	c.calls++
 	if c.calls > 1 {
-		t = min(t, 4*float64(c.most(positions))) // a freeze is not the engine's doing
+		t = min(t, 4*float64(c.most(positions))) // so that a freeze of the process does not spoil the model
 	}
 	switch {
 	case c.calls == 1:
@@ -81,7 +81,8 @@ func (c *costModel) knowsSlope() bool { return c.large.positions >= 2*c.small.po
 func (c *costModel) call() time.Duration     { return time.Duration(c.Fixed) }
 func (c *costModel) position() time.Duration { return time.Duration(c.Slope) }
 
-// most is the time of a call if none of the cost is fixed beyond what has been seen, or 0 if nothing has.
+// most is a cautious estimate of a call, which treats the cost of large calls as wholly per position.
+// It is 0 before the first call.
 func (c *costModel) most(positions int) time.Duration {
 	if c.calls == 0 {
 		return 0
@@ -158,6 +159,6 @@ func (s *stretch) add(elapsed, own time.Duration) {
 }
 
 func (s *stretch) factor() float64 {
-	const prior = float64(20 * time.Millisecond) // so that a few slices say little
+	const prior = float64(20 * time.Millisecond) // keeps the factor near 1 until there are enough samples
 	return max((s.elapsed+prior)/(s.own+prior), 1)
 }

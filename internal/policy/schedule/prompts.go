@@ -90,8 +90,8 @@ func (s *scheduler) dueAt(v *holder.View) clock.Time {
 	return v.WorkSince + allowed
 }
 
-// promptPace predicts the time for a position of a prompt. What recent prompts have met says too
-// little after a burst, because each prompt that ends becomes a stream, and slows those behind it.
+// promptPace predicts the time for a position of a prompt. The measured pace alone is too hopeful in a
+// burst, because each prompt that ends becomes a stream, whose tokens slow the prompts behind it.
 func (s *scheduler) promptPace() time.Duration {
 	run, z, spec := &s.run, &s.sizes, &s.spec
 	if run.calls < 2 { // one small call cannot tell its fixed cost from that of its positions

@@ -159,7 +159,8 @@ func (s *scheduler) tokensGoFirst(now clock.Time) bool {
 	case s.tokensLast:
 		return len(s.rebuilds) == 0 && (s.prompts.Len() == 0 || now-s.promptsSince < (promptShare-1)*s.promptsTook)
 	case len(s.rebuilds) > 0 && s.rebuilds.First().View().Role == wire.Current || len(s.imports) > 0 && s.imports.First().View().Role == wire.Current:
-		// Over a whole pipeline, a stream that was spared waits half as long as one that was hit.
+		// Tokens briefly make way for a repair that a stream waits for. Summed over all stages, they wait
+		// at most half as long as that stream has.
 		deferral := min((now-s.rebuildsSince)/time.Duration(2*s.spec.Stages), maxSliceTime)
 		return now-s.tokens.First().View().QueuedAt >= deferral
 	}
@@ -173,7 +174,7 @@ func (s *scheduler) fillTokens(now clock.Time) {
 		return
 	}
 	s.job.tokens = true
-	if len(s.rebuilds) == 0 { // or tokens have waited on purpose, which says nothing of the load
+	if len(s.rebuilds) == 0 { // waiting for a repair is no sign of overload
 		s.lag.Observe(now-queuedAt, now)
 	}
 	if s.sizes.mixed {

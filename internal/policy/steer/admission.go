@@ -26,12 +26,12 @@ const (
 	firstOutput = 256
 	// The gateway is behind while round trips on most of its links, or tokens for clients, queue for over maxQueueing.
 	maxQueueing = 100 * time.Millisecond
-	// fewGenerations are not the cause of any queue.
+	// With up to fewGenerations, a queue is not blamed on the gateway's load.
 	fewGenerations = 100
 	// windowGrowth is how fast the gateway takes on more once it has caught up, as a share each second.
 	windowGrowth = 0.25
-	// Refusals fade with refusalMemory, and manyRefusals are an overload. They are counted only up to
-	// twice that, so that it soon ends when a crowd has left.
+	// The count of refusals fades with refusalMemory, and manyRefusals mean an overload. It is capped at
+	// twice that, so that the overload ends soon after the crowd has left.
 	refusalMemory = 5 * time.Second
 	manyRefusals  = 3
 )

@@ -31,7 +31,8 @@ type charges struct {
 	left      []leftCall
 }
 
-// leftCall is a call that a generation may have been in when it gave up its route. It is a strike if it never returns.
+// leftCall is an engine's call that may have been running a generation when it ended. If the call never
+// returns, that is a strike against the request.
 type leftCall struct {
 	plan   *plan
 	holder *health.Holder

@@ -8,9 +8,9 @@ import (
 	"fernhollow.example/baton/internal/runtime/clock"
 )
 
-// This file shares an overloaded cluster among clients. The client that has had the most, for its
-// weight, meets the limits of admission first. The others may go beyond them, the further the less
-// they have had. So an idle share is lent, and nothing is set aside for it.
+// This file shares an overloaded cluster among clients. The client that has used most, for its weight,
+// is refused first. The others may exceed the limits of admission, and further the less they have used.
+// Nothing is set aside for an idle client.
 
 const shareMemory = 20 * time.Second
 
@@ -23,8 +23,8 @@ type shares struct {
 
 func (s *shares) contested() bool { return len(s.had) > 1 }
 
-// leeway is 0 for a client that would have had most, with a request of some cost. It rises steeply from
-// there, so that clients that all ask for too much differ little in what they get for their weight.
+// leeway is as in placement.Request, for a request of some cost. The square root gives much leeway for
+// a small difference in use, so clients that all ask for too much are served in proportion to their weights.
 func (s *shares) leeway(client string, cost float64, now clock.Time) float64 {
 	if now-s.fadedAt >= time.Second {
 		s.fade(now)

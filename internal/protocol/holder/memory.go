@@ -151,7 +151,7 @@ func (h *Holder) claim(b *binding, positions int, now clock.Time) bool {
 // runningFit reports whether the running generations would all fit, if nothing else took memory.
 func (h *Holder) runningFit() bool { return h.stats.ReservedBytes <= h.capacity() }
 
-// insistOnRoom frees what only a failover would miss, and reports whether a binding can then have some more bytes.
+// insistOnRoom frees logs and standbys that are kept only for a failover, and reports whether a binding can then have some more bytes.
 func (h *Holder) insistOnRoom(b *binding, bytes int64, now clock.Time) bool {
 	h.takeBackUnused(b, bytes)
 	h.forgetSentLogs(bytes)
@@ -238,7 +238,7 @@ func (h *Holder) awaitMemory(b *binding, now clock.Time) {
 	case b.role == wire.Copying && !b.urgent && b.log.Len() == 0 && b.fetched == 0:
 		b.cold, b.queued = true, false
 		h.reportReady(b)
-	case b.role == wire.Copying && !b.urgent, b.sealing != nil: // the second would hold up a handover for ever
+	case b.role == wire.Copying && !b.urgent, b.sealing != nil: // one that owes a seal would hold up a handover for ever
 		h.giveUp(b, wire.Full, now)
 	default: // it displaces nothing until it is current
 		b.shelved, h.memory.spares = true, append(h.memory.spares, b)

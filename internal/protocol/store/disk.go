@@ -79,7 +79,7 @@ func (s *Store) Writing(now clock.Time) bool { return s.writing > 0 && now-s.wro
 func (s *Store) Behind(now clock.Time) bool { return s.writing > 0 && !s.Writing(now) }
 
 func (s *Store) queueWrite(c *Chunk, now clock.Time) {
-	if s.config.Disk == nil || c.fetchers > 0 && c.expires == 0 { // the second is about to be used up
+	if s.config.Disk == nil || c.fetchers > 0 && c.expires == 0 { // a fetched chunk with no name is about to be freed
 		return
 	}
 	s.unwritten = append(s.unwritten, c)
