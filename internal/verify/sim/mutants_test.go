@@ -192,6 +192,18 @@ var policyMutants = []struct {
 	{"short prompts' part", "TestShortPromptsPassOverdueLongOnes", []patch{
 		{"policy/schedule/prompts.go", " && l.owed <= 0", ""},
 	}},
+	{"patience of long prompts", "TestShortPromptsPassOverdueLongOnes", []patch{
+		{"policy/placement/admission.go", "longPatience = 2", "longPatience = 0"},
+	}},
+	{"prompts in order in an overload", "TestLongPromptsKeepTheirShareOfAnOverload", []patch{
+		{"policy/schedule/prompts.go", "s.backlog.pressure()", "0"},
+	}},
+	{"standing queue", "TestLongPromptsKeepTheirShareOfAnOverload", []patch{
+		{"policy/schedule/backlog.go", "goal = l.waits[0]", "goal = 0"},
+	}},
+	{"crowded machines", "TestNewcomerIsNotRushed", []patch{
+		{"policy/placement/route.go", "max(drained(h, r.Backlog, now), crowding)", "drained(h, r.Backlog, now)"},
+	}},
 	{"spare memory", "TestOverloadLeavesMemoryForALostMachine", []patch{
 		{"policy/placement/admission.go", "spareMemory = 0.1", "spareMemory = 0.0"},
 	}},
