@@ -21,10 +21,9 @@ const (
 	spareMemory = 0.1
 	// A round is one token of every generation. It may take as long as a token does on an idle
 	// pipeline, within these bounds, and a holder runs minLive if that is within the upper one.
+	// A standing queue, of tokens or for a core, is never held against a holder below minRound.
 	minRound, maxRound = 25 * time.Millisecond, time.Second
 	minLive            = 32
-	// minLag is the standing queue, of tokens or for a core, that is never held against a holder.
-	minLag = 25 * time.Millisecond
 	// maxExposed is the rebuild time that the holder's death may put on each peer.
 	maxExposed = 2500 * time.Millisecond
 )
@@ -128,7 +127,7 @@ func (f *Fleet) unmeasuredWait(h *Holder, positions int) time.Duration {
 // running streams would slow down.
 func (f *Fleet) admits(h *Holder, request *Request, positions int, now clock.Time) *limit {
 	r, leeway := &h.Report, request.Leeway
-	lag := stretched(2*r.Call+max(f.idleInterval(h)/time.Duration(2*f.spec.Stages), minLag), leeway)
+	lag := stretched(2*r.Call+max(f.idleInterval(h)/time.Duration(2*f.spec.Stages), minRound), leeway)
 	spare := times(r.Memory, spareMemory*request.blame())
 	peers := min(len(f.columns[h.Stage])-1, maxPartners)
 	switch {

@@ -22,7 +22,6 @@ const (
 	// A stage that the home lacks is borrowed from another replica, so its tokens travel outside full batches.
 	// That costs about borrowTime of CPU for each token, against stepTime in a batch.
 	borrowTime, stepTime = 40 * time.Microsecond, 8 * time.Microsecond
-	minBorrowCost        = 0.2
 	// A backlog beyond freeBacklog adds 1 for each backlogUnit. Both grow with the fleet's usual backlog,
 	// or random differences on a busy fleet would scatter every gateway over all of it.
 	freeBacklog = 100 * time.Millisecond
@@ -95,7 +94,7 @@ func (f *Fleet) Route(route []*Holder, request *Request, now clock.Time) (*Repli
 			}
 			score += f.score(h, r.crowding, now) - ownPreference*float64(h.Link.Running())/float64(Live(h)+1)
 			if h.Replica != r.Number {
-				score += max(float64(borrowTime)/float64(stepTime+h.Report.Position), minBorrowCost)
+				score += float64(borrowTime) / float64(stepTime+h.Report.Position)
 			}
 			if Live(h) > 0 {
 				score += guestCost * max(1-float64(guestShare*h.Link.Running())/float64(Live(h)), 0)
