@@ -17,6 +17,8 @@ const (
 	interval = 50 * time.Millisecond
 	// Round trips may queue for between minTarget and maxTarget, which is well within a permit.
 	minTarget, maxTarget = 3 * time.Millisecond, 20 * time.Millisecond
+	// Single round trips often wait for a core. A queue counts only if more than three in four of them meet it.
+	quorum = 4
 	// These are in bytes a second. A rate that is not used goes back to restingRate.
 	minRate, restingRate = 2 << 20, 8 << 20
 )
@@ -60,7 +62,7 @@ func (r *Rate) Observe(queueing, exposed time.Duration, now clock.Time) {
 	}
 }
 
-// adjust ends an interval. Single round trips often wait for a core, so only a queue that nearly all meet counts.
+// adjust ends an interval.
 func (r *Rate) adjust(now clock.Time) {
 	elapsed, rate := now-r.since, r.BytesPerSecond()
 	if elapsed < interval {
@@ -68,8 +70,9 @@ func (r *Rate) adjust(now clock.Time) {
 	}
 	used := float64(max(r.spent[Sending], r.spent[Receiving], r.spent[Loading])) / elapsed.Seconds()
 	switch {
-	case 4*r.late > 3*r.samples:
+	case r.samples >= quorum && r.late*quorum > r.samples*(quorum-1):
 		rate *= 0.75
+	case r.samples > 0 && r.late == r.samples: // too few to tell
 	case used > rate/2:
 		rate *= 1.1
 	default: // calm says nothing of a rate that was not used, so a burst has to earn its own
@@ -77,7 +80,10 @@ func (r *Rate) adjust(now clock.Time) {
 	}
 	// Twice what the engine produces keeps up with a prompt and catches up as well, so more is worth no delay.
 	rate = min(rate, 2*r.Produced)
-	r.bytesPerSecond, r.since, r.spent, r.samples, r.late = rate, now, [lanes]int{}, 0, 0
+	r.bytesPerSecond, r.since, r.spent = rate, now, [lanes]int{}
+	if r.samples >= quorum {
+		r.samples, r.late = 0, 0
+	}
 }
 
 // FreeAt is when a lane's next piece may start.

@@ -96,6 +96,9 @@ func (f *Fleet) Route(route []*Holder, request *Request, now clock.Time) (*Repli
 			if h.Replica != r.Number {
 				score += float64(borrowTime) / float64(stepTime+h.Report.Position)
 			}
+			if own := r.At(stage); own != nil && own != h { // a whole replica with room is better than going round a full stage
+				score += float64(len(route))
+			}
 			if Live(h) > 0 {
 				score += guestCost * max(1-float64(guestShare*h.Link.Running())/float64(Live(h)), 0)
 			}

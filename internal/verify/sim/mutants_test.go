@@ -151,7 +151,7 @@ var policyMutants = []struct {
 		{"policy/pace/rate.go", "{ return r.freeAt[lane] }", "{ return 0 }"},
 	}},
 	{"delay feedback", "TestCopiesLeaveTheCableToTokens", []patch{
-		{"policy/pace/rate.go", "4*r.late > 3*r.samples", "false"},
+		{"policy/pace/rate.go", "r.late++", ""},
 	}},
 	{"flight", "TestFailingMachineIsLeftWithoutCopying", []patch{
 		{"policy/steer/tend.go", "!p.holder.Leaving && p.needsNoCopy()", "false"},
