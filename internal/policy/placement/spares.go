@@ -133,7 +133,7 @@ func (f *Fleet) Heir(need Need, now clock.Time) *Holder {
 			continue
 		}
 		// Prompts make way for rebuilds, and tokens do not.
-		score := drained(h, h.Report.Rebuilds, now) + max(f.orphansUntil[h]-now, 0) + timeFor(h, Live(h))
+		score := RebuildWait(h, now) + max(f.orphansUntil[h]-now, 0) + timeFor(h, Live(h))
 		score += 2 * tier * time.Duration(h.Verdict)
 		if f.Replica(h) != need.Backup {
 			score += time.Duration(f.random.Float64() * float64(own))
@@ -150,6 +150,9 @@ func (f *Fleet) Heir(need Need, now clock.Time) *Holder {
 	}
 	return best
 }
+
+// RebuildWait is how long a new rebuild would wait at a holder.
+func RebuildWait(h *Holder, now clock.Time) time.Duration { return drained(h, h.Report.Rebuilds, now) }
 
 // ChargeRebuild is Charge for an orphan of some holder.
 func (f *Fleet) ChargeRebuild(h *Holder, need Need, now clock.Time) {

@@ -114,6 +114,8 @@ func (s *Gateway) Tick(now clock.Time) {
 	if due {
 		s.tendSome(now)
 	}
+	// The longest orphans choose their heirs first, so that the short ones can even the rest out.
+	slices.SortStableFunc(s.changed, func(a, b *owner.Generation) int { return b.Length() - a.Length() })
 	for i := 0; i < len(s.changed); i++ { //nolint:intrange // tending one may add to the list
 		g := s.changed[i]
 		planOf(g).changed = false

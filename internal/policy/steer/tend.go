@@ -72,7 +72,10 @@ func (s *Gateway) tendStage(p *place) {
 		s.moveWithoutCopy(p)
 	case verdict == health.Slow || verdict == health.Draining:
 		s.drain(p)
-	case !p.plan.onTrial(p.stage):
+	case p.plan.onTrial(p.stage):
+	case p.awaitsRebuild():
+		s.raceRebuild(p)
+	default:
 		s.reconcileHealthy(p)
 	}
 }
@@ -90,7 +93,7 @@ func (s *Gateway) worthKeeping(p *place, spare *owner.Binding) bool {
 	case !p.current.Serving() || p.holder.Verdict >= health.Suspect:
 		return !s.health.Stuck(h) || !s.health.HasPeer(h) // it is all that there is
 	case spare.Role() == wire.Rebuilding && p.holder.Verdict == health.Serving:
-		return false // the alarm was false
+		return p.current.Unproven() && h.Verdict == health.Serving // or else the alarm was false, or the race is lost
 	case spare.Role() == wire.Copying && spare.Ready() && p.holder.Verdict == health.Isolated:
 		return h.Verdict == health.Serving || h.Verdict == health.Suspect
 	case (spare.Role() == wire.Copying || p.stage > 0) && s.health.Dead(source, h, p.now):

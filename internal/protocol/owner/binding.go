@@ -94,6 +94,9 @@ func (b *Binding) Fenced() bool { return b.phase >= yielded }
 // Lost reports whether nothing more can be had from the binding.
 func (b *Binding) Lost() bool { return b.phase == lost }
 
+// Unproven reports whether a current binding has taken over, and no position has gone round since.
+func (b *Binding) Unproven() bool { return b.resume > 0 && b.resume >= b.generation.in.Cursor }
+
 // LeftAt is when the binding was asked to hand back, or when it did.
 func (b *Binding) LeftAt() clock.Time { return b.leftAt }
 

@@ -1,0 +1,37 @@
+package steer
+
+import (
+	"time"
+
+	"fernhollow.example/baton/internal/policy/health"
+	"fernhollow.example/baton/internal/policy/placement"
+	"fernhollow.example/baton/internal/protocol/owner"
+	"fernhollow.example/baton/internal/protocol/wire"
+)
+
+// This file has survivors share the rebuilds of a large loss.
+
+// awaitsRebuild reports whether a stream has waited a round for an heir that has more rebuilds to do.
+func (p *place) awaitsRebuild() bool {
+	return p.current.Unproven() && !p.g.Fresh() && p.holder.Report.Rebuilds > 0 && p.now-p.g.ProgressAt() > 2*roundTime
+}
+
+// raceRebuild has an idler peer rebuild the stage too. A rebuild runs no step, so two at once are
+// harmless, and whichever is ready first goes on.
+func (s *Gateway) raceRebuild(p *place) {
+	if spare := p.spare(); spare != nil && spare.Role() == wire.Rebuilding {
+		if spare.Ready() {
+			s.HandOver(p.g, p.stage, "a peer rebuilt it sooner", true, p.now)
+		}
+		return
+	}
+	need := s.need(p)
+	need.Positions, need.Backup = p.g.Length(), nil
+	own := time.Duration(need.Positions) * p.holder.Report.Bulk
+	h := s.fleet.Heir(need, p.now)
+	if h != nil && h.Verdict == health.Serving && placement.RebuildWait(h, p.now)+own+roundTime < p.holder.Report.Rebuilds {
+		s.DropSpare(p.g, p.stage, p.now)
+		s.fleet.ChargeRebuild(h, need, p.now)
+		s.AddSpare(p.g, p.stage, peerOf(h), owner.Spare{}, p.now)
+	}
+}
