@@ -133,7 +133,7 @@ func (f *Fleet) Heir(need Need, now clock.Time) *Holder {
 			continue
 		}
 		// Prompts make way for rebuilds, and tokens do not.
-		score := RebuildWait(h, now) + max(f.orphansUntil[h]-now, 0) + timeFor(h, Live(h))
+		score := f.RebuildWait(h, now) + max(f.orphansUntil[h]-now, 0) + timeFor(h, Live(h))
 		score += 2 * tier * time.Duration(h.Verdict)
 		if f.Replica(h) != need.Backup {
 			score += time.Duration(f.random.Float64() * float64(own))
@@ -151,8 +151,16 @@ func (f *Fleet) Heir(need Need, now clock.Time) *Holder {
 	return best
 }
 
-// RebuildWait is how long a new rebuild would wait at a holder.
-func RebuildWait(h *Holder, now clock.Time) time.Duration { return drained(h, h.Report.Rebuilds, now) }
+// RebuildWait is how long a holder will take for its rebuilds. They may have to share cores with its neighbours'.
+func (f *Fleet) RebuildWait(h *Holder, now clock.Time) time.Duration {
+	var shared time.Duration
+	if f.machines && h.Report.Cores > 0 {
+		for _, neighbour := range h.Neighbours() {
+			shared += drained(neighbour, neighbour.Report.Rebuilds, now) / time.Duration(h.Report.Cores)
+		}
+	}
+	return max(drained(h, h.Report.Rebuilds, now), shared)
+}
 
 // ChargeRebuild is Charge for an orphan of some holder.
 func (f *Fleet) ChargeRebuild(h *Holder, need Need, now clock.Time) {

@@ -4,19 +4,21 @@ import (
 	"time"
 
 	"fernhollow.example/baton/internal/policy/health"
-	"fernhollow.example/baton/internal/policy/placement"
 	"fernhollow.example/baton/internal/protocol/owner"
 	"fernhollow.example/baton/internal/protocol/wire"
 )
 
 // This file has survivors share the rebuilds of a large loss.
 
-// awaitsRebuild reports whether a stream has waited a round for an heir that has more rebuilds to do.
+// raceAfter is longer than a stream waits for a standby that only has a few positions to catch up on.
+const raceAfter = 400 * time.Millisecond
+
+// awaitsRebuild reports whether a stream has long waited for an heir that has more rebuilds to do.
 func (p *place) awaitsRebuild() bool {
-	return p.current.Unproven() && !p.g.Fresh() && p.holder.Report.Rebuilds > 0 && p.now-p.g.ProgressAt() > 2*roundTime
+	return p.current.Unproven() && !p.g.Fresh() && p.holder.Report.Rebuilds > 0 && p.now-p.g.ProgressAt() > raceAfter
 }
 
-// raceRebuild has an idler peer rebuild the stage too. A rebuild runs no step, so two at once are
+// raceRebuild has an idle peer rebuild the stage too. A rebuild runs no step, so two at once are
 // harmless, and whichever is ready first goes on.
 func (s *Gateway) raceRebuild(p *place) {
 	if spare := p.spare(); spare != nil && spare.Role() == wire.Rebuilding {
@@ -29,7 +31,7 @@ func (s *Gateway) raceRebuild(p *place) {
 	need.Positions, need.Backup = p.g.Length(), nil
 	own := time.Duration(need.Positions) * p.holder.Report.Bulk
 	h := s.fleet.Heir(need, p.now)
-	if h != nil && h.Verdict == health.Serving && placement.RebuildWait(h, p.now)+own+roundTime < p.holder.Report.Rebuilds {
+	if h != nil && h.Verdict == health.Serving && s.fleet.RebuildWait(h, p.now) == 0 && 2*own < s.fleet.RebuildWait(p.holder, p.now) {
 		s.DropSpare(p.g, p.stage, p.now)
 		s.fleet.ChargeRebuild(h, need, p.now)
 		s.AddSpare(p.g, p.stage, peerOf(h), owner.Spare{}, p.now)
