@@ -94,7 +94,7 @@ func (s *scheduler) Queue(b *holder.Binding, work holder.Work, now clock.Time) (
 		v := b.View()
 		s.imports.push(b, v.WorkSince+2*time.Duration(v.LoadTo*s.copyBytes)*holder.ByteTime)
 	case holder.Rebuild:
-		s.rebuilds.push(b, s.dueAt(new(b.View())))
+		s.rebuilds.push(b, s.rebuildOrder(new(b.View())))
 	default:
 		s.queuePrompt(b, now)
 	}
@@ -249,4 +249,14 @@ func (s *scheduler) Finished(took time.Duration, failed bool, now clock.Time) {
 		s.resize()
 		s.tellOfBurst(now)
 	}
+}
+
+// rebuildOrder puts first what takes only a moment, as a standby's last positions do. Of the rest the
+// longest goes first, since it would otherwise set the worst wait, and idle peers can take the short ones.
+func (s *scheduler) rebuildOrder(v *holder.View) clock.Time {
+	own := time.Duration(v.Target-max(v.WorkFrom, v.LoadTo)) * s.sizes.bulk
+	if own <= maxSliceTime {
+		return own
+	}
+	return clock.Never - own
 }
