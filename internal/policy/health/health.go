@@ -85,6 +85,8 @@ type domain struct {
 	asked, troubled bool
 	troubledUntil   clock.Time
 	queuedAt        clock.Time // since when its reports have been gathered to see whether it is starved, or 0
+	lost            bool       // see probation.go
+	probationUntil  clock.Time
 	unrenewedAt     clock.Time
 	evidence        evidence
 	// It was last blamed for dead links at blamedAt, and most of them were dead at cutAt.
@@ -165,6 +167,7 @@ func (d *Detector) Set(holders []*Holder) {
 		h.domain.holders = append(h.domain.holders, h)
 		d.byInstance[h.Instance], d.byStage[h.Stage] = h, append(d.byStage[h.Stage], h)
 	}
+	d.rememberLost(before)
 }
 
 // Heard takes a report.
@@ -189,6 +192,9 @@ func (d *Detector) Heard(h *Holder, report *wire.Report, now clock.Time) {
 func (d *Detector) Judge(now clock.Time) (late bool) {
 	for _, h := range d.holders {
 		late = d.watch(h, now) || late
+	}
+	for _, m := range d.domains {
+		d.watchReturn(m, now)
 	}
 	d.countTrouble(now)
 	d.judgeLinks(now)

@@ -156,6 +156,15 @@ var policyMutants = []struct {
 	{"flight", "TestFailingMachineIsLeftWithoutCopying", []patch{
 		{"policy/steer/tend.go", "!p.holder.Leaving && p.needsNoCopy()", "false"},
 	}},
+	{"probation", "TestMachineThatReturnsShakyGetsNoWork", []patch{
+		{"policy/health/health.go", "d.rememberLost(before)", ""},
+	}},
+	{"longest rebuild first", "TestSurvivorsShareALargeLoss", []patch{
+		{"policy/schedule/schedule.go", "return clock.Never - own", "return own"},
+	}},
+	{"raced rebuilds", "TestSurvivorsShareALargeLoss", []patch{
+		{"policy/steer/tend.go", "case p.awaitsRebuild():", "case false:"},
+	}},
 	{"order of copies", "TestLongestRebuildIsCopiedFirst", []patch{
 		{"policy/schedule/transfers.go", "uint8(bits.Len32(uint32(v.Behind)))", "0"},
 	}},
