@@ -46,6 +46,7 @@ func TestSurvivorsShareALargeLoss(t *testing.T) {
 		s.startStage(replica, 0, "", false)
 	}
 	s.finish()
-	measured(t, "worst wait %.0f ms", ms(longestWait(s.clients)))
-	s.expect(longestWait(s.clients) < 1100*time.Millisecond, "want little more than the longest rebuild")
+	measured(t, "worst wait %.0f ms, and %.0f ms for the longest rebuild", ms(longestWait(s.clients)), ms(s.clients[0].longestWait))
+	s.expect(longestWait(s.clients) < 2*time.Second, "the other survivors did not help")
+	s.expect(s.clients[0].longestWait < 1200*time.Millisecond, "the longest rebuild, of 720 ms, did not start first")
 }

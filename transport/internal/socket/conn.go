@@ -17,8 +17,8 @@ import (
 )
 
 // minRetransmit replaces TCP's 200 ms, which is longer than a permit. Most frames travel alone, so only
-// that timer can repair their loss.
-const minRetransmit = 20 * time.Millisecond
+// that timer can repair their loss. At 20 ms it fired on every stall of a busy machine, which doubled the p99 wait.
+const minRetransmit = 60 * time.Millisecond
 
 // conn is a data connection.
 type conn struct {
