@@ -31,9 +31,7 @@ func (d *Detector) watchReturn(m *domain, now clock.Time) {
 	if now >= m.probationUntil {
 		return
 	}
-	for _, h := range m.holders {
-		h.slowUntil = max(h.slowUntil, m.probationUntil)
-	}
+	d.markSlow(m.probationUntil-now, now, m.holders...)
 	if now-m.heardAt > ReportEvery(d.config.Permit) {
 		d.poll(now, m.holders[0])
 	}

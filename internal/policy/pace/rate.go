@@ -71,7 +71,7 @@ func (r *Rate) adjust(now clock.Time) {
 	used := float64(max(r.spent[Sending], r.spent[Receiving], r.spent[Loading])) / elapsed.Seconds()
 	switch {
 	case r.samples >= quorum && r.late*quorum > r.samples*(quorum-1):
-		rate *= 0.75
+		rate /= 2
 	case r.samples > 0 && r.late == r.samples: // too few to tell
 	case used > rate/2:
 		rate *= 1.1

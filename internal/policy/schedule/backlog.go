@@ -93,8 +93,10 @@ func (s *scheduler) weigh(now clock.Time) {
 				l.prompts++
 				bySize[wire.PromptSize(s.ownTime(&v))] += work
 			} else {
-				bySize[0] += work // every prompt waits for a rebuild
-				l.rebuilds += time.Duration(waiting) * s.sizes.bulk
+				bySize[0] += work        // every prompt waits for a rebuild
+				if v.Cursor > v.Length { // or else it waits for an earlier stage
+					l.rebuilds += time.Duration(waiting) * s.sizes.bulk
+				}
 			}
 		}
 		if v.Role == wire.Current {

@@ -15,10 +15,14 @@ const raceAfter = 400 * time.Millisecond
 
 // awaitsRebuild reports whether a stream has long waited for an heir that has more rebuilds to do.
 func (p *place) awaitsRebuild() bool {
-	return p.current.Unproven() && !p.g.Fresh() && p.holder.Report.Rebuilds > 0 && p.now-p.g.ProgressAt() > raceAfter
+	return queued(p.current) && !p.g.Fresh() && p.now-p.g.ProgressAt() > raceAfter
 }
 
-// raceRebuild has an idle peer rebuild the stage too. A rebuild runs no step, so two at once are
+func queued(b *owner.Binding) bool {
+	return b.Unproven() && holderOf(b.Peer()).Report.Rebuilds > 0
+}
+
+// raceRebuild has a much idler peer rebuild the stage too. A rebuild runs no step, so two at once are
 // harmless, and whichever is ready first goes on.
 func (s *Gateway) raceRebuild(p *place) {
 	if spare := p.spare(); spare != nil && spare.Role() == wire.Rebuilding {
@@ -27,11 +31,14 @@ func (s *Gateway) raceRebuild(p *place) {
 		}
 		return
 	}
+	if p.stage > 0 && queued(p.g.Current(p.stage-1)) {
+		return // a peer would wait for the same inputs
+	}
 	need := s.need(p)
 	need.Positions, need.Backup = p.g.Length(), nil
 	own := time.Duration(need.Positions) * p.holder.Report.Bulk
 	h := s.fleet.Heir(need, p.now)
-	if h != nil && h.Verdict == health.Serving && s.fleet.RebuildWait(h, p.now) == 0 && 2*own < s.fleet.RebuildWait(p.holder, p.now) {
+	if h != nil && h.Verdict == health.Serving && 2*(s.fleet.RebuildWait(h, p.now)+own) < s.fleet.RebuildWait(p.holder, p.now) {
 		s.DropSpare(p.g, p.stage, p.now)
 		s.fleet.ChargeRebuild(h, need, p.now)
 		s.AddSpare(p.g, p.stage, peerOf(h), owner.Spare{}, p.now)

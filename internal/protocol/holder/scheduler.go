@@ -76,6 +76,7 @@ type Binding = binding
 
 // View is a binding as a scheduler sees it. Its fields are those of the binding.
 type View struct {
+	Cursor                        int
 	Role                          wire.Role
 	Length, Known, Resume, Target int
 	WorkFrom, LoadTo, Copied      int
@@ -88,7 +89,7 @@ type View struct {
 // View returns the binding's present state.
 func (b *binding) View() View {
 	return View{
-		Role: b.role, Length: b.log.Len(), Known: b.known, Resume: b.resume, Target: b.target,
+		Role: b.role, Cursor: b.in.Cursor, Length: b.log.Len(), Known: b.known, Resume: b.resume, Target: b.target,
 		WorkFrom: b.workFrom, LoadTo: b.loadTo, Copied: b.copied, WorkSince: b.workSince, QueuedAt: b.queuedAt, Trial: b.trial,
 		Retired: b.owner == nil, Urgent: b.urgent, PacedLoad: b.pacedLoad, PutOff: b.putOff,
 	}

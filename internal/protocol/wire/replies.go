@@ -23,7 +23,7 @@ type Report struct {
 	Costs
 	// Backlog is the time that the waiting prompts and rebuilds will take.
 	Backlog time.Duration
-	// Rebuilds is the model's time for the rebuilds among them, and Busy that for the positions of a recent second.
+	// Rebuilds is the model's time for those rebuilds that could run now, and Busy that for the positions of a recent second.
 	Rebuilds, Busy time.Duration
 	// Waits is how much of that a new prompt could not pass, by its PromptSize.
 	Waits [PromptSizes]time.Duration
