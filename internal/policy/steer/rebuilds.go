@@ -22,7 +22,7 @@ func queued(b *owner.Binding) bool {
 	return b.Unproven() && holderOf(b.Peer()).Report.Rebuilds > 0
 }
 
-// raceRebuild has a much idler peer rebuild the stage too. A rebuild runs no step, so two at once are
+// raceRebuild has an idle peer rebuild the stage too. A rebuild runs no step, so two at once are
 // harmless, and whichever is ready first goes on.
 func (s *Gateway) raceRebuild(p *place) {
 	if spare := p.spare(); spare != nil && spare.Role() == wire.Rebuilding {
@@ -38,7 +38,7 @@ func (s *Gateway) raceRebuild(p *place) {
 	need.Positions, need.Backup = p.g.Length(), nil
 	own := time.Duration(need.Positions) * p.holder.Report.Bulk
 	h := s.fleet.Heir(need, p.now)
-	if h != nil && h.Verdict == health.Serving && 2*(s.fleet.RebuildWait(h, p.now)+own) < s.fleet.RebuildWait(p.holder, p.now) {
+	if h != nil && h.Verdict == health.Serving && s.fleet.RebuildWait(h, p.now) == 0 && 2*own < s.fleet.RebuildWait(p.holder, p.now) {
 		s.DropSpare(p.g, p.stage, p.now)
 		s.fleet.ChargeRebuild(h, need, p.now)
 		s.AddSpare(p.g, p.stage, peerOf(h), owner.Spare{}, p.now)
