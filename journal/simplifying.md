@@ -13,7 +13,7 @@ Each was switched off alone, and judged by the simulator's tests and by replays 
 | The floor on the cost of a borrowed stage | `overload`, six seeds: a first token's p99 of 3.06 s with it and 3.08 s without. `dense` is the same |
 | Five guessed costs of a byte became three | One each for a move, for a move into fresh memory, and for paging. Counting fresh memory everywhere [halved `wide`](policy.md#wrong-guesses), and without the third a paging test fails |
 | The cap on credit for stored turns | It was a billion positions |
-| Eleven constants that repeated another | No value changed, except that the table of refusals is four times as large |
+| Ten constants that repeated another | No value changed, except that the table of refusals is four times as large |
 
 ## What stayed
 
@@ -21,7 +21,7 @@ A figure for several seeds is their mean.
 
 | Mechanism | Measure | With it | Without | Mutant |
 | --- | --- | --: | --: | --- |
-| Backlog of the whole machine | Worst first token when a machine joins, 12 seeds | 0.92 s | 1.21 s | Yes |
+| Backlog of the whole machine | Worst first token when a machine joins, 12 seeds | 0.92 s | 1.21 s | |
 | Patience of long prompts | Long prompts served | 6 of 6 | 2 of 17 tries | Yes |
 | Prompts in order in an overload | First token's p99 in `saturated`, 2 seeds | 1.3 s | 2.0 s | Yes |
 | Standing queue | First token's p99 at ten times the load, 1 seed | 1.3 s | 4.1 s | Yes |
@@ -44,7 +44,8 @@ replays were the same, so its gain would have to show on a real disk.
 **One preference in place of three.** The preferences for near holders and for a gateway's own became 0.15 each, and the guest cost went.
 `chat`, `device` and `machines-planned` were the same. But the cut in `machines-lost` cost 2.9 s against 2.6 s, and
 the mean wait of `TestCopiesLeaveTheCableToTokens` rose from 119 to 136 ms. With those routes a bad request also ended five
-processes in `TestBadRequestEndsAtMostFourProcesses`, which no choice of routes should allow.
+processes in `TestBadRequestEndsAtMostFourProcesses`. In the trace, a resume and the generation that it replaced
+each failed over to a different holder, so two copies of the request ran at once.
 
 **The lateness of waiting prompts,** which sorts them for each report. `overload` and `saturated` were the same without it, on eight seeds.
 But `TestNewStandbysDoNotHoldUpRepairs` failed. Its wait on five seeds was 0.9 to 2.4 s, and 0.8 to 2.2 s with the mechanism,

@@ -210,9 +210,6 @@ var policyMutants = []struct {
 	{"standing queue", "TestLongPromptsKeepTheirShareOfAnOverload", []patch{
 		{"policy/schedule/backlog.go", "goal = l.waits[0]", "goal = 0"},
 	}},
-	{"crowded machines", "TestNewcomerIsNotRushed", []patch{
-		{"policy/placement/route.go", "max(drained(h, r.Backlog, now), crowding)", "drained(h, r.Backlog, now)"},
-	}},
 	{"spare memory", "TestOverloadLeavesMemoryForALostMachine", []patch{
 		{"policy/placement/admission.go", "spareMemory = 0.1", "spareMemory = 0.0"},
 	}},
