@@ -8,7 +8,7 @@ rules, so no change of policy was safe to try, and under the loss of a machine t
 ## What was built
 
 The owner keeps the promises and offers a few verbs: add a spare, drop it, load it, hand over, revoke. Four packages
-call those: `health` (one verdict for each holder), `pace` (one budget), `placement` and `steer`. `steer.tend` looks
+call those: `health` (one verdict for each holder), `pace` (one budget), `placement` and `steer`. `steer.reconcile` looks
 only at a generation's present state, so no event has to start or end a mode. The simulator calls the verbs at random,
 and no safety promise breaks. [Each mechanism's gain](mechanisms.md) has its own page.
 

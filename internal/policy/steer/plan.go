@@ -76,7 +76,7 @@ func movable(g *owner.Generation, from *health.Holder) bool {
 	return time.Duration(g.Length())*from.Report.Bulk < maxMovedRebuild
 }
 
-// rehome gives a generation a new home if its own is gone or crowded. tend then moves it there.
+// rehome gives a generation a new home if its own is gone or crowded. reconcile then moves it there.
 func (s *Gateway) rehome(g *owner.Generation, now clock.Time) {
 	if !g.Routed() {
 		return

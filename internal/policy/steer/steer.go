@@ -112,14 +112,14 @@ func (s *Gateway) Tick(now clock.Time) {
 	}
 	s.Owner.Tick(now)
 	if due {
-		s.tendSome(now)
+		s.reconcileSome(now)
 	}
 	// The longest orphans choose their heirs first, so that the short ones can even the rest out.
 	slices.SortStableFunc(s.changed, func(a, b *owner.Generation) int { return b.Length() - a.Length() })
-	for i := 0; i < len(s.changed); i++ { //nolint:intrange // tending one may add to the list
+	for i := 0; i < len(s.changed); i++ { //nolint:intrange // reconciling one may add to the list
 		g := s.changed[i]
 		planOf(g).changed = false
-		s.tend(g, now)
+		s.reconcile(g, now)
 	}
 	clear(s.changed)
 	s.changed = s.changed[:0]
@@ -168,9 +168,9 @@ func (s *Gateway) follow(l *listing, now clock.Time) {
 		l.advisedAt = h.HeardAt
 		s.advise(l, now)
 	}
-	// While an answer is late the gateway looks far more often than it could tend all this work.
-	if seen := (standing{h.Verdict, p.Revoked(), s.health.Trusted()}); seen != l.standing || now-l.tendedAt >= tickEvery {
-		l.standing, l.tendedAt = seen, now
+	// While an answer is late the gateway looks far more often than it could reconcile all this work.
+	if seen := (standing{h.Verdict, p.Revoked(), s.health.Trusted()}); seen != l.standing || now-l.reconciledAt >= tickEvery {
+		l.standing, l.reconciledAt = seen, now
 		for _, b := range p.Bindings() {
 			s.noteChange(b.Generation())
 		}
@@ -194,13 +194,13 @@ func (s *Gateway) advise(l *listing, now clock.Time) {
 	}
 }
 
-// tendSome keeps the round up with the clock.
-func (s *Gateway) tendSome(now clock.Time) {
+// reconcileSome visits the generations that are due, so that each round is spread over owner.RoundTime.
+func (s *Gateway) reconcileSome(now clock.Time) {
 	r := &s.round
 	for due := int(int64(s.Live()) * int64(min(now-r.began+tickEvery, owner.RoundTime)) / int64(owner.RoundTime)); r.next < min(due, s.Live()); r.next++ {
 		g := s.Generation(r.next)
 		s.rehome(g, now)
-		s.tend(g, now)
+		s.reconcile(g, now)
 		if s.isExposed(g) {
 			r.exposed++
 		}

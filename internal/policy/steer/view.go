@@ -26,13 +26,13 @@ type view struct {
 // listing is one stage process: the owner's promises to it, and the policy's opinion of it.
 type listing struct {
 	health.Holder
-	peer      owner.Peer
-	names     int
-	allowance int // see placement.Fleet.Allowance
-	advisedAt clock.Time
-	listedAt  clock.Time
-	standing  standing // when its work was last tended, at tendedAt
-	tendedAt  clock.Time
+	peer         owner.Peer
+	names        int
+	allowance    int // see placement.Fleet.Allowance
+	advisedAt    clock.Time
+	listedAt     clock.Time
+	standing     standing // when its work was last reconciled, at reconciledAt
+	reconciledAt clock.Time
 }
 
 func listingOf(p *owner.Peer) *listing {

@@ -264,7 +264,7 @@ func (h *Holder) Tick(now clock.Time) {
 	h.tickedAt = now
 	h.releaseDue(now)
 	h.congested.Retry(h.pump)
-	h.tendOwners(now)
+	h.sendDueReports(now)
 	if now-h.checkedAt >= checkEvery {
 		h.checkedAt = now
 		h.freeOutlived(now)

@@ -83,7 +83,7 @@ func (h *Holder) reportToAll(now clock.Time) {
 	}
 }
 
-func (h *Holder) tendOwners(now clock.Time) {
+func (h *Holder) sendDueReports(now clock.Time) {
 	// A report that is nearly due goes now, which saves a wake-up.
 	early := h.reports.latestEvery / 8
 	if now+early < h.reports.next {

@@ -154,7 +154,7 @@ var policyMutants = []struct {
 		{"policy/pace/rate.go", "r.late++", ""},
 	}},
 	{"flight", "TestFailingMachineIsLeftWithoutCopying", []patch{
-		{"policy/steer/tend.go", "!p.holder.Leaving && p.needsNoCopy()", "false"},
+		{"policy/steer/reconcile.go", "!p.holder.Leaving && p.needsNoCopy()", "false"},
 	}},
 	{"probation", "TestMachineThatReturnsShakyGetsNoWork", []patch{
 		{"policy/health/health.go", "d.rememberLost(before)", ""},
@@ -163,7 +163,7 @@ var policyMutants = []struct {
 		{"policy/schedule/schedule.go", "return clock.Never - own", "return own"},
 	}},
 	{"raced rebuilds", "TestSurvivorsShareALargeLoss", []patch{
-		{"policy/steer/tend.go", "case p.awaitsRebuild():", "case false:"},
+		{"policy/steer/reconcile.go", "case p.awaitsRebuild():", "case false:"},
 	}},
 	{"order of copies", "TestLongestRebuildIsCopiedFirst", []patch{
 		{"policy/schedule/transfers.go", "uint8(bits.Len32(uint32(v.Behind)))", "0"},
@@ -238,7 +238,7 @@ var policyMutants = []struct {
 		{"policy/health/strikes.go", "return s.Call != 0 ||", "return true ||"},
 	}},
 	{"leaving a stuck holder", "TestSlowCallIsWaitedForWhileOthersMove", []patch{
-		{"policy/steer/tend.go", "case verdict == health.Broken && s.health.Stuck(p.holder):", "case false:"},
+		{"policy/steer/reconcile.go", "case verdict == health.Broken && s.health.Stuck(p.holder):", "case false:"},
 	}},
 }
 

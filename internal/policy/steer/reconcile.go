@@ -31,19 +31,19 @@ type place struct {
 
 func (p *place) spare() *owner.Binding { return p.g.Spare(p.stage) }
 
-func (s *Gateway) tend(g *owner.Generation, now clock.Time) {
+func (s *Gateway) reconcile(g *owner.Generation, now clock.Time) {
 	s.dropPassedStrikes(planOf(g), g.Length(), now)
 	if !g.Routed() && !g.Ended() {
 		s.relaunch(g, now)
 	}
-	// Backwards, as repairs go.
+	// The last stage first, since a repair needs to know what its reader has.
 	for stage := s.config.Spec.Stages - 1; stage >= 0 && g.Routed(); stage-- {
 		current := g.Current(stage)
-		s.tendStage(&place{g: g, plan: planOf(g), stage: stage, current: current, holder: holderOf(current.Peer()), now: now})
+		s.reconcileStage(&place{g: g, plan: planOf(g), stage: stage, current: current, holder: holderOf(current.Peer()), now: now})
 	}
 }
 
-func (s *Gateway) tendStage(p *place) {
+func (s *Gateway) reconcileStage(p *place) {
 	if spare := p.spare(); spare != nil && !s.worthKeeping(p, spare) {
 		s.DropSpare(p.g, p.stage, p.now)
 	}
@@ -65,7 +65,8 @@ func (s *Gateway) tendStage(p *place) {
 			s.HandOver(p.g, p.stage, p.holder.Reason, true, p.now)
 		}
 	case s.cutOff(p):
-		if s.prepareHeir(p, true); p.spare() != nil {
+		s.prepareHeir(p, true)
+		if p.spare() != nil {
 			s.HandOver(p.g, p.stage, deadLink, true, p.now)
 		}
 	case (verdict == health.Slow || verdict == health.Draining) && !p.holder.Leaving && p.needsNoCopy():
