@@ -3,8 +3,17 @@
 The goal was half of the release's 198 constants in policy, owner, holder and store, and fewer lines in
 `internal/policy` and `internal/protocol`. It was missed. Nearly every mechanism that was switched off cost users something.
 
-Each was switched off alone, and judged by the simulator's tests and by replays at `-scale 0.25`. Replays of `machines-planned` and
-`machines-lost` also had `-shrink 4`, and were cut short. All times are simulated, and none of this ran on real machines.
+| | Release | Before this search | After it |
+| --- | --: | --: | --: |
+| Constants | 198 | 184 | 161 |
+| Bare numbers | 165 | 163 | 148 |
+| Lines | 12,601 | 13,622 | 13,693 |
+
+The search removed 14 constants. The last column also has the new detection and other changes that arrived meanwhile.
+
+Each mechanism was switched off and judged by the simulator's tests and by replays at `-scale 0.25`. Replays of `machines-planned` and
+`machines-lost` also had `-shrink 4`, and were cut short. The rows below are from different commits, so compare only within a row.
+All times are simulated, and none of this ran on real machines.
 
 ## What went
 
@@ -47,11 +56,11 @@ the mean wait of `TestCopiesLeaveTheCableToTokens` rose from 119 to 136 ms. With
 processes in `TestBadRequestEndsAtMostFourProcesses`. In the trace, a resume and the generation that it replaced
 each failed over to a different holder, so two copies of the request ran at once.
 
-**The lateness of waiting prompts,** which sorts them for each report. `overload` and `saturated` were the same without it, on eight seeds.
+**The lateness of waiting prompts,** which sorts them for each report. `overload` and `saturated` were within 5% without it, on eight seeds.
 But `TestNewStandbysDoNotHoldUpRepairs` failed. Its wait on five seeds was 0.9 to 2.4 s, and 0.8 to 2.2 s with the mechanism,
 against a limit of 1.5 s. So this is the best candidate left, once that wait is steady.
 
 ## Found on the way
 
 At `-scale 0.25`, a kill in `dense` stalls a stream for over 10 s on three seeds of eight, and one request failed. The release stalls for 14 s on one
-seed of four. A stage's memory then holds about 20 generations. At full scale, three seeds gave 0.2, 0.4 and 3.9 s.
+seed of four. A stage's memory then holds about 20 generations. At full scale, with `-shrink 4` and the merged preferences, three seeds gave 0.2, 0.4 and 3.9 s.
