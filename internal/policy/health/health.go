@@ -209,6 +209,9 @@ func (d *Detector) Judge(now clock.Time) (late bool) {
 // decide picks the worst that is known of a holder.
 func (d *Detector) decide(h *Holder, now clock.Time) {
 	before := h.Verdict
+	if now < h.leftUntil && !d.maySpare(h, now) {
+		h.leftUntil = 0 // it is needed after all, and its work must not go back and forth
+	}
 	h.Verdict, h.Reason = d.verdict(h, now)
 	if h.Verdict == Slow && before == Serving {
 		d.config.Logger.Warn("moving work off a slow stage", "stage", h.Name, "wait_for_core", h.Report.CPUWait, "call", h.Report.RecentTime)
@@ -238,7 +241,7 @@ func (d *Detector) verdict(h *Holder, now clock.Time) (Verdict, string) {
 		return Draining, "it was draining"
 	case d.losingLease(h, now):
 		return Draining, "it cannot reach the directory"
-	case now < h.leftUntil && d.maySpare(h, now):
+	case now < h.leftUntil:
 		return Slow, "it is slow"
 	}
 	return Serving, ""

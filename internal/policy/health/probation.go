@@ -31,7 +31,11 @@ func (d *Detector) watchReturn(m *domain, now clock.Time) {
 	if now >= m.probationUntil {
 		return
 	}
-	d.markSlow(m.probationUntil-now, now, m.holders...)
+	for _, h := range m.holders {
+		if h.slowUntil < m.probationUntil {
+			d.markSlow(m.probationUntil-now, now, h)
+		}
+	}
 	if now-m.heardAt > ReportEvery(d.config.Permit) {
 		d.poll(now, m.holders[0])
 	}
