@@ -87,8 +87,7 @@ var mutants = []struct {
 		{"protocol/owner/owner.go", "m.SourceStage() >= 0", "false"},
 	}},
 	{"cursor", audit.SameTokens, []patch{
-		{"protocol/flow/flow.go", "m.From != in.Cursor || ", ""},
-		{"protocol/flow/flow.go", "had <= 0 || had >= m.Count", "true"},
+		{"protocol/flow/flow.go", "had := in.Cursor - m.From", "m.From = in.Cursor\n\thad := 0"},
 	}},
 	{"epoch check", audit.NoOldEpoch, []patch{
 		{"protocol/link/connect.go", "hello.to.Instance == t.instance && slices.Contains(t.names, hello.to.Identity)", "len(t.names) > 0"},
