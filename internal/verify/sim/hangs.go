@@ -41,16 +41,34 @@ func (h hang) until() clock.Time {
 
 // heldUpByEngines reports whether a client's stall is explained by hung calls on its own routes.
 // No healing ends such a call, and its steps may not run elsewhere meanwhile. Where memory is short, any
-// hung call counts, since its generations keep theirs at every stage.
+// hung call counts, since its generations keep theirs at every stage. So does the time before it in which
+// some stage had no holder at all, since faults that follow each other can outlast healTime.
 func (w *world) heldUpByEngines(c *client) bool {
-	var held time.Duration
-	from := c.endedAt - stallTime
-	for _, h := range w.hangs {
-		if name := h.process.name; w.memory < plenty || slices.Contains(c.holders, name) || slices.Contains(c.holders, roster.Incoming(name)) {
-			from = max(from, h.from)
-			span := max(min(h.until(), c.endedAt)-from, 0)
-			held, from = held+span, from+span
+	var hung, held time.Duration
+	for at := c.endedAt - stallTime; at < c.endedAt; at += time.Millisecond {
+		switch {
+		case slices.ContainsFunc(w.hangs, func(h hang) bool { return h.from <= at && at < h.until() && w.holdsUp(h, c) }):
+			hung += time.Millisecond
+		case w.lacksStage(at):
+			held += time.Millisecond
 		}
 	}
-	return held > stallTime-healTime
+	return hung > 0 && hung+held > stallTime-healTime
+}
+
+func (w *world) holdsUp(h hang, c *client) bool {
+	name := h.process.name
+	return w.memory < plenty || slices.Contains(c.holders, name) || slices.Contains(c.holders, roster.Incoming(name))
+}
+
+// lacksStage reports whether all processes of some stage were dead at a time.
+func (w *world) lacksStage(at clock.Time) bool {
+	for stage := range w.stages {
+		if !slices.ContainsFunc(w.processes, func(p *process) bool {
+			return p.info.Role == roster.Stage && p.info.Stage == stage && p.bornAt <= at && (!p.dead || at < p.diedAt)
+		}) {
+			return true
+		}
+	}
+	return false
 }

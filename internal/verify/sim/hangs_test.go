@@ -25,3 +25,18 @@ func TestOnlyHungEnginesOnItsRouteExcuseAStall(t *testing.T) {
 		})
 	}
 }
+
+func TestAStageWithNoHolderExcusesOnlyAStallThatAHangCompletes(t *testing.T) {
+	for _, hung := range []bool{true, false} {
+		s := newScript(t, replicas(1))
+		c := s.streaming(20)
+		last := s.at(c, 2)
+		s.after(12*time.Second, s.crash(s.at(c, 0), betweenTurns, false, false))
+		s.runFor(time.Second)
+		if last.engine.hangsNext = hung; !hung {
+			s.freeze(last, betweenTurns, false)
+		}
+		s.awaitClients()
+		s.expect(errors.Is(c.err, owner.ErrStalled) && s.heldUpByEngines(c) == hung, "it ended with %v, and excused is %v", c.err, !hung)
+	}
+}

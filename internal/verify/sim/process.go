@@ -68,6 +68,7 @@ type process struct {
 	onSettle func()
 	onTimer  func()
 	dead     bool
+	bornAt   clock.Time
 	diedAt   clock.Time
 	silent   bool // it died with its machine, so nothing tells its peers
 	paused   bool
@@ -85,7 +86,7 @@ type process struct {
 
 func (w *world) newProcess(name string, info roster.Info, address string) *process {
 	p := &process{
-		world: w, pid: len(w.processes) + 1, name: name, info: info, address: address, timerAt: clock.Never,
+		world: w, pid: len(w.processes) + 1, name: name, info: info, address: address, timerAt: clock.Never, bornAt: w.now,
 		offset: time.Minute + w.upTo(time.Hour), ppm: oneOf[int64](w.random, -maxDriftPPM, 0, maxDriftPPM),
 	}
 	p.info.Model, p.info.Protocol = roster.Fingerprint(w.spec), link.Protocol
