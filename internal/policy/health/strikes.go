@@ -150,6 +150,15 @@ func (r Record) Certain() Record {
 	return slices.DeleteFunc(slices.Clone(r), func(s strike) bool { return s.Call == 0 && !s.gone() })
 }
 
+// Verify polls the holders that are only silent or stuck. One that works again and is idle would not say so.
+func (d *Detector) Verify(r Record, now clock.Time) {
+	for _, s := range r {
+		if s.Call == 0 && !s.gone() && s.stands() {
+			d.poll(now, s.holder)
+		}
+	}
+}
+
 func (s strike) gone() bool { return s.holder == nil || s.holder.Verdict == Gone }
 
 // Barred reports whether the request may not run again: it is poisonous, or has cost all the processes that it may.

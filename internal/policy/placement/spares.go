@@ -141,7 +141,7 @@ func (f *Fleet) Heir(need Need, now clock.Time) *Holder {
 		if !fits {
 			score += 3 * tier
 		}
-		if f.machines && h.Together(need.Away) {
+		if h == need.Away || f.machines && h.Together(need.Away) {
 			score += tier / 2
 		}
 		if best == nil || score < least {

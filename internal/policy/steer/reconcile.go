@@ -49,6 +49,7 @@ func (s *Gateway) reconcileStage(p *place) {
 	}
 	switch verdict := p.holder.Verdict; {
 	case p.current.Lost() && p.plan.record.Spent(p.stage):
+		s.health.Verify(p.plan.record, p.now)
 		if err := s.judge(p.plan.record, p.stage); err != nil {
 			s.Cancel(p.g, err, p.now)
 		}
@@ -112,13 +113,17 @@ func (s *Gateway) neighbour(p *place, offset int) *health.Holder {
 }
 
 // unreachable reports whether a holder could not take this place, for a dead link to a neighbour that stays.
+// An isolated one is expected to go. But the next stage is tended first, so if it still serves on another
+// machine, it has nowhere to go.
 func (s *Gateway) unreachable(p *place, h *health.Holder) bool {
-	for _, offset := range []int{-1, +1} {
-		if other := s.neighbour(p, offset); other != nil && other.Verdict != health.Isolated && s.health.Dead(h, other, p.now) {
-			return true
-		}
+	if up := s.neighbour(p, -1); up != nil && up.Verdict != health.Isolated && s.health.Dead(h, up, p.now) {
+		return true
 	}
-	return false
+	down := s.neighbour(p, +1)
+	if down == nil || !s.health.Dead(h, down, p.now) {
+		return false
+	}
+	return down.Verdict != health.Isolated || p.g.Current(p.stage+1).Serving() && !down.Together(p.holder)
 }
 
 // cutOff reports whether this is the end of a dead link that should go: the one that is blamed,
@@ -183,6 +188,9 @@ func (s *Gateway) startRebuild(p *place, lastResort bool) {
 	need := s.need(p)
 	need.LastResort, need.Positions = lastResort, p.g.Length()
 	h := s.fleet.Heir(need, p.now)
+	if p.rebuildsInPlace() {
+		h = p.holder
+	}
 	if h == nil || s.health.Stuck(h) || p.plan.avoids(h) && p.plan.rests(p.stage, p.now) {
 		return
 	}
@@ -195,6 +203,11 @@ func (s *Gateway) startRebuild(p *place, lastResort bool) {
 		p.plan.backup = s.fleet.Replica(h) // so that its other stages follow
 	}
 	s.AddSpare(p.g, p.stage, peerOf(h), kind, p.now)
+}
+
+// rebuildsInPlace reports whether a stage lacks only its log. Another holder may be the one that it has just had to leave.
+func (p *place) rebuildsInPlace() bool {
+	return p.plan.stages != nil && p.plan.stages[p.stage].logGone == p.current && p.holder.Verdict == health.Serving && !p.plan.avoids(p.holder)
 }
 
 func (s *Gateway) need(p *place) placement.Need {
