@@ -106,7 +106,7 @@ func (h *Holder) bind(o *owner, m *wire.Bind, now clock.Time) error {
 	b := h.earlierSelf(m)
 	if b != nil {
 		oldKnown := b.known
-		h.detach(b, now)
+		h.detach(b, m.Binding, now)
 		h.assign(b, o, m, now)
 		h.takeOver(b, m, oldKnown, now)
 	} else {

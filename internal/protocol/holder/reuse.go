@@ -32,7 +32,7 @@ func (h *Holder) earlierSelf(m *wire.Bind) *binding {
 }
 
 // detach parts a binding from its generation. It keeps its state, its log and its inputs.
-func (h *Holder) detach(b *binding, now clock.Time) {
+func (h *Holder) detach(b *binding, heir uint64, now clock.Time) {
 	if o := b.owner; o != nil {
 		h.coder.Send(o.link, &wire.Dropped{Binding: b.id, Cause: wire.TakenOver})
 		h.retire(b, now)
@@ -42,7 +42,11 @@ func (h *Holder) detach(b *binding, now clock.Time) {
 	if !b.pagingOut {
 		h.stopSaving(b, now)
 	}
-	h.record(audit.Freed, b, 0, 0, 1, now)
+	if h.config.Audit != nil {
+		event := h.event(audit.Freed, b, 0, 0, 1, now)
+		event.Source = heir
+		h.config.Audit.Record(event)
+	}
 	delete(h.byGeneration, b.generation)
 	b.yielding, b.yielded, b.announced, b.sealing, b.undecided = false, false, false, nil, nil
 	b.consumed = wire.Mark{} // its new reader says what it has

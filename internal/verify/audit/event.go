@@ -45,7 +45,8 @@ const (
 	Reused
 	// Dropped: the holder ended Binding.
 	Dropped
-	// Freed: it let go of the state too, so no later resume can take that over. Value is 1 if one just has.
+	// Freed: it let go of the state too, so no later resume can take that over. Value is 1 if one just has,
+	// and Source is then its binding.
 	Freed
 )
 

@@ -41,6 +41,7 @@ type binding struct {
 	freed                          clock.Time
 	cause                          Cause
 	takenOver                      bool
+	heir                           uint64 // the binding that took it over
 	// entries are the holder's events, in its own order.
 	entries []entry
 }
@@ -89,7 +90,7 @@ func (g *generation) add(p *Process, e *Event) {
 		b.holder, b.dropped = p, e.At
 	case Freed:
 		b := g.binding(e.Stage, e.Binding)
-		b.freed, b.takenOver = e.At, e.Value == 1
+		b.freed, b.takenOver, b.heir = e.At, e.Value == 1, e.Source
 	default:
 		g.addEntry(p, e)
 	}

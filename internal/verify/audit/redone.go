@@ -94,6 +94,7 @@ type relic struct {
 	began, freed clock.Time
 	stepped      int32
 	takenOver    bool
+	heir         uint64
 }
 
 func (g *generation) remains() *remains {
@@ -111,7 +112,7 @@ func (g *generation) remains() *remains {
 		if len(b.entries) > 0 {
 			began = b.entries[0].at
 		}
-		r.bindings = append(r.bindings, relic{b.stage, b.holder, began, b.freed, b.stepped(), b.takenOver})
+		r.bindings = append(r.bindings, relic{b.stage, b.holder, began, b.freed, b.stepped(), b.takenOver, b.heir})
 	}
 	return r
 }
@@ -124,7 +125,8 @@ func (r *remains) leftTo(b *binding) (stepped, kept int32, taken bool) {
 			continue
 		}
 		stepped = max(stepped, old.stepped)
-		gone := old.freed < b.entries[0].at
+		// One turn of a holder has one time, and may end a binding, or give it away, just before the resume comes.
+		gone := old.freed < b.entries[0].at || old.freed == b.entries[0].at && old.heir != b.number
 		taken = taken || gone && old.takenOver
 		switch {
 		case old.holder != b.holder:

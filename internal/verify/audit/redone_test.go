@@ -1,6 +1,9 @@
 package audit
 
-import "testing"
+import (
+	"testing"
+	"time"
+)
 
 // redo has binding 3 take the place of binding 1, and run position 1.
 func (s *scene) redo() {
@@ -56,6 +59,16 @@ func TestAStepIsRedoneOnlyForACause(t *testing.T) {
 		}, 1, true},
 		{"a resume repeats it beside its result", func(s *scene) { s.resume(HandedOff, 0, 1); s.recompute(1) }, 1, true},
 		{"a resume comes too late", func(s *scene) { free(s); s.resume(HandedOff, 0, 1); s.recompute(1) }, 1, false},
+		{"a resume comes too late, in the same turn of its holder", func(s *scene) {
+			s.resume(HandedOff, 0, 1)
+			s.procs[1].Record(Event{Kind: Freed, At: s.now + time.Millisecond, Generation: s.generation - 1, Binding: 1})
+			s.recompute(1)
+		}, 1, false},
+		{"a resume takes it over, and repeats it", func(s *scene) {
+			s.resume(HandedOff, 0, 1)
+			s.procs[1].Record(Event{Kind: Freed, At: s.now + time.Millisecond, Generation: s.generation - 1, Binding: 1, Value: 1, Source: 1})
+			s.recompute(1)
+		}, 1, true},
 		{"a resume goes elsewhere", func(s *scene) { s.resume(HandedOff, 0, 3); s.recompute(3) }, 1, false},
 		{"a client hangs up and asks again", func(s *scene) { s.resume(Cancelled, 0, 3); s.recompute(3) }, 0, false},
 		{"a client resumes twice from one cursor", func(s *scene) {
