@@ -181,6 +181,10 @@ func (h *Holder) activate(b *binding, m *wire.Activate, now clock.Time) {
 	h.count(b, +1, now)
 	b.trial = m.Trial
 	h.claim(b, b.target, now)
+	if m.Consumed.Length < h.logStart(b) && !b.hasReader() {
+		// Its reader may need outputs that it lacks. It takes no input until it knows, or its steps would be lost with it.
+		b.undecided = []wire.Key{}
+	}
 	h.read(b, m.Source, now)
 	if h.verify(b, now) {
 		h.release(b)
@@ -235,6 +239,7 @@ func (h *Holder) finishYield(b *binding) {
 	b.yielding = b.yielding || b.stateless && b.log.Len() < b.in.Cursor
 	if b.yielding && !b.yielded && !b.stepping && b.owner != nil && !h.owes(b) {
 		b.yielded = true
+		b.undecided = nil // or its source would skip positions that its heir needs
 		h.coder.Send(b.owner.link, &wire.Yielded{Binding: b.id, Length: b.finalLength(), Stateless: b.stateless})
 		h.release(b)
 	}

@@ -90,6 +90,10 @@ func (h *Holder) addFeed(b *binding, f *feed, now clock.Time) {
 	h.pump(b)
 }
 
+func (b *binding) hasReader() bool {
+	return slices.ContainsFunc(b.feeds, func(f *feed) bool { return !f.copying })
+}
+
 func (b *binding) removeFeeds(matches func(*feed) bool) {
 	b.feeds = slices.DeleteFunc(b.feeds, func(f *feed) bool {
 		f.closed = matches(f)

@@ -46,7 +46,7 @@ func (h *Holder) reuseForReader(b *binding, from int, now clock.Time) {
 
 // reuseStored starts a binding from the longest stored prefix of its history, of at most some positions.
 func (h *Holder) reuseStored(b *binding, keys []wire.Key, most int, now clock.Time) {
-	if h.store.Slow(now) {
+	if len(keys) == 0 || h.store.Slow(now) {
 		return
 	}
 	for _, key := range keys[:min(len(keys), most/h.chunkPositions)] {

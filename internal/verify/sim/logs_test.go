@@ -3,6 +3,10 @@ package sim
 import (
 	"testing"
 	"time"
+
+	"fernhollow.example/baton/internal/protocol/owner"
+	"fernhollow.example/baton/internal/runtime/clock"
+	"fernhollow.example/baton/internal/verify/audit"
 )
 
 // wideActivations are 64 times the state.
@@ -57,4 +61,43 @@ func TestATurnWithNoLogIsReusedOnlyAsFarAsItsReaderHasIt(t *testing.T) {
 	third := s.repeat(first)
 	f := s.finish()
 	s.expect(f.Completed == 3 && f.Failovers == 0 && third.reused == 0, "want the third turn to be computed, with no failover: %+v", f)
+}
+
+// Stage 1 waits for its reader before it uses a stored turn, and hands back just before that.
+func TestAStageThatHasHandedBackUsesNoStoredTurn(t *testing.T) {
+	for late := time.Duration(0); late < 5*time.Millisecond; late += 100 * time.Microsecond {
+		s := newScript(t, replicas(1), wideActivations, func(s *setup) { s.keepTurns = time.Minute })
+		first := s.request(300, 5)
+		middle, last := s.at(first, 1), s.at(first, 2)
+		s.awaitClients()
+		s.runFor(time.Second)
+		s.after(late, s.block(last, middle))
+		c := s.repeat(first)
+		s.await("a route", func() bool { return c.stream != nil && c.stream.route != nil })
+		gateway, peer := c.stream.gateway, s.peerOf(middle)
+		gateway.turn(func(now clock.Time) {
+			gateway.owner.AddSpare(c.stream.generation, 1, peer, owner.Spare{Copy: true, Urgent: true}, now)
+			gateway.owner.HandOver(c.stream.generation, 1, "a test", false, now)
+		})
+		s.expect(s.finishSmoothly().Failovers == 0, "with a reader %v late, a stage was given up", late)
+	}
+}
+
+// The standby has copied all of its holder's state, and the reader none of the outputs.
+func TestAStandbyThatMayLackTheLogRunsNoStepBeforeItsReaderComes(t *testing.T) {
+	s := newScript(t, replicas(2), wideActivations, func(s *setup) { s.stages = 2 })
+	c := s.request(300, 5)
+	old, reader := s.at(c, 0), s.at(c, 1)
+	heir := s.pick(func(p *process) bool { return p.holder != nil && p.info.Stage == 0 && p != old })
+	s.block(reader, old)
+	s.after(400*time.Millisecond, s.block(reader, heir))
+	gateway := c.stream.gateway
+	gateway.turn(func(now clock.Time) {
+		gateway.owner.AddSpare(c.stream.generation, 0, s.peerOf(heir), owner.Spare{Copy: true, Urgent: true}, now)
+	})
+	s.next(audit.Copied, 0)
+	s.kill(old)
+	s.await("the heir's end", func() bool { return s.count(audit.Dropped, heir) > 0 })
+	s.expect(s.count(audit.Stepped, heir) == 0, "the heir ran steps that were lost with it")
+	s.finish()
 }
