@@ -28,7 +28,15 @@ type charges struct {
 	byRequest map[wire.Key]*charged
 	order     []wire.Key
 	unsent    []*wire.Charge
+	sent      []sentCharges
 	left      []leftCall
+}
+
+// sentCharges may not have been passed on, unless one of their relays still answers after some time.
+type sentCharges struct {
+	charges []*wire.Charge
+	relays  []*health.Holder
+	by      clock.Time
 }
 
 // leftCall is an engine's call that may have been running a generation when it ended. If the call never
@@ -83,27 +91,48 @@ func (s *Gateway) takeCharge(m *wire.Charge, now clock.Time) {
 	for _, strike := range m.Strikes {
 		strikes = strikes.With(strike, s.health.Instance(strike.Instance), now)
 	}
+	s.health.Verify(strikes, now)
 	s.charges.apply(m.Request, strikes, m.Withdrawn, now)
 }
 
 // sendCharges gives the news to a few holders. If none answers, it keeps it for later.
 func (s *Gateway) sendCharges(now clock.Time) {
-	unsent, listed, told := s.charges.unsent, s.view.listed, 0
+	unsent, listed := s.charges.unsent, s.view.listed
 	if len(unsent) == 0 || len(listed) == 0 {
 		return
 	}
-	start := s.config.Random.IntN(len(listed))
-	for i := 0; i < len(listed) && told < relays; i++ {
+	start, sent := s.config.Random.IntN(len(listed)), sentCharges{charges: unsent}
+	for i := 0; i < len(listed) && len(sent.relays) < relays; i++ {
 		if l := listed[(start+i)%len(listed)]; l.Verdict <= health.Broken {
-			told++
+			sent.relays, sent.by = append(sent.relays, &l.Holder), max(sent.by, now+s.health.Permit(&l.Holder))
 			for _, m := range unsent {
 				s.Advise(&l.peer, m, now)
 			}
 		}
 	}
-	if told > 0 {
-		s.charges.unsent = nil
+	if len(sent.relays) > 0 {
+		s.charges.unsent, s.charges.sent = nil, append(s.charges.sent, sent)
 	}
+}
+
+// resendCharges sends the news again if all its relays have been lost, as they may be to the same request.
+func (s *Gateway) resendCharges(now clock.Time) {
+	c := &s.charges
+	c.sent = slices.DeleteFunc(c.sent, func(sent sentCharges) bool {
+		switch {
+		case now-sent.by > chargeTime, slices.ContainsFunc(sent.relays, func(h *health.Holder) bool { return h.HeardAt > sent.by }):
+			return true
+		case slices.ContainsFunc(sent.relays, func(h *health.Holder) bool { return h.Verdict < health.Unreachable }):
+			return false
+		}
+		for _, m := range sent.charges {
+			if !m.Withdrawn { // some of its strikes may have been withdrawn since
+				m = &wire.Charge{Request: m.Request, Strikes: c.of(m.Request, now).Strikes()}
+			}
+			c.unsent = append(c.unsent, m)
+		}
+		return true
+	})
 }
 
 // streamOf is as in wire.Strike.

@@ -136,6 +136,7 @@ func (s *Gateway) lookAtHolders(now clock.Time) {
 	s.observeLoad(now)
 	s.sendAway(now)
 	s.followLeftCalls(now)
+	s.resendCharges(now)
 	for _, l := range s.view.listed {
 		s.follow(l, now)
 	}

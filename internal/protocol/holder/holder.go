@@ -93,6 +93,7 @@ type Holder struct {
 	copiesLog, sourceCopiesLog bool
 
 	owners       []*owner
+	charges      []relayedCharge
 	bindings     []*binding
 	byID         ids.Map[binding]
 	byGeneration map[uint64]*binding
@@ -227,7 +228,7 @@ func (h *Holder) Message(s *link.Session, bytes []byte, now clock.Time) error {
 	case *wire.Load:
 		h.with(m.Binding, func(b *binding) { h.load(b, m.Haste, now) })
 	case *wire.Charge:
-		h.tellOwners(m, s)
+		h.relayCharge(m, s, now)
 	case *wire.SendCache:
 		h.setCacheTarget(m.To)
 	case *wire.Chunk:

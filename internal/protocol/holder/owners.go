@@ -31,6 +31,7 @@ func (h *Holder) ownerOf(s *link.Session, now clock.Time) *owner {
 		o = &owner{link: s, reportEvery: minReportEvery, reportAt: clock.Never, reportedAt: now - idleReportEvery}
 		s.User, h.owners = o, append(h.owners, o)
 		h.announceCache(o)
+		h.repeatCharges(o, now)
 	}
 	return o
 }

@@ -118,6 +118,9 @@ func (h *Holder) report(o *owner, now clock.Time) {
 	report.CPU = h.cpu.reading()
 	if h.running {
 		report.Running, report.Expected = max(now-h.job.startedAt, 0), h.job.expected
+		if h.job.trial { // a new engine has no estimate, and the patience that this earns is not for a suspect
+			report.Expected = max(report.Expected, 1)
+		}
 	}
 	h.coder.Send(o.link, &report)
 	o.reportedAt, o.reportAt = now, clock.Never

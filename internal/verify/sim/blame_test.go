@@ -320,3 +320,36 @@ func TestEngineThatFailsAllButItsCanaryIsAvoided(t *testing.T) {
 	measured(t, "%d failovers, %d exits", f.Failovers, s.exits)
 	s.expect(f.Failovers <= 30 && s.exits == 0, "too many requests were sent to it, or a stage exited")
 }
+
+// The first engine to restart gets the bad request again, and has timed no call yet.
+func TestBystanderLeavesANewEngineThatATrialHangs(t *testing.T) {
+	s := newScript(t, replicas(2), func(s *setup) { s.stages = 1 })
+	bad := s.request(10, 10)
+	s.poison(bad, 0, 0, hangs)
+	hung := s.at(bad, 0)
+	peer := s.pick(func(p *process) bool { return p.holder != nil && p != hung })
+	s.after(26*time.Second, s.crash(peer, betweenTurns, false, false))
+	s.await("the trial", func() bool { return hung.dead && slices.ContainsFunc(s.processes, (*process).hung) })
+	good, began := s.request(10, 10), s.now
+	s.awaitClients()
+	s.expect(good.err == nil && good.endedAt-began < 5*time.Second, "the bystander ended after %v, with %v", good.endedAt-began, good.err)
+}
+
+// The first gateway's news of a strike goes to holders that the resume is about to end, or that have only just started.
+func TestStrikesReachAResumeThoughAllHoldersDie(t *testing.T) {
+	for seed := range uint64(600) {
+		s := newSeededScript(t, seed, replicas(2+int(seed%2)), standbys, func(s *setup) {
+			s.stages, s.gateways, s.latency, s.vouches = 1, 2, 15*time.Millisecond, seed%4 < 2
+		})
+		c := s.request(10, 10)
+		s.poison(c, 0, 9, exits)
+		s.runFor(s.upTo(100 * time.Millisecond))
+		if c.stream != nil {
+			c.refusedBy = c.stream.gateway
+			c.hangUp(0)
+			s.after(s.upTo(30*time.Millisecond), c.connect)
+		}
+		s.verdict()
+		s.expect(s.exits <= maxCasualties, "seed %d: it ended %d processes", seed, s.exits)
+	}
+}
