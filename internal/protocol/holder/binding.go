@@ -143,7 +143,9 @@ func (h *Holder) assign(b *binding, o *owner, m *wire.Bind, now clock.Time) {
 	b.known, b.positions, b.expected, b.trial = m.Known, m.Positions, min(m.Expected, m.Positions), m.Trial
 	b.readyAt, b.urgent, b.cold, b.workSince = -1, m.Urgent, m.Stored && m.Role == wire.Copying, now
 	h.byID.Put(b.id, b)
-	h.byGeneration[b.generation] = b
+	if other := h.byGeneration[b.generation]; other == nil || other.role != wire.Current { // a resume wants the one that ran the steps
+		h.byGeneration[b.generation] = b
+	}
 	h.count(b, +1, now)
 	switch b.role {
 	case wire.Current:
@@ -175,6 +177,7 @@ func (h *Holder) count(b *binding, sign int, now clock.Time) {
 func (h *Holder) activate(b *binding, m *wire.Activate, now clock.Time) {
 	h.count(b, -1, now)
 	b.role, b.readyAt, b.cold = wire.Current, -1, false
+	h.byGeneration[b.generation] = b
 	b.urgent = b.urgent && b.known > b.prompt // the rest of a new prompt waits in line with the others
 	b.resume, b.consumed = max(m.Resume, m.Consumed.Length, b.in.Cursor), m.Consumed
 	b.target, b.workSince, b.workFrom = max(b.resume, b.known), now, b.log.Len()

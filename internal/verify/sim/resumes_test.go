@@ -143,3 +143,15 @@ func TestAStageThatStartsFromAStoredTurnAnswersAnEarlierSeal(t *testing.T) {
 	})
 	s.expect(s.finish().Completed == 2, "the second turn did not complete")
 }
+
+func TestAResumeTakesTheBindingThatRanAndNotASpareBesideIt(t *testing.T) {
+	s := newScript(t, replicas(1), slowCalls)
+	c := s.streaming(20)
+	gateway, peer := c.stream.gateway, s.peerOf(s.at(c, 1))
+	gateway.turn(func(now clock.Time) { gateway.owner.AddSpare(c.stream.generation, 1, peer, owner.Spare{}, now) })
+	s.awaitTokens(c, 2)
+	s.next(audit.Stepped, 1)
+	c.handOff()
+	s.finishSmoothly()
+	s.expect(len(c.generations) == 2, "it was not handed off")
+}
