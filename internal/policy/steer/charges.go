@@ -82,7 +82,7 @@ func (c *charges) apply(request wire.Key, strikes health.Record, withdrawn bool,
 
 // charge applies strikes here, and has the other gateways told.
 func (s *Gateway) charge(request wire.Key, strikes health.Record, withdrawn bool, now clock.Time) {
-	s.charges.apply(request, strikes, withdrawn, now)
+	s.applyCharge(request, strikes, withdrawn, now)
 	s.charges.unsent = append(s.charges.unsent, &wire.Charge{Request: request, Strikes: strikes.Strikes(), Withdrawn: withdrawn})
 }
 
@@ -92,7 +92,21 @@ func (s *Gateway) takeCharge(m *wire.Charge, now clock.Time) {
 		strikes = strikes.With(strike, s.health.Instance(strike.Instance), now)
 	}
 	s.health.Verify(strikes, now)
-	s.charges.apply(m.Request, strikes, m.Withdrawn, now)
+	s.applyCharge(m.Request, strikes, m.Withdrawn, now)
+}
+
+// applyCharge also passes a conviction on to the copies of the request that still run, as one does until its client's hang-up arrives.
+func (s *Gateway) applyCharge(request wire.Key, strikes health.Record, withdrawn bool, now clock.Time) {
+	s.charges.apply(request, strikes, withdrawn, now)
+	if withdrawn || !strikes.Convicted() {
+		return
+	}
+	for _, g := range s.Generations() {
+		if p := planOf(g); p.request == request {
+			p.record = s.recordOf(p, now)
+			s.noteChange(g)
+		}
+	}
 }
 
 // sendCharges gives the news to a few holders. If none answers, it keeps it for later.
@@ -158,6 +172,9 @@ func (s *Gateway) priorStrikes(r *owner.Request, now clock.Time) (health.Record,
 // made elsewhere since it began here.
 func (s *Gateway) recordOf(p *plan, now clock.Time) health.Record {
 	elsewhere := s.charges.of(p.request, now).Where(func(strike wire.Strike) bool { return strike.Stream == streamOf(p.sampling) })
+	if elsewhere.Convicted() {
+		return p.record.Merge(elsewhere) // or its own older details would lift that
+	}
 	return elsewhere.Merge(p.record)
 }
 

@@ -33,6 +33,9 @@ func (p *place) spare() *owner.Binding { return p.g.Spare(p.stage) }
 
 func (s *Gateway) reconcile(g *owner.Generation, now clock.Time) {
 	s.dropPassedStrikes(planOf(g), g.Length(), now)
+	if planOf(g).record.Convicted() {
+		s.Cancel(g, owner.ErrPoisonous, now)
+	}
 	if !g.Routed() && !g.Ended() {
 		s.relaunch(g, now)
 	}

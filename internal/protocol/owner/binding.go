@@ -172,7 +172,8 @@ func (o *Owner) unbind(b *Binding, m wire.Unbind, now clock.Time) {
 		return
 	}
 	m.Binding = b.id
-	if m.Linger || len(m.Keys) > 0 { // the next request may be here in a moment
+	// The next request may be here in a moment, and a trial that goes on may end the process.
+	if m.Linger || len(m.Keys) > 0 || b.trial.Positions > 0 {
 		o.coder.Send(b.peer.link, &m)
 	} else {
 		o.coder.SendLater(b.peer.link, &m)
