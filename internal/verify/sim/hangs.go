@@ -42,7 +42,7 @@ func (h hang) until() clock.Time {
 // heldUpByEngines reports whether a client's stall is explained by hung calls on its own routes.
 // No healing ends such a call, and its steps may not run elsewhere meanwhile. Where memory is short, any
 // hung call counts, since its generations keep theirs at every stage. So does the time before it in which
-// some stage had no holder at all, since faults that follow each other can outlast healTime.
+// no gateway could reach any holder of some stage, since faults that follow each other can outlast healTime.
 func (w *world) heldUpByEngines(c *client) bool {
 	var hung, held time.Duration
 	for at := c.endedAt - stallTime; at < c.endedAt; at += time.Millisecond {
@@ -61,14 +61,19 @@ func (w *world) holdsUp(h hang, c *client) bool {
 	return w.memory < plenty || slices.Contains(c.holders, name) || slices.Contains(c.holders, roster.Incoming(name))
 }
 
-// lacksStage reports whether all processes of some stage were dead at a time.
+// lacksStage reports whether all processes of some stage were dead at a time, or cut off from every gateway.
 func (w *world) lacksStage(at clock.Time) bool {
-	for stage := range w.stages {
-		if !slices.ContainsFunc(w.processes, func(p *process) bool {
-			return p.info.Role == roster.Stage && p.info.Stage == stage && p.bornAt <= at && (!p.dead || at < p.diedAt)
-		}) {
-			return true
+	lives := func(p *process) bool { return p.bornAt <= at && (!p.dead || at < p.diedAt) }
+	served := make([]bool, w.stages)
+	for _, gateway := range w.processes {
+		for _, p := range w.processes {
+			between := func(c *cut) bool {
+				return c.from <= at && at < c.until && (c.blocks(gateway, p) || c.blocks(p, gateway))
+			}
+			if gateway.info.Role == roster.Gateway && p.info.Role == roster.Stage && lives(gateway) && lives(p) && !slices.ContainsFunc(w.network.everyCut, between) {
+				served[p.info.Stage] = true
+			}
 		}
 	}
-	return false
+	return slices.Contains(served, false)
 }

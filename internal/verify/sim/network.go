@@ -12,19 +12,21 @@ import (
 // holds them through a cut and breaks connections. Under noise it also does what a transport must
 // not: it loses, repeats and reorders frames on a connection that stays up.
 type network struct {
-	world   *world
-	ends    []*end
-	cuts    []*cut
-	blocked []func() // to try again when a cut heals
-	noise   int      // faults that make it misbehave
-	lag     time.Duration
-	frames  framePool
+	world    *world
+	ends     []*end
+	cuts     []*cut
+	everyCut []*cut   // also those that have healed
+	blocked  []func() // to try again when a cut heals
+	noise    int      // faults that make it misbehave
+	lag      time.Duration
+	frames   framePool
 }
 
 // cut blocks traffic in one direction. A firewall that resets also breaks connections and dials.
 type cut struct {
-	blocks func(from, to *process) bool
-	resets bool
+	from, until clock.Time
+	blocks      func(from, to *process) bool
+	resets      bool
 }
 
 // around matches all traffic to or from a process.
@@ -68,11 +70,13 @@ func (n *network) cutBetween(from, to *process) *cut {
 
 // partition adds a cut, and returns what heals it.
 func (n *network) partition(c *cut) (undo func()) {
-	n.cuts = append(n.cuts, c)
+	n.cuts, n.everyCut = append(n.cuts, c), append(n.everyCut, c)
+	c.from, c.until = n.world.now, clock.Never
 	if c.resets {
 		n.reset(c.blocks)
 	}
 	return func() {
+		c.until = min(c.until, n.world.now)
 		n.cuts = slices.DeleteFunc(n.cuts, func(other *cut) bool { return other == c })
 		for _, retry := range n.blocked {
 			n.world.after(n.delay(), retry)
