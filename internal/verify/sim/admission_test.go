@@ -96,9 +96,29 @@ func TestKeysShareAnOverloadByWeight(t *testing.T) {
 	}
 }
 
-func TestOverloadLeavesMemoryForALostMachine(t *testing.T) {
-	file := crowdedWorkload(16, trafficClass{Rate: 300, Prompt: lengths{500, 0.3, 1000}, Output: lengths{60, 0.1, 80}})
+// memoryOverload has twelve machines, whose memory one key's requests would fill twice over.
+func memoryOverload() *workload {
+	file := crowdedWorkload(16, trafficClass{Key: "flood", Weight: 1, Rate: 300, Prompt: lengths{500, 0.3, 1000}, Output: lengths{60, 0.1, 80}})
 	file.Cluster.Replicas, file.Cluster.Machines.Count, file.Cluster.Work, file.Cluster.StateBytes, file.Cluster.MemoryMiB = 12, 12, 20, 512, 12
+	return file
+}
+
+func TestOverloadLeavesMemoryForAModestKey(t *testing.T) {
+	file := memoryOverload()
+	class := file.Traffic[0]
+	class.Key, class.Rate = "modest", 5
+	file.Traffic = append(file.Traffic, class)
+	r := play(t, file, replayOptions{})
+	of := func(key string) fate { return r.fateOf(2*time.Second, func(a answer) bool { return a.key == key }) }
+	modest, flood := of("modest"), of("flood")
+	measured(t, "the modest key %+v, the flood %+v", modest, flood)
+	if modest.served < 0.9*modest.asked || flood.served > 0.7*flood.asked {
+		t.Error("want nine in ten of the modest key's requests served, in an overload")
+	}
+}
+
+func TestOverloadLeavesMemoryForALostMachine(t *testing.T) {
+	file := memoryOverload()
 	file.Faults = []faultPlan{{At: 11, Do: "kill", Target: "machine"}}
 	r := play(t, file, replayOptions{})
 	all := r.waits.between(0, 60).endings

@@ -209,7 +209,7 @@ var policyMutants = []struct {
 	{"standing queue", "TestLongPromptsKeepTheirShareOfAnOverload", []patch{
 		{"policy/schedule/backlog.go", "goal = l.waits[0]", "goal = 0"},
 	}},
-	{"spare memory", "TestOverloadLeavesMemoryForALostMachine", []patch{
+	{"spare memory", "TestOverloadLeavesMemoryForAModestKey", []patch{
 		{"policy/placement/admission.go", "spareMemory = 0.1", "spareMemory = 0.0"},
 	}},
 	{"shares", "TestKeyThatFloodsLeavesAnotherItsShare", []patch{
