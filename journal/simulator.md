@@ -91,3 +91,25 @@ So it shows every kind of wait, but it is too kind to packet loss, to dead links
 ## Two million seeds before the split
 
 `make sim FIRST=24000000 SEEDS=2000000` passed at commit a3f74a4, on seeds never run before, in 183 s on 32 cores. It ran 6.4 million generations and 653 million steps, through 3.6 million failovers. The worst wait after a covered fault was 1.5 s. 183,174 generations failed definitely, which only faults left in place, a cut-off gateway, a failing model or a model that is not deterministic may cause.
+
+## Rare failures after the strikes and the takeover of calls
+
+About one seed in 20,000 failed. Each row has a script, which fails without its fix. Seeds are those of the commit at which they were found.
+
+| Seed | What happened | The fix |
+| --- | --- | --- |
+| 6009820 | A standby that lacked the log for its reader was taken for a refusal by its holder. So the stage went back to the holder that was cut off, and stayed | It is rebuilt where it is |
+| 5002937 | A stage's only holder was cut off. Its sources changed places without end, since a blamed reader was expected to leave | A reader that is still there counts, unless it shares the source's machine |
+| 5052810 | A binding handed back with nothing, and then started from a stored turn. Its source skipped the log that the heir needed | A hand-back ends the wait for a turn |
+| 6267923 | A standby with no log ran steps, and was then dropped because its reader was behind it | It takes no input until its reader has come |
+| 6527366 | A resume found a later spare on the same holder, and not the binding that had run | The current binding keeps the entry |
+| 5095713, 6113973 | A charge went to holders that the same request then ended, or that other gateways had not yet found. The request ended a fifth | It is sent again if its relays are lost, and a holder repeats it to new gateways for 5 s |
+| 5071749, 5102301 | Two copies hung both engines. The first to restart got one again, and with no call timed it had 11 s before it counted as stuck | A trial gets no such patience |
+
+Two more fixes have no script of their own. A conviction ends the copies that still run, which `TestBadRequestEndsAtMostFourProcesses` needs. And a full record polls its silent holders, since an idle one reports only every 30 s (seed 6243431).
+
+**The judges were wrong twice.** All of a holder's turn has one time, so the checker blamed a resume for state that had gone earlier in the same turn (5047782, 5113150, 6053966). The record now names the binding that takes a state over. And a hung call excused a stall only if it took 19 of the 29 s, but faults in a row can leave a stage with no reachable holder for over 10 s (5003114, 6404006). That time now counts too, if there is such a call.
+
+**Open.** A generation runs on beside its resume until the hang-up arrives. The two can still end a fifth process between them (6477033), as the guarantees allow for copies, and the simulator counts that as a failure.
+
+**Spare memory** does not shorten the wait after a machine's loss: 57 and 59 ms with it, and 60 and 56 ms without. It is what serves a modest key beside a flood: 77 of 82 and 80 of 80 requests with it, and 37 and 33 without. Its mutant is now judged by that.
