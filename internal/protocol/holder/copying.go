@@ -17,7 +17,9 @@ func (h *Holder) offerCopy(b *binding, f *feed) {
 		return
 	}
 	copyable := h.copyable(b, f)
-	if copyable <= f.Next() && !f.caughtUp {
+	// An heir releases nothing until it has caught up itself, and an empty standby must not pass for ready.
+	repairing := b.released < b.resume && !f.catchUp && !b.yielding
+	if copyable <= f.Next() && !f.caughtUp && !repairing {
 		h.sendCopy(b, f, 0, nil, true)
 	}
 	if min(copyable, f.Credit) > f.Next() {

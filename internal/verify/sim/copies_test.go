@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"fernhollow.example/baton/internal/protocol/wire"
 	"fernhollow.example/baton/internal/verify/audit"
 )
 
@@ -50,6 +51,27 @@ func TestNewStandbysDoNotHoldUpRepairs(t *testing.T) {
 	if r.fired[0].worstExtra > 1500*time.Millisecond || r.waits.between(0, 60).endings[failed] > 0 {
 		t.Errorf("want at most 1.5 s, and no failure: %v", r.waits.causes)
 	}
+}
+
+// A standby that passes for ready may be handed the stage, when its holder only looks slow.
+func TestStandbyOfAnHeirIsNotReadyWhileItIsEmpty(t *testing.T) {
+	s := newScript(t, standbys)
+	c := s.streaming(2000)
+	g, first := c.stream.generation, s.at(c, 1)
+	ready := func() bool { return g.Spare(1) != nil && g.Spare(1).Role() == wire.Copying && g.Spare(1).Ready() }
+	s.await("a standby", ready)
+	s.kill(first)
+	s.await("a move", func() bool { return s.at(c, 1) != first })
+	since := len(s.record)
+	s.await("the heir's standby", ready)
+	copied := 0
+	for _, e := range s.record[since:] {
+		if e.Kind == audit.Copied && e.Stage == 1 {
+			copied += e.Count
+		}
+	}
+	s.expect(copied >= 2000, "it was ready with %d of 2,000 positions", copied)
+	s.finish()
 }
 
 func TestLongestRebuildIsCopiedFirst(t *testing.T) {
