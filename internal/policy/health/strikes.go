@@ -58,6 +58,11 @@ func (r Record) Merge(other Record) Record {
 			}
 		}
 	}
+	// A slow call that ends in an error is one strike.
+	all := slices.Clone(both)
+	both = slices.DeleteFunc(both, func(s strike) bool {
+		return s.Stuck && slices.ContainsFunc(all, func(o strike) bool { return o.Instance == s.Instance && o.Call != 0 && o.at >= s.at })
+	})
 	return both[max(len(both)-4*maxStrikes, 0):]
 }
 
