@@ -94,7 +94,7 @@ So it shows every kind of wait, but it is too kind to packet loss, to dead links
 
 ## Rare failures after the strikes and the takeover of calls
 
-About one seed in 20,000 failed. Each row has a script, which fails without its fix. Seeds are those of the commit at which they were found.
+About one seed in 20,000 failed. Each row has a test, which fails without its fix. Seeds are those of the commit at which they were found.
 
 | Seed | What happened | The fix |
 | --- | --- | --- |
@@ -105,6 +105,8 @@ About one seed in 20,000 failed. Each row has a script, which fails without its 
 | 6527366 | A resume found a later spare on the same holder, and not the binding that had run | The current binding keeps the entry |
 | 5095713, 6113973 | A charge went to holders that the same request then ended, or that other gateways had not yet found. The request ended a fifth | It is sent again if its relays are lost, and a holder repeats it to new gateways for 5 s |
 | 5071749, 5102301 | Two copies hung both engines. The first to restart got one again, and with no call timed it had 11 s before it counted as stuck | A trial gets no such patience |
+| 7140286 | With short memory, a rebuild that ended with a chunk had no room for its next step. Rebuilds displaced each other for ever | Its claim includes that step |
+| 7039862 | A slow call that then failed was two strikes, so three broken engines convicted an innocent request | The failure replaces the first |
 
 Two more fixes have no script of their own. A conviction ends the copies that still run, which `TestBadRequestEndsAtMostFourProcesses` needs. And a full record polls its silent holders, since an idle one reports only every 30 s (seed 6243431).
 

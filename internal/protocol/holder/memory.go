@@ -131,7 +131,9 @@ func (h *Holder) claim(b *binding, positions int, now clock.Time) bool {
 		return false // others came first
 	}
 	size := h.chunkPositions
-	room := max(min((max(positions, b.target, b.loadTo)+size-1)/size*size, b.positions), positions)
+	// A rebuild is of use only with room for a step after it. Otherwise two can displace each other for ever.
+	wanted := max(positions, b.target, b.loadTo, b.limit+1, b.resume+1)
+	room := max(min((wanted+size-1)/size*size, b.positions), positions)
 	more := h.bytesOf(b, room) - b.claimed
 	if !h.makeRoom(more, now) && (b.role != wire.Current || !h.insistOnRoom(b, more, now)) {
 		return false

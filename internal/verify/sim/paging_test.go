@@ -127,3 +127,17 @@ func TestTurnsInMemoryRedoNoStep(t *testing.T) {
 		})
 	}
 }
+
+// Two streams fit until each fills five chunks, which is where a turn in memory ends.
+func TestRebuildsThatEndWithAChunkDoNotDisplaceEachOtherForEver(t *testing.T) {
+	for seed := range uint64(30) {
+		s := newSeededScript(t, seed, replicas(1), func(s *setup) {
+			s.stages, s.stateBytes, s.memory, s.stepDelay, s.cost = 1, 256, 203_984, 30*time.Millisecond, 100*time.Microsecond
+		})
+		for i := range 4 {
+			c := s.newClient(time.Duration(i/2)*2400*time.Millisecond+s.upTo(time.Second), 5+s.random.IntN(20), 400)
+			c.request.Resumed, c.request.Earlier.Generation = true, 1 // so it is not refused
+		}
+		s.finish()
+	}
+}
