@@ -61,7 +61,7 @@ func (f *Fleet) Allowance(h *Holder) int {
 		return int(max(2*budget, r.Call) / rebuild)
 	}
 	// However few positions it has, a rebuild takes a call.
-	positions := max(within(max(budget, r.Call)), min(within(dearBudget), f.worthCopying(h)))
+	positions := max(within(max(budget/2, r.Call)), min(within(dearBudget), f.worthCopying(h)))
 	return int(min(positions, math.MaxInt32))
 }
 

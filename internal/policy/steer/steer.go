@@ -223,7 +223,7 @@ type policy struct{ *Gateway }
 func (s policy) Terms(p *owner.Peer) owner.Terms {
 	l := listingOf(p)
 	permit := s.health.Permit(&l.Holder)
-	return owner.Terms{Permit: permit, ReportEvery: health.ReportEvery(permit), CopyLag: l.allowance / 2, Refusing: s.admission.overload() == 1}
+	return owner.Terms{Permit: permit, ReportEvery: health.ReportEvery(permit), CopyLag: l.allowance, Refusing: s.admission.overload() == 1}
 }
 
 func (s policy) Heard(p *owner.Peer, message wire.Message, now clock.Time) {

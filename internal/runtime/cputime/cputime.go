@@ -19,10 +19,10 @@ type Times struct {
 
 // Read returns the present totals. It takes some microseconds, and is safe for concurrent use.
 func Read() Times {
-	var ran unix.Timespec
-	_ = unix.ClockGettime(unix.CLOCK_PROCESS_CPUTIME_ID, &ran) // every supported system has this clock
+	var usage unix.Rusage
+	_ = unix.Getrusage(unix.RUSAGE_SELF, &usage) // it cannot fail
 	times := readRunQueue()
-	times.Ran = time.Duration(ran.Nano())
+	times.Ran = time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
 	return times
 }
 

@@ -6,6 +6,7 @@ import (
 	"strconv"
 	"sync"
 	"time"
+	"unsafe"
 
 	"golang.org/x/sys/unix"
 )
@@ -70,8 +71,9 @@ func openNewThreads(threads map[string]*thread) {
 // read takes the thread's three counts, and reports whether it still has them.
 func (t *thread) read() bool {
 	var buffer [64]byte
-	n, err := unix.Pread(t.fd, buffer[:], 0)
-	if err != nil {
+	// An ordinary system call would wake Go's monitor thread, which then costs several percent of the process's CPU.
+	n, _, errno := unix.RawSyscall6(unix.SYS_PREAD64, uintptr(t.fd), uintptr(unsafe.Pointer(&buffer)), uintptr(len(buffer)), 0, 0, 0)
+	if errno != 0 {
 		return false
 	}
 	var counts [3]int64
