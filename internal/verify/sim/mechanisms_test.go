@@ -61,7 +61,7 @@ func expectHarm(t *testing.T, file *workload, limit harm) harm {
 
 func TestStarvedMachineLosesItsWork(t *testing.T) {
 	file := fleetWorkload("auto", faultPlan{Do: "squeeze", Target: "machine", Duty: 0.9, For: 6})
-	expectHarm(t, file, harm{extra: 400 * time.Millisecond, first: 3200 * time.Millisecond})
+	expectHarm(t, file, harm{extra: 400 * time.Millisecond, first: 1500 * time.Millisecond})
 }
 
 func TestMachineCutFromOtherStagesLosesItsWork(t *testing.T) {

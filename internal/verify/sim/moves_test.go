@@ -9,7 +9,7 @@ import (
 
 func TestFailingMachineIsLeftWithoutCopying(t *testing.T) {
 	file := fleetWorkload("auto", faultPlan{Do: "cut", Target: "machine", From: "directory", For: 5})
-	file.Cluster.ExportCostMS = 5
+	file.Cluster.ExportCostMS = 20
 	if failovers := expectHarm(t, file, harm{}).failovers; failovers > 0 {
 		t.Errorf("%d stages had not moved when their lease ended", failovers)
 	}
@@ -21,8 +21,8 @@ func TestBentRoutesComeHomeOnABusyFleet(t *testing.T) {
 	file.Faults = append(file.Faults, faultPlan{At: 18, Do: "squeeze", Target: "all-machines", Duty: 0.45, For: 8})
 	r := play(t, file, replayOptions{})
 	before, after := r.sampleAt(file.Faults[0].At), r.sampleAt(file.Duration)
-	left, returned := after.failovers-before.failovers, after.handovers-before.handovers
-	measured(t, "%d stages failed over, and %d moved again", left, returned)
+	left, returned := after.failovers-before.failovers, r.waits.moves["rebalancing"]
+	measured(t, "%d stages failed over, and %d moved home", left, returned)
 	if left == 0 || 2*returned < left {
 		t.Error("want at least half to come home")
 	}
