@@ -64,6 +64,7 @@ type binding struct {
 	positions, expected int
 	target              int  // the length at which no prompt or rebuild is left
 	sourceFrom          int  // the cursor when it began to read its source
+	inherited           int  // the positions that it had computed when a resume took it over
 	toldSecured         int  // see tellSecured
 	copied              int  // the positions sent to a standby
 	caughtUp            bool // a copying spare has had all that its source had
@@ -223,13 +224,13 @@ func (h *Holder) matches(b *binding, mark *wire.Mark, now clock.Time) bool {
 // owes reports whether a binding cannot hand back yet. Either it has inputs that an heir could not get,
 // since its source may have no log of them, or outputs that it may not release and an heir would compute again.
 func (h *Holder) owes(b *binding) bool {
-	return !h.sourceCopiesLog && b.log.Len() < b.sourceFrom && !b.stateless || b.replaying()
+	return !h.sourceCopiesLog && b.log.Len() < b.sourceFrom && !b.stateless || b.replaying() || b.loadsInherited()
 }
 
 // takeYield gives a binding up if it would otherwise wait for inputs that cannot come.
 func (h *Holder) takeYield(b *binding, m *wire.Yield, now clock.Time) {
 	b.yielding = true
-	if m.CutOff && b.replaying() {
+	if m.CutOff && (b.replaying() || b.loadsInherited()) {
 		h.giveUp(b, wire.CutOff, now)
 		return
 	}

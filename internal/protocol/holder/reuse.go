@@ -63,6 +63,7 @@ func (h *Holder) takeOver(b *binding, m *wire.Bind, oldKnown int, now clock.Time
 	b.in.Cursor = min(b.computed(), max(b.known-1, m.Limit))
 	b.cold = b.cold && b.log.Len() == 0 && b.fetched == 0
 	h.reblank(b, min(oldKnown-1, b.log.Len()))
+	b.inherited = b.computed()
 	h.noteReuse(b, true, now)
 	if h.config.Audit != nil {
 		for from, to := 0, max(min(b.in.Cursor, b.log.Len()), 1); to <= b.log.Len(); from, to = to, to+1 {
@@ -80,6 +81,9 @@ func (b *binding) computed() int { return max(b.log.Len(), b.loadTo) }
 
 // replaying reports whether the binding has outputs whose inputs have yet to come again.
 func (b *binding) replaying() bool { return b.in.Cursor < b.computed() }
+
+// loadsInherited reports whether some outputs that the binding took over are still only in the store.
+func (b *binding) loadsInherited() bool { return b.log.Len() < b.inherited && !b.stateless }
 
 // confirm compares inputs that have come again, up to a length, with those that the binding had.
 // It drops the binding and returns false if they differ.

@@ -155,3 +155,24 @@ func TestAResumeTakesTheBindingThatRanAndNotASpareBesideIt(t *testing.T) {
 	s.finishSmoothly()
 	s.expect(len(c.generations) == 2, "it was not handed off")
 }
+
+// The cursor names the holder that the stage has just left, where there is now only a standby in the store.
+func TestAResumeThatTakesOverAStoredStandbyLoadsItBeforeItHandsBack(t *testing.T) {
+	for late := time.Duration(0); late < 3*time.Millisecond; late += 200 * time.Microsecond {
+		s := newScript(t, replicas(2), standbys, func(s *setup) {
+			s.stages, s.disks, s.stepDelay, s.device.exportCost = 2, true, 500*time.Millisecond, 20*time.Millisecond
+		})
+		c := s.request(200, 5)
+		s.awaitTokens(c, 2)
+		s.runFor(100 * time.Millisecond)
+		gateway, holders := c.stream.gateway, c.request.Earlier.Holders
+		holders[1], holders[3] = holders[3], holders[1]
+		c.handOff()
+		s.await("the resume", func() bool { return len(c.generations) == 2 })
+		s.runFor(late)
+		gateway.turn(func(now clock.Time) { gateway.owner.HandOver(c.stream.generation, 1, "a test", false, now) })
+		from := s.next(audit.Current, 1).From
+		s.expect(from > 0, "after %v, the heir took the stored positions for new steps", late)
+		s.verdict()
+	}
+}
