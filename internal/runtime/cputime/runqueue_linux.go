@@ -11,15 +11,19 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// listEvery is how often new threads are looked for.
-const listEvery = time.Second
+const (
+	// listEvery is how often new threads are looked for.
+	listEvery = time.Second
+	// Readings within readEvery are shared, for a process that has many stages and many threads.
+	readEvery = 10 * time.Millisecond
+)
 
 // runQueue adds up the kernel's counts, which are kept for each thread. Go moves work between threads.
 var runQueue = struct {
 	sync.Mutex
-	threads  map[string]*thread
-	listedAt time.Time
-	total    Times
+	threads          map[string]*thread
+	listedAt, readAt time.Time
+	total            Times
 }{threads: map[string]*thread{}}
 
 type thread struct {
@@ -31,6 +35,10 @@ func readRunQueue() Times {
 	q := &runQueue
 	q.Lock()
 	defer q.Unlock()
+	if time.Since(q.readAt) < readEvery {
+		return q.total
+	}
+	q.readAt = time.Now()
 	if time.Since(q.listedAt) > listEvery {
 		q.listedAt = time.Now()
 		openNewThreads(q.threads)
