@@ -111,8 +111,8 @@ About one seed in 20,000 failed. Each row has a test, which fails without its fi
 
 Two more fixes have no script of their own. A conviction ends the copies that still run, which `TestBadRequestEndsAtMostFourProcesses` needs. And a full record polls its silent holders, since an idle one reports only every 30 s (seed 6243431).
 
-**The judges were wrong twice.** All of a holder's turn has one time, so the checker blamed a resume for state that had gone earlier in the same turn (5047782, 5113150, 6053966). The record now names the binding that takes a state over. And a hung call excused a stall only if it took 19 of the 29 s, but faults in a row can leave a stage with no reachable holder for over 10 s (5003114, 6404006). That time now counts too, if there is such a call.
+**The judges were wrong twice.** All of a holder's turn has one time, so the checker blamed a resume for state that had gone earlier in the same turn (5047782, 5113150, 6053966). The record now names the binding that takes a state over. And a hung call excused a stall only if it took 19 of the 29 s, but faults in a row can leave a stage with no reachable holder for over 10 s (5003114, 6404006, 8174330). That time now counts too, if there is such a call.
 
-**Open.** A generation runs on beside its resume until the hang-up arrives. The two can still end a fifth process between them (6477033, 7532601), as the guarantees allow for copies, and the simulator counts that as a failure.
+**Open.** A generation runs on beside its resume until the hang-up arrives. The two can still end a fifth process between them (6477033, 7532601, 8088309). In the first of those, the one that was ahead withdrew a strike of the other. The guarantees allow that for copies, but the simulator counts that as a failure.
 
 **Spare memory** does not shorten the wait after a machine's loss: 57 and 59 ms with it, and 60 and 56 ms without. It is what serves a modest key beside a flood: 77 of 82 and 80 of 80 requests with it, and 37 and 33 without. Its mutant is now judged by that.

@@ -61,9 +61,12 @@ func (w *world) holdsUp(h hang, c *client) bool {
 	return w.memory < plenty || slices.Contains(c.holders, name) || slices.Contains(c.holders, roster.Incoming(name))
 }
 
-// lacksStage reports whether all processes of some stage were dead at a time, or cut off from every gateway.
+// lacksStage reports whether all processes of some stage were dead or paused at a time, or cut off from every gateway.
 func (w *world) lacksStage(at clock.Time) bool {
-	lives := func(p *process) bool { return p.bornAt <= at && (!p.dead || at < p.diedAt) }
+	lives := func(p *process) bool {
+		paused := slices.ContainsFunc(p.pauses, func(pause [2]clock.Time) bool { return pause[0] <= at && at < pause[1] })
+		return p.bornAt <= at && (!p.dead || at < p.diedAt) && !paused
+	}
 	served := make([]bool, w.stages)
 	for _, gateway := range w.processes {
 		for _, p := range w.processes {

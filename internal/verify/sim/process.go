@@ -72,7 +72,9 @@ type process struct {
 	diedAt   clock.Time
 	silent   bool // it died with its machine, so nothing tells its peers
 	paused   bool
-	stopAt   point // where it is about to pause or die
+	pausedAt clock.Time
+	pauses   [][2]clock.Time // that have ended: from and until
+	stopAt   point           // where it is about to pause or die
 	onStop   func()
 	unsent   []func() // what it had not done yet when it paused, in order
 	deferred []func() // what has come up since, in no order
@@ -333,6 +335,7 @@ func (p *process) stop(at point, stopped func()) {
 func (p *process) halt() {
 	if p.stopAt != nowhere && !p.dead {
 		p.stopAt, p.paused = nowhere, true
+		p.pausedAt = p.world.now
 		p.onStop()
 	}
 }
@@ -343,6 +346,9 @@ func (p *process) wake() {
 	}
 	w := p.world
 	w.say("%v wakes", p)
+	if p.paused {
+		p.pauses = append(p.pauses, [2]clock.Time{p.pausedAt, w.now})
+	}
 	p.paused = false
 	for _, send := range p.unsent {
 		send()
