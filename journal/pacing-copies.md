@@ -41,6 +41,7 @@ These are the simulator's mutants, each with one mechanism taken away.
 | Rest after an export | First token, with exports of 12 ms | 979 | 1,703 |
 | Longest rebuild first | The wait of the longest of twelve | 879 | 1,350 |
 | Racing a rebuild | The worst wait of those | 1,567 | 2,577 |
+| No new standby on a machine that rebuilds | Two of six one-core machines lose power; the mean of six seeds, which was 1,696 in the release | 1,567 | 1,880 |
 | Probation | Failovers, when a machine returns and stalls four times | 0 | 51 |
 
 ## On separate machines

@@ -27,7 +27,10 @@ func (s *Gateway) addStandby(p *place) {
 	if p.g.Fresh() && s.earlierStandby(p) != nil || s.adoptStandby(p, false) {
 		return
 	}
-	if to := s.standbyHolder(p, false); to != nil {
+	// The kernel shares cores equally, so rebuilds get them first only if no copy starts beside them.
+	// What the five-second promise needs still goes.
+	to := s.standbyHolder(p, false)
+	if to != nil && (s.fleet.RebuildWait(p.holder, p.now)+s.fleet.RebuildWait(to, p.now) == 0 || !movable(p.g, p.holder)) {
 		s.startCopy(p, to, owner.Spare{Stored: !s.fleet.KeepsLoaded(p.holder, to, p.g.Length())})
 	}
 }

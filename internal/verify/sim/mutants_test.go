@@ -164,6 +164,9 @@ var policyMutants = []struct {
 	{"raced rebuilds", "TestSurvivorsShareALargeLoss", []patch{
 		{"policy/steer/reconcile.go", "case p.awaitsRebuild():", "case false:"},
 	}},
+	{"repairs first", "TestNewStandbysDoNotHoldUpRepairs", []patch{
+		{"policy/steer/standby.go", "|| !movable(p.g, p.holder)", "|| true"},
+	}},
 	{"order of copies", "TestLongestRebuildIsCopiedFirst", []patch{
 		{"policy/schedule/transfers.go", "uint8(bits.Len32(uint32(v.Behind)))", "0"},
 	}},
