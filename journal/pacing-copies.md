@@ -69,6 +69,7 @@ Each row adds to the one above. The layout is spread, with CUBIC, unless the row
 - **Spacing partners by rank** among the replicas on other machines resonated with two replicas to a machine: odd replicas got all the standbys.
 - **A receiver that knew only its own exposure** throttled senders that had much to lose. Each copy now carries its sender's.
 - **One late sample counted as a queue.** At a low rate an interval has one or two samples, so the rate fell further the lower it was. Asking for four then reacted too slowly on a real queue: the simulated drain averaged 182 ms over twelve seeds. Halving instead of taking a quarter off gave 103. Slower growth, a lower ceiling for the target and a band with no growth gave 150 to 200.
+- **Growing whenever half of the rate was used** banked room for a burst, which now and then overflowed the cable. Over 36 seeds the drain averaged 117 ms, and cost at most 431. Growing only at three quarters gave 88 and 163. Half the window gave 93 and 308, half the interval 76 and 276, and halving on any round trip over 40 ms 95 and 152.
 - **A guest that was short of CPU** took copies slowly, so a tenth of everyone's standbys were far behind, and it was then the heir of them all. New standbys now pass over a receiver that keeps senders waiting.
 - **Furthest behind first does not help when the cable can never keep up.** On ten simulated seeds at a third of the need, the median wait was about 850 ms with it and 700 without. The sum matters there, and every byte lowers that equally. It is kept for the usual case, a backlog of a few seconds with a long prompt in it.
 - **Longest first and racing gain little alone.** On 20 simulated four-core machines the large loss cost 7.6 s on average with neither, 7.1 with racing, 6.8 with the order, and 5.3 with both. Racing on a peer that was only idler made shared cores slower, 3.6 s against 3.1.

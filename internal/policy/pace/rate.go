@@ -73,7 +73,7 @@ func (r *Rate) adjust(now clock.Time) {
 	case r.samples >= quorum && r.late*quorum > r.samples*(quorum-1):
 		rate /= 2
 	case r.samples > 0 && r.late == r.samples: // too few to tell
-	case used > rate/2:
+	case used > rate*3/4:
 		rate *= 1.1
 	default: // calm says nothing of a rate that was not used, so a burst has to earn its own
 		rate += (restingRate - rate) / 32
