@@ -13,7 +13,6 @@ import (
 	"fernhollow.example/baton/internal/protocol/roster"
 	"fernhollow.example/baton/internal/runtime/clock"
 	"fernhollow.example/baton/internal/runtime/cputime"
-	"fernhollow.example/baton/internal/runtime/depot"
 	"fernhollow.example/baton/internal/runtime/node"
 	"fernhollow.example/baton/internal/runtime/scratch"
 	"fernhollow.example/baton/internal/runtime/tuning"
@@ -56,8 +55,6 @@ type StageConfig struct {
 	// It is off because such an engine may rely on every call being a request's. See
 	// journal/weights-and-warm-up.md.
 	WarmUp bool
-	// Depot is the machine's store process, or nil.
-	Depot *depot.Client
 }
 
 // StoreInMemory as StageConfig.Store keeps everything in memory, where it counts against Memory.
@@ -127,9 +124,6 @@ func StartStage(ctx context.Context, config StageConfig) (*Stage, error) {
 	} else if s.store != nil {
 		settings.Disk = s.store
 	}
-	if config.Depot != nil {
-		settings.Depot = config.Depot
-	}
 	s.holder = &worker{wake: make(chan struct{}, 1), Holder: holder.New(settings, schedule.New)}
 	err = p.listen(s.holder, func(question node.Question) ([]byte, error) {
 		if question.Topic != node.TopicDrain {
@@ -144,9 +138,6 @@ func StartStage(ctx context.Context, config StageConfig) (*Stage, error) {
 	}
 	if s.store != nil {
 		s.store.Run(p.node.Context(), p.node.Do)
-	}
-	if config.Depot != nil {
-		config.Depot.Run(p.node.Do)
 	}
 	if sharesMemory {
 		tuning.ShareCgroup(p.node.Context(), s.SetMemory)

@@ -40,7 +40,6 @@ type commands struct {
 	Gateway   gatewayCommand   `cmd:"" group:"machines" help:"Run a gateway, which serves the OpenAI API. SIGTERM drains it."`
 	Proxy     proxyCommand     `cmd:"" group:"machines" help:"Run beside an application, so that its requests survive the loss of a gateway."`
 	Stage     stageCommand     `cmd:"" group:"machines" help:"Run a stage of the model. SIGTERM drains it."`
-	Store     storeCommand     `cmd:"" hidden:"" help:"Run a machine's store. The first stage there does."`
 	Keygen    keygenCommand    `cmd:"" group:"machines" help:"Make a cluster's key."`
 
 	Modeltest modeltestCommand `cmd:"" help:"Check that a model, such as an --engine, has what failover relies on."`

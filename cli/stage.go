@@ -97,11 +97,6 @@ func (c *stageCommand) Run(ctx context.Context) error {
 	}
 	defer directory.Close()
 	config.Node = node
-	if c.Host != "" {
-		if config.Depot, err = c.joinStore(node.Transport); err != nil {
-			return err
-		}
-	}
 
 	claiming, cancel := starting(ctx)
 	defer cancel()

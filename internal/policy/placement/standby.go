@@ -40,6 +40,8 @@ const (
 	// dearBudget applies where a copy costs about as much as the rebuild that it would save.
 	// It only keeps the five-second promise.
 	dearBudget = 2 * time.Second
+	// loadBudget is the same for bringing stored standbys into their engines.
+	loadBudget = 50 * time.Millisecond
 )
 
 // Allowance is how many positions of each of a holder's generations may lack a copy. A longer
@@ -77,8 +79,13 @@ func (f *Fleet) worthCopying(h *Holder) float64 {
 	return float64(h.Report.Export) / float64(saved)
 }
 
-// KeepsLoaded reports whether a standby should be in its holder's engine. All stay in their machine's store.
-func (f *Fleet) KeepsLoaded(_, _ *Holder, _ int) bool { return false }
+// KeepsLoaded reports whether a standby of some length should be in its holder's engine, because
+// loading all of a lost machine's from the store would take too long, and there is memory to spare.
+func (f *Fleet) KeepsLoaded(from, to *Holder, length int) bool {
+	own := int64(length) * int64(wire.CopyBytes(f.spec, from.Stage))
+	loading := max(float64(from.Report.Reserved)/f.spread(from, maxPartners), float64(own)) * float64(holder.ByteTime+holder.FreshByteTime)
+	return loading > float64(loadBudget) && 4*(to.Report.Held+own) < 3*to.Report.Memory
+}
 
 // Wants reports whether a generation of some length should have a standby.
 func (s Standby) Wants(length, allowance int) bool {

@@ -72,7 +72,6 @@ type binding struct {
 	tag                 wire.Tag
 	claimed, reserved   int64
 
-	pieces    []piece        // from loadFrom on, before any in stored
 	stored    []*store.Chunk // by number; nil once used
 	fetched   int            // the number of the first chunk that has not been fetched
 	saving    *saving

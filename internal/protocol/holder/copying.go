@@ -13,9 +13,6 @@ import (
 
 // offerCopy offers the scheduler what a standby lacks.
 func (h *Holder) offerCopy(b *binding, f *feed) {
-	if f.depot != "" && (f.catchUp || b.yielding) {
-		h.bypassDepot(b, f)
-	}
 	if f.exporting || b.paged {
 		return
 	}
@@ -42,9 +39,7 @@ func (h *Holder) startCopy(b *binding, f *feed, most int) {
 func (h *Holder) finishCopy(t *transfer) {
 	t.feed.exporting = false
 	if !t.feed.closed {
-		if t.start == t.feed.Next() { // or else bypassDepot has gone back
-			h.sendCopy(t.from, t.feed, t.count, t.bytes, t.all)
-		}
+		h.sendCopy(t.from, t.feed, t.count, t.bytes, t.all)
 		h.pump(t.from)
 	}
 }
@@ -54,9 +49,7 @@ func (h *Holder) sendCopy(b *binding, f *feed, count int, payload []byte, all bo
 	f.Skip(count)
 	h.windowOf(f.Link).sent += len(payload)
 	f.caughtUp, b.copied = f.caughtUp || all, f.Next()
-	if !h.deposit(b, f, &m, payload) {
-		h.coder.SendWith(f.Link, &m, payload)
-	}
+	h.coder.SendWith(f.Link, &m, payload)
 }
 
 func (h *Holder) takeCopy(s *link.Session, m *wire.Copy, payload []byte, now clock.Time) error {
@@ -74,14 +67,6 @@ func (h *Holder) takeCopy(s *link.Session, m *wire.Copy, payload []byte, now clo
 		}
 		b.inSums.decode(h.layoutOf(payload).inSums)
 		h.storeCopy(b, m.From, payload, now)
-	}
-	h.copied(b, s, m, now)
-	return nil
-}
-
-// copied does what follows when a standby's cursor has moved over a copy.
-func (h *Holder) copied(b *binding, s *link.Session, m *wire.Copy, now clock.Time) {
-	if m.Count > 0 {
 		h.stats.Copied += uint64(m.Count)
 		h.recordRead(audit.Copied, b, s, &m.Data, b.inSums.latest, now)
 		if !h.sourceCopiesLog {
@@ -95,6 +80,7 @@ func (h *Holder) copied(b *binding, s *link.Session, m *wire.Copy, now clock.Tim
 	h.finishSeal(b)
 	h.grant(b, h.window(b)/2)
 	h.schedule(b, now)
+	return nil
 }
 
 // load takes a standby out of the store. See wire.Load.

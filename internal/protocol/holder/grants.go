@@ -39,10 +39,6 @@ func (h *Holder) received(s *link.Session, bytes int, exposed time.Duration, now
 
 func (h *Holder) takeGrant(s *link.Session, bytes int, now clock.Time) {
 	h.scheduler.Queued(s.Queueing(), h.reports.exposed, now)
-	h.reopen(s, bytes)
-}
-
-func (h *Holder) reopen(s *link.Session, bytes int) {
 	wasOpen := h.mayCopy(s)
 	h.windowOf(s).sent -= bytes
 	if !wasOpen {

@@ -40,8 +40,6 @@ type Config struct {
 	Memory int64
 	// Disk takes what the store need not keep in memory. It may be nil.
 	Disk store.Disk
-	// Depot takes the bytes of standbys. It may be nil.
-	Depot Depot
 	// KeepTurns is how long a finished turn is stored. 0 stores none.
 	KeepTurns time.Duration
 	// Cores is the number that the machine has, or 0 if it is unknown.
@@ -201,9 +199,6 @@ func (h *Holder) Message(s *link.Session, bytes []byte, now clock.Time) error {
 	case *wire.Repeat:
 		return h.takeRepeat(s, m, now)
 	case *wire.Copy:
-		if m.Place != 0 {
-			return h.takeDeposit(s, m, payload, now)
-		}
 		h.received(s, len(payload), m.Exposed, now)
 		return h.takeCopy(s, m, payload, now)
 	case *wire.Subscribe:

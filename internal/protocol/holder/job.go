@@ -151,9 +151,6 @@ func (h *Holder) Finish(job *Job, now clock.Time) {
 		failed = failed || job.transfers[i].err != nil
 		h.finishTransfer(&job.transfers[i], now)
 	}
-	if h.config.Depot != nil {
-		h.config.Depot.Flush()
-	}
 	h.scheduler.Finished(took, failed, now)
 	clear(job.closing)
 	clear(job.transfers)

@@ -35,7 +35,7 @@ func (h *Holder) connect(b *binding, now clock.Time) {
 	}
 	b.in.Subscribe(&h.coder, s, wire.Subscribe{
 		Sum: b.inSums.at[b.in.Cursor], Has: b.received(), Credit: h.creditFor(b),
-		Stage: h.config.Stage, Copy: b.role == wire.Copying, CatchUp: b.urgent, Depot: h.depotFor(b),
+		Stage: h.config.Stage, Copy: b.role == wire.Copying, CatchUp: b.urgent,
 	})
 }
 

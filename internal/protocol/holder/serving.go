@@ -33,8 +33,6 @@ type feed struct {
 	exporting bool  // a transfer for it is running
 	mark      uint8 // see Export.Mark
 	closed    bool
-	depot     string // see wire.Subscribe
-	deposits  []*deposit
 }
 
 func (h *Holder) subscribe(s *link.Session, m *wire.Subscribe, now clock.Time) error {
@@ -49,9 +47,6 @@ func (h *Holder) subscribe(s *link.Session, m *wire.Subscribe, now clock.Time) e
 		f = new(feed)
 	}
 	f.Feed, f.copying, f.catchUp = flow.NewFeed(s, m), m.Copy, m.CatchUp
-	if h.config.Depot != nil {
-		f.depot = m.Depot
-	}
 	if !m.Copy {
 		f.consumed, f.has = wire.Mark{Length: m.From, Sum: m.Sum}, m.Has
 	}

@@ -117,10 +117,6 @@ func (h *Holder) fetchUpTo(b *binding, end int) {
 
 // startImport adds a binding's next stored positions to the job, or has it wait for them.
 func (h *Holder) startImport(b *binding, limit int, now clock.Time) {
-	if len(b.pieces) > 0 {
-		h.importPieces(b, limit, now)
-		return
-	}
 	size := h.chunkPositions
 	h.fetchUpTo(b, (b.loadFrom+max(2*limit, DefaultWindow/h.copyBytes))/size+1)
 	end := b.loadFrom
@@ -218,7 +214,6 @@ func (h *Holder) giveUpReading(b *binding, now clock.Time) {
 }
 
 func (h *Holder) releaseStored(b *binding) {
-	h.freePieces(b, len(b.pieces))
 	for number, c := range slices.Backward(b.stored) {
 		if c != nil {
 			h.store.Release(c, number < b.fetched)

@@ -32,8 +32,6 @@ type Subscribe struct {
 	Copy, CatchUp bool
 	// Stage is the reader's. The owner counts as the stage after the last.
 	Stage int
-	// Depot is the address of the store process that takes the bytes of the copy, or empty.
-	Depot string
 }
 
 // SourceStage is the only stage that may serve the reader: its own for a copy, or else the one
@@ -54,7 +52,6 @@ func (m *Subscribe) fields(c *codec.Codec) {
 	c.Count(&m.Has)
 	c.Count(&m.Stage)
 	c.Bool(&m.Copy)
-	c.String(&m.Depot)
 	c.Bool(&m.CatchUp)
 }
 
@@ -152,8 +149,6 @@ type Copy struct {
 	CaughtUp bool
 	// Exposed is as in the source's latest [Report].
 	Exposed time.Duration
-	// Place, unless 0, is where the reader's store process has the bytes. The payload is then only the checksums.
-	Place uint64
 }
 
 func (*Copy) kind() uint8 { return kindCopy }
@@ -161,7 +156,6 @@ func (m *Copy) fields(c *codec.Codec) {
 	m.Data.fields(c)
 	c.Bool(&m.CaughtUp)
 	c.Span(&m.Exposed)
-	c.Uint64(&m.Place)
 }
 
 // Chunk carries one stored chunk from a draining holder to its heir. Its payload is the chunk's bytes.
