@@ -90,7 +90,7 @@ func (r *Rate) adjust(now clock.Time) {
 func (r *Rate) FreeAt(lane Lane) clock.Time { return r.freeAt[lane] }
 
 // Spend accounts for a piece of some bytes, which must not be followed by another for at least some time.
-// A lane that has been idle may make up for an interval of that.
+// A lane that has been idle may make up for a quarter of an interval of that.
 func (r *Rate) Spend(lane Lane, bytes int, least time.Duration, now clock.Time) {
 	r.adjust(now)
 	r.spent[lane] += bytes

@@ -64,15 +64,9 @@ func (s *Gateway) reconcileStage(p *place) {
 			s.prepareHeir(p, false)
 		}
 	case verdict == health.Broken && s.health.Stuck(p.holder):
-		s.prepareHeir(p, true)
-		if p.spare() != nil {
-			s.HandOver(p.g, p.stage, p.holder.Reason, true, p.now)
-		}
+		s.leaveAtOnce(p, p.holder.Reason)
 	case s.cutOff(p):
-		s.prepareHeir(p, true)
-		if p.spare() != nil {
-			s.HandOver(p.g, p.stage, deadLink, true, p.now)
-		}
+		s.leaveAtOnce(p, deadLink)
 	case (verdict == health.Slow || verdict == health.Draining) && !p.holder.Leaving && p.needsNoCopy():
 		s.moveWithoutCopy(p)
 	case verdict == health.Slow || verdict == health.Draining:
@@ -144,6 +138,14 @@ func (s *Gateway) cutOff(p *place) bool {
 	}
 	down := s.neighbour(p, +1)
 	return down != nil && s.health.Dead(p.holder, down, p.now) && p.g.Current(p.stage+1).Serving()
+}
+
+// leaveAtOnce hands a stage over to any heir that there is, without waiting for a copy.
+func (s *Gateway) leaveAtOnce(p *place, reason string) {
+	s.prepareHeir(p, true)
+	if p.spare() != nil {
+		s.HandOver(p.g, p.stage, reason, true, p.now)
+	}
 }
 
 // replace sees a binding that is on its way out through to its heir.

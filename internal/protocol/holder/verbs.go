@@ -96,9 +96,7 @@ func (h *Holder) SetCosts(costs Costs) { h.costs = costs }
 // ReportSoon has every owner sent a fresh report at the next Tick.
 func (h *Holder) ReportSoon(now clock.Time) {
 	h.reports.weighedAt = 0
-	for _, o := range h.owners {
-		h.reportBy(o, now)
-	}
+	h.reportToAllSoon(now)
 }
 
 // take ends a binding's offer, and reports whether some work of it may enter the job. A binding is not

@@ -25,7 +25,7 @@ type Report struct {
 	Backlog time.Duration
 	// Rebuilds is the model's time for those rebuilds that could run now, and Busy that for the positions of a recent second.
 	Rebuilds, Busy time.Duration
-	// Waits is how much of that a new prompt could not pass, by its PromptSize.
+	// Waits is how much of Backlog a new prompt could not pass, by its PromptSize.
 	Waits [PromptSizes]time.Duration
 	// Standing slowly follows the first of them while some owner is refusing requests, and otherwise falls to 0.
 	Standing time.Duration

@@ -3,6 +3,7 @@ package sim
 import (
 	"time"
 
+	"fernhollow.example/baton/internal/base/fifo"
 	"fernhollow.example/baton/internal/runtime/clock"
 )
 
@@ -57,8 +58,8 @@ type flow struct {
 	pipe     *pipe
 	world    *world
 	out, in  *cable
-	unsent   fifo[*segment]
-	sent     fifo[*segment]
+	unsent   fifo.Queue[*segment]
+	sent     fifo.Queue[*segment]
 	inFlight int
 	queued   int // of those bytes, in the sender's cable
 	// The window doubles with each round trip up to threshold, and then grows by a packet.
@@ -85,18 +86,18 @@ func newFlow(p *pipe, from, to *host) *flow {
 func (f *flow) add(frameBytes int) {
 	size := int(float64(frameBytes) * f.world.byteWeight)
 	for ; size > segmentBytes; size -= segmentBytes {
-		f.unsent.push(&segment{size: segmentBytes})
+		f.unsent.Push(&segment{size: segmentBytes})
 	}
-	f.unsent.push(&segment{size: size, last: true})
+	f.unsent.Push(&segment{size: size, last: true})
 	f.fillWindow()
 }
 
 func (f *flow) fillWindow() {
-	for f.unsent.len() > 0 && f.inFlight < f.window && f.queued < ownQueueBytes {
-		s := f.unsent.pop()
+	for f.unsent.Len() > 0 && f.inFlight < f.window && f.queued < ownQueueBytes {
+		s := f.unsent.Pop()
 		f.inFlight += s.size
 		f.queued += s.size
-		f.sent.push(s)
+		f.sent.Push(s)
 		f.leave(s)
 	}
 }
@@ -149,10 +150,10 @@ func (f *flow) drop(s *segment) {
 
 func (f *flow) arrive(s *segment) {
 	s.arrived = true
-	for f.sent.len() > 0 && f.sent.first().arrived {
-		done := f.sent.pop()
+	for f.sent.Len() > 0 && f.sent.First().arrived {
+		done := f.sent.Pop()
 		switch {
-		case f.unsent.len() == 0: // a window that is not used up does not grow
+		case f.unsent.Len() == 0: // a window that is not used up does not grow
 		case f.window < f.threshold && f.world.now-done.sentAt > slowStartWait:
 			f.threshold = f.window
 		case f.window < f.threshold:
@@ -165,7 +166,7 @@ func (f *flow) arrive(s *segment) {
 			f.pipe.arrive()
 		}
 	}
-	if f.unsent.len() > 0 {
+	if f.unsent.Len() > 0 {
 		f.world.after(f.world.network.delay(), f.fillWindow)
 	}
 }

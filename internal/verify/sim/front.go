@@ -3,6 +3,7 @@ package sim
 import (
 	"time"
 
+	"fernhollow.example/baton/internal/base/fifo"
 	"fernhollow.example/baton/internal/protocol/owner"
 	"fernhollow.example/baton/model"
 )
@@ -14,7 +15,7 @@ const writeBatch = 64
 type front struct {
 	process        *process
 	reader, writer *thread
-	outbox         fifo[news] // lost if the gateway dies
+	outbox         fifo.Queue[news] // lost if the gateway dies
 	writing        bool
 	onWrite        func()
 }
@@ -42,20 +43,20 @@ func (f *front) accept(a *attempt) {
 }
 
 func (f *front) post(n news) {
-	f.outbox.push(n)
+	f.outbox.Push(n)
 	f.wakeWriter()
 }
 
 func (f *front) wakeWriter() {
-	if !f.writing && f.outbox.len() > 0 {
+	if !f.writing && f.outbox.Len() > 0 {
 		f.writing = true
 		f.writer.add(f.onWrite)
 	}
 }
 
 func (f *front) write() {
-	for range min(f.outbox.len(), writeBatch) {
-		n := f.outbox.pop()
+	for range min(f.outbox.Len(), writeBatch) {
+		n := f.outbox.Pop()
 		c := n.attempt.caller
 		if c.attempt != n.attempt {
 			continue

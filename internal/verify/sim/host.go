@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"fernhollow.example/baton/internal/base/fifo"
 	"fernhollow.example/baton/internal/runtime/clock"
 	"fernhollow.example/baton/internal/runtime/cputime"
 )
@@ -43,7 +44,7 @@ type core struct {
 type thread struct {
 	host    *host
 	process *process // nil in a hog
-	tasks   fifo[func()]
+	tasks   fifo.Queue[func()]
 	next    func()        // goes before the tasks
 	owed    time.Duration // CPU time that must pass before the next task
 	had     time.Duration
@@ -97,7 +98,7 @@ func (p *process) idleTime() time.Duration {
 }
 
 func (t *thread) add(task func()) {
-	t.tasks.push(task)
+	t.tasks.Push(task)
 	t.rouse()
 }
 
@@ -107,7 +108,7 @@ func (t *thread) runnable() bool {
 	if p := t.process; p != nil && (p.paused || p.dead) {
 		return false
 	}
-	return t.owed > 0 || t.next != nil || t.tasks.len() > 0
+	return t.owed > 0 || t.next != nil || t.tasks.Len() > 0
 }
 
 // rouse gets a sleeping thread in line for a core. It runs no task, since waking up comes first.
@@ -204,34 +205,7 @@ func (c *core) choose() bool {
 func (t *thread) doTask() {
 	task := t.next
 	if t.next = nil; task == nil {
-		task = t.tasks.pop()
+		task = t.tasks.Pop()
 	}
 	task()
-}
-
-// fifo is a queue that reuses its memory.
-type fifo[T any] struct {
-	items []T
-	head  int
-}
-
-func (q *fifo[T]) len() int { return len(q.items) - q.head }
-
-func (q *fifo[T]) first() T { return q.items[q.head] }
-
-func (q *fifo[T]) push(item T) {
-	if len(q.items) == cap(q.items) && q.head > q.len() {
-		q.items, q.head = slices.Delete(q.items, 0, q.head), 0
-	}
-	q.items = append(q.items, item)
-}
-
-func (q *fifo[T]) pop() T {
-	var zero T
-	item := q.items[q.head]
-	q.items[q.head] = zero
-	if q.head++; q.head == len(q.items) {
-		q.items, q.head = q.items[:0], 0
-	}
-	return item
 }

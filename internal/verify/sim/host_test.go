@@ -87,9 +87,9 @@ func TestCutDelaysFramesUntilTheNextTimeout(t *testing.T) {
 	w.after(time.Second, w.network.partition(&cut{blocks: around(from)}))
 	p.send([]byte{1})
 	p.send([]byte{2})
-	w.runUntil(time.Minute, func() bool { return p.arrived.len() == 2 })
+	w.runUntil(time.Minute, func() bool { return p.arrived.Len() == 2 })
 	expectNear(t, "the arrival, after timeouts of 200, 400 and 800 ms", w.now, 1400*time.Millisecond, time.Millisecond)
-	if first := p.arrived.pop(); first[0] != 1 {
+	if first := p.arrived.Pop(); first[0] != 1 {
 		t.Error("the second frame overtook the first")
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"math/bits"
 	"time"
 
+	"fernhollow.example/baton/internal/base/fifo"
 	"fernhollow.example/baton/internal/runtime/clock"
 )
 
@@ -23,8 +24,8 @@ const (
 type pipe struct {
 	to      *end
 	flow    *flow // nil if no cable limits it
-	flying  fifo[[]byte]
-	arrived fifo[[]byte]
+	flying  fifo.Queue[[]byte]
+	arrived fifo.Queue[[]byte]
 	reading bool // the reader's thread has a task for it
 
 	held    [][]byte      // a lost frame, and those sent since
@@ -118,7 +119,7 @@ func (p *pipe) launch(frame []byte) {
 	w := e.sockets.process.world
 	leavesAt := w.now + min(e.other.sockets.process.main.owed, timeSlice)
 	e.lastAt = max(e.lastAt, leavesAt+w.network.delay())
-	p.flying.push(frame)
+	p.flying.Push(frame)
 	if p.flow == nil {
 		w.queue.push(e.lastAt, p.onArrival)
 	} else {
@@ -127,12 +128,12 @@ func (p *pipe) launch(frame []byte) {
 }
 
 func (p *pipe) arrive() {
-	p.arrived.push(p.flying.pop())
+	p.arrived.Push(p.flying.Pop())
 	p.wakeReader()
 }
 
 func (p *pipe) wakeReader() {
-	if e := p.to; !p.reading && p.arrived.len() > 0 && e.id != 0 && !e.closed && !e.sockets.process.dead {
+	if e := p.to; !p.reading && p.arrived.Len() > 0 && e.id != 0 && !e.closed && !e.sockets.process.dead {
 		p.reading = true
 		e.sockets.process.main.add(p.onRead)
 	}
@@ -144,8 +145,8 @@ func (p *pipe) read() {
 	reader := e.sockets.process
 	w, now := reader.world, reader.clock()
 	reader.charge(w.costs.read)
-	for size := 0; size <= smallFrame && p.arrived.len() > 0 && !e.closed; {
-		frame := p.arrived.pop()
+	for size := 0; size <= smallFrame && p.arrived.Len() > 0 && !e.closed; {
+		frame := p.arrived.Pop()
 		size = len(frame)
 		reader.charge(w.costs.ofBytes(size))
 		e.take(frame, now)
