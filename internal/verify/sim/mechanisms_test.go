@@ -76,10 +76,20 @@ func TestMachineCutFromTheDirectoryHandsOver(t *testing.T) {
 	}
 }
 
+// One run's worst first token varies more than the mechanism changes it, so the mean is judged too.
 func TestSlowCopiesLeaveTimeForPrompts(t *testing.T) {
-	file := fleetWorkload("packed", faultPlan{Do: "kill", Target: "machine"})
-	file.Cluster.Replicas, file.Cluster.Machines.Count, file.Cluster.ExportCostMS, file.Cluster.Work = 3, 3, 12, 400
-	expectHarm(t, file, harm{first: 1500 * time.Millisecond})
+	const runs, limit = 8, 1250 * time.Millisecond
+	var mean time.Duration
+	for run := range uint64(runs) {
+		file := fleetWorkload("packed", faultPlan{Do: "kill", Target: "machine"})
+		file.Seed += run
+		file.Cluster.Replicas, file.Cluster.Machines.Count, file.Cluster.ExportCostMS, file.Cluster.Work = 3, 3, 12, 400
+		mean += expectHarm(t, file, harm{first: 1500 * time.Millisecond}).first / runs
+	}
+	measured(t, "mean of the worst first tokens %.0f ms", ms(mean))
+	if mean > limit {
+		t.Errorf("the worst first token took %v on average, want at most %v", mean, limit)
+	}
 }
 
 func TestStandbysSurviveTheirHoldersMachine(t *testing.T) {
