@@ -89,6 +89,32 @@ func (d *Detector) judgeLinks(now clock.Time) {
 	for blamed := d.machines && left > 0; blamed; {
 		blamed = d.blameMachine(now)
 	}
+	if left > 0 {
+		d.blameHolders(now)
+	}
+}
+
+// blameHolders blames each holder that has no working link, and dead ones to working holders of several
+// domains. It would soon have the most room, and so draw work that it cannot pass on.
+func (d *Detector) blameHolders(now clock.Time) {
+	witnesses := map[*Holder]*domain{}
+	note := func(h, other *Holder) {
+		switch {
+		case h.Report.Working > 0 || other.Report.Working == 0:
+		case witnesses[h] == nil:
+			witnesses[h] = other.domain
+		case witnesses[h] != other.domain:
+			h.isolatedUntil = now + wire.Probation
+		}
+	}
+	for _, h := range d.holders {
+		for _, l := range h.deadLinks {
+			if l.certain {
+				note(h, l.to)
+				note(l.to, h)
+			}
+		}
+	}
 }
 
 // blameMachine blames the machine that best explains the links which those already blamed do not.

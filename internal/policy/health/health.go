@@ -73,6 +73,7 @@ type Holder struct {
 	domain *domain
 	silence
 	deadLinks                         []*deadLink // that it reports
+	isolatedUntil                     clock.Time
 	costlySince                       clock.Time
 	slowUntil, leftUntil, brokenUntil clock.Time
 }
@@ -235,7 +236,7 @@ func (d *Detector) verdict(h *Holder, now clock.Time) (Verdict, string) {
 		return Broken, "its model is stuck"
 	case now < h.brokenUntil:
 		return Broken, "its model has failed"
-	case h.domain.isolated(now):
+	case h.domain.isolated(now) || now < h.isolatedUntil:
 		return Isolated, "its peers cannot reach it"
 	case h.Leaving:
 		return Draining, "it was draining"

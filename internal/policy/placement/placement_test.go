@@ -61,7 +61,8 @@ func heirOf(fleet *placement.Fleet, h *placement.Holder) *placement.Holder {
 }
 
 func needOf(h *placement.Holder) placement.Need {
-	return placement.Need{Away: h, Bytes: 1000, Unwanted: func(*placement.Holder) bool { return false }}
+	none := func(*placement.Holder) bool { return false }
+	return placement.Need{Away: h, Bytes: 1000, Unwanted: none, Unreachable: none}
 }
 
 func TestGatewaysTogetherUseEveryReplica(t *testing.T) {

@@ -112,6 +112,8 @@ type Need struct {
 	LastResort bool
 	// Unwanted marks holders that are no better than a last resort.
 	Unwanted func(*Holder) bool
+	// Unreachable marks those of them that could pass nothing on. They are worse than one with no room.
+	Unreachable func(*Holder) bool
 }
 
 func (n *Need) fits(h *Holder) bool {
@@ -140,6 +142,9 @@ func (f *Fleet) Heir(need Need, now clock.Time) *Holder {
 		}
 		if !fits {
 			score += 3 * tier
+		}
+		if !fits && need.Unreachable(h) {
+			score += 2 * tier
 		}
 		if h == need.Away || f.machines && h.Together(need.Away) {
 			score += tier / 2

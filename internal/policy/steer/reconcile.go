@@ -202,12 +202,11 @@ func (s *Gateway) startRebuild(p *place, lastResort bool) {
 	if p.current.Serving() && (h == p.holder || s.unreachable(p, h)) {
 		return // it would be no better
 	}
-	kind := owner.Spare{Force: !p.current.Serving()}
 	s.fleet.ChargeRebuild(h, need, p.now)
 	if p.plan.backup == nil {
 		p.plan.backup = s.fleet.Replica(h) // so that its other stages follow
 	}
-	s.AddSpare(p.g, p.stage, peerOf(h), kind, p.now)
+	s.AddSpare(p.g, p.stage, peerOf(h), owner.Spare{Force: lastResort}, p.now)
 }
 
 // rebuildsInPlace reports whether a stage lacks only its log. Another holder may be the one that it has just had to leave.
@@ -219,6 +218,7 @@ func (s *Gateway) need(p *place) placement.Need {
 	bytes := func(positions int) int64 { return wire.Reservation(s.config.Spec, p.stage, positions) }
 	return placement.Need{
 		Away: p.holder, Bytes: bytes(max(p.g.Length(), p.plan.expected)), Most: bytes(p.plan.positions), Backup: p.plan.backup,
-		Unwanted: func(h *health.Holder) bool { return p.plan.avoids(h) || s.unreachable(p, h) },
+		Unwanted:    func(h *health.Holder) bool { return p.plan.avoids(h) || s.unreachable(p, h) },
+		Unreachable: func(h *health.Holder) bool { return s.unreachable(p, h) },
 	}
 }

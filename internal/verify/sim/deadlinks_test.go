@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"fernhollow.example/baton/internal/policy/placement"
 	"fernhollow.example/baton/internal/verify/audit"
 )
 
@@ -67,5 +68,71 @@ func TestAForgottenLogSendsNoStageBackToADeadLink(t *testing.T) {
 		began := s.now
 		s.finish()
 		s.expect(c.endedAt-began < 5*time.Second, "seed %d: the stream took %v", seed, c.endedAt-began)
+	}
+}
+
+// overfull returns two replicas that have been offered more than their memory holds for 2 s, and will be for 6 s more.
+func overfull(t *testing.T, seed uint64) *script {
+	t.Helper()
+	s := newSeededScript(t, seed, replicas(2), func(s *setup) {
+		s.gateways, s.disks, s.stateBytes, s.activationBytes, s.memory = 2, seed%2 == 0, 2048, 64, 4<<20
+		s.cost, s.stepDelay, s.latency, s.standby = 100*time.Microsecond, 4*time.Millisecond, 200*time.Microsecond, placement.ByBudget
+	})
+	for i := range 200 {
+		s.newClient(time.Duration(i)*40*time.Millisecond, 20+s.random.IntN(300), 100)
+	}
+	s.runFor(2 * time.Second)
+	return s
+}
+
+// The holder that is cut off soon has all the room, and its peer none.
+func TestAHolderThatIsCutOffGetsNoWorkForItsRoom(t *testing.T) {
+	for seed := range uint64(6) {
+		s := overfull(t, seed)
+		victim := s.pick(func(p *process) bool { return p.holder != nil && p.info.Stage == int(seed/2) })
+		heal := s.network.partition(&cut{blocks: func(from, to *process) bool {
+			return from.holder != nil && to.holder != nil && (from == victim || to == victim)
+		}})
+		s.runFor(2500 * time.Millisecond)
+		since := len(s.record)
+		s.runFor(4 * time.Second)
+		given := 0
+		for _, e := range s.record[since:] {
+			if e.Kind == audit.Placed && e.Name == victim.name {
+				given++
+			}
+		}
+		heal()
+		s.verdict()
+		measured(t, "seed %d: %d bindings for the holder that is cut off, and a worst wait of %v", seed, given, longestWait(s.clients))
+		s.expect(given == 0 && longestWait(s.clients) < 3*time.Second, "want none, and under 3 s")
+	}
+}
+
+func TestNoStageReturnsToADeadLinkForItsRoom(t *testing.T) {
+	for seed := range uint64(6) {
+		s := overfull(t, seed)
+		a, b := s.pick(func(p *process) bool { return p.name == "m/r0/s0" }), s.pick(func(p *process) bool { return p.name == "m/r0/s1" })
+		s.block(a, b)
+		s.block(b, a)
+		s.runFor(1500 * time.Millisecond)
+		since := len(s.record)
+		s.verdict()
+		placed, route, returns := map[uint64]string{}, map[stageOf]string{}, 0
+		for i, e := range s.record {
+			switch at := (stageOf{e.Generation, e.Stage}); e.Kind {
+			case audit.Placed:
+				placed[e.Binding] = e.Name
+			case audit.Current:
+				moved := route[at] != "" && e.Stage < 2
+				route[at] = placed[e.Binding]
+				if i >= since && moved && route[stageOf{e.Generation, 0}] == a.name && route[stageOf{e.Generation, 1}] == b.name {
+					returns++
+				}
+			default:
+			}
+		}
+		measured(t, "seed %d: %d moves on to the dead link, and a worst wait of %v", seed, returns, longestWait(s.clients))
+		s.expect(returns == 0, "want none")
 	}
 }
