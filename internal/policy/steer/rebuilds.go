@@ -38,7 +38,8 @@ func (s *Gateway) raceRebuild(p *place) {
 	need.Positions, need.Backup = p.g.Length(), nil
 	own := time.Duration(need.Positions) * p.holder.Report.Bulk
 	h := s.fleet.Heir(need, p.now)
-	if h != nil && h.Verdict == health.Serving && s.fleet.RebuildWait(h, p.now) == 0 && 2*own < s.fleet.RebuildWait(p.holder, p.now) {
+	mayLose := p.holder.Verdict == health.Slow || 2*own < s.fleet.RebuildWait(p.holder, p.now)
+	if h != nil && h.Verdict == health.Serving && s.fleet.RebuildWait(h, p.now) == 0 && mayLose {
 		s.DropSpare(p.g, p.stage, p.now)
 		s.fleet.ChargeRebuild(h, need, p.now)
 		s.AddSpare(p.g, p.stage, peerOf(h), owner.Spare{}, p.now)

@@ -69,11 +69,11 @@ func (s *Gateway) reconcileStage(p *place) {
 		s.leaveAtOnce(p, deadLink)
 	case (verdict == health.Slow || verdict == health.Draining) && !p.holder.Leaving && p.needsNoCopy():
 		s.moveWithoutCopy(p)
+	case p.awaitsRebuild() && !p.plan.onTrial(p.stage):
+		s.raceRebuild(p)
 	case verdict == health.Slow || verdict == health.Draining:
 		s.drain(p)
 	case p.plan.onTrial(p.stage):
-	case p.awaitsRebuild():
-		s.raceRebuild(p)
 	default:
 		s.reconcileHealthy(p)
 	}

@@ -17,8 +17,9 @@ func (h *Holder) offerCopy(b *binding, f *feed) {
 		return
 	}
 	copyable := h.copyable(b, f)
-	// An heir releases nothing until it has caught up itself, and an empty standby must not pass for ready.
-	repairing := b.released < b.resume && !f.catchUp && !b.yielding
+	// An heir releases nothing until it has caught up itself. Its empty standby must not pass for ready,
+	// nor take over once the heir has something to lose.
+	repairing := b.released < b.resume && !b.yielding && (!f.catchUp || b.log.Len() > 0)
 	if copyable <= f.Next() && !f.caughtUp && !repairing {
 		h.sendCopy(b, f, 0, nil, true)
 	}

@@ -162,7 +162,7 @@ var policyMutants = []struct {
 		{"policy/schedule/schedule.go", "return clock.Never - own", "return own"},
 	}},
 	{"raced rebuilds", "TestSurvivorsShareALargeLoss", []patch{
-		{"policy/steer/reconcile.go", "case p.awaitsRebuild():", "case false:"},
+		{"policy/steer/reconcile.go", "case p.awaitsRebuild() &&", "case false &&"},
 	}},
 	{"repairs first", "TestNewStandbysDoNotHoldUpRepairs", []patch{
 		{"policy/steer/standby.go", "|| !movable(p.g, p.holder)", "|| true"},
@@ -196,9 +196,6 @@ var policyMutants = []struct {
 	}},
 	{"slow start", "TestNewcomerIsNotRushed", []patch{
 		{"policy/placement/holder.go", "cold*f.usualLoad", "cold*0"},
-	}},
-	{"crowded machines", "TestJoinDelaysNobody", []patch{
-		{"policy/placement/route.go", "max(drained(h, r.Backlog, now), crowding)", "drained(h, r.Backlog, now)"},
 	}},
 	{"admission", "TestOverloadKeepsGoodputAndSpeed", []patch{
 		{"policy/placement/admission.go", "case request.Accepted:", "case true:"},

@@ -3,6 +3,8 @@ package sim
 import (
 	"testing"
 	"time"
+
+	"fernhollow.example/baton/internal/verify/audit"
 )
 
 // The mechanisms that follow a machine's loss. See mechanisms_test.go.
@@ -49,4 +51,38 @@ func TestSurvivorsShareALargeLoss(t *testing.T) {
 	measured(t, "worst wait %.0f ms, and %.0f ms for the longest rebuild", ms(longestWait(s.clients)), ms(s.clients[0].longestWait))
 	s.expect(longestWait(s.clients) < 2*time.Second, "the other survivors did not help")
 	s.expect(s.clients[0].longestWait < 1200*time.Millisecond, "the longest rebuild, of 720 ms, did not start first")
+}
+
+// midRebuild returns a stream, and the heir that has done 3 s of its rebuild of 4 s.
+func midRebuild(t *testing.T) (*script, *client, *process) {
+	t.Helper()
+	s := newScript(t, func(s *setup) { s.maxPositions = 5000 })
+	s.crowd(30, 20) // so that every holder has a speed to compare
+	s.awaitClients()
+	c := s.streaming(4000)
+	s.crash(s.at(c, 1), betweenTurns, false, false)
+	heir := s.next(audit.Rebuilt, 1).by
+	s.runFor(3 * time.Second)
+	return s, c, heir
+}
+
+func TestARebuildGoesOnWhileItsHolderIsInTrouble(t *testing.T) {
+	slowFor := func(d time.Duration) func(*script, *process) {
+		return func(s *script, heir *process) { s.after(d, raise(&heir.engine.slowness, 30)) }
+	}
+	for _, test := range []struct {
+		name    string
+		trouble func(*script, *process)
+		limit   time.Duration
+	}{
+		{"drains", func(_ *script, heir *process) { heir.drain() }, 5 * time.Second},
+		{"is slow for 2 s", slowFor(2 * time.Second), 7 * time.Second},
+		{"stays slow", slowFor(time.Minute), 9 * time.Second}, // a peer's rebuild wins, after a verdict that takes 1.5 s
+	} {
+		s, c, heir := midRebuild(t)
+		test.trouble(s, heir)
+		s.finish()
+		measured(t, "the heir %s, and the stream waits %v", test.name, c.longestWait)
+		s.expect(c.longestWait < test.limit, "want under %v", test.limit)
+	}
 }
