@@ -30,7 +30,7 @@ A figure for several seeds is their mean.
 
 | Mechanism | Measure | With it | Without | Mutant |
 | --- | --- | --: | --: | --- |
-| Backlog of the whole machine | Worst first token when a machine joins, 12 seeds | 0.92 s | 1.21 s | |
+| Backlog of the whole machine | Worst first token when a machine joins, 12 seeds | 1.05 s | 1.29 s | Yes |
 | Patience of long prompts | Long prompts served | 6 of 6 | 2 of 17 tries | Yes |
 | Prompts in order in an overload | First token's p99 in `saturated`, 2 seeds | 1.3 s | 2.0 s | Yes |
 | Standing queue | First token's p99 at ten times the load, 1 seed | 1.3 s | 4.1 s | Yes |

@@ -3,6 +3,7 @@ package schedule
 import (
 	"time"
 
+	"fernhollow.example/baton/internal/base/agenda"
 	"fernhollow.example/baton/internal/protocol/holder"
 	"fernhollow.example/baton/internal/protocol/wire"
 	"fernhollow.example/baton/internal/runtime/clock"
@@ -15,7 +16,7 @@ const shortestShare = 4
 // under overload. But an overdue one would then hold up all others for as long as it takes, so the
 // shortest size that waits always has a part of the time.
 type promptLine struct {
-	bySize [wire.PromptSizes]dueHeap
+	bySize [wire.PromptSizes]agenda.Queue[*holder.Binding]
 	// owed is the positions that longer prompts have had beyond their part, while shorter ones waited.
 	owed int
 	// poppedShortest says whether the prompt that was popped last is of the shortest size that waits.
@@ -24,19 +25,19 @@ type promptLine struct {
 
 func (l *promptLine) Len() (count int) {
 	for size := range l.bySize {
-		count += len(l.bySize[size])
+		count += l.bySize[size].Len()
 	}
 	return count
 }
 
 // next returns the size that goes next, and the shortest that waits.
 func (l *promptLine) next() (chosen, shortest int) {
-	for len(l.bySize[shortest]) == 0 {
+	for l.bySize[shortest].Len() == 0 {
 		shortest++
 	}
 	chosen = shortest
 	for size := shortest + 1; size < len(l.bySize) && l.owed <= 0; size++ {
-		if len(l.bySize[size]) > 0 && l.bySize[size][0].at < l.bySize[chosen][0].at {
+		if l.bySize[size].Len() > 0 && l.bySize[size].FirstAt() < l.bySize[chosen].FirstAt() {
 			chosen = size
 		}
 	}
@@ -69,7 +70,7 @@ func (s *scheduler) queuePrompt(b *holder.Binding, now clock.Time) {
 		s.promptsSince = now
 	}
 	v := b.View()
-	s.prompts.bySize[wire.PromptSize(s.ownTime(&v))].push(b, min(s.dueAt(&v), now+maxPassedOver))
+	s.prompts.bySize[wire.PromptSize(s.ownTime(&v))].Push(b, min(s.dueAt(&v), now+maxPassedOver))
 }
 
 // isPrompt tells a prompt from a rebuild, for a binding that is short of its target.

@@ -12,6 +12,7 @@ import (
 	"math"
 	"time"
 
+	"fernhollow.example/baton/internal/base/agenda"
 	"fernhollow.example/baton/internal/base/fifo"
 	"fernhollow.example/baton/internal/policy/pace"
 	"fernhollow.example/baton/internal/protocol/holder"
@@ -38,7 +39,7 @@ type scheduler struct {
 	stepBytes, copyBytes int
 
 	tokens, trials    fifo.Queue[*holder.Binding]
-	imports, rebuilds dueHeap
+	imports, rebuilds agenda.Queue[*holder.Binding]
 	prompts           promptLine
 	background
 
@@ -82,7 +83,7 @@ func (s *scheduler) Queue(b *holder.Binding, work holder.Work, now clock.Time) (
 	if work == holder.Import && s.queueLoad(b) {
 		return true
 	}
-	if (work == holder.Import || work == holder.Rebuild) && len(s.imports)+len(s.rebuilds) == 0 && !s.job.rebuilds {
+	if (work == holder.Import || work == holder.Rebuild) && s.imports.Len()+s.rebuilds.Len() == 0 && !s.job.rebuilds {
 		s.rebuildsSince = now
 	}
 	switch work {
@@ -92,9 +93,9 @@ func (s *scheduler) Queue(b *holder.Binding, work holder.Work, now clock.Time) (
 		s.trials.Push(b)
 	case holder.Import:
 		v := b.View()
-		s.imports.push(b, v.WorkSince+2*time.Duration(v.LoadTo*s.copyBytes)*holder.ByteTime)
+		s.imports.Push(b, v.WorkSince+2*time.Duration(v.LoadTo*s.copyBytes)*holder.ByteTime)
 	case holder.Rebuild:
-		s.rebuilds.push(b, s.rebuildOrder(new(b.View())))
+		s.rebuilds.Push(b, s.rebuildOrder(new(b.View())))
 	default:
 		s.queuePrompt(b, now)
 	}
@@ -102,12 +103,12 @@ func (s *scheduler) Queue(b *holder.Binding, work holder.Work, now clock.Time) (
 }
 
 func (s *scheduler) HasWork(now clock.Time) bool {
-	return s.tokens.Len()+len(s.rebuilds)+s.prompts.Len() > 0 || s.needsOwnJob(now)
+	return s.tokens.Len()+s.rebuilds.Len()+s.prompts.Len() > 0 || s.needsOwnJob(now)
 }
 
 // needsOwnJob reports whether there is work to do that cannot join a call of tokens.
 func (s *scheduler) needsOwnJob(now clock.Time) bool {
-	return s.hasAwaitedExports() || len(s.imports)+s.trials.Len() > 0 || s.backgroundAt() <= now
+	return s.hasAwaitedExports() || s.imports.Len()+s.trials.Len() > 0 || s.backgroundAt() <= now
 }
 
 func (s *scheduler) Deadline(now clock.Time) clock.Time {
@@ -126,13 +127,13 @@ func (s *scheduler) Fill(now clock.Time) (expected time.Duration) {
 		s.fillTokens(now)
 	case s.hasAwaitedExports():
 		s.fillExports(awaitedRank)
-	case len(s.imports) > 0:
-		for len(s.imports) > 0 && s.job.transferTime < max(sliceTime, s.run.call()) {
+	case s.imports.Len() > 0:
+		for s.imports.Len() > 0 && s.job.transferTime < max(sliceTime, s.run.call()) {
 			s.addImport(s.imports.Pop(), false)
 		}
 	case s.trials.Len() > 0:
 		s.fillTrial()
-	case len(s.rebuilds) > 0:
+	case s.rebuilds.Len() > 0:
 		s.fill(&s.rebuilds, holder.Rebuild, s.sizes.bulkSlice)
 	case s.backgroundAt() <= now:
 		s.fillBackground()
@@ -157,8 +158,8 @@ func (s *scheduler) tokensGoFirst(now clock.Time) bool {
 	case s.sizes.mixed:
 		return true
 	case s.tokensLast:
-		return len(s.rebuilds) == 0 && (s.prompts.Len() == 0 || now-s.promptsSince < (promptShare-1)*s.promptsTook)
-	case len(s.rebuilds) > 0 && s.rebuilds.First().View().Role == wire.Current || len(s.imports) > 0 && s.imports.First().View().Role == wire.Current:
+		return s.rebuilds.Len() == 0 && (s.prompts.Len() == 0 || now-s.promptsSince < (promptShare-1)*s.promptsTook)
+	case s.rebuilds.Len() > 0 && s.rebuilds.First().View().Role == wire.Current || s.imports.Len() > 0 && s.imports.First().View().Role == wire.Current:
 		// Tokens briefly make way for a repair that a stream waits for. Summed over all stages, they wait
 		// at most half as long as that stream has.
 		deferral := min((now-s.rebuildsSince)/time.Duration(2*s.spec.Stages), maxSliceTime)
@@ -174,7 +175,7 @@ func (s *scheduler) fillTokens(now clock.Time) {
 		return
 	}
 	s.job.tokens = true
-	if len(s.rebuilds) == 0 { // waiting for a repair is no sign of overload
+	if s.rebuilds.Len() == 0 { // waiting for a repair is no sign of overload
 		s.lag.Observe(now-queuedAt, now)
 	}
 	if s.sizes.mixed {

@@ -66,7 +66,7 @@ func (g *background) backgroundAt() clock.Time {
 
 // grantAt is when the next grant is due. A holder takes no copies while streams wait for its rebuilds.
 func (s *scheduler) grantAt() clock.Time {
-	return s.freeAt(pace.Receiving, s.grants.Len() > 0 && len(s.rebuilds) == 0 && !s.job.rebuilds)
+	return s.freeAt(pace.Receiving, s.grants.Len() > 0 && s.rebuilds.Len() == 0 && !s.job.rebuilds)
 }
 
 // grantWait is as in wire.Report.

@@ -4,9 +4,9 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
-	"runtime/debug"
 	"time"
 
+	"fernhollow.example/baton/internal/base/guard"
 	"fernhollow.example/baton/internal/protocol/wire"
 	"fernhollow.example/baton/internal/runtime/clock"
 	"fernhollow.example/baton/model"
@@ -45,34 +45,12 @@ func (e *engineRecord) fail(err error) {
 // Failure returns why the stage has to stop, or nil.
 func (h *Holder) Failure() error { return h.engine.failure }
 
-// panicError is a panic of the engine.
-type panicError struct {
-	value any
-	stack []byte
-}
-
-func (e *panicError) Error() string { return fmt.Sprintf("panic: %v", e.value) }
-
-func (e *panicError) Unwrap() error {
-	err, _ := e.value.(error)
-	return err
-}
-
-func guard(call func() error) (err error) {
-	defer func() {
-		if value := recover(); value != nil {
-			err = &panicError{value, debug.Stack()}
-		}
-	}()
-	return call()
-}
-
 // callFailed notes the failure of a call for some number of bindings, and returns what to tell their owners.
 func (h *Holder) callFailed(err error, bindings int) wire.Dropped {
 	h.stats.FailedCalls++
 	logger := h.config.Logger.With("error", err, "generations", bindings)
-	if panicked, ok := errors.AsType[*panicError](err); ok {
-		logger = logger.With("stack", string(panicked.stack))
+	if panicked, ok := errors.AsType[*guard.PanicError](err); ok {
+		logger = logger.With("stack", string(panicked.Stack))
 	}
 	logger.Error("the model failed")
 	if errors.Is(err, model.ErrEngineLost) {

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"fernhollow.example/baton/internal/base/guard"
 	"fernhollow.example/baton/internal/protocol/wire"
 	"fernhollow.example/baton/internal/runtime/clock"
 	"fernhollow.example/baton/internal/verify/audit"
@@ -45,17 +46,17 @@ func (j *Job) Size() (steps, positions int) { return len(j.steps), j.positions }
 // Run does the job. It touches only the states and buffers that Next pinned for it.
 func (j *Job) Run(engine model.Engine) {
 	for _, state := range j.closing {
-		_ = guard(func() error { state.Close(); return nil }) // the state is gone either way
+		_ = guard.Call(func() error { state.Close(); return nil }) // the state is gone either way
 	}
 	for i := range j.transfers {
 		t := &j.transfers[i]
-		t.err = guard(func() error { return t.run(engine, j.stateBytes) })
+		t.err = guard.Call(func() error { return t.run(engine, j.stateBytes) })
 	}
 	if j.canary != nil {
-		j.err = guard(func() error { return j.canary.run(engine) })
+		j.err = guard.Call(func() error { return j.canary.run(engine) })
 	}
 	if len(j.steps) > 0 {
-		j.err = guard(func() error {
+		j.err = guard.Call(func() error {
 			for i, b := range j.bindings {
 				j.steps[i].State = b.stateIn(engine)
 			}

@@ -8,10 +8,11 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 	"encoding/hex"
-	"fmt"
 	"math"
 	"math/rand/v2"
+	"slices"
 
+	"fernhollow.example/baton/internal/base/guard"
 	"fernhollow.example/baton/model"
 )
 
@@ -26,10 +27,11 @@ const (
 )
 
 // Run gives an engine a token, a prompt, a copy of that prompt's state, and a batch.
-func Run(engine model.Engine, spec model.Spec, stage int) (err error) {
-	defer catch(&err)
-	r := newRehearsal(engine, spec, stage)
-	defer r.close()
+func Run(engine model.Engine, spec model.Spec, stage int) error {
+	return rehearse(engine, spec, stage, (*rehearsal).warmUp)
+}
+
+func (r *rehearsal) warmUp() error {
 	first := r.newGeneration(1, rand.Uint64())
 	if _, err := r.run(1, first); err != nil {
 		return err
@@ -46,7 +48,7 @@ func Run(engine model.Engine, spec model.Spec, stage int) (err error) {
 	}
 	duplicate.Position = length
 	batch := []*model.Step{duplicate, first}
-	_, err = r.run(1, batch[:min(len(batch), r.limits.Steps, r.limits.Positions)]...)
+	_, err := r.run(1, batch[:min(len(batch), r.limits.Steps, r.limits.Positions)]...)
 	return err
 }
 
@@ -66,25 +68,24 @@ func Sample(engine model.Engine, spec model.Spec, stage int) string {
 }
 
 func sample(engine model.Engine, spec model.Spec, stage int) (computed []byte, err error) {
-	defer catch(&err)
-	r := newRehearsal(engine, spec, stage)
-	defer r.close()
-	generation := r.newGeneration(1, rand.Uint64())
-	output, err := r.run(r.promptLength(), generation)
-	if err != nil {
-		return nil, err
-	}
-	return append(output, r.export(generation)...), nil
+	err = rehearse(engine, spec, stage, func(r *rehearsal) error {
+		generation := r.newGeneration(1, rand.Uint64())
+		output, err := r.run(r.promptLength(), generation)
+		if err != nil {
+			return err
+		}
+		computed = slices.Concat(output, r.export(generation))
+		return nil
+	})
+	return computed, err
 }
 
-func catch(err *error) {
-	switch value := recover().(type) {
-	case nil:
-	case error:
-		*err = fmt.Errorf("panic: %w", value)
-	default:
-		*err = fmt.Errorf("panic: %v", value)
-	}
+func rehearse(engine model.Engine, spec model.Spec, stage int, play func(*rehearsal) error) error {
+	return guard.Call(func() error {
+		r := newRehearsal(engine, spec, stage)
+		defer r.close()
+		return play(r)
+	})
 }
 
 // rehearsal is some made-up generations, each of which is kept as its next step.

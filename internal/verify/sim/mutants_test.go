@@ -197,6 +197,9 @@ var policyMutants = []struct {
 	{"slow start", "TestNewcomerIsNotRushed", []patch{
 		{"policy/placement/holder.go", "cold*f.usualLoad", "cold*0"},
 	}},
+	{"crowded machines", "TestJoinDelaysNobody", []patch{
+		{"policy/placement/route.go", "max(drained(h, r.Backlog, now), crowding)", "drained(h, r.Backlog, now)"},
+	}},
 	{"admission", "TestOverloadKeepsGoodputAndSpeed", []patch{
 		{"policy/placement/admission.go", "case request.Accepted:", "case true:"},
 	}},

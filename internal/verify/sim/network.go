@@ -292,7 +292,7 @@ func (e *end) carry(frame []byte) {
 		}
 	}
 	e.lastAt = max(e.lastAt, w.now+w.network.delay()+e.sockets.process.readsLateBy)
-	w.queue.push(e.lastAt, arrive)
+	w.queue.Push(arrive, e.lastAt)
 }
 
 // deliver hands the process what has arrived, as far as cuts and pauses allow.

@@ -259,7 +259,7 @@ func (p *process) settle() {
 		wait -= wait * clock.Time(p.ppm) / 1e6
 		if w := p.world; w.now+wait+timerSlack < p.timerAt {
 			p.timerAt = w.now + wait + 10*time.Microsecond + w.upTo(timerSlack/2)
-			w.queue.push(p.timerAt, p.onTimer)
+			w.queue.Push(p.onTimer, p.timerAt)
 		}
 	}
 }

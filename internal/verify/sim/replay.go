@@ -154,7 +154,7 @@ func (r *replay) taken(name string) bool {
 // elapsed is the time since traffic started.
 func (r *replay) elapsed() time.Duration { return r.now - r.startAt }
 
-func (r *replay) at(t seconds, do func()) { r.queue.push(max(r.startAt+t.duration(), r.now), do) }
+func (r *replay) at(t seconds, do func()) { r.queue.Push(do, max(r.startAt+t.duration(), r.now)) }
 
 // run plays the traffic and the faults, and waits for the streams that are left.
 func (r *replay) run() {

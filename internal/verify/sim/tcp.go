@@ -121,9 +121,9 @@ func (p *pipe) launch(frame []byte) {
 	e.lastAt = max(e.lastAt, leavesAt+w.network.delay())
 	p.flying.Push(frame)
 	if p.flow == nil {
-		w.queue.push(e.lastAt, p.onArrival)
+		w.queue.Push(p.onArrival, e.lastAt)
 	} else {
-		w.queue.push(e.lastAt, func() { p.flow.add(len(frame)) })
+		w.queue.Push(func() { p.flow.add(len(frame)) }, e.lastAt)
 	}
 }
 

@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"fernhollow.example/baton/directory"
+	"fernhollow.example/baton/internal/base/agenda"
 	"fernhollow.example/baton/internal/policy/placement"
 	"fernhollow.example/baton/internal/runtime/clock"
 	"fernhollow.example/baton/internal/verify/audit"
@@ -61,7 +62,7 @@ type world struct {
 	spec   model.Spec
 	random *rand.Rand
 	now    clock.Time
-	queue  eventQueue
+	queue  agenda.Queue[func()]
 	events int
 
 	processes []*process
@@ -118,7 +119,7 @@ func newWorld(s setup, random *rand.Rand, trace io.Writer) *world {
 }
 
 // after schedules something to happen.
-func (w *world) after(d time.Duration, do func()) { w.queue.push(w.now+d, do) }
+func (w *world) after(d time.Duration, do func()) { w.queue.Push(do, w.now+d) }
 
 // runUntil runs events until done says so, or for at most limit. It reports whether done did.
 func (w *world) runUntil(limit time.Duration, done func() bool) bool {
@@ -127,13 +128,16 @@ func (w *world) runUntil(limit time.Duration, done func() bool) bool {
 		if w.events++; w.events == w.eventLimit {
 			w.problem("something spins: %d events", w.eventLimit)
 		}
-		if w.events >= w.eventLimit || w.queue.next() > end {
-			w.now = max(w.now, min(end, w.queue.next()))
+		next := clock.Never
+		if w.queue.Len() > 0 {
+			next = w.queue.FirstAt()
+		}
+		if w.events >= w.eventLimit || next > end {
+			w.now = max(w.now, min(end, next))
 			return false
 		}
-		var do func()
-		w.now, do = w.queue.pop()
-		do()
+		w.now = next
+		w.queue.Pop()()
 	}
 	return true
 }
