@@ -144,6 +144,7 @@ func (h *Holder) assign(b *binding, o *owner, m *wire.Bind, now clock.Time) {
 	b.known, b.positions, b.expected, b.trial = m.Known, m.Positions, min(m.Expected, m.Positions), m.Trial
 	b.readyAt, b.urgent, b.cold, b.workSince = -1, m.Urgent, m.Stored && m.Role == wire.Copying, now
 	h.byID.Put(b.id, b)
+	h.record(audit.Bound, b, 0, 0, 0, now)
 	if other := h.byGeneration[b.generation]; other == nil || other.role != wire.Current { // a resume wants the one that ran the steps
 		h.byGeneration[b.generation] = b
 	}

@@ -21,7 +21,7 @@ const (
 // Checker holds a record to the promises.
 //
 // It gathers each generation's events, and judges them together once the generation is over. So
-// the verdict rests on the events' times, and not on the order in which processes are read.
+// the verdict rests on the events' times and each process's own order, and not on which process is read first.
 // All times are on one line: nanoseconds since 1970.
 type Checker struct {
 	options     Options
@@ -56,6 +56,29 @@ type Process struct {
 	// If not, the process may have done more that the record has lost.
 	end   clock.Time
 	whole bool
+	// last is the moment of its latest event.
+	last moment
+}
+
+// moment is an event's place in the record. All events of one turn of a process have the same time.
+type moment struct {
+	process *Process
+	order   int
+	at      clock.Time
+}
+
+func (m moment) came() bool { return m.process != nil }
+
+// precedes reports whether m came, and before another moment if that came too.
+// It goes by their order within a process, and by their times between two.
+func (m moment) precedes(other moment) bool {
+	switch {
+	case !m.came() || !other.came():
+		return m.came()
+	case m.process == other.process:
+		return m.order < other.order
+	}
+	return m.at-m.process.checker.slack(m.process, other.process) <= other.at
 }
 
 // Process adds a process to the record.
@@ -70,6 +93,7 @@ func (c *Checker) Process(machine string, pid int) *Process {
 func (p *Process) Record(e Event) {
 	c := p.checker
 	c.report.Events++
+	p.last = moment{p, c.report.Events, e.At}
 	if e.Kind == Claimed {
 		c.claims[e.Name] = append(c.claims[e.Name], claim{e.Epoch, e.At, e.Until, p})
 		return

@@ -48,6 +48,8 @@ const (
 	// Freed: it let go of the state too, so no later resume can take that over. Value is 1 if one just has,
 	// and Source is then its binding.
 	Freed
+	// Bound: the holder took Binding, and chose the state that it begins with.
+	Bound
 )
 
 // Events of a reader: a holder, or an owner, for which Binding is 0 and Stage is the number of stages.

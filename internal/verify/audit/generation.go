@@ -1,6 +1,7 @@
 package audit
 
 import (
+	"cmp"
 	"slices"
 
 	"fernhollow.example/baton/directory"
@@ -38,10 +39,12 @@ type binding struct {
 	before, after                  *binding
 	resume                         int
 	placed, current, lost, dropped clock.Time
-	freed                          clock.Time
 	cause                          Cause
 	takenOver                      bool
 	heir                           uint64 // the binding that took it over
+	// The owner's moments and the holder's, for what has to come before what.
+	wasPlaced, wasCrowned, wasLost moment
+	wasBound, wasFreed             moment
 	// entries are the holder's events, in its own order.
 	entries []entry
 }
@@ -80,17 +83,22 @@ func (g *generation) add(p *Process, e *Event) {
 	case Placed:
 		b := g.binding(e.Stage, e.Binding)
 		b.placed, b.name, b.epoch = min(b.placed, e.At), e.Name, e.Epoch
+		b.wasPlaced = cmp.Or(b.wasPlaced, p.last)
 	case Current:
-		g.crown(g.binding(e.Stage, e.Binding), e)
+		g.crown(g.binding(e.Stage, e.Binding), e, p.last)
 	case Lost:
+		if b := g.binding(e.Stage, e.Binding); b.lost == never {
+			b.lost, b.cause, b.wasLost = e.At, Cause(e.Value), p.last
+		}
+	case Bound:
 		b := g.binding(e.Stage, e.Binding)
-		b.lost, b.cause = min(b.lost, e.At), Cause(e.Value)
+		b.holder, b.wasBound = p, p.last
 	case Dropped:
 		b := g.binding(e.Stage, e.Binding)
 		b.holder, b.dropped = p, e.At
 	case Freed:
 		b := g.binding(e.Stage, e.Binding)
-		b.freed, b.takenOver, b.heir = e.At, e.Value == 1, e.Source
+		b.wasFreed, b.takenOver, b.heir = p.last, e.Value == 1, e.Source
 	default:
 		g.addEntry(p, e)
 	}
@@ -98,7 +106,7 @@ func (g *generation) add(p *Process, e *Event) {
 
 func (g *generation) addEntry(p *Process, e *Event) {
 	b := g.binding(e.Stage, e.Binding)
-	b.holder = p
+	b.holder, b.wasBound = p, cmp.Or(b.wasBound, p.last) // older records have no Bound
 	en := entry{kind: e.Kind, at: e.At, value: e.Value, from: int32(e.From), to: int32(e.From + e.Count)}
 	switch e.Kind {
 	case Accepted, Fenced:
@@ -110,11 +118,11 @@ func (g *generation) addEntry(p *Process, e *Event) {
 	b.entries = append(b.entries, en)
 }
 
-func (g *generation) crown(b *binding, e *Event) {
+func (g *generation) crown(b *binding, e *Event, now moment) {
 	if b.current != never {
 		return
 	}
-	b.current, b.resume = e.At, e.From
+	b.current, b.resume, b.wasCrowned = e.At, e.From, now
 	for _, old := range g.reigns {
 		if old.stage == b.stage && old.after == nil {
 			old.after, b.before = b, old
@@ -129,7 +137,7 @@ func (g *generation) binding(stage int, number uint64) *binding {
 			return b
 		}
 	}
-	b := &binding{stage: stage, number: number, placed: never, current: never, lost: never, dropped: never, freed: never}
+	b := &binding{stage: stage, number: number, placed: never, current: never, lost: never, dropped: never}
 	g.bindings = append(g.bindings, b)
 	return b
 }

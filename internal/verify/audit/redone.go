@@ -1,7 +1,6 @@
 package audit
 
 import (
-	"cmp"
 	"slices"
 
 	"fernhollow.example/baton/internal/runtime/clock"
@@ -10,13 +9,14 @@ import (
 // This file finds the steps that started twice, within a generation and across a resume, and asks why.
 
 // failed reports whether a binding was lost in a way that lets its steps start again.
+// A loss that came after its replacement is not why it was replaced.
 func (g *generation) failed(b *binding) bool {
-	if b.lost == never || b.cause == GivenUp {
+	if b.lost == never || b.cause == GivenUp || b.after != nil && b.after.wasCrowned.precedes(b.wasLost) {
 		return false
 	}
 	// A resume may have to start a later stage afresh, and so may the heir of one.
 	isLaterHeir := func(other *binding) bool {
-		return other.stage > b.stage && other.placed < b.lost && (other.before != nil || other.current == never)
+		return other.stage > b.stage && other.wasPlaced.precedes(b.wasLost) && (other.before != nil || other.current == never)
 	}
 	return b.cause != LogGone || g.earlier != 0 || slices.ContainsFunc(g.bindings, isLaterHeir)
 }
@@ -35,19 +35,18 @@ func (b *binding) stepped() int32 {
 	return end
 }
 
-// checkRedone: a step starts again only after a failure, and only if no surviving consumer has its
-// result. Any later stage counts as a consumer, since it could not have the position otherwise.
+// checkRedone: a step starts again only after the failure of each binding that had run it, and only if no
+// surviving consumer has its result. Any later stage counts as a consumer, since it could not have the position otherwise.
 func (t *trial) checkRedone(b *binding) {
 	first := slices.IndexFunc(b.entries, func(e entry) bool { return e.kind == Stepped })
 	if first < 0 || b.before == nil {
 		return
 	}
 	e, last := b.entries[first], b.reach(Stepped, never)
-	failed, redone := false, e.from
+	redone := e.from
 	for old := b.before; old != nil; old = old.before {
-		failed = failed || t.failed(old)
 		reach := old.stepped()
-		if reach > e.from && !failed {
+		if reach > e.from && !t.failed(old) {
 			t.fail(StepOnce, "%v stepped position %d again, though %v had stepped it and did not fail", b, e.from, old)
 		}
 		redone = max(redone, min(reach, last))
@@ -81,62 +80,56 @@ type remains struct {
 	last     clock.Time
 	prompt   int
 	accepted int32 // by the owner
-	// hungUp means that it ended without being handed off, so its client left it. failed means that one of its bindings did.
-	hungUp, failed bool
-	bindings       []relic // in the order in which they were placed
+	// hungUp means that it ended without being handed off, so its client left it.
+	hungUp   bool
+	bindings []relic
 }
 
 // relic is what remains of a binding.
 type relic struct {
-	stage  int
-	holder *Process
-	// It held state from began until freed.
-	began, freed clock.Time
-	stepped      int32
-	takenOver    bool
-	heir         uint64
+	stage int
+	// It held state from bound until freed.
+	bound, freed      moment
+	stepped           int32
+	failed, takenOver bool
+	heir              uint64
 }
 
 func (g *generation) remains() *remains {
 	r := &remains{last: g.last, prompt: g.prompt, hungUp: g.ended != never && g.ending != HandedOff}
-	byPlacement := func(a, b *binding) int {
-		return cmp.Or(cmp.Compare(a.placed, b.placed), cmp.Compare(a.number, b.number))
-	}
-	for _, b := range slices.SortedFunc(slices.Values(g.bindings), byPlacement) {
+	for _, b := range g.bindings {
 		if b.isOwner() {
 			r.accepted = b.reach(Accepted, never)
 			continue
 		}
-		r.failed = r.failed || g.failed(b)
-		began := never
-		if len(b.entries) > 0 {
-			began = b.entries[0].at
-		}
-		r.bindings = append(r.bindings, relic{b.stage, b.holder, began, b.freed, b.stepped(), b.takenOver, b.heir})
+		r.bindings = append(r.bindings, relic{b.stage, b.wasBound, b.wasFreed, b.stepped(), g.failed(b), b.takenOver, b.heir})
 	}
 	return r
 }
 
-// leftTo returns the end of the earlier steps of a binding's stage, and of those that its holder still had when
-// it began. taken means that another resume had been there first.
-func (r *remains) leftTo(b *binding) (stepped, kept int32, taken bool) {
+// legacy is what an earlier generation had done at one stage, when a binding of its resume came there.
+type legacy struct {
+	// The ends of all its steps, of those on bindings that did not fail, and of those that the holder still had.
+	stepped, sound, kept int32
+	// taken means that another resume had been there first.
+	taken bool
+}
+
+func (r *remains) leftTo(b *binding) (l legacy) {
 	for _, old := range r.bindings {
 		if old.stage != b.stage {
 			continue
 		}
-		stepped = max(stepped, old.stepped)
-		// One turn of a holder has one time, and may end a binding, or give it away, just before the resume comes.
-		gone := old.freed < b.entries[0].at || old.freed == b.entries[0].at && old.heir != b.number
-		taken = taken || gone && old.takenOver
-		switch {
-		case old.holder != b.holder:
-		case gone || old.began >= b.placed:
-			kept = 0
-		default:
-			kept = old.stepped
+		gone := old.freed.precedes(b.wasBound) && old.heir != b.number
+		l.stepped, l.taken = max(l.stepped, old.stepped), l.taken || gone && old.takenOver
+		if !old.failed {
+			l.sound = max(l.sound, old.stepped)
+		}
+		if old.bound.process == b.holder && old.bound.precedes(b.wasBound) && !gone {
+			l.kept = max(l.kept, old.stepped)
 		}
 	}
-	return stepped, kept, taken
+	return l
 }
 
 // checkResume: a generation that goes on from another repeats none of its steps that no token had come of,
@@ -155,16 +148,16 @@ func (t *trial) checkResume() {
 			continue
 		}
 		from := max(b.entries[first].from, min(int32(t.prompt)-1, earlier.accepted))
-		stepped, kept, taken := earlier.leftTo(b)
+		left := earlier.leftTo(b)
 		end := b.reach(Stepped, never)
-		redone := int(max(min(stepped, end)-from, 0))
+		redone := int(max(min(left.stepped, end)-from, 0))
 		switch {
 		case redone == 0:
-		case kept > from:
+		case left.kept > from:
 			t.fail(StepOnce, "%v stepped position %d again, though its holder had the result from before the resume", b, from)
-		case t.requeued && !earlier.failed:
+		case t.requeued && left.sound > from:
 			t.fail(StepOnce, "%v stepped position %d again, which was under way when the turn in memory ended", b, from)
-		case earlier.hungUp && !t.requeued, taken:
+		case earlier.hungUp && !t.requeued, left.taken:
 			continue // the client asked again, with a cursor that no longer led to the state
 		}
 		t.report.RedoneSteps += redone

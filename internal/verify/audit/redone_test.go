@@ -44,6 +44,20 @@ func TestAStepIsRedoneOnlyForACause(t *testing.T) {
 			s.loseFor(LogGone, 0, 1)
 			s.redo()
 		}, 1, false},
+		{"its holder is gone only after it was replaced", func(s *scene) { s.redo(); s.loseFor(Gone, 0, 1) }, 1, true},
+		{"its holder is gone only after it was replaced, in the same turn of the owner", func(s *scene) {
+			s.bind(0, 3, 1)
+			s.procs[0].Record(Event{Kind: Lost, At: s.now, Generation: s.generation, Binding: 1, Value: uint64(Gone)})
+			s.step(Rebuilt, 0, 3, 0, 0)
+			s.step(Stepped, 0, 3, 0, 1)
+		}, 1, true},
+		{"its holder gives it up, and then is gone", func(s *scene) { s.loseFor(GivenUp, 0, 1); s.loseFor(Gone, 0, 1); s.redo() }, 1, true},
+		{"its holder gives it up, and the next one is gone", func(s *scene) {
+			s.loseFor(GivenUp, 0, 1)
+			s.bind(0, 4, 1)
+			s.loseFor(Gone, 0, 4)
+			s.redo()
+		}, 1, true},
 		{"a resume takes it over", func(s *scene) {
 			s.resume(HandedOff, 0, 1)
 			s.do(1, Event{Kind: Reused, Binding: 1, Count: 1, Value: 2})
@@ -64,6 +78,19 @@ func TestAStepIsRedoneOnlyForACause(t *testing.T) {
 			s.procs[1].Record(Event{Kind: Freed, At: s.now + time.Millisecond, Generation: s.generation - 1, Binding: 1})
 			s.recompute(1)
 		}, 1, false},
+		{"its state goes just after a resume has passed it over", func(s *scene) {
+			s.resume(HandedOff, 0, 1)
+			s.accept(0, 1, 0, 0)
+			s.procs[1].Record(Event{Kind: Freed, At: s.now, Generation: s.generation - 1, Binding: 1})
+			s.run(Stepped, 0, 1, 0)
+			s.step(Stepped, 0, 1, 0, 1)
+		}, 1, true},
+		{"its state goes while a resume that passed it over waits for input", func(s *scene) {
+			s.resume(HandedOff, 0, 1)
+			s.do(1, Event{Kind: Bound, Binding: 1})
+			s.procs[1].Record(Event{Kind: Freed, At: s.now, Generation: s.generation - 1, Binding: 1})
+			s.recompute(1)
+		}, 1, true},
 		{"a resume takes it over, and repeats it", func(s *scene) {
 			s.resume(HandedOff, 0, 1)
 			s.procs[1].Record(Event{Kind: Freed, At: s.now + time.Millisecond, Generation: s.generation - 1, Binding: 1, Value: 1, Source: 1})
@@ -77,6 +104,8 @@ func TestAStepIsRedoneOnlyForACause(t *testing.T) {
 			s.recompute(1)
 		}, 0, false},
 		{"its turn in memory ends", func(s *scene) { free(s); s.resume(Cancelled, 1, 3); s.recompute(3) }, 1, true},
+		{"its turn in memory ends once its holder is gone", func(s *scene) { s.lose(0, 1); s.resume(Cancelled, 1, 3); s.recompute(3) }, 1, false},
+		{"its turn in memory ends once another stage is gone", func(s *scene) { s.lose(1, 2); s.resume(Cancelled, 1, 3); s.recompute(3) }, 1, true},
 	}
 	for _, test := range tests {
 		t.Run(test.name, func(t *testing.T) {
