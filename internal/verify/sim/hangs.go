@@ -8,9 +8,19 @@ import (
 	"fernhollow.example/baton/internal/runtime/clock"
 )
 
-// A stall lasts stallTime. It is the engines' doing if they hung for all of that but healTime,
-// which is as long as any other fault lasts.
-const stallTime, healTime = 29 * time.Second, 10 * time.Second
+const (
+	// stallTime is how long a generation has made no progress when it ends as stalled.
+	stallTime = 29 * time.Second
+	// healTime is the longest that a fault lasts, if it is healed in time.
+	healTime = 10 * time.Second
+	// recoveryTime is how long the cluster may take to go on when nothing is wrong any more.
+	recoveryTime = 5 * time.Second
+)
+
+// span is the time of a fault. until is clock.Never while it lasts.
+type span struct{ from, until clock.Time }
+
+func (s *span) covers(at clock.Time) bool { return s.from <= at && at < s.until }
 
 // hang is a call that an injected fault has held up. If lasts is 0, it ends only with its process.
 type hang struct {
@@ -28,32 +38,32 @@ func (w *world) noteHang(p *process) {
 	}
 }
 
-// until is when the call ended, or when another process could have had the name.
-func (h hang) until() clock.Time {
-	switch p := h.process; {
-	case h.lasts > 0:
-		return h.from + h.lasts
-	case p.dead:
-		return p.diedAt + p.world.lease
-	}
-	return clock.Never
+// covers reports whether the call still ran at a time, or had only just lost its process, whose name was not yet free.
+func (h hang) covers(at clock.Time) bool {
+	p := h.process
+	return h.from <= at && (h.lasts == 0 || at < h.from+h.lasts) && (!p.dead || at < p.diedAt+p.world.lease)
 }
 
-// heldUpByEngines reports whether a client's stall is explained by hung calls on its own routes.
+// heldUpByEngines reports whether the stall of a client is explained by hung calls on its own routes.
 // No healing ends such a call, and its steps may not run elsewhere meanwhile. Where memory is short, any
-// hung call counts, since its generations keep theirs at every stage. So does the time before it in which
-// no gateway could reach any holder of some stage, since faults that follow each other can outlast healTime.
+// hung call counts, since its generations keep theirs at every stage.
+//
+// Time in which a stage had no holder is nobody's doing. The hangs must outweigh the rest, which is
+// at most one other fault, and has little time with nothing wrong.
 func (w *world) heldUpByEngines(c *client) bool {
-	var hung, held time.Duration
+	var hung, ailing, calm time.Duration
 	for at := c.endedAt - stallTime; at < c.endedAt; at += time.Millisecond {
 		switch {
-		case slices.ContainsFunc(w.hangs, func(h hang) bool { return h.from <= at && at < h.until() && w.holdsUp(h, c) }):
+		case slices.ContainsFunc(w.hangs, func(h hang) bool { return h.covers(at) && w.holdsUp(h, c) }):
 			hung += time.Millisecond
 		case w.lacksStage(at):
-			held += time.Millisecond
+		case slices.ContainsFunc(w.faults, func(f *span) bool { return f.covers(at) }):
+			ailing += time.Millisecond
+		default:
+			calm += time.Millisecond
 		}
 	}
-	return hung > 0 && hung+held > stallTime-healTime
+	return ailing+calm < min(hung, healTime) && calm < recoveryTime
 }
 
 func (w *world) holdsUp(h hang, c *client) bool {
@@ -63,19 +73,16 @@ func (w *world) holdsUp(h hang, c *client) bool {
 
 // lacksStage reports whether all processes of some stage were dead or paused at a time, or cut off from every gateway.
 func (w *world) lacksStage(at clock.Time) bool {
-	lives := func(p *process) bool {
-		paused := slices.ContainsFunc(p.pauses, func(pause [2]clock.Time) bool { return pause[0] <= at && at < pause[1] })
-		return p.bornAt <= at && (!p.dead || at < p.diedAt) && !paused
-	}
+	lives := func(p *process) bool { return p.bornAt <= at && (!p.dead || at < p.diedAt) }
 	served := make([]bool, w.stages)
-	for _, gateway := range w.processes {
-		for _, p := range w.processes {
-			between := func(c *cut) bool {
-				return c.from <= at && at < c.until && (c.blocks(gateway, p) || c.blocks(p, gateway))
-			}
-			if gateway.info.Role == roster.Gateway && p.info.Role == roster.Stage && lives(gateway) && lives(p) && !slices.ContainsFunc(w.network.everyCut, between) {
-				served[p.info.Stage] = true
-			}
+	for _, p := range w.processes {
+		reaches := func(gateway *process) bool {
+			between := func(c *cut) bool { return c.covers(at) && (c.blocks(gateway, p) || c.blocks(p, gateway)) }
+			return gateway.info.Role == roster.Gateway && lives(gateway) && !slices.ContainsFunc(w.network.everyCut, between)
+		}
+		paused := slices.ContainsFunc(p.pauses, func(pause span) bool { return pause.covers(at) })
+		if p.info.Role == roster.Stage && lives(p) && !paused && slices.ContainsFunc(w.processes, reaches) {
+			served[p.info.Stage] = true
 		}
 	}
 	return slices.Contains(served, false)

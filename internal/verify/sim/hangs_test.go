@@ -40,3 +40,40 @@ func TestAStageWithNoHolderExcusesOnlyAStallThatAHangCompletes(t *testing.T) {
 		s.expect(errors.Is(c.err, owner.ErrStalled) && s.heldUpByEngines(c) == hung, "it ended with %v, and excused is %v", c.err, !hung)
 	}
 }
+
+// Each history is made up: from the start of a stall, a stage's only holder or the gateway is paused,
+// then a call hangs, and then some other fault lasts.
+func TestHangsMustOutweighWhatElseAStallHad(t *testing.T) {
+	const second = time.Second
+	for name, test := range map[string]struct {
+		stagePause, gatewayPause, hung, other time.Duration
+		killed, excused                       bool
+	}{
+		"a hang and another fault":                  {hung: 20 * second, other: 9 * second, excused: true},
+		"a hang and a recovery":                     {hung: 25 * second, excused: true},
+		"an outage and a hang":                      {stagePause: 17 * second, hung: 11 * second, excused: true},
+		"a hang, and then nothing wrong":            {hung: 20 * second},
+		"a hang and two other faults":               {hung: 15 * second, other: 14 * second},
+		"an outage and a moment's hang":             {stagePause: 19 * second, hung: time.Millisecond},
+		"an outage, a moment's hang, another fault": {stagePause: 19 * second, hung: time.Millisecond, other: 10 * second},
+		"a paused gateway and a hang":               {gatewayPause: 17 * second, hung: 12 * second},
+		"a long call whose process died at once":    {hung: 28 * second, killed: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newScript(t, replicas(1))
+			c := s.streaming(20)
+			first, last, gateway := s.at(c, 0), s.at(c, 2), s.gateway()
+			first.pauses = []span{{s.now, s.now + test.stagePause}}
+			gateway.pauses = []span{{s.now, s.now + test.gatewayPause}}
+			hangAt := s.now + test.stagePause + test.gatewayPause
+			s.hangs = []hang{{last, hangAt, test.hung}}
+			s.faults = []*span{{hangAt + test.hung, hangAt + test.hung + test.other}}
+			if test.killed {
+				last.die(false)
+				s.replace(last)
+			}
+			c.endedAt = s.now + stallTime
+			s.expect(s.heldUpByEngines(c) == test.excused, "excused is %v", !test.excused)
+		})
+	}
+}

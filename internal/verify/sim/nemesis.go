@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"fernhollow.example/baton/internal/protocol/wire"
+	"fernhollow.example/baton/internal/runtime/clock"
 	"fernhollow.example/baton/internal/verify/audit"
 )
 
@@ -219,14 +220,17 @@ func (n *nemesis) inject(f namedFault, victim *process) {
 	if undo == nil {
 		return
 	}
+	lasts := &span{w.now, clock.Never}
+	w.faults = append(w.faults, lasts)
 	heal := sync.OnceFunc(func() {
+		lasts.until = w.now
 		w.say("HEAL %s: %v", f.name, victim)
 		undo()
 	})
 	n.undos = append(n.undos, heal)
 	if n.mode.healing == 1 || w.chance(n.mode.healing) {
 		// Most last for about a permit or a lease, where the close calls are.
-		w.after(oneOf(w.random, between(w.random, time.Millisecond, 10*time.Second), w.upTo(3*w.permit), w.upTo(4*time.Second)), heal)
+		w.after(oneOf(w.random, between(w.random, time.Millisecond, healTime), w.upTo(3*w.permit), w.upTo(4*time.Second)), heal)
 	}
 }
 

@@ -24,9 +24,9 @@ type network struct {
 
 // cut blocks traffic in one direction. A firewall that resets also breaks connections and dials.
 type cut struct {
-	from, until clock.Time
-	blocks      func(from, to *process) bool
-	resets      bool
+	span
+	blocks func(from, to *process) bool
+	resets bool
 }
 
 // around matches all traffic to or from a process.

@@ -73,8 +73,8 @@ type process struct {
 	silent   bool // it died with its machine, so nothing tells its peers
 	paused   bool
 	pausedAt clock.Time
-	pauses   [][2]clock.Time // that have ended: from and until
-	stopAt   point           // where it is about to pause or die
+	pauses   []span // that have ended
+	stopAt   point  // where it is about to pause or die
 	onStop   func()
 	unsent   []func() // what it had not done yet when it paused, in order
 	deferred []func() // what has come up since, in no order
@@ -347,7 +347,7 @@ func (p *process) wake() {
 	w := p.world
 	w.say("%v wakes", p)
 	if p.paused {
-		p.pauses = append(p.pauses, [2]clock.Time{p.pausedAt, w.now})
+		p.pauses = append(p.pauses, span{p.pausedAt, w.now})
 	}
 	p.paused = false
 	for _, send := range p.unsent {
