@@ -77,3 +77,16 @@ func TestHangsMustOutweighWhatElseAStallHad(t *testing.T) {
 		})
 	}
 }
+
+func TestAWipeLastsUntilNamesAreGrantedAgain(t *testing.T) {
+	s := newScript(t, replicas(1))
+	c := s.streaming(20)
+	last := s.at(c, 2)
+	for range 4 {
+		wipe(s.world, nil)
+		s.runFor(s.lease - 100*time.Millisecond)
+	}
+	last.engine.hangsNext = true
+	s.awaitClients()
+	s.expect(errors.Is(c.err, owner.ErrStalled) && s.heldUpByEngines(c), "it ended with %v, and is not excused", c.err)
+}
