@@ -20,6 +20,12 @@ func (s *scene) resume(ending Ending, requeued, process int) {
 	s.bind(0, process, 0)
 }
 
+// secondBinding gives process 1 another binding of the first stage.
+func (s *scene) secondBinding() {
+	s.do(0, Event{Kind: Placed, Binding: 5, Name: nameOf(1), Epoch: first})
+	s.do(1, Event{Kind: Bound, Binding: 5})
+}
+
 func (s *scene) recompute(process int) {
 	s.step(Stepped, 0, process, 0, 0)
 	s.step(Stepped, 0, process, 0, 1)
@@ -91,6 +97,17 @@ func TestAStepIsRedoneOnlyForACause(t *testing.T) {
 			s.procs[1].Record(Event{Kind: Freed, At: s.now, Generation: s.generation - 1, Binding: 1})
 			s.recompute(1)
 		}, 1, true},
+		{"a resume repeats it beside its result and a later spare", func(s *scene) {
+			s.secondBinding()
+			s.resume(HandedOff, 0, 1)
+			s.recompute(1)
+		}, 1, true},
+		{"a resume repeats it where it was lost and bound again", func(s *scene) {
+			s.lose(0, 1)
+			s.secondBinding()
+			s.resume(HandedOff, 0, 1)
+			s.recompute(1)
+		}, 1, false},
 		{"a resume takes it over, and repeats it", func(s *scene) {
 			s.resume(HandedOff, 0, 1)
 			s.procs[1].Record(Event{Kind: Freed, At: s.now + time.Millisecond, Generation: s.generation - 1, Binding: 1, Value: 1, Source: 1})
