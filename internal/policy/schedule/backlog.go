@@ -19,6 +19,8 @@ const (
 	// untoldBacklog is how far the backlog may grow before all owners are told. Each knows only what it
 	// has added itself, so in a burst each would fill the whole queue.
 	untoldBacklog = 500 * time.Millisecond
+	// costMemory is how long a rise in the cost of calls takes to count in full against new requests.
+	costMemory = 3 * time.Second
 )
 
 // backlog is the work that waits, and the work that a crash would lose. See wire.Report.
@@ -27,6 +29,9 @@ type backlog struct {
 	total, standing, exposed   time.Duration
 	waits                      [wire.PromptSizes]time.Duration
 	weighedAt, overloadedUntil clock.Time
+	// steadyBulk follows the cost of a position down at once, and up slowly. A few calls that wait for
+	// a core raise that cost tenfold for a moment, which says nothing of the seconds to come.
+	steadyBulk time.Duration
 
 	// prompts and positions are those that waited at weighedAt, and those that have come since.
 	prompts, positions int
@@ -60,8 +65,17 @@ func (s *scheduler) Report(fresh bool, now clock.Time) wire.Report {
 			RecentTime: time.Duration(run.recent.time), RecentPositions: int(math.Ceil(run.recent.positions)),
 		},
 		Busy: s.busy.at(now), Rebuilds: l.rebuilds, GrantWait: s.grantWait(now),
-		Backlog: l.total, Waits: l.waits, Standing: l.standing, Exposed: l.exposed, Lag: s.lag.Delay(now),
+		Backlog: l.total, Waits: l.steadyWaits(s.sizes.bulk), Standing: l.standing, Exposed: l.exposed, Lag: s.lag.Delay(now),
 	}
+}
+
+// steadyWaits is the waits at steadyBulk, given the cost that they were worked out with.
+func (l *backlog) steadyWaits(bulk time.Duration) (waits [wire.PromptSizes]time.Duration) {
+	share := min(float64(l.steadyBulk+1)/float64(bulk+1), 1)
+	for size, wait := range l.waits {
+		waits[size] = time.Duration(float64(wait) * share)
+	}
+	return waits
 }
 
 // tellOfBurst has every owner told at once if more prompts, or a slower pace, have added much to the backlog.
@@ -80,6 +94,7 @@ func (s *scheduler) weigh(now clock.Time) {
 	l := &s.backlog
 	l.dues, l.prompts, l.positions, l.rebuilds = l.dues[:0], 0, 0, 0
 	var bySize [wire.PromptSizes]time.Duration
+	var repairs time.Duration
 	exposed := 0
 	for _, b := range s.holder.Bindings() {
 		v := b.View()
@@ -92,28 +107,28 @@ func (s *scheduler) weigh(now clock.Time) {
 			if isPrompt(&v) {
 				l.prompts++
 				bySize[wire.PromptSize(s.ownTime(&v))] += work
-			} else {
-				bySize[0] += work        // every prompt waits for a rebuild
-				if v.Cursor > v.Length { // or else it waits for an earlier stage
-					l.rebuilds += time.Duration(waiting) * s.sizes.bulk
-				}
+			} else if v.Cursor > v.Length { // or else it waits for an earlier stage, and holds nothing up here
+				repairs += work
+				l.rebuilds += time.Duration(waiting) * s.sizes.bulk
 			}
 		}
 		if v.Role == wire.Current {
 			exposed += max(v.Length-v.Copied, 0)
 		}
 	}
-	l.total, l.exposed = time.Duration(l.positions)*s.sizes.pace, time.Duration(exposed)*s.sizes.bulk
+	rise := float64(s.sizes.bulk) * float64(now-l.weighedAt) / float64(costMemory)
+	l.steadyBulk = min(s.sizes.bulk, cmp.Or(l.steadyBulk, s.sizes.bulk)+time.Duration(rise))
+	l.total, l.exposed = time.Duration(l.positions)*s.sizes.pace, time.Duration(exposed)*l.steadyBulk
 	l.told = min(l.told, l.total)
-	l.updateWaits(bySize, now)
+	l.updateWaits(bySize, repairs, now)
 }
 
-// updateWaits works out the wait for each size of prompt, as promptLine would serve it.
-func (l *backlog) updateWaits(bySize [wire.PromptSizes]time.Duration, now clock.Time) {
+// updateWaits works out the wait for each size of prompt, as promptLine would serve it after the repairs.
+func (l *backlog) updateWaits(bySize [wire.PromptSizes]time.Duration, repairs time.Duration, now clock.Time) {
 	var noLonger time.Duration
 	for size, work := range bySize {
 		noLonger += work
-		l.waits[size] = min(l.total, shortestShare*noLonger)
+		l.waits[size] = min(l.total, repairs+shortestShare*noLonger)
 	}
 	l.waits[0] = min(l.waits[0], l.lateness(now))
 	var goal time.Duration

@@ -127,3 +127,37 @@ func TestOverloadLeavesMemoryForALostMachine(t *testing.T) {
 		t.Errorf("want refusals, no failure and no extra wait over 100 ms: %v", r.waits.causes)
 	}
 }
+
+// On a busy machine, about one call in four waits for a core for many times its own length.
+func TestStalledCallsDoNotMakeLittleStateLookLikeMuch(t *testing.T) {
+	s := newScript(t, replicas(2), func(s *setup) { s.stages, s.cost, s.maxPositions = 1, 20*time.Microsecond, 60_000 })
+	long := s.request(50_000, 1000) // 1 s to rebuild
+	s.awaitTokens(long, 1)
+	survivor := s.at(long, 0)
+	s.after(6*time.Second, s.block(s.pick(func(p *process) bool { return p.holder != nil && p != survivor }), s.gateway()))
+	for i := range 100 {
+		s.newClient(time.Duration(i)*50*time.Millisecond, 300, 1)
+	}
+	for range 5000 {
+		if survivor.working && !survivor.paused && s.chance(0.25) {
+			s.freezeFor(survivor, betweenTurns, 15*time.Millisecond)
+		}
+		s.runFor(time.Millisecond)
+	}
+	s.finish()
+}
+
+// The survivor has 1.5 s of rebuilding to do, and a long prompt that shorter ones can pass.
+func TestARebuildCountsOnceAgainstANewPrompt(t *testing.T) {
+	s := newScript(t, replicas(2), func(s *setup) { s.stages, s.maxPositions = 1, 8000 })
+	long := s.request(7000, 1)
+	s.runFor(200 * time.Millisecond)
+	c := s.streaming(1500)
+	s.expect(s.at(long, 0) != s.at(c, 0), "both have one holder")
+	s.crash(s.at(c, 0), betweenTurns, false, false)
+	s.runFor(200 * time.Millisecond)
+	began := s.now
+	s.awaitTokens(s.request(1000, 2), 1)
+	s.expect(s.now-began < 4*time.Second, "the new prompt waited %v", s.now-began)
+	s.finish()
+}
