@@ -69,6 +69,10 @@ At its full load, before copies were paced, that guest was 91% busy and lost a s
 - **Each process's highest use, added up,** put twelve starved processes above a third of their core. The verdict took 880 ms; with means, 270.
 - **A timer as the canary of an idle machine.** On several cores it finds the gaps that a hog leaves, so the machine came
   back every 3 s, once at a cost of 1.7 s. A holder that was left now reads the machine's idle time.
+- **Measuring a shortage at any price.** Each such holder woke every 5 ms and parsed `/proc/stat` with `Sscanf` every 30. With
+  300 stages in a process, on two cores beside six hogs, that fed itself: streams stalled for 30 s. The gateway's handling of the joins
+  was suspected first, and was not it. Sharing a cheaper reading took the test under the race detector to 42 to 52 s, and sampling every
+  250 ms while idle time shows the shortage to 10 to 21 s. With no timer at all it takes 10 to 14 s.
 - **Counting every suspicion as trouble.** A lost machine's work made survivors 30 ms late, which stretched the timeout for
   the rest of that machine to 1.1 s. Only a whole permit of silence counts now, and the last stage goes within 122 ms.
 - **Leaving a fifth unless most are slow.** When all machines lost half their CPU, they crossed the line one at a time, and

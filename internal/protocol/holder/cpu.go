@@ -103,7 +103,10 @@ func (h *Holder) leftIdle() bool {
 
 // canaryAt is a timer that only measures, for a holder whose other timers are too few to show a shortage.
 func (h *Holder) canaryAt() clock.Time {
-	if h.leftIdle() || h.cpu.samples[0].Stopped || h.cpu.samples[1].Stopped {
+	switch m := &h.cpu; {
+	case h.leftIdle() && m.idle > 0 && m.reading().Queued:
+		return m.sampledAt + minToldEvery // the machine's idle time shows this shortage, and waking would add to it
+	case h.leftIdle() || m.samples[0].Stopped || m.samples[1].Stopped:
 		return h.tickedAt + canaryEvery
 	}
 	return clock.Never

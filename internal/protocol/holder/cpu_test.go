@@ -7,6 +7,7 @@ import (
 
 	"fernhollow.example/baton/internal/protocol/wire"
 	"fernhollow.example/baton/internal/runtime/clock"
+	"fernhollow.example/baton/internal/runtime/cputime"
 )
 
 func TestCPUMeterTellsLastingShortagesFromStalls(t *testing.T) {
@@ -42,5 +43,29 @@ func TestCPUMeterTellsLastingShortagesFromStalls(t *testing.T) {
 		if got != test.want || wait != test.wait {
 			t.Errorf("%s: got %+v and a wait of %v, want %+v and %v", name, got, wait, test.want, test.wait)
 		}
+	}
+}
+
+func TestAnIdleHolderDoesNotAddToAShortageThatItReports(t *testing.T) {
+	now, idle := time.Second, time.Hour
+	h := &Holder{reports: newReports(), tickedAt: now, config: Config{
+		Cores: 2, CPUTimes: func() cputime.Times { return cputime.Times{} }, IdleTime: func() time.Duration { return idle },
+	}}
+	h.cpu.shortAt, h.cpu.sampledAt = now, now
+	run := func(length, idleCores time.Duration) (wakes int) {
+		for end := now + length; now < end; wakes++ {
+			idle += idleCores * (h.canaryAt() - now)
+			now = h.canaryAt()
+			h.measureCPU(now)
+			h.tickedAt = now
+		}
+		return wakes
+	}
+	run(200*time.Millisecond, 0)
+	if wakes := run(10*time.Second, 0); wakes > 40 || !h.cpu.reading().Queued {
+		t.Errorf("on a full machine it woke %d times in 10 s, and reads %+v", wakes, h.cpu.reading())
+	}
+	if run(250*time.Millisecond, 2); h.cpu.reading().Short() {
+		t.Error("it has not seen the shortage end")
 	}
 }

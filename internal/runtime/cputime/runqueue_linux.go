@@ -38,7 +38,6 @@ func readRunQueue() Times {
 	if time.Since(q.readAt) < readEvery {
 		return q.total
 	}
-	q.readAt = time.Now()
 	if time.Since(q.listedAt) > listEvery {
 		q.listedAt = time.Now()
 		openNewThreads(q.threads)
@@ -58,6 +57,7 @@ func readRunQueue() Times {
 			q.total.Waits += t.since.Waits
 		}
 	}
+	q.readAt = time.Now() // afterwards, or a slow reading would never be shared
 	return q.total
 }
 
