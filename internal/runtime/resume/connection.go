@@ -17,7 +17,7 @@ type connection struct {
 	hangUp  context.CancelCauseFunc
 	reply   *http.Response
 
-	// waits is odd while we wait for the gateway. A caller that stops reading so sees no silence.
+	// waits is odd from when we wait for the gateway until it says something. A caller that stops reading so sees no silence.
 	waits    atomic.Uint64
 	answered atomic.Bool
 
@@ -45,11 +45,11 @@ func (c *connection) send(r *Request) error {
 	}
 	c.waits.Add(1)
 	c.reply, err = c.gateway.client.Do(request) //nolint:bodyclose // close does
-	c.waits.Add(1)
-	c.answered.Store(true)
 	if err != nil {
 		return fmt.Errorf("%w: %w", ErrUnreachable, err)
 	}
+	c.waits.Add(1)
+	c.answered.Store(true)
 	if c.reply.StatusCode == http.StatusOK {
 		return nil
 	}
@@ -61,9 +61,12 @@ func (c *connection) send(r *Request) error {
 }
 
 func (c *connection) Read(p []byte) (int, error) {
-	c.waits.Add(1)
-	defer c.waits.Add(1)
-	return c.reply.Body.Read(p)
+	c.waits.Or(1)
+	n, err := c.reply.Body.Read(p)
+	if n > 0 {
+		c.waits.Add(1)
+	}
+	return n, err
 }
 
 // countSilence is called at every tick.
@@ -85,5 +88,8 @@ func (c *connection) close() (quiet time.Duration) {
 	c.watch.mu.Lock()
 	defer c.watch.mu.Unlock()
 	delete(c.gateway.connections, c)
+	if c.waits.Load() != c.lastWaits { // it has spoken since the last tick
+		return 0
+	}
 	return c.quiet
 }

@@ -54,6 +54,21 @@ func TestAPauseOfEveryGatewayCostsOnlyThePause(t *testing.T) {
 	}
 }
 
+func TestASilenceThatATokenEndedCostsNoPatience(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		a, b := newFake(), newFake()
+		s := openAt(t, newPool(t, direct(a, b)), b)
+		a.freeze()
+		b.freeze()
+		b.refuse(http.StatusServiceUnavailable, "")
+		const pause = 25*time.Second + 10*ms
+		time.AfterFunc(pause, func() { a.thaw(); b.thaw() })
+		time.AfterFunc(pause+ms, a.kill) // after its token, and before the watch looks
+		time.AfterFunc(pause+10*time.Second, func() { b.refuse(0, "") })
+		wantWhole(t, s, 1)
+	})
+}
+
 func TestAGatewayThatSleepsOnAfterAPauseIsLeft(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		a, b := newFake(), newFake()
