@@ -71,7 +71,13 @@ func newRig(t *testing.T, keys ...string) *rig {
 
 func start(t *testing.T, gateways ...string) (*Server, string) {
 	t.Helper()
-	server, err := NewServer(Config{URLs: gateways, Patience: time.Second, Logger: quiet})
+	return startWith(t, Config{URLs: gateways})
+}
+
+func startWith(t *testing.T, config Config) (*Server, string) {
+	t.Helper()
+	config.Logger = quiet
+	server, err := NewServer(config)
 	must(t, err)
 	return server, listen(t, server)
 }

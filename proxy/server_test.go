@@ -11,6 +11,7 @@ import (
 	"net/http/httptest"
 	"strings"
 	"testing"
+	"time"
 
 	"golang.org/x/sync/semaphore"
 )
@@ -75,7 +76,7 @@ func TestFailuresPassThrough(t *testing.T) {
 
 func TestAStreamThatNoGatewayResumesFails(t *testing.T) {
 	t.Parallel()
-	_, proxy := start(t, scripted(t, func(http.ResponseWriter, *http.Request) {}))
+	_, proxy := startWith(t, Config{URLs: []string{scripted(t, func(http.ResponseWriter, *http.Request) {})}, Patience: time.Second})
 	wantFailedStream(t, post(t, proxy, streamed), "gateway_lost")
 	wantError(t, post(t, proxy, ask(prompt)), http.StatusBadGateway, "gateway_lost")
 }
