@@ -112,8 +112,11 @@ func TestAStoreFullOfHistorySaysSoAndRecovers(t *testing.T) {
 
 func TestAStoreFullOfOthersKeysKeepsItsAlarm(t *testing.T) {
 	t.Parallel()
-	b, endpoints := ownEtcd(t, smallQuota)
-	b.fill(b.store(endpoints[0]), func(i int) string { return fmt.Sprint("theirs/", i) })
+	b, endpoints := ownEtcd(t, smallQuota, func(cfg *embed.Config) { cfg.MaxRequestBytes = quota })
+	store := b.store(endpoints[0])
+	// Small writes alone may leave over a tenth of the file as free pages, which is room that can be made.
+	b.write(store, txn.Put("theirs", make([]byte, quota*15/16)))
+	b.fill(store, func(i int) string { return fmt.Sprint("theirs/", i) })
 	var log testbed.Log
 	dir := b.open(etcd.Config{Endpoints: endpoints, Logger: log.Logger()})
 	conformance.Watch(t, dir, "")
