@@ -116,3 +116,21 @@ Two more fixes have no script of their own. A conviction ends the copies that st
 **Open.** A generation runs on beside its resume until the hang-up arrives. The two can still end a fifth process between them (6477033, 7532601, 8088309). In the first of those, the one that was ahead withdrew a strike of the other. The guarantees allow that for copies, but the simulator counts that as a failure.
 
 **Spare memory** does not shorten the wait after a machine's loss: 57 and 59 ms with it, and 60 and 56 ms without. It is what serves a modest key beside a flood: 77 of 82 and 80 of 80 requests with it, and 37 and 33 without. Its mutant is now judged by that.
+
+## Judges that excused too much
+
+Each hole has a test that the earlier judge fails.
+
+**Stalls.** A stall was excused if any hang and the time with no holder came to 19 of its 29 s. The other 10 s were free, as the length of one more fault, whether there was one or not. In 60,000 seeds the hangs of an excused stall were never under 20.6 s, and the time with no fault was at most 3.1 s. So the hangs must now outweigh the rest, and under 5 s of that may have no fault. A paused gateway is a fault like any other, and no outage. A long call stops counting a lease after its process dies.
+
+**Redone steps.** The checker now goes by the order of a process's events, since all events of one turn have the same time.
+
+| What excused a step | What is demanded now |
+| --- | --- |
+| A loss after the binding was replaced, or its second loss | The first loss counts, and must come first |
+| The loss of a later heir | Each binding that ran the step has failed |
+| Any loss, when a turn in memory ended | The same |
+| The state went before the resume's first input | It went before the holder took the resume, which the record now has |
+| A later spare on the same holder had nothing | Only a binding that failed is passed over |
+
+**Wrong guesses.** Three seeds in 200,000 had several wipes in a row, which the stall judge took for time with no fault: a wiped directory grants no name for a lease. And in seed 311090159 the checker demanded the steps of a binding that its owner had lost and replaced on the same holder.
