@@ -137,7 +137,6 @@ func outage(w *world, _ *process) func() { return w.directory.outage() }
 
 func wipe(w *world, _ *process) func() {
 	w.directory.wipe()
-	w.faults = append(w.faults, &span{w.now, w.directory.grantsFrom})
 	return nil
 }
 

@@ -71,7 +71,7 @@ func (w *world) holdsUp(h hang, c *client) bool {
 	return w.memory < plenty || slices.Contains(c.holders, name) || slices.Contains(c.holders, roster.Incoming(name))
 }
 
-// lacksStage reports whether all processes of some stage were dead or paused at a time, or cut off from every gateway.
+// lacksStage reports whether all processes of some stage were dead, paused or without a lease at a time, or cut off from every gateway.
 func (w *world) lacksStage(at clock.Time) bool {
 	lives := func(p *process) bool { return p.bornAt <= at && (!p.dead || at < p.diedAt) }
 	served := make([]bool, w.stages)
@@ -80,8 +80,9 @@ func (w *world) lacksStage(at clock.Time) bool {
 			between := func(c *cut) bool { return c.covers(at) && (c.blocks(gateway, p) || c.blocks(p, gateway)) }
 			return gateway.info.Role == roster.Gateway && lives(gateway) && !slices.ContainsFunc(w.network.everyCut, between)
 		}
-		paused := slices.ContainsFunc(p.pauses, func(pause span) bool { return pause.covers(at) })
-		if p.info.Role == roster.Stage && lives(p) && !paused && slices.ContainsFunc(w.processes, reaches) {
+		covers := func(s span) bool { return s.covers(at) }
+		out := slices.ContainsFunc(p.pauses, covers) || slices.ContainsFunc(p.unleased, covers)
+		if p.info.Role == roster.Stage && lives(p) && !out && slices.ContainsFunc(w.processes, reaches) {
 			served[p.info.Stage] = true
 		}
 	}

@@ -72,13 +72,16 @@ func TestHangsMustOutweighWhatElseAStallHad(t *testing.T) {
 				last.die(false)
 				s.replace(last)
 			}
+			for _, p := range s.processes {
+				p.unleased = nil
+			}
 			c.endedAt = s.now + stallTime
 			s.expect(s.heldUpByEngines(c) == test.excused, "excused is %v", !test.excused)
 		})
 	}
 }
 
-func TestAWipeLastsUntilNamesAreGrantedAgain(t *testing.T) {
+func TestAWipedDirectoryLeavesNoHolders(t *testing.T) {
 	s := newScript(t, replicas(1))
 	c := s.streaming(20)
 	last := s.at(c, 2)
@@ -86,6 +89,19 @@ func TestAWipeLastsUntilNamesAreGrantedAgain(t *testing.T) {
 		wipe(s.world, nil)
 		s.runFor(s.lease - 100*time.Millisecond)
 	}
+	last.engine.hangsNext = true
+	s.awaitClients()
+	s.expect(errors.Is(c.err, owner.ErrStalled) && s.heldUpByEngines(c), "it ended with %v, and is not excused", c.err)
+}
+
+// The directory's outage ends in time, but the successor must then wait for the dead process's lease.
+func TestAProcessWithNoLeaseIsNoHolder(t *testing.T) {
+	s := newScript(t, replicas(1))
+	c := s.streaming(20)
+	last := s.at(c, 2)
+	s.crash(s.at(c, 0), betweenTurns, false, false)()
+	s.after(healTime, s.directory.outage())
+	s.runFor(time.Second)
 	last.engine.hangsNext = true
 	s.awaitClients()
 	s.expect(errors.Is(c.err, owner.ErrStalled) && s.heldUpByEngines(c), "it ended with %v, and is not excused", c.err)

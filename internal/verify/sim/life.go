@@ -94,13 +94,25 @@ func (p *process) claim(name string) {
 		if old := p.lease; old != nil {
 			p.later(max(p.leaseEnd-now, 0)*101/100, func(clock.Time) { w.directory.release(old) })
 		}
-		p.lease, p.leaseEnd = granted, leaseEnd
+		p.lease = granted
+		p.setLeaseEnd(leaseEnd, now)
 		p.links.SetName(link.Identity{Name: name, Epoch: granted.Epoch}, leaseEnd, now)
 		p.renewLater(granted)
 		if name != p.name {
 			p.claim(p.name)
 		}
 	}, func(clock.Time) { p.claim(name) })
+}
+
+// setLeaseEnd also notes, in true time, when the process has no lease.
+func (p *process) setLeaseEnd(leaseEnd, now clock.Time) {
+	w, last := p.world, len(p.unleased)-1
+	if p.unleased[last].covers(w.now) {
+		p.unleased[last].until = w.now
+	} else {
+		p.unleased = p.unleased[:last]
+	}
+	p.leaseEnd, p.unleased = leaseEnd, append(p.unleased, span{w.now + leaseEnd - now, clock.Never})
 }
 
 func (p *process) renewLater(l *lease) {
@@ -116,7 +128,7 @@ func (p *process) renew(l *lease) {
 		switch {
 		case p.lease != l:
 		case held:
-			p.leaseEnd = leaseEnd
+			p.setLeaseEnd(leaseEnd, now)
 			p.links.Renew(leaseEnd, now)
 			p.renewLater(l)
 		default:
@@ -128,6 +140,7 @@ func (p *process) renew(l *lease) {
 // startAgain is what a process does when it learns that it has lost its name.
 func (p *process) startAgain(now clock.Time) {
 	p.world.say("%v has lost its name", p)
+	p.setLeaseEnd(now, now)
 	p.machine.Stop(now)
 	p.world.restarts++
 	if p.draining {

@@ -74,6 +74,7 @@ type process struct {
 	paused   bool
 	pausedAt clock.Time
 	pauses   []span // that have ended
+	unleased []span // the last is from the end of its present lease
 	stopAt   point  // where it is about to pause or die
 	onStop   func()
 	unsent   []func() // what it had not done yet when it paused, in order
@@ -89,7 +90,8 @@ type process struct {
 func (w *world) newProcess(name string, info roster.Info, address string) *process {
 	p := &process{
 		world: w, pid: len(w.processes) + 1, name: name, info: info, address: address, timerAt: clock.Never, bornAt: w.now,
-		offset: time.Minute + w.upTo(time.Hour), ppm: oneOf[int64](w.random, -maxDriftPPM, 0, maxDriftPPM),
+		unleased: []span{{w.now, clock.Never}},
+		offset:   time.Minute + w.upTo(time.Hour), ppm: oneOf[int64](w.random, -maxDriftPPM, 0, maxDriftPPM),
 	}
 	p.info.Model, p.info.Protocol = roster.Fingerprint(w.spec), link.Protocol
 	if address == "" {

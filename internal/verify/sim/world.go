@@ -76,7 +76,7 @@ type world struct {
 	// exits counts the processes that ended by their own doing.
 	exits int
 	hangs []hang
-	// faults are the times of the injected faults that last.
+	// faults are the times of the injected faults that last until they are healed.
 	faults []*span
 	// clientResumed is set once a client has left a stream that still ran, to resume it.
 	clientResumed bool
