@@ -46,10 +46,13 @@ func (t *trial) checkRedone(b *binding) {
 	redone := e.from
 	for old := b.before; old != nil; old = old.before {
 		reach := old.stepped()
+		redone = max(redone, min(reach, last))
+		if old.before != nil && old.cause == GivenUp {
+			reach = old.reach(Stepped, never) // a standby inherits only copies, and may lack the memory to keep them
+		}
 		if reach > e.from && !t.failed(old) {
 			t.fail(StepOnce, "%v stepped position %d again, though %v had stepped it and did not fail", b, e.from, old)
 		}
-		redone = max(redone, min(reach, last))
 	}
 	t.report.RedoneSteps += int(redone - e.from)
 	if !t.ownerKnown(b.holder, e.at) {

@@ -26,6 +26,15 @@ func (s *scene) secondBinding() {
 	s.do(1, Event{Kind: Bound, Binding: 5})
 }
 
+// adoptStandby resumes with a first stage that is lost at once. Binding 4 takes its place, with a copy of position 1.
+func (s *scene) adoptStandby() {
+	s.resume(HandedOff, 0, 1)
+	s.lose(0, 1)
+	s.bind(0, 4, 1)
+	s.do(4, Event{Kind: Reused, Binding: 4, Count: 1, Value: 2})
+	s.do(4, Event{Kind: Produced, Binding: 4, Count: 2})
+}
+
 func (s *scene) recompute(process int) {
 	s.step(Stepped, 0, process, 0, 0)
 	s.step(Stepped, 0, process, 0, 1)
@@ -77,6 +86,12 @@ func TestAStepIsRedoneOnlyForACause(t *testing.T) {
 			s.do(1, Event{Kind: Produced, Binding: 1, Count: 2})
 			s.redo()
 		}, 1, true},
+		{"a resume's standby has no room for its copy of a lost step", func(s *scene) {
+			s.adoptStandby()
+			s.loseFor(GivenUp, 0, 4)
+			s.redo()
+		}, 1, false},
+		{"a resume's standby keeps its copy of a lost step to itself", func(s *scene) { s.adoptStandby(); s.redo() }, 1, true},
 		{"a resume repeats it beside its result", func(s *scene) { s.resume(HandedOff, 0, 1); s.recompute(1) }, 1, true},
 		{"a resume comes too late", func(s *scene) { free(s); s.resume(HandedOff, 0, 1); s.recompute(1) }, 1, false},
 		{"a resume comes too late, in the same turn of its holder", func(s *scene) {
