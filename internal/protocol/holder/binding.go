@@ -145,9 +145,6 @@ func (h *Holder) assign(b *binding, o *owner, m *wire.Bind, now clock.Time) {
 	b.readyAt, b.urgent, b.cold, b.workSince = -1, m.Urgent, m.Stored && m.Role == wire.Copying, now
 	h.byID.Put(b.id, b)
 	h.record(audit.Bound, b, 0, 0, 0, now)
-	if other := h.byGeneration[b.generation]; other == nil || other.role != wire.Current { // a resume wants the one that ran the steps
-		h.byGeneration[b.generation] = b
-	}
 	h.count(b, +1, now)
 	switch b.role {
 	case wire.Current:
@@ -179,7 +176,6 @@ func (h *Holder) count(b *binding, sign int, now clock.Time) {
 func (h *Holder) activate(b *binding, m *wire.Activate, now clock.Time) {
 	h.count(b, -1, now)
 	b.role, b.readyAt, b.cold = wire.Current, -1, false
-	h.byGeneration[b.generation] = b
 	b.urgent = b.urgent && b.known > b.prompt // the rest of a new prompt waits in line with the others
 	b.resume, b.consumed = max(m.Resume, m.Consumed.Length, b.in.Cursor), m.Consumed
 	b.target, b.workSince, b.workFrom = max(b.resume, b.known), now, b.log.Len()
@@ -306,9 +302,6 @@ func (h *Holder) drop(b *binding, now clock.Time) {
 	last := h.bindings[len(h.bindings)-1]
 	h.bindings[b.index], last.index = last, b.index
 	h.bindings = slices.Delete(h.bindings, len(h.bindings)-1, len(h.bindings))
-	if h.byGeneration[b.generation] == b {
-		delete(h.byGeneration, b.generation)
-	}
 	h.releaseStored(b)
 	h.stopSaving(b, now)
 	b.pins++

@@ -92,14 +92,13 @@ type Holder struct {
 	// copiesLog is as in wire.CopiesLog, and sourceCopiesLog is that of the stage before.
 	copiesLog, sourceCopiesLog bool
 
-	owners       []*owner
-	charges      []relayedCharge
-	bindings     []*binding
-	byID         ids.Map[binding]
-	byGeneration map[uint64]*binding
-	early        []*feed    // subscriptions that came before their source's Bind
-	fetching     []*binding // waiting for the store
-	congested    flow.Waiting[*binding]
+	owners    []*owner
+	charges   []relayedCharge
+	bindings  []*binding
+	byID      ids.Map[binding]
+	early     []*feed    // subscriptions that came before their source's Bind
+	fetching  []*binding // waiting for the store
+	congested flow.Waiting[*binding]
 
 	draining            bool
 	tickedAt, checkedAt clock.Time
@@ -130,7 +129,7 @@ func New(config Config, newScheduler func(*Holder) Scheduler) *Holder {
 		config: config, inBytes: spec.InBytes(config.Stage), outBytes: spec.OutBytes(config.Stage),
 		copyBytes: wire.CopyBytes(spec, config.Stage), chunkPositions: wire.ChunkPositions(spec),
 		copiesLog: wire.CopiesLog(spec, config.Stage), sourceCopiesLog: config.Stage == 0 || wire.CopiesLog(spec, config.Stage-1),
-		byGeneration: map[uint64]*binding{}, copyWindows: map[*link.Session]*copyWindow{}, unheard: map[*link.Session]clock.Time{},
+		copyWindows: map[*link.Session]*copyWindow{}, unheard: map[*link.Session]clock.Time{},
 		cache: cache{credit: firstKeepCredit}, reports: newReports(),
 	}
 	h.inputPool, h.logPool = blocks.NewPool(h.inBytes), blocks.NewPool(h.outBytes)

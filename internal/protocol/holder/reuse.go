@@ -1,6 +1,7 @@
 package holder
 
 import (
+	"cmp"
 	"slices"
 
 	"fernhollow.example/baton/internal/protocol/wire"
@@ -17,7 +18,7 @@ import (
 
 // earlierSelf returns the binding that a Bind takes over, or nil.
 func (h *Holder) earlierSelf(m *wire.Bind) *binding {
-	b := h.byGeneration[m.Earlier]
+	b := h.furthest(m.Earlier)
 	switch {
 	case b == nil || b.tag != m.Tag || b.known > m.Known:
 		return nil
@@ -29,6 +30,20 @@ func (h *Holder) earlierSelf(m *wire.Bind) *binding {
 		return b
 	}
 	return nil
+}
+
+// furthest returns a generation's binding that has run the most steps, or else its best spare, or nil.
+// The last to come may be one that its owner had already given up.
+func (h *Holder) furthest(generation uint64) (best *binding) {
+	if generation == 0 {
+		return nil
+	}
+	for _, b := range h.bindings {
+		if b.generation == generation && (best == nil || cmp.Or(cmp.Compare(best.role, b.role), b.computed()-best.computed()) > 0) {
+			best = b
+		}
+	}
+	return best
 }
 
 // detach parts a binding from its generation. It keeps its state, its log and its inputs.
@@ -47,7 +62,6 @@ func (h *Holder) detach(b *binding, heir uint64, now clock.Time) {
 		event.Source = heir
 		h.config.Audit.Record(event)
 	}
-	delete(h.byGeneration, b.generation)
 	b.yielding, b.yielded, b.announced, b.sealing, b.undecided = false, false, false, nil, nil
 	b.consumed = wire.Mark{} // its new reader says what it has
 	b.resume, b.limit, b.released, b.target = 0, 0, 0, 0

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"fernhollow.example/baton/internal/protocol/owner"
+	"fernhollow.example/baton/internal/protocol/wire"
 	"fernhollow.example/baton/internal/runtime/clock"
 	"fernhollow.example/baton/internal/verify/audit"
 )
@@ -174,5 +175,24 @@ func TestAResumeThatTakesOverAStoredStandbyLoadsItBeforeItHandsBack(t *testing.T
 		from := s.next(audit.Current, 1).From
 		s.expect(from > 0, "after %v, the heir took the stored positions for new steps", late)
 		s.verdict()
+	}
+}
+
+// The second binding is one that its owner has given up, and whose orders come late, as on a session that was closed.
+func TestAResumeTakesTheBindingThatGotFurthest(t *testing.T) {
+	for _, secondStays := range []bool{false, true} {
+		s := newScript(t, replicas(1), slowCalls)
+		c := s.streaming(20)
+		s.next(audit.Stepped, 1)
+		gateway, stage, id := c.stream.gateway, s.at(c, 1), c.stream.generation.ID()
+		session, coder := s.peerOf(stage).Session(), new(wire.Coder)
+		gateway.turn(func(clock.Time) {
+			coder.Send(session, &wire.Bind{Binding: 1, Generation: id, Stage: 1, Role: wire.Rebuilding, Tag: c.request.Tag, Prompt: 20, Known: 20, Positions: 220})
+			coder.Send(session, &wire.Activate{Binding: 1})
+			coder.Send(session, &wire.Unbind{Ref: wire.Ref{Binding: 1}, Linger: secondStays})
+		})
+		c.handOff()
+		s.finishSmoothly()
+		s.expect(len(c.generations) == 2, "it was not handed off")
 	}
 }
