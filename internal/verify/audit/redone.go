@@ -98,11 +98,6 @@ type relic struct {
 	heir              uint64
 }
 
-// wasThereFor reports whether the relic had come to a binding's holder before that binding did.
-func (r relic) wasThereFor(b *binding) bool {
-	return r.bound.process == b.holder && r.bound.precedes(b.wasBound)
-}
-
 func (g *generation) remains() *remains {
 	r := &remains{last: g.last, prompt: g.prompt, hungUp: g.ended != never && g.ending != HandedOff}
 	for _, b := range g.bindings {
@@ -133,9 +128,7 @@ func (r *remains) leftTo(b *binding) (l legacy) {
 		if !old.failed {
 			l.sound = max(l.sound, old.stepped)
 		}
-		// A binding that failed no longer counts once its generation has come to the same holder again.
-		supersedes := func(next relic) bool { return old.failed && next.wasThereFor(b) && old.bound.precedes(next.bound) }
-		if old.wasThereFor(b) && !gone && !slices.ContainsFunc(r.bindings, supersedes) {
+		if old.bound.process == b.holder && old.bound.precedes(b.wasBound) && !gone {
 			l.kept = max(l.kept, old.stepped)
 		}
 	}

@@ -122,7 +122,7 @@ func TestAStepIsRedoneOnlyForACause(t *testing.T) {
 			s.secondBinding()
 			s.resume(HandedOff, 0, 1)
 			s.recompute(1)
-		}, 1, false},
+		}, 1, true},
 		{"a resume takes it over, and repeats it", func(s *scene) {
 			s.resume(HandedOff, 0, 1)
 			s.procs[1].Record(Event{Kind: Freed, At: s.now + time.Millisecond, Generation: s.generation - 1, Binding: 1, Value: 1, Source: 1})
