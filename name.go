@@ -54,6 +54,8 @@ func (p *process) replace(ctx context.Context, name string) error {
 		const advice = "start new stages and gateways beside the old ones, and then drain those"
 		theirs, _ := roster.Decode(holder)
 		switch {
+		case p.draining.Load(): // or both would leave
+			return fmt.Errorf("cannot replace %s: this process has been drained", name)
 		case theirs.Protocol != p.info.Protocol:
 			return fmt.Errorf("cannot replace %s, which speaks protocol %d and not %d: %s", name, theirs.Protocol, p.info.Protocol, advice)
 		case theirs.Model != p.info.Model:

@@ -10,6 +10,7 @@ import (
 	"fernhollow.example/baton"
 	"fernhollow.example/baton/directory"
 	"fernhollow.example/baton/directory/memory"
+	"fernhollow.example/baton/internal/runtime/node"
 	"fernhollow.example/baton/key"
 	"fernhollow.example/baton/model/fake"
 	"fernhollow.example/baton/transport/tcp"
@@ -117,4 +118,36 @@ func TestAStageWithOtherSettingsCannotReplace(t *testing.T) {
 	}
 	must(t, c.stages[0][0].Ready())
 	c.runThrough(c.startGateway(baton.GatewayConfig{}), func() {})
+}
+
+// beforeClaims is a directory that tells of each claim first.
+type beforeClaims struct {
+	directory.Directory
+	do func(name string)
+}
+
+func (d beforeClaims) Claim(ctx context.Context, record directory.Record) (directory.Lease, error) {
+	d.do(record.Name)
+	return d.Directory.Claim(ctx, record)
+}
+
+func TestANewcomerThatIsDrainedEvictsNobody(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 1)
+	old, newcomer := c.stages[0][0], c.node
+	drain := sync.OnceFunc(func() {
+		incoming, err := c.node.Directory.Lookup(t.Context(), old.Name()+"/incoming")
+		must(t, err)
+		_, err = node.Ask(t.Context(), tcp.New(tcp.Config{Logger: c.node.Logger}), incoming, node.TopicDrain, "")
+		must(t, err)
+	})
+	newcomer.Directory = beforeClaims{c.node.Directory, func(name string) {
+		if name == old.Name() {
+			drain()
+		}
+	}}
+	if _, err := baton.StartStage(t.Context(), baton.StageConfig{Node: newcomer, Model: c.model, Replace: true}); err == nil {
+		t.Error("a stage that was drained has started")
+	}
+	must(t, old.Ready())
 }

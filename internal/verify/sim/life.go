@@ -80,7 +80,7 @@ func (p *process) claim(name string) {
 		if granted != nil {
 			p.Record(audit.Event{Kind: audit.Claimed, Until: w.now, Name: name, Epoch: granted.Epoch})
 		} else if old := w.directory.leases[name]; old != nil && p.lease != nil {
-			if !p.dead { // asking takes a message of its own, after the claim
+			if !p.dead && !p.draining { // asking takes a message of its own, after the claim
 				old.holder.drain()
 			}
 		} else if old != nil && p.rejoining {
