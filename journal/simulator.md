@@ -131,6 +131,13 @@ Each hole has a test that the earlier judge fails.
 | The loss of a later heir | Each binding that ran the step has failed |
 | Any loss, when a turn in memory ended | The same |
 | The state went before the resume's first input | It went before the holder took the resume, which the record now has |
-| A later spare on the same holder had nothing | Only a binding that failed is passed over |
+| A later spare on the same holder had nothing | Every binding that is still there counts |
 
-**Wrong guesses.** Three seeds in 200,000 had several wipes in a row, which the stall judge took for time with no fault: a wiped directory grants no name for a lease. And in seed 311090159 the checker demanded the steps of a binding that its owner had lost and replaced on the same holder.
+**Wrong guesses.** Three seeds in 200,000 had several wipes in a row, which the stall judge took for time with no fault. Counting a wipe as a fault mended those, but not a successor that cannot have its name while the directory is out (200058914, 311545633). The general rule is that a process with no lease is no holder. In seed 311090159 the checker was first taught to excuse the resume, but the holder was at fault. And it took the copies of an adopted standby for steps, when that was given up for memory (311602433).
+
+**What fresh seeds found then.** Each has a test that fails without its fix.
+
+| Seed | What happened | The fix |
+| --- | --- | --- |
+| 311090159, 311519957 | A holder had two current bindings of a generation, one from a session that its owner had closed. A resume got the wrong one, or none | It gets the one that got furthest. The index by generation went: a resume looks through the holder's bindings |
+| 206037577 | A move's newcomer was drained, and still made its own successor drain. The stage was left with no process | A draining newcomer evicts nobody |
