@@ -22,6 +22,7 @@ const lease = directory.DefaultLease
 
 func TestMain(m *testing.M) {
 	testbed.RunIfMember()
+	runIfFlood()
 	// These tests mostly wait, so even two cores can run four. The command line overrides this.
 	if err := flag.Set("test.parallel", fmt.Sprint(max(4, runtime.GOMAXPROCS(0)))); err != nil {
 		panic(err)
@@ -37,7 +38,12 @@ type bed struct {
 
 func newBed(t *testing.T, size int) bed {
 	t.Helper()
-	members, err := testbed.New(size, t.TempDir(), "", t.Output())
+	return newBedWithKey(t, size, "")
+}
+
+func newBedWithKey(t *testing.T, size int, keyFile string) bed {
+	t.Helper()
+	members, err := testbed.New(size, t.TempDir(), keyFile, t.Output())
 	b := bed{t, members}
 	b.must(err)
 	t.Cleanup(members.Kill)
@@ -67,7 +73,9 @@ func (b bed) await(members testbed.Cluster) testbed.Cluster {
 func (b bed) open(cfg etcd.Config) *etcd.Directory {
 	b.Helper()
 	if cfg.Endpoints == nil {
-		cfg.Endpoints = b.members.Endpoints()
+		all, err := b.members.Config()
+		b.must(err)
+		cfg.Endpoints, cfg.TLS = all.Endpoints, all.TLS
 	}
 	cfg.Logger = cmp.Or(cfg.Logger, slog.New(slog.DiscardHandler))
 	dir, err := etcd.Open(cfg)

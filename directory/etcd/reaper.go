@@ -39,7 +39,7 @@ var errRelieved = errors.New("another reaper has taken over")
 // Any number may run. One is on duty, and each of the others reads one key every 800 ms.
 // Two on duty at once are safe, since each counts on its own clock and guards its deletes.
 func (d *Directory) RunReaper(ctx context.Context) {
-	ctx, cancel := d.whileOpen(ctx)
+	ctx, cancel := d.whileOpen(relay.AsCheck(ctx))
 	defer cancel()
 	select {
 	case d.reaping <- struct{}{}: // one at a time is enough for a client

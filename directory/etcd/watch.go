@@ -198,7 +198,7 @@ func (w *watch) probe(ctx context.Context, member *endpoint, stream pb.Watch_Wat
 	target, since := listing.Header.Revision, time.Now()
 	for sleep(ctx, relay.UntilNext(pulseInterval, pulseOffset)) {
 		began := time.Now()
-		readCtx, cancel := context.WithTimeout(ctx, probeTimeout(latency))
+		readCtx, cancel := context.WithTimeout(relay.AsCheck(ctx), probeTimeout(latency))
 		reply, err := w.dir.pool.txnAt(readCtx, member, txn.If().Then(txn.Get(w.dir.keys.format())))
 		cancel()
 		latency = time.Since(began)

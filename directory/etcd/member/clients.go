@@ -22,17 +22,27 @@ import (
 	"fernhollow.example/baton/directory/etcd/internal/relay"
 )
 
-// maxClients bounds open connections. Further ones wait in the kernel's queue.
-const maxClients = 1 << 16
+const (
+	// maxClients bounds open connections. Further ones wait in the kernel's queue.
+	maxClients = 1 << 16
+
+	// The protocols that clients offer in a TLS handshake.
+	grpcProtocol   = "h2"
+	reaperProtocol = "baton-reaper"
+)
 
 // serve opens a server to clients and starts its reaper.
 func (m *Member) serve(s *server) error {
-	dir, err := etcd.Open(etcd.Config{Endpoints: []string{m.clientAddress()}, TLS: m.cfg.TLS, Logger: m.log})
+	secure := m.cfg.TLS.Clone()
+	if secure != nil {
+		secure.NextProtos = []string{reaperProtocol}
+	}
+	dir, err := etcd.Open(etcd.Config{Endpoints: []string{m.clientAddress()}, TLS: secure, Logger: m.log})
 	if err != nil {
 		return err
 	}
 	s.serving.Store(true)
-	rpc := v3rpc.Server(s.etcd, nil, s.intercept,
+	rpc := v3rpc.Server(s.etcd, nil, m.interceptor(s),
 		grpc.WaitForHandlers(true), // none may touch the store after it has closed
 		grpc.ConnectionTimeout(dial.Patience),
 		grpc.StaticStreamWindowSize(dial.Window), grpc.StaticConnWindowSize(dial.Window),
@@ -106,16 +116,25 @@ func (s *server) beginQuiet(ctx context.Context) bool {
 	return err == nil
 }
 
-// intercept offers the relay with each reply. It also keeps calls from a server that has been
-// removed from the directory, since etcd would panic.
-func (s *server) intercept(ctx context.Context, request any, _ *grpc.UnaryServerInfo, next grpc.UnaryHandler) (any, error) {
-	if !s.etcd.IsMemberExist(s.etcd.MemberID()) {
-		return nil, status.Error(codes.Unavailable, "it has left the directory")
+// interceptor takes transactions through the gate, and offers the relay with each reply. It also
+// keeps calls from a server that has been removed from the directory, since etcd would panic.
+func (m *Member) interceptor(s *server) grpc.UnaryServerInterceptor {
+	return func(ctx context.Context, request any, _ *grpc.UnaryServerInfo, next grpc.UnaryHandler) (any, error) {
+		if _, isTxn := request.(*pb.TxnRequest); isTxn {
+			done, err := m.gate.beforeCall(ctx, s)
+			if err != nil {
+				return nil, status.FromContextError(err).Err()
+			}
+			defer done()
+		}
+		if !s.etcd.IsMemberExist(s.etcd.MemberID()) {
+			return nil, status.Error(codes.Unavailable, "it has left the directory")
+		}
+		if err := grpc.SetHeader(ctx, relay.Offer()); err != nil {
+			return nil, err
+		}
+		return next(ctx, request)
 	}
-	if err := grpc.SetHeader(ctx, relay.Offer()); err != nil {
-		return nil, err
-	}
-	return next(ctx, request)
 }
 
 // commit applies a batch of the relay, which keeps its connections while etcd comes and goes.
@@ -146,7 +165,14 @@ func (m *Member) acceptClients(ctx context.Context) {
 	listener := netutil.LimitListener(m.clients, maxClients)
 	if m.cfg.TLS != nil {
 		config := m.cfg.TLS.Clone()
-		config.NextProtos = append(config.NextProtos, "h2") // gRPC insists
+		config.NextProtos = append(config.NextProtos, grpcProtocol) // gRPC insists
+		config.GetConfigForClient = func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
+			err := m.gate.beforeHandshake(hello)
+			if own := m.cfg.TLS.GetConfigForClient; err == nil && own != nil {
+				return own(hello)
+			}
+			return nil, err
+		}
 		listener = tls.NewListener(listener, config)
 	}
 	for {

@@ -58,6 +58,7 @@ type Member struct {
 	peers     *http.Client
 	clients   net.Listener
 	relay     *relay.Server
+	gate      *gate
 	server    atomic.Pointer[server]  // nil while etcd is not running
 	front     atomic.Pointer[handOff] // where gRPC connections go
 	condition condition
@@ -96,6 +97,10 @@ func Start(ctx context.Context, cfg Config) (_ *Member, err error) {
 		}
 	}()
 
+	if m.gate, err = newGate(); err != nil {
+		return nil, err
+	}
+	opened = append(opened, m.gate.close)
 	if m.clients, err = new(net.ListenConfig).Listen(ctx, "tcp", cfg.ClientAddress); err != nil {
 		return nil, fmt.Errorf("the directory's client port: %w", err)
 	}

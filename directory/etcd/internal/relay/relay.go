@@ -11,6 +11,7 @@
 package relay
 
 import (
+	"context"
 	"encoding/binary"
 	"errors"
 	"io"
@@ -28,6 +29,7 @@ const Greeting = "baton relay 1\n"
 const (
 	offerHeader = "baton-relay"
 	version     = "1"
+	checkHeader = "baton-check"
 
 	headerBytes  = 12
 	maxBodyBytes = 512
@@ -46,6 +48,17 @@ func Offer() metadata.MD { return metadata.Pairs(offerHeader, version) }
 
 // Offered reports whether a gRPC reply came from a member with a relay of this version.
 func Offered(header metadata.MD) bool { return slices.Contains(header.Get(offerHeader), version) }
+
+// AsCheck marks the gRPC calls made under a context as small, regular and of no use if late. A member
+// takes them after renewals, but does not queue them behind claims and listings.
+func AsCheck(ctx context.Context) context.Context {
+	return metadata.AppendToOutgoingContext(ctx, checkHeader, "1")
+}
+
+// IsCheck reports whether the call that a member is handling was marked by [AsCheck].
+func IsCheck(ctx context.Context) bool {
+	return len(metadata.ValueFromIncomingContext(ctx, checkHeader)) > 0
+}
 
 // Renewal rewrites a heartbeat key, if that is still the one created at a given revision.
 type Renewal struct {
