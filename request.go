@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"math"
 	"slices"
+	"strings"
 	"time"
 
 	"fernhollow.example/baton/internal/protocol/owner"
@@ -80,9 +81,10 @@ func (r *Request) validate(spec *model.Spec) error {
 	return nil
 }
 
-// tenant names those with whom the request may share state.
+// tenant names those with whom the request may share state. With no salt it is the client as it is,
+// which keeps older cursors valid, unless that could pass for a client with a salt.
 func (r *Request) tenant() string {
-	if r.CacheSalt == "" {
+	if r.CacheSalt == "" && !strings.Contains(r.Client, `" salt "`) {
 		return r.Client
 	}
 	return fmt.Sprintf("%q salt %q", r.Client, r.CacheSalt)
