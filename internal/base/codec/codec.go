@@ -84,6 +84,20 @@ func (c *Codec) Bool(v *bool) {
 	*v = b != 0
 }
 
+// Flags is up to eight booleans in one byte.
+func (c *Codec) Flags(flags ...*bool) {
+	var b uint8
+	for bit, flag := range flags {
+		if *flag {
+			b |= 1 << bit
+		}
+	}
+	c.Byte(&b)
+	for bit, flag := range flags {
+		*flag = b&(1<<bit) != 0
+	}
+}
+
 // Count is a number from 0 to math.MaxInt32, in four bytes.
 func (c *Codec) Count(v *int) {
 	u := uint32(min(*v, math.MaxInt32))

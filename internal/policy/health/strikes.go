@@ -9,13 +9,17 @@ import (
 )
 
 // This file tells a bad request from bad luck, by one rule. Each engine that fails under a generation
-// is a strike against it, until the generation gets further. Two strikes put it on trial, a third
-// gives it calls of its own, and a fourth in such a call ends it.
+// is a strike against it, until what failed has been done again. Two strikes in computing put it on
+// trial, a third gives it calls of its own, and a fourth in such a call ends it. Four in exports and
+// imports end only those.
 //
 // Most failures are no request's doing, and trials slow a failover, so they begin as late as the limit allows.
 
 // maxStrikes is also the most processes of a stage that one request can end.
 const maxStrikes = 4
+
+// maxRecord bounds a record. The oldest strikes go first.
+const maxRecord = 16 * maxStrikes
 
 // Record is the strikes against a request. The zero value is clean.
 type Record []strike
@@ -63,14 +67,26 @@ func (r Record) Merge(other Record) Record {
 	both = slices.DeleteFunc(both, func(s strike) bool {
 		return s.Stuck && slices.ContainsFunc(all, func(o strike) bool { return o.Instance == s.Instance && o.Call != 0 && o.at >= s.at })
 	})
-	return both[max(len(both)-4*maxStrikes, 0):]
+	return both[max(len(both)-maxRecord, 0):]
 }
 
 // Without returns the strikes that another record does not have.
 func (r Record) Without(other Record) Record {
 	return r.Where(func(s wire.Strike) bool {
-		return !slices.ContainsFunc(other, func(o strike) bool { return o.Instance == s.Instance && o.Call == s.Call })
+		return !slices.ContainsFunc(other, func(o strike) bool { return o.is(s) })
 	})
+}
+
+// Withdraw returns the strikes that are left once a generation has got past some. Another may have
+// met the same failure further on.
+func (r Record) Withdraw(passed Record) Record {
+	return r.Where(func(s wire.Strike) bool {
+		return !slices.ContainsFunc(passed, func(o strike) bool { return o.is(s) && o.Length >= s.Length })
+	})
+}
+
+func (s strike) is(other wire.Strike) bool {
+	return s.Instance == other.Instance && s.Call == other.Call && s.Task == other.Task
 }
 
 // Where returns the strikes that stand, and fit a condition.
@@ -89,40 +105,80 @@ func (s strike) stands() bool {
 }
 
 // Ahead returns the strikes that a history of some length has not got past. The first token after
-// a strike may have been on its way already, so only the second shows that the stage works again.
+// a strike may have been on its way already, so only the second shows that the stage computes again.
 func (r Record) Ahead(length int) Record {
-	return r.Where(func(s wire.Strike) bool { return length <= s.Length+1 })
+	return r.Where(func(s wire.Strike) bool { return s.Task != wire.Computing || length <= s.Length+1 })
 }
 
-// at returns the strikes that count at a stage. A machine's loss strikes several stages at once, and
+// From returns another generation's strikes as one with a history of some length takes them over.
+// The tokens that it has so far disprove none, since it may never have done what failed.
+func (r Record) From(length int) Record {
+	r = slices.Clone(r)
+	for i := range r {
+		r[i].Length = max(r[i].Length, length)
+	}
+	return r
+}
+
+// Transfers counts the strikes in exports and imports at a stage.
+func (r Record) Transfers(stage int) int {
+	return len(r.Where(func(s wire.Strike) bool { return s.Stage == stage && s.Task != wire.Computing }))
+}
+
+// Pinned reports whether the request's state may not leave an engine: it has had all its tries, or a
+// transfer still hangs, and would hang the next engine too.
+func (r Record) Pinned() bool {
+	return slices.ContainsFunc(r, func(s strike) bool {
+		return s.Task != wire.Computing && s.stands() && (s.Stuck && !s.gone() || r.Transfers(s.Stage) >= maxStrikes)
+	})
+}
+
+// Serious reports whether other gateways need to know. Each loss strikes many generations once, and twice
+// in transfers if it takes their standbys too.
+func (r Record) Serious(stage int) bool {
+	return r.Trial(stage).Positions > 0 || r.Transfers(stage) >= maxStrikes-1
+}
+
+// at returns the strikes in computing that count at a stage. A machine's loss strikes several stages at once, and
 // must count only once at each.
 func (r Record) at(stage int) Record {
-	return r.Where(func(s wire.Strike) bool { return s.Stage == stage })
+	return r.Where(func(s wire.Strike) bool { return s.Stage == stage && s.Task == wire.Computing })
 }
 
-// FailedAt reports whether a holder is one of the strikes.
-func (r Record) FailedAt(h *Holder) bool {
-	return slices.ContainsFunc(r, func(s strike) bool { return s.holder == h && s.stands() })
+// FailedAt reports whether a holder is one of the strikes in some task.
+func (r Record) FailedAt(h *Holder, task wire.Task) bool {
+	return slices.ContainsFunc(r, func(s strike) bool { return s.holder == h && s.Task == task && s.stands() })
 }
 
 // Trial says how a stage of the request is to be run. Those who shared a stuck call with it have no
-// time for a second, so that gives it calls of its own at once.
+// time for a second, so that gives it calls of its own at once. A panic is seldom chance, so that begins a trial.
 func (r Record) Trial(stage int) (trial wire.Trial) {
 	strikes := r.at(stage)
+	suspect := len(strikes) >= maxStrikes-2
 	for _, s := range strikes {
 		trial.Positions = max(trial.Positions, s.Length)
 		trial.Alone = trial.Alone || s.Stuck || len(strikes) >= maxStrikes-1
+		suspect = suspect || s.Stuck || s.Panicked != wire.Span{}
 	}
-	if len(strikes) < maxStrikes-2 && !trial.Alone {
-		return wire.Trial{}
+	if !suspect {
+		trial.Positions = 0
 	}
+	trial.Pinned = r.Pinned()
 	return trial
 }
 
 // Spent reports whether the request has had all its tries at a stage.
 func (r Record) Spent(stage int) bool {
 	strikes := r.at(stage)
-	return len(strikes) >= maxStrikes && slices.ContainsFunc(strikes, func(s strike) bool { return s.Alone })
+	return slices.ContainsFunc(strikes, func(s strike) bool {
+		return s.Alone && (len(strikes) >= maxStrikes || slices.ContainsFunc(strikes, s.confirms))
+	})
+}
+
+// confirms reports whether two working engines that fail separately have panicked on the same position.
+// No fault of a machine looks like that, so it needs no more tries.
+func (s strike) confirms(earlier strike) bool {
+	return s.Panicked.Overlaps(earlier.Panicked) && earlier.at <= s.at && s.holder != nil && earlier.holder != nil && !s.holder.Together(earlier.holder)
 }
 
 // Convict marks a spent record, and reports true, if it shows the request to be at fault: engines have

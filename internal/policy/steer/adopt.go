@@ -10,7 +10,7 @@ import (
 // earlierStandby returns the holder of that standby if it could be used, and otherwise nil.
 func (s *Gateway) earlierStandby(p *place) *health.Holder {
 	_, h := s.earlierHolders(p.g.Earlier(), p.stage)
-	if h == nil || h == p.holder || h.Verdict > health.Suspect || s.health.Stuck(h) || p.plan.avoids(h) || s.unreachable(p, h) {
+	if h == nil || h == p.holder || h.Verdict > health.Suspect || s.health.Stuck(h) || p.plan.avoids(h) || p.plan.record.Pinned() || s.unreachable(p, h) {
 		return nil
 	}
 	return h

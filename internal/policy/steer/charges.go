@@ -2,7 +2,6 @@ package steer
 
 import (
 	"fmt"
-	"math"
 	"slices"
 	"time"
 
@@ -66,7 +65,7 @@ func (c *charges) apply(request wire.Key, strikes health.Record, withdrawn bool,
 	record := c.of(request, now)
 	if withdrawn {
 		if len(record) > 0 && !record.Barred() {
-			c.byRequest[request].record = record.Without(strikes)
+			c.byRequest[request].record = record.Withdraw(strikes)
 		}
 		return
 	}
@@ -89,7 +88,9 @@ func (s *Gateway) charge(request wire.Key, strikes health.Record, withdrawn bool
 func (s *Gateway) takeCharge(m *wire.Charge, now clock.Time) {
 	var strikes health.Record
 	for _, strike := range m.Strikes {
-		strikes = strikes.With(strike, s.health.Instance(strike.Instance), now)
+		if strike.Stage < s.config.Spec.Stages {
+			strikes = strikes.With(strike, s.health.Instance(strike.Instance), now)
+		}
 	}
 	s.health.Verify(strikes, now)
 	s.applyCharge(m.Request, strikes, m.Withdrawn, now)
@@ -103,7 +104,7 @@ func (s *Gateway) applyCharge(request wire.Key, strikes health.Record, withdrawn
 	}
 	for _, g := range s.Generations() {
 		if p := planOf(g); p.request == request {
-			p.record = s.recordOf(p, now)
+			p.record = s.recordOf(g, now)
 			s.noteChange(g)
 		}
 	}
@@ -153,12 +154,13 @@ func (s *Gateway) resendCharges(now clock.Time) {
 func streamOf(sampling model.Sampling) uint64 { return wire.Key{}.Next(fmt.Append(nil, sampling))[0] }
 
 // priorStrikes returns the record that a request begins with, or an error if that bars it. A new request
-// answers for all with its prompt, since a retry has another seed. One that was accepted answers only for itself.
+// answers for all with its prompt, since a retry has another seed. One that was accepted answers only for itself,
+// and so does any for its transfers, which give no reason to retry.
 func (s *Gateway) priorStrikes(r *owner.Request, now clock.Time) (health.Record, error) {
-	record := s.charges.of(r.Names.Request, now).Ahead(len(r.Prompt) + len(r.Seen))
-	if r.Resumed || r.Earlier.Generation != 0 || len(r.Seen) > 0 {
-		record = record.Where(func(strike wire.Strike) bool { return strike.Stream == streamOf(r.Sampling) })
-	}
+	accepted := r.Resumed || r.Earlier.Generation != 0 || len(r.Seen) > 0
+	record := s.charges.of(r.Names.Request, now).From(len(r.Prompt) + len(r.Seen)).Where(func(strike wire.Strike) bool {
+		return !accepted && strike.Task == wire.Computing || strike.Stream == streamOf(r.Sampling)
+	})
 	switch {
 	case record.Convicted():
 		return nil, fmt.Errorf("%w, as it did a short while ago", owner.ErrPoisonous)
@@ -170,23 +172,39 @@ func (s *Gateway) priorStrikes(r *owner.Request, now clock.Time) (health.Record,
 
 // recordOf returns the strikes against a generation. If its client has resumed it, some may have been
 // made elsewhere since it began here.
-func (s *Gateway) recordOf(p *plan, now clock.Time) health.Record {
+func (s *Gateway) recordOf(g *owner.Generation, now clock.Time) health.Record {
+	p := planOf(g)
 	elsewhere := s.charges.of(p.request, now).Where(func(strike wire.Strike) bool { return strike.Stream == streamOf(p.sampling) })
 	if elsewhere.Convicted() {
 		return p.record.Merge(elsewhere) // or its own older details would lift that
 	}
-	return elsewhere.Merge(p.record)
+	return elsewhere.Withdraw(p.record).From(g.Length()).Merge(p.record.Ahead(g.Length()))
 }
 
 // dropPassedStrikes withdraws the strikes that a generation has got past.
-func (s *Gateway) dropPassedStrikes(p *plan, length int, now clock.Time) {
+func (s *Gateway) dropPassedStrikes(g *owner.Generation, now clock.Time) {
+	p := planOf(g)
 	if len(p.record) == 0 {
 		return
 	}
-	record := s.recordOf(p, now)
-	p.record = record.Ahead(length)
-	if passed := record.Without(p.record); len(passed) > 0 && len(s.charges.of(p.request, now)) > 0 {
-		s.charge(p.request, passed, true, now)
+	record := p.record
+	p.record = record.Ahead(g.Length()).Where(func(strike wire.Strike) bool { return !copiedAgain(g, strike) })
+	s.withdraw(p, record.Without(p.record), now)
+}
+
+// copiedAgain reports whether a copy that began after a strike in a transfer has done all that may have failed.
+func copiedAgain(g *owner.Generation, strike wire.Strike) bool {
+	if strike.Task == wire.Computing || !g.Routed() {
+		return false
+	}
+	return slices.ContainsFunc([]*owner.Binding{g.Spare(strike.Stage), g.Current(strike.Stage)}, func(b *owner.Binding) bool {
+		return b != nil && b.Copied().Length > strike.Length && (b.Copied().Imported || b.Copied().Whole && strike.Task == wire.Exporting)
+	})
+}
+
+func (s *Gateway) withdraw(p *plan, strikes health.Record, now clock.Time) {
+	if len(strikes) > 0 && len(s.charges.of(p.request, now)) > 0 {
+		s.charge(p.request, strikes, true, now)
 	}
 }
 
@@ -194,10 +212,12 @@ func (s *Gateway) dropPassedStrikes(p *plan, length int, now clock.Time) {
 func (s policy) Unrouted(g *owner.Generation, completed bool, now clock.Time) {
 	p := planOf(g)
 	if completed {
-		s.dropPassedStrikes(p, math.MaxInt, now)
+		if !p.record.Pinned() {
+			s.withdraw(p, s.recordOf(g, now).From(s.config.Spec.MaxPositions), now)
+		}
 		return
 	}
-	s.dropPassedStrikes(p, g.Length(), now)
+	s.dropPassedStrikes(g, now)
 	if len(p.record) > 0 {
 		s.charge(p.request, p.record, false, now)
 	}
@@ -223,8 +243,10 @@ func (s *Gateway) followLeftCalls(now clock.Time) {
 		strike := wire.Strike{
 			Instance: h.Instance, Stage: h.Stage, Stream: streamOf(p.sampling), Length: c.length, Alone: p.record.Trial(h.Stage).Alone, Stuck: stuck,
 		}
-		if !p.record.FailedAt(h) {
-			s.charge(p.request, health.Record{}.With(strike, h, now), false, now)
+		if !p.record.FailedAt(h, wire.Computing) {
+			strikes := health.Record{}.With(strike, h, now)
+			strike.Task = wire.Exporting // or it was storing the turn
+			s.charge(p.request, strikes.With(strike, h, now), false, now)
 		}
 		return true
 	})

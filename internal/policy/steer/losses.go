@@ -22,8 +22,12 @@ const (
 func (s policy) Lost(b *owner.Binding, how owner.Loss, now clock.Time) error {
 	g, h, m := b.Generation(), holderOf(b.Peer()), how.Dropped
 	if m == nil {
+		inCall := b.Call().Steps > 0
+		if inCall || how.Died {
+			s.strikeTransfer(b, s.unfinished(b), now)
+		}
 		// Each call of a trial is announced, so a death outside one is not this generation's doing.
-		if b.Role() == wire.Copying || b.Call() == 0 && (!how.Died || tried(b)) {
+		if b.Role() == wire.Copying || !inCall && (!how.Died || tried(b)) {
 			return nil
 		}
 		s.strike(b, s.unfinished(b), now)
@@ -35,9 +39,12 @@ func (s policy) Lost(b *owner.Binding, how owner.Loss, now clock.Time) error {
 		return nil
 	}
 	stage.retryAt = now + retryAfter
+	if m.Cause == wire.ModelFailed {
+		s.strikeTransfer(b, wire.Strike{Call: m.Call}, now)
+	}
 	if m.Cause == wire.ModelFailed && b.Role() != wire.Copying {
 		s.health.Failed(h, now)
-		s.strike(b, wire.Strike{Call: m.Call, Alone: m.Alone}, now)
+		s.strike(b, wire.Strike{Call: m.Call, Alone: m.Alone, Panicked: m.Panicked}, now)
 		return s.judge(planOf(g).record, b.Stage())
 	}
 	stage.refused = h
@@ -55,7 +62,33 @@ func tried(b *owner.Binding) bool { return b.Trial().Positions >= b.Generation()
 
 // unfinished is the strike for a call that has not returned.
 func (s *Gateway) unfinished(b *owner.Binding) wire.Strike {
-	return wire.Strike{Alone: b.Call() == 1, Stuck: b.Call() > 0 && s.health.Stuck(holderOf(b.Peer()))}
+	call := b.Call()
+	return wire.Strike{Alone: call.Steps == 1 && !call.Transfer, Stuck: call.Steps > 0 && s.health.Stuck(holderOf(b.Peer()))}
+}
+
+// transferOf returns the transfer that a binding's engine may be in, or wire.Computing if there is none.
+func transferOf(b *owner.Binding) wire.Task {
+	switch call := b.Call(); {
+	case call.Steps > 0 && !call.Transfer:
+		return wire.Computing
+	case b.Role() == wire.Copying && !b.Stored(), b.Copied().Length > 0 && b.Unproven():
+		return wire.Importing
+	case call.Transfer, b.Exported():
+		return wire.Exporting
+	}
+	return wire.Computing
+}
+
+// strikeTransfer is strike for a failure that a transfer may have caused, which tokens do not disprove.
+func (s *Gateway) strikeTransfer(b *owner.Binding, strike wire.Strike, now clock.Time) {
+	strike.Task = transferOf(b)
+	if strike.Task == wire.Computing {
+		return
+	}
+	s.strike(b, strike, now)
+	if planOf(b.Generation()).record.Pinned() {
+		s.config.Logger.Warn("engines fail when a request's state is copied, so it goes on without standbys", "stage", b.Stage())
+	}
 }
 
 // judge returns the ending of a generation that has had all its tries at a stage. There is none while
@@ -72,31 +105,33 @@ func (s *Gateway) judge(record health.Record, stage int) error {
 	return fmt.Errorf("%w at stage %d", owner.ErrPoisonous, stage)
 }
 
-// strike holds the failure of a binding's holder against its generation. Every death strikes many
-// generations once, so other gateways are told only when a trial begins.
+// strike holds the failure of a binding's holder against its generation.
 func (s *Gateway) strike(b *owner.Binding, strike wire.Strike, now clock.Time) {
 	g, h := b.Generation(), holderOf(b.Peer())
 	p := planOf(g)
 	strike.Instance, strike.Stage, strike.Stream, strike.Length = h.Instance, b.Stage(), streamOf(p.sampling), g.Length()
-	p.record = s.recordOf(p, now).Ahead(g.Length()).With(strike, h, now)
-	if p.onTrial(b.Stage()) {
+	p.record = s.recordOf(g, now).With(strike, h, now)
+	if p.record.Serious(b.Stage()) {
 		s.charge(p.request, p.record, false, now)
 	}
 }
 
-// inStuckCall reports whether a binding is in a call that should long have returned. That is a strike
-// for as long as it lasts, since the client may retry before the holder exits.
+// inStuckCall reports whether a binding computes in a call that should long have returned. That is a strike
+// for as long as it lasts, since the client may retry before the holder exits. So is a stuck transfer,
+// but that runs no step, and need not be waited for.
 func (s *Gateway) inStuckCall(b *owner.Binding, now clock.Time) bool {
 	h := holderOf(b.Peer())
-	if b.Call() == 0 || b.Lost() || !s.health.Stuck(h) {
+	if b.Call().Steps == 0 || b.Lost() || !s.health.Stuck(h) {
 		return false
 	}
-	if !planOf(b.Generation()).record.FailedAt(h) {
-		s.strike(b, s.unfinished(b), now)
+	strike := s.unfinished(b)
+	strike.Task = transferOf(b)
+	if !planOf(b.Generation()).record.FailedAt(h, strike.Task) {
+		s.strike(b, strike, now)
 	}
-	return true
+	return strike.Task == wire.Computing
 }
 
 func (s policy) Trial(g *owner.Generation, stage int) wire.Trial {
-	return s.recordOf(planOf(g), s.tickedAt).Ahead(g.Length()).Trial(stage)
+	return s.recordOf(g, s.tickedAt).Trial(stage)
 }

@@ -51,11 +51,19 @@ func (s *Gateway) stagePlan(g *owner.Generation, stage int) *stagePlan {
 
 // avoids reports whether a holder has lately failed the generation.
 func (p *plan) avoids(h *health.Holder) bool {
-	return p.stages != nil && p.stages[h.Stage].refused == h || p.record.FailedAt(h)
+	return p.stages != nil && p.stages[h.Stage].refused == h || p.record.FailedAt(h, wire.Computing)
 }
 
 // onTrial reports whether a stage is on trial. It then gets no spare that could take over before its next loss is judged.
 func (p *plan) onTrial(stage int) bool { return p.record.Trial(stage).Positions > 0 }
+
+// mayCopy reports whether a stage's state may be copied. After a strike that waits for a token, since
+// only a copy of all that the failed engine had can clear it.
+func (p *place) mayCopy() bool {
+	length := p.g.Length()
+	fresh := func(s wire.Strike) bool { return s.Stage == p.stage && s.Task != wire.Computing && s.Length == length }
+	return !p.plan.record.Pinned() && (length == p.plan.prompt || len(p.plan.record.Where(fresh)) == 0)
+}
 
 func (p *plan) rests(stage int, now clock.Time) bool {
 	return p.stages != nil && now < p.stages[stage].retryAt

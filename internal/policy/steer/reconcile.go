@@ -32,7 +32,7 @@ type place struct {
 func (p *place) spare() *owner.Binding { return p.g.Spare(p.stage) }
 
 func (s *Gateway) reconcile(g *owner.Generation, now clock.Time) {
-	s.dropPassedStrikes(planOf(g), g.Length(), now)
+	s.dropPassedStrikes(g, now)
 	if planOf(g).record.Convicted() {
 		s.Cancel(g, owner.ErrPoisonous, now)
 	}
@@ -67,7 +67,7 @@ func (s *Gateway) reconcileStage(p *place) {
 		s.leaveAtOnce(p, p.holder.Reason)
 	case s.cutOff(p):
 		s.leaveAtOnce(p, deadLink)
-	case (verdict == health.Slow || verdict == health.Draining) && !p.holder.Leaving && p.needsNoCopy():
+	case (verdict == health.Slow || verdict == health.Draining) && (!p.holder.Leaving && p.needsNoCopy() || p.plan.record.Pinned()):
 		s.moveWithoutCopy(p)
 	case p.awaitsRebuild() && !p.plan.onTrial(p.stage):
 		s.raceRebuild(p)
@@ -187,6 +187,7 @@ func (s *Gateway) prepareHeir(p *place, lastResort bool) {
 }
 
 func (s *Gateway) startRebuild(p *place, lastResort bool) {
+	p.plan.record = s.recordOf(p.g, p.now) // the heir will do again what has failed elsewhere
 	if !p.current.Lost() && p.holder.Verdict >= health.Suspect && p.plan.onTrial(p.stage) {
 		return // the silence may be its doing, and has yet to be counted
 	}

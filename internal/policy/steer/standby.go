@@ -47,7 +47,7 @@ func (s *Gateway) standbyHolder(p *place, toRun bool) *health.Holder {
 
 // startCopy replaces a stage's spare by a copy on a holder, if there is one.
 func (s *Gateway) startCopy(p *place, to *health.Holder, kind owner.Spare) {
-	if to == nil || p.plan.rests(p.stage, p.now) {
+	if to == nil || p.plan.rests(p.stage, p.now) || !p.mayCopy() {
 		return
 	}
 	bytes := wire.Reservation(s.config.Spec, p.stage, p.g.Length())

@@ -70,7 +70,7 @@ func (h *Holder) keep(b *binding, keys []wire.Key, now clock.Time) (hints []uint
 	keys = keys[:min(len(keys), b.log.Len()/size)]
 	positions := len(keys) * size
 	worthIt := 2*h.costs.Export.Of(positions)+time.Duration(positions*h.copyBytes)*FreshByteTime < h.costs.Run.Of(positions)
-	if h.config.KeepTurns == 0 || len(keys) == 0 || b.pagingOut || b.paged || b.consumed.Length > 0 || !worthIt || !h.cache.hasCredit(now) {
+	if h.config.KeepTurns == 0 || len(keys) == 0 || b.trial.Pinned || b.pagingOut || b.paged || b.consumed.Length > 0 || !worthIt || !h.cache.hasCredit(now) {
 		return nil
 	}
 	s := &saving{chunks: make([]*store.Chunk, len(keys))}

@@ -33,7 +33,15 @@ type engineRecord struct {
 	// and so could this one under another sampling than goodSampling.
 	goodInput    []byte
 	goodSampling model.Sampling
-	failure      error
+	// panics are the news of the bindings in a call that panicked. They count for more than an error, so
+	// they wait until the canaries have shown that the engine works.
+	panics  []heldNews
+	failure error
+}
+
+type heldNews struct {
+	to      *owner
+	dropped wire.Dropped
 }
 
 func (e *engineRecord) fail(err error) {
@@ -62,6 +70,17 @@ func (h *Holder) callFailed(err error, bindings int) wire.Dropped {
 		h.engine.canaries = int(min(checkEvery/max(h.costs.Run.Of(1), 1)+1, most))
 	}
 	return wire.Dropped{Cause: wire.ModelFailed, Call: uint32(h.stats.FailedCalls), Alone: bindings == 1}
+}
+
+// failStep gives up a binding whose step was in a call that failed.
+func (h *Holder) failStep(b *binding, step *model.Step, err error, failure wire.Dropped, now clock.Time) {
+	if _, panicked := errors.AsType[*guard.PanicError](err); !panicked || b.owner == nil {
+		h.giveUpWith(b, failure, now)
+		return
+	}
+	failure.Binding, failure.Panicked = b.id, wire.Span{From: step.Position, To: step.Position + step.Count}
+	h.engine.panics = append(h.engine.panics, heldNews{b.owner, failure})
+	h.drop(b, now)
 }
 
 // callWorked keeps the input for a canary.
@@ -94,6 +113,11 @@ func (h *Holder) finishCanary(err error) {
 	if err != nil {
 		h.engine.canaries = 0
 		h.engine.fail(fmt.Errorf("%w: %w", ErrBroken, err))
+	} else if h.engine.canaries == 0 {
+		for _, news := range h.engine.panics {
+			h.coder.Send(news.to.link, &news.dropped)
+		}
+		h.engine.panics = nil
 	}
 }
 
@@ -107,7 +131,7 @@ func (h *Holder) watchEngine(now clock.Time) {
 	if gap := now - max(h.tickedAt, job.startedAt); gap > 2*watchEvery {
 		job.startedAt += gap
 	}
-	if job.trial || now-job.startedAt >= wire.LongCall { // again, for a resume that has taken a binding over
+	if job.watched || now-job.startedAt >= wire.LongCall { // again, for a resume that has taken a binding over
 		h.announce(true)
 	}
 	if now-job.startedAt > wire.HopelessCall {
@@ -115,17 +139,22 @@ func (h *Holder) watchEngine(now clock.Time) {
 	}
 }
 
-// announce tells the owners of the job's steps that their call runs or has returned, unless they know.
+// announce tells the owners of the job's bindings that their call runs or has returned, unless they know.
 func (h *Holder) announce(running bool) {
-	m := wire.InCall{}
+	job, size := &h.job, 0
 	if running {
-		m.Steps = len(h.job.bindings)
+		size = len(job.bindings) + len(job.transfers)
 	}
-	for _, b := range h.job.bindings {
+	tell := func(b *binding, transfer bool) {
 		if b.announced != running && b.owner != nil {
-			m.Binding = b.id
-			h.coder.Send(b.owner.link, new(m))
+			h.coder.Send(b.owner.link, &wire.InCall{Binding: b.id, Steps: size, Transfer: transfer && running})
 		}
 		b.announced = running
+	}
+	for _, b := range job.bindings {
+		tell(b, false)
+	}
+	for i := range job.transfers {
+		tell(job.transfers[i].binding(), true)
 	}
 }

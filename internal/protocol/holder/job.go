@@ -33,6 +33,7 @@ type Job struct {
 	open                   bool // verbs may add to it
 	positions, transferred int  // of steps, and of transfers
 	trial                  bool // its steps are on trial
+	watched                bool // owners are told of it before it runs
 	expected               time.Duration
 	startedAt              clock.Time
 }
@@ -122,7 +123,7 @@ func (h *Holder) Next(now clock.Time) (job *Job, tick bool) {
 		job.expected = h.scheduler.Fill(now)
 		job.open = false
 	}
-	if job.trial { // the call may end the process
+	if job.watched { // the call may end the process
 		h.announce(true)
 		h.unflushed = true
 	}
@@ -152,6 +153,9 @@ func (h *Holder) Finish(job *Job, now clock.Time) {
 		failed = failed || job.transfers[i].err != nil
 		h.finishTransfer(&job.transfers[i], now)
 	}
+	if h.engine.failure == nil { // or else the stage is stopping, and owners will take that for the call's doing
+		h.announce(false)
+	}
 	h.scheduler.Finished(took, failed, now)
 	clear(job.closing)
 	clear(job.transfers)
@@ -175,12 +179,11 @@ func (h *Holder) finishSteps(job *Job, now clock.Time) {
 		culprit, failure.Alone = blamed.Index, true
 	}
 	if h.engine.failure != nil {
-		return // the stage is stopping, and owners will take that for the call's doing
+		return
 	}
-	h.announce(false)
 	for i, b := range job.bindings {
 		if job.err != nil && (culprit < 0 || culprit == i) && !b.dropped {
-			h.giveUpWith(b, failure, now)
+			h.failStep(b, &job.steps[i], job.err, failure, now)
 		}
 		h.finishStep(b, &job.steps[i], job.gathered[i], now)
 	}

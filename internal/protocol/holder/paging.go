@@ -61,6 +61,7 @@ func (h *Holder) makeWay(waiting *binding, now clock.Time) {
 	if (victim == nil || !spills) && h.dropStandbys(h.bytesFor(waiting.positions)-waiting.claimed, true, now) {
 		return
 	}
+	spills = spills && victim != nil && !victim.trial.Pinned
 	switch {
 	case victim == nil:
 		if now-max(waiting.queuedAt, h.memory.steppedAt) > maxMemoryWait {
@@ -96,7 +97,7 @@ func (h *Holder) longestResident(waiting *binding, spills bool, now clock.Time) 
 			continue
 		}
 		// A rebuild would be wasted unless a step has followed it.
-		if !spills && b.log.Len() < max(b.residentFrom+1, b.resume+1, b.known) {
+		if (!spills || b.trial.Pinned) && b.log.Len() < max(b.residentFrom+1, b.resume+1, b.known) {
 			b.startingAt = now
 			continue
 		}

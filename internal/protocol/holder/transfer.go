@@ -57,7 +57,10 @@ func lastInSum(bytes []byte) uint32 {
 func (h *Holder) addTransfer(t transfer) []byte {
 	t.bytes = h.job.space(t.count * h.copyBytes)
 	h.job.transferred += t.count
-	t.binding().pins++
+	b := t.binding()
+	b.pins++
+	// An owner knows of the copies that it has asked for. Of the others it must be told.
+	h.job.watched = h.job.watched || b.pagingOut || b.paged || t.to != nil && t.start < b.trial.Positions
 	h.job.transfers = append(h.job.transfers, t)
 	return t.bytes
 }

@@ -44,7 +44,7 @@ type Binding struct {
 	abrupt     bool
 	leftAt     clock.Time // when it last changed its phase
 	trial      wire.Trial
-	call       int // see wire.InCall.Steps
+	call       wire.InCall
 
 	source  uint64 // the log that it was last told to read, or 0
 	resume  int
@@ -53,6 +53,8 @@ type Binding struct {
 	loading wire.Haste // NoHaste while it is stored
 	// ready means that it has caught up once, and loaded that it has done what loading asks.
 	ready, loaded bool
+	copied        Copied
+	exported      bool
 	// announcedAt is the history's length when cursors began to name this spare, or 0.
 	announcedAt int
 
@@ -63,6 +65,15 @@ type Binding struct {
 
 	feed       flow.Feed // at the first stage
 	flow.Place           // among those that wait for a congested link
+}
+
+// Copied is what a binding that began as a copy has shown of its generation's state.
+type Copied struct {
+	// Length is the history's when the copy began, or 0 for a binding that is none.
+	Length int
+	// Whole means that it has had all that its source had, and Imported that its engine has too.
+	Whole, Imported bool
+	imports         bool // from its start
 }
 
 // Loss is how a binding ended unasked.
@@ -103,8 +114,18 @@ func (b *Binding) LeftAt() clock.Time { return b.leftAt }
 // Trial is how the binding was told to run.
 func (b *Binding) Trial() wire.Trial { return b.trial }
 
-// Call is the number of bindings in the call of the engine that this one is known to be in, or 0.
-func (b *Binding) Call() int { return b.call }
+// Call is the call of the engine that the binding is known to be in.
+func (b *Binding) Call() wire.InCall { return b.call }
+
+// Exported reports whether a copy of the binding has been asked for.
+func (b *Binding) Exported() bool { return b.exported }
+
+// Copied returns how far the binding has got as a copy.
+func (b *Binding) Copied() Copied {
+	c := b.copied
+	c.Imported = c.Whole && (c.imports || b.role == wire.Current && !b.Unproven())
+	return c
+}
 
 // Ready reports whether a spare has once caught up.
 func (b *Binding) Ready() bool { return b.ready }
@@ -146,6 +167,7 @@ func (o *Owner) bind(g *Generation, stage int, p *Peer, m wire.Bind, now clock.T
 		o.startRunning(p, now)
 	case wire.Copying:
 		slot.spare, m.Source = b, slot.current.asSource()
+		b.copied, slot.current.exported = Copied{Length: g.history.Len(), imports: !m.Stored}, true
 		b.startCopying(slot.current.peer)
 		if m.Urgent {
 			b.loading = wire.CatchingUp
@@ -157,6 +179,9 @@ func (o *Owner) bind(g *Generation, stage int, p *Peer, m wire.Bind, now clock.T
 		slot.spare, m.Limit, m.Keys, b.loading = b, g.in.Cursor, g.keysToFind(), wire.AtOnce
 	}
 	m.Trial = o.config.Policy.Trial(g, stage)
+	if m.Trial.Alone || m.Trial.Pinned {
+		m.Keys = nil // stored state may be what engines fail on
+	}
 	b.source, b.trial = m.Source.Binding, m.Trial
 	p.bindings, o.bindings[b.id] = append(p.bindings, b), b
 	o.record(audit.Event{

@@ -156,7 +156,7 @@ func (o *Owner) Message(s *link.Session, bytes []byte, now clock.Time) error {
 	case *wire.Reused:
 		o.with(m.Binding, func(b *Binding) { o.takeReused(b, m) })
 	case *wire.InCall:
-		o.with(m.Binding, func(b *Binding) { b.call = m.Steps })
+		o.with(m.Binding, func(b *Binding) { b.call = *m })
 	case *wire.Yielded:
 		o.with(m.Binding, func(b *Binding) { o.takeYielded(b, m, now) })
 	case *wire.Requeue:

@@ -133,6 +133,7 @@ func (o *Owner) takeReady(b *Binding, m *wire.Ready) {
 	}
 	g, first := b.generation, !b.ready
 	b.ready, b.loaded = true, m.Loaded
+	b.copied.Whole = b.copied.Whole || b.loading != wire.AtOnce // which is ready with whatever it has
 	if b.loaded || !b.Urgent() {
 		b.stopCopying()
 	}

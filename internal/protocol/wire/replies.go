@@ -178,6 +178,8 @@ type Dropped struct {
 	// Call numbers the engine's call that failed. Alone means that nothing else can have caused it.
 	Call  uint32
 	Alone bool
+	// Panicked is the binding's positions in that call, if it panicked and the engine then passed its canaries.
+	Panicked Span
 }
 
 func (*Dropped) kind() uint8 { return kindDropped }
@@ -186,6 +188,7 @@ func (m *Dropped) fields(c *codec.Codec) {
 	c.Byte((*uint8)(&m.Cause))
 	c.Uint32(&m.Call)
 	c.Bool(&m.Alone)
+	m.Panicked.fields(c)
 }
 
 // Kept tells owners where a finished turn is stored, so that the next finds it at any gateway.

@@ -24,24 +24,50 @@ type Trial struct {
 	// Alone gives them calls of their own. Otherwise they may share calls with other generations on
 	// trial, where calls are too slow to make one for each.
 	Alone bool
+	// Pinned keeps all of the state in the engine, since engines have failed when it was exported or imported.
+	Pinned bool
 }
 
 func (t *Trial) fields(c *codec.Codec) {
 	c.Count(&t.Positions)
-	c.Bool(&t.Alone)
+	c.Flags(&t.Alone, &t.Pinned)
 }
 
-// InCall says that a binding is in a call of the engine that is long, or part of a [Trial].
+// InCall says that a binding is in a call of the engine that is long, part of a [Trial], or pages it in or out.
 type InCall struct {
 	Binding uint64
 	// Steps is the number of bindings in the call, or 0 once the call has returned.
 	Steps int
+	// Transfer means that the call exports or imports their states.
+	Transfer bool
 }
 
 func (*InCall) kind() uint8 { return kindInCall }
 func (m *InCall) fields(c *codec.Codec) {
 	c.Uint64(&m.Binding)
 	c.Count(&m.Steps)
+	c.Bool(&m.Transfer)
+}
+
+// Task is what an engine may have been doing for a generation when it failed.
+type Task uint8
+
+// The tasks.
+const (
+	Computing Task = iota
+	Exporting
+	Importing
+)
+
+// Span is the positions from From up to To.
+type Span struct{ From, To int }
+
+// Overlaps reports whether two spans have a position in common.
+func (s Span) Overlaps(other Span) bool { return max(s.From, other.From) < min(s.To, other.To) }
+
+func (s *Span) fields(c *codec.Codec) {
+	c.Count(&s.From)
+	c.Count(&s.To)
 }
 
 // Strike is a failure of an engine that a generation may have caused.
@@ -50,10 +76,13 @@ type Strike struct {
 	Instance uint64
 	Call     uint32
 	Stage    int
+	Task     Task
 	// Stream tells generations with one prompt apart, and stays the same in a resume.
 	Stream uint64
 	// Length is that of the generation's history.
 	Length int
+	// Panicked is as in [Dropped].
+	Panicked Span
 	// Alone means that no other generation can have caused it, and Stuck that the call did not return.
 	Alone, Stuck bool
 	// Convicts means that the request has been found to be poisonous.
@@ -64,11 +93,11 @@ func strikeFields(c *codec.Codec, s *Strike) {
 	c.Uint64(&s.Instance)
 	c.Uint32(&s.Call)
 	c.Count(&s.Stage)
+	c.Byte((*uint8)(&s.Task))
 	c.Uint64(&s.Stream)
 	c.Count(&s.Length)
-	for _, flag := range []*bool{&s.Alone, &s.Stuck, &s.Convicts} {
-		c.Bool(flag)
-	}
+	s.Panicked.fields(c)
+	c.Flags(&s.Alone, &s.Stuck, &s.Convicts)
 }
 
 // Charge spreads the strikes against a request. Its owner sends it to some holders, and they to all other owners.

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"fernhollow.example/baton/internal/protocol/owner"
+	"fernhollow.example/baton/internal/protocol/wire"
 )
 
 // These tests are about slow calls, and about whom to blame when an engine fails.
@@ -149,6 +150,91 @@ func TestDoubleFaultsConvictNobody(t *testing.T) {
 	if struckTwice < 500 {
 		t.Error("too few to show anything")
 	}
+}
+
+// An engine that panics at every call must not pass for a bad request, though two do so in turn.
+func TestEnginesThatPanicConvictNobody(t *testing.T) {
+	failures := 0
+	for seed := range uint64(100) {
+		s := newSeededScript(t, seed, standbys, func(s *setup) { s.hosts, s.device.callCost = 3, 5*time.Millisecond })
+		c := s.request(10, 30)
+		s.awaitTokens(c, int(seed%4))
+		for range 2 {
+			victim := s.at(c, 1)
+			victim.engine.broken, victim.engine.panicky = true, true
+			s.await("a move", func() bool { return c.done || s.at(c, 1) != victim })
+		}
+		s.finish()
+		failures += countFailed(s.clients)
+	}
+	measured(t, "%d of 100 requests failed", failures)
+}
+
+func TestRequestThatPanicsSparesTheThirdReplica(t *testing.T) {
+	most := 0
+	for seed := range uint64(30) {
+		s := newSeededScript(t, seed, func(s *setup) { s.hosts, s.device.callCost = int(seed%2)*3, 4*time.Millisecond })
+		s.crowd(12, 100)
+		c := s.newClient(0, 20, 20)
+		bad := s.poison(c, 1, s.random.IntN(c.positions()), panics)
+		s.verdict()
+		s.expect(bad.strikes == 2 && errors.Is(c.err, owner.ErrPoisonous), "seed %d: it struck %d times, and ended with: %v", seed, bad.strikes, c.err)
+		s.expect(countFailed(s.clients) == 1, "seed %d: others failed", seed)
+		most = max(most, bad.strikes)
+	}
+	measured(t, "it struck at most %d times", most)
+}
+
+func TestStateThatCannotBeCopiedEndsAtMostFourProcesses(t *testing.T) {
+	for name, task := range map[string]wire.Task{"export": wire.Exporting, "import": wire.Importing} {
+		for how, effect := range map[string]effect{"exits": exits, "hangs": hangs, "panics": panics} {
+			t.Run(name+" "+how, func(t *testing.T) {
+				for seed := range uint64(4) {
+					poisonCopies(t, seed, task, effect)
+				}
+			})
+		}
+	}
+}
+
+// poisonCopies has the client resume now and then, and at the end drains the bad state's holder.
+func poisonCopies(t *testing.T, seed uint64, task wire.Task, effect effect) {
+	s := newSeededScript(t, seed, replicas(4), standbys, func(s *setup) { s.gateways, s.stepDelay = 2, 50*time.Millisecond })
+	s.crowd(2, 900)
+	c := s.newClient(0, 80, 900)
+	bad := s.poison(c, 1, []int{20, 100}[seed%2], effect)
+	bad.task = task
+	for range 12 {
+		s.runFor(9 * time.Second)
+		if seed%4 < 2 {
+			c.resume()
+		}
+	}
+	s.awaitTokens(c, 2)
+	leaving := s.at(c, 1)
+	drain(s.world, leaving)
+	s.await("the drain", func() bool { return leaving.dead })
+	s.expect(!c.done, "seed %d: the drain waited for it", seed)
+	s.finish()
+	measured(t, "seed %d: it struck %d times, and the others waited at most %.0f ms", seed, bad.strikes, ms(longestWait(s.clients[:2])))
+	s.expect(bad.strikes > 0 && max(bad.strikes, s.exits) <= maxCasualties, "seed %d: it struck %d times, and %d processes exited", seed, bad.strikes, s.exits)
+}
+
+func TestStreamThatOutlivesManyHoldersKeepsItsStandby(t *testing.T) {
+	s := newScript(t, replicas(4), standbys)
+	c := s.request(10, 4000)
+	standby := func() *owner.Binding { return c.stream.generation.Spare(1) }
+	const faults = 6 * maxCasualties
+	i := 0
+	for ; i <= faults && s.runUntil(5*time.Second, func() bool { return standby() != nil && standby().Ready() }); i++ {
+		victims := []*process{s.at(c, 1), s.pick(func(p *process) bool { return p.holder != nil && s.peerOf(p) == standby().Peer() })}
+		for _, p := range [][]*process{victims[:1], victims[1:], victims}[i%3] {
+			s.after(restartDelay, s.crash(p, betweenTurns, false, false))
+		}
+		s.runFor(3 * time.Second)
+	}
+	measured(t, "it got %d standbys in turn", i)
+	s.expect(i > faults, "and then no more")
 }
 
 // Each loss takes a whole replica, while several stages of a stream are being rebuilt there.

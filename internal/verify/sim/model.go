@@ -5,6 +5,7 @@ import (
 	"errors"
 	"time"
 
+	"fernhollow.example/baton/internal/protocol/wire"
 	"fernhollow.example/baton/model"
 )
 
@@ -30,6 +31,7 @@ type engine struct {
 	broken    bool    // every call fails
 	picky     bool    // every call fails, except for a first position
 	flaky     float64 // the share of calls that fail
+	panicky   bool    // it fails by a panic
 
 	job usage
 }
@@ -186,6 +188,9 @@ func (e *engine) fail(batch []model.Step) error {
 		w.failedCalls[s.seed]++
 	}
 	e.failsNext = false
+	if e.panicky {
+		panic(errInjected)
+	}
 	return errInjected
 }
 
@@ -218,7 +223,7 @@ func (e *engine) step(step *model.Step) *poison {
 			last += w.random.Uint32()
 		}
 		word, output := w.compute(last, binary.LittleEndian.Uint32(step.In[i*inBytes:]), s.seed, e.stage)
-		if bad := e.poisonAt(step.Position+i, word); bad != nil {
+		if bad := e.poisonAt(wire.Computing, step.Position+i, word); bad != nil {
 			return bad
 		}
 		s.last, s.words = word, append(s.words, word)
@@ -253,6 +258,9 @@ func (s *state) Export(dst []byte, from, count int) {
 	}
 	s.engine.job.copied += count
 	s.engine.job.idle += s.engine.exportCost
+	if job := &s.engine.job; s.transfer(wire.Exporting, from, count) != nil && !job.hangs && !job.exits {
+		panic(errPoison) // an export has no other way to fail
+	}
 }
 
 func (s *state) Import(src []byte, count int) error {
@@ -262,7 +270,7 @@ func (s *state) Import(src []byte, count int) error {
 		s.words = append(s.words, s.last)
 	}
 	s.engine.job.copied += count
-	return nil
+	return s.transfer(wire.Importing, len(s.words)-count, count)
 }
 
 // Close leaves the state such that any further use panics or is reported.

@@ -231,10 +231,22 @@ var policyMutants = []struct {
 		{"policy/steer/steer.go", "s.takeCharge(m, now)", ""},
 	}},
 	{"four strikes", "TestDoubleFaultsConvictNobody", []patch{
-		{"policy/health/strikes.go", "return len(strikes) >= maxStrikes &&", "return len(strikes) >= 2 &&"},
+		{"policy/health/strikes.go", "(len(strikes) >= maxStrikes ||", "(len(strikes) >= 2 ||"},
 	}},
 	{"strikes by stage", "TestThreeLostReplicasEndNoRequest", []patch{
-		{"policy/health/strikes.go", "return s.Stage == stage", "return true"},
+		{"policy/health/strikes.go", "return s.Stage == stage && s.Task == wire.Computing", "return s.Task == wire.Computing"},
+	}},
+	{"strikes in transfers", "TestStateThatCannotBeCopiedEndsAtMostFourProcesses", []patch{
+		{"policy/health/strikes.go", "return s.Task != wire.Computing || length", "return length"},
+	}},
+	{"a new copy clears them", "TestStreamThatOutlivesManyHoldersKeepsItsStandby", []patch{
+		{"policy/steer/charges.go", "return !copiedAgain(g, strike)", "return true"},
+	}},
+	{"two panics", "TestRequestThatPanicsSparesTheThirdReplica", []patch{
+		{"policy/health/strikes.go", "s.Panicked.Overlaps(earlier.Panicked) &&", "false &&"},
+	}},
+	{"panics wait for the canary", "TestEnginesThatPanicConvictNobody", []patch{
+		{"protocol/holder/failure.go", "h.engine.panics = append(h.engine.panics, heldNews{b.owner, failure})", "h.coder.Send(b.owner.link, &failure)"},
 	}},
 	{"lost machines prove nothing", "TestLostMachinesConvictNobody", []patch{
 		{"policy/health/strikes.go", "s.holder == nil || machineLost", "s.holder == nil || machineLost && false"},

@@ -4,6 +4,8 @@ import (
 	"errors"
 	"slices"
 	"time"
+
+	"fernhollow.example/baton/internal/protocol/wire"
 )
 
 // restartDelay is how long a supervisor takes to replace a process that has crashed.
@@ -28,6 +30,7 @@ type poison struct {
 	stage, position int
 	word            uint32
 	effect          effect
+	task            wire.Task // that meets it
 	strikes         int
 	// onSpared, if set, lets the position be computed once, and is then called. So only a rebuild meets the poison.
 	onSpared func(*process)
@@ -45,7 +48,10 @@ func (w *world) poison(c *client, stage, position int, effect effect) *poison {
 func (w *world) drawPoison() {
 	c := oneOf(w.random, w.clients...)
 	bad := w.poison(c, w.random.IntN(w.stages), w.random.IntN(c.positions()), oneOf(w.random, failsCall, blamesStep, panics, exits, hangs))
-	if w.chance(0.3) {
+	switch draw := w.random.Float64(); {
+	case draw > 0.7:
+		bad.task = oneOf(w.random, wire.Exporting, wire.Importing)
+	case draw < 0.3:
 		bad.onSpared = func(p *process) {
 			w.after(w.upTo(200*time.Millisecond), func() { w.after(restartDelay, w.crash(p, betweenTurns, false, false)) })
 		}
@@ -66,21 +72,35 @@ func (c *client) poisoned() bool {
 	})
 }
 
-func (e *engine) poisonAt(position int, word uint32) *poison {
+func (e *engine) poisonAt(task wire.Task, position int, word uint32) *poison {
 	w := e.process.world
 	for _, bad := range w.poisons {
 		switch spared := bad.onSpared; {
-		case bad.word != word || bad.position != position || bad.stage != e.stage:
+		case bad.word != word || bad.position != position || bad.stage != e.stage || bad.task != task:
 		case spared != nil:
 			bad.onSpared, bad.computed = nil, true
 			spared(e.process)
 		default:
 			bad.strikes++
 			w.reach(poisonFailsCall + situation(bad.effect))
+			if task != wire.Computing {
+				w.reach(poisonedTransfer)
+			}
 			if bad.computed {
 				w.reach(poisonedRebuild)
 			}
 			return bad
+		}
+	}
+	return nil
+}
+
+// transfer meets any poison among some positions that a state exports or imports.
+func (s *state) transfer(task wire.Task, from, count int) error {
+	e := s.engine
+	for position := from; position < from+count && len(e.process.world.poisons) > 0 && !e.job.hangs && !e.job.exits; position++ {
+		if bad := e.poisonAt(task, position, s.words[position]); bad != nil {
+			return e.succumb(bad.effect)
 		}
 	}
 	return nil

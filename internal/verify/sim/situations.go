@@ -26,6 +26,7 @@ const (
 	poisonExits
 	poisonHangs
 	poisonedRebuild
+	poisonedTransfer
 	brokenCall
 	flakyCall
 	brokenExit
