@@ -17,6 +17,20 @@ cannot meet the goal: each heir gets about 100,000 positions, a call takes at mo
 A standby never gets ahead of the next stage's, so each can feed the next after a whole replica is lost. A stage that would reuse state waits to see where its reader
 starts. The price is in double faults: a stage that is lost with its standby needs the stages before it rebuilt too.
 
+## Steps that are redone
+
+A stage that gives up for lack of its log loses the outputs that it had not delivered, and its heir computes them again.
+
+| Option | Result |
+| --- | --- |
+| Rebuild a stage behind a large log only once its holder has to go | Chosen. Before, a late answer cost 1,105 positions and a step, and a slow stage 300 positions. Such a stage no longer gets a head start on a suspicion, or a race. That cost was not measured |
+| Refuse a spare's request for a forgotten log while another reader is served | Not built. A frozen reader's subscription stays, so its heir would wait for its lease |
+| Count the lost steps as a rebuild | Rejected. The engine would do the same work under another name |
+| Keep the stage, and let a second binding recompute only the forgotten part | Not built. It alone removes the rest, but a spare would have to serve a log, against the rule that only a current binding is read |
+
+So steps are still redone when a later stage's state is lost with no standby: after a double fault, with no memory, from an unreadable turn, or in a resume that misses it.
+With nothing killed, paused or cut off, that happened in 3 of 40,000 simulated runs. The one that was traced had a damaged disk.
+
 ## Figures
 
 Single runs on 8 cores of a shared machine. Waits are the worst extra ms.

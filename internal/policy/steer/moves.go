@@ -35,8 +35,8 @@ func (s *Gateway) handOver(p *place, reason string) {
 }
 
 // needsNoCopy reports whether another holder could soon go on with no help from this one.
-func (p *place) needsNoCopy() bool {
-	return p.spare() != nil && p.spare().Ready() || p.g.Fresh() && movable(p.g, p.holder)
+func (s *Gateway) needsNoCopy(p *place) bool {
+	return p.spare() != nil && p.spare().Ready() || p.g.Fresh() && movable(p.g, p.holder) && s.mayRebuildEarly(p)
 }
 
 // moveWithoutCopy moves a stage off a holder that is failing, and so would be slow to copy. As in a failover,

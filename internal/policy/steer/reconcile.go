@@ -67,9 +67,9 @@ func (s *Gateway) reconcileStage(p *place) {
 		s.leaveAtOnce(p, p.holder.Reason)
 	case s.cutOff(p):
 		s.leaveAtOnce(p, deadLink)
-	case (verdict == health.Slow || verdict == health.Draining) && (!p.holder.Leaving && p.needsNoCopy() || p.plan.record.Pinned()):
+	case (verdict == health.Slow || verdict == health.Draining) && (!p.holder.Leaving && s.needsNoCopy(p) || p.plan.record.Pinned()):
 		s.moveWithoutCopy(p)
-	case p.awaitsRebuild() && !p.plan.onTrial(p.stage):
+	case p.awaitsRebuild() && s.mayRebuildEarly(p) && !p.plan.onTrial(p.stage):
 		s.raceRebuild(p)
 	case verdict == health.Slow || verdict == health.Draining:
 		s.drain(p)
@@ -172,7 +172,7 @@ func (s *Gateway) prepareHeir(p *place, lastResort bool) {
 	spare := p.spare()
 	if spare == nil {
 		// A rebuild would take the place of the earlier standby, which has nearly everything.
-		if lastResort || !p.g.MayAdoptOnceLost(p.stage) || s.earlierStandby(p) == nil {
+		if lastResort || s.mayRebuildEarly(p) && (!p.g.MayAdoptOnceLost(p.stage) || s.earlierStandby(p) == nil) {
 			s.startRebuild(p, lastResort)
 		}
 		return
@@ -184,6 +184,12 @@ func (s *Gateway) prepareHeir(p *place, lastResort bool) {
 	if h := holderOf(spare.Peer()); spare.Peer().Running() == 0 && !spare.Peer().Awaited() && p.now-h.HeardAt > s.config.Permit/2 {
 		s.Poll(spare.Peer(), p.now)
 	}
+}
+
+// mayRebuildEarly reports whether a stage can be rebuilt while its holder may still go on. If its source has a
+// large log, that would have the source rebuilt too, and redo the steps that it has not delivered.
+func (s *Gateway) mayRebuildEarly(p *place) bool {
+	return p.stage == 0 || wire.CopiesLog(s.config.Spec, p.stage-1)
 }
 
 func (s *Gateway) startRebuild(p *place, lastResort bool) {

@@ -101,3 +101,29 @@ func TestAStandbyThatMayLackTheLogRunsNoStepBeforeItsReaderComes(t *testing.T) {
 	s.expect(s.count(audit.Stepped, heir) == 0, "the heir ran steps that were lost with it")
 	s.finish()
 }
+
+// Stage 0 has forgotten its log, and stage 1 loses the standby that made that safe while its answer is late.
+func TestAFalseAlarmCostsNoStageItsLargeLog(t *testing.T) {
+	s := newScript(t, standbys, wideActivations)
+	c := s.streaming(1000)
+	s.awaitTokens(c, 100)
+	gateway, wake := s.gateway(), s.freeze(s.at(c, 1), betweenTurns, true)
+	s.await("a suspicion", func() bool { return gateway.owner.Stats().Suspicions > 0 })
+	gateway.turn(func(now clock.Time) { gateway.owner.DropSpare(c.stream.generation, 1, now) })
+	s.after(30*time.Millisecond, wake)
+	s.expect(s.finishSmoothly().Failovers == 0, "a stage was given up")
+}
+
+// Stage 1 has begun from a stored turn, so stage 0 has no log of that part.
+func TestASlowStageCostsNoStageItsLargeLog(t *testing.T) {
+	s := newScript(t, replicas(2), wideActivations, func(s *setup) { s.stages, s.keepTurns, s.cost = 2, time.Minute, 200*time.Microsecond })
+	s.crowd(30, 20) // so that every holder has a speed to compare
+	first := s.request(300, 5)
+	slow := s.at(first, 1)
+	s.awaitClients()
+	s.runFor(time.Second)
+	slow.engine.slowness = 200
+	second := s.repeat(first)
+	f := s.finishSmoothly()
+	s.expect(f.Failovers == 0 && s.gateway().owner.Stats().Handovers > 0 && second.reused > 0, "want a handover only: %+v", f)
+}

@@ -153,7 +153,7 @@ var policyMutants = []struct {
 		{"policy/pace/rate.go", "r.late++", ""},
 	}},
 	{"flight", "TestFailingMachineIsLeftWithoutCopying", []patch{
-		{"policy/steer/reconcile.go", "!p.holder.Leaving && p.needsNoCopy()", "false"},
+		{"policy/steer/reconcile.go", "!p.holder.Leaving && s.needsNoCopy(p)", "false"},
 	}},
 	{"probation", "TestMachineThatReturnsShakyGetsNoWork", []patch{
 		{"policy/health/health.go", "d.rememberLost(before)", ""},
