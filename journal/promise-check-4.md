@@ -24,13 +24,12 @@ A model that had written none of the code checked it against the documents, on o
 
 **An heir's new standby passed for ready while it was empty.** An heir releases nothing until it has caught up, so its standby was told that it had everything. In `long`, the heir was then judged slow, and the stage went to a holder that had to rebuild 71,000 positions. That began a wait of 12.8 s beyond the prompt's time. The simulator shows the empty standby, which is mended.
 
+The faults of `long`, `full` and `mayhem` were [traced later](three-scenes.md).
+
 ## Faults that are open
 
 | What happens | Evidence |
 | --- | --- |
-| A slow verdict moves a stage that is still being rebuilt, and the rebuild starts again | The rest of that wait in `long`, once in four runs. The scenes' machines share cores, so a busy replica is often judged slow, though it waits under 1 ms for a core |
-| With memory full, a stage that is cut from its neighbours gets its work back, because the only peer has no room | Twelve streams of `full` waited over 5 s, in one run of four. The three that were printed waited 5.3 to 5.7 s |
-| Requests get 429 for "uncopied state" among overlapping faults, where there is little state | Three requests of `mayhem`, in two runs of three. Not traced. One came just after a frozen holder woke, whose measured costs may include the freeze |
 | A state whose `Export` ends the process does so for each new standby, since the tokens in between clear its strikes | 87 and 72 processes for one stream of 300 tokens, simulated. Counting deaths during unfinished copies only brought that to 7 and 15, and was not kept. Exports need trials of their own |
 | A prompt that is bad at several stages ends four processes of each | Up to 16 with four stages, simulated; 10 before the fix above |
 | With three replicas, a request that ends processes takes all three holders of a stage | Other streams waited 2.4 s for a supervisor. The release stopped after two holders, and convicted by chance. Surviving two faults costs this |

@@ -32,12 +32,16 @@ func (d *Detector) judgeSpeed(h *Holder, now clock.Time) {
 	} else if h.costlySince == 0 {
 		h.costlySince = now
 	}
-	if h.Report.CPU.Stopped || h.costlySince > 0 && now-h.costlySince >= costlyTime {
+	if h.Report.CPU.Stopped || h.staysCostly(now) {
 		d.markSlow(wire.Probation, now, h)
 	}
 	if d.machines && d.starved(h, now) {
 		d.markSlow(wire.Probation, now, h.domain.holders...)
 	}
+}
+
+func (h *Holder) staysCostly(now clock.Time) bool {
+	return h.costlySince > 0 && now-h.costlySince >= costlyTime
 }
 
 // starved reports whether the holders of a machine queue for cores, and together get few. If recent
@@ -81,6 +85,7 @@ func (d *Detector) peersTime(h *Holder, positions int) (time.Duration, bool) {
 	return d.median(d.byStage[h.Stage], func(other *Holder) (time.Duration, bool) {
 		c := &other.Report.Costs
 		scaled := c.RecentTime * time.Duration(positions) / time.Duration(max(c.RecentPositions, 1))
+		scaled = min(scaled, c.Call+wire.PositionDoubt*c.Position*time.Duration(positions)) // a fixed cost does not grow
 		return max(c.RecentTime, scaled, c.Position*time.Duration(positions)), other != h && c.RecentPositions > 0
 	})
 }
@@ -99,7 +104,8 @@ func (d *Detector) markSlow(lasts time.Duration, now clock.Time, holders ...*Hol
 }
 
 // maySpare reports whether a stage can do without a slow holder: it is one of a few, or they are all on
-// one machine. If most of its peers wait for cores too, the work would fare no better there.
+// one machine. If most of its peers wait for cores too, the work would fare no better there. That does not
+// hold for costly calls, which are judged against what its peers really take.
 func (d *Detector) maySpare(h *Holder, now clock.Time) bool {
 	peers := d.byStage[h.Stage]
 	elsewhere, fit, left, alone := 0, 0, 1, true
@@ -116,5 +122,5 @@ func (d *Detector) maySpare(h *Holder, now clock.Time) bool {
 			fit++
 		}
 	}
-	return 2*fit > elsewhere && (alone || now < h.leftUntil || maxSlowPart*left <= len(peers))
+	return elsewhere > 0 && h.staysCostly(now) || 2*fit > elsewhere && (alone || now < h.leftUntil || maxSlowPart*left <= len(peers))
 }

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"fernhollow.example/baton/internal/protocol/holder"
+	"fernhollow.example/baton/internal/protocol/wire"
 )
 
 // This file learns what the engine's calls cost, and sizes calls by that.
@@ -68,7 +69,7 @@ func (c *costModel) add(took time.Duration, positions int) {
 	}
 	c.recent.blend(n, t, 1.0/8)
 
-	c.Slope = c.large.time / c.large.positions / maxGrowth
+	c.Slope = c.large.time / c.large.positions / wire.PositionDoubt
 	if c.knowsSlope() {
 		c.Slope = max(c.Slope, (c.large.time-c.small.time)/(c.large.positions-c.small.positions))
 	}

@@ -1,6 +1,7 @@
 package steer
 
 import (
+	"slices"
 	"time"
 
 	"fernhollow.example/baton/internal/policy/health"
@@ -36,7 +37,9 @@ func (s *Gateway) handOver(p *place, reason string) {
 
 // needsNoCopy reports whether another holder could soon go on with no help from this one.
 func (s *Gateway) needsNoCopy(p *place) bool {
-	return p.spare() != nil && p.spare().Ready() || p.g.Fresh() && movable(p.g, p.holder) && s.mayRebuildEarly(p)
+	// What a slow holder would take says little of a peer.
+	quick := func(h *health.Holder) bool { return (h == p.holder || h.Report.Bulk > 0) && movable(p.g, h) }
+	return p.spare() != nil && p.spare().Ready() || p.g.Fresh() && s.mayRebuildEarly(p) && slices.ContainsFunc(s.fleet.Column(p.stage), quick)
 }
 
 // moveWithoutCopy moves a stage off a holder that is failing, and so would be slow to copy. As in a failover,

@@ -51,6 +51,9 @@ type Report struct {
 	Draining bool
 }
 
+// PositionDoubt is how many times too low Costs.Position can be, as when all calls have been small.
+const PositionDoubt = 8
+
 // Costs are what a holder has learned of its engine. They are zero before the first call.
 type Costs struct {
 	// A call takes Call, and Position more for each position.

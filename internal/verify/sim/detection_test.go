@@ -4,6 +4,8 @@ import (
 	"slices"
 	"testing"
 	"time"
+
+	"fernhollow.example/baton/internal/verify/audit"
 )
 
 // How soon a fault is noticed, and what is not taken for one.
@@ -147,4 +149,30 @@ func TestGatewaysDoNotPassAClientRoundForEver(t *testing.T) {
 	}
 	measured(t, "accepted %d times; ended with %v", accepted, c.err)
 	s.expect(c.sentAway && c.done && accepted <= 4, "want it to end, having been sent away at most once by each gateway for each token")
+}
+
+// Another holder of its stage has been left already, which is all that a shortage of CPU would allow.
+func TestAnEngineFarSlowerThanItsPeersIsLeftBesideAnother(t *testing.T) {
+	for seed := range uint64(6) {
+		s := newSeededScript(t, seed, func(s *setup) { s.cost, s.device.callCost = 20*time.Microsecond, 15*time.Millisecond })
+		for i := range 100 {
+			s.newClient(time.Duration(i)*150*time.Millisecond, oneOf(s.random, 40, 40, 500), 60)
+		}
+		s.runFor(4 * time.Second)
+		s.startStage(2, 0, "", true).engine.callCost = 400 * time.Millisecond
+		s.runFor(2 * time.Second)
+		s.startStage(1, 0, "", true).engine.callCost = 1200 * time.Millisecond
+		s.finish()
+		began, longest := map[uint64]time.Duration{}, time.Duration(0)
+		for _, e := range s.record {
+			if e.Kind == audit.Emitted {
+				longest = max(longest, e.At-began[e.Generation])
+			}
+			if e.Kind == audit.Began || e.Kind == audit.Emitted {
+				began[e.Generation] = e.At
+			}
+		}
+		measured(t, "seed %d: worst wait %v", seed, longest)
+		s.expect(longest < 3*time.Second, "want no more than two of its calls")
+	}
 }
