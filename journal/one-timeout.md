@@ -72,7 +72,7 @@ At its full load, before copies were paced, that guest was 91% busy and lost a s
 - **Measuring a shortage at any price.** Each such holder woke every 5 ms and parsed `/proc/stat` with `Sscanf` every 30. With
   300 stages in a process, on two cores beside six hogs, that fed itself: streams stalled for 30 s. The gateway's handling of the joins
   was suspected first, and was not it. Sharing a cheaper reading took the test under the race detector to 42 to 52 s, and sampling every
-  250 ms while idle time shows the shortage to 10 to 21 s. With no timer at all it takes 10 to 14 s.
+  250 ms while idle time shows the shortage to 10 to 21 s, against 10 to 14 s with no timer at all. A later run of the final code took 6 to 8 s; the machine was shared.
 - **Counting every suspicion as trouble.** A lost machine's work made survivors 30 ms late, which stretched the timeout for
   the rest of that machine to 1.1 s. Only a whole permit of silence counts now, and the last stage goes within 122 ms.
 - **Leaving a fifth unless most are slow.** When all machines lost half their CPU, they crossed the line one at a time, and
