@@ -21,6 +21,7 @@ const (
 type host struct {
 	world   *world
 	name    string
+	zone    string
 	cores   int
 	idle    []*core
 	waiting []*thread

@@ -27,7 +27,7 @@ type firing struct {
 }
 
 var targets = []string{
-	"machine", "gateway-machine", "all-machines", "busiest-gateway", "busiest-stage", "random-stage", "whole-replica",
+	"machine", "zone-machines", "gateway-machine", "all-machines", "busiest-gateway", "busiest-stage", "random-stage", "whole-replica",
 }
 
 // actions carry a firing out. What one returns, if anything, is called after the plan's for_s.
@@ -108,6 +108,9 @@ func (r *replay) pickHosts(plan *faultPlan) []*host {
 		return hosts
 	}
 	first := r.targeting.IntN(len(hosts))
+	if zone := hosts[first].zone; plan.Target == "zone-machines" {
+		return slices.DeleteFunc(hosts, func(h *host) bool { return h.zone != zone })
+	}
 	return slices.Concat(hosts[first:], hosts[:first])[:min(plan.count(), len(hosts))]
 }
 

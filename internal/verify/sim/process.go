@@ -132,7 +132,7 @@ func (w *world) startGateway(index int) *process {
 // Either all processes of a world have hosts, or none has.
 func (p *process) runOn(h *host) *process {
 	if h != nil {
-		p.host, p.info.Host = h, h.name
+		p.host, p.info.Host, p.info.Zone = h, h.name, h.zone
 		p.main = p.newThread()
 	}
 	return p
@@ -313,6 +313,17 @@ func (p *process) live() int {
 		return p.owner.Live()
 	}
 	return p.holder.Live()
+}
+
+// pairs counts the holders that run a gateway's work.
+func (p *process) pairs() (count int) {
+	if p.owner == nil {
+		return 0
+	}
+	for _, peer := range p.owner.Peers() {
+		count += min(peer.Running(), 1)
+	}
+	return count
 }
 
 // moves counts the stages of a gateway's generations that have changed their holder.

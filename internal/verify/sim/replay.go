@@ -113,6 +113,9 @@ func (r *replay) addMachines(count int) (added []*host) {
 	for range count {
 		h := r.newHost(fmt.Sprint("m", len(r.stageHosts)), c.Machines.Cores)
 		h.plugIn(c.Machines.Mbit)
+		if size := c.Machines.ZoneSize; size > 0 {
+			h.zone = fmt.Sprint("z", len(r.stageHosts)/size)
+		}
 		r.stageHosts, added = append(r.stageHosts, h), append(added, h)
 	}
 	r.addReplicas(c.Replicas/c.Machines.Count, added)
@@ -122,11 +125,15 @@ func (r *replay) addMachines(count int) (added []*host) {
 // addReplicas starts so many replicas' stages on each host.
 func (r *replay) addReplicas(each int, hosts []*host) {
 	var starts []func()
-	for _, h := range hosts {
+	for first := range hosts {
 		for range each {
 			replica := r.nextReplica
 			r.nextReplica++
 			for stage := range r.stages {
+				h := hosts[first]
+				if m := r.file.Cluster.Machines; m != nil && m.Layout == "spread" {
+					h = hosts[(first+stage)%len(hosts)]
+				}
 				starts = append(starts, func() { r.startStageOn(h, replica, stage) })
 			}
 		}
@@ -187,6 +194,8 @@ type sample struct {
 	messages             [256]int
 	failovers, handovers int
 	streams              int
+	// connections are all that are open, and pairs those of a gateway and a holder that runs its work.
+	connections, pairs int
 	busy                 map[*host]time.Duration
 }
 
@@ -198,6 +207,11 @@ func (r *replay) takeSample() {
 		s.failovers += failovers
 		s.handovers += handovers
 		s.busy[p.host] = p.host.busy
+		if !p.dead {
+			s.connections += p.links.Sessions()
+			s.pairs += p.pairs()
+		}
 	}
+	s.connections /= 2
 	r.samples = append(r.samples, s)
 }

@@ -71,22 +71,51 @@ func (r *replay) stepRate(seen *period, length seconds) float64 {
 // calm prints the time from the end of the ramp to the first fault.
 func (s *summary) calm() {
 	from, to := s.file.steadyFrom(), s.file.calmUntil()
-	length := float64(int(to) - int(from))
-	if length < 1 {
+	if int(to) <= int(from) {
 		return
 	}
 	stages, busiestStage := s.busy(s.stageHosts, from, to)
 	gateways, busiestGateway := s.busy(s.gatewayHosts, from, to)
 	s.printf("machines busy before any fault: stages %.0f%% (at most %.0f%%), gateways %.0f%% (at most %.0f%%)", stages, busiestStage, gateways, busiestGateway)
 	s.period("before any fault", from, to, waitGoals{})
-	a, b := s.sampleAt(from), s.sampleAt(to)
+}
+
+// tokenCost is what a period took for each token, or for each stream.
+type tokenCost struct {
+	frames               float64
+	stageCPU, gatewayCPU time.Duration
+	connections, pairs   float64
+}
+
+func (r *replay) costOfTokens(from, to seconds) tokenCost {
+	a, b := r.sampleAt(from), r.sampleAt(to)
+	tokens, streams := max(r.waits.between(from, to).tokens, 1), float64(max(b.streams, 1))
+	cpu := func(hosts []*host) (sum time.Duration) {
+		for _, h := range hosts {
+			sum += b.busy[h] - a.busy[h]
+		}
+		return sum / time.Duration(tokens)
+	}
+	return tokenCost{
+		frames: float64(b.frames-a.frames) / float64(tokens), stageCPU: cpu(r.stageHosts), gatewayCPU: cpu(r.gatewayHosts),
+		connections: float64(b.connections) / streams, pairs: float64(b.pairs) / streams,
+	}
+}
+
+func (c tokenCost) String() string {
+	return fmt.Sprintf("a token: %.3f frames, %v at stages, %v at gateways; a stream: %.3f connections, %.3f pairs",
+		c.frames, c.stageCPU, c.gatewayCPU, c.connections, c.pairs)
+}
+
+func (s *summary) traffic(from, to seconds) {
+	a, b, length := s.sampleAt(from), s.sampleAt(to), float64(int(to)-int(from))
 	rates := []string{fmt.Sprintf("%.0f frames, %.0f MB", float64(b.frames-a.frames)/length, float64(b.bytes-a.bytes)/length/1e6)}
 	for kind, name := range s.counts.kinds {
 		if rate := float64(b.messages[kind]-a.messages[kind]) / length; rate >= 0.5 {
 			rates = append(rates, fmt.Sprintf("%.0f %s", rate, name))
 		}
 	}
-	s.printf("  a second: %s", strings.Join(rates, ", "))
+	s.printf("  a second: %s\n  %v", strings.Join(rates, ", "), s.costOfTokens(from, to))
 }
 
 func (s *summary) load() {
@@ -111,6 +140,7 @@ func (s *summary) period(name string, from, to seconds, goals waitGoals) (rate f
 	s.printf("%s: %.0f steps/s, extra ms p50 %.1f p99 %.0f max %.0f, first token ms p50 %.0f p99 %.0f, %d refused, %d failed",
 		name, rate, ms(seen.extras.quantile(0.5)), ms(extra), ms(seen.extras.worst), ms(quantile(seen.firsts, 0.5)), ms(first), seen.endings[refused], seen.endings[failed])
 	s.printf("  %s", s.repairs(from, to))
+	s.traffic(from, to)
 	s.atMost(name+": p99 extra", extra, goals.P99ExtraMS)
 	s.atMost(name+": worst extra", seen.extras.worst, goals.WorstExtraMS)
 	s.atMost(name+": p99 first token", first, goals.P99FirstMS)

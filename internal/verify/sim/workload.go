@@ -52,7 +52,8 @@ func (c *clusterShape) tokenTime() time.Duration {
 type machineShape struct {
 	Count           int    `json:"count"`
 	Cores           int    `json:"cores"`
-	Layout          string `json:"layout"` // packed: whole replicas; auto: a stage takes the first free name
+	Layout          string `json:"layout"` // packed: whole replicas; spread: on neighbours; auto: a stage takes the first free name
+	ZoneSize        int    `json:"zone_size"`
 	GatewayMachines int    `json:"gateway_machines"`
 	GatewayCores    int    `json:"gateway_cores"`
 	Mbit            int    `json:"mbit"` // what a stage machine can send, and receive, each second; 0 is no limit
