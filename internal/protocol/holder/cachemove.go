@@ -25,7 +25,8 @@ type cacheMove struct {
 	endAt   clock.Time
 	over    bool
 
-	received []uint64 // hints that owners have not been told of
+	received []uint64 // hints that have come since owners were told, at toldAt
+	toldAt   clock.Time
 }
 
 func (q *cacheMove) pending() bool { return q.target.Instance != 0 && !q.over }
@@ -38,9 +39,9 @@ func (h *Holder) setCacheTarget(target link.Peer) {
 
 func (h *Holder) moveCache(now clock.Time) {
 	q := &h.cacheMove
-	if len(q.received) > 0 {
+	if len(q.received) > 0 && now-q.toldAt >= minToldEvery {
 		h.tellOwners(h.keptHere(q.received), nil)
-		q.received = nil
+		q.received, q.toldAt = nil, now
 	}
 	if !q.pending() || q.link == nil && len(h.bindings) > 0 {
 		return

@@ -14,7 +14,8 @@ const (
 	// has nothing. The second is sent only if the load has changed.
 	spareReportEvery = time.Second
 	idleReportEvery  = 2 * time.Second
-	// When the load doubles, every owner is told at once, but no more often than this.
+	// News for every owner, such as that the load has doubled, goes no more often than this. Idle owners'
+	// reports are this far apart on average, so that they cost a holder the same in a fleet of any size.
 	minToldEvery = 250 * time.Millisecond
 )
 
@@ -38,14 +39,14 @@ func newReports() reports {
 	}
 }
 
-func (o *owner) reportInterval() time.Duration {
+func (h *Holder) reportInterval(o *owner) time.Duration {
 	switch {
 	case o.live > 0:
 		return o.reportEvery
 	case o.bindings > 0:
 		return spareReportEvery
 	}
-	return idleReportEvery
+	return max(idleReportEvery, time.Duration(len(h.owners))*minToldEvery)
 }
 
 func (h *Holder) reportBy(o *owner, at clock.Time) {
@@ -56,7 +57,7 @@ func (h *Holder) reportBy(o *owner, at clock.Time) {
 // loadChanged sees to it that every owner hears of a change in the bindings of one.
 func (h *Holder) loadChanged(changed *owner, now clock.Time) {
 	h.reports.weighedAt = 0
-	h.reportBy(changed, max(now, changed.reportedAt+changed.reportInterval()))
+	h.reportBy(changed, max(now, changed.reportedAt+h.reportInterval(changed)))
 	// Idle owners hear seldom, and would all send work to a holder that they still took for empty.
 	h.reports.toldLive = min(h.reports.toldLive, h.stats.Live)
 	if h.stats.Live > 2*h.reports.toldLive && now-h.reports.toldAt > minToldEvery {
@@ -66,7 +67,7 @@ func (h *Holder) loadChanged(changed *owner, now clock.Time) {
 	if !h.reports.idleAreDue {
 		h.reports.idleAreDue = true
 		for _, o := range h.owners {
-			h.reportBy(o, max(now, o.reportedAt+o.reportInterval()))
+			h.reportBy(o, max(now, o.reportedAt+h.reportInterval(o)))
 		}
 	}
 }
@@ -125,7 +126,7 @@ func (h *Holder) report(o *owner, now clock.Time) {
 	h.coder.Send(o.link, &report)
 	o.reportedAt, o.reportAt = now, clock.Never
 	if o.bindings > 0 || len(h.bindings) > 0 || h.running || len(h.unheard) > 0 {
-		h.reportBy(o, now+o.reportInterval())
+		h.reportBy(o, now+h.reportInterval(o))
 	} else {
 		r.idleAreDue = false
 	}
