@@ -25,6 +25,7 @@ type user struct {
 	number, sent int
 	history      []model.Token
 	turnsLeft    int
+	gateway      int // of the last turn
 }
 
 func (r *replay) startTraffic(index int) {
@@ -59,7 +60,7 @@ func (t *traffic) arrive(arrivals *rand.Rand, client, n int, at seconds) {
 	r.at(at, func() {
 		if seconds(arrivals.Float64())*t.Ramp <= at-t.Start {
 			random := t.source(client, n)
-			t.send(t.firstPrompt(random), random, func(*caller) {})
+			t.newCaller(t.firstPrompt(random), random, func(*caller) {}).connect()
 		}
 		t.arrive(arrivals, client, n+1, at+seconds(arrivals.ExpFloat64()/(t.Rate*r.scale*r.load)))
 	})
@@ -72,14 +73,14 @@ func (t *traffic) firstPrompt(random *rand.Rand) []model.Token {
 	return randomPrompt(random, t.Prompt.draw(random))
 }
 
-func (t *traffic) send(prompt []model.Token, random *rand.Rand, ended func(*caller)) {
+func (t *traffic) newCaller(prompt []model.Token, random *rand.Rand, ended func(*caller)) *caller {
 	c := t.replay.newCaller(prompt, t.Output.draw(random), random, ended)
 	c.request.Client, c.request.Weight = t.Key, t.Weight
 	if random.Float64() < t.CancelShare {
 		c.cancelAt = random.IntN(c.request.MaxTokens)
 	}
 	c.gateway = zipf(random, len(t.replay.fronts), t.GatewayZipf)
-	c.connect()
+	return c
 }
 
 func (u *user) ask() {
@@ -89,13 +90,19 @@ func (u *user) ask() {
 	}
 	random := u.source(u.number, u.sent)
 	u.sent++
-	u.send(u.nextPrompt(random), random, func(c *caller) {
+	goesOn := u.turnsLeft > 0
+	c := u.newCaller(u.nextPrompt(random), random, func(c *caller) {
 		pause := u.heard(c, random)
 		if c.outcome == refused || c.outcome == failed {
 			pause = seconds(0.5 + random.Float64()).duration()
 		}
 		r.after(pause, u.ask)
 	})
+	if goesOn && u.Chat.SameGateway {
+		c.gateway = u.gateway
+	}
+	u.gateway = c.gateway
+	c.connect()
 }
 
 func (u *user) nextPrompt(random *rand.Rand) []model.Token {

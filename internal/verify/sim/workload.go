@@ -82,6 +82,7 @@ type chat struct {
 	Turns        lengths `json:"turns"`
 	Message      lengths `json:"message_tokens"`
 	ThinkMS      lengths `json:"think_ms"`
+	SameGateway  bool    `json:"same_gateway"` // for all turns of a conversation
 }
 
 // lengths is a log-normal distribution clipped to 1..Max.
