@@ -79,6 +79,23 @@ Each row adds to the one above. The layout is spread, with CUBIC, unless the row
 - **Steering prompts off busy machines** made no difference to the calm (216,000 steps a second with it, 221,000 without). It is there for newcomers in the spread layout, whose gain was not measured by itself.
 - **Steering prompts off a holder with much uncopied state** was meant for a guest that lost 27% of its time to its host: its round trips were always late, so its copies ran at the least rate, and some were 1,800 positions behind. In the simulator, with one machine's cable cut to a seventh, that machine's loss then cost 779 ms against 729 without the rule, on twelve seeds. It was not kept.
 
+## A floor that held itself
+
+A kill cost 600 to 800 ms in three runs of three, and a power loss, which should be worse, half of that. A log of each stage's rate showed why. On a guest that lost only 3 to 5% of its time to its host, rates lay at their floor for 15 s on end, with over a second of work uncopied.
+
+Each copy counted as a sample, and about fifteen travel in one frame. At a high rate an interval has many frames, so a majority means something. At the floor it has one, and if one frame in eight was late, the halvings outweighed the growth. A stage's own exposure did not help, since most samples were of copies that it received, judged by their senders' exposure.
+
+Now copies that arrive together count once, and the end that has more to lose sets the target. On eight real machines, one of them with 8 ms of added jitter, one run of each in turn:
+
+| | Before | After |
+| --- | --: | --: |
+| Most uncopied work at one stage in 20 calm seconds | 2,690 ms | 400 ms |
+| The same on the median machine | 866 ms | 270 ms |
+| Worst extra wait when the machine with jitter is killed | 403 ms | 206 ms |
+| When another is | 227 ms | 361 ms |
+
+The two changes were not measured apart. The waits that remain are of streams whose long prompt had ended a few tokens before, with half of it copied.
+
 ## Machines that have just crashed
 
 For about 25 s after its processes are killed, a guest stalls its whole network for 100 to 400 ms, about every 2 s. Its cores are idle meanwhile, and its processes do not pause. The period fits the kernel's reporting of free pages to the host, which was not confirmed. A machine that returns therefore loses work while it is healthy, and that sets the worst wait of most kills. Probation catches it only while the stalls are under 3 s apart.

@@ -60,6 +60,26 @@ func TestRateFollowsDelay(t *testing.T) {
 	}
 }
 
+func TestJitterDoesNotHoldTheRateDown(t *testing.T) {
+	const produced, batch, copies = 10 << 20, 128 << 10, 16
+	r := pace.Rate{Produced: produced}
+	_, now := copyFor(&r, time.Second, 0, time.Second, start) // down to its floor
+	for trip := range 2000 {
+		var delay time.Duration
+		if trip%3 == 0 {
+			delay = 30 * time.Millisecond
+		}
+		for range copies {
+			r.Observe(delay, 0, now)
+		}
+		r.Spend(pace.Receiving, batch, 0, now)
+		now = r.FreeAt(pace.Receiving)
+	}
+	if r.BytesPerSecond() < produced {
+		t.Errorf("with a third of the round trips late, the rate is %.0f bytes a second", r.BytesPerSecond())
+	}
+}
+
 func TestUnusedRateIsNotSavedForABurst(t *testing.T) {
 	r := pace.Rate{Produced: 1 << 30}
 	_, now := copyFor(&r, 0, 0, 2*time.Second, start)

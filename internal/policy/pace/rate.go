@@ -42,6 +42,7 @@ type Rate struct {
 
 	bytesPerSecond float64
 	freeAt         [lanes]clock.Time
+	observedAt     clock.Time
 
 	// These are of the present interval.
 	since         clock.Time
@@ -53,8 +54,15 @@ type Rate struct {
 func (r *Rate) BytesPerSecond() float64 { return max(cmp.Or(r.bytesPerSecond, restingRate), minRate) }
 
 // Observe takes how long one round trip of a copy has queued. exposed is the rebuild time that a crash
-// of its sender would cause: the more of that a copy can save, the longer a queue it is worth.
+// of either end would cause: the more of that a copy can save, the longer a queue it is worth.
+//
+// Copies that arrive together count once. At a low rate an interval has only one such batch, and
+// if that could halve the rate, a machine with a little jitter would never get off the floor.
 func (r *Rate) Observe(queueing, exposed time.Duration, now clock.Time) {
+	if now-r.observedAt < time.Millisecond {
+		return
+	}
+	r.observedAt = now
 	r.adjust(now)
 	r.samples++
 	if queueing > min(minTarget+exposed/64, maxTarget) {

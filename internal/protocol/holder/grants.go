@@ -30,7 +30,7 @@ func (h *Holder) mayCopy(s *link.Session) bool { return h.windowOf(s).sent < 2*h
 // received counts a copy, wanted or not, and offers a grant once half of the window is used.
 func (h *Holder) received(s *link.Session, bytes int, exposed time.Duration, now clock.Time) {
 	w, half := h.windowOf(s), h.halfWindow()
-	h.scheduler.Queued(s.Queueing(), exposed, now)
+	h.scheduler.Queued(s.Queueing(), max(exposed, h.reports.exposed), now) // one rate serves both ways
 	if w.received < half && w.received+bytes >= half {
 		h.scheduler.QueueGrant(s, now)
 	}

@@ -35,7 +35,7 @@ type Gauge interface {
 	// Bound and Overloaded tell of a new binding, and of an owner that refuses requests.
 	Bound(b *Binding, now clock.Time)
 	Overloaded(now clock.Time)
-	// Queued tells how long a round trip of a copy has queued, and its sender's wire.Report.Exposed.
+	// Queued tells how long a round trip of a copy has queued, and the higher wire.Report.Exposed of its ends.
 	Queued(delay, exposed time.Duration, now clock.Time)
 	// Report returns a report with only its costs and its load. It looks at every binding if fresh is set.
 	Report(fresh bool, now clock.Time) wire.Report

@@ -196,7 +196,7 @@ type sample struct {
 	streams              int
 	// connections are all that are open, and pairs those of a gateway and a holder that runs its work.
 	connections, pairs int
-	busy                 map[*host]time.Duration
+	busy               map[*host]time.Duration
 }
 
 func (r *replay) takeSample() {
