@@ -44,7 +44,7 @@ type binding struct {
 	heir                           uint64 // the binding that took it over
 	// The owner's moments and the holder's, for what has to come before what.
 	wasPlaced, wasCrowned, wasLost moment
-	wasBound, wasFreed             moment
+	wasBound, hadSteps, wasFreed   moment
 	// entries are the holder's events, in its own order.
 	entries []entry
 }
@@ -109,6 +109,8 @@ func (g *generation) addEntry(p *Process, e *Event) {
 	b.holder, b.wasBound = p, cmp.Or(b.wasBound, p.last) // older records have no Bound
 	en := entry{kind: e.Kind, at: e.At, value: e.Value, from: int32(e.From), to: int32(e.From + e.Count)}
 	switch e.Kind {
+	case Stepped, Reused:
+		b.hadSteps = cmp.Or(b.hadSteps, p.last)
 	case Accepted, Fenced:
 		en.origin = g.origin(e.Stage-1, e)
 	case Copied:

@@ -91,8 +91,8 @@ type remains struct {
 // relic is what remains of a binding.
 type relic struct {
 	stage int
-	// It held state from bound until freed.
-	bound, freed      moment
+	// It held the results of steps from began until freed.
+	began, freed      moment
 	stepped           int32
 	failed, takenOver bool
 	heir              uint64
@@ -105,7 +105,7 @@ func (g *generation) remains() *remains {
 			r.accepted = b.reach(Accepted, never)
 			continue
 		}
-		r.bindings = append(r.bindings, relic{b.stage, b.wasBound, b.wasFreed, b.stepped(), g.failed(b), b.takenOver, b.heir})
+		r.bindings = append(r.bindings, relic{b.stage, b.hadSteps, b.wasFreed, b.stepped(), g.failed(b), b.takenOver, b.heir})
 	}
 	return r
 }
@@ -128,7 +128,7 @@ func (r *remains) leftTo(b *binding) (l legacy) {
 		if !old.failed {
 			l.sound = max(l.sound, old.stepped)
 		}
-		if old.bound.process == b.holder && old.bound.precedes(b.wasBound) && !gone {
+		if old.began.process == b.holder && old.began.precedes(b.wasBound) && !gone {
 			l.kept = max(l.kept, old.stepped)
 		}
 	}

@@ -123,6 +123,20 @@ func TestAStepIsRedoneOnlyForACause(t *testing.T) {
 			s.resume(HandedOff, 0, 1)
 			s.recompute(1)
 		}, 1, true},
+		{"a spare beside a resume goes on for the earlier generation", func(s *scene) {
+			s.lose(0, 1)
+			free(s)
+			s.secondBinding()
+			s.resume(HandedOff, 0, 1)
+			s.do(1, Event{Kind: Bound, Binding: 1})
+			s.generation--
+			s.do(0, Event{Kind: Current, Binding: 5, From: 1})
+			s.do(1, Event{Kind: Accepted, Binding: 5, Count: 2})
+			s.do(1, Event{Kind: Rebuilt, Binding: 5, Count: 1})
+			s.do(1, Event{Kind: Stepped, Binding: 5, From: 1, Count: 1})
+			s.generation++
+			s.recompute(1)
+		}, 2, false},
 		{"a resume takes it over, and repeats it", func(s *scene) {
 			s.resume(HandedOff, 0, 1)
 			s.procs[1].Record(Event{Kind: Freed, At: s.now + time.Millisecond, Generation: s.generation - 1, Binding: 1, Value: 1, Source: 1})
