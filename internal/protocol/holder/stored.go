@@ -94,7 +94,7 @@ func (h *Holder) storeCopy(b *binding, from int, payload []byte, now clock.Time)
 			b.stored[number] = h.store.Promise(nil)
 			h.store.Allocate(b.stored[number])
 			b.fetched = min(b.fetched, number)
-			if !b.cold {
+			if !b.cold && int64((number-b.fetched)*h.chunkPositions*h.copyBytes) <= max(h.storeRoom(), 0) { // the earlier chunks come back too
 				h.fetchUpTo(b, number+1)
 			}
 		}

@@ -152,3 +152,18 @@ func TestARebuildTakesNoTokenFromALongerTurn(t *testing.T) {
 	s.finish()
 	s.expect(c.err == nil && reused.Count == 64, "it ended with %v, after a rebuild that reused %d positions", c.err, reused.Count)
 }
+
+func TestAStandbyWithNoRoomToLoadStaysOnTheDisk(t *testing.T) {
+	s := newScript(t, replicas(2), standbys, func(s *setup) {
+		s.stages, s.disks, s.stateBytes = 1, true, 256
+		s.memory = wire.Reservation(model.Spec{Stages: 1, StateBytes: s.stateBytes}, 0, 1200)
+	})
+	c, other := s.streaming(700), s.streaming(700)
+	s.watchStores()
+	g := c.stream.generation
+	s.await("a standby", func() bool { return g.Spare(0) != nil && g.Spare(0).Ready() })
+	s.expect(s.at(c, 0) != s.at(other, 0) && g.Spare(0).Stored(), "the standby is not stored beside the other stream")
+	gateway := c.stream.gateway
+	gateway.turn(func(now clock.Time) { gateway.owner.Load(g, 0, wire.CatchingUp, now) })
+	s.finishSmoothly()
+}
