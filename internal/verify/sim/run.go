@@ -23,6 +23,9 @@ import (
 const (
 	// runLimit is far more than any client needs to get its ending.
 	runLimit = 10 * time.Minute
+	// crawlLimit is for a network whose round trips may outlast a lease. Most proofs then come too late,
+	// so a window of one position moves only every few seconds.
+	crawlLimit = 6 * runLimit
 	// freeLimit is how soon state must be freed once nobody wants it.
 	freeLimit = 10 * time.Second
 	// cacheMoveLimit is how long a draining stage may try to reach the heir of its stored turns.
@@ -244,7 +247,7 @@ func (w *world) warmUp() {
 // awaitClients runs until every client has its ending. A client gives up on a gateway that has
 // stayed frozen, as its read timeout would make it.
 func (w *world) awaitClients() {
-	for began := w.now; w.now-began < runLimit && w.events < w.eventLimit; {
+	for began := w.now; w.now-began < w.patience() && w.events < w.eventLimit; {
 		if w.runUntil(3*time.Second, func() bool { return !slices.ContainsFunc(w.clients, func(c *client) bool { return !c.done }) }) {
 			return
 		}
@@ -255,6 +258,13 @@ func (w *world) awaitClients() {
 		}
 	}
 	w.problem("a client never got its ending")
+}
+
+func (w *world) patience() time.Duration {
+	if 2*w.network.lag > w.lease {
+		return crawlLimit
+	}
+	return runLimit
 }
 
 // awaitZeroState runs until no live process holds anything for a generation.
