@@ -167,3 +167,21 @@ func TestAStandbyWithNoRoomToLoadStaysOnTheDisk(t *testing.T) {
 	gateway.turn(func(now clock.Time) { gateway.owner.Load(g, 0, wire.CatchingUp, now) })
 	s.finishSmoothly()
 }
+
+// A move to that standby would recompute the turn.
+func TestStandbyOfAStoredTurnIsNotReadyWhileItIsEmpty(t *testing.T) {
+	s := newScript(t, replicas(2), func(s *setup) { s.stages, s.disks, s.keepTurns = 1, true, time.Minute })
+	first := s.request(300, 5)
+	warm := s.at(first, 0)
+	s.awaitClients()
+	s.runFor(time.Second)
+	warm.disk.slowness = 20 * time.Millisecond
+	c := s.repeat(first)
+	s.next(audit.Reused, 0)
+	g, gateway := c.stream.generation, c.stream.gateway
+	peer := s.peerOf(s.pick(func(p *process) bool { return p.holder != nil && p != warm }))
+	gateway.turn(func(now clock.Time) { gateway.owner.AddSpare(g, 0, peer, owner.Spare{Copy: true, Urgent: true}, now) })
+	s.await("the standby", func() bool { return g.Spare(0).Ready() })
+	s.expect(slices.ContainsFunc(s.record, func(e recorded) bool { return e.Kind == audit.Copied && e.From+e.Count >= 256 }), "it was ready without the turn")
+	s.finishSmoothly()
+}
