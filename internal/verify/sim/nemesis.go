@@ -156,7 +156,17 @@ func newNemesis(w *world, m *mode) *nemesis {
 	return n
 }
 
-func (n *nemesis) seemingDeaths() int { return n.deaths + n.world.exits + n.world.restarts }
+// seemingDeaths includes the instances that have lost their names, and do not know it yet.
+func (n *nemesis) seemingDeaths() int {
+	w := n.world
+	deaths := n.deaths + w.exits + w.restarts
+	for _, p := range w.processes {
+		if !p.dead && p.lease != nil && w.directory.leases[p.lease.Name] != p.lease {
+			deaths++
+		}
+	}
+	return deaths
+}
 
 func (n *nemesis) watch(p *process, e *audit.Event) {
 	w := n.world

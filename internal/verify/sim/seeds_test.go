@@ -152,6 +152,11 @@ func TestSeedsThatOnceFailed(t *testing.T) {
 		"a stage went home to a slow holder before its heir had caught up":      {3096220, 3118024},
 		"a resume passed over state that was still there":                       {5310, 13926, 1007856, 1033426},
 		"a reader waited for a log that only a damaged store had":               {2038, 58714, 118486},
+		"a run ended before a holder knew that it had lost its name":            {312290220},
+		"a resume got a binding that its owner had given up":                    {311090159, 311519957},
+		"a standby went over the limit, or took a stored turn's place":          {311923738, 312169324},
+		"a drained newcomer evicted its successor":                              {206037577},
+		"a stage had no holder, or a slow network, and the judge did not know":  {200058914, 311015991, 311545633, 311997821},
 		"a simulated newcomer asked for a drain once dead":                      {23527385},
 	} {
 		for _, seed := range seeds {
