@@ -133,7 +133,7 @@ Each hole has a test that the earlier judge fails.
 | The state went before the resume's first input | It went before the holder took the resume, which the record now has |
 | A later spare on the same holder had nothing | Every binding that is still there counts |
 
-**Wrong guesses.** Three seeds in 200,000 had several wipes in a row, which the stall judge took for time with no fault. Counting a wipe as a fault mended those, but not a successor that cannot have its name while the directory is out (200058914, 311545633). The general rule is that a process with no lease is no holder. In seed 311090159 the checker was first taught to excuse the resume, but the holder was at fault. And it took the copies of an adopted standby for steps, when that was given up for memory (311602433).
+**Wrong guesses.** Three seeds in 200,000 had several wipes in a row, which the stall judge took for time with no fault. Counting a wipe as a fault mended those, but not a successor that cannot have its name while the directory is out (200058914, 311545633). The general rule is that a process with no lease is no holder. In seed 311090159 the checker was first taught to excuse the resume, but the holder was at fault. And it took the copies of an adopted standby for steps, when that was given up for memory (311602433), and held against a resume a step that the earlier generation ran after it had come (311943682). Ten minutes were too few for a window of one position, under lags that outlast a lease (311997821). A lost name counted as a fault only once its holder knew of it (312290220).
 
 **What fresh seeds found then.** Each has a test that fails without its fix.
 
@@ -141,3 +141,5 @@ Each hole has a test that the earlier judge fails.
 | --- | --- | --- |
 | 311090159, 311519957 | A holder had two current bindings of a generation, one from a session that its owner had closed. A resume got the wrong one, or none | It gets the one that got furthest. The index by generation went: a resume looks through the holder's bindings |
 | 206037577 | A move's newcomer was drained, and still made its own successor drain. The stage was left with no process | A draining newcomer evicts nobody |
+| 311923738 | A standby was told to load and had no memory. Its next copy fetched all its chunks from the disk, and the stage went over its limit | Earlier chunks are fetched only if they fit |
+| 312169324 | A stage that was loading a stored turn went home to an empty standby, and computed the turn again on a slow engine | That standby is not ready until the turn is loaded |
