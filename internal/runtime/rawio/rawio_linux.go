@@ -51,8 +51,11 @@ func (w *VectorWriter) Write(fd uintptr, pieces [][]byte) (int, error) {
 
 // OutOfOrder is how many packets a TCP socket has received ahead of a missing one. Other sockets have none.
 func OutOfOrder(fd uintptr) int {
-	info, err := unix.GetsockoptTCPInfo(int(fd), unix.IPPROTO_TCP, unix.TCP_INFO)
-	if err != nil {
+	var info unix.TCPInfo
+	size := uint32(unix.SizeofTCPInfo)
+	_, _, errno := syscall.RawSyscall6(unix.SYS_GETSOCKOPT, fd, unix.IPPROTO_TCP, unix.TCP_INFO,
+		uintptr(unsafe.Pointer(&info)), uintptr(unsafe.Pointer(&size)), 0)
+	if errno != 0 {
 		return 0
 	}
 	return int(info.Rcv_ooopack)
