@@ -95,27 +95,19 @@ func (s *scheduler) weigh(now clock.Time) {
 	l.dues, l.prompts, l.positions, l.rebuilds = l.dues[:0], 0, 0, 0
 	var bySize [wire.PromptSizes]time.Duration
 	var repairs time.Duration
-	exposed := 0
-	for _, b := range s.holder.Bindings() {
+	exposed := s.holder.EachBehind(func(b *holder.Binding) {
 		v := b.View()
-		if v.Retired {
-			continue
+		waiting := v.Target - max(v.Length, v.LoadTo)
+		work := time.Duration(waiting) * s.sizes.pace
+		l.dues, l.positions = append(l.dues, due{s.dueAt(&v), work}), l.positions+waiting
+		if isPrompt(&v) {
+			l.prompts++
+			bySize[wire.PromptSize(s.ownTime(&v))] += work
+		} else if v.Cursor > v.Length { // or else it waits for an earlier stage, and holds nothing up here
+			repairs += work
+			l.rebuilds += time.Duration(waiting) * s.sizes.bulk
 		}
-		if waiting := v.Target - max(v.Length, v.LoadTo); waiting > 0 {
-			work := time.Duration(waiting) * s.sizes.pace
-			l.dues, l.positions = append(l.dues, due{s.dueAt(&v), work}), l.positions+waiting
-			if isPrompt(&v) {
-				l.prompts++
-				bySize[wire.PromptSize(s.ownTime(&v))] += work
-			} else if v.Cursor > v.Length { // or else it waits for an earlier stage, and holds nothing up here
-				repairs += work
-				l.rebuilds += time.Duration(waiting) * s.sizes.bulk
-			}
-		}
-		if v.Role == wire.Current {
-			exposed += max(v.Length-v.Copied, 0)
-		}
-	}
+	})
 	rise := float64(s.sizes.bulk) * float64(now-l.weighedAt) / float64(costMemory)
 	l.steadyBulk = min(s.sizes.bulk, cmp.Or(l.steadyBulk, s.sizes.bulk)+time.Duration(rise))
 	l.total, l.exposed = time.Duration(l.positions)*s.sizes.pace, time.Duration(exposed)*l.steadyBulk

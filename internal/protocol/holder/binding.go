@@ -36,6 +36,8 @@ type binding struct {
 	room              int // the positions that memory is claimed for
 	// The positions from loadFrom to loadTo are in stored, and not in the engine.
 	loadFrom, loadTo int
+	target           int // the length at which no prompt or rebuild is left
+	copied           int // the positions sent to a standby
 	trial            wire.Trial
 
 	prompt   int
@@ -62,11 +64,9 @@ type binding struct {
 	index               int // in Holder.bindings
 	source              wire.Source
 	positions, expected int
-	target              int  // the length at which no prompt or rebuild is left
 	sourceFrom          int  // the cursor when it began to read its source
 	inherited           int  // the positions that it had computed when a resume took it over
 	toldSecured         int  // see tellSecured
-	copied              int  // the positions sent to a standby
 	caughtUp            bool // a copying spare has had all that its source had
 	sampling            model.Sampling
 	tag                 wire.Tag

@@ -79,10 +79,10 @@ type View struct {
 	Cursor                        int
 	Role                          wire.Role
 	Length, Known, Resume, Target int
-	WorkFrom, LoadTo, Copied      int
+	WorkFrom, LoadTo              int
 	WorkSince, QueuedAt           clock.Time
 	Trial                         wire.Trial
-	Retired, Urgent, PacedLoad    bool
+	Urgent, PacedLoad             bool
 	PutOff                        bool
 }
 
@@ -90,13 +90,30 @@ type View struct {
 func (b *binding) View() View {
 	return View{
 		Role: b.role, Cursor: b.in.Cursor, Length: b.log.Len(), Known: b.known, Resume: b.resume, Target: b.target,
-		WorkFrom: b.workFrom, LoadTo: b.loadTo, Copied: b.copied, WorkSince: b.workSince, QueuedAt: b.queuedAt, Trial: b.trial,
-		Retired: b.owner == nil, Urgent: b.urgent, PacedLoad: b.pacedLoad, PutOff: b.putOff,
+		WorkFrom: b.workFrom, LoadTo: b.loadTo, WorkSince: b.workSince, QueuedAt: b.queuedAt, Trial: b.trial,
+		Urgent: b.urgent, PacedLoad: b.pacedLoad, PutOff: b.putOff,
 	}
 }
 
 // Bindings returns all bindings, in a slice that the caller must not change.
 func (h *Holder) Bindings() []*Binding { return h.bindings }
+
+// EachBehind visits the bindings that are short of their target, and returns how many positions of
+// running generations no standby has been sent. It reads far less of the others than a View does.
+func (h *Holder) EachBehind(visit func(*Binding)) (uncopied int) {
+	for _, b := range h.bindings {
+		if b.owner == nil {
+			continue
+		}
+		if b.target > max(b.log.Len(), b.loadTo) {
+			visit(b)
+		}
+		if b.role == wire.Current {
+			uncopied += max(b.log.Len()-b.copied, 0)
+		}
+	}
+	return uncopied
+}
 
 // Config returns the holder's settings.
 func (h *Holder) Config() Config { return h.config }
