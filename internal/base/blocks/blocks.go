@@ -7,6 +7,7 @@ package blocks
 import (
 	"math/bits"
 	"sync"
+	"unsafe"
 
 	"fernhollow.example/baton/internal/base/prefetch"
 )
@@ -28,17 +29,17 @@ type Pool struct {
 func NewPool(recordBytes int) *Pool {
 	records := min(max(maxBlockBytes/max(recordBytes, 1), 1), maxRecordsPerBlock)
 	p := &Pool{recordBytes: recordBytes, shift: bits.Len(uint(records)) - 1}
-	p.free.New = func() any {
-		block := make([]byte, recordBytes<<p.shift)
-		return &block
-	}
+	p.free.New = func() any { return unsafe.SliceData(make([]byte, recordBytes<<p.shift)) }
 	return p
 }
 
-func (p *Pool) get() *[]byte {
-	block, _ := p.free.Get().(*[]byte)
+// A block is known by its first byte. A pointer to a slice would be one more cache miss on the way to a record.
+func (p *Pool) get() *byte {
+	block, _ := p.free.Get().(*byte)
 	return block
 }
+
+func (p *Pool) bytes(block *byte) []byte { return unsafe.Slice(block, p.recordBytes<<p.shift) }
 
 // NewArray returns an empty array.
 func (p *Pool) NewArray() Array { return Array{pool: p} }
@@ -46,7 +47,7 @@ func (p *Pool) NewArray() Array { return Array{pool: p} }
 // Array is a sequence of records. It is not safe for concurrent use.
 type Array struct {
 	pool   *Pool
-	blocks []*[]byte
+	blocks []*byte
 	last   []byte // the last block, so that the newest records are one load away
 	length int
 	first  int // the records below it are gone
@@ -66,7 +67,7 @@ func (a *Array) Space(want int) (room []byte, count int) {
 	count = min(want, 1<<p.shift-offset)
 	if a.length>>p.shift == len(a.blocks) {
 		block := p.get()
-		a.blocks, a.last = append(a.blocks, block), *block
+		a.blocks, a.last = append(a.blocks, block), p.bytes(block)
 	}
 	return a.last[offset*p.recordBytes : (offset+count)*p.recordBytes], count
 }
@@ -98,7 +99,7 @@ func (a *Array) Run(from, want int) (records []byte, count int) {
 	count = min(want, 1<<p.shift-offset, a.length-from)
 	block := a.last
 	if index := from >> p.shift; index != len(a.blocks)-1 {
-		block = *a.blocks[index]
+		block = p.bytes(a.blocks[index])
 	}
 	return block[offset*p.recordBytes : (offset+count)*p.recordBytes], count
 }
@@ -138,7 +139,7 @@ func (a *Array) Skip(count int) {
 	shift := a.pool.shift
 	a.giveBack(a.first>>shift, len(a.blocks))
 	a.length += count
-	a.blocks = append(a.blocks, make([]*[]byte, max(a.length>>shift-len(a.blocks), 0))...)[:a.length>>shift]
+	a.blocks = append(a.blocks, make([]*byte, max(a.length>>shift-len(a.blocks), 0))...)[:a.length>>shift]
 	a.last, a.first = nil, a.length
 }
 
@@ -152,9 +153,9 @@ func (a *Array) Restore(src []byte, from, count int) {
 			a.blocks[index] = p.get()
 		}
 		n := min(end-from, 1<<p.shift-offset)
-		src = src[copy((*a.blocks[index])[offset*p.recordBytes:], src[:n*p.recordBytes]):]
+		src = src[copy(p.bytes(a.blocks[index])[offset*p.recordBytes:], src[:n*p.recordBytes]):]
 		if index == len(a.blocks)-1 {
-			a.last = *a.blocks[index]
+			a.last = p.bytes(a.blocks[index])
 		}
 		from += n
 		if from == a.first {
