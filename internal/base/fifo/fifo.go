@@ -13,6 +13,9 @@ func (q *Queue[T]) Len() int { return len(q.items) - q.head }
 // First is the item that Pop would return.
 func (q *Queue[T]) First() T { return q.items[q.head] }
 
+// Front is up to some of the first items. The slice is valid until the queue changes.
+func (q *Queue[T]) Front(most int) []T { return q.items[q.head:][:min(most, q.Len())] }
+
 // Last points to the item at the back.
 func (q *Queue[T]) Last() *T { return &q.items[len(q.items)-1] }
 

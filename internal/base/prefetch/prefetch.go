@@ -13,6 +13,12 @@ const valueBytes = 96
 // Object fetches all of *p.
 func Object[T any](p *T) { lines(uintptr(unsafe.Pointer(p)), unsafe.Sizeof(*p)) }
 
+// Before fetches the fields of *p that come before one of them.
+func Before[T, F any](p *T, field *F) {
+	start := uintptr(unsafe.Pointer(p))
+	lines(start, uintptr(unsafe.Pointer(field))-start)
+}
+
 // Value fetches the start of what an interface holds.
 func Value(v any) { lines((*[2]uintptr)(unsafe.Pointer(&v))[1], valueBytes) }
 

@@ -169,6 +169,9 @@ func (s *scheduler) tokensGoFirst(now clock.Time) bool {
 }
 
 func (s *scheduler) fillTokens(now clock.Time) {
+	for _, b := range s.tokens.Front(s.sizes.batch) {
+		b.Prefetch()
+	}
 	queuedAt := s.tokens.First().View().QueuedAt
 	s.fill(&s.tokens, holder.Token, s.sizes.batch)
 	if s.holder.Job().Empty() {

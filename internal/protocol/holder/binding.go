@@ -5,6 +5,7 @@ import (
 
 	"fernhollow.example/baton/internal/base/blocks"
 	"fernhollow.example/baton/internal/base/codec"
+	"fernhollow.example/baton/internal/base/prefetch"
 	"fernhollow.example/baton/internal/protocol/flow"
 	"fernhollow.example/baton/internal/protocol/store"
 	"fernhollow.example/baton/internal/protocol/wire"
@@ -18,7 +19,7 @@ import (
 // Positions pass three marks: in.Cursor (accepted), log.Len() (computed or imported) and
 // released (readable by others). Only after a takeover can the log be ahead of the cursor: see reuse.go.
 type binding struct {
-	// What every step touches comes first, to share cache lines.
+	// What every step touches comes before id, to share cache lines.
 	owner             *owner // nil once retired
 	role              wire.Role
 	queued            bool // or parked, or in a job: something will schedule it again
@@ -31,6 +32,7 @@ type binding struct {
 	dropped           bool
 	pagingOut, paged  bool // see memory.go
 	stateless         bool // see handBack
+	cold              bool // a standby that stays in the store
 	queuedAt          clock.Time
 	pins              int // jobs that need the state
 	room              int // the positions that memory is claimed for
@@ -77,7 +79,6 @@ type binding struct {
 	saving    *saving
 	undecided []wire.Key // see startFromStore
 
-	cold         bool  // a standby that stays in the store
 	urgent       bool  // see wire.Bind
 	pacedLoad    bool  // a standby that is leaving the store at no one's cost
 	awaited      bool  // a spare that a stream waits for, or soon will
@@ -91,6 +92,9 @@ type binding struct {
 	residentFrom int        // the position at residentAt
 	retireUntil  clock.Time
 }
+
+// Prefetch asks for what every step touches of the binding itself.
+func (b *binding) Prefetch() { prefetch.Before(b, &b.id) }
 
 func (h *Holder) bind(o *owner, m *wire.Bind, now clock.Time) error {
 	if m.Stage != h.config.Stage || h.byID.Get(m.Binding) != nil || m.Role > wire.Rebuilding || m.Prompt < 1 || m.Known < m.Prompt ||

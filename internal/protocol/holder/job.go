@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"fernhollow.example/baton/internal/base/guard"
+	"fernhollow.example/baton/internal/base/prefetch"
 	"fernhollow.example/baton/internal/protocol/wire"
 	"fernhollow.example/baton/internal/runtime/clock"
 	"fernhollow.example/baton/internal/verify/audit"
@@ -75,6 +76,7 @@ func (b *binding) stateIn(engine model.Engine) model.State {
 
 // addStep puts up to most of a binding's waiting positions into the job, and returns how many.
 func (h *Holder) addStep(b *binding, most int, mayGather bool) int {
+	b.prefetchStep()
 	job, position := &h.job, b.log.Len()
 	in, count := b.inputs.next(position, most)
 	out, count := b.log.Space(count)
@@ -91,6 +93,16 @@ func (h *Holder) addStep(b *binding, most int, mayGather bool) int {
 		Position: position, Count: count, PromptLength: b.prompt, In: in[:count*h.inBytes], Out: out,
 	})
 	return count
+}
+
+// prefetchStep asks for what a step touches outside its binding. That arrives while the job is being filled.
+func (b *binding) prefetchStep() {
+	prefetch.Value(b.state)
+	b.log.Prefetch()
+	prefetch.End(b.logSums.at)
+	for _, f := range b.feeds {
+		prefetch.Object(f)
+	}
 }
 
 // space returns scratch bytes that last until Finish.

@@ -85,22 +85,17 @@ func (h *Holder) accept(b *binding, s *link.Session, m *wire.Data, copying bool,
 	return true
 }
 
-// Preview implements link.Previewer. It fetches the bindings, and then what their steps will write to.
+// Preview implements link.Previewer. It fetches the bindings, and then what taking an input writes to.
 func (h *Holder) Preview(messages [][]byte) {
 	due := make([]*binding, 0, link.PreviewSize)
 	for _, message := range messages {
 		if b := h.byID.Get(wire.ReaderOf(message)); b != nil {
-			prefetch.Object(b)
+			b.Prefetch()
 			due = append(due, b)
 		}
 	}
 	for _, b := range due {
 		prefetch.End(b.inSums.at)
-		prefetch.End(b.logSums.at)
-		b.log.Prefetch()
-		if b.pins == 0 { // else a running job may be making the state
-			prefetch.Value(b.state)
-		}
 	}
 }
 
