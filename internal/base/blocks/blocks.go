@@ -80,6 +80,14 @@ func (a *Array) Prefetch() {
 	}
 }
 
+// PrefetchLast fetches the start of the last record.
+func (a *Array) PrefetchLast() {
+	if a.length > a.first {
+		record := a.At(a.length - 1)
+		prefetch.Bytes(record[:min(len(record), maxPrefetchBytes)])
+	}
+}
+
 // Commit adds the first count records of the last Space. With -1, it turns the last record back into space.
 func (a *Array) Commit(count int) { a.length += count }
 

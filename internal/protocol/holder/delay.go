@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"fernhollow.example/baton/internal/base/fifo"
+	"fernhollow.example/baton/internal/base/prefetch"
 	"fernhollow.example/baton/internal/runtime/clock"
 )
 
@@ -57,10 +58,24 @@ func (d *delayLine) deadline() clock.Time {
 func (h *Holder) releaseDue(now clock.Time) {
 	for h.delays.deadline() <= now {
 		batch := h.delays.batches.Pop()
+		prefetchReleases(h.delays.bindings.Front(batch.count))
 		for range batch.count {
 			b := h.delays.bindings.Pop()
 			b.delayed = false
 			h.release(b)
+		}
+	}
+}
+
+// prefetchReleases asks for what has left the cache during the delay.
+func prefetchReleases(bindings []*binding) {
+	for _, b := range bindings {
+		b.Prefetch()
+	}
+	for _, b := range bindings {
+		b.log.PrefetchLast()
+		for _, f := range b.feeds {
+			prefetch.Object(f)
 		}
 	}
 }
