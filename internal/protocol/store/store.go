@@ -14,10 +14,6 @@ import (
 	"fernhollow.example/baton/internal/runtime/clock"
 )
 
-// maxFreeBytes bounds the buffers that are kept for reuse. A sync.Pool would lose them at every
-// collection, and memory that is new to the process costs several times as much to fill.
-const maxFreeBytes = 1 << 20
-
 // Chunk is a fixed number of positions.
 type Chunk struct {
 	// Bytes is nil while the chunk is not in memory. See [Store.Fetch].
@@ -65,7 +61,7 @@ type Config struct {
 // Store is not safe for concurrent use.
 type Store struct {
 	config  Config
-	buffers [][]byte // free ones
+	buffers buffers
 	memory  int64
 
 	named map[wire.Key]*Chunk
@@ -106,11 +102,7 @@ func (s *Store) Allocate(c *Chunk) {
 	if c.Bytes != nil {
 		return
 	}
-	if last := len(s.buffers) - 1; last >= 0 {
-		c.Bytes, s.buffers = s.buffers[last], s.buffers[:last]
-	} else {
-		c.Bytes = make([]byte, s.config.ChunkBytes)
-	}
+	c.Bytes = s.buffers.take(s.config.ChunkBytes)
 	s.memory += s.bytesOf(1)
 }
 
@@ -215,9 +207,7 @@ func (s *Store) settle(c *Chunk) {
 	}
 	wanted := c.users > 0 || c.expires > 0
 	if c.Bytes != nil && (!wanted || c.slot != noSlot && c.fetchers == 0) {
-		if s.bytesOf(len(s.buffers)) < maxFreeBytes {
-			s.buffers = append(s.buffers, c.Bytes)
-		}
+		s.buffers.giveBack(c.Bytes)
 		c.Bytes, s.memory = nil, s.memory-s.bytesOf(1)
 	}
 	switch {
