@@ -50,7 +50,7 @@ func (h *Holder) sendCopy(b *binding, f *feed, count int, payload []byte, all bo
 	f.Skip(count)
 	h.windowOf(f.Link).sent += len(payload)
 	f.caughtUp, b.copied = f.caughtUp || all, f.Next()
-	h.coder.SendWith(f.Link, &m, payload)
+	h.coder.SendCopy(f.Link, m, payload)
 }
 
 func (h *Holder) takeCopy(s *link.Session, m *wire.Copy, payload []byte, now clock.Time) error {

@@ -60,7 +60,7 @@ const (
 )
 
 var makers = [...]func() Message{
-	kindCopy: maker[Copy], kindSubscribe: maker[Subscribe], kindCredit: maker[Credit],
+	kindSubscribe: maker[Subscribe], kindCredit: maker[Credit],
 	kindUnsubscribe: maker[Unsubscribe], kindPermit: maker[Permit], kindBind: maker[Bind],
 	kindYield: maker[Yield], kindSeal: maker[Seal], kindActivate: maker[Activate],
 	kindRewire: maker[Rewire], kindUnbind: maker[Unbind], kindWarm: maker[Warm],
@@ -78,11 +78,12 @@ func maker[T any, P interface {
 	return P(new(T))
 }
 
-// Coder encodes and decodes messages with no allocation for [Data]. It is for one goroutine.
+// Coder encodes and decodes messages with no allocation for [Data] and [Copy]. It is for one goroutine.
 type Coder struct {
-	codec codec.Codec
-	head  []byte
-	data  Data
+	codec          codec.Codec
+	head           []byte
+	data           Data
+	copy, sentCopy Copy
 }
 
 // Send queues a message that has no payload.
@@ -95,7 +96,13 @@ func SendData(s *link.Session, m *Data, payload []byte) {
 	s.Send(head[:], payload)
 }
 
-// SendWith queues a [Copy] or a [Chunk] with its payload.
+// SendCopy queues a [Copy] with its payload.
+func (c *Coder) SendCopy(s *link.Session, m Copy, payload []byte) {
+	c.sentCopy = m
+	c.SendWith(s, &c.sentCopy, payload)
+}
+
+// SendWith queues a message with its payload.
 func (c *Coder) SendWith(s *link.Session, m Message, payload []byte) { s.Send(c.encode(m), payload) }
 
 // SendLater queues a message that may wait a tenth of a second for company.
@@ -119,7 +126,12 @@ func (c *Coder) Decode(bytes []byte) (m Message, payload []byte, err error) {
 		}
 		return &c.data, bytes[dataBytes:], nil
 	}
-	m = makers[bytes[0]]()
+	if bytes[0] == kindCopy {
+		c.copy = Copy{}
+		m = &c.copy
+	} else {
+		m = makers[bytes[0]]()
+	}
 	c.codec.StartReading(bytes[1:])
 	m.fields(&c.codec)
 	return m, c.codec.Rest(), c.codec.Err()
