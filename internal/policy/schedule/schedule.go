@@ -8,8 +8,6 @@
 package schedule
 
 import (
-	"cmp"
-	"math"
 	"time"
 
 	"fernhollow.example/baton/internal/base/agenda"
@@ -72,7 +70,6 @@ type job struct {
 // New returns the scheduler for a holder.
 func New(h *holder.Holder) holder.Scheduler {
 	c := h.Config()
-	c.Limits.Steps, c.Limits.Positions = cmp.Or(c.Limits.Steps, math.MaxInt32), cmp.Or(c.Limits.Positions, math.MaxInt32)
 	return &scheduler{
 		holder: h, spec: c.Spec, limits: c.Limits, window: c.Window, lag: pace.Standing{Period: 250 * time.Millisecond},
 		stepBytes: max(c.Spec.InBytes(c.Stage), c.Spec.OutBytes(c.Stage)), copyBytes: wire.CopyBytes(c.Spec, c.Stage),

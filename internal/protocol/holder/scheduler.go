@@ -115,7 +115,7 @@ func (h *Holder) EachBehind(visit func(*Binding)) (uncopied int) {
 	return uncopied
 }
 
-// Config returns the holder's settings.
+// Config returns the holder's settings, in which no limit is zero.
 func (h *Holder) Config() Config { return h.config }
 
 // Job returns the job that is being filled.

@@ -1,9 +1,6 @@
 package holder
 
 import (
-	"cmp"
-	"math"
-
 	"fernhollow.example/baton/internal/protocol/link"
 	"fernhollow.example/baton/internal/protocol/wire"
 	"fernhollow.example/baton/internal/runtime/clock"
@@ -24,9 +21,9 @@ const MaxTransferBytes = 2 << 20
 // together in memory are copied, instead of being left for another call.
 func (h *Holder) AddSteps(b *Binding, work Work, most int, gather bool) int {
 	job, limits, now := &h.job, h.config.Limits, h.job.startedAt
-	most = min(most, cmp.Or(limits.Positions, math.MaxInt)-job.positions)
+	most = min(most, limits.Positions-job.positions)
 	alone := work == Trial && b.trial.Alone
-	if work <= Import || most < 1 || len(job.steps) >= cmp.Or(limits.Steps, math.MaxInt) || alone && !job.Empty() {
+	if work <= Import || most < 1 || len(job.steps) >= limits.Steps || alone && !job.Empty() {
 		h.Requeue(b)
 		return 0
 	}

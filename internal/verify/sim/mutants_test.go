@@ -74,10 +74,10 @@ var mutants = []struct {
 		{"protocol/holder/verbs.go", "most < 1 || ", ""},
 	}},
 	{"engine's limit on positions", "over its limits", []patch{
-		{"protocol/holder/verbs.go", "cmp.Or(limits.Positions, math.MaxInt)-job.positions", "most"},
+		{"protocol/holder/verbs.go", "limits.Positions-job.positions", "most"},
 	}},
 	{"engine's limit on steps", "over its limits", []patch{
-		{"protocol/holder/verbs.go", " || len(job.steps) >= cmp.Or(limits.Steps, math.MaxInt)", ""},
+		{"protocol/holder/verbs.go", " || len(job.steps) >= limits.Steps", ""},
 	}},
 	{"route at the owner", "refused a message", []patch{launchAnyRoute}},
 	{"route at both ends", wrongToken, []patch{
