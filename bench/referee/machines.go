@@ -18,6 +18,13 @@ type machineShape struct {
 	GatewayCores    int    `json:"gateway_cores"`
 	DirectoryCores  int    `json:"directory_cores"` // shared by the members' machines; 0 means 1
 	Mbit            int    `json:"mbit"`            // what a stage machine can send, and receive, each second; 0 is no limit
+	GatewayMbit     int    `json:"gateway_mbit"`    // the same for a gateway machine, whose clients share it with the stages
+	GatewayPackets  int    `json:"gateway_packets"` // and in packets; 0 is no limit
+	FreeGateways    int    `json:"free_gateways"`   // how many of the gateway machines have no such limits
+}
+
+func (m machineShape) gatewayCable() testbed.Cable {
+	return testbed.Cable{Mbit: m.GatewayMbit, Packets: m.GatewayPackets}
 }
 
 func (m machineShape) sharesCores() bool { return m.Cores == 0 }
@@ -39,7 +46,7 @@ func (c clusterShape) replicasPerMachine() int { return c.Replicas / c.Machines.
 func (c clusterShape) validateMachines() error {
 	switch m := c.Machines; {
 	case m == nil:
-	case min(m.Count, m.GatewayMachines) < 1 || min(m.Spares, m.Cores, m.GatewayCores, m.DirectoryCores, m.Mbit) < 0:
+	case min(m.Count, m.GatewayMachines) < 1 || min(m.Spares, m.Cores, m.GatewayCores, m.DirectoryCores, m.Mbit, m.FreeGateways) < 0:
 		return errors.New("machines need a count and gateway_machines, and no negative number")
 	case m.sharesCores() != (m.GatewayCores == 0) || m.sharesCores() && m.DirectoryCores > 0:
 		return errors.New("give machines both cores and gateway_cores, or no cores at all")
@@ -51,6 +58,10 @@ func (c clusterShape) validateMachines() error {
 		return fmt.Errorf("%d machines can't share %d replicas equally", m.Count, c.Replicas)
 	case c.Gateways < m.GatewayMachines:
 		return errors.New("there are more gateway machines than gateways")
+	case m.FreeGateways > m.GatewayMachines:
+		return errors.New("there are more free_gateways than gateway machines")
+	default:
+		return m.gatewayCable().Validate()
 	}
 	return nil
 }
@@ -69,10 +80,13 @@ func (m machineShape) layOut(cores []int) (machines map[testbed.Role][]*machine,
 		add(testbed.Stage, take(m.Cores))
 	}
 	for _, stage := range machines[testbed.Stage] {
-		stage.Mbit = m.Mbit
+		stage.Cable.Mbit = m.Mbit
 	}
 	for range m.GatewayMachines {
 		add(testbed.Gateway, take(m.GatewayCores))
+	}
+	for _, gateway := range machines[testbed.Gateway][m.FreeGateways:] {
+		gateway.Cable = m.gatewayCable()
 	}
 	shared := take(m.directoryCores())
 	for range directoryMembers {

@@ -32,8 +32,8 @@ type Machine struct {
 	Index int
 	// Cores are those that its processes may use. None means all.
 	Cores []int
-	// Mbit is what it can send, and receive, each second. Zero is no limit.
-	Mbit int
+	// Cable joins it to the switch, and so to other machines and to clients.
+	Cable Cable
 	// Off is for whoever cuts its power.
 	Off atomic.Bool
 

@@ -100,13 +100,11 @@ func (n *Network) PlugIn(m *Machine) error {
 	if _, err := Tool(port, "ip", "-batch", "-"); err != nil {
 		return err
 	}
-	if _, err := m.Tool(n.hostSetup(m.Address()), "ip", "-batch", "-"); err != nil || m.Mbit == 0 {
+	if _, err := m.Tool(n.hostSetup(m.Address()), "ip", "-batch", "-"); err != nil || m.Cable.Mbit == 0 {
 		return err
 	}
-	// Each direction of the cable is a plain queue, in which tokens wait behind copies.
-	const queue = "qdisc add dev %s root tbf rate %dmbit burst 256kb latency 50ms\n"
-	_, inward := Tool(fmt.Sprintf(queue, m.Name(), m.Mbit), "tc", "-batch", "-")
-	_, outward := m.Tool(fmt.Sprintf(queue, "eth0", m.Mbit), "tc", "-batch", "-")
+	_, inward := Tool(m.Cable.queue(m.Name()), "tc", "-batch", "-")
+	_, outward := m.Tool(m.Cable.queue("eth0"), "tc", "-batch", "-")
 	return errors.Join(inward, outward)
 }
 
