@@ -3,6 +3,7 @@ package openai
 import (
 	"context"
 	"net"
+	"net/netip"
 	"sync/atomic"
 	"syscall"
 	"time"
@@ -28,6 +29,11 @@ type connection struct {
 	eager   bool
 	backlog []byte
 
+	// For the throttle: the client's address, and the packets resent when a sample began.
+	host     netip.Addr
+	followed bool
+	resent   uint32
+
 	socket    syscall.RawConn // nil if Conn is not a plain socket, and then all goes to the backlog
 	offered   []byte
 	writeOnce func(fd uintptr) // made once, to spare an allocation for each token
@@ -46,6 +52,7 @@ func newConnection(conn *connlimit.Conn, all *connections, turns turns) *connect
 	if socket, ok := conn.Conn.(*net.TCPConn); ok {
 		_ = socket.SetWriteBuffer(sendBufferBytes) // only a saving
 		c.socket, _ = socket.SyscallConn()
+		c.host = socket.RemoteAddr().(*net.TCPAddr).AddrPort().Addr()
 	}
 	c.writeOnce = func(fd uintptr) {
 		if n, err := rawio.Write(fd, c.offered); err == nil {
@@ -62,6 +69,14 @@ func (c *connection) Read(p []byte) (int, error) {
 		c.turns.await(p[:n])
 	}
 	return n, err
+}
+
+// delivered is [rawio.Delivered].
+func (c *connection) delivered() (delivery rawio.Delivery, known bool) {
+	if c.socket != nil {
+		_ = c.socket.Control(func(fd uintptr) { delivery, known = rawio.Delivered(fd) })
+	}
+	return delivery, known
 }
 
 func (c *connection) endRequest() {

@@ -81,7 +81,7 @@ func TestAStarvedWriterReportsItsWaitThoughItsLineIsShort(t *testing.T) {
 	waits := make(chan time.Duration, 1)
 	w := startWriters(func(wait time.Duration) { waits <- wait })
 	defer w.stop()
-	w.cpuWait.Store(int64(time.Hour))
+	w.otherWait.Store(int64(time.Hour))
 	stream := &eventStream{}
 	stream.mu.Lock() // Its turn then sends nothing.
 	w.line <- stream

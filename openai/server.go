@@ -3,8 +3,9 @@
 // A request passes through these files in turn: listener.go bounds connections, turns.go paces a crowd,
 // access.go decides who may ask, intake.go refuses what there is no CPU to read, body.go reads within
 // the key's share of memory (shares.go), request.go parses, and complete.go starts the generation. Its
-// tokens become text in text.go and JSON in reply.go, which stream.go sends with the help of writers.go.
-// That last part runs for every token, so it does not allocate, use reflection or touch a timer.
+// tokens become text in text.go and JSON in reply.go, which stream.go sends with the help of writers.go,
+// no faster than throttle.go finds that the network carries them. That last part runs for every token, so
+// it does not allocate, use reflection or, unless the network is full, touch a timer.
 package openai
 
 import (
@@ -117,7 +118,7 @@ func (s *Server) Serve(listener net.Listener) error {
 	defer stop()
 	turns, err := startTurns(serving)
 	if err == nil {
-		err = watchCPUWait(serving, s.noteCPUWait)
+		err = watchCPUWait(serving, s.endPeriod)
 	}
 	if err != nil {
 		_ = listener.Close()
@@ -130,9 +131,10 @@ func (s *Server) Serve(listener net.Listener) error {
 	return nil
 }
 
-func (s *Server) noteCPUWait(wait time.Duration) {
-	s.writers.cpuWait.Store(int64(wait))
-	s.intake.observe(wait)
+// endPeriod takes stock of the CPU and the network.
+func (s *Server) endPeriod(cpuWait time.Duration) {
+	s.writers.otherWait.Store(int64(max(cpuWait, s.writers.throttle.endPeriod())))
+	s.intake.observe(cpuWait)
 }
 
 // followStages lowers the limit on connections as stages join, and raises it as they leave.

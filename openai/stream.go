@@ -54,19 +54,25 @@ func sendStream(ctx context.Context, w http.ResponseWriter, c *completion, write
 
 	baton.Announce(c.generation, writers.line, s)
 	defer context.AfterFunc(ctx, s.poke)()
-	timer := time.AfterFunc(keepAliveGap, s.poke)
+	timer := time.NewTimer(keepAliveGap)
 	defer timer.Stop()
-	for s.sendNews(); !s.ended(); s.sendNews() {
+	for s.sendNews(); !s.ended(); {
 		if c.Resumable {
 			timer.Reset(s.keepAlive())
 		}
 		s.mu.Unlock()
+		called := true
 		select {
 		case <-s.wake:
 		case <-c.generation.Ready(): // the writers' line was full
+		case <-timer.C:
+			called = false // tokens that wait in line must not pass the throttle
 		}
 		s.mu.Lock()
 		s.broken = s.broken || ctx.Err() != nil || s.conn.writeBacklog() != nil
+		if called || s.silence() >= keepAliveGap {
+			s.sendNews()
+		}
 	}
 	switch {
 	case s.broken:
@@ -108,13 +114,14 @@ func (s *eventStream) sendNews() {
 }
 
 // trySendNews never blocks. It leaves what it cannot do to the request's goroutine.
-func (s *eventStream) trySendNews() {
+func (s *eventStream) trySendNews(t *throttle) {
 	if !s.mu.TryLock() {
 		s.poke()
 		return
 	}
 	defer s.mu.Unlock()
 	if len(s.conn.backlog) == 0 {
+		t.sample(s.conn)
 		s.conn.eager = true
 		s.sendNews()
 		s.conn.eager = false
@@ -141,9 +148,11 @@ func (s *eventStream) addToken(token model.Token, text []byte) {
 	}
 }
 
+func (s *eventStream) silence() time.Duration { return time.Since(s.began) - s.sentAt }
+
 // keepAlive sends a comment if one is due, and returns the time until the next could be.
 func (s *eventStream) keepAlive() time.Duration {
-	if silent := time.Since(s.began) - s.sentAt; silent < keepAliveGap {
+	if silent := s.silence(); silent < keepAliveGap {
 		return keepAliveGap - silent
 	}
 	// With a blank line after it, the Python SDK would take it for an event with the last id and no data.

@@ -22,28 +22,35 @@ type writers struct {
 	extra atomic.Int32
 	most  int32
 	stop  func()
-	// cpuWait is a time.Duration. A writer waits that long to start a lap, however short the line is.
-	cpuWait atomic.Int64
+
+	throttle *throttle
+	// otherWait is a time.Duration: what a token waits for the CPU or in the network, however short the line is.
+	otherWait atomic.Int64
 }
 
 // startWriters tells noteWait how long streams wait in line.
 func startWriters(noteWait func(time.Duration)) *writers {
 	ctx, stop := context.WithCancel(context.Background())
-	w := &writers{line: make(chan *eventStream, maxConnections), most: int32(runtime.GOMAXPROCS(0) - 1), stop: stop}
+	w := &writers{line: make(chan *eventStream, maxConnections), most: int32(runtime.GOMAXPROCS(0) - 1), stop: stop, throttle: newThrottle()}
 	go func() {
-		lap := lap{report: func(wait time.Duration) { noteWait(max(wait, time.Duration(w.cpuWait.Load()))) }}
+		lap := lap{report: func(wait time.Duration) { noteWait(max(wait, time.Duration(w.otherWait.Load()))) }}
 		for {
 			select {
 			case s := <-w.line:
 				w.recruit()
 				lap.advance(len(w.line) / int(w.extra.Load()+1))
-				s.trySendNews()
+				w.serve(s)
 			case <-ctx.Done():
 				return
 			}
 		}
 	}()
 	return w
+}
+
+func (w *writers) serve(s *eventStream) {
+	w.throttle.await(len(w.line))
+	s.trySendNews(w.throttle)
 }
 
 // recruit starts another writer if the line is long.
@@ -59,7 +66,7 @@ func (w *writers) help() {
 	for len(w.line) > streamsPerWriter/2 {
 		select {
 		case s := <-w.line:
-			s.trySendNews()
+			w.serve(s)
 		default:
 		}
 	}

@@ -66,3 +66,14 @@ func OutOfOrder(fd uintptr) int {
 func SetMinRetransmit(fd uintptr, least time.Duration) {
 	_ = unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_RTO_MIN_US, int(least.Microseconds()))
 }
+
+// Delivered reports what the network has done to a socket's writes. It returns false if they say
+// nothing of the network, because the peer has stopped reading or has been silent for a second.
+func Delivered(fd uintptr) (Delivery, bool) {
+	info, err := unix.GetsockoptTCPInfo(int(fd), unix.IPPROTO_TCP, unix.TCP_INFO)
+	if err != nil || info.Snd_wnd < info.Notsent_bytes || info.Unacked > 0 && info.Last_ack_recv > 1000 {
+		return Delivery{}, false
+	}
+	const open = 0 // TCP_CA_Open, the state with no sign of congestion
+	return Delivery{Resent: info.Total_retrans, Held: info.Notsent_bytes > 0 || info.Ca_state != open}, true
+}

@@ -27,3 +27,6 @@ func OutOfOrder(uintptr) int { return 0 }
 
 // SetMinRetransmit works only on Linux.
 func SetMinRetransmit(uintptr, time.Duration) {}
+
+// Delivered is known only on Linux.
+func Delivered(uintptr) (Delivery, bool) { return Delivery{}, false }
