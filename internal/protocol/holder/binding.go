@@ -231,6 +231,9 @@ func (h *Holder) owes(b *binding) bool {
 // takeYield gives a binding up if it would otherwise wait for inputs that cannot come.
 func (h *Holder) takeYield(b *binding, m *wire.Yield, now clock.Time) {
 	b.yielding = true
+	if h.overdue(now) {
+		b.sourceFrom = 0 // rebuilding the source is quicker than waiting for an engine that may never return
+	}
 	if m.CutOff && (b.replaying() || b.loadsInherited()) {
 		h.giveUp(b, wire.CutOff, now)
 		return

@@ -139,6 +139,11 @@ func (h *Holder) watchEngine(now clock.Time) {
 	}
 }
 
+// overdue reports whether the engine's call has lasted much longer than it should.
+func (h *Holder) overdue(now clock.Time) bool {
+	return h.running && now-h.job.startedAt > wire.LongCall+h.job.expected
+}
+
 // announce tells the owners of the job's bindings that their call runs or has returned, unless they know.
 func (h *Holder) announce(running bool) {
 	job, size := &h.job, 0
