@@ -26,6 +26,7 @@ type sighting struct {
 	key      string
 	revision int64
 	stood    stopwatch
+	nextTick clock.Time
 }
 
 // Claim implements [directory.Directory]. The first claim in a new directory takes one lease.
@@ -52,6 +53,9 @@ func (d *Directory) Claim(ctx context.Context, record directory.Record) (directo
 }
 
 func (d *Directory) tryClaim(ctx context.Context, record directory.Record) (*lease, error) {
+	if err := d.glance(ctx, record.Name); err != nil {
+		return nil, err
+	}
 	era, err := d.enterOpen(ctx)
 	if err != nil {
 		return nil, err
@@ -81,6 +85,23 @@ func (d *Directory) tryClaim(ctx context.Context, record directory.Record) (*lea
 	}
 	record.Epoch.Number = uint64(created)
 	return d.startLease(ctx, era, record, token, sent), nil
+}
+
+// glance answers with one read if a name that was held a moment ago still is. Whoever waits for a name
+// asks often, and a write each time would cost every member a flush.
+func (d *Directory) glance(ctx context.Context, name string) error {
+	d.mu.Lock()
+	seen := d.waiting[name]
+	recent := seen != nil && clock.Now() < seen.nextTick
+	d.mu.Unlock()
+	if !recent {
+		return nil
+	}
+	reply, err := d.pool.txn(ctx, txn.If().Then(txn.Get(seen.key)))
+	if err == nil && txn.One(reply, 0) != nil {
+		return directory.ErrHeld
+	}
+	return err
 }
 
 // lookFirst keeps a client from sending a claim for a name that it knows to be held. A late try of
@@ -129,10 +150,12 @@ func (d *Directory) outwait(ctx context.Context, era *era, beat *mvccpb.KeyValue
 		seen = &sighting{key: key, revision: beat.ModRevision}
 		d.waiting[name] = seen
 	}
-	expired := seen.stood.tick(asked, clock.Now()) >= lease
+	now := clock.Now()
+	left := lease - seen.stood.tick(asked, now)
+	seen.nextTick = now + min(left, pulseInterval)
 	d.mu.Unlock()
 
-	if !expired {
+	if left > 0 {
 		return directory.ErrHeld
 	}
 	if _, err := d.write(ctx, era, d.reap(key, beat.ModRevision)); err != nil {

@@ -2,6 +2,7 @@ package etcd_test
 
 import (
 	"context"
+	"errors"
 	"sync/atomic"
 	"syscall"
 	"testing"
@@ -9,6 +10,7 @@ import (
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/credentials/insecure"
 
 	"fernhollow.example/baton/directory"
 	"fernhollow.example/baton/directory/etcd"
@@ -35,6 +37,35 @@ func TestNobodyHangsUpOnASlowMember(t *testing.T) {
 	}
 	if made := newcomer.accepted.Load(); made > 2 {
 		t.Errorf("the newcomer made %d connections, and needs one to claim and one to renew", made)
+	}
+}
+
+func TestWaitingForANameSeldomWrites(t *testing.T) {
+	t.Parallel()
+	b := newBed(t, 1)
+	held, waiter := b.claim(b.open(etcd.Config{}), "a"), b.open(etcd.Config{})
+	conn, err := grpc.NewClient(b.members[0].ClientAddress, grpc.WithTransportCredentials(insecure.NewCredentials()), grpc.WithNoProxy())
+	b.must(err)
+	defer conn.Close()
+	entries := func() uint64 {
+		status, err := pb.NewMaintenanceClient(conn).Status(t.Context(), &pb.StatusRequest{})
+		b.must(err)
+		return status.RaftIndex
+	}
+
+	began, before := time.Now(), entries()
+	for range 200 {
+		if _, err := waiter.Claim(t.Context(), held.Record()); !errors.Is(err, directory.ErrHeld) {
+			t.Fatalf("claim of a held name: %v", err)
+		}
+	}
+	// The holder, the reaper and the waiter each write every 400 ms.
+	if written := entries() - before; float64(written) > 10+10*time.Since(began).Seconds() {
+		t.Errorf("200 tries in %v added %d entries to Raft's log", time.Since(began), written)
+	}
+	b.must(held.Release(t.Context()))
+	if _, err := waiter.Claim(t.Context(), held.Record()); err != nil {
+		t.Errorf("the first try after the release: %v", err)
 	}
 }
 
