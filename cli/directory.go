@@ -14,10 +14,6 @@ import (
 	"fernhollow.example/baton/internal/runtime/tuning"
 )
 
-// etcd passes each message through several goroutines, and Go wakes a spare thread at each pass.
-// It applies writes on one, so more would not carry more holders.
-var memberRuntime = tuning.Settings{Threads: 2}
-
 type directoryCommand struct {
 	Name       string            `default:"directory/0" help:"This member's name in --peers."`
 	DataDir    string            `default:"baton-directory" type:"path" help:"Where this member keeps its data. Each lease renewal waits for this disk, so give it a fast one. A member that loses it catches up from the others."`
@@ -48,7 +44,7 @@ func (c *directoryCommand) Validate() error {
 }
 
 func (c *directoryCommand) Run(ctx context.Context) error {
-	memberRuntime.Apply()
+	tuning.Member.Apply()
 	// A member calls only other members, and also those that --peers leaves out.
 	if err := errors.Join(os.Setenv("NO_PROXY", "*"), os.Setenv("no_proxy", "*")); err != nil {
 		return err

@@ -54,7 +54,8 @@ func (r *rhythm) wait(ctx context.Context, until clock.Time) bool {
 	}
 	// An alarm lets the runtime's monitor thread sleep on until the next Go timer. This one makes sure
 	// that there is such a timer, so that a goroutine that spins is interrupted while the lease lasts.
-	defer time.AfterFunc(until-clock.Now()+r.interval, func() {}).Stop()
+	// It falls between two renewals, since a monitor that finds the process at work stays up to watch it.
+	defer time.AfterFunc(until-clock.Now()+r.interval*3/2, func() {}).Stop()
 	r.alarm.Set(until)
 	return r.alarm.Wait() && ctx.Err() == nil
 }

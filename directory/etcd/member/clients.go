@@ -162,7 +162,7 @@ func (s *server) commit(ctx context.Context, request *pb.TxnRequest) (*pb.TxnRes
 
 // acceptClients runs until the client port is closed.
 func (m *Member) acceptClients(ctx context.Context) {
-	listener := netutil.LimitListener(m.clients, maxClients)
+	listener := netutil.LimitListener(rawListener{m.clients}, maxClients)
 	if m.cfg.TLS != nil {
 		config := m.cfg.TLS.Clone()
 		config.NextProtos = append(config.NextProtos, grpcProtocol) // gRPC insists
@@ -213,6 +213,17 @@ func (m *Member) take(ctx context.Context, conn net.Conn) bool {
 	case <-front.open.Done():
 		return false
 	}
+}
+
+// rawListener gives connections that do not wake the runtime's monitor thread. See [dial.Raw].
+type rawListener struct{ net.Listener }
+
+func (l rawListener) Accept() (net.Conn, error) {
+	conn, err := l.Listener.Accept()
+	if err != nil {
+		return nil, err
+	}
+	return dial.Raw(conn), nil
 }
 
 // peeked is a connection with its first bytes put back.

@@ -21,8 +21,9 @@ type Times struct {
 func Read() Times {
 	var usage unix.Rusage
 	_ = unix.Getrusage(unix.RUSAGE_SELF, &usage) // it cannot fail
-	times := readRunQueue()
-	times.Ran = time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
+	ran := time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
+	times := readRunQueue(ran)
+	times.Ran = ran
 	return times
 }
 

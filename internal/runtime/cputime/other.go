@@ -4,7 +4,7 @@ package cputime
 
 import "time"
 
-func readRunQueue() Times { return Times{} }
+func readRunQueue(time.Duration) Times { return Times{} }
 
 // Idle is known only on Linux.
 func Idle() time.Duration { return 0 }

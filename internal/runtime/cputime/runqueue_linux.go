@@ -12,8 +12,10 @@ import (
 )
 
 const (
-	// listEvery is how often new threads are looked for.
+	// New threads are looked for every listEvery, if the process has run for listAfter since.
+	// An idle one starts none, and looking would be much of what it costs.
 	listEvery = time.Second
+	listAfter = 20 * time.Millisecond
 	// Readings within readEvery are shared, for a process that has many stages and many threads.
 	readEvery = 10 * time.Millisecond
 )
@@ -23,6 +25,7 @@ var runQueue = struct {
 	sync.Mutex
 	threads          map[string]*thread
 	listedAt, readAt time.Time
+	ranAtListing     time.Duration
 	total            Times
 }{threads: map[string]*thread{}}
 
@@ -31,15 +34,15 @@ type thread struct {
 	total, since Times // at the last reading, and since the one before
 }
 
-func readRunQueue() Times {
+func readRunQueue(ran time.Duration) Times {
 	q := &runQueue
 	q.Lock()
 	defer q.Unlock()
 	if time.Since(q.readAt) < readEvery {
 		return q.total
 	}
-	if time.Since(q.listedAt) > listEvery {
-		q.listedAt = time.Now()
+	if time.Since(q.listedAt) > listEvery && (ran-q.ranAtListing > listAfter || len(q.threads) == 0) {
+		q.listedAt, q.ranAtListing = time.Now(), ran
 		openNewThreads(q.threads)
 	}
 	var busiest time.Duration

@@ -81,8 +81,16 @@ func (f *File) watchDisk(ctx context.Context) {
 		case <-ctx.Done():
 			return
 		}
-		if disk := f.lookAtDisk(); disk.own > f.Limit() {
+		disk := f.lookAtDisk()
+		if disk.own > f.Limit() {
 			f.do(func(clock.Time) {})
+		}
+		if disk.own == 0 && disk.free > 2*disk.reserve() {
+			// An empty file has nothing to give back, and a write looks for itself.
+			select {
+			case <-f.written:
+			case <-ctx.Done():
+			}
 		}
 	}
 }

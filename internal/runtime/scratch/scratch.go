@@ -24,6 +24,7 @@ type File struct {
 	do            func(event func(now clock.Time)) bool
 	limit         atomic.Int64
 	reads, writes lane
+	written       chan struct{} // gets a value after a write
 }
 
 // lane is jobs that one goroutine does in order. The store bounds how many there are.
@@ -57,6 +58,7 @@ func Create(dir string) (*File, error) {
 
 func newFile(file *os.File, measure func(*os.File) (usage, error)) *File {
 	f := &File{file: file, measure: measure, reads: lane{wake: make(chan struct{}, 1)}, writes: lane{wake: make(chan struct{}, 1)}}
+	f.written = make(chan struct{}, 1)
 	f.limit.Store(math.MaxInt64)
 	f.lookAtDisk()
 	return f
@@ -97,6 +99,10 @@ func (f *File) Write(transfers []store.Transfer, done func(now clock.Time)) {
 				_, t.Err = f.file.WriteAt(t.Bytes, t.Offset)
 			}
 			f.writes.count(len(t.Bytes))
+		}
+		select {
+		case f.written <- struct{}{}:
+		default:
 		}
 		f.do(done)
 	})

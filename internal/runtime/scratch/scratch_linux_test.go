@@ -3,7 +3,10 @@ package scratch
 import (
 	"errors"
 	"os"
+	"sync/atomic"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"fernhollow.example/baton/internal/protocol/store"
 	"fernhollow.example/baton/internal/runtime/clock"
@@ -53,6 +56,36 @@ func TestTheFileLeavesRoomOnItsDisk(t *testing.T) {
 	if refused := write(f, 8); refused != 3 {
 		t.Errorf("%d of 8 MiB were refused, want 3", refused)
 	}
+}
+
+func TestOnlyAFileThatTakesSpaceWatchesItsDisk(t *testing.T) {
+	file, err := os.CreateTemp(t.TempDir(), "")
+	if err != nil {
+		t.Fatal(err)
+	}
+	synctest.Test(t, func(t *testing.T) {
+		var looks, others, own, wakes atomic.Int64
+		f := newFile(file, func(*os.File) (usage, error) {
+			looks.Add(1)
+			return usage{size: 10 * mebibyte, free: 10*mebibyte - others.Load() - own.Load(), own: own.Load()}, nil
+		})
+		defer f.Close()
+		f.Run(t.Context(), func(func(clock.Time)) bool { return wakes.Add(1) > 0 })
+		time.Sleep(time.Minute)
+		if looks.Load() > 2 {
+			t.Errorf("an empty file looked at its disk %d times", looks.Load())
+		}
+
+		own.Store(mebibyte)
+		f.Write([]store.Transfer{{Bytes: []byte{1}}}, nil)
+		time.Sleep(time.Minute)
+		others.Store(9 * mebibyte)
+		before := wakes.Load()
+		time.Sleep(2 * lookEvery)
+		if f.Limit() != 0 || wakes.Load() == before {
+			t.Errorf("on a full disk the limit is %d, and the store was woken %d times", f.Limit(), wakes.Load()-before)
+		}
+	})
 }
 
 func TestDiscardedSpaceIsFreed(t *testing.T) {

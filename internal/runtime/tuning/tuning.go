@@ -6,6 +6,7 @@ import (
 	"runtime"
 	"runtime/debug"
 	"runtime/metrics"
+	"time"
 )
 
 // Settings are for one kind of process. Zero keeps Go's default.
@@ -14,6 +15,9 @@ type Settings struct {
 	GCPercent int
 	// MinGarbage raises GCPercent for a small heap, so that it may grow by this many bytes between collections.
 	MinGarbage int64
+	// TimerSlack is how late Go's timers may be. While any thread works, Go's monitor thread looks at
+	// it every 20 µs plus the slack, which in a process that wakes often and briefly is much of its CPU.
+	TimerSlack time.Duration
 }
 
 // Stage is for a stage, which computes on one core. With a second thread, Go wakes it for every
@@ -22,10 +26,18 @@ type Settings struct {
 // collection also scans every link's stack, which a newcomer would do for every few prompts.
 var Stage = Settings{Threads: 1, GCPercent: 10, MinGarbage: 12 << 20}
 
+// Member is for a member of the directory. etcd passes each message through several goroutines, and
+// Go wakes a spare thread at each pass. It applies writes on one, so more would not carry more holders.
+// The slack is a tenth of Raft's tick, which is its shortest timer.
+var Member = Settings{Threads: 2, TimerSlack: 5 * time.Millisecond}
+
 // Apply leaves alone what the environment sets.
 func (s Settings) Apply() {
 	if s.Threads > 0 && os.Getenv("GOMAXPROCS") == "" {
 		runtime.GOMAXPROCS(s.Threads)
+	}
+	if s.TimerSlack > 0 {
+		_ = setTimerSlack(s.TimerSlack) // without it, the process only wakes more often
 	}
 	if s.GCPercent > 0 && os.Getenv("GOGC") == "" {
 		s.applyGCPercent()

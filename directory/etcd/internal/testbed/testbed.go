@@ -19,6 +19,7 @@ import (
 
 	"fernhollow.example/baton/directory/etcd"
 	"fernhollow.example/baton/directory/etcd/member"
+	"fernhollow.example/baton/internal/runtime/tuning"
 	"fernhollow.example/baton/key"
 )
 
@@ -45,6 +46,7 @@ type settings struct {
 }
 
 func runMember(text string) error {
+	tuning.Member.Apply()
 	var s settings
 	if err := json.Unmarshal([]byte(text), &s); err != nil {
 		return err
