@@ -69,18 +69,18 @@ The guess that batches which miss their second are the waste was wrong: they do 
 
 That still left renewals behind other work. Go runs whatever is ready in turn, so each of Raft's steps waited for every handshake and listing that had arrived.
 
-A member now has a gate. Handshakes of gRPC's clients and all transactions wait in lines, and the head of a line starts only when a thread has run out of work and polls the network. Watches' events do not pass the gate, but the claims that cause them do. At most four calls are under way, which bounds what is ahead of a renewal in Raft's log; an election frees their places. The reaper and the watchers' probes have a line of their own, or a flood would delay expiry and make every gateway list again.
+A member now has a gate. Handshakes of gRPC's clients, claims and listings wait in lines, and the head of a line starts only when a thread has run out of work and polls the network. Watches' events do not pass the gate, but the claims that cause them do. At most four calls are under way, which bounds what is ahead of a renewal in Raft's log; an election frees their places. The reaper and the watchers' probes go round the gate, or a flood would delay expiry and make every gateway list again. They are small, and each watcher sends one every 400 ms. At first they had a line of their own, and a dead holder's name was then seen freed up to 5.2 s late in 18 runs, with no more lease left to the others.
 
 A limit on calls alone would leave out handshakes and the encoding of replies. A port or process of their own for renewals would still share Raft with the rest. Neither was built.
 
-`TestAFloodHoldsUpNoRenewal` lets three members run for a fifth of the time, under 400 clients that keep connecting to watch or claim. On two and on four shared cores:
+`TestAFloodHoldsUpNoRenewal` lets three members run for a fifth of the time, under 400 clients that keep connecting to watch or claim. On shared cores, two in most runs:
 
-| | Before, 2 runs | After, 4 runs |
+| | Before, 2 runs | After, 8 runs |
 | --- | --- | --- |
-| Least lease left | None, in two runs with the flood in the holders' process | 0.38 to 1.19 s |
-| A watcher sees a dead holder's name freed | Not in 20 s | 0.35 to 0.72 s after its lease |
+| Least lease left | None, in two runs with the flood in the holders' process | 0.95 to 1.24 s |
+| A watcher sees a dead holder's name freed | Not in 20 s | 0.38 to 1.12 s after its lease |
 
-In the last row of the table above, run again once each, all 2,000 were without a lease for 9 s before, and had one after 12 s. With the gate, the count fell to the number of newcomers in 3 s, and to none in 13 s. The price is in claims: at 5,000 holders with a killed leader, claim to watcher went from 14 to 26 ms at the median and from 235 to 524 ms at p99, and the first claims of all took 12.8 s, not 8.7.
+In the last row of the table above, run again once each while probes still had their line, all 2,000 were without a lease for 9 s before, and had one after 12 s. With the gate, the count fell to the number of newcomers in 3 s, and to none in 13 s. The price is in claims: at 5,000 holders with a killed leader, claim to watcher went from 14 to 26 ms at the median and from 235 to 524 ms at p99, and the first claims of all took 12.8 s, not 8.7.
 
 ## Figures of the first release
 

@@ -120,7 +120,7 @@ func (s *server) beginQuiet(ctx context.Context) bool {
 // keeps calls from a server that has been removed from the directory, since etcd would panic.
 func (m *Member) interceptor(s *server) grpc.UnaryServerInterceptor {
 	return func(ctx context.Context, request any, _ *grpc.UnaryServerInfo, next grpc.UnaryHandler) (any, error) {
-		if _, isTxn := request.(*pb.TxnRequest); isTxn {
+		if _, isTxn := request.(*pb.TxnRequest); isTxn && !relay.IsCheck(ctx) {
 			done, err := m.gate.beforeCall(ctx, s)
 			if err != nil {
 				return nil, status.FromContextError(err).Err()

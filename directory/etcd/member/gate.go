@@ -6,21 +6,20 @@ import (
 	"slices"
 	"sync"
 
-	"fernhollow.example/baton/directory/etcd/internal/relay"
 	"fernhollow.example/baton/internal/runtime/clock"
 )
 
 // maxCalls is how many claims and listings of one member can be ahead of a renewal.
 const maxCalls = 4
 
-// gate puts renewals before all else that clients ask for.
+// gate puts renewals before connections, claims and listings.
 //
 // Go has no priorities, so a thousand handshakes or listings would each take a turn before every
 // step of Raft. The gate lets them start one at a time, and only when a thread has nothing else to
 // do. Renewals do not pass it. What waits costs no CPU, and leaves its line when its client gives up.
 type gate struct {
 	// Each kind of work has a line, so that a crowd of one kind holds up no other.
-	handshakes, calls, checks line
+	handshakes, calls line
 
 	mu    sync.Mutex
 	alarm *clock.Alarm
@@ -33,7 +32,7 @@ func (l line) leave() { <-l }
 
 func newGate() (*gate, error) {
 	alarm, err := clock.NewAlarm()
-	return &gate{handshakes: make(line, 1), calls: make(line, maxCalls), checks: make(line, 1), alarm: alarm}, err
+	return &gate{handshakes: make(line, 1), calls: make(line, maxCalls), alarm: alarm}, err
 }
 
 func (g *gate) close() error {
@@ -56,29 +55,21 @@ func (g *gate) enter(ctx context.Context, l line) error {
 	return nil
 }
 
-// pass is enter for work that keeps no place.
-func (g *gate) pass(ctx context.Context, l line) error {
-	if err := g.enter(ctx, l); err != nil {
-		return err
-	}
-	l.leave()
-	return nil
-}
-
 // beforeHandshake holds up the handshakes of gRPC's clients. A holder's own offers no protocol, and
 // the reaper's offers one more.
 func (g *gate) beforeHandshake(hello *tls.ClientHelloInfo) error {
 	if !slices.Equal(hello.SupportedProtos, []string{grpcProtocol}) {
 		return nil
 	}
-	return g.pass(hello.Context(), g.handshakes)
+	if err := g.enter(hello.Context(), g.handshakes); err != nil {
+		return err
+	}
+	g.handshakes.leave() // the rest of it waits for the client
+	return nil
 }
 
 // beforeCall holds up a transaction, and returns what to call after it.
 func (g *gate) beforeCall(ctx context.Context, s *server) (done func(), err error) {
-	if relay.IsCheck(ctx) {
-		return func() {}, g.pass(ctx, g.checks)
-	}
 	if err := g.enter(ctx, g.calls); err != nil {
 		return nil, err
 	}

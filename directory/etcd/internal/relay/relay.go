@@ -50,7 +50,7 @@ func Offer() metadata.MD { return metadata.Pairs(offerHeader, version) }
 func Offered(header metadata.MD) bool { return slices.Contains(header.Get(offerHeader), version) }
 
 // AsCheck marks the gRPC calls made under a context as small, regular and of no use if late. A member
-// takes them after renewals, but does not queue them behind claims and listings.
+// does not queue them behind claims and listings.
 func AsCheck(ctx context.Context) context.Context {
 	return metadata.AppendToOutgoingContext(ctx, checkHeader, "1")
 }
