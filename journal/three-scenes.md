@@ -46,7 +46,16 @@ First tokens waited 7 and 8 s at an engine with calls of 1.2 s, which was never 
 | If a peer's fixed cost is scaled up with the positions | 3.6 |
 | If a prompt's move is priced at the slow holder's speed | 4.7 |
 
+## Runs of all scenes
+
+Both had seed 4303, an upgrade from the release, and 8 cores.
+
+| Commit | Scenes at once | Result |
+| --- | --- | --- |
+| 1d9bf40 | 5, beside a simulation | 27 of 29 promises held. `smooth` waited as above, and `long` as below |
+| 7402070 | 4 | All 29 held, over 15,057 requests and 403 faults. The longest wait was 3.1 s |
+
 ## What is open
 
-- A move to the standby leaves a long generation with no copy for up to a rebuild's time. In one run of `long` with too few cores, a replica was judged slow, and a kill came 1.5 s after the move. The stream waited 6.6 s.
+- A move to the standby leaves a long generation with no copy for up to a rebuild's time. In one run of `long` with too few cores, a replica was judged slow, and a kill came 1.5 s after the move. The stream waited 6.6 s, and with a second kill its first token was 13 s late.
 - An engine whose calls jump from 15 to 400 ms can keep its work for long. A simulated prompt of 500 positions took 7.7 s there.
