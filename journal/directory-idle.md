@@ -54,7 +54,7 @@ Under churn, stages were killed and restarted 2.5 times a second, which is five 
 | 1,000 | Yes | Before | 0.81 | 0.14 | 1.04 | 1.99 |
 | 1,000 | Yes | After | 0.47 | 0.13 | 0.65 | 1.25 |
 
-So the goal is met on one machine when that is calm, and is not shown on 20, where the old program took 0.6. The members' load still follows processes, at 0.26 cores for every 1,000 where it was 0.50.
+Three later readings, side by side at a load average of about 24, gave 0.30 to 0.32 against 0.48 to 0.51 before. So idle CPU fell by about a third, and the goal is still missed: at that ratio, the 0.6 of 20 machines would be about 0.4, which was not measured. The members' load still follows processes, at 0.26 cores for every 1,000 where it was 0.50.
 
 | Not taken | Why |
 | --- | --- |
