@@ -50,7 +50,6 @@ func connectionOf(ctx context.Context) *connection { return ctx.Value(connection
 func newConnection(conn *connlimit.Conn, all *connections, turns turns) *connection {
 	c := &connection{Conn: conn, all: all, turns: turns}
 	if socket, ok := conn.Conn.(*net.TCPConn); ok {
-		_ = socket.SetWriteBuffer(sendBufferBytes) // only a saving
 		c.socket, _ = socket.SyscallConn()
 		c.host = socket.RemoteAddr().(*net.TCPAddr).AddrPort().Addr()
 	}

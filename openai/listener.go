@@ -20,8 +20,6 @@ const (
 	drainStallLimit = 10 * time.Second
 	// firstRequestInDrain is how long a shutdown waits for a new connection's request.
 	firstRequestInDrain = 100 * time.Millisecond
-	// sendBufferBytes keeps the kernel from growing megabytes of buffer for each slow reader.
-	sendBufferBytes = 64 << 10
 )
 
 // connections bounds how many clients are connected, and how long each may block a write.

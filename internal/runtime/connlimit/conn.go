@@ -9,6 +9,9 @@ import (
 	"time"
 )
 
+// sendBufferBytes keeps the kernel from growing megabytes of buffer for each slow reader.
+const sendBufferBytes = 64 << 10
+
 const refusalBody = `{"error":{"message":"overloaded: the server has no room for this connection",` +
 	`"type":"rate_limit_error","param":null,"code":"overloaded"}}` + "\n"
 
@@ -34,6 +37,7 @@ type Conn struct {
 func newConn(raw net.Conn, limiter *Limiter) *Conn {
 	c := &Conn{Conn: raw, limiter: limiter}
 	if socket, ok := raw.(*net.TCPConn); ok {
+		_ = socket.SetWriteBuffer(sendBufferBytes) // only a saving
 		c.socket, _ = socket.SyscallConn()
 	}
 	return c

@@ -7,6 +7,7 @@ import (
 	"net"
 	"net/http"
 	"runtime"
+	"syscall"
 	"testing"
 	"time"
 )
@@ -90,5 +91,19 @@ func TestTheGraceIncludesTheTimeInTheQueue(t *testing.T) {
 	time.Sleep(grace)
 	if left := time.Until(r.accept().graceEnd); left > readTime {
 		t.Errorf("it has %v left", left)
+	}
+}
+
+func TestASlowReaderHoldsLittleOfTheKernelsMemory(t *testing.T) {
+	r := newRig(t, 1)
+	r.dial()
+	conn := r.accept()
+	_ = conn.SetWriteDeadline(time.Now().Add(100 * time.Millisecond))
+	_, _ = conn.Write(make([]byte, 16<<20)) // until the deadline, so that the kernel may grow the buffer
+	var size int
+	var err error
+	conn.control(func(fd int) { size, err = syscall.GetsockoptInt(fd, syscall.SOL_SOCKET, syscall.SO_SNDBUF) })
+	if err != nil || size > 256<<10 {
+		t.Errorf("the send buffer has %d bytes: %v", size, err)
 	}
 }
