@@ -35,15 +35,24 @@ type probes struct {
 // Trusted reports whether most machines answer in time, so that a suspect is probably at fault.
 func (d *Detector) Trusted() bool { return 2*d.probes.troubled <= d.probes.asked && d.probes.answered }
 
-// stretch returns a timeout for evidence against a holder. It grows with the cube of the share of other
-// machines that are troubled: a few that fail together cost little, and half of them make it four times as long.
+// stretch returns a timeout for evidence against a holder.
 func (d *Detector) stretch(h *Holder, timeout time.Duration) time.Duration {
+	return stretched(timeout, d.doubt(h))
+}
+
+func stretched(timeout time.Duration, doubt float64) time.Duration {
+	return timeout + time.Duration(doubt*float64(max(maxTimeout-timeout, 0)))
+}
+
+// doubt is the cube of the share of other machines that are troubled: a few that fail together cost
+// little, and half of them make a timeout four times as long.
+func (d *Detector) doubt(h *Holder) float64 {
 	others := d.probes.troubled
 	if h.domain.troubled {
 		others--
 	}
 	share := float64(others) / float64(max(d.probes.asked, 1))
-	return timeout + time.Duration(share*share*share*float64(max(maxTimeout-timeout, 0)))
+	return share * share * share
 }
 
 // probe polls one holder on each of some machines, unless it has just done so.

@@ -3,6 +3,10 @@ package health
 import (
 	"testing"
 	"time"
+
+	"fernhollow.example/baton/internal/protocol/link"
+	"fernhollow.example/baton/internal/protocol/wire"
+	"fernhollow.example/baton/internal/runtime/clock"
 )
 
 func TestTimeoutGrowsWithTheShareOfTroubledMachines(t *testing.T) {
@@ -22,5 +26,36 @@ func TestTimeoutGrowsWithTheShareOfTroubledMachines(t *testing.T) {
 		if got := d.stretch(holders[0], 120*time.Millisecond).Round(time.Millisecond); got != test.want || d.Trusted() != test.trusted {
 			t.Errorf("%s: the timeout is %v, and the gateway trusts itself: %v", name, got, d.Trusted())
 		}
+	}
+}
+
+// silentLink has been awaited since a time, and is still connecting, which doubles its timeout.
+type silentLink struct {
+	quietLink
+	since clock.Time
+}
+
+func (l silentLink) Silence(now clock.Time) time.Duration { return now - l.since }
+func (silentLink) Session() *link.Session                 { return new(link.Session) }
+
+func TestLaterTroubleDoesNotExcuseASilentMachine(t *testing.T) {
+	const start = time.Hour
+	d, holders := newFleet()
+	d.links = new(link.Table)
+	first, neighbour := holders[0], holders[1]
+	for _, h := range holders[:2] {
+		h.Link, h.suspect = silentLink{since: start}, true
+	}
+	d.troubleMachines(1)
+	if d.timedOut(first, start+100*time.Millisecond) {
+		t.Fatal("it lost its work within a permit")
+	}
+	d.troubleMachines(machineCount)
+	if later := start + 250*time.Millisecond; !d.timedOut(first, later) || !d.timedOut(neighbour, later) {
+		t.Error("the machine kept its work, though the others had answered while it was silent")
+	}
+	d.Heard(holders[2], new(wire.Report), start+time.Second)
+	if d.timedOut(first, start+time.Second) {
+		t.Error("the gateway did not doubt itself again once the machine had answered")
 	}
 }

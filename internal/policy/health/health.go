@@ -85,6 +85,7 @@ type domain struct {
 	// asked and troubled are its part in the latest round of probes.
 	asked, troubled bool
 	troubledUntil   clock.Time
+	leastDoubt      float64    // since it was last heard
 	queuedAt        clock.Time // since when its reports have been gathered to see whether it is starved, or 0
 	lost            bool       // see probation.go
 	probationUntil  clock.Time
@@ -160,7 +161,7 @@ func (d *Detector) Set(holders []*Holder) {
 			place = strconv.Itoa(h.Replica)
 		}
 		if d.byPlace[place] == nil {
-			d.byPlace[place] = cmp.Or(before[place], &domain{})
+			d.byPlace[place] = cmp.Or(before[place], &domain{leastDoubt: 1})
 			d.byPlace[place].holders = nil
 			d.domains = append(d.domains, d.byPlace[place])
 		}
@@ -181,7 +182,7 @@ func (d *Detector) Heard(h *Holder, report *wire.Report, now clock.Time) {
 	}
 	h.Report = *report
 	d.noteTrouble(h, now)
-	h.HeardAt, h.domain.heardAt = now, now
+	h.HeardAt, h.domain.heardAt, h.domain.leastDoubt = now, now, 1
 	h.Leaving, h.silence = h.Leaving || report.Draining, silence{}
 	d.noteLinks(h, now)
 	d.judgeSpeed(h, now)

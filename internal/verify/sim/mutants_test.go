@@ -118,7 +118,7 @@ var policyMutants = []struct {
 	patches    []patch
 }{
 	{"self-doubt", "TestGatewayThatHearsFewMachinesDoubtsItself", []patch{
-		{"policy/health/doubt.go", "share*share*share*", "0*share*"},
+		{"policy/health/doubt.go", "share * share * share", "0 * share"},
 	}},
 	{"slow verdict", "TestStarvedMachineLosesItsWork", []patch{
 		{"policy/health/health.go", "d.judgeSpeed(h, now)", ""},
