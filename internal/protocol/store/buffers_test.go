@@ -1,6 +1,7 @@
 package store
 
 import (
+	"bytes"
 	"runtime"
 	"testing"
 )
@@ -25,14 +26,18 @@ func TestABurstOfBuffersIsUsedAgain(t *testing.T) {
 	}
 }
 
-func TestFreeBuffersKeepNoMemory(t *testing.T) {
-	const size = 128 << 10
+func TestFewFreeBuffersOutliveACollection(t *testing.T) {
+	const size, count = 128 << 10, 64
 	var free buffers
-	buffer := free.take(size)
-	buffer[0] = 1
-	free.giveBack(buffer)
+	for range count {
+		free.giveBack(bytes.Repeat([]byte{1}, size))
+	}
 	runtime.GC()
-	if got := free.take(size); len(got) != size || got[0] != 0 || len(free) != 0 {
-		t.Error("a free buffer has outlived a collection")
+	kept := 0
+	for range count {
+		kept += size * int(free.take(size)[0])
+	}
+	if kept != maxFreeBytes {
+		t.Errorf("%d bytes have outlived a collection, want %d", kept, maxFreeBytes)
 	}
 }
