@@ -96,6 +96,10 @@ func (h *Holder) Preview(messages [][]byte) {
 	}
 	for _, b := range due {
 		prefetch.End(b.inSums.at)
+		if b.role == wire.Copying {
+			prefetch.Object(b)
+			prefetch.End(b.stored)
+		}
 	}
 }
 

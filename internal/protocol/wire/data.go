@@ -120,9 +120,9 @@ func (m *Data) get(b *[dataBytes]byte) (ok bool) {
 	return max(from, count) <= math.MaxInt32
 }
 
-// ReaderOf returns the reader that an encoded [Data] is for, or 0 for any other message.
+// ReaderOf returns the reader that an encoded [Data] or [Copy] is for, or 0 for any other message.
 func ReaderOf(message []byte) uint64 {
-	if len(message) < dataBytes || message[0] != kindData {
+	if len(message) < dataBytes || message[0] != kindData && message[0] != kindCopy {
 		return 0
 	}
 	return binary.LittleEndian.Uint64(message[1:])
