@@ -148,3 +148,40 @@ Sparse traffic gains little. It is the model (30%), writes to clients (13%) and 
 | 10 (chosen) | 1.20, 1.25, 1.26 | 1.07 to 1.25 µs |
 
 The price is in the tail at saturation: a token's p99 went from 2.6–2.9 ms to 3.4–4.2 ms.
+
+## Dearer than the release
+
+After copies were paced by their own delay, `overhead` cost 16% more a step than at 3aab045, and a fifth of `real-speed` 9% more.
+Four versions ran side by side on a 32-core guest that ran nothing else, with 8 cores each and changing places. These are means in µs a step.
+
+| Version | `overhead`, 12 runs | A fifth of `real-speed`, no faults, 6 runs |
+| --- | --: | --: |
+| 3aab045 | 6.57 | 29.1 |
+| 14a4639 | 7.62 | 31.6 |
+| The first four changes below | 7.18 | 30.4 |
+| And the next two, which prefetch | 6.94 | 29.9 |
+
+A single change is lost in the noise of such runs, so each is given by its share of a `perf` profile, from one or two runs on a busy machine.
+"Fleet" is four stages with a core each, 1,400 rounds of work, 1 KiB of state and 256 B of activations.
+
+| Change | Measured in | Before | After | Kept |
+| --- | --- | --: | --: | --- |
+| Ask for lost packets by a raw system call | A gateway's monitor thread, `real-speed` | 13.6% | 5.7% | Yes |
+| Weigh the backlog without a view of each binding | A stage, `overhead` | 1.6% | 0.6% | Yes |
+| Know a block by its first byte | Finding a record, `overhead` | 7.4% | 5.2% | Yes |
+| Reuse the store's surplus buffers, and allocate no `Copy` | Allocating and marking, fleet | 4.5% | 0.2% | Yes |
+| Prefetch when a job is filled, and the feeds too | `take`, `workOf` and `canServe`, `overhead` | 5.3% | 1.2% | Yes, though prefetching itself rose from 5.5% to 10% |
+| Prefetch what has waited out the step delay | Releasing it, `real-speed` | 3.7% | 2.5% | Yes |
+| Prefetch for an arriving copy; weak pointers only for surplus buffers | Copies, `overhead` | 17.4% | 13.7% | Yes |
+| Prefetch for exports and imports too | The same | 13.6 to 16.1% | 12.9% | No: prefetching rose by as much |
+| Look up all of a frame's bindings before fetching any | The preview, `overhead` | 13.0% | 13.8% | No |
+| Ask a thread's CPU clock before reading its `schedstat` | Reading CPU times, `real-speed` | 2.3% | 1.9% | No: too little for the code |
+
+Reading the code had suggested other causes: `math.Exp` and `resize` in every call, `giveBackSpace` in every tick, and a map in `surveyHeat`. None was among the profiles' leading entries.
+
+**What is left in `overhead` is protection.** In 4 s a stage of the release sent about 1,300 copies of 85 positions, although it was allowed a lag of 28.
+Now the allowance is 13 and is kept, which takes 24,000 copies of 10 positions. Copies are 14% of a stage, and were about 5%.
+A quarter of such a stage is the fake model's own cache misses on an earlier position, which were left alone.
+
+**On the fleet's traffic** a stage now spends 90% of its time in the model, against 81% before and 89% in the release. The rest is sends (2.1%), polling (1.2%),
+receiving (0.6%), the store's file (0.6%) and many smaller things. So the layer can give at most a tenth more steps there.
