@@ -133,8 +133,11 @@ func (d *Detector) timedOut(h *Holder, now clock.Time) bool {
 	// Silence means nothing while the gateway hears nobody, or has no lease to speak under.
 	silence := min(h.Link.Silence(now), d.links.LeasedFor(now), now-d.probes.unansweredAt)
 	// Trouble that comes after a machine fell silent is no excuse for it. The work that other lost
-	// machines leave makes the survivors late.
-	m := h.domain
-	m.leastDoubt = min(m.leastDoubt, d.doubt(h))
-	return silence >= stretched(timeout, m.leastDoubt) && d.probes.answered && (h.Link.Running() == 0 || d.HasPeer(h))
+	// machines leave makes the survivors late. On a single machine it is all the same trouble.
+	doubt := d.doubt(h)
+	if d.machines {
+		doubt = min(h.domain.leastDoubt, doubt)
+		h.domain.leastDoubt = doubt
+	}
+	return silence >= stretched(timeout, doubt) && d.probes.answered && (h.Link.Running() == 0 || d.HasPeer(h))
 }
