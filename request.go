@@ -78,6 +78,9 @@ func (r *Request) validate(spec *model.Spec) error {
 	case sampling.TopK < 0:
 		return invalid("top-k is %d, want 0 or more", sampling.TopK)
 	}
+	if err := spec.CheckFields(sampling.Fields); err != nil {
+		return invalid("%v", err)
+	}
 	return nil
 }
 

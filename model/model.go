@@ -67,6 +67,12 @@ type Spec struct {
 	// rebuilt stage is then not compared with the one that it replaces. Tokens that a client has
 	// seen still never change, but later ones may differ from those of a run with no failure.
 	Inexact bool
+	// Fields names the members of a request that the model takes, such as "tools" or "min_p". They
+	// reach its [Interpreter] and, in [Sampling], its stages. A request with another is refused.
+	Fields []string
+	// StateFields are those of Fields that state depends on in spite of StateIgnoresSampling, such
+	// as the name of an adapter. Only requests that agree in them share a stored prefix.
+	StateFields []string
 }
 
 // Validate reports the first field that baton cannot work with.
@@ -87,7 +93,7 @@ func (s Spec) Validate() error {
 	case s.StepDelay < 0:
 		return fmt.Errorf("step delay is %v, want 0 or more", s.StepDelay)
 	}
-	return nil
+	return s.validateFields()
 }
 
 // InBytes is the size of one position's input at a stage.
@@ -176,6 +182,8 @@ type Step struct {
 	PromptLength int
 	// In and Out hold Count inputs and outputs of equal size, back to back.
 	In, Out []byte
+	// Notes is nil until [Step.SetNote], and then has an entry for each position.
+	Notes []string
 }
 
 // Input returns the input of the step's i-th position.
@@ -206,4 +214,11 @@ type Sampling struct {
 	// TopK keeps this many of the likeliest tokens. 0 keeps all.
 	TopK int
 	Seed uint64
+	// Fields are the request's own, of those that the spec declares.
+	Fields Fields
+}
+
+// String spells the whole of s. Cursors and stored state are named after it, so it must not change.
+func (s Sampling) String() string {
+	return fmt.Sprintf("{%v %v %d %d}%s", s.Temperature, s.TopP, s.TopK, s.Seed, s.Fields)
 }

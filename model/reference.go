@@ -71,7 +71,7 @@ func runStages(stages []localStage, tokens []Token) (Token, error) {
 	for i, stage := range stages {
 		step, size := &stage.batch[0], len(tokens)*stage.outBytes
 		step.Position, step.Count = step.Position+step.Count, len(tokens)
-		step.In, step.Out = data, slices.Grow(step.Out[:0], size)[:size]
+		step.In, step.Out, step.Notes = data, slices.Grow(step.Out[:0], size)[:size], nil
 		if err := stage.engine.Run(stage.batch); err != nil {
 			return 0, fmt.Errorf("stage %d: %w", i, err)
 		}

@@ -10,7 +10,7 @@ import (
 	"fernhollow.example/baton/model"
 )
 
-// lastState numbers the states of this process, so that no two on a connection are alike.
+// lastState numbers the states and parsers of this process, so that no two on a connection are alike.
 var lastState atomic.Uint64
 
 // engine is a stage that the other process has loaded.
@@ -18,10 +18,11 @@ type engine struct {
 	conn   *conn
 	stage  int
 	limits model.Limits
+	notes  bool // follow the outputs
 }
 
-func load(c *conn, stage int) (*engine, error) {
-	e := &engine{conn: c, stage: stage}
+func load(c *conn, stage int, notes bool) (*engine, error) {
+	e := &engine{conn: c, stage: stage, notes: notes}
 	err := c.do(call{
 		kind:  askLoad,
 		write: func(dst []byte) []byte { return appendInt(dst, stage) },
@@ -50,7 +51,7 @@ func (e *engine) NewState(sampling model.Sampling) model.State {
 		dst = littleEndian.AppendUint64(dst, math.Float64bits(sampling.Temperature))
 		dst = littleEndian.AppendUint64(dst, math.Float64bits(sampling.TopP))
 		dst = appendInt(dst, min(sampling.TopK, math.MaxInt32))
-		return littleEndian.AppendUint64(dst, sampling.Seed)
+		return append(littleEndian.AppendUint64(dst, sampling.Seed), sampling.Fields...)
 	}})
 	return s
 }
@@ -75,18 +76,18 @@ func (e *engine) Run(batch []model.Step) error {
 		kind:  askRun,
 		write: func(dst []byte) []byte { return appendBatch(appendInt(dst, e.stage), batch) },
 		read: func(body []byte) error {
-			if err := wantSize(body, outBytes); err != nil {
+			rest, err := e.readOutputs(batch, body, outBytes)
+			if err != nil {
 				return err
 			}
-			fillOutputs(batch, body)
-			return nil
+			return wantSize(body, len(body)-len(rest))
 		},
 		readStepError: func(body []byte) error {
-			if len(body) < outBytes+4 || int(littleEndian.Uint32(body[outBytes:])) >= len(batch) {
+			rest, err := e.readOutputs(batch, body, outBytes)
+			if err != nil || len(rest) < 4 || int(littleEndian.Uint32(rest)) >= len(batch) {
 				return errors.New("blames no step of the batch")
 			}
-			fillOutputs(batch, body)
-			index, message := littleEndian.Uint32(body[outBytes:]), body[outBytes+4:]
+			index, message := littleEndian.Uint32(rest), rest[4:]
 			blame = &model.StepError{Index: int(index), Err: errors.New(string(message))}
 			return nil
 		},
@@ -112,10 +113,30 @@ func appendBatch(dst []byte, batch []model.Step) []byte {
 	return dst
 }
 
-func fillOutputs(batch []model.Step, outputs []byte) {
-	for i := range batch {
-		outputs = outputs[copy(batch[i].Out, outputs):]
+// readOutputs fills in a batch's outputs and notes, and returns what follows them.
+func (e *engine) readOutputs(batch []model.Step, body []byte, outBytes int) ([]byte, error) {
+	if len(body) < outBytes {
+		return nil, wantSize(body, outBytes)
 	}
+	for i := range batch {
+		body = body[copy(batch[i].Out, body):]
+	}
+	if !e.notes {
+		return body, nil
+	}
+	if len(body) < 4 {
+		return nil, errors.New("has no count of notes")
+	}
+	count, body := littleEndian.Uint32(body), body[4:]
+	for range count {
+		step, offset, note, rest, ok := cutRecord(body)
+		if !ok || step >= len(batch) || offset >= batch[step].Count || len(note) > model.MaxNoteBytes {
+			return nil, fmt.Errorf("has a note that is cut short, is for no position, or has over %d bytes", model.MaxNoteBytes)
+		}
+		batch[step].SetNote(offset, note)
+		body = rest
+	}
+	return body, nil
 }
 
 // state names a state that the other process keeps.

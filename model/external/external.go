@@ -33,12 +33,13 @@ type Config struct {
 	Stages int
 }
 
-// Model is a [model.Model], a [model.Tokenizer] and a [model.FallibleTokenizer]. It and its engines
-// are safe for concurrent use, though all their calls take turns.
+// Model is a [model.Model], a [model.Tokenizer], a [model.FallibleTokenizer] and a [model.Interpreter].
+// It and its engines are safe for concurrent use, though all their calls take turns.
 type Model struct {
-	config Config
-	spec   model.Spec
-	texts  vocabulary
+	config    Config
+	described description
+	spec      model.Spec
+	texts     vocabulary
 
 	lifetime context.Context // ends at Close
 	end      context.CancelFunc
@@ -59,9 +60,10 @@ func Open(ctx context.Context, config Config) (*Model, error) {
 	}
 	m := &Model{config: config, engines: map[int]*engine{}}
 	var err error
-	if m.conn, m.spec, err = connect(ctx, config); err != nil {
+	if m.conn, m.described, err = connect(ctx, config); err != nil {
 		return nil, err
 	}
+	m.spec = m.described.spec(config.Stages)
 	m.lifetime, m.end = context.WithCancel(context.Background())
 	defer context.AfterFunc(ctx, func() { m.Close() })()
 	if m.texts, err = askTexts(m.conn, m.spec.Vocabulary); err != nil {
@@ -72,19 +74,19 @@ func Open(ctx context.Context, config Config) (*Model, error) {
 }
 
 // connect returns a connection whose engine has described itself.
-func connect(ctx context.Context, config Config) (*conn, model.Spec, error) {
+func connect(ctx context.Context, config Config) (*conn, description, error) {
 	c, err := reach(ctx, config.Engine)
 	if err != nil {
-		return nil, model.Spec{}, fmt.Errorf("%w: %w", model.ErrEngineLost, err)
+		return nil, description{}, fmt.Errorf("%w: %w", model.ErrEngineLost, err)
 	}
 	defer context.AfterFunc(ctx, func() { c.close(context.Cause(ctx)) })()
-	spec, err := describe(c, config.Stages)
+	described, err := describe(c, config.Stages)
 	if err != nil {
 		c.close(err)
 		spool.Stderr.Flush() // the engine has probably said why, and the caller may exit
-		return nil, model.Spec{}, err
+		return nil, description{}, err
 	}
-	return c, spec, nil
+	return c, described, nil
 }
 
 func reach(ctx context.Context, engine string) (*conn, error) {
@@ -99,7 +101,7 @@ func reach(ctx context.Context, engine string) (*conn, error) {
 	return newConn(socket.(*net.UnixConn), nil), nil
 }
 
-func describe(c *conn, stages int) (model.Spec, error) {
+func describe(c *conn, stages int) (description, error) {
 	var described description
 	err := c.do(call{
 		kind: askDescribe, timeout: startTimeout,
@@ -114,16 +116,16 @@ func describe(c *conn, stages int) (model.Spec, error) {
 		},
 	})
 	if err != nil {
-		return model.Spec{}, err
+		return description{}, err
 	}
 	spec := described.spec(stages)
 	if err := spec.Validate(); err != nil {
-		return model.Spec{}, err
+		return description{}, err
 	}
 	if spec.Settings == "" {
-		return model.Spec{}, errNoSettings
+		return description{}, errNoSettings
 	}
-	return spec, nil
+	return described, nil
 }
 
 // errNoSettings refuses an engine that baton could not tell from one with other weights.
@@ -148,7 +150,7 @@ func (m *Model) Load(stage int) (model.Engine, error) {
 	if loaded := m.engines[stage]; loaded != nil && loaded.conn == c {
 		return loaded, nil
 	}
-	loaded, err := load(c, stage)
+	loaded, err := load(c, stage, m.described.Notes)
 	if err != nil {
 		return nil, err
 	}

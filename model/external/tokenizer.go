@@ -68,33 +68,37 @@ func (m *Model) TryEncode(text string) ([]model.Token, error) {
 func (m *Model) TryEncodeChat(messages []model.Message) ([]model.Token, error) {
 	chat := make([]chatMessage, len(messages))
 	for i, message := range messages {
-		chat[i] = chatMessage(message)
+		chat[i] = chatMessage{Role: message.Role, Content: message.Content}
 	}
 	return m.encode(askEncodeChat, appendJSON(chat))
 }
 
-// encode tries once more with a new process if the engine is lost. A tokenizer keeps nothing, so
-// its death need not end the gateway and the streams that it serves.
 func (m *Model) encode(kind byte, write func(dst []byte) []byte) ([]model.Token, error) {
 	var tokens []model.Token
 	request := call{kind: kind, write: write, timeout: encodeTimeout, read: func(body []byte) (err error) {
 		tokens, err = m.readTokens(body)
 		return err
 	}}
-	err := m.current().do(request)
+	err := m.persist(func(c *conn) error { return c.do(request) })
+	return tokens, err
+}
+
+// persist tries once more with a new process if the engine is lost. A tokenizer keeps nothing that
+// cannot be made again, so its death need not end the gateway and the streams that it serves.
+func (m *Model) persist(try func(*conn) error) error {
+	err := try(m.current())
 	if !errors.Is(err, model.ErrEngineLost) {
-		return tokens, err
+		return err
 	}
 	select {
 	case restart := <-m.restarts.DoChan("", func() (any, error) { return nil, m.restart() }):
 		if restart.Err != nil {
-			return nil, fmt.Errorf("%w; starting it again: %w", err, restart.Err)
+			return fmt.Errorf("%w; starting it again: %w", err, restart.Err)
 		}
 	case <-time.After(encodeTimeout):
-		return nil, fmt.Errorf("%w; it is starting again", err)
+		return fmt.Errorf("%w; it is starting again", err)
 	}
-	err = m.current().do(request)
-	return tokens, err
+	return try(m.current())
 }
 
 func (m *Model) readTokens(body []byte) ([]model.Token, error) {
@@ -122,7 +126,7 @@ func (m *Model) restart() error {
 		return nil
 	}
 	slog.Warn("starting the tokenizer again", "error", context.Cause(lost.lifetime))
-	c, spec, err := connect(m.lifetime, m.config)
+	c, described, err := connect(m.lifetime, m.config)
 	if err != nil {
 		return err
 	}
@@ -131,8 +135,8 @@ func (m *Model) restart() error {
 	switch {
 	case m.lifetime.Err() != nil:
 		err = errClosed
-	case !reflect.DeepEqual(spec, m.spec):
-		err = fmt.Errorf("it now describes another model: %+v", spec)
+	case !reflect.DeepEqual(described, m.described):
+		err = fmt.Errorf("it now describes another model: %+v", described)
 	default:
 		m.conn = c
 		return nil

@@ -2,6 +2,7 @@ package external
 
 import (
 	"encoding/binary"
+	"encoding/json"
 
 	"fernhollow.example/baton/model"
 )
@@ -23,18 +24,27 @@ const (
 	askEncode     = 'T' // UTF-8 text; u32 tokens
 	askEncodeChat = 'M' // JSON list of chatMessage; u32 tokens
 	askLoad       = 'L' // u32 stage; u32 most steps, u32 most positions
-	askNewState   = 'N' // u64 state, u32 stage, f64 temperature, f64 top-p, u32 top-k, u64 seed; nothing
-	askRun        = 'R' // u32 stage, u32 steps, (u64 state, u32 position, count, prompt length) each, inputs; outputs
+	askNewState   = 'N' // u64 state, u32 stage, f64 temperature, f64 top-p, u32 top-k, u64 seed, JSON fields if any; nothing
+	askRun        = 'R' // u32 stage, u32 steps, (u64 state, u32 position, count, prompt length) each, inputs; outputs, notes
 	askExport     = 'E' // u64 state, u32 from, u32 count; state bytes
 	askImport     = 'I' // u64 state, u32 count, state bytes; nothing
 	askClose      = 'C' // u64 state; nothing
+)
+
+// The kinds of request that only an engine with fields or a parser gets.
+const (
+	askCheckFields   = 'K' // JSON fields; nothing
+	askEncodeRequest = 'Q' // JSON chatRequest; u32 tokens
+	askOpenParser    = 'O' // u64 parser, JSON fields; a byte, which is 0 for plain text and else 1
+	askParse         = 'P' // u64 parser, u32 tokens or none to flush; a record (token's index, kind, text) for each delta
+	askCloseParser   = 'F' // u64 parser; nothing
 )
 
 // The kinds of reply.
 const (
 	replyDone      = 'd'
 	replyError     = 'e' // UTF-8 message
-	replyStepError = 's' // outputs, u32 index of the step, UTF-8 message
+	replyStepError = 's' // outputs, notes, u32 index of the step, UTF-8 message
 	replyLost      = 'l' // UTF-8 message
 )
 
@@ -44,6 +54,16 @@ const socketVariable = "BATON_ENGINE_FD"
 var littleEndian = binary.LittleEndian
 
 func appendInt(dst []byte, n int) []byte { return littleEndian.AppendUint32(dst, uint32(n)) }
+
+// cutRecord reads two u32, a u32 length and as many bytes.
+func cutRecord(body []byte) (first, second int, data, rest []byte, ok bool) {
+	const headBytes = 12
+	if len(body) < headBytes || int(littleEndian.Uint32(body[8:])) > len(body)-headBytes {
+		return 0, 0, nil, nil, false
+	}
+	end := headBytes + int(littleEndian.Uint32(body[8:]))
+	return int(littleEndian.Uint32(body)), int(littleEndian.Uint32(body[4:])), body[headBytes:end], body[end:], true
+}
 
 type greeting struct {
 	Protocol int `json:"protocol"`
@@ -60,18 +80,44 @@ type description struct {
 	EndOfText            []model.Token `json:"end_of_text"`
 	StateIgnoresSampling bool          `json:"state_ignores_sampling"`
 	Inexact              bool          `json:"inexact"`
+	Fields               []string      `json:"fields"`
+	StateFields          []string      `json:"state_fields"`
+	// Notes says that outputs are followed by a u32 count, and a record (step, offset, note) for each note.
+	Notes  bool `json:"notes"`
+	Parses bool `json:"parses"`
 }
+
+func (d description) interprets() bool { return len(d.Fields) > 0 || d.Parses }
 
 func (d description) spec(stages int) model.Spec {
 	return model.Spec{
 		Name: d.Name, Settings: d.Settings, Stages: stages,
 		ActivationBytes: d.ActivationBytes, StateBytes: d.StateBytes, MaxPositions: d.MaxPositions,
 		Vocabulary: d.Vocabulary, EndOfText: d.EndOfText,
-		StateIgnoresSampling: d.StateIgnoresSampling, Inexact: d.Inexact,
+		StateIgnoresSampling: d.StateIgnoresSampling, Inexact: d.Inexact, Fields: d.Fields, StateFields: d.StateFields,
 	}
 }
 
 type chatMessage struct {
-	Role    string `json:"role"`
-	Content string `json:"content"`
+	Role       string     `json:"role"`
+	Content    string     `json:"content"`
+	Reasoning  string     `json:"reasoning_content,omitempty"`
+	ToolCalls  []toolCall `json:"tool_calls,omitempty"`
+	ToolCallID string     `json:"tool_call_id,omitempty"`
+}
+
+type toolCall struct {
+	ID       string   `json:"id"`
+	Type     string   `json:"type"`
+	Function function `json:"function"`
+}
+
+type function struct {
+	Name      string `json:"name"`
+	Arguments string `json:"arguments"`
+}
+
+type chatRequest struct {
+	Messages []chatMessage   `json:"messages"`
+	Fields   json.RawMessage `json:"fields"`
 }

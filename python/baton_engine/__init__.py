@@ -6,11 +6,15 @@ Implement Model, Engine and State, and end the program with `serve(MyModel)`. Th
 
 from .model import (
     Buffer,
+    Delta,
+    DeltaKind,
     Engine,
     EngineLostError,
+    Fields,
     Limits,
     Message,
     Model,
+    Parser,
     Sampling,
     Spec,
     State,
@@ -21,11 +25,15 @@ from .server import serve
 
 __all__ = [
     "Buffer",
+    "Delta",
+    "DeltaKind",
     "Engine",
     "EngineLostError",
+    "Fields",
     "Limits",
     "Message",
     "Model",
+    "Parser",
     "Sampling",
     "Spec",
     "State",

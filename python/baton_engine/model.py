@@ -1,11 +1,18 @@
 """What a model implements. baton calls a model, its engines and their states one at a time."""
 
+import struct
 from abc import ABC, abstractmethod
-from collections.abc import Sequence
-from dataclasses import dataclass
+from collections.abc import Iterable, Mapping, Sequence
+from dataclasses import dataclass, field
+from enum import IntEnum
 from typing import Any, Generic, TypeVar
 
 Buffer = bytes | bytearray | memoryview
+
+Fields = Mapping[str, Any]
+"""The members of a request that Spec.fields declares, as the client sent them."""
+
+MAX_NOTE_BYTES = 2048
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -33,6 +40,10 @@ class Spec:
     """States and activations depend on the tokens alone, so requests may share a stored prefix."""
     inexact: bool = False
     """The same inputs may give slightly different outputs, as on most GPUs."""
+    fields: tuple[str, ...] = ()
+    """The members of a request that the model takes, such as "tools". Any other is refused."""
+    state_fields: tuple[str, ...] = ()
+    """Those of the fields that state depends on, in spite of state_ignores_sampling."""
 
 
 @dataclass(frozen=True)
@@ -54,6 +65,7 @@ class Sampling:
     top_k: int = 0
     """0 keeps all tokens."""
     seed: int = 0
+    fields: Fields = field(default_factory=dict, hash=False)
 
 
 @dataclass(frozen=True)
@@ -96,6 +108,53 @@ class Step(Generic[StateT]):
     """count activations, or at the first stage count tokens as little-endian uint32."""
     outputs: memoryview
     """The place for count activations, or at the last stage the token after each position."""
+    notes: dict[int, bytes] | None = None
+    """What set_note has been given."""
+
+    def set_note(self, offset: int, note: bytes) -> None:
+        """At the last stage, give bytes to go with the token after the step's offset-th position."""
+        if not 0 <= offset < self.count or len(note) > MAX_NOTE_BYTES:
+            raise ValueError(f"a note of {len(note)} bytes at offset {offset} of {self.count} does not fit")
+        if self.notes is None:
+            self.notes = {}
+        self.notes[offset] = note
+
+    def set_logprobs(self, offset: int, logprobs: Iterable[tuple[int, float]]) -> None:
+        """Answer "logprobs": the chosen token and then the "top_logprobs" likeliest, each with its own."""
+        self.set_note(offset, b"".join(struct.pack("<If", *pair) for pair in logprobs))
+
+
+class DeltaKind(IntEnum):
+    """Which part of a reply a Delta adds to."""
+
+    TEXT = 0
+    REASONING = 1
+    CALL = 2
+    """Begins a tool call, and has the whole name of its function."""
+    ARGUMENTS = 3
+    """Adds to the arguments of the latest call."""
+    END = 4
+    """Ends the reply with this token."""
+
+
+@dataclass(frozen=True)
+class Delta:
+    """A piece of a reply. Its bytes may end, or begin, within a UTF-8 character."""
+
+    kind: DeltaKind
+    text: bytes = b""
+
+
+class Parser(ABC):
+    """Turns the tokens of one reply into deltas, which must depend only on them and the fields."""
+
+    @abstractmethod
+    def parse(self, token: int) -> Iterable[Delta]:
+        """Return the next token's deltas. Text may be held back for a later token."""
+
+    def flush(self) -> Iterable[Delta]:
+        """Return what is still held back when the reply ends."""
+        return ()
 
 
 class Engine(ABC, Generic[StateT]):
@@ -138,6 +197,21 @@ class Model(ABC):
     @abstractmethod
     def token_bytes(self, token: int) -> bytes:
         """Return a token's text, which may be only part of a UTF-8 character."""
+
+    def check_fields(self, fields: Fields) -> None:  # noqa: B027 - a model may take every value
+        """Raise ValueError("name: reason") for a value that the model cannot honour."""
+
+    def encode_request(self, messages: Sequence[dict[str, Any]], fields: Fields) -> Sequence[int]:
+        """Take the place of encode_chat, for a model with fields or a parser.
+
+        Messages have OpenAI's shape: role and content, and perhaps reasoning_content, tool_calls
+        or tool_call_id. Content is a string, and so are a call's arguments.
+        """
+        return self.encode_chat([Message(message["role"], message["content"]) for message in messages])
+
+    def new_parser(self, fields: Fields) -> Parser | None:
+        """Start to read the reply to a chat, or return None if it is plain text."""
+        return None
 
 
 class StepError(Exception):

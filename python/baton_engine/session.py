@@ -6,7 +6,7 @@ import socket
 import struct
 import traceback
 from collections.abc import Callable, Sequence
-from typing import Any
+from typing import Any, TypeVar
 
 from .model import (
     Buffer,
@@ -14,6 +14,7 @@ from .model import (
     EngineLostError,
     Message,
     Model,
+    Parser,
     Sampling,
     Spec,
     State,
@@ -32,9 +33,12 @@ NEW_STATE = struct.Struct("<QIddIQ")
 STEP = struct.Struct("<QIII")
 EXPORT = struct.Struct("<QII")
 IMPORT = struct.Struct("<QI")
-CLOSE = struct.Struct("<Q")
+ID = struct.Struct("<Q")
+RECORD = struct.Struct("<III")
 
 DONE, ERROR, STEP_ERROR, LOST = b"d", b"e", b"s", b"l"
+
+T = TypeVar("T")
 
 ModelFactory = Callable[[int], Model]
 """Makes a model that is cut into the given number of stages, or raises ValueError."""
@@ -67,6 +71,7 @@ class Session:
         self.make_model = make_model
         self.engines: dict[int, Engine[Any]] = {}
         self.states: dict[int, State] = {}
+        self.parsers: dict[int, Parser] = {}
         self.handlers: dict[bytes, Callable[[memoryview], Buffer | None]] = {
             b"D": self.describe,
             b"V": self.vocabulary,
@@ -78,6 +83,11 @@ class Session:
             b"E": self.export,
             b"I": self.extend,
             b"C": self.close_state,
+            b"K": self.check_fields,
+            b"Q": self.encode_request,
+            b"O": self.open_parser,
+            b"P": self.parse,
+            b"F": self.close_parser,
         }
 
     def serve(self, connection: socket.socket) -> None:
@@ -127,7 +137,13 @@ class Session:
         except ValueError as error:
             raise refusal(error) from error
         self.spec = self.model.spec()
-        return json.dumps(dataclasses.asdict(self.spec)).encode()
+        description = dataclasses.asdict(self.spec)
+        description["notes"] = bool(self.spec.fields)
+        description["parses"] = type(self.model).new_parser is not Model.new_parser
+        for name in ("fields", "state_fields", "notes", "parses"):
+            if not description[name]:
+                del description[name]  # an older baton refuses what it does not know
+        return json.dumps(description).encode()
 
     def vocabulary(self, _: memoryview) -> Buffer:
         texts = map(self.model.token_bytes, range(self.spec.vocabulary))
@@ -140,6 +156,32 @@ class Session:
         messages = [Message(**fields) for fields in json.loads(bytes(body))]
         return pack_tokens(lambda: self.model.encode_chat(messages))
 
+    def check_fields(self, body: memoryview) -> None:
+        fields = json.loads(bytes(body))
+        refusable(lambda: self.model.check_fields(fields))
+
+    def encode_request(self, body: memoryview) -> Buffer:
+        request = json.loads(bytes(body))
+        return pack_tokens(lambda: self.model.encode_request(request["messages"], request["fields"]))
+
+    def open_parser(self, body: memoryview) -> Buffer:
+        (number,) = ID.unpack_from(body)
+        fields = json.loads(bytes(body[ID.size :]))
+        parser = refusable(lambda: self.model.new_parser(fields))
+        if parser is None:
+            return b"\0"
+        self.parsers[number] = parser
+        return b"\1"
+
+    def parse(self, body: memoryview) -> Buffer:
+        parser = self.parsers[ID.unpack_from(body)[0]]
+        tokens = NUMBER.iter_unpack(body[ID.size :])
+        parsed = [list(parser.parse(token)) for (token,) in tokens] or [list(parser.flush())]
+        return b"".join(record(i, d.kind, d.text) for i, deltas in enumerate(parsed) for d in deltas)
+
+    def close_parser(self, body: memoryview) -> None:
+        del self.parsers[ID.unpack(body)[0]]
+
     def load(self, body: memoryview) -> Buffer:
         (stage,) = NUMBER.unpack(body)
         engine = self.model.load(stage)
@@ -147,8 +189,9 @@ class Session:
         return PAIR.pack(engine.limits.steps, engine.limits.positions)
 
     def new_state(self, body: memoryview) -> None:
-        state, stage, temperature, top_p, top_k, seed = NEW_STATE.unpack(body)
-        self.states[state] = self.engines[stage].new_state(Sampling(temperature, top_p, top_k, seed))
+        state, stage, temperature, top_p, top_k, seed = NEW_STATE.unpack_from(body)
+        fields = json.loads(bytes(body[NEW_STATE.size :]) or "{}")
+        self.states[state] = self.engines[stage].new_state(Sampling(temperature, top_p, top_k, seed, fields))
 
     def run(self, body: memoryview) -> Buffer:
         stage, steps = PAIR.unpack_from(body)
@@ -170,8 +213,17 @@ class Session:
         try:
             self.engines[stage].run(batch)
         except StepError as error:
-            raise ReplyError(STEP_ERROR, bytes(outputs) + NUMBER.pack(error.index) + utf8(error)) from error
-        return outputs
+            done = bytes(self.with_notes(outputs, batch))
+            raise ReplyError(STEP_ERROR, done + NUMBER.pack(error.index) + utf8(error)) from error
+        return self.with_notes(outputs, batch)
+
+    def with_notes(self, outputs: memoryview, batch: Sequence[Step[Any]]) -> Buffer:
+        if not self.spec.fields:
+            return outputs
+        notes = [
+            record(i, *note) for i, step in enumerate(batch) if step.notes for note in step.notes.items()
+        ]
+        return b"".join([outputs, NUMBER.pack(len(notes)), *notes])
 
     def export(self, body: memoryview) -> Buffer:
         state, start, count = EXPORT.unpack(body)
@@ -182,13 +234,22 @@ class Session:
         self.states[state].extend(body[IMPORT.size :], count)
 
     def close_state(self, body: memoryview) -> None:
-        (state,) = CLOSE.unpack(body)
+        (state,) = ID.unpack(body)
         self.states.pop(state).close()
 
 
-def pack_tokens(encode: Callable[[], Sequence[int]]) -> bytes:
+def record(first: int, second: int, data: bytes) -> bytes:
+    return RECORD.pack(first, second, len(data)) + data
+
+
+def refusable(call: Callable[[], T]) -> T:
+    """Turn a ValueError into a refusal that the client sees."""
     try:
-        tokens = encode()
+        return call()
     except ValueError as error:
         raise refusal(error) from error
+
+
+def pack_tokens(encode: Callable[[], Sequence[int]]) -> bytes:
+    tokens = refusable(encode)
     return struct.pack(f"<{len(tokens)}I", *tokens)

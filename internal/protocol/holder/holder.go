@@ -214,6 +214,7 @@ func (h *Holder) Message(s *link.Session, bytes []byte, now clock.Time) error {
 	case *wire.Permit:
 		h.permit(h.ownerOf(s, now), m, now)
 	case *wire.Bind:
+		m.Sampling.Fields = model.Fields(payload)
 		return h.bind(h.ownerOf(s, now), m, now)
 	case *wire.Warm:
 		h.links.Open(m.Peer, now)

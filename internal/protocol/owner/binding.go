@@ -187,7 +187,7 @@ func (o *Owner) bind(g *Generation, stage int, p *Peer, m wire.Bind, now clock.T
 	o.record(audit.Event{
 		Kind: audit.Placed, Stage: stage, Binding: b.id, Name: p.Address.Name, Epoch: p.Address.Epoch, Value: p.Address.Instance,
 	}, g, now)
-	o.send(p, &m, now)
+	o.send(p, &m, now, []byte(g.sampling.Fields)...)
 	return b
 }
 

@@ -29,7 +29,7 @@ func NameRequest(r *Request, spec model.Spec, ownSeed bool) {
 	}
 	client := wire.Key{}.Next(fmt.Appendf(nil, "client %q", r.Client))
 	r.Names = Names{Request: client.Next(tokens[:len(r.Prompt)*model.TokenBytes]), shared: spec.StateIgnoresSampling || ownSeed}
-	r.Names.root = client.Next(nil)
+	r.Names.root = client.Next([]byte(r.Sampling.Fields.Only(spec.StateFields)))
 	if !spec.StateIgnoresSampling {
 		r.Names.root = client.Next(fmt.Appendf(nil, "sampling %v", r.Sampling))
 	}

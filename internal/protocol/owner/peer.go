@@ -84,14 +84,14 @@ func (p *Peer) watch(now clock.Time) {
 }
 
 // send queues an order, and dials the holder if need be.
-func (o *Owner) send(p *Peer, m wire.Message, now clock.Time) {
+func (o *Owner) send(p *Peer, m wire.Message, now clock.Time, payload ...byte) {
 	if p.link == nil {
 		p.link = o.links.Dial(p.Address, true, now)
 		p.link.User = p
 		o.linked = append(o.linked, p)
 	}
 	p.watch(now)
-	o.coder.Send(p.link, m)
+	o.coder.SendWith(p.link, m, payload)
 }
 
 func (o *Owner) takeReport(p *Peer, m *wire.Report, now clock.Time) {

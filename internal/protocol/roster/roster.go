@@ -7,6 +7,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"regexp"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -69,9 +70,13 @@ func MarkDraining(meta []byte) []byte {
 
 // Fingerprint is equal for two specs only if their processes may share a route.
 func Fingerprint(spec model.Spec) string {
-	sum := sha256.Sum256(fmt.Appendf(nil, "%q %q %d %d %d %d %d %d %d %t %t", spec.Name, spec.Settings, spec.Stages,
+	text := fmt.Appendf(nil, "%q %q %d %d %d %d %d %d %d %t %t", spec.Name, spec.Settings, spec.Stages,
 		spec.ActivationBytes, spec.StateBytes, spec.MaxPositions, spec.Vocabulary, spec.EndOfText, spec.StepDelay,
-		spec.StateIgnoresSampling, spec.Inexact))
+		spec.StateIgnoresSampling, spec.Inexact)
+	if len(spec.Fields) > 0 {
+		text = fmt.Appendf(text, " %q %q", slices.Sorted(slices.Values(spec.Fields)), slices.Sorted(slices.Values(spec.StateFields)))
+	}
+	sum := sha256.Sum256(text)
 	return hex.EncodeToString(sum[:8])
 }
 

@@ -61,7 +61,7 @@ func (s *Source) fields(c *codec.Codec) {
 // Tag stands for a request: who sent it, its prompt and its sampling.
 type Tag [2]uint64
 
-// Bind makes a binding.
+// Bind makes a binding. Its payload is Sampling.Fields.
 type Bind struct {
 	Binding, Generation uint64
 	Term                uint32
