@@ -18,7 +18,7 @@ type prompts struct {
 func (p prompts) first(system int, a Arrival) []model.Token {
 	var prompt []model.Token
 	for _, id := range a.Blocks {
-		prompt = append(prompt, p.named(id, min(blockTokens, a.Prompt-len(prompt)))...)
+		prompt = append(prompt, p.named(id, min(a.blockSize(), a.Prompt-len(prompt)))...)
 	}
 	const systemID = 0 // traffic has a system prompt or blocks, never both
 	return slices.Concat(p.named(systemID, system), prompt, p.fresh(a.Prompt-len(prompt)))

@@ -36,24 +36,32 @@ type Arrival struct {
 	At time.Duration
 	// Prompt and Output are lengths in tokens.
 	Prompt, Output int
-	// Blocks, if the trace has them, name each 512 tokens of the prompt. Equal names are equal tokens.
-	Blocks []uint64
+	// Blocks, if the trace has them, name each BlockTokens of the prompt, by default 512. Equal names are equal tokens.
+	Blocks      []uint64
+	BlockTokens int
 }
+
+func (a Arrival) blockSize() int { return cmp.Or(a.BlockTokens, blockTokens) }
 
 func (a Arrival) namesBlocks() bool { return len(a.Blocks) > 0 }
 
-// ReadTrace reads a trace in Mooncake's JSON lines, or a table with the columns of the Azure traces.
+// ReadTrace reads a trace in Mooncake's or Bailian's JSON lines, or a table with Azure's or BurstGPT's columns.
 // It returns the requests in time order, and says on notes what it had to make up for.
 func ReadTrace(in io.Reader, notes io.Writer) ([]Arrival, error) {
 	text := newLines(in)
 	text.nextFilled()
 	read := readTable
 	if strings.HasPrefix(strings.TrimSpace(text.line), "{") {
-		read = readMooncake
+		read = readJSON
 	}
 	trace, err := read(text, notes)
 	if err = cmp.Or(text.err, err); err != nil {
 		return nil, err
+	}
+	rows := len(trace)
+	trace = slices.DeleteFunc(trace, func(a Arrival) bool { return a.Prompt == 0 })
+	if len(trace) < rows {
+		fmt.Fprintf(notes, "%d of the trace's requests had no prompt, and are left out\n", rows-len(trace))
 	}
 	if len(trace) == 0 {
 		return nil, errors.New("the trace has no requests")

@@ -11,13 +11,25 @@ import (
 	"strings"
 )
 
-// traceColumns are those of the Azure LLM inference traces.
-var traceColumns = [...]string{"TIMESTAMP", "ContextTokens", "GeneratedTokens"}
+// tableLayout is the form of one public trace.
+type tableLayout struct {
+	// names are those of the columns for the time, the prompt and the output.
+	names [3]string
+	// inSeconds means that times are numbers. Among dates, a number may be a spreadsheet's count of days.
+	inSeconds bool
+	// leastPrompt is 0 where failed requests have rows too.
+	leastPrompt float64
+}
+
+var (
+	azure    = tableLayout{names: [...]string{"TIMESTAMP", "ContextTokens", "GeneratedTokens"}, leastPrompt: 1}
+	burstGPT = tableLayout{names: [...]string{"Timestamp", "Request tokens", "Response tokens"}, inSeconds: true}
+)
 
 // maxTitleLines is how far down a table's header may be.
 const maxTitleLines = 50
 
-// readTable reads a CSV file that has traceColumns in any order and among any others, from the current line on.
+// readTable reads a CSV file that has a layout's columns in any order and among any others, from the current line on.
 func readTable(text *lines, notes io.Writer) ([]Arrival, error) {
 	if strings.TrimSpace(text.line) == "" {
 		return nil, nil
@@ -27,7 +39,11 @@ func readTable(text *lines, notes io.Writer) ([]Arrival, error) {
 		return nil, err
 	}
 	var trace []Arrival
-	above, body, times := text.number, &tableBody{text: text}, newTimestamps()
+	var times timeColumn = newTimestamps()
+	if header.inSeconds {
+		times = new(secondCounts)
+	}
+	above, body := text.number, &tableBody{text: text}
 	rows := newRows(body, header.separator)
 	for {
 		body.rowBytes = 0
@@ -87,9 +103,10 @@ func (b *tableBody) Read(p []byte) (int, error) {
 }
 
 type tableHeader struct {
+	tableLayout
 	separator rune
 	width     int
-	columns   [len(traceColumns)]int
+	columns   [3]int
 }
 
 // findHeader skips any titles, and stops at the line that names the columns.
@@ -98,28 +115,30 @@ func findHeader(text *lines) (tableHeader, error) {
 	var problem error
 	for more, last := true, text.number+maxTitleLines; more && text.number <= last; more = text.nextFilled() {
 		for _, separator := range ",;\t" {
-			header, lacks := parseHeader(text.line, separator)
-			if len(lacks) == 0 {
-				return header, nil
-			}
-			if fewest == nil || len(lacks) < len(fewest) {
-				fewest = lacks
-				problem = onLine(text.number, fmt.Errorf("no column %s in %.80q", lacks[0], text.line))
+			for _, layout := range []tableLayout{azure, burstGPT} {
+				header, lacks := parseHeader(text.line, separator, layout)
+				if len(lacks) == 0 {
+					return header, nil
+				}
+				if fewest == nil || len(lacks) < len(fewest) {
+					fewest = lacks
+					problem = onLine(text.number, fmt.Errorf("no column %s in %.80q", lacks[0], text.line))
+				}
 			}
 		}
 	}
 	return tableHeader{}, fmt.Errorf("%w; a trace is a table with a header such as %s, or one JSON object on each line",
-		problem, strings.Join(traceColumns[:], ","))
+		problem, strings.Join(azure.names[:], ","))
 }
 
 var wordBreaks = strings.NewReplacer(" ", "", "_", "", "-", "")
 
-func parseHeader(line string, separator rune) (header tableHeader, lacks []string) {
+func parseHeader(line string, separator rune, layout tableLayout) (header tableHeader, lacks []string) {
 	row, _ := newRows(strings.NewReader(line), separator).Read() // a title need not be valid CSV
-	header = tableHeader{separator: separator, width: len(row)}
-	for i, name := range traceColumns {
+	header = tableHeader{tableLayout: layout, separator: separator, width: len(row)}
+	for i, name := range layout.names {
 		header.columns[i] = slices.IndexFunc(row, func(cell string) bool {
-			return strings.EqualFold(wordBreaks.Replace(strings.TrimSpace(cell)), name)
+			return strings.EqualFold(wordBreaks.Replace(strings.TrimSpace(cell)), wordBreaks.Replace(name))
 		})
 		if header.columns[i] < 0 {
 			lacks = append(lacks, name)
@@ -129,20 +148,20 @@ func parseHeader(line string, separator rune) (header tableHeader, lacks []strin
 }
 
 // parse returns a row's lengths, and adds its time to times.
-func (h tableHeader) parse(row []string, times *timestamps) (arrival Arrival, err error) {
+func (h tableHeader) parse(row []string, times timeColumn) (arrival Arrival, err error) {
 	// An unquoted 1,020 would otherwise be read as two lengths.
 	if len(row) <= slices.Max(h.columns[:]) || strings.TrimSpace(strings.Join(row[min(h.width, len(row)):], "")) != "" {
 		return arrival, fmt.Errorf("%d fields, but the header has %d", len(row), h.width)
 	}
 	cell := func(column int) string { return strings.TrimSpace(row[h.columns[column]]) }
 	if err := times.add(cell(0)); err != nil {
-		return arrival, fmt.Errorf("%s is %.40q: %w", traceColumns[0], cell(0), err)
+		return arrival, fmt.Errorf("%s is %.40q: %w", h.names[0], cell(0), err)
 	}
-	if arrival.Prompt, err = parseLength(traceColumns[1], cell(1), 1); err != nil {
+	if arrival.Prompt, err = parseLength(h.names[1], cell(1), h.leastPrompt); err != nil {
 		return arrival, err
 	}
 	if cell(2) != "" {
-		arrival.Output, err = parseLength(traceColumns[2], cell(2), 0)
+		arrival.Output, err = parseLength(h.names[2], cell(2), 0)
 	}
 	return arrival, err
 }

@@ -77,6 +77,32 @@ func TestMooncakeTrace(t *testing.T) {
 	}
 }
 
+const (
+	burstGPTHeader = "Timestamp,Model,Request tokens,Response tokens,Total tokens,Log Type\n"
+	bailianLine    = `{"chat_id": 0, "timestamp": 61.1, "input_length": 40, "output_length": 5, "hash_ids": [0, 1, 2]}` + "\n"
+)
+
+func TestBurstGPTTrace(t *testing.T) {
+	var notes strings.Builder
+	got, err := ReadTrace(strings.NewReader(burstGPTHeader+"5,a,0,0,0,API log\n7,a,300,10,310,API log\n9.5,b,40,5,45,API log\n"), &notes)
+	want := []Arrival{{Prompt: 300, Output: 10}, {At: 2500 * time.Millisecond, Prompt: 40, Output: 5}}
+	if err != nil || !reflect.DeepEqual(got, want) || !strings.Contains(notes.String(), "1 of the trace's requests had no prompt") {
+		t.Errorf("got %v, error %v and notes %q, want %v", got, err, notes.String(), want)
+	}
+}
+
+func TestBailianTrace(t *testing.T) {
+	trace, err := ReadTrace(strings.NewReader(bailianLine+strings.NewReplacer("61.1", "63.6", "1, 2]", "7, 8]").Replace(bailianLine)), io.Discard)
+	if err != nil || len(trace) != 2 || trace[1].At != 2500*time.Millisecond {
+		t.Fatalf("got %v and error %v, want two requests 2.5 s apart", trace, err)
+	}
+	p := prompts{vocabulary: 1 << 30}
+	a, b := p.first(0, trace[0]), p.first(0, trace[1])
+	if len(a) != 40 || !reflect.DeepEqual(a[:16], b[:16]) || a[16] == b[16] {
+		t.Errorf("the prompts are %v and %v, want 40 tokens, of which they share 16", a, b)
+	}
+}
+
 func TestBadTraceNamesTheCause(t *testing.T) {
 	const row = "2023-11-16 18:00:00,10,20\n"
 	spoiled := func(old, replacement string) string {
@@ -101,6 +127,11 @@ func TestBadTraceNamesTheCause(t *testing.T) {
 		{header + row + `"` + row, "line 3: extraneous or missing"},
 		{"[" + mooncakeLine + "]", "one JSON object on each line"},
 		{mooncakeLine + "{", "line 2: each line must be one whole JSON object"},
+		{table("45246.5", "45246.6"), `line 2: TIMESTAMP is "45246.5"`},
+		{burstGPTHeader + "NaN,a,1,1,2,API log", `line 2: Timestamp is "NaN"`},
+		{burstGPTHeader + "0,a,1,1,2,API log\n1e9,a,1,1,2,API log", "over 90 days"},
+		{"Timestamp,Request tokens\n", "no column Response tokens"},
+		{mooncakeLine + bailianLine, "line 2: chat_id"},
 		{spoiled("hash_ids", "hashes"), "lacks one of"},
 		{spoiled("600", `"600"`), "line 2: input_length cannot be a JSON string"},
 		{spoiled("600", "6000"), "line 2: 2 hash_ids for 6000 tokens, want 12"},

@@ -5,7 +5,9 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math"
 	"slices"
+	"strconv"
 	"strings"
 	"time"
 )
@@ -21,7 +23,35 @@ var (
 // withinHour is all that Excel keeps of a time that has fractions of a second, as in 15:46.7.
 const withinHour = "04:05.0"
 
-// timestamps reads a table's column of times. 01/02/2024 has two meanings, so it reads the whole
+// timeColumn reads a table's times, cell by cell, and then gives each row of the trace its own.
+type timeColumn interface {
+	add(cell string) error
+	apply(trace []Arrival, notes io.Writer) error
+}
+
+// secondCounts is a column of seconds since any moment.
+type secondCounts []float64
+
+func (s *secondCounts) add(cell string) error {
+	seconds, err := strconv.ParseFloat(cell, 64)
+	if err != nil || math.IsNaN(seconds) || math.IsInf(seconds, 0) {
+		return errors.New("want a number of seconds")
+	}
+	*s = append(*s, seconds)
+	if math.Abs(seconds-(*s)[0]) > maxTraceSpan.Seconds() {
+		return errLongSpan
+	}
+	return nil
+}
+
+func (s *secondCounts) apply(trace []Arrival, _ io.Writer) error {
+	for i, seconds := range *s {
+		trace[i].At = time.Duration(math.Round((seconds - (*s)[0]) * float64(time.Second)))
+	}
+	return nil
+}
+
+// timestamps is a column of dates and times. 01/02/2024 has two meanings, so it reads the whole
 // column both ways, and takes the one that fits.
 type timestamps struct{ monthFirst, dayFirst timeline }
 
@@ -46,7 +76,6 @@ func (t *timestamps) likelier() *timeline {
 	return &t.monthFirst
 }
 
-// apply gives each row of a trace its time.
 func (t *timestamps) apply(trace []Arrival, notes io.Writer) error {
 	if cmp.Or(t.monthFirst.err, t.dayFirst.err) == nil && !slices.Equal(t.monthFirst.offsets, t.dayFirst.offsets) {
 		return errors.New("the dates could have the day first or the month first; save them like 2023-11-16")
