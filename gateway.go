@@ -68,7 +68,7 @@ type OverloadedError struct {
 	RetryAfter time.Duration
 }
 
-func (e *OverloadedError) Error() string { return (*placement.OverloadedError)(e).Error() }
+func (e *OverloadedError) Error() string { return (&placement.OverloadedError{Cause: e.Cause}).Error() }
 
 // Unwrap returns ErrOverloaded.
 func (e *OverloadedError) Unwrap() error { return ErrOverloaded }
@@ -76,7 +76,7 @@ func (e *OverloadedError) Unwrap() error { return ErrOverloaded }
 // publicRefusal gives an owner's refusal a type that callers can name.
 func publicRefusal(err error) error {
 	if overloaded, ok := errors.AsType[*placement.OverloadedError](err); ok {
-		return (*OverloadedError)(overloaded)
+		return &OverloadedError{Cause: overloaded.Cause, RetryAfter: overloaded.RetryAfter}
 	}
 	return err
 }

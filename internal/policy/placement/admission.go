@@ -2,8 +2,10 @@ package placement
 
 import (
 	"errors"
+	"slices"
 	"time"
 
+	"fernhollow.example/baton/internal/policy/health"
 	"fernhollow.example/baton/internal/protocol/wire"
 	"fernhollow.example/baton/internal/runtime/clock"
 )
@@ -39,21 +41,23 @@ var (
 type OverloadedError struct {
 	Cause      string
 	RetryAfter time.Duration
+	// Spacing is how often there will then be room for another such request, or 0 if that is unknown.
+	Spacing time.Duration
 }
 
 func (e *OverloadedError) Error() string { return ErrOverloaded.Error() + ": " + e.Cause }
 func (e *OverloadedError) Unwrap() error { return ErrOverloaded }
 
-// limit is one that a holder has reached, and how soon it may have room again.
+// limit is one that a holder has reached, how soon it may have room again, and how long the request would take that room, if known.
 type limit struct {
-	cause string
-	lasts time.Duration
+	cause        string
+	lasts, takes time.Duration
 }
 
 var (
-	memoryLimit  = &limit{"lacks the memory for this request", time.Second}
-	tokenLimit   = &limit{"runs all the generations that it can", time.Second}
-	exposedLimit = &limit{"holds more uncopied state than its peers could rebuild in time", time.Second}
+	memoryLimit  = &limit{cause: "lacks the memory for this request", lasts: time.Second}
+	tokenLimit   = &limit{cause: "runs all the generations that it can", lasts: time.Second}
+	exposedLimit = &limit{cause: "holds more uncopied state than its peers could rebuild in time", lasts: time.Second}
 )
 
 // idleInterval is the time between two tokens on an idle pipeline of such holders.
@@ -122,6 +126,13 @@ func (f *Fleet) unmeasuredWait(h *Holder, positions int) time.Duration {
 	return 0
 }
 
+// hasSurvivor reports whether a peer would be there to rebuild a holder's work. If none is, refusals protect nobody.
+func (f *Fleet) hasSurvivor(h *Holder) bool {
+	return slices.ContainsFunc(f.columns[h.Stage], func(peer *Holder) bool {
+		return peer != h && peer.Verdict <= health.Suspect && !peer.Leaving
+	})
+}
+
 // admits returns the limit that keeps a holder from taking a generation with some positions to
 // compute, or nil. It predicts two things: when the first token would come, and whether the
 // running streams would slow down.
@@ -139,11 +150,11 @@ func (f *Fleet) admits(h *Holder, request *Request, positions int, now clock.Tim
 		return memoryLimit
 	case Live(h) >= f.liveLimit(h, leeway) || Live(h) > fewLive(leeway) && max(r.Lag, r.CPUWait) > lag:
 		return tokenLimit
-	case peers > 0 && r.Exposed > stretched(maxExposed, leeway)*time.Duration(peers):
+	case r.Exposed > stretched(maxExposed, leeway)*time.Duration(peers) && f.hasSurvivor(h):
 		return exposedLimit
 	}
 	if excess := f.excessWait(h, request, positions, now); excess > 0 {
-		return &limit{"has too many prompts waiting", excess}
+		return &limit{cause: "has too many prompts waiting", lasts: excess, takes: timeFor(h, positions)}
 	}
 	return nil
 }

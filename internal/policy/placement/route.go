@@ -178,7 +178,10 @@ func (f *Fleet) anyHolder(stage int, request *Request, now clock.Time) (*Holder,
 	case best != nil && (best.Verdict == health.Serving || full == nil): // work that an unwell holder took would soon move to the full ones
 		return best, nil
 	case full != nil:
-		return nil, &OverloadedError{Cause: fmt.Sprintf("every replica of stage %d %s", stage, full.cause), RetryAfter: full.lasts}
+		return nil, &OverloadedError{
+			Cause:      fmt.Sprintf("every replica of stage %d %s", stage, full.cause),
+			RetryAfter: full.lasts, Spacing: full.takes / time.Duration(len(f.columns[stage])),
+		}
 	case answers && !fits:
 		return nil, fmt.Errorf("%w: %d positions take %d MiB at stage %d", ErrTooLarge, request.Positions, f.bytes(stage, request.Positions)>>20, stage)
 	case len(f.columns[stage]) > 0:

@@ -1,6 +1,7 @@
 package steer
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"math"
@@ -50,8 +51,9 @@ type admission struct {
 
 	refusals float64 // recent ones, for load
 
-	shares shares
-	demand demand
+	shares  shares
+	demand  demand
+	retries retryLine
 }
 
 func newAdmission(spec model.Spec) admission {
@@ -149,14 +151,17 @@ func (s *Gateway) Generate(r *owner.Request, sink owner.Sink, now clock.Time) (*
 	cost := costOf(request.Expected-request.Stored, r.Weight)
 	request.Leeway = a.shares.leeway(r.Client, cost, now)
 	home, err := s.admit(&request, now)
+	overloaded, _ := errors.AsType[*placement.OverloadedError](err)
 	switch {
-	case errors.Is(err, placement.ErrOverloaded):
+	case overloaded != nil:
+		overloaded.RetryAfter = a.retries.join(overloaded.RetryAfter, cmp.Or(overloaded.Spacing, a.demand.spacing()), request.Leeway, now)
 		a.refusedOverloaded++
 		a.refusals = min(a.refusals+1, 2*manyRefusals)
 		a.demand.refused(r.Names.Request, known-request.Stored)
 		return nil, err
 	case errors.Is(err, placement.ErrNoLiveStage):
 		a.refusedNoStage++
+		a.demand.refused(r.Names.Request, known-request.Stored)
 		return nil, err
 	case err != nil:
 		return nil, err

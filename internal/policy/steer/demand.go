@@ -15,6 +15,8 @@ const (
 	demandMemory = 10 * time.Second
 	// targetUse is how full the needed replicas would be. The rest is for bursts and for a lost machine.
 	targetUse = 0.7
+	// leastDemand is what is left of one request after three times demandMemory.
+	leastDemand = 0.05
 )
 
 // demand is sums that fade with demandMemory.
@@ -62,6 +64,11 @@ func (d *demand) accepted(request wire.Key, prompt int) {
 	d.taken++
 }
 
+// spacing is the recent time between two accepted requests.
+func (d *demand) spacing() time.Duration {
+	return time.Duration(d.time / (d.taken + 1) * float64(time.Second))
+}
+
 // replicasNeeded goes by whichever is shortest at any stage: the engine's time, generations or memory.
 func (s *Gateway) replicasNeeded() (needed float64) {
 	d := &s.admission.demand
@@ -85,6 +92,9 @@ func (s *Gateway) replicasNeeded() (needed float64) {
 			time += sharers * (d.prompts*r.Bulk.Seconds() + d.offered*d.output*r.Position.Seconds()) / d.time
 			generations += live / float64(s.fleet.MaxLive(h))
 			memory += live * float64(wire.Reservation(s.config.Spec, stage, int(d.length))) / float64(max(r.Memory, 1))
+		}
+		if holders == 0 && d.offered > leastDemand { // nothing tells the cost, so all gateways together ask for one replica
+			needed = max(needed, 1/float64(s.fleet.Gateways()))
 		}
 		needed = max(needed, max(time, generations, memory)/max(holders, 1)/targetUse)
 	}

@@ -1,8 +1,15 @@
 package sim
 
 import (
+	"errors"
+	"strings"
 	"testing"
 	"time"
+
+	"fernhollow.example/baton/internal/policy/placement"
+	"fernhollow.example/baton/internal/protocol/owner"
+	"fernhollow.example/baton/internal/runtime/clock"
+	"fernhollow.example/baton/model"
 )
 
 // crowdedWorkload has two replicas, each on a machine with a core for each stage.
@@ -160,4 +167,67 @@ func TestARebuildCountsOnceAgainstANewPrompt(t *testing.T) {
 	s.awaitTokens(s.request(1000, 2), 1)
 	s.expect(s.now-began < 4*time.Second, "the new prompt waited %v", s.now-began)
 	s.finish()
+}
+
+func TestTheLastReplicaIsNotRefusedForHavingNoStandbys(t *testing.T) {
+	for _, do := range []string{"term", "kill"} {
+		file := crowdedWorkload(30, trafficClass{Rate: 4, Prompt: lengths{2000, 0.3, 4000}, Output: lengths{200, 0.3, 400}})
+		file.Faults = []faultPlan{{At: 25, Do: do, Target: "machine"}}
+		for cause, count := range play(t, file, replayOptions{}).waits.causes {
+			if strings.Contains(cause, "uncopied") {
+				t.Errorf("%s: %d requests got %q", do, count, cause)
+			}
+		}
+	}
+}
+
+// deafSink is for a request whose answer does not matter.
+type deafSink struct{ attempt }
+
+func (*deafSink) Moved(owner.Move)              {}
+func (*deafSink) Token(model.Token, clock.Time) {}
+func (*deafSink) End(error, bool)               {}
+
+// offer gives the gateway a prompt that wants one token, and returns the refusal or nil.
+func (s *script) offer(prompt []model.Token) (refusal error) {
+	request, gateway := owner.Request{Prompt: prompt, MaxTokens: 1}, s.gateway()
+	owner.NameRequest(&request, s.spec, true)
+	gateway.turn(func(now clock.Time) { _, refusal = gateway.owner.Generate(&request, new(deafSink), now) })
+	return refusal
+}
+
+// The burst is 15 s of work. Like OpenAI's SDKs, its clients try three times, and wait whole seconds.
+func TestABurstThatObeysRetryAfterIsServed(t *testing.T) {
+	s := newScript(t, replicas(1), func(s *setup) { s.stages, s.cost = 1, 500*time.Microsecond })
+	s.awaitTokens(s.request(300, 1), 1)
+	served := 0
+	var try func(prompt []model.Token, left int)
+	try = func(prompt []model.Token, left int) {
+		refusal, refused := errors.AsType[*placement.OverloadedError](s.offer(prompt))
+		if !refused {
+			served++
+		} else if left > 0 {
+			s.after((refusal.RetryAfter + time.Second - 1).Truncate(time.Second), func() { try(prompt, left-1) })
+		}
+	}
+	for range 100 {
+		try(randomPrompt(s.random, 300), 2)
+	}
+	s.runFor(25 * time.Second)
+	s.expect(served >= 95, "%d of 100 were served in 25 s", served)
+	s.finish()
+}
+
+func TestRequestsThatFindNoStageAskForAReplica(t *testing.T) {
+	s := newScript(t, replicas(1), func(s *setup) { s.stages = 1 })
+	needed := func() float64 { return s.gateway().owner.Stats().ReplicasNeeded }
+	s.crash(s.pick(func(p *process) bool { return p.holder != nil }), betweenTurns, false, false)
+	s.runFor(10 * time.Second)
+	idle := needed()
+	refusal := s.offer(randomPrompt(s.random, 10))
+	s.runFor(time.Second)
+	asked := needed()
+	s.runFor(time.Minute)
+	s.expect(errors.Is(refusal, placement.ErrNoLiveStage), "the request got %v", refusal)
+	s.expect(idle == 0 && asked == 1 && needed() == 0, "%g replicas are needed before a request, %g after it, and %g later", idle, asked, needed())
 }
