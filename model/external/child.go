@@ -1,10 +1,14 @@
 package external
 
 import (
+	"bufio"
+	"cmp"
 	"fmt"
+	"io"
 	"net"
 	"os"
 	"os/exec"
+	"strings"
 	"syscall"
 	"time"
 
@@ -12,20 +16,21 @@ import (
 )
 
 const (
-	shell = "/bin/sh"
-	// guardScript kills its own process group when its input ends, which it does however baton
-	// dies. Unlike Linux's parent-death signal, this reaches what a wrapper script started.
-	guardScript = `trap '' HUP INT TERM; read -r line; kill -s KILL 0`
 	// exitGrace is how long an engine has to exit by itself once its socket is closed.
 	exitGrace = 100 * time.Millisecond
+	// killGrace is how long to wait for killed processes. One that is stuck in a driver never ends.
+	killGrace = time.Second
 )
 
-// child is an engine that baton started. It shares a process group with a guard, and with nothing
-// of baton's, so a terminal's Ctrl-C drains the stage and leaves the engine to finish that work.
+// child is an engine that baton started, under a guard. They share a process group with nothing of
+// baton's, so a terminal's Ctrl-C drains the stage and leaves the engine to finish that work.
 type child struct {
-	engine, guard *exec.Cmd
-	output        *spool.Pipe
-	exited        chan struct{}
+	guard    *exec.Cmd
+	lifeline io.Closer     // the guard's input
+	reports  *bufio.Reader // the guard's output
+	output   *spool.Pipe
+	ending   chan string   // how the engine ended
+	gone     chan struct{} // closed once the guard has ended
 }
 
 // start runs a shell command with a connected socket as its descriptor 3.
@@ -40,58 +45,66 @@ func start(command string) (*conn, error) {
 		ours.Close()
 		return nil, err
 	}
-	c := &child{output: output, exited: make(chan struct{})}
+	c := &child{output: output, ending: make(chan string, 1), gone: make(chan struct{})}
 	if err := c.start(command, theirs); err != nil {
 		ours.Close()
 		output.Close()
 		return nil, err
 	}
-	go func() {
-		_ = c.engine.Wait() // the outcome is in ProcessState
-		close(c.exited)
-		_ = ours.CloseRead() // a process that the engine started may hold the socket open
-	}()
+	go c.follow(ours)
 	return newConn(ours, c), nil
 }
 
 func (c *child) start(command string, socket *os.File) error {
-	c.guard = exec.Command(shell, "-c", guardScript)
-	c.guard.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
-	if _, err := c.guard.StdinPipe(); err != nil { // the Cmd holds it open until Wait
+	program, err := ownProgram()
+	if err != nil {
 		return err
 	}
-	if err := c.guard.Start(); err != nil {
+	c.guard = &exec.Cmd{
+		Path: program, Args: []string{guardName, command},
+		Stderr: c.output.File, ExtraFiles: []*os.File{socket}, SysProcAttr: &syscall.SysProcAttr{Setpgid: true},
+	}
+	if c.lifeline, err = c.guard.StdinPipe(); err != nil {
 		return err
 	}
-	c.engine = exec.Command(shell, "-c", command)
-	c.engine.SysProcAttr = &syscall.SysProcAttr{Setpgid: true, Pgid: c.guard.Process.Pid}
-	c.engine.Stdout, c.engine.Stderr = c.output.File, c.output.File
-	c.engine.ExtraFiles = []*os.File{socket}
-	c.engine.Env = append(os.Environ(), socketVariable+"=3")
-	if err := c.engine.Start(); err != nil {
-		c.killGroup()
+	reports, err := c.guard.StdoutPipe()
+	if err != nil {
 		return err
 	}
-	return nil
+	c.reports = bufio.NewReader(reports)
+	return c.guard.Start()
 }
 
-// stop ends the engine and all that it started. It returns how the engine exited, or nil if it
-// had to be killed.
-func (c *child) stop() error {
-	defer c.output.Close()
-	defer c.killGroup()
+// follow waits for the engine's end, and then for the guard's.
+func (c *child) follow(socket *net.UnixConn) {
+	defer close(c.gone)
+	report, _ := c.reports.ReadString('\n')
+	c.ending <- cmp.Or(strings.TrimSpace(report), "its guard")
+	_ = socket.CloseRead() // a process that the engine started may hold the socket open
+	_, _ = io.Copy(io.Discard, c.reports)
+	// The guard may have been killed. Its group's id is not free for a stranger until it is reaped.
+	_ = syscall.Kill(-c.guard.Process.Pid, syscall.SIGKILL)
+	_ = c.guard.Wait() // it always ends by a signal
+}
+
+// exit returns how the engine exited, or nil if it still runs.
+func (c *child) exit() error {
 	select {
-	case <-c.exited:
-		return fmt.Errorf("its process ended with %v", c.engine.ProcessState)
+	case ending := <-c.ending:
+		return fmt.Errorf("its process ended with %s", ending)
 	case <-time.After(exitGrace):
 		return nil
 	}
 }
 
-// killGroup cannot hit a stranger: the group's id is not free until its guard has been reaped.
-func (c *child) killGroup() {
-	_ = syscall.Kill(-c.guard.Process.Pid, syscall.SIGKILL)
-	_ = c.guard.Wait() // it was killed
+// stop ends the engine and all that it started.
+func (c *child) stop() {
+	defer c.output.Close()
+	c.lifeline.Close()
+	select {
+	case <-c.gone:
+	case <-time.After(killGrace):
+	}
 }
 
 // socketPair returns baton's end, and a blocking one for the engine.

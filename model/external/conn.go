@@ -118,7 +118,8 @@ func (c *conn) follow() {
 	err := c.readReplies()
 	c.socket.Close()
 	if c.child != nil {
-		exit := c.child.stop()
+		defer c.child.stop() // last, so that failover does not wait for it
+		exit := c.child.exit()
 		if exit != nil && errors.Is(err, errHungUp) {
 			err = exit
 		}

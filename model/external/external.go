@@ -13,8 +13,6 @@ import (
 	"sync"
 	"time"
 
-	"golang.org/x/sync/singleflight"
-
 	"fernhollow.example/baton/internal/runtime/spool"
 	"fernhollow.example/baton/model"
 )
@@ -34,7 +32,8 @@ type Config struct {
 }
 
 // Model is a [model.Model], a [model.Tokenizer], a [model.FallibleTokenizer] and a [model.Interpreter].
-// It and its engines are safe for concurrent use, though all their calls take turns.
+// It and its engines are safe for concurrent use, though their calls take turns. Only long prompts
+// are tokenized apart.
 type Model struct {
 	config    Config
 	described description
@@ -43,10 +42,9 @@ type Model struct {
 
 	lifetime context.Context // ends at Close
 	end      context.CancelFunc
-	restarts singleflight.Group
 
-	mu   sync.Mutex
-	conn *conn
+	main process
+	long process // tokenizes long prompts, and starts with the first
 
 	loading sync.Mutex
 	engines map[int]*engine // guarded by loading
@@ -60,13 +58,13 @@ func Open(ctx context.Context, config Config) (*Model, error) {
 	}
 	m := &Model{config: config, engines: map[int]*engine{}}
 	var err error
-	if m.conn, m.described, err = connect(ctx, config); err != nil {
+	if m.main.conn, m.described, err = connect(ctx, config); err != nil {
 		return nil, err
 	}
 	m.spec = m.described.spec(config.Stages)
 	m.lifetime, m.end = context.WithCancel(context.Background())
 	defer context.AfterFunc(ctx, func() { m.Close() })()
-	if m.texts, err = askTexts(m.conn, m.spec.Vocabulary); err != nil {
+	if m.texts, err = askTexts(m.main.conn, m.spec.Vocabulary); err != nil {
 		m.Close()
 		return nil, err
 	}
@@ -146,7 +144,7 @@ func (m *Model) Load(stage int) (model.Engine, error) {
 	}
 	m.loading.Lock()
 	defer m.loading.Unlock()
-	c := m.current()
+	c := m.main.current()
 	if loaded := m.engines[stage]; loaded != nil && loaded.conn == c {
 		return loaded, nil
 	}
@@ -158,18 +156,13 @@ func (m *Model) Load(stage int) (model.Engine, error) {
 	return loaded, nil
 }
 
-func (m *Model) current() *conn {
-	m.mu.Lock()
-	defer m.mu.Unlock()
-	return m.conn
-}
-
 var errClosed = errors.New("it was closed")
 
 // Close hangs up, and ends an engine that baton started. Spec and AppendText go on working.
 func (m *Model) Close() error {
 	m.end()
-	m.current().close(errClosed)
+	m.main.close()
+	m.long.close()
 	spool.Stderr.Flush()
 	return nil
 }

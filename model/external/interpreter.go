@@ -15,7 +15,7 @@ func (m *Model) CheckFields(fields model.Fields) error {
 		return nil
 	}
 	request := call{kind: askCheckFields, timeout: encodeTimeout, write: func(dst []byte) []byte { return append(dst, object(fields)...) }}
-	return m.persist(func(c *conn) error { return c.do(request) })
+	return m.persist(&m.main, func(c *conn) error { return c.do(request) })
 }
 
 // EncodeRequest implements [model.Interpreter].
@@ -50,7 +50,7 @@ func (m *Model) NewParser(fields model.Fields) (model.Parser, error) {
 		return nil, nil
 	}
 	p := &parser{model: m, id: lastState.Add(1), fields: fields}
-	if err := m.persist(p.open); err != nil || p.conn == nil {
+	if err := m.persist(&m.main, p.open); err != nil || p.conn == nil {
 		return nil, err
 	}
 	return p, nil
@@ -94,7 +94,7 @@ func (p *parser) Flush() ([]model.Delta, error) {
 }
 
 func (p *parser) parse(tokens []model.Token) (deltas [][]model.Delta, err error) {
-	err = p.model.persist(func(c *conn) (err error) {
+	err = p.model.persist(&p.model.main, func(c *conn) (err error) {
 		if c != p.conn {
 			err = p.restore(c)
 		}

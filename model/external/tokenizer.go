@@ -1,11 +1,9 @@
 package external
 
 import (
-	"context"
 	"errors"
 	"fmt"
 	"log/slog"
-	"reflect"
 	"slices"
 	"time"
 
@@ -15,6 +13,10 @@ import (
 // encodeTimeout is how long a tokenizer may take over one prompt, and how long a prompt waits for
 // a tokenizer that is starting again.
 const encodeTimeout = 10 * time.Second
+
+// longPromptBytes is the most that a short prompt waits behind. A call cannot be interrupted, and
+// real tokenizers take about a second for a megabyte.
+const longPromptBytes = 64 << 10
 
 // vocabulary has the bytes of every token, so that a stream's tokens cost no calls.
 type vocabulary struct {
@@ -75,30 +77,42 @@ func (m *Model) TryEncodeChat(messages []model.Message) ([]model.Token, error) {
 
 func (m *Model) encode(kind byte, write func(dst []byte) []byte) ([]model.Token, error) {
 	var tokens []model.Token
-	request := call{kind: kind, write: write, timeout: encodeTimeout, read: func(body []byte) (err error) {
-		tokens, err = m.readTokens(body)
-		return err
-	}}
-	err := m.persist(func(c *conn) error { return c.do(request) })
+	prompt := write(nil)
+	request := call{
+		kind: kind, timeout: encodeTimeout,
+		write: func(dst []byte) []byte { return append(dst, prompt...) },
+		read: func(body []byte) (err error) {
+			tokens, err = m.readTokens(body)
+			return err
+		},
+	}
+	err := m.persist(m.tokenizerFor(len(prompt)), func(c *conn) error { return c.do(request) })
 	return tokens, err
 }
 
 // persist tries once more with a new process if the engine is lost. A tokenizer keeps nothing that
 // cannot be made again, so its death need not end the gateway and the streams that it serves.
-func (m *Model) persist(try func(*conn) error) error {
-	err := try(m.current())
+func (m *Model) persist(p *process, try func(*conn) error) error {
+	err := try(p.current())
 	if !errors.Is(err, model.ErrEngineLost) {
 		return err
 	}
-	select {
-	case restart := <-m.restarts.DoChan("", func() (any, error) { return nil, m.restart() }):
-		if restart.Err != nil {
-			return fmt.Errorf("%w; starting it again: %w", err, restart.Err)
-		}
-	case <-time.After(encodeTimeout):
-		return fmt.Errorf("%w; it is starting again", err)
+	if failure := m.revive(p); failure != nil {
+		return fmt.Errorf("%w; starting it again: %w", err, failure)
 	}
-	return try(m.current())
+	return try(p.current())
+}
+
+// tokenizerFor keeps long prompts out of the way of short ones, unless no second process can be had.
+func (m *Model) tokenizerFor(promptBytes int) *process {
+	if promptBytes <= longPromptBytes {
+		return &m.main
+	}
+	if err := m.revive(&m.long); err != nil {
+		slog.Warn("short prompts wait for a long one, which has no tokenizer of its own", "error", err)
+		return &m.main
+	}
+	return &m.long
 }
 
 func (m *Model) readTokens(body []byte) ([]model.Token, error) {
@@ -114,33 +128,4 @@ func (m *Model) readTokens(body []byte) ([]model.Token, error) {
 		tokens = append(tokens, token)
 	}
 	return tokens, nil
-}
-
-// restart replaces the connection if it is lost.
-func (m *Model) restart() error {
-	if m.lifetime.Err() != nil {
-		return errClosed
-	}
-	lost := m.current()
-	if lost.lifetime.Err() == nil {
-		return nil
-	}
-	slog.Warn("starting the tokenizer again", "error", context.Cause(lost.lifetime))
-	c, described, err := connect(m.lifetime, m.config)
-	if err != nil {
-		return err
-	}
-	m.mu.Lock()
-	defer m.mu.Unlock()
-	switch {
-	case m.lifetime.Err() != nil:
-		err = errClosed
-	case !reflect.DeepEqual(described, m.described):
-		err = fmt.Errorf("it now describes another model: %+v", described)
-	default:
-		m.conn = c
-		return nil
-	}
-	c.close(err)
-	return err
 }
