@@ -40,6 +40,25 @@ type gatewayCommand struct {
 
 	gatewayFlags `group:"gateway"`
 	nodeFlags
+
+	listener     *net.TCPListener
+	stopRefusing func()
+	portErr      error // for Run to report
+}
+
+// openPort comes before the model is opened, so that liveness probes pass while an engine starts.
+func (c *gatewayCommand) openPort() {
+	c.listener, c.portErr = c.listenHTTP()
+	if c.portErr == nil {
+		c.stopRefusing = sync.OnceFunc(openai.RefuseWhileStarting(c.listener, c.startLogging()))
+	}
+}
+
+func (c *gatewayCommand) closePort() {
+	if c.listener != nil {
+		c.stopRefusing()
+		c.listener.Close()
+	}
 }
 
 func (c *gatewayCommand) Validate() error {
@@ -73,17 +92,15 @@ func (c *gatewayCommand) Run(ctx context.Context) error {
 	if config.Index, err = c.index(); err != nil {
 		return err
 	}
-	listener, err := c.listenHTTP()
-	if err != nil {
-		return err
+	if c.portErr != nil {
+		return c.portErr
 	}
-	defer listener.Close()
 	node, directory, err := c.join()
 	if err != nil {
 		return err
 	}
 	defer directory.Close()
-	config.Node, config.URL = node, c.publicURL(listener)
+	config.Node, config.URL = node, c.publicURL(c.listener)
 
 	watched, err := c.observe(&config)
 	if err != nil {
@@ -98,9 +115,8 @@ func (c *gatewayCommand) Run(ctx context.Context) error {
 
 	claiming, cancel := starting(ctx)
 	defer cancel()
-	stopRefusing := openai.RefuseWhileStarting(listener, node.Logger)
 	gateway, err := baton.StartGateway(claiming, config)
-	stopRefusing()
+	c.stopRefusing()
 	if err != nil {
 		return unlessStopped(claiming, err)
 	}
@@ -113,7 +129,7 @@ func (c *gatewayCommand) Run(ctx context.Context) error {
 	followKeys(server)
 	served := make(chan error, 1)
 	go func() {
-		served <- server.Serve(listener)
+		served <- server.Serve(c.listener)
 		gateway.Close()
 	}()
 	drainBegan := sync.OnceValue(time.Now)

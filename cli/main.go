@@ -107,6 +107,7 @@ func runWith(ctx context.Context, flags ModelFlags, args []string, stdout, stder
 		defer user.closeModel()
 	}
 	defer func() { parsed.Stage.port.close() }()
+	defer parsed.Gateway.closePort()
 	command, err := parser.Parse(expandAliases(args))
 	switch {
 	case helped, errors.Is(err, errStoppedEarly):

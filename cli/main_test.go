@@ -46,6 +46,7 @@ func parse(t *testing.T, args ...string) *commands {
 func parseWith(t *testing.T, flags ModelFlags, args ...string) *commands {
 	t.Helper()
 	parsed := &commands{ctx: t.Context()}
+	t.Cleanup(parsed.Gateway.closePort)
 	parser, err := newParser(parsed, flags)
 	if err == nil {
 		_, err = parser.Parse(args)
@@ -156,7 +157,7 @@ func TestMistakesAreNamed(t *testing.T) {
 		{"stage --stage 1 --listen 0.0.0.0:0" + directory, exitFailure, "key"},
 		{"stage --stage 1 --listen " + inUse + directory, exitFailure, "address already in use"},
 		{"stage --stage 1 --etcd-ca missing" + directory, exitFailure, "missing"},
-		{"gateway --name door" + directory, exitUsage, "gateway/0"},
+		{"gateway --http 127.0.0.1:0 --name door" + directory, exitUsage, "gateway/0"},
 		{"gateway --http 0.0.0.0:0" + directory, exitFailure, "--api-keys"},
 		{"gateway --http " + inUse + directory, exitFailure, "address already in use"},
 		{"directory --peers a=127.0.0.1:2380", exitUsage, "--name"},
@@ -211,7 +212,7 @@ func TestUpPassesItsFlagsOn(t *testing.T) {
 		t.Fatal(err)
 	}
 	stage := parse(t, append([]string{"stage", "--stage=0", "--directory=a:1"}, config.StageFlags...)...).Stage
-	gateway := parse(t, append([]string{"gateway", "--directory=a:1"}, config.GatewayFlags...)...).Gateway
+	gateway := parse(t, append([]string{"gateway", "--http=127.0.0.1:0", "--directory=a:1"}, config.GatewayFlags...)...).Gateway
 	member := parse(t, append([]string{"directory"}, config.DirectoryFlags...)...).Directory
 	for _, pair := range [][2]any{
 		{up.stageFlags, stage.stageFlags}, {up.gatewayFlags, gateway.gatewayFlags},

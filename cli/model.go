@@ -84,6 +84,9 @@ func (c *commands) Validate(parsed *kong.Context) error {
 	if user == &c.Stage && c.ctx.Err() == nil {
 		c.Stage.openPort()
 	}
+	if user == &c.Gateway && c.ctx.Err() == nil {
+		c.Gateway.openPort()
+	}
 	err := user.chosenModel().openModel(c.ctx)
 	serves := user == &c.Up || user == &c.Stage || user == &c.Gateway
 	switch {

@@ -7,10 +7,11 @@ import (
 	"maps"
 	"net"
 	"net/http"
+	"strings"
 	"testing"
 )
 
-// probingFlags asks the stage's probes while the model is being opened.
+// probingFlags asks the node's probes while the model is being opened.
 type probingFlags struct {
 	address string
 	codes   map[string]int
@@ -26,15 +27,17 @@ func (f *probingFlags) Open(context.Context) (Model, error) {
 	return nil, errors.New("no model")
 }
 
-func TestAStageIsAliveButNotReadyWhileItsEngineStarts(t *testing.T) {
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
-	if err != nil {
-		t.Fatal(err)
-	}
-	flags := &probingFlags{address: listener.Addr().String(), codes: map[string]int{}}
-	listener.Close()
-	runWith(t.Context(), flags, []string{"stage", "--stage=0", "--directory=127.0.0.1:1", "--metrics", flags.address}, io.Discard, io.Discard)
-	if want := (map[string]int{"/livez": http.StatusOK, "/readyz": http.StatusServiceUnavailable}); !maps.Equal(flags.codes, want) {
-		t.Errorf("the probes give %v, want %v", flags.codes, want)
+func TestANodeIsAliveButNotReadyWhileItsEngineStarts(t *testing.T) {
+	for _, command := range []string{"stage --stage=0 --metrics", "gateway --http"} {
+		listener, err := net.Listen("tcp", "127.0.0.1:0")
+		if err != nil {
+			t.Fatal(err)
+		}
+		flags := &probingFlags{address: listener.Addr().String(), codes: map[string]int{}}
+		listener.Close()
+		runWith(t.Context(), flags, append(strings.Fields(command), flags.address, "--directory=127.0.0.1:1"), io.Discard, io.Discard)
+		if want := (map[string]int{"/livez": http.StatusOK, "/readyz": http.StatusServiceUnavailable}); !maps.Equal(flags.codes, want) {
+			t.Errorf("%s: the probes give %v, want %v", command, flags.codes, want)
+		}
 	}
 }

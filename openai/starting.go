@@ -20,7 +20,7 @@ const usualStart = 700 * time.Millisecond
 // A gateway can wait long for its name or the directory, and clients would hang in the listener's queue.
 // The listener stays open, for [Server.Serve].
 func RefuseWhileStarting(listener *net.TCPListener, logger *slog.Logger) (stop func()) {
-	refusal := explain(fmt.Errorf("%w: this gateway is starting, and waits for the directory or its name", baton.ErrNoLiveStage))
+	refusal := explain(fmt.Errorf("%w: this gateway is starting, and waits for its engine, the directory or its name", baton.ErrNoLiveStage))
 	server := &http.Server{
 		Handler: http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 			if r.URL.Path != "/livez" || answerProbe(w, r, func() error { return nil }) != nil {
