@@ -143,3 +143,7 @@ Each hole has a test that the earlier judge fails.
 | 206037577 | A move's newcomer was drained, and still made its own successor drain. The stage was left with no process | A draining newcomer evicts nobody |
 | 311923738 | A standby was told to load and had no memory. Its next copy fetched all its chunks from the disk, and the stage went over its limit | Earlier chunks are fetched only if they fit |
 | 312169324 | A stage that was loading a stored turn went home to an empty standby, and computed the turn again on a slow engine | That standby is not ready until the turn is loaded |
+
+These come from 2.95 million seeds from 311,000,000, on a moving commit, and from a million others at cd5acea. The last 1.25 million of the former ran with all these fixes. One of them failed: in 313264101 a bad request that was resumed ended too many processes.
+
+`TestNewStandbysDoNotHoldUpRepairs` is no guide to a small change. Its wait on twelve seeds was 0.85 to 2.15 s, and over its limit of 1.5 s on four. A first form of the fix for 311923738 gave 0.90 to 1.96 s, and three.
