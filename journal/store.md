@@ -42,6 +42,7 @@ what they keep to all gateways, and a stored prefix is one more term in a route'
 
 Storing is paid for with credit that hits earn, so traffic that never returns soon stops being stored. The first credit is in positions, which let
 `wide` keep 8 GiB of turns that were cheaper to compute again. A turn is now kept only if moving its bytes costs less than computing it.
+On a stage with no standbys only saves measure an export, so one slow call ended storing for good. That cost now counts for only 10 s after a save.
 
 ### Hits against one ideal cache
 

@@ -8,6 +8,8 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+
+	"fernhollow.example/baton/model/fake"
 )
 
 func TestLoadAPIKeys(t *testing.T) {
@@ -95,7 +97,14 @@ func TestPathsAndMethods(t *testing.T) {
 
 func TestOnlyTheSameKeyAndSaltShareAStoredPrompt(t *testing.T) {
 	t.Parallel()
-	f := newCluster(t).start(1).front(withKeys("alice", "bob"))
+	// A stage keeps only turns that cost more to compute than to move.
+	m, err := fake.New(fake.Config{Stages: 2, Work: 100, StateBytes: 32, ActivationBytes: 32})
+	if err != nil {
+		t.Fatal(err)
+	}
+	c := newCluster(t)
+	c.model, c.tokenizer = m, m
+	f := c.start(1).front(withKeys("alice", "bob"))
 	reuses := func(key string, salt any) bool {
 		body := askf(`"prompt":%v,"seed":1,"max_tokens":1,"cache_salt":%v`, strings.Repeat("a long prompt ", 200), salt)
 		return !strings.Contains(f.post(body, "Authorization", "Bearer "+key).body(), `"cached_tokens":0`)

@@ -14,6 +14,8 @@ import (
 const (
 	// lingerTime is how long an ended generation's state stays in the engine, for a resume or until it is saved.
 	lingerTime = 5 * time.Second
+	// trustExportCost is how long after a save the cost of exports can prevent the next. Saves may be all that measures it.
+	trustExportCost = 10 * time.Second
 
 	// Storing a position costs one credit. A hit earns several, so all conversations are stored, while
 	// traffic that never hits soon runs out. Credit also refills slowly, in case the traffic changes.
@@ -29,6 +31,7 @@ type cache struct {
 	heldUp     []*binding // saves that wait for the disk
 	credit     int
 	creditedAt clock.Time
+	savedAt    clock.Time
 }
 
 func (c *cache) hasCredit(now clock.Time) bool {
@@ -69,7 +72,11 @@ func (h *Holder) keep(b *binding, keys []wire.Key, now clock.Time) (hints []uint
 	size := h.chunkPositions
 	keys = keys[:min(len(keys), b.log.Len()/size)]
 	positions := len(keys) * size
-	worthIt := 2*h.costs.Export.Of(positions)+time.Duration(positions*h.copyBytes)*FreshByteTime < h.costs.Run.Of(positions)
+	moving := time.Duration(positions*h.copyBytes) * FreshByteTime
+	if now < h.cache.savedAt+trustExportCost {
+		moving += 2 * h.costs.Export.Of(positions)
+	}
+	worthIt := moving < h.costs.Run.Of(positions)
 	if h.config.KeepTurns == 0 || len(keys) == 0 || b.trial.Pinned || b.pagingOut || b.paged || b.consumed.Length > 0 || !worthIt || !h.cache.hasCredit(now) {
 		return nil
 	}
@@ -93,7 +100,7 @@ func (h *Holder) keep(b *binding, keys []wire.Key, now clock.Time) (hints []uint
 		}
 	}
 	if s.end > 0 {
-		b.saving = s
+		b.saving, h.cache.savedAt = s, now
 		h.offerSave(b)
 	}
 	return hints

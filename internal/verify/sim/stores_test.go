@@ -100,6 +100,31 @@ func (s *script) repeat(c *client) *client {
 	return next
 }
 
+// With no peer, only saves export, so nothing else corrects what the first one seemed to cost.
+func TestOneSlowExportDoesNotEndStoring(t *testing.T) {
+	for _, staysSlow := range []bool{false, true} {
+		s := newScript(t, replicas(1), func(s *setup) { s.stages, s.cost, s.keepTurns = 1, 20*time.Microsecond, time.Minute })
+		stage := s.at(s.request(100, 5), 0)
+		stage.engine.exportCost = 100 * time.Millisecond
+		s.await("a save", func() bool { return stage.engine.job.copied > 0 })
+		if !staysSlow {
+			stage.engine.exportCost = 0
+		}
+		hits := 0
+		for second := range 60 {
+			first := s.request(1000, 5)
+			s.runFor(time.Second / 2)
+			next := s.repeat(first)
+			s.runFor(time.Second / 2)
+			if second >= 40 && next.reused > 0 {
+				hits++
+			}
+		}
+		s.finish()
+		s.expect(staysSlow && hits <= 2 || !staysSlow && hits == 20, "%d of the last 20 turns were reused; exports stay slow: %v", hits, staysSlow)
+	}
+}
+
 func TestAMovedStageLeavesAllItsTurnsToItsSuccessor(t *testing.T) {
 	s := newScript(t, replicas(1), func(s *setup) {
 		s.stages, s.stateBytes, s.cost, s.keepTurns = 1, 1024, 20*time.Microsecond, time.Minute
