@@ -81,6 +81,7 @@ func (h *Holder) finishTransfer(t *transfer, now clock.Time) {
 	if t.err != nil {
 		b := t.binding()
 		failure := h.callFailed(t.err, 1)
+		failure.Alone = false // a transfer does not show that the request cannot be computed
 		if h.engine.failure == nil {
 			h.giveUpWith(b, failure, now)
 		}

@@ -178,7 +178,7 @@ const (
 type Dropped struct {
 	Binding uint64
 	Cause   Cause
-	// Call numbers the engine's call that failed. Alone means that nothing else can have caused it.
+	// Call numbers the engine's call that failed. Alone means that it ran only this binding's steps.
 	Call  uint32
 	Alone bool
 	// Panicked is the binding's positions in that call, if it panicked and the engine then passed its canaries.

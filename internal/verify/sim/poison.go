@@ -66,10 +66,15 @@ func (c *client) stateAt(stage, position int) uint32 {
 }
 
 // poisoned reports whether the client's request has a poisonous position. Two may begin alike by chance.
-func (c *client) poisoned() bool {
-	return slices.ContainsFunc(c.world.poisons, func(bad *poison) bool {
-		return bad.position < c.positions() && c.stateAt(bad.stage, bad.position) == bad.word
-	})
+func (c *client) poisoned() bool { return slices.ContainsFunc(c.world.poisons, c.meets) }
+
+// doomed reports whether a client's request cannot be computed. One that only cannot be copied must go on.
+func (c *client) doomed() bool {
+	return slices.ContainsFunc(c.world.poisons, func(bad *poison) bool { return bad.task == wire.Computing && c.meets(bad) })
+}
+
+func (c *client) meets(bad *poison) bool {
+	return bad.position < c.positions() && c.stateAt(bad.stage, bad.position) == bad.word
 }
 
 func (e *engine) poisonAt(task wire.Task, position int, word uint32) *poison {

@@ -337,10 +337,10 @@ func (w *world) judgeEndings(m *mode, n *nemesis) {
 			w.problem("client %d was sent away, though its gateway reached a whole route", c.number)
 		case c.err == nil, c.refused, errors.Is(c.err, owner.ErrCancelled):
 		case errors.Is(c.err, owner.ErrStalled) && (m.mayStall || c.diverged && n.leftSlow):
-		case errors.Is(c.err, owner.ErrStalled) && (n.injected > 1 || poisoned > 1 || c.poisoned()) && w.heldUpByEngines(c):
+		case errors.Is(c.err, owner.ErrStalled) && (n.injected > 1 || poisoned > 1 || c.doomed()) && w.heldUpByEngines(c):
 		case errors.Is(c.err, owner.ErrDiverged) && w.whimsy > 0:
 		// Poison that has failed on only one machine is not named.
-		case (errors.Is(c.err, owner.ErrPoisonous) || errors.Is(c.err, owner.ErrModel)) && (c.poisoned() || m.maxFaults > 1 && n.framed(c)):
+		case (errors.Is(c.err, owner.ErrPoisonous) || errors.Is(c.err, owner.ErrModel)) && (c.doomed() || m.maxFaults > 1 && n.framed(c)):
 		default:
 			w.problem("client %d failed needlessly: %v", c.number, c.err)
 		}
