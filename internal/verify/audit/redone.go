@@ -91,7 +91,7 @@ type remains struct {
 // relic is what remains of a binding.
 type relic struct {
 	stage int
-	// It held the results of steps from began until freed.
+	// A resume had to take it over from began until freed. One that came as a spare begins only with its first step.
 	began, freed      moment
 	stepped           int32
 	failed, takenOver bool
@@ -105,7 +105,11 @@ func (g *generation) remains() *remains {
 			r.accepted = b.reach(Accepted, never)
 			continue
 		}
-		r.bindings = append(r.bindings, relic{b.stage, b.hadSteps, b.wasFreed, b.stepped(), g.failed(b), b.takenOver, b.heir})
+		began := b.hadSteps
+		if b.current != never && b.before == nil {
+			began = b.wasBound
+		}
+		r.bindings = append(r.bindings, relic{b.stage, began, b.wasFreed, b.stepped(), g.failed(b), b.takenOver, b.heir})
 	}
 	return r
 }

@@ -137,6 +137,17 @@ func TestAStepIsRedoneOnlyForACause(t *testing.T) {
 			s.generation++
 			s.recompute(1)
 		}, 2, false},
+		{"a resume passes over a binding that has yet to step, and both do", func(s *scene) {
+			free(s)
+			s.resume(HandedOff, 0, 1)
+			s.do(1, Event{Kind: Bound, Binding: 1})
+			s.resume(HandedOff, 0, 1)
+			s.do(1, Event{Kind: Bound, Binding: 1})
+			s.generation--
+			s.recompute(1)
+			s.generation++
+			s.recompute(1)
+		}, 3, true},
 		{"a resume takes it over, and repeats it", func(s *scene) {
 			s.resume(HandedOff, 0, 1)
 			s.procs[1].Record(Event{Kind: Freed, At: s.now + time.Millisecond, Generation: s.generation - 1, Binding: 1, Value: 1, Source: 1})
