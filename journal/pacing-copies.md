@@ -96,6 +96,20 @@ Now copies that arrive together count once, and the end that has more to lose se
 
 The two changes were not measured apart. The waits that remain are of streams whose long prompt had ended a few tokens before, with half of it copied.
 
+## A queue that fills within an interval
+
+Now and then the simulated drain cost three times the usual. In each of three such seeds, one machine's cable filled its 50 ms of queue within 100 ms of the drain's start. It dropped small frames too, and those waited 200 ms for TCP's timer. The rate reacts only after an interval and a majority, and counting a batch once had made that slower.
+
+Now a round trip that has queued for over 20 ms holds copies back for the excess. The rate stays as it is, and at its floor nothing is held back.
+
+| The simulated drain | Seeds | Mean | Over 240 ms | Worst |
+| --- | --: | --: | --: | --: |
+| Each copy is a sample | 120 | 96 | 1 | 308 |
+| Each batch is | 272 | 108 | 11 | 338 |
+| That, and the pause | 240 | 75 | 0 | 204 |
+
+It has not been measured on real machines.
+
 ## Machines that have just crashed
 
 For about 25 s after its processes are killed, a guest stalls its whole network for 100 to 400 ms, about every 2 s. Its cores are idle meanwhile, and its processes do not pause. The period fits the kernel's reporting of free pages to the host, which was not confirmed. A machine that returns therefore loses work while it is healthy, and that sets the worst wait of most kills. Probation catches it only while the stalls are under 3 s apart.

@@ -80,6 +80,16 @@ func TestJitterDoesNotHoldTheRateDown(t *testing.T) {
 	}
 }
 
+func TestOneLongQueuePausesCopiesAndLeavesTheRate(t *testing.T) {
+	r := pace.Rate{Produced: 1 << 30}
+	before := r.BytesPerSecond()
+	r.Observe(45*time.Millisecond, 0, start)
+	want := start + 25*time.Millisecond
+	if r.FreeAt(pace.Sending) != want || r.FreeAt(pace.Receiving) != want || r.FreeAt(pace.Loading) > start || r.BytesPerSecond() != before {
+		t.Errorf("got %+v, want copies to wait for 25 ms", r)
+	}
+}
+
 func TestUnusedRateIsNotSavedForABurst(t *testing.T) {
 	r := pace.Rate{Produced: 1 << 30}
 	_, now := copyFor(&r, 0, 0, 2*time.Second, start)

@@ -58,7 +58,14 @@ func (r *Rate) BytesPerSecond() float64 { return max(cmp.Or(r.bytesPerSecond, re
 //
 // Copies that arrive together count once. At a low rate an interval has only one such batch, and
 // if that could halve the rate, a machine with a little jitter would never get off the floor.
+//
+// Several peers can fill a cable before an interval has ended, and a dropped packet costs a stream 200 ms.
+// So a queue beyond any target gets time to shrink at once. That neither marks the rate nor lowers its floor.
 func (r *Rate) Observe(queueing, exposed time.Duration, now clock.Time) {
+	if queueing > maxTarget && r.BytesPerSecond() > minRate {
+		shrunkAt := now + min(queueing-maxTarget, interval)
+		r.freeAt[Sending], r.freeAt[Receiving] = max(r.freeAt[Sending], shrunkAt), max(r.freeAt[Receiving], shrunkAt)
+	}
 	if now-r.observedAt < time.Millisecond {
 		return
 	}

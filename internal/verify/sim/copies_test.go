@@ -19,12 +19,12 @@ func cableWorkload(fault faultPlan) *workload {
 }
 
 func TestCopiesLeaveTheCableToTokens(t *testing.T) {
-	const runs, limit = 12, 120 * time.Millisecond
+	const runs, limit = 12, 90 * time.Millisecond
 	var mean time.Duration
 	for run := range uint64(runs) {
 		file := cableWorkload(faultPlan{Do: "term", Target: "machine"})
 		file.Seed += run
-		got := expectHarm(t, file, harm{extra: 2 * limit})
+		got := expectHarm(t, file, harm{extra: 240 * time.Millisecond})
 		if got.failovers > 0 {
 			t.Errorf("%d stages failed over", got.failovers)
 		}
