@@ -69,6 +69,21 @@ func TestASilenceThatATokenEndedCostsNoPatience(t *testing.T) {
 	})
 }
 
+func TestATokenRenewsThePatience(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		a := newFake()
+		s := open(t, newPool(t, direct(a)))
+		for range 2 {
+			a.kill()
+			time.AfterFunc(20*time.Second, func() { a.with(func() { a.dead = false }) })
+			if _, err := s.Next(); err != nil {
+				t.Fatal(err)
+			}
+		}
+		wantWhole(t, s, 2)
+	})
+}
+
 func TestAGatewayThatSleepsOnAfterAPauseIsLeft(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		a, b := newFake(), newFake()
