@@ -4,10 +4,31 @@ import os
 import socket
 import sys
 import threading
+import weakref
 from pathlib import Path
 from typing import NoReturn
 
 from .session import ModelFactory, Session
+
+owned: weakref.WeakSet[socket.socket] = weakref.WeakSet()
+
+
+def own(opened: socket.socket) -> socket.socket:
+    """Keep a socket from the engine's workers, and from its socket.setdefaulttimeout."""
+    opened.settimeout(None)
+    opened.set_inheritable(False)
+    owned.add(opened)
+    return opened
+
+
+def close_owned() -> None:
+    """A forked worker that held these would make a dead engine seem alive, to baton and to its successor."""
+    for opened in owned:
+        if opened.fileno() >= 0:
+            os.close(opened.detach())  # close() would wait for the socket's reader
+
+
+os.register_at_fork(after_in_child=close_owned)
 
 
 def serve(make_model: ModelFactory, path: str | None = None) -> None:
@@ -22,20 +43,17 @@ def serve(make_model: ModelFactory, path: str | None = None) -> None:
     descriptor = os.environ.pop("BATON_ENGINE_FD", None)
     if descriptor is None:
         sys.exit(f"This is an engine for baton. Try: baton up --engine '{sys.executable} {sys.argv[0]}'")
-    connection = socket.socket(fileno=int(descriptor))
-    connection.set_inheritable(False)
-    Session(make_model).serve(connection)
-    connection.close()
+    serve_and_close(make_model, own(socket.socket(fileno=int(descriptor))))
 
 
 def listen(make_model: ModelFactory, path: Path) -> NoReturn:
     remove_if_abandoned(path)
-    with socket.socket(socket.AF_UNIX) as listener:
+    with own(socket.socket(socket.AF_UNIX)) as listener:
         listener.bind(str(path))
         path.chmod(0o600)  # whoever connects can use the device; nobody can before listen()
         listener.listen()
         while True:
-            connection, _ = listener.accept()
+            connection = own(listener.accept()[0])
             threading.Thread(target=serve_and_close, args=(make_model, connection), daemon=True).start()
 
 
