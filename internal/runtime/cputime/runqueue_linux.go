@@ -2,7 +2,9 @@ package cputime
 
 import (
 	"bytes"
+	"cmp"
 	"os"
+	"slices"
 	"strconv"
 	"sync"
 	"time"
@@ -21,15 +23,16 @@ const (
 )
 
 // runQueue adds up the kernel's counts, which are kept for each thread. Go moves work between threads.
-var runQueue = struct {
+var runQueue struct {
 	sync.Mutex
-	threads          map[string]*thread
+	threads          []*thread // the busiest at the last reading first
 	listedAt, readAt time.Time
 	ranAtListing     time.Duration
 	total            Times
-}{threads: map[string]*thread{}}
+}
 
 type thread struct {
+	id           string
 	fd           int
 	total, since Times // at the last reading, and since the one before
 }
@@ -38,45 +41,61 @@ func readRunQueue(ran time.Duration) Times {
 	q := &runQueue
 	q.Lock()
 	defer q.Unlock()
-	if time.Since(q.readAt) < readEvery {
+	elapsed := time.Since(q.readAt)
+	if elapsed < readEvery {
 		return q.total
 	}
 	if time.Since(q.listedAt) > listEvery && (ran-q.ranAtListing > listAfter || len(q.threads) == 0) {
 		q.listedAt, q.ranAtListing = time.Now(), ran
-		openNewThreads(q.threads)
+		q.threads = openNewThreads(q.threads)
 	}
-	var busiest time.Duration
-	for id, t := range q.threads {
-		if !t.read() {
-			_ = unix.Close(t.fd) // the thread has ended
-			delete(q.threads, id)
-		}
-		busiest = max(busiest, t.since.Ran)
-	}
+	q.threads = readBusyThreads(q.threads, ran-q.total.Ran)
 	// Threads that hardly run, such as Go's monitor, mostly wait behind the process's own work.
 	for _, t := range q.threads {
-		if 4*t.since.Ran >= busiest {
-			q.total.Queued += t.since.Queued
+		if 4*t.since.Ran >= q.threads[0].since.Ran {
+			q.total.Queued += min(t.since.Queued, elapsed) // it may not have been read for a while
 			q.total.Waits += t.since.Waits
 		}
 	}
-	q.readAt = time.Now() // afterwards, or a slow reading would never be shared
+	q.total.Ran, q.readAt = ran, time.Now() // afterwards, or a slow reading would never be shared
 	return q.total
 }
 
-func openNewThreads(threads map[string]*thread) {
+// readBusyThreads reads threads until they explain most of the time that the process has run. One
+// usually does, and reading them all took a tenth of the CPU of a stage with little to do.
+func readBusyThreads(threads []*thread, ran time.Duration) []*thread {
+	var explained time.Duration
+	threads = slices.DeleteFunc(threads, func(t *thread) (ended bool) {
+		t.since = Times{}
+		if 4*explained > 3*ran {
+			return false
+		}
+		if !t.read() {
+			_ = unix.Close(t.fd)
+			return true
+		}
+		explained += t.since.Ran
+		return false
+	})
+	slices.SortStableFunc(threads, func(a, b *thread) int { return cmp.Compare(b.since.Ran, a.since.Ran) })
+	return threads
+}
+
+func openNewThreads(threads []*thread) []*thread {
 	entries, _ := os.ReadDir("/proc/self/task") // with no /proc, there are no counts
 	for _, entry := range entries {
 		id := entry.Name()
-		if threads[id] != nil {
+		if slices.ContainsFunc(threads, func(t *thread) bool { return t.id == id }) {
 			continue
 		}
 		fd, err := unix.Open("/proc/self/task/"+id+"/schedstat", unix.O_RDONLY|unix.O_CLOEXEC, 0)
 		if err == nil {
-			threads[id] = &thread{fd: fd}
-			threads[id].read() // what it waited before now is no news
+			t := &thread{id: id, fd: fd}
+			t.read() // what it waited before now is no news
+			threads = append(threads, t)
 		}
 	}
+	return threads
 }
 
 // read takes the thread's three counts, and reports whether it still has them.
