@@ -59,3 +59,16 @@ func TestLaterTroubleDoesNotExcuseASilentMachine(t *testing.T) {
 		t.Error("the gateway did not doubt itself again once the machine had answered")
 	}
 }
+
+func TestPermitGrowsWithTheHoldersOnACore(t *testing.T) {
+	for cores, want := range map[int]time.Duration{0: 120 * time.Millisecond, 8: 120 * time.Millisecond, 1: 192 * time.Millisecond} {
+		d, holders := newFleet()
+		for _, h := range holders {
+			h.Host, h.Link, h.Report.Cores = "one", silentLink{}, cores
+		}
+		d.Set(holders)
+		if got := d.Permit(holders[0]); got != want {
+			t.Errorf("with %d holders on %d cores, the permit is %v, want %v", len(holders), cores, got, want)
+		}
+	}
+}

@@ -12,6 +12,8 @@ import (
 
 const (
 	maxPermit = 2500 * time.Millisecond
+	// A permit lasts permitPerProcess for each holder on a core, so that heartbeats take about a twentieth of it.
+	permitPerProcess = 4 * time.Millisecond
 	// unreachableAfter is when a suspect stops counting as live for new requests.
 	unreachableAfter = 1500 * time.Millisecond
 	// retries is how often a late holder is polled. Each poll and answer lets TCP repair a lost packet
@@ -39,8 +41,20 @@ func (d *Detector) Permit(h *Holder) time.Duration {
 	if s == nil {
 		return d.config.Permit
 	}
-	margin := min(s.Margin(), d.stretch(h, 2*d.config.Permit)+4*s.Quickest())
-	return max(d.config.Permit, min(d.config.Permit/2+margin, maxPermit))
+	least := max(d.config.Permit, min(time.Duration(d.perCore(h)*float64(permitPerProcess)), maxPermit))
+	margin := min(s.Margin(), d.stretch(h, 2*least)+4*s.Quickest())
+	return max(least, min(least/2+margin, maxPermit))
+}
+
+// perCore is how many holders share each core of a holder's machine, or 0 if that is unknown.
+func (d *Detector) perCore(h *Holder) float64 {
+	switch {
+	case h.Report.Cores == 0:
+		return 0
+	case d.machines:
+		return float64(len(h.Neighbours())) / float64(h.Report.Cores)
+	}
+	return float64(len(d.holders)) / float64(h.Report.Cores)
 }
 
 // ReportEvery is how often a holder with some permit should report.
