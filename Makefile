@@ -72,8 +72,12 @@ bench-peers: ## Compare a step's cost with gRPC, NATS, Proto.Actor and raw TCP; 
 	bin/peers $(PEERS)
 
 .PHONY: test-deploy-files
-test-deploy-files: build ## Test the units, alerts, manifests and HAProxy file in deploy/; needs haproxy
-	go test -C test/deploy -count=1 ./...
+test-deploy-files: build $(if $(shell command -v kube-apiserver),,bin/.kubernetes/bin/kube-apiserver) ## Test the units, alerts, manifests and HAProxy file in deploy/; needs haproxy, systemd-analyze and micromamba
+	PATH="$$PATH:$(CURDIR)/bin/.kubernetes/bin" go test -C test/deploy -count=1 ./...
+
+# The manifests are applied to this API server. Go's tools skip a folder with such a name.
+bin/.kubernetes/bin/kube-apiserver:
+	micromamba create -qy -p "$(CURDIR)/bin/.kubernetes" -c conda-forge kubernetes-server=1.34 kubernetes-client=1.34 etcd
 
 .PHONY: test-deploy
 test-deploy: test-deploy-files ## Do that, and then try docs/deploy.md in network namespaces; needs root and haproxy

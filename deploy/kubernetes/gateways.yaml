@@ -59,13 +59,14 @@ spec:
           ports:
             - {name: http, containerPort: 8080}
           # The port opens once the engine has given its spec and its vocabulary, within 2 minutes each.
-          startupProbe: {httpGet: {path: /livez, port: http}, periodSeconds: 2, failureThreshold: 150}
+          startupProbe: {httpGet: {path: /livez, port: http}, periodSeconds: 2, timeoutSeconds: 5, failureThreshold: 150}
           livenessProbe: {httpGet: {path: /livez, port: http}, timeoutSeconds: 5}
           readinessProbe: {httpGet: {path: /readyz, port: http}, periodSeconds: 2}
           # A draining gateway refuses new requests, so it waits until the service sends it none.
           lifecycle: {preStop: {sleep: {seconds: 5}}}
+          # The disk is for --history-size, and the live page's past.
           resources:
-            requests: {cpu: "1", memory: 2Gi}
+            requests: {cpu: "1", memory: 2Gi, ephemeral-storage: 5Gi}
           securityContext: {allowPrivilegeEscalation: false, readOnlyRootFilesystem: true, capabilities: {drop: [ALL]}}
           volumeMounts:
             - {name: secrets, mountPath: /etc/baton, readOnly: true}

@@ -39,7 +39,8 @@ items:
                 - {name: BATON_ZONE, valueFrom: {fieldRef: {fieldPath: "metadata.labels['topology.kubernetes.io/zone']"}}}
               ports:
                 - {name: metrics, containerPort: 2810}
-              # /livez answers while the engine starts, loads and warms up, however long that takes.
+              # /livez passes while the engine loads and warms up. The port has 5 minutes to open.
+              startupProbe: {httpGet: {path: /livez, port: metrics}, periodSeconds: 2, timeoutSeconds: 5, failureThreshold: 150}
               livenessProbe: {httpGet: {path: /livez, port: metrics}, timeoutSeconds: 5}
               readinessProbe: {httpGet: {path: /readyz, port: metrics}, periodSeconds: 2}
               # --memory follows the limit. CPU has none, since a throttled stage looks frozen.

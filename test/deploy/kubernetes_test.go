@@ -140,3 +140,24 @@ func TestContainersUseOnlyFlagsAndVariablesThatBatonHas(t *testing.T) {
 		}
 	}
 }
+
+func TestPodsMayStartSlowlyAskForTheirDiskAndStaySpreadInARollout(t *testing.T) {
+	for owner, pod := range readManifests(t).pods {
+		if !strings.HasPrefix(owner, "baton-") {
+			continue
+		}
+		container := pod.Spec.Containers[0]
+		if probe := container.StartupProbe; probe == nil || probe.PeriodSeconds*probe.FailureThreshold < 300 {
+			t.Errorf("%s has less than 5 minutes to start", owner)
+		}
+		onNodesDisk := slices.ContainsFunc(pod.Spec.Volumes, func(v core.Volume) bool { return v.EmptyDir != nil })
+		if onNodesDisk && container.Resources.Requests.StorageEphemeral().IsZero() {
+			t.Errorf("%s uses its node's disk, and requests none", owner)
+		}
+		for _, spread := range pod.Spec.TopologySpreadConstraints {
+			if !slices.Contains(spread.MatchLabelKeys, apps.DefaultDeploymentUniqueLabelKey) {
+				t.Errorf("the spread of %s counts the pods that a rollout is about to remove", owner)
+			}
+		}
+	}
+}

@@ -28,10 +28,12 @@ type site struct {
 	token    string
 	settings []string // added to the environment file
 	gateways []*os.Process
+	units    [3]map[string]*os.Process // by machine and name
 }
 
 func newSite(t *testing.T, settings ...string) *site {
 	s := &site{t: t, folder: t.TempDir(), network: fmt.Sprintf("127.%d.%d.", 1+rand.IntN(250), rand.IntN(256)), settings: settings}
+	s.units = [3]map[string]*os.Process{{}, {}, {}}
 	key := filepath.Join(s.folder, "key")
 	must(exec.Command(program, "keygen", key).Output())
 	s.token = strings.TrimSpace(string(must(exec.Command(program, "token", "--key", key).Output())))
@@ -53,18 +55,34 @@ func (s *site) address(machine, port int) string {
 
 // start is "systemctl start" on a machine, from 1 to 3.
 func (s *site) start(machine int, unit string) *os.Process {
-	name, instance, isTemplate := strings.Cut(unit, "@")
-	if isTemplate {
-		name += "@"
-	}
-	line := regexp.MustCompile(`(?m)^ExecStart=/usr/local/bin/baton (.*)$`).FindStringSubmatch(s.file("systemd/" + name + ".service"))[1]
+	_, instance, _ := strings.Cut(unit, "@")
+	line := strings.TrimPrefix(s.unitSetting(unit, "ExecStart"), "/usr/local/bin/baton ")
 	line = strings.NewReplacer(
 		"%i", instance, "${ADDRESS}", fmt.Sprint(s.network, machine), "/var/lib", filepath.Join(s.folder, strconv.Itoa(machine)),
 	).Replace(line)
 	command := exec.Command(program, strings.Fields(line)...)
-	command.Env = regexp.MustCompile(`(?m)^\w+=.*$`).FindAllString(s.file("baton.env"), -1)
-	command.Env = append(append(command.Env, fmt.Sprint("BATON_HOST=machine", machine)), s.settings...)
-	return s.run(command)
+	command.Env = s.environment(machine)
+	s.units[machine-1][unit] = s.run(command)
+	return s.units[machine-1][unit]
+}
+
+func (s *site) environment(machine int) []string {
+	shared := regexp.MustCompile(`(?m)^\w+=.*$`).FindAllString(s.file("baton.env"), -1)
+	return append(append(shared, fmt.Sprint("BATON_HOST=machine", machine)), s.settings...)
+}
+
+// unitSetting joins the values of a setting's lines.
+func (s *site) unitSetting(unit, setting string) string {
+	if name, _, isTemplate := strings.Cut(unit, "@"); isTemplate {
+		unit = name + "@"
+	}
+	var values []string
+	for line := range strings.Lines(s.file("systemd/" + unit + ".service")) {
+		if value, found := strings.CutPrefix(strings.TrimSpace(line), setting+"="); found {
+			values = append(values, value)
+		}
+	}
+	return strings.Join(values, " ")
 }
 
 // run starts a process that ends with the test, and shows its output if the test fails.
