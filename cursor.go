@@ -12,7 +12,9 @@ import (
 	"time"
 
 	"fernhollow.example/baton/internal/protocol/owner"
+	"fernhollow.example/baton/internal/protocol/roster"
 	"fernhollow.example/baton/internal/protocol/wire"
+	"fernhollow.example/baton/model"
 )
 
 // A cursor is, in URL-safe base64 with no padding:
@@ -94,9 +96,9 @@ func (g *Gateway) startingCursor(r *Request) (cursor, receipt, error) {
 	if !r.Resumable && r.Cursor == "" {
 		return c, receipt{}, nil
 	}
-	fingerprint := sha256.Sum256([]byte(g.fingerprint))
+	fingerprint := sha256.Sum256([]byte(g.cursorModel))
 	c.model, c.signer = [4]byte(fingerprint[:]), hmac.New(sha256.New, g.config.CursorSecret)
-	c.tag = tagOf(r, g.fingerprint)
+	c.tag = tagOf(r, g.cursorModel)
 	c.digest = sha256.Sum256(fmt.Appendf(nil, "%x %t %q", c.tag, r.IgnoreEndOfText, r.Format))
 	if r.Cursor == "" {
 		return c, receipt{}, nil
@@ -105,6 +107,13 @@ func (g *Gateway) startingCursor(r *Request) (cursor, receipt, error) {
 	brought, err := c.decode(r.Cursor)
 	brought.signed = brought.signed && len(g.config.CursorSecret) > 0
 	return c, brought, err
+}
+
+// cursorModelOf names a model in cursors. It leaves out which fields the model declares, because a
+// request's own are in its tag, and so a stream can go on at a version that takes more.
+func cursorModelOf(spec model.Spec) string {
+	spec.Fields, spec.StateFields = nil, nil
+	return roster.Fingerprint(spec)
 }
 
 func tagOf(r *Request, fingerprint string) wire.Tag {

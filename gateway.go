@@ -139,6 +139,7 @@ type Gateway struct {
 	config       GatewayConfig
 	spec         model.Spec
 	fingerprint  string
+	cursorModel  string
 	hooks        hooks
 	notifier     notifier
 	deliveryWait atomic.Int64 // a time.Duration
@@ -162,7 +163,7 @@ func StartGateway(ctx context.Context, config GatewayConfig) (*Gateway, error) {
 	if g.spec, err = p.prepare(config.Node, config.Model, roster.Info{Role: roster.Gateway, URL: config.URL}); err != nil {
 		return nil, err
 	}
-	g.fingerprint, g.hooks.gateway = roster.Fingerprint(g.spec), g
+	g.fingerprint, g.cursorModel, g.hooks.gateway = roster.Fingerprint(g.spec), cursorModelOf(g.spec), g
 	g.owner = steer.New(steer.Config{
 		Spec: g.spec, Permit: config.Permit, Standby: placement.Standby(config.Standby), MaxGenerations: config.MaxGenerations,
 		Random: node.NewRandom(), Audit: p.recorder(), Logger: p.config.Logger, WhyUnreachable: g.whyUnreachable,

@@ -101,7 +101,7 @@ func TestAResumeReportsTheCachedTokensOfTheFirstAcceptance(t *testing.T) {
 		}
 		s := newStream(g, &request, place, brought)
 		(*sink)(s).Reused(reused)
-		(*sink)(s).Token(7, 0)
+		(*sink)(s).Token(7, nil, 0)
 		return s
 	}
 	first := start(2)

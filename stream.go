@@ -35,6 +35,7 @@ type Stream struct {
 	reused    int // positions that this generation found stored
 	where     owner.Whereabouts
 	route     []link.Identity
+	notes     []string // of the tokens, up to the last that has one
 
 	// The reader's.
 	seen   int // output tokens from before a resume
@@ -102,6 +103,17 @@ func (s *Stream) Take() (tokens []Token, err error) {
 	s.signalled = false
 	tokens, s.taken = slices.Clip(s.tokens[s.taken:]), len(s.tokens)
 	return tokens, s.err
+}
+
+// Note returns what the model gave with an output token, by [model.Step.SetNote]. The index counts
+// from the completion's start, and a token that was seen before a resume has no note.
+func (s *Stream) Note(index int) string {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if index < s.seen || index-s.seen >= len(s.notes) {
+		return ""
+	}
+	return s.notes[index-s.seen]
 }
 
 // HitEndOfText reports whether the model ended the generation before MaxTokens.
@@ -185,7 +197,7 @@ func (s *Stream) finish(err error, endOfText bool) {
 // sink is a stream as its owner sees it.
 type sink Stream
 
-func (k *sink) Token(token Token, now clock.Time) {
+func (k *sink) Token(token Token, note []byte, now clock.Time) {
 	wait, first := span{k.lastAt, now}, len(k.tokens) == 0
 	k.lastAt = now
 	if first {
@@ -198,6 +210,9 @@ func (k *sink) Token(token Token, now clock.Time) {
 		k.gateway.hooks.addToken(wait.length(), first)
 	}
 	k.mu.Lock()
+	if len(note) > 0 {
+		k.notes = append(append(k.notes, make([]string, len(k.tokens)-len(k.notes))...), string(note))
+	}
 	k.tokens = append(k.tokens, token)
 	signalled := k.signalled
 	k.signalled = true

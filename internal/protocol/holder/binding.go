@@ -58,6 +58,7 @@ type binding struct {
 	log       blocks.Array
 	logSums   sums
 	released  int
+	notes     []string // by position, from the prompt's last; nil unless the model gave some
 	feeds     []*feed
 	feedRoom  [2]*feed // for feeds, which rarely needs more
 	firstFeed feed
@@ -73,6 +74,7 @@ type binding struct {
 	sampling            model.Sampling
 	tag                 wire.Tag
 	claimed, reserved   int64
+	extraBytes          int64 // of its fields and notes
 
 	stored    []*store.Chunk // by number; nil once used
 	fetched   int            // the number of the first chunk that has not been fetched
@@ -133,7 +135,7 @@ func (h *Holder) bind(o *owner, m *wire.Bind, now clock.Time) error {
 func (h *Holder) newBinding(m *wire.Bind) *binding {
 	likely := min(m.Positions, m.Known+256)
 	b := &binding{
-		index: len(h.bindings), sampling: m.Sampling, tag: m.Tag, prompt: m.Prompt,
+		index: len(h.bindings), sampling: m.Sampling, tag: m.Tag, prompt: m.Prompt, extraBytes: int64(len(m.Sampling.Fields)),
 		inputs: inputs{queue: h.inputPool.NewArray()}, log: h.logPool.NewArray(),
 		inSums: newSums(likely), logSums: newSums(likely),
 	}

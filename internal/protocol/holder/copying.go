@@ -1,7 +1,6 @@
 package holder
 
 import (
-	"fernhollow.example/baton/internal/base/codec"
 	"fernhollow.example/baton/internal/protocol/link"
 	"fernhollow.example/baton/internal/protocol/wire"
 	"fernhollow.example/baton/internal/runtime/clock"
@@ -31,6 +30,9 @@ func (h *Holder) offerCopy(b *binding, f *feed) {
 func (h *Holder) startCopy(b *binding, f *feed, most int) {
 	copyable := h.copyable(b, f)
 	end := min(copyable, f.Credit, f.Next()+most)
+	if b.notes != nil {
+		end = min(end, max(f.Next(), b.known-1)+maxNotesPerCopy)
+	}
 	if !f.closed && !b.paged && end > f.Next() && (b.yielding || h.mayCopy(f.Link)) {
 		f.exporting = true
 		h.addTransfer(transfer{from: b, feed: f, start: f.Next(), count: end - f.Next(), all: end == copyable})
@@ -48,14 +50,16 @@ func (h *Holder) finishCopy(t *transfer) {
 func (h *Holder) sendCopy(b *binding, f *feed, count int, payload []byte, all bool) {
 	m := wire.Copy{Data: wire.Data{Pair: f.Pair(), From: f.Next(), Count: count}, CaughtUp: all, Exposed: h.reports.exposed}
 	f.Skip(count)
+	payload = b.appendNotes(payload, m.From, f.Next())
 	h.windowOf(f.Link).sent += len(payload)
 	f.caughtUp, b.copied = f.caughtUp || all, f.Next()
 	h.coder.SendCopy(f.Link, m, payload)
 }
 
 func (h *Holder) takeCopy(s *link.Session, m *wire.Copy, payload []byte, now clock.Time) error {
-	if len(payload) != m.Count*h.copyBytes {
-		return codec.ErrMalformed
+	payload, notes, err := h.cutNotes(payload, m.Count)
+	if err != nil {
+		return err
 	}
 	b := h.byID.Get(m.Reader)
 	if b == nil || !h.accept(b, s, &m.Data, true, now) {
@@ -68,6 +72,7 @@ func (h *Holder) takeCopy(s *link.Session, m *wire.Copy, payload []byte, now clo
 		}
 		b.inSums.decode(h.layoutOf(payload).inSums)
 		h.storeCopy(b, m.From, payload, now)
+		h.keepNotes(b, m.From+m.Count-len(notes), notes)
 		h.stats.Copied += uint64(m.Count)
 		h.recordRead(audit.Copied, b, s, &m.Data, b.inSums.latest, now)
 		if !h.sourceCopiesLog {

@@ -209,6 +209,9 @@ func (h *Holder) finishStep(b *binding, step *model.Step, gathered bool, now clo
 	b.stepping, b.queued = false, false
 	if !b.dropped {
 		h.blank(b, step.Out, step.Position)
+		if step.Notes != nil {
+			h.keepNotes(b, step.Position, step.Notes)
+		}
 		if gathered {
 			b.log.Append(step.Out, step.Count)
 		} else {

@@ -57,7 +57,7 @@ func (h *Holder) heldBy(b *binding) int64 {
 	if b.paged {
 		loaded = b.loadFrom
 	}
-	return int64(loaded)*int64(h.config.Spec.StateBytes) + int64(b.log.Len()-b.log.First())*int64(h.outBytes)
+	return int64(loaded)*int64(h.config.Spec.StateBytes) + int64(b.log.Len()-b.log.First())*int64(h.outBytes) + b.extraBytes
 }
 
 func (h *Holder) bytesFor(positions int) int64 {
@@ -66,13 +66,13 @@ func (h *Holder) bytesFor(positions int) int64 {
 
 // bytesOf is what a binding takes at a length, without the part of its log that is gone.
 func (h *Holder) bytesOf(b *binding, positions int) int64 {
-	return h.bytesFor(positions) - int64(min(h.logStart(b), positions))*int64(h.outBytes)
+	return h.bytesFor(positions) - int64(min(h.logStart(b), positions))*int64(h.outBytes) + b.extraBytes
 }
 
 // takes reports whether there is room for a new binding.
 func (h *Holder) takes(m *wire.Bind, now clock.Time) bool {
 	switch {
-	case h.bytesFor(m.Positions) > h.capacity():
+	case h.bytesFor(m.Positions)+int64(len(m.Sampling.Fields)) > h.capacity():
 		return false
 	case m.Force:
 		return true

@@ -161,7 +161,7 @@ func (h *Holder) pump(b *binding) {
 			continue
 		}
 		h.repeat(b, f)
-		if f.Next() >= b.log.First() && f.Pump(&b.log, b.released) {
+		if f.Next() >= b.log.First() && b.sendOutputs(f) {
 			h.congested.Add(b)
 		}
 	}

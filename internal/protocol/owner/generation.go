@@ -80,7 +80,8 @@ type Sink interface {
 	Reused(positions int)
 	// Prefetch says that Token may soon be called.
 	Prefetch()
-	Token(token model.Token, now clock.Time)
+	// Token must not keep note, which is what the model returned with the token.
+	Token(token model.Token, note []byte, now clock.Time)
 	// End is the last call. err is nil on completion.
 	End(err error, endOfText bool)
 }

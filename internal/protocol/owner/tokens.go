@@ -40,10 +40,12 @@ func (o *Owner) Preview(messages [][]byte) {
 }
 
 // takeTokens reads the last stage's log, where each position has the token that follows it.
-func (o *Owner) takeTokens(s *link.Session, m *wire.Data, tokens []byte, now clock.Time) error {
-	if len(tokens) != m.Count*model.TokenBytes {
+func (o *Owner) takeTokens(s *link.Session, m *wire.Data, payload []byte, now clock.Time) error {
+	size := m.Count * model.TokenBytes
+	if len(payload) < size || len(payload) > size+model.MaxNoteBytes {
 		return codec.ErrMalformed
 	}
+	tokens, note := payload[:size], payload[size:]
 	g := o.byID.Get(m.Reader)
 	if g == nil || m.Count == 0 {
 		return nil
@@ -63,7 +65,7 @@ func (o *Owner) takeTokens(s *link.Session, m *wire.Data, tokens []byte, now clo
 		return nil
 	}
 	if g.in.Cursor == g.history.Len() {
-		o.emit(g, binary.LittleEndian.Uint32(tokens[len(tokens)-model.TokenBytes:]), now)
+		o.emit(g, binary.LittleEndian.Uint32(tokens[len(tokens)-model.TokenBytes:]), note, now)
 	}
 	if g.id != 0 && g.slots[len(g.slots)-1].current.phase == yielded {
 		o.repair(g, now)
@@ -71,7 +73,7 @@ func (o *Owner) takeTokens(s *link.Session, m *wire.Data, tokens []byte, now clo
 	return nil
 }
 
-func (o *Owner) emit(g *Generation, token model.Token, now clock.Time) {
+func (o *Owner) emit(g *Generation, token model.Token, note []byte, now clock.Time) {
 	if vocabulary := o.config.Spec.Vocabulary; int(token) >= vocabulary { // it could crash whatever looks it up
 		o.end(g, fmt.Errorf("%w: it gave token %d, outside its vocabulary of %d", ErrModel, token, vocabulary), false, now)
 		return
@@ -88,7 +90,7 @@ func (o *Owner) emit(g *Generation, token model.Token, now clock.Time) {
 	}
 	o.counts.Tokens++
 	g.append(token)
-	g.sink.Token(token, now)
+	g.sink.Token(token, note, now)
 	switch {
 	case g.history.Len() == g.positions:
 		o.end(g, nil, false, now)

@@ -88,7 +88,7 @@ type Unsubscribe struct{ Pair }
 
 func (*Unsubscribe) kind() uint8 { return kindUnsubscribe }
 
-// Data carries positions of a log. Its payload is their outputs.
+// Data carries positions of a log. Its payload is their outputs, and from the last stage then the last one's note.
 type Data struct {
 	Pair
 	From, Count int
@@ -143,6 +143,7 @@ func (m *Repeat) fields(c *codec.Codec) {
 
 // Copy carries positions to a standby. Its payload is their state, then [LogBytes] for each, then
 // four bytes for each: the checksum of the stage's input up to and including that position.
+// From the last stage there may follow a list of the notes of its last positions.
 type Copy struct {
 	Data
 	// CaughtUp says that the source had nothing more.

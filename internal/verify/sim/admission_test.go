@@ -184,9 +184,9 @@ func TestTheLastReplicaIsNotRefusedForHavingNoStandbys(t *testing.T) {
 // deafSink is for a request whose answer does not matter.
 type deafSink struct{ attempt }
 
-func (*deafSink) Moved(owner.Move)              {}
-func (*deafSink) Token(model.Token, clock.Time) {}
-func (*deafSink) End(error, bool)               {}
+func (*deafSink) Moved(owner.Move)                      {}
+func (*deafSink) Token(model.Token, []byte, clock.Time) {}
+func (*deafSink) End(error, bool)                       {}
 
 // offer gives the gateway a prompt that wants one token, and returns the refusal or nil.
 func (s *script) offer(prompt []model.Token) (refusal error) {

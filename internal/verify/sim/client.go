@@ -74,6 +74,9 @@ func (w *world) newClient(delay time.Duration, prompt, tokens int) *client {
 func (w *world) send(delay time.Duration, request owner.Request) *client {
 	c := &client{world: w, number: len(w.clients), request: request}
 	c.request.Tag = wire.Tag{uint64(c.number), 1}
+	if w.notes && c.seed()%4 > 0 {
+		c.request.Sampling.Fields = model.Fields(fmt.Sprintf(`{"n":%d}`, c.seed()%4))
+	}
 	if w.whimsy == 0 {
 		c.want = w.reference(request.Prompt, request.MaxTokens, c.seed())
 	}
@@ -99,7 +102,7 @@ func (c *client) followUp() {
 		request.Client = fmt.Sprint("key ", len(w.clients))
 	}
 	if w.stateIgnoresSampling {
-		request.Sampling.Seed = uint64(w.random.Uint32())
+		request.Sampling = model.Sampling{Seed: uint64(w.random.Uint32())}
 	}
 	next := w.send(between(w.random, time.Millisecond, 2*time.Second), request)
 	next.turnsLeft, next.follows = c.turnsLeft-1, c
@@ -227,7 +230,7 @@ func (s *stream) Reused(positions int) {
 	}
 }
 
-func (s *stream) Token(token model.Token, _ clock.Time) {
+func (s *stream) Token(token model.Token, note []byte, _ clock.Time) {
 	c := s.client
 	if s.ended {
 		c.world.problem("client %d got a token after the end", c.number)
@@ -237,6 +240,10 @@ func (s *stream) Token(token model.Token, _ clock.Time) {
 	}
 	if i := len(c.request.Seen); c.want != nil && (i >= len(c.want) || c.want[i] != token) {
 		c.world.problem("token %d of client %d is not that of a run with no faults", i, c.number)
+	}
+	position := len(c.request.Prompt) + len(c.request.Seen) - 1
+	if want := noteOf(c.request.Sampling.Fields, position, token); string(note) != want {
+		c.world.problem("token %d of client %d has the wrong note: %q, and not %q", len(c.request.Seen), c.number, note, want)
 	}
 	if len(c.request.Seen) > 0 {
 		c.longestWait = max(c.longestWait, c.world.now-c.tokenAt)
@@ -312,7 +319,7 @@ func (a *attempt) Moved(move owner.Move) { a.caller.replay.noteMove(move.Reason)
 func (*attempt) Prefetch()  {}
 func (*attempt) Reused(int) {}
 
-func (a *attempt) Token(token model.Token, _ clock.Time) {
+func (a *attempt) Token(token model.Token, _ []byte, _ clock.Time) {
 	a.front.post(news{attempt: a, token: token, where: a.where})
 }
 

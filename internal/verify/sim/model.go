@@ -3,6 +3,7 @@ package sim
 import (
 	"encoding/binary"
 	"errors"
+	"fmt"
 	"time"
 
 	"fernhollow.example/baton/internal/protocol/wire"
@@ -53,6 +54,7 @@ type state struct {
 	engine *engine
 	last   uint32 // of words, or what stands before the first
 	seed   uint32
+	fields model.Fields
 	words  []uint32
 	spoilt bool
 }
@@ -77,6 +79,14 @@ func (s *setup) compute(last, input, seed uint32, stage int) (word, output uint3
 		return word, mix(mix(word, 1), seed) % vocabulary
 	}
 	return word, mix(word, 1) % vocabulary
+}
+
+// noteOf is what the last stage returns with the token after a position. Some tokens have nothing.
+func noteOf(fields model.Fields, position int, token model.Token) string {
+	if fields == "" || token%8 == 0 {
+		return ""
+	}
+	return fmt.Sprint(fields, position, token)
 }
 
 // oracle runs one generation with no faults.
@@ -120,7 +130,7 @@ func (e *engine) NewState(sampling model.Sampling) model.State {
 	e.open++
 	e.job.states++
 	seed := uint32(sampling.Seed)
-	return &state{engine: e, seed: seed, last: e.process.world.firstWord(seed)}
+	return &state{engine: e, seed: seed, fields: sampling.Fields, last: e.process.world.firstWord(seed)}
 }
 
 // Limits implements model.Limited.
@@ -228,6 +238,9 @@ func (e *engine) step(step *model.Step) *poison {
 		}
 		s.last, s.words = word, append(s.words, word)
 		binary.LittleEndian.PutUint32(step.Out[i*outBytes:], output)
+		if s.fields != "" && e.stage == w.stages-1 && step.Position+i >= step.PromptLength-1 {
+			step.SetNote(i, []byte(noteOf(s.fields, step.Position+i, output)))
+		}
 		e.job.positions++
 	}
 	return nil

@@ -36,6 +36,12 @@ var mutants = []struct {
 	{"seal", audit.NoOldEpoch, []patch{
 		{"protocol/holder/reading.go", "b.sealing = nil\n\tb.in.Seal(&h.coder)", "b.sealing = nil"},
 	}},
+	{"notes in copies", "has the wrong note", []patch{
+		{"protocol/holder/copying.go", "payload = b.appendNotes(payload, m.From, f.Next())", ""},
+	}},
+	{"notes of a rebuild", "has the wrong note", []patch{
+		{"protocol/holder/job.go", "if step.Notes != nil {", "if step.Position >= b.resume {"},
+	}},
 	{"lease proof", audit.NoOldEpoch, []patch{
 		{"protocol/link/session.go", "if now < s.provenUntil {", "if true {"},
 	}},

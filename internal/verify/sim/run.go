@@ -77,6 +77,7 @@ func runMode(m *mode, seed uint64, trace io.Writer) (result Result) {
 	if rand.New(rand.NewPCG(seed, 3)).IntN(4) == 0 {
 		widen(&s)
 	}
+	s.notes = rand.New(rand.NewPCG(seed, 24)).IntN(3) == 0
 	if m.meddles && random.IntN(4) == 0 {
 		s.device.limits = model.Limits{Steps: 2, Positions: 20}
 	}

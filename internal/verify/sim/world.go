@@ -45,7 +45,9 @@ type setup struct {
 	// whimsy is the share of positions that a process computes in a way of its own.
 	whimsy               float64
 	stateIgnoresSampling bool
-	device               device // of every engine, at its start
+	// notes gives most requests fields, for which the last stage returns a note with each token.
+	notes  bool
+	device device // of every engine, at its start
 
 	// These are for the scale of a workload. Zero suits a small run.
 	costs                        costs   // for processes that have a host
