@@ -9,7 +9,10 @@ import (
 	"cmp"
 	"context"
 	"encoding/json"
+	"fmt"
+	"maps"
 	"net/http"
+	"slices"
 	"time"
 
 	"fernhollow.example/baton/internal/runtime/resume"
@@ -40,12 +43,16 @@ type Client struct {
 	apiKey string
 }
 
-// Request asks for one completion. Give one of Prompt, PromptTokens and Messages.
+// Request asks for one completion. Give one of Prompt, PromptTokens, Messages and Chat.
 type Request struct {
 	Model        string
 	Prompt       string
 	PromptTokens []model.Token
 	Messages     []model.Message
+	// Chat is Messages for a history with tool calls or their results.
+	Chat []model.ChatMessage
+	// Fields are more members of the request, such as "tools" or "logprobs", for a model that declares them.
+	Fields map[string]any
 	// MaxTokens is 0 for the gateway's default.
 	MaxTokens int
 	Stop      []string
@@ -94,12 +101,8 @@ func (r *Request) encode() (path string, body []byte, err error) {
 	path = "/v1/completions"
 	fields := map[string]any{"model": r.Model, "stream_options": map[string]bool{"include_usage": true}}
 	switch {
-	case len(r.Messages) > 0:
-		messages := make([]map[string]string, len(r.Messages))
-		for i, m := range r.Messages {
-			messages[i] = map[string]string{"role": m.Role, "content": m.Content}
-		}
-		path, fields["messages"] = "/v1/chat/completions", messages
+	case len(r.Messages)+len(r.Chat) > 0:
+		path, fields["messages"] = "/v1/chat/completions", r.encodeMessages()
 	case len(r.PromptTokens) > 0:
 		fields["prompt"] = r.PromptTokens
 	default:
@@ -123,6 +126,59 @@ func (r *Request) encode() (path string, body []byte, err error) {
 	if r.CacheSalt != "" {
 		fields["cache_salt"] = r.CacheSalt
 	}
+	if err := r.addFields(fields); err != nil {
+		return "", nil, err
+	}
 	body, err = json.Marshal(fields)
 	return path, body, err
+}
+
+// resumeFields are added to a request later.
+var resumeFields = []string{"stream", "resumable", "return_token_ids", "seen_token_ids"}
+
+// addFields adds Fields, and those of Sampling.
+func (r *Request) addFields(fields map[string]any) error {
+	var raw map[string]json.RawMessage
+	if r.Sampling != nil {
+		if err := r.Sampling.Fields.Decode(&raw); err != nil {
+			return fmt.Errorf("the sampling's fields: %w", err)
+		}
+	}
+	more := make(map[string]any, len(raw)+len(r.Fields))
+	for name, value := range raw {
+		more[name] = value
+	}
+	maps.Copy(more, r.Fields)
+	for name, value := range more {
+		if fields[name] != nil || slices.Contains(resumeFields, name) {
+			return fmt.Errorf("the field %q is set by the client itself", name)
+		}
+		fields[name] = value
+	}
+	return nil
+}
+
+func (r *Request) encodeMessages() (messages []map[string]any) {
+	for _, m := range r.Messages {
+		messages = append(messages, map[string]any{"role": m.Role, "content": m.Content})
+	}
+	for _, m := range r.Chat {
+		message := map[string]any{"role": m.Role, "content": m.Content}
+		if m.Reasoning != "" {
+			message["reasoning_content"] = m.Reasoning
+		}
+		if m.ToolCallID != "" {
+			message["tool_call_id"] = m.ToolCallID
+		}
+		var calls []map[string]any
+		for _, call := range m.ToolCalls {
+			function := map[string]string{"name": call.Name, "arguments": call.Arguments}
+			calls = append(calls, map[string]any{"id": call.ID, "type": "function", "function": function})
+		}
+		if calls != nil {
+			message["tool_calls"] = calls
+		}
+		messages = append(messages, message)
+	}
+	return messages
 }

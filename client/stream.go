@@ -33,8 +33,13 @@ type chunk struct {
 }
 
 type choice struct {
-	Text         string
-	Delta        struct{ Content string }
+	Text  string
+	Delta struct {
+		Content   string
+		Reasoning string      `json:"reasoning_content"`
+		Calls     []callChunk `json:"tool_calls"`
+	}
+	Logprobs     logprobsChunk
 	FinishReason string `json:"finish_reason"`
 }
 
@@ -57,7 +62,7 @@ func (s *Stream) Next() bool {
 		switch {
 		case errors.Is(err, io.EOF):
 			s.ended = true
-			return s.ending.text() != ""
+			return s.ending.text() != "" || s.ending.Delta.Reasoning != "" || len(s.ending.Delta.Calls) > 0
 		case err != nil:
 			s.ended, s.err = true, translate(err)
 		case event.HasToken:
@@ -77,7 +82,7 @@ func (s *Stream) Next() bool {
 	return false
 }
 
-// Tokens returns the current piece's token. Only a last piece, of text that was held back in case
+// Tokens returns the current piece's token. Only a last piece, of what was held back, as in case
 // it began a stop string, has none. The slice is read-only.
 func (s *Stream) Tokens() []model.Token {
 	if s.data == nil {
@@ -87,11 +92,13 @@ func (s *Stream) Tokens() []model.Token {
 }
 
 // Text returns the current piece's text, which may be empty. It is decoded only when asked for.
-func (s *Stream) Text() string {
+func (s *Stream) Text() string { return s.piece().text() }
+
+func (s *Stream) piece() choice {
 	if s.data == nil {
-		return s.ending.text()
+		return s.ending
 	}
-	return decode(s.data).Choices[0].text()
+	return decode(s.data).Choices[0]
 }
 
 // Seen returns every token so far. The slice is read-only.
@@ -104,7 +111,7 @@ func (s *Stream) Err() error { return s.err }
 // ID returns the completion id, once the first piece has come.
 func (s *Stream) ID() string { return s.id }
 
-// FinishReason is "stop" or "length" after a completion.
+// FinishReason is "stop", "length" or "tool_calls" after a completion.
 func (s *Stream) FinishReason() string { return s.ending.FinishReason }
 
 // CachedTokens returns, after a completion, how much of the prompt was found stored.

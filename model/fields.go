@@ -70,10 +70,11 @@ func (s Spec) CheckFields(f Fields) error {
 	return nil
 }
 
-// ownFields are those that baton reads itself.
+// ownFields are those that baton reads itself, or whose answer it has no place for.
 var ownFields = []string{
 	"model", "prompt", "messages", "max_tokens", "max_completion_tokens", "min_tokens", "n", "best_of", "stop", "stream", "stream_options",
 	"temperature", "top_p", "top_k", "seed", "ignore_eos", "cache_salt", "return_token_ids", "resumable", "seen_token_ids",
+	"echo", "suffix", "prompt_logprobs", "functions", "function_call", "modalities", "audio",
 }
 
 func (s Spec) validateFields() error {

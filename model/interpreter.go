@@ -10,7 +10,7 @@ type Interpreter interface {
 	// EncodeRequest takes the place of EncodeChat.
 	EncodeRequest(messages []ChatMessage, fields Fields) ([]Token, error)
 	// NewParser starts to read the reply to a chat. It returns nil if the reply is plain text.
-	NewParser(fields Fields) (Parser, error)
+	NewParser(prompt []Token, fields Fields) (Parser, error)
 }
 
 // ChatMessage is a [Message] with all that a chat's history may say.
@@ -30,8 +30,8 @@ type ToolCall struct {
 	Arguments string
 }
 
-// Parser turns the tokens of one reply into deltas. Those must depend only on the fields and the
-// tokens so far, because a resumed reply is parsed again from its start. An error fails the reply.
+// Parser turns the tokens of one reply into deltas. Those must depend only on the prompt, the fields
+// and the tokens so far, because a resumed reply is parsed again from its start. An error fails the reply.
 type Parser interface {
 	// Parse returns the deltas of each of the next tokens. It may hold text back for a later token.
 	Parse(tokens []Token) ([][]Delta, error)
@@ -58,3 +58,15 @@ const (
 	DeltaArguments           // adds to the arguments of the latest call
 	DeltaEnd                 // ends the reply with this token, and has no text
 )
+
+// EncodeRequest returns the tokens of a chat. A tokenizer that is no [Interpreter] gets only roles and contents.
+func EncodeRequest(tokenizer Tokenizer, messages []ChatMessage, fields Fields) ([]Token, error) {
+	if interpreter, ok := tokenizer.(Interpreter); ok {
+		return interpreter.EncodeRequest(messages, fields)
+	}
+	plain := make([]Message, len(messages))
+	for i, message := range messages {
+		plain[i] = message.Message
+	}
+	return EncodeChat(tokenizer, plain)
+}

@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io"
 	"log/slog"
 	"net/http"
 	"time"
@@ -25,6 +24,7 @@ const (
 type completion struct {
 	*request
 	generation *baton.Stream
+	reader     *reader // nil for a plain request
 	speller    speller
 	reply      reply
 	count      int // tokens so far, the seen ones included
@@ -55,7 +55,7 @@ func (s *Server) complete(w http.ResponseWriter, r *http.Request, account *accou
 	account.live.Add(1)
 	defer c.close(account)
 
-	c.reply = newReply(c.request, s.spec.Name, c.generation)
+	c.reply = newReply(c.request, s.spec.Name, c.generation, s.tokenizer)
 	w.Header().Set(requestIDHeader, cmp.Or(c.RequestID, c.generation.ID()))
 	if account.revoked {
 		s.logger.Info("resumed a request whose API key has been revoked", "id", c.generation.ID(), "request_id", c.RequestID, "key", account.name)
@@ -110,11 +110,13 @@ func (s *Server) accept(w http.ResponseWriter, r *http.Request, slot *claim, cha
 	if slot.reserved+memory.reserved > 0 && !s.gateway.Continues(c.Request) {
 		return nil, overloaded("the gateway has room only for resumes with a recent cursor")
 	}
-	c.speller = speller{tokenizer: s.tokenizer, stops: c.stops}
-	if err := c.catchUp(); err != nil {
-		return nil, err
+	err = c.startReading(&s.spec, s.tokenizer)
+	if err == nil {
+		c.generation, err = s.gateway.Generate(r.Context(), c.Request)
 	}
-	c.generation, err = s.gateway.Generate(r.Context(), c.Request)
+	if err != nil {
+		c.stopReading()
+	}
 	return c, err
 }
 
@@ -151,6 +153,7 @@ func (s *Server) reportNames(w http.ResponseWriter) {
 
 func (c *completion) close(account *account) {
 	c.generation.Close()
+	c.stopReading()
 	account.live.Add(-1)
 	account.tokens.Add(uint64(c.count - len(c.Seen)))
 	if c.Cursor == "" {
@@ -159,64 +162,23 @@ func (c *completion) close(account *account) {
 	}
 }
 
-// catchUp brings a resumed request to where its last stream was cut.
-func (c *completion) catchUp() error {
-	if len(c.Seen) > 0 && c.Cursor == "" {
-		return badField("seen_token_ids", "invalid_value", "needs the cursor of its last token in the Last-Event-ID header")
-	}
-	for _, token := range c.Seen {
-		if c.speller.stopped {
-			return badField("seen_token_ids", "invalid_value", "goes on past a stop string")
-		}
-		c.spell(token)
-	}
-	if c.speller.stopped {
-		c.MaxTokens = c.count // only the ending is left, so nothing need run
-	}
-	return nil
-}
-
-// spell counts a token and returns the text that it releases.
-func (c *completion) spell(token model.Token) []byte {
-	c.count++
-	return c.speller.next(token, c.count == c.MaxTokens)
-}
-
-// advance passes each new token to emit, up to a stop string. It returns the finish reason once
-// there is one, or the failure.
-func (c *completion) advance(emit func(model.Token, []byte)) (finish string, err error) {
-	tokens, err := c.generation.Take()
-	for _, token := range tokens {
-		if emit(token, c.spell(token)); c.speller.stopped {
-			break
-		}
-	}
-	switch {
-	case c.speller.stopped:
-		return "stop", nil
-	case !errors.Is(err, io.EOF):
-		return "", err
-	case c.generation.HitEndOfText():
-		return "stop", nil
-	}
-	return "length", nil
-}
-
 // sendWhole answers a request that is not streamed.
 func (c *completion) sendWhole(ctx context.Context, w http.ResponseWriter) error {
-	var text []byte
+	var whole piece
 	var tokens []model.Token
-	collect := func(token model.Token, released []byte) {
-		tokens, text = append(tokens, token), append(text, released...)
+	collect := func(token model.Token, next piece) {
+		tokens = append(tokens, token)
+		whole.add(next)
 	}
 	for {
-		finish, err := c.advance(collect)
+		finish, last, err := c.advance(collect)
 		if err != nil {
 			return failure(err)
 		}
 		if finish != "" {
 			c.generation.Complete() // after a stop string it is still running, and the write may block
-			writeJSON(w, http.StatusOK, c.reply.appendChoice(nil, append(text, c.speller.held()...), tokens, finish, c.count))
+			whole.add(last)
+			writeJSON(w, http.StatusOK, c.reply.appendChoice(nil, whole, tokens, finish, c.count))
 			return nil
 		}
 		select {

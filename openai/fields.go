@@ -2,62 +2,14 @@ package openai
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/json"
 	"math"
 	"net/http"
-	"slices"
-	"strings"
 
 	"fernhollow.example/baton/internal/base/jsonobject"
 	"fernhollow.example/baton/model"
 )
-
-// unsupported lists the fields that would change the answer, each with the values that don't.
-// Null is always allowed. Fields that are not named anywhere are taken to be harmless.
-var unsupported = []struct {
-	name    string
-	neutral []string
-}{
-	{"n", []string{"1"}},
-	{"best_of", []string{"1"}},
-	{"echo", []string{"false"}},
-	{"suffix", []string{`""`}},
-	{"logprobs", []string{"false"}},
-	{"top_logprobs", []string{"0"}},
-	{"prompt_logprobs", nil},
-	{"logit_bias", []string{"{}"}},
-	{"frequency_penalty", []string{"0"}},
-	{"presence_penalty", []string{"0"}},
-	{"repetition_penalty", []string{"1"}},
-	{"length_penalty", []string{"1"}},
-	{"min_p", []string{"0"}},
-	{"typical_p", []string{"1"}},
-	{"use_beam_search", []string{"false"}},
-	{"tools", []string{"[]"}},
-	{"tool_choice", []string{`"none"`, `"auto"`}},
-	{"functions", []string{"[]"}},
-	{"function_call", []string{`"none"`, `"auto"`}},
-	{"response_format", []string{`{"type":"text"}`}},
-	{"modalities", []string{`["text"]`}},
-	{"audio", nil},
-	{"moderation", nil},
-	{"web_search_options", nil},
-	{"reasoning_effort", []string{`"none"`}},
-	{"verbosity", []string{`"medium"`}},
-	{"stop_token_ids", []string{"[]"}},
-	{"include_stop_str_in_output", []string{"false"}},
-	{"bad_words", []string{"[]"}},
-	{"allowed_token_ids", nil},
-	{"truncate_prompt_tokens", nil},
-	{"structured_outputs", nil},
-	{"guided_json", nil},
-	{"guided_regex", nil},
-	{"guided_choice", nil},
-	{"guided_grammar", nil},
-	{"chat_template", nil},
-	{"add_generation_prompt", []string{"true"}},
-	{"continue_final_message", []string{"false"}},
-}
 
 // fields hands out the members of a request's JSON object, and keeps the first complaint.
 type fields struct {
@@ -74,7 +26,7 @@ func newFields(body []byte) (*fields, error) {
 	if err != nil {
 		return nil, newError(http.StatusBadRequest, "invalid_json", "the request body %v", err)
 	}
-	return &fields{members: members, known: make([]string, 0, 64)}, nil
+	return &fields{members: members, known: make([]string, 0, 96)}, nil
 }
 
 func (f *fields) fail(err error) {
@@ -130,29 +82,12 @@ func (f *fields) integer(name string, low int) int {
 	return int(min(value, math.MaxInt32))
 }
 
-// finish refuses what is unsupported or misspelt, and returns the first complaint.
+// finish returns the first complaint. A misspelling goes before the others, which it may have caused.
 func (f *fields) finish() error {
-	for _, field := range unsupported {
-		if raw := f.take(field.name); raw != nil && !slices.Contains(field.neutral, canonical(raw)) {
-			f.fail(badField(field.name, "unsupported_parameter", "is not supported; leave it out or send %s",
-				append(slices.Clip(field.neutral), "null")[0]))
-		}
-	}
 	if len(f.members) == 0 {
 		return f.err
 	}
-	// Ignoring maxTokens would silently change the answer.
-	squash := strings.NewReplacer("_", "", "-", "", " ", "")
-	meant := make(map[string]string, len(f.known))
-	for _, name := range f.known {
-		meant[squash.Replace(name)] = name
-	}
-	for name := range f.members {
-		if right, ok := meant[strings.ToLower(squash.Replace(name))]; ok {
-			return badField(right, "unknown_parameter", "is misspelt as %.40q", name)
-		}
-	}
-	return f.err
+	return cmp.Or(refuseUnknown(f), f.err)
 }
 
 // canonical spells a short JSON value in one way, so that 1.0 equals 1.

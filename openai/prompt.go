@@ -2,6 +2,7 @@ package openai
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -31,7 +32,7 @@ func (r *request) readPrompt(f *fields, spec model.Spec, tokenizer model.Tokeniz
 	case raw == nil:
 		err = badField(name, "missing_required_parameter", "is required")
 	case r.chat:
-		tokens, err = r.parseChat(raw, tokenizer)
+		tokens, err = r.parseChat(raw, &spec, tokenizer)
 	default:
 		tokens, err = parsePrompt(raw, spec, tokenizer)
 	}
@@ -64,24 +65,29 @@ func parsePrompt(raw json.RawMessage, spec model.Spec, tokenizer model.Tokenizer
 		return nil, mustBe("prompt", "a string or an array of token ids", raw)
 	}
 	tokens, err := model.Encode(tokenizer, text)
-	return tokens, tokenizerError("prompt", err)
+	return tokens, refusalOf(err, "prompt", &spec)
 }
 
-// tokenizerError blames a field, unless the tokenizer itself has failed.
-func tokenizerError(field string, err error) error {
+// refusalOf blames the field that an error begins with, or else the given one, unless the tokenizer itself has failed.
+func refusalOf(err error, field string, spec *model.Spec) error {
 	if err == nil || errors.Is(err, model.ErrEngineLost) {
 		return err
+	}
+	if name, reason, _ := strings.Cut(err.Error(), ":"); slices.Contains(spec.Fields, name) {
+		return badField(name, "invalid_value", "was refused by the model:%.500s", reason)
 	}
 	return badField(field, "invalid_value", "was refused by the tokenizer: %.500s", err.Error())
 }
 
-func (r *request) parseChat(raw json.RawMessage, tokenizer model.Tokenizer) ([]model.Token, error) {
+func (r *request) parseChat(raw json.RawMessage, spec *model.Spec, tokenizer model.Tokenizer) ([]model.Token, error) {
 	if raw[0] != '[' {
 		return nil, mustBe("messages", "an array", raw)
 	}
-	var messages []model.Message
+	_, interprets := tokenizer.(model.Interpreter)
+	takesCalls := interprets && slices.Contains(spec.Fields, "tools")
+	var messages []model.ChatMessage
 	for items := arrayItems(raw); items.More(); {
-		message, err := r.parseMessage(fmt.Sprintf("messages[%d]", len(messages)), items)
+		message, err := r.parseMessage(fmt.Sprintf("messages[%d]", len(messages)), items, takesCalls)
 		if err != nil {
 			return nil, err
 		}
@@ -90,30 +96,54 @@ func (r *request) parseChat(raw json.RawMessage, tokenizer model.Tokenizer) ([]m
 	if len(messages) == 0 {
 		return nil, nil
 	}
-	tokens, err := model.EncodeChat(tokenizer, messages)
-	return tokens, tokenizerError("messages", err)
+	tokens, err := model.EncodeRequest(tokenizer, messages, r.Sampling.Fields)
+	return tokens, refusalOf(err, "messages", spec)
 }
 
-func (r *request) parseMessage(name string, items *json.Decoder) (model.Message, error) {
+func (r *request) parseMessage(name string, items *json.Decoder, takesCalls bool) (parsed model.ChatMessage, err error) {
 	var message struct {
-		Role, Name   string
-		Content      json.RawMessage
-		ToolCalls    [1]json.RawMessage `json:"tool_calls"`
-		FunctionCall *struct{}          `json:"function_call"`
+		Role, Name       string
+		Content          json.RawMessage
+		Reasoning        lenientString
+		ReasoningContent lenientString    `json:"reasoning_content"`
+		ToolCallID       lenientString    `json:"tool_call_id"`
+		ToolCalls        *json.RawMessage `json:"tool_calls"`
+		FunctionCall     *struct{}        `json:"function_call"`
 	}
 	switch {
 	case items.Decode(&message) != nil:
-		return model.Message{}, badField(name, "invalid_type", "must be an object with a string role, a content, and perhaps a string name")
+		return parsed, badField(name, "invalid_type", "must be an object with a string role, a content, and perhaps a string name")
 	case !slices.Contains(roles, message.Role):
-		return model.Message{}, badField(name+".role", "invalid_value", "must be one of %s, not %.40q", strings.Join(roles, ", "), message.Role)
-	case message.ToolCalls[0] != nil || message.FunctionCall != nil:
-		return model.Message{}, badField(name+".tool_calls", "unsupported_parameter", "and function_call are not supported")
-	case message.Content == nil:
-		return model.Message{}, badField(name+".content", "missing_required_parameter", "is required")
+		return parsed, badField(name+".role", "invalid_value", "must be one of %s, not %.40q", strings.Join(roles, ", "), message.Role)
+	case message.FunctionCall != nil:
+		return parsed, badField(name+".function_call", "unsupported_parameter", "is not supported")
+	case message.ToolCalls == nil || canonical(*message.ToolCalls) == "[]":
+	case !takesCalls:
+		return parsed, badField(name+".tool_calls", "unsupported_parameter", "is not supported by this model")
+	case message.Role != "assistant":
+		return parsed, badField(name+".tool_calls", "invalid_value", "belongs to a message from the assistant")
+	default:
+		parsed.ToolCalls, err = parseCalls(name+".tool_calls", *message.ToolCalls)
 	}
 	r.hasNames = r.hasNames || message.Name != ""
-	content, err := parseContent(name+".content", message.Content, message.Role == "assistant")
-	return model.Message{Role: message.Role, Content: content}, err
+	parsed.Role, parsed.ToolCallID = message.Role, string(message.ToolCallID)
+	parsed.Reasoning = string(cmp.Or(message.ReasoningContent, message.Reasoning))
+	switch {
+	case err != nil:
+	case message.Content != nil:
+		parsed.Content, err = parseContent(name+".content", message.Content, message.Role == "assistant")
+	case len(parsed.ToolCalls) == 0:
+		err = badField(name+".content", "missing_required_parameter", "is required")
+	}
+	return parsed, err
+}
+
+// lenientString is empty for a value of another type. Clients send back whatever another server gave them.
+type lenientString string
+
+func (s *lenientString) UnmarshalJSON(value []byte) error {
+	_ = json.Unmarshal(value, (*string)(s))
+	return nil
 }
 
 func parseContent(name string, raw json.RawMessage, nullable bool) (string, error) {

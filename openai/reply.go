@@ -17,10 +17,15 @@ type reply struct {
 	continuousUsage bool
 	promptTokens    int
 	generation      *baton.Stream
+	request         *request
+	tokenizer       model.Tokenizer
 }
 
-func newReply(r *request, modelName string, generation *baton.Stream) reply {
-	p := reply{tokenIDs: r.tokenIDs, continuousUsage: r.continuousUsage || !r.stream, promptTokens: len(r.Prompt), generation: generation}
+func newReply(r *request, modelName string, generation *baton.Stream, tokenizer model.Tokenizer) reply {
+	p := reply{
+		tokenIDs: r.tokenIDs, continuousUsage: r.continuousUsage || !r.stream, promptTokens: len(r.Prompt),
+		generation: generation, request: r, tokenizer: tokenizer,
+	}
 	prefix, object := "chatcmpl-", "chat.completion"
 	switch {
 	case !r.chat:
@@ -39,9 +44,13 @@ func newReply(r *request, modelName string, generation *baton.Stream) reply {
 
 // appendChoice appends an object with one choice. finish is "" until the end, and count is the
 // number of tokens so far.
-func (p *reply) appendChoice(dst, text []byte, tokens []model.Token, finish string, count int) []byte {
-	dst = append(append(dst, p.head...), p.open...)
-	dst = append(appendString(dst, text), p.close...)
+func (p *reply) appendChoice(dst []byte, next piece, tokens []model.Token, finish string, count int) []byte {
+	dst = append(dst, p.head...)
+	if next.more == nil {
+		dst = append(appendString(append(dst, p.open...), next.text), p.close...)
+	} else {
+		dst = p.appendDetailed(dst, next)
+	}
 	return p.appendChoiceEnd(dst, tokens, finish, count)
 }
 

@@ -23,6 +23,8 @@ type request struct {
 	chat, stream    bool
 	stops           [][]byte
 	hasNames        bool // some message has a name
+	logprobs        bool
+	topLogprobs     int
 	tokenIDs        bool
 	usage           bool // a stream ends with a usage chunk
 	continuousUsage bool // and every chunk has the usage so far
@@ -47,6 +49,7 @@ func parseRequest(body []byte, chat bool, spec model.Spec, tokenizer model.Token
 	r.CacheSalt = readSalt(f)
 	r.stops = readStops(f)
 	r.readStreamOptions(f)
+	r.readFields(f, &spec, tokenizer)
 	r.Prompt = r.readPrompt(f, spec, tokenizer)
 	r.readLength(f, spec)
 	if raw := f.take("seen_token_ids"); raw != nil {

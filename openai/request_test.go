@@ -78,9 +78,9 @@ var badRequests = map[string]string{
 	ask(`"temperature":3`):           "temperature must be from 0 to 2",
 	ask(`"stop":[1]`):                "stop must be a string or an array of strings",
 	ask(`"n":2`):                     "n is not supported; leave it out or send 1",
-	ask(`"logprobs":0`):              "logprobs is not supported",
-	ask(`"repetition_penalty":1.1`):  "repetition_penalty is not supported",
-	ask(`"tools":[{}]`):              "tools is not supported",
+	ask(`"logprobs":21`):             "logprobs must be at most 20",
+	ask(`"length_penalty":1.1`):      "length_penalty is not supported",
+	ask(`"tools":[{}]`):              "tools belongs to /v1/chat/completions",
 	ask(`"moderation":{}`):           "moderation is not supported",
 	ask(`"seen_token_ids":"1"`):      "seen_token_ids must be an array",
 	ask(`"messages":[]`):             "messages is empty",
@@ -173,6 +173,7 @@ func FuzzParseRequest(f *testing.F) {
 	}
 	f.Add([]byte(loadGeneratorRequest), true)
 	f.Add([]byte(ask(`"prompt":[[1, 2]],"seen_token_ids":[3, 4],"stop":["a"],"seed":-1`)), false)
+	f.Add([]byte(ask(pastCall+","+weather+`,"logprobs":true,"top_logprobs":2,"logit_bias":{"1":2},"temprature":1`)), true)
 	m := newFake(f)
 	spec := m.Spec()
 	f.Fuzz(func(t *testing.T, body []byte, chat bool) {

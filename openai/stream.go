@@ -34,6 +34,8 @@ type eventStream struct {
 	reason string
 	err    error
 	broken bool
+
+	last piece // the ending's
 }
 
 // sendStream accepts the request, and sends its tokens and its ending.
@@ -108,7 +110,12 @@ func (s *eventStream) sendNews() {
 	if s.ended() {
 		return
 	}
-	if s.reason, s.err = s.advance(s.addToken); len(s.buffer) > 0 && !s.ended() {
+	reason, last, err := s.advance(s.addToken)
+	s.reason, s.err = reason, err
+	if reason != "" {
+		s.last = last
+	}
+	if len(s.buffer) > 0 && !s.ended() {
 		s.send()
 	}
 }
@@ -120,6 +127,11 @@ func (s *eventStream) trySendNews(t *throttle) {
 		return
 	}
 	defer s.mu.Unlock()
+	if s.parses() {
+		t.sample(s.conn)
+		s.poke()
+		return
+	}
 	if len(s.conn.backlog) == 0 {
 		t.sample(s.conn)
 		s.conn.eager = true
@@ -138,11 +150,11 @@ func (s *eventStream) endEvent(buffer []byte) {
 	s.buffer = append(s.buffer, "\n\n"...)
 }
 
-func (s *eventStream) addToken(token model.Token, text []byte) {
+func (s *eventStream) addToken(token model.Token, next piece) {
 	if s.Resumable {
 		s.buffer = append(s.generation.AppendCursor(append(s.buffer, "id: "...), s.count), '\n')
 	}
-	s.endEvent(s.reply.appendChoice(s.beginEvent(), text, []model.Token{token}, "", s.count))
+	s.endEvent(s.reply.appendChoice(s.beginEvent(), next, []model.Token{token}, "", s.count))
 	if len(s.buffer) >= writeBytes {
 		s.send()
 	}
@@ -164,7 +176,7 @@ func (s *eventStream) keepAlive() time.Duration {
 // finish leaves the flush to net/http, which adds the end of the body to the same packet.
 func (s *eventStream) finish() {
 	s.generation.Complete() // after a stop string it is still running, and the write may block
-	s.endEvent(s.reply.appendChoice(s.beginEvent(), s.speller.held(), nil, s.reason, s.count))
+	s.endEvent(s.reply.appendChoice(s.beginEvent(), s.last, nil, s.reason, s.count))
 	if s.usage {
 		s.endEvent(s.reply.appendUsageChunk(s.beginEvent(), s.count))
 	}

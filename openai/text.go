@@ -26,6 +26,16 @@ type speller struct {
 // The last token releases all that is held.
 func (s *speller) next(token model.Token, last bool) []byte {
 	s.buffer = s.tokenizer.AppendText(append(s.buffer[:0], s.held()...), token)
+	return s.release(last)
+}
+
+// add is next for text that a parser has spelt.
+func (s *speller) add(text string, last bool) []byte {
+	s.buffer = append(append(s.buffer[:0], s.held()...), text...)
+	return s.release(last)
+}
+
+func (s *speller) release(last bool) []byte {
 	if at := s.firstStop(); at >= 0 {
 		s.buffer, s.stopped = s.buffer[:at], true
 	}

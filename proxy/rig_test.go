@@ -47,11 +47,16 @@ type fault struct {
 
 func newRig(t *testing.T, keys ...string) *rig {
 	t.Helper()
+	return newRigKeeping(t, baton.DefaultKeepTurns, keys...)
+}
+
+func newRigKeeping(t *testing.T, turns time.Duration, keys ...string) *rig {
+	t.Helper()
 	t.Parallel()
 	m, err := fake.New(fake.Config{Stages: 1, Work: 1, StateBytes: 32, ActivationBytes: 32})
 	must(t, err)
 	node := baton.Node{Directory: memory.New(0), Transport: network.New(), Logger: quiet}
-	stage, err := baton.StartStage(t.Context(), baton.StageConfig{Node: node, Model: m, Replica: baton.AnyFree})
+	stage, err := baton.StartStage(t.Context(), baton.StageConfig{Node: node, Model: m, Replica: baton.AnyFree, KeepTurns: turns})
 	must(t, err)
 	t.Cleanup(stage.Close)
 	r := &rig{t: t}

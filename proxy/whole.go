@@ -17,7 +17,24 @@ import (
 // It keeps the gateway's own spelling of every value.
 type whole struct {
 	head, finish, usage []byte
-	text                []byte // the inside of a JSON string
+	text, reasoning     []byte // the insides of JSON strings
+	calls               []toolCall
+	logprobs            *logprobs
+}
+
+type toolCall struct {
+	Index    int
+	ID       quoted
+	Function struct{ Name, Arguments quoted }
+}
+
+// logprobs has the lists of a chat, or those of a completion.
+type logprobs struct {
+	Content items
+	Tokens  items
+	Values  items `json:"token_logprobs"`
+	Top     items `json:"top_logprobs"`
+	Offsets items `json:"text_offset"`
 }
 
 // sendWhole answers a request that is not streamed.
@@ -48,9 +65,14 @@ func (a *whole) add(data []byte) error {
 	var chunk struct {
 		Usage   json.RawMessage
 		Choices [1]struct {
-			Text   quoted
-			Delta  struct{ Content quoted }
-			Finish quoted `json:"finish_reason"`
+			Text  quoted
+			Delta struct {
+				Content   quoted
+				Reasoning quoted     `json:"reasoning_content"`
+				Calls     []toolCall `json:"tool_calls"`
+			}
+			Logprobs *logprobs
+			Finish   quoted `json:"finish_reason"`
 		}
 	}
 	if err := json.Unmarshal(data, &chunk); err != nil {
@@ -58,6 +80,9 @@ func (a *whole) add(data []byte) error {
 	}
 	choice := chunk.Choices[0]
 	a.text = append(append(a.text, choice.Text...), choice.Delta.Content...)
+	a.reasoning = append(a.reasoning, choice.Delta.Reasoning...)
+	a.addCalls(choice.Delta.Calls)
+	a.addLogprobs(choice.Logprobs)
 	a.usage = chunk.Usage
 	if choice.Finish != nil {
 		head, _, _ := bytes.Cut(data, []byte(`"choices":[`))
@@ -67,12 +92,70 @@ func (a *whole) add(data []byte) error {
 	return nil
 }
 
-func (a *whole) object(c *completion, tokens []model.Token) []byte {
-	choice := `"text":"%s"`
-	if c.chat {
-		choice = `"message":{"role":"assistant","content":"%s","refusal":null}`
+func (a *whole) addCalls(pieces []toolCall) {
+	for _, piece := range pieces {
+		if last := len(a.calls) - 1; last >= 0 && a.calls[last].Index == piece.Index {
+			a.calls[last].Function.Arguments = append(a.calls[last].Function.Arguments, piece.Function.Arguments...)
+		} else {
+			a.calls = append(a.calls, piece)
+		}
 	}
-	object := fmt.Appendf(a.head, `"choices":[{"index":0,`+choice+`,"logprobs":null`, a.text)
+}
+
+func (a *whole) addLogprobs(more *logprobs) {
+	if more == nil {
+		return
+	}
+	if a.logprobs == nil {
+		a.logprobs = new(logprobs)
+	}
+	a.logprobs.Content.add(more.Content)
+	a.logprobs.Tokens.add(more.Tokens)
+	a.logprobs.Values.add(more.Values)
+	a.logprobs.Top.add(more.Top)
+	a.logprobs.Offsets.add(more.Offsets)
+}
+
+func (a *whole) appendMessage(dst []byte) []byte {
+	if len(a.text) == 0 && len(a.calls) > 0 {
+		dst = append(dst, `"message":{"role":"assistant","content":null,"refusal":null`...)
+	} else {
+		dst = fmt.Appendf(dst, `"message":{"role":"assistant","content":"%s","refusal":null`, a.text)
+	}
+	if len(a.reasoning) > 0 {
+		dst = fmt.Appendf(dst, `,"reasoning_content":"%s"`, a.reasoning)
+	}
+	var calls items
+	for _, call := range a.calls {
+		if call.ID == nil { // it began before the client's own resume
+			calls.add(fmt.Appendf(nil, `{"function":{"arguments":"%s"}}`, call.Function.Arguments))
+		} else {
+			calls.add(fmt.Appendf(nil, `{"id":"%s","type":"function","function":{"name":"%s","arguments":"%s"}}`,
+				call.ID, call.Function.Name, call.Function.Arguments))
+		}
+	}
+	if len(calls) > 0 {
+		dst = fmt.Appendf(dst, `,"tool_calls":[%s]`, calls)
+	}
+	return append(dst, '}')
+}
+
+func (a *whole) object(c *completion, tokens []model.Token) []byte {
+	object := fmt.Appendf(nil, `%s"choices":[{"index":0,`, a.head)
+	if c.chat {
+		object = a.appendMessage(object)
+	} else {
+		object = fmt.Appendf(object, `"text":"%s"`, a.text)
+	}
+	switch l := a.logprobs; {
+	case l == nil:
+		object = append(object, `,"logprobs":null`...)
+	case c.chat:
+		object = fmt.Appendf(object, `,"logprobs":{"content":[%s],"refusal":null}`, l.Content)
+	default:
+		object = fmt.Appendf(object, `,"logprobs":{"tokens":[%s],"token_logprobs":[%s],"top_logprobs":[%s],"text_offset":[%s]}`,
+			l.Tokens, l.Values, l.Top, l.Offsets)
+	}
 	if c.tokenIDs {
 		object = fmt.Appendf(object, `,"token_ids":[%s]`, resume.AppendTokens(nil, tokens))
 	}
@@ -87,4 +170,21 @@ func (q *quoted) UnmarshalJSON(value []byte) error {
 		*q = bytes.Clone(value[1 : len(value)-1])
 	}
 	return nil
+}
+
+// items is the inside of a JSON array.
+type items []byte
+
+func (l *items) UnmarshalJSON(value []byte) error {
+	if value[0] == '[' {
+		*l = bytes.Clone(value[1 : len(value)-1])
+	}
+	return nil
+}
+
+func (l *items) add(more items) {
+	if len(*l) > 0 && len(more) > 0 {
+		*l = append(*l, ',')
+	}
+	*l = append(*l, more...)
 }

@@ -45,11 +45,11 @@ func object(fields model.Fields) model.Fields {
 }
 
 // NewParser implements [model.Interpreter].
-func (m *Model) NewParser(fields model.Fields) (model.Parser, error) {
+func (m *Model) NewParser(prompt []model.Token, fields model.Fields) (model.Parser, error) {
 	if !m.described.Parses {
 		return nil, nil
 	}
-	p := &parser{model: m, id: lastState.Add(1), fields: fields}
+	p := &parser{model: m, id: lastState.Add(1), prompt: prompt, fields: fields}
 	if err := m.persist(&m.main, p.open); err != nil || p.conn == nil {
 		return nil, err
 	}
@@ -60,6 +60,7 @@ func (m *Model) NewParser(fields model.Fields) (model.Parser, error) {
 type parser struct {
 	model  *Model
 	id     uint64
+	prompt []model.Token
 	fields model.Fields
 	tokens []model.Token // that have been parsed
 	conn   *conn         // whose engine has the parser
@@ -71,7 +72,9 @@ func (p *parser) appendID(dst []byte) []byte { return littleEndian.AppendUint64(
 func (p *parser) open(c *conn) error {
 	return c.do(call{
 		kind: askOpenParser, timeout: encodeTimeout,
-		write: func(dst []byte) []byte { return append(p.appendID(dst), object(p.fields)...) },
+		write: func(dst []byte) []byte {
+			return append(appendTokens(appendInt(p.appendID(dst), len(p.prompt)), p.prompt), object(p.fields)...)
+		},
 		read: func(body []byte) error {
 			if len(body) == 1 && body[0] == 1 {
 				p.conn = c
@@ -119,16 +122,17 @@ func (p *parser) ask(c *conn, tokens []model.Token) ([][]model.Delta, error) {
 	deltas := make([][]model.Delta, max(len(tokens), 1))
 	err := c.do(call{
 		kind: askParse, timeout: encodeTimeout,
-		write: func(dst []byte) []byte {
-			dst = p.appendID(dst)
-			for _, token := range tokens {
-				dst = littleEndian.AppendUint32(dst, token)
-			}
-			return dst
-		},
-		read: func(body []byte) error { return readDeltas(body, deltas) },
+		write: func(dst []byte) []byte { return appendTokens(p.appendID(dst), tokens) },
+		read:  func(body []byte) error { return readDeltas(body, deltas) },
 	})
 	return deltas, err
+}
+
+func appendTokens(dst []byte, tokens []model.Token) []byte {
+	for _, token := range tokens {
+		dst = littleEndian.AppendUint32(dst, token)
+	}
+	return dst
 }
 
 func readDeltas(body []byte, deltas [][]model.Delta) error {

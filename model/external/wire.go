@@ -35,7 +35,7 @@ const (
 const (
 	askCheckFields   = 'K' // JSON fields; nothing
 	askEncodeRequest = 'Q' // JSON chatRequest; u32 tokens
-	askOpenParser    = 'O' // u64 parser, JSON fields; a byte, which is 0 for plain text and else 1
+	askOpenParser    = 'O' // u64 parser, u32 count, the prompt's tokens, JSON fields; a byte, which is 0 for plain text and else 1
 	askParse         = 'P' // u64 parser, u32 tokens or none to flush; a record (token's index, kind, text) for each delta
 	askCloseParser   = 'F' // u64 parser; nothing
 )

@@ -17,8 +17,12 @@ type engine struct {
 	hasher *hasher
 }
 
-func (e *engine) NewState(model.Sampling) model.State {
-	return &state{positions: e.model.states.NewArray(), positionBytes: e.model.spec.StateBytes}
+func (e *engine) NewState(sampling model.Sampling) model.State {
+	s := &state{positions: e.model.states.NewArray(), positionBytes: e.model.spec.StateBytes}
+	if sampling.Fields != "" && e.stage == e.model.spec.Stages-1 {
+		s.sampler = newSampler(sampling.Fields)
+	}
+	return s
 }
 
 // Limits implements [model.Limited].
@@ -85,10 +89,13 @@ func (e *engine) advance(s *state, step *model.Step, offset int) {
 	s.positions.Commit(1)
 
 	out := h.sum(append(append(h.message(), s.latest[:]...), 1))
-	if e.stage == e.model.spec.Stages-1 {
-		step.SetToken(offset, model.Token(binary.BigEndian.Uint16(out[:])))
-	} else {
+	switch {
+	case e.stage < e.model.spec.Stages-1:
 		repeat(step.Output(offset), &out)
+	case s.sampler == nil:
+		step.SetToken(offset, model.Token(binary.BigEndian.Uint16(out[:])))
+	default:
+		s.sampler.sample(step, offset, &out)
 	}
 }
 
@@ -102,7 +109,8 @@ func repeat(dst []byte, sum *digest) {
 type state struct {
 	positions     blocks.Array
 	positionBytes int
-	latest        digest // the start of the last position's record, kept here to spare a cache miss
+	sampler       *sampler // nil for a plain request
+	latest        digest   // the start of the last position's record, kept here to spare a cache miss
 }
 
 func (s *state) Export(dst []byte, from, count int) { s.positions.CopyTo(dst, from, count) }

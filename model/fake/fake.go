@@ -12,11 +12,17 @@
 //	out      = H(h + byte(1)) repeated to ActivationBytes
 //
 // The token that follows p is the first 2 bytes, big-endian, of the last stage's out.
+//
+// It also takes the usual request fields. Penalties, min_p and a logit_bias change the tokens by a
+// hash, except that a bias of 100 forces a token and -100 bans it. With tools, a response_format or
+// reasoning, the reply follows a script, which the tokens fill in, and then ends. It calls the first
+// two tools with arguments that fit their schemas, unless the chat ends with a tool's result.
 package fake
 
 import (
 	"crypto/sha256"
 	"fmt"
+	"slices"
 	"time"
 
 	"fernhollow.example/baton/internal/base/blocks"
@@ -25,6 +31,7 @@ import (
 
 const (
 	maxPositions = 128 << 10
+	vocabulary   = 1 << 16
 	// callPositions is the most that one call takes when calls have a cost.
 	callPositions = 2048
 )
@@ -51,7 +58,7 @@ func Defaults() Config {
 	return Config{Stages: 4, Work: 600, StateBytes: 256, ActivationBytes: 64, StepDelay: 8 * time.Millisecond}
 }
 
-// Model is the fake model. It is a [model.Model] and a [model.Tokenizer].
+// Model is the fake model. It is a [model.Model], a [model.Tokenizer] and a [model.Interpreter].
 type Model struct {
 	spec     model.Spec
 	work     int
@@ -80,10 +87,11 @@ func New(config Config) (*Model, error) {
 		ActivationBytes: config.ActivationBytes,
 		StateBytes:      config.StateBytes,
 		MaxPositions:    maxPositions,
-		Vocabulary:      1 << 16,
+		Vocabulary:      vocabulary,
 		StepDelay:       config.StepDelay,
 
 		StateIgnoresSampling: true,
+		Fields:               slices.Concat(saltFields, otherFields),
 	}
 	if err := spec.Validate(); err != nil {
 		return nil, err

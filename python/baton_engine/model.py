@@ -146,7 +146,10 @@ class Delta:
 
 
 class Parser(ABC):
-    """Turns the tokens of one reply into deltas, which must depend only on them and the fields."""
+    """Turns the tokens of one reply into deltas, which must depend only on them and the request."""
+
+    def start(self, prompt: Sequence[int]) -> None:  # noqa: B027 - most parsers need only the fields
+        """See the prompt before the first token, as when a template may have opened the reasoning."""
 
     @abstractmethod
     def parse(self, token: int) -> Iterable[Delta]:

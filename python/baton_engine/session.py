@@ -34,6 +34,7 @@ STEP = struct.Struct("<QIII")
 EXPORT = struct.Struct("<QII")
 IMPORT = struct.Struct("<QI")
 ID = struct.Struct("<Q")
+OPEN_PARSER = struct.Struct("<QI")
 RECORD = struct.Struct("<III")
 
 DONE, ERROR, STEP_ERROR, LOST = b"d", b"e", b"s", b"l"
@@ -165,11 +166,12 @@ class Session:
         return pack_tokens(lambda: self.model.encode_request(request["messages"], request["fields"]))
 
     def open_parser(self, body: memoryview) -> Buffer:
-        (number,) = ID.unpack_from(body)
-        fields = json.loads(bytes(body[ID.size :]))
+        number, count = OPEN_PARSER.unpack_from(body)
+        fields = json.loads(bytes(body[OPEN_PARSER.size + count * TOKEN_BYTES :]))
         parser = refusable(lambda: self.model.new_parser(fields))
         if parser is None:
             return b"\0"
+        parser.start(struct.unpack_from(f"<{count}I", body, OPEN_PARSER.size))
         self.parsers[number] = parser
         return b"\1"
 
