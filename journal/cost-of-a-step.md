@@ -183,5 +183,17 @@ Reading the code had suggested other causes: `math.Exp` and `resize` in every ca
 Now the allowance is 13 and is kept, which takes 24,000 copies of 10 positions. Copies are 14% of a stage, and were about 5%.
 A quarter of such a stage is the fake model's own cache misses on an earlier position, which were left alone.
 
+So the release's cost is not regained. With all the changes, side by side as above, in means of eight runs:
+
+| Version | `overhead`, µs a step | Kept |
+| --- | --: | --- |
+| 3aab045 | 7.57 | |
+| 06d7028, whose allowance fits half of the rebuild budget | 8.09 | Yes |
+| The whole budget | 7.82 | No: its price in a failover was not measured |
+| Four times the budget | 7.47 | No: the same |
+
+The whole of `real-speed`, alone on 32 cores, cost 33.9 to 35.2 µs a step in three runs, and the release 34.0 and 35.2 in two. Its third broke a promise while the host took a sixth of the guest's time.
+
 **On the fleet's traffic** a stage now spends 90% of its time in the model, against 81% before and 89% in the release. The rest is sends (2.1%), polling (1.2%),
 receiving (0.6%), the store's file (0.6%) and many smaller things. So the layer can give at most a tenth more steps there.
+Those shares are from one profile each. With gateways and directory counted, four runs side by side cost 553 to 565 µs a step, against 539 to 544 in the release.
