@@ -41,9 +41,7 @@ type Config struct {
 	Permit         time.Duration
 	Standby        placement.Standby
 	MaxGenerations int
-	// The gateway sees only the nodes whose number, divided by Cells, leaves Cell.
-	Cell, Cells int
-	Random      *rand.Rand
+	Random         *rand.Rand
 	// WhyUnreachable gives the cause of the latest failed dial of an address, or "". It may be nil.
 	WhyUnreachable func(address string) string
 	// DeliveryWait is how long tokens wait to be sent to clients. It may be nil.

@@ -65,7 +65,6 @@ func (s *Gateway) Apply(changes []directory.Change, now clock.Time) {
 		case info.Model != s.fingerprint || info.Protocol != link.Protocol:
 			s.config.Logger.Warn("not using a node with other model settings or another protocol version",
 				"name", change.Name, "model", info.Model, "want_model", s.fingerprint, "protocol", info.Protocol, "want_protocol", link.Protocol)
-		case info.Replica%max(s.config.Cells, 1) != s.config.Cell:
 		case info.Role == roster.Gateway:
 			v.gateways = slices.Insert(v.gateways, at, change.Name)
 		case info.Stage >= 0 && info.Stage < s.config.Spec.Stages:

@@ -81,7 +81,7 @@ func (w *workload) setup(options replayOptions) setup {
 		cores = c.Machines.Cores
 	}
 	return setup{
-		cells: c.Cells, disks: true, keepTurns: 5 * time.Minute, cores: cores,
+		disks: true, keepTurns: 5 * time.Minute, cores: cores,
 		stages: c.Stages, window: holder.DefaultWindow / options.shrink, memory: int64(memory), permit: steer.DefaultPermit,
 		stepDelay: milliseconds(c.StepDelayMS), cost: times(positionCost(c.Work), 1/options.scale), costs: costs,
 		byteWeight: float64(options.shrink) / options.scale,

@@ -40,7 +40,6 @@ type clusterShape struct {
 	CallCostMS      float64       `json:"call_cost_ms"`
 	ExportCostMS    float64       `json:"export_cost_ms"`
 	MemoryMiB       int           `json:"memory_mib"`
-	Cells           int           `json:"cells"`
 	Proxies         int           `json:"proxies"`
 	Machines        *machineShape `json:"machines"` // without it, all share one machine
 }

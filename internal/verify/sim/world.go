@@ -27,7 +27,6 @@ const maxEvents = 3_000_000
 
 // setup is the shape of a cluster.
 type setup struct {
-	cells                      int
 	stages, replicas, gateways int
 	standby                    placement.Standby
 	window                     int
