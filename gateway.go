@@ -115,7 +115,7 @@ type GatewayConfig struct {
 	// key. A resume with a signed cursor is not refused for load. With none, it is admitted like a new request.
 	CursorSecret []byte
 
-	// The hooks may be nil. OnToken, OnStart, OnMove and OnEnd run one at a time, some 10 ms after
+	// The hooks may be nil. All but OnLookup and OnNews run one at a time, some 10 ms after
 	// the fact, and may call the gateway. One that blocks holds up only the other hooks, whose calls
 	// are dropped once a million tokens or 65,536 other calls are waiting.
 
@@ -125,6 +125,8 @@ type GatewayConfig struct {
 	OnStart func(Trace)
 	// OnMove is told when a stage of a generation changes its holder.
 	OnMove func(Move)
+	// OnRecovery is told what moves have cost a generation, once it gives tokens again or ends.
+	OnRecovery func(Recovery)
 	// OnEnd gets the trace of each generation that ends.
 	OnEnd func(Trace)
 	// OnLookup answers [Lookup] for a generation that has ended. It runs with no lock held.

@@ -98,6 +98,20 @@ func wantWait(t *testing.T, wait baton.Wait, cause string) {
 	}
 }
 
+func TestARecoveryHasItsMovesAndItsWait(t *testing.T) {
+	c, recovered := newCluster(t, 1), make(chan baton.Recovery, 8)
+	gateway := c.startGateway(baton.GatewayConfig{OnRecovery: func(recovery baton.Recovery) { recovered <- recovery }})
+	c.runThrough(gateway, func() {
+		c.stages[0][1].Close()
+		time.Sleep(faultTime)
+		c.startStage(baton.StageConfig{Stage: 1, Replica: 1})
+	})
+	got := <-recovered
+	if len(got.Moves) == 0 || got.Moves[0].From.Name != "fake/r0/s1" || got.Wait < faultTime/2 || got.Failed {
+		t.Errorf("got %+v", got)
+	}
+}
+
 const faultTime = 600 * time.Millisecond
 
 func TestTraceExplainsItsWaits(t *testing.T) {
@@ -115,6 +129,23 @@ func TestTraceExplainsItsWaits(t *testing.T) {
 			t.Errorf("the trace is %+v", trace)
 		}
 	})
+	for name, delay := range map[string]func(position int) time.Duration{
+		"one slow step": func(position int) time.Duration { return map[int]time.Duration{12: faultTime}[position] },
+		"a slow stage":  func(int) time.Duration { return faultTime / 6 },
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c := newClusterOf(t, scripted{3, func(stage int, step *model.Step) {
+				if stage == 1 {
+					time.Sleep(delay(step.Position))
+				}
+			}}, 1)
+			gap := c.traceOf(baton.Request{Prompt: prompt(1, 7), MaxTokens: 20}, func(*baton.Gateway) {}).LongestGap
+			if slowest := gap.Slowest; slowest.Name != "scripted/r0/s1" || slowest.Step <= slowest.Others {
+				t.Errorf("the longest gap is %+v", gap)
+			}
+		})
+	}
 	t.Run("a lost stage", func(t *testing.T) {
 		t.Parallel()
 		c := newCluster(t, 1)

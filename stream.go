@@ -25,6 +25,8 @@ type Stream struct {
 	lastAt  clock.Time // guarded by the node's lock
 	longest span       // between two tokens; guarded by the node's lock
 	taken   int
+	// recovering counts down the tokens that end a recovery. It is guarded by the node's lock.
+	recovering int
 
 	mu        sync.Mutex
 	tokens    []Token
@@ -48,6 +50,7 @@ type Stream struct {
 	hasCursor  bool // even before the first token
 	resumed    bool
 	story      story
+	recovery   Recovery
 }
 
 func newStream(g *Gateway, request *Request, place cursor, brought receipt) *Stream {
@@ -201,10 +204,13 @@ func (k *sink) Token(token Token, note []byte, now clock.Time) {
 	wait, first := span{k.lastAt, now}, len(k.tokens) == 0
 	k.lastAt = now
 	if first {
-		k.story.firstAt = now
+		k.story.firstAt, k.story.firstSlowest = now, k.slowest(wait)
 		k.countPrompt(-1)
 	} else if wait.length() > k.longest.length() {
-		k.longest = wait
+		k.longest, k.story.gapSlowest = wait, k.slowest(wait)
+	}
+	if k.recovering > 0 {
+		k.recoverBy(wait)
 	}
 	if k.gateway.config.OnToken != nil {
 		k.gateway.hooks.addToken(wait.length(), first)
@@ -261,6 +267,7 @@ func (k *sink) Moved(m owner.Move) {
 	if hook := k.gateway.config.OnMove; hook != nil {
 		k.gateway.hooks.add(func() { hook(move) })
 	}
+	k.beginRecovery(move)
 }
 
 func (k *sink) End(err error, endOfText bool) {
@@ -270,6 +277,10 @@ func (k *sink) End(err error, endOfText bool) {
 	}
 	if errors.Is(err, ErrHandedOff) {
 		err = handedOffError{}
+	}
+	if k.recovering > 0 {
+		k.noteRecoveryWait(span{k.lastAt, clock.Now()})
+		k.endRecovery(Trace{}.ended(err).Error != "")
 	}
 	if hook := k.gateway.config.OnEnd; hook != nil {
 		trace := k.traceWithWaits(clock.Now()).ended(err)

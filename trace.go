@@ -80,6 +80,7 @@ type story struct {
 	ahead                    prompts // at acceptance
 	route                    []link.Identity
 	moves                    []Move
+	firstSlowest, gapSlowest Slowest // at the ends of those waits
 }
 
 func placementOf(holder link.Identity) Placement {

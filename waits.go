@@ -19,6 +19,9 @@ const (
 	notableWait = 200 * time.Millisecond
 	// waitPrecision keeps digits that mean nothing out of the history, where they do not compress.
 	waitPrecision = 100 * time.Microsecond
+	// A stage is named in a wait if its steps take leastSlowStep, and one part in slowestPart of the wait.
+	leastSlowStep = 10 * time.Millisecond
+	slowestPart   = 10
 	maxTroubles   = 1024
 	maxCauses     = 8
 )
@@ -30,6 +33,16 @@ type Wait struct {
 	Duration time.Duration `json:"duration_ns"`
 	// Causes are clauses for people to read. A wait of under 200 ms has none.
 	Causes []string `json:"causes,omitempty"`
+	// Slowest is set if one stage accounts for much of the wait.
+	Slowest Slowest `json:"slowest,omitzero"`
+}
+
+// Slowest is the stage of a route whose steps took longest, by the stages' own reports.
+type Slowest struct {
+	Name string `json:"name"`
+	// Step is how long a step took there, with its wait for the model. Others is the most at any other stage.
+	Step   time.Duration `json:"step_ns"`
+	Others time.Duration `json:"others_ns"`
 }
 
 // span is a stretch of the gateway's clock.
@@ -106,18 +119,37 @@ func publicName(name string) string { return strings.TrimSuffix(name, roster.Inc
 func (k *sink) waits(now clock.Time) (first, longest Wait) {
 	story, open := &k.story, span{k.lastAt, now}
 	if len(k.tokens) == 0 {
-		return k.explain(open, story.promptCause(k.reused)), Wait{}
+		return k.explain(open, k.slowest(open), story.promptCause(k.reused)), Wait{}
 	}
-	gap := k.longest
+	gap, slowest := k.longest, story.gapSlowest
 	if open.length() > gap.length() {
-		gap = open
+		gap, slowest = open, k.slowest(open)
 	}
-	return k.explain(span{story.beganAt, story.firstAt}, story.promptCause(k.reused)), k.explain(gap, nil)
+	return k.explain(span{story.beganAt, story.firstAt}, story.firstSlowest, story.promptCause(k.reused)), k.explain(gap, slowest, nil)
+}
+
+// slowest must be called as a wait ends, or while it lasts: only the latest reports are kept.
+func (k *sink) slowest(wait span) (slowest Slowest) {
+	if wait.length() < leastSlowStep {
+		return slowest
+	}
+	for _, holder := range k.route {
+		step := k.gateway.owner.StepTime(holder.Name).Round(waitPrecision)
+		if step > slowest.Step {
+			slowest = Slowest{Name: publicName(holder.Name), Step: step, Others: slowest.Step}
+		} else {
+			slowest.Others = max(slowest.Others, step)
+		}
+	}
+	if slowest.Step < max(leastSlowStep, wait.length()/slowestPart) {
+		return Slowest{}
+	}
+	return slowest
 }
 
 // explain gives the faults in a wait, and then its ordinary cause, which may be nil.
-func (k *sink) explain(s span, ordinary func() string) Wait {
-	wait := Wait{After: max(s.from-k.story.beganAt, 0).Round(waitPrecision), Duration: s.length().Round(waitPrecision)}
+func (k *sink) explain(s span, slowest Slowest, ordinary func() string) Wait {
+	wait := Wait{After: max(s.from-k.story.beganAt, 0).Round(waitPrecision), Duration: s.length().Round(waitPrecision), Slowest: slowest}
 	if wait.Duration < notableWait {
 		return wait
 	}

@@ -135,6 +135,9 @@ func (c *gatewayCommand) Run(ctx context.Context) error {
 	drainBegan := sync.OnceValue(time.Now)
 	err = serve(ctx, func() { drainBegan(); gateway.Drain() }, gateway.Wait)
 	gateway.Close()
+	if err == nil {
+		watched.page.Leave()
+	}
 	select {
 	case failure := <-served:
 		return fmt.Errorf("serve HTTP: %w", failure)

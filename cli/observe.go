@@ -43,7 +43,7 @@ func (c *gatewayCommand) observe(config *baton.GatewayConfig) (*gatewayObserver,
 	if o.history, err = history.Open(o.dir, int64(c.HistorySize), config.Logger); err != nil {
 		return nil, fmt.Errorf("%w (choose another folder with --history)", err)
 	}
-	config.OnNews = o.page.News
+	config.OnNews, config.OnRecovery = o.page.News, o.page.AddRecovery
 	config.OnToken = o.waits.Observe
 	config.OnStart, config.OnEnd, config.OnLookup = o.history.AddTrace, o.history.AddTrace, o.history.Lookup
 	config.OnMove = func(move baton.Move) {

@@ -112,7 +112,7 @@ func logEndings(config *baton.GatewayConfig) {
 		}
 		if logger.Enabled(context.Background(), level) {
 			logger.Log(context.Background(), level, message, "id", trace.ID, "request_id", trace.RequestID, "key", trace.Client,
-				"outcome", trace.Outcome, "error", trace.Error, "wait", worst.Duration, "causes", worst.Causes)
+				"outcome", trace.Outcome, "error", trace.Error, "wait", worst.Duration, "causes", worst.Causes, "slowest", worst.Slowest.Name)
 		}
 	}
 }

@@ -36,7 +36,15 @@ Otherwise each gateway's start would turn the stage back to "serving" for a mome
 Gateways record events and not incidents. Events are folded into incidents only when somebody looks, because the cause can arrive last:
 the others see a gateway's lease end before it wakes and says that it was frozen.
 
-An event's cost is not measured over a fixed window. It stays open until every stream that was waiting at its end has had a token.
+At first every open event was charged the gateway's longest wait, so a rebalancing beside a crash showed the crash's 11.8 s.
+Now a moved stream reports its own wait over its next two tokens, since the first may have passed the stage already. If a failover
+moved it too, planned moves are not charged. Only a gateway's own trouble takes the wait of all its streams.
+
+A lease that ends within a minute of a failover is the same incident, unless the stage served in between. A shorter window would
+have to follow `--lease` and the directory's outages, so gateways note the return instead.
+
+Nobody sees a lone gateway crash. Its count of streams could go in the chronicle's file, but that is 143 kB at 1,000 stages, and would be
+written every second. So each gateway rewrites a file of one line, and removes it on leaving. Its successor records what is left.
 
 "Missing" needs no configured size. A name that ended with no drain is missing. The price is a button, for the machine that will not come back.
 
@@ -54,5 +62,6 @@ An event's cost is not measured over a fixed window. It stays open until every s
 
 ## Left
 
+A lone gateway whose folder dies with it, as a deleted pod's does, still leaves no record.
 The chart's two minutes are not saved. A pause under 0.5 s is not noticed as the gateway's own.
 `status --directory` does not know what is missing, since that is not in the directory.

@@ -58,7 +58,7 @@ spec:
             - {name: BATON_ZONE, valueFrom: {fieldRef: {fieldPath: "metadata.labels['topology.kubernetes.io/zone']"}}}
           ports:
             - {name: http, containerPort: 8080}
-          # The port opens once the engine has given its spec and its vocabulary, within 2 minutes each.
+          # /livez passes while the engine starts. The port has 5 minutes to open.
           startupProbe: {httpGet: {path: /livez, port: http}, periodSeconds: 2, timeoutSeconds: 5, failureThreshold: 150}
           livenessProbe: {httpGet: {path: /livez, port: http}, timeoutSeconds: 5}
           readinessProbe: {httpGet: {path: /readyz, port: http}, periodSeconds: 2}

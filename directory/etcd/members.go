@@ -23,6 +23,8 @@ type MemberStatus struct {
 	Leader  bool
 	// Serving means that the member answers, votes and knows the leader.
 	Serving bool
+	// Answers means that it is up, whether or not it serves.
+	Answers bool
 	// Full means that the directory has reached its quota. It still answers reads, but renews no lease.
 	Full bool
 	// Problem says why the member does not serve, or what threatens it. It is empty if all is well.
@@ -34,10 +36,13 @@ type report struct {
 	address string
 	status  *pb.StatusResponse // nil if there is an error
 	err     error
+	// members are those that it knows of. It is asked only if it has no leader.
+	members []*pb.Member
 }
 
 // Members returns the members, sorted by name. A member that is joining is missing for a moment.
 // With no quorum it returns ErrNoQuorum, and the error's text says what is wrong at each address.
+// It then still returns the members, if one that is up can name them.
 func (d *Directory) Members(ctx context.Context) ([]MemberStatus, error) {
 	ctx, cancel := context.WithTimeout(ctx, readTimeout)
 	defer cancel()
@@ -51,19 +56,24 @@ func (d *Directory) Members(ctx context.Context) ([]MemberStatus, error) {
 	})
 	asking.Wait()
 	if errors.Is(err, ErrNoQuorum) {
-		return nil, fmt.Errorf("%w (%s): %w", ErrNoQuorum, listProblems(reports), ctx.Err())
+		known := slices.MaxFunc(reports, func(a, b report) int { return len(a.members) - len(b.members) }).members
+		return d.describeAll(context.WithoutCancel(ctx), known, reports), fmt.Errorf("%w (%s): %w", ErrNoQuorum, listProblems(reports), ctx.Err())
 	} else if err != nil {
 		return nil, err
 	}
+	return d.describeAll(ctx, listing.Members, reports), nil
+}
 
-	listed := slices.DeleteFunc(listing.Members, func(m *pb.Member) bool { return len(m.ClientURLs) == 0 })
+func (d *Directory) describeAll(ctx context.Context, all []*pb.Member, reports []report) []MemberStatus {
+	listed := slices.DeleteFunc(all, func(m *pb.Member) bool { return len(m.ClientURLs) == 0 })
 	members := make([]MemberStatus, len(listed))
+	var asking sync.WaitGroup
 	for i, member := range listed {
 		asking.Go(func() { members[i] = describe(member, d.findReport(ctx, member, reports)) })
 	}
 	asking.Wait()
 	slices.SortFunc(members, func(a, b MemberStatus) int { return strings.Compare(a.Name, b.Name) })
-	return members, nil
+	return members
 }
 
 // findReport finds a member among the endpoints' reports, or else asks it at the address that it
@@ -86,7 +96,8 @@ func (d *Directory) findReport(ctx context.Context, member *pb.Member, reports [
 
 func describe(member *pb.Member, r report) MemberStatus {
 	described := MemberStatus{Name: member.Name, Address: r.address, Full: hasSpaceAlarm(r.status), Problem: r.problem()}
-	described.Serving = r.isFrom(member) && r.status.GetLeader() != 0 && !member.IsLearner
+	described.Answers = r.isFrom(member)
+	described.Serving = described.Answers && r.status.GetLeader() != 0 && !member.IsLearner
 	described.Leader = described.Serving && r.status.GetLeader() == member.ID
 	if !described.Serving && described.Problem == "" {
 		described.Problem = "it has no vote yet"
@@ -98,7 +109,12 @@ func reportOf(ctx context.Context, member *endpoint) report {
 	ctx, cancel := context.WithTimeout(ctx, statusTimeout)
 	defer cancel()
 	status, err := pb.NewMaintenanceClient(member.conn).Status(ctx, &pb.StatusRequest{})
-	return report{member.address, status, err}
+	r := report{address: member.address, status: status, err: err}
+	if err == nil && status.Leader == 0 {
+		listing, _ := pb.NewClusterClient(member.conn).MemberList(ctx, &pb.MemberListRequest{}) // the names are only a help
+		r.members = listing.GetMembers()
+	}
+	return r
 }
 
 func (r report) isFrom(member *pb.Member) bool {

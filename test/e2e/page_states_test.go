@@ -3,7 +3,6 @@ package e2e
 import (
 	"fmt"
 	"net/http"
-	"os"
 	"path/filepath"
 	"strings"
 	"testing"
@@ -57,6 +56,18 @@ func completeAs(t *testing.T, url, requestID string) {
 	must(t, reply.Body.Close())
 }
 
+// awaitFile waits until just one file of the history's folder matches a pattern, and has a text.
+func (r *rig) awaitFile(pattern, text string) {
+	r.t.Helper()
+	eventually(r.t, func() error {
+		files, _ := filepath.Glob(filepath.Join(r.dir, "history", pattern))
+		if len(files) != 1 || !strings.Contains(readText(r.t, files[0]), text) {
+			return fmt.Errorf("want one file with %s, got %v", text, files)
+		}
+		return nil
+	})
+}
+
 func replicaNames(replica int) (names []string) {
 	for stage := range stages {
 		names = append(names, stageName(replica, stage))
@@ -77,13 +88,7 @@ func TestLivePageKnowsWhatIsMissingThroughARestart(t *testing.T) {
 	page.await(`$("#figures").innerText.includes("7 of 11") && $('.gone[data-name="fake/r2/s3"]').innerText.includes("rack-7")`)
 	page.fitsEveryScreen("missing")
 
-	eventually(t, func() error {
-		files, _ := filepath.Glob(filepath.Join(r.dir, "history", "live-*.json"))
-		if len(files) != 1 || !strings.Contains(readText(t, files[0]), "stage-lost") {
-			return os.ErrNotExist
-		}
-		return nil
-	})
+	r.awaitFile("live-*.json", "stage-lost")
 	r.kill("gateway/0")
 	page.awaitVerdict("Unknown: no news")
 	r.start("gateway/0")
@@ -93,7 +98,10 @@ func TestLivePageKnowsWhatIsMissingThroughARestart(t *testing.T) {
 	r.start(stageName(2, 0))
 	page.awaitVerdict("Degraded: fake/r2/s1, fake/r2/s2 and fake/r2/s3 on rack-7 are missing")
 	page.MustElement("#dismiss").MustClick()
-	page.await(`$("#verdict.healthy") && $("#dismiss").hidden && $("#figures").innerText.includes("8 of 8")`)
+	page.awaitVerdict(`Degraded: fake/r1/s1 on rack-7 is the only holder of stage 1\.$`)
+	page.await(`$("#dismiss").hidden && $("#figures").innerText.includes("8 of 8")`)
+	r.start(stageName(0, 1))
+	page.awaitVerdict("Healthy")
 }
 
 func TestLivePageShowsAnotherGatewaysFailoverAndDeath(t *testing.T) {
@@ -159,6 +167,9 @@ func TestLivePageOutlastsTheDirectory(t *testing.T) {
 		page.awaitVerdict("Degraded: .*directory/2 is unreachable")
 		wakeSecond := r.freeze("directory/1")
 		page.awaitVerdict(`Down: the directory does not answer gateway/0[^:]*$`)
+		page.awaitVerdict(`Down: [^;]*; directory/1 and directory/2 are unreachable`)
+		page.await(`$$("#control .unreachable").length === 2 && $("#control .waiting").innerText.includes("directory/0")`)
+		page.fitsEveryScreen("no-quorum")
 		page.await(`$$(".cell").length === 8 && /Stages serving\s+unknown/.test($("#figures").innerText)`)
 		page.awaitIncident("gateway/0 could not reach the directory")
 		wakeFirst()

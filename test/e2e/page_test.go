@@ -167,15 +167,23 @@ func (f largeFleet) List(context.Context, string) (entries []directory.Entry, _ 
 // servePage serves the live page of a directory, and returns its link.
 func servePage(t *testing.T, source status.Source) string {
 	t.Helper()
+	link, _ := serveDashboard(t, source)
+	return link
+}
+
+func serveDashboard(t *testing.T, source status.Source) (link string, board *dashboard.Dashboard) {
+	t.Helper()
 	dir := t.TempDir()
 	node := baton.Node{Directory: memory.New(time.Minute), Logger: slog.New(slog.DiscardHandler)}
 	gateway, err := baton.StartGateway(t.Context(), baton.GatewayConfig{Node: node, Model: fakeModel})
 	must(t, err)
 	t.Cleanup(gateway.Close)
-	data := dashboard.New().Start(t.Context(), dashboard.Config{Gateway: gateway, Node: node, Status: source, Waits: &metrics.Waits{}, Dir: dir})
+	board = dashboard.New()
+	data := board.Start(t.Context(), dashboard.Config{Gateway: gateway, Node: node, Status: source, Waits: &metrics.Waits{}, Dir: dir})
+	t.Cleanup(board.Leave)
 	server := httptest.NewServer(operator.Handler(operator.Config{Token: "secret", Page: dashboard.Files(), PageData: data}))
 	t.Cleanup(server.Close)
-	return server.URL + "/#token=secret"
+	return server.URL + "/#token=secret", board
 }
 
 func TestLivePageFitsAThousandStagesOnOneScreen(t *testing.T) {

@@ -66,6 +66,10 @@ func (c *Chronicle) Since(revision uint64) Excerpt {
 	return c.excerpt(revision, Tenant.departed)
 }
 
+func (c *Chronicle) allEvents() []Event {
+	return c.excerpt(0, func(Tenant) bool { return false }).Events
+}
+
 func (c *Chronicle) excerpt(after uint64, wanted func(Tenant) bool) Excerpt {
 	c.mu.Lock()
 	defer c.mu.Unlock()

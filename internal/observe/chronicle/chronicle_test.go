@@ -10,6 +10,7 @@ import (
 	"testing"
 	"time"
 
+	"fernhollow.example/baton"
 	"fernhollow.example/baton/directory"
 	"fernhollow.example/baton/internal/protocol/roster"
 	"fernhollow.example/baton/transport"
@@ -56,6 +57,15 @@ func (g gateway) second(end, longestWait float64, failed uint64) {
 	g.Charge(g.name, Interval{From: at(end - 1), To: at(end), LongestWait: at(longestWait).Sub(origin), Failed: failed})
 }
 
+// recovers ends the wait of a stream that was moved, for a reason, at each time.
+func (g gateway) recovers(wait float64, failed bool, moves map[float64]string) {
+	recovery := baton.Recovery{Wait: at(wait).Sub(origin), Failed: failed}
+	for seconds, reason := range moves {
+		recovery.Moves = append(recovery.Moves, baton.Move{At: at(seconds), Reason: reason})
+	}
+	g.Recovery(recovery)
+}
+
 func (g gateway) hears(other gateway) { g.Merge(other.Since(0), origin) }
 
 func (g gateway) expectIncidents(t *testing.T, want ...string) {
@@ -84,11 +94,13 @@ func (g gateway) expectMissing(t *testing.T, want ...string) {
 func TestOneCrashIsOneIncidentWithTheCostAtAllGateways(t *testing.T) {
 	first, second := newGateway(0), newGateway(1)
 	first.Move("a", "it exited", at(0.5))
+	first.recovers(0.25, false, map[float64]string{0.5: "it exited"})
 	first.second(1, 0.25, 0)
 	second.Move("a/incoming", "it exited", at(0.6))
 	for end := 1.0; end <= 11; end++ { // one of its streams stalls long after the move
 		second.second(end, end-0.5, 0)
 	}
+	second.recovers(11, true, map[float64]string{0.6: "it exited"})
 	second.second(12, 11, 1)
 	for _, g := range []gateway{first, second} {
 		g.sees(2.5, gone("a"))
@@ -102,6 +114,70 @@ func TestOneCrashIsOneIncidentWithTheCostAtAllGateways(t *testing.T) {
 	}
 }
 
+func TestOverlappingIncidentsKeepTheirOwnCosts(t *testing.T) {
+	g := newGateway(0)
+	g.Move("a", "it exited", at(0))
+	for end := 1.0; end <= 11; end++ {
+		switch end {
+		case 3:
+			g.Move("b", "rebalancing", at(2.5))
+			g.recovers(0.125, false, map[float64]string{2.5: "rebalancing"})
+			g.Move("b", "rebalancing", at(2.75)) // of the stream that is stalled
+		case 6:
+			g.Move("b", "it stopped answering", at(5.5))
+			g.recovers(0.25, false, map[float64]string{5.5: "it stopped answering"})
+		case 8:
+			g.Condition(Overload, "", at(8), at(8))
+		case 10:
+			g.Condition(Pause, "", at(9), at(10))
+		}
+		g.Charge(g.name, Interval{From: at(end - 1), To: at(end), LongestWait: at(end).Sub(origin), Refused: map[float64]uint64{8: 3}[end]})
+	}
+	g.recovers(11.5, true, map[float64]string{0: "it exited", 2.75: "rebalancing"})
+	g.second(12, 11.5, 1)
+	g.expectIncidents(t, "gateway/0 froze for 1.0 s:  {}", "gateway/0 had no room for some requests:  {refused:3}",
+		"Failover from b on rack-1: it stopped answering {moves:1,longestWait:0.25}", "Rebalancing:  {moves:2,longestWait:0.125}",
+		"Failover from a on rack-1: it exited {moves:1,longestWait:11.5,failed:1}")
+}
+
+func TestACrashIsNotPartOfAnEarlierHiccup(t *testing.T) {
+	g := newGateway(0)
+	g.Move("a", "it stopped answering", at(0))
+	g.second(1, 0, 0)
+	g.second(10, 0, 0)
+	g.Returns(func() []string { return []string{"a", "b"} }, at(11))
+	g.sees(30, gone("a"))
+	g.second(31, 0, 0)
+	g.expectIncidents(t, "Lost a on rack-1:  {}", "Failover from a on rack-1: it stopped answering {moves:1}")
+}
+
+func TestAStoppedPulseIsOneCrash(t *testing.T) {
+	dir, now := t.TempDir(), time.Now()
+	for _, name := range []string{"gateway/0", "gateway/1"} {
+		g := newGateway(0)
+		for _, streams := range []int{1000, 60} {
+			if err := g.writePulse(filepath.Join(dir, g.clusterPrefix()+filepath.Base(name)+pulseSuffix), name, streams); err != nil {
+				t.Fatal(err)
+			}
+		}
+	}
+	g := gateway{Chronicle: New(), name: "the restarted gateway"}
+	g.Apply([]directory.Change{claim("gateway/0", 9, false), claim("gateway/1", 4, false)}, now)
+	g.findStoppedPulses(dir, now)
+	g.expectIncidents(t)
+	g.findStoppedPulses(dir, now.Add(time.Minute))
+	g.expectIncidents(t, "Lost gateway/0 on rack-1:  {cut:60}") // the other still has its lease
+
+	witness := newGateway(0)
+	witness.sees(now.Sub(origin).Seconds()+30, gone("gateway/1"))
+	witness.second(now.Sub(origin).Seconds()+31, 0, 0)
+	witness.findStoppedPulses(dir, now.Add(time.Minute))
+	witness.expectIncidents(t, "Lost gateway/1 on rack-1:  {cut:40}")
+	if left, _ := os.ReadDir(dir); len(left) > 0 {
+		t.Errorf("%v are left", left)
+	}
+}
+
 func TestAGatewaysOwnFreezeBlamesOnlyStagesThatAreReallyLost(t *testing.T) {
 	frozen, other := newGateway(0), newGateway(1)
 	other.sees(2, gone("gateway/0"))
@@ -112,6 +188,7 @@ func TestAGatewaysOwnFreezeBlamesOnlyStagesThatAreReallyLost(t *testing.T) {
 	frozen.Condition(Pause, "", at(0), at(4))
 	frozen.Move("b", "it exited", at(4.1))
 	frozen.sees(4.2, gone("b"))
+	frozen.recovers(4.5, false, map[float64]string{4: "it stopped answering", 4.1: "it exited"})
 	frozen.second(5, 4.5, 0)
 	other.hears(frozen)
 	other.expectIncidents(t, "Lost b on rack-1: it exited {moves:1,longestWait:4.5}", "gateway/0 froze for 4.0 s:  {moves:1,longestWait:4.5}")

@@ -18,6 +18,11 @@ const (
 )
 
 func (k Kind) planned() bool { return k == Drain || k == Rebalancing }
+func (k Kind) moves() bool   { return k == Failover || k.planned() }
+func (k Kind) refuses() bool { return k == NoLease || k == Outage || k == Overload }
+
+// stalls reports whether the kind is trouble that holds up any of a gateway's streams.
+func (k Kind) stalls() bool { return k == Pause || k == NoLease || k == Outage || k == Unexplained }
 
 // Event is something that one gateway saw. Times are milliseconds since 1970, by its clock.
 type Event struct {
@@ -44,6 +49,8 @@ func (e Event) key() eventKey { return eventKey{e.Gateway, e.Reason, e.Kind, e.B
 type Subject struct {
 	Name string `json:"name"`
 	Host string `json:"host,omitempty"`
+	// BackAt is when a stage was seen serving again after a failover, or 0.
+	BackAt int64 `json:"backAt,omitempty"`
 }
 
 // Cost is what clients went through.
@@ -52,7 +59,8 @@ type Cost struct {
 	Moves int `json:"moves,omitempty"`
 	// Cut counts the streams that a lost gateway last said it had.
 	Cut int `json:"cut,omitempty"`
-	// The rest are of all the gateway's streams while the event lasted. LongestWait is in seconds.
+	// The rest are of the streams that moved, or for the gateway's own trouble of all its streams.
+	// LongestWait is in seconds.
 	LongestWait float64 `json:"longestWait,omitempty"`
 	Failed      uint64  `json:"failed,omitempty"`
 	Refused     uint64  `json:"refused,omitempty"`

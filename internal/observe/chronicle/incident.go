@@ -13,7 +13,8 @@ import (
 const (
 	// aftermath is how long after its own trouble a gateway still takes healthy stages for failed.
 	aftermath = 3 * time.Second
-	// leaseLag is how long after a failover the end of its stage's lease is taken for the same incident.
+	// leaseLag is how long after a failover the end of its stage's lease is taken for the same incident,
+	// unless the stage has served in between.
 	leaseLag = time.Minute
 )
 
@@ -33,7 +34,7 @@ type Incident struct {
 
 // Incidents returns the latest incidents, newest first.
 func (c *Chronicle) Incidents(most int) []Incident {
-	events := c.excerpt(0, func(Tenant) bool { return false }).Events
+	events := c.allEvents()
 	slices.SortFunc(events, func(a, b Event) int {
 		return cmp.Or(cmp.Compare(a.Began, b.Began), cmp.Compare(a.Kind, b.Kind), cmp.Compare(a.Gateway, b.Gateway))
 	})
@@ -82,7 +83,8 @@ func (e Event) sharesSubject(other Event) bool {
 func (e Event) sameAs(later Event) bool {
 	switch {
 	case e.Kind == Failover && later.Kind == StageLost:
-		return e.within(leaseLag, later) && e.sharesSubject(later)
+		stayedAway := func(s Subject) bool { return later.about(s.Name) && (s.BackAt == 0 || s.BackAt > later.Ended) }
+		return e.within(leaseLag, later) && slices.ContainsFunc(e.Subjects, stayedAway)
 	case e.Kind == later.Kind, e.Kind == StageLost && later.Kind == Failover:
 		return e.within(eventGap, later) && (len(e.Subjects) == 0 || e.sharesSubject(later))
 	}
@@ -157,6 +159,9 @@ func (g group) cost() (total Cost) {
 		total.LongestWait = max(total.LongestWait, event.Cost.LongestWait)
 		if g[0].Kind == GatewayLost { // one that only paused has kept its streams
 			total.Cut = max(total.Cut, event.Cost.Cut)
+		}
+		if event.Kind.moves() { // a moved stream's failure is charged to one event alone
+			total.Failed, event.Cost.Failed = total.Failed+event.Cost.Failed, 0
 		}
 		most := byGateway[event.Gateway]
 		byGateway[event.Gateway] = Cost{Failed: max(most.Failed, event.Cost.Failed), Refused: max(most.Refused, event.Cost.Refused)}

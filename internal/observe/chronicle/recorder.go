@@ -5,6 +5,7 @@ import (
 	"sync"
 	"time"
 
+	"fernhollow.example/baton"
 	"fernhollow.example/baton/internal/protocol/roster"
 )
 
@@ -24,36 +25,96 @@ type Recorder struct {
 
 	mu   sync.Mutex
 	open []*openEvent
+	// charged counts failures that moves have been charged with, and that no interval has had yet.
+	charged uint64
 }
 
 // openEvent is an event that may go on, or cost more.
 type openEvent struct {
 	Event
-	named   map[Subject]bool
-	changed bool
+	named map[string]int // where each name is in Subjects
+	// unrecovered counts the moves whose cost has yet to come.
+	unrecovered int
+	changed     bool
 }
 
 // NewRecorder returns a recorder that writes to a chronicle.
 func NewRecorder(chronicle *Chronicle) *Recorder { return &Recorder{chronicle: chronicle} }
 
-// Move records that a stage of a generation left a holder.
-func (r *Recorder) Move(from, reason string, at time.Time) {
-	kind := Failover
+// kindOfMove returns the kind and the reason of a move's event.
+func kindOfMove(reason string) (Kind, string) {
 	switch reason {
 	case "rebalancing":
-		kind, reason = Rebalancing, ""
+		return Rebalancing, ""
 	case "it was draining":
-		kind, reason = Drain, ""
+		return Drain, ""
 	}
+	return Failover, reason
+}
+
+// Move records that a stage of a generation left a holder.
+func (r *Recorder) Move(from, reason string, at time.Time) {
+	kind, reason := kindOfMove(reason)
 	subject := r.chronicle.subject(from)
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	event := r.extend(kind, reason, at, at)
 	event.Cost.Moves++
+	event.unrecovered++
 	if kind != Rebalancing {
 		event.name(subject)
 	}
 }
+
+// Recovery charges what a generation went through to the events that moved it. If one of them
+// is a failover, the planned ones are not to blame.
+func (r *Recorder) Recovery(recovery baton.Recovery) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	var events []*openEvent
+	for _, move := range recovery.Moves {
+		kind, reason := kindOfMove(move.Reason)
+		at := move.At.UnixMilli()
+		i := slices.IndexFunc(r.open, func(e *openEvent) bool { return e.Kind == kind && e.Reason == reason && e.Began <= at && at <= e.Ended })
+		if i >= 0 {
+			r.open[i].unrecovered--
+			events = append(events, r.open[i])
+		}
+	}
+	if slices.ContainsFunc(events, func(e *openEvent) bool { return e.Kind == Failover }) {
+		events = slices.DeleteFunc(events, func(e *openEvent) bool { return e.Kind.planned() })
+	}
+	for _, event := range events {
+		event.waited(recovery.Wait)
+	}
+	if recovery.Failed && len(events) > 0 {
+		last := events[len(events)-1]
+		last.Cost.Failed++
+		last.changed = true
+		r.charged++
+	}
+}
+
+// Returns notes which stages serve again after a failover, so that their next trouble is a new
+// incident. It calls serving only while some stage has yet to.
+func (r *Recorder) Returns(serving func() []string, at time.Time) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	serving = sync.OnceValue(serving)
+	for _, event := range r.open {
+		// The gateway may not have judged a stage yet that failed a moment ago.
+		if event.Kind != Failover || event.Ended >= at.UnixMilli() || !slices.ContainsFunc(event.Subjects, Subject.away) {
+			continue
+		}
+		for _, name := range serving() {
+			if i, named := event.named[roster.PublicName(name)]; named && event.Subjects[i].away() {
+				event.Subjects[i].BackAt, event.changed = at.UnixMilli(), true
+			}
+		}
+	}
+}
+
+func (s Subject) away() bool { return s.BackAt == 0 }
 
 // Loss records that a process is lost. streams counts only for a gateway.
 func (r *Recorder) Loss(tenant Tenant, streams int, at time.Time) {
@@ -82,7 +143,7 @@ func (r *Recorder) extend(kind Kind, reason string, from, to time.Time) *openEve
 	})
 	if i < 0 {
 		i = len(r.open)
-		r.open = append(r.open, &openEvent{Event: Event{Kind: kind, Reason: reason, Began: from.UnixMilli()}, named: map[Subject]bool{}})
+		r.open = append(r.open, &openEvent{Event: Event{Kind: kind, Reason: reason, Began: from.UnixMilli()}, named: map[string]int{}})
 	}
 	event := r.open[i]
 	event.Ended, event.changed = max(event.Ended, to.UnixMilli()), true
@@ -97,10 +158,17 @@ func (e *openEvent) overBy(at time.Time) bool {
 	return at.UnixMilli()-e.Ended > gap.Milliseconds()
 }
 
-// name only ever appends, so the chronicle's copy of the event stays valid.
 func (e *openEvent) name(subject Subject) {
-	if !e.named[subject] && len(e.Subjects) < maxEventSubjects {
-		e.named[subject], e.Subjects = true, append(e.Subjects, subject)
+	if i, named := e.named[subject.Name]; named {
+		e.Subjects[i].BackAt = 0
+	} else if len(e.Subjects) < maxEventSubjects {
+		e.named[subject.Name], e.Subjects = len(e.Subjects), append(e.Subjects, subject)
+	}
+}
+
+func (e *openEvent) waited(wait time.Duration) {
+	if wait.Seconds() > e.Cost.LongestWait {
+		e.Cost.LongestWait, e.changed = wait.Seconds(), true
 	}
 }
 
@@ -112,8 +180,8 @@ type Interval struct {
 	Failed, Refused uint64
 }
 
-// Charge adds an interval to the cost of the events that it touches, and writes events to the chronicle.
-// An event goes on costing until the streams that were waiting at its end have had their tokens.
+// Charge adds an interval to the cost of the gateway's own troubles, and writes events to the chronicle.
+// A trouble goes on costing until the streams that were waiting at its end have had their tokens.
 func (r *Recorder) Charge(gateway string, interval Interval) {
 	r.chronicle.Merge(Excerpt{Events: r.charge(gateway, interval)}, interval.To)
 }
@@ -121,27 +189,67 @@ func (r *Recorder) Charge(gateway string, interval Interval) {
 func (r *Recorder) charge(gateway string, interval Interval) (changed []Event) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	waitingSince := interval.From.Add(-interval.LongestWait).UnixMilli()
-	// A loss is noticed a whole lease late, so what happens then is not its cost.
-	touched := func(e *openEvent) bool {
-		return e.Ended >= waitingSince && e.Kind != StageLost && e.Kind != GatewayLost
+	ofMoves := min(r.charged, interval.Failed)
+	r.charged, interval.Failed = r.charged-ofMoves, interval.Failed-ofMoves
+
+	r.noteUnexplained(interval)
+	for _, event := range r.open {
+		if interval.touches(event) {
+			event.charge(interval)
+		}
+		if event.changed {
+			event.Gateway, event.Version, event.changed = gateway, event.Version+1, false
+			copied := event.Event
+			copied.Subjects = slices.Clone(copied.Subjects)
+			changed = append(changed, copied)
+		}
 	}
-	explains := func(e *openEvent) bool { return touched(e) && e.Kind != Unexplained && !e.Kind.planned() }
-	if (interval.Failed > 0 || interval.LongestWait > PromisedWait) && !slices.ContainsFunc(r.open, explains) {
+	r.open = slices.DeleteFunc(r.open, func(e *openEvent) bool {
+		awaitsNews := e.Kind.moves() && interval.To.UnixMilli()-e.Ended < leaseLag.Milliseconds()
+		return e.overBy(interval.To) && !interval.touches(e) && !awaitsNews
+	})
+	return changed
+}
+
+// noteUnexplained gives an event to failures and long waits that have no other.
+func (r *Recorder) noteUnexplained(interval Interval) {
+	longWait := interval.LongestWait > PromisedWait
+	for _, e := range r.open {
+		switch {
+		case !interval.touches(e) || e.Kind == Unexplained:
+		case e.Kind.stalls():
+			return
+		case e.Kind == Failover || e.unrecovered > 0 || e.Cost.LongestWait > PromisedWait.Seconds():
+			longWait = false
+		}
+	}
+	if longWait {
+		r.extend(Unexplained, "", interval.From, interval.To).waited(interval.LongestWait)
+	} else if interval.Failed > 0 {
 		r.extend(Unexplained, "", interval.From, interval.To)
 	}
-	for _, event := range r.open {
-		before := event.Cost
-		if touched(event) {
-			event.Cost.LongestWait = max(before.LongestWait, interval.LongestWait.Seconds())
-			event.Cost.Failed += interval.Failed
-			event.Cost.Refused += interval.Refused
-		}
-		if event.changed || event.Cost != before {
-			event.Gateway, event.Version, event.changed = gateway, event.Version+1, false
-			changed = append(changed, event.Event)
-		}
+}
+
+// touches reports whether an event lasted into the interval, or into its longest wait.
+func (i Interval) touches(e *openEvent) bool {
+	return e.Ended >= i.From.Add(-i.LongestWait).UnixMilli()
+}
+
+func (e *openEvent) charge(interval Interval) {
+	before := e.Cost
+	if e.Kind == Failover && e.unrecovered > 0 { // a stall must show while it lasts
+		e.waited(min(interval.LongestWait, interval.To.Sub(time.UnixMilli(e.Ended))))
 	}
-	r.open = slices.DeleteFunc(r.open, func(e *openEvent) bool { return e.overBy(interval.To) && !touched(e) })
-	return changed
+	// A wait that began well before a trouble was noticed has another cause.
+	ownWait := interval.To.Add(-interval.LongestWait).UnixMilli() >= e.Began-aftermath.Milliseconds()
+	if e.Kind.stalls() && e.Kind != Unexplained && ownWait {
+		e.waited(interval.LongestWait)
+	}
+	if e.Kind.stalls() {
+		e.Cost.Failed += interval.Failed
+	}
+	if e.Kind.refuses() && !e.overBy(interval.To) {
+		e.Cost.Refused += interval.Refused
+	}
+	e.changed = e.changed || e.Cost != before
 }

@@ -64,7 +64,7 @@ func (c *Chronicle) Apply(changes []directory.Change, now time.Time) (lost []Ten
 		if ok && !change.Gone && !strings.HasSuffix(change.Name, roster.Incoming("")) {
 			c.incarnation = change.Epoch.Incarnation
 			c.put(Tenant{
-				Subject: Subject{change.Name, info.Host}, Epoch: change.Epoch,
+				Subject: Subject{Name: change.Name, Host: info.Host}, Epoch: change.Epoch,
 				Role: info.Role, Replica: info.Replica, Stage: info.Stage, PID: info.PID, Excused: info.Draining,
 			})
 		}
@@ -95,9 +95,13 @@ func (c *Chronicle) Excuse(names []string) {
 
 // subject returns a holder under its public name, and with its host.
 func (c *Chronicle) subject(name string) Subject {
+	return Subject{Name: roster.PublicName(name), Host: c.tenant(name).Host}
+}
+
+func (c *Chronicle) tenant(name string) Tenant {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	return Subject{roster.PublicName(name), c.tenants[name].value.Host}
+	return c.tenants[name].value
 }
 
 func (c *Chronicle) selectTenants(wanted func(Tenant) bool) (tenants []Tenant) {

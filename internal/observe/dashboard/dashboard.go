@@ -28,6 +28,8 @@ const (
 	// stateLife is how long one state serves all viewers.
 	stateLife    = 500 * time.Millisecond
 	maxBodyBytes = 1 << 20
+	// diskPatience is how long the gateway's exit waits for a disk that may have hung.
+	diskPatience = time.Second
 )
 
 //go:embed web/*.html web/*.css web/*.js web/*.svg
@@ -61,6 +63,9 @@ type Dashboard struct {
 	sampler   sampler
 	view      view
 
+	stopPulse    context.CancelFunc
+	pulseStopped chan struct{}
+
 	stateMu sync.Mutex
 	state   []byte
 	stateAt time.Time
@@ -69,11 +74,14 @@ type Dashboard struct {
 // New returns a dashboard whose hooks can be given to a gateway that has yet to start.
 func New() *Dashboard {
 	c := chronicle.New()
-	return &Dashboard{chronicle: c, recorder: chronicle.NewRecorder(c), view: view{listings: map[string]*listing{}}}
+	return &Dashboard{chronicle: c, recorder: chronicle.NewRecorder(c), view: view{listings: map[string]*listing{}}, pulseStopped: make(chan struct{})}
 }
 
 // AddMove is a gateway's OnMove hook.
 func (d *Dashboard) AddMove(move baton.Move) { d.recorder.Move(move.From.Name, move.Reason, move.At) }
+
+// AddRecovery is a gateway's OnRecovery hook.
+func (d *Dashboard) AddRecovery(recovery baton.Recovery) { d.recorder.Recovery(recovery) }
 
 // Start watches the cluster until ctx ends, and returns the handler of the paths under /live/.
 func (d *Dashboard) Start(ctx context.Context, config Config) http.Handler {
@@ -82,11 +90,14 @@ func (d *Dashboard) Start(ctx context.Context, config Config) http.Handler {
 	go d.keepSampling(ctx)
 	go d.watchForPauses(ctx)
 
+	var pulsing context.Context
+	pulsing, d.stopPulse = context.WithCancel(ctx)
 	var viewed sync.Once
 	go config.Node.Directory.Watch(ctx, "", func(changes []directory.Change) {
 		d.apply(changes)
 		viewed.Do(func() {
 			go d.chronicle.Keep(ctx, config.Dir, config.Gateway.Name(), config.Node.Logger)
+			go d.keepPulse(pulsing)
 			go d.keepInTouch(ctx)
 		})
 	})
@@ -97,6 +108,21 @@ func (d *Dashboard) Start(ctx context.Context, config Config) http.Handler {
 	mux.HandleFunc("POST /live/dismiss", d.serveDismissal)
 	mux.HandleFunc("POST /live/generate", d.serveGeneration)
 	return mux
+}
+
+func (d *Dashboard) keepPulse(ctx context.Context) {
+	defer close(d.pulseStopped)
+	gateway := d.config.Gateway
+	d.chronicle.Pulse(ctx, d.config.Dir, func() (string, int) { return gateway.Name(), gateway.Pulse().Live })
+}
+
+// Leave says that the gateway has stopped in good order. Otherwise the next one in its folder records a crash.
+func (d *Dashboard) Leave() {
+	d.stopPulse()
+	select {
+	case <-d.pulseStopped:
+	case <-time.After(diskPatience):
+	}
 }
 
 func (d *Dashboard) serveState(w http.ResponseWriter, r *http.Request) {

@@ -80,12 +80,12 @@ func (d *Dashboard) sample(now time.Time) {
 	if last.at.IsZero() {
 		last.at = now
 	}
+	stats := gateway.Stats() // first, so that the hooks have told of each failure that it counts
 	var waits metrics.Waits
 	gateway.BetweenHooks(func() {
 		waits = *d.config.Waits
 		d.config.Waits.First.Longest, d.config.Waits.Between.Longest = 0, 0
 	})
-	stats := gateway.Stats()
 	interval := chronicle.Interval{
 		From: last.at, To: now, Failed: stats.Failed - last.stats.Failed, Refused: refusals(stats) - refusals(last.stats),
 		// A stall must show while it lasts, and not only once its token has come.
@@ -105,6 +105,7 @@ func (d *Dashboard) sample(now time.Time) {
 	if c.Trouble != "" && !starting {
 		d.recorder.Condition(c.Trouble, c.Reason, now, now)
 	}
+	d.recorder.Returns(d.servingStages, now)
 	d.recorder.Charge(gateway.Name(), interval)
 	last.at, last.waits, last.stats, last.wasReady = now, waits, stats, last.wasReady || c.Trouble == ""
 
@@ -113,6 +114,15 @@ func (d *Dashboard) sample(now time.Time) {
 	c.Seconds = last.condition.Seconds // it is only appended to, so copies of the condition stay valid
 	c.Seconds = append(c.Seconds[max(len(c.Seconds)+1-timelineSeconds, 0):], latest)
 	last.condition = c
+}
+
+func (d *Dashboard) servingStages() (names []string) {
+	for _, holder := range d.config.Gateway.Holders() {
+		if holder.State == "serving" || holder.State == "slow" {
+			names = append(names, holder.Name)
+		}
+	}
+	return names
 }
 
 func refusals(stats baton.GatewayStats) uint64 { return stats.RefusedNoStage + stats.RefusedOverloaded }

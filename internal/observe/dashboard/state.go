@@ -43,7 +43,9 @@ func (d *Dashboard) gather(ctx context.Context) state {
 	report, err := status.Read(ctx, d.config.Status)
 	asking.Wait()
 	if err != nil {
+		members := report.Directories
 		report = status.Of(nil, d.view.entries())
+		report.Directories = members
 	}
 
 	gateway := d.config.Gateway

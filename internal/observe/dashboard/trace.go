@@ -15,7 +15,7 @@ const lookupTime = 4 * time.Second
 
 // story is the answer to /live/trace.
 type story struct {
-	// Text is as `baton trace` prints it, or empty if the request is unknown.
+	// Text is as `baton trace` prints it, or empty if the request is unknown. The page puts its UTC times in the viewer's zone.
 	Text string `json:"text"`
 	// Partial means that some gateway could not be asked.
 	Partial bool `json:"partial"`
@@ -34,5 +34,5 @@ func (d *Dashboard) serveTrace(w http.ResponseWriter, r *http.Request) {
 		traces = append(traces, d.config.History.Lookup(id)...)
 	}
 	w.Header().Set("Content-Type", "application/json")
-	_ = json.NewEncoder(w).Encode(story{Text: history.Text(history.Merge(traces), time.Local), Partial: err != nil}) // the viewer may have left
+	_ = json.NewEncoder(w).Encode(story{Text: history.Text(history.Merge(traces), time.UTC), Partial: err != nil}) // the viewer may have left
 }

@@ -34,6 +34,9 @@ func judge(s state, conditions map[string]*condition) verdict {
 	}
 	reasons = slices.Concat(reasons, missing(s.Cluster.Gateways, "gateways"), missing(s.Cluster.Endpoints, "stages"),
 		s.Cluster.Faults(), recentHarm(s))
+	if !down {
+		reasons = append(reasons, lastHolders(s.Cluster.Endpoints)...)
+	}
 	switch {
 	case down && len(reasons) == 0:
 		return verdict{"down", []string{"every gateway is draining"}}
@@ -94,11 +97,39 @@ func missing(rows []status.Process, plural string) []string {
 	return []string{status.Sentence(gone, plural, "missing")}
 }
 
+// lastHolders names the stages that the loss of one process would take down.
+func lastHolders(rows []status.Process) []string {
+	type place struct {
+		model string
+		stage int
+	}
+	holders := map[place]int{}
+	serving := slices.DeleteFunc(slices.Clone(rows), func(p status.Process) bool { return p.State != status.Serving && p.State != status.Joining })
+	serving = slices.CompactFunc(serving, func(a, b status.Process) bool { return a.Name == b.Name }) // a name that is changing hands
+	for _, p := range serving {
+		holders[place{p.Model, p.Stage}]++
+	}
+	last := slices.DeleteFunc(serving, func(p status.Process) bool { return holders[place{p.Model, p.Stage}] > 1 })
+	switch len(last) {
+	case 0:
+		return nil
+	case 1:
+		return []string{status.Sentence(last, "stages", fmt.Sprint("the only holder of stage ", last[0].Stage))}
+	}
+	return []string{status.Sentence(last, "processes", "the only holders of their stages")}
+}
+
 func recentHarm(s state) (sentences []string) {
 	var recent second
 	for _, sample := range s.Seconds {
 		if s.Now-sample.At <= harmSeconds*1000 {
 			recent = recent.plus(sample)
+		}
+	}
+	for _, incident := range s.Incidents {
+		if incident.Cost.Cut > 0 && s.Now-incident.Ended <= harmSeconds*1000 {
+			sentences = append(sentences, "a gateway's loss has just cut streams")
+			break
 		}
 	}
 	if recent.Longest > chronicle.PromisedWait.Seconds() {

@@ -24,8 +24,12 @@ func TestTheVerdictSaysHowBadItIsAndWhy(t *testing.T) {
 		"degraded: a stream has waited 11 s for a token; 2 requests have just failed": func(s *state, c conditions) {
 			c["gateway/1"].Seconds = []second{{At: s.Now - 60_000, Failed: 7}, {At: s.Now, Longest: 11, Failed: 2}}
 		},
-		"degraded: m/r1/s0 on b is broken (why)": func(s *state, _ conditions) {
+		"degraded: m/r1/s0 on b is broken (why); m/r0/s0 on a is the only holder of stage 0": func(s *state, _ conditions) {
 			s.Cluster.Endpoints[1].State, s.Cluster.Endpoints[1].Reason = status.Broken, "why"
+		},
+		"degraded: m/r1/s0 on b is the only holder of stage 0": func(s *state, _ conditions) { s.Cluster.Endpoints[0].State = status.Draining },
+		"degraded: a gateway's loss has just cut streams": func(s *state, _ conditions) {
+			s.Incidents = []chronicle.Incident{{Ended: s.Now - 5000, Cost: chronicle.Cost{Cut: 60}}}
 		},
 		"degraded: the directory does not answer gateway/0; gateway/0 is cut off from the directory": func(s *state, c conditions) {
 			s.Stale, c["gateway/0"].Trouble = true, chronicle.NoLease

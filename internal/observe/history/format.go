@@ -59,9 +59,10 @@ func (r record) id() string {
 var completionID = regexp.MustCompile(`^(?:cmpl-|chatcmpl-)?([0-9a-f]{24})$`)
 
 // ParseID returns what to look up for a completion id as a client was given it, or a client's own X-Request-Id.
+// It also takes the command that the live page shows for a completion.
 func ParseID(text string) (string, error) {
 	text = strings.TrimSpace(text)
-	if parts := completionID.FindStringSubmatch(strings.ToLower(text)); parts != nil {
+	if parts := completionID.FindStringSubmatch(strings.TrimPrefix(strings.ToLower(text), "baton trace ")); parts != nil {
 		return parts[1], nil
 	}
 	if !requestid.Valid(text) {

@@ -235,11 +235,13 @@ func TestARequestIDFindsEveryCompletionThatHadIt(t *testing.T) {
 		s.AddTrace(trace)
 	}
 	retry.LongestGap = baton.Wait{After: time.Second, Duration: 1500 * time.Millisecond, Causes: []string{"a pause"}}
+	retry.LongestGap.Slowest = baton.Slowest{Name: "fake/r0/s2", Step: time.Second, Others: 5 * time.Millisecond}
 	s.AddTrace(ended(retry))
 	traces := s.Lookup(`../"ID":"17`)
 	wantOutcomes(t, traces, "interrupted completed")
 	text := Text(traces, time.UTC)
-	if strings.Contains(text, "resumed") || !strings.Contains(text, "its longest gap: 1.500 s, from +1.000 s\n    - a pause\n") {
+	if strings.Contains(text, "resumed") || !strings.Contains(text, "its longest gap: 1.500 s, from +1.000 s\n    - a pause\n"+
+		"    - the slowest stage was fake/r0/s2: a step took 1.000 s there, and at most 0.005 s elsewhere\n") {
 		t.Errorf("the text is\n%s", text)
 	}
 	wantOutcomes(t, s.Lookup("19"), "")
@@ -259,6 +261,7 @@ func TestParseID(t *testing.T) {
 	for text, want := range map[string]string{
 		id: id, "cmpl-" + id: id, " chatcmpl-" + strings.ToUpper(id) + "\r\n": id,
 		"": "", "a\x1b[0m": "", strings.Repeat("x", 201): "", "Order 17": "Order 17",
+		"baton trace cmpl-" + id: id, "baton trace 17": "baton trace 17",
 	} {
 		if got, err := ParseID(text); got != want || (err == nil) != (want != "") {
 			t.Errorf("ParseID(%q) = %q, %v", text, got, err)

@@ -79,6 +79,10 @@ func writeWait(b *strings.Builder, name string, wait baton.Wait) {
 	for _, cause := range wait.Causes {
 		fmt.Fprintf(b, "    - %s\n", cause)
 	}
+	if slowest := wait.Slowest; slowest.Name != "" {
+		fmt.Fprintf(b, "    - the slowest stage was %s: a step took %.3f s there, and at most %.3f s elsewhere\n",
+			slowest.Name, slowest.Step.Seconds(), slowest.Others.Seconds())
+	}
 }
 
 func holderText(holder baton.Placement) string {

@@ -31,6 +31,7 @@ const (
 	Unreachable State = "unreachable" // a member that does not answer, or a stage that answers no gateway
 	Broken      State = "broken"      // its engine fails or is stuck
 	Ignored     State = "ignored"     // no gateway has its model settings and its protocol
+	Waiting     State = "waiting"     // a member that is up, in a directory with no quorum
 
 	// slow is only ever a reason: gateways still use a slow stage when they need it.
 	slow State = "slow"
@@ -82,7 +83,7 @@ type Source interface {
 	Members(ctx context.Context) ([]etcd.MemberStatus, error)
 }
 
-// Read asks the directory. It fails if the directory has no quorum.
+// Read asks the directory. It fails if the directory has no quorum, and the report then has at most the members.
 func Read(ctx context.Context, source Source) (Report, error) {
 	asking, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
@@ -99,10 +100,23 @@ func Read(ctx context.Context, source Source) (Report, error) {
 		if asking.Err() != nil && !errors.Is(err, etcd.ErrNoQuorum) {
 			err = etcd.ErrNoQuorum
 		}
-		return Report{}, err
+		return withoutQuorum(members), err
 	}
 
 	return Of(members, entries), nil
+}
+
+// withoutQuorum blames only the members that do not answer.
+func withoutQuorum(members []etcd.MemberStatus) Report {
+	var report Report
+	for i, member := range members {
+		report.addMember(member)
+		if member.Answers && !member.Serving {
+			report.Directories[i].State, report.Directories[i].Reason = Waiting, ""
+		}
+	}
+	report.Sort()
+	return report
 }
 
 // Of returns the report on a directory's members and entries.

@@ -170,6 +170,14 @@ func (s *Gateway) Holders() []HolderView {
 	return views
 }
 
+// StepTime is how long a holder says that a step has lately taken, with its wait for the model. It is 0 if unknown.
+func (s *Gateway) StepTime(name string) time.Duration {
+	if l := cmp.Or(s.view.byName[name], s.view.byName[roster.PublicName(name)]); l != nil {
+		return max(l.Report.Running, l.Report.RecentTime, l.Report.Lag)
+	}
+	return 0
+}
+
 // Stats are a gateway's gauges and counters.
 type Stats struct {
 	// Live counts generations. Exposed ones should have a standby for some stage and lack it.

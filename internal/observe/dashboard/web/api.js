@@ -28,6 +28,12 @@ export function adoptToken() {
 }
 
 /**
+ * Returns the link that signs this tab's operator in at another gateway, whose storage is its own.
+ * @param {string} url
+ */
+export const withToken = (url) => new URL(`#token=${sessionStorage.getItem(storageKey) ?? ""}`, url).href;
+
+/**
  * @param {string} path
  * @param {RequestInit} options
  */

@@ -1,9 +1,12 @@
 // The figures at the top, and the gateways and directory members under the fleet.
 /** @import { State } from "./types.js" */
 
+import { withToken } from "./api.js";
 import { counted, duration, element, fill, find, number } from "./dom.js";
 import { wordFor } from "./fleet.js";
 import { promisedWait } from "./waits.js";
+
+const control = find("#control", HTMLElement);
 
 /**
  * @param {string} label
@@ -50,5 +53,20 @@ export function showControlPlane({ cluster }) {
     return chip(link, state, state === "gone" ? `was on ${host}` : counted(live, "generation"));
   });
   const members = cluster.directories.map(({ name, state, leader }) => chip(name, state, leader ? "leader" : "member"));
-  fill(find("#control", HTMLElement), [...gateways, ...members]);
+  fill(control, [...gateways, ...members]);
 }
+
+/**
+ * Adds the token only as a link is followed, so that it is not shown or copied with the link.
+ * @param {MouseEvent} event
+ */
+function followLink(event) {
+  const link = event.target;
+  if (!(link instanceof HTMLAnchorElement) || !link.href || event.button > 1) return;
+  event.preventDefault();
+  const newTab = event.button === 1 || event.ctrlKey || event.metaKey || event.shiftKey;
+  open(withToken(link.href), newTab ? "_blank" : "_self", "noopener");
+}
+
+control.addEventListener("click", followLink);
+control.addEventListener("auxclick", followLink);

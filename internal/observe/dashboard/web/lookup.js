@@ -7,10 +7,20 @@ import { find } from "./dom.js";
 const field = find("#request", HTMLInputElement);
 const output = find("#story", HTMLElement);
 
+/**
+ * Puts the times that begin lines in the browser's zone, as are all the page's times.
+ * @param {string} text
+ */
+const inLocalTime = (text) =>
+  text.replace(/^(\S+) (\S+) UTC/gm, (_, day, time) => {
+    const at = new Date(`${day}T${time}Z`);
+    return new Date(at.getTime() - at.getTimezoneOffset() * 60_000).toISOString().slice(0, -1).replace("T", " ");
+  });
+
 /** @param {Story} story */
 function tell({ text, partial }) {
   const gap = partial ? "Some gateway could not be asked, so this may not be all." : "";
-  return (text || "No such request. The id is wrong, the request was refused or ended over a day ago, or its gateway is down.\n") + gap;
+  return (inLocalTime(text) || "No such request. The id is wrong, the request was refused or ended over a day ago, or its gateway is down.\n") + gap;
 }
 
 export function startLookupBox() {

@@ -29,7 +29,7 @@ function showProblem(text) {
 function show(state) {
   [main.hidden, signIn.hidden] = [false, true];
   main.className = state.stale ? "old-fleet" : "";
-  find("#subject", HTMLElement).textContent = `model ${state.model}, seen from ${state.gateway}`;
+  find("#subject", HTMLElement).textContent = `model ${state.model}, seen from ${state.gateway}, times in ${new Intl.DateTimeFormat().resolvedOptions().timeZone}`;
   showProblem("");
   showVerdict(state.verdict, state.missing);
   showFigures(state, showFleet(state));

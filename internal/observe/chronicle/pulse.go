@@ -1,0 +1,104 @@
+package chronicle
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"time"
+
+	"fernhollow.example/baton/directory"
+)
+
+// A gateway that crashes may have no other to see it. So each rewrites a small file while it runs,
+// and removes it when it leaves in good order. The next to start in the folder finds the rest.
+
+const (
+	pulseSuffix   = ".pulse"
+	pulseInterval = time.Second
+	// pulseTimeout is the age at which a pulse has stopped.
+	pulseTimeout = 2 * pulseInterval
+)
+
+type pulse struct {
+	Subject
+	Epoch   directory.Epoch `json:"epoch"`
+	Streams int             `json:"streams"`
+}
+
+// Pulse writes a gateway's pulse until ctx ends, and then removes it. It must come after the first
+// Apply. gateway gives its present name and the number of its streams.
+func (c *Chronicle) Pulse(ctx context.Context, dir string, gateway func() (name string, streams int)) {
+	path := filepath.Join(dir, fmt.Sprint(c.clusterPrefix(), time.Now().UnixNano(), "-", os.Getpid(), pulseSuffix))
+	defer os.Remove(path)
+	// A gateway that has just given up its name gets the time to remove its pulse.
+	search := time.AfterFunc(pulseTimeout, func() { c.findStoppedPulses(dir, time.Now()) })
+	defer search.Stop()
+	for ticks := time.Tick(pulseInterval); ctx.Err() == nil; {
+		name, streams := gateway()
+		_ = c.writePulse(path, name, streams) // Keep warns of a bad disk
+		select {
+		case <-ticks:
+		case <-ctx.Done():
+		}
+	}
+}
+
+// writePulse overwrites in place, so that the file is never empty. Readers ignore what is left of a longer one.
+func (c *Chronicle) writePulse(path, name string, streams int) error {
+	tenant := c.tenant(name)
+	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE, 0o600)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	return json.NewEncoder(file).Encode(pulse{Subject{Name: name, Host: tenant.Host}, tenant.Epoch, streams})
+}
+
+// findStoppedPulses records the loss of each gateway whose pulse and lease have both ended.
+func (c *Chronicle) findStoppedPulses(dir string, now time.Time) {
+	files, _ := os.ReadDir(dir) // Keep warns of a bad disk
+	for _, file := range files {
+		if !strings.HasPrefix(file.Name(), c.clusterPrefix()) || !strings.HasSuffix(file.Name(), pulseSuffix) {
+			continue
+		}
+		path := filepath.Join(dir, file.Name())
+		last, at, err := readPulse(path)
+		if err != nil || now.Sub(at) < pulseTimeout {
+			continue
+		}
+		if holder := c.tenant(last.Name); holder.Epoch == last.Epoch && !holder.departed() {
+			continue // Apply will see it go
+		}
+		if !c.knowsOfLoss(last.Name, at) {
+			c.Merge(Excerpt{Events: []Event{{
+				Gateway: last.Name, Kind: GatewayLost, Began: at.UnixMilli(), Ended: at.UnixMilli(),
+				Subjects: []Subject{last.Subject}, Cost: Cost{Cut: last.Streams},
+			}}}, now)
+		}
+		_ = os.Remove(path) // if it stays, its loss is known the next time
+	}
+}
+
+func readPulse(path string) (last pulse, at time.Time, err error) {
+	file, err := os.Open(path)
+	if err != nil {
+		return last, at, err
+	}
+	defer file.Close()
+	info, err := file.Stat()
+	if err != nil {
+		return last, at, err
+	}
+	err = json.NewDecoder(file).Decode(&last)
+	return last, info.ModTime(), err
+}
+
+func (c *Chronicle) knowsOfLoss(gateway string, since time.Time) bool {
+	return slices.ContainsFunc(c.allEvents(), func(e Event) bool {
+		return e.Kind == GatewayLost && e.about(gateway) && e.Ended >= since.UnixMilli()
+	})
+}

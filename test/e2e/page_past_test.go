@@ -1,0 +1,102 @@
+package e2e
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/go-rod/rod/lib/proto"
+
+	"fernhollow.example/baton"
+	"fernhollow.example/baton/internal/observe/status"
+)
+
+func TestLivePageRecordsALoneGatewaysCrashAndNotItsDrain(t *testing.T) {
+	r, page := watchedRig(t, shape{gatewayFlags: calm})
+	r.run("drain", "gateway/0")
+	r.awaitState("gateway/0", status.Gone)
+	r.start("gateway/0")
+	c := newClient(t, r.cluster.URLs(), expectations{})
+	for i := range 3 {
+		open(t, c, fmt.Sprint("cut short ", i), endless)
+	}
+	r.awaitFile("live-*.pulse", `"streams":3`)
+	r.kill("gateway/0")
+	page.awaitVerdict("Unknown")
+	r.start("gateway/0")
+	page.awaitIncident("Lost gateway/0 on rack-7.*3 streams cut")
+	page.await(`$("#incidents").innerText.match(/Lost/g).length === 1`)
+	page.fitsEveryScreen("lone-crash")
+}
+
+func TestLivePageKeepsOverlappingIncidentsApart(t *testing.T) {
+	page := newTab(t)
+	link, board := serveDashboard(t, largeFleet{})
+	now := time.Now()
+	crash := baton.Move{From: baton.Placement{Name: "<i>a</i>"}, Reason: "it exited", At: now}
+	rebalancing := baton.Move{From: baton.Placement{Name: "b"}, Reason: "rebalancing", At: now}
+	for _, move := range []baton.Move{crash, rebalancing, rebalancing} {
+		board.AddMove(move)
+	}
+	board.AddRecovery(baton.Recovery{Moves: []baton.Move{rebalancing}, Wait: 30 * time.Millisecond})
+	board.AddRecovery(baton.Recovery{Moves: []baton.Move{crash, rebalancing}, Wait: 11800 * time.Millisecond, Failed: true})
+	page.MustNavigate(link)
+	page.awaitIncident("Failover from <i>a</i>.*longest wait 11.8 s · 1 request failed")
+	page.awaitIncident("Rebalancing.*2 moves · longest wait 30 ms · none failed")
+}
+
+func TestLivePageKeepsACrashApartFromAnEarlierHiccup(t *testing.T) {
+	r, page := watchedRig(t, shape{nodeFlags: []string{"--lease=8s"}, gatewayFlags: []string{"--permit=1s"}})
+	stream := open(t, newClient(t, r.cluster.URLs(), expectations{}), "a hiccup", endless)
+	victim := r.busy(2).Name
+	wake := r.freeze(victim)
+	page.awaitIncident("Failover from " + victim)
+	wake()
+	stream.Close()
+	page.await(`$("#control").innerText.includes("0 generations")`)
+	r.awaitFile("live-*.json", "backAt")
+	r.kill(victim)
+	page.awaitIncident("Lost " + victim + ` on rack-7\s+no stream was moved`)
+	page.awaitIncident("Failover from " + victim + " on rack-7: it stopped answering.*1 move")
+	page.await(`$$("#incidents li.gone time").map((time) => time.innerText).reduce((crash, hiccup) => crash !== hiccup)`)
+	page.fitsEveryScreen("hiccup")
+}
+
+func TestLivePageLinksToAnotherGatewayWithItsToken(t *testing.T) {
+	r, page := watchedRig(t, shape{gateways: 2, gatewayFlags: calm})
+	r.kill("gateway/0")
+	page.awaitVerdict("Unknown: .*the links below")
+	page.await(`!document.body.innerHTML.includes(sessionStorage.getItem("baton-operator-token"))`)
+	page.MustElementR("#control a", "gateway/1").MustClick()
+	page.await(`$("#subject").innerText.includes("seen from gateway/1") && $("#sign-in").hidden && location.hash === ""`)
+}
+
+func TestLivePageLooksUpItsOwnLabelAndHasOneTimeZone(t *testing.T) {
+	r, page := watchedRig(t, shape{gatewayFlags: calm})
+	must(t, proto.EmulationSetTimezoneOverride{TimezoneID: "Pacific/Marquesas"}.Call(page))
+	zone := time.FixedZone("", -(9*60+30)*60)
+	began := time.Now().In(zone).Truncate(time.Second)
+	page.MustElement("#length").MustSelectAllText().MustInput("3")
+	page.MustElement("#send").MustClick()
+	page.await(`$("#outcome").innerText === "completed, 3 tokens" && $("#subject").innerText.includes("Pacific/Marquesas")`)
+	page.lookUp(page.MustElement("#completion").MustText())
+	page.await(`$("#story").innerText.includes("completed after 3 tokens")`)
+	r.kill(stageName(0, 0))
+	page.awaitIncident("Lost")
+
+	text, _, _ := strings.Cut(page.MustElement("#story").MustText(), "  accepted")
+	accepted, err := time.ParseInLocation(time.DateTime, text, zone)
+	must(t, err)
+	if accepted.Before(began) || accepted.After(time.Now()) {
+		t.Errorf("a request sent at %v was accepted at %s", began, text)
+	}
+	lost, shown := page.MustElement("#incidents time").MustText(), false
+	for at := began; at.Before(time.Now()); at = at.Add(time.Second) {
+		shown = shown || strings.HasSuffix(lost, at.Format(time.TimeOnly))
+	}
+	if !shown {
+		t.Errorf("a stage killed after %v was lost at %s", began, lost)
+	}
+	page.fitsEveryScreen("zone")
+}
