@@ -29,6 +29,8 @@ type conn struct {
 	request []byte      // guarded by turn
 	awaited atomic.Bool // a call wants a reply, and is done with the last one's body
 	replies chan frame
+
+	unreported atomic.Pointer[error] // the first failure of a call that can return none
 }
 
 type frame struct {
@@ -89,6 +91,13 @@ func (c *conn) do(request call) error {
 		return c.lose(fmt.Errorf("its reply to request %q %w", request.kind, err))
 	}
 	return nil
+}
+
+func (c *conn) noteUnreported(doing string, err error) {
+	if err != nil {
+		wrapped := fmt.Errorf("%s: %w", doing, err)
+		c.unreported.CompareAndSwap(nil, &wrapped)
+	}
 }
 
 func (c *conn) send(request call) error {

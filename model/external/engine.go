@@ -177,5 +177,5 @@ func (s *state) Import(src []byte, count int) error {
 }
 
 func (s *state) Close() {
-	_ = s.do(call{kind: askClose, write: s.appendID}) // nothing more can be done for this state
+	s.conn.noteUnreported("closing a state", s.do(call{kind: askClose, write: s.appendID}))
 }

@@ -156,6 +156,15 @@ func (m *Model) Load(stage int) (model.Engine, error) {
 	return loaded, nil
 }
 
+// Unreported returns the engine's first failure in a call that can return none, such as closing a
+// state. Serving goes on after one, but package modeltest does not pass it.
+func (m *Model) Unreported() error {
+	if err := m.main.current().unreported.Load(); err != nil {
+		return *err
+	}
+	return nil
+}
+
 var errClosed = errors.New("it was closed")
 
 // Close hangs up, and ends an engine that baton started. Spec and AppendText go on working.

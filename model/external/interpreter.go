@@ -150,5 +150,5 @@ func readDeltas(body []byte, deltas [][]model.Delta) error {
 }
 
 func (p *parser) Close() {
-	_ = p.conn.do(call{kind: askCloseParser, timeout: encodeTimeout, write: p.appendID}) // a lost engine keeps nothing
+	p.conn.noteUnreported("closing a parser", p.conn.do(call{kind: askCloseParser, timeout: encodeTimeout, write: p.appendID}))
 }

@@ -55,12 +55,12 @@ func (c checker) runCall(stage, steps, total int) error {
 // checkStepError puts a bad token in a batch. An engine may do anything with it, but if it blames
 // one step, it must be that one, and the others must be done.
 func (c checker) checkStepError() error {
-	s, err := c.load(0, samplings)
+	s, err := c.load(0, c.samplings)
 	if err != nil {
 		return err
 	}
 	defer s.close()
-	batch := make([]model.Step, min(len(samplings), s.most.Steps, s.most.Positions))
+	batch := make([]model.Step, min(len(c.samplings), s.most.Steps, s.most.Positions))
 	for i := range batch {
 		batch[i] = s.step(i, 0, s.slice(c.want[0][i], 0, 1))
 	}
@@ -108,20 +108,27 @@ func (c checker) checkTokenizer() error {
 		return model.EncodeChat(tokenizer, []model.Message{{Role: "user", Content: text}})
 	}
 	for _, encode := range []func() ([]model.Token, error){encodeText, encodeChat} {
-		first, err := encode()
-		if err != nil {
-			return err
-		}
-		again, err := encode()
-		if err != nil {
-			return err
-		}
-		if len(first) == 0 || !slices.Equal(first, again) {
-			return fmt.Errorf("%q gave the tokens %v, and then %v", text, first, again)
-		}
-		if err := c.checkVocabulary(first); err != nil {
-			return fmt.Errorf("%q gave %w", text, err)
+		if _, err := c.encodeTwice(encode); err != nil {
+			return fmt.Errorf("%q: %w", text, err)
 		}
 	}
 	return nil
+}
+
+func (c checker) encodeTwice(encode func() ([]model.Token, error)) ([]model.Token, error) {
+	first, err := encode()
+	if err != nil {
+		return nil, err
+	}
+	again, err := encode()
+	if err != nil {
+		return nil, err
+	}
+	if len(first) == 0 || !slices.Equal(first, again) {
+		return nil, fmt.Errorf("it gave the tokens %v, and then %v", first, again)
+	}
+	if err := c.checkVocabulary(first); err != nil {
+		return nil, fmt.Errorf("it gave %w", err)
+	}
+	return first, nil
 }

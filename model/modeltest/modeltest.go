@@ -9,6 +9,7 @@ import (
 	"bytes"
 	"encoding/binary"
 	"fmt"
+	"hash/crc32"
 	"math/rand/v2"
 	"testing"
 
@@ -18,8 +19,8 @@ import (
 // positions is the length of the generations that are tried, if the model allows as many.
 const positions = 80
 
-// samplings has one entry for each generation that is tried. The first is greedy.
-var samplings = []model.Sampling{{}, {Temperature: 1, Seed: 7}, {Temperature: 0.8, TopP: 0.9, TopK: 20, Seed: 8}}
+// plainSamplings has one entry for each generation that every model is tried with. The first is greedy.
+var plainSamplings = []model.Sampling{{}, {Temperature: 1, Seed: 7}, {Temperature: 0.8, TopP: 0.9, TopK: 20, Seed: 8}}
 
 // Run fails the test if [Check] finds a fault.
 func Run(t *testing.T, m model.Model) {
@@ -34,7 +35,8 @@ func Run(t *testing.T, m model.Model) {
 // model must instead keep three in four of its likeliest tokens.
 //
 // It also tries what the model declares: [model.Spec.StateIgnoresSampling], [model.Limits], a
-// [model.StepError] if a token outside the vocabulary brings one, and a [model.Tokenizer].
+// [model.StepError] if a token outside the vocabulary brings one, a [model.Tokenizer], and those of
+// [model.Spec.Fields] that the OpenAI API defines, with their notes and a [model.Interpreter].
 func Check(m model.Model) (err error) {
 	defer func() {
 		if cause := recover(); cause != nil {
@@ -46,6 +48,9 @@ func Check(m model.Model) (err error) {
 		return fmt.Errorf("spec: %w", err)
 	}
 	c := checker{model: m, spec: spec, length: min(positions, spec.MaxPositions)}
+	if err := c.chooseSamplings(); err != nil {
+		return err
+	}
 	if c.want, err = c.run(schedule{chunk: 1}); err != nil {
 		return err
 	}
@@ -67,25 +72,32 @@ func Check(m model.Model) (err error) {
 	if err := c.checkTokenizer(); err != nil {
 		return fmt.Errorf("tokenizer: %w", err)
 	}
+	if err := c.checkChats(); err != nil {
+		return err
+	}
+	if quiet, ok := m.(interface{ Unreported() error }); ok && quiet.Unreported() != nil {
+		return quiet.Unreported()
+	}
 	return c.checkStepError() // last, because it may break the engine
 }
 
 // checker holds the plain run that all others are compared with.
 type checker struct {
-	model  model.Model
-	spec   model.Spec
-	length int
-	want   trace
+	model     model.Model
+	spec      model.Spec
+	length    int
+	samplings []model.Sampling
+	want      trace
 }
 
 // trace is indexed by stage and then by generation, and holds the stage's inputs. One more entry
-// holds the last stage's outputs.
+// holds the last stage's outputs, and another a checksum of each of its notes.
 type trace [][][]byte
 
 // prompts returns the first stage's inputs, which are always the same.
 func (c checker) prompts() [][]byte {
 	random := rand.New(rand.NewPCG(1, 2))
-	prompts := make([][]byte, len(samplings))
+	prompts := make([][]byte, len(c.samplings))
 	for i := range prompts {
 		for range c.length {
 			prompts[i] = binary.LittleEndian.AppendUint32(prompts[i], model.Token(random.IntN(c.spec.Vocabulary)))
@@ -111,10 +123,16 @@ func (c checker) compareExactly(got trace, firstToken int) error {
 		if stage == c.spec.Stages-1 {
 			skip = firstToken * model.TokenBytes
 		}
-		for i, sampling := range samplings {
+		for i, sampling := range c.samplings {
 			if !bytes.Equal(got[stage+1][i][skip:], c.want[stage+1][i][skip:]) {
 				return fmt.Errorf("stage %d: the output differs, with sampling %+v", stage, sampling)
 			}
+		}
+	}
+	for i, sampling := range c.samplings {
+		notes, skip := c.spec.Stages+1, firstToken*crc32.Size
+		if !bytes.Equal(got[notes][i][skip:], c.want[notes][i][skip:]) {
+			return fmt.Errorf("the notes differ, with sampling %+v", sampling)
 		}
 	}
 	return nil

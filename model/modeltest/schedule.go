@@ -2,7 +2,9 @@ package modeltest
 
 import (
 	"bytes"
+	"encoding/binary"
 	"fmt"
+	"hash/crc32"
 	"slices"
 
 	"fernhollow.example/baton/model"
@@ -41,20 +43,21 @@ func (c checker) schedules() []schedule {
 
 func (c checker) run(plan schedule) (trace, error) {
 	all := trace{c.prompts()}
+	notes := make([][]byte, len(c.samplings))
 	for stage := range c.spec.Stages {
-		outputs, err := c.runStage(stage, all[stage], plan)
+		outputs, err := c.runStage(stage, all[stage], plan, notes)
 		if err != nil {
 			return nil, fmt.Errorf("stage %d: %w", stage, err)
 		}
 		all = append(all, outputs)
 	}
-	return all, nil
+	return append(all, notes), nil
 }
 
-func (c checker) runStage(stage int, inputs [][]byte, plan schedule) ([][]byte, error) {
-	first := samplings
+func (c checker) runStage(stage int, inputs [][]byte, plan schedule, notes [][]byte) ([][]byte, error) {
+	first := c.samplings
 	if plan.borrow {
-		first = slices.Concat(samplings[1:], samplings[:1])
+		first = slices.Concat(c.samplings[1:], c.samplings[:1])
 	}
 	s, err := c.load(stage, first)
 	if err != nil {
@@ -83,6 +86,12 @@ func (c checker) runStage(stage int, inputs [][]byte, plan schedule) ([][]byte, 
 			if !bytes.Equal(step.In, s.slice(inputs[i], position, count)) {
 				return nil, fmt.Errorf("the engine changed its input at position %d", position)
 			}
+			if stage == c.spec.Stages-1 {
+				notes[i], err = c.appendNotes(notes[i], &step, c.samplings[i].Fields, plan.firstToken)
+			}
+			if err != nil {
+				return nil, err
+			}
 			outputs[i] = append(outputs[i], step.Out...)
 			fill(step.In, plan.filler)
 			fill(step.Out, plan.filler)
@@ -91,11 +100,26 @@ func (c checker) runStage(stage int, inputs [][]byte, plan schedule) ([][]byte, 
 	return outputs, nil
 }
 
+// appendNotes checks the notes of a step from a position on, and appends a checksum of each.
+func (c checker) appendNotes(sums []byte, step *model.Step, fields model.Fields, from int) ([]byte, error) {
+	notes := append(slices.Clip(step.Notes), make([]string, step.Count)...)
+	for i, token := range tokensOf(step.Out) {
+		sums = binary.LittleEndian.AppendUint32(sums, crc32.ChecksumIEEE([]byte(notes[i])))
+		if step.Position+i < from {
+			continue
+		}
+		if err := c.checkLogprobs(fields, token, notes[i]); err != nil {
+			return nil, fmt.Errorf("at position %d: %w", step.Position+i, err)
+		}
+	}
+	return sums, nil
+}
+
 // migrate copies states to a fresh engine in pieces, as a standby copy is made, and puts that
 // engine in the old one's place.
 func (c checker) migrate(s *loadedStage, length int) error {
 	const piece = 16
-	fresh, err := c.load(s.index, samplings)
+	fresh, err := c.load(s.index, c.samplings)
 	if err != nil {
 		return err
 	}

@@ -71,10 +71,10 @@ class Cluster:
         status = json.loads(self.command("status", "--json"))
         return [node for node in status[kind] if node["state"] == "serving"]
 
-    def busy_stage(self) -> Process:
-        """Return the process that runs the middle stage of the one generation."""
+    def busy_stage(self, stage: int = 1) -> Process:
+        """Return the process that runs a stage of the one generation, by default the middle one."""
         deadline = time.monotonic() + PATIENCE
-        while len(busy := [node for node in self.nodes() if node["stage"] == 1 and node["live"]]) != 1:
+        while len(busy := [node for node in self.nodes() if node["stage"] == stage and node["live"]]) != 1:
             assert time.monotonic() < deadline
         return busy[0]
 

@@ -10,7 +10,7 @@ import (
 
 // Names are the hashes by which holders and other gateways know a request's tokens.
 type Names struct {
-	// Request stands for the client and the prompt.
+	// Request stands for the client, the prompt and the fields. Without a field that engines fail on, a prompt is another request.
 	Request wire.Key
 	// Chunks name each whole chunk of the history. There are none if no other request could share them.
 	Chunks []wire.Key
@@ -29,6 +29,9 @@ func NameRequest(r *Request, spec model.Spec, ownSeed bool) {
 	}
 	client := wire.Key{}.Next(fmt.Appendf(nil, "client %q", r.Client))
 	r.Names = Names{Request: client.Next(tokens[:len(r.Prompt)*model.TokenBytes]), shared: spec.StateIgnoresSampling || ownSeed}
+	if r.Sampling.Fields != "" {
+		r.Names.Request = r.Names.Request.Next([]byte(r.Sampling.Fields))
+	}
 	r.Names.root = client.Next([]byte(r.Sampling.Fields.Only(spec.StateFields)))
 	if !spec.StateIgnoresSampling {
 		r.Names.root = client.Next(fmt.Appendf(nil, "sampling %v", r.Sampling))

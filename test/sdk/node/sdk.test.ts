@@ -72,6 +72,40 @@ void describe("OpenAI's Node SDK", { concurrency: true }, () => {
     }
   });
 
+  void it("runs a tool and reads the structured answer, directly and through the proxy", async (t) => {
+    const cluster = await Cluster.up(t, 1);
+    const parameters = { type: "object" as const, properties: { town: { type: "string" as const } } };
+    const outcomes = [];
+    for (const { openai } of [cluster, await cluster.proxy(t, (await cluster.status()).gateways)]) {
+      const towns: string[] = [];
+      const weather = ({ town }: { town: string }) => towns.push(town) && "Rain";
+      const params = {
+        ...chat,
+        tools: [
+          {
+            type: "function" as const,
+            function: { name: "weather", description: "Tells it.", parameters, parse: JSON.parse, function: weather },
+          },
+        ],
+        response_format: { type: "json_schema" as const, json_schema: { name: "answer", schema: parameters } },
+        logprobs: true,
+        top_logprobs: 2,
+        reasoning_effort: "low" as const,
+        presence_penalty: 0.5,
+      };
+      const { completions } = openai.chat;
+      for (const run of [() => completions.runTools(params), () => completions.runTools({ ...params, stream: true })]) {
+        const [choice] = (await run().finalChatCompletion()).choices;
+        assert.equal(choice?.finish_reason, "stop");
+        assert.deepEqual(Object.keys(JSON.parse(choice.message.content ?? "") as object), ["town"]);
+        assert.equal(choice.logprobs?.content?.[0]?.top_logprobs.length, 2);
+        outcomes.push([towns.splice(0), choice.message.content, choice.logprobs.content]);
+      }
+    }
+    assert.equal(outcomes[0]?.[0]?.length, 1);
+    assert.deepEqual(outcomes, Array(4).fill(outcomes[0]));
+  });
+
   void it("throws a refusal and a failure when the only replica is lost", async (t) => {
     const cluster = await Cluster.up(t, 1);
     const accepted = allFail(cluster, (error) => error instanceof APIError && error.type === "server_error");
