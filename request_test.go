@@ -47,7 +47,12 @@ func (c *cluster) goOn(gateway *baton.Gateway, request baton.Request) uint64 {
 
 func TestOnlyTheSameClientResumesFromAGenerationsState(t *testing.T) {
 	t.Parallel()
-	c := newCluster(t, 1)
+	c := newCluster(t, 0)
+	c.stages = make([][]*baton.Stage, 1)
+	for stage := range 3 {
+		// They share no prompts, or a client would rightly reuse its own.
+		c.stages[0] = append(c.stages[0], c.startStage(baton.StageConfig{Stage: stage, Replica: baton.AnyFree, KeepTurns: -1}))
+	}
 	first, second := c.startGateway(baton.GatewayConfig{}), c.startGateway(baton.GatewayConfig{})
 	request := baton.Request{Prompt: prompt(1, 500), MaxTokens: 100_000, Resumable: true, Client: "ann"}
 	ann := c.interrupted(first, request)

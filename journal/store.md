@@ -40,7 +40,7 @@ leave less than an eighth of its memory free. Those rows were not measured again
 Hashing a conversation to a replica needs no messages, but it fights load balancing, and every join moves some conversations. Instead, the holders announce
 what they keep to all gateways, and a stored prefix is one more term in a route's score. Only this was built. On `chat` on 8-core guests, the first token's p99 fell from 2,459 to 103 ms, and CPU a step from 785 to 231 µs.
 
-Storing is paid for with credit that hits earn, so traffic that never returns soon stops being stored. The first credit is in positions, which let
+Storing is paid for with [credit](reuse.md), so traffic that never returns soon stops being stored. The first credit is in positions, which let
 `wide` keep 8 GiB of turns that were cheaper to compute again. A turn is now kept only if moving its bytes costs less than computing it.
 On a stage with no standbys only saves measure an export, so one slow call ended storing for good. That cost now counts for only 10 s after a save.
 

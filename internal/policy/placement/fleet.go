@@ -174,6 +174,9 @@ func (f *Fleet) surveyHeat() {
 // Replica returns the replica of a holder, or nil if it has left the fleet.
 func (f *Fleet) Replica(h *Holder) *Replica { return f.byNumber[h.Replica] }
 
+// Replicas is the number that have any holder.
+func (f *Fleet) Replicas() int { return len(f.ring) }
+
 // Gateways is the number that share the fleet.
 func (f *Fleet) Gateways() int { return max(f.gateways, 1) }
 

@@ -12,6 +12,8 @@ const (
 	maxHints = 256 << 10
 	// A prefix that commonAfter replicas have stored, such as a system prompt, draws no request anywhere.
 	commonAfter = 3
+	// maxHolders bounds those of one prefix. Beyond it they are forgotten, since most will have exited.
+	maxHolders = 4096
 )
 
 // Prefixes is a gateway's index of where prompt prefixes are stored, made from what holders announce.
@@ -20,8 +22,23 @@ type Prefixes struct{ newer, older map[uint64]prefix }
 
 type prefix struct {
 	holders []uint32 // by stage; shared with other entries
+	all     []uint32 // in ascending order; nil while holders has them all
 	expires clock.Time
 	stored  int // by how many replicas
+}
+
+// remember adds to all, before the holders of an announcement take the place of the last ones.
+func (p *prefix) remember(holders []uint32) {
+	for stage, bits := range holders {
+		if last := p.holders[stage]; p.all == nil && bits != 0 && last != 0 && bits != last || len(p.all) >= maxHolders {
+			p.all = slices.Sorted(slices.Values(p.holders))
+		}
+	}
+	for _, bits := range holders {
+		if at, found := slices.BinarySearch(p.all, bits); p.all != nil && !found {
+			p.all = slices.Insert(p.all, at, bits)
+		}
+	}
 }
 
 func (p *Prefixes) get(hint uint64, now clock.Time) (prefix, bool) {
@@ -40,6 +57,9 @@ func (p *Prefixes) Add(m *wire.Kept, now clock.Time) {
 			p.newer, p.older = map[uint64]prefix{}, p.newer
 		}
 		entry, known := p.get(hint, now)
+		if known {
+			entry.remember(m.Holders)
+		}
 		switch {
 		case !known:
 			entry = prefix{holders: m.Holders, stored: 1}
@@ -61,14 +81,24 @@ func (p *Prefixes) Add(m *wire.Kept, now clock.Time) {
 	}
 }
 
-// Find returns where the most of a request's chunks are stored, and how many that is.
-func (p *Prefixes) Find(keys []wire.Key, now clock.Time) (holders []uint32, chunks int) {
+// Prefix is the first Positions of a prompt, and the low bits of the instances that have stored them.
+type Prefix struct {
+	Positions int
+	Holders   []uint32
+}
+
+// Find returns two prefixes of a request, whose chunks have some size. latest is the longest, unless that
+// is common, with its last holder of each stage. several is the longest that a stage has twice, with all
+// its holders in ascending order, until the next Add.
+func (p *Prefixes) Find(keys []wire.Key, size int, now clock.Time) (latest, several Prefix) {
 	for i, key := range slices.Backward(keys) {
-		if entry, ok := p.get(key.Hint(), now); ok && entry.stored < commonAfter {
-			return entry.holders, i + 1
-		} else if ok {
-			break
+		entry, ok := p.get(key.Hint(), now)
+		if ok && latest.Positions == 0 && entry.stored < commonAfter {
+			latest = Prefix{(i + 1) * size, entry.holders}
+		}
+		if ok && entry.all != nil {
+			return latest, Prefix{(i + 1) * size, entry.all}
 		}
 	}
-	return nil, 0
+	return latest, Prefix{}
 }

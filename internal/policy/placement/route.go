@@ -3,6 +3,7 @@ package placement
 import (
 	"fmt"
 	"math"
+	"slices"
 	"time"
 
 	"fernhollow.example/baton/internal/policy/health"
@@ -44,12 +45,25 @@ type Request struct {
 	// Warm has a holder for each stage that has Stored of the positions, or nil. It may be empty.
 	Warm   []*Holder
 	Stored int
+	// Common is a prefix that several replicas have. It draws the request nowhere, and is no work for them.
+	Common Prefix
 	// Accepted means that it is no new work: it goes to the warm holders, and no load refuses it.
 	Accepted bool
 	// Leeway stretches the limits of admission, for a client that has had less than its share. It is from 0 to 1.
 	Leeway float64
 	// Overload is 0 if the gateway has lately refused nothing, and 1 if it has refused several requests.
 	Overload float64
+}
+
+// Saved is the most positions that some holders would not have to compute.
+func (r *Request) Saved() int { return max(r.Stored, r.Common.Positions) }
+
+// Left is the positions that a holder would compute, unless it is warm.
+func (r *Request) Left(h *Holder) int {
+	if _, has := slices.BinarySearch(r.Common.Holders, uint32(h.Instance)); has {
+		return r.Known - r.Common.Positions
+	}
+	return r.Known
 }
 
 func (f *Fleet) bytes(stage, positions int) int64 { return wire.Reservation(f.spec, stage, positions) }
@@ -75,7 +89,7 @@ func (f *Fleet) unseen(h *Holder) float64 {
 func (f *Fleet) Route(route []*Holder, request *Request, now clock.Time) (*Replica, error) {
 	borrowed := make([]*Holder, len(route)) // by stage, once looked for
 	holderAt := func(r *Replica, stage int) (h *Holder, refusal error) {
-		if h := r.At(stage); h != nil && f.admits(h, request, request.Known, now) == nil {
+		if h := r.At(stage); h != nil && f.admits(h, request, request.Left(h), now) == nil {
 			return h, nil
 		}
 		if borrowed[stage] == nil {
@@ -166,7 +180,7 @@ func (f *Fleet) anyHolder(stage int, request *Request, now clock.Time) (*Holder,
 			continue
 		}
 		fits = true
-		if limit := f.admits(h, request, request.Known, now); limit != nil {
+		if limit := f.admits(h, request, request.Left(h), now); limit != nil {
 			if full == nil || h.Verdict == health.Serving && limit.lasts <= full.lasts {
 				full = limit
 			}

@@ -148,7 +148,7 @@ func (s *Gateway) Generate(r *owner.Request, sink owner.Sink, now clock.Time) (*
 		Accepted: r.Resumed, Overload: a.overload(),
 	}
 	s.findWarm(&request, r.Earlier, r.Names.Chunks, now)
-	cost := costOf(request.Expected-request.Stored, r.Weight)
+	cost := costOf(request.Expected-request.Saved(), r.Weight)
 	request.Leeway = a.shares.leeway(r.Client, cost, now)
 	home, err := s.admit(&request, now)
 	overloaded, _ := errors.AsType[*placement.OverloadedError](err)
@@ -157,11 +157,11 @@ func (s *Gateway) Generate(r *owner.Request, sink owner.Sink, now clock.Time) (*
 		overloaded.RetryAfter = a.retries.join(overloaded.RetryAfter, cmp.Or(overloaded.Spacing, a.demand.spacing()), request.Leeway, now)
 		a.refusedOverloaded++
 		a.refusals = min(a.refusals+1, 2*manyRefusals)
-		a.demand.refused(r.Names.Request, known-request.Stored)
+		a.demand.refused(r.Names.Request, known-request.Saved())
 		return nil, err
 	case errors.Is(err, placement.ErrNoLiveStage):
 		a.refusedNoStage++
-		a.demand.refused(r.Names.Request, known-request.Stored)
+		a.demand.refused(r.Names.Request, known-request.Saved())
 		return nil, err
 	case err != nil:
 		return nil, err
@@ -170,58 +170,25 @@ func (s *Gateway) Generate(r *owner.Request, sink owner.Sink, now clock.Time) (*
 	a.positions += positions
 	a.shares.charge(r.Client, cost)
 	if !r.Resumed {
-		a.demand.accepted(r.Names.Request, known-request.Stored)
+		a.demand.accepted(r.Names.Request, known-request.Saved())
 	}
 	g := s.Accept(r, request.Expected, sink, now)
 	g.Plan = &plan{request: r.Names.Request, sampling: r.Sampling, record: record, prompt: len(r.Prompt), expected: request.Expected, positions: positions}
+	if r.Earlier.Generation == 0 {
+		planOf(g).repeated = s.earnCredit(r, request.Saved())
+	}
+	planOf(g).indexed = s.running.Add(g, wire.PromptKeys(s.config.Spec, r.Names.Chunks, len(r.Prompt)))
 	s.launch(g, home, &request, now)
 	s.tickBy(now+tickEvery, now)
 	return g, nil
 }
 
-// findWarm looks for the state of the request's earlier self, or else for a stored prefix.
-func (s *Gateway) findWarm(request *placement.Request, earlier owner.Whereabouts, keys []wire.Key, now clock.Time) {
-	stages := s.config.Spec.Stages
-	if earlier.Generation != 0 {
-		request.Warm, request.Stored = make([]*health.Holder, stages), request.Known-1
-		for stage := range stages {
-			// A crowd of resumes makes a gateway late itself, so a suspect is tried. A wrong guess costs
-			// one permit, where giving up the holder's state may cost a rebuild.
-			holder, standby := s.earlierHolders(earlier, stage)
-			switch {
-			case holder != nil && holder.Verdict <= health.Suspect && !holder.Link.Revoked():
-				request.Warm[stage] = holder
-			case standby != nil && standby.Verdict <= health.Draining:
-				request.Warm[stage] = standby
-			}
-		}
-		return
-	}
-	size := wire.ChunkPositions(s.config.Spec)
-	holders, chunks := s.prefixes.Find(keys[:min(len(keys), (request.Known-1)/size)], now)
-	request.Stored = chunks * size
-	for stage, bits := range holders {
-		request.Warm = append(request.Warm, s.fleet.Find(stage, bits))
-	}
-}
-
-// earlierHolders returns where a stage's current binding and its standby were. Either may be nil.
-func (s *Gateway) earlierHolders(where owner.Whereabouts, stage int) (holder, standby *health.Holder) {
-	find := func(index int) *health.Holder {
-		if index >= len(where.Holders) {
-			return nil
-		}
-		return s.fleet.Find(stage, where.Holders[index])
-	}
-	return find(stage), find(s.config.Spec.Stages + stage)
-}
-
 func (s *Gateway) launch(g *owner.Generation, home *placement.Replica, request *placement.Request, now clock.Time) {
 	route := make([]*owner.Peer, len(s.admission.route))
 	for stage, h := range s.admission.route {
-		positions := request.Known
+		positions := request.Left(h)
 		if stage < len(request.Warm) && request.Warm[stage] == h {
-			positions -= request.Stored
+			positions = request.Known - request.Stored
 		}
 		placement.Charge(h, wire.Reservation(s.config.Spec, stage, request.Expected), positions)
 		route[stage] = peerOf(h)

@@ -22,6 +22,8 @@ type plan struct {
 	sampling                    model.Sampling
 	record                      health.Record
 	prompt, expected, positions int
+	repeated                    int         // see earnCredit
+	indexed                     wire.Key    // in Gateway.running
 	stages                      []stagePlan // nil until something has gone wrong
 }
 

@@ -17,6 +17,7 @@ import (
 	"fernhollow.example/baton/internal/protocol/link"
 	"fernhollow.example/baton/internal/protocol/owner"
 	"fernhollow.example/baton/internal/protocol/roster"
+	"fernhollow.example/baton/internal/protocol/running"
 	"fernhollow.example/baton/internal/protocol/wire"
 	"fernhollow.example/baton/internal/runtime/clock"
 	"fernhollow.example/baton/internal/verify/audit"
@@ -61,6 +62,8 @@ type Gateway struct {
 	health      *health.Detector
 	fleet       *placement.Fleet
 	prefixes    placement.Prefixes
+	running     running.Prompts[*owner.Generation]
+	keeping     keeping
 
 	view      view
 	admission admission
@@ -259,6 +262,7 @@ func (s policy) Changed(g *owner.Generation) { s.noteChange(g) }
 func (s policy) Ended(g *owner.Generation, err error, _ clock.Time) {
 	plan := planOf(g)
 	plan.setHome(nil)
+	s.running.Remove(g, plan.indexed)
 	s.admission.ended(plan, g.Length(), err)
 }
 

@@ -80,6 +80,7 @@ type binding struct {
 	fetched   int            // the number of the first chunk that has not been fetched
 	saving    *saving
 	undecided []wire.Key // see startFromStore
+	indexed   wire.Key   // in cache.running
 
 	urgent       bool  // see wire.Bind
 	pacedLoad    bool  // a standby that is leaving the store at no one's cost
@@ -121,6 +122,8 @@ func (h *Holder) bind(o *owner, m *wire.Bind, now clock.Time) error {
 		h.assign(b, o, m, now)
 		h.startFromStore(b, m, now)
 	}
+	// Only the prompt's keys are sure to name what it has: a resume may bring another history than was computed.
+	b.indexed = h.cache.running.Add(b, wire.PromptKeys(h.config.Spec, m.Keys, b.prompt))
 	b.workFrom = b.in.Cursor
 	h.scheduler.Bound(b, now)
 	if !b.cold {
@@ -290,6 +293,7 @@ func (h *Holder) retire(b *binding, now clock.Time) {
 	b.in.Seal(&h.coder)
 	h.count(b, -1, now)
 	h.byID.Delete(b.id)
+	h.cache.running.Remove(b, b.indexed)
 	if h.memory.victim == b && !b.pagingOut {
 		h.memory.victim, h.memory.retry = nil, true
 	}

@@ -1,45 +1,32 @@
 package holder
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
+	"fernhollow.example/baton/internal/protocol/running"
 	"fernhollow.example/baton/internal/protocol/store"
 	"fernhollow.example/baton/internal/protocol/wire"
 	"fernhollow.example/baton/internal/runtime/clock"
 )
 
-// This file keeps what an ended generation leaves, for a resume or the conversation's next turn.
+// This file keeps what an ended generation leaves, for a resume or the conversation's next turn,
+// and what a running one has of a new prompt.
 
 const (
 	// lingerTime is how long an ended generation's state stays in the engine, for a resume or until it is saved.
 	lingerTime = 5 * time.Second
 	// trustExportCost is how long after a save the cost of exports can prevent the next. Saves may be all that measures it.
-	trustExportCost = 10 * time.Second
-
-	// Storing a position costs one credit. A hit earns several, so all conversations are stored, while
-	// traffic that never hits soon runs out. Credit also refills slowly, in case the traffic changes.
-	firstKeepCredit   = 128 << 10
-	keepCreditPerHit  = 8
-	keepCreditEvery   = 4 * time.Millisecond
-	hintEvery         = 512 // positions
+	trustExportCost   = 10 * time.Second
 	maxHintsInMessage = 64 << 10
 )
 
 type cache struct {
-	retired    []*binding
-	heldUp     []*binding // saves that wait for the disk
-	credit     int
-	creditedAt clock.Time
-	savedAt    clock.Time
-}
-
-func (c *cache) hasCredit(now clock.Time) bool {
-	if c.creditedAt > 0 && c.credit < firstKeepCredit {
-		c.credit = min(c.credit+int((now-c.creditedAt)/keepCreditEvery), firstKeepCredit)
-	}
-	c.creditedAt = now - (now-c.creditedAt)%keepCreditEvery
-	return c.credit > 0
+	retired []*binding
+	heldUp  []*binding // saves that wait for the disk
+	running running.Prompts[*binding]
+	savedAt clock.Time
 }
 
 func (h *Holder) unbind(b *binding, m *wire.Unbind, now clock.Time) {
@@ -48,7 +35,7 @@ func (h *Holder) unbind(b *binding, m *wire.Unbind, now clock.Time) {
 	if m.Linger {
 		b.retireUntil = now + lingerTime
 	}
-	if hints := h.keep(b, m.Keys, now); len(hints) > 0 && len(m.Route) > 0 {
+	if hints := h.hints(h.keep(b, m.Keys, now), b.prompt, now); len(hints) > 0 && len(m.Route) > 0 {
 		h.tellOwners(&wire.Kept{Hints: hints, Holders: m.Route, For: h.config.KeepTurns}, nil)
 	}
 	if !m.Linger {
@@ -62,13 +49,29 @@ func (h *Holder) unbind(b *binding, m *wire.Unbind, now clock.Time) {
 }
 
 func (h *Holder) finishRetiring(b *binding, now clock.Time) {
-	if (b.saving == nil || b.pagingOut) && (now >= b.retireUntil || h.draining && !b.handedOff) {
+	if b.owner == nil && (b.saving == nil || b.pagingOut) && (now >= b.retireUntil || h.draining && !b.handedOff) {
 		h.drop(b, now)
 	}
 }
 
-// keep names a binding's whole chunks, starts saving those that the store lacks, and returns hints for owners.
-func (h *Holder) keep(b *binding, keys []wire.Key, now clock.Time) (hints []uint64) {
+// borrow has the running binding that shares most of a new one's history store that part, where the new one will find it.
+func (h *Holder) borrow(keys []wire.Key, now clock.Time) {
+	lender, chunks := h.cache.running.Longest(keys, func(b *binding) int { return b.released / h.chunkPositions })
+	if chunks == 0 || h.store.Named(keys[chunks-1]) != nil || h.store.Behind(now) {
+		return
+	}
+	// A save that ran out of memory would cost the new binding a failover.
+	needed := h.bytesFor(chunks * h.chunkPositions)
+	if !h.store.Spills(now) {
+		needed += int64(chunks * h.chunkPositions * h.copyBytes)
+	}
+	if h.free()+h.store.Spare() >= needed && lender.trial.Positions == 0 && !lender.yielding {
+		h.keep(lender, keys[:chunks], now)
+	}
+}
+
+// keep names a binding's whole chunks, starts saving those that the store lacks, and returns their keys.
+func (h *Holder) keep(b *binding, keys []wire.Key, now clock.Time) []wire.Key {
 	size := h.chunkPositions
 	keys = keys[:min(len(keys), b.log.Len()/size)]
 	positions := len(keys) * size
@@ -77,31 +80,42 @@ func (h *Holder) keep(b *binding, keys []wire.Key, now clock.Time) (hints []uint
 		moving += 2 * h.costs.Export.Of(positions)
 	}
 	worthIt := moving < h.costs.Run.Of(positions)
-	if h.config.KeepTurns == 0 || len(keys) == 0 || b.trial.Pinned || b.pagingOut || b.paged || b.consumed.Length > 0 || !worthIt || !h.cache.hasCredit(now) {
+	if h.config.KeepTurns == 0 || len(keys) == 0 || b.trial.Pinned || b.pagingOut || b.paged || b.consumed.Length > 0 || !worthIt {
 		return nil
 	}
-	s := &saving{chunks: make([]*store.Chunk, len(keys))}
+	s := cmp.Or(b.saving, &saving{})
+	begun := s.end // a save that is under way only grows at its end
+	s.chunks = append(s.chunks, make([]*store.Chunk, max(len(keys)-len(s.chunks), 0))...)
 	for number, key := range slices.Backward(keys) {
 		end := (number + 1) * size
-		c := h.store.Find(key, now)
-		isNew := c == nil
-		if isNew {
+		if c := h.store.Find(key, now); c != nil {
+			h.store.Name(c, key, now+h.config.KeepTurns)
+			h.store.Release(c, false)
+		} else if end > begun {
 			c = h.store.Promise(b)
 			c.InSum, s.chunks[number], s.end = b.inSums.at[end], c, max(s.end, end)
-			h.cache.credit -= size
-		}
-		h.store.Name(c, key, now+h.config.KeepTurns)
-		// The next turn repeats all of this one, or its prompt, or some part that only a trace knows.
-		if number == len(keys)-1 || number == b.prompt/size-1 || isNew && end%hintEvery == 0 {
-			c.Hinted, hints = true, append(hints, key.Hint())
-		}
-		if !isNew {
-			h.store.Release(c, false)
+			h.store.Name(c, key, now+h.config.KeepTurns)
 		}
 	}
 	if s.end > 0 {
 		b.saving, h.cache.savedAt = s, now
 		h.offerSave(b)
+	}
+	return keys
+}
+
+// hints picks the chunks of a stored turn that owners are to hear of. The next turn repeats all of this
+// one, or its prompt, or some part that only a trace knows. A part in use is told again before they forget it.
+func (h *Holder) hints(keys []wire.Key, prompt int, now clock.Time) (hints []uint64) {
+	size := h.chunkPositions
+	for number, key := range slices.Backward(keys) {
+		ends := number == len(keys)-1 || number == prompt/size-1
+		if !ends && (number+1)*size%wire.HintEvery != 0 {
+			continue
+		}
+		if c := h.store.Named(key); c != nil && (ends || c.HintedUntil < now+h.config.KeepTurns/2) {
+			c.HintedUntil, hints = now+h.config.KeepTurns, append(hints, key.Hint())
+		}
 	}
 	return hints
 }
@@ -128,7 +142,7 @@ func (h *Holder) dropRetired(now clock.Time) {
 func (h *Holder) announceCache(o *owner) {
 	var hints []uint64
 	h.store.Each(func(c *store.Chunk) {
-		if c.Hinted && len(hints) < maxHintsInMessage {
+		if c.HintedUntil > 0 && len(hints) < maxHintsInMessage {
 			hints = append(hints, c.Key().Hint())
 		}
 	})

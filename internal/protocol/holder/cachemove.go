@@ -55,7 +55,7 @@ func (h *Holder) moveCache(now clock.Time) {
 		}
 		c := q.chunks[0]
 		if c.Ready() {
-			h.coder.SendWith(q.link, &wire.Chunk{Stage: h.config.Stage, Key: c.Key(), Hinted: c.Hinted, For: max(c.Expires()-now, 0)}, c.Bytes)
+			h.coder.SendWith(q.link, &wire.Chunk{Stage: h.config.Stage, Key: c.Key(), Hinted: c.HintedUntil > 0, For: max(c.Expires()-now, 0)}, c.Bytes)
 			h.windowOf(q.link).sent += len(c.Bytes)
 		} else if !c.Lost() {
 			break
@@ -112,7 +112,7 @@ func (h *Holder) takeCachedChunk(m *wire.Chunk, bytes []byte, now clock.Time) er
 		h.store.Filled(c, now)
 	}
 	if m.Hinted {
-		c.Hinted, h.cacheMove.received = true, append(h.cacheMove.received, m.Key.Hint())
+		c.HintedUntil, h.cacheMove.received = now+h.config.KeepTurns, append(h.cacheMove.received, m.Key.Hint())
 	}
 	h.store.Release(c, false)
 	return nil

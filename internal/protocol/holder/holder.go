@@ -133,7 +133,7 @@ func New(config Config, newScheduler func(*Holder) Scheduler) *Holder {
 		copyBytes: wire.CopyBytes(spec, config.Stage), chunkPositions: wire.ChunkPositions(spec),
 		copiesLog: wire.CopiesLog(spec, config.Stage), sourceCopiesLog: config.Stage == 0 || wire.CopiesLog(spec, config.Stage-1),
 		copyWindows: map[*link.Session]*copyWindow{}, unheard: map[*link.Session]clock.Time{},
-		cache: cache{credit: firstKeepCredit}, reports: newReports(),
+		reports: newReports(),
 	}
 	h.inputPool, h.logPool = blocks.NewPool(h.inBytes), blocks.NewPool(h.outBytes)
 	h.store = store.New(store.Config{

@@ -69,6 +69,7 @@ func (h *Holder) makeWay(waiting *binding, now clock.Time) {
 		}
 	case now-victim.residentAt < h.residence(victim, spills, now-waiting.queuedAt):
 	default:
+		h.stopSaving(victim, now) // for a borrower
 		victim.pagingOut, h.memory.victim, h.memory.pagingSince = spills, victim, now
 		h.stats.PagedOut++
 		if spills {

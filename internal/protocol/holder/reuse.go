@@ -54,9 +54,6 @@ func (h *Holder) detach(b *binding, heir uint64, now clock.Time) {
 	} else {
 		h.cache.retired = slices.DeleteFunc(h.cache.retired, func(other *binding) bool { return other == b })
 	}
-	if !b.pagingOut {
-		h.stopSaving(b, now)
-	}
 	if h.config.Audit != nil {
 		event := h.event(audit.Freed, b, 0, 0, 1, now)
 		event.Source = heir

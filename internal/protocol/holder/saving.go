@@ -7,8 +7,8 @@ import (
 	"fernhollow.example/baton/internal/runtime/clock"
 )
 
-// This file takes positions out of the engine into the store: a finished turn, or a generation
-// whose memory is needed.
+// This file takes positions out of the engine into the store: a finished turn, a running prompt
+// that another shares, or a generation whose memory is needed.
 
 // saving is the positions from next to end, on their way into chunks.
 type saving struct {
@@ -42,12 +42,15 @@ func (h *Holder) startSave(b *binding, most int, now clock.Time) {
 	unwritten := h.store.Unwritten()
 	s.heldUp = spills && unwritten > 0 && (!fits || unwritten+bytes > h.buffers()/2)
 	switch {
+	case s.heldUp && b.owner != nil && !b.pagingOut && h.store.Behind(now): // nothing else would end its borrower's wait
+		h.stopSaving(b, now)
 	case s.heldUp:
 		h.store.Flush(now)
 		h.cache.heldUp, h.unflushed = append(h.cache.heldUp, b), true
 	case b.pagingOut && !spills:
 		h.stopPagingOut(b, now)
 	case !b.pagingOut && (!fits || !spills && h.free() < bytes):
+		h.store.Refuse()
 		h.stopSaving(b, now)
 		h.finishRetiring(b, now)
 	default:

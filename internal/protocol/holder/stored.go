@@ -17,8 +17,11 @@ import (
 // diskPerMemory is how many bytes the store may put on the disk for each byte of Config.Memory.
 const diskPerMemory = 4
 
-// startFromStore starts a new binding from a stored turn, if there is one.
+// startFromStore starts a new binding from a stored turn or a running prompt, if there is one.
 func (h *Holder) startFromStore(b *binding, m *wire.Bind, now clock.Time) {
+	if b.role == wire.Current {
+		h.borrow(wire.PromptKeys(h.config.Spec, m.Keys, b.known-1), now)
+	}
 	// The last known position yields a token, which a turn with a longer prompt did not store.
 	switch {
 	case b.role == wire.Rebuilding:
@@ -28,7 +31,7 @@ func (h *Holder) startFromStore(b *binding, m *wire.Bind, now clock.Time) {
 		h.reportReady(b)
 	case h.copiesLog:
 		h.reuseStored(b, m.Keys, b.known-1, now)
-	case len(m.Keys) > 0 && h.store.Has(m.Keys[0]):
+	case len(m.Keys) > 0 && h.store.Named(m.Keys[0]) != nil:
 		b.undecided = m.Keys // state that comes with no log cannot feed a reader that has less
 	}
 }
@@ -63,7 +66,6 @@ func (h *Holder) reuseStored(b *binding, keys []wire.Key, most int, now clock.Ti
 	b.loadTo, b.in.Cursor = length, length
 	b.inSums.at = append(b.inSums.at, make([]uint32, length-1)...) // imports fill these in
 	b.inSums.push(b.stored[len(b.stored)-1].InSum)
-	h.cache.credit += keepCreditPerHit * length
 	h.noteReuse(b, false, now)
 }
 
@@ -141,6 +143,10 @@ func (h *Holder) startImport(b *binding, limit int, now clock.Time) {
 }
 
 func (h *Holder) awaitChunk(b *binding, c *store.Chunk, now clock.Time) {
+	if c.Lost() && c.Filler != nil { // its save was abandoned, which says nothing of the disk
+		h.giveUp(b, wire.Full, now)
+		return
+	}
 	if c.Lost() {
 		h.giveUpReading(b, now)
 		return

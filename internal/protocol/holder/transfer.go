@@ -60,7 +60,7 @@ func (h *Holder) addTransfer(t transfer) []byte {
 	b := t.binding()
 	b.pins++
 	// An owner knows of the copies that it has asked for. Of the others it must be told.
-	h.job.watched = h.job.watched || b.pagingOut || b.paged || t.to != nil && t.start < b.trial.Positions
+	h.job.watched = h.job.watched || b.pagingOut || b.paged || t.to == nil && t.feed == nil && b.owner != nil || t.to != nil && t.start < b.trial.Positions
 	h.job.transfers = append(h.job.transfers, t)
 	return t.bytes
 }

@@ -59,7 +59,7 @@ func (g *Generation) keysToFind() []wire.Key {
 
 // keysToKeep names the whole history.
 func (o *Owner) keysToKeep(g *Generation) []wire.Key {
-	if !g.names.shared {
+	if !g.names.shared || !o.config.Policy.Keeps(g) {
 		return nil
 	}
 	size := wire.ChunkPositions(o.config.Spec)

@@ -131,6 +131,9 @@ func (s *Store) discardFreeSlots() {
 	}
 }
 
+// Refuse notes that something was not stored for lack of memory.
+func (s *Store) Refuse() { s.shortage = errMemoryLimit }
+
 func (s *Store) warnIfFull(now clock.Time) {
 	if s.shortage != nil && now >= s.warnAt {
 		s.warnAt = now + warnEvery

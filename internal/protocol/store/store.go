@@ -20,8 +20,8 @@ type Chunk struct {
 	Bytes []byte
 	// InSum is the checksum of the stage's input up to the chunk's end.
 	InSum uint32
-	// Hinted means that owners are told where the chunk is.
-	Hinted bool
+	// HintedUntil is when owners will forget where the chunk is, or 0 if they are not told.
+	HintedUntil clock.Time
 	// Filler is whoever has promised the bytes, until the chunk is full.
 	Filler any
 
@@ -132,8 +132,8 @@ func (s *Store) Find(key wire.Key, now clock.Time) *Chunk {
 	return c
 }
 
-// Has reports whether Find may find a name.
-func (s *Store) Has(key wire.Key) bool { return s.named[key] != nil }
+// Named returns the chunk that Find may find, or nil. It adds no user.
+func (s *Store) Named(key wire.Key) *Chunk { return s.named[key] }
 
 // Monopolize makes sure that a chunk's memory is freed when its user releases it. It reports false
 // if the chunk has other users, or the disk is at it.

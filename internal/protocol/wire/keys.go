@@ -14,6 +14,8 @@ const (
 	SumBytes = 4
 	// MaxKeys is the most chunks of one history that get a name.
 	MaxKeys = 1 << 16
+	// HintEvery is the most positions between two chunks of a turn that owners are told of.
+	HintEvery = 512
 
 	maxChunkPositions = 64
 	maxChunkBytes     = 256 << 10
@@ -43,6 +45,11 @@ func CopyBytes(spec model.Spec, stage int) int {
 func ChunkPositions(spec model.Spec) int {
 	fitting := min(max(maxChunkBytes/CopyBytes(spec, 0), 1), maxChunkPositions)
 	return 1 << (bits.Len(uint(fitting)) - 1)
+}
+
+// PromptKeys returns those of a history's keys that name only its prompt.
+func PromptKeys(spec model.Spec, keys []Key, prompt int) []Key {
+	return keys[:min(len(keys), prompt/ChunkPositions(spec))]
 }
 
 // Key names a chunk by all that its contents depend on: who asked, and every token up to its end.

@@ -31,7 +31,9 @@ type client struct {
 	// refusedBy is the gateway that last refused it. As the proxy does, it tries another first.
 	refusedBy *process
 	// follows is the conversation's last turn, if there was one.
-	follows   *client
+	follows *client
+	// twin is another client whose prompt begins in the same way, and who may be running at the same time.
+	twin      *client
 	turnsLeft int
 	// generations are all that the request has had, and reused is how many positions the last was spared.
 	generations []uint64
@@ -106,6 +108,24 @@ func (c *client) followUp() {
 	}
 	next := w.send(between(w.random, time.Millisecond, 2*time.Second), request)
 	next.turnsLeft, next.follows = c.turnsLeft-1, c
+}
+
+// addTwin asks another question about the start of the client's prompt, some time after it. Now and
+// then that is under another key, or with another seed, on which the state depends for some models.
+func (c *client) addTwin(delay time.Duration) {
+	w := c.world
+	request := owner.Request{
+		Prompt:    slices.Concat(c.request.Prompt[:len(c.request.Prompt)-w.random.IntN(30)], randomPrompt(w.random, w.random.IntN(70))),
+		MaxTokens: 1 + w.random.IntN(24), Sampling: c.request.Sampling, Resumable: true,
+	}
+	if w.chance(0.15) {
+		request.Client = fmt.Sprint("key ", len(w.clients))
+	}
+	if w.stateIgnoresSampling || w.chance(0.15) {
+		request.Sampling.Seed = uint64(w.random.Uint32())
+	}
+	c.twin = w.send(delay, request)
+	c.twin.twin = c
 }
 
 func (c *client) connect() {
@@ -223,6 +243,10 @@ func (s *stream) Reused(positions int) {
 	c := s.client
 	switch c.reused = positions; {
 	case positions == 0 || len(c.generations) > 1: // it may have found its own state
+	case c.twin != nil && c.twin.request.Client == c.request.Client:
+		if !c.twin.done {
+			c.world.reach(runningPrefix)
+		}
 	case c.follows == nil || c.follows.request.Client != c.request.Client:
 		c.world.problem("client %d reused %d positions, and its key had stored none", c.number, positions)
 	default:

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"time"
 
 	"fernhollow.example/baton/internal/protocol/holder"
@@ -25,7 +26,7 @@ func (p *process) holderConfig() holder.Config {
 	w := p.world
 	config := holder.Config{
 		Spec: w.spec, Stage: p.info.Stage, Limits: p.engine.limits, Memory: w.memory, KeepTurns: w.keepTurns, Cores: w.cores,
-		CPUTimes: p.cpuTimes, IdleTime: p.idleTime, Window: w.window, Audit: p, Logger: quiet,
+		CPUTimes: p.cpuTimes, IdleTime: p.idleTime, Window: w.window, Audit: p, Logger: cmp.Or(w.stageLog, quiet),
 	}
 	if p.disk = (disk{process: p, slots: map[int64][]byte{}}); w.disks {
 		config.Disk = &p.disk

@@ -113,6 +113,13 @@ var mutants = []struct {
 	{"delivery before memory is freed", audit.StepOnce, []patch{
 		{"protocol/holder/handback.go", "b.log.Len() <= b.resume:", "true:"},
 	}},
+	{"names of one key", "its key had stored none", []patch{
+		{"protocol/owner/names.go", `fmt.Appendf(nil, "client %q", r.Client)`, "nil"},
+	}},
+	{"lending only what is shared", wrongToken, []patch{
+		{"protocol/running/running.go", " && e.keys[shared] == keys[shared]", ""},
+		{"protocol/owner/tokens.go", "m.Sum != g.historySum(m.From)", "false"}, // which would start the generation afresh
+	}},
 	{"seal number", audit.StepOnce, []patch{
 		{"protocol/owner/repair.go", " && m.Number == b.seal.Number", ""},
 	}},

@@ -213,8 +213,12 @@ func (w *world) drawClients(m *mode, crowd int) {
 		case chats && i < 4:
 			prompt, turns = 50+random.IntN(100), 1+random.IntN(2)
 		}
-		c := w.newClient(w.upTo(w.upTo(time.Second)), prompt, tokens)
+		delay := w.upTo(w.upTo(time.Second))
+		c := w.newClient(delay, prompt, tokens)
 		c.request.Resumable, c.turnsLeft = i%3 != 2, turns
+		if turns > 0 && w.chance(0.6) {
+			c.addTwin(delay + w.upTo(time.Duration(prompt)*w.cost+time.Duration(tokens*w.stages)*(w.stepDelay+w.latency)))
+		}
 	}
 	if m.poisons {
 		w.drawPoison()

@@ -14,6 +14,7 @@ type situation uint8
 
 const (
 	storedPrefix situation = iota
+	runningPrefix
 	eviction
 	lostStore
 	pagedOut
