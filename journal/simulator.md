@@ -146,4 +146,4 @@ Each hole has a test that the earlier judge fails.
 
 These come from 2.95 million seeds from 311,000,000, on a moving commit, and from a million others at cd5acea. The last 1.25 million of the former ran with all these fixes. One of them failed: in 313264101 a bad request that was resumed ended too many processes.
 
-`TestNewStandbysDoNotHoldUpRepairs` is no guide to a small change. Its wait on twelve seeds was 0.85 to 2.15 s, and over its limit of 1.5 s on four. A first form of the fix for 311923738 gave 0.90 to 1.96 s, and three.
+`TestNewStandbysDoNotHoldUpRepairs` is no guide to a small change. Its wait on twelve seeds was 0.85 to 2.15 s, and over its limit of 1.5 s on four. A first form of the fix for 311923738 gave 0.90 to 1.96 s, and three. It now judges the means of six seeds, with an eighth of the bytes. On 18 seeds the wait was 1.23 s with the mechanism and 1.28 s without, so it also bounds what is copied during the rebuilds: 13,300 positions with it, and 25,300 without. Fewer streams, or a 64th of the bytes, made the wait 1.8 to 2.4 s either way.

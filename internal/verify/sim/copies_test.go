@@ -1,6 +1,9 @@
 package sim
 
 import (
+	"slices"
+	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -43,14 +46,47 @@ func TestBusyMachineDrainsUnnoticed(t *testing.T) {
 	}
 }
 
+// One run's worst wait depends more on the seed than on the mechanism, so means are judged, and so is what it holds back.
 func TestNewStandbysDoNotHoldUpRepairs(t *testing.T) {
-	file := fleetWorkload("packed", faultPlan{Do: "power-loss", Target: "machine", Count: 2})
-	file.Cluster.Work, file.Cluster.StateBytes, file.Traffic[0].Streams = 500, 4096, 480
-	r := play(t, file, replayOptions{})
-	measured(t, "worst extra wait %.0f ms", ms(r.fired[0].worstExtra))
-	if r.fired[0].worstExtra > 1500*time.Millisecond || r.waits.between(0, 60).endings[failed] > 0 {
-		t.Errorf("want at most 1.5 s, and no failure: %v", r.waits.causes)
+	const runs, maxWait, maxCopied = 6, 1500 * time.Millisecond, 20_000
+	var waits, copies atomic.Int64
+	var group sync.WaitGroup
+	for run := range uint64(runs) {
+		group.Go(func() {
+			wait, copied := loseTwoMachines(t, run)
+			waits.Add(int64(wait))
+			copies.Add(int64(copied))
+		})
 	}
+	group.Wait()
+	wait, copied := time.Duration(waits.Load()/runs), copies.Load()/runs
+	measured(t, "on average, the worst extra wait was %.0f ms, and %d positions were copied during the rebuilds", ms(wait), copied)
+	if wait > maxWait || copied > maxCopied {
+		t.Errorf("want at most %v and %d", maxWait, maxCopied)
+	}
+}
+
+// loseTwoMachines returns the worst extra wait, and the positions copied until three quarters of the rebuilding was done.
+func loseTwoMachines(t *testing.T, run uint64) (wait time.Duration, copied int) {
+	file := fleetWorkload("packed", faultPlan{Do: "power-loss", Target: "machine", Count: 2})
+	file.Seed, file.Duration = file.Seed+run, 21
+	file.Cluster.Work, file.Cluster.StateBytes, file.Traffic[0].Streams = 500, 4096, 480
+	if err := file.validate(); err != nil {
+		t.Error(err)
+		return 0, 0
+	}
+	r := newReplay(file, replayOptions{shrink: 8, trace: tracer()})
+	var done []work
+	for at := file.Faults[0].At; at < file.Duration; at += 0.02 {
+		r.after(r.startAt+at.duration()-r.now, func() { done = append(done, r.counts.work) })
+	}
+	r.run()
+	if len(r.problems) > 0 || r.waits.between(0, 60).endings[failed] > 0 {
+		t.Errorf("seed %d: want no problem and no failure: %q, %v", file.Seed, r.problems, r.waits.causes)
+	}
+	first, last := done[0], done[len(done)-1]
+	most := slices.IndexFunc(done, func(w work) bool { return w.rebuilt-first.rebuilt >= (last.rebuilt-first.rebuilt)*3/4 })
+	return r.fired[0].worstExtra, done[most].copied - first.copied
 }
 
 // A standby that passes for ready may be handed the stage, when its holder only looks slow.
