@@ -281,6 +281,10 @@ func (g *Gateway) Name() string { return g.process.node.Name() }
 // Spec returns the spec of the model that the gateway serves.
 func (g *Gateway) Spec() model.Spec { return g.spec }
 
+// ModelVersion returns a digest of the model's spec, which includes its settings. Processes share
+// a route, and streams resume, only within one version.
+func (g *Gateway) ModelVersion() string { return g.fingerprint }
+
 // Ready returns nil if a small request would be accepted now, and otherwise the refusal.
 func (g *Gateway) Ready() (err error) {
 	g.process.node.Inspect(func(now clock.Time) { err = g.refusal(now) })

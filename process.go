@@ -55,6 +55,7 @@ func (p *process) prepare(config Node, m Model, info roster.Info) (spec model.Sp
 	}
 	// The state machines log under the node's lock.
 	p.config.Logger, p.flushLog = spool.Logger(p.config.Logger)
+	info.ModelName = spec.Name
 	info.Model, info.Stages, info.Protocol = roster.Fingerprint(spec), spec.Stages, link.Protocol
 	info.Host, info.Zone, info.PID = p.config.Host, p.config.Zone, os.Getpid()
 	p.info, p.done = info, make(chan struct{})

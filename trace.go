@@ -36,6 +36,9 @@ type Trace struct {
 	Began        time.Time `json:"began"`
 	Ended        time.Time `json:"ended,omitzero"`
 	PromptTokens int       `json:"prompt_tokens"`
+	// Model is the model's name, and ModelVersion is [Gateway.ModelVersion].
+	Model        string `json:"model,omitempty"`
+	ModelVersion string `json:"model_version,omitempty"`
 	// CachedTokens is how much of the prompt was found stored.
 	CachedTokens int `json:"cached_tokens,omitempty"`
 	// Tokens counts the output, with what was seen before a resume.
@@ -101,6 +104,7 @@ func (k *sink) trace() Trace {
 		ID: k.story.id.String(), Gateway: k.gateway.owner.Name(), Began: k.story.began, PromptTokens: k.story.promptTokens,
 		Tokens: k.seen + len(k.tokens), Outcome: "running", Moves: slices.Clone(k.story.moves),
 		RequestID: k.story.requestID, Client: k.story.clientName, CachedTokens: k.cached,
+		Model: k.gateway.spec.Name, ModelVersion: k.gateway.fingerprint,
 	}
 	for _, holder := range k.story.route {
 		t.Route = append(t.Route, placementOf(holder))

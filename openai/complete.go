@@ -55,7 +55,7 @@ func (s *Server) complete(w http.ResponseWriter, r *http.Request, account *accou
 	account.live.Add(1)
 	defer c.close(account)
 
-	c.reply = newReply(c.request, s.spec.Name, c.generation, s.tokenizer)
+	c.reply = newReply(c.request, s.spec.Name, s.gateway.ModelVersion(), c.generation, s.tokenizer)
 	w.Header().Set(requestIDHeader, cmp.Or(c.RequestID, c.generation.ID()))
 	if account.revoked {
 		s.logger.Info("resumed a request whose API key has been revoked", "id", c.generation.ID(), "request_id", c.RequestID, "key", account.name)

@@ -89,11 +89,12 @@ func TestBytesOfEachKindOfReply(t *testing.T) {
 	c := newCluster(t).start(1)
 	f := c.front()
 	tokens, texts := c.reference(chatPrompt, 1)
+	version := `,"system_fingerprint":"` + f.gateway.ModelVersion() + `"`
 	expand := strings.NewReplacer(
 		"TEXT", texts[0], "TOKEN", fmt.Sprint(tokens[0]),
 		"USAGE", `"usage":{"prompt_tokens":19,"completion_tokens":1,"total_tokens":20,"prompt_tokens_details":{"cached_tokens":0}}`,
-		"PLAIN", `"id":"cmpl-0","object":"text_completion","created":0,"model":"fake"`,
-		"CHUNK", `"id":"chatcmpl-0","object":"chat.completion.chunk","created":0,"model":"fake"`,
+		"PLAIN", `"id":"cmpl-0","object":"text_completion","created":0,"model":"fake"`+version,
+		"CHUNK", `"id":"chatcmpl-0","object":"chat.completion.chunk","created":0,"model":"fake"`+version,
 	)
 	prompt := fmt.Sprintf(`"prompt":%q`, chatPrompt)
 	for members, want := range map[string]string{
@@ -105,7 +106,7 @@ data: {PLAIN,"choices":[{"index":0,"text":"","logprobs":null,"finish_reason":"le
 
 data: [DONE]`,
 
-		chatHi: `{"id":"chatcmpl-0","object":"chat.completion","created":0,"model":"fake","choices":[{"index":0,` +
+		chatHi: `{"id":"chatcmpl-0","object":"chat.completion","created":0,"model":"fake"` + version + `,"choices":[{"index":0,` +
 			`"message":{"role":"assistant","content":"TEXT","refusal":null},"logprobs":null,"finish_reason":"length"}],USAGE}`,
 
 		chatHi + "," + everything: `data: {CHUNK,"choices":[{"index":0,"delta":{"role":"assistant","content":""},"token_ids":[],"finish_reason":null}]}

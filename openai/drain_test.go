@@ -89,6 +89,7 @@ func TestPulseFollowsTheGateway(t *testing.T) {
 	lines := bufio.NewScanner(f.get("/pulse").Body)
 	awaitLine := func(want string) {
 		t.Helper()
+		want = strings.TrimSuffix(want, "}") + `,"model":"` + f.gateway.Spec().Name + `","version":"` + f.gateway.ModelVersion() + `"}`
 		await(t, want, func() bool { return lines.Scan() && lines.Text() == want })
 	}
 	awaitLine(`{"ready":true,"serving":true,"draining":false,"live":0}`)
@@ -106,7 +107,8 @@ func TestPulseIsSilentWhileTheGatewayIsStuck(t *testing.T) {
 	conn := f.dial("GET /pulse HTTP/1.1\r\nHost: localhost\r\n\r\n")
 	readings <- baton.Pulse{Live: 7}
 	_ = conn.SetReadDeadline(time.Now().Add(10 * pulseInterval))
-	if body, _ := io.ReadAll(f.answer(conn).Body); string(body) != `{"ready":false,"serving":false,"draining":false,"live":7}`+"\n" {
+	want := `{"ready":false,"serving":false,"draining":false,"live":7,"model":"fake","version":"` + f.gateway.ModelVersion() + `"}`
+	if body, _ := io.ReadAll(f.answer(conn).Body); string(body) != want+"\n" {
 		t.Errorf("one reading gave %q", body)
 	}
 }

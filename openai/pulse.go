@@ -15,6 +15,7 @@ const pulseInterval = 50 * time.Millisecond
 // Every line rests on a fresh reading under the gateway's lock, so a wedged gateway falls silent.
 type pulses struct {
 	read     func() baton.Pulse
+	model    string // the members that say what the gateway serves
 	stopping chan struct{}
 	stop     func()
 
@@ -23,8 +24,9 @@ type pulses struct {
 	readAt time.Time
 }
 
-func newPulses(read func() baton.Pulse) *pulses {
-	p := &pulses{read: read, stopping: make(chan struct{})}
+func newPulses(gateway *baton.Gateway) *pulses {
+	p := &pulses{read: gateway.Pulse, stopping: make(chan struct{})}
+	p.model = fmt.Sprintf(`"model":%s,"version":"%s"`, quote(gateway.Spec().Name), gateway.ModelVersion())
 	p.stop = sync.OnceFunc(func() { close(p.stopping) })
 	return p
 }
@@ -58,7 +60,8 @@ func (p *pulses) latest() []byte {
 	defer p.mu.Unlock()
 	if time.Since(p.readAt) > pulseInterval/2 {
 		pulse := p.read()
-		p.line = fmt.Appendf(nil, `{"ready":%t,"serving":%t,"draining":%t,"live":%d}`+"\n", pulse.Ready, pulse.Serving, pulse.Draining, pulse.Live)
+		p.line = fmt.Appendf(nil, `{"ready":%t,"serving":%t,"draining":%t,"live":%d,%s}`+"\n",
+			pulse.Ready, pulse.Serving, pulse.Draining, pulse.Live, p.model)
 		p.readAt = time.Now()
 	}
 	return p.line

@@ -21,7 +21,7 @@ type reply struct {
 	tokenizer       model.Tokenizer
 }
 
-func newReply(r *request, modelName string, generation *baton.Stream, tokenizer model.Tokenizer) reply {
+func newReply(r *request, modelName, version string, generation *baton.Stream, tokenizer model.Tokenizer) reply {
 	p := reply{
 		tokenIDs: r.tokenIDs, continuousUsage: r.continuousUsage || !r.stream, promptTokens: len(r.Prompt),
 		generation: generation, request: r, tokenizer: tokenizer,
@@ -37,8 +37,8 @@ func newReply(r *request, modelName string, generation *baton.Stream, tokenizer 
 	default:
 		p.open, p.close = `{"index":0,"message":{"role":"assistant","content":`, `,"refusal":null},"logprobs":null`
 	}
-	p.head = fmt.Appendf(nil, `{"id":"%s%s","object":"%s","created":%d,"model":%s,"choices":[`,
-		prefix, generation.ID(), object, generation.Created().Unix(), quote(modelName))
+	p.head = fmt.Appendf(nil, `{"id":"%s%s","object":"%s","created":%d,"model":%s,"system_fingerprint":"%s","choices":[`,
+		prefix, generation.ID(), object, generation.Created().Unix(), quote(modelName), version)
 	return p
 }
 

@@ -92,7 +92,7 @@ func NewServer(config Config) *Server {
 		connections: newConnections(logger),
 		intake:      newIntake(),
 		writers:     startWriters(config.Gateway.NoteDeliveryWait),
-		pulses:      newPulses(config.Gateway.Pulse),
+		pulses:      newPulses(config.Gateway),
 	}
 	s.connectionLimit = func() int { return connectionLimit(connlimit.Descriptors(), len(s.gateway.Holders())) }
 	s.mayParse = s.intake.take

@@ -46,6 +46,9 @@ func writeIdentity(b *strings.Builder, trace baton.Trace) {
 		fmt.Fprintf(b, ", %d prompt tokens found stored", trace.CachedTokens)
 	}
 	b.WriteByte('\n')
+	if trace.Model != "" {
+		fmt.Fprintf(b, "  model %q, version %s\n", trace.Model, trace.ModelVersion)
+	}
 }
 
 func writeCourse(b *strings.Builder, trace baton.Trace) {

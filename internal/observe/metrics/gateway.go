@@ -25,6 +25,7 @@ func Gateway(config GatewayConfig) http.Handler {
 	return handler(nil, func(s scrape) {
 		stats := gateway.Stats()
 		s.node(gateway.Name(), config.Version, stats.Node, stats.Fenced)
+		s.model(gateway.Spec())
 		s.generations(stats.OwnerStats)
 		s.holders(gateway.Holders(), gateway.Spec().Stages)
 		s.add("gateway_dropped_hook_calls_total", "Tokens, moves and traces that went unrecorded because the recording fell behind.", float64(stats.DroppedHookCalls))

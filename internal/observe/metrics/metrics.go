@@ -11,7 +11,9 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
 	"fernhollow.example/baton"
+	"fernhollow.example/baton/internal/protocol/roster"
 	"fernhollow.example/baton/internal/runtime/spool"
+	"fernhollow.example/baton/model"
 )
 
 // maxScrapes bounds the scrapes in progress, since each takes the node's lock.
@@ -64,6 +66,12 @@ func (s scrape) split(name, help, label string, values map[string]uint64) {
 	for labelValue, value := range values {
 		s.add(name, help, float64(value), label, labelValue)
 	}
+}
+
+// model reports what a gateway or a stage serves. Queries join it to the other metrics by instance.
+func (s scrape) model(spec model.Spec) {
+	s.add("model_info", "Always 1, with the model that the process serves and that model's version.", 1,
+		"model", strings.ToValidUTF8(spec.Name, "?"), "model_version", roster.Fingerprint(spec))
 }
 
 // node reports what gateways and stages have in common.

@@ -60,8 +60,9 @@ type Process struct {
 	Stage   int    `json:"stage,omitempty"`
 	Epoch   uint64 `json:"epoch,omitempty"`
 	// Live counts the generations that it is running.
-	Live int `json:"live,omitempty"`
-	// Model is the fingerprint of its model's settings. Only equal ones share a route.
+	Live      int    `json:"live,omitempty"`
+	ModelName string `json:"model_name,omitempty"`
+	// Model is its model's version: a fingerprint of the settings. Only equal ones share a route.
 	Model    string `json:"model,omitempty"`
 	Protocol int    `json:"protocol,omitempty"`
 	// Stages is the depth of its model's pipeline.
@@ -158,7 +159,7 @@ func (r *Report) addHolders(entries []directory.Entry) {
 		row := Process{
 			Name: entry.Name, PID: info.PID, State: Serving, Host: info.Host, Address: entry.Address, URL: info.URL,
 			Replica: info.Replica, Stage: info.Stage, Epoch: entry.Epoch.Number, Live: entry.Load, Model: info.Model,
-			Zone: info.Zone, Protocol: info.Protocol, Stages: info.Stages,
+			ModelName: info.ModelName, Zone: info.Zone, Protocol: info.Protocol, Stages: info.Stages,
 		}
 		if name, incoming := strings.CutSuffix(entry.Name, roster.Incoming("")); incoming {
 			if instance, held := holders[name]; held && instance == entry.Instance {

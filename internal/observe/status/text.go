@@ -42,8 +42,8 @@ func (r Report) Text(layout Layout) string {
 		}
 		return []any{p.Name, p.State, role, orDash(p.PID), orDash(p.Address)}
 	})
-	table(&b, "GATEWAY\tSTATE\tLIVE\tPID\tHOST\tURL", r.Gateways, func(p Process) []any {
-		return []any{p.Name, p.State, p.Live, orDash(p.PID), orDash(p.Host), orDash(p.URL)}
+	table(&b, "GATEWAY\tSTATE\tLIVE\tPID\tHOST\tURL\tMODEL\tVERSION", r.Gateways, func(p Process) []any {
+		return []any{p.Name, p.State, p.Live, orDash(p.PID), orDash(p.Host), orDash(p.URL), orDash(p.ModelName), orDash(p.Model)}
 	})
 	if layout.All || len(r.Endpoints) <= tableRows {
 		stageTable(&b, r.Endpoints)
@@ -82,8 +82,8 @@ func (r Report) summarise(b *strings.Builder) {
 }
 
 func stageTable(b *strings.Builder, stages []Process) {
-	table(b, "STAGE\tSTATE\tLIVE\tEPOCH\tPID\tHOST", stages, func(p Process) []any {
-		return []any{p.Name, p.State, p.Live, orDash(p.Epoch), orDash(p.PID), orDash(p.Host)}
+	table(b, "STAGE\tSTATE\tLIVE\tEPOCH\tPID\tHOST\tVERSION", stages, func(p Process) []any {
+		return []any{p.Name, p.State, p.Live, orDash(p.Epoch), orDash(p.PID), orDash(p.Host), orDash(p.Model)}
 	})
 }
 

@@ -28,7 +28,8 @@ const (
 type Info struct {
 	Role Role `json:"role"`
 	// Model is the [Fingerprint] of the model that the process serves.
-	Model string `json:"model"`
+	Model     string `json:"model"`
+	ModelName string `json:"model_name,omitempty"`
 	// Program and Sample stand in for a model's Settings where it has none. They are digests of the
 	// stage's executable, and of what its engine computes from a fixed input, if that is repeatable.
 	Program string `json:"program,omitempty"`
