@@ -90,7 +90,7 @@ func (c *Client) Generate(ctx context.Context, request Request) (*Stream, error)
 	if c.apiKey != "" {
 		header.Set("Authorization", "Bearer "+c.apiKey)
 	}
-	events, err := c.pool.Open(ctx, resume.Generation{Path: path, Header: header, Body: body})
+	events, err := c.pool.Open(ctx, resume.Generation{Path: path, Route: resume.Route{Model: request.Model}, Header: header, Body: body})
 	if err != nil {
 		return nil, translate(err)
 	}

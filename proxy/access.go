@@ -6,6 +6,7 @@ import (
 	"net/http"
 	"net/netip"
 	"net/url"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"time"
@@ -37,7 +38,7 @@ func (a *access) check(r *http.Request, via string) error {
 }
 
 func (a *access) checkLocal(r *http.Request) error {
-	const rule = "the gateways have no API keys, so the proxy "
+	const rule = "a gateway has no API keys, so the proxy "
 	if peer, err := netip.ParseAddrPort(r.RemoteAddr); err == nil && !peer.Addr().IsLoopback() {
 		return newError(http.StatusForbidden, "forbidden_host", rule+"serves only its own machine")
 	}
@@ -51,15 +52,27 @@ func (a *access) checkLocal(r *http.Request) error {
 	return nil
 }
 
-// keyed reports whether the gateways turn away a request with no key.
+// keyed reports whether the gateways of every model turn away a request with no key.
 func (a *access) keyed(ctx context.Context, via string) (bool, error) {
 	if at := a.keyedAt.Load(); at != nil && time.Since(*at) < keyedTime {
 		return true, nil
 	}
-	_, err := a.gateways.Ask(ctx, resume.Request{Method: http.MethodGet, Path: "/v1/models", Header: http.Header{"Via": {via}}})
-	if reply, ok := errors.AsType[*resume.Reply](err); ok && reply.Status == http.StatusUnauthorized {
-		a.keyedAt.Store(new(time.Now()))
-		return true, nil
+	_, errs := a.gateways.AskEach(ctx, resume.Request{Method: http.MethodGet, Path: modelsPath, Header: http.Header{"Via": {via}}})
+	switch {
+	case slices.Contains(errs, nil):
+		return false, nil
+	case !slices.ContainsFunc(errs, isUnauthorized):
+		return false, errs[0]
 	}
-	return false, err
+	a.keyedAt.Store(new(time.Now()))
+	return true, nil
 }
+
+func isUnauthorized(err error) bool {
+	reply, ok := errors.AsType[*resume.Reply](err)
+	return ok && reply.Status == http.StatusUnauthorized
+}
+
+// markStranger makes a gateway with no API keys refuse a generation, as it would a web page's.
+// Such a gateway may have been away when the proxy last asked.
+func markStranger(header http.Header) { header.Set("Sec-Fetch-Site", "cross-site") }

@@ -16,7 +16,7 @@ type completion struct {
 
 // parseCompletion reads only the members that decide the answer's form, and leaves the others as
 // they were sent. It returns false for any other request, and for one that a gateway will reject.
-func parseCompletion(r resume.Request) (*completion, bool) {
+func parseCompletion(r resume.Request, earlier *prompts) (*completion, bool) {
 	c := &completion{Generation: resume.Generation{Path: r.Path, Header: r.Header}, chat: r.Path == "/v1/chat/completions"}
 	if r.Method != http.MethodPost || !c.chat && r.Path != "/v1/completions" {
 		return nil, false
@@ -44,6 +44,7 @@ func parseCompletion(r resume.Request) (*completion, bool) {
 		}
 		members["stream_options"] = json.RawMessage(`{"include_usage":true}`)
 	}
+	c.Route = resume.Route{Model: modelIn(members), Conversation: conversationOf(r.Header, members, earlier)}
 	c.Body = appendObject(make([]byte, 0, len(r.Body)+64), members)
 	return c, true
 }

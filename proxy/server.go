@@ -2,7 +2,8 @@
 // from clients that know nothing of resuming.
 //
 // Each completion becomes a resumable stream from some gateway (request.go), and is turned back
-// into the bytes that the client asked for: a stream (stream.go) or one object (whole.go).
+// into the bytes that the client asked for: a stream (stream.go) or one object (whole.go). Its model
+// (models.go) and its conversation (conversation.go) decide which gateway that is.
 package proxy
 
 import (
@@ -44,7 +45,10 @@ type Config struct {
 	URLs []string
 	// Patience is how long an accepted request waits while no gateway can serve it. The default is 30 s.
 	Patience time.Duration
-	Logger   *slog.Logger
+	// Shares gives some versions of models, as system_fingerprint names them, their part of the
+	// conversations, from 0 to 1. A model's other versions take the rest.
+	Shares map[string]float64
+	Logger *slog.Logger
 }
 
 // Server is a proxy.
@@ -53,6 +57,8 @@ type Server struct {
 	via      string // names this proxy in the requests that it sends
 	access   access
 	http     *http.Server
+	prompts  prompts
+	errors   errorCounts
 
 	connections *connlimit.Limiter
 	limit       int64
@@ -65,13 +71,14 @@ type Server struct {
 // NewServer returns a server that is not yet listening.
 func NewServer(config Config) (*Server, error) {
 	logger := cmp.Or(config.Logger, slog.Default())
-	gateways, err := resume.NewPool(resume.Config{URLs: config.URLs, Patience: config.Patience, Logger: logger})
+	gateways, err := resume.NewPool(resume.Config{URLs: config.URLs, Patience: config.Patience, Shares: config.Shares, Logger: logger})
 	if err != nil {
 		return nil, err
 	}
 	s := &Server{gateways: gateways, via: "1.1 baton-" + rand.Text(), limit: requestLimit()}
 	s.access.gateways, s.connections = gateways, connlimit.New(int(2*s.limit), logger)
 	s.requests, s.bodies = semaphore.NewWeighted(s.limit), semaphore.NewWeighted(bodyBudget)
+	s.errors.byStatus = map[int]uint64{429: 0, 502: 0, 503: 0} // from zero, so that the first of each shows as a rise
 	ctx, cutOff := context.WithCancelCause(context.Background())
 	s.cutOff = cutOff
 	s.http = &http.Server{
@@ -113,6 +120,14 @@ func (s *Server) Serve(listener net.Listener) error {
 	return err
 }
 
+// Ready returns nil until the server drains, whatever the state of its gateways.
+func (s *Server) Ready() error {
+	if s.draining.Load() {
+		return errDraining
+	}
+	return nil
+}
+
 // Shutdown refuses new requests, waits for the running ones, and stops listening. When ctx ends,
 // it fails those that are left and returns the error of ctx.
 func (s *Server) Shutdown(ctx context.Context) error {
@@ -141,7 +156,11 @@ func (s *Server) serve(w http.ResponseWriter, r *http.Request) {
 		w.Header().Set("X-Request-Id", id) // on the proxy's own errors too
 	}
 	if err := s.route(w, r); err != nil {
-		writeReply(w, explain(r.Context(), err))
+		reply := s.speakForAll(explain(r.Context(), err))
+		if strings.HasPrefix(r.URL.Path, "/v1/") && r.Context().Err() == nil {
+			s.errors.add(reply.Status)
+		}
+		writeReply(w, reply)
 	}
 }
 
@@ -204,9 +223,16 @@ func (s *Server) relay(w http.ResponseWriter, r *http.Request) error {
 	}
 	request := resume.Request{Method: r.Method, Path: r.URL.EscapedPath(), Header: endToEnd(r.Header), Body: body}
 	request.Header["Via"] = s.passedBy(r)
-	c, ok := parseCompletion(request)
+	if s.access.checkLocal(r) != nil {
+		markStranger(request.Header)
+	}
+	if r.Method == http.MethodGet && strings.TrimSuffix(r.URL.Path, "/") == modelsPath {
+		return s.listModels(r.Context(), w, request)
+	}
+	c, ok := parseCompletion(request, &s.prompts)
 	if !ok {
 		// It starts no generation. If it is a bad request, the gateway knows best what to say.
+		request.Model = modelAskedFor(r.URL.Path, body)
 		reply, err := s.gateways.Ask(r.Context(), request)
 		if err == nil {
 			writeReply(w, reply)

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"net/http"
 	"slices"
 	"time"
@@ -26,12 +27,53 @@ const (
 // search is one pass of a request over the gateways.
 type search struct {
 	*watch
-	cursor  bool     // the request has one, so only gateways of the same model can take it
-	lost    *gateway // where the stream was, if this is a resume
+	request *Request
+	cursor  bool       // the request has one, so only gateways of the same version can take it
+	lost    *gateway   // where the stream was, if this is a resume
+	only    []*gateway // if any, no others are asked
+	known   bool       // some gateway has said that it serves the model
+	wants   func(version string) bool
+
 	tried   []*gateway
-	unable  bool  // some gateway said that it can serve nobody
-	refused bool  // for load
-	answer  error // the one that says most so far
+	lacking []*gateway // they answered that they do not have the model
+	unable  bool       // some gateway said that it can serve nobody
+	refused bool       // for load
+	answer  error      // the one that says most so far
+}
+
+// newSearch takes the connection that was lost, if the request is a resume.
+func (w *watch) newSearch(request *Request, lost *connection) *search {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	s := &search{watch: w, request: request, cursor: request.Header.Get(CursorHeader) != ""}
+	s.known = request.Model != "" && slices.ContainsFunc(w.gateways, func(g *gateway) bool { return g.serves.Model == request.Model })
+	if lost == nil {
+		s.prefer(wantedVersions(w.versionsOf(request.Model), w.config.Shares, request.Conversation), w.hasShare)
+	} else {
+		s.lost = lost.gateway
+		s.prefer(func(version string) bool { return lost.version == "" || version == lost.version })
+	}
+	return s
+}
+
+// prefer takes the first choice of versions that some gateway serves, though it be full. Failing that, any will do.
+func (s *search) prefer(choices ...func(version string) bool) {
+	for _, choice := range choices {
+		s.wants = choice
+		if slices.ContainsFunc(s.gateways, func(g *gateway) bool { return s.mayAsk(g) && s.rank(g) <= rankFull }) {
+			return
+		}
+	}
+	s.wants = func(string) bool { return true }
+}
+
+// mayAsk reports whether a gateway might have the request's model. If none is known to, any one is
+// asked: it checks the API key first, and it may be a load balancer with more behind it.
+func (s *search) mayAsk(g *gateway) bool {
+	if len(s.only) > 0 && !slices.Contains(s.only, g) || slices.Contains(s.lacking, g) {
+		return false
+	}
+	return g.mayHave(s.request.Model) || !s.known && len(s.lacking) == 0
 }
 
 func (s *search) resuming() bool { return s.lost != nil }
@@ -43,6 +85,7 @@ const (
 	rankReady rank = iota
 	rankShunned
 	rankFull
+	rankOtherVersion
 	rankUnable
 	rankLeaving
 	rankSilent
@@ -50,12 +93,14 @@ const (
 
 func (s *search) rank(g *gateway) rank {
 	switch {
-	case g.state == down || g.state != pulseless && g.quiet > 3*tick:
+	case g.silent():
 		return rankSilent
 	case g.retired || g.beat.Draining || g == s.lost: // a drain's cut may come before the beat that tells of it
 		return rankLeaving
 	case g.state != unknown && !g.beat.Ready && !g.beat.Serving:
 		return rankUnable // it is idle, so its load would put it before those that are only full
+	case !s.wants(g.serves.Version):
+		return rankOtherVersion
 	case g.state != unknown && !g.beat.Ready:
 		return rankFull
 	case s.clock < g.shunnedUntil:
@@ -79,7 +124,7 @@ func (s *search) best(eligible func(*gateway) bool) (best *gateway) {
 	s.turn++
 	for i := range s.gateways {
 		g := s.gateways[(s.turn+i)%len(s.gateways)]
-		if !eligible(g) {
+		if !s.mayAsk(g) || !eligible(g) {
 			continue
 		}
 		if best == nil || s.compare(g, best) < 0 {
@@ -90,13 +135,12 @@ func (s *search) best(eligible func(*gateway) bool) (best *gateway) {
 }
 
 // send returns the connection to the first gateway that answers 200.
-func (w *watch) send(ctx context.Context, request *Request, lost *gateway) (*connection, error) {
-	s := search{watch: w, cursor: request.Header.Get(CursorHeader) != "", lost: lost}
+func (s *search) send(ctx context.Context) (*connection, error) {
 	for c := s.next(ctx); c != nil; c = s.next(ctx) {
-		err := c.send(request)
+		err := c.send(s.request)
 		c.gateway.asking.Add(-1)
 		if err == nil {
-			w.earnRetry()
+			s.earnRetry()
 			return c, nil
 		}
 		c.close()
@@ -107,7 +151,7 @@ func (w *watch) send(ctx context.Context, request *Request, lost *gateway) (*con
 			return nil, err
 		}
 	}
-	return nil, s.answer
+	return nil, cmp.Or(s.answer, ErrUnreachable)
 }
 
 // next returns an unsent connection to the next gateway that is worth asking, or nil.
@@ -129,6 +173,8 @@ func (s *search) choose() *gateway {
 	g := s.best(untried)
 	switch {
 	case s.resuming():
+	case len(s.tried) == 0 && g != nil:
+		return s.keepHome(g)
 	case s.refused:
 		if g == nil || s.rank(g) > rankShunned || s.retries < 1 {
 			return nil
@@ -143,6 +189,20 @@ func (s *search) choose() *gateway {
 	return g
 }
 
+// keepHome returns the conversation's own gateway, unless that is much busier than the best one's equals.
+func (s *search) keepHome(best *gateway) *gateway {
+	if s.request.Conversation == 0 {
+		return best
+	}
+	equals := slices.DeleteFunc(slices.Clone(s.gateways), func(g *gateway) bool { return !s.mayAsk(g) || s.rank(g) != s.rank(best) })
+	own, hasRoom := home(equals, s.request.Conversation)
+	if hasRoom {
+		return own
+	}
+	own.counts.Displaced++
+	return best
+}
+
 // mayServe reports whether nothing is known against a gateway, except that it is full or late.
 func (s *search) mayServe(g *gateway) bool {
 	return g.state == unknown || g.beat.Serving && (g.state == pulseless || g.quiet <= s.freeze)
@@ -151,7 +211,10 @@ func (s *search) mayServe(g *gateway) bool {
 // note records a gateway's answer, and reports whether the others would give the same.
 func (s *search) note(g *gateway, err error) (final bool) {
 	kind := classify(err)
-	if s.answer == nil || kind >= classify(s.answer) {
+	if kind == noModel && s.known {
+		err = fmt.Errorf("%w for the model %q", ErrUnreachable, s.request.Model) // it exists, so its client should try again
+	}
+	if s.answer == nil || classify(err) >= classify(s.answer) {
 		s.answer = err
 	}
 	s.mu.Lock()
@@ -159,6 +222,8 @@ func (s *search) note(g *gateway, err error) (final bool) {
 	switch kind {
 	case unanswered, failed, leaving:
 		g.shunnedUntil = s.clock + shunTime
+	case noModel:
+		s.lacking = append(s.lacking, g)
 	case unable:
 		g.shunnedUntil = s.clock + shunTime
 		s.unable = true
@@ -190,6 +255,7 @@ type outcome int
 
 const (
 	unanswered outcome = iota
+	noModel            // it serves another
 	failed             // such as a load balancer's 502
 	rejected           // the request is at fault
 	leaving
@@ -202,6 +268,8 @@ func classify(err error) outcome {
 	switch {
 	case !ok:
 		return unanswered
+	case reply.Code == CodeNoModel:
+		return noModel
 	case reply.Code == "draining":
 		return leaving
 	case reply.Status == http.StatusServiceUnavailable:

@@ -13,6 +13,9 @@ import (
 type connection struct {
 	watch   *watch
 	gateway *gateway
+	// version and counts are the gateway's when the request was sent.
+	version string
+	counts  *Counts
 	ctx     context.Context
 	hangUp  context.CancelCauseFunc
 	reply   *http.Response
@@ -28,7 +31,7 @@ type connection struct {
 
 // newConnection puts a connection under watch. The caller holds the lock.
 func (w *watch) newConnection(ctx context.Context, g *gateway) *connection {
-	c := &connection{watch: w, gateway: g}
+	c := &connection{watch: w, gateway: g, version: g.serves.Version, counts: g.counts}
 	c.ctx, c.hangUp = context.WithCancelCause(ctx)
 	g.connections[c] = struct{}{}
 	return c

@@ -5,6 +5,9 @@ import (
 	"fmt"
 )
 
+// CodeNoModel is the code of the [Reply] to a request for a model that no gateway has.
+const CodeNoModel = "model_not_found"
+
 var (
 	// ErrUnreachable means that no gateway answered.
 	ErrUnreachable = errors.New("no gateway answered")

@@ -39,12 +39,14 @@ type beat struct {
 	Serving  bool `json:"serving"` // though perhaps full
 	Draining bool `json:"draining"`
 	Live     int  `json:"live"`
+	served
 }
 
 // gateway is one address of a target.
 type gateway struct {
 	target
 	ip     string // "" if the URL says where to dial
+	seed   uint64 // see [home]
 	client *http.Client
 	stop   context.CancelFunc
 	asking atomic.Int32 // our requests that it has yet to answer
@@ -52,6 +54,9 @@ type gateway struct {
 	// The rest is guarded by the watch's lock.
 	state        state
 	beat         beat
+	serves       served // kept while it is away, so that its model is unavailable and not unknown
+	counts       *Counts
+	witnessed    time.Duration // how long some gateway that may have its model has been answering, with no break
 	others       int           // generations that it ran for other clients at the last beat
 	quiet        time.Duration // since the last beat
 	dialledAt    time.Duration // when the pulse was last asked for
@@ -76,10 +81,14 @@ func (g *gateway) alive() bool {
 	return g.state == pulseless || g.state == beating && g.quiet <= 2*tick
 }
 
+// silent reports whether the gateway is gone, or has missed enough beats to be asked last.
+func (g *gateway) silent() bool { return g.state == down || g.state != pulseless && g.quiet > 3*tick }
+
 // add starts listening to a gateway. The caller holds the lock.
 func (w *watch) add(t target, ip string) {
 	ctx, stop := context.WithCancel(w.ctx)
-	g := &gateway{target: t, ip: ip, stop: stop, hangUpPulse: func(error) {}, connections: map[*connection]struct{}{}}
+	g := &gateway{target: t, ip: ip, seed: seedOf(t, ip), stop: stop, hangUpPulse: func(error) {}}
+	g.counts, g.connections = &Counts{}, map[*connection]struct{}{}
 	g.client = cmp.Or(w.config.HTTPClient, t.newClient(ip))
 	w.gateways = append(w.gateways, g)
 	go w.listen(ctx, g)
@@ -146,6 +155,9 @@ func (w *watch) learn(g *gateway, now state, b beat, cause error) {
 		w.recovered = make(chan struct{})
 	}
 	g.state, g.beat, g.others = now, b, max(0, b.Live-len(g.connections))
+	if (now == beating || b.Serving) && b.served != g.serves {
+		g.serves, g.counts = b.served, &Counts{}
+	}
 	if now != down {
 		g.quiet, w.everHeard = 0, true
 	}
@@ -155,6 +167,6 @@ func (w *watch) learn(g *gateway, now state, b beat, cause error) {
 	case now == down && before != down:
 		w.config.Logger.Warn("a gateway does not answer", "gateway", g.String(), "error", cause)
 	case now != down && (before == down || before == unknown):
-		w.config.Logger.Info("a gateway answers", "gateway", g.String())
+		w.config.Logger.Info("a gateway answers", "gateway", g.String(), "model", b.Model, "model_version", b.Version)
 	}
 }

@@ -2,8 +2,8 @@
 // are both thin layers over it.
 //
 // A [Pool] listens to each gateway's pulse (gateway.go, addresses.go) and hangs up on those that
-// fall silent (watch.go). A request goes to the best gateway that takes it (choose.go). A [Stream]
-// that loses its connection goes on at another, after its last token (stream.go).
+// fall silent (watch.go). A request goes to the best gateway that takes it (choose.go, route.go).
+// A [Stream] that loses its connection goes on at another, after its last token (stream.go).
 package resume
 
 import (
@@ -31,6 +31,8 @@ type Config struct {
 	Silence time.Duration
 	// Patience is how long a request waits while no gateway can serve it. The default is 30 s.
 	Patience time.Duration
+	// Shares gives some versions their part, from 0 to 1, of their model's conversations.
+	Shares map[string]float64
 	// Logger hears of gateways that come and go.
 	Logger *slog.Logger
 	// LookUp returns a name's addresses. The default asks the system.

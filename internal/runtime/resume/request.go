@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"slices"
+	"sync"
 )
 
 // maxReplyBytes bounds an answer that is not a stream.
@@ -16,6 +18,7 @@ type Request struct {
 	Method, Path string
 	Header       http.Header
 	Body         []byte
+	Route
 }
 
 // Reply is a gateway's whole answer. It is an error unless its status is 200.
@@ -38,7 +41,48 @@ func (r *Reply) IsRefusal() bool {
 func (p *Pool) Ask(ctx context.Context, request Request) (*Reply, error) {
 	w := p.acquire()
 	defer p.release()
-	c, err := w.send(ctx, &request, nil)
+	return w.newSearch(&request, nil).ask(ctx)
+}
+
+// AskEach asks one gateway of each model, and every gateway whose model is unknown. It passes over
+// silent ones, unless all are. Each place in the results has a reply or an error, as from [Pool.Ask].
+func (p *Pool) AskEach(ctx context.Context, request Request) ([]*Reply, []error) {
+	w := p.acquire()
+	defer p.release()
+	groups := w.groups()
+	replies, errs := make([]*Reply, len(groups)), make([]error, len(groups))
+	var asking sync.WaitGroup
+	for i, group := range groups {
+		s := w.newSearch(&request, nil)
+		s.only = group
+		asking.Go(func() { replies[i], errs[i] = s.ask(ctx) })
+	}
+	asking.Wait()
+	return replies, errs
+}
+
+// groups returns the gateways that are not silent, by model. If there are none, it returns one empty group.
+func (w *watch) groups() (groups [][]*gateway) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	for _, g := range w.gateways {
+		i := slices.IndexFunc(groups, func(group []*gateway) bool { return group[0].serves.Model == g.serves.Model })
+		switch {
+		case g.silent():
+		case i < 0 || g.serves.Model == "":
+			groups = append(groups, []*gateway{g})
+		default:
+			groups[i] = append(groups[i], g)
+		}
+	}
+	if len(groups) == 0 {
+		return [][]*gateway{nil}
+	}
+	return groups
+}
+
+func (s *search) ask(ctx context.Context) (*Reply, error) {
+	c, err := s.send(ctx)
 	if err != nil {
 		return nil, err
 	}

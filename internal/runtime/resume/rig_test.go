@@ -29,6 +29,7 @@ type fake struct {
 	gap      time.Duration // between tokens
 	posts    int
 	cursors  []string
+	stays    bool // what the last post asked of a drain
 	sessions []*io.PipeWriter
 }
 
@@ -99,6 +100,7 @@ func (f *fake) RoundTrip(r *http.Request) (*http.Response, error) {
 		return answer(http.StatusNotFound)
 	case !pulse:
 		f.posts++
+		f.stays = r.Header.Get(StartHeader) == "stay"
 		f.cursors = append(f.cursors, r.Header.Get(CursorHeader))
 		if f.status != 0 {
 			return answer(f.status)
@@ -160,7 +162,12 @@ func direct(gateways ...*fake) routes {
 // newPool returns a pool that has heard the first beats.
 func newPool(t *testing.T, routes routes) *Pool {
 	t.Helper()
-	config := Config{HTTPClient: &http.Client{Transport: routes}}
+	return newPoolWith(t, routes, Config{})
+}
+
+func newPoolWith(t *testing.T, routes routes, config Config) *Pool {
+	t.Helper()
+	config.HTTPClient = &http.Client{Transport: routes}
 	for host := range routes {
 		config.URLs = append(config.URLs, "http://"+host)
 	}

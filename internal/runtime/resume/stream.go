@@ -32,6 +32,7 @@ const (
 // Generation asks for a stream.
 type Generation struct {
 	Path string
+	Route
 	// Header has a CursorHeader if the caller is itself resuming, after the tokens in Seen.
 	Header http.Header
 	Seen   []model.Token
@@ -58,6 +59,7 @@ type Stream struct {
 	conn   *connection // nil once the stream has ended
 	events *eventReader
 	url    string
+	counts *Counts // of the gateway at url
 	held   []Event
 	due    []Event
 	err    error
@@ -78,6 +80,7 @@ func (p *Pool) Open(ctx context.Context, generation Generation) (*Stream, error)
 		return nil, err
 	}
 	s.header = s.conn.reply.Header
+	s.watch.count(&s.counts.Accepted)
 	return s, nil
 }
 
@@ -168,20 +171,21 @@ func (s *Stream) end(err error) {
 		s.conn.close()
 	}
 	s.conn, s.err = nil, err
+	s.watch.count(s.counts.ending(err))
 	s.pool.release()
 }
 
 // connect asks the gateways for what follows the seen tokens. lost is nil the first time.
-func (s *Stream) connect(lost *gateway) error {
-	request := Request{http.MethodPost, s.generation.Path, s.generation.Header.Clone(), s.body()}
+func (s *Stream) connect(lost *connection) error {
+	request := Request{http.MethodPost, s.generation.Path, s.generation.Header.Clone(), s.body(), s.generation.Route}
 	request.Header.Set(StartHeader, "keep")
-	if !s.watch.hasChoice() { // a hand-off would lose the stream, unless its reader came back at once
+	if !s.watch.hasChoice(request.Model) { // a hand-off would lose the stream, unless its reader came back at once
 		request.Header.Set(StartHeader, "stay")
 	}
 	if len(s.cursor) > 0 {
 		request.Header.Set(CursorHeader, string(s.cursor))
 	}
-	conn, err := s.watch.send(s.ctx, &request, lost)
+	conn, err := s.watch.newSearch(&request, lost).send(s.ctx)
 	if err != nil {
 		return err
 	}
@@ -189,6 +193,7 @@ func (s *Stream) connect(lost *gateway) error {
 		s.cursor = []byte(fresh)
 	}
 	s.conn, s.url, s.events = conn, conn.gateway.base, newEventReader((*waiter)(s))
+	s.counts = conn.counts
 	return nil
 }
 
@@ -205,14 +210,14 @@ func (s *Stream) body() []byte {
 
 // resume replaces a lost connection, or ends the stream.
 func (s *Stream) resume(cause error) {
-	lost := s.conn.gateway
+	lost := s.conn
 	s.lostFor += s.conn.close()
 	s.conn, s.held = nil, nil
 	if s.ctx.Err() != nil {
 		s.end(s.ctx.Err())
 		return
 	}
-	s.watch.shun(lost)
+	s.watch.shun(lost.gateway)
 	s.beforeWait()
 	switch err := s.findGateway(lost, cause); {
 	case s.ctx.Err() != nil:
@@ -221,8 +226,9 @@ func (s *Stream) resume(cause error) {
 		s.end(&LostError{err})
 	default:
 		s.resumes++
+		s.watch.count(&s.counts.Resumed)
 		s.watch.config.Logger.Debug("resumed a stream", "request", s.header.Get("X-Request-Id"),
-			"from", lost.String(), "to", s.conn.gateway.String(), "tokens", len(s.generation.Seen), "cause", cause)
+			"from", lost.gateway.String(), "to", s.conn.gateway.String(), "tokens", len(s.generation.Seen), "cause", cause)
 	}
 }
 
@@ -231,7 +237,7 @@ func (s *Stream) resume(cause error) {
 //
 // A rejection does not end the search. The request was good enough to be accepted, so whoever rejects
 // it now has another model, version or key file, and a gateway that would take it may be about to return.
-func (s *Stream) findGateway(lost *gateway, cause error) error {
+func (s *Stream) findGateway(lost *connection, cause error) error {
 	if errors.Is(cause, errAllSilent) {
 		return errAllSilent
 	}

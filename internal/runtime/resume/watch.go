@@ -18,7 +18,7 @@ const (
 //
 // Time is counted in ticks, so a process that was itself frozen has seen no silence.
 //
-// Nobody is blamed unless some gateway has been answering for a while. If all are silent, the
+// Nobody is blamed unless some gateway of the same model has been answering for a while. If all are silent, the
 // cluster is paused or we are cut off. There is then nowhere to go, and hanging up would only throw
 // away generations that may be about to go on.
 type watch struct {
@@ -30,7 +30,6 @@ type watch struct {
 	mu        sync.Mutex
 	gateways  []*gateway
 	clock     time.Duration
-	witnessed time.Duration // how long some gateway has been answering, with no break
 	everHeard bool
 	recovered chan struct{} // closed when a gateway becomes ready
 	turn      int
@@ -70,17 +69,22 @@ func (w *watch) look() {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	w.clock += tick
-	w.witnessed += tick
+	answering := map[string]bool{} // by model
 	for _, g := range w.gateways {
 		g.quiet += tick
 		if min(g.quiet, w.clock-g.dialledAt) > pulseTimeout {
 			g.hangUpPulse(errSilent)
 		}
-	}
-	if w.everHeard && !slices.ContainsFunc(w.gateways, (*gateway).alive) {
-		w.witnessed = 0
+		if g.alive() {
+			answering[g.serves.Model] = true
+		}
 	}
 	for _, g := range w.gateways {
+		g.witnessed += tick
+		hasWitness := answering[g.serves.Model] || answering[""] || g.serves.Model == "" && len(answering) > 0
+		if w.everHeard && !hasWitness {
+			g.witnessed = 0
+		}
 		for c := range g.connections {
 			c.countSilence()
 			if cause := w.verdict(c); cause != nil {
@@ -97,11 +101,17 @@ func (w *watch) look() {
 	})
 }
 
-// hasChoice reports whether there is more than one address to ask.
-func (w *watch) hasChoice() bool {
+// hasChoice reports whether there is more than one address to ask for a model.
+func (w *watch) hasChoice(model string) bool {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	return len(w.gateways) > 1
+	choices := 0
+	for _, g := range w.gateways {
+		if g.mayHave(model) {
+			choices++
+		}
+	}
+	return choices > 1
 }
 
 // verdict returns why a connection is lost, or nil.
@@ -115,7 +125,7 @@ func (w *watch) verdict(c *connection) error {
 	}
 	frozen := w.everHeard && c.gateway.state != pulseless && c.gateway.quiet > w.freeze
 	switch {
-	case w.witnessed >= leastFreeze && (c.quiet >= limit || frozen && c.quiet >= w.freeze):
+	case c.gateway.witnessed >= leastFreeze && (c.quiet >= limit || frozen && c.quiet >= w.freeze):
 		return errSilent
 	case c.quiet >= limit+w.config.Patience:
 		return errAllSilent

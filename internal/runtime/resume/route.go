@@ -1,0 +1,110 @@
+package resume
+
+import (
+	"hash/fnv"
+	"maps"
+	"math"
+	"slices"
+)
+
+// Route says where a request would best go. With the zero value, any gateway will do.
+type Route struct {
+	// Model is the name that the request asks for.
+	Model string
+	// Conversation is an even hash, equal for the requests that should share a gateway and a version.
+	Conversation uint64
+}
+
+// served is what a gateway's pulse says that it serves. It is empty for one that does not say.
+type served struct {
+	Model   string `json:"model"`
+	Version string `json:"version"`
+}
+
+// mayHave reports whether a gateway is not known to serve another model.
+func (g *gateway) mayHave(model string) bool {
+	return model == "" || g.serves.Model == "" || g.serves.Model == model
+}
+
+// versionsOf returns the versions that a model's gateways have, or had when they last answered.
+// A gateway that does not say, such as one of an older release, has the version "".
+func (w *watch) versionsOf(model string) map[string]bool {
+	versions := map[string]bool{}
+	for _, g := range w.gateways {
+		if g.serves.Model == model && model != "" || g.serves.Model == "" && !g.silent() {
+			versions[g.serves.Version] = true
+		}
+	}
+	return versions
+}
+
+// hasShare is false for a version whose share was set to nothing.
+func (w *watch) hasShare(version string) bool {
+	share, listed := w.config.Shares[version]
+	return !listed || share > 0
+}
+
+// wantedVersions returns a test for the versions that a new request is meant for. Those with no share
+// of their own count as one, which takes the rest.
+//
+// Each conversation has a fixed point between 0 and 1, and each version a range. So no state is kept,
+// all proxies agree, and raising a version's share moves no conversation away from it.
+func wantedVersions(versions map[string]bool, shares map[string]float64, conversation uint64) func(string) bool {
+	var total float64
+	hasRest := false
+	sorted := slices.Sorted(maps.Keys(versions))
+	for _, version := range sorted {
+		share, listed := shares[version]
+		total += share
+		hasRest = hasRest || !listed
+	}
+	if hasRest {
+		total = max(total, 1)
+	}
+	point := total * float64(conversation>>11) / (1 << 53)
+	for _, wanted := range sorted {
+		point -= shares[wanted]
+		if point < 0 {
+			return func(version string) bool { return version == wanted }
+		}
+	}
+	return func(version string) bool {
+		_, listed := shares[version]
+		return !listed
+	}
+}
+
+// home returns the gateway that a conversation belongs to, among some that are equally fit, and
+// whether it has room. When a gateway comes or goes, only its own conversations move.
+//
+// Loads differ by chance, by about the root of their mean. A gateway that is further above the mean
+// than chance explains has no room. See journal/proxy.md.
+func home(gateways []*gateway, conversation uint64) (best *gateway, hasRoom bool) {
+	var highest uint64
+	total := 0
+	for _, g := range gateways {
+		total += g.load()
+		if score := mix(g.seed ^ conversation); best == nil || score > highest {
+			best, highest = g, score
+		}
+	}
+	mean := float64(total) / float64(len(gateways))
+	return best, float64(best.load()) <= mean+chanceLoad*math.Sqrt(mean+1)
+}
+
+// chanceLoad is how many standard deviations a gateway's load may be above the mean.
+const chanceLoad = 1.5
+
+// seedOf is the same at every proxy that has the same name for a gateway.
+func seedOf(t target, ip string) uint64 {
+	hash := fnv.New64a()
+	hash.Write([]byte(t.url.Host + t.url.Path + " " + ip))
+	return hash.Sum64()
+}
+
+// mix is the last step of SplitMix64.
+func mix(x uint64) uint64 {
+	x = (x ^ x>>30) * 0xbf58476d1ce4e5b9
+	x = (x ^ x>>27) * 0x94d049bb133111eb
+	return x ^ x>>31
+}

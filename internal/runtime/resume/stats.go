@@ -1,0 +1,66 @@
+package resume
+
+import (
+	"context"
+	"errors"
+	"io"
+	"slices"
+)
+
+// GatewayStats are a gateway's figures, as one pool sees them.
+type GatewayStats struct {
+	// Name has no password in it. Model and Version are empty if the gateway has not said.
+	Name, Model, Version string
+	Answers, Ready       bool
+	// Requests counts the pool's own that are open.
+	Requests int
+	Counts
+}
+
+// Counts start again when a gateway's model or version changes.
+type Counts struct {
+	// Accepted counts new streams, and Resumed those taken on after a loss.
+	Accepted, Resumed uint64
+	// Displaced counts the requests that went elsewhere because their own gateway, this one, was too busy.
+	Displaced uint64
+	// Streams end where they were last served. Lost ones found no gateway to go on at.
+	Completed, Cancelled, Failed, Lost uint64
+}
+
+// Stats returns the figures of each gateway. One that was named twice appears once.
+func (p *Pool) Stats() (stats []GatewayStats) {
+	w := p.acquire()
+	defer p.release()
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	for _, g := range w.gateways {
+		name := g.String()
+		if !slices.ContainsFunc(stats, func(s GatewayStats) bool { return s.Name == name }) {
+			stats = append(stats, GatewayStats{
+				Name: name, Model: g.serves.Model, Version: g.serves.Version,
+				Answers: g.alive(), Ready: g.alive() && g.beat.Ready, Requests: len(g.connections), Counts: *g.counts,
+			})
+		}
+	}
+	return stats
+}
+
+func (w *watch) count(counter *uint64) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	*counter++
+}
+
+// ending returns the counter for a stream that ended with err.
+func (c *Counts) ending(err error) *uint64 {
+	_, lost := errors.AsType[*LostError](err)
+	switch {
+	case lost:
+		return &c.Lost
+	case errors.Is(err, io.EOF):
+		return &c.Completed
+	case errors.Is(err, context.Canceled):
+		return &c.Cancelled
+	}
+	return &c.Failed
+}

@@ -1,0 +1,95 @@
+package proxy
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"encoding/binary"
+	"encoding/json"
+	"fmt"
+	"io"
+	"net/http"
+	"sync/atomic"
+
+	jsonv2 "github.com/go-json-experiment/json"
+	"github.com/go-json-experiment/json/jsontext"
+)
+
+// conversationOf returns a hash that is the same for every turn of a conversation. It covers who
+// asks and how the conversation began.
+func conversationOf(header http.Header, members map[string]json.RawMessage, earlier *prompts) uint64 {
+	hash := sha256.New()
+	sum := func() uint64 { return binary.BigEndian.Uint64(hash.Sum(nil)) }
+	fmt.Fprintf(hash, "%q", header.Get("Authorization"))
+	for _, name := range []string{"model", "user", "safety_identifier", "prompt_cache_key", "cache_salt"} {
+		fmt.Fprintf(hash, " %s", members[name])
+	}
+	if messages, isChat := members["messages"]; isChat {
+		writeOpening(hash, messages)
+	} else {
+		fmt.Fprint(hash, earlier.conversation(sum(), members["prompt"]))
+	}
+	return sum()
+}
+
+// writeOpening writes the text of the first message from the user. What comes before it is shared
+// by many conversations, and may change between turns, as when it tells the time.
+func writeOpening(w io.Writer, messages []byte) {
+	decoder := jsontext.NewDecoder(bytes.NewBuffer(messages), jsontext.AllowDuplicateNames(true), jsontext.AllowInvalidUTF8(true))
+	_, err := decoder.ReadToken()
+	for err == nil {
+		var message struct {
+			Role    string `json:"role"`
+			Content any    `json:"content"`
+		}
+		err = jsonv2.UnmarshalDecode(decoder, &message)
+		if err == nil && message.Role == "user" {
+			writeText(w, message.Content)
+			return
+		}
+	}
+	_, _ = w.Write(messages) // no user speaks, so it counts as a conversation of its own
+}
+
+// writeText writes a message's content alike whether it is a string or a list of parts.
+func writeText(w io.Writer, content any) {
+	switch content := content.(type) {
+	case string:
+		_, _ = io.WriteString(w, content) // a hash cannot fail
+	case map[string]any:
+		writeText(w, content["text"])
+	case []any:
+		for _, part := range content {
+			writeText(w, part)
+		}
+	}
+}
+
+// promptBits sizes the table of prompts, at 2 MiB. A prompt is forgotten when a later one takes its slot.
+const promptBits = 18
+
+// prompts finds the conversations among plain prompts. Nothing in one marks the end of the shared
+// template, so no fixed part of it will do. But each turn begins with the whole prompt of the last.
+//
+// A slot has 32 bits of a prompt's hash, and then its conversation.
+type prompts [1 << promptBits]atomic.Uint64
+
+// conversation returns that of the longest earlier prompt that this one begins with, or a new one.
+// A prompt is continued only once, or one that was just the template would claim all that follow.
+func (p *prompts) conversation(asker uint64, prompt []byte) uint32 {
+	var found *atomic.Uint64
+	var entry uint64
+	hash := asker
+	for _, b := range bytes.TrimRight(prompt, "\"] \t\r\n") { // the JSON of a string or of token ids, left open
+		hash = (hash ^ hash>>32 ^ uint64(b)) * 0x9e3779b97f4a7c15
+		slot := &p[hash>>(64-promptBits)]
+		if held := slot.Load(); uint32(held>>32) == uint32(hash) {
+			found, entry = slot, held
+		}
+	}
+	conversation := uint32(hash >> 32)
+	if found != nil && found.CompareAndSwap(entry, 0) {
+		conversation = uint32(entry)
+	}
+	p[hash>>(64-promptBits)].Store(hash<<32 | uint64(conversation))
+	return conversation
+}

@@ -1,0 +1,43 @@
+package proxy
+
+import (
+	"maps"
+	"sync"
+
+	"fernhollow.example/baton/internal/runtime/resume"
+)
+
+// GatewayStats are one gateway's figures, as the proxy sees them.
+type GatewayStats = resume.GatewayStats
+
+// Stats are a server's gauges and counters.
+type Stats struct {
+	Connections, ConnectionLimit int
+	Gateways                     []GatewayStats
+	// Errors counts the requests under /v1 that got an error's status, the proxy's own or a gateway's.
+	Errors map[int]uint64
+}
+
+// Stats returns the present figures.
+func (s *Server) Stats() Stats {
+	open, limit := s.connections.Count()
+	return Stats{Connections: open, ConnectionLimit: limit, Gateways: s.gateways.Stats(), Errors: s.errors.read()}
+}
+
+// errorCounts has a counter for each HTTP status.
+type errorCounts struct {
+	mu       sync.Mutex
+	byStatus map[int]uint64
+}
+
+func (c *errorCounts) add(status int) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.byStatus[status]++
+}
+
+func (c *errorCounts) read() map[int]uint64 {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return maps.Clone(c.byStatus)
+}
