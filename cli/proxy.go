@@ -76,7 +76,7 @@ func (c *proxyCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return fmt.Errorf("%w (choose another address with --http)", err)
 	}
-	logger.Info("serving", "base_url", "http://"+listener.Addr().String()+"/v1", "version", buildVersion())
+	logger.Info("serving", "base_url", "http://"+listener.Addr().String()+"/v1", "version", buildVersion(), "shares", shares)
 	served := make(chan error, 1)
 	go func() { served <- server.Serve(listener) }()
 	select {

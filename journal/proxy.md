@@ -27,6 +27,50 @@ The first version timed the redial of a silent pulse by the wall clock. A proxy 
 
 The cost: a client whose only gateway freezes now waits out its patience of 30 s, where a new request used to fail after 5 s.
 
+## Keeping a conversation on one gateway
+
+Requests first went to the least loaded gateway, so a chat's turns landed anywhere. Each turn follows its stored state, so every gateway came to talk to every stage, and few tokens shared a packet. In the simulator at 480 stages, such chats cost 8.8 packets a token, and 3.5 when they kept their gateway.
+
+A conversation now has a home, by rendezvous hashing among the gateways of the best rank. A gateway that is lost, full or draining drops out of that rank, and only its own conversations move. Resumes ignore homes, and join the shortest line as before.
+
+A home is passed over when its load is above the mean by more than chance explains: k times the root of the mean. A fixed ratio would be too tight for ten requests and too loose for a thousand. These are from 200,000 requests that end at random, in `TestConversationsStayAndLoadIsEven`. Each column pair is the turns sent elsewhere, and the highest load that any gateway reached:
+
+| k | 3 gateways of 10 | Highest | 3 of 400 | Highest | 16 of 100 | Highest |
+| --- | --: | --: | --: | --: | --: | --: |
+| 0 | 66.5% | 10 | 65.9% | 400 | 91.9% | 100 |
+| 1 | 5.3% | 13 | 0.9% | 420 | 3.0% | 110 |
+| **1.5** | 1.3% | 15 | 0.2% | 430 | 1.0% | 116 |
+| 2 | 0.2% | 17 | 0.0% | 440 | 0.4% | 121 |
+| No bound | 0% | 22 | 0% | 453 | 0% | 141 |
+
+A displaced turn goes to the least loaded gateway. The textbook sends it to its second choice, but a flood of equal prompts would then fill gateways in order and leave the last ones idle.
+
+What names a conversation:
+
+| Option | Verdict |
+| --- | --- |
+| The API key, or the system prompt | An application has one of each |
+| Everything up to the first user message | A system prompt that tells the time changes it at every turn |
+| The key, `user` and its kin, and the first user message's text | Taken for chats. It needs no state, so all proxies agree |
+| A plain prompt's first N bytes | Within the template, all prompts are one conversation, and a version's share becomes all or nothing. Beyond the first turn, it changes |
+| The longest earlier prompt that this one begins with | Taken for plain prompts. A table of 2 MiB found 96% of 10,000 interleaved conversations again. Each proxy has its own |
+
+For 4,000 bytes, naming the conversation takes 17 µs for a chat and 20 µs for a prompt.
+
+## Models and versions
+
+The pulse names a gateway's model and version, since `/v1/models` needs an API key and the proxy has none. A dead gateway keeps its last model, so that its clients get 503 and not 404. One that names none, such as an older release, is tried for any model, and a 404 sends the search on.
+
+A version's share is a range of the conversations' hashes. Drawing lots for each request would give a chat two voices and waste its stored state. A full version refuses rather than spill over, or overload would hand a trial version all the excess.
+
+Three rules had assumed one cluster:
+
+| Rule | With two models |
+| --- | --- |
+| A silence is blamed only while some gateway answers | One of the same model, or a pause of one cluster would cancel its generations |
+| A drain may cut a stream if there is another gateway | Another of the same model |
+| Strangers are served if a gateway asks for keys | Every model must ask. A stranger's request is also marked as cross-site, which a gateway with no keys refuses |
+
 ## The same bytes
 
 An unstreamed request has no cursor, so the proxy asks for a stream and builds the reply from the chunks' own spelling. Sending the request again from its start would be simpler, but would change the id and, with no seed, the text.
