@@ -117,11 +117,16 @@ groups:
             Tokens stay right. Look for a machine that swaps or pauses, or a link with long delays.
 
       - alert: BatonTooFewReplicas
-        expr: sum(baton_gateway_replicas_needed) > 0.9 * min(max by (stage) (baton_gateway_holders{state="serving"}))
+        # Each model is judged by itself. Gateways of an older release name none, and count as one more.
+        expr: |
+          sum by (model) (baton_gateway_replicas_needed
+            * on (instance) group_left (model) (baton_model_info or on (instance) group by (instance) (baton_gateway_holders)))
+          > 0.9 * min by (model) (max by (model, stage) (baton_gateway_holders{state="serving"}
+            * on (instance) group_left (model) (baton_model_info or on (instance) group by (instance) (baton_gateway_holders))))
         for: 10m
         labels: {severity: ticket}
         annotations:
-          summary: 'Demand needs {{ $value | printf "%.1f" }} replicas, which is about all that there are.'
+          summary: 'Demand needs {{ $value | printf "%.1f" }} replicas, which is about all that there are. {{ $labels.model }}'
           action: Add replicas.
 
       - alert: BatonStageUnusable

@@ -66,3 +66,17 @@ tests:
       - expr: count(ALERTS{alertname="BatonDirectoryDown",alertstate="firing"})
         eval_time: 1m
         exp_samples: [{labels: "{}", value: 1}]
+
+  - name: one model's spare replicas do not cover another's demand
+    interval: 15s
+    input_series:
+      - {series: 'baton_model_info{instance="a",model="large"}', values: 1x60}
+      - {series: 'baton_model_info{instance="b",model="small"}', values: 1x60}
+      - {series: 'baton_gateway_replicas_needed{instance="a"}', values: 3x60}
+      - {series: 'baton_gateway_replicas_needed{instance="b"}', values: 2x60}
+      - {series: 'baton_gateway_holders{instance="a",stage="0",state="serving"}', values: 10x60}
+      - {series: 'baton_gateway_holders{instance="b",stage="0",state="serving"}', values: 2x60}
+    promql_expr_test:
+      - expr: count by (model) (ALERTS{alertname="BatonTooFewReplicas",alertstate="firing"})
+        eval_time: 14m
+        exp_samples: [{labels: '{model="small"}', value: 1}]
