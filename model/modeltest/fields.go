@@ -55,6 +55,24 @@ func (c *checker) chooseSamplings() error {
 	return nil
 }
 
+// wantAfterPrompt is the plain run, as it should be with a longer prompt. Only the last stage of the
+// generation with fields may differ, because a penalty counts the tokens of the reply.
+func (c checker) wantAfterPrompt(length int) (trace, error) {
+	plain := len(plainSamplings)
+	if len(c.samplings) == plain {
+		return c.want, nil
+	}
+	prompted, err := c.run(schedule{chunk: 1, prompt: length, firstToken: length - 1})
+	if err != nil {
+		return nil, err
+	}
+	want := slices.Clone(c.want)
+	for i := c.spec.Stages; i < len(want); i++ { // the tokens and the notes
+		want[i] = slices.Concat(want[i][:plain], prompted[i][plain:])
+	}
+	return want, nil
+}
+
 // checkLogprobs demands the note that a generation has asked for.
 func (c checker) checkLogprobs(fields model.Fields, token model.Token, note string) error {
 	var asked struct {

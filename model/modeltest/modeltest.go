@@ -114,6 +114,11 @@ func (c checker) checkSchedule(plan schedule) error {
 	if c.spec.Inexact {
 		return c.compareRoughly(got, plan.firstToken)
 	}
+	if plan.prompt > 0 {
+		if c.want, err = c.wantAfterPrompt(plan.prompt); err != nil {
+			return err
+		}
+	}
 	return c.compareExactly(got, plan.firstToken)
 }
 
