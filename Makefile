@@ -96,9 +96,15 @@ test-sdk-python: build
 test-python: build ## Test the Python package, and its example through faults; needs numpy and pytest
 	cd python && pytest -q
 
+check_python = ruff check && ruff format --check && mypy .
+
 .PHONY: lint-python
-lint-python: ## Check all Python with ruff and mypy
-	set -e; for project in $(call folders_with,pyproject.toml); do (cd $$project && ruff check && ruff format --check && mypy .); done
+lint-python: ## Check all Python but the Llama engine with ruff and mypy
+	set -e; for project in $(filter-out python/llama/,$(call folders_with,pyproject.toml)); do (cd $$project && $(check_python)); done
+
+.PHONY: test-llama
+test-llama: build ## Check and test the Llama engine; needs pytorch, transformers, openai, pytest, ruff and mypy
+	cd python/llama && $(check_python) && pytest -q
 
 .PHONY: lint-page
 lint-page: internal/observe/dashboard/node_modules ## Check the live page's script with tsc and eslint

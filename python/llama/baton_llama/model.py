@@ -1,0 +1,103 @@
+"""The model as baton sees it: its spec, its tokenizer and its stages."""
+
+import dataclasses
+from collections.abc import Sequence
+from dataclasses import dataclass
+from pathlib import Path
+from typing import Any
+
+import numpy as np
+import torch
+import transformers
+
+from baton_engine import Fields, Message, Model, Parser, Spec
+
+from . import sampling
+from .cache import Layout
+from .chat import Chat
+from .folder import Folder
+from .reply import ReplyParser
+from .stage import Stage
+from .vocabulary import token_texts
+
+
+@dataclass(frozen=True, kw_only=True)
+class Options:
+    """The flags of __main__.py."""
+
+    name: str | None = None
+    device: str = "cpu"
+    dtype: str = "float32"
+    exact: bool = False
+    revision: str | None = None
+
+
+class Llama(Model):
+    """Loads no weights, since gateways make one too."""
+
+    def __init__(self, path: Path, stages: int, options: Options) -> None:
+        self.folder = Folder(path)
+        config = self.folder.config
+        if stages > config.num_hidden_layers:
+            raise ValueError(f"stages is {stages}, but the model has only {config.num_hidden_layers} layers")
+        if options.exact and options.device != "cpu":
+            raise ValueError("--exact is only for the CPU")
+        self.stages = stages
+        self.options = options
+        self.tokenizer = transformers.AutoTokenizer.from_pretrained(path, local_files_only=True)
+        self.texts = token_texts(self.tokenizer)
+        self.chat = Chat(self.tokenizer)
+
+        self.dtype: torch.dtype = getattr(torch, options.dtype)
+        self.activation = Layout((config.hidden_size,), self.dtype)
+        most_layers = (config.num_hidden_layers + stages - 1) // stages
+        head_width = getattr(config, "head_dim", None) or config.hidden_size // config.num_attention_heads
+        self.state = Layout((most_layers, 2, config.num_key_value_heads, head_width), self.dtype)
+
+    def spec(self) -> Spec:
+        return Spec(
+            name=self.options.name or self.folder.path.resolve().name,
+            settings=self.settings(),
+            activation_bytes=self.activation.size,
+            state_bytes=self.state.size,
+            max_positions=self.folder.config.max_position_embeddings,
+            vocabulary=self.folder.config.vocab_size,
+            end_of_text=tuple(sorted((self.folder.end_of_text() | {self.tokenizer.eos_token_id}) - {None})),
+            state_ignores_sampling=True,
+            inexact=not self.options.exact,
+            fields=(*sampling.FIELDS, *self.chat.fields),
+        )
+
+    def settings(self) -> str:
+        """An exact model also names what its rounding depends on."""
+        settings = f"files={self.folder.digest(self.options.revision)} dtype={self.options.dtype}"
+        if not self.options.exact:
+            return settings
+        return (
+            f"{settings} torch={torch.__version__} transformers={transformers.__version__}"
+            f" numpy={np.__version__} cpu={torch.backends.cpu.get_cpu_capability()}"
+            f" threads={torch.get_num_threads()}"
+        )
+
+    def load(self, stage: int) -> Stage:
+        return Stage(self, stage)
+
+    def token_bytes(self, token: int) -> bytes:
+        return self.texts.get(token, b"")  # the embedding may have spare rows
+
+    def encode(self, text: str) -> Sequence[int]:
+        return list(self.tokenizer.encode(text))
+
+    def encode_chat(self, messages: Sequence[Message]) -> Sequence[int]:
+        return self.encode_request([dataclasses.asdict(message) for message in messages], {})
+
+    def check_fields(self, fields: Fields) -> None:
+        sampling.check_sampling(fields, self.folder.config.vocab_size)
+        self.chat.check(fields)
+
+    def encode_request(self, messages: Sequence[dict[str, Any]], fields: Fields) -> Sequence[int]:
+        return list(self.tokenizer.encode(self.chat.render(messages, fields), add_special_tokens=False))
+
+    def new_parser(self, fields: Fields) -> Parser | None:
+        expected = self.chat.expected(fields)
+        return ReplyParser(expected, self.token_bytes) if expected.reasoning or expected.tools else None
