@@ -9,6 +9,7 @@ import (
 	"encoding/hex"
 	"fmt"
 	"hash"
+	"slices"
 	"time"
 
 	"fernhollow.example/baton/internal/protocol/owner"
@@ -86,7 +87,7 @@ type receipt struct {
 	where  owner.Whereabouts
 	cached int
 	issued time.Time
-	// signed means that a gateway with this one's secret issued it, for the same MaxTokens.
+	// signed means that it was issued with a secret that this gateway accepts, for the same MaxTokens.
 	signed bool
 }
 
@@ -105,8 +106,27 @@ func (g *Gateway) startingCursor(r *Request) (cursor, receipt, error) {
 	}
 	c.advance(r.Seen)
 	brought, err := c.decode(r.Cursor)
-	brought.signed = brought.signed && len(g.config.CursorSecret) > 0
+	brought.signed = err == nil && slices.ContainsFunc(g.cursorSigners(), func(signer hash.Hash) bool { return c.signedBy(signer, r.Cursor) })
 	return c, brought, err
+}
+
+// cursorSigners returns a signer for each secret that the gateway accepts.
+func (g *Gateway) cursorSigners() (signers []hash.Hash) {
+	for _, secret := range [][]byte{g.config.CursorSecret, g.config.AcceptedCursorSecret} {
+		if len(secret) > 0 {
+			signers = append(signers, hmac.New(sha256.New, secret))
+		}
+	}
+	return signers
+}
+
+// signedBy reports whether a signer signed a cursor that c has decoded.
+func (c *cursor) signedBy(signer hash.Hash, text string) bool {
+	raw, _ := base64.RawURLEncoding.DecodeString(text)
+	size := len(raw) - checkBytes - signatureBytes
+	theirs := *c
+	theirs.signer, theirs.stamp = signer, [stampBytes]byte{} // the pass is the signer's too
+	return hmac.Equal(theirs.seal(raw[:size:size]), raw)
 }
 
 // cursorModelOf names a model in cursors. It leaves out which fields the model declares, because a
@@ -181,11 +201,13 @@ func issuedAt(raw []byte) time.Time {
 // request, so a server can ask before it reads a body. [Gateway.Continues] has the last word.
 func (g *Gateway) Issued(cursor, client string) bool {
 	raw, err := base64.RawURLEncoding.DecodeString(cursor)
-	if err != nil || len(raw) < headBytes || len(g.config.CursorSecret) == 0 {
+	if err != nil || len(raw) < headBytes || time.Since(issuedAt(raw)).Abs() > resumeWindow {
 		return false
 	}
-	pass := passOf(hmac.New(sha256.New, g.config.CursorSecret), [stampBytes]byte(raw), client)
-	return hmac.Equal(pass[:], raw[len(raw)-passBytes:]) && time.Since(issuedAt(raw)).Abs() <= resumeWindow
+	return slices.ContainsFunc(g.cursorSigners(), func(signer hash.Hash) bool {
+		pass := passOf(signer, [stampBytes]byte(raw), client)
+		return hmac.Equal(pass[:], raw[len(raw)-passBytes:])
+	})
 }
 
 // decode checks a client's cursor against c, which has advanced over the tokens seen, and takes its id.
@@ -209,7 +231,7 @@ func (c *cursor) decode(text string) (receipt, error) {
 		return receipt{}, invalid("the cursor does not match this request, the tokens seen, or this gateway's tokenizer")
 	}
 	c.id, c.resumes = completionID(raw[1:]), min(raw[29], maxResumes)+1
-	r := receipt{issued: issuedAt(raw), cached: int(number(25)), signed: hmac.Equal(want, raw)}
+	r := receipt{issued: issuedAt(raw), cached: int(number(25))}
 	r.where.Generation = binary.LittleEndian.Uint64(raw[30:])
 	for at := headBytes; at < size; at += 4 {
 		r.where.Holders = append(r.where.Holders, number(at))

@@ -114,6 +114,9 @@ type GatewayConfig struct {
 	// CursorSecret signs cursors, and must be the same at every gateway: derive it from the cluster's
 	// key. A resume with a signed cursor is not refused for load. With none, it is admitted like a new request.
 	CursorSecret []byte
+	// AcceptedCursorSecret signs nothing, but cursors that it signed count as signed. It lets
+	// CursorSecret change one gateway at a time.
+	AcceptedCursorSecret []byte
 
 	// The hooks may be nil. All but OnLookup and OnNews run one at a time, some 10 ms after
 	// the fact, and may call the gateway. One that blocks holds up only the other hooks, whose calls

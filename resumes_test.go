@@ -44,6 +44,9 @@ func TestOnlyAFreshSignedCursorIsPrivileged(t *testing.T) {
 	ours, keyless := gatewayWithSecret("ours"), gatewayWithSecret("")
 	longer := issue(ours, 0)
 	longer.MaxTokens++
+	changing := gatewayWithSecret("new")
+	changing.config.AcceptedCursorSecret = ours.config.CursorSecret
+	_, renewed := resume(t, changing, issue(ours, 0))
 	for name, test := range map[string]struct {
 		at      *Gateway
 		request Request
@@ -54,10 +57,17 @@ func TestOnlyAFreshSignedCursorIsPrivileged(t *testing.T) {
 		"from the future": {ours, issue(ours, -3*time.Minute), false},
 		"another secret":  {ours, issue(gatewayWithSecret("theirs"), 0), false},
 		"no secret":       {keyless, issue(keyless, 0), false},
+		"accepted secret": {changing, issue(ours, 0), true},
+		"neither secret":  {changing, issue(gatewayWithSecret("theirs"), 0), false},
+		"empty secret":    {ours, issue(keyless, 0), false},
+		"signed anew":     {gatewayWithSecret("new"), renewed, true},
 		"more tokens":     {ours, longer, false},
 	} {
 		if got, _ := resume(t, test.at, test.request); got != test.want {
 			t.Errorf("%s: privileged is %v", name, got)
+		}
+		if got := test.at.Issued(test.request.Cursor, ""); got != (test.want || name == "more tokens") {
+			t.Errorf("%s: issued is %v", name, got)
 		}
 	}
 }

@@ -9,24 +9,28 @@ import (
 	"path/filepath"
 )
 
-// cursorSecret returns what the gateways sign cursors with. A cluster with no key is all on one
-// machine, so its gateways keep a secret in the history folder, which they share by default.
-func (c *gatewayCommand) cursorSecret(historyDir string, logger *slog.Logger) ([]byte, error) {
+const cursorPurpose = "cursors"
+
+// cursorSecrets returns what the gateway signs cursors with, and what else it accepts. A cluster with no
+// key is all on one machine, so its gateways keep a secret in the history folder, which they share by default.
+func (c *gatewayCommand) cursorSecrets(historyDir string, logger *slog.Logger) (secret, accepted []byte, err error) {
 	clusterKey, err := c.loadKey()
 	switch {
 	case err != nil:
-		return nil, err
+		return nil, nil, err
+	case clusterKey != nil && clusterKey.Accepted() != nil:
+		return clusterKey.Derive(cursorPurpose), clusterKey.Accepted().Derive(cursorPurpose), nil
 	case clusterKey != nil:
-		return clusterKey.Derive("cursors"), nil
+		return clusterKey.Derive(cursorPurpose), nil, nil
 	case c.APIKeys == "":
-		return []byte("every client is on this machine, and trusted"), nil
+		return []byte("every client is on this machine, and trusted"), nil, nil
 	}
-	secret, err := sharedSecret(filepath.Join(historyDir, "cursor-secret"))
+	secret, err = sharedSecret(filepath.Join(historyDir, "cursor-secret"))
 	if err != nil {
 		// A full disk must not keep a gateway from serving.
 		logger.Warn("cursors are not signed, so resumes count as new requests; give the cluster a --key", "error", err)
 	}
-	return secret, nil
+	return secret, nil, nil
 }
 
 // sharedSecret reads a file, which the first process to come fills with random text.

@@ -60,11 +60,11 @@ func (c *directoryCommand) Run(ctx context.Context) error {
 	if config.TLS, err = c.keyTLS(); err != nil {
 		return err
 	}
-	token, err := c.loadToken(c.keyFlag)
+	access, err := c.loadTokens(c.keyFlag)
 	if err != nil {
 		return err
 	}
-	port, err := openMetricsPort(c.Metrics, token, config.Logger)
+	port, err := openMetricsPort(c.Metrics, access, config.Logger)
 	if err != nil {
 		return err
 	}

@@ -107,7 +107,7 @@ func (c *gatewayCommand) Run(ctx context.Context) error {
 		return err
 	}
 	defer watched.history.Close()
-	config.CursorSecret, err = c.cursorSecret(watched.dir, node.Logger)
+	config.CursorSecret, config.AcceptedCursorSecret, err = c.cursorSecrets(watched.dir, node.Logger)
 	if err != nil {
 		return err
 	}

@@ -25,11 +25,11 @@ type metricsPort struct {
 
 // openMetricsPort starts serving at once, so that a node that takes long to start is alive but not
 // ready. It returns nil if the address is empty.
-func openMetricsPort(address string, token operator.Token, logger *slog.Logger) (*metricsPort, error) {
+func openMetricsPort(address string, access operator.Config, logger *slog.Logger) (*metricsPort, error) {
 	if address == "" {
 		return nil, nil
 	}
-	if err := checkExposure("metrics", address, "key", string(token)); err != nil {
+	if err := checkExposure("metrics", address, "key", string(access.Token)); err != nil {
 		return nil, err
 	}
 	listener, err := net.Listen("tcp", address)
@@ -37,7 +37,8 @@ func openMetricsPort(address string, token operator.Token, logger *slog.Logger) 
 		return nil, err
 	}
 	bound, _ := listener.Addr().(*net.TCPAddr)
-	p := &metricsPort{access: operator.Config{Token: token, OpenMetrics: bound.IP.IsLoopback()}}
+	access.OpenMetrics = bound.IP.IsLoopback()
+	p := &metricsPort{access: access}
 	starting := errors.New("the node is starting")
 	noMetrics := func(w http.ResponseWriter, _ *http.Request) {
 		http.Error(w, starting.Error(), http.StatusServiceUnavailable)

@@ -11,7 +11,7 @@ import (
 )
 
 func TestProbesNeedNoTokenAndFollowTheNode(t *testing.T) {
-	port, err := openMetricsPort("127.0.0.1:0", "secret", slog.New(slog.DiscardHandler))
+	port, err := openMetricsPort("127.0.0.1:0", operator.Config{Token: "secret"}, slog.New(slog.DiscardHandler))
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -31,12 +31,13 @@ type gatewayObserver struct {
 
 // observe sets the hooks of a gateway that is about to start.
 func (c *gatewayCommand) observe(config *baton.GatewayConfig) (*gatewayObserver, error) {
-	token, err := c.loadToken(c.keyFlag)
+	access, err := c.loadTokens(c.keyFlag)
 	if err != nil {
 		return nil, err
 	}
 	// With no API keys, whoever reaches the gateway is on this machine and trusted to use it.
-	o := &gatewayObserver{access: operator.Config{Token: token, OpenMetrics: c.APIKeys == ""}, page: dashboard.New(), node: config.Node}
+	access.OpenMetrics = c.APIKeys == ""
+	o := &gatewayObserver{access: access, page: dashboard.New(), node: config.Node}
 	if o.dir, err = c.historyDir(); err != nil {
 		return nil, err
 	}

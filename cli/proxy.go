@@ -49,11 +49,11 @@ func (c *proxyCommand) serveMetrics(server *proxy.Server, logger *slog.Logger) (
 	if c.Metrics == "" {
 		return nil, nil
 	}
-	token, err := c.loadToken(c.keyFlag)
+	access, err := c.loadTokens(c.keyFlag)
 	if err != nil {
 		return nil, err
 	}
-	port, err := openMetricsPort(c.Metrics, token, logger)
+	port, err := openMetricsPort(c.Metrics, access, logger)
 	port.show(metrics.Proxy(server.Stats, buildVersion()), operator.Probes{Ready: server.Ready})
 	return port, err
 }

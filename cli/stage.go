@@ -39,9 +39,9 @@ type stageCommand struct {
 
 // openPort comes before the model is opened, so that liveness probes pass while an engine starts.
 func (c *stageCommand) openPort() {
-	token, err := c.loadToken(c.keyFlag)
+	access, err := c.loadTokens(c.keyFlag)
 	if err == nil {
-		c.port, err = openMetricsPort(c.Metrics, token, c.startLogging())
+		c.port, err = openMetricsPort(c.Metrics, access, c.startLogging())
 	}
 	c.portErr = err
 }

@@ -13,16 +13,22 @@ type tokenFlag struct {
 	OperatorToken string `type:"path" placeholder:"FILE" help:"The secret that opens the live page, profiles and metrics. Without it, the secret follows from --key and \"baton token\" prints it. A file of its own can be changed without a new key."`
 }
 
-// loadToken returns the empty token, which admits nobody, if there is neither a file nor a key.
-func (f *tokenFlag) loadToken(clusterKey keyFlag) (operator.Token, error) {
+// loadTokens returns a configuration that has only its tokens. With neither a file nor a key they
+// are empty, and admit nobody.
+func (f *tokenFlag) loadTokens(clusterKey keyFlag) (access operator.Config, err error) {
 	if f.OperatorToken != "" {
-		return operator.LoadToken(f.OperatorToken)
+		access.Token, err = operator.LoadToken(f.OperatorToken)
+		return access, err
 	}
 	k, err := clusterKey.loadKey()
 	if k == nil {
-		return "", err
+		return access, err
 	}
-	return operator.DeriveToken(k), nil
+	access.Token = operator.DeriveToken(k)
+	if accepted := k.Accepted(); accepted != nil {
+		access.AcceptedToken = operator.DeriveToken(accepted)
+	}
+	return access, nil
 }
 
 // localTokenFile is where `up` keeps the token of a cluster that has no key.
@@ -36,7 +42,8 @@ func (f *tokenFlag) ensureToken(clusterKey keyFlag, dir string) (operator.Token,
 			return "", err
 		}
 	}
-	return f.loadToken(clusterKey)
+	access, err := f.loadTokens(clusterKey)
+	return access.Token, err
 }
 
 type tokenCommand struct {
@@ -49,10 +56,10 @@ func (c *tokenCommand) Run(stdout io.Writer) error {
 	if c.Key == "" {
 		source.OperatorToken = localTokenFile(c.Dir)
 	}
-	token, err := source.loadToken(c.keyFlag)
+	access, err := source.loadTokens(c.keyFlag)
 	if err != nil {
 		return fmt.Errorf("%w (give the cluster's --key, or the --dir of a \"baton up\" that has none)", err)
 	}
-	_, err = fmt.Fprintln(stdout, token)
+	_, err = fmt.Fprintln(stdout, access.Token)
 	return err
 }

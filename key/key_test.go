@@ -3,6 +3,7 @@ package key_test
 import (
 	"bytes"
 	"crypto/tls"
+	"errors"
 	"fmt"
 	"net"
 	"os"
@@ -16,6 +17,9 @@ import (
 )
 
 const digits = "000102030405060708090a0b0c0d0e0f101112131415161718191a1b1c1d1e1f"
+
+// other ends as the word "accept" begins.
+const other = "f00102030405060708090a0b0c0d0e0f101112131415161718191a1b1c1dacce"
 
 func load(t *testing.T, text string) (*key.Key, error) {
 	t.Helper()
@@ -65,12 +69,17 @@ func TestLoadTakesFilesAsPeopleSaveThem(t *testing.T) {
 
 func TestLoadNamesTheCauseAndNotTheSecret(t *testing.T) {
 	for text, want := range map[string]string{
-		"":                          "empty",
-		digits[:63]:                 "63 digits",
-		digits + "\n" + digits:      "128 digits",
-		`"` + digits + `"`:          "after 0 digits",
-		digits + "%":                "after 64 digits",
-		strings.Repeat(digits, 100): "over 4096 bytes",
+		"":                                "empty",
+		digits[:63]:                       "63 digits",
+		digits + "\n" + digits:            "128 digits",
+		`"` + digits + `"`:                "after 0 digits",
+		digits + "%":                      "after 64 digits",
+		"accept " + digits:                `before "accept", it is empty`,
+		digits + "\naccept\n":             `after "accept", it is empty`,
+		other + "\naccept " + digits[:63]: `after "accept", it has 63 digits`,
+		digits + "\naccept " + digits:     "the same key twice",
+		digits + "\naccept " + other + "\naccept " + other: `"accept" twice`,
+		strings.Repeat(digits, 100):                        "over 4096 bytes",
 	} {
 		_, err := load(t, text)
 		if err == nil || !strings.Contains(err.Error(), want) || strings.Contains(err.Error(), digits[:16]) {
@@ -79,6 +88,41 @@ func TestLoadNamesTheCauseAndNotTheSecret(t *testing.T) {
 	}
 	if _, err := key.Load(filepath.Join(t.TempDir(), "absent")); err == nil || !strings.Contains(err.Error(), "baton keygen") {
 		t.Errorf("got %v, want a pointer to keygen", err)
+	}
+}
+
+func mustLoad(t *testing.T, text string) *key.Key {
+	t.Helper()
+	k, err := load(t, text)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return k
+}
+
+func TestAFileMayAcceptASecondKey(t *testing.T) {
+	want := other + "\naccept " + digits + "\n"
+	for _, text := range []string{want, other + "accept" + digits, strings.ToUpper(want), other + "\r\n\r\naccept\r\n" + digits} {
+		k, path := mustLoad(t, text), filepath.Join(t.TempDir(), "copy")
+		if !bytes.Equal(k.Derive("x"), mustLoad(t, other).Derive("x")) || !bytes.Equal(k.Accepted().Derive("x"), mustLoad(t, digits).Derive("x")) {
+			t.Errorf("%q was misread", text)
+		}
+		err := k.Save(path)
+		if saved, _ := os.ReadFile(path); err != nil || string(saved) != want {
+			t.Errorf("%q was saved as %q, %v", text, saved, err)
+		}
+	}
+}
+
+func TestTLSJoinsNeighbouringStepsOfAChange(t *testing.T) {
+	steps := []string{digits, digits + " accept " + other, other + " accept " + digits, other}
+	for from := range steps {
+		for to := range steps {
+			err := errors.Join(shake(t, mustLoad(t, steps[from]).TLS(), mustLoad(t, steps[to]).TLS()))
+			if neighbours := max(from-to, to-from) <= 1; neighbours != (err == nil) {
+				t.Errorf("from step %d to step %d: %v", from, to, err)
+			}
+		}
 	}
 }
 

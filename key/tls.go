@@ -8,27 +8,45 @@ import (
 	"crypto/x509/pkix"
 	"errors"
 	"math/big"
+	"strings"
 	"time"
 )
 
 // TLS returns a new configuration for mutual TLS 1.3 that serves as both client and server. It
-// accepts exactly the peers that hold the same key, whatever their host names and clocks.
+// accepts exactly the peers that use one of [Key.All], whatever their host names and clocks. It has
+// a certificate for each of those, and shows the first.
 func (k *Key) TLS() *tls.Config {
-	private := ed25519.NewKeyFromSeed(k.Derive("baton tls identity"))
-	public, _ := private.Public().(ed25519.PublicKey)
+	var certificates []tls.Certificate
+	var accepted []ed25519.PublicKey
+	for _, one := range k.All() {
+		private := ed25519.NewKeyFromSeed(one.Derive("baton tls identity"))
+		public, _ := private.Public().(ed25519.PublicKey)
+		certificates, accepted = append(certificates, selfSigned(private)), append(accepted, public)
+	}
 	return &tls.Config{
 		MinVersion:             tls.VersionTLS13,
-		Certificates:           []tls.Certificate{selfSigned(private)},
+		Certificates:           certificates,
 		ClientAuth:             tls.RequireAnyClientCert,
 		SessionTicketsDisabled: true,
 		InsecureSkipVerify:     true, // VerifyConnection pins the public key in place of chains and names.
 		VerifyConnection: func(state tls.ConnectionState) error {
-			if len(state.PeerCertificates) == 0 || !public.Equal(state.PeerCertificates[0].PublicKey) {
-				return errors.New("the peer has a different cluster key")
+			for _, public := range accepted {
+				if len(state.PeerCertificates) > 0 && public.Equal(state.PeerCertificates[0].PublicKey) {
+					return nil
+				}
 			}
-			return nil
+			return errors.New("the peer has a different cluster key: " + Advice)
 		},
 	}
+}
+
+// Explain adds the likely cause to the text of an error from a peer that refused [Key.TLS], since
+// TLS carries only a code. It leaves any other text as it is.
+func Explain(text string) string {
+	if !strings.Contains(text, "remote error: tls: bad certificate") {
+		return text
+	}
+	return "it refused this process's certificate, as it would for a different cluster key: " + Advice
 }
 
 // selfSigned returns the same bytes in every process, since Ed25519 signatures use no randomness.

@@ -11,6 +11,8 @@ import (
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
+
+	"fernhollow.example/baton/key"
 )
 
 const (
@@ -71,5 +73,5 @@ func explain(err error) string {
 	if strings.HasPrefix(text, "connection error") && strings.Contains(text, "connection refused") {
 		return "connection refused" // gRPC buries this under four prefixes
 	}
-	return cmp.Or(text, noAnswer)
+	return cmp.Or(key.Explain(text), noAnswer)
 }

@@ -45,6 +45,7 @@ type Config struct {
 	Peers map[string]string
 	// TLS, if set, guards both ports and must ask for client certificates. All members must have
 	// the same certificate, or ones whose chains end in the same authority and share a DNS name.
+	// A member shows the first of its Certificates, and trusts the authorities of them all.
 	TLS    *tls.Config
 	Logger *slog.Logger
 }

@@ -7,6 +7,8 @@ import (
 	"strings"
 	"sync"
 	"time"
+
+	"fernhollow.example/baton/key"
 )
 
 // surveyTimeout is how long a member has to answer before it counts as absent.
@@ -21,7 +23,7 @@ type silence map[string]error
 func (s silence) String() string {
 	var reasons []string
 	for name, err := range s {
-		reasons = append(reasons, fmt.Sprintf("%s: %v", name, err))
+		reasons = append(reasons, fmt.Sprintf("%s: %s", name, key.Explain(err.Error())))
 	}
 	slices.Sort(reasons)
 	return strings.Join(reasons, "; ")

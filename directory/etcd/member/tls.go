@@ -33,11 +33,15 @@ func writePeerTLS(config *tls.Config, folder string) (transport.TLSInfo, error) 
 	if len(leaf.DNSNames) > 0 {
 		info.ServerName = leaf.DNSNames[0]
 	}
+	var authorities [][]byte
+	for _, chain := range config.Certificates {
+		authorities = append(authorities, chain.Certificate[max(len(chain.Certificate)-1, 0):]...)
+	}
 	if err := errors.Join(
 		os.MkdirAll(folder, 0o700),
 		writePEM(info.CertFile, "CERTIFICATE", own.Certificate...),
 		writePEM(info.KeyFile, "PRIVATE KEY", private),
-		writePEM(info.TrustedCAFile, "CERTIFICATE", own.Certificate[len(own.Certificate)-1]),
+		writePEM(info.TrustedCAFile, "CERTIFICATE", authorities...),
 	); err != nil {
 		return transport.TLSInfo{}, fmt.Errorf("%w: %w", errDisk, err)
 	}

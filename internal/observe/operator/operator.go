@@ -24,8 +24,10 @@ const contentPolicy = "default-src 'none'; script-src 'self'; style-src 'self'; 
 
 // Config says what a process serves.
 type Config struct {
-	Token   Token
-	Metrics http.Handler
+	Token Token
+	// AcceptedToken, if set, opens all that Token does. It is for while the cluster's key is being changed.
+	AcceptedToken Token
+	Metrics       http.Handler
 	// OpenMetrics serves /metrics with no token. It is for a server that only loopback reaches.
 	OpenMetrics bool
 	// Probes is nil for a gateway, whose HTTP front has its own.
@@ -37,7 +39,7 @@ type Config struct {
 
 // Handler returns the handler of every operator's path.
 func Handler(config Config) http.Handler {
-	closed := config.Token.require
+	closed := config.requireToken
 	mux := http.NewServeMux()
 	mux.HandleFunc("GET /metrics", func(w http.ResponseWriter, r *http.Request) {
 		if config.OpenMetrics && !rebindable(r.Host) {
@@ -87,13 +89,13 @@ func rebindable(hostPort string) bool {
 	return err != nil && !strings.EqualFold(host, "localhost")
 }
 
-func (t Token) require(next http.Handler) http.Handler {
+func (c Config) requireToken(next http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		switch {
-		case t == "":
+		case c.Token == "":
 			http.Error(w, "this is for operators, and the process has no operator token: start it with --key or --operator-token",
 				http.StatusForbidden)
-		case !t.shownBy(r):
+		case !c.Token.shownBy(r) && !c.AcceptedToken.shownBy(r):
 			w.Header().Set("WWW-Authenticate", "Bearer") // never Basic, which a browser would remember
 			http.Error(w, `this is for operators: send the header "Authorization: Bearer TOKEN" with what "baton token" prints`,
 				http.StatusUnauthorized)
@@ -110,5 +112,5 @@ func (t Token) shownBy(r *http.Request) bool {
 		shown = strings.TrimSpace(rest)
 	}
 	got, want := sha256.Sum256([]byte(shown)), sha256.Sum256([]byte(t))
-	return subtle.ConstantTimeCompare(got[:], want[:]) == 1
+	return t != "" && subtle.ConstantTimeCompare(got[:], want[:]) == 1
 }

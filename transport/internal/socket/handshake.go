@@ -11,7 +11,8 @@ package socket
 // Its layout is the same in every version, so that any two can name their difference.
 // An introduction is the connection's segment size (2), a length (2) and the listener's address.
 // A proof is the HMAC-SHA256 of its label, both greetings and the introduction. With no key, its
-// secret is empty.
+// secret is empty. A connection runs on the listener's key, which may be either of the dialler's two.
+// So if the keys do not fit, the dialler is the first to know, and both ends can name the cause.
 //
 // The dialler gives its proof only to the listener whose address it dialled. So whoever takes a dead
 // node's port gains nothing by passing the handshake on to a live one.
@@ -27,6 +28,7 @@ import (
 	"net"
 	"slices"
 
+	"fernhollow.example/baton/key"
 	"fernhollow.example/baton/transport"
 )
 
@@ -68,7 +70,7 @@ func (m mode) String() string {
 
 var (
 	errForeign  = errors.New("the peer does not speak baton's link protocol")
-	errWrongKey = transport.MismatchError("the peer has a different cluster key")
+	errWrongKey = transport.MismatchError("the peer has a different cluster key: " + key.Advice)
 )
 
 type greeting struct {
@@ -155,8 +157,8 @@ func readIntroduction(r io.Reader) (introduction, error) {
 
 // call is one connection's handshake, as either end sees it.
 type call struct {
+	credentials
 	socket        net.Conn
-	secret        []byte
 	hello, answer greeting // the dialler's and the listener's
 	introduction  introduction
 }
@@ -170,8 +172,8 @@ func (c *call) proof(label string) []byte {
 func (c *call) listenerProof() []byte         { return c.proof("listener") }
 func (c *call) diallerProof(p purpose) []byte { return c.proof("dialler" + string(rune(p))) }
 
-// greet is the dialler's first half: it leaves the listener proven.
-func (c *call) greet() (err error) {
+// greet is the dialler's first half: it leaves the listener proven, and the call with its credentials.
+func (c *call) greet(accepted []credentials) (err error) {
 	if _, err := c.socket.Write(c.hello.encode()); err != nil {
 		return err
 	}
@@ -188,12 +190,15 @@ func (c *call) greet() (err error) {
 	if _, err := io.ReadFull(c.socket, proof); err != nil {
 		return fmt.Errorf("read the peer's proof: %w", err)
 	}
-	if !hmac.Equal(proof, c.listenerProof()) {
-		// A proof of nothing, which puts the cause in the listener's log.
-		_, _ = c.socket.Write(make([]byte, 1+sha256.Size))
-		return errWrongKey
+	for _, candidate := range accepted {
+		c.credentials = candidate
+		if hmac.Equal(proof, c.listenerProof()) {
+			return nil
+		}
 	}
-	return nil
+	// A proof of nothing, which puts the cause in the listener's log.
+	_, _ = c.socket.Write(make([]byte, 1+sha256.Size))
+	return errWrongKey
 }
 
 // checkAddress reports whether a proven listener is the one that was dialled. With no key, anyone

@@ -8,6 +8,7 @@ import (
 	"log/slog"
 	"net"
 	"os"
+	"path/filepath"
 	"strings"
 	"sync"
 	"testing"
@@ -149,6 +150,35 @@ func TestBothEndsNameAMismatch(t *testing.T) {
 	}
 }
 
+func TestADiallerReachesTheListenersWhoseKeyItHolds(t *testing.T) {
+	before, after := strings.Repeat("1", 64), strings.Repeat("2", 64)
+	var steps []*key.Key
+	for _, text := range []string{before, before + " accept " + after, after + " accept " + before, after} {
+		path := filepath.Join(t.TempDir(), "key")
+		must(t, os.WriteFile(path, []byte(text), 0o600))
+		k, err := key.Load(path)
+		must(t, err)
+		steps = append(steps, k)
+	}
+	refused := map[[2]int]bool{{0, 2}: true, {0, 3}: true, {3, 0}: true, {3, 1}: true}
+	for _, config := range []Config{{}, {TLS: true}, {TLS: true, Local: true}} {
+		for from := range steps {
+			for to := range steps {
+				config.Key, config.Logger = steps[to], slog.New(slog.DiscardHandler)
+				s := newServer(t, config)
+				config.Key = steps[from]
+				if !refused[[2]int{from, to}] {
+					s.connect(t, New(config))
+					continue
+				}
+				_, err := New(config).Dial(t.Context(), s.Address())
+				wantError(t, err, "must finish a step")
+				s.awaitLog(t, "must finish a step")
+			}
+		}
+	}
+}
+
 func TestOtherVersionIsNamed(t *testing.T) {
 	s := newServer(t, Config{})
 	awaitHangUp(t, s.sendRaw(t, greeting{version: version + 1}.encode()))
@@ -169,8 +199,8 @@ func TestListenerTakesOnlyAFreshProof(t *testing.T) {
 		} {
 			socket, err := net.Dial(network, address)
 			must(t, err)
-			c := &call{socket: socket, secret: earlier.secret, hello: earlier.hello}
-			must(t, c.greet())
+			c := &call{socket: socket, credentials: earlier.credentials, hello: earlier.hello}
+			must(t, c.greet(credentialsOf(config)))
 			_, err = socket.Write(append([]byte{byte(purposeData)}, proof(c)...))
 			must(t, err)
 			awaitHangUp(t, socket)

@@ -152,7 +152,7 @@ func (l *listener) beginHandshake() (ctx context.Context, finish func()) {
 
 func (l *listener) handshake(ctx context.Context, c *conn) (p purpose, err error) {
 	t := l.transport
-	call := &call{socket: c.socket, secret: t.secret, answer: t.greeting(l.local), introduction: l.introduce(c)}
+	call := &call{socket: c.socket, credentials: t.credentials, answer: t.greeting(l.local), introduction: l.introduce(c)}
 	err = t.bounded(ctx, c.socket, func() (err error) {
 		if p, err = call.respond(); err != nil || p != purposeData || t.tls == nil {
 			return err

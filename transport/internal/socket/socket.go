@@ -40,15 +40,37 @@ type limits struct {
 	connections   int // data and side connections; a newcomer is refused
 }
 
+// credentials are what one key gives a link. With no key they are empty.
+type credentials struct {
+	secret []byte
+	tls    *tls.Config // nil for plain frames
+}
+
+func credentialsOf(config Config) []credentials {
+	if config.Key == nil {
+		return []credentials{{}}
+	}
+	var all []credentials
+	for _, k := range config.Key.All() {
+		c := credentials{secret: k.Derive("baton link handshake")}
+		if config.TLS {
+			c.tls = k.TLS()
+			c.tls.DynamicRecordSizingDisabled = true // a frame is of no use until it is whole
+		}
+		all = append(all, c)
+	}
+	return all
+}
+
 // Transport implements [transport.Transport].
 type Transport struct {
-	secret   []byte      // nil without a key
-	tls      *tls.Config // nil for plain frames
-	local    bool
-	logger   *slog.Logger
-	limits   limits
-	refusals refusalLog // of its own dials
-	err      error      // what is wrong with the Config
+	credentials               // its listeners'
+	accepted    []credentials // of the listeners that it may dial
+	local       bool
+	logger      *slog.Logger
+	limits      limits
+	refusals    refusalLog // of its own dials
+	err         error      // what is wrong with the Config
 
 	reportIndirect sync.Once
 }
@@ -61,15 +83,10 @@ func New(config Config) *Transport {
 	}
 	t.logger, _ = spool.Logger(cmp.Or(config.Logger, slog.Default())) // a stuck log must not stop accepts
 	t.refusals.logger = t.logger
-	if config.Key != nil {
-		t.secret = config.Key.Derive("baton link handshake")
-	}
-	switch {
-	case config.TLS && config.Key == nil:
+	t.accepted = credentialsOf(config)
+	t.credentials = t.accepted[0]
+	if config.TLS && config.Key == nil {
 		t.err = errors.New("TLS needs a cluster key; make one with `baton keygen`")
-	case config.TLS:
-		t.tls = config.Key.TLS()
-		t.tls.DynamicRecordSizingDisabled = true // a frame is of no use until it is whole
 	}
 	return t
 }
@@ -85,10 +102,10 @@ func (t *Transport) Dial(ctx context.Context, address string) (transport.Conn, e
 	}
 	c := newConn(call.socket)
 	err = t.bounded(ctx, call.socket, func() error {
-		if err := call.state(purposeData); err != nil || t.tls == nil {
+		if err := call.state(purposeData); err != nil || call.tls == nil {
 			return err
 		}
-		return c.startTLS(tls.Client, t.tls)
+		return c.startTLS(tls.Client, call.tls)
 	})
 	if err != nil {
 		return nil, fmt.Errorf("dial %s: %w", address, err)
@@ -134,8 +151,8 @@ func (t *Transport) call(ctx context.Context, dialer net.Dialer, network, addres
 	if err != nil {
 		return nil, err
 	}
-	c := &call{socket: socket, secret: t.secret, hello: t.greeting(localID{})}
-	if err := t.bounded(ctx, socket, c.greet); err != nil {
+	c := &call{socket: socket, hello: t.greeting(localID{})}
+	if err := t.bounded(ctx, socket, func() error { return c.greet(t.accepted) }); err != nil {
 		if _, mismatch := errors.AsType[transport.MismatchError](err); mismatch {
 			t.refusals.add(socket.RemoteAddr(), err)
 		}
