@@ -94,7 +94,10 @@ func (b *binding) computed() int { return max(b.log.Len(), b.loadTo) }
 func (b *binding) replaying() bool { return b.in.Cursor < b.computed() }
 
 // loadsInherited reports whether some outputs that the binding took over are still only in the store.
-func (b *binding) loadsInherited() bool { return b.log.Len() < b.inherited && !b.stateless }
+// Those below its resume point are a standby's copies, which no reader waits for.
+func (b *binding) loadsInherited() bool {
+	return max(b.log.Len(), b.resume) < b.inherited && !b.stateless
+}
 
 // confirm compares inputs that have come again, up to a length, with those that the binding had.
 // It drops the binding and returns false if they differ.

@@ -196,3 +196,25 @@ func TestAResumeTakesTheBindingThatGotFurthest(t *testing.T) {
 		s.expect(len(c.generations) == 2, "it was not handed off")
 	}
 }
+
+// The standby has its positions only in the store, and its engine will never load them.
+func TestAnAdoptedStandbyLeavesAnEngineThatHangs(t *testing.T) {
+	s := newScript(t, replicas(2), standbys, func(s *setup) { s.stages, s.disks, s.cost = 1, true, 50*time.Microsecond })
+	s.crowd(4, 20) // so that both engines have timed their calls
+	s.awaitClients()
+	c := s.streaming(20)
+	s.awaitTokens(c, 20)
+	c.hangUp(0)
+	c.connect()
+	s.awaitTokens(c, 20)
+	holder := s.at(c, 0)
+	peer := s.pick(func(p *process) bool { return p.holder != nil && p != holder })
+	peer.engine.hangsNext = true
+	for range 4 {
+		s.newClient(0, 20, 20)
+	}
+	s.await("a hung call", peer.hung)
+	s.after(restartDelay, s.crash(holder, betweenTurns, false, false))
+	s.awaitClients()
+	s.expect(c.err == nil && c.longestWait < 5*time.Second, "it waited %v, and ended with %v", c.longestWait, c.err)
+}
