@@ -42,6 +42,14 @@ func (h *Holder) handBack(b *binding, now clock.Time) {
 	}
 }
 
+// forgetLeftLog frees all the log of a binding that has no state, if it has been sent. Only a rebuild would read it.
+func (h *Holder) forgetLeftLog(b *binding) {
+	if b.stateless && !h.isLast() && b.sent() == b.log.Len() {
+		b.log.Skip(0)
+		h.freeState(b)
+	}
+}
+
 // freeState leaves a binding only the memory of its log.
 func (h *Holder) freeState(b *binding) {
 	h.closeState(b)

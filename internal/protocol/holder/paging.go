@@ -140,6 +140,7 @@ func (h *Holder) displace(now clock.Time) {
 	first := slices.MinFunc(h.memory.waiting, func(a, b *binding) int { return cmp.Compare(a.generation, b.generation) })
 	var last *binding
 	for _, b := range h.bindings {
+		h.forgetLeftLog(b)
 		holds := (b.claimed > 0 || len(b.stored) > 0) && b.owner != nil && !b.stateless
 		if holds && b != first && (last == nil || b.generation > last.generation) {
 			last = b

@@ -141,3 +141,22 @@ func TestRebuildsThatEndWithAChunkDoNotDisplaceEachOtherForEver(t *testing.T) {
 		s.finish()
 	}
 }
+
+// Each stage has room for one stream, but not beside the last block of the log that the other has left there.
+func TestLogsThatAreLeftBehindDoNotBlockTheirStages(t *testing.T) {
+	for seed := range uint64(40) {
+		s := newSeededScript(t, seed, replicas(1), func(s *setup) {
+			s.stateBytes, s.activationBytes, s.memory, s.disks = 256, 512, 249_184, seed%2 == 0
+			if seed%4 > 1 { // a log that is otherwise kept whole
+				s.activationBytes, s.memory = 256, 170_000
+			}
+			s.stepDelay, s.cost, s.latency = 30*time.Millisecond, 900*time.Microsecond, 7*time.Millisecond
+		})
+		for range 2 {
+			c := s.newClient(s.upTo(time.Second), 200+s.random.IntN(20), 20)
+			c.request.Resumed, c.request.Earlier.Generation = true, 1 // so it is not refused
+		}
+		f := s.verdict()
+		s.expect(f.Completed == 2, "seed %d: %d of 2 completed", seed, f.Completed)
+	}
+}
