@@ -213,7 +213,12 @@ func (s policy) Unrouted(g *owner.Generation, completed bool, now clock.Time) {
 	p := planOf(g)
 	if completed {
 		if !p.record.Pinned() {
-			s.withdraw(p, s.recordOf(g, now).From(s.config.Spec.MaxPositions), now)
+			// The last token may have been on its way when a stage was lost, and then shows nothing of its heirs.
+			redone := func(strike wire.Strike) bool {
+				b := g.Current(strike.Stage)
+				return strike.Task != wire.Computing || !b.Lost() && !b.Unproven()
+			}
+			s.withdraw(p, s.recordOf(g, now).Where(redone).From(s.config.Spec.MaxPositions), now)
 		}
 		return
 	}
@@ -222,9 +227,11 @@ func (s policy) Unrouted(g *owner.Generation, completed bool, now clock.Time) {
 		s.charge(p.request, p.record, false, now)
 	}
 	for stage := range s.config.Spec.Stages {
-		if b := g.Current(stage); !b.Lost() {
-			h := holderOf(b.Peer())
-			s.charges.left = append(s.charges.left, leftCall{p, h, g.Length(), now + 2*s.health.Permit(h)})
+		for _, b := range []*owner.Binding{g.Current(stage), g.Spare(stage)} {
+			if b != nil && !b.Lost() && b.Role() != wire.Copying {
+				h := holderOf(b.Peer())
+				s.charges.left = append(s.charges.left, leftCall{p, h, g.Length(), now + 2*s.health.Permit(h)})
+			}
 		}
 	}
 }

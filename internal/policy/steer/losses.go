@@ -27,7 +27,7 @@ func (s policy) Lost(b *owner.Binding, how owner.Loss, now clock.Time) error {
 			s.strikeTransfer(b, s.unfinished(b), now)
 		}
 		// Each call of a trial is announced, so a death outside one is not this generation's doing.
-		if b.Role() == wire.Copying || !inCall && (!how.Died || tried(b)) {
+		if b.Role() == wire.Copying || !inCall && (!how.Died || b.Tried()) {
 			return nil
 		}
 		s.strike(b, s.unfinished(b), now)
@@ -56,9 +56,6 @@ func (s policy) Lost(b *owner.Binding, how owner.Loss, now clock.Time) error {
 	}
 	return nil
 }
-
-// tried reports whether all of a binding's calls are announced.
-func tried(b *owner.Binding) bool { return b.Trial().Positions >= b.Generation().Length() }
 
 // unfinished is the strike for a call that has not returned.
 func (s *Gateway) unfinished(b *owner.Binding) wire.Strike {

@@ -50,6 +50,9 @@ func (s *Gateway) reconcileStage(p *place) {
 	if spare := p.spare(); spare != nil && !s.worthKeeping(p, spare) {
 		s.DropSpare(p.g, p.stage, p.now)
 	}
+	if p.current.Lost() {
+		p.plan.record = s.recordOf(p.g, p.now) // its last try may have been made elsewhere
+	}
 	switch verdict := p.holder.Verdict; {
 	case p.current.Lost() && p.plan.record.Spent(p.stage):
 		s.health.Verify(p.plan.record, p.now)

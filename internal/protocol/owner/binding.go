@@ -44,6 +44,7 @@ type Binding struct {
 	abrupt     bool
 	leftAt     clock.Time // when it last changed its phase
 	trial      wire.Trial
+	untried    bool // it began a rebuild before its trial, and has announced no call since
 	call       wire.InCall
 
 	source  uint64 // the log that it was last told to read, or 0
@@ -111,8 +112,8 @@ func (b *Binding) Unproven() bool { return b.resume > 0 && b.resume >= b.generat
 // LeftAt is when the binding was asked to hand back, or when it did.
 func (b *Binding) LeftAt() clock.Time { return b.leftAt }
 
-// Trial is how the binding was told to run.
-func (b *Binding) Trial() wire.Trial { return b.trial }
+// Tried reports whether the binding's holder announces every call that it can be in.
+func (b *Binding) Tried() bool { return b.trial.Positions >= b.generation.Length() && !b.untried }
 
 // Call is the call of the engine that the binding is known to be in.
 func (b *Binding) Call() wire.InCall { return b.call }

@@ -158,7 +158,7 @@ func (o *Owner) Message(s *link.Session, bytes []byte, now clock.Time) error {
 	case *wire.Reused:
 		o.with(m.Binding, func(b *Binding) { o.takeReused(b, m) })
 	case *wire.InCall:
-		o.with(m.Binding, func(b *Binding) { b.call = *m })
+		o.with(m.Binding, func(b *Binding) { b.call, b.untried = *m, false })
 	case *wire.Yielded:
 		o.with(m.Binding, func(b *Binding) { o.takeYielded(b, m, now) })
 	case *wire.Requeue:

@@ -108,6 +108,7 @@ func (o *Owner) activate(g *Generation, stage int, order wire.Activate, now cloc
 	if order.Source.Binding == 0 && b.sealed != nil && b.sealed.Source == b.source {
 		b.paused = &b.sealed.Consumed
 	}
+	b.untried = b.role == wire.Rebuilding && !b.Tried()
 	b.role, b.resume, b.source, b.trial = wire.Current, order.Resume, order.Source.Binding, order.Trial
 	b.seal.Source, b.sealed = 0, nil // it reads again, so what it said as a spare no longer holds
 	slot.current, slot.spare, slot.continues, g.movedAt = b, nil, false, g.history.Len()

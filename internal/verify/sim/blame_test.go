@@ -9,6 +9,7 @@ import (
 
 	"fernhollow.example/baton/internal/protocol/owner"
 	"fernhollow.example/baton/internal/protocol/wire"
+	"fernhollow.example/baton/internal/verify/audit"
 )
 
 // These tests are about slow calls, and about whom to blame when an engine fails.
@@ -437,5 +438,41 @@ func TestStrikesReachAResumeThoughAllHoldersDie(t *testing.T) {
 		}
 		s.verdict()
 		s.expect(s.exits <= maxCasualties, "seed %d: it ended %d processes", seed, s.exits)
+	}
+}
+
+// The last token is on its way when the first stage is lost, so the answer ends though no heir has got past the poison.
+func TestAnAnswerClearsNoStrikeOfALostStage(t *testing.T) {
+	s := newScript(t, func(s *setup) { s.stepDelay = 100 * time.Millisecond })
+	c := s.request(10, 1)
+	s.await("the prompt at stage 1", func() bool {
+		return slices.ContainsFunc(s.record, func(e recorded) bool { return e.Kind == audit.Stepped && e.Stage == 1 && e.From+e.Count == 10 })
+	})
+	s.poison(c, 0, 1, exits)
+	s.after(restartDelay, s.crash(s.at(c, 0), betweenTurns, false, false))
+	s.awaitClients()
+	s.expect(c.err == nil && s.exits == 2, "want an answer after two exits, got %v after %d", c.err, s.exits)
+	s.runFor(5 * time.Second)
+	s.retry(c, c.request.Sampling.Seed)
+	s.verdict()
+	s.expect(s.exits <= maxCasualties, "it ended %d processes", s.exits)
+}
+
+// While a holder is only silent, its heir rebuilds as a spare, and dies of that before anyone knows.
+func TestSparesThatDieInARebuildAreStrikes(t *testing.T) {
+	for _, resumes := range []bool{false, true} {
+		for seed := range uint64(100) {
+			s := newSeededScript(t, seed, replicas(2+int(seed%3)), func(s *setup) { s.stages, s.latency, s.vouches = 1, 10*time.Millisecond, false })
+			c := s.streaming(3)
+			s.poison(c, 0, 1, exits)
+			s.at(c, 0).exit()
+			if resumes {
+				s.runFor(s.upTo(500 * time.Millisecond))
+				c.hangUp(0)
+				s.after(time.Millisecond, c.connect)
+			}
+			s.verdict()
+			s.expect(s.exits <= maxCasualties, "seed %d, with a resume: %v: it ended %d processes", seed, resumes, s.exits)
+		}
 	}
 }
