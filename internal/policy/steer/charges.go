@@ -228,33 +228,40 @@ func (s policy) Unrouted(g *owner.Generation, completed bool, now clock.Time) {
 	}
 	for stage := range s.config.Spec.Stages {
 		for _, b := range []*owner.Binding{g.Current(stage), g.Spare(stage)} {
-			if b != nil && !b.Lost() && b.Role() != wire.Copying {
-				h := holderOf(b.Peer())
-				s.charges.left = append(s.charges.left, leftCall{p, h, g.Length(), now + 2*s.health.Permit(h)})
+			if b == nil || b.Lost() || b.Role() == wire.Copying {
+				continue
+			}
+			h := holderOf(b.Peer())
+			left := leftCall{p, h, g.Length(), now + 2*s.health.Permit(h)}
+			settled := s.settleLeftCall(left, now) // its resume may come before the next tick
+			if !settled {
+				s.charges.left = append(s.charges.left, left)
 			}
 		}
 	}
 }
 
-// followLeftCalls charges a request with the holders that fail just as its client hangs up.
 func (s *Gateway) followLeftCalls(now clock.Time) {
-	s.charges.left = slices.DeleteFunc(s.charges.left, func(c leftCall) bool {
-		h, p := c.holder, c.plan
-		stuck := h.Report.Running > wire.LongCall
-		switch {
-		case h.FreeAt() > c.by || h.Leaving || now-c.by > wire.HopelessCall:
-			return true
-		case !stuck && h.Verdict < health.Suspect:
-			return false
-		}
-		strike := wire.Strike{
-			Instance: h.Instance, Stage: h.Stage, Stream: streamOf(p.sampling), Length: c.length, Alone: p.record.Trial(h.Stage).Alone, Stuck: stuck,
-		}
-		if !p.record.FailedAt(h, wire.Computing) {
-			strikes := health.Record{}.With(strike, h, now)
-			strike.Task = wire.Exporting // or it was storing the turn
-			s.charge(p.request, strikes.With(strike, h, now), false, now)
-		}
+	s.charges.left = slices.DeleteFunc(s.charges.left, func(c leftCall) bool { return s.settleLeftCall(c, now) })
+}
+
+// settleLeftCall charges a request with a holder that fails just as its client hangs up. It returns false if it is too early to tell.
+func (s *Gateway) settleLeftCall(c leftCall, now clock.Time) bool {
+	h, p := c.holder, c.plan
+	stuck := h.Report.Running > wire.LongCall
+	switch {
+	case h.FreeAt() > c.by || h.Leaving || now-c.by > wire.HopelessCall:
 		return true
-	})
+	case !stuck && h.Verdict < health.Suspect:
+		return false
+	}
+	strike := wire.Strike{
+		Instance: h.Instance, Stage: h.Stage, Stream: streamOf(p.sampling), Length: c.length, Alone: p.record.Trial(h.Stage).Alone, Stuck: stuck,
+	}
+	if !p.record.FailedAt(h, wire.Computing) {
+		strikes := health.Record{}.With(strike, h, now)
+		strike.Task = wire.Exporting // or it was storing the turn
+		s.charge(p.request, strikes.With(strike, h, now), false, now)
+	}
+	return true
 }

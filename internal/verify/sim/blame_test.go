@@ -467,7 +467,11 @@ func TestSparesThatDieInARebuildAreStrikes(t *testing.T) {
 			s.poison(c, 0, 1, exits)
 			s.at(c, 0).exit()
 			if resumes {
-				s.runFor(s.upTo(500 * time.Millisecond))
+				if s.replicas == 4 { // just as the third goes
+					s.await("three exits", func() bool { return s.exits >= 3 })
+				} else {
+					s.runFor(s.upTo(500 * time.Millisecond))
+				}
 				c.hangUp(0)
 				s.after(time.Millisecond, c.connect)
 			}
