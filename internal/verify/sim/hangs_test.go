@@ -49,15 +49,18 @@ func TestHangsMustOutweighWhatElseAStallHad(t *testing.T) {
 		stagePause, gatewayPause, hung, other time.Duration
 		killed, excused                       bool
 	}{
-		"a hang and another fault":                  {hung: 20 * second, other: 9 * second, excused: true},
-		"a hang and a recovery":                     {hung: 25 * second, excused: true},
-		"an outage and a hang":                      {stagePause: 17 * second, hung: 11 * second, excused: true},
-		"a hang, and then nothing wrong":            {hung: 20 * second},
-		"a hang and two other faults":               {hung: 15 * second, other: 14 * second},
-		"an outage and a moment's hang":             {stagePause: 19 * second, hung: time.Millisecond},
-		"an outage, a moment's hang, another fault": {stagePause: 19 * second, hung: time.Millisecond, other: 10 * second},
-		"a paused gateway and a hang":               {gatewayPause: 17 * second, hung: 12 * second},
-		"a long call whose process died at once":    {hung: 28 * second, killed: true},
+		"a hang and another fault":                       {hung: 20 * second, other: 9 * second, excused: true},
+		"a hang, another fault and a recovery":           {hung: 17 * second, other: 9 * second, excused: true},
+		"a hang, another fault, and too long a recovery": {hung: 15 * second, other: 9 * second},
+		"a hang and more than one fault":                 {hung: 18 * second, other: 11 * second},
+		"a hang and a recovery":                          {hung: 25 * second, excused: true},
+		"an outage and a hang":                           {stagePause: 17 * second, hung: 11 * second, excused: true},
+		"a hang, and then nothing wrong":                 {hung: 20 * second},
+		"a hang and two other faults":                    {hung: 15 * second, other: 14 * second},
+		"an outage and a moment's hang":                  {stagePause: 19 * second, hung: time.Millisecond},
+		"an outage, a moment's hang, another fault":      {stagePause: 19 * second, hung: time.Millisecond, other: 10 * second},
+		"a paused gateway and a hang":                    {gatewayPause: 17 * second, hung: 12 * second},
+		"a long call whose process died at once":         {hung: 28 * second, killed: true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			s := newScript(t, replicas(1))
