@@ -23,7 +23,7 @@ import (
 	"fernhollow.example/baton/model"
 )
 
-// maxEvents ends a run in which something spins.
+// maxEvents ends a run in which something spins. It is for up to three replicas, since most events are ticks.
 const maxEvents = 3_000_000
 
 // setup is the shape of a cluster.
@@ -103,7 +103,7 @@ type world struct {
 
 func newWorld(s setup, random *rand.Rand, trace io.Writer) *world {
 	s.lease = cmp.Or(s.lease, directory.DefaultLease)
-	s.eventLimit = cmp.Or(s.eventLimit, maxEvents)
+	s.eventLimit = cmp.Or(s.eventLimit, maxEvents*max(s.replicas/3, 1))
 	w := &world{
 		setup: s, random: random, trace: trace, byAddress: map[string]*process{}, checker: audit.NewChecker(audit.Options{}),
 		spec: model.Spec{
