@@ -27,6 +27,7 @@ type client struct {
 	want     []model.Token // nil if the model is not deterministic
 	stream   *stream
 	leaving  *stream // whose gateway drains
+	unheard  int     // hang-ups that have yet to reach their gateways
 	refusals int
 	// refusedBy is the gateway that last refused it. As the proxy does, it tries another first.
 	refusedBy *process
@@ -169,7 +170,9 @@ func (c *client) refuse(err error) {
 func (c *client) hangUp(delay time.Duration) {
 	s := c.stream
 	if c.stream = nil; s != nil {
+		c.unheard++
 		c.world.after(delay, func() {
+			c.unheard--
 			s.gateway.turn(func(now clock.Time) { s.gateway.owner.Cancel(s.generation, owner.ErrCancelled, now) })
 		})
 	}

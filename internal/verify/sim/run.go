@@ -350,7 +350,11 @@ func (w *world) judgeEndings(m *mode, n *nemesis) {
 			w.problem("client %d failed needlessly: %v", c.number, c.err)
 		}
 	}
-	if m.poisons && w.exits > maxCasualties*poisoned {
+	allowed := maxCasualties * poisoned
+	if w.ranTwice {
+		allowed++ // each copy could end four, but they share their strikes
+	}
+	if m.poisons && w.exits > allowed {
 		w.problem("%d poisonous requests cost %d processes", poisoned, w.exits)
 	}
 }

@@ -79,7 +79,9 @@ type world struct {
 	reached   situations
 	// exits counts the processes that ended by their own doing.
 	exits int
-	hangs []hang
+	// ranTwice is set if one did while a bad request and its resume both ran.
+	ranTwice bool
+	hangs    []hang
 	// faults are the times of the injected faults that last until they are healed.
 	faults []*span
 	// clientResumed is set once a client has left a stream that still ran, to resume it.
