@@ -27,9 +27,10 @@ const (
 type probes struct {
 	sentAt clock.Time
 	// asked and troubled count machines.
-	asked, troubled int
-	answered        bool
-	unansweredAt    clock.Time // when a round was last overdue with no answer at all
+	// Of the troubled ones, lately have shown more than that their answer is still on its way.
+	asked, troubled, lately int
+	answered                bool
+	unansweredAt            clock.Time // when a round was last overdue with no answer at all
 }
 
 // Trusted reports whether most machines answer in time, so that a suspect is probably at fault.
@@ -51,7 +52,14 @@ func (d *Detector) doubt(h *Holder) float64 {
 	if h.domain.troubled {
 		others--
 	}
-	share := float64(others) / float64(max(d.probes.asked, 1))
+	return d.probes.doubt(others)
+}
+
+// lastingDoubt is doubt without the moment at which each round of probes is unanswered.
+func (d *Detector) lastingDoubt() float64 { return d.probes.doubt(d.probes.lately) }
+
+func (p *probes) doubt(troubled int) float64 {
+	share := float64(troubled) / float64(max(p.asked, 1))
 	return share * share * share
 }
 
@@ -81,7 +89,7 @@ func (d *Detector) probe(now clock.Time) {
 // countTrouble brings the round of probes up to date.
 func (d *Detector) countTrouble(now clock.Time) {
 	p := &d.probes
-	p.asked, p.troubled, p.answered = 0, 0, false
+	p.asked, p.troubled, p.lately, p.answered = 0, 0, 0, false
 	for _, m := range d.domains {
 		heard := m.heardAt >= p.sentAt
 		p.answered = p.answered || heard
@@ -93,6 +101,9 @@ func (d *Detector) countTrouble(now clock.Time) {
 		m.troubled = !heard || now < m.troubledUntil || slices.ContainsFunc(m.holders, func(h *Holder) bool { return d.overdue(h, now) })
 		if m.troubled {
 			p.troubled++
+		}
+		if now < m.troubledUntil {
+			p.lately++
 		}
 	}
 	if !p.answered && now-p.sentAt > d.config.Permit/2 {

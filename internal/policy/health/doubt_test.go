@@ -67,8 +67,29 @@ func TestPermitGrowsWithTheHoldersOnACore(t *testing.T) {
 			h.Host, h.Link, h.Report.Cores = "one", silentLink{}, cores
 		}
 		d.Set(holders)
-		if got := d.Permit(holders[0]); got != want {
+		if got := d.choosePermit(holders[0]); got != want {
 			t.Errorf("with %d holders on %d cores, the permit is %v, want %v", len(holders), cores, got, want)
+		}
+	}
+}
+
+func TestHeartbeatsSlowDownWhenTheyAreManyOrLate(t *testing.T) {
+	for name, test := range map[string]struct {
+		watched, troubled, lately int
+		want                      time.Duration
+	}{
+		"a few":                    {watched: 100, want: 120 * time.Millisecond},
+		"many":                     {watched: 400, want: 400 * time.Millisecond},
+		"a round of probes is out": {troubled: machineCount, want: 120 * time.Millisecond},
+		"a third were late":        {troubled: 4, lately: 4, want: 120 * time.Millisecond},
+		"all were late":            {troubled: machineCount, lately: machineCount, want: 1500 * time.Millisecond},
+	} {
+		d, holders := newFleet()
+		holders[0].Link = silentLink{}
+		d.troubleMachines(test.troubled)
+		d.watched, d.probes.lately = test.watched, test.lately
+		if got := d.choosePermit(holders[0]); got != test.want {
+			t.Errorf("%s: the permit is %v, want %v", name, got, test.want)
 		}
 	}
 }

@@ -71,6 +71,7 @@ type Holder struct {
 	Poll, Revoke bool
 
 	domain *domain
+	permit time.Duration
 	silence
 	deadLinks                         []*deadLink // that it reports
 	isolatedUntil                     clock.Time
@@ -125,6 +126,7 @@ type Detector struct {
 	byPlace    map[string]*domain
 	machines   bool // the domains are machines
 
+	watched  int // holders that run the gateway's work
 	probes   probes
 	cutOff   bool
 	inStepAt clock.Time // when the gateway last had a lease, or its holders had none either
@@ -181,6 +183,7 @@ func (d *Detector) Heard(h *Holder, report *wire.Report, now clock.Time) {
 		d.markSlow(lateMemory, now, h)
 	}
 	h.Report = *report
+	h.permit = d.choosePermit(h)
 	d.noteTrouble(h, now)
 	h.HeardAt, h.domain.heardAt, h.domain.leastDoubt = now, now, 1
 	h.Leaving, h.silence = h.Leaving || report.Draining, silence{}
@@ -192,9 +195,12 @@ func (d *Detector) Heard(h *Holder, report *wire.Report, now clock.Time) {
 // Judge brings every verdict up to date. It reports whether an answer is late, so that the next
 // call should come soon.
 func (d *Detector) Judge(now clock.Time) (late bool) {
+	watched := 0
 	for _, h := range d.holders {
 		late = d.watch(h, now) || late
+		watched += min(h.Link.Running(), 1)
 	}
+	d.watched = watched
 	for _, m := range d.domains {
 		d.watchReturn(m, now)
 	}

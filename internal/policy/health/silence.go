@@ -11,9 +11,6 @@ import (
 // its permit, stretched by the gateway's doubt of itself: see doubt.go.
 
 const (
-	maxPermit = 2500 * time.Millisecond
-	// A permit lasts permitPerProcess for each holder on a core, so that heartbeats take about a twentieth of it.
-	permitPerProcess = 4 * time.Millisecond
 	// unreachableAfter is when a suspect stops counting as live for new requests.
 	unreachableAfter = 1500 * time.Millisecond
 	// retries is how often a late holder is polled. Each poll and answer lets TCP repair a lost packet
@@ -33,32 +30,6 @@ type silence struct {
 	polledAt    clock.Time
 	polls       int
 }
-
-// Permit is as short as round trips allow: a shorter one would run out between heartbeats. Delays
-// that only this link has count up to a limit, since that holder is better left than waited for.
-func (d *Detector) Permit(h *Holder) time.Duration {
-	s := h.Link.Session()
-	if s == nil {
-		return d.config.Permit
-	}
-	least := max(d.config.Permit, min(time.Duration(d.perCore(h)*float64(permitPerProcess)), maxPermit))
-	margin := min(s.Margin(), d.stretch(h, 2*least)+4*s.Quickest())
-	return max(least, min(least/2+margin, maxPermit))
-}
-
-// perCore is how many holders share each core of a holder's machine, or 0 if that is unknown.
-func (d *Detector) perCore(h *Holder) float64 {
-	switch {
-	case h.Report.Cores == 0:
-		return 0
-	case d.machines:
-		return float64(len(h.Neighbours())) / float64(h.Report.Cores)
-	}
-	return float64(len(d.holders)) / float64(h.Report.Cores)
-}
-
-// ReportEvery is how often a holder with some permit should report.
-func ReportEvery(permit time.Duration) time.Duration { return min(permit/2, 250*time.Millisecond) }
 
 // Closed takes the end of a holder's session.
 func (d *Detector) Closed(h *Holder, why link.Reason, now clock.Time) {

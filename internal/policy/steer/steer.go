@@ -73,6 +73,7 @@ type Gateway struct {
 	changed          []*owner.Generation
 	round            round
 	tickedAt, tickAt clock.Time
+	surveyedAt       clock.Time
 	exposed          int
 }
 
@@ -135,7 +136,10 @@ func (s *Gateway) Deadline() clock.Time { return min(s.tickAt, s.Owner.Deadline(
 // lookAtHolders asks for the verdicts, and does what they call for.
 func (s *Gateway) lookAtHolders(now clock.Time) {
 	late := s.health.Judge(now)
-	s.fleet.Survey(now)
+	if now-s.surveyedAt >= tickEvery { // it is the dearest part, and no late answer hangs on it
+		s.surveyedAt = now
+		s.fleet.Survey(now)
+	}
 	s.observeLoad(now)
 	s.sendAway(now)
 	s.followLeftCalls(now)

@@ -1,0 +1,48 @@
+package health
+
+import (
+	"cmp"
+	"time"
+)
+
+// This file sets the length of permits, and so the rate of heartbeats. A short permit finds a frozen
+// holder sooner. But heartbeats, and the polls that follow late ones, must never be what fills a
+// machine, so they slow down when there are many of them, and when they are late everywhere.
+
+const (
+	maxPermit = 2500 * time.Millisecond
+	// A permit lasts permitPerProcess for each holder on a core, and permitPerWatched for each that runs
+	// the gateway's work. Heartbeats then take about a twentieth of a core at either end.
+	permitPerProcess, permitPerWatched = 4 * time.Millisecond, time.Millisecond
+)
+
+// Permit is the length of a holder's permits, which is chosen at each of its reports.
+func (d *Detector) Permit(h *Holder) time.Duration { return cmp.Or(h.permit, d.config.Permit) }
+
+// ReportEvery is how often a holder with some permit should report.
+func ReportEvery(permit time.Duration) time.Duration { return min(permit/2, 250*time.Millisecond) }
+
+// choosePermit is as short as round trips allow: a shorter one would run out between heartbeats. Delays
+// that only this link has count up to a limit, since that holder is better left than waited for.
+func (d *Detector) choosePermit(h *Holder) time.Duration {
+	s := h.Link.Session()
+	if s == nil {
+		return d.config.Permit
+	}
+	least := max(d.config.Permit, time.Duration(d.perCore(h)*float64(permitPerProcess)), time.Duration(d.watched)*permitPerWatched)
+	margin := min(s.Margin(), d.stretch(h, 2*least)+4*s.Quickest())
+	// While the gateway doubts itself it would wait that long anyway.
+	patient := stretched(least, d.lastingDoubt()) / 2
+	return max(d.config.Permit, min(max(least, least/2+margin, patient), maxPermit))
+}
+
+// perCore is how many holders share each core of a holder's machine, or 0 if that is unknown.
+func (d *Detector) perCore(h *Holder) float64 {
+	switch {
+	case h.Report.Cores == 0:
+		return 0
+	case d.machines:
+		return float64(len(h.Neighbours())) / float64(h.Report.Cores)
+	}
+	return float64(len(d.holders)) / float64(h.Report.Cores)
+}
