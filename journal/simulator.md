@@ -146,4 +146,18 @@ Each hole has a test that the earlier judge fails.
 
 These come from 2.95 million seeds from 311,000,000, on a moving commit, and from a million others at cd5acea. The last 1.25 million of the former ran with all these fixes. One of them failed: in 313264101 a bad request that was resumed ended too many processes.
 
+**Three million seeds at b4b05f3** had six failures. With two earlier ones, four were the system's and four the judge's.
+
+| Seed | What happened | The fix |
+| --- | --- | --- |
+| 423060886 | Two generations had each given up their state at one stage, and what was left of each log kept the other out | A stage that breaks a deadlock first frees such logs, if they have been sent |
+| 407099013 | An adopted standby could not leave a hung engine, since its stored copies passed for outputs that it owed | Only positions beyond its resume point count |
+| 415053129 | A last token that was on its way cleared the strikes of a lost stage | An answer clears them only where the stage has stepped since |
+| 419071317 | Two spares died in their rebuilds uncounted: one just before a hang-up, and one just before it was put on trial | Both are strikes. A sweep of that case found two more ways to a fifth process: strikes that were read, or made, a tick late |
+| 413020057, 88158504 | Up to 10 s of noise, its retransmissions, and then a hung call | The judge allows the fault and the recovery each its own time |
+| 423075941 | Thirty stages reached the limit on events in three minutes, and nothing spun | The limit grows with the replicas |
+| 313264101 | A bad request and its resume ran side by side, and ended five processes | They are copies. The judge allows one more process if one ended meanwhile |
+
+Dropping the binding instead of its log, for the first, redid steps with no cause. Striking every spare at a hang-up let two wipes and a broken replica convict an innocent request (520063043), so a spare counts only if its stage's holder is silent or lost.
+
 `TestNewStandbysDoNotHoldUpRepairs` is no guide to a small change. Its wait on twelve seeds was 0.85 to 2.15 s, and over its limit of 1.5 s on four. A first form of the fix for 311923738 gave 0.90 to 1.96 s, and three. It now judges the means of six seeds, with an eighth of the bytes. On 18 seeds the wait was 1.23 s with the mechanism and 1.28 s without, so it also bounds what is copied during the rebuilds: 13,300 positions with it, and 25,300 without. Fewer streams, or a 64th of the bytes, made the wait 1.8 to 2.4 s either way.

@@ -227,7 +227,13 @@ func (s policy) Unrouted(g *owner.Generation, completed bool, now clock.Time) {
 		s.charge(p.request, p.record, false, now)
 	}
 	for stage := range s.config.Spec.Stages {
-		for _, b := range []*owner.Binding{g.Current(stage), g.Spare(stage)} {
+		running := []*owner.Binding{g.Current(stage)}
+		// Only an heir counts. Any other spare would let one fault, such as a wiped directory, strike twice.
+		verdict := holderOf(running[0].Peer()).Verdict
+		if running[0].Lost() || verdict >= health.Suspect && verdict != health.Gone {
+			running = append(running, g.Spare(stage))
+		}
+		for _, b := range running {
 			if b == nil || b.Lost() || b.Role() == wire.Copying {
 				continue
 			}
