@@ -58,7 +58,7 @@ func (h *Holder) makeWay(waiting *binding, now clock.Time) {
 	if (victim == nil || h.runningFit()) && h.store.Writing(now) {
 		return // the chunks that take the room are on their way out
 	}
-	if (victim == nil || !spills) && h.dropStandbys(h.bytesFor(waiting.positions)-waiting.claimed, true, now) {
+	if (victim == nil || !spills) && h.dropStandbys(h.bytesFor(waiting.positions)+waiting.extraBytes-waiting.claimed, true, now) {
 		return
 	}
 	spills = spills && victim != nil && !victim.trial.Pinned

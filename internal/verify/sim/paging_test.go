@@ -160,3 +160,17 @@ func TestLogsThatAreLeftBehindDoNotBlockTheirStages(t *testing.T) {
 		s.expect(f.Completed == 2, "seed %d: %d of 2 completed", seed, f.Completed)
 	}
 }
+
+// Both streams wait for their last chunk, which would fit but for their notes.
+func TestNotesCountWhenAGenerationMakesWay(t *testing.T) {
+	for seed := range uint64(12) {
+		s := newSeededScript(t, seed, replicas(1), func(s *setup) {
+			s.stages, s.stateBytes, s.memory, s.cost, s.notes = 1, 256, 203_984, 100*time.Microsecond, true
+		})
+		for range 2 {
+			c := s.newClient(s.upTo(50*time.Millisecond), 10, 290+s.random.IntN(30))
+			c.request.Resumed, c.request.Earlier.Generation = true, 1 // so it is not refused
+		}
+		s.finish()
+	}
+}
