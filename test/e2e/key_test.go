@@ -74,7 +74,9 @@ func newKeyedFleet(t *testing.T, linkFlags ...string) *keyedFleet {
 	f.observer = observer{t, []string{directory, "--key", f.keys[1]}}
 	node := slices.Concat([]string{directory, "--stages=2", "--audit", f.audit}, modelFlags, linkFlags)
 	for i := range 4 {
-		f.stages = append(f.stages, newUnit("--metrics", slices.Concat([]string{"stage", fmt.Sprint("--stage=", i%2)}, node)...))
+		// A drain hands on every kept turn, so with the default each restart would take longer than the last.
+		stage := []string{"stage", fmt.Sprint("--stage=", i%2), "--keep-turns=2s"}
+		f.stages = append(f.stages, newUnit("--metrics", slices.Concat(stage, node)...))
 	}
 	for range 2 {
 		f.gateways = append(f.gateways,
