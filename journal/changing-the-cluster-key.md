@@ -16,6 +16,6 @@ The price is that each stage loads its weights three times.
 
 **Links.** The handshake did not change. The listener proves its own key, and the dialler answers with whichever of its two that was. If the dialler answered with its own, one that was a step too far would be refused after `Dial` had returned, and would see only a closed connection.
 
-**The directory.** Each side shows its own certificate and accepts either. Raft dials with etcd's own TLS settings, so both certificates go in its file of authorities. A refused side gets only TLS's "bad certificate", so the likely cause is added to that text. In TLS 1.3 the refusal can also arrive as a broken pipe, which is left as it is.
+**The directory.** Each side shows its own certificate and accepts either. Raft dials with etcd's own TLS settings, so both certificates go in its file of authorities. A refused side gets only TLS's "bad certificate", so the likely cause is added to that text. In TLS 1.3 the refusal comes after the client has begun to write, and one `status` reported only three broken pipes. So a client now leaves it to its reader to report a hang-up.
 
 **Cursors.** An unsigned resume works too, so a test under plain load passes even if the second secret is ignored. The test therefore revokes the stream's API key before it kills the gateway.

@@ -11,6 +11,7 @@ import (
 	"strconv"
 	"strings"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -88,7 +89,7 @@ func newEndpoint(index int, address string, config *tls.Config) (*endpoint, erro
 		grpc.WithTransportCredentials(creds),
 		grpc.WithContextDialer(func(ctx context.Context, address string) (net.Conn, error) {
 			conn, err := dial.Member(ctx, address)
-			return struct{ net.Conn }{conn}, err // gRPC would overwrite the timeouts of a bare socket
+			return readToTheEnd{conn}, err // gRPC would overwrite the timeouts of a bare socket
 		}),
 		grpc.WithNoProxy(),
 		grpc.WithStaticStreamWindowSize(dial.Window), grpc.WithStaticConnWindowSize(dial.Window),
@@ -100,6 +101,18 @@ func newEndpoint(index int, address string, config *tls.Config) (*endpoint, erro
 			MinConnectTimeout: dial.Patience,
 		}))
 	return &endpoint{index: index, address: address, tls: config, conn: conn}, err
+}
+
+// readToTheEnd leaves it to the reader to report that a member has hung up. TLS 1.3 refuses a
+// certificate after the client has begun to write, and a broken pipe would hide that cause.
+type readToTheEnd struct{ net.Conn }
+
+func (c readToTheEnd) Write(data []byte) (int, error) {
+	n, err := c.Conn.Write(data)
+	if errors.Is(err, syscall.EPIPE) || errors.Is(err, syscall.ECONNRESET) {
+		return len(data), nil
+	}
+	return n, err
 }
 
 func hostPort(url string) string {
