@@ -14,6 +14,8 @@ A length in every `Bind` was the first try. Those 4 bytes took one seed of the s
 | Refuse a list | Missed `temprature` and `max_new_tokens` |
 | The list, names within two slips of a known one, and names with a word such as `penalty` | Chosen. A field with an innocent name can still be ignored |
 
+A later trial of fields known from OpenAI, vLLM, SGLang, llama.cpp and OpenRouter found 59 such names, among them `ebnf`, `dry_multiplier` and `provider`. They are now listed too. `/v1/responses` has no old clients, so it refuses every unknown field.
+
 ## Bytes with a token
 
 | Option | Verdict |

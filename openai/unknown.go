@@ -1,6 +1,7 @@
 package openai
 
 import (
+	"cmp"
 	"maps"
 	"net/http"
 	"slices"
@@ -8,7 +9,7 @@ import (
 )
 
 // This file judges the members of a request that nothing has taken. Clients and load generators send many
-// that mean nothing, so one is refused only if it looks like a known field, or like one that shapes an answer.
+// that mean nothing, so one is refused only if it looks like a known field, or shapes an answer at another server, or looks as if it would.
 
 const maxUnknownFields = 256
 
@@ -21,6 +22,27 @@ var shapingWords = []string{
 	"stop", "temp", "think", "tokens", "tool",
 }
 
+// foreign has the fields of other servers that change an answer and have no such word, each with
+// the value, if any, that asks for nothing.
+var foreign = map[string]string{
+	// OpenAI's Responses API
+	"input": "", "text": "", "include": "[]", "previous_response_id": "", "conversation": "", "background": "false", "truncation": `"disabled"`,
+	// vLLM
+	"truncation_side": "", "mm_processor_kwargs": "{}", "media_io_kwargs": "{}", "structural_tag": "", "kv_transfer_params": "{}",
+	"vllm_xargs": "{}", "prompt_embeds": "", "repetition_detection": "",
+	// SGLang
+	"ebnf": "", "session_params": "{}", "custom_params": "{}", "return_hidden_states": "false", "return_routed_experts": "false",
+	"input_ids": "", "input_embeds": "", "image_data": "[]", "audio_data": "[]", "video_data": "[]",
+	// llama.cpp
+	"dynatemp_range": "0", "dynatemp_exponent": "1", "n_indent": "0", "n_keep": "0", "n_discard": "0", "n_probs": "0", "n_cmpl": "1",
+	"min_keep": "0", "t_max_predict_ms": "-1", "tfs_z": "1", "top_n_sigma": "-1", "repeat_last_n": "64", "penalize_nl": "false",
+	"dry_multiplier": "0", "dry_base": "1.75", "dry_allowed_length": "2", "dry_sequence_breakers": "[]", "xtc_probability": "0",
+	"xtc_threshold": "0.1", "adaptive_target": "-1", "adaptive_decay": "0.9", "response_fields": "[]", "system_prompt": `""`,
+	"generation_prompt": `""`, "input_prefix": `""`, "input_suffix": `""`, "input_extra": "[]",
+	// OpenRouter
+	"models": "[]", "route": "", "provider": "{}", "transforms": "[]", "plugins": "[]", "preset": "", "image_config": "{}",
+}
+
 // refuseUnknown returns the complaint about the first member that may not be ignored.
 func refuseUnknown(f *fields) error {
 	if len(f.members) > maxUnknownFields {
@@ -29,6 +51,13 @@ func refuseUnknown(f *fields) error {
 	for _, name := range slices.Sorted(maps.Keys(f.members)) {
 		if slices.Contains(harmless, name) {
 			continue
+		}
+		off, isForeign := foreign[name]
+		if isForeign && (string(f.members[name]) == "null" || off != "" && canonical(f.members[name]) == off) {
+			continue
+		}
+		if isForeign {
+			return badField(name, "unsupported_parameter", "is not supported; leave it out or send %s", cmp.Or(off, "null"))
 		}
 		if right := meantField(name, f.known); right != "" {
 			return badField(right, "unknown_parameter", "is misspelt as %.40q", name)
