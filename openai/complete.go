@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"fernhollow.example/baton"
+	"fernhollow.example/baton/internal/runtime/responses"
 	"fernhollow.example/baton/model"
 )
 
@@ -63,9 +64,12 @@ func (s *Server) complete(w http.ResponseWriter, r *http.Request, account *accou
 	if c.hasNames {
 		s.reportNames(w)
 	}
-	if c.stream {
+	switch {
+	case c.wantsEvents():
 		sendStream(r.Context(), w, c, s.writers)
 		return nil
+	case c.response != nil:
+		return c.sendWholeResponse(r.Context(), w)
 	}
 	return c.sendWhole(r.Context(), w)
 }
@@ -86,13 +90,17 @@ func (s *Server) accept(w http.ResponseWriter, r *http.Request, slot *claim, cha
 		if !s.connections.Crowded() {
 			w.Header().Del("Connection")
 		}
-		c.request, err = parseRequest(body, chat, s.spec, s.tokenizer)
+		if r.URL.Path == responses.Path {
+			c.request, err = parseResponseRequest(body, s.spec, s.tokenizer)
+		} else {
+			c.request, err = parseRequest(body, chat, s.spec, s.tokenizer)
+		}
 		return err
 	})
 	if err != nil {
 		return nil, err
 	}
-	if c.stream && !r.ProtoAtLeast(1, 1) {
+	if c.wantsEvents() && !r.ProtoAtLeast(1, 1) {
 		w.Header().Set("Upgrade", "HTTP/1.1")
 		return nil, errOldHTTP
 	}
@@ -166,25 +174,33 @@ func (c *completion) close(account *account) {
 func (c *completion) sendWhole(ctx context.Context, w http.ResponseWriter) error {
 	var whole piece
 	var tokens []model.Token
-	collect := func(token model.Token, next piece) {
+	finish, last, err := c.collect(ctx, func(token model.Token, next piece) {
 		tokens = append(tokens, token)
 		whole.add(next)
+	})
+	if err != nil {
+		return err
 	}
+	whole.add(last)
+	writeJSON(w, http.StatusOK, c.reply.appendChoice(nil, whole, tokens, finish, c.count))
+	return nil
+}
+
+// collect is [completion.advance], until the reply has ended.
+func (c *completion) collect(ctx context.Context, emit func(model.Token, piece)) (string, piece, error) {
 	for {
-		finish, last, err := c.advance(collect)
+		finish, last, err := c.advance(emit)
 		if err != nil {
-			return failure(err)
+			return "", piece{}, failure(err)
 		}
 		if finish != "" {
 			c.generation.Complete() // after a stop string it is still running, and the write may block
-			whole.add(last)
-			writeJSON(w, http.StatusOK, c.reply.appendChoice(nil, whole, tokens, finish, c.count))
-			return nil
+			return finish, last, nil
 		}
 		select {
 		case <-c.generation.Ready():
 		case <-ctx.Done():
-			return ctx.Err()
+			return "", piece{}, ctx.Err()
 		}
 	}
 }

@@ -44,7 +44,7 @@ func overloaded(cause string) *apiError {
 
 func unknownPath(path string) *apiError {
 	return newError(http.StatusNotFound, "unknown_url",
-		"%.100q is not served; use /v1/completions, /v1/chat/completions or /v1/models", path)
+		"%.100q is not served; use /v1/completions, /v1/chat/completions, /v1/responses or /v1/models", path)
 }
 
 func unknownModel(asked, served string) *apiError {

@@ -6,6 +6,7 @@ import (
 	"math"
 
 	"fernhollow.example/baton"
+	"fernhollow.example/baton/internal/runtime/responses"
 	"fernhollow.example/baton/model"
 )
 
@@ -28,13 +29,22 @@ type request struct {
 	tokenIDs        bool
 	usage           bool // a stream ends with a usage chunk
 	continuousUsage bool // and every chunk has the usage so far
+
+	response *responses.Reply // translates the stream, if the client asked for a response
 }
+
+// wantsEvents reports whether the client asked for a stream.
+func (r *request) wantsEvents() bool { return r.stream && (r.response == nil || r.response.Stream) }
 
 func parseRequest(body []byte, chat bool, spec model.Spec, tokenizer model.Tokenizer) (*request, error) {
 	f, err := newFields(body)
 	if err != nil {
 		return nil, err
 	}
+	return readRequest(f, chat, spec, tokenizer)
+}
+
+func readRequest(f *fields, chat bool, spec model.Spec, tokenizer model.Tokenizer) (*request, error) {
 	var name string
 	if !f.decode("model", "a string", &name) {
 		f.fail(badField("model", "missing_required_parameter", "is required; this cluster serves %q", spec.Name))
@@ -53,6 +63,7 @@ func parseRequest(body []byte, chat bool, spec model.Spec, tokenizer model.Token
 	r.Prompt = r.readPrompt(f, spec, tokenizer)
 	r.readLength(f, spec)
 	if raw := f.take("seen_token_ids"); raw != nil {
+		var err error
 		r.Seen, err = parseTokens("seen_token_ids", raw, spec)
 		f.fail(err)
 	}

@@ -24,6 +24,7 @@ import (
 	"fernhollow.example/baton"
 	"fernhollow.example/baton/internal/base/requestid"
 	"fernhollow.example/baton/internal/runtime/connlimit"
+	"fernhollow.example/baton/internal/runtime/responses"
 	"fernhollow.example/baton/model"
 )
 
@@ -223,6 +224,8 @@ func (s *Server) route(w http.ResponseWriter, r *http.Request) error {
 		return s.complete(w, r, account, false)
 	case path == "/v1/chat/completions":
 		return s.complete(w, r, account, true)
+	case path == responses.Path:
+		return inResponseTerms(s.complete(w, r, account, true))
 	case account.revoked:
 		return errUnknownKey
 	case path == "/v1/models" || strings.HasPrefix(path, "/v1/models/"):

@@ -16,6 +16,8 @@ import (
 // keepAliveGap is the longest that a resumable stream stays silent.
 const keepAliveGap = time.Second
 
+const dataField = "data: "
+
 // eventStream sends a completion as server-sent events. The shared [writers] send its tokens while
 // the socket takes them at once. The request's own goroutine does all that may block: the opening,
 // the ending, comments, and tokens for a client that is behind.
@@ -143,9 +145,14 @@ func (s *eventStream) trySendNews(t *throttle) {
 	}
 }
 
-func (s *eventStream) beginEvent() []byte { return append(s.buffer, "data: "...) }
+func (s *eventStream) beginEvent() []byte { return append(s.buffer, dataField...) }
 
 func (s *eventStream) endEvent(buffer []byte) {
+	if s.response != nil {
+		events, err := s.response.Append(s.buffer, buffer[len(s.buffer)+len(dataField):])
+		s.buffer, s.broken = events, s.broken || err != nil
+		return
+	}
 	s.buffer = buffer
 	s.buffer = append(s.buffer, "\n\n"...)
 }

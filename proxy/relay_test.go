@@ -67,7 +67,7 @@ func (r *rig) wantSameAtEveryCut(body string) answer {
 		}
 		got := r.through(body, fault{after: after})
 		wantSame(r.t, fmt.Sprintf("%s, cut after %d bytes", body, after), got, want)
-		if id := got.header.Get("X-Request-Id"); !strings.Contains(got.body, "cmpl-"+id+`"`) {
+		if id := got.header.Get("X-Request-Id"); !strings.Contains(got.body, "cmpl-"+id+`"`) && !strings.Contains(got.body, `"resp_`+id+`"`) {
 			r.t.Fatalf("%s, cut after %d bytes: the header names %q, and the body is %s", body, after, id, got.body)
 		}
 	}

@@ -5,23 +5,35 @@ import (
 	"net/http"
 
 	"fernhollow.example/baton/internal/base/jsonobject"
+	"fernhollow.example/baton/internal/runtime/responses"
 	"fernhollow.example/baton/internal/runtime/resume"
 )
+
+const chatPath = "/v1/chat/completions"
 
 // completion is a request for a generation, and the form in which its client wants the answer.
 type completion struct {
 	resume.Generation
 	chat, stream, resumable, tokenIDs bool
+
+	response *responses.Reply // translates the stream, if the client asked for a response
 }
 
 // parseCompletion reads only the members that decide the answer's form, and leaves the others as
 // they were sent. It returns false for any other request, and for one that a gateway will reject.
 func parseCompletion(r resume.Request, earlier *prompts) (*completion, bool) {
-	c := &completion{Generation: resume.Generation{Path: r.Path, Header: r.Header}, chat: r.Path == "/v1/chat/completions"}
+	c := &completion{Generation: resume.Generation{Path: r.Path, Header: r.Header}}
+	if r.Path == responses.Path {
+		c.Path = chatPath
+	}
+	c.chat = c.Path == chatPath
 	if r.Method != http.MethodPost || !c.chat && r.Path != "/v1/completions" {
 		return nil, false
 	}
 	members, err := jsonobject.Members(r.Body)
+	if err == nil && r.Path == responses.Path {
+		members, c.response, err = responses.Translate(members)
+	}
 	if err != nil || members["model"] == nil {
 		return nil, false
 	}
@@ -33,6 +45,9 @@ func parseCompletion(r resume.Request, earlier *prompts) (*completion, bool) {
 	if !take("stream", &c.stream) || !take("resumable", &c.resumable) ||
 		!take("return_token_ids", &c.tokenIDs) || !take("seen_token_ids", &c.Seen) {
 		return nil, false
+	}
+	if c.response != nil {
+		c.stream = c.response.Stream
 	}
 	if !c.stream {
 		var ignored struct {

@@ -235,11 +235,14 @@ func post(t *testing.T, url, body string, headers ...string) answer {
 	if strings.Contains(body, `"messages"`) {
 		path = "/v1/chat/completions"
 	}
+	if strings.Contains(body, `"input"`) {
+		path = "/v1/responses"
+	}
 	return do(t, http.MethodPost, url+path, body, headers...)
 }
 
 var (
-	identity = regexp.MustCompile(`cmpl-(\w+)","object":"[\w.]+","created":(\d+)`)
+	identity = regexp.MustCompile(`(?:cmpl-|resp_)(\w+)","object":"[\w.]+",("created(?:_at)?":\d+)`)
 	cursor   = regexp.MustCompile(`(?m)^id: (\S+)$`)
 	comment  = regexp.MustCompile(`(?m)^:.*\n\n?`)
 )
@@ -249,7 +252,7 @@ var (
 func (a answer) String() string {
 	body := cursor.ReplaceAllString(a.body, "id: CURSOR")
 	if first := identity.FindStringSubmatch(body); first != nil {
-		body = strings.NewReplacer(first[1], "ID", `"created":`+first[2], `"created":0`).Replace(body)
+		body = strings.NewReplacer(first[1], "ID", first[2], `"created":0`).Replace(body)
 	}
 	if strings.Contains(body, "id: CURSOR") {
 		body = comment.ReplaceAllString(body, "")

@@ -172,7 +172,7 @@ func (s *Server) route(w http.ResponseWriter, r *http.Request) error {
 		return s.probe(w, r)
 	case !strings.HasPrefix(path.Clean(p), "/v1/"):
 		return newError(http.StatusNotFound, "unknown_url",
-			"%.100q is not served; use /v1/completions, /v1/chat/completions or /v1/models", p)
+			"%.100q is not served; use /v1/completions, /v1/chat/completions, /v1/responses or /v1/models", p)
 	}
 	admitted := s.requests.TryAcquire(1)
 	if admitted {
@@ -245,7 +245,7 @@ func (s *Server) relay(w http.ResponseWriter, r *http.Request) error {
 	}
 	events, err := s.gateways.Open(r.Context(), c.Generation)
 	if err != nil {
-		return err
+		return c.inClientsTerms(err)
 	}
 	defer events.Close()
 	if c.stream {

@@ -18,6 +18,8 @@ const (
 	stallLimit = time.Minute
 	// keepAliveGap is the longest that a resumable stream stays silent.
 	keepAliveGap = time.Second
+	// done is the data of a stream's last event.
+	done = "[DONE]"
 )
 
 // eventWriter sends events to a client. Those that came in one read go out in one write, and none
@@ -45,25 +47,35 @@ func sendStream(ctx context.Context, w http.ResponseWriter, c *completion, event
 	if c.resumable {
 		defer e.keepAlive(ctx)()
 	}
+	if err := e.addAll(events); err != nil {
+		_ = e.add(resume.Event{Data: bytes.TrimSpace(explain(ctx, err).Body)}) // the cut says it too
+		e.flush()
+		panic(http.ErrAbortHandler) // the SDKs take a clean end for success
+	}
+	e.write(e.buffer) // net/http adds the body's end to the same packet, so the client keeps its connection
+}
+
+func (e *eventWriter) addAll(events *resume.Stream) error {
 	for {
 		event, err := events.Next()
-		switch {
-		case err == nil:
-			e.add(event)
-		case errors.Is(err, io.EOF):
-			e.add(resume.Event{Data: []byte("[DONE]")})
-			e.write(e.buffer) // net/http adds the body's end to the same packet, so the client keeps its connection
-			return
-		default:
-			e.add(resume.Event{Data: bytes.TrimSpace(explain(ctx, err).Body)})
-			e.flush()
-			panic(http.ErrAbortHandler) // the SDKs take a clean end for success
+		if errors.Is(err, io.EOF) {
+			return e.add(resume.Event{Data: []byte(done)})
+		}
+		if err == nil {
+			err = e.add(event)
+		}
+		if err != nil {
+			return err
 		}
 	}
 }
 
 // add leaves out what only the proxy asked for.
-func (e *eventWriter) add(event resume.Event) {
+func (e *eventWriter) add(event resume.Event) (err error) {
+	if e.response != nil {
+		e.buffer, err = e.appendResponseEvents(e.buffer, event.Data)
+		return err
+	}
 	if e.resumable && len(event.Cursor) > 0 {
 		e.buffer = append(append(append(e.buffer, "id: "...), event.Cursor...), '\n')
 	}
@@ -74,6 +86,7 @@ func (e *eventWriter) add(event resume.Event) {
 		e.buffer = append(e.buffer, event.Data...)
 	}
 	e.buffer = append(e.buffer, "\n\n"...)
+	return nil
 }
 
 func (e *eventWriter) flush() {

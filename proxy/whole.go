@@ -44,6 +44,13 @@ func sendWhole(w http.ResponseWriter, c *completion, events *resume.Stream) erro
 		header.Del(streamOnly)
 	}
 	maps.Copy(w.Header(), header)
+	if c.response != nil {
+		body, err := c.wholeResponse(events)
+		if err == nil {
+			writeReply(w, newReply(http.StatusOK, body))
+		}
+		return err
+	}
 	var answer whole
 	event, err := events.Next()
 	for ; err == nil; event, err = events.Next() {

@@ -56,7 +56,7 @@ func (r record) id() string {
 	return r.Trace.ID
 }
 
-var completionID = regexp.MustCompile(`^(?:cmpl-|chatcmpl-)?([0-9a-f]{24})$`)
+var completionID = regexp.MustCompile(`^(?:cmpl-|chatcmpl-|resp_)?([0-9a-f]{24})$`)
 
 // ParseID returns what to look up for a completion id as a client was given it, or a client's own X-Request-Id.
 // It also takes the command that the live page shows for a completion.

@@ -259,7 +259,7 @@ func TestHistoryWithNoWaitsOrIndexIsRead(t *testing.T) {
 func TestParseID(t *testing.T) {
 	const id = "6b3cf1078f9722cd7917e402"
 	for text, want := range map[string]string{
-		id: id, "cmpl-" + id: id, " chatcmpl-" + strings.ToUpper(id) + "\r\n": id,
+		id: id, "cmpl-" + id: id, "resp_" + id: id, " chatcmpl-" + strings.ToUpper(id) + "\r\n": id,
 		"": "", "a\x1b[0m": "", strings.Repeat("x", 201): "", "Order 17": "Order 17",
 		"baton trace cmpl-" + id: id, "baton trace 17": "baton trace 17",
 	} {

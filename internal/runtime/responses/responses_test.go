@@ -1,0 +1,117 @@
+package responses
+
+import (
+	"errors"
+	"regexp"
+	"strings"
+	"testing"
+
+	"fernhollow.example/baton/internal/base/jsonobject"
+)
+
+func translate(t *testing.T, more string) (object, *Reply, error) {
+	t.Helper()
+	request, err := jsonobject.Members([]byte(`{"model":"m","input":"Hi",` + more + `}`))
+	if err != nil {
+		t.Fatal(err)
+	}
+	return Translate(request)
+}
+
+func TestARequestBecomesAChat(t *testing.T) {
+	chat, _, err := translate(t, `"instructions":"Be <b>","max_output_tokens":9,"store":true,"background":false,"conversation":null,
+		"include":["reasoning.encrypted_content"],"reasoning":{"effort":"low","summary":"auto"},
+		"text":{"format":{"type":"json_schema","name":"s","schema":{"z":1,"a":2}}},
+		"tools":[{"type":"function","name":"f","parameters":{}}],"tool_choice":{"type":"function","name":"f"},
+		"input":[{"role":"user","content":[{"type":"input_text","text":"H"},{"type":"input_text","text":"i"}]},
+			{"type":"reasoning","id":"rs_1","content":[],"summary":[{"type":"summary_text","text":"Hm"}]},
+			{"type":"message","role":"assistant","content":[{"type":"output_text","text":"Wait"}]},
+			{"type":"function_call","call_id":"c","name":"f","arguments":"{}"},
+			{"type":"function_call_output","call_id":"c","output":"7"}]`)
+	const want = `{"max_completion_tokens":9,"messages":[{"role":"system","content":"Be <b>"},{"role":"user","content":"Hi"},` +
+		`{"role":"assistant","content":"Wait","reasoning_content":"Hm",` +
+		`"tool_calls":[{"id":"c","type":"function","function":{"name":"f","arguments":"{}"}}]},` +
+		`{"role":"tool","content":"7","tool_call_id":"c"}],"model":"m","reasoning_effort":"low",` +
+		`"response_format":{"json_schema":{"name":"s","schema":{"z":1,"a":2}},"type":"json_schema"},` +
+		`"stream":true,"stream_options":{"include_usage":true},"tool_choice":{"function":{"name":"f"},"type":"function"},` +
+		`"tools":[{"function":{"name":"f","parameters":{}},"type":"function"}]}`
+	if got := string(encode(chat)); err != nil || got != want {
+		t.Errorf("got %s, %v\nwant %s", got, err, want)
+	}
+}
+
+func TestWhatCannotBeHonouredIsNamed(t *testing.T) {
+	for more, want := range map[string]string{
+		`"previous_response_id":"r"`:                   "previous_response_id is not supported",
+		`"previousResponseId":"r"`:                     "previousResponseId is not supported",
+		`"conversation":"c"`:                           "conversation is not supported",
+		`"background":true`:                            "background is not supported",
+		`"prompt":{"id":"p"}`:                          "prompt is not supported",
+		`"truncation":"auto"`:                          "truncation is not supported",
+		`"resumable":true`:                             "resumable is not supported",
+		`"top_logprobs":2`:                             "top_logprobs is not supported",
+		`"reasoning":{"efort":"low"}`:                  "reasoning.efort is not supported",
+		`"include":["message.output_text.logprobs"]`:   "include[0] is",
+		`"tools":[{"type":"web_search"}]`:              `tools[0] has type "web_search"`,
+		`"tools":[null]`:                               `tools[0] has type ""`,
+		`"tool_choice":{"type":"file_search"}`:         "tool_choice must be",
+		`"stream":1`:                                   "stream must be",
+		`"input":null`:                                 "input is required",
+		`"input":[]`:                                   "input is empty",
+		`"input":[7]`:                                  "input[0] has a value",
+		`"input":[{"id":"m"}]`:                         "input[0] is an item_reference",
+		`"input":[{"type":"item_reference","id":"m"}]`: "input[0] is an item_reference",
+		`"input":[{"type":"web_search_call"}]`:         `input[0] has type "web_search_call"`,
+		`"input":[{"role":"user"}]`:                    "input[0].content must be",
+		`"input":[{"role":"user","content":[{"type":"input_image"}]}]`: `input[0].content[0] has type "input_image"`,
+	} {
+		_, _, err := translate(t, more)
+		if _, ok := errors.AsType[*FieldError](err); !ok || !strings.HasPrefix(err.Error(), want) {
+			t.Errorf("%s: got %v, want %s", more, err, want)
+		}
+	}
+}
+
+func delta(inside string) string {
+	return `{"id":"chatcmpl-x","choices":[{"delta":{` + inside + `}}]}`
+}
+
+// feed returns the names of the events that a stream gets.
+func feed(t *testing.T, chunks ...string) (*Reply, string) {
+	t.Helper()
+	_, reply, err := translate(t, `"stream":true`)
+	var events []byte
+	for i := 0; err == nil && i < len(chunks); i++ {
+		events, err = reply.Append(events, []byte(chunks[i]))
+	}
+	if err != nil {
+		t.Fatal(err)
+	}
+	return reply, strings.TrimSpace(regexp.MustCompile(`event: (?:response\.)?(\S+)\ndata: .*\n\n`).ReplaceAllString(string(events), "$1 "))
+}
+
+func TestTextMayShareAChunkWithTheEndOfACall(t *testing.T) {
+	reply, got := feed(t, delta(`"reasoning_content":"Hm"`),
+		delta(`"tool_calls":[{"id":"c","function":{"name":"f","arguments":"{"}}]`),
+		delta(`"content":"So","tool_calls":[{"function":{"arguments":"}"}}]`),
+		`{"choices":[{"finish_reason":"tool_calls"}]}`, `{"choices":[],"usage":{"prompt_tokens":2,"completion_tokens":3}}`, "[DONE]")
+	const want = "created in_progress output_item.added reasoning_summary_part.added reasoning_summary_text.delta " +
+		"reasoning_summary_text.done reasoning_summary_part.done output_item.done output_item.added function_call_arguments.delta " +
+		"output_item.added content_part.added output_text.delta function_call_arguments.delta function_call_arguments.done " +
+		"output_item.done output_text.done content_part.done output_item.done completed"
+	if got != want {
+		t.Errorf("got %s\nwant %s", got, want)
+	}
+	for _, want := range []string{`"id":"resp_x"`, `"text":"Hm"`, `"arguments":"{}"`, `"text":"So"`, `"reasoning_tokens":1`, `"total_tokens":5`} {
+		if whole := string(reply.Whole()); !strings.Contains(whole, want) {
+			t.Errorf("got %s\nwant %s in it", whole, want)
+		}
+	}
+}
+
+func TestAFailedChatIsNeverCompleted(t *testing.T) {
+	reply, got := feed(t, delta(`"content":""`), `{"error":{"code":"stalled"}}`)
+	if events, err := reply.Append(nil, []byte("[DONE]")); got != "created in_progress error" || err == nil || len(events) > 0 {
+		t.Errorf("got %s, and then %s and %v", got, events, err)
+	}
+}

@@ -1,0 +1,66 @@
+package openai
+
+import (
+	"context"
+	"errors"
+	"net/http"
+	"strings"
+
+	"fernhollow.example/baton/internal/runtime/responses"
+	"fernhollow.example/baton/model"
+)
+
+// This file serves /v1/responses as a streamed chat, whose events package responses translates.
+
+func parseResponseRequest(body []byte, spec model.Spec, tokenizer model.Tokenizer) (*request, error) {
+	f, err := newFields(body)
+	if err != nil {
+		return nil, err
+	}
+	var reply *responses.Reply
+	f.members, reply, err = responses.Translate(f.members)
+	if bad, ok := errors.AsType[*responses.FieldError](err); ok {
+		return nil, badField(bad.Field, bad.Code, "%s", bad.Complaint)
+	}
+	r, err := readRequest(f, true, spec, tokenizer)
+	if err != nil {
+		return nil, err
+	}
+	r.response = reply
+	return r, nil
+}
+
+// inResponseTerms has an error about the chat name the field that the client sent.
+func inResponseTerms(err error) error {
+	known, ok := errors.AsType[*apiError](err)
+	if !ok || !strings.HasPrefix(known.message, known.param) {
+		return err
+	}
+	reworded := *known
+	reworded.param = responses.FieldName(known.param)
+	reworded.message = reworded.param + known.message[len(known.param):]
+	return &reworded
+}
+
+// sendWholeResponse answers a request for a response that is not streamed.
+func (c *completion) sendWholeResponse(ctx context.Context, w http.ResponseWriter) error {
+	var chunk []byte
+	var malformed error
+	add := func(data []byte) {
+		chunk = data[:0]
+		if malformed == nil {
+			_, malformed = c.response.Append(nil, data)
+		}
+	}
+	finish, last, err := c.collect(ctx, func(_ model.Token, next piece) { add(c.reply.appendChoice(chunk, next, nil, "", c.count)) })
+	if err != nil {
+		return err
+	}
+	add(c.reply.appendChoice(chunk, last, nil, finish, c.count))
+	add(c.reply.appendUsageChunk(chunk, c.count))
+	add([]byte("[DONE]"))
+	if malformed == nil {
+		writeJSON(w, http.StatusOK, c.response.Whole())
+	}
+	return malformed
+}
