@@ -44,21 +44,25 @@ func (h *Holder) staysCostly(now clock.Time) bool {
 	return h.costlySince > 0 && now-h.costlySince >= costlyTime
 }
 
-// starved reports whether the holders of a machine queue for cores, and together get few. If recent
-// reports suggest so, the rest are polled, and the verdict waits for them all.
+// starved reports whether most working holders of a machine queue for cores, and together get few. If
+// recent reports suggest so, the rest are polled, and the verdict waits for them all.
 func (d *Detector) starved(h *Holder, now clock.Time) bool {
 	m := h.domain
 	since := cmp.Or(m.queuedAt, now-d.config.Permit)
-	used, queued, complete := 0.0, false, true
+	used, queued, served, complete := 0.0, 0, 0, true
 	for _, other := range m.holders {
 		if other.HeardAt >= since {
 			used += other.Report.CPU.Used
-			queued = queued || other.Report.CPU.Queued
+			if other.Report.CPU.Queued {
+				queued++
+			} else if other.Link.Running()+other.Report.Others > 0 {
+				served++
+			}
 		} else if !other.down && other.HeardAt > 0 {
 			complete = false
 		}
 	}
-	short := queued && used < wire.StarvedShare*float64(h.Report.Cores)
+	short := queued > served && used < wire.StarvedShare*float64(h.Report.Cores)
 	switch {
 	case m.queuedAt > 0 && complete:
 		m.queuedAt = 0

@@ -46,7 +46,7 @@ func TestWhoIsLeftForBeingSlow(t *testing.T) {
 		want        int
 	}{
 		"a starved machine":                {machines(1), starved, brief, 0, perMachine},
-		"the idle holders go with it":      {one, starved, brief, 0, perMachine},
+		"one of four at work queues":       {one, starved, long, 0, 0},
 		"it has not been well for long":    {machines(1), starved, long, wire.Probation - long, perMachine},
 		"it has been well for long enough": {machines(1), starved, long, wire.Probation + brief, 0},
 		"a machine that is only busy":      {machines(1), busy, long, 0, 0},
@@ -59,6 +59,19 @@ func TestWhoIsLeftForBeingSlow(t *testing.T) {
 		if got := slowHolders(test.picked, test.report, test.lasts, test.then); got != test.want {
 			t.Errorf("%s: %d holders are slow, want %d", name, got, test.want)
 		}
+	}
+}
+
+func TestIdleHoldersGoWithTheirStarvedMachine(t *testing.T) {
+	d, holders := newFleet()
+	holders[0].Link = busyLink{}
+	for now := time.Second; now < time.Second+130*time.Millisecond; now += 60 * time.Millisecond {
+		for _, h := range holders {
+			d.Heard(h, &wire.Report{Cores: 1, CPU: wire.CPU{Used: 0.05, Queued: h == holders[0]}}, now)
+		}
+	}
+	if slow := len(slices.DeleteFunc(holders, func(h *Holder) bool { return h.Verdict != Slow })); slow != perMachine {
+		t.Errorf("%d holders are slow, want %d", slow, perMachine)
 	}
 }
 
