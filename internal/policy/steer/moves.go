@@ -37,9 +37,13 @@ func (s *Gateway) handOver(p *place, reason string) {
 
 // needsNoCopy reports whether another holder could soon go on with no help from this one.
 func (s *Gateway) needsNoCopy(p *place) bool {
-	// What a slow holder would take says little of a peer.
-	quick := func(h *health.Holder) bool { return (h == p.holder || h.Report.Bulk > 0) && movable(p.g, h) }
-	return p.spare() != nil && p.spare().Ready() || p.g.Fresh() && s.mayRebuildEarly(p) && slices.ContainsFunc(s.fleet.Column(p.stage), quick)
+	// What a slow holder would take says little of a peer. A stream that has begun waits for a rebuild,
+	// so that must take less than one more call would here.
+	quick := func(h *health.Holder) bool {
+		sooner := p.g.Fresh() || h != p.holder && time.Duration(p.g.Length())*h.Report.Bulk < p.holder.Report.RecentTime
+		return sooner && (h == p.holder || h.Report.Bulk > 0) && movable(p.g, h)
+	}
+	return p.spare() != nil && p.spare().Ready() || s.mayRebuildEarly(p) && slices.ContainsFunc(s.fleet.Column(p.stage), quick)
 }
 
 // moveWithoutCopy moves a stage off a holder that is failing, and so would be slow to copy. As in a failover,
