@@ -19,7 +19,7 @@ type Replica struct {
 	Homed int
 
 	place    int         // on the ring
-	distance float64     // from the gateway's point on it, from 0 to 1
+	distance float64     // from the gateway's point on it; see nearGateways
 	stages   [][]*Holder // two for a stage while it moves
 	partners []*Replica  // see partnersOf
 	// crowding is the waiting work for each core of its busiest machine.
@@ -69,8 +69,6 @@ type Fleet struct {
 	gateways int
 	// orphansUntil is when a holder will have rebuilt what other gateways have probably sent it.
 	orphansUntil map[*Holder]clock.Time
-	// heat is by host: how much busier than the usual its engines are.
-	heat map[string]float64
 
 	usualLoad    float64       // the mean over serving holders
 	usualBacklog time.Duration // the median over replicas
@@ -106,7 +104,8 @@ func (f *Fleet) Set(holders []*Holder, machines bool, rank, gateways int) {
 	slices.SortFunc(f.ring, func(a, b *Replica) int { return cmp.Compare(a.Number, b.Number) })
 	for i, r := range f.ring {
 		r.place, r.partners = i, nil
-		r.distance = f.apart(i, rank*len(f.ring)/gateways)
+		r.distance = f.apart(i, rank*len(f.ring)/gateways) * max(float64(gateways)/nearGateways, 1)
+		r.distance *= max(r.distance, 1)
 	}
 }
 
@@ -119,7 +118,6 @@ func (f *Fleet) apart(a, b int) float64 {
 // Survey works out the figures that all choices share. Call it many times a second.
 func (f *Fleet) Survey(now clock.Time) {
 	maps.DeleteFunc(f.orphansUntil, func(_ *Holder, until clock.Time) bool { return until < now })
-	f.surveyHeat()
 	total, serving, measured, unseen := 0, 0, 0, 0
 	crowding := map[string]time.Duration{}
 	for _, column := range f.columns {
@@ -153,24 +151,6 @@ func (f *Fleet) Survey(now clock.Time) {
 	}
 }
 
-// surveyHeat finds the machines that are much busier than the others. Prompts take most of the time, so
-// a machine that got them all until it had its share of the streams would have no core left.
-func (f *Fleet) surveyHeat() {
-	f.heat = map[string]float64{}
-	usual, serving := 0.0, 0.0
-	for _, column := range f.columns {
-		for _, h := range column {
-			if f.machines && h.Verdict == health.Serving {
-				usual, serving = usual+h.Report.Busy.Seconds(), serving+1
-				f.heat[h.Host] += h.Report.Busy.Seconds() / float64(len(h.Neighbours()))
-			}
-		}
-	}
-	for host, busy := range f.heat {
-		f.heat[host] = max(busy/(usual/serving+0.05)-1, 0)
-	}
-}
-
 // Replica returns the replica of a holder, or nil if it has left the fleet.
 func (f *Fleet) Replica(h *Holder) *Replica { return f.byNumber[h.Replica] }
 
@@ -193,7 +173,7 @@ func (f *Fleet) Find(stage int, bits uint32) *Holder {
 
 // Lighter reports whether a generation would be better off on one holder than on another.
 func (f *Fleet) Lighter(to, from *Holder, now clock.Time) bool {
-	return f.heat[to.Host] == 0 && f.load(to, now) <= f.load(from, now)*(1+ownPreference)+1
+	return f.load(to, now) <= f.load(from, now)*(1+ownPreference)+1
 }
 
 // Relief returns a replica to which a generation should move from a crowded home, or nil.
@@ -217,7 +197,8 @@ func (f *Fleet) Relief(home *Replica, now clock.Time) *Replica {
 	var best *Replica
 	least := (crowded - margin) / (1 + storedPreference)
 	for _, r := range f.ring {
-		if l := load(r); l < least && r.Viable() {
+		l := load(r) + nearPreference*max(r.distance-1, 0)*(f.usualLoad+fewGenerations)
+		if l < least && r.Viable() {
 			best, least = r, l
 		}
 	}

@@ -209,3 +209,24 @@ func TestStandbysSpreadEvenly(t *testing.T) {
 		}
 	}
 }
+
+func TestChanceSpreadsAGatewayNoWiderInALargeFleet(t *testing.T) {
+	const replicas, gateways, rank = 250, 40, 20
+	random := rand.New(rand.NewPCG(2, 2))
+	for range 100 {
+		fleet, holders := newFleet(replicas, rank, gateways, oneHost)
+		for i := 0; i < len(holders); i += stages {
+			others := 80 + random.IntN(160)
+			for _, h := range holders[i : i+stages] {
+				h.Report.Others = others
+			}
+		}
+		route, err := place(fleet)
+		if err != nil {
+			t.Fatal(err)
+		}
+		if away := route[0].Replica - replicas*rank/gateways; max(away, -away) > 40 {
+			t.Fatalf("a request went %d replicas away", away)
+		}
+	}
+}

@@ -17,6 +17,9 @@ const (
 	// of the work. So gateways share few holders, which keeps heartbeats few and batches full.
 	nearPreference = 0.15
 	ownPreference  = 0.1
+	// A replica's distance is up to 1 within the part of the ring that nearGateways share, and beyond that
+	// grows with its square. So chance differences in load spread a gateway no wider in a large fleet.
+	nearGateways = 8
 	// guestCost is for a holder where the gateway has less than one generation in guestShare. It keeps
 	// the few that a failover left there from drawing more, so that the holder's heartbeats end with them.
 	guestCost, guestShare = 0.15, 3
@@ -30,8 +33,6 @@ const (
 	// A stored prefix is worth storedPreference and the time that it saves, up to maxStoredPreference.
 	storedPreference    = 0.5
 	maxStoredPreference = 4
-	// heatCost is for a machine whose engines are twice as busy as the usual.
-	heatCost = 4
 	// fewGenerations are so few that balance matters less than the number of links.
 	fewGenerations = 8
 	// A holder that only other gateways use counts as having more: one part in unseenShare of what it can run, up to maxUnseen.
@@ -72,7 +73,7 @@ func (f *Fleet) score(h *Holder, crowding time.Duration, now clock.Time) float64
 	r := &h.Report
 	backlog := max(drained(h, r.Backlog, now), crowding)
 	full := float64(r.Reserved) / float64(max(r.Memory, 1))
-	return f.load(h, now)/(f.usualLoad+fewGenerations) + f.unseen(h) + heatCost*f.heat[h.Host] + float64(max(backlog-freeBacklog-2*f.usualBacklog, 0))/float64(backlogUnit+2*f.usualBacklog) + 2*full*full*full*full
+	return f.load(h, now)/(f.usualLoad+fewGenerations) + f.unseen(h) + float64(max(backlog-freeBacklog-2*f.usualBacklog, 0))/float64(backlogUnit+2*f.usualBacklog) + 2*full*full*full*full
 }
 
 // unseen is the part of a score that is a guess: the holder's report may be seconds old, and other

@@ -64,7 +64,7 @@ func (s *scheduler) Report(fresh bool, now clock.Time) wire.Report {
 			Call: run.call(), Position: run.position(), Bulk: s.sizes.bulk, Pace: s.sizes.pace, Export: s.export.call(),
 			RecentTime: time.Duration(run.recent.time), RecentPositions: int(math.Ceil(run.recent.positions)),
 		},
-		Busy: s.busy.at(now), Rebuilds: l.rebuilds, GrantWait: s.grantWait(now),
+		Rebuilds: l.rebuilds, GrantWait: s.grantWait(now),
 		Backlog: l.total, Waits: l.steadyWaits(s.sizes.bulk), Standing: l.standing, Exposed: l.exposed, Lag: s.lag.Delay(now),
 	}
 }
@@ -152,15 +152,3 @@ func (l *backlog) lateness(now clock.Time) (late time.Duration) {
 	}
 	return late
 }
-
-// fading is a sum of time that loses most of its weight within a second.
-type fading struct {
-	sum     time.Duration
-	fadedAt clock.Time
-}
-
-func (f *fading) at(now clock.Time) time.Duration {
-	return time.Duration(float64(f.sum) * math.Exp(-max(now-f.fadedAt, 0).Seconds()))
-}
-
-func (f *fading) add(more time.Duration, now clock.Time) { f.sum, f.fadedAt = f.at(now)+more, now }

@@ -51,7 +51,6 @@ type scheduler struct {
 	sizes             sizes
 	stretch           stretch
 	backlog           backlog
-	busy              fading
 	lag               pace.Standing
 }
 
@@ -242,7 +241,6 @@ func (s *scheduler) Finished(took time.Duration, failed bool, now clock.Time) {
 	// A call that fails at once says nothing of the cost.
 	if _, positions := s.holder.Job().Size(); positions > 0 && !failed {
 		s.run.add(took, positions)
-		s.busy.add(time.Duration(positions)*s.run.position(), now)
 		if done.promptPositions > 0 {
 			s.stretch.add(now-s.promptsSince, s.run.Of(done.promptPositions))
 			s.promptsSince, s.promptsTook = now, min(took, 2*s.run.Of(positions))

@@ -23,8 +23,8 @@ type Report struct {
 	Costs
 	// Backlog is the time that the waiting prompts and rebuilds will take.
 	Backlog time.Duration
-	// Rebuilds is the model's time for those rebuilds that could run now, and Busy that for the positions of a recent second.
-	Rebuilds, Busy time.Duration
+	// Rebuilds is the model's time for those rebuilds that could run now.
+	Rebuilds time.Duration
 	// Waits is how much of Backlog a new prompt could not pass, by its PromptSize.
 	Waits [PromptSizes]time.Duration
 	// Standing slowly follows the first of them while some owner is refusing requests, and otherwise falls to 0.
@@ -80,7 +80,7 @@ func (m *Report) fields(c *codec.Codec) {
 	}
 	for _, span := range []*time.Duration{
 		&m.Call, &m.Position, &m.Bulk, &m.Pace, &m.Export, &m.RecentTime,
-		&m.Backlog, &m.Rebuilds, &m.Busy, &m.GrantWait, &m.Standing, &m.Exposed, &m.Lag, &m.CPUWait, &m.Running, &m.Expected, &m.Unrenewed, &m.LeaseLeft,
+		&m.Backlog, &m.Rebuilds, &m.GrantWait, &m.Standing, &m.Exposed, &m.Lag, &m.CPUWait, &m.Running, &m.Expected, &m.Unrenewed, &m.LeaseLeft,
 	} {
 		c.Span(span)
 	}
