@@ -113,7 +113,8 @@ func (g *Gateway) Generate(ctx context.Context, request Request) (*Stream, error
 		return s, nil
 	}
 	order := owner.Request{
-		Prompt: request.Prompt, Seen: request.Seen, MaxTokens: request.MaxTokens, Sampling: request.Sampling,
+		NoteBytes: noteBytes(request.Sampling),
+		Prompt:    request.Prompt, Seen: request.Seen, MaxTokens: request.MaxTokens, Sampling: request.Sampling,
 		IgnoreEndOfText: request.IgnoreEndOfText, Tag: place.tag, Resumable: request.Resumable, Earlier: brought.where,
 		Client: request.tenant(), Weight: cmp.Or(request.Weight, 1),
 	}
@@ -190,4 +191,12 @@ func (g *Gateway) Continues(request Request) (privileged bool) {
 	}
 	g.process.node.Inspect(func(now clock.Time) { privileged = g.resumes.privileged(&place, brought, now) })
 	return privileged
+}
+
+// noteBytes is the longest note that a request can get. Only the model knows which fields ask for one.
+func noteBytes(sampling model.Sampling) int {
+	if sampling.Fields == "" {
+		return 0
+	}
+	return model.MaxNoteBytes
 }

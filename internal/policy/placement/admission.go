@@ -142,7 +142,7 @@ func (f *Fleet) admits(h *Holder, request *Request, positions int, now clock.Tim
 	spare := times(r.Memory, spareMemory*request.blame())
 	peers := min(len(f.columns[h.Stage])-1, maxPartners)
 	switch {
-	case f.bytes(h.Stage, request.Positions) > r.Memory:
+	case f.most(h.Stage, request) > r.Memory:
 		return memoryLimit
 	case request.Accepted:
 		return nil

@@ -43,6 +43,7 @@ const (
 type Request struct {
 	// Known positions are to be computed first. The generation will probably reach Expected, and at most Positions.
 	Known, Expected, Positions int
+	Extras                     wire.Extras
 	// Warm has a holder for each stage that has Stored of the positions, or nil. It may be empty.
 	Warm   []*Holder
 	Stored int
@@ -68,6 +69,11 @@ func (r *Request) Left(h *Holder) int {
 }
 
 func (f *Fleet) bytes(stage, positions int) int64 { return wire.Reservation(f.spec, stage, positions) }
+
+// most is the memory that a request can grow to at a stage.
+func (f *Fleet) most(stage int, request *Request) int64 {
+	return f.bytes(stage, request.Positions) + request.Extras.At(f.spec, stage)
+}
 
 func (f *Fleet) score(h *Holder, crowding time.Duration, now clock.Time) float64 {
 	r := &h.Report
@@ -177,7 +183,7 @@ func (f *Fleet) anyHolder(stage int, request *Request, now clock.Time) (*Holder,
 			continue
 		}
 		answers = true
-		if f.bytes(stage, request.Positions) > h.Report.Memory {
+		if f.most(stage, request) > h.Report.Memory {
 			continue
 		}
 		fits = true
@@ -198,7 +204,7 @@ func (f *Fleet) anyHolder(stage int, request *Request, now clock.Time) (*Holder,
 			RetryAfter: full.lasts, Spacing: full.takes / time.Duration(len(f.columns[stage])),
 		}
 	case answers && !fits:
-		return nil, fmt.Errorf("%w: %d positions take %d MiB at stage %d", ErrTooLarge, request.Positions, f.bytes(stage, request.Positions)>>20, stage)
+		return nil, fmt.Errorf("%w: %d positions take %d MiB at stage %d", ErrTooLarge, request.Positions, f.most(stage, request)>>20, stage)
 	case len(f.columns[stage]) > 0:
 		return nil, fmt.Errorf("%w of stage %d that this gateway can use", ErrNoLiveStage, stage)
 	}

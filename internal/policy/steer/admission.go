@@ -145,7 +145,7 @@ func (s *Gateway) Generate(r *owner.Request, sink owner.Sink, now clock.Time) (*
 	known, positions := len(r.Prompt)+len(r.Seen), len(r.Prompt)+r.MaxTokens
 	request := placement.Request{
 		Known: known, Positions: positions, Expected: min(positions, max(len(r.Prompt)+int(a.output), known+1)),
-		Accepted: r.Resumed, Overload: a.overload(),
+		Extras: r.Extras(), Accepted: r.Resumed, Overload: a.overload(),
 	}
 	s.findWarm(&request, r.Earlier, r.Names.Chunks, now)
 	cost := costOf(request.Expected-request.Saved(), r.Weight)
@@ -173,7 +173,7 @@ func (s *Gateway) Generate(r *owner.Request, sink owner.Sink, now clock.Time) (*
 		a.demand.accepted(r.Names.Request, known-request.Saved())
 	}
 	g := s.Accept(r, request.Expected, sink, now)
-	g.Plan = &plan{request: r.Names.Request, sampling: r.Sampling, record: record, prompt: len(r.Prompt), expected: request.Expected, positions: positions}
+	g.Plan = &plan{request: r.Names.Request, sampling: r.Sampling, record: record, prompt: len(r.Prompt), expected: request.Expected, positions: positions, extras: request.Extras}
 	if r.Earlier.Generation == 0 {
 		planOf(g).repeated = s.earnCredit(r, request.Saved())
 	}
@@ -203,7 +203,7 @@ func (s *Gateway) relaunch(g *owner.Generation, now clock.Time) {
 		return // its client has most likely hung up, and the news is on its way
 	}
 	p := planOf(g)
-	request := placement.Request{Known: g.Length(), Expected: p.expected, Positions: p.positions, Accepted: true}
+	request := placement.Request{Known: g.Length(), Expected: p.expected, Positions: p.positions, Extras: p.extras, Accepted: true}
 	for stage := range s.config.Spec.Stages {
 		if h, _ := s.earlierHolders(g.Earlier(), stage); h != nil && h.HeardAt == 0 && h.Link.Silence(now) < FirstAnswerTime && h.Verdict != health.Gone {
 			return // its state is worth waiting a moment for

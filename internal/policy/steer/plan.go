@@ -22,6 +22,7 @@ type plan struct {
 	sampling                    model.Sampling
 	record                      health.Record
 	prompt, expected, positions int
+	extras                      wire.Extras
 	repeated                    int         // see earnCredit
 	indexed                     wire.Key    // in Gateway.running
 	stages                      []stagePlan // nil until something has gone wrong

@@ -21,11 +21,10 @@ func (h *Holder) keepNotes(b *binding, from int, notes []string) {
 		if from+i < b.known-1 || !h.isLast() {
 			continue
 		}
-		const headerBytes = 16
 		index := from + i - (b.prompt - 1)
 		missing := max(index+1-len(b.notes), 0)
 		b.notes = append(b.notes, make([]string, missing)...)
-		b.extraBytes += int64(missing*headerBytes + len(note) - len(b.notes[index]))
+		b.extraBytes += int64(missing*wire.NoteOverhead + len(note) - len(b.notes[index]))
 		b.notes[index] = note
 	}
 }

@@ -42,6 +42,8 @@ type Request struct {
 	Sampling        model.Sampling
 	IgnoreEndOfText bool
 	Tag             wire.Tag
+	// NoteBytes is the longest note that a token can come with, or 0 if there are none.
+	NoteBytes int
 	// Resumable means that the client gets cursors, and so can go on at another gateway.
 	Resumable bool
 	// Resumed means that the cluster has accepted this work before, so it is not refused for load.
@@ -53,6 +55,15 @@ type Request struct {
 	Earlier Whereabouts
 	// Names is filled in by [NameRequest].
 	Names Names
+}
+
+// Extras is what the request can take beside its positions.
+func (r *Request) Extras() wire.Extras {
+	extras := wire.Extras{Fields: int64(len(r.Sampling.Fields))}
+	if r.NoteBytes > 0 {
+		extras.Notes = int64(r.MaxTokens) * int64(wire.NoteOverhead+r.NoteBytes)
+	}
+	return extras
 }
 
 // Whereabouts is where a generation's state is.

@@ -255,3 +255,17 @@ func Reservation(spec model.Spec, stage, positions int) int64 {
 	const checksums, fixed = 8, 16 << 10
 	return fixed + int64(positions)*int64(spec.StateBytes+spec.OutBytes(stage)+checksums)
 }
+
+// NoteOverhead is the memory that a note takes beyond its bytes.
+const NoteOverhead = 16
+
+// Extras is the most memory that a generation's fields and notes can take, beside its [Reservation].
+type Extras struct{ Fields, Notes int64 }
+
+// At is the part that a stage holds.
+func (e Extras) At(spec model.Spec, stage int) int64 {
+	if stage == spec.Stages-1 {
+		return e.Fields + e.Notes
+	}
+	return e.Fields
+}

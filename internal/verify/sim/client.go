@@ -79,6 +79,7 @@ func (w *world) send(delay time.Duration, request owner.Request) *client {
 	c.request.Tag = wire.Tag{uint64(c.number), 1}
 	if w.notes && c.seed()%4 > 0 {
 		c.request.Sampling.Fields = model.Fields(fmt.Sprintf(`{"n":%d}`, c.seed()%4))
+		c.request.NoteBytes = len(w.noteOf(c.request.Sampling.Fields, len(request.Prompt)+request.MaxTokens, vocabulary-1))
 	}
 	if w.whimsy == 0 {
 		c.want = w.reference(request.Prompt, request.MaxTokens, c.seed())
@@ -269,7 +270,7 @@ func (s *stream) Token(token model.Token, note []byte, _ clock.Time) {
 		c.world.problem("token %d of client %d is not that of a run with no faults", i, c.number)
 	}
 	position := len(c.request.Prompt) + len(c.request.Seen) - 1
-	if want := noteOf(c.request.Sampling.Fields, position, token); string(note) != want {
+	if want := c.world.noteOf(c.request.Sampling.Fields, position, token); string(note) != want {
 		c.world.problem("token %d of client %d has the wrong note: %q, and not %q", len(c.request.Seen), c.number, note, want)
 	}
 	if len(c.request.Seen) > 0 {

@@ -82,8 +82,8 @@ func (s *setup) compute(last, input, seed uint32, stage int) (word, output uint3
 }
 
 // noteOf is what the last stage returns with the token after a position. Some tokens have nothing.
-func noteOf(fields model.Fields, position int, token model.Token) string {
-	if fields == "" || token%8 == 0 {
+func (s *setup) noteOf(fields model.Fields, position int, token model.Token) string {
+	if !s.notes || fields == "" || token%8 == 0 {
 		return ""
 	}
 	return fmt.Sprint(fields, position, token)
@@ -238,8 +238,8 @@ func (e *engine) step(step *model.Step) *poison {
 		}
 		s.last, s.words = word, append(s.words, word)
 		binary.LittleEndian.PutUint32(step.Out[i*outBytes:], output)
-		if s.fields != "" && e.stage == w.stages-1 && step.Position+i >= step.PromptLength-1 {
-			step.SetNote(i, []byte(noteOf(s.fields, step.Position+i, output)))
+		if w.notes && s.fields != "" && e.stage == w.stages-1 && step.Position+i >= step.PromptLength-1 {
+			step.SetNote(i, []byte(w.noteOf(s.fields, step.Position+i, output)))
 		}
 		e.job.positions++
 	}

@@ -88,7 +88,7 @@ func (w *world) survivorsHaveRoom() bool {
 	var needed int64
 	for _, c := range w.clients {
 		if c.stream != nil {
-			needed += wire.Reservation(w.spec, 0, len(c.request.Prompt)+c.request.MaxTokens)
+			needed += wire.Reservation(w.spec, 0, len(c.request.Prompt)+c.request.MaxTokens) + c.request.Extras().At(w.spec, w.stages-1)
 		}
 	}
 	return needed <= int64(w.replicas-1)*w.memory

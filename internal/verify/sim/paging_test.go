@@ -1,10 +1,15 @@
 package sim
 
 import (
+	"errors"
+	"strings"
 	"testing"
 	"time"
 
+	"fernhollow.example/baton/internal/policy/placement"
+	"fernhollow.example/baton/internal/protocol/owner"
 	"fernhollow.example/baton/internal/runtime/clock"
+	"fernhollow.example/baton/model"
 )
 
 // outgrown starts two replicas, and generations that will need four times the memory of one.
@@ -172,5 +177,33 @@ func TestNotesCountWhenAGenerationMakesWay(t *testing.T) {
 			c.request.Resumed, c.request.Earlier.Generation = true, 1 // so it is not refused
 		}
 		s.finish()
+	}
+}
+
+// The lengths cross the limit, which the positions alone would all be within.
+func TestARequestWithExtrasIsRefusedOrFits(t *testing.T) {
+	for name, padding := range map[string]int{"notes": 0, "fields": 15_000} {
+		t.Run(name, func(t *testing.T) {
+			refused, completed := 0, 0
+			for tokens := 500; tokens <= 630; tokens += 10 {
+				s := newScript(t, replicas(1), func(s *setup) {
+					s.stages, s.stateBytes, s.memory, s.cost, s.notes = 2, 256, 203_984, 100*time.Microsecond, padding == 0
+				})
+				c := s.send(0, owner.Request{Prompt: randomPrompt(s.random, 10), MaxTokens: tokens, Sampling: model.Sampling{Seed: 1}})
+				c.request.Sampling.Fields += model.Fields(strings.Repeat(" ", padding))
+				s.awaitClients()
+				switch {
+				case c.err == nil:
+					completed++
+				case c.refused && errors.Is(c.err, placement.ErrTooLarge):
+					refused++
+				default:
+					t.Errorf("%d tokens: %v", tokens, c.err)
+				}
+			}
+			if refused == 0 || completed == 0 {
+				t.Errorf("%d were refused and %d completed, want some of each", refused, completed)
+			}
+		})
 	}
 }

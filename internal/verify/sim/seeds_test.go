@@ -148,6 +148,7 @@ func TestSeedsThatOnceFailed(t *testing.T) {
 		"a resume cleared the strikes of the generation that it overlapped":     {7532601, 8088309, 9241713, 1183149, 2029701},
 		"an heir could not leave an engine that hung before it had caught up":   {22272081},
 		"exports that failed between turns in memory ended a request":           {258813, 263037, 592317},
+		"a generation's notes outgrew a whole stage":                            {520050226, 520076974},
 		"one wipe struck a stream and its spare":                                {520063043},
 		"a resume on trial got a standby":                                       {2243577},
 		"a standby was dropped just before the death that its copy caused":      {2052309},
