@@ -16,7 +16,7 @@ const (
 	// retries is how often a late holder is polled. Each poll and answer lets TCP repair a lost packet
 	// at once, which by itself would take longer than a permit.
 	retries = 3
-	// A holder with no link is dialed every redialEvery, and an idle one is polled every refreshEvery.
+	// An idle holder is polled every refreshEvery, or every redialEvery if it has no link or was last seen stuck.
 	redialEvery  = 500 * time.Millisecond
 	refreshEvery = 30 * time.Second
 )
@@ -71,7 +71,7 @@ func (d *Detector) watch(h *Holder, now clock.Time) (late bool) {
 	running, awaited := h.Link.Running() > 0, h.Link.Awaited()
 	if h.down || h.HeardAt == 0 || !running && !awaited {
 		h.suspect = h.suspect && (awaited || h.down)
-		lapsed := h.HeardAt == 0 || h.down || now-h.HeardAt > refreshEvery
+		lapsed := h.HeardAt == 0 || h.down || d.Stuck(h) || now-h.HeardAt > refreshEvery
 		if lapsed && !awaited && !h.Link.Revoked() && (h.polledAt == 0 || now-h.polledAt >= redialEvery) {
 			h.Poll, h.polledAt = true, now
 		}

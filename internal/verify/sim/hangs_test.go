@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"fernhollow.example/baton/internal/policy/placement"
 	"fernhollow.example/baton/internal/protocol/owner"
 )
 
@@ -108,4 +109,24 @@ func TestAProcessWithNoLeaseIsNoHolder(t *testing.T) {
 	last.engine.hangsNext = true
 	s.awaitClients()
 	s.expect(errors.Is(c.err, owner.ErrStalled) && s.heldUpByEngines(c), "it ended with %v, and is not excused", c.err)
+}
+
+// A holder drops its reports to an idle gateway while their link is stalled, so it has to be asked.
+func TestAnIdleHolderIsAnHeirAgainOnceItsCallEnds(t *testing.T) {
+	s := newScript(t, replicas(2), oneStage, func(s *setup) { s.standby, s.hosts = placement.Never, 4 })
+	first := s.streaming(10)
+	stuck := s.at(first, 0)
+	stuck.engine.stuckFor = 8 * time.Second
+	s.runFor(4 * time.Second)
+	first.cancel()
+	s.runFor(time.Second)
+	heal := s.network.partition(&cut{blocks: func(from, to *process) bool { return from == stuck && to.owner != nil }})
+	s.runFor(6 * time.Second)
+	heal()
+	s.runFor(5 * time.Second)
+	next := s.streaming(10)
+	s.at(next, 0).die(false)
+	began := s.now
+	s.awaitTokens(next, len(next.request.Seen)+5)
+	s.expect(s.now-began < recoveryTime, "the stream waited for %v", s.now-began)
 }

@@ -149,6 +149,7 @@ func TestSeedsThatOnceFailed(t *testing.T) {
 		"an heir could not leave an engine that hung before it had caught up":   {22272081},
 		"exports that failed between turns in memory ended a request":           {258813, 263037, 592317},
 		"a generation's notes outgrew a whole stage":                            {520050226, 520076974},
+		"nobody asked an idle holder whether its call had ended":                {600163466},
 		"one wipe struck a stream and its spare":                                {520063043},
 		"a resume on trial got a standby":                                       {2243577},
 		"a standby was dropped just before the death that its copy caused":      {2052309},
