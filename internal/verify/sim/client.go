@@ -243,10 +243,19 @@ func (s *stream) Moved(move owner.Move) {
 
 func (*stream) Prefetch() {}
 
+// couldLend reports whether c has had the state of another client's first positions, under the same key.
+func (c *client) couldLend(to *client, positions int) bool {
+	had, wanted := slices.Concat(c.request.Prompt, c.request.Seen), slices.Concat(to.request.Prompt, to.request.Seen)
+	return c != to && c.request.Client == to.request.Client && (c.world.stateIgnoresSampling || c.request.Sampling == to.request.Sampling) &&
+		positions <= min(len(had), len(wanted)) && slices.Equal(had[:positions], wanted[:positions])
+}
+
 func (s *stream) Reused(positions int) {
 	c := s.client
 	switch c.reused = positions; {
 	case positions == 0 || len(c.generations) > 1: // it may have found its own state
+	case !slices.ContainsFunc(c.world.clients, func(other *client) bool { return other.couldLend(c, positions) }):
+		c.world.problem("client %d reused %d positions, and its key had stored none that begin so", c.number, positions)
 	case c.twin != nil && c.twin.request.Client == c.request.Client:
 		if !c.twin.done {
 			c.world.reach(runningPrefix)

@@ -49,11 +49,15 @@ func TestBusyMachineDrainsUnnoticed(t *testing.T) {
 // One run's worst wait depends more on the seed than on the mechanism, so means are judged, and so is what it holds back.
 func TestNewStandbysDoNotHoldUpRepairs(t *testing.T) {
 	const runs, maxWait, maxCopied = 6, 1500 * time.Millisecond, 20_000
+	const maxOneWait = 2 * maxWait // so that the mean hides no outlier
 	var waits, copies atomic.Int64
 	var group sync.WaitGroup
 	for run := range uint64(runs) {
 		group.Go(func() {
 			wait, copied := loseTwoMachines(t, run)
+			if wait > maxOneWait {
+				t.Errorf("run %d had an extra wait of %v, want at most %v", run, wait, maxOneWait)
+			}
 			waits.Add(int64(wait))
 			copies.Add(int64(copied))
 		})
