@@ -16,7 +16,7 @@ The simulator ran the machines of the thousand-stage plan (four cores, eight sta
 | Stage CPU for each token, µs | 1,589 | 1,662 | 1,654 |
 | Gateway CPU for each token, µs | 93 | 120 | 112 |
 
-The guess was that routes scatter in a large fleet. They do not: the ring keeps as few pairs at either size. All the difference is on idle links, between each stage and each gateway:
+The guess was that routes scatter in a large fleet. Here they do not, though [on real machines they did](#the-real-thousand-which-the-simulator-did-not-foresee): the ring keeps as few pairs at either size. All the difference is on idle links, between each stage and each gateway:
 
 - **Reports** every 2 s. A stage now sends four a second in all, however many gateways there are.
 - **News of stored turns,** one frame and its acknowledgement for each request and gateway. This is what remains. Traffic that never reuses a turn soon stops storing them, which these short runs do not reach.
@@ -72,3 +72,25 @@ With `churn-600` the 5 s promise broke where the release waited 0.7 s. Two thing
 | With no reading at all, which is not an option | 1.5 to 1.6 | 1,072; 1,198; 1,461 |
 
 With four times the streams, both versions broke the promise, and the new one by far more; that was not run again after these changes.
+
+## The real thousand, which the simulator did not foresee
+
+Two runs on 125 machines collapsed under churn, with waits of 35 s and failed requests, where the release had waited 3.6 s. Neither the simulator nor a rehearsal on 25 machines with eight gateways had shown anything. Three loops fed each other, and each made more packets.
+
+**Heartbeats.** A gateway that used 700 stages got 12,000 reports a second. Late ones brought polls, and a look at every holder every 5 ms. A permit now lasts 1 ms for each stage that the gateway uses, and stretches while it doubts itself. With 1,024 stages on 32 machines and eight gateways, churn cost 35 s before that and 194 ms after.
+
+A third run at full size, with that change, still waited 7 s under churn and 9 s at the zone's loss. Each gateway went from 40 stages to over 400, and stayed there. What reproduced this on 25 machines was 32 gateways and 2.5 changes a second. One run of each, in ms:
+
+| Version | Under churn | After it | Stages for each gateway at the end |
+| --- | --: | --: | --: |
+| As it was | 4,229 | 5,177 | 150 |
+| A: no steering by heat, and distance that counts in a large ring | 2,631 | 2,518 | 126 |
+| B: a machine is starved only if most of its stages queue | 6,516 | 10,739 | 92 |
+| A and B, which were kept | 963 | 261 | 36 |
+| A, and nobody is ever slow | 353 | 306 | 30 |
+
+**False sickness.** Packets are paid for outside the stages, so a machine that was full of them looked starved, and one queueing stage was enough to say so. Leaving it scattered its streams. A fifth of the fleet was soon left.
+
+**Choices over the whole ring.** Distance counted as a share of the ring, so among 250 replicas it was nothing beside chance differences in load and heat. The bound that cells would have given was real after all, and the simulator's equal machines hid the need for it. The two halves of A were not measured apart.
+
+**The full size has not been run with A and B.**

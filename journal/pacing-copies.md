@@ -76,7 +76,7 @@ Each row adds to the one above. The layout is spread, with CUBIC, unless the row
 - **A herd of rebuilds filled the network with inputs,** 512 KiB each, and round trips rose to 200 ms. That was the 8.5 s above, together with one survivor that stalled and lost its work.
 - **Resending after 20 ms** fired on every stall of a busy guest. The calm's p99 was 110 and 109 ms in two runs, against 57 with TCP's 200 ms. It is now 60 ms. No run isolates its gain.
 - **Yielding the core after each job,** switched every 6 s within one run, gave 1.5% more tokens and a p99 of 54 against 61 ms. That is too little for a system call that also favours other programs.
-- **Steering prompts off busy machines** made no difference to the calm (216,000 steps a second with it, 221,000 without). It is there for newcomers in the spread layout, whose gain was not measured by itself.
+- **Steering prompts off busy machines** made no difference to the calm (216,000 steps a second with it, 221,000 without). It [did harm in a large fleet](cells.md#the-real-thousand-which-the-simulator-did-not-foresee), and went.
 - **Steering prompts off a holder with much uncopied state** was meant for a guest that lost 27% of its time to its host: its round trips were always late, so its copies ran at the least rate, and some were 1,800 positions behind. In the simulator, with one machine's cable cut to a seventh, that machine's loss then cost 779 ms against 729 without the rule, on twelve seeds. It was not kept.
 
 ## A floor that held itself
