@@ -134,7 +134,7 @@ func (k *sink) slowest(wait span) (slowest Slowest) {
 		return slowest
 	}
 	for _, holder := range k.route {
-		step := k.gateway.owner.StepTime(holder.Name).Round(waitPrecision)
+		step := k.gateway.owner.StepTime(holder.Name, wait.from).Round(waitPrecision)
 		if step > slowest.Step {
 			slowest = Slowest{Name: publicName(holder.Name), Step: step, Others: slowest.Step}
 		} else {

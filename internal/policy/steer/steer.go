@@ -239,6 +239,7 @@ func (s policy) Heard(p *owner.Peer, message wire.Message, now clock.Time) {
 	case *wire.Report:
 		before := l.Verdict
 		s.health.Heard(&l.Holder, m, now)
+		l.noteCall(m.Running, now)
 		l.allowance = s.fleet.Allowance(&l.Holder)
 		if l.Verdict != before {
 			s.tickBy(s.tickedAt+lateTickEvery, now)

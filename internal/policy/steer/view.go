@@ -33,6 +33,8 @@ type listing struct {
 	listedAt     clock.Time
 	standing     standing // when its work was last reconciled, at reconciledAt
 	reconciledAt clock.Time
+	longCall     time.Duration // see noteCall
+	longCallAt   clock.Time
 }
 
 func listingOf(p *owner.Peer) *listing {
@@ -171,11 +173,24 @@ func (s *Gateway) Holders() []HolderView {
 }
 
 // StepTime is how long a holder says that a step has lately taken, with its wait for the model. It is 0 if unknown.
-func (s *Gateway) StepTime(name string) time.Duration {
-	if l := cmp.Or(s.view.byName[name], s.view.byName[roster.PublicName(name)]); l != nil {
-		return max(l.Report.Running, l.Report.RecentTime, l.Report.Lag)
+// One long call counts if it was heard of since some time.
+func (s *Gateway) StepTime(name string, since clock.Time) time.Duration {
+	l := cmp.Or(s.view.byName[name], s.view.byName[roster.PublicName(name)])
+	if l == nil {
+		return 0
 	}
-	return 0
+	step := max(l.Report.Running, l.Report.RecentTime, l.Report.Lag)
+	if l.longCallAt >= since {
+		return max(step, l.longCall)
+	}
+	return step
+}
+
+// noteCall keeps a call for as long again as it ran, since the report after it may come before its token.
+func (l *listing) noteCall(running time.Duration, now clock.Time) {
+	if running >= l.longCall || now-l.longCallAt > l.longCall {
+		l.longCall, l.longCallAt = running, now
+	}
 }
 
 // Stats are a gateway's gauges and counters.
