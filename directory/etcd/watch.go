@@ -54,7 +54,11 @@ func (d *Directory) Watch(ctx context.Context, prefix string, apply func([]direc
 	complained, timeout := false, readTimeout
 	for ctx.Err() == nil {
 		began := time.Now()
-		listing, err := d.read(ctx, timeout, txn.GetAll(d.keys.name(prefix)))
+		readCtx := ctx
+		if w.view != nil { // work rests on it, so it must not wait behind a crowd of newcomers
+			readCtx = relay.AsCheck(ctx)
+		}
+		listing, err := d.read(readCtx, timeout, txn.GetAll(d.keys.name(prefix)))
 		w.latency = time.Since(began)
 		if err == nil {
 			err = w.vouchForLeases(ctx, txn.One(listing, 1).GetValue())
