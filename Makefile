@@ -9,9 +9,13 @@ folders_with = $(dir $(shell git ls-files $(1) '*/$(1)'))
 build: ## Build bin/baton
 	go build -o bin/baton ./cmd/baton
 
+# This test leaves members a fifth of their time, which the race detector would use up by itself.
+STARVED = TestAFloodHoldsUpNoRenewal
+
 .PHONY: test
-test: ## Run the Go tests, with the race detector except in the simulator, whose runs have one thread
-	go test -race -timeout 30m $$(go list ./... | grep -v /verify/sim$$)
+test: ## Run the Go tests, with the race detector except in STARVED and the simulator, whose runs have one thread
+	go test -race -timeout 30m -skip '^$(STARVED)$$' $$(go list ./... | grep -v /verify/sim$$)
+	go test -run '^$(STARVED)$$' ./directory/etcd
 	go test ./internal/verify/sim
 
 .PHONY: sim
