@@ -60,7 +60,7 @@ func (s *Server) takeKeys(file keyText) {
 		return
 	}
 	if len(skipped) > 0 {
-		s.logger.Warn("took lines of the API key file for headings or rules; begin such a line with #, or add name=NAME if it is a key",
+		s.logger.Warn("took lines of the API key file that do not look random for headings or rules; begin such a line with #, or add name=NAME if it is a key",
 			"file", file.path, "lines", skipped)
 	}
 	s.access.set(keys)

@@ -1,7 +1,12 @@
 package openai
 
 import (
+	"encoding/base32"
+	"encoding/base64"
+	"encoding/hex"
+	"fmt"
 	"log/slog"
+	"math/rand/v2"
 	"net/http"
 	"os"
 	"path/filepath"
@@ -15,19 +20,17 @@ func TestHeadingsAndRulesAreNotKeys(t *testing.T) {
 	const random = "5f1c09e2d7a41be6307c"
 	for text, want := range map[string]string{
 		"api_key\n-------\nR":                  "R",
-		"APIKey\r\nalice\r\nbob":               "alice bob",
 		"Production\nR\n\nteam-b\n# new\nR2":   "R R2",
 		"Column1\n2027-01-07\nR":               "R",
-		"Customers\n=====\nalice":              "alice",
 		"R\n- - -\nR2\n___\n...\n+---+\n***":   "R R2",
 		"token name=test\nalice weight=2\nR":   "token alice R",
-		"secret":                               "secret",
-		"alice\nbob":                           "alice bob",
-		"R\ndev-key":                           "R dev-key",
-		"qZxKpLmWvBnRtYhG\nqzxkplmwvbnrtyh\nR": "qZxKpLmWvBnRtYhG qzxkplmwvbnrtyh R",
-		"api_key\n-------":                     "",
+		"5f1c09e2d7\na41be6307c\nqZxKpLmWvBnY": "5f1c09e2d7 a41be6307c qZxKpLmWvBnY",
+		"Production\nR\nStaging":               "R",
+		"Infrastructure\n---\nR\nTeamAlpha\nProd2027\nProd2027Q1EU\nk8s-e2e-eu-west-1a\n20270107\nCustomerSupportEngineeringTeamKeys": "R",
+		"Staging":          "",
+		"api_key\n-------": "",
 	} {
-		expand := strings.NewReplacer("nRt", "nRt", "R", random).Replace
+		expand := strings.NewReplacer("R", random).Replace
 		keys, _, err := keyText{text: expand(text)}.parse()
 		var got []string
 		for _, key := range keys {
@@ -35,6 +38,21 @@ func TestHeadingsAndRulesAreNotKeys(t *testing.T) {
 		}
 		if strings.Join(got, " ") != expand(want) || (err == nil) != (want != "") {
 			t.Errorf("%q: got %q and %v, want %q", text, got, err, want)
+		}
+	}
+}
+
+func TestGeneratedKeysLookRandom(t *testing.T) {
+	source, raw := rand.NewChaCha8([32]byte{}), make([]byte, 32)
+	for range 2000 {
+		_, _ = source.Read(raw)
+		for _, key := range []string{
+			hex.EncodeToString(raw[:8]), base64.StdEncoding.EncodeToString(raw), "sk-" + base64.RawURLEncoding.EncodeToString(raw),
+			base32.StdEncoding.EncodeToString(raw)[:26], fmt.Sprintf("%x-%x-%x-%x-%x", raw[:4], raw[4:6], raw[6:8], raw[8:10], raw[10:16]),
+		} {
+			if isHeading([]string{key}) {
+				t.Errorf("%s is taken for a heading", key)
+			}
 		}
 	}
 }
@@ -53,7 +71,7 @@ func TestKeysFollowTheirFile(t *testing.T) {
 		// This is how Kubernetes changes a mounted secret.
 		swap := func(key string) {
 			check(os.Mkdir(filepath.Join(dir, key), 0o700))
-			check(os.WriteFile(filepath.Join(dir, key, "keys"), []byte(key), 0o600))
+			check(os.WriteFile(filepath.Join(dir, key, "keys"), []byte(key+" name=test"), 0o600))
 			check(os.Symlink(key, filepath.Join(dir, "next")))
 			check(os.Rename(filepath.Join(dir, "next"), filepath.Join(dir, "..data")))
 		}
@@ -86,9 +104,9 @@ func TestKeysFollowTheirFile(t *testing.T) {
 		wantAfter(10, "two")
 		wantSame(t, []int{strings.Count(log.String(), "line 1 of"), strings.Count(log.String(), "no such file")}, []int{1, 1})
 
-		write("th")
+		write("th name=test")
 		wantAfter(1, "two")
-		write("three")
+		write("three name=test")
 		wantAfter(2, "three")
 	})
 }

@@ -36,8 +36,8 @@ type Key struct {
 }
 
 // LoadKeys reads a file whose lines are "KEY [name=NAME] [weight=NUMBER]". It skips blank lines,
-// headings, rules, and comments, which begin with #. A file with no key is an error, and errors never
-// quote the file.
+// rules, comments, which begin with #, and headings, which are bare words that do not look random.
+// A file with no key is an error, and errors never quote the file.
 func LoadKeys(path string) ([]Key, error) {
 	keys, _, err := readKeyFile(path).parse()
 	return keys, err
@@ -63,14 +63,14 @@ func (f keyText) parse() (keys []Key, skipped []int, err error) {
 	if f.err != nil {
 		return nil, nil, fmt.Errorf("API keys: %w", f.err)
 	}
-	var lines [][]string
-	for _, line := range lineEnd.Split(f.text, -1) {
-		lines = append(lines, wordsOf(line))
-	}
-	skipped = dropHeadings(lines)
 	bySecret := map[string]Key{}
-	for i, words := range lines {
+	for i, line := range lineEnd.Split(f.text, -1) {
+		words := wordsOf(line)
 		if len(words) == 0 {
+			continue
+		}
+		if isHeading(words) {
+			skipped = append(skipped, i+1)
 			continue
 		}
 		key, err := parseKey(words)
@@ -81,6 +81,10 @@ func (f keyText) parse() (keys []Key, skipped []int, err error) {
 			return nil, nil, fmt.Errorf("API keys: line %d of %s %w", i+1, f.path, err)
 		}
 		keys, bySecret[key.Secret] = append(keys, key), key
+	}
+	if len(keys) == 0 && len(skipped) > 0 {
+		return nil, nil, fmt.Errorf("API keys: %s has no key, since line %d does not look random and is taken for a heading; "+
+			"make a key with openssl rand -hex 24, or add name=NAME if it is one", f.path, skipped[len(skipped)-1])
 	}
 	if len(keys) == 0 {
 		return nil, nil, fmt.Errorf("API keys: %s has no key; write one to a line, such as from openssl rand -hex 24", f.path)

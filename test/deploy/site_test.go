@@ -17,7 +17,7 @@ import (
 	"time"
 )
 
-const apiKey = "secret"
+const apiKey = "5f1c09e2d7a41be6307c"
 
 // site is the three machines of docs/deploy.md, on loopback addresses of their own. No systemd
 // runs here: each unit's command line is started with the environment file.

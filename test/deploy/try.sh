@@ -43,7 +43,7 @@ make_network() {
 
 configure() {
 	"$baton" keygen "$work/key" >/dev/null
-	echo secret >"$work/api-keys"
+	echo secret name=test >"$work/api-keys"
 	set -a
 	# shellcheck source=/dev/null
 	source <(sed "s|/etc/baton|$work|" deploy/baton.env)

@@ -96,12 +96,12 @@ func TestDrainTimeoutFailsWhatIsLeft(t *testing.T) {
 
 func TestAStreamOutlivesItsAPIKeyAndItsGateway(t *testing.T) {
 	keys := filepath.Join(t.TempDir(), "api-keys")
-	must(t, os.WriteFile(keys, []byte("old\n"), 0o600))
+	must(t, os.WriteFile(keys, []byte("old name=first\n"), 0o600))
 	r := newRig(t, shape{replicas: 1, gateways: 2, gatewayFlags: []string{"--api-keys", keys}})
 	gateways := []string{r.awaitState("gateway/0", status.Serving).URL, r.awaitState("gateway/1", status.Serving).URL}
 	running := open(t, newClient(t, gateways, expectations{apiKey: "old"}), "goes on", endless)
 
-	must(t, os.WriteFile(keys, []byte("new\n"), 0o600))
+	must(t, os.WriteFile(keys, []byte("new name=second\n"), 0o600))
 	for _, gateway := range gateways {
 		eventually(t, func() error {
 			if code, _ := get(t, gateway+"/v1/models", "old"); code != http.StatusUnauthorized {
@@ -121,7 +121,7 @@ func TestAStreamOutlivesItsAPIKeyAndItsGateway(t *testing.T) {
 
 func TestSIGHUPReadsTheKeysAgainAndTracesShowTheirNames(t *testing.T) {
 	keys := filepath.Join(t.TempDir(), "api-keys")
-	must(t, os.WriteFile(keys, []byte("old\n"), 0o600))
+	must(t, os.WriteFile(keys, []byte("old name=first\n"), 0o600))
 	r := newRig(t, shape{replicas: 1, gatewayFlags: []string{"--api-keys", keys}})
 	gateway := r.awaitState("gateway/0", status.Serving)
 	reload := func(text string) {

@@ -47,7 +47,7 @@ func newKeyedFleet(t *testing.T, linkFlags ...string) *keyedFleet {
 	dir := t.TempDir()
 	f := &keyedFleet{apiKeys: filepath.Join(dir, "api-keys"), audit: t.TempDir()}
 	f.writeKeys(t, dir)
-	must(t, os.WriteFile(f.apiKeys, []byte("sk-stays\nsk-goes\n"), 0o600))
+	must(t, os.WriteFile(f.apiKeys, []byte("sk-stays name=stays\nsk-goes name=goes\n"), 0o600))
 	var ports cluster.Ports
 	t.Cleanup(ports.Release)
 	address := func() string {
@@ -187,7 +187,7 @@ func (f *keyedFleet) killMidStream(victim *unit, step int) {
 			eventually(f.t, func() error { return wantStatus(u.web+"/v1/models", "sk-goes", code) })
 		}
 	}
-	setAPIKeys("sk-stays\nsk-goes\n", http.StatusOK)
+	setAPIKeys("sk-stays name=stays\nsk-goes name=goes\n", http.StatusOK)
 	c := newClient(f.t, f.urls(), expectations{resumes: true, apiKey: "sk-goes"})
 	var stream *client.Stream
 	var strays []*client.Stream // they stay open until the victim is the less loaded
@@ -202,7 +202,7 @@ func (f *keyedFleet) killMidStream(victim *unit, step int) {
 	for _, stray := range strays {
 		stray.Close()
 	}
-	setAPIKeys("sk-stays\n", http.StatusUnauthorized)
+	setAPIKeys("sk-stays name=stays\n", http.StatusUnauthorized)
 
 	f.faults = append(f.faults, audit.Fault{PID: victim.cmd.Process.Pid, At: time.Now()})
 	victim.signal(syscall.SIGKILL)

@@ -72,7 +72,7 @@ func TestNodesWithoutASupervisor(t *testing.T) {
 	key, wrongKey, apiKeys := filepath.Join(t.TempDir(), "key"), filepath.Join(t.TempDir(), "key"), filepath.Join(t.TempDir(), "api-keys")
 	succeeds(t, "keygen", key)
 	succeeds(t, "keygen", wrongKey)
-	must(t, os.WriteFile(apiKeys, []byte("secret\n"), 0o600))
+	must(t, os.WriteFile(apiKeys, []byte("secret name=test\n"), 0o600))
 	f := newFleet(t, "--key", key)
 
 	// Identical command lines take different names.

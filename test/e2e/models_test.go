@@ -184,7 +184,7 @@ func TestOneModelsAPIKeysDoNotOpenAnotherThatHasNone(t *testing.T) {
 	dir := t.TempDir()
 	swap := func(key string) {
 		must(t, os.Mkdir(filepath.Join(dir, key), 0o700))
-		must(t, os.WriteFile(filepath.Join(dir, key, "keys"), []byte(key), 0o600))
+		must(t, os.WriteFile(filepath.Join(dir, key, "keys"), []byte(key+" name=test"), 0o600))
 		must(t, os.Symlink(key, filepath.Join(dir, "next")))
 		must(t, os.Rename(filepath.Join(dir, "next"), filepath.Join(dir, "..data")))
 	}

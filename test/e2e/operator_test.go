@@ -93,7 +93,7 @@ func TestAnAPIKeyOpensNothingOfTheOperators(t *testing.T) {
 	dir := t.TempDir()
 	key, apiKeys := filepath.Join(dir, "key"), filepath.Join(dir, "api-keys")
 	succeeds(t, "keygen", key)
-	must(t, os.WriteFile(apiKeys, []byte("secret\n"), 0o600))
+	must(t, os.WriteFile(apiKeys, []byte("secret name=test\n"), 0o600))
 	d, _ := up(t, dir, "--key", key, "--api-keys", apiKeys, "--stage-metrics")
 	url, token := livePage(d)
 	if printed := succeeds(t, "token", "--key", key); printed != token+"\n" {

@@ -93,14 +93,14 @@ func TestAHangupEndsNothingAndReachesTheGateways(t *testing.T) {
 	begin(t)
 	dir := t.TempDir()
 	keys := filepath.Join(dir, "api-keys")
-	must(t, os.WriteFile(keys, []byte("the-first-key-of-this-test\n"), 0o600))
+	must(t, os.WriteFile(keys, []byte("5f1c09e2d7a41be6307c\n"), 0o600))
 	d, cluster := up(t, dir, "--api-keys", keys, "--no-restart")
 	before := cluster.status()
 	for _, p := range slices.Concat(before.Directories, before.Endpoints) {
 		must(t, syscall.Kill(p.PID, syscall.SIGHUP))
 	}
 
-	const newKey = "the-second-key-of-this-test"
+	const newKey = "a41be6307c5f1c09e2d7"
 	must(t, os.WriteFile(keys, []byte(newKey+"\n"), 0o600))
 	d.signal(syscall.SIGHUP)
 	request, err := http.NewRequest(http.MethodGet, before.Gateways[0].URL+"/v1/models", nil)
