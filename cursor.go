@@ -32,12 +32,12 @@ import (
 //	8 bytes       the check
 //	12 bytes      the signature, which ends with the 4 bytes of the pass
 //
-// The check is a digest of the fields above, the whole model, the request and the output so far.
-// It keeps one answer from being joined to another, and needs no secret. The signature proves that
-// the cluster accepted the work, so that a resume is not refused for load or for a revoked key. Checking
-// it takes the whole request, so the pass signs just the id, the time and the client: a server can
-// then turn a stranger away unread. None of them guards a generation's state: holders give that only
-// to a request with the same tag.
+// The check is a digest of the fields above, the whole model, the request, the output so far, and whether
+// that has reached MaxTokens. It keeps one answer from being joined to another, and needs no secret. The
+// signature proves that the work was accepted, so that a resume is not refused for load. Checking it
+// takes the whole request, so the pass signs just the id, the time, the client and the cluster: a server
+// can then tell its own revoked key from a stranger, unread, even if another cluster has its secret.
+// None of them guards a generation's state: holders give that only to a request with the same tag.
 const (
 	cursorVersion  = 2
 	headBytes      = 38 // up to the holders
@@ -73,7 +73,8 @@ type cursor struct {
 	resumes   uint8
 	digest    [sha256.Size]byte // of the request and the tokens
 
-	client string
+	client  string
+	cluster uint64
 	// pass is that of the cursors that begin with stamp. It changes once a second, and not with each token.
 	stamp [stampBytes]byte
 	pass  [passBytes]byte
@@ -99,7 +100,7 @@ func (g *Gateway) startingCursor(r *Request) (cursor, receipt, error) {
 	}
 	fingerprint := sha256.Sum256([]byte(g.cursorModel))
 	c.model, c.signer = [4]byte(fingerprint[:]), hmac.New(sha256.New, g.config.CursorSecret)
-	c.tag = tagOf(r, g.cursorModel)
+	c.tag, c.cluster = tagOf(r, g.cursorModel), g.process.node.Incarnation()
 	c.digest = sha256.Sum256(fmt.Appendf(nil, "%x %t %q", c.tag, r.IgnoreEndOfText, r.Format))
 	if r.Cursor == "" {
 		return c, receipt{}, nil
@@ -108,6 +109,15 @@ func (g *Gateway) startingCursor(r *Request) (cursor, receipt, error) {
 	brought, err := c.decode(r.Cursor)
 	brought.signed = err == nil && slices.ContainsFunc(g.cursorSigners(), func(signer hash.Hash) bool { return c.signedBy(signer, r.Cursor) })
 	return c, brought, err
+}
+
+// CheckCursor returns the error that [Gateway.Generate] would give for a request's cursor. A server
+// can ask before it spends anything on the tokens seen.
+func (g *Gateway) CheckCursor(request Request) (err error) {
+	if request.Cursor != "" {
+		_, _, err = g.startingCursor(&request)
+	}
+	return err
 }
 
 // cursorSigners returns a signer for each secret that the gateway accepts.
@@ -125,8 +135,8 @@ func (c *cursor) signedBy(signer hash.Hash, text string) bool {
 	raw, _ := base64.RawURLEncoding.DecodeString(text)
 	size := len(raw) - checkBytes - signatureBytes
 	theirs := *c
-	theirs.signer, theirs.stamp = signer, [stampBytes]byte{} // the pass is the signer's too
-	return hmac.Equal(theirs.seal(raw[:size:size]), raw)
+	theirs.signer = signer
+	return hmac.Equal(theirs.seal(raw[:size:size])[:len(raw)-passBytes], raw[:len(raw)-passBytes])
 }
 
 // cursorModelOf names a model in cursors. It leaves out which fields the model declares, because a
@@ -174,10 +184,13 @@ func (c *cursor) encode(dst []byte, r receipt) []byte {
 // seal appends the check and the signature to a cursor's fields.
 func (c *cursor) seal(fields []byte) []byte {
 	if stamp := [stampBytes]byte(fields); stamp != c.stamp {
-		c.stamp, c.pass = stamp, passOf(c.signer, stamp, c.client)
+		c.stamp, c.pass = stamp, passOf(c.signer, stamp, c.client, c.cluster)
 	}
 	size := len(fields)
 	fields = append(fields, c.digest[:]...)
+	if c.tokens == c.maxTokens {
+		fields = append(fields, '$') // A server sends all text that it held back with the last token.
+	}
 	check := sha256.Sum256(fields)
 	fields = append(fields[:size], check[:]...)
 	fields = binary.LittleEndian.AppendUint32(fields, uint32(c.maxTokens))
@@ -187,9 +200,9 @@ func (c *cursor) seal(fields []byte) []byte {
 	return append(signed, c.pass[:]...)
 }
 
-func passOf(signer hash.Hash, stamp [stampBytes]byte, client string) [passBytes]byte {
+func passOf(signer hash.Hash, stamp [stampBytes]byte, client string, cluster uint64) [passBytes]byte {
 	signer.Reset()
-	_, _ = fmt.Fprintf(signer, "pass %x %q", stamp, client) // a hash cannot fail
+	_, _ = fmt.Fprintf(signer, "pass %x %q %x", stamp, client, cluster) // a hash cannot fail
 	return [passBytes]byte(signer.Sum(nil))
 }
 
@@ -205,7 +218,7 @@ func (g *Gateway) Issued(cursor, client string) bool {
 		return false
 	}
 	return slices.ContainsFunc(g.cursorSigners(), func(signer hash.Hash) bool {
-		pass := passOf(signer, [stampBytes]byte(raw), client)
+		pass := passOf(signer, [stampBytes]byte(raw), client, g.process.node.Incarnation())
 		return hmac.Equal(pass[:], raw[len(raw)-passBytes:])
 	})
 }

@@ -51,6 +51,8 @@ type Request struct {
 	// Client, CacheSalt, Prompt, Sampling, IgnoreEndOfText and Format must be as they were.
 	Cursor string
 	Seen   []Token
+	// Ended says that Seen is the whole answer, as when it has a stop string, so nothing runs.
+	Ended bool
 }
 
 func (r *Request) validate(spec *model.Spec) error {
@@ -108,7 +110,7 @@ func (g *Gateway) Generate(ctx context.Context, request Request) (*Stream, error
 		return nil, err
 	}
 	s := newStream(g, &request, place, brought)
-	if len(request.Seen) == request.MaxTokens {
+	if request.Ended || len(request.Seen) == request.MaxTokens {
 		s.finish(nil, false)
 		return s, nil
 	}

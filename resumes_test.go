@@ -4,6 +4,8 @@ import (
 	"encoding/base64"
 	"testing"
 	"time"
+
+	"fernhollow.example/baton/internal/runtime/node"
 )
 
 // PointCursorAt forges a cursor for one request that names the generation of another.
@@ -14,7 +16,7 @@ func PointCursorAt(g *Gateway, request, other Request) string {
 }
 
 func gatewayWithSecret(secret string) *Gateway {
-	return &Gateway{fingerprint: "m", config: GatewayConfig{CursorSecret: []byte(secret)}}
+	return &Gateway{fingerprint: "m", process: process{node: new(node.Node)}, config: GatewayConfig{CursorSecret: []byte(secret)}}
 }
 
 // issue returns a request that resumes a new completion, with a cursor of some age.
@@ -96,8 +98,13 @@ func TestNoBitOfACursorCanChangeUnnoticed(t *testing.T) {
 		raw[bit/8] ^= 1 << (bit % 8)
 		request.Cursor = base64.RawURLEncoding.EncodeToString(raw)
 		raw[bit/8] ^= 1 << (bit % 8)
-		if _, brought, err := g.startingCursor(&request); brought.signed || err == nil && bit/8 < len(raw)-signatureBytes {
-			t.Errorf("with bit %d changed: signed %v, error %v", bit, brought.signed, err)
+		_, brought, err := g.startingCursor(&request)
+		believed := brought.signed
+		if bit/8 >= len(raw)-passBytes {
+			believed = g.Issued(request.Cursor, request.Client)
+		}
+		if believed || err == nil && bit/8 < len(raw)-signatureBytes {
+			t.Errorf("with bit %d changed: believed %v, error %v", bit, believed, err)
 		}
 	}
 }

@@ -97,12 +97,15 @@ func (s *Server) accept(w http.ResponseWriter, r *http.Request, slot *claim, cha
 		}
 		return err
 	})
+	if err == nil && c.wantsEvents() && !r.ProtoAtLeast(1, 1) {
+		w.Header().Set("Upgrade", "HTTP/1.1")
+		err = errOldHTTP
+	}
+	if err != nil && slot.account.revoked && !explain(err).mayPass() {
+		err = errUnknownKey // It is no request that was once accepted.
+	}
 	if err != nil {
 		return nil, err
-	}
-	if c.wantsEvents() && !r.ProtoAtLeast(1, 1) {
-		w.Header().Set("Upgrade", "HTTP/1.1")
-		return nil, errOldHTTP
 	}
 	c.Client, c.ClientName, c.Weight = slot.account.client, slot.account.name, slot.account.weight
 	c.RequestID, c.Cursor = requestID(r), r.Header.Get(cursorHeader)
@@ -117,6 +120,9 @@ func (s *Server) accept(w http.ResponseWriter, r *http.Request, slot *claim, cha
 	}
 	if slot.reserved+memory.reserved > 0 && !s.gateway.Continues(c.Request) {
 		return nil, overloaded("the gateway has room only for resumes with a recent cursor")
+	}
+	if err := s.gateway.CheckCursor(c.Request); err != nil {
+		return nil, err
 	}
 	err = c.startReading(&s.spec, s.tokenizer)
 	if err == nil {

@@ -115,6 +115,9 @@ func (e *apiError) isRefusal() bool {
 	return e.status == http.StatusTooManyRequests || e.status == http.StatusServiceUnavailable
 }
 
+// mayPass reports whether the same request may be served if it is sent again.
+func (e *apiError) mayPass() bool { return e.isRefusal() || e.status == http.StatusRequestTimeout }
+
 func (e *apiError) write(w http.ResponseWriter) {
 	switch {
 	case e.isRefusal():

@@ -78,3 +78,20 @@ func TestARevokedKeyMayOnlyFinishWhatWasAccepted(t *testing.T) {
 	}
 	f.post(resume, old...).wantError(http.StatusUnauthorized, "invalid_api_key")
 }
+
+func TestARevokedKeyLearnsNothingFromItsErrors(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t).start(1)
+	cursor := c.front(withKeys("old")).post(ask(everything), "Authorization", "Bearer old").Header.Get(startHeader)
+	f := c.front(withKeys("new"))
+	for _, body := range []string{"{", ask(`"model":"other"`), ask(`"max_tokens":99999999`)} {
+		f.post(body, "Authorization", "Bearer old", cursorHeader, cursor).wantError(http.StatusUnauthorized, "invalid_api_key")
+	}
+}
+
+func TestACursorIsNoKeyAtAnotherClusterWithTheSameSecret(t *testing.T) {
+	t.Parallel()
+	theirs, ours := newCluster(t).start(1).front(withKeys("bob")), newCluster(t).start(1).front(withKeys("alice", "carol"))
+	cursor := theirs.post(ask(everything), "Authorization", "Bearer bob").Header.Get(startHeader)
+	ours.post(ask(everything), "Authorization", "Bearer bob", cursorHeader, cursor).wantError(http.StatusUnauthorized, "invalid_api_key")
+}

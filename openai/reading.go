@@ -45,9 +45,8 @@ func (c *completion) startReading(spec *model.Spec, tokenizer model.Tokenizer) e
 		return badField("seen_token_ids", "invalid_value", "cannot be read: %.500s", err.Error())
 	case c.count < len(c.Seen):
 		return badField("seen_token_ids", "invalid_value", "goes on past a stop string or the reply's end")
-	case c.stopped():
-		c.MaxTokens = c.count // only the ending is left, so nothing need run
 	}
+	c.Ended = c.stopped()
 	return nil
 }
 

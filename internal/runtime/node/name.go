@@ -46,6 +46,7 @@ func (n *Node) tryClaim(ctx context.Context, name string, rename bool) error {
 		}
 		if taken = n.links.Instance() == record.Instance && (rename || n.lease == nil); taken {
 			old, n.lease, n.name = n.lease, lease, name
+			n.incarnation.Store(lease.Record().Epoch.Incarnation)
 			n.links.SetName(identity, now+lease.Remaining(), now)
 		}
 	})
@@ -67,6 +68,9 @@ func (n *Node) tryClaim(ctx context.Context, name string, rename bool) error {
 	n.config.Logger.Info("claimed a name", "name", name, "epoch", lease.Record().Epoch.Number, "address", n.address)
 	return nil
 }
+
+// Incarnation is that of the directory at the node's latest claim. It tells one cluster from another.
+func (n *Node) Incarnation() uint64 { return n.incarnation.Load() }
 
 // Claim takes a name, once it is free.
 func (n *Node) Claim(ctx context.Context, name string) error {

@@ -12,6 +12,7 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"fernhollow.example/baton/directory"
@@ -71,6 +72,8 @@ type Node struct {
 	ctx      context.Context // ends when the node stops
 	stop     context.CancelCauseFunc
 	random   *rand.Rand
+
+	incarnation atomic.Uint64
 
 	mu        sync.Mutex
 	stopped   bool
