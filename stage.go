@@ -158,12 +158,6 @@ func StartStage(ctx context.Context, config StageConfig) (*Stage, error) {
 		<-p.done
 		return nil, err
 	}
-	// A peer with other weights may have started at the same moment.
-	if err := p.checkWeights(ctx, spec); err != nil {
-		s.Close() // a drain would hand it this stage's state
-		<-p.done
-		return nil, err
-	}
 	return s, nil
 }
 
@@ -177,10 +171,7 @@ func (s *Stage) load(ctx context.Context, config StageConfig, spec model.Spec) (
 	if err != nil {
 		return nil, err
 	}
-	if err := p.describeWeights(spec, prepared.sample); err != nil {
-		return nil, err
-	}
-	return prepared.engine, p.checkWeights(ctx, spec)
+	return prepared.engine, p.guardWeights(ctx, spec, prepared.sample)
 }
 
 func (s *Stage) openStore(dir string) (err error) {

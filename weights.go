@@ -40,8 +40,9 @@ var programDigest = sync.OnceValues(func() (string, error) {
 
 const settingsAdvice = "set Spec.Settings to something that changes with the weights, such as their digest"
 
-// describeWeights puts what stands in for a model's missing Settings into the stage's record.
-func (p *process) describeWeights(spec model.Spec, sample string) error {
+// guardWeights puts what stands in for a model's missing Settings into the stage's record, and compares
+// it with the other stages', now and at every claim.
+func (p *process) guardWeights(ctx context.Context, spec model.Spec, sample string) error {
 	if spec.Settings != "" {
 		return nil
 	}
@@ -50,29 +51,47 @@ func (p *process) describeWeights(spec model.Spec, sample string) error {
 		return fmt.Errorf("cannot identify the model by its program (%w): %s", err, settingsAdvice)
 	}
 	p.info.Program, p.info.Sample = program, sample
-	return nil
+	p.config.Directory = weighedDirectory{p.config.Directory, p, p.info}
+	return checkWeights(ctx, p.config.Directory, p.info)
 }
 
-// checkWeights returns an error if a peer has the stage's spec, and may have other weights.
-func (p *process) checkWeights(ctx context.Context, spec model.Spec) error {
-	if spec.Settings != "" {
-		return nil
-	}
-	holders, err := firstView(ctx, p.config.Directory, spec.Name+"/")
+// checkWeights returns an error if a stage in the directory has the same spec as ours, and may have other weights.
+func checkWeights(ctx context.Context, d directory.Directory, ours roster.Info) error {
+	holders, err := firstView(ctx, d, ours.ModelName+"/")
 	if err != nil {
 		return err
 	}
-	ours := p.info
 	for _, holder := range holders {
-		switch theirs, _ := roster.Decode(holder.Record); {
-		case theirs.Role != roster.Stage || theirs.Model != ours.Model || theirs.Protocol != ours.Protocol || theirs.Stage != ours.Stage:
-		case theirs.Program != ours.Program:
-			return fmt.Errorf("%s is another build of this program, and may have other weights: %s", holder.Name, settingsAdvice)
-		case theirs.Sample != ours.Sample && theirs.Sample != "" && ours.Sample != "":
-			return fmt.Errorf("%s has other weights, since it computes something else from the same input: %s", holder.Name, settingsAdvice)
+		theirs, _ := roster.Decode(holder.Record)
+		if theirs.Role != roster.Stage || theirs.Model != ours.Model || theirs.Protocol != ours.Protocol {
+			continue
+		}
+		if how := ours.WeightsDiffer(theirs); how != "" {
+			return fmt.Errorf("%s %s: %s", holder.Name, how, settingsAdvice)
 		}
 	}
 	return nil
+}
+
+// weighedDirectory checks a stage's weights at each of its claims. Another build may have started at the
+// same moment, or while the stage had no name. Gateways keep the two apart until the check is done.
+type weighedDirectory struct {
+	directory.Directory
+	process *process
+	ours    roster.Info
+}
+
+func (d weighedDirectory) Claim(ctx context.Context, record directory.Record) (directory.Lease, error) {
+	lease, err := d.Directory.Claim(ctx, record)
+	if err != nil {
+		return nil, err
+	}
+	if err := checkWeights(ctx, d.Directory, d.ours); err != nil {
+		_ = lease.Release(ctx) // or else it expires
+		d.process.node.Stop(err)
+		return nil, err
+	}
+	return lease, nil
 }
 
 // firstView lists the names under a prefix. Unlike List, it waits out an outage of the directory.

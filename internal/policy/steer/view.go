@@ -21,6 +21,8 @@ type view struct {
 	byInstance map[uint64]*listing
 	listed     []*listing
 	gateways   []string // sorted
+	// strangers are not listed, since they may have other weights than a stage that is.
+	strangers []stranger
 }
 
 // listing is one stage process: the owner's promises to it, and the policy's opinion of it.
@@ -28,6 +30,7 @@ type listing struct {
 	health.Holder
 	peer         owner.Peer
 	names        int
+	info         roster.Info
 	allowance    int // see placement.Fleet.Allowance
 	advisedAt    clock.Time
 	listedAt     clock.Time
@@ -57,6 +60,7 @@ func (s *Gateway) Apply(changes []directory.Change, now clock.Time) {
 			old.names--
 			delete(v.byName, change.Name)
 		}
+		v.strangers = slices.DeleteFunc(v.strangers, func(s stranger) bool { return s.record.Name == change.Name })
 		at, found := slices.BinarySearch(v.gateways, change.Name)
 		if found {
 			v.gateways = slices.Delete(v.gateways, at, at+1)
@@ -70,9 +74,10 @@ func (s *Gateway) Apply(changes []directory.Change, now clock.Time) {
 		case info.Role == roster.Gateway:
 			v.gateways = slices.Insert(v.gateways, at, change.Name)
 		case info.Stage >= 0 && info.Stage < s.config.Spec.Stages:
-			s.list(change.Record, info, now)
+			s.listIfAlike(change.Record, info, now)
 		}
 	}
+	s.listStrangers(now)
 	var holders []*health.Holder
 	v.listed = slices.DeleteFunc(v.listed, func(l *listing) bool {
 		l.Delisted = l.names == 0
@@ -98,7 +103,7 @@ func (s *Gateway) list(record directory.Record, info roster.Info, now clock.Time
 	v := &s.view
 	l := v.byInstance[record.Instance]
 	if l == nil {
-		l = &listing{allowance: math.MaxInt32, listedAt: now}
+		l = &listing{allowance: math.MaxInt32, listedAt: now, info: info}
 		l.peer = owner.Peer{User: l, Stage: info.Stage}
 		l.Holder = health.Holder{
 			Link: &l.peer, Instance: record.Instance, Replica: info.Replica, Stage: info.Stage, Host: info.Host, Zone: info.Zone,

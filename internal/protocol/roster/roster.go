@@ -55,6 +55,18 @@ func (i Info) Encode() []byte {
 	return meta
 }
 
+// WeightsDiffer says how another stage with the same spec shows that it may have other weights, or
+// returns "". Such stages may share neither state nor a route.
+func (i Info) WeightsDiffer(other Info) string {
+	switch {
+	case i.Program != other.Program:
+		return "is another build of the program, and may have other weights"
+	case i.Stage == other.Stage && i.Sample != other.Sample && i.Sample != "" && other.Sample != "":
+		return "has other weights, since it computes something else from the same input"
+	}
+	return ""
+}
+
 // Decode reads a record's Meta. It reports false for a name that is no stage or gateway.
 func Decode(record directory.Record) (Info, bool) {
 	var info Info

@@ -1,0 +1,35 @@
+package sim
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"fernhollow.example/baton/internal/verify/audit"
+)
+
+// Simulated stages do not look at each other's records, so this is the gateway's doing alone.
+func TestAGatewayUsesOneBuildAtATime(t *testing.T) {
+	s := newScript(t, replicas(0), standbys)
+	build := func(replica int, program string) []*process {
+		s.join(replica)
+		stages := slices.Clone(s.processes[len(s.processes)-s.stages:])
+		for _, p := range stages {
+			p.info.Program = program
+		}
+		s.runFor(time.Second)
+		return stages
+	}
+	old, newer := build(0, "old"), build(1, "new")
+	s.streaming(100)
+	s.awaitClients()
+	for _, p := range newer {
+		s.expect(s.count(audit.Bound, p) == 0, "%v got work or state beside another build", p)
+	}
+	for _, p := range old {
+		s.crash(p, betweenTurns, false, false)
+	}
+	s.runFor(5 * time.Second)
+	s.streaming(100)
+	s.expect(s.finish().Completed == 2, "the new build was not used once the old one had gone")
+}
