@@ -91,7 +91,7 @@ func (d *Detector) countTrouble(now clock.Time) {
 	p := &d.probes
 	p.asked, p.troubled, p.lately, p.answered = 0, 0, 0, false
 	for _, m := range d.domains {
-		heard := m.heardAt >= p.sentAt
+		heard := m.heardAt > p.sentAt // a report that was read as the probe left is no answer to it
 		p.answered = p.answered || heard
 		m.troubled = false
 		if !m.asked || !slices.ContainsFunc(m.holders, func(h *Holder) bool { return !h.down }) {

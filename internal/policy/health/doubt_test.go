@@ -44,7 +44,7 @@ func TestLaterTroubleDoesNotExcuseASilentMachine(t *testing.T) {
 	d.links = new(link.Table)
 	first, neighbour := holders[0], holders[1]
 	for _, h := range holders[:2] {
-		h.Link, h.suspect = silentLink{since: start}, true
+		h.Link, h.suspect, h.unanswered = silentLink{since: start}, true, d.config.Permit
 	}
 	d.troubleMachines(1)
 	if d.timedOut(first, start+100*time.Millisecond) {

@@ -73,6 +73,9 @@ type Holder struct {
 	domain *domain
 	permit time.Duration
 	silence
+	// unanswered is how long a poll has been out while the gateway was awake. A report does not end
+	// that if the holder has not got the poll.
+	unanswered                        time.Duration
 	deadLinks                         []*deadLink // that it reports
 	isolatedUntil                     clock.Time
 	costlySince                       clock.Time
@@ -127,6 +130,7 @@ type Detector struct {
 	machines   bool // the domains are machines
 
 	watched  int // holders that run the gateway's work
+	judgedAt clock.Time
 	probes   probes
 	cutOff   bool
 	inStepAt clock.Time // when the gateway last had a lease, or its holders had none either
@@ -200,7 +204,7 @@ func (d *Detector) Judge(now clock.Time) (late bool) {
 		late = d.watch(h, now) || late
 		watched += min(h.Link.Running(), 1)
 	}
-	d.watched = watched
+	d.watched, d.judgedAt = watched, now
 	for _, m := range d.domains {
 		d.watchReturn(m, now)
 	}

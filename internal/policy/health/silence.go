@@ -7,8 +7,9 @@ import (
 	"fernhollow.example/baton/internal/runtime/clock"
 )
 
-// This file judges silence. A holder that is silent for one timeout loses its work. The timeout is
-// its permit, stretched by the gateway's doubt of itself: see doubt.go.
+// This file judges silence. A holder loses its work once it has left a poll unanswered for a whole
+// permit, counted only while the gateway was awake to hear an answer. The gateway waits longer while
+// it doubts itself: see doubt.go.
 
 const (
 	// unreachableAfter is when a suspect stops counting as live for new requests.
@@ -16,6 +17,9 @@ const (
 	// retries is how often a late holder is polled. Each poll and answer lets TCP repair a lost packet
 	// at once, which by itself would take longer than a permit.
 	retries = 3
+	// wakingLooks is how many times at least the gateway looks for an answer during a permit. A longer
+	// gap between two looks was its own stall, and the answer may be waiting to be read.
+	wakingLooks = 8
 	// An idle holder is polled every refreshEvery, or every redialEvery if it has no link or was last seen stuck.
 	redialEvery  = 500 * time.Millisecond
 	refreshEvery = 30 * time.Second
@@ -70,7 +74,7 @@ func (d *Detector) poll(now clock.Time, holders ...*Holder) {
 func (d *Detector) watch(h *Holder, now clock.Time) (late bool) {
 	running, awaited := h.Link.Running() > 0, h.Link.Awaited()
 	if h.down || h.HeardAt == 0 || !running && !awaited {
-		h.suspect = h.suspect && (awaited || h.down)
+		h.suspect, h.unanswered = h.suspect && (awaited || h.down), 0
 		lapsed := h.HeardAt == 0 || h.down || d.Stuck(h) || now-h.HeardAt > refreshEvery
 		if lapsed && !awaited && !h.Link.Revoked() && (h.polledAt == 0 || now-h.polledAt >= redialEvery) {
 			h.Poll, h.polledAt = true, now
@@ -79,13 +83,16 @@ func (d *Detector) watch(h *Holder, now clock.Time) (late bool) {
 	}
 	// What a permit leaves after a heartbeat is due is cut into four: a poll follows each of the first three.
 	permit, overdue := d.Permit(h), h.Link.Silence(now)
-	if running {
+	step := (permit - ReportEvery(permit)) / (retries + 1)
+	if running && (!h.suspect || !awaited) { // being given work does not clear a suspect
 		overdue -= ReportEvery(permit)
 	}
-	step := (permit - ReportEvery(permit)) / (retries + 1)
 	if overdue <= step {
-		h.suspect = false
+		h.suspect, h.unanswered = false, 0
 		return false
+	}
+	if awaited {
+		h.unanswered = min(h.unanswered+min(now-d.judgedAt, permit/wakingLooks), overdue-step)
 	}
 	if h.polls < retries && now-h.polledAt >= step {
 		h.Poll, h.polledAt = true, now
@@ -106,12 +113,10 @@ func (d *Detector) timedOut(h *Holder, now clock.Time) bool {
 		return false
 	}
 	permit := d.Permit(h)
-	timeout := permit
-	// A machine that still answers has not failed, and a process on it may only have stalled. That can
-	// begin just as a heartbeat is due.
-	if h.domain.heardAt >= h.suspectedAt && h.Link.Session().Connected() {
-		timeout += ReportEvery(permit)
+	if h.unanswered < permit {
+		return false
 	}
+	timeout := permit
 	if h.Link.Session().Connecting() {
 		timeout = 2 * permit // a handshake takes several round trips
 	}

@@ -85,7 +85,7 @@ func onMachines(t *testing.T, gateways int) *script {
 	return s
 }
 
-func TestSilentMachineIsGivenUpAfterOnePermit(t *testing.T) {
+func TestSilentMachineIsGivenUpOnePermitAfterAPoll(t *testing.T) {
 	for delay := time.Duration(0); delay < 60*time.Millisecond; delay += 10 * time.Millisecond {
 		s := onMachines(t, 1)
 		s.runFor(delay)
@@ -97,7 +97,7 @@ func TestSilentMachineIsGivenUpAfterOnePermit(t *testing.T) {
 				s.freezeFor(p, betweenTurns, 2*time.Second)
 			}
 		}
-		s.runFor(s.permit + 10*time.Millisecond)
+		s.runFor(s.permit/2 + s.permit/8 + s.permit + 10*time.Millisecond) // a heartbeat is due, a poll follows, and its time is up
 		evictions := int(s.gateway().owner.Stats().Evictions)
 		s.expect(evictions == used, "%d of its %d stages had lost their work", evictions, used)
 		s.finish()

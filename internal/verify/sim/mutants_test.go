@@ -190,7 +190,7 @@ var policyMutants = []struct {
 		{"policy/health/doubt.go", "m.troubledUntil = now + lossMemory", ""},
 	}},
 	{"stalls", "TestProcessThatStallsBesideItsNeighboursKeepsItsWork", []patch{
-		{"policy/health/silence.go", "timeout += ReportEvery(permit)", ""},
+		{"policy/health/silence.go", "if h.unanswered < permit {", "if false {"},
 	}},
 	{"busy is not sick", "TestMachineThatIsBusyWithItsOwnWorkKeepsIt", []patch{
 		{"policy/health/slow.go", "used += other.Report.CPU.Used", ""},

@@ -151,11 +151,11 @@ func TestResetsCostNoFailover(t *testing.T) {
 	}
 }
 
-func TestKillWithNoProofOfExitCostsOnePermit(t *testing.T) {
+func TestKillWithNoProofOfExitCostsAsMuchAsAFreeze(t *testing.T) {
 	s := newScript(t, func(s *setup) { s.vouches = false })
 	c := s.streaming(10)
 	s.kill(s.at(c, 1))
-	s.runFor(s.permit * 5 / 4)
+	s.runFor(s.permit/2 + s.permit/8 + s.permit + 10*time.Millisecond) // a heartbeat is due, a poll follows, and its time is up
 	s.expect(s.gateway().owner.Stats().Evictions == 1, "the dead stage still has its work")
 	s.finish()
 }

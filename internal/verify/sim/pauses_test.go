@@ -1,0 +1,62 @@
+package sim
+
+import (
+	"testing"
+	"time"
+)
+
+// Pauses that must cost no stage its work.
+
+// expectNoEviction runs to the end, and demands that no step was redone and no work taken back.
+func (s *script) expectNoEviction() {
+	s.t.Helper()
+	f := s.finish()
+	stats := s.gateway().owner.Stats()
+	measured(s.t, "%d suspicions, %d evictions, %d steps redone", stats.Suspicions, stats.Evictions, f.RedoneSteps)
+	s.expect(stats.Evictions == 0 && f.RedoneSteps == 0, "a healthy stage lost work")
+}
+
+func twoMachines(t *testing.T) *script {
+	t.Helper()
+	s := newScript(t, replicas(2), func(s *setup) { s.hosts, s.cost, s.maxPositions = 2, 100*time.Microsecond, 2000 })
+	for range 8 {
+		s.request(10, 1000)
+	}
+	return s
+}
+
+func TestGatewaysPauseOfAnyLengthCostsNoStageItsWork(t *testing.T) {
+	for _, at := range []point{betweenTurns, beforeFlush, beforeSend} {
+		s := twoMachines(t)
+		for length := s.permit / 2; length < 2*s.permit; length += s.permit / 120 {
+			s.after(length, s.freeze(s.gateway(), at, false))
+			s.runFor(length + 150*time.Millisecond + s.upTo(s.permit))
+		}
+		s.expectNoEviction()
+	}
+}
+
+func TestMachinesPauseWithinAPermitCostsItNoWork(t *testing.T) {
+	s := twoMachines(t)
+	for range 20 {
+		for _, p := range s.processes {
+			if p.holder != nil && p.info.Host == "0" {
+				s.freezeFor(p, betweenTurns, s.permit-time.Millisecond)
+			}
+		}
+		s.runFor(1200*time.Millisecond + s.upTo(s.permit))
+	}
+	s.expectNoEviction()
+}
+
+// The stage's answer comes while the gateway cannot read it.
+func TestPausesOfAStageAndItsGatewayDoNotAddUp(t *testing.T) {
+	s := twoMachines(t)
+	for range 20 {
+		s.freezeFor(s.at(s.clients[0], 1), betweenTurns, s.permit-time.Millisecond)
+		s.runFor(s.permit - 5*time.Millisecond)
+		s.after(s.permit, s.freeze(s.gateway(), betweenTurns, false))
+		s.runFor(1200*time.Millisecond + s.upTo(s.permit))
+	}
+	s.expectNoEviction()
+}
