@@ -14,7 +14,7 @@ transformers' cache holds one padded batch, whose members start together. A stag
 
 ## Exactness
 
-Declared exact, the batched engine fails `modeltest` at its first stage, even in float32 on one thread. So it is inexact, and `--exact` takes one position at a time. On one core of a shared machine, with 4 layers of width 1,024, the best of several calls took:
+Declared exact, the batched engine fails `modeltest` at its first stage, even in float32 on one thread. So batching needs `--inexact`, and `--exact`, the default, takes one position at a time. On one core of a shared machine, with 4 layers of width 1,024, the best of several calls took:
 
 | Call | Batched | `--exact` |
 | --- | --- | --- |

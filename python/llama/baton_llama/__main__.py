@@ -15,15 +15,15 @@ parser.add_argument("--name", help="what clients ask for; the folder's name unle
 parser.add_argument("--device", default="cpu", help="such as cuda:0")
 parser.add_argument("--dtype", default="float32", choices=["float32", "bfloat16", "float16"])
 parser.add_argument("--threads", type=int, default=1, help="for each stage; 1 unless given")
-parser.add_argument(
-    "--exact", action="store_true", help="give up batching, for the same bits after a failure"
-)
+exactness = parser.add_mutually_exclusive_group()
+exactness.add_argument("--exact", action="store_true", help="the default: a failure changes no bit")
+exactness.add_argument("--inexact", action="store_true", help="batch, though a failure may change tokens")
 parser.add_argument("--revision", help="names the weights, so that no process reads them all for a digest")
 parser.add_argument("--listen", metavar="PATH", help="wait for `baton --engine unix:PATH`")
 flags = parser.parse_args()
 
 torch.set_num_threads(flags.threads)
 options = Options(
-    name=flags.name, device=flags.device, dtype=flags.dtype, exact=flags.exact, revision=flags.revision
+    name=flags.name, device=flags.device, dtype=flags.dtype, exact=not flags.inexact, revision=flags.revision
 )
 serve(lambda stages: Llama(flags.folder, stages, options), flags.listen)

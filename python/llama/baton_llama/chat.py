@@ -11,9 +11,16 @@ from transformers import PreTrainedTokenizerFast
 
 from baton_engine import Fields
 
+from .history import for_template
 from .reply import CALL, END_THINK, THINK, Expected
+from .shield import Shield
+from .vocabulary import strips_first_space
 
 TOOL_FIELDS = ("tools", "tool_choice", "parallel_tool_calls")
+
+# baton expects a short request to be tokenized quickly, so a template may not make much more of it.
+MAX_GROWTH = 8
+MAX_ADDED_CHARACTERS = 256 << 10
 
 
 class Chat:
@@ -23,11 +30,18 @@ class Chat:
         self.tokenizer = tokenizer
         templates = tokenizer.chat_template or ""
         source = "".join(templates.values()) if isinstance(templates, dict) else templates
-        self.reasons = END_THINK.decode() in source
+        self.shield = Shield(tokenizer, source)
+        self.strips_first_space = strips_first_space(tokenizer)
+        self.prompts_thought = THINK.decode() in source or END_THINK.decode() in source
+        self.reasons = self.prompts_thought or THINK.decode() in tokenizer.get_added_vocab()
         self.tagged = CALL.decode() in source
-        # Some templates have the tags, and no JSON between them.
+        # Some templates have the tags or Llama 3's role, and write their calls in another way than JSON.
         calls = '"arguments"' in source.replace("\\", "") if self.tagged else "ipython" in source
-        self.fields = ("chat_template_kwargs", *(TOOL_FIELDS if calls else ()))
+        self.fields = (
+            "chat_template_kwargs",
+            *(TOOL_FIELDS if calls and "<function=" not in source else ()),
+            *(("reasoning_effort",) if self.reasons else ()),
+        )
         # A client may set the template's variables, but not such parameters as the template itself.
         reserved = {
             *inspect.signature(tokenizer.apply_chat_template).parameters,
@@ -44,13 +58,29 @@ class Chat:
         if not isinstance(fields.get("parallel_tool_calls", True), bool):
             raise ValueError("parallel_tool_calls: must be true or false")
         callable_tools(fields)
+        if "reasoning_effort" in fields:
+            self.check_effort(fields["reasoning_effort"], arguments)
 
-    def render(self, messages: Sequence[dict[str, Any]], fields: Fields) -> str:
+    def check_effort(self, effort: object, arguments: dict[str, Any]) -> None:
+        if not self.prompts_thought:
+            raise ValueError("reasoning_effort: the template has no way to set it")
+        if effort != "none":
+            raise ValueError('reasoning_effort: can only be "none"')
+        if arguments.get("enable_thinking"):
+            raise ValueError('reasoning_effort: is "none", but enable_thinking is true')
+
+    def encode(self, messages: Sequence[dict[str, Any]], fields: Fields) -> list[int]:
         """Return a prompt. A call that the request demands is begun in it, so the model must go on."""
-        prompt, call = self.apply_template(messages, fields), self.forced_call(fields)
-        if call and prompt.rstrip().endswith(THINK.decode()):
+        shown = self.shield.cover(for_template(messages))
+        fields = self.shield.cover(dict(fields))
+        prompt, call = self.apply_template(shown, fields), self.forced_call(fields)
+        check_prompt(prompt, shown, fields)
+        no_thought = "reasoning_effort" in fields
+        if no_thought and "enable_thinking" not in self.variables and not ends_with(prompt, THINK, END_THINK):
+            prompt += THINK.decode() + "\n\n"
+        if (call or no_thought) and ends_with(prompt, THINK):
             prompt += END_THINK.decode() + "\n\n"
-        return prompt + call
+        return self.shield.encode(prompt + call)
 
     def expected(self, fields: Fields) -> Expected:
         return Expected(
@@ -60,22 +90,31 @@ class Chat:
             one_call=not (self.tagged and fields.get("parallel_tool_calls", True))
             or isinstance(fields.get("tool_choice"), dict),
             begun=self.forced_call(fields).encode(),
+            first_space=self.strips_first_space,
         )
 
     def apply_template(self, messages: Sequence[dict[str, Any]], fields: Fields) -> str:
         if not self.tokenizer.chat_template:
             raise ValueError("the model has no chat template; use /v1/completions")
+        arguments = {"enable_thinking": False} if "reasoning_effort" in fields else {}
         try:
             prompt: str = self.tokenizer.apply_chat_template(
-                [for_template(message) for message in messages],
-                tools=fields["tools"] if callable_tools(fields) else None,
+                messages,
+                tools=self.shown_tools(messages, fields),
                 add_generation_prompt=True,
                 tokenize=False,
-                **fields.get("chat_template_kwargs", {}),
+                **fields.get("chat_template_kwargs", {}) | arguments,
             )
         except (TemplateError, TypeError) as error:
             raise ValueError(f"the chat template failed: {error}") from error
         return prompt
+
+    def shown_tools(self, messages: Sequence[dict[str, Any]], fields: Fields) -> list[object] | None:
+        """Of several templates, only the one for tools prints past calls. An empty list chooses it."""
+        if callable_tools(fields):
+            return list(fields["tools"])
+        has_calls = any(message.get("tool_calls") or message["role"] == "tool" for message in messages)
+        return [] if has_calls and isinstance(self.tokenizer.chat_template, dict) else None
 
     def forced_call(self, fields: Fields) -> str:
         if fields.get("tool_choice", "auto") in ("auto", "none"):
@@ -85,6 +124,19 @@ class Chat:
         if others:
             return text + '{"name": "'
         return text + f'{{"name": "{name}", "{"arguments" if self.tagged else "parameters"}":'
+
+
+def ends_with(prompt: str, *markers: bytes) -> bool:
+    return prompt.rstrip().endswith(tuple(marker.decode() for marker in markers))
+
+
+def check_prompt(prompt: str, messages: Sequence[dict[str, Any]], fields: Fields) -> None:
+    given = len(json.dumps([messages, fields], ensure_ascii=False))
+    if len(prompt) > MAX_GROWTH * given + MAX_ADDED_CHARACTERS:
+        raise ValueError(f"the chat template makes {len(prompt)} characters of the request's {given}")
+    systems = [message["content"].strip() for message in messages if message["role"] == "system"]
+    if len(systems) > 1 and not (systems[0] in prompt and systems[-1] in prompt):
+        raise ValueError("the chat template takes only one system or developer message; join them")
 
 
 def callable_tools(fields: Fields) -> list[str]:
@@ -111,20 +163,3 @@ def function_name(field: str, tool: object) -> str:
         ):
             return name
     raise ValueError(f"{field}: needs a function, named with up to 64 letters, digits, dots, _ and -")
-
-
-def for_template(message: dict[str, Any]) -> dict[str, Any]:
-    """Templates know no developer, and want a call's arguments as an object."""
-    message = message | {"role": "system" if message["role"] == "developer" else message["role"]}
-    if "tool_calls" in message:
-        message["tool_calls"] = [
-            call | {"function": decoded(call["function"])} for call in message["tool_calls"]
-        ]
-    return message
-
-
-def decoded(function: dict[str, Any]) -> dict[str, Any]:
-    try:
-        return function | {"arguments": json.loads(function["arguments"])}
-    except ValueError:
-        return function  # the model wrote it, and the chat must be able to go on

@@ -1,6 +1,7 @@
 """The files of a Hugging Face model."""
 
 import hashlib
+import json
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
@@ -10,6 +11,7 @@ from transformers import AutoConfig, GenerationConfig, PreTrainedConfig
 
 FAMILIES = ("llama", "mistral", "qwen2", "qwen3")
 ROTATIONS = ("default", "linear", "llama3", "yarn")  # the others change as a generation grows
+TIED = {"lm_head": "model.embed_tokens", "model.embed_tokens": "lm_head"}
 
 
 class Folder:
@@ -17,11 +19,15 @@ class Folder:
 
     def __init__(self, path: Path) -> None:
         self.path = path
-        self.weights = sorted(path.glob("model*.safetensors"))
-        if not self.weights or not (path / "config.json").is_file():
-            raise ValueError(f"{path} needs a config.json and model*.safetensors")
+        if not (path / "config.json").is_file():
+            raise ValueError(f"{path} needs a config.json")
+        if (path / "adapter_config.json").exists():
+            raise ValueError(f"{path} has a PEFT adapter, which is not supported; merge it into the weights")
         self.config = AutoConfig.from_pretrained(path, local_files_only=True)
         check(self.config)
+        self.weights = weight_files(path, self.config)
+        self.stamps = stamps(self.weights)
+        self.places = places(self.weights)
 
     def end_of_text(self) -> set[int]:
         ends = self.config.eos_token_id
@@ -42,11 +48,57 @@ class Folder:
     def tensors(self, prefix: str) -> dict[str, torch.Tensor]:
         """Read only the tensors whose names begin with a prefix, and leave that off."""
         found: dict[str, torch.Tensor] = {}
-        for file in self.weights:
-            with safe_open(file, "pt") as opened:
-                names = [name for name in opened.keys() if name.startswith(prefix)]  # noqa: SIM118 - no dict
-                found |= {name.removeprefix(prefix): opened.get_tensor(name) for name in names}
+        for name, file in self.places.items():
+            if name.startswith(prefix):
+                with safe_open(file, "pt") as opened:
+                    found[name.removeprefix(prefix)] = opened.get_tensor(name)
         return found
+
+    def stored_as(self, name: str) -> str:
+        """A tied pair stands in for each other, but only where one of the two is not stored."""
+        stands_in = self.config.tie_word_embeddings and f"{name}.weight" not in self.places
+        return TIED.get(name, name) if stands_in else name
+
+    def check_unchanged(self) -> None:
+        """Weights that were replaced after the digest would serve under the old ones' name."""
+        if stamps(self.weights) != self.stamps:
+            raise ValueError(f"the weights in {self.path} changed while they were being loaded")
+
+
+def weight_files(path: Path, config: PreTrainedConfig) -> list[Path]:
+    """Choose as transformers does. A folder often keeps the shards of an earlier version."""
+    if named := getattr(config, "transformers_weights", None):
+        return shards(path / named) if named.endswith(".json") else [path / named]
+    whole, index = path / "model.safetensors", path / "model.safetensors.index.json"
+    if not whole.is_file() and not index.is_file():
+        raise ValueError(f"{path} needs a {whole.name} or a {index.name}")
+    sharded = shards(index) if index.is_file() else [whole]
+    if not whole.is_file():
+        return sharded
+    if sharded != [whole] and all(file.is_file() for file in sharded):
+        raise ValueError(f"{path} has both {whole.name} and the shards of {index.name}; delete the older")
+    return [whole]
+
+
+def shards(index: Path) -> list[Path]:
+    return sorted({index.parent / name for name in json.loads(index.read_bytes())["weight_map"].values()})
+
+
+def stamps(files: list[Path]) -> list[tuple[int, int, int]]:
+    if missing := [file for file in files if not file.is_file()]:
+        raise ValueError(f"the weights in {missing[0]} are missing")
+    return [(stat.st_ino, stat.st_size, stat.st_mtime_ns) for stat in map(Path.stat, files)]
+
+
+def places(files: list[Path]) -> dict[str, Path]:
+    """Return the file of each tensor."""
+    found: dict[str, Path] = {}
+    for file in files:
+        with safe_open(file, "pt") as opened:
+            for name in opened.keys():  # noqa: SIM118 - no dict
+                if found.setdefault(name, file) != file:
+                    raise ValueError(f"{name} is stored twice, in {found[name]} and {file}")
+    return found
 
 
 def check(config: PreTrainedConfig) -> None:

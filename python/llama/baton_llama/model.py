@@ -18,7 +18,7 @@ from .chat import Chat
 from .folder import Folder
 from .reply import ReplyParser
 from .stage import Stage
-from .vocabulary import token_texts
+from .vocabulary import check_spelling, load_tokenizer, token_texts
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -28,7 +28,7 @@ class Options:
     name: str | None = None
     device: str = "cpu"
     dtype: str = "float32"
-    exact: bool = False
+    exact: bool = True
     revision: str | None = None
 
 
@@ -41,11 +41,14 @@ class Llama(Model):
         if stages > config.num_hidden_layers:
             raise ValueError(f"stages is {stages}, but the model has only {config.num_hidden_layers} layers")
         if options.exact and options.device != "cpu":
-            raise ValueError("--exact is only for the CPU")
+            raise ValueError(
+                f"on {options.device} a failure may change an answer; accept that with --inexact"
+            )
         self.stages = stages
         self.options = options
-        self.tokenizer = transformers.AutoTokenizer.from_pretrained(path, local_files_only=True)
+        self.tokenizer = load_tokenizer(path)
         self.texts = token_texts(self.tokenizer)
+        check_spelling(self.tokenizer, self.texts)
         self.chat = Chat(self.tokenizer)
 
         self.dtype: torch.dtype = getattr(torch, options.dtype)
@@ -96,8 +99,9 @@ class Llama(Model):
         self.chat.check(fields)
 
     def encode_request(self, messages: Sequence[dict[str, Any]], fields: Fields) -> Sequence[int]:
-        return list(self.tokenizer.encode(self.chat.render(messages, fields), add_special_tokens=False))
+        return self.chat.encode(messages, fields)
 
     def new_parser(self, fields: Fields) -> Parser | None:
         expected = self.chat.expected(fields)
-        return ReplyParser(expected, self.token_bytes) if expected.reasoning or expected.tools else None
+        is_plain = not (expected.reasoning or expected.tools or expected.first_space)
+        return None if is_plain else ReplyParser(expected, self.token_bytes)

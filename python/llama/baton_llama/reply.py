@@ -10,12 +10,16 @@ from dataclasses import dataclass
 
 from baton_engine import Delta, DeltaKind, Parser
 
+from .calls import HEAD, OPENING, Braces, whole_call
+
 MARKERS = THINK, END_THINK, CALL, END_CALL = b"<think>", b"</think>", b"<tool_call>", b"</tool_call>"
 
-HEAD = re.compile(
-    rb'\s*\{\s*(?:"type":\s*"function",\s*)?"name":\s*"([^"]+)",\s*"(?:arguments|parameters)":\s*(?=\{)'
-)
-MAX_HEAD_BYTES = 256  # what has not named a tool by then is text
+# The most that is held back. What is still undecided by then is text.
+MAX_HEAD_BYTES = 256
+MAX_SPACE_BYTES = 256
+MAX_CALL_BYTES = 128 << 10  # of a call that does not begin with its name
+
+BLANK_LINES = re.compile(rb"\A\s*\n")
 
 State = Callable[[], Iterator[Delta]]
 
@@ -31,6 +35,8 @@ class Expected:
     one_call: bool = False
     begun: bytes = b""
     """The start of a forced call, which was in the prompt."""
+    first_space: bool = False
+    """The tokenizer begins a text with a space, which is no part of it."""
 
 
 class ReplyParser(Parser):
@@ -41,11 +47,13 @@ class ReplyParser(Parser):
         self.token_bytes = token_bytes
         self.pending = expected.begun
         self.state: State = self.opening if expected.reasoning else self.answer
+        self.first_space = expected.first_space and not expected.begun
         self.after_marker = False
+        self.has_text = False
+        self.after_call = False
         self.ended = False
-        self.depth = 0
-        self.in_string = False
-        self.escaped = False
+        self.braces = Braces()
+        self.followed = 0  # how much of pending the braces have seen
 
     def start(self, prompt: Sequence[int]) -> None:
         """Some templates open the reasoning themselves."""
@@ -55,6 +63,8 @@ class ReplyParser(Parser):
 
     def parse(self, token: int) -> Iterator[Delta]:
         self.pending += self.token_bytes(token)
+        if self.first_space and self.pending:
+            self.pending, self.first_space = self.pending.removeprefix(b" "), False
         return self.advance()
 
     def flush(self) -> Iterator[Delta]:
@@ -65,22 +75,30 @@ class ReplyParser(Parser):
         previous = None
         while self.state != previous:
             previous = self.state
-            if self.after_marker:
-                self.pending = self.pending.lstrip()
-                self.after_marker = not self.pending
+            if self.after_marker and self.is_blank():
+                return
+            if self.after_marker:  # the first line keeps its indentation
+                self.pending, self.after_marker = BLANK_LINES.sub(b"", self.pending), False
             yield from self.state()
+
+    def is_blank(self) -> bool:
+        return len(self.pending) <= MAX_SPACE_BYTES and not self.pending.strip()
 
     def take(self, kind: DeltaKind, count: int) -> Iterator[Delta]:
         text, self.pending = self.pending[:count], self.pending[count:]
+        if text and kind == DeltaKind.TEXT:
+            text = b"\n" + text if self.has_text and self.after_call else text  # a call stood between them
+            self.has_text, self.after_call = True, False
         if text:
             yield Delta(kind, text)
 
     def may_become(self, marker: bytes) -> bool:
         text = self.pending.lstrip()
-        return not self.ended and len(text) < len(marker) and marker.startswith(text)
+        is_start = len(text) < len(marker) and marker.startswith(text)
+        return is_start and not self.ended and len(self.pending) - len(text) <= MAX_SPACE_BYTES
 
     def skip(self, marker: bytes) -> bool:
-        """Drop a marker, and the white space round it, if that comes next."""
+        """Drop a marker, the white space before it and the blank lines after it, if that comes next."""
         found = self.pending.lstrip().startswith(marker)
         if found:
             self.pending = self.pending.lstrip().removeprefix(marker)
@@ -94,7 +112,7 @@ class ReplyParser(Parser):
             return self.take(kind, len(self.pending))
         if end < 0:
             end = len(self.pending) - max(n for n in range(len(marker)) if self.pending.endswith(marker[:n]))
-        return self.take(kind, len(self.pending[:end].rstrip()))
+        return self.take(kind, max(len(self.pending[:end].rstrip()), end - MAX_SPACE_BYTES))
 
     def opening(self) -> Iterator[Delta]:
         if not self.may_become(THINK):
@@ -124,33 +142,55 @@ class ReplyParser(Parser):
             self.state = self.head
 
     def head(self) -> Iterator[Delta]:
-        start = self.pending.index(CALL) + len(CALL) if self.expected.tagged else 0
+        start = self.call_start()
         match = HEAD.match(self.pending, start, start + MAX_HEAD_BYTES)
-        if match and match[1] in self.expected.tools:
+        self.braces, self.followed = Braces(), start
+        if match and self.may_call(match[1]):
             self.pending = self.pending[match.end() :]
             self.state = self.arguments
-            yield Delta(DeltaKind.CALL, match[1])
-        elif match or self.ended or len(self.pending) >= start + MAX_HEAD_BYTES:
-            self.state = self.text_or_call if self.expected.tagged else self.plain_text
-            yield from self.take(DeltaKind.TEXT, start)
+            yield self.call(match[1])
+        elif match:
+            yield from self.no_call()
+        elif (
+            self.ended or len(self.pending) >= start + MAX_HEAD_BYTES or Braces().end_in(self.pending[start:])
+        ):
+            if OPENING.match(self.pending, start):
+                self.state = self.whole_call
+            else:
+                yield from self.no_call()
+
+    def whole_call(self) -> Iterator[Delta]:
+        """Hold an object whose members come in another order, or lack the arguments."""
+        count = self.braces.end_in(self.pending[self.followed :])
+        end = self.followed = self.followed + count if count else len(self.pending)
+        call = whole_call(self.pending[self.call_start() : end]) if count else None
+        if call and self.may_call(call[0]):
+            self.pending = self.pending[end:]
+            self.state = self.end if self.expected.one_call else self.closing_tag
+            yield from (self.call(call[0]), Delta(DeltaKind.ARGUMENTS, call[1]))
+        elif count or self.ended or end > MAX_CALL_BYTES:
+            yield from self.no_call()
+
+    def call_start(self) -> int:
+        return self.pending.index(CALL) + len(CALL) if self.expected.tagged else 0
+
+    def may_call(self, name: bytes) -> bool:
+        """A forced call is one whatever it names, since half of it is in the prompt."""
+        return name in self.expected.tools or bool(name and self.expected.begun)
+
+    def call(self, name: bytes) -> Delta:
+        self.after_call = True
+        return Delta(DeltaKind.CALL, name)
+
+    def no_call(self) -> Iterator[Delta]:
+        self.state = self.text_or_call if self.expected.tagged else self.plain_text
+        return self.take(DeltaKind.TEXT, self.call_start())
 
     def arguments(self) -> Iterator[Delta]:
-        for count, byte in enumerate(self.pending, 1):
-            self.follow_json(byte)
-            if self.depth == 0:
-                self.state = self.end if self.expected.one_call else self.closing_brace
-                return self.take(DeltaKind.ARGUMENTS, count)
-        return self.take(DeltaKind.ARGUMENTS, len(self.pending))
-
-    def follow_json(self, byte: int) -> None:
-        if self.escaped:
-            self.escaped = False
-        elif byte == ord('"'):
-            self.in_string = not self.in_string
-        elif self.in_string:
-            self.escaped = byte == ord("\\")
-        else:
-            self.depth += (byte == ord("{")) - (byte == ord("}"))
+        count = self.braces.end_in(self.pending)
+        if count:
+            self.state = self.end if self.expected.one_call else self.closing_brace
+        return self.take(DeltaKind.ARGUMENTS, count or len(self.pending))
 
     def closing_brace(self) -> Iterator[Delta]:
         if not self.may_become(b"}"):

@@ -94,11 +94,12 @@ class Stage(Engine[Cache]):
             self.embedding = self.load("model.embed_tokens")
         if self.last:
             self.norm = self.load("model.norm")
-            self.head = self.load("lm_head", "model.embed_tokens" if config.tie_word_embeddings else None)
+            self.head = self.load("lm_head")
+        model.folder.check_unchanged()
 
-    def load(self, name: str, stored_as: str | None = None) -> nn.Module:
+    def load(self, name: str) -> nn.Module:
         module: nn.Module = self.skeleton.get_submodule(name)
-        stored = self.model.folder.tensors(f"{stored_as or name}.")
+        stored = self.model.folder.tensors(f"{self.model.folder.stored_as(name)}.")
         stored.pop("self_attn.rotary_emb.inv_freq", None)  # old checkpoints have it
         loaded: dict[str, Any] = {
             key: tensor.to(self.device, self.model.dtype, copy=True) for key, tensor in stored.items()
@@ -111,25 +112,26 @@ class Stage(Engine[Cache]):
 
     @torch.inference_mode()
     def run(self, batch: Sequence[Step[Cache]]) -> None:
-        bad = [index for index, step in enumerate(batch) if self.has_bad_token(step)]
-        if len(bad) > 1:
-            raise ValueError("several steps have tokens outside the vocabulary")
-        steps = [step for index, step in enumerate(batch) if index not in bad]
+        bad = {step.state: "a token is outside the vocabulary" for step in batch if self.has_bad_token(step)}
+        steps = [step for step in batch if step.state not in bad]
         if self.model.options.exact:
             # A matrix product rounds differently for different numbers of rows.
             for step in steps:
                 for offset in range(step.count):
-                    self.forward([Span(step, offset, 1)])
+                    bad |= self.forward([Span(step, offset, 1)])
         elif steps:
-            self.forward([Span(step, 0, step.count) for step in steps])
-        if bad:
-            raise StepError(bad[0], "a token is outside the vocabulary")
+            bad |= self.forward([Span(step, 0, step.count) for step in steps])
+        if len(bad) > 1:
+            raise ValueError(f"{len(bad)} steps failed: {min(bad.values())}")
+        for state, reason in bad.items():
+            raise StepError([step.state for step in batch].index(state), reason)
 
     def has_bad_token(self, step: Step[Cache]) -> bool:
         vocabulary = self.model.folder.config.vocab_size
         return self.first and bool(np.frombuffer(step.inputs, "<u4").max() >= vocabulary)
 
-    def forward(self, spans: Sequence[Span]) -> None:
+    def forward(self, spans: Sequence[Span]) -> dict[Cache, str]:
+        """Return the generations that failed, and why."""
         tokens, x = self.read(b"".join(span.of(span.step.inputs) for span in spans))
         counts = [span.count for span in spans]
         for span, own in zip(spans, tokens.split(counts), strict=True):
@@ -142,12 +144,12 @@ class Stage(Engine[Cache]):
             x = layer(x, position_embeddings=rotation, spans=spans, slot=slot)
 
         if self.last:
-            self.pick_tokens(spans, x[0])
-            return
+            return self.pick_tokens(spans, x[0])
         outputs = memoryview(self.model.activation.pack(tokens, x[0]))
         for span in spans:
             size = span.count * self.model.activation.size
             span.of(span.step.outputs)[:], outputs = outputs[:size], outputs[size:]
+        return {}
 
     def read(self, inputs: bytes) -> tuple[Tensor, Tensor]:
         """Return the token and the activation of each position."""
@@ -157,14 +159,19 @@ class Stage(Engine[Cache]):
         tokens, x = self.model.activation.unpack(inputs)
         return tokens, x.to(self.device)
 
-    def pick_tokens(self, spans: Sequence[Span], x: Tensor) -> None:
+    def pick_tokens(self, spans: Sequence[Span], x: Tensor) -> dict[Cache, str]:
         """Apply the head, which is the largest matrix, only where a token of a reply follows."""
         places = [(span.step, position) for span in spans for position in range(span.start, span.end)]
         rows = [row for row, (step, position) in enumerate(places) if position >= step.prompt_length - 1]
+        bad = {}
         for row, logits in zip(rows, self.head(self.norm(x[rows])).cpu().double(), strict=True):
             step, position = places[row]
+            if not logits.isfinite().all():
+                bad[step.state] = f"the logits are not finite in {self.model.options.dtype}"
+                continue
             sampling, offset = step.state.sampling, position - step.position
             token = sample(logits, sampling, step.state.tokens[: position + 1], step.prompt_length)
             np.frombuffer(step.outputs, "<u4")[offset] = token
             if sampling.fields.get("logprobs"):
                 step.set_logprobs(offset, logprobs(logits, token, sampling.fields.get("top_logprobs", 0)))
+        return bad

@@ -1,5 +1,6 @@
 """Prompts, and the parsing of replies."""
 
+import json
 from collections.abc import Sequence
 from itertools import groupby
 from pathlib import Path
@@ -23,6 +24,13 @@ CALLED = [("CALL", "weather"), ("ARGUMENTS", ARGUMENTS)]
 END = ("END", "")
 UNKNOWN = CALL.replace("weather", "other")
 NOT_A_CALL = '{"name": "Ada", "parameters": {}}'
+CLOCK = ("CALL", "clock")
+NO_ARGUMENTS = ("ARGUMENTS", "{}")
+LONG = f'{{"exact": 1.10e400, "text": "{"x" * 1000}"}}'
+
+
+def tagged(call: str) -> str:
+    return f"<tool_call>\n{call}\n</tool_call>"
 
 
 @pytest.fixture(scope="module")
@@ -45,7 +53,7 @@ def parse(chat: Chat, fields: Fields, pieces: Sequence[bytes]) -> list[tuple[str
             TAGGED,
             OFFER,
             f"Wait.\n{CALL}\n{CALL}\nDone",
-            [("TEXT", "Wait."), *CALLED, *CALLED, ("TEXT", "Done")],
+            [("TEXT", "Wait."), *CALLED, *CALLED, ("TEXT", "\nDone")],
         ),
         (TAGGED, OFFER, f"<think>\nhm {CALL}\n</think>\n\n{CALL}", [("REASONING", f"hm {CALL}"), *CALLED]),
         (TAGGED, OFFER, f"{UNKNOWN}{CALL}", [("TEXT", UNKNOWN), *CALLED]),
@@ -57,7 +65,17 @@ def parse(chat: Chat, fields: Fields, pieces: Sequence[bytes]) -> list[tuple[str
         (TAGGED, OFFER | {"tool_choice": "none"}, CALL, [("TEXT", CALL)]),
         (TAGGED, OFFER | {"tool_choice": "required"}, CALL[CALL.index("weather") :], CALLED),
         (TAGGED, OFFER | {"tool_choice": TOOLS[0]}, f" {ARGUMENTS}}}", [*CALLED, END]),
+        (TAGGED, OFFER | {"tool_choice": "required"}, 'x", "arguments": {}}', [("CALL", "x"), NO_ARGUMENTS]),
+        (TAGGED, OFFER, tagged(f'{{"arguments": {ARGUMENTS}, "name": "weather"}}') + CALL, CALLED * 2),
+        (TAGGED, OFFER, tagged(f'{{"arguments": {LONG}, "name": "clock"}}'), [CLOCK, ("ARGUMENTS", LONG)]),
+        (TAGGED, OFFER, tagged(json.dumps({"name": "weather", "arguments": ARGUMENTS})), CALLED),
+        (TAGGED, OFFER, tagged('{"name": "clock"}') + "\n", [CLOCK, NO_ARGUMENTS]),
+        (TAGGED, OFFER, tagged('{"name": "other"}'), [("TEXT", tagged('{"name": "other"}'))]),
+        (TAGGED, OFFER, tagged('{"name": clock}') + CALL, [("TEXT", tagged('{"name": clock}')), *CALLED]),
+        (TAGGED, {}, "<think>\nhm\n</think>\n\n  a\n  b", [("REASONING", "hm"), ("TEXT", "  a\n  b")]),
         (TAGGED, {}, "<thin", [("TEXT", "<thin")]),
+        (BARE, OFFER, f'{{"parameters": {ARGUMENTS}, "name": "weather"}}', [*CALLED, END]),
+        (BARE, OFFER, '{"name": "clock", "age": 3}', [("TEXT", '{"name": "clock", "age": 3}')]),
         (BARE, OFFER, f'{{"name": "weather", "parameters": {ARGUMENTS}}}', [*CALLED, END]),
         (BARE, OFFER, NOT_A_CALL, [("TEXT", NOT_A_CALL)]),
         (BARE, OFFER, " Hello {", [("TEXT", " Hello {")]),
@@ -80,6 +98,16 @@ def test_a_template_may_open_the_reasoning() -> None:
 def test_text_that_is_no_call_is_not_held_for_long() -> None:
     parser = ReplyParser(BARE.expected(OFFER), [b"{" + b"x" * 300].__getitem__)
     assert [len(delta.text) for delta in parser.parse(0)] == [301]
+
+
+@pytest.mark.parametrize(
+    "start", ["", "<think>", "<think></think>", "Hm", CALL, CALL.removesuffix("</tool_call>")]
+)
+def test_white_space_is_not_held_for_long(start: str) -> None:
+    parser = ReplyParser(TAGGED.expected(OFFER), [start.encode(), b" " * 64].__getitem__)
+    for token in 0, *[1] * 100:
+        list(parser.parse(token))
+        assert len(parser.pending) < 400
 
 
 def test_a_prompt_has_tools_past_calls_and_template_arguments(model: Llama) -> None:

@@ -33,7 +33,7 @@ def command(*args: object) -> str:
 
 @pytest.mark.parametrize(
     ("flags", "verdict"),
-    [([], "as an inexact"), (["--exact"], "as an exact"), (["--exact", "--dtype=bfloat16"], "as an exact")],
+    [(["--inexact"], "as an inexact"), ([], "as an exact"), (["--exact", "--dtype=bfloat16"], "as an exact")],
 )
 def test_modeltest_passes(folder: Path, flags: list[str], verdict: str) -> None:
     assert verdict in baton(
@@ -78,7 +78,7 @@ def served(
     request: pytest.FixtureRequest, taught: Path, tmp_path_factory: pytest.TempPathFactory
 ) -> Iterator[Served]:
     exact = request.param.startswith("exact")
-    engine = command(TESTS / "stalling.py", taught, *["--exact"] * exact)
+    engine = command(TESTS / "stalling.py", taught, *["--inexact"] * (not exact))
     with up(
         tmp_path_factory.mktemp("cluster"), engine, f"--standby={'never' if exact else 'always'}"
     ) as cluster:

@@ -12,7 +12,7 @@ import torch
 import transformers
 from tiny import make_folder
 
-from baton_engine import Sampling, Step
+from baton_engine import Sampling, Step, StepError
 from baton_llama.cache import Cache
 from baton_llama.model import Llama, Options
 from baton_llama.sampling import penalized, sample, truncated
@@ -106,11 +106,25 @@ def test_it_generates_what_transformers_does(
 
 
 def test_a_batch_goes_through_a_layer_in_one_call(folder: Path) -> None:
-    pipeline = Pipeline(folder, Options(), Sampling())
+    pipeline = Pipeline(folder, Options(exact=False), Sampling())
     shapes = []
     pipeline.stages[1].layers[0].register_forward_pre_hook(lambda _, args: shapes.append(args[0].shape))
     pipeline.advance()
     assert shapes == [(1, 16 + 1 + 5, 64)]
+
+
+def test_a_device_that_cannot_be_exact_needs_the_flag(folder: Path) -> None:
+    with pytest.raises(ValueError, match="--inexact"):
+        Llama(folder, 1, Options(device="cuda:0"))
+
+
+@pytest.mark.parametrize("exact", [True, False])
+def test_logits_that_are_no_numbers_fail_only_their_step(folder: Path, exact: bool) -> None:
+    pipeline = Pipeline(folder, Options(exact=exact), Sampling())
+    pipeline.stages[0].embedding.get_parameter("weight").data[PROMPTS[1]] = torch.inf
+    with pytest.raises(StepError, match="not finite") as failure:
+        pipeline.advance()
+    assert failure.value.index == 1
 
 
 def test_a_stage_loads_only_its_own_weights(folder: Path) -> None:
@@ -127,7 +141,7 @@ def test_settings_follow_the_files_and_not_their_place(folder: Path, tmp_path: P
     assert settings(copy) == settings(folder)
     (copy / "chat_template.jinja").write_text("another")
     paths = [folder, copy, make_folder(tmp_path / "other", seed=2)]
-    options = [Options(dtype="bfloat16"), Options(exact=True), Options(revision="1"), Options(revision="2")]
+    options = [Options(dtype="bfloat16"), Options(exact=False), Options(revision="1"), Options(revision="2")]
     assert len({*map(settings, paths), *(settings(folder, each) for each in options)}) == 7
 
 

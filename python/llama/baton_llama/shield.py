@@ -1,0 +1,66 @@
+"""Keeps a client's text from becoming the tokens that begin and end a chat's turns."""
+
+import json
+import re
+import secrets
+from functools import cached_property
+from typing import Any
+
+from tokenizers import Tokenizer
+from transformers import PreTrainedTokenizerFast
+
+from .reply import MARKERS
+
+MAX_DEPTH = 64  # a template may indent, which costs the square of the depth
+
+
+class Shield:
+    """Puts a wedge into each marker that a client wrote, which the tokenizer takes out after it has
+    looked for markers. So the template's own still count, and the client's are spelt as text.
+    """
+
+    def __init__(self, tokenizer: PreTrainedTokenizerFast, template: str) -> None:
+        self.tokenizer = tokenizer
+        self.wedge = secrets.token_hex(16)
+        # Some folders do not call their roles' tokens special. A reply's markers come back in histories.
+        self.markers = {
+            token.content
+            for token in tokenizer.added_tokens_decoder.values()
+            if token.special or (token.content in template and re.fullmatch(r"[<\[].+[>\]]", token.content))
+        } - {marker.decode() for marker in MARKERS}
+        starts = [
+            f"{re.escape(marker[0])}(?={re.escape(marker[1:])})" for marker in self.markers if marker[1:]
+        ]
+        self.starts = re.compile("|".join(starts) or "(?!)")
+
+    def cover(self, value: Any, depth: int = 0) -> Any:  # noqa: ANN401 - any JSON
+        """Return a client's JSON as it may be given to the template."""
+        if depth > MAX_DEPTH:
+            raise ValueError(f"a value is nested more than {MAX_DEPTH} deep")
+        match value:
+            case str():
+                whole = value.encode("utf-16-le", "surrogatepass").decode("utf-16-le", "replace")
+                return self.starts.sub(rf"\g<0>{self.wedge}", whole)
+            case list():
+                return [self.cover(item, depth + 1) for item in value]
+            case dict():
+                return {self.cover(name): self.cover(item, depth + 1) for name, item in value.items()}
+        return value
+
+    def encode(self, prompt: str) -> list[int]:
+        if self.wedge in prompt:
+            return list(self.unwedging.encode(prompt, add_special_tokens=False).ids)
+        return list(self.tokenizer.encode(prompt, add_special_tokens=False))
+
+    @cached_property
+    def unwedging(self) -> Tokenizer:
+        description = json.loads(self.tokenizer.backend_tokenizer.to_str())
+        for token in description["added_tokens"]:
+            token["normalized"] &= token["content"] not in self.markers
+        steps = [
+            {"type": "Replace", "pattern": {"String": self.wedge}, "content": ""},
+            description["normalizer"],
+        ]
+        normalizer = {"type": "Sequence", "normalizers": [step for step in steps if step]}
+        changes = {"normalizer": normalizer, "truncation": None, "padding": None}
+        return Tokenizer.from_str(json.dumps(description | changes))
