@@ -29,6 +29,8 @@ type completion struct {
 	speller    speller
 	reply      reply
 	count      int // tokens so far, the seen ones included
+
+	atStopToken bool // the tokens that were read last end with one that a stop string names
 }
 
 // Refusals by the server itself, of a key that holds its share.

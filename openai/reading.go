@@ -59,7 +59,9 @@ func (c *completion) stopReading() {
 // parses reports whether reading may block, since a parser may be in another process.
 func (c *completion) parses() bool { return c.reader != nil && c.reader.parser != nil }
 
-func (c *completion) stopped() bool {
+func (c *completion) stopped() bool { return c.atStopToken || c.stoppedByText() }
+
+func (c *completion) stoppedByText() bool {
 	return c.speller.stopped || c.reader != nil && c.reader.sorter.ended
 }
 
@@ -94,6 +96,10 @@ func (c *completion) readingFailure(err error) error {
 
 // read counts tokens and passes their pieces to emit, until the reply has stopped.
 func (c *completion) read(tokens []model.Token, emit func(model.Token, piece)) error {
+	if c.stopped() {
+		return nil
+	}
+	tokens, c.atStopToken = c.untilStopToken(tokens)
 	if c.reader != nil {
 		return c.readInDetail(tokens, emit)
 	}
@@ -113,7 +119,7 @@ func (c *completion) spell(token model.Token) piece {
 
 func (c *completion) readInDetail(tokens []model.Token, emit func(model.Token, piece)) error {
 	deltas, err := c.parse(tokens)
-	for i := 0; err == nil && i < len(tokens) && !c.stopped(); i++ {
+	for i := 0; err == nil && i < len(tokens) && !c.stoppedByText(); i++ {
 		var p piece
 		if c.parses() {
 			c.count++
@@ -167,7 +173,7 @@ func (c *completion) lastPiece() (last piece, err error) {
 		return piece{text: c.speller.held()}, nil
 	}
 	var deltas []model.Delta
-	if c.parses() && !c.stopped() { // or else the parser may have had later tokens, by chance
+	if c.parses() && !c.stoppedByText() { // or else the parser may have had later tokens, by chance
 		deltas, err = c.reader.parser.Flush()
 		if err != nil {
 			return piece{}, err

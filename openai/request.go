@@ -23,6 +23,7 @@ type request struct {
 	baton.Request
 	chat, stream    bool
 	stops           [][]byte
+	stopTokens      []model.Token
 	hasNames        bool // some message has a name
 	logprobs        bool
 	topLogprobs     int
@@ -62,6 +63,7 @@ func readRequest(f *fields, chat bool, spec model.Spec, tokenizer model.Tokenize
 	r.readFields(f, &spec, tokenizer)
 	r.Prompt = r.readPrompt(f, spec, tokenizer)
 	r.readLength(f, spec)
+	r.stopTokens = r.readStopTokens(f, &spec, tokenizer)
 	if raw := f.take("seen_token_ids"); raw != nil {
 		var err error
 		r.Seen, err = parseTokens("seen_token_ids", raw, spec)

@@ -1,0 +1,49 @@
+package openai
+
+import (
+	"net/http"
+	"strings"
+	"testing"
+
+	"fernhollow.example/baton/model"
+)
+
+const turnMarker = "<|turn|>"
+
+// withMarker makes one token special: it has no text, and turnMarker encodes to it.
+type withMarker struct {
+	model.Tokenizer
+	marker model.Token
+}
+
+func (m withMarker) Encode(text string) (tokens []model.Token) {
+	for i, part := range strings.Split(text, turnMarker) {
+		if i > 0 {
+			tokens = append(tokens, m.marker)
+		}
+		tokens = append(tokens, m.Tokenizer.Encode(part)...)
+	}
+	return tokens
+}
+
+func (m withMarker) AppendText(dst []byte, token model.Token) []byte {
+	if token == m.marker {
+		return dst
+	}
+	return m.Tokenizer.AppendText(dst, token)
+}
+
+func TestAStopStringMayBeASpecialToken(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t).start(1)
+	tokens, texts := c.reference(chatPrompt, 4)
+	c.tokenizer = withMarker{c.tokenizer, tokens[3]}
+	f := c.front()
+
+	// The first stop begins with the text before the token, which is therefore held back until then.
+	body := askf(chatHi+","+everything+`,"max_tokens":9,"stop":%v`, []string{texts[2] + "never", turnMarker})
+	events := f.post(body).events()
+	wantSame(t, summarize(t, events...), summary{text: strings.Join(texts[:3], ""), finish: "stop", tokens: tokens, used: 4})
+
+	f.post(askf(chatHi+`,"stop":%v`, turnMarker+"user")).wantError(http.StatusBadRequest, "unsupported_parameter")
+}
