@@ -76,7 +76,7 @@ func (s *Stream) Created() time.Time { return s.cursor.id.created() }
 // Leaving the loop early cancels the generation.
 func (s *Stream) Tokens() iter.Seq2[Token, error] {
 	return func(yield func(Token, error) bool) {
-		for range s.ready {
+		for ; ; <-s.ready { // the caller may have had the signal for what is there now
 			tokens, err := s.Take()
 			for _, token := range tokens {
 				if !yield(token, nil) {
@@ -88,7 +88,6 @@ func (s *Stream) Tokens() iter.Seq2[Token, error] {
 				if err != io.EOF { //nolint:errorlint // Take returns it bare
 					yield(0, err)
 				}
-				s.setReady() // so that a second loop ends too
 				return
 			}
 		}
