@@ -1,5 +1,6 @@
 """The two ways in which baton reaches an engine."""
 
+import gc
 import os
 import socket
 import sys
@@ -60,6 +61,7 @@ def listen(make_model: ModelFactory, path: Path) -> NoReturn:
 def serve_and_close(make_model: ModelFactory, connection: socket.socket) -> None:
     with connection:
         Session(make_model).serve(connection)
+    gc.collect()  # the weights hang on cycles, and the next connection needs their room
 
 
 def remove_if_abandoned(path: Path) -> None:

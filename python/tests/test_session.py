@@ -6,6 +6,7 @@ import struct
 import subprocess
 import sys
 import threading
+import weakref
 from collections.abc import Iterator, Sequence
 from pathlib import Path
 
@@ -155,3 +156,22 @@ def test_an_engine_started_by_hand_says_how_to_use_it() -> None:
     result = subprocess.run([sys.executable, example], capture_output=True, text=True, check=False)
     assert result.returncode == 1
     assert "baton up --engine" in result.stderr
+
+
+def test_a_model_is_freed_when_baton_hangs_up() -> None:
+    models: weakref.WeakSet[Echo] = weakref.WeakSet()
+
+    def make_model(_: int) -> Echo:
+        model = Echo(1)
+        model.__dict__["itself"] = model  # real models have cycles too
+        models.add(model)
+        return model
+
+    ours, theirs = socket.socketpair()
+    with ours:
+        greeting = b'{"protocol": 1, "stages": 1}'
+        ours.sendall(struct.pack("<cI", b"D", len(greeting)) + greeting)
+        ours.shutdown(socket.SHUT_WR)
+        serve_and_close(make_model, theirs)
+        assert ours.recv(1) == b"d"
+    assert not models
