@@ -190,7 +190,7 @@ func TestATokenizersRefusalIsNoLoss(t *testing.T) {
 		t.Errorf("got %v", err)
 	}
 	m = open(t, listen(t, replacing('T', frame('d', u32(257)))))
-	if _, err := model.Encode(m, "a"); !errors.Is(err, model.ErrEngineLost) || !strings.Contains(err.Error(), "token 257") {
+	if _, err := model.Encode(m, "a"); err == nil || errors.Is(err, model.ErrEngineLost) || !strings.Contains(err.Error(), "token 257") {
 		t.Errorf("a token outside the vocabulary gave %v", err)
 	}
 }

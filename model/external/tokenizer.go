@@ -82,11 +82,15 @@ func (m *Model) encode(kind byte, write func(dst []byte) []byte) ([]model.Token,
 		kind: kind, timeout: encodeTimeout,
 		write: func(dst []byte) []byte { return append(dst, prompt...) },
 		read: func(body []byte) (err error) {
-			tokens, err = m.readTokens(body)
+			tokens, err = readTokens(body)
 			return err
 		},
 	}
 	err := m.persist(m.tokenizerFor(len(prompt)), func(c *conn) error { return c.do(request) })
+	// A tokenizer may know tokens that the weights have no row for, and any client can type those.
+	if at := slices.IndexFunc(tokens, func(token model.Token) bool { return int(token) >= m.spec.Vocabulary }); at >= 0 {
+		return nil, fmt.Errorf("the text has token %d, which is outside the model's vocabulary of %d", tokens[at], m.spec.Vocabulary)
+	}
 	return tokens, err
 }
 
@@ -115,17 +119,13 @@ func (m *Model) tokenizerFor(promptBytes int) *process {
 	return &m.long
 }
 
-func (m *Model) readTokens(body []byte) ([]model.Token, error) {
+func readTokens(body []byte) ([]model.Token, error) {
 	if len(body)%model.TokenBytes != 0 {
 		return nil, fmt.Errorf("has %d bytes, which is no whole number of tokens", len(body))
 	}
 	tokens := make([]model.Token, 0, len(body)/model.TokenBytes)
 	for data := range slices.Chunk(body, model.TokenBytes) {
-		token := littleEndian.Uint32(data)
-		if int(token) >= m.spec.Vocabulary {
-			return nil, fmt.Errorf("has token %d, outside the vocabulary of %d", token, m.spec.Vocabulary)
-		}
-		tokens = append(tokens, token)
+		tokens = append(tokens, littleEndian.Uint32(data))
 	}
 	return tokens, nil
 }
