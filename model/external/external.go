@@ -156,6 +156,16 @@ func (m *Model) Load(stage int) (model.Engine, error) {
 	return loaded, nil
 }
 
+// Peer starts or dials the engine once more. Package modeltest moves states to it, since an engine
+// could take back from itself what no other could read.
+func (m *Model) Peer() (model.Model, func() error, error) {
+	peer, err := Open(m.lifetime, m.config)
+	if err != nil {
+		return nil, nil, err
+	}
+	return peer, peer.Close, nil
+}
+
 // Unreported returns the engine's first failure in a call that can return none, such as closing a
 // state. Serving goes on after one, but package modeltest does not pass it.
 func (m *Model) Unreported() error {

@@ -95,12 +95,18 @@ func blameFor(engine model.Engine, batch []model.Step) *model.StepError {
 	return blame
 }
 
+// maxSpeltTokens is above any real vocabulary.
+const maxSpeltTokens = 1 << 20
+
 // checkTokenizer demands tokens that the model can take, and the same ones each time, because a
 // client that resumes has its prompt encoded again.
 func (c checker) checkTokenizer() error {
 	tokenizer, ok := c.model.(model.Tokenizer)
 	if !ok {
 		return nil
+	}
+	for token := range min(c.spec.Vocabulary, maxSpeltTokens) {
+		tokenizer.AppendText(nil, model.Token(token)) // a bias can bring any id, even one that only pads the vocabulary
 	}
 	const text = "Grüße, 世界 🌿\n"
 	encodeText := func() ([]model.Token, error) { return model.Encode(tokenizer, text) }

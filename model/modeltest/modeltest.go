@@ -8,6 +8,7 @@ package modeltest
 import (
 	"bytes"
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"hash/crc32"
 	"math/rand/v2"
@@ -47,7 +48,14 @@ func Check(m model.Model) (err error) {
 	if err := spec.Validate(); err != nil {
 		return fmt.Errorf("spec: %w", err)
 	}
-	c := checker{model: m, spec: spec, length: min(positions, spec.MaxPositions)}
+	c := checker{model: m, peer: m, spec: spec, length: min(positions, spec.MaxPositions)}
+	if apart, ok := m.(withPeer); ok {
+		var closePeer func() error
+		if c.peer, closePeer, err = apart.Peer(); err != nil {
+			return fmt.Errorf("a second engine: %w", err)
+		}
+		defer func() { err = errors.Join(err, closePeer()) }()
+	}
 	if err := c.chooseSamplings(); err != nil {
 		return err
 	}
@@ -75,15 +83,23 @@ func Check(m model.Model) (err error) {
 	if err := c.checkChats(); err != nil {
 		return err
 	}
-	if quiet, ok := m.(interface{ Unreported() error }); ok && quiet.Unreported() != nil {
-		return quiet.Unreported()
+	for _, each := range []model.Model{m, c.peer} {
+		if quiet, ok := each.(interface{ Unreported() error }); ok && quiet.Unreported() != nil {
+			return quiet.Unreported()
+		}
 	}
 	return c.checkStepError() // last, because it may break the engine
+}
+
+// withPeer is a model whose Load gives the same engine each time, and which can open a second.
+type withPeer interface {
+	Peer() (peer model.Model, closePeer func() error, err error)
 }
 
 // checker holds the plain run that all others are compared with.
 type checker struct {
 	model     model.Model
+	peer      model.Model // what states move to first
 	spec      model.Spec
 	length    int
 	samplings []model.Sampling

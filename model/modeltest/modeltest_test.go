@@ -104,6 +104,13 @@ func (w worded) Encode(string) []model.Token               { return []model.Toke
 func (w worded) EncodeChat([]model.Message) []model.Token  { return w.Encode("") }
 func (worded) AppendText(dst []byte, _ model.Token) []byte { return dst }
 
+// padded has ids at the end of its vocabulary that it cannot spell.
+type padded struct{ worded }
+
+func (padded) AppendText(dst []byte, token model.Token) []byte {
+	return append(dst, make([]byte, 250)[token])
+}
+
 func TestSoundModelsPass(t *testing.T) {
 	for name, m := range map[string]model.Model{
 		"plain":                   adder{},
@@ -130,6 +137,7 @@ func TestEachFlawIsNamed(t *testing.T) {
 		"changed its input":   adder{flaw: func(_ []model.Step, s *model.Step, _ int) byte { s.In[0]++; return 0 }},
 		"longer prompt":       adder{flaw: func(_ []model.Step, s *model.Step, _ int) byte { return byte(s.PromptLength) }},
 		"panicked: on fire":   adder{flaw: func([]model.Step, *model.Step, int) byte { panic("on fire") }},
+		"index out of range":  padded{worded{token: func() model.Token { return 1 }}},
 		"exported":            adder{dropsState: true},
 		"other sampling":      adder{ignoresSampling: true, flaw: addSeed},
 		"output differs":      adder{noise: roundsInBatches},

@@ -68,6 +68,7 @@ func (c checker) runStage(stage int, inputs [][]byte, plan schedule, notes [][]b
 	outputs := make([][]byte, len(inputs))
 	for position := 0; position < c.length; position += chunk {
 		if plan.migrate && (position == c.length/3 || position == 2*c.length/3) {
+			c.model, c.peer = c.peer, c.model
 			if err := c.migrate(s, position); err != nil {
 				return nil, err
 			}
