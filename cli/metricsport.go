@@ -7,12 +7,11 @@ import (
 	"net/http"
 	"sync/atomic"
 
-	"golang.org/x/net/netutil"
-
 	"fernhollow.example/baton/internal/observe/operator"
+	"fernhollow.example/baton/internal/runtime/connlimit"
 )
 
-// maxMetricsConnections keeps a node's descriptors and memory for its work.
+// maxMetricsConnections keeps a node's descriptors and memory for its work. Past it, the oldest makes room.
 const maxMetricsConnections = 64
 
 // metricsPort is where a stage or a directory member serves metrics, profiles and probes.
@@ -21,6 +20,7 @@ type metricsPort struct {
 	access  operator.Config
 	handler atomic.Pointer[http.Handler]
 	server  *http.Server
+	address net.Addr
 }
 
 // openMetricsPort starts serving at once, so that a node that takes long to start is alive but not
@@ -38,7 +38,7 @@ func openMetricsPort(address string, access operator.Config, logger *slog.Logger
 	}
 	bound, _ := listener.Addr().(*net.TCPAddr)
 	access.OpenMetrics = bound.IP.IsLoopback()
-	p := &metricsPort{access: access}
+	p := &metricsPort{access: access, address: bound}
 	starting := errors.New("the node is starting")
 	noMetrics := func(w http.ResponseWriter, _ *http.Request) {
 		http.Error(w, starting.Error(), http.StatusServiceUnavailable)
@@ -47,8 +47,9 @@ func openMetricsPort(address string, access operator.Config, logger *slog.Logger
 
 	p.server = operator.NewServer(p.access, logger)
 	p.server.Handler = p
-	logger.Info("serving metrics, profiles and probes", "url", "http://"+listener.Addr().String())
-	go p.server.Serve(netutil.LimitListener(listener, maxMetricsConnections)) //nolint:errcheck // it ends when closed
+	connlimit.Guard(p.server)
+	logger.Info("serving metrics, profiles and probes", "url", "http://"+p.address.String())
+	go p.server.Serve(connlimit.New(maxMetricsConnections, logger).Listen(listener)) //nolint:errcheck // it ends when closed
 	return p, nil
 }
 

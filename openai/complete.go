@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"fernhollow.example/baton"
+	"fernhollow.example/baton/internal/runtime/connlimit"
 	"fernhollow.example/baton/internal/runtime/responses"
 	"fernhollow.example/baton/model"
 )
@@ -80,7 +81,7 @@ func (s *Server) complete(w http.ResponseWriter, r *http.Request, account *accou
 func (s *Server) accept(w http.ResponseWriter, r *http.Request, slot *claim, chat bool) (*completion, error) {
 	mayParse := s.gateway.Issued(r.Header.Get(cursorHeader), slot.account.client) || s.mayParse(slot.account)
 	if !mayParse {
-		s.skipBody(w)
+		s.skipBody(w, r)
 		return nil, errNoCPU
 	}
 	if !slot.grow(1) {
@@ -89,9 +90,7 @@ func (s *Server) accept(w http.ResponseWriter, r *http.Request, slot *claim, cha
 	connectionOf(r.Context()).Pin()
 	c, memory := &completion{}, &claim{resource: s.bodies.memory, account: slot.account, resume: slot.resume}
 	err := s.bodies.read(w, r, memory, func(body []byte) (err error) {
-		if !s.connections.Crowded() {
-			w.Header().Del("Connection")
-		}
+		connlimit.KeepAlive(w, r)
 		if r.URL.Path == responses.Path {
 			c.request, err = parseResponseRequest(body, s.spec, s.tokenizer)
 		} else {
@@ -138,10 +137,10 @@ func (s *Server) accept(w http.ResponseWriter, r *http.Request, slot *claim, cha
 
 // skipBody has net/http discard a request's body and keep the connection, since a client that
 // dials again costs more than that. It still closes the connection after a large body.
-func (s *Server) skipBody(w http.ResponseWriter) {
+func (s *Server) skipBody(w http.ResponseWriter, r *http.Request) {
 	if !s.connections.Crowded() {
 		_ = http.NewResponseController(w).SetReadDeadline(time.Now().Add(bodyIdleTimeout)) // a failure shows in the read
-		w.Header().Del("Connection")
+		connlimit.KeepAlive(w, r)
 	}
 }
 

@@ -78,10 +78,7 @@ func (c *connection) delivered() (delivery rawio.Delivery, known bool) {
 	return delivery, known
 }
 
-func (c *connection) endRequest() {
-	c.hasTurn.Store(false)
-	c.Unpin()
-}
+func (c *connection) endRequest() { c.hasTurn.Store(false) }
 
 func (c *connection) Write(p []byte) (int, error) {
 	if c.eager {

@@ -48,7 +48,7 @@ func TestOversizedRequests(t *testing.T) {
 	f.answer(f.dial(postHeader(f.bodies.limit+1))).wantError(http.StatusRequestEntityTooLarge, "request_too_large")
 	unsized := io.MultiReader(strings.NewReader(strings.Repeat(" ", f.bodies.limit+1)))
 	f.do(http.MethodPost, "/v1/completions", unsized).wantError(http.StatusRequestEntityTooLarge, "request_too_large")
-	wantSame(t, f.get("/health", "Padding", strings.Repeat("x", 2*maxHeaderBytes)).StatusCode, http.StatusRequestHeaderFieldsTooLarge)
+	wantSame(t, f.get("/health", "Padding", strings.Repeat("x", 16<<10)).StatusCode, http.StatusRequestHeaderFieldsTooLarge)
 }
 
 func TestLargeBodiesShareABudget(t *testing.T) {

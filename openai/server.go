@@ -31,9 +31,8 @@ import (
 const (
 	requestIDHeader = "X-Request-Id"
 
-	maxHeaderBytes = 16 << 10
-	headerTimeout  = 5 * time.Second
-	idleTimeout    = 2 * time.Minute // longer than the usual load balancer's, so that it closes first
+	headerTimeout = 5 * time.Second
+	idleTimeout   = 2 * time.Minute // longer than the usual load balancer's, so that it closes first
 )
 
 // Config describes a [Server]. Gateway and Tokenizer are required.
@@ -100,12 +99,12 @@ func NewServer(config Config) *Server {
 	s.http = &http.Server{
 		Handler:           http.HandlerFunc(s.serve),
 		ConnContext:       withConnection,
-		MaxHeaderBytes:    maxHeaderBytes,
 		ReadHeaderTimeout: headerTimeout,
 		ReadTimeout:       bodyTimeout,
 		IdleTimeout:       idleTimeout,
 		ErrorLog:          slog.NewLogLogger(logger.Handler(), slog.LevelWarn),
 	}
+	connlimit.Guard(s.http)
 	return s
 }
 
@@ -183,10 +182,6 @@ func (s *Server) Shutdown(ctx context.Context) error {
 
 func (s *Server) serve(w http.ResponseWriter, r *http.Request) {
 	defer connectionOf(r.Context()).endRequest()
-	if r.ContentLength != 0 || s.connections.Crowded() {
-		// Unless the body gets read, close. Otherwise net/http waits for it before it answers.
-		w.Header().Set("Connection", "close")
-	}
 	if id := requestID(r); id != "" {
 		w.Header().Set(requestIDHeader, id)
 	}

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"fernhollow.example/baton"
+	"fernhollow.example/baton/internal/runtime/connlimit"
 )
 
 // usualStart is how long clients stay in the listener's queue. Most starts are over by then, and so refuse nobody.
@@ -27,11 +28,11 @@ func RefuseWhileStarting(listener *net.TCPListener, logger *slog.Logger) (stop f
 				refusal.write(w)
 			}
 		}),
-		MaxHeaderBytes:    maxHeaderBytes,
 		ReadHeaderTimeout: headerTimeout,
 		ReadTimeout:       headerTimeout,
 		ErrorLog:          slog.NewLogLogger(logger.Handler(), slog.LevelWarn),
 	}
+	connlimit.Guard(server)
 	server.SetKeepAlivesEnabled(false)
 	stopped := make(chan struct{})
 	refusing := time.AfterFunc(usualStart, func() {

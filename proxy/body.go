@@ -7,6 +7,8 @@ import (
 	"net/http"
 	"os"
 	"strings"
+
+	"fernhollow.example/baton/internal/runtime/connlimit"
 )
 
 const (
@@ -37,9 +39,7 @@ func (s *Server) readBody(w http.ResponseWriter, r *http.Request) (body []byte, 
 	_, tooLarge := errors.AsType[*http.MaxBytesError](err)
 	switch {
 	case err == nil:
-		if !s.connections.Crowded() {
-			w.Header().Del("Connection")
-		}
+		connlimit.KeepAlive(w, r)
 	case tooLarge:
 		err = newError(http.StatusRequestEntityTooLarge, "request_too_large", "the request body is over the limit of %d bytes", maxBodyBytes)
 	case errors.Is(err, os.ErrDeadlineExceeded):

@@ -28,11 +28,10 @@ import (
 )
 
 const (
-	maxRequests    = 20_000
-	maxHeaderBytes = 16 << 10
-	headerTimeout  = 5 * time.Second
-	bodyTimeout    = time.Minute
-	idleTimeout    = 2 * time.Minute
+	maxRequests   = 20_000
+	headerTimeout = 5 * time.Second
+	bodyTimeout   = time.Minute
+	idleTimeout   = 2 * time.Minute
 	// probeTimeout is how long /ready asks the gateways, when no pulse says that one is ready.
 	probeTimeout = 500 * time.Millisecond
 	// lastWords is how long clients get to read that a drain has cut them off.
@@ -84,30 +83,18 @@ func NewServer(config Config) (*Server, error) {
 	s.http = &http.Server{
 		Handler:           http.HandlerFunc(s.serve),
 		BaseContext:       func(net.Listener) context.Context { return ctx },
-		ConnContext:       withConnection,
-		MaxHeaderBytes:    maxHeaderBytes,
 		ReadHeaderTimeout: headerTimeout,
 		ReadTimeout:       bodyTimeout,
 		WriteTimeout:      bodyTimeout + stallLimit,
 		IdleTimeout:       idleTimeout,
 		ErrorLog:          slog.NewLogLogger(logger.Handler(), slog.LevelWarn),
 	}
+	connlimit.Guard(s.http)
 	return s, nil
 }
 
 // requestLimit leaves each request a descriptor for its gateway, and two for clients' connections.
 func requestLimit() int64 { return int64(min(maxRequests, connlimit.Descriptors()/4)) }
-
-type connectionKey struct{}
-
-func withConnection(ctx context.Context, conn net.Conn) context.Context {
-	return context.WithValue(ctx, connectionKey{}, conn)
-}
-
-func connectionOf(r *http.Request) *connlimit.Conn {
-	conn, _ := r.Context().Value(connectionKey{}).(*connlimit.Conn)
-	return conn
-}
 
 // Serve answers requests until Shutdown, and then returns nil. It closes the listener.
 func (s *Server) Serve(listener net.Listener) error {
@@ -146,12 +133,6 @@ func (s *Server) Shutdown(ctx context.Context) error {
 }
 
 func (s *Server) serve(w http.ResponseWriter, r *http.Request) {
-	if conn := connectionOf(r); conn != nil {
-		defer conn.Unpin()
-	}
-	if r.ContentLength != 0 || s.connections.Crowded() {
-		w.Header().Set("Connection", "close") // until the body is read, or net/http would wait for it
-	}
 	if id := r.Header.Get("X-Request-Id"); requestid.Valid(id) {
 		w.Header().Set("X-Request-Id", id) // on the proxy's own errors too
 	}
@@ -184,7 +165,7 @@ func (s *Server) route(w http.ResponseWriter, r *http.Request) error {
 	case !admitted:
 		return newError(http.StatusTooManyRequests, "overloaded", "overloaded: the proxy has its limit of %d requests", s.limit)
 	}
-	if conn := connectionOf(r); conn != nil {
+	if conn := connlimit.Of(r); conn != nil {
 		conn.Pin()
 	}
 	if err := s.access.check(r, s.via); err != nil {

@@ -28,6 +28,10 @@ type Conn struct {
 	// answered means that the server has spoken last, so the client is waiting for nothing.
 	answered atomic.Bool
 
+	head      head
+	overlong  bool        // the head is over its limits
+	pipelines atomic.Bool // see [Guard]
+
 	// Guarded by the limiter's lock. place is nil while the connection is pinned.
 	place    *list.Element
 	graceEnd time.Time
@@ -44,11 +48,21 @@ func newConn(raw net.Conn, limiter *Limiter) *Conn {
 }
 
 func (c *Conn) Read(p []byte) (int, error) {
-	n, err := c.Conn.Read(p)
-	if n > 0 {
-		c.answered.Store(false)
+	if !c.overlong {
+		n, err := c.Conn.Read(p)
+		if n > 0 {
+			c.answered.Store(false)
+		}
+		if c.head.fits(p[:n]) {
+			return n, err
+		}
+		c.overlong = true
 	}
-	return n, err
+	// In place of the rest, net/http gets a line with no end. So it keeps no more headers, and answers 431.
+	for i := range p {
+		p[i] = 'x'
+	}
+	return len(p), nil
 }
 
 func (c *Conn) Write(p []byte) (int, error) {
@@ -64,7 +78,7 @@ func (c *Conn) Pin() {
 	c.asked = true
 }
 
-// Unpin must follow every request, pinned or not. It starts a new grace.
+// Unpin follows every request, pinned or not. It starts a new grace.
 func (c *Conn) Unpin() {
 	l := c.limiter
 	l.mu.Lock()
@@ -85,6 +99,15 @@ func (c *Conn) Asked() bool {
 
 // Close also frees the connection's place.
 func (c *Conn) Close() error {
+	if !c.pipelines.Load() {
+		return c.closeNow()
+	}
+	// Closing on unread requests resets the connection, which could lose the client its answer.
+	time.AfterFunc(lingerTime, func() { _ = c.closeNow() })
+	return c.CloseWrite()
+}
+
+func (c *Conn) closeNow() error {
 	c.limiter.mu.Lock()
 	c.limiter.unlist(c)
 	delete(c.limiter.open, c)

@@ -1,4 +1,4 @@
-// Package connlimit bounds the connections of an HTTP server.
+// Package connlimit bounds the connections of an HTTP server, and what each may cost (guard.go).
 //
 // No connection is refused, since nobody knows whose it is until its request has come. Instead the
 // server pins those that it is serving, which must stay under the limit. At the limit, a new connection
@@ -143,7 +143,7 @@ func (l *Limiter) evict() {
 		time.Sleep(time.Millisecond)
 		return
 	}
-	_ = victim.Close()
+	_ = victim.closeNow()
 	l.warning.Do(func() {
 		open, limit := l.Count()
 		l.logger.Warn("closing idle HTTP connections to make room", "open", open, "limit", limit, "descriptors", Descriptors())
