@@ -81,6 +81,14 @@ func (a *access) checkBrowser(r *http.Request) error {
 	return nil
 }
 
+// checkAPIBrowser also refuses another site's GETs, which is how a proxy marks those of strangers.
+func (a *access) checkAPIBrowser(r *http.Request) error {
+	if a.keyless() && r.Header.Get("Sec-Fetch-Site") == "cross-site" {
+		return newError(http.StatusForbidden, "forbidden_origin", "a gateway without API keys serves no other web page or machine")
+	}
+	return a.checkBrowser(r)
+}
+
 // local reports whether only this machine can reach an address.
 func local(address net.Addr) bool {
 	switch address := address.(type) {

@@ -38,7 +38,7 @@ func (i *intake) take(a *account) bool { return i.period.Load().take(a, 1) }
 
 // observe ends a period.
 func (i *intake) observe(cpuWait time.Duration) {
-	used, capacity := i.period.Load().usage()
+	used, capacity := i.period.Load().Usage()
 	switch {
 	case cpuWait > maxCPUWait:
 		capacity = max(used/2, leastIntake)

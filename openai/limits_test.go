@@ -56,7 +56,7 @@ func TestLargeBodiesShareABudget(t *testing.T) {
 	const budget = 8*smallBody - smallBody
 	f := newCluster(t).start(1).front()
 	memory := f.bodies.memory.common
-	memory.resize(budget)
+	memory.Resize(budget)
 	large := ask(`"n":1`) + strings.Repeat(" ", 5*smallBody)
 	f.dial(postHeader(f.bodies.limit)) // reserves nothing
 	f.post(large).body()

@@ -56,10 +56,10 @@ func connectionLimit(descriptors, stages int) int {
 func (c *connections) setLimit(limit int) {
 	c.SetLimit(limit)
 	part := func(thirtySeconds int) int64 { return int64(max(limit*thirtySeconds/32, 1)) }
-	c.requests.common.resize(part(24))
-	c.requests.reserve.resize(part(2))
-	c.pulses.resize(part(2))
-	c.probes.resize(part(1))
+	c.requests.common.Resize(part(24))
+	c.requests.reserve.Resize(part(2))
+	c.pulses.Resize(part(2))
+	c.probes.Resize(part(1))
 }
 
 // hurry shortens the wait for clients that have stopped reading, those already blocked included.

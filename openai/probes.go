@@ -30,7 +30,7 @@ func (s *Server) checkLive() error {
 
 func (s *Server) checkRoom() error {
 	err := s.gateway.Ready()
-	if used, capacity := s.connections.requests.common.usage(); err == nil && used >= capacity {
+	if used, capacity := s.connections.requests.common.Usage(); err == nil && used >= capacity {
 		return errNoConnection
 	}
 	return err

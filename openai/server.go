@@ -161,8 +161,8 @@ type Stats struct {
 
 // Stats returns the present figures.
 func (s *Server) Stats() Stats {
-	common, _ := s.bodies.memory.common.usage()
-	reserve, _ := s.bodies.memory.reserve.usage()
+	common, _ := s.bodies.memory.common.Usage()
+	reserve, _ := s.bodies.memory.reserve.Usage()
 	open, limit := s.connections.Count()
 	return Stats{Connections: open, ConnectionLimit: limit, BodyBytes: common + reserve, Keys: s.access.keyStats()}
 }
@@ -207,7 +207,7 @@ func (s *Server) route(w http.ResponseWriter, r *http.Request) error {
 	if !strings.HasPrefix(path, "/v1/") {
 		return s.serveOperator(w, r)
 	}
-	if err := s.access.checkBrowser(r); err != nil {
+	if err := s.access.checkAPIBrowser(r); err != nil {
 		return err
 	}
 	account, err := s.access.identify(r)

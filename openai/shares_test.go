@@ -25,7 +25,7 @@ func TestAPoolLendsAndComesBackToItsWeights(t *testing.T) {
 		p.give(light, 1)
 		p.give(heavy, 1)
 	}
-	if l, h := p.holdings[light.tally].amount, p.holdings[heavy.tally].amount; l < 195 || l > 205 || h < 590 || h > 610 {
+	if l, h := p.Held(light.tally), p.Held(heavy.tally); l < 195 || l > 205 || h < 590 || h > 610 {
 		t.Errorf("the keys hold %d and %d, want about 200 and 600", l, h)
 	}
 	wantSame(t, fill(newPool(900), &account{weight: 1, alone: true, tally: newTally()}), 900)
@@ -91,7 +91,7 @@ func TestAFloodShutsOutNeitherAnotherKeyNorProbes(t *testing.T) {
 func TestSlowUploadsLeaveMemoryForAnotherKey(t *testing.T) {
 	t.Parallel()
 	const budget = 100 * smallBody
-	f := newCluster(t).start(1).front(withKeys("greedy", "modest"), func(s *Server) { s.bodies.memory.common.resize(budget) })
+	f := newCluster(t).start(1).front(withKeys("greedy", "modest"), func(s *Server) { s.bodies.memory.common.Resize(budget) })
 	large := ask(`"n":1`) + strings.Repeat(" ", 3*smallBody)
 	unfinished := from("greedy", postHeader(len(large)+1)+large)
 	for range 80 { // each holds two parts in a hundred
@@ -107,7 +107,7 @@ func TestOnlyATrueResumeGetsPastAFullServer(t *testing.T) {
 	f := c.front(withLimit(32))
 	events := f.post(ask(everything)).events()
 	resume := askf(everything+`,"seen_token_ids":%v`, summarize(t, events[0]).tokens)
-	await(t, "the request's end", func() bool { used, _ := f.connections.requests.common.usage(); return used == 0 })
+	await(t, "the request's end", func() bool { used, _ := f.connections.requests.common.Usage(); return used == 0 })
 	taken := fill(f.connections.requests.common, f.access.anonymous)
 
 	f.post(ask(everything)).wantError(http.StatusTooManyRequests, "overloaded")

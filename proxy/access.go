@@ -52,12 +52,12 @@ func (a *access) checkLocal(r *http.Request) error {
 	return nil
 }
 
-// keyed reports whether the gateways of every model turn away a request with no key.
+// keyed reports whether every gateway turns away a request with no key.
 func (a *access) keyed(ctx context.Context, via string) (bool, error) {
 	if at := a.keyedAt.Load(); at != nil && time.Since(*at) < keyedTime {
 		return true, nil
 	}
-	_, errs := a.gateways.AskEach(ctx, resume.Request{Method: http.MethodGet, Path: modelsPath, Header: http.Header{"Via": {via}}})
+	_, errs := a.gateways.AskAll(ctx, resume.Request{Method: http.MethodGet, Path: modelsPath, Header: http.Header{"Via": {via}}})
 	switch {
 	case slices.Contains(errs, nil):
 		return false, nil
@@ -73,6 +73,6 @@ func isUnauthorized(err error) bool {
 	return ok && reply.Status == http.StatusUnauthorized
 }
 
-// markStranger makes a gateway with no API keys refuse a generation, as it would a web page's.
+// markStranger makes a gateway with no API keys refuse the request, as it would a web page's.
 // Such a gateway may have been away when the proxy last asked.
 func markStranger(header http.Header) { header.Set("Sec-Fetch-Site", "cross-site") }

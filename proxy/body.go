@@ -1,13 +1,16 @@
 package proxy
 
 import (
+	"bytes"
 	"compress/gzip"
 	"errors"
 	"io"
 	"net/http"
 	"os"
 	"strings"
+	"time"
 
+	"fernhollow.example/baton/internal/base/shares"
 	"fernhollow.example/baton/internal/runtime/connlimit"
 )
 
@@ -18,50 +21,100 @@ const (
 	// smallBody bytes of each are outside it, so ordinary requests get through while large ones are refused.
 	bodyBudget = 512 << 20
 	smallBody  = 16 << 10
+	// Parsing takes several times a body's size and a whole core, so large bodies take turns.
+	maxLargeParses = 2
+
+	bodyTimeout     = time.Minute
+	bodyIdleTimeout = 5 * time.Second
 )
 
-var errBodyBudget = newError(http.StatusTooManyRequests, "overloaded", "overloaded: the proxy holds too many large requests")
+var (
+	errBodyBudget = newError(http.StatusTooManyRequests, "overloaded", "overloaded: the proxy holds too many large requests")
+	errTooLarge   = newError(http.StatusRequestEntityTooLarge, "request_too_large", "the request body is over the limit of %d bytes", maxBodyBytes)
+)
 
-// readBody returns a request's whole body, unzipped. It counts against the budget until release,
-// which must be called even after an error.
-func (s *Server) readBody(w http.ResponseWriter, r *http.Request) (body []byte, release func(), err error) {
-	meter := &meter{server: s, Reader: r.Body}
-	if coding := strings.ToLower(r.Header.Get("Content-Encoding")); coding == "gzip" || coding == "x-gzip" {
-		r.Header.Del("Content-Encoding")
-		meter.Reader, err = gzip.NewReader(r.Body)
-	}
+// body is a request's body, which is read in two steps. Anyone may send a small one, which costs no more
+// than a connection does. A large or gzipped one is read only once its API key is known to be good.
+type body struct {
+	bytes   []byte
+	large   bool
+	gzipped bool
+
+	w     http.ResponseWriter
+	r     *http.Request
+	began time.Time
+}
+
+// beginBody reads a body if it is small.
+func beginBody(w http.ResponseWriter, r *http.Request) (*body, error) {
 	if r.ContentLength > maxBodyBytes {
-		err = &http.MaxBytesError{}
+		return nil, errTooLarge
+	}
+	coding := strings.ToLower(r.Header.Get("Content-Encoding"))
+	b := &body{gzipped: coding == "gzip" || coding == "x-gzip", w: w, r: r, began: time.Now()}
+	if b.large = b.gzipped || r.ContentLength > smallBody; b.large || r.ContentLength == 0 {
+		return b, nil
+	}
+	var err error
+	b.bytes, err = io.ReadAll(io.LimitReader(b, smallBody+1))
+	b.large = len(b.bytes) > smallBody
+	return b, explainBody(err)
+}
+
+// finish reads the rest, unzipped, and charges it to a meter.
+func (b *body) finish(m *meter) (err error) {
+	if b.large {
+		m.Reader = io.MultiReader(bytes.NewReader(b.bytes), b)
+		if b.gzipped {
+			b.r.Header.Del("Content-Encoding")
+			m.Reader, err = gzip.NewReader(m.Reader)
+		}
+		if err == nil {
+			b.bytes, err = io.ReadAll(m)
+		}
 	}
 	if err == nil {
-		body, err = io.ReadAll(http.MaxBytesReader(w, io.NopCloser(meter), maxBodyBytes))
+		connlimit.KeepAlive(b.w, b.r)
 	}
-	_, tooLarge := errors.AsType[*http.MaxBytesError](err)
+	return explainBody(err)
+}
+
+// Read reads what the client sends, within the limits on time.
+func (b *body) Read(p []byte) (int, error) {
+	control := http.NewResponseController(b.w)
+	_ = control.SetReadDeadline(time.Now().Add(min(bodyIdleTimeout, bodyTimeout-time.Since(b.began))))
+	n, err := b.r.Body.Read(p)
+	if errors.Is(err, io.EOF) {
+		_ = control.SetReadDeadline(time.Time{}) // or it would cancel the request
+	}
+	return n, err
+}
+
+func explainBody(err error) error {
 	switch {
-	case err == nil:
-		connlimit.KeepAlive(w, r)
-	case tooLarge:
-		err = newError(http.StatusRequestEntityTooLarge, "request_too_large", "the request body is over the limit of %d bytes", maxBodyBytes)
+	case err == nil, errors.Is(err, errBodyBudget), errors.Is(err, errTooLarge):
+		return err
 	case errors.Is(err, os.ErrDeadlineExceeded):
-		err = newError(http.StatusRequestTimeout, "request_timeout", "the request body must come within %v", bodyTimeout)
-	case !errors.Is(err, errBodyBudget):
-		err = newError(http.StatusBadRequest, "invalid_request", "reading the request body: %v", err)
+		return newError(http.StatusRequestTimeout, "request_timeout", "the request body must come within %v, with no pause of %v", bodyTimeout, bodyIdleTimeout)
 	}
-	return body, meter.release, err
+	return newError(http.StatusBadRequest, "invalid_request", "reading the request body: %v", err)
 }
 
 // meter charges a body to the budget as it arrives, so a Content-Length alone reserves nothing.
 type meter struct {
 	io.Reader
-	server        *Server
+	budget        *shares.Pool[keyDigest]
+	holder        shares.Holder[keyDigest]
 	read, charged int64
 }
 
 func (m *meter) Read(p []byte) (int, error) {
 	n, err := m.Reader.Read(p)
-	m.read += int64(n)
+	if m.read += int64(n); m.read > maxBodyBytes {
+		return 0, errTooLarge
+	}
 	if owed := m.read - smallBody - m.charged; owed > 0 {
-		if !m.server.bodies.TryAcquire(owed) {
+		if !m.budget.Take(m.holder, owed) {
 			return 0, errBodyBudget
 		}
 		m.charged += owed
@@ -69,4 +122,4 @@ func (m *meter) Read(p []byte) (int, error) {
 	return n, err
 }
 
-func (m *meter) release() { m.server.bodies.Release(m.charged) }
+func (m *meter) release() { m.budget.Give(m.holder.Key, m.charged) }

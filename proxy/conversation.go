@@ -34,32 +34,40 @@ func conversationOf(header http.Header, members map[string]json.RawMessage, earl
 // writeOpening writes the text of the first message from the user. What comes before it is shared
 // by many conversations, and may change between turns, as when it tells the time.
 func writeOpening(w io.Writer, messages []byte) {
-	decoder := jsontext.NewDecoder(bytes.NewBuffer(messages), jsontext.AllowDuplicateNames(true), jsontext.AllowInvalidUTF8(true))
+	decoder := newDecoder(messages)
 	_, err := decoder.ReadToken()
 	for err == nil {
 		var message struct {
-			Role    string `json:"role"`
-			Content any    `json:"content"`
+			Role    string         `json:"role"`
+			Content jsontext.Value `json:"content"`
 		}
 		err = jsonv2.UnmarshalDecode(decoder, &message)
 		if err == nil && message.Role == "user" {
-			writeText(w, message.Content)
+			writeText(w, newDecoder(message.Content))
 			return
 		}
 	}
 	_, _ = w.Write(messages) // no user speaks, so it counts as a conversation of its own
 }
 
-// writeText writes a message's content alike whether it is a string or a list of parts.
-func writeText(w io.Writer, content any) {
-	switch content := content.(type) {
-	case string:
-		_, _ = io.WriteString(w, content) // a hash cannot fail
-	case map[string]any:
-		writeText(w, content["text"])
-	case []any:
-		for _, part := range content {
-			writeText(w, part)
+func newDecoder(text []byte) *jsontext.Decoder {
+	return jsontext.NewDecoder(bytes.NewBuffer(text), jsontext.AllowDuplicateNames(true), jsontext.AllowInvalidUTF8(true))
+}
+
+// writeText writes a message's content alike whether it is a string or a list of parts. It goes
+// token by token, since a tree of the content could take sixty times its size.
+func writeText(w io.Writer, content *jsontext.Decoder) {
+	for {
+		kind, read := content.StackIndex(content.StackDepth())
+		token, err := content.ReadToken()
+		switch isName := kind == '{' && read%2 == 0; {
+		case err != nil:
+			return
+		case token.Kind() != '"':
+		case !isName:
+			_, _ = io.WriteString(w, token.String()) // a hash cannot fail
+		case token.String() != "text":
+			_ = content.SkipValue() // an error comes again
 		}
 	}
 }

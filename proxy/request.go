@@ -9,7 +9,7 @@ import (
 	"fernhollow.example/baton/internal/runtime/resume"
 )
 
-const chatPath = "/v1/chat/completions"
+const chatPath, completionsPath = "/v1/chat/completions", "/v1/completions"
 
 // completion is a request for a generation, and the form in which its client wants the answer.
 type completion struct {
@@ -27,7 +27,7 @@ func parseCompletion(r resume.Request, earlier *prompts) (*completion, bool) {
 		c.Path = chatPath
 	}
 	c.chat = c.Path == chatPath
-	if r.Method != http.MethodPost || !c.chat && r.Path != "/v1/completions" {
+	if r.Method != http.MethodPost || !c.chat && r.Path != completionsPath {
 		return nil, false
 	}
 	members, err := jsonobject.Members(r.Body)

@@ -23,6 +23,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"fernhollow.example/baton/internal/base/requestid"
+	"fernhollow.example/baton/internal/base/shares"
 	"fernhollow.example/baton/internal/runtime/connlimit"
 	"fernhollow.example/baton/internal/runtime/resume"
 )
@@ -30,7 +31,6 @@ import (
 const (
 	maxRequests   = 20_000
 	headerTimeout = 5 * time.Second
-	bodyTimeout   = time.Minute
 	idleTimeout   = 2 * time.Minute
 	// probeTimeout is how long /ready asks the gateways, when no pulse says that one is ready.
 	probeTimeout = 500 * time.Millisecond
@@ -55,14 +55,17 @@ type Server struct {
 	gateways *resume.Pool
 	via      string // names this proxy in the requests that it sends
 	access   access
+	keys     keyCheck
 	http     *http.Server
 	prompts  prompts
 	errors   errorCounts
 
 	connections *connlimit.Limiter
 	limit       int64
-	requests    *semaphore.Weighted
-	bodies      *semaphore.Weighted
+	requests    *semaphore.Weighted // which a drain waits for
+	places      *shares.Pool[keyDigest]
+	bodies      *shares.Pool[keyDigest]
+	parsing     *semaphore.Weighted
 	draining    atomic.Bool
 	cutOff      context.CancelCauseFunc
 }
@@ -75,8 +78,9 @@ func NewServer(config Config) (*Server, error) {
 		return nil, err
 	}
 	s := &Server{gateways: gateways, via: "1.1 baton-" + rand.Text(), limit: requestLimit()}
-	s.access.gateways, s.connections = gateways, connlimit.New(int(2*s.limit), logger)
-	s.requests, s.bodies = semaphore.NewWeighted(s.limit), semaphore.NewWeighted(bodyBudget)
+	s.access.gateways, s.keys.gateways, s.connections = gateways, gateways, connlimit.New(int(2*s.limit), logger)
+	s.requests, s.parsing = semaphore.NewWeighted(s.limit), semaphore.NewWeighted(maxLargeParses)
+	s.places, s.bodies = shares.New[keyDigest](s.limit), shares.New[keyDigest](bodyBudget)
 	s.errors.byStatus = map[int]uint64{429: 0, 502: 0, 503: 0} // from zero, so that the first of each shows as a rise
 	ctx, cutOff := context.WithCancelCause(context.Background())
 	s.cutOff = cutOff
@@ -151,27 +155,54 @@ func (s *Server) route(w http.ResponseWriter, r *http.Request) error {
 		return newError(http.StatusLoopDetected, "proxy_loop", "one of the proxy's gateway URLs leads back to the proxy")
 	case p == "/health" || p == "/livez" || p == "/ready" || p == "/readyz":
 		return s.probe(w, r)
-	case !strings.HasPrefix(path.Clean(p), "/v1/"):
+	case !strings.HasPrefix(p, "/v1/") || path.Clean(p) != strings.TrimSuffix(p, "/"): // a gateway may clean it differently
 		return newError(http.StatusNotFound, "unknown_url",
 			"%.100q is not served; use /v1/completions, /v1/chat/completions, /v1/responses or /v1/models", p)
-	}
-	admitted := s.requests.TryAcquire(1)
-	if admitted {
-		defer s.requests.Release(1)
-	}
-	switch {
 	case s.draining.Load():
 		return errDraining
-	case !admitted:
-		return newError(http.StatusTooManyRequests, "overloaded", "overloaded: the proxy has its limit of %d requests", s.limit)
+	}
+	body, err := beginBody(w, r)
+	if err != nil {
+		return err
+	}
+	leave, err := s.admit(r)
+	if err != nil {
+		return err
+	}
+	defer leave()
+	if err := s.access.check(r, s.via); err != nil {
+		return err
+	}
+	if body.large {
+		if err := s.keys.check(r.Context(), s.onwardHeader(r)); err != nil {
+			return err
+		}
+	}
+	meter := &meter{budget: s.bodies, holder: holderOf(r.Header)}
+	defer meter.release()
+	if err := body.finish(meter); err != nil {
+		return err
+	}
+	return s.relay(w, r, body.bytes)
+}
+
+// admit gives a request its place, within its API key's share.
+func (s *Server) admit(r *http.Request) (leave func(), err error) {
+	holder := holderOf(r.Header)
+	if !s.places.Take(holder, 1) {
+		return nil, newError(http.StatusTooManyRequests, "overloaded", "overloaded: the proxy has no more of its %d requests for this API key", s.limit)
+	}
+	if s.draining.Load() || !s.requests.TryAcquire(1) {
+		s.places.Give(holder.Key, 1)
+		return nil, errDraining
 	}
 	if conn := connlimit.Of(r); conn != nil {
 		conn.Pin()
 	}
-	if err := s.access.check(r, s.via); err != nil {
-		return err
-	}
-	return s.relay(w, r)
+	return func() {
+		s.requests.Release(1)
+		s.places.Give(holder.Key, 1)
+	}, nil
 }
 
 // probe answers /ready for the cluster, and the others for the proxy alone. An orchestrator that
@@ -196,24 +227,17 @@ func (s *Server) probe(w http.ResponseWriter, r *http.Request) error {
 }
 
 // relay answers a request under /v1. It returns an error only if it has sent nothing.
-func (s *Server) relay(w http.ResponseWriter, r *http.Request) error {
-	body, release, err := s.readBody(w, r)
-	defer release()
-	if err != nil {
-		return err
-	}
-	request := resume.Request{Method: r.Method, Path: r.URL.EscapedPath(), Header: endToEnd(r.Header), Body: body}
-	request.Header["Via"] = s.passedBy(r)
-	if s.access.checkLocal(r) != nil {
-		markStranger(request.Header)
-	}
+func (s *Server) relay(w http.ResponseWriter, r *http.Request, body []byte) error {
+	request := resume.Request{Method: r.Method, Path: r.URL.EscapedPath(), Header: s.onwardHeader(r), Body: body}
 	if r.Method == http.MethodGet && strings.TrimSuffix(r.URL.Path, "/") == modelsPath {
 		return s.listModels(r.Context(), w, request)
 	}
-	c, ok := parseCompletion(request, &s.prompts)
-	if !ok {
+	c, err := s.parse(r, &request)
+	if err != nil {
+		return err
+	}
+	if c == nil {
 		// It starts no generation. If it is a bad request, the gateway knows best what to say.
-		request.Model = modelAskedFor(r.URL.Path, body)
 		reply, err := s.gateways.Ask(r.Context(), request)
 		if err == nil {
 			writeReply(w, reply)
@@ -234,6 +258,31 @@ func (s *Server) relay(w http.ResponseWriter, r *http.Request) error {
 		return nil
 	}
 	return sendWhole(w, c, events)
+}
+
+// parse returns the completion that a request asks for. If there is none, it sets the request's model.
+func (s *Server) parse(r *http.Request, request *resume.Request) (*completion, error) {
+	if len(request.Body) > smallBody {
+		if err := s.parsing.Acquire(r.Context(), 1); err != nil {
+			return nil, err
+		}
+		defer s.parsing.Release(1)
+	}
+	c, ok := parseCompletion(*request, &s.prompts)
+	if !ok {
+		request.Model = modelAskedFor(r.URL.Path, request.Body)
+	}
+	return c, nil
+}
+
+// onwardHeader returns the headers that gateways get for a request.
+func (s *Server) onwardHeader(r *http.Request) http.Header {
+	header := endToEnd(r.Header)
+	header["Via"] = s.passedBy(r)
+	if s.access.checkLocal(r) != nil {
+		markStranger(header)
+	}
+	return header
 }
 
 func (s *Server) passedBy(r *http.Request) []string {

@@ -12,8 +12,6 @@ import (
 	"strings"
 	"testing"
 	"time"
-
-	"golang.org/x/sync/semaphore"
 )
 
 const (
@@ -188,7 +186,8 @@ func TestLimits(t *testing.T) {
 	release := make(chan struct{})
 	server, err := NewServer(Config{URLs: []string{scripted(t, endsAt(release))}, Logger: quiet})
 	must(t, err)
-	server.limit, server.requests, server.bodies = 2, semaphore.NewWeighted(2), semaphore.NewWeighted(smallBody)
+	server.places.Resize(2)
+	server.bodies.Resize(smallBody)
 	proxy := listen(t, server)
 	large := ask(prompt, `"stream":true`, `"user":"`+strings.Repeat("x", smallBody*3/2)+`"`)
 

@@ -44,12 +44,22 @@ func (p *Pool) Ask(ctx context.Context, request Request) (*Reply, error) {
 	return w.newSearch(&request, nil).ask(ctx)
 }
 
-// AskEach asks one gateway of each model, and every gateway whose model is unknown. It passes over
-// silent ones, unless all are. Each place in the results has a reply or an error, as from [Pool.Ask].
+// AskEach asks one gateway of each model, and every gateway whose model is unknown. Each place in the
+// results has a reply or an error, as from [Pool.Ask]. Silent gateways are not asked, unless all are
+// silent, and a model that has no others gets [ErrUnreachable].
 func (p *Pool) AskEach(ctx context.Context, request Request) ([]*Reply, []error) {
+	return p.askGroups(ctx, request, func(a, b *gateway) bool { return a.serves.Model == b.serves.Model && a.serves.Model != "" })
+}
+
+// AskAll is [Pool.AskEach] for every gateway.
+func (p *Pool) AskAll(ctx context.Context, request Request) ([]*Reply, []error) {
+	return p.askGroups(ctx, request, func(_, _ *gateway) bool { return false })
+}
+
+func (p *Pool) askGroups(ctx context.Context, request Request, alike func(a, b *gateway) bool) ([]*Reply, []error) {
 	w := p.acquire()
 	defer p.release()
-	groups := w.groups()
+	groups, someAbsent := w.groups(alike)
 	replies, errs := make([]*Reply, len(groups)), make([]error, len(groups))
 	var asking sync.WaitGroup
 	for i, group := range groups {
@@ -58,27 +68,31 @@ func (p *Pool) AskEach(ctx context.Context, request Request) ([]*Reply, []error)
 		asking.Go(func() { replies[i], errs[i] = s.ask(ctx) })
 	}
 	asking.Wait()
+	if someAbsent {
+		return append(replies, nil), append(errs, ErrUnreachable)
+	}
 	return replies, errs
 }
 
-// groups returns the gateways that are not silent, by model. If there are none, it returns one empty group.
-func (w *watch) groups() (groups [][]*gateway) {
+// groups returns the gateways that are not silent, and whether any model may have none among them.
+// If there are none at all, it returns one empty group.
+func (w *watch) groups(alike func(a, b *gateway) bool) (groups [][]*gateway, someAbsent bool) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	for _, g := range w.gateways {
-		i := slices.IndexFunc(groups, func(group []*gateway) bool { return group[0].serves.Model == g.serves.Model })
-		switch {
-		case g.silent():
-		case i < 0 || g.serves.Model == "":
-			groups = append(groups, []*gateway{g})
-		default:
+	heard := slices.DeleteFunc(slices.Clone(w.gateways), (*gateway).silent)
+	if len(heard) == 0 {
+		return [][]*gateway{nil}, false
+	}
+	for _, g := range heard {
+		if i := slices.IndexFunc(groups, func(group []*gateway) bool { return alike(group[0], g) }); i >= 0 {
 			groups[i] = append(groups[i], g)
+		} else {
+			groups = append(groups, []*gateway{g})
 		}
 	}
-	if len(groups) == 0 {
-		return [][]*gateway{nil}
-	}
-	return groups
+	return groups, slices.ContainsFunc(w.gateways, func(g *gateway) bool {
+		return !g.retired && !slices.ContainsFunc(heard, func(other *gateway) bool { return other.serves.Model == g.serves.Model })
+	})
 }
 
 func (s *search) ask(ctx context.Context) (*Reply, error) {

@@ -1,0 +1,109 @@
+package proxy
+
+import (
+	"bytes"
+	"compress/gzip"
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"net/http/httptest"
+	"runtime"
+	"strings"
+	"testing"
+)
+
+func TestAStrangersLargeBodyIsNotRead(t *testing.T) {
+	r := newRig(t, "secret")
+	const head = "POST /v1/completions HTTP/1.1\r\nHost: localhost\r\nAuthorization: Bearer guess\r\n"
+	for _, rest := range []string{
+		"Content-Length: 1000000\r\n\r\n",
+		"Content-Encoding: gzip\r\nContent-Length: 100\r\n\r\n",
+		"Transfer-Encoding: chunked\r\n\r\n100000\r\n" + strings.Repeat(" ", smallBody+1),
+	} {
+		wantError(t, raw(t, r.proxy, head+rest), http.StatusUnauthorized, "invalid_api_key")
+	}
+
+	var zipped bytes.Buffer
+	zipper := gzip.NewWriter(&zipped)
+	_, _ = io.WriteString(zipper, ask(prompt)+strings.Repeat(" ", 2*smallBody))
+	must(t, zipper.Close())
+	if got := post(t, r.proxy, zipped.String(), "Authorization", "Bearer secret", "Content-Encoding", "gzip"); got.status != http.StatusOK {
+		t.Errorf("with a key, got %s", got)
+	}
+}
+
+func TestARequestThatHasNotArrivedHoldsNoPlace(t *testing.T) {
+	t.Parallel()
+	release := make(chan struct{})
+	close(release)
+	server, proxy := start(t, scripted(t, endsAt(release)))
+	server.places.Resize(1)
+	conn, err := net.Dial("tcp", strings.TrimPrefix(proxy, "http://"))
+	must(t, err)
+	defer conn.Close()
+	fmt.Fprint(conn, "POST /v1/completions HTTP/1.1\r\nHost: localhost\r\nExpect: 100-continue\r\nContent-Length: 9\r\n\r\n")
+	_, err = conn.Read(make([]byte, 1)) // The proxy now waits for the body.
+	must(t, err)
+	if got := post(t, proxy, streamed); got.status != http.StatusOK {
+		t.Errorf("got %s", got)
+	}
+}
+
+func TestOneKeyCannotHoldEveryPlace(t *testing.T) {
+	t.Parallel()
+	const places = 18
+	release := make(chan struct{})
+	defer close(release)
+	server, proxy := start(t, scripted(t, endsAt(release)))
+	server.places.Resize(places)
+	open := func(key string) int {
+		reply := begin(t, http.MethodPost, proxy+"/v1/completions", streamed, "Authorization", "Bearer "+key)
+		t.Cleanup(func() { _ = reply.Body.Close() })
+		return reply.StatusCode
+	}
+	for range places {
+		open("greedy")
+	}
+	if greedy, modest := open("greedy"), open("modest"); greedy != http.StatusTooManyRequests || modest != http.StatusOK {
+		t.Errorf("the greedy key gets %d, and the modest one %d", greedy, modest)
+	}
+}
+
+func TestFindingAConversationKeepsNoTreeOfTheMessage(t *testing.T) {
+	messages := []byte(`[{"role":"user","content":[` + strings.Repeat(`{"":0},`, 200_000) + `{}]}]`)
+	var before, after runtime.MemStats
+	runtime.ReadMemStats(&before)
+	writeOpening(io.Discard, messages)
+	runtime.ReadMemStats(&after)
+	if took := after.TotalAlloc - before.TotalAlloc; took > 10*uint64(len(messages)) {
+		t.Errorf("%d bytes took %d", len(messages), took)
+	}
+}
+
+func TestOneKeylessGatewayKeepsStrangersOut(t *testing.T) {
+	r := newRig(t, "secret")
+	keyless := serve(t, func(w http.ResponseWriter, request *http.Request) {
+		if request.URL.Path != "/pulse" {
+			return
+		}
+		onward, _ := http.NewRequestWithContext(request.Context(), http.MethodGet, r.gateway+"/pulse", nil)
+		if reply, err := http.DefaultClient.Do(onward); err == nil {
+			defer reply.Body.Close()
+			_, _ = io.Copy(&gate{w, request.Context(), t.Context()}, reply.Body)
+		}
+	})
+	server, proxy := start(t, r.gateway, keyless)
+	await(t, "both pulses", func() bool {
+		stats := server.gateways.Stats()
+		return stats[0].Ready && stats[1].Ready
+	})
+	for range 8 {
+		reply := httptest.NewRecorder()
+		server.serve(reply, httptest.NewRequest(http.MethodGet, "/v1/models", nil))
+		if reply.Code == http.StatusOK {
+			t.Fatalf("a stranger got %s", reply.Body)
+		}
+	}
+	wantError(t, raw(t, proxy, "GET /./v1%2fx/../metrics HTTP/1.1\r\nHost: localhost\r\n\r\n"), http.StatusNotFound, "unknown_url")
+}
