@@ -16,18 +16,29 @@ const MaxFieldsBytes = 256 << 10
 // there are none. Make them with [NewFields], so that equal requests have equal bytes.
 type Fields string
 
-// NewFields sorts the members by name, and spells each number and string in one way. Inner objects
-// keep their order, because that of a schema shapes the answer.
+// NewFields sorts the members by name, and spells each string in one way, as it does a member that is
+// a number and the numbers of logit_bias. Inner objects keep their order and their other numbers,
+// because a model may be shown them: in a schema, 1.0 is other tokens than 1.
 func NewFields[V any](members map[string]V) (Fields, error) {
 	if len(members) == 0 {
 		return "", nil
 	}
-	text, err := json.Marshal(members)
-	if err != nil {
-		return "", err
+	lenient := []jsontext.Options{jsontext.AllowDuplicateNames(true), jsontext.AllowInvalidUTF8(true)}
+	values := make(map[string]json.RawMessage, len(members))
+	for name, member := range members {
+		text, err := json.Marshal(member)
+		value := jsontext.Value(text)
+		if err == nil && (value.Kind() == '0' || name == "logit_bias") {
+			err = value.Format(append(lenient, jsontext.CanonicalizeRawFloats(true))...)
+		}
+		if err != nil {
+			return "", err
+		}
+		values[name] = json.RawMessage(value)
 	}
+	text, _ := json.Marshal(values) // they have just been encoded
 	value := jsontext.Value(text)
-	err = value.Format(jsontext.CanonicalizeRawFloats(true), jsontext.AllowDuplicateNames(true), jsontext.AllowInvalidUTF8(true))
+	err := value.Format(lenient...)
 	return Fields(value), err
 }
 

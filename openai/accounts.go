@@ -9,8 +9,6 @@ import (
 	"maps"
 	"slices"
 	"sync/atomic"
-
-	"golang.org/x/sync/semaphore"
 )
 
 // account is an API key as the server knows it. It is never changed: a new set of keys has new
@@ -35,13 +33,13 @@ func newAccount(key Key, tally *tally) *account {
 
 // tally is what a key is doing and has done.
 type tally struct {
-	parsing                            *semaphore.Weighted
+	parsing                            parsing
 	live                               atomic.Int64
 	accepted, refused                  atomic.Uint64
 	promptTokens, cachedTokens, tokens atomic.Uint64
 }
 
-func newTally() *tally { return &tally{parsing: semaphore.NewWeighted(maxLargeParses)} }
+func newTally() *tally { return &tally{parsing: newParsing()} }
 
 // accounts are found by their key's digest, so the time of a lookup says nothing about any key.
 type accounts map[[sha256.Size]byte]*account

@@ -10,7 +10,7 @@ import (
 	"strings"
 	"time"
 
-	"golang.org/x/sync/semaphore"
+	"fernhollow.example/baton/internal/runtime/connlimit"
 )
 
 const (
@@ -21,8 +21,6 @@ const (
 	// The first smallBody bytes of each are outside it, so that ordinary requests always get through.
 	bodyBudget = 128 << 20
 	smallBody  = 16 << 10
-	// Parsing takes several times a body's size and a whole core, so large bodies take turns.
-	maxLargeParses = 2
 
 	bodyTimeout     = time.Minute
 	bodyIdleTimeout = 5 * time.Second
@@ -32,16 +30,16 @@ const (
 type bodies struct {
 	limit   int
 	memory  resource
-	parsing *semaphore.Weighted
+	parsing parsing
 }
 
 func newBodies(maxPositions int) *bodies {
 	limit := max(minBodyLimit, min(maxPositions, bodyBudget/4/bodyBytesPerPosition)*bodyBytesPerPosition)
-	return &bodies{limit, resource{newPool(bodyBudget), newPool(bodyBudget / 2)}, semaphore.NewWeighted(maxLargeParses)}
+	return &bodies{limit, resource{newPool(bodyBudget), newPool(bodyBudget / 2)}, newParsing()}
 }
 
-// read calls parse with the whole body, which parse must not keep.
-func (b *bodies) read(w http.ResponseWriter, r *http.Request, memory *claim, parse func([]byte) error) error {
+// read calls parse with the body's fields.
+func (b *bodies) read(w http.ResponseWriter, r *http.Request, memory *claim, parse func(*fields) error) error {
 	gzipped, err := isGzipped(w, r)
 	if err != nil {
 		return err
@@ -51,21 +49,28 @@ func (b *bodies) read(w http.ResponseWriter, r *http.Request, memory *claim, par
 	if err != nil {
 		return err
 	}
-	if gzipped || len(body) > smallBody {
-		// A key first waits for its own turn, so that its line does not stand before other keys.
-		for _, turn := range []*semaphore.Weighted{memory.account.parsing, b.parsing} {
-			if err := turn.Acquire(r.Context(), 1); err != nil {
-				return err
-			}
-			defer turn.Release(1)
+	connlimit.KeepAlive(w, r)
+	large := gzipped || len(body) > smallBody
+	if large {
+		done, err := b.parsing.await(r.Context(), memory.account, largeBodies)
+		if err != nil {
+			return err
 		}
+		defer done()
 	}
 	if gzipped {
 		if body, err = b.unzip(body); err != nil {
 			return err
 		}
 	}
-	return parse(body)
+	f, err := newFields(body)
+	if err != nil {
+		return err
+	}
+	if !large {
+		f.awaitTurn = func() (func(), error) { return b.parsing.await(r.Context(), memory.account, smallFields) }
+	}
+	return parse(f)
 }
 
 // receive charges memory as bytes arrive, so a Content-Length alone reserves nothing.

@@ -89,12 +89,11 @@ func (s *Server) accept(w http.ResponseWriter, r *http.Request, slot *claim, cha
 	}
 	connectionOf(r.Context()).Pin()
 	c, memory := &completion{}, &claim{resource: s.bodies.memory, account: slot.account, resume: slot.resume}
-	err := s.bodies.read(w, r, memory, func(body []byte) (err error) {
-		connlimit.KeepAlive(w, r)
+	err := s.bodies.read(w, r, memory, func(f *fields) (err error) {
 		if r.URL.Path == responses.Path {
-			c.request, err = parseResponseRequest(body, s.spec, s.tokenizer)
+			c.request, err = readResponseRequest(f, s.spec, s.tokenizer)
 		} else {
-			c.request, err = parseRequest(body, chat, s.spec, s.tokenizer)
+			c.request, err = readRequest(f, chat, s.spec, s.tokenizer)
 		}
 		return err
 	})

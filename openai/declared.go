@@ -1,10 +1,12 @@
 package openai
 
 import (
+	"cmp"
 	"encoding/json"
 	"slices"
 	"strconv"
 
+	"fernhollow.example/baton/internal/base/jsonobject"
 	"fernhollow.example/baton/model"
 )
 
@@ -74,7 +76,7 @@ func (r *request) readFields(f *fields, spec *model.Spec, tokenizer model.Tokeni
 		if taken == nil {
 			taken = map[string]json.RawMessage{}
 		}
-		taken[name] = raw
+		taken[name] = jsonobject.Shrink(raw)
 	}
 	for i := range modelFields {
 		field := &modelFields[i]
@@ -91,7 +93,6 @@ func (r *request) readFields(f *fields, spec *model.Spec, tokenizer model.Tokeni
 			f.fail(badField(field.name, "unsupported_parameter", "belongs to /v1/chat/completions"))
 		default:
 			keep(field.name, raw)
-			f.fail(field.checkShape(raw, spec))
 		}
 	}
 	for _, name := range spec.Fields {
@@ -102,12 +103,35 @@ func (r *request) readFields(f *fields, spec *model.Spec, tokenizer model.Tokeni
 	if taken == nil || f.err != nil {
 		return
 	}
-	f.fail(checkToolChoice(taken["tool_choice"], taken["tools"]))
-	f.fail(r.readLogprobs(taken))
-	f.fail(r.setFields(taken))
+	f.fail(r.checkFields(f, taken, spec))
 	if interprets && f.err == nil {
 		f.fail(refusalOf(interpreter.CheckFields(r.Sampling.Fields), longest(taken), spec))
 	}
+}
+
+// checkFields looks at their size first, since all else can cost far more.
+func (r *request) checkFields(f *fields, taken map[string]json.RawMessage, spec *model.Spec) error {
+	size := 0
+	for _, raw := range taken {
+		size += len(raw)
+	}
+	if size > model.MaxFieldsBytes {
+		return tooLong(taken, size)
+	}
+	done, err := f.awaitTurn()
+	if err != nil {
+		return err
+	}
+	defer done()
+	for i := range modelFields {
+		if raw := taken[modelFields[i].name]; raw != nil && err == nil {
+			err = modelFields[i].checkShape(raw, spec)
+		}
+	}
+	if err := cmp.Or(err, checkToolChoice(taken["tool_choice"], taken["tools"]), r.readLogprobs(taken)); err != nil {
+		return err
+	}
+	return r.setFields(taken)
 }
 
 func (field *modelField) checkShape(raw json.RawMessage, spec *model.Spec) error {
@@ -124,9 +148,13 @@ func (r *request) setFields(taken map[string]json.RawMessage) (err error) {
 		return badField(longest(taken), "invalid_value", "cannot be passed to the model: %.200s", err.Error())
 	}
 	if size := len(r.Sampling.Fields); size > model.MaxFieldsBytes {
-		return badField(longest(taken), "invalid_value", "is too long: the model's fields take %d bytes, and the limit is %d", size, model.MaxFieldsBytes)
+		return tooLong(taken, size)
 	}
 	return nil
+}
+
+func tooLong(taken map[string]json.RawMessage, size int) error {
+	return badField(longest(taken), "invalid_value", "is too long: the model's fields take %d bytes, and the limit is %d", size, model.MaxFieldsBytes)
 }
 
 // longest names the field to blame when no other is known.

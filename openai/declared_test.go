@@ -82,7 +82,7 @@ func TestBadFieldsAreNamed(t *testing.T) {
 }
 
 func TestFieldsHaveOneSpelling(t *testing.T) {
-	const want = `{"chat_template_kwargs":{"z":"<é>","a":1},"logprobs":true,"min_p":0.5}`
+	const want = `{"chat_template_kwargs":{"z":"<é>","a":1.0},"logprobs":true,"min_p":0.5}`
 	for _, members := range []string{
 		want[1 : len(want)-1],
 		`"min_p": 5e-1, "presence_penalty":0.0, "logprobs":true, "top_logprobs":0, "chat_template_kwargs": { "z":"\u003c\u00e9>", "a":1.0 }`,

@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"math"
 	"net/http"
+	"strconv"
 
 	"fernhollow.example/baton/internal/base/jsonobject"
 	"fernhollow.example/baton/model"
@@ -16,6 +17,8 @@ type fields struct {
 	members map[string]json.RawMessage // those that have not been taken
 	known   []string
 	err     error
+	// awaitTurn comes before the model's fields are read.
+	awaitTurn func() (done func(), err error)
 }
 
 func newFields(body []byte) (*fields, error) {
@@ -26,8 +29,10 @@ func newFields(body []byte) (*fields, error) {
 	if err != nil {
 		return nil, newError(http.StatusBadRequest, "invalid_json", "the request body %v", err)
 	}
-	return &fields{members: members, known: make([]string, 0, 96)}, nil
+	return &fields{members: members, known: make([]string, 0, 96), awaitTurn: needsNoTurn}, nil
 }
+
+func needsNoTurn() (func(), error) { return func() {}, nil }
 
 func (f *fields) fail(err error) {
 	if f.err == nil {
@@ -92,12 +97,14 @@ func (f *fields) finish() error {
 
 // canonical spells a short JSON value in one way, so that 1.0 equals 1.
 func canonical(raw json.RawMessage) string {
-	var value any
-	if len(raw) > 256 || json.Unmarshal(raw, &value) != nil {
+	var number float64
+	switch {
+	case len(raw) > 256:
 		return ""
+	case json.Unmarshal(raw, &number) != nil || string(raw) == "null":
+		return string(jsonobject.Shrink(raw))
 	}
-	text, _ := json.Marshal(value)
-	return string(text)
+	return strconv.FormatFloat(number, 'f', -1, 64)
 }
 
 // mustBe complains of a value's type. It does not quote the value, which may be a prompt.

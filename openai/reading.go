@@ -68,6 +68,12 @@ func (c *completion) stoppedByText() bool {
 // advance passes each new token to emit. It returns the finish reason once there is one, with the
 // ending's own piece, or the failure.
 func (c *completion) advance(emit func(model.Token, piece)) (finish string, last piece, err error) {
+	defer func() {
+		// The model's code runs here, perhaps in a goroutine that all streams share.
+		if cause := recover(); cause != nil {
+			finish, last, err = "", piece{}, c.readingFailure(fmt.Errorf("panic: %v", cause))
+		}
+	}()
 	tokens, ending := c.generation.Take()
 	if err := c.read(tokens, emit); err != nil {
 		return "", piece{}, c.readingFailure(err)

@@ -37,14 +37,6 @@ type request struct {
 // wantsEvents reports whether the client asked for a stream.
 func (r *request) wantsEvents() bool { return r.stream && (r.response == nil || r.response.Stream) }
 
-func parseRequest(body []byte, chat bool, spec model.Spec, tokenizer model.Tokenizer) (*request, error) {
-	f, err := newFields(body)
-	if err != nil {
-		return nil, err
-	}
-	return readRequest(f, chat, spec, tokenizer)
-}
-
 func readRequest(f *fields, chat bool, spec model.Spec, tokenizer model.Tokenizer) (*request, error) {
 	var name string
 	if !f.decode("model", "a string", &name) {

@@ -205,3 +205,11 @@ func BenchmarkParseTokenPrompt(b *testing.B) {
 		}
 	}
 }
+
+func parseRequest(body []byte, chat bool, spec model.Spec, tokenizer model.Tokenizer) (*request, error) {
+	f, err := newFields(body)
+	if err != nil {
+		return nil, err
+	}
+	return readRequest(f, chat, spec, tokenizer)
+}

@@ -12,16 +12,12 @@ import (
 
 // This file serves /v1/responses as a streamed chat, whose events package responses translates.
 
-func parseResponseRequest(body []byte, spec model.Spec, tokenizer model.Tokenizer) (*request, error) {
-	f, err := newFields(body)
-	if err != nil {
-		return nil, err
-	}
-	var reply *responses.Reply
-	f.members, reply, err = responses.Translate(f.members)
+func readResponseRequest(f *fields, spec model.Spec, tokenizer model.Tokenizer) (*request, error) {
+	chat, reply, err := responses.Translate(f.members)
 	if bad, ok := errors.AsType[*responses.FieldError](err); ok {
 		return nil, badField(bad.Field, bad.Code, "%s", bad.Complaint)
 	}
+	f.members = chat
 	r, err := readRequest(f, true, spec, tokenizer)
 	if err != nil {
 		return nil, err

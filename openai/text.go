@@ -115,9 +115,19 @@ func digestTexts(tokenizer model.Tokenizer, vocabulary int) string {
 	digest := sha256.New()
 	var text []byte
 	for token := range min(vocabulary, maxDigestedTokens) {
-		text = tokenizer.AppendText(text[:0], model.Token(token))
+		text = appendTextIfAny(tokenizer, text[:0], model.Token(token))
 		text = binary.LittleEndian.AppendUint32(text, uint32(len(text)))
 		digest.Write(text)
 	}
 	return hex.EncodeToString(digest.Sum(nil))
+}
+
+// appendTextIfAny appends nothing if the tokenizer panics, as it may for padding that a model never picks.
+func appendTextIfAny(tokenizer model.Tokenizer, dst []byte, token model.Token) (text []byte) {
+	defer func() {
+		if recover() != nil {
+			text = dst
+		}
+	}()
+	return tokenizer.AppendText(dst, token)
 }

@@ -62,6 +62,7 @@ func (*Model) NewParser(prompt []model.Token, fields model.Fields) (model.Parser
 type script struct {
 	slots []slot
 	kind  model.DeltaKind // of the slots that are being added
+	bytes int             // the most that its documents spell
 }
 
 type slot struct {
@@ -136,7 +137,7 @@ func (o *options) calls(hasResult bool) []tool {
 
 func (s *script) add(spell func(model.Token) string) { s.slots = append(s.slots, slot{s.kind, spell}) }
 
-func (s *script) addLiteral(text string) { s.add(func(model.Token) string { return text }) }
+func (s *script) addLiteral(text string) { s.add(literal(text)) }
 
 func (s *script) addWords(count int) {
 	for range count {

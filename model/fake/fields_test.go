@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"regexp"
+	"runtime"
 	"slices"
 	"strings"
 	"testing"
@@ -62,6 +63,25 @@ func TestAnAnswerFitsItsSchema(t *testing.T) {
 		}
 		if got := text.String(); !json.Valid([]byte(got)) || !regexp.MustCompile("^"+want+"$").MatchString(got) {
 			t.Errorf("%s: got %s", schema, got)
+		}
+	}
+}
+
+func TestASchemaCostsItsSizeOnce(t *testing.T) {
+	m, _ := tokensWith(t, "", 1)
+	for item, fits := range map[string]bool{
+		`{"enum":[` + strings.Repeat("1,", 5000) + `1]}`:                                  true,
+		`{"anyOf":[{"type":"integer","description":"` + strings.Repeat("a", 1e4) + `"}]}`: true,
+		`{"const":"` + strings.Repeat("a", 1e4) + `"}`:                                    false,
+		`{"properties":{"` + strings.Repeat("a", 1e4) + `":{"type":"null"}}}`:             false,
+	} {
+		fields := `{"response_format":{"type":"json_schema","json_schema":{"schema":{"type":"array","minItems":500,"items":` + item + `}}}}`
+		var before, after runtime.MemStats
+		runtime.ReadMemStats(&before)
+		err := m.CheckFields(model.Fields(fields))
+		runtime.ReadMemStats(&after)
+		if took := after.TotalAlloc - before.TotalAlloc; (err == nil) != fits || fits && took > 1<<20 {
+			t.Errorf("%.30s: got %v, with %d bytes", item, err, took)
 		}
 	}
 }

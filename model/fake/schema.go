@@ -3,142 +3,185 @@ package fake
 import (
 	"bytes"
 	"encoding/json"
-	"fmt"
 	"math"
 	"slices"
 	"strconv"
 	"strings"
 
+	"github.com/go-json-experiment/json/jsontext"
+
 	"fernhollow.example/baton/model"
 )
 
-const (
-	stringTokens = 8
-	mostSlots    = 4096
-	// From shallowDepth on, arrays are empty and a choice takes its last form, which ends most recursion.
-	shallowDepth, mostDepth = 8, 32
-)
-
-// schema is the part of JSON Schema that the model follows.
+// schema is the part of JSON Schema that the model follows. It is read in one pass, so however often
+// a part is used, it costs its size once.
 type schema struct {
-	Type              json.RawMessage
-	Properties, Items json.RawMessage
-	Const             json.RawMessage
-	Enum              []json.RawMessage
-	AnyOf, OneOf      []json.RawMessage
-	Minimum, Maximum  *float64
-	MinItems          int
-	Ref               string `json:"$ref"`
+	kind         string // of value, or "" for a string
+	isObject     bool
+	properties   []property
+	items        *schema
+	minItems     int
+	anyOf, oneOf []*schema
+	choices      []string // as JSON
+	isConst      bool
+	low, high    float64
+
+	ref               string
+	defs, definitions []property
+	target            *schema // of ref
+
+	// For a value of one token:
+	spell   func(model.Token) string
+	longest int
 }
 
-// addDocument adds the slots of a JSON value that fits a schema, or else the fallback.
-func (s *script) addDocument(root json.RawMessage, fallback string) error {
-	var definitions struct {
-		Defs        map[string]json.RawMessage `json:"$defs"`
-		Definitions map[string]json.RawMessage
+type property struct {
+	name   string
+	schema *schema
+}
+
+// schemaReader takes valid JSON, so its decoder cannot fail.
+type schemaReader struct {
+	decoder *jsontext.Decoder
+	refs    []*schema
+}
+
+// readSchema returns a schema whose references are resolved. An unknown one stands for the root.
+func readSchema(text json.RawMessage) *schema {
+	r := schemaReader{decoder: jsontext.NewDecoder(bytes.NewBuffer(text), jsontext.AllowDuplicateNames(true), jsontext.AllowInvalidUTF8(true))}
+	root, named := r.schema(), map[string]*schema{}
+	for _, definition := range slices.Concat(root.definitions, root.defs) {
+		named[definition.name] = definition.schema
 	}
-	if len(root) == 0 || string(root) == "null" || string(root) == "{}" {
-		root = json.RawMessage(fallback)
-	}
-	if err := json.Unmarshal(root, &definitions); err != nil {
-		return err
-	}
-	resolve := func(ref string) json.RawMessage {
-		name := ref[strings.LastIndexByte(ref, '/')+1:]
-		for _, found := range []json.RawMessage{definitions.Defs[name], definitions.Definitions[name]} {
-			if found != nil {
-				return found
-			}
+	for _, s := range r.refs {
+		if s.target = named[s.ref[strings.LastIndexByte(s.ref, '/')+1:]]; s.target == nil {
+			s.target = root
 		}
-		return root
 	}
-	return document{s, resolve}.addValue(root, 0)
+	return root
 }
 
-type document struct {
-	*script
-	resolve func(ref string) json.RawMessage
+// anything allows a string, as does whatever is not understood.
+var anything = &schema{}
+
+func (r *schemaReader) schema() *schema {
+	if r.decoder.PeekKind() != '{' {
+		r.value()
+		return anything
+	}
+	s := &schema{items: anything, low: math.Inf(-1), high: math.Inf(1)}
+	r.each('{', func() { r.member(s, r.name()) })
+	if s.ref != "" {
+		r.refs = append(r.refs, s)
+	}
+	s.prepare()
+	return s
 }
 
-func (d document) addValue(raw json.RawMessage, depth int) error {
-	if depth > mostDepth || len(d.slots) > mostSlots {
-		return fmt.Errorf("a value of this schema is over %d deep, or takes over %d tokens", mostDepth, mostSlots)
-	}
-	var s schema
-	_ = json.Unmarshal(raw, &s) // what is not understood allows a string
-	forms := slices.Concat(s.AnyOf, s.OneOf)
-	switch kind := string(s.Type); {
-	case s.Ref != "":
-		return d.addValue(d.resolve(s.Ref), depth+1)
-	case len(forms) > 0 && depth < shallowDepth:
-		return d.addValue(forms[0], depth+1)
-	case len(forms) > 0:
-		return d.addValue(forms[len(forms)-1], depth+1)
-	case s.Const != nil:
-		d.addLiteral(string(s.Const))
-	case len(s.Enum) > 0:
-		d.add(func(t model.Token) string { return string(s.Enum[int(t)%len(s.Enum)]) })
-	case s.Properties != nil || strings.Contains(kind, "object"):
-		return d.addObject(s.Properties, depth)
-	case strings.Contains(kind, "array"):
-		return d.addArray(&s, depth)
-	case strings.Contains(kind, "integer") || strings.Contains(kind, "number"):
-		d.add(s.number)
-	case strings.Contains(kind, "boolean"):
-		d.add(func(t model.Token) string { return strconv.FormatBool(t%2 == 1) })
-	case kind == `"null"`:
-		d.addLiteral("null")
+func (r *schemaReader) member(s *schema, name string) {
+	switch name {
+	case "type":
+		s.kind = kindOf(string(r.value()))
+	case "properties":
+		s.isObject, s.properties = true, r.properties()
+	case "$defs":
+		s.defs = r.properties()
+	case "definitions":
+		s.definitions = r.properties()
+	case "items":
+		s.items = r.schema()
+	case "anyOf":
+		r.each('[', func() { s.anyOf = append(s.anyOf, r.schema()) })
+	case "oneOf":
+		r.each('[', func() { s.oneOf = append(s.oneOf, r.schema()) })
+	case "const":
+		s.isConst, s.choices = true, []string{string(r.value())}
+	case "enum":
+		r.each('[', func() {
+			if choice := r.value(); !s.isConst {
+				s.choices = append(s.choices, string(choice))
+			}
+		})
+	case "minItems":
+		var count float64
+		r.scalar(&count)
+		s.minItems = int(min(max(count, 0), mostSlots))
+	case "minimum":
+		r.scalar(&s.low)
+	case "maximum":
+		r.scalar(&s.high)
+	case "$ref":
+		r.scalar(&s.ref)
 	default:
-		d.addLiteral(`"`)
-		d.addWords(stringTokens)
-		d.addLiteral(`"`)
+		r.value()
 	}
-	return nil
+}
+
+func (r *schemaReader) properties() (all []property) {
+	r.each('{', func() { all = append(all, property{r.name(), r.schema()}) })
+	return all
+}
+
+// each calls read for each item or member of the next value, or skips that if it does not begin as given.
+func (r *schemaReader) each(opening jsontext.Kind, read func()) {
+	if r.decoder.PeekKind() != opening {
+		r.value()
+		return
+	}
+	_, _ = r.decoder.ReadToken()
+	for !slices.Contains([]jsontext.Kind{']', '}', 0}, r.decoder.PeekKind()) {
+		read()
+	}
+	_, _ = r.decoder.ReadToken()
+}
+
+func (r *schemaReader) value() jsontext.Value {
+	value, _ := r.decoder.ReadValue()
+	return value
+}
+
+// scalar leaves into alone if the next value is of another type.
+func (r *schemaReader) scalar(into any) { _ = json.Unmarshal(r.value(), into) }
+
+func (r *schemaReader) name() string {
+	token, _ := r.decoder.ReadToken()
+	return token.String()
+}
+
+// kindOf picks one of the types that a schema allows.
+func kindOf(types string) string {
+	for _, kind := range []string{"object", "array", "integer", "number", "boolean"} {
+		if strings.Contains(types, kind) {
+			return kind
+		}
+	}
+	if types == `"null"` {
+		return "null"
+	}
+	return ""
+}
+
+// prepare sets how a value of one token is spelt.
+func (s *schema) prepare() {
+	s.anyOf, s.isObject = append(s.anyOf, s.oneOf...), s.isObject || s.kind == "object"
+	switch {
+	case len(s.choices) > 0 || s.isObject:
+	case s.kind == "boolean":
+		s.choices = []string{"false", "true"}
+	case s.kind == "null":
+		s.choices = []string{"null"}
+	case s.kind == "integer" || s.kind == "number":
+		s.spell = s.number
+		s.longest = len(s.number(99))
+	}
+	for _, choice := range s.choices {
+		s.longest = max(s.longest, len(choice))
+	}
+	if choices := s.choices; len(choices) > 0 {
+		s.spell = func(t model.Token) string { return choices[int(t)%len(choices)] }
+	}
 }
 
 func (s *schema) number(t model.Token) string {
-	value := float64(t % 100)
-	if s.Minimum != nil {
-		value = max(value, math.Ceil(*s.Minimum))
-	}
-	if s.Maximum != nil {
-		value = min(value, *s.Maximum)
-	}
-	return strconv.FormatFloat(value, 'f', -1, 64)
-}
-
-// addObject gives every property, in the schema's order.
-func (d document) addObject(properties json.RawMessage, depth int) error {
-	d.addLiteral("{")
-	members, separator := json.NewDecoder(bytes.NewReader(properties)), ""
-	for opening, _ := members.Token(); opening == json.Delim('{') && members.More(); separator = "," {
-		name, _ := members.Token() // the text is valid JSON
-		quoted, _ := json.Marshal(name)
-		var property json.RawMessage
-		_ = members.Decode(&property)
-		d.addLiteral(separator + string(quoted) + ":")
-		if err := d.addValue(property, depth+1); err != nil {
-			return err
-		}
-	}
-	d.addLiteral("}")
-	return nil
-}
-
-func (d document) addArray(s *schema, depth int) error {
-	count := s.MinItems
-	if depth < shallowDepth {
-		count = max(count, 1)
-	}
-	d.addLiteral("[")
-	for i := range count {
-		if i > 0 {
-			d.addLiteral(",")
-		}
-		if err := d.addValue(s.Items, depth+1); err != nil {
-			return err
-		}
-	}
-	d.addLiteral("]")
-	return nil
+	return strconv.FormatFloat(min(max(float64(t%100), math.Ceil(s.low)), s.high), 'f', -1, 64)
 }

@@ -3,6 +3,7 @@ package jsonobject
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -22,18 +23,56 @@ func Members(body []byte) (map[string]json.RawMessage, error) {
 	if !utf8.Valid(body) {
 		return nil, errors.New("is not UTF-8") // decoding would change the prompt without a word
 	}
-	var values map[string]jsontext.Value
+	var members bounded
 	// JavaScript and Python escape half of a surrogate pair, as in a string that was cut short.
-	err := jsonv2.Unmarshal(body, &values, jsontext.AllowDuplicateNames(true), jsontext.AllowInvalidUTF8(true))
+	err := jsonv2.Unmarshal(body, &members, jsontext.AllowDuplicateNames(true), jsontext.AllowInvalidUTF8(true))
 	if syntax, ok := errors.AsType[*jsontext.SyntacticError](err); ok {
 		return nil, fmt.Errorf("is not valid JSON: %w, at byte %d", syntax.Err, syntax.ByteOffset+1)
 	}
-	if err != nil || values == nil {
-		return nil, errors.New("must be a JSON object")
+	if errors.Is(err, errTooMany) {
+		return nil, errTooMany
 	}
-	members := make(map[string]json.RawMessage, len(values))
-	for name, value := range values {
-		members[name] = json.RawMessage(value)
+	if err != nil {
+		return nil, errNoObject
 	}
 	return members, nil
+}
+
+// maxMembers keeps a body of short names from taking many times its size.
+const maxMembers = 1024
+
+var (
+	errTooMany  = fmt.Errorf("has over %d fields", maxMembers)
+	errNoObject = errors.New("must be a JSON object")
+)
+
+type bounded map[string]json.RawMessage
+
+func (b *bounded) UnmarshalJSONFrom(decoder *jsontext.Decoder) error {
+	if decoder.PeekKind() != '{' {
+		return cmp.Or(decoder.SkipValue(), errNoObject)
+	}
+	*b = bounded{}
+	_, _ = decoder.ReadToken() // the brace
+	for {
+		token, err := decoder.ReadToken()
+		if err != nil || token.Kind() == '}' {
+			return err
+		}
+		name := token.String()
+		value, err := decoder.ReadValue()
+		if err != nil {
+			return err
+		}
+		if (*b)[name] = bytes.Clone(value); len(*b) > maxMembers {
+			return errTooMany
+		}
+	}
+}
+
+// Shrink returns a valid value with no white space and no needless escapes. It reads no number,
+// since some take long, so its cost follows the value's size.
+func Shrink(value json.RawMessage) json.RawMessage {
+	shrunk, _ := jsontext.AppendFormat(nil, value, jsontext.AllowDuplicateNames(true), jsontext.AllowInvalidUTF8(true))
+	return shrunk
 }

@@ -12,13 +12,20 @@ import (
 	"maps"
 	"slices"
 	"strings"
+
+	"fernhollow.example/baton/internal/base/jsonobject"
+	"fernhollow.example/baton/model"
 )
 
 // Path is where such requests are posted.
 const Path = "/v1/responses"
 
-// maxMetadataBytes is more than OpenAI allows. Metadata is kept until the reply ends, to be repeated in it.
-const maxMetadataBytes = 16 << 10
+// mostBytes has the fields that are kept until the reply ends, to be repeated in it, and those that are
+// taken apart. Their sizes are without white space. That of metadata is more than OpenAI allows.
+var mostBytes = map[string]int{
+	"tools": model.MaxFieldsBytes, "text": model.MaxFieldsBytes, "metadata": 16 << 10, "tool_choice": 4 << 10, "reasoning": 4 << 10,
+	"temperature": 64, "top_p": 64, "max_output_tokens": 64, "parallel_tool_calls": 64,
+}
 
 const stateless = "is not supported, because nothing is stored; send the whole conversation in input"
 
@@ -113,6 +120,11 @@ func (t *translation) eachNested(field string, raw json.RawMessage) error {
 }
 
 func (t *translation) take(name string, raw json.RawMessage) error {
+	if most, bounded := mostBytes[name]; bounded {
+		if raw = slices.Clone(jsonobject.Shrink(raw)); len(raw) > most {
+			return &FieldError{name, "invalid_value", fmt.Sprintf("is too long: it takes %d bytes, and the limit is %d", len(raw), most)}
+		}
+	}
 	switch name {
 	case "input": // read last, since it follows the instructions
 	case "instructions":
@@ -130,8 +142,8 @@ func (t *translation) take(name string, raw json.RawMessage) error {
 	case "include":
 		return checkInclude(raw)
 	case "metadata":
-		if raw[0] != '{' || len(raw) > maxMetadataBytes {
-			return mustBe(name, fmt.Sprintf("an object of at most %d bytes", maxMetadataBytes))
+		if raw[0] != '{' {
+			return mustBe(name, "an object")
 		}
 		t.reply.response.Metadata = raw
 	case "previous_response_id", "conversation", "prompt":

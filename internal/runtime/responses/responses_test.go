@@ -115,3 +115,19 @@ func TestAFailedChatIsNeverCompleted(t *testing.T) {
 		t.Errorf("got %s, and then %s and %v", got, events, err)
 	}
 }
+
+func TestAReplyKeepsLittleOfItsRequest(t *testing.T) {
+	blank, zeros := strings.Repeat(" ", 1<<20), strings.Repeat("0", 1<<20)
+	_, reply, err := translate(t, `"tools":[{"type":"function","name":"f"}`+blank+`],"tool_choice":{"type":"function",`+blank+`"name":"f"}`)
+	if err != nil {
+		t.Fatal(err)
+	}
+	if kept := cap(reply.response.Tools) + cap(reply.response.ToolChoice); kept > 200 {
+		t.Errorf("it keeps %d bytes", kept)
+	}
+	for _, name := range []string{"temperature", "top_p", "max_output_tokens", "parallel_tool_calls"} {
+		if _, _, err := translate(t, `"`+name+`":1.`+zeros); err == nil || !strings.HasPrefix(err.Error(), name+" is too long") {
+			t.Errorf("%s: got %v", name, err)
+		}
+	}
+}

@@ -1,0 +1,47 @@
+package openai
+
+import (
+	"context"
+
+	"golang.org/x/sync/semaphore"
+)
+
+// lane is a kind of parsing that can cost far more than receiving its bytes did.
+type lane int
+
+const (
+	// largeBodies take several times their size, and a whole core.
+	largeBodies lane = iota
+	// smallFields are the model's fields in any other body. Some numbers take 40 µs each to read.
+	smallFields
+
+	lanes
+	turnsPerLane = 2
+)
+
+// parsing has the turns of a server, or those of one key. A request waits for as long as its client does.
+type parsing [lanes]*semaphore.Weighted
+
+func newParsing() parsing {
+	return parsing{semaphore.NewWeighted(turnsPerLane), semaphore.NewWeighted(turnsPerLane)}
+}
+
+// await gives a key one turn at a time, unless there is no other key. It first waits for its own turn,
+// so that its line does not stand before other keys.
+func (p parsing) await(ctx context.Context, a *account, l lane) (done func(), err error) {
+	own := int64(turnsPerLane)
+	if a.alone {
+		own = 1
+	}
+	if err := a.parsing[l].Acquire(ctx, own); err != nil {
+		return nil, err
+	}
+	if err := p[l].Acquire(ctx, 1); err != nil {
+		a.parsing[l].Release(own)
+		return nil, err
+	}
+	return func() {
+		p[l].Release(1)
+		a.parsing[l].Release(own)
+	}, nil
+}
