@@ -8,6 +8,7 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
+	"regexp"
 	"strings"
 	"time"
 
@@ -23,6 +24,10 @@ const (
 	// touchInterval is the most, so that a file's age says when its gateway last ran.
 	touchInterval = time.Hour
 )
+
+// ownFile matches exactly the names of excerpts, their drafts and pulses. The folder may hold other
+// people's data, so nothing else is ever removed.
+var ownFile = regexp.MustCompile(`^` + filePrefix + `[0-9a-f]{1,16}-(gateway-\d+\.json(\.new)?|\d{19}-\d+\` + pulseSuffix + `)$`)
 
 // Keep merges in the files that the cluster's gateways left in a folder, and then keeps this
 // gateway's file up to date until ctx ends. It must come after the first Apply. A bad disk costs
@@ -66,7 +71,7 @@ func (c *Chronicle) save(dir, gateway string) error {
 func (c *Chronicle) load(dir string, now time.Time) error {
 	files, err := os.ReadDir(dir)
 	for _, file := range files {
-		if !strings.HasPrefix(file.Name(), filePrefix) {
+		if !ownFile.MatchString(file.Name()) {
 			continue
 		}
 		path := filepath.Join(dir, file.Name())

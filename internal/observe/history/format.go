@@ -40,8 +40,19 @@ const (
 	maxAttempts = 64
 )
 
-// fileName matches the files of any version, and nothing else that may be in the folder.
-var fileName = regexp.MustCompile(`^(v\d+)-(\w+)-\w+(\.jsonl\.gz|\.ids)$`)
+const (
+	minutePattern = `\d{8}T\d{4}Z`
+	writerPattern = `[A-Z2-7]{8}`
+)
+
+var (
+	// fileName splits the names of any version's files, for reading.
+	fileName = regexp.MustCompile(`^(v\d+)-(` + minutePattern + `|` + strayBucket + `)-\w+(\.jsonl\.gz|\.ids)$`)
+	// ownFile matches exactly the names that this version writes. The folder may hold other people's
+	// data, so nothing else is ever removed.
+	ownFile = regexp.MustCompile(`^` + version + `-(` + minutePattern + `-` + writerPattern + `|` +
+		strayBucket + `-` + writerPattern + `_` + minutePattern + `)(\.jsonl\.gz|\.ids)$`)
+)
 
 // record has one of its fields: a trace at its start or its end, or a move in between.
 type record struct {

@@ -266,7 +266,7 @@ func (s *Store) prune(now time.Time) error {
 	entries, err := os.ReadDir(s.dir)
 	var files []fs.FileInfo
 	for _, entry := range entries {
-		if info, err := entry.Info(); err == nil && fileName.MatchString(entry.Name()) {
+		if info, err := entry.Info(); err == nil && ownFile.MatchString(entry.Name()) {
 			files = append(files, info)
 		}
 	}
