@@ -5,6 +5,9 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"slices"
+
+	"github.com/alecthomas/kong"
 
 	"fernhollow.example/baton/directory/etcd"
 	"fernhollow.example/baton/internal/observe/status"
@@ -23,6 +26,23 @@ type targetFlags struct {
 	localFlags
 	directoryFlags `group:"directory"`
 	keyFlag        `group:"directory"`
+}
+
+// AfterApply settles which cluster is meant. Clusters have the same names, so a wrong guess would
+// drain a process of another. The command line comes before the environment, and a tie is refused.
+func (f *targetFlags) AfterApply(parsed *kong.Context) error {
+	typed := func(name string) bool {
+		return slices.ContainsFunc(parsed.Path, func(p *kong.Path) bool { return p.Flag != nil && p.Flag.Name == name })
+	}
+	switch {
+	case typed("dir") && typed("directory"):
+		return errors.New("give --dir or --directory, not both")
+	case typed("dir"):
+		f.directoryFlags = directoryFlags{}
+	case !typed("directory") && !f.isLocal() && f.cluster().RunsApartFrom(f.Directory):
+		return fmt.Errorf("BATON_DIRECTORY names one cluster, and another runs in %s: give --dir or --directory", f.Dir)
+	}
+	return nil
 }
 
 func (f *targetFlags) isLocal() bool { return len(f.Directory) == 0 }

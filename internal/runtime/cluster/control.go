@@ -10,6 +10,7 @@ import (
 	"net"
 	"os"
 	"path/filepath"
+	"slices"
 	"syscall"
 	"time"
 
@@ -122,17 +123,34 @@ func (r Remote) Scale(ctx context.Context, replicas int) error {
 	return r.call(ctx, request{Command: "scale", Replicas: replicas}, &reply{})
 }
 
-func (r Remote) call(ctx context.Context, asked request, answer *reply) error {
+// RunsApartFrom reports whether a cluster runs in the folder, and has none of these members.
+func (r Remote) RunsApartFrom(endpoints []string) bool {
+	conn, err := r.dial()
+	if err != nil {
+		return false
+	}
+	conn.Close()
+	members, _ := home(r.Dir).savedPorts() // with none known, it is taken for another
+	return !slices.ContainsFunc(endpoints, members.has)
+}
+
+func (r Remote) dial() (*net.UnixConn, error) {
 	dir, err := filepath.Abs(r.Dir)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	conn, err := atSocket(home(dir).socket(), func(address *net.UnixAddr) (*net.UnixConn, error) {
 		return net.DialUnix("unix", nil, address)
 	})
 	if errors.Is(err, os.ErrNotExist) || errors.Is(err, syscall.ECONNREFUSED) {
-		return fmt.Errorf("no cluster is running in %s (start one with \"baton up\", or give its --dir)", dir)
-	} else if err != nil {
+		return nil, fmt.Errorf("no cluster is running in %s (start one with \"baton up\", or give its --dir)", dir)
+	}
+	return conn, err
+}
+
+func (r Remote) call(ctx context.Context, asked request, answer *reply) error {
+	conn, err := r.dial()
+	if err != nil {
 		return err
 	}
 	defer conn.Close()
@@ -142,7 +160,7 @@ func (r Remote) call(ctx context.Context, asked request, answer *reply) error {
 	}
 	switch {
 	case err != nil:
-		return fmt.Errorf("no answer from the cluster in %s: %w", dir, cmp.Or(context.Cause(ctx), err))
+		return fmt.Errorf("no answer from the cluster in %s: %w", r.Dir, cmp.Or(context.Cause(ctx), err))
 	case answer.Error != "":
 		return errors.New(answer.Error)
 	}

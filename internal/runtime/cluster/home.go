@@ -70,12 +70,31 @@ type memberPorts struct {
 func (m memberPorts) client(member int) string { return loopback(m.First + 2*member) }
 func (m memberPorts) peer(member int) string   { return loopback(m.First + 2*member + 1) }
 
+// has reports whether an address, as a user writes it, is that of a member.
+func (m memberPorts) has(address string) bool {
+	for member := range m.Members {
+		if client := m.client(member); address == client || address == strings.Replace(client, "127.0.0.1", "localhost", 1) {
+			return true
+		}
+	}
+	return false
+}
+
+func (h home) portsFile() string { return h.path("directory", "ports.json") }
+
+func (h home) savedPorts() (ports memberPorts, err error) {
+	saved, err := os.ReadFile(h.portsFile())
+	if err == nil {
+		err = json.Unmarshal(saved, &ports)
+	}
+	return ports, err
+}
+
 // directoryPorts reserves the ports of the directory that last ran here. If they are taken, or the
 // number of members differs, it starts a new directory, whose epochs have a new incarnation.
 func (h home) directoryPorts(ports *Ports, members int) (memberPorts, error) {
-	file := h.path("directory", "ports.json")
-	var old memberPorts
-	if saved, err := os.ReadFile(file); err == nil && json.Unmarshal(saved, &old) == nil {
+	file := h.portsFile()
+	if old, err := h.savedPorts(); err == nil {
 		if old.Members == members && ports.reserve(old.First, 2*members) == nil {
 			return old, nil
 		}
