@@ -38,6 +38,6 @@ func TestChaos(t *testing.T) {
 	if len(report.Faults) == 0 || report.Audit.Failovers == report.Audit.HealthyFailovers || report.Audit.CoveredWaits == 0 || len(report.Trends) == 0 {
 		t.Errorf("the faults left no trace:\n%v", report)
 	}
-	succeeds(t, "audit", filepath.Join(dir, "audit"), "--faults", filepath.Join(dir, "faults.json"))
+	succeeds(t, "audit", filepath.Join(dir, "audit"), "--faults", filepath.Join(dir, "faults.json"), "--partial") // a busy machine pauses by itself
 	fails(t, "earlier run", "chaos", "--dir", dir)
 }

@@ -34,10 +34,6 @@ func (s policy) Lost(b *owner.Binding, how owner.Loss, now clock.Time) error {
 		return s.judge(planOf(g).record, b.Stage())
 	}
 	stage := s.stagePlan(g, b.Stage())
-	if m.Cause == wire.LogGone {
-		stage.logGone = b
-		return nil
-	}
 	stage.retryAt = now + retryAfter
 	if m.Cause == wire.ModelFailed {
 		s.strikeTransfer(b, wire.Strike{Call: m.Call}, now)

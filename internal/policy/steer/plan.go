@@ -33,8 +33,6 @@ type stagePlan struct {
 	refused  *health.Holder
 	retryAt  clock.Time
 	diverged int
-	// logGone is the last binding that lacked the log for its reader. That is no fault of its holder.
-	logGone *owner.Binding
 	// roomlessSince is when a drain first found no memory for the stage, or 0.
 	roomlessSince clock.Time
 }

@@ -16,7 +16,9 @@ import (
 const (
 	// strandAfter is how long a reader gets to say that it has everything, before a dead link is given up.
 	strandAfter = 30 * time.Millisecond
-	deadLink    = "a link to its neighbour was dead"
+	// dearRebuildAfter is how long a stuck call is waited for, by a stage that could leave only by having earlier ones recompute too.
+	dearRebuildAfter = 3 * time.Second
+	deadLink         = "a link to its neighbour was dead"
 )
 
 // place is one stage of one generation, as it is now.
@@ -67,7 +69,9 @@ func (s *Gateway) reconcileStage(p *place) {
 			s.prepareHeir(p, false)
 		}
 	case verdict == health.Broken && s.health.Stuck(p.holder):
-		s.leaveAtOnce(p, p.holder.Reason)
+		if p.spare() != nil || s.mayRebuildEarly(p) || p.holder.Report.Running > dearRebuildAfter {
+			s.leaveAtOnce(p, p.holder.Reason)
+		}
 	case s.cutOff(p):
 		s.leaveAtOnce(p, deadLink)
 	case (verdict == health.Slow || verdict == health.Draining) && (!p.holder.Leaving && s.needsNoCopy(p) || p.plan.record.Pinned()):
@@ -190,7 +194,7 @@ func (s *Gateway) prepareHeir(p *place, lastResort bool) {
 }
 
 // mayRebuildEarly reports whether a stage can be rebuilt while its holder may still go on. If its source has a
-// large log, that would have the source rebuilt too, and redo the steps that it has not delivered.
+// large log, that may have every stage before it recompute the whole history.
 func (s *Gateway) mayRebuildEarly(p *place) bool {
 	return p.stage == 0 || wire.CopiesLog(s.config.Spec, p.stage-1)
 }
@@ -203,9 +207,6 @@ func (s *Gateway) startRebuild(p *place, lastResort bool) {
 	need := s.need(p)
 	need.LastResort, need.Positions = lastResort, p.g.Length()
 	h := s.fleet.Heir(need, p.now)
-	if p.rebuildsInPlace() {
-		h = p.holder
-	}
 	if h == nil || s.health.Stuck(h) || p.plan.avoids(h) && p.plan.rests(p.stage, p.now) {
 		return
 	}
@@ -217,11 +218,6 @@ func (s *Gateway) startRebuild(p *place, lastResort bool) {
 		p.plan.backup = s.fleet.Replica(h) // so that its other stages follow
 	}
 	s.AddSpare(p.g, p.stage, peerOf(h), owner.Spare{Force: lastResort}, p.now)
-}
-
-// rebuildsInPlace reports whether a stage lacks only its log. Another holder may be the one that it has just had to leave.
-func (p *place) rebuildsInPlace() bool {
-	return p.plan.stages != nil && p.plan.stages[p.stage].logGone == p.current && p.holder.Verdict == health.Serving && !p.plan.avoids(p.holder)
 }
 
 func (s *Gateway) need(p *place) placement.Need {

@@ -69,12 +69,17 @@ type binding struct {
 	positions, expected int
 	sourceFrom          int  // the cursor when it began to read its source
 	inherited           int  // the positions that it had computed when a resume took it over
+	copyDue             int  // see wire.TopUp
 	toldSecured         int  // see tellSecured
 	caughtUp            bool // a copying spare has had all that its source had
 	sampling            model.Sampling
 	tag                 wire.Tag
 	claimed, reserved   int64
 	extraBytes          int64 // of its fields and notes
+
+	// A binding's refill has recomputed its log up to refilled, and refills that binding. See refill.go.
+	refill, refills *binding
+	refilled        int
 
 	stored    []*store.Chunk // by number; nil once used
 	fetched   int            // the number of the first chunk that has not been fetched
@@ -191,10 +196,6 @@ func (h *Holder) activate(b *binding, m *wire.Activate, now clock.Time) {
 	h.count(b, +1, now)
 	b.trial = m.Trial
 	h.claim(b, b.target, now)
-	if m.Consumed.Length < h.logStart(b) && !b.hasReader() {
-		// Its reader may need outputs that it lacks. It takes no input until it knows, or its steps would be lost with it.
-		b.undecided = []wire.Key{}
-	}
 	h.read(b, m.Source, now)
 	if h.verify(b, now) {
 		h.release(b)
@@ -205,8 +206,9 @@ func (h *Holder) activate(b *binding, m *wire.Activate, now clock.Time) {
 // verify compares the log with what downstream consumed, and with what each reader had before it
 // subscribed. It drops the binding and returns false if they differ.
 func (h *Holder) verify(b *binding, now clock.Time) bool {
+	h.wantRefill(b)
 	for _, f := range b.feeds {
-		if !h.canServe(b, f, now) {
+		if !h.matches(b, &f.consumed, now) {
 			return false
 		}
 	}
@@ -279,7 +281,10 @@ func (h *Holder) giveUp(b *binding, cause wire.Cause, now clock.Time) {
 }
 
 func (h *Holder) giveUpWith(b *binding, m wire.Dropped, now clock.Time) {
-	if b.owner != nil {
+	if b.refills != nil && m.Cause == wire.ModelFailed { // or else it would be tried again for ever
+		h.giveUpWith(b.refills, m, now)
+	}
+	if b.owner != nil && b.refills == nil {
 		m.Binding, h.unflushed = b.id, true
 		h.coder.Send(b.owner.link, &m)
 	}

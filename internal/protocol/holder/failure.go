@@ -78,9 +78,10 @@ func (h *Holder) failStep(b *binding, step *model.Step, err error, failure wire.
 		h.giveUpWith(b, failure, now)
 		return
 	}
-	failure.Binding, failure.Panicked = b.id, wire.Span{From: step.Position, To: step.Position + step.Count}
+	failure.Binding, failure.Panicked = b.principal().id, wire.Span{From: step.Position, To: step.Position + step.Count}
 	h.engine.panics = append(h.engine.panics, heldNews{b.owner, failure})
 	h.drop(b, now)
+	h.drop(b.principal(), now)
 }
 
 // callWorked keeps the input for a canary.
@@ -152,7 +153,7 @@ func (h *Holder) announce(running bool) {
 	}
 	tell := func(b *binding, transfer bool) {
 		if b.announced != running && b.owner != nil {
-			h.coder.Send(b.owner.link, &wire.InCall{Binding: b.id, Steps: size, Transfer: transfer && running})
+			h.coder.Send(b.owner.link, &wire.InCall{Binding: b.principal().id, Steps: size, Transfer: transfer && running})
 		}
 		b.announced = running
 	}

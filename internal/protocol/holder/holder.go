@@ -7,7 +7,7 @@
 //   - A binding computes each position once, in order.
 //   - A step starts only under a live lease, a live permit and a current binding, checked in verbs.go.
 //   - Nothing beyond what downstream consumed is computed or served before the log has matched it.
-//   - A binding serves a reader from wherever it asks, or else gives up and is rebuilt. See logs.go.
+//   - A binding serves a reader from wherever it asks, and recomputes what its log lacks. See refill.go.
 //   - A position enters the engine only once memory has been claimed for it.
 package holder
 
@@ -101,6 +101,8 @@ type Holder struct {
 	early     []*feed    // subscriptions that came before their source's Bind
 	fetching  []*binding // waiting for the store
 	congested flow.Waiting[*binding]
+	refilling []*binding // whose readers need forgotten outputs
+	refills   uint64     // how many there have been
 
 	draining            bool
 	tickedAt, checkedAt clock.Time
@@ -230,6 +232,8 @@ func (h *Holder) Message(s *link.Session, bytes []byte, now clock.Time) error {
 		h.with(m.Binding, func(b *binding) { h.unbind(b, m, now) })
 	case *wire.Load:
 		h.with(m.Binding, func(b *binding) { h.load(b, m.Haste, now) })
+	case *wire.TopUp:
+		h.with(m.Binding, func(b *binding) { h.topUp(b, m.Length) })
 	case *wire.Charge:
 		h.relayCharge(m, s, now)
 	case *wire.SendCache:
@@ -279,6 +283,7 @@ func (h *Holder) Tick(now clock.Time) {
 		h.shrinkStore(0)
 		h.memory.retry = true
 	}
+	h.tendRefills(now)
 	h.grantMemory(now)
 	h.moveCache(now)
 	h.scheduler.Tick(now)

@@ -4,7 +4,6 @@ import (
 	"math"
 
 	"fernhollow.example/baton/internal/protocol/wire"
-	"fernhollow.example/baton/internal/runtime/clock"
 )
 
 // This file is for a stage whose outputs outweigh its state. It keeps only the end of each log.
@@ -12,10 +11,11 @@ import (
 // A log is there for the next stage's replacement. If that stage has a standby, the replacement needs
 // nothing below the standby's length, which comes here in a wire.Secured. So the log forgets those
 // positions, and this stage's own standby copies their state and no outputs. That standby never gets
-// ahead of the next stage's, so each can feed the next after the loss of both.
+// ahead of the next stage's, so each can feed the next after the loss of both. A handover does take it
+// ahead, and the later stages' standbys then follow at once.
 //
-// A reader that asks for more than is left, as after the loss of a stage and its standby, makes the
-// binding give up. Its owner then has this stage rebuilt as well.
+// A reader that asks for more than is left, as after the loss of a stage and its standby, has the
+// beginning recomputed: see refill.go.
 
 // logStart is the first position whose output the binding has, or will have without being rebuilt.
 func (h *Holder) logStart(b *binding) int {
@@ -26,15 +26,6 @@ func (h *Holder) logStart(b *binding) int {
 		return b.log.First()
 	}
 	return max(b.log.First(), b.loadTo)
-}
-
-// canServe drops a binding and returns false if a reader needs outputs that are gone, or has different ones.
-func (h *Holder) canServe(b *binding, f *feed, now clock.Time) bool {
-	if !f.copying && max(f.Next(), f.has) < h.logStart(b) {
-		h.giveUp(b, wire.LogGone, now)
-		return false
-	}
-	return h.matches(b, &f.consumed, now)
 }
 
 // repeat serves a reader that wants outputs again, which it has and the log has forgotten.
@@ -104,6 +95,19 @@ func (h *Holder) copyable(b *binding, f *feed) int {
 		return min(secured, b.released)
 	}
 	return min(b.sent(), b.released)
+}
+
+func (h *Holder) topUp(b *binding, length int) {
+	b.copyDue = length
+	h.pump(b)
+}
+
+// copyLag is how far a binding's standby may fall behind.
+func (b *binding) copyLag(f *feed) int {
+	if f.Next() < b.copyDue {
+		return 0
+	}
+	return b.owner.copyLag
 }
 
 // forgetLog frees a log's blocks below a position.

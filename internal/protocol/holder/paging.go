@@ -142,17 +142,26 @@ func (h *Holder) displace(now clock.Time) {
 	for _, b := range h.bindings {
 		h.forgetLeftLog(b)
 		holds := (b.claimed > 0 || len(b.stored) > 0) && b.owner != nil && !b.stateless
-		if holds && b != first && (last == nil || b.generation > last.generation) {
+		// A refill that has yet to finish is the only way in which its binding's log can be sent, and freed.
+		if holds && b != first && (b.refills == nil || b.log.Len() == b.limit) && (last == nil || b.generation > last.generation) {
 			last = b
 		}
 	}
-	waiting := h.memory.waiting
-	at := slices.Index(waiting, first)
-	copy(waiting[1:], waiting[:at])
-	waiting[0] = first
-	if last != nil && first.owner != nil && !h.claim(first, first.needs(), now) {
+	h.putFirst(first)
+	refill := slices.IndexFunc(h.memory.waiting, (*binding).onlyRebuilds)
+	switch {
+	case first.owner == nil || h.claim(first, first.needs(), now):
+	case last != nil:
 		h.handBack(last, now)
+	case refill >= 0: // only logs take the room, and one of them waits for this
+		h.putFirst(h.memory.waiting[refill])
 	}
+}
+
+func (h *Holder) putFirst(b *binding) {
+	waiting := h.memory.waiting
+	copy(waiting[1:], waiting[:slices.Index(waiting, b)])
+	waiting[0] = b
 }
 
 // finishPagingOut takes the victim through its stages: no job uses it, it is saved, its state is closed.
@@ -187,7 +196,7 @@ func (h *Holder) finishPagingOut(now clock.Time) {
 
 // isWanted reports whether anything waits for a paged binding to come back.
 func (b *binding) isWanted() bool {
-	lacks := func(f *feed) bool { return f.catchUp || !f.copying && f.Next() < b.log.First() }
+	lacks := func(f *feed) bool { return f.catchUp || !f.copying && f.Next() < b.log.First() && b.refill == nil }
 	return !b.stateless && (b.room > 0 || b.log.Len() < b.in.Cursor || b.yielding || slices.ContainsFunc(b.feeds, lacks))
 }
 

@@ -35,7 +35,7 @@ func (h *Holder) connect(b *binding, now clock.Time) {
 	}
 	b.in.Subscribe(&h.coder, s, wire.Subscribe{
 		Sum: b.inSums.at[b.in.Cursor], Has: b.received(), Credit: h.creditFor(b),
-		Stage: h.config.Stage, Copy: b.role == wire.Copying, CatchUp: b.urgent,
+		Stage: h.config.Stage, Copy: b.role == wire.Copying, CatchUp: b.urgent, Refill: b.refills != nil,
 	})
 }
 
@@ -53,6 +53,8 @@ func (h *Holder) window(b *binding) int {
 	return window
 }
 
+func (b *binding) onlyRebuilds() bool { return b.role == wire.Rebuilding || b.refills != nil }
+
 func (h *Holder) creditFor(b *binding) int {
 	credit := b.log.Len() + h.window(b)
 	switch {
@@ -61,7 +63,7 @@ func (h *Holder) creditFor(b *binding) int {
 	case b.room == 0:
 		credit = b.in.Cursor + 1 // inputs take memory too
 	}
-	if b.role == wire.Rebuilding {
+	if b.onlyRebuilds() {
 		return min(credit, b.limit) // beyond it, a rebuild could be a second run of a step
 	}
 	return credit
@@ -69,7 +71,7 @@ func (h *Holder) creditFor(b *binding) int {
 
 func (h *Holder) grant(b *binding, step int) {
 	credit := h.creditFor(b)
-	if b.role == wire.Rebuilding && credit == b.limit {
+	if b.onlyRebuilds() && credit == b.limit {
 		step = 1
 	}
 	b.in.Grant(&h.coder, credit, step)

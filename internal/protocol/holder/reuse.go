@@ -39,7 +39,7 @@ func (h *Holder) furthest(generation uint64) (best *binding) {
 		return nil
 	}
 	for _, b := range h.bindings {
-		if b.generation == generation && (best == nil || cmp.Or(cmp.Compare(best.role, b.role), b.computed()-best.computed()) > 0) {
+		if b.generation == generation && b.refills == nil && (best == nil || cmp.Or(cmp.Compare(best.role, b.role), b.computed()-best.computed()) > 0) {
 			best = b
 		}
 	}
@@ -59,6 +59,7 @@ func (h *Holder) detach(b *binding, heir uint64, now clock.Time) {
 		event.Source = heir
 		h.config.Audit.Record(event)
 	}
+	h.endRefill(b, now)
 	b.yielding, b.yielded, b.announced, b.sealing, b.undecided = false, false, false, nil, nil
 	b.consumed = wire.Mark{} // its new reader says what it has
 	b.resume, b.limit, b.released, b.target = 0, 0, 0, 0

@@ -145,7 +145,7 @@ func (e Export) View() ExportView {
 		return ExportView{Awaited: b.saving.awaited}
 	}
 	return ExportView{
-		Link: f.Link, Behind: b.released - f.Next(), Lag: b.owner.copyLag, PromptLeft: b.known - b.released,
+		Link: f.Link, Behind: b.released - f.Next(), Lag: b.copyLag(f), PromptLeft: b.known - b.released,
 		Awaited: b.yielding, CatchUp: f.catchUp, CaughtUp: f.caughtUp,
 	}
 }

@@ -82,16 +82,13 @@ func (h *Holder) addFeed(b *binding, f *feed, now clock.Time) {
 	if b.undecided != nil && !f.copying {
 		h.reuseForReader(b, f.Next(), now)
 	}
-	if !h.canServe(b, f, now) {
+	if !h.matches(b, &f.consumed, now) {
 		return
 	}
 	b.removeFeeds(func(old *feed) bool { return old.Pair() == f.Pair() })
 	b.feeds = append(b.feeds, f)
+	h.wantRefill(b)
 	h.pump(b)
-}
-
-func (b *binding) hasReader() bool {
-	return slices.ContainsFunc(b.feeds, func(f *feed) bool { return !f.copying })
 }
 
 func (b *binding) removeFeeds(matches func(*feed) bool) {
@@ -161,7 +158,7 @@ func (h *Holder) pump(b *binding) {
 			continue
 		}
 		h.repeat(b, f)
-		if f.Next() >= b.log.First() && b.sendOutputs(f) {
+		if h.sendRefilled(b, f) || f.Next() >= b.log.First() && b.sendOutputs(f) {
 			h.congested.Add(b)
 		}
 	}

@@ -112,6 +112,7 @@ type Generation struct {
 	movedAt    int // its length when cursors last named a holder that is not the present one
 	positions  int // the history's length when it is complete
 
+	refills     []*Binding // see refills.go
 	takenOverAt clock.Time
 	// requeueAsked is as in wire.Requeue, and requeuedFrom is the id that it had when it last obeyed.
 	requeueAsked bool
@@ -297,6 +298,10 @@ func (o *Owner) unroute(g *Generation, ending audit.Ending, leaves wire.Unbind, 
 		o.unbind(slot.current, leaves, now)
 	}
 	clear(g.slots)
+	for _, reader := range g.refills {
+		reader.feed.Link = nil
+	}
+	g.refills = nil
 }
 
 // reusing reports whether the route may hold state from elsewhere that no token rests on yet.

@@ -144,11 +144,14 @@ func (o *Owner) Message(s *link.Session, bytes []byte, now clock.Time) error {
 		if m.SourceStage() >= 0 {
 			return codec.ErrMalformed
 		}
+		if m.Refill {
+			o.subscribeRefill(p, m)
+		}
 		o.with(m.Reader, func(b *Binding) { o.subscribe(b, m, now) })
 	case *wire.Credit:
-		o.with(m.Reader, func(b *Binding) { o.credit(b, m) })
+		o.credit(m)
 	case *wire.Unsubscribe:
-		o.with(m.Reader, func(b *Binding) { b.feed.Link = nil })
+		o.unsubscribe(m.Pair)
 	case *wire.Report:
 		o.takeReport(p, m, now)
 	case *wire.Kept, *wire.Charge:

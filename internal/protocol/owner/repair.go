@@ -59,7 +59,9 @@ func (o *Owner) sealReaders(g *Generation, stage int, now clock.Time) (order wir
 		order.Consumed = wire.Mark{Length: g.in.Cursor, Sum: g.inSum}
 	} else {
 		next := &g.slots[stage+1]
-		if next.current.phase >= yielded {
+		// A reader that has handed back leaves the rest of this log to its heir. If there is no rest, it is
+		// not waited for: it may need a source itself, to recompute a log that it has forgotten.
+		if next.current.phase == lost || next.current.phase == yielded && at > next.current.final {
 			return order, false
 		}
 		if next.spare != nil && next.spare.source == old.id {
@@ -125,7 +127,19 @@ func (o *Owner) activate(g *Generation, stage int, order wire.Activate, now cloc
 			}
 		}
 	}
+	if old.phase != lost && !wire.CopiesLog(o.config.Spec, stage) {
+		o.topUp(g.slots[stage+1:], order.Resume, now)
+	}
 	g.sink.Moved(Move{Stage: stage, From: old.peer.Address.Identity, To: b.peer.Address.Identity, Reason: old.reason, Position: order.Resume})
+}
+
+// topUp brings the standbys of some stages up to a length, below which an earlier stage's heir has no log.
+func (o *Owner) topUp(later []slot, length int, now clock.Time) {
+	for _, s := range later {
+		if s.current.phase != lost && s.spare != nil {
+			o.send(s.current.peer, &wire.TopUp{Binding: s.current.id, Length: length}, now)
+		}
+	}
 }
 
 func (o *Owner) takeReady(b *Binding, m *wire.Ready) {
@@ -170,7 +184,7 @@ func (o *Owner) takeSealed(b *Binding, m *wire.Sealed, now clock.Time) {
 
 // reasons say of a holder why it dropped a binding.
 var reasons = map[wire.Cause]string{
-	wire.Full: "it had no room", wire.LogGone: "it had forgotten its log", wire.Diverged: "its rebuild diverged",
+	wire.Full: "it had no room", wire.Diverged: "its rebuild diverged",
 	wire.ModelFailed: "its model failed", wire.CutOff: "it was cut off",
 	wire.TakenOver: "its state went to a resume of the request", wire.Unreadable: "its stored state could not be read",
 }
@@ -180,8 +194,6 @@ func causeOf(cause wire.Cause) audit.Cause {
 	switch cause {
 	case wire.Full, wire.Unreadable, wire.TakenOver:
 		return audit.GivenUp
-	case wire.LogGone:
-		return audit.LogGone
 	case wire.CutOff:
 		return audit.CutOff
 	default:

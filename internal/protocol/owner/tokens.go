@@ -98,6 +98,9 @@ func (o *Owner) emit(g *Generation, token model.Token, note []byte, now clock.Ti
 		o.requeue(g, now)
 	default:
 		o.pump(g.slots[0].current)
+		for _, reader := range g.refills {
+			o.pump(reader)
+		}
 	}
 }
 
@@ -119,9 +122,11 @@ func (o *Owner) subscribe(b *Binding, m *wire.Subscribe, now clock.Time) {
 	o.pump(b)
 }
 
-func (o *Owner) credit(b *Binding, m *wire.Credit) {
-	b.feed.Credit = max(b.feed.Credit, m.UpTo)
-	o.pump(b)
+func (o *Owner) credit(m *wire.Credit) {
+	if b := o.historyReader(m.Pair); b != nil {
+		b.feed.Credit = max(b.feed.Credit, m.UpTo)
+		o.pump(b)
+	}
 }
 
 // pump sends a binding of the first stage what it lacks of the history.

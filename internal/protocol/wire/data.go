@@ -30,6 +30,8 @@ type Subscribe struct {
 	Has int
 	// Copy asks for the source's state as well as its log. CatchUp is as in [Credit].
 	Copy, CatchUp bool
+	// Refill means that the reader is no binding of the owner's. It recomputes a log that its holder has forgotten.
+	Refill bool
 	// Stage is the reader's. The owner counts as the stage after the last.
 	Stage int
 }
@@ -51,8 +53,7 @@ func (m *Subscribe) fields(c *codec.Codec) {
 	c.Uint32(&m.Sum)
 	c.Count(&m.Has)
 	c.Count(&m.Stage)
-	c.Bool(&m.Copy)
-	c.Bool(&m.CatchUp)
+	c.Flags(&m.Copy, &m.CatchUp, &m.Refill)
 }
 
 // Credit lets a source send the positions below UpTo.

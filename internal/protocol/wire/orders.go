@@ -158,6 +158,18 @@ func (m *Load) fields(c *codec.Codec) {
 	c.Byte((*uint8)(&m.Haste))
 }
 
+// TopUp asks a binding to copy its first positions to its standby, without waiting until that is far behind.
+type TopUp struct {
+	Binding uint64
+	Length  int
+}
+
+func (*TopUp) kind() uint8 { return kindTopUp }
+func (m *TopUp) fields(c *codec.Codec) {
+	c.Uint64(&m.Binding)
+	c.Count(&m.Length)
+}
+
 // Unbind ends a binding.
 type Unbind struct {
 	Ref

@@ -170,7 +170,6 @@ const (
 	ModelFailed              // the engine returned an error, or panicked
 	TakenOver                // the request was resumed elsewhere
 	Unreadable               // stored positions were damaged, or too slow to read
-	LogGone                  // a reader needs outputs that the log has forgotten
 	CutOff                   // see [Yield]
 )
 

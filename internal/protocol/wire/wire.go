@@ -57,6 +57,7 @@ const (
 	kindRepeat
 	kindGrant
 	kindRequeue
+	kindTopUp
 )
 
 var makers = [...]func() Message{
@@ -69,6 +70,7 @@ var makers = [...]func() Message{
 	kindSendCache: maker[SendCache], kindChunk: maker[Chunk],
 	kindReused: maker[Reused], kindInCall: maker[InCall], kindKept: maker[Kept], kindCharge: maker[Charge],
 	kindSecured: maker[Secured], kindRepeat: maker[Repeat], kindGrant: maker[Grant], kindRequeue: maker[Requeue],
+	kindTopUp: maker[TopUp],
 }
 
 func maker[T any, P interface {

@@ -140,7 +140,7 @@ func (c *Checker) retire(now clock.Time, over []*generation) {
 		delete(c.generations, g.id)
 		(&trial{Checker: c, generation: g, now: now}).run()
 		if g.owner != nil && (g.ended == never || g.ending != Completed) {
-			c.remains[g.id] = g.remains()
+			c.remains[g.id] = c.remainsOf(g)
 		}
 	}
 }
@@ -187,8 +187,8 @@ func (c *Checker) successor(name string, epoch directory.Epoch) claim {
 
 // hits reports whether a fault was aimed at a process.
 func (c *Checker) hits(f *Fault, p *Process) bool {
-	if p == nil || f.PID != 0 {
-		return p != nil && p.pid == f.PID
+	if p == nil || f.Name == "" || f.PID != 0 {
+		return p != nil && (f.everywhere() || p.pid == f.PID)
 	}
 	var last claim
 	for _, cl := range c.claims[f.Name] {

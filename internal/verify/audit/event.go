@@ -83,7 +83,7 @@ const (
 	Gone                    // its process exited, or its permit ran out
 	CutOff                  // its holder could not reach a neighbour
 	CallFailed              // its engine failed a call, or gave a wrong result
-	LogGone                 // a later stage's heir needed outputs that a large log had forgotten
+	LogGone                 // only in the records of older versions, which gave a binding up for lack of its log
 	GivenUp                 // nothing failed
 )
 

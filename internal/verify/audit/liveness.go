@@ -64,7 +64,7 @@ func (t *trial) progress() []clock.Time {
 // ownerRunsFrom is the earliest time, not before from, since which the owner ran freely until to.
 func (t *trial) ownerRunsFrom(from, to clock.Time) clock.Time {
 	for i := range t.options.Faults {
-		if f := &t.options.Faults[i]; !f.Cut && f.start() < to && f.end() > from && t.hits(f, t.owner) {
+		if f := &t.options.Faults[i]; !f.Cut && !f.everywhere() && f.start() < to && f.end() > from && t.hits(f, t.owner) {
 			from = min(f.end(), to)
 		}
 	}
@@ -170,6 +170,5 @@ func (t *trial) excused(from, to clock.Time) bool {
 }
 
 func (t *trial) touches(f *Fault) bool {
-	return f.everywhere() || t.hits(f, t.owner) ||
-		slices.ContainsFunc(t.bindings, func(b *binding) bool { return t.hits(f, b.holder) })
+	return t.hits(f, t.owner) || slices.ContainsFunc(t.bindings, func(b *binding) bool { return t.hits(f, b.holder) })
 }

@@ -5,9 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"io/fs"
-	"path/filepath"
-	"strings"
+	"slices"
 	"time"
 
 	"fernhollow.example/baton/internal/runtime/clock"
@@ -17,6 +15,7 @@ import (
 const sweepEvery = time.Second
 
 // Check reads every record file under the directories, merged by time, and returns the verdict.
+// It returns an error in place of a good verdict that would rest on nothing.
 // Its memory grows with the generations that are live at one time, and not with the record.
 func Check(dirs []string, options Options) (Report, error) {
 	c := NewChecker(options)
@@ -26,13 +25,14 @@ func Check(dirs []string, options Options) (Report, error) {
 			s.close()
 		}
 	}()
-	for _, dir := range dirs {
-		if err := queue.open(c, dir); err != nil {
+	paths, err := findRecords(dirs)
+	if err != nil {
+		return Report{}, err
+	}
+	for _, path := range paths {
+		if err := queue.open(c, path); err != nil {
 			return Report{}, err
 		}
-	}
-	if len(queue) == 0 {
-		return Report{}, fmt.Errorf("no %s files under %s: were the nodes started with --audit?", extension, strings.Join(dirs, ", "))
 	}
 	heap.Init(&queue)
 	var now, nextSweep clock.Time
@@ -54,7 +54,11 @@ func Check(dirs []string, options Options) (Report, error) {
 			s.close()
 		}
 	}
-	return c.Finish(now), nil
+	report := c.Finish(now)
+	if !report.OK() {
+		return report, nil
+	}
+	return report, c.unchecked()
 }
 
 // stream feeds one file to the checker.
@@ -91,23 +95,26 @@ func (s *stream) advance() (more bool, err error) {
 // streams is a heap, earliest first.
 type streams []*stream
 
-func (q *streams) open(c *Checker, dir string) error {
-	return filepath.WalkDir(dir, func(path string, entry fs.DirEntry, err error) error {
-		if err != nil || entry.IsDir() || filepath.Ext(path) != extension {
-			return err
-		}
-		r, err := openRecord(path)
-		if errors.Is(err, errNoHeader) {
-			return nil
-		} else if err != nil {
-			return err
-		}
-		s := &stream{reader: r, at: clock.Time(r.Wall.UnixNano())}
-		s.offset = s.at - r.Clock
-		s.process = c.Process(q.shareClock(s), r.PID)
-		*q = append(*q, s)
+func (q *streams) open(c *Checker, path string) error {
+	r, err := openRecord(path)
+	if errors.Is(err, errNoHeader) {
 		return nil
-	})
+	} else if err != nil {
+		return err
+	}
+	if slices.ContainsFunc(*q, func(s *stream) bool { return s.sameProcess(r.header) }) {
+		r.close()
+		return fmt.Errorf("%s is a copy of another record: give each once", path)
+	}
+	s := &stream{reader: r, at: clock.Time(r.Wall.UnixNano())}
+	s.offset = s.at - r.Clock
+	s.process = c.Process(q.shareClock(s), r.PID)
+	*q = append(*q, s)
+	return nil
+}
+
+func (h *header) sameProcess(other header) bool {
+	return h.Machine == other.Machine && h.PID == other.PID && h.Wall.Equal(other.Wall)
 }
 
 // shareClock gives a stream the very offset of an earlier one with the same clock in the same boot

@@ -8,19 +8,6 @@ import (
 
 // This file finds the steps that started twice, within a generation and across a resume, and asks why.
 
-// failed reports whether a binding was lost in a way that lets its steps start again.
-// A loss that came after its replacement is not why it was replaced.
-func (g *generation) failed(b *binding) bool {
-	if b.lost == never || b.cause == GivenUp || b.after != nil && b.after.wasCrowned.precedes(b.wasLost) {
-		return false
-	}
-	// A resume may have to start a later stage afresh, and so may the heir of one.
-	isLaterHeir := func(other *binding) bool {
-		return other.stage > b.stage && other.wasPlaced.precedes(b.wasLost) && (other.before != nil || other.current == never)
-	}
-	return b.cause != LogGone || g.earlier != 0 || slices.ContainsFunc(g.bindings, isLaterHeir)
-}
-
 // stepped is the end of the steps whose results the binding has, or is computing. It may have inherited some.
 func (b *binding) stepped() int32 {
 	end := b.reach(Stepped, never)
@@ -50,7 +37,7 @@ func (t *trial) checkRedone(b *binding) {
 		if old.before != nil && old.cause == GivenUp {
 			reach = old.reach(Stepped, never) // a standby inherits only copies, and may lack the memory to keep them
 		}
-		if reach > e.from && !t.failed(old) {
+		if reach > e.from && !t.failed(t.generation, old) {
 			t.fail(StepOnce, "%v stepped position %d again, though %v had stepped it and did not fail", b, e.from, old)
 		}
 	}
@@ -83,7 +70,7 @@ type remains struct {
 	last     clock.Time
 	prompt   int
 	accepted int32 // by the owner
-	// hungUp means that it ended without being handed off, so its client left it.
+	// hungUp means that its client left it.
 	hungUp   bool
 	bindings []relic
 }
@@ -98,8 +85,8 @@ type relic struct {
 	heir              uint64
 }
 
-func (g *generation) remains() *remains {
-	r := &remains{last: g.last, prompt: g.prompt, hungUp: g.ended != never && g.ending != HandedOff}
+func (c *Checker) remainsOf(g *generation) *remains {
+	r := &remains{last: g.last, prompt: g.prompt, hungUp: g.ended != never && g.ending == Cancelled}
 	for _, b := range g.bindings {
 		if b.isOwner() {
 			r.accepted = b.reach(Accepted, never)
@@ -109,7 +96,7 @@ func (g *generation) remains() *remains {
 		if b.current != never && b.before == nil {
 			began = b.wasBound
 		}
-		r.bindings = append(r.bindings, relic{b.stage, began, b.wasFreed, b.stepped(), g.failed(b), b.takenOver, b.heir})
+		r.bindings = append(r.bindings, relic{b.stage, began, b.wasFreed, b.stepped(), c.failed(g, b), b.takenOver, b.heir})
 	}
 	return r
 }
@@ -142,9 +129,9 @@ func (r *remains) leftTo(b *binding) (l legacy) {
 // checkResume: a generation that goes on from another repeats none of its steps that no token had come of,
 // if their results were still there to take over, or if the owner itself had dropped them.
 func (t *trial) checkResume() {
-	earlier := t.Checker.remains[t.earlier]
+	earlier := t.remains[t.earlier]
 	if g := t.generations[t.earlier]; g != nil {
-		earlier = g.remains()
+		earlier = t.remainsOf(g)
 	}
 	if earlier == nil || earlier.prompt > t.prompt {
 		return

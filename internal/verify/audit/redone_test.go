@@ -58,7 +58,7 @@ func TestAStepIsRedoneOnlyForACause(t *testing.T) {
 			s.bind(1, 4, 1)
 			s.loseFor(LogGone, 0, 1)
 			s.redo()
-		}, 1, false},
+		}, 1, true},
 		{"its holder is gone only after it was replaced", func(s *scene) { s.redo(); s.loseFor(Gone, 0, 1) }, 1, true},
 		{"its holder is gone only after it was replaced, in the same turn of the owner", func(s *scene) {
 			s.bind(0, 3, 1)

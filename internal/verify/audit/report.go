@@ -13,6 +13,10 @@ type Options struct {
 	Tolerance time.Duration
 	// Faults are the faults that were injected.
 	Faults []Fault
+	// AllFaults means that there were no others. A step may then start again only if one of them explains it.
+	AllFaults bool
+	// Permit is the shortest pause of a holder that may cost it its work.
+	Permit time.Duration
 }
 
 // Fault is one injected fault. Drains, moves and joins are not faults.

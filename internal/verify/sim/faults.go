@@ -34,6 +34,31 @@ func (w *world) report(p *process, since clock.Time, covered bool) {
 	w.checker.AddFault(f)
 }
 
+// reportCut tells the checker of a fault that has kept some stages from other processes, from since until now.
+func (w *world) reportCut(since clock.Time, hit func(stage *process) bool) {
+	for _, p := range w.processes {
+		if w.allFaults && p.holder != nil && hit(p) {
+			w.checker.AddFault(audit.Fault{PID: p.pid, At: time.Unix(0, int64(since)), Until: time.Unix(0, int64(w.now)), Cut: true})
+		}
+	}
+}
+
+// cutting returns an undo that also reports the fault, as one that began now.
+func (w *world) cutting(hit func(stage *process) bool, undo func()) func() {
+	since := w.now
+	return func() {
+		w.reportCut(since, hit)
+		undo()
+	}
+}
+
+func anyStage(*process) bool { return true }
+
+// through is the stages that a fault of one process can part from their gateway.
+func through(victim *process) func(*process) bool {
+	return func(p *process) bool { return p == victim || victim.owner != nil }
+}
+
 func (w *world) anyPoint() point { return oneOf(w.random, betweenTurns, beforeFlush, beforeSend) }
 
 // replace starts a process for a name whose holder has gone, perhaps at a dead process's address.
@@ -106,6 +131,7 @@ func isolate(w *world, victim *process) func() {
 
 func reset(w *world, victim *process) func() {
 	w.network.reset(func(from, _ *process) bool { return from == victim })
+	w.reportCut(w.now, through(victim))
 	return nil
 }
 
@@ -115,16 +141,17 @@ func resetAnyhow(w *world, victim *process) func() {
 		return reset(w, victim)
 	}
 	w.network.forget(victim)
+	w.reportCut(w.now, through(victim))
 	return nil
 }
 
-func noise(w *world, _ *process) func() { return raise(&w.network.noise, 1) }
+func noise(w *world, _ *process) func() { return w.cutting(anyStage, raise(&w.network.noise, 1)) }
 
 func lag(w *world, _ *process) func() {
-	return raise(&w.network.lag, between(w.random, 10*time.Millisecond, 800*time.Millisecond))
+	return w.cutting(anyStage, raise(&w.network.lag, between(w.random, 10*time.Millisecond, 800*time.Millisecond)))
 }
 
-func loseDirectory(_ *world, p *process) func() { return raise(&p.cutOff, 1) }
+func loseDirectory(w *world, p *process) func() { return w.cutting(through(p), raise(&p.cutOff, 1)) }
 
 func staleView(w *world, _ *process) func() {
 	if gateway := w.pick(func(p *process) bool { return p.owner != nil }); gateway != nil {
@@ -133,10 +160,11 @@ func staleView(w *world, _ *process) func() {
 	return nil
 }
 
-func outage(w *world, _ *process) func() { return w.directory.outage() }
+func outage(w *world, _ *process) func() { return w.cutting(anyStage, w.directory.outage()) }
 
 func wipe(w *world, _ *process) func() {
 	w.directory.wipe()
+	w.reportCut(w.now, anyStage)
 	return nil
 }
 
@@ -226,7 +254,6 @@ func cancel(w *world, _ *process) func() {
 func resume(w *world, _ *process) func() {
 	if i := slices.IndexFunc(w.clients, func(c *client) bool { return c.stream != nil }); i >= 0 {
 		w.clients[i].resume()
-		w.clientResumed = true
 	}
 	return nil
 }

@@ -44,7 +44,7 @@ func TestAForgottenLogIsRebuiltForAReaderThatNeedsIt(t *testing.T) {
 	s.kill(s.at(c, 1))
 	s.kill(standby)
 	f := s.finish()
-	s.expect(f.Completed == 1 && f.RebuiltPositions > 2000, "want stages 0 and 1 to be rebuilt: %+v", f)
+	s.expect(f.Completed == 1 && f.Failovers == 1 && f.RebuiltPositions+f.OtherRebuiltPositions > 2000, "want one failover, and stage 0 to recompute its log: %+v", f)
 }
 
 func TestATurnWithNoLogIsReusedOnlyAsFarAsItsReaderHasIt(t *testing.T) {
@@ -84,7 +84,7 @@ func TestAStageThatHasHandedBackUsesNoStoredTurn(t *testing.T) {
 }
 
 // The standby has copied all of its holder's state, and the reader none of the outputs.
-func TestAStandbyThatMayLackTheLogRunsNoStepBeforeItsReaderComes(t *testing.T) {
+func TestAStandbyThatLacksTheLogLosesNoStep(t *testing.T) {
 	s := newScript(t, replicas(2), wideActivations, func(s *setup) { s.stages = 2 })
 	c := s.request(300, 5)
 	old, reader := s.at(c, 0), s.at(c, 1)
@@ -97,9 +97,8 @@ func TestAStandbyThatMayLackTheLogRunsNoStepBeforeItsReaderComes(t *testing.T) {
 	})
 	s.next(audit.Copied, 0)
 	s.kill(old)
-	s.await("the heir's end", func() bool { return s.count(audit.Dropped, heir) > 0 })
-	s.expect(s.count(audit.Stepped, heir) == 0, "the heir ran steps that were lost with it")
 	s.finish()
+	s.expectNoStepTwice(heir)
 }
 
 // Stage 0 has forgotten its log, and stage 1 loses the standby that made that safe while its answer is late.
@@ -126,4 +125,74 @@ func TestASlowStageCostsNoStageItsLargeLog(t *testing.T) {
 	second := s.repeat(first)
 	f := s.finishSmoothly()
 	s.expect(f.Failovers == 0 && s.gateway().owner.Stats().Handovers > 0 && second.reused > 0, "want a handover only: %+v", f)
+}
+
+// expectNoStepTwice goes by what a process's engine did, whatever the record gives as the cause.
+func (s *script) expectNoStepTwice(p *process) {
+	s.t.Helper()
+	type stageStep struct {
+		generation uint64
+		position   int
+	}
+	first := map[stageStep]*process{}
+	for _, e := range s.record {
+		for position := e.From; e.Kind == audit.Stepped && e.Stage == p.info.Stage && position < e.From+e.Count; position++ {
+			if first[stageStep{e.Generation, position}] == p {
+				s.t.Errorf("%v ran position %d again, which %v had run", e.by, position, p)
+				return
+			}
+			first[stageStep{e.Generation, position}] = e.by
+		}
+	}
+}
+
+// The streams have begun from a stored prompt, so no stage has a log of that part.
+func TestAKillRedoesNoStepOfTheStagesBeforeIt(t *testing.T) {
+	for late := time.Duration(0); late < 40*time.Millisecond; late += 4 * time.Millisecond {
+		s := newScript(t, wideActivations, func(s *setup) { s.keepTurns = time.Minute })
+		first := s.request(300, 100)
+		s.awaitClients()
+		s.runFor(time.Second)
+		c := s.repeat(first)
+		s.awaitTokens(c, 10)
+		s.runFor(late)
+		healthy := []*process{s.at(c, 0), s.at(c, 1)}
+		s.kill(s.at(c, 2))
+		f := s.finish()
+		s.expect(c.reused > 0 && f.Failovers == 1, "want a stored prompt, and one failover: %+v", f)
+		for _, p := range healthy {
+			s.expectNoStepTwice(p)
+		}
+	}
+}
+
+// The stream is not in the slow call, and could leave at once only by having stage 0 recompute the stored prompt.
+func TestOneSlowCallCostsNoStageItsLargeLog(t *testing.T) {
+	s := newScript(t, replicas(1), wideActivations, func(s *setup) { s.stages, s.keepTurns = 2, time.Minute })
+	first := s.request(300, 100)
+	s.awaitClients()
+	s.runFor(time.Second)
+	c := s.repeat(first)
+	s.awaitTokens(c, 10)
+	other := s.repeat(first)
+	s.awaitTokens(other, 1)
+	s.join(1)
+	s.runFor(200 * time.Millisecond)
+	s.at(c, 1).engine.stuckFor = 2 * time.Second
+	f := s.finishSmoothly()
+	s.expect(f.RebuiltPositions+f.OtherRebuiltPositions == 0, "want no rebuild: %+v", f)
+}
+
+func TestADrainLeavesTheLaterStandbysUsable(t *testing.T) {
+	s := newScript(t, replicas(2), standbys, wideActivations, func(s *setup) { s.cost, s.stepDelay = 200*time.Microsecond, 50*time.Millisecond })
+	c := s.streaming(3000)
+	s.awaitTokens(c, 20)
+	drained := s.at(c, 0)
+	drained.drain()
+	s.await("the drain", func() bool { return drained.dead })
+	s.runFor(300 * time.Millisecond)
+	s.kill(s.at(c, 1))
+	s.kill(s.at(c, 2))
+	f := s.finish()
+	s.expect(f.RebuiltPositions+f.OtherRebuiltPositions < 100, "want failovers to the standbys: %+v", f)
 }

@@ -36,7 +36,8 @@ func meddle(w *world, _ *process) (stop func()) {
 	}
 	w.after(w.upTo(gap), next)
 	w.meddling, w.randomJobs = true, oneOf(w.random, 0, 0.2, 1)
-	return func() { left, w.meddling, w.randomJobs = 0, false, 0 }
+	// It may take work from any stage, as a cut would.
+	return w.cutting(anyStage, func() { left, w.meddling, w.randomJobs = 0, false, 0 })
 }
 
 // whim is the arguments of a verb.

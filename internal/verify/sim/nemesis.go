@@ -130,8 +130,8 @@ type nemesis struct {
 	lost map[stageOf]int
 	// lostWork counts the bindings that were both, and were then given up as lost.
 	lostWork int
-	// harmed: a fault was not harmless. logGone: a stage was rebuilt for the sake of its large log.
-	harmed, logGone bool
+	// harmed: a fault was not harmless.
+	harmed bool
 	// leftSlow: a slow stage was never healed, so a rebuild that diverged elsewhere may not finish in time.
 	leftSlow bool
 }
@@ -182,7 +182,6 @@ func (n *nemesis) watch(p *process, e *audit.Event) {
 	if e.Kind == audit.Lost {
 		n.lost[stageOf{e.Generation, e.Stage}]++
 	}
-	n.logGone = n.logGone || e.Kind == audit.Lost && audit.Cause(e.Value) == audit.LogGone
 	switch e.Kind {
 	case audit.Placed, audit.Lost, audit.Current, audit.Rebuilt, audit.Reused, audit.Fenced:
 		if n.ambush && w.chance(0.3) {

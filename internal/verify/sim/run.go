@@ -91,6 +91,7 @@ func runMode(m *mode, seed uint64, trace io.Writer) (result Result) {
 	if long {
 		lengthen(&s)
 	}
+	s.allFaults = true
 	w := newWorld(s, random, trace)
 	w.say("%s: %+v", m.name, s)
 	defer func() {
@@ -126,12 +127,11 @@ func (n *nemesis) judgeLosses(r *audit.Report) {
 	if n.harmed || w.exits > 0 || m.poisons || m.meddles || w.whimsy > 0 {
 		return
 	}
-	if r.RedoneSteps > 0 && !n.logGone {
+	if r.RedoneSteps > 0 {
 		w.problem("%d steps were redone, though nothing died, paused, failed or was cut off", r.RedoneSteps)
 	}
 	// The only failover allowed is of a bind that crossed the goodbye of an empty holder.
-	// A client that resumes of its own accord may miss a stage that has moved, whose source then lacks the log for it.
-	if m.gentle && n.lostWork+r.LostPositions > 0 && w.memory == plenty && (!n.logGone || !w.clientResumed) {
+	if m.gentle && n.lostWork+r.LostPositions > 0 && w.memory == plenty {
 		w.problem("with no fault, %d bindings and %d positions were lost", n.lostWork, r.LostPositions)
 	}
 }

@@ -57,6 +57,7 @@ type setup struct {
 	activationBytes, stateBytes  int     // in place of one word
 	maxPositions, maxGenerations int
 	eventLimit                   int
+	allFaults                    bool // the checker is told of every fault, and excuses a redone step by nothing else
 	unchecked                    bool // the checker gets no record
 }
 
@@ -84,8 +85,6 @@ type world struct {
 	hangs    []hang
 	// faults are the times of the injected faults that last until they are healed.
 	faults []*span
-	// clientResumed is set once a client has left a stream that still ran, to resume it.
-	clientResumed bool
 	// restarts counts the instances that lost their names. A peer cannot tell the next from a new process.
 	restarts int
 	// failedCalls counts the injected failures of calls, by the seed of each generation in them.
@@ -107,7 +106,7 @@ func newWorld(s setup, random *rand.Rand, trace io.Writer) *world {
 	s.lease = cmp.Or(s.lease, directory.DefaultLease)
 	s.eventLimit = cmp.Or(s.eventLimit, maxEvents*max(s.replicas/3, 1))
 	w := &world{
-		setup: s, random: random, trace: trace, byAddress: map[string]*process{}, checker: audit.NewChecker(audit.Options{}),
+		setup: s, random: random, trace: trace, byAddress: map[string]*process{}, checker: audit.NewChecker(audit.Options{AllFaults: s.allFaults, Permit: s.permit}),
 		spec: model.Spec{
 			Name: "m", Stages: s.stages, MaxPositions: cmp.Or(s.maxPositions, 1<<12), Vocabulary: vocabulary,
 			ActivationBytes: max(s.activationBytes, wordBytes) + s.padding, StateBytes: max(s.stateBytes, wordBytes) + s.padding,

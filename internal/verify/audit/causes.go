@@ -1,0 +1,43 @@
+package audit
+
+import (
+	"slices"
+	"time"
+
+	"fernhollow.example/baton/internal/runtime/clock"
+)
+
+// This file says whether a binding really failed. An owner's word is not enough, since it may be a false alarm.
+
+// ownerAbsence is the shortest pause of an owner after which its holders may have freed its state.
+const ownerAbsence = 5 * time.Second
+
+// failed reports whether a binding was lost in a way that lets its steps start again.
+// A loss that came after its replacement is not why it was replaced.
+func (c *Checker) failed(g *generation, b *binding) bool {
+	switch {
+	case b.lost == never, b.after != nil && b.after.wasCrowned.precedes(b.wasLost):
+		return false
+	case b.cause == GivenUp, b.cause == LogGone:
+		return false
+	}
+	return b.cause == CallFailed || c.outOfReach(b.holder, g.owner, b.lost)
+}
+
+// outOfReach reports whether an owner had a true cause to do without a holder at some time.
+func (c *Checker) outOfReach(holder, owner *Process, at clock.Time) bool {
+	if !c.options.AllFaults || holder == nil || holder.end-c.slack(holder, owner) <= at {
+		return true
+	}
+	return slices.ContainsFunc(c.options.Faults, func(f Fault) bool {
+		switch lasted := f.end() - f.start(); {
+		case f.start() > at+c.options.Tolerance || f.end() <= at-waitLimit:
+			return false
+		case c.hits(&f, holder):
+			return f.Cut || lasted >= c.options.Permit
+		case c.hits(&f, owner):
+			return f.Cut || lasted >= ownerAbsence
+		}
+		return false
+	})
+}

@@ -1,0 +1,40 @@
+package audit
+
+import (
+	"testing"
+	"time"
+)
+
+func TestARedoneStepNeedsARealFault(t *testing.T) {
+	const owner, holder, other = 0, 1, 2
+	tests := []struct {
+		name    string
+		process int
+		lasts   time.Duration
+		cut     bool
+		broken  bool
+	}{
+		{"its holder paused for a permit", holder, 120 * time.Millisecond, false, false},
+		{"its holder paused for less", holder, 90 * time.Millisecond, false, true},
+		{"its holder was cut off", holder, 90 * time.Millisecond, true, false},
+		{"its owner paused", owner, time.Second, false, true},
+		{"its owner was cut off", owner, time.Second, true, false},
+		{"another holder paused", other, time.Second, false, true},
+	}
+	for _, test := range tests {
+		t.Run(test.name, func(t *testing.T) {
+			s := newScene(Options{AllFaults: true, Permit: 120 * time.Millisecond})
+			s.token(1, 0)
+			s.step(Stepped, 0, 1, 0, 1)
+			at := time.Unix(0, int64(s.now))
+			s.AddFault(Fault{PID: s.procs[test.process].pid, At: at, Until: at.Add(test.lasts), Cut: test.cut})
+			s.now += test.lasts
+			s.loseFor(Gone, 0, 1)
+			s.redo()
+			s.end(Completed)
+			if r := s.Finish(s.now); (r.Broken[StepOnce] > 0) != test.broken {
+				t.Errorf("want broken to be %v; got\n%v", test.broken, r)
+			}
+		})
+	}
+}

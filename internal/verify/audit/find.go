@@ -1,0 +1,65 @@
+package audit
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"path/filepath"
+	"slices"
+)
+
+// This file keeps a verdict from resting on nothing: on a folder that was not read, or a fault that hit no record.
+
+// findRecords returns the record files under some folders, each once. Every folder must have some.
+func findRecords(dirs []string) (paths []string, err error) {
+	for _, dir := range dirs {
+		found, err := recordsUnder(dir, map[string]bool{})
+		if err != nil {
+			return nil, err
+		}
+		if len(found) == 0 {
+			return nil, fmt.Errorf("no %s files under %s: were the nodes started with --audit?", extension, dir)
+		}
+		paths = append(paths, found...)
+	}
+	slices.Sort(paths)
+	return slices.Compact(paths), nil
+}
+
+// recordsUnder follows symbolic links, except to what it has seen.
+func recordsUnder(root string, seen map[string]bool) (paths []string, err error) {
+	if root, err = filepath.Abs(root); err == nil {
+		root, err = filepath.EvalSymlinks(root)
+	}
+	if err != nil || seen[root] {
+		return nil, err
+	}
+	seen[root] = true
+	err = filepath.WalkDir(root, func(path string, entry fs.DirEntry, err error) error {
+		switch {
+		case err != nil:
+		case entry.Type() == fs.ModeSymlink:
+			var linked []string
+			linked, err = recordsUnder(path, seen)
+			paths = append(paths, linked...)
+		case !entry.IsDir() && filepath.Ext(path) == extension:
+			paths = append(paths, path)
+		}
+		return err
+	})
+	return paths, err
+}
+
+// unchecked returns why a finished record cannot show that the promises were kept, or nil.
+func (c *Checker) unchecked() error {
+	if c.report.Generations == 0 {
+		return errors.New("the record has no generation, so nothing was checked: is a gateway's folder missing?")
+	}
+	for i := range c.options.Faults {
+		f := &c.options.Faults[i]
+		if f.Covered && !slices.ContainsFunc(c.processes, func(p *Process) bool { return c.hits(f, p) }) {
+			return fmt.Errorf(`fault %d is covered, but its "pid" or "name" fits no process in the record, so its waits were not checked`, i+1)
+		}
+	}
+	return nil
+}

@@ -1,0 +1,13 @@
+# `baton audit` said "promises kept" when it had checked nothing
+
+**Found by** a model tester (report `operator`).
+
+**How it showed.** A run with a wait of 7 s passed if one machine's folder was a symbolic link, or if the fault had a mistyped name, a wrong pid, or neither. A folder that was reached twice gave 906 false violations.
+
+**Cause.** The walk did not follow links, and "no files" was an error only if all folders were empty. A fault that matched no process was silently skipped, and so was one that was meant for all.
+
+**Fix.** Links are followed, and each file is read once. A folder with no records, a copy of a record, a record with no generation, and a covered fault that fits no process are errors. A fault with neither pid nor name hits every process.
+
+**Tests.** `TestEveryFolderIsReadOnce`, `TestAVerdictDoesNotRestOnNothing` and `TestACoveredFaultOfEverythingIsChecked`.
+
+**Cost.** None.
