@@ -33,6 +33,9 @@ type search struct {
 	only    []*gateway // if any, no others are asked
 	known   bool       // some gateway has said that it serves the model
 	wants   func(version string) bool
+	// choices are the versions that a new request may go to, from the best. doubts counts its tries against their pulses.
+	choices []func(version string) bool
+	doubts  int
 
 	tried   []*gateway
 	lacking []*gateway // they answered that they do not have the model
@@ -48,7 +51,8 @@ func (w *watch) newSearch(request *Request, lost *connection) *search {
 	s := &search{watch: w, request: request, cursor: request.Header.Get(CursorHeader) != ""}
 	s.known = request.Model != "" && slices.ContainsFunc(w.gateways, func(g *gateway) bool { return g.serves.Model == request.Model })
 	if lost == nil {
-		s.prefer(wantedVersions(w.versionsOf(request.Model), w.config.Shares, request.Conversation), w.hasShare)
+		s.choices = append(s.choices, wantedVersions(w.versionsOf(request.Model), w.config.Shares, request.Conversation), w.hasShare)
+		s.prefer(s.choices...)
 	} else {
 		s.lost = lost.gateway
 		s.prefer(func(version string) bool { return lost.version == "" || version == lost.version })
@@ -162,6 +166,7 @@ func (s *search) next(ctx context.Context) *connection {
 	if g == nil {
 		return nil
 	}
+	g = cmp.Or(s.doubt(g), g)
 	s.tried = append(s.tried, g)
 	g.asking.Add(1)
 	return s.newConnection(ctx, g)
@@ -189,6 +194,26 @@ func (s *search) choose() *gateway {
 	return g
 }
 
+// doubt returns a gateway of a better version than the chosen one's, or nil. A pulse that comes through a
+// load balancer speaks for one of its gateways only, so a version is left for its answers, not for its pulse.
+// A silent one may be slow to fail, and so is not asked while it is shunned.
+func (s *search) doubt(chosen *gateway) *gateway {
+	for _, wanted := range s.choices {
+		if wanted(chosen.serves.Version) || s.doubts == leastTries {
+			break
+		}
+		worthAsking := func(g *gateway) bool {
+			return g.serves.Model == s.request.Model && wanted(g.serves.Version) && !g.retired && (!g.silent() || s.clock >= g.shunnedUntil)
+		}
+		untried := s.best(func(g *gateway) bool { return worthAsking(g) && !slices.Contains(s.tried, g) })
+		if g := cmp.Or(untried, s.best(worthAsking)); g != nil {
+			s.doubts++
+			return g
+		}
+	}
+	return nil
+}
+
 // keepHome returns the conversation's own gateway, unless that is much busier than the best one's equals.
 func (s *search) keepHome(best *gateway) *gateway {
 	if s.request.Conversation == 0 {
@@ -210,15 +235,18 @@ func (s *search) mayServe(g *gateway) bool {
 
 // note records a gateway's answer, and reports whether the others would give the same.
 func (s *search) note(g *gateway, err error) (final bool) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
 	kind := classify(err)
-	if kind == noModel && s.known {
-		err = fmt.Errorf("%w for the model %q", ErrUnreachable, s.request.Model) // it exists, so its client should try again
+	if kind == rejected && !g.mayHave(s.request.Model) && s.someNeverHeard() {
+		kind = noModel // Its API keys, too, may be other than the model's.
+	}
+	if kind == noModel && (s.known || s.someNeverHeard()) {
+		err = fmt.Errorf("%w for the model %q", ErrUnreachable, s.request.Model) // it may exist, so its client should try again
 	}
 	if s.answer == nil || classify(err) >= classify(s.answer) {
 		s.answer = err
 	}
-	s.mu.Lock()
-	defer s.mu.Unlock()
 	switch kind {
 	case unanswered, failed, leaving:
 		g.shunnedUntil = s.clock + shunTime
@@ -234,8 +262,16 @@ func (s *search) note(g *gateway, err error) (final bool) {
 			s.retries = max(0, s.retries-1)
 		}
 		s.refused = true
+		if i := slices.IndexFunc(s.choices, func(wanted func(string) bool) bool { return wanted(g.serves.Version) }); i >= 0 {
+			s.wants = s.choices[i] // A version that is full can serve.
+		}
 	}
 	return errors.Is(err, errAllSilent)
+}
+
+// someNeverHeard reports whether a gateway that does not answer may have any model.
+func (w *watch) someNeverHeard() bool {
+	return slices.ContainsFunc(w.gateways, func(g *gateway) bool { return g.serves.Model == "" && g.silent() && !g.retired })
 }
 
 func (w *watch) earnRetry() {

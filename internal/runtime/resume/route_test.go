@@ -235,3 +235,47 @@ func TestAResumeAsksItsOwnVersionFirst(t *testing.T) {
 		}
 	})
 }
+
+// Behind a load balancer, the pulse speaks for one gateway only.
+func TestAVersionIsAskedBeforeAConversationLeavesIt(t *testing.T) {
+	for name, trouble := range map[string]func(*fake){
+		"draining": func(f *fake) { f.with(func() { f.beat.Draining = true }) },
+		"cut off":  func(f *fake) { f.with(func() { f.beat.Ready, f.beat.Serving = false, false }) },
+		"frozen":   (*fake).freeze,
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			pulsing, healthy, trial := serving("m", "old"), serving("m", "old"), serving("m", "new")
+			urls := direct(trial)
+			urls["gateway1"] = func(r *http.Request) *fake {
+				if r.URL.Path == "/pulse" {
+					return pulsing
+				}
+				return healthy
+			}
+			p := newPoolWith(t, urls, Config{Shares: map[string]float64{"new": 0}})
+			trouble(pulsing)
+			time.Sleep(time.Second)
+			places(t, p, 10)
+			healthy.refuse(http.StatusTooManyRequests, "overloaded")
+			_, err := tryRoute(t, p, "m", 0)
+			if err == nil || trial.postCount() > 0 {
+				t.Errorf("%s: the trial version took %d conversations, and the full one gave %v", name, trial.postCount(), err)
+			}
+			healthy.refuse(http.StatusServiceUnavailable, "no_live_stage")
+			wantAbout(t, places(t, p, 10), 0, 10)
+		})
+	}
+}
+
+func TestAModelMayBeThatOfAGatewayThatHasNeverAnswered(t *testing.T) {
+	for status, code := range map[int]string{http.StatusNotFound: CodeNoModel, http.StatusUnauthorized: "invalid_api_key"} {
+		synctest.Test(t, func(t *testing.T) {
+			other, absent := serving("a", "1"), serving("b", "2")
+			other.refuse(status, code)
+			absent.kill()
+			if _, err := tryRoute(t, newPool(t, direct(other, absent)), "b", 0); !errors.Is(err, ErrUnreachable) {
+				t.Errorf("got %v", err)
+			}
+		})
+	}
+}
