@@ -21,6 +21,8 @@ type message struct {
 	Reasoning prose      `json:"reasoning_content,omitempty"`
 	Calls     []chatCall `json:"tool_calls,omitempty"`
 	CallID    string     `json:"tool_call_id,omitempty"`
+
+	spoke bool // a message item has been added
 }
 
 type chatCall struct {
@@ -84,7 +86,9 @@ func (h *history) add(name string, item inputItem) error {
 func (h *history) addMessage(name string, item inputItem) error {
 	switch item.Role {
 	case "assistant":
-		return h.assistant().Content.add(name+".content", item.Content)
+		turn := h.speaker()
+		turn.spoke = true
+		return turn.Content.add(name+".content", item.Content)
 	case "user", "system", "developer":
 		return h.begin(&message{Role: item.Role}).Content.add(name+".content", item.Content)
 	}
@@ -92,7 +96,7 @@ func (h *history) addMessage(name string, item inputItem) error {
 }
 
 func (h *history) addReasoning(name string, item inputItem) error {
-	text := &h.assistant().Reasoning
+	text := &h.speaker().Reasoning
 	before := len(*text)
 	if len(item.Content) > 0 && item.Content[0] == '[' {
 		if err := text.add(name+".content", item.Content); err != nil || len(*text) > before {
@@ -111,6 +115,14 @@ func (h *history) begin(m *message) *message {
 func (h *history) assistant() *message {
 	if last := len(*h) - 1; last >= 0 && (*h)[last].Role == "assistant" {
 		return (*h)[last]
+	}
+	return h.begin(&message{Role: "assistant"})
+}
+
+// speaker returns the turn for the assistant's next text or reasoning. A reply goes on after its text only with a call.
+func (h *history) speaker() *message {
+	if turn := h.assistant(); !turn.spoke || len(turn.Calls) > 0 {
+		return turn
 	}
 	return h.begin(&message{Role: "assistant"})
 }

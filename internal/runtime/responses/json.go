@@ -49,3 +49,18 @@ func eachItem[T any](field string, raw json.RawMessage, take func(name string, i
 	}
 	return nil
 }
+
+// nest turns a valid {"type": kind, ...} into a chat's {"type": kind, kind: {...}}. The members keep
+// their order, since a template may print them as they come.
+func nest(kind string, flat json.RawMessage) json.RawMessage {
+	var inner [][]byte
+	members := json.NewDecoder(bytes.NewReader(flat))
+	for _, _ = members.Token(); members.More(); {
+		name, _ := members.Token()
+		var value json.RawMessage
+		if _ = members.Decode(&value); name != "type" {
+			inner = append(inner, fmt.Appendf(nil, "%s:%s", encode(name), value))
+		}
+	}
+	return fmt.Appendf(nil, `{"type":"%s","%[1]s":{%s}}`, kind, bytes.Join(inner, []byte(",")))
+}

@@ -19,7 +19,8 @@ type Reply struct {
 	text, call *item
 	finish     string
 	usage      *chatUsage
-	reasoned   int // tokens that had reasoning
+	// reasoned counts the tokens of reasoning, and unspelt those since the last that had any text.
+	reasoned, unspelt int
 
 	events   []byte // not yet handed over
 	sequence int
@@ -56,9 +57,9 @@ type chunk struct {
 	Version   string `json:"system_fingerprint"`
 	Choices   [1]struct {
 		Delta struct {
-			Content   string
-			Reasoning string     `json:"reasoning_content"`
-			Calls     []chatCall `json:"tool_calls"`
+			Role, Content string
+			Reasoning     string     `json:"reasoning_content"`
+			Calls         []chatCall `json:"tool_calls"`
 		}
 		Finish string `json:"finish_reason"`
 	}
@@ -100,9 +101,7 @@ func (r *Reply) add(data []byte) error {
 		r.begin(&c)
 	}
 	choice := &c.Choices[0]
-	if choice.Delta.Reasoning != "" && choice.Finish == "" {
-		r.reasoned++
-	}
+	r.countReasoning(&c)
 	r.addText(reasoningKind, choice.Delta.Reasoning)
 	r.addText(messageKind, choice.Delta.Content)
 	if choice.Finish != "" {
@@ -110,6 +109,21 @@ func (r *Reply) add(data []byte) error {
 	}
 	r.usage = c.Usage
 	return r.addCalls(choice.Delta.Calls)
+}
+
+// countReasoning takes a token with no text, such as part of a character, for what comes next.
+func (r *Reply) countReasoning(c *chunk) {
+	delta, finish := &c.Choices[0].Delta, c.Choices[0].Finish
+	if isToken := delta.Role == "" && finish == "" && r.finish == ""; isToken {
+		r.unspelt++
+	}
+	endsInThought := finish != "" && r.text != nil && r.text.kind == reasoningKind
+	switch {
+	case delta.Reasoning == "" && (delta.Content != "" || len(delta.Calls) > 0):
+		r.unspelt = 0
+	case delta.Reasoning != "" || endsInThought:
+		r.reasoned, r.unspelt = r.reasoned+r.unspelt, 0
+	}
 }
 
 func (r *Reply) begin(c *chunk) {

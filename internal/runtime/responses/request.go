@@ -190,21 +190,25 @@ func (t *translation) takeFormat(raw json.RawMessage) error {
 	}
 	t.chat["response_format"] = raw
 	if typeOf(format) == "json_schema" {
-		t.chat["response_format"] = nest(format)
+		t.chat["response_format"] = nest("json_schema", raw)
 	}
 	return nil
 }
 
 func (t *translation) takeTools(raw json.RawMessage) error {
 	tools := []json.RawMessage{}
-	err := eachItem("tools", raw, func(name string, tool object) error {
+	err := eachItem("tools", raw, func(name string, item json.RawMessage) error {
+		var tool object
+		if err := decode(name, "an object", item, &tool); err != nil {
+			return err
+		}
 		if kind := typeOf(tool); kind != "function" {
 			return unsupported(name, fmt.Sprintf(`has type %.40q; only "function" is supported`, kind))
 		}
 		if textOf(tool["name"]) == "" {
 			return mustBe(name+".name", "a function's name")
 		}
-		tools = append(tools, nest(tool))
+		tools = append(tools, nest("function", item))
 		return nil
 	})
 	t.chat["tools"], t.reply.response.Tools = encode(tools), raw
@@ -220,7 +224,7 @@ func (t *translation) takeToolChoice(raw json.RawMessage) error {
 	if json.Unmarshal(raw, &choice) != nil || typeOf(choice) != "function" || textOf(choice["name"]) == "" {
 		return unsupported("tool_choice", `must be "none", "auto", "required", or like {"type": "function", "name": "..."}`)
 	}
-	t.chat["tool_choice"] = nest(choice)
+	t.chat["tool_choice"] = nest("function", raw)
 	return nil
 }
 
@@ -232,11 +236,4 @@ func checkInclude(raw json.RawMessage) error {
 		}
 		return nil
 	})
-}
-
-// nest turns {"type": T, ...} into a chat's {"type": T, T: {...}}.
-func nest(flat object) json.RawMessage {
-	kind := typeOf(flat)
-	delete(flat, "type")
-	return encode(map[string]any{"type": kind, kind: flat})
 }

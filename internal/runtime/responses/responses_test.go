@@ -22,7 +22,7 @@ func TestARequestBecomesAChat(t *testing.T) {
 	chat, _, err := translate(t, `"instructions":"Be <b>","max_output_tokens":9,"store":true,"background":false,"conversation":null,
 		"include":["reasoning.encrypted_content"],"reasoning":{"effort":"low","summary":"auto"},
 		"text":{"format":{"type":"json_schema","name":"s","schema":{"z":1,"a":2}}},
-		"tools":[{"type":"function","name":"f","parameters":{}}],"tool_choice":{"type":"function","name":"f"},
+		"tools":[{"type":"function","name":"f","description":"d","parameters":{}}],"tool_choice":{"type":"function","name":"f"},
 		"input":[{"role":"user","content":[{"type":"input_text","text":"H"},{"type":"input_text","text":"i"}]},
 			{"type":"reasoning","id":"rs_1","content":[],"summary":[{"type":"summary_text","text":"Hm"}]},
 			{"type":"message","role":"assistant","content":[{"type":"output_text","text":"Wait"}]},
@@ -32,9 +32,9 @@ func TestARequestBecomesAChat(t *testing.T) {
 		`{"role":"assistant","content":"Wait","reasoning_content":"Hm",` +
 		`"tool_calls":[{"id":"c","type":"function","function":{"name":"f","arguments":"{}"}}]},` +
 		`{"role":"tool","content":"7","tool_call_id":"c"}],"model":"m","reasoning_effort":"low",` +
-		`"response_format":{"json_schema":{"name":"s","schema":{"z":1,"a":2}},"type":"json_schema"},` +
-		`"stream":true,"stream_options":{"include_usage":true},"tool_choice":{"function":{"name":"f"},"type":"function"},` +
-		`"tools":[{"function":{"name":"f","parameters":{}},"type":"function"}]}`
+		`"response_format":{"type":"json_schema","json_schema":{"name":"s","schema":{"z":1,"a":2}}},` +
+		`"stream":true,"stream_options":{"include_usage":true},"tool_choice":{"type":"function","function":{"name":"f"}},` +
+		`"tools":[{"type":"function","function":{"name":"f","description":"d","parameters":{}}}]}`
 	if got := string(encode(chat)); err != nil || got != want {
 		t.Errorf("got %s, %v\nwant %s", got, err, want)
 	}
@@ -128,6 +128,34 @@ func TestAReplyKeepsLittleOfItsRequest(t *testing.T) {
 	for _, name := range []string{"temperature", "top_p", "max_output_tokens", "parallel_tool_calls"} {
 		if _, _, err := translate(t, `"`+name+`":1.`+zeros); err == nil || !strings.HasPrefix(err.Error(), name+" is too long") {
 			t.Errorf("%s: got %v", name, err)
+		}
+	}
+}
+
+func TestTwoRepliesStayTwoMessages(t *testing.T) {
+	const (
+		thought = `{"type":"reasoning","summary":[{"type":"summary_text","text":"Hm"}]}`
+		call    = `{"type":"function_call","call_id":"c","name":"f"}`
+		text    = `{"role":"assistant","content":"a"}`
+	)
+	for want, items := range map[int][]string{1: {thought, text, call, text, call}, 2: {thought, text, thought, call}, 3: {text, text, text}} {
+		chat, _, err := translate(t, `"input":[`+strings.Join(items, ",")+`]`)
+		if got := strings.Count(string(chat["messages"]), `"role"`); err != nil || got != want {
+			t.Errorf("got %s, %v; want %d messages", chat["messages"], err, want)
+		}
+	}
+}
+
+func TestReasoningTokensIncludeThoseWithNoTextYet(t *testing.T) {
+	role, held, thought := delta(`"role":"assistant","content":""`), delta(`"content":""`), delta(`"reasoning_content":"六"`)
+	for ending, want := range map[string]int{
+		delta(`"content":"7"`) + "\n" + held + "\n" + `{"choices":[{"finish_reason":"stop"}]}`: 5,
+		`{"choices":[{"finish_reason":"length"}]}`:                                             6,
+	} {
+		chunks := append([]string{role, held, held, thought, held, thought, held}, strings.Split(ending, "\n")...)
+		reply, _ := feed(t, append(chunks, `{"choices":[],"usage":{}}`, "[DONE]")...)
+		if reply.reasoned != want {
+			t.Errorf("got %d, want %d", reply.reasoned, want)
 		}
 	}
 }
