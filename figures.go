@@ -79,8 +79,12 @@ func (g *Gateway) Stats() GatewayStats {
 	g.process.node.Inspect(func(clock.Time) {
 		stats.OwnerStats, stats.DroppedHookCalls = OwnerStats(g.owner.Stats()), g.hooks.dropped
 	})
+	stats.RefusedOverloaded += g.frontRefusals.Load()
 	return stats
 }
+
+// NoteRefusal counts a request that the server in front of the gateway has refused for load.
+func (g *Gateway) NoteRefusal() { g.frontRefusals.Add(1) }
 
 // LongestWait returns the longest that a generation has now been waiting since its last token.
 func (g *Gateway) LongestWait() (longest time.Duration) {

@@ -140,14 +140,15 @@ type GatewayConfig struct {
 
 // Gateway is a running gateway. It is safe for concurrent use.
 type Gateway struct {
-	process      process
-	config       GatewayConfig
-	spec         model.Spec
-	fingerprint  string
-	cursorModel  string
-	hooks        hooks
-	notifier     notifier
-	deliveryWait atomic.Int64 // a time.Duration
+	process       process
+	config        GatewayConfig
+	spec          model.Spec
+	fingerprint   string
+	cursorModel   string
+	hooks         hooks
+	notifier      notifier
+	deliveryWait  atomic.Int64 // a time.Duration
+	frontRefusals atomic.Uint64
 
 	// Guarded by the node's lock.
 	owner *steer.Gateway

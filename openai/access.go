@@ -25,7 +25,7 @@ type access struct {
 
 func newAccess(secrets []string, issued func(cursor, client string) bool) *access {
 	a := &access{
-		anonymous: &account{name: "anonymous", weight: 1, alone: true, tally: newTally()},
+		anonymous: &account{name: "anonymous", weight: 1, alone: true, tally: newTally(), counters: new(counters)},
 		revoked:   newTally(),
 		issued:    issued,
 		origins:   http.NewCrossOriginProtection(),

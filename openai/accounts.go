@@ -12,7 +12,7 @@ import (
 )
 
 // account is an API key as the server knows it. It is never changed: a new set of keys has new
-// accounts, which take over the tallies of the old.
+// accounts, which take over the tallies and the counters of the old.
 type account struct {
 	// client stands for the key, and is the same at every gateway.
 	client string
@@ -23,17 +23,23 @@ type account struct {
 	// revoked means that the key is no longer listed, and may only resume what was accepted.
 	revoked bool
 	*tally
+	*counters
 }
 
 func newAccount(key Key, tally *tally) *account {
 	digest := key.digest()
 	client := hex.EncodeToString(digest[:])
-	return &account{client: client, name: cmp.Or(key.Name, "key-"+client[:8]), weight: cmp.Or(key.Weight, 1), tally: tally}
+	return &account{
+		client: client, name: cmp.Or(key.Name, "key-"+client[:8]), weight: cmp.Or(key.Weight, 1), tally: tally,
+		counters: new(counters),
+	}
 }
 
-// tally is what a key is doing and has done.
-type tally struct {
-	parsing                            parsing
+// tally stands for a key in what it holds.
+type tally struct{ parsing parsing }
+
+// counters are shared by the keys of one name, so that they do not fall when a key is replaced.
+type counters struct {
 	live                               atomic.Int64
 	accepted, refused                  atomic.Uint64
 	promptTokens, cachedTokens, tokens atomic.Uint64
@@ -71,7 +77,34 @@ func (a *access) set(keys []Key) {
 		}
 		fresh[digest] = next
 	}
+	fresh.takeCounters(old)
 	a.accounts.Store(&fresh)
+}
+
+// takeCounters gives each name the counters that it had. A new name gets those of a name that it replaces.
+func (fresh accounts) takeCounters(old accounts) {
+	unclaimed, byName := map[string]*counters{}, map[string]*counters{}
+	for _, earlier := range old {
+		unclaimed[earlier.name] = earlier.counters
+	}
+	claim := func(name, from string) {
+		if byName[name] == nil {
+			byName[name] = unclaimed[from]
+			delete(unclaimed, from)
+		}
+	}
+	for _, next := range fresh {
+		claim(next.name, next.name)
+	}
+	for digest, next := range fresh {
+		if earlier := old[digest]; earlier != nil {
+			claim(next.name, earlier.name)
+		}
+	}
+	for _, next := range fresh {
+		next.counters = cmp.Or(byName[next.name], next.counters)
+		byName[next.name] = next.counters
+	}
 }
 
 // KeyStats are the figures of the keys with one name. With no keys, the name is "anonymous".
@@ -85,7 +118,7 @@ type KeyStats struct {
 	PromptTokens, CachedTokens, Tokens uint64
 }
 
-// keyStats leaves out keys that have never been used, since there may be thousands.
+// keyStats leaves out names that have never been used, since there may be thousands.
 func (a *access) keyStats() []KeyStats {
 	byName := map[string]KeyStats{}
 	for _, account := range append(slices.Collect(maps.Values(*a.accounts.Load())), a.anonymous) {
@@ -93,13 +126,10 @@ func (a *access) keyStats() []KeyStats {
 		if accepted+refused == 0 {
 			continue
 		}
-		sum := byName[account.name]
 		byName[account.name] = KeyStats{
-			Name: account.name, Weight: sum.Weight + account.weight, Live: sum.Live + int(account.live.Load()),
-			Accepted: sum.Accepted + accepted, Refused: sum.Refused + refused,
-			PromptTokens: sum.PromptTokens + account.promptTokens.Load(),
-			CachedTokens: sum.CachedTokens + account.cachedTokens.Load(),
-			Tokens:       sum.Tokens + account.tokens.Load(),
+			Name: account.name, Weight: byName[account.name].Weight + account.weight, Live: int(account.live.Load()),
+			Accepted: accepted, Refused: refused,
+			PromptTokens: account.promptTokens.Load(), CachedTokens: account.cachedTokens.Load(), Tokens: account.tokens.Load(),
 		}
 	}
 	return slices.SortedFunc(maps.Values(byName), func(a, b KeyStats) int { return cmp.Compare(a.Name, b.Name) })

@@ -125,6 +125,9 @@ func (s *Server) accept(w http.ResponseWriter, r *http.Request, slot *claim, cha
 		return nil, err
 	}
 	err = c.startReading(&s.spec, s.tokenizer)
+	if err == nil && c.mayLoseDetails(r) {
+		err = errOldProxy
+	}
 	if err == nil {
 		c.generation, err = s.gateway.Generate(r.Context(), c.Request)
 	}
@@ -148,6 +151,9 @@ func (s *Server) turnAway(r *http.Request, account *account, err error) error {
 	answer, level := explain(err), slog.LevelDebug
 	if answer.isRefusal() {
 		account.refused.Add(1)
+	}
+	if _, own := errors.AsType[*apiError](err); own && answer.status == http.StatusTooManyRequests {
+		s.gateway.NoteRefusal()
 	}
 	if errors.Is(err, model.ErrEngineLost) {
 		level = slog.LevelError

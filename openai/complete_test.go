@@ -114,7 +114,7 @@ data: [DONE]`,
 id: 0
 data: {CHUNK,"choices":[{"index":0,"delta":{"content":"TEXT"},"token_ids":[TOKEN],"finish_reason":null}]}
 
-data: {CHUNK,"choices":[{"index":0,"delta":{"content":""},"token_ids":[],"finish_reason":"length"}]}
+data: {CHUNK,"choices":[{"index":0,"delta":{},"token_ids":[],"finish_reason":"length"}]}
 
 data: {CHUNK,"choices":[],USAGE}
 

@@ -90,7 +90,7 @@ func TestFieldsHaveOneSpelling(t *testing.T) {
 		wantSame(t, mustParse(t, ask(hello+","+members)).Sampling.Fields, want)
 	}
 	wantSame(t, mustParse(t, ask(`"logprobs":2`)).Sampling.Fields, `{"logprobs":true,"top_logprobs":2}`)
-	harmless := `"tool_choice":"none","parallel_tool_calls":false,"store":true,"mode":1,"request_id":"a","lora_path":null,"priority":0`
+	harmless := `"tool_choice":"none","parallel_tool_calls":false,"store":true,"mode":null,"request_id":"a","lora_path":null,"priority":0`
 	wantSame(t, mustParse(t, ask(hello+","+harmless)).Sampling.Fields, "")
 }
 

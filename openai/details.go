@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 	"strconv"
+	"unicode/utf8"
 
 	"fernhollow.example/baton/model"
 )
@@ -14,13 +15,13 @@ import (
 const lowestLogprob = -9999
 
 // appendDetailed appends a choice up to its token ids.
-func (p *reply) appendDetailed(dst []byte, next piece) []byte {
+func (p *reply) appendDetailed(dst []byte, next piece, ending bool) []byte {
 	more, r := next.more, p.request
 	switch {
 	case !r.chat:
 		return p.appendTextScores(appendString(append(dst, p.open...), next.text), more.scores)
 	case r.stream:
-		dst = p.appendDelta(append(dst, `{"index":0,"delta":`...), next)
+		dst = p.appendDelta(append(dst, `{"index":0,"delta":`...), next, ending)
 	case len(next.text) == 0 && len(more.calls) > 0:
 		dst = p.appendMessageEnd(append(append(dst, p.open...), "null"...), more)
 	default:
@@ -36,9 +37,12 @@ func (p *reply) appendDetailed(dst []byte, next piece) []byte {
 	return append(dst, `,"logprobs":null`...)
 }
 
-func (p *reply) appendDelta(dst []byte, next piece) []byte {
-	start := len(dst)
-	if len(next.text) > 0 || len(next.more.reasoning)+len(next.more.calls) == 0 {
+func (p *reply) appendDelta(dst []byte, next piece, ending bool) []byte {
+	start, empty := len(dst), len(next.text)+len(next.more.reasoning)+len(next.more.calls) == 0
+	if empty && ending {
+		return append(dst, "{}"...) // OpenAI's Go SDK takes even an empty content for more to come
+	}
+	if len(next.text) > 0 || empty {
 		dst = appendString(append(dst, `,"content":`...), next.text)
 	}
 	dst = p.appendReasoningAndCalls(dst, next.more)
@@ -102,13 +106,13 @@ func (p *reply) appendTextScores(dst []byte, scores []score) []byte {
 	return append(dst, '}')
 }
 
-// appendTopByText has the chosen token too. Of tokens that are spelt alike it keeps the first.
+// appendTopByText has the chosen token too. Of tokens that are spelt alike it keeps that one, or else the first.
 func (p *reply) appendTopByText(dst []byte, s score) []byte {
 	var texts []string
-	separator := byte('{')
+	separator, chosen := byte('{'), p.quoteToken(s.Token)
 	for _, l := range append(slices.Clip(s.top), s.Logprob) {
 		text := p.quoteToken(l.Token)
-		if !slices.Contains(texts, text) {
+		if !slices.Contains(texts, text) && (text != chosen || l.Token == s.Token) {
 			dst = appendValue(append(append(append(dst, separator), text...), ':'), l)
 			texts, separator = append(texts, text), ','
 		}
@@ -116,8 +120,17 @@ func (p *reply) appendTopByText(dst []byte, s score) []byte {
 	return append(dst, '}')
 }
 
+// quoteToken spells part of a character by its bytes, since the older form has no other place for them.
 func (p *reply) quoteToken(token model.Token) string {
-	return string(appendString(nil, p.tokenizer.AppendText(nil, token)))
+	text := p.tokenizer.AppendText(nil, token)
+	if utf8.Valid(text) {
+		return string(appendString(nil, text))
+	}
+	spelt := []byte("bytes:")
+	for _, b := range text {
+		spelt = fmt.Appendf(spelt, `\x%02x`, b)
+	}
+	return string(appendString(nil, spelt))
 }
 
 func appendList[T any](dst []byte, items []T, appendItem func([]byte, T) []byte) []byte {

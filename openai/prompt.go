@@ -109,10 +109,13 @@ func (r *request) parseMessage(name string, items *json.Decoder, takesCalls bool
 		ToolCallID       lenientString    `json:"tool_call_id"`
 		ToolCalls        *json.RawMessage `json:"tool_calls"`
 		FunctionCall     *struct{}        `json:"function_call"`
+		foreignParts
 	}
 	switch {
 	case items.Decode(&message) != nil:
 		return parsed, badField(name, "invalid_type", "must be an object with a string role, a content, and perhaps a string name")
+	case message.asks() != "":
+		return parsed, badField(name+"."+message.asks(), "unsupported_parameter", "is not supported")
 	case !slices.Contains(roles, message.Role):
 		return parsed, badField(name+".role", "invalid_value", "must be one of %s, not %.40q", strings.Join(roles, ", "), message.Role)
 	case message.FunctionCall != nil:
@@ -136,6 +139,20 @@ func (r *request) parseMessage(name string, items *json.Decoder, takesCalls bool
 		err = badField(name+".content", "missing_required_parameter", "is required")
 	}
 	return parsed, err
+}
+
+// foreignParts are the members of a message that change the prompt at other servers. The rest are ignored,
+// since clients send a reply back with all that a server put in it.
+type foreignParts struct{ Prefix, Partial, Images, Audio json.RawMessage }
+
+// asks returns the name of one that asks for something, or "".
+func (p *foreignParts) asks() string {
+	for i, raw := range []json.RawMessage{p.Prefix, p.Partial, p.Images, p.Audio} {
+		if raw != nil && !slices.Contains([]string{"null", "false", "[]"}, canonical(raw)) {
+			return []string{"prefix", "partial", "images", "audio"}[i]
+		}
+	}
+	return ""
 }
 
 // lenientString is empty for a value of another type. Clients send back whatever another server gave them.

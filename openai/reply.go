@@ -46,10 +46,13 @@ func newReply(r *request, modelName, version string, generation *baton.Stream, t
 // number of tokens so far.
 func (p *reply) appendChoice(dst []byte, next piece, tokens []model.Token, finish string, count int) []byte {
 	dst = append(dst, p.head...)
+	if finish != "" && next.more == nil && p.request.chat && p.request.stream {
+		next.more = new(details)
+	}
 	if next.more == nil {
 		dst = append(appendString(append(dst, p.open...), next.text), p.close...)
 	} else {
-		dst = p.appendDetailed(dst, next)
+		dst = p.appendDetailed(dst, next, finish != "")
 	}
 	return p.appendChoiceEnd(dst, tokens, finish, count)
 }

@@ -89,6 +89,8 @@ var badRequests = map[string]string{
 	ask(`"messages":[{}]`):           "messages[0].role must be one of",
 	ask(`"messages":[],"prompt":""`): "prompt belongs to /v1/completions",
 
+	ask(`"messages":[{"role":"assistant","content":"a","prefix":true}]`): "messages[0].prefix is not supported",
+	ask(`"messages":[{"role":"user","content":"a","images":["b"]}]`):     "messages[0].images is not supported",
 	ask(`"max_tokens":1,"seen_token_ids":[1,2]`):                         "has 2 tokens, and max_tokens is 1",
 	ask(`"stop":"` + strings.Repeat("x", 257) + `"`):                     "the limit is 256",
 	ask(`"stop":[` + strings.Repeat(`"x",`, 16) + `"x"]`):                "the limit is 16",
@@ -118,7 +120,7 @@ const loadGeneratorRequest = `{"model":"fake","stream":true,"max_completion_toke
 		{"role":"user","name":"u","content":[{"type":"text","text":"a"},{"type":"text","text":"b"}]}],
 	"stream_options":{"include_usage":true,"continuous_usage_stats":true},
 	"temperature":0.0,"top_k":-1,"repetition_penalty":1.0,"stop":null,"logprobs":null,"n":1,"tools":[ ],
-	"response_format":{ "type": "text" },"user":"u","metadata":{"a":1},"some_new_field":3}`
+	"response_format":{ "type": "text" },"user":"u","metadata":{"a":1},"some_new_field":null}`
 
 func TestHarmlessFieldsAreAccepted(t *testing.T) {
 	r := mustParse(t, loadGeneratorRequest)

@@ -23,6 +23,7 @@ var otherServers = map[string]string{
 		grammar_lazy samplers lora response_fields post_sampling_probs reasoning_format thinking_forced_open parse_tool_calls
 		system_prompt generation_prompt input_prefix input_suffix input_extra`,
 	"OpenRouter": `models route provider transforms plugins preset top_a reasoning image_config`,
+	"others":     `options format safe_prompt enable_search nvext extra_body truncate rep_pen watermark prefix some_new_field`,
 }
 
 func TestNoFieldOfAnotherServerIsIgnoredIfItCouldChangeTheAnswer(t *testing.T) {

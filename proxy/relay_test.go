@@ -154,7 +154,7 @@ func TestOddButGoodRequestsSurviveACut(t *testing.T) {
 	want := post(t, r.gateway, ask(prompt))
 	for _, body := range []string{
 		"\ufeff" + ask(prompt), " \r\n" + strings.ReplaceAll(ask(prompt), ",", " ,\r\n\t") + "\r\n",
-		ask(prompt, `"stream":null,"seen_token_ids":null,"stream_options":null,"us\"er":{"stream":true}`),
+		ask(prompt, `"stream":null,"seen_token_ids":null,"stream_options":null,"us\"er":null,"metadata":{"stream":true}`),
 		ask(prompt, `"stream":true,"str\u0065am":false`),
 	} {
 		wantSame(t, body, r.through(body, fault{after: 400}), want)

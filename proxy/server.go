@@ -36,6 +36,8 @@ const (
 	probeTimeout = 500 * time.Millisecond
 	// lastWords is how long clients get to read that a drain has cut them off.
 	lastWords = time.Second
+	// keepsDetails, in Via, tells gateways that whole replies keep their tool calls, reasoning and log-probabilities.
+	keepsDetails = " (details)"
 )
 
 // Config describes a [Server]. Only URLs is required.
@@ -77,7 +79,7 @@ func NewServer(config Config) (*Server, error) {
 	if err != nil {
 		return nil, err
 	}
-	s := &Server{gateways: gateways, via: "1.1 baton-" + rand.Text(), limit: requestLimit()}
+	s := &Server{gateways: gateways, via: "1.1 baton-" + rand.Text() + keepsDetails, limit: requestLimit()}
 	s.access.gateways, s.keys.gateways, s.connections = gateways, gateways, connlimit.New(int(2*s.limit), logger)
 	s.requests, s.parsing = semaphore.NewWeighted(s.limit), semaphore.NewWeighted(maxLargeParses)
 	s.places, s.bodies = shares.New[keyDigest](s.limit), shares.New[keyDigest](bodyBudget)

@@ -1,0 +1,70 @@
+package openai
+
+import (
+	"crypto/rand"
+	"math"
+	"net/http"
+	"strings"
+	"testing"
+
+	"fernhollow.example/baton/model"
+)
+
+func TestANamesCountersOutliveItsKeys(t *testing.T) {
+	t.Parallel()
+	f := newCluster(t).start(1).front()
+	use := func(key string, listed ...Key) {
+		wantSame(t, f.SetKeys(listed), nil)
+		f.post(ask(`"max_tokens":3`), "Authorization", "Bearer "+key).body()
+	}
+	old, fresh := Key{Secret: "old", Name: "search"}, Key{Secret: "new", Name: "search"}
+	use("old", old)
+	use("new", old, fresh)
+	use("new", fresh)
+	await(t, "the last request's end", func() bool { return f.Stats().Keys[0].Live == 0 })
+	wantSame(t, f.Stats().Keys[0].Accepted, 3)
+}
+
+func TestTheServersOwnRefusalsAreTheGateways(t *testing.T) {
+	t.Parallel()
+	f := newCluster(t).start(1).front(func(s *Server) { s.mayParse = func(*account) bool { return false } })
+	f.post(ask(`"n":1`)).wantError(http.StatusTooManyRequests, "overloaded")
+	wantSame(t, f.gateway.Stats().RefusedOverloaded, 1)
+}
+
+// bytewise spells a token as its byte, or as nothing.
+type bytewise struct{ model.Tokenizer }
+
+func (bytewise) AppendText(dst []byte, token model.Token) []byte {
+	if token > math.MaxUint8 {
+		return dst
+	}
+	return append(dst, byte(token))
+}
+
+func TestATokensOwnLogprobIsUnderItsText(t *testing.T) {
+	p := reply{tokenizer: bytewise{}}
+	top := []model.Logprob{{Token: 0xe6, Value: -1}, {Token: 0xc3, Value: -2}, {Token: 300, Value: -3}, {Token: 301, Value: -4}}
+	wantSame(t, string(p.appendTopByText(nil, score{Logprob: top[3], top: top})), `{"bytes:\\xe6":-1,"bytes:\\xc3":-2,"":-4}`)
+}
+
+func TestAChatEndsWithAnEmptyDelta(t *testing.T) {
+	t.Parallel()
+	f := newCluster(t).start(1).front()
+	for _, more := range []string{"", `,"logprobs":true`} {
+		events := f.post(ask(hello + `,"stream":true,"max_tokens":2` + more)).events()
+		if ending := events[len(events)-2]; !strings.Contains(ending, `"delta":{},`) {
+			t.Errorf("got %s", ending)
+		}
+	}
+}
+
+func TestAProxyThatWouldDropAReplysDetailsIsRefused(t *testing.T) {
+	t.Parallel()
+	f := newCluster(t).start(1).front()
+	const whole = `,"stream":true,"max_tokens":2,"stream_options":{"include_usage":true}`
+	via := "1.1 baton-" + rand.Text()
+	f.post(ask(hello+whole+","+weather), "Via", via+", 1.1 balancer").wantError(http.StatusBadRequest, "proxy_too_old")
+	f.post(ask(hello+whole+","+weather), "Via", via+" (details)").body()
+	f.post(ask(hello+whole), "Via", via).body()
+}
