@@ -120,7 +120,7 @@ type Engine interface {
 	// NewState starts a generation with no positions.
 	NewState(sampling Sampling) State
 	// Run computes a batch, which has at most one step for each state. It must fill every Out and
-	// keep no reference to In or Out.
+	// keep no reference to In or Out. It may reorder the batch.
 	//
 	// After an error or a panic, baton closes the batch's states and computes them again elsewhere,
 	// in ever smaller batches. A [StepError] spares the other steps that. The next call is of one
@@ -130,7 +130,7 @@ type Engine interface {
 
 // StepError is what Run returns when one step is bad, and every other step of the batch is done.
 type StepError struct {
-	// Index is the step's place in the batch.
+	// Index is the step's place in the batch, as Run leaves that.
 	Index int
 	Err   error
 }
@@ -184,6 +184,8 @@ type Step struct {
 	In, Out []byte
 	// Notes is nil until [Step.SetNote], and then has an entry for each position.
 	Notes []string
+
+	number int // its place in a [Caller]'s batch, from 1
 }
 
 // Input returns the input of the step's i-th position.

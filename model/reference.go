@@ -35,7 +35,7 @@ func Run(m Model, prompt []Token, maxTokens int, sampling Sampling) ([]Token, er
 		}
 		state := engine.NewState(sampling)
 		defer state.Close()
-		stages[i] = localStage{engine, spec.OutBytes(i), []Step{{State: state, PromptLength: len(prompt)}}}
+		stages[i] = localStage{engine, new(Caller), spec.OutBytes(i), []Step{{State: state, PromptLength: len(prompt)}}}
 	}
 
 	history := slices.Clone(prompt)
@@ -58,6 +58,7 @@ func Run(m Model, prompt []Token, maxTokens int, sampling Sampling) ([]Token, er
 
 type localStage struct {
 	engine   Engine
+	caller   *Caller
 	outBytes int
 	batch    []Step // the generation's latest step
 }
@@ -72,7 +73,7 @@ func runStages(stages []localStage, tokens []Token) (Token, error) {
 		step, size := &stage.batch[0], len(tokens)*stage.outBytes
 		step.Position, step.Count = step.Position+step.Count, len(tokens)
 		step.In, step.Out, step.Notes = data, slices.Grow(step.Out[:0], size)[:size], nil
-		if err := stage.engine.Run(stage.batch); err != nil {
+		if err := stage.caller.Run(stage.engine, stage.batch); err != nil {
 			return 0, fmt.Errorf("stage %d: %w", i, err)
 		}
 		data = step.Out

@@ -91,7 +91,7 @@ func (c checker) checkStepError() error {
 // blameFor runs a batch, and returns its step error if it has one.
 func blameFor(engine model.Engine, batch []model.Step) *model.StepError {
 	defer func() { _ = recover() }() // a panic blames no step
-	blame, _ := errors.AsType[*model.StepError](engine.Run(batch))
+	blame, _ := errors.AsType[*model.StepError](new(model.Caller).Run(engine, batch))
 	return blame
 }
 

@@ -53,14 +53,15 @@ func (s *loadedStage) step(generation, position int, in []byte) model.Step {
 	}
 }
 
-// run computes steps of equal size, either alone or in as few calls as the limits allow.
+// run computes steps, either alone or in as few calls as the limits allow.
 func (s *loadedStage) run(batch []model.Step, together bool) error {
 	steps := 1
 	if together {
-		steps = min(s.most.Steps, s.most.Positions/batch[0].Count)
+		longest := slices.MaxFunc(batch, func(a, b model.Step) int { return a.Count - b.Count })
+		steps = min(s.most.Steps, s.most.Positions/longest.Count)
 	}
 	for call := range slices.Chunk(batch, steps) {
-		if err := s.engine.Run(call); err != nil {
+		if err := new(model.Caller).Run(s.engine, call); err != nil {
 			return err
 		}
 	}

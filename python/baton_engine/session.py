@@ -213,11 +213,13 @@ class Session:
             batch.append(Step(self.states[state], position, count, prompt_length, step_inputs, step_outputs))
             start = end
 
+        lent = list(batch)  # the engine may reorder it
         try:
-            self.engines[stage].run(batch)
+            self.engines[stage].run(lent)
         except StepError as error:
             done = bytes(self.with_notes(outputs, batch))
-            raise ReplyError(STEP_ERROR, done + NUMBER.pack(error.index) + utf8(error)) from error
+            index = place_in(batch, lent, error.index)
+            raise ReplyError(STEP_ERROR, done + NUMBER.pack(index) + utf8(error)) from error
         except Exception as error:
             # Only modeltest sends such a token, and any failure is a fair answer to it.
             if stage == 0 and any(token >= self.spec.vocabulary for (token,) in NUMBER.iter_unpack(inputs)):
@@ -244,6 +246,12 @@ class Session:
     def close_state(self, body: memoryview) -> None:
         (state,) = ID.unpack(body)
         self.states.pop(state).close()
+
+
+def place_in(batch: Sequence[Step[Any]], lent: Sequence[Step[Any]], index: int) -> int:
+    """Return where a step was before the engine had it. baton deals with an index that names none."""
+    places = (place for place, step in enumerate(batch) for blamed in lent[index:][:1] if step is blamed)
+    return next(places, index)
 
 
 def record(first: int, second: int, data: bytes) -> bytes:

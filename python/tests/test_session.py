@@ -175,3 +175,14 @@ def test_a_model_is_freed_when_baton_hangs_up() -> None:
         serve_and_close(make_model, theirs)
         assert ours.recv(1) == b"d"
     assert not models
+
+
+def test_blame_follows_a_step_that_the_engine_has_moved(
+    baton: Baton, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    def run(batch: list[Step[Record]]) -> None:
+        batch.reverse()
+        raise StepError(0, "no")
+
+    monkeypatch.setattr(baton.model, "run", run)
+    assert baton.run() == (b"s", bytes(6) + struct.pack("<I", 1) + b"no")

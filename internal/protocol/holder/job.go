@@ -24,6 +24,7 @@ type Job struct {
 	closing    []model.State
 	transfers  []transfer
 	steps      []model.Step
+	caller     model.Caller
 	bindings   []*binding // of steps
 	gathered   []bool     // by step: its In and Out are in scratch, since they span blocks
 	scratch    []byte
@@ -62,7 +63,7 @@ func (j *Job) Run(engine model.Engine) {
 			for i, b := range j.bindings {
 				j.steps[i].State = b.stateIn(engine)
 			}
-			return engine.Run(j.steps)
+			return j.caller.Run(engine, j.steps)
 		})
 	}
 }
@@ -175,7 +176,7 @@ func (h *Holder) Finish(job *Job, now clock.Time) {
 	clear(job.bindings)
 	*job = Job{
 		closing: job.closing[:0], transfers: job.transfers[:0], steps: job.steps[:0], bindings: job.bindings[:0],
-		gathered: job.gathered[:0], scratch: job.scratch[:0],
+		gathered: job.gathered[:0], scratch: job.scratch[:0], caller: job.caller,
 	}
 }
 
