@@ -134,6 +134,7 @@ func TestEachFlawIsNamed(t *testing.T) {
 		"other contents":      adder{flaw: func(_ []model.Step, s *model.Step, i int) byte { return s.Output(i)[0] }},
 		"in chunks":           adder{flaw: func(_ []model.Step, _ *model.Step, i int) byte { return byte(i) }},
 		"batched":             adder{flaw: func(batch []model.Step, _ *model.Step, _ int) byte { return byte(len(batch)) }},
+		"unlike steps":        adder{flaw: func(batch []model.Step, s *model.Step, _ int) byte { return byte(batch[0].Position - s.Position) }},
 		"changed its input":   adder{flaw: func(_ []model.Step, s *model.Step, _ int) byte { s.In[0]++; return 0 }},
 		"longer prompt":       adder{flaw: func(_ []model.Step, s *model.Step, _ int) byte { return byte(s.PromptLength) }},
 		"panicked: on fire":   adder{flaw: func([]model.Step, *model.Step, int) byte { panic("on fire") }},

@@ -12,6 +12,7 @@ import (
 type penalizer struct {
 	adder
 	unasked bool // even in a generation with no penalty
+	inState bool // and it marks the reply's positions in the state
 }
 
 type penalized struct {
@@ -35,7 +36,13 @@ func (p penalizer) Run(batch []model.Step) error {
 	for _, step := range batch {
 		state := step.State.(penalized)
 		step.State = state.State
-		if err := p.adder.Run([]model.Step{step}); err != nil {
+		inner := p.adder
+		if p.inState && state.applies {
+			inner.flaw = func(_ []model.Step, s *model.Step, i int) byte {
+				return byte(min(max(s.Position+i+1-s.PromptLength, 0), 1))
+			}
+		}
+		if err := inner.Run([]model.Step{step}); err != nil {
 			return err
 		}
 		for i := 0; state.applies && i < step.Count; i++ {
@@ -48,6 +55,12 @@ func (p penalizer) Run(batch []model.Step) error {
 func TestOnlyAFieldMayDependOnWhereTheReplyBegins(t *testing.T) {
 	modeltest.Run(t, penalizer{})
 	if err := modeltest.Check(penalizer{unasked: true}); err == nil || !strings.Contains(err.Error(), "longer prompt") {
+		t.Errorf("got %v", err)
+	}
+}
+
+func TestStateMayNotDependOnWhereTheReplyBegins(t *testing.T) {
+	if err := modeltest.Check(penalizer{inState: true}); err == nil || !strings.Contains(err.Error(), "next turn") {
 		t.Errorf("got %v", err)
 	}
 }

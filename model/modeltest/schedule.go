@@ -15,6 +15,8 @@ type schedule struct {
 	name       string
 	chunk      int  // positions to a step
 	together   bool // one batch holds a step of each generation
+	uneven     bool // those differ in position, in count, in the prompt's length and in their order
+	nextTurn   bool // until it first moves, a state has a prompt of 1
 	migrate    bool // states move to a fresh engine a third of the way, and again at two thirds
 	borrow     bool // until it first moves, a state has another generation's sampling
 	filler     byte // what Out holds before a step, and In after it
@@ -31,6 +33,8 @@ func (c checker) schedules() []schedule {
 		{name: "batched with other generations", chunk: 3, together: true},
 		{name: "exported and imported", chunk: 1, together: true, migrate: true},
 		{name: "given a longer prompt", chunk: 7, prompt: half, firstToken: half - 1},
+		{name: "batched with unlike steps", chunk: 5, together: true, uneven: true, prompt: half, firstToken: half - 1},
+		{name: "imported into a next turn, whose prompt has the reply", chunk: 1, migrate: true, nextTurn: true, prompt: half, firstToken: half - 1},
 	}
 	if c.spec.StateIgnoresSampling {
 		plans = append(plans, schedule{
@@ -64,28 +68,23 @@ func (c checker) runStage(stage int, inputs [][]byte, plan schedule, notes [][]b
 		return nil, err
 	}
 	defer s.close()
-	chunk := min(plan.chunk, s.most.Positions)
 	outputs := make([][]byte, len(inputs))
-	for position := 0; position < c.length; position += chunk {
-		if plan.migrate && (position == c.length/3 || position == 2*c.length/3) {
+	positions := make([]int, len(inputs))
+	for round := 0; slices.Min(positions) < c.length; round++ {
+		if plan.migrate && (positions[0] == c.length/3 || positions[0] == 2*c.length/3) {
 			c.model, c.peer = c.peer, c.model
-			if err := c.migrate(s, position); err != nil {
+			if err := c.migrate(s, positions[0]); err != nil {
 				return nil, err
 			}
 		}
-		count := min(chunk, c.length-position)
-		batch := make([]model.Step, len(inputs))
-		for i := range batch {
-			batch[i] = s.step(i, position, s.slice(inputs[i], position, count))
-			batch[i].PromptLength = max(plan.prompt, 1)
-			fill(batch[i].Out, plan.filler)
-		}
+		batch, generations := c.nextBatch(s, plan, round, inputs, positions)
 		if err := s.run(batch, plan.together); err != nil {
 			return nil, err
 		}
-		for i, step := range batch {
-			if !bytes.Equal(step.In, s.slice(inputs[i], position, count)) {
-				return nil, fmt.Errorf("the engine changed its input at position %d", position)
+		for at, step := range batch {
+			i := generations[at]
+			if !bytes.Equal(step.In, s.slice(inputs[i], step.Position, step.Count)) {
+				return nil, fmt.Errorf("the engine changed its input at position %d", step.Position)
 			}
 			if stage == c.spec.Stages-1 {
 				notes[i], err = c.appendNotes(notes[i], &step, c.samplings[i].Fields, plan.firstToken)
@@ -93,12 +92,36 @@ func (c checker) runStage(stage int, inputs [][]byte, plan schedule, notes [][]b
 			if err != nil {
 				return nil, err
 			}
-			outputs[i] = append(outputs[i], step.Out...)
+			outputs[i], positions[i] = append(outputs[i], step.Out...), step.Position+step.Count
 			fill(step.In, plan.filler)
 			fill(step.Out, plan.filler)
 		}
 	}
 	return outputs, nil
+}
+
+// nextBatch returns a step for each generation that has positions left, and whose each step is.
+func (c checker) nextBatch(s *loadedStage, plan schedule, round int, inputs [][]byte, positions []int) (batch []model.Step, generations []int) {
+	for i := range inputs {
+		count, prompt := plan.chunk, plan.prompt
+		if plan.uneven {
+			i = (i + round) % len(inputs)
+			count = 1 + i*(round+1)%plan.chunk
+		}
+		if plan.uneven && i < len(plainSamplings) { // their tokens do not depend on it
+			prompt /= i + 1
+		}
+		if plan.nextTurn && positions[i] < c.length/3 {
+			prompt = 1
+		}
+		if count = min(count, s.most.Positions, c.length-positions[i]); count > 0 {
+			step := s.step(i, positions[i], s.slice(inputs[i], positions[i], count))
+			step.PromptLength = max(prompt, 1)
+			fill(step.Out, plan.filler)
+			batch, generations = append(batch, step), append(generations, i)
+		}
+	}
+	return batch, generations
 }
 
 // appendNotes checks the notes of a step from a position on, and appends a checksum of each.
