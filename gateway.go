@@ -180,7 +180,7 @@ func StartGateway(ctx context.Context, config GatewayConfig) (*Gateway, error) {
 	}
 	context.AfterFunc(p.node.Context(), func() {
 		p.node.Inspect(g.failAll)
-		g.hooks.catchUp()
+		g.hooks.finish()
 		p.finish()
 	})
 	if err = p.claim(ctx, config.Index, roster.GatewayName); err == nil {

@@ -2,6 +2,7 @@ package baton
 
 import (
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"fernhollow.example/baton/internal/runtime/clock"
@@ -13,7 +14,7 @@ const (
 	// Past these, calls are dropped and counted. Only a hook that blocks lets so many wait.
 	maxQueuedTokens = 1 << 20
 	maxQueuedEvents = 1 << 16
-	// hookPatience is how long the gateway's end, or a lookup, waits for hooks to catch up.
+	// hookPatience is how long a lookup waits for hooks to catch up, and the gateway's end for any one of them.
 	hookPatience = time.Second
 )
 
@@ -22,6 +23,7 @@ type hooks struct {
 	gateway *Gateway
 	running sync.Mutex // held while hooks run; taken before the node's lock
 	spare   []tokenWait
+	made    atomic.Uint64 // calls that have returned
 
 	// Guarded by the node's lock.
 	tokens  []tokenWait
@@ -73,19 +75,41 @@ func (g *Gateway) BetweenHooks(read func()) {
 	})
 	for _, token := range h.spare {
 		g.config.OnToken(token.wait, token.first)
+		h.made.Add(1)
 	}
 	for _, call := range events {
 		call()
+		h.made.Add(1)
 	}
 	read()
 }
 
-// catchUp waits for the calls so far, unless a hook is stuck.
+// catchUp waits a moment for the calls so far.
 func (h *hooks) catchUp() {
-	done := make(chan struct{})
-	go h.gateway.BetweenHooks(func() { close(done) })
 	select {
-	case <-done:
+	case <-h.caughtUp():
 	case <-time.After(hookPatience):
 	}
+}
+
+// finish waits for all the calls so far, unless a hook is stuck.
+func (h *hooks) finish() {
+	for done := h.caughtUp(); ; {
+		made := h.made.Load()
+		select {
+		case <-done:
+			return
+		case <-time.After(hookPatience):
+		}
+		if h.made.Load() == made {
+			h.gateway.process.config.Logger.Warn("a hook is stuck, so the gateway ends without the calls behind it")
+			return
+		}
+	}
+}
+
+func (h *hooks) caughtUp() <-chan struct{} {
+	done := make(chan struct{})
+	go h.gateway.BetweenHooks(func() { close(done) })
+	return done
 }

@@ -164,3 +164,36 @@ func TestTraceExplainsItsWaits(t *testing.T) {
 		wantWait(t, trace.LongestGap, "the gateway itself was paused")
 	})
 }
+
+func TestWaitLetsSlowHooksFinish(t *testing.T) {
+	t.Parallel()
+	const count = 15
+	var ends atomic.Int32
+	gateway := newCluster(t, 1).startGateway(baton.GatewayConfig{OnEnd: func(baton.Trace) {
+		time.Sleep(100 * time.Millisecond)
+		ends.Add(1)
+	}})
+	for i := range count {
+		_, err := gateway.Generate(t.Context(), baton.Request{Prompt: prompt(i, 3), MaxTokens: 2})
+		must(t, err)
+	}
+	gateway.Drain()
+	must(t, gateway.Wait())
+	if ends.Load() != count {
+		t.Errorf("OnEnd has run %d times of %d", ends.Load(), count)
+	}
+}
+
+func TestAStreamIsAnnouncedOnceBetweenTakes(t *testing.T) {
+	t.Parallel()
+	gateway := newCluster(t, 1).startGateway(baton.GatewayConfig{})
+	stream, err := gateway.Generate(t.Context(), baton.Request{Prompt: prompt(1, 3), MaxTokens: 5})
+	must(t, err)
+	line := make(chan int, 9)
+	baton.Announce(stream, line, 0)
+	gateway.Drain()
+	must(t, gateway.Wait())
+	if len(line) != 1 {
+		t.Errorf("the stream was sent %d times", len(line))
+	}
+}

@@ -19,8 +19,7 @@ const notifyPatience = time.Millisecond
 func (s *Stream) Notify(f func()) {
 	n := &s.gateway.notifier
 	s.gateway.process.node.Inspect(func(clock.Time) {
-		s.notify = func() { n.due = append(n.due, f) }
-		s.notify()
+		s.notifyBy(func() { n.due = append(n.due, f) })
 		n.run()
 	})
 }
@@ -30,14 +29,13 @@ func (s *Stream) Notify(f func()) {
 // waits: if line is full, [Stream.Ready] gets the news instead.
 func Announce[T any](s *Stream, line chan<- T, value T) {
 	s.gateway.process.node.Inspect(func(clock.Time) {
-		s.notify = func() {
+		s.notifyBy(func() {
 			select {
 			case line <- value:
 			default:
 				s.setReady()
 			}
-		}
-		s.notify()
+		})
 	})
 }
 

@@ -170,13 +170,24 @@ func (s *Stream) end(err error) {
 	}
 }
 
-// signal tells the reader of news.
-func (s *Stream) signal() {
-	if s.notify != nil {
-		s.notify()
-	} else {
+// unlockAndSignal tells the reader of the news that was written under mu. One that asked to be
+// notified hears only once between Takes.
+func (s *Stream) unlockAndSignal() {
+	signalled := s.signalled
+	s.signalled = true
+	s.mu.Unlock()
+	if s.notify == nil {
 		s.setReady()
+	} else if !signalled {
+		s.notify()
 	}
+}
+
+// notifyBy makes notify the way to tell the reader, and calls it for earlier news. It needs the node's lock.
+func (s *Stream) notifyBy(notify func()) {
+	s.mu.Lock()
+	s.notify, s.signalled = notify, false
+	s.unlockAndSignal()
 }
 
 func (s *Stream) setReady() {
@@ -192,8 +203,7 @@ func (s *Stream) finish(err error, endOfText bool) {
 	}
 	s.mu.Lock()
 	s.err, s.endOfText = err, endOfText
-	s.mu.Unlock()
-	s.signal()
+	s.unlockAndSignal()
 }
 
 // sink is a stream as its owner sees it.
@@ -219,12 +229,7 @@ func (k *sink) Token(token Token, note []byte, now clock.Time) {
 		k.notes = append(append(k.notes, make([]string, len(k.tokens)-len(k.notes))...), string(note))
 	}
 	k.tokens = append(k.tokens, token)
-	signalled := k.signalled
-	k.signalled = true
-	k.mu.Unlock()
-	if !signalled || k.notify == nil {
-		(*Stream)(k).signal()
-	}
+	(*Stream)(k).unlockAndSignal()
 }
 
 // countPrompt adds the generation to those that wait for a first token, or takes it away.
