@@ -3,6 +3,7 @@ package member
 import (
 	"context"
 	"errors"
+	"fmt"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -33,6 +34,8 @@ type applicant struct {
 type admission struct {
 	ID    uint64            `json:"id"`
 	Peers map[string]string `json:"peers"` // URLs by name
+
+	ends uint64 // the cluster that a founder replaces
 }
 
 func (s *server) confirmQuorum(ctx context.Context, _ struct{}) (struct{}, error) {
@@ -57,6 +60,9 @@ func (m *Member) admit(ctx context.Context, who applicant) (admission, error) {
 	if server == nil {
 		return admission{}, errNotRunning
 	}
+	if address := server.voters()[who.Name]; address != "" && address != addressOf(who.PeerURL) && m.answers(ctx, peer{who.Name, address}) {
+		return admission{}, fmt.Errorf("%s is running at %s: stop one of the two", who.Name, address)
+	}
 	self := m.standing()
 	self.Listed = who.Listed
 	if slices.ContainsFunc(self.voterNames(), self.leavesOut) {
@@ -64,6 +70,14 @@ func (m *Member) admit(ctx context.Context, who applicant) (admission, error) {
 		m.retireAbsent(ctx, server, self, others, silent)
 	}
 	return server.admit(ctx, who)
+}
+
+// answers reports whether a member is running at an address.
+func (m *Member) answers(ctx context.Context, who peer) bool {
+	asking, cancel := context.WithTimeout(ctx, surveyTimeout)
+	defer cancel()
+	var other standing
+	return m.call(asking, who.address, standingPath, greeting{}, &other) == nil && other.Name == who.name
 }
 
 // admit removes an applicant's former self, and adds it as a learner under a new id.
@@ -77,6 +91,7 @@ func (s *server) admit(ctx context.Context, who applicant) (admission, error) {
 	defer s.changing.Unlock()
 	ctx, cancel := context.WithTimeout(ctx, changeTimeout)
 	defer cancel()
+	var displaced []types.ID
 	for _, member := range s.etcd.Cluster().Members() {
 		former := member.Name == who.Name || slices.Contains(member.PeerURLs, who.PeerURL)
 		switch {
@@ -85,9 +100,12 @@ func (s *server) admit(ctx context.Context, who applicant) (admission, error) {
 		case !former && member.IsLearner && time.Since(s.lastAdmitted) < learnerTurn:
 			return admission{}, errors.New("another member is joining")
 		case former || member.IsLearner:
-			if _, err := s.etcd.RemoveMember(ctx, uint64(member.ID)); err != nil {
-				return admission{}, err
-			}
+			displaced = append(displaced, member.ID)
+		}
+	}
+	for _, id := range displaced {
+		if _, err := s.etcd.RemoveMember(ctx, uint64(id)); err != nil {
+			return admission{}, err
 		}
 	}
 	learner := membership.Member{

@@ -1,6 +1,7 @@
 package member
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"errors"
@@ -36,8 +37,10 @@ func (m *Member) serve(s *server) error {
 	secure := m.cfg.TLS.Clone()
 	if secure != nil {
 		secure.NextProtos = []string{reaperProtocol}
+		host, _, _ := net.SplitHostPort(m.clientAddress())
+		secure.ServerName = cmp.Or(secure.ServerName, host)
 	}
-	dir, err := etcd.Open(etcd.Config{Endpoints: []string{m.clientAddress()}, TLS: secure, Logger: m.log})
+	dir, err := etcd.Open(etcd.Config{Endpoints: []string{m.localAddress()}, TLS: secure, Logger: m.log})
 	if err != nil {
 		return err
 	}

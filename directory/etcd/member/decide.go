@@ -19,11 +19,14 @@ type standing struct {
 	// Voter means that the member was a voter in that cluster while it was large enough to serve,
 	// and is not known to have forgotten anything since.
 	Voter   bool `json:"voter"`
+	Running bool `json:"running"`
 	Leading bool `json:"leading"`
 	// Serving means that the member takes clients and knows the leader.
 	Serving bool `json:"serving"`
 	// Listed has the names in the member's list of peers, sorted. Earlier versions send none.
 	Listed []string `json:"listed"`
+	// Peers has their addresses.
+	Peers map[string]string `json:"peers"`
 	// Voters has the peer address of each voter, as the member last saw them. They are the directory's
 	// real members. The lists only say what the operator wants, and differ while they are being changed.
 	Voters map[string]string `json:"voters"`
@@ -34,7 +37,15 @@ type standing struct {
 	// Flushes are how long the disk took for the member's last two flushes.
 	Flushes [2]time.Duration `json:"flushes"`
 
-	address string // where it answered
+	// Ends is the cluster in whose place the member is founding a new one, or zero.
+	Ends uint64 `json:"ends,omitempty"`
+
+	address string   // where it answered
+	seats   []uint64 // the ids of a leader's voters, once a quorum has confirmed that it leads
+
+	// A member knows these only of itself.
+	id     uint64   // etcd's, from the disk
+	beside []string // the others that served when it last did, if its disk says so and etcd is not running
 }
 
 // course is what a member should do.
@@ -43,26 +54,43 @@ type course int
 const (
 	// wait for more members, since an absent one may have writes that nobody present has.
 	wait course = iota
-	// resume from the member's own disk, because the others cannot go on without it.
+	// resume from the member's own disk, with its id and its vote.
 	resume
 	// join a leader's cluster with an empty disk and a new id, and vote only once caught up.
 	join
 	// found a new cluster, and so a new incarnation, because the old one can never have a quorum.
 	found
+	// replace the cluster with a new one, unless a witness comes: its quorum needs this member's
+	// disk, and nobody present could tell if that were an old copy.
+	replace
 )
 
-// decide picks a course from the standings of the members that answered. For join, it also returns the leader.
+// decide picks a course from the standings of the members that answered, of whom only confirmed leaders
+// say that they lead. It also returns the leader that the course follows, if there is one.
 //
-// A member joins whenever it can, even with a disk that looks good. That costs a copy of a few
-// megabytes, and means that a disk has to be judged only when the quorum depends on it.
+// A member keeps its disk unless a working cluster has no place for it, or its own can never work again.
 func decide(self standing, others []standing) (course, standing) {
 	present := append([]standing{self}, others...)
 	slices.SortFunc(present, func(a, b standing) int { return strings.Compare(a.Name, b.Name) })
-	if i := slices.IndexFunc(present, func(s standing) bool { return s.Leading && s.Voter }); i >= 0 {
+	if leader, ok := chooseLeader(self, present); ok {
+		if self.Voter && leader.Cluster == self.Cluster && slices.Contains(leader.seats, self.id) {
+			return resume, leader
+		}
+		return join, leader
+	}
+	// Lists and memories of the voters may each be out of date. Resuming in vain costs nothing.
+	completes := func(s standing) bool { return hasQuorum(self.Cluster, s.voterNames(), present) }
+	if self.Voter && self.isVouchedFor(others) && (hasQuorum(self.Cluster, self.Listed, present) || slices.ContainsFunc(present, completes)) {
+		return resume, standing{}
+	}
+	succeeds := func(s standing) bool {
+		return s.Leading && s.Ends != 0 && (!self.Voter || s.Ends == self.Cluster) && !self.listDiffers(s)
+	}
+	if i := slices.IndexFunc(present, succeeds); i >= 0 {
 		return join, present[i]
 	}
-	if self.Voter && (hasQuorum(self.Cluster, self.Listed, present) || hasQuorum(self.Cluster, self.voterNames(), present)) {
-		return resume, standing{}
+	if self.Voter && completes(self) && self.mayReplace(others) {
+		return replace, standing{}
 	}
 	remembersOne := func(s standing) bool { return mayHaveQuorum(s.voterNames(), present) }
 	if mayHaveQuorum(self.Listed, present) || slices.ContainsFunc(present, remembersOne) {
@@ -81,6 +109,46 @@ func decide(self standing, others []standing) (course, standing) {
 		return found, standing{}
 	}
 	return wait, standing{}
+}
+
+// chooseLeader returns the leader of the member's own cluster, or else that of the largest.
+// A member does not leave a larger cluster that is about to elect one.
+func chooseLeader(self standing, present []standing) (leader standing, ok bool) {
+	for _, one := range present {
+		switch {
+		case !one.Leading || !one.Voter:
+		case self.Voter && one.Cluster == self.Cluster:
+			return one, true
+		case self.Voter && len(one.Voters) < len(self.Voters) && hasQuorum(self.Cluster, self.voterNames(), present):
+		case !ok || len(one.Voters) > len(leader.Voters):
+			leader, ok = one, true
+		}
+	}
+	return leader, ok
+}
+
+// isVouchedFor reports whether some member is present that would know if this one's disk were old,
+// since it was serving at the time when the disk ends. If all of those have lost their own disks,
+// this one is taken to be good, since only a minority may be bad.
+func (s standing) isVouchedFor(others []standing) bool {
+	witnesses := slices.DeleteFunc(slices.Clone(s.beside), func(name string) bool { return s.Voters[name] == "" })
+	return count(witnesses, others, func(o standing) bool { return o.Voter && o.Cluster == s.Cluster }) > 0 ||
+		count(witnesses, others, func(standing) bool { return true }) == len(witnesses)
+}
+
+// mayReplace reports whether the others can do nothing without this member, and are enough for a new cluster.
+func (s standing) mayReplace(others []standing) bool {
+	settled := slices.Equal(s.Listed, s.voterNames()) && !slices.ContainsFunc(others, s.listDiffers)
+	running := count(s.Listed, others, func(o standing) bool { return o.Running && o.Cluster == s.Cluster })
+	present := 1 + count(s.Listed, others, func(standing) bool { return true })
+	return settled && running <= len(s.Listed)/2 && present >= votersToServe(len(s.Listed))
+}
+
+// outranks reports whether a member leads another directory, to which a member at an address
+// should go over. Two can arise while the lists of peers differ, and the smaller one must end.
+func (s standing) outranks(self standing, address string) bool {
+	wanted := s.Peers[self.Name] == address || s.Voters[self.Name] == address
+	return s.Leading && s.Voter && s.Cluster != self.Cluster && len(s.Voters) > len(self.Voters) && wanted
 }
 
 // hasQuorum reports whether most of a group are present with a cluster's data.

@@ -8,7 +8,10 @@ import (
 func TestDecide(t *testing.T) {
 	empty := func(name string) standing { return standing{Name: name} }
 	voter := func(name string, cluster uint64) standing { return standing{Name: name, Cluster: cluster, Voter: true} }
-	leader := func(name string) standing { return standing{Name: name, Cluster: 1, Voter: true, Leading: true} }
+	leader := func(name string) standing {
+		return standing{Name: name, Cluster: 1, Voter: true, Leading: true, seats: []uint64{7}}
+	}
+	seated := standing{Name: "a", Cluster: 1, Voter: true, id: 7}
 	founder := func(name string) standing { return standing{Name: name, Cluster: 9, Leading: true} }
 
 	for _, test := range []struct {
@@ -18,7 +21,8 @@ func TestDecide(t *testing.T) {
 		want    course
 		leader  string
 	}{
-		{"a good disk is not needed", 3, []standing{voter("a", 1), leader("b")}, join, "b"},
+		{"a good disk is kept", 3, []standing{seated, leader("b")}, resume, "b"},
+		{"unless the leader has no place for it", 3, []standing{voter("a", 1), leader("b")}, join, "b"},
 		{"an empty disk joins", 3, []standing{empty("a"), leader("b")}, join, "b"},
 		{"two good disks are a quorum", 3, []standing{voter("a", 1), voter("b", 1)}, resume, ""},
 		{"one is not", 3, []standing{voter("a", 1)}, wait, ""},
@@ -104,6 +108,44 @@ func TestAVoterRetiresOnlyIfUnwantedAndNotNeeded(t *testing.T) {
 	} {
 		if got := mayRetire("c", test.present[0], test.present[1:]); got != test.want {
 			t.Errorf("%s: got %v", test.story, got)
+		}
+	}
+}
+
+func TestDecideWithNoLeader(t *testing.T) {
+	with := func(s standing, change func(*standing)) standing {
+		change(&s)
+		return s
+	}
+	besideC := func(s *standing) { s.beside = []string{"c"} }
+	running := func(s *standing) { s.Running = true }
+	joining := func(s *standing) { s.Voter, s.Cluster = false, 0 }
+	leadsAnother := func(s *standing) { s.Cluster, s.Leading = 2, true }
+	replaces := func(s *standing) { s.Voter, s.Cluster, s.Leading, s.Ends = false, 2, true, 1 }
+	three := func(name string) standing { return stands(name, "abc", "abc") }
+	five := func(name string) standing { return stands(name, "abcde", "abcde") }
+	for _, test := range []struct {
+		story   string
+		present []standing // the first decides
+		want    course
+	}{
+		{"another remembers fewer voters", []standing{
+			five("a"), stands("b", "abcde", "abc"), with(five("c"), joining), with(five("d"), joining), with(five("e"), joining),
+		}, resume},
+		{"its witness is there", []standing{with(three("a"), besideC), three("c")}, resume},
+		{"its witness has the one bad disk", []standing{with(three("a"), besideC), three("b"), with(three("c"), joining)}, resume},
+		{"its witness is missing", []standing{with(three("a"), besideC), three("b")}, replace},
+		{"and the others can elect a leader to ask", []standing{
+			with(five("a"), besideC), with(five("b"), running), with(five("d"), running), with(five("e"), running),
+		}, wait},
+		{"and too few are left for a new cluster", []standing{with(five("a"), besideC), five("b"), five("d")}, wait},
+		{"and its list is too short to be a majority", []standing{with(stands("a", "a", "abc"), besideC)}, wait},
+		{"the others follow it to the new cluster", []standing{three("b"), with(three("a"), replaces)}, join},
+		{"unless the witness has come", []standing{three("b"), with(three("a"), replaces), three("c")}, resume},
+		{"a quorum stays, beside a smaller directory", []standing{three("b"), three("c"), with(stands("a", "a", "a"), leadsAnother)}, resume},
+	} {
+		if got, _ := decide(test.present[0], test.present[1:]); got != test.want {
+			t.Errorf("%s: got course %d", test.story, got)
 		}
 	}
 }

@@ -9,6 +9,7 @@ import (
 	"maps"
 	"os"
 	"path/filepath"
+	"slices"
 	"sync"
 	"time"
 
@@ -26,10 +27,14 @@ const (
 	etcdFolder  = "baton-etcd"
 	tlsFolder   = "baton-tls"
 	voterFile   = "voter.json"     // a voterMark; without it, etcdFolder counts for nothing
-	witnessFile = "witnessed.json" // standing.Witnessed
+	witnessFile = "witnessed.json" // standing.Witnessed, in a folder that has no notesFile
+	notesFile   = "notes.json"     // notes
 	membersFile = "members.json"   // standing.Voters; it outlasts a wipe, so that a member that is joining never founds
 
 	folderVersion = 1
+
+	// keptSeals reach back further than the database on the disk is ever behind.
+	keptSeals = 16
 )
 
 // voterMark says that etcdFolder belongs to a voter, and under which settings.
@@ -39,11 +44,21 @@ type voterMark struct {
 	Peers   map[string]string `json:"peers"`
 }
 
+// notes are what a serving member has seen, by which it and the others judge their disks after a restart.
+type notes struct {
+	ID        uint64            `json:"id"` // of the member that took them
+	Witnessed map[string]uint64 `json:"witnessed"`
+	Beside    []string          `json:"beside"`
+	Seals     []seal            `json:"seals"`
+}
+
 // disk is the data folder. Only the supervisor changes it.
 type disk struct {
 	root   string
 	mark   voterMark // as it should be
 	listed []string
+	peers  map[string]string
+	seals  []seal
 	lock   *fileutil.LockedFile
 	log    *slog.Logger
 
@@ -52,7 +67,7 @@ type disk struct {
 }
 
 func openDisk(cfg Config, log *slog.Logger) (*disk, error) {
-	d := &disk{root: cfg.DataDir, log: log, listed: cfg.names(), mark: voterMark{folderVersion, cfg.Name, cfg.peerURLs()}}
+	d := &disk{root: cfg.DataDir, log: log, listed: cfg.names(), peers: cfg.Peers, mark: voterMark{folderVersion, cfg.Name, cfg.peerURLs()}}
 	if err := os.MkdirAll(d.root, 0o700); err != nil {
 		return nil, fmt.Errorf("%w: %w", errDisk, err)
 	}
@@ -84,7 +99,7 @@ func (d *disk) standing() standing {
 func (d *disk) setStanding(self standing) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	self.Name, self.Listed = d.mark.Name, d.listed
+	self.Name, self.Listed, self.Peers = d.mark.Name, d.listed, d.peers
 	d.self = self
 }
 
@@ -112,18 +127,42 @@ func (d *disk) read() (standing, error) {
 	if was := mark.Peers[mark.Name]; was != d.mark.Peers[mark.Name] {
 		return standing{}, fmt.Errorf("it was written when this member's address was %s", was)
 	}
-	if _, err := os.Stat(datadir.ToBackendFileName(d.path(etcdFolder))); err != nil {
-		return standing{}, err
-	}
 	self := standing{Voter: true, Voters: map[string]string{}}
 	for name, url := range mark.Peers { // for a folder that has no membersFile
 		self.Voters[name] = addressOf(url)
 	}
-	if data, err := os.ReadFile(d.path(witnessFile)); err == nil {
-		_ = json.Unmarshal(data, &self.Witnessed) // without it, this member is only a weaker witness
+	log, err := readLog(datadir.ToWALDir(d.path(etcdFolder)))
+	if err != nil {
+		return standing{}, err
 	}
-	self.Cluster, self.Index, err = readLog(datadir.ToWALDir(d.path(etcdFolder)))
+	noted := d.readNotes(log.member)
+	self.Cluster, self.id, self.Index = log.cluster, log.member, log.last
+	self.Witnessed, self.beside, d.seals = noted.Witnessed, noted.Beside, noted.Seals
+
+	applied, err := checkDatabase(d.database(), d.seals)
+	if err == nil && applied < log.start {
+		// The leader had sent a database, which etcd has yet to put in place of this one.
+		sent := filepath.Join(datadir.ToSnapDir(d.path(etcdFolder)), fmt.Sprintf("%016x.snap.db", log.start))
+		applied, err = checkDatabase(sent, d.seals)
+	}
+	if err == nil && applied > log.last {
+		err = fmt.Errorf("the log ends at %d, and the database has applied %d", log.last, applied)
+	}
 	return self, err
+}
+
+func (d *disk) database() string { return datadir.ToBackendFileName(d.path(etcdFolder)) }
+
+// readNotes returns what it can. Without notes, a member is only a weaker witness.
+func (d *disk) readNotes(id uint64) (noted notes) {
+	if data, err := os.ReadFile(d.path(notesFile)); err == nil && json.Unmarshal(data, &noted) == nil && noted.ID == id {
+		return noted
+	}
+	noted = notes{}
+	if data, err := os.ReadFile(d.path(witnessFile)); err == nil {
+		_ = json.Unmarshal(data, &noted.Witnessed)
+	}
+	return noted
 }
 
 func (d *disk) readMark() (mark voterMark, err error) {
@@ -134,44 +173,56 @@ func (d *disk) readMark() (mark voterMark, err error) {
 	return mark, json.Unmarshal(data, &mark)
 }
 
-// readLog returns the cluster that a Raft log belongs to, and its last index.
-func readLog(folder string) (cluster, index uint64, err error) {
+// logSummary says whose a Raft log is, and which indexes it spans.
+type logSummary struct{ cluster, member, start, last uint64 }
+
+func readLog(folder string) (logSummary, error) {
 	snapshots, err := wal.ValidSnapshotEntries(zap.NewNop(), folder)
 	if err != nil || len(snapshots) == 0 {
-		return 0, 0, errors.Join(errors.New("the log has no starting point"), err)
+		return logSummary{}, errors.Join(errors.New("the log has no starting point"), err)
 	}
 	start := snapshots[len(snapshots)-1]
 	log, err := wal.OpenForRead(zap.NewNop(), folder, start)
 	if err != nil {
-		return 0, 0, err
+		return logSummary{}, err
 	}
 	header, _, entries, err := log.ReadAll()
 	_ = log.Close() // for a log opened to read, it closes the files and then always fails
 	var metadata pb.Metadata
 	if err := errors.Join(err, proto.Unmarshal(header, &metadata)); err != nil {
-		return 0, 0, err
+		return logSummary{}, err
 	}
-	return metadata.GetClusterID(), start.GetIndex() + uint64(len(entries)), nil
+	return logSummary{metadata.GetClusterID(), metadata.GetNodeID(), start.GetIndex(), start.GetIndex() + uint64(len(entries))}, nil
 }
 
-// wipe empties the folder. The mark goes first, so that a crash cannot leave half a voter.
-func (d *disk) wipe() error {
-	d.setStanding(standing{Voters: d.standing().Voters})
-	err := errors.Join(os.RemoveAll(d.path(voterFile)), flush(d.root))
-	if err == nil {
-		err = errors.Join(os.RemoveAll(d.path(witnessFile)), os.RemoveAll(d.path(etcdFolder)))
-	}
-	if err != nil {
+// disown makes the folder count as empty from the next time that it is read. Any goroutine may call it.
+func (d *disk) disown() error {
+	if err := errors.Join(os.RemoveAll(d.path(voterFile)), flush(d.root)); err != nil {
 		return fmt.Errorf("%w: %w", errDisk, err)
 	}
 	return nil
 }
 
-func (d *disk) markVoter(cluster uint64) error {
+// wipe empties the folder. The mark goes first, so that a crash cannot leave half a voter.
+func (d *disk) wipe() error {
+	d.setStanding(standing{Voters: d.standing().Voters})
+	d.seals = nil
+	if err := d.disown(); err != nil {
+		return err
+	}
+	for _, name := range []string{witnessFile, notesFile, etcdFolder} {
+		if err := os.RemoveAll(d.path(name)); err != nil {
+			return fmt.Errorf("%w: %w", errDisk, err)
+		}
+	}
+	return nil
+}
+
+func (d *disk) markVoter(cluster, id uint64) error {
 	if err := errors.Join(d.replace(voterFile, d.mark), flush(d.root)); err != nil {
 		return fmt.Errorf("%w: %w", errDisk, err)
 	}
-	d.setStanding(standing{Cluster: cluster, Voter: true, Voters: d.standing().Voters})
+	d.setStanding(standing{Cluster: cluster, id: id, Voter: true, Voters: d.standing().Voters})
 	return nil
 }
 
@@ -188,22 +239,37 @@ func (d *disk) noteVoters(voters map[string]string) {
 	d.setStanding(self)
 }
 
-// witness stores how far the others' logs have got, and how long storing that took.
-func (d *disk) witness(others []standing) {
+// takeNotes stores how far the others' logs have got, and any new seal. It also times the flush.
+func (d *disk) takeNotes(others []standing, sealed []seal) {
 	self := d.standing()
-	witnessed := map[string]uint64{}
-	maps.Copy(witnessed, self.Witnessed)
+	shown := map[string]uint64{}
 	for _, other := range others {
-		if other.Voter && other.Cluster == self.Cluster {
-			witnessed[other.Name] = max(witnessed[other.Name], other.Index)
+		// The log of one that does not serve may end in entries that a leader will take back.
+		if other.Serving && other.Cluster == self.Cluster {
+			shown[other.Name] = other.Index
 		}
 	}
+	self.Witnessed = highest(self.Witnessed, shown)
+	if len(shown)+1 > len(self.Voters)/2 { // with fewer, it writes nothing more
+		self.beside = slices.Sorted(maps.Keys(shown))
+	}
+	d.seals = slices.Compact(append(d.seals[max(0, len(d.seals)+len(sealed)-keptSeals):], sealed...))
 	began := time.Now()
-	if err := d.replace(witnessFile, witnessed); err != nil {
+	if err := d.replace(notesFile, notes{self.id, self.Witnessed, self.beside, d.seals}); err != nil {
 		d.log.Debug("cannot note the other members' progress", "error", err)
 	}
-	self.Witnessed, self.Flushes = witnessed, [2]time.Duration{self.Flushes[1], time.Since(began)}
+	self.Flushes = [2]time.Duration{self.Flushes[1], time.Since(began)}
 	d.setStanding(self)
+}
+
+// highest merges indexes by name.
+func highest(some, more map[string]uint64) map[string]uint64 {
+	all := map[string]uint64{}
+	maps.Copy(all, some)
+	for name, index := range more {
+		all[name] = max(all[name], index)
+	}
+	return all
 }
 
 // replace leaves either the old file or the whole new one, whenever the power fails.

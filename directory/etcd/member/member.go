@@ -3,7 +3,8 @@
 // uses a directory does not link the server.
 //
 // Raft is safe only if no member forgets what it has promised, so a member does not trust its own
-// disk. Before it starts etcd it asks the others how they stand, and [decide] picks a course.
+// disk. Before it starts etcd it checks the disk and asks the others how they stand, and [decide]
+// picks a course. Before it serves, it compares its data with theirs.
 package member
 
 import (
@@ -35,7 +36,7 @@ const maxMembers = 7
 // Config describes one member.
 type Config struct {
 	Name string
-	// DataDir is created if missing. The member replaces its contents whenever it joins.
+	// DataDir is created if missing. The member replaces contents that are damaged or out of date.
 	DataDir string
 	// ClientAddress and PeerAddress are where the member listens, each host:port.
 	ClientAddress, PeerAddress string
@@ -54,6 +55,7 @@ type Config struct {
 type Member struct {
 	cfg       Config
 	log       *slog.Logger
+	flushLog  func()
 	disk      *disk
 	peerTLS   transport.TLSInfo
 	peers     *http.Client
@@ -63,6 +65,7 @@ type Member struct {
 	server    atomic.Pointer[server]  // nil while etcd is not running
 	front     atomic.Pointer[handOff] // where gRPC connections go
 	condition condition
+	callers   callers
 
 	stop context.CancelFunc
 	done chan struct{}
@@ -79,7 +82,7 @@ func Start(ctx context.Context, cfg Config) (_ *Member, err error) {
 		return nil, err
 	}
 	log, flushLog := spool.Logger(cmp.Or(cfg.Logger, slog.Default())) // a log that blocks must not stop Raft
-	m := &Member{cfg: cfg, log: log, peers: newPeerClient(cfg.TLS), done: make(chan struct{})}
+	m := &Member{cfg: cfg, log: log, flushLog: flushLog, peers: newPeerClient(cfg.TLS), done: make(chan struct{})}
 	m.relay = relay.NewServer(m.commit)
 	m.condition.note(errors.New("it is starting"))
 	bypassProxy(cfg, m.log)
@@ -211,6 +214,15 @@ func (m *Member) clientAddress() string {
 	host, port, _ := net.SplitHostPort(m.clients.Addr().String())
 	if net.ParseIP(host).IsUnspecified() {
 		host, _, _ = net.SplitHostPort(m.cfg.Peers[m.cfg.Name])
+	}
+	return net.JoinHostPort(host, port)
+}
+
+// localAddress is where this process can reach its client port, which behind NAT is not where clients do.
+func (m *Member) localAddress() string {
+	host, port, _ := net.SplitHostPort(m.clients.Addr().String())
+	if net.ParseIP(host).IsUnspecified() {
+		host = "127.0.0.1" // Go listens on both families for either wildcard
 	}
 	return net.JoinHostPort(host, port)
 }

@@ -16,11 +16,14 @@ import (
 // The calls that members make to each other, beside Raft's, on the peer port. Each is a PUT, which
 // no web page can send unasked, with JSON both ways.
 const (
-	standingPath = "/baton/v1/standing" // returns a standing
+	standingPath = "/baton/v1/standing" // takes a greeting, returns a standing
 	quorumPath   = "/baton/v1/quorum"   // succeeds if the member is in touch with a quorum
 	admitPath    = "/baton/v1/admit"    // takes an applicant, returns an admission
 	promotePath  = "/baton/v1/promote"  // takes a learner's id
 )
+
+// membersPath is etcd's own, and a GET. It lists the members with their ids.
+const membersPath = "/members"
 
 const (
 	callTimeout  = 5 * time.Second
@@ -33,15 +36,19 @@ func newPeerClient(config *tls.Config) *http.Client {
 
 func (m *Member) newPeerServer() *http.Server {
 	mux := http.NewServeMux()
-	handle(mux, standingPath, func(context.Context, struct{}) (standing, error) { return m.standing(), nil })
+	handle(mux, standingPath, m.greet)
 	handle(mux, quorumPath, whileRunning(m, (*server).confirmQuorum))
 	handle(mux, admitPath, m.admit)
 	handle(mux, promotePath, whileRunning(m, (*server).promote))
 	mux.HandleFunc("/", func(w http.ResponseWriter, r *http.Request) {
-		if server := m.server.Load(); server != nil {
-			server.raft.ServeHTTP(w, r)
-		} else {
+		switch server := m.server.Load(); {
+		case server == nil:
 			http.Error(w, errNotRunning.Error(), http.StatusServiceUnavailable)
+		case r.URL.Path == membersPath && !server.caughtUp(r.Context()):
+			// A member that joins believes the first list that it gets.
+			http.Error(w, "the member is behind", http.StatusServiceUnavailable)
+		default:
+			server.raft.ServeHTTP(w, r)
 		}
 	})
 	return &http.Server{
@@ -84,7 +91,11 @@ func (m *Member) call(ctx context.Context, address, path string, in, out any) er
 	if err != nil {
 		return err
 	}
-	request, err := http.NewRequestWithContext(ctx, http.MethodPut, m.cfg.url(address)+path, bytes.NewReader(body))
+	return m.exchange(ctx, http.MethodPut, address, path, body, out)
+}
+
+func (m *Member) exchange(ctx context.Context, method, address, path string, body []byte, out any) error {
+	request, err := http.NewRequestWithContext(ctx, method, m.cfg.url(address)+path, bytes.NewReader(body))
 	if err != nil {
 		return err
 	}

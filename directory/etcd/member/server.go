@@ -8,6 +8,7 @@ import (
 	"net/http"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"go.etcd.io/etcd/client/pkg/v3/types"
@@ -27,6 +28,8 @@ const (
 	// logEntries is how much of the Raft log is kept in memory, and between two snapshots. Relays
 	// write 10 to 40 entries a second, so this is at least 25 seconds.
 	logEntries = 1000
+	// commitInterval is the time between two writes of the database. What it lacks is safe in the log.
+	commitInterval = 2 * time.Second
 	// walSegmentBytes is an eighth of etcd's own, since a restart reads every segment.
 	walSegmentBytes = 8 << 20
 )
@@ -37,8 +40,10 @@ var shrinkWAL = sync.OnceFunc(func() { wal.SegmentSizeBytes = walSegmentBytes })
 type server struct {
 	etcd        *etcdserver.EtcdServer
 	raft        http.Handler
-	resumed     bool // from the disk
+	revived     bool // it resumed from the disk while the directory had no leader
 	established bool // the directory was serving before this member joined it
+	ends        uint64
+	nextSeal    time.Time
 
 	running context.Context // ends when clients must leave
 	dismiss context.CancelFunc
@@ -58,6 +63,9 @@ func (m *Member) startServer(admitted admission) (*server, error) {
 		return nil, err
 	}
 	shrinkWAL()
+	s := &server{ends: admitted.ends}
+	cfg.Logger = newZapLogger(m.log, func(cause error) { m.beforeCrash(s, cause) })
+	cfg.ServerFeatureGate = features.NewDefaultServerFeatureGate(m.cfg.Name, cfg.Logger)
 	etcd, err := etcdserver.NewServer(cfg)
 	if err != nil && admitted.ID == 0 {
 		return nil, fmt.Errorf("%w: %w", errDisk, err)
@@ -71,18 +79,29 @@ func (m *Member) startServer(admitted admission) (*server, error) {
 		return nil, errors.New("a member that was behind gave this one its former id")
 	}
 	etcd.Start()
-	s := &server{etcd: etcd, raft: etcdhttp.NewPeerHandler(cfg.Logger, etcd), resumed: len(admitted.Peers) == 0}
+	s.etcd, s.raft = etcd, etcdhttp.NewPeerHandler(cfg.Logger, etcd)
 	s.running, s.dismiss = context.WithCancel(context.Background())
 	return s, nil
 }
+
+// beforeCrash runs when etcd is about to end the process. If it does so over data that it has not
+// served from yet, it would do the same at every start.
+func (m *Member) beforeCrash(s *server, cause error) {
+	if !s.serving.Load() && !isSystemError(cause) {
+		m.log.Error("etcd cannot use the data folder, so this member will start empty", "error", m.disk.disown())
+	}
+	m.flushLog()
+}
+
+// isSystemError tells a failure of the machine from one of the data.
+func isSystemError(err error) bool { return errors.As(err, new(syscall.Errno)) }
 
 func (m *Member) etcdConfig(admitted admission) (config.ServerConfig, error) {
 	initial, err := types.NewURLsMapFromStringMap(admitted.Peers, ",")
 	peerURLs, peerErr := types.NewURLs([]string{m.cfg.peerURLs()[m.cfg.Name]})
 	clientURLs, clientErr := types.NewURLs([]string{m.cfg.url(m.clientAddress())})
-	logger := newZapLogger(m.log)
 	return config.ServerConfig{
-		Name: m.cfg.Name, DataDir: m.disk.path(etcdFolder), Logger: logger,
+		Name: m.cfg.Name, DataDir: m.disk.path(etcdFolder),
 		PeerURLs: peerURLs, ClientURLs: clientURLs, PeerTLSInfo: m.peerTLS,
 		InitialPeerURLsMap:  initial,
 		NewCluster:          admitted.ID == 0,
@@ -98,15 +117,14 @@ func (m *Member) etcdConfig(admitted admission) (config.ServerConfig, error) {
 
 		SnapshotCount: logEntries, SnapshotCatchUpEntries: logEntries, MaxSnapFiles: 2, MaxWALFiles: 2,
 		BackendFreelistType:  "hashmap",
-		BackendBatchInterval: 2 * time.Second, // what is not yet in the database is safe in the log
+		BackendBatchInterval: commitInterval,
 
 		// etcd's defaults.
 		MaxTxnOps: 128, MaxRequestBytes: 3 << 19, MaxConcurrentStreams: 1 << 16,
 		WarningApplyDuration: 100 * time.Millisecond, WarningUnaryRequestDuration: 300 * time.Millisecond,
 		AuthToken: "simple", BcryptCost: 10, TokenTTL: 300,
 		DowngradeCheckTime: 5 * time.Second, CompactHashCheckTime: time.Minute,
-		V2Deprecation:     config.V2DeprDefault,
-		ServerFeatureGate: features.NewDefaultServerFeatureGate(m.cfg.Name, logger),
+		V2Deprecation: config.V2DeprDefault,
 	}, errors.Join(err, peerErr, clientErr)
 }
 

@@ -1,9 +1,11 @@
 package member
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 )
 
@@ -16,20 +18,35 @@ const (
 	// lateWitnessTime is how long a member waits for the rest before it resumes with a bare
 	// quorum. One of them may know that its disk is old.
 	lateWitnessTime = 400 * time.Millisecond
-	// joinTimeout is how long a learner may take to catch up before it starts over.
+	// lastWitnessTime is how long it waits for the only members that could know that, before it starts
+	// a new directory. Streams outlast this and the quiet time that follows.
+	lastWitnessTime = 10 * time.Second
+	// listeningTime is how long a member that lists no other waits before it founds a directory. The
+	// members of one that counts it in call within that time.
+	listeningTime = witnessInterval + surveyTimeout + 100*time.Millisecond
+	// joinTimeout is how long a member may take to catch up before it starts over.
 	joinTimeout = 30 * time.Second
 )
 
 // errDisk marks the failures that trying again would not cure.
 var errDisk = errors.New("the directory's data folder")
 
+// errGiveUp marks the ends of a run after which the disk must not be used again.
+var errGiveUp = errors.New("it gives up its data")
+
+// search is a time in which etcd does not run.
+type search struct {
+	began     time.Time
+	unvouched time.Time // since when only a witness has been lacking, or zero
+}
+
 // supervise keeps etcd running until ctx ends or the disk fails.
 func (m *Member) supervise(ctx context.Context) error {
-	for began := time.Now(); ; {
-		server, err := m.tryStart(ctx, time.Since(began) < lateWitnessTime)
+	for search := (search{began: time.Now()}); ; {
+		server, err := m.tryStart(ctx, &search)
 		if err == nil {
 			err = m.run(ctx, server)
-			began = time.Now()
+			search.began, search.unvouched = time.Now(), time.Time{}
 		}
 		if errors.Is(err, errDisk) {
 			return err
@@ -57,45 +74,86 @@ func (m *Member) run(ctx context.Context, server *server) error {
 	m.server.Store(nil)
 	m.refuseClients()
 	server.stop()
-	m.disk.inspect()
+	if errors.Is(err, errGiveUp) {
+		err = errors.Join(err, m.disk.wipe())
+	}
+	if ctx.Err() == nil {
+		m.disk.inspect()
+	}
 	return err
 }
 
 // tryStart asks the others how they stand, and starts etcd if that is safe.
-func (m *Member) tryStart(ctx context.Context, wantAll bool) (*server, error) {
+func (m *Member) tryStart(ctx context.Context, search *search) (*server, error) {
 	if err := m.disk.checkRoom(roomToStart); err != nil {
 		return nil, err
 	}
 	others, silent := m.survey(ctx)
+	m.confirmLeaders(ctx, others)
+	if ctx.Err() != nil {
+		return nil, ctx.Err() // the others were given no time, so their silence means nothing
+	}
 	if forgot(m.standing(), others) {
 		m.log.Warn("the data folder is an old copy, so this member will not vote until it has caught up")
 		if err := m.disk.wipe(); err != nil {
 			return nil, err
 		}
 	}
-	switch course, leader := decide(m.standing(), others); {
+	self := m.standing()
+	course, leader := decide(self, others)
+	if course != replace {
+		search.unvouched = time.Time{}
+	} else if search.unvouched.IsZero() {
+		search.unvouched = time.Now()
+	}
+	switch waited := time.Since(search.began); {
 	case course == join:
 		return m.join(ctx, leader)
+	case course == resume && (leader.Leading || len(silent) == 0 || waited >= lateWitnessTime):
+		return m.resume(leader)
+	case course == found && len(self.Listed) == 1 && waited < listeningTime:
+		return nil, errors.New("it is listening for a directory that it may belong to")
 	case course == found:
-		// Members that start together may both get here. Neither serves alone, and one soon joins the other.
-		m.log.Info("founding a new directory, which serves once most members have joined it")
-		if err := m.disk.wipe(); err != nil {
-			return nil, err
-		}
-		return m.startServer(admission{Peers: map[string]string{m.cfg.Name: m.cfg.peerURLs()[m.cfg.Name]}})
-	case course == resume && (len(silent) == 0 || !wantAll):
-		m.log.Info("resuming from the data folder")
-		return m.startServer(admission{})
+		return m.found(0)
+	case course == replace && time.Since(search.unvouched) < lastWitnessTime:
+		return nil, fmt.Errorf("it is waiting for one of %v, since only they can tell whether its data folder is an old copy", self.beside)
+	case course == replace:
+		m.log.Warn("no member can tell whether this data folder is an old copy, so every name must be claimed again", "missing", self.beside)
+		return m.found(self.Cluster)
 	default:
-		return nil, whyNoQuorum(m.standing(), others, silent)
+		return nil, whyNoQuorum(self, others, silent)
 	}
 }
 
-// join gives up the member's disk and id, once the others have shown that they can do without them.
-func (m *Member) join(ctx context.Context, leader standing) (*server, error) {
-	if err := m.call(ctx, leader.address, quorumPath, struct{}{}, &struct{}{}); err != nil {
+// resume starts etcd from the disk, behind a leader or with none.
+func (m *Member) resume(leader standing) (*server, error) {
+	m.log.Info("resuming from the data folder")
+	if err := rewriteDatabase(m.disk.database()); err != nil {
+		m.disk.inspect() // it may have been damaged since it was read
 		return nil, err
 	}
+	server, err := m.startServer(admission{})
+	if err == nil {
+		server.revived = !leader.Leading
+	} else if errors.Is(err, errDisk) && !isSystemError(err) {
+		m.log.Warn("etcd cannot use the data folder, so this member will start empty", "cause", err)
+		return nil, cmp.Or(m.disk.wipe(), errGiveUp)
+	}
+	return server, err
+}
+
+// found starts a new cluster, in place of another or none. Members that start together may both
+// get here. Neither serves alone, and one soon joins the other.
+func (m *Member) found(ends uint64) (*server, error) {
+	m.log.Info("founding a new directory, which serves once most members have joined it")
+	if err := m.disk.wipe(); err != nil {
+		return nil, err
+	}
+	return m.startServer(admission{Peers: map[string]string{m.cfg.Name: m.cfg.peerURLs()[m.cfg.Name]}, ends: ends})
+}
+
+// join starts with an empty disk and a new id, behind a confirmed leader.
+func (m *Member) join(ctx context.Context, leader standing) (*server, error) {
 	if err := m.disk.wipe(); err != nil {
 		return nil, err
 	}
@@ -127,7 +185,7 @@ func (m *Member) tend(ctx context.Context, server *server) error {
 		if !server.serving.Load() {
 			interval = searchInterval
 			if server.etcd.Leader() != server.etcd.MemberID() && time.Since(began) > joinTimeout {
-				return errors.New("it did not become a voter in time")
+				return m.whyLate(ctx, server)
 			}
 		}
 		select {
@@ -144,6 +202,20 @@ func (m *Member) tend(ctx context.Context, server *server) error {
 	}
 }
 
+// whyLate ends a run that has not come to serve. If the member has caught up and the others serve,
+// its data cannot be compared with theirs, and would be no better the next time.
+func (m *Member) whyLate(ctx context.Context, server *server) error {
+	others, _ := m.survey(ctx)
+	self := m.standing()
+	serving := count(self.voterNames(), others, func(s standing) bool { return s.Serving && s.Cluster == self.Cluster })
+	if serving > len(self.Voters)/2 && server.caughtUp(ctx) {
+		if sound, _ := m.verify(ctx, server); !sound && ctx.Err() == nil {
+			return fmt.Errorf("the others cannot confirm its data, so %w", errGiveUp)
+		}
+	}
+	return errors.New("it did not catch up in time")
+}
+
 // review asks the others how they stand, and acts on it. It returns an error if the server has to stop.
 func (m *Member) review(ctx context.Context, server *server) error {
 	others, silent := m.survey(ctx)
@@ -154,9 +226,13 @@ func (m *Member) review(ctx context.Context, server *server) error {
 		m.noteVoters(server)
 	}
 	if server.serving.Load() {
-		m.disk.witness(others)
+		m.disk.takeNotes(others, server.seal(ctx))
 	}
 	self := m.standing()
+	if rival, ok := m.findRival(ctx, self, others); ok {
+		m.disk.noteVoters(rival.Voters)
+		return fmt.Errorf("%s leads a larger directory, so %w", rival.Name, errGiveUp)
+	}
 	if self.Voter && server.etcd.Leader() != 0 {
 		if self.Serving {
 			m.condition.report(m.log, nil)
@@ -172,9 +248,13 @@ func (m *Member) review(ctx context.Context, server *server) error {
 		return nil
 	}
 
+	m.confirmLeaders(ctx, others)
 	course, leader := decide(self, others)
 	if course == join && leader.Cluster != self.Cluster {
 		return fmt.Errorf("%s leads a newer directory", leader.Name)
+	}
+	if course == join && self.Voter && leader.Name != self.Name {
+		return errors.New("the others have removed it")
 	}
 	// A founder that has yet to elect itself is told to found, too.
 	if course == found && (self.Voter || len(server.etcd.Cluster().Members()) != 1) {
@@ -188,6 +268,16 @@ func (m *Member) review(ctx context.Context, server *server) error {
 	return nil
 }
 
+// findRival returns the confirmed leader of a directory that this member should leave its own for.
+func (m *Member) findRival(ctx context.Context, self standing, others []standing) (standing, bool) {
+	rivals := slices.DeleteFunc(slices.Clone(others), func(other standing) bool { return !other.outranks(self, m.cfg.Peers[m.cfg.Name]) })
+	m.confirmLeaders(ctx, rivals)
+	if i := slices.IndexFunc(rivals, func(rival standing) bool { return rival.Leading }); i >= 0 {
+		return rivals[i], true
+	}
+	return standing{}, false
+}
+
 // noteVoters keeps the last set of voters that had this member in it. One that has been removed
 // then still waits for the others, and does not found a directory beside theirs.
 func (m *Member) noteVoters(server *server) {
@@ -198,13 +288,10 @@ func (m *Member) noteVoters(server *server) {
 
 // advance takes the next step from learner to voter to serving.
 func (m *Member) advance(ctx context.Context, server *server) error {
-	if server.serving.Load() {
+	if server.serving.Load() || !server.caughtUp(ctx) {
 		return nil
 	}
 	if !m.disk.standing().Voter {
-		if !server.caughtUp(ctx) {
-			return nil
-		}
 		if leader, learning := server.learning(); learning {
 			if err := m.call(ctx, leader, promotePath, uint64(server.etcd.MemberID()), &struct{}{}); err != nil {
 				m.log.Debug("not promoted yet", "cause", err)
@@ -215,13 +302,19 @@ func (m *Member) advance(ctx context.Context, server *server) error {
 			return nil
 		}
 		m.noteVoters(server)
-		if err := m.disk.markVoter(uint64(server.etcd.Cluster().ID())); err != nil {
+		if err := m.disk.markVoter(uint64(server.etcd.Cluster().ID()), uint64(server.etcd.MemberID())); err != nil {
 			return err
 		}
 	}
-	if server.resumed && !server.beginQuiet(ctx) {
+	if server.revived && !server.beginQuiet(ctx) {
 		return nil
 	}
+	if sound, err := m.verify(ctx, server); err != nil {
+		return fmt.Errorf("%w, so %w", err, errGiveUp)
+	} else if !sound {
+		return nil
+	}
+	m.disk.takeNotes(nil, server.seal(ctx))
 	m.log.Info("the directory member is serving", "address", m.clientAddress())
 	m.condition.note(nil)
 	return m.serve(server)
@@ -235,6 +328,13 @@ func (m *Member) standing() standing {
 		self.Leading = server.etcd.Leader() == server.etcd.MemberID()
 		self.Serving = server.serving.Load() && server.etcd.Leader() != 0
 		self.Index = server.etcd.AppliedIndex() // etcd applies only what its own disk has
+		self.Running, self.beside = true, nil
+		if !self.Voter {
+			self.Ends = server.ends
+		}
+		if self.Leading {
+			self.Witnessed = highest(self.Witnessed, server.acknowledged())
+		}
 	}
 	return self
 }

@@ -3,10 +3,13 @@ package member
 import (
 	"context"
 	"fmt"
+	"net/http"
 	"slices"
 	"strings"
 	"sync"
 	"time"
+
+	"go.etcd.io/etcd/server/v3/etcdserver/api/membership"
 
 	"fernhollow.example/baton/key"
 )
@@ -32,6 +35,7 @@ func (s silence) String() string {
 // poll is one survey under way.
 type poll struct {
 	member *Member
+	hello  greeting
 	asking sync.WaitGroup
 
 	mu      sync.Mutex
@@ -41,13 +45,15 @@ type poll struct {
 }
 
 // survey returns the standings of the other members that answer, and why the rest did not.
-// The leader may be missing from this member's list, so it also asks every voter that it hears of.
+// The leader may be missing from this member's list, so it also asks every voter and caller that it hears of.
 func (m *Member) survey(ctx context.Context) (others []standing, silent silence) {
 	ctx, cancel := context.WithTimeout(ctx, surveyTimeout)
 	defer cancel()
-	p := &poll{member: m, asked: map[peer]bool{}, answers: map[string]standing{}, silent: silence{}}
+	self := m.disk.standing()
+	p := &poll{member: m, hello: greeting{self.Name, self.Peers, self.Voters}, asked: map[peer]bool{}, answers: map[string]standing{}, silent: silence{}}
 	p.ask(ctx, m.cfg.Peers)
-	p.ask(ctx, m.disk.standing().Voters)
+	p.ask(ctx, self.Voters)
+	p.ask(ctx, m.callers.recent())
 	p.asking.Wait()
 
 	for name, other := range p.answers {
@@ -71,18 +77,88 @@ func (p *poll) ask(ctx context.Context, addresses map[string]string) {
 
 func (p *poll) askOne(ctx context.Context, who peer) {
 	other := standing{address: who.address}
-	err := p.member.call(ctx, who.address, standingPath, struct{}{}, &other)
+	err := p.member.call(ctx, who.address, standingPath, p.hello, &other)
 	if err == nil && other.Name != who.name {
 		err = fmt.Errorf("the member at its address is %q", other.Name)
 	}
-	if _, listed := p.member.cfg.Peers[who.name]; err == nil && listed {
+	if _, listed := p.member.cfg.Peers[who.name]; err == nil && (listed || other.Peers[p.hello.Name] != "") {
 		p.ask(ctx, other.Voters)
 	}
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	if err != nil {
 		p.silent[who.name] = err
-	} else {
-		p.answers[who.name] = other
+	} else if first, twice := p.answers[who.name]; !twice || first.address != p.hello.Voters[who.name] {
+		p.answers[who.name] = other // of two that have one name, the voter counts
 	}
+}
+
+// confirmLeaders asks those that say they lead to show a quorum, and takes back the word of any that
+// cannot. A leader whose disk hangs never learns that it has been deposed.
+func (m *Member) confirmLeaders(ctx context.Context, others []standing) {
+	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	defer cancel()
+	var asking sync.WaitGroup
+	for i := range others {
+		if other := &others[i]; other.Leading {
+			asking.Go(func() {
+				var members []membership.Member
+				other.Leading = m.call(ctx, other.address, quorumPath, struct{}{}, &struct{}{}) == nil &&
+					m.exchange(ctx, http.MethodGet, other.address, membersPath, nil, &members) == nil
+				for _, member := range members {
+					if !member.IsLearner {
+						other.seats = append(other.seats, uint64(member.ID))
+					}
+				}
+			})
+		}
+	}
+	asking.Wait()
+}
+
+// greeting is what a member says of itself when it asks another how it stands.
+type greeting struct {
+	Name   string            `json:"name"`
+	Peers  map[string]string `json:"peers"`
+	Voters map[string]string `json:"voters"`
+}
+
+// greet answers a survey. A member whose list is out of date learns of the others only from their calls.
+func (m *Member) greet(_ context.Context, hello greeting) (standing, error) {
+	if name, own := m.cfg.Name, m.cfg.Peers[m.cfg.Name]; hello.Peers[name] == own || hello.Voters[name] == own {
+		m.callers.note(peer{hello.Name, hello.Peers[hello.Name]})
+	}
+	return m.standing(), nil
+}
+
+// callers are the members that have lately asked for this one by its name and address, at most maxMembers.
+type callers struct {
+	mu   sync.Mutex
+	last map[peer]time.Time
+}
+
+func (c *callers) note(who peer) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.last == nil {
+		c.last = map[peer]time.Time{}
+	}
+	if _, known := c.last[who]; known || len(c.last) < maxMembers {
+		c.last[who] = time.Now()
+	}
+}
+
+// recent returns their addresses, by name.
+func (c *callers) recent() map[string]string {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	addresses := map[string]string{}
+	for who, at := range c.last {
+		if time.Since(at) > 2*listeningTime {
+			delete(c.last, who)
+		} else {
+			addresses[who.name] = who.address
+		}
+	}
+	return addresses
 }

@@ -12,8 +12,9 @@ import (
 
 // newZapLogger passes etcd's errors on, each message at most once in ten seconds. Its warnings,
 // of which an absent peer causes many a second, appear only at the debug level.
-func newZapLogger(log *slog.Logger) *zap.Logger {
-	core := zapCore{zapcore.ErrorLevel, log}
+// When etcd gives up, it calls lastWords with the error, if there is one, and then ends the process.
+func newZapLogger(log *slog.Logger, lastWords func(error)) *zap.Logger {
+	core := zapCore{zapcore.ErrorLevel, log, lastWords}
 	if log.Enabled(context.Background(), slog.LevelDebug) {
 		core.LevelEnabler = zapcore.WarnLevel
 	}
@@ -29,11 +30,12 @@ var routine = []string{
 
 type zapCore struct {
 	zapcore.LevelEnabler
-	log *slog.Logger
+	log       *slog.Logger
+	lastWords func(error)
 }
 
 func (c zapCore) With(fields []zapcore.Field) zapcore.Core {
-	return zapCore{c.LevelEnabler, c.log.With(attributes(fields)...)}
+	return zapCore{c.LevelEnabler, c.log.With(attributes(fields)...), c.lastWords}
 }
 
 func (c zapCore) Check(entry zapcore.Entry, checked *zapcore.CheckedEntry) *zapcore.CheckedEntry {
@@ -49,6 +51,15 @@ func (c zapCore) Write(entry zapcore.Entry, fields []zapcore.Field) error {
 		level = slog.LevelDebug
 	}
 	c.log.Log(context.Background(), level, "etcd: "+entry.Message, attributes(fields)...)
+	if entry.Level >= zapcore.PanicLevel {
+		var cause error
+		for _, field := range fields {
+			if err, ok := field.Interface.(error); ok {
+				cause = err
+			}
+		}
+		c.lastWords(cause)
+	}
 	return nil
 }
 
