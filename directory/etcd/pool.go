@@ -83,7 +83,7 @@ func newEndpoint(index int, address string, config *tls.Config) (*endpoint, erro
 	}
 	creds := insecure.NewCredentials()
 	if config != nil {
-		creds = credentials.NewTLS(config)
+		creds = credentials.NewTLS(dial.WithPass(config))
 	}
 	conn, err := grpc.NewClient("passthrough:///"+address,
 		grpc.WithTransportCredentials(creds),

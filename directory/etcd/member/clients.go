@@ -3,15 +3,11 @@ package member
 import (
 	"cmp"
 	"context"
-	"crypto/tls"
-	"errors"
-	"io"
 	"net"
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/v3rpc"
-	"golang.org/x/net/netutil"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/keepalive"
@@ -23,20 +19,11 @@ import (
 	"fernhollow.example/baton/directory/etcd/internal/relay"
 )
 
-const (
-	// maxClients bounds open connections. Further ones wait in the kernel's queue.
-	maxClients = 1 << 16
-
-	// The protocols that clients offer in a TLS handshake.
-	grpcProtocol   = "h2"
-	reaperProtocol = "baton-reaper"
-)
-
 // serve opens a server to clients and starts its reaper.
 func (m *Member) serve(s *server) error {
 	secure := m.cfg.TLS.Clone()
 	if secure != nil {
-		secure.NextProtos = []string{reaperProtocol}
+		secure.NextProtos = []string{dial.Urgent}
 		host, _, _ := net.SplitHostPort(m.clientAddress())
 		secure.ServerName = cmp.Or(secure.ServerName, host)
 	}
@@ -165,27 +152,10 @@ func (s *server) commit(ctx context.Context, request *pb.TxnRequest) (*pb.TxnRes
 
 // acceptClients runs until the client port is closed.
 func (m *Member) acceptClients(ctx context.Context) {
-	listener := netutil.LimitListener(rawListener{m.clients}, maxClients)
-	if m.cfg.TLS != nil {
-		config := m.cfg.TLS.Clone()
-		config.NextProtos = append(config.NextProtos, grpcProtocol) // gRPC insists
-		config.GetConfigForClient = func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
-			err := m.gate.beforeHandshake(hello)
-			if own := m.cfg.TLS.GetConfigForClient; err == nil && own != nil {
-				return own(hello)
-			}
-			return nil, err
-		}
-		listener = tls.NewListener(listener, config)
-	}
 	for {
-		conn, err := listener.Accept()
-		if errors.Is(err, net.ErrClosed) {
+		conn, err := m.clients.next()
+		if err != nil {
 			return
-		} else if err != nil {
-			m.log.Error("the directory member cannot accept a client", "error", err)
-			time.Sleep(time.Second)
-			continue
 		}
 		go func() {
 			if !m.take(ctx, conn) {
@@ -196,16 +166,11 @@ func (m *Member) acceptClients(ctx context.Context) {
 }
 
 // take gives a connection to the relay or to gRPC, by its first byte, and reports whether it did.
-func (m *Member) take(ctx context.Context, conn net.Conn) bool {
-	first := make([]byte, 1)
+func (m *Member) take(ctx context.Context, conn *peeked) bool {
 	if conn.SetDeadline(time.Now().Add(dial.Patience)) != nil {
 		return false
 	}
-	if _, err := io.ReadFull(conn, first); err != nil {
-		return false
-	}
-	conn = &peeked{conn, first}
-	if first[0] == relay.Greeting[0] {
+	if conn.unread[0] == relay.Greeting[0] {
 		m.relay.Serve(ctx, conn)
 		return true
 	}
@@ -227,21 +192,6 @@ func (l rawListener) Accept() (net.Conn, error) {
 		return nil, err
 	}
 	return dial.Raw(conn), nil
-}
-
-// peeked is a connection with its first bytes put back.
-type peeked struct {
-	net.Conn
-	unread []byte
-}
-
-func (p *peeked) Read(into []byte) (int, error) {
-	if len(p.unread) == 0 {
-		return p.Conn.Read(into)
-	}
-	n := copy(into, p.unread)
-	p.unread = p.unread[n:]
-	return n, nil
 }
 
 // handOff is the listener that one gRPC server sees. The real one outlives it.

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"sync"
 
+	"fernhollow.example/baton/directory/etcd/internal/dial"
 	"fernhollow.example/baton/internal/runtime/clock"
 )
 
@@ -20,6 +21,8 @@ const maxCalls = 4
 type gate struct {
 	// Each kind of work has a line, so that a crowd of one kind holds up no other.
 	handshakes, calls line
+	// Handshakes with no pass, of gRPC and of the rest.
+	strangeHandshakes, strangeRenewals line
 
 	mu    sync.Mutex
 	alarm *clock.Alarm
@@ -32,7 +35,10 @@ func (l line) leave() { <-l }
 
 func newGate() (*gate, error) {
 	alarm, err := clock.NewAlarm()
-	return &gate{handshakes: make(line, 1), calls: make(line, maxCalls), alarm: alarm}, err
+	return &gate{
+		handshakes: make(line, 1), strangeHandshakes: make(line, 1), strangeRenewals: make(line, 1),
+		calls: make(line, maxCalls), alarm: alarm,
+	}, err
 }
 
 func (g *gate) close() error {
@@ -55,16 +61,22 @@ func (g *gate) enter(ctx context.Context, l line) error {
 	return nil
 }
 
-// beforeHandshake holds up the handshakes of gRPC's clients. A holder's own offers no protocol, and
-// the reaper's offers one more.
-func (g *gate) beforeHandshake(hello *tls.ClientHelloInfo) error {
-	if !slices.Equal(hello.SupportedProtos, []string{grpcProtocol}) {
+// beforeHandshake holds up every handshake but an urgent one of a client that is known by its pass.
+func (g *gate) beforeHandshake(hello *tls.ClientHelloInfo, known bool) error {
+	urgent := slices.Contains(hello.SupportedProtos, dial.Urgent) || !slices.Contains(hello.SupportedProtos, dial.GRPC)
+	own := g.strangeHandshakes
+	switch {
+	case known && urgent:
 		return nil
+	case known:
+		own = g.handshakes
+	case urgent:
+		own = g.strangeRenewals
 	}
-	if err := g.enter(hello.Context(), g.handshakes); err != nil {
+	if err := g.enter(hello.Context(), own); err != nil {
 		return err
 	}
-	g.handshakes.leave() // the rest of it waits for the client
+	own.leave() // the rest of it waits for the client
 	return nil
 }
 

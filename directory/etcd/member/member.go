@@ -26,6 +26,7 @@ import (
 	"go.etcd.io/etcd/client/pkg/v3/transport"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/rafthttp"
 
+	"fernhollow.example/baton/directory/etcd/internal/dial"
 	"fernhollow.example/baton/directory/etcd/internal/relay"
 	"fernhollow.example/baton/internal/runtime/spool"
 )
@@ -59,7 +60,7 @@ type Member struct {
 	disk      *disk
 	peerTLS   transport.TLSInfo
 	peers     *http.Client
-	clients   net.Listener
+	clients   *lobby
 	relay     *relay.Server
 	gate      *gate
 	server    atomic.Pointer[server]  // nil while etcd is not running
@@ -105,16 +106,24 @@ func Start(ctx context.Context, cfg Config) (_ *Member, err error) {
 		return nil, err
 	}
 	opened = append(opened, m.gate.close)
-	if m.clients, err = new(net.ListenConfig).Listen(ctx, "tcp", cfg.ClientAddress); err != nil {
+	clientLimit, peerLimit := portLimits()
+	clientListener, err := new(net.ListenConfig).Listen(ctx, "tcp", cfg.ClientAddress)
+	if err != nil {
 		return nil, fmt.Errorf("the directory's client port: %w", err)
 	}
+	clientTLS := cfg.TLS.Clone()
+	if clientTLS != nil {
+		clientTLS.NextProtos = slices.Concat(clientTLS.NextProtos, []string{dial.GRPC}) // gRPC insists
+	}
+	m.clients = newLobby(rawListener{clientListener}, clientLimit, clientTLS, m.gate, m.log)
 	opened = append(opened, m.clients.Close)
 	peerListener, err := transport.NewTimeoutListener(cfg.PeerAddress, "http", nil, rafthttp.ConnReadTimeout, rafthttp.ConnWriteTimeout)
 	if err != nil {
 		return nil, fmt.Errorf("the directory's peer port: %w", err)
 	}
+	peerLobby := newLobby(peerListener, peerLimit, cfg.TLS, m.gate, m.log)
 	peerServer := m.newPeerServer()
-	opened = append(opened, peerListener.Close, peerServer.Close)
+	opened = append(opened, peerLobby.Close, peerServer.Close)
 	if m.disk, err = openDisk(cfg, m.log); err != nil {
 		return nil, err
 	}
@@ -123,7 +132,6 @@ func Start(ctx context.Context, cfg Config) (_ *Member, err error) {
 		if m.peerTLS, err = writePeerTLS(cfg.TLS, m.disk.path(tlsFolder)); err != nil {
 			return nil, err
 		}
-		peerListener = tls.NewListener(peerListener, cfg.TLS)
 	}
 
 	running, stop := context.WithCancel(context.WithoutCancel(ctx))
@@ -133,8 +141,10 @@ func Start(ctx context.Context, cfg Config) (_ *Member, err error) {
 		open, dismiss := context.WithCancel(context.Background())
 		m.refuseClients()
 		ports.Go(func() { m.relay.Run(open) })
+		ports.Go(m.clients.run)
+		ports.Go(peerLobby.run)
 		ports.Go(func() { m.acceptClients(open) })
-		ports.Go(func() { _ = peerServer.Serve(peerListener) }) // it fails only when closed
+		ports.Go(func() { _ = peerServer.Serve(peerLobby) }) // it fails only when closed
 		m.err = errors.Join(m.supervise(running), closeAll())
 		dismiss()
 		m.front.Load().dismiss()

@@ -11,6 +11,8 @@ import (
 	"log/slog"
 	"net/http"
 	"time"
+
+	"fernhollow.example/baton/directory/etcd/internal/dial"
 )
 
 // The calls that members make to each other, beside Raft's, on the peer port. Each is a PUT, which
@@ -31,7 +33,7 @@ const (
 )
 
 func newPeerClient(config *tls.Config) *http.Client {
-	return &http.Client{Timeout: callTimeout, Transport: &http.Transport{TLSClientConfig: config}}
+	return &http.Client{Timeout: callTimeout, Transport: &http.Transport{TLSClientConfig: dial.WithPass(config, dial.Urgent, "http/1.1")}}
 }
 
 func (m *Member) newPeerServer() *http.Server {

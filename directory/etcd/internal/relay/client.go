@@ -83,7 +83,7 @@ func (c *Client) connect() (net.Conn, error) {
 	if c.tls == nil {
 		return conn, nil
 	}
-	config := c.tls.Clone()
+	config := dial.WithPass(c.tls, dial.Urgent, dial.GRPC)
 	if config.ServerName == "" {
 		config.ServerName, _, _ = net.SplitHostPort(c.address) // it has just been dialled
 	}

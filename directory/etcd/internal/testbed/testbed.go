@@ -43,6 +43,7 @@ type settings struct {
 	Name, DataDir, ClientAddress, PeerAddress string
 	Peers                                     map[string]string
 	KeyFile                                   string
+	Descriptors                               uint64 // the process's limit, unless it is zero
 }
 
 func runMember(text string) error {
@@ -50,6 +51,11 @@ func runMember(text string) error {
 	var s settings
 	if err := json.Unmarshal([]byte(text), &s); err != nil {
 		return err
+	}
+	if s.Descriptors > 0 {
+		if err := syscall.Setrlimit(syscall.RLIMIT_NOFILE, &syscall.Rlimit{Cur: s.Descriptors, Max: s.Descriptors}); err != nil {
+			return err
+		}
 	}
 	secure, err := TLS(s.KeyFile)
 	if err != nil {
@@ -104,7 +110,7 @@ func New(size int, folder, keyFile string, log io.Writer) (Cluster, error) {
 		}
 		name := fmt.Sprint("directory/", i)
 		peers[name] = peer
-		cluster = append(cluster, &Member{settings: settings{name, filepath.Join(folder, name), client, peer, peers, keyFile}, log: log})
+		cluster = append(cluster, &Member{settings: settings{name, filepath.Join(folder, name), client, peer, peers, keyFile, 0}, log: log})
 	}
 	return cluster, nil
 }
