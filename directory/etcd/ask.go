@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"time"
 
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
@@ -128,6 +129,9 @@ func ask[T any](ctx context.Context, p *pool, pace pace, try func(context.Contex
 
 // isRefusal reports whether another try would get the same error.
 func isRefusal(err error) bool {
+	if errors.Is(err, rpctypes.ErrGRPCAuthOldRevision) {
+		return false // the roles were changed while it was under way
+	}
 	code := status.Code(err)
 	return code == codes.InvalidArgument || code == codes.PermissionDenied || code == codes.Unauthenticated
 }

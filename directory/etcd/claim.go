@@ -37,6 +37,7 @@ func (d *Directory) Claim(ctx context.Context, record directory.Record) (directo
 	}
 	ctx, cancel := d.whileOpen(ctx)
 	defer cancel()
+	go (&upkeep{dir: d}).rescueIfStuck(ctx)
 
 	record.Meta = bytes.Clone(record.Meta)
 	for {
@@ -114,8 +115,8 @@ func (d *Directory) lookFirst(ctx context.Context, era *era, name string) error 
 		return nil
 	}
 	sent := clock.Now()
-	// The empty transaction sends this through Raft's log, so that its answer shows that a holder could have renewed.
-	reply, err := d.write(ctx, era, txn.If().Then(txn.GetAll(d.keys.beat(name, "")), txn.Nest(txn.If().Then())))
+	// Only a put shows that a holder could have renewed. A full store still takes everything else.
+	reply, err := d.write(ctx, era, txn.If().Then(txn.GetAll(d.keys.beat(name, "")), txn.Put(d.keys.probe(), nil)))
 	if err != nil {
 		return err
 	}

@@ -233,8 +233,26 @@ func TestAMovedMemberKeepsItsPlaceWhenItsOldMachineReturns(t *testing.T) {
 		_, err := dir.Members(t.Context())
 		return err != nil && strings.Contains(err.Error(), "is running at "+moved[0].PeerAddress)
 	})
+	moved.Kill()
+	time.Sleep(lease)
+	b.must(moved.Start())
+	b.await(wanted)
 	if after := b.seats(); !maps.Equal(before, after) {
 		t.Errorf("the members were %v, and are now %v", before, after)
 	}
 	b.expectHeld(held)
+}
+
+func TestARestartedDirectoryIsQuietUnderEveryPrefix(t *testing.T) {
+	t.Parallel()
+	b := newBed(t, 1)
+	dir := b.open(etcd.Config{Prefix: "other"})
+	b.claim(dir, "first")
+	b.members.Kill()
+	restarted := time.Now()
+	b.must(b.members.Start())
+	b.claim(dir, "second")
+	if after := time.Since(restarted); after < lease {
+		t.Errorf("a name was granted %v after the restart", after)
+	}
 }

@@ -17,6 +17,7 @@ import (
 //	format            a storedFormat
 //	quiet             a duration; exists while a new or restarted directory grants nothing
 //	pulse             the id of the reaper on duty, rewritten every 400 ms
+//	probe             empty; rewritten by those who wait for a name
 //	names/NAME        a storedRecord; the revision that created it is the epoch's number
 //	beats/NAME#TOKEN  the heartbeat: "LEASE LOAD", with the lease in nanoseconds
 //
@@ -29,9 +30,10 @@ const maxPrefixBytes = 128
 // keys is the prefix.
 type keys string
 
-func (k keys) format() string          { return string(k) + "format" }
+func (k keys) format() string          { return quiet.FormatKey(string(k)) }
 func (k keys) quiet() string           { return quiet.Key(string(k)) }
 func (k keys) pulse() string           { return string(k) + "pulse" }
+func (k keys) probe() string           { return string(k) + "probe" }
 func (k keys) name(name string) string { return string(k) + "names/" + name }
 
 // beats is the start of the heartbeat keys of all names with a prefix.

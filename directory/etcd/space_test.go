@@ -176,3 +176,48 @@ func TestAFullStoreExpiresNobody(t *testing.T) {
 	store.full.Store(false)
 	b.expectHeld([]directory.Lease{held})
 }
+
+func TestAFullStoreLetsNoRivalEvictAHolder(t *testing.T) {
+	t.Parallel()
+	b, endpoints := ownEtcd(t)
+	store := &oldAndFull{tap: tap{store: b.store(endpoints[0])}}
+	endpoints = b.serve(store)
+	held, rival := b.claim(b.open(etcd.Config{Endpoints: endpoints}), "a"), b.open(etcd.Config{Endpoints: endpoints})
+	if _, err := rival.Claim(t.Context(), directory.Record{Name: "a"}); !errors.Is(err, directory.ErrHeld) {
+		t.Fatalf("the rival got %v", err)
+	}
+	store.full.Store(true)
+	ctx, cancel := context.WithTimeout(t.Context(), 2*lease)
+	defer cancel()
+	for ; ctx.Err() == nil; time.Sleep(50 * time.Millisecond) {
+		_, _ = rival.Claim(ctx, directory.Record{Name: "a"}) // no claim can succeed
+	}
+	store.full.Store(false)
+	b.expectHeld([]directory.Lease{held})
+}
+
+func TestAClaimMakesRoomIfNobodyElseDoes(t *testing.T) {
+	t.Parallel()
+	b, endpoints := ownEtcd(t, smallQuota)
+	b.fill(b.store(endpoints[0]), func(int) string { return "theirs" })
+	b.claim(b.open(etcd.Config{Endpoints: endpoints}), "a")
+}
+
+// rolesChanging fails its first transaction as etcd does just after a change of roles.
+type rolesChanging struct {
+	tap
+	changed atomic.Bool
+}
+
+func (r *rolesChanging) Txn(ctx context.Context, request *pb.TxnRequest) (*pb.TxnResponse, error) {
+	if !r.changed.Swap(true) {
+		return nil, rpctypes.ErrGRPCAuthOldRevision
+	}
+	return r.store.Txn(ctx, request)
+}
+
+func TestAClaimOutlastsAChangeOfRoles(t *testing.T) {
+	t.Parallel()
+	b, endpoints := ownEtcd(t)
+	b.claim(b.open(etcd.Config{Endpoints: b.serve(&rolesChanging{tap: tap{store: b.store(endpoints[0])}})}), "a")
+}

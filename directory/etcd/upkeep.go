@@ -51,10 +51,24 @@ func (u *upkeep) run(ctx context.Context) {
 	}
 }
 
-func (u *upkeep) check(ctx context.Context) error {
-	asking, cancel := context.WithTimeout(ctx, tryTimeout)
+// rescueIfStuck is for a claim, which a full store keeps waiting while no reaper may be running.
+// It gives any reaper the time to do it first.
+func (u *upkeep) rescueIfStuck(ctx context.Context) {
+	for sleep(ctx, shortHistory+jitter(standbyInterval)) {
+		if status, err := u.status(ctx); err == nil && hasSpaceAlarm(status) {
+			u.rescue(u.dir.closed, status.Header.Revision) // the claim may be given up meanwhile
+		}
+	}
+}
+
+func (u *upkeep) status(ctx context.Context) (*pb.StatusResponse, error) {
+	ctx, cancel := context.WithTimeout(ctx, tryTimeout)
 	defer cancel()
-	status, err := pb.NewMaintenanceClient(u.dir.pool.preferred.Load().conn).Status(asking, &pb.StatusRequest{})
+	return pb.NewMaintenanceClient(u.dir.pool.preferred.Load().conn).Status(ctx, &pb.StatusRequest{})
+}
+
+func (u *upkeep) check(ctx context.Context) error {
+	status, err := u.status(ctx)
 	if err != nil {
 		return err
 	}
@@ -63,6 +77,8 @@ func (u *upkeep) check(ctx context.Context) error {
 		return nil
 	}
 	u.rescuePause = 0
+	asking, cancel := context.WithTimeout(ctx, tryTimeout)
+	defer cancel()
 	return u.compactIfDue(asking, status)
 }
 

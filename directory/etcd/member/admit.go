@@ -30,12 +30,10 @@ type applicant struct {
 	Listed []string `json:"listed"`
 }
 
-// admission is what a member needs to start with an empty disk. A founder's has no ID.
+// admission is what a member needs to start with an empty disk.
 type admission struct {
 	ID    uint64            `json:"id"`
-	Peers map[string]string `json:"peers"` // URLs by name
-
-	ends uint64 // the cluster that a founder replaces
+	Peers map[string]string `json:"peers"` // URLs by name, which earlier versions need
 }
 
 func (s *server) confirmQuorum(ctx context.Context, _ struct{}) (struct{}, error) {
@@ -77,11 +75,11 @@ func (m *Member) answers(ctx context.Context, who peer) bool {
 	asking, cancel := context.WithTimeout(ctx, surveyTimeout)
 	defer cancel()
 	var other standing
-	return m.call(asking, who.address, standingPath, greeting{}, &other) == nil && other.Name == who.name
+	return m.call(asking, who.address, standingPath, greeting{Name: m.cfg.Name}, &other) == nil && other.Name == who.name
 }
 
 // admit removes an applicant's former self, and adds it as a learner under a new id.
-// Learners take turns, since etcd refuses to start one if the membership changes meanwhile.
+// Learners take turns, since each is sent the whole database.
 func (s *server) admit(ctx context.Context, who applicant) (admission, error) {
 	peerURLs, err := types.NewURLs([]string{who.PeerURL})
 	if err != nil {

@@ -19,15 +19,20 @@ import (
 	"fernhollow.example/baton/directory/etcd/internal/relay"
 )
 
-// serve opens a server to clients and starts its reaper.
-func (m *Member) serve(s *server) error {
+// reaperConfig is for the member's own client.
+func (m *Member) reaperConfig() etcd.Config {
 	secure := m.cfg.TLS.Clone()
 	if secure != nil {
 		secure.NextProtos = []string{dial.Urgent}
 		host, _, _ := net.SplitHostPort(m.clientAddress())
 		secure.ServerName = cmp.Or(secure.ServerName, host)
 	}
-	dir, err := etcd.Open(etcd.Config{Endpoints: []string{m.localAddress()}, TLS: secure, Logger: m.log})
+	return etcd.Config{Endpoints: []string{m.localAddress()}, TLS: secure, Logger: m.log}
+}
+
+// serve opens a server to clients and starts its reaper.
+func (m *Member) serve(s *server) error {
+	dir, err := etcd.Open(m.reaperConfig())
 	if err != nil {
 		return err
 	}
@@ -38,6 +43,7 @@ func (m *Member) serve(s *server) error {
 		grpc.StaticStreamWindowSize(dial.Window), grpc.StaticConnWindowSize(dial.Window),
 		grpc.KeepaliveEnforcementPolicy(keepalive.EnforcementPolicy{MinTime: 5 * time.Second}))
 	s.workers.Go(m.sendClientsTo(s.running, rpc))
+	s.workers.Go(func() { s.whileLeading(func(term context.Context) { m.yieldIfFar(term, s) }) })
 	s.workers.Go(func() {
 		s.whileLeading(dir.RunReaper)
 		_ = dir.Close() // it holds no names
@@ -102,7 +108,10 @@ func (s *server) beginQuiet(ctx context.Context) bool {
 	}
 	ctx, cancel := context.WithTimeout(ctx, quorumTimeout)
 	defer cancel()
-	_, err := s.commit(ctx, quiet.Begin(etcd.DefaultPrefix))
+	all, err := s.allKeys(ctx)
+	if err == nil {
+		_, err = s.commit(ctx, quiet.Begin(all.KVs))
+	}
 	return err == nil
 }
 

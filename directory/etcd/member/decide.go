@@ -37,11 +37,14 @@ type standing struct {
 	// Flushes are how long the disk took for the member's last two flushes.
 	Flushes [2]time.Duration `json:"flushes"`
 
+	// Delays are how long each other member took to answer its last survey.
+	Delays map[string]time.Duration `json:"delays"`
 	// Ends is the cluster in whose place the member is founding a new one, or zero.
 	Ends uint64 `json:"ends,omitempty"`
 
-	address string   // where it answered
-	seats   []uint64 // the ids of a leader's voters, once a quorum has confirmed that it leads
+	address string        // where it answered
+	delay   time.Duration // and how soon
+	seats   []uint64      // the ids of a leader's voters, once a quorum has confirmed that it leads
 
 	// A member knows these only of itself.
 	id     uint64   // etcd's, from the disk

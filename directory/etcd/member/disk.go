@@ -218,6 +218,22 @@ func (d *disk) wipe() error {
 	return nil
 }
 
+// beginLog gives an empty folder the ids of a learner, so that etcd starts as one that has yet to hear
+// from its leader. etcd's own way of joining asks every member in turn and resolves every name, so
+// one that is frozen, behind or gone would hold it up.
+func (d *disk) beginLog(cluster, id uint64) error {
+	header, err := proto.Marshal(&pb.Metadata{ClusterID: &cluster, NodeID: &id})
+	if err != nil {
+		return err
+	}
+	shrinkWAL()
+	log, err := wal.Create(zap.NewNop(), datadir.ToWALDir(d.path(etcdFolder)), header)
+	if err != nil {
+		return fmt.Errorf("%w: %w", errDisk, err)
+	}
+	return log.Close()
+}
+
 func (d *disk) markVoter(cluster, id uint64) error {
 	if err := errors.Join(d.replace(voterFile, d.mark), flush(d.root)); err != nil {
 		return fmt.Errorf("%w: %w", errDisk, err)

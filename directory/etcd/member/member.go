@@ -22,6 +22,7 @@ import (
 	"strings"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"go.etcd.io/etcd/client/pkg/v3/transport"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/rafthttp"
@@ -66,6 +67,8 @@ type Member struct {
 	server    atomic.Pointer[server]  // nil while etcd is not running
 	front     atomic.Pointer[handOff] // where gRPC connections go
 	condition condition
+	heard     lastHeard
+	delays    atomic.Pointer[map[string]time.Duration] // standing.Delays
 	callers   callers
 
 	stop context.CancelFunc

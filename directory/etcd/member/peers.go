@@ -43,14 +43,10 @@ func (m *Member) newPeerServer() *http.Server {
 	handle(mux, admitPath, m.admit)
 	handle(mux, promotePath, whileRunning(m, (*server).promote))
 	mux.HandleFunc("/", func(w http.ResponseWriter, r *http.Request) {
-		switch server := m.server.Load(); {
-		case server == nil:
-			http.Error(w, errNotRunning.Error(), http.StatusServiceUnavailable)
-		case r.URL.Path == membersPath && !server.caughtUp(r.Context()):
-			// A member that joins believes the first list that it gets.
-			http.Error(w, "the member is behind", http.StatusServiceUnavailable)
-		default:
+		if server := m.server.Load(); server != nil {
 			server.raft.ServeHTTP(w, r)
+		} else {
+			http.Error(w, errNotRunning.Error(), http.StatusServiceUnavailable)
 		}
 	})
 	return &http.Server{

@@ -40,9 +40,9 @@ var shrinkWAL = sync.OnceFunc(func() { wal.SegmentSizeBytes = walSegmentBytes })
 type server struct {
 	etcd        *etcdserver.EtcdServer
 	raft        http.Handler
-	revived     bool // it resumed from the disk while the directory had no leader
-	established bool // the directory was serving before this member joined it
-	ends        uint64
+	revived     bool   // it resumed from the disk while the directory had no leader
+	established bool   // the directory was serving before this member joined it
+	ends        uint64 // standing.Ends
 	nextSeal    time.Time
 
 	running context.Context // ends when clients must leave
@@ -55,28 +55,20 @@ type server struct {
 	lastAdmitted time.Time
 }
 
-// startServer starts etcd: as a learner, as a founder, or from the disk if the admission is empty.
+// startServer starts etcd: as the founder of a cluster, or else from the log on the disk.
 // It uses etcd's server without package embed, which would own the ports and take TLS only from files.
-func (m *Member) startServer(admitted admission) (*server, error) {
-	cfg, err := m.etcdConfig(admitted)
+func (m *Member) startServer(founds bool) (*server, error) {
+	cfg, err := m.etcdConfig(founds)
 	if err != nil {
 		return nil, err
 	}
 	shrinkWAL()
-	s := &server{ends: admitted.ends}
+	s := &server{}
 	cfg.Logger = newZapLogger(m.log, func(cause error) { m.beforeCrash(s, cause) })
 	cfg.ServerFeatureGate = features.NewDefaultServerFeatureGate(m.cfg.Name, cfg.Logger)
 	etcd, err := etcdserver.NewServer(cfg)
-	if err != nil && admitted.ID == 0 {
+	if err != nil {
 		return nil, fmt.Errorf("%w: %w", errDisk, err)
-	} else if err != nil {
-		return nil, err
-	}
-	if admitted.ID != 0 && uint64(etcd.MemberID()) != admitted.ID {
-		etcd.PauseSending() // only a server that has started can be stopped, and this one must not vote
-		etcd.Start()
-		etcd.HardStop()
-		return nil, errors.New("a member that was behind gave this one its former id")
 	}
 	etcd.Start()
 	s.etcd, s.raft = etcd, etcdhttp.NewPeerHandler(cfg.Logger, etcd)
@@ -96,15 +88,14 @@ func (m *Member) beforeCrash(s *server, cause error) {
 // isSystemError tells a failure of the machine from one of the data.
 func isSystemError(err error) bool { return errors.As(err, new(syscall.Errno)) }
 
-func (m *Member) etcdConfig(admitted admission) (config.ServerConfig, error) {
-	initial, err := types.NewURLsMapFromStringMap(admitted.Peers, ",")
+func (m *Member) etcdConfig(founds bool) (config.ServerConfig, error) {
 	peerURLs, peerErr := types.NewURLs([]string{m.cfg.peerURLs()[m.cfg.Name]})
 	clientURLs, clientErr := types.NewURLs([]string{m.cfg.url(m.clientAddress())})
 	return config.ServerConfig{
 		Name: m.cfg.Name, DataDir: m.disk.path(etcdFolder),
 		PeerURLs: peerURLs, ClientURLs: clientURLs, PeerTLSInfo: m.peerTLS,
-		InitialPeerURLsMap:  initial,
-		NewCluster:          admitted.ID == 0,
+		InitialPeerURLsMap:  types.URLsMap{m.cfg.Name: peerURLs},
+		NewCluster:          founds,
 		InitialClusterToken: rand.Text(), // so that no two clusters have the same id
 
 		TickMs:                     uint(electionTimeout.Milliseconds() / electionTicks),
@@ -125,7 +116,7 @@ func (m *Member) etcdConfig(admitted admission) (config.ServerConfig, error) {
 		AuthToken: "simple", BcryptCost: 10, TokenTTL: 300,
 		DowngradeCheckTime: 5 * time.Second, CompactHashCheckTime: time.Minute,
 		V2Deprecation: config.V2DeprDefault,
-	}, errors.Join(err, peerErr, clientErr)
+	}, errors.Join(peerErr, clientErr)
 }
 
 // handOver makes a named member the leader, if it can.

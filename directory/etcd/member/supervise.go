@@ -24,6 +24,9 @@ const (
 	// listeningTime is how long a member that lists no other waits before it founds a directory. The
 	// members of one that counts it in call within that time.
 	listeningTime = witnessInterval + surveyTimeout + 100*time.Millisecond
+	// namesakeTime is how long a member stays out after it last heard another process of its name,
+	// so that it does not take that one's place during a restart.
+	namesakeTime = time.Minute
 	// joinTimeout is how long a member may take to catch up before it starts over.
 	joinTimeout = 30 * time.Second
 )
@@ -38,6 +41,7 @@ var errGiveUp = errors.New("it gives up its data")
 type search struct {
 	began     time.Time
 	unvouched time.Time // since when only a witness has been lacking, or zero
+	namesake  time.Time // when a voter of the same name last answered elsewhere
 }
 
 // supervise keeps etcd running until ctx ends or the disk fails.
@@ -106,7 +110,16 @@ func (m *Member) tryStart(ctx context.Context, search *search) (*server, error) 
 	} else if search.unvouched.IsZero() {
 		search.unvouched = time.Now()
 	}
+	seat := leader.Voters[self.Name]
+	taken := course == join && seat != "" && seat != self.Peers[self.Name]
+	if taken && m.answers(ctx, peer{self.Name, seat}) {
+		search.namesake = time.Now()
+	}
 	switch waited := time.Since(search.began); {
+	case taken && time.Since(search.namesake) < namesakeTime:
+		return nil, fmt.Errorf("%s is running at %s, or was in the last minute: stop one of the two", self.Name, seat)
+	case taken && len(self.Listed) == 1:
+		return nil, fmt.Errorf("its data folder is from %s at %s, whose directory still runs: list its peers, or empty the folder", self.Name, seat)
 	case course == join:
 		return m.join(ctx, leader)
 	case course == resume && (leader.Leading || len(silent) == 0 || waited >= lateWitnessTime):
@@ -132,7 +145,7 @@ func (m *Member) resume(leader standing) (*server, error) {
 		m.disk.inspect() // it may have been damaged since it was read
 		return nil, err
 	}
-	server, err := m.startServer(admission{})
+	server, err := m.startServer(false)
 	if err == nil {
 		server.revived = !leader.Leading
 	} else if errors.Is(err, errDisk) && !isSystemError(err) {
@@ -149,7 +162,11 @@ func (m *Member) found(ends uint64) (*server, error) {
 	if err := m.disk.wipe(); err != nil {
 		return nil, err
 	}
-	return m.startServer(admission{Peers: map[string]string{m.cfg.Name: m.cfg.peerURLs()[m.cfg.Name]}, ends: ends})
+	server, err := m.startServer(true)
+	if err == nil {
+		server.ends = ends
+	}
+	return server, err
 }
 
 // join starts with an empty disk and a new id, behind a confirmed leader.
@@ -165,7 +182,10 @@ func (m *Member) join(ctx context.Context, leader standing) (*server, error) {
 		return nil, err
 	}
 	m.log.Info("catching up as a learner", "leader", leader.Name)
-	server, err := m.startServer(admitted)
+	if err := m.disk.beginLog(leader.Cluster, admitted.ID); err != nil {
+		return nil, err
+	}
+	server, err := m.startServer(false)
 	if err == nil {
 		server.established = leader.Voter
 	}
@@ -328,6 +348,9 @@ func (m *Member) standing() standing {
 		self.Leading = server.etcd.Leader() == server.etcd.MemberID()
 		self.Serving = server.serving.Load() && server.etcd.Leader() != 0
 		self.Index = server.etcd.AppliedIndex() // etcd applies only what its own disk has
+		if delays := m.delays.Load(); delays != nil {
+			self.Delays = *delays
+		}
 		self.Running, self.beside = true, nil
 		if !self.Voter {
 			self.Ends = server.ends

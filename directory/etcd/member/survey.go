@@ -56,10 +56,14 @@ func (m *Member) survey(ctx context.Context) (others []standing, silent silence)
 	p.ask(ctx, m.callers.recent())
 	p.asking.Wait()
 
+	delays := map[string]time.Duration{}
 	for name, other := range p.answers {
+		delays[name] = other.delay
 		others = append(others, other)
 		delete(p.silent, name) // it was only silent at another address
 	}
+	m.delays.Store(&delays)
+	m.heard.note(others)
 	return others, p.silent
 }
 
@@ -77,7 +81,9 @@ func (p *poll) ask(ctx context.Context, addresses map[string]string) {
 
 func (p *poll) askOne(ctx context.Context, who peer) {
 	other := standing{address: who.address}
+	began := time.Now()
 	err := p.member.call(ctx, who.address, standingPath, p.hello, &other)
+	other.delay = time.Since(began)
 	if err == nil && other.Name != who.name {
 		err = fmt.Errorf("the member at its address is %q", other.Name)
 	}

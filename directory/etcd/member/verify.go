@@ -59,15 +59,19 @@ func (s *server) seal(ctx context.Context) (sealed []seal) {
 	if began.Before(s.nextSeal) {
 		return nil
 	}
-	_ = s.useStore(func(store mvcc.KV) error { // the earlier seals still hold
-		all, err := store.Range(ctx, []byte{0}, []byte{}, mvcc.RangeOptions{})
-		if err == nil {
-			sealed = []seal{{all.Rev, checksum(all.KVs)}}
-		}
-		return err
-	})
+	if all, err := s.allKeys(ctx); err == nil { // otherwise the earlier seals still hold
+		sealed = []seal{{all.Rev, checksum(all.KVs)}}
+	}
 	s.nextSeal = time.Now().Add(min(sealPause*time.Since(began), commitInterval))
 	return sealed
+}
+
+func (s *server) allKeys(ctx context.Context) (all *mvcc.RangeResult, err error) {
+	err = s.useStore(func(store mvcc.KV) (err error) {
+		all, err = store.Range(ctx, []byte{0}, []byte{}, mvcc.RangeOptions{})
+		return err
+	})
+	return all, err
 }
 
 // useStore keeps etcd from closing its store during a call, as it otherwise may when it is removed.

@@ -1,0 +1,111 @@
+package member
+
+import (
+	"context"
+	"maps"
+	"sync"
+	"time"
+)
+
+const (
+	// farTime is the round trip to a quorum from which a leader holds up renewals noticeably. Raft
+	// does not depose it, since its heartbeats still come, only late.
+	farTime = 150 * time.Millisecond
+	// farProbes in a row must take that long, so that a hiccup moves nothing.
+	farProbes = 3
+	// silentTime is long enough for the others to elect one of themselves.
+	silentTime = 3 * electionTimeout
+)
+
+// lastHeard has each other member's last standing. A leader that is far enough hears no new ones.
+type lastHeard struct {
+	mu     sync.Mutex
+	byName map[string]standing
+}
+
+func (h *lastHeard) note(others []standing) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	if h.byName == nil || len(h.byName) > 2*maxMembers { // members have come and gone
+		h.byName = map[string]standing{}
+	}
+	for _, other := range others {
+		h.byName[other.Name] = other
+	}
+}
+
+func (h *lastHeard) all() map[string]standing {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	return maps.Clone(h.byName)
+}
+
+// yieldIfFar runs while the member leads, and gives that up if it is far from a quorum and another is not.
+func (m *Member) yieldIfFar(term context.Context, s *server) {
+	for misses := 0; term.Err() == nil; {
+		if m.reachesQuorum(term, s.voters()) {
+			misses = 0
+		} else if misses++; misses < farProbes {
+			continue
+		} else if name, ok := nearer(m.cfg.Name, s.voters(), m.heard.all()); ok && term.Err() == nil {
+			m.log.Warn("the other members answer slowly, so this member is giving up leadership", "to", name)
+			s.abdicate(term, name)
+		}
+		select {
+		case <-term.Done():
+		case <-time.After(witnessInterval):
+		}
+	}
+}
+
+// reachesQuorum reports whether most voters answer within farTime.
+func (m *Member) reachesQuorum(ctx context.Context, voters map[string]string) bool {
+	answers, late := make(chan struct{}, len(voters)), time.After(farTime)
+	for name, address := range voters {
+		go func() { // it is not cut short, since that would cost the connection
+			if name == m.cfg.Name || m.answers(ctx, peer{name, address}) {
+				answers <- struct{}{}
+			}
+		}()
+	}
+	for range len(voters)/2 + 1 {
+		select {
+		case <-answers:
+		case <-late:
+			return false
+		}
+	}
+	return true
+}
+
+// nearer returns a voter that is much nearer than farTime to a quorum without the leader.
+func nearer(leader string, voters map[string]string, heard map[string]standing) (string, bool) {
+	for name := range voters {
+		near := 1
+		for other, delay := range heard[name].Delays {
+			if other != leader && voters[other] != "" && delay < farTime/4 {
+				near++
+			}
+		}
+		if heard[name].Serving && near > len(voters)/2 {
+			return name, true
+		}
+	}
+	return "", false
+}
+
+// abdicate hands over leadership. Raft gives that up after an election timeout, so over a slow link
+// the leader has to fall silent instead.
+func (s *server) abdicate(term context.Context, name string) {
+	quickly, cancel := context.WithTimeout(term, farTime/2)
+	defer cancel()
+	if s.handOver(quickly, name); term.Err() != nil {
+		return
+	}
+	s.etcd.PauseSending()
+	defer s.etcd.ResumeSending()
+	select {
+	case <-s.running.Done():
+	case <-time.After(silentTime):
+	}
+}
