@@ -87,7 +87,7 @@ type Node struct {
 	DrainTimeout time.Duration
 	// FailIfNameTaken makes Wait return an error if the process wakes from a pause to find that another
 	// has claimed its fixed name without Replace. Set it under a supervisor that restarts only failures.
-	// Otherwise that counts as being replaced. With AnyFree, the process takes another name instead.
+	// Otherwise that counts as being replaced. With AnyFree, or in a drain, the process takes another name instead.
 	FailIfNameTaken bool
 }
 

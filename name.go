@@ -18,13 +18,19 @@ type description struct {
 	Replacement bool `json:"replacement,omitempty"`
 }
 
+// naming is how a process got its name.
+type naming struct {
+	nameOf  func(number int) string
+	anyFree bool
+}
+
 // claim takes the name with a number, waiting for it, or with AnyFree the first that is free.
 // nameOf may change p.info to suit the number.
 func (p *process) claim(ctx context.Context, number int, nameOf func(number int) string) error {
+	p.naming.Store(&naming{nameOf, number == AnyFree})
 	if number != AnyFree {
 		return p.node.Claim(ctx, nameOf(number))
 	}
-	p.anyName.Store(&nameOf)
 	return p.claimAnyFree(ctx, nameOf)
 }
 
@@ -47,7 +53,9 @@ func (p *process) claimAnyFree(ctx context.Context, nameOf func(number int) stri
 }
 
 // replace takes a name and its generations from their holder, unless this process could not serve them.
-func (p *process) replace(ctx context.Context, name string) error {
+func (p *process) replace(ctx context.Context, number int, nameOf func(number int) string) error {
+	p.naming.Store(&naming{nameOf: nameOf})
+	name := nameOf(number)
 	meta, _ := json.Marshal(description{Info: p.info, Replacement: true}) // plain fields cannot fail
 	p.node.Describe(meta)
 	return p.node.TakeOver(ctx, name, roster.Incoming(name), func(holder directory.Record) error {
@@ -69,11 +77,11 @@ func (p *process) replace(ctx context.Context, name string) error {
 // as after a pause. Unless an operator moved the name, the process is still wanted: it takes another
 // if it may, and can otherwise fail, so that its supervisor starts it again.
 func (p *process) displaced(ctx context.Context, name string) error {
-	if p.wasMoved(ctx, name) || p.draining.Load() {
+	if p.wasMoved(ctx, name) {
 		return node.ErrReplaced
 	}
-	if nameOf := p.anyName.Load(); nameOf != nil {
-		return p.claimAnyFree(ctx, *nameOf)
+	if naming := p.naming.Load(); naming.anyFree || p.draining.Load() { // any name will do to finish its work
+		return p.claimAnyFree(ctx, naming.nameOf)
 	}
 	if p.config.FailIfNameTaken {
 		return fmt.Errorf("another process took the name %s after this one's lease had ended", name)

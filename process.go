@@ -31,7 +31,7 @@ type process struct {
 	node     *node.Node
 	audit    *audit.File
 	flushLog func()
-	anyName  atomic.Pointer[func(number int) string] // set if any free name will do
+	naming   atomic.Pointer[naming]
 	draining atomic.Bool
 	done     chan struct{}
 }

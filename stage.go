@@ -149,7 +149,7 @@ func StartStage(ctx context.Context, config StageConfig) (*Stage, error) {
 		return roster.StageName(spec.Name, replica, config.Stage)
 	}
 	if config.Replace {
-		err = p.replace(ctx, name(config.Replica))
+		err = p.replace(ctx, config.Replica, name)
 	} else {
 		err = p.claim(ctx, config.Replica, name)
 	}
@@ -252,7 +252,7 @@ func (s *Stage) Name() string { return s.process.node.Name() }
 // Drain starts handing the stage's generations to its peers, or finishing them if it has none.
 // The stage then stops.
 func (s *Stage) Drain() {
-	s.process.drain(s.holder.Drain, func(clock.Time) bool { return s.holder.Empty() })
+	s.process.drain(s.holder.Drain, s.holder.Drained)
 }
 
 // Wait returns when the stage has stopped. If it was drained, closed or replaced, the error is nil

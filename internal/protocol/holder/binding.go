@@ -116,6 +116,8 @@ func (h *Holder) bind(o *owner, m *wire.Bind, now clock.Time) error {
 		h.coder.Send(o.link, &wire.Dropped{Binding: m.Binding, Cause: wire.Full})
 		return nil
 	}
+	delete(h.expected, m.Generation)
+	delete(h.expected, m.Earlier)
 	b := h.earlierSelf(m)
 	if b != nil {
 		oldKnown := b.known
@@ -287,6 +289,7 @@ func (h *Holder) giveUpWith(b *binding, m wire.Dropped, now clock.Time) {
 	if b.owner != nil && b.refills == nil {
 		m.Binding, h.unflushed = b.id, true
 		h.coder.Send(b.owner.link, &m)
+		h.expected.add(b, now+lingerTime)
 	}
 	h.drop(b, now)
 }

@@ -34,6 +34,7 @@ func (h *Holder) unbind(b *binding, m *wire.Unbind, now clock.Time) {
 	b.handedOff = m.HandedOff
 	if m.Linger {
 		b.retireUntil = now + lingerTime
+		h.expected.add(b, b.retireUntil)
 	}
 	if hints := h.hints(h.keep(b, m.Keys, now), b.prompt, now); len(hints) > 0 && len(m.Route) > 0 {
 		h.tellOwners(&wire.Kept{Hints: hints, Holders: m.Route, For: h.config.KeepTurns}, nil)

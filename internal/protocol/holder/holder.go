@@ -105,6 +105,7 @@ type Holder struct {
 	refills   uint64     // how many there have been
 
 	draining            bool
+	expected            expected
 	tickedAt, checkedAt clock.Time
 
 	scheduler Scheduler
@@ -135,7 +136,7 @@ func New(config Config, newScheduler func(*Holder) Scheduler) *Holder {
 		copyBytes: wire.CopyBytes(spec, config.Stage), chunkPositions: wire.ChunkPositions(spec),
 		copiesLog: wire.CopiesLog(spec, config.Stage), sourceCopiesLog: config.Stage == 0 || wire.CopiesLog(spec, config.Stage-1),
 		copyWindows: map[*link.Session]*copyWindow{}, unheard: map[*link.Session]clock.Time{},
-		reports: newReports(),
+		reports: newReports(), expected: expected{},
 	}
 	h.inputPool, h.logPool = blocks.NewPool(h.inBytes), blocks.NewPool(h.outBytes)
 	h.store = store.New(store.Config{
@@ -163,15 +164,6 @@ func (h *Holder) Stop(now clock.Time) {
 	clear(h.copyWindows)
 	clear(h.unheard)
 }
-
-// Drain tells owners to move their generations elsewhere.
-func (h *Holder) Drain(now clock.Time) {
-	h.draining = true
-	h.reportToAll(now)
-}
-
-// Empty reports whether the holder has no bindings, and nothing left to hand on.
-func (h *Holder) Empty() bool { return len(h.bindings) == 0 && !h.cacheMove.pending() }
 
 // Live is the number of generations that the holder runs.
 func (h *Holder) Live() int { return h.stats.Live }
@@ -237,6 +229,7 @@ func (h *Holder) Message(s *link.Session, bytes []byte, now clock.Time) error {
 	case *wire.Charge:
 		h.relayCharge(m, s, now)
 	case *wire.SendCache:
+		clear(h.expected) // a peer serves, and can take them
 		h.setCacheTarget(m.To)
 	case *wire.Chunk:
 		h.received(s, len(payload), 0, now)
@@ -278,6 +271,7 @@ func (h *Holder) Tick(now clock.Time) {
 		h.freeOutlived(now)
 		h.checkLinks(now)
 		h.expireRetired(now)
+		h.expected.expire(now)
 		h.giveUpOnSlowReads(now)
 		h.retrySaves()
 		h.shrinkStore(0)

@@ -74,6 +74,7 @@ func (h *Holder) raiseTerm(o *owner, term uint32, now clock.Time) {
 func (h *Holder) dropAll(o *owner, now clock.Time) {
 	for _, b := range slices.Backward(h.bindings) {
 		if b.owner == o {
+			h.expected.add(b, now+ownerPatience)
 			h.drop(b, now)
 		}
 	}

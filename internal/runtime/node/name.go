@@ -1,6 +1,7 @@
 package node
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"time"
@@ -14,6 +15,7 @@ import (
 
 const (
 	claimEvery    = 50 * time.Millisecond
+	reclaimEvery  = 500 * time.Millisecond // after an error
 	askTimeout    = time.Second
 	removeTimeout = 2 * time.Second
 )
@@ -32,12 +34,13 @@ func (n *Node) TryClaim(ctx context.Context, name string) error { return n.tryCl
 func (n *Node) tryClaim(ctx context.Context, name string, rename bool) error {
 	record := directory.Record{Name: name, Address: n.address}
 	var askedAt clock.Time
-	n.Inspect(func(now clock.Time) { record.Instance, record.Meta, askedAt = n.links.Instance(), n.config.Meta, now })
+	n.Inspect(func(now clock.Time) { record.Instance, record.Meta, askedAt = n.links.Instance(), n.meta(), now })
 	lease, err := n.config.Directory.Claim(ctx, record)
 	if err != nil {
 		return err
 	}
 	var old directory.Lease
+	var meta []byte
 	taken := false
 	n.Do(func(now clock.Time) {
 		identity := link.PeerOf(lease.Record()).Identity
@@ -45,7 +48,7 @@ func (n *Node) tryClaim(ctx context.Context, name string, rename bool) error {
 			n.config.Audit.Record(audit.Event{Kind: audit.Claimed, At: askedAt, Until: now, Name: name, Epoch: identity.Epoch})
 		}
 		if taken = n.links.Instance() == record.Instance && (rename || n.lease == nil); taken {
-			old, n.lease, n.name = n.lease, lease, name
+			old, n.lease, n.name, meta = n.lease, lease, name, n.meta()
 			n.incarnation.Store(lease.Record().Epoch.Incarnation)
 			n.links.SetName(identity, now+lease.Remaining(), now)
 		}
@@ -66,6 +69,11 @@ func (n *Node) tryClaim(ctx context.Context, name string, rename bool) error {
 		go n.giveUp(old)
 	}
 	n.config.Logger.Info("claimed a name", "name", name, "epoch", lease.Record().Epoch.Number, "address", n.address)
+	if !bytes.Equal(meta, record.Meta) { // Announce came during the claim
+		if err := lease.SetMeta(ctx, meta); err != nil {
+			n.config.Logger.Warn("the name's record is out of date", "name", name, "error", err)
+		}
+	}
 	return nil
 }
 
@@ -185,7 +193,7 @@ func (n *Node) rejoin(lost directory.Lease) {
 	n.config.Logger.Warn("the lease ended", "name", name, "epoch", lost.Record().Epoch.Number)
 	err := directory.ErrLost
 	if reclaim {
-		err = n.tryClaim(n.ctx, name, false)
+		err = n.reclaim(name)
 	}
 	if errors.Is(err, directory.ErrHeld) {
 		if n.Name() != name {
@@ -201,21 +209,40 @@ func (n *Node) rejoin(lost directory.Lease) {
 	}
 }
 
+// reclaim tries until it has the name or another process does, since stopping would fail the node's work.
+func (n *Node) reclaim(name string) error {
+	for {
+		err := n.tryClaim(n.ctx, name, false)
+		if err == nil || errors.Is(err, directory.ErrHeld) || !n.sleep(n.ctx, reclaimEvery) {
+			return err
+		}
+		n.config.Logger.Warn("trying again to claim the name", "name", name, "error", err)
+	}
+}
+
 // Describe sets the Meta of the node's later claims.
 func (n *Node) Describe(meta []byte) { n.Inspect(func(clock.Time) { n.config.Meta = meta }) }
 
-// Announce changes the Meta of a node that is about to leave. From then on it stops if its lease ends.
+// Announce changes the Meta of the node's present claim, if it has one, and of all later ones.
 func (n *Node) Announce(ctx context.Context, change func(meta []byte) []byte) error {
 	var lease directory.Lease
 	var meta []byte
 	n.Inspect(func(clock.Time) {
-		meta = change(n.config.Meta)
-		lease, n.config.Meta, n.config.Reclaim = n.lease, meta, false
+		n.announced = change
+		lease, meta = n.lease, n.meta()
 	})
 	if lease == nil {
-		return directory.ErrLost
+		return nil
 	}
 	return lease.SetMeta(ctx, meta)
+}
+
+// meta needs the lock.
+func (n *Node) meta() []byte {
+	if n.announced == nil {
+		return n.config.Meta
+	}
+	return n.announced(n.config.Meta)
 }
 
 // Leave says goodbye to every peer, frees the name once none relies on its lease, and stops the node.

@@ -82,6 +82,7 @@ type Node struct {
 	retired   link.Stats // of earlier tables
 	name      string
 	lease     directory.Lease
+	announced func(meta []byte) []byte // see Announce
 	alarm     *clock.Alarm
 	wakeAt    clock.Time
 	batchedAt clock.Time

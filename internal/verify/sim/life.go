@@ -13,6 +13,8 @@ import (
 const (
 	renewEvery = 500 * time.Millisecond
 	retryEvery = 100 * time.Millisecond
+	// From strayReplicas up are the names that draining stages take when theirs has been taken.
+	strayReplicas = 1 << 20
 )
 
 // life is one instance of a process: it lasts until the process loses its name.
@@ -83,6 +85,9 @@ func (p *process) claim(name string) {
 			if !p.dead && !p.draining { // asking takes a message of its own, after the claim
 				old.holder.drain()
 			}
+		} else if old != nil && p.rejoining && p.draining {
+			name = roster.StageName(w.spec.Name, strayReplicas+p.pid, p.info.Stage) // for the next try
+			p.name = name
 		} else if old != nil && p.rejoining {
 			p.later(0, func(clock.Time) { // another process has taken the name
 				p.die(false)
@@ -143,13 +148,16 @@ func (p *process) startAgain(now clock.Time) {
 	p.setLeaseEnd(now, now)
 	p.machine.Stop(now)
 	p.world.restarts++
-	if p.draining {
+	if p.retired {
 		p.die(false)
 		return
 	}
 	p.sockets.closeAll()
 	p.begin(false)
 	p.rejoining = true
+	if p.draining {
+		p.later(0, p.leave)
+	}
 }
 
 // drain makes a stage hand its generations over, release its name and exit.
@@ -172,7 +180,7 @@ func (p *process) drain() {
 }
 
 func (p *process) leave(now clock.Time) {
-	if !p.retired && p.holder.Empty() {
+	if !p.retired && p.holder.Drained(now) {
 		p.retired = true
 		p.links.Retire(now)
 	}

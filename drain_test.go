@@ -1,0 +1,82 @@
+package baton_test
+
+import (
+	"context"
+	"errors"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"fernhollow.example/baton"
+	"fernhollow.example/baton/directory"
+	"fernhollow.example/baton/model/fake"
+)
+
+// withSlowModel is withPausable, with generations that outlast a lease.
+func withSlowModel(t *testing.T) (others, paused *cluster, client *pausable) {
+	others, paused, client = withPausable(t)
+	slow, err := fake.New(fake.Config{Stages: 1, Work: 5, StateBytes: 64, ActivationBytes: 64, StepDelay: 30 * time.Millisecond})
+	must(t, err)
+	others.model, paused.model = slow, slow
+	return others, paused, client
+}
+
+func TestADrainingGatewayOutlivesItsLease(t *testing.T) {
+	t.Parallel()
+	for story, taken := range map[string]bool{"its name is free": false, "its name is taken": true} {
+		t.Run(story, func(t *testing.T) {
+			t.Parallel()
+			others, paused, client := withSlowModel(t)
+			others.startStage(baton.StageConfig{})
+			gateway, err := baton.StartGateway(t.Context(), baton.GatewayConfig{Node: paused.node, Model: paused.model})
+			must(t, err)
+			defer gateway.Close()
+			others.runThrough(gateway, func() {
+				gateway.Drain()
+				client.pause(func() {
+					if taken {
+						successor, err := baton.StartGateway(t.Context(), baton.GatewayConfig{Node: others.node, Model: others.model})
+						must(t, err)
+						t.Cleanup(successor.Close)
+					}
+				})
+			})
+			must(t, gateway.Wait())
+		})
+	}
+}
+
+func TestADrainingStageWithNoPeerOutlivesItsLease(t *testing.T) {
+	t.Parallel()
+	others, paused, client := withSlowModel(t)
+	stage := paused.startStage(baton.StageConfig{})
+	others.runThrough(others.startGateway(baton.GatewayConfig{}), func() {
+		stage.Drain()
+		client.pause(func() {})
+	})
+	must(t, stage.Wait())
+}
+
+// refusing is a directory that fails the next claim when told to.
+type refusing struct {
+	directory.Directory
+	next atomic.Bool
+}
+
+func (r *refusing) Claim(ctx context.Context, record directory.Record) (directory.Lease, error) {
+	if r.next.Swap(false) {
+		return nil, errors.New("no space")
+	}
+	return r.Directory.Claim(ctx, record)
+}
+
+func TestAFailedClaimDoesNotEndANodeThatHasServed(t *testing.T) {
+	t.Parallel()
+	others, paused, client := withSlowModel(t)
+	flaky := &refusing{Directory: client.Directory}
+	client.Directory = flaky
+	others.startStage(baton.StageConfig{})
+	others.runThrough(paused.startGateway(baton.GatewayConfig{}), func() {
+		client.pause(func() { flaky.next.Store(true) })
+	})
+}

@@ -1,0 +1,37 @@
+package sim
+
+import (
+	"testing"
+	"time"
+)
+
+func TestADrainingStageWithNoPeerFinishesItsWork(t *testing.T) {
+	for story, fault := range map[string]func(s *script, c *client, stage *process){
+		"it is paused":          func(s *script, _ *client, stage *process) { s.after(3*time.Second, pause(s.world, stage)) },
+		"its gateway is paused": func(s *script, _ *client, _ *process) { s.after(9*time.Second, pause(s.world, s.gateway())) },
+		"a call fails":          func(s *script, _ *client, stage *process) { failModel(s.world, stage) },
+	} {
+		t.Run(story, func(t *testing.T) {
+			s := newScript(t, replicas(1), func(s *setup) { s.latency = 40 * time.Millisecond })
+			c := s.streaming(10)
+			stage := s.at(c, 1)
+			stage.drain()
+			s.awaitTokens(c, 5)
+			fault(s, c, stage)
+			s.runFor(10 * time.Second)
+			s.finish()
+			s.runFor(3 * time.Second)
+			s.expect(stage.dead, "the stage has not left")
+		})
+	}
+}
+
+func TestAPausedDrainingStageLeavesItsWorkToAPeer(t *testing.T) {
+	s := newScript(t, replicas(2))
+	stage := s.at(s.streaming(10), 1)
+	stage.drain()
+	s.after(3*time.Second, pause(s.world, stage))
+	s.runFor(5 * time.Second)
+	s.expect(stage.dead, "the stage waits for a generation that its peer has")
+	s.finish()
+}

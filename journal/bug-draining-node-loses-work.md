@@ -1,0 +1,17 @@
+# A draining node that lost its lease failed all its work, and exited 0
+
+**Found by** two model testers (reports "core" and "operator").
+
+**How it showed.** After SIGTERM, a pause of 3 s or a cut from the directory ended the node. A gateway's streams failed at once, and those of a stage with no peer stalled.
+
+**Cause.** Announcing the drain turned off claiming again, and a lost lease counted as an ordinary end. The simulator did the same.
+
+**Fix.** A node claims its name again until it leaves, marked as draining. If the name is taken, a draining node takes any free one. An error from that claim is tried again.
+
+That is not enough for a stage, which drops its bindings with its lease, and so looked drained. It now remembers the generations that lost a binding on it without having ended. It stays until each is bound again, a gateway names a peer that serves, or their owners must have given up. That also covers a gateway's long pause, a failed call and a resume.
+
+**Tests.** `TestADrainingGatewayOutlivesItsLease`, `TestADrainingStageWithNoPeerOutlivesItsLease`, `TestAFailedClaimDoesNotEndANodeThatHasServed`, and in the simulator `TestADrainingStageWithNoPeerFinishesItsWork`.
+
+**Cost.** A stage that no gateway tells of a peer drains for up to 30 s more after a gateway's death, and 5 s more after a resumable stream's client hangs up.
+
+**Left as it was.** A node whose `--drain-timeout` runs out still exits 0. The operator asked for that end, and a supervisor would start a failed node again.
