@@ -11,12 +11,21 @@ build: ## Build bin/baton
 
 # This test leaves members a fifth of their time, which the race detector would use up by itself.
 STARVED = TestAFloodHoldsUpNoRenewal
+# These judge leases and waits by the wall clock, so each has the cores to itself.
+TIMED = ./directory/etcd ./directory/etcd/member ./test/e2e
 
 .PHONY: test
-test: ## Run the Go tests, with the race detector except in STARVED and the simulator, whose runs have one thread
-	go test -race -timeout 30m -skip '^$(STARVED)$$' $$(go list ./... | grep -v /verify/sim$$)
+test: test-real test-sim ## Run the Go tests
+
+.PHONY: test-real
+test-real: ## Run all Go tests but the simulator's, with the race detector except in STARVED
+	go test -race -timeout 30m $$(go list ./... | grep -vxF "$$(go list $(TIMED) ./internal/verify/sim)")
+	go test -race -timeout 30m -p 1 -skip '^$(STARVED)$$' $(TIMED)
 	go test -run '^$(STARVED)$$' ./directory/etcd
-	go test ./internal/verify/sim
+
+.PHONY: test-sim
+test-sim: ## Run the simulator's scripted tests, whose runs have one thread and so need no race detector
+	go test -timeout 30m ./internal/verify/sim
 
 .PHONY: sim
 sim: ## Simulate SEEDS (20000) seeded runs with faults, from FIRST (0); SEED=n replays one in full
@@ -81,7 +90,7 @@ test-deploy-files: build $(if $(shell command -v kube-apiserver),,bin/.kubernete
 
 # The manifests are applied to this API server. Go's tools skip a folder with such a name.
 bin/.kubernetes/bin/kube-apiserver:
-	micromamba create -qy -p "$(CURDIR)/bin/.kubernetes" -c conda-forge kubernetes-server=1.34 kubernetes-client=1.34 etcd
+	micromamba create -qy -p "$(CURDIR)/bin/.kubernetes" -c conda-forge kubernetes-server=1.34.3 kubernetes-client=1.34.3 etcd=3.4.16
 
 .PHONY: test-deploy
 test-deploy: test-deploy-files ## Do that, and then try docs/deploy.md in network namespaces; needs root and haproxy

@@ -5,11 +5,11 @@ import (
 	"bytes"
 	"encoding/json"
 	"fmt"
-	"math/rand/v2"
 	"net"
 	"net/http"
 	"os/exec"
 	"strconv"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
@@ -31,10 +31,15 @@ type process struct {
 	State, URL       string
 }
 
-// freePorts returns the first of some ports in a row that are free.
+// portsTaken counts from firstPort, which is below those that clusters choose for themselves.
+var portsTaken atomic.Int32
+
+const firstPort = 10_000
+
+// freePorts returns the first of some ports in a row that are free, and that no other test is given.
 func freePorts(count int) int {
 	for {
-		first, free := 20_000+rand.N(10_000), 0
+		first, free := firstPort+int(portsTaken.Add(int32(count)))-count, 0
 		for port := first; port < first+count; port++ {
 			if probe, err := net.Listen("tcp", fmt.Sprint("127.0.0.1:", port)); err == nil && probe.Close() == nil {
 				free++

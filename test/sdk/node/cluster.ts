@@ -1,6 +1,5 @@
 import assert from "node:assert/strict";
 import { execFile, spawn } from "node:child_process";
-import { randomInt } from "node:crypto";
 import { once } from "node:events";
 import { mkdtemp, rm } from "node:fs/promises";
 import { createServer } from "node:net";
@@ -60,10 +59,14 @@ export function untilLive({ url }: Process, count: number): Promise<boolean> {
   });
 }
 
+/** It stays below the ports that clusters choose for themselves. */
+let nextPort = 16_000;
+
 /** Returns the first of `count` ports in a row that are free. */
 function freePorts(count: number): Promise<number> {
   return until("free ports", async () => {
-    const first = randomInt(20_000, 30_000);
+    const first = nextPort;
+    nextPort += count;
     for (let port = first; port < first + count; port++) {
       const probe = createServer().listen(port, "127.0.0.1");
       await once(probe, "listening");

@@ -1,7 +1,7 @@
 """Runs a real cluster, and a proxy in front of it, for the length of a test."""
 
+import itertools
 import json
-import random
 import socket
 import subprocess
 import tempfile
@@ -40,10 +40,13 @@ def first_line(url: str) -> bytes:
         return bytes(reply.readline())
 
 
+next_ports = itertools.count(13_000)  # below those that clusters choose for themselves
+
+
 def free_ports(count: int) -> int:
     """Returns the first of some ports in a row that are free."""
     while True:
-        first = random.randrange(20_000, 30_000)
+        first, *_ = itertools.islice(next_ports, count)
         try:
             for port in range(first, first + count):
                 socket.create_server(("127.0.0.1", port)).close()
