@@ -117,7 +117,7 @@ func TestAResumeReportsTheCachedTokensOfTheFirstAcceptance(t *testing.T) {
 			t.Fatal(err)
 		}
 		s := newStream(g, &request, place, brought)
-		(*sink)(s).Reused(reused)
+		(*sink)(s).Reused(reused, reused)
 		(*sink)(s).Token(7, nil, 0)
 		return s
 	}

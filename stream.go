@@ -257,12 +257,12 @@ func (k *sink) Routed(where owner.Whereabouts, route []link.Identity) {
 	k.where, k.route = where, route
 }
 
-func (k *sink) Reused(positions int) {
+func (k *sink) Reused(positions, found int) {
 	k.mu.Lock()
 	defer k.mu.Unlock()
 	k.reused = positions
-	if !k.resumed && len(k.tokens) == 0 { // a resume's own earlier state is no hit
-		k.cached = min(positions, k.story.promptTokens)
+	if k.seen+len(k.tokens) == 0 { // or else a cursor has the figure
+		k.cached = min(found, k.story.promptTokens)
 	}
 }
 

@@ -38,6 +38,7 @@ type binding struct {
 	room              int // the positions that memory is claimed for
 	// The positions from loadFrom to loadTo are in stored, and not in the engine.
 	loadFrom, loadTo int
+	found            int // see wire.Reused
 	target           int // the length at which no prompt or rebuild is left
 	copied           int // the positions sent to a standby
 	trial            wire.Trial

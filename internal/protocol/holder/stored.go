@@ -63,7 +63,7 @@ func (h *Holder) reuseStored(b *binding, keys []wire.Key, most int, now clock.Ti
 	if length == 0 {
 		return
 	}
-	b.loadTo, b.in.Cursor = length, length
+	b.loadTo, b.in.Cursor, b.found = length, length, length
 	b.inSums.at = append(b.inSums.at, make([]uint32, length-1)...) // imports fill these in
 	b.inSums.push(b.stored[len(b.stored)-1].InSum)
 	h.noteReuse(b, false, now)
@@ -77,7 +77,7 @@ func (h *Holder) noteReuse(b *binding, earlier bool, now clock.Time) {
 		h.config.Audit.Record(event)
 	}
 	if b.role == wire.Current {
-		h.coder.Send(b.owner.link, &wire.Reused{Binding: b.id, Length: b.in.Cursor, Inherited: b.received(), Earlier: earlier})
+		h.coder.Send(b.owner.link, &wire.Reused{Binding: b.id, Length: b.in.Cursor, Inherited: b.received(), Earlier: earlier, Found: b.found})
 	}
 }
 

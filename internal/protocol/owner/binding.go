@@ -17,6 +17,7 @@ type slot struct {
 	// those of the generation's earlier self, of which the earlier standby is a copy.
 	reused    int
 	inherited int // see wire.Reused
+	found     int // likewise
 	continues bool
 	adopted   bool // that standby has been asked for
 }

@@ -87,8 +87,9 @@ type Sink interface {
 	// Routed gives a new route: the first, or one after a Move or a restart of the owner.
 	Routed(where Whereabouts, route []link.Identity)
 	Moved(move Move)
-	// Reused says, before the first token, how many positions no stage had to compute.
-	Reused(positions int)
+	// Reused says, before the first token, how many positions no stage had to compute, and how
+	// many of those were found stored. The rest are the work of the generation's earlier self.
+	Reused(positions, found int)
 	// Prefetch says that Token may soon be called.
 	Prefetch()
 	// Token must not keep note, which is what the model returned with the token.

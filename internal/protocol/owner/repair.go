@@ -161,6 +161,7 @@ func (o *Owner) takeReady(b *Binding, m *wire.Ready) {
 func (o *Owner) takeReused(b *Binding, m *wire.Reused) {
 	slot := &b.generation.slots[b.stage]
 	b.generation.reused, slot.reused, slot.inherited, slot.continues = true, m.Length, m.Inherited, m.Earlier
+	slot.found = m.Found
 	o.config.Policy.Changed(b.generation)
 }
 

@@ -86,7 +86,8 @@ func (o *Owner) emit(g *Generation, token model.Token, note []byte, now clock.Ti
 		o.record(audit.Event{Kind: audit.Emitted, From: g.history.Len(), Value: uint64(token)}, g, now)
 	}
 	if g.reused && g.Fresh() {
-		g.sink.Reused(slices.MinFunc(g.slots, func(a, b slot) int { return a.reused - b.reused }).reused)
+		g.sink.Reused(slices.MinFunc(g.slots, func(a, b slot) int { return a.reused - b.reused }).reused,
+			slices.MinFunc(g.slots, func(a, b slot) int { return a.found - b.found }).found)
 	}
 	o.counts.Tokens++
 	g.append(token)

@@ -101,6 +101,8 @@ type Reused struct {
 	Inherited int
 	// Earlier means that they are those of Bind.Earlier, and not of the store.
 	Earlier bool
+	// Found is how many came from the store, when this binding or the earlier one began.
+	Found int
 }
 
 func (*Reused) kind() uint8 { return kindReused }
@@ -109,6 +111,7 @@ func (m *Reused) fields(c *codec.Codec) {
 	c.Count(&m.Length)
 	c.Count(&m.Inherited)
 	c.Bool(&m.Earlier)
+	c.Count(&m.Found)
 }
 
 // Ready says that a spare has caught up.

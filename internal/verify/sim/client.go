@@ -39,6 +39,7 @@ type client struct {
 	// generations are all that the request has had, and reused is how many positions the last was spared.
 	generations []uint64
 	reused      int
+	found       int // of those, in a store
 	// holders are the names that have been in its routes.
 	holders []string
 	// resumedFrom is how many tokens the client sent when it last resumed.
@@ -250,9 +251,9 @@ func (c *client) couldLend(to *client, positions int) bool {
 		positions <= min(len(had), len(wanted)) && slices.Equal(had[:positions], wanted[:positions])
 }
 
-func (s *stream) Reused(positions int) {
+func (s *stream) Reused(positions, found int) {
 	c := s.client
-	switch c.reused = positions; {
+	switch c.reused, c.found = positions, found; {
 	case positions == 0 || len(c.generations) > 1: // it may have found its own state
 	case !slices.ContainsFunc(c.world.clients, func(other *client) bool { return other.couldLend(c, positions) }):
 		c.world.problem("client %d reused %d positions, and its key had stored none that begin so", c.number, positions)
@@ -353,8 +354,8 @@ func (a *attempt) Routed(where owner.Whereabouts, _ []link.Identity) { a.where =
 
 func (a *attempt) Moved(move owner.Move) { a.caller.replay.noteMove(move.Reason) }
 
-func (*attempt) Prefetch()  {}
-func (*attempt) Reused(int) {}
+func (*attempt) Prefetch()       {}
+func (*attempt) Reused(_, _ int) {}
 
 func (a *attempt) Token(token model.Token, _ []byte, _ clock.Time) {
 	a.front.post(news{attempt: a, token: token, where: a.where})
