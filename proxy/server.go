@@ -128,6 +128,12 @@ func (s *Server) Shutdown(ctx context.Context) error {
 	err := s.requests.Acquire(ctx, s.limit)
 	if err == nil {
 		s.requests.Release(s.limit)
+		for _, conn := range s.connections.Conns() {
+			if !conn.Asked() { // net/http would wait 5 s for a connection that a client opened in reserve
+				_ = conn.SetReadDeadline(time.Now().Add(lastWords))
+			}
+		}
+		_ = s.http.Shutdown(ctx) // The ends of replies may still wait for slow clients.
 	}
 	s.cutOff(errStopped)
 	ending, cancel := context.WithTimeout(context.Background(), lastWords)

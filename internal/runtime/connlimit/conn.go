@@ -3,6 +3,7 @@ package connlimit
 import (
 	"container/list"
 	"fmt"
+	"io"
 	"net"
 	"sync/atomic"
 	"syscall"
@@ -31,6 +32,7 @@ type Conn struct {
 	head      head
 	overlong  bool        // the head is over its limits
 	pipelines atomic.Bool // see [Guard]
+	sending   atomic.Bool // the client may still be sending a large body
 
 	// Guarded by the limiter's lock. place is nil while the connection is pinned.
 	place    *list.Element
@@ -99,11 +101,19 @@ func (c *Conn) Asked() bool {
 
 // Close also frees the connection's place.
 func (c *Conn) Close() error {
-	if !c.pipelines.Load() {
+	sending := c.sending.Swap(false)
+	if !sending && !c.pipelines.Load() {
 		return c.closeNow()
 	}
-	// Closing on unread requests resets the connection, which could lose the client its answer.
+	// Closing on unread bytes resets the connection, which could lose the client its answer.
 	time.AfterFunc(lingerTime, func() { _ = c.closeNow() })
+	if sending { // Some clients read nothing until they have sent it all.
+		go func() {
+			if _, err := io.CopyN(io.Discard, c.Conn, maxDiscard); err != nil {
+				_ = c.closeNow()
+			}
+		}()
+	}
 	return c.CloseWrite()
 }
 

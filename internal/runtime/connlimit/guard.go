@@ -11,6 +11,9 @@ import (
 // could lose it the answer.
 const lingerTime = 2 * time.Second
 
+// net/http discards a body of up to leastDiscard. A larger one is discarded up to maxDiscard.
+const leastDiscard, maxDiscard = 256 << 10, 64 << 20
+
 type connKey struct{}
 
 // limited is a [*Conn], or what embeds one.
@@ -48,6 +51,7 @@ func Guard(server *http.Server) {
 		}
 		handler.ServeHTTP(w, r)
 		if w.Header().Get("Connection") == "close" {
+			c.sending.Store(r.ContentLength > leastDiscard)
 			_ = c.SetReadDeadline(time.Now().Add(lingerTime))
 		}
 	})

@@ -2,6 +2,7 @@ package connlimit
 
 import (
 	"errors"
+	"fmt"
 	"io"
 	"net/http"
 	"os"
@@ -68,5 +69,17 @@ func TestWhatOneConnectionMayCost(t *testing.T) {
 		if got := r.statuses(test.texts...); got != test.want {
 			t.Errorf("%s: got %s, want %s", name, got, test.want)
 		}
+	}
+}
+
+// Python's http.client reads no answer until it has sent the whole body.
+func TestAClientCanFinishSendingABodyThatIsNotWanted(t *testing.T) {
+	const size = 16 << 20
+	conn := guarded(t).dial()
+	if _, err := fmt.Fprintf(conn, "POST / HTTP/1.1\r\nHost: a\r\nContent-Length: %d\r\n\r\n%s", size, make([]byte, size)); err != nil {
+		t.Fatal(err)
+	}
+	if answer, err := io.ReadAll(conn); !strings.HasPrefix(string(answer), "HTTP/1.1 200") {
+		t.Errorf("got %q and %v", answer, err)
 	}
 }
