@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"fmt"
 	"log/slog"
 	"net/http"
 	"time"
@@ -101,40 +100,48 @@ func (s *Server) accept(w http.ResponseWriter, r *http.Request, slot *claim, cha
 		w.Header().Set("Upgrade", "HTTP/1.1")
 		err = errOldHTTP
 	}
+	if err == nil {
+		err = c.openReader(&s.spec, s.tokenizer)
+	}
 	if err != nil && slot.account.revoked && !explain(err).mayPass() {
 		err = errUnknownKey // It is no request that was once accepted.
 	}
 	if err != nil {
 		return nil, err
 	}
-	c.Client, c.ClientName, c.Weight = slot.account.client, slot.account.name, slot.account.weight
+	if err := s.start(c, r, slot.account, slot.reserved+memory.reserved > 0); err != nil {
+		c.stopReading()
+		return nil, err
+	}
+	return c, nil
+}
+
+// start starts the generation of a request that has been read, perhaps with what is reserved for resumes.
+func (s *Server) start(c *completion, r *http.Request, account *account, usedReserve bool) (err error) {
+	c.Client, c.ClientName, c.Weight = account.client, account.name, account.weight
 	c.RequestID, c.Cursor = requestID(r), r.Header.Get(cursorHeader)
 	c.KeepsStartCursor = r.Header.Get(startHeader) == "keep"
 	c.Stays = r.Header.Get(startHeader) == "stay"
-	if c.Resumable || slot.resume {
-		c.Format = fmt.Sprintf("%q %s", c.stops, s.spelling())
+	if c.Resumable || c.Cursor != "" {
+		c.Format = c.format(s.spelling())
 	}
-	if slot.account.revoked && !s.gateway.Continues(c.Request) {
+	switch {
+	case account.revoked && !s.gateway.Continues(c.Request):
 		s.reportUnknownKey(r)
-		return nil, errUnknownKey
-	}
-	if slot.reserved+memory.reserved > 0 && !s.gateway.Continues(c.Request) {
-		return nil, overloaded("the gateway has room only for resumes with a recent cursor")
+		return errUnknownKey
+	case usedReserve && !s.gateway.Continues(c.Request):
+		return overloaded("the gateway has room only for resumes with a recent cursor")
+	case c.mayLoseDetails(r):
+		return errOldProxy
 	}
 	if err := s.gateway.CheckCursor(c.Request); err != nil {
-		return nil, err
+		return err
 	}
-	err = c.startReading(&s.spec, s.tokenizer)
-	if err == nil && c.mayLoseDetails(r) {
-		err = errOldProxy
+	if err := c.readSeen(); err != nil {
+		return err
 	}
-	if err == nil {
-		c.generation, err = s.gateway.Generate(r.Context(), c.Request)
-	}
-	if err != nil {
-		c.stopReading()
-	}
-	return c, err
+	c.generation, err = s.gateway.Generate(r.Context(), c.Request)
+	return err
 }
 
 // skipBody has net/http discard a request's body and keep the connection, since a client that

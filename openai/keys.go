@@ -115,7 +115,7 @@ func wordsOf(line string) []string {
 func parseKey(words []string) (Key, error) {
 	key := Key{Secret: words[0]}
 	if !bearerToken.MatchString(key.Secret) {
-		return key, errors.New("must begin with a key, of letters, digits and -._~+/, with no quotes")
+		return key, errors.New("must begin with a key, of letters, digits and -._~+/, with no quotes or commas")
 	}
 	for _, word := range words[1:] {
 		switch setting, value, _ := strings.Cut(word, "="); {

@@ -20,11 +20,7 @@ type reader struct {
 	offset int // see [score]
 }
 
-// startReading brings a completion to where its last stream was cut, if it had one.
-func (c *completion) startReading(spec *model.Spec, tokenizer model.Tokenizer) error {
-	if len(c.Seen) > 0 && c.Cursor == "" {
-		return badField("seen_token_ids", "invalid_value", "needs the cursor of its last token in the Last-Event-ID header")
-	}
+func (c *completion) openReader(spec *model.Spec, tokenizer model.Tokenizer) error {
 	c.speller = speller{tokenizer: tokenizer, stops: c.stops}
 	var parser model.Parser
 	if interpreter, ok := tokenizer.(model.Interpreter); ok && c.chat {
@@ -36,6 +32,27 @@ func (c *completion) startReading(spec *model.Spec, tokenizer model.Tokenizer) e
 	}
 	if parser != nil || c.logprobs {
 		c.reader = &reader{spec: spec, parser: parser, sorter: sorter{text: &c.speller, ignoresEnd: c.IgnoreEndOfText}}
+	}
+	return nil
+}
+
+// parsedFields are those that ask for a parser.
+var parsedFields = []string{"tools", "response_format", "reasoning_effort", "chat_template_kwargs"}
+
+// format is what a cursor must cover, beside the request, for the text to go on rightly. A parser that no
+// field asked for is the model's own choice, which may differ between versions with the same settings.
+func (c *completion) format(spelling string) string {
+	format := fmt.Sprintf("%q %s", c.stops, spelling)
+	if c.parses() && c.Sampling.Fields.Only(parsedFields) == "" {
+		format += " parsed"
+	}
+	return format
+}
+
+// readSeen brings a completion to where its last stream was cut, if it had one.
+func (c *completion) readSeen() error {
+	if len(c.Seen) > 0 && c.Cursor == "" {
+		return badField("seen_token_ids", "invalid_value", "needs the cursor of its last token in the Last-Event-ID header")
 	}
 	err := c.read(c.Seen, func(model.Token, piece) {})
 	switch {

@@ -3,6 +3,9 @@ package openai
 import (
 	"net/http"
 	"testing"
+
+	"fernhollow.example/baton/model"
+	"fernhollow.example/baton/model/fake"
 )
 
 // The last token releases the text that was held for a stop string, so it must be the last on both sides of a resume.
@@ -18,5 +21,26 @@ func TestAResumeCannotMoveTheLastToken(t *testing.T) {
 		}
 		resume(lengths[1]).wantError(http.StatusBadRequest, "invalid_request")
 		wantSame(t, transcript(t, resume(lengths[0]).events()...), transcript(t, events[3:]...))
+	}
+}
+
+// thinker parses every chat, as a later version of a model may.
+type thinker struct{ *fake.Model }
+
+func (m thinker) NewParser(prompt []model.Token, _ model.Fields) (model.Parser, error) {
+	return m.Model.NewParser(prompt, `{"reasoning_effort":"low"}`)
+}
+
+func TestAResumeNeedsAGatewayThatReadsTheReplyAlike(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t).start(1)
+	plain := c.front()
+	c.tokenizer = thinker{newFake(t)}
+	parsing := c.front()
+	for from, to := range map[*front]*front{plain: parsing, parsing: plain} {
+		chat := ask(hello + "," + everything)
+		cursor := from.post(chat).Header.Get(startHeader)
+		to.post(chat, cursorHeader, cursor).wantError(http.StatusBadRequest, "invalid_request")
+		from.post(chat, cursorHeader, cursor).body()
 	}
 }
