@@ -6,7 +6,7 @@
 
 **Cause.** `fake` parsed a schema's part again for each use, and kept each copy. A response kept its raw tools to repeat them. Fields were respelt, number by number, before their size was checked. One key could hold both turns at parsing, and small bodies took none. Tokens are spelt in a goroutine that all streams share, with no recover.
 
-**Fix.** A schema is read once, and what it may spell is bounded. Fields lose their white space and meet their limit before anything reads their numbers, also those that a response repeats. A key has one turn of two, and small bodies take turns for their fields. A panic while a reply is read fails that request. Numbers inside tools and template arguments are no longer respelt, which also gives the model `1.0` where the client wrote that.
+**Fix.** A schema is read once, and what it may spell is bounded. Fields lose their white space and meet their limit before anything reads their numbers, also those that a response repeats. A key has one turn of two, and small bodies take turns for their fields. A bias with an exponent of three digits is refused, since stages would read it too, and `fake` shortens such a bound. A panic while a reply is read fails that request. Numbers inside tools and template arguments are no longer respelt, which also gives the model `1.0` where the client wrote that.
 
 **Test.** `TestASchemaCostsItsSizeOnce`, `TestAReplyKeepsLittleOfItsRequest`, and those of `openai/costs_test.go`.
 

@@ -12,4 +12,4 @@
 
 **Cost.** A client that pipelines GETs must dial again after each answer. Each request with no body costs one more system call.
 
-**What did not work.** Counting headers in the handler would be too late: a head that never ends never reaches one.
+**What did not work.** Counting headers in the handler would be too late: a head that never ends never reaches one. The first count took two blank lines before a request for its end, though net/http skips them. Closing a pipelining connection at once reset it, so it is now half closed first.

@@ -74,3 +74,10 @@ func TestATokenizersPanicFailsOnlyItsRequest(t *testing.T) {
 	f.post(ask(bias)).wantError(http.StatusInternalServerError, "generation_failed")
 	f.post(ask(everything)).body()
 }
+
+// Every stage would read them too.
+func TestBiasesThatAreSlowToReadAreRefused(t *testing.T) {
+	m := newFake(t)
+	wantBlame(t, ask(`"logit_bias":{"7":5e-324}`), m.Spec(), m, "logit_bias", "exponent")
+	mustParse(t, ask(`"logit_bias":{"7":-1.5e-05,"8":100}`))
+}

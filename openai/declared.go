@@ -1,6 +1,7 @@
 package openai
 
 import (
+	"bytes"
 	"cmp"
 	"encoding/json"
 	"slices"
@@ -200,13 +201,24 @@ func checkString(f *fields, name string, _ *model.Spec)  { f.decode(name, "a str
 func checkObject(f *fields, name string, _ *model.Spec)  { f.decode(name, "an object", new(struct{})) }
 
 func checkBias(f *fields, name string, spec *model.Spec) {
-	var biases map[model.Token]float64
+	var biases map[model.Token]json.RawMessage
 	f.decode(name, "an object of token ids and numbers", &biases)
-	for token, bias := range biases {
-		if int(token) >= spec.Vocabulary || bias < -100 || bias > 100 {
-			f.fail(badField(name, "invalid_value", "must give token ids from 0 to %d a bias from -100 to 100", spec.Vocabulary-1))
+	for token, raw := range biases {
+		if bias, ok := ordinaryNumber(raw); !ok || int(token) >= spec.Vocabulary || bias < -100 || bias > 100 {
+			f.fail(badField(name, "invalid_value",
+				"must give token ids from 0 to %d a bias from -100 to 100, with no exponent of over two digits", spec.Vocabulary-1))
+			return
 		}
 	}
+}
+
+// ordinaryNumber reads a number whose exponent has at most two digits. Others can take a thousand times as long.
+func ordinaryNumber(raw json.RawMessage) (number float64, ok bool) {
+	if at := bytes.IndexAny(raw, "eE"); at >= 0 && len(bytes.TrimLeft(raw[at+1:], "+-0")) > 2 {
+		return 0, false
+	}
+	number, err := strconv.ParseFloat(string(raw), 64)
+	return number, err == nil
 }
 
 func checkFormat(f *fields, name string, _ *model.Spec) {

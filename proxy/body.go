@@ -21,8 +21,6 @@ const (
 	// smallBody bytes of each are outside it, so ordinary requests get through while large ones are refused.
 	bodyBudget = 512 << 20
 	smallBody  = 16 << 10
-	// Parsing takes several times a body's size and a whole core, so large bodies take turns.
-	maxLargeParses = 2
 
 	bodyTimeout     = time.Minute
 	bodyIdleTimeout = 5 * time.Second

@@ -11,6 +11,7 @@ import (
 	"runtime"
 	"strings"
 	"testing"
+	"testing/synctest"
 )
 
 func TestAStrangersLargeBodyIsNotRead(t *testing.T) {
@@ -106,4 +107,21 @@ func TestOneKeylessGatewayKeepsStrangersOut(t *testing.T) {
 		}
 	}
 	wantError(t, raw(t, proxy, "GET /./v1%2fx/../metrics HTTP/1.1\r\nHost: localhost\r\n\r\n"), http.StatusNotFound, "unknown_url")
+}
+
+func TestOneKeysLineToBeParsedHoldsUpNoOther(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		turns, parsed := newParsing(), make(chan byte, 4)
+		for _, key := range []byte{1, 1, 1, 2} {
+			go func() {
+				if _, err := turns.await(t.Context(), keyDigest{key}); err == nil {
+					parsed <- key
+				}
+			}()
+			synctest.Wait()
+		}
+		if first, second := <-parsed, <-parsed; first != 1 || second != 2 {
+			t.Errorf("the turns went to keys %d and %d", first, second)
+		}
+	})
 }

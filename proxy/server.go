@@ -67,7 +67,7 @@ type Server struct {
 	requests    *semaphore.Weighted // which a drain waits for
 	places      *shares.Pool[keyDigest]
 	bodies      *shares.Pool[keyDigest]
-	parsing     *semaphore.Weighted
+	parsing     *parsing
 	draining    atomic.Bool
 	cutOff      context.CancelCauseFunc
 }
@@ -81,7 +81,7 @@ func NewServer(config Config) (*Server, error) {
 	}
 	s := &Server{gateways: gateways, via: "1.1 baton-" + rand.Text() + keepsDetails, limit: requestLimit()}
 	s.access.gateways, s.keys.gateways, s.connections = gateways, gateways, connlimit.New(int(2*s.limit), logger)
-	s.requests, s.parsing = semaphore.NewWeighted(s.limit), semaphore.NewWeighted(maxLargeParses)
+	s.requests, s.parsing = semaphore.NewWeighted(s.limit), newParsing()
 	s.places, s.bodies = shares.New[keyDigest](s.limit), shares.New[keyDigest](bodyBudget)
 	s.errors.byStatus = map[int]uint64{429: 0, 502: 0, 503: 0} // from zero, so that the first of each shows as a rise
 	ctx, cutOff := context.WithCancelCause(context.Background())
@@ -271,10 +271,11 @@ func (s *Server) relay(w http.ResponseWriter, r *http.Request, body []byte) erro
 // parse returns the completion that a request asks for. If there is none, it sets the request's model.
 func (s *Server) parse(r *http.Request, request *resume.Request) (*completion, error) {
 	if len(request.Body) > smallBody {
-		if err := s.parsing.Acquire(r.Context(), 1); err != nil {
+		done, err := s.parsing.await(r.Context(), holderOf(r.Header).Key)
+		if err != nil {
 			return nil, err
 		}
-		defer s.parsing.Release(1)
+		defer done()
 	}
 	c, ok := parseCompletion(*request, &s.prompts)
 	if !ok {

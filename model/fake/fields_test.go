@@ -47,6 +47,7 @@ func TestAnAnswerFitsItsSchema(t *testing.T) {
 	for schema, want := range map[string]string{
 		`{"properties":{"z":{"enum":["a"]},"a":{"type":"integer","minimum":200},"b":{"type":["boolean","null"]}}}`: `{"z":"a","a":200,"b":(true|false)}`,
 		`{"type":"array","minItems":2,"items":{"$ref":"#/$defs/s"},"$defs":{"s":{"type":"string"}}}`:               `\["( \w{5}){8}","( \w{5}){8}"\]`,
+		`{"type":"array","minItems":2,"items":{"type":"integer","minimum":5e-324,"maximum":1.0}}`:                  `\[1,1\]`,
 		`{"properties":{"next":{"anyOf":[{"$ref":"#"},{"type":"null"}]}}}`:                                         `({"next":)+null}+`,
 	} {
 		fields := model.Fields(`{"response_format":{"type":"json_schema","json_schema":{"schema":` + schema + `}}}`)

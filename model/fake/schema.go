@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/json"
 	"math"
+	"regexp"
 	"slices"
 	"strconv"
 	"strings"
@@ -104,14 +105,14 @@ func (r *schemaReader) member(s *schema, name string) {
 		})
 	case "minItems":
 		var count float64
-		r.scalar(&count)
+		r.number(&count)
 		s.minItems = int(min(max(count, 0), mostSlots))
 	case "minimum":
-		r.scalar(&s.low)
+		r.number(&s.low)
 	case "maximum":
-		r.scalar(&s.high)
+		r.number(&s.high)
 	case "$ref":
-		r.scalar(&s.ref)
+		_ = json.Unmarshal(r.value(), &s.ref) // what is no string refers to nothing
 	default:
 		r.value()
 	}
@@ -140,8 +141,15 @@ func (r *schemaReader) value() jsontext.Value {
 	return value
 }
 
-// scalar leaves into alone if the next value is of another type.
-func (r *schemaReader) scalar(into any) { _ = json.Unmarshal(r.value(), into) }
+// farExponent matches those that can make a number a thousand times as slow to read.
+var farExponent = regexp.MustCompile(`([eE][-+]?)0*[1-9]\d\d+$`)
+
+// number leaves into alone unless the next value is a number. It takes an exponent for at most 99.
+func (r *schemaReader) number(into *float64) {
+	if number, err := strconv.ParseFloat(farExponent.ReplaceAllString(string(r.value()), "${1}99"), 64); err == nil {
+		*into = number
+	}
+}
 
 func (r *schemaReader) name() string {
 	token, _ := r.decoder.ReadToken()

@@ -61,6 +61,7 @@ func TestWhatOneConnectionMayCost(t *testing.T) {
 	}{
 		"one at a time":             {[]string{lines(190), post, lines(190), lastAsk}, "200 200 200 200"},
 		"many headers":              {[]string{ask, lines(300), lastAsk}, "200 431"},
+		"many after blank lines":    {[]string{"POST / HTTP/1.1\r\nHost: a\r\n\r\n", "\n\n" + lines(300), lastAsk}, "200 431"},
 		"a long header":             {[]string{opening + "a: " + strings.Repeat("a", MaxHeadBytes) + "\r\n\r\n", lastAsk}, "431"},
 		"pipelined":                 {[]string{ask + ask + lastAsk}, "200"},
 		"pipelined options":         {[]string{"OPTIONS * HTTP/1.1\r\nHost: a\r\n\r\n" + lastAsk}, "200"},

@@ -47,9 +47,10 @@ func (h *head) fits(read []byte) bool {
 		}
 		s.bytes++
 		switch {
-		case b == '\n':
-			s.ended = !s.inLine && s.lines > 0
+		case b == '\n' && s.inLine:
 			s.lines, s.inLine = s.lines+1, false
+		case b == '\n':
+			s.ended = s.lines > 0 // net/http skips some blank lines before a request
 		case b != '\r':
 			s.inLine = true
 		}
