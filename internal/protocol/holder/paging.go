@@ -55,6 +55,9 @@ func (h *Holder) makeWay(waiting *binding, now clock.Time) {
 	}
 	spills := h.store.Spills(now) && !h.store.Behind(now)
 	victim := h.longestResident(waiting, spills, now)
+	if spills && victim != nil && !h.store.Takes(h.chunksOf(victim)) { // a part of it on the disk would free nothing
+		spills, victim = false, h.longestResident(waiting, false, now)
+	}
 	if (victim == nil || h.runningFit()) && h.store.Writing(now) {
 		return // the chunks that take the room are on their way out
 	}
@@ -79,6 +82,11 @@ func (h *Holder) makeWay(waiting *binding, now clock.Time) {
 			h.awaitToken(victim, now)
 		}
 	}
+}
+
+// chunksOf is how many chunks a binding takes when it is paged out.
+func (h *Holder) chunksOf(b *binding) int {
+	return (b.log.Len() + h.chunkPositions - 1) / h.chunkPositions
 }
 
 // stopPagingOut lets a binding go on with the state that it still has.
@@ -177,7 +185,7 @@ func (h *Holder) finishPagingOut(now clock.Time) {
 		h.stopPagingOut(b, now)
 	case b.saving == nil && b.pins == 0: // a step or an import may still add to the log
 		b.saving = &saving{end: b.log.Len(), awaited: true}
-		for range (b.log.Len() + h.chunkPositions - 1) / h.chunkPositions {
+		for range h.chunksOf(b) {
 			b.saving.chunks = append(b.saving.chunks, h.store.Promise(b))
 		}
 		if b.log.Len() > 0 {

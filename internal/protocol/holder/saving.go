@@ -48,6 +48,7 @@ func (h *Holder) startSave(b *binding, most int, now clock.Time) {
 		h.store.Flush(now)
 		h.cache.heldUp, h.unflushed = append(h.cache.heldUp, b), true
 	case b.pagingOut && !spills:
+		h.store.RestDisk(now) // or the room that this frees would start the same save again
 		h.stopPagingOut(b, now)
 	case !b.pagingOut && (!fits || !spills && h.free() < bytes):
 		h.store.Refuse()

@@ -60,7 +60,7 @@ type disk struct {
 
 // Spills reports whether a full chunk can be expected to give its memory back.
 func (s *Store) Spills(now clock.Time) bool {
-	return s.config.Disk != nil && now >= s.restUntil && s.hasRoom()
+	return s.config.Disk != nil && now >= s.restUntil && s.hasRoom(1)
 }
 
 // Slow reports whether reads are taking too long.

@@ -59,10 +59,13 @@ func (s *Store) limit() (bytes int64, reason error) {
 	return s.config.DiskBytes, errDiskLimit
 }
 
-// hasRoom reports whether one more chunk fits on the disk, if need be in place of idle ones.
-func (s *Store) hasRoom() bool {
+// Takes reports whether the disk has room for so many more chunks, after those that wait for it.
+func (s *Store) Takes(chunks int) bool { return s.hasRoom(chunks + len(s.unwritten)) }
+
+// hasRoom reports whether some more chunks fit on the disk, if need be in place of idle ones.
+func (s *Store) hasRoom(chunks int) bool {
 	limit, reason := s.limit()
-	fits := s.OnDisk()+s.bytesOf(1-s.idleOnDisk.Len()) <= limit
+	fits := s.OnDisk()+s.bytesOf(chunks-s.idleOnDisk.Len()) <= limit
 	if !fits {
 		s.shortage = reason
 	}

@@ -2,6 +2,8 @@ package sim
 
 import (
 	"cmp"
+	"maps"
+	"math"
 	"time"
 
 	"fernhollow.example/baton/internal/protocol/holder"
@@ -20,6 +22,14 @@ type disk struct {
 	full, damaging int
 	slowness       time.Duration
 	damaged        bool // it has given back wrong bytes
+	// room is the bytes that the disk's other users leave the store.
+	room int64
+}
+
+func (d *disk) Limit() int64 { return d.room }
+
+func (d *disk) Discard(offset, bytes int64) {
+	maps.DeleteFunc(d.slots, func(at int64, _ []byte) bool { return at >= offset && at < offset+bytes })
 }
 
 func (p *process) holderConfig() holder.Config {
@@ -28,7 +38,7 @@ func (p *process) holderConfig() holder.Config {
 		Spec: w.spec, Stage: p.info.Stage, Limits: p.engine.limits, Memory: w.memory, KeepTurns: w.keepTurns, Cores: w.cores,
 		CPUTimes: p.cpuTimes, IdleTime: p.idleTime, Window: w.window, Audit: p, Logger: cmp.Or(w.stageLog, quiet),
 	}
-	if p.disk = (disk{process: p, slots: map[int64][]byte{}}); w.disks {
+	if p.disk = (disk{process: p, slots: map[int64][]byte{}, room: cmp.Or(w.diskRoom, math.MaxInt64)}); w.disks {
 		config.Disk = &p.disk
 	}
 	return config

@@ -50,11 +50,14 @@ func (s *script) finishInTurns() {
 // watchStores also holds each stage to its limit.
 func TestGenerationsThatDoNotFitTakeTurnsWithinThePromise(t *testing.T) {
 	disks := map[string]func(*disk){
-		"a good disk":    func(*disk) {},
-		"no disk":        nil,
-		"a full disk":    func(d *disk) { d.full = 1 },
-		"a slow disk":    func(d *disk) { d.slowness = 200 * time.Millisecond },
-		"a stalled disk": func(d *disk) { d.slowness = 20 * time.Second },
+		"a good disk":                          func(*disk) {},
+		"no disk":                              nil,
+		"a full disk":                          func(d *disk) { d.full = 1 },
+		"a disk with room for a chunk":         func(d *disk) { d.room = 300 << 10 },
+		"a disk with room for a few":           func(d *disk) { d.room = 1 << 20 },
+		"a disk with room for a stream or two": func(d *disk) { d.room = 2 << 20 },
+		"a slow disk":                          func(d *disk) { d.slowness = 200 * time.Millisecond },
+		"a stalled disk":                       func(d *disk) { d.slowness = 20 * time.Second },
 	}
 	shapes := map[string][2]int{"large state": {2048, 64}, "logs as large": {1024, 1024}, "larger logs": {2048, 3072}}
 	for name, fault := range disks {

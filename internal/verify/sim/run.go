@@ -77,6 +77,9 @@ func runMode(m *mode, seed uint64, trace io.Writer) (result Result) {
 	if rand.New(rand.NewPCG(seed, 3)).IntN(4) == 0 {
 		widen(&s)
 	}
+	if r := rand.New(rand.NewPCG(seed, 44)); s.memory != plenty && r.IntN(3) == 0 { // a nearly full disk
+		s.diskRoom = 1 + r.Int64N(s.memory)
+	}
 	s.notes = rand.New(rand.NewPCG(seed, 24)).IntN(3) == 0
 	if m.meddles && random.IntN(4) == 0 {
 		s.device.limits = model.Limits{Steps: 2, Positions: 20}
