@@ -19,6 +19,8 @@ const (
 	minTarget, maxTarget = 3 * time.Millisecond, 20 * time.Millisecond
 	// Single round trips often wait for a core. A queue counts only if more than three in four of them meet it.
 	quorum = 4
+	// MuchExposed is the cost of a crash beyond which only queues limit the rate.
+	MuchExposed = time.Second
 	// These are in bytes a second. A rate that is not used goes back to restingRate.
 	minRate, restingRate = 2 << 20, 8 << 20
 )
@@ -43,6 +45,7 @@ type Rate struct {
 	bytesPerSecond float64
 	freeAt         [lanes]clock.Time
 	observedAt     clock.Time
+	uncappedUntil  clock.Time
 
 	// These are of the present interval.
 	since         clock.Time
@@ -66,6 +69,7 @@ func (r *Rate) Observe(queueing, exposed time.Duration, now clock.Time) {
 		shrunkAt := now + min(queueing-maxTarget, interval)
 		r.freeAt[Sending], r.freeAt[Receiving] = max(r.freeAt[Sending], shrunkAt), max(r.freeAt[Receiving], shrunkAt)
 	}
+	r.Expose(exposed, now)
 	if now-r.observedAt < time.Millisecond {
 		return
 	}
@@ -74,6 +78,13 @@ func (r *Rate) Observe(queueing, exposed time.Duration, now clock.Time) {
 	r.samples++
 	if queueing > min(minTarget+exposed/64, maxTarget) {
 		r.late++
+	}
+}
+
+// Expose takes the wait that a crash would cause, for lack of the transfers that are still to be made.
+func (r *Rate) Expose(exposed time.Duration, now clock.Time) {
+	if exposed > MuchExposed {
+		r.uncappedUntil = now + 4*interval
 	}
 }
 
@@ -94,7 +105,10 @@ func (r *Rate) adjust(now clock.Time) {
 		rate += (restingRate - rate) / 32
 	}
 	// Twice what the engine produces keeps up with a prompt and catches up as well, so more is worth no delay.
-	rate = min(rate, 2*r.Produced)
+	// But state that comes from the store, or whose standby was lost, is there all at once.
+	if now >= r.uncappedUntil {
+		rate = min(rate, 2*r.Produced)
+	}
 	r.bytesPerSecond, r.since, r.spent = rate, now, [lanes]int{}
 	if r.samples >= quorum {
 		r.samples, r.late = 0, 0

@@ -26,8 +26,6 @@ const (
 	// A standing queue, of tokens or for a core, is never held against a holder below minRound.
 	minRound, maxRound = 25 * time.Millisecond, time.Second
 	minLive            = 32
-	// maxExposed is the rebuild time that the holder's death may put on each peer.
-	maxExposed = 2500 * time.Millisecond
 )
 
 // Refusals.
@@ -140,7 +138,6 @@ func (f *Fleet) admits(h *Holder, request *Request, positions int, now clock.Tim
 	r, leeway := &h.Report, request.Leeway
 	lag := stretched(2*r.Call+max(f.idleInterval(h)/time.Duration(2*f.spec.Stages), minRound), leeway)
 	spare := times(r.Memory, spareMemory*request.blame())
-	peers := min(len(f.columns[h.Stage])-1, maxPartners)
 	switch {
 	case f.most(h.Stage, request) > r.Memory:
 		return memoryLimit
@@ -150,7 +147,7 @@ func (f *Fleet) admits(h *Holder, request *Request, positions int, now clock.Tim
 		return memoryLimit
 	case Live(h) >= f.liveLimit(h, leeway) || Live(h) > fewLive(leeway) && max(r.Lag, r.CPUWait) > lag:
 		return tokenLimit
-	case r.Exposed > stretched(maxExposed, leeway)*time.Duration(peers) && f.hasSurvivor(h):
+	case r.Exposed > stretched(f.exposedLimit(h), leeway) && f.hasSurvivor(h):
 		return exposedLimit
 	}
 	if excess := f.excessWait(h, request, positions, now); excess > 0 {

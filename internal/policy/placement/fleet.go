@@ -65,7 +65,9 @@ type Fleet struct {
 	byBits   map[uint32]*Holder
 	ring     []*Replica
 	columns  [][]*Holder // by stage
+	staying  []int       // by stage: the holders that are not leaving
 	machines bool
+	zones    bool // the holders are in several
 	gateways int
 	// orphansUntil is when a holder will have rebuilt what other gateways have probably sent it.
 	orphansUntil map[*Holder]clock.Time
@@ -86,8 +88,9 @@ func (f *Fleet) Set(holders []*Holder, machines bool, rank, gateways int) {
 		clear(r.stages)
 	}
 	clear(f.columns)
+	f.staying = make([]int, f.spec.Stages)
 	before := f.byNumber
-	f.gateways = gateways
+	f.gateways, f.zones = gateways, slices.ContainsFunc(holders, func(h *Holder) bool { return h.Zone != holders[0].Zone })
 	f.byNumber, f.byBits, f.ring, f.machines = map[int]*Replica{}, map[uint32]*Holder{}, nil, machines
 	for _, h := range holders {
 		r := f.byNumber[h.Replica]
@@ -100,6 +103,9 @@ func (f *Fleet) Set(holders []*Holder, machines bool, rank, gateways int) {
 		}
 		r.stages[h.Stage], f.columns[h.Stage] = append(r.stages[h.Stage], h), append(f.columns[h.Stage], h)
 		f.byBits[uint32(h.Instance)] = h
+		if !h.Leaving {
+			f.staying[h.Stage]++
+		}
 	}
 	slices.SortFunc(f.ring, func(a, b *Replica) int { return cmp.Compare(a.Number, b.Number) })
 	for i, r := range f.ring {

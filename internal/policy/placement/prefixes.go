@@ -34,6 +34,18 @@ func (p *prefix) remember(holders []uint32) {
 			p.all = slices.Sorted(slices.Values(p.holders))
 		}
 	}
+	p.insert(holders)
+}
+
+// rememberStandbys adds to all those that have the prefix, and that are to draw no request.
+func (p *prefix) rememberStandbys(standbys []uint32) {
+	if p.all == nil && len(standbys) > 0 {
+		p.all = slices.Sorted(slices.Values(p.holders))
+	}
+	p.insert(standbys)
+}
+
+func (p *prefix) insert(holders []uint32) {
 	for _, bits := range holders {
 		if at, found := slices.BinarySearch(p.all, bits); p.all != nil && !found {
 			p.all = slices.Insert(p.all, at, bits)
@@ -76,6 +88,7 @@ func (p *Prefixes) Add(m *wire.Kept, now clock.Time) {
 				}
 			}
 		}
+		entry.rememberStandbys(m.Standbys)
 		entry.expires = max(entry.expires, now+m.For)
 		p.newer[hint] = entry
 	}
@@ -85,6 +98,12 @@ func (p *Prefixes) Add(m *wire.Kept, now clock.Time) {
 type Prefix struct {
 	Positions int
 	Holders   []uint32
+}
+
+// At reports whether a holder has a prefix whose holders are in ascending order.
+func (p Prefix) At(h *Holder) bool {
+	_, has := slices.BinarySearch(p.Holders, uint32(h.Instance))
+	return has
 }
 
 // Find returns two prefixes of a request, whose chunks have some size. latest is the longest, unless that

@@ -3,7 +3,6 @@ package placement
 import (
 	"fmt"
 	"math"
-	"slices"
 	"time"
 
 	"fernhollow.example/baton/internal/policy/health"
@@ -62,7 +61,7 @@ func (r *Request) Saved() int { return max(r.Stored, r.Common.Positions) }
 
 // Left is the positions that a holder would compute, unless it is warm.
 func (r *Request) Left(h *Holder) int {
-	if _, has := slices.BinarySearch(r.Common.Holders, uint32(h.Instance)); has {
+	if r.Common.At(h) {
 		return r.Known - r.Common.Positions
 	}
 	return r.Known

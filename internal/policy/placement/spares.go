@@ -13,6 +13,9 @@ import (
 // thinly, and each costs every holder several links.
 const maxPartners = 10
 
+// What two holders may share.
+const sameZone, sameMachine = 1, 2
+
 // partnersOf returns the replicas that keep a replica's standbys: on other machines, and in other zones
 // if there are any. They are evenly spaced, so every gateway picks the same, every replica is picked
 // equally often, and a lost machine has few of any one's. In a large fleet they are on the far half of
@@ -46,7 +49,6 @@ func (f *Fleet) partnersOf(home *Replica) []*Replica {
 
 // sharedRisk is higher the more likely it is that some stage of two replicas is lost at once.
 func (f *Fleet) sharedRisk(a, b *Replica) (risk int) {
-	const sameZone, sameMachine = 1, 2
 	for stage, holders := range a.stages {
 		if others := b.stages[stage]; len(holders) > 0 && len(others) > 0 {
 			if holders[0].Zone == others[0].Zone {

@@ -51,18 +51,32 @@ func (f *Fleet) Allowance(h *Holder) int {
 	if r.Bulk == 0 {
 		return math.MaxInt32
 	}
-	rebuild := f.rebuildCost(h)
+	// One generation is rebuilt by one peer, however many there are.
+	dearest := f.rebuildCost(h)
+	if h.Stage == f.spec.Stages-1 { // a rebuild samples each token of the reply again, which prompts say nothing of
+		dearest = max(dearest, r.RecentTime/time.Duration(max(r.RecentPositions, 1)))
+	}
+	return min(f.share(h), int(dearBudget/dearest))
+}
+
+// share is a generation's part of the positions that a holder's peers could rebuild within the budget.
+func (f *Fleet) share(h *Holder) int {
+	r, rebuild := &h.Report, f.rebuildCost(h)
 	within := func(limit time.Duration) float64 {
 		return float64(limit) * f.spread(h, maxPartners) / float64(max(Live(h), 1)) / float64(rebuild)
 	}
 	// If the holder's whole state could be rebuilt within the budget, only a very long generation needs a copy.
-	held := float64(r.Reserved) / float64(f.bytes(h.Stage, 1)-f.bytes(h.Stage, 0))
-	if held*float64(rebuild) <= 2*float64(budget)*f.spread(h, 4*maxPartners) {
+	if f.heldPositions(h)*float64(rebuild) <= 2*float64(budget)*f.spread(h, 4*maxPartners) {
 		return int(max(2*budget, r.Call) / rebuild)
 	}
 	// However few positions it has, a rebuild takes a call.
 	positions := max(within(max(budget/2, r.Call)), min(within(dearBudget), f.worthCopying(h)))
 	return int(min(positions, math.MaxInt32))
+}
+
+// heldPositions is about how many positions a holder's generations are expected to reach in all.
+func (f *Fleet) heldPositions(h *Holder) float64 {
+	return float64(h.Report.Reserved) / float64(wire.PositionBytes(f.spec, h.Stage))
 }
 
 // rebuildCost is the time to fetch one position's input and compute it again.
@@ -84,7 +98,9 @@ func (f *Fleet) worthCopying(h *Holder) float64 {
 func (f *Fleet) KeepsLoaded(from, to *Holder, length int) bool {
 	own := int64(length) * int64(wire.CopyBytes(f.spec, from.Stage))
 	loading := max(float64(from.Report.Reserved)/f.spread(from, maxPartners), float64(own)) * float64(holder.ByteTime+holder.FreshByteTime)
-	return loading > float64(loadBudget) && 4*(to.Report.Held+own) < 3*to.Report.Memory
+	// An engine's imports may cost far more than their bytes. That is measured badly, so it only keeps the five-second promise.
+	measured := max(f.heldPositions(from)/f.spread(from, maxPartners), float64(length)) * float64(from.Report.Transfer)
+	return (loading > float64(loadBudget) || measured > float64(dearBudget/2)) && 4*(to.Report.Held+own) < 3*to.Report.Memory
 }
 
 // Wants reports whether a generation of some length should have a standby.

@@ -62,6 +62,7 @@ func (s *scheduler) Report(fresh bool, now clock.Time) wire.Report {
 	return wire.Report{
 		Costs: wire.Costs{
 			Call: run.call(), Position: run.position(), Bulk: s.sizes.bulk, Pace: s.sizes.pace, Export: s.export.call(),
+			Transfer:   max(s.export.position(), s.load.position()),
 			RecentTime: time.Duration(run.recent.time), RecentPositions: int(math.Ceil(run.recent.positions)),
 		},
 		Rebuilds: l.rebuilds, GrantWait: s.grantWait(now),

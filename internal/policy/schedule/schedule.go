@@ -129,10 +129,10 @@ func (s *scheduler) Fill(now clock.Time) (expected time.Duration) {
 		}
 	case s.trials.Len() > 0:
 		s.fillTrial()
-	case s.rebuilds.Len() > 0:
+	case s.rebuilds.Len() > 0 && !s.copyPassesRebuild(now):
 		s.fill(&s.rebuilds, holder.Rebuild, s.sizes.bulkSlice)
 	case s.backgroundAt() <= now:
-		s.fillBackground()
+		s.fillBackground(now)
 	case s.holder.Live() <= s.prompts.Len(): // no token would be held up
 		s.fill(&s.prompts, holder.Prompt, s.sizes.bulkSlice)
 	default:

@@ -138,15 +138,24 @@ func (s *scheduler) queueLoad(b *holder.Binding) bool {
 	return true
 }
 
+// copyPassesRebuild reports whether a transfer is due, and the next rebuild is a resume's prompt. That is
+// new work, which would otherwise have no copy until its end.
+func (s *scheduler) copyPassesRebuild(now clock.Time) bool {
+	v := s.rebuilds.First().View()
+	return s.backgroundAt() <= now && v.Role == wire.Current && v.Resume < v.Known && s.backlog.exposed > pace.MuchExposed
+}
+
 // fillBackground serves the lane that has been free for longest.
-func (s *scheduler) fillBackground() {
+func (s *scheduler) fillBackground(now clock.Time) {
 	if s.backgroundAt() == s.freeAt(pace.Sending, s.ranks != 0) {
 		s.job.lane = pace.Sending
 		s.fillExports(saveRank)
 	} else {
 		s.job.lane = pace.Loading
 		for s.loads.Len() > 0 && s.takesTransfers() {
-			if b := s.loads.Pop(); b.View().PutOff {
+			b := s.loads.Pop()
+			if v := b.View(); v.PutOff {
+				s.rate.Expose(time.Duration((s.loads.Len()+1)*(v.LoadTo-v.Length))*s.load.position(), now)
 				s.addImport(b, true)
 			}
 		}

@@ -191,9 +191,18 @@ func (s *Gateway) launch(g *owner.Generation, home *placement.Replica, request *
 			positions = request.Known - request.Stored
 		}
 		placement.Charge(h, wire.Reservation(s.config.Spec, stage, request.Expected), positions)
+		if g.Earlier().Generation == 0 { // or else its holders count it already
+			s.fleet.ChargeExposure(h, request.Known-positions, request.Common)
+		}
+		if placement.RebuildTime(h, request.Known) > wire.SecuredEvery {
+			s.Hold(g)
+			s.noteChange(g) // which gives it its standbys, and releases it at once unless it needs them
+		}
 		route[stage] = peerOf(h)
 	}
-	planOf(g).setHome(home)
+	plan := planOf(g)
+	plan.setHome(home)
+	plan.saved, plan.launchedAt = request.Saved(), now
 	s.Launch(g, route, now)
 }
 

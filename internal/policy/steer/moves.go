@@ -31,6 +31,7 @@ func (s *Gateway) handOver(p *place, reason string) {
 		}
 	}
 	if time.Duration(p.current.Peer().Leaving())*p.holder.Report.Export <= handoverTime {
+		holderOf(spare.Peer()).Report.Exposed += s.exposure(p, p.g.Reserve(p.stage))
 		s.HandOver(p.g, p.stage, reason, false, p.now)
 	}
 }
@@ -71,7 +72,9 @@ func (s *Gateway) drain(p *place) {
 	case s.waitedForRoom(p):
 		s.HandOver(p.g, p.stage, p.holder.Reason, false, p.now)
 	case spare != nil && spare.Urgent():
-		s.handOver(p, p.holder.Reason)
+		if s.staysProtected(p) {
+			s.handOver(p, p.holder.Reason)
+		}
 	case spare != nil && (!toSuccessor || !spare.Ready()):
 		s.Load(p.g, p.stage, wire.CatchingUp, p.now)
 	case p.current.Peer().Copies() >= maxMoves:
@@ -109,9 +112,8 @@ func (s *Gateway) reconcileHealthy(p *place) {
 		s.startCopy(p, home, owner.Spare{Urgent: true})
 	case spare == nil && s.wantsStandby(p.g, p.holder):
 		s.addStandby(p)
-	case spare != nil && spare.Stored() && s.fleet.KeepsLoaded(p.holder, holderOf(spare.Peer()), p.g.Length()):
-		holderOf(spare.Peer()).Report.Held += wire.Reservation(s.config.Spec, p.stage, p.g.Length())
-		s.Load(p.g, p.stage, wire.InTime, p.now)
+	case spare != nil:
+		s.tendStandby(p)
 	}
 }
 

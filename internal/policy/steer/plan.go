@@ -23,18 +23,24 @@ type plan struct {
 	record                      health.Record
 	prompt, expected, positions int
 	extras                      wire.Extras
+	saved                       int // the positions that some holders were expected to have, at launchedAt
+	launchedAt                  clock.Time
 	repeated                    int         // see earnCredit
 	indexed                     wire.Key    // in Gateway.running
 	stages                      []stagePlan // nil until something has gone wrong
 }
 
 type stagePlan struct {
-	// refused last declined or dropped the stage, and is not asked again before retryAt.
+	// refused last declined or dropped the stage. It is not asked again before retryAt, and then only
+	// as a last resort until refusalLapses more have passed.
 	refused  *health.Holder
 	retryAt  clock.Time
 	diverged int
 	// roomlessSince is when a drain first found no memory for the stage, or 0.
 	roomlessSince clock.Time
+	// reserving is the last binding whose drain waited for a reserve, from reservingSince on.
+	reserving      *owner.Binding
+	reservingSince clock.Time
 }
 
 func planOf(g *owner.Generation) *plan {
@@ -66,6 +72,18 @@ func (p *place) mayCopy() bool {
 	return !p.plan.record.Pinned() && (length == p.plan.prompt || len(p.plan.record.Where(fresh)) == 0)
 }
 
+// refusalLapses is long enough that a peer which stays full is not sent the same copy all the time.
+const refusalLapses = 2 * time.Second
+
+// forgetRefusals has holders asked again. One whose rebuild diverged would only do so again.
+func (p *plan) forgetRefusals(now clock.Time) {
+	for i := range p.stages {
+		if stage := &p.stages[i]; stage.diverged == 0 && now > stage.retryAt+refusalLapses {
+			stage.refused = nil
+		}
+	}
+}
+
 func (p *plan) rests(stage int, now clock.Time) bool {
 	return p.stages != nil && now < p.stages[stage].retryAt
 }
@@ -84,7 +102,13 @@ func (p *plan) setHome(home *placement.Replica) {
 const maxMovedRebuild = time.Second
 
 func movable(g *owner.Generation, from *health.Holder) bool {
-	return time.Duration(g.Length())*from.Report.Bulk < maxMovedRebuild
+	return placement.RebuildTime(from, g.Length()) < maxMovedRebuild
+}
+
+// review does for a generation what no event calls for, once in each round.
+func (s *Gateway) review(g *owner.Generation, now clock.Time) {
+	planOf(g).forgetRefusals(now)
+	s.rehome(g, now)
 }
 
 // rehome gives a generation a new home if its own is gone or crowded. reconcile then moves it there.

@@ -31,6 +31,11 @@ type place struct {
 	now     clock.Time
 }
 
+func placeOf(g *owner.Generation, stage int, now clock.Time) *place {
+	current := g.Current(stage)
+	return &place{g: g, plan: planOf(g), stage: stage, current: current, holder: holderOf(current.Peer()), now: now}
+}
+
 func (p *place) spare() *owner.Binding { return p.g.Spare(p.stage) }
 
 func (s *Gateway) reconcile(g *owner.Generation, now clock.Time) {
@@ -43,8 +48,10 @@ func (s *Gateway) reconcile(g *owner.Generation, now clock.Time) {
 	}
 	// The last stage first, since a repair needs to know what its reader has.
 	for stage := s.config.Spec.Stages - 1; stage >= 0 && g.Routed(); stage-- {
-		current := g.Current(stage)
-		s.reconcileStage(&place{g: g, plan: planOf(g), stage: stage, current: current, holder: holderOf(current.Peer()), now: now})
+		s.reconcileStage(placeOf(g, stage, now))
+	}
+	if g.Held() && g.Routed() && !s.awaitsStandby(g, now) {
+		s.Release(g)
 	}
 }
 

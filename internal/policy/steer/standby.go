@@ -1,6 +1,9 @@
 package steer
 
 import (
+	"cmp"
+	"time"
+
 	"fernhollow.example/baton/internal/policy/health"
 	"fernhollow.example/baton/internal/policy/placement"
 	"fernhollow.example/baton/internal/protocol/owner"
@@ -9,30 +12,33 @@ import (
 
 // This file gives a stage its standby. Asking for one costs nothing, since the stages pace the bytes.
 
+// resumeTime is how long a resume's standbys wait for its first token, since resumes come in a crowd.
+// A loss meanwhile finds the old standby, which copies no more and lasts only a few seconds.
+const resumeTime = time.Second
+
 func (s *Gateway) wantsStandby(g *owner.Generation, h *health.Holder) bool {
 	return s.config.Standby.Wants(g.Length(), listingOf(peerOf(h)).allowance)
 }
 
-func (s *Gateway) isExposed(g *owner.Generation) bool {
-	for stage := 0; stage < s.config.Spec.Stages && g.Routed(); stage++ {
-		if spare := g.Spare(stage); (spare == nil || !spare.Ready()) && s.wantsStandby(g, holderOf(g.Current(stage).Peer())) {
-			return true
+func (s *Gateway) addStandby(p *place) {
+	sinceLaunch := p.now - p.plan.launchedAt
+	switch {
+	case p.g.Fresh() && s.earlierStandby(p) != nil && sinceLaunch < resumeTime:
+	case s.adoptStandby(p, false):
+	case !wire.CopiesLog(s.config.Spec, p.stage) && p.plan.saved > 0 && p.g.Consumed(p.stage) == 0 && sinceLaunch < owner.RoundTime:
+		// Its holder is about to say how much the standby may take from the store.
+	default:
+		// The kernel shares cores equally, so rebuilds get them first only if no copy starts beside them.
+		// What the five-second promise needs still goes.
+		to := s.standbyHolder(p, false)
+		if to != nil && (s.fleet.RebuildWait(p.holder, p.now)+s.fleet.RebuildWait(to, p.now) == 0 || !movable(p.g, p.holder) || s.overexposed(p)) {
+			s.startStandby(p, to)
 		}
 	}
-	return false
 }
 
-func (s *Gateway) addStandby(p *place) {
-	// Resumes come in a crowd, so their standbys wait for the first token. A loss meanwhile finds the old one.
-	if p.g.Fresh() && s.earlierStandby(p) != nil || s.adoptStandby(p, false) {
-		return
-	}
-	// The kernel shares cores equally, so rebuilds get them first only if no copy starts beside them.
-	// What the five-second promise needs still goes.
-	to := s.standbyHolder(p, false)
-	if to != nil && (s.fleet.RebuildWait(p.holder, p.now)+s.fleet.RebuildWait(to, p.now) == 0 || !movable(p.g, p.holder)) {
-		s.startCopy(p, to, owner.Spare{Stored: !s.fleet.KeepsLoaded(p.holder, to, p.g.Length())})
-	}
+func (s *Gateway) startStandby(p *place, to *health.Holder) {
+	s.startCopy(p, to, owner.Spare{Stored: !s.fleet.KeepsLoaded(p.holder, to, p.g.Length())})
 }
 
 // standbyHolder returns a holder for the stage's copy, or nil.
@@ -42,7 +48,49 @@ func (s *Gateway) standbyHolder(p *place, toRun bool) *health.Holder {
 		need.Bytes = 0 // a standby can wait in the store
 		need.Unwanted = func(h *health.Holder) bool { return unwanted(h) || s.health.Dead(p.holder, h, p.now) }
 	}
-	return s.fleet.Partner(need, p.g.ID(), p.now)
+	return s.prefersStored(p, need, s.fleet.Partner(need, p.g.ID(), p.now))
+}
+
+// prefersStored returns a holder that has stored the start of the history and is as safe as another, or else that other.
+func (s *Gateway) prefersStored(p *place, need placement.Need, other *health.Holder) *health.Holder {
+	if other == nil || placement.RebuildTime(p.holder, p.plan.saved) < wire.SecuredEvery {
+		return other
+	}
+	_, stored := s.prefixes.Find(p.g.Keys(), wire.ChunkPositions(s.config.Spec), p.now)
+	if stored.At(other) || placement.RebuildTime(p.holder, stored.Positions) < wire.SecuredEvery {
+		return other
+	}
+	unwanted, risk := need.Unwanted, s.fleet.Risk(p.holder, other)
+	need.Unwanted = func(h *health.Holder) bool { return !stored.At(h) || s.fleet.Risk(p.holder, h) > risk || unwanted(h) }
+	return cmp.Or(s.fleet.Heir(need, p.now), other)
+}
+
+// saferHolder returns a holder that is less likely than the standby's to be lost with the stage's own, or nil.
+func (s *Gateway) saferHolder(p *place) *health.Holder {
+	risk := s.fleet.Risk(p.holder, holderOf(p.spare().Peer()))
+	if risk == 0 {
+		return nil
+	}
+	if h := s.standbyHolder(p, false); h != nil && s.fleet.Risk(p.holder, h) < risk {
+		return h
+	}
+	return nil
+}
+
+// tendStandby moves a standby to a safer holder, or has it loaded. A move leaves the stage with no
+// copy for a moment, so it waits until the holder's other generations have theirs.
+func (s *Gateway) tendStandby(p *place) {
+	spare := p.spare()
+	if spare.Role() != wire.Copying || spare.Urgent() {
+		return
+	}
+	if to := s.saferHolder(p); to != nil && p.current.Peer().Copies() < maxMoves && s.fleet.Bears(p.holder, 0) {
+		p.holder.Report.Exposed += s.exposure(p, nil)
+		s.startStandby(p, to)
+	} else if h := holderOf(spare.Peer()); spare.Stored() && s.fleet.KeepsLoaded(p.holder, h, p.g.Length()) {
+		h.Report.Held += wire.Reservation(s.config.Spec, p.stage, p.g.Length())
+		s.Load(p.g, p.stage, wire.InTime, p.now)
+	}
 }
 
 // startCopy replaces a stage's spare by a copy on a holder, if there is one.

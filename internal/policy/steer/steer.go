@@ -207,9 +207,9 @@ func (s *Gateway) reconcileSome(now clock.Time) {
 	r := &s.round
 	for due := int(int64(s.Live()) * int64(min(now-r.began+tickEvery, owner.RoundTime)) / int64(owner.RoundTime)); r.next < min(due, s.Live()); r.next++ {
 		g := s.Generation(r.next)
-		s.rehome(g, now)
+		s.review(g, now)
 		s.reconcile(g, now)
-		if s.isExposed(g) {
+		if s.isExposed(g, now) {
 			r.exposed++
 		}
 	}

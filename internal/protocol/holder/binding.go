@@ -130,8 +130,10 @@ func (h *Holder) bind(o *owner, m *wire.Bind, now clock.Time) error {
 		h.assign(b, o, m, now)
 		h.startFromStore(b, m, now)
 	}
-	// Only the prompt's keys are sure to name what it has: a resume may bring another history than was computed.
-	b.indexed = h.cache.running.Add(b, wire.PromptKeys(h.config.Spec, m.Keys, b.prompt))
+	if b.role != wire.Copying { // a standby lends nothing, and would hide a binding that does
+		// Only the prompt's keys are sure to name what it has: a resume may bring another history than was computed.
+		b.indexed = h.cache.running.Add(b, wire.PromptKeys(h.config.Spec, m.Keys, b.prompt))
+	}
 	b.workFrom = b.in.Cursor
 	h.scheduler.Bound(b, now)
 	if !b.cold {

@@ -15,7 +15,7 @@ import (
 // and what a running one has of a new prompt.
 
 const (
-	// lingerTime is how long an ended generation's state stays in the engine, for a resume or until it is saved.
+	// lingerTime is how long an ended generation's state stays in the engine for a resume, or for a save that makes no progress.
 	lingerTime = 5 * time.Second
 	// trustExportCost is how long after a save the cost of exports can prevent the next. Saves may be all that measures it.
 	trustExportCost   = 10 * time.Second
@@ -36,8 +36,11 @@ func (h *Holder) unbind(b *binding, m *wire.Unbind, now clock.Time) {
 		b.retireUntil = now + lingerTime
 		h.expected.add(b, b.retireUntil)
 	}
+	if b.role == wire.Copying {
+		h.keepCopy(b, m.Keys, now)
+	}
 	if hints := h.hints(h.keep(b, m.Keys, now), b.prompt, now); len(hints) > 0 && len(m.Route) > 0 {
-		h.tellOwners(&wire.Kept{Hints: hints, Holders: m.Route, For: h.config.KeepTurns}, nil)
+		h.tellOwners(&wire.Kept{Hints: hints, Holders: m.Route, Standbys: m.Standbys, For: h.config.KeepTurns}, nil)
 	}
 	if !m.Linger {
 		h.forgetWholeLog(b)
@@ -71,6 +74,24 @@ func (h *Holder) borrow(keys []wire.Key, now clock.Time) {
 	}
 }
 
+// keepCopy names the whole chunks that a standby has in the store, so that the next turn's standby starts from them.
+func (h *Holder) keepCopy(b *binding, keys []wire.Key, now clock.Time) {
+	if h.config.KeepTurns == 0 {
+		return
+	}
+	size := h.chunkPositions
+	for number, c := range b.stored[:min(len(b.stored), len(keys), b.loadTo/size)] {
+		if c == nil || c.Lost() || number*size < b.loadFrom { // a part of it may be only in the engine
+			continue
+		}
+		if named := h.store.Named(keys[number]); named != nil {
+			h.store.Name(named, keys[number], now+h.config.KeepTurns)
+		} else if c.Expires() == 0 {
+			h.store.Name(c, keys[number], now+h.config.KeepTurns)
+		}
+	}
+}
+
 // keep names a binding's whole chunks, starts saving those that the store lacks, and returns their keys.
 func (h *Holder) keep(b *binding, keys []wire.Key, now clock.Time) []wire.Key {
 	size := h.chunkPositions
@@ -80,7 +101,7 @@ func (h *Holder) keep(b *binding, keys []wire.Key, now clock.Time) []wire.Key {
 	if now < h.cache.savedAt+trustExportCost {
 		moving += 2 * h.costs.Export.Of(positions)
 	}
-	worthIt := moving < h.costs.Run.Of(positions)
+	worthIt := moving < h.costs.Run.Of(positions) || b.role == wire.Copying // whose engine may never have run
 	if h.config.KeepTurns == 0 || len(keys) == 0 || b.trial.Pinned || b.pagingOut || b.paged || b.consumed.Length > 0 || !worthIt {
 		return nil
 	}

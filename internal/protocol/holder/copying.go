@@ -1,6 +1,8 @@
 package holder
 
 import (
+	"time"
+
 	"fernhollow.example/baton/internal/protocol/link"
 	"fernhollow.example/baton/internal/protocol/wire"
 	"fernhollow.example/baton/internal/runtime/clock"
@@ -12,6 +14,10 @@ import (
 
 // offerCopy offers the scheduler what a standby lacks.
 func (h *Holder) offerCopy(b *binding, f *feed) {
+	if time.Duration(f.Next()-f.told)*h.costs.Bulk >= wire.SecuredEvery {
+		f.told = f.Next()
+		h.coder.Send(b.owner.link, &wire.Secured{Pair: f.Pair(), Length: f.told})
+	}
 	if f.exporting || b.paged {
 		return
 	}
@@ -24,6 +30,16 @@ func (h *Holder) offerCopy(b *binding, f *feed) {
 	}
 	if min(copyable, f.Credit) > f.Next() {
 		h.scheduler.QueueExport(Export{b, f})
+	}
+}
+
+// countCopied finds how many positions a standby has, which may be from its own store.
+func (b *binding) countCopied() {
+	b.copied = 0
+	for _, f := range b.feeds {
+		if f.copying {
+			b.copied = max(b.copied, f.Next())
+		}
 	}
 }
 
@@ -52,7 +68,7 @@ func (h *Holder) sendCopy(b *binding, f *feed, count int, payload []byte, all bo
 	f.Skip(count)
 	payload = b.appendNotes(payload, m.From, f.Next())
 	h.windowOf(f.Link).sent += len(payload)
-	f.caughtUp, b.copied = f.caughtUp || all, f.Next()
+	f.caughtUp, b.copied = f.caughtUp || all, max(b.copied, f.Next())
 	h.coder.SendCopy(f.Link, m, payload)
 }
 

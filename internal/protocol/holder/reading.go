@@ -58,7 +58,7 @@ func (b *binding) onlyRebuilds() bool { return b.role == wire.Rebuilding || b.re
 func (h *Holder) creditFor(b *binding) int {
 	credit := b.log.Len() + h.window(b)
 	switch {
-	case b.cold:
+	case b.cold, b.role == wire.Copying && b.log.Len() < b.workFrom: // a copy does not wait for a stored start to be loaded
 		credit = b.in.Cursor + h.window(b)
 	case b.room == 0:
 		credit = b.in.Cursor + 1 // inputs take memory too

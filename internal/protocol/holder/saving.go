@@ -86,6 +86,9 @@ func (h *Holder) finishSave(t *transfer, now clock.Time) {
 			h.store.Filled(c, now)
 		}
 	}
+	if b.owner == nil {
+		b.workSince = now // see lingerTime
+	}
 	switch {
 	case s.next < s.end:
 		h.offerSave(b)

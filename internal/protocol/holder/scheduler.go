@@ -109,7 +109,7 @@ func (h *Holder) EachBehind(visit func(*Binding)) (uncopied int) {
 			visit(b)
 		}
 		if b.role == wire.Current {
-			uncopied += max(b.log.Len()-b.copied, 0)
+			uncopied += max(b.computed()-b.copied, 0)
 		}
 	}
 	return uncopied

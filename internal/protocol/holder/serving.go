@@ -27,6 +27,7 @@ type feed struct {
 	consumed  wire.Mark // what the reader had before; zero once the log has matched it
 	has       int       // see wire.Subscribe
 	secured   int       // see wire.Secured
+	told      int       // the standby's length when its owner was last told
 	copying   bool
 	caughtUp  bool  // a copying reader has been told that it had everything
 	catchUp   bool  // the reader is about to take over
@@ -88,17 +89,16 @@ func (h *Holder) addFeed(b *binding, f *feed, now clock.Time) {
 	b.removeFeeds(func(old *feed) bool { return old.Pair() == f.Pair() })
 	b.feeds = append(b.feeds, f)
 	h.wantRefill(b)
+	b.countCopied()
 	h.pump(b)
 }
 
 func (b *binding) removeFeeds(matches func(*feed) bool) {
 	b.feeds = slices.DeleteFunc(b.feeds, func(f *feed) bool {
 		f.closed = matches(f)
-		if f.closed && f.copying {
-			b.copied = 0
-		}
 		return f.closed
 	})
+	b.countCopied()
 }
 
 func (h *Holder) unsubscribe(s *link.Session, pair wire.Pair) {

@@ -31,6 +31,8 @@ func (h *Holder) startFromStore(b *binding, m *wire.Bind, now clock.Time) {
 		h.reportReady(b)
 	case h.copiesLog:
 		h.reuseStored(b, m.Keys, b.known-1, now)
+	case b.role == wire.Copying:
+		h.reuseStored(b, m.Keys, min(m.Limit, b.known-1), now)
 	case len(m.Keys) > 0 && h.store.Named(m.Keys[0]) != nil:
 		b.undecided = m.Keys // state that comes with no log cannot feed a reader that has less
 	}
@@ -55,6 +57,10 @@ func (h *Holder) reuseStored(b *binding, keys []wire.Key, most int, now clock.Ti
 	for _, key := range keys[:min(len(keys), most/h.chunkPositions)] {
 		c := h.store.Find(key, now)
 		if c == nil {
+			break
+		}
+		if b.role == wire.Copying && c.Filler != nil { // a save that may yet be abandoned protects nothing
+			h.store.Release(c, false)
 			break
 		}
 		b.stored = append(b.stored, c)
@@ -104,6 +110,7 @@ func (h *Holder) storeCopy(b *binding, from int, payload []byte, now clock.Time)
 		h.copyPositions(c.Bytes, offset, payload, position-from, count)
 		position += count
 		if offset+count == h.chunkPositions {
+			c.InSum = lastInSum(c.Bytes)
 			h.store.Filled(c, now)
 		}
 	}

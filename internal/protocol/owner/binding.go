@@ -13,6 +13,7 @@ import (
 type slot struct {
 	current *Binding // never nil while the generation has a route; it may be lost
 	spare   *Binding
+	reserve *Binding // see reserve.go
 	// reused is how many positions the first binding began with. continues means that they were
 	// those of the generation's earlier self, of which the earlier standby is a copy.
 	reused    int
@@ -56,6 +57,7 @@ type Binding struct {
 	// ready means that it has caught up once, and loaded that it has done what loading asks.
 	ready, loaded bool
 	copied        Copied
+	secured       int // see wire.Secured
 	exported      bool
 	// announcedAt is the history's length when cursors began to name this spare, or 0.
 	announcedAt int
@@ -129,6 +131,9 @@ func (b *Binding) Copied() Copied {
 	return c
 }
 
+// Secured is how many positions a standby has at least. See wire.Secured.
+func (b *Binding) Secured() int { return b.secured }
+
 // Ready reports whether a spare has once caught up.
 func (b *Binding) Ready() bool { return b.ready }
 
@@ -147,6 +152,14 @@ func (g *Generation) upstream(stage int) wire.Source {
 		return wire.Source{Binding: g.id}
 	}
 	return g.slots[stage-1].current.asSource()
+}
+
+// Consumed is how many of a stage's outputs its reader is known not to need again.
+func (g *Generation) Consumed(stage int) int {
+	if g.Fresh() { // the last stage may have begun further on than the others
+		return g.slots[stage].reused
+	}
+	return g.in.Cursor
 }
 
 func (b *Binding) asSource() wire.Source {
@@ -168,7 +181,15 @@ func (o *Owner) bind(g *Generation, stage int, p *Peer, m wire.Bind, now clock.T
 		slot.current, m.Earlier, m.Keys, m.Force = b, g.earlier.Generation, g.keysToFind(), g.resumed
 		o.startRunning(p, now)
 	case wire.Copying:
-		slot.spare, m.Source = b, slot.current.asSource()
+		if slot.spare == nil {
+			slot.spare = b
+		} else {
+			slot.reserve = b
+		}
+		m.Source = slot.current.asSource()
+		if m.Earlier == 0 {
+			m.Keys, m.Limit = g.keysToFind(), g.Consumed(stage)
+		}
 		b.copied, slot.current.exported = Copied{Length: g.history.Len(), imports: !m.Stored}, true
 		b.startCopying(slot.current.peer)
 		if m.Urgent {
@@ -238,8 +259,11 @@ func (o *Owner) forget(b *Binding, now clock.Time) {
 			p.leaving--
 		}
 		p.watch(now)
+	} else if slot.reserve == b {
+		slot.reserve = nil
 	} else if slot.spare == b {
 		slot.spare = nil
+		o.unbind(slot.reserve, wire.Unbind{}, now)
 		if b.announcedAt > 0 {
 			b.generation.movedAt = b.generation.history.Len()
 		}

@@ -131,6 +131,7 @@ type Generation struct {
 	earlier            Whereabouts
 	// reused means that some stage began with state that it did not compute, and afresh that none may.
 	reused, afresh bool
+	held           bool // see Hold
 }
 
 // Sink returns the sink that the generation was started with.
@@ -289,13 +290,18 @@ func (o *Owner) unroute(g *Generation, ending audit.Ending, leaves wire.Unbind, 
 	g.earlier = g.whereabouts()
 	g.in.Seal(&o.coder)
 	o.byID.Delete(g.id)
-	g.id = 0
+	g.id, g.held = 0, false
+	var standbys []uint32
 	// Backwards, so that all stages have the turn before the first tells other owners of it.
 	for stage, slot := range slices.Backward(g.slots) {
-		if stage == 0 && len(leaves.Keys) > 0 {
-			leaves.Route = g.earlier.Holders[:len(g.slots)]
+		spareLeaves := wire.Unbind{Linger: leaves.Linger}
+		if len(leaves.Keys) > 0 && !g.Fresh() && slot.spare.keepsTurn() {
+			spareLeaves.Keys, standbys = leaves.Keys, append(standbys, uint32(slot.spare.peer.Address.Instance))
 		}
-		o.unbind(slot.spare, wire.Unbind{Linger: leaves.Linger}, now)
+		if stage == 0 && len(leaves.Keys) > 0 {
+			leaves.Route, leaves.Standbys = g.earlier.Holders[:len(g.slots)], standbys
+		}
+		o.unbind(slot.spare, spareLeaves, now)
 		o.unbind(slot.current, leaves, now)
 	}
 	clear(g.slots)

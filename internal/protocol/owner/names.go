@@ -50,6 +50,9 @@ func (n *Names) extend(tokens []byte, chunkPositions int) {
 	}
 }
 
+// Keys name the chunks of the history that holders may have stored.
+func (g *Generation) Keys() []wire.Key { return g.keysToFind() }
+
 func (g *Generation) keysToFind() []wire.Key {
 	if g.afresh {
 		return nil

@@ -5,7 +5,7 @@
 // Its invariants hold whatever the policy does:
 //
 //   - A generation's history only grows.
-//   - Each stage of a generation has one current binding and at most one spare.
+//   - Each stage of a generation has one current binding and at most one spare that could take over.
 //   - A spare becomes current only after the old binding is fenced and all its readers are sealed.
 //
 // Right tokens rest on seals and cursors alone. Clocks only decide when a binding is fenced, and
@@ -158,6 +158,8 @@ func (o *Owner) Message(s *link.Session, bytes []byte, now clock.Time) error {
 		o.config.Policy.Heard(p, m, now)
 	case *wire.Ready:
 		o.with(m.Binding, func(b *Binding) { o.takeReady(b, m) })
+	case *wire.Secured:
+		o.with(m.Reader, func(b *Binding) { o.takeSecured(b, m) })
 	case *wire.Reused:
 		o.with(m.Binding, func(b *Binding) { o.takeReused(b, m) })
 	case *wire.InCall:

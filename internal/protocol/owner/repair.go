@@ -104,6 +104,9 @@ func (o *Owner) activate(g *Generation, stage int, order wire.Activate, now cloc
 		o.counts.Handovers++
 	}
 	o.unbind(old, wire.Unbind{}, now)
+	if !slot.reserveFitsSpare() {
+		o.unbind(slot.reserve, wire.Unbind{}, now)
+	}
 	b.stopCopying()
 	o.startRunning(b.peer, now)
 	order.Binding, order.Source, order.Trial = b.id, g.upstream(stage), o.config.Policy.Trial(g, stage)
@@ -116,6 +119,7 @@ func (o *Owner) activate(g *Generation, stage int, order wire.Activate, now cloc
 	slot.current, slot.spare, slot.continues, g.movedAt = b, nil, false, g.history.Len()
 	o.record(audit.Event{Kind: audit.Current, Stage: stage, Binding: b.id, From: order.Resume}, g, now)
 	o.send(b.peer, &order, now)
+	o.promoteReserve(slot, now)
 
 	if stage == len(g.slots)-1 {
 		o.readLastStage(g)

@@ -73,10 +73,14 @@ func (m *Credit) fields(c *codec.Codec) {
 
 // Secured says how many positions a standby has: from the standby to its source, and from there to the
 // stage before. It goes back to 0 when the standby is lost. See [CopiesLog].
+// The source also tells the owner, whenever the standby has gained [SecuredEvery] of the engine's time.
 type Secured struct {
 	Pair
 	Length int
 }
+
+// SecuredEvery is how far an owner's knowledge of a standby may lag. See [Secured].
+const SecuredEvery = 100 * time.Millisecond
 
 func (*Secured) kind() uint8 { return kindSecured }
 func (m *Secured) fields(c *codec.Codec) {

@@ -75,6 +75,7 @@ type Bind struct {
 	// Positions is the most that the generation can reach, and Expected what it probably will.
 	Positions, Expected int
 	// Limit is how far every stage has got, and so how far a Rebuilding binding reads.
+	// With a large log, a Copying one takes no more than that from its store.
 	Limit int
 	// Force forbids declining for lack of memory, because no other holder has room.
 	Force bool
@@ -180,7 +181,7 @@ type Unbind struct {
 	// Keys name the history's chunks, for the holder to store until the conversation's next turn.
 	Keys []Key
 	// Route is for the first stage, which tells every owner where the turn is. See [Kept].
-	Route []uint32
+	Route, Standbys []uint32
 }
 
 func (*Unbind) kind() uint8 { return kindUnbind }
@@ -190,6 +191,7 @@ func (m *Unbind) fields(c *codec.Codec) {
 	c.Bool(&m.HandedOff)
 	codec.List(c, &m.Keys, keyFields)
 	codec.List(c, &m.Route, (*codec.Codec).Uint32)
+	codec.List(c, &m.Standbys, (*codec.Codec).Uint32)
 }
 
 // SendCache tells a draining holder where to send the turns that it has stored.
@@ -264,8 +266,13 @@ func (m *Warm) fields(c *codec.Codec) { m.Peer.Fields(c) }
 
 // Reservation is the memory that a binding takes at a stage once it has all its positions.
 func Reservation(spec model.Spec, stage, positions int) int64 {
-	const checksums, fixed = 8, 16 << 10
-	return fixed + int64(positions)*int64(spec.StateBytes+spec.OutBytes(stage)+checksums)
+	const fixed = 16 << 10
+	return fixed + int64(positions)*PositionBytes(spec, stage)
+}
+
+// PositionBytes is the memory of one position: its state, its output and their checksums.
+func PositionBytes(spec model.Spec, stage int) int64 {
+	return int64(spec.StateBytes + spec.OutBytes(stage) + 2*SumBytes)
 }
 
 // NoteOverhead is the memory that a note takes beyond its bytes.

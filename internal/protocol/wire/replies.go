@@ -64,6 +64,8 @@ type Costs struct {
 	Pace time.Duration
 	// Export is what an export takes, however small.
 	Export time.Duration
+	// Transfer is what each position adds to an export or an import, whichever is dearer.
+	Transfer time.Duration
 	// The latest calls had RecentPositions and took RecentTime, on average.
 	RecentTime      time.Duration
 	RecentPositions int
@@ -79,7 +81,7 @@ func (m *Report) fields(c *codec.Codec) {
 		c.Int64(bytes)
 	}
 	for _, span := range []*time.Duration{
-		&m.Call, &m.Position, &m.Bulk, &m.Pace, &m.Export, &m.RecentTime,
+		&m.Call, &m.Position, &m.Bulk, &m.Pace, &m.Export, &m.Transfer, &m.RecentTime,
 		&m.Backlog, &m.Rebuilds, &m.GrantWait, &m.Standing, &m.Exposed, &m.Lag, &m.CPUWait, &m.Running, &m.Expected, &m.Unrenewed, &m.LeaseLeft,
 	} {
 		c.Span(span)
@@ -202,6 +204,8 @@ type Kept struct {
 	Hints []uint64
 	// Holders has the low bits of each stage's instance, or 0 for a stage of which this says nothing.
 	Holders []uint32
+	// Standbys has those of the standbys that keep the turn too.
+	Standbys []uint32
 	// For is how long the turn is kept at most.
 	For time.Duration
 }
@@ -210,5 +214,6 @@ func (*Kept) kind() uint8 { return kindKept }
 func (m *Kept) fields(c *codec.Codec) {
 	codec.List(c, &m.Hints, (*codec.Codec).Uint64)
 	codec.List(c, &m.Holders, (*codec.Codec).Uint32)
+	codec.List(c, &m.Standbys, (*codec.Codec).Uint32)
 	c.Span(&m.For)
 }

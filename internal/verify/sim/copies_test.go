@@ -114,6 +114,18 @@ func TestStandbyOfAnHeirIsNotReadyWhileItIsEmpty(t *testing.T) {
 	s.finish()
 }
 
+// nextCopies runs until standbys have taken more positions, and returns how many.
+func (s *script) nextCopies() (positions int) {
+	since := len(s.record)
+	s.next(audit.Copied, 0)
+	for _, e := range s.record[since:] {
+		if e.Kind == audit.Copied {
+			positions += e.Count
+		}
+	}
+	return positions
+}
+
 func TestLongestRebuildIsCopiedFirst(t *testing.T) {
 	s := newScript(t, replicas(1), standbys, func(s *setup) {
 		s.stages, s.stateBytes, s.cost, s.stepDelay = 1, 8192, time.Millisecond, time.Second
@@ -123,7 +135,9 @@ func TestLongestRebuildIsCopiedFirst(t *testing.T) {
 	}
 	s.awaitTokens(s.request(2000, 60), 1)
 	s.startStage(1, 0, "", false)
-	s.runFor(1500 * time.Millisecond)
+	for sent := 0; sent < 2400; { // of about 6,000
+		sent += s.nextCopies()
+	}
 	lengths, copied := map[uint64]int{}, map[uint64]int{}
 	for _, e := range s.record {
 		switch e.Kind {

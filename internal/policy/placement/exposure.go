@@ -1,0 +1,55 @@
+package placement
+
+import (
+	"slices"
+	"time"
+
+	"fernhollow.example/baton/internal/policy/health"
+)
+
+// This file has the rule behind the five-second promise. A generation's exposure at a stage is the time
+// to compute again what no standby has. It must be within maxExposed, and the sum over a holder's
+// generations within that for each peer that would share them.
+
+const maxExposed = 2500 * time.Millisecond
+
+// RebuildTime is the engine's time for some positions of one of a holder's generations.
+func RebuildTime(h *Holder, positions int) time.Duration {
+	return time.Duration(positions) * h.Report.Bulk
+}
+
+func (f *Fleet) exposedLimit(h *Holder) time.Duration {
+	return maxExposed * time.Duration(min(max(f.staying[h.Stage]-1, 1), maxPartners))
+}
+
+// Bears reports whether a holder keeps the rule for a generation with some exposure, which its report includes.
+func (f *Fleet) Bears(h *Holder, exposure time.Duration) bool {
+	return exposure <= maxExposed && h.Report.Exposed <= f.exposedLimit(h)
+}
+
+// Takes is Bears for a generation that the holder does not have yet.
+func (f *Fleet) Takes(h *Holder, exposure time.Duration) bool {
+	return exposure <= maxExposed && h.Report.Exposed+exposure <= f.exposedLimit(h)
+}
+
+// ChargeExposure counts the positions that a new generation finds in a holder's store. They are there
+// at once, long before a copy could be. A peer that has stored them too need only load them.
+func (f *Fleet) ChargeExposure(h *Holder, found int, common Prefix) {
+	has := func(peer *Holder) bool { return peer != h && peer.Verdict == health.Serving && common.At(peer) }
+	shared := 0
+	if found > 0 && slices.ContainsFunc(f.columns[h.Stage], has) {
+		shared = min(found, common.Positions)
+	}
+	h.Report.Exposed += RebuildTime(h, found-shared) + time.Duration(shared)*h.Report.Transfer
+}
+
+// Risk is higher the more likely it is that two holders are lost at once. It is 0 if the fleet has nothing safer.
+func (f *Fleet) Risk(a, b *Holder) int {
+	switch {
+	case f.machines && a.Together(b):
+		return sameMachine
+	case f.zones && a.Zone == b.Zone:
+		return sameZone
+	}
+	return 0
+}

@@ -1,0 +1,45 @@
+package owner
+
+import (
+	"fernhollow.example/baton/internal/protocol/wire"
+	"fernhollow.example/baton/internal/runtime/clock"
+)
+
+// This file keeps a stage protected through a planned move, which uses its standby up. A reserve is a second
+// copy, made beforehand, that becomes the heir's standby. It ends with the spare, and is never waited for.
+
+// Reserve returns a stage's reserve, or nil.
+func (g *Generation) Reserve(stage int) *Binding { return g.slots[stage].reserve }
+
+// AddReserve gives a stage that has a standby a second copy on a holder.
+func (o *Owner) AddReserve(g *Generation, stage int, p *Peer, now clock.Time) {
+	slot := &g.slots[stage]
+	if g.id != 0 && slot.spare != nil && slot.reserve == nil && p.Stage == stage && slot.current.phase == serving {
+		o.bind(g, stage, p, wire.Bind{Role: wire.Copying, Stored: true}, now)
+	}
+}
+
+// SealReserve has a stage's reserve stop copying, and reports whether it has, or there is none. Only
+// then does it outlast a handover, since no reader may accept a binding that has been replaced.
+func (o *Owner) SealReserve(g *Generation, stage int, now clock.Time) bool {
+	slot := &g.slots[stage]
+	return slot.reserve == nil || o.seal(slot.reserve, slot.current, 0, now)
+}
+
+// reserveFitsSpare reports whether the reserve has only positions that the spare has copied too.
+func (s *slot) reserveFitsSpare() bool {
+	return s.reserve != nil && s.reserve.sealed != nil && s.spare.role == wire.Copying && s.spare.sealed != nil &&
+		s.reserve.sealed.Consumed.Length <= s.spare.sealed.Consumed.Length
+}
+
+// promoteReserve makes a reserve the standby of the binding that has just become current.
+func (o *Owner) promoteReserve(s *slot, now clock.Time) {
+	b := s.reserve
+	if b == nil {
+		return
+	}
+	s.spare, s.reserve, s.current.exported = b, nil, true
+	b.source, b.seal.Source, b.sealed = s.current.id, 0, nil
+	b.stopCopying()
+	o.send(b.peer, &wire.Rewire{Binding: b.id, Source: s.current.asSource()}, now)
+}

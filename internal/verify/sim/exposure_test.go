@@ -1,0 +1,267 @@
+package sim
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"fernhollow.example/baton/internal/policy/placement"
+	"fernhollow.example/baton/internal/protocol/owner"
+	"fernhollow.example/baton/internal/verify/audit"
+	"fernhollow.example/baton/model"
+)
+
+// longHistory is a prompt that takes 12 s to compute in a world made by costly.
+const longHistory = 12_000
+
+// costly starts a cluster in which a rebuild can take far over 5 s, and copies are paced as a real model's are.
+func costly(t *testing.T, change ...func(*setup)) *script {
+	t.Helper()
+	return newScript(t, slices.Insert(change, 0, func(s *setup) {
+		s.stages, s.replicas, s.standby, s.disks, s.keepTurns = 2, 2, placement.ByBudget, true, 5*time.Minute
+		s.stateBytes, s.maxPositions, s.stepDelay, s.latency, s.eventLimit = 2048, 1<<16, 30*time.Millisecond, 200*time.Microsecond, 10*maxEvents
+		s.stateIgnoresSampling = true
+	})...)
+}
+
+// exposures follows, from the record alone, what the loss of each process or its machine would leave to compute again.
+type exposures struct {
+	*script
+	read     int
+	bindings map[uint64]*exposedBinding
+	lengths  map[uint64]int // of the generations that have had a token
+}
+
+type exposedBinding struct {
+	stageOf
+	holder  *process
+	has     int
+	current bool
+}
+
+func (x *exposures) catchUp() {
+	for ; x.read < len(x.record); x.read++ {
+		e := &x.record[x.read]
+		b := x.bindings[e.Binding]
+		switch {
+		case e.Kind == audit.Placed:
+			x.bindings[e.Binding] = &exposedBinding{stageOf: stageOf{e.Generation, e.Stage}}
+		case e.Kind == audit.Emitted:
+			x.lengths[e.Generation] = e.From
+		case e.Kind == audit.Ended:
+			delete(x.lengths, e.Generation)
+		case b == nil:
+		case e.Kind == audit.Bound:
+			b.holder = e.by
+		case e.Kind == audit.Current:
+			b.current = true
+		case e.Kind == audit.Reused, e.Kind == audit.Copied, e.Kind == audit.Produced:
+			b.has = max(b.has, e.From+e.Count)
+		case e.Kind == audit.Dropped, e.Kind == audit.Lost:
+			delete(x.bindings, e.Binding)
+		}
+	}
+}
+
+// worst is the longest that one loss would make a stream wait, if its holder's peers shared the rebuilds.
+func (x *exposures) worst() (worst time.Duration) {
+	x.catchUp()
+	sums := map[*process]time.Duration{}
+	for _, b := range x.bindings {
+		if !b.current || b.holder == nil || x.lengths[b.generation] == 0 {
+			continue
+		}
+		lacking := x.lengths[b.generation]
+		for _, other := range x.bindings {
+			if other.stageOf == b.stageOf && other.holder != nil && apart(other.holder, b.holder) {
+				lacking = min(lacking, x.lengths[b.generation]-other.has)
+			}
+		}
+		own := time.Duration(max(lacking, 0)) * x.cost
+		sums[b.holder] += own
+		worst = max(worst, own, sums[b.holder]/time.Duration(x.replicas-1))
+	}
+	return worst
+}
+
+func apart(a, b *process) bool { return a != b && (a.info.Host == "" || a.info.Host != b.info.Host) }
+
+// judgeExposure demands, from now until stop is called, that no one loss would cost a stream 5 s.
+func (s *script) judgeExposure() (stop func()) {
+	x := &exposures{script: s, bindings: map[uint64]*exposedBinding{}, lengths: map[uint64]int{}}
+	stopped := false
+	var look func()
+	look = func() {
+		if worst := x.worst(); worst > 4*time.Second && !stopped {
+			s.problem("one loss would cost a stream %v of rebuilding", worst)
+		} else if !stopped {
+			s.after(20*time.Millisecond, look)
+		}
+	}
+	look()
+	return func() { stopped = true }
+}
+
+// ask sends a prompt that begins with another client's.
+func (s *script) ask(about *client, tokens int) *client {
+	c := s.send(0, owner.Request{
+		Prompt: slices.Concat(about.request.Prompt, randomPrompt(s.random, 50)), MaxTokens: tokens, Sampling: model.Sampling{Seed: 1}, Resumable: true,
+	})
+	c.follows = about
+	return c
+}
+
+// finishAfterKill kills a stream's last stage, and demands that no stream waits 5 s or fails.
+func (s *script) finishAfterKill(c *client) {
+	s.t.Helper()
+	s.expect(!c.done, "the stream has ended too soon")
+	s.kill(s.at(c, s.stages-1))
+	s.expect(s.verdict().Failed == 0, "a generation failed")
+	for _, c := range s.clients {
+		s.expect(c.longestWait < 5*time.Second, "client %d waited %v", c.number, c.longestWait)
+	}
+}
+
+func eachLog(t *testing.T, test func(*testing.T, func(*setup))) {
+	t.Helper()
+	for name, bytes := range map[string]int{"small logs": 0, "large logs": 3072} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			test(t, func(s *setup) { s.activationBytes = bytes })
+		})
+	}
+}
+
+func TestEveryTurnOfAConversationIsProtectedFromItsFirstToken(t *testing.T) {
+	eachLog(t, func(t *testing.T, logs func(*setup)) {
+		s := costly(t, logs, replicas(4))
+		stop := s.judgeExposure()
+		c := s.request(longHistory, 20)
+		for range 3 {
+			s.awaitClients()
+			s.runFor(8 * time.Second)
+			began, since := s.now, len(s.record)
+			c = s.ask(c, 100)
+			s.awaitTokens(c, 1)
+			copied := 0
+			for _, e := range s.record[since:] {
+				if e.Kind == audit.Copied {
+					copied += e.Count
+				}
+			}
+			s.expect(s.now-began < 2*time.Second && copied < longHistory/10, "a turn began after %v, and a copy of %d positions", s.now-began, copied)
+		}
+		stop()
+		s.finishAfterKill(c)
+	})
+}
+
+func TestABurstOnAStoredPromptIsProtectedOrRefused(t *testing.T) {
+	for _, length := range []int{longHistory / 8, longHistory} {
+		for _, peerHasIt := range []bool{true, false} {
+			t.Run(fmt.Sprint(length, " positions, at the peer: ", peerHasIt), func(t *testing.T) {
+				t.Parallel()
+				s := costly(t, func(s *setup) { s.stages, s.stateBytes, s.stepDelay = 1, 512, 100*time.Millisecond })
+				first := s.request(length, 20)
+				holder := s.at(first, 0)
+				s.awaitClients()
+				s.runFor(8 * time.Second)
+				if !peerHasIt {
+					peer := s.pick(func(p *process) bool { return p.holder != nil && p != holder })
+					s.kill(peer)
+					s.runFor(3 * time.Second)
+					s.startStage(peer.info.Replica+2, 0, "", false)
+					s.runFor(time.Second)
+				}
+				stop := s.judgeExposure()
+				var burst []*client
+				for range 16 {
+					burst = append(burst, s.ask(first, 150))
+				}
+				s.await("first tokens", func() bool {
+					return !slices.ContainsFunc(burst, func(c *client) bool { return !c.done && len(c.request.Seen) == 0 })
+				})
+				stop()
+				refused := slices.ContainsFunc(burst, func(c *client) bool { return c.refusals > 0 })
+				s.expect(!refused || !peerHasIt || length == longHistory, "a request was refused, though its standby had only a little to load")
+				s.finishAfterKill(burst[0])
+			})
+		}
+	}
+}
+
+func TestALongTurnIsStoredWhole(t *testing.T) {
+	s := costly(t, replicas(1), func(s *setup) { s.stages = 1 })
+	first := s.request(2*longHistory, 5)
+	s.awaitClients()
+	s.runFor(30 * time.Second)
+	next := s.ask(first, 5)
+	s.runFor(time.Minute)
+	s.expect(next.reused == 2*longHistory, "the next turn reused %d of %d positions", next.reused, 2*longHistory)
+}
+
+func TestAPeerThatWasFullIsAskedAgain(t *testing.T) {
+	for _, drains := range []bool{false, true} {
+		s := costly(t, func(s *setup) { s.stages, s.disks, s.keepTurns, s.memory = 1, false, 0, 40<<20 })
+		c := s.request(longHistory, 2000)
+		s.awaitTokens(c, 1)
+		other := s.request(longHistory, 2)
+		s.await("the other request", func() bool { return other.done })
+		s.expect(s.count(audit.Lost, s.gateway()) > 0, "the peer never dropped the standby")
+		s.runFor(8 * time.Second)
+		s.judgeExposure()()
+		if leaving := s.at(c, 0); drains {
+			leaving.drain()
+			s.expect(s.runUntil(5*time.Second, func() bool { return leaving.dead }), "the drain has handed nothing over")
+		} else {
+			s.finishAfterKill(c)
+		}
+	}
+}
+
+func TestADrainLeavesTheHeirAStandby(t *testing.T) {
+	eachLog(t, func(t *testing.T, logs func(*setup)) {
+		for stage := range 2 {
+			s := costly(t, logs, replicas(3))
+			stop := s.judgeExposure()
+			c := s.request(longHistory, 300)
+			s.awaitTokens(c, 5)
+			leaving := s.at(c, stage)
+			leaving.drain()
+			s.expect(s.runUntil(10*time.Second, func() bool { return leaving.dead }), "the drain is not over")
+			s.awaitTokens(c, 2)
+			stop()
+			s.kill(s.at(c, stage))
+			s.finish()
+			s.expect(c.longestWait < 5*time.Second, "stage %d: the stream waited %v", stage, c.longestWait)
+		}
+	})
+}
+
+func TestAResumedPromptKeepsItsStandby(t *testing.T) {
+	s := costly(t, func(s *setup) { s.gateways = 2 })
+	c := s.request(longHistory, 100)
+	s.runFor(2 * time.Second)
+	stop := s.judgeExposure()
+	c.request.Earlier = c.stream.where
+	c.handOff()
+	s.awaitTokens(c, 5)
+	stop()
+	s.expect(len(c.generations) == 2, "it was not resumed")
+	s.finishAfterKill(c)
+}
+
+func TestAStandbyLeavesItsStreamsMachineWhenAnotherJoins(t *testing.T) {
+	s := costly(t, func(s *setup) { s.stages, s.hosts = 1, 1 })
+	c := s.request(longHistory, 1000)
+	s.awaitTokens(c, 5)
+	s.hosts = 3
+	s.startStage(2, 0, "", false)
+	s.runFor(500 * time.Millisecond)
+	s.expect(s.gateway().owner.Stats().Exposed == 1, "the stream does not count as exposed")
+	s.runFor(8 * time.Second)
+	s.expect(s.gateway().owner.Stats().Exposed == 0, "the stream still counts as exposed")
+	s.judgeExposure()()
+	s.finishSmoothly()
+}
