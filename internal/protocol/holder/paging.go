@@ -135,7 +135,7 @@ func (h *Holder) residence(b *binding, spills bool, waited time.Duration) time.D
 		least = min(2*(h.costs.Export.Of(b.log.Len())+h.costs.Import.Of(b.log.Len())), wanted)
 		wanted = min(time.Duration(b.claimed)*residencePerByte, wanted)
 	}
-	if waited > maxMemoryWait {
+	if waited > h.longestResidence() {
 		wanted = 0
 	}
 	return max(wanted, least, minResidence)

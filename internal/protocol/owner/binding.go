@@ -253,15 +253,16 @@ func (o *Owner) forget(b *Binding, now clock.Time) {
 	b.index, b.feed.Link = -1, nil
 	delete(o.bindings, b.id)
 	b.stopCopying()
-	if b.role == wire.Current {
+	switch {
+	case b.role == wire.Current:
 		p.running--
 		if b.phase != serving {
 			p.leaving--
 		}
 		p.watch(now)
-	} else if slot.reserve == b {
+	case slot.reserve == b:
 		slot.reserve = nil
-	} else if slot.spare == b {
+	case slot.spare == b:
 		slot.spare = nil
 		o.unbind(slot.reserve, wire.Unbind{}, now)
 		if b.announcedAt > 0 {
