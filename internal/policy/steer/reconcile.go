@@ -103,6 +103,8 @@ func (s *Gateway) worthKeeping(p *place, spare *owner.Binding) bool {
 	switch {
 	case s.inStuckCall(spare, p.now):
 		return true // its rebuild may be the cause, and would hang the next holder too
+	case p.current.Lost() && spare.Role() == wire.Copying && p.g.Fresh() && movable(p.g, p.holder) && s.unreachable(p, h):
+		return false // it saves little, and could pass nothing on
 	case !p.current.Serving() || p.holder.Verdict >= health.Suspect:
 		return !s.health.Stuck(h) || !s.health.HasPeer(h) // it is all that there is
 	case spare.Role() == wire.Rebuilding && p.holder.Verdict == health.Serving:
@@ -127,6 +129,12 @@ func (s *Gateway) neighbour(p *place, offset int) *health.Holder {
 // An isolated one is expected to go. But the next stage is tended first, so if it still serves on another
 // machine, it has nowhere to go.
 func (s *Gateway) unreachable(p *place, h *health.Holder) bool {
+	for _, stage := range []int{p.stage - 1, p.stage + 1} { // a neighbour may be moving at the same time
+		moves := stage >= 0 && stage < s.config.Spec.Stages && !p.g.Current(stage).Serving() && p.g.Spare(stage) != nil
+		if moves && s.health.Dead(h, holderOf(p.g.Spare(stage).Peer()), p.now) {
+			return true
+		}
+	}
 	if up := s.neighbour(p, -1); up != nil && up.Verdict != health.Isolated && s.health.Dead(h, up, p.now) {
 		return true
 	}
