@@ -155,6 +155,9 @@ func tagOf(r *Request, fingerprint string) wire.Tag {
 	return wire.Tag{binary.LittleEndian.Uint64(sum[:]), binary.LittleEndian.Uint64(sum[8:])}
 }
 
+// completionTag tells the completion from others of the same request, so that only its own resumes take its state.
+func (c *cursor) completionTag() wire.Tag { return wire.Tag(wire.Key(c.tag).Next(c.id[:])) }
+
 func (c *cursor) advance(tokens []Token) {
 	var link [sha256.Size + 4]byte
 	for _, token := range tokens {

@@ -117,7 +117,7 @@ func (g *Gateway) Generate(ctx context.Context, request Request) (*Stream, error
 	order := owner.Request{
 		NoteBytes: noteBytes(request.Sampling),
 		Prompt:    request.Prompt, Seen: request.Seen, MaxTokens: request.MaxTokens, Sampling: request.Sampling,
-		IgnoreEndOfText: request.IgnoreEndOfText, Tag: place.tag, Resumable: request.Resumable, Earlier: brought.where,
+		IgnoreEndOfText: request.IgnoreEndOfText, Tag: place.completionTag(), Resumable: request.Resumable, Earlier: brought.where,
 		Client: request.tenant(), Weight: cmp.Or(request.Weight, 1),
 	}
 	if order.Sampling.Seed == 0 {

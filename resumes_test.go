@@ -11,7 +11,8 @@ import (
 // PointCursorAt forges a cursor for one request that names the generation of another.
 func PointCursorAt(g *Gateway, request, other Request) string {
 	place, _, _ := g.startingCursor(&request)
-	_, theirs, _ := g.startingCursor(&other)
+	theirPlace, theirs, _ := g.startingCursor(&other)
+	place.id = theirPlace.id
 	return string(place.encode(nil, theirs))
 }
 

@@ -126,7 +126,7 @@ func (t Trace) ended(err error) Trace {
 		t.Outcome = "completed"
 	case errors.Is(err, ErrHandedOff):
 		t.Outcome = "handed off"
-	case errors.Is(err, ErrCancelled):
+	case errors.Is(err, ErrCancelled), errors.Is(err, owner.ErrSuperseded):
 		t.Outcome = "cancelled"
 	default:
 		t.Outcome, t.Error = "failed", err.Error()

@@ -8,6 +8,8 @@
 
 **Fix.** Links are followed, and each file is read once. A folder with no records, a copy of a record, a record with no generation, and a covered fault that fits no process are errors. A fault with neither pid nor name hits every process.
 
-**Tests.** `TestEveryFolderIsReadOnce`, `TestAVerdictDoesNotRestOnNothing` and `TestACoveredFaultOfEverythingIsChecked`.
+A second tester then changed one bit of a record, and the rest of the file passed for the lost tail of a killed process. A file that still ends with its closing entry is now an error, and the report counts those that end early.
+
+**Tests.** `TestADamagedRecordIsNotTakenForACutOne`, `TestEveryFolderIsReadOnce`, `TestAVerdictDoesNotRestOnNothing` and `TestACoveredFaultOfEverythingIsChecked`.
 
 **Cost.** None.

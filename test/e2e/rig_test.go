@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"path/filepath"
 	"slices"
@@ -164,7 +165,7 @@ func (r *rig) stop() audit.Report {
 	if r.report == nil {
 		r.cluster.Close()
 		report, err := audit.Check([]string{filepath.Join(r.dir, "audit")}, audit.Options{Faults: r.faults})
-		if r.report = &report; err != nil {
+		if r.report = &report; err != nil && !errors.Is(err, audit.ErrIdle) { // some tests send no request
 			r.t.Error(err)
 		} else if !report.OK() {
 			r.t.Error(report)

@@ -208,9 +208,6 @@ func (s *Gateway) launch(g *owner.Generation, home *placement.Replica, request *
 
 // relaunch routes a generation that has lost its route, as when it outlived the gateway's last instance.
 func (s *Gateway) relaunch(g *owner.Generation, now clock.Time) {
-	if now-g.TakenOverAt() < retryAfter {
-		return // its client has most likely hung up, and the news is on its way
-	}
 	p := planOf(g)
 	request := placement.Request{Known: g.Length(), Expected: p.expected, Positions: p.positions, Extras: p.extras, Accepted: true}
 	for stage := range s.config.Spec.Stages {

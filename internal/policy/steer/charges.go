@@ -211,6 +211,7 @@ func (s *Gateway) withdraw(p *plan, strikes health.Record, now clock.Time) {
 // Unrouted leaves the strikes of a generation that did not complete for its resume or its retry.
 func (s policy) Unrouted(g *owner.Generation, completed bool, now clock.Time) {
 	p := planOf(g)
+	delete(s.searches, g.ID())
 	if completed {
 		if !p.record.Pinned() {
 			// The last token may have been on its way when a stage was lost, and then shows nothing of its heirs.

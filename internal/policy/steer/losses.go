@@ -33,6 +33,9 @@ func (s policy) Lost(b *owner.Binding, how owner.Loss, now clock.Time) error {
 		s.strike(b, s.unfinished(b), now)
 		return s.judge(planOf(g).record, b.Stage())
 	}
+	if m.Cause == wire.Missing {
+		return nil
+	}
 	stage := s.stagePlan(g, b.Stage())
 	stage.retryAt = now + retryAfter
 	if m.Cause == wire.ModelFailed {

@@ -43,6 +43,9 @@ func (s *Gateway) reconcile(g *owner.Generation, now clock.Time) {
 	if planOf(g).record.Convicted() {
 		s.Cancel(g, owner.ErrPoisonous, now)
 	}
+	if s.seek(g, now) && g.Routed() {
+		return
+	}
 	if !g.Routed() && !g.Ended() {
 		s.relaunch(g, now)
 	}
@@ -69,6 +72,7 @@ func (s *Gateway) reconcileStage(p *place) {
 			s.Cancel(p.g, err, p.now)
 		}
 	case verdict == health.Broken && s.inStuckCall(p.current, p.now): // it is waited for, or its steps would run twice
+	case p.g.Seeks(p.stage) && (p.current.Lost() || verdict >= health.Suspect): // an heir might pass its state over
 	case !p.current.Serving():
 		s.replace(p)
 	case verdict >= health.Suspect:

@@ -69,6 +69,7 @@ type Gateway struct {
 	admission admission
 	charges   charges
 	sentAway  map[departure]clock.Time
+	searches  map[uint64]*search // by generation
 
 	changed          []*owner.Generation
 	round            round
@@ -91,7 +92,7 @@ func New(config Config) *Gateway {
 		health:  health.New(health.Config{Permit: config.Permit, Stages: config.Spec.Stages, Random: config.Random, Logger: config.Logger}),
 		charges: charges{byRequest: map[wire.Key]*charged{}},
 		view:    view{byName: map[string]*listing{}, byInstance: map[uint64]*listing{}}, admission: newAdmission(config.Spec),
-		sentAway: map[departure]clock.Time{},
+		sentAway: map[departure]clock.Time{}, searches: map[uint64]*search{},
 	}
 	s.Owner = owner.New(owner.Config{Spec: config.Spec, Policy: policy{s}, Random: config.Random, Audit: config.Audit, Logger: config.Logger})
 	return s
@@ -250,6 +251,8 @@ func (s policy) Heard(p *owner.Peer, message wire.Message, now clock.Time) {
 		}
 	case *wire.Charge:
 		s.takeCharge(m, now)
+	case *wire.Located:
+		s.takeLocated(p, m)
 	}
 }
 

@@ -111,6 +111,11 @@ func (h *Holder) bind(o *owner, m *wire.Bind, now clock.Time) error {
 		return codec.ErrMalformed
 	}
 	h.raiseTerm(o, m.Term, now)
+	b := h.earlierSelf(m)
+	if m.Seeking && (b == nil || b.role != wire.Current) {
+		h.coder.Send(o.link, &wire.Dropped{Binding: m.Binding, Cause: wire.Missing})
+		return nil
+	}
 	if !h.takes(m, now) {
 		h.stats.Declined++
 		h.report(o, now)
@@ -119,12 +124,11 @@ func (h *Holder) bind(o *owner, m *wire.Bind, now clock.Time) error {
 	}
 	delete(h.expected, m.Generation)
 	delete(h.expected, m.Earlier)
-	b := h.earlierSelf(m)
 	if b != nil {
-		oldKnown := b.known
+		oldKnown, named := b.known, b.generation == m.Earlier
 		h.detach(b, m.Binding, now)
 		h.assign(b, o, m, now)
-		h.takeOver(b, m, oldKnown, now)
+		h.takeOver(b, m, oldKnown, named, now)
 	} else {
 		b = h.newBinding(m)
 		h.assign(b, o, m, now)

@@ -210,6 +210,8 @@ func (h *Holder) Message(s *link.Session, bytes []byte, now clock.Time) error {
 	case *wire.Bind:
 		m.Sampling.Fields = model.Fields(payload)
 		return h.bind(h.ownerOf(s, now), m, now)
+	case *wire.Locate:
+		h.locate(h.ownerOf(s, now), m)
 	case *wire.Warm:
 		h.links.Open(m.Peer, now)
 	case *wire.Yield:

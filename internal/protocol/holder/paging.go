@@ -30,6 +30,9 @@ func (h *Holder) grantMemory(now clock.Time) {
 	}
 	h.finishPagingOut(now)
 	for len(m.waiting) > 0 {
+		if refill := slices.IndexFunc(m.waiting, (*binding).onlyRebuilds); refill > 0 {
+			h.putFirst(m.waiting[refill]) // its binding's log takes room until it is sent
+		}
 		b := m.waiting[0]
 		if b.owner != nil && !b.pagingOut && !h.claim(b, b.needs(), now) {
 			h.makeWay(b, now)
@@ -156,13 +159,8 @@ func (h *Holder) displace(now clock.Time) {
 		}
 	}
 	h.putFirst(first)
-	refill := slices.IndexFunc(h.memory.waiting, (*binding).onlyRebuilds)
-	switch {
-	case first.owner == nil || h.claim(first, first.needs(), now):
-	case last != nil:
+	if first.owner != nil && !h.claim(first, first.needs(), now) && last != nil {
 		h.handBack(last, now)
-	case refill >= 0: // only logs take the room, and one of them waits for this
-		h.putFirst(h.memory.waiting[refill])
 	}
 }
 

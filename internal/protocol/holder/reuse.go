@@ -18,9 +18,9 @@ import (
 
 // earlierSelf returns the binding that a Bind takes over, or nil.
 func (h *Holder) earlierSelf(m *wire.Bind) *binding {
-	b := h.furthest(m.Earlier)
+	b := h.furthest(m)
 	switch {
-	case b == nil || b.tag != m.Tag || b.known > m.Known:
+	case b == nil:
 		return nil
 	case m.Role == wire.Current:
 		return b
@@ -32,18 +32,30 @@ func (h *Holder) earlierSelf(m *wire.Bind) *binding {
 	return nil
 }
 
-// furthest returns a generation's binding that has run the most steps, or else its best spare, or nil.
+// furthest returns the earlier binding that has run the most steps, or else the best spare, or nil.
 // The last to come may be one that its owner had already given up.
-func (h *Holder) furthest(generation uint64) (best *binding) {
-	if generation == 0 {
+func (h *Holder) furthest(m *wire.Bind) (best *binding) {
+	if m.Earlier == 0 && !m.Newest {
 		return nil
 	}
 	for _, b := range h.bindings {
-		if b.generation == generation && b.refills == nil && (best == nil || cmp.Or(cmp.Compare(best.role, b.role), b.computed()-best.computed()) > 0) {
+		earlier := b.generation == m.Earlier || m.Newest && b.generation != m.Generation
+		if !earlier || b.tag != m.Tag || b.known > m.Known || b.refills != nil {
+			continue
+		}
+		if best == nil || cmp.Or(cmp.Compare(best.role, b.role), b.computed()-best.computed()) > 0 {
 			best = b
 		}
 	}
 	return best
+}
+
+func (h *Holder) locate(o *owner, m *wire.Locate) {
+	answer := wire.Located{Generation: m.Generation}
+	if b := h.furthest(&wire.Bind{Generation: m.Generation, Tag: m.Tag, Known: m.Known, Newest: true}); b != nil {
+		answer.Role, answer.Length = b.role, b.received()
+	}
+	h.coder.Send(o.link, &answer)
 }
 
 // detach parts a binding from its generation. It keeps its state, its log and its inputs.
@@ -66,8 +78,9 @@ func (h *Holder) detach(b *binding, heir uint64, now clock.Time) {
 	b.caughtUp, b.pacedLoad, b.awaited, b.handedOff, b.retireUntil = false, false, false, false, 0
 }
 
-// takeOver starts a detached binding in its new generation. The earlier one began with a history of oldKnown.
-func (h *Holder) takeOver(b *binding, m *wire.Bind, oldKnown int, now clock.Time) {
+// takeOver starts a detached binding in its new generation. The earlier one began with a history of oldKnown,
+// and named says that it is the one in the Bind.
+func (h *Holder) takeOver(b *binding, m *wire.Bind, oldKnown int, named bool, now clock.Time) {
 	if b.received() == 0 {
 		h.startFromStore(b, m, now)
 		return
@@ -76,7 +89,7 @@ func (h *Holder) takeOver(b *binding, m *wire.Bind, oldKnown int, now clock.Time
 	b.cold = b.cold && b.log.Len() == 0 && b.fetched == 0
 	h.reblank(b, min(oldKnown-1, b.log.Len()))
 	b.inherited = b.computed()
-	h.noteReuse(b, true, now)
+	h.noteReuse(b, named, now)
 	if h.config.Audit != nil {
 		for from, to := 0, max(min(b.in.Cursor, b.log.Len()), 1); to <= b.log.Len(); from, to = to, to+1 {
 			h.record(audit.Produced, b, from, to-from, b.logSums.at[to], now)

@@ -179,6 +179,7 @@ func (o *Owner) bind(g *Generation, stage int, p *Peer, m wire.Bind, now clock.T
 	switch m.Role {
 	case wire.Current:
 		slot.current, m.Earlier, m.Keys, m.Force = b, g.earlier.Generation, g.keysToFind(), g.resumed
+		m.Newest, m.Seeking = g.seeking != nil, g.Seeks(stage)
 		o.startRunning(p, now)
 	case wire.Copying:
 		if slot.spare == nil {

@@ -31,8 +31,15 @@ var (
 	ErrPoisonous = errors.New("this request makes the model fail")
 	// ErrHandedOff leaves the generation's state with its holders, for a resume at another gateway.
 	ErrHandedOff = errors.New("the gateway is draining; resume at another")
-	ErrCancelled = errors.New("the generation was cancelled")
+	// ErrSuperseded is a cut too, since a resume that was long on its way may have taken the place of a live stream.
+	ErrSuperseded error = supersededError{}
+	ErrCancelled        = errors.New("the generation was cancelled")
 )
+
+type supersededError struct{}
+
+func (supersededError) Error() string { return "a resume of the same completion has taken over" }
+func (supersededError) Unwrap() error { return ErrCutOff }
 
 // Request is a generation to run. The caller has checked it against the model's spec.
 type Request struct {
@@ -113,8 +120,8 @@ type Generation struct {
 	movedAt    int // its length when cursors last named a holder that is not the present one
 	positions  int // the history's length when it is complete
 
-	refills     []*Binding // see refills.go
-	takenOverAt clock.Time
+	refills []*Binding // see refills.go
+	seeking []bool     // by stage, from a resume until its first token; see seeking.go
 	// requeueAsked is as in wire.Requeue, and requeuedFrom is the id that it had when it last obeyed.
 	requeueAsked bool
 	requeuedFrom uint64
@@ -171,9 +178,6 @@ func (g *Generation) Findable() bool {
 // ProgressAt is when the last stage last gave something new.
 func (g *Generation) ProgressAt() clock.Time { return g.progressAt }
 
-// TakenOverAt is when a resume of the same request last took the generation's state, or 0.
-func (g *Generation) TakenOverAt() clock.Time { return g.takenOverAt }
-
 // Earlier says where state may be left of the generation's earlier self.
 func (g *Generation) Earlier() Whereabouts { return g.earlier }
 
@@ -204,6 +208,9 @@ func (o *Owner) Accept(request *Request, expected int, sink Sink, now clock.Time
 		for _, token := range tokens {
 			g.append(token)
 		}
+	}
+	if request.Earlier.Generation != 0 {
+		g.seeking = slices.Repeat([]bool{true}, len(g.slots))
 	}
 	o.generations = append(o.generations, g)
 	return g
@@ -262,7 +269,7 @@ func (o *Owner) end(g *Generation, err error, endOfText bool, now clock.Time) {
 	switch {
 	case err == nil:
 		ending, counter, leaves.Keys = audit.Completed, &o.counts.Completed, o.keysToKeep(g)
-	case errors.Is(err, ErrHandedOff):
+	case errors.Is(err, ErrHandedOff), errors.Is(err, ErrSuperseded):
 		ending, leaves.Linger, leaves.HandedOff = audit.HandedOff, true, true
 	case errors.Is(err, ErrCancelled): // a client that hangs up may be about to resume
 		leaves.Linger, leaves.Keys = g.resumable, o.keysToKeep(g)
@@ -317,6 +324,6 @@ func (g *Generation) reusing() bool { return (g.reused || g.earlier.Generation !
 // startAfresh parts a generation from all its state, and has it launched again.
 func (o *Owner) startAfresh(g *Generation, leaves wire.Unbind, now clock.Time) {
 	o.unroute(g, audit.Cancelled, leaves, now)
-	g.earlier, g.afresh = Whereabouts{}, true
+	g.earlier, g.afresh, g.seeking = Whereabouts{}, true, nil
 	o.config.Policy.Changed(g)
 }

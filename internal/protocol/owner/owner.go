@@ -32,7 +32,7 @@ import (
 type Policy interface {
 	// Terms gives what a holder's next permit should say.
 	Terms(p *Peer) Terms
-	// Heard gets a holder's wire.Report, wire.Kept and wire.Charge messages.
+	// Heard gets a holder's wire.Report, wire.Kept, wire.Charge and wire.Located messages.
 	Heard(p *Peer, m wire.Message, now clock.Time)
 	// Closed reports the end of a holder's session, and Evicted that it has lost all of this owner's work.
 	Closed(p *Peer, why link.Reason, now clock.Time)
@@ -154,7 +154,7 @@ func (o *Owner) Message(s *link.Session, bytes []byte, now clock.Time) error {
 		o.unsubscribe(m.Pair)
 	case *wire.Report:
 		o.takeReport(p, m, now)
-	case *wire.Kept, *wire.Charge:
+	case *wire.Kept, *wire.Charge, *wire.Located:
 		o.config.Policy.Heard(p, m, now)
 	case *wire.Ready:
 		o.with(m.Binding, func(b *Binding) { o.takeReady(b, m) })

@@ -107,6 +107,7 @@ func (o *Owner) activate(g *Generation, stage int, order wire.Activate, now cloc
 	if !slot.reserveFitsSpare() {
 		o.unbind(slot.reserve, wire.Unbind{}, now)
 	}
+	g.stopSeeking(stage)
 	b.stopCopying()
 	o.startRunning(b.peer, now)
 	order.Binding, order.Source, order.Trial = b.id, g.upstream(stage), o.config.Policy.Trial(g, stage)
@@ -166,6 +167,7 @@ func (o *Owner) takeReused(b *Binding, m *wire.Reused) {
 	slot := &b.generation.slots[b.stage]
 	b.generation.reused, slot.reused, slot.inherited, slot.continues = true, m.Length, m.Inherited, m.Earlier
 	slot.found = m.Found
+	b.generation.stopSeeking(b.stage)
 	o.config.Policy.Changed(b.generation)
 }
 
@@ -190,14 +192,14 @@ func (o *Owner) takeSealed(b *Binding, m *wire.Sealed, now clock.Time) {
 // reasons say of a holder why it dropped a binding.
 var reasons = map[wire.Cause]string{
 	wire.Full: "it had no room", wire.Diverged: "its rebuild diverged",
-	wire.ModelFailed: "its model failed", wire.CutOff: "it was cut off",
+	wire.ModelFailed: "its model failed", wire.CutOff: "it was cut off", wire.Missing: "it lacked the state to resume",
 	wire.TakenOver: "its state went to a resume of the request", wire.Unreadable: "its stored state could not be read",
 }
 
 // causeOf puts a holder's word in the record's terms.
 func causeOf(cause wire.Cause) audit.Cause {
 	switch cause {
-	case wire.Full, wire.Unreadable, wire.TakenOver:
+	case wire.Full, wire.Unreadable, wire.TakenOver, wire.Missing:
 		return audit.GivenUp
 	case wire.CutOff:
 		return audit.CutOff
@@ -209,9 +211,7 @@ func causeOf(cause wire.Cause) audit.Cause {
 func (o *Owner) takeDropped(b *Binding, m *wire.Dropped, now clock.Time) {
 	g := b.generation
 	if m.Cause == wire.TakenOver && b.role == wire.Current {
-		// The resume is coming for the other stages too. If this client still listens, it has made two requests.
-		g.resumed, g.takenOverAt = true, now
-		o.startAfresh(g, wire.Unbind{Linger: true, HandedOff: true}, now)
+		o.end(g, ErrSuperseded, false, now) // the resume is coming for the other stages too
 		return
 	}
 	if m.Cause == wire.Diverged && g.reusing() {

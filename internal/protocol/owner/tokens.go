@@ -90,6 +90,7 @@ func (o *Owner) emit(g *Generation, token model.Token, note []byte, now clock.Ti
 			slices.MinFunc(g.slots, func(a, b slot) int { return a.found - b.found }).found)
 	}
 	o.counts.Tokens++
+	g.seeking = nil
 	g.append(token)
 	g.sink.Token(token, note, now)
 	switch {

@@ -17,7 +17,7 @@ func (o *Owner) Launch(g *Generation, route []*Peer, now clock.Time) {
 	g.id, g.known, g.inSum, g.reused = o.newID(), g.history.Len(), 0, false
 	g.in.Pair, g.in.Cursor = wire.Pair{Reader: g.id}, 0
 	o.byID.Put(g.id, g)
-	began := audit.Event{Kind: audit.Began, Count: g.known, Value: uint64(len(g.slots)), Source: g.earlier.Generation}
+	began := audit.Event{Kind: audit.Began, Count: g.known, Value: uint64(len(g.slots)), Source: g.earlier.Generation, Binding: g.tag[0]}
 	if g.requeuedFrom != 0 {
 		began.Source, began.From = g.requeuedFrom, 1
 	}

@@ -58,8 +58,27 @@ func (s *Source) fields(c *codec.Codec) {
 	s.Holder.Fields(c)
 }
 
-// Tag stands for a request: who sent it, its prompt and its sampling.
+// Tag stands for a completion and its request: who sent it, its prompt and its sampling. A resume has the same.
 type Tag [2]uint64
+
+func (t *Tag) fields(c *codec.Codec) {
+	c.Uint64(&t[0])
+	c.Uint64(&t[1])
+}
+
+// Locate asks a holder what a [Bind] with these fields and Newest would take over. The answer is [Located].
+type Locate struct {
+	Generation uint64
+	Tag        Tag
+	Known      int
+}
+
+func (*Locate) kind() uint8 { return kindLocate }
+func (m *Locate) fields(c *codec.Codec) {
+	c.Uint64(&m.Generation)
+	m.Tag.fields(c)
+	c.Count(&m.Known)
+}
 
 // Bind makes a binding. Its payload is Sampling.Fields.
 type Bind struct {
@@ -86,6 +105,9 @@ type Bind struct {
 	// Earlier is a generation whose binding is to be taken over, if it has the same Tag.
 	Earlier uint64
 	Tag     Tag
+	// Newest means that the client has just resumed, so a binding of any other generation with the Tag will do.
+	// With Seeking, the holder declines unless that is a current one.
+	Newest, Seeking bool
 	// Keys name the history's chunks, of which the holder may have the first ones stored.
 	Keys  []Key
 	Trial Trial
@@ -110,10 +132,9 @@ func (m *Bind) fields(c *codec.Codec) {
 	c.Count(&m.Limit)
 	c.Bool(&m.Force)
 	c.Bool(&m.Stored)
-	c.Bool(&m.Urgent)
+	c.Flags(&m.Urgent, &m.Newest, &m.Seeking)
 	c.Uint64(&m.Earlier)
-	c.Uint64(&m.Tag[0])
-	c.Uint64(&m.Tag[1])
+	m.Tag.fields(c)
 	m.Trial.fields(c)
 	codec.List(c, &m.Keys, keyFields)
 }

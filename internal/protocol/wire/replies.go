@@ -116,6 +116,20 @@ func (m *Reused) fields(c *codec.Codec) {
 	c.Count(&m.Found)
 }
 
+// Located answers [Locate]. Length is how many inputs the binding has had, and 0 if there is none.
+type Located struct {
+	Generation uint64
+	Role       Role
+	Length     int
+}
+
+func (*Located) kind() uint8 { return kindLocated }
+func (m *Located) fields(c *codec.Codec) {
+	c.Uint64(&m.Generation)
+	c.Byte((*uint8)(&m.Role))
+	c.Count(&m.Length)
+}
+
 // Ready says that a spare has caught up.
 type Ready struct {
 	Ref
@@ -176,6 +190,7 @@ const (
 	TakenOver                // the request was resumed elsewhere
 	Unreadable               // stored positions were damaged, or too slow to read
 	CutOff                   // see [Yield]
+	Missing                  // see Bind.Seeking
 )
 
 // Dropped says that a holder has freed a binding of its own accord.

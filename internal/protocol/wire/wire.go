@@ -58,6 +58,8 @@ const (
 	kindGrant
 	kindRequeue
 	kindTopUp
+	kindLocate
+	kindLocated
 )
 
 var makers = [...]func() Message{
@@ -70,7 +72,7 @@ var makers = [...]func() Message{
 	kindSendCache: maker[SendCache], kindChunk: maker[Chunk],
 	kindReused: maker[Reused], kindInCall: maker[InCall], kindKept: maker[Kept], kindCharge: maker[Charge],
 	kindSecured: maker[Secured], kindRepeat: maker[Repeat], kindGrant: maker[Grant], kindRequeue: maker[Requeue],
-	kindTopUp: maker[TopUp],
+	kindTopUp: maker[TopUp], kindLocate: maker[Locate], kindLocated: maker[Located],
 }
 
 func maker[T any, P interface {

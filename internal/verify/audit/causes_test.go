@@ -38,3 +38,20 @@ func TestARedoneStepNeedsARealFault(t *testing.T) {
 		})
 	}
 }
+
+func TestAResumeMayNotPassOverAHealthyHolder(t *testing.T) {
+	for _, freed := range []bool{false, true} {
+		s := newScene(Options{AllFaults: true})
+		s.token(1, 0)
+		s.step(Stepped, 0, 1, 0, 1)
+		if freed {
+			s.do(1, Event{Kind: Freed, Binding: 1})
+		}
+		s.resume(Cancelled, 0, 3)
+		s.recompute(3)
+		s.end(Completed)
+		if r := s.Finish(s.now); r.OK() != freed || r.RedoneSteps != 1 {
+			t.Errorf("with the state freed: %v, got\n%v", freed, r)
+		}
+	}
+}

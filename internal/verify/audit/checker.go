@@ -29,6 +29,7 @@ type Checker struct {
 	claims      map[string][]claim
 	generations map[uint64]*generation
 	remains     map[uint64]*remains // of generations that were judged, and may be resumed
+	completions map[uint64][]uint64 // the generations of each
 	report      Report
 }
 
@@ -41,7 +42,10 @@ type claim struct {
 
 // NewChecker returns a checker with an empty record. Use [Check] for files.
 func NewChecker(options Options) *Checker {
-	return &Checker{options: options, claims: map[string][]claim{}, generations: map[uint64]*generation{}, remains: map[uint64]*remains{}}
+	return &Checker{
+		options: options, claims: map[string][]claim{}, generations: map[uint64]*generation{},
+		remains: map[uint64]*remains{}, completions: map[uint64][]uint64{},
+	}
 }
 
 // AddFault tells of one more injected fault.
@@ -104,6 +108,9 @@ func (p *Process) Record(e Event) {
 		c.generations[e.Generation] = g
 	}
 	g.add(p, &e)
+	if e.Kind == Began && g.completion != 0 {
+		c.completions[g.completion] = append(c.completions[g.completion], g.id)
+	}
 }
 
 // End says where the process's record stops, and whether the process ended there in good order.
@@ -132,6 +139,8 @@ func (c *Checker) sweep(now clock.Time) {
 	}
 	maps.DeleteFunc(c.remains, func(id uint64, r *remains) bool { return now-r.last > longLinger && !resumed[id] })
 	c.retire(now, over)
+	known := func(id uint64) bool { return c.generations[id] != nil || c.remains[id] != nil }
+	maps.DeleteFunc(c.completions, func(_ uint64, ids []uint64) bool { return !slices.ContainsFunc(ids, known) })
 }
 
 func (c *Checker) retire(now clock.Time, over []*generation) {
@@ -139,7 +148,7 @@ func (c *Checker) retire(now clock.Time, over []*generation) {
 	for _, g := range over {
 		delete(c.generations, g.id)
 		(&trial{Checker: c, generation: g, now: now}).run()
-		if g.owner != nil && (g.ended == never || g.ending != Completed) {
+		if g.owner != nil && (g.ended == never || g.ending != Completed || len(c.completions[g.completion]) > 1) {
 			c.remains[g.id] = c.remainsOf(g)
 		}
 	}

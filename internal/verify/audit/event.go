@@ -19,6 +19,7 @@ const (
 const (
 	// Began: a request was accepted, with Count tokens of history. Value is the number of stages.
 	// Source is the generation that it goes on from, or 0. From is 1 if the owner itself had ended that one, for a turn in memory.
+	// Binding stands for the completion, which its resumes share. Older records have 0.
 	Began Kind = iota + 16
 	// Placed: Binding was sent to the holder of Name and Epoch, whose instance is Value, for Stage.
 	Placed

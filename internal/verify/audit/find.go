@@ -10,6 +10,9 @@ import (
 
 // This file keeps a verdict from resting on nothing: on a folder that was not read, or a fault that hit no record.
 
+// ErrIdle is for a record that is whole and has nothing to judge.
+var ErrIdle = errors.New("the record has no generation, so nothing was checked: is a gateway's folder missing?")
+
 // findRecords returns the record files under some folders, each once. Every folder must have some.
 func findRecords(dirs []string) (paths []string, err error) {
 	for _, dir := range dirs {
@@ -53,7 +56,10 @@ func recordsUnder(root string, seen map[string]bool) (paths []string, err error)
 // unchecked returns why a finished record cannot show that the promises were kept, or nil.
 func (c *Checker) unchecked() error {
 	if c.report.Generations == 0 {
-		return errors.New("the record has no generation, so nothing was checked: is a gateway's folder missing?")
+		return ErrIdle
+	}
+	if c.report.Tokens > 0 && c.report.Steps == 0 {
+		return errors.New("the record has tokens and no steps, so none was checked: are the stages' folders missing?")
 	}
 	for i := range c.options.Faults {
 		f := &c.options.Faults[i]

@@ -60,3 +60,19 @@ func TestACoveredFaultOfEverythingIsChecked(t *testing.T) {
 		t.Errorf("a wait of 7 s passes:\n%v", r)
 	}
 }
+
+func TestADamagedRecordIsNotTakenForACutOne(t *testing.T) {
+	dir := t.TempDir()
+	record, err := Create(dir)
+	if err != nil {
+		t.Fatal(err)
+	}
+	record.Record(Event{Kind: Began, Generation: 1})
+	_ = record.Close()
+	data, _ := os.ReadFile(record.name)
+	data[strings.Index(string(data), "\n")+6] ^= 1
+	_ = os.WriteFile(record.name, data, 0o600)
+	if _, err := Check([]string{oldRecord, dir}, Options{}); err == nil || !strings.Contains(err.Error(), "damaged") {
+		t.Errorf("got %v", err)
+	}
+}

@@ -17,6 +17,7 @@ type generation struct {
 	began, ended   clock.Time
 	last           clock.Time
 	earlier        uint64 // the generation that it goes on from
+	completion     uint64
 	requeued       bool
 	ending         Ending
 	endings        int
@@ -40,7 +41,6 @@ type binding struct {
 	resume                         int
 	placed, current, lost, dropped clock.Time
 	cause                          Cause
-	takenOver                      bool
 	heir                           uint64 // the binding that took it over
 	// The owner's moments and the holder's, for what has to come before what.
 	wasPlaced, wasCrowned, wasLost moment
@@ -74,7 +74,7 @@ func (g *generation) add(p *Process, e *Event) {
 	switch e.Kind {
 	case Began:
 		g.owner, g.began, g.prompt, g.stages = p, e.At, e.Count, int(e.Value)
-		g.earlier, g.requeued = e.Source, e.From == 1
+		g.earlier, g.requeued, g.completion = e.Source, e.From == 1, e.Binding
 	case Emitted:
 		g.tokens = append(g.tokens, entry{kind: Emitted, at: e.At, value: e.Value, from: int32(e.From), to: int32(e.From + 1)})
 	case Ended:
@@ -98,7 +98,7 @@ func (g *generation) add(p *Process, e *Event) {
 		b.holder, b.dropped = p, e.At
 	case Freed:
 		b := g.binding(e.Stage, e.Binding)
-		b.wasFreed, b.takenOver, b.heir = p.last, e.Value == 1, e.Source
+		b.wasFreed, b.heir = p.last, e.Source
 	default:
 		g.addEntry(p, e)
 	}

@@ -80,7 +80,8 @@ func (s *stream) advance() (more bool, err error) {
 	s.ahead, err = s.next()
 	if errors.Is(err, io.EOF) {
 		s.process.End(s.at, false)
-		return false, nil
+		s.process.checker.report.CutRecords++
+		return false, s.checkUnread()
 	}
 	s.ahead.At += s.offset
 	s.ahead.Until += s.offset

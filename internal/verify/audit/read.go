@@ -71,6 +71,26 @@ func (r *reader) next() (Event, error) {
 	return e, err
 }
 
+// checkUnread is for a record that stops before its process has closed it. If the file does end with
+// that entry, the process wrote everything, and what stopped the reading is damage.
+func (r *reader) checkUnread() error {
+	info, err := r.file.Stat()
+	if err != nil {
+		return err
+	}
+	tail := make([]byte, min(info.Size(), maxEntrySize))
+	if _, err := r.file.ReadAt(tail, info.Size()-int64(len(tail))); err != nil {
+		return err
+	}
+	for ; len(tail) > lengthBytes+1; tail = tail[1:] {
+		body := tail[lengthBytes : len(tail)-1]
+		if int(binary.LittleEndian.Uint16(tail)) == len(body) && Kind(body[0]) == closed && checkByte(body) == tail[len(tail)-1] {
+			return errors.New("the record is damaged: only its beginning and its end can be read")
+		}
+	}
+	return nil
+}
+
 func (r *reader) close() {
 	_ = r.file.Close() // it was only read
 	r.codec = nil

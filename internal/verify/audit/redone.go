@@ -1,12 +1,8 @@
 package audit
 
-import (
-	"slices"
+import "slices"
 
-	"fernhollow.example/baton/internal/runtime/clock"
-)
-
-// This file finds the steps that started twice, within a generation and across a resume, and asks why.
+// This file finds the steps that started twice within a generation, and asks why.
 
 // stepped is the end of the steps whose results the binding has, or is computing. It may have inherited some.
 func (b *binding) stepped() int32 {
@@ -63,97 +59,4 @@ func (t *trial) cameFromReuse(reader *binding, stage int, position int32) bool {
 	e := reader.entries[i]
 	source, position := t.origins[e.origin].source, max(position, e.from)
 	return source != nil && source.stage > stage && (source.reach(Reused, never) > position || t.cameFromReuse(source, stage, position))
-}
-
-// remains is what the trial of a resume needs of the earlier generation.
-type remains struct {
-	last     clock.Time
-	prompt   int
-	accepted int32 // by the owner
-	// hungUp means that its client left it.
-	hungUp   bool
-	bindings []relic
-}
-
-// relic is what remains of a binding.
-type relic struct {
-	stage int
-	// A resume had to take it over from began until freed. One that came as a spare begins only with its first step.
-	began, freed      moment
-	stepped           int32
-	failed, takenOver bool
-	heir              uint64
-}
-
-func (c *Checker) remainsOf(g *generation) *remains {
-	r := &remains{last: g.last, prompt: g.prompt, hungUp: g.ended != never && g.ending == Cancelled}
-	for _, b := range g.bindings {
-		if b.isOwner() {
-			r.accepted = b.reach(Accepted, never)
-			continue
-		}
-		began := b.hadSteps
-		if b.current != never && b.before == nil {
-			began = b.wasBound
-		}
-		r.bindings = append(r.bindings, relic{b.stage, began, b.wasFreed, b.stepped(), c.failed(g, b), b.takenOver, b.heir})
-	}
-	return r
-}
-
-// legacy is what an earlier generation had done at one stage, when a binding of its resume came there.
-type legacy struct {
-	// The ends of all its steps, of those on bindings that did not fail, and of those that the holder still had.
-	stepped, sound, kept int32
-	// taken means that another resume had been there first.
-	taken bool
-}
-
-func (r *remains) leftTo(b *binding) (l legacy) {
-	for _, old := range r.bindings {
-		if old.stage != b.stage {
-			continue
-		}
-		gone := old.freed.precedes(b.wasBound) && old.heir != b.number
-		l.stepped, l.taken = max(l.stepped, old.stepped), l.taken || gone && old.takenOver
-		if !old.failed {
-			l.sound = max(l.sound, old.stepped)
-		}
-		if old.began.process == b.holder && old.began.precedes(b.wasBound) && !gone {
-			l.kept = max(l.kept, old.stepped)
-		}
-	}
-	return l
-}
-
-// checkResume: a generation that goes on from another repeats none of its steps that no token had come of,
-// if their results were still there to take over, or if the owner itself had dropped them.
-func (t *trial) checkResume() {
-	earlier := t.remains[t.earlier]
-	if g := t.generations[t.earlier]; g != nil {
-		earlier = t.remainsOf(g)
-	}
-	if earlier == nil || earlier.prompt > t.prompt {
-		return
-	}
-	for _, b := range t.reigns {
-		first := slices.IndexFunc(b.entries, func(e entry) bool { return e.kind == Stepped })
-		if first < 0 || b.before != nil {
-			continue
-		}
-		from := max(b.entries[first].from, min(int32(t.prompt)-1, earlier.accepted))
-		left := earlier.leftTo(b)
-		end := b.reach(Stepped, never)
-		redone := int(max(min(left.stepped, end)-from, 0))
-		switch {
-		case redone == 0:
-		case left.kept > from:
-			t.fail(StepOnce, "%v stepped position %d again, though its holder had the result from before the resume", b, from)
-		case t.requeued && left.sound > from:
-			t.fail(StepOnce, "%v stepped position %d again, which was under way when the turn in memory ended", b, from)
-		case earlier.hungUp && !t.requeued, left.taken:
-			continue // the client asked again, with a cursor that no longer led to the state
-		}
-		t.report.RedoneSteps += redone
-	}
 }

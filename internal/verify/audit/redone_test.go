@@ -154,12 +154,12 @@ func TestAStepIsRedoneOnlyForACause(t *testing.T) {
 			s.recompute(1)
 		}, 1, true},
 		{"a resume goes elsewhere", func(s *scene) { s.resume(HandedOff, 0, 3); s.recompute(3) }, 1, false},
-		{"a client hangs up and asks again", func(s *scene) { s.resume(Cancelled, 0, 3); s.recompute(3) }, 0, false},
+		{"a client hangs up and asks again", func(s *scene) { s.resume(Cancelled, 0, 3); s.recompute(3) }, 1, false},
 		{"a client resumes twice from one cursor", func(s *scene) {
 			s.do(1, Event{Kind: Freed, Binding: 1, Value: 1})
 			s.resume(HandedOff, 0, 1)
 			s.recompute(1)
-		}, 0, false},
+		}, 1, false},
 		{"its turn in memory ends", func(s *scene) { free(s); s.resume(Cancelled, 1, 3); s.recompute(3) }, 1, true},
 		{"its turn in memory ends once its holder is gone", func(s *scene) { s.lose(0, 1); s.resume(Cancelled, 1, 3); s.recompute(3) }, 1, false},
 		{"its turn in memory ends once another stage is gone", func(s *scene) { s.lose(1, 2); s.resume(Cancelled, 1, 3); s.recompute(3) }, 1, true},

@@ -64,7 +64,9 @@ func (v Violation) String() string {
 // Figures counts what the record holds.
 type Figures struct {
 	Records int `json:"records"`
-	Events  int `json:"events"`
+	// CutRecords end early, as that of a killed process does. What their processes did later is not checked.
+	CutRecords int `json:"cut_records"`
+	Events     int `json:"events"`
 	// Generations are Completed, Cancelled, Failed, or Unfinished when their owner's record ends.
 	Generations int `json:"generations"`
 	Completed   int `json:"completed"`
@@ -75,6 +77,8 @@ type Figures struct {
 	// Steps counts positions run as steps. RedoneSteps had been started before, by a lost holder or before a resume.
 	Steps       int `json:"steps"`
 	RedoneSteps int `json:"redone_steps"`
+	// AbandonedSteps are those of them that a resume ran after its client had hung up on their results.
+	AbandonedSteps int `json:"abandoned_steps"`
 	// LostPositions were held by current bindings when they were lost. RebuiltPositions were
 	// computed again for their heirs, and OtherRebuiltPositions for anything else: false alarms
 	// and planned hand-overs.
@@ -125,10 +129,10 @@ func (r Report) String() string {
 	for _, v := range r.Violations {
 		line("%v\n", v)
 	}
-	line("record       %d events of %d processes", r.Events, r.Records)
+	line("record       %d events of %d processes, of which %d did not close theirs, so it ends early", r.Events, r.Records, r.CutRecords)
 	line("generations  %d: %d completed, %d cancelled, %d failed, %d unfinished; %d tokens",
 		r.Generations, r.Completed, r.Cancelled, r.Failed, r.Unfinished, r.Tokens)
-	line("steps        %d, of which %d redone after a loss", r.Steps, r.RedoneSteps)
+	line("steps        %d, of which %d redone after a loss, and %d after a hang-up", r.Steps, r.RedoneSteps-r.AbandonedSteps, r.AbandonedSteps)
 	line("failovers    %d, of which %d not explained by a known fault", r.Failovers, r.HealthyFailovers)
 	line("positions    %d lost, %d rebuilt for them (%.2f each), %d rebuilt otherwise, %d copied, %d reused",
 		r.LostPositions, r.RebuiltPositions, r.RebuiltPerLost(), r.OtherRebuiltPositions, r.CopiedPositions, r.ReusedPositions)

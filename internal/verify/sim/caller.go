@@ -53,7 +53,7 @@ func (r *replay) newCaller(prompt []model.Token, tokens int, random *rand.Rand, 
 	c := &caller{replay: r, number: r.calls, random: random, cancelAt: -1, sentAt: r.elapsed(), oracle: r.newOracle(prompt, seed), ended: ended}
 	c.request = owner.Request{
 		Prompt: prompt, Seen: make([]model.Token, 0, tokens), MaxTokens: tokens,
-		Sampling: model.Sampling{Seed: uint64(seed)}, Tag: wire.Tag{uint64(c.number), 1}, Resumable: true,
+		Sampling: model.Sampling{Seed: uint64(seed)}, Tag: wire.Tag{uint64(c.number) + 1}, Resumable: true,
 	}
 	r.running[c.number] = c
 	return c

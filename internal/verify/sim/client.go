@@ -77,7 +77,7 @@ func (w *world) newClient(delay time.Duration, prompt, tokens int) *client {
 
 func (w *world) send(delay time.Duration, request owner.Request) *client {
 	c := &client{world: w, number: len(w.clients), request: request}
-	c.request.Tag = wire.Tag{uint64(c.number), 1}
+	c.request.Tag = wire.Tag{uint64(c.number) + 1}
 	if w.notes && c.seed()%4 > 0 {
 		c.request.Sampling.Fields = model.Fields(fmt.Sprintf(`{"n":%d}`, c.seed()%4))
 		c.request.NoteBytes = len(w.noteOf(c.request.Sampling.Fields, len(request.Prompt)+request.MaxTokens, vocabulary-1))
@@ -147,6 +147,9 @@ func (c *client) connect() {
 	}
 	s := &stream{client: c, gateway: gateway}
 	c.stream = s
+	if c.request.Earlier.Generation == 0 { // with no cursor, it begins another completion
+		c.request.Tag[0] += 1 << 32
+	}
 	request := c.request
 	request.Seen, request.Resumed = slices.Clone(request.Seen), request.Earlier.Generation != 0
 	owner.NameRequest(&request, w.spec, true)
@@ -298,12 +301,12 @@ func (s *stream) End(err error, endOfText bool) {
 		return
 	}
 	if errors.Is(err, owner.ErrHandedOff) {
-		c.stream = nil
+		c.stream, c.resumedFrom = nil, len(c.request.Seen)
 		c.world.after(between(c.world.random, 100*time.Microsecond, 300*time.Millisecond), c.connect)
 		return
 	}
-	if errors.Is(err, owner.ErrCutOff) && c.request.Resumable {
-		c.sentAway = true
+	if errors.Is(err, owner.ErrCutOff) && c.request.Resumable || errors.Is(err, owner.ErrSuperseded) {
+		c.sentAway = c.sentAway || !errors.Is(err, owner.ErrSuperseded)
 		c.resume()
 		return
 	}

@@ -108,7 +108,7 @@ var mutants = []struct {
 		{"protocol/owner/repair.go", "at = old.final", "at = 0"},
 	}},
 	{"takeover of a call", audit.StepOnce, []patch{
-		{"protocol/holder/reuse.go", "b == nil || ", "b == nil || b.stepping || "},
+		{"protocol/holder/reuse.go", "case b == nil:", "case b == nil || b.stepping:"},
 	}},
 	{"delivery before memory is freed", audit.StepOnce, []patch{
 		{"protocol/holder/handback.go", "b.log.Len() <= b.resume:", "true:"},

@@ -107,7 +107,8 @@ func TestAResumeDoesNotUseAStateThatAFailedCallSpoilt(t *testing.T) {
 	}
 }
 
-func TestAStreamThatIsResumedAndStaysOpenGoesOn(t *testing.T) {
+// The two clients take the state from each other, until one is further on than the other could follow.
+func TestTwoClientsThatResumeOneStreamBothComplete(t *testing.T) {
 	s := newScript(t, slowCalls)
 	first := s.streaming(20)
 	second := s.send(time.Hour, first.request)
@@ -157,7 +158,7 @@ func TestAResumeTakesTheBindingThatRanAndNotASpareBesideIt(t *testing.T) {
 	s.expect(len(c.generations) == 2, "it was not handed off")
 }
 
-// The cursor names the holder that the stage has just left, where there is now only a standby in the store.
+// The stage's holder is lost as the stream is handed off, so all that is left is a standby in the store.
 func TestAResumeThatTakesOverAStoredStandbyLoadsItBeforeItHandsBack(t *testing.T) {
 	for late := time.Duration(0); late < 3*time.Millisecond; late += 200 * time.Microsecond {
 		s := newScript(t, replicas(2), standbys, func(s *setup) {
@@ -166,10 +167,10 @@ func TestAResumeThatTakesOverAStoredStandbyLoadsItBeforeItHandsBack(t *testing.T
 		c := s.request(200, 5)
 		s.awaitTokens(c, 2)
 		s.runFor(100 * time.Millisecond)
-		gateway, holders := c.stream.gateway, c.request.Earlier.Holders
-		holders[1], holders[3] = holders[3], holders[1]
+		gateway, holder := c.stream.gateway, s.at(c, 1)
 		c.handOff()
-		s.await("the resume", func() bool { return len(c.generations) == 2 })
+		s.crash(holder, betweenTurns, false, false)
+		s.await("the resume", func() bool { return len(c.generations) == 3 }) // it first looks for a running binding
 		s.runFor(late)
 		gateway.turn(func(now clock.Time) { gateway.owner.HandOver(c.stream.generation, 1, "a test", false, now) })
 		from := s.next(audit.Current, 1).From
@@ -217,4 +218,42 @@ func TestAnAdoptedStandbyLeavesAnEngineThatHangs(t *testing.T) {
 	s.after(restartDelay, s.crash(holder, betweenTurns, false, false))
 	s.awaitClients()
 	s.expect(c.err == nil && c.longestWait < 5*time.Second, "it waited %v, and ended with %v", c.longestWait, c.err)
+}
+
+func TestAResumeRunsNoStepAgainWhateverItsCursorMissed(t *testing.T) {
+	drain := func(s *script, stream *stream, stage int) {
+		leaving := s.at(&client{stream: stream}, stage)
+		leaving.drain()
+		s.await("the drain", func() bool { return leaving.dead })
+	}
+	// Each plays while the client hears nothing of its stream.
+	for name, play := range map[string]func(s *script, c *client, unheard *stream){
+		"nothing, and the hang-up never arrives": func(*script, *client, *stream) {},
+		"a drain":                                func(s *script, _ *client, unheard *stream) { drain(s, unheard, 1) },
+		"a drain of every stage": func(s *script, _ *client, unheard *stream) {
+			for stage := range s.stages {
+				drain(s, unheard, stage)
+			}
+		},
+		"a resume from the same cursor": func(_ *script, c *client, _ *stream) {
+			cursor := c.request.Earlier
+			c.connect()
+			c.hangUp(300 * time.Millisecond)
+			c.request.Earlier = cursor
+		},
+	} {
+		for shape, change := range map[string]func(*setup){"no standbys": func(*setup) {}, "standbys": standbys, "large logs": wideActivations} {
+			t.Run(name+", with "+shape, func(t *testing.T) {
+				s := newScript(t, change, func(s *setup) { s.gateways, s.allFaults = 2, true })
+				c := s.streaming(100)
+				unheard := c.stream
+				c.stream = nil
+				play(s, c, unheard)
+				s.runFor(time.Second)
+				c.connect()
+				f := s.finish()
+				s.expect(c.err == nil && f.Steps == s.stages*c.positions(), "%d steps ran, want %d; the client got %v", f.Steps, s.stages*c.positions(), c.err)
+			})
+		}
+	}
 }

@@ -130,7 +130,7 @@ func (n *nemesis) judgeLosses(r *audit.Report) {
 	if n.harmed || w.exits > 0 || m.poisons || m.meddles || w.whimsy > 0 {
 		return
 	}
-	if r.RedoneSteps > 0 {
+	if r.RedoneSteps > r.AbandonedSteps {
 		w.problem("%d steps were redone, though nothing died, paused, failed or was cut off", r.RedoneSteps)
 	}
 	// The only failover allowed is of a bind that crossed the goodbye of an empty holder.

@@ -24,9 +24,12 @@ func TestStandbyAdoptsStateThatItsHolderComputed(t *testing.T) {
 	c.hangUp(time.Hour)
 	lost.die(true)
 	s.runFor(time.Second)
-	// The cursor names the standby as the holder, as it does just before a move.
+	// The cursor names the standby as the holder, as it does just before a move. The holder is not heard when it is asked.
 	slices.Reverse(c.request.Earlier.Holders)
+	heal := s.block(old, s.gateway())
 	c.connect()
+	s.await("the search", func() bool { return len(c.generations) == 3 })
+	heal()
 	adopted := s.next(audit.Copied, 0)
 	heir := s.at(c, 0)
 	s.expect(adopted.by == old && adopted.From > 100, "%v copies from %d, want %v to go on from what it had computed", adopted.by, adopted.From, old)

@@ -1,0 +1,132 @@
+package audit
+
+import (
+	"slices"
+
+	"fernhollow.example/baton/internal/runtime/clock"
+)
+
+// This file finds the steps that started twice across a resume, and asks why.
+
+// remains is what the trial of a resume needs of an earlier generation.
+type remains struct {
+	id          uint64
+	began, last clock.Time
+	prompt      int
+	accepted    int32 // by the owner
+	// hungUp means that its client left it, though perhaps only as it completed.
+	hungUp   bool
+	bindings []relic
+}
+
+// relic is what remains of a binding.
+type relic struct {
+	stage int
+	// A resume had to take it over from began until freed. One that came as a spare begins only with its first step.
+	began, freed moment
+	stepped      int32
+	failed       bool
+	heir         uint64
+}
+
+func (c *Checker) remainsOf(g *generation) *remains {
+	r := &remains{id: g.id, began: g.began, last: g.last, prompt: g.prompt, hungUp: g.ended != never && (g.ending == Cancelled || g.ending == Completed)}
+	for _, b := range g.bindings {
+		if b.isOwner() {
+			r.accepted = b.reach(Accepted, never)
+			continue
+		}
+		began := b.hadSteps
+		if b.current != never && b.before == nil {
+			began = b.wasBound
+		}
+		r.bindings = append(r.bindings, relic{b.stage, began, b.wasFreed, b.stepped(), c.failed(g, b), b.heir})
+	}
+	return r
+}
+
+// earlierSelves returns the generations of the same completion that began before this one, with no longer a history.
+func (t *trial) earlierSelves() (selves []*remains) {
+	for _, id := range slices.Compact(slices.Sorted(slices.Values(append([]uint64{t.earlier}, t.completions[t.completion]...)))) {
+		r := t.remains[id]
+		if g := t.generations[id]; g != nil {
+			r = t.remainsOf(g)
+		}
+		if r != nil && r.prompt <= t.prompt && (id == t.earlier || r.began < t.began) {
+			selves = append(selves, r)
+		}
+	}
+	return selves
+}
+
+// legacy is what an earlier generation had done at one stage, when a binding of its resume came there.
+type legacy struct {
+	// The ends of all its steps, and of those on bindings that did not fail. Of those, the same holder
+	// still had the ones below kept, and some holder that could be reached the ones below keptElsewhere.
+	stepped, sound, kept, keptElsewhere int32
+}
+
+func (t *trial) legacyOf(r *remains, b *binding) (l legacy) {
+	for _, old := range r.bindings {
+		if old.stage != b.stage {
+			continue
+		}
+		l.stepped = max(l.stepped, old.stepped)
+		if !old.failed {
+			l.sound = max(l.sound, old.stepped)
+		}
+		switch gone := old.freed.precedes(b.wasBound) && old.heir != b.number; {
+		case gone || !old.began.precedes(b.wasBound):
+		case old.began.process == b.holder && r.id == t.earlier:
+			l.kept = max(l.kept, old.stepped)
+		case !old.failed && !t.outOfReach(old.began.process, t.owner, b.wasBound.at):
+			l.keptElsewhere = max(l.keptElsewhere, old.stepped)
+		}
+	}
+	return l
+}
+
+// checkResume: a generation that goes on from another repeats no step of its completion that its client has
+// had no token of, if the result was still there to take over, or if the owner itself had dropped it.
+func (t *trial) checkResume() {
+	if t.earlier == 0 {
+		return
+	}
+	selves := t.earlierSelves()
+	for _, b := range t.reigns {
+		if b.before == nil {
+			t.checkResumed(b, selves)
+		}
+	}
+}
+
+func (t *trial) checkResumed(b *binding, selves []*remains) {
+	first := slices.IndexFunc(b.entries, func(e entry) bool { return e.kind == Stepped })
+	if first < 0 {
+		return
+	}
+	var accepted, redone int32
+	for _, earlier := range selves {
+		accepted = max(accepted, earlier.accepted)
+	}
+	from, end, late := max(b.entries[first].from, min(int32(t.prompt)-1, accepted)), b.reach(Stepped, never), false
+	for _, earlier := range selves {
+		left := t.legacyOf(earlier, b)
+		if min(left.stepped, end) <= from {
+			continue
+		}
+		redone, late = max(redone, min(left.stepped, end)-from), late || earlier.hungUp && !t.requeued
+		switch {
+		case left.kept > from:
+			t.fail(StepOnce, "%v stepped position %d again, though its holder had the result from before the resume", b, from)
+		case t.requeued && earlier.id == t.earlier && left.sound > from:
+			t.fail(StepOnce, "%v stepped position %d again, which was under way when the turn in memory ended", b, from)
+		case left.keptElsewhere > from:
+			t.fail(StepOnce, "%v stepped position %d again, though a healthy holder had the result from generation %x", b, from, earlier.id)
+		}
+	}
+	t.report.RedoneSteps += int(redone)
+	if late {
+		t.report.AbandonedSteps += int(redone)
+	}
+}
