@@ -59,6 +59,9 @@ func Main(flags ModelFlags) {
 	ctx, _ := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	// A second Ctrl-C ends a drain. A second SIGTERM does not: both an operator and a supervisor may send one.
 	context.AfterFunc(ctx, func() { signal.Reset(os.Interrupt) })
+	if len(os.Args) > 1 && slices.Contains(servingCommands, os.Args[1]) {
+		surviveHangups() // before the flags are parsed, since that may start an engine
+	}
 	stdout, stopSpooling := os.Stdout, func() {}
 	if len(os.Args) > 1 && (os.Args[1] == "stage" || os.Args[1] == "gateway") {
 		stopSpooling = spoolPrints()

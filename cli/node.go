@@ -114,7 +114,6 @@ func serve(ctx context.Context, drain func(), wait func() error) error {
 // starting returns the context in which a node waits for its name. It also ends if a supervisor
 // stops the node.
 func starting(ctx context.Context) (context.Context, context.CancelFunc) {
-	surviveHangups()
 	ctx, cancel := context.WithCancel(ctx)
 	go func() {
 		select {

@@ -59,7 +59,6 @@ func (c *proxyCommand) serveMetrics(server *proxy.Server, logger *slog.Logger) (
 }
 
 func (c *proxyCommand) Run(ctx context.Context) error {
-	surviveHangups()
 	proxyRuntime.Apply()
 	logger := c.startLogging()
 	shares, _ := sharesByVersion(c.Share) // Validate has checked them

@@ -6,6 +6,9 @@ import (
 	"syscall"
 )
 
+// servingCommands run until they are told to stop.
+var servingCommands = []string{"up", "directory", "gateway", "proxy", "stage"}
+
 // surviveHangups keeps a process that serves from being ended by SIGHUP, which operators and log
 // rotation send to ask for a reload, or by the SIGPIPE of a log whose reader has gone.
 func surviveHangups() {

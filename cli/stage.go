@@ -78,7 +78,6 @@ func (c *stageCommand) place() (replica, stage int, err error) {
 
 func (c *stageCommand) Run(ctx context.Context) error {
 	tuning.Stage.Apply()
-	surviveHangups()
 	// The flag keeps nothing at 0, and the library below 0.
 	config := baton.StageConfig{Replace: c.Replace != "", Memory: int64(c.Memory), KeepTurns: cmp.Or(c.KeepTurns, -1), Store: c.Store, WarmUp: true}
 	var err error

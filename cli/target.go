@@ -16,7 +16,7 @@ import (
 
 // localFlags find a cluster that `up` is running.
 type localFlags struct {
-	Dir string `default:".baton" help:"The --dir of the cluster's \"baton up\"."`
+	Dir string `default:".baton" type:"path" help:"The --dir of the cluster's \"baton up\"."`
 }
 
 func (f *localFlags) cluster() cluster.Remote { return cluster.Remote{Dir: f.Dir} }

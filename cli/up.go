@@ -17,6 +17,9 @@ import (
 	"fernhollow.example/baton/openai"
 )
 
+// drainGrace is how long a node may take to exit once its own --drain-timeout has passed.
+const drainGrace = lastWords + 3*time.Second
+
 // clusterFlags describe a local cluster, apart from its folder and ports.
 type clusterFlags struct {
 	Replicas    int `default:"2" help:"Copies of the whole pipeline. Failover needs at least 2. Each stage of each is a process."`
@@ -46,6 +49,7 @@ func (f *clusterFlags) config() (cluster.Config, error) {
 	config.DirectoryFlags = commandLine(&f.commonFlags)
 	config.GatewayFlags = commandLine(&f.commonFlags, &f.holderFlags, &f.modelFlags, &f.gatewayFlags)
 	config.StageFlags = commandLine(&f.commonFlags, &f.holderFlags, &f.modelFlags, &f.stageFlags)
+	config.DirectoryTLS, config.DrainLimit = f.keyTLS, f.DrainTimeout+drainGrace
 	config.ShareMemory = f.Memory == baton.DefaultMemory
 	if f.StageMetrics {
 		config.StageFlags = append(config.StageFlags, "--metrics=127.0.0.1:0")
@@ -55,14 +59,11 @@ func (f *clusterFlags) config() (cluster.Config, error) {
 	if err == nil && f.APIKeys != "" {
 		_, err = openai.LoadAPIKeys(f.APIKeys)
 	}
-	if err == nil {
-		config.DirectoryTLS, err = f.keyTLS()
-	}
 	return config, err
 }
 
 type upCommand struct {
-	Dir       string `default:".baton" help:"The folder for state and logs, created if missing. Other commands find the cluster by it, and each cluster needs its own."`
+	Dir       string `default:".baton" type:"path" help:"The folder for state and logs, created if missing. Other commands find the cluster by it, and each cluster needs its own."`
 	Port      int    `default:"8080" help:"The first gateway's port; the others follow it. 0 chooses free ones."`
 	NoRestart bool   `help:"Leave a process that crashes down, for trying failures by hand."`
 
@@ -74,7 +75,6 @@ func (c *upCommand) Validate() error {
 }
 
 func (c *upCommand) Run(ctx context.Context, stdout io.Writer) error {
-	surviveHangups()
 	output := spool.NewWriter(stdout, func(int) {}) // two writes cannot fill it
 	defer output.Flush()
 	token, err := c.ensureToken(c.keyFlag, c.Dir)

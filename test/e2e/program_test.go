@@ -127,7 +127,12 @@ type daemon struct {
 
 func background(t *testing.T, args ...string) *daemon {
 	t.Helper()
-	d := &daemon{t: t, cmd: exec.Command(programPath, args...), log: filepath.Join(t.TempDir(), args[0]+".log"), exited: make(chan struct{})}
+	return backgroundProgram(t, programPath, args...)
+}
+
+func backgroundProgram(t *testing.T, program string, args ...string) *daemon {
+	t.Helper()
+	d := &daemon{t: t, cmd: exec.Command(program, args...), log: filepath.Join(t.TempDir(), args[0]+".log"), exited: make(chan struct{})}
 	log, err := os.Create(d.log)
 	must(t, err)
 	defer log.Close()

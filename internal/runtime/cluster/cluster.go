@@ -23,7 +23,6 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"fernhollow.example/baton/directory/etcd"
 	"fernhollow.example/baton/internal/protocol/roster"
 )
 
@@ -42,7 +41,7 @@ const stopGrace = time.Second
 
 // Config describes a cluster.
 type Config struct {
-	// Program is the baton executable. The default is the one that is running.
+	// Program is the baton executable. The default is the one that is running, whatever becomes of its file.
 	Program string
 	// Dir holds the cluster's state, logs and control socket. It is created if missing.
 	Dir string
@@ -58,9 +57,12 @@ type Config struct {
 	DirectoryFlags, GatewayFlags, StageFlags []string
 	// ShareMemory divides the machine's memory among the stages, however many there come to be.
 	ShareMemory bool
-	// DirectoryTLS lets the supervisor read the directory, if the flags give it a key.
-	DirectoryTLS *tls.Config
+	// DirectoryTLS lets the supervisor read the directory, if the flags give it a key. It is called
+	// for each reading, and returns nil if there is no key.
+	DirectoryTLS func() (*tls.Config, error)
 
+	// DrainLimit is how long a process may take to leave before it is killed. 0 sets no limit.
+	DrainLimit time.Duration
 	// Restart replaces processes that crash. One that is drained or replaced stays away.
 	Restart bool
 	Logger  *slog.Logger
@@ -90,11 +92,11 @@ func (c Config) checkReplicas(replicas int) error {
 
 // Cluster is a running supervisor. It is safe for concurrent use.
 type Cluster struct {
-	config    Config
-	home      home
-	ports     Ports
-	members   memberPorts
-	directory *etcd.Directory
+	config  Config
+	home    home
+	pinned  string // what is run in place of config.Program, if that is this program
+	ports   Ports
+	members memberPorts
 
 	ctx       context.Context // ends when the cluster stops
 	cancel    context.CancelCauseFunc
@@ -107,6 +109,8 @@ type Cluster struct {
 	mu       sync.Mutex
 	slots    map[string]*slot
 	replicas int
+	// mostReplicas bounds the replicas that may still be leaving.
+	mostReplicas int
 }
 
 // Start starts a cluster, and returns once every node serves. ctx bounds only the starting.
@@ -131,9 +135,6 @@ func Start(ctx context.Context, config Config) (*Cluster, error) {
 // prepare takes the folder and the ports, and opens the control socket.
 func (c *Cluster) prepare() error {
 	dir, err := filepath.Abs(c.config.Dir)
-	if err == nil && c.config.Program == "" {
-		c.config.Program, err = os.Executable()
-	}
 	if err != nil {
 		return err
 	}
@@ -143,6 +144,14 @@ func (c *Cluster) prepare() error {
 		return err
 	}
 	c.undo = append(c.undo, release, c.ports.Release)
+	if c.config.Program == "" {
+		if c.config.Program, err = os.Executable(); err == nil {
+			c.pinned, err = c.home.pinProgram(c.config.Program)
+		}
+		if err != nil {
+			return fmt.Errorf("keep the program for restarts: %w", err)
+		}
+	}
 
 	if c.config.Port == 0 {
 		c.config.Port, err = c.ports.Choose(c.config.Gateways)
@@ -155,10 +164,6 @@ func (c *Cluster) prepare() error {
 	if c.members, err = c.home.directoryPorts(&c.ports, c.config.Directories); err != nil {
 		return err
 	}
-	if c.directory, err = etcd.Open(etcd.Config{Endpoints: c.Endpoints(), TLS: c.config.DirectoryTLS}); err != nil {
-		return err
-	}
-	c.undo = append(c.undo, func() { c.directory.Close() })
 	return c.serveControl()
 }
 
@@ -173,9 +178,11 @@ func (c *Cluster) startNodes(ctx context.Context) error {
 	c.scaling.Lock()
 	defer c.scaling.Unlock()
 	stages := c.replicaSlots(0, c.config.Replicas)
+	c.markDue(slices.Concat(members, stages, gateways))
 	// Gateways go last, so that each one's first view of the directory has every stage.
 	for _, slots := range [][]*slot{members, stages, gateways} {
-		if err := c.launchAll(ctx, slots); err != nil {
+		group, ctx := errgroup.WithContext(ctx) // one failure ends the start
+		if err := c.provideAll(ctx, group, slots); err != nil {
 			return err
 		}
 	}
@@ -185,18 +192,17 @@ func (c *Cluster) startNodes(ctx context.Context) error {
 	return c.awaitGateways(ctx)
 }
 
-// launchAll starts a process for each slot and waits until they serve. Only a few are starting at
-// any time, so that those already serving keep their share of the CPU.
-func (c *Cluster) launchAll(ctx context.Context, slots []*slot) error {
-	group, ctx := errgroup.WithContext(ctx)
+// provideAll waits until each slot that is due a process has one that serves. Only a few are starting
+// at any time, so that those already serving keep their share of the CPU.
+func (c *Cluster) provideAll(ctx context.Context, group *errgroup.Group, slots []*slot) error {
 	group.SetLimit(max(runtime.GOMAXPROCS(0), minStarting))
 	for _, s := range slots {
 		group.Go(func() error {
 			if ctx.Err() != nil {
 				return context.Cause(ctx)
 			}
-			p, err := c.launch(s, whenFree)
-			if err != nil {
+			p, err := c.provide(ctx, s)
+			if p == nil {
 				return err
 			}
 			return p.awaitReady(ctx)

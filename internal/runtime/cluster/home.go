@@ -14,6 +14,7 @@ import (
 //
 //	lock                  held by the supervisor
 //	control/socket        where the supervisor takes commands, from its own user only
+//	control/program/      the program that the nodes run
 //	logs/NAME.log         the output of every process that has had the name
 //	history/              where requests ran, written by all the gateways
 //	operator-token        opens the live page, if the cluster has no key
@@ -59,6 +60,17 @@ func (h home) occupy() (release func(), err error) {
 		_ = syscall.Flock(int(lock.Fd()), syscall.LOCK_UN) // a child that is being started may share the file
 		lock.Close()
 	}, nil
+}
+
+// pinProgram returns a path that goes on naming the running program once an upgrade has replaced its
+// file. Nodes of another release might be of no use to the rest. It keeps the name that ps shows.
+func (h home) pinProgram(program string) (string, error) {
+	pinned := h.path("control", "program", filepath.Base(program))
+	if err := os.MkdirAll(filepath.Dir(pinned), 0o700); err != nil {
+		return "", err
+	}
+	_ = os.Remove(pinned) // left by an earlier run; pin reports any other trouble
+	return pinned, pin(pinned)
 }
 
 // memberPorts are the directory's ports: two for each member, in a row.

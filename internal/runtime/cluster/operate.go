@@ -1,13 +1,18 @@
 package cluster
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"os"
 	"slices"
 	"syscall"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
+	"fernhollow.example/baton/directory/etcd"
 	"fernhollow.example/baton/internal/observe/status"
 	"fernhollow.example/baton/internal/protocol/roster"
 )
@@ -75,7 +80,30 @@ func (c *Cluster) Start(ctx context.Context, name string) error {
 	if err != nil {
 		return err
 	}
-	return p.awaitReady(ctx)
+	if err := p.awaitReady(ctx); err != nil || s.role != memberRole {
+		return err
+	}
+	return c.awaitVoter(ctx, p)
+}
+
+// awaitVoter returns once a member serves, which is later than it listens. With no quorum it may be
+// waiting for the others to be started, so there is nothing to wait for.
+func (c *Cluster) awaitVoter(ctx context.Context, p *process) error {
+	ctx, cancel := context.WithTimeout(ctx, time.Minute)
+	defer cancel()
+	for {
+		report, err := c.Status(ctx)
+		switch i := slices.IndexFunc(report.Directories, func(row status.Process) bool { return row.Name == p.name }); {
+		case errors.Is(err, etcd.ErrNoQuorum), i >= 0 && report.Directories[i].State == status.Serving:
+			return nil
+		case i >= 0 && report.Directories[i].State == status.Gone:
+			<-p.exited
+			return p.failure()
+		}
+		if err := sleep(ctx, 5*pollInterval); err != nil {
+			return fmt.Errorf("%s is not serving yet (see %s): %w", p.name, p.log, err)
+		}
+	}
 }
 
 // awaitVacancy fails if the name has a process that is not on its way out.
@@ -106,7 +134,7 @@ func (c *Cluster) isLeaving(ctx context.Context, s *slot, p *process) bool {
 }
 
 // Move hands a stage's name and generations to a new process. It returns once that one holds the
-// name and the old one has exited. An old one that is frozen exits when it wakes.
+// name and the old one has exited. An old one that is frozen exits when it wakes, or is killed.
 func (c *Cluster) Move(ctx context.Context, name string) error {
 	s, err := c.find(name)
 	if err != nil {
@@ -130,7 +158,7 @@ func (c *Cluster) Move(ctx context.Context, name string) error {
 	}
 	old = slices.DeleteFunc(old, func(p *process) bool { return p.retired.Load() })
 	for _, p := range old {
-		p.retire()
+		p.retire(c.config.DrainLimit)
 	}
 	exiting, cancel := context.WithTimeout(ctx, exitTime)
 	defer cancel()
@@ -146,51 +174,70 @@ func (c *Cluster) Drain(ctx context.Context, name string) error {
 	if err != nil {
 		return err
 	}
+	leaving := c.retire(s) // this calls off a start or a move, which has the turn
 	done, err := s.takeTurn(ctx)
 	if err != nil {
 		return err
 	}
-	leaving := c.retire(s)
+	leaving = append(leaving, c.retire(s)...) // a restart may have slipped in
 	done()
 	if len(leaving) == 0 {
 		return noProcess(name)
 	}
-	// Any earlier ones were replaced, and may be frozen for good.
-	last := leaving[len(leaving)-1]
-	if err := awaitExit(ctx, []*process{last}); err != nil {
+	// Those that began before the last holder were replaced, and may be frozen for good.
+	var holder *process
+	for _, p := range leaving {
+		if p.isReady() && (holder == nil || p.began.After(holder.began)) {
+			holder = p
+		}
+	}
+	leaving = slices.DeleteFunc(leaving, func(p *process) bool { return holder != nil && p.began.Before(holder.began) })
+	if err := awaitExit(ctx, leaving); err != nil {
 		return err
 	}
-	if last.isReady() && !last.cmd.ProcessState.Success() {
-		return last.failure()
+	if holder != nil && !holder.cmd.ProcessState.Success() {
+		return holder.failure()
 	}
 	return nil
 }
 
-// Scale starts or drains the highest replicas, and returns once they serve or have exited.
+// Scale starts or drains the highest replicas, and returns once they serve or have exited. One stage's
+// failure stops no other. With the present number, it finishes what an earlier call left undone.
 func (c *Cluster) Scale(ctx context.Context, replicas int) error {
 	if err := c.config.checkReplicas(replicas); err != nil {
 		return err
 	}
-	leaving, err := c.resize(ctx, replicas)
-	if err != nil {
+	coming, leaving := c.resize(replicas)
+	defer c.shareMemory() // what the leavers had
+	if err := cmp.Or(c.provideAll(ctx, new(errgroup.Group), coming), awaitExit(ctx, leaving)); err != nil {
 		return err
 	}
-	defer c.shareMemory() // what the leavers had
-	return awaitExit(ctx, leaving)
+	if i := slices.IndexFunc(leaving, func(p *process) bool { return p.overdue.Load() }); i >= 0 {
+		return leaving[i].failure()
+	}
+	return nil
 }
 
-func (c *Cluster) resize(ctx context.Context, replicas int) (leaving []*process, err error) {
+// resize sets the number of replicas, and returns what a scale has to wait for.
+func (c *Cluster) resize(replicas int) (coming []*slot, leaving []*process) {
 	c.scaling.Lock()
 	defer c.scaling.Unlock()
 	c.mu.Lock()
 	before := c.replicas
-	c.replicas = replicas
+	c.replicas, c.mostReplicas = replicas, max(c.mostReplicas, before)
+	most := c.mostReplicas
 	c.mu.Unlock()
 	if replicas > before {
 		c.shareMemory()
+		c.markDue(c.replicaSlots(before, replicas))
 	}
-	for _, s := range c.replicaSlots(replicas, before) {
-		leaving = append(leaving, c.retire(s)...)
+	if replicas >= before {
+		coming = c.replicaSlots(0, replicas)
 	}
-	return leaving, c.launchAll(ctx, c.replicaSlots(before, replicas))
+	if replicas <= before {
+		for _, s := range c.replicaSlots(replicas, most) {
+			leaving = append(leaving, c.retire(s)...)
+		}
+	}
+	return coming, leaving
 }

@@ -27,9 +27,11 @@ type process struct {
 	ready   chan struct{} // closed once it holds its name
 	exited  chan struct{} // closed once it has been reaped, and cmd.ProcessState is set
 	retired atomic.Bool   // it was told to leave, so its exit is no crash
+	overdue atomic.Bool   // it was killed for not leaving
 }
 
 // spawn starts program with a lifeline, and with its output appended to the file at log.
+// args is its whole command line.
 func spawn(name, program string, args []string, log string) (*process, error) {
 	output, err := os.OpenFile(log, os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
 	if err != nil {
@@ -42,7 +44,8 @@ func spawn(name, program string, args []string, log string) (*process, error) {
 	}
 	defer theirs.Close()
 
-	cmd := exec.Command(program, args...)
+	cmd := exec.Command(program)
+	cmd.Args = args
 	cmd.Stdout, cmd.Stderr = output, output
 	cmd.ExtraFiles = []*os.File{theirs}
 	cmd.SysProcAttr = childAttributes()
@@ -91,11 +94,24 @@ func (p *process) pid() int { return p.cmd.Process.Pid }
 // signal does nothing to a process that has been reaped.
 func (p *process) signal(signal os.Signal) { _ = p.cmd.Process.Signal(signal) }
 
-// retire starts a drain. A frozen process sees the signal when it wakes.
-func (p *process) retire() {
-	if !p.retired.Swap(true) {
-		p.signal(syscall.SIGTERM)
+// retire starts a drain, and kills the process if it outlasts a limit other than 0. A frozen process
+// sees the signal when it wakes, but its own timeout cannot end it.
+func (p *process) retire(limit time.Duration) {
+	if p.retired.Swap(true) {
+		return
 	}
+	p.signal(syscall.SIGTERM)
+	if limit == 0 {
+		return
+	}
+	go func() {
+		select {
+		case <-p.exited:
+		case <-time.After(limit):
+			p.overdue.Store(true)
+			p.signal(syscall.SIGKILL)
+		}
+	}()
 }
 
 func (p *process) isReady() bool {
@@ -123,6 +139,9 @@ func (p *process) awaitReady(ctx context.Context) error {
 
 // failure describes how the process ended, in its own last words.
 func (p *process) failure() error {
+	if p.overdue.Load() {
+		return fmt.Errorf("%s was killed, since it did not leave within --drain-timeout (see %s)", p.name, p.log)
+	}
 	return fmt.Errorf("%s ended with %v; the last line of %s is: %s", p.name, p.cmd.ProcessState, p.log, lastLine(p.log))
 }
 

@@ -1,6 +1,7 @@
 package cluster
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"math/rand/v2"
@@ -33,9 +34,21 @@ type slot struct {
 
 	// Guarded by Cluster.mu.
 	running []*process // oldest first
-	newest  *process   // running or not
 	lastPID int        // of the process that exited last
 	backoff time.Duration
+	// due means that the name is owed a process whenever it has none: it was added, or it crashed.
+	// A drain ends that.
+	due bool
+}
+
+// staying returns the oldest process that has not been told to leave, or nil. Cluster.mu is held.
+func (s *slot) staying() *process {
+	for _, p := range s.running {
+		if !p.retired.Load() {
+			return p
+		}
+	}
+	return nil
 }
 
 func memberName(index int) string { return "directory/" + strconv.Itoa(index) }
@@ -127,58 +140,69 @@ func (c *Cluster) launch(s *slot, how claim) (*process, error) {
 	if c.ctx.Err() != nil {
 		return nil, context.Cause(c.ctx)
 	}
-	args := slices.Concat([]string{string(s.role), string(how), s.name}, s.flags, c.memoryFlags(s))
-	p, err := spawn(s.name, c.config.Program, args, c.home.log(s.name))
+	args := slices.Concat([]string{c.config.Program, string(s.role), string(how), s.name}, s.flags, c.memoryFlags(s))
+	p, err := spawn(s.name, cmp.Or(c.pinned, c.config.Program), args, c.home.log(s.name))
 	if err != nil {
 		return nil, err
 	}
 	c.mu.Lock()
-	s.running, s.newest = append(s.running, p), p
+	s.running = append(s.running, p)
 	away := c.scaledAway(s)
 	if c.config.ShareMemory && s.role == roster.Stage { // a scale may have changed it since the flag
 		p.sendMemory(c.memoryShare())
 	}
 	c.mu.Unlock()
 	if away { // a scale overtook this launch
-		p.retire()
+		p.retire(c.config.DrainLimit)
 	}
 	c.tasks.Go(func() { c.supervise(s, p, how) })
 	return p, nil
 }
 
-// supervise follows a process to its end, and replaces it if that was a crash.
+// supervise follows a process to its end, and replaces it if that leaves its name with a crash to repair.
 func (c *Cluster) supervise(s *slot, p *process, how claim) {
 	p.follow()
 	c.mu.Lock()
+	crashed := !p.retired.Load() && !p.cmd.ProcessState.Success()
 	s.running = slices.DeleteFunc(s.running, func(other *process) bool { return other == p })
 	s.lastPID = p.pid()
 	if time.Since(p.began) > lastingRun {
 		s.backoff = 0
+	}
+	switch {
+	case p.retired.Load():
+	case crashed: // with no restarts, a name that has yet to serve is left for the next scale
+		s.due = c.config.Restart || s.due && !p.isReady()
+	case p.isReady() || how == whenFree: // it was drained by hand, which a move that is called off is not
+		s.due = false
 	}
 	c.mu.Unlock()
 	close(p.exited)
 
 	switch {
 	case c.ctx.Err() != nil:
-	case p.retired.Load() || p.cmd.ProcessState.Success():
-		c.config.Logger.Info("process left", "name", s.name, "pid", p.pid())
-	default:
+		return
+	case crashed:
 		c.config.Logger.Warn("process crashed", "name", s.name, "pid", p.pid(), "cause", p.cmd.ProcessState.String(), "log", p.log)
-		if p.isReady() {
-			how = whenFree // any move that it was making is over
+	case p.overdue.Load():
+		c.config.Logger.Warn("process killed, since its drain was overdue", "name", s.name, "pid", p.pid())
+	default:
+		c.config.Logger.Info("process left", "name", s.name, "pid", p.pid())
+	}
+	for c.config.Restart && !p.retired.Load() {
+		if _, vacant := c.provision(s); !vacant {
+			return
 		}
-		for c.config.Restart {
-			err := c.restart(s, p, how)
-			if err == nil || c.ctx.Err() != nil {
-				return
-			}
-			c.config.Logger.Error("cannot restart", "name", s.name, "error", err)
+		err := c.restart(s)
+		if err == nil || c.ctx.Err() != nil {
+			return
 		}
+		c.config.Logger.Error("cannot restart", "name", s.name, "error", err)
 	}
 }
 
-// restart replaces a process that crashed, unless an operator deals with its name first.
-func (c *Cluster) restart(s *slot, crashed *process, how claim) error {
+// restart repairs a crash, unless an operator deals with the name first.
+func (c *Cluster) restart(s *slot) error {
 	c.mu.Lock()
 	s.backoff = min(max(2*s.backoff, shortestBackoff), longestBackoff)
 	wait := s.backoff/2 + rand.N(s.backoff/2)
@@ -186,18 +210,44 @@ func (c *Cluster) restart(s *slot, crashed *process, how claim) error {
 	if err := sleep(c.ctx, wait); err != nil {
 		return err
 	}
-	done, err := s.takeTurn(c.ctx)
+	_, err := c.provide(c.ctx, s)
+	return err
+}
+
+// provide returns the process of a name that is due one, and launches it if there is none.
+// For any other name it returns nil.
+func (c *Cluster) provide(ctx context.Context, s *slot) (*process, error) {
+	if p, vacant := c.provision(s); !vacant {
+		return p, nil
+	}
+	done, err := s.takeTurn(ctx)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	defer done()
-	c.mu.Lock()
-	wanted := s.newest == crashed && !crashed.retired.Load()
-	c.mu.Unlock()
-	if wanted {
-		_, err = c.launch(s, how)
+	if p, vacant := c.provision(s); !vacant {
+		return p, nil
 	}
-	return err
+	return c.launch(s, whenFree)
+}
+
+// provision returns the process of a name that is due one, and reports whether it lacks it.
+func (c *Cluster) provision(s *slot) (p *process, vacant bool) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if s.due {
+		p = s.staying()
+	}
+	return p, s.due && p == nil
+}
+
+// markDue records that each slot is owed a process.
+func (c *Cluster) markDue(slots []*slot) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for _, s := range slots {
+		s.due = true
+	}
 }
 
 // retire drains the slot's processes, calls off any restart, and returns those still running.
@@ -205,11 +255,9 @@ func (c *Cluster) retire(s *slot) []*process {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	for _, p := range s.running {
-		p.retire()
+		p.retire(c.config.DrainLimit)
 	}
-	if s.newest != nil {
-		s.newest.retired.Store(true)
-	}
+	s.due = false
 	return slices.Clone(s.running)
 }
 

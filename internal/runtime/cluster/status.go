@@ -6,13 +6,14 @@ import (
 	"slices"
 	"syscall"
 
+	"fernhollow.example/baton/directory/etcd"
 	"fernhollow.example/baton/internal/observe/status"
 	"fernhollow.example/baton/internal/protocol/roster"
 )
 
 // Status returns the directory's view, corrected by what the supervisor knows of its processes.
 func (c *Cluster) Status(ctx context.Context) (status.Report, error) {
-	report, err := status.Read(ctx, c.directory)
+	report, err := c.readDirectory(ctx)
 	if err != nil {
 		return status.Report{}, err
 	}
@@ -23,6 +24,22 @@ func (c *Cluster) Status(ctx context.Context) (status.Report, error) {
 	report.Endpoints = c.correct(roster.Stage, report.Endpoints)
 	report.Sort()
 	return report, nil
+}
+
+// readDirectory connects afresh each time, since the key may have been changed.
+func (c *Cluster) readDirectory(ctx context.Context) (report status.Report, err error) {
+	config := etcd.Config{Endpoints: c.Endpoints()}
+	if c.config.DirectoryTLS != nil {
+		if config.TLS, err = c.config.DirectoryTLS(); err != nil {
+			return report, err
+		}
+	}
+	directory, err := etcd.Open(config)
+	if err != nil {
+		return report, err
+	}
+	defer directory.Close()
+	return status.Read(ctx, directory)
 }
 
 // withPIDs fills in the pids of directory members, and leaves out those that have no process.
@@ -65,7 +82,7 @@ func (c *Cluster) correct(role roster.Role, rows []status.Process) []status.Proc
 		}
 		switch {
 		case len(s.running) > 0 || listedNames[s.name] || c.scaledAway(s):
-		case s.newest == nil:
+		case s.lastPID == 0 && s.due:
 			unlisted(0, status.Starting)
 		default:
 			unlisted(s.lastPID, status.Gone)
