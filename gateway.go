@@ -118,8 +118,8 @@ type GatewayConfig struct {
 	// CursorSecret change one gateway at a time.
 	AcceptedCursorSecret []byte
 
-	// The hooks may be nil. All but OnLookup and OnNews run one at a time, some 10 ms after
-	// the fact, and may call the gateway. One that blocks holds up only the other hooks, whose calls
+	// The hooks may be nil. All but OnLookup, OnSearch and OnNews run one at a time, some 10 ms
+	// after the fact, and may call the gateway. One that blocks holds up only the other hooks, whose calls
 	// are dropped once a million tokens or 65,536 other calls are waiting.
 
 	// OnToken gets each token's wait since the last one, or since acceptance.
@@ -134,6 +134,9 @@ type GatewayConfig struct {
 	OnEnd func(Trace)
 	// OnLookup answers [Lookup] for a generation that has ended. It runs with no lock held.
 	OnLookup func(id string) []Trace
+	// OnSearch takes the place of OnLookup for a store that can fail. If nothing is found, [Lookup]
+	// returns its error, so that a request is not taken for unknown.
+	OnSearch func(id string) ([]Trace, error)
 	// OnNews answers another gateway's live page, which asks for what this one has seen. It runs with no lock held.
 	OnNews func(since string) ([]byte, error)
 }

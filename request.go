@@ -166,6 +166,7 @@ func (g *Gateway) expectsStage(now clock.Time) bool {
 func (k *sink) start(order *owner.Request, now clock.Time) (err error) {
 	g := k.gateway
 	k.lastAt, k.story.beganAt, k.story.began, k.story.ahead = now, now, time.Now(), g.troubles.prompts
+	k.story.gateway = g.owner.Name()
 	if g.owner.Live() == 0 {
 		g.troubles.awakeAt, g.troubles.lookAt = now, now // an idle gateway's sleep is no pause
 	}

@@ -10,6 +10,7 @@ import (
 	"sync"
 	"time"
 
+	"fernhollow.example/baton/internal/base/requestid"
 	"fernhollow.example/baton/internal/protocol/link"
 	"fernhollow.example/baton/internal/protocol/owner"
 	"fernhollow.example/baton/internal/protocol/roster"
@@ -77,6 +78,7 @@ type Move struct {
 type story struct {
 	id                       completionID
 	requestID, clientName    string
+	gateway                  string // its name at acceptance, which a pause may cost it
 	began                    time.Time
 	beganAt, firstAt         clock.Time
 	promptTokens, seenTokens int
@@ -101,7 +103,7 @@ func (s *story) add(m owner.Move) Move {
 
 func (k *sink) trace() Trace {
 	t := Trace{
-		ID: k.story.id.String(), Gateway: k.gateway.owner.Name(), Began: k.story.began, PromptTokens: k.story.promptTokens,
+		ID: k.story.id.String(), Gateway: k.story.gateway, Began: k.story.began, PromptTokens: k.story.promptTokens,
 		Tokens: k.seen + len(k.tokens), Outcome: "running", Moves: slices.Clone(k.story.moves),
 		RequestID: k.story.requestID, Client: k.story.clientName, CachedTokens: k.cached,
 		Model: k.gateway.spec.Name, ModelVersion: k.gateway.fingerprint,
@@ -153,8 +155,11 @@ func (g *Gateway) runningTraces(id string) (traces []Trace) {
 	return traces
 }
 
+// isCalled allows for a request id that has the form of a completion's, and has been taken for one.
 func (s *story) isCalled(id string) bool {
-	return id != "" && (s.id.String() == id || strings.EqualFold(s.requestID, id))
+	own := s.id.String()
+	return id != "" && (own == id || strings.EqualFold(s.requestID, id) ||
+		len(id) == len(own) && slices.ContainsFunc(requestid.CompletionPrefixes, func(prefix string) bool { return strings.EqualFold(s.requestID, prefix+id) }))
 }
 
 func (g *Gateway) answer(question node.Question) ([]byte, error) {
@@ -163,18 +168,29 @@ func (g *Gateway) answer(question node.Question) ([]byte, error) {
 		g.Drain()
 		return nil, nil
 	case topicLookup:
-		traces := g.runningTraces(question.Argument)
-		if g.config.OnLookup != nil {
-			g.hooks.catchUp() // or one that has just ended would be in neither place
-			traces = append(traces, g.config.OnLookup(question.Argument)...)
-		}
-		return json.Marshal(traces)
+		return g.lookUp(question.Argument)
 	case topicNews:
 		if g.config.OnNews != nil {
 			return g.config.OnNews(question.Argument)
 		}
 	}
 	return nil, fmt.Errorf("a gateway knows nothing of %q", question.Topic)
+}
+
+func (g *Gateway) lookUp(id string) ([]byte, error) {
+	traces := g.runningTraces(id)
+	switch {
+	case g.config.OnSearch != nil:
+		g.hooks.catchUp() // or one that has just ended would be in neither place
+		stored, err := g.config.OnSearch(id)
+		if traces = append(traces, stored...); len(traces) == 0 && err != nil {
+			return nil, fmt.Errorf("the history of %s: %w", g.Name(), err)
+		}
+	case g.config.OnLookup != nil:
+		g.hooks.catchUp()
+		traces = append(traces, g.config.OnLookup(id)...)
+	}
+	return json.Marshal(traces)
 }
 
 // Lookup asks every gateway about a completion id or a RequestID. It returns a trace for each time that the

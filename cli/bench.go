@@ -72,6 +72,15 @@ func (c *benchCommand) Run(ctx context.Context, stdout io.Writer) error {
 		return err
 	}
 	defer config.Client.Close()
+	if len(c.URLs) > 1 {
+		config.Gateways = map[string]*client.Client{}
+		for _, url := range c.URLs {
+			if config.Gateways[url], err = client.New(client.Config{URLs: []string{url}, APIKey: c.APIKey}); err != nil {
+				return err
+			}
+			defer config.Gateways[url].Close()
+		}
+	}
 	report, err := load.Run(ctx, config)
 	if err != nil {
 		return err

@@ -36,20 +36,17 @@ func (c *traceCommand) Validate() (err error) {
 
 func (c *traceCommand) Run(ctx context.Context, stdout io.Writer) error {
 	// Gateways are asked first: a request that ends in between is then on disk, or was seen running.
-	folder := c.History
-	local := c.isLocal()
-	told, askErr := c.askGateways(ctx)
-	if folder == "" && local {
-		folder = cluster.HistoryDir(c.Dir)
+	told, gaps := c.askGateways(ctx)
+	traces := history.Merge(told)
+	if c.History != "" {
+		stored, err := history.Read(c.History, c.ID)
+		traces, gaps = history.Merge(traces, stored), errors.Join(gaps, err)
 	}
-	var stored []baton.Trace
-	var readErr error
-	if folder != "" {
-		if stored, readErr = history.Read(folder, c.ID); c.History == "" && errors.Is(readErr, fs.ErrNotExist) {
-			readErr = nil
+	if c.isLocal() {
+		if stored, err := history.Read(cluster.HistoryDir(c.Dir), c.ID); !errors.Is(err, fs.ErrNotExist) {
+			traces, gaps = history.Merge(traces, stored), errors.Join(gaps, err)
 		}
 	}
-	traces, gaps := history.Merge(told, stored), errors.Join(askErr, readErr)
 	switch {
 	case len(traces) == 0 && gaps != nil:
 		return fmt.Errorf("found no request %s, but could not look everywhere: %w", c.ID, gaps)
@@ -58,6 +55,16 @@ func (c *traceCommand) Run(ctx context.Context, stdout io.Writer) error {
 	case gaps != nil:
 		slog.Warn("the story may be incomplete", "cause", gaps)
 	}
+	if err := c.print(stdout, traces); err != nil {
+		return err
+	}
+	if last := traces[len(traces)-1]; history.EndIsUnreadable(last) {
+		return fmt.Errorf("the story has no end, and not all of the history could be read: %s", last.Error)
+	}
+	return nil
+}
+
+func (c *traceCommand) print(stdout io.Writer, traces []baton.Trace) error {
 	if c.JSON {
 		return json.NewEncoder(stdout).Encode(traces)
 	}

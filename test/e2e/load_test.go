@@ -13,6 +13,7 @@ import (
 func TestBenchReplaysATrace(t *testing.T) {
 	r := newRig(t, shape{gateways: 2})
 	bench := slices.Concat([]string{"bench"}, r.cluster.URLs(), modelFlags)
+	fails(t, "http://127.0.0.1:1: ", slices.Concat(bench[:1], []string{"http://127.0.0.1:1"}, bench[1:])...)
 	output := succeeds(t, append(bench, "--json", "--trace=../../internal/verify/load/testdata/azure-conv-sample.csv", "--speed=20", "--retries=10")...)
 	var report load.Report
 	must(t, json.Unmarshal([]byte(output), &report))

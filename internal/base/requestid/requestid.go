@@ -11,3 +11,6 @@ func Valid(id string) bool {
 	unprintable := func(r rune) bool { return r < ' ' || r > '~' }
 	return id != "" && len(id) <= MaxBytes && !strings.ContainsFunc(id, unprintable)
 }
+
+// CompletionPrefixes are what the APIs put before a completion id. A client's own id may have one too.
+var CompletionPrefixes = []string{"cmpl-", "chatcmpl-", "resp_"}

@@ -26,7 +26,7 @@ func judge(s state, conditions map[string]*condition) verdict {
 		outages = append(outages, "the directory does not answer "+s.Gateway)
 	}
 	outages = append(outages, s.Cluster.Outages()...)
-	down := !accepting(conditions) || !s.Stale && len(outages) > 0 && oneModel(s.Cluster.Gateways)
+	down := !accepting(conditions) || !s.Stale && len(outages) > 0 && len(s.Cluster.ServedGroups()) <= 1
 
 	reasons := outages
 	if !down || len(outages) == 0 { // otherwise gateways only repeat the outage
@@ -56,17 +56,6 @@ func accepting(conditions map[string]*condition) bool {
 		}
 	}
 	return false
-}
-
-// oneModel reports whether an outage of one model is an outage of all.
-func oneModel(gateways []status.Process) bool {
-	models := map[string]bool{}
-	for _, gateway := range gateways {
-		if gateway.State == status.Serving {
-			models[gateway.Model] = true
-		}
-	}
-	return len(models) <= 1
 }
 
 func refusalsOf(conditions map[string]*condition) (sentences []string) {
@@ -100,16 +89,16 @@ func missing(rows []status.Process, plural string) []string {
 // lastHolders names the stages that the loss of one process would take down.
 func lastHolders(rows []status.Process) []string {
 	type place struct {
-		model string
+		group status.Group
 		stage int
 	}
 	holders := map[place]int{}
 	serving := slices.DeleteFunc(slices.Clone(rows), func(p status.Process) bool { return p.State != status.Serving && p.State != status.Joining })
 	serving = slices.CompactFunc(serving, func(a, b status.Process) bool { return a.Name == b.Name }) // a name that is changing hands
 	for _, p := range serving {
-		holders[place{p.Model, p.Stage}]++
+		holders[place{p.Group(), p.Stage}]++
 	}
-	last := slices.DeleteFunc(serving, func(p status.Process) bool { return holders[place{p.Model, p.Stage}] > 1 })
+	last := slices.DeleteFunc(serving, func(p status.Process) bool { return holders[place{p.Group(), p.Stage}] > 1 })
 	switch len(last) {
 	case 0:
 		return nil

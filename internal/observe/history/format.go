@@ -1,14 +1,10 @@
 package history
 
 import (
-	"bufio"
-	"bytes"
-	"compress/gzip"
-	"encoding/json"
+	"cmp"
 	"errors"
 	"fmt"
 	"io/fs"
-	"maps"
 	"os"
 	"path/filepath"
 	"regexp"
@@ -67,7 +63,7 @@ func (r record) id() string {
 	return r.Trace.ID
 }
 
-var completionID = regexp.MustCompile(`^(?:cmpl-|chatcmpl-|resp_)?([0-9a-f]{24})$`)
+var completionID = regexp.MustCompile(`^(?:` + strings.Join(requestid.CompletionPrefixes, "|") + `)?([0-9a-f]{24})$`)
 
 // ParseID returns what to look up for a completion id as a client was given it, or a client's own X-Request-Id.
 // It also takes the command that the live page shows for a completion.
@@ -91,16 +87,32 @@ func acceptedAt(id string) time.Time {
 func bucketAt(t time.Time) string { return t.UTC().Format("20060102T1504Z") }
 
 // Read returns what a folder has on a completion id, or else on a request id, and an error for
-// files that it could not read.
+// files that it could not read in full. A trace that may have lost its end to them has that in its Error.
 func Read(dir, id string) (traces []baton.Trace, err error) {
 	files, listErr := os.ReadDir(dir)
+	requestIDs := []string{id}
 	if completionID.MatchString(id) {
 		traces, err = readCompletions(dir, files, []string{id})
+		for _, prefix := range requestid.CompletionPrefixes { // ParseID may have taken one off a client's own id
+			requestIDs = append(requestIDs, prefix+id)
+		}
 	}
-	if len(traces) == 0 && err == nil {
-		traces, err = readByRequestID(dir, files, id)
+	if len(traces) == 0 {
+		var indexErr error
+		traces, indexErr = readByRequestID(dir, files, requestIDs)
+		err = cmp.Or(indexErr, err)
+	}
+	for i := range traces {
+		if err != nil && traces[i].Outcome == Interrupted {
+			traces[i].Error = err.Error()
+		}
 	}
 	return traces, errors.Join(listErr, err)
+}
+
+// EndIsUnreadable reports whether a trace's end may be in a part of the history that could not be read.
+func EndIsUnreadable(trace baton.Trace) bool {
+	return trace.Outcome == Interrupted && trace.Error != ""
 }
 
 func readCompletions(dir string, files []fs.DirEntry, ids []string) (traces []baton.Trace, err error) {
@@ -121,34 +133,6 @@ func readCompletions(dir string, files []fs.DirEntry, ids []string) (traces []ba
 		}
 	}
 	return traces, errors.Join(errs...)
-}
-
-// readFile stops without an error at a torn write, which only a file's last one can be.
-func readFile(path string, ids []string) ([]baton.Trace, error) {
-	file, err := os.Open(path)
-	if errors.Is(err, fs.ErrNotExist) { // it has just expired
-		return nil, nil
-	} else if err != nil {
-		return nil, err
-	}
-	defer file.Close()
-	text, err := gzip.NewReader(file)
-	if err != nil {
-		return nil, nil // its first write is torn, or under way
-	}
-	byID := map[string][]baton.Trace{}
-	lines := bufio.NewScanner(text)
-	lines.Buffer(nil, maxLineBytes)
-	for lines.Scan() {
-		// Only the wanted lines are worth decoding. A record's first id is its completion's.
-		_, rest, _ := bytes.Cut(lines.Bytes(), []byte(`"id":"`))
-		id, _, _ := bytes.Cut(rest, []byte(`"`))
-		var r record
-		if slices.Contains(ids, string(id)) && json.Unmarshal(lines.Bytes(), &r) == nil {
-			byID[string(id)] = r.applyTo(byID[string(id)])
-		}
-	}
-	return slices.Concat(slices.Collect(maps.Values(byID))...), nil
 }
 
 func (r record) applyTo(traces []baton.Trace) []baton.Trace {
@@ -187,6 +171,6 @@ func Merge(sources ...[]baton.Trace) []baton.Trace {
 		}
 		return knowledge(b) - knowledge(a)
 	})
-	all = slices.CompactFunc(all, func(a, b baton.Trace) bool { return a.Began.Equal(b.Began) && a.Gateway == b.Gateway && a.ID == b.ID })
+	all = slices.CompactFunc(all, func(a, b baton.Trace) bool { return a.Began.Equal(b.Began) && a.ID == b.ID })
 	return all[max(len(all)-maxAttempts, 0):]
 }

@@ -119,35 +119,41 @@ func (s *Store) add(r record) {
 	}
 }
 
-// Lookup is a gateway's OnLookup hook. It also finds what others wrote to the folder, and nothing
-// if the disk does not answer in time.
-func (s *Store) Lookup(id string) []baton.Trace {
-	found, late := make(chan []baton.Trace, 1), time.After(diskPatience)
+// Search is a gateway's OnSearch hook. It also finds what others wrote to the folder. Its error says
+// that some of that could not be read, or that the disk did not answer in time.
+func (s *Store) Search(id string) ([]baton.Trace, error) {
+	type result struct {
+		traces []baton.Trace
+		err    error
+	}
+	found, late := make(chan result, 1), time.After(diskPatience)
 	// Each lookup on a hung disk keeps a thread, so only a few may start.
 	for turn := s.lookups; ; turn = nil {
 		select {
 		case turn <- struct{}{}:
 			go func() {
 				defer func() { <-s.lookups }()
-				found <- s.read(id)
+				s.flush(time.Now())
+				traces, err := Read(s.dir, id)
+				found <- result{traces, err}
 			}()
-		case traces := <-found:
-			return traces
+		case r := <-found:
+			s.warn("cannot read all of the request history", r.err)
+			return r.traces, r.err
 		case <-late:
 			s.warn("cannot read the request history", errSlowDisk)
-			return nil
+			return nil, errSlowDisk
 		}
 	}
 }
 
-var errSlowDisk = errors.New("the disk did not answer in time")
-
-func (s *Store) read(id string) []baton.Trace {
-	s.flush(time.Now())
-	traces, err := Read(s.dir, id)
-	s.warn("cannot read all of the request history", err)
+// Lookup is Search for a caller that already knows its answer to be partial.
+func (s *Store) Lookup(id string) []baton.Trace {
+	traces, _ := s.Search(id) // it has logged the error
 	return traces
 }
+
+var errSlowDisk = errors.New("the disk did not answer in time")
 
 // Close writes what is queued, if the disk takes it in time, and stops.
 func (s *Store) Close() {

@@ -1,7 +1,6 @@
 package history
 
 import (
-	"bytes"
 	"crypto/sha256"
 	"encoding/hex"
 	"errors"
@@ -40,10 +39,13 @@ func indexOf(records []record) (index []byte) {
 }
 
 // readByRequestID searches the newest indexes first, and stops at maxAttempts completions.
-func readByRequestID(dir string, files []fs.DirEntry, requestID string) ([]baton.Trace, error) {
+func readByRequestID(dir string, files []fs.DirEntry, requestIDs []string) ([]baton.Trace, error) {
 	var ids []string
 	var errs []error
-	hash := hashOf(requestID)
+	wanted := map[[hashBytes]byte]bool{}
+	for _, requestID := range requestIDs {
+		wanted[[hashBytes]byte(hashOf(requestID))] = true
+	}
 	for _, file := range slices.Backward(files) {
 		parts := fileName.FindStringSubmatch(file.Name())
 		if parts == nil || parts[1] != version || parts[3] != indexSuffix || len(ids) == maxAttempts {
@@ -55,7 +57,7 @@ func readByRequestID(dir string, files []fs.DirEntry, requestID string) ([]baton
 		}
 		// A torn last entry is too short to be read.
 		for at := len(index) - len(index)%(hashBytes+idBytes); at > 0 && len(ids) < maxAttempts; at -= hashBytes + idBytes {
-			if entry := index[at-hashBytes-idBytes : at]; bytes.HasPrefix(entry, hash) {
+			if entry := index[at-hashBytes-idBytes : at]; wanted[[hashBytes]byte(entry)] {
 				ids = append(ids, hex.EncodeToString(entry[hashBytes:]))
 			}
 		}

@@ -63,6 +63,8 @@ func writeCourse(b *strings.Builder, trace baton.Trace) {
 			move.Stage, holderText(move.From), holderText(move.To), move.Position, move.Reason)
 	}
 	switch {
+	case EndIsUnreadable(trace):
+		fmt.Fprintf(b, "  its end is unknown, since not all of the history could be read: %q\n", trace.Error)
 	case trace.Outcome == Interrupted:
 		fmt.Fprintf(b, "  interrupted: no end is on record and %s is not running it, so the gateway died or cannot be asked\n", trace.Gateway)
 	case trace.Ended.IsZero():

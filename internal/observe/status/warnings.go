@@ -14,36 +14,63 @@ func (r Report) Outages() []string {
 	if r.DirectoryFault != "" {
 		return []string{Explained("the directory cannot take writes", r.DirectoryFault)}
 	}
-	if !slices.ContainsFunc(r.Gateways, Process.serves) {
-		return append(r.missingStages(""), "no gateway is serving")
+	groups := r.ServedGroups()
+	if len(groups) == 0 {
+		return append(r.missingStages(func(Process) bool { return true }), "no gateway is serving")
 	}
-	var models, outages []string
-	for _, gateway := range r.Gateways {
-		if gateway.serves() && !slices.Contains(models, gateway.Model) {
-			models = append(models, gateway.Model)
-		}
-	}
-	for _, model := range models {
-		for _, outage := range r.missingStages(model) {
-			if len(models) > 1 {
-				outage += " with the model settings " + model
-			}
-			outages = append(outages, outage)
+	var outages []string
+	for _, group := range groups {
+		for _, outage := range r.missingStages(func(p Process) bool { return p.Group() == group }) {
+			outages = append(outages, outage+group.apartFrom(groups))
 		}
 	}
 	return outages
 }
 
-// missingStages looks at the processes of one model, or with "" at all.
-func (r Report) missingStages(model string) []string {
+// Group is what processes must have in common to share a route.
+type Group struct {
+	Model    string
+	Protocol int
+}
+
+// Group returns the process's group.
+func (p Process) Group() Group { return Group{p.Model, p.Protocol} }
+
+// ServedGroups returns the groups that have a serving gateway.
+func (r Report) ServedGroups() (groups []Group) {
+	for _, gateway := range r.Gateways {
+		if gateway.serves() && !slices.Contains(groups, gateway.Group()) {
+			groups = append(groups, gateway.Group())
+		}
+	}
+	return groups
+}
+
+// apartFrom returns the words that tell a group from the others.
+func (g Group) apartFrom(all []Group) string {
+	var marks []string
+	if slices.ContainsFunc(all, func(other Group) bool { return other.Model != g.Model }) {
+		marks = append(marks, "the model settings "+g.Model)
+	}
+	if slices.ContainsFunc(all, func(other Group) bool { return other.Model == g.Model && other != g }) {
+		marks = append(marks, fmt.Sprint("protocol ", g.Protocol))
+	}
+	if len(marks) == 0 {
+		return ""
+	}
+	return " with " + Listed(marks)
+}
+
+// missingStages looks only at the processes that count.
+func (r Report) missingStages(counts func(Process) bool) []string {
 	depth, served := 1, map[int]bool{}
 	for _, p := range slices.Concat(r.Gateways, r.Endpoints) {
-		if model == "" || p.Model == model {
+		if counts(p) {
 			depth = max(depth, p.Stages, p.Stage+1)
 		}
 	}
 	for _, p := range r.Endpoints {
-		if (model == "" || p.Model == model) && (p.serves() || p.State == Joining) {
+		if counts(p) && (p.serves() || p.State == Joining) {
 			served[p.Stage] = true
 		}
 	}

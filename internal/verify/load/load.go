@@ -12,8 +12,10 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"math/rand/v2"
 	"runtime"
+	"slices"
 	"sync"
 	"time"
 
@@ -27,6 +29,9 @@ const progressEvery = 5 * time.Second
 type Config struct {
 	Traffic
 	Client *client.Client
+	// Gateways may have a client for each of Client's URLs alone, so that each is tried before the run.
+	// Client itself would pass over a wrong one.
+	Gateways map[string]*client.Client
 	// Model must be the model that the cluster serves. It gives the right tokens.
 	Model model.Model
 	// Duration includes the ramp. When it is up, each client hangs up at its next token, so every
@@ -75,7 +80,7 @@ func Run(ctx context.Context, config Config) (Report, error) {
 		return Report{}, err
 	}
 	r := &run{Config: config, spec: config.Model.Spec()}
-	err := r.probe(ctx)
+	err := r.probeAll(ctx)
 	if err != nil {
 		return Report{}, err
 	}
@@ -114,13 +119,25 @@ func Run(ctx context.Context, config Config) (Report, error) {
 	return report, err
 }
 
-// probe sends one small request, so that a wrong URL, key or model flag is one quick error.
-func (r *run) probe(ctx context.Context) error {
+// probeAll makes a wrong URL, key or model flag one quick error. A gateway that refuses is at least there.
+func (r *run) probeAll(ctx context.Context) error {
+	for _, url := range slices.Sorted(maps.Keys(r.Gateways)) {
+		if err := r.probe(ctx, r.Gateways[url]); refusalIn(err) != nil {
+			fmt.Fprintf(r.Progress, "warning: %s: %v\n", url, err)
+		} else if err != nil {
+			return fmt.Errorf("%s: %w", url, err)
+		}
+	}
+	return r.probe(ctx, r.Client)
+}
+
+// probe sends one small request.
+func (r *run) probe(ctx context.Context, gateways *client.Client) error {
 	s := make(script, seedTokens+1)
 	if err := s.write(r.Model, rand.New(rand.NewPCG(r.Seed, 0))); err != nil {
 		return err
 	}
-	trial := &run{Config: Config{Client: r.Client}, spec: r.spec}
+	trial := &run{Config: Config{Client: gateways}, spec: r.spec}
 	q := request{prompt: s[:seedTokens], output: 1}
 	if !r.spec.Inexact {
 		q.answer = s[seedTokens:]
