@@ -110,6 +110,9 @@ type GatewayConfig struct {
 	// Permit is how long a stage on a quiet link may be silent before it loses its work.
 	// Links with long round trips get more.
 	Permit time.Duration
+	// BalancerDelay is how long a load balancer may take to use a gateway that has started.
+	// If all the other gateways are newer than that, Drain takes effect only once one is not.
+	BalancerDelay time.Duration
 
 	// CursorSecret signs cursors, and must be the same at every gateway: derive it from the cluster's
 	// key. A resume with a signed cursor is not refused for load. With none, it is admitted like a new request.
@@ -166,7 +169,7 @@ func StartGateway(ctx context.Context, config GatewayConfig) (*Gateway, error) {
 	if err := config.validate(); err != nil {
 		return nil, err
 	}
-	g := &Gateway{config: config, departure: departure{openGateways: map[string]struct{}{}}}
+	g := &Gateway{config: config, departure: departure{openGateways: map[string]clock.Time{}}}
 	p := &g.process
 	var err error
 	if g.spec, err = p.prepare(config.Node, config.Model, roster.Info{Role: roster.Gateway, URL: config.URL}); err != nil {
@@ -220,7 +223,7 @@ func (g *Gateway) watch(ctx context.Context) error {
 	go g.process.config.Directory.Watch(n.Context(), "", func(changes []directory.Change) {
 		n.Do(func(now clock.Time) {
 			g.owner.Apply(changes, now)
-			g.noteGateways(changes)
+			g.noteGateways(changes, now)
 		})
 		setViewed()
 	})

@@ -3,6 +3,7 @@ package baton
 import (
 	"errors"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"fernhollow.example/baton/directory"
@@ -28,17 +29,42 @@ type departure struct {
 	// stayUntil is the earliest that the gateway may leave, and left says that it has decided to.
 	stayUntil clock.Time
 	left      bool
-	// openGateways are the gateways of the same model that are not draining, by name.
-	openGateways map[string]struct{}
+	// arriving counts the calls of ExpectResume that are not over.
+	arriving atomic.Int32
+	// openGateways are the gateways of the same model that are not draining, by name. Each has the
+	// time from which a load balancer surely uses it.
+	openGateways map[string]clock.Time
+	viewed       bool
 }
 
 // Drain makes the gateway refuse new requests, and stop once it has no generation left.
 // Resumable generations end with ErrHandedOff if there is another gateway. The rest finish here,
-// and so does any that comes straight back, since its client has found nowhere better.
+// and so does any resume that comes meanwhile, since its client has found nowhere better.
 func (g *Gateway) Drain() {
+	early := false
+	g.process.node.Inspect(func(now clock.Time) { early = g.successorsAreNew(now) })
+	if !early {
+		g.drain()
+		return
+	}
+	go func() {
+		if n := g.process.node; n.Until(n.Context(), func(now clock.Time) bool { return !g.successorsAreNew(now) }) {
+			g.drain()
+		}
+	}()
+}
+
+// ExpectResume keeps a draining gateway from leaving until done is called. A server calls it while it
+// reads a request whose cursor was [Gateway.Issued].
+func (g *Gateway) ExpectResume() (done func()) {
+	g.arriving.Add(1)
+	return func() { g.arriving.Add(-1) }
+}
+
+func (g *Gateway) drain() {
 	g.process.drain(func(clock.Time) { g.draining = true }, func(now clock.Time) bool {
 		g.handOff(now)
-		g.left = g.owner.Live() == 0 && now >= g.stayUntil
+		g.left = g.owner.Live() == 0 && now >= g.stayUntil && g.arriving.Load() == 0
 		return g.left
 	})
 }
@@ -92,16 +118,31 @@ func (g *Gateway) hasSuccessor() bool {
 	return false
 }
 
+// successorsAreNew reports whether there are other gateways, but a load balancer may know none of them yet.
+func (g *Gateway) successorsAreNew(now clock.Time) bool {
+	for name, knownAt := range g.openGateways {
+		if name != g.owner.Name() && now >= knownAt {
+			return false
+		}
+	}
+	return g.hasSuccessor()
+}
+
 // noteGateways keeps openGateways up to date.
-func (g *Gateway) noteGateways(changes []directory.Change) {
+func (g *Gateway) noteGateways(changes []directory.Change, now clock.Time) {
 	for _, change := range changes {
+		knownAt, listed := g.openGateways[change.Name]
+		if !listed && g.viewed {
+			knownAt = now + g.config.BalancerDelay
+		}
 		delete(g.openGateways, change.Name)
 		info, ok := roster.Decode(change.Record)
 		compatible := ok && info.Model == g.fingerprint && info.Protocol == link.Protocol
 		if !change.Gone && compatible && info.Role == roster.Gateway && !info.Draining {
-			g.openGateways[change.Name] = struct{}{}
+			g.openGateways[change.Name] = knownAt
 		}
 	}
+	g.viewed = true
 }
 
 // handedOffError is ErrHandedOff, and also ErrCutOff, so that callers need test for only one.

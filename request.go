@@ -136,7 +136,7 @@ func (g *Gateway) Generate(ctx context.Context, request Request) (*Stream, error
 func (k *sink) offer(ctx context.Context, order *owner.Request, brought receipt) error {
 	g, err, early := k.gateway, ErrDraining, false
 	try := func(now clock.Time) {
-		if g.left || g.draining && (!k.resumed || now >= g.stayUntil) {
+		if g.left || g.draining && !brought.signed && (!k.resumed || now >= g.stayUntil) {
 			return
 		}
 		order.Resumed = g.resumes.privileged(&k.cursor, brought, now)

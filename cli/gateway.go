@@ -19,6 +19,9 @@ import (
 // lastWords is the least that clients get to read the ends of their streams once the gateway has ended.
 const lastWords = 12 * time.Second
 
+// balancerDelay is two of the health checks in deploy/haproxy.cfg.
+const balancerDelay = time.Second
+
 // gatewayFlags are those that `up` passes on to gateways.
 type gatewayFlags struct {
 	APIKeys        string        `name:"api-keys" type:"path" placeholder:"FILE" help:"The keys that clients must send, one to a line, each perhaps with name=NAME and weight=NUMBER. A change takes effect within a second, or at once on SIGHUP. Without them, anyone on this machine may ask, and --http must be on loopback."`
@@ -88,7 +91,7 @@ func (c *gatewayCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	config := baton.GatewayConfig{Model: model, MaxGenerations: c.MaxGenerations, Standby: c.Standby, Permit: c.Permit}
+	config := baton.GatewayConfig{Model: model, MaxGenerations: c.MaxGenerations, Standby: c.Standby, Permit: c.Permit, BalancerDelay: balancerDelay}
 	if config.Index, err = c.index(); err != nil {
 		return err
 	}

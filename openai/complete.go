@@ -54,6 +54,7 @@ func (s *Server) complete(w http.ResponseWriter, r *http.Request, account *accou
 	if err != nil {
 		return s.turnAway(r, account, err)
 	}
+	s.connections.replies.add(connectionOf(r.Context()))
 	account.accepted.Add(1)
 	account.live.Add(1)
 	defer c.close(account)
@@ -78,8 +79,14 @@ func (s *Server) complete(w http.ResponseWriter, r *http.Request, account *accou
 
 // accept reads a request and starts its generation.
 func (s *Server) accept(w http.ResponseWriter, r *http.Request, slot *claim, chat bool) (*completion, error) {
-	mayParse := s.gateway.Issued(r.Header.Get(cursorHeader), slot.account.client) || s.mayParse(slot.account)
-	if !mayParse {
+	if s.connections.replies.closing.Load() {
+		return nil, baton.ErrDraining
+	}
+	defer s.arrivals.add()()
+	issued := s.gateway.Issued(r.Header.Get(cursorHeader), slot.account.client)
+	if issued {
+		defer s.gateway.ExpectResume()()
+	} else if !s.mayParse(slot.account) {
 		s.skipBody(w, r)
 		return nil, errNoCPU
 	}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"net"
 	"net/netip"
+	"sync"
 	"sync/atomic"
 	"syscall"
 	"time"
@@ -21,6 +22,10 @@ type connection struct {
 	*connlimit.Conn
 	all   *connections
 	armed time.Time // when the deadline was last moved
+
+	// For Close: the client was found behind in a shutdown, and a write to it has failed.
+	behind, failed atomic.Bool
+	lingering      sync.Once
 
 	turns   turns
 	hasTurn atomic.Bool // the present request has had its turn
@@ -110,6 +115,7 @@ func (c *connection) writeAll(p []byte) (int, error) {
 		}
 		n, err := c.Conn.Write(p[written:min(len(p), written+writeBytes)])
 		if written += n; err != nil {
+			c.failed.Store(true)
 			return written, err
 		}
 	}

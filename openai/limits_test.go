@@ -119,17 +119,18 @@ func TestSlowReaders(t *testing.T) {
 	c.tokenizer = wordy{c.tokenizer, answer}
 	streamed, whole := postOf(ask(everything+`,"max_tokens":300`)), postOf(ask(`"max_tokens":300`))
 
-	t.Run("a pause loses nothing, and a shutdown waits for nobody who has stopped", func(t *testing.T) {
+	t.Run("a pause loses nothing, and a shutdown cuts those who have stopped as usual", func(t *testing.T) {
 		t.Parallel()
-		f := c.front().in(t)
+		f := c.front(func(s *Server) { s.connections.stall.Store(int64(25 * time.Second)) }).in(t)
 		paused := f.dial(streamed)
 		f.dial(streamed)
 		f.dial(whole)
 		await(t, "the generations to end unread", func() bool { return f.gateway.Stats().Completed == 3 })
 		shut := make(chan error, 1)
 		go func() { shut <- f.Shutdown(t.Context()) }()
-		time.Sleep(5 * time.Second)
+		time.Sleep(11 * time.Second)
 		wantSame(t, summarize(t, f.answer(paused).events()...).used, 300)
+		_ = paused.Close()
 		select {
 		case err := <-shut:
 			wantSame(t, err, nil)

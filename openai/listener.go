@@ -15,11 +15,8 @@ const (
 	// A gateway needs descriptors for the directory and its files, and for a link and a watch to each stage.
 	ownDescriptors, descriptorsPerStage = 64, 2
 
-	// A client whose buffers are full is cut off after stallLimit, or drainStallLimit in a shutdown.
-	stallLimit      = time.Minute
-	drainStallLimit = 10 * time.Second
-	// firstRequestInDrain is how long a shutdown waits for a new connection's request.
-	firstRequestInDrain = 100 * time.Millisecond
+	// A client whose buffers are full is cut off after stallLimit.
+	stallLimit = time.Minute
 )
 
 // connections bounds how many clients are connected, and how long each may block a write.
@@ -27,7 +24,8 @@ const (
 // Requests may pin only part of the limit, so probes and keys under their share always get in.
 type connections struct {
 	*connlimit.Limiter
-	stall atomic.Int64 // a time.Duration
+	stall   atomic.Int64 // a time.Duration
+	replies replies
 
 	// The parts of the limit. What they leave, 3/32, is for connections that have yet to ask.
 	requests       resource
@@ -37,6 +35,7 @@ type connections struct {
 func newConnections(logger *slog.Logger) *connections {
 	c := &connections{
 		Limiter:  connlimit.New(0, logger),
+		replies:  replies{conns: map[*connection]struct{}{}},
 		requests: resource{newPool(0), newPool(0)},
 		pulses:   newPool(0),
 		probes:   newPool(0),
@@ -60,18 +59,6 @@ func (c *connections) setLimit(limit int) {
 	c.requests.reserve.Resize(part(2))
 	c.pulses.Resize(part(2))
 	c.probes.Resize(part(1))
-}
-
-// hurry shortens the wait for clients that have stopped reading, those already blocked included.
-func (c *connections) hurry() {
-	stall := min(time.Duration(c.stall.Load()), drainStallLimit)
-	c.stall.Store(int64(stall))
-	for _, conn := range c.Conns() {
-		_ = conn.SetWriteDeadline(time.Now().Add(stall))
-		if !conn.Asked() { // net/http would wait 5 s for a connection that a client opened in reserve
-			_ = conn.SetReadDeadline(time.Now().Add(firstRequestInDrain))
-		}
-	}
 }
 
 // limit returns a listener whose requests take turns, unless turns is nil.

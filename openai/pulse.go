@@ -1,6 +1,7 @@
 package openai
 
 import (
+	"crypto/rand"
 	"fmt"
 	"net/http"
 	"sync"
@@ -9,13 +10,19 @@ import (
 	"fernhollow.example/baton"
 )
 
-const pulseInterval = 50 * time.Millisecond
+const (
+	pulseInterval = 50 * time.Millisecond
+	// processHeader tells a proxy which of its addresses lead to the same gateway.
+	processHeader = "Baton-Process"
+)
 
 // pulses serves GET /pulse, by which a proxy learns quickly that a gateway has stopped.
 // Every line rests on a fresh reading under the gateway's lock, so a wedged gateway falls silent.
 type pulses struct {
 	read     func() baton.Pulse
 	model    string // the members that say what the gateway serves
+	process  string
+	arrivals *arrivals
 	stopping chan struct{}
 	stop     func()
 
@@ -24,8 +31,8 @@ type pulses struct {
 	readAt time.Time
 }
 
-func newPulses(gateway *baton.Gateway) *pulses {
-	p := &pulses{read: gateway.Pulse, stopping: make(chan struct{})}
+func newPulses(gateway *baton.Gateway, arrivals *arrivals) *pulses {
+	p := &pulses{read: gateway.Pulse, process: rand.Text(), arrivals: arrivals, stopping: make(chan struct{})}
 	p.model = fmt.Sprintf(`"model":%s,"version":"%s"`, quote(gateway.Spec().Name), gateway.ModelVersion())
 	p.stop = sync.OnceFunc(func() { close(p.stopping) })
 	return p
@@ -36,6 +43,7 @@ func (p *pulses) serve(w http.ResponseWriter, r *http.Request) error {
 		return err
 	}
 	setStreamHeaders(w, "application/x-ndjson")
+	w.Header().Set(processHeader, p.process)
 	ticker := time.NewTicker(pulseInterval)
 	defer ticker.Stop()
 	for r.Method != http.MethodHead {
@@ -60,8 +68,12 @@ func (p *pulses) latest() []byte {
 	defer p.mu.Unlock()
 	if time.Since(p.readAt) > pulseInterval/2 {
 		pulse := p.read()
-		p.line = fmt.Appendf(nil, `{"ready":%t,"serving":%t,"draining":%t,"live":%d,%s}`+"\n",
+		p.line = fmt.Appendf(nil, `{"ready":%t,"serving":%t,"draining":%t,"live":%d,%s`,
 			pulse.Ready, pulse.Serving, pulse.Draining, pulse.Live, p.model)
+		if waited := p.arrivals.longestWait() / time.Second; waited > 0 {
+			p.line = fmt.Appendf(p.line, `,"waited":%d`, waited)
+		}
+		p.line = append(p.line, "}\n"...)
 		p.readAt = time.Now()
 	}
 	return p.line

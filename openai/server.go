@@ -69,6 +69,7 @@ type Server struct {
 	connectionLimit func() int
 	mayParse        func(*account) bool
 	intake          *intake
+	arrivals        arrivals
 	writers         *writers
 	pulses          *pulses
 	http            *http.Server
@@ -92,8 +93,8 @@ func NewServer(config Config) *Server {
 		connections: newConnections(logger),
 		intake:      newIntake(),
 		writers:     startWriters(config.Gateway.NoteDeliveryWait),
-		pulses:      newPulses(config.Gateway),
 	}
+	s.pulses = newPulses(config.Gateway, &s.arrivals)
 	s.connectionLimit = func() int { return connectionLimit(connlimit.Descriptors(), len(s.gateway.Holders())) }
 	s.mayParse = s.intake.take
 	s.http = &http.Server{
@@ -167,21 +168,10 @@ func (s *Server) Stats() Stats {
 	return Stats{Connections: open, ConnectionLimit: limit, BodyBytes: common + reserve, Keys: s.access.keyStats()}
 }
 
-// Shutdown stops listening and waits for the replies in progress. When ctx ends, it cuts them.
-// Drain the gateway first, so that clients get a refusal while streams finish.
-func (s *Server) Shutdown(ctx context.Context) error {
-	s.connections.hurry()
-	s.pulses.stop()
-	defer s.writers.stop()
-	err := s.http.Shutdown(ctx)
-	if err != nil {
-		_ = s.http.Close()
-	}
-	return err
-}
-
 func (s *Server) serve(w http.ResponseWriter, r *http.Request) {
-	defer connectionOf(r.Context()).endRequest()
+	conn := connectionOf(r.Context())
+	s.connections.replies.remove(conn)
+	defer conn.endRequest()
 	if id := requestID(r); id != "" {
 		w.Header().Set(requestIDHeader, id)
 	}

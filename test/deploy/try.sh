@@ -133,7 +133,6 @@ rolling_upgrade() {
 			unit "$machine" "$service"
 			await serving 12
 		done
-		sleep 1 # for the load balancer to notice the gateway
 	done
 }
 

@@ -77,3 +77,9 @@ func Delivered(fd uintptr) (Delivery, bool) {
 	const open = 0 // TCP_CA_Open, the state with no sign of congestion
 	return Delivery{Resent: info.Total_retrans, Held: info.Notsent_bytes > 0 || info.Ca_state != open}, true
 }
+
+// Unsent returns how many of the bytes that were written to a TCP socket have yet to leave.
+func Unsent(fd uintptr) int {
+	bytes, _ := unix.IoctlGetInt(int(fd), unix.SIOCOUTQNSD)
+	return bytes
+}

@@ -30,3 +30,6 @@ func SetMinRetransmit(uintptr, time.Duration) {}
 
 // Delivered is known only on Linux.
 func Delivered(uintptr) (Delivery, bool) { return Delivery{}, false }
+
+// Unsent is known only on Linux.
+func Unsent(uintptr) int { return 0 }

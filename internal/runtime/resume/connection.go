@@ -72,6 +72,13 @@ func (c *connection) Read(p []byte) (int, error) {
 	return n, err
 }
 
+// waitsInLine reports whether the gateway says that it is working on a request of about this one's age.
+// Sending it again would only lose its place, or its upload.
+func (c *connection) waitsInLine() bool {
+	g := c.gateway
+	return !c.answered.Load() && g.state == beating && g.beat.Waited > 0 && time.Duration(g.beat.Waited)*time.Second >= c.quiet/2
+}
+
 // countSilence is called at every tick.
 func (c *connection) countSilence() {
 	waits := c.waits.Load()

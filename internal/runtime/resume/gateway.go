@@ -21,6 +21,8 @@ const (
 	// through a load balancer to the one gateway that froze.
 	pulseTimeout = 2 * time.Second
 	maxBeatBytes = 4 << 10
+
+	processHeader = "Baton-Process"
 )
 
 // state is what was last learnt from asking a gateway for its pulse.
@@ -39,6 +41,8 @@ type beat struct {
 	Serving  bool `json:"serving"` // though perhaps full
 	Draining bool `json:"draining"`
 	Live     int  `json:"live"`
+	// Waited is how many seconds the gateway has had the oldest request that it has yet to answer.
+	Waited int `json:"waited"`
 	served
 }
 
@@ -54,6 +58,7 @@ type gateway struct {
 	// The rest is guarded by the watch's lock.
 	state        state
 	beat         beat
+	process      string // that sends the pulse, if it says
 	serves       served // kept while it is away, so that its model is unavailable and not unknown
 	counts       *Counts
 	witnessed    time.Duration // how long some gateway that may have its model has been answering, with no break
@@ -130,6 +135,9 @@ func (w *watch) readPulse(ctx context.Context, g *gateway) (status int, err erro
 		return 0, err
 	}
 	defer reply.Body.Close()
+	w.mu.Lock()
+	g.process = reply.Header.Get(processHeader)
+	w.mu.Unlock()
 	lines := bufio.NewScanner(reply.Body)
 	lines.Buffer(nil, maxBeatBytes)
 	beats := 0

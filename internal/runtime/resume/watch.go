@@ -101,22 +101,27 @@ func (w *watch) look() {
 	})
 }
 
-// hasChoice reports whether there is more than one address to ask for a model.
+// hasChoice reports whether there is more than one gateway to ask for a model. A URL counts until it
+// has failed, and one of a name's addresses only once it has answered.
 func (w *watch) hasChoice(model string) bool {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	choices := 0
+	var first *gateway
 	for _, g := range w.gateways {
-		if g.mayHave(model) {
-			choices++
+		switch {
+		case !g.mayHave(model) || g.retired || g.state == down || g.state == unknown && g.ip != "":
+		case first == nil:
+			first = g
+		case g.process == "" || g.process != first.process:
+			return true
 		}
 	}
-	return choices > 1
+	return false
 }
 
 // verdict returns why a connection is lost, or nil.
 //
-// A silent pulse condemns only the connections that are silent too, and a live one excuses none.
+// A silent pulse condemns only the connections that are silent too, and a live one excuses none by itself.
 // Behind a load balancer, the pulse and a stream may come from different gateways.
 func (w *watch) verdict(c *connection) error {
 	limit := w.config.Silence
@@ -125,6 +130,7 @@ func (w *watch) verdict(c *connection) error {
 	}
 	frozen := w.everHeard && c.gateway.state != pulseless && c.gateway.quiet > w.freeze
 	switch {
+	case !frozen && c.waitsInLine():
 	case c.gateway.witnessed >= leastFreeze && (c.quiet >= limit || frozen && c.quiet >= w.freeze):
 		return errSilent
 	case c.quiet >= limit+w.config.Patience:

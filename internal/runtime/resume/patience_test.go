@@ -1,0 +1,68 @@
+package resume
+
+import (
+	"context"
+	"net/http"
+	"testing"
+	"testing/synctest"
+	"time"
+)
+
+// slowToAccept is a gateway that takes long over each post, and may say so in its pulse.
+type slowToAccept struct {
+	*fake
+	delay  int // seconds
+	admits bool
+}
+
+func (s slowToAccept) RoundTrip(r *http.Request) (*http.Response, error) {
+	for waited := 0; r.Method == http.MethodPost && waited < s.delay; waited++ {
+		if s.admits {
+			s.with(func() { s.beat.Waited = waited })
+		}
+		if !s.wait(r.Context(), time.Second) {
+			return nil, context.Cause(r.Context())
+		}
+	}
+	return s.fake.RoundTrip(r)
+}
+
+func TestARequestThatItsGatewayIsWorkingOnIsNotSentAgain(t *testing.T) {
+	for _, admits := range []bool{true, false} {
+		synctest.Test(t, func(t *testing.T) {
+			p, err := NewPool(Config{URLs: []string{"http://gateway0"}, HTTPClient: &http.Client{Transport: slowToAccept{newFake(), 50, admits}}})
+			if err != nil {
+				t.Fatal(err)
+			}
+			defer p.Close()
+			s, err := tryOpen(t, p)
+			if (err == nil) != admits {
+				t.Fatalf("whether the pulse tells of the request is %v, and the error is %v", admits, err)
+			}
+			if admits {
+				wantWhole(t, s, 0)
+			}
+		})
+	}
+}
+
+func TestOnlyAnotherGatewayThatAnswersIsAChoice(t *testing.T) {
+	one := gateway{state: beating, ip: "10.0.0.1", process: "a"}
+	for story, test := range map[string]struct {
+		other *gateway
+		want  bool
+	}{
+		"another gateway":                  {&gateway{state: beating, process: "b"}, true},
+		"a load balancer with no pulse":    {&gateway{state: pulseless}, true},
+		"a URL that has yet to answer":     {&gateway{state: unknown}, true},
+		"a name's stand-in":                {&gateway{state: beating, retired: true}, false},
+		"a gateway that is down":           {&gateway{state: down}, false},
+		"an address that has not answered": {&gateway{state: unknown, ip: "::1"}, false},
+		"the same gateway's other address": {&gateway{state: beating, ip: "::1", process: "a"}, false},
+	} {
+		w := &watch{gateways: []*gateway{&one, test.other}}
+		if got := w.hasChoice(""); got != test.want {
+			t.Errorf("beside %s, got %v", story, got)
+		}
+	}
+}

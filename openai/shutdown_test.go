@@ -1,0 +1,86 @@
+package openai
+
+import (
+	"bufio"
+	"fmt"
+	"io"
+	"net/http"
+	"strings"
+	"testing"
+	"time"
+
+	"fernhollow.example/baton"
+)
+
+func TestAServerListensUntilASlowClientHasReadAll(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t).start(1)
+	answer, _ := c.reference("Hi", 100)
+	c.tokenizer = wordy{c.tokenizer, answer}
+	f := c.front()
+	conn := f.dial(postOf(ask(everything + `,"max_tokens":100`)))
+	await(t, "the generation to end unread", func() bool { return f.gateway.Stats().Completed == 1 })
+	shut := make(chan error, 1)
+	go func() { shut <- f.Shutdown(t.Context()) }()
+	listens := func() {
+		time.Sleep(300 * time.Millisecond)
+		f.get("/health").body()
+		f.post(ask(`"prompt":"hi"`)).wantError(http.StatusServiceUnavailable, "draining")
+	}
+	listens()
+	wantSame(t, summarize(t, f.answer(conn).events()...).used, 100)
+	listens() // a load balancer may still be passing the end on
+	_ = conn.Close()
+	wantSame(t, <-shut, nil)
+}
+
+// cutStream returns the body and the cursor that resume a stream, whose gateway has gone.
+func cutStream(c *cluster) (body, cursor string) {
+	lost := c.front()
+	body = ask(`"prompt":"hi","max_tokens":8,"stream":true,"resumable":true`)
+	cursor = lost.post(body).Header.Get(startHeader)
+	lost.gateway.Close()
+	return body, cursor
+}
+
+func TestADrainingGatewayTakesAnothersStream(t *testing.T) {
+	c := newCluster(t).start(1)
+	release := c.holdAt(1)
+	body, cursor := cutStream(c)
+	f := c.front()
+	f.post(ask(`"prompt":"hi","stream":true`))
+	f.gateway.Drain()
+	rest := f.post(body, cursorHeader, cursor)
+	release()
+	wantSame(t, len(rest.events()), 8+2)
+}
+
+func TestADrainWaitsForAResumeThatIsBeingRead(t *testing.T) {
+	c := newCluster(t).start(1)
+	body, cursor := cutStream(c)
+	f := c.front()
+	conn := f.dial(fmt.Sprintf("POST /v1/completions HTTP/1.1\r\nHost: localhost\r\n%s: %s\r\nContent-Length: %d\r\n\r\n", cursorHeader, cursor, len(body)))
+	pulse := bufio.NewScanner(f.get("/pulse").Body)
+	await(t, "the pulse to tell of the request", func() bool { return pulse.Scan() && strings.Contains(pulse.Text(), `"waited":`) })
+	f.gateway.Drain()
+	time.Sleep(500 * time.Millisecond) // an idle gateway leaves sooner
+	_, _ = io.WriteString(conn, body)
+	wantSame(t, len(f.answer(conn).events()), 8+2)
+}
+
+func TestADrainGivesALoadBalancerTimeToFindTheOnlyOtherGateway(t *testing.T) {
+	c := newCluster(t).start(1)
+	start := func() *baton.Gateway {
+		gateway, err := baton.StartGateway(t.Context(), baton.GatewayConfig{Node: c.node, Model: c.model, Index: baton.AnyFree, BalancerDelay: time.Hour})
+		wantSame(t, err, nil)
+		t.Cleanup(gateway.Close)
+		return gateway
+	}
+	old, young := start(), start()
+	time.Sleep(time.Second) // for the directory's news
+	old.Drain()
+	young.Drain()
+	wantSame(t, old.Pulse().Draining, false)
+	wantSame(t, young.Pulse().Draining, true)
+	await(t, "the old one to drain, now that there is nobody to wait for", func() bool { return old.Pulse().Draining })
+}
