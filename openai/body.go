@@ -51,23 +51,28 @@ func (b *bodies) read(w http.ResponseWriter, r *http.Request, memory *claim, par
 	}
 	connlimit.KeepAlive(w, r)
 	large := gzipped || len(body) > smallBody
+	own := &heldTurn{await: func() (func(), error) { return b.parsing.await(r.Context(), memory.account, largeBodies) }}
+	defer own.release()
 	if large {
-		done, err := b.parsing.await(r.Context(), memory.account, largeBodies)
-		if err != nil {
+		if err := own.take(); err != nil {
 			return err
 		}
-		defer done()
 	}
 	if gzipped {
 		if body, err = b.unzip(body); err != nil {
 			return err
+		}
+		if len(body) > smallBody && !memory.grow(int64(len(body)-smallBody)) { // it may wait for the tokenizer, with no turn
+			return errNoMemory
 		}
 	}
 	f, err := newFields(body)
 	if err != nil {
 		return err
 	}
-	if !large {
+	if large {
+		f.aside = own.aside
+	} else {
 		f.awaitTurn = func() (func(), error) { return b.parsing.await(r.Context(), memory.account, smallFields) }
 	}
 	return parse(f)

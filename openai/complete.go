@@ -95,11 +95,13 @@ func (s *Server) accept(w http.ResponseWriter, r *http.Request, slot *claim, cha
 	}
 	connectionOf(r.Context()).Pin()
 	c, memory := &completion{}, &claim{resource: s.bodies.memory, account: slot.account, resume: slot.resume}
+	asker := model.Asker{Client: slot.account.client, Arrived: time.Now(), Accepted: issued}
 	err := s.bodies.read(w, r, memory, func(f *fields) (err error) {
+		tokenizer := s.tokenizerFor(r.Context(), model.Asker{Client: asker.Client, Arrived: asker.Arrived, Accepted: issued, Aside: f.aside})
 		if r.URL.Path == responses.Path {
-			c.request, err = readResponseRequest(f, s.spec, s.tokenizer)
+			c.request, err = readResponseRequest(f, s.spec, tokenizer)
 		} else {
-			c.request, err = readRequest(f, chat, s.spec, s.tokenizer)
+			c.request, err = readRequest(f, chat, s.spec, tokenizer)
 		}
 		return err
 	})
@@ -108,7 +110,9 @@ func (s *Server) accept(w http.ResponseWriter, r *http.Request, slot *claim, cha
 		err = errOldHTTP
 	}
 	if err == nil {
-		err = c.openReader(&s.spec, s.tokenizer)
+		c.Stays = r.Header.Get(startHeader) == "stay"
+		asker.Movable = c.Resumable && !c.Stays
+		err = c.openReader(&s.spec, s.tokenizerFor(r.Context(), asker))
 	}
 	if err != nil && slot.account.revoked && !explain(err).mayPass() {
 		err = errUnknownKey // It is no request that was once accepted.
@@ -128,7 +132,6 @@ func (s *Server) start(c *completion, r *http.Request, account *account, usedRes
 	c.Client, c.ClientName, c.Weight = account.client, account.name, account.weight
 	c.RequestID, c.Cursor = requestID(r), r.Header.Get(cursorHeader)
 	c.KeepsStartCursor = r.Header.Get(startHeader) == "keep"
-	c.Stays = r.Header.Get(startHeader) == "stay"
 	if c.Resumable || c.Cursor != "" {
 		c.Format = c.format(s.spelling())
 	}

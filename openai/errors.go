@@ -69,6 +69,8 @@ func explain(err error) *apiError {
 			refusal.retryAfter = estimate.RetryAfter
 		}
 		return refusal
+	case errors.Is(err, model.ErrBusy):
+		return overloaded(err.Error())
 	case errors.Is(err, model.ErrEngineLost):
 		return newError(http.StatusServiceUnavailable, "no_tokenizer", "this gateway's tokenizer is not running")
 	case errors.Is(err, baton.ErrOtherModel):

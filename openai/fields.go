@@ -19,6 +19,8 @@ type fields struct {
 	err     error
 	// awaitTurn comes before the model's fields are read.
 	awaitTurn func() (done func(), err error)
+	// aside, if set, runs a wait without the body's turn at parsing.
+	aside func(wait func())
 }
 
 func newFields(body []byte) (*fields, error) {

@@ -45,3 +45,27 @@ func (p parsing) await(ctx context.Context, a *account, l lane) (done func(), er
 		a.parsing[l].Release(own)
 	}, nil
 }
+
+// heldTurn is a turn that a request gives up while it waits for something else.
+type heldTurn struct {
+	await func() (done func(), err error)
+	done  func() // nil while it is not held
+}
+
+func (t *heldTurn) take() (err error) {
+	t.done, err = t.await()
+	return err
+}
+
+func (t *heldTurn) release() {
+	if t.done != nil {
+		t.done()
+		t.done = nil
+	}
+}
+
+func (t *heldTurn) aside(wait func()) {
+	t.release()
+	wait()
+	_ = t.take() // It fails only if the client has left.
+}

@@ -1,6 +1,7 @@
 package openai
 
 import (
+	"cmp"
 	"errors"
 	"net/http"
 
@@ -29,7 +30,7 @@ func (s *Server) checkLive() error {
 }
 
 func (s *Server) checkRoom() error {
-	err := s.gateway.Ready()
+	err := cmp.Or(s.checkTokenizer(), s.gateway.Ready())
 	if used, capacity := s.connections.requests.common.Usage(); err == nil && used >= capacity {
 		return errNoConnection
 	}
@@ -38,7 +39,7 @@ func (s *Server) checkRoom() error {
 
 // checkServing passes when the cluster is merely full, or every gateway would be taken out at once.
 func (s *Server) checkServing() error {
-	if err := s.gateway.Ready(); !errors.Is(err, baton.ErrOverloaded) {
+	if err := cmp.Or(s.checkTokenizer(), s.gateway.Ready()); !errors.Is(err, baton.ErrOverloaded) {
 		return err
 	}
 	return nil

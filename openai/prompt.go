@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"cmp"
 	"encoding/json"
-	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -70,7 +69,7 @@ func parsePrompt(raw json.RawMessage, spec model.Spec, tokenizer model.Tokenizer
 
 // refusalOf blames the field that an error begins with, or else the given one, unless the tokenizer itself has failed.
 func refusalOf(err error, field string, spec *model.Spec) error {
-	if err == nil || errors.Is(err, model.ErrEngineLost) {
+	if err == nil || tokenizerFailed(err) {
 		return err
 	}
 	if name, reason, _ := strings.Cut(err.Error(), ":"); slices.Contains(spec.Fields, name) {

@@ -31,11 +31,19 @@ type pulses struct {
 	readAt time.Time
 }
 
-func newPulses(gateway *baton.Gateway, arrivals *arrivals) *pulses {
-	p := &pulses{read: gateway.Pulse, process: rand.Text(), arrivals: arrivals, stopping: make(chan struct{})}
+func newPulses(gateway *baton.Gateway, read func() baton.Pulse, arrivals *arrivals) *pulses {
+	p := &pulses{read: read, process: rand.Text(), arrivals: arrivals, stopping: make(chan struct{})}
 	p.model = fmt.Sprintf(`"model":%s,"version":"%s"`, quote(gateway.Spec().Name), gateway.ModelVersion())
 	p.stop = sync.OnceFunc(func() { close(p.stopping) })
 	return p
+}
+
+func (s *Server) readPulse() baton.Pulse {
+	pulse := s.gateway.Pulse()
+	if s.checkTokenizer() != nil {
+		pulse.Ready, pulse.Serving = false, false
+	}
+	return pulse
 }
 
 func (p *pulses) serve(w http.ResponseWriter, r *http.Request) error {

@@ -18,6 +18,8 @@ type reader struct {
 	parser model.Parser // nil for plain text
 	sorter sorter
 	offset int // see [score]
+	// during, if set, runs each call of the parser.
+	during func(call func())
 }
 
 func (c *completion) openReader(spec *model.Spec, tokenizer model.Tokenizer) error {
@@ -56,7 +58,7 @@ func (c *completion) readSeen() error {
 	}
 	err := c.read(c.Seen, func(model.Token, piece) {})
 	switch {
-	case errors.Is(err, model.ErrEngineLost):
+	case tokenizerFailed(err):
 		return err
 	case err != nil:
 		return badField("seen_token_ids", "invalid_value", "cannot be read: %.500s", err.Error())
@@ -161,11 +163,19 @@ func (c *completion) readInDetail(tokens []model.Token, emit func(model.Token, p
 	return err
 }
 
-func (c *completion) parse(tokens []model.Token) ([][]model.Delta, error) {
+func (r *reader) call(parse func()) {
+	if r.during == nil {
+		parse()
+	} else {
+		r.during(parse)
+	}
+}
+
+func (c *completion) parse(tokens []model.Token) (deltas [][]model.Delta, err error) {
 	if !c.parses() || len(tokens) == 0 {
 		return nil, nil
 	}
-	deltas, err := c.reader.parser.Parse(tokens)
+	c.reader.call(func() { deltas, err = c.reader.parser.Parse(tokens) })
 	if err == nil && len(deltas) != len(tokens) {
 		err = fmt.Errorf("the parser answered for %d of %d tokens", len(deltas), len(tokens))
 	}
@@ -197,7 +207,7 @@ func (c *completion) lastPiece() (last piece, err error) {
 	}
 	var deltas []model.Delta
 	if c.parses() && !c.stoppedByText() { // or else the parser may have had later tokens, by chance
-		deltas, err = c.reader.parser.Flush()
+		c.reader.call(func() { deltas, err = c.reader.parser.Flush() })
 		if err != nil {
 			return piece{}, err
 		}

@@ -94,7 +94,7 @@ func NewServer(config Config) *Server {
 		intake:      newIntake(),
 		writers:     startWriters(config.Gateway.NoteDeliveryWait),
 	}
-	s.pulses = newPulses(config.Gateway, &s.arrivals)
+	s.pulses = newPulses(config.Gateway, s.readPulse, &s.arrivals)
 	s.connectionLimit = func() int { return connectionLimit(connlimit.Descriptors(), len(s.gateway.Holders())) }
 	s.mayParse = s.intake.take
 	s.http = &http.Server{

@@ -1,7 +1,6 @@
 package openai
 
 import (
-	"errors"
 	"slices"
 	"strings"
 
@@ -19,7 +18,7 @@ func (r *request) readStopTokens(f *fields, spec *model.Spec, tokenizer model.To
 		special, alone, err := specialTokensIn(string(stop), tokenizer)
 		endsAnyway := !r.IgnoreEndOfText && slices.ContainsFunc(special, func(token model.Token) bool { return slices.Contains(spec.EndOfText, token) })
 		switch {
-		case errors.Is(err, model.ErrEngineLost):
+		case tokenizerFailed(err):
 			f.fail(err)
 			return nil
 		case len(special) == 0 || endsAnyway:

@@ -55,6 +55,9 @@ func sendStream(ctx context.Context, w http.ResponseWriter, c *completion, write
 		s.endEvent(s.reply.appendRole(s.beginEvent()))
 	}
 	s.open()
+	if c.Resumable && c.parses() {
+		c.reader.during = s.keepAliveDuring
+	}
 
 	baton.Announce(c.generation, writers.line, s)
 	defer context.AfterFunc(ctx, s.poke)()
@@ -178,6 +181,28 @@ func (s *eventStream) keepAlive() time.Duration {
 	s.buffer = append(s.buffer, ": keep-alive\n"...)
 	s.send()
 	return keepAliveGap
+}
+
+// keepAliveDuring sends comments while the request's goroutine waits for its parser.
+func (s *eventStream) keepAliveDuring(call func()) {
+	returned, stopped := make(chan struct{}), make(chan struct{})
+	timer := time.AfterFunc(keepAliveGap-s.silence(), func() {
+		defer close(stopped)
+		for {
+			select {
+			case <-time.After(s.keepAlive()):
+			case <-returned:
+				return
+			}
+		}
+	})
+	defer func() {
+		if !timer.Stop() {
+			close(returned)
+			<-stopped
+		}
+	}()
+	call()
 }
 
 // finish leaves the flush to net/http, which adds the end of the body to the same packet.

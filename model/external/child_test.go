@@ -28,6 +28,9 @@ func openKillable(t *testing.T) (m *external.Model, kill func()) {
 	return m, func() {
 		pid := must(strconv.Atoi(strings.TrimSpace(string(must(os.ReadFile("pid"))))))
 		must(0, syscall.Kill(pid, syscall.SIGKILL))
+		for syscall.Kill(pid, 0) == nil { // one that is dying may still take a prompt, which is then not replayed
+			time.Sleep(time.Millisecond)
+		}
 	}
 }
 

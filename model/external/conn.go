@@ -10,8 +10,10 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"time"
 
+	"fernhollow.example/baton/internal/runtime/rawio"
 	"fernhollow.example/baton/model"
 )
 
@@ -29,6 +31,9 @@ type conn struct {
 	request []byte      // guarded by turn
 	awaited atomic.Bool // a call wants a reply, and is done with the last one's body
 	replies chan frame
+	unread  atomic.Bool // the engine hung up before it had read the last request
+
+	reported sync.Once // its loss
 
 	unreported atomic.Pointer[error] // the first failure of a call that can return none
 }
@@ -58,6 +63,13 @@ func newConn(socket *net.UnixConn, child *child) *conn {
 	return c
 }
 
+// lostInCallError is the loss of an engine that had been given a call, which may be the cause.
+type lostInCallError struct{ error }
+
+func (e lostInCallError) Unwrap() error { return e.error }
+
+func endedEngine(err error) bool { return errors.As(err, new(lostInCallError)) }
+
 // do makes a call. An error that does not wrap [model.ErrEngineLost] leaves the engine usable.
 func (c *conn) do(request call) error {
 	c.turn.Lock()
@@ -70,6 +82,14 @@ func (c *conn) do(request call) error {
 	if err := c.send(request); err != nil {
 		return err
 	}
+	err := c.receive(request)
+	if errors.Is(err, model.ErrEngineLost) && !c.unread.Load() && !errors.Is(err, errClosed) {
+		return lostInCallError{err}
+	}
+	return err
+}
+
+func (c *conn) receive(request call) error {
 	reply, ok := <-c.replies
 	if !ok {
 		return context.Cause(c.lifetime)
@@ -116,6 +136,7 @@ func (c *conn) send(request call) error {
 	littleEndian.PutUint32(c.request[1:], uint32(size))
 	c.awaited.Store(true)
 	if _, err := c.socket.Write(c.request); err != nil {
+		c.unread.Store(true)
 		_ = c.socket.CloseRead() // the reader then finds out why
 	}
 	return nil
@@ -145,6 +166,7 @@ func (c *conn) readReplies() error {
 	var body []byte
 	for {
 		if _, err := io.ReadFull(reader, header[:]); err != nil {
+			c.noteUnread(err)
 			return errHungUp
 		}
 		kind, size := header[0], littleEndian.Uint32(header[1:])
@@ -161,6 +183,16 @@ func (c *conn) readReplies() error {
 		}
 		c.replies <- frame{kind, body}
 	}
+}
+
+// noteUnread follows the error that ended reading. A socket that is closed unread is reset, unless
+// a process that the engine started still holds it.
+func (c *conn) noteUnread(err error) {
+	unread := errors.Is(err, syscall.ECONNRESET)
+	if socket, err := c.socket.SyscallConn(); err == nil {
+		_ = socket.Control(func(fd uintptr) { unread = unread || rawio.Unread(fd) })
+	}
+	c.unread.CompareAndSwap(false, unread)
 }
 
 // lose gives the engine up, and returns the first reason that there was for it.

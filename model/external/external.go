@@ -5,6 +5,7 @@ package external
 import (
 	"bytes"
 	"context"
+	"crypto/sha256"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -31,10 +32,20 @@ type Config struct {
 	Stages int
 }
 
-// Model is a [model.Model], a [model.Tokenizer], a [model.FallibleTokenizer] and a [model.Interpreter].
-// It and its engines are safe for concurrent use, though their calls take turns. Only long prompts
-// are tokenized apart.
+// Model is a [model.Model], a [model.Tokenizer], a [model.FallibleTokenizer], a [model.QueuedTokenizer]
+// and a [model.Interpreter]. It and its engines are safe for concurrent use, though their calls take
+// turns. Only long prompts and parsers are served apart.
 type Model struct {
+	*shared
+
+	// Whose calls these are. See [Model.For].
+	ctx   context.Context
+	asker model.Asker
+	class class
+}
+
+// shared is what is the same for all of a model's callers.
+type shared struct {
 	config    Config
 	described description
 	spec      model.Spec
@@ -43,8 +54,11 @@ type Model struct {
 	lifetime context.Context // ends at Close
 	end      context.CancelFunc
 
-	main process
-	long process // tokenizes long prompts, and starts with the first
+	main    process
+	long    process // tokenizes long prompts, and starts with the first
+	parsing process // parses replies, and starts with the first
+
+	suspects suspects
 
 	loading sync.Mutex
 	engines map[int]*engine // guarded by loading
@@ -56,7 +70,9 @@ func Open(ctx context.Context, config Config) (*Model, error) {
 	if config.Stages < 1 || config.Stages > model.MaxStages {
 		return nil, fmt.Errorf("stages is %d, want 1 to %d", config.Stages, model.MaxStages)
 	}
-	m := &Model{config: config, engines: map[int]*engine{}}
+	m := &Model{shared: &shared{config: config, engines: map[int]*engine{}}, ctx: context.Background(), class: patient}
+	m.suspects.byDigest = map[[sha256.Size]byte]suspect{}
+	m.main.pause, m.parsing.pause = restartPause, parsingPause
 	var err error
 	if m.main.conn, m.described, err = connect(ctx, config); err != nil {
 		return nil, err
@@ -169,8 +185,10 @@ func (m *Model) Peer() (model.Model, func() error, error) {
 // Unreported returns the engine's first failure in a call that can return none, such as closing a
 // state. Serving goes on after one, but package modeltest does not pass it.
 func (m *Model) Unreported() error {
-	if err := m.main.current().unreported.Load(); err != nil {
-		return *err
+	for _, c := range []*conn{m.main.current(), m.parsing.current()} {
+		if c != nil && c.unreported.Load() != nil {
+			return *c.unreported.Load()
+		}
 	}
 	return nil
 }
@@ -182,6 +200,7 @@ func (m *Model) Close() error {
 	m.end()
 	m.main.close()
 	m.long.close()
+	m.parsing.close()
 	spool.Stderr.Flush()
 	return nil
 }

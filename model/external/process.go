@@ -6,17 +6,29 @@ import (
 	"log/slog"
 	"reflect"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/singleflight"
 )
 
+// The pauses after a start that has failed, when no prompt is waiting for it. Parsers can do without their own process.
+const restartPause, parsingPause = 250 * time.Millisecond, 10 * time.Second
+
 // process is the latest connection to an engine that can be started again.
 type process struct {
-	starts singleflight.Group
+	line     line
+	starts   singleflight.Group
+	pause    time.Duration
+	reviving atomic.Bool
 
 	mu   sync.Mutex
 	conn *conn // nil until it is first started
+}
+
+func (p *process) running() bool {
+	c := p.current()
+	return c != nil && c.lifetime.Err() == nil
 }
 
 func (p *process) current() *conn {
@@ -35,11 +47,30 @@ func (p *process) close() {
 // goes on, for later callers.
 func (m *Model) revive(p *process) error {
 	select {
-	case start := <-p.starts.DoChan("", func() (any, error) { return nil, m.reconnect(p) }):
+	case start := <-m.start(p):
 		return start.Err
+	case <-m.ctx.Done():
+		return m.ctx.Err()
 	case <-time.After(encodeTimeout):
 		return fmt.Errorf("it is still starting after %v", encodeTimeout)
 	}
+}
+
+// reviveSoon starts a process in the background, unless that is under way or has just failed.
+func (m *Model) reviveSoon(p *process) {
+	if p.reviving.Swap(true) {
+		return
+	}
+	go func() {
+		defer p.reviving.Store(false)
+		if start := <-m.start(p); start.Err != nil {
+			time.Sleep(p.pause)
+		}
+	}()
+}
+
+func (m *Model) start(p *process) <-chan singleflight.Result {
+	return p.starts.DoChan("", func() (any, error) { return nil, m.reconnect(p) })
 }
 
 func (m *Model) reconnect(p *process) error {
@@ -50,7 +81,7 @@ func (m *Model) reconnect(p *process) error {
 		if last.lifetime.Err() == nil {
 			return nil
 		}
-		slog.Warn("starting the tokenizer again", "error", context.Cause(last.lifetime))
+		last.reported.Do(func() { slog.Warn("starting the tokenizer again", "error", context.Cause(last.lifetime)) })
 	}
 	c, described, err := connect(m.lifetime, m.config)
 	if err != nil {

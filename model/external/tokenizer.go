@@ -1,9 +1,7 @@
 package external
 
 import (
-	"errors"
 	"fmt"
-	"log/slog"
 	"slices"
 	"time"
 
@@ -77,46 +75,15 @@ func (m *Model) TryEncodeChat(messages []model.Message) ([]model.Token, error) {
 
 func (m *Model) encode(kind byte, write func(dst []byte) []byte) ([]model.Token, error) {
 	var tokens []model.Token
-	prompt := write(nil)
-	request := call{
-		kind: kind, timeout: encodeTimeout,
-		write: func(dst []byte) []byte { return append(dst, prompt...) },
-		read: func(body []byte) (err error) {
-			tokens, err = readTokens(body)
-			return err
-		},
-	}
-	err := m.persist(m.tokenizerFor(len(prompt)), func(c *conn) error { return c.do(request) })
+	err := m.ask(kind, write(nil), func(body []byte) (err error) {
+		tokens, err = readTokens(body)
+		return err
+	})
 	// A tokenizer may know tokens that the weights have no row for, and any client can type those.
 	if at := slices.IndexFunc(tokens, func(token model.Token) bool { return int(token) >= m.spec.Vocabulary }); at >= 0 {
 		return nil, fmt.Errorf("the text has token %d, which is outside the model's vocabulary of %d", tokens[at], m.spec.Vocabulary)
 	}
 	return tokens, err
-}
-
-// persist tries once more with a new process if the engine is lost. A tokenizer keeps nothing that
-// cannot be made again, so its death need not end the gateway and the streams that it serves.
-func (m *Model) persist(p *process, try func(*conn) error) error {
-	err := try(p.current())
-	if !errors.Is(err, model.ErrEngineLost) {
-		return err
-	}
-	if failure := m.revive(p); failure != nil {
-		return fmt.Errorf("%w; starting it again: %w", err, failure)
-	}
-	return try(p.current())
-}
-
-// tokenizerFor keeps long prompts out of the way of short ones, unless no second process can be had.
-func (m *Model) tokenizerFor(promptBytes int) *process {
-	if promptBytes <= longPromptBytes {
-		return &m.main
-	}
-	if err := m.revive(&m.long); err != nil {
-		slog.Warn("short prompts wait for a long one, which has no tokenizer of its own", "error", err)
-		return &m.main
-	}
-	return &m.long
 }
 
 func readTokens(body []byte) ([]model.Token, error) {

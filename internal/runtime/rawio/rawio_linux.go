@@ -83,3 +83,9 @@ func Unsent(fd uintptr) int {
 	bytes, _ := unix.IoctlGetInt(int(fd), unix.SIOCOUTQNSD)
 	return bytes
 }
+
+// Unread reports whether the peer of a Unix socket has yet to read something that was written to it.
+func Unread(fd uintptr) bool {
+	bytes, _ := unix.IoctlGetInt(int(fd), unix.SIOCOUTQ)
+	return bytes > 0
+}

@@ -33,3 +33,6 @@ func Delivered(uintptr) (Delivery, bool) { return Delivery{}, false }
 
 // Unsent is known only on Linux.
 func Unsent(uintptr) int { return 0 }
+
+// Unread is known only on Linux.
+func Unread(uintptr) bool { return false }

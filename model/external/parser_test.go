@@ -1,0 +1,112 @@
+package external_test
+
+import (
+	"errors"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"fernhollow.example/baton/model"
+	"fernhollow.example/baton/model/external"
+)
+
+// openParsing returns a model whose parsers give one delta for each call. The engine hangs up when survives says no.
+func openParsing(t *testing.T, survives func(request byte, body []byte) bool) (*external.Model, model.Parser) {
+	m := open(t, listen(t, func(request byte, body, reply []byte) []byte {
+		switch {
+		case !survives(request, body):
+			return nil
+		case request == 'D':
+			return frame('d', []byte(`{"parses": true,`), reply[6:])
+		case request == 'O':
+			return frame('d', []byte{1})
+		case request == 'P':
+			return frame('d', u32(0, 0, 1), []byte("x"))
+		}
+		return reply
+	}))
+	return m, must(m.NewParser([]model.Token{1}, ""))
+}
+
+func wantDelta(t *testing.T, p model.Parser) {
+	t.Helper()
+	if deltas, err := p.Parse([]model.Token{2}); err != nil || len(deltas[0]) != 1 {
+		t.Fatalf("got %v, %v", deltas, err)
+	}
+}
+
+func TestAParserDoesNotWaitForAPrompt(t *testing.T) {
+	var engines atomic.Int32
+	began, release := make(chan struct{}), make(chan struct{})
+	defer close(release)
+	m, parser := openParsing(t, func(request byte, _ []byte) bool {
+		switch request {
+		case 'O':
+			engines.Add(1)
+		case 'T':
+			close(began)
+			<-release
+		}
+		return true
+	})
+	for deadline := time.Now().Add(20 * time.Second); engines.Load() < 2; wantDelta(t, parser) {
+		if time.Now().After(deadline) {
+			t.Fatal("the parser has no engine of its own")
+		}
+	}
+	go m.Encode("slow")
+	<-began
+	wantDelta(t, parser)
+	if engines.Load() != 2 {
+		t.Error("the parser waited until the tokenizer was given up")
+	}
+}
+
+func TestAParserOutlastsARestart(t *testing.T) {
+	var down atomic.Bool
+	var starts atomic.Int32
+	m, parser := openParsing(t, func(request byte, _ []byte) bool {
+		if down.Load() && request == 'D' && starts.Add(1) == 4 {
+			down.Store(false)
+		}
+		return !down.Load()
+	})
+	down.Store(true)
+	if _, err := m.TryEncode("hi"); !errors.Is(err, model.ErrEngineLost) || m.Ready() == nil {
+		t.Errorf("a lost tokenizer gives %v, and its readiness is %v", err, m.Ready())
+	}
+	wantDelta(t, parser)
+	if err := m.Ready(); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestAReplyThatEndsEnginesFailsAlone(t *testing.T) {
+	_, parser := openParsing(t, func(request byte, _ []byte) bool { return request != 'P' })
+	if _, err := parser.Parse([]model.Token{2}); err == nil || errors.Is(err, model.ErrEngineLost) {
+		t.Errorf("got %v, want an error that sends it to no other gateway", err)
+	}
+}
+
+func TestAPromptThatEndsAnEngineIsNotReplayed(t *testing.T) {
+	var deadly, unlucky atomic.Int32
+	m, _ := openParsing(t, func(_ byte, body []byte) bool {
+		switch string(body) {
+		case "deadly":
+			deadly.Add(1)
+			return false
+		case "unlucky":
+			return unlucky.Add(1)%2 == 0
+		}
+		return true
+	})
+	for try, want := range []int32{1, 2, 2} {
+		_, err := m.TryEncode("deadly")
+		if err == nil || errors.Is(err, model.ErrEngineLost) != (try == 0) || deadly.Load() != want {
+			t.Errorf("try %d gave %v, and %d engines have ended", try, err, deadly.Load())
+		}
+		wantTokens(t, m, "hi")
+		m.Encode("unlucky")
+		wantTokens(t, m, "unlucky")
+	}
+}
