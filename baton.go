@@ -104,6 +104,9 @@ func (n Node) withDefaults() (Node, error) {
 	return n, nil
 }
 
+// drainSilence is how long Drain waits for a process that has no name and does not answer.
+const drainSilence = 30 * time.Second
+
 // Drain drains a stage or a gateway anywhere in the cluster, and returns when it has left.
 func Drain(ctx context.Context, config Node, name string) error {
 	config, err := config.withDefaults()
@@ -117,10 +120,20 @@ func Drain(ctx context.Context, config Node, name string) error {
 	if _, err := node.Ask(ctx, config.Transport, holder, node.TopicDrain, ""); err != nil {
 		return err
 	}
-	for {
+	for heardAt := time.Now(); ; {
 		present, err := config.Directory.Lookup(ctx, name)
 		if errors.Is(err, directory.ErrNotFound) || err == nil && present.Instance != holder.Instance {
-			return nil
+			// It may only have lost its lease, and then goes on with its work.
+			asking, cancel := context.WithTimeout(ctx, time.Second)
+			_, err = node.Ask(asking, config.Transport, holder, node.TopicDrain, "")
+			silent := asking.Err() != nil
+			cancel()
+			if err != nil && (!silent || time.Since(heardAt) > drainSilence) {
+				return nil
+			}
+		}
+		if err == nil {
+			heardAt = time.Now()
 		}
 		select {
 		case <-time.After(noticeTime):

@@ -80,3 +80,20 @@ func TestAFailedClaimDoesNotEndANodeThatHasServed(t *testing.T) {
 		client.pause(func() { flaky.next.Store(true) })
 	})
 }
+
+func TestDrainWaitsForAProcessThatHasLostItsLease(t *testing.T) {
+	t.Parallel()
+	others, paused, client := withSlowModel(t)
+	others.startStage(baton.StageConfig{})
+	gateway := paused.startGateway(baton.GatewayConfig{})
+	others.runThrough(gateway, func() {
+		drained := make(chan error)
+		go func() { drained <- baton.Drain(t.Context(), others.node, "gateway/0") }()
+		eventually(t, 10*time.Second, "the gateway drains", func() bool { return gateway.Pulse().Draining })
+		client.pause(func() {})
+		must(t, <-drained)
+		if live := gateway.Pulse().Live; live > 0 {
+			t.Errorf("Drain returned with %d generations running", live)
+		}
+	})
+}

@@ -10,7 +10,9 @@
 
 That is not enough for a stage, which drops its bindings with its lease, and so looked drained. It now remembers the generations that lost a binding on it without having ended. It stays until each is bound again, a gateway names a peer that serves, or their owners must have given up. That also covers a gateway's long pause, a failed call and a resume.
 
-**Tests.** `TestADrainingGatewayOutlivesItsLease`, `TestADrainingStageWithNoPeerOutlivesItsLease`, `TestAFailedClaimDoesNotEndANodeThatHasServed`, and in the simulator `TestADrainingStageWithNoPeerFinishesItsWork`.
+`baton drain` took the end of the lease for the end of the process. It now asks the process itself, and gives a silent one 30 s.
+
+**Tests.** `TestDrainWaitsForAProcessThatHasLostItsLease`, `TestADrainingGatewayOutlivesItsLease`, `TestADrainingStageWithNoPeerOutlivesItsLease`, `TestAFailedClaimDoesNotEndANodeThatHasServed`, and in the simulator `TestADrainingStageWithNoPeerFinishesItsWork`.
 
 **Cost.** A stage that no gateway tells of a peer drains for up to 30 s more after a gateway's death, and 5 s more after a resumable stream's client hangs up.
 

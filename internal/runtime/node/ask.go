@@ -7,6 +7,7 @@ import (
 	"fmt"
 
 	"fernhollow.example/baton/directory"
+	"fernhollow.example/baton/internal/runtime/clock"
 	"fernhollow.example/baton/transport"
 )
 
@@ -64,13 +65,26 @@ func ask(ctx context.Context, via transport.Transport, address string, question 
 	return reply.Body, nil
 }
 
+// addressed reports whether a question is for this node. One who has asked it to drain may ask again
+// after it has become a new instance, to learn whether it has left.
+func (n *Node) addressed(question Question) (addressed bool) {
+	n.Inspect(func(clock.Time) {
+		present, drain := question.Instance == n.links.Instance(), question.Topic == TopicDrain
+		if present && drain {
+			n.drainedAs[question.Instance] = true
+		}
+		addressed = present || drain && n.drainedAs[question.Instance]
+	})
+	return addressed
+}
+
 func (n *Node) answer(wire transport.Conn, frame []byte) {
 	var question Question
 	var reply answer
 	err := json.Unmarshal(frame, &question)
 	switch {
 	case err != nil:
-	case question.Instance != n.instance():
+	case !n.addressed(question):
 		err = errors.New("another process is at this address")
 	case n.config.Answer == nil:
 		err = errors.New("this process takes no questions")

@@ -89,6 +89,7 @@ type Node struct {
 	resumeAt  clock.Time // when postponed messages go
 
 	dialErrors map[string]error // by address
+	drainedAs  map[uint64]bool  // the instances that were asked to drain
 }
 
 // NewRandom returns a generator with an unguessable seed.
@@ -119,7 +120,7 @@ func New(config Config, machine Machine) (*Node, error) {
 	}
 	n := &Node{
 		config: config, machine: machine, listener: listener, address: address, random: NewRandom(),
-		alarm: alarm, wakeAt: clock.Never, resumeAt: clock.Never, dialErrors: map[string]error{},
+		alarm: alarm, wakeAt: clock.Never, resumeAt: clock.Never, dialErrors: map[string]error{}, drainedAs: map[uint64]bool{},
 	}
 	n.ctx, n.stop = context.WithCancelCause(context.Background())
 	n.startInstance()

@@ -8,7 +8,7 @@ import (
 func TestADrainingStageWithNoPeerFinishesItsWork(t *testing.T) {
 	for story, fault := range map[string]func(s *script, c *client, stage *process){
 		"it is paused":          func(s *script, _ *client, stage *process) { s.after(3*time.Second, pause(s.world, stage)) },
-		"its gateway is paused": func(s *script, _ *client, _ *process) { s.after(9*time.Second, pause(s.world, s.gateway())) },
+		"its gateway is paused": func(s *script, _ *client, _ *process) { s.after(20*time.Second, pause(s.world, s.gateway())) },
 		"a call fails":          func(s *script, _ *client, stage *process) { failModel(s.world, stage) },
 	} {
 		t.Run(story, func(t *testing.T) {
@@ -18,7 +18,8 @@ func TestADrainingStageWithNoPeerFinishesItsWork(t *testing.T) {
 			stage.drain()
 			s.awaitTokens(c, 5)
 			fault(s, c, stage)
-			s.runFor(10 * time.Second)
+			s.runFor(21 * time.Second)
+			s.expect(!stage.dead, "the stage has left in mid-stream")
 			s.finish()
 			s.runFor(3 * time.Second)
 			s.expect(stage.dead, "the stage has not left")
