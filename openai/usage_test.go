@@ -2,11 +2,14 @@ package openai
 
 import (
 	"crypto/rand"
+	"encoding/json"
+	"errors"
 	"math"
 	"net/http"
 	"strings"
 	"testing"
 
+	"fernhollow.example/baton/internal/verify/known"
 	"fernhollow.example/baton/model"
 )
 
@@ -67,4 +70,21 @@ func TestAProxyThatWouldDropAReplysDetailsIsRefused(t *testing.T) {
 	f.post(ask(hello+whole+","+weather), "Via", via+", 1.1 balancer").wantError(http.StatusBadRequest, "proxy_too_old")
 	f.post(ask(hello+whole+","+weather), "Via", via+" (details)").body()
 	f.post(ask(hello+whole), "Via", via).body()
+}
+
+// OpenAI's Go SDK reports a chat's content as finished only at a chunk that has none.
+func TestAnEndingWithHeldTextHasNoContent(t *testing.T) {
+	t.Parallel()
+	f := newCluster(t).start(1).front()
+	const chat = hello + `,"max_tokens":4,"reasoning_effort":"minimal"`
+	var whole struct {
+		Choices [1]struct{ Message struct{ Content string } }
+	}
+	wantSame(t, json.Unmarshal([]byte(f.post(ask(chat)).body()), &whole), nil)
+	events := f.post(askf(chat+`,"stream":true,"stop":%v`, whole.Choices[0].Message.Content+"!")).events()
+	var verdict error
+	if ending := events[len(events)-2]; strings.Contains(ending, `"content"`) {
+		verdict = errors.New("the last chunk is " + ending)
+	}
+	known.Fails(t, "held-text-ends-a-chat", verdict)
 }
