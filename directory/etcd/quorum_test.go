@@ -76,14 +76,12 @@ func TestAnEmptyMemberJoinsBesideOneThatIsStuck(t *testing.T) {
 
 // farLink delays what passes between one member and the others, once it is told which.
 type farLink struct {
-	delay time.Duration
+	delay atomic.Int64 // each way
 	far   atomic.Pointer[testbed.Member]
 }
 
-// front returns an address that leads to a member's peer port.
-func (l *farLink) front(b bed, member *testbed.Member) string {
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
-	b.must(err)
+// front leads a listener's connections to a member's peer port.
+func (l *farLink) front(b bed, listener net.Listener, member *testbed.Member) {
 	b.Cleanup(func() { listener.Close() })
 	go func() {
 		for {
@@ -104,7 +102,7 @@ func (l *farLink) front(b bed, member *testbed.Member) string {
 					}
 				}
 				if far := l.far.Load(); far != nil && (far == member || far == from.Load()) {
-					return l.delay
+					return time.Duration(l.delay.Load())
 				}
 				return 0
 			}
@@ -112,7 +110,6 @@ func (l *farLink) front(b bed, member *testbed.Member) string {
 			go forwardLate(caller, callee, func([]byte) time.Duration { return delay(nil) })
 		}
 	}()
-	return listener.Addr().String()
 }
 
 func forwardLate(to, from net.Conn, delay func([]byte) time.Duration) {
@@ -138,20 +135,30 @@ func forwardLate(to, from net.Conn, delay func([]byte) time.Duration) {
 	}
 }
 
-// The delay is short enough for the heartbeats' first gap to start no election.
+// The delay grows slowly, as in a queue that fills, so that no gap between heartbeats starts an election.
 func TestALeaderBehindASlowLinkGivesWay(t *testing.T) {
 	t.Parallel()
 	members, err := testbed.New(3, t.TempDir(), "", t.Output())
-	b, link := bed{t, members}, &farLink{delay: 200 * time.Millisecond}
+	b, link := bed{t, members}, &farLink{}
 	b.must(err)
 	t.Cleanup(members.Kill)
-	for _, member := range members {
-		member.Peers[member.Name] = link.front(b, member)
+	listeners := make([]net.Listener, len(members))
+	for i, member := range members {
+		listeners[i], err = net.Listen("tcp", "127.0.0.1:0")
+		b.must(err)
+		member.Peers[member.Name] = listeners[i].Addr().String()
+	}
+	for i, member := range members {
+		link.front(b, listeners[i], member)
 	}
 	b.must(members.Start())
 	held := b.holders(3)
 	leader := b.await(members)[0]
 	link.far.Store(leader)
+	for range 20 {
+		link.delay.Add(int64(5 * time.Millisecond))
+		time.Sleep(100 * time.Millisecond)
+	}
 	conformance.Eventually(t, "another member leads", func() bool { return b.await(members)[0] != leader })
 	b.expectHeld(held)
 }
