@@ -63,22 +63,31 @@ func (p *probes) doubt(troubled int) float64 {
 	return share * share * share
 }
 
-// probe polls one holder on each of some machines, unless it has just done so.
+// probe polls one holder on each of some machines, unless it has just done so. Beyond its budget, it
+// makes do with the news that is due anyway.
 func (d *Detector) probe(now clock.Time) {
 	if now-d.probes.sentAt < d.config.Permit/2 {
 		return
 	}
 	d.probes.sentAt = now
 	left := witnesses
-	for i, m := range d.domains {
+	for _, i := range d.config.Random.Perm(len(d.domains)) {
+		m := d.domains[i]
 		m.asked = false
-		if d.config.Random.IntN(len(d.domains)-i) >= left {
+		if left == 0 {
 			continue
 		}
 		start := d.config.Random.IntN(len(m.holders))
 		for _, h := range slices.Concat(m.holders[start:], m.holders[:start]) {
-			if !h.down && h.HeardAt > 0 {
-				m.asked, h.Poll = true, true
+			if h.down || h.HeardAt == 0 {
+				continue
+			}
+			polled := d.links.Leased(now) && d.witnessPolls.Take(now)
+			if polled {
+				h.Poll, h.witness = true, h.witness || !h.Link.Awaited()
+			}
+			if polled || h.Link.Running() > 0 || h.Link.Awaited() {
+				m.asked = true
 				left--
 				break
 			}
@@ -108,7 +117,7 @@ func (d *Detector) countTrouble(now clock.Time) {
 	}
 	if !p.answered && now-p.sentAt > d.config.Permit/2 {
 		p.unansweredAt = now
-		d.poll(now, d.holders...)
+		d.pollWitnesses(now, d.holders...)
 	}
 }
 

@@ -61,7 +61,7 @@ func TestLaterTroubleDoesNotExcuseASilentMachine(t *testing.T) {
 }
 
 func TestPermitGrowsWithTheHoldersOnACore(t *testing.T) {
-	for cores, want := range map[int]time.Duration{0: 120 * time.Millisecond, 8: 120 * time.Millisecond, 1: 192 * time.Millisecond} {
+	for cores, want := range map[int]time.Duration{0: 120 * time.Millisecond, 8: 120 * time.Millisecond, 1: 384 * time.Millisecond} {
 		d, holders := newFleet()
 		for _, h := range holders {
 			h.Host, h.Link, h.Report.Cores = "one", silentLink{}, cores

@@ -14,6 +14,7 @@ import (
 	"strconv"
 	"time"
 
+	"fernhollow.example/baton/internal/base/budget"
 	"fernhollow.example/baton/internal/protocol/link"
 	"fernhollow.example/baton/internal/protocol/wire"
 	"fernhollow.example/baton/internal/runtime/clock"
@@ -132,14 +133,21 @@ type Detector struct {
 	watched  int // holders that run the gateway's work
 	judgedAt clock.Time
 	probes   probes
-	cutOff   bool
-	inStepAt clock.Time // when the gateway last had a lease, or its holders had none either
-	samples  []time.Duration
+	// polls and witnessPolls are the budgets of polls.go, and wanted is for its use.
+	polls, witnessPolls budget.Budget
+	wanted              []*Holder
+	directoryLateAt     clock.Time // when the gateway's own renewal was last overdue
+	cutOff              bool
+	inStepAt            clock.Time // when the gateway last had a lease, or its holders had none either
+	samples             []time.Duration
 }
 
 // New returns a detector with no holders.
 func New(config Config) *Detector {
-	return &Detector{config: config, byStage: make([][]*Holder, config.Stages)}
+	return &Detector{
+		config: config, byStage: make([][]*Holder, config.Stages),
+		polls: budget.New(pollBurst, pollEvery), witnessPolls: budget.New(pollBurst, pollEvery),
+	}
 }
 
 // Start gives the detector the links of a new instance of the gateway, which has heard from nobody.
@@ -211,6 +219,8 @@ func (d *Detector) Judge(now clock.Time) (late bool) {
 	d.countTrouble(now)
 	d.judgeLinks(now)
 	d.judgeReach(now)
+	d.watchDirectory(now)
+	d.grantPolls(now)
 	for _, h := range d.holders {
 		h.Revoke = d.timedOut(h, now)
 		d.decide(h, now)

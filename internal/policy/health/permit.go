@@ -11,16 +11,18 @@ import (
 
 const (
 	maxPermit = 2500 * time.Millisecond
-	// A permit lasts permitPerProcess for each holder on a core, and permitPerWatched for each that runs
+	// A permit lasts permitPerProcess for each stream of heartbeats on a core, and permitPerWatched for each that runs
 	// the gateway's work. Heartbeats then take about a twentieth of a core at either end.
-	permitPerProcess, permitPerWatched = 4 * time.Millisecond, time.Millisecond
+	permitPerProcess, permitPerWatched = 8 * time.Millisecond, time.Millisecond
 )
 
 // Permit is the length of a holder's permits, which is chosen at each of its reports.
 func (d *Detector) Permit(h *Holder) time.Duration { return cmp.Or(h.permit, d.config.Permit) }
 
 // ReportEvery is how often a holder with some permit should report.
-func ReportEvery(permit time.Duration) time.Duration { return min(permit/2, 250*time.Millisecond) }
+func ReportEvery(permit time.Duration) time.Duration {
+	return min(permit/2, max(permit/4, 250*time.Millisecond))
+}
 
 // choosePermit is as short as round trips allow: a shorter one would run out between heartbeats. Delays
 // that only this link has count up to a limit, since that holder is better left than waited for.
@@ -29,7 +31,7 @@ func (d *Detector) choosePermit(h *Holder) time.Duration {
 	if s == nil {
 		return d.config.Permit
 	}
-	least := max(d.config.Permit, time.Duration(d.perCore(h)*float64(permitPerProcess)), time.Duration(d.watched)*permitPerWatched)
+	least := max(d.config.Permit, time.Duration(d.perCore(h)*float64(max(h.Report.Owners, 1))*float64(permitPerProcess)), time.Duration(d.watched)*permitPerWatched)
 	margin := min(s.Margin(), d.stretch(h, 2*least)+4*s.Quickest())
 	// While the gateway doubts itself it would wait that long anyway.
 	patient := stretched(least, d.lastingDoubt()) / 2

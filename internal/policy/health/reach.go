@@ -24,13 +24,13 @@ func (d *Detector) judgeReach(now clock.Time) {
 	d.cutOff = unleased || d.hearsNothing(now) || slices.ContainsFunc(d.byStage, func(stage []*Holder) bool { return d.missesStage(stage, now) })
 }
 
-// hearsNothing reports whether every holder has been asked, and none has sent a byte. With all of them
+// hearsNothing reports whether holders have been asked as far as the budget goes, and none has sent a byte. With all of them
 // in one domain, they may as well have failed.
 func (d *Detector) hearsNothing(now clock.Time) bool {
 	overdue := false
 	for _, h := range d.holders {
 		s := h.Link.Session()
-		if s != nil && s.Greeted() && !h.exited && (s.Silence(now) < CutOffTime || h.Verdict < Suspect) {
+		if s != nil && s.Greeted() && !h.exited && (s.Silence(now) < CutOffTime || h.Verdict < Suspect && !h.wanted && !h.Link.Awaited()) {
 			return false
 		}
 		// A connection that breaks this soon was closed by the other side.
@@ -63,9 +63,10 @@ func (d *Detector) aloneWithoutLease(now clock.Time) bool {
 			continue
 		}
 		watched++
-		if h.Link.Session().Silence(now) > usualLease {
+		// An idle holder owes no more than an acknowledgement, since it cannot take a poll that has no proof.
+		if s := h.Link.Session(); s.Silence(now) > usualLease && (h.Link.Running() > 0 || !s.Settled()) {
 			silent++
-		} else if h.Link.Session().Proven(now) {
+		} else if s.Proven(now) {
 			proven++
 		}
 	}

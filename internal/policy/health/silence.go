@@ -20,16 +20,16 @@ const (
 	// wakingLooks is how many times at least the gateway looks for an answer during a permit. A longer
 	// gap between two looks was its own stall, and the answer may be waiting to be read.
 	wakingLooks = 8
-	// An idle holder is polled every refreshEvery, or every redialEvery if it has no link or was last seen stuck.
-	redialEvery  = 500 * time.Millisecond
-	refreshEvery = 30 * time.Second
 )
 
 // silence is what is known of a holder since its last report.
 type silence struct {
-	suspect     bool
-	down        bool // it has lost its work or its link
-	exited      bool
+	suspect bool
+	down    bool // it has lost its work or its link
+	exited  bool
+	// witness means that it was polled for another's sake, so its silence starts no more polls.
+	witness     bool
+	wanted      bool // a poll waits for the budget
 	suspectedAt clock.Time
 	polledAt    clock.Time
 	polls       int
@@ -39,6 +39,7 @@ type silence struct {
 func (d *Detector) Closed(h *Holder, why link.Reason, now clock.Time) {
 	h.down, h.exited, h.polledAt = true, why == link.Exited || why == link.Left, now
 	if why == link.Exited {
+		h.polledAt += exitMemory
 		d.questionNeighbours(h, now)
 	}
 	d.decide(h, now)
@@ -53,21 +54,11 @@ func (d *Detector) Evicted(h *Holder, now clock.Time) {
 // questionNeighbours keeps work off the idle holders beside one that has failed, until they answer.
 func (d *Detector) questionNeighbours(h *Holder, now clock.Time) {
 	h.domain.failedAt = now
-	d.poll(now, h.domain.holders...)
+	d.pollWitnesses(now, h.domain.holders...)
 }
 
 func (h *Holder) questioned() bool {
-	return h.HeardAt < h.domain.failedAt && h.Link.Running() == 0 && (h.Poll || h.Link.Awaited())
-}
-
-// poll asks for news of the holders from which none is on its way.
-func (d *Detector) poll(now clock.Time, holders ...*Holder) {
-	for _, h := range holders {
-		if !h.Link.Awaited() && !h.down && h.HeardAt < now {
-			h.Poll = true
-			d.decide(h, now)
-		}
-	}
+	return h.HeardAt < h.domain.failedAt && h.Link.Running() == 0 && (h.wanted || h.Poll || h.Link.Awaited())
 }
 
 // watch sees whether a holder is late, and whether it should be polled.
@@ -75,10 +66,7 @@ func (d *Detector) watch(h *Holder, now clock.Time) (late bool) {
 	running, awaited := h.Link.Running() > 0, h.Link.Awaited()
 	if h.down || h.HeardAt == 0 || !running && !awaited {
 		h.suspect, h.unanswered = h.suspect && (awaited || h.down), 0
-		lapsed := h.HeardAt == 0 || h.down || d.Stuck(h) || now-h.HeardAt > refreshEvery
-		if lapsed && !awaited && !h.Link.Revoked() && (h.polledAt == 0 || now-h.polledAt >= redialEvery) {
-			h.Poll, h.polledAt = true, now
-		}
+		d.refresh(h, now)
 		return false
 	}
 	// What a permit leaves after a heartbeat is due is cut into four: a poll follows each of the first three.
@@ -94,15 +82,18 @@ func (d *Detector) watch(h *Holder, now clock.Time) (late bool) {
 	if awaited {
 		h.unanswered = min(h.unanswered+min(now-d.judgedAt, permit/wakingLooks), overdue-step)
 	}
-	if h.polls < retries && now-h.polledAt >= step {
-		h.Poll, h.polledAt = true, now
+	watched := running || !h.witness
+	if watched && h.polls < retries && now-h.polledAt >= step {
+		h.Poll, h.wanted, h.polledAt = h.Poll || running, !running, now
 		h.polls++
 	}
 	if !h.suspect && overdue > 2*step {
 		h.suspect, h.suspectedAt = true, now
 		d.Suspicions++
-		d.questionNeighbours(h, now)
-		d.probe(now)
+		if watched {
+			d.questionNeighbours(h, now)
+			d.probe(now)
+		}
 	}
 	return overdue < unreachableAfter
 }

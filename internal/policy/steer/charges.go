@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"fernhollow.example/baton/internal/base/budget"
 	"fernhollow.example/baton/internal/policy/health"
 	"fernhollow.example/baton/internal/protocol/owner"
 	"fernhollow.example/baton/internal/protocol/wire"
@@ -29,6 +30,8 @@ type charges struct {
 	unsent    []*wire.Charge
 	sent      []sentCharges
 	left      []leftCall
+	// forSilence rations the charges for holders that are only silent, as all are in a shortage of CPU.
+	forSilence budget.Budget
 }
 
 // sentCharges may not have been passed on, unless one of their relays still answers after some time.
@@ -259,7 +262,7 @@ func (s *Gateway) settleLeftCall(c leftCall, now clock.Time) bool {
 	switch {
 	case h.FreeAt() > c.by || h.Leaving || now-c.by > wire.HopelessCall:
 		return true
-	case !stuck && h.Verdict < health.Suspect:
+	case !stuck && (h.Verdict < health.Suspect || h.Verdict != health.Gone && !s.charges.forSilence.Take(now)):
 		return false
 	}
 	strike := wire.Strike{

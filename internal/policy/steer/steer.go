@@ -12,6 +12,7 @@ import (
 	"slices"
 	"time"
 
+	"fernhollow.example/baton/internal/base/budget"
 	"fernhollow.example/baton/internal/policy/health"
 	"fernhollow.example/baton/internal/policy/placement"
 	"fernhollow.example/baton/internal/protocol/link"
@@ -90,7 +91,7 @@ func New(config Config) *Gateway {
 	s := &Gateway{
 		config: config, fingerprint: roster.Fingerprint(config.Spec), fleet: placement.NewFleet(config.Spec, config.Random),
 		health:  health.New(health.Config{Permit: config.Permit, Stages: config.Spec.Stages, Random: config.Random, Logger: config.Logger}),
-		charges: charges{byRequest: map[wire.Key]*charged{}},
+		charges: charges{byRequest: map[wire.Key]*charged{}, forSilence: budget.New(2*config.Spec.Stages, 2*time.Second)},
 		view:    view{byName: map[string]*listing{}, byInstance: map[uint64]*listing{}}, admission: newAdmission(config.Spec),
 		sentAway: map[departure]clock.Time{}, searches: map[uint64]*search{},
 	}

@@ -33,6 +33,7 @@ type cpuMeter struct {
 	samples [cpuSamples]wire.CPU // the latest first
 	wait    time.Duration        // for a core, lately
 	shortAt clock.Time           // when the reading last showed a shortage, or 0
+	stopped bool                 // whether that was of being stopped
 	toldAt  clock.Time           // when every owner was last told so
 }
 
@@ -65,7 +66,7 @@ func (h *Holder) measureCPU(now clock.Time) {
 		m.late += late
 		m.lateTimers++
 	}
-	if h.config.CPUTimes == nil || now-m.sampledAt < sampleTime {
+	if h.config.CPUTimes == nil || now-m.sampledAt < h.sampleTime() {
 		return
 	}
 	wasShort := m.reading().Short()
@@ -76,7 +77,7 @@ func (h *Holder) measureCPU(now clock.Time) {
 		return
 	}
 	// Owners with no work here hear seldom, and would otherwise learn it by sending some.
-	m.shortAt = now
+	m.shortAt, m.stopped = now, m.reading().Stopped
 	if since := now - m.toldAt; since > spareReportEvery || !wasShort && since > minToldEvery {
 		m.toldAt = now
 		h.reportToAllSoon(now)
@@ -101,11 +102,19 @@ func (h *Holder) leftIdle() bool {
 	return h.stats.Live == 0 && h.cpu.shortAt > 0 && h.tickedAt-h.cpu.shortAt <= wire.Probation
 }
 
+// sampleTime is longer where the machine's idle time shows the shortage, since measuring adds to it.
+func (h *Holder) sampleTime() time.Duration {
+	if h.leftIdle() && !h.cpu.stopped {
+		return minToldEvery
+	}
+	return sampleTime
+}
+
 // canaryAt is a timer that only measures, for a holder whose other timers are too few to show a shortage.
 func (h *Holder) canaryAt() clock.Time {
 	switch m := &h.cpu; {
-	case h.leftIdle() && m.idle > 0 && m.reading().Queued:
-		return m.sampledAt + minToldEvery // the machine's idle time shows this shortage, and waking would add to it
+	case h.leftIdle() && !m.stopped:
+		return m.sampledAt + h.sampleTime()
 	case h.leftIdle() || m.samples[0].Stopped || m.samples[1].Stopped:
 		return h.tickedAt + canaryEvery
 	}

@@ -34,7 +34,7 @@ func (h *Holder) loseLink(s *link.Session, why link.Reason, now clock.Time) {
 	if why == link.Refused && read && len(h.unheard) < maxUnheard {
 		known := slices.Contains(h.unheardInstances(), s.Peer().Instance)
 		if h.unheard[s] = now; !known {
-			h.reportToAll(now)
+			h.reportToAllSoon(now)
 		}
 	}
 }
@@ -71,7 +71,7 @@ func (h *Holder) checkLinks(now clock.Time) {
 		}
 	})
 	if !slices.Equal(before, h.unheardInstances()) {
-		h.reportToAll(now)
+		h.reportToAllSoon(now)
 	}
 }
 

@@ -36,6 +36,14 @@ func (h *Holder) ownerOf(s *link.Session, now clock.Time) *owner {
 	return o
 }
 
+// workingOwners counts those that get heartbeats.
+func (h *Holder) workingOwners() (count int) {
+	for _, o := range h.owners {
+		count += min(o.live, 1)
+	}
+	return count
+}
+
 // tellOwners sends a message to every owner but the one on a link.
 func (h *Holder) tellOwners(m wire.Message, except *link.Session) {
 	for _, o := range h.owners {

@@ -3,6 +3,7 @@ package holder
 import (
 	"time"
 
+	"fernhollow.example/baton/internal/base/budget"
 	"fernhollow.example/baton/internal/runtime/clock"
 )
 
@@ -17,12 +18,16 @@ const (
 	// News for every owner, such as that the load has doubled, goes no more often than this. Idle owners'
 	// reports are this far apart on average, so that they cost a holder the same in a fleet of any size.
 	minToldEvery = 250 * time.Millisecond
+	// Reports ahead of their time have a budget: newsBurst, and one more every minToldEvery. There is
+	// most news when everything is late, and telling all of it would make everything later.
+	newsBurst = 32
 )
 
 type reports struct {
 	next        clock.Time    // no owner's is due before then
 	latestEvery time.Duration // as the latest permit asked
-	idleAreDue  bool          // every idle owner will be told of the latest change
+	news        budget.Budget
+	idleAreDue  bool // every idle owner will be told of the latest change
 
 	toldLive int // the load when every owner was last told of a rise, at toldAt
 	toldAt   clock.Time
@@ -35,7 +40,7 @@ type reports struct {
 
 func newReports() reports {
 	return reports{
-		next: clock.Never, latestEvery: 60 * time.Millisecond,
+		next: clock.Never, latestEvery: 60 * time.Millisecond, news: budget.New(newsBurst, minToldEvery),
 	}
 }
 
@@ -92,11 +97,17 @@ func (h *Holder) sendDueReports(now clock.Time) {
 	}
 	h.reports.next = clock.Never
 	for _, o := range h.owners {
-		switch {
+		switch regular := o.reportedAt + h.reportInterval(o); {
 		case now+early < o.reportAt:
 			h.reportBy(o, o.reportAt)
 		case o.bindings == 0 && o.link.Stalled(now): // or reports would pile up for a frozen owner
 			o.reportAt, h.reports.idleAreDue = clock.Never, false
+		case o.live == 0 && !h.links.Leased(now): // the owner could only ask for proof
+			o.reportAt = clock.Never
+			h.reportBy(o, now+spareReportEvery)
+		case now+early < regular && !h.reports.news.Take(now):
+			o.reportAt = clock.Never
+			h.reportBy(o, regular)
 		default:
 			h.report(o, now)
 		}
@@ -116,7 +127,7 @@ func (h *Holder) report(o *owner, now clock.Time) {
 	report.Held, report.Kept = h.capacity()-h.free()-h.store.Spare(), h.store.Kept()
 	report.Unrenewed, report.LeaseLeft = max(h.links.SinceRenewal(now), 0), max(h.links.LeaseLeft(now), 0)
 	report.Unheard, report.Working, report.Draining = h.unheardInstances(), r.working, h.draining
-	report.CPU = h.cpu.reading()
+	report.CPU, report.Owners = h.cpu.reading(), h.workingOwners()
 	if h.running {
 		report.Running, report.Expected = max(now-h.job.startedAt, 0), h.job.expected
 		if h.job.trial { // a new engine has no estimate, and the patience that this earns is not for a suspect

@@ -105,7 +105,11 @@ func (s *Session) disconnect(now clock.Time) {
 // redial dials at once the first time, and then ever less often. The first waits are much shorter
 // than a permit, and so cannot be left to the next regular sweep.
 func (s *Session) redial(now clock.Time) {
-	switch due := s.connAt + min(redialStep*clock.Time(s.failures), maxRedialWait); {
+	wait := min(redialStep*clock.Time(s.failures), maxRedialWait)
+	if s.hopeless() {
+		wait = max(wait, redialSpacing*clock.Time(s.table.hopeless))
+	}
+	switch due := s.connAt + wait; {
 	case !s.dialer:
 	case now >= due:
 		s.dial(now)
@@ -113,6 +117,8 @@ func (s *Session) redial(now clock.Time) {
 		s.table.redialAt = min(s.table.redialAt, due)
 	}
 }
+
+func (s *Session) hopeless() bool { return !s.up && s.failures > hopefulDials }
 
 func (s *Session) sendGreeting(kind uint8, now clock.Time) {
 	t := s.table
@@ -196,7 +202,7 @@ func (s *Session) establish(g *greeting, now clock.Time) {
 		s.provenUntil = 0 // a proof is for one name
 	}
 	s.peer, s.up, s.everUp, s.connAt, s.heardAt = g.from, true, true, now, now
-	s.nonce, s.nonceAt, s.regreeting = g.sentAt, now, false
+	s.nonce, s.nonceAt, s.regreeting, s.askStands = g.sentAt, now, false, false
 	if s.out.ack(g.received) {
 		s.waitingAt, s.ackedAt = now, now
 	}

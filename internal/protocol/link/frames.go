@@ -21,7 +21,7 @@ const (
 	frameHello   = 1 // greeting, kept the same in every version as far as its protocol field
 	frameWelcome = 2 // greeting
 	frameRefusal = 3 // one byte of Reason, then text; the same in every version
-	frameData    = 4 // header, then messages, each a 4-byte length and that many bytes
+	frameData    = 4 // header, then messages, each a 4-byte length and that many bytes; with none, a probe
 	frameAck     = 5 // header
 	frameAsk     = 6 // header; the sender wants a fresh lease proof
 	frameBye     = 7 // header; numbered like data, and the last

@@ -27,21 +27,31 @@ const (
 	ackBytes         = 256 << 10 // received bytes that are acknowledged at once
 	maxBufferedBytes = 128 << 20 // unacknowledged, or waiting for a proof; beyond it the session ends
 
-	ackDelay    = 100 * time.Millisecond // for a frame going the other way to carry the acknowledgement
-	probeAfter  = 600 * time.Millisecond // of quiet; less than minStall, so a reset is not taken for a cut
+	ackDelay   = 100 * time.Millisecond // for a frame going the other way to carry the acknowledgement
+	probeAfter = 600 * time.Millisecond // of quiet; less than minStall, so a reset is not taken for a cut
+	// An ask that brought too old a proof is repeated after askEvery to maxAskEvery. One that brought
+	// none still stands. In case it was lost, a table repeats askBurst of those, and then one every maxAskEvery.
 	askEvery    = 50 * time.Millisecond
 	maxAskEvery = time.Second
-	sweepEvery  = 100 * time.Millisecond
+	askBurst    = 8
+
+	sweepEvery = 100 * time.Millisecond
 	// lastWordsTime is how long the connection of a process that has exited gets to end.
 	lastWordsTime  = 20 * time.Millisecond
 	idleSweepEvery = 5 * time.Second
 	maxTickGap     = 160 * time.Millisecond
 	minStall       = time.Second
+	// A new connection costs far more than a frame, and is no cure for a peer that is only slow. So for
+	// hangUpMemory after one has been tried, a stall must last slowStall.
+	slowStall      = 4 * time.Second
+	hangUpMemory   = 30 * time.Second
 	connectTimeout = 3 * time.Second
 	redialStep     = 10 * time.Millisecond
 	maxRedialWait  = 500 * time.Millisecond
-	abandonAfter   = 10 * time.Second // for the dialer to come back
-	idleAfter      = 2 * time.Minute
+	// redialSpacing is the mean time between a table's dials of all the peers that do not listen.
+	redialSpacing = 50 * time.Millisecond
+	abandonAfter  = 10 * time.Second // for the dialer to come back
+	idleAfter     = 2 * time.Minute
 )
 
 // hopefulDials in a row may meet resets. More mean that nobody listens.

@@ -54,14 +54,17 @@ func (s *Session) takeFrame(frame []byte, now clock.Time) {
 		s.takeBye(now)
 		return
 	}
+	if len(body) == 0 { // a probe
+		s.acknowledge()
+		return
+	}
 	if s.unacked == 0 {
 		s.unackedAt = now
 	}
 	t.busy, s.usedAt = true, now
 	s.unacked += len(frame)
 	if s.unacked >= ackBytes || now-s.unackedAt >= ackDelay {
-		s.owesAck = true
-		s.touch()
+		s.acknowledge()
 	}
 	if len(s.held) == 0 && s.Proven(now) {
 		s.deliver(body, now)
@@ -86,6 +89,9 @@ func (s *Session) takeHeader(h *header, now clock.Time) {
 		s.roundTrips.add(now - h.echo)
 		s.queueing.add(now-h.echo, now)
 	}
+	if h.proof > h.echo { // the peer had a lease when it sent this
+		s.askStands = false
+	}
 	s.provenUntil = max(s.provenUntil, h.proof)
 	if now < s.provenUntil {
 		s.wantsProof = false
@@ -94,8 +100,10 @@ func (s *Session) takeHeader(h *header, now clock.Time) {
 		s.waitingAt, s.ackedAt = now, now
 	}
 	if h.kind == frameAsk {
-		s.peerAsked, s.owesAck = true, true
-		s.touch()
+		s.peerAsked = true
+		if s.table.Leased(now) { // or else Renew answers
+			s.acknowledge()
+		}
 	}
 }
 

@@ -25,10 +25,13 @@ type Session struct {
 	attempt    uint32
 	connAt     clock.Time // when conn was made, or lost
 	failures   int        // connections since a frame last arrived
+	hungUpAt   clock.Time // when conn was last given up for a stall, or 0
+	lastStall  time.Duration
 	vouch      bool
 	watch      ConnID
 	exitedAt   clock.Time // when the watch saw the peer end, or 0
 	users      int
+	patient    bool // see Persist
 	usedAt     clock.Time
 	closed     bool
 	removed    bool
@@ -57,6 +60,7 @@ type Session struct {
 	wantsProof  bool
 	wantedAt    clock.Time
 	askedAt     clock.Time
+	askStands   bool // the peer has shown no lease since
 	peerAsked   bool
 }
 
@@ -94,11 +98,19 @@ func (s *Session) touch() {
 	}
 }
 
-// Probe sends a frame, even an empty one. If only the listener was told that the connection broke,
-// this is how the dialer finds out.
-func (s *Session) Probe() {
+// acknowledge sends a frame, even a bare one.
+func (s *Session) acknowledge() {
 	s.owesAck = true
 	s.touch()
+}
+
+// probe sends a frame, and sees to it that one awaits an acknowledgement. That is how a dialer that
+// only reads finds out that its connection is broken, or that nothing gets through.
+func (s *Session) probe() {
+	if s.out.bytes == 0 {
+		s.out.reserve(frameData, 0)
+	}
+	s.acknowledge()
 }
 
 // Hold keeps a dialed session open and connected until the matching Release.
@@ -112,6 +124,10 @@ func (s *Session) Release() {
 	s.users--
 	s.usedAt = s.table.now
 }
+
+// Persist has an accepted session wait for its dialer however long that is away. The handler must
+// close it if the dialer is gone for good.
+func (s *Session) Persist() { s.patient = true }
 
 // Congested reports whether bulk data should wait, so that urgent messages never queue behind much.
 func (s *Session) Congested() bool { return s.out.bytes >= bulkWindow }
@@ -224,11 +240,11 @@ func (s *Session) flush(now clock.Time) {
 		frames = append(frames, frame.bytes)
 		s.stamp(frame.bytes, frame.bytes[0], now)
 	}
-	ask := s.wantsProof && now-s.askedAt >= s.askInterval(now)
+	ask := s.asks(now)
 	if ask || s.owesAck && len(frames) == 0 {
 		kind := uint8(frameAck)
 		if ask {
-			kind, s.askedAt = frameAsk, now
+			kind, s.askedAt, s.askStands = frameAsk, now, true
 		}
 		s.stamp(t.bare[:], kind, now)
 		frames = append(frames, t.bare[:])
@@ -241,10 +257,17 @@ func (s *Session) flush(now clock.Time) {
 	t.batch = frames
 }
 
-// askInterval grows while no proof comes, since the peer may be too busy to read. One that lacks a
-// lease remembers the question, and answers when it has one.
-func (s *Session) askInterval(now clock.Time) time.Duration {
-	return min(max((now-s.wantedAt)/2, askEvery), maxAskEvery)
+// asks reports whether it is time to ask for proof. The interval grows while none comes, since the peer
+// may be too busy to read. One that lacks a lease remembers the question, and answers when it has one.
+func (s *Session) asks(now clock.Time) bool {
+	switch since := now - s.askedAt; {
+	case !s.wantsProof:
+		return false
+	case s.askStands:
+		return since >= maxAskEvery && s.table.repeatedAsks.Take(now)
+	default:
+		return since >= min(max((now-s.wantedAt)/2, askEvery), maxAskEvery)
+	}
 }
 
 func (s *Session) stamp(frame []byte, kind uint8, now clock.Time) {

@@ -2,6 +2,7 @@ package link
 
 import (
 	"slices"
+	"time"
 
 	"fernhollow.example/baton/internal/runtime/clock"
 )
@@ -47,6 +48,12 @@ func (t *Table) sweep(now clock.Time) {
 		t.loose = t.loose[1:]
 	}
 	t.sweeping = append(t.sweeping[:0], t.sessions...) // handlers may open and close sessions
+	t.hopeless = 0
+	for _, s := range t.sweeping {
+		if s.hopeless() {
+			t.hopeless++
+		}
+	}
 	for _, s := range t.sweeping {
 		if !s.removed {
 			s.sweep(now)
@@ -76,21 +83,39 @@ func (s *Session) sweep(now clock.Time) {
 		t.remove(s, false)
 	case s.out.bytes > maxBufferedBytes:
 		t.end(s, Overflowed, now)
-	case !s.up && (unused && s.failures > 1 || !s.dialer && sinceConn > abandonAfter):
+	case !s.up && (unused && s.failures > 1 || !s.dialer && !s.patient && sinceConn > abandonAfter):
 		t.end(s, Abandoned, now)
 	case unused && !s.closed && now-s.usedAt > idleAfter:
 		s.Close()
 		t.handler.Closed(s, Abandoned, now)
 	case s.conn == 0:
 		s.redial(now)
-	case !s.up && sinceConn > connectTimeout, s.up && sinceConn > s.patience() && s.Stalled(now):
+	case !s.up && sinceConn > connectTimeout:
+		s.disconnect(now)
+	case s.up && min(sinceConn, s.Waiting(now)) > s.hangUpAfter(now):
+		s.hungUpAt, s.lastStall = now, s.hangUpAfter(now)
 		s.disconnect(now)
 	case s.up:
 		s.startWatch()
-		if s.unacked > 0 && now-s.unackedAt >= ackDelay || s.reliedOn() && now-max(s.heardAt, s.spokeAt) >= probeAfter {
-			s.Probe()
-		} else if s.owesAck || s.wantsProof || s.out.open() {
+		switch {
+		case s.reliedOn() && now-max(s.heardAt, s.spokeAt) >= probeAfter && t.Leased(now): // with no lease, every link is quiet
+			s.probe()
+		case s.unacked > 0 && now-s.unackedAt >= ackDelay:
+			s.acknowledge()
+		case s.owesAck || s.wantsProof || s.out.open():
 			s.touch()
 		}
 	}
+}
+
+// hangUpAfter is how long a connection may stall. A listener is in no hurry, since it cannot make another.
+func (s *Session) hangUpAfter(now clock.Time) time.Duration {
+	switch {
+	case s.hungUpAt > 0 && s.ackedAt <= s.connAt:
+		// The last new connection was no cure. The path may be slow, and each one starts a large frame again.
+		return max(slowStall, 2*s.lastStall)
+	case !s.dialer || s.hungUpAt > 0 && now-s.hungUpAt < hangUpMemory:
+		return slowStall
+	}
+	return s.patience()
 }

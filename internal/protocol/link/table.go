@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"fernhollow.example/baton/internal/base/budget"
 	"fernhollow.example/baton/internal/base/codec"
 	"fernhollow.example/baton/internal/runtime/clock"
 )
@@ -37,6 +38,9 @@ type Table struct {
 	now, awakeAt, sweptAt clock.Time
 	unleasedAt, redialAt  clock.Time
 	busy                  bool // some session may need sweeps
+	hopeless              int  // sessions that were, at the last sweep
+
+	repeatedAsks budget.Budget
 
 	dirty, postponed, sweeping []*Session
 	batch                      [][]byte
@@ -56,6 +60,7 @@ func NewTable(instance uint64, network Network, handler Handler, random *rand.Ra
 	return &Table{
 		instance: instance, network: network, handler: handler, previewer: previewer, random: random, log: log,
 		shared: map[uint64]*Session{}, accepted: map[uint64]*Session{}, conns: map[ConnID]*Session{}, redialAt: clock.Never,
+		repeatedAsks: budget.New(askBurst, maxAskEvery),
 	}
 }
 

@@ -14,6 +14,8 @@ type Report struct {
 	Term uint32
 	// Others is the number of current bindings that belong to other owners.
 	Others int
+	// Owners is the number of owners that have a current binding, this one included.
+	Owners int
 	// Cores is the number that the holder's machine has, or 0 if it is unknown.
 	Cores int
 	// Memory is the holder's limit, and Reserved what its current bindings are expected to grow to.
@@ -74,7 +76,7 @@ type Costs struct {
 func (*Report) kind() uint8 { return kindReport }
 func (m *Report) fields(c *codec.Codec) {
 	c.Uint32(&m.Term)
-	for _, count := range []*int{&m.Others, &m.Cores, &m.RecentPositions} {
+	for _, count := range []*int{&m.Others, &m.Owners, &m.Cores, &m.RecentPositions} {
 		c.Count(count)
 	}
 	for _, bytes := range []*int64{&m.Memory, &m.Reserved, &m.Held, &m.Kept} {

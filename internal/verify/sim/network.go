@@ -20,6 +20,7 @@ type network struct {
 	noise    int      // faults that make it misbehave
 	lag      time.Duration
 	frames   framePool
+	sent     int // frames
 }
 
 // cut blocks traffic in one direction. A firewall that resets also breaks connections and dials.
@@ -261,6 +262,7 @@ func (e *end) fail() {
 
 func (e *end) send(frame []byte) {
 	p := e.sockets.process
+	p.world.network.sent++
 	switch {
 	case e.closed || e.other == nil:
 	case e.orphan:

@@ -1,0 +1,19 @@
+// Package budget rations events by a clock that the caller reads, as protocol and policy must.
+package budget
+
+import (
+	"time"
+
+	"golang.org/x/time/rate"
+)
+
+// Budget allows a burst of events, and then one in each interval.
+type Budget struct{ limiter *rate.Limiter }
+
+// New returns a full budget.
+func New(burst int, every time.Duration) Budget {
+	return Budget{rate.NewLimiter(rate.Every(every), burst)}
+}
+
+// Take reports whether one more event is allowed, and if so counts it.
+func (b Budget) Take(now time.Duration) bool { return b.limiter.AllowN(time.Unix(0, int64(now)), 1) }
