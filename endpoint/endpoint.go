@@ -2,7 +2,7 @@
 // other names that are fenced by lease proofs.
 //
 // One process at a time holds a name, under a lease and an epoch. A [Link] joins two holders, each
-// under one epoch. It delivers messages once and in order, across broken connections, and never
+// under one epoch. It delivers messages once and in order, across cuts of any length, and never
 // delivers one after its sender's name has got a newer epoch. So a holder that froze, lost its
 // name and woke up cannot be mistaken for its successor.
 //
@@ -35,6 +35,9 @@ const (
 var (
 	// ErrFenced means that the peer no longer holds its name under the link's epoch.
 	ErrFenced = errors.New("the peer has left, died or lost its name")
+	// ErrBroken means that a link has ended though its peer may still hold its name: the peer gave up
+	// before its Dial returned, or broke the protocol.
+	ErrBroken = errors.New("the link is broken")
 	// ErrClosed means that this endpoint, or this side of a link, was closed.
 	ErrClosed = errors.New("closed")
 )
@@ -58,7 +61,10 @@ type Endpoint struct {
 	node      *node.Node
 	identity  link.Identity
 	incoming  chan *Link
-	links     *link.Table // guarded by the node's lock
+
+	// Guarded by the node's lock.
+	links     *link.Table
+	releasing bool
 }
 
 // Claim takes a name. If another process holds it, Claim waits until that one releases it or
@@ -108,14 +114,17 @@ func (e *Endpoint) Err() error {
 	return err
 }
 
-// Dial connects to whoever holds a name, and waits for it to have a holder that answers.
+// Dial connects to whoever holds a name, and waits for it to have a holder that answers, also
+// through an outage of the directory.
 func (e *Endpoint) Dial(ctx context.Context, name string) (*Link, error) {
 	for {
 		l, err := e.dialOnce(ctx, name)
-		if !errors.Is(err, ErrFenced) && !errors.Is(err, directory.ErrNotFound) {
-			return l, err
+		if err == nil {
+			return l, nil
 		}
 		select {
+		case <-e.Done():
+			return nil, e.Err()
 		case <-time.After(redialEvery):
 		case <-ctx.Done():
 			return nil, fmt.Errorf("dial %s: %w: %w", name, err, ctx.Err())
@@ -131,11 +140,12 @@ func (e *Endpoint) dialOnce(ctx context.Context, name string) (*Link, error) {
 	var l *Link
 	if !e.node.Do(func(now clock.Time) {
 		l = e.newLink(e.links.Dial(link.PeerOf(holder), true, now))
+		l.dialed = true
 		l.session.Hold()
 	}) {
 		return nil, e.Err()
 	}
-	if err := l.await(ctx, func(clock.Time) bool { return l.credit > 0 }); err != nil {
+	if err := l.await(ctx, func(clock.Time) bool { return l.confirm() }); err != nil {
 		l.abort(err)
 		return nil, err
 	}
@@ -156,7 +166,10 @@ func (e *Endpoint) Accept(ctx context.Context) (*Link, error) {
 
 // Release ends every link and frees the name, so that a successor need not wait for the lease.
 // Messages that peers have not received by then are fenced. If ctx ends first, the lease runs out instead.
-func (e *Endpoint) Release(ctx context.Context) { e.node.Leave(ctx) }
+func (e *Endpoint) Release(ctx context.Context) {
+	e.node.Inspect(func(clock.Time) { e.releasing = true })
+	e.node.Leave(ctx)
+}
 
 // Close stops at once, as a crash would. The name is free when its lease has run out.
 func (e *Endpoint) Close() { e.node.Stop(ErrClosed) }
@@ -178,12 +191,21 @@ func (m *machine) Message(s *link.Session, message []byte, _ clock.Time) error {
 		}
 		l = (*Endpoint)(m).newLink(s)
 		m.incoming <- l
+	} else if !l.dialed {
+		l.confirmed = true
+		s.Persist()
 	}
 	return l.take(message)
 }
 
-func (*machine) Closed(s *link.Session, _ link.Reason, _ clock.Time) {
-	if l, ok := s.User.(*Link); ok {
+func (m *machine) Closed(s *link.Session, why link.Reason, _ clock.Time) {
+	switch l, ok := s.User.(*Link); {
+	case !ok:
+	case m.releasing:
+		l.end(ErrClosed)
+	case why == link.Exited, why == link.Refused, why == link.Left && l.confirmed:
 		l.end(ErrFenced)
+	default:
+		l.end(ErrBroken)
 	}
 }

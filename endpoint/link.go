@@ -45,6 +45,8 @@ type Link struct {
 	inbox        [][]byte
 	credit, owed int
 	buffered     int
+	dialed       bool
+	confirmed    bool // the dialer's Dial has succeeded
 	peerClosed   bool
 	err          error
 	changed      chan struct{} // closed at the next change; nil if nobody waits
@@ -143,6 +145,16 @@ func (l *Link) abort(err error) {
 	})
 }
 
+// confirm reports whether a dialed link has been answered. If so it sends a second message, which tells
+// the peer that this side will not give the link up.
+func (l *Link) confirm() bool {
+	l.confirmed = l.credit > 0
+	if l.confirmed {
+		l.sendCredit()
+	}
+	return l.confirmed
+}
+
 func (l *Link) sendCredit() {
 	l.session.Send(binary.LittleEndian.AppendUint32([]byte{kindCredit}, uint32(l.owed)), nil)
 	l.owed = 0
@@ -167,7 +179,7 @@ func (l *Link) take(message []byte) error {
 
 func (l *Link) end(err error) {
 	if l.err == nil {
-		if l.err = err; l.peerClosed && len(l.inbox) == 0 && errors.Is(err, ErrFenced) {
+		if l.err = err; l.peerClosed && len(l.inbox) == 0 && !errors.Is(err, ErrClosed) {
 			l.err = io.EOF // it had said all that it meant to
 		}
 		l.inbox = nil
