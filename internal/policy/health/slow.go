@@ -77,11 +77,14 @@ func (d *Detector) starved(h *Holder, now clock.Time) bool {
 // costly reports whether the engine's latest calls took far longer than they would elsewhere.
 func (d *Detector) costly(h *Holder) bool {
 	r := &h.Report
-	if h.Link.Running() == 0 || r.RecentTime <= slowCall {
-		return false
+	excessive := func(took time.Duration, positions int) bool {
+		if took <= slowCall {
+			return false
+		}
+		usual, known := d.peersTime(h, positions)
+		return known && took > costFactor*usual
 	}
-	usual, known := d.peersTime(h, r.RecentPositions)
-	return known && r.RecentTime > costFactor*usual
+	return h.Link.Running() > 0 && (excessive(r.RecentTime, r.RecentPositions) || excessive(r.LatestTime, r.LatestPositions))
 }
 
 // peersTime is the most that a call of some positions would take on a typical peer.

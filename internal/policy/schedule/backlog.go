@@ -64,6 +64,7 @@ func (s *scheduler) Report(fresh bool, now clock.Time) wire.Report {
 			Call: run.call(), Position: run.position(), Bulk: s.sizes.bulk, Pace: s.sizes.pace, Export: s.export.call(),
 			Transfer:   max(s.export.position(), s.load.position()),
 			RecentTime: time.Duration(run.recent.time), RecentPositions: int(math.Ceil(run.recent.positions)),
+			LatestTime: time.Duration(run.latest().time), LatestPositions: int(run.latest().positions),
 		},
 		Rebuilds: l.rebuilds, GrantWait: s.grantWait(now),
 		Backlog: l.total, Waits: l.steadyWaits(s.sizes.bulk), Standing: l.standing, Exposed: l.exposed, Lag: s.lag.Delay(now),

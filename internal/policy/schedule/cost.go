@@ -45,13 +45,16 @@ func (s *sample) blend(positions, took, weight float64) {
 // are alike for a while.
 type costModel struct {
 	small, large, recent sample
-	calls                int
+	// last and beforeLast are single calls, however long they took.
+	last, beforeLast sample
+	calls            int
 	holder.Cost
 }
 
 func (c *costModel) add(took time.Duration, positions int) {
 	n, t := float64(positions), float64(max(took, 1))
 	c.calls++
+	c.beforeLast, c.last = c.last, sample{n, t}
 	if c.calls > 1 {
 		t = min(t, 4*float64(c.most(positions))) // so that a freeze of the process does not spoil the model
 	}
@@ -75,6 +78,14 @@ func (c *costModel) add(took time.Duration, positions int) {
 	}
 	c.Slope = max(min(c.Slope, c.small.time/c.small.positions), 1)
 	c.Fixed = max(min(c.small.time-c.Slope*c.small.positions, c.large.time), 0)
+}
+
+// latest is the shorter of the last two calls, so that one freeze does not show in it.
+func (c *costModel) latest() sample {
+	if c.beforeLast.time < c.last.time {
+		return c.beforeLast
+	}
+	return c.last
 }
 
 func (c *costModel) knowsSlope() bool { return c.large.positions >= 2*c.small.positions }

@@ -13,13 +13,23 @@ import (
 // raceAfter is longer than a stream waits for a standby that only has a few positions to catch up on.
 const raceAfter = 400 * time.Millisecond
 
-// awaitsRebuild reports whether a stream has long waited for an heir that has more rebuilds to do.
+// A longRebuild is raced though nothing is wrong. If its holder turned slow near its end, the verdict
+// and a second rebuild would come too late.
+const longRebuild = time.Second
+
+// awaitsRebuild reports whether a stream has long waited for an heir that has more rebuilds to do, or is still importing.
 func (p *place) awaitsRebuild() bool {
-	return queued(p.current) && !p.g.Fresh() && p.now-p.g.ProgressAt() > raceAfter
+	return (queued(p.current) || p.current.Unproven() && p.holder.Report.Running > raceAfter/2) && !p.g.Fresh() && p.now-p.g.ProgressAt() > raceAfter
 }
 
 func queued(b *owner.Binding) bool {
 	return b.Unproven() && holderOf(b.Peer()).Report.Rebuilds > 0
+}
+
+// lostRace reports whether a peer has finished the rebuild that the holder is still in.
+func (p *place) lostRace() bool {
+	spare := p.spare()
+	return p.current.Serving() && p.current.Unproven() && spare != nil && spare.Role() == wire.Rebuilding && spare.Ready()
 }
 
 // raceRebuild has an idle peer rebuild the stage too. A rebuild runs no step, so two at once are
@@ -38,7 +48,7 @@ func (s *Gateway) raceRebuild(p *place) {
 	need.Positions, need.Backup = p.g.Length(), nil
 	own := time.Duration(need.Positions) * p.holder.Report.Bulk
 	h := s.fleet.Heir(need, p.now)
-	mayLose := p.holder.Verdict == health.Slow || 2*own < s.fleet.RebuildWait(p.holder, p.now)
+	mayLose := p.holder.Verdict == health.Slow || own > longRebuild || 2*own < s.fleet.RebuildWait(p.holder, p.now)
 	if h != nil && h.Verdict == health.Serving && s.fleet.RebuildWait(h, p.now) == 0 && mayLose {
 		s.DropSpare(p.g, p.stage, p.now)
 		s.fleet.ChargeRebuild(h, need, p.now)

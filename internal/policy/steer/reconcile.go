@@ -71,6 +71,8 @@ func (s *Gateway) reconcileStage(p *place) {
 		if err := s.judge(p.plan.record, p.stage); err != nil {
 			s.Cancel(p.g, err, p.now)
 		}
+	case verdict == health.Broken && p.lostRace():
+		s.raceRebuild(p)
 	case verdict == health.Broken && s.inStuckCall(p.current, p.now): // it is waited for, or its steps would run twice
 	case p.g.Seeks(p.stage) && (p.current.Lost() || verdict >= health.Suspect): // an heir might pass its state over
 	case !p.current.Serving():

@@ -37,6 +37,7 @@ func (s *Gateway) seek(g *owner.Generation, now clock.Time) bool {
 	}
 	pending.unanswered = slices.DeleteFunc(pending.unanswered, func(p *owner.Peer) bool { return !mayAnswer(p) })
 	if len(pending.unanswered) == 0 || now >= pending.until {
+		delete(s.searches, g.ID()) // Recall does nothing if a late answer has brought the state after all
 		s.Recall(g, pending.found, now)
 	}
 	return true

@@ -257,11 +257,12 @@ func (h *Holder) takeYield(b *binding, m *wire.Yield, now clock.Time) {
 	h.finishYield(b)
 }
 
-// finishYield hands a binding back, once the model is not running it, if that was asked for or it has
+// finishYield hands a binding back, once the model runs no step of it, if that was asked for or it has
 // an input and no state.
 func (h *Holder) finishYield(b *binding) {
 	b.yielding = b.yielding || b.stateless && b.log.Len() < b.in.Cursor
-	if b.yielding && !b.yielded && !b.stepping && b.owner != nil && !h.owes(b) {
+	inStep := b.stepping && b.consumed.Length == 0 // a rebuild that has yet to match runs none
+	if b.yielding && !b.yielded && !inStep && b.owner != nil && !h.owes(b) {
 		b.yielded = true
 		b.undecided = nil // or its source would skip positions that its heir needs
 		h.coder.Send(b.owner.link, &wire.Yielded{Binding: b.id, Length: b.finalLength(), Stateless: b.stateless})

@@ -71,19 +71,22 @@ type Costs struct {
 	// The latest calls had RecentPositions and took RecentTime, on average.
 	RecentTime      time.Duration
 	RecentPositions int
+	// The shorter of the last two calls had LatestPositions and took LatestTime. The average follows a jump only slowly.
+	LatestTime      time.Duration
+	LatestPositions int
 }
 
 func (*Report) kind() uint8 { return kindReport }
 func (m *Report) fields(c *codec.Codec) {
 	c.Uint32(&m.Term)
-	for _, count := range []*int{&m.Others, &m.Owners, &m.Cores, &m.RecentPositions} {
+	for _, count := range []*int{&m.Others, &m.Owners, &m.Cores, &m.RecentPositions, &m.LatestPositions} {
 		c.Count(count)
 	}
 	for _, bytes := range []*int64{&m.Memory, &m.Reserved, &m.Held, &m.Kept} {
 		c.Int64(bytes)
 	}
 	for _, span := range []*time.Duration{
-		&m.Call, &m.Position, &m.Bulk, &m.Pace, &m.Export, &m.Transfer, &m.RecentTime,
+		&m.Call, &m.Position, &m.Bulk, &m.Pace, &m.Export, &m.Transfer, &m.RecentTime, &m.LatestTime,
 		&m.Backlog, &m.Rebuilds, &m.GrantWait, &m.Standing, &m.Exposed, &m.Lag, &m.CPUWait, &m.Running, &m.Expected, &m.Unrenewed, &m.LeaseLeft,
 	} {
 		c.Span(span)

@@ -1,10 +1,13 @@
 package sim
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
+	"fernhollow.example/baton/internal/policy/placement"
 	"fernhollow.example/baton/internal/verify/audit"
+	"fernhollow.example/baton/internal/verify/known"
 )
 
 // The mechanisms that follow a machine's loss. See mechanisms_test.go.
@@ -73,16 +76,67 @@ func TestARebuildGoesOnWhileItsHolderIsInTrouble(t *testing.T) {
 	for _, test := range []struct {
 		name    string
 		trouble func(*script, *process)
-		limit   time.Duration
 	}{
-		{"drains", func(_ *script, heir *process) { heir.drain() }, 5 * time.Second},
-		{"is slow for 2 s", slowFor(2 * time.Second), 7 * time.Second},
-		{"stays slow", slowFor(time.Minute), 9 * time.Second}, // a peer's rebuild wins, after a verdict that takes 1.5 s
+		{"drains", func(_ *script, heir *process) { heir.drain() }},
+		{"is slow for 2 s", slowFor(2 * time.Second)},
+		{"stays slow", slowFor(time.Minute)},
+		{"has one call of 3 s", func(_ *script, heir *process) { heir.engine.stuckFor = 3 * time.Second }},
 	} {
 		s, c, heir := midRebuild(t)
 		test.trouble(s, heir)
 		s.finish()
 		measured(t, "the heir %s, and the stream waits %v", test.name, c.longestWait)
-		s.expect(c.longestWait < test.limit, "want under %v", test.limit)
+		s.expect(c.longestWait < 5*time.Second, "want under 5 s")
 	}
+}
+
+// slowHeir kills a stage whose rebuild takes 4 s, and slows its standby 30 times once that has given
+// some tokens. It returns the stream's longest wait over several seeds.
+func slowHeir(t *testing.T, tokens int) (longest time.Duration) {
+	t.Helper()
+	for seed := range 8 {
+		s := newSeededScript(t, uint64(seed), func(s *setup) { s.maxPositions, s.standby = 5000, placement.ByBudget })
+		s.crowd(30, 20)
+		s.awaitClients()
+		c := s.streaming(4000)
+		s.awaitTokens(c, 20*seed)
+		c.longestWait = 0
+		lost := s.at(c, 1)
+		s.crash(lost, betweenTurns, false, false)
+		s.await("an heir", func() bool { return s.at(c, 1) != lost })
+		s.awaitTokens(c, tokens)
+		s.at(c, 1).engine.slowness = 30
+		s.finish()
+		longest = max(longest, c.longestWait)
+	}
+	measured(t, "the stream waits up to %v", longest)
+	return longest
+}
+
+func TestAStandbyThatTurnsSlowAsItTakesOverIsLeft(t *testing.T) {
+	if slowHeir(t, 0) >= 5*time.Second {
+		t.Error("want under 5 s")
+	}
+}
+
+// The export for a new standby takes 7 s there. It is given up after 3.5 s, and only then does a peer rebuild.
+func TestAnHeirThatTurnsSlowBeforeItIsCopiedIsLeft(t *testing.T) {
+	var err error
+	if wait := slowHeir(t, 1); wait >= 5*time.Second {
+		err = fmt.Errorf("the stream waits %v", wait)
+	}
+	known.Fails(t, "slow-export-delays-rebuild", err)
+}
+
+// Its calls jump from 15 to 400 ms.
+func TestAnEngineThatTurnsSlowIsLeftWithinAFewCalls(t *testing.T) {
+	s := newScript(t, func(s *setup) { s.cost, s.device.callCost = 20*time.Microsecond, 15*time.Millisecond })
+	s.crowd(12, 300)
+	s.runFor(2 * time.Second)
+	slow, since := s.at(s.clients[0], 0), s.now
+	slow.engine.callCost = 400 * time.Millisecond
+	s.await("its work to leave", func() bool { return slow.live() == 0 })
+	measured(t, "left after %v", s.now-since)
+	s.expect(s.now-since < 2500*time.Millisecond, "want under 2.5 s")
+	s.finishSmoothly()
 }
