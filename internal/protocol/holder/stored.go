@@ -51,7 +51,7 @@ func (h *Holder) reuseForReader(b *binding, from int, now clock.Time) {
 
 // reuseStored starts a binding from the longest stored prefix of its history, of at most some positions.
 func (h *Holder) reuseStored(b *binding, keys []wire.Key, most int, now clock.Time) {
-	if len(keys) == 0 || h.store.Slow(now) {
+	if len(keys) == 0 || h.store.Shunned(now) {
 		return
 	}
 	for _, key := range keys[:min(len(keys), most/h.chunkPositions)] {
@@ -204,16 +204,25 @@ func (h *Holder) storeChanged(now clock.Time) {
 
 // giveUpOnSlowReads has streams recompute what the disk takes too long to give back.
 func (h *Holder) giveUpOnSlowReads(now clock.Time) {
-	if !h.store.Slow(now) {
-		return
-	}
 	for _, b := range slices.Clone(h.fetching) {
-		recompute := h.costs.Bulk * clock.Time(b.loadTo-b.loadFrom)
-		if !b.dropped && now-b.queuedAt > min(recompute, time.Second) {
+		if !b.dropped && h.recomputingIsQuicker(b, now) {
+			h.store.Shun(now) // or its heir would read the same chunks
 			h.giveUpReading(b, now)
 		}
 	}
 	h.fetching = slices.DeleteFunc(h.fetching, func(b *binding) bool { return b.dropped || b.stateless })
+	h.store.StartReads(now) // which frees what they had asked for
+}
+
+// recomputingIsQuicker judges a binding that waits for the disk. The others that wait share the disk
+// as they would share the engine.
+func (h *Holder) recomputingIsQuicker(b *binding, now clock.Time) bool {
+	left := clock.Time(b.loadTo - b.loadFrom)
+	recompute, read := h.costs.Bulk*left, h.store.ChunkTime()*left/clock.Time(h.chunkPositions)
+	if h.store.Slow(now) {
+		return now-b.queuedAt > min(recompute, time.Second)
+	}
+	return recompute > 0 && (read-2*recompute)*clock.Time(len(h.fetching)) > time.Second
 }
 
 func (h *Holder) giveUpReading(b *binding, now clock.Time) {

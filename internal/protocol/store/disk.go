@@ -1,8 +1,6 @@
 package store
 
 import (
-	"cmp"
-	"errors"
 	"hash/crc32"
 	"time"
 
@@ -18,14 +16,9 @@ const (
 	maxWriting = 8 << 20
 	// restAfterError is how long the disk is left alone after a write has failed, as when it is full.
 	restAfterError = 5 * time.Second
-	// SlowRead is how long reads may go unanswered before recomputing is the better bet.
-	SlowRead = 250 * time.Millisecond
 )
 
-var (
-	castagnoli = crc32.MakeTable(crc32.Castagnoli)
-	errDamaged = errors.New("its checksum is wrong")
-)
+var castagnoli = crc32.MakeTable(crc32.Castagnoli)
 
 // Transfer is one read or write of a whole chunk.
 type Transfer struct {
@@ -46,25 +39,19 @@ type Disk interface {
 // disk is what the store knows of its Disk.
 type disk struct {
 	space
+	reads
 
 	unwritten []*Chunk
 	writeAt   clock.Time
 	writing   int        // chunks
 	wroteAt   clock.Time // when the disk was last given a batch
 	restUntil clock.Time
-
-	unread     []Transfer
-	reading    int // batches
-	answeredAt clock.Time
 }
 
 // Spills reports whether a full chunk can be expected to give its memory back.
 func (s *Store) Spills(now clock.Time) bool {
-	return s.config.Disk != nil && now >= s.restUntil && s.hasRoom(1)
+	return s.config.Disk != nil && now >= s.restUntil && !s.Slow(now) && s.hasRoom(1)
 }
-
-// Slow reports whether reads are taking too long.
-func (s *Store) Slow(now clock.Time) bool { return s.reading > 0 && now-s.answeredAt > SlowRead }
 
 // Unwritten is the bytes of the full chunks that the disk has yet to take.
 func (s *Store) Unwritten() int64 { return s.bytesOf(s.writing + len(s.unwritten)) }
@@ -132,49 +119,4 @@ func (s *Store) written(batch []Transfer, now clock.Time) {
 		s.writeAt = now
 	}
 	s.config.Changed(now)
-}
-
-// Fetch brings a chunk into memory, and keeps it there until the user's Release. Reading begins at
-// the next StartReads.
-func (s *Store) Fetch(c *Chunk) {
-	c.fetchers++
-	if c.Bytes == nil && c.slot != noSlot && !c.lost {
-		s.Allocate(c)
-		c.busy, c.full = true, false
-		s.unread = append(s.unread, Transfer{Offset: s.bytesOf(c.slot), Bytes: c.Bytes, chunk: c})
-	}
-}
-
-// Ready reports whether a fetched chunk's bytes can be used, as far as they are filled.
-func (c *Chunk) Ready() bool {
-	return !c.lost && c.Bytes != nil && c.Filler == nil && (c.full || c.slot == noSlot)
-}
-
-// StartReads hands the disk what has been fetched.
-func (s *Store) StartReads(now clock.Time) {
-	batch := s.unread
-	if len(batch) == 0 {
-		return
-	}
-	if s.reading == 0 {
-		s.answeredAt = now
-	}
-	s.unread, s.reading = nil, s.reading+1
-	s.config.Disk.Read(batch, func(now clock.Time) {
-		s.reading, s.answeredAt = s.reading-1, now
-		var failure error
-		for _, t := range batch {
-			c := t.chunk
-			c.busy, c.full = false, true
-			if t.Err != nil || crc32.Checksum(c.Bytes, castagnoli) != c.sum {
-				failure = cmp.Or(t.Err, errDamaged)
-				s.Lose(c)
-			}
-			s.settle(c)
-		}
-		if failure != nil {
-			s.config.Logger.Warn("stored state cannot be read, and will be computed again", "error", failure)
-		}
-		s.config.Changed(now)
-	})
 }

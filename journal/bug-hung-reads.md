@@ -1,0 +1,13 @@
+# Hung reads of the store took a stage's memory
+
+**Found by** a model tester of the core.
+
+**How it showed.** Reads of one replica's store hung while writes worked. The stage came to hold 11.4 of its 12.6 MB, and its streams stalled beside an idle peer.
+
+**Cause.** A chunk gets its buffer when its read is queued, and a read that the disk has cannot be called off. The stage went on paging generations out, and queued their reads behind the hung one.
+
+**Fix.** A disk that is slow to read is given no more reads, and nothing more to keep. A read that waits is called off when its user gives up.
+
+**Test.** `TestReadsBehindAHungOneTakeNoMemoryOnceGivenUp` in `internal/protocol/store`.
+
+**Cost.** While reads are late, standbys stay in memory. What was asked for in the hang's first 250 ms stays taken until the disk answers.
