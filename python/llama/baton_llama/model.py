@@ -20,6 +20,9 @@ from .reply import ReplyParser
 from .stage import Stage
 from .vocabulary import check_spelling, load_tokenizer, token_texts
 
+RULES = 2
+"""Raise it when the same files give other answers, or a reply is parsed differently."""
+
 
 @dataclass(frozen=True, kw_only=True)
 class Options:
@@ -73,7 +76,9 @@ class Llama(Model):
 
     def settings(self) -> str:
         """An exact model also names what its rounding depends on."""
-        settings = f"files={self.folder.digest(self.options.revision)} dtype={self.options.dtype}"
+        settings = (
+            f"files={self.folder.digest(self.options.revision)} dtype={self.options.dtype} rules={RULES}"
+        )
         if not self.options.exact:
             return settings
         return (
