@@ -8,12 +8,14 @@
 
 **Fix.** A node claims its name again until it leaves, marked as draining. If the name is taken, a draining node takes any free one. An error from that claim is tried again.
 
-That is not enough for a stage, which drops its bindings with its lease, and so looked drained. It now remembers the generations that lost a binding on it without having ended. It stays until each is bound again, a gateway names a peer that serves, or their owners must have given up. That also covers a gateway's long pause, a failed call and a resume.
+That is not enough for a stage, which drops its bindings with its lease, and so looked drained. It now remembers the generations that lost a binding on it without having ended. It stays until each is bound again, a gateway names a peer that serves, or it has had a name for 5 s. For a gateway that is frozen, and not dead, it waits 30 s. That also covers a gateway's long pause, a failed call and a resume.
 
 `baton drain` took the end of the lease for the end of the process. It now asks the process itself, and gives a silent one 30 s.
 
 **Tests.** `TestDrainWaitsForAProcessThatHasLostItsLease`, `TestADrainingGatewayOutlivesItsLease`, `TestADrainingStageWithNoPeerOutlivesItsLease`, `TestAFailedClaimDoesNotEndANodeThatHasServed`, and in the simulator `TestADrainingStageWithNoPeerFinishesItsWork`.
 
-**Cost.** A stage that no gateway tells of a peer drains for up to 30 s more after a gateway's death, and 5 s more after a resumable stream's client hangs up.
+**Cost.** A stage that no gateway tells of a peer drains for up to 5 s more after it has lost a generation, or a resumable stream's client has hung up.
+
+**What did not work.** Waiting 30 s for every lost generation held up the last stage of a cluster that was stopped soon after a gateway's death. The referee found that.
 
 **Left as it was.** A node whose `--drain-timeout` runs out still exits 0. The operator asked for that end, and a supervisor would start a failed node again.

@@ -297,7 +297,7 @@ func (h *Holder) giveUpWith(b *binding, m wire.Dropped, now clock.Time) {
 	if b.owner != nil && b.refills == nil {
 		m.Binding, h.unflushed = b.id, true
 		h.coder.Send(b.owner.link, &m)
-		h.expected.add(b, now+lingerTime)
+		h.expect(b, false, now)
 	}
 	h.drop(b, now)
 }

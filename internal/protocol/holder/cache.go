@@ -34,7 +34,7 @@ func (h *Holder) unbind(b *binding, m *wire.Unbind, now clock.Time) {
 	b.handedOff = m.HandedOff
 	if m.Linger {
 		b.retireUntil = now + lingerTime
-		h.expected.add(b, b.retireUntil)
+		h.expect(b, false, now)
 	}
 	if b.role == wire.Copying {
 		h.keepCopy(b, m.Keys, now)

@@ -1,7 +1,6 @@
 package holder
 
 import (
-	"maps"
 	"time"
 
 	"fernhollow.example/baton/internal/runtime/clock"
@@ -13,13 +12,31 @@ import (
 // ownerPatience is how long an owner keeps a generation that makes no progress.
 const ownerPatience = 30 * time.Second
 
-// expected has the generations that may be bound here again, each with the time until which it may.
-type expected map[uint64]clock.Time
+// expected has the generations that may be bound here again.
+type expected map[uint64]expectation
 
-func (e expected) add(b *binding, until clock.Time) { e[b.generation] = max(e[b.generation], until) }
+// expectation lasts for lingerTime, in which the holder must have had a name for owners to find it by.
+// It ends after ownerPatience in any case, and only then if the owner is frozen.
+type expectation struct {
+	since, findableSince clock.Time
+	frozen               bool
+}
 
-func (e expected) expire(now clock.Time) {
-	maps.DeleteFunc(e, func(_ uint64, until clock.Time) bool { return now >= until })
+func (h *Holder) expect(b *binding, frozen bool, now clock.Time) {
+	h.expected[b.generation] = expectation{now, now, frozen}
+}
+
+func (h *Holder) expireExpected(now clock.Time) {
+	leased := h.links.Leased(now)
+	for generation, e := range h.expected {
+		switch {
+		case now-e.since >= ownerPatience || leased && !e.frozen && now-e.findableSince >= lingerTime:
+			delete(h.expected, generation)
+		case !leased:
+			e.findableSince = now
+			h.expected[generation] = e
+		}
+	}
 }
 
 // Drain tells owners to move their generations elsewhere.
@@ -33,6 +50,6 @@ func (h *Holder) Empty() bool { return len(h.bindings) == 0 && !h.cacheMove.pend
 
 // Drained reports whether no generation needs the holder any more.
 func (h *Holder) Drained(now clock.Time) bool {
-	h.expected.expire(now)
+	h.expireExpected(now)
 	return h.Empty() && len(h.expected) == 0
 }

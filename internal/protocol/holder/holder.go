@@ -273,7 +273,7 @@ func (h *Holder) Tick(now clock.Time) {
 		h.freeOutlived(now)
 		h.checkLinks(now)
 		h.expireRetired(now)
-		h.expected.expire(now)
+		h.expireExpected(now)
 		h.giveUpOnSlowReads(now)
 		h.retrySaves()
 		h.shrinkStore(0)

@@ -36,6 +36,7 @@ func (t *Table) Broken(conn ConnID, now clock.Time) {
 	case s.exitedAt > 0:
 		t.end(s, Exited, now)
 	default:
+		s.brokenAt = now
 		s.disconnect(now)
 	}
 }

@@ -24,6 +24,7 @@ type Session struct {
 	everUp     bool
 	attempt    uint32
 	connAt     clock.Time // when conn was made, or lost
+	brokenAt   clock.Time // when the network last ended one
 	failures   int        // connections since a frame last arrived
 	hungUpAt   clock.Time // when conn was last given up for a stall, or 0
 	lastStall  time.Duration
@@ -140,6 +141,9 @@ func (s *Session) Ended() bool { return s.closed }
 
 // Connected reports whether the session has a connection, or lacks one only because of our new name.
 func (s *Session) Connected() bool { return s.up || s.regreeting }
+
+// HungUp reports whether the peer's connection has ended since it last spoke, as a frozen peer's does not.
+func (s *Session) HungUp() bool { return s.brokenAt >= s.heardAt }
 
 // Connecting reports whether the first connection is yet to be made, or another is likely to be.
 func (s *Session) Connecting() bool { return !s.everUp || !s.up && s.failures <= hopefulDials }

@@ -36,3 +36,31 @@ func TestAPausedDrainingStageLeavesItsWorkToAPeer(t *testing.T) {
 	s.expect(stage.dead, "the stage waits for a generation that its peer has")
 	s.finish()
 }
+
+func TestADrainingStageDoesNotWaitLongForADeadGateway(t *testing.T) {
+	s := newScript(t, replicas(1))
+	stage := s.at(s.streaming(10), 1)
+	stage.drain()
+	s.gateway().die(false)
+	s.runFor(14 * time.Second)
+	s.expect(stage.dead, "the stage has not left")
+}
+
+func TestAnEarlierPauseDoesNotHoldUpTheLastStagesDrain(t *testing.T) {
+	s := newScript(t, replicas(2))
+	c := s.request(10, 30)
+	s.awaitTokens(c, 5)
+	stage := s.at(c, 1)
+	s.after(3*time.Second, pause(s.world, stage))
+	s.runFor(10 * time.Second)
+	s.finish()
+	for _, p := range s.processes {
+		if p.holder != nil && p != stage {
+			p.drain()
+		}
+	}
+	s.runFor(time.Second)
+	stage.drain()
+	s.runFor(3 * time.Second)
+	s.expect(stage.dead, "the stage waits for a generation that went on elsewhere")
+}
