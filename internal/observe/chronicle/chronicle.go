@@ -45,11 +45,16 @@ type Chronicle struct {
 	incarnation uint64
 	events      map[eventKey]revised[Event]
 	tenants     map[string]revised[Tenant]
+	// newcomers has when each present holder arrived, if it took nobody's place.
+	newcomers map[string]time.Time
 }
 
 // New returns an empty chronicle.
 func New() *Chronicle {
-	return &Chronicle{changed: make(chan struct{}, 1), events: map[eventKey]revised[Event]{}, tenants: map[string]revised[Tenant]{}}
+	return &Chronicle{
+		changed: make(chan struct{}, 1), events: map[eventKey]revised[Event]{}, tenants: map[string]revised[Tenant]{},
+		newcomers: map[string]time.Time{},
+	}
 }
 
 func (c *Chronicle) nextRevision() uint64 {

@@ -52,6 +52,11 @@ func (g gateway) sees(seconds float64, changes ...directory.Change) {
 	}
 }
 
+// Move is off a holder whose epoch is not known.
+func (g gateway) Move(from, reason string, at time.Time) {
+	g.Recorder.Move(baton.Placement{Name: from}, reason, at)
+}
+
 // second charges the second that ends at a time.
 func (g gateway) second(end, longestWait float64, failed uint64) {
 	g.Charge(g.name, Interval{From: at(end - 1), To: at(end), LongestWait: at(longestWait).Sub(origin), Failed: failed})

@@ -49,8 +49,15 @@ func (e Event) key() eventKey { return eventKey{e.Gateway, e.Reason, e.Kind, e.B
 type Subject struct {
 	Name string `json:"name"`
 	Host string `json:"host,omitempty"`
+	// Term is the number of the epoch under which it failed, or 0 if that is not known.
+	Term uint64 `json:"term,omitempty"`
 	// BackAt is when a stage was seen serving again after a failover, or 0.
 	BackAt int64 `json:"backAt,omitempty"`
+}
+
+// mayBe reports whether two subjects are one holder, as far as is known.
+func (s Subject) mayBe(other Subject) bool {
+	return s.Name == other.Name && (s.Term == other.Term || s.Term == 0 || other.Term == 0)
 }
 
 // Cost is what clients went through.
@@ -59,6 +66,8 @@ type Cost struct {
 	Moves int `json:"moves,omitempty"`
 	// Cut counts the streams that a lost gateway last said it had.
 	Cut int `json:"cut,omitempty"`
+	// Held takes its place for a gateway that is not known to have exited, and may go on with them.
+	Held int `json:"held,omitempty"`
 	// The rest are of the streams that moved, or for the gateway's own trouble of all its streams.
 	// LongestWait is in seconds.
 	LongestWait float64 `json:"longestWait,omitempty"`

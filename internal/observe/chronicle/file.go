@@ -59,12 +59,44 @@ func (c *Chronicle) clusterPrefix() string {
 }
 
 func (c *Chronicle) save(dir, gateway string) error {
-	encoded, _ := json.Marshal(c.excerpt(0, func(Tenant) bool { return true })) // plain fields cannot fail
 	path := filepath.Join(dir, c.clusterPrefix()+strings.ReplaceAll(gateway, "/", "-")+".json")
+	return writeExcerpt(path, c.excerpt(0, func(Tenant) bool { return true }))
+}
+
+func writeExcerpt(path string, excerpt Excerpt) error {
+	encoded, _ := json.Marshal(excerpt) // plain fields cannot fail
 	if err := os.WriteFile(path+".new", encoded, 0o600); err != nil {
 		return err
 	}
 	return os.Rename(path+".new", path)
+}
+
+func readExcerpt(path string) (excerpt Excerpt, err error) {
+	encoded, err := os.ReadFile(path)
+	if err != nil {
+		return excerpt, err
+	}
+	if err := json.Unmarshal(encoded, &excerpt); err != nil {
+		return excerpt, fmt.Errorf("%s: %w", path, err)
+	}
+	return excerpt, nil
+}
+
+// ForgetProcesses has the files in a folder expect no process back, and keeps their incidents.
+// It is for a cluster that starts afresh, before any of its gateways runs.
+func ForgetProcesses(dir string) (err error) {
+	files, _ := os.ReadDir(dir) // it may not exist yet, and gateways warn of other trouble
+	for _, file := range files {
+		if !ownFile.MatchString(file.Name()) || !strings.HasSuffix(file.Name(), ".json") {
+			continue
+		}
+		path := filepath.Join(dir, file.Name())
+		if excerpt, failure := readExcerpt(path); failure == nil && len(excerpt.Tenants) > 0 {
+			excerpt.Tenants = nil
+			err = errors.Join(err, writeExcerpt(path, excerpt))
+		}
+	}
+	return err
 }
 
 // load also removes old files, of any cluster.
@@ -87,18 +119,14 @@ func (c *Chronicle) load(dir string, now time.Time) error {
 }
 
 func (c *Chronicle) loadFile(path string, savedAt, now time.Time) error {
-	encoded, err := os.ReadFile(path)
+	excerpt, err := readExcerpt(path)
 	if err != nil {
 		return err
-	}
-	var excerpt Excerpt
-	if err := json.Unmarshal(encoded, &excerpt); err != nil {
-		return fmt.Errorf("%s: %w", path, err)
 	}
 	// Those that were there then have gone since, unless the directory lists them, which Merge checks.
 	for i, tenant := range excerpt.Tenants {
 		if !tenant.departed() {
-			excerpt.Tenants[i].GoneAt = savedAt.UnixMilli()
+			excerpt.Tenants[i].GoneAt, excerpt.Tenants[i].Unseen = savedAt.UnixMilli(), true
 		}
 	}
 	c.Merge(excerpt, now)

@@ -51,18 +51,22 @@ type group []Event
 
 func groupEvents(events []Event) (groups []group) {
 	for _, event := range events {
-		joined := false
-		for i := len(groups) - 1; i >= 0 && !joined; i-- {
-			joined = slices.ContainsFunc(groups[i], func(earlier Event) bool {
-				return earlier.sameAs(event) || earlier.causes(event, events)
-			})
-			if joined {
-				groups[i] = append(groups[i], event)
+		home := -1
+		for i := len(groups) - 1; i >= 0; i-- {
+			same := slices.ContainsFunc(groups[i], func(earlier Event) bool { return earlier.sameAs(event) })
+			switch {
+			case home < 0 && (same || slices.ContainsFunc(groups[i], func(earlier Event) bool { return earlier.causes(event, events) })):
+				home = i
+			case same && len(groups[i][0].Subjects) > 0 && len(groups[home][0].Subjects) > 0:
+				// The event is about processes of both, and none may be told of twice.
+				groups[i] = append(groups[i], groups[home]...)
+				groups, home = slices.Delete(groups, home, home+1), i
 			}
 		}
-		if !joined {
-			groups = append(groups, group{event})
+		if home < 0 {
+			groups, home = append(groups, nil), len(groups)
 		}
+		groups[home] = append(groups[home], event)
 	}
 	return groups
 }
@@ -75,20 +79,34 @@ func (e Event) about(name string) bool {
 	return slices.ContainsFunc(e.Subjects, func(s Subject) bool { return s.Name == name })
 }
 
-func (e Event) sharesSubject(other Event) bool {
-	return slices.ContainsFunc(other.Subjects, func(s Subject) bool { return e.about(s.Name) })
-}
-
 // sameAs reports whether a later event is another view of this one.
 func (e Event) sameAs(later Event) bool {
+	ofStages := func(k Kind) bool { return k == Failover || k == StageLost }
+	if e.Kind != later.Kind && (!ofStages(e.Kind) || !ofStages(later.Kind)) || later.Began < e.Began {
+		return false
+	}
+	if len(e.Subjects) == 0 {
+		return e.within(eventGap, later)
+	}
+	return slices.ContainsFunc(e.Subjects, func(s Subject) bool {
+		i := slices.IndexFunc(later.Subjects, s.mayBe)
+		return i >= 0 && e.sameTrouble(s, later, s.Term != 0 && later.Subjects[i].Term != 0)
+	})
+}
+
+// sameTrouble reports whether two events tell of one failure of a subject. sure says that they
+// are about one epoch. Otherwise the name may have had a new holder in between.
+func (e Event) sameTrouble(s Subject, later Event, sure bool) bool {
+	stayedAway := s.away() || s.BackAt > later.Began
 	switch {
 	case e.Kind == Failover && later.Kind == StageLost:
-		stayedAway := func(s Subject) bool { return later.about(s.Name) && (s.BackAt == 0 || s.BackAt > later.Ended) }
-		return e.within(leaseLag, later) && slices.ContainsFunc(e.Subjects, stayedAway)
-	case e.Kind == later.Kind, e.Kind == StageLost && later.Kind == Failover:
-		return e.within(eventGap, later) && (len(e.Subjects) == 0 || e.sharesSubject(later))
+		return stayedAway && e.within(leaseLag, later)
+	case !sure || e.Kind == Drain:
+		return e.within(eventGap, later)
+	case e.Kind == Failover:
+		return e.within(eventGap, later) || stayedAway && e.within(leaseLag, later)
 	}
-	return false
+	return true // an epoch is lost only once, however late a gateway learns of it
 }
 
 // causes reports whether this is a gateway's own trouble, and a later event only a symptom of it.
@@ -126,7 +144,7 @@ func (e Event) confirmed(all []Event) bool {
 func (g group) incident() Incident {
 	cause := g[0]
 	incident := Incident{Kind: cause.Kind, Planned: cause.Kind.planned(), Began: cause.Began, Cost: g.cost()}
-	var gateways, reasons []string
+	var gateways []string
 	var subjects []Subject
 	for _, event := range g {
 		if event.Kind == StageLost {
@@ -135,18 +153,37 @@ func (g group) incident() Incident {
 		if event.Kind == cause.Kind {
 			incident.Ended, gateways = max(incident.Ended, event.Ended), append(gateways, event.Gateway)
 		}
-		if event.Reason != "" && cause.Kind != Pause && cause.Kind != NoLease {
-			reasons = append(reasons, event.Reason)
-		}
 		subjects = append(subjects, event.Subjects...)
 	}
 	incident.At = incident.Began
 	if incident.Kind == Rebalancing {
 		incident.At = incident.Ended
 	}
-	incident.Why = strings.Join(distinct(reasons), "; ")
+	incident.Why = strings.Join(distinct(g.reasons()), "; ")
 	incident.Title = title(incident, status.Listed(distinct(gateways)), subjects)
 	return incident
+}
+
+// reasons returns the first that was given for each process. Later ones are of the aftermath: once
+// its lease has ended, even a frozen stage "exited". So a loss with no move gives none.
+func (g group) reasons() (reasons []string) {
+	if kind := g[0].Kind; kind == Pause || kind == NoLease || !slices.ContainsFunc(g, func(e Event) bool { return e.Kind != StageLost }) {
+		return nil
+	}
+	explained := map[string]bool{}
+	for _, event := range g {
+		if event.Reason == "" || event.Kind == StageLost && event.Reason == exited {
+			continue
+		}
+		news := len(event.Subjects) == 0
+		for _, subject := range event.Subjects {
+			news, explained[subject.Name] = news || !explained[subject.Name], true
+		}
+		if news {
+			reasons = append(reasons, event.Reason)
+		}
+	}
+	return reasons
 }
 
 func distinct(words []string) []string { return slices.Compact(slices.Sorted(slices.Values(words))) }
@@ -158,7 +195,7 @@ func (g group) cost() (total Cost) {
 		total.Moves += event.Cost.Moves
 		total.LongestWait = max(total.LongestWait, event.Cost.LongestWait)
 		if g[0].Kind == GatewayLost { // one that only paused has kept its streams
-			total.Cut = max(total.Cut, event.Cost.Cut)
+			total.Cut, total.Held = max(total.Cut, event.Cost.Cut), max(total.Held, event.Cost.Held)
 		}
 		if event.Kind.moves() { // a moved stream's failure is charged to one event alone
 			total.Failed, event.Cost.Failed = total.Failed+event.Cost.Failed, 0
@@ -166,6 +203,7 @@ func (g group) cost() (total Cost) {
 		most := byGateway[event.Gateway]
 		byGateway[event.Gateway] = Cost{Failed: max(most.Failed, event.Cost.Failed), Refused: max(most.Refused, event.Cost.Refused)}
 	}
+	total.Held = max(total.Held-total.Cut, 0) // its pulse may have shown since that they were cut
 	for _, cost := range byGateway {
 		total.Failed += cost.Failed
 		total.Refused += cost.Refused

@@ -18,9 +18,9 @@ import (
 
 const (
 	pulseSuffix   = ".pulse"
-	pulseInterval = time.Second
-	// pulseTimeout is the age at which a pulse has stopped.
-	pulseTimeout = 2 * pulseInterval
+	pulseInterval = 250 * time.Millisecond
+	// pulseTimeout is the age at which a pulse has stopped. It is less than a successor waits for the name.
+	pulseTimeout = time.Second
 )
 
 type pulse struct {
@@ -34,6 +34,7 @@ type pulse struct {
 func (c *Chronicle) Pulse(ctx context.Context, dir string, gateway func() (name string, streams int)) {
 	path := filepath.Join(dir, fmt.Sprint(c.clusterPrefix(), time.Now().UnixNano(), "-", os.Getpid(), pulseSuffix))
 	defer os.Remove(path)
+	c.findStoppedPulses(dir, time.Now())
 	// A gateway that has just given up its name gets the time to remove its pulse.
 	search := time.AfterFunc(pulseTimeout, func() { c.findStoppedPulses(dir, time.Now()) })
 	defer search.Stop()
@@ -73,7 +74,8 @@ func (c *Chronicle) findStoppedPulses(dir string, now time.Time) {
 		if holder := c.tenant(last.Name); holder.Epoch == last.Epoch && !holder.departed() {
 			continue // Apply will see it go
 		}
-		if !c.knowsOfLoss(last.Name, at) {
+		last.Term = last.Epoch.Number
+		if !c.knowsOfLoss(last.Subject, at) {
 			c.Merge(Excerpt{Events: []Event{{
 				Gateway: last.Name, Kind: GatewayLost, Began: at.UnixMilli(), Ended: at.UnixMilli(),
 				Subjects: []Subject{last.Subject}, Cost: Cost{Cut: last.Streams},
@@ -97,8 +99,8 @@ func readPulse(path string) (last pulse, at time.Time, err error) {
 	return last, info.ModTime(), err
 }
 
-func (c *Chronicle) knowsOfLoss(gateway string, since time.Time) bool {
+func (c *Chronicle) knowsOfLoss(gateway Subject, since time.Time) bool {
 	return slices.ContainsFunc(c.allEvents(), func(e Event) bool {
-		return e.Kind == GatewayLost && e.about(gateway) && e.Ended >= since.UnixMilli()
+		return e.Kind == GatewayLost && e.Cost.Held == 0 && slices.ContainsFunc(e.Subjects, gateway.mayBe) && e.Ended >= since.UnixMilli()
 	})
 }

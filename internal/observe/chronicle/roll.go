@@ -6,6 +6,7 @@ import (
 	"strings"
 	"time"
 
+	"fernhollow.example/baton"
 	"fernhollow.example/baton/directory"
 	"fernhollow.example/baton/internal/protocol/roster"
 )
@@ -22,6 +23,8 @@ type Tenant struct {
 	PID     int             `json:"pid"`
 	// Excused means that it drained, or that an operator does not expect it back.
 	Excused bool `json:"excused,omitempty"`
+	// Unseen means that no gateway saw it go, so it may have drained.
+	Unseen bool `json:"unseen,omitempty"`
 	// GoneAt is 0 while it holds the name.
 	GoneAt int64 `json:"goneAt,omitempty"`
 }
@@ -35,7 +38,7 @@ func (t Tenant) supersedes(known Tenant) bool {
 		return false
 	}
 	if t.Epoch == known.Epoch {
-		return t.Excused && !known.Excused
+		return !known.Excused && (t.Excused || known.Unseen && !t.Unseen)
 	}
 	return t.Epoch.Incarnation != known.Epoch.Incarnation || t.Epoch.Number > known.Epoch.Number
 }
@@ -56,12 +59,16 @@ func (c *Chronicle) Apply(changes []directory.Change, now time.Time) (lost []Ten
 		if found && !last.departed() && (change.Gone || change.Epoch != last.Epoch) {
 			last.GoneAt = now.UnixMilli()
 			c.put(last)
+			delete(c.newcomers, change.Name)
 			if last.missing() {
 				lost = append(lost, last)
 			}
 		}
 		info, ok := roster.Decode(change.Record)
 		if ok && !change.Gone && !strings.HasSuffix(change.Name, roster.Incoming("")) {
+			if !found || last.departed() && last.Excused && last.GoneAt < now.UnixMilli() {
+				c.newcomers[change.Name] = now
+			}
 			c.incarnation = change.Epoch.Incarnation
 			c.put(Tenant{
 				Subject: Subject{Name: change.Name, Host: info.Host}, Epoch: change.Epoch,
@@ -93,9 +100,33 @@ func (c *Chronicle) Excuse(names []string) {
 	}
 }
 
+// excuseIfSucceeded stops expecting a stage back if its host has added the same stage since it failed.
+// One that is restarted at once finds its old name still held, and takes another.
+func (c *Chronicle) excuseIfSucceeded(lost Tenant, failedAt time.Time) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.tenants[lost.Name].value != lost {
+		return
+	}
+	model, _, stage, _ := roster.ParseStageName(lost.Name)
+	for name, arrivedAt := range c.newcomers {
+		heirsModel, _, heirsStage, err := roster.ParseStageName(name)
+		if err == nil && arrivedAt.After(failedAt) && c.tenants[name].value.Host == lost.Host && heirsModel == model && heirsStage == stage {
+			delete(c.newcomers, name)
+			lost.Excused = true
+			c.put(lost)
+			return
+		}
+	}
+}
+
 // subject returns a holder under its public name, and with its host.
-func (c *Chronicle) subject(name string) Subject {
-	return Subject{Name: roster.PublicName(name), Host: c.tenant(name).Host}
+func (c *Chronicle) subject(holder baton.Placement) Subject {
+	subject := Subject{Name: roster.PublicName(holder.Name), Host: c.tenant(holder.Name).Host}
+	if subject.Name == holder.Name { // otherwise the epoch is that of a temporary name
+		subject.Term = holder.Epoch
+	}
+	return subject
 }
 
 func (c *Chronicle) tenant(name string) Tenant {

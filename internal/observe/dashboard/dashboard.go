@@ -78,7 +78,7 @@ func New() *Dashboard {
 }
 
 // AddMove is a gateway's OnMove hook.
-func (d *Dashboard) AddMove(move baton.Move) { d.recorder.Move(move.From.Name, move.Reason, move.At) }
+func (d *Dashboard) AddMove(move baton.Move) { d.recorder.Move(move.From, move.Reason, move.At) }
 
 // AddRecovery is a gateway's OnRecovery hook.
 func (d *Dashboard) AddRecovery(recovery baton.Recovery) { d.recorder.Recovery(recovery) }
@@ -89,6 +89,7 @@ func (d *Dashboard) Start(ctx context.Context, config Config) http.Handler {
 	d.sample(time.Now())
 	go d.keepSampling(ctx)
 	go d.watchForPauses(ctx)
+	go d.watchStages(ctx)
 
 	var pulsing context.Context
 	pulsing, d.stopPulse = context.WithCancel(ctx)

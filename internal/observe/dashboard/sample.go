@@ -19,6 +19,8 @@ const (
 	// A beat that is later than shortestPause shows that the whole process stood still.
 	beatInterval  = 100 * time.Millisecond
 	shortestPause = 500 * time.Millisecond
+	// watchInterval is how exactly a failure is dated if it moves no stream.
+	watchInterval = 200 * time.Millisecond
 )
 
 // second sums up one second, which ends At. Waits are in seconds, and 0 if there were none.
@@ -105,7 +107,9 @@ func (d *Dashboard) sample(now time.Time) {
 	if c.Trouble != "" && !starting {
 		d.recorder.Condition(c.Trouble, c.Reason, now, now)
 	}
-	d.recorder.Returns(d.servingStages, now)
+	holders := gateway.Holders()
+	d.recorder.Watch(holders, now) // so that it knows of each return that is noted
+	d.recorder.Returns(func() []string { return servingStages(holders) }, now)
 	d.recorder.Charge(gateway.Name(), interval)
 	last.at, last.waits, last.stats, last.wasReady = now, waits, stats, last.wasReady || c.Trouble == ""
 
@@ -116,8 +120,8 @@ func (d *Dashboard) sample(now time.Time) {
 	last.condition = c
 }
 
-func (d *Dashboard) servingStages() (names []string) {
-	for _, holder := range d.config.Gateway.Holders() {
+func servingStages(holders []baton.HolderView) (names []string) {
+	for _, holder := range holders {
 		if holder.State == "serving" || holder.State == "slow" {
 			names = append(names, holder.Name)
 		}
@@ -153,5 +157,10 @@ func (d *Dashboard) watchForPauses(ctx context.Context) {
 			d.recorder.Condition(chronicle.Pause, "", last, now)
 		}
 		last = now
+		d.recorder.Publish(d.config.Gateway.Name(), now) // so that it is saved, should this gateway be the next to fail
 	})
+}
+
+func (d *Dashboard) watchStages(ctx context.Context) {
+	repeat(ctx, watchInterval, func() { d.recorder.Watch(d.config.Gateway.Holders(), time.Now()) })
 }

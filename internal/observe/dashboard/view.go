@@ -1,12 +1,15 @@
 package dashboard
 
 import (
+	"context"
 	"strings"
 	"sync"
 	"time"
 
 	"fernhollow.example/baton/directory"
+	"fernhollow.example/baton/internal/observe/chronicle"
 	"fernhollow.example/baton/internal/protocol/roster"
+	"fernhollow.example/baton/internal/runtime/node"
 )
 
 // view is the dashboard's copy of the directory, which outlasts an outage of the real one.
@@ -26,11 +29,11 @@ func (d *Dashboard) apply(changes []directory.Change) {
 	defer d.view.mu.Unlock()
 	now := time.Now()
 	for _, tenant := range d.chronicle.Apply(changes, now) {
-		streams := 0
-		if listed := d.view.listings[tenant.Name]; listed != nil {
-			streams = listed.Load
+		if listed := d.view.listings[tenant.Name]; listed != nil && tenant.Role == roster.Gateway {
+			go d.recordGatewayLoss(tenant, listed.Entry, now)
+		} else {
+			d.recorder.Loss(tenant, 0, now)
 		}
-		d.recorder.Loss(tenant, streams, now)
 	}
 	for _, change := range changes {
 		switch listed := d.view.listings[change.Name]; {
@@ -41,6 +44,18 @@ func (d *Dashboard) apply(changes []directory.Change) {
 		default:
 			d.view.listings[change.Name] = &listing{Entry: directory.Entry{Record: change.Record}}
 		}
+	}
+}
+
+// recordGatewayLoss asks the gateway itself, since one that is frozen or cut off has cut no stream yet.
+func (d *Dashboard) recordGatewayLoss(tenant chronicle.Tenant, last directory.Entry, at time.Time) {
+	ctx, cancel := context.WithTimeout(context.Background(), newsTimeout)
+	defer cancel()
+	const noNews = "18446744073709551615" // the last revision that there can be
+	if _, err := node.Ask(ctx, d.config.Node.Transport, last.Record, topicNews, noNews); err == nil || ctx.Err() != nil {
+		d.recorder.Silence(tenant, last.Load, at)
+	} else {
+		d.recorder.Loss(tenant, last.Load, at)
 	}
 }
 

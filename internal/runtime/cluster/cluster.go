@@ -23,6 +23,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"fernhollow.example/baton/internal/observe/chronicle"
 	"fernhollow.example/baton/internal/protocol/roster"
 )
 
@@ -35,6 +36,9 @@ const (
 
 // minStarting is how many processes may be starting at once, on a machine with fewer cores.
 const minStarting = 8
+
+// oldLeaseTime is the longest that a start waits for the leases of the last run to end.
+const oldLeaseTime = 10 * time.Second
 
 // stopGrace is how long gateways get to end their streams when the cluster stops.
 const stopGrace = time.Second
@@ -179,17 +183,40 @@ func (c *Cluster) startNodes(ctx context.Context) error {
 	defer c.scaling.Unlock()
 	stages := c.replicaSlots(0, c.config.Replicas)
 	c.markDue(slices.Concat(members, stages, gateways))
-	// Gateways go last, so that each one's first view of the directory has every stage.
-	for _, slots := range [][]*slot{members, stages, gateways} {
+	start := func(slots []*slot) error {
 		group, ctx := errgroup.WithContext(ctx) // one failure ends the start
-		if err := c.provideAll(ctx, group, slots); err != nil {
+		return c.provideAll(ctx, group, slots)
+	}
+	for _, slots := range [][]*slot{members, stages} {
+		if err := start(slots); err != nil {
 			return err
 		}
 	}
-	if len(stages) == 0 {
-		return nil
+	// Gateways go last, so that each one's first view of the directory has every stage, and nothing else.
+	c.forgetLastRun(ctx)
+	if err := start(gateways); err != nil || len(stages) == 0 {
+		return err
 	}
 	return c.awaitGateways(ctx)
+}
+
+// forgetLastRun keeps the live page from missing the processes of an earlier cluster in the folder.
+// The directory lists them until their leases end, and the gateways' files for a week.
+func (c *Cluster) forgetLastRun(ctx context.Context) {
+	if err := chronicle.ForgetProcesses(HistoryDir(string(c.home))); err != nil {
+		c.config.Logger.Warn("the live page may miss processes of the last run", "error", err)
+	}
+	ctx, cancel := context.WithTimeout(ctx, oldLeaseTime)
+	defer cancel()
+	for {
+		report, err := c.readDirectory(ctx)
+		c.mu.Lock()
+		lingering := slices.ContainsFunc(slices.Concat(report.Gateways, report.Endpoints), c.hasExited)
+		c.mu.Unlock()
+		if err == nil && !lingering || sleep(ctx, 5*pollInterval) != nil {
+			return
+		}
+	}
 }
 
 // provideAll waits until each slot that is due a process has one that serves. Only a few are starting

@@ -7,18 +7,19 @@ import { counted, duration, element, fill, find } from "./dom.js";
 const lasting = ["no-lease", "outage", "overload", "unexplained", "rebalancing"];
 
 /** @param {Incident} incident */
-function costOf({ kind, began, ended, cost: { moves, cut, longestWait, failed, refused } }) {
+function costOf({ kind, began, ended, cost: { moves, cut, held, longestWait, failed, refused } }) {
   const parts = [
     lasting.includes(kind) && ended - began >= 1000 && `for ${duration((ended - began) / 1000)}`,
     cut && `${counted(cut, "stream")} cut`,
+    held && `${counted(held, "stream")} held up or cut`,
     moves && counted(moves, "move"),
     longestWait && `longest wait ${duration(longestWait)}`,
     failed && `${counted(failed, "request")} failed`,
     refused && `${counted(refused, "request")} refused`,
   ].filter(Boolean);
   if (kind === "stage-lost" && !moves) return "no stream was moved";
-  if (kind === "gateway-lost" && !cut) return "no streams known to be cut";
-  return [...parts, ...(failed || cut ? [] : ["none failed"])].join(" · ");
+  if (kind === "gateway-lost" && !cut && !held) return "no streams known to be cut";
+  return [...parts, ...(failed || cut || held ? [] : ["none failed"])].join(" · ");
 }
 
 /**

@@ -4,6 +4,9 @@
 import { call, explain } from "./api.js";
 import { find } from "./dom.js";
 
+// Longer than the gateway waits for the others and then for its own disk.
+const patienceMilliseconds = 8000;
+
 const field = find("#request", HTMLInputElement);
 const output = find("#story", HTMLElement);
 
@@ -19,8 +22,8 @@ const inLocalTime = (text) =>
 
 /** @param {Story} story */
 function tell({ text, partial }) {
-  const gap = partial ? "Some gateway could not be asked, so this may not be all." : "";
-  return (inLocalTime(text) || "No such request. The id is wrong, the request was refused or ended over a day ago, or its gateway is down.\n") + gap;
+  if (partial) return `${inLocalTime(text) || "Nothing was found. "}Some gateway could not be asked or could not read its history, so this may not be all.`;
+  return inLocalTime(text) || "No such request. The id is wrong, the request was refused or ended over a day ago, or its gateway is down.\n";
 }
 
 export function startLookupBox() {
@@ -33,7 +36,7 @@ export function startLookupBox() {
     output.hidden = false;
     output.textContent = "Looking…";
     try {
-      const reply = await call(`live/trace?${new URLSearchParams({ id: field.value })}`, { signal });
+      const reply = await call(`live/trace?${new URLSearchParams({ id: field.value })}`, { signal: AbortSignal.any([signal, AbortSignal.timeout(patienceMilliseconds)]) });
       output.textContent = tell(/** @type {Story} */ (await reply.json()));
     } catch (error) {
       if (!signal.aborted) output.textContent = explain(error);

@@ -17,6 +17,7 @@ const patienceMilliseconds = 5000;
 
 const main = find("main", HTMLElement);
 const signIn = find("#sign-in", HTMLFormElement);
+let hasOthers = false;
 
 /** @param {string} text */
 function showProblem(text) {
@@ -30,6 +31,7 @@ function show(state) {
   [main.hidden, signIn.hidden] = [false, true];
   main.className = state.stale ? "old-fleet" : "";
   find("#subject", HTMLElement).textContent = `model ${state.model}, seen from ${state.gateway}, times in ${new Intl.DateTimeFormat().resolvedOptions().timeZone}`;
+  hasOthers = state.cluster.gateways.some(({ name, url }) => name !== state.gateway && url);
   showProblem("");
   showVerdict(state.verdict, state.missing);
   showFigures(state, showFleet(state));
@@ -51,7 +53,8 @@ async function refresh() {
       showProblem(explain(error));
     } else {
       main.className = "old";
-      showVerdict({ level: "unknown", reasons: ["no news from this gateway, so the page is as it last was", "the links below lead to the others"] }, []);
+      const links = hasOthers ? ["the links below lead to the others"] : [];
+      showVerdict({ level: "unknown", reasons: ["no news from this gateway, so the page is as it last was", ...links] }, []);
     }
   }
 }

@@ -29,7 +29,7 @@ async function generate(signal) {
   const prompt = find("#prompt", HTMLInputElement).value;
   const maxTokens = find("#length", HTMLInputElement).valueAsNumber;
   const completion = find("#completion", HTMLElement);
-  completion.textContent = "";
+  completion.textContent = outcome.textContent = "";
   answer.replaceChildren(element("b", "", prompt));
   answer.hidden = false;
   reroute([], []);

@@ -33,7 +33,7 @@ export interface Incident {
   at: number;
   title: string;
   why: string;
-  cost: { moves?: number; cut?: number; longestWait?: number; failed?: number; refused?: number };
+  cost: { moves?: number; cut?: number; held?: number; longestWait?: number; failed?: number; refused?: number };
 }
 
 export interface Verdict {
