@@ -31,4 +31,6 @@ after a freeze. In a large fleet, a gateway with no work on a holder may hear of
 - With those gone, gateways took themselves for cut off, and cut over 1,000 streams. The asks had been all that they heard from
   idle holders. An idle holder now counts as silent only if it owes an acknowledgement. The cuts had also brought 73,000
   relayed strikes a second, and scattered each gateway over 90 holders in place of 20.
+- After one shortage, about 15 stages moved for links that were not dead, most likely on old reports. A link is now dead
+  for certain only on a new one (`TestAnOldReportDoesNotMakeALinkDead`).
 - Sharing no strikes at all for silent holders was dropped: where exits cannot be proven, that is all that limits a bad request.

@@ -57,7 +57,12 @@ func (d *Detector) age(from *Holder, l *deadLink, now clock.Time) (over bool) {
 	case now >= l.since+doubt:
 		l.seenAt = now
 	}
-	l.certain = l.open && l.seenAt > 0 && now >= l.since+doubt+certainAfter
+	// It takes a report from after that time, since one that says that the link works may be yet to come.
+	due := l.open && l.seenAt > 0 && now >= l.since+doubt+certainAfter
+	l.certain = due && from.HeardAt >= l.since+doubt+certainAfter
+	if due && !l.certain {
+		d.poll(now, from)
+	}
 	return !l.open && now-l.seenAt > certainAfter || l.to.Delisted
 }
 

@@ -60,3 +60,22 @@ func TestBlameGoesByTheShareOfDeadLinks(t *testing.T) {
 		}
 	}
 }
+
+func TestAnOldReportDoesNotMakeALinkDead(t *testing.T) {
+	d, holders := newFleet()
+	from, to, report := holders[0], holders[perMachine+1], &wire.Report{}
+	stalled := &wire.Report{Unheard: []uint64{to.Instance}}
+	d.Heard(from, stalled, time.Second)
+	now := time.Second
+	for ; now < time.Second+2*certainAfter; now += 50 * time.Millisecond {
+		d.Heard(to, report, now)
+		d.judgeLinks(now)
+	}
+	if d.Dead(from, to, now) || !from.wanted {
+		t.Errorf("with no newer report, the link is dead: %v, and one is asked for: %v", d.Dead(from, to, now), from.wanted)
+	}
+	d.Heard(from, stalled, now)
+	if d.judgeLinks(now); !d.Dead(from, to, now) {
+		t.Error("a new report did not settle it")
+	}
+}

@@ -27,7 +27,7 @@ func TestCopiesLeaveTheCableToTokens(t *testing.T) {
 	for run := range uint64(runs) {
 		file := cableWorkload(faultPlan{Do: "term", Target: "machine"})
 		file.Seed += run
-		got := expectHarm(t, file, harm{extra: 240 * time.Millisecond})
+		got := expectHarm(t, file, harm{extra: 120 * time.Millisecond})
 		if got.failovers > 0 {
 			t.Errorf("%d stages failed over", got.failovers)
 		}

@@ -60,3 +60,39 @@ func TestPausesOfAStageAndItsGatewayDoNotAddUp(t *testing.T) {
 	}
 	s.expectNoEviction()
 }
+
+// Hiccups come one after another, in the clusters and loads that seeds draw.
+func TestSeededHiccupsRedoNoStep(t *testing.T) {
+	hiccups := mode{name: "hiccups", maxFaults: 12, healing: 1, replicas: 2, faults: []namedFault{
+		{"pause of a gateway", pauseGateway}, {"pause of a machine", pauseMachine},
+	}}
+	for seed := range uint64(600) {
+		r := runMode(&hiccups, seed, tracer())
+		if !r.OK() {
+			t.Fatal(&r)
+		}
+	}
+}
+
+func pauseGateway(w *world, _ *process) func() {
+	gateway := w.pick(func(p *process) bool { return p.owner != nil })
+	if wake := pause(w, gateway); wake != nil {
+		w.after(w.upTo(3*w.permit), wake)
+	}
+	return nil
+}
+
+// pauseMachine stops a host, or else a replica, for just under a permit.
+func pauseMachine(w *world, victim *process) func() {
+	for _, p := range w.processes {
+		together := p.info.Host == victim.info.Host && (w.hosts > 0 || p.info.Replica == victim.info.Replica)
+		rested := len(p.pauses) == 0 || w.now-p.pauses[len(p.pauses)-1].until > w.permit // or two would make a long one
+		if p.holder == nil || p.dead || !together || !rested {
+			continue
+		}
+		if wake := w.freeze(p, betweenTurns, false); wake != nil {
+			w.after(w.permit-w.upTo(w.permit/4)-time.Millisecond, wake)
+		}
+	}
+	return nil
+}
