@@ -169,43 +169,31 @@ func fullMemory(s *scene) {
 }
 
 // unlucky loses two or three holders of a stage, each while it repairs the last one's streams.
-// That is what a request that crashes engines looks like, and here there is none. Each round has
-// requests of its own, because a fourth loss in one repair may end a request, and bar its prompt.
+// That is what a request that crashes engines looks like, and here there is none.
 func unlucky(s *scene) {
-	s.prepare(6000, 20000)
+	s.prepare(6000, 6000, 6000, 20000, 20000)
 	s.deploy(s.baton, mostReplicas, "BATON_CALL_COST=10ms")
-	s.load(0)
+	s.load(32)
 	for round := range 20 {
-		var scripts []func()
-		for i := range 16 {
-			r := plainRequest(s.prompts[len(s.prompts)-1-i%8], 20)
-			scripts = append(scripts, func() { s.pursue(s.loadContext, r, i/8) })
+		stage, whole := s.random.IntN(stages), s.random.IntN(3) > 0
+		var victims []*node
+		var faults []*Fault
+		for _, replica := range s.random.Perm(mostReplicas)[:2+min(round%4, 1)] {
+			lost := s.replica(replica)
+			if !whole {
+				lost = lost[stage : stage+1]
+			}
+			victims, faults = append(victims, lost...), append(faults, s.crash(larger, lost...))
+			time.Sleep(time.Duration(s.random.IntN(150)) * time.Millisecond)
 		}
-		crowd := s.begin("many prompts", atLimit)
-		s.together(append(scripts, func() { s.loseInTurn(2 + min(round%4, 1)) })...)
-		s.undone(crowd)
+		s.start(victims...)
+		for _, f := range faults {
+			s.undone(f)
+		}
 		s.settle()
+		s.rest()
 	}
 	s.finish()
-}
-
-func (s *scene) loseInTurn(count int) {
-	stage, whole := s.random.IntN(stages), s.random.IntN(3) > 0
-	time.Sleep(time.Duration(200+s.random.IntN(1000)) * time.Millisecond)
-	var victims []*node
-	var faults []*Fault
-	for _, replica := range s.random.Perm(mostReplicas)[:count] {
-		lost := s.replica(replica)
-		if !whole {
-			lost = lost[stage : stage+1]
-		}
-		victims, faults = append(victims, lost...), append(faults, s.crash(larger, lost...))
-		time.Sleep(time.Duration(s.random.IntN(150)) * time.Millisecond)
-	}
-	s.start(victims...)
-	for _, f := range faults {
-		s.undone(f)
-	}
 }
 
 // mayhem overlaps faults of every kind. Each round spares one replica, one gateway and two members,

@@ -10,13 +10,16 @@ import (
 
 // This file tells a bad request from bad luck, by one rule. Each engine that fails under a generation
 // is a strike against it, until what failed has been done again. Two strikes in computing put it on
-// trial, a third gives it calls of its own, and a fourth in such a call ends it. Four in exports and
-// imports end only those.
+// trial, and a third gives it calls of its own. A failure in such a call ends it, if one of the call's
+// positions could have caused four. Four in exports and imports end only those.
 //
 // Most failures are no request's doing, and trials slow a failover, so they begin as late as the limit allows.
 
-// maxStrikes is also the most processes of a stage that one request can end.
+// maxStrikes is also the most processes of a stage that one bad position can end.
 const maxStrikes = 4
+
+// maxScattered ends a request under which engines fail, though at no one position.
+const maxScattered = 2 * maxStrikes
 
 // maxRecord bounds a record. The oldest strikes go first.
 const maxRecord = 16 * maxStrikes
@@ -60,6 +63,7 @@ func (r Record) Merge(other Record) Record {
 			if old.Instance == both[i].Instance && old.Stream == both[i].Stream {
 				both[i].Length = max(both[i].Length, old.Length)
 			}
+			both[i].Left = both[i].Left || old.Left && old.is(both[i].Strike)
 		}
 	}
 	// A slow call that ends in an error is one strike.
@@ -120,6 +124,15 @@ func (r Record) From(length int) Record {
 	return r
 }
 
+// Left returns the record of a stream that ends without having got past it.
+func (r Record) Left() Record {
+	r = slices.Clone(r)
+	for i := range r {
+		r[i].Left = true
+	}
+	return r
+}
+
 // Transfers counts the strikes in exports and imports at a stage.
 func (r Record) Transfers(stage int) int {
 	return len(r.Where(func(s wire.Strike) bool { return s.Stage == stage && s.Task != wire.Computing }))
@@ -171,7 +184,8 @@ func (r Record) Trial(stage int) (trial wire.Trial) {
 func (r Record) Spent(stage int) bool {
 	strikes := r.at(stage)
 	return slices.ContainsFunc(strikes, func(s strike) bool {
-		return s.Alone && (len(strikes) >= maxStrikes || slices.ContainsFunc(strikes, s.confirms))
+		alike := strikes.Where(func(other wire.Strike) bool { return other.MayShareCause(s.Strike) })
+		return s.Alone && (len(alike) >= maxStrikes || len(strikes) >= maxScattered || slices.ContainsFunc(strikes, s.confirms))
 	})
 }
 
@@ -186,8 +200,7 @@ func (s strike) confirms(earlier strike) bool {
 func (d *Detector) Convict(r Record, stage int) bool {
 	var first *Holder
 	for _, s := range r.at(stage) {
-		machineLost := s.witness != nil && s.witness.Verdict >= Unreachable && s.witness.HeardAt <= s.at
-		if s.holder == nil || machineLost {
+		if s.holder == nil || s.machineLost() {
 			continue
 		}
 		first = cmp.Or(first, s.holder)
@@ -223,8 +236,9 @@ func (d *Detector) Verify(r Record, now clock.Time) {
 func (s strike) gone() bool { return s.holder == nil || s.holder.Verdict == Gone }
 
 // Barred reports whether the request may not run again: it is poisonous, or has cost all the processes that it may.
+// Streams that still run may yet get past their strikes, so those do not count.
 func (r Record) Barred() bool {
-	costly := slices.DeleteFunc(slices.Clone(r), func(s strike) bool { return s.Call != 0 && !s.gone() })
+	costly := slices.DeleteFunc(slices.Clone(r), func(s strike) bool { return !s.Left || s.Call != 0 && !s.gone() })
 	return r.Convicted() || slices.ContainsFunc(costly, func(s strike) bool { return costly.Spent(s.Stage) })
 }
 

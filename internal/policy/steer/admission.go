@@ -178,7 +178,9 @@ func (s *Gateway) Generate(r *owner.Request, sink owner.Sink, now clock.Time) (*
 		planOf(g).repeated = s.earnCredit(r, request.Saved())
 	}
 	planOf(g).indexed = s.running.Add(g, wire.PromptKeys(s.config.Spec, r.Names.Chunks, len(r.Prompt)))
-	s.launch(g, home, &request, now)
+	if !s.holdsBack(g, now) {
+		s.launch(g, home, &request, now)
+	}
 	s.tickBy(now+tickEvery, now)
 	return g, nil
 }

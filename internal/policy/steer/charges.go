@@ -30,7 +30,7 @@ type charges struct {
 	unsent    []*wire.Charge
 	sent      []sentCharges
 	left      []leftCall
-	// forSilence rations the charges for holders that are only silent, as all are in a shortage of CPU.
+	// forSilence rations the charges for holders that have only lost their connection, as many do in a shortage of CPU.
 	forSilence budget.Budget
 }
 
@@ -63,11 +63,11 @@ func (c *charges) of(request wire.Key, now clock.Time) health.Record {
 	return nil
 }
 
-// apply adds some strikes to those against a request, or withdraws them. Nothing but time lifts a bar.
+// apply adds some strikes to those against a request, or withdraws them. Nothing but time lifts a conviction.
 func (c *charges) apply(request wire.Key, strikes health.Record, withdrawn bool, now clock.Time) {
 	record := c.of(request, now)
 	if withdrawn {
-		if len(record) > 0 && !record.Barred() {
+		if len(record) > 0 && !record.Convicted() {
 			c.byRequest[request].record = record.Withdraw(strikes)
 		}
 		return
@@ -164,13 +164,18 @@ func (s *Gateway) priorStrikes(r *owner.Request, now clock.Time) (health.Record,
 	record := s.charges.of(r.Names.Request, now).From(len(r.Prompt) + len(r.Seen)).Where(func(strike wire.Strike) bool {
 		return !accepted && strike.Task == wire.Computing || strike.Stream == streamOf(r.Sampling)
 	})
+	return record, barOf(record)
+}
+
+// barOf returns the error of a request that its record bars, or nil.
+func barOf(record health.Record) error {
 	switch {
 	case record.Convicted():
-		return nil, fmt.Errorf("%w, as it did a short while ago", owner.ErrPoisonous)
+		return fmt.Errorf("%w, as it did a short while ago", owner.ErrPoisonous)
 	case record.Barred():
-		return nil, fmt.Errorf("%w wherever this request was tried, a short while ago", owner.ErrModel)
+		return fmt.Errorf("%w wherever this request was tried, a short while ago", owner.ErrModel)
 	}
-	return record, nil
+	return nil
 }
 
 // recordOf returns the strikes against a generation. If its client has resumed it, some may have been
@@ -228,7 +233,7 @@ func (s policy) Unrouted(g *owner.Generation, completed bool, now clock.Time) {
 	}
 	s.dropPassedStrikes(g, now)
 	if len(p.record) > 0 {
-		s.charge(p.request, p.record, false, now)
+		s.charge(p.request, p.record.Left(), false, now)
 	}
 	for stage := range s.config.Spec.Stages {
 		running := []*owner.Binding{g.Current(stage)}
@@ -262,11 +267,12 @@ func (s *Gateway) settleLeftCall(c leftCall, now clock.Time) bool {
 	switch {
 	case h.FreeAt() > c.by || h.Leaving || now-c.by > wire.HopelessCall:
 		return true
-	case !stuck && (h.Verdict < health.Suspect || h.Verdict != health.Gone && !s.charges.forSilence.Take(now)):
-		return false
+	case !stuck && h.Verdict != health.Gone && (h.Verdict < health.Suspect || !peerOf(h).SeemsDead() || !s.charges.forSilence.Take(now)):
+		return false // mere silence would strike every stream that ends while a cluster is overloaded
 	}
 	strike := wire.Strike{
 		Instance: h.Instance, Stage: h.Stage, Stream: streamOf(p.sampling), Length: c.length, Alone: p.record.Trial(h.Stage).Alone, Stuck: stuck,
+		Left: true,
 	}
 	if !p.record.FailedAt(h, wire.Computing) {
 		strikes := health.Record{}.With(strike, h, now)

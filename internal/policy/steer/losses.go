@@ -59,7 +59,14 @@ func (s policy) Lost(b *owner.Binding, how owner.Loss, now clock.Time) error {
 // unfinished is the strike for a call that has not returned.
 func (s *Gateway) unfinished(b *owner.Binding) wire.Strike {
 	call := b.Call()
-	return wire.Strike{Alone: call.Steps == 1 && !call.Transfer, Stuck: call.Steps > 0 && s.health.Stuck(holderOf(b.Peer()))}
+	strike := wire.Strike{Alone: call.Steps == 1 && !call.Transfer, Stuck: call.Steps > 0 && s.health.Stuck(holderOf(b.Peer()))}
+	switch g := b.Generation(); {
+	case call.Steps > 0:
+		strike.Positions = call.Positions
+	case b.Role() == wire.Current && !b.Unproven() && !g.Fresh() && wire.CopiesLog(s.config.Spec, b.Stage()): // it had nothing to recompute
+		strike.Positions = wire.Span{From: g.Delivered(), To: s.config.Spec.MaxPositions}
+	}
+	return strike
 }
 
 // transferOf returns the transfer that a binding's engine may be in, or wire.Computing if there is none.
@@ -107,6 +114,9 @@ func (s *Gateway) strike(b *owner.Binding, strike wire.Strike, now clock.Time) {
 	p := planOf(g)
 	strike.Instance, strike.Stage, strike.Stream, strike.Length = h.Instance, b.Stage(), streamOf(p.sampling), g.Length()
 	p.record = s.recordOf(g, now).With(strike, h, now)
+	for _, other := range s.copiesOf(g) {
+		planOf(other).record = planOf(other).record.Merge(p.record.Where(func(s wire.Strike) bool { return s.Task == wire.Computing }))
+	}
 	if p.record.Serious(b.Stage()) {
 		s.charge(p.request, p.record, false, now)
 	}
@@ -129,5 +139,8 @@ func (s *Gateway) inStuckCall(b *owner.Binding, now clock.Time) bool {
 }
 
 func (s policy) Trial(g *owner.Generation, stage int) wire.Trial {
-	return s.recordOf(g, s.tickedAt).Trial(stage)
+	record := s.recordOf(g, s.tickedAt)
+	trial := record.Trial(stage)
+	trial.Watched = inPrompt(g) && record.Struck(stage)
+	return trial
 }

@@ -13,10 +13,11 @@ import (
 
 // plan is where a generation should be, and what is held against it.
 type plan struct {
-	changed    bool // it is in Gateway.changed
-	rebalanced bool // once is all, so that rebalancing comes to rest
-	home       *placement.Replica
-	backup     *placement.Replica // that has got one of its rebuilds
+	changed           bool // it is in Gateway.changed
+	rebalanced        bool // once is all, so that rebalancing comes to rest
+	suspect, heldBack bool // see sparesLast
+	home              *placement.Replica
+	backup            *placement.Replica // that has got one of its rebuilds
 
 	request                     wire.Key
 	sampling                    model.Sampling

@@ -47,7 +47,7 @@ func (s *Gateway) reconcile(g *owner.Generation, now clock.Time) {
 		return
 	}
 	if !g.Routed() && !g.Ended() {
-		s.relaunch(g, now)
+		s.launchUnlessBarred(g, now)
 	}
 	// The last stage first, since a repair needs to know what its reader has.
 	for stage := s.config.Spec.Stages - 1; stage >= 0 && g.Routed(); stage-- {
@@ -222,12 +222,15 @@ func (s *Gateway) mayRebuildEarly(p *place) bool {
 
 func (s *Gateway) startRebuild(p *place, lastResort bool) {
 	p.plan.record = s.recordOf(p.g, p.now) // the heir will do again what has failed elsewhere
-	if !p.current.Lost() && p.holder.Verdict >= health.Suspect && p.plan.onTrial(p.stage) {
-		return // the silence may be its doing, and has yet to be counted
+	if s.awaitsStrike(p) || p.current.Lost() && s.sparesLast(p.g, p.stage, p.now) {
+		return
 	}
 	need := s.need(p)
 	need.LastResort, need.Positions = lastResort, p.g.Length()
-	h := s.fleet.Heir(need, p.now)
+	h := s.holderOfCopy(p)
+	if h == nil {
+		h = s.fleet.Heir(need, p.now)
+	}
 	if h == nil || s.health.Stuck(h) || p.plan.avoids(h) && p.plan.rests(p.stage, p.now) {
 		return
 	}

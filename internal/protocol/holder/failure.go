@@ -30,8 +30,9 @@ type engineRecord struct {
 	// canaries is how many of the next calls are canaries, since a call has failed.
 	canaries int
 	// goodInput is a first position that the engine has computed, or nil. A made-up one could fail by itself,
-	// and so could this one under another sampling than goodSampling.
+	// and so could this one under another sampling than goodSampling, or as the end of a shorter prompt than goodPrompt.
 	goodInput    []byte
+	goodPrompt   int
 	goodSampling model.Sampling
 	// panics are the news of the bindings in a call that panicked. They count for more than an error, so
 	// they wait until the canaries have shown that the engine works.
@@ -87,13 +88,13 @@ func (h *Holder) failStep(b *binding, step *model.Step, err error, failure wire.
 // callWorked keeps the input for a canary.
 func (h *Holder) callWorked(step *model.Step, sampling model.Sampling) {
 	if h.engine.goodInput == nil && step.Position == 0 {
-		h.engine.goodInput, h.engine.goodSampling = bytes.Clone(step.Input(0)), sampling
+		h.engine.goodInput, h.engine.goodPrompt, h.engine.goodSampling = bytes.Clone(step.Input(0)), step.PromptLength, sampling
 	}
 }
 
 // newCanary returns a step that a working engine can compute.
 func (h *Holder) newCanary() *canaryStep {
-	step := model.Step{Count: 1, PromptLength: 1, In: make([]byte, h.inBytes), Out: make([]byte, h.outBytes)}
+	step := model.Step{Count: 1, PromptLength: max(h.engine.goodPrompt, 1), In: make([]byte, h.inBytes), Out: make([]byte, h.outBytes)}
 	copy(step.In, h.engine.goodInput)
 	return &canaryStep{step, h.engine.goodSampling}
 }
@@ -151,16 +152,17 @@ func (h *Holder) announce(running bool) {
 	if running {
 		size = len(job.bindings) + len(job.transfers)
 	}
-	tell := func(b *binding, transfer bool) {
+	tell := func(b *binding, transfer bool, positions wire.Span) {
 		if b.announced != running && b.owner != nil {
-			h.coder.Send(b.owner.link, &wire.InCall{Binding: b.principal().id, Steps: size, Transfer: transfer && running})
+			h.coder.Send(b.owner.link, &wire.InCall{Binding: b.principal().id, Steps: size, Transfer: transfer && running, Positions: positions})
 		}
 		b.announced = running
 	}
-	for _, b := range job.bindings {
-		tell(b, false)
+	for i, b := range job.bindings {
+		step := &job.steps[i]
+		tell(b, false, wire.Span{From: step.Position, To: step.Position + step.Count})
 	}
 	for i := range job.transfers {
-		tell(job.transfers[i].binding(), true)
+		tell(job.transfers[i].binding(), true, wire.Span{})
 	}
 }

@@ -45,7 +45,7 @@ func (h *Holder) AddSteps(b *Binding, work Work, most int, gather bool) int {
 	*counter += uint64(count)
 	h.record(kind, b, position, count, 0, now)
 	job.trial, job.open = job.trial || work == Trial, !alone
-	job.watched = job.watched || job.trial
+	job.watched = job.watched || job.trial || b.trial.Watched && position < b.prompt
 	return count
 }
 

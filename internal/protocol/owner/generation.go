@@ -162,6 +162,9 @@ func (g *Generation) Spare(stage int) *Binding { return g.slots[stage].spare }
 // Length is that of the history.
 func (g *Generation) Length() int { return g.history.Len() }
 
+// Delivered is how many positions have passed every stage on the present route.
+func (g *Generation) Delivered() int { return g.in.Cursor }
+
 // Fresh reports whether the route has given no token yet.
 func (g *Generation) Fresh() bool { return g.history.Len() == g.known }
 

@@ -171,7 +171,7 @@ func (o *Owner) evict(p *Peer, now clock.Time) []*Binding {
 		o.counts.Evictions++
 		o.config.Logger.Warn("taking work back from a stage", "stage", p.Address.Name, "because", p.reason, "generations", p.running)
 	}
-	died := p.seemsDead()
+	died := p.SeemsDead()
 	o.config.Policy.Evicted(p, now)
 	for _, b := range lost {
 		if b.index >= 0 { // its generation may have failed with the one before
@@ -195,7 +195,7 @@ func (o *Owner) unlink(p *Peer, now clock.Time) {
 	o.linked = slices.DeleteFunc(o.linked, func(other *Peer) bool { return other == p })
 }
 
-// seemsDead is as Loss.Died.
-func (p *Peer) seemsDead() bool {
+// SeemsDead is as Loss.Died.
+func (p *Peer) SeemsDead() bool {
 	return p.died || p.link != nil && !p.link.Connected() && !p.link.Ended()
 }

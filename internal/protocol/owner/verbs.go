@@ -147,7 +147,7 @@ func (o *Owner) Revoke(p *Peer, reason string) {
 // Forget ends the link to a holder that has left the directory, and takes its work back.
 func (o *Owner) Forget(p *Peer, reason string) {
 	if p.link != nil {
-		p.died = p.seemsDead()
+		p.died = p.SeemsDead()
 		p.link.Close()
 		o.Revoke(p, reason)
 	}

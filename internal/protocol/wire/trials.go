@@ -26,11 +26,13 @@ type Trial struct {
 	Alone bool
 	// Pinned keeps all of the state in the engine, since engines have failed when it was exported or imported.
 	Pinned bool
+	// Watched has the calls for its prompt announced, though they are shared as usual.
+	Watched bool
 }
 
 func (t *Trial) fields(c *codec.Codec) {
 	c.Count(&t.Positions)
-	c.Flags(&t.Alone, &t.Pinned)
+	c.Flags(&t.Alone, &t.Pinned, &t.Watched)
 }
 
 // InCall says that a binding is in a call of the engine that is long, part of a [Trial], or pages it in or out.
@@ -40,6 +42,8 @@ type InCall struct {
 	Steps int
 	// Transfer means that the call exports or imports their states.
 	Transfer bool
+	// Positions are those that the call computes for the binding.
+	Positions Span
 }
 
 func (*InCall) kind() uint8 { return kindInCall }
@@ -47,6 +51,7 @@ func (m *InCall) fields(c *codec.Codec) {
 	c.Uint64(&m.Binding)
 	c.Count(&m.Steps)
 	c.Bool(&m.Transfer)
+	m.Positions.fields(c)
 }
 
 // Task is what an engine may have been doing for a generation when it failed.
@@ -83,10 +88,19 @@ type Strike struct {
 	Length int
 	// Panicked is as in [Dropped].
 	Panicked Span
+	// Positions are those that the engine may have been computing. If it is zero, they can be any.
+	Positions Span
 	// Alone means that no other generation can have caused it, and Stuck that the call did not return.
 	Alone, Stuck bool
 	// Convicts means that the request has been found to be poisonous.
 	Convicts bool
+	// Left means that a stream has ended without getting past it.
+	Left bool
+}
+
+// MayShareCause reports whether one position can have caused both failures.
+func (s Strike) MayShareCause(other Strike) bool {
+	return s.Positions == Span{} || other.Positions == Span{} || s.Positions.Overlaps(other.Positions)
 }
 
 func strikeFields(c *codec.Codec, s *Strike) {
@@ -97,7 +111,8 @@ func strikeFields(c *codec.Codec, s *Strike) {
 	c.Uint64(&s.Stream)
 	c.Count(&s.Length)
 	s.Panicked.fields(c)
-	c.Flags(&s.Alone, &s.Stuck, &s.Convicts)
+	s.Positions.fields(c)
+	c.Flags(&s.Alone, &s.Stuck, &s.Convicts, &s.Left)
 }
 
 // Charge spreads the strikes against a request. Its owner sends it to some holders, and they to all other owners.

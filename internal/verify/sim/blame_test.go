@@ -247,17 +247,8 @@ func TestThreeLostReplicasEndNoRequest(t *testing.T) {
 		})
 		c := s.request(500, 30)
 		s.awaitTokens(c, 2)
-		stage, tokens := s.random.IntN(s.stages), len(c.request.Seen)
-		for losses := 0; losses < maxCasualties-1 && !c.done; losses++ {
-			victim := s.at(c, stage)
-			for _, p := range s.processes {
-				if p.holder != nil && !p.dead && p.info.Replica == victim.info.Replica {
-					s.crash(p, betweenTurns, seed%4 < 2, false)
-				}
-			}
-			s.await("a move", func() bool { return c.done || s.at(c, stage) != victim })
-			s.runFor(s.upTo(300 * time.Millisecond))
-		}
+		tokens := len(c.request.Seen)
+		s.loseReplicasInTurn(c, maxCasualties-1, seed%4 < 2)
 		if len(c.request.Seen) <= tokens+1 {
 			struckThrice++
 		}
@@ -267,6 +258,21 @@ func TestThreeLostReplicasEndNoRequest(t *testing.T) {
 	measured(t, "in %d of 100 runs the stream met all three losses in one repair", struckThrice)
 	if struckThrice < 50 {
 		t.Error("too few to show anything")
+	}
+}
+
+func (s *script) loseReplicasInTurn(c *client, count int, silent bool) {
+	s.t.Helper()
+	stage := s.random.IntN(s.stages)
+	for losses := 0; losses < count && !c.done; losses++ {
+		victim := s.at(c, stage)
+		for _, p := range s.processes {
+			if p.holder != nil && !p.dead && p.info.Replica == victim.info.Replica {
+				s.crash(p, betweenTurns, silent, false)
+			}
+		}
+		s.await("a move", func() bool { return c.done || s.at(c, stage) != victim })
+		s.runFor(s.upTo(300 * time.Millisecond))
 	}
 }
 
@@ -465,7 +471,7 @@ func TestSparesThatDieInARebuildAreStrikes(t *testing.T) {
 			s := newSeededScript(t, seed, replicas(2+int(seed%3)), func(s *setup) { s.stages, s.latency, s.vouches = 1, 10*time.Millisecond, false })
 			c := s.streaming(3)
 			s.poison(c, 0, 1, exits)
-			s.at(c, 0).exit()
+			s.after(restartDelay, s.crash(s.at(c, 0), betweenTurns, false, false)) // which is not the request's doing
 			if resumes {
 				if s.replicas == 4 { // just as the third goes
 					s.await("three exits", func() bool { return s.exits >= 3 })

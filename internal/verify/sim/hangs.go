@@ -48,8 +48,8 @@ func (h hang) covers(at clock.Time) bool {
 // No healing ends such a call, and its steps may not run elsewhere meanwhile. Where memory is short, any
 // hung call counts, since its generations keep theirs at every stage.
 //
-// Time in which a stage had no holder is nobody's doing. The hangs must outweigh the rest, which is
-// at most one other fault and one recovery, with nothing wrong.
+// Time in which a stage had no holder is nobody's doing. The hangs must outweigh the rest, which together
+// is at most as long as one other fault, and has at most one recovery with nothing wrong.
 func (w *world) heldUpByEngines(c *client) bool {
 	var hung, ailing, calm time.Duration
 	for at := c.endedAt - stallTime; at < c.endedAt; at += time.Millisecond {
@@ -63,7 +63,7 @@ func (w *world) heldUpByEngines(c *client) bool {
 			calm += time.Millisecond
 		}
 	}
-	return ailing+calm < hung && ailing <= healTime && calm < recoveryTime
+	return ailing+calm < min(hung, healTime) && calm < recoveryTime
 }
 
 func (w *world) holdsUp(h hang, c *client) bool {

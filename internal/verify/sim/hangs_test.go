@@ -51,7 +51,7 @@ func TestHangsMustOutweighWhatElseAStallHad(t *testing.T) {
 		killed, excused                       bool
 	}{
 		"a hang and another fault":                       {hung: 20 * second, other: 9 * second, excused: true},
-		"a hang, another fault and a recovery":           {hung: 17 * second, other: 9 * second, excused: true},
+		"a hang, another fault and a recovery":           {hung: 17 * second, other: 9 * second},
 		"a hang, another fault, and too long a recovery": {hung: 15 * second, other: 9 * second},
 		"a hang and more than one fault":                 {hung: 18 * second, other: 11 * second},
 		"a hang and a recovery":                          {hung: 25 * second, excused: true},

@@ -244,7 +244,7 @@ var policyMutants = []struct {
 		{"policy/steer/steer.go", "s.takeCharge(m, now)", ""},
 	}},
 	{"four strikes", "TestDoubleFaultsConvictNobody", []patch{
-		{"policy/health/strikes.go", "(len(strikes) >= maxStrikes ||", "(len(strikes) >= 2 ||"},
+		{"policy/health/strikes.go", "(len(alike) >= maxStrikes ||", "(len(alike) >= 2 ||"},
 	}},
 	{"strikes by stage", "TestThreeLostReplicasEndNoRequest", []patch{
 		{"policy/health/strikes.go", "return s.Stage == stage && s.Task == wire.Computing", "return s.Task == wire.Computing"},
@@ -262,7 +262,7 @@ var policyMutants = []struct {
 		{"protocol/holder/failure.go", "h.engine.panics = append(h.engine.panics, heldNews{b.owner, failure})", "h.coder.Send(b.owner.link, &failure)"},
 	}},
 	{"lost machines prove nothing", "TestLostMachinesConvictNobody", []patch{
-		{"policy/health/strikes.go", "s.holder == nil || machineLost", "s.holder == nil || machineLost && false"},
+		{"policy/health/strikes.go", "s.holder == nil || s.machineLost()", "s.holder == nil"},
 	}},
 	{"slow calls prove nothing", "TestSlowCallsAreNotHeldAgainstARequest", []patch{
 		{"policy/health/strikes.go", "return s.Call != 0 ||", "return true ||"},

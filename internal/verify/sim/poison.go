@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"errors"
 	"slices"
 	"time"
@@ -135,8 +136,7 @@ func (e *engine) exitOnPanic() {
 func (p *process) exit() {
 	w := p.world
 	w.exits++
-	w.ranTwice = w.ranTwice || slices.ContainsFunc(w.clients, func(c *client) bool { return c.unheard > 0 && c.stream != nil && c.poisoned() })
 	p.die(false)
 	w.report(p, w.now, false)
-	w.after(restartDelay, func() { w.replace(p) })
+	w.after(cmp.Or(w.restartTime, restartDelay), func() { w.replace(p) })
 }

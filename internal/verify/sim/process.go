@@ -195,6 +195,10 @@ func (p *process) Message(s *link.Session, bytes []byte, now clock.Time) error {
 		m, _, _ := new(wire.Coder).Decode(bytes)
 		p.world.say("%v <- %s: %T%+v", p, s.Peer().Name, m, m)
 	}
+	if p.world.overhear != nil {
+		m, _, _ := new(wire.Coder).Decode(bytes)
+		p.world.overhear(m)
+	}
 	if p.host != nil {
 		p.charge(p.world.costs.message)
 		p.world.counts.message(bytes)

@@ -346,6 +346,7 @@ func (w *world) judgeEndings(m *mode, n *nemesis) {
 		case c.err == nil, c.refused, errors.Is(c.err, owner.ErrCancelled):
 		case errors.Is(c.err, owner.ErrStalled) && (m.mayStall || c.diverged && (n.leftSlow || len(w.hangs) > 0)):
 		case errors.Is(c.err, owner.ErrStalled) && (n.injected > 1 || poisoned > 1 || c.doomed()) && w.heldUpByEngines(c):
+		case errors.Is(c.err, owner.ErrStalled) && c.doomed() && w.exits > 1: // it was kept off the last replica
 		case errors.Is(c.err, owner.ErrDiverged) && w.whimsy > 0:
 		// Poison that has failed on only one machine is not named.
 		case (errors.Is(c.err, owner.ErrPoisonous) || errors.Is(c.err, owner.ErrModel)) && (c.doomed() || m.maxFaults > 1 && n.framed(c)):
@@ -353,11 +354,7 @@ func (w *world) judgeEndings(m *mode, n *nemesis) {
 			w.problem("client %d failed needlessly: %v", c.number, c.err)
 		}
 	}
-	allowed := maxCasualties * poisoned
-	if w.ranTwice {
-		allowed++ // each copy could end four, but they share their strikes
-	}
-	if m.poisons && w.exits > allowed {
+	if m.poisons && w.exits > maxCasualties*poisoned {
 		w.problem("%d poisonous requests cost %d processes", poisoned, w.exits)
 	}
 }

@@ -18,6 +18,7 @@ import (
 	"fernhollow.example/baton/directory"
 	"fernhollow.example/baton/internal/base/agenda"
 	"fernhollow.example/baton/internal/policy/placement"
+	"fernhollow.example/baton/internal/protocol/wire"
 	"fernhollow.example/baton/internal/runtime/clock"
 	"fernhollow.example/baton/internal/verify/audit"
 	"fernhollow.example/baton/model"
@@ -33,6 +34,7 @@ type setup struct {
 	window                     int
 	memory                     int64
 	permit, lease              time.Duration
+	restartTime                time.Duration // if not restartDelay
 	stepDelay                  time.Duration
 	cost                       time.Duration // of one position
 	latency                    time.Duration // the most that a frame takes, with no fault
@@ -81,15 +83,15 @@ type world struct {
 	reached   situations
 	// exits counts the processes that ended by their own doing.
 	exits int
-	// ranTwice is set if one did while a bad request and its resume both ran.
-	ranTwice bool
-	hangs    []hang
+	hangs []hang
 	// faults are the times of the injected faults that last until they are healed.
 	faults []*span
 	// restarts counts the instances that lost their names. A peer cannot tell the next from a new process.
 	restarts int
 	// failedCalls counts the injected failures of calls, by the seed of each generation in them.
 	failedCalls map[uint32]int
+	// overhear, if set, sees each message as it arrives.
+	overhear func(m wire.Message)
 	// died, if set, learns of each process's end.
 	died func(p *process)
 

@@ -1,0 +1,107 @@
+package steer
+
+import (
+	"slices"
+	"time"
+
+	"fernhollow.example/baton/internal/policy/health"
+	"fernhollow.example/baton/internal/protocol/owner"
+	"fernhollow.example/baton/internal/protocol/wire"
+	"fernhollow.example/baton/internal/runtime/clock"
+)
+
+// This file limits what a request that may end engines can cost the others, before it is judged.
+
+// suspectWait is how long a suspect that has found the last replica busy waits for a second, before it may have that one while it is idle.
+const suspectWait = 20 * time.Second
+
+// inPrompt reports whether a generation has no output yet. All its copies have then computed the same, whatever their seeds.
+func inPrompt(g *owner.Generation) bool { return g.Length() == planOf(g).prompt }
+
+// copiesOf returns the other generations that are computing the same prompt.
+func (s *Gateway) copiesOf(g *owner.Generation) []*owner.Generation {
+	if !inPrompt(g) {
+		return nil
+	}
+	return slices.DeleteFunc(s.Generations(), func(other *owner.Generation) bool {
+		return other == g || planOf(other).request != planOf(g).request || !inPrompt(other)
+	})
+}
+
+// holderOfCopy returns where a struck stage is being tried already, or nil. If the prompt is bad, that
+// holder is lost anyway.
+func (s *Gateway) holderOfCopy(p *place) *health.Holder {
+	if !p.current.Lost() || !p.plan.record.FailedAt(p.holder, wire.Computing) && !p.plan.onTrial(p.stage) {
+		return nil
+	}
+	for _, other := range s.copiesOf(p.g) {
+		if !other.Routed() {
+			continue
+		}
+		for _, b := range []*owner.Binding{other.Current(p.stage), other.Spare(p.stage)} {
+			if b == nil || !b.Serving() || b.Role() == wire.Copying {
+				continue
+			}
+			if h := holderOf(b.Peer()); h.Verdict <= health.Suspect && !s.need(p).Unwanted(h) {
+				return h
+			}
+		}
+	}
+	return nil
+}
+
+// launchUnlessBarred is for a generation with no route. A copy that it has waited for may have used up their tries.
+func (s *Gateway) launchUnlessBarred(g *owner.Generation, now clock.Time) {
+	p := planOf(g)
+	if err := barOf(s.charges.of(p.request, now)); err != nil && inPrompt(g) && len(p.record) > 0 {
+		s.Cancel(g, err, now)
+	} else if !s.holdsBack(g, now) {
+		s.relaunch(g, now)
+	}
+}
+
+// awaitsStrike reports whether a silent holder may have ended under a generation that is then not to go just anywhere.
+func (s *Gateway) awaitsStrike(p *place) bool {
+	return !p.current.Lost() && p.holder.Verdict >= health.Suspect &&
+		(p.plan.onTrial(p.stage) || inPrompt(p.g) && p.plan.record.Struck(p.stage) || len(s.copiesOf(p.g)) > 0)
+}
+
+// holdsBack reports whether a generation that has no route must wait for one.
+func (s *Gateway) holdsBack(g *owner.Generation, now clock.Time) bool {
+	p := planOf(g)
+	for stage := 0; stage < s.config.Spec.Stages && len(p.record) > 0; stage++ {
+		onTrial := func(other *owner.Generation) bool { return other.Routed() && planOf(other).onTrial(stage) }
+		waits := p.onTrial(stage) && slices.ContainsFunc(s.copiesOf(g), onTrial)
+		if waits || s.sparesLast(g, stage, now) {
+			return true
+		}
+	}
+	return false
+}
+
+// sparesLast reports whether a generation is kept off a stage's only working holder, which it might end too.
+func (s *Gateway) sparesLast(g *owner.Generation, stage int, now clock.Time) bool {
+	p := planOf(g)
+	if !p.record.Dangerous(stage, inPrompt(g) && g.Earlier().Generation == 0, advancedAt(g)) {
+		return false
+	}
+	working := slices.DeleteFunc(slices.Clone(s.fleet.Column(stage)), func(h *health.Holder) bool {
+		return h.Verdict > health.Broken || s.health.Stuck(h) || p.record.EndedAt(h)
+	})
+	if len(working) != 1 {
+		return len(working) == 0
+	}
+	p.suspect = true
+	innocent := func(b *owner.Binding) bool { return b.Role() == wire.Current && !planOf(b.Generation()).suspect }
+	busy := working[0].Report.Others > 0 || slices.ContainsFunc(peerOf(working[0]).Bindings(), innocent)
+	p.heldBack = p.heldBack || busy
+	return busy || p.heldBack && now-g.ProgressAt() < suspectWait
+}
+
+// advancedAt is when the generation last got further, or 0 if it has got nowhere on its route.
+func advancedAt(g *owner.Generation) clock.Time {
+	if !g.Routed() || g.Delivered() == 0 {
+		return 0
+	}
+	return g.ProgressAt()
+}
