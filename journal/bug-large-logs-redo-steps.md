@@ -24,4 +24,4 @@
 
 - A standby's reader can subscribe before the standby is activated. Its refill then read from the peer that it had been copying.
 - A stage that had handed back needed a refill from the stage before it, whose own replacement waited for it. A replacement now waits for such a reader only if there are outputs left for that reader's heir.
-- With short memory, a log waited for its refill, the refill stood in line behind another generation, and that one needed the log's room. Letting the refill pass was not enough, since the other then displaced it before its first call.
+- With short memory, a log waited for its refill, the refill stood in line behind another generation, and that one needed the log's room. Putting refills first in line was worse: with four times the work that fits, the longest waits of 60 runs were 5.5 and 7.6 s. A refill now passes only if there is room, and is not paged out, which gave 3.7 and 4.1 s.

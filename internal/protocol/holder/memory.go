@@ -127,7 +127,7 @@ func (h *Holder) claim(b *binding, positions int, now clock.Time) bool {
 	if positions <= b.room || b.stateless {
 		return true
 	}
-	if b.room == 0 && b.role == wire.Current && len(h.memory.waiting) > 0 && h.memory.waiting[0] != b {
+	if b.room == 0 && b.role == wire.Current && len(h.memory.waiting) > 0 && h.memory.waiting[0] != b && b.refills == nil {
 		return false // others came first
 	}
 	size := h.chunkPositions

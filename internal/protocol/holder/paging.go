@@ -30,13 +30,10 @@ func (h *Holder) grantMemory(now clock.Time) {
 	}
 	h.finishPagingOut(now)
 	for len(m.waiting) > 0 {
-		if refill := slices.IndexFunc(m.waiting, (*binding).onlyRebuilds); refill > 0 {
-			h.putFirst(m.waiting[refill]) // its binding's log takes room until it is sent
-		}
 		b := m.waiting[0]
 		if b.owner != nil && !b.pagingOut && !h.claim(b, b.needs(), now) {
 			h.makeWay(b, now)
-			if !h.claim(b, b.needs(), now) {
+			if b = h.nextServed(b, now); b == nil {
 				break
 			}
 		}
@@ -47,6 +44,20 @@ func (h *Holder) grantMemory(now clock.Time) {
 		h.reschedule(b, now)
 	}
 	m.spares, m.retry = nil, false
+}
+
+// nextServed claims memory for the first in line, or else for a refill, and returns which or nil. A refill may
+// pass, since the first may need the room of the log that waits for it.
+func (h *Holder) nextServed(first *binding, now clock.Time) *binding {
+	if h.claim(first, first.needs(), now) {
+		return first
+	}
+	for _, b := range h.memory.waiting {
+		if b.refills != nil && b.owner != nil && h.claim(b, b.needs(), now) {
+			return b
+		}
+	}
+	return nil
 }
 
 func (h *Holder) makeWay(waiting *binding, now clock.Time) {
@@ -108,8 +119,8 @@ func (h *Holder) longestResident(waiting *binding, spills bool, now clock.Time) 
 		if b.owner == nil || b.role != wire.Current || b.room == 0 || b == waiting || b.loading() || b.paged || b.yielding {
 			continue
 		}
-		// A rebuild would be wasted unless a step has followed it.
-		if (!spills || b.trial.Pinned) && b.log.Len() < max(b.residentFrom+1, b.resume+1, b.known) {
+		// A rebuild would be wasted unless a step has followed it. A refill ends by itself.
+		if (!spills || b.trial.Pinned || b.refills != nil) && b.log.Len() < max(b.residentFrom+1, b.resume+1, b.known) {
 			b.startingAt = now
 			continue
 		}
@@ -158,16 +169,12 @@ func (h *Holder) displace(now clock.Time) {
 			last = b
 		}
 	}
-	h.putFirst(first)
+	waiting := h.memory.waiting
+	copy(waiting[1:], waiting[:slices.Index(waiting, first)])
+	waiting[0] = first
 	if first.owner != nil && !h.claim(first, first.needs(), now) && last != nil {
 		h.handBack(last, now)
 	}
-}
-
-func (h *Holder) putFirst(b *binding) {
-	waiting := h.memory.waiting
-	copy(waiting[1:], waiting[:slices.Index(waiting, b)])
-	waiting[0] = b
 }
 
 // finishPagingOut takes the victim through its stages: no job uses it, it is saved, its state is closed.
