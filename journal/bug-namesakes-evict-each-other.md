@@ -13,3 +13,5 @@
 **Cost.** A move that starts the new process before it stops the old takes a minute longer.
 
 **What did not work.** The refusal alone let the old machine in during the other's next restart.
+
+A model tester found that a member whose address changed to another name for the same socket then answered itself, and stayed out for good. An answer now counts only if the member goes by the address that was asked (`TestAMemberMovesToAnotherNameForItsAddress`).

@@ -13,3 +13,5 @@
 **Cost.** Four more small calls a second among three members.
 
 **What did not work.** Raft abandons a transfer of leadership after one election timeout, which a slow link outlasts. So the leader falls silent if the transfer is not done at once.
+
+The first version remembered every member's last answer for good. A model tester killed one and slowed the link between the rest, and each leader in turn gave way to the dead one. Only the last survey that got any answer counts now (`TestALeaderGivesWayOnlyToAMemberThatStillAnswers`).

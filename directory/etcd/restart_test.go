@@ -3,7 +3,9 @@ package etcd_test
 import (
 	"bytes"
 	"context"
+	"encoding/json"
 	"errors"
+	"fmt"
 	"maps"
 	"os"
 	"path/filepath"
@@ -21,6 +23,7 @@ import (
 	"fernhollow.example/baton/directory/etcd"
 	"fernhollow.example/baton/directory/etcd/internal/testbed"
 	"fernhollow.example/baton/directory/internal/conformance"
+	"fernhollow.example/baton/internal/verify/known"
 )
 
 // settleTime is enough for a write to reach the database on the disk, and every member's notes.
@@ -149,10 +152,26 @@ func TestADiskThatLacksItsLastWritesJoinsAgain(t *testing.T) {
 // C is down while A and B grant a name. B then returns from an old copy, and A, who knows that, does not.
 func TestAnOldDiskWithNoWitnessRepeatsNoEpoch(t *testing.T) {
 	t.Parallel()
-	b := newBed(t, 3)
-	onlyA, onlyB, onlyC := b.members[:1], b.members[1:2], b.members[2:]
+	t.Run("of three", func(t *testing.T) { oldDiskWithNoWitness(t, 3, func(bed, string) {}) })
+	t.Run("of five", func(t *testing.T) { oldDiskWithNoWitness(t, 5, func(bed, string) {}) })
+	t.Run("from before there were notes", func(t *testing.T) {
+		oldDiskWithNoWitness(t, 3, func(b bed, folder string) {
+			data, err := os.ReadFile(filepath.Join(folder, "notes.json"))
+			var notes struct{ Witnessed json.RawMessage }
+			b.must(errors.Join(err, json.Unmarshal(data, &notes), os.Remove(filepath.Join(folder, "notes.json"))))
+			b.must(os.WriteFile(filepath.Join(folder, "witnessed.json"), notes.Witnessed, 0o600))
+		})
+	})
+}
+
+func oldDiskWithNoWitness(t *testing.T, size int, age func(b bed, folder string)) {
+	t.Helper()
+	t.Parallel()
+	b, half := newBed(t, size), size/2
+	onlyA, onlyB, onlyC := b.members[:half], b.members[half:half+1], b.members[half+1:]
 	onlyC.Kill()
-	b.await(b.members[:2])
+	b.await(b.members[:half+1])
+	b.holders(1) // so that the log grows
 	time.Sleep(settleTime)
 	onlyB.Signal(syscall.SIGSTOP)
 	restore := b.copyDisk(onlyB[0])
@@ -165,7 +184,8 @@ func TestAnOldDiskWithNoWitnessRepeatsNoEpoch(t *testing.T) {
 	last.Abandon()
 	b.members.Kill()
 	restore()
-	b.must(b.members[1:].Start())
+	age(b, onlyB[0].DataDir)
+	b.must(b.members[half:].Start())
 
 	ctx, cancel := context.WithTimeout(t.Context(), 2*conformance.Patience)
 	defer cancel()
@@ -177,6 +197,40 @@ func TestAnOldDiskWithNoWitnessRepeatsNoEpoch(t *testing.T) {
 	b.must(onlyA.Start())
 	b.await(b.members)
 	conformance.Watch(t, b.open(etcd.Config{Endpoints: onlyA.Endpoints()}), "a").Await(next)
+}
+
+// B's disk is copied while B is stopped. C freezes, B starts again, and A and B grant a name. To C, B's
+// return from the copy looks just like the return of a member that was down all along.
+func TestACopyOfAStoppedMembersDiskRepeatsNoEpoch(t *testing.T) {
+	t.Parallel()
+	b := newBed(t, 3)
+	onlyB, onlyC := b.members[1:2], b.members[2:]
+	time.Sleep(settleTime)
+	onlyB.Kill()
+	restore := b.copyDisk(onlyB[0])
+	time.Sleep(settleTime)
+	onlyC.Signal(syscall.SIGSTOP)
+	b.must(onlyB.Start())
+	dir := b.open(etcd.Config{Endpoints: b.members[:2].Endpoints()})
+	for range 50 {
+		b.must(b.claim(dir, "a").Release(t.Context()))
+	}
+	last := b.claim(dir, "a")
+	last.Abandon()
+	b.members[:2].Kill()
+	restore()
+	b.must(onlyB.Start())
+	onlyC.Signal(syscall.SIGCONT)
+
+	ctx, cancel := context.WithTimeout(t.Context(), 2*conformance.Patience)
+	defer cancel()
+	next, err := b.open(etcd.Config{}).Claim(ctx, directory.Record{Name: "a"})
+	b.must(err)
+	var verdict error
+	if before, after := last.Record().Epoch, next.Record().Epoch; after.Incarnation == before.Incarnation {
+		verdict = fmt.Errorf("epoch %v was granted after %v", after, before)
+	}
+	known.Fails(t, "TestACopyOfAStoppedMembersDiskRepeatsNoEpoch", verdict)
 }
 
 func TestAMemberWithAnOldListAndNoDiskFoundsNothing(t *testing.T) {
@@ -255,4 +309,25 @@ func TestARestartedDirectoryIsQuietUnderEveryPrefix(t *testing.T) {
 	if after := time.Since(restarted); after < lease {
 		t.Errorf("a name was granted %v after the restart", after)
 	}
+}
+
+func TestAMemberMovesToAnotherNameForItsAddress(t *testing.T) {
+	t.Parallel()
+	b, held := partBed(t, 3, 3)
+	moved := b.members[2]
+	moved.Peers = maps.Clone(moved.Peers)
+	moved.Peers[moved.Name] = strings.Replace(moved.PeerAddress, "127.0.0.1", "localhost", 1)
+	b.restartInTurn(b.members[2:], b.members)
+	b.expectHeld(held)
+}
+
+func TestAMemberWithADamagedListOfMembersJoinsAgain(t *testing.T) {
+	t.Parallel()
+	b := newBed(t, 3)
+	ordered := b.await(b.members)
+	leader := b.seats()[ordered[0].Name]
+	b.must(ordered[1:2].Stop())
+	b.damage(ordered[1], replacing(fmt.Sprint(leader), fmt.Sprint(leader^1)))
+	b.must(ordered[1:2].Start())
+	b.await(b.members)
 }

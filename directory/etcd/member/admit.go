@@ -1,6 +1,7 @@
 package member
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -70,12 +71,14 @@ func (m *Member) admit(ctx context.Context, who applicant) (admission, error) {
 	return server.admit(ctx, who)
 }
 
-// answers reports whether a member is running at an address.
+// answers reports whether a member is running at an address, and goes by it. One that has moved may
+// still be reached at its old one.
 func (m *Member) answers(ctx context.Context, who peer) bool {
 	asking, cancel := context.WithTimeout(ctx, surveyTimeout)
 	defer cancel()
 	var other standing
-	return m.call(asking, who.address, standingPath, greeting{Name: m.cfg.Name}, &other) == nil && other.Name == who.name
+	return m.call(asking, who.address, standingPath, greeting{Name: m.cfg.Name}, &other) == nil && other.Name == who.name &&
+		cmp.Or(other.Peers[who.name], who.address) == who.address
 }
 
 // admit removes an applicant's former self, and adds it as a learner under a new id.

@@ -1,7 +1,9 @@
 package member
 
 import (
+	"bytes"
 	"encoding/binary"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"hash/crc64"
@@ -14,6 +16,8 @@ import (
 
 	bolt "go.etcd.io/bbolt"
 	"go.etcd.io/etcd/api/v3/mvccpb"
+	"go.etcd.io/etcd/server/v3/etcdserver/api/membership"
+	"go.etcd.io/etcd/server/v3/storage/backend"
 	"go.etcd.io/etcd/server/v3/storage/mvcc"
 	"go.etcd.io/etcd/server/v3/storage/schema"
 	"google.golang.org/protobuf/proto"
@@ -82,9 +86,17 @@ func checkDatabase(path string, seals []seal) (applied uint64, err error) {
 }
 
 func readBucket(name []byte, bucket *bolt.Bucket) error {
+	// What follows a name of the wrong length is no bucket, and bbolt may walk it for ever.
+	if !slices.ContainsFunc(schema.AllBuckets, func(known backend.Bucket) bool { return bytes.Equal(known.Name(), name) }) {
+		return errors.New("the database is damaged: it has a bucket that etcd does not know")
+	}
 	return bucket.ForEach(func(key, value []byte) error {
 		if value == nil {
 			return fmt.Errorf("the database is damaged: the bucket %q has another in it", name)
+		}
+		var member membership.Member
+		if bytes.Equal(name, schema.Members.Name()) && (json.Unmarshal(value, &member) != nil || member.ID.String() != string(key)) {
+			return errors.New("the database is damaged in its list of members")
 		}
 		crc64.Update(crc64.Checksum(key, crcTable), crcTable, value) // a length that is wrong faults here
 		return nil

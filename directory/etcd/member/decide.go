@@ -139,12 +139,11 @@ func (s standing) isVouchedFor(others []standing) bool {
 		count(witnesses, others, func(standing) bool { return true }) == len(witnesses)
 }
 
-// mayReplace reports whether the others can do nothing without this member, and are enough for a new cluster.
+// mayReplace reports whether the others can do nothing without this member, and agree on who belongs.
 func (s standing) mayReplace(others []standing) bool {
 	settled := slices.Equal(s.Listed, s.voterNames()) && !slices.ContainsFunc(others, s.listDiffers)
 	running := count(s.Listed, others, func(o standing) bool { return o.Running && o.Cluster == s.Cluster })
-	present := 1 + count(s.Listed, others, func(standing) bool { return true })
-	return settled && running <= len(s.Listed)/2 && present >= votersToServe(len(s.Listed))
+	return settled && running <= len(s.Listed)/2
 }
 
 // outranks reports whether a member leads another directory, to which a member at an address
@@ -223,5 +222,11 @@ func successor(self standing, others []standing) (name string, ok bool) {
 }
 
 // votersToServe is the fewest voters whose quorum is a majority of all members. Since a new cluster
-// takes no clients with fewer, two clusters never serve at once.
-func votersToServe(size int) int { return size / 2 * 2 }
+// takes no clients with fewer, two clusters never serve at once. One that replaces another needs only
+// a majority, since the rest still have the old one's data, and so wait for these.
+func votersToServe(size int, replaces bool) int {
+	if replaces {
+		return size/2 + 1
+	}
+	return size / 2 * 2
+}

@@ -138,7 +138,7 @@ func TestDecideWithNoLeader(t *testing.T) {
 		{"and the others can elect a leader to ask", []standing{
 			with(five("a"), besideC), with(five("b"), running), with(five("d"), running), with(five("e"), running),
 		}, wait},
-		{"and too few are left for a new cluster", []standing{with(five("a"), besideC), five("b"), five("d")}, wait},
+		{"and a bare majority is left", []standing{with(five("a"), besideC), five("b"), five("d")}, replace},
 		{"and its list is too short to be a majority", []standing{with(stands("a", "a", "abc"), besideC)}, wait},
 		{"the others follow it to the new cluster", []standing{three("b"), with(three("a"), replaces)}, join},
 		{"unless the witness has come", []standing{three("b"), with(three("a"), replaces), three("c")}, resume},

@@ -35,6 +35,8 @@ const (
 
 	// keptSeals reach back further than the database on the disk is ever behind.
 	keptSeals = 16
+	// surveySkew is how many entries of the log may lie between two members that answer one survey.
+	surveySkew = 4
 )
 
 // voterMark says that etcdFolder belongs to a voter, and under which settings.
@@ -135,7 +137,10 @@ func (d *disk) read() (standing, error) {
 	if err != nil {
 		return standing{}, err
 	}
-	noted := d.readNotes(log.member)
+	noted, err := d.readNotes(log.member)
+	if err != nil {
+		return standing{}, err
+	}
 	self.Cluster, self.id, self.Index = log.cluster, log.member, log.last
 	self.Witnessed, self.beside, d.seals = noted.Witnessed, noted.Beside, noted.Seals
 
@@ -153,16 +158,29 @@ func (d *disk) read() (standing, error) {
 
 func (d *disk) database() string { return datadir.ToBackendFileName(d.path(etcdFolder)) }
 
-// readNotes returns what it can. Without notes, a member is only a weaker witness.
-func (d *disk) readNotes(id uint64) (noted notes) {
-	if data, err := os.ReadFile(d.path(notesFile)); err == nil && json.Unmarshal(data, &noted) == nil && noted.ID == id {
-		return noted
+// readNotes makes do with witnessFile in a folder that an earlier version wrote last.
+func (d *disk) readNotes(id uint64) (noted notes, err error) {
+	if data, err := os.ReadFile(d.path(notesFile)); err == nil {
+		if err := json.Unmarshal(data, &noted); err != nil {
+			return noted, fmt.Errorf("%s is damaged: %w", notesFile, err)
+		} else if noted.ID == id {
+			return noted, nil
+		}
 	}
 	noted = notes{}
 	if data, err := os.ReadFile(d.path(witnessFile)); err == nil {
-		_ = json.Unmarshal(data, &noted.Witnessed)
+		_ = json.Unmarshal(data, &noted.Witnessed) // without it, this member is only a weaker witness
 	}
-	return noted
+	var furthest uint64
+	for _, index := range noted.Witnessed {
+		furthest = max(furthest, index)
+	}
+	for name, index := range noted.Witnessed {
+		if index+surveySkew >= furthest {
+			noted.Beside = append(noted.Beside, name)
+		}
+	}
+	return noted, nil
 }
 
 func (d *disk) readMark() (mark voterMark, err error) {

@@ -2,8 +2,8 @@ package member
 
 import (
 	"context"
-	"maps"
-	"sync"
+	"slices"
+	"sync/atomic"
 	"time"
 )
 
@@ -17,27 +17,21 @@ const (
 	silentTime = 3 * electionTimeout
 )
 
-// lastHeard has each other member's last standing. A leader that is far enough hears no new ones.
-type lastHeard struct {
-	mu     sync.Mutex
-	byName map[string]standing
-}
+// lastHeard has the answers to the last survey that got any. A leader that is far enough gets none.
+type lastHeard struct{ answers atomic.Pointer[[]standing] }
 
 func (h *lastHeard) note(others []standing) {
-	h.mu.Lock()
-	defer h.mu.Unlock()
-	if h.byName == nil || len(h.byName) > 2*maxMembers { // members have come and gone
-		h.byName = map[string]standing{}
-	}
-	for _, other := range others {
-		h.byName[other.Name] = other
+	if len(others) > 0 {
+		others = slices.Clone(others)
+		h.answers.Store(&others)
 	}
 }
 
-func (h *lastHeard) all() map[string]standing {
-	h.mu.Lock()
-	defer h.mu.Unlock()
-	return maps.Clone(h.byName)
+func (h *lastHeard) all() []standing {
+	if others := h.answers.Load(); others != nil {
+		return *others
+	}
+	return nil
 }
 
 // yieldIfFar runs while the member leads, and gives that up if it is far from a quorum and another is not.
@@ -79,16 +73,16 @@ func (m *Member) reachesQuorum(ctx context.Context, voters map[string]string) bo
 }
 
 // nearer returns a voter that is much nearer than farTime to a quorum without the leader.
-func nearer(leader string, voters map[string]string, heard map[string]standing) (string, bool) {
-	for name := range voters {
+func nearer(leader string, voters map[string]string, heard []standing) (string, bool) {
+	for _, one := range heard {
 		near := 1
-		for other, delay := range heard[name].Delays {
+		for other, delay := range one.Delays {
 			if other != leader && voters[other] != "" && delay < farTime/4 {
 				near++
 			}
 		}
-		if heard[name].Serving && near > len(voters)/2 {
-			return name, true
+		if one.Serving && voters[one.Name] != "" && near > len(voters)/2 {
+			return one.Name, true
 		}
 	}
 	return "", false

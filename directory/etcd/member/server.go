@@ -43,6 +43,7 @@ type server struct {
 	revived     bool   // it resumed from the disk while the directory had no leader
 	established bool   // the directory was serving before this member joined it
 	ends        uint64 // standing.Ends
+	lateBefore  bool   // see whyLate
 	nextSeal    time.Time
 
 	running context.Context // ends when clients must leave

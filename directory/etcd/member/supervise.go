@@ -187,7 +187,7 @@ func (m *Member) join(ctx context.Context, leader standing) (*server, error) {
 	}
 	server, err := m.startServer(false)
 	if err == nil {
-		server.established = leader.Voter
+		server.established, server.ends = leader.Voter, leader.Ends
 	}
 	return server, err
 }
@@ -205,7 +205,10 @@ func (m *Member) tend(ctx context.Context, server *server) error {
 		if !server.serving.Load() {
 			interval = searchInterval
 			if server.etcd.Leader() != server.etcd.MemberID() && time.Since(began) > joinTimeout {
-				return m.whyLate(ctx, server)
+				if err := m.whyLate(ctx, server); err != nil {
+					return err
+				}
+				began = time.Now().Add(callTimeout - joinTimeout)
 			}
 		}
 		select {
@@ -222,16 +225,18 @@ func (m *Member) tend(ctx context.Context, server *server) error {
 	}
 }
 
-// whyLate ends a run that has not come to serve. If the member has caught up and the others serve,
-// its data cannot be compared with theirs, and would be no better the next time.
+// whyLate ends a run that has not come to serve. If most members serve and are near, the fault lies
+// in this one's data, which would be no better the next time.
 func (m *Member) whyLate(ctx context.Context, server *server) error {
 	others, _ := m.survey(ctx)
 	self := m.standing()
-	serving := count(self.voterNames(), others, func(s standing) bool { return s.Serving && s.Cluster == self.Cluster })
-	if serving > len(self.Voters)/2 && server.caughtUp(ctx) {
-		if sound, _ := m.verify(ctx, server); !sound && ctx.Err() == nil {
-			return fmt.Errorf("the others cannot confirm its data, so %w", errGiveUp)
+	well := func(s standing) bool { return s.Serving && s.Cluster == self.Cluster && s.delay < farTime }
+	if count(self.voterNames(), others, well) > len(self.Voters)/2 {
+		if server.lateBefore { // the first time, they may only just have come back
+			return fmt.Errorf("it cannot catch up with members that serve, so %w", errGiveUp)
 		}
+		server.lateBefore = true
+		return nil
 	}
 	return errors.New("it did not catch up in time")
 }
@@ -311,20 +316,24 @@ func (m *Member) advance(ctx context.Context, server *server) error {
 	if server.serving.Load() || !server.caughtUp(ctx) {
 		return nil
 	}
-	if !m.disk.standing().Voter {
-		if leader, learning := server.learning(); learning {
-			if err := m.call(ctx, leader, promotePath, uint64(server.etcd.MemberID()), &struct{}{}); err != nil {
-				m.log.Debug("not promoted yet", "cause", err)
-			}
-			return nil
-		}
-		if !server.established && len(server.voters()) < votersToServe(len(m.cfg.Peers)) {
-			return nil
-		}
-		m.noteVoters(server)
+	leader, learning := server.learning()
+	// The mark comes before the vote. A crash in between would otherwise lose a disk that a quorum counts on.
+	large := server.established || !learning && len(server.voters()) >= votersToServe(len(m.cfg.Peers), server.ends != 0)
+	if large && !m.disk.standing().Voter {
+		voters := server.voters()
+		voters[m.cfg.Name] = m.cfg.Peers[m.cfg.Name]
+		m.disk.noteVoters(voters)
 		if err := m.disk.markVoter(uint64(server.etcd.Cluster().ID()), uint64(server.etcd.MemberID())); err != nil {
 			return err
 		}
+	}
+	if learning {
+		if err := m.call(ctx, leader, promotePath, uint64(server.etcd.MemberID()), &struct{}{}); err != nil {
+			m.log.Debug("not promoted yet", "cause", err)
+		}
+	}
+	if learning || !m.disk.standing().Voter {
+		return nil
 	}
 	if server.revived && !server.beginQuiet(ctx) {
 		return nil
@@ -334,7 +343,7 @@ func (m *Member) advance(ctx context.Context, server *server) error {
 	} else if !sound {
 		return nil
 	}
-	m.disk.takeNotes(nil, server.seal(ctx))
+	m.disk.takeNotes(m.heard.all(), server.seal(ctx))
 	m.log.Info("the directory member is serving", "address", m.clientAddress())
 	m.condition.note(nil)
 	return m.serve(server)
