@@ -170,6 +170,9 @@ func (h *Holder) displace(now clock.Time) {
 		}
 	}
 	waiting := h.memory.waiting
+	if last == nil && first.claimed > 0 && !first.stateless && slices.ContainsFunc(waiting, (*binding).onlyRebuilds) {
+		last = first // it waits for the room of a log, whose refill waits for the room that it has
+	}
 	copy(waiting[1:], waiting[:slices.Index(waiting, first)])
 	waiting[0] = first
 	if first.owner != nil && !h.claim(first, first.needs(), now) && last != nil {

@@ -279,7 +279,7 @@ func (s *script) loseReplicasInTurn(c *client, count int, silent bool) {
 func TestLostMachinesConvictNobody(t *testing.T) {
 	s := newScript(t, replicas(8), func(s *setup) { s.hosts, s.device.callCost = 8, 20*time.Millisecond })
 	c := s.streaming(200)
-	for range maxCasualties {
+	for range maxCasualties + 1 { // the first is in a step, and the others in one call of the rebuild
 		victim := s.at(c, 1)
 		s.await("a call", func() bool { return victim.working })
 		s.runFor(5 * time.Millisecond)
