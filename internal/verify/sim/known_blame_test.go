@@ -1,0 +1,48 @@
+package sim
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"fernhollow.example/baton/internal/verify/known"
+)
+
+// Four deaths in one call of a rebuild look like a request that cannot be rebuilt.
+func TestKnownFiveKillsEndARequest(t *testing.T) {
+	s := newScript(t, replicas(8), slowCalls)
+	c := s.streaming(20)
+	s.killInTurn(maxCasualties+1, c)
+	s.verdict()
+	known.Fails(t, "five-kills-end-request", c.err)
+}
+
+// A stream that has tokens shares its calls with the bystanders, so two deaths do not single it out.
+func TestKnownABadTokenEndsThreeReplicas(t *testing.T) {
+	s := newScript(t, slowRestarts)
+	s.crowd(12, 600)
+	others := slices.Clone(s.clients)
+	s.poison(s.newClient(0, 20, 20), 0, 30, exits)
+	s.awaitClients()
+	var verdict error
+	if failed := countFailed(others); failed > 0 {
+		verdict = fmt.Errorf("it ended %d of 3 processes, and %d others failed", s.exits, failed)
+	}
+	known.Fails(t, "bad-token-ends-three-replicas", verdict)
+}
+
+// The stream completes while its client hears nothing, and its state is freed at once.
+func TestKnownAResumeOfAFinishedStreamRedoesSteps(t *testing.T) {
+	s := newScript(t)
+	c := s.request(20, 20)
+	s.awaitTokens(c, 5)
+	c.stream = nil
+	s.runFor(2500 * time.Millisecond)
+	c.connect()
+	var verdict error
+	if redone := s.finish().RedoneSteps; redone > 0 {
+		verdict = fmt.Errorf("%d steps ran twice", redone)
+	}
+	known.Fails(t, "resume-of-finished-stream-redoes-steps", verdict)
+}
