@@ -65,3 +65,11 @@ func TestACommandThatCouldMeanTwoClustersIsRefused(t *testing.T) {
 	t.Setenv("BATON_DIRECTORY", "localhost:2") // the same cluster
 	parse(t, "drain", "fake/r0/s0")
 }
+
+func TestAFolderMayBeginWithATilde(t *testing.T) {
+	for _, dir := range []string{parse(t, "up", "--dir=~/x").Up.Dir, parse(t, "status", "--dir=~/x").Status.Dir} {
+		if !filepath.IsAbs(dir) || strings.Contains(dir, "~") {
+			t.Errorf("the folder is %s", dir)
+		}
+	}
+}

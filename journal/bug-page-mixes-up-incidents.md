@@ -12,10 +12,10 @@
 
 **Cause.** Events knew a process by its name alone, and were joined if they came within 2 s. But one failure is seen at times up to half a minute apart: when the link closes, when the lease ends, when streams move. And a loss was dated by the directory, which hears last and knows no cause.
 
-**Fix.** Events carry the epoch, and are joined by that. A gateway looks at its stages five times a second, and a loss takes the time and the kind of trouble that it first saw. Processes share an event only if they failed in the same way at about the same time. A wait that began with no lease is the outage's. Events reach the chronicle within 100 ms, where they waited for the next second. Stored events, which have no epoch, are joined by time as before.
+**Fix.** Events carry the epoch, and are joined by that. A gateway looks at its stages five times a second, and a loss takes the time and the kind of trouble that it first saw. Processes share an event only if they failed in the same way at about the same time. A wait that began with no lease is the outage's. Events reach the chronicle within 100 ms, where they waited for the next second, and an exit that moved no stream is saved as soon as it is seen. Stored events, which have no epoch, are joined by time as before.
 
-**Test.** `page_incidents_test.go` in `test/e2e`, on real clusters, and `losses_test.go` in the chronicle. The last shape above was checked on a real cluster only, since it is a race.
+**Test.** `page_incidents_test.go` in `test/e2e`, on real clusters, and `losses_test.go` in the chronicle. The 300 ms of the last shape were checked on a real cluster only, since they are a race.
 
-**Cost.** Five looks a second at the gateway's list of stages. An idle stage's crash is still lost if the only gateway dies before its lease ends.
+**Cost.** Five looks a second at the gateway's list of stages.
 
 **What did not work.** Splitting a loss by the failovers of its stages was considered. It would have made two incidents of a host with some idle stages. The latest reason for a stage cannot be used either: once its lease has ended, a gateway says "it exited" of a frozen one too.

@@ -123,12 +123,6 @@ func (c *Chronicle) loadFile(path string, savedAt, now time.Time) error {
 	if err != nil {
 		return err
 	}
-	// Those that were there then have gone since, unless the directory lists them, which Merge checks.
-	for i, tenant := range excerpt.Tenants {
-		if !tenant.departed() {
-			excerpt.Tenants[i].GoneAt, excerpt.Tenants[i].Unseen = savedAt.UnixMilli(), true
-		}
-	}
-	c.Merge(excerpt, now)
+	c.Merge(excerpt.afterItsGateway(savedAt), now)
 	return nil
 }

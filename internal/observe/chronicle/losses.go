@@ -1,6 +1,7 @@
 package chronicle
 
 import (
+	"math"
 	"time"
 
 	"fernhollow.example/baton"
@@ -32,6 +33,9 @@ func (r *Recorder) Watch(holders []baton.HolderView, at time.Time) {
 		case "gone", "unreachable", "broken":
 			if found && known.term == holder.Epoch && known.since.IsZero() {
 				r.ailments[name] = ailment{holder.Epoch, holder.Reason, at}
+				if holder.Reason == exited {
+					r.chronicle.noteExit(name, holder.Epoch, at)
+				}
 			}
 		}
 	}
@@ -64,4 +68,35 @@ func (r *Recorder) lose(tenant Tenant, cost Cost, at time.Time) {
 	}
 	r.involve(StageLost, first.reason, subject, first.since).heardAt = at
 	r.chronicle.excuseIfSucceeded(tenant, first.since)
+}
+
+// noteExit has an exit saved, in case this gateway does not live to see the lease end.
+func (c *Chronicle) noteExit(name string, term uint64, at time.Time) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if tenant, found := c.tenants[name]; found && tenant.value.Epoch.Number == term && !tenant.value.departed() {
+		tenant.value.ExitedAt = at.UnixMilli()
+		c.put(tenant.value)
+	}
+}
+
+// afterItsGateway completes an excerpt that was last saved at a time. Those that were there then
+// have gone since, unless the directory lists them, which Merge checks.
+func (e Excerpt) afterItsGateway(savedAt time.Time) Excerpt {
+	exits := Event{Kind: StageLost, Reason: exited, Began: math.MaxInt64}
+	for i, tenant := range e.Tenants {
+		if tenant.departed() {
+			continue
+		}
+		e.Tenants[i].GoneAt, e.Tenants[i].Unseen = savedAt.UnixMilli(), tenant.ExitedAt == 0
+		if tenant.ExitedAt != 0 && !tenant.Excused {
+			tenant.Term = tenant.Epoch.Number
+			exits.Subjects = append(exits.Subjects, tenant.Subject)
+			exits.Began, exits.Ended = min(exits.Began, tenant.ExitedAt), max(exits.Ended, tenant.ExitedAt)
+		}
+	}
+	if len(exits.Subjects) > 0 {
+		e.Events = append(e.Events, exits)
+	}
+	return e
 }

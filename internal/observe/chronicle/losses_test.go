@@ -1,10 +1,13 @@
 package chronicle
 
 import (
+	"fmt"
 	"testing"
 
 	"fernhollow.example/baton"
+	"fernhollow.example/baton/directory"
 	"fernhollow.example/baton/internal/protocol/roster"
+	"fernhollow.example/baton/internal/verify/known"
 )
 
 const silent = "it stopped answering"
@@ -106,4 +109,37 @@ func TestWhatWentWhileNoGatewayRanMayHaveDrained(t *testing.T) {
 		t.Fatal(err)
 	}
 	restart().expectMissing(t)
+}
+
+func TestAnExitOutlivesAGatewayThatDiesBeforeTheLeaseEnds(t *testing.T) {
+	dir, before := t.TempDir(), newGateway(0)
+	before.sees(0, claim("b", 2, true))
+	before.finds("a", 1, "gone", exited, 1)
+	before.finds("b", 2, "gone", exited, 1) // it has drained
+	if err := before.save(dir, before.name); err != nil {
+		t.Fatal(err)
+	}
+	g := gateway{Chronicle: New(), name: "the restarted gateway"}
+	g.Apply([]directory.Change{claim("a", 8, false), claim("gateway/0", 9, false)}, origin)
+	if err := g.load(dir, origin); err != nil {
+		t.Fatal(err)
+	}
+	g.expectIncidents(t, "Lost a on rack-1:  {}")
+}
+
+func TestAStageThatDrainedAfterTheLastSaveIsNotMissing(t *testing.T) {
+	dir, before := t.TempDir(), newGateway(0)
+	if err := before.save(dir, before.name); err != nil {
+		t.Fatal(err)
+	}
+	g := gateway{Chronicle: New()}
+	g.sees(0, claim("a", 1, false), claim("gateway/0", 9, false), claim("gateway/1", 4, false))
+	verdict := g.load(dir, origin)
+	if verdict != nil {
+		t.Fatal(verdict)
+	}
+	if missing := g.Missing(); len(missing) > 0 {
+		verdict = fmt.Errorf("it misses %+v", missing)
+	}
+	known.Fails(t, "unseen-drain-is-missing", verdict)
 }

@@ -25,6 +25,8 @@ type Tenant struct {
 	Excused bool `json:"excused,omitempty"`
 	// Unseen means that no gateway saw it go, so it may have drained.
 	Unseen bool `json:"unseen,omitempty"`
+	// ExitedAt is when this gateway saw it exit, which is a lease before the directory knows. Otherwise it is 0.
+	ExitedAt int64 `json:"exitedAt,omitempty"`
 	// GoneAt is 0 while it holds the name.
 	GoneAt int64 `json:"goneAt,omitempty"`
 }

@@ -1,6 +1,7 @@
 package history
 
 import (
+	"errors"
 	"os"
 	"slices"
 	"strings"
@@ -8,6 +9,7 @@ import (
 	"time"
 
 	"fernhollow.example/baton"
+	"fernhollow.example/baton/internal/verify/known"
 )
 
 func TestDamageLosesOnlyItsOwnWriteAndIsReported(t *testing.T) {
@@ -63,4 +65,19 @@ func TestAGatewayThatChangesItsNameResumesNothing(t *testing.T) {
 	s.AddTrace(start)
 	s.AddTrace(end)
 	wantOutcomes(t, s.Lookup(start.ID), "completed")
+}
+
+func TestADamagedIndexHidesNoRequestInSilence(t *testing.T) {
+	dir, trace := t.TempDir(), started(time.Now())
+	trace.RequestID = "17"
+	s := open(t, dir, 1<<20)
+	s.AddTrace(trace)
+	s.Close()
+	paths, _ := files(t, dir)
+	must(t, os.WriteFile(strings.TrimSuffix(paths[0], suffix)+indexSuffix, make([]byte, hashBytes+idBytes), 0o600))
+	var verdict error
+	if traces, err := Read(dir, "17"); len(traces) == 0 && err == nil {
+		verdict = errors.New("the request is unknown, and nothing says why")
+	}
+	known.Fails(t, "damaged-index-hides-request", verdict)
 }
