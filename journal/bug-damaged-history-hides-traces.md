@@ -8,6 +8,6 @@
 
 **Fix.** The reader takes one gzip member at a time, uses it only if its checksum holds, and after a bad one looks for the next. Damage is an error that names the file. It reaches `trace` through a new hook, `OnSearch`, as does a disk that does not answer. A story that may have lost its end says so.
 
-**Test.** `TestDamageLosesOnlyItsOwnWriteAndIsReported`, at every offset of a write.
+**Test.** `TestDamageLosesOnlyItsOwnWriteAndIsReported`, at every offset of a write, and `TestTraceNamesADamagedFileThatOnlyAGatewayCanRead`.
 
 **Cost.** None. The index of request ids has no checksums, so damage there still hides a request from a search by that id. Damage that makes the last write look cut short passes for a torn one.

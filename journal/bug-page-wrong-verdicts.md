@@ -11,7 +11,7 @@
 | A frozen gateway had "just cut streams" | Any lost lease counted its streams as cut | The gateway is asked. If it answers or is silent, they are held up |
 | A new prompt showed the last one's outcome, a lookup never gave up, and a lone gateway pointed to others | The script | It clears the outcome, waits 8 s, and checks for others |
 
-**Test.** `TestASecondUpMissesNothingOfTheFirst`, `TestAStageThatComesBackUnderAnotherNameIsNotMissing`, `TestWhatWentWhileNoGatewayRanMayHaveDrained`, `TestLivePageDoesNotSayThatAFrozenGatewayCutStreams` and `TestLivePageShowsNoOutcomeOfAnEarlierPrompt`. The 2 s of Healthy was checked on a real cluster only.
+**Test.** `TestASecondUpMissesNothingOfTheFirst`, `TestLivePageMissesNoStageThatIsBackUnderAnotherName`, `TestWhatWentWhileNoGatewayRanMayHaveDrained`, `TestLivePageDoesNotSayThatAFrozenGatewayCutStreams` and `TestLivePageShowsNoOutcomeOfAnEarlierPrompt`. The 2 s of Healthy was checked on a real cluster only.
 
 **Cost.** A second `up` may start one lease later.
 

@@ -64,14 +64,16 @@ func (v viewer) await(what string, check func(liveState) bool) (state liveState)
 	return state
 }
 
-// awaitLosses waits until the page has just these stages' losses, each once and by itself.
-func (v viewer) awaitLosses(names ...string) []chronicle.Incident {
+// awaitLosses waits until the page has these losses of these stages, each once and by itself.
+func (v viewer) awaitLosses(names ...string) (lost []chronicle.Incident) {
 	v.t.Helper()
-	return v.await(fmt.Sprint("the loss of each of ", names), func(s liveState) bool {
-		return slices.EqualFunc(s.lostStages(), names, func(i chronicle.Incident, name string) bool {
-			return strings.HasPrefix(i.Title, "Lost "+name+" on ")
+	v.await(fmt.Sprint("the loss of each of ", names), func(s liveState) bool {
+		lost = slices.DeleteFunc(s.lostStages(), func(i chronicle.Incident) bool {
+			return !slices.ContainsFunc(names, func(name string) bool { return strings.Contains(i.Title, name) })
 		})
-	}).lostStages()
+		return slices.EqualFunc(lost, names, func(i chronicle.Incident, name string) bool { return strings.HasPrefix(i.Title, "Lost "+name+" on ") })
+	})
+	return lost
 }
 
 func (v viewer) awaitMoves() {
@@ -150,6 +152,18 @@ func TestLivePageDoesNotSayThatAFrozenGatewayCutStreams(t *testing.T) {
 	if verdict := strings.Join(state.Verdict.Reasons, "; "); strings.Contains(verdict, "cut") || state.Incidents[0].Cost.Cut > 0 {
 		t.Errorf("the verdict is %q, and the incidents %+v", verdict, state.Incidents)
 	}
+}
+
+func TestLivePageMissesNoStageThatIsBackUnderAnotherName(t *testing.T) {
+	r, page := viewedRig(t, shape{gatewayFlags: calm, nodeFlags: []string{"--lease=10s"}})
+	victim := stageName(0, 1)
+	time.Sleep(time.Second) // for the page to see it serve
+	r.kill(victim)
+	page.await("the exit", func(s liveState) bool { return s.Verdict.Level == "degraded" })
+	r.awaitFile("live-*.json", "exitedAt")
+	background(t, slices.Concat([]string{"stage", "--stage=1", "--directory", r.cluster.Endpoints()[0]}, modelFlags)...)
+	page.awaitLosses(victim)
+	page.await("that nothing is missing", func(s liveState) bool { return s.Verdict.Level == "healthy" })
 }
 
 func TestASecondUpMissesNothingOfTheFirst(t *testing.T) {
