@@ -97,3 +97,20 @@ func TestDrainWaitsForAProcessThatHasLostItsLease(t *testing.T) {
 		}
 	})
 }
+
+func TestADrainingGatewayWaitsForAClientThatHasNowhereElseToResume(t *testing.T) {
+	t.Parallel()
+	c, _, _ := withSlowModel(t)
+	c.startStage(baton.StageConfig{})
+	gateway := c.startGateway(baton.GatewayConfig{CursorSecret: []byte("secret")})
+	request := baton.Request{Prompt: prompt(1, 10), MaxTokens: 100, Resumable: true}
+	stream, err := gateway.Generate(t.Context(), request)
+	must(t, err)
+	request.Cursor = string(stream.AppendCursor(nil, 0))
+	gateway.Drain()
+	stream.Close()
+	time.Sleep(300 * time.Millisecond) // an idle gateway leaves sooner
+	_, err = gateway.Generate(t.Context(), request)
+	must(t, err)
+	must(t, gateway.Wait())
+}

@@ -19,6 +19,8 @@ const (
 	handOffTime = 450 * time.Millisecond
 	// returnTime is how long a gateway stays after a hand-off, for clients that can reach no other.
 	returnTime = 250 * time.Millisecond
+	// retryTime is how long it waits for the next try of such a client, whose stream has broken. It outlasts Retry-After.
+	retryTime = 2 * time.Second
 )
 
 // departure is how far a gateway's drain has come.
@@ -29,6 +31,8 @@ type departure struct {
 	// stayUntil is the earliest that the gateway may leave, and left says that it has decided to.
 	stayUntil clock.Time
 	left      bool
+	// retryBy is until when it waits for a broken stream.
+	retryBy clock.Time
 	// arriving counts the calls of ExpectResume that are not over.
 	arriving atomic.Int32
 	// openGateways are the gateways of the same model that are not draining, by name. Each has the
@@ -64,9 +68,24 @@ func (g *Gateway) ExpectResume() (done func()) {
 func (g *Gateway) drain() {
 	g.process.drain(func(clock.Time) { g.draining = true }, func(now clock.Time) bool {
 		g.handOff(now)
-		g.left = g.owner.Live() == 0 && now >= g.stayUntil && g.arriving.Load() == 0
+		g.left = g.owner.Live() == 0 && now >= max(g.stayUntil, g.retryBy) && g.arriving.Load() == 0
 		return g.left
 	})
+}
+
+// noteEnd keeps the gateway for a stream that may be resumed, and perhaps only here.
+func (k *sink) noteEnd(err error) {
+	broken := errors.Is(err, ErrCancelled) || errors.Is(err, ErrCutOff)
+	if g := k.gateway; broken && k.resumable && (!k.mayHandOff || !g.hasSuccessor()) {
+		g.retryBy = clock.Now() + retryTime
+	}
+}
+
+// noteRefusedResume goes on waiting for a broken stream while its client keeps trying, as through an outage.
+func (g *Gateway) noteRefusedResume(now clock.Time) {
+	if now < g.retryBy {
+		g.retryBy = now + retryTime
+	}
 }
 
 // handOff ends the share that is now due of the generations whose clients can go on at another gateway.

@@ -142,6 +142,8 @@ func (k *sink) offer(ctx context.Context, order *owner.Request, brought receipt)
 		order.Resumed = g.resumes.privileged(&k.cursor, brought, now)
 		if err = k.start(order, now); err == nil {
 			k.unwatch = context.AfterFunc(ctx, (*Stream)(k).Close)
+		} else if order.Resumed {
+			g.noteRefusedResume(now)
 		}
 	}
 	g.process.node.DoBatched(func(now clock.Time) {

@@ -48,6 +48,7 @@ type Stream struct {
 	unwatch    func() bool
 	mayHandOff bool
 	hasCursor  bool // even before the first token
+	resumable  bool
 	resumed    bool
 	story      story
 	recovery   Recovery
@@ -56,6 +57,7 @@ type Stream struct {
 func newStream(g *Gateway, request *Request, place cursor, brought receipt) *Stream {
 	return &Stream{
 		gateway: g, ready: make(chan struct{}, 1), seen: place.tokens, cursor: place, cached: brought.cached, resumed: request.Cursor != "",
+		resumable:  request.Resumable,
 		mayHandOff: request.Resumable && !request.Stays,
 		hasCursor:  request.KeepsStartCursor || request.Cursor != "",
 		tokens:     make([]Token, 0, min(request.MaxTokens, 256)),
@@ -276,6 +278,7 @@ func (k *sink) Moved(m owner.Move) {
 
 func (k *sink) End(err error, endOfText bool) {
 	k.unwatch()
+	k.noteEnd(err)
 	if len(k.tokens) == 0 {
 		k.countPrompt(-1)
 	}
