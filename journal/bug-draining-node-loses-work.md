@@ -16,6 +16,6 @@ That is not enough for a stage, which drops its bindings with its lease, and so 
 
 **Cost.** A stage that no gateway tells of a peer drains for up to 5 s more after it has lost a generation, or a resumable stream's client has hung up.
 
-**What did not work.** Waiting 30 s for every lost generation held up the last stage of a cluster that was stopped soon after a gateway's death. The referee found that.
+**What did not work.** Waiting 30 s for every lost generation held up the last stage of a cluster that was stopped soon after a gateway's death. The referee found that. And the first fix kept the draining mark apart from the record, so a gateway's next opinion of its stages wiped it (`TestAnAnnouncementOutlastsOtherChanges`).
 
 **Left as it was.** A node whose `--drain-timeout` runs out still exits 0. The operator asked for that end, and a supervisor would start a failed node again.

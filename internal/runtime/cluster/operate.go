@@ -19,8 +19,8 @@ import (
 
 const (
 	pollInterval = 20 * time.Millisecond
-	// noticeTime lets a signal that was sent just before a start take effect.
-	noticeTime = time.Second
+	// noticeTime lets a signal that was sent just before a start take effect. A gateway may put its drain off for 1 s.
+	noticeTime = 2 * time.Second
 	// exitTime is how long a process that has lost its name may take to exit, unless it is frozen.
 	exitTime = 2 * time.Second
 )

@@ -70,7 +70,7 @@ func (n *Node) tryClaim(ctx context.Context, name string, rename bool) error {
 	}
 	n.config.Logger.Info("claimed a name", "name", name, "epoch", lease.Record().Epoch.Number, "address", n.address)
 	if !bytes.Equal(meta, record.Meta) { // Announce came during the claim
-		if err := lease.SetMeta(ctx, meta); err != nil {
+		if err := n.publishMeta(ctx); err != nil {
 			n.config.Logger.Warn("the name's record is out of date", "name", name, "error", err)
 		}
 	}
@@ -218,31 +218,6 @@ func (n *Node) reclaim(name string) error {
 		}
 		n.config.Logger.Warn("trying again to claim the name", "name", name, "error", err)
 	}
-}
-
-// Describe sets the Meta of the node's later claims.
-func (n *Node) Describe(meta []byte) { n.Inspect(func(clock.Time) { n.config.Meta = meta }) }
-
-// Announce changes the Meta of the node's present claim, if it has one, and of all later ones.
-func (n *Node) Announce(ctx context.Context, change func(meta []byte) []byte) error {
-	var lease directory.Lease
-	var meta []byte
-	n.Inspect(func(clock.Time) {
-		n.announced = change
-		lease, meta = n.lease, n.meta()
-	})
-	if lease == nil {
-		return nil
-	}
-	return lease.SetMeta(ctx, meta)
-}
-
-// meta needs the lock.
-func (n *Node) meta() []byte {
-	if n.announced == nil {
-		return n.config.Meta
-	}
-	return n.announced(n.config.Meta)
 }
 
 // Leave says goodbye to every peer, frees the name once none relies on its lease, and stops the node.
