@@ -161,7 +161,7 @@ add_and_remove_a_machine() {
 	await serving 16
 	launch moved 4 "$baton" stage --replace fake/r0/s2 --listen 10.0.0.4:0
 	await status_has 'fake/r0/s2 *serving.*machine4'
-	for name in $(on front "$baton" status --all | awk '$NF == "machine4" { print $1 }'); do
+	for name in $(on front "$baton" status --all | awk '/ machine4( |$)/ { print $1 }'); do
 		on front "$baton" drain "$name"
 	done
 	wait "${pids[moved]}"
