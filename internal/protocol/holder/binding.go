@@ -93,6 +93,7 @@ type binding struct {
 	awaited      bool  // a spare that a stream waits for, or soon will
 	shelved      bool  // in memory.spares
 	handedOff    bool  // see wire.Unbind
+	boundInDrain bool  // so it does not linger, or a client that kept resuming would hold the drain open
 	saveMark     uint8 // see Export.Mark
 	workSince    clock.Time
 	workFrom     int // the position at workSince
@@ -138,7 +139,7 @@ func (h *Holder) bind(o *owner, m *wire.Bind, now clock.Time) error {
 		// Only the prompt's keys are sure to name what it has: a resume may bring another history than was computed.
 		b.indexed = h.cache.running.Add(b, wire.PromptKeys(h.config.Spec, m.Keys, b.prompt))
 	}
-	b.workFrom = b.in.Cursor
+	b.workFrom, b.boundInDrain = b.in.Cursor, h.draining
 	h.scheduler.Bound(b, now)
 	if !b.cold {
 		h.claim(b, b.in.Cursor+1, now)

@@ -53,7 +53,7 @@ func (h *Holder) unbind(b *binding, m *wire.Unbind, now clock.Time) {
 }
 
 func (h *Holder) finishRetiring(b *binding, now clock.Time) {
-	if b.owner == nil && (b.saving == nil || b.pagingOut) && (now >= b.retireUntil || h.draining && !b.handedOff) {
+	if b.owner == nil && (b.saving == nil || b.pagingOut) && (now >= b.retireUntil || b.boundInDrain && !b.handedOff) {
 		h.drop(b, now)
 	}
 }

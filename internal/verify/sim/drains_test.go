@@ -64,3 +64,17 @@ func TestAnEarlierPauseDoesNotHoldUpTheLastStagesDrain(t *testing.T) {
 	s.runFor(3 * time.Second)
 	s.expect(stage.dead, "the stage waits for a generation that went on elsewhere")
 }
+
+func TestADrainBetweenAHangUpAndItsResumeRedoesNoStep(t *testing.T) {
+	s := newScript(t, replicas(2))
+	c := s.streaming(100)
+	stage := s.at(c, 1)
+	c.hangUp(time.Second)
+	s.runFor(1100 * time.Millisecond)
+	stage.drain()
+	s.runFor(200 * time.Millisecond)
+	c.connect()
+	figures := s.finish()
+	s.expect(figures.Steps == s.stages*(100+200-1), "some steps ran twice: %+v", figures)
+	s.expect(stage.dead, "the stage has not left")
+}
