@@ -3,6 +3,7 @@ package baton
 import (
 	"cmp"
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"math"
@@ -198,10 +199,22 @@ func (g *Gateway) Continues(request Request) (privileged bool) {
 	return privileged
 }
 
-// noteBytes is the longest note that a request can get. Only the model knows which fields ask for one.
+// notelessFields have a meaning in OpenAI's API or other servers', by which nothing comes back with a token.
+var notelessFields = []string{
+	"frequency_penalty", "presence_penalty", "repetition_penalty", "min_p", "logit_bias",
+	"tools", "tool_choice", "parallel_tool_calls", "response_format", "reasoning_effort", "chat_template_kwargs",
+}
+
+// noteBytes is the longest note that a request can get. Of any other field, only the model knows whether it asks for one.
 func noteBytes(sampling model.Sampling) int {
-	if sampling.Fields == "" {
-		return 0
+	var members map[string]json.RawMessage
+	if sampling.Fields.Decode(&members) != nil {
+		return model.MaxNoteBytes
 	}
-	return model.MaxNoteBytes
+	for name := range members {
+		if !slices.Contains(notelessFields, name) {
+			return model.MaxNoteBytes
+		}
+	}
+	return 0
 }

@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"math"
+	"slices"
 
 	"fernhollow.example/baton/model"
 )
@@ -48,7 +49,8 @@ type tool struct {
 type sampler struct {
 	options
 	salt   uint16
-	forced model.Token // by a bias of 100; vocabulary for none
+	banned []model.Token // by a bias of -100, in order
+	forced model.Token   // by a bias of 100; vocabulary for none
 }
 
 func newSampler(fields model.Fields) *sampler {
@@ -59,10 +61,14 @@ func newSampler(fields model.Fields) *sampler {
 		switch {
 		case bias >= 100:
 			s.forced = min(s.forced, token)
-		case bias > -100 && bias != 0:
+		case bias <= -100:
+			s.banned = append(s.banned, token)
+		case bias != 0:
 			nudges[token] = bias
 		}
 	}
+	s.Bias = nil // it takes several times the memory of its text
+	slices.Sort(s.banned)
 	if salt != "" || len(nudges) > 0 {
 		sum := sha256.Sum256(fmt.Append(nil, salt, nudges))
 		s.salt = binary.BigEndian.Uint16(sum[:]) | 1
@@ -73,8 +79,8 @@ func newSampler(fields model.Fields) *sampler {
 // sample sets the token that follows a position, and its note, from the position's output.
 func (s *sampler) sample(step *model.Step, offset int, out *digest) {
 	token := model.Token(binary.BigEndian.Uint16(out[:]) ^ s.salt)
-	for range len(s.Bias) {
-		if s.Bias[token] > -100 {
+	for range s.banned {
+		if _, banned := slices.BinarySearch(s.banned, token); !banned {
 			break
 		}
 		token = (token + 1) % vocabulary

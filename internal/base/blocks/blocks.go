@@ -27,10 +27,20 @@ type Pool struct {
 
 // NewPool returns a pool for records of the given size.
 func NewPool(recordBytes int) *Pool {
-	records := min(max(maxBlockBytes/max(recordBytes, 1), 1), maxRecordsPerBlock)
-	p := &Pool{recordBytes: recordBytes, shift: bits.Len(uint(records)) - 1}
+	p := &Pool{recordBytes: recordBytes, shift: shiftFor(recordBytes)}
 	p.free.New = func() any { return unsafe.SliceData(make([]byte, recordBytes<<p.shift)) }
 	return p
+}
+
+func shiftFor(recordBytes int) int {
+	records := min(max(maxBlockBytes/max(recordBytes, 1), 1), maxRecordsPerBlock)
+	return bits.Len(uint(records)) - 1
+}
+
+// Bytes is the memory that an array of some records takes, in whole blocks.
+func Bytes(recordBytes, records int) int64 {
+	shift := shiftFor(recordBytes)
+	return int64((records+1<<shift-1)>>shift<<shift) * int64(recordBytes)
 }
 
 // A block is known by its first byte. A pointer to a slice would be one more cache miss on the way to a record.

@@ -139,11 +139,11 @@ func (f *Fleet) admits(h *Holder, request *Request, positions int, now clock.Tim
 	lag := stretched(2*r.Call+max(f.idleInterval(h)/time.Duration(2*f.spec.Stages), minRound), leeway)
 	spare := times(r.Memory, spareMemory*request.blame())
 	switch {
-	case f.most(h.Stage, request) > r.Memory:
+	case f.outgrows(h, request):
 		return memoryLimit
 	case request.Accepted:
 		return nil
-	case !HasRoom(h, max(f.bytes(h.Stage, request.Expected), spare)):
+	case !HasRoom(h, max(f.Bytes(h.Stage, request), spare)) || !f.survivorsCope(h, request):
 		return memoryLimit
 	case Live(h) >= f.liveLimit(h, leeway) || Live(h) > fewLive(leeway) && max(r.Lag, r.CPUWait) > lag:
 		return tokenLimit

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"fernhollow.example/baton/internal/policy/health"
+	"fernhollow.example/baton/internal/protocol/wire"
 )
 
 // This file has the rule behind the five-second promise. A generation's exposure at a stage is the time
@@ -41,6 +42,25 @@ func (f *Fleet) ChargeExposure(h *Holder, found int, common Prefix) {
 		shared = min(found, common.Positions)
 	}
 	h.Report.Exposed += RebuildTime(h, found-shared) + time.Duration(shared)*h.Report.Transfer
+}
+
+// survivorsCope reports whether a holder's peers could take a request's share of its work too. With no disk,
+// what they cannot hold is rebuilt for each turn in memory, so a stream waits for all of that.
+func (f *Fleet) survivorsCope(h *Holder, request *Request) bool {
+	r, holders := &h.Report, f.staying[h.Stage]
+	if !r.Diskless || holders < 2 || Live(h) == 0 {
+		return true
+	}
+	bulk := r.Bulk
+	for i := 0; bulk == 0 && i < len(f.columns[h.Stage]); i++ { // an engine that has yet to run goes by a peer's
+		bulk = f.columns[h.Stage][i].Report.Bulk
+	}
+	perPosition, room := wire.PositionBytes(f.spec, h.Stage), r.Memory
+	if bulk > 0 {
+		room += int64(maxExposed/bulk) * perPosition
+	}
+	need := max(r.Reserved+f.Bytes(h.Stage, request), int64((Live(h)+1)*request.MeanPositions)*perPosition)
+	return need*int64(holders) <= room*int64(holders-1)
 }
 
 // Risk is higher the more likely it is that two holders are lost at once. It is 0 if the fleet has nothing safer.

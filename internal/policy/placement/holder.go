@@ -38,6 +38,9 @@ func drained(h *Holder, work time.Duration, now clock.Time) time.Duration {
 // HasRoom reports whether a holder's current bindings leave some bytes free.
 func HasRoom(h *Holder, bytes int64) bool { return h.Report.Reserved+bytes <= h.Report.Memory }
 
+// CanHold reports whether an accepted generation could grow to some bytes at a holder.
+func CanHold(h *Holder, bytes int64) bool { return bytes <= max(h.Report.Memory, h.Report.Largest) }
+
 // Backlogged reports whether prompts queue at a holder. Each step of a handover would wait for a slice of them.
 func Backlogged(h *Holder) bool { return h.Report.Backlog > freeBacklog }
 

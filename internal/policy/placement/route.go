@@ -43,9 +43,13 @@ type Request struct {
 	// Known positions are to be computed first. The generation will probably reach Expected, and at most Positions.
 	Known, Expected, Positions int
 	Extras                     wire.Extras
+	// MeanPositions is the mean of Positions over the gateway's requests, while too few have ended to tell what to expect. It is otherwise 0.
+	MeanPositions int
 	// Warm has a holder for each stage that has Stored of the positions, or nil. It may be empty.
 	Warm   []*Holder
 	Stored int
+	// Unproven means that only a cursor with no valid signature says so. It draws the request, and saves it nothing at admission.
+	Unproven bool
 	// Common is a prefix that several replicas have. It draws the request nowhere, and is no work for them.
 	Common Prefix
 	// Accepted means that it is no new work: it goes to the warm holders, and no load refuses it.
@@ -57,7 +61,15 @@ type Request struct {
 }
 
 // Saved is the most positions that some holders would not have to compute.
-func (r *Request) Saved() int { return max(r.Stored, r.Common.Positions) }
+func (r *Request) Saved() int { return max(r.Known-r.LeftIfWarm(), r.Common.Positions) }
+
+// LeftIfWarm is the positions that a warm holder would compute.
+func (r *Request) LeftIfWarm() int {
+	if r.Unproven {
+		return r.Known
+	}
+	return r.Known - r.Stored
+}
 
 // Left is the positions that a holder would compute, unless it is warm.
 func (r *Request) Left(h *Holder) int {
@@ -72,6 +84,17 @@ func (f *Fleet) bytes(stage, positions int) int64 { return wire.Reservation(f.sp
 // most is the memory that a request can grow to at a stage.
 func (f *Fleet) most(stage int, request *Request) int64 {
 	return f.bytes(stage, request.Positions) + request.Extras.At(f.spec, stage)
+}
+
+// outgrows reports whether a request could become too large for a holder.
+func (f *Fleet) outgrows(h *Holder, request *Request) bool {
+	most := f.most(h.Stage, request)
+	return most > h.Report.Memory && (!request.Accepted || !CanHold(h, most))
+}
+
+// Bytes is the memory that a request is expected to take at a stage.
+func (f *Fleet) Bytes(stage int, request *Request) int64 {
+	return f.bytes(stage, request.Expected) + request.Extras.Fields
 }
 
 func (f *Fleet) score(h *Holder, crowding time.Duration, now clock.Time) float64 {
@@ -149,7 +172,7 @@ func (f *Fleet) routeWarm(route []*Holder, request *Request, best float64, refus
 			return h != nil
 		}
 		worth := min(storedPreference+float64(timeFor(h, request.Stored))/float64(backlogUnit), maxStoredPreference)
-		return h.Verdict == health.Serving && f.admits(h, request, request.Known-request.Stored, now) == nil &&
+		return h.Verdict == health.Serving && f.admits(h, request, request.LeftIfWarm(), now) == nil &&
 			f.score(h, f.Replica(h).crowding, now) <= best+worth+f.unseen(h) // a guess does not outweigh a sure saving
 	}
 	for _, h := range request.Warm {
@@ -182,7 +205,7 @@ func (f *Fleet) anyHolder(stage int, request *Request, now clock.Time) (*Holder,
 			continue
 		}
 		answers = true
-		if f.most(stage, request) > h.Report.Memory {
+		if f.outgrows(h, request) {
 			continue
 		}
 		fits = true

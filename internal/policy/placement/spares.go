@@ -119,7 +119,7 @@ type Need struct {
 }
 
 func (n *Need) fits(h *Holder) bool {
-	return h != n.Away && HasRoom(h, n.Bytes) && n.Most <= h.Report.Memory && !n.Unwanted(h)
+	return h != n.Away && HasRoom(h, n.Bytes) && CanHold(h, n.Most) && !n.Unwanted(h)
 }
 
 // Heir returns the holder that would have a spare ready soonest, or nil.
@@ -133,7 +133,7 @@ func (f *Fleet) Heir(need Need, now clock.Time) *Holder {
 	own := time.Duration(f.gateways) * max(time.Duration(need.Positions)*need.Away.Report.Bulk, borrowTime)
 	for _, h := range f.columns[need.Away.Stage] {
 		fits := need.fits(h)
-		if h.Verdict > health.Broken || need.Most > h.Report.Memory || !need.LastResort && (!fits || h.Verdict != health.Serving) {
+		if h.Verdict > health.Broken || !CanHold(h, need.Most) || !need.LastResort && (!fits || h.Verdict != health.Serving) {
 			continue
 		}
 		// Prompts make way for rebuilds, and tokens do not.

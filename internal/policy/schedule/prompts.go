@@ -70,7 +70,7 @@ func (s *scheduler) queuePrompt(b *holder.Binding, now clock.Time) {
 		s.promptsSince = now
 	}
 	v := b.View()
-	s.prompts.bySize[wire.PromptSize(s.ownTime(&v))].Push(b, min(s.dueAt(&v), now+maxPassedOver))
+	s.prompts.bySize[wire.PromptSize(s.ownTime(&v))].Push(b, min(max(s.dueAt(&v), now-maxOverdue), now+maxPassedOver))
 }
 
 // isPrompt tells a prompt from a rebuild, for a binding that is short of its target.

@@ -24,6 +24,9 @@ const (
 	promptShare = 5
 	// maxPassedOver is how long a long prompt may make way for short ones before it gets a slice.
 	maxPassedOver = time.Second
+	// A prompt that is overdue by more than maxOverdue goes no further ahead for it. So each gets a slice
+	// in about that time, and none is ended for making no progress.
+	maxOverdue = 10 * time.Second
 	// trialTime is how long the fixed cost of the calls for all bindings on trial may take.
 	trialTime = 500 * time.Millisecond
 )
@@ -252,10 +255,11 @@ func (s *scheduler) Finished(took time.Duration, failed bool, now clock.Time) {
 
 // rebuildOrder puts first what takes only a moment, as a standby's last positions do. Of the rest the
 // longest goes first, since it would otherwise set the worst wait, and idle peers can take the short ones.
+// Time waited counts as length, or longer rebuilds that keep coming would pass a short one for ever.
 func (s *scheduler) rebuildOrder(v *holder.View) clock.Time {
 	own := time.Duration(v.Target-max(v.WorkFrom, v.LoadTo)) * s.sizes.bulk
 	if own <= maxSliceTime {
 		return own
 	}
-	return clock.Never - own
+	return clock.Never/2 + v.WorkSince - own
 }

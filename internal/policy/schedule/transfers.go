@@ -43,6 +43,7 @@ type background struct {
 	loads   fifo.Queue[*holder.Binding] // imports that can wait
 	grants  fifo.Queue[grant]
 	rate    pace.Rate
+	unsaved int // the most positions that a save lacks, of those queued since the last export
 }
 
 func (g *background) Queued(delay, exposed time.Duration, now clock.Time) {
@@ -96,6 +97,7 @@ func (s *scheduler) QueueExport(e holder.Export) {
 	case v.Awaited:
 		s.queueExport(e, awaitedRank)
 	case v.Link == nil:
+		s.unsaved = max(s.unsaved, v.Behind)
 		s.queueExport(e, saveRank)
 	case v.Behind <= v.Lag && v.CaughtUp:
 	case v.CatchUp && v.Behind <= piece:
@@ -148,7 +150,8 @@ func (s *scheduler) copyPassesRebuild(now clock.Time) bool {
 // fillBackground serves the lane that has been free for longest.
 func (s *scheduler) fillBackground(now clock.Time) {
 	if s.backgroundAt() == s.freeAt(pace.Sending, s.ranks != 0) {
-		s.job.lane = pace.Sending
+		s.rate.Expose(time.Duration(s.unsaved)*s.sizes.bulk, now) // a long turn keeps its memory until it is saved
+		s.job.lane, s.unsaved = pace.Sending, 0
 		s.fillExports(saveRank)
 	} else {
 		s.job.lane = pace.Loading

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"slices"
 	"time"
 
 	"fernhollow.example/baton/internal/policy/health"
@@ -23,8 +24,8 @@ const (
 	maxHistoryBytes = 2 << 30
 	// maxRemembered bounds each table that clients can fill: of shares, refusals and strikes.
 	maxRemembered = 1 << 16
-	// firstOutput is the output that requests are expected to have, until some have finished.
-	firstOutput = 256
+	// firstOutput is the output that requests are expected to have, until some have finished. fewEnds are too few to go by.
+	firstOutput, fewEnds = 256, 16
 	// The gateway is behind while round trips on most of its links, or tokens for clients, queue for over maxQueueing.
 	maxQueueing = 100 * time.Millisecond
 	// With up to fewGenerations, a queue is not blamed on the gateway's load.
@@ -147,6 +148,9 @@ func (s *Gateway) Generate(r *owner.Request, sink owner.Sink, now clock.Time) (*
 		Known: known, Positions: positions, Expected: min(positions, max(len(r.Prompt)+int(a.output), known+1)),
 		Extras: r.Extras(), Accepted: r.Resumed, Overload: a.overload(),
 	}
+	if a.demand.ends < fewEnds {
+		request.MeanPositions = (a.positions + positions) / (s.Live() + 1)
+	}
 	s.findWarm(&request, r.Earlier, r.Names.Chunks, now)
 	cost := costOf(request.Expected-request.Saved(), r.Weight)
 	request.Leeway = a.shares.leeway(r.Client, cost, now)
@@ -174,6 +178,7 @@ func (s *Gateway) Generate(r *owner.Request, sink owner.Sink, now clock.Time) (*
 	}
 	g := s.Accept(r, request.Expected, sink, now)
 	g.Plan = &plan{request: r.Names.Request, sampling: r.Sampling, record: record, prompt: len(r.Prompt), expected: request.Expected, positions: positions, extras: request.Extras}
+	planOf(g).client, planOf(g).weight, planOf(g).paidFor = r.Client, r.Weight, request.Expected
 	if r.Earlier.Generation == 0 {
 		planOf(g).repeated = s.earnCredit(r, request.Saved())
 	}
@@ -190,9 +195,9 @@ func (s *Gateway) launch(g *owner.Generation, home *placement.Replica, request *
 	for stage, h := range s.admission.route {
 		positions := request.Left(h)
 		if stage < len(request.Warm) && request.Warm[stage] == h {
-			positions = request.Known - request.Stored
+			positions = request.LeftIfWarm()
 		}
-		placement.Charge(h, wire.Reservation(s.config.Spec, stage, request.Expected), positions)
+		placement.Charge(h, s.fleet.Bytes(stage, request), positions)
 		if g.Earlier().Generation == 0 { // or else its holders count it already
 			s.fleet.ChargeExposure(h, request.Known-positions, request.Common)
 		}
@@ -218,7 +223,9 @@ func (s *Gateway) relaunch(g *owner.Generation, now clock.Time) {
 		}
 	}
 	s.findWarm(&request, g.Earlier(), nil, now)
-	if home, err := s.fleet.Route(s.admission.route, &request, now); err == nil && s.links.Leased(now) {
+	home, err := s.fleet.Route(s.admission.route, &request, now)
+	waits := func(h *placement.Holder) bool { return s.waitsForLink(g, peerOf(h), true) }
+	if err == nil && s.links.Leased(now) && !slices.ContainsFunc(s.admission.route, waits) {
 		s.launch(g, home, &request, now)
 	}
 }

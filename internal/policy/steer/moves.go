@@ -91,7 +91,7 @@ func (s *Gateway) homeOf(p *place) *health.Holder {
 	if home == nil || home == p.holder {
 		return nil
 	}
-	if need := s.need(p); need.Unwanted(home) || !placement.HasRoom(home, need.Bytes) || need.Most > home.Report.Memory {
+	if need := s.need(p); need.Unwanted(home) || !placement.HasRoom(home, need.Bytes) || !placement.CanHold(home, need.Most) {
 		return nil
 	}
 	return home

@@ -26,6 +26,9 @@ type plan struct {
 	extras                      wire.Extras
 	saved                       int // the positions that some holders were expected to have, at launchedAt
 	launchedAt                  clock.Time
+	client                      string
+	weight                      float64
+	paidFor                     int         // the length up to which its client has been charged
 	repeated                    int         // see earnCredit
 	indexed                     wire.Key    // in Gateway.running
 	stages                      []stagePlan // nil until something has gone wrong
@@ -109,6 +112,7 @@ func movable(g *owner.Generation, from *health.Holder) bool {
 // review does for a generation what no event calls for, once in each round.
 func (s *Gateway) review(g *owner.Generation, now clock.Time) {
 	planOf(g).forgetRefusals(now)
+	s.admission.shares.chargeGrowth(planOf(g), g.Length(), now)
 	s.rehome(g, now)
 }
 

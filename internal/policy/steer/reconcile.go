@@ -247,7 +247,7 @@ func (s *Gateway) startRebuild(p *place, lastResort bool) {
 func (s *Gateway) need(p *place) placement.Need {
 	bytes := func(positions int) int64 { return wire.Reservation(s.config.Spec, p.stage, positions) }
 	return placement.Need{
-		Away: p.holder, Bytes: bytes(max(p.g.Length(), p.plan.expected)), Backup: p.plan.backup,
+		Away: p.holder, Bytes: bytes(max(p.g.Length(), p.plan.expected)) + p.plan.extras.Fields, Backup: p.plan.backup,
 		Most:        bytes(p.plan.positions) + p.plan.extras.At(s.config.Spec, p.stage),
 		Unwanted:    func(h *health.Holder) bool { return p.plan.avoids(h) || s.unreachable(p, h) },
 		Unreachable: func(h *health.Holder) bool { return s.unreachable(p, h) },

@@ -26,9 +26,7 @@ func (s *shares) contested() bool { return len(s.had) > 1 }
 // leeway is as in placement.Request, for a request of some cost. The square root gives much leeway for
 // a small difference in use, so clients that all ask for too much are served in proportion to their weights.
 func (s *shares) leeway(client string, cost float64, now clock.Time) float64 {
-	if now-s.fadedAt >= time.Second {
-		s.fade(now)
-	}
+	s.fade(now)
 	had := s.had[client] + cost
 	if had >= s.most {
 		return 0
@@ -37,6 +35,9 @@ func (s *shares) leeway(client string, cost float64, now clock.Time) float64 {
 }
 
 func (s *shares) fade(now clock.Time) {
+	if now-s.fadedAt < time.Second {
+		return
+	}
 	left := math.Exp(-float64(now-s.fadedAt) / float64(shareMemory))
 	s.most, s.fadedAt = 0, now
 	for client, had := range s.had {
@@ -61,5 +62,14 @@ func (s *shares) charge(client string, cost float64) {
 	if had, known := s.had[client]; known || len(s.had) < maxRemembered {
 		s.had[client] = had + cost
 		s.most = max(s.most, s.had[client])
+	}
+}
+
+// chargeGrowth charges for the tokens of a generation that has passed the length that it was accepted for.
+func (s *shares) chargeGrowth(p *plan, length int, now clock.Time) {
+	if length > p.paidFor {
+		s.fade(now)
+		s.charge(p.client, costOf(length-p.paidFor, p.weight))
+		p.paidFor = length
 	}
 }

@@ -31,7 +31,7 @@ func (s *Gateway) addStandby(p *place) {
 		// The kernel shares cores equally, so rebuilds get them first only if no copy starts beside them.
 		// What the five-second promise needs still goes.
 		to := s.standbyHolder(p, false)
-		if to != nil && (s.fleet.RebuildWait(p.holder, p.now)+s.fleet.RebuildWait(to, p.now) == 0 || !movable(p.g, p.holder) || s.overexposed(p)) {
+		if to != nil && (s.fleet.RebuildWait(p.holder, p.now)+s.fleet.RebuildWait(to, p.now) == 0 || !movable(p.g, p.holder) || p.g.Held()) {
 			s.startStandby(p, to)
 		}
 	}
@@ -95,10 +95,10 @@ func (s *Gateway) tendStandby(p *place) {
 
 // startCopy replaces a stage's spare by a copy on a holder, if there is one.
 func (s *Gateway) startCopy(p *place, to *health.Holder, kind owner.Spare) {
-	if to == nil || p.plan.rests(p.stage, p.now) || !p.mayCopy() {
+	if to == nil || p.plan.rests(p.stage, p.now) || !p.mayCopy() || s.waitsForLink(p.g, peerOf(to), kind.Urgent) {
 		return
 	}
-	bytes := wire.Reservation(s.config.Spec, p.stage, p.g.Length())
+	bytes := wire.Reservation(s.config.Spec, p.stage, p.g.Length()) + p.plan.extras.Fields
 	if kind.Urgent {
 		placement.Charge(to, bytes, 0)
 	} else if !kind.Stored {

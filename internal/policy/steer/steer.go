@@ -73,6 +73,7 @@ type Gateway struct {
 	searches  map[uint64]*search // by generation
 
 	changed          []*owner.Generation
+	linkLines        []*linkLine
 	round            round
 	tickedAt, tickAt clock.Time
 	surveyedAt       clock.Time
@@ -117,6 +118,7 @@ func (s *Gateway) Tick(now clock.Time) {
 		s.lookAtHolders(now)
 	}
 	s.Owner.Tick(now)
+	s.serveLinkLines(now)
 	if due {
 		s.reconcileSome(now)
 	}

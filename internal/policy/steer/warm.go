@@ -15,6 +15,7 @@ func (s *Gateway) findWarm(request *placement.Request, earlier owner.Whereabouts
 	stages := s.config.Spec.Stages
 	if earlier.Generation != 0 {
 		request.Warm, request.Stored = make([]*health.Holder, stages), request.Known-1
+		request.Unproven = !request.Accepted
 		for stage := range stages {
 			// A crowd of resumes makes a gateway late itself, so a suspect is tried. A wrong guess costs
 			// one permit, where giving up the holder's state may cost a rebuild.

@@ -100,6 +100,7 @@ type binding struct {
 	residentAt   clock.Time
 	startingAt   clock.Time // when it was last seen waiting for the first token of its residence
 	residentFrom int        // the position at residentAt
+	advancedAt   clock.Time // see wire.Advanced
 	retireUntil  clock.Time
 }
 
@@ -141,6 +142,7 @@ func (h *Holder) bind(o *owner, m *wire.Bind, now clock.Time) error {
 	}
 	b.workFrom, b.boundInDrain = b.in.Cursor, h.draining
 	h.scheduler.Bound(b, now)
+	h.claimExtras(b)
 	if !b.cold {
 		h.claim(b, b.in.Cursor+1, now)
 	}

@@ -89,6 +89,7 @@ func (h *Holder) takeCopy(s *link.Session, m *wire.Copy, payload []byte, now clo
 		b.inSums.decode(h.layoutOf(payload).inSums)
 		h.storeCopy(b, m.From, payload, now)
 		h.keepNotes(b, m.From+m.Count-len(notes), notes)
+		h.claimExtras(b)
 		h.stats.Copied += uint64(m.Count)
 		h.recordRead(audit.Copied, b, s, &m.Data, b.inSums.latest, now)
 		if !h.sourceCopiesLog {

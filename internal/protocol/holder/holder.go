@@ -136,13 +136,14 @@ func New(config Config, newScheduler func(*Holder) Scheduler) *Holder {
 		copyBytes: wire.CopyBytes(spec, config.Stage), chunkPositions: wire.ChunkPositions(spec),
 		copiesLog: wire.CopiesLog(spec, config.Stage), sourceCopiesLog: config.Stage == 0 || wire.CopiesLog(spec, config.Stage-1),
 		copyWindows: map[*link.Session]*copyWindow{}, unheard: map[*link.Session]clock.Time{},
-		reports: newReports(), expected: expected{},
+		reports: newReports(), memory: memory{wanted: config.Memory, largest: config.Memory}, expected: expected{},
 	}
 	h.inputPool, h.logPool = blocks.NewPool(h.inBytes), blocks.NewPool(h.outBytes)
 	h.store = store.New(store.Config{
 		ChunkBytes: h.chunkPositions * h.copyBytes, Disk: config.Disk, DiskBytes: diskPerMemory * config.Memory, Changed: h.storeChanged,
 		Logger: config.Logger,
 	})
+	h.applyLimit()
 	h.scheduler = newScheduler(h)
 	return h
 }
@@ -276,8 +277,7 @@ func (h *Holder) Tick(now clock.Time) {
 		h.expireExpected(now)
 		h.giveUpOnSlowReads(now)
 		h.retrySaves()
-		h.shrinkStore(0)
-		h.memory.retry = true
+		h.applyLimit()
 	}
 	h.tendRefills(now)
 	h.grantMemory(now)

@@ -20,6 +20,9 @@ const (
 )
 
 type memory struct {
+	// wanted is the limit that was last set, and largest the highest. See applyLimit.
+	wanted, largest int64
+
 	claimed     int64
 	waiting     []*binding // for memory, in order
 	spares      []*binding // that wait for memory to come free
@@ -29,19 +32,39 @@ type memory struct {
 	retry       bool
 }
 
-// SetMemory changes Config.Memory. Running generations keep what they have, even if it no longer fits.
+// SetMemory changes Config.Memory. Running generations that no longer fit together take turns.
 func (h *Holder) SetMemory(bytes int64) {
-	h.config.Memory, h.memory.retry = bytes, true
+	h.memory.wanted, h.memory.largest = bytes, max(h.memory.largest, bytes)
+	h.applyLimit()
+}
+
+// Memory returns Config.Memory as it was last set.
+func (h *Holder) Memory() int64 { return h.memory.wanted }
+
+// applyLimit puts the wanted limit in force. A generation that was accepted under a higher one, and
+// would not fit even alone, has its memory on top.
+func (h *Holder) applyLimit() {
+	m, limit := &h.memory, h.memory.wanted
+	for i := 0; m.wanted < m.largest && i < len(h.bindings); i++ {
+		b := h.bindings[i]
+		soon := h.bytesOf(b, min(max(b.computed(), b.target)+2*h.chunkPositions, b.positions))
+		if b.owner != nil && !b.cold && soon > capacityOf(m.wanted) {
+			limit = max(limit, min(m.wanted+soon, m.largest))
+		}
+	}
+	h.config.Memory, m.retry = limit, true
+	h.store.LimitWrites(h.buffers() / 2) // so that a disk which hangs takes nothing from generations
 	h.shrinkStore(0)
 }
 
-// Memory returns Config.Memory as it is now.
-func (h *Holder) Memory() int64 { return h.config.Memory }
+func buffersOf(memory int64) int64 { return min(memory/bufferShare, maxBuffers) }
 
-func (h *Holder) buffers() int64 { return min(h.config.Memory/bufferShare, maxBuffers) }
+func capacityOf(memory int64) int64 { return memory - buffersOf(memory) }
+
+func (h *Holder) buffers() int64 { return buffersOf(h.config.Memory) }
 
 // capacity is the most that bindings can claim.
-func (h *Holder) capacity() int64 { return h.config.Memory - h.buffers() }
+func (h *Holder) capacity() int64 { return capacityOf(h.config.Memory) }
 
 // overflow is what the store takes of the capacity.
 func (h *Holder) overflow() int64 { return max(h.store.Memory()-h.buffers()/2, 0) }
@@ -66,29 +89,34 @@ func (h *Holder) bytesFor(positions int) int64 {
 
 // bytesOf is what a binding takes at a length, without the part of its log that is gone.
 func (h *Holder) bytesOf(b *binding, positions int) int64 {
-	return h.bytesFor(positions) - int64(min(h.logStart(b), positions))*int64(h.outBytes) + b.extraBytes
+	return h.bytesFor(positions) - int64(min(h.logStart(b), positions))*int64(h.outBytes) + b.extraBytes + wire.DecodedBytes(b.sampling.Fields)
 }
 
 // takes reports whether there is room for a new binding.
 func (h *Holder) takes(m *wire.Bind, now clock.Time) bool {
+	size := func(positions int) int64 { return h.bytesFor(positions) + wire.FieldsBytes(m.Sampling.Fields) }
 	switch {
-	case h.bytesFor(m.Positions)+int64(len(m.Sampling.Fields)) > h.capacity():
+	case size(m.Positions) > capacityOf(h.memory.largest):
 		return false
 	case m.Force:
 		return true
 	case m.Role == wire.Copying && m.Stored:
-		return h.store.Spills(now) || h.keepsInMemory(m)
+		fields := int64(len(m.Sampling.Fields)) // they never go to the disk
+		if !h.store.Spills(now) {
+			return h.keepsInMemory(fields + int64(m.Expected*h.copyBytes))
+		}
+		return fields < h.bytesFor(0) || h.keepsInMemory(fields)
 	case m.Role == wire.Current:
-		return h.stats.ReservedBytes+h.bytesFor(m.Expected) <= h.capacity()
+		return h.stats.ReservedBytes+size(m.Expected) <= h.capacity()
 	}
-	return h.stats.ReservedBytes+h.bytesFor(max(m.Known, m.Limit)) <= h.capacity()
+	return h.stats.ReservedBytes+size(max(m.Known, m.Limit)) <= h.capacity()
 }
 
-// keepsInMemory reports whether a standby that cannot go to the disk is likely to last. One that only just
+// keepsInMemory reports whether what a standby cannot put on the disk is likely to last. One that only just
 // fits would soon be dropped, and copied again.
-func (h *Holder) keepsInMemory(m *wire.Bind) bool {
+func (h *Holder) keepsInMemory(bytes int64) bool {
 	used := max(h.stats.ReservedBytes, h.memory.claimed) + h.store.Memory() - h.store.Spare()
-	return used+int64(m.Expected*h.copyBytes) <= h.capacity()-h.capacity()/8
+	return used+bytes <= h.capacity()-h.capacity()/8
 }
 
 // reserve counts what a current binding is expected to grow to, or takes it off the count.
@@ -105,6 +133,14 @@ func (h *Holder) setClaim(b *binding, room int, bytes int64) {
 	h.memory.retry = h.memory.retry || bytes < b.claimed
 	h.memory.claimed += bytes - b.claimed
 	b.room, b.claimed = room, bytes
+}
+
+// claimExtras counts the fields and notes of a binding that has no memory for positions. It holds them all the same.
+func (h *Holder) claimExtras(b *binding) { h.setClaim(b, b.room, max(b.claimed, b.extraBytes)) }
+
+// holdsMemory reports whether ending a binding would free more than a trifle of what is claimed.
+func (h *Holder) holdsMemory(b *binding) bool {
+	return b.claimed > b.extraBytes || b.claimed >= h.bytesFor(0)
 }
 
 // lowerClaim gives back the memory of the outputs that a binding's log has lost.
@@ -179,7 +215,7 @@ func (h *Holder) takeBackUnused(needy *binding, bytes int64) {
 			return
 		}
 		if b.role == wire.Current && b.in.Cursor == 0 {
-			h.setClaim(b, 0, 0)
+			h.setClaim(b, 0, b.extraBytes)
 		}
 	}
 }
@@ -224,7 +260,7 @@ func (h *Holder) dropStandbys(bytes int64, evenCold bool, now clock.Time) bool {
 		if h.free() >= bytes {
 			break
 		}
-		if b.role != wire.Current && !b.dropped && (b.claimed > 0 || b.fetched > 0 || evenCold) {
+		if b.role != wire.Current && !b.dropped && (h.holdsMemory(b) || b.fetched > 0 || evenCold) {
 			h.giveUp(b, wire.Full, now)
 		}
 	}

@@ -20,6 +20,8 @@ const (
 	minResidence     = 50 * time.Millisecond
 	// maxMemoryWait is how long a generation may wait for memory at one stage.
 	maxMemoryWait = time.Second
+	// hopelessWait is how long it waits for memory that no generation has, as when a disk has hung with it.
+	hopelessWait = 2 * maxMemoryWait
 )
 
 // grantMemory serves those that wait, in order, and makes way for the first that cannot be served.
@@ -72,10 +74,10 @@ func (h *Holder) makeWay(waiting *binding, now clock.Time) {
 	if spills && victim != nil && !h.store.Takes(h.chunksOf(victim)) { // a part of it on the disk would free nothing
 		spills, victim = false, h.longestResident(waiting, false, now)
 	}
-	if (victim == nil || h.runningFit()) && h.store.Writing(now) {
+	if (victim == nil || h.runningFit()) && h.store.Writing(now) && now-waiting.queuedAt < hopelessWait {
 		return // the chunks that take the room are on their way out
 	}
-	if (victim == nil || !spills) && h.dropStandbys(h.bytesFor(waiting.positions)+waiting.extraBytes-waiting.claimed, true, now) {
+	if (victim == nil || !spills) && h.dropStandbys(h.bytesOf(waiting, waiting.positions)-waiting.claimed, true, now) {
 		return
 	}
 	spills = spills && victim != nil && !victim.trial.Pinned
@@ -163,7 +165,7 @@ func (h *Holder) displace(now clock.Time) {
 	var last *binding
 	for _, b := range h.bindings {
 		h.forgetLeftLog(b)
-		holds := (b.claimed > 0 || len(b.stored) > 0) && b.owner != nil && !b.stateless
+		holds := (h.holdsMemory(b) || len(b.stored) > 0) && b.owner != nil && !b.stateless
 		// A refill that has yet to finish is the only way in which its binding's log can be sent, and freed.
 		if holds && b != first && (b.refills == nil || b.log.Len() == b.limit) && (last == nil || b.generation > last.generation) {
 			last = b
@@ -175,8 +177,12 @@ func (h *Holder) displace(now clock.Time) {
 	}
 	copy(waiting[1:], waiting[:slices.Index(waiting, first)])
 	waiting[0] = first
-	if first.owner != nil && !h.claim(first, first.needs(), now) && last != nil {
+	switch {
+	case first.owner == nil || h.claim(first, first.needs(), now):
+	case last != nil:
 		h.handBack(last, now)
+	case now-first.queuedAt > hopelessWait: // nothing here can make way, so it tries a peer
+		h.handBack(first, now)
 	}
 }
 

@@ -123,7 +123,8 @@ func (h *Holder) report(o *owner, now clock.Time) {
 	report := h.scheduler.Report(fresh, now)
 	r.exposed, report.CPUWait = report.Exposed, h.cpu.wait
 	report.Term, report.Others, report.Cores = o.term, h.stats.Live-o.live, h.config.Cores
-	report.Memory, report.Reserved = h.capacity(), h.stats.ReservedBytes
+	report.Memory, report.Largest, report.Reserved = capacityOf(h.memory.wanted), capacityOf(h.memory.largest), h.stats.ReservedBytes
+	report.Diskless = !h.store.Holds(report.Memory)
 	report.Held, report.Kept = h.capacity()-h.free()-h.store.Spare(), h.store.Kept()
 	report.Unrenewed, report.LeaseLeft = max(h.links.SinceRenewal(now), 0), max(h.links.LeaseLeft(now), 0)
 	report.Unheard, report.Working, report.Draining = h.unheardInstances(), r.working, h.draining

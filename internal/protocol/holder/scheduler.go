@@ -127,7 +127,7 @@ type Export struct {
 	feed *feed
 }
 
-// ExportView is an export as a scheduler sees it. A save has no link, and only Awaited is set.
+// ExportView is an export as a scheduler sees it. A save has no link, and only Awaited and Behind are set.
 type ExportView struct {
 	Link *link.Session
 	// Behind is the positions that the standby lacks, and Lag how many its owner allows.
@@ -142,7 +142,7 @@ type ExportView struct {
 func (e Export) View() ExportView {
 	b, f := e.from, e.feed
 	if f == nil {
-		return ExportView{Awaited: b.saving.awaited}
+		return ExportView{Awaited: b.saving.awaited, Behind: b.saving.end - b.saving.next}
 	}
 	return ExportView{
 		Link: f.Link, Behind: b.released - f.Next(), Lag: b.copyLag(f), PromptLeft: b.known - b.released,

@@ -11,9 +11,10 @@ import (
 
 // slot is one stage of one generation.
 type slot struct {
-	current *Binding // never nil while the generation has a route; it may be lost
-	spare   *Binding
-	reserve *Binding // see reserve.go
+	current  *Binding // never nil while the generation has a route; it may be lost
+	spare    *Binding
+	reserve  *Binding // see reserve.go
+	advanced int      // the most that a wire.Advanced has said
 	// reused is how many positions the first binding began with. continues means that they were
 	// those of the generation's earlier self, of which the earlier standby is a copy.
 	reused    int
@@ -145,6 +146,16 @@ func (b *Binding) Stored() bool { return b.loading == wire.NoHaste }
 
 // Loaded reports whether an urgent spare could take over at once.
 func (b *Binding) Loaded() bool { return b.loaded }
+
+// takeAdvanced counts new positions as progress while a later stage has found them stored, since nothing
+// leaves that one meanwhile. The news is dated back, since it may have been long on its way.
+func (b *Binding) takeAdvanced(m *wire.Advanced, now clock.Time) {
+	g := b.generation
+	hidden := slices.ContainsFunc(g.slots[b.stage+1:], func(later slot) bool { return later.reused >= m.Length && !later.continues })
+	if slot := &g.slots[b.stage]; hidden && g.Fresh() && m.Length > slot.advanced {
+		slot.advanced, g.progressAt = m.Length, max(g.progressAt, now-wire.AdvancedEvery)
+	}
+}
 
 // upstream is the log that a stage should read now. There is none while its writer is lost.
 func (g *Generation) upstream(stage int) wire.Source {

@@ -66,7 +66,7 @@ type Request struct {
 
 // Extras is what the request can take beside its positions.
 func (r *Request) Extras() wire.Extras {
-	extras := wire.Extras{Fields: int64(len(r.Sampling.Fields))}
+	extras := wire.Extras{Fields: wire.FieldsBytes(r.Sampling.Fields)}
 	if r.NoteBytes > 0 {
 		extras.Notes = int64(r.MaxTokens) * int64(wire.NoteOverhead+r.NoteBytes)
 	}

@@ -158,6 +158,8 @@ func (o *Owner) Message(s *link.Session, bytes []byte, now clock.Time) error {
 		o.config.Policy.Heard(p, m, now)
 	case *wire.Ready:
 		o.with(m.Binding, func(b *Binding) { o.takeReady(b, m) })
+	case *wire.Advanced:
+		o.with(m.Binding, func(b *Binding) { b.takeAdvanced(m, now) })
 	case *wire.Secured:
 		o.with(m.Reader, func(b *Binding) { o.takeSecured(b, m) })
 	case *wire.Reused:

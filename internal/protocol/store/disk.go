@@ -12,7 +12,7 @@ const (
 	// Full chunks are written together, once they add up to writeBytes or the first is writeDelay old.
 	writeBytes = 512 << 10
 	writeDelay = 500 * time.Millisecond
-	// maxWriting bounds the bytes that the disk has been given and has not taken.
+	// maxWriting is the most for LimitWrites.
 	maxWriting = 8 << 20
 	// restAfterError is how long the disk is left alone after a write has failed, as when it is full.
 	restAfterError = 5 * time.Second
@@ -41,12 +41,16 @@ type disk struct {
 	space
 	reads
 
-	unwritten []*Chunk
-	writeAt   clock.Time
-	writing   int        // chunks
-	wroteAt   clock.Time // when the disk was last given a batch
-	restUntil clock.Time
+	unwritten  []*Chunk
+	writeAt    clock.Time
+	writing    int        // chunks
+	wroteAt    clock.Time // when the disk was last given a batch
+	restUntil  clock.Time
+	writeLimit int64
 }
+
+// LimitWrites bounds the bytes that the disk has been given and has not taken. One chunk always goes.
+func (s *Store) LimitWrites(bytes int64) { s.writeLimit = min(bytes, maxWriting) }
 
 // Spills reports whether a full chunk can be expected to give its memory back.
 func (s *Store) Spills(now clock.Time) bool {
@@ -83,7 +87,7 @@ func (s *Store) Flush(now clock.Time) {
 	for _, c := range s.unwritten {
 		switch {
 		case c.Bytes == nil || c.lost:
-		case s.bytesOf(s.writing+len(batch)) >= maxWriting || !s.Spills(now):
+		case s.bytesOf(s.writing+len(batch)+1) > max(s.writeLimit, s.bytesOf(1)) || !s.Spills(now):
 			waiting = append(waiting, c)
 		default:
 			c.slot, c.sum, c.busy = s.takeSlot(), crc32.Checksum(c.Bytes, castagnoli), true

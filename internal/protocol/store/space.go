@@ -59,6 +59,12 @@ func (s *Store) limit() (bytes int64, reason error) {
 	return s.config.DiskBytes, errDiskLimit
 }
 
+// Holds reports whether there is a disk that could hold some bytes, if it had nothing else.
+func (s *Store) Holds(bytes int64) bool {
+	limit, _ := s.limit()
+	return s.config.Disk != nil && bytes <= limit
+}
+
 // Takes reports whether the disk has room for so many more chunks, after those that wait for it.
 func (s *Store) Takes(chunks int) bool { return s.hasRoom(chunks + len(s.unwritten)) }
 

@@ -78,7 +78,7 @@ func New(config Config) *Store {
 		config.Logger = slog.New(slog.DiscardHandler)
 	}
 	s := &Store{config: config, named: map[wire.Key]*Chunk{}, expireAt: clock.Never}
-	s.writeAt, s.discardAt = clock.Never, clock.Never
+	s.writeAt, s.discardAt, s.writeLimit = clock.Never, clock.Never, maxWriting
 	s.shared, _ = config.Disk.(SharedDisk)
 	return s
 }

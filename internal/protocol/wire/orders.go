@@ -284,28 +284,3 @@ type Warm struct{ Peer link.Peer }
 
 func (*Warm) kind() uint8             { return kindWarm }
 func (m *Warm) fields(c *codec.Codec) { m.Peer.Fields(c) }
-
-// Reservation is the memory that a binding takes at a stage once it has all its positions.
-func Reservation(spec model.Spec, stage, positions int) int64 {
-	const fixed = 16 << 10
-	return fixed + int64(positions)*PositionBytes(spec, stage)
-}
-
-// PositionBytes is the memory of one position: its state, its output and their checksums.
-func PositionBytes(spec model.Spec, stage int) int64 {
-	return int64(spec.StateBytes + spec.OutBytes(stage) + 2*SumBytes)
-}
-
-// NoteOverhead is the memory that a note takes beyond its bytes.
-const NoteOverhead = 16
-
-// Extras is the most memory that a generation's fields and notes can take, beside its [Reservation].
-type Extras struct{ Fields, Notes int64 }
-
-// At is the part that a stage holds.
-func (e Extras) At(spec model.Spec, stage int) int64 {
-	if stage == spec.Stages-1 {
-		return e.Fields + e.Notes
-	}
-	return e.Fields
-}

@@ -21,6 +21,10 @@ type Report struct {
 	// Memory is the holder's limit, and Reserved what its current bindings are expected to grow to.
 	// Held is what all bindings have now, and Kept what the store has of finished turns.
 	Memory, Reserved, Held, Kept int64
+	// Largest is the highest that Memory has been. A generation that was accepted then may still grow to it.
+	Largest int64
+	// Diskless says that generations which do not fit are rebuilt for each turn in memory.
+	Diskless bool
 
 	Costs
 	// Backlog is the time that the waiting prompts and rebuilds will take.
@@ -82,7 +86,7 @@ func (m *Report) fields(c *codec.Codec) {
 	for _, count := range []*int{&m.Others, &m.Owners, &m.Cores, &m.RecentPositions, &m.LatestPositions} {
 		c.Count(count)
 	}
-	for _, bytes := range []*int64{&m.Memory, &m.Reserved, &m.Held, &m.Kept} {
+	for _, bytes := range []*int64{&m.Memory, &m.Reserved, &m.Held, &m.Kept, &m.Largest} {
 		c.Int64(bytes)
 	}
 	for _, span := range []*time.Duration{
@@ -98,6 +102,7 @@ func (m *Report) fields(c *codec.Codec) {
 	c.Count(&m.Working)
 	m.CPU.fields(c)
 	c.Bool(&m.Draining)
+	c.Bool(&m.Diskless)
 }
 
 // Reused says that a new binding began with Length positions that it did not have to compute.
@@ -132,6 +137,21 @@ func (*Located) kind() uint8 { return kindLocated }
 func (m *Located) fields(c *codec.Codec) {
 	c.Uint64(&m.Generation)
 	c.Byte((*uint8)(&m.Role))
+	c.Count(&m.Length)
+}
+
+// Advanced says how far a binding has got in a long prompt. It comes every AdvancedEvery.
+type Advanced struct {
+	Ref
+	Length int
+}
+
+// AdvancedEvery is well within the time for which a generation may make no progress.
+const AdvancedEvery = 5 * time.Second
+
+func (*Advanced) kind() uint8 { return kindAdvanced }
+func (m *Advanced) fields(c *codec.Codec) {
+	m.Ref.fields(c)
 	c.Count(&m.Length)
 }
 

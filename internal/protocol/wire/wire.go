@@ -57,6 +57,7 @@ const (
 	kindRepeat
 	kindGrant
 	kindRequeue
+	kindAdvanced
 	kindTopUp
 	kindLocate
 	kindLocated
@@ -68,7 +69,7 @@ var makers = [...]func() Message{
 	kindYield: maker[Yield], kindSeal: maker[Seal], kindActivate: maker[Activate],
 	kindRewire: maker[Rewire], kindUnbind: maker[Unbind], kindWarm: maker[Warm],
 	kindReport: maker[Report], kindReady: maker[Ready], kindYielded: maker[Yielded],
-	kindSealed: maker[Sealed], kindDropped: maker[Dropped], kindLoad: maker[Load],
+	kindSealed: maker[Sealed], kindDropped: maker[Dropped], kindLoad: maker[Load], kindAdvanced: maker[Advanced],
 	kindSendCache: maker[SendCache], kindChunk: maker[Chunk],
 	kindReused: maker[Reused], kindInCall: maker[InCall], kindKept: maker[Kept], kindCharge: maker[Charge],
 	kindSecured: maker[Secured], kindRepeat: maker[Repeat], kindGrant: maker[Grant], kindRequeue: maker[Requeue],

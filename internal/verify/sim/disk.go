@@ -24,6 +24,9 @@ type disk struct {
 	damaged        bool // it has given back wrong bytes
 	// room is the bytes that the disk's other users leave the store.
 	room int64
+	// Reads take readTime for each chunk, one after another, until readsEndAt.
+	readTime   time.Duration
+	readsEndAt clock.Time
 }
 
 func (d *disk) Limit() int64 { return d.room }
@@ -38,14 +41,14 @@ func (p *process) holderConfig() holder.Config {
 		Spec: w.spec, Stage: p.info.Stage, Limits: p.engine.limits, Memory: w.memory, KeepTurns: w.keepTurns, Cores: w.cores,
 		CPUTimes: p.cpuTimes, IdleTime: p.idleTime, Window: w.window, Audit: p, Logger: cmp.Or(w.stageLog, quiet),
 	}
-	if p.disk = (disk{process: p, slots: map[int64][]byte{}, room: cmp.Or(w.diskRoom, math.MaxInt64)}); w.disks {
+	if p.disk = (disk{process: p, slots: map[int64][]byte{}, readTime: w.readTime, room: cmp.Or(w.diskRoom, math.MaxInt64)}); w.disks {
 		config.Disk = &p.disk
 	}
 	return config
 }
 
 func (d *disk) Write(batch []store.Transfer, done func(clock.Time)) {
-	d.do(batch, done, func(t *store.Transfer) {
+	d.do(batch, 0, done, func(t *store.Transfer) {
 		if d.full > 0 {
 			t.Err = errInjected
 			d.process.world.reach(fullDisk)
@@ -56,10 +59,12 @@ func (d *disk) Write(batch []store.Transfer, done func(clock.Time)) {
 }
 
 func (d *disk) Read(batch []store.Transfer, done func(clock.Time)) {
-	if d.slowness > store.SlowRead {
+	if d.slowness+d.readTime > store.SlowRead {
 		d.process.world.reach(slowRead)
 	}
-	d.do(batch, done, func(t *store.Transfer) {
+	now := d.process.world.now
+	d.readsEndAt = max(d.readsEndAt, now) + time.Duration(len(batch))*d.readTime
+	d.do(batch, d.readsEndAt-now, done, func(t *store.Transfer) {
 		if copy(t.Bytes, d.slots[t.Offset]); d.damaging > 0 {
 			t.Bytes[d.process.world.random.IntN(len(t.Bytes))]++
 			d.damaged = true
@@ -68,9 +73,9 @@ func (d *disk) Read(batch []store.Transfer, done func(clock.Time)) {
 	})
 }
 
-func (d *disk) do(batch []store.Transfer, done func(clock.Time), transfer func(*store.Transfer)) {
+func (d *disk) do(batch []store.Transfer, takes time.Duration, done func(clock.Time), transfer func(*store.Transfer)) {
 	p := d.process
-	p.world.after(diskLatency+d.slowness, func() {
+	p.world.after(diskLatency+d.slowness+takes, func() {
 		p.turn(func(now clock.Time) {
 			for i := range batch {
 				if transfer(&batch[i]); p.host != nil {

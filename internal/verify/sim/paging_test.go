@@ -185,7 +185,7 @@ func TestNotesCountWhenAGenerationMakesWay(t *testing.T) {
 
 // The lengths cross the limit, which the positions alone would all be within.
 func TestARequestWithExtrasIsRefusedOrFits(t *testing.T) {
-	for name, padding := range map[string]int{"notes": 0, "fields": 15_000} {
+	for name, padding := range map[string]int{"notes": 0, "fields": 5_000} {
 		t.Run(name, func(t *testing.T) {
 			refused, completed := 0, 0
 			for tokens := 500; tokens <= 630; tokens += 10 {

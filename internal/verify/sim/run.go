@@ -80,6 +80,9 @@ func runMode(m *mode, seed uint64, trace io.Writer) (result Result) {
 	if r := rand.New(rand.NewPCG(seed, 44)); s.memory != plenty && r.IntN(3) == 0 { // a nearly full disk
 		s.diskRoom = 1 + r.Int64N(s.memory)
 	}
+	if r := rand.New(rand.NewPCG(seed, 45)); m.stores && r.IntN(4) == 0 { // a disk that answers, but slowly
+		s.readTime = between(r, 20*time.Millisecond, time.Second)
+	}
 	s.notes = rand.New(rand.NewPCG(seed, 24)).IntN(3) == 0
 	if m.meddles && random.IntN(4) == 0 {
 		s.device.limits = model.Limits{Steps: 2, Positions: 20}
@@ -190,7 +193,7 @@ func widen(s *setup) {
 	after.ActivationBytes = 2 * max(before.StateBytes, 128)
 	s.activationBytes = after.ActivationBytes
 	if s.memory != plenty { // it holds as many positions
-		perPosition := wire.Reservation(before, 0, 1) - wire.Reservation(before, 0, 0)
+		perPosition := wire.PositionBytes(before, 0)
 		s.memory = wire.Reservation(after, 0, int((s.memory-wire.Reservation(before, 0, 0))/perPosition))
 	}
 }

@@ -43,6 +43,7 @@ type setup struct {
 	padding                    int           // bytes of an activation, and of a position's state, beyond the one word that counts
 	disks                      bool          // stages have one for their stores
 	diskRoom                   int64         // if set, the bytes that are free on each
+	readTime                   time.Duration // of each chunk on them
 	stageLog                   *slog.Logger  // may be nil
 	keepTurns                  time.Duration
 	cores                      int // of a stage's machine, as it reports them

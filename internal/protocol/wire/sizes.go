@@ -1,0 +1,42 @@
+package wire
+
+import (
+	"fernhollow.example/baton/internal/base/blocks"
+	"fernhollow.example/baton/model"
+)
+
+// This file says what a generation takes of a stage's memory. Gateways admit by it, and stages claim by it.
+
+// Reservation is the memory that a binding takes at a stage once it has all its positions.
+// State and outputs are kept in blocks, of which a short request fills only a part. The process may
+// take half as much again as its limit, and a third more in blocks is within that.
+func Reservation(spec model.Spec, stage, positions int) int64 {
+	const fixed = 16 << 10
+	inBlocks := blocks.Bytes(spec.StateBytes, positions) + blocks.Bytes(spec.OutBytes(stage), positions)
+	return max(fixed+int64(positions)*PositionBytes(spec, stage), inBlocks*3/4)
+}
+
+// PositionBytes is the memory of one position of a long generation: its state, its output and their checksums.
+func PositionBytes(spec model.Spec, stage int) int64 {
+	return int64(spec.StateBytes + spec.OutBytes(stage) + 2*SumBytes)
+}
+
+// DecodedBytes is what an engine is taken to make of a request's fields, beside their text.
+func DecodedBytes(fields model.Fields) int64 { return 2 * int64(len(fields)) }
+
+// FieldsBytes is the memory of a running generation's fields.
+func FieldsBytes(fields model.Fields) int64 { return int64(len(fields)) + DecodedBytes(fields) }
+
+// NoteOverhead is the memory that a note takes beyond its bytes.
+const NoteOverhead = 16
+
+// Extras is the most memory that a generation's fields and notes can take, beside its [Reservation].
+type Extras struct{ Fields, Notes int64 }
+
+// At is the part that a stage holds.
+func (e Extras) At(spec model.Spec, stage int) int64 {
+	if stage == spec.Stages-1 {
+		return e.Fields + e.Notes
+	}
+	return e.Fields
+}
