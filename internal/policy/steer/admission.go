@@ -201,7 +201,8 @@ func (s *Gateway) launch(g *owner.Generation, home *placement.Replica, request *
 		if g.Earlier().Generation == 0 { // or else its holders count it already
 			s.fleet.ChargeExposure(h, request.Known-positions, request.Common)
 		}
-		if placement.RebuildTime(h, request.Known) > wire.SecuredEvery {
+		// A short prompt that is computed is copied as it goes, and its standby can wait for repairs.
+		if placement.RebuildTime(h, request.Known-positions) > wire.SecuredEvery || !movable(g, h) {
 			s.Hold(g)
 			s.noteChange(g) // which gives it its standbys, and releases it at once unless it needs them
 		}
