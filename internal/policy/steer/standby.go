@@ -24,6 +24,8 @@ func (s *Gateway) addStandby(p *place) {
 	sinceLaunch := p.now - p.plan.launchedAt
 	switch {
 	case p.g.Fresh() && s.earlierStandby(p) != nil && sinceLaunch < resumeTime:
+	case p.g.Seeks(p.stage) && p.holder.HeardAt-p.plan.launchedAt < resumeTime:
+		// If its holder lacks the state, a standby would take over, and step while that is looked for.
 	case s.adoptStandby(p, false):
 	case !wire.CopiesLog(s.config.Spec, p.stage) && p.plan.saved > 0 && p.g.Consumed(p.stage) == 0 && sinceLaunch < owner.RoundTime:
 		// Its holder is about to say how much the standby may take from the store.
