@@ -136,8 +136,8 @@ func (f *Fleet) Heir(need Need, now clock.Time) *Holder {
 		if h.Verdict > health.Broken || !CanHold(h, need.Most) || !need.LastResort && (!fits || h.Verdict != health.Serving) {
 			continue
 		}
-		// Prompts make way for rebuilds, and tokens do not.
-		score := f.RebuildWait(h, now) + max(f.orphansUntil[h]-now, 0) + timeFor(h, Live(h))
+		// Prompts make way for rebuilds, and tokens do not. However short a rebuild is, it takes a call.
+		score := h.Report.Call + f.RebuildWait(h, now) + max(f.orphansUntil[h]-now, 0) + timeFor(h, Live(h))
 		score += 2 * tier * time.Duration(h.Verdict)
 		if f.Replica(h) != need.Backup {
 			score += time.Duration(f.random.Float64() * float64(own))
