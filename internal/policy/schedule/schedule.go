@@ -177,9 +177,11 @@ func (s *scheduler) fillTokens(now clock.Time) {
 		return
 	}
 	s.job.tokens = true
-	if s.rebuilds.Len() == 0 { // waiting for a repair is no sign of overload
-		s.lag.Observe(now-queuedAt, now)
+	// Waiting for a repair is no sign of overload. With no sample then, the one token after it would set the lag.
+	if s.rebuilds.Len() > 0 {
+		queuedAt = now
 	}
+	s.lag.Observe(now-queuedAt, now)
 	if s.sizes.mixed {
 		_, tokens := s.holder.Job().Size()
 		s.fill(&s.rebuilds, holder.Rebuild, min(tokens+s.sizes.bulkSlice, s.limits.Positions))
