@@ -12,4 +12,4 @@
 
 **Cost.** One message for each 5 s of a prompt.
 
-**What failed.** Counting every such message let six seeded runs go 30 s with no ending: one heir after another climbed past what the lost ones had told.
+**What failed.** Counting every such message let six seeded runs go 30 s with no ending: one heir after another climbed past what the lost ones had told. So only a binding's second message counts, and those after it.

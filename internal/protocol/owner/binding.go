@@ -11,10 +11,12 @@ import (
 
 // slot is one stage of one generation.
 type slot struct {
-	current  *Binding // never nil while the generation has a route; it may be lost
-	spare    *Binding
-	reserve  *Binding // see reserve.go
-	advanced int      // the most that a wire.Advanced has said
+	current *Binding // never nil while the generation has a route; it may be lost
+	spare   *Binding
+	reserve *Binding // see reserve.go
+	// advanced is the most that a wire.Advanced has said, which came from advancing.
+	advanced  int
+	advancing *Binding
 	// reused is how many positions the first binding began with. continues means that they were
 	// those of the generation's earlier self, of which the earlier standby is a copy.
 	reused    int
@@ -152,9 +154,15 @@ func (b *Binding) Loaded() bool { return b.loaded }
 func (b *Binding) takeAdvanced(m *wire.Advanced, now clock.Time) {
 	g := b.generation
 	hidden := slices.ContainsFunc(g.slots[b.stage+1:], func(later slot) bool { return later.reused >= m.Length && !later.continues })
-	if slot := &g.slots[b.stage]; hidden && g.Fresh() && m.Length > slot.advanced {
-		slot.advanced, g.progressAt = m.Length, max(g.progressAt, now-wire.AdvancedEvery)
+	slot := &g.slots[b.stage]
+	if m.Length <= slot.advanced {
+		return
 	}
+	// A binding's first message may be of positions that a lost one had, and never told of.
+	if slot.advancing == b && hidden && g.Fresh() {
+		g.progressAt = max(g.progressAt, now-wire.AdvancedEvery)
+	}
+	slot.advanced, slot.advancing = m.Length, b
 }
 
 // upstream is the log that a stage should read now. There is none while its writer is lost.
