@@ -46,3 +46,38 @@ func TestKnownAResumeOfAFinishedStreamRedoesSteps(t *testing.T) {
 	}
 	known.Fails(t, "resume-of-finished-stream-redoes-steps", verdict)
 }
+
+// hangUnder has a stream's second stage hang in its next call, and returns once that process has ended.
+func (s *script) hangUnder(c *client) {
+	s.t.Helper()
+	hung := s.at(c, 1)
+	hung.engine.hangsNext = true
+	s.await("the exit", func() bool { return hung.dead })
+}
+
+// The call's steps may not run elsewhere while it may still return.
+func TestKnownAHungCallHoldsItsBystanders(t *testing.T) {
+	s := newScript(t)
+	c := s.streaming(20)
+	s.hangUnder(c)
+	s.finish()
+	var verdict error
+	if c.longestWait > recoveryTime {
+		verdict = fmt.Errorf("a stream waited %v beside healthy peers", c.longestWait)
+	}
+	known.Fails(t, "hung-call-holds-bystanders", verdict)
+}
+
+// The hung call leaves the stream 6 s of its 29.
+func TestKnownAHungCallAndASlowOneFailAStream(t *testing.T) {
+	s := newScript(t)
+	c := s.streaming(20)
+	s.hangUnder(c)
+	for _, p := range s.processes {
+		if p.holder != nil && p.info.Stage == 1 {
+			p.engine.stuckFor = 8 * time.Second
+		}
+	}
+	s.awaitClients()
+	known.Fails(t, "hung-call-and-slow-call-fail-stream", c.err)
+}
