@@ -13,3 +13,5 @@
 **Cost.** The first such prompt makes the tokenizer's copy. Not measured.
 
 **What did not work.** Two ways were dropped on paper. Encoding the pieces between the template's markers apart makes SentencePiece begin each with a space. Refusing such messages would refuse every pasted log of a model.
+
+The first pattern had an alternative for each marker. A second model tester, with 1,000 markers and 2 MB of `<`, held the tokenizer for over 10 s. The pattern is now a tree (`test_many_markers_do_not_multiply_the_cost_of_a_text`).

@@ -6,10 +6,12 @@
 
 **Cause.** The engine read every `model*.safetensors`, and where a tensor's name came twice, the file that sorts last won.
 
-**Fix.** It chooses files as transformers does, and digests only those. The same kind of slip is refused with its cause: a single file beside a full set of shards, a tensor in two files, a PEFT adapter (which was ignored), and weights that change between the digest and the load.
+**Fix.** It chooses files as transformers does, and digests only those. The same kind of slip is refused with its cause: a single file beside a full set of shards, a PEFT adapter (which was ignored), and weights that change between the digest and the load.
 
 **Test.** `python/llama/tests/test_folder.py`.
 
-**Cost.** Each process reads every shard's header when it starts. Not measured.
+**Cost.** None.
 
 **What did not work.** Following transformers alone was the first plan. But it prefers `model.safetensors`, so new shards copied over an old single file would still serve the old weights in silence.
+
+The first fix opened every shard in every process. A second model tester found that a stage with `--revision` and only its own shards then did not start. The index now says where each tensor is.

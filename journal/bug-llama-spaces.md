@@ -11,3 +11,5 @@
 **Test.** `test_a_reply_is_spelt_as_the_tokenizer_decodes_it` in `python/llama/tests/test_vocabulary.py`.
 
 **Cost.** Every chat of a SentencePiece model now has a parser, so its tokens cost calls to the gateway's engine. Not measured.
+
+Giving these chats a parser brought a new wrong answer, which a second model tester found. If the user's message ended in `<think>`, the parser saw it through the silent `[/INST]`, and took the whole reply for reasoning. It now looks only after the last special token, and only if the model reasons (`test_a_user_does_not_open_the_reasoning`).

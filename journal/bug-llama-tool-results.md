@@ -13,3 +13,5 @@
 **Cost.** None.
 
 **What did not work.** The report suggested sorting in the gateway, for every engine. That would change what other models are given, though they get the ids and may use them.
+
+The first fix looked only at the last message with calls, so it refused two calls in two messages. A second model tester found that (`test_calls_may_be_in_messages_of_their_own`).

@@ -25,9 +25,9 @@ class Folder:
             raise ValueError(f"{path} has a PEFT adapter, which is not supported; merge it into the weights")
         self.config = AutoConfig.from_pretrained(path, local_files_only=True)
         check(self.config)
-        self.weights = weight_files(path, self.config)
+        self.places = places(weights_file(path, self.config))
+        self.weights = sorted(set(self.places.values()))
         self.stamps = stamps(self.weights)
-        self.places = places(self.weights)
 
     def end_of_text(self) -> set[int]:
         ends = self.config.eos_token_id
@@ -40,7 +40,7 @@ class Folder:
         patterns = ("*.json", "*.jinja", "*/*.jinja", "merges.txt", "tokenizer.model")
         files = sorted(file for pattern in patterns for file in self.path.glob(pattern))
         if revision is None:
-            files += self.weights
+            files += map(present, self.weights)
         with ThreadPoolExecutor(8) as pool:
             digests = list(pool.map(file_digest, files))
         return hashlib.sha256(repr((revision, digests)).encode()).hexdigest()[:32]
@@ -50,7 +50,7 @@ class Folder:
         found: dict[str, torch.Tensor] = {}
         for name, file in self.places.items():
             if name.startswith(prefix):
-                with safe_open(file, "pt") as opened:
+                with safe_open(present(file), "pt") as opened:
                     found[name.removeprefix(prefix)] = opened.get_tensor(name)
         return found
 
@@ -65,40 +65,41 @@ class Folder:
             raise ValueError(f"the weights in {self.path} changed while they were being loaded")
 
 
-def weight_files(path: Path, config: PreTrainedConfig) -> list[Path]:
-    """Choose as transformers does. A folder often keeps the shards of an earlier version."""
+def weights_file(path: Path, config: PreTrainedConfig) -> Path:
+    """Choose the weights, or their index, as transformers does. A folder often keeps an earlier version's."""
     if named := getattr(config, "transformers_weights", None):
-        return shards(path / named) if named.endswith(".json") else [path / named]
+        return path / str(named)
     whole, index = path / "model.safetensors", path / "model.safetensors.index.json"
     if not whole.is_file() and not index.is_file():
         raise ValueError(f"{path} needs a {whole.name} or a {index.name}")
-    sharded = shards(index) if index.is_file() else [whole]
     if not whole.is_file():
-        return sharded
-    if sharded != [whole] and all(file.is_file() for file in sharded):
+        return index
+    shards = set(places(index).values()) if index.is_file() else {whole}
+    if shards != {whole} and all(file.is_file() for file in shards):
         raise ValueError(f"{path} has both {whole.name} and the shards of {index.name}; delete the older")
-    return [whole]
+    return whole
 
 
-def shards(index: Path) -> list[Path]:
-    return sorted({index.parent / name for name in json.loads(index.read_bytes())["weight_map"].values()})
+def places(file: Path) -> dict[str, Path]:
+    """Return the file of each tensor."""
+    if file.suffix == ".json":
+        return {
+            name: file.parent / shard for name, shard in json.loads(file.read_bytes())["weight_map"].items()
+        }
+    with safe_open(present(file), "pt") as opened:
+        return dict.fromkeys(opened.keys(), file)
+
+
+def present(file: Path) -> Path:
+    if not file.is_file():
+        raise ValueError(f"the weights in {file} are missing")
+    return file
 
 
 def stamps(files: list[Path]) -> list[tuple[int, int, int]]:
-    if missing := [file for file in files if not file.is_file()]:
-        raise ValueError(f"the weights in {missing[0]} are missing")
-    return [(stat.st_ino, stat.st_size, stat.st_mtime_ns) for stat in map(Path.stat, files)]
-
-
-def places(files: list[Path]) -> dict[str, Path]:
-    """Return the file of each tensor."""
-    found: dict[str, Path] = {}
-    for file in files:
-        with safe_open(file, "pt") as opened:
-            for name in opened.keys():  # noqa: SIM118 - no dict
-                if found.setdefault(name, file) != file:
-                    raise ValueError(f"{name} is stored twice, in {found[name]} and {file}")
-    return found
+    """With --revision, a process needs only its own shards."""
+    stats = (file.stat() for file in files if file.is_file())
+    return [(stat.st_ino, stat.st_size, stat.st_mtime_ns) for stat in stats]
 
 
 def check(config: PreTrainedConfig) -> None:

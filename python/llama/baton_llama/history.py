@@ -19,9 +19,18 @@ def results_in_order(messages: Sequence[Message]) -> Iterator[Message]:
         run = list(group)
         if are_results:
             run, unanswered = matched(run, unanswered)
-        elif calls := [message["tool_calls"] for message in run if message.get("tool_calls")]:
-            unanswered = list(dict.fromkeys(call.get("id", "") for call in calls[-1]))
+        else:
+            unanswered = latest_calls(run) or unanswered
         yield from run
+
+
+def latest_calls(messages: list[Message]) -> list[str]:
+    """Return the calls of the assistant's last turn that has any, which may be several messages."""
+    turns = groupby(messages, lambda message: message["role"])
+    calls = [
+        [call.get("id", "") for each in turn for call in each.get("tool_calls", ())] for _, turn in turns
+    ]
+    return list(dict.fromkeys(next(filter(None, reversed(calls)), [])))
 
 
 def matched(results: list[Message], calls: list[str]) -> tuple[list[Message], list[str]]:

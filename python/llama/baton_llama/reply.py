@@ -56,8 +56,9 @@ class ReplyParser(Parser):
         self.followed = 0  # how much of pending the braces have seen
 
     def start(self, prompt: Sequence[int]) -> None:
-        """Some templates open the reasoning themselves."""
-        if b"".join(map(self.token_bytes, prompt[-16:])).rstrip().endswith(THINK):
+        """Some templates open the reasoning themselves. What comes before a special token is the user's."""
+        tail = b"".join(self.token_bytes(token) or b"\0" for token in prompt[-16:])
+        if self.expected.reasoning and tail.rstrip().endswith(THINK):
             self.state = self.reasoning
             self.after_marker = True
 

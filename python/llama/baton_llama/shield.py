@@ -3,7 +3,9 @@
 import json
 import re
 import secrets
+from collections.abc import Collection
 from functools import cached_property
+from itertools import groupby
 from typing import Any
 
 from tokenizers import Tokenizer
@@ -12,6 +14,16 @@ from transformers import PreTrainedTokenizerFast
 from .reply import MARKERS
 
 MAX_DEPTH = 64  # a template may indent, which costs the square of the depth
+
+
+def any_of(texts: Collection[str]) -> str:
+    """Return a pattern that tries what texts begin with only once, since a thousand may begin alike."""
+    if "" in texts:
+        return ""
+    groups = groupby(sorted(texts), lambda text: text[0])
+    return (
+        f"(?:{'|'.join(re.escape(first) + any_of([text[1:] for text in group]) for first, group in groups)})"
+    )
 
 
 class Shield:
@@ -28,10 +40,7 @@ class Shield:
             for token in tokenizer.added_tokens_decoder.values()
             if token.special or (token.content in template and re.fullmatch(r"[<\[].+[>\]]", token.content))
         } - {marker.decode() for marker in MARKERS}
-        starts = [
-            f"{re.escape(marker[0])}(?={re.escape(marker[1:])})" for marker in self.markers if marker[1:]
-        ]
-        self.starts = re.compile("|".join(starts) or "(?!)")
+        self.starts = re.compile(f"(?={any_of(self.markers)})(.)" if self.markers else "(?!)(.)", re.S)
 
     def cover(self, value: Any, depth: int = 0) -> Any:  # noqa: ANN401 - any JSON
         """Return a client's JSON as it may be given to the template."""

@@ -95,6 +95,13 @@ def test_a_template_may_open_the_reasoning() -> None:
     assert list(parser.parse(2)) == [Delta(DeltaKind.REASONING, b"a"), Delta(DeltaKind.TEXT, b"b")]
 
 
+@pytest.mark.parametrize(("chat", "prompt"), [(BARE, [0]), (TAGGED, [0, 1])])
+def test_a_user_does_not_open_the_reasoning(chat: Chat, prompt: list[int]) -> None:
+    parser = ReplyParser(chat.expected({}), [b"<think>", b"", b"a"].__getitem__)  # a turn's end has no text
+    parser.start(prompt)
+    assert list(parser.parse(2)) == [Delta(DeltaKind.TEXT, b"a")]
+
+
 def test_text_that_is_no_call_is_not_held_for_long() -> None:
     parser = ReplyParser(BARE.expected(OFFER), [b"{" + b"x" * 300].__getitem__)
     assert [len(delta.text) for delta in parser.parse(0)] == [301]

@@ -60,11 +60,16 @@ def test_two_sets_of_weights_are_refused(folder: Path, tmp_path: Path) -> None:
         Llama(tmp_path, 1, Options())
 
 
-def test_a_missing_shard_is_named(tmp_path: Path) -> None:
+def test_a_missing_shard_is_named_by_those_that_need_it(tmp_path: Path) -> None:
     shard = min(make_folder(tmp_path).glob("model-*"))
     shard.unlink()
     with pytest.raises(ValueError, match=shard.name):
-        Llama(tmp_path, 1, Options())
+        Llama(tmp_path, 1, Options()).spec()
+    named = Llama(tmp_path, 5, Options(revision="1"))
+    assert named.spec()
+    named.load(3)  # its own layer is in other shards
+    with pytest.raises(ValueError, match=shard.name):
+        named.load(0)
 
 
 def test_an_adapter_is_refused(tmp_path: Path) -> None:
