@@ -12,4 +12,6 @@
 
 **Cost.** A key such as `secret` needs `name=`. So may a short random one, by chance. The log names the line.
 
+**A second model tester** found that the first rule took any three letters in a row for a word. It refused every key of 32 lower-case letters, and 11% of those from `openssl rand -base64 12`. Pairs of letters that are rare in English now count too, if a third of all pairs are. In a trial of the rule with 10,000 of each, it refused 0.5% and 1% of those keys, and took 0.1% of headings of four random words for keys. Counting rare pairs with no such share took 3% of the headings. No rule parts the two completely, so the log names each skipped line.
+
 **What did not work.** Keeping a lone word as a key was considered, since small tests use one. But that file is the same as a heading whose last key was revoked. Refusing every file with a heading was rejected too: a refused reload keeps the old keys, so it would undo a revocation.

@@ -14,6 +14,8 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"fernhollow.example/baton/internal/verify/known"
 )
 
 func TestHeadingsAndRulesAreNotKeys(t *testing.T) {
@@ -40,6 +42,26 @@ func TestHeadingsAndRulesAreNotKeys(t *testing.T) {
 			t.Errorf("%q: got %q and %v, want %q", text, got, err, want)
 		}
 	}
+}
+
+func TestLettersLookRandomUnlessTheyAreWords(t *testing.T) {
+	for line, want := range map[string]bool{"qzxkplmwvbnrtyh": false, "qZxKpLmWvBnRtYhG": false, "INFRASTRUCTUREENGINEERINGTEAMKEYS": true} {
+		if isHeading([]string{line}) != want {
+			t.Errorf("isHeading(%s) is not %v", line, want)
+		}
+	}
+}
+
+func TestKnownAShortRandomKeyMayPassForAHeading(t *testing.T) {
+	source, raw := rand.NewChaCha8([32]byte{}), make([]byte, 12)
+	var verdict error
+	for range 2000 {
+		_, _ = source.Read(raw)
+		if key := base64.StdEncoding.EncodeToString(raw); isHeading([]string{key}) {
+			verdict = fmt.Errorf("%s is skipped", key)
+		}
+	}
+	known.Fails(t, "short-key-passes-for-heading", verdict)
 }
 
 func TestGeneratedKeysLookRandom(t *testing.T) {
