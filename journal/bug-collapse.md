@@ -22,6 +22,10 @@ is not left for its lease while the gateway's own renewals are late. An idle sta
 | Budgets for polls, reports, dials and hang-ups | 2,488 | 24,000 |
 | Also for repeated asks, and no probes without a lease | 2,480 | 6,000 to 11,000 |
 
+The final code came back in two runs of two. Single runs also passed with a pause of the directory for 6 s, and with a ramp of half
+a second. Killing ten replicas cost 3.4 and 3.1 s. `churn-600` and `churn-deep` kept every promise on one seed each, on ten cores.
+During the shortage itself leases lapse and no token flows, so one of over 29 s would still fail requests. 1,000 stages were not run.
+
 **Cost.** Where a core sends heartbeats for over 15 pairs of a stage and a gateway, permits are longer, and so is the wait
 after a freeze. In a large fleet, a gateway with no work on a holder may hear of its trouble only by sending some.
 
