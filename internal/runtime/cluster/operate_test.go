@@ -79,6 +79,18 @@ func TestAFailedMoveLeavesTheHolderInCharge(t *testing.T) {
 	}
 }
 
+func TestAHolderThatLeavesForANewcomerThatCrashedIsReplaced(t *testing.T) {
+	c, s := scripted(t, `[ "$2" = --replace ] && exit 3; `+serves)
+	must(t, c.Start(t.Context(), s.name))
+	holder := c.running(s)[0]
+	if c.Move(t.Context(), s.name) == nil {
+		t.Fatal("the move succeeded")
+	}
+	holder.signal(syscall.SIGTERM) // it ends the drain that the newcomer asked for
+	must(t, awaitProcess(t, c, s, holder).awaitReady(patiently(t)))
+	must(t, c.Drain(patiently(t), s.name))
+}
+
 func TestACrashDuringAMoveThatIsCalledOffIsRepaired(t *testing.T) {
 	c, s := scripted(t, `[ "$2" = --replace ] && { until [ -e "$0.off" ]; do sleep 0.02; done; exit 0; }; `+serves)
 	must(t, c.Start(t.Context(), s.name))
