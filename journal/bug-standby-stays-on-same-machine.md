@@ -6,8 +6,10 @@
 
 **Cause.** A standby's place was never looked at again.
 
-**Fix.** Each round, a standby that shares its holder's machine or zone moves if a safer holder has appeared, a few at a time. Until then `baton_gateway_exposed_generations` counts it.
+**Fix.** Each round, a standby that shares its holder's machine or zone moves if a safer holder has appeared, a few at a time. The old one is kept until the new one has caught up. Until then `baton_gateway_exposed_generations` counts it.
 
-**Test.** `TestAStandbyLeavesItsStreamsMachineWhenAnotherJoins`.
+**Test.** `TestAStandbyLeavesItsStreamsMachineWhenAnotherJoins` and `TestAStandbyIsKeptUntilASaferOneHasCaughtUp`.
 
-**Cost.** While it is copied again, the stream is exposed to the loss of its process.
+**Cost.** A second copy for a while. A safer holder that has no room is asked every 2 s.
+
+**What failed.** The first fix dropped the old standby first. A model tester (`core2`) showed that a join then made one kill cost 11 s, and that a newcomer with no room did so again every 2 s.

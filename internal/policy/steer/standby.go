@@ -79,19 +79,31 @@ func (s *Gateway) saferHolder(p *place) *health.Holder {
 	return nil
 }
 
-// tendStandby moves a standby to a safer holder, or has it loaded. A move leaves the stage with no
-// copy for a moment, so it waits until the holder's other generations have theirs.
+// tendStandby moves a standby to a safer holder, or has it loaded. The new copy is a reserve until it
+// has caught up, so the stage is never without one, even if that holder turns out to have no room.
 func (s *Gateway) tendStandby(p *place) {
-	spare := p.spare()
+	spare, reserve := p.spare(), p.g.Reserve(p.stage)
 	if spare.Role() != wire.Copying || spare.Urgent() {
 		return
 	}
-	if to := s.saferHolder(p); to != nil && p.current.Peer().Copies() < maxMoves && s.fleet.Bears(p.holder, 0) {
-		p.holder.Report.Exposed += s.exposure(p, nil)
-		s.startStandby(p, to)
-	} else if h := holderOf(spare.Peer()); spare.Stored() && s.fleet.KeepsLoaded(p.holder, h, p.g.Length()) {
+	if reserve != nil {
+		s.followReserve(p, reserve)
+	} else if to := s.saferHolder(p); to != nil && p.mayCopy() && p.current.Peer().Copies() < maxMoves && !congested(peerOf(to)) {
+		s.AddReserve(p.g, p.stage, peerOf(to), p.now)
+	}
+	if h := holderOf(spare.Peer()); p.spare() == spare && spare.Stored() && s.fleet.KeepsLoaded(p.holder, h, p.g.Length()) {
 		h.Report.Held += wire.Reservation(s.config.Spec, p.stage, p.g.Length())
 		s.Load(p.g, p.stage, wire.InTime, p.now)
+	}
+}
+
+// followReserve makes a reserve the standby once it has as much, and gives up one that never will.
+func (s *Gateway) followReserve(p *place, reserve *owner.Binding) {
+	switch h := holderOf(reserve.Peer()); {
+	case h.Verdict > health.Suspect || h.Leaving || s.health.Dead(p.holder, h, p.now):
+		s.DropReserve(p.g, p.stage, p.now)
+	case h.Verdict == health.Serving && reserve.Ready() && s.exposure(p, reserve) <= s.exposure(p, p.spare())+2*wire.SecuredEvery:
+		s.SwapReserve(p.g, p.stage, p.now)
 	}
 }
 

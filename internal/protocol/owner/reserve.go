@@ -5,8 +5,8 @@ import (
 	"fernhollow.example/baton/internal/runtime/clock"
 )
 
-// This file keeps a stage protected through a planned move, which uses its standby up. A reserve is a second
-// copy, made beforehand, that becomes the heir's standby. It ends with the spare, and is never waited for.
+// This file keeps a stage protected through a planned move, of itself or of its standby. A reserve is a second
+// copy, made beforehand, that becomes the next standby. It ends with the spare, and is never waited for.
 
 // Reserve returns a stage's reserve, or nil.
 func (g *Generation) Reserve(stage int) *Binding { return g.slots[stage].reserve }
@@ -17,6 +17,25 @@ func (o *Owner) AddReserve(g *Generation, stage int, p *Peer, now clock.Time) {
 	if g.id != 0 && slot.spare != nil && slot.reserve == nil && p.Stage == stage && slot.current.phase == serving {
 		o.bind(g, stage, p, wire.Bind{Role: wire.Copying, Stored: true}, now)
 	}
+}
+
+// DropReserve frees a stage's reserve, if it has one.
+func (o *Owner) DropReserve(g *Generation, stage int, now clock.Time) {
+	o.unbind(g.slots[stage].reserve, wire.Unbind{}, now)
+}
+
+// SwapReserve frees a stage's spare, and puts a reserve that is still copying in its place.
+func (o *Owner) SwapReserve(g *Generation, stage int, now clock.Time) {
+	slot := &g.slots[stage]
+	b := slot.reserve
+	if b == nil || b.seal.Source != 0 || slot.current.phase != serving {
+		return
+	}
+	slot.reserve = nil
+	o.unbind(slot.spare, wire.Unbind{}, now)
+	slot.spare = b
+	o.announceRoute(g)
+	o.repair(g, now) // the stage before may have been waiting for the old one's answer to a seal
 }
 
 // SealReserve has a stage's reserve stop copying, and reports whether it has, or there is none. Only

@@ -265,3 +265,29 @@ func TestAStandbyLeavesItsStreamsMachineWhenAnotherJoins(t *testing.T) {
 	s.judgeExposure()()
 	s.finishSmoothly()
 }
+
+func TestAStandbyIsKeptUntilASaferOneHasCaughtUp(t *testing.T) {
+	for _, memory := range []int64{plenty, 26 << 20} { // the second could hold the stream, and has no room for a copy
+		s := costly(t, func(s *setup) { s.stages, s.hosts, s.disks = 1, 1, false })
+		c := s.request(longHistory, 400)
+		s.awaitTokens(c, 5)
+		s.runFor(2 * time.Second) // its standby is now past the prompt
+		s.hosts, s.memory = 3, memory+1<<20
+		s.startStage(2, 0, "", false)
+		x := &exposures{script: s, bindings: map[uint64]*exposedBinding{}, lengths: map[uint64]int{}}
+		for range 300 {
+			s.runFor(20 * time.Millisecond)
+			x.catchUp()
+			whole := 0
+			for _, b := range x.bindings {
+				if !b.current && b.has >= longHistory {
+					whole++
+				}
+			}
+			if whole == 0 {
+				t.Fatalf("with %d bytes at the newcomer, the stream has no whole standby at %v", memory, s.now)
+			}
+		}
+		s.finishAfterKill(c)
+	}
+}

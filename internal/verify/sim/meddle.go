@@ -113,6 +113,8 @@ var (
 			m.gateway.Load(m.generation, m.stage, oneOf(m.random, wire.InTime, wire.CatchingUp, wire.AtOnce), m.now)
 		}},
 		{"AddReserve", func(m *whim) { m.gateway.AddReserve(m.generation, m.stage, m.peer, m.now) }},
+		{"DropReserve", func(m *whim) { m.gateway.DropReserve(m.generation, m.stage, m.now) }},
+		{"SwapReserve", func(m *whim) { m.gateway.SwapReserve(m.generation, m.stage, m.now) }},
 		{"SealReserve", func(m *whim) { m.gateway.SealReserve(m.generation, m.stage, m.now) }},
 		{"Strand", func(m *whim) { m.gateway.Strand(m.generation, m.stage, m.now) }},
 		{"Announce", func(m *whim) { m.gateway.Announce(m.generation, m.stage) }},
