@@ -4,16 +4,20 @@ import (
 	"crypto/rand"
 	"fmt"
 	"net/http"
+	"strconv"
 	"sync"
 	"time"
 
 	"fernhollow.example/baton"
+	"fernhollow.example/baton/internal/protocol/link"
 )
 
 const (
 	pulseInterval = 50 * time.Millisecond
 	// processHeader tells a proxy which of its addresses lead to the same gateway.
 	processHeader = "Baton-Process"
+	// protocolHeader tells it which gateways can take over each other's state.
+	protocolHeader = "Baton-Protocol"
 )
 
 // pulses serves GET /pulse, by which a proxy learns quickly that a gateway has stopped.
@@ -52,6 +56,7 @@ func (p *pulses) serve(w http.ResponseWriter, r *http.Request) error {
 	}
 	setStreamHeaders(w, "application/x-ndjson")
 	w.Header().Set(processHeader, p.process)
+	w.Header().Set(protocolHeader, strconv.Itoa(link.Protocol))
 	ticker := time.NewTicker(pulseInterval)
 	defer ticker.Stop()
 	for r.Method != http.MethodHead {

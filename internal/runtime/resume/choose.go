@@ -28,10 +28,11 @@ const (
 type search struct {
 	*watch
 	request *Request
-	cursor  bool       // the request has one, so only gateways of the same version can take it
-	lost    *gateway   // where the stream was, if this is a resume
-	only    []*gateway // if any, no others are asked
-	known   bool       // some gateway has said that it serves the model
+	cursor  bool        // the request has one, so only gateways of the same version can take it
+	lost    *gateway    // where the stream was, if this is a resume
+	left    *connection // the one that it lost there
+	only    []*gateway  // if any, no others are asked
+	known   bool        // some gateway has said that it serves the model
 	wants   func(version string) bool
 	// choices are the versions that a new request may go to, from the best. doubts counts its tries against their pulses.
 	choices []func(version string) bool
@@ -54,7 +55,7 @@ func (w *watch) newSearch(request *Request, lost *connection) *search {
 		s.choices = append(s.choices, wantedVersions(w.versionsOf(request.Model), w.config.Shares, request.Conversation), w.hasShare)
 		s.prefer(s.choices...)
 	} else {
-		s.lost = lost.gateway
+		s.lost, s.left = lost.gateway, lost
 		s.prefer(func(version string) bool { return lost.version == "" || version == lost.version })
 	}
 	return s
@@ -64,7 +65,7 @@ func (w *watch) newSearch(request *Request, lost *connection) *search {
 func (s *search) prefer(choices ...func(version string) bool) {
 	for _, choice := range choices {
 		s.wants = choice
-		if slices.ContainsFunc(s.gateways, func(g *gateway) bool { return s.mayAsk(g) && s.rank(g) <= rankFull }) {
+		if slices.ContainsFunc(s.gateways, func(g *gateway) bool { return s.mayAsk(g) && s.rank(g) < rankOtherVersion }) {
 			return
 		}
 	}
@@ -89,6 +90,7 @@ const (
 	rankReady rank = iota
 	rankShunned
 	rankFull
+	rankOtherProtocol // its stages cannot take the state over, so steps would run again
 	rankOtherVersion
 	rankUnable
 	rankLeaving
@@ -105,6 +107,8 @@ func (s *search) rank(g *gateway) rank {
 		return rankUnable // it is idle, so its load would put it before those that are only full
 	case !s.wants(g.serves.Version):
 		return rankOtherVersion
+	case s.left != nil && s.left.version != "" && g.protocol != s.left.protocol:
+		return rankOtherProtocol
 	case g.state != unknown && !g.beat.Ready:
 		return rankFull
 	case s.clock < g.shunnedUntil:

@@ -13,12 +13,13 @@ import (
 type connection struct {
 	watch   *watch
 	gateway *gateway
-	// version and counts are the gateway's when the request was sent.
-	version string
-	counts  *Counts
-	ctx     context.Context
-	hangUp  context.CancelCauseFunc
-	reply   *http.Response
+	// version, protocol and counts are the gateway's when the request was sent.
+	version  string
+	protocol string
+	counts   *Counts
+	ctx      context.Context
+	hangUp   context.CancelCauseFunc
+	reply    *http.Response
 
 	// waits is odd from when we wait for the gateway until it says something. A caller that stops reading so sees no silence.
 	waits    atomic.Uint64
@@ -31,7 +32,7 @@ type connection struct {
 
 // newConnection puts a connection under watch. The caller holds the lock.
 func (w *watch) newConnection(ctx context.Context, g *gateway) *connection {
-	c := &connection{watch: w, gateway: g, version: g.serves.Version, counts: g.counts}
+	c := &connection{watch: w, gateway: g, version: g.serves.Version, protocol: g.protocol, counts: g.counts}
 	c.ctx, c.hangUp = context.WithCancelCause(ctx)
 	g.connections[c] = struct{}{}
 	return c

@@ -22,7 +22,8 @@ const (
 	pulseTimeout = 2 * time.Second
 	maxBeatBytes = 4 << 10
 
-	processHeader = "Baton-Process"
+	processHeader  = "Baton-Process"
+	protocolHeader = "Baton-Protocol"
 )
 
 // state is what was last learnt from asking a gateway for its pulse.
@@ -59,6 +60,7 @@ type gateway struct {
 	state        state
 	beat         beat
 	process      string // that sends the pulse, if it says
+	protocol     string // of its links, if it says
 	serves       served // kept while it is away, so that its model is unavailable and not unknown
 	counts       *Counts
 	witnessed    time.Duration // how long some gateway that may have its model has been answering, with no break
@@ -136,7 +138,7 @@ func (w *watch) readPulse(ctx context.Context, g *gateway) (status int, err erro
 	}
 	defer reply.Body.Close()
 	w.mu.Lock()
-	g.process = reply.Header.Get(processHeader)
+	g.process, g.protocol = reply.Header.Get(processHeader), reply.Header.Get(protocolHeader)
 	w.mu.Unlock()
 	lines := bufio.NewScanner(reply.Body)
 	lines.Buffer(nil, maxBeatBytes)

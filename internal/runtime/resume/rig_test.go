@@ -22,6 +22,7 @@ type fake struct {
 	mu       sync.Mutex
 	awake    chan struct{} // closed unless frozen
 	beat     beat
+	protocol string
 	dead     bool
 	noPulse  bool
 	status   int // the answer to every post, unless 0
@@ -114,7 +115,7 @@ func (f *fake) RoundTrip(r *http.Request) (*http.Response, error) {
 	} else {
 		go f.sendTokens(r, writer, f.gap)
 	}
-	header := http.Header{StartHeader: {"start"}}
+	header := http.Header{StartHeader: {"start"}, "Baton-Protocol": {f.protocol}}
 	return &http.Response{StatusCode: http.StatusOK, Header: header, Body: body}, nil
 }
 

@@ -236,6 +236,18 @@ func TestAResumeAsksItsOwnVersionFirst(t *testing.T) {
 	})
 }
 
+// Only stages of its own protocol can hand a resume its state.
+func TestAResumeAsksItsOwnProtocolFirst(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		all := []*fake{serving("m", "v"), serving("m", "v"), serving("m", "v")}
+		all[1].beat.Live, all[2].beat.Live, all[2].protocol = 1000, 100, "4"
+		s := openRoute(t, newPoolWith(t, direct(all...), Config{}), "m", 0)
+		all[0].kill()
+		wantWhole(t, s, 1)
+		wantPosts(t, all, 1, 1, 0)
+	})
+}
+
 // Behind a load balancer, the pulse speaks for one gateway only.
 func TestAVersionIsAskedBeforeAConversationLeavesIt(t *testing.T) {
 	for name, trouble := range map[string]func(*fake){
