@@ -3,7 +3,8 @@
 //
 // A cluster has a directory, stages and gateways. Each stage process runs one stage of a [Model]
 // and passes activations straight to the next. A gateway accepts requests, routes them, and when a
-// stage is lost rebuilds only that stage on a peer. No step runs twice and no token is dropped.
+// stage is lost rebuilds only that stage on a peer. No token is dropped, and no step runs twice unless
+// its result was lost with its stage. docs/guarantees.md has the exact promises.
 //
 //	node := baton.Node{Directory: dir}
 //	stage, err := baton.StartStage(ctx, baton.StageConfig{Node: node, Model: m, Stage: 0, Replica: baton.AnyFree})

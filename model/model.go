@@ -5,7 +5,7 @@
 //
 // A stage that is lost is rebuilt by running the same inputs again, so outputs should depend only
 // on the inputs and the [Sampling]. If they differ, baton notices and fails the generation rather
-// than change its answer.
+// than change its answer, unless the model says that it is [Spec.Inexact].
 package model
 
 import (

@@ -230,7 +230,7 @@ func TestACopyOfAStoppedMembersDiskRepeatsNoEpoch(t *testing.T) {
 	if before, after := last.Record().Epoch, next.Record().Epoch; after.Incarnation == before.Incarnation {
 		verdict = fmt.Errorf("epoch %v was granted after %v", after, before)
 	}
-	known.Fails(t, "TestACopyOfAStoppedMembersDiskRepeatsNoEpoch", verdict)
+	known.Fails(t, "restored-member-repeats-epochs", verdict)
 }
 
 func TestAMemberWithAnOldListAndNoDiskFoundsNothing(t *testing.T) {

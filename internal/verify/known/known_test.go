@@ -1,0 +1,52 @@
+package known_test
+
+import (
+	"cmp"
+	"errors"
+	"io/fs"
+	"os"
+	"regexp"
+	"slices"
+	"strings"
+	"testing"
+)
+
+var (
+	marked = regexp.MustCompile(`known\.Fails\(t, "([^"]+)"`)
+	listed = regexp.MustCompile("(?m)`([^`]+)` \\|$")
+)
+
+func names(pattern *regexp.Regexp, text string) (found []string) {
+	for _, match := range pattern.FindAllStringSubmatch(text, -1) {
+		found = append(found, match[1])
+	}
+	return found
+}
+
+func TestTheREADMEListsTheBugsThatTestsShow(t *testing.T) {
+	project := os.DirFS("../../..")
+	var tested []string
+	err := fs.WalkDir(project, ".", func(path string, entry fs.DirEntry, err error) error {
+		if err != nil || path == "bin" || entry.Name() == "node_modules" {
+			return cmp.Or(err, fs.SkipDir)
+		}
+		if !strings.HasSuffix(path, "_test.go") {
+			return nil
+		}
+		source, err := fs.ReadFile(project, path)
+		tested = append(tested, names(marked, string(source))...)
+		return err
+	})
+	readme, readErr := fs.ReadFile(project, "README.md")
+	if err := errors.Join(err, readErr); err != nil {
+		t.Fatal(err)
+	}
+	_, section, found := strings.Cut(string(readme), "\n## Known issues\n")
+	section, _, _ = strings.Cut(section, "\n## ")
+	issues := names(listed, section)
+	slices.Sort(issues)
+	slices.Sort(tested)
+	if !found || !slices.Equal(issues, slices.Compact(tested)) {
+		t.Errorf("the README's known issues are\n%q\nand tests show\n%q", issues, tested)
+	}
+}
