@@ -47,11 +47,14 @@ func (m *Model) submit(input []byte, choose func(suspect bool) *process, try fun
 		if losses >= maxLosses {
 			return errEndsEngines
 		}
+		if err := answersBefore(c, losses); err != nil {
+			return err
+		}
 		err := try(c)
 		if losses > 0 && !errors.Is(err, model.ErrEngineLost) {
 			m.suspects.clear(input)
 		}
-		if endedEngine(err) && m.suspects.add(input) >= maxLosses {
+		if endedEngine(err) && m.suspects.add(input, losses) >= maxLosses {
 			return errEndsEngines
 		}
 		return err

@@ -89,7 +89,7 @@ func (p *parser) parse(tokens []model.Token) ([][]model.Delta, error) {
 		patience = movableWait
 	}
 	for losses := 0; ; time.Sleep(enginePoll) {
-		deltas, err := p.parseOnce(tokens)
+		deltas, err := p.parseOnce(tokens, losses)
 		if endedEngine(err) {
 			losses++
 		}
@@ -107,14 +107,15 @@ func (p *parser) parse(tokens []model.Token) ([][]model.Delta, error) {
 	}
 }
 
-func (p *parser) parseOnce(tokens []model.Token) (deltas [][]model.Delta, err error) {
+func (p *parser) parseOnce(tokens []model.Token, losses int) (deltas [][]model.Delta, err error) {
 	m := p.model
 	host := m.parsersHost()
 	if host != &m.parsing && m.main.running() {
 		m.reviveSoon(&m.parsing)
 	}
 	err = m.inTurn(host, running, 0, func(c *conn) (err error) {
-		if c != p.conn {
+		err = answersBefore(c, losses)
+		if err == nil && c != p.conn {
 			err = p.move(host, c)
 		}
 		if err == nil {

@@ -2,6 +2,7 @@ package external_test
 
 import (
 	"errors"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -35,6 +36,16 @@ func wantDelta(t *testing.T, p model.Parser) {
 	}
 }
 
+// awaitOwnEngine parses until a second engine has opened the parser.
+func awaitOwnEngine(t *testing.T, parser model.Parser, engines *atomic.Int32) {
+	t.Helper()
+	for deadline := time.Now().Add(20 * time.Second); engines.Load() < 2; wantDelta(t, parser) {
+		if time.Now().After(deadline) {
+			t.Fatal("the parser has no engine of its own")
+		}
+	}
+}
+
 func TestAParserDoesNotWaitForAPrompt(t *testing.T) {
 	var engines atomic.Int32
 	began, release := make(chan struct{}), make(chan struct{})
@@ -49,11 +60,7 @@ func TestAParserDoesNotWaitForAPrompt(t *testing.T) {
 		}
 		return true
 	})
-	for deadline := time.Now().Add(20 * time.Second); engines.Load() < 2; wantDelta(t, parser) {
-		if time.Now().After(deadline) {
-			t.Fatal("the parser has no engine of its own")
-		}
-	}
+	awaitOwnEngine(t, parser, &engines)
 	go m.Encode("slow")
 	<-began
 	wantDelta(t, parser)
@@ -109,4 +116,40 @@ func TestAPromptThatEndsAnEngineIsNotReplayed(t *testing.T) {
 		m.Encode("unlucky")
 		wantTokens(t, m, "unlucky")
 	}
+}
+
+// An engine that is out of order takes a call on each of its connections, and answers none.
+func TestOneOutageBarsNoInput(t *testing.T) {
+	var down atomic.Bool
+	m, _ := openParsing(t, func(byte, []byte) bool { return !down.Load() })
+	if _, err := m.TryEncode(strings.Repeat("a", 100_000)); err != nil { // opens the connection that suspects get
+		t.Fatal(err)
+	}
+	down.Store(true)
+	for range 3 {
+		if err := m.CheckFields(`{"tools":[]}`); !errors.Is(err, model.ErrEngineLost) {
+			t.Errorf("in the outage, got %v", err)
+		}
+	}
+	down.Store(false)
+	if err := m.CheckFields(`{"tools":[]}`); err != nil {
+		t.Errorf("after the outage, got %v", err)
+	}
+}
+
+func TestOneOutageFailsNoReply(t *testing.T) {
+	var down atomic.Bool
+	var engines, starts atomic.Int32
+	_, parser := openParsing(t, func(request byte, _ []byte) bool {
+		switch {
+		case request == 'O':
+			engines.Add(1)
+		case down.Load() && request == 'D' && starts.Add(1) == 3:
+			down.Store(false)
+		}
+		return !down.Load()
+	})
+	awaitOwnEngine(t, parser, &engines)
+	down.Store(true)
+	wantDelta(t, parser)
 }

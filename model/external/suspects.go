@@ -1,11 +1,14 @@
 package external
 
 import (
+	"context"
 	"crypto/sha256"
 	"errors"
 	"maps"
 	"sync"
 	"time"
+
+	"fernhollow.example/baton/model"
 )
 
 const (
@@ -16,6 +19,19 @@ const (
 )
 
 var errEndsEngines = errors.New("it has ended the tokenizer twice")
+
+// answersBefore makes sure that an engine works before it is given an input with earlier losses.
+// One sidecar may be behind all connections, and its one outage would otherwise count on each.
+func answersBefore(c *conn, losses int) error {
+	if losses == 0 {
+		return nil
+	}
+	harmless := call{kind: askEncode, timeout: encodeTimeout, write: func(dst []byte) []byte { return append(dst, "Hello"...) }}
+	if err := c.do(harmless); errors.Is(err, model.ErrEngineLost) {
+		return context.Cause(c.lifetime) // which blames no call
+	}
+	return nil
+}
 
 // suspects has the inputs that an engine had when it was lost.
 type suspects struct {
@@ -42,12 +58,13 @@ func (s *suspects) losses(input []byte) int {
 	return s.byDigest[digest].losses
 }
 
-// add returns an input's losses, with this one.
-func (s *suspects) add(input []byte) int {
+// add returns an input's losses, with that of a call which began after earlier ones.
+// Calls that overlapped count once, since one outage may have ended them all.
+func (s *suspects) add(input []byte, earlier int) int {
 	digest := sha256.Sum256(input)
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	losses := s.byDigest[digest].losses + 1
+	losses := max(s.byDigest[digest].losses, earlier+1)
 	if losses > 1 || len(s.byDigest) < maxSuspects {
 		s.byDigest[digest] = suspect{losses, time.Now()}
 	}
