@@ -13,3 +13,5 @@
 **Cost.** Such bindings go at 1 MiB for each round trip.
 
 **What failed.** The simulated link did not end with 146 MB queued, so the test judges how much is queued at once.
+
+With the line alone no stream failed, but thousands waited 12 to 17 s. Standbys with large fields are now offered only to a holder that reports room for them. One run then had 50 of 4,455 streams wait over 5 s, at most 5.3, on a busy machine.

@@ -48,6 +48,10 @@ func (s *Gateway) standbyHolder(p *place, toRun bool) *health.Holder {
 	need := s.need(p)
 	if unwanted := need.Unwanted; !toRun {
 		need.Bytes = 0 // a standby can wait in the store
+		if fields := p.plan.extras.Fields; fields > wire.Reservation(s.config.Spec, p.stage, 0) {
+			// Large fields cannot, and a holder that is nearly full would decline only once they had been sent.
+			need.Bytes = fields + p.holder.Report.Memory/8
+		}
 		need.Unwanted = func(h *health.Holder) bool { return unwanted(h) || s.health.Dead(p.holder, h, p.now) }
 	}
 	return s.prefersStored(p, need, s.fleet.Partner(need, p.g.ID(), p.now))

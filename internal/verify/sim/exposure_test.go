@@ -9,6 +9,7 @@ import (
 	"fernhollow.example/baton/internal/policy/placement"
 	"fernhollow.example/baton/internal/protocol/owner"
 	"fernhollow.example/baton/internal/verify/audit"
+	"fernhollow.example/baton/internal/verify/known"
 	"fernhollow.example/baton/model"
 )
 
@@ -290,4 +291,25 @@ func TestAStandbyIsKeptUntilASaferOneHasCaughtUp(t *testing.T) {
 		}
 		s.finishAfterKill(c)
 	}
+}
+
+// The only store that has the prompt dies before the standby has copied it.
+func TestAKillBeforeAHeldFirstTokenCostsUnderFiveSeconds(t *testing.T) {
+	s := costly(t, replicas(1), func(s *setup) { s.stages = 1 })
+	first := s.request(longHistory, 5)
+	holder := s.at(first, 0)
+	s.awaitClients()
+	s.runFor(8 * time.Second)
+	s.startStage(1, 0, "", false)
+	s.runFor(time.Second)
+	next := s.ask(first, 5)
+	s.runFor(200 * time.Millisecond)
+	s.kill(holder)
+	killed := s.now
+	s.awaitTokens(next, 1)
+	var verdict error
+	if waited := s.now - killed; waited > 5*time.Second {
+		verdict = fmt.Errorf("the first token came %v after the kill", waited)
+	}
+	known.Fails(t, "kill-before-held-first-token", verdict)
 }
