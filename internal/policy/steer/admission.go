@@ -143,6 +143,10 @@ func (s *Gateway) Generate(r *owner.Request, sink owner.Sink, now clock.Time) (*
 		return nil, err
 	}
 	a := &s.admission
+	if err := s.refuseSuspect(r, record); err != nil {
+		a.refusedOverloaded++
+		return nil, err
+	}
 	known, positions := len(r.Prompt)+len(r.Seen), len(r.Prompt)+r.MaxTokens
 	request := placement.Request{
 		Known: known, Positions: positions, Expected: min(positions, max(len(r.Prompt)+int(a.output), known+1)),

@@ -160,11 +160,14 @@ func streamOf(sampling model.Sampling) uint64 { return wire.Key{}.Next(fmt.Appen
 // answers for all with its prompt, since a retry has another seed. One that was accepted answers only for itself,
 // and so does any for its transfers, which give no reason to retry.
 func (s *Gateway) priorStrikes(r *owner.Request, now clock.Time) (health.Record, error) {
-	accepted := r.Resumed || r.Earlier.Generation != 0 || len(r.Seen) > 0
 	record := s.charges.of(r.Names.Request, now).From(len(r.Prompt) + len(r.Seen)).Where(func(strike wire.Strike) bool {
-		return !accepted && strike.Task == wire.Computing || strike.Stream == streamOf(r.Sampling)
+		return !wasAccepted(r) && strike.Task == wire.Computing || strike.Stream == streamOf(r.Sampling)
 	})
 	return record, barOf(record)
+}
+
+func wasAccepted(r *owner.Request) bool {
+	return r.Resumed || r.Earlier.Generation != 0 || len(r.Seen) > 0
 }
 
 // barOf returns the error of a request that its record bars, or nil.
@@ -220,6 +223,7 @@ func (s *Gateway) withdraw(p *plan, strikes health.Record, now clock.Time) {
 func (s policy) Unrouted(g *owner.Generation, completed bool, now clock.Time) {
 	p := planOf(g)
 	delete(s.searches, g.ID())
+	s.dropPassedStrikes(g, now)
 	if completed {
 		if !p.record.Pinned() {
 			// The last token may have been on its way when a stage was lost, and then shows nothing of its heirs.
@@ -231,7 +235,6 @@ func (s policy) Unrouted(g *owner.Generation, completed bool, now clock.Time) {
 		}
 		return
 	}
-	s.dropPassedStrikes(g, now)
 	if len(p.record) > 0 {
 		s.charge(p.request, p.record.Left(), false, now)
 	}

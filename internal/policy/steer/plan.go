@@ -16,6 +16,7 @@ type plan struct {
 	changed           bool // it is in Gateway.changed
 	rebalanced        bool // once is all, so that rebalancing comes to rest
 	suspect, heldBack bool // see sparesLast
+	withheld          bool // a spare has been; see Withholds
 	home              *placement.Replica
 	backup            *placement.Replica // that has got one of its rebuilds
 

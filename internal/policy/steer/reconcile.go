@@ -179,6 +179,9 @@ func (s *Gateway) leaveAtOnce(p *place, reason string) {
 // replace sees a binding that is on its way out through to its heir.
 func (s *Gateway) replace(p *place) {
 	s.prepareHeir(p, true)
+	if p.plan.withheld {
+		s.Repair(p.g, p.now)
+	}
 	if !p.g.Routed() || p.g.Current(p.stage) != p.current || p.current.Lost() {
 		return
 	}

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"fernhollow.example/baton/internal/policy/health"
+	"fernhollow.example/baton/internal/policy/placement"
 	"fernhollow.example/baton/internal/protocol/owner"
 	"fernhollow.example/baton/internal/protocol/wire"
 	"fernhollow.example/baton/internal/runtime/clock"
@@ -14,6 +15,10 @@ import (
 
 // suspectWait is how long a suspect that has found the last replica busy waits for a second, before it may have that one while it is idle.
 const suspectWait = 20 * time.Second
+
+// standbyWait is how long a suspect waits for a second replica if it has a standby on the last. It then has
+// just the time of a repair left before it would stall.
+const standbyWait = 24 * time.Second
 
 // inPrompt reports whether a generation has no output yet. All its copies have then computed the same, whatever their seeds.
 func inPrompt(g *owner.Generation) bool { return g.Length() == planOf(g).prompt }
@@ -85,17 +90,43 @@ func (s *Gateway) sparesLast(g *owner.Generation, stage int, now clock.Time) boo
 	if !p.record.Dangerous(stage, inPrompt(g) && g.Earlier().Generation == 0, advancedAt(g)) {
 		return false
 	}
-	working := slices.DeleteFunc(slices.Clone(s.fleet.Column(stage)), func(h *health.Holder) bool {
-		return h.Verdict > health.Broken || s.health.Stuck(h) || p.record.EndedAt(h)
-	})
+	working := s.working(p.record, stage)
 	if len(working) != 1 {
 		return len(working) == 0
 	}
 	p.suspect = true
-	innocent := func(b *owner.Binding) bool { return b.Role() == wire.Current && !planOf(b.Generation()).suspect }
-	busy := working[0].Report.Others > 0 || slices.ContainsFunc(peerOf(working[0]).Bindings(), innocent)
+	busy := servesInnocents(working[0])
 	p.heldBack = p.heldBack || busy
 	return busy || p.heldBack && now-g.ProgressAt() < suspectWait
+}
+
+// Withholds gives the others time to finish, or a second replica time to come, before a suspect's standby takes over.
+func (s policy) Withholds(g *owner.Generation, stage int, now clock.Time) bool {
+	withholds := g.Current(stage).Lost() && now-g.ProgressAt() < standbyWait && s.sparesLast(g, stage, now)
+	planOf(g).withheld = planOf(g).withheld || withholds
+	return withholds
+}
+
+// refuseSuspect returns the refusal of a new request that would be kept off a last replica, and might stall.
+func (s *Gateway) refuseSuspect(r *owner.Request, record health.Record) error {
+	for stage := 0; stage < s.config.Spec.Stages && len(record) > 0 && !wasAccepted(r); stage++ {
+		if working := s.working(record, stage); record.Dangerous(stage, true, 0) && len(working) == 1 && servesInnocents(working[0]) {
+			return &placement.OverloadedError{Cause: "engines have just failed under this prompt, and only one replica is left", RetryAfter: 5 * time.Second}
+		}
+	}
+	return nil
+}
+
+// working returns the holders of a stage that a request with some record has not ended, and that could run it.
+func (s *Gateway) working(record health.Record, stage int) []*health.Holder {
+	return slices.DeleteFunc(slices.Clone(s.fleet.Column(stage)), func(h *health.Holder) bool {
+		return h.Verdict > health.Broken || s.health.Stuck(h) || record.EndedAt(h)
+	})
+}
+
+func servesInnocents(h *health.Holder) bool {
+	innocent := func(b *owner.Binding) bool { return b.Role() == wire.Current && !planOf(b.Generation()).suspect }
+	return h.Report.Others > 0 || slices.ContainsFunc(peerOf(h).Bindings(), innocent)
 }
 
 // advancedAt is when the generation last got further, or 0 if it has got nowhere on its route.

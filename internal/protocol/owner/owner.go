@@ -41,6 +41,8 @@ type Policy interface {
 	Lost(b *Binding, how Loss, now clock.Time) error
 	// Trial says how a stage's next binding is to run.
 	Trial(g *Generation, stage int) wire.Trial
+	// Withholds says whether a stage's spare must not take over yet. The policy then calls [Owner.Repair] later.
+	Withholds(g *Generation, stage int, now clock.Time) bool
 	// Keeps says whether holders are to store a generation that is ending.
 	Keeps(g *Generation) bool
 	// Changed reports that a generation's bindings have changed, or that it has lost its route.

@@ -17,7 +17,7 @@ func (o *Owner) repair(g *Generation, now clock.Time) {
 	switched := false
 	for stage := len(g.slots) - 1; stage >= 0; stage-- {
 		slot := &g.slots[stage]
-		if slot.current.phase < yielded || slot.spare == nil {
+		if slot.current.phase < yielded || slot.spare == nil || o.config.Policy.Withholds(g, stage, now) {
 			continue
 		}
 		if order, ok := o.sealReaders(g, stage, now); ok {

@@ -91,6 +91,9 @@ func (o *Owner) DropSpare(g *Generation, stage int, now clock.Time) {
 	}
 }
 
+// Repair lets the spares take over that the policy no longer withholds.
+func (o *Owner) Repair(g *Generation, now clock.Time) { o.repair(g, now) }
+
 // Load has a stage's standby leave the store. See wire.Load.
 func (o *Owner) Load(g *Generation, stage int, haste wire.Haste, now clock.Time) {
 	b := g.slots[stage].spare

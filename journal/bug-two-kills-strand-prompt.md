@@ -1,0 +1,13 @@
+# Two kills strand an innocent prompt, and stranded its copies
+
+**Found by** a model tester (`core2-two-kills-strand-prompt`).
+
+**How it showed.** Of three busy replicas, a prompt's holder was killed, and then its heir. It ended as `stalled` beside the third. Later requests with that prompt were accepted, and stalled too.
+
+**Cause.** The [fix for bad prompts](bug-bad-request-ends-every-replica.md) keeps a suspect off a busy last replica, and a gateway sees the same of two kills as of a prompt that ends two engines.
+
+**Fix, in part.** Those later requests get 429 at once, until a second replica comes or the last is idle. The first request still stalls.
+
+**Tests.** `TestACopyOfAStrandedPromptIsRefusedAtOnce`. `TestKnownTwoKillsStrandAPrompt` is expected to fail.
+
+**What failed.** Giving every suspect the last replica after 24 s completed the innocent prompt. But a bad one then ended all three replicas, in each of the ten seeds of `TestABadPromptLeavesTheLastReplicaToOthers`. Where restarts take a minute, that would fail every stream for the sake of one.
