@@ -306,7 +306,7 @@ func (s *stream) End(err error, endOfText bool) {
 		return
 	}
 	if errors.Is(err, owner.ErrCutOff) && c.request.Resumable || errors.Is(err, owner.ErrSuperseded) {
-		c.sentAway = c.sentAway || !errors.Is(err, owner.ErrSuperseded)
+		c.sentAway = true
 		c.resume()
 		return
 	}

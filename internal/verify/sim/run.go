@@ -347,9 +347,8 @@ func (w *world) judgeEndings(m *mode, n *nemesis) {
 		case c.sentAway && (m.gentle || m.stagesOnly):
 			w.problem("client %d was sent away, though its gateway reached a whole route", c.number)
 		case c.err == nil, c.refused, errors.Is(c.err, owner.ErrCancelled):
-		case errors.Is(c.err, owner.ErrStalled) && (m.mayStall || c.diverged && (n.leftSlow || len(w.hangs) > 0)):
+		case errors.Is(c.err, owner.ErrStalled) && (m.mayStall || c.diverged && n.leftSlow):
 		case errors.Is(c.err, owner.ErrStalled) && (n.injected > 1 || poisoned > 1 || c.doomed()) && w.heldUpByEngines(c):
-		case errors.Is(c.err, owner.ErrStalled) && c.doomed() && w.exits > 1: // it was kept off the last replica
 		case errors.Is(c.err, owner.ErrDiverged) && w.whimsy > 0:
 		// Poison that has failed on only one machine is not named.
 		case (errors.Is(c.err, owner.ErrPoisonous) || errors.Is(c.err, owner.ErrModel)) && (c.doomed() || m.maxFaults > 1 && n.framed(c)):
