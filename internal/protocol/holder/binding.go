@@ -102,6 +102,7 @@ type binding struct {
 	residentFrom int        // the position at residentAt
 	advancedAt   clock.Time // see wire.Advanced
 	retireUntil  clock.Time
+	takenFrom    uint64 // the generation whose place a resume has taken with it
 }
 
 // Prefetch asks for what every step touches of the binding itself.
@@ -113,6 +114,10 @@ func (h *Holder) bind(o *owner, m *wire.Bind, now clock.Time) error {
 		return codec.ErrMalformed
 	}
 	h.raiseTerm(o, m.Term, now)
+	if h.superseded(m) {
+		h.coder.Send(o.link, &wire.Dropped{Binding: m.Binding, Cause: wire.TakenOver})
+		return nil
+	}
 	b := h.earlierSelf(m)
 	if m.Seeking && (b == nil || b.role != wire.Current) {
 		h.coder.Send(o.link, &wire.Dropped{Binding: m.Binding, Cause: wire.Missing})
@@ -128,6 +133,9 @@ func (h *Holder) bind(o *owner, m *wire.Bind, now clock.Time) error {
 	delete(h.expected, m.Earlier)
 	if b != nil {
 		oldKnown, named := b.known, b.generation == m.Earlier
+		if m.Newest && b.role == wire.Current {
+			b.takenFrom = b.generation
+		}
 		h.detach(b, m.Binding, now)
 		h.assign(b, o, m, now)
 		h.takeOver(b, m, oldKnown, named, now)

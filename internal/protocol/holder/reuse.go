@@ -32,6 +32,13 @@ func (h *Holder) earlierSelf(m *wire.Bind) *binding {
 	return nil
 }
 
+// superseded reports whether a Bind launches a stream again that a resume has taken over. Its owner
+// missed that news if it was frozen for longer than its lease.
+func (h *Holder) superseded(m *wire.Bind) bool {
+	return m.Role == wire.Current && m.Earlier != 0 && !m.Newest &&
+		slices.ContainsFunc(h.bindings, func(b *binding) bool { return b.takenFrom == m.Earlier && b.tag == m.Tag })
+}
+
 // furthest returns the earlier binding that has run the most steps, or else the best spare, or nil.
 // The last to come may be one that its owner had already given up.
 func (h *Holder) furthest(m *wire.Bind) (best *binding) {

@@ -257,3 +257,21 @@ func TestAResumeRunsNoStepAgainWhateverItsCursorMissed(t *testing.T) {
 		}
 	}
 }
+
+// The gateway wakes without its name. The resume reaches it before it has launched the old stream again, and the hang-up after.
+func TestAGatewayThatWakesDoesNotComputeAStreamThatWasResumed(t *testing.T) {
+	for seed := range uint64(20) {
+		s := newSeededScript(t, seed, replicas(1))
+		c := s.request(20, 200)
+		s.awaitTokens(c, 5)
+		wake := s.freeze(c.stream.gateway, betweenTurns, false)
+		s.runFor(3 * time.Second)
+		wake()
+		s.await("the loss of its route", func() bool { return !c.stream.generation.Routed() })
+		c.hangUp(time.Second)
+		s.runFor(time.Duration(seed) * 5 * time.Millisecond)
+		c.connect()
+		f := s.verdict()
+		s.expect(c.err == nil && f.Steps == s.stages*c.positions(), "seed %d: %d steps ran, want %d; it ended with %v", seed, f.Steps, s.stages*c.positions(), c.err)
+	}
+}
