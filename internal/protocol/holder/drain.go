@@ -1,6 +1,7 @@
 package holder
 
 import (
+	"maps"
 	"time"
 
 	"fernhollow.example/baton/internal/runtime/clock"
@@ -39,17 +40,42 @@ func (h *Holder) expireExpected(now clock.Time) {
 	}
 }
 
+// drainWatch times a draining holder's want of a lease. It can run no step then, so after ownerPatience
+// its generations have failed or moved, though no owner may be able to say so. After a pause it
+// starts again, since the holder has yet to try for a lease.
+type drainWatch struct{ askedAt, unleasedSince clock.Time }
+
 // Drain tells owners to move their generations elsewhere.
 func (h *Holder) Drain(now clock.Time) {
-	h.draining = true
+	h.draining, h.drainWatch = true, drainWatch{now, now}
 	h.reportToAll(now)
 }
 
 // Empty reports whether the holder has no bindings, and nothing left to hand on.
 func (h *Holder) Empty() bool { return len(h.bindings) == 0 && !h.cacheMove.pending() }
 
-// Drained reports whether no generation needs the holder any more.
+// Drained reports whether no generation needs the holder any more. It must be asked often.
 func (h *Holder) Drained(now clock.Time) bool {
 	h.expireExpected(now)
-	return h.Empty() && len(h.expected) == 0
+	w := &h.drainWatch
+	if paused := now-w.askedAt > lingerTime; paused || h.links.Leased(now) {
+		w.unleasedSince = now
+	}
+	w.askedAt = now
+	return h.Empty() && len(h.expected) == 0 || now-w.unleasedSince >= ownerPatience
+}
+
+// AwaitsFrozenOwner reports whether the holder stays for an owner that cannot tell it of a peer.
+func (h *Holder) AwaitsFrozenOwner() bool {
+	for _, e := range h.expected {
+		if e.frozen {
+			return true
+		}
+	}
+	return false
+}
+
+// LeaveToPeer ends the wait for frozen owners, which will find another holder of the stage when they wake.
+func (h *Holder) LeaveToPeer() {
+	maps.DeleteFunc(h.expected, func(_ uint64, e expectation) bool { return e.frozen })
 }

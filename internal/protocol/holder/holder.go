@@ -106,6 +106,7 @@ type Holder struct {
 
 	draining            bool
 	expected            expected
+	drainWatch          drainWatch
 	tickedAt, checkedAt clock.Time
 
 	scheduler Scheduler

@@ -78,3 +78,14 @@ func TestADrainBetweenAHangUpAndItsResumeRedoesNoStep(t *testing.T) {
 	s.expect(figures.Steps == s.stages*(100+200-1), "some steps ran twice: %+v", figures)
 	s.expect(stage.dead, "the stage has not left")
 }
+
+func TestADrainInAnOutageEndsWhenItsGenerationsHaveFailed(t *testing.T) {
+	s := newScript(t, replicas(1))
+	stage := s.at(s.streaming(10), 1)
+	s.directory.outage()
+	stage.drain()
+	s.runFor(29 * time.Second)
+	s.expect(!stage.dead, "the stage has left a generation that could still go on")
+	s.runFor(8 * time.Second)
+	s.expect(stage.dead, "the stage has not left")
+}
