@@ -7,6 +7,7 @@ import (
 	"io"
 	"net/http"
 	"strings"
+	"sync"
 	"syscall"
 	"testing"
 	"time"
@@ -64,22 +65,32 @@ func TestAFrozenGatewaysStreamsTimeOutWhateverTheirSize(t *testing.T) {
 	}
 	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 	defer cancel()
-	var streams []io.Reader
-	for _, request := range requests {
+	type ending struct {
+		at  time.Time
+		err error
+	}
+	endings := make([]ending, len(requests))
+	var readers sync.WaitGroup
+	for i, request := range requests {
 		response, err := s.complete(ctx, request.prompt, `"max_tokens": 10000, `+request.fields)
 		check(err)
 		defer response.Body.Close()
 		if response.StatusCode != http.StatusOK {
 			t.Fatalf("%s: got %s", request.name, must(io.ReadAll(response.Body)))
 		}
-		streams = append(streams, response.Body)
+		// Unread tokens may back up into HAProxy, whose timeout would begin only once they had been read.
+		readers.Go(func() {
+			_, err := io.Copy(io.Discard, response.Body)
+			endings[i] = ending{time.Now(), err}
+		})
 	}
 	time.Sleep(4 * time.Second) // HAProxy is quicker to give up on a gateway that has passed few checks
 	s.freezeGateways()
 	frozen := time.Now()
+	readers.Wait()
 	for i, request := range requests {
-		_, err := io.Copy(io.Discard, streams[i])
-		if waited := time.Since(frozen); err == nil || (waited-request.timeout).Abs() > 2*time.Second {
+		waited, err := endings[i].at.Sub(frozen), endings[i].err
+		if err == nil || (waited-request.timeout).Abs() > 2*time.Second {
 			t.Errorf("%s: the stream ended after %v with %v, want a cut after %v", request.name, waited, err, request.timeout)
 		}
 	}
