@@ -84,3 +84,12 @@ func TestADrainGivesALoadBalancerTimeToFindTheOnlyOtherGateway(t *testing.T) {
 	wantSame(t, young.Pulse().Draining, true)
 	await(t, "the old one to drain, now that there is nobody to wait for", func() bool { return old.Pulse().Draining })
 }
+
+func TestThePulseTellsGatewaysApart(t *testing.T) {
+	c := newCluster(t).start(1)
+	one, other := c.front(), c.front()
+	process := func(f *front) string { return f.get("/pulse").Header.Get(processHeader) }
+	first := process(one)
+	wantSame(t, process(one), first)
+	wantSame(t, process(other) == first, false)
+}

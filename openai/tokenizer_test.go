@@ -5,6 +5,7 @@ import (
 	"context"
 	"net/http"
 	"strings"
+	"sync/atomic"
 	"testing"
 
 	"fernhollow.example/baton/model"
@@ -110,4 +111,30 @@ func TestAStreamThatWaitsForItsParserSendsComments(t *testing.T) {
 		}
 		comments += strings.Count(lines.Text(), ": keep-alive")
 	}
+}
+
+// asked is a tokenizer that notes whether any call was for a stream that can move.
+type asked struct {
+	model.Tokenizer
+	movable *atomic.Bool
+}
+
+func (asked) Ready() error { return nil }
+
+func (a asked) For(_ context.Context, asker model.Asker) model.Tokenizer {
+	a.movable.CompareAndSwap(false, asker.Movable)
+	return a
+}
+
+func TestOnlyAResumableStreamThatNeedNotStayIsMovable(t *testing.T) {
+	c := newCluster(t).start(1)
+	var movable atomic.Bool
+	c.tokenizer = asked{c.tokenizer, &movable}
+	f := c.front()
+	const stream = `"prompt":"hi","max_tokens":2,"stream":true`
+	f.post(ask(stream)).events()
+	f.post(ask(stream+`,"resumable":true`), startHeader, "stay").events()
+	wantSame(t, movable.Load(), false)
+	f.post(ask(stream + `,"resumable":true`)).events()
+	wantSame(t, movable.Load(), true)
 }

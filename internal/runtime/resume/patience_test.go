@@ -66,3 +66,16 @@ func TestOnlyAnotherGatewayThatAnswersIsAChoice(t *testing.T) {
 		}
 	}
 }
+
+func TestAStreamStaysIfBothURLsLeadToOneGateway(t *testing.T) {
+	for other, want := range map[string]bool{"a": true, "b": false} {
+		synctest.Test(t, func(t *testing.T) {
+			first, second := newFake(), newFake()
+			first.process, second.process = "a", other
+			wantWhole(t, open(t, newPool(t, direct(first, second))), 0)
+			if stays := first.stays || second.stays; stays != want {
+				t.Errorf("with processes a and %s, whether the stream stays is %v", other, stays)
+			}
+		})
+	}
+}

@@ -23,6 +23,7 @@ type fake struct {
 	awake    chan struct{} // closed unless frozen
 	beat     beat
 	protocol string
+	process  string
 	dead     bool
 	noPulse  bool
 	status   int // the answer to every post, unless 0
@@ -115,7 +116,7 @@ func (f *fake) RoundTrip(r *http.Request) (*http.Response, error) {
 	} else {
 		go f.sendTokens(r, writer, f.gap)
 	}
-	header := http.Header{StartHeader: {"start"}, "Baton-Protocol": {f.protocol}}
+	header := http.Header{StartHeader: {"start"}, "Baton-Protocol": {f.protocol}, processHeader: {f.process}}
 	return &http.Response{StatusCode: http.StatusOK, Header: header, Body: body}, nil
 }
 
