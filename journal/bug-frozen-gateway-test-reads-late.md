@@ -10,4 +10,4 @@
 
 **Not proved.** That this was the one failure. Its length fits a last timeout that began 8 s late, when that stream was first read, but the old test never failed again with the default buffers.
 
-**Wrong guesses.** That a short stream stood still behind the long prompts (no gap of a second in 60 starts), and that those made the gateways unready, so that HAProxy used its last backend (never in 16 starts).
+**Wrong guesses.** That a short stream stood still behind the long prompts (no gap over 1.2 s in 60 starts), and that those made the gateways unready, so that HAProxy used its last backend (never in 16 starts).
