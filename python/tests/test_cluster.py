@@ -53,9 +53,13 @@ def descendants(pid: int) -> list[int]:
     return found[1:]
 
 
-def python_of(node: Process) -> int:
+def pythons_of(node: Process) -> list[int]:
     processes = running()
-    (pid,) = (pid for pid in descendants(node["pid"]) if processes[pid][1].startswith(sys.executable))
+    return [pid for pid in descendants(node["pid"]) if processes[pid][1].startswith(sys.executable)]
+
+
+def python_of(node: Process) -> int:
+    (pid,) = pythons_of(node)
     return pid
 
 

@@ -13,7 +13,7 @@ from pathlib import Path
 from typing import Any
 
 import pytest
-from test_cluster import BATON, EXAMPLE, PATIENCE, ROOT, TOKENS, Cluster, python_of, up
+from test_cluster import BATON, EXAMPLE, PATIENCE, ROOT, TOKENS, Cluster, python_of, pythons_of, up
 
 CALLER = ["env", f"PYTHONPATH={ROOT / 'python'}", sys.executable, str(Path(__file__).with_name("caller.py"))]
 TOOL = {"type": "function", "function": {"name": "note"}}
@@ -61,13 +61,14 @@ def test_a_tool_call_survives_the_last_stage_and_the_parser(tmp_path: Path) -> N
         assert expected[1]["logprobs"]["content"][0]["token"] == str(arguments["1"])
 
         first_stages = [python_of(node) for node in cluster.nodes() if node["stage"] == 0]
-        parser = python_of(cluster.nodes("gateways")[0])
+        tokenizer, parser = pythons_of(cluster.nodes("gateways")[0])
         stream = chat(cluster, **fields)
         begun = [next(stream) for _ in range(20)]
         for pid in first_stages:
             os.kill(pid, signal.SIGSTOP)  # so that the chat cannot end first
         try:
             os.kill(cluster.busy_stage(2)["pid"], signal.SIGKILL)
+            os.kill(tokenizer, signal.SIGKILL)
             os.kill(parser, signal.SIGKILL)
         finally:
             for pid in first_stages:
