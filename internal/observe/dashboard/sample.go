@@ -57,6 +57,7 @@ type sampler struct {
 
 	mu        sync.Mutex
 	condition condition
+	beatAt    time.Time // when the process was last seen to run
 }
 
 func (s *sampler) latest() condition {
@@ -110,6 +111,7 @@ func (d *Dashboard) sample(now time.Time) {
 	holders := gateway.Holders()
 	d.recorder.Watch(holders, now) // so that it knows of each return that is noted
 	d.recorder.Returns(func() []string { return servingStages(holders) }, now)
+	d.beat() // or a freeze that has just ended would not be charged with its wait
 	d.recorder.Charge(gateway.Name(), interval)
 	last.at, last.waits, last.stats, last.wasReady = now, waits, stats, last.wasReady || c.Trouble == ""
 
@@ -148,17 +150,23 @@ func conditionOf(refusal error, stats, before baton.GatewayStats) condition {
 	return c
 }
 
-// watchForPauses notices that the gateway was frozen. To it, that looks as if every stage had gone silent.
 func (d *Dashboard) watchForPauses(ctx context.Context) {
-	last := time.Now()
 	repeat(ctx, beatInterval, func() {
-		now := time.Now()
-		if now.Sub(last) > beatInterval+shortestPause {
-			d.recorder.Condition(chronicle.Pause, "", last, now)
-		}
-		last = now
-		d.recorder.Publish(d.config.Gateway.Name(), now) // so that it is saved, should this gateway be the next to fail
+		d.beat()
+		d.recorder.Publish(d.config.Gateway.Name(), time.Now()) // so that it is saved, should this gateway be the next to fail
 	})
+}
+
+// beat notices that the gateway was frozen. To it, that looks as if every stage had gone silent.
+func (d *Dashboard) beat() {
+	s := &d.sampler
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	now := time.Now()
+	if !s.beatAt.IsZero() && now.Sub(s.beatAt) > beatInterval+shortestPause {
+		d.recorder.Condition(chronicle.Pause, "", s.beatAt, now)
+	}
+	s.beatAt = now
 }
 
 func (d *Dashboard) watchStages(ctx context.Context) {
