@@ -11,3 +11,5 @@
 **Test.** `TestALongTurnIsStoredWhole`.
 
 **Cost.** The state stays in the engine for longer, unless its memory is needed.
+
+**What failed.** The first test passed without the fix: its turn of 24,000 positions was saved within the 5 s. It now has 64,000, of which 37,952 are stored without the fix.

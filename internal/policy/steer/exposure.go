@@ -45,11 +45,7 @@ func (s *Gateway) staysProtected(p *place) bool {
 	if !exposed && s.SealReserve(p.g, p.stage, p.now) {
 		return true
 	}
-	stage := s.stagePlan(p.g, p.stage)
-	if stage.reserving != p.current {
-		stage.reserving, stage.reservingSince = p.current, p.now
-	}
-	if p.now-stage.reservingSince > maxHold {
+	if !s.mayHoldDrain(p, p.current) {
 		return true
 	}
 	if reserve != nil {
@@ -67,6 +63,43 @@ func (s *Gateway) staysProtected(p *place) bool {
 		s.AddReserve(p.g, p.stage, peerOf(to), p.now)
 	}
 	return false
+}
+
+// losesWork reports whether a holder still works, and is having everything moved off it.
+func losesWork(h *health.Holder) bool {
+	return h.Verdict == health.Slow || h.Verdict == health.Draining
+}
+
+// awaitsRelief reports whether a standby on such a holder is kept until tendStandby has replaced it.
+// It is if the stage would break the rule without it, and another holder could have a copy.
+func (s *Gateway) awaitsRelief(p *place, spare *owner.Binding) bool {
+	if p.holder.Verdict != health.Serving || spare.Role() != wire.Copying || spare.Urgent() || !spare.Ready() {
+		return false
+	}
+	if holderOf(spare.Peer()).Leaving && !s.mayHoldDrain(p, spare) {
+		return false
+	}
+	if p.g.Reserve(p.stage) != nil {
+		return true
+	}
+	exposure := s.exposure(p, nil)
+	if !s.reducible(p, exposure) {
+		return false
+	}
+	if s.fleet.Takes(p.holder, exposure) {
+		p.holder.Report.Exposed += exposure // so that the next standby is judged without this one
+		return false
+	}
+	return p.mayCopy() && s.saferHolder(p) != nil
+}
+
+// mayHoldDrain reports whether a binding has kept its holder waiting for a reserve for no more than maxHold.
+func (s *Gateway) mayHoldDrain(p *place, b *owner.Binding) bool {
+	stage := s.stagePlan(p.g, p.stage)
+	if stage.reserving != b {
+		stage.reserving, stage.reservingSince = b, p.now
+	}
+	return p.now-stage.reservingSince <= maxHold
 }
 
 // awaitsStandby reports whether a held first token should go on waiting.

@@ -119,6 +119,8 @@ func (s *Gateway) worthKeeping(p *place, spare *owner.Binding) bool {
 		return h.Verdict == health.Serving || h.Verdict == health.Suspect
 	case (spare.Role() == wire.Copying || p.stage > 0) && s.health.Dead(source, h, p.now):
 		return false
+	case losesWork(h):
+		return s.awaitsRelief(p, spare)
 	}
 	return h.Verdict == health.Serving || h.Verdict == health.Suspect || h.Verdict == health.Broken && !s.health.Stuck(h)
 }

@@ -71,9 +71,13 @@ func (s *Gateway) prefersStored(p *place, need placement.Need, other *health.Hol
 	return cmp.Or(s.fleet.Heir(need, p.now), other)
 }
 
-// saferHolder returns a holder that is less likely than the standby's to be lost with the stage's own, or nil.
+// saferHolder returns a holder that is less likely than the standby's to be gone when the stage's own is lost, or nil.
 func (s *Gateway) saferHolder(p *place) *health.Holder {
-	risk := s.fleet.Risk(p.holder, holderOf(p.spare().Peer()))
+	at := holderOf(p.spare().Peer())
+	if losesWork(at) {
+		return s.standbyHolder(p, false)
+	}
+	risk := s.fleet.Risk(p.holder, at)
 	if risk == 0 {
 		return nil
 	}

@@ -135,8 +135,9 @@ func eachLog(t *testing.T, test func(*testing.T, func(*setup))) {
 }
 
 func TestEveryTurnOfAConversationIsProtectedFromItsFirstToken(t *testing.T) {
-	eachLog(t, func(t *testing.T, logs func(*setup)) {
-		s := costly(t, logs, replicas(4))
+	conversation := func(t *testing.T, change func(*setup)) {
+		t.Helper()
+		s := costly(t, change, replicas(4))
 		stop := s.judgeExposure()
 		c := s.request(longHistory, 20)
 		for range 3 {
@@ -155,6 +156,10 @@ func TestEveryTurnOfAConversationIsProtectedFromItsFirstToken(t *testing.T) {
 		}
 		stop()
 		s.finishAfterKill(c)
+	}
+	eachLog(t, conversation)
+	t.Run("standbys that wait in the store", func(t *testing.T) {
+		conversation(t, func(s *setup) { s.stateBytes = 64 })
 	})
 }
 
@@ -194,12 +199,12 @@ func TestABurstOnAStoredPromptIsProtectedOrRefused(t *testing.T) {
 
 func TestALongTurnIsStoredWhole(t *testing.T) {
 	s := costly(t, replicas(1), func(s *setup) { s.stages = 1 })
-	first := s.request(2*longHistory, 5)
-	s.awaitClients()
-	s.runFor(30 * time.Second)
+	const length = 64_000 // whose paced save takes well over the 5 s for which an ended binding lingers
+	first := s.request(length, 5)
+	s.runFor(100 * time.Second)
 	next := s.ask(first, 5)
 	s.runFor(time.Minute)
-	s.expect(next.reused == 2*longHistory, "the next turn reused %d of %d positions", next.reused, 2*longHistory)
+	s.expect(next.reused == length, "the next turn reused %d of %d positions", next.reused, length)
 }
 
 func TestAPeerThatWasFullIsAskedAgain(t *testing.T) {
@@ -312,4 +317,82 @@ func TestAKillBeforeAHeldFirstTokenCostsUnderFiveSeconds(t *testing.T) {
 		verdict = fmt.Errorf("the first token came %v after the kill", waited)
 	}
 	known.Fails(t, "kill-before-held-first-token", verdict)
+}
+
+// standbyOf runs until a process copies more of a stage, and returns it.
+func (s *script) standbyOf(stage int) *process { return s.next(audit.Copied, stage).by }
+
+func TestAStandbyOutlastsItsHoldersDrainUntilAnotherHasCaughtUp(t *testing.T) {
+	eachLog(t, func(t *testing.T, logs func(*setup)) {
+		for stage := range 2 {
+			for _, killAfter := range []time.Duration{100 * time.Millisecond, 10 * time.Second} { // in the drain, and at its end
+				s := costly(t, logs, replicas(3))
+				c := s.request(longHistory, 600)
+				s.awaitTokens(c, 50)
+				leaving := s.standbyOf(stage)
+				stop := s.judgeExposure()
+				leaving.drain()
+				left := s.runUntil(killAfter, func() bool { return leaving.dead })
+				s.expect(left || killAfter < time.Second, "stage %d: the drain is not over", stage)
+				stop()
+				s.expect(!c.done, "the stream has ended too soon")
+				s.kill(s.at(c, stage))
+				s.finish()
+				s.expect(c.longestWait < 5*time.Second && leaving.dead, "stage %d: the stream waited %v; drained: %v", stage, c.longestWait, leaving.dead)
+			}
+		}
+	})
+}
+
+func TestAStandbyThatCannotBeReplacedHoldsNoDrainOpen(t *testing.T) {
+	for name, test := range map[string]struct {
+		third  func(*script)
+		within time.Duration
+	}{
+		"no third holder": {func(*script) {}, 3 * time.Second},
+		"a full one":      {func(s *script) { s.memory = 27 << 20; s.startStage(2, 0, "", false) }, 5 * time.Second},
+	} {
+		s := costly(t, func(s *setup) { s.stages, s.disks, s.keepTurns = 1, false, 0 })
+		c := s.request(longHistory, 1000)
+		s.awaitTokens(c, 50)
+		leaving := s.standbyOf(0)
+		test.third(s)
+		s.runFor(time.Second)
+		leaving.drain()
+		s.expect(s.runUntil(test.within, func() bool { return leaving.dead }) && !c.done, "with %s, the drain is not over", name)
+		s.finishSmoothly()
+	}
+}
+
+func TestASlowReserveHoldsADrainOpenForFifteenSeconds(t *testing.T) {
+	s := costly(t, replicas(3), func(s *setup) { s.stages, s.stateBytes, s.keepTurns = 1, 8192, 0 })
+	c := s.request(longHistory, 1500)
+	s.awaitTokens(c, 50)
+	leaving := s.standbyOf(0)
+	s.at(c, 0).engine.exportCost = 100 * time.Millisecond // so a whole copy takes over 20 s
+	began := s.now
+	leaving.drain()
+	s.await("the drain's end", func() bool { return leaving.dead })
+	s.expect(s.now-began > 15*time.Second && s.now-began < 18*time.Second && !c.done, "the drain took %v", s.now-began)
+	s.finishSmoothly()
+}
+
+func TestAStandbyOnASlowHolderIsKeptUntilAnotherHasCaughtUp(t *testing.T) {
+	s := costly(t, replicas(3), func(s *setup) { s.stages = 1 })
+	c := s.request(longHistory, 1000)
+	s.awaitTokens(c, 50)
+	slow := s.standbyOf(0)
+	for range 6 { // a holder is judged by the streams that it runs
+		s.request(20, 600)
+	}
+	s.runFor(3 * time.Second)
+	stop := s.judgeExposure()
+	slow.engine.slowness = 200
+	dropped := func(e recorded) bool {
+		return e.Kind == audit.Dropped && e.by == slow && e.Generation == c.generations[0]
+	}
+	s.await("the standby's move", func() bool { return slices.ContainsFunc(s.record[max(len(s.record)-100, 0):], dropped) })
+	s.runFor(100 * time.Millisecond)
+	stop()
+	s.finishAfterKill(c)
 }
