@@ -1,0 +1,94 @@
+package sim
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"fernhollow.example/baton/internal/verify/known"
+)
+
+// lateStreams is an error if any client has waited over 5 s for a token.
+func (s *script) lateStreams() error {
+	late, longest := 0, time.Duration(0)
+	for _, c := range s.clients {
+		if c.longestWait > 5*time.Second {
+			late, longest = late+1, max(longest, c.longestWait)
+		}
+	}
+	if late == 0 {
+		return nil
+	}
+	return fmt.Errorf("%d streams waited over 5 s, and one %v", late, longest)
+}
+
+// lateAfterKill kills a stream's first stage, and returns lateStreams. None may be late before, or fail.
+func (s *script) lateAfterKill(c *client) error {
+	s.t.Helper()
+	s.expect(s.lateStreams() == nil, "before the kill, %v", s.lateStreams())
+	s.kill(s.at(c, 0))
+	s.awaitClients()
+	for _, c := range s.clients {
+		s.expect(c.err == nil || c.refused, "client %d ended with %v", c.number, c.err)
+	}
+	return s.lateStreams()
+}
+
+// Each heir is sent its request's fields again, 1 MiB for each round trip.
+func TestAKillAmongLargeFieldsCostsUnderFiveSeconds(t *testing.T) {
+	killAmong := func(fieldBytes int) error {
+		s := newScript(t, replicas(2), func(s *setup) {
+			s.stages, s.stepDelay, s.cost, s.memory, s.maxGenerations = 1, time.Second, 20*time.Microsecond, 4<<30, 2000
+			s.latency = 30 * time.Millisecond
+		})
+		for i := range 1200 {
+			s.withFields(time.Duration(i)*10*time.Millisecond, fieldBytes, 20)
+		}
+		s.runFor(15 * time.Second)
+		return s.lateAfterKill(s.clients[0])
+	}
+	if err := killAmong(1 << 10); err != nil {
+		t.Errorf("with small fields, %v", err)
+	}
+	known.Fails(t, "large-fields-delay-failover", killAmong(250<<10))
+}
+
+// Admission goes by the length of recent answers.
+func TestWithNoDiskAKillAmongUnusuallyLongAnswersCostsUnderFiveSeconds(t *testing.T) {
+	s := costly(t, func(s *setup) {
+		s.stages, s.disks, s.memory, s.cost, s.stepDelay, s.keepTurns = 1, false, 40<<20, 250*time.Microsecond, 8*time.Millisecond, 0
+	})
+	for range 20 {
+		s.request(100, 5)
+	}
+	s.awaitClients()
+	for i := range 36 {
+		s.newClient(time.Duration(i)*time.Millisecond, 40, 1200+10*i)
+	}
+	s.runFor(10 * time.Second)
+	known.Fails(t, "long-answers-overfill-survivor", s.lateAfterKill(s.clients[20]))
+}
+
+// No stage knows what a position costs until its engine has finished a call.
+func TestAColdEngineAcceptsOnlyWhatItCanServe(t *testing.T) {
+	burst := func(warm bool) error {
+		s := costly(t, replicas(1), func(s *setup) { s.stateBytes, s.cost, s.keepTurns = 4, 10*time.Millisecond, 0 })
+		if warm {
+			s.request(200, 2)
+			s.awaitClients()
+		}
+		for range 40 {
+			s.newClient(0, 500, 2) // 5 s at each stage
+		}
+		s.runFor(time.Minute)
+		if waiting := slices.DeleteFunc(slices.Clone(s.clients), func(c *client) bool { return c.refused || len(c.request.Seen) > 0 }); len(waiting) > 0 {
+			return fmt.Errorf("%d accepted requests have no token after a minute", len(waiting))
+		}
+		return nil
+	}
+	if err := burst(true); err != nil {
+		t.Errorf("with a warm engine, %v", err)
+	}
+	known.Fails(t, "cold-engine-takes-whole-burst", burst(false))
+}
