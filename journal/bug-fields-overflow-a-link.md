@@ -8,7 +8,7 @@
 
 **Fix.** A spare or a relaunch waits in a line while its link is congested. Those that a stream waits for go first.
 
-**Test.** `TestTheSparesOfALostStageDoNotOverflowALink`.
+**Test.** `TestTheSparesOfALostStageDoNotOverflowALink`. `TestTheFieldsOfStandbysCountAsMemory` counts the standbys that are declined.
 
 **Cost.** Such bindings go at 1 MiB for each round trip.
 

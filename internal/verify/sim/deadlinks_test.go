@@ -110,7 +110,7 @@ func TestAHolderThatIsCutOffGetsNoWorkForItsRoom(t *testing.T) {
 }
 
 func TestNoStageReturnsToADeadLinkForItsRoom(t *testing.T) {
-	for seed := range uint64(6) {
+	for _, seed := range []uint64{0, 1, 2, 3, 4, 5, 6, 26, 30} { // in the last three, neighbours move at the same time
 		s := overfull(t, seed)
 		a, b := s.pick(func(p *process) bool { return p.name == "m/r0/s0" }), s.pick(func(p *process) bool { return p.name == "m/r0/s1" })
 		s.block(a, b)

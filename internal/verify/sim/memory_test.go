@@ -64,6 +64,8 @@ func TestTheFieldsOfStandbysCountAsMemory(t *testing.T) {
 	s.watchStores()
 	f := s.verdict()
 	s.expect(f.Failed == 0 && f.Completed > 20, "want many to complete, and none to fail: %+v", f)
+	declined := s.count(audit.Lost, s.gateway())
+	s.expect(declined < 4*f.Completed, "%d standbys were sent their fields and then declined, for %d streams", declined, f.Completed)
 }
 
 func TestTheSparesOfALostStageDoNotOverflowALink(t *testing.T) {
