@@ -33,6 +33,8 @@ type departure struct {
 	left      bool
 	// retryBy is until when it waits for a broken stream.
 	retryBy clock.Time
+	// finishing has the completions that have run here during the drain.
+	finishing map[completionID]bool
 	// arriving counts the calls of ExpectResume that are not over.
 	arriving atomic.Int32
 	// openGateways are the gateways of the same model that are not draining, by name. Each has the
@@ -43,7 +45,8 @@ type departure struct {
 
 // Drain makes the gateway refuse new requests, and stop once it has no generation left.
 // Resumable generations end with ErrHandedOff if there is another gateway. The rest finish here,
-// and so does any resume that comes meanwhile, since its client has found nowhere better.
+// and so do those that come back, since their clients have found nowhere better. Other gateways'
+// streams may resume here only if all of those are draining or gone.
 func (g *Gateway) Drain() {
 	early := false
 	g.process.node.Inspect(func(now clock.Time) { early = g.successorsAreNew(now) })
@@ -66,11 +69,27 @@ func (g *Gateway) ExpectResume() (done func()) {
 }
 
 func (g *Gateway) drain() {
-	g.process.drain(func(clock.Time) { g.draining = true }, func(now clock.Time) bool {
+	g.process.drain(g.beginDrain, func(now clock.Time) bool {
 		g.handOff(now)
 		g.left = g.owner.Live() == 0 && now >= max(g.stayUntil, g.retryBy) && g.arriving.Load() == 0
 		return g.left
 	})
+}
+
+func (g *Gateway) beginDrain(clock.Time) {
+	g.draining, g.stayUntil, g.finishing = true, g.retryBy, map[completionID]bool{}
+	for _, generation := range g.owner.Generations() {
+		if k, ok := generation.Sink().(*sink); ok {
+			g.finishing[k.story.id] = true
+		}
+	}
+}
+
+// mayJoinDrain reports whether a draining gateway takes a request. If it took every resume while
+// another gateway accepts new streams, its drain might never end.
+func (k *sink) mayJoinDrain(brought receipt, now clock.Time) bool {
+	g := k.gateway
+	return k.resumed && now < g.stayUntil || brought.signed && (g.finishing[k.story.id] || !g.hasSuccessor())
 }
 
 // noteEnd keeps the gateway for a stream that may be resumed, and perhaps only here.
@@ -102,7 +121,7 @@ func (g *Gateway) handOff(now clock.Time) {
 	for _, generation := range movable[:due] {
 		g.owner.Cancel(generation, ErrHandedOff, now)
 	}
-	g.handedAt, g.stayUntil = now, now+returnTime
+	g.handedAt, g.stayUntil = now, max(g.stayUntil, now+returnTime)
 }
 
 // dueShare is how many of some things are due once a part of the time for all has passed. It is at least one.

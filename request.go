@@ -137,7 +137,7 @@ func (g *Gateway) Generate(ctx context.Context, request Request) (*Stream, error
 func (k *sink) offer(ctx context.Context, order *owner.Request, brought receipt) error {
 	g, err, early := k.gateway, ErrDraining, false
 	try := func(now clock.Time) {
-		if g.left || g.draining && !brought.signed && (!k.resumed || now >= g.stayUntil) {
+		if g.left || g.draining && !k.mayJoinDrain(brought, now) {
 			return
 		}
 		order.Resumed = g.resumes.privileged(&k.cursor, brought, now)
@@ -179,6 +179,9 @@ func (k *sink) start(order *owner.Request, now clock.Time) (err error) {
 		return err
 	}
 	k.countPrompt(+1)
+	if g.draining {
+		g.finishing[k.story.id] = true
+	}
 	if order.Resumed {
 		g.resumes.add(k.story.id)
 	}

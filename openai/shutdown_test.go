@@ -40,10 +40,14 @@ func cutStream(c *cluster) (body, cursor string) {
 	body = ask(`"prompt":"hi","max_tokens":8,"stream":true,"resumable":true`)
 	cursor = lost.post(body).Header.Get(startHeader)
 	lost.gateway.Close()
+	await(c.t, "its name to end", func() bool {
+		entries, err := c.node.Directory.List(c.t.Context(), "gateway/")
+		return err == nil && len(entries) == 0
+	})
 	return body, cursor
 }
 
-func TestADrainingGatewayTakesAnothersStream(t *testing.T) {
+func TestTheLastDrainingGatewayTakesAnothersStream(t *testing.T) {
 	c := newCluster(t).start(1)
 	release := c.holdAt(1)
 	body, cursor := cutStream(c)
@@ -92,4 +96,18 @@ func TestThePulseTellsGatewaysApart(t *testing.T) {
 	first := process(one)
 	wantSame(t, process(one), first)
 	wantSame(t, process(other) == first, false)
+}
+
+// Otherwise clients that move from gateway to gateway would keep it running for ever.
+func TestADrainingGatewayLeavesAnothersStreamToOneThatServes(t *testing.T) {
+	c := newCluster(t).start(1)
+	release := c.holdAt(1)
+	defer release()
+	serving, f := c.front(), c.front()
+	body := ask(`"prompt":"hi","max_tokens":8,"stream":true,"resumable":true`)
+	anothers := serving.post(body).Header.Get(startHeader)
+	own := f.post(body, startHeader, "stay").Header.Get(startHeader)
+	f.gateway.Drain()
+	f.post(body, cursorHeader, anothers).wantError(http.StatusServiceUnavailable, "draining")
+	wantSame(t, f.post(body, cursorHeader, own).StatusCode, http.StatusOK)
 }
