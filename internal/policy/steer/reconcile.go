@@ -166,8 +166,14 @@ func (s *Gateway) cutOff(p *place) bool {
 	if up := s.neighbour(p, -1); up != nil && up.Verdict != health.Isolated && s.health.Dead(up, p.holder, p.now) {
 		return true
 	}
+	return s.undeliverable(p)
+}
+
+// undeliverable reports whether the link to this stage's reader is dead, and the reader has nowhere to go. It is
+// tended first, so it would have left by now, unless its peer has just declined it and is yet to be asked again.
+func (s *Gateway) undeliverable(p *place) bool {
 	down := s.neighbour(p, +1)
-	return down != nil && s.health.Dead(p.holder, down, p.now) && p.g.Current(p.stage+1).Serving()
+	return down != nil && s.health.Dead(p.holder, down, p.now) && p.g.Current(p.stage+1).Serving() && !p.plan.rests(p.stage+1, p.now)
 }
 
 // leaveAtOnce hands a stage over to any heir that there is, without waiting for a copy.
@@ -190,9 +196,7 @@ func (s *Gateway) replace(p *place) {
 	if spare := p.spare(); spare != nil && s.health.Dead(p.holder, holderOf(spare.Peer()), p.now) {
 		s.HandOver(p.g, p.stage, deadLink, true, p.now)
 	}
-	down := s.neighbour(p, +1)
-	undeliverable := down != nil && p.g.Current(p.stage+1).Serving() && s.health.Dead(p.holder, down, p.now)
-	if p.now-p.current.LeftAt() > strandAfter && (undeliverable || !p.current.Fenced() && s.cutOff(p)) {
+	if p.now-p.current.LeftAt() > strandAfter && (s.undeliverable(p) || !p.current.Fenced() && s.cutOff(p)) {
 		s.Strand(p.g, p.stage, p.now)
 	}
 }
