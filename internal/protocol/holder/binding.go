@@ -102,7 +102,8 @@ type binding struct {
 	residentFrom int        // the position at residentAt
 	advancedAt   clock.Time // see wire.Advanced
 	retireUntil  clock.Time
-	takenFrom    uint64 // the generation whose place a resume has taken with it
+	graceUntil   clock.Time // see resumeGrace
+	takenFrom    uint64     // the generation whose place a resume has taken with it
 }
 
 // Prefetch asks for what every step touches of the binding itself.

@@ -17,6 +17,8 @@ import (
 const (
 	// lingerTime is how long an ended generation's state stays in the engine for a resume, or for a save that makes no progress.
 	lingerTime = 5 * time.Second
+	// resumeGrace is how long it stays even if its memory is wanted. It ends before a wait for that memory displaces anybody.
+	resumeGrace = maxMemoryWait * 3 / 4
 	// trustExportCost is how long after a save the cost of exports can prevent the next. Saves may be all that measures it.
 	trustExportCost   = 10 * time.Second
 	maxHintsInMessage = 64 << 10
@@ -33,7 +35,7 @@ func (h *Holder) unbind(b *binding, m *wire.Unbind, now clock.Time) {
 	h.retire(b, now)
 	b.handedOff = m.HandedOff
 	if m.Linger {
-		b.retireUntil = now + lingerTime
+		b.retireUntil, b.graceUntil = now+lingerTime, now+resumeGrace
 		h.expect(b, false, now)
 	}
 	if b.role == wire.Copying {
@@ -49,6 +51,17 @@ func (h *Holder) unbind(b *binding, m *wire.Unbind, now clock.Time) {
 	h.finishRetiring(b, now)
 	if !b.dropped {
 		h.cache.retired = append(h.cache.retired, b)
+	}
+}
+
+// evict frees an ended generation's memory, as soon as a prompt resume cannot come for its steps.
+func (h *Holder) evict(b *binding, now clock.Time) {
+	switch {
+	case b.handedOff:
+	case b.role == wire.Current && now < min(b.graceUntil, b.retireUntil):
+		b.retireUntil = b.graceUntil
+	default:
+		h.drop(b, now)
 	}
 }
 
