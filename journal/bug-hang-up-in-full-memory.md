@@ -6,10 +6,10 @@
 
 **Cause.** A binding stays for 5 s after a hang-up, but `makeRoom` counted it among the things that nothing depends on. On a full stage the next claim or copy freed it within a millisecond. The rule is old: what was new is that the checker counts these steps.
 
-**Fix.** Such a binding keeps its memory for 0.75 s, whoever wants it. That is under the second after which a wait for memory displaces a generation.
+**Fix.** Such a binding keeps its memory for 0.75 s, whoever wants it. That is under the second after which a wait for memory displaces a generation. The scene then still redid one step: a stage that was draining when a stream came to it also freed the state at once. It now waits as long.
 
-**Test.** `TestAPromptResumeRedoesNoStepInFullMemory`: about 30 resumes redid 29 to 51 steps in each of four seeds, and now none.
+**Test.** `TestAPromptResumeRedoesNoStepInFullMemory`: about 30 resumes redid 29 to 51 steps in each of four seeds, and now none. `TestAPromptResumeRedoesNoStepOnADrainingStage` has the drain.
 
 **Cost.** On a full stage, the memory of a resumable stream that is hung up comes free up to 0.75 s later. Meanwhile a standby may be dropped, or a turn in memory ended, instead.
 
-**Still open.** A later resume on a full stage (`late-resume-in-full-memory-redoes-steps`), and one whose stream had been placed on a stage that was already draining. Keeping the state for all 5 s would let clients that hang up stall the others for that long.
+**Still open.** A later resume on a full stage (`late-resume-in-full-memory-redoes-steps`) or one that was draining when the stream came to it. Keeping the state for all 5 s would let clients that hang up stall the others for that long.

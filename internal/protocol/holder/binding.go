@@ -93,7 +93,7 @@ type binding struct {
 	awaited      bool  // a spare that a stream waits for, or soon will
 	shelved      bool  // in memory.spares
 	handedOff    bool  // see wire.Unbind
-	boundInDrain bool  // so it does not linger, or a client that kept resuming would hold the drain open
+	boundInDrain bool  // so it lingers only for resumeGrace, and holds the drain open no longer
 	saveMark     uint8 // see Export.Mark
 	workSince    clock.Time
 	workFrom     int // the position at workSince

@@ -66,7 +66,7 @@ func (h *Holder) evict(b *binding, now clock.Time) {
 }
 
 func (h *Holder) finishRetiring(b *binding, now clock.Time) {
-	if b.owner == nil && (b.saving == nil || b.pagingOut) && (now >= b.retireUntil || b.boundInDrain && !b.handedOff) {
+	if b.owner == nil && (b.saving == nil || b.pagingOut) && (now >= b.retireUntil || b.boundInDrain && !b.handedOff && now >= b.graceUntil) {
 		h.drop(b, now)
 	}
 }

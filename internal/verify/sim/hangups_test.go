@@ -44,3 +44,21 @@ func TestKnownALateResumeRedoesStepsInFullMemory(t *testing.T) {
 	t.Parallel()
 	known.Fails(t, "late-resume-in-full-memory-redoes-steps", redoneByResumes(t, 1, 2*time.Second))
 }
+
+// With no peer to move to, the first resume comes to a stage that is draining already.
+func TestAPromptResumeRedoesNoStepOnADrainingStage(t *testing.T) {
+	s := newScript(t, replicas(1))
+	c := s.streaming(100)
+	stage := s.at(c, 0)
+	stage.drain()
+	for range 3 {
+		c.hangUp(0)
+		s.runFor(100 * time.Millisecond)
+		c.connect()
+		s.awaitTokens(c, 5)
+	}
+	redone := s.finish().RedoneSteps
+	s.expect(redone == 0, "%d steps ran twice", redone)
+	s.runFor(6 * time.Second) // it waits 5 s for resumes of the generations that were hung up
+	s.expect(stage.dead, "the stage has not left")
+}
