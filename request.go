@@ -138,6 +138,9 @@ func (k *sink) offer(ctx context.Context, order *owner.Request, brought receipt)
 	g, err, early := k.gateway, ErrDraining, false
 	try := func(now clock.Time) {
 		if g.left || g.draining && !k.mayJoinDrain(brought, now) {
+			if brought.signed && g.owner.Live() > 0 { // the gateway that looks open may have died, so wait for the retry
+				g.retryBy = max(g.retryBy, now+2*retryTime)
+			}
 			return
 		}
 		order.Resumed = g.resumes.privileged(&k.cursor, brought, now)

@@ -74,7 +74,6 @@ type Stage struct {
 	process process
 	holder  *worker
 	store   *scratch.File // may be nil
-	peers   peerSearch
 	// modelErr is set before process.done is closed.
 	modelErr error
 }
@@ -110,7 +109,6 @@ func StartStage(ctx context.Context, config StageConfig) (*Stage, error) {
 		p.finish()
 		return nil, err
 	}
-	s.peers.ours = p.info
 	sharesMemory := config.Memory == DefaultMemory
 	config = config.withDefaults(spec)
 	settings := holder.Config{
@@ -254,7 +252,7 @@ func (s *Stage) Name() string { return s.process.node.Name() }
 // Drain starts handing the stage's generations to its peers, or finishing them if it has none.
 // The stage then stops.
 func (s *Stage) Drain() {
-	s.process.drain(s.holder.Drain, s.drained)
+	s.process.drain(s.holder.Drain, s.holder.Drained)
 }
 
 // Wait returns when the stage has stopped. If it was drained, closed or replaced, the error is nil

@@ -59,6 +59,27 @@ func TestTheLastDrainingGatewayTakesAnothersStream(t *testing.T) {
 	wantSame(t, len(rest.events()), 8+2)
 }
 
+func TestADrainOutlastsTheNameOfAGatewayWhoseStreamItRefused(t *testing.T) {
+	c := newCluster(t).start(1)
+	release := c.holdAt(1)
+	lost, f := c.front(), c.front()
+	body := ask(`"prompt":"hi","max_tokens":8,"stream":true,"resumable":true`)
+	cursor := lost.post(body).Header.Get(startHeader)
+	own := f.post(ask(`"prompt":"hi","max_tokens":2,"stream":true`))
+	f.gateway.Drain()
+	f.post(body, cursorHeader, cursor).wantError(http.StatusServiceUnavailable, "draining")
+	lost.gateway.Close()
+	release()
+	own.events()
+	var rest response
+	await(t, "the resume to be taken", func() bool {
+		time.Sleep(100 * time.Millisecond)
+		rest = f.post(body, cursorHeader, cursor)
+		return rest.StatusCode == http.StatusOK
+	})
+	wantSame(t, len(rest.events()), 8+2)
+}
+
 func TestADrainWaitsForAResumeThatIsBeingRead(t *testing.T) {
 	c := newCluster(t).start(1)
 	body, cursor := cutStream(c)

@@ -6,24 +6,22 @@ import (
 	"time"
 )
 
-func TestAFrozenGatewayHoldsUpOnlyTheDrainOfAStageWithNoPeer(t *testing.T) {
+// A peer knows nothing of a frozen gateway's generations, so it would not wait for them in its own drain.
+func TestAStageOutlastsTheDrainOfItsPeerForAFrozenGateway(t *testing.T) {
 	r := newRig(t, shape{gatewayFlags: calm})
 	stream := open(t, newClient(t, r.cluster.URLs(), expectations{}), "outlasts a freeze", endless)
 	defer stream.Close()
-	withPeer, last := r.busy(1), r.busy(2)
+	holder := r.busy(1)
 	wake := r.freeze("gateway/0")
+	must(t, syscall.Kill(holder.PID, syscall.SIGTERM))
+	time.Sleep(12 * time.Second) // it has judged the gateway by now
 	for replica := range 2 {
-		_, err := r.cluster.Signal(stageName(replica, 2), syscall.SIGTERM)
-		must(t, err)
+		if name := stageName(replica, 1); name != holder.Name {
+			r.run("drain", name)
+		}
 	}
-	began := time.Now()
-	r.run("drain", withPeer.Name)
-	if took := time.Since(began); took > 25*time.Second {
-		t.Errorf("a stage with a peer took %v to drain", took)
-	}
-	time.Sleep(time.Second) // both have judged the gateway by now
-	if !isRunning(last.PID) {
-		t.Error("the last holder of a stage has left")
+	if !isRunning(holder.PID) {
+		t.Fatal("the last holder of a stage has left")
 	}
 	wake()
 	for range 200 {

@@ -1,7 +1,6 @@
 package holder
 
 import (
-	"maps"
 	"time"
 
 	"fernhollow.example/baton/internal/runtime/clock"
@@ -63,19 +62,4 @@ func (h *Holder) Drained(now clock.Time) bool {
 	}
 	w.askedAt = now
 	return h.Empty() && len(h.expected) == 0 || now-w.unleasedSince >= ownerPatience
-}
-
-// AwaitsFrozenOwner reports whether the holder stays for an owner that cannot tell it of a peer.
-func (h *Holder) AwaitsFrozenOwner() bool {
-	for _, e := range h.expected {
-		if e.frozen {
-			return true
-		}
-	}
-	return false
-}
-
-// LeaveToPeer ends the wait for frozen owners, which will find another holder of the stage when they wake.
-func (h *Holder) LeaveToPeer() {
-	maps.DeleteFunc(h.expected, func(_ uint64, e expectation) bool { return e.frozen })
 }

@@ -80,7 +80,7 @@ func (h *Holder) raiseTerm(o *owner, term uint32, now clock.Time) {
 }
 
 func (h *Holder) dropAll(o *owner, now clock.Time) {
-	frozen := h.draining && !o.link.HungUp() && h.outlived(o, now)
+	frozen := !o.link.HungUp() && h.outlived(o, now)
 	for _, b := range slices.Backward(h.bindings) {
 		if b.owner == o {
 			h.expect(b, frozen, now)

@@ -89,3 +89,13 @@ func TestADrainInAnOutageEndsWhenItsGenerationsHaveFailed(t *testing.T) {
 	s.runFor(8 * time.Second)
 	s.expect(stage.dead, "the stage has not left")
 }
+
+func TestALastStageWaitsForAGatewayThatFrozeBeforeItsDrain(t *testing.T) {
+	s := newScript(t, replicas(1))
+	stage := s.at(s.streaming(10), 1)
+	s.freezeFor(s.gateway(), betweenTurns, 25*time.Second)
+	s.runFor(9 * time.Second)
+	stage.drain()
+	s.runFor(12 * time.Second)
+	s.expect(!stage.dead, "the stage has left a generation that could still go on")
+}
