@@ -1,0 +1,24 @@
+# What the bug fixes cost together
+
+Each `bug-*.md` has its own fix's cost. This compares a027db7 with 3413525, which has most of the fixes.
+
+The method: `bin/referee -goals -seed 811 bench/workloads/NAME.json` on a 32-core AMD EPYC guest, three runs of each commit in turn. Every run is listed. All 18 kept the promises, and failed no request. Times are in ms. The referee does not count bytes.
+
+| Workload | Figure | a027db7 | 3413525 |
+| --- | --- | --- | --- |
+| `peak` | Worst extra wait at a kill | 300, 240, 245 | 259, 288, 271 |
+| | At a pause | 403, 410, 413 | 349, 472, 379 |
+| | First token, p99 | 1,299, 1,251, 1,272 | 1,251, 1,268, 1,270 |
+| | CPU for a step, µs | 445, 387, 412 | 415, 411, 403 |
+| | GiB | 14.6, 14.1, 14.1 | 14.1, 14.1, 14.0 |
+| | Refused | 0, 0, 0 | 0, 0, 0 |
+| `chat` | Worst extra wait at a kill | 33, 62, 79 | 37, 32, 79 |
+| | At a drain | 134, 32, 39 | 197, 15, 19 |
+| | First token, p99 | 213, 118, 128 | 156, 110, 149 |
+| | CPU for a step, µs | 257, 243, 251 | 233, 215, 240 |
+| | Refused | 0, 0, 0 | 0, 0, 0 |
+| `overhead` | Thousands of steps a second | 1,464, 385, 444 | 1,635, 261, 429 |
+| | CPU for a step, µs | 5.23, 9.15, 9.55 | 4.86, 10.39, 9.70 |
+| | Refused | 0, 256, 213 | 0, 200, 0 |
+
+`peak` and `chat` show no cost beyond the spread between runs. `overhead` shows nothing either way: the guest's host was busy during `chat` and `overhead`, and both commits lost most of their speed in the last two runs.
