@@ -10,4 +10,8 @@
 
 **Test.** `TestDamageLosesOnlyItsOwnWriteAndIsReported`, at every offset of a write, and `TestTraceNamesADamagedFileThatOnlyAGatewayCanRead`.
 
-**Cost.** None. The index of request ids has no checksums, so damage there still hides a request from a search by that id. Damage that makes the last write look cut short passes for a torn one.
+The index of request ids had the same fault, and no checksums. Each write to it now ends in an entry that holds one. An older reader takes that for a request that nobody asks for, so the format's version stays. `TestADamagedIndexHidesNoRequestInSilence` flips a bit of every byte.
+
+**What did not work.** Searching the records whenever the index has nothing would read the whole folder on most gateways at each lookup.
+
+**Cost.** 20 bytes for each write that has a request id. An index that is deleted, or cut short, still hides its requests. Damage that makes the last write look cut short passes for a torn one.

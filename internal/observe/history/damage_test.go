@@ -1,7 +1,6 @@
 package history
 
 import (
-	"errors"
 	"os"
 	"slices"
 	"strings"
@@ -9,7 +8,6 @@ import (
 	"time"
 
 	"fernhollow.example/baton"
-	"fernhollow.example/baton/internal/verify/known"
 )
 
 func TestDamageLosesOnlyItsOwnWriteAndIsReported(t *testing.T) {
@@ -74,10 +72,26 @@ func TestADamagedIndexHidesNoRequestInSilence(t *testing.T) {
 	s.AddTrace(trace)
 	s.Close()
 	paths, _ := files(t, dir)
-	must(t, os.WriteFile(strings.TrimSuffix(paths[0], suffix)+indexSuffix, make([]byte, hashBytes+idBytes), 0o600))
-	var verdict error
-	if traces, err := Read(dir, "17"); len(traces) == 0 && err == nil {
-		verdict = errors.New("the request is unknown, and nothing says why")
+	path := strings.TrimSuffix(paths[0], suffix) + indexSuffix
+	sound, err := os.ReadFile(path)
+	must(t, err)
+	read := func(index []byte) ([]baton.Trace, error) {
+		must(t, os.WriteFile(path, index, 0o600))
+		return Read(dir, "17")
 	}
-	known.Fails(t, "damaged-index-hides-request", verdict)
+	damaged := [][]byte{make([]byte, len(sound))}
+	for i := range sound {
+		damaged = append(damaged, slices.Clone(sound))
+		damaged[i+1][i] ^= 1
+	}
+	for _, index := range damaged {
+		if _, err := read(index); err == nil || !strings.Contains(err.Error(), path) {
+			t.Errorf("with the index %x, the error is %v", index, err)
+		}
+	}
+	for size := hashBytes + idBytes; size <= len(sound); size++ { // with no seal, a torn one or a whole one
+		if traces, err := read(sound[:size]); len(traces) != 1 || err != nil {
+			t.Errorf("with %d bytes of the index, got %v and %v", size, traces, err)
+		}
+	}
 }

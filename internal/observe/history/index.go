@@ -1,9 +1,11 @@
 package history
 
 import (
+	"bytes"
 	"crypto/sha256"
 	"encoding/hex"
 	"errors"
+	"fmt"
 	"io/fs"
 	"os"
 	"path/filepath"
@@ -16,10 +18,38 @@ import (
 // A client's request id does not say when its request came, so it needs an index. Beside a file of
 // records stands one that ends in indexSuffix. For each start with a request id it has the first
 // hashBytes of the SHA-256 of that id in lower case, then the 12 bytes of the completion id.
+// An entry that begins with sealMark is a seal: it has a checksum of those since the last.
 const (
 	indexSuffix        = ".ids"
 	hashBytes, idBytes = 8, 12
+	entryBytes         = hashBytes + idBytes
+	sealMark           = "checksum"
 )
+
+func sealOf(entries []byte) []byte {
+	sum := sha256.Sum256(entries)
+	return append([]byte(sealMark), sum[:idBytes]...)
+}
+
+// isSound checks an index of a bucket. Entries with no seal after them, as in a torn write or an
+// older file, can only be checked to belong there.
+func isSound(index []byte, bucket string) bool {
+	start := 0
+	for at := 0; at < len(index); at += entryBytes {
+		if string(index[at:at+hashBytes]) == sealMark {
+			if !bytes.Equal(index[at:at+entryBytes], sealOf(index[start:at])) {
+				return false
+			}
+			start = at + entryBytes
+		}
+	}
+	for entry := range slices.Chunk(index[start:], entryBytes) {
+		if bucket != strayBucket && bucketAt(acceptedAt(hex.EncodeToString(entry[hashBytes:]))) != bucket {
+			return false
+		}
+	}
+	return true
+}
 
 func hashOf(requestID string) []byte {
 	sum := sha256.Sum256([]byte(strings.ToLower(requestID)))
@@ -35,7 +65,10 @@ func indexOf(records []record) (index []byte) {
 			index = append(append(index, hashOf(r.Trace.RequestID)...), id...)
 		}
 	}
-	return index
+	if len(index) == 0 {
+		return nil
+	}
+	return append(index, sealOf(index)...)
 }
 
 // readByRequestID searches the newest indexes first, and stops at maxAttempts completions.
@@ -55,9 +88,12 @@ func readByRequestID(dir string, files []fs.DirEntry, requestIDs []string) ([]ba
 		if !errors.Is(err, fs.ErrNotExist) { // it may just have expired
 			errs = append(errs, err)
 		}
-		// A torn last entry is too short to be read.
-		for at := len(index) - len(index)%(hashBytes+idBytes); at > 0 && len(ids) < maxAttempts; at -= hashBytes + idBytes {
-			if entry := index[at-hashBytes-idBytes : at]; wanted[[hashBytes]byte(entry)] {
+		index = index[:len(index)-len(index)%entryBytes] // a torn last entry is too short to be read
+		if !isSound(index, parts[2]) {
+			errs = append(errs, fmt.Errorf("%s is damaged, so ask by the completion's id", filepath.Join(dir, file.Name())))
+		}
+		for at := len(index); at > 0 && len(ids) < maxAttempts; at -= entryBytes {
+			if entry := index[at-entryBytes : at]; wanted[[hashBytes]byte(entry)] {
 				ids = append(ids, hex.EncodeToString(entry[hashBytes:]))
 			}
 		}
