@@ -12,4 +12,4 @@
 
 **Cost.** A client must allow for a last delta with no `content`, as with OpenAI.
 
-**What did not work.** An ending that carries held-back text still has `content`. Sending that in a chunk of its own would lose it in the last release's Go client, which keeps only the chunk with the reason.
+**What did not work.** At first an ending that carried held-back text kept its `content`, because a chunk of its own would lose that text in the last release's Go client, which keeps only the chunk with the reason. But that client always asks for a resumable stream, and OpenAI's SDKs do not. So the last hop, gateway or proxy, now splits the ending of any other stream (`TestAnEndingWithHeldTextHasNoContent`, `TestAnEndingWithHeldTextIsTheGateways`). Putting the text on the last token's chunk cannot work: a reply that ends by itself learns that one step later.

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"fernhollow.example/baton"
+	"fernhollow.example/baton/internal/base/lastchunk"
 	"fernhollow.example/baton/model"
 )
 
@@ -208,7 +209,12 @@ func (s *eventStream) keepAliveDuring(call func()) {
 // finish leaves the flush to net/http, which adds the end of the body to the same packet.
 func (s *eventStream) finish() {
 	s.generation.Complete() // after a stop string it is still running, and the write may block
-	s.endEvent(s.reply.appendChoice(s.beginEvent(), s.last, nil, s.reason, s.count))
+	last := s.reply.appendChoice(nil, s.last, nil, s.reason, s.count)
+	if first, rest := lastchunk.Split(last); rest != nil && !s.Resumable {
+		s.endEvent(append(s.beginEvent(), first...))
+		last = rest
+	}
+	s.endEvent(append(s.beginEvent(), last...))
 	if s.usage {
 		s.endEvent(s.reply.appendUsageChunk(s.beginEvent(), s.count))
 	}

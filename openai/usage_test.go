@@ -3,13 +3,11 @@ package openai
 import (
 	"crypto/rand"
 	"encoding/json"
-	"errors"
 	"math"
 	"net/http"
 	"strings"
 	"testing"
 
-	"fernhollow.example/baton/internal/verify/known"
 	"fernhollow.example/baton/model"
 )
 
@@ -82,9 +80,8 @@ func TestAnEndingWithHeldTextHasNoContent(t *testing.T) {
 	}
 	wantSame(t, json.Unmarshal([]byte(f.post(ask(chat)).body()), &whole), nil)
 	events := f.post(askf(chat+`,"stream":true,"stop":%v`, whole.Choices[0].Message.Content+"!")).events()
-	var verdict error
-	if ending := events[len(events)-2]; strings.Contains(ending, `"content"`) {
-		verdict = errors.New("the last chunk is " + ending)
+	held, ending := events[len(events)-3], events[len(events)-2]
+	if !strings.Contains(held, whole.Choices[0].Message.Content+`"},"finish_reason":null`) || !strings.Contains(ending, `"delta":{},"finish_reason":"length"`) {
+		t.Errorf("the stream ends with\n%s\n%s", held, ending)
 	}
-	known.Fails(t, "held-text-ends-a-chat", verdict)
 }

@@ -1,6 +1,7 @@
 package proxy
 
 import (
+	"encoding/json"
 	"strings"
 	"testing"
 )
@@ -27,5 +28,21 @@ func TestTheModelsFieldsSurviveEveryCut(t *testing.T) {
 				}
 			}
 		})
+	}
+}
+
+func TestAnEndingWithHeldTextIsTheGateways(t *testing.T) {
+	const chat = messages + `,"max_tokens":4,"reasoning_effort":"minimal"`
+	r := newRigKeeping(t, -1)
+	var whole struct {
+		Choices [1]struct{ Message struct{ Content string } }
+	}
+	if err := json.Unmarshal([]byte(r.through(ask(chat)).body), &whole); err != nil {
+		t.Fatal(err)
+	}
+	text := whole.Choices[0].Message.Content
+	got := r.wantSameAtEveryCut(ask(chat, `"stream":true,"return_token_ids":true`, `"stop":"`+text+`!"`))
+	if !strings.Contains(got.body, `"content":"`+text+`"`) || !strings.Contains(got.body, `"delta":{},`) {
+		t.Errorf("got %s", got)
 	}
 }

@@ -10,6 +10,7 @@ import (
 	"sync"
 	"time"
 
+	"fernhollow.example/baton/internal/base/lastchunk"
 	"fernhollow.example/baton/internal/runtime/resume"
 )
 
@@ -76,6 +77,17 @@ func (e *eventWriter) add(event resume.Event) (err error) {
 		e.buffer, err = e.appendResponseEvents(e.buffer, event.Data)
 		return err
 	}
+	if !e.resumable && !event.HasToken {
+		if first, rest := lastchunk.Split(event.Data); rest != nil {
+			e.appendEvent(resume.Event{Data: first})
+			event.Data = rest
+		}
+	}
+	e.appendEvent(event)
+	return nil
+}
+
+func (e *eventWriter) appendEvent(event resume.Event) {
 	if e.resumable && len(event.Cursor) > 0 {
 		e.buffer = append(append(append(e.buffer, "id: "...), event.Cursor...), '\n')
 	}
@@ -86,7 +98,6 @@ func (e *eventWriter) add(event resume.Event) (err error) {
 		e.buffer = append(e.buffer, event.Data...)
 	}
 	e.buffer = append(e.buffer, "\n\n"...)
-	return nil
 }
 
 func (e *eventWriter) flush() {
