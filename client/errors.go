@@ -23,7 +23,7 @@ var (
 type Refusal struct { //nolint:errname // the docs call it a refusal
 	// Status is 429 or 503.
 	Status int
-	// Code is "overloaded", "no_live_stage" or "draining".
+	// Code is "overloaded", "no_live_stage", "draining", "no_tokenizer", or a proxy's "no_gateway".
 	Code, Message string
 	RetryAfter    time.Duration
 }
