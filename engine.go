@@ -16,7 +16,8 @@ const waitingEvery = 10 * time.Second
 // preparedEngine is an engine that is loaded and warm.
 type preparedEngine struct {
 	engine model.Engine
-	sample string // as in roster.Info
+	sample string        // as in roster.Info
+	pace   time.Duration // of its warm-up, or 0
 }
 
 // awaitEngine loads the stage's engine and warms it up, for as long as that takes. If ctx ends
@@ -59,7 +60,8 @@ func (p *process) prepareEngine(config StageConfig, spec model.Spec, lost func(c
 		life := watched.Lifetime()
 		defer context.AfterFunc(life, func() { lost(context.Cause(life)) })()
 	}
-	switch err := warmup.Run(prepared.engine, spec, stage); {
+	prepared.pace, err = warmup.Run(prepared.engine, spec, stage)
+	switch {
 	case errors.Is(err, model.ErrEngineLost):
 		return prepared, fmt.Errorf("warm up stage %d: %w", stage, err)
 	case err != nil: // the input was made up, so only real requests can show that the engine is broken

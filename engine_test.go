@@ -5,6 +5,7 @@ import (
 	"errors"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -100,5 +101,45 @@ func TestAnotherBuildWithNoSettingsIsRefused(t *testing.T) {
 	_, err = baton.StartStage(ctx, baton.StageConfig{Node: c.node, Model: c.model, Replica: 2})
 	if err == nil || !strings.Contains(err.Error(), "another build") {
 		t.Errorf("StartStage gives %v", err)
+	}
+}
+
+// firstBurst offers a new cluster many prompts at once, and returns how many it accepts.
+func firstBurst(t *testing.T, c *cluster, count, length int) int {
+	gateway := c.startGateway(baton.GatewayConfig{})
+	var accepted atomic.Int32
+	var offers sync.WaitGroup
+	for i := range count {
+		offers.Go(func() {
+			if _, err := gateway.Generate(t.Context(), baton.Request{Prompt: prompt(i, length), MaxTokens: 2}); err == nil {
+				accepted.Add(1)
+			} else if !errors.Is(err, baton.ErrOverloaded) {
+				t.Error(err)
+			}
+		})
+	}
+	offers.Wait()
+	return int(accepted.Load())
+}
+
+func TestAFirstBurstIsJudgedByTheWarmUp(t *testing.T) {
+	t.Parallel()
+	c := newClusterOf(t, scripted{1, func(_ int, step *model.Step) {
+		if step.PromptLength == 100 { // so nothing but the warm-up is ever measured
+			<-t.Context().Done()
+		} else if step.Count > 2 {
+			time.Sleep(time.Duration(step.Count) * 30 * time.Millisecond)
+		}
+	}}, 0)
+	c.startStage(baton.StageConfig{WarmUp: true})
+	if accepted := firstBurst(t, c, 20, 100); accepted != 1 {
+		t.Errorf("%d prompts of 3 s each are accepted", accepted)
+	}
+}
+
+func TestAFirstBurstWaitsForAFastEngineToShowItsSpeed(t *testing.T) {
+	c := newClusterOf(t, scripted{2, func(int, *model.Step) {}}, 1)
+	if accepted := firstBurst(t, c, 20, 200); accepted != 20 {
+		t.Errorf("%d of 20 short prompts are accepted", accepted)
 	}
 }

@@ -11,6 +11,7 @@ import (
 	"strings"
 	"time"
 
+	"fernhollow.example/baton/internal/policy/steer"
 	"fernhollow.example/baton/internal/protocol/owner"
 	"fernhollow.example/baton/internal/runtime/clock"
 	"fernhollow.example/baton/model"
@@ -100,7 +101,8 @@ func invalid(format string, args ...any) error {
 	return fmt.Errorf("%w: %s", ErrInvalidRequest, fmt.Sprintf(format, args...))
 }
 
-// Generate accepts a request or refuses it, at once unless it needs a stage that is just joining.
+// Generate accepts a request or refuses it, at once unless it needs a stage that is just joining
+// or making its first calls.
 // An accepted one completes or fails; ending ctx cancels it.
 func (g *Gateway) Generate(ctx context.Context, request Request) (*Stream, error) {
 	if err := request.validate(&g.spec); err != nil {
@@ -133,10 +135,11 @@ func (g *Gateway) Generate(ctx context.Context, request Request) (*Stream, error
 }
 
 // offer starts a generation or refuses it. If all that it lacks may be the first answer of a stage
-// that has just joined, it waits for that.
+// that has just joined, or the speed of an engine that has never run, it waits for that.
 func (k *sink) offer(ctx context.Context, order *owner.Request, brought receipt) error {
-	g, err, early := k.gateway, ErrDraining, false
+	g, err := k.gateway, ErrDraining
 	try := func(now clock.Time) {
+		err = ErrDraining
 		if g.left || g.draining && !k.mayJoinDrain(brought, now) {
 			if brought.signed && g.owner.Live() > 0 { // the gateway that looks open may have died, so wait for the retry
 				g.retryBy = max(g.retryBy, now+2*retryTime)
@@ -150,15 +153,23 @@ func (k *sink) offer(ctx context.Context, order *owner.Request, brought receipt)
 			g.noteRefusedResume(now)
 		}
 	}
-	g.process.node.DoBatched(func(now clock.Time) {
-		if early = g.expectsStage(now); !early {
-			try(now)
+	settled := func(now clock.Time) bool {
+		if g.expectsStage(now) || errors.Is(err, steer.ErrMeasuring) && g.owner.Measuring() {
+			return false
 		}
-	})
-	if early {
-		waiting, cancel := context.WithTimeout(ctx, newcomerTime)
-		defer cancel()
-		g.process.node.Until(waiting, func(now clock.Time) bool { return !g.expectsStage(now) })
+		try(now)
+		return !errors.Is(err, steer.ErrMeasuring)
+	}
+	early := false
+	order.Patient = true
+	g.process.node.DoBatched(func(now clock.Time) { early = !settled(now) })
+	if !early {
+		return err
+	}
+	waiting, cancel := context.WithTimeout(ctx, newcomerTime)
+	defer cancel()
+	if !g.process.node.Until(waiting, settled) {
+		order.Patient, err = false, ErrDraining
 		g.process.node.Do(try)
 	}
 	return err

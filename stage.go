@@ -104,7 +104,7 @@ func StartStage(ctx context.Context, config StageConfig) (*Stage, error) {
 	if err != nil {
 		return nil, err
 	}
-	engine, err := s.load(ctx, config, spec)
+	prepared, err := s.load(ctx, config, spec)
 	if err != nil {
 		p.finish()
 		return nil, err
@@ -114,8 +114,9 @@ func StartStage(ctx context.Context, config StageConfig) (*Stage, error) {
 	settings := holder.Config{
 		Spec: spec, Stage: config.Stage, Memory: config.Memory, KeepTurns: config.KeepTurns, Cores: runtime.NumCPU(),
 		CPUTimes: cputime.Read, IdleTime: cputime.Idle, Window: holder.DefaultWindow, Audit: p.recorder(), Logger: p.config.Logger,
+		WarmUpPace: prepared.pace,
 	}
-	if limited, ok := engine.(model.Limited); ok {
+	if limited, ok := prepared.engine.(model.Limited); ok {
 		settings.Limits = limited.Limits()
 	}
 	if err := s.openStore(config.Store); err != nil {
@@ -142,7 +143,7 @@ func StartStage(ctx context.Context, config StageConfig) (*Stage, error) {
 	if sharesMemory {
 		tuning.ShareCgroup(p.node.Context(), s.SetMemory)
 	}
-	go s.run(engine)
+	go s.run(prepared.engine)
 
 	name := func(replica int) string {
 		p.info.Replica = replica
@@ -162,16 +163,16 @@ func StartStage(ctx context.Context, config StageConfig) (*Stage, error) {
 }
 
 // load returns an engine that is ready for requests, and may share state with the stage's peers.
-func (s *Stage) load(ctx context.Context, config StageConfig, spec model.Spec) (model.Engine, error) {
+func (s *Stage) load(ctx context.Context, config StageConfig, spec model.Spec) (preparedEngine, error) {
 	p := &s.process
 	if err := config.validate(spec); err != nil {
-		return nil, err
+		return preparedEngine{}, err
 	}
 	prepared, err := p.awaitEngine(ctx, config, spec)
 	if err != nil {
-		return nil, err
+		return preparedEngine{}, err
 	}
-	return prepared.engine, p.guardWeights(ctx, spec, prepared.sample)
+	return prepared, p.guardWeights(ctx, spec, prepared.sample)
 }
 
 func (s *Stage) openStore(dir string) (err error) {

@@ -1,6 +1,7 @@
 package placement
 
 import (
+	"cmp"
 	"errors"
 	"slices"
 	"time"
@@ -26,6 +27,8 @@ const (
 	// A standing queue, of tokens or for a core, is never held against a holder below minRound.
 	minRound, maxRound = 25 * time.Millisecond, time.Second
 	minLive            = 32
+	// untriedPace is taken for a position's time at an engine of which nothing at all is known.
+	untriedPace = time.Millisecond
 )
 
 // Refusals.
@@ -41,6 +44,8 @@ type OverloadedError struct {
 	RetryAfter time.Duration
 	// Spacing is how often there will then be room for another such request, or 0 if that is unknown.
 	Spacing time.Duration
+	// Guessed means that it rests on a guess at an engine's speed, which its first calls will replace.
+	Guessed bool
 }
 
 func (e *OverloadedError) Error() string { return ErrOverloaded.Error() + ": " + e.Cause }
@@ -50,6 +55,7 @@ func (e *OverloadedError) Unwrap() error { return ErrOverloaded }
 type limit struct {
 	cause        string
 	lasts, takes time.Duration
+	guessed      bool
 }
 
 var (
@@ -111,9 +117,9 @@ func (f *Fleet) excessWait(h *Holder, request *Request, positions int, now clock
 }
 
 // unmeasuredWait guesses the wait at a holder that reports none because its engine has yet to finish
-// a call. Its generations count as prompts of some length, at a peer's pace.
+// a call. Its generations count as prompts of some length, at a peer's pace or else that of its warm-up.
 func (f *Fleet) unmeasuredWait(h *Holder, positions int) time.Duration {
-	if h.Report.Pace > 0 || Live(h) == 0 {
+	if !Measuring(h) {
 		return 0
 	}
 	for _, peer := range f.columns[h.Stage] {
@@ -121,8 +127,11 @@ func (f *Fleet) unmeasuredWait(h *Holder, positions int) time.Duration {
 			return timeFor(peer, Live(h)*positions)
 		}
 	}
-	return 0
+	return time.Duration(Live(h)*positions) * cmp.Or(h.Report.WarmUpPace, untriedPace)
 }
+
+// Measuring reports whether a holder has work, and does not know yet what that costs.
+func Measuring(h *Holder) bool { return h.Report.Pace == 0 && Live(h) > 0 }
 
 // hasSurvivor reports whether a peer would be there to rebuild a holder's work. If none is, refusals protect nobody.
 func (f *Fleet) hasSurvivor(h *Holder) bool {
@@ -151,7 +160,7 @@ func (f *Fleet) admits(h *Holder, request *Request, positions int, now clock.Tim
 		return exposedLimit
 	}
 	if excess := f.excessWait(h, request, positions, now); excess > 0 {
-		return &limit{cause: "has too many prompts waiting", lasts: excess, takes: timeFor(h, positions)}
+		return &limit{cause: "has too many prompts waiting", lasts: excess, takes: timeFor(h, positions), guessed: Measuring(h)}
 	}
 	return nil
 }

@@ -223,7 +223,7 @@ func (f *Fleet) anyHolder(stage int, request *Request, now clock.Time) (*Holder,
 	case full != nil:
 		return nil, &OverloadedError{
 			Cause:      fmt.Sprintf("every replica of stage %d %s", stage, full.cause),
-			RetryAfter: full.lasts, Spacing: full.takes / time.Duration(len(f.columns[stage])),
+			RetryAfter: full.lasts, Spacing: full.takes / time.Duration(len(f.columns[stage])), Guessed: full.guessed,
 		}
 	case answers && !fits:
 		return nil, fmt.Errorf("%w: %d positions take %d MiB at stage %d", ErrTooLarge, request.Positions, f.most(stage, request)>>20, stage)

@@ -38,6 +38,9 @@ const (
 	manyRefusals  = 3
 )
 
+// ErrMeasuring is not a refusal. A patient request gets it in place of one that would rest on a guess.
+var ErrMeasuring = errors.New("the speed of an engine is not known yet")
+
 type admission struct {
 	accepted, refusedNoStage, refusedOverloaded uint64
 
@@ -110,6 +113,11 @@ func (s *Gateway) Admits(now clock.Time) error {
 	return err
 }
 
+// Measuring reports whether some engine is about to show its speed.
+func (s *Gateway) Measuring() bool {
+	return slices.ContainsFunc(s.view.listed, func(l *listing) bool { return l.Verdict == health.Serving && placement.Measuring(&l.Holder) })
+}
+
 // admit leaves a route in s.admission.route, and returns its home.
 func (s *Gateway) admit(request *placement.Request, now clock.Time) (*placement.Replica, error) {
 	a, live := &s.admission, float64(s.Live())
@@ -161,6 +169,8 @@ func (s *Gateway) Generate(r *owner.Request, sink owner.Sink, now clock.Time) (*
 	home, err := s.admit(&request, now)
 	overloaded, _ := errors.AsType[*placement.OverloadedError](err)
 	switch {
+	case overloaded != nil && overloaded.Guessed && r.Patient:
+		return nil, ErrMeasuring
 	case overloaded != nil:
 		overloaded.RetryAfter = a.retries.join(overloaded.RetryAfter, cmp.Or(overloaded.Spacing, a.demand.spacing()), request.Leeway, now)
 		a.refusedOverloaded++

@@ -25,6 +25,8 @@ type Report struct {
 	Largest int64
 	// Diskless says that generations which do not fit are rebuilt for each turn in memory.
 	Diskless bool
+	// WarmUpPace is what a position took in the engine's warm-up, or 0 if it had none. It stands in for a Pace of 0.
+	WarmUpPace time.Duration
 
 	Costs
 	// Backlog is the time that the waiting prompts and rebuilds will take.
@@ -94,6 +96,9 @@ func (m *Report) fields(c *codec.Codec) {
 		&m.Backlog, &m.Rebuilds, &m.GrantWait, &m.Standing, &m.Exposed, &m.Lag, &m.CPUWait, &m.Running, &m.Expected, &m.Unrenewed, &m.LeaseLeft,
 	} {
 		c.Span(span)
+	}
+	if m.Pace == 0 { // so that heartbeats do not carry it for ever
+		c.Span(&m.WarmUpPace)
 	}
 	for size := range m.Waits {
 		c.Span(&m.Waits[size])

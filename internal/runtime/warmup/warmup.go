@@ -11,6 +11,7 @@ import (
 	"math"
 	"math/rand/v2"
 	"slices"
+	"time"
 
 	"fernhollow.example/baton/internal/base/guard"
 	"fernhollow.example/baton/model"
@@ -27,8 +28,20 @@ const (
 )
 
 // Run gives an engine a token, a prompt, a copy of that prompt's state, and a batch.
-func Run(engine model.Engine, spec model.Spec, stage int) error {
-	return rehearse(engine, spec, stage, (*rehearsal).warmUp)
+// It returns the time that each position of the prompt added to a call.
+func Run(engine model.Engine, spec model.Spec, stage int) (pace time.Duration, err error) {
+	err = rehearse(engine, spec, stage, func(r *rehearsal) error {
+		if err := r.warmUp(); err != nil {
+			return err
+		}
+		prompt := r.took[1]
+		if length := time.Duration(r.promptLength()); length > 2 {
+			prompt = max(prompt-slices.Min(r.took), 0) / (length - 1)
+		}
+		pace = max(prompt, 1)
+		return nil
+	})
+	return pace, err
 }
 
 func (r *rehearsal) warmUp() error {
@@ -95,6 +108,7 @@ type rehearsal struct {
 	stage  int
 	limits model.Limits
 	states []model.State
+	took   []time.Duration // by each call
 }
 
 func newRehearsal(engine model.Engine, spec model.Spec, stage int) *rehearsal {
@@ -125,8 +139,10 @@ func (r *rehearsal) run(count int, generations ...*model.Step) ([]byte, error) {
 		batch = append(batch, step)
 		generation.Position += count
 	}
-	output := batch[0].Out
-	return output, r.engine.Run(batch)
+	output, began := batch[0].Out, time.Now()
+	err := r.engine.Run(batch)
+	r.took = append(r.took, time.Since(began))
+	return output, err
 }
 
 func (r *rehearsal) inputs(from, count int) []byte {

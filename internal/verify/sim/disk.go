@@ -41,6 +41,9 @@ func (p *process) holderConfig() holder.Config {
 		Spec: w.spec, Stage: p.info.Stage, Limits: p.engine.limits, Memory: w.memory, KeepTurns: w.keepTurns, Cores: w.cores,
 		CPUTimes: p.cpuTimes, IdleTime: p.idleTime, Window: w.window, Audit: p, Logger: cmp.Or(w.stageLog, quiet),
 	}
+	if !w.unwarmed {
+		config.WarmUpPace = w.cost
+	}
 	if p.disk = (disk{process: p, slots: map[int64][]byte{}, readTime: w.readTime, room: cmp.Or(w.diskRoom, math.MaxInt64)}); w.disks {
 		config.Disk = &p.disk
 	}

@@ -2,7 +2,6 @@ package sim
 
 import (
 	"fmt"
-	"slices"
 	"testing"
 	"time"
 
@@ -68,27 +67,4 @@ func TestWithNoDiskAKillAmongUnusuallyLongAnswersCostsUnderFiveSeconds(t *testin
 	}
 	s.runFor(10 * time.Second)
 	known.Fails(t, "long-answers-overfill-survivor", s.lateAfterKill(s.clients[20]))
-}
-
-// No stage knows what a position costs until its engine has finished a call.
-func TestAColdEngineAcceptsOnlyWhatItCanServe(t *testing.T) {
-	burst := func(warm bool) error {
-		s := costly(t, replicas(1), func(s *setup) { s.stateBytes, s.cost, s.keepTurns = 4, 10*time.Millisecond, 0 })
-		if warm {
-			s.request(200, 2)
-			s.awaitClients()
-		}
-		for range 40 {
-			s.newClient(0, 500, 2) // 5 s at each stage
-		}
-		s.runFor(time.Minute)
-		if waiting := slices.DeleteFunc(slices.Clone(s.clients), func(c *client) bool { return c.refused || len(c.request.Seen) > 0 }); len(waiting) > 0 {
-			return fmt.Errorf("%d accepted requests have no token after a minute", len(waiting))
-		}
-		return nil
-	}
-	if err := burst(true); err != nil {
-		t.Errorf("with a warm engine, %v", err)
-	}
-	known.Fails(t, "cold-engine-takes-whole-burst", burst(false))
 }

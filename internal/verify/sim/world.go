@@ -37,6 +37,7 @@ type setup struct {
 	restartTime                time.Duration // if not restartDelay
 	stepDelay                  time.Duration
 	cost                       time.Duration // of one position
+	unwarmed                   bool          // engines have had no warm-up
 	latency                    time.Duration // the most that a frame takes, with no fault
 	vouches                    bool          // the transport can tell that a process has exited
 	hosts                      int           // if set, a replica's stages are spread over so many machines
