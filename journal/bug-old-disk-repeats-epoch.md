@@ -16,7 +16,29 @@
 
 A model tester then found that a folder with no notes needed no witness, and that three of five could neither resume nor found. The witnesses now come from the last release's file if need be, damaged notes count as a damaged disk, and a majority is enough to replace a cluster.
 
-**Still open.** B is stopped and copied, C freezes, A and B go on, and then B returns from the copy beside C, without A (`TestACopyOfAStoppedMembersDiskRepeatsNoEpoch`). Both disks are then exactly as they would be had B never come back, and there two of three must keep their names. So no rule on the disks can serve both. Two ways are left, and neither was tried:
+## A disk that no member can tell from a good one
 
-- Ask that the witness also saw B until its own end. Then a member that was down for some seconds, and returns after a second has died, costs 10 s and a new incarnation, with no bad disk.
-- In that case give only new claims a new incarnation, and keep the holders. Cursors and the history take one incarnation for the whole cluster, so they would have to change.
+**How it showed.** B is stopped and copied, C freezes, A and B go on, and then B returns from the copy beside C, without A. A lone member needs only the copy. Either granted a lower epoch. When A then came back with the history that was lost, the whole directory stopped answering.
+
+**Cause.** The disks hold exactly what they would had B never come back, and there two of three must keep their names. So no rule on their contents can serve both.
+
+**Fix.** Two things lie outside the contents.
+
+- *The time.* Whenever a member resumes with no leader, epochs go on from the wall clock in microseconds. The member tells those that run first, since they take claims from the moment of its vote. This holds for any old disk.
+- *The file.* The notes name their own inode and its time of birth. A copy therefore knows that it is one, and votes only beside a leader or all members.
+
+A member that returns beside a leader also asks whether its term, its commit index and its last checksum are part of the leader's history, and starts empty if not.
+
+**Tests.** `restore_test.go`.
+
+**Cost.** After most members have restarted, epochs have 16 digits. A folder that was moved by copying, and starts with no leader and a member missing, waits 10 s and starts a new incarnation.
+
+**What did not work.**
+
+- Asking that the witness saw B until its own end would cost names whenever two members die some seconds apart, and does nothing for a lone member.
+- A new incarnation for new claims after every restart breaks the promise that only a wipe changes it, and an outside store cannot order two incarnations. It is used only for earlier releases, which know no lift and would otherwise grant small numbers after large ones.
+- Raft's term is no sign of a restore: the lost history may have reached the same one.
+
+**What cannot be done.** A volume's snapshot keeps the inode too, so it still votes if its witnesses are gone. To refuse it, two of three could never resume.
+
+An operator's etcd says nothing when it restarts, so there is no moment at which to lift. Numbers from the clock in every claim would keep epochs apart, but not holders: a claim would also have to wait a lease every time, in case the store had just forgotten one. Nodes that run do notice, at their next renewal. So that assumption stays.

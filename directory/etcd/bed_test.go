@@ -3,10 +3,12 @@ package etcd_test
 import (
 	"cmp"
 	"context"
+	"errors"
 	"flag"
 	"fmt"
 	"log/slog"
 	"os"
+	"path/filepath"
 	"runtime"
 	"sync"
 	"testing"
@@ -165,6 +167,18 @@ func (b bed) copyDisk(member *testbed.Member) (restore func()) {
 	return func() {
 		b.wipe(member)
 		b.must(os.CopyFS(member.DataDir, os.DirFS(backup)))
+	}
+}
+
+// snapshotDisk is copyDisk as a volume's snapshot does it: the member's notes come back as the same file.
+func (b bed) snapshotDisk(member *testbed.Member) (restore func()) {
+	b.Helper()
+	notes, kept := filepath.Join(member.DataDir, "notes.json"), filepath.Join(b.TempDir(), "notes.json")
+	b.must(os.Link(notes, kept))
+	restoreCopy := b.copyDisk(member)
+	return func() {
+		restoreCopy()
+		b.must(errors.Join(os.Remove(notes), os.Link(kept, notes)))
 	}
 }
 

@@ -64,10 +64,9 @@ func (d *Directory) tryClaim(ctx context.Context, record directory.Record) (*lea
 	if err := d.lookFirst(ctx, era, record.Name); err != nil {
 		return nil, err
 	}
-	record.Epoch.Incarnation = era.incarnation
 	token := rand.Text()[:16]
 	name, beat := d.keys.name(record.Name), d.keys.beat(record.Name, token)
-	claim := txn.If(txn.Missing(name)).Then(txn.Put(name, encodeRecord(record, token, d.lease)), txn.Put(beat, encodeBeat(d.lease, 0)))
+	claim := txn.If(txn.Missing(name)).Then(txn.Put(name, era.encodeRecord(record, token, d.lease)), txn.Put(beat, encodeBeat(d.lease, 0)))
 	sent := clock.Now()
 	reply, err := d.write(ctx, era, txn.Else(claim, txn.GetAll(d.keys.beat(record.Name, ""))))
 	if err != nil {
@@ -84,7 +83,7 @@ func (d *Directory) tryClaim(ctx context.Context, record directory.Record) (*lea
 		}
 		created = found.CreateRevision // an earlier try of this same claim got through
 	}
-	record.Epoch.Number = uint64(created)
+	record.Epoch = directory.Epoch{Incarnation: era.Incarnation, Number: uint64(created) + era.Lift}
 	return d.startLease(ctx, era, record, token, sent), nil
 }
 

@@ -12,6 +12,7 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/mvccpb"
 
+	"fernhollow.example/baton/directory/etcd/internal/format"
 	"fernhollow.example/baton/directory/etcd/internal/txn"
 	"fernhollow.example/baton/internal/runtime/clock"
 )
@@ -19,13 +20,13 @@ import (
 // ErrFormat means that the directory holds data that this version cannot read.
 var ErrFormat = errors.New("the directory's stored format is unknown")
 
-var errEraOver = errors.New("the directory has a new incarnation")
+var errEraOver = errors.New("the directory has been wiped, or has resumed from its disks")
 
-// era is one incarnation of the directory, as this client knows it.
+// era is one value of the format key, as this client knows it. An incarnation has one more with each lift.
 type era struct {
-	incarnation uint64
-	format      []byte       // the format key's value, which guards whatever must not outlast the era
-	revision    atomic.Int64 // the highest that a reply has shown
+	format.Numbering
+	format   []byte       // the format key's value, which guards whatever must not outlast the era
+	revision atomic.Int64 // the highest that a reply has shown
 }
 
 // enter reads the present era, and starts one if the directory is empty. It also returns the quiet
@@ -58,7 +59,7 @@ func (d *Directory) enter(ctx context.Context, lease time.Duration) (*era, *mvcc
 		}
 		known := d.era.Load()
 		if known == nil || !bytes.Equal(known.format, format.Value) {
-			known = &era{incarnation: stored.Incarnation, format: format.Value}
+			known = &era{Numbering: stored.Numbering(), format: format.Value}
 			known.revision.Store(reply.Header.Revision)
 			d.era.Store(known)
 		}
@@ -68,14 +69,22 @@ func (d *Directory) enter(ctx context.Context, lease time.Duration) (*era, *mvcc
 
 // enterOpen is enter, but waits until the era grants names.
 func (d *Directory) enterOpen(ctx context.Context) (*era, error) {
-	for {
+	type quietID struct {
+		incarnation uint64
+		revision    int64
+	}
+	var waiting quietID
+	for end := clock.Time(0); ; {
 		era, quiet, err := d.enter(ctx, d.lease)
 		if err != nil || quiet == nil {
 			return era, err
 		}
-		wait := quietTime(quiet)
-		// Go's timers may run fast, so the leases' own clock has the last word.
-		for end := clock.Now() + wait + wait/clock.MaxDrift + rand.N(patience/2); clock.Now() < end; {
+		// Each member that resumes lifts the epochs, which must not make the wait start over.
+		if present := (quietID{era.Incarnation, quiet.ModRevision}); present != waiting {
+			wait := quietTime(quiet)
+			waiting, end = present, clock.Now()+wait+wait/clock.MaxDrift+rand.N(patience/2)
+		}
+		for clock.Now() < end { // Go's timers may run fast, so the leases' own clock has the last word
 			if !sleep(ctx, end-clock.Now()) {
 				return nil, ctx.Err()
 			}
@@ -91,7 +100,7 @@ func (d *Directory) newEra(guard *pb.Compare) *pb.TxnRequest {
 	return txn.If(guard).Then(
 		txn.DeleteAll(d.keys.name("")),
 		txn.DeleteAll(d.keys.beats("")),
-		txn.Put(d.keys.format(), encode(storedFormat{formatVersion, rand.Uint64()})),
+		txn.Put(d.keys.format(), encode(format.Stored{Version: formatVersion, Incarnation: rand.Uint64()})),
 		d.putQuiet(d.lease))
 }
 
@@ -108,21 +117,29 @@ func quietTime(quiet *mvccpb.KeyValue) time.Duration {
 
 // checkRevision compares a reply's revision with floor, the era's from before the request was sent.
 // If revisions have gone backwards, the store was wiped or put back to an old copy. An old copy
-// would grant its epochs again, so this ends its era.
+// has holders that were replaced and lacks others, so this ends its incarnation.
 func (d *Directory) checkRevision(ctx context.Context, era *era, floor, revision int64) error {
 	if revision >= floor {
 		era.revision.Store(revision) // a race can only lower the floor, which raises no false alarm
 		return nil
 	}
-	reply, err := d.pool.txn(ctx, d.newEra(d.during(era)))
-	if err != nil {
-		return err
+	for {
+		present, _, err := d.enter(ctx, d.lease)
+		if err != nil {
+			return err
+		}
+		if present.Incarnation != era.Incarnation {
+			return errEraOver
+		}
+		reply, err := d.pool.txn(ctx, d.newEra(d.during(present)))
+		if err != nil {
+			return err
+		}
+		if reply.Succeeded {
+			d.log.Error("the directory went back to an old copy of itself, so every name must be claimed again",
+				"revision", revision, "seen", floor)
+		}
 	}
-	if reply.Succeeded {
-		d.log.Error("the directory went back to an old copy of itself, so every name must be claimed again",
-			"revision", revision, "seen", floor)
-	}
-	return errEraOver
 }
 
 // write runs a transaction within an era, or returns errEraOver. Its Else must only read.

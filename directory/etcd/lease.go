@@ -35,10 +35,11 @@ type lease struct {
 }
 
 func (d *Directory) startLease(ctx context.Context, era *era, record directory.Record, token string, sent clock.Time) *lease {
+	created := int64(record.Epoch.Number - era.Lift)
 	l := &lease{
 		Tenure: tenure.New(d.lease, sent), dir: d, era: era,
 		name: record.Name, token: token, beat: d.keys.beat(record.Name, token),
-		created: int64(record.Epoch.Number), written: int64(record.Epoch.Number),
+		created: created, written: created,
 	}
 	l.record.Store(&record)
 	for _, member := range d.pool.members {
@@ -146,7 +147,7 @@ func (l *lease) SetMeta(ctx context.Context, meta []byte) error {
 	for {
 		// The second guard keeps a delayed try from undoing a later call.
 		update := txn.If(txn.CreatedAt(l.beat, l.created), txn.WrittenAt(key, l.written)).
-			Then(txn.Put(key, encodeRecord(record, l.token, l.dir.lease)))
+			Then(txn.Put(key, l.era.encodeRecord(record, l.token, l.dir.lease)))
 		reply, err := l.dir.pool.txn(ctx, txn.Else(update, txn.Get(l.beat), txn.Get(key)))
 		if err != nil {
 			return fmt.Errorf("set meta of %s: %w", l.name, err)
@@ -162,7 +163,7 @@ func (l *lease) SetMeta(ctx context.Context, meta []byte) error {
 		}
 		stored := txn.One(reply, 1)
 		l.written = stored.GetModRevision()
-		if bytes.Equal(stored.GetValue(), encodeRecord(record, l.token, l.dir.lease)) {
+		if bytes.Equal(stored.GetValue(), l.era.encodeRecord(record, l.token, l.dir.lease)) {
 			l.record.Store(&record) // another try of this call got through
 			return nil
 		}

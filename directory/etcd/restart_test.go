@@ -23,7 +23,6 @@ import (
 	"fernhollow.example/baton/directory/etcd"
 	"fernhollow.example/baton/directory/etcd/internal/testbed"
 	"fernhollow.example/baton/directory/internal/conformance"
-	"fernhollow.example/baton/internal/verify/known"
 )
 
 // settleTime is enough for a write to reach the database on the disk, and every member's notes.
@@ -162,6 +161,12 @@ func TestAnOldDiskWithNoWitnessRepeatsNoEpoch(t *testing.T) {
 			b.must(os.WriteFile(filepath.Join(folder, "witnessed.json"), notes.Witnessed, 0o600))
 		})
 	})
+	t.Run("and with what it witnessed damaged", func(t *testing.T) {
+		oldDiskWithNoWitness(t, 3, func(b bed, folder string) {
+			b.must(os.Remove(filepath.Join(folder, "notes.json")))
+			b.must(os.WriteFile(filepath.Join(folder, "witnessed.json"), make([]byte, 20), 0o600))
+		})
+	})
 }
 
 func oldDiskWithNoWitness(t *testing.T, size int, age func(b bed, folder string)) {
@@ -174,7 +179,7 @@ func oldDiskWithNoWitness(t *testing.T, size int, age func(b bed, folder string)
 	b.holders(1) // so that the log grows
 	time.Sleep(settleTime)
 	onlyB.Signal(syscall.SIGSTOP)
-	restore := b.copyDisk(onlyB[0])
+	restore := b.snapshotDisk(onlyB[0])
 	onlyB.Signal(syscall.SIGCONT)
 	dir := b.open(etcd.Config{})
 	for range 50 {
@@ -197,40 +202,6 @@ func oldDiskWithNoWitness(t *testing.T, size int, age func(b bed, folder string)
 	b.must(onlyA.Start())
 	b.await(b.members)
 	conformance.Watch(t, b.open(etcd.Config{Endpoints: onlyA.Endpoints()}), "a").Await(next)
-}
-
-// B's disk is copied while B is stopped. C freezes, B starts again, and A and B grant a name. To C, B's
-// return from the copy looks just like the return of a member that was down all along.
-func TestACopyOfAStoppedMembersDiskRepeatsNoEpoch(t *testing.T) {
-	t.Parallel()
-	b := newBed(t, 3)
-	onlyB, onlyC := b.members[1:2], b.members[2:]
-	time.Sleep(settleTime)
-	onlyB.Kill()
-	restore := b.copyDisk(onlyB[0])
-	time.Sleep(settleTime)
-	onlyC.Signal(syscall.SIGSTOP)
-	b.must(onlyB.Start())
-	dir := b.open(etcd.Config{Endpoints: b.members[:2].Endpoints()})
-	for range 50 {
-		b.must(b.claim(dir, "a").Release(t.Context()))
-	}
-	last := b.claim(dir, "a")
-	last.Abandon()
-	b.members[:2].Kill()
-	restore()
-	b.must(onlyB.Start())
-	onlyC.Signal(syscall.SIGCONT)
-
-	ctx, cancel := context.WithTimeout(t.Context(), 2*conformance.Patience)
-	defer cancel()
-	next, err := b.open(etcd.Config{}).Claim(ctx, directory.Record{Name: "a"})
-	b.must(err)
-	var verdict error
-	if before, after := last.Record().Epoch, next.Record().Epoch; after.Incarnation == before.Incarnation {
-		verdict = fmt.Errorf("epoch %v was granted after %v", after, before)
-	}
-	known.Fails(t, "restored-member-repeats-epochs", verdict)
 }
 
 func TestAMemberWithAnOldListAndNoDiskFoundsNothing(t *testing.T) {

@@ -9,16 +9,17 @@ import (
 	"go.etcd.io/etcd/api/v3/mvccpb"
 
 	"fernhollow.example/baton/directory"
+	"fernhollow.example/baton/directory/etcd/internal/format"
 	"fernhollow.example/baton/directory/etcd/internal/quiet"
 )
 
 // formatVersion numbers the layout below. Under the prefix:
 //
-//	format            a storedFormat
+//	format            a format.Stored
 //	quiet             a duration; exists while a new or restarted directory grants nothing
 //	pulse             the id of the reaper on duty, rewritten every 400 ms
 //	probe             empty; rewritten by those who wait for a name
-//	names/NAME        a storedRecord; the revision that created it is the epoch's number
+//	names/NAME        a storedRecord; the revision that created it, plus its lift, is the epoch's number
 //	beats/NAME#TOKEN  the heartbeat: "LEASE LOAD", with the lease in nanoseconds
 //
 // A name and its heartbeat are created and deleted together. The token is random for each claim, so
@@ -30,7 +31,7 @@ const maxPrefixBytes = 128
 // keys is the prefix.
 type keys string
 
-func (k keys) format() string          { return quiet.FormatKey(string(k)) }
+func (k keys) format() string          { return format.Key(string(k)) }
 func (k keys) quiet() string           { return quiet.Key(string(k)) }
 func (k keys) pulse() string           { return string(k) + "pulse" }
 func (k keys) probe() string           { return string(k) + "probe" }
@@ -47,21 +48,15 @@ func (k keys) nameOfBeat(key string) string {
 	return name[:max(0, strings.LastIndexByte(name, '#'))]
 }
 
-type storedFormat struct {
-	Version     int    `json:"version"`
-	Incarnation uint64 `json:"incarnation"`
-}
-
-func (k keys) decodeFormat(value []byte) (storedFormat, error) {
-	var format storedFormat
-	if err := json.Unmarshal(value, &format); err != nil {
-		return format, fmt.Errorf("%w: the key %q was not written by baton", ErrFormat, k.format())
+func (k keys) decodeFormat(value []byte) (stored format.Stored, err error) {
+	if err := json.Unmarshal(value, &stored); err != nil {
+		return stored, fmt.Errorf("%w: the key %q was not written by baton", ErrFormat, k.format())
 	}
-	if format.Version != formatVersion {
-		return format, fmt.Errorf("%w: it has version %d, and this program knows version %d",
-			ErrFormat, format.Version, formatVersion)
+	if stored.Version != formatVersion {
+		return stored, fmt.Errorf("%w: it has version %d, and this program knows version %d",
+			ErrFormat, stored.Version, formatVersion)
 	}
-	return format, nil
+	return stored, nil
 }
 
 type storedRecord struct {
@@ -71,10 +66,11 @@ type storedRecord struct {
 	Instance    uint64        `json:"instance"`
 	Meta        []byte        `json:"meta,omitempty"`
 	Lease       time.Duration `json:"lease"` // for watchers, who do not see the heartbeat
+	Lift        uint64        `json:"lift,omitempty"`
 }
 
-func encodeRecord(record directory.Record, token string, lease time.Duration) []byte {
-	return encode(storedRecord{record.Epoch.Incarnation, token, record.Address, record.Instance, record.Meta, lease})
+func (e *era) encodeRecord(record directory.Record, token string, lease time.Duration) []byte {
+	return encode(storedRecord{e.Incarnation, token, record.Address, record.Instance, record.Meta, lease, e.Lift})
 }
 
 func (k keys) decodeRecord(kv *mvccpb.KeyValue) (record directory.Record, stored storedRecord, err error) {
@@ -83,7 +79,7 @@ func (k keys) decodeRecord(kv *mvccpb.KeyValue) (record directory.Record, stored
 	}
 	return directory.Record{
 		Name:    k.nameOfRecord(kv.Key),
-		Epoch:   directory.Epoch{Incarnation: stored.Incarnation, Number: uint64(kv.CreateRevision)},
+		Epoch:   directory.Epoch{Incarnation: stored.Incarnation, Number: uint64(kv.CreateRevision) + stored.Lift},
 		Address: stored.Address, Instance: stored.Instance, Meta: stored.Meta,
 	}, stored, nil
 }

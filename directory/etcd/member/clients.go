@@ -7,6 +7,7 @@ import (
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/v3rpc"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
@@ -15,7 +16,6 @@ import (
 
 	"fernhollow.example/baton/directory/etcd"
 	"fernhollow.example/baton/directory/etcd/internal/dial"
-	"fernhollow.example/baton/directory/etcd/internal/quiet"
 	"fernhollow.example/baton/directory/etcd/internal/relay"
 )
 
@@ -100,21 +100,6 @@ func (m *Member) sendClientsTo(ctx context.Context, rpc *grpc.Server) (run func(
 	}
 }
 
-// beginQuiet stops a directory that resumed from granting names for a lease, and reports whether
-// it could. Its disks may all be old copies, and the clients that can tell need that long to say so.
-func (s *server) beginQuiet(ctx context.Context) bool {
-	if s.etcd.Leader() == 0 {
-		return false
-	}
-	ctx, cancel := context.WithTimeout(ctx, quorumTimeout)
-	defer cancel()
-	all, err := s.allKeys(ctx)
-	if err == nil {
-		_, err = s.commit(ctx, quiet.Begin(all.KVs))
-	}
-	return err == nil
-}
-
 // interceptor takes transactions through the gate, and offers the relay with each reply. It also
 // keeps calls from a server that has been removed from the directory, since etcd would panic.
 func (m *Member) interceptor(s *server) grpc.UnaryServerInterceptor {
@@ -125,6 +110,9 @@ func (m *Member) interceptor(s *server) grpc.UnaryServerInterceptor {
 				return nil, status.FromContextError(err).Err()
 			}
 			defer done()
+			if !s.settleRevivals(ctx) {
+				return nil, rpctypes.ErrGRPCNoLeader
+			}
 		}
 		if !s.etcd.IsMemberExist(s.etcd.MemberID()) {
 			return nil, status.Error(codes.Unavailable, "it has left the directory")

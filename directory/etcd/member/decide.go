@@ -41,14 +41,18 @@ type standing struct {
 	Delays map[string]time.Duration `json:"delays"`
 	// Ends is the cluster in whose place the member is founding a new one, or zero.
 	Ends uint64 `json:"ends,omitempty"`
+	// KnowsRevivals means that it runs, and takes calls at revivalPath and divergedPath. Earlier versions do not.
+	KnowsRevivals bool `json:"knows_revivals,omitempty"`
 
 	address string        // where it answered
 	delay   time.Duration // and how soon
 	seats   []uint64      // the ids of a leader's voters, once a quorum has confirmed that it leads
 
 	// A member knows these only of itself.
-	id     uint64   // etcd's, from the disk
+	id     uint64 // etcd's, from the disk
+	past   past
 	beside []string // the others that served when it last did, if its disk says so and etcd is not running
+	unsure bool     // the disk is a copy, or has lost its notes, so it does not say who could have seen it get further
 }
 
 // course is what a member should do.
@@ -132,11 +136,18 @@ func chooseLeader(self standing, present []standing) (leader standing, ok bool) 
 
 // isVouchedFor reports whether some member is present that would know if this one's disk were old,
 // since it was serving at the time when the disk ends. If all of those have lost their own disks,
-// this one is taken to be good, since only a minority may be bad.
+// this one is taken to be good, since only a minority may be bad. A disk that is unsure needs them all.
 func (s standing) isVouchedFor(others []standing) bool {
-	witnesses := slices.DeleteFunc(slices.Clone(s.beside), func(name string) bool { return s.Voters[name] == "" })
-	return count(witnesses, others, func(o standing) bool { return o.Voter && o.Cluster == s.Cluster }) > 0 ||
+	witnesses := s.witnesses()
+	return !s.unsure && count(witnesses, others, func(o standing) bool { return o.Voter && o.Cluster == s.Cluster }) > 0 ||
 		count(witnesses, others, func(standing) bool { return true }) == len(witnesses)
+}
+
+// witnesses returns the voters that may have seen the member get further than its disk.
+func (s standing) witnesses() []string {
+	return slices.DeleteFunc(s.voterNames(), func(name string) bool {
+		return name == s.Name || !s.unsure && !slices.Contains(s.beside, name)
+	})
 }
 
 // mayReplace reports whether the others can do nothing without this member, and agree on who belongs.

@@ -9,9 +9,7 @@ import (
 	"maps"
 	"os"
 	"path/filepath"
-	"slices"
 	"sync"
-	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/client/pkg/v3/fileutil"
@@ -32,11 +30,6 @@ const (
 	membersFile = "members.json"   // standing.Voters; it outlasts a wipe, so that a member that is joining never founds
 
 	folderVersion = 1
-
-	// keptSeals reach back further than the database on the disk is ever behind.
-	keptSeals = 16
-	// surveySkew is how many entries of the log may lie between two members that answer one survey.
-	surveySkew = 4
 )
 
 // voterMark says that etcdFolder belongs to a voter, and under which settings.
@@ -44,14 +37,6 @@ type voterMark struct {
 	Version int               `json:"version"`
 	Name    string            `json:"name"`
 	Peers   map[string]string `json:"peers"`
-}
-
-// notes are what a serving member has seen, by which it and the others judge their disks after a restart.
-type notes struct {
-	ID        uint64            `json:"id"` // of the member that took them
-	Witnessed map[string]uint64 `json:"witnessed"`
-	Beside    []string          `json:"beside"`
-	Seals     []seal            `json:"seals"`
 }
 
 // disk is the data folder. Only the supervisor changes it.
@@ -142,7 +127,11 @@ func (d *disk) read() (standing, error) {
 		return standing{}, err
 	}
 	self.Cluster, self.id, self.Index = log.cluster, log.member, log.last
-	self.Witnessed, self.beside, d.seals = noted.Witnessed, noted.Beside, noted.Seals
+	self.Witnessed, self.beside, self.unsure, d.seals = noted.Witnessed, noted.Beside, noted.unsure, noted.Seals
+	self.past = past{Term: log.term, Commit: log.commit}
+	if len(d.seals) > 0 {
+		self.past.Seal = d.seals[len(d.seals)-1]
+	}
 
 	applied, err := checkDatabase(d.database(), d.seals)
 	if err == nil && applied < log.start {
@@ -158,31 +147,6 @@ func (d *disk) read() (standing, error) {
 
 func (d *disk) database() string { return datadir.ToBackendFileName(d.path(etcdFolder)) }
 
-// readNotes makes do with witnessFile in a folder that an earlier version wrote last.
-func (d *disk) readNotes(id uint64) (noted notes, err error) {
-	if data, err := os.ReadFile(d.path(notesFile)); err == nil {
-		if err := json.Unmarshal(data, &noted); err != nil {
-			return noted, fmt.Errorf("%s is damaged: %w", notesFile, err)
-		} else if noted.ID == id {
-			return noted, nil
-		}
-	}
-	noted = notes{}
-	if data, err := os.ReadFile(d.path(witnessFile)); err == nil {
-		_ = json.Unmarshal(data, &noted.Witnessed) // without it, this member is only a weaker witness
-	}
-	var furthest uint64
-	for _, index := range noted.Witnessed {
-		furthest = max(furthest, index)
-	}
-	for name, index := range noted.Witnessed {
-		if index+surveySkew >= furthest {
-			noted.Beside = append(noted.Beside, name)
-		}
-	}
-	return noted, nil
-}
-
 func (d *disk) readMark() (mark voterMark, err error) {
 	data, err := os.ReadFile(d.path(voterFile))
 	if err != nil {
@@ -191,8 +155,8 @@ func (d *disk) readMark() (mark voterMark, err error) {
 	return mark, json.Unmarshal(data, &mark)
 }
 
-// logSummary says whose a Raft log is, and which indexes it spans.
-type logSummary struct{ cluster, member, start, last uint64 }
+// logSummary says whose a Raft log is, which indexes it spans, and how far Raft had got.
+type logSummary struct{ cluster, member, start, last, term, commit uint64 }
 
 func readLog(folder string) (logSummary, error) {
 	snapshots, err := wal.ValidSnapshotEntries(zap.NewNop(), folder)
@@ -204,13 +168,16 @@ func readLog(folder string) (logSummary, error) {
 	if err != nil {
 		return logSummary{}, err
 	}
-	header, _, entries, err := log.ReadAll()
+	header, state, entries, err := log.ReadAll()
 	_ = log.Close() // for a log opened to read, it closes the files and then always fails
 	var metadata pb.Metadata
 	if err := errors.Join(err, proto.Unmarshal(header, &metadata)); err != nil {
 		return logSummary{}, err
 	}
-	return logSummary{metadata.GetClusterID(), metadata.GetNodeID(), start.GetIndex(), start.GetIndex() + uint64(len(entries))}, nil
+	return logSummary{
+		cluster: metadata.GetClusterID(), member: metadata.GetNodeID(),
+		start: start.GetIndex(), last: start.GetIndex() + uint64(len(entries)), term: state.GetTerm(), commit: state.GetCommit(),
+	}, nil
 }
 
 // disown makes the folder count as empty from the next time that it is read. Any goroutine may call it.
@@ -273,46 +240,18 @@ func (d *disk) noteVoters(voters map[string]string) {
 	d.setStanding(self)
 }
 
-// takeNotes stores how far the others' logs have got, and any new seal. It also times the flush.
-func (d *disk) takeNotes(others []standing, sealed []seal) {
-	self := d.standing()
-	shown := map[string]uint64{}
-	for _, other := range others {
-		// The log of one that does not serve may end in entries that a leader will take back.
-		if other.Serving && other.Cluster == self.Cluster {
-			shown[other.Name] = other.Index
-		}
-	}
-	self.Witnessed = highest(self.Witnessed, shown)
-	if len(shown)+1 > len(self.Voters)/2 { // with fewer, it writes nothing more
-		self.beside = slices.Sorted(maps.Keys(shown))
-	}
-	d.seals = slices.Compact(append(d.seals[max(0, len(d.seals)+len(sealed)-keptSeals):], sealed...))
-	began := time.Now()
-	if err := d.replace(notesFile, notes{self.id, self.Witnessed, self.beside, d.seals}); err != nil {
-		d.log.Debug("cannot note the other members' progress", "error", err)
-	}
-	self.Flushes = [2]time.Duration{self.Flushes[1], time.Since(began)}
-	d.setStanding(self)
-}
-
-// highest merges indexes by name.
-func highest(some, more map[string]uint64) map[string]uint64 {
-	all := map[string]uint64{}
-	maps.Copy(all, some)
-	for name, index := range more {
-		all[name] = max(all[name], index)
-	}
-	return all
-}
-
 // replace leaves either the old file or the whole new one, whenever the power fails.
 func (d *disk) replace(name string, value any) error {
+	return d.replaceWith(name, func(string) any { return value })
+}
+
+// replaceWith is replace for a value that depends on the new file.
+func (d *disk) replaceWith(name string, value func(path string) any) error {
 	file, err := os.Create(d.path(name + ".new"))
 	if err != nil {
 		return err
 	}
-	if err := errors.Join(json.NewEncoder(file).Encode(value), fileutil.Fdatasync(file), file.Close()); err != nil {
+	if err := errors.Join(json.NewEncoder(file).Encode(value(file.Name())), fileutil.Fdatasync(file), file.Close()); err != nil {
 		return err
 	}
 	return os.Rename(file.Name(), d.path(name))

@@ -40,7 +40,6 @@ var shrinkWAL = sync.OnceFunc(func() { wal.SegmentSizeBytes = walSegmentBytes })
 type server struct {
 	etcd        *etcdserver.EtcdServer
 	raft        http.Handler
-	revived     bool   // it resumed from the disk while the directory had no leader
 	established bool   // the directory was serving before this member joined it
 	ends        uint64 // standing.Ends
 	lateBefore  bool   // see whyLate
@@ -51,6 +50,9 @@ type server struct {
 	workers sync.WaitGroup
 
 	serving atomic.Bool
+	// revivals counts the members that have resumed with no leader, this one included, and settled
+	// those of them after which a quiet time has begun.
+	revivals, settled atomic.Int64
 
 	changing     sync.Mutex // one change of membership at a time
 	lastAdmitted time.Time

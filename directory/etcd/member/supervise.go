@@ -123,15 +123,15 @@ func (m *Member) tryStart(ctx context.Context, search *search) (*server, error) 
 	case course == join:
 		return m.join(ctx, leader)
 	case course == resume && (leader.Leading || len(silent) == 0 || waited >= lateWitnessTime):
-		return m.resume(leader)
+		return m.resume(ctx, leader, others)
 	case course == found && len(self.Listed) == 1 && waited < listeningTime:
 		return nil, errors.New("it is listening for a directory that it may belong to")
 	case course == found:
 		return m.found(0)
 	case course == replace && time.Since(search.unvouched) < lastWitnessTime:
-		return nil, fmt.Errorf("it is waiting for one of %v, since only they can tell whether its data folder is an old copy", self.beside)
+		return nil, fmt.Errorf("it is waiting for %v, who can tell whether its data folder is an old copy", self.witnesses())
 	case course == replace:
-		m.log.Warn("no member can tell whether this data folder is an old copy, so every name must be claimed again", "missing", self.beside)
+		m.log.Warn("no member can tell whether this data folder is an old copy, so every name must be claimed again", "witnesses", self.witnesses())
 		return m.found(self.Cluster)
 	default:
 		return nil, whyNoQuorum(self, others, silent)
@@ -139,15 +139,26 @@ func (m *Member) tryStart(ctx context.Context, search *search) (*server, error) 
 }
 
 // resume starts etcd from the disk, behind a leader or with none.
-func (m *Member) resume(leader standing) (*server, error) {
+func (m *Member) resume(ctx context.Context, leader standing, others []standing) (*server, error) {
+	if diverged, err := m.hasDiverged(ctx, leader); err != nil {
+		return nil, err
+	} else if diverged {
+		m.log.Warn("the data folder has a history that the directory lacks, so this member will start empty")
+		return m.join(ctx, leader)
+	}
+	if !leader.Leading {
+		if err := m.announceRevival(ctx, others); err != nil {
+			return nil, err
+		}
+	}
 	m.log.Info("resuming from the data folder")
 	if err := rewriteDatabase(m.disk.database()); err != nil {
 		m.disk.inspect() // it may have been damaged since it was read
 		return nil, err
 	}
 	server, err := m.startServer(false)
-	if err == nil {
-		server.revived = !leader.Leading
+	if err == nil && !leader.Leading {
+		server.revivals.Add(1)
 	} else if errors.Is(err, errDisk) && !isSystemError(err) {
 		m.log.Warn("etcd cannot use the data folder, so this member will start empty", "cause", err)
 		return nil, cmp.Or(m.disk.wipe(), errGiveUp)
@@ -313,7 +324,11 @@ func (m *Member) noteVoters(server *server) {
 
 // advance takes the next step from learner to voter to serving.
 func (m *Member) advance(ctx context.Context, server *server) error {
-	if server.serving.Load() || !server.caughtUp(ctx) {
+	if server.serving.Load() {
+		server.settleRevivals(ctx)
+		return nil
+	}
+	if !server.caughtUp(ctx) {
 		return nil
 	}
 	leader, learning := server.learning()
@@ -335,7 +350,7 @@ func (m *Member) advance(ctx context.Context, server *server) error {
 	if learning || !m.disk.standing().Voter {
 		return nil
 	}
-	if server.revived && !server.beginQuiet(ctx) {
+	if !server.settleRevivals(ctx) {
 		return nil
 	}
 	if sound, err := m.verify(ctx, server); err != nil {
@@ -343,6 +358,7 @@ func (m *Member) advance(ctx context.Context, server *server) error {
 	} else if !sound {
 		return nil
 	}
+	m.disk.forgetBeyond(server.etcd.AppliedIndex())
 	m.disk.takeNotes(m.heard.all(), server.seal(ctx))
 	m.log.Info("the directory member is serving", "address", m.clientAddress())
 	m.condition.note(nil)
@@ -360,7 +376,7 @@ func (m *Member) standing() standing {
 		if delays := m.delays.Load(); delays != nil {
 			self.Delays = *delays
 		}
-		self.Running, self.beside = true, nil
+		self.Running, self.KnowsRevivals, self.beside, self.unsure = true, true, nil, false
 		if !self.Voter {
 			self.Ends = server.ends
 		}

@@ -59,16 +59,17 @@ func (s *server) seal(ctx context.Context) (sealed []seal) {
 	if began.Before(s.nextSeal) {
 		return nil
 	}
-	if all, err := s.allKeys(ctx); err == nil { // otherwise the earlier seals still hold
+	if all, err := s.keysAt(ctx, 0); err == nil { // otherwise the earlier seals still hold
 		sealed = []seal{{all.Rev, checksum(all.KVs)}}
 	}
 	s.nextSeal = time.Now().Add(min(sealPause*time.Since(began), commitInterval))
 	return sealed
 }
 
-func (s *server) allKeys(ctx context.Context) (all *mvcc.RangeResult, err error) {
+// keysAt returns all keys as they were at a revision, or for zero as they are.
+func (s *server) keysAt(ctx context.Context, revision int64) (all *mvcc.RangeResult, err error) {
 	err = s.useStore(func(store mvcc.KV) (err error) {
-		all, err = store.Range(ctx, []byte{0}, []byte{}, mvcc.RangeOptions{})
+		all, err = store.Range(ctx, []byte{0}, []byte{}, mvcc.RangeOptions{Rev: revision})
 		return err
 	})
 	return all, err

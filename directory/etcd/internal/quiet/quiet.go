@@ -4,29 +4,34 @@ package quiet
 import (
 	"encoding/json"
 	"strings"
+	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/mvccpb"
 
+	"fernhollow.example/baton/directory/etcd/internal/format"
 	"fernhollow.example/baton/directory/etcd/internal/txn"
 )
 
 // Key holds how long the directory under a prefix grants nothing.
 func Key(prefix string) string { return prefix + "quiet" }
 
-// FormatKey marks a prefix as a directory's.
-func FormatKey(prefix string) string { return prefix + "format" }
-
-// Begin starts a quiet time of no length in every directory that has its format key among the keys.
-// Each client that meets it raises it to its own lease.
-func Begin(keys []*mvccpb.KeyValue) *pb.TxnRequest {
+// Begin starts a quiet time of no length, and lifts the epochs, in every directory that has its format key
+// among the keys of a revision. Each client that meets the quiet time raises it to its own lease.
+func Begin(keys []*mvccpb.KeyValue, revision int64) *pb.TxnRequest {
 	var begins []txn.Op
 	for _, kv := range keys {
 		// A name may end like a format key, but its record has no version.
-		var format struct{ Version int }
-		if prefix, ok := strings.CutSuffix(string(kv.Key), FormatKey("")); ok && json.Unmarshal(kv.Value, &format) == nil && format.Version != 0 {
-			begins = append(begins, txn.Nest(txn.If(txn.Missing(Key(prefix))).Then(txn.Put(Key(prefix), []byte("0s")))))
+		var stored format.Stored
+		prefix, ok := strings.CutSuffix(string(kv.Key), format.Key(""))
+		if !ok || json.Unmarshal(kv.Value, &stored) != nil || stored.Version == 0 {
+			continue
 		}
+		lifted, _ := json.Marshal(stored.Lift(revision, time.Now())) // plain fields cannot fail
+		begin := txn.If(txn.Missing(Key(prefix))).Then(txn.Put(Key(prefix), []byte("0s")))
+		// Whoever else changes the format has done the same, or has begun a new incarnation.
+		unchanged := txn.If(txn.Equals(string(kv.Key), kv.Value))
+		begins = append(begins, txn.Nest(unchanged.Then(txn.Put(string(kv.Key), lifted), txn.Nest(begin))))
 	}
 	return txn.If().Then(begins...)
 }

@@ -1,0 +1,129 @@
+package member
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"hash/crc64"
+	"io/fs"
+	"maps"
+	"os"
+	"slices"
+	"time"
+)
+
+const (
+	// keptSeals reach back further than the database on the disk is ever behind.
+	keptSeals = 16
+	// surveySkew is how many entries of the log may lie between two members that answer one survey.
+	surveySkew = 4
+)
+
+// notes are what a serving member has seen, by which it and the others judge their disks after a restart.
+type notes struct {
+	ID        uint64            `json:"id"` // of the member that took them
+	Witnessed map[string]uint64 `json:"witnessed"`
+	Beside    []string          `json:"beside"`
+	Seals     []seal            `json:"seals"`
+	// File is the one that they were written to.
+	File fileID `json:"file"`
+	Sum  uint64 `json:"sum"` // of the rest
+
+	unsure bool // standing.unsure
+}
+
+// fileID tells a file from a copy of it. A file system may use an inode again, and may not know the time.
+type fileID struct {
+	Inode uint64 `json:"inode"`
+	Born  int64  `json:"born"`
+}
+
+func (n notes) sum() uint64 {
+	n.Sum = 0
+	data, _ := json.Marshal(n) // plain fields cannot fail
+	return crc64.Checksum(data, crcTable)
+}
+
+// readNotes makes do with witnessFile in a folder that an earlier version wrote last.
+func (d *disk) readNotes(id uint64) (noted notes, err error) {
+	data, err := os.ReadFile(d.path(notesFile))
+	if errors.Is(err, fs.ErrNotExist) {
+		return d.readWitnessed(), nil
+	} else if err != nil {
+		return notes{}, err
+	}
+	if json.Unmarshal(data, &noted) != nil || noted.Sum != 0 && noted.Sum != noted.sum() {
+		return notes{}, fmt.Errorf("%s is damaged", notesFile)
+	}
+	if noted.ID != id {
+		return d.readWitnessed(), nil
+	}
+	noted.unsure = noted.File != identify(d.path(notesFile))
+	return noted, nil
+}
+
+func (d *disk) readWitnessed() (noted notes) {
+	data, err := os.ReadFile(d.path(witnessFile))
+	if errors.Is(err, fs.ErrNotExist) {
+		return notes{}
+	} else if err != nil || json.Unmarshal(data, &noted.Witnessed) != nil {
+		return notes{unsure: true}
+	}
+	var furthest uint64
+	for _, index := range noted.Witnessed {
+		furthest = max(furthest, index)
+	}
+	for name, index := range noted.Witnessed {
+		if index+surveySkew >= furthest {
+			noted.Beside = append(noted.Beside, name)
+		}
+	}
+	return noted
+}
+
+// forgetBeyond drops what was witnessed past an index that this member has caught up to. Only committed
+// entries are witnessed, so that is wrong, and would cost another member its disk at each of its restarts.
+func (d *disk) forgetBeyond(index uint64) {
+	self := d.standing()
+	self.Witnessed = maps.Clone(self.Witnessed)
+	maps.DeleteFunc(self.Witnessed, func(_ string, witnessed uint64) bool { return witnessed > index })
+	d.setStanding(self)
+}
+
+// takeNotes stores how far the others' logs have got, and any new seal. It also times the flush.
+func (d *disk) takeNotes(others []standing, sealed []seal) {
+	self := d.standing()
+	shown := map[string]uint64{}
+	for _, other := range others {
+		// The log of one that does not serve may end in entries that a leader will take back.
+		if other.Serving && other.Cluster == self.Cluster {
+			shown[other.Name] = other.Index
+		}
+	}
+	self.Witnessed = highest(self.Witnessed, shown)
+	if len(shown)+1 > len(self.Voters)/2 { // with fewer, it writes nothing more
+		self.beside = slices.Sorted(maps.Keys(shown))
+	}
+	d.seals = slices.Compact(append(d.seals[max(0, len(d.seals)+len(sealed)-keptSeals):], sealed...))
+	began := time.Now()
+	err := d.replaceWith(notesFile, func(path string) any {
+		noted := notes{ID: self.id, Witnessed: self.Witnessed, Beside: self.beside, Seals: d.seals, File: identify(path)}
+		noted.Sum = noted.sum()
+		return noted
+	})
+	if err != nil {
+		d.log.Debug("cannot note the other members' progress", "error", err)
+	}
+	self.Flushes = [2]time.Duration{self.Flushes[1], time.Since(began)}
+	d.setStanding(self)
+}
+
+// highest merges indexes by name.
+func highest(some, more map[string]uint64) map[string]uint64 {
+	all := map[string]uint64{}
+	maps.Copy(all, some)
+	for name, index := range more {
+		all[name] = max(all[name], index)
+	}
+	return all
+}

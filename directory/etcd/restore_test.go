@@ -1,0 +1,147 @@
+package etcd_test
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"syscall"
+	"testing"
+	"time"
+
+	"fernhollow.example/baton/directory"
+	"fernhollow.example/baton/directory/etcd"
+	"fernhollow.example/baton/directory/etcd/internal/testbed"
+	"fernhollow.example/baton/directory/etcd/internal/txn"
+	"fernhollow.example/baton/directory/internal/conformance"
+)
+
+// grantAndForget has some members grant a name many times, and returns the last epoch. No client is left that saw it.
+func (b bed) grantAndForget(members testbed.Cluster, name string) (last directory.Epoch) {
+	b.Helper()
+	dir := b.open(etcd.Config{Endpoints: members.Endpoints()})
+	for range 50 {
+		b.must(b.claim(dir, name).Release(b.Context()))
+	}
+	last = b.claim(dir, name).Record().Epoch
+	b.must(dir.Close())
+	return last
+}
+
+// restoreUnseen keeps B's disk while B is stopped. C freezes, B starts again, and A and B grant a name. To C, B's
+// return from what was kept looks just like the return of a member that was down all along.
+// In the end A returns with the history that was lost, after the new one has had some more grants.
+func restoreUnseen(t *testing.T, keep func(bed, *testbed.Member) func(), more int) (before, after directory.Epoch) {
+	t.Helper()
+	b := newBed(t, 3)
+	onlyA, onlyB, onlyC := b.members[:1], b.members[1:2], b.members[2:]
+	b.grantAndForget(b.members, "first")
+	time.Sleep(settleTime)
+	onlyB.Kill()
+	restore := keep(b, onlyB[0])
+	time.Sleep(settleTime)
+	onlyC.Signal(syscall.SIGSTOP)
+	b.must(onlyB.Start())
+	before = b.grantAndForget(b.members[:2], "a")
+	b.members[:2].Kill()
+	restore()
+	b.must(onlyB.Start())
+	onlyC.Signal(syscall.SIGCONT)
+
+	ctx, cancel := context.WithTimeout(t.Context(), 2*conformance.Patience)
+	defer cancel()
+	next, err := b.open(etcd.Config{}).Claim(ctx, directory.Record{Name: "a"})
+	b.must(err)
+	for i := range more {
+		b.grantAndForget(b.members[1:], fmt.Sprint("b", i))
+	}
+	b.must(onlyA.Start())
+	b.await(b.members)
+	conformance.Watch(t, b.open(etcd.Config{Endpoints: onlyA.Endpoints()}), "a").Await(next)
+	return before, next.Record().Epoch
+}
+
+func TestACopyOfAStoppedMembersDiskRepeatsNoEpoch(t *testing.T) {
+	t.Parallel()
+	if before, after := restoreUnseen(t, bed.copyDisk, 0); after.Incarnation == before.Incarnation {
+		t.Errorf("epoch %v was granted after %v, so the copy has voted", after, before)
+	}
+}
+
+func TestASnapshotOfAStoppedMembersDiskRepeatsNoEpoch(t *testing.T) {
+	t.Parallel()
+	for name, more := range map[string]int{"the lost history is the longer": 0, "the new one is": 2} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			if before, after := restoreUnseen(t, bed.snapshotDisk, more); after.Incarnation == before.Incarnation && after.Number <= before.Number {
+				t.Errorf("epoch %v was granted after %v", after, before)
+			}
+		})
+	}
+}
+
+// No member and no client can know, and the second time the history that is lost was itself restored.
+func TestEpochsRiseWhenAllDisksAreRestored(t *testing.T) {
+	t.Parallel()
+	b := newBed(t, 1)
+	b.grantAndForget(b.members, "first")
+	b.members.Kill()
+	restore := b.copyDisk(b.members[0])
+	b.must(b.members.Start())
+	for range 2 {
+		before := b.grantAndForget(b.members, "a")
+		b.members.Kill()
+		restore()
+		b.must(b.members.Start())
+		dir := b.open(etcd.Config{})
+		next := b.claim(dir, "a")
+		if after := next.Record().Epoch; after.Incarnation != before.Incarnation || after.Number <= before.Number {
+			t.Fatalf("epoch %v was granted after %v", after, before)
+		}
+		b.must(next.SetMeta(t.Context(), []byte("changed")))
+		conformance.Watch(t, dir, "a").Await(next)
+		b.must(errors.Join(next.Release(t.Context()), dir.Close()))
+	}
+}
+
+// An earlier version takes the incarnation from the format key, and the plain revision for a number.
+func TestEarlierVersionsShareNoIncarnationWithLiftedEpochs(t *testing.T) {
+	t.Parallel()
+	b := newBed(t, 1)
+	dir := b.open(etcd.Config{})
+	b.claim(dir, "first")
+	b.members.Kill()
+	b.must(b.members.Start())
+	lifted := b.claim(dir, "a").Record().Epoch
+	reply, err := b.store(b.members[0].ClientAddress).Txn(t.Context(), txn.If().Then(txn.Get("baton/format")))
+	b.must(err)
+	var format struct{ Version, Incarnation uint64 }
+	b.must(json.Unmarshal(txn.One(reply, 0).Value, &format))
+	if format.Version != 1 || format.Incarnation == lifted.Incarnation {
+		t.Errorf("beside epoch %v, they see %+v", lifted, format)
+	}
+}
+
+// A wrong digit says that the other members had got far beyond their disks.
+func TestDamagedNotesCostNoOtherMemberItsDisk(t *testing.T) {
+	t.Parallel()
+	b := newBed(t, 3)
+	held := b.holders(1)
+	before := b.seats()
+	time.Sleep(lease)
+	b.members.Kill()
+	path := filepath.Join(b.members[0].DataDir, "notes.json")
+	data, err := os.ReadFile(path)
+	b.must(err)
+	b.must(os.WriteFile(path, replacing(`"directory/1":`, `"directory/1":9`)(data), 0o600))
+	b.must(b.members[:2].Start())
+	time.Sleep(lease / 2)
+	b.must(b.members[2:].Start())
+	b.await(b.members)
+	if after := b.seats(); after["directory/1"] != before["directory/1"] {
+		t.Errorf("the members were %v, and are now %v", before, after)
+	}
+	b.expectHeld(held)
+}
