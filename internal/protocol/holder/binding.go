@@ -77,6 +77,7 @@ type binding struct {
 	tag                 wire.Tag
 	claimed, reserved   int64
 	extraBytes          int64 // of its fields and notes
+	decodedBytes        int64 // of its fields in the engine
 
 	// A binding's refill has recomputed its log up to refilled, and refills that binding. See refill.go.
 	refill, refills *binding
@@ -164,7 +165,8 @@ func (h *Holder) bind(o *owner, m *wire.Bind, now clock.Time) error {
 func (h *Holder) newBinding(m *wire.Bind) *binding {
 	likely := min(m.Positions, m.Known+256)
 	b := &binding{
-		index: len(h.bindings), sampling: m.Sampling, tag: m.Tag, prompt: m.Prompt, extraBytes: int64(len(m.Sampling.Fields)),
+		index: len(h.bindings), sampling: m.Sampling, tag: m.Tag, prompt: m.Prompt,
+		extraBytes: int64(len(m.Sampling.Fields)), decodedBytes: wire.DecodedBytes(m.Sampling.Fields),
 		inputs: inputs{queue: h.inputPool.NewArray()}, log: h.logPool.NewArray(),
 		inSums: newSums(likely), logSums: newSums(likely),
 	}

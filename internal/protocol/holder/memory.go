@@ -89,12 +89,13 @@ func (h *Holder) bytesFor(positions int) int64 {
 
 // bytesOf is what a binding takes at a length, without the part of its log that is gone.
 func (h *Holder) bytesOf(b *binding, positions int) int64 {
-	return h.bytesFor(positions) - int64(min(h.logStart(b), positions))*int64(h.outBytes) + b.extraBytes + wire.DecodedBytes(b.sampling.Fields)
+	return h.bytesFor(positions) - int64(min(h.logStart(b), positions))*int64(h.outBytes) + b.extraBytes + b.decodedBytes
 }
 
 // takes reports whether there is room for a new binding.
 func (h *Holder) takes(m *wire.Bind, now clock.Time) bool {
-	size := func(positions int) int64 { return h.bytesFor(positions) + wire.FieldsBytes(m.Sampling.Fields) }
+	fieldsBytes := wire.FieldsBytes(m.Sampling.Fields)
+	size := func(positions int) int64 { return h.bytesFor(positions) + fieldsBytes }
 	switch {
 	case size(m.Positions) > capacityOf(h.memory.largest):
 		return false

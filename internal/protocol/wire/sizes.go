@@ -1,6 +1,8 @@
 package wire
 
 import (
+	"strings"
+
 	"fernhollow.example/baton/internal/base/blocks"
 	"fernhollow.example/baton/model"
 )
@@ -22,7 +24,12 @@ func PositionBytes(spec model.Spec, stage int) int64 {
 }
 
 // DecodedBytes is what an engine is taken to make of a request's fields, beside their text.
-func DecodedBytes(fields model.Fields) int64 { return 2 * int64(len(fields)) }
+// It allows for maps and lists of anything, in Go or in Python, where a small value takes many times its text.
+func DecodedBytes(fields model.Fields) int64 {
+	const objectBytes, valueBytes = 256, 48
+	count := func(mark string) int { return strings.Count(string(fields), mark) } // also those in strings, which is quick and safe
+	return int64(2*len(fields) + objectBytes*count("{") + valueBytes*(count("[")+count(",")+count(":")))
+}
 
 // FieldsBytes is the memory of a running generation's fields.
 func FieldsBytes(fields model.Fields) int64 { return int64(len(fields)) + DecodedBytes(fields) }

@@ -1,6 +1,10 @@
 package wire
 
 import (
+	"encoding/json"
+	"runtime"
+	"strconv"
+	"strings"
 	"testing"
 
 	"fernhollow.example/baton/internal/base/blocks"
@@ -22,4 +26,35 @@ func TestBlocksPassAReservationByAThirdAtMost(t *testing.T) {
 			}
 		}
 	}
+}
+
+func TestFieldsAreChargedWhatTheyDecodeTo(t *testing.T) {
+	many := func(open, item, end string) model.Fields {
+		items := make([]string, 10_000)
+		for i := range items {
+			items[i] = strings.ReplaceAll(item, "N", strconv.Itoa(i))
+		}
+		return model.Fields(`{"field":` + open + strings.Join(items, ",") + end + "}")
+	}
+	for _, fields := range []model.Fields{
+		many("{", `"N":1.5`, "}"), many("{", `"pN":{"type":"string","enum":["low","high"]}`, "}"),
+		many("[", "{}", "]"), many("[", `{"a":1}`, "]"), many("[", "[]", "]"), many("[", "1", "]"), many(`"`, "text", `"`),
+	} {
+		before := heapBytes()
+		var decoded any
+		if err := json.Unmarshal([]byte(fields), &decoded); err != nil {
+			t.Fatal(err)
+		}
+		if taken := heapBytes() - before; DecodedBytes(fields) < taken {
+			t.Errorf("%.40s is charged %d bytes, and takes %d", fields, DecodedBytes(fields), taken)
+		}
+		runtime.KeepAlive(decoded)
+	}
+}
+
+func heapBytes() int64 {
+	var stats runtime.MemStats
+	runtime.GC()
+	runtime.ReadMemStats(&stats)
+	return int64(stats.HeapAlloc)
 }
