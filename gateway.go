@@ -169,7 +169,7 @@ func StartGateway(ctx context.Context, config GatewayConfig) (*Gateway, error) {
 	if err := config.validate(); err != nil {
 		return nil, err
 	}
-	g := &Gateway{config: config, departure: departure{openGateways: map[string]clock.Time{}}}
+	g := &Gateway{config: config, departure: departure{openGateways: map[string]openGateway{}}}
 	p := &g.process
 	var err error
 	if g.spec, err = p.prepare(config.Node, config.Model, roster.Info{Role: roster.Gateway, URL: config.URL}); err != nil {

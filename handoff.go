@@ -37,10 +37,16 @@ type departure struct {
 	finishing map[completionID]bool
 	// arriving counts the calls of ExpectResume that are not over.
 	arriving atomic.Int32
-	// openGateways are the gateways of the same model that are not draining, by name. Each has the
-	// time from which a load balancer surely uses it.
-	openGateways map[string]clock.Time
+	// openGateways are the gateways that are not draining, by name.
+	openGateways map[string]openGateway
 	viewed       bool
+}
+
+type openGateway struct {
+	// knownAt is the time from which a load balancer surely uses it.
+	knownAt clock.Time
+	// compatible says that it has this gateway's model and protocol. Another takes only new requests.
+	compatible bool
 }
 
 // Drain makes the gateway refuse new requests, and stop once it has no generation left.
@@ -48,14 +54,14 @@ type departure struct {
 // and so do those that come back, since their clients have found nowhere better. Other gateways'
 // streams may resume here only if all of those are draining or gone.
 func (g *Gateway) Drain() {
-	early := false
+	early, latest := false, clock.Now()+g.config.BalancerDelay
 	g.process.node.Inspect(func(now clock.Time) { early = g.successorsAreNew(now) })
 	if !early {
 		g.drain()
 		return
 	}
 	go func() {
-		if n := g.process.node; n.Until(n.Context(), func(now clock.Time) bool { return !g.successorsAreNew(now) }) {
+		if n := g.process.node; n.Until(n.Context(), func(now clock.Time) bool { return now >= latest || !g.successorsAreNew(now) }) {
 			g.drain()
 		}
 	}()
@@ -148,36 +154,41 @@ func (g *Gateway) movable(now clock.Time) []*owner.Generation {
 
 // hasSuccessor reports whether the directory lists another gateway that would take a resume.
 func (g *Gateway) hasSuccessor() bool {
-	for name := range g.openGateways {
-		if name != g.owner.Name() {
+	for name, other := range g.openGateways {
+		if name != g.owner.Name() && other.compatible {
 			return true
 		}
 	}
 	return false
 }
 
-// successorsAreNew reports whether there are other gateways, but a load balancer may know none of them yet.
-func (g *Gateway) successorsAreNew(now clock.Time) bool {
-	for name, knownAt := range g.openGateways {
-		if name != g.owner.Name() && now >= knownAt {
+// successorsAreNew reports whether a load balancer may have yet to find the gateway that is to take this one's
+// requests. That may be of another version. But an older one that differs may serve another model, so it proves nothing.
+func (g *Gateway) successorsAreNew(now clock.Time) (anyNew bool) {
+	for name, other := range g.openGateways {
+		switch {
+		case name == g.owner.Name():
+		case now < other.knownAt:
+			anyNew = true
+		case other.compatible:
 			return false
 		}
 	}
-	return g.hasSuccessor()
+	return anyNew
 }
 
 // noteGateways keeps openGateways up to date.
 func (g *Gateway) noteGateways(changes []directory.Change, now clock.Time) {
 	for _, change := range changes {
-		knownAt, listed := g.openGateways[change.Name]
+		other, listed := g.openGateways[change.Name]
 		if !listed && g.viewed {
-			knownAt = now + g.config.BalancerDelay
+			other.knownAt = now + g.config.BalancerDelay
 		}
 		delete(g.openGateways, change.Name)
 		info, ok := roster.Decode(change.Record)
-		compatible := ok && info.Model == g.fingerprint && info.Protocol == link.Protocol
-		if !change.Gone && compatible && info.Role == roster.Gateway && !info.Draining {
-			g.openGateways[change.Name] = knownAt
+		if !change.Gone && ok && info.Role == roster.Gateway && !info.Draining {
+			other.compatible = info.Model == g.fingerprint && info.Protocol == link.Protocol
+			g.openGateways[change.Name] = other
 		}
 	}
 	g.viewed = true

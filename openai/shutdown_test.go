@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"fernhollow.example/baton"
+	"fernhollow.example/baton/model"
 )
 
 func TestAServerListensUntilASlowClientHasReadAll(t *testing.T) {
@@ -107,6 +108,30 @@ func TestADrainGivesALoadBalancerTimeToFindTheOnlyOtherGateway(t *testing.T) {
 	young.Drain()
 	wantSame(t, old.Pulse().Draining, false)
 	wantSame(t, young.Pulse().Draining, true)
+	await(t, "the old one to drain, now that there is nobody to wait for", func() bool { return old.Pulse().Draining })
+}
+
+type nextVersion struct{ model.Model }
+
+func (m nextVersion) Spec() model.Spec {
+	spec := m.Model.Spec()
+	spec.Settings += " next"
+	return spec
+}
+
+func TestADrainGivesALoadBalancerTimeToFindAnotherVersion(t *testing.T) {
+	c := newCluster(t).start(1)
+	start := func(m model.Model) *baton.Gateway {
+		gateway, err := baton.StartGateway(t.Context(), baton.GatewayConfig{Node: c.node, Model: m, Index: baton.AnyFree, BalancerDelay: time.Hour})
+		wantSame(t, err, nil)
+		t.Cleanup(gateway.Close)
+		return gateway
+	}
+	old, upgraded := start(c.model), start(nextVersion{c.model})
+	time.Sleep(time.Second) // for the directory's news
+	old.Drain()
+	wantSame(t, old.Pulse().Draining, false)
+	upgraded.Drain()
 	await(t, "the old one to drain, now that there is nobody to wait for", func() bool { return old.Pulse().Draining })
 }
 
