@@ -28,7 +28,8 @@ import (
 //	4 bytes       the prompt tokens that the first acceptance found stored
 //	1 byte        how many times the completion has been resumed
 //	8 bytes       the generation
-//	4 bytes each  its holders, by stage
+//	4 bytes each  its holders, by stage, and then their standbys
+//	4 bytes       their build, only if the model has no Settings
 //	8 bytes       the check
 //	12 bytes      the signature, which ends with the 4 bytes of the pass
 //
@@ -180,6 +181,9 @@ func (c *cursor) encode(dst []byte, r receipt) []byte {
 	for _, holder := range r.where.Holders {
 		raw = binary.LittleEndian.AppendUint32(raw, holder)
 	}
+	if r.where.Build != 0 {
+		raw = binary.LittleEndian.AppendUint32(raw, r.where.Build)
+	}
 	c.scratch = c.seal(raw)
 	return base64.RawURLEncoding.AppendEncode(dst, c.scratch)
 }
@@ -249,6 +253,10 @@ func (c *cursor) decode(text string) (receipt, error) {
 	c.id, c.resumes = completionID(raw[1:]), min(raw[29], maxResumes)+1
 	r := receipt{issued: issuedAt(raw), cached: int(number(25))}
 	r.where.Generation = binary.LittleEndian.Uint64(raw[30:])
+	if (size-headBytes)%8 != 0 {
+		size -= 4
+		r.where.Build = number(size)
+	}
 	for at := headBytes; at < size; at += 4 {
 		r.where.Holders = append(r.where.Holders, number(at))
 	}

@@ -78,6 +78,9 @@ func publicRefusal(err error) error {
 	if overloaded, ok := errors.AsType[*placement.OverloadedError](err); ok {
 		return &OverloadedError{Cause: overloaded.Cause, RetryAfter: overloaded.RetryAfter}
 	}
+	if errors.Is(err, owner.ErrOtherBuild) {
+		return fmt.Errorf("%w: another build of the program began the answer", ErrOtherModel)
+	}
 	return err
 }
 

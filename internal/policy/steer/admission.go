@@ -183,6 +183,8 @@ func (s *Gateway) Generate(r *owner.Request, sink owner.Sink, now clock.Time) (*
 		return nil, err
 	case err != nil:
 		return nil, err
+	case len(r.Seen) > 0 && !r.Earlier.Allows(peerOf(a.route[0])):
+		return nil, owner.ErrOtherBuild
 	}
 	a.accepted++
 	a.positions += positions

@@ -104,7 +104,7 @@ func (s *Gateway) list(record directory.Record, info roster.Info, now clock.Time
 	l := v.byInstance[record.Instance]
 	if l == nil {
 		l = &listing{allowance: math.MaxInt32, listedAt: now, info: info}
-		l.peer = owner.Peer{User: l, Stage: info.Stage}
+		l.peer = owner.Peer{User: l, Stage: info.Stage, Build: info.Build()}
 		l.Holder = health.Holder{
 			Link: &l.peer, Instance: record.Instance, Replica: info.Replica, Stage: info.Stage, Host: info.Host, Zone: info.Zone,
 			Verdict: health.Unreachable,

@@ -44,7 +44,8 @@ type binding struct {
 	trial            wire.Trial
 
 	prompt   int
-	known    int       // positions from known-1 on yield tokens
+	known    int       // positions from known-1 on yield new tokens
+	seen     wire.Mark // see wire.Bind
 	resume   int       // positions below it are rebuilds
 	limit    int       // how far a rebuilding spare reads
 	consumed wire.Mark // what the log must match; zero once it has
@@ -104,19 +105,21 @@ type binding struct {
 	advancedAt   clock.Time // see wire.Advanced
 	retireUntil  clock.Time
 	graceUntil   clock.Time // see resumeGrace
-	takenFrom    uint64     // the generation whose place a resume has taken with it
 }
 
 // Prefetch asks for what every step touches of the binding itself.
 func (b *binding) Prefetch() { prefetch.Before(b, &b.id) }
 
+// firstToken is the first position whose token a resume could ask for. It is below known-1 if the owner has launched the stream again.
+func (b *binding) firstToken() int { return b.prompt + b.seen.Length - 1 }
+
 func (h *Holder) bind(o *owner, m *wire.Bind, now clock.Time) error {
-	if m.Stage != h.config.Stage || h.byID.Get(m.Binding) != nil || m.Role > wire.Rebuilding || m.Prompt < 1 || m.Known < m.Prompt ||
+	if m.Stage != h.config.Stage || h.byID.Get(m.Binding) != nil || m.Role > wire.Rebuilding || m.Prompt < 1 || m.Known < m.Prompt+m.Seen.Length ||
 		m.Positions < m.Known || m.Positions > h.config.Spec.MaxPositions || m.Limit > m.Positions {
 		return codec.ErrMalformed
 	}
 	h.raiseTerm(o, m.Term, now)
-	if h.superseded(m) {
+	if h.superseded(o, m, now) {
 		h.coder.Send(o.link, &wire.Dropped{Binding: m.Binding, Cause: wire.TakenOver})
 		return nil
 	}
@@ -134,13 +137,10 @@ func (h *Holder) bind(o *owner, m *wire.Bind, now clock.Time) error {
 	delete(h.expected, m.Generation)
 	delete(h.expected, m.Earlier)
 	if b != nil {
-		oldKnown, named := b.known, b.generation == m.Earlier
-		if m.Newest && b.role == wire.Current {
-			b.takenFrom = b.generation
-		}
+		blanked, vouched, named := b.firstToken(), h.vouched(b, m), b.generation == m.Earlier
 		h.detach(b, m.Binding, now)
 		h.assign(b, o, m, now)
-		h.takeOver(b, m, oldKnown, named, now)
+		h.takeOver(b, m, blanked, vouched, named, now)
 	} else {
 		b = h.newBinding(m)
 		h.assign(b, o, m, now)
@@ -179,6 +179,7 @@ func (h *Holder) newBinding(m *wire.Bind) *binding {
 func (h *Holder) assign(b *binding, o *owner, m *wire.Bind, now clock.Time) {
 	b.id, b.in.Reader, b.generation, b.owner, b.role = m.Binding, m.Binding, m.Generation, o, m.Role
 	b.known, b.positions, b.expected, b.trial = m.Known, m.Positions, min(m.Expected, m.Positions), m.Trial
+	b.seen = m.Seen
 	b.readyAt, b.urgent, b.cold, b.workSince = -1, m.Urgent, m.Stored && m.Role == wire.Copying, now
 	h.byID.Put(b.id, b)
 	h.record(audit.Bound, b, 0, 0, 0, now)

@@ -108,7 +108,7 @@ func (h *Holder) keepCopy(b *binding, keys []wire.Key, now clock.Time) {
 // keep names a binding's whole chunks, starts saving those that the store lacks, and returns their keys.
 func (h *Holder) keep(b *binding, keys []wire.Key, now clock.Time) []wire.Key {
 	size := h.chunkPositions
-	keys = keys[:min(len(keys), b.log.Len()/size)]
+	keys = keys[:min(len(keys), min(b.log.Len(), b.in.Cursor)/size)] // beyond its cursor, it may have followed other tokens
 	positions := len(keys) * size
 	moving := time.Duration(positions*h.copyBytes) * FreshByteTime
 	if now < h.cache.savedAt+trustExportCost {

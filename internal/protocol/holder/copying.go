@@ -47,7 +47,7 @@ func (h *Holder) startCopy(b *binding, f *feed, most int) {
 	copyable := h.copyable(b, f)
 	end := min(copyable, f.Credit, f.Next()+most)
 	if b.notes != nil {
-		end = min(end, max(f.Next(), b.known-1)+maxNotesPerCopy)
+		end = min(end, max(f.Next(), b.firstToken())+maxNotesPerCopy)
 	}
 	if !f.closed && !b.paged && end > f.Next() && (b.yielding || h.mayCopy(f.Link)) {
 		f.exporting = true

@@ -122,6 +122,7 @@ type Holder struct {
 	engine    engineRecord
 	memory    memory
 	cache     cache
+	resumes   resumeLog
 	cacheMove cacheMove
 	reports   reports
 	cpu       cpuMeter

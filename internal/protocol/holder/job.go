@@ -229,7 +229,7 @@ func (h *Holder) finishStep(b *binding, step *model.Step, gathered bool, now clo
 // blank clears the last stage's outputs that nobody reads, given from a position on. The model may
 // have left anything there, and stored ones may be another request's tokens.
 func (h *Holder) blank(b *binding, outputs []byte, from int) {
-	if unread := b.known - 1 - from; unread > 0 && h.isLast() {
+	if unread := b.firstToken() - from; unread > 0 && h.isLast() {
 		clear(outputs[:min(unread*h.outBytes, len(outputs))])
 	}
 }

@@ -18,7 +18,7 @@ const maxNotesPerCopy = 256
 // keepNotes gives a binding the notes of some positions, from one on.
 func (h *Holder) keepNotes(b *binding, from int, notes []string) {
 	for i, note := range notes {
-		if from+i < b.known-1 || !h.isLast() {
+		if from+i < b.firstToken() || !h.isLast() {
 			continue
 		}
 		index := from + i - (b.prompt - 1)
@@ -57,7 +57,7 @@ func (b *binding) appendNotes(payload []byte, from, to int) []byte {
 		return payload
 	}
 	var notes []string
-	for position := max(from, b.known-1); position < to; position++ {
+	for position := max(from, b.firstToken()); position < to; position++ {
 		notes = append(notes, b.noteAt(position))
 	}
 	var c codec.Codec

@@ -32,11 +32,18 @@ func (h *Holder) earlierSelf(m *wire.Bind) *binding {
 	return nil
 }
 
-// superseded reports whether a Bind launches a stream again that a resume has taken over. Its owner
-// missed that news if it was frozen for longer than its lease.
-func (h *Holder) superseded(m *wire.Bind) bool {
-	return m.Role == wire.Current && m.Earlier != 0 && !m.Newest &&
-		slices.ContainsFunc(h.bindings, func(b *binding) bool { return b.takenFrom == m.Earlier && b.tag == m.Tag })
+// vouched is how many positions of an earlier binding may be used without reading their inputs again. Two streams of
+// an inexact model can go different ways, and no reader's checksum would show that it had followed the other.
+func (h *Holder) vouched(b *binding, m *wire.Bind) int {
+	switch {
+	case !h.config.Spec.Inexact || m.Role != wire.Current:
+		return b.computed()
+	case b.generation == m.Earlier:
+		return b.in.Cursor
+	case b.seen == m.Seen:
+		return min(b.in.Cursor, b.prompt+b.seen.Length)
+	}
+	return min(b.in.Cursor, b.prompt)
 }
 
 // furthest returns the earlier binding that has run the most steps, or else the best spare, or nil.
@@ -47,7 +54,7 @@ func (h *Holder) furthest(m *wire.Bind) (best *binding) {
 	}
 	for _, b := range h.bindings {
 		earlier := b.generation == m.Earlier || m.Newest && b.generation != m.Generation
-		if !earlier || b.tag != m.Tag || b.known > m.Known || b.refills != nil {
+		if !earlier || b.tag != m.Tag || b.seen.Length > m.Seen.Length || b.refills != nil {
 			continue
 		}
 		if best == nil || cmp.Or(cmp.Compare(best.role, b.role), b.computed()-best.computed()) > 0 {
@@ -59,7 +66,7 @@ func (h *Holder) furthest(m *wire.Bind) (best *binding) {
 
 func (h *Holder) locate(o *owner, m *wire.Locate) {
 	answer := wire.Located{Generation: m.Generation}
-	if b := h.furthest(&wire.Bind{Generation: m.Generation, Tag: m.Tag, Known: m.Known, Newest: true}); b != nil {
+	if b := h.furthest(&wire.Bind{Generation: m.Generation, Tag: m.Tag, Seen: wire.Mark{Length: m.Seen}, Newest: true}); b != nil {
 		answer.Role, answer.Length = b.role, b.received()
 	}
 	h.coder.Send(o.link, &answer)
@@ -85,16 +92,16 @@ func (h *Holder) detach(b *binding, heir uint64, now clock.Time) {
 	b.caughtUp, b.pacedLoad, b.awaited, b.handedOff, b.retireUntil = false, false, false, false, 0
 }
 
-// takeOver starts a detached binding in its new generation. The earlier one began with a history of oldKnown,
+// takeOver starts a detached binding in its new generation. The earlier one had blanked some outputs,
 // and named says that it is the one in the Bind.
-func (h *Holder) takeOver(b *binding, m *wire.Bind, oldKnown int, named bool, now clock.Time) {
+func (h *Holder) takeOver(b *binding, m *wire.Bind, blanked, vouched int, named bool, now clock.Time) {
 	if b.received() == 0 {
 		h.startFromStore(b, m, now)
 		return
 	}
-	b.in.Cursor = min(b.computed(), max(b.known-1, m.Limit))
+	b.in.Cursor = min(b.computed(), vouched, max(b.known-1, m.Limit))
 	b.cold = b.cold && b.log.Len() == 0 && b.fetched == 0
-	h.reblank(b, min(oldKnown-1, b.log.Len()))
+	h.reblank(b, min(blanked, b.log.Len()))
 	b.inherited = b.computed()
 	h.noteReuse(b, named, now)
 	if h.config.Audit != nil {

@@ -20,19 +20,19 @@ const diskPerMemory = 4
 // startFromStore starts a new binding from a stored turn or a running prompt, if there is one.
 func (h *Holder) startFromStore(b *binding, m *wire.Bind, now clock.Time) {
 	if b.role == wire.Current {
-		h.borrow(wire.PromptKeys(h.config.Spec, m.Keys, b.known-1), now)
+		h.borrow(wire.PromptKeys(h.config.Spec, m.Keys, b.firstToken()), now)
 	}
-	// The last known position yields a token, which a turn with a longer prompt did not store.
+	// From firstToken on, positions yield tokens, which a turn with a longer prompt did not store.
 	switch {
 	case b.role == wire.Rebuilding:
 		if h.copiesLog { // or else it may be rebuilt for the sake of its log
-			h.reuseStored(b, m.Keys, min(m.Limit, b.known-1), now)
+			h.reuseStored(b, m.Keys, min(m.Limit, b.firstToken()), now)
 		}
 		h.reportReady(b)
 	case h.copiesLog:
-		h.reuseStored(b, m.Keys, b.known-1, now)
+		h.reuseStored(b, m.Keys, b.firstToken(), now)
 	case b.role == wire.Copying:
-		h.reuseStored(b, m.Keys, min(m.Limit, b.known-1), now)
+		h.reuseStored(b, m.Keys, min(m.Limit, b.firstToken()), now)
 	case len(m.Keys) > 0 && h.store.Named(m.Keys[0]) != nil:
 		b.undecided = m.Keys // state that comes with no log cannot feed a reader that has less
 	}
@@ -42,7 +42,7 @@ func (h *Holder) startFromStore(b *binding, m *wire.Bind, now clock.Time) {
 func (h *Holder) reuseForReader(b *binding, from int, now clock.Time) {
 	keys := b.undecided
 	b.undecided = nil
-	h.reuseStored(b, keys, min(from, b.known-1), now)
+	h.reuseStored(b, keys, min(from, b.firstToken()), now)
 	b.workFrom = b.in.Cursor
 	h.connect(b, now)
 	h.finishSeal(b)

@@ -80,6 +80,7 @@ func (s *Session) takeFrame(frame []byte, now clock.Time) {
 
 func (s *Session) takeHeader(h *header, now clock.Time) {
 	s.heardAt, s.failures = now, 0
+	s.offset.add(h, s.spokeAt, now)
 	if h.sentAt > s.nonce {
 		s.nonce, s.nonceAt = h.sentAt, now
 	}

@@ -51,6 +51,7 @@ type Session struct {
 	heardAt     clock.Time
 	nonce       clock.Time // by the peer's clock
 	nonceAt     clock.Time // when it arrived, by ours
+	offset      offset
 	roundTrips  roundTrips
 	queueing    queueing
 	gaps        int // see Network.Gaps

@@ -3,6 +3,7 @@ package owner
 import (
 	"encoding/binary"
 	"errors"
+	"fmt"
 	"slices"
 	"time"
 
@@ -25,8 +26,10 @@ const RoundTime = 200 * time.Millisecond
 var (
 	ErrStalled  = errors.New("the generation made no progress for 30 s")
 	ErrDiverged = errors.New("a rebuilt stage did not reproduce the output of the one that it replaced")
-	ErrModel    = errors.New("the model failed")
-	ErrCutOff   = errors.New("the gateway is cut off from the cluster; resume at another")
+	// ErrOtherBuild is for a model with no Settings, of which another build may have other weights.
+	ErrOtherBuild = fmt.Errorf("%w: another build of the program began the answer", ErrDiverged)
+	ErrModel      = errors.New("the model failed")
+	ErrCutOff     = errors.New("the gateway is cut off from the cluster; resume at another")
 	// ErrPoisonous is the request's own fault, so sending it again cannot help.
 	ErrPoisonous = errors.New("this request makes the model fail")
 	// ErrHandedOff leaves the generation's state with its holders, for a resume at another gateway.
@@ -80,7 +83,12 @@ type Whereabouts struct {
 	Generation uint64
 	// Holders has the low bits of an instance for each stage, and then of each stage's standby, or 0.
 	Holders []uint32
+	// Build is that of the holders. See [Peer].
+	Build uint32
 }
+
+// Allows reports whether a holder may go on with an answer that was begun here.
+func (w Whereabouts) Allows(p *Peer) bool { return w.Build == 0 || w.Build == p.Build }
 
 // Move is a stage of a generation changing its holder.
 type Move struct {
@@ -132,6 +140,8 @@ type Generation struct {
 	Plan any
 
 	prompt, expected   int
+	seen               wire.Mark // see wire.Bind
+	acceptedAt         clock.Time
 	sampling           model.Sampling
 	ignoreEndOfText    bool
 	resumable, resumed bool
@@ -207,12 +217,15 @@ func (o *Owner) Accept(request *Request, expected int, sink Sink, now clock.Time
 		positions: len(request.Prompt) + request.MaxTokens, expected: expected,
 		slots: make([]slot, o.config.Spec.Stages), prompt: len(request.Prompt), sampling: request.Sampling,
 		ignoreEndOfText: request.IgnoreEndOfText, resumable: request.Resumable, resumed: request.Resumed,
-		tag: request.Tag, names: request.Names, earlier: request.Earlier,
+		tag: request.Tag, names: request.Names, earlier: request.Earlier, acceptedAt: now,
 	}
 	for _, tokens := range [][]model.Token{request.Prompt, request.Seen} {
 		for _, token := range tokens {
 			g.append(token)
 		}
+	}
+	if len(request.Seen) > 0 {
+		g.seen = wire.Mark{Length: len(request.Seen), Sum: g.historySum(g.history.Len())}
 	}
 	if request.Earlier.Generation != 0 {
 		g.seeking = slices.Repeat([]bool{true}, len(g.slots))
@@ -242,7 +255,7 @@ func (o *Owner) announceRoute(g *Generation) {
 }
 
 func (g *Generation) whereabouts() Whereabouts {
-	where := Whereabouts{Generation: g.id, Holders: make([]uint32, 2*len(g.slots))}
+	where := Whereabouts{Generation: g.id, Holders: make([]uint32, 2*len(g.slots)), Build: g.slots[0].current.peer.Build}
 	for stage, slot := range g.slots {
 		holder, standby := slot.current, slot.spare
 		if standby != nil && standby.announcedAt > 0 {
@@ -329,6 +342,6 @@ func (g *Generation) reusing() bool { return (g.reused || g.earlier.Generation !
 // startAfresh parts a generation from all its state, and has it launched again.
 func (o *Owner) startAfresh(g *Generation, leaves wire.Unbind, now clock.Time) {
 	o.unroute(g, audit.Cancelled, leaves, now)
-	g.earlier, g.afresh, g.seeking = Whereabouts{}, true, nil
+	g.earlier, g.afresh, g.seeking = Whereabouts{Build: g.earlier.Build}, true, nil
 	o.config.Policy.Changed(g)
 }

@@ -24,6 +24,8 @@ type Peer struct {
 	// Address may change its name and epoch, but not its instance.
 	Address link.Peer
 	Stage   int
+	// Build stands for the program of a model that has no Settings, and is otherwise 0.
+	Build uint32
 
 	link     *link.Session
 	permit   permit

@@ -25,7 +25,7 @@ func (g *Generation) stopSeeking(stage int) {
 
 // Locate asks a holder what it has of a resume's earlier selves. The policy hears the answer.
 func (o *Owner) Locate(g *Generation, p *Peer, now clock.Time) {
-	o.send(p, &wire.Locate{Generation: g.id, Tag: g.tag, Known: g.known}, now)
+	o.send(p, &wire.Locate{Generation: g.id, Tag: g.tag, Seen: g.seen.Length}, now)
 }
 
 // Recall parts a resume from its route, and leaves all its state for the next. Each stage in found has
@@ -35,7 +35,8 @@ func (o *Owner) Recall(g *Generation, found map[int]*Peer, now clock.Time) {
 		return
 	}
 	stages := len(g.slots)
-	earlier := Whereabouts{g.earlier.Generation, slices.Concat(g.earlier.Holders, make([]uint32, 2*stages))[:2*stages]}
+	earlier := g.earlier
+	earlier.Holders = slices.Concat(earlier.Holders, make([]uint32, 2*stages))[:2*stages]
 	for stage, slot := range g.slots {
 		p, sought := found[stage]
 		if sought {

@@ -14,10 +14,15 @@ func (o *Owner) Launch(g *Generation, route []*Peer, now clock.Time) {
 	if g.index < 0 || g.id != 0 || !o.isRoute(route) {
 		return
 	}
+	if g.history.Len() > g.prompt && !g.earlier.Allows(route[0]) {
+		o.end(g, ErrOtherBuild, false, now)
+		return
+	}
 	g.id, g.known, g.inSum, g.reused = o.newID(), g.history.Len(), 0, false
 	g.in.Pair, g.in.Cursor = wire.Pair{Reader: g.id}, 0
 	o.byID.Put(g.id, g)
 	began := audit.Event{Kind: audit.Began, Count: g.known, Value: uint64(len(g.slots)), Source: g.earlier.Generation, Binding: g.tag[0]}
+	began.Stage = g.known - g.prompt - g.seen.Length
 	if g.requeuedFrom != 0 {
 		began.Source, began.From = g.requeuedFrom, 1
 	}
@@ -56,6 +61,10 @@ func (o *Owner) AddSpare(g *Generation, stage int, p *Peer, kind Spare, now cloc
 	slot := &g.slots[stage]
 	adopts := kind.Copy && kind.Adopt && g.MayAdopt(stage)
 	if g.id == 0 || slot.spare != nil || p.Stage != stage || kind.Copy && !adopts && slot.current.phase != serving {
+		return
+	}
+	if o.config.Spec.Inexact && p.Build != slot.current.peer.Build { // no checksum would tell their weights apart
+		o.end(g, ErrOtherBuild, false, now)
 		return
 	}
 	m := wire.Bind{Role: wire.Rebuilding, Force: kind.Force}

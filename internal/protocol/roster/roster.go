@@ -6,6 +6,7 @@ import (
 	"encoding/hex"
 	"encoding/json"
 	"fmt"
+	"hash/crc32"
 	"regexp"
 	"slices"
 	"strconv"
@@ -65,6 +66,14 @@ func (i Info) WeightsDiffer(other Info) string {
 		return "has other weights, since it computes something else from the same input"
 	}
 	return ""
+}
+
+// Build is a short form of Program, for cursors. It is 0 only if there is none.
+func (i Info) Build() uint32 {
+	if i.Program == "" {
+		return 0
+	}
+	return crc32.ChecksumIEEE([]byte(i.Program)) | 1
 }
 
 // Decode reads a record's Meta. It reports false for a name that is no stage or gateway.

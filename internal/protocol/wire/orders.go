@@ -70,14 +70,14 @@ func (t *Tag) fields(c *codec.Codec) {
 type Locate struct {
 	Generation uint64
 	Tag        Tag
-	Known      int
+	Seen       int
 }
 
 func (*Locate) kind() uint8 { return kindLocate }
 func (m *Locate) fields(c *codec.Codec) {
 	c.Uint64(&m.Generation)
 	m.Tag.fields(c)
-	c.Count(&m.Known)
+	c.Count(&m.Seen)
 }
 
 // Bind makes a binding. Its payload is Sampling.Fields.
@@ -91,6 +91,10 @@ type Bind struct {
 	Sampling model.Sampling
 	// Prompt is the prompt's length, and Known that of the history that the generation began with.
 	Prompt, Known int
+	// Seen is the output tokens that the client brought, and AcceptedAt is when, by the owner's clock.
+	// Unlike Known, they stay the same when the owner launches the stream again.
+	Seen       Mark
+	AcceptedAt clock.Time
 	// Positions is the most that the generation can reach, and Expected what it probably will.
 	Positions, Expected int
 	// Limit is how far every stage has got, and so how far a Rebuilding binding reads.
@@ -127,6 +131,8 @@ func (m *Bind) fields(c *codec.Codec) {
 	c.Uint64(&m.Sampling.Seed)
 	c.Count(&m.Prompt)
 	c.Count(&m.Known)
+	m.Seen.fields(c)
+	c.Duration(&m.AcceptedAt)
 	c.Count(&m.Positions)
 	c.Count(&m.Expected)
 	c.Count(&m.Limit)

@@ -14,6 +14,7 @@ type generation struct {
 	// owner is nil if the record lacks the beginning.
 	owner          *Process
 	prompt, stages int
+	brought        int // the history when its stream was accepted
 	began, ended   clock.Time
 	last           clock.Time
 	earlier        uint64 // the generation that it goes on from
@@ -74,6 +75,7 @@ func (g *generation) add(p *Process, e *Event) {
 	switch e.Kind {
 	case Began:
 		g.owner, g.began, g.prompt, g.stages = p, e.At, e.Count, int(e.Value)
+		g.brought = e.Count - e.Stage
 		g.earlier, g.requeued, g.completion = e.Source, e.From == 1, e.Binding
 	case Emitted:
 		g.tokens = append(g.tokens, entry{kind: Emitted, at: e.At, value: e.Value, from: int32(e.From), to: int32(e.From + 1)})

@@ -12,7 +12,7 @@ import (
 type remains struct {
 	id          uint64
 	began, last clock.Time
-	prompt      int
+	brought     int
 	accepted    int32 // by the owner
 	// hungUp means that its client left it, though perhaps only as it completed.
 	hungUp   bool
@@ -30,7 +30,7 @@ type relic struct {
 }
 
 func (c *Checker) remainsOf(g *generation) *remains {
-	r := &remains{id: g.id, began: g.began, last: g.last, prompt: g.prompt, hungUp: g.ended != never && (g.ending == Cancelled || g.ending == Completed)}
+	r := &remains{id: g.id, began: g.began, last: g.last, brought: g.brought, hungUp: g.ended != never && (g.ending == Cancelled || g.ending == Completed)}
 	for _, b := range g.bindings {
 		if b.isOwner() {
 			r.accepted = b.reach(Accepted, never)
@@ -45,14 +45,14 @@ func (c *Checker) remainsOf(g *generation) *remains {
 	return r
 }
 
-// earlierSelves returns the generations of the same completion that began before this one, with no longer a history.
+// earlierSelves returns the generations of the same completion that began before this one, for a client that had no more tokens.
 func (t *trial) earlierSelves() (selves []*remains) {
 	for _, id := range slices.Compact(slices.Sorted(slices.Values(append([]uint64{t.earlier}, t.completions[t.completion]...)))) {
 		r := t.remains[id]
 		if g := t.generations[id]; g != nil {
 			r = t.remainsOf(g)
 		}
-		if r != nil && r.prompt <= t.prompt && (id == t.earlier || r.began < t.began) {
+		if r != nil && r.brought <= t.brought && (id == t.earlier || r.began < t.began) {
 			selves = append(selves, r)
 		}
 	}

@@ -8,19 +8,21 @@ import (
 	"fernhollow.example/baton/internal/verify/audit"
 )
 
+// joinBuild starts a replica of a model that has no Settings.
+func (s *script) joinBuild(replica int, program string) []*process {
+	s.join(replica)
+	stages := slices.Clone(s.processes[len(s.processes)-s.stages:])
+	for _, p := range stages {
+		p.info.Program = program
+	}
+	s.runFor(time.Second)
+	return stages
+}
+
 // Simulated stages do not look at each other's records, so this is the gateway's doing alone.
 func TestAGatewayUsesOneBuildAtATime(t *testing.T) {
 	s := newScript(t, replicas(0), standbys)
-	build := func(replica int, program string) []*process {
-		s.join(replica)
-		stages := slices.Clone(s.processes[len(s.processes)-s.stages:])
-		for _, p := range stages {
-			p.info.Program = program
-		}
-		s.runFor(time.Second)
-		return stages
-	}
-	old, newer := build(0, "old"), build(1, "new")
+	old, newer := s.joinBuild(0, "old"), s.joinBuild(1, "new")
 	s.streaming(100)
 	s.awaitClients()
 	for _, p := range newer {

@@ -51,6 +51,7 @@ type setup struct {
 	endOfText                  []model.Token
 	// whimsy is the share of positions that a process computes in a way of its own.
 	whimsy               float64
+	inexact              bool // the model admits to that
 	stateIgnoresSampling bool
 	// notes gives most requests fields, for which the last stage returns a note with each token.
 	notes  bool
@@ -115,7 +116,7 @@ func newWorld(s setup, random *rand.Rand, trace io.Writer) *world {
 		spec: model.Spec{
 			Name: "m", Stages: s.stages, MaxPositions: cmp.Or(s.maxPositions, 1<<12), Vocabulary: vocabulary,
 			ActivationBytes: max(s.activationBytes, wordBytes) + s.padding, StateBytes: max(s.stateBytes, wordBytes) + s.padding,
-			StepDelay: s.stepDelay, EndOfText: s.endOfText, StateIgnoresSampling: s.stateIgnoresSampling,
+			StepDelay: s.stepDelay, EndOfText: s.endOfText, StateIgnoresSampling: s.stateIgnoresSampling, Inexact: s.inexact,
 		},
 	}
 	w.directory = registry{world: w, incarnation: 1, leases: map[string]*lease{}}
