@@ -1,15 +1,20 @@
-# A prompt resume ran steps again when memory was full
+# A resume ran steps again when memory was full, or its stream had completed
 
-**Found by** the referee's scene `crowded`, seed 7711.
+**Found by** the referee's scene `crowded`, seed 7711, and by a model tester (report `reproduced`).
 
-**How it showed.** Ten steps of two million ran twice, though nothing failed. Each was the step of stage 0 that was under way when a client hung up in order to resume. In the two that were traced, the resumes came 1 ms and 200 ms later.
+**How it showed.** Ten steps of two million ran twice, though nothing failed. Each was the step of stage 0 that was under way when a client hung up in order to resume. And if a stream completed while its client heard nothing, the resume computed all the missed tokens again.
 
-**Cause.** A binding stays for 5 s after a hang-up, but `makeRoom` counted it among the things that nothing depends on. On a full stage the next claim or copy freed it within a millisecond. The rule is old: what was new is that the checker counts these steps.
+**Cause.** A binding's results went with its state: at once on completion, and after a hang-up as soon as a claim wanted the memory. A stage that was draining when the stream came to it also freed it early.
 
-**Fix.** Such a binding keeps its memory for 0.75 s, whoever wants it. That is under the second after which a wait for memory displaces a generation. The scene then still redid one step: a stage that was draining when a stream came to it also freed the state at once. It now waits as long.
+**Fix.** The two are freed apart. For the rest of the 5 s a remnant keeps the checksums, the undelivered outputs and, at the last stage, the tokens. A resume replays those, and has the state rebuilt only if it needs a new step. The special case for drains is gone.
 
-**Test.** `TestAPromptResumeRedoesNoStepInFullMemory`: about 30 resumes redid 29 to 51 steps in each of four seeds, and now none. `TestAPromptResumeRedoesNoStepOnADrainingStage` has the drain.
+**Tests.** `TestAPromptResumeRedoesNoStepInFullMemory`, `TestALateResumeRedoesNoStepInFullMemory`, `TestALateResumeRedoesNoStepOnADrainingStage`, `TestAResumeOfAFinishedStreamRedoesNoStep` and `TestAHangUpCostsOtherStreamsNothing`.
 
-**Cost.** On a full stage, the memory of a resumable stream that is hung up comes free up to 0.75 s later. Meanwhile a standby may be dropped, or a turn in memory ended, instead.
+**Cost.** A resumable stream leaves 2 KiB, and 8 to 12 bytes for each position, at each stage for 5 s. A resume of a remnant rebuilds its stages one after another. A drain can last until 5 s after any hang-up.
 
-**Still open.** A later resume on a full stage (`late-resume-in-full-memory-redoes-steps`) or one that was draining when the stream came to it. Keeping the state for all 5 s would let clients that hang up stall the others for that long.
+**What did not work.**
+
+- Keeping the whole state for 0.75 s, whoever wanted it. Later resumes still redid a step. Worse, admission had given that memory away already, so a model tester saw the next prompt cost other streams their standbys, or their state: waits of 6 to 8 s.
+- Keeping the whole state of a completed stream for 5 s. It held every drain open, which broke `TestHundredsOfJoinsAndLeavesUnderLoad`.
+
+**Still open.** No drain waits for the remnant of a completed stream (`drain-forgets-finished-stream`), since under load that would add 5 s to each. The remnants would have to move to a peer.

@@ -6,11 +6,11 @@
 
 **Cause.** The last stream to bind won. The only exception was a launch of the one generation whose binding had last been taken, while that binding lived.
 
-**Fix.** A `Bind` says when its stream was accepted, and a link bounds that time on the holder's clock. A holder remembers each resumed completion's newest stream for 30 s, and refuses one that is surely older.
+**Fix.** A resume's `Bind` says when its stream was accepted, and a link bounds that time on the holder's clock. A holder remembers each resumed completion's newest stream for 30 s, and refuses the first stream or one that is surely older.
 
 **Tests.** `TestAGatewayThatWakesYieldsToAnyLaterResume` and `TestAResumeWhoseOrdersComeLateCutsNoNewerOne`.
 
-**Cost.** At most 8 MB in a stage, and about 15 bytes in a `Bind`.
+**Cost.** At most 8 MB in a stage, and about 15 bytes in a resume's `Bind`.
 
 **What did not work.** Bounds from the latest frame alone say nothing about a frame that was itself held up, so the link keeps its best sample. An echo drifts over a long quiet, and at first 24 seeds had a stream refused as older than itself.
 

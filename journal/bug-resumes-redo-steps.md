@@ -18,5 +18,3 @@
 **Cost.** A resume whose state has moved or gone waits two more round trips, or two permits for a silent holder, and sends one message to each holder of the stage. A client can no longer keep a stream open beside its resume.
 
 **Not chosen.** The report proposed to number the resumes. Two from one cursor have the same number, and one that sat in a paused gateway arrives last though it is the older. So the last to arrive wins, and the loser gets a cut, from which a live client simply resumes. A gateway that wakes from a freeze still takes only its own generation's bindings.
-
-**What is left.** State is freed when a stream completes, so a client that missed the last tokens has them computed again. Keeping every finished stream for 5 s would displace stored turns. A gateway that was frozen past its lease computes a stream again until it sees the hang-up.

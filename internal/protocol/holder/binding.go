@@ -95,7 +95,8 @@ type binding struct {
 	awaited      bool  // a spare that a stream waits for, or soon will
 	shelved      bool  // in memory.spares
 	handedOff    bool  // see wire.Unbind
-	boundInDrain bool  // so it lingers only for resumeGrace, and holds the drain open no longer
+	finished     bool  // likewise
+	remnant      bool  // see remnants.go
 	saveMark     uint8 // see Export.Mark
 	workSince    clock.Time
 	workFrom     int // the position at workSince
@@ -104,7 +105,7 @@ type binding struct {
 	residentFrom int        // the position at residentAt
 	advancedAt   clock.Time // see wire.Advanced
 	retireUntil  clock.Time
-	graceUntil   clock.Time // see resumeGrace
+	delivered    int // see wire.Unbind
 }
 
 // Prefetch asks for what every step touches of the binding itself.
@@ -138,6 +139,9 @@ func (h *Holder) bind(o *owner, m *wire.Bind, now clock.Time) error {
 	delete(h.expected, m.Earlier)
 	if b != nil {
 		blanked, vouched, named := b.firstToken(), h.vouched(b, m), b.generation == m.Earlier
+		if b.remnant {
+			h.revive(b, m)
+		}
 		h.detach(b, m.Binding, now)
 		h.assign(b, o, m, now)
 		h.takeOver(b, m, blanked, vouched, named, now)
@@ -146,11 +150,11 @@ func (h *Holder) bind(o *owner, m *wire.Bind, now clock.Time) error {
 		h.assign(b, o, m, now)
 		h.startFromStore(b, m, now)
 	}
-	if b.role != wire.Copying { // a standby lends nothing, and would hide a binding that does
+	if b.role != wire.Copying && !b.stateless { // a standby lends nothing, and would hide a binding that does
 		// Only the prompt's keys are sure to name what it has: a resume may bring another history than was computed.
 		b.indexed = h.cache.running.Add(b, wire.PromptKeys(h.config.Spec, m.Keys, b.prompt))
 	}
-	b.workFrom, b.boundInDrain = b.in.Cursor, h.draining
+	b.workFrom = b.in.Cursor
 	h.scheduler.Bound(b, now)
 	h.claimExtras(b)
 	if !b.cold {
@@ -173,6 +177,11 @@ func (h *Holder) newBinding(m *wire.Bind) *binding {
 	b.feeds = b.feedRoom[:0]
 	h.bindings = append(h.bindings, b)
 	return b
+}
+
+func (b *binding) setFields(fields model.Fields) {
+	b.extraBytes += int64(len(fields) - len(b.sampling.Fields))
+	b.sampling.Fields = fields
 }
 
 // assign gives a binding its generation and its role.
@@ -335,7 +344,7 @@ func (h *Holder) retire(b *binding, now clock.Time) {
 }
 
 func (h *Holder) drop(b *binding, now clock.Time) {
-	if b.dropped {
+	if b.dropped || b.remnant { // which ends in its own time
 		return
 	}
 	if b.owner != nil {
@@ -343,18 +352,22 @@ func (h *Holder) drop(b *binding, now clock.Time) {
 	}
 	b.dropped = true
 	h.record(audit.Freed, b, 0, 0, 0, now)
-	last := h.bindings[len(h.bindings)-1]
-	h.bindings[b.index], last.index = last, b.index
-	h.bindings = slices.Delete(h.bindings, len(h.bindings)-1, len(h.bindings))
+	h.unlist(b)
 	h.releaseStored(b)
 	h.stopSaving(b, now)
 	b.pins++
 	h.unpin(b)
 }
 
+func (h *Holder) unlist(b *binding) {
+	last := h.bindings[len(h.bindings)-1]
+	h.bindings[b.index], last.index = last, b.index
+	h.bindings = slices.Delete(h.bindings, len(h.bindings)-1, len(h.bindings))
+}
+
 // unpin frees a dropped binding's memory when nothing needs it any more.
 func (h *Holder) unpin(b *binding) {
-	h.memory.retry = h.memory.retry || b.pagingOut
+	h.memory.retry = h.memory.retry || b.pagingOut || b.owner == nil
 	b.pins--
 	if b.pins > 0 || !b.dropped {
 		return

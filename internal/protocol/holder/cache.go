@@ -15,10 +15,9 @@ import (
 // and what a running one has of a new prompt.
 
 const (
-	// lingerTime is how long an ended generation's state stays in the engine for a resume, or for a save that makes no progress.
+	// lingerTime is how long an ended generation stays for a resume, or for a save that makes no progress.
+	// If its state is wanted sooner, its results stay: see remnants.go.
 	lingerTime = 5 * time.Second
-	// resumeGrace is how long it stays even if its memory is wanted. It ends before a wait for that memory displaces anybody.
-	resumeGrace = maxMemoryWait * 3 / 4
 	// trustExportCost is how long after a save the cost of exports can prevent the next. Saves may be all that measures it.
 	trustExportCost   = 10 * time.Second
 	maxHintsInMessage = 64 << 10
@@ -33,9 +32,11 @@ type cache struct {
 
 func (h *Holder) unbind(b *binding, m *wire.Unbind, now clock.Time) {
 	h.retire(b, now)
-	b.handedOff = m.HandedOff
+	b.handedOff, b.finished, b.delivered = m.HandedOff, m.Finished, m.Delivered
+	if m.Linger || m.Finished {
+		b.retireUntil = now + lingerTime
+	}
 	if m.Linger {
-		b.retireUntil, b.graceUntil = now+lingerTime, now+resumeGrace
 		h.expect(b, false, now)
 	}
 	if b.role == wire.Copying {
@@ -49,25 +50,14 @@ func (h *Holder) unbind(b *binding, m *wire.Unbind, now clock.Time) {
 	}
 	b.workSince = now
 	h.finishRetiring(b, now)
-	if !b.dropped {
+	if !b.dropped && !b.remnant {
 		h.cache.retired = append(h.cache.retired, b)
 	}
 }
 
-// evict frees an ended generation's memory, as soon as a prompt resume cannot come for its steps.
-func (h *Holder) evict(b *binding, now clock.Time) {
-	switch {
-	case b.handedOff:
-	case b.role == wire.Current && now < min(b.graceUntil, b.retireUntil):
-		b.retireUntil = b.graceUntil
-	default:
-		h.drop(b, now)
-	}
-}
-
 func (h *Holder) finishRetiring(b *binding, now clock.Time) {
-	if b.owner == nil && (b.saving == nil || b.pagingOut) && (now >= b.retireUntil || b.boundInDrain && !b.handedOff && now >= b.graceUntil) {
-		h.drop(b, now)
+	if b.owner == nil && (b.saving == nil || b.pagingOut) && (b.finished || now >= b.retireUntil) {
+		h.shed(b, now)
 	}
 }
 
@@ -162,8 +152,9 @@ func (h *Holder) expireRetired(now clock.Time) {
 		} else {
 			h.finishRetiring(b, now)
 		}
-		return b.dropped
+		return b.dropped || b.remnant
 	})
+	h.expireRemnants(now, now)
 }
 
 func (h *Holder) dropRetired(now clock.Time) {
@@ -171,6 +162,7 @@ func (h *Holder) dropRetired(now clock.Time) {
 		h.drop(b, now)
 	}
 	h.cache.retired = nil
+	h.expireRemnants(clock.Never, now)
 }
 
 // announceCache tells a new owner what is stored here.

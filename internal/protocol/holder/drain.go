@@ -50,8 +50,10 @@ func (h *Holder) Drain(now clock.Time) {
 	h.reportToAll(now)
 }
 
-// Empty reports whether the holder has no bindings, and nothing left to hand on.
-func (h *Holder) Empty() bool { return len(h.bindings) == 0 && !h.cacheMove.pending() }
+// Empty reports whether the holder has nothing that a stream may need, unless that has completed, and nothing left to hand on.
+func (h *Holder) Empty() bool {
+	return len(h.bindings)+len(h.remnants.cut) == 0 && !h.cacheMove.pending()
+}
 
 // Drained reports whether no generation needs the holder any more. It must be asked often.
 func (h *Holder) Drained(now clock.Time) bool {

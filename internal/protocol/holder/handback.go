@@ -27,19 +27,26 @@ func (h *Holder) awaitToken(b *binding, now clock.Time) {
 func (h *Holder) handBack(b *binding, now clock.Time) {
 	switch {
 	case b.pins > 0:
-	case b.role != wire.Current || b.owner == nil || b.log.Len() <= b.resume: // it has stepped nothing
+	case b.owner == nil:
+		h.shed(b, now)
+	case b.role != wire.Current || b.log.Len() <= b.resume: // it has stepped nothing
 		h.giveUp(b, wire.Full, now)
 	default:
-		h.stopPagingOut(b, now)
-		h.releaseStored(b)
-		b.loadFrom, b.loadTo, b.paged, b.stateless = 0, 0, true, true
-		h.freeState(b)
+		h.abandonState(b, now)
 		b.yielded = false // or its owner would wait for a copy of the state
 		h.askToRequeue(b)
 		if h.verify(b, now) { // a reader may be waiting for outputs that only the store had
 			h.finishYield(b)
 		}
 	}
+}
+
+// abandonState frees a binding's state for good, wherever it is.
+func (h *Holder) abandonState(b *binding, now clock.Time) {
+	h.stopPagingOut(b, now)
+	h.releaseStored(b)
+	b.loadFrom, b.loadTo, b.paged, b.stateless = 0, 0, true, true
+	h.freeState(b)
 }
 
 // forgetLeftLog frees all the log of a binding that has no state, if it has been sent. Only a rebuild would read it.

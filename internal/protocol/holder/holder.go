@@ -122,6 +122,7 @@ type Holder struct {
 	engine    engineRecord
 	memory    memory
 	cache     cache
+	remnants  remnants
 	resumes   resumeLog
 	cacheMove cacheMove
 	reports   reports
@@ -296,7 +297,7 @@ const checkEvery = 40 * time.Millisecond
 // Deadline is the latest time for the next Tick.
 func (h *Holder) Deadline() clock.Time {
 	deadline := min(h.delays.deadline(), h.reports.next, h.canaryAt(), h.store.Deadline(), h.scheduler.Deadline(h.tickedAt))
-	if h.running || len(h.cache.retired)+len(h.cache.heldUp)+len(h.fetching)+len(h.memory.waiting)+len(h.unheard)+len(h.cacheMove.received) > 0 || h.cacheMove.pending() {
+	if h.running || len(h.cache.retired)+h.Remnants()+len(h.cache.heldUp)+len(h.fetching)+len(h.memory.waiting)+len(h.unheard)+len(h.cacheMove.received) > 0 || h.cacheMove.pending() {
 		deadline = min(deadline, h.tickedAt+watchEvery)
 	}
 	return deadline

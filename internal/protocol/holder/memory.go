@@ -248,8 +248,8 @@ func (h *Holder) makeRoom(bytes int64, now clock.Time) bool {
 	}
 	h.store.Flush(now)
 	for _, b := range h.cache.retired {
-		if h.free() < bytes {
-			h.evict(b, now)
+		if h.free() < bytes && !b.handedOff {
+			h.shed(b, now)
 		}
 	}
 	return h.free() >= bytes

@@ -125,7 +125,7 @@ func (h *Holder) report(o *owner, now clock.Time) {
 	report.Term, report.Others, report.Cores = o.term, h.stats.Live-o.live, h.config.Cores
 	report.Memory, report.Largest, report.Reserved = capacityOf(h.memory.wanted), capacityOf(h.memory.largest), h.stats.ReservedBytes
 	report.Diskless, report.WarmUpPace = !h.store.Holds(report.Memory), h.config.WarmUpPace
-	report.Held, report.Kept = h.capacity()-h.free()-h.store.Spare(), h.store.Kept()
+	report.Held, report.Kept = h.capacity()-h.free()-h.store.Spare()-h.remnants.bytes, h.store.Kept()
 	report.Unrenewed, report.LeaseLeft = max(h.links.SinceRenewal(now), 0), max(h.links.LeaseLeft(now), 0)
 	report.Unheard, report.Working, report.Draining = h.unheardInstances(), r.working, h.draining
 	report.CPU, report.Owners = h.cpu.reading(), h.workingOwners()

@@ -52,15 +52,19 @@ func (h *Holder) furthest(m *wire.Bind) (best *binding) {
 	if m.Earlier == 0 && !m.Newest {
 		return nil
 	}
-	for _, b := range h.bindings {
+	consider := func(b *binding) {
 		earlier := b.generation == m.Earlier || m.Newest && b.generation != m.Generation
 		if !earlier || b.tag != m.Tag || b.seen.Length > m.Seen.Length || b.refills != nil {
-			continue
+			return
 		}
 		if best == nil || cmp.Or(cmp.Compare(best.role, b.role), b.computed()-best.computed()) > 0 {
 			best = b
 		}
 	}
+	for _, b := range h.bindings {
+		consider(b)
+	}
+	h.eachRemnant(m.Tag, consider)
 	return best
 }
 

@@ -217,15 +217,15 @@ func (o *Owner) Accept(request *Request, expected int, sink Sink, now clock.Time
 		positions: len(request.Prompt) + request.MaxTokens, expected: expected,
 		slots: make([]slot, o.config.Spec.Stages), prompt: len(request.Prompt), sampling: request.Sampling,
 		ignoreEndOfText: request.IgnoreEndOfText, resumable: request.Resumable, resumed: request.Resumed,
-		tag: request.Tag, names: request.Names, earlier: request.Earlier, acceptedAt: now,
+		tag: request.Tag, names: request.Names, earlier: request.Earlier,
 	}
 	for _, tokens := range [][]model.Token{request.Prompt, request.Seen} {
 		for _, token := range tokens {
 			g.append(token)
 		}
 	}
-	if len(request.Seen) > 0 {
-		g.seen = wire.Mark{Length: len(request.Seen), Sum: g.historySum(g.history.Len())}
+	if len(request.Seen) > 0 || request.Resumed || request.Earlier.Generation != 0 {
+		g.seen, g.acceptedAt = wire.Mark{Length: len(request.Seen), Sum: g.historySum(g.history.Len())}, max(now, 1)
 	}
 	if request.Earlier.Generation != 0 {
 		g.seeking = slices.Repeat([]bool{true}, len(g.slots))
@@ -287,6 +287,7 @@ func (o *Owner) end(g *Generation, err error, endOfText bool, now clock.Time) {
 	switch {
 	case err == nil:
 		ending, counter, leaves.Keys = audit.Completed, &o.counts.Completed, o.keysToKeep(g)
+		leaves.Finished = g.resumable
 	case errors.Is(err, ErrHandedOff), errors.Is(err, ErrSuperseded):
 		ending, leaves.Linger, leaves.HandedOff = audit.HandedOff, true, true
 	case errors.Is(err, ErrCancelled): // a client that hangs up may be about to resume
@@ -315,7 +316,7 @@ func (o *Owner) unroute(g *Generation, ending audit.Ending, leaves wire.Unbind, 
 	g.earlier = g.whereabouts()
 	g.in.Seal(&o.coder)
 	o.byID.Delete(g.id)
-	g.id, g.held = 0, false
+	g.id, g.held, leaves.Delivered = 0, false, g.in.Cursor
 	var standbys []uint32
 	// Backwards, so that all stages have the turn before the first tells other owners of it.
 	for stage, slot := range slices.Backward(g.slots) {

@@ -91,8 +91,8 @@ type Bind struct {
 	Sampling model.Sampling
 	// Prompt is the prompt's length, and Known that of the history that the generation began with.
 	Prompt, Known int
-	// Seen is the output tokens that the client brought, and AcceptedAt is when, by the owner's clock.
-	// Unlike Known, they stay the same when the owner launches the stream again.
+	// Seen is the output tokens that a resume brought, and AcceptedAt is when, by the owner's clock. Both are zero
+	// in a completion's first stream. Unlike Known, they stay the same when the owner launches a stream again.
 	Seen       Mark
 	AcceptedAt clock.Time
 	// Positions is the most that the generation can reach, and Expected what it probably will.
@@ -131,14 +131,17 @@ func (m *Bind) fields(c *codec.Codec) {
 	c.Uint64(&m.Sampling.Seed)
 	c.Count(&m.Prompt)
 	c.Count(&m.Known)
-	m.Seen.fields(c)
-	c.Duration(&m.AcceptedAt)
 	c.Count(&m.Positions)
 	c.Count(&m.Expected)
 	c.Count(&m.Limit)
 	c.Bool(&m.Force)
 	c.Bool(&m.Stored)
-	c.Flags(&m.Urgent, &m.Newest, &m.Seeking)
+	resumes := m.AcceptedAt != 0
+	c.Flags(&m.Urgent, &m.Newest, &m.Seeking, &resumes)
+	if resumes {
+		m.Seen.fields(c)
+		c.Duration(&m.AcceptedAt)
+	}
 	c.Uint64(&m.Earlier)
 	m.Tag.fields(c)
 	m.Trial.fields(c)
@@ -205,6 +208,10 @@ type Unbind struct {
 	Linger bool
 	// HandedOff says that one is on its way. The state then stays even if the holder drains, or lacks room.
 	HandedOff bool
+	// Finished says that the stream has completed, though its client may have missed the end. Only its results stay.
+	Finished bool
+	// Delivered is how many positions have passed every stage, so that no resume needs their outputs.
+	Delivered int
 	// Keys name the history's chunks, for the holder to store until the conversation's next turn.
 	Keys []Key
 	// Route is for the first stage, which tells every owner where the turn is. See [Kept].
@@ -214,8 +221,8 @@ type Unbind struct {
 func (*Unbind) kind() uint8 { return kindUnbind }
 func (m *Unbind) fields(c *codec.Codec) {
 	m.Ref.fields(c)
-	c.Bool(&m.Linger)
-	c.Bool(&m.HandedOff)
+	c.Flags(&m.Linger, &m.HandedOff, &m.Finished)
+	c.Count(&m.Delivered)
 	codec.List(c, &m.Keys, keyFields)
 	codec.List(c, &m.Route, (*codec.Codec).Uint32)
 	codec.List(c, &m.Standbys, (*codec.Codec).Uint32)

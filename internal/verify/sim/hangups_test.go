@@ -5,6 +5,8 @@ import (
 	"testing"
 	"time"
 
+	"fernhollow.example/baton/internal/protocol/owner"
+	"fernhollow.example/baton/internal/verify/audit"
 	"fernhollow.example/baton/internal/verify/known"
 )
 
@@ -40,9 +42,77 @@ func TestAPromptResumeRedoesNoStepInFullMemory(t *testing.T) {
 	}
 }
 
-func TestKnownALateResumeRedoesStepsInFullMemory(t *testing.T) {
+func TestALateResumeRedoesNoStepInFullMemory(t *testing.T) {
 	t.Parallel()
-	known.Fails(t, "late-resume-in-full-memory-redoes-steps", redoneByResumes(t, 1, 2*time.Second))
+	for seed := range uint64(4) {
+		if err := redoneByResumes(t, seed, time.Duration(1+seed)*time.Second); err != nil {
+			t.Error(err)
+		}
+	}
+}
+
+func TestALateResumeRedoesNoStepOnADrainingStage(t *testing.T) {
+	s := newScript(t, replicas(1))
+	c := s.streaming(100)
+	s.at(c, 0).drain()
+	for range 2 {
+		c.hangUp(0)
+		s.runFor(4500 * time.Millisecond)
+		c.connect()
+		s.awaitTokens(c, 5)
+	}
+	s.expectEachStepOnce(c)
+}
+
+// finishUnheard returns a client that has heard 5 tokens of a stream that has since completed.
+func finishUnheard(s *script) *client {
+	request := owner.Request{Prompt: randomPrompt(s.random, 200), MaxTokens: 20, Resumable: true}
+	request.Sampling.Seed = 1
+	c := s.send(0, request)
+	s.awaitTokens(c, 5)
+	unheard := c.stream
+	c.stream = nil
+	s.await("its end", func() bool { return unheard.ended })
+	return c
+}
+
+func TestAResumeOfAFinishedStreamRedoesNoStep(t *testing.T) {
+	for shape, change := range map[string]func(*setup){
+		"no standbys": func(*setup) {}, "standbys": standbys, "large logs": wideActivations,
+		"notes and stored turns": func(s *setup) { s.notes, s.keepTurns = true, time.Minute },
+	} {
+		for _, more := range []int{0, 10} {
+			t.Run(fmt.Sprintf("with %s, for %d more tokens", shape, more), func(t *testing.T) {
+				s := newScript(t, change)
+				c := finishUnheard(s)
+				s.runFor(4500 * time.Millisecond)
+				for _, p := range s.processes {
+					s.expect(p.engine.open == 0, "%v keeps the state", p)
+				}
+				c.request.MaxTokens += more
+				c.want = s.reference(c.request.Prompt, c.request.MaxTokens, c.seed())
+				c.connect()
+				s.expectEachStepOnce(c)
+			})
+		}
+	}
+}
+
+func TestKnownADrainForgetsAFinishedStream(t *testing.T) {
+	s := newScript(t)
+	c := finishUnheard(s)
+	for _, p := range s.processes {
+		if p.holder != nil && p.info.Stage == 1 && s.count(audit.Stepped, p) > 0 {
+			p.drain()
+		}
+	}
+	s.runFor(2 * time.Second)
+	c.connect()
+	var verdict error
+	if redone := s.finish().RedoneSteps; redone > 0 {
+		verdict = fmt.Errorf("%d steps ran twice", redone)
+	}
+	known.Fails(t, "drain-forgets-finished-stream", verdict)
 }
 
 // With no peer to move to, the first resume comes to a stage that is draining already.
@@ -61,4 +131,16 @@ func TestAPromptResumeRedoesNoStepOnADrainingStage(t *testing.T) {
 	s.expect(redone == 0, "%d steps ran twice", redone)
 	s.runFor(6 * time.Second) // it waits 5 s for resumes of the generations that were hung up
 	s.expect(stage.dead, "the stage has not left")
+}
+
+// The memory holds two of the three, and there is no disk. The new request comes as soon as the other has hung up.
+func TestAHangUpCostsOtherStreamsNothing(t *testing.T) {
+	s := newScript(t, replicas(1), func(s *setup) { s.stages, s.stateBytes, s.memory = 1, 4096, 10<<20 })
+	staying, leaving := s.streaming(900), s.streaming(900)
+	s.runFor(time.Second)
+	leaving.cancel()
+	s.runFor(100 * time.Millisecond)
+	s.streaming(900)
+	s.finishSmoothly()
+	s.expect(len(staying.generations) == 1, "a running stream gave up its memory")
 }

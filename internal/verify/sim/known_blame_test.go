@@ -32,21 +32,6 @@ func TestKnownABadTokenEndsThreeReplicas(t *testing.T) {
 	known.Fails(t, "bad-token-ends-three-replicas", verdict)
 }
 
-// The stream completes while its client hears nothing, and its state is freed at once.
-func TestKnownAResumeOfAFinishedStreamRedoesSteps(t *testing.T) {
-	s := newScript(t)
-	c := s.request(20, 20)
-	s.awaitTokens(c, 5)
-	c.stream = nil
-	s.runFor(2500 * time.Millisecond)
-	c.connect()
-	var verdict error
-	if redone := s.finish().RedoneSteps; redone > 0 {
-		verdict = fmt.Errorf("%d steps ran twice", redone)
-	}
-	known.Fails(t, "resume-of-finished-stream-redoes-steps", verdict)
-}
-
 // hangUnder has a stream's second stage hang in its next call, and returns once that process has ended.
 func (s *script) hangUnder(c *client) {
 	s.t.Helper()

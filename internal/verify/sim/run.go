@@ -320,6 +320,10 @@ func (w *world) awaitZeroState() {
 			w.problem("%v still holds state after its model's last call", p)
 		}
 	}
+	keepsResults := func(p *process) bool { return !p.dead && p.holder != nil && p.holder.Remnants() > 0 }
+	if !w.runUntil(freeLimit, func() bool { return !slices.ContainsFunc(w.processes, keepsResults) }) {
+		w.problem("a stage still keeps a stream's results, %v after its state", freeLimit)
+	}
 	if !w.runUntil(cacheMoveLimit, func() bool { return !slices.ContainsFunc(w.processes, (*process).movesCache) }) {
 		w.problem("a draining stage still hands its stored turns on, after %v", cacheMoveLimit)
 	}
