@@ -33,11 +33,16 @@ func (h *Holder) handBack(b *binding, now clock.Time) {
 		h.giveUp(b, wire.Full, now)
 	default:
 		h.abandonState(b, now)
-		b.yielded = false // or its owner would wait for a copy of the state
 		h.askToRequeue(b)
-		if h.verify(b, now) { // a reader may be waiting for outputs that only the store had
-			h.finishYield(b)
-		}
+		h.serveOnlyLog(b, now)
+	}
+}
+
+// serveOnlyLog does what follows when a current binding has abandoned its state.
+func (h *Holder) serveOnlyLog(b *binding, now clock.Time) {
+	b.yielded = false     // or its owner would wait for a copy of the state
+	if h.verify(b, now) { // a reader may be waiting for outputs that only the store had
+		h.finishYield(b)
 	}
 }
 

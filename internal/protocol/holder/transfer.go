@@ -76,6 +76,23 @@ func (t *transfer) run(engine model.Engine, stateBytes int) error {
 	return t.to.stateIn(engine).Import(state, t.count)
 }
 
+// failTransfer gives up a binding's state. An export has not spoilt the results of its steps, so those are still delivered.
+func (h *Holder) failTransfer(b *binding, export bool, failure wire.Dropped, now clock.Time) {
+	switch {
+	case !export || b.dropped || b.role != wire.Current || b.log.Len() <= b.resume:
+		h.giveUpWith(b, failure, now)
+	case b.stateless: // by another export of this job
+	case b.owner == nil:
+		h.abandonState(b, now)
+	default:
+		failure.Binding, failure.Yields = b.id, true
+		h.coder.Send(b.owner.link, &failure)
+		h.abandonState(b, now)
+		b.yielding = true
+		h.serveOnlyLog(b, now)
+	}
+}
+
 func (h *Holder) finishTransfer(t *transfer, now clock.Time) {
 	parts := h.layoutOf(t.bytes)
 	if t.err != nil {
@@ -83,7 +100,7 @@ func (h *Holder) finishTransfer(t *transfer, now clock.Time) {
 		failure := h.callFailed(t.err, 1)
 		failure.Alone = false // a transfer does not show that the request cannot be computed
 		if h.engine.failure == nil {
-			h.giveUpWith(b, failure, now)
+			h.failTransfer(b, t.from != nil, failure, now)
 		}
 	} else if t.from != nil {
 		t.from.inSums.encode(parts.inSums, t.start)

@@ -219,6 +219,15 @@ func (o *Owner) takeDropped(b *Binding, m *wire.Dropped, now clock.Time) {
 		o.startAfresh(g, wire.Unbind{}, now)
 		return
 	}
+	if m.Yields {
+		if err := o.config.Policy.Lost(b, Loss{Dropped: m}, now); err != nil {
+			o.end(g, err, false, now)
+			return
+		}
+		o.HandOver(g, b.stage, reasons[m.Cause], true, now)
+		o.config.Policy.Changed(g)
+		return
+	}
 	o.lose(b, reasons[m.Cause], causeOf(m.Cause), Loss{Dropped: m}, now)
 	o.repair(g, now)
 }

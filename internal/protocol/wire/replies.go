@@ -232,6 +232,8 @@ type Dropped struct {
 	Alone bool
 	// Panicked is the binding's positions in that call, if it panicked and the engine then passed its canaries.
 	Panicked Span
+	// Yields means that only the state is gone. The binding still serves its log, and a [Yielded] follows.
+	Yields bool
 }
 
 func (*Dropped) kind() uint8 { return kindDropped }
@@ -239,7 +241,7 @@ func (m *Dropped) fields(c *codec.Codec) {
 	c.Uint64(&m.Binding)
 	c.Byte((*uint8)(&m.Cause))
 	c.Uint32(&m.Call)
-	c.Bool(&m.Alone)
+	c.Flags(&m.Alone, &m.Yields)
 	m.Panicked.fields(c)
 }
 
