@@ -275,8 +275,8 @@ func (h *Holder) Tick(now clock.Time) {
 	h.congested.Retry(h.pump)
 	h.sendDueReports(now)
 	if now-h.checkedAt >= checkEvery {
+		h.freeOutlived(now-h.checkedAt, now)
 		h.checkedAt = now
-		h.freeOutlived(now)
 		h.checkLinks(now)
 		h.expireRetired(now)
 		h.expireExpected(now)

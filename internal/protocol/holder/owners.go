@@ -23,6 +23,8 @@ type owner struct {
 	copyLag              int
 	bindings, live       int
 	boundAt              clock.Time // when bindings last rose from zero
+	// unleased is for how long it has shown no lease while this holder ran, and had one.
+	unleased time.Duration
 }
 
 func (h *Holder) ownerOf(s *link.Session, now clock.Time) *owner {
@@ -94,8 +96,13 @@ func (h *Holder) loseOwner(o *owner, now clock.Time) {
 	h.owners = slices.DeleteFunc(h.owners, func(other *owner) bool { return other == o })
 }
 
-func (h *Holder) freeOutlived(now clock.Time) {
+// freeOutlived takes the time since its last call. Of a long gap, the process was frozen for most.
+func (h *Holder) freeOutlived(passed time.Duration, now clock.Time) {
 	for _, o := range slices.Backward(h.owners) {
+		o.unleased = min(o.unleased+min(passed, watchEvery), o.link.Unproven(now))
+		if o.unleased < 0 || !h.links.Leased(now) {
+			o.unleased = 0
+		}
 		if h.outlived(o, now) {
 			h.config.Logger.Warn("a gateway is silent; freeing its state", "gateway", o.link.Peer().Name, "bindings", o.bindings)
 			h.loseOwner(o, now)
@@ -107,6 +114,5 @@ func (h *Holder) freeOutlived(now clock.Time) {
 // outlived reports whether an owner has long been silent, or has long had no lease though the
 // directory works. In the second case its frames still arrive, but its orders must wait.
 func (h *Holder) outlived(o *owner, now clock.Time) bool {
-	unleased := min(o.link.Unproven(now), h.links.LeasedFor(now)) > lingerTime
-	return o.bindings > 0 && now-o.boundAt > ownerSilence && (unleased || o.link.Silence(now) > ownerSilence)
+	return o.bindings > 0 && now-o.boundAt > ownerSilence && (o.unleased > lingerTime || o.link.Silence(now) > ownerSilence)
 }
