@@ -21,17 +21,18 @@ func (c *Checker) failed(g *generation, b *binding) bool {
 	case b.cause == GivenUp, b.cause == LogGone:
 		return false
 	}
-	return b.cause == CallFailed || c.outOfReach(b.holder, g.owner, b.lost)
+	return b.cause == CallFailed || c.outOfReach(b.holder, g.owner, b.lost, b.cause == CutOff)
 }
 
 // outOfReach reports whether an owner had a true cause to do without a holder at some time.
-func (c *Checker) outOfReach(holder, owner *Process, at clock.Time) bool {
+// A dead link to another stage is one only if the holder was given up for that.
+func (c *Checker) outOfReach(holder, owner *Process, at clock.Time, deadLink bool) bool {
 	if !c.options.AllFaults || holder == nil || holder.end-c.slack(holder, owner) <= at {
 		return true
 	}
 	return slices.ContainsFunc(c.options.Faults, func(f Fault) bool {
 		switch lasted := f.end() - f.start(); {
-		case f.start() > at+c.options.Tolerance || f.end() <= at-waitLimit:
+		case f.start() > at+c.options.Tolerance || f.end() <= at-waitLimit, f.Beside && !deadLink:
 			return false
 		case c.hits(&f, holder):
 			return f.Cut || lasted >= c.options.Permit

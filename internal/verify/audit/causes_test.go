@@ -39,6 +39,21 @@ func TestARedoneStepNeedsARealFault(t *testing.T) {
 	}
 }
 
+func TestADeadLinkBetweenStagesExcusesNoLossForSilence(t *testing.T) {
+	for cause, broken := range map[Cause]bool{Gone: true, CutOff: false} {
+		s := newScene(Options{AllFaults: true})
+		s.token(1, 0)
+		s.step(Stepped, 0, 1, 0, 1)
+		s.AddFault(Fault{PID: s.procs[1].pid, At: time.Unix(0, int64(s.now)), Cut: true, Beside: true})
+		s.loseFor(cause, 0, 1)
+		s.redo()
+		s.end(Completed)
+		if r := s.Finish(s.now); (r.Broken[StepOnce] > 0) != broken {
+			t.Errorf("cause %d: want broken to be %v; got\n%v", cause, broken, r)
+		}
+	}
+}
+
 func TestAResumeMayNotPassOverAHealthyHolder(t *testing.T) {
 	for _, freed := range []bool{false, true} {
 		s := newScene(Options{AllFaults: true})

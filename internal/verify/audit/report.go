@@ -30,6 +30,8 @@ type Fault struct {
 	Until time.Time `json:"until,omitzero"`
 	// Cut says that the fault was in the network, so the process itself went on running.
 	Cut bool `json:"cut,omitempty"`
+	// Beside narrows a cut to links between stages, so it is no cause for a gateway to find the process silent.
+	Beside bool `json:"-"`
 	// Covered says that the 5 s promise applies: a stage was lost, and a healthy peer was left.
 	Covered bool `json:"covered,omitempty"`
 }

@@ -79,7 +79,7 @@ func (t *trial) legacyOf(r *remains, b *binding) (l legacy) {
 		case gone || !old.began.precedes(b.wasBound):
 		case old.began.process == b.holder && r.id == t.earlier:
 			l.kept = max(l.kept, old.stepped)
-		case !old.failed && !t.outOfReach(old.began.process, t.owner, b.wasBound.at):
+		case !old.failed && !t.outOfReach(old.began.process, t.owner, b.wasBound.at, false):
 			l.keptElsewhere = max(l.keptElsewhere, old.stepped)
 		}
 	}

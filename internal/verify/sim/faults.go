@@ -43,6 +43,17 @@ func (w *world) reportCut(since clock.Time, hit func(stage *process) bool) {
 	}
 }
 
+// reportPartition tells the checker which stages a cut has kept from a gateway, and which only from other stages.
+func (w *world) reportPartition(c *cut) {
+	for _, p := range w.processes {
+		parted := func(q *process) bool { return q != p && (c.blocks(p, q) || c.blocks(q, p)) }
+		if w.allFaults && p.holder != nil && slices.ContainsFunc(w.processes, parted) && (c.resets || w.now-c.from >= w.permit) {
+			beside := !slices.ContainsFunc(w.processes, func(q *process) bool { return q.owner != nil && parted(q) })
+			w.checker.AddFault(audit.Fault{PID: p.pid, At: time.Unix(0, int64(c.from)), Until: time.Unix(0, int64(w.now)), Cut: true, Beside: beside})
+		}
+	}
+}
+
 // cutting returns an undo that also reports the fault, as one that began now.
 func (w *world) cutting(hit func(stage *process) bool, undo func()) func() {
 	since := w.now

@@ -78,9 +78,7 @@ func (n *network) partition(c *cut) (undo func()) {
 	}
 	return func() {
 		c.until = min(c.until, n.world.now)
-		n.world.reportCut(c.from, func(p *process) bool {
-			return slices.ContainsFunc(n.world.processes, func(q *process) bool { return c.blocks(p, q) || c.blocks(q, p) })
-		})
+		n.world.reportPartition(c)
 		n.cuts = slices.DeleteFunc(n.cuts, func(other *cut) bool { return other == c })
 		for _, retry := range n.blocked {
 			n.world.after(n.delay(), retry)
