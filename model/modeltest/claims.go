@@ -109,11 +109,11 @@ func (c checker) checkTokenizer() error {
 		tokenizer.AppendText(nil, model.Token(token)) // a bias can bring any id, even one that only pads the vocabulary
 	}
 	const text = "Grüße, 世界 🌿\n"
-	encodeText := func() ([]model.Token, error) { return model.Encode(tokenizer, text) }
-	encodeChat := func() ([]model.Token, error) {
-		return model.EncodeChat(tokenizer, []model.Message{{Role: "user", Content: text}})
+	encodeText := func(m model.Model) ([]model.Token, error) { return model.Encode(m.(model.Tokenizer), text) }
+	encodeChat := func(m model.Model) ([]model.Token, error) {
+		return model.EncodeChat(m.(model.Tokenizer), []model.Message{{Role: "user", Content: text}})
 	}
-	for _, encode := range []func() ([]model.Token, error){encodeText, encodeChat} {
+	for _, encode := range []encoder{encodeText, encodeChat} {
 		if _, err := c.encodeTwice(encode); err != nil {
 			return fmt.Errorf("%q: %w", text, err)
 		}
@@ -121,12 +121,15 @@ func (c checker) checkTokenizer() error {
 	return nil
 }
 
-func (c checker) encodeTwice(encode func() ([]model.Token, error)) ([]model.Token, error) {
-	first, err := encode()
+type encoder func(model.Model) ([]model.Token, error)
+
+// encodeTwice asks the second engine too, as a resume asks another gateway's.
+func (c checker) encodeTwice(encode encoder) ([]model.Token, error) {
+	first, err := encode(c.model)
 	if err != nil {
 		return nil, err
 	}
-	again, err := encode()
+	again, err := encode(c.peer)
 	if err != nil {
 		return nil, err
 	}

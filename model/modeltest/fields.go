@@ -45,7 +45,11 @@ func (c *checker) chooseSamplings() error {
 	if err != nil || fields == "" {
 		return err
 	}
-	c.samplings = append(slices.Clip(plainSamplings), model.Sampling{Temperature: 1, Seed: 9, Fields: fields})
+	sampling := model.Sampling{Temperature: 1, Seed: 9, Fields: fields}
+	if c.spec.Inexact {
+		sampling.Temperature = 0 // or it could not be compared
+	}
+	c.samplings = append(slices.Clip(plainSamplings), sampling)
 	if interpreter, ok := c.model.(model.Interpreter); ok {
 		err = interpreter.CheckFields(fields)
 	}
@@ -53,6 +57,23 @@ func (c *checker) chooseSamplings() error {
 		return fmt.Errorf("the model declares the fields of %s, and refuses them: %w", fields, err)
 	}
 	return nil
+}
+
+// chooseChatFields takes each example that the model accepts beside those before it.
+func (c *checker) chooseChatFields() {
+	interpreter, interprets := c.model.(model.Interpreter)
+	members := map[string]json.RawMessage{}
+	for _, example := range chatExamples {
+		if !interprets || !slices.Contains(c.spec.Fields, example.name) || slices.Contains(c.spec.StateFields, example.name) {
+			continue
+		}
+		members[example.name] = []byte(example.value)
+		if fields, err := model.NewFields(members); err == nil && interpreter.CheckFields(fields) == nil {
+			c.chatFields = fields
+		} else {
+			delete(members, example.name)
+		}
+	}
 }
 
 // wantAfterPrompt is the plain run, as it should be with a longer prompt. Only the last stage of the
@@ -128,9 +149,9 @@ func (c checker) checkChats() error {
 
 func (c checker) checkChat(interpreter model.Interpreter, fields model.Fields, hasTools bool) error {
 	question := []model.ChatMessage{{Message: model.Message{Role: "user", Content: "Hi"}}}
-	prompt, err := c.encodeTwice(func() ([]model.Token, error) { return interpreter.EncodeRequest(question, fields) })
+	prompt, err := c.encodeTwice(request(question, fields))
 	if err == nil && hasTools {
-		err = c.checkPastCalls(interpreter, fields, question)
+		err = c.checkPastCalls(fields, question)
 	}
 	if err != nil {
 		return err
@@ -150,17 +171,23 @@ func (c checker) checkChat(interpreter model.Interpreter, fields model.Fields, h
 	if err != nil {
 		return err
 	}
-	return checkParser(func() (model.Parser, error) { return interpreter.NewParser(prompt, fields) }, reply)
+	return c.checkParser(prompt, fields, reply)
+}
+
+func request(messages []model.ChatMessage, fields model.Fields) encoder {
+	return func(m model.Model) ([]model.Token, error) {
+		return m.(model.Interpreter).EncodeRequest(messages, fields)
+	}
 }
 
 // checkPastCalls demands that a call's arguments and its result both reach the prompt.
-func (c checker) checkPastCalls(interpreter model.Interpreter, fields model.Fields, question []model.ChatMessage) error {
+func (c checker) checkPastCalls(fields model.Fields, question []model.ChatMessage) error {
 	var prompts [][]model.Token
 	for _, past := range [][2]string{{`{"n":1}`, "2"}, {`{"n":2345}`, "2"}, {`{"n":1}`, "6789"}} {
 		history := append(slices.Clip(question),
 			model.ChatMessage{Message: model.Message{Role: "assistant"}, ToolCalls: []model.ToolCall{{ID: "call_1", Name: "add", Arguments: past[0]}}},
 			model.ChatMessage{Message: model.Message{Role: "tool", Content: past[1]}, ToolCallID: "call_1"})
-		prompt, err := c.encodeTwice(func() ([]model.Token, error) { return interpreter.EncodeRequest(history, fields) })
+		prompt, err := c.encodeTwice(request(history, fields))
 		if err != nil {
 			return fmt.Errorf("a past call: %w", err)
 		}
@@ -172,13 +199,13 @@ func (c checker) checkPastCalls(interpreter model.Interpreter, fields model.Fiel
 	return nil
 }
 
-// checkParser demands the same deltas one token at a time, and all at once, as after a resume.
-func checkParser(open func() (model.Parser, error), reply []model.Token) error {
-	singly, err := parse(open, reply, 1)
+// checkParser demands the same deltas one token at a time, and all at once in the second engine, as after a resume.
+func (c checker) checkParser(prompt []model.Token, fields model.Fields, reply []model.Token) error {
+	singly, err := parse(c.model, prompt, fields, reply, 1)
 	if err != nil {
 		return err
 	}
-	together, err := parse(open, reply, replyTokens)
+	together, err := parse(c.peer, prompt, fields, reply, replyTokens)
 	if err != nil {
 		return err
 	}
@@ -196,8 +223,8 @@ func checkParser(open func() (model.Parser, error), reply []model.Token) error {
 }
 
 // parse returns the deltas of each token, and then of the flush.
-func parse(open func() (model.Parser, error), reply []model.Token, atOnce int) (all [][]model.Delta, err error) {
-	parser, err := open()
+func parse(m model.Model, prompt []model.Token, fields model.Fields, reply []model.Token, atOnce int) (all [][]model.Delta, err error) {
+	parser, err := m.(model.Interpreter).NewParser(prompt, fields)
 	if err != nil || parser == nil {
 		return nil, cmp.Or(err, errors.New("the same request has a parser only sometimes"))
 	}

@@ -59,6 +59,7 @@ func Check(m model.Model) (err error) {
 	if err := c.chooseSamplings(); err != nil {
 		return err
 	}
+	c.chooseChatFields()
 	if c.want, err = c.run(schedule{chunk: 1}); err != nil {
 		return err
 	}
@@ -103,7 +104,9 @@ type checker struct {
 	spec      model.Spec
 	length    int
 	samplings []model.Sampling
-	want      trace
+	// chatFields are those of chatExamples that the model takes, and that its state is said to ignore.
+	chatFields model.Fields
+	want       trace
 }
 
 // trace is indexed by stage and then by generation, and holds the stage's inputs. One more entry
@@ -127,15 +130,20 @@ func (c checker) checkSchedule(plan schedule) error {
 	if err != nil {
 		return err
 	}
-	if c.spec.Inexact {
-		return c.compareRoughly(got, plan.firstToken)
-	}
 	if plan.prompt > 0 {
 		if c.want, err = c.wantAfterPrompt(plan.prompt); err != nil {
 			return err
 		}
 	}
-	return c.compareExactly(got, plan.firstToken)
+	if !c.spec.Inexact {
+		return c.compareExactly(got, plan.firstToken)
+	}
+	for i, sampling := range c.samplings {
+		if sampling.Temperature == 0 && err == nil {
+			err = c.compareRoughly(got, i, plan.firstToken)
+		}
+	}
+	return err
 }
 
 func (c checker) compareExactly(got trace, firstToken int) error {
@@ -160,9 +168,9 @@ func (c checker) compareExactly(got trace, firstToken int) error {
 }
 
 // compareRoughly tells rounding from lost state. Activations are opaque, and rounding can move a
-// sampled token anywhere, so it looks only at the greedy generation's tokens.
-func (c checker) compareRoughly(got trace, firstToken int) error {
-	wanted, found := tokensOf(c.want[c.spec.Stages][0]), tokensOf(got[c.spec.Stages][0])
+// sampled token anywhere, so it is only for a greedy generation's tokens.
+func (c checker) compareRoughly(got trace, generation, firstToken int) error {
+	wanted, found := tokensOf(c.want[c.spec.Stages][generation]), tokensOf(got[c.spec.Stages][generation])
 	changed, compared := 0, c.length-firstToken
 	for i := firstToken; i < c.length; i++ {
 		if found[i] != wanted[i] {
@@ -170,7 +178,8 @@ func (c checker) compareRoughly(got trace, firstToken int) error {
 		}
 	}
 	if 4*changed > compared {
-		return fmt.Errorf("%d of %d likeliest tokens differ, which is too many even for an inexact model", changed, compared)
+		return fmt.Errorf("%d of %d likeliest tokens differ, which is too many even for an inexact model, with sampling %+v",
+			changed, compared, c.samplings[generation])
 	}
 	return nil
 }

@@ -18,7 +18,9 @@ type schedule struct {
 	uneven     bool // those differ in position, in count, in the prompt's length and in their order
 	nextTurn   bool // until it first moves, a state has a prompt of 1
 	migrate    bool // states move to a fresh engine a third of the way, and again at two thirds
+	ahead      bool // it has gone further by then, and only its beginning moves
 	borrow     bool // until it first moves, a state has another generation's sampling
+	chat       bool // until it first moves, a state is in its prompt, and has a chat's fields
 	filler     byte // what Out holds before a step, and In after it
 	prompt     int  // the length of the prompt, if it is more than 1
 	firstToken int  // the last stage's outputs before this position may be anything
@@ -32,6 +34,7 @@ func (c checker) schedules() []schedule {
 		{name: "run in chunks", chunk: 37},
 		{name: "batched with other generations", chunk: 3, together: true},
 		{name: "exported and imported", chunk: 1, together: true, migrate: true},
+		{name: "exported after later positions", chunk: 1, migrate: true, ahead: true},
 		{name: "given a longer prompt", chunk: 7, prompt: half, firstToken: half - 1},
 		{name: "batched with unlike steps", chunk: 5, together: true, uneven: true, prompt: half, firstToken: half - 1},
 		{name: "imported into a next turn, whose prompt has the reply", chunk: 1, migrate: true, nextTurn: true, prompt: half, firstToken: half - 1},
@@ -40,6 +43,12 @@ func (c checker) schedules() []schedule {
 		plans = append(plans, schedule{
 			name:  "started with other sampling, which the spec says that state ignores",
 			chunk: 1, migrate: true, borrow: true, firstToken: c.length / 3,
+		})
+	}
+	if c.spec.StateIgnoresSampling && c.chatFields != "" {
+		plans = append(plans, schedule{
+			name:  fmt.Sprintf("started with the fields %s, which are not among the spec's state fields", c.chatFields),
+			chunk: 1, migrate: true, chat: true, firstToken: c.length / 3,
 		})
 	}
 	return plans
@@ -63,6 +72,9 @@ func (c checker) runStage(stage int, inputs [][]byte, plan schedule, notes [][]b
 	if plan.borrow {
 		first = slices.Concat(c.samplings[1:], c.samplings[:1])
 	}
+	if plan.chat {
+		first = slices.Repeat([]model.Sampling{{Fields: c.chatFields}}, len(first))
+	}
 	s, err := c.load(stage, first)
 	if err != nil {
 		return nil, err
@@ -72,6 +84,12 @@ func (c checker) runStage(stage int, inputs [][]byte, plan schedule, notes [][]b
 	positions := make([]int, len(inputs))
 	for round := 0; slices.Min(positions) < c.length; round++ {
 		if plan.migrate && (positions[0] == c.length/3 || positions[0] == 2*c.length/3) {
+			if plan.ahead {
+				batch, _ := c.nextBatch(s, schedule{chunk: c.length / 3}, round, inputs, positions)
+				if err := s.run(batch, false); err != nil {
+					return nil, err
+				}
+			}
 			c.model, c.peer = c.peer, c.model
 			if err := c.migrate(s, positions[0]); err != nil {
 				return nil, err
@@ -113,6 +131,9 @@ func (c checker) nextBatch(s *loadedStage, plan schedule, round int, inputs [][]
 		}
 		if plan.nextTurn && positions[i] < c.length/3 {
 			prompt = 1
+		}
+		if plan.chat && positions[i] < c.length/3 { // random tokens might be no reply in that format
+			prompt = c.length / 2
 		}
 		if count = min(count, s.most.Positions, c.length-positions[i]); count > 0 {
 			step := s.step(i, positions[i], s.slice(inputs[i], positions[i], count))
