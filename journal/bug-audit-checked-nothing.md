@@ -10,6 +10,8 @@
 
 A second tester then changed one bit of a record, and the rest of the file passed for the lost tail of a killed process. A file that still ends with its closing entry is now an error, and the report counts those that end early.
 
+A third found three more ways: a record whose first block was zeroed, one of two gateways' records left out, and a fault dated an hour late. Each is now an error. Steps with no owner are excused only by a record that was cut before them and is not a stage's, since nearly every run has a killed stage.
+
 **Tests.** `TestADamagedRecordIsNotTakenForACutOne`, `TestEveryFolderIsReadOnce`, `TestAVerdictDoesNotRestOnNothing` and `TestACoveredFaultOfEverythingIsChecked`.
 
 **Cost.** None.

@@ -6,6 +6,11 @@ import (
 	"io/fs"
 	"path/filepath"
 	"slices"
+	"strings"
+	"time"
+
+	"fernhollow.example/baton/internal/protocol/roster"
+	"fernhollow.example/baton/internal/runtime/clock"
 )
 
 // This file keeps a verdict from resting on nothing: on a folder that was not read, or a fault that hit no record.
@@ -53,18 +58,45 @@ func recordsUnder(root string, seen map[string]bool) (paths []string, err error)
 	return paths, err
 }
 
-// unchecked returns why a finished record cannot show that the promises were kept, or nil.
-func (c *Checker) unchecked() error {
+// noteOrphan is for a generation that has no beginning.
+func (t *trial) noteOrphan() {
+	for _, b := range t.bindings {
+		if i := slices.IndexFunc(b.entries, func(e entry) bool { return e.kind == Stepped }); i >= 0 {
+			t.orphanAt = min(t.orphanAt, b.entries[i].at)
+		}
+	}
+}
+
+// mayLackOwner reports whether a record that was given, and may be a gateway's, has lost what came before a time.
+func (c *Checker) mayLackOwner(at clock.Time) bool {
+	stages := map[*Process]bool{}
+	for name, claims := range c.claims {
+		for _, cl := range claims {
+			stages[cl.process] = !strings.HasPrefix(name, roster.GatewayPrefix)
+		}
+	}
+	return c.headless || slices.ContainsFunc(c.processes, func(p *Process) bool { return !stages[p] && p.lostAfter(at+c.options.Tolerance) })
+}
+
+// unchecked returns why a finished record, from first to last, cannot show that the promises were kept, or nil.
+func (c *Checker) unchecked(first, last clock.Time) error {
 	if c.report.Generations == 0 {
 		return ErrIdle
 	}
 	if c.report.Tokens > 0 && c.report.Steps == 0 {
 		return errors.New("the record has tokens and no steps, so none was checked: are the stages' folders missing?")
 	}
+	if c.orphanAt != never && !c.mayLackOwner(c.orphanAt) {
+		return errors.New("stages ran generations that no gateway's record has, so those were not checked: is a record missing?")
+	}
 	for i := range c.options.Faults {
-		f := &c.options.Faults[i]
-		if f.Covered && !slices.ContainsFunc(c.processes, func(p *Process) bool { return c.hits(f, p) }) {
+		switch f := &c.options.Faults[i]; {
+		case !f.Covered:
+		case !slices.ContainsFunc(c.processes, func(p *Process) bool { return c.hits(f, p) }):
 			return fmt.Errorf(`fault %d is covered, but its "pid" or "name" fits no process in the record, so its waits were not checked`, i+1)
+		case f.start() < first-c.options.Tolerance || f.start() > last+c.options.Tolerance:
+			stamp := func(t clock.Time) string { return time.Unix(0, int64(t)).In(f.At.Location()).Format(time.RFC3339) }
+			return fmt.Errorf(`fault %d is covered, but its "at" is outside the record, from %s to %s, so its waits were not checked`, i+1, stamp(first), stamp(last))
 		}
 	}
 	return nil

@@ -26,10 +26,31 @@ func TestEveryFolderIsReadOnce(t *testing.T) {
 	}
 }
 
+// recordOf writes a whole record, and returns its path.
+func recordOf(t *testing.T, dir string, events ...Event) string {
+	t.Helper()
+	record, err := Create(dir)
+	if err != nil {
+		t.Fatal(err)
+	}
+	for _, event := range events {
+		record.Record(event)
+	}
+	if err := record.Close(); err != nil {
+		t.Fatal(err)
+	}
+	return record.name
+}
+
 func TestAVerdictDoesNotRestOnNothing(t *testing.T) {
-	copied, idle := t.TempDir(), t.TempDir()
-	record, err := Create(idle)
-	if err != nil || record.Close() != nil || os.CopyFS(copied, os.DirFS(oldRecord)) != nil {
+	copied, idle, orphan, zeroed := t.TempDir(), t.TempDir(), t.TempDir(), t.TempDir()
+	recordOf(t, orphan, Event{Kind: Stepped, Generation: 77, Binding: 1, Count: 1})
+	path := recordOf(t, zeroed)
+	data, _ := os.ReadFile(path)
+	clear(data[:16])
+	_ = os.WriteFile(path, data, 0o600)
+	recordOf(t, idle)
+	if os.CopyFS(copied, os.DirFS(oldRecord)) != nil {
 		t.Fatal("cannot make the folders")
 	}
 	for _, test := range []struct {
@@ -40,6 +61,10 @@ func TestAVerdictDoesNotRestOnNothing(t *testing.T) {
 		{[]string{oldRecord, t.TempDir()}, nil, "were the nodes started with --audit"},
 		{[]string{oldRecord, copied}, nil, "is a copy"},
 		{[]string{idle}, nil, "no generation"},
+		{[]string{oldRecord, orphan}, nil, "is a record missing"},
+		{[]string{oldRecord, zeroed}, nil, "damaged"},
+		{[]string{oldRecord}, []Fault{{At: time.Unix(1, 0), Covered: true}}, "outside the record"},
+		{[]string{oldRecord}, []Fault{{At: time.Now().Add(time.Hour), Covered: true}}, "outside the record"},
 		{[]string{oldRecord}, []Fault{{Name: "mistyped", At: time.Now(), Covered: true}}, "fits no process"},
 		{[]string{oldRecord}, []Fault{{PID: 1 << 30, At: time.Now(), Covered: true}}, "fits no process"},
 	} {
@@ -63,15 +88,10 @@ func TestACoveredFaultOfEverythingIsChecked(t *testing.T) {
 
 func TestADamagedRecordIsNotTakenForACutOne(t *testing.T) {
 	dir := t.TempDir()
-	record, err := Create(dir)
-	if err != nil {
-		t.Fatal(err)
-	}
-	record.Record(Event{Kind: Began, Generation: 1})
-	_ = record.Close()
-	data, _ := os.ReadFile(record.name)
+	path := recordOf(t, dir, Event{Kind: Began, Generation: 1})
+	data, _ := os.ReadFile(path)
 	data[strings.Index(string(data), "\n")+6] ^= 1
-	_ = os.WriteFile(record.name, data, 0o600)
+	_ = os.WriteFile(path, data, 0o600)
 	if _, err := Check([]string{oldRecord, dir}, Options{}); err == nil || !strings.Contains(err.Error(), "damaged") {
 		t.Errorf("got %v", err)
 	}

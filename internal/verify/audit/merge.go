@@ -35,7 +35,10 @@ func Check(dirs []string, options Options) (Report, error) {
 		}
 	}
 	heap.Init(&queue)
-	var now, nextSweep clock.Time
+	var first, now, nextSweep clock.Time
+	if len(queue) > 0 {
+		first = queue[0].at
+	}
 	for len(queue) > 0 {
 		s := queue[0]
 		now = max(now, s.at)
@@ -58,7 +61,7 @@ func Check(dirs []string, options Options) (Report, error) {
 	if !report.OK() {
 		return report, nil
 	}
-	return report, c.unchecked()
+	return report, c.unchecked(first, now)
 }
 
 // stream feeds one file to the checker.
@@ -99,6 +102,8 @@ type streams []*stream
 func (q *streams) open(c *Checker, path string) error {
 	r, err := openRecord(path)
 	if errors.Is(err, errNoHeader) {
+		c.report.CutRecords++
+		c.headless = true
 		return nil
 	} else if err != nil {
 		return err

@@ -31,6 +31,9 @@ func openRecord(path string) (*reader, error) {
 	switch {
 	case len(line) == 0 && errors.Is(err, io.EOF), len(line) > 0 && line[0] == 0:
 		err = errNoHeader
+		if damage := r.checkUnread(); damage != nil {
+			err = fmt.Errorf("read %s: %w", path, damage)
+		}
 	case err != nil || json.Unmarshal(line, &r.header) != nil || r.Format != format:
 		err = fmt.Errorf("%s is not a record in the format %q", path, format)
 	}
@@ -85,7 +88,7 @@ func (r *reader) checkUnread() error {
 	for ; len(tail) > lengthBytes+1; tail = tail[1:] {
 		body := tail[lengthBytes : len(tail)-1]
 		if int(binary.LittleEndian.Uint16(tail)) == len(body) && Kind(body[0]) == closed && checkByte(body) == tail[len(tail)-1] {
-			return errors.New("the record is damaged: only its beginning and its end can be read")
+			return errors.New("the record is damaged: it has its end, but not all that came before")
 		}
 	}
 	return nil

@@ -26,6 +26,7 @@ func (t *trial) run() {
 	t.checkEpochs()
 	// Without the beginning, these are stragglers, or the owner's record is lost.
 	if t.owner == nil {
+		t.noteOrphan()
 		return
 	}
 	for _, b := range t.bindings {
