@@ -92,6 +92,7 @@ func (p *parser) parse(tokens []model.Token) ([][]model.Delta, error) {
 		deltas, err := p.parseOnce(tokens, losses)
 		if endedEngine(err) {
 			losses++
+			began = time.Now() // A hang outlasts the patience, and the next gateway would count from 0.
 		}
 		switch {
 		case losses == maxLosses:

@@ -95,6 +95,19 @@ func TestAReplyThatEndsEnginesFailsAlone(t *testing.T) {
 	}
 }
 
+func TestAReplyThatEndsEnginesSlowlyIsNotPassedOn(t *testing.T) {
+	m, _ := openParsing(t, func(request byte, _ []byte) bool {
+		if request == 'P' {
+			time.Sleep(2100 * time.Millisecond) // longer than a stream that can move waits for an engine
+		}
+		return request != 'P'
+	})
+	movable := m.For(t.Context(), model.Asker{Movable: true}).(model.Interpreter)
+	if _, err := must(movable.NewParser([]model.Token{1}, "")).Parse([]model.Token{2}); err == nil || errors.Is(err, model.ErrEngineLost) {
+		t.Errorf("got %v, want an error that sends it to no other gateway", err)
+	}
+}
+
 func TestAPromptThatEndsAnEngineIsNotReplayed(t *testing.T) {
 	var deadly, unlucky atomic.Int32
 	m, _ := openParsing(t, func(_ byte, body []byte) bool {

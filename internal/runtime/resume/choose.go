@@ -42,6 +42,7 @@ type search struct {
 	lacking []*gateway // they answered that they do not have the model
 	unable  bool       // some gateway said that it can serve nobody
 	refused bool       // for load
+	mute    int        // gateways that said that their tokenizer is lost
 	answer  error      // the one that says most so far
 }
 
@@ -259,6 +260,10 @@ func (s *search) note(g *gateway, err error) (final bool) {
 	case unable:
 		g.shunnedUntil = s.clock + shunTime
 		s.unable = true
+		if reply, _ := errors.AsType[*Reply](err); reply.Code == codeNoTokenizer && !s.cursor {
+			s.mute++
+			return s.mute == 2 // this prompt may be what ends them
+		}
 	case rejected:
 		return !s.resuming() && !s.cursor // during an upgrade, only some gateways can take a resume
 	case refused:

@@ -2,6 +2,7 @@ package resume
 
 import (
 	"context"
+	"errors"
 	"net/http"
 	"testing"
 	"testing/synctest"
@@ -44,6 +45,37 @@ func TestARequestThatItsGatewayIsWorkingOnIsNotSentAgain(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestAStreamThatEveryGatewayCutsBeforeATokenEnds(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newFake()
+		f.gap, f.cutsAfter = time.Hour, 10*time.Second
+		began := time.Now()
+		_, err := drain(open(t, newPool(t, direct(f))))
+		if _, lost := errors.AsType[*LostError](err); !lost {
+			t.Errorf("got %v", err)
+		}
+		wantBetween(t, time.Since(began), 40*time.Second, 70*time.Second)
+	})
+}
+
+func TestAPromptThatEndsTokenizersIsNotTakenToEveryGateway(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		gateways, posts := []*fake{newFake(), newFake(), newFake(), newFake()}, 0
+		p := newPool(t, direct(gateways...))
+		for _, f := range gateways {
+			f.refuse(http.StatusServiceUnavailable, codeNoTokenizer)
+		}
+		_, err := tryOpen(t, p)
+		wantStatus(t, err, http.StatusServiceUnavailable)
+		for _, f := range gateways {
+			posts += f.postCount()
+		}
+		if posts != 2 {
+			t.Errorf("it went to %d gateways", posts)
+		}
+	})
 }
 
 func TestOnlyAnotherGatewayThatAnswersIsAChoice(t *testing.T) {

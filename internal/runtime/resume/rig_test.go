@@ -33,6 +33,8 @@ type fake struct {
 	cursors  []string
 	stays    bool // what the last post asked of a drain
 	sessions []*io.PipeWriter
+
+	cutsAfter time.Duration // how long each stream lasts, unless 0
 }
 
 const streamTokens = 20
@@ -115,6 +117,9 @@ func (f *fake) RoundTrip(r *http.Request) (*http.Response, error) {
 		go f.sendBeats(ctx, writer)
 	} else {
 		go f.sendTokens(r, writer, f.gap)
+		if f.cutsAfter > 0 {
+			time.AfterFunc(f.cutsAfter, func() { writer.CloseWithError(io.ErrUnexpectedEOF) })
+		}
 	}
 	header := http.Header{StartHeader: {"start"}, "Baton-Protocol": {f.protocol}, processHeader: {f.process}}
 	return &http.Response{StatusCode: http.StatusOK, Header: header, Body: body}, nil

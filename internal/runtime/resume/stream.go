@@ -24,6 +24,7 @@ const (
 
 	// codeGatewayStopped is the one failure that says nothing about the other gateways.
 	codeGatewayStopped = "gateway_stopped"
+	codeNoTokenizer    = "no_tokenizer"
 	// maxHeld bounds the events between two tokens. A gateway sends at most three.
 	maxHeld  = 16
 	maxPause = 500 * time.Millisecond
@@ -68,6 +69,9 @@ type Stream struct {
 	// Since the last token:
 	lostFor time.Duration
 	pause   time.Duration // before the next search
+	cuts    int
+
+	connectedAt time.Duration // by the watch's clock
 }
 
 // Open returns once a gateway has accepted. The error is a [*Reply], [ErrUnreachable] or that of
@@ -150,7 +154,7 @@ func (s *Stream) takeChunk(event Event) (hasToken bool) {
 	case hasToken:
 		s.generation.Seen = append(s.generation.Seen, token)
 		s.cursor = append(s.cursor[:0], event.Cursor...)
-		s.lostFor, s.pause = 0, 0
+		s.lostFor, s.pause, s.cuts = 0, 0, 0
 	case failed && failure.Code == codeGatewayStopped:
 		s.resume(err)
 	case failed:
@@ -194,6 +198,7 @@ func (s *Stream) connect(lost *connection) error {
 	}
 	s.conn, s.url, s.events = conn, conn.gateway.base, newEventReader((*waiter)(s))
 	s.counts = conn.counts
+	s.connectedAt, _ = s.watch.now()
 	return nil
 }
 
@@ -211,7 +216,13 @@ func (s *Stream) body() []byte {
 // resume replaces a lost connection, or ends the stream.
 func (s *Stream) resume(cause error) {
 	lost := s.conn
-	s.lostFor += s.conn.close()
+	wasted := s.conn.close()
+	// A gateway that keeps a stream alive may be computing a long prompt. If one after another then cuts it, that is no chance.
+	if s.cuts++; s.cuts > leastTries {
+		now, _ := s.watch.now()
+		wasted = now - s.connectedAt
+	}
+	s.lostFor += wasted
 	s.conn, s.held = nil, nil
 	if s.ctx.Err() != nil {
 		s.end(s.ctx.Err())
