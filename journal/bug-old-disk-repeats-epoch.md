@@ -6,7 +6,7 @@
 
 **Cause.** A disk passed if no present member objected, even if none of them could have known.
 
-**Fix.** A member notes who serves beside it. With no leader, it resumes only if one of those is present. Otherwise it waits 10 s, and then founds a new cluster, which the others join.
+**Fix.** A member notes who serves beside it. With no leader, it resumes only if one of those is present. Otherwise it waits 10 s, and then resumes only to wipe the directory.
 
 **Test.** `TestAnOldDiskWithNoWitnessRepeatsNoEpoch`.
 
@@ -14,7 +14,7 @@
 
 **What did not work.** A new incarnation whenever some member is missing would break the promise that two of three keep their names. The first version also distrusted a disk whose witness was there with an empty one, so one bad disk of three cost the incarnation. `TestAnOldDiskDoesNotVote` caught that.
 
-A model tester then found that a folder with no notes needed no witness, and that three of five could neither resume nor found. The witnesses now come from the last release's file if need be, damaged notes count as a damaged disk, and a majority is enough to replace a cluster.
+A model tester then found that a folder with no notes needed no witness, and that three of five could neither resume nor found. The witnesses now come from the last release's file if need be, and damaged notes count as a damaged disk.
 
 ## A disk that no member can tell from a good one
 

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"syscall"
 	"testing"
 	"time"
@@ -143,5 +144,42 @@ func TestDamagedNotesCostNoOtherMemberItsDisk(t *testing.T) {
 	if after := b.seats(); after["directory/1"] != before["directory/1"] {
 		t.Errorf("the members were %v, and are now %v", before, after)
 	}
+	b.expectHeld(held)
+}
+
+// The members stop in turn, so that the second is the only witness of the third. A new one takes its place.
+func TestMembersServeAgainWhenTheOnlyWitnessIsReplaced(t *testing.T) {
+	t.Parallel()
+	b, _ := partBed(t, 3, 4)
+	for i := range 3 {
+		b.must(b.members[i : i+1].Stop())
+		time.Sleep(lease)
+	}
+	wanted := slices.Concat(b.members[:1], b.members[2:])
+	list(wanted)
+	b.must(wanted.Start())
+	ctx, cancel := context.WithTimeout(t.Context(), 2*conformance.Patience)
+	defer cancel()
+	_, err := wanted.AwaitServing(ctx)
+	b.must(err)
+}
+
+// A has its data but cannot run, and C, who is B's only witness, comes after B has stopped waiting for it.
+func TestALateWitnessStillKeepsTheNames(t *testing.T) {
+	t.Parallel()
+	b := newBed(t, 3)
+	held := b.holders(1)
+	onlyA, onlyB, onlyC := b.members[:1], b.members[1:2], b.members[2:]
+	time.Sleep(lease)
+	onlyA.Kill()
+	b.await(b.members[1:])
+	time.Sleep(lease)
+	b.members.Kill()
+	b.must(onlyA.Start())
+	b.hangDisk(onlyA[0])
+	b.must(onlyB.Start())
+	time.Sleep(12 * time.Second)
+	b.must(onlyC.Start())
+	b.await(b.members[1:])
 	b.expectHeld(held)
 }

@@ -39,8 +39,6 @@ type standing struct {
 
 	// Delays are how long each other member took to answer its last survey.
 	Delays map[string]time.Duration `json:"delays"`
-	// Ends is the cluster in whose place the member is founding a new one, or zero.
-	Ends uint64 `json:"ends,omitempty"`
 	// KnowsRevivals means that it runs, and takes calls at revivalPath and divergedPath. Earlier versions do not.
 	KnowsRevivals bool `json:"knows_revivals,omitempty"`
 
@@ -67,8 +65,8 @@ const (
 	join
 	// found a new cluster, and so a new incarnation, because the old one can never have a quorum.
 	found
-	// replace the cluster with a new one, unless a witness comes: its quorum needs this member's
-	// disk, and nobody present could tell if that were an old copy.
+	// replace the directory's contents with a new incarnation, unless a witness comes: its quorum needs
+	// this member's disk, and nobody present could tell if that were an old copy.
 	replace
 )
 
@@ -90,13 +88,7 @@ func decide(self standing, others []standing) (course, standing) {
 	if self.Voter && self.isVouchedFor(others) && (hasQuorum(self.Cluster, self.Listed, present) || slices.ContainsFunc(present, completes)) {
 		return resume, standing{}
 	}
-	succeeds := func(s standing) bool {
-		return s.Leading && s.Ends != 0 && (!self.Voter || s.Ends == self.Cluster) && !self.listDiffers(s)
-	}
-	if i := slices.IndexFunc(present, succeeds); i >= 0 {
-		return join, present[i]
-	}
-	if self.Voter && completes(self) && self.mayReplace(others) {
+	if self.Voter && slices.ContainsFunc(present, completes) {
 		return replace, standing{}
 	}
 	remembersOne := func(s standing) bool { return mayHaveQuorum(s.voterNames(), present) }
@@ -150,11 +142,9 @@ func (s standing) witnesses() []string {
 	})
 }
 
-// mayReplace reports whether the others can do nothing without this member, and agree on who belongs.
-func (s standing) mayReplace(others []standing) bool {
-	settled := slices.Equal(s.Listed, s.voterNames()) && !slices.ContainsFunc(others, s.listDiffers)
-	running := count(s.Listed, others, func(o standing) bool { return o.Running && o.Cluster == s.Cluster })
-	return settled && running <= len(s.Listed)/2
+// isNeededUnvouched reports whether a quorum rests on this member's disk, which may be old.
+func (s standing) isNeededUnvouched(others []standing) bool {
+	return !s.isVouchedFor(others) && !hasQuorum(s.Cluster, s.voterNames(), others)
 }
 
 // outranks reports whether a member leads another directory, to which a member at an address
@@ -233,11 +223,5 @@ func successor(self standing, others []standing) (name string, ok bool) {
 }
 
 // votersToServe is the fewest voters whose quorum is a majority of all members. Since a new cluster
-// takes no clients with fewer, two clusters never serve at once. One that replaces another needs only
-// a majority, since the rest still have the old one's data, and so wait for these.
-func votersToServe(size int, replaces bool) int {
-	if replaces {
-		return size/2 + 1
-	}
-	return size / 2 * 2
-}
+// takes no clients with fewer, two clusters never serve at once.
+func votersToServe(size int) int { return size / 2 * 2 }

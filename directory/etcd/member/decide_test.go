@@ -118,10 +118,8 @@ func TestDecideWithNoLeader(t *testing.T) {
 		return s
 	}
 	besideC := func(s *standing) { s.beside = []string{"c"} }
-	running := func(s *standing) { s.Running = true }
 	joining := func(s *standing) { s.Voter, s.Cluster = false, 0 }
 	leadsAnother := func(s *standing) { s.Cluster, s.Leading = 2, true }
-	replaces := func(s *standing) { s.Voter, s.Cluster, s.Leading, s.Ends = false, 2, true, 1 }
 	three := func(name string) standing { return stands(name, "abc", "abc") }
 	five := func(name string) standing { return stands(name, "abcde", "abcde") }
 	for _, test := range []struct {
@@ -135,17 +133,28 @@ func TestDecideWithNoLeader(t *testing.T) {
 		{"its witness is there", []standing{with(three("a"), besideC), three("c")}, resume},
 		{"its witness has the one bad disk", []standing{with(three("a"), besideC), three("b"), with(three("c"), joining)}, resume},
 		{"its witness is missing", []standing{with(three("a"), besideC), three("b")}, replace},
-		{"and the others can elect a leader to ask", []standing{
-			with(five("a"), besideC), with(five("b"), running), with(five("d"), running), with(five("e"), running),
-		}, wait},
 		{"and a bare majority is left", []standing{with(five("a"), besideC), five("b"), five("d")}, replace},
 		{"and its list is too short to be a majority", []standing{with(stands("a", "a", "abc"), besideC)}, wait},
-		{"the others follow it to the new cluster", []standing{three("b"), with(three("a"), replaces)}, join},
-		{"unless the witness has come", []standing{three("b"), with(three("a"), replaces), three("c")}, resume},
+		{"and the list has changed", []standing{with(stands("a", "abd", "abc"), besideC), stands("b", "abd", "abc"), stands("d", "abd", "")}, replace},
 		{"a quorum stays, beside a smaller directory", []standing{three("b"), three("c"), with(stands("a", "a", "a"), leadsAnother)}, resume},
 	} {
 		if got, _ := decide(test.present[0], test.present[1:]); got != test.want {
 			t.Errorf("%s: got course %d", test.story, got)
+		}
+	}
+}
+
+func TestADiskWithNoWitnessEndsTheIncarnationOnlyIfTheQuorumNeedsIt(t *testing.T) {
+	five := func(name string) standing { return stands(name, "abcde", "abcde") }
+	self := five("a")
+	self.beside = []string{"c"}
+	for present, want := range map[string]bool{"bd": true, "bc": false, "bde": false} {
+		var others []standing
+		for _, name := range present {
+			others = append(others, five(string(name)))
+		}
+		if got := self.isNeededUnvouched(others); got != want {
+			t.Errorf("beside %s, got %v", present, got)
 		}
 	}
 }

@@ -4,6 +4,8 @@ import (
 	"context"
 	"errors"
 
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/mvccpb"
 	"go.etcd.io/etcd/server/v3/storage/mvcc"
 
 	"fernhollow.example/baton/directory/etcd/internal/quiet"
@@ -41,14 +43,37 @@ func (s *server) settleRevivals(ctx context.Context) bool {
 	if !s.caughtUp(ctx) {
 		return false
 	}
+	begun := s.rewrite(ctx, quiet.Begin)
+	if begun {
+		s.settled.Store(due)
+	}
+	return begun
+}
+
+// wipeIfUnvouched empties a directory that rests on a disk which no witness has come to vouch for, so that
+// clients start a new incarnation. It reports whether the member may go on.
+func (m *Member) wipeIfUnvouched(ctx context.Context, s *server) bool {
+	if s.unvouched == nil {
+		return true
+	}
+	if others, _ := m.survey(ctx); s.unvouched.isNeededUnvouched(others) {
+		if !s.rewrite(ctx, quiet.Wipe) {
+			return false
+		}
+		m.log.Warn("no member can tell whether this data folder is an old copy, so every name must be claimed again",
+			"witnesses", s.unvouched.witnesses())
+	}
+	s.unvouched = nil
+	return true
+}
+
+// rewrite commits what follows from the present keys, and reports whether it could.
+func (s *server) rewrite(ctx context.Context, change func([]*mvccpb.KeyValue, int64) *pb.TxnRequest) bool {
 	ctx, cancel := context.WithTimeout(ctx, quorumTimeout)
 	defer cancel()
 	all, err := s.keysAt(ctx, 0)
 	if err == nil {
-		_, err = s.commit(ctx, quiet.Begin(all.KVs, all.Rev))
-	}
-	if err == nil {
-		s.settled.Store(due)
+		_, err = s.commit(ctx, change(all.KVs, all.Rev))
 	}
 	return err == nil
 }

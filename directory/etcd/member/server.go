@@ -40,9 +40,9 @@ var shrinkWAL = sync.OnceFunc(func() { wal.SegmentSizeBytes = walSegmentBytes })
 type server struct {
 	etcd        *etcdserver.EtcdServer
 	raft        http.Handler
-	established bool   // the directory was serving before this member joined it
-	ends        uint64 // standing.Ends
-	lateBefore  bool   // see whyLate
+	established bool      // the directory was serving before this member joined it
+	unvouched   *standing // the disk from which it resumed with no witness, until it has acted on that
+	lateBefore  bool      // see whyLate
 	nextSeal    time.Time
 
 	running context.Context // ends when clients must leave

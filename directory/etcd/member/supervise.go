@@ -127,12 +127,15 @@ func (m *Member) tryStart(ctx context.Context, search *search) (*server, error) 
 	case course == found && len(self.Listed) == 1 && waited < listeningTime:
 		return nil, errors.New("it is listening for a directory that it may belong to")
 	case course == found:
-		return m.found(0)
+		return m.found()
 	case course == replace && time.Since(search.unvouched) < lastWitnessTime:
 		return nil, fmt.Errorf("it is waiting for %v, who can tell whether its data folder is an old copy", self.witnesses())
 	case course == replace:
-		m.log.Warn("no member can tell whether this data folder is an old copy, so every name must be claimed again", "witnesses", self.witnesses())
-		return m.found(self.Cluster)
+		server, err := m.resume(ctx, leader, others)
+		if err == nil {
+			server.unvouched = &self
+		}
+		return server, err
 	default:
 		return nil, whyNoQuorum(self, others, silent)
 	}
@@ -166,18 +169,14 @@ func (m *Member) resume(ctx context.Context, leader standing, others []standing)
 	return server, err
 }
 
-// found starts a new cluster, in place of another or none. Members that start together may both
-// get here. Neither serves alone, and one soon joins the other.
-func (m *Member) found(ends uint64) (*server, error) {
+// found starts a new cluster. Members that start together may both get here.
+// Neither serves alone, and one soon joins the other.
+func (m *Member) found() (*server, error) {
 	m.log.Info("founding a new directory, which serves once most members have joined it")
 	if err := m.disk.wipe(); err != nil {
 		return nil, err
 	}
-	server, err := m.startServer(true)
-	if err == nil {
-		server.ends = ends
-	}
-	return server, err
+	return m.startServer(true)
 }
 
 // join starts with an empty disk and a new id, behind a confirmed leader.
@@ -198,7 +197,7 @@ func (m *Member) join(ctx context.Context, leader standing) (*server, error) {
 	}
 	server, err := m.startServer(false)
 	if err == nil {
-		server.established, server.ends = leader.Voter, leader.Ends
+		server.established = leader.Voter
 	}
 	return server, err
 }
@@ -333,7 +332,7 @@ func (m *Member) advance(ctx context.Context, server *server) error {
 	}
 	leader, learning := server.learning()
 	// The mark comes before the vote. A crash in between would otherwise lose a disk that a quorum counts on.
-	large := server.established || !learning && len(server.voters()) >= votersToServe(len(m.cfg.Peers), server.ends != 0)
+	large := server.established || !learning && len(server.voters()) >= votersToServe(len(m.cfg.Peers))
 	if large && !m.disk.standing().Voter {
 		voters := server.voters()
 		voters[m.cfg.Name] = m.cfg.Peers[m.cfg.Name]
@@ -350,7 +349,7 @@ func (m *Member) advance(ctx context.Context, server *server) error {
 	if learning || !m.disk.standing().Voter {
 		return nil
 	}
-	if !server.settleRevivals(ctx) {
+	if !m.wipeIfUnvouched(ctx, server) || !server.settleRevivals(ctx) {
 		return nil
 	}
 	if sound, err := m.verify(ctx, server); err != nil {
@@ -377,9 +376,6 @@ func (m *Member) standing() standing {
 			self.Delays = *delays
 		}
 		self.Running, self.KnowsRevivals, self.beside, self.unsure = true, true, nil, false
-		if !self.Voter {
-			self.Ends = server.ends
-		}
 		if self.Leading {
 			self.Witnessed = highest(self.Witnessed, server.acknowledged())
 		}
