@@ -20,9 +20,14 @@ import (
 // hangDisk keeps a member's flushes from returning, until the test ends.
 func (b bed) hangDisk(member *testbed.Member) {
 	b.Helper()
+	b.trace(member, os.DevNull, "-e", "trace=fsync,fdatasync", "-e", "inject=fsync,fdatasync:delay_enter=900s")
+}
+
+// trace attaches strace to a member, until the test ends.
+func (b bed) trace(member *testbed.Member, output string, options ...string) {
+	b.Helper()
 	pid := fmt.Sprint(member.PID())
-	strace := exec.Command("strace", "-f", "-qq", "-o", os.DevNull, "-p", pid,
-		"-e", "trace=fsync,fdatasync", "-e", "inject=fsync,fdatasync:delay_enter=900s")
+	strace := exec.Command("strace", append([]string{"-f", "-qq", "-o", output, "-p", pid}, options...)...)
 	var complaint testbed.Log
 	strace.Stderr = &complaint
 	if err := strace.Start(); err != nil {

@@ -302,3 +302,26 @@ func TestAMemberWithADamagedListOfMembersJoinsAgain(t *testing.T) {
 	b.must(ordered[1:2].Start())
 	b.await(b.members)
 }
+
+// Neither of two can know which is wrong, so no answer may come from the data of either.
+func TestTwoMembersThatDifferStartANewIncarnation(t *testing.T) {
+	t.Parallel()
+	b := newBed(t, 2)
+	held := conformance.Claim(t, b.open(etcd.Config{}), directory.Record{Name: "a", Address: "here:1"})
+	time.Sleep(settleTime)
+	b.members.Kill()
+	b.damage(b.members[0], replacing("here:1", "here:3"))
+	b.must(os.RemoveAll(filepath.Join(b.members[0].DataDir, "notes.json"))) // or it would know by its seals
+	b.must(b.members.Start())
+	dir := b.open(etcd.Config{})
+	conformance.Eventually(t, "the name is free", func() bool {
+		record, err := dir.Lookup(t.Context(), "a")
+		if err == nil {
+			t.Fatalf("they answered %+v", record)
+		}
+		return errors.Is(err, directory.ErrNotFound)
+	})
+	if next := b.claim(dir, "a"); held.Remaining() > 0 || next.Record().Epoch.Incarnation == held.Record().Epoch.Incarnation {
+		t.Errorf("epoch %v was granted after %v, which had %v left", next.Record().Epoch, held.Record().Epoch, held.Remaining())
+	}
+}

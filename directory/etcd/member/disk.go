@@ -220,7 +220,14 @@ func (d *disk) beginLog(cluster, id uint64) error {
 }
 
 func (d *disk) markVoter(cluster, id uint64) error {
-	if err := errors.Join(d.replace(voterFile, d.mark), flush(d.root)); err != nil {
+	// etcd flushes its files, but of the folders that lead to them only the log's.
+	for _, folder := range []string{filepath.Dir(d.database()), d.path(etcdFolder), d.root} {
+		if err := flush(folder); err != nil {
+			return fmt.Errorf("%w: %w", errDisk, err)
+		}
+	}
+	_ = flush(d.path("..")) // it may not be ours to read
+	if err := d.replace(voterFile, d.mark); err != nil {
 		return fmt.Errorf("%w: %w", errDisk, err)
 	}
 	d.setStanding(standing{Cluster: cluster, id: id, Voter: true, Voters: d.standing().Voters})
@@ -240,13 +247,16 @@ func (d *disk) noteVoters(voters map[string]string) {
 	d.setStanding(self)
 }
 
-// replace leaves either the old file or the whole new one, whenever the power fails.
+// replace writes a file that outlasts a loss of power.
 func (d *disk) replace(name string, value any) error {
-	return d.replaceWith(name, func(string) any { return value })
+	if err := d.swap(name, func(string) any { return value }); err != nil {
+		return err
+	}
+	return flush(d.root)
 }
 
-// replaceWith is replace for a value that depends on the new file.
-func (d *disk) replaceWith(name string, value func(path string) any) error {
+// swap leaves either the old file or the whole new one, whenever the power fails. The value may depend on the new file.
+func (d *disk) swap(name string, value func(path string) any) error {
 	file, err := os.Create(d.path(name + ".new"))
 	if err != nil {
 		return err

@@ -106,15 +106,15 @@ func (d *disk) takeNotes(others []standing, sealed []seal) {
 	}
 	d.seals = slices.Compact(append(d.seals[max(0, len(d.seals)+len(sealed)-keptSeals):], sealed...))
 	began := time.Now()
-	err := d.replaceWith(notesFile, func(path string) any {
+	err := d.swap(notesFile, func(path string) any {
 		noted := notes{ID: self.id, Witnessed: self.Witnessed, Beside: self.beside, Seals: d.seals, File: identify(path)}
 		noted.Sum = noted.sum()
 		return noted
 	})
-	if err != nil {
+	self.Flushes = [2]time.Duration{self.Flushes[1], time.Since(began)}
+	if err := errors.Join(err, flush(d.root)); err != nil {
 		d.log.Debug("cannot note the other members' progress", "error", err)
 	}
-	self.Flushes = [2]time.Duration{self.Flushes[1], time.Since(began)}
 	d.setStanding(self)
 }
 

@@ -2,6 +2,7 @@ package member
 
 import (
 	"fmt"
+	"os"
 
 	"github.com/dustin/go-humanize"
 	"golang.org/x/sys/unix"
@@ -32,4 +33,16 @@ func (d *disk) checkRoom(bytes int64) error {
 			d.root, humanize.IBytes(uint64(free)), humanize.IBytes(roomToStart))
 	}
 	return nil
+}
+
+// rewriteIfRoom leaves the database as it is if a copy would fill the disk. All its data has been checked.
+func (d *disk) rewriteIfRoom() error {
+	info, err := os.Stat(d.database())
+	if err != nil {
+		return err
+	}
+	if fits := d.checkRoom(info.Size()+roomToRun) == nil; !fits {
+		return nil
+	}
+	return rewriteDatabase(d.database())
 }

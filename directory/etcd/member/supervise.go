@@ -155,7 +155,7 @@ func (m *Member) resume(ctx context.Context, leader standing, others []standing)
 		}
 	}
 	m.log.Info("resuming from the data folder")
-	if err := rewriteDatabase(m.disk.database()); err != nil {
+	if err := m.disk.rewriteIfRoom(); err != nil {
 		m.disk.inspect() // it may have been damaged since it was read
 		return nil, err
 	}

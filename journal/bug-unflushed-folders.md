@@ -1,0 +1,13 @@
+# A member voted before the names of its files were on the disk
+
+**Found by** a model developer, by tracing a member's flushes.
+
+**How it showed.** Only in the trace. The folders that lead to the database, and the renames of the notes and of the list of voters, were never flushed. ext4 orders them by itself. A file system that does not could lose a voter's whole folder with the power, which on most members would wipe the directory.
+
+**Cause.** etcd flushes its files and the log's folder, and leaves the rest to its caller.
+
+**Fix.** A member flushes every folder on the way to its data before it marks itself a voter, and its own after each rename.
+
+**Test.** `TestAVoterHasFlushedEveryFolderOnTheWayToItsData`.
+
+**Cost.** Two more flushes a second.
