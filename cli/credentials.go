@@ -47,7 +47,7 @@ type directoryFlags struct {
 
 // open returns a client of the directory. Only a process that holds or reaps names needs a lease.
 func (f *directoryFlags) open(clusterKey keyFlag, lease time.Duration, logger *slog.Logger) (*etcd.Directory, error) {
-	config := etcd.Config{Endpoints: f.Directory, Lease: lease, Prefix: f.Prefix, Logger: logger}
+	config := etcd.Config{Endpoints: f.Directory, Lease: lease, Prefix: f.Prefix, Logger: logger, Observer: lease == 0}
 	var err error
 	switch {
 	case f.CA != "" || f.Cert != "":

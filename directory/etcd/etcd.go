@@ -13,12 +13,14 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"fernhollow.example/baton/directory"
+	"fernhollow.example/baton/directory/etcd/internal/dial"
 	"fernhollow.example/baton/internal/runtime/spool"
 )
 
@@ -45,12 +47,15 @@ type Config struct {
 	// TLS, if set, is used for every connection.
 	TLS    *tls.Config
 	Logger *slog.Logger
+	// Observer is for an operator's tool. Embedded members do not make it wait behind a crowd of nodes.
+	Observer bool
 }
 
 // Directory implements [directory.Directory].
 type Directory struct {
 	lease    time.Duration
 	keys     keys
+	observer bool
 	log      *slog.Logger
 	flushLog func()
 	pool     *pool
@@ -76,12 +81,16 @@ func Open(cfg Config) (*Directory, error) {
 		return nil, fmt.Errorf("the directory's prefix has %d bytes, and the limit is %d", len(prefix), maxPrefixBytes)
 	}
 	log, flushLog := spool.Logger(cmp.Or(cfg.Logger, slog.Default())) // a log that blocks must stop no renewal
+	if cfg.Observer && cfg.TLS != nil {
+		cfg.TLS = cfg.TLS.Clone()
+		cfg.TLS.NextProtos = append(slices.Clone(cfg.TLS.NextProtos), dial.Observer)
+	}
 	pool, err := newPool(cfg.Endpoints, cfg.TLS, log)
 	if err != nil {
 		return nil, err
 	}
 	d := &Directory{
-		lease: lease, keys: keys(prefix), log: log, flushLog: flushLog, pool: pool,
+		lease: lease, keys: keys(prefix), observer: cfg.Observer, log: log, flushLog: flushLog, pool: pool,
 		reaping: make(chan struct{}, 1), waiting: map[string]*sighting{},
 	}
 	d.closed, d.close = context.WithCancel(context.Background())

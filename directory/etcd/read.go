@@ -7,6 +7,7 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
 	"fernhollow.example/baton/directory"
+	"fernhollow.example/baton/directory/etcd/internal/relay"
 	"fernhollow.example/baton/directory/etcd/internal/txn"
 )
 
@@ -52,6 +53,9 @@ func (d *Directory) List(ctx context.Context, prefix string) ([]directory.Entry,
 func (d *Directory) read(ctx context.Context, timeout time.Duration, reads ...txn.Op) (*pb.TxnResponse, error) {
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
+	if d.observer {
+		ctx = relay.AsObserver(ctx)
+	}
 	reply, err := d.pool.txn(ctx, txn.If().Then(append(reads, txn.Get(d.keys.format()))...))
 	if err != nil {
 		return nil, err

@@ -7,6 +7,7 @@ import (
 	"sync"
 
 	"fernhollow.example/baton/directory/etcd/internal/dial"
+	"fernhollow.example/baton/directory/etcd/internal/relay"
 	"fernhollow.example/baton/internal/runtime/clock"
 )
 
@@ -21,6 +22,8 @@ const maxCalls = 4
 type gate struct {
 	// Each kind of work has a line, so that a crowd of one kind holds up no other.
 	handshakes, calls line
+	// Those of operators, who need an answer most when there is a crowd.
+	observerHandshakes, observerCalls line
 	// Handshakes with no pass, of gRPC and of the rest.
 	strangeHandshakes, strangeRenewals line
 
@@ -37,7 +40,7 @@ func newGate() (*gate, error) {
 	alarm, err := clock.NewAlarm()
 	return &gate{
 		handshakes: make(line, 1), strangeHandshakes: make(line, 1), strangeRenewals: make(line, 1),
-		calls: make(line, maxCalls), alarm: alarm,
+		calls: make(line, maxCalls), observerHandshakes: make(line, 1), observerCalls: make(line, 1), alarm: alarm,
 	}, err
 }
 
@@ -68,6 +71,8 @@ func (g *gate) beforeHandshake(hello *tls.ClientHelloInfo, known bool) error {
 	switch {
 	case known && urgent:
 		return nil
+	case known && slices.Contains(hello.SupportedProtos, dial.Observer):
+		own = g.observerHandshakes
 	case known:
 		own = g.handshakes
 	case urgent:
@@ -82,11 +87,15 @@ func (g *gate) beforeHandshake(hello *tls.ClientHelloInfo, known bool) error {
 
 // beforeCall holds up a transaction, and returns what to call after it.
 func (g *gate) beforeCall(ctx context.Context, s *server) (done func(), err error) {
-	if err := g.enter(ctx, g.calls); err != nil {
+	own := g.calls
+	if relay.IsObserver(ctx) {
+		own = g.observerCalls
+	}
+	if err := g.enter(ctx, own); err != nil {
 		return nil, err
 	}
 	// A call that an election has lost would keep its place for seconds.
 	term, done := s.untilLeaderChanges(ctx)
-	context.AfterFunc(term, g.calls.leave)
+	context.AfterFunc(term, own.leave)
 	return done, nil
 }

@@ -34,6 +34,7 @@ func (c *Cluster) readDirectory(ctx context.Context) (report status.Report, err 
 			return report, err
 		}
 	}
+	config.Observer = true
 	directory, err := etcd.Open(config)
 	if err != nil {
 		return report, err

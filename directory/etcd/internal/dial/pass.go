@@ -15,6 +15,8 @@ const (
 	GRPC = "h2"
 	// Urgent marks the connections on which leases depend.
 	Urgent = "baton-urgent"
+	// Observer marks those of an operator who looks at the directory.
+	Observer = "baton-observer"
 )
 
 // Passes returns a word for each private key of a configuration. A client shows one in its hello, so

@@ -27,9 +27,10 @@ import (
 const Greeting = "baton relay 1\n"
 
 const (
-	offerHeader = "baton-relay"
-	version     = "1"
-	checkHeader = "baton-check"
+	offerHeader    = "baton-relay"
+	version        = "1"
+	checkHeader    = "baton-check"
+	observerHeader = "baton-observer"
 
 	headerBytes  = 12
 	maxBodyBytes = 512
@@ -58,6 +59,16 @@ func AsCheck(ctx context.Context) context.Context {
 // IsCheck reports whether the call that a member is handling was marked by [AsCheck].
 func IsCheck(ctx context.Context) bool {
 	return len(metadata.ValueFromIncomingContext(ctx, checkHeader)) > 0
+}
+
+// AsObserver marks the gRPC calls made under a context as an operator's, which a member queues apart.
+func AsObserver(ctx context.Context) context.Context {
+	return metadata.AppendToOutgoingContext(ctx, observerHeader, "1")
+}
+
+// IsObserver reports whether the call that a member is handling was marked by [AsObserver].
+func IsObserver(ctx context.Context) bool {
+	return len(metadata.ValueFromIncomingContext(ctx, observerHeader)) > 0
 }
 
 // Renewal rewrites a heartbeat key, if that is still the one created at a given revision.
