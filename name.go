@@ -11,6 +11,10 @@ import (
 	"fernhollow.example/baton/internal/runtime/node"
 )
 
+// firstStray is the number from which a draining process looks for a name to finish its work under.
+// A low one may be that of a peer that is only paused, which would then stop, and so both would leave.
+const firstStray = 1_000_000
+
 // description is the Meta of a process's record.
 type description struct {
 	roster.Info
@@ -31,16 +35,16 @@ func (p *process) claim(ctx context.Context, number int, nameOf func(number int)
 	if number != AnyFree {
 		return p.node.Claim(ctx, nameOf(number))
 	}
-	return p.claimAnyFree(ctx, nameOf)
+	return p.claimAnyFree(ctx, 0, nameOf)
 }
 
-func (p *process) claimAnyFree(ctx context.Context, nameOf func(number int) string) error {
+func (p *process) claimAnyFree(ctx context.Context, from int, nameOf func(number int) string) error {
 	entries, _ := p.config.Directory.List(ctx, "") // only a short cut: claiming decides
 	held := map[string]bool{}
 	for _, entry := range entries {
 		held[entry.Name] = true
 	}
-	for number := 0; ; number++ {
+	for number := from; ; number++ {
 		name := nameOf(number)
 		if held[name] || held[roster.Incoming(name)] {
 			continue
@@ -80,8 +84,10 @@ func (p *process) displaced(ctx context.Context, name string) error {
 	if p.wasMoved(ctx, name) {
 		return node.ErrReplaced
 	}
-	if naming := p.naming.Load(); naming.anyFree || p.draining.Load() { // any name will do to finish its work
-		return p.claimAnyFree(ctx, naming.nameOf)
+	if naming := p.naming.Load(); p.draining.Load() {
+		return p.claimAnyFree(ctx, firstStray, naming.nameOf)
+	} else if naming.anyFree {
+		return p.claimAnyFree(ctx, 0, naming.nameOf)
 	}
 	if p.config.FailIfNameTaken {
 		return fmt.Errorf("another process took the name %s after this one's lease had ended", name)

@@ -74,6 +74,37 @@ func TestAPausedProcessTakesAnotherFreeName(t *testing.T) {
 	others.runThrough(gateway, func() {})
 }
 
+func TestADrainingStageLeavesAPausedPeerItsName(t *testing.T) {
+	t.Parallel()
+	others, paused, client := withPausable(t)
+	for stage := range 3 {
+		if stage != 1 {
+			others.startStage(baton.StageConfig{Stage: stage, Replica: 1})
+		}
+	}
+	drainer := paused.startStage(baton.StageConfig{Stage: 1, Replica: 1})
+	gateway := others.startGateway(baton.GatewayConfig{})
+	eventually(t, 10*time.Second, "the gateway is ready", func() bool { return gateway.Ready() == nil })
+	stream, err := gateway.Generate(t.Context(), baton.Request{Prompt: prompt(0, 5), MaxTokens: 30_000})
+	must(t, err)
+	defer stream.Close()
+	<-stream.Ready()
+	drainer.Drain()
+	client.pause(func() { // replica 0 is free, as if its holder were paused too
+		eventually(t, 10*time.Second, "the name is taken", func() bool {
+			lease, err := others.node.Directory.Claim(t.Context(), directory.Record{Name: "fake/r1/s1"})
+			if err == nil {
+				t.Cleanup(lease.Abandon)
+			}
+			return err == nil
+		})
+	})
+	eventually(t, 10*time.Second, "the stage has another name", func() bool { return drainer.Name() != "fake/r1/s1" })
+	if drainer.Name() == "fake/r0/s1" {
+		t.Error("the stage has taken a name that its holder will want back")
+	}
+}
+
 func TestAPausedStageThatLostItsOwnNameFailsIfItShould(t *testing.T) {
 	t.Parallel()
 	for _, shouldFail := range []bool{false, true} {
