@@ -10,6 +10,7 @@ import (
 	"runtime"
 	"slices"
 	"sync"
+	"time"
 
 	"fernhollow.example/baton/directory"
 	"fernhollow.example/baton/internal/protocol/roster"
@@ -37,6 +38,9 @@ var programDigest = sync.OnceValues(func() (string, error) {
 	_, err = io.Copy(digest, file)
 	return hex.EncodeToString(digest.Sum(nil)[:8]), err
 })
+
+// rejoinTime is how long after a newcomer the first of the stages that ran before a wipe has its name again.
+const rejoinTime = 4 * time.Second
 
 const settingsAdvice = "set Spec.Settings to something that changes with the weights, such as their digest"
 
@@ -86,12 +90,37 @@ func (d weighedDirectory) Claim(ctx context.Context, record directory.Record) (d
 	if err != nil {
 		return nil, err
 	}
+	// A wipe erases who was there first. So a stage that returns from one gives newcomers the time to make way.
+	switch present := lease.Record().Epoch.Incarnation; d.process.node.Incarnation() {
+	case present:
+	case 0:
+		go d.checkAfter(rejoinTime, present)
+	default:
+		go d.checkAfter(2*rejoinTime, present)
+		return lease, nil
+	}
 	if err := checkWeights(ctx, d.Directory, d.ours); err != nil {
 		_ = lease.Release(ctx) // or else it expires
 		d.process.node.Stop(err)
 		return nil, err
 	}
 	return lease, nil
+}
+
+// checkAfter checks once more, unless another wipe has come first.
+func (d weighedDirectory) checkAfter(wait time.Duration, incarnation uint64) {
+	ctx := d.process.node.Context()
+	select {
+	case <-time.After(wait):
+	case <-ctx.Done():
+		return
+	}
+	if d.process.node.Incarnation() != incarnation {
+		return
+	}
+	if err := checkWeights(ctx, d.Directory, d.ours); err != nil {
+		d.process.node.LeaveFor(ctx, err)
+	}
 }
 
 // firstView lists the names under a prefix. Unlike List, it waits out an outage of the directory.

@@ -1,11 +1,15 @@
 package baton_test
 
 import (
+	"context"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"fernhollow.example/baton"
+	"fernhollow.example/baton/directory"
+	"fernhollow.example/baton/directory/memory"
 	"fernhollow.example/baton/internal/protocol/roster"
 )
 
@@ -38,4 +42,60 @@ func TestAStageIsRefusedBesideAnotherBuildOfAnotherStage(t *testing.T) {
 	if err == nil || !strings.Contains(err.Error(), "another build") {
 		t.Errorf("StartStage gives %v", err)
 	}
+}
+
+// wipeable is one process's client of a directory that is replaced by an empty one.
+type wipeable struct {
+	pausable
+	present atomic.Pointer[memory.Directory]
+}
+
+type presentDirectory struct {
+	directory.Directory
+	of *wipeable
+}
+
+func (d presentDirectory) Claim(ctx context.Context, record directory.Record) (directory.Lease, error) {
+	return d.of.present.Load().Claim(ctx, record)
+}
+
+func (d presentDirectory) Watch(ctx context.Context, prefix string, apply func([]directory.Change)) {
+	d.of.present.Load().Watch(ctx, prefix, apply)
+}
+
+// A supervisor keeps starting a build that the cluster refuses, and it is the first to claim after a wipe.
+func TestARefusedBuildGainsNothingFromAWipe(t *testing.T) {
+	t.Parallel()
+	cluster, refused, client := newClusterOf(t, withWeights(1), 0), newClusterOf(t, withWeights(2), 0), &wipeable{}
+	client.Directory, cluster.node.Directory = presentDirectory{of: client}, client
+	client.present.Store(memory.New(500 * time.Millisecond))
+	old := cluster.startStage(baton.StageConfig{WarmUp: true})
+	var newer *baton.Stage
+	client.pause(func() {
+		client.present.Store(memory.New(0))
+		refused.node.Directory = client.present.Load()
+		newer = refused.startStage(baton.StageConfig{Replica: 1, WarmUp: true})
+	})
+	eventually(t, 20*time.Second, "one has stopped", func() bool { return old.Alive() != nil || newer.Alive() != nil })
+	must(t, old.Alive())
+	if err := newer.Wait(); err == nil || !strings.Contains(err.Error(), "other weights") {
+		t.Errorf("the refused build stopped with %v", err)
+	}
+}
+
+func TestAStageThatWakesAfterAWipeBesideOtherWeightsStops(t *testing.T) {
+	t.Parallel()
+	cluster, successor, client := newClusterOf(t, withWeights(1), 0), newClusterOf(t, withWeights(2), 0), &wipeable{}
+	client.Directory, cluster.node.Directory = presentDirectory{of: client}, client
+	client.present.Store(memory.New(500 * time.Millisecond))
+	old := cluster.startStage(baton.StageConfig{WarmUp: true})
+	var newer *baton.Stage
+	client.pause(func() {
+		client.present.Store(memory.New(0))
+		successor.node.Directory = client.present.Load()
+		newer = successor.startStage(baton.StageConfig{Replica: 1, WarmUp: true})
+		time.Sleep(6 * time.Second)
+	})
+	eventually(t, 20*time.Second, "the old stage has stopped", func() bool { return old.Alive() != nil })
+	must(t, newer.Alive())
 }

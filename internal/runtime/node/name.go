@@ -221,7 +221,10 @@ func (n *Node) reclaim(name string) error {
 }
 
 // Leave says goodbye to every peer, frees the name once none relies on its lease, and stops the node.
-func (n *Node) Leave(ctx context.Context) {
+func (n *Node) Leave(ctx context.Context) { n.LeaveFor(ctx, ErrLeft) }
+
+// LeaveFor is Leave with another reason to stop.
+func (n *Node) LeaveFor(ctx context.Context, reason error) {
 	var lease directory.Lease
 	n.Do(func(now clock.Time) {
 		n.config.Reclaim = false
@@ -237,5 +240,5 @@ func (n *Node) Leave(ctx context.Context) {
 	if lease != nil {
 		n.release(lease)
 	}
-	n.Stop(ErrLeft)
+	n.Stop(reason)
 }
