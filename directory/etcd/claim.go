@@ -57,7 +57,7 @@ func (d *Directory) tryClaim(ctx context.Context, record directory.Record) (*lea
 	if err := d.glance(ctx, record.Name); err != nil {
 		return nil, err
 	}
-	era, err := d.enterOpen(ctx)
+	era, err := d.enterOpen(ctx, record.Name)
 	if err != nil {
 		return nil, err
 	}

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"maps"
 	"math/rand/v2"
 	"slices"
 	"sync/atomic"
@@ -67,8 +68,8 @@ func (d *Directory) enter(ctx context.Context, lease time.Duration) (*era, *mvcc
 	}
 }
 
-// enterOpen is enter, but waits until the era grants names.
-func (d *Directory) enterOpen(ctx context.Context) (*era, error) {
+// enterOpen is enter, but waits until the era grants a name. For "", that is any name.
+func (d *Directory) enterOpen(ctx context.Context, name string) (*era, error) {
 	type quietID struct {
 		incarnation uint64
 		revision    int64
@@ -85,7 +86,10 @@ func (d *Directory) enterOpen(ctx context.Context) (*era, error) {
 			waiting, end = present, clock.Now()+wait+wait/clock.MaxDrift+rand.N(patience/2)
 		}
 		for clock.Now() < end { // Go's timers may run fast, so the leases' own clock has the last word
-			if !sleep(ctx, end-clock.Now()) {
+			if d.isFreed(name, era) {
+				return era, nil
+			}
+			if !sleep(ctx, min(end-clock.Now(), pulseInterval)) {
 				return nil, ctx.Err()
 			}
 		}
@@ -94,6 +98,27 @@ func (d *Directory) enterOpen(ctx context.Context) (*era, error) {
 			return nil, err
 		}
 	}
+}
+
+// exemption lets a client claim a name in the quiet time after a wipe, which is there for the holders that
+// were erased. It was the name's holder when the incarnation began, and has released it.
+type exemption struct {
+	incarnation uint64
+	until       clock.Time // a later quiet time has another cause
+}
+
+func (d *Directory) noteFreed(name string, free exemption) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	maps.DeleteFunc(d.freed, func(_ string, old exemption) bool { return clock.Now() >= old.until })
+	d.freed[name] = free
+}
+
+func (d *Directory) isFreed(name string, era *era) bool {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	free := d.freed[name]
+	return free.incarnation == era.Incarnation && clock.Now() < free.until
 }
 
 func (d *Directory) newEra(guard *pb.Compare) *pb.TxnRequest {

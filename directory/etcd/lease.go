@@ -27,6 +27,7 @@ type lease struct {
 	created int64
 	relays  []*relay.Client // by endpoint
 	record  atomic.Pointer[directory.Record]
+	wiped   atomic.Pointer[exemption] // what Release earns, if a wipe ended the lease while it was still sure
 	stop    context.CancelFunc
 	latency time.Duration // of the last renewal
 
@@ -72,12 +73,12 @@ func (l *lease) keepRenewing(ctx context.Context, sent clock.Time) {
 		if load == reported && l.Remaining() > l.dir.lease*9/10 && l.dir.lease/10 > interval {
 			continue // a long lease with nothing to report
 		}
-		switch _, err := l.renew(ctx, load); {
+		switch tried, err := l.renew(ctx, load); {
 		case err == nil:
-			reported = load
+			reported, sent = load, tried
 		case errors.Is(err, directory.ErrLost):
 			l.End()
-			l.announceLease()
+			l.announceLease(sent)
 			return
 		case ctx.Err() == nil:
 			l.dir.log.Warn("cannot renew a lease", "name", l.name, "error", err)
@@ -127,10 +128,13 @@ func (l *lease) pace() pace {
 
 // announceLease makes a wiped directory stay quiet for this lease's length, since others may still
 // rely on what this holder told them.
-func (l *lease) announceLease() {
+func (l *lease) announceLease(renewed clock.Time) {
 	ctx, cancel := context.WithTimeout(l.dir.closed, l.dir.lease)
 	defer cancel()
-	_, _, _ = l.dir.enter(ctx, l.dir.lease) // after one lease there is nothing left to protect
+	era, _, err := l.dir.enter(ctx, l.dir.lease) // if it fails for one lease, there is nothing left to protect
+	if err == nil && era.Incarnation != l.era.Incarnation && clock.Now() < renewed+clock.Shorten(l.dir.lease) {
+		l.wiped.Store(&exemption{era.Incarnation, clock.Now() + l.dir.lease})
+	}
 }
 
 func (l *lease) Record() directory.Record { return *l.record.Load() }
@@ -173,6 +177,9 @@ func (l *lease) SetMeta(ctx context.Context, meta []byte) error {
 func (l *lease) Release(ctx context.Context) error {
 	l.End()
 	l.stop()
+	if free := l.wiped.Load(); free != nil {
+		l.dir.noteFreed(l.name, *free)
+	}
 	release := txn.If(txn.CreatedAt(l.beat, l.created)).Then(txn.Delete(l.beat), txn.Delete(l.dir.keys.name(l.name)))
 	if _, err := l.dir.pool.txn(ctx, release); err != nil {
 		return fmt.Errorf("release %s: %w", l.name, err)

@@ -124,6 +124,31 @@ func TestAWipeIsQuietForAHolderThatIsCutOff(t *testing.T) {
 	}
 }
 
+func TestOnlyAHolderThatReleasesAWipedNameSkipsTheQuiet(t *testing.T) {
+	t.Parallel()
+	b, endpoints := ownEtcd(t)
+	b.claim(b.open(etcd.Config{Endpoints: endpoints}), "first")
+	long := etcd.Config{Endpoints: endpoints, Lease: 15 * lease}
+	dir := b.open(long)
+	released, kept := b.claim(dir, "released"), b.claim(dir, "kept")
+	_, err := b.store(endpoints[0]).Txn(t.Context(), txn.If().Then(txn.DeleteAll(etcd.DefaultPrefix)))
+	b.must(err)
+	b.expectLost(released, kept)
+	time.Sleep(lease)
+	b.must(released.Release(t.Context()))
+
+	claim := func(dir *etcd.Directory, name string, patience time.Duration) error {
+		ctx, cancel := context.WithTimeout(t.Context(), patience)
+		defer cancel()
+		_, err := dir.Claim(ctx, directory.Record{Name: name})
+		return err
+	}
+	if claim(dir, "kept", lease/2) == nil || claim(b.open(long), "released", lease/2) == nil {
+		t.Error("a name was granted that a holder may still rely on")
+	}
+	b.must(claim(dir, "released", 5*lease))
+}
+
 // tap passes transactions on to a store, and keeps them.
 type tap struct {
 	pb.UnimplementedKVServer

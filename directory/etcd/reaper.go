@@ -75,7 +75,7 @@ func (d *Directory) awaitDuty(ctx context.Context) (*era, error) {
 		}
 		pulse := txn.One(reply, 0).GetModRevision()
 		if pulse == last || txn.One(reply, 1) != nil {
-			return d.enterOpen(ctx)
+			return d.enterOpen(ctx, "")
 		}
 		last = pulse
 		if !sleep(ctx, jitter(standbyInterval)) {

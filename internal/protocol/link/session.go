@@ -279,7 +279,7 @@ func (s *Session) stamp(frame []byte, kind uint8, now clock.Time) {
 	t := s.table
 	// A closed session gives no longer proof than it has, so that waiting for that to end is finite.
 	if !s.closed || s.promised == 0 {
-		s.promised = max(s.promised, t.leaseEnd)
+		s.promised = max(s.promised, min(t.leaseEnd, now+MaxProof))
 	}
 	h := header{
 		kind: kind, sequence: s.sent, received: s.received, sentAt: now,

@@ -11,6 +11,10 @@ import (
 	"fernhollow.example/baton/internal/runtime/clock"
 )
 
+// MaxProof is the furthest that a proof reaches, however long the lease. So an instance that has
+// stopped knows when nobody relies on its name any more.
+const MaxProof = 10 * time.Second
+
 // Table is all the sessions of one instance. It is not safe for concurrent use.
 type Table struct {
 	Stats Stats

@@ -193,6 +193,7 @@ func (n *Node) rejoin(lost directory.Lease) {
 	n.config.Logger.Warn("the lease ended", "name", name, "epoch", lost.Record().Epoch.Number)
 	err := directory.ErrLost
 	if reclaim {
+		go n.releaseLost(lost)
 		err = n.reclaim(name)
 	}
 	if errors.Is(err, directory.ErrHeld) {
@@ -206,6 +207,16 @@ func (n *Node) rejoin(lost directory.Lease) {
 	}
 	if err != nil {
 		n.Stop(err)
+	}
+}
+
+// releaseLost tells the directory when the proofs given under a lost lease have run out. If a wipe took
+// the lease, the name can then be claimed again without waiting for its whole length.
+func (n *Node) releaseLost(lost directory.Lease) {
+	if n.sleep(n.ctx, link.MaxProof*11/10) { // Go's timers may run fast
+		ctx, cancel := context.WithTimeout(n.ctx, removeTimeout)
+		defer cancel()
+		_ = lost.Release(ctx) // the directory has no record of it anyway
 	}
 }
 

@@ -136,3 +136,35 @@ func TestAQuestionForAnotherInstanceIsRefused(t *testing.T) {
 		t.Error("the wrong process answered")
 	}
 }
+
+// watchedLease says when it is released.
+type watchedLease struct {
+	directory.Lease
+	released chan time.Time
+}
+
+func (l watchedLease) Release(ctx context.Context) error {
+	l.released <- time.Now()
+	return l.Lease.Release(ctx)
+}
+
+func TestALostLeaseIsReleasedOnceItsProofsHaveRunOut(t *testing.T) {
+	t.Parallel()
+	dir, leases, released := memory.New(testLease), make(chan directory.Lease, 2), make(chan time.Time, 2)
+	n := start(t, meddled{dir, func(ctx context.Context, record directory.Record) (directory.Lease, error) {
+		lease, err := dir.Claim(ctx, record)
+		leases <- lease
+		return watchedLease{lease, released}, err
+	}}, nil)
+	must(t, n.Claim(t.Context(), "a"))
+	lost := time.Now()
+	(<-leases).Abandon()
+	select {
+	case at := <-released:
+		if at.Sub(lost) < link.MaxProof {
+			t.Errorf("it was released after %v", at.Sub(lost))
+		}
+	case <-time.After(3 * link.MaxProof):
+		t.Error("it was not released")
+	}
+}

@@ -1,0 +1,26 @@
+package link
+
+import (
+	"testing"
+	"time"
+)
+
+func TestAProofEndsLongBeforeALongLease(t *testing.T) {
+	a, b := newSide("a", 1), newSide("b", 2)
+	a.Renew(began+time.Hour, began)
+	b.Renew(began+time.Hour, began)
+	session := a.Dial(b.self, false, began)
+	exchange(a, b, began, nil)
+	session.Send([]byte("slow"), nil)
+	a.Flush(began)
+	late := began + MaxProof
+	for _, frame := range a.unsent {
+		b.Received(b.conn, frame, late)
+	}
+	if a.unsent = nil; len(b.messages) > 0 {
+		t.Fatal("a message was delivered on the strength of an old proof")
+	}
+	if exchange(a, b, late, nil); len(b.messages) != 1 {
+		t.Error("a new proof did not deliver the message")
+	}
+}
