@@ -248,6 +248,9 @@ func (c *cursor) decode(text string) (receipt, error) {
 	}
 	want := c.seal(raw[:size:size])
 	if !hmac.Equal(want[:size+checkBytes], raw[:size+checkBytes]) {
+		if c.hasOlderPass(raw) {
+			return receipt{}, fmt.Errorf("%w: an older version of baton issued it, which may read this request otherwise", ErrOtherModel)
+		}
 		return receipt{}, invalid("the cursor does not match this request, the tokens seen, or this gateway's tokenizer")
 	}
 	c.id, c.resumes = completionID(raw[1:]), min(raw[29], maxResumes)+1
@@ -261,6 +264,13 @@ func (c *cursor) decode(text string) (receipt, error) {
 		r.where.Holders = append(r.where.Holders, number(at))
 	}
 	return r, nil
+}
+
+// hasOlderPass recognizes the cursors whose pass did not name the cluster. It grants nothing.
+func (c *cursor) hasOlderPass(raw []byte) bool {
+	c.signer.Reset()
+	_, _ = fmt.Fprintf(c.signer, "pass %x %q", raw[:stampBytes], c.client) // a hash cannot fail
+	return hmac.Equal(c.signer.Sum(nil)[:passBytes], raw[len(raw)-passBytes:])
 }
 
 // isFirstVersion recognizes the cursors that had no version byte, and were whole words long.

@@ -79,3 +79,15 @@ func TestACursorBeforeTheFirstTokenKeepsTheID(t *testing.T) {
 		t.Errorf("the id changed from %s to %s", first.ID(), second.ID())
 	}
 }
+
+func TestACursorOfTheLastReleaseGoesOnOrIsSentElsewhere(t *testing.T) {
+	t.Parallel()
+	gateway := newCluster(t, 1).startGateway(baton.GatewayConfig{})
+	request := baton.Request{Prompt: prompt(1, 5), MaxTokens: 10, Resumable: true}
+	request.Cursor = "Ams__me52mjfbE3MnUing-ln_j9rAAAAAAAAAAAANeAVi9pZoQJd59Ii8z41Zx1A2f4AAAAAAAAAAAAAAABMIW3n1teX2b_FnDLO6EvrOpeZ9g" // a027db7 issued it
+	must(t, gateway.CheckCursor(request))
+	request.Format = "as it was spelt"
+	if err := gateway.CheckCursor(request); !errors.Is(err, baton.ErrOtherModel) {
+		t.Errorf("a request that is now read otherwise gave %v", err)
+	}
+}
