@@ -22,4 +22,4 @@
 - Where exits cannot be proven, the heir was started on mere suspicion, before the strike was counted, and the third replica was lost after all.
 - A copy that came just after the first death lacked that strike, and got a fifth try.
 
-**What is left.** Streams that have tokens and meet two deaths are nearly always bystanders, and share their calls, so nothing tells the bad one apart. They get the last replica.
+**What is left.** [Bad tokens](bug-bad-token-ends-replicas.md).

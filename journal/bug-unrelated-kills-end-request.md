@@ -14,4 +14,4 @@ A stream that ends beside a holder that is merely silent is no longer struck. Un
 
 **Cost.** A request that ends engines at no one position can end eight of a stage, where it was four.
 
-**What is left.** Four deaths in the same call of a rebuild look exactly like a request that cannot be rebuilt, so they still end it. Six lost replicas did so in 2 of 100 runs. The simulator therefore still excuses a stream that has met four real failures at one stage: without that, 1 seed of 12,000 failed, on three failed calls and a kill.
+**What is left.** Four deaths in the same call of a rebuild look exactly like a request that cannot be rebuilt, so they still end it. [A later fix](bug-chance-bars-prompt.md) tells them apart where other processes are lost too.

@@ -13,20 +13,52 @@ import (
 // inFlight is how long outputs that a lost stage had sent may still come.
 const inFlight = time.Second
 
-// Dangerous reports whether two processes of a stage have ended under the request since it last advanced,
-// or one still hangs. Most streams that meet such a failure are bystanders, so it also takes a reason to
-// single this one out: an engine was computing its untried prompt, or nothing but it.
-func (r Record) Dangerous(stage int, untried bool, advancedAt clock.Time) bool {
-	deadly := slices.DeleteFunc(r.at(stage), func(s strike) bool {
-		return s.Call != 0 || s.at+inFlight < advancedAt || s.machineLost() || slices.ContainsFunc(r, s.fellWith)
+// Danger is how likely a request is to end the next engine too.
+type Danger uint8
+
+// The dangers.
+const (
+	Harmless Danger = iota
+	Possible        // an ordinary double fault often looks the same
+	Likely
+)
+
+// Danger is more than Harmless if two processes of a stage have ended under the request since it last
+// advanced, or one still hangs. Most streams that meet such a failure are bystanders, so it also takes a
+// reason to single this one out: an engine was computing a position that can have ended another.
+func (r Record) Danger(stage int, untried bool, advancedAt clock.Time) (danger Danger) {
+	deadly := slices.DeleteFunc(r.deaths(stage), func(s strike) bool { return s.at+inFlight < advancedAt })
+	for _, s := range deadly {
+		alike := len(deadly.Where(s.MayShareCause))
+		switch {
+		case untried && s.Stuck && !s.gone():
+			return Likely
+		case !s.InCall && !s.Alone || alike < 2 && len(deadly) < 3:
+		case alike > 1 && !deadly.doubtful() && (untried || s.Alone && (s.Stuck || len(deadly) > 2)):
+			return Likely
+		default:
+			danger = Possible
+		}
+	}
+	return danger
+}
+
+// Deaths counts the processes of a stage that have ended or hung under the request, and not with their replica or machine.
+func (r Record) Deaths(stage int) int { return len(r.deaths(stage)) }
+
+func (r Record) deaths(stage int) Record {
+	return slices.DeleteFunc(r.at(stage), func(s strike) bool {
+		return s.Call != 0 || s.machineLost() || slices.ContainsFunc(r, s.fellWith)
 	})
-	hangs := func(s strike) bool { return s.Stuck && !s.gone() }
-	telling := func(s strike) bool { return s.Alone || untried && s.Positions != wire.Span{} }
-	return untried && slices.ContainsFunc(deadly, hangs) || len(deadly) >= 2 && slices.ContainsFunc(deadly, telling)
 }
 
 // Struck reports whether an engine of a stage has failed while it may have been computing the request.
 func (r Record) Struck(stage int) bool { return len(r.at(stage)) > 0 }
+
+// Explains reports whether a holder has failed while it may have been computing the request.
+func (r Record) Explains(h *Holder) bool {
+	return slices.ContainsFunc(r, func(s strike) bool { return s.Instance == h.Instance && s.Task == wire.Computing })
+}
 
 // EndedAt reports whether a holder seems to have ended or hung under the request, whatever its verdict says so far.
 func (r Record) EndedAt(h *Holder) bool {

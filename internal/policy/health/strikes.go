@@ -13,12 +13,14 @@ import (
 // trial, and a third gives it calls of its own. A failure in such a call ends it, if one of the call's
 // positions could have caused four. Four in exports and imports end only those.
 //
+// While processes also end without the request, it takes eight, and they convict nobody.
+//
 // Most failures are no request's doing, and trials slow a failover, so they begin as late as the limit allows.
 
 // maxStrikes is also the most processes of a stage that one bad position can end.
 const maxStrikes = 4
 
-// maxScattered ends a request under which engines fail, though at no one position.
+// maxScattered ends a request under which engines fail at no one position, or while others fail without it.
 const maxScattered = 2 * maxStrikes
 
 // maxRecord bounds a record. The oldest strikes go first.
@@ -33,6 +35,8 @@ type strike struct {
 	// holder is nil if this gateway does not know it, and witness, a process that would be lost with
 	// its machine, if there is none.
 	holder, witness *Holder
+	// own means that the generation that has the record met the failure itself.
+	own bool
 }
 
 // Instance returns a listed holder, or nil.
@@ -40,7 +44,7 @@ func (d *Detector) Instance(instance uint64) *Holder { return d.byInstance[insta
 
 // With returns the record with one more strike, or with newer details of one that it has. h may be nil.
 func (r Record) With(news wire.Strike, h *Holder, now clock.Time) Record {
-	s := strike{Strike: news, at: now, holder: h}
+	s := strike{Strike: news, at: now, holder: h, own: true}
 	if h != nil {
 		for _, other := range h.Neighbours() {
 			if other != h && (s.witness == nil || other.Verdict < s.witness.Verdict) {
@@ -63,13 +67,17 @@ func (r Record) Merge(other Record) Record {
 			if old.Instance == both[i].Instance && old.Stream == both[i].Stream {
 				both[i].Length = max(both[i].Length, old.Length)
 			}
-			both[i].Left = both[i].Left || old.Left && old.is(both[i].Strike)
+			if old.is(both[i].Strike) {
+				both[i].Left, both[i].own = both[i].Left || old.Left, both[i].own || old.own
+			}
 		}
 	}
-	// A slow call that ends in an error is one strike.
+	// A slow call that ends in an error is one strike, and so is an error after which its holder ends.
 	all := slices.Clone(both)
 	both = slices.DeleteFunc(both, func(s strike) bool {
-		return s.Stuck && slices.ContainsFunc(all, func(o strike) bool { return o.Instance == s.Instance && o.Call != 0 && o.at >= s.at })
+		return s.Call == 0 && slices.ContainsFunc(all, func(o strike) bool {
+			return o.Instance == s.Instance && o.Call != 0 && (s.Stuck && o.at >= s.at || !s.InCall && o.Task == s.Task)
+		})
 	})
 	return both[max(len(both)-maxRecord, 0):]
 }
@@ -86,6 +94,23 @@ func (r Record) Without(other Record) Record {
 func (r Record) Withdraw(passed Record) Record {
 	return r.Where(func(s wire.Strike) bool {
 		return !slices.ContainsFunc(passed, func(o strike) bool { return o.is(s) && o.Length >= s.Length })
+	})
+}
+
+// Shared returns the record as it counts against other generations with the same prompt.
+func (r Record) Shared() Record {
+	r = slices.Clone(r)
+	for i := range r {
+		r[i].own = false
+	}
+	return r
+}
+
+// WithdrawShared is Withdraw for what another generation has got past, which disproves none of this one's own strikes.
+func (r Record) WithdrawShared(passed Record) Record {
+	left := r.Withdraw(passed)
+	return slices.DeleteFunc(slices.Clone(r), func(s strike) bool {
+		return !s.own && !slices.ContainsFunc(left, func(o strike) bool { return o.is(s.Strike) })
 	})
 }
 
@@ -149,7 +174,7 @@ func (r Record) Pinned() bool {
 // Serious reports whether other gateways need to know. Each loss strikes many generations once, and twice
 // in transfers if it takes their standbys too.
 func (r Record) Serious(stage int) bool {
-	return r.Trial(stage).Positions > 0 || r.Transfers(stage) >= maxStrikes-1
+	return len(r.at(stage)) > 1 || r.Trial(stage).Positions > 0 || r.Transfers(stage) >= maxStrikes-1
 }
 
 // at returns the strikes in computing that count at a stage. A machine's loss strikes several stages at once, and
@@ -167,11 +192,11 @@ func (r Record) FailedAt(h *Holder, task wire.Task) bool {
 // time for a second, so that gives it calls of its own at once. A panic is seldom chance, so that begins a trial.
 func (r Record) Trial(stage int) (trial wire.Trial) {
 	strikes := r.at(stage)
-	suspect := len(strikes) >= maxStrikes-2
+	suspect := len(strikes) >= strikes.limit()-2
 	for _, s := range strikes {
 		trial.Positions = max(trial.Positions, s.Length)
-		trial.Alone = trial.Alone || s.Stuck || len(strikes) >= maxStrikes-1
-		suspect = suspect || s.Stuck || s.Panicked != wire.Span{}
+		trial.Alone = trial.Alone || s.Stuck || len(strikes) >= strikes.limit()-1
+		suspect = suspect || s.Stuck || s.Panicked
 	}
 	if !suspect {
 		trial.Positions = 0
@@ -185,19 +210,43 @@ func (r Record) Spent(stage int) bool {
 	strikes := r.at(stage)
 	return slices.ContainsFunc(strikes, func(s strike) bool {
 		alike := strikes.Where(func(other wire.Strike) bool { return other.MayShareCause(s.Strike) })
-		return s.Alone && (len(alike) >= maxStrikes || len(strikes) >= maxScattered || slices.ContainsFunc(strikes, s.confirms))
+		return s.Alone && (s.own || !s.Doubtful) && (len(alike) >= strikes.limit() || len(strikes) >= maxScattered || slices.ContainsFunc(strikes, s.confirms))
 	})
+}
+
+// Doubtful reports whether the strikes at a stage may well be chance.
+func (r Record) Doubtful(stage int) bool { return r.at(stage).doubtful() }
+
+// doubtful reports whether the strikes may well be chance. The latest tells, since what seemed to be
+// chance may have been laid to some request since. One in a call of its own goes before others.
+func (r Record) doubtful() bool {
+	if alone := r.Where(func(s wire.Strike) bool { return s.Alone }); len(alone) > 0 {
+		r = alone
+	}
+	return len(r) > 0 && r[len(r)-1].Doubtful
+}
+
+// limit is how many of these strikes one position may cause.
+func (r Record) limit() int {
+	if r.doubtful() {
+		return maxScattered
+	}
+	return maxStrikes
 }
 
 // confirms reports whether two working engines that fail separately have panicked on the same position.
 // No fault of a machine looks like that, so it needs no more tries.
 func (s strike) confirms(earlier strike) bool {
-	return s.Panicked.Overlaps(earlier.Panicked) && earlier.at <= s.at && s.holder != nil && earlier.holder != nil && !s.holder.Together(earlier.holder)
+	return s.Panicked && earlier.Panicked && s.MayShareCause(earlier.Strike) &&
+		earlier.at <= s.at && s.holder != nil && earlier.holder != nil && !s.holder.Together(earlier.holder)
 }
 
 // Convict marks a spent record, and reports true, if it shows the request to be at fault: engines have
 // failed under it on two machines, which were not lost themselves.
 func (d *Detector) Convict(r Record, stage int) bool {
+	if r.Doubtful(stage) {
+		return false
+	}
 	var first *Holder
 	for _, s := range r.at(stage) {
 		if s.holder == nil || s.machineLost() {
@@ -239,7 +288,7 @@ func (s strike) gone() bool { return s.holder == nil || s.holder.Verdict == Gone
 // Streams that still run may yet get past their strikes, so those do not count.
 func (r Record) Barred() bool {
 	costly := slices.DeleteFunc(slices.Clone(r), func(s strike) bool { return !s.Left || s.Call != 0 && !s.gone() })
-	return r.Convicted() || slices.ContainsFunc(costly, func(s strike) bool { return costly.Spent(s.Stage) })
+	return r.Convicted() || slices.ContainsFunc(costly, func(s strike) bool { return costly.Spent(s.Stage) && !costly.Doubtful(s.Stage) })
 }
 
 // Strikes returns the record as other gateways are told it.

@@ -16,3 +16,11 @@ func TestSlowCallThatFailsIsOneStrike(t *testing.T) {
 		}
 	}
 }
+
+// A gateway whose client has just left sees only the exit, and the resume's gateway the error.
+func TestErrorAndExitOfOneEngineAreOneStrike(t *testing.T) {
+	failed := Record{}.With(wire.Strike{Instance: 1, Call: 1}, nil, time.Second)
+	if r := failed.With(wire.Strike{Instance: 1, Left: true}, nil, 2*time.Second); len(r) != 1 {
+		t.Errorf("got %+v, want only the failed call", r.Strikes())
+	}
+}

@@ -204,6 +204,7 @@ func (s *Gateway) Generate(r *owner.Request, sink owner.Sink, now clock.Time) (*
 	g := s.Accept(r, request.Expected, sink, now)
 	g.Plan = &plan{request: r.Names.Request, sampling: r.Sampling, record: record, prompt: len(r.Prompt), expected: request.Expected, positions: positions, extras: request.Extras}
 	planOf(g).client, planOf(g).weight, planOf(g).paidFor = r.Client, r.Weight, request.Expected
+	planOf(g).tag = r.Tag[0]
 	if r.Earlier.Generation == 0 {
 		planOf(g).repeated = s.earnCredit(r, request.Saved())
 	}

@@ -79,7 +79,7 @@ func (c *charges) apply(request wire.Key, strikes health.Record, withdrawn bool,
 	if c.byRequest[request] == nil {
 		c.order = append(c.order, request)
 	}
-	c.byRequest[request] = &charged{record.Merge(strikes), now + chargeTime}
+	c.byRequest[request] = &charged{record.Merge(strikes.Shared()), now + chargeTime}
 }
 
 // charge applies strikes here, and has the other gateways told.
@@ -102,6 +102,9 @@ func (s *Gateway) takeCharge(m *wire.Charge, now clock.Time) {
 // applyCharge also passes a conviction on to the copies of the request that still run, as one does until its client's hang-up arrives.
 func (s *Gateway) applyCharge(request wire.Key, strikes health.Record, withdrawn bool, now clock.Time) {
 	s.charges.apply(request, strikes, withdrawn, now)
+	if withdrawn {
+		s.withdrawShared(request, strikes)
+	}
 	if withdrawn || !strikes.Convicted() {
 		return
 	}
@@ -160,10 +163,17 @@ func streamOf(sampling model.Sampling) uint64 { return wire.Key{}.Next(fmt.Appen
 // answers for all with its prompt, since a retry has another seed. One that was accepted answers only for itself,
 // and so does any for its transfers, which give no reason to retry.
 func (s *Gateway) priorStrikes(r *owner.Request, now clock.Time) (health.Record, error) {
-	record := s.charges.of(r.Names.Request, now).From(len(r.Prompt) + len(r.Seen)).Where(func(strike wire.Strike) bool {
-		return !wasAccepted(r) && strike.Task == wire.Computing || strike.Stream == streamOf(r.Sampling)
-	})
+	record := s.charges.of(r.Names.Request, now).Where(func(strike wire.Strike) bool {
+		alike, ofCopy := strike.Stream == streamOf(r.Sampling), countsForCopies(strike, len(r.Prompt))
+		return !wasAccepted(r) && ofCopy || alike && (ofCopy || strike.Tag == r.Tag[0] || strike.Task != wire.Computing)
+	}).From(len(r.Prompt) + len(r.Seen))
 	return record, barOf(record)
+}
+
+// countsForCopies reports whether a strike counts against other streams with a prompt of some length.
+// While the stream that met it runs on, it must be in that prompt, and unlikely to be chance.
+func countsForCopies(strike wire.Strike, prompt int) bool {
+	return strike.Task == wire.Computing && (strike.Left || strike.Convicts || strike.Length == prompt && !strike.Doubtful)
 }
 
 func wasAccepted(r *owner.Request) bool {
@@ -185,7 +195,10 @@ func barOf(record health.Record) error {
 // made elsewhere since it began here.
 func (s *Gateway) recordOf(g *owner.Generation, now clock.Time) health.Record {
 	p := planOf(g)
-	elsewhere := s.charges.of(p.request, now).Where(func(strike wire.Strike) bool { return strike.Stream == streamOf(p.sampling) })
+	elsewhere := s.charges.of(p.request, now).Where(func(strike wire.Strike) bool {
+		ofCopy := !strike.Doubtful && countsForCopies(strike, p.prompt)
+		return strike.Stream == streamOf(p.sampling) && (ofCopy || strike.Tag == p.tag || strike.Task != wire.Computing)
+	})
 	if elsewhere.Convicted() {
 		return p.record.Merge(elsewhere) // or its own older details would lift that
 	}
@@ -214,8 +227,22 @@ func copiedAgain(g *owner.Generation, strike wire.Strike) bool {
 }
 
 func (s *Gateway) withdraw(p *plan, strikes health.Record, now clock.Time) {
-	if len(strikes) > 0 && len(s.charges.of(p.request, now)) > 0 {
+	switch {
+	case len(strikes) == 0:
+	case len(s.charges.of(p.request, now)) > 0:
 		s.charge(p.request, strikes, true, now)
+	case p.shared:
+		s.withdrawShared(p.request, strikes)
+	}
+}
+
+// withdrawShared frees running copies of a request from what one of them has disproved. They would
+// otherwise hand it on to newer copies, so that a popular prompt collected every loss in the cluster.
+func (s *Gateway) withdrawShared(request wire.Key, strikes health.Record) {
+	for i := range s.Live() {
+		if p := planOf(s.Generation(i)); len(p.record) > 0 && p.request == request {
+			p.record = p.record.WithdrawShared(strikes)
+		}
 	}
 }
 
@@ -274,12 +301,12 @@ func (s *Gateway) settleLeftCall(c leftCall, now clock.Time) bool {
 		return false // mere silence would strike every stream that ends while a cluster is overloaded
 	}
 	strike := wire.Strike{
-		Instance: h.Instance, Stage: h.Stage, Stream: streamOf(p.sampling), Length: c.length, Alone: p.record.Trial(h.Stage).Alone, Stuck: stuck,
-		Left: true,
+		Instance: h.Instance, Stage: h.Stage, Stream: streamOf(p.sampling), Tag: p.tag, Length: c.length,
+		Alone: p.record.Trial(h.Stage).Alone, Stuck: stuck, Left: true, Doubtful: s.amidChance(p.record, h, now),
 	}
 	if !p.record.FailedAt(h, wire.Computing) {
 		strikes := health.Record{}.With(strike, h, now)
-		strike.Task = wire.Exporting // or it was storing the turn
+		strike.Task, strike.Doubtful = wire.Exporting, false // or it was storing the turn
 		s.charge(p.request, strikes.With(strike, h, now), false, now)
 	}
 	return true

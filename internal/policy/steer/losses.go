@@ -43,7 +43,7 @@ func (s policy) Lost(b *owner.Binding, how owner.Loss, now clock.Time) error {
 	}
 	if m.Cause == wire.ModelFailed && b.Role() != wire.Copying {
 		s.health.Failed(h, now)
-		s.strike(b, wire.Strike{Call: m.Call, Alone: m.Alone, Panicked: m.Panicked}, now)
+		s.strike(b, wire.Strike{Call: m.Call, Alone: m.Alone, Positions: m.Positions, Panicked: m.Panicked}, now)
 		return s.judge(planOf(g).record, b.Stage())
 	}
 	stage.refused = h
@@ -62,9 +62,12 @@ func (s *Gateway) unfinished(b *owner.Binding) wire.Strike {
 	strike := wire.Strike{Alone: call.Steps == 1 && !call.Transfer, Stuck: call.Steps > 0 && s.health.Stuck(holderOf(b.Peer()))}
 	switch g := b.Generation(); {
 	case call.Steps > 0:
-		strike.Positions = call.Positions
-	case b.Role() == wire.Current && !b.Unproven() && !g.Fresh() && wire.CopiesLog(s.config.Spec, b.Stage()): // it had nothing to recompute
-		strike.Positions = wire.Span{From: g.Delivered(), To: s.config.Spec.MaxPositions}
+		strike.Positions, strike.InCall = call.Positions, true
+	case b.Role() == wire.Current && !b.Unproven() && !g.Reusing() && wire.CopiesLog(s.config.Spec, b.Stage()): // it had nothing to recompute
+		strike.Positions = wire.Span{From: g.Delivered(), To: g.Length()}
+		if g.Earlier().Generation != 0 { // it may have taken over state that is ahead of its client
+			strike.Positions.To = s.config.Spec.MaxPositions
+		}
 	}
 	return strike
 }
@@ -113,9 +116,12 @@ func (s *Gateway) strike(b *owner.Binding, strike wire.Strike, now clock.Time) {
 	g, h := b.Generation(), holderOf(b.Peer())
 	p := planOf(g)
 	strike.Instance, strike.Stage, strike.Stream, strike.Length = h.Instance, b.Stage(), streamOf(p.sampling), g.Length()
-	p.record = s.recordOf(g, now).With(strike, h, now)
+	strike.Tag, p.record = p.tag, s.recordOf(g, now)
+	strike.Doubtful = strike.Task == wire.Computing && !strike.Panicked && s.amidChance(p.record, h, now)
+	p.record = p.record.With(strike, h, now)
 	for _, other := range s.copiesOf(g) {
-		planOf(other).record = planOf(other).record.Merge(p.record.Where(func(s wire.Strike) bool { return s.Task == wire.Computing }))
+		planOf(other).record = planOf(other).record.Merge(p.record.Where(func(s wire.Strike) bool { return countsForCopies(s, p.prompt) }).Shared())
+		p.shared, planOf(other).shared = true, true
 	}
 	if p.record.Serious(b.Stage()) {
 		s.charge(p.request, p.record, false, now)
@@ -141,6 +147,9 @@ func (s *Gateway) inStuckCall(b *owner.Binding, now clock.Time) bool {
 func (s policy) Trial(g *owner.Generation, stage int) wire.Trial {
 	record := s.recordOf(g, s.tickedAt)
 	trial := record.Trial(stage)
-	trial.Watched = inPrompt(g) && record.Struck(stage)
+	// A token's own call slows a failover, so it has one only when the next loss would leave one replica.
+	if inPrompt(g) && record.Struck(stage) || record.Deaths(stage) > 0 && len(s.working(record, stage)) == 2 {
+		trial.Watched = g.Length()
+	}
 	return trial
 }

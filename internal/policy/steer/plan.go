@@ -17,11 +17,13 @@ type plan struct {
 	rebalanced        bool // once is all, so that rebalancing comes to rest
 	suspect, heldBack bool // see sparesLast
 	withheld          bool // a spare has been; see Withholds
+	shared            bool // it has shared strikes with a copy of its prompt
 	home              *placement.Replica
 	backup            *placement.Replica // that has got one of its rebuilds
 
 	request                     wire.Key
 	sampling                    model.Sampling
+	tag                         uint64 // as in wire.Strike
 	record                      health.Record
 	prompt, expected, positions int
 	extras                      wire.Extras

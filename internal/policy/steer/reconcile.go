@@ -74,6 +74,7 @@ func (s *Gateway) reconcileStage(p *place) {
 	case verdict == health.Broken && p.lostRace():
 		s.raceRebuild(p)
 	case verdict == health.Broken && s.inStuckCall(p.current, p.now): // it is waited for, or its steps would run twice
+		s.awaitCall(p)
 	case p.g.Seeks(p.stage) && (p.current.Lost() || verdict >= health.Suspect): // an heir might pass its state over
 	case !p.current.Serving():
 		s.replace(p)

@@ -69,6 +69,7 @@ type Gateway struct {
 	view      view
 	admission admission
 	charges   charges
+	losses    losses
 	sentAway  map[departure]clock.Time
 	searches  map[uint64]*search // by generation
 

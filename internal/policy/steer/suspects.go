@@ -16,27 +16,32 @@ import (
 // suspectWait is how long a suspect that has found the last replica busy waits for a second, before it may have that one while it is idle.
 const suspectWait = 20 * time.Second
 
-// standbyWait is how long a suspect waits for a second replica if it has a standby on the last. It then has
-// just the time of a repair left before it would stall.
-const standbyWait = 24 * time.Second
+// lastWait is how long a suspect waits for a second replica if it may well be innocent, or has a standby
+// on the last. It then has just the time of a repair left before it would stall.
+const lastWait = 24 * time.Second
 
 // inPrompt reports whether a generation has no output yet. All its copies have then computed the same, whatever their seeds.
 func inPrompt(g *owner.Generation) bool { return g.Length() == planOf(g).prompt }
 
-// copiesOf returns the other generations that are computing the same prompt.
+// copiesOf returns the other generations that are computing the same prompt, unless one that has
+// tokens shows that it can be computed.
 func (s *Gateway) copiesOf(g *owner.Generation) []*owner.Generation {
 	if !inPrompt(g) {
 		return nil
 	}
-	return slices.DeleteFunc(s.Generations(), func(other *owner.Generation) bool {
-		return other == g || planOf(other).request != planOf(g).request || !inPrompt(other)
+	copies := slices.DeleteFunc(s.Generations(), func(other *owner.Generation) bool {
+		return other == g || planOf(other).request != planOf(g).request
 	})
+	if slices.ContainsFunc(copies, func(other *owner.Generation) bool { return !inPrompt(other) }) {
+		return nil
+	}
+	return copies
 }
 
 // holderOfCopy returns where a struck stage is being tried already, or nil. If the prompt is bad, that
 // holder is lost anyway.
 func (s *Gateway) holderOfCopy(p *place) *health.Holder {
-	if !p.current.Lost() || !p.plan.record.FailedAt(p.holder, wire.Computing) && !p.plan.onTrial(p.stage) {
+	if !p.current.Lost() || !p.plan.record.FailedAt(p.holder, wire.Computing) && !p.plan.onTrial(p.stage) || p.plan.record.Doubtful(p.stage) {
 		return nil
 	}
 	for _, other := range s.copiesOf(p.g) {
@@ -77,7 +82,9 @@ func (s *Gateway) holdsBack(g *owner.Generation, now clock.Time) bool {
 	for stage := 0; stage < s.config.Spec.Stages && len(p.record) > 0; stage++ {
 		onTrial := func(other *owner.Generation) bool { return other.Routed() && planOf(other).onTrial(stage) }
 		waits := p.onTrial(stage) && slices.ContainsFunc(s.copiesOf(g), onTrial)
-		if waits || s.sparesLast(g, stage, now) {
+		// Its last try may still be under way at another gateway, which has yet to see its client hang up.
+		spent := p.record.Spent(stage) && !p.record.Doubtful(stage)
+		if waits || spent || s.sparesLast(g, stage, now) {
 			return true
 		}
 	}
@@ -87,7 +94,8 @@ func (s *Gateway) holdsBack(g *owner.Generation, now clock.Time) bool {
 // sparesLast reports whether a generation is kept off a stage's only working holder, which it might end too.
 func (s *Gateway) sparesLast(g *owner.Generation, stage int, now clock.Time) bool {
 	p := planOf(g)
-	if !p.record.Dangerous(stage, inPrompt(g) && g.Earlier().Generation == 0, advancedAt(g)) {
+	danger := p.record.Danger(stage, inPrompt(g) && g.Earlier().Generation == 0, advancedAt(g))
+	if danger == health.Harmless {
 		return false
 	}
 	working := s.working(p.record, stage)
@@ -95,6 +103,9 @@ func (s *Gateway) sparesLast(g *owner.Generation, stage int, now clock.Time) boo
 		return len(working) == 0
 	}
 	p.suspect = true
+	if danger == health.Possible && now-g.ProgressAt()+placement.RebuildTime(working[0], g.Length()) >= lastWait {
+		return false
+	}
 	busy := servesInnocents(working[0])
 	p.heldBack = p.heldBack || busy
 	return busy || p.heldBack && now-g.ProgressAt() < suspectWait
@@ -102,7 +113,7 @@ func (s *Gateway) sparesLast(g *owner.Generation, stage int, now clock.Time) boo
 
 // Withholds gives the others time to finish, or a second replica time to come, before a suspect's standby takes over.
 func (s policy) Withholds(g *owner.Generation, stage int, now clock.Time) bool {
-	withholds := g.Current(stage).Lost() && now-g.ProgressAt() < standbyWait && s.sparesLast(g, stage, now)
+	withholds := g.Current(stage).Lost() && (now-g.ProgressAt() < lastWait && s.sparesLast(g, stage, now) || followsStreams(g, stage, now))
 	planOf(g).withheld = planOf(g).withheld || withholds
 	return withholds
 }
@@ -110,7 +121,7 @@ func (s policy) Withholds(g *owner.Generation, stage int, now clock.Time) bool {
 // refuseSuspect returns the refusal of a new request that would be kept off a last replica, and might stall.
 func (s *Gateway) refuseSuspect(r *owner.Request, record health.Record) error {
 	for stage := 0; stage < s.config.Spec.Stages && len(record) > 0 && !wasAccepted(r); stage++ {
-		if working := s.working(record, stage); record.Dangerous(stage, true, 0) && len(working) == 1 && servesInnocents(working[0]) {
+		if working := s.working(record, stage); record.Danger(stage, true, 0) == health.Likely && len(working) == 1 && servesInnocents(working[0]) {
 			return &placement.OverloadedError{Cause: "engines have just failed under this prompt, and only one replica is left", RetryAfter: 5 * time.Second}
 		}
 	}

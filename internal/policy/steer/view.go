@@ -83,6 +83,7 @@ func (s *Gateway) Apply(changes []directory.Change, now clock.Time) {
 		l.Delisted = l.names == 0
 		if l.Delisted {
 			l.Verdict = health.Gone
+			s.losses.noteDelisted(&l.Holder)
 			delete(v.byInstance, l.Instance)
 			s.Forget(&l.peer, "its lease ended")
 			for _, b := range l.peer.Bindings() {

@@ -75,11 +75,12 @@ func (h *Holder) callFailed(err error, bindings int) wire.Dropped {
 
 // failStep gives up a binding whose step was in a call that failed.
 func (h *Holder) failStep(b *binding, step *model.Step, err error, failure wire.Dropped, now clock.Time) {
+	failure.Positions = wire.Span{From: step.Position, To: step.Position + step.Count}
 	if _, panicked := errors.AsType[*guard.PanicError](err); !panicked || b.owner == nil {
 		h.giveUpWith(b, failure, now)
 		return
 	}
-	failure.Binding, failure.Panicked = b.principal().id, wire.Span{From: step.Position, To: step.Position + step.Count}
+	failure.Binding, failure.Panicked = b.principal().id, true
 	h.engine.panics = append(h.engine.panics, heldNews{b.owner, failure})
 	h.drop(b, now)
 	h.drop(b.principal(), now)

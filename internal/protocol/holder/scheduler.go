@@ -187,6 +187,8 @@ func (h *Holder) workOf(b *binding) Work {
 		return Trial
 	case b.role != wire.Current:
 		return Rebuild
+	case position >= max(b.resume, b.known-1, b.prompt) && position < b.trial.Watched:
+		return Trial
 	case position >= max(b.resume, b.known-1):
 		return Token
 	case b.resume >= b.known || b.urgent:

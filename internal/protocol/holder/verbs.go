@@ -39,13 +39,13 @@ func (h *Holder) AddSteps(b *Binding, work Work, most int, gather bool) int {
 		b.owner.parked = append(b.owner.parked, b)
 		return 0
 	case work == Trial:
-		most = min(most, b.trial.Positions-position)
+		most = min(most, max(b.trial.Positions, b.trial.Watched)-position)
 	}
 	count := h.addStep(b, min(most, b.room-position, b.in.Cursor-position), gather)
 	*counter += uint64(count)
 	h.record(kind, b, position, count, 0, now)
 	job.trial, job.open = job.trial || work == Trial, !alone
-	job.watched = job.watched || job.trial || b.trial.Watched && position < b.prompt
+	job.watched = job.watched || job.trial || b.trial.Watched == b.prompt && position < b.prompt
 	return count
 }
 

@@ -337,8 +337,8 @@ func (o *Owner) unroute(g *Generation, ending audit.Ending, leaves wire.Unbind, 
 	g.refills = nil
 }
 
-// reusing reports whether the route may hold state from elsewhere that no token rests on yet.
-func (g *Generation) reusing() bool { return (g.reused || g.earlier.Generation != 0) && g.Fresh() }
+// Reusing reports whether the route may hold state from elsewhere that no token rests on yet.
+func (g *Generation) Reusing() bool { return (g.reused || g.earlier.Generation != 0) && g.Fresh() }
 
 // startAfresh parts a generation from all its state, and has it launched again.
 func (o *Owner) startAfresh(g *Generation, leaves wire.Unbind, now clock.Time) {

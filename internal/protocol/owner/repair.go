@@ -214,7 +214,7 @@ func (o *Owner) takeDropped(b *Binding, m *wire.Dropped, now clock.Time) {
 		o.end(g, ErrSuperseded, false, now) // the resume is coming for the other stages too
 		return
 	}
-	if m.Cause == wire.Diverged && g.reusing() {
+	if m.Cause == wire.Diverged && g.Reusing() {
 		o.recordLoss(b, audit.CallFailed, now)
 		o.startAfresh(g, wire.Unbind{}, now)
 		return

@@ -230,8 +230,10 @@ type Dropped struct {
 	// Call numbers the engine's call that failed. Alone means that it ran only this binding's steps.
 	Call  uint32
 	Alone bool
-	// Panicked is the binding's positions in that call, if it panicked and the engine then passed its canaries.
-	Panicked Span
+	// Positions are the binding's in that call, if it computed. Panicked means that it panicked, and the
+	// engine then passed its canaries.
+	Positions Span
+	Panicked  bool
 	// Yields means that only the state is gone. The binding still serves its log, and a [Yielded] follows.
 	Yields bool
 }
@@ -241,8 +243,8 @@ func (m *Dropped) fields(c *codec.Codec) {
 	c.Uint64(&m.Binding)
 	c.Byte((*uint8)(&m.Cause))
 	c.Uint32(&m.Call)
-	c.Flags(&m.Alone, &m.Yields)
-	m.Panicked.fields(c)
+	c.Flags(&m.Alone, &m.Panicked, &m.Yields)
+	m.Positions.fields(c)
 }
 
 // Kept tells owners where a finished turn is stored, so that the next finds it at any gateway.

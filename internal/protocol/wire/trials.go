@@ -26,13 +26,18 @@ type Trial struct {
 	Alone bool
 	// Pinned keeps all of the state in the engine, since engines have failed when it was exported or imported.
 	Pinned bool
-	// Watched has the calls for its prompt announced, though they are shared as usual.
-	Watched bool
+	// Watched is how many positions have their steps announced. A prompt's are shared as usual, and a
+	// token's is run as one on trial. Rebuilds are left as they are.
+	Watched int
 }
 
 func (t *Trial) fields(c *codec.Codec) {
 	c.Count(&t.Positions)
-	c.Flags(&t.Alone, &t.Pinned, &t.Watched)
+	watched := t.Watched > 0 // few are, and every binding has a trial
+	c.Flags(&t.Alone, &t.Pinned, &watched)
+	if watched {
+		c.Count(&t.Watched)
+	}
 }
 
 // InCall says that a binding is in a call of the engine that is long, part of a [Trial], or pages it in or out.
@@ -82,16 +87,21 @@ type Strike struct {
 	Call     uint32
 	Stage    int
 	Task     Task
-	// Stream tells generations with one prompt apart, and stays the same in a resume.
-	Stream uint64
+	// Stream tells generations with one prompt apart by their sampling, and Tag by their completion.
+	// Both stay the same in a resume.
+	Stream, Tag uint64
 	// Length is that of the generation's history.
 	Length int
-	// Panicked is as in [Dropped].
-	Panicked Span
 	// Positions are those that the engine may have been computing. If it is zero, they can be any.
 	Positions Span
 	// Alone means that no other generation can have caused it, and Stuck that the call did not return.
 	Alone, Stuck bool
+	// Panicked is as in [Dropped].
+	Panicked bool
+	// InCall means that the engine is known to have been in a call with the generation.
+	InCall bool
+	// Doubtful means that processes were ending without the request too, so this may well be chance.
+	Doubtful bool
 	// Convicts means that the request has been found to be poisonous.
 	Convicts bool
 	// Left means that a stream has ended without getting past it.
@@ -109,10 +119,10 @@ func strikeFields(c *codec.Codec, s *Strike) {
 	c.Count(&s.Stage)
 	c.Byte((*uint8)(&s.Task))
 	c.Uint64(&s.Stream)
+	c.Uint64(&s.Tag)
 	c.Count(&s.Length)
-	s.Panicked.fields(c)
 	s.Positions.fields(c)
-	c.Flags(&s.Alone, &s.Stuck, &s.Convicts, &s.Left)
+	c.Flags(&s.Alone, &s.Stuck, &s.Panicked, &s.InCall, &s.Doubtful, &s.Convicts, &s.Left)
 }
 
 // Charge spreads the strikes against a request. Its owner sends it to some holders, and they to all other owners.

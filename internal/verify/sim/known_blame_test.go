@@ -2,7 +2,6 @@ package sim
 
 import (
 	"fmt"
-	"slices"
 	"testing"
 	"time"
 
@@ -18,15 +17,11 @@ func TestKnownFiveKillsEndARequest(t *testing.T) {
 	known.Fails(t, "five-kills-end-request", c.err)
 }
 
-// A stream that has tokens shares its calls with the bystanders, so two deaths do not single it out.
+// Two kills look the same, so the stream gets the last replica before it would stall.
 func TestKnownABadTokenEndsThreeReplicas(t *testing.T) {
-	s := newScript(t, slowRestarts)
-	s.crowd(12, 600)
-	others := slices.Clone(s.clients)
-	s.poison(s.newClient(0, 20, 20), 0, 30, exits)
-	s.awaitClients()
+	s := newScript(t, slowRestarts, func(s *setup) { s.restartTime = time.Minute })
 	var verdict error
-	if failed := countFailed(others); failed > 0 {
+	if failed := s.badTokenAmongOthers(0); failed > 0 {
 		verdict = fmt.Errorf("it ended %d of 3 processes, and %d others failed", s.exits, failed)
 	}
 	known.Fails(t, "bad-token-ends-three-replicas", verdict)

@@ -244,7 +244,7 @@ var policyMutants = []struct {
 		{"policy/steer/steer.go", "s.takeCharge(m, now)", ""},
 	}},
 	{"four strikes", "TestDoubleFaultsConvictNobody", []patch{
-		{"policy/health/strikes.go", "(len(alike) >= maxStrikes ||", "(len(alike) >= 2 ||"},
+		{"policy/health/strikes.go", "(len(alike) >= strikes.limit() ||", "(len(alike) >= 2 ||"},
 	}},
 	{"strikes by stage", "TestThreeLostReplicasEndNoRequest", []patch{
 		{"policy/health/strikes.go", "return s.Stage == stage && s.Task == wire.Computing", "return s.Task == wire.Computing"},
@@ -256,13 +256,17 @@ var policyMutants = []struct {
 		{"policy/steer/charges.go", "return !copiedAgain(g, strike)", "return true"},
 	}},
 	{"two panics", "TestRequestThatPanicsSparesTheThirdReplica", []patch{
-		{"policy/health/strikes.go", "s.Panicked.Overlaps(earlier.Panicked) &&", "false &&"},
+		{"policy/health/strikes.go", "s.Panicked && earlier.Panicked &&", "false &&"},
 	}},
 	{"panics wait for the canary", "TestEnginesThatPanicConvictNobody", []patch{
 		{"protocol/holder/failure.go", "h.engine.panics = append(h.engine.panics, heldNews{b.owner, failure})", "h.coder.Send(b.owner.link, &failure)"},
 	}},
 	{"lost machines prove nothing", "TestLostMachinesConvictNobody", []patch{
 		{"policy/health/strikes.go", "s.holder == nil || s.machineLost()", "s.holder == nil"},
+		{"policy/steer/chance.go", "return count >= chanceLosses", "return false"},
+	}},
+	{"losses without the request", "TestSixLostReplicasEndNoRequest", []patch{
+		{"policy/steer/chance.go", "return count >= chanceLosses", "return false"},
 	}},
 	{"slow calls prove nothing", "TestSlowCallsAreNotHeldAgainstARequest", []patch{
 		{"policy/health/strikes.go", "return s.Call != 0 ||", "return true ||"},

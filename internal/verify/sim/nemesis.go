@@ -66,9 +66,6 @@ var (
 	// harmless faults let no step run twice.
 	harmless = slices.Concat(planned, badDisks, []namedFault{{"slow model", slowModel}, {"stuck model", stuckModel}})
 
-	// deadly faults look like an engine that ends its process or hangs. One that is only slow does not.
-	deadly = []string{"kill", "power cut", "hung model"}
-
 	stormMode = mode{name: "storm", faults: storm, maxFaults: 8, healing: 1}
 	modes     = []mode{
 		stormMode, stormMode, stormMode, stormMode,
@@ -120,14 +117,10 @@ type nemesis struct {
 	left   int
 	ambush bool
 	undos  []func()
-	// deaths counts the faults that look like an engine ending its process.
-	deaths int
 	// injected counts all faults.
 	injected int
 	// current and reached are the bindings that became current, and that their holder had.
 	current, reached map[uint64]bool
-	// lost counts the bindings that were given up.
-	lost map[stageOf]int
 	// lostWork counts the bindings that were both, and were then given up as lost.
 	lostWork int
 	// harmed: a fault was not harmless.
@@ -136,36 +129,19 @@ type nemesis struct {
 	leftSlow bool
 }
 
-type stageOf struct {
-	generation uint64
-	stage      int
-}
-
 func newNemesis(w *world, m *mode) *nemesis {
 	n := &nemesis{world: w, mode: m, faults: m.faults, left: 1 + w.random.IntN(m.maxFaults)}
 	// Some runs use only a few kinds of fault, which makes a pile-up of those kinds far likelier.
 	if w.chance(0.5) {
 		n.faults = []namedFault{oneOf(w.random, m.faults...), oneOf(w.random, m.faults...), oneOf(w.random, m.faults...)}
 	}
-	w.watch, n.lost = n.watch, map[stageOf]int{}
+	w.watch = n.watch
 	n.current, n.reached = map[uint64]bool{}, map[uint64]bool{}
 	w.after(w.upTo(600*time.Millisecond), n.strike)
 	if m.meddles {
 		n.undos = append(n.undos, meddle(w, nil))
 	}
 	return n
-}
-
-// seemingDeaths includes the instances that have lost their names, and do not know it yet.
-func (n *nemesis) seemingDeaths() int {
-	w := n.world
-	deaths := n.deaths + w.exits + w.restarts
-	for _, p := range w.processes {
-		if !p.dead && p.lease != nil && w.directory.leases[p.lease.Name] != p.lease {
-			deaths++
-		}
-	}
-	return deaths
 }
 
 func (n *nemesis) watch(p *process, e *audit.Event) {
@@ -178,9 +154,6 @@ func (n *nemesis) watch(p *process, e *audit.Event) {
 		n.current[e.Binding] = true
 	case e.Kind == audit.Lost && n.current[e.Binding] && n.reached[e.Binding]:
 		n.lostWork++
-	}
-	if e.Kind == audit.Lost {
-		n.lost[stageOf{e.Generation, e.Stage}]++
 	}
 	switch e.Kind {
 	case audit.Placed, audit.Lost, audit.Current, audit.Rebuilt, audit.Reused, audit.Fenced:
@@ -223,9 +196,6 @@ func (n *nemesis) inject(f namedFault, victim *process) {
 	n.harmed = n.harmed || !slices.ContainsFunc(harmless, func(other namedFault) bool { return other.name == f.name })
 	n.injected++
 	undo := f.do(w, victim)
-	if cuts := w.network.cuts; slices.Contains(deadly, f.name) || f.name == "cut" && cuts[len(cuts)-1].resets {
-		n.deaths++
-	}
 	if undo == nil {
 		return
 	}

@@ -355,7 +355,7 @@ func (w *world) judgeEndings(m *mode, n *nemesis) {
 		case errors.Is(c.err, owner.ErrStalled) && (n.injected > 1 || poisoned > 1 || c.doomed()) && w.heldUpByEngines(c):
 		case errors.Is(c.err, owner.ErrDiverged) && w.whimsy > 0:
 		// Poison that has failed on only one machine is not named.
-		case (errors.Is(c.err, owner.ErrPoisonous) || errors.Is(c.err, owner.ErrModel)) && (c.doomed() || m.maxFaults > 1 && n.framed(c)):
+		case (errors.Is(c.err, owner.ErrPoisonous) || errors.Is(c.err, owner.ErrModel)) && c.doomed():
 		default:
 			w.problem("client %d failed needlessly: %v", c.number, c.err)
 		}
@@ -363,17 +363,4 @@ func (w *world) judgeEndings(m *mode, n *nemesis) {
 	if m.poisons && w.exits > maxCasualties*poisoned {
 		w.problem("%d poisonous requests cost %d processes", poisoned, w.exits)
 	}
-}
-
-// framed reports whether a good request has met as many failures at one stage as a bad one may cause.
-func (n *nemesis) framed(c *client) bool {
-	most := 0
-	for stage := range n.world.stages {
-		met := len(c.generations) - 1 // a failure just as it resumed may not be in the record
-		for _, id := range c.generations {
-			met += n.lost[stageOf{id, stage}]
-		}
-		most = max(most, met)
-	}
-	return min(most, n.world.failedCalls[c.seed()]+n.seemingDeaths()) >= maxCasualties
 }

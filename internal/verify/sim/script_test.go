@@ -25,6 +25,11 @@ type recorded struct {
 	by *process
 }
 
+type stageOf struct {
+	generation uint64
+	stage      int
+}
+
 // newScript starts three replicas of three stages and one gateway, unless change says otherwise.
 func newScript(t *testing.T, change ...func(*setup)) *script {
 	t.Helper()

@@ -1,0 +1,67 @@
+package steer
+
+import (
+	"slices"
+	"time"
+
+	"fernhollow.example/baton/internal/policy/health"
+	"fernhollow.example/baton/internal/runtime/clock"
+)
+
+// This file notices when processes end through no request's doing. Nothing shows how one process
+// ended, but a bad request ends only those that run it, and kills and lost machines end others too.
+
+const (
+	// chanceLosses such losses within chanceTime put the next in doubt. One may be what made a bad request rebuild.
+	chanceLosses = 2
+	chanceTime   = 30 * time.Second
+	// maxRecent bounds the losses, and the charged requests, that are looked at.
+	maxRecent = 256
+)
+
+// losses are the stage processes that have lately been lost.
+type losses struct {
+	delisted []*health.Holder
+	// unexplained are those that no request was suspected of at surveyedAt.
+	unexplained []*health.Holder
+	surveyedAt  clock.Time
+}
+
+func (l *losses) noteDelisted(h *health.Holder) {
+	if !h.Leaving {
+		l.delisted = append(l.delisted[max(len(l.delisted)-maxRecent+1, 0):], h)
+	}
+}
+
+// amidChance reports whether, beside a holder that has just failed under a request with some record,
+// processes have lately been lost that neither it nor any other request is suspected of.
+func (s *Gateway) amidChance(record health.Record, failed *health.Holder, now clock.Time) bool {
+	if s.losses.surveyedAt != now { // one loss strikes many generations
+		s.losses.unexplained, s.losses.surveyedAt = s.unexplainedLosses(now), now
+	}
+	count := 0
+	for _, h := range s.losses.unexplained {
+		if h != failed && !record.Explains(h) {
+			count++
+		}
+	}
+	return count >= chanceLosses
+}
+
+func (s *Gateway) unexplainedLosses(now clock.Time) []*health.Holder {
+	lost := slices.Clone(s.losses.delisted)
+	for _, l := range s.view.listed {
+		if l.Verdict >= health.Unreachable && !l.Leaving {
+			lost = append(lost, &l.Holder)
+		}
+	}
+	lost = slices.DeleteFunc(lost, func(h *health.Holder) bool {
+		return h.HeardAt == 0 || now-h.HeardAt > chanceTime || len(peerOf(h).Bindings()) > 0 // whose strikes are yet to come
+	})
+	for _, request := range s.charges.order[max(len(s.charges.order)-maxRecent, 0):] {
+		if record := s.charges.of(request, now); len(record) > 1 {
+			lost = slices.DeleteFunc(lost, record.Explains)
+		}
+	}
+	return lost
+}

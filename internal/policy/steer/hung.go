@@ -1,0 +1,59 @@
+package steer
+
+import (
+	"slices"
+	"time"
+
+	"fernhollow.example/baton/internal/policy/health"
+	"fernhollow.example/baton/internal/policy/placement"
+	"fernhollow.example/baton/internal/protocol/owner"
+	"fernhollow.example/baton/internal/protocol/wire"
+	"fernhollow.example/baton/internal/runtime/clock"
+)
+
+// This file is for the generations in a call that may never return. When its holder gives up they have
+// only 6 s left, and one of them may hang the next engine too.
+
+// promptWait leaves a prompt that follows streams the time for a few calls before it would stall.
+const promptWait = 27 * time.Second
+
+// awaitCall uses the wait to get an heir ready, if possible one that nothing else in the call goes to.
+func (s *Gateway) awaitCall(p *place) {
+	if p.current.Call().Positions.From < p.g.Delivered() {
+		return // the call is a rebuild, and might hang the heir's too
+	}
+	if p.g.Seeks(p.stage) {
+		return // an heir would step while a resume's state is looked for
+	}
+	s.prepareHeir(p, false)
+	spare := p.spare()
+	if spare == nil || !s.mayRebuildEarly(p) || !awaitsOther(p, holderOf(spare.Peer())) {
+		return
+	}
+	need := s.need(p)
+	unwanted := need.Unwanted
+	need.Positions, need.Unwanted = p.g.Length(), func(h *health.Holder) bool { return unwanted(h) || awaitsOther(p, h) }
+	h := s.fleet.Heir(need, p.now)
+	if h != nil && h.Verdict == health.Serving && !need.Unwanted(h) &&
+		p.holder.Report.Running+2*placement.RebuildTime(h, need.Positions) < wire.HopelessCall {
+		s.DropSpare(p.g, p.stage, p.now)
+		s.fleet.ChargeRebuild(h, need, p.now)
+		s.AddSpare(p.g, p.stage, peerOf(h), owner.Spare{}, p.now)
+	}
+}
+
+// awaitsOther reports whether a holder has the spare of another generation in the same call.
+func awaitsOther(p *place, h *health.Holder) bool {
+	return slices.ContainsFunc(peerOf(h).Bindings(), func(b *owner.Binding) bool {
+		current := b.Generation().Current(p.stage)
+		return current != p.current && current.Peer() == p.current.Peer() && current.Call().Steps > 0
+	})
+}
+
+// followsStreams reports whether a prompt that has waited out a hung call lets the streams that did so
+// too have its heir first. It is the likelier cause, and they have no time for another move.
+func followsStreams(g *owner.Generation, stage int, now clock.Time) bool {
+	late := func(g *owner.Generation) bool { return now-g.ProgressAt() > wire.HopelessCall/2 }
+	ahead := func(b *owner.Binding) bool { return !inPrompt(b.Generation()) && late(b.Generation()) }
+	return inPrompt(g) && late(g) && now-g.ProgressAt() < promptWait && slices.ContainsFunc(g.Spare(stage).Peer().Bindings(), ahead)
+}

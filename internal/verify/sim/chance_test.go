@@ -1,0 +1,103 @@
+package sim
+
+import (
+	"errors"
+	"testing"
+	"time"
+
+	"fernhollow.example/baton/internal/policy/placement"
+	"fernhollow.example/baton/internal/protocol/owner"
+)
+
+// These tests are about losses that are no request's doing, and about bad requests in their midst.
+
+func TestAKillASecondBarsNoPopularPrompt(t *testing.T) {
+	for seed := range uint64(8) {
+		s := newSeededScript(t, seed, replicas(6), slowCalls, func(s *setup) {
+			s.stages, s.standby, s.stateIgnoresSampling, s.vouches = 2, placement.ByBudget, true, seed%3 > 0
+		})
+		s.watch = nil
+		first := s.newClient(0, 400, []int{2, 30}[seed%2])
+		for i := range uint64(100) {
+			request := first.request
+			request.Sampling.Seed += i * (seed / 4) // or else all have one seed
+			s.send(s.upTo(30*time.Second), request)
+		}
+		for began := s.now; s.now-began < 30*time.Second; {
+			s.runFor(s.upTo(2 * time.Second))
+			victim := s.pick(func(p *process) bool { return p.holder != nil && p.info.Stage == 0 })
+			s.after(restartDelay/4, s.crash(victim, betweenTurns, false, false))
+		}
+		s.verdict()
+		for _, c := range s.clients {
+			_, busy := errors.AsType[*placement.OverloadedError](c.err)
+			s.expect(c.err == nil || busy, "seed %d: client %d ended with: %v", seed, c.number, c.err)
+		}
+	}
+}
+
+func TestSixLostReplicasEndNoRequest(t *testing.T) {
+	failed := 0
+	for seed := range uint64(100) {
+		s := newSeededScript(t, seed, replicas(8), func(s *setup) {
+			s.standby = placement.ByBudget
+			s.hosts, s.device.callCost = []int{0, 8}[seed%2], []time.Duration{0, 5 * time.Millisecond, 40 * time.Millisecond}[seed%3]
+		})
+		c := s.request(500, 30)
+		s.awaitTokens(c, 2)
+		s.loseReplicasInTurn(c, 6, seed%4 < 2)
+		s.verdict()
+		s.expect(c.err == nil, "seed %d: it ended with: %v", seed, c.err)
+		failed += countFailed(s.clients)
+	}
+	measured(t, "%d of 100 requests failed", failed)
+}
+
+func TestErrorsThatNoOnePositionExplainsEndNoRequest(t *testing.T) {
+	s := newScript(t, replicas(6), slowCalls)
+	c := s.streaming(20)
+	failing := s.at(c, 0)
+	for _, p := range s.processes {
+		p.engine.failsNext = p.holder != nil && p.info.Stage == 0 && p.info.Replica != (failing.info.Replica+1)%6 && p.info.Replica != (failing.info.Replica+2)%6
+	}
+	for _, p := range s.processes { // so that the stream meets all that fail
+		if p.holder != nil && p.info.Stage == 0 && !p.engine.failsNext {
+			drain(s.world, p)
+		}
+	}
+	s.verdict()
+	s.expect(s.failedCalls[c.seed()] == maxCasualties && c.err == nil, "after %d failed calls it ended with: %v", s.failedCalls[c.seed()], c.err)
+}
+
+func TestBadRequestsDoNotPassForChanceToEachOther(t *testing.T) {
+	for _, apart := range []time.Duration{0, 20 * time.Millisecond, 3 * time.Second} {
+		for seed := range uint64(5) {
+			s := newSeededScript(t, seed, replicas(14), slowRestarts, oneStage, func(s *setup) { s.gateways = 2 })
+			for i := range 3 {
+				s.poison(s.newClient(time.Duration(i)*apart, 20, 20), 0, 5, exits)
+			}
+			s.verdict()
+			s.expect(s.exits <= 3*maxCasualties, "seed %d: three requests, %v apart, ended %d processes", seed, apart, s.exits)
+		}
+	}
+}
+
+func TestABadRequestAmidChanceIsBarredOnceThatEnds(t *testing.T) {
+	s := newScript(t, replicas(12))
+	bystander := s.streaming(20)
+	for _, stage := range []int{1, 2} {
+		s.kill(s.at(bystander, stage))
+		s.awaitTokens(bystander, 3)
+	}
+	c := s.newClient(0, 20, 20)
+	s.poison(c, 0, 5, exits)
+	s.awaitClients()
+	s.expect(s.exits == 2*maxCasualties && errors.Is(c.err, owner.ErrModel), "it ended %d processes, and then with: %v", s.exits, c.err)
+	s.runFor(30 * time.Second)
+	for range 2 {
+		c = s.retry(c, c.request.Sampling.Seed)
+		s.awaitClients()
+	}
+	s.expect(s.exits == 2*maxCasualties+1 && c.refused, "with its retries it ended %d processes, and then with: %v", s.exits, c.err)
+	s.expect(bystander.err == nil, "the bystander ended with: %v", bystander.err)
+}
