@@ -11,3 +11,5 @@
 **Test.** `TestAHolderThatLeavesForANewcomerThatCrashedIsReplaced` in `internal/runtime/cluster`.
 
 **Cost.** After such a crash, a plain SIGTERM to a holder that stayed is followed by one restart. `baton drain` still ends it for good.
+
+**A later model tester** found that the mark never ended. A holder that had not heard of the move stayed, and `up` restarted it when an operator stopped it long after. The mark now ends once the holder still serves after the newcomer's lease (`TestAHolderThatOutlivedAFailedMoveCanBeStopped`).

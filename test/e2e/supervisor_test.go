@@ -7,6 +7,7 @@ import (
 	"slices"
 	"syscall"
 	"testing"
+	"time"
 
 	"fernhollow.example/baton/internal/observe/status"
 )
@@ -60,4 +61,20 @@ func TestStartReturnsOnceAMemberServes(t *testing.T) {
 	if member := cluster.status().Directories[1]; member.State != status.Serving {
 		t.Errorf("the member is %+v", member)
 	}
+}
+
+func TestAHolderThatOutlivedAFailedMoveCanBeStopped(t *testing.T) {
+	begin(t)
+	d, cluster := up(t, t.TempDir(), "--replicas=1", "--directories=1", "--lease=5s")
+	holder := cluster.awaitState(stageName(0, 0), status.Serving)
+	must(t, syscall.Kill(holder.PID, syscall.SIGSTOP)) // so that it does not leave for the newcomer
+	background(t, append([]string{"move", holder.Name}, cluster.flags...)...)
+	newcomer := cluster.awaitRow("a newcomer", func(p status.Process) bool { return p.Name == holder.Name && p.PID != holder.PID })
+	must(t, syscall.Kill(newcomer.PID, syscall.SIGKILL))
+	must(t, syscall.Kill(holder.PID, syscall.SIGCONT))
+	d.awaitOutput("the holder stays")
+	must(t, syscall.Kill(holder.PID, syscall.SIGTERM))
+	cluster.awaitState(holder.Name, status.Gone)
+	time.Sleep(time.Second) // for a restart to show
+	cluster.awaitState(holder.Name, status.Gone)
 }

@@ -168,6 +168,28 @@ func (c *Cluster) Move(ctx context.Context, name string) error {
 	return nil
 }
 
+// seeIfItStays ends the doubt about a holder whose newcomer has crashed, if it still serves when that one's lease
+// is over. A later drain is then an operator's.
+func (c *Cluster) seeIfItStays(holder, newcomer *process) {
+	for sleep(c.ctx, noticeTime) == nil {
+		select {
+		case <-holder.exited:
+			return
+		default:
+		}
+		report, _ := c.readDirectory(c.ctx) // an empty one shows nobody serving
+		listed := func(row status.Process) bool { return row.PID == newcomer.pid() }
+		serves := func(row status.Process) bool { return row.PID == holder.pid() && row.State == status.Serving }
+		if slices.ContainsFunc(report.Endpoints, serves) && !slices.ContainsFunc(report.Endpoints, listed) {
+			c.mu.Lock()
+			holder.jilted--
+			c.mu.Unlock()
+			c.config.Logger.Info("the holder stays after a failed move", "name", holder.name, "pid", holder.pid())
+			return
+		}
+	}
+}
+
 // Drain ends the process of a name once it has handed over or finished its work.
 func (c *Cluster) Drain(ctx context.Context, name string) error {
 	s, err := c.find(name)

@@ -28,8 +28,8 @@ type process struct {
 	exited  chan struct{} // closed once it has been reaped, and cmd.ProcessState is set
 	retired atomic.Bool   // it was told to leave, so its exit is no crash
 	overdue atomic.Bool   // it was killed for not leaving
-	// jilted means that it may be leaving for a newcomer that has crashed. It is guarded by Cluster.mu.
-	jilted bool
+	// jilted counts the newcomers that have crashed, and that it may be leaving for. It is guarded by Cluster.mu.
+	jilted int
 }
 
 // spawn starts program with a lifeline, and with its output appended to the file at log.

@@ -170,11 +170,14 @@ func (c *Cluster) supervise(s *slot, p *process, how claim) {
 		s.backoff = 0
 	}
 	switch {
-	case p.retired.Load() || p.jilted && !crashed:
+	case p.retired.Load() || p.jilted > 0 && !crashed:
 	case crashed: // with no restarts, a name that has yet to serve is left for the next scale
 		s.due = c.config.Restart || s.due && !p.isReady()
 		for _, holder := range s.running {
-			holder.jilted = holder.jilted || how == takeOver
+			if how == takeOver {
+				holder.jilted++
+				c.tasks.Go(func() { c.seeIfItStays(holder, p) })
+			}
 		}
 	case p.isReady() || how == whenFree: // it was drained by hand, which a move that is called off is not
 		s.due = false
