@@ -156,6 +156,16 @@ func TestACrashIsNotPartOfAnEarlierHiccup(t *testing.T) {
 	g.expectIncidents(t, "Lost a on rack-1:  {}", "Failover from a on rack-1: it stopped answering {moves:1}")
 }
 
+func TestAFrozenStageThatIsMovedIsOneIncident(t *testing.T) {
+	g := newGateway(0)
+	g.Recorder.Move(baton.Placement{Name: "a", Epoch: 1}, "it stopped answering", at(0))
+	g.second(1, 0, 0)
+	g.Returns(func() []string { return []string{"a/incoming", "b"} }, at(1))
+	g.sees(2, gone("a"))
+	g.second(3, 0, 0)
+	g.expectIncidents(t, "Lost a on rack-1: it stopped answering {moves:1}")
+}
+
 func TestAStoppedPulseIsOneCrash(t *testing.T) {
 	dir, now := t.TempDir(), time.Now()
 	for _, name := range []string{"gateway/0", "gateway/1"} {

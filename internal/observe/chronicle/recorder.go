@@ -140,7 +140,9 @@ func (r *Recorder) Returns(serving func() []string, at time.Time) {
 			continue
 		}
 		for _, name := range serving() {
-			if i, named := event.named[roster.PublicName(name)]; named && event.Subjects[i].away() {
+			i, named := event.named[roster.PublicName(name)]
+			// A newcomer that is taking the name over is another process, unless the trouble was its own.
+			if named && event.Subjects[i].away() && (name == event.Subjects[i].Name || event.Subjects[i].Term == 0) {
 				event.Subjects[i].BackAt, event.changed = at.UnixMilli(), true
 			}
 		}
