@@ -35,11 +35,18 @@ type departure struct {
 	retryBy clock.Time
 	// finishing has the completions that have run here during the drain.
 	finishing map[completionID]bool
+	// sentOn has where each resume stood that was refused for another gateway's sake, up to MaxGenerations.
+	sentOn map[place]bool
 	// arriving counts the calls of ExpectResume that are not over.
 	arriving atomic.Int32
 	// openGateways are the gateways that are not draining, by name.
 	openGateways map[string]openGateway
 	viewed       bool
+}
+
+type place struct {
+	id     completionID
+	tokens int
 }
 
 type openGateway struct {
@@ -52,7 +59,7 @@ type openGateway struct {
 // Drain makes the gateway refuse new requests, and stop once it has no generation left.
 // Resumable generations end with ErrHandedOff if there is another gateway. The rest finish here,
 // and so do those that come back, since their clients have found nowhere better. Other gateways'
-// streams may resume here only if all of those are draining or gone.
+// streams may resume here only if all of those are draining or gone, or at their second try.
 func (g *Gateway) Drain() {
 	early, latest := false, clock.Now()+g.config.BalancerDelay
 	g.process.node.Inspect(func(now clock.Time) { early = g.successorsAreNew(now) })
@@ -84,6 +91,7 @@ func (g *Gateway) drain() {
 
 func (g *Gateway) beginDrain(clock.Time) {
 	g.draining, g.stayUntil, g.finishing = true, g.retryBy, map[completionID]bool{}
+	g.sentOn = map[place]bool{}
 	for _, generation := range g.owner.Generations() {
 		if k, ok := generation.Sink().(*sink); ok {
 			g.finishing[k.story.id] = true
@@ -95,21 +103,35 @@ func (g *Gateway) beginDrain(clock.Time) {
 // another gateway accepts new streams, its drain might never end.
 func (k *sink) mayJoinDrain(brought receipt, now clock.Time) bool {
 	g := k.gateway
-	return k.resumed && now < g.stayUntil || brought.signed && (g.finishing[k.story.id] || !g.hasSuccessor())
+	return k.resumed && now < g.stayUntil || brought.signed && (g.finishing[k.story.id] || g.sentOn[k.place()] || !g.hasSuccessor())
+}
+
+func (k *sink) place() place { return place{k.cursor.id, k.cursor.tokens} }
+
+// sendOn notes a signed resume that the drain has refused. The gateway that looks open may have died
+// and kept its lease, so this one waits for the retry, and takes it if it has got no further.
+func (k *sink) sendOn(now clock.Time) {
+	g := k.gateway
+	if g.owner.Live() > 0 {
+		g.retryBy = max(g.retryBy, now+2*retryTime)
+	}
+	if len(g.sentOn) < g.config.MaxGenerations {
+		g.sentOn[k.place()] = true
+	}
 }
 
 // noteEnd keeps the gateway for a stream that may be resumed, and perhaps only here.
 func (k *sink) noteEnd(err error) {
 	broken := errors.Is(err, ErrCancelled) || errors.Is(err, ErrCutOff)
 	if g := k.gateway; broken && k.resumable && (!k.mayHandOff || !g.hasSuccessor()) {
-		g.retryBy = clock.Now() + retryTime
+		g.retryBy = max(g.retryBy, clock.Now()+retryTime)
 	}
 }
 
 // noteRefusedResume goes on waiting for a broken stream while its client keeps trying, as through an outage.
 func (g *Gateway) noteRefusedResume(now clock.Time) {
 	if now < g.retryBy {
-		g.retryBy = now + retryTime
+		g.retryBy = max(g.retryBy, now+retryTime)
 	}
 }
 

@@ -141,8 +141,8 @@ func (k *sink) offer(ctx context.Context, order *owner.Request, brought receipt)
 	try := func(now clock.Time) {
 		err = ErrDraining
 		if g.left || g.draining && !k.mayJoinDrain(brought, now) {
-			if brought.signed && g.owner.Live() > 0 { // the gateway that looks open may have died, so wait for the retry
-				g.retryBy = max(g.retryBy, now+2*retryTime)
+			if brought.signed {
+				k.sendOn(now)
 			}
 			return
 		}

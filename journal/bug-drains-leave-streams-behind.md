@@ -10,3 +10,16 @@
 **Cost.** A gateway's drain can last 4 s longer. A stage's drain can wait for a gateway that froze up to 30 s before.
 
 **What did not work.** Taking every signed resume during a drain had no such gap. But clients that move from gateway to gateway then held the drain open.
+
+## Both fixes were incomplete
+
+A later model tester found another shape of each.
+
+| How it showed | Cause | Fix | Test |
+| --- | --- | --- | --- |
+| With `--lease 5s`, the draining gateway still exited while it refused | The 4 s were chosen for the default lease | It takes a resume that comes again from the same place, so the lease no longer matters | `TestADrainTakesAResumeThatNoOtherGatewayHasTaken` |
+| With a second gateway, two drains still lost a frozen gateway's stream | Any gateway's advice of a peer ended the wait | Advice ends it only for gateways that are not frozen | `TestAnotherGatewaysAdviceDoesNotEndTheWaitForAFrozenOne` |
+
+**Cost.** A stage that held a silent gateway's streams can take 37 s to drain in any cluster, and not only with one gateway.
+
+**What did not work.** Waiting for the lease, as the tester proposed, would hold the stream for all of it: with a lease of 30 s, past the proxy's patience.

@@ -81,6 +81,20 @@ func TestADrainOutlastsTheNameOfAGatewayWhoseStreamItRefused(t *testing.T) {
 	wantSame(t, len(rest.events()), 8+2)
 }
 
+// The other gateway is still listed, as a dead one is for as long as its lease.
+func TestADrainTakesAResumeThatNoOtherGatewayHasTaken(t *testing.T) {
+	c := newCluster(t).start(1)
+	release := c.holdAt(1)
+	defer release()
+	listed, f := c.front(), c.front()
+	body := ask(`"prompt":"hi","max_tokens":8,"stream":true,"resumable":true`)
+	cursor := listed.post(body).Header.Get(startHeader)
+	f.post(ask(`"prompt":"hi","max_tokens":2,"stream":true`))
+	f.gateway.Drain()
+	f.post(body, cursorHeader, cursor).wantError(http.StatusServiceUnavailable, "draining")
+	wantSame(t, f.post(body, cursorHeader, cursor).StatusCode, http.StatusOK)
+}
+
 func TestADrainWaitsForAResumeThatIsBeingRead(t *testing.T) {
 	c := newCluster(t).start(1)
 	body, cursor := cutStream(c)

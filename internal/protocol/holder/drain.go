@@ -1,6 +1,7 @@
 package holder
 
 import (
+	"maps"
 	"time"
 
 	"fernhollow.example/baton/internal/runtime/clock"
@@ -24,6 +25,11 @@ type expectation struct {
 
 func (h *Holder) expect(b *binding, frozen bool, now clock.Time) {
 	h.expected[b.generation] = expectation{now, now, frozen}
+}
+
+// leaveExpectedToPeer keeps only what a frozen owner has. The peer knows nothing of that, and might leave too.
+func (h *Holder) leaveExpectedToPeer() {
+	maps.DeleteFunc(h.expected, func(_ uint64, e expectation) bool { return !e.frozen })
 }
 
 func (h *Holder) expireExpected(now clock.Time) {

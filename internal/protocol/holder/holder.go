@@ -237,7 +237,7 @@ func (h *Holder) Message(s *link.Session, bytes []byte, now clock.Time) error {
 	case *wire.Charge:
 		h.relayCharge(m, s, now)
 	case *wire.SendCache:
-		clear(h.expected) // a peer serves, and can take them
+		h.leaveExpectedToPeer()
 		h.setCacheTarget(m.To)
 	case *wire.Chunk:
 		h.received(s, len(payload), 0, now)

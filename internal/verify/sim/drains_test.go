@@ -99,3 +99,13 @@ func TestALastStageWaitsForAGatewayThatFrozeBeforeItsDrain(t *testing.T) {
 	s.runFor(12 * time.Second)
 	s.expect(!stage.dead, "the stage has left a generation that could still go on")
 }
+
+func TestAnotherGatewaysAdviceDoesNotEndTheWaitForAFrozenOne(t *testing.T) {
+	s := newScript(t, replicas(2), func(s *setup) { s.gateways = 2 })
+	c := s.streaming(10)
+	stage := s.at(c, 1)
+	s.freezeFor(c.stream.gateway, betweenTurns, 25*time.Second)
+	stage.drain()
+	s.runFor(20 * time.Second)
+	s.expect(!stage.dead, "the stage has left a generation that its peer knows nothing of")
+}
