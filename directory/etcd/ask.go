@@ -32,6 +32,22 @@ type pace struct {
 
 var usualPace = pace{first: patience, later: patience}
 
+// claimPace is slow, since claims come in crowds and wait in line at every member. Asking all of them
+// would treble the line, and each copy of a claim costs a connection and a write.
+var claimPace = pace{first: 5 * patience, later: 5 * patience}
+
+type paceKey struct{}
+
+// atPace sets the pace of the transactions that are made under a context.
+func atPace(ctx context.Context, p pace) context.Context { return context.WithValue(ctx, paceKey{}, p) }
+
+func paceOf(ctx context.Context) pace {
+	if p, set := ctx.Value(paceKey{}).(pace); set {
+		return p
+	}
+	return usualPace
+}
+
 // tries are those of one call at one member. A second is needed only because an election can lose the first.
 type tries struct {
 	open  int

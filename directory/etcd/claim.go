@@ -41,7 +41,7 @@ func (d *Directory) Claim(ctx context.Context, record directory.Record) (directo
 
 	record.Meta = bytes.Clone(record.Meta)
 	for {
-		held, err := d.tryClaim(ctx, record)
+		held, err := d.tryClaim(atPace(ctx, claimPace), record)
 		switch {
 		case err == nil:
 			return held, nil

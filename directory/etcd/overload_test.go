@@ -3,6 +3,7 @@ package etcd_test
 import (
 	"context"
 	"errors"
+	"slices"
 	"sync/atomic"
 	"syscall"
 	"testing"
@@ -89,6 +90,18 @@ func TestAClaimBacksOffFromASlowMember(t *testing.T) {
 	_, _ = b.open(etcd.Config{Endpoints: b.serve(store)}).Claim(ctx, directory.Record{Name: "a"}) // it times out
 	if asked := store.asked.Load(); asked < 2 || asked > 4 {
 		t.Errorf("the member was asked %d times, want 2 to 4", asked)
+	}
+}
+
+func TestAClaimThatWaitsInLineJoinsNoOther(t *testing.T) {
+	t.Parallel()
+	b, store := bed{T: t}, &silent{}
+	dir := b.open(etcd.Config{Endpoints: slices.Concat(b.serve(store), b.serve(store), b.serve(store))})
+	ctx, cancel := context.WithTimeout(t.Context(), 400*time.Millisecond)
+	defer cancel()
+	_, _ = dir.Claim(ctx, directory.Record{Name: "a"}) // it times out
+	if asked := store.asked.Load(); asked > 1 {
+		t.Errorf("%d members were asked", asked)
 	}
 }
 

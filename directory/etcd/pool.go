@@ -133,7 +133,7 @@ func (p *pool) close() error {
 // txn runs a transaction, retrying until ctx ends. It may be applied more than once, even after
 // the call has returned, so its guards must make that harmless.
 func (p *pool) txn(ctx context.Context, request *pb.TxnRequest) (*pb.TxnResponse, error) {
-	return ask(ctx, p, usualPace, func(ctx context.Context, member *endpoint) (*pb.TxnResponse, error) {
+	return ask(ctx, p, paceOf(ctx), func(ctx context.Context, member *endpoint) (*pb.TxnResponse, error) {
 		return p.txnAt(ctx, member, request)
 	})
 }
