@@ -16,3 +16,5 @@
 **Cost.** A second `up` may start one lease later.
 
 **What did not work.** The report proposed that `up` excuse its names when it stops. That misses an `up` that is killed, and the leases that the next gateway sees end. For the restored folder no certain answer was found: the directory keeps nothing of a name that has ended, and an old file looks just like that of a gateway that died with the stage. So that cluster stays Degraded until the name is dismissed.
+
+**A later model tester** found the second row's fault for gateways, and for a machine that reboots and takes a lower name than it had. A newcomer on the same host now stands in whenever it comes, and a gateway does if it has the lost one's address (`TestAProcessThatIsBackUnderAnotherNameIsNotMissing`).

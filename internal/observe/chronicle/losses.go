@@ -59,6 +59,7 @@ func (r *Recorder) lose(tenant Tenant, cost Cost, at time.Time) {
 	if tenant.Role != roster.Stage {
 		event := r.involve(GatewayLost, "", subject, at)
 		event.Cost.Cut, event.Cost.Held = event.Cost.Cut+cost.Cut, event.Cost.Held+cost.Held
+		r.chronicle.excuseIfSucceeded(tenant, at)
 		return
 	}
 	first := r.ailments[tenant.Name]

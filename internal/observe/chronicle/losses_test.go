@@ -143,3 +143,20 @@ func TestAStageThatDrainedAfterTheLastSaveIsNotMissing(t *testing.T) {
 	}
 	known.Fails(t, "unseen-drain-is-missing", verdict)
 }
+
+func TestAProcessThatIsBackUnderAnotherNameIsNotMissing(t *testing.T) {
+	listening := func(name string, epoch uint64, url string) directory.Change {
+		change := claim(name, epoch, false)
+		change.Meta = roster.Info{Role: roster.Gateway, Host: "rack-1", URL: url}.Encode()
+		return change
+	}
+	g := newGateway(0)
+	g.sees(1, listening("gateway/2", 5, "http://a"), listening("gateway/3", 6, "http://b"), claim("m/r1/s0", 7, false))
+	g.sees(2, listening("gateway/4", 8, "http://a"))
+	g.sees(3, gone("gateway/2"), gone("gateway/3"), gone("m/r1/s0"))
+	g.expectMissing(t, "gateway/3", "m/r1/s0")
+	g.sees(60, claim("m/r0/s1", 9, false))
+	g.expectMissing(t, "gateway/3", "m/r1/s0")
+	g.sees(61, listening("gateway/5", 10, "http://b"), claim("m/r0/s0", 11, false))
+	g.expectMissing(t)
+}

@@ -21,6 +21,7 @@ type Tenant struct {
 	Replica int             `json:"replica,omitempty"`
 	Stage   int             `json:"stage,omitempty"`
 	PID     int             `json:"pid"`
+	URL     string          `json:"url,omitempty"`
 	// Excused means that it drained, or that an operator does not expect it back.
 	Excused bool `json:"excused,omitempty"`
 	// Unseen means that no gateway saw it go, so it may have drained.
@@ -74,8 +75,13 @@ func (c *Chronicle) Apply(changes []directory.Change, now time.Time) (lost []Ten
 			c.incarnation = change.Epoch.Incarnation
 			c.put(Tenant{
 				Subject: Subject{Name: change.Name, Host: info.Host}, Epoch: change.Epoch,
-				Role: info.Role, Replica: info.Replica, Stage: info.Stage, PID: info.PID, Excused: info.Draining,
+				Role: info.Role, Replica: info.Replica, Stage: info.Stage, PID: info.PID, URL: info.URL, Excused: info.Draining,
 			})
+			if c.newcomers[change.Name].Equal(now) {
+				for _, missing := range c.selectTenants(Tenant.missing) {
+					c.excuseFor(change.Name, missing, time.UnixMilli(missing.GoneAt))
+				}
+			}
 		}
 	}
 	return lost
@@ -102,23 +108,33 @@ func (c *Chronicle) Excuse(names []string) {
 	}
 }
 
-// excuseIfSucceeded stops expecting a stage back if its host has added the same stage since it failed.
+// excuseIfSucceeded stops expecting a process back if its host has added its like since it failed.
 // One that is restarted at once finds its old name still held, and takes another.
 func (c *Chronicle) excuseIfSucceeded(lost Tenant, failedAt time.Time) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if c.tenants[lost.Name].value != lost {
+	for name := range c.newcomers {
+		c.excuseFor(name, lost, failedAt)
+	}
+}
+
+// excuseFor lets a newcomer stand in for one lost process, if it can.
+func (c *Chronicle) excuseFor(name string, lost Tenant, failedAt time.Time) {
+	heir := c.tenants[name].value
+	arrivedAt, isNew := c.newcomers[name]
+	if !isNew || c.tenants[lost.Name].value != lost || heir.Host != lost.Host || heir.Role != lost.Role {
 		return
 	}
-	model, _, stage, _ := roster.ParseStageName(lost.Name)
-	for name, arrivedAt := range c.newcomers {
+	standsIn := lost.URL != "" && heir.URL == lost.URL // it could not have listened there before
+	if lost.Role == roster.Stage {
+		model, _, stage, _ := roster.ParseStageName(lost.Name)
 		heirsModel, _, heirsStage, err := roster.ParseStageName(name)
-		if err == nil && arrivedAt.After(failedAt) && c.tenants[name].value.Host == lost.Host && heirsModel == model && heirsStage == stage {
-			delete(c.newcomers, name)
-			lost.Excused = true
-			c.put(lost)
-			return
-		}
+		standsIn = err == nil && arrivedAt.After(failedAt) && heirsModel == model && heirsStage == stage
+	}
+	if standsIn {
+		delete(c.newcomers, name)
+		lost.Excused = true
+		c.put(lost)
 	}
 }
 
