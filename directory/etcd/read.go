@@ -1,6 +1,7 @@
 package etcd
 
 import (
+	"cmp"
 	"context"
 	"time"
 
@@ -47,6 +48,37 @@ func (d *Directory) List(ctx context.Context, prefix string) ([]directory.Entry,
 		entries = append(entries, directory.Entry{Record: record, Load: loads[d.keys.beat(record.Name, stored.Token)]})
 	}
 	return entries, nil
+}
+
+// Unreaped returns the names whose holders have stopped renewing, if no reaper is on duty to free them,
+// as on an etcd of your own with no gateway. There it waits for the reaper's next pulse, for up to 800 ms.
+func (d *Directory) Unreaped(ctx context.Context) (names []string, err error) {
+	const polls = 16
+	if d.pool.embedded.Load() && d.keys == DefaultPrefix {
+		return nil, nil
+	}
+	var since int64
+	for poll := 0; ; poll++ {
+		reply, err := d.read(ctx, readTimeout, txn.Get(d.keys.pulse()))
+		if err != nil {
+			return nil, err
+		}
+		since = cmp.Or(since, reply.Header.Revision)
+		if txn.One(reply, 0).GetModRevision() > since {
+			return nil, nil
+		}
+		if poll == polls || !sleep(ctx, standbyInterval/polls) {
+			break
+		}
+	}
+	reply, err := d.read(ctx, readTimeout, txn.GetOlder(d.keys.beats(""), since))
+	if err != nil {
+		return nil, err
+	}
+	for _, beat := range txn.All(reply, 0) {
+		names = append(names, d.keys.nameOfBeat(string(beat.Key)))
+	}
+	return names, nil
 }
 
 // read runs reads at one revision, which a quorum confirms to be current, and checks the format.

@@ -187,6 +187,18 @@ func (r *Report) addHolders(entries []directory.Entry) {
 	}
 }
 
+// Lapse corrects the rows of names that are listed only because nobody has freed them.
+func (r Report) Lapse(names []string) {
+	for _, rows := range [][]Process{r.Gateways, r.Endpoints} {
+		for i := range rows {
+			row := &rows[i]
+			if slices.Contains(names, row.Name) && row.State != Joining || slices.Contains(names, roster.Incoming(row.Name)) && row.State == Joining {
+				row.State, row.Reason, row.Live = Lapsed, "it has stopped renewing its lease", 0
+			}
+		}
+	}
+}
+
 // All returns every row.
 func (r Report) All() []Process { return slices.Concat(r.Directories, r.Gateways, r.Endpoints) }
 
