@@ -308,6 +308,13 @@ func (g *Gateway) Ready() (err error) {
 // not counting slow clients. While that stays long, the gateway takes on no more generations.
 func (g *Gateway) NoteDeliveryWait(wait time.Duration) { g.deliveryWait.Store(int64(wait)) }
 
+// LinkWait returns how long round trips on most of the gateway's busy links now wait in queues. The
+// server in front of it may be filling the network that they share.
+func (g *Gateway) LinkWait() (wait time.Duration) {
+	g.process.node.Inspect(func(clock.Time) { wait = g.owner.Queueing() })
+	return wait
+}
+
 func (g *Gateway) refusal(now clock.Time) error {
 	if g.closing() {
 		return ErrDraining

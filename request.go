@@ -101,8 +101,8 @@ func invalid(format string, args ...any) error {
 	return fmt.Errorf("%w: %s", ErrInvalidRequest, fmt.Sprintf(format, args...))
 }
 
-// Generate accepts a request or refuses it, at once unless it needs a stage that is just joining
-// or making its first calls.
+// Generate accepts a request or refuses it, at once unless a stage is just joining or room
+// is just being measured. It then takes up to 0.8 s.
 // An accepted one completes or fails; ending ctx cancels it.
 func (g *Gateway) Generate(ctx context.Context, request Request) (*Stream, error) {
 	if err := request.validate(&g.spec); err != nil {
@@ -135,7 +135,7 @@ func (g *Gateway) Generate(ctx context.Context, request Request) (*Stream, error
 }
 
 // offer starts a generation or refuses it. If all that it lacks may be the first answer of a stage
-// that has just joined, or the speed of an engine that has never run, it waits for that.
+// that has just joined, or a measurement that is under way, it waits for that.
 func (k *sink) offer(ctx context.Context, order *owner.Request, brought receipt) error {
 	g, err := k.gateway, ErrDraining
 	try := func(now clock.Time) {

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"io"
 	"iter"
+	"math"
 	"slices"
 	"sync"
 	"time"
@@ -102,11 +103,23 @@ func (s *Stream) Ready() <-chan struct{} { return s.ready }
 // Take returns the tokens that are new since the last call, which the caller must not change.
 // With the last of them comes io.EOF, or the failure. It never blocks.
 func (s *Stream) Take() (tokens []Token, err error) {
+	tokens, _, err = s.TakeUpTo(math.MaxInt)
+	return tokens, err
+}
+
+// TakeUpTo is Take for a reader that can use only so many tokens now. If more are left, it must
+// come back for them unasked.
+func (s *Stream) TakeUpTo(most int) (tokens []Token, more bool, err error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.signalled = false
-	tokens, s.taken = slices.Clip(s.tokens[s.taken:]), len(s.tokens)
-	return tokens, s.err
+	tokens = s.tokens[s.taken:]
+	if more = len(tokens) > most; more {
+		tokens = tokens[:max(most, 0)]
+	} else {
+		err = s.err
+	}
+	s.signalled, s.taken = more, s.taken+len(tokens)
+	return slices.Clip(tokens), more, err
 }
 
 // Note returns what the model gave with an output token, by [model.Step.SetNote]. The index counts

@@ -51,7 +51,9 @@ func (b *bodies) read(w http.ResponseWriter, r *http.Request, memory *claim, par
 	}
 	connlimit.KeepAlive(w, r)
 	large := gzipped || len(body) > smallBody
-	own := &heldTurn{await: func() (func(), error) { return b.parsing.await(r.Context(), memory.account, largeBodies) }}
+	own := &heldTurn{await: func() (func(), error) {
+		return b.parsing.await(r.Context(), memory.account, memory.laneOf(largeBodies))
+	}}
 	defer own.release()
 	if large {
 		if err := own.take(); err != nil {
@@ -73,7 +75,9 @@ func (b *bodies) read(w http.ResponseWriter, r *http.Request, memory *claim, par
 	if large {
 		f.aside = own.aside
 	} else {
-		f.awaitTurn = func() (func(), error) { return b.parsing.await(r.Context(), memory.account, smallFields) }
+		f.awaitTurn = func() (func(), error) {
+			return b.parsing.await(r.Context(), memory.account, memory.laneOf(smallFields))
+		}
 	}
 	return parse(f)
 }

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"math"
 	"net/http"
 	"time"
 
@@ -31,6 +32,7 @@ type completion struct {
 	count      int // tokens so far, the seen ones included
 
 	atStopToken bool // the tokens that were read last end with one that a stop string names
+	hasMore     bool // they were not all that there are
 }
 
 // Refusals by the server itself, of a key that holds its share.
@@ -44,11 +46,10 @@ func (s *Server) complete(w http.ResponseWriter, r *http.Request, account *accou
 	if err := requireMethod(w, r, http.MethodPost); err != nil {
 		return err
 	}
-	resume := r.Header.Get(cursorHeader) != ""
-	if resume && s.onResume != nil {
+	if r.Header.Get(cursorHeader) != "" && s.onResume != nil {
 		s.onResume()
 	}
-	slot := &claim{resource: s.connections.requests, account: account, resume: resume}
+	slot := &claim{resource: s.connections.requests, account: account}
 	defer slot.release()
 	c, err := s.accept(w, r, slot, chat)
 	if err != nil {
@@ -84,11 +85,13 @@ func (s *Server) accept(w http.ResponseWriter, r *http.Request, slot *claim, cha
 	}
 	defer s.arrivals.add()()
 	issued := s.gateway.Issued(r.Header.Get(cursorHeader), slot.account.client)
+	slot.resume = issued
 	if issued {
 		defer s.gateway.ExpectResume()()
-	} else if !s.mayParse(slot.account) {
+	} else if err := s.mayRead(slot.account); err != nil {
 		s.skipBody(w, r)
-		return nil, errNoCPU
+		connectionOf(r.Context()).turns.refused.Add(1)
+		return nil, err
 	}
 	if !slot.grow(1) {
 		return nil, errNoConnection
@@ -125,6 +128,17 @@ func (s *Server) accept(w http.ResponseWriter, r *http.Request, slot *claim, cha
 		return nil, err
 	}
 	return c, nil
+}
+
+// mayRead returns the refusal of a new request that needs no look at its body, or nil.
+func (s *Server) mayRead(account *account) error {
+	switch {
+	case s.writers.throttle.ration.crowded.Load():
+		return errNoNetwork
+	case !s.mayParse(account):
+		return errNoCPU
+	}
+	return nil
 }
 
 // start starts the generation of a request that has been read, perhaps with what is reserved for resumes.
@@ -218,7 +232,7 @@ func (c *completion) sendWhole(ctx context.Context, w http.ResponseWriter) error
 // collect is [completion.advance], until the reply has ended.
 func (c *completion) collect(ctx context.Context, emit func(model.Token, piece)) (string, piece, error) {
 	for {
-		finish, last, err := c.advance(emit)
+		finish, last, err := c.advance(math.MaxInt, emit)
 		if err != nil {
 			return "", piece{}, failure(err)
 		}

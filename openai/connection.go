@@ -27,7 +27,7 @@ type connection struct {
 	behind, failed atomic.Bool
 	lingering      sync.Once
 
-	turns   turns
+	turns   *turns
 	hasTurn atomic.Bool // the present request has had its turn
 
 	// While eager is set, Write never blocks or fails, and keeps what the socket would not take.
@@ -52,10 +52,11 @@ func withConnection(ctx context.Context, conn net.Conn) context.Context {
 
 func connectionOf(ctx context.Context) *connection { return ctx.Value(connectionKey{}).(*connection) }
 
-func newConnection(conn *connlimit.Conn, all *connections, turns turns) *connection {
+func newConnection(conn *connlimit.Conn, all *connections, turns *turns) *connection {
 	c := &connection{Conn: conn, all: all, turns: turns}
 	if socket, ok := conn.Conn.(*net.TCPConn); ok {
 		c.socket, _ = socket.SyscallConn()
+		_ = c.socket.Control(rawio.RetransmitEvenly) // or three losses in a row look like a dead gateway
 		c.host = socket.RemoteAddr().(*net.TCPAddr).AddrPort().Addr()
 	}
 	c.writeOnce = func(fd uintptr) {

@@ -2,6 +2,7 @@ package openai
 
 import (
 	"net/http"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -10,7 +11,7 @@ import (
 
 func TestACrowdBeginsInTurnsAndProbesAndResumesPassIt(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		line, begun := make(turns, requestsPerTurn), atomic.Int32{}
+		line, begun := newTurns(), atomic.Int32{}
 		go line.give(t.Context(), func() {
 			select {
 			case <-time.After(time.Second):
@@ -82,8 +83,37 @@ func TestAStarvedWriterReportsItsWaitThoughItsLineIsShort(t *testing.T) {
 	w := startWriters(func(wait time.Duration) { waits <- wait })
 	defer w.stop()
 	w.otherWait.Store(int64(time.Hour))
-	stream := &eventStream{}
+	stream := &eventStream{writers: w}
 	stream.mu.Lock() // Its turn then sends nothing.
 	w.line <- stream
 	wantSame(t, <-waits, time.Hour)
+}
+
+// A gateway that parses 64 requests a turn answered 3,500 a second up to 3.8 s late.
+func TestALineOfRequestsIsNoticedAndItsRefusalsGoFaster(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const crowd, turnTime = 10_000, 50 * time.Millisecond
+		line, i, a := newTurns(), newIntake(), &account{weight: 1, alone: true, tally: newTally()}
+		go line.give(t.Context(), func() {
+			i.observe(line.endPeriod())
+			select {
+			case <-time.After(turnTime):
+			case <-t.Context().Done():
+			}
+		})
+		began := time.Now()
+		var requests sync.WaitGroup
+		for range crowd {
+			requests.Go(func() {
+				line.await([]byte(postHeader(100)))
+				if !i.take(a) {
+					line.refused.Add(1)
+				}
+			})
+		}
+		requests.Wait()
+		if took := time.Since(began); took > crowd/requestsPerTurn*turnTime/2 {
+			t.Errorf("the last request was answered after %v", took)
+		}
+	})
 }

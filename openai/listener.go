@@ -10,8 +10,10 @@ import (
 )
 
 const (
-	// maxConnections leaves room above a gateway's default of 20,000 generations.
-	maxConnections = 32_000
+	// maxConnections leaves room above a gateway's default of 20,000 generations, and for as many resumes.
+	maxConnections = 64_000
+	// maxPulses take a few tenths of a core.
+	maxPulses = 2000
 	// A gateway needs descriptors for the directory and its files, and for a link and a watch to each stage.
 	ownDescriptors, descriptorsPerStage = 64, 2
 
@@ -28,8 +30,10 @@ type connections struct {
 	replies replies
 
 	// The parts of the limit. What they leave, 3/32, is for connections that have yet to ask.
-	requests       resource
-	pulses, probes *pool
+	// Resumes have as much as new requests, so that all the streams of a lost gateway fit in a full one.
+	requests resource
+	pulses   listeners
+	probes   *pool
 }
 
 func newConnections(logger *slog.Logger) *connections {
@@ -37,7 +41,6 @@ func newConnections(logger *slog.Logger) *connections {
 		Limiter:  connlimit.New(0, logger),
 		replies:  replies{conns: map[*connection]struct{}{}},
 		requests: resource{newPool(0), newPool(0)},
-		pulses:   newPool(0),
 		probes:   newPool(0),
 	}
 	c.setLimit(connectionLimit(connlimit.Descriptors(), 0))
@@ -55,21 +58,21 @@ func connectionLimit(descriptors, stages int) int {
 func (c *connections) setLimit(limit int) {
 	c.SetLimit(limit)
 	part := func(thirtySeconds int) int64 { return int64(max(limit*thirtySeconds/32, 1)) }
-	c.requests.common.Resize(part(24))
-	c.requests.reserve.Resize(part(2))
-	c.pulses.Resize(part(2))
+	c.requests.common.Resize(part(13))
+	c.requests.reserve.Resize(part(13))
+	c.pulses.setLimit(min(int(part(2)), maxPulses))
 	c.probes.Resize(part(1))
 }
 
 // limit returns a listener whose requests take turns, unless turns is nil.
-func (c *connections) limit(inner net.Listener, turns turns) net.Listener {
+func (c *connections) limit(inner net.Listener, turns *turns) net.Listener {
 	return &listener{c.Listen(inner), c, turns}
 }
 
 type listener struct {
 	net.Listener
 	all   *connections
-	turns turns
+	turns *turns
 }
 
 func (l *listener) Accept() (net.Conn, error) {

@@ -20,10 +20,22 @@ const (
 )
 
 // parsing has the turns of a server, or those of one key. A request waits for as long as its client does.
-type parsing [lanes]*semaphore.Weighted
+// Resumes have the second half, so that they never stand behind new requests.
+type parsing [2 * lanes]*semaphore.Weighted
 
-func newParsing() parsing {
-	return parsing{semaphore.NewWeighted(turnsPerLane), semaphore.NewWeighted(turnsPerLane)}
+func newParsing() (p parsing) {
+	for l := range p {
+		p[l] = semaphore.NewWeighted(turnsPerLane)
+	}
+	return p
+}
+
+// laneOf returns the lane in which a request does some kind of parsing.
+func (c *claim) laneOf(kind lane) lane {
+	if c.resume {
+		return lanes + kind
+	}
+	return kind
 }
 
 // await gives a key one turn at a time, unless there is no other key. It first waits for its own turn,

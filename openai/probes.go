@@ -34,6 +34,9 @@ func (s *Server) checkRoom() error {
 	if used, capacity := s.connections.requests.common.Usage(); err == nil && used >= capacity {
 		return errNoConnection
 	}
+	if err == nil && s.writers.throttle.ration.crowded.Load() {
+		return errNoNetwork
+	}
 	return err
 }
 

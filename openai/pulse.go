@@ -44,13 +44,15 @@ func newPulses(gateway *baton.Gateway, read func() baton.Pulse, arrivals *arriva
 
 func (s *Server) readPulse() baton.Pulse {
 	pulse := s.gateway.Pulse()
+	pulse.Ready = pulse.Ready && !s.writers.throttle.ration.crowded.Load()
 	if s.checkTokenizer() != nil {
 		pulse.Ready, pulse.Serving = false, false
 	}
 	return pulse
 }
 
-func (p *pulses) serve(w http.ResponseWriter, r *http.Request) error {
+// serve calls answered after the first line.
+func (p *pulses) serve(w http.ResponseWriter, r *http.Request, answered func()) error {
 	if err := requireMethod(w, r, http.MethodGet); err != nil {
 		return err
 	}
@@ -59,9 +61,12 @@ func (p *pulses) serve(w http.ResponseWriter, r *http.Request) error {
 	w.Header().Set(protocolHeader, strconv.Itoa(link.Protocol))
 	ticker := time.NewTicker(pulseInterval)
 	defer ticker.Stop()
-	for r.Method != http.MethodHead {
+	for first := true; r.Method != http.MethodHead; first = false {
 		if _, err := w.Write(p.latest()); err != nil || http.NewResponseController(w).Flush() != nil {
 			break
+		}
+		if first {
+			answered()
 		}
 		select {
 		case <-ticker.C:

@@ -84,16 +84,17 @@ func (c *completion) stoppedByText() bool {
 	return c.speller.stopped || c.reader != nil && c.reader.sorter.ended
 }
 
-// advance passes each new token to emit. It returns the finish reason once there is one, with the
+// advance passes each new token to emit, up to a number. It returns the finish reason once there is one, with the
 // ending's own piece, or the failure.
-func (c *completion) advance(emit func(model.Token, piece)) (finish string, last piece, err error) {
+func (c *completion) advance(most int, emit func(model.Token, piece)) (finish string, last piece, err error) {
 	defer func() {
 		// The model's code runs here, perhaps in a goroutine that all streams share.
 		if cause := recover(); cause != nil {
 			finish, last, err = "", piece{}, c.readingFailure(fmt.Errorf("panic: %v", cause))
 		}
 	}()
-	tokens, ending := c.generation.Take()
+	tokens, more, ending := c.generation.TakeUpTo(most)
+	c.hasMore = more
 	if err := c.read(tokens, emit); err != nil {
 		return "", piece{}, c.readingFailure(err)
 	}

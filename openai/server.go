@@ -120,7 +120,7 @@ func (s *Server) Serve(listener net.Listener) error {
 	defer stop()
 	turns, err := startTurns(serving)
 	if err == nil {
-		err = watchCPUWait(serving, s.endPeriod)
+		err = watchCPUWait(serving, func(wait time.Duration) { s.endPeriod(max(wait, turns.endPeriod())) })
 	}
 	if err != nil {
 		_ = listener.Close()
@@ -135,6 +135,9 @@ func (s *Server) Serve(listener net.Listener) error {
 
 // endPeriod takes stock of the CPU and the network.
 func (s *Server) endPeriod(cpuWait time.Duration) {
+	if ration := &s.writers.throttle.ration; ration.applies() {
+		ration.queue.Store(int64(s.gateway.LinkWait()))
+	}
 	s.writers.otherWait.Store(int64(max(cpuWait, s.writers.throttle.endPeriod())))
 	s.intake.observe(cpuWait)
 }
@@ -228,12 +231,9 @@ func (s *Server) reportUnknownKey(r *http.Request) {
 }
 
 func (s *Server) pulse(w http.ResponseWriter, r *http.Request) error {
-	if !s.connections.pulses.take(s.access.anonymous, 1) {
-		return overloaded("the gateway sends its limit of pulses")
-	}
-	defer s.connections.pulses.give(s.access.anonymous, 1)
-	connectionOf(r.Context()).Pin()
-	return s.pulses.serve(w, r)
+	conn := connectionOf(r.Context())
+	defer s.connections.pulses.remove(conn)
+	return s.pulses.serve(w, r, func() { s.connections.pulses.add(conn) })
 }
 
 // serveOperator never refuses for load. Past the probes' part of the limit, it only risks eviction.

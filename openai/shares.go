@@ -13,8 +13,8 @@ func (p *pool) take(a *account, amount int64) bool {
 
 func (p *pool) give(a *account, amount int64) { p.Give(a.tally, amount) }
 
-// resource is a pool for all requests, and a reserve for resumes. Whether a cursor is good shows
-// only once the body has come, so a false claim can cost no more than its key's part of the reserve.
+// resource is a pool for all requests, and a reserve for resumes whose cursors the cluster has issued. Whether one
+// fits its request shows only once the body has come, so a false claim can cost its key's part of the reserve.
 type resource struct{ common, reserve *pool }
 
 // claim is what one request holds of a resource.

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strconv"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"fernhollow.example/baton"
@@ -23,7 +24,9 @@ const dataField = "data: "
 // the socket takes them at once. The request's own goroutine does all that may block: the opening,
 // the ending, comments, and tokens for a client that is behind.
 type eventStream struct {
-	wake chan struct{} // the request's goroutine
+	wake     chan struct{} // the request's goroutine
+	writers  *writers
+	rejoined atomic.Bool // it has put itself in their line
 
 	mu sync.Mutex // held by whoever is writing
 	*completion
@@ -48,7 +51,7 @@ func sendStream(ctx context.Context, w http.ResponseWriter, c *completion, write
 		w.Header().Set(startHeader, string(c.generation.AppendCursor(nil, c.count)))
 	}
 	s := &eventStream{
-		wake: make(chan struct{}, 1), completion: c,
+		wake: make(chan struct{}, 1), completion: c, writers: writers,
 		w: w, conn: connectionOf(ctx), began: time.Now(),
 	}
 	s.mu.Lock() // and not released at the end, which keeps the writers off a finished reply
@@ -116,8 +119,13 @@ func (s *eventStream) sendNews() {
 	if s.ended() {
 		return
 	}
-	reason, last, err := s.advance(s.addToken)
+	before := s.count
+	reason, last, err := s.advance(s.writers.throttle.ration.most(), s.addToken)
 	s.reason, s.err = reason, err
+	s.writers.throttle.ration.count(s.count-before, s.hasMore)
+	if s.hasMore && !s.ended() {
+		s.writers.rejoin(s)
+	}
 	if reason != "" {
 		s.last = last
 	}
@@ -127,7 +135,8 @@ func (s *eventStream) sendNews() {
 }
 
 // trySendNews never blocks. It leaves what it cannot do to the request's goroutine.
-func (s *eventStream) trySendNews(t *throttle) {
+func (s *eventStream) trySendNews() {
+	t := s.writers.throttle
 	if !s.mu.TryLock() {
 		s.poke()
 		return

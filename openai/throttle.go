@@ -36,10 +36,14 @@ const (
 // way, and TCP waits twice as long after each loss, so some streams stall for many seconds while the
 // gateway sees no queue. Slowing the writers moves that queue into their line. There streams wait
 // equally, a stream's tokens share a packet, and admission sees the wait as it does one for the CPU.
+//
+// Fewer packets do not help a network that is short of bytes. So once the writes are as few as they may
+// be, their tokens are rationed too.
 type throttle struct {
 	writes  atomic.Int64 // since the last verdict
 	wanted  atomic.Int32 // samples that this period has yet to begin
 	limited atomic.Bool
+	ration  ration
 
 	mu               sync.Mutex
 	begun            map[netip.Addr]int // samples of this period
@@ -48,6 +52,7 @@ type throttle struct {
 	judgedAt, fullAt time.Time
 	used, rate       float64 // writes a second: lately made, and allowed while limited
 	nextAt           time.Time
+	inLine           int // the most since the last verdict
 }
 
 // vote is the samples of one client address.
@@ -65,13 +70,22 @@ func (t *throttle) await(inLine int) {
 	}
 	t.mu.Lock()
 	now := time.Now()
-	t.rate = max(t.rate, float64(inLine)/maxLap.Seconds())
+	t.inLine = max(t.inLine, inLine)
+	t.rate = max(t.rate, t.floor())
 	wait := max(t.nextAt.Sub(now), -maxCredit) + time.Duration(float64(time.Second)/t.rate)
 	t.nextAt = now.Add(wait)
 	t.mu.Unlock()
 	if wait > time.Millisecond {
 		time.Sleep(wait)
 	}
+}
+
+// floor is the least rate, for the streams in line.
+func (t *throttle) floor() float64 {
+	if t.ration.rate > 0 {
+		return t.ration.writes
+	}
+	return max(float64(t.inLine)/maxLap.Seconds(), leastRate)
 }
 
 // sample comes before a write. It follows a few connections from one write to the next.
@@ -132,12 +146,21 @@ func (t *throttle) judge(now time.Time) {
 	passed := now.Sub(t.judgedAt)
 	recent := float64(t.writes.Swap(0)) / passed.Seconds()
 	t.used += (recent - t.used) * min(passed.Seconds()/maxSampleWait.Seconds(), 1)
+	behind := t.ration.endPeriod(passed)
 	switch held := t.heldShare(); {
+	case t.ration.rate > 0:
+		if held > maxHeldShare {
+			t.fullAt = now
+		}
+		t.ration.adjust(held, behind, passed, now)
 	case held > 2*maxHeldShare, held > maxHeldShare && t.limited.Load():
 		if t.limited.Load() {
 			t.rate = min(t.rate, max(t.used, recent))
 		} else {
 			t.rate = max(t.used, recent)
+		}
+		if t.limited.Load() && t.rate*(1-held) < t.floor() {
+			t.ration.begin(held, now)
 		}
 		t.rate, t.fullAt = max(t.rate*(1-held), leastRate), now
 		t.limited.Store(true)
@@ -146,8 +169,11 @@ func (t *throttle) judge(now time.Time) {
 	case t.limited.Load():
 		t.rate *= 1 + rateGrowth*now.Sub(t.fullAt).Seconds()*passed.Seconds()
 	}
+	if t.ration.share(t.inLine); t.ration.rate > 0 {
+		t.rate = t.floor()
+	}
 	clear(t.votes)
-	t.samples, t.judgedAt = 0, now
+	t.samples, t.judgedAt, t.inLine = 0, now, 0
 }
 
 // heldShare is the mean over client addresses. The worst of several is left out, as its own network may be at fault.

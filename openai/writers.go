@@ -18,10 +18,11 @@ const streamsPerWriter = 1024
 // one write for all that it has by then. So a token that finds the line empty goes at once, and
 // writes are shared only under load, with no timer.
 type writers struct {
-	line  chan *eventStream
-	extra atomic.Int32
-	most  int32
-	stop  func()
+	line    chan *eventStream
+	extra   atomic.Int32
+	most    int32
+	stop    func()
+	stopped <-chan struct{}
 
 	throttle *throttle
 	// otherWait is a time.Duration: what a token waits for the CPU or in the network, however short the line is.
@@ -31,7 +32,10 @@ type writers struct {
 // startWriters tells noteWait how long streams wait in line.
 func startWriters(noteWait func(time.Duration)) *writers {
 	ctx, stop := context.WithCancel(context.Background())
-	w := &writers{line: make(chan *eventStream, maxConnections), most: int32(runtime.GOMAXPROCS(0) - 1), stop: stop, throttle: newThrottle()}
+	w := &writers{
+		line: make(chan *eventStream, maxConnections), most: int32(runtime.GOMAXPROCS(0) - 1),
+		stop: stop, stopped: ctx.Done(), throttle: newThrottle(),
+	}
 	go func() {
 		lap := lap{report: func(wait time.Duration) { noteWait(max(wait, time.Duration(w.otherWait.Load()))) }}
 		for {
@@ -50,7 +54,25 @@ func startWriters(noteWait func(time.Duration)) *writers {
 
 func (w *writers) serve(s *eventStream) {
 	w.throttle.await(len(w.line))
-	s.trySendNews(w.throttle)
+	s.rejoined.Store(false)
+	s.trySendNews()
+}
+
+// rejoin puts a stream in line for the tokens that its last write had no room for.
+func (w *writers) rejoin(s *eventStream) {
+	if s.rejoined.Swap(true) {
+		return
+	}
+	select {
+	case w.line <- s:
+	default: // a writer must not wait for its own line
+		go func() {
+			select {
+			case w.line <- s:
+			case <-w.stopped:
+			}
+		}()
+	}
 }
 
 // recruit starts another writer if the line is long.

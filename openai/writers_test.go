@@ -9,11 +9,11 @@ import (
 // With the first writer gone, only those that start for a long line can send these tokens.
 func TestALongLineGetsMoreWriters(t *testing.T) {
 	w := &writers{line: make(chan *eventStream, 2*streamsPerWriter), most: 1, throttle: newThrottle()}
-	first := &eventStream{wake: make(chan struct{}, 1)}
+	first := &eventStream{wake: make(chan struct{}, 1), writers: w}
 	first.mu.Lock() // as if its own goroutine were writing, so that its turn only wakes that
 	w.line <- first
 	for range streamsPerWriter {
-		next := &eventStream{}
+		next := &eventStream{writers: w}
 		next.mu.Lock()
 		w.line <- next
 	}

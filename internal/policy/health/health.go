@@ -71,8 +71,9 @@ type Holder struct {
 	// Poll and Revoke are what the latest Judge advises.
 	Poll, Revoke bool
 
-	domain *domain
-	permit time.Duration
+	domain   *domain
+	permit   time.Duration
+	quickest time.Duration // see Queueing
 	silence
 	// unanswered is how long a poll has been out while the gateway was awake. A report does not end
 	// that if the holder has not got the poll.
@@ -276,13 +277,18 @@ func (d *Detector) HasPeer(h *Holder) bool {
 	})
 }
 
-// Queueing is how long round trips wait on most of the gateway's busy links.
-func (d *Detector) Queueing() time.Duration {
+// Queueing is how long round trips wait on most of the gateway's busy links. Only if unloaded may a
+// link's quickest round trip become longer.
+func (d *Detector) Queueing(unloaded bool) time.Duration {
 	queueing, _ := d.median(d.holders, func(h *Holder) (time.Duration, bool) {
-		if h.Link.Running() == 0 || !h.Link.Session().Greeted() {
+		s := h.Link.Session()
+		if h.Link.Running() == 0 || !s.Greeted() {
 			return 0, false
 		}
-		return h.Link.Session().Queueing(), true
+		if unloaded || h.quickest == 0 || s.Quickest() < h.quickest {
+			h.quickest = s.Quickest()
+		}
+		return s.Queueing() + s.Quickest() - h.quickest, true
 	})
 	return queueing
 }

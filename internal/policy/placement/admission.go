@@ -44,7 +44,7 @@ type OverloadedError struct {
 	RetryAfter time.Duration
 	// Spacing is how often there will then be room for another such request, or 0 if that is unknown.
 	Spacing time.Duration
-	// Guessed means that it rests on a guess at an engine's speed, which its first calls will replace.
+	// Guessed means that it rests on a guess, such as at a new engine's speed, which a measurement will soon replace.
 	Guessed bool
 }
 

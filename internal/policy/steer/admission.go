@@ -32,6 +32,10 @@ const (
 	fewGenerations = 100
 	// windowGrowth is how fast the gateway takes on more once it has caught up, as a share each second.
 	windowGrowth = 0.25
+	// A burst can bring many times what the gateway carries before a queue has stood for long enough to
+	// count. So at any sign of one, generations may grow by only burstGrowth. That doubles with each calm burstDoubling.
+	burstGrowth   = 1.25
+	burstDoubling = 250 * time.Millisecond
 	// The count of refusals fades with refusalMemory, and manyRefusals mean an overload. It is capped at
 	// twice that, so that the overload ends soon after the crowd has left.
 	refusalMemory = 5 * time.Second
@@ -39,7 +43,7 @@ const (
 )
 
 // ErrMeasuring is not a refusal. A patient request gets it in place of one that would rest on a guess.
-var ErrMeasuring = errors.New("the speed of an engine is not known yet")
+var ErrMeasuring = errors.New("it is not known yet whether there is room")
 
 type admission struct {
 	accepted, refusedNoStage, refusedOverloaded uint64
@@ -49,9 +53,10 @@ type admission struct {
 	route     []*placement.Holder
 
 	// window is the most generations that the gateway's CPU is thought to carry, or 0 if no limit is known.
-	window            float64
-	inbound, outbound pace.Standing
-	observedAt        clock.Time
+	window               float64
+	burst                float64 // likewise, by a queue that may be a hiccup
+	inbound, outbound    pace.Standing
+	observedAt, queuedAt clock.Time
 
 	refusals float64 // recent ones, for load
 
@@ -68,18 +73,40 @@ func newAdmission(spec model.Spec) admission {
 	}
 }
 
+// Queueing is how long round trips wait on most of the busy links. A queue that stands looks like a
+// longer path, so the difference is put down to the path only while the gateway has little work.
+func (s *Gateway) Queueing() time.Duration { return s.health.Queueing(s.Live() <= 2*fewGenerations) }
+
 // observeLoad looks at how long work waits for the gateway, on its way in from stages and out to clients.
 func (s *Gateway) observeLoad(now clock.Time) {
-	a, in, out := &s.admission, s.health.Queueing(), time.Duration(0)
+	a, in, out := &s.admission, s.Queueing(), time.Duration(0)
 	if s.config.DeliveryWait != nil {
 		out = s.config.DeliveryWait()
 	}
 	a.inbound.Observe(in, now)
 	a.outbound.Observe(out, now)
+	a.observeBurst(max(in, out), s.Live(), now)
 	if a.overload() < 1 { // it may be a hiccup
 		in, out = a.inbound.Delay(now), a.outbound.Delay(now)
 	}
 	a.observe(max(in, out), s.Live(), now)
+}
+
+func (a *admission) observeBurst(queueing time.Duration, live int, now clock.Time) {
+	switch {
+	case queueing > maxQueueing && live > fewGenerations:
+		a.burst, a.queuedAt = cmp.Or(a.burst, burstGrowth*float64(live)), now
+	case now-a.queuedAt < burstDoubling: // a full gateway has calm moments too
+	case a.burst > 2*float64(live):
+		a.burst = 0
+	default:
+		a.burst *= math.Exp2(float64(min(now-a.observedAt, time.Second)) / float64(burstDoubling))
+	}
+}
+
+// holdsBurst reports whether new requests must wait to see if a queue stands.
+func (s *Gateway) holdsBurst() bool {
+	return s.admission.burst > 0 && float64(s.Live()) >= s.admission.burst
 }
 
 func (a *admission) observe(queueing time.Duration, live int, now clock.Time) {
@@ -113,9 +140,9 @@ func (s *Gateway) Admits(now clock.Time) error {
 	return err
 }
 
-// Measuring reports whether some engine is about to show its speed.
+// Measuring reports whether some engine is about to show its speed, or a queue whether it stands.
 func (s *Gateway) Measuring() bool {
-	return slices.ContainsFunc(s.view.listed, func(l *listing) bool { return l.Verdict == health.Serving && placement.Measuring(&l.Holder) })
+	return s.holdsBurst() || slices.ContainsFunc(s.view.listed, func(l *listing) bool { return l.Verdict == health.Serving && placement.Measuring(&l.Holder) })
 }
 
 // electionTime is the longest gap between renewals that the loss of one member of the directory makes,
@@ -147,8 +174,9 @@ func (s *Gateway) admit(request *placement.Request, now clock.Time) (*placement.
 		return nil, overloaded("this gateway holds its limit of tokens")
 	}
 	home, err := s.fleet.Route(a.route, request, now)
-	if err == nil && a.window > 0 && live >= a.window*(1+request.Leeway/10) && !request.Accepted {
-		return nil, overloaded("this gateway is behind with the generations that it has")
+	full := a.window > 0 && live >= a.window*(1+request.Leeway/10)
+	if err == nil && !request.Accepted && (full || s.holdsBurst()) {
+		return nil, &placement.OverloadedError{Cause: "this gateway is behind with the generations that it has", RetryAfter: time.Second, Guessed: !full}
 	}
 	return home, err
 }

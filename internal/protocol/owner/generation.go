@@ -58,7 +58,7 @@ type Request struct {
 	Resumable bool
 	// Resumed means that the cluster has accepted this work before, so it is not refused for load.
 	Resumed bool
-	// Patient means that the caller would offer it again in a moment, once new engines have shown their speed.
+	// Patient means that the caller would offer it again in a moment, once more has been measured.
 	Patient bool
 	// Client says who asks. Clients never share state, and under overload they share the cluster by Weight.
 	Client string

@@ -67,6 +67,11 @@ func SetMinRetransmit(fd uintptr, least time.Duration) {
 	_ = unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_RTO_MIN_US, int(least.Microseconds()))
 }
 
+// RetransmitEvenly has a TCP socket with few packets in flight wait no longer after each of its first losses in a row.
+func RetransmitEvenly(fd uintptr) {
+	_ = unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_THIN_LINEAR_TIMEOUTS, 1)
+}
+
 // Delivered reports what the network has done to a socket's writes. It returns false if they say
 // nothing of the network, because the peer has stopped reading or has been silent for a second.
 func Delivered(fd uintptr) (Delivery, bool) {

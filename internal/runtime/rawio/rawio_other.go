@@ -28,6 +28,9 @@ func OutOfOrder(uintptr) int { return 0 }
 // SetMinRetransmit works only on Linux.
 func SetMinRetransmit(uintptr, time.Duration) {}
 
+// RetransmitEvenly works only on Linux.
+func RetransmitEvenly(uintptr) {}
+
 // Delivered is known only on Linux.
 func Delivered(uintptr) (Delivery, bool) { return Delivery{}, false }
 
