@@ -22,7 +22,11 @@ const (
 	fewStreams = 100
 )
 
-var errNoNetwork = overloaded("the gateway's network is behind with the streams that it has")
+var errNoNetwork = func() *apiError {
+	err := overloaded("the gateway's network is behind with the streams that it has")
+	err.retryAfter = calmTime
+	return err
+}()
 
 // ration keeps the tokens that are written to what the network carries, and divides them equally among
 // the streams. The rest stay with their generations, as they do for a slow client.
@@ -39,6 +43,7 @@ type ration struct {
 	// Guarded by the throttle's lock.
 	used, rate float64 // tokens a second: lately written, and allowed, or 0 for any number
 	writes     float64 // a second, to carry those
+	mostWrites float64 // a second: those that filled the network
 	cutAt      time.Time
 }
 
@@ -95,14 +100,15 @@ func (r *ration) adjust(held float64, behind bool, passed time.Duration, now tim
 }
 
 // share divides the rate among some streams. Each gets a token in every lap, even if that is more.
-func (r *ration) share(streams int) {
-	r.crowded.Store(r.rate > 0 && streams > fewStreams)
+// Tokens share a write only if there would otherwise be more writes than there were before.
+func (r *ration) share(streams int, behind bool) {
+	r.crowded.Store(r.rate > 0 && behind && streams > fewStreams)
 	if r.rate == 0 {
 		r.perWrite.Store(0)
 		return
 	}
 	n := float64(max(streams, 1))
-	perWrite := max(math.Floor(r.rate*maxLap.Seconds()/n), 1)
+	perWrite := max(min(math.Ceil(r.rate/r.mostWrites), math.Floor(r.rate*maxLap.Seconds()/n)), 1)
 	r.writes = max(r.rate/perWrite, n/maxLap.Seconds())
 	r.perWrite.Store(int64(perWrite))
 }

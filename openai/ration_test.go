@@ -79,7 +79,10 @@ func TestRationedStreamsAreWholeAndOnlyResumesJoinThem(t *testing.T) {
 		throttle.ration.perWrite.Store(1)
 		throttle.ration.crowded.Store(true)
 	})
+	await(t, "the server to take stock", f.writers.throttle.pausesRefusals.Load)
+	began := time.Now()
 	f.post(ask(everything)).wantError(http.StatusTooManyRequests, "overloaded")
+	wantSame(t, time.Since(began) >= refusalPause, true)
 	f.get("/ready").wantError(http.StatusTooManyRequests, "overloaded")
 	resume := askf(long+`,"seen_token_ids":%v`, summarize(t, events[0]).tokens)
 	cursor := cursorLine.FindStringSubmatch(events[0])[1]

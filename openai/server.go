@@ -178,9 +178,16 @@ func (s *Server) serve(w http.ResponseWriter, r *http.Request) {
 	if id := requestID(r); id != "" {
 		w.Header().Set(requestIDHeader, id)
 	}
-	if err := s.route(w, r); err != nil {
-		explain(err).write(w)
+	err := s.route(w, r)
+	if err == nil {
+		return
 	}
+	answer := explain(err)
+	if answer.status == http.StatusTooManyRequests && r.Method == http.MethodPost && s.writers.throttle.pausesRefusals.Load() {
+		conn.Unpin()
+		time.Sleep(refusalPause)
+	}
+	answer.write(w)
 }
 
 // requestID returns the client's own name for a request, or "" if it has none that is fit to repeat.

@@ -26,6 +26,9 @@ const (
 	rateGrowth = 0.1
 	// The rate is at least leastRate, and gives each stream in line a write before a keep-alive is due.
 	leastRate, maxLap = 1000, keepAliveGap * 3 / 4
+	// Refused requests fill the network too. So for pauseMemory after it was full, a refusal takes
+	// refusalPause, which slows the clients that ask again at once.
+	refusalPause, pauseMemory = 500 * time.Millisecond, 10 * time.Second
 	// maxCredit lets a writer that woke late catch up, but saves no burst for one that was idle.
 	maxCredit = 5 * time.Millisecond
 )
@@ -40,10 +43,11 @@ const (
 // Fewer packets do not help a network that is short of bytes. So once the writes are as few as they may
 // be, their tokens are rationed too.
 type throttle struct {
-	writes  atomic.Int64 // since the last verdict
-	wanted  atomic.Int32 // samples that this period has yet to begin
-	limited atomic.Bool
-	ration  ration
+	writes         atomic.Int64 // since the last verdict
+	wanted         atomic.Int32 // samples that this period has yet to begin
+	limited        atomic.Bool
+	ration         ration
+	pausesRefusals atomic.Bool
 
 	mu               sync.Mutex
 	begun            map[netip.Addr]int // samples of this period
@@ -135,6 +139,7 @@ func (t *throttle) endPeriod() time.Duration {
 	if t.samples >= leastSamples || now.Sub(t.judgedAt) >= maxSampleWait {
 		t.judge(now)
 	}
+	t.pausesRefusals.Store(now.Sub(t.fullAt) < pauseMemory || t.ration.rate > 0)
 	if now.Sub(t.fullAt) < fullMemory {
 		return resendWait
 	}
@@ -158,6 +163,7 @@ func (t *throttle) judge(now time.Time) {
 			t.rate = min(t.rate, max(t.used, recent))
 		} else {
 			t.rate = max(t.used, recent)
+			t.ration.mostWrites = max(t.rate, leastRate)
 		}
 		if t.limited.Load() && t.rate*(1-held) < t.floor() {
 			t.ration.begin(held, now)
@@ -169,7 +175,8 @@ func (t *throttle) judge(now time.Time) {
 	case t.limited.Load():
 		t.rate *= 1 + rateGrowth*now.Sub(t.fullAt).Seconds()*passed.Seconds()
 	}
-	if t.ration.share(t.inLine); t.ration.rate > 0 {
+	t.ration.share(t.inLine, behind)
+	if t.ration.rate > 0 {
 		t.rate = t.floor()
 	}
 	clear(t.votes)
