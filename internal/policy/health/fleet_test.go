@@ -17,6 +17,7 @@ type quietLink struct{}
 
 func (quietLink) Running() int                     { return 0 }
 func (quietLink) Awaited() bool                    { return false }
+func (quietLink) FieldBytes() int                  { return 0 }
 func (quietLink) Revoked() bool                    { return false }
 func (quietLink) Silence(clock.Time) time.Duration { return 0 }
 func (quietLink) Session() *link.Session           { return nil }

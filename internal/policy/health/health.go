@@ -43,6 +43,8 @@ func (v Verdict) String() string {
 type Link interface {
 	// Running is the number of the gateway's generations that the holder runs.
 	Running() int
+	// FieldBytes is the size of their fields.
+	FieldBytes() int
 	// Awaited reports whether a poll is unanswered, and Revoked whether the holder is about to lose its work.
 	Awaited() bool
 	Revoked() bool

@@ -158,6 +158,8 @@ func (f *Fleet) admits(h *Holder, request *Request, positions int, now clock.Tim
 		return tokenLimit
 	case r.Exposed > stretched(f.exposedLimit(h), leeway) && f.hasSurvivor(h):
 		return exposedLimit
+	case !f.resendsInTime(h, request):
+		return fieldsLimit
 	}
 	if excess := f.excessWait(h, request, positions, now); excess > 0 {
 		return &limit{cause: "has too many prompts waiting", lasts: excess, takes: timeFor(h, positions), guessed: Measuring(h)}

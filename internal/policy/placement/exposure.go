@@ -20,8 +20,11 @@ func RebuildTime(h *Holder, positions int) time.Duration {
 }
 
 func (f *Fleet) exposedLimit(h *Holder) time.Duration {
-	return maxExposed * time.Duration(min(max(f.staying[h.Stage]-1, 1), maxPartners))
+	return maxExposed * time.Duration(f.heirs(h))
 }
+
+// heirs is how many peers would share a holder's work.
+func (f *Fleet) heirs(h *Holder) int { return min(max(f.staying[h.Stage]-1, 1), maxPartners) }
 
 // Bears reports whether a holder keeps the rule for a generation with some exposure, which its report includes.
 func (f *Fleet) Bears(h *Holder, exposure time.Duration) bool {

@@ -43,6 +43,8 @@ type Request struct {
 	// Known positions are to be computed first. The generation will probably reach Expected, and at most Positions.
 	Known, Expected, Positions int
 	Extras                     wire.Extras
+	// FieldBytes is the size of its fields.
+	FieldBytes int
 	// MeanPositions is the mean of Positions over the gateway's requests, while too few have ended to tell what to expect. It is otherwise 0.
 	MeanPositions int
 	// Warm has a holder for each stage that has Stored of the positions, or nil. It may be empty.

@@ -22,8 +22,10 @@ import (
 // MaxMessage is the largest message that a session carries.
 const MaxMessage = 3 << 20
 
+// BulkWindow is the unacknowledged bytes beyond which bulk data waits.
+const BulkWindow = 1 << 20
+
 const (
-	bulkWindow       = 1 << 20   // unacknowledged bytes beyond which bulk data waits
 	ackBytes         = 256 << 10 // received bytes that are acknowledged at once
 	maxBufferedBytes = 128 << 20 // unacknowledged, or waiting for a proof; beyond it the session ends
 

@@ -132,7 +132,7 @@ func (s *Session) Release() {
 func (s *Session) Persist() { s.patient = true }
 
 // Congested reports whether bulk data should wait, so that urgent messages never queue behind much.
-func (s *Session) Congested() bool { return s.out.bytes >= bulkWindow }
+func (s *Session) Congested() bool { return s.out.bytes >= BulkWindow }
 
 // Greeted reports whether the peer has ever answered.
 func (s *Session) Greeted() bool { return s.everUp }

@@ -199,7 +199,7 @@ func (o *Owner) bind(g *Generation, stage int, p *Peer, m wire.Bind, now clock.T
 	case wire.Current:
 		slot.current, m.Earlier, m.Keys, m.Force = b, g.earlier.Generation, g.keysToFind(), g.resumed
 		m.Newest, m.Seeking = g.seeking != nil, g.Seeks(stage)
-		o.startRunning(p, now)
+		o.startRunning(b, now)
 	case wire.Copying:
 		if slot.spare == nil {
 			slot.spare = b
@@ -276,6 +276,7 @@ func (o *Owner) forget(b *Binding, now clock.Time) {
 	switch {
 	case b.role == wire.Current:
 		p.running--
+		p.fieldBytes -= len(b.generation.sampling.Fields)
 		if b.phase != serving {
 			p.leaving--
 		}

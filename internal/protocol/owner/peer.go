@@ -35,6 +35,7 @@ type Peer struct {
 	// running counts the current bindings, leaving those of them that are being handed over, and
 	// copies the spares that are catching up, on this holder or from it.
 	running, leaving, copies int
+	fieldBytes               int // of the current bindings
 
 	awaited   bool // it has been polled, and has not answered
 	held      bool
@@ -46,6 +47,9 @@ func (p *Peer) Bindings() []*Binding { return p.bindings }
 
 // Running is the number of current bindings.
 func (p *Peer) Running() int { return p.running }
+
+// FieldBytes is the size of the current bindings' fields.
+func (p *Peer) FieldBytes() int { return p.fieldBytes }
 
 // Leaving is the number of current bindings that are being handed over.
 func (p *Peer) Leaving() int { return p.leaving }
@@ -119,8 +123,10 @@ func (o *Owner) sendPermit(p *Peer, terms Terms, until clock.Time, poll bool, no
 }
 
 // startRunning counts a current binding. The first brings a permit, which saves it a round trip.
-func (o *Owner) startRunning(p *Peer, now clock.Time) {
+func (o *Owner) startRunning(b *Binding, now clock.Time) {
+	p := b.peer
 	p.running++
+	p.fieldBytes += len(b.generation.sampling.Fields)
 	if p.running == 1 && p.link != nil && p.link.Greeted() {
 		o.grant(p, now)
 	}

@@ -109,7 +109,7 @@ func (o *Owner) activate(g *Generation, stage int, order wire.Activate, now cloc
 	}
 	g.stopSeeking(stage)
 	b.stopCopying()
-	o.startRunning(b.peer, now)
+	o.startRunning(b, now)
 	order.Binding, order.Source, order.Trial = b.id, g.upstream(stage), o.config.Policy.Trial(g, stage)
 	if order.Source.Binding == 0 && b.sealed != nil && b.sealed.Source == b.source {
 		b.paused = &b.sealed.Consumed

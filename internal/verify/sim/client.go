@@ -151,7 +151,7 @@ func (c *client) connect() {
 		c.request.Tag[0] += 1 << 32
 	}
 	request := c.request
-	request.Seen, request.Resumed = slices.Clone(request.Seen), request.Earlier.Generation != 0
+	request.Seen, request.Resumed = slices.Clone(request.Seen), request.Resumed || request.Earlier.Generation != 0
 	owner.NameRequest(&request, w.spec, true)
 	gateway.turn(func(now clock.Time) {
 		var err error

@@ -34,25 +34,6 @@ func (s *script) lateAfterKill(c *client) error {
 	return s.lateStreams()
 }
 
-// Each heir is sent its request's fields again, 1 MiB for each round trip.
-func TestAKillAmongLargeFieldsCostsUnderFiveSeconds(t *testing.T) {
-	killAmong := func(fieldBytes int) error {
-		s := newScript(t, replicas(2), func(s *setup) {
-			s.stages, s.stepDelay, s.cost, s.memory, s.maxGenerations = 1, time.Second, 20*time.Microsecond, 4<<30, 2000
-			s.latency = 30 * time.Millisecond
-		})
-		for i := range 1200 {
-			s.withFields(time.Duration(i)*10*time.Millisecond, fieldBytes, 20)
-		}
-		s.runFor(15 * time.Second)
-		return s.lateAfterKill(s.clients[0])
-	}
-	if err := killAmong(1 << 10); err != nil {
-		t.Errorf("with small fields, %v", err)
-	}
-	known.Fails(t, "large-fields-delay-failover", killAmong(250<<10))
-}
-
 // Admission goes by the length of recent answers.
 func TestWithNoDiskAKillAmongUnusuallyLongAnswersCostsUnderFiveSeconds(t *testing.T) {
 	s := costly(t, func(s *setup) {

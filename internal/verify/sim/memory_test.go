@@ -74,6 +74,7 @@ func TestTheSparesOfALostStageDoNotOverflowALink(t *testing.T) {
 	})
 	for i := range 1200 {
 		s.withFields(time.Duration(i)*4*time.Millisecond, 250<<10, 12)
+		s.clients[i].request.Resumed = true // admission would refuse so many
 	}
 	s.runFor(7 * time.Second)
 	s.kill(s.at(s.clients[0], 0))

@@ -1,0 +1,41 @@
+package placement
+
+import (
+	"time"
+
+	"fernhollow.example/baton/internal/protocol/link"
+)
+
+// This file bounds the fields that a loss would have a gateway send again. Each heir needs its request's,
+// however short the generation is, and they are not in a holder's exposure.
+
+const (
+	// fieldByteTime is what it takes to send a byte of fields, and for a stage to decode it.
+	fieldByteTime = 30 * time.Nanosecond
+	// maxResend is what the five-second promise leaves beside maxExposed, less the time to notice a loss.
+	maxResend = 2 * time.Second
+	// fewFieldBytes weigh no more than the rest of a binding does.
+	fewFieldBytes = 512
+)
+
+var fieldsLimit = &limit{cause: "has more bytes of fields than could be sent to its peers in time", lasts: time.Second}
+
+// resendsInTime reports whether a holder's fields, with those of a request, could reach its peers in time.
+func (f *Fleet) resendsInTime(h *Holder, request *Request) bool {
+	if request.FieldBytes <= fewFieldBytes || h.Link.FieldBytes() == 0 {
+		return true
+	}
+	// The gateway alone sends those of a whole machine.
+	sent := request.FieldBytes
+	for _, neighbour := range h.Neighbours() {
+		sent += neighbour.Link.FieldBytes()
+	}
+	// Each peer takes its part from every gateway, and a window of it in each round trip.
+	part := (h.Link.FieldBytes() + request.FieldBytes) / f.heirs(h)
+	taken := time.Duration(part*max(h.Report.Owners, 1)) * fieldByteTime
+	if s := h.Link.Session(); s != nil {
+		taken = max(taken, times(s.Margin(), float64(part)/link.BulkWindow))
+	}
+	// The key that has had most stops sooner, since the limit cannot be stretched.
+	return max(time.Duration(sent)*fieldByteTime, taken) <= times(maxResend, 1-spareMemory*request.blame())
+}

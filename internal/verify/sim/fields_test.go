@@ -1,0 +1,27 @@
+package sim
+
+import (
+	"testing"
+	"time"
+)
+
+// Each heir is sent its request's fields again, 1 MiB for each round trip.
+func TestAKillAmongLargeFieldsCostsUnderFiveSeconds(t *testing.T) {
+	killAmong := func(fieldBytes int) error {
+		s := newScript(t, replicas(2), func(s *setup) {
+			s.stages, s.stepDelay, s.cost, s.memory, s.maxGenerations = 1, time.Second, 20*time.Microsecond, 4<<30, 2000
+			s.latency = 30 * time.Millisecond
+		})
+		for i := range 1200 {
+			s.withFields(time.Duration(i)*10*time.Millisecond, fieldBytes, 20)
+		}
+		s.runFor(15 * time.Second)
+		s.expect(fieldBytes > 1<<10 || s.gateway().owner.Live() == 1200, "small fields were refused")
+		return s.lateAfterKill(s.clients[0])
+	}
+	for _, bytes := range []int{1 << 10, 30 << 10, 250 << 10} {
+		if err := killAmong(bytes); err != nil {
+			t.Errorf("with fields of %d bytes, %v", bytes, err)
+		}
+	}
+}
