@@ -47,8 +47,16 @@ func (f *Fleet) ChargeExposure(h *Holder, found int, common Prefix) {
 	h.Report.Exposed += RebuildTime(h, found-shared) + time.Duration(shared)*h.Report.Transfer
 }
 
+// ChargeGrowth counts all that a new generation could grow to.
+func (f *Fleet) ChargeGrowth(h *Holder, request *Request) { h.Report.Most += f.grown(h.Stage, request) }
+
+func (f *Fleet) grown(stage int, request *Request) int64 {
+	return f.bytes(stage, request.Positions) + request.Extras.Fields
+}
+
 // survivorsCope reports whether a holder's peers could take a request's share of its work too. With no disk,
-// what they cannot hold is rebuilt for each turn in memory, so a stream waits for all of that.
+// what they cannot hold is rebuilt for each turn in memory, so a stream waits for all of that. Nothing
+// can be done about answers that turn out longer than usual, so it goes by the longest that they may be.
 func (f *Fleet) survivorsCope(h *Holder, request *Request) bool {
 	r, holders := &h.Report, f.staying[h.Stage]
 	if !r.Diskless || holders < 2 || Live(h) == 0 {
@@ -58,12 +66,11 @@ func (f *Fleet) survivorsCope(h *Holder, request *Request) bool {
 	for i := 0; bulk == 0 && i < len(f.columns[h.Stage]); i++ { // an engine that has yet to run goes by a peer's
 		bulk = f.columns[h.Stage][i].Report.Bulk
 	}
-	perPosition, room := wire.PositionBytes(f.spec, h.Stage), r.Memory
+	room := r.Memory
 	if bulk > 0 {
-		room += int64(maxExposed/bulk) * perPosition
+		room += int64(maxExposed/bulk) * wire.PositionBytes(f.spec, h.Stage)
 	}
-	need := max(r.Reserved+f.Bytes(h.Stage, request), int64((Live(h)+1)*request.MeanPositions)*perPosition)
-	return need*int64(holders) <= room*int64(holders-1)
+	return (r.Most+f.grown(h.Stage, request))*int64(holders) <= room*int64(holders-1)
 }
 
 // Risk is higher the more likely it is that two holders are lost at once. It is 0 if the fleet has nothing safer.

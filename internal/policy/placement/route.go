@@ -45,8 +45,6 @@ type Request struct {
 	Extras                     wire.Extras
 	// FieldBytes is the size of its fields.
 	FieldBytes int
-	// MeanPositions is the mean of Positions over the gateway's requests, while too few have ended to tell what to expect. It is otherwise 0.
-	MeanPositions int
 	// Warm has a holder for each stage that has Stored of the positions, or nil. It may be empty.
 	Warm   []*Holder
 	Stored int

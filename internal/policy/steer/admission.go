@@ -24,8 +24,8 @@ const (
 	maxHistoryBytes = 2 << 30
 	// maxRemembered bounds each table that clients can fill: of shares, refusals and strikes.
 	maxRemembered = 1 << 16
-	// firstOutput is the output that requests are expected to have, until some have finished. fewEnds are too few to go by.
-	firstOutput, fewEnds = 256, 16
+	// firstOutput is the output that requests are expected to have, until some have finished.
+	firstOutput = 256
 	// The gateway is behind while round trips on most of its links, or tokens for clients, queue for over maxQueueing.
 	maxQueueing = 100 * time.Millisecond
 	// With up to fewGenerations, a queue is not blamed on the gateway's load.
@@ -197,9 +197,6 @@ func (s *Gateway) Generate(r *owner.Request, sink owner.Sink, now clock.Time) (*
 		Known: known, Positions: positions, Expected: min(positions, max(len(r.Prompt)+int(a.output), known+1)),
 		Extras: r.Extras(), FieldBytes: len(r.Sampling.Fields), Accepted: r.Resumed, Overload: a.overload(),
 	}
-	if a.demand.ends < fewEnds {
-		request.MeanPositions = (a.positions + positions) / (s.Live() + 1)
-	}
 	s.findWarm(&request, r.Earlier, r.Names.Chunks, now)
 	cost := costOf(request.Expected-request.Saved(), r.Weight)
 	request.Leeway = a.shares.leeway(r.Client, cost, now)
@@ -252,6 +249,7 @@ func (s *Gateway) launch(g *owner.Generation, home *placement.Replica, request *
 			positions = request.LeftIfWarm()
 		}
 		placement.Charge(h, s.fleet.Bytes(stage, request), positions)
+		s.fleet.ChargeGrowth(h, request)
 		if g.Earlier().Generation == 0 { // or else its holders count it already
 			s.fleet.ChargeExposure(h, request.Known-positions, request.Common)
 		}

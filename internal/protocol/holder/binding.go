@@ -212,6 +212,7 @@ func (h *Holder) count(b *binding, sign int, now clock.Time) {
 	if b.role == wire.Current {
 		o.live += sign
 		h.stats.Live += sign
+		h.memory.most += int64(sign) * (h.bytesFor(b.positions) + wire.FieldsBytes(b.sampling.Fields))
 		h.reserve(b, sign > 0)
 	} else {
 		h.stats.Spares += sign

@@ -24,6 +24,7 @@ type memory struct {
 	wanted, largest int64
 
 	claimed     int64
+	most        int64      // see wire.Report
 	waiting     []*binding // for memory, in order
 	spares      []*binding // that wait for memory to come free
 	victim      *binding   // making way, since pagingSince

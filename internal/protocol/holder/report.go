@@ -124,7 +124,7 @@ func (h *Holder) report(o *owner, now clock.Time) {
 	r.exposed, report.CPUWait = report.Exposed, h.cpu.wait
 	report.Term, report.Others, report.Cores = o.term, h.stats.Live-o.live, h.config.Cores
 	report.Memory, report.Largest, report.Reserved = capacityOf(h.memory.wanted), capacityOf(h.memory.largest), h.stats.ReservedBytes
-	report.Diskless, report.WarmUpPace = !h.store.Holds(report.Memory), h.config.WarmUpPace
+	report.Diskless, report.Most, report.WarmUpPace = !h.store.Holds(report.Memory), h.memory.most, h.config.WarmUpPace
 	report.Held, report.Kept = h.capacity()-h.free()-h.store.Spare()-h.remnants.bytes, h.store.Kept()
 	report.Unrenewed, report.LeaseLeft = max(h.links.SinceRenewal(now), 0), max(h.links.LeaseLeft(now), 0)
 	report.Unheard, report.Working, report.Draining = h.unheardInstances(), r.working, h.draining

@@ -25,6 +25,8 @@ type Report struct {
 	Largest int64
 	// Diskless says that generations which do not fit are rebuilt for each turn in memory.
 	Diskless bool
+	// Most is what its current bindings could grow to.
+	Most int64
 	// WarmUpPace is what a position took in the engine's warm-up, or 0 if it had none. It stands in for a Pace of 0.
 	WarmUpPace time.Duration
 
@@ -88,7 +90,7 @@ func (m *Report) fields(c *codec.Codec) {
 	for _, count := range []*int{&m.Others, &m.Owners, &m.Cores, &m.RecentPositions, &m.LatestPositions} {
 		c.Count(count)
 	}
-	for _, bytes := range []*int64{&m.Memory, &m.Reserved, &m.Held, &m.Kept, &m.Largest} {
+	for _, bytes := range []*int64{&m.Memory, &m.Reserved, &m.Held, &m.Kept, &m.Largest, &m.Most} {
 		c.Int64(bytes)
 	}
 	for _, span := range []*time.Duration{

@@ -4,8 +4,6 @@ import (
 	"fmt"
 	"testing"
 	"time"
-
-	"fernhollow.example/baton/internal/verify/known"
 )
 
 // lateStreams is an error if any client has waited over 5 s for a token.
@@ -34,7 +32,7 @@ func (s *script) lateAfterKill(c *client) error {
 	return s.lateStreams()
 }
 
-// Admission goes by the length of recent answers.
+// Recent answers say nothing of these.
 func TestWithNoDiskAKillAmongUnusuallyLongAnswersCostsUnderFiveSeconds(t *testing.T) {
 	s := costly(t, func(s *setup) {
 		s.stages, s.disks, s.memory, s.cost, s.stepDelay, s.keepTurns = 1, false, 40<<20, 250*time.Microsecond, 8*time.Millisecond, 0
@@ -47,5 +45,7 @@ func TestWithNoDiskAKillAmongUnusuallyLongAnswersCostsUnderFiveSeconds(t *testin
 		s.newClient(time.Duration(i)*time.Millisecond, 40, 1200+10*i)
 	}
 	s.runFor(10 * time.Second)
-	known.Fails(t, "long-answers-overfill-survivor", s.lateAfterKill(s.clients[20]))
+	if err := s.lateAfterKill(s.clients[20]); err != nil {
+		t.Error(err)
+	}
 }
