@@ -16,7 +16,3 @@ its race is handed back at once, even during a call: waiting for that call still
 `TestARebuildGoesOnWhileItsHolderIsInTrouble`, which demands 5 s again: it waits 4.6 s, and waited 8.5.
 
 **Cost.** A long rebuild is done twice if a peer is idle.
-
-**Still open.** An engine that turns slow just before it exports a long generation holds that stream until the export
-counts as stuck, and the rebuild comes after that: 7.7 s, with a rebuild of 4 s. Racing as soon as the call is announced
-would by calculation still take just over 5 s. `TestAnHeirThatTurnsSlowBeforeItIsCopiedIsLeft` shows it.

@@ -99,7 +99,13 @@ func (s *scheduler) weigh(now clock.Time) {
 	var repairs time.Duration
 	exposed := s.holder.EachBehind(func(b *holder.Binding) {
 		v := b.View()
+		if v.Role == wire.Current && v.Resume > v.Length { // an heir that is still importing
+			l.rebuilds += time.Duration(max(v.LoadTo-v.Length, 0)) * s.load.position()
+		}
 		waiting := v.Target - max(v.Length, v.LoadTo)
+		if waiting <= 0 {
+			return
+		}
 		work := time.Duration(waiting) * s.sizes.pace
 		l.dues, l.positions = append(l.dues, due{s.dueAt(&v), work}), l.positions+waiting
 		if isPrompt(&v) {

@@ -17,6 +17,9 @@ import (
 const (
 	// promptCopyTime is how far a copy may fall behind a prompt. No stream waits on it yet.
 	promptCopyTime = 50 * time.Millisecond
+	// pieceTime is how long a transfer may take, unless its fixed cost is more. If the engine turns slow, it
+	// still ends before it counts as stuck, so tokens go on while the rest is copied.
+	pieceTime = 10 * time.Millisecond
 	// unknownTransfer stands for the time of a kind of transfer that has never been made. It fills a job.
 	unknownTransfer = time.Hour
 )
@@ -198,7 +201,18 @@ func (s *scheduler) addImport(b *holder.Binding, putOff bool) {
 
 // transferLimit is the most positions in one export or import.
 func (s *scheduler) transferLimit(cost *costModel) int {
-	return max(min(max(s.window/8, int(cost.call()/holder.ByteTime)), holder.MaxTransferBytes)/s.copyBytes, 1)
+	most := min(max(s.window/8, int(cost.call()/holder.ByteTime)), holder.MaxTransferBytes) / s.copyBytes
+	switch {
+	case cost.calls == 0: // it is likely to cost far less than computing
+		most = min(most, int(maxBulkTime/max(s.sizes.bulk, 1)))
+	case cost.knowsSlope():
+		most = min(most, cost.positionsIn(max(pieceTime, cost.call())))
+	case cost.large.time > float64(pieceTime): // a smaller one will show how much of that is fixed
+		most = min(most, max(int(cost.large.positions/4), 2))
+	default:
+		most = min(most, int(float64(pieceTime)/cost.large.time*cost.large.positions))
+	}
+	return max(most, 1)
 }
 
 func (s *scheduler) countTransfer(cost *costModel, positions int) {

@@ -105,7 +105,7 @@ func (h *Holder) EachBehind(visit func(*Binding)) (uncopied int) {
 		if b.owner == nil {
 			continue
 		}
-		if b.target > max(b.log.Len(), b.loadTo) {
+		if b.target > b.log.Len() {
 			visit(b)
 		}
 		if b.role == wire.Current {

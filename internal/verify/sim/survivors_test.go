@@ -1,13 +1,11 @@
 package sim
 
 import (
-	"fmt"
 	"testing"
 	"time"
 
 	"fernhollow.example/baton/internal/policy/placement"
 	"fernhollow.example/baton/internal/verify/audit"
-	"fernhollow.example/baton/internal/verify/known"
 )
 
 // The mechanisms that follow a machine's loss. See mechanisms_test.go.
@@ -119,13 +117,11 @@ func TestAStandbyThatTurnsSlowAsItTakesOverIsLeft(t *testing.T) {
 	}
 }
 
-// The export for a new standby takes 7 s there. It is given up after 3.5 s, and only then does a peer rebuild.
+// The exports for a new standby take 7 s there in all.
 func TestAnHeirThatTurnsSlowBeforeItIsCopiedIsLeft(t *testing.T) {
-	var err error
-	if wait := slowHeir(t, 1); wait >= 5*time.Second {
-		err = fmt.Errorf("the stream waits %v", wait)
+	if slowHeir(t, 1) >= 5*time.Second {
+		t.Error("want under 5 s")
 	}
-	known.Fails(t, "slow-export-delays-rebuild", err)
 }
 
 // Its calls jump from 15 to 400 ms.
