@@ -10,4 +10,4 @@
 
 **Test.** `TestAStandbyOutlastsItsHoldersDrainUntilAnotherHasCaughtUp` and `TestAStandbyOnASlowHolderIsKeptUntilAnotherHasCaughtUp`. `TestAStandbyThatCannotBeReplacedHoldsNoDrainOpen` and `TestASlowReserveHoldsADrainOpenForFifteenSeconds` show that the drain still ends.
 
-**Cost.** Such a drain takes as long as one copy, 7 s for 100,000 positions on a busy machine, and waits up to 15 s for it. A copy that takes longer begins again, with the stream exposed.
+**Cost.** Such a drain takes as long as one copy, 7 s for 100,000 positions on a busy machine, and waits up to 15 s for it. A copy that takes longer goes on after the drain, with the stream exposed meanwhile.

@@ -13,3 +13,5 @@
 **Cost.** One message for each 5 s of a prompt.
 
 **What failed.** Counting every such message let six seeded runs go 30 s with no ending: one heir after another climbed past what the lost ones had told. So only a binding's second message counts, and those after it.
+
+It also kept a request alive after that later stage had been lost for good. A position now counts only if every later stage has it and is still heard (`TestAStageThatCatchesUpKeepsNoRequestAliveThatCannotEnd`). The checker took an heir's resume point for lost work, also where it lay beyond all that the stage had ever had.

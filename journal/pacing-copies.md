@@ -117,3 +117,14 @@ For about 25 s after its processes are killed, a guest stalls its whole network 
 ## More users
 
 With `WORK=1400` a position takes about 132 µs on these guests. The load then needs 81% of the cores for the model, and the tunnel and the kernel take 22%. One run gave 184,000 steps a second in the calm, with refusals, and tokens waited 40 ms for cores. The goal of 250,000 needs fewer bytes or cheaper packets, not a better order.
+
+## The first moment of a drain
+
+A drain replaced all the standbys that its machine had at once, beside those of its heirs, and the queue was 40 ms long before any rate had heard of it. Each holder's standbys now wait for a part of 0.4 s, and a short stream's heir gets its own in the next round.
+
+| Simulated | Before | After |
+| --- | --- | --- |
+| The drain's worst extra wait, mean and most | 76 and 128 ms (40 seeds) | 60 and 116 ms (72 seeds) |
+| The loss of two machines, mean and most (18 seeds) | 1,335 and 2,167 ms | 1,237 and 1,482 ms |
+
+A lower resting rate changed nothing.

@@ -110,7 +110,7 @@ func (r *Rate) adjust(now clock.Time) {
 		rate = min(rate, 2*r.Produced)
 	}
 	r.bytesPerSecond, r.since, r.spent = rate, now, [lanes]int{}
-	if r.samples >= quorum {
+	if r.samples >= quorum || now-r.observedAt > time.Second { // saves bring no samples that would outvote old ones
 		r.samples, r.late = 0, 0
 	}
 }

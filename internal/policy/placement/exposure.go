@@ -1,6 +1,7 @@
 package placement
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -19,8 +20,40 @@ func RebuildTime(h *Holder, positions int) time.Duration {
 	return time.Duration(positions) * h.Report.Bulk
 }
 
+// ShareCost follows a report. An engine that has yet to run can hold long histories, from a store or a
+// copy, so it is taken to cost what a peer's does.
+func (f *Fleet) ShareCost(h *Holder) {
+	known := f.bulk[h.Stage]
+	h.Report.Bulk = cmp.Or(h.Report.Bulk, known)
+	if h.Verdict == health.Serving {
+		f.bulk[h.Stage] = h.Report.Bulk
+	}
+	for i := 0; known == 0 && i < len(f.columns[h.Stage]); i++ {
+		r := &f.columns[h.Stage][i].Report
+		r.Bulk = cmp.Or(r.Bulk, h.Report.Bulk)
+	}
+}
+
 func (f *Fleet) exposedLimit(h *Holder) time.Duration {
-	return maxExposed * time.Duration(f.heirs(h))
+	lost, left := f.loss(h)
+	return min(maxExposed*time.Duration(max(left, 1))/time.Duration(lost), maxExposed*maxPartners)
+}
+
+// loss counts the holders of a stage that one loss would take with this one, and those that it would leave.
+// If its machine has them all, only the loss of a process leaves any.
+func (f *Fleet) loss(h *Holder) (lost, left int) {
+	staying := f.staying[h.Stage]
+	if f.machines {
+		for _, other := range h.Neighbours() {
+			if other.Stage == h.Stage && !other.Leaving {
+				lost++
+			}
+		}
+	}
+	if lost == 0 || lost >= staying {
+		lost = 1
+	}
+	return lost, staying - lost
 }
 
 // heirs is how many peers would share a holder's work.
@@ -62,15 +95,12 @@ func (f *Fleet) survivorsCope(h *Holder, request *Request) bool {
 	if !r.Diskless || holders < 2 || Live(h) == 0 {
 		return true
 	}
-	bulk := r.Bulk
-	for i := 0; bulk == 0 && i < len(f.columns[h.Stage]); i++ { // an engine that has yet to run goes by a peer's
-		bulk = f.columns[h.Stage][i].Report.Bulk
-	}
 	room := r.Memory
-	if bulk > 0 {
-		room += int64(maxExposed/bulk) * wire.PositionBytes(f.spec, h.Stage)
+	if r.Bulk > 0 {
+		room += int64(maxExposed/r.Bulk) * wire.PositionBytes(f.spec, h.Stage)
 	}
-	return (r.Most+f.grown(h.Stage, request))*int64(holders) <= room*int64(holders-1)
+	_, left := f.loss(h)
+	return (r.Most+f.grown(h.Stage, request))*int64(holders) <= room*int64(left)
 }
 
 // Risk is higher the more likely it is that two holders are lost at once. It is 0 if the fleet has nothing safer.

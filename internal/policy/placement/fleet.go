@@ -64,8 +64,9 @@ type Fleet struct {
 	byNumber map[int]*Replica
 	byBits   map[uint32]*Holder
 	ring     []*Replica
-	columns  [][]*Holder // by stage
-	staying  []int       // by stage: the holders that are not leaving
+	columns  [][]*Holder     // by stage
+	staying  []int           // by stage: the holders that are not leaving
+	bulk     []time.Duration // by stage; see ShareCost
 	machines bool
 	zones    bool // the holders are in several
 	gateways int
@@ -79,7 +80,10 @@ type Fleet struct {
 
 // NewFleet returns a fleet with no holders.
 func NewFleet(spec model.Spec, random *rand.Rand) *Fleet {
-	return &Fleet{spec: spec, random: random, byNumber: map[int]*Replica{}, orphansUntil: map[*Holder]clock.Time{}, columns: make([][]*Holder, spec.Stages)}
+	return &Fleet{
+		spec: spec, random: random, byNumber: map[int]*Replica{}, orphansUntil: map[*Holder]clock.Time{},
+		columns: make([][]*Holder, spec.Stages), bulk: make([]time.Duration, spec.Stages),
+	}
 }
 
 // Set replaces the holders, which may be on several machines. The gateway is number rank of so many.

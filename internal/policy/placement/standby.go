@@ -100,7 +100,14 @@ func (f *Fleet) KeepsLoaded(from, to *Holder, length int) bool {
 	loading := max(float64(from.Report.Reserved)/f.spread(from, maxPartners), float64(own)) * float64(holder.ByteTime+holder.FreshByteTime)
 	// An engine's imports may cost far more than their bytes. That is measured badly, so it only keeps the five-second promise.
 	measured := max(f.heldPositions(from)/f.spread(from, maxPartners), float64(length)) * float64(from.Report.Transfer)
-	return (loading > float64(loadBudget) || measured > float64(dearBudget/2)) && 4*(to.Report.Held+own) < 3*to.Report.Memory
+	taken := max(to.Report.Held, to.Report.Reserved+to.Report.Loaded)
+	return (loading > float64(loadBudget) || measured > float64(dearBudget/2)) && 4*(taken+own) < 3*to.Report.Memory
+}
+
+// ChargeLoaded counts a standby that is to be in a holder's engine.
+func ChargeLoaded(h *Holder, bytes int64) {
+	h.Report.Held += bytes
+	h.Report.Loaded += bytes
 }
 
 // Wants reports whether a generation of some length should have a standby.

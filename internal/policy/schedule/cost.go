@@ -148,6 +148,9 @@ func (s *scheduler) resize() {
 	z.batch = min(z.batch, s.limits.Positions)
 	if run.calls > 0 {
 		z.bulk = max(run.Of(z.bulkSlice)/time.Duration(z.bulkSlice), 1)
+		if !run.knowsSlope() { // no call has shown that more positions are cheaper
+			z.bulk = max(z.bulk, time.Duration(run.large.time/run.large.positions))
+		}
 		z.pace = s.promptPace()
 	}
 	s.shareCosts()

@@ -70,7 +70,12 @@ func (s *scheduler) queuePrompt(b *holder.Binding, now clock.Time) {
 		s.promptsSince = now
 	}
 	v := b.View()
-	s.prompts.bySize[wire.PromptSize(s.ownTime(&v))].Push(b, min(max(s.dueAt(&v), now-maxOverdue), now+maxPassedOver))
+	// Time for which an earlier stage has passed it over counts here too, or such waits would add up.
+	due := max(min(s.dueAt(&v), max(v.SteppedAt, v.WorkSince)+maxPassedOver), now-maxOverdue)
+	if v.Length < v.Resume { // it makes no progress until it is back where it was
+		due = now - maxOverdue
+	}
+	s.prompts.bySize[wire.PromptSize(s.ownTime(&v))].Push(b, due)
 }
 
 // isPrompt tells a prompt from a rebuild, for a binding that is short of its target.

@@ -32,20 +32,22 @@ const (
 )
 
 type scheduler struct {
-	holder *holder.Holder
-	spec   model.Spec
-	limits model.Limits // with no zeroes
-	window int
+	holder        *holder.Holder
+	spec          model.Spec
+	limits        model.Limits // with no zeroes
+	stage, window int
 	// stepBytes and copyBytes are the size of a position in a call and in a transfer.
 	stepBytes, copyBytes int
 
 	tokens, trials    fifo.Queue[*holder.Binding]
 	imports, rebuilds agenda.Queue[*holder.Binding]
 	prompts           promptLine
+	paused            []pausedPrompt // the oldest first
 	background
 
 	job        job
 	tokensLast bool // the last job had tokens
+	triedLast  bool // trials had the last turn that they waited for
 	// promptsSince is when prompts last began to wait for a call, and promptsTook how long their last took.
 	promptsSince, rebuildsSince clock.Time
 	promptsTook                 time.Duration
@@ -73,7 +75,7 @@ type job struct {
 func New(h *holder.Holder) holder.Scheduler {
 	c := h.Config()
 	return &scheduler{
-		holder: h, spec: c.Spec, limits: c.Limits, window: c.Window, lag: pace.Standing{Period: 250 * time.Millisecond},
+		holder: h, spec: c.Spec, stage: c.Stage, limits: c.Limits, window: c.Window, lag: pace.Standing{Period: 250 * time.Millisecond},
 		stepBytes: max(c.Spec.InBytes(c.Stage), c.Spec.OutBytes(c.Stage)), copyBytes: wire.CopyBytes(c.Spec, c.Stage),
 	}
 }
@@ -82,6 +84,13 @@ func (s *scheduler) Queue(b *holder.Binding, work holder.Work, now clock.Time) (
 	if work == holder.Import && s.queueLoad(b) {
 		return true
 	}
+	if !s.pause(b, work, now) {
+		s.enqueue(b, work, now)
+	}
+	return false
+}
+
+func (s *scheduler) enqueue(b *holder.Binding, work holder.Work, now clock.Time) {
 	if (work == holder.Import || work == holder.Rebuild) && s.imports.Len()+s.rebuilds.Len() == 0 && !s.job.rebuilds {
 		s.rebuildsSince = now
 	}
@@ -98,7 +107,6 @@ func (s *scheduler) Queue(b *holder.Binding, work holder.Work, now clock.Time) (
 	default:
 		s.queuePrompt(b, now)
 	}
-	return false
 }
 
 func (s *scheduler) HasWork(now clock.Time) bool {
@@ -111,10 +119,11 @@ func (s *scheduler) needsOwnJob(now clock.Time) bool {
 }
 
 func (s *scheduler) Deadline(now clock.Time) clock.Time {
+	deadline := min(s.grantAt(), s.unpauseAt())
 	if at := s.backgroundAt(); at > now {
-		return min(at, s.grantAt())
+		return min(at, deadline)
 	}
-	return s.grantAt()
+	return deadline
 }
 
 func (s *scheduler) Fill(now clock.Time) (expected time.Duration) {
@@ -130,7 +139,7 @@ func (s *scheduler) Fill(now clock.Time) (expected time.Duration) {
 		for s.imports.Len() > 0 && s.job.transferTime < max(sliceTime, s.run.call()) {
 			s.addImport(s.imports.Pop(), false)
 		}
-	case s.trials.Len() > 0:
+	case s.trials.Len() > 0 && s.trialGoesNext(now):
 		s.fillTrial()
 	case s.rebuilds.Len() > 0 && !s.copyPassesRebuild(now):
 		s.fill(&s.rebuilds, holder.Rebuild, s.sizes.bulkSlice)
@@ -165,6 +174,12 @@ func (s *scheduler) tokensGoFirst(now clock.Time) bool {
 		return now-s.tokens.First().View().QueuedAt >= deferral
 	}
 	return true
+}
+
+// trialGoesNext has trials take turns with other work, since one may last for a whole prompt.
+func (s *scheduler) trialGoesNext(now clock.Time) bool {
+	s.triedLast = !s.triedLast || s.rebuilds.Len()+s.prompts.Len() == 0 && s.backgroundAt() > now
+	return s.triedLast
 }
 
 func (s *scheduler) fillTokens(now clock.Time) {
@@ -229,7 +244,7 @@ func (s *scheduler) addSteps(b *holder.Binding, work holder.Work, most int) int 
 	switch {
 	case count == 0:
 	case work == holder.Rebuild:
-		s.job.rebuilds = true
+		s.job.rebuilds = s.job.rebuilds || !isResumedPrompt(new(b.View()))
 	case work == holder.Prompt:
 		s.job.promptPositions += count
 		s.prompts.served(count)
@@ -258,10 +273,19 @@ func (s *scheduler) Finished(took time.Duration, failed bool, now clock.Time) {
 // rebuildOrder puts first what takes only a moment, as a standby's last positions do. Of the rest the
 // longest goes first, since it would otherwise set the worst wait, and idle peers can take the short ones.
 // Time waited counts as length, or longer rebuilds that keep coming would pass a short one for ever.
+// No stream waits for a resumed prompt, so it makes way for as long as any prompt does.
 func (s *scheduler) rebuildOrder(v *holder.View) clock.Time {
 	own := time.Duration(v.Target-max(v.WorkFrom, v.LoadTo)) * s.sizes.bulk
-	if own <= maxSliceTime {
+	switch {
+	case own <= maxSliceTime:
 		return own
+	case isResumedPrompt(v):
+		return clock.Never/2 + max(v.WorkSince, v.SteppedAt) + maxOverdue
 	}
 	return clock.Never/2 + v.WorkSince - own
+}
+
+// isResumedPrompt tells a resume that has had no token from a repair, among the rebuilds.
+func isResumedPrompt(v *holder.View) bool {
+	return v.Role == wire.Current && v.Known == v.Prompt && v.Length >= v.Resume && v.Resume < v.Known
 }

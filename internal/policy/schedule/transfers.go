@@ -70,7 +70,7 @@ func (g *background) backgroundAt() clock.Time {
 
 // grantAt is when the next grant is due. A holder takes no copies while streams wait for its rebuilds.
 func (s *scheduler) grantAt() clock.Time {
-	return s.freeAt(pace.Receiving, s.grants.Len() > 0 && s.rebuilds.Len() == 0 && !s.job.rebuilds)
+	return s.freeAt(pace.Receiving, s.grants.Len() > 0 && !s.job.rebuilds && (s.rebuilds.Len() == 0 || isResumedPrompt(new(s.rebuilds.First().View()))))
 }
 
 // grantWait is as in wire.Report.
@@ -82,6 +82,7 @@ func (g *background) grantWait(now clock.Time) time.Duration {
 }
 
 func (s *scheduler) Tick(now clock.Time) {
+	s.unpause(now)
 	for s.grantAt() <= now {
 		s.rate.Spend(pace.Receiving, s.holder.Grant(s.grants.Pop().link), 0, now)
 	}
@@ -201,7 +202,11 @@ func (s *scheduler) addImport(b *holder.Binding, putOff bool) {
 
 // transferLimit is the most positions in one export or import.
 func (s *scheduler) transferLimit(cost *costModel) int {
-	most := min(max(s.window/8, int(cost.call()/holder.ByteTime)), holder.MaxTransferBytes) / s.copyBytes
+	call := cost.call()
+	if s.backlog.exposed > pace.MuchExposed { // a copy may get only one piece between two long calls
+		call = max(call, s.run.call()/4)
+	}
+	most := min(max(s.window/8, int(call/holder.ByteTime)), holder.MaxTransferBytes) / s.copyBytes
 	switch {
 	case cost.calls == 0: // it is likely to cost far less than computing
 		most = min(most, int(maxBulkTime/max(s.sizes.bulk, 1)))

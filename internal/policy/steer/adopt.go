@@ -23,7 +23,7 @@ func (s *Gateway) adoptStandby(p *place, awaited bool) bool {
 		return false
 	}
 	h := s.earlierStandby(p)
-	if h == nil || !awaited && h.Verdict != health.Serving {
+	if h == nil || !awaited && h.Verdict > health.Draining {
 		return false
 	}
 	stored := !awaited && !s.fleet.KeepsLoaded(p.holder, h, p.g.Length())

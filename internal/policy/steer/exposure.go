@@ -1,6 +1,7 @@
 package steer
 
 import (
+	"cmp"
 	"time"
 
 	"fernhollow.example/baton/internal/policy/health"
@@ -12,13 +13,16 @@ import (
 
 // This file measures what a loss would cost a generation, and starts no stream that it would cost too much.
 
-// maxHold is how long a drain, or a first token whose prompt is done, waits for copies. Neither may take 30 s.
+// maxHold is how long a drain waits for copies, and a first token for one that does not advance. Neither may take 30 s.
 const maxHold = 15 * time.Second
+
+// heldPositions is the most that a hold keeps back of a prompt. Each lets it last for another maxHold.
+const heldPositions = 16
 
 // exposure is the time to compute again what a spare lacks, or at most wire.SecuredEvery more. It may be nil.
 // One that has never caught up is of no use behind a large log, which has forgotten what it lacks.
 func (s *Gateway) exposure(p *place, spare *owner.Binding) time.Duration {
-	lacking := p.g.Length()
+	lacking := p.g.Offered()
 	if spare != nil && (spare.Ready() || p.stage == 0 || wire.CopiesLog(s.config.Spec, p.stage-1)) {
 		lacking -= spare.Secured()
 	}
@@ -41,12 +45,17 @@ func (s *Gateway) reducible(p *place, exposure time.Duration) bool {
 func (s *Gateway) staysProtected(p *place) bool {
 	heir, reserve := holderOf(p.spare().Peer()), p.g.Reserve(p.stage)
 	exposure := s.exposure(p, reserve)
-	exposed := p.holder.Leaving && s.reducible(p, exposure) && !s.fleet.Takes(heir, exposure)
+	// A reserve is waited for until it has caught up. Otherwise many would stop at once, each just within the limit.
+	exposed := p.holder.Leaving && s.reducible(p, exposure) && (reserve != nil && !reserve.Sealed() || reserve == nil && !s.fleet.Takes(heir, exposure))
 	if !exposed && s.SealReserve(p.g, p.stage, p.now) {
 		return true
 	}
-	if !s.mayHoldDrain(p, p.current) {
+	if !p.holder.Leaving { // it is in trouble, and waits for no seal
 		return true
+	}
+	waited := drainWait(p.holder, p.now)
+	if waited > maxHold { // what the reserve has by now is still worth keeping
+		return s.SealReserve(p.g, p.stage, p.now) || waited > maxHold+FirstAnswerTime
 	}
 	if reserve != nil {
 		return false
@@ -56,8 +65,8 @@ func (s *Gateway) staysProtected(p *place) bool {
 	need.Away, need.Bytes = heir, 0
 	need.Unwanted = func(h *health.Holder) bool { return unwanted(h) || s.health.Dead(p.holder, h, p.now) }
 	to := s.fleet.Partner(need, p.g.ID(), p.now)
-	if to == nil || !p.mayCopy() {
-		return true
+	if to == nil || !p.mayCopy() || s.mayFindSafer(p.holder, heir, to, p.now) {
+		return waited > FirstAnswerTime // in which a successor may show itself
 	}
 	if p.current.Peer().Copies() < maxMoves && !p.plan.rests(p.stage, p.now) {
 		s.AddReserve(p.g, p.stage, peerOf(to), p.now)
@@ -70,19 +79,25 @@ func losesWork(h *health.Holder) bool {
 	return h.Verdict == health.Slow || h.Verdict == health.Draining
 }
 
-// awaitsRelief reports whether a standby on such a holder is kept until tendStandby has replaced it.
-// It is if the stage would break the rule without it, and another holder could have a copy.
+// awaitsRelief reports whether a standby on such a holder is kept until tendStandby has replaced it. It is if the
+// stage would break the rule without it, and another holder could have a copy, or a successor may yet show itself.
 func (s *Gateway) awaitsRelief(p *place, spare *owner.Binding) bool {
-	if p.holder.Verdict != health.Serving || spare.Role() != wire.Copying || spare.Urgent() || !spare.Ready() {
+	at, exposure := holderOf(spare.Peer()), s.exposure(p, nil)
+	if p.holder.Verdict > health.Draining || spare.Role() != wire.Copying {
 		return false
 	}
-	if holderOf(spare.Peer()).Leaving && !s.mayHoldDrain(p, spare) {
+	if !spare.Ready() && !spare.Adopted() && s.exposure(p, spare) == exposure { // it has nothing
+		return false
+	}
+	if at.Leaving && drainWait(at, p.now) > maxHold {
 		return false
 	}
 	if p.g.Reserve(p.stage) != nil {
 		return true
 	}
-	exposure := s.exposure(p, nil)
+	if at.Leaving && p.holder.Verdict == health.Serving && drainWait(at, p.now) < turnOf(p.holder) {
+		return true
+	}
 	if !s.reducible(p, exposure) {
 		return false
 	}
@@ -90,21 +105,40 @@ func (s *Gateway) awaitsRelief(p *place, spare *owner.Binding) bool {
 		p.holder.Report.Exposed += exposure // so that the next standby is judged without this one
 		return false
 	}
-	return p.mayCopy() && s.saferHolder(p) != nil
+	return p.mayCopy() && (s.saferHolder(p) != nil || at.Leaving && drainWait(at, p.now) <= FirstAnswerTime)
 }
 
-// mayHoldDrain reports whether a binding has kept its holder waiting for a reserve for no more than maxHold.
-func (s *Gateway) mayHoldDrain(p *place, b *owner.Binding) bool {
-	stage := s.stagePlan(p.g, p.stage)
-	if stage.reserving != b {
-		stage.reserving, stage.reservingSince = b, p.now
+// mayFindSafer reports whether a copy of what one holder runs would be at risk on another, while a leaving one's successor may yet show itself.
+func (s *Gateway) mayFindSafer(leaving, from, to *health.Holder, now clock.Time) bool {
+	return leaving.Leaving && s.fleet.Risk(from, to) > s.fleet.Risk(from, leaving) && drainWait(leaving, now) <= FirstAnswerTime
+}
+
+// turnOf is how long a holder's standbys stay on one that has begun to drain. If all were replaced at once, and
+// beside those of the heirs, the copies would fill the network before any rate had heard of the queue.
+func turnOf(h *health.Holder) time.Duration {
+	return time.Duration(h.Instance % uint64(2*owner.RoundTime))
+}
+
+// drainWait is how long a holder that is leaving has been kept waiting for reserves.
+func drainWait(h *health.Holder, now clock.Time) time.Duration {
+	l := listingOf(peerOf(h))
+	l.heldSince = cmp.Or(l.heldSince, now)
+	return now - l.heldSince
+}
+
+// tendHold releases a held first token, or else one more position of its prompt if that is due to make progress.
+func (s *Gateway) tendHold(g *owner.Generation, now clock.Time) {
+	switch idle := now-g.ProgressAt() >= maxHold; {
+	case idle && now-g.SecuredAt() >= maxHold || !s.awaitsStandby(g, now):
+		s.Release(g, g.Length())
+	case idle:
+		s.Release(g, g.Delivered()+1)
 	}
-	return p.now-stage.reservingSince <= maxHold
 }
 
 // awaitsStandby reports whether a held first token should go on waiting.
 func (s *Gateway) awaitsStandby(g *owner.Generation, now clock.Time) bool {
-	for stage := 0; stage < s.config.Spec.Stages && now-g.ProgressAt() < maxHold; stage++ {
+	for stage := range s.config.Spec.Stages {
 		if p := placeOf(g, stage, now); s.overexposed(p) && (p.spare() != nil || p.mayCopy() && s.standbyHolder(p, false) != nil) {
 			return true
 		}

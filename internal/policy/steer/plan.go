@@ -45,9 +45,6 @@ type stagePlan struct {
 	diverged int
 	// roomlessSince is when a drain first found no memory for the stage, or 0.
 	roomlessSince clock.Time
-	// reserving is the last binding whose drain waited for a reserve, from reservingSince on.
-	reserving      *owner.Binding
-	reservingSince clock.Time
 }
 
 func planOf(g *owner.Generation) *plan {

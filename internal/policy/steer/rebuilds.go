@@ -44,6 +44,9 @@ func (s *Gateway) raceRebuild(p *place) {
 	if p.stage > 0 && queued(p.g.Current(p.stage-1)) {
 		return // a peer would wait for the same inputs
 	}
+	if 2*s.exposure(p, p.spare()) < s.exposure(p, nil) {
+		return // its standby has come through the move, and is worth more than a race
+	}
 	need := s.need(p)
 	need.Positions, need.Backup = p.g.Length(), nil
 	own := time.Duration(need.Positions) * p.holder.Report.Bulk

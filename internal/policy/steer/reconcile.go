@@ -53,12 +53,15 @@ func (s *Gateway) reconcile(g *owner.Generation, now clock.Time) {
 	for stage := s.config.Spec.Stages - 1; stage >= 0 && g.Routed(); stage-- {
 		s.reconcileStage(placeOf(g, stage, now))
 	}
-	if g.Held() && g.Routed() && !s.awaitsStandby(g, now) {
-		s.Release(g)
+	if g.Held() && g.Routed() {
+		s.tendHold(g, now)
 	}
 }
 
 func (s *Gateway) reconcileStage(p *place) {
+	if p.g.Reserve(p.stage) != nil && !s.worthKeeping(p, p.spare()) {
+		s.SwapReserve(p.g, p.stage, p.now) // or its copy would begin again
+	}
 	if spare := p.spare(); spare != nil && !s.worthKeeping(p, spare) {
 		s.DropSpare(p.g, p.stage, p.now)
 	}
@@ -88,6 +91,8 @@ func (s *Gateway) reconcileStage(p *place) {
 		}
 	case s.cutOff(p):
 		s.leaveAtOnce(p, deadLink)
+	case verdict <= health.Draining && p.awaitsNewStandby():
+		s.tendStandby(p)
 	case (verdict == health.Slow || verdict == health.Draining) && (!p.holder.Leaving && s.needsNoCopy(p) || p.plan.record.Pinned()):
 		s.moveWithoutCopy(p)
 	case p.awaitsRebuild() && s.mayRebuildEarly(p) && !p.plan.onTrial(p.stage):
@@ -204,7 +209,8 @@ func (s *Gateway) replace(p *place) {
 
 // prepareHeir has a stage's spare get ready at once, or starts a rebuild. A stream waits, or soon will.
 func (s *Gateway) prepareHeir(p *place, lastResort bool) {
-	if p.spare() == nil && s.adoptStandby(p, true) && p.g.Current(p.stage) != p.current {
+	// Before its first token, a resume's old standby may be ahead of it, and is of use only once the holder is lost.
+	if p.spare() == nil && (lastResort || !p.g.Fresh()) && s.adoptStandby(p, true) && p.g.Current(p.stage) != p.current {
 		return // it has taken over already
 	}
 	spare := p.spare()

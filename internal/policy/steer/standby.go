@@ -29,6 +29,8 @@ func (s *Gateway) addStandby(p *place) {
 	case s.adoptStandby(p, false):
 	case !wire.CopiesLog(s.config.Spec, p.stage) && p.plan.saved > 0 && p.g.Consumed(p.stage) == 0 && sinceLaunch < owner.RoundTime:
 		// Its holder is about to say how much the standby may take from the store.
+	case p.current.Unproven() && !p.g.Fresh() && movable(p.g, p.holder):
+		// Heirs come in a crowd. Their copies wait for the next round, so that they do not queue before the other handovers.
 	default:
 		// The kernel shares cores equally, so rebuilds get them first only if no copy starts beside them.
 		// What the five-second promise needs still goes.
@@ -75,7 +77,10 @@ func (s *Gateway) prefersStored(p *place, need placement.Need, other *health.Hol
 func (s *Gateway) saferHolder(p *place) *health.Holder {
 	at := holderOf(p.spare().Peer())
 	if losesWork(at) {
-		return s.standbyHolder(p, false)
+		if h := s.standbyHolder(p, false); h != nil && !s.mayFindSafer(at, p.holder, h, p.now) {
+			return h
+		}
+		return nil
 	}
 	risk := s.fleet.Risk(p.holder, at)
 	if risk == 0 {
@@ -87,11 +92,17 @@ func (s *Gateway) saferHolder(p *place) *health.Holder {
 	return nil
 }
 
+// awaitsNewStandby reports whether the stage's standby has been kept on a holder that is losing its work.
+func (p *place) awaitsNewStandby() bool {
+	spare := p.spare()
+	return spare != nil && spare.Role() == wire.Copying && losesWork(holderOf(spare.Peer()))
+}
+
 // tendStandby moves a standby to a safer holder, or has it loaded. The new copy is a reserve until it
 // has caught up, so the stage is never without one, even if that holder turns out to have no room.
 func (s *Gateway) tendStandby(p *place) {
 	spare, reserve := p.spare(), p.g.Reserve(p.stage)
-	if spare.Role() != wire.Copying || spare.Urgent() {
+	if spare.Role() != wire.Copying || spare.Urgent() && !p.awaitsNewStandby() {
 		return
 	}
 	if reserve != nil {
@@ -100,7 +111,7 @@ func (s *Gateway) tendStandby(p *place) {
 		s.AddReserve(p.g, p.stage, peerOf(to), p.now)
 	}
 	if h := holderOf(spare.Peer()); p.spare() == spare && spare.Stored() && s.fleet.KeepsLoaded(p.holder, h, p.g.Length()) {
-		h.Report.Held += wire.Reservation(s.config.Spec, p.stage, p.g.Length())
+		placement.ChargeLoaded(h, wire.Reservation(s.config.Spec, p.stage, p.g.Length()))
 		s.Load(p.g, p.stage, wire.InTime, p.now)
 	}
 }
@@ -108,7 +119,7 @@ func (s *Gateway) tendStandby(p *place) {
 // followReserve makes a reserve the standby once it has as much, and gives up one that never will.
 func (s *Gateway) followReserve(p *place, reserve *owner.Binding) {
 	switch h := holderOf(reserve.Peer()); {
-	case h.Verdict > health.Suspect || h.Leaving || s.health.Dead(p.holder, h, p.now):
+	case h.Verdict > health.Suspect || h.Leaving || reserve.Sealed() || s.health.Dead(p.holder, h, p.now):
 		s.DropReserve(p.g, p.stage, p.now)
 	case h.Verdict == health.Serving && reserve.Ready() && s.exposure(p, reserve) <= s.exposure(p, p.spare())+2*wire.SecuredEvery:
 		s.SwapReserve(p.g, p.stage, p.now)
@@ -124,7 +135,7 @@ func (s *Gateway) startCopy(p *place, to *health.Holder, kind owner.Spare) {
 	if kind.Urgent {
 		placement.Charge(to, bytes, 0)
 	} else if !kind.Stored {
-		to.Report.Held += bytes
+		placement.ChargeLoaded(to, bytes)
 	}
 	kind.Copy = true
 	s.DropSpare(p.g, p.stage, p.now)

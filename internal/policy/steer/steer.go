@@ -245,6 +245,7 @@ func (s policy) Heard(p *owner.Peer, message wire.Message, now clock.Time) {
 		before := l.Verdict
 		s.health.Heard(&l.Holder, m, now)
 		l.noteCall(m.Running, now)
+		s.fleet.ShareCost(&l.Holder)
 		l.allowance = s.fleet.Allowance(&l.Holder)
 		if l.Verdict != before {
 			s.tickBy(s.tickedAt+lateTickEvery, now)

@@ -34,7 +34,8 @@ type listing struct {
 	allowance    int // see placement.Fleet.Allowance
 	advisedAt    clock.Time
 	listedAt     clock.Time
-	standing     standing // when its work was last reconciled, at reconciledAt
+	heldSince    clock.Time // see drainWait
+	standing     standing   // when its work was last reconciled, at reconciledAt
 	reconciledAt clock.Time
 	longCall     time.Duration // see noteCall
 	longCallAt   clock.Time

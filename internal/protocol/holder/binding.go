@@ -103,6 +103,8 @@ type binding struct {
 	residentAt   clock.Time
 	startingAt   clock.Time // when it was last seen waiting for the first token of its residence
 	residentFrom int        // the position at residentAt
+	steppedAt    clock.Time // when it last had a slice of its prompt
+	copiedAt     clock.Time // when it last sent a standby any positions
 	advancedAt   clock.Time // see wire.Advanced
 	retireUntil  clock.Time
 	delivered    int // see wire.Unbind

@@ -14,7 +14,7 @@ import (
 
 // offerCopy offers the scheduler what a standby lacks.
 func (h *Holder) offerCopy(b *binding, f *feed) {
-	if time.Duration(f.Next()-f.told)*h.costs.Bulk >= wire.SecuredEvery {
+	if untold := f.Next() - f.told; time.Duration(untold)*h.costs.Bulk >= wire.SecuredEvery || untold > 0 && h.costs.Bulk == 0 {
 		f.told = f.Next()
 		h.coder.Send(b.owner.link, &wire.Secured{Pair: f.Pair(), Length: f.told})
 	}
@@ -55,8 +55,8 @@ func (h *Holder) startCopy(b *binding, f *feed, most int) {
 	}
 }
 
-func (h *Holder) finishCopy(t *transfer) {
-	t.feed.exporting = false
+func (h *Holder) finishCopy(t *transfer, now clock.Time) {
+	t.feed.exporting, t.from.copiedAt = false, now
 	if !t.feed.closed {
 		h.sendCopy(t.from, t.feed, t.count, t.bytes, t.all)
 		h.pump(t.from)

@@ -54,14 +54,14 @@ func (h *Holder) tellSecured(b *binding, length int) {
 	}
 }
 
-// standbyLength is how many positions the binding's standby has confirmed.
-func (b *binding) standbyLength() (length int) {
+// standbyLength is how many positions the binding's standby has confirmed. A reserve comes after it.
+func (b *binding) standbyLength() int {
 	for _, f := range b.feeds {
 		if f.copying {
-			length = f.secured
+			return f.secured
 		}
 	}
-	return length
+	return 0
 }
 
 // leastOfReaders is the lowest of some mark among the readers of a binding's log, or 0 if it has none.

@@ -121,6 +121,16 @@ func (h *Holder) keepsInMemory(bytes int64) bool {
 	return used+bytes <= h.capacity()-h.capacity()/8
 }
 
+// loadedBytes is as in wire.Report.
+func (h *Holder) loadedBytes() (bytes int64) {
+	for i := 0; h.stats.Spares > 0 && i < len(h.bindings); i++ {
+		if b := h.bindings[i]; b.role == wire.Copying && !b.cold && b.owner != nil {
+			bytes += h.bytesOf(b, max(b.expected, b.room))
+		}
+	}
+	return bytes
+}
+
 // reserve counts what a current binding is expected to grow to, or takes it off the count.
 func (h *Holder) reserve(b *binding, counted bool) {
 	h.stats.ReservedBytes -= b.reserved

@@ -33,6 +33,7 @@ type reports struct {
 	toldAt   clock.Time
 
 	exposed time.Duration // in the latest report
+	loaded  int64         // likewise
 	working int
 
 	weighedAt, reconnectedAt clock.Time
@@ -118,14 +119,14 @@ func (h *Holder) report(o *owner, now clock.Time) {
 	r := &h.reports
 	fresh := now-r.weighedAt > minReportEvery
 	if fresh {
-		r.weighedAt = now
+		r.weighedAt, r.loaded = now, h.loadedBytes()
 	}
 	report := h.scheduler.Report(fresh, now)
 	r.exposed, report.CPUWait = report.Exposed, h.cpu.wait
 	report.Term, report.Others, report.Cores = o.term, h.stats.Live-o.live, h.config.Cores
 	report.Memory, report.Largest, report.Reserved = capacityOf(h.memory.wanted), capacityOf(h.memory.largest), h.stats.ReservedBytes
 	report.Diskless, report.Most, report.WarmUpPace = !h.store.Holds(report.Memory), h.memory.most, h.config.WarmUpPace
-	report.Held, report.Kept = h.capacity()-h.free()-h.store.Spare()-h.remnants.bytes, h.store.Kept()
+	report.Held, report.Kept, report.Loaded = h.capacity()-h.free()-h.store.Spare()-h.remnants.bytes, h.store.Kept(), r.loaded
 	report.Unrenewed, report.LeaseLeft = max(h.links.SinceRenewal(now), 0), max(h.links.LeaseLeft(now), 0)
 	report.Unheard, report.Working, report.Draining = h.unheardInstances(), r.working, h.draining
 	report.CPU, report.Owners = h.cpu.reading(), h.workingOwners()

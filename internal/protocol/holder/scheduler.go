@@ -1,6 +1,7 @@
 package holder
 
 import (
+	"slices"
 	"time"
 
 	"fernhollow.example/baton/internal/protocol/link"
@@ -76,22 +77,22 @@ type Binding = binding
 
 // View is a binding as a scheduler sees it. Its fields are those of the binding.
 type View struct {
-	Cursor                        int
-	Role                          wire.Role
-	Length, Known, Resume, Target int
-	WorkFrom, LoadTo              int
-	WorkSince, QueuedAt           clock.Time
-	Trial                         wire.Trial
-	Urgent, PacedLoad             bool
-	PutOff                        bool
+	Cursor                                int
+	Role                                  wire.Role
+	Length, Prompt, Known, Resume, Target int
+	WorkFrom, LoadTo                      int
+	WorkSince, QueuedAt, SteppedAt        clock.Time
+	Trial                                 wire.Trial
+	Urgent, PacedLoad                     bool
+	PutOff                                bool
 }
 
 // View returns the binding's present state.
 func (b *binding) View() View {
 	return View{
-		Role: b.role, Cursor: b.in.Cursor, Length: b.log.Len(), Known: b.known, Resume: b.resume, Target: b.target,
+		Role: b.role, Cursor: b.in.Cursor, Length: b.log.Len(), Prompt: b.prompt, Known: b.known, Resume: b.resume, Target: b.target,
 		WorkFrom: b.workFrom, LoadTo: b.loadTo, WorkSince: b.workSince, QueuedAt: b.queuedAt, Trial: b.trial,
-		Urgent: b.urgent, PacedLoad: b.pacedLoad, PutOff: b.putOff,
+		Urgent: b.urgent, PacedLoad: b.pacedLoad, PutOff: b.putOff, SteppedAt: b.steppedAt,
 	}
 }
 
@@ -113,6 +114,17 @@ func (h *Holder) EachBehind(visit func(*Binding)) (uncopied int) {
 		}
 	}
 	return uncopied
+}
+
+// AheadOfStandby is how many positions of a prompt its standby has not been sent, if that is more than its owner
+// allows, and when it was last sent any.
+func (b *binding) AheadOfStandby() (positions int, sentAt clock.Time) {
+	ahead := b.released - b.copied
+	behind := func(f *feed) bool { return f.copying && ahead > b.copyLag(f) }
+	if b.owner == nil || b.role != wire.Current || b.known > b.prompt || b.yielding || !slices.ContainsFunc(b.feeds, behind) {
+		return 0, 0
+	}
+	return ahead, b.copiedAt
 }
 
 // Config returns the holder's settings, in which no limit is zero.

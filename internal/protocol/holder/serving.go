@@ -102,8 +102,9 @@ func (b *binding) removeFeeds(matches func(*feed) bool) {
 }
 
 func (h *Holder) unsubscribe(s *link.Session, pair wire.Pair) {
-	matches := func(f *feed) bool { return f.Pair() == pair && f.Link == s }
-	if b := h.byID.Get(pair.Source); b != nil {
+	b := h.byID.Get(pair.Source)
+	matches := func(f *feed) bool { return f.Pair() == pair && (f.Link == s || b != nil && b.owner.link == s) }
+	if b != nil {
 		b.removeFeeds(matches)
 	} else {
 		h.early = slices.DeleteFunc(h.early, matches)

@@ -115,7 +115,7 @@ func (h *Holder) finishTransfer(t *transfer, now clock.Time) {
 	case t.to != nil:
 		h.finishImport(t, parts, now)
 	case t.feed != nil:
-		h.finishCopy(t)
+		h.finishCopy(t, now)
 	default:
 		h.finishSave(t, now)
 	}

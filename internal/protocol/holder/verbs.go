@@ -43,6 +43,9 @@ func (h *Holder) AddSteps(b *Binding, work Work, most int, gather bool) int {
 	}
 	count := h.addStep(b, min(most, b.room-position, b.in.Cursor-position), gather)
 	*counter += uint64(count)
+	if position < b.prompt {
+		b.steppedAt = now
+	}
 	h.record(kind, b, position, count, 0, now)
 	job.trial, job.open = job.trial || work == Trial, !alone
 	job.watched = job.watched || job.trial || b.trial.Watched == b.prompt && position < b.prompt

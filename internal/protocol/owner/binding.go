@@ -15,8 +15,9 @@ type slot struct {
 	spare   *Binding
 	reserve *Binding // see reserve.go
 	// advanced is the most that a wire.Advanced has said, which came from advancing.
-	advanced  int
-	advancing *Binding
+	// recomputed is the same for heirs, of the positions that the first binding found stored.
+	advanced, recomputed int
+	advancing            *Binding
 	// reused is how many positions the first binding began with. continues means that they were
 	// those of the generation's earlier self, of which the earlier standby is a copy.
 	reused    int
@@ -62,6 +63,7 @@ type Binding struct {
 	copied        Copied
 	secured       int // see wire.Secured
 	exported      bool
+	adopted       bool
 	// announcedAt is the history's length when cursors began to name this spare, or 0.
 	announcedAt int
 
@@ -137,6 +139,9 @@ func (b *Binding) Copied() Copied {
 // Secured is how many positions a standby has at least. See wire.Secured.
 func (b *Binding) Secured() int { return b.secured }
 
+// Adopted reports whether a standby takes over that of the generation's earlier self.
+func (b *Binding) Adopted() bool { return b.adopted }
+
 // Ready reports whether a spare has once caught up.
 func (b *Binding) Ready() bool { return b.ready }
 
@@ -149,20 +154,30 @@ func (b *Binding) Stored() bool { return b.loading == wire.NoHaste }
 // Loaded reports whether an urgent spare could take over at once.
 func (b *Binding) Loaded() bool { return b.loaded }
 
-// takeAdvanced counts new positions as progress while a later stage has found them stored, since nothing
-// leaves that one meanwhile. The news is dated back, since it may have been long on its way.
+// takeAdvanced counts new positions as progress if they have now passed every stage, though none
+// leaves the last, which has found them stored. The news is dated back, since it may have been long on its way.
 func (b *Binding) takeAdvanced(m *wire.Advanced, now clock.Time) {
 	g := b.generation
-	hidden := slices.ContainsFunc(g.slots[b.stage+1:], func(later slot) bool { return later.reused >= m.Length && !later.continues })
+	lacks := func(later slot) bool {
+		c := later.current
+		has := later.reused >= m.Length || c != b && c.resume >= m.Length
+		return !has || c.phase == lost || c.peer.Silence(now) > wire.AdvancedEvery
+	}
+	// The last stage's own count if it computes what its lost predecessor had found.
+	hidden := !slices.ContainsFunc(g.slots[min(b.stage+1, len(g.slots)-1):], lacks)
 	slot := &g.slots[b.stage]
-	if m.Length <= slot.advanced {
+	mark := &slot.advanced
+	if b.resume > 0 && m.Length <= slot.reused {
+		mark = &slot.recomputed
+	}
+	if m.Length <= *mark {
 		return
 	}
 	// A binding's first message may be of positions that a lost one had, and never told of.
 	if slot.advancing == b && hidden && g.Fresh() {
 		g.progressAt = max(g.progressAt, now-wire.AdvancedEvery)
 	}
-	slot.advanced, slot.advancing = m.Length, b
+	*mark, slot.advancing = m.Length, b
 }
 
 // upstream is the log that a stage should read now. There is none while its writer is lost.
@@ -253,6 +268,9 @@ func (o *Owner) unbind(b *Binding, m wire.Unbind, now clock.Time) {
 func (o *Owner) lose(b *Binding, reason string, cause audit.Cause, how Loss, now clock.Time) {
 	g := b.generation
 	o.recordLoss(b, cause, now)
+	if slot := &g.slots[b.stage]; slot.spare == b && cause != audit.CallFailed {
+		o.fallBackOnReserve(slot, now)
+	}
 	o.forget(b, now)
 	b.phase, b.reason = lost, reason
 	if err := o.config.Policy.Lost(b, how, now); err != nil {
@@ -273,6 +291,7 @@ func (o *Owner) forget(b *Binding, now clock.Time) {
 	b.index, b.feed.Link = -1, nil
 	delete(o.bindings, b.id)
 	b.stopCopying()
+	o.endSubscription(b)
 	switch {
 	case b.role == wire.Current:
 		p.running--
@@ -289,8 +308,19 @@ func (o *Owner) forget(b *Binding, now clock.Time) {
 		if b.announcedAt > 0 {
 			b.generation.movedAt = b.generation.history.Len()
 		}
-		if b.ready && b.generation.resumable && b.generation.id != 0 {
+		if (b.ready || b.secured > 0) && b.generation.resumable && b.generation.id != 0 {
 			o.announceRoute(b.generation)
+		}
+	}
+}
+
+// endSubscription tells the source of a binding that has ended, since its holder may never do so. A large
+// log, and the standby behind it, would go on waiting for it.
+func (o *Owner) endSubscription(b *Binding) {
+	g := b.generation
+	for _, s := range g.slots[max(b.stage-1, 0) : b.stage+1] {
+		if g.id != 0 && s.current.id == b.source && s.current.index >= 0 {
+			o.coder.SendLater(s.current.peer.link, &wire.Unsubscribe{Pair: wire.Pair{Reader: b.id, Source: b.source}})
 		}
 	}
 }

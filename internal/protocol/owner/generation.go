@@ -150,7 +150,8 @@ type Generation struct {
 	earlier            Whereabouts
 	// reused means that some stage began with state that it did not compute, and afresh that none may.
 	reused, afresh bool
-	held           bool // see Hold
+	held           int // see Hold
+	securedAt      clock.Time
 }
 
 // Sink returns the sink that the generation was started with.
@@ -316,7 +317,7 @@ func (o *Owner) unroute(g *Generation, ending audit.Ending, leaves wire.Unbind, 
 	g.earlier = g.whereabouts()
 	g.in.Seal(&o.coder)
 	o.byID.Delete(g.id)
-	g.id, g.held, leaves.Delivered = 0, false, g.in.Cursor
+	g.id, g.held, leaves.Delivered = 0, 0, g.in.Cursor
 	var standbys []uint32
 	// Backwards, so that all stages have the turn before the first tells other owners of it.
 	for stage, slot := range slices.Backward(g.slots) {

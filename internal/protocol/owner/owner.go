@@ -163,7 +163,7 @@ func (o *Owner) Message(s *link.Session, bytes []byte, now clock.Time) error {
 	case *wire.Advanced:
 		o.with(m.Binding, func(b *Binding) { b.takeAdvanced(m, now) })
 	case *wire.Secured:
-		o.with(m.Reader, func(b *Binding) { o.takeSecured(b, m) })
+		o.with(m.Reader, func(b *Binding) { o.takeSecured(b, m, now) })
 	case *wire.Reused:
 		o.with(m.Binding, func(b *Binding) { o.takeReused(b, m) })
 	case *wire.InCall:

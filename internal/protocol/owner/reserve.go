@@ -6,10 +6,13 @@ import (
 )
 
 // This file keeps a stage protected through a planned move, of itself or of its standby. A reserve is a second
-// copy, made beforehand, that becomes the next standby. It ends with the spare, and is never waited for.
+// copy, made beforehand, that becomes the next standby. It is never waited for, and ends with a spare that is dropped.
 
 // Reserve returns a stage's reserve, or nil.
 func (g *Generation) Reserve(stage int) *Binding { return g.slots[stage].reserve }
+
+// Sealed reports whether a reserve has been told to stop copying.
+func (b *Binding) Sealed() bool { return b.seal.Source != 0 }
 
 // AddReserve gives a stage that has a standby a second copy on a holder.
 func (o *Owner) AddReserve(g *Generation, stage int, p *Peer, now clock.Time) {
@@ -28,7 +31,7 @@ func (o *Owner) DropReserve(g *Generation, stage int, now clock.Time) {
 func (o *Owner) SwapReserve(g *Generation, stage int, now clock.Time) {
 	slot := &g.slots[stage]
 	b := slot.reserve
-	if b == nil || b.seal.Source != 0 || slot.current.phase != serving {
+	if b == nil || b.Sealed() || slot.current.phase != serving {
 		return
 	}
 	slot.reserve = nil
@@ -61,4 +64,19 @@ func (o *Owner) promoteReserve(s *slot, now clock.Time) {
 	b.source, b.seal.Source, b.sealed = s.current.id, 0, nil
 	b.stopCopying()
 	o.send(b.peer, &wire.Rewire{Binding: b.id, Source: s.current.asSource()}, now)
+}
+
+// fallBackOnReserve puts a reserve in the place of a spare that is lost.
+func (o *Owner) fallBackOnReserve(s *slot, now clock.Time) {
+	b := s.reserve
+	switch {
+	case b == nil:
+		return
+	case b.Sealed() && s.current.phase == serving: // so it has to copy again
+		o.promoteReserve(s, now)
+	default:
+		s.spare, s.reserve = b, nil
+	}
+	b.generation.movedAt = b.generation.history.Len() // cursors may have named the lost one
+	o.announceRoute(b.generation)
 }

@@ -1,12 +1,18 @@
 package owner
 
-import "fernhollow.example/baton/internal/protocol/wire"
+import (
+	"fernhollow.example/baton/internal/protocol/wire"
+	"fernhollow.example/baton/internal/runtime/clock"
+)
 
 // This file follows how much a standby has, and lets a first token wait for it.
 
-func (o *Owner) takeSecured(b *Binding, m *wire.Secured) {
-	b.secured = m.Length
-	if b.generation.held {
+func (o *Owner) takeSecured(b *Binding, m *wire.Secured, now clock.Time) {
+	if b.secured == 0 && !b.ready && b.generation.resumable { // from now on it is worth a resume's while
+		o.announceRoute(b.generation)
+	}
+	b.secured, b.generation.securedAt = m.Length, now
+	if b.generation.Held() {
 		o.config.Policy.Changed(b.generation)
 	}
 }
@@ -14,28 +20,28 @@ func (o *Owner) takeSecured(b *Binding, m *wire.Secured) {
 // keepsTurn reports whether a spare has enough of a finished turn to be worth storing it too.
 func (b *Binding) keepsTurn() bool { return b != nil && b.role == wire.Copying && b.secured > 0 }
 
-// Hold keeps the last position of a new request's prompt from the first stage, and so puts off the
+// SecuredAt is when a standby was last known to advance.
+func (g *Generation) SecuredAt() clock.Time { return g.securedAt }
+
+// Hold keeps the last positions of a new request's prompt from the first stage, and so puts off the
 // first token, until Release. It is for before Launch. A resume cannot be held: its stages may
-// have to be given that position before they can hand back.
-func (o *Owner) Hold(g *Generation) {
-	g.held = g.id == 0 && g.earlier.Generation == 0 && g.history.Len() == g.prompt
+// have to be given those positions before they can hand back.
+func (o *Owner) Hold(g *Generation, positions int) {
+	if g.id == 0 && g.earlier.Generation == 0 && g.history.Len() == g.prompt {
+		g.held = min(max(positions, 0), g.prompt)
+	}
 }
 
-// Release ends a Hold.
-func (o *Owner) Release(g *Generation) {
-	g.held = false
+// Release lets the first stage read the history up to a length. The whole of it ends a Hold.
+func (o *Owner) Release(g *Generation, length int) {
+	g.held = min(g.held, max(g.history.Len()-length, 0))
 	if g.id != 0 {
 		o.pump(g.slots[0].current)
 	}
 }
 
 // Held reports whether the generation's first token waits for Release.
-func (g *Generation) Held() bool { return g.held }
+func (g *Generation) Held() bool { return g.held > 0 }
 
-// offered is how much of the history the first stage may read.
-func (g *Generation) offered() int {
-	if g.held {
-		return g.history.Len() - 1
-	}
-	return g.history.Len()
-}
+// Offered is how much of the history the first stage may read.
+func (g *Generation) Offered() int { return g.history.Len() - g.held }

@@ -134,7 +134,7 @@ func (o *Owner) credit(m *wire.Credit) {
 // pump sends a binding of the first stage what it lacks of the history.
 func (o *Owner) pump(b *Binding) {
 	history := &b.generation.history
-	if b.feed.Link != nil && b.feed.Pump(history, b.generation.offered()) {
+	if b.feed.Link != nil && b.feed.Pump(history, b.generation.Offered()) {
 		o.congested.Add(b)
 	}
 }

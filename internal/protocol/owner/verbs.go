@@ -75,6 +75,7 @@ func (o *Owner) AddSpare(g *Generation, stage int, p *Peer, kind Spare, now cloc
 		m.Earlier, m.Limit, slot.adopted = g.earlier.Generation, g.in.Cursor, true
 	}
 	b := o.bind(g, stage, p, m, now)
+	b.adopted = adopts
 	if kind.Copy {
 		o.warmLinks(b)
 	}

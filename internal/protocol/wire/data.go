@@ -88,7 +88,7 @@ func (m *Secured) fields(c *codec.Codec) {
 	c.Count(&m.Length)
 }
 
-// Unsubscribe ends a subscription.
+// Unsubscribe ends a subscription. It comes from the reader, or from the owner of both ends.
 type Unsubscribe struct{ Pair }
 
 func (*Unsubscribe) kind() uint8 { return kindUnsubscribe }

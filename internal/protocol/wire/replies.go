@@ -21,6 +21,8 @@ type Report struct {
 	// Memory is the holder's limit, and Reserved what its current bindings are expected to grow to.
 	// Held is what all bindings have now, and Kept what the store has of finished turns.
 	Memory, Reserved, Held, Kept int64
+	// Loaded is what standbys take of Held, in the engine.
+	Loaded int64
 	// Largest is the highest that Memory has been. A generation that was accepted then may still grow to it.
 	Largest int64
 	// Diskless says that generations which do not fit are rebuilt for each turn in memory.
@@ -90,7 +92,7 @@ func (m *Report) fields(c *codec.Codec) {
 	for _, count := range []*int{&m.Others, &m.Owners, &m.Cores, &m.RecentPositions, &m.LatestPositions} {
 		c.Count(count)
 	}
-	for _, bytes := range []*int64{&m.Memory, &m.Reserved, &m.Held, &m.Kept, &m.Largest, &m.Most} {
+	for _, bytes := range []*int64{&m.Memory, &m.Reserved, &m.Held, &m.Kept, &m.Largest, &m.Most, &m.Loaded} {
 		c.Int64(bytes)
 	}
 	for _, span := range []*time.Duration{

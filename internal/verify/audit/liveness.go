@@ -39,16 +39,23 @@ func (t *trial) checkEnding() {
 	}
 }
 
-// progress lists, in order, when a stage or the owner reached a new highest position.
+// progress lists, in order, when a stage or the owner reached a new highest position. What a lost binding
+// had only found stored is new to its heir, until the first token.
 func (t *trial) progress() []clock.Time {
 	var times []clock.Time
-	highest := map[int]int32{}
+	highest, found, redone := map[int]int32{}, map[int]int32{}, map[int]int32{}
 	for _, b := range t.reigns {
 		high := highest[b.stage]
 		for _, e := range b.entries {
-			if e.kind == Produced && e.to > high {
-				high, times = e.to, append(times, e.at)
+			if e.kind == Produced && (e.to > high || e.to <= found[b.stage] && e.to > redone[b.stage] && e.at < t.firstToken()) {
+				high, times = max(high, e.to), append(times, e.at)
 			}
+			if e.kind == Produced && b.before != nil {
+				redone[b.stage] = max(redone[b.stage], e.to)
+			}
+		}
+		if b.before == nil {
+			found[b.stage] = b.reach(Reused, never)
 		}
 		highest[b.stage] = high
 	}
@@ -117,16 +124,22 @@ func (t *trial) checkWait(f *Fault, b *binding, start clock.Time) {
 
 // caughtUp is when a generation that was reading its prompt had made up for the loss of a binding:
 // when an heir had rebuilt as far as its resume point or, if none was needed, when the fault ended.
+// That point may lie beyond all that the stage ever had, if a later stage has the prompt stored.
 func caughtUp(f *Fault, b *binding) clock.Time {
 	if b.after == nil && b.lost == never {
 		return f.end()
 	}
+	var had int32
+	for old := b; old != nil; old = old.before {
+		had = max(had, old.reach(Produced, never), old.reach(Reused, never))
+	}
 	for heir := b.after; heir != nil; heir = heir.after {
-		if heir.resume == 0 && heir.lost == never {
+		goal := min(heir.resume, int(had))
+		if goal == 0 && heir.lost == never {
 			return heir.current
 		}
 		for _, e := range heir.entries {
-			if e.kind == Produced && int(e.to) >= heir.resume {
+			if e.kind == Produced && int(e.to) >= goal {
 				return max(e.at, heir.current)
 			}
 		}

@@ -26,84 +26,6 @@ func costly(t *testing.T, change ...func(*setup)) *script {
 	})...)
 }
 
-// exposures follows, from the record alone, what the loss of each process or its machine would leave to compute again.
-type exposures struct {
-	*script
-	read     int
-	bindings map[uint64]*exposedBinding
-	lengths  map[uint64]int // of the generations that have had a token
-}
-
-type exposedBinding struct {
-	stageOf
-	holder  *process
-	has     int
-	current bool
-}
-
-func (x *exposures) catchUp() {
-	for ; x.read < len(x.record); x.read++ {
-		e := &x.record[x.read]
-		b := x.bindings[e.Binding]
-		switch {
-		case e.Kind == audit.Placed:
-			x.bindings[e.Binding] = &exposedBinding{stageOf: stageOf{e.Generation, e.Stage}}
-		case e.Kind == audit.Emitted:
-			x.lengths[e.Generation] = e.From
-		case e.Kind == audit.Ended:
-			delete(x.lengths, e.Generation)
-		case b == nil:
-		case e.Kind == audit.Bound:
-			b.holder = e.by
-		case e.Kind == audit.Current:
-			b.current = true
-		case e.Kind == audit.Reused, e.Kind == audit.Copied, e.Kind == audit.Produced:
-			b.has = max(b.has, e.From+e.Count)
-		case e.Kind == audit.Dropped, e.Kind == audit.Lost:
-			delete(x.bindings, e.Binding)
-		}
-	}
-}
-
-// worst is the longest that one loss would make a stream wait, if its holder's peers shared the rebuilds.
-func (x *exposures) worst() (worst time.Duration) {
-	x.catchUp()
-	sums := map[*process]time.Duration{}
-	for _, b := range x.bindings {
-		if !b.current || b.holder == nil || x.lengths[b.generation] == 0 {
-			continue
-		}
-		lacking := x.lengths[b.generation]
-		for _, other := range x.bindings {
-			if other.stageOf == b.stageOf && other.holder != nil && apart(other.holder, b.holder) {
-				lacking = min(lacking, x.lengths[b.generation]-other.has)
-			}
-		}
-		own := time.Duration(max(lacking, 0)) * x.cost
-		sums[b.holder] += own
-		worst = max(worst, own, sums[b.holder]/time.Duration(x.replicas-1))
-	}
-	return worst
-}
-
-func apart(a, b *process) bool { return a != b && (a.info.Host == "" || a.info.Host != b.info.Host) }
-
-// judgeExposure demands, from now until stop is called, that no one loss would cost a stream 5 s.
-func (s *script) judgeExposure() (stop func()) {
-	x := &exposures{script: s, bindings: map[uint64]*exposedBinding{}, lengths: map[uint64]int{}}
-	stopped := false
-	var look func()
-	look = func() {
-		if worst := x.worst(); worst > 4*time.Second && !stopped {
-			s.problem("one loss would cost a stream %v of rebuilding", worst)
-		} else if !stopped {
-			s.after(20*time.Millisecond, look)
-		}
-	}
-	look()
-	return func() { stopped = true }
-}
-
 // ask sends a prompt that begins with another client's.
 func (s *script) ask(about *client, tokens int) *client {
 	c := s.send(0, owner.Request{
@@ -280,12 +202,10 @@ func TestAStandbyIsKeptUntilASaferOneHasCaughtUp(t *testing.T) {
 		s.runFor(2 * time.Second) // its standby is now past the prompt
 		s.hosts, s.memory = 3, memory+1<<20
 		s.startStage(2, 0, "", false)
-		x := &exposures{script: s, bindings: map[uint64]*exposedBinding{}, lengths: map[uint64]int{}}
 		for range 300 {
 			s.runFor(20 * time.Millisecond)
-			x.catchUp()
 			whole := 0
-			for _, b := range x.bindings {
+			for _, b := range s.exposures.bindings {
 				if !b.current && b.has >= longHistory {
 					whole++
 				}

@@ -16,8 +16,9 @@ import (
 // script is a world in which a test, and no nemesis, decides what goes wrong.
 type script struct {
 	*world
-	t      *testing.T
-	record []recorded
+	t         *testing.T
+	record    []recorded
+	exposures exposures
 }
 
 type recorded struct {
@@ -46,7 +47,10 @@ func newSeededScript(t *testing.T, seed uint64, change ...func(*setup)) *script 
 		f(&config)
 	}
 	s := &script{world: newWorld(config, rand.New(rand.NewPCG(seed, 1)), tracer()), t: t}
-	s.watch = func(p *process, e *audit.Event) { s.record = append(s.record, recorded{*e, p}) }
+	s.watch = func(p *process, e *audit.Event) {
+		s.record = append(s.record, recorded{*e, p})
+		s.exposures.note(p, e)
+	}
 	s.warmUp()
 	return s
 }

@@ -1,0 +1,153 @@
+package sim
+
+import (
+	"slices"
+	"time"
+
+	"fernhollow.example/baton/internal/verify/audit"
+)
+
+// This file judges the rule behind the 5 s promise from the record, and not from any gateway's figure.
+
+// mostExposed leaves a second to notice a loss and to switch.
+const mostExposed = 4 * time.Second
+
+// exposures follows what the loss of each process or its machine would leave to compute again.
+type exposures struct {
+	bindings    map[uint64]*exposedBinding // until their state is freed, or their owner gives them up
+	generations map[uint64]*exposedGeneration
+	completions map[uint64]*exposedCompletion
+}
+
+// exposedCompletion is a request and its resumes.
+type exposedCompletion struct {
+	tokens int
+	// disturbed means that it met a loss or was resumed before its first token. Nothing then holds that token for a standby.
+	disturbed bool
+}
+
+func (c *exposedCompletion) disturb() { c.disturbed = c.disturbed || c.tokens == 0 }
+
+type exposedGeneration struct {
+	*exposedCompletion
+	ended bool
+}
+
+type exposedBinding struct {
+	*exposedGeneration
+	stage      int
+	holder     *process
+	has, found int
+	current    bool
+}
+
+func (x *exposures) note(p *process, e *audit.Event) {
+	if x.bindings == nil {
+		x.bindings, x.generations, x.completions = map[uint64]*exposedBinding{}, map[uint64]*exposedGeneration{}, map[uint64]*exposedCompletion{}
+	}
+	switch g, b := x.generations[e.Generation], x.bindings[e.Binding]; {
+	case e.Kind == audit.Began:
+		if x.completions[e.Binding] == nil {
+			x.completions[e.Binding] = &exposedCompletion{}
+		} else {
+			x.completions[e.Binding].disturb()
+		}
+		x.generations[e.Generation] = &exposedGeneration{exposedCompletion: x.completions[e.Binding]}
+	case e.Kind == audit.Placed:
+		x.bindings[e.Binding] = &exposedBinding{exposedGeneration: g, stage: e.Stage}
+	case e.Kind == audit.Emitted:
+		g.tokens++
+	case e.Kind == audit.Ended:
+		g.ended = true
+	case b == nil:
+	case e.Kind == audit.Bound:
+		b.holder = p
+	case e.Kind == audit.Current:
+		b.current = true
+	case e.Kind == audit.Reused:
+		b.has, b.found = max(b.has, e.Count), e.Count
+	case e.Kind == audit.Copied, e.Kind == audit.Produced:
+		b.has = max(b.has, e.From+e.Count)
+	case e.Kind == audit.Lost:
+		b.disturb()
+		delete(x.bindings, e.Binding)
+	case e.Kind == audit.Freed, e.Kind == audit.Dropped && !b.ended:
+		delete(x.bindings, e.Binding)
+	}
+}
+
+// lacking is how many of a binding's positions no other machine has. Those of a prompt that the next stage has yet to use hold nothing up.
+func (x *exposures) lacking(b *exposedBinding) int {
+	needed, elsewhere := b.has, 0
+	for _, other := range x.bindings {
+		switch {
+		case other.exposedCompletion != b.exposedCompletion || other.holder == nil || other.holder.dead:
+		case other.stage == b.stage && apart(other.holder, b.holder):
+			elsewhere = max(elsewhere, other.has)
+		case other.stage == b.stage+1 && other.current && !other.ended && b.tokens == 0:
+			needed = min(needed, other.has)
+		}
+	}
+	return max(needed-elsewhere, 0)
+}
+
+// owed is the part of lacking that the rule is known to cover. It leaves out what a request has found stored, until its first
+// token (kill-before-held-first-token), and the start of a request that was disturbed (disturbed-stream-runs-exposed).
+func (x *exposures) owed(b *exposedBinding) int {
+	switch {
+	case b.disturbed && b.tokens < 50:
+		return 0
+	case b.tokens == 0:
+		return min(x.lacking(b), b.has-b.found)
+	}
+	return x.lacking(b)
+}
+
+// worst is the longest that the loss of a process and its machine would make a stream wait, if its peers shared the rebuilds.
+func (x *exposures) worst(p *process, positions func(*exposedBinding) int) time.Duration {
+	longest, sum, peers := 0, 0, p.healthyPeers()
+	for _, b := range x.bindings {
+		if b.holder != nil && b.stage == p.info.Stage && !apart(b.holder, p) && b.current && !b.ended && peers > 0 {
+			own := positions(b)
+			longest, sum = max(longest, own), sum+own
+		}
+	}
+	return time.Duration(max(longest, sum/max(peers, 1))) * p.world.cost
+}
+
+// judge reports whether a process keeps the rule.
+func (x *exposures) judge(p *process) bool {
+	worst := x.worst(p, x.owed)
+	if worst > mostExposed {
+		p.world.problem("the loss of %v would cost a stream %v of rebuilding", p, worst)
+	}
+	return worst <= mostExposed
+}
+
+func apart(a, b *process) bool { return a != b && (a.info.Host == "" || a.info.Host != b.info.Host) }
+
+func (p *process) runsStage() bool { return p.holder != nil && !p.dead && !p.paused }
+
+// healthyPeers counts the processes that would take a stage's work if its machine were lost.
+func (p *process) healthyPeers() (count int) {
+	for _, other := range p.world.processes {
+		if other.runsStage() && other.lease != nil && !other.draining && other.info.Stage == p.info.Stage && apart(other, p) {
+			count++
+		}
+	}
+	return count
+}
+
+// judgeExposure demands, from now until stop is called, that no one loss would cost a stream 5 s.
+func (s *script) judgeExposure() (stop func()) {
+	stopped := false
+	var look func()
+	look = func() {
+		breaks := func(p *process) bool { return p.runsStage() && !s.exposures.judge(p) }
+		if !stopped && !slices.ContainsFunc(s.processes, breaks) {
+			s.after(20*time.Millisecond, look)
+		}
+	}
+	look()
+	return func() { stopped = true }
+}
