@@ -28,8 +28,8 @@ test-sim: ## Run the simulator's scripted tests, whose runs have one thread and 
 	go test -timeout 30m ./internal/verify/sim
 
 .PHONY: sim
-sim: ## Simulate SEEDS (20000) seeded runs with faults, from FIRST (0); SEED=n replays one in full
-	go test ./internal/verify/sim -count=1 -timeout 0 -v -run '^TestSeeds$$' -args \
+sim: ## Simulate SEEDS (20000) seeded runs with faults, from FIRST (0); SEED=n replays one in full; MODE picks one kind
+	go test ./internal/verify/sim -count=1 -timeout 0 -v -run '^TestSeeds$$' -args -mode '$(MODE)' \
 		$(if $(SEED),-first $(SEED) -seeds 1 -trace,-first $(or $(FIRST),0) -seeds $(or $(SEEDS),20000))
 
 .PHONY: mutants

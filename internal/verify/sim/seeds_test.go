@@ -87,10 +87,13 @@ func TestSeeds(t *testing.T) {
 	for range runtime.GOMAXPROCS(0) {
 		workers.Go(func() {
 			for i := next.Add(1) - 1; i < *seedCount; i = next.Add(1) - 1 {
-				if *onlyMode != "" && modeOf(*firstSeed+i).name != *onlyMode {
+				run := Run
+				if *onlyMode == longHistories {
+					run = runHistories
+				} else if *onlyMode != "" && modeOf(*firstSeed+i).name != *onlyMode {
 					continue
 				}
-				r := Run(*firstSeed+i, tracer())
+				r := run(*firstSeed+i, tracer())
 				sum.add(&r)
 				if r.Report.Broken[audit.Promise(*stopAt)] > 0 || *stopAt != "" && strings.Contains(fmt.Sprint(r.Problems), *stopAt) {
 					t.Logf("caught at seed %d: %s", r.Seed, *stopAt)
