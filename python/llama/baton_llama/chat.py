@@ -6,7 +6,7 @@ import re
 from collections.abc import Sequence
 from typing import Any
 
-from jinja2 import TemplateError
+from jinja2 import Environment, TemplateError, meta
 from transformers import PreTrainedTokenizerFast
 
 from baton_engine import Fields
@@ -29,7 +29,8 @@ class Chat:
     def __init__(self, tokenizer: PreTrainedTokenizerFast) -> None:
         self.tokenizer = tokenizer
         templates = tokenizer.chat_template or ""
-        source = "".join(templates.values()) if isinstance(templates, dict) else templates
+        sources = list(templates.values()) if isinstance(templates, dict) else [templates]
+        source = "".join(sources)
         self.shield = Shield(tokenizer, source)
         self.strips_first_space = strips_first_space(tokenizer)
         self.prompts_thought = THINK.decode() in source or END_THINK.decode() in source
@@ -47,7 +48,8 @@ class Chat:
             *inspect.signature(tokenizer.apply_chat_template).parameters,
             *tokenizer.special_tokens_map,
         }
-        self.variables = set(re.findall(r"\w+", source)) - reserved - {"messages", "conversations", "self"}
+        variables = {name for each in sources for name in variables_of(each)}
+        self.variables = variables - reserved - {"messages", "conversations", "self"}
 
     def check(self, fields: Fields) -> None:
         arguments = fields.get("chat_template_kwargs", {})
@@ -75,12 +77,23 @@ class Chat:
         fields = self.shield.cover(dict(fields))
         prompt, call = self.apply_template(shown, fields), self.forced_call(fields)
         check_prompt(prompt, shown, fields)
+        self.check_roles(prompt, shown, fields)
         no_thought = "reasoning_effort" in fields
         if no_thought and "enable_thinking" not in self.variables and not ends_with(prompt, THINK, END_THINK):
             prompt += THINK.decode() + "\n\n"
         if (call or no_thought) and ends_with(prompt, THINK):
             prompt += END_THINK.decode() + "\n\n"
         return self.shield.encode(prompt + call)
+
+    def check_roles(self, prompt: str, messages: Sequence[dict[str, Any]], fields: Fields) -> None:
+        """Refuse a role that the template passes over. It may escape text, so only a change shows that."""
+        for role in ("system", "tool", "function"):
+            last = next((message for message in reversed(messages) if message["role"] == role), None)
+            if last is None or last["content"].strip() in prompt:
+                continue
+            changed = [each | {"content": "?"} if each is last else each for each in messages]
+            if self.apply_template(changed, fields) == prompt:
+                raise ValueError(f"the chat template leaves out a message with the role {role!r}")
 
     def expected(self, fields: Fields) -> Expected:
         return Expected(
@@ -128,6 +141,16 @@ class Chat:
 
 def ends_with(prompt: str, *markers: bytes) -> bool:
     return prompt.rstrip().endswith(tuple(marker.decode() for marker in markers))
+
+
+def variables_of(template: str) -> set[str]:
+    plain = re.sub(r"{%-?\s*(end)?generation\s*-?%}", "", template)  # only transformers knows this tag
+    try:
+        return meta.find_undeclared_variables(
+            Environment(extensions=["jinja2.ext.loopcontrols"]).parse(plain)
+        )
+    except TemplateError:
+        return set()  # each chat is refused with the cause, and completions still work
 
 
 def check_prompt(prompt: str, messages: Sequence[dict[str, Any]], fields: Fields) -> None:

@@ -120,6 +120,22 @@ def test_a_system_message_that_the_template_drops_is_refused() -> None:
         prompt(chat_of("{{ messages[-1].content }}"), messages)
 
 
+@pytest.mark.parametrize("role", ["system", "tool", "function"])
+def test_a_role_that_the_template_passes_over_is_refused(role: str) -> None:
+    messages = [{"role": role, "content": 'It is "42".'}, *QUESTION]
+    assert "42" in prompt(chat_of("{{ messages | tojson }}"), messages)
+    with pytest.raises(ValueError, match=role):
+        prompt(chat_of("{{ messages[-1].content }}"), messages)
+
+
+def test_a_word_of_the_template_is_no_variable() -> None:
+    chat = chat_of(PLAIN + "{% generation %}<think>{% if mood is defined %}!{% endif %}{% endgeneration %}")
+    assert prompt(chat, QUESTION, {"chat_template_kwargs": {"mood": 1}}).endswith("!")
+    for word in ("think", "m", "content"):
+        with pytest.raises(ValueError, match=word):
+            chat.check({"chat_template_kwargs": {word: False}})
+
+
 def test_tools_are_not_offered_in_a_style_that_cannot_be_read() -> None:
     assert "tools" not in chat_of("ipython <function={{ name }}>").fields
 
