@@ -7,12 +7,12 @@ import (
 	"fernhollow.example/baton/internal/verify/audit"
 )
 
-// The home looks well between its slow calls, and its heir has a long rebuild to do.
+// The home looks well between its slow calls, long before its heir can have given a token.
 func TestAStageGoesHomeOnlyAfterAToken(t *testing.T) {
 	moves := 0
 	// It is left only if the gateway looks between the end of the call and the next report.
 	for stuck := 2 * time.Second; stuck < 2060*time.Millisecond; stuck += 10 * time.Millisecond {
-		s := newScript(t, replicas(2), func(s *setup) { s.cost, s.stepDelay = 4*time.Millisecond, 0 })
+		s := newScript(t, replicas(2), func(s *setup) { s.cost, s.stepDelay = 4*time.Millisecond, time.Second })
 		c := s.request(200, 20)
 		home := s.at(c, 0)
 		for position := 0; position < 100; {
