@@ -12,18 +12,19 @@ import (
 	"fernhollow.example/baton/internal/runtime/clock"
 )
 
-// This file hands a draining holder's finished turns to a peer, once its generations have left.
+// This file hands a draining holder's finished turns and streams to a peer, once its generations have left.
 
 // cacheMoveTime is the most that handing turns on adds to a drain.
 const cacheMoveTime = 10 * time.Second
 
 type cacheMove struct {
-	target  link.Peer
-	link    *link.Session // nil until it begins
-	chunks  []*store.Chunk
-	fetched int // of chunks
-	endAt   clock.Time
-	over    bool
+	target   link.Peer
+	link     *link.Session // nil until it begins
+	remnants []remnant
+	chunks   []*store.Chunk
+	fetched  int // of chunks
+	endAt    clock.Time
+	over     bool
 
 	received []uint64 // hints that have come since owners were told, at toldAt
 	toldAt   clock.Time
@@ -32,7 +33,7 @@ type cacheMove struct {
 func (q *cacheMove) pending() bool { return q.target.Instance != 0 && !q.over }
 
 func (h *Holder) setCacheTarget(target link.Peer) {
-	if h.draining && h.cacheMove.link == nil && h.store.Kept() > 0 {
+	if h.draining && h.cacheMove.link == nil {
 		h.cacheMove.target = target
 	}
 }
@@ -46,8 +47,15 @@ func (h *Holder) moveCache(now clock.Time) {
 	if !q.pending() || q.link == nil && len(h.bindings) > 0 {
 		return
 	}
+	if q.link == nil && h.store.Kept() == 0 && len(h.remnants.finished) == 0 {
+		h.endCacheMove()
+		return
+	}
 	if q.link == nil {
 		h.beginCacheMove(now)
+	}
+	for ; len(q.remnants) > 0 && !q.link.Ended() && h.mayCopy(q.link); q.remnants = q.remnants[1:] {
+		h.sendRemnant(q.link, q.remnants[0], now)
 	}
 	for len(q.chunks) > 0 && !q.link.Ended() && h.mayCopy(q.link) {
 		for ; q.fetched < min(len(q.chunks), DefaultWindow/(h.chunkPositions*h.copyBytes)+1); q.fetched++ {
@@ -64,7 +72,7 @@ func (h *Holder) moveCache(now clock.Time) {
 		q.chunks, q.fetched = q.chunks[1:], q.fetched-1
 	}
 	h.store.StartReads(now)
-	if len(q.chunks) == 0 && q.link.Settled() || q.link.Ended() || q.link.Stalled(now) || now >= q.endAt {
+	if len(q.chunks)+len(q.remnants) == 0 && q.link.Settled() || q.link.Ended() || q.link.Stalled(now) || now >= q.endAt {
 		h.endCacheMove()
 	}
 }
@@ -72,7 +80,7 @@ func (h *Holder) moveCache(now clock.Time) {
 // beginCacheMove lines the chunks up, the most recently used first, in case time runs out.
 func (h *Holder) beginCacheMove(now clock.Time) {
 	q := &h.cacheMove
-	q.link, q.endAt = h.links.Open(q.target, now), now+cacheMoveTime
+	q.link, q.endAt, q.remnants = h.links.Open(q.target, now), now+cacheMoveTime, h.remnantsToMove()
 	h.store.Each(func(c *store.Chunk) {
 		if h.store.Find(c.Key(), now) != nil {
 			q.chunks = append(q.chunks, c)
@@ -88,7 +96,7 @@ func (h *Holder) endCacheMove() {
 	for i, c := range q.chunks {
 		h.store.Release(c, i < q.fetched)
 	}
-	q.chunks, q.over = nil, q.link != nil
+	q.chunks, q.remnants, q.over = nil, nil, q.link != nil
 	q.target = link.Peer{}
 }
 

@@ -73,7 +73,7 @@ func (h *Holder) sendCopy(b *binding, f *feed, count int, payload []byte, all bo
 }
 
 func (h *Holder) takeCopy(s *link.Session, m *wire.Copy, payload []byte, now clock.Time) error {
-	payload, notes, err := h.cutNotes(payload, m.Count)
+	payload, notes, err := cutNotes(payload, m.Count, h.copyBytes)
 	if err != nil {
 		return err
 	}

@@ -242,6 +242,9 @@ func (h *Holder) Message(s *link.Session, bytes []byte, now clock.Time) error {
 	case *wire.Chunk:
 		h.received(s, len(payload), 0, now)
 		return h.takeCachedChunk(m, payload, now)
+	case *wire.Remnant:
+		h.received(s, len(payload), 0, now)
+		return h.takeRemnant(m, payload, now)
 	case *wire.Grant:
 		h.takeGrant(s, m.Bytes, now)
 	default:

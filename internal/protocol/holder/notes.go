@@ -67,8 +67,8 @@ func (b *binding) appendNotes(payload []byte, from, to int) []byte {
 }
 
 // cutNotes parts the payload of a copy from the notes of its last positions.
-func (h *Holder) cutNotes(payload []byte, count int) (positions []byte, notes []string, err error) {
-	size := count * h.copyBytes
+func cutNotes(payload []byte, count, positionBytes int) (positions []byte, notes []string, err error) {
+	size := count * positionBytes
 	if len(payload) == size {
 		return payload, nil, nil
 	}

@@ -31,7 +31,7 @@ type remnant struct {
 // remnants are not among Holder.bindings. Their memory is claimed.
 type remnants struct {
 	// Those of streams that were cut stay until they expire, and a drain waits for them. A client
-	// has seldom missed the end of a finished one.
+	// has seldom missed the end of a finished one: see finishedShare and remnantmove.go.
 	cut, finished []remnant
 	bytes         int64
 	finishedBytes int64

@@ -36,10 +36,10 @@ func (h *Holder) superseded(o *owner, m *wire.Bind, now clock.Time) bool {
 	if !resumed {
 		newest, resumed = l.previous[m.Tag]
 	}
-	if resumed && (m.AcceptedAt == 0 || m.AcceptedAt != newest.acceptedAt && latest < newest.earliest) {
+	if resumed && (!m.Resumes || m.AcceptedAt != newest.acceptedAt && latest < newest.earliest) {
 		return true
 	}
-	if m.Newest && m.AcceptedAt != 0 && (!resumed || earliest > newest.earliest) {
+	if m.Newest && m.Resumes && (!resumed || earliest > newest.earliest) {
 		l.current[m.Tag] = stream{m.AcceptedAt, earliest}
 	}
 	return false

@@ -208,7 +208,8 @@ func (o *Owner) bind(g *Generation, stage int, p *Peer, m wire.Bind, now clock.T
 	slot := &g.slots[stage]
 	b := &Binding{id: o.newID(), generation: g, stage: stage, peer: p, index: len(p.bindings), role: m.Role}
 	m.Binding, m.Generation, m.Term, m.Source = b.id, g.id, p.permit.term, g.upstream(stage)
-	m.Stage, m.Sampling, m.Tag, m.Seen, m.AcceptedAt = stage, g.sampling, g.tag, g.seen, g.acceptedAt
+	m.Stage, m.Sampling, m.Tag = stage, g.sampling, g.tag
+	m.Resumes, m.Seen, m.AcceptedAt = g.acceptedAt != 0, g.seen, g.acceptedAt
 	m.Prompt, m.Known, m.Positions, m.Expected = g.prompt, g.known, g.positions, g.expected
 	switch m.Role {
 	case wire.Current:

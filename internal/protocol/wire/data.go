@@ -181,7 +181,29 @@ func (m *Chunk) fields(c *codec.Codec) {
 	c.Span(&m.For)
 }
 
-// Grant lets a peer send as many more bytes of [Copy] and [Chunk] over a link as have arrived.
+// Remnant carries the results of a completed stream from a draining holder to its heir, which keeps them For a while.
+// Its payload is the checksums of Length inputs, then those of the outputs or the last stage's tokens, and then any notes.
+type Remnant struct {
+	Stage          int
+	Generation     uint64
+	Tag            Tag
+	Seen           Mark
+	Prompt, Length int
+	For            time.Duration
+}
+
+func (*Remnant) kind() uint8 { return kindRemnant }
+func (m *Remnant) fields(c *codec.Codec) {
+	c.Count(&m.Stage)
+	c.Uint64(&m.Generation)
+	m.Tag.fields(c)
+	m.Seen.fields(c)
+	c.Count(&m.Prompt)
+	c.Count(&m.Length)
+	c.Span(&m.For)
+}
+
+// Grant lets a peer send as many more bytes of [Copy], [Chunk] and [Remnant] over a link as have arrived.
 type Grant struct{ Bytes int }
 
 func (*Grant) kind() uint8             { return kindGrant }

@@ -91,8 +91,9 @@ type Bind struct {
 	Sampling model.Sampling
 	// Prompt is the prompt's length, and Known that of the history that the generation began with.
 	Prompt, Known int
-	// Seen is the output tokens that a resume brought, and AcceptedAt is when, by the owner's clock. Both are zero
-	// in a completion's first stream. Unlike Known, they stay the same when the owner launches a stream again.
+	// Resumes means that the stream is not its completion's first. Seen is then the output tokens that the client brought,
+	// and AcceptedAt is when, by the owner's clock. Unlike Known, they stay the same when the owner launches it again.
+	Resumes    bool
 	Seen       Mark
 	AcceptedAt clock.Time
 	// Positions is the most that the generation can reach, and Expected what it probably will.
@@ -136,9 +137,8 @@ func (m *Bind) fields(c *codec.Codec) {
 	c.Count(&m.Limit)
 	c.Bool(&m.Force)
 	c.Bool(&m.Stored)
-	resumes := m.AcceptedAt != 0
-	c.Flags(&m.Urgent, &m.Newest, &m.Seeking, &resumes)
-	if resumes {
+	c.Flags(&m.Urgent, &m.Newest, &m.Seeking, &m.Resumes)
+	if m.Resumes {
 		m.Seen.fields(c)
 		c.Duration(&m.AcceptedAt)
 	}

@@ -61,6 +61,7 @@ const (
 	kindTopUp
 	kindLocate
 	kindLocated
+	kindRemnant
 )
 
 var makers = [...]func() Message{
@@ -73,7 +74,7 @@ var makers = [...]func() Message{
 	kindSendCache: maker[SendCache], kindChunk: maker[Chunk],
 	kindReused: maker[Reused], kindInCall: maker[InCall], kindKept: maker[Kept], kindCharge: maker[Charge],
 	kindSecured: maker[Secured], kindRepeat: maker[Repeat], kindGrant: maker[Grant], kindRequeue: maker[Requeue],
-	kindTopUp: maker[TopUp], kindLocate: maker[Locate], kindLocated: maker[Located],
+	kindTopUp: maker[TopUp], kindLocate: maker[Locate], kindLocated: maker[Located], kindRemnant: maker[Remnant],
 }
 
 func maker[T any, P interface {

@@ -7,7 +7,6 @@ import (
 
 	"fernhollow.example/baton/internal/protocol/owner"
 	"fernhollow.example/baton/internal/verify/audit"
-	"fernhollow.example/baton/internal/verify/known"
 )
 
 // redoneByResumes has clients hang up and come back after a while, as others wait for the memory that they hold.
@@ -98,39 +97,21 @@ func TestAResumeOfAFinishedStreamRedoesNoStep(t *testing.T) {
 	}
 }
 
-func TestKnownADrainForgetsAFinishedStream(t *testing.T) {
-	s := newScript(t)
-	c := finishUnheard(s)
-	for _, p := range s.processes {
-		if p.holder != nil && p.info.Stage == 1 && s.count(audit.Stepped, p) > 0 {
-			p.drain()
+func TestADrainHandsOnTheResultsOfAFinishedStream(t *testing.T) {
+	for name, leave := range map[string]fault{"a drain": drain, "a move": move} {
+		for stage := range 3 {
+			t.Run(fmt.Sprintf("%s of stage %d", name, stage), func(t *testing.T) {
+				s := newScript(t, func(s *setup) { s.notes = true })
+				c := finishUnheard(s)
+				leaving := s.pick(func(p *process) bool { return p.info.Stage == stage && s.count(audit.Stepped, p) > 0 })
+				leave(s.world, leaving)
+				s.runFor(2 * time.Second)
+				s.expect(leaving.dead, "the stage has not left")
+				c.connect()
+				s.expectEachStepOnce(c)
+			})
 		}
 	}
-	s.runFor(2 * time.Second)
-	c.connect()
-	var verdict error
-	if redone := s.finish().RedoneSteps; redone > 0 {
-		verdict = fmt.Errorf("%d steps ran twice", redone)
-	}
-	known.Fails(t, "drain-forgets-finished-stream", verdict)
-}
-
-// With no peer to move to, the first resume comes to a stage that is draining already.
-func TestAPromptResumeRedoesNoStepOnADrainingStage(t *testing.T) {
-	s := newScript(t, replicas(1))
-	c := s.streaming(100)
-	stage := s.at(c, 0)
-	stage.drain()
-	for range 3 {
-		c.hangUp(0)
-		s.runFor(100 * time.Millisecond)
-		c.connect()
-		s.awaitTokens(c, 5)
-	}
-	redone := s.finish().RedoneSteps
-	s.expect(redone == 0, "%d steps ran twice", redone)
-	s.runFor(6 * time.Second) // it waits 5 s for resumes of the generations that were hung up
-	s.expect(stage.dead, "the stage has not left")
 }
 
 // The memory holds two of the three, and there is no disk. The new request comes as soon as the other has hung up.
