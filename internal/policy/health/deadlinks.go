@@ -177,6 +177,12 @@ func (d *Detector) Dead(a, b *Holder, now clock.Time) bool {
 	return !a.Together(b) && (cut(a) || cut(b)) || a.cannotReach(b, now) || b.cannotReach(a, now)
 }
 
+// Stalls reports whether either of two holders says that nothing gets through to the other. Dead may only infer that.
+func (h *Holder) Stalls(other *Holder) bool {
+	says := func(from, to *Holder) bool { return slices.Contains(from.Report.Unheard, to.Instance) }
+	return other != nil && (says(h, other) || says(other, h))
+}
+
 func (h *Holder) cannotReach(other *Holder, now clock.Time) bool {
 	return slices.ContainsFunc(h.deadLinks, func(l *deadLink) bool {
 		return l.to == other && (l.certain || l.open && l.seenAt > 0 && (h.domain.isolated(now) || other.domain.isolated(now)))

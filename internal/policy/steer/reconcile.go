@@ -202,7 +202,9 @@ func (s *Gateway) replace(p *place) {
 	if spare := p.spare(); spare != nil && s.health.Dead(p.holder, holderOf(spare.Peer()), p.now) {
 		s.HandOver(p.g, p.stage, deadLink, true, p.now)
 	}
-	if p.now-p.current.LeftAt() > strandAfter && (s.undeliverable(p) || !p.current.Fenced() && s.cutOff(p)) {
+	// A machine may be blamed for one holder's links, and the others on it can then still deliver.
+	stalls := p.holder.Stalls(s.neighbour(p, -1)) || p.holder.Stalls(s.neighbour(p, +1))
+	if stalls && p.now-p.current.LeftAt() > strandAfter && (s.undeliverable(p) || !p.current.Fenced() && s.cutOff(p)) {
 		s.Strand(p.g, p.stage, p.now)
 	}
 }

@@ -57,7 +57,7 @@ func (h *Holder) furthest(m *wire.Bind) (best *binding) {
 		if !earlier || b.tag != m.Tag || b.seen.Length > m.Seen.Length || b.refills != nil {
 			return
 		}
-		if best == nil || cmp.Or(cmp.Compare(best.role, b.role), b.computed()-best.computed()) > 0 {
+		if best == nil || cmp.Or(cmp.Compare(best.role, b.role), b.begun()-best.begun()) > 0 {
 			best = b
 		}
 	}
@@ -71,7 +71,7 @@ func (h *Holder) furthest(m *wire.Bind) (best *binding) {
 func (h *Holder) locate(o *owner, m *wire.Locate) {
 	answer := wire.Located{Generation: m.Generation}
 	if b := h.furthest(&wire.Bind{Generation: m.Generation, Tag: m.Tag, Seen: wire.Mark{Length: m.Seen}, Newest: true}); b != nil {
-		answer.Role, answer.Length = b.role, b.received()
+		answer.Role, answer.Length = b.role, b.begun()
 	}
 	h.coder.Send(o.link, &answer)
 }
@@ -121,6 +121,14 @@ func (b *binding) received() int { return len(b.inSums.at) - 1 }
 
 // computed is the number of positions that the binding has, in the engine or in the store.
 func (b *binding) computed() int { return max(b.log.Len(), b.loadTo) }
+
+// begun also counts a call in flight, as one position.
+func (b *binding) begun() int {
+	if b.stepping {
+		return b.computed() + 1
+	}
+	return b.computed()
+}
 
 // replaying reports whether the binding has outputs whose inputs have yet to come again.
 func (b *binding) replaying() bool { return b.in.Cursor < b.computed() }

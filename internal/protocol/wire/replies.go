@@ -135,7 +135,7 @@ func (m *Reused) fields(c *codec.Codec) {
 	c.Count(&m.Found)
 }
 
-// Located answers [Locate]. Length is how many inputs the binding has had, and 0 if there is none.
+// Located answers [Locate]. Length is how far the binding has computed, and 0 if there is none.
 type Located struct {
 	Generation uint64
 	Role       Role

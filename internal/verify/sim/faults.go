@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -47,7 +48,7 @@ func (w *world) reportCut(since clock.Time, hit func(stage *process) bool) {
 func (w *world) reportPartition(c *cut) {
 	for _, p := range w.processes {
 		parted := func(q *process) bool { return q != p && (c.blocks(p, q) || c.blocks(q, p)) }
-		if w.allFaults && p.holder != nil && slices.ContainsFunc(w.processes, parted) && (c.resets || w.now-c.from >= w.permit) {
+		if w.allFaults && p.holder != nil && cmp.Or(c.victim, p) == p && slices.ContainsFunc(w.processes, parted) && (c.resets || w.now-c.from >= w.permit) {
 			beside := !slices.ContainsFunc(w.processes, func(q *process) bool { return q.owner != nil && parted(q) })
 			w.checker.AddFault(audit.Fault{PID: p.pid, At: time.Unix(0, int64(c.from)), Until: time.Unix(0, int64(w.now)), Cut: true, Beside: beside})
 		}
@@ -115,6 +116,15 @@ func kill(w *world, p *process) func()     { return w.crash(p, w.anyPoint(), fal
 func powerCut(w *world, p *process) func() { return w.crash(p, w.anyPoint(), true, false) }
 func pause(w *world, p *process) func()    { return w.freeze(p, w.anyPoint(), false) }
 
+// soleVictim returns a stage that is cut off if its work has a healthy peer to go to, and otherwise nil.
+// Its neighbours then have no cause to give up what they cannot deliver.
+func (w *world) soleVictim(p *process) *process {
+	if w.oneFault {
+		return p
+	}
+	return nil
+}
+
 // cutOff blocks traffic from the victim to some others, from them to it, or both.
 func cutOff(w *world, victim *process) func() {
 	one := w.pick(func(p *process) bool { return p != victim })
@@ -128,7 +138,7 @@ func cutOff(w *world, victim *process) func() {
 	)
 	out, in, resets := w.chance(0.75), w.chance(0.75), w.chance(0.2)
 	w.say("the cut is outward: %v, inward: %v, with resets: %v", out || !in, in, resets)
-	return w.network.partition(&cut{resets: resets, blocks: func(from, to *process) bool {
+	return w.network.partition(&cut{resets: resets, victim: w.soleVictim(victim), blocks: func(from, to *process) bool {
 		return (out || !in) && from == victim && others(to) || in && to == victim && others(from)
 	}})
 }
@@ -136,7 +146,7 @@ func cutOff(w *world, victim *process) func() {
 // isolate cuts the victim from every other process and from the directory.
 func isolate(w *world, victim *process) func() {
 	reconnect := loseDirectory(w, victim)
-	heal := w.network.partition(&cut{blocks: around(victim)})
+	heal := w.network.partition(&cut{blocks: around(victim), victim: w.soleVictim(victim)})
 	return func() { reconnect(); heal() }
 }
 

@@ -28,6 +28,8 @@ type cut struct {
 	span
 	blocks func(from, to *process) bool
 	resets bool
+	// victim, if set, is the one process that the cut may cost a step.
+	victim *process
 }
 
 // around matches all traffic to or from a process.

@@ -97,7 +97,7 @@ func runMode(m *mode, seed uint64, trace io.Writer) (result Result) {
 	if long {
 		lengthen(&s)
 	}
-	s.allFaults = true
+	s.allFaults, s.oneFault = true, m.stagesOnly && m.maxFaults == 1
 	w := newWorld(s, random, trace)
 	w.say("%s: %+v", m.name, s)
 	defer func() {
@@ -133,7 +133,9 @@ func (n *nemesis) judgeLosses(r *audit.Report) {
 	if n.harmed || w.exits > 0 || m.poisons || m.meddles || w.whimsy > 0 {
 		return
 	}
-	if r.RedoneSteps > r.AbandonedSteps {
+	// A stream that is not resumable leaves nothing, and short memory need not keep the results of a completed one.
+	excused := w.memory < plenty || slices.ContainsFunc(w.clients, func(c *client) bool { return !c.request.Resumable && len(c.generations) > 1 })
+	if r.RedoneSteps > r.AbandonedSteps || r.RedoneSteps > 0 && !excused {
 		w.problem("%d steps were redone, though nothing died, paused, failed or was cut off", r.RedoneSteps)
 	}
 	// The only failover allowed is of a bind that crossed the goodbye of an empty holder.

@@ -153,3 +153,19 @@ func TestAnAnswerIsNotFinishedByAnotherBuild(t *testing.T) {
 		})
 	}
 }
+
+// The order to free the binding that has handed back waits for company, so the cursor still leads to it.
+func TestAResumeJustAfterAHandoverTakesTheHeir(t *testing.T) {
+	for late := time.Duration(0); late < 60*time.Millisecond; late += 10 * time.Millisecond {
+		s := newScript(t, twoGateways)
+		c := s.streaming(20)
+		unheard := c.stream
+		leaving := s.at(c, 1)
+		c.stream, c.refusedBy = nil, unheard.gateway
+		leaving.drain()
+		s.await("the handover", func() bool { return s.at(&client{stream: unheard}, 1) != leaving })
+		s.runFor(late)
+		c.connect()
+		s.expectEachStepOnce(c)
+	}
+}

@@ -51,6 +51,7 @@ type setup struct {
 	endOfText                  []model.Token
 	// whimsy is the share of positions that a process computes in a way of its own.
 	whimsy               float64
+	oneFault             bool // at one stage, which has a peer
 	inexact              bool // the model admits to that
 	stateIgnoresSampling bool
 	// notes gives most requests fields, for which the last stage returns a note with each token.

@@ -1,0 +1,13 @@
+# A resume just after a handover ran the heir's steps again
+
+**Found by** the simulator, in 5 of 20,000 seeds with only drains, moves and resumes.
+
+**How it showed.** A stage was handed over, and the client resumed within 100 ms from a cursor that named the old holder. One or two steps ran twice.
+
+**Cause.** The order to free the old binding may wait that long for company. The resume found it, still current, and looked no further. A search would not have helped: it went by inputs, of which the old binding may have as many as its heir.
+
+**Fix.** A binding that has handed back sends a resume searching, and the search goes by steps begun.
+
+**Test.** `TestAResumeJustAfterAHandoverTakesTheHeir`, and those seeds.
+
+**Cost.** Such a resume takes two more round trips.
