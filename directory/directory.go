@@ -28,7 +28,7 @@ var (
 type Epoch struct {
 	// Incarnation changes only when the whole directory is wiped.
 	Incarnation uint64 `json:"incarnation"`
-	// Number rises with each claim within an incarnation.
+	// Number rises with each claim within an incarnation, at times by a great deal. It stays below 2^53.
 	Number uint64 `json:"number"`
 }
 

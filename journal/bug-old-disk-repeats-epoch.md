@@ -36,7 +36,7 @@ A member that returns beside a leader also asks whether its term, its commit ind
 **What did not work.**
 
 - Asking that the witness saw B until its own end would cost names whenever two members die some seconds apart, and does nothing for a lone member.
-- A new incarnation for new claims after every restart breaks the promise that only a wipe changes it, and an outside store cannot order two incarnations. It is used only for earlier releases, which know no lift and would otherwise grant small numbers after large ones.
+- A new incarnation for new claims after every restart breaks the promise that only a wipe changes it, and an outside store cannot order two incarnations. It is used only for earlier releases, which know no lift and would otherwise grant small numbers after large ones. The live page then took such a node for a new cluster, and now goes by the others (`TestANodeOfAnEarlierReleaseDoesNotRenameTheCluster`).
 - Raft's term is no sign of a restore: the lost history may have reached the same one.
 
 **What cannot be done.** A volume's snapshot keeps the inode too, so it still votes if its witnesses are gone. To refuse it, two of three could never resume.

@@ -72,7 +72,10 @@ func (c *Chronicle) Apply(changes []directory.Change, now time.Time) (lost []Ten
 			if !found || last.departed() && last.Excused && last.GoneAt < now.UnixMilli() {
 				c.newcomers[change.Name] = now
 			}
-			c.incarnation = change.Epoch.Incarnation
+			// After a restart of the directory, releases up to protocol 3 get an incarnation of their own.
+			if earlier := 1 <= info.Protocol && info.Protocol <= 3; !earlier {
+				c.incarnation = change.Epoch.Incarnation
+			}
 			c.put(Tenant{
 				Subject: Subject{Name: change.Name, Host: info.Host}, Epoch: change.Epoch,
 				Role: info.Role, Replica: info.Replica, Stage: info.Stage, PID: info.PID, URL: info.URL, Excused: info.Draining,
