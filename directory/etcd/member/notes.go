@@ -112,7 +112,10 @@ func (d *disk) takeNotes(others []standing, sealed []seal) {
 		return noted
 	})
 	self.Flushes = [2]time.Duration{self.Flushes[1], time.Since(began)}
-	if err := errors.Join(err, flush(d.root)); err != nil {
+	if err == nil && self.Flushes[1] < slowFlush { // a second slow flush would hold up a leader's hand-over
+		err = flush(d.root)
+	}
+	if err != nil {
 		d.log.Debug("cannot note the other members' progress", "error", err)
 	}
 	d.setStanding(self)
