@@ -236,6 +236,7 @@ var policyMutants = []struct {
 	}},
 	{"poison trials", "TestPoisonFailsAlone", []patch{
 		{"policy/health/strikes.go", "	return trial\n", "	return wire.Trial{}\n"},
+		{"policy/steer/losses.go", "trial.Watched = g.Length()", "trial.Watched = 0"},
 	}},
 	{"trials of rebuilds", "TestBadRequestEndsAtMostFourProcesses", []patch{
 		{"protocol/holder/scheduler.go", "case position < b.trial.Positions:", "case position < b.trial.Positions && position >= b.resume:"},
