@@ -10,10 +10,11 @@
 - New requests took on the strikes of running streams, though those were long past the prompt. Requests with one seed passed for one stream.
 - Each loss was judged as if nothing else in the cluster had died.
 - An error had no positions, and so matched any other strike. An error and the exit that followed could count twice.
+- Idle engines that were broken already failed under whichever request reached them first.
 
-**Fix.** A bad request ends only the processes that run it. So if two others have been lost in 30 s, and no request is suspected of them, strikes are in doubt: they allow four more tries, and bring no 422 and no bar. That one rule covers kills, lost replicas and lost machines. Withdrawals reach running copies, and a running stream shares only the strikes in its prompt. The simulator's excuse is gone.
+**Fix.** A bad request ends only the processes that run it. So if two others have been lost in 30 s, and no request is suspected of them, strikes are in doubt: they allow four more tries, and bring no 422 and no bar. That one rule covers kills, lost replicas and lost machines. Withdrawals reach running copies, and a running stream shares only the strikes in its prompt. After an error, an engine passes a canary before a trial. The simulator's excuse is gone.
 
-**Tests.** `TestAKillASecondBarsNoPopularPrompt`, `TestSixLostReplicasEndNoRequest`, `TestErrorsThatNoOnePositionExplainsEndNoRequest` and `TestErrorAndExitOfOneEngineAreOneStrike`. For the other side, `TestBadRequestsDoNotPassForChanceToEachOther` and `TestABadRequestAmidChanceIsBarredOnceThatEnds`.
+**Tests.** `TestAKillASecondBarsNoPopularPrompt`, `TestSixLostReplicasEndNoRequest`, `TestErrorsThatNoOnePositionExplainsEndNoRequest`, `TestEnginesThatAreBrokenAlreadyEndNoRequest` and `TestErrorAndExitOfOneEngineAreOneStrike`. For the other side, `TestBadRequestsDoNotPassForChanceToEachOther` and `TestABadRequestAmidChanceIsBarredOnceThatEnds`.
 
 **Cost.** For 30 s after such losses, a bad request can end eight processes, and one more with each retry.
 
@@ -22,6 +23,6 @@
 - Doubting only the verdict, and not the trial. Copies then queued for calls of their own at one holder, and hundreds stalled.
 - Laying a loss to a running request for only 2 s. That left 4 barred runs of 160 instead of 7, but two bad requests that took turns passed for chance to each other, and ended 13 processes.
 
-**What is left.** Those 7 runs have prompts of 1.5 s, with kills from the start. Such kills also stall long prompts, as often when they are no copies. `TestKnownFiveKillsEndARequest` aims each kill at the same call of a rebuild, in a cluster where nothing else happens. A gateway sees exactly that of the bad rebuild in `TestBadRequestEndsAtMostFourProcesses`, so no rule passes both. Only a parent learns how a process ended, and an engine that runs out of memory ends by SIGKILL too.
+**What is left.** 7 of those 160 runs still bar the prompt. All have prompts of 1.5 s, with kills from the start. Such kills also stall long prompts, as often when they are no copies. `TestKnownFiveKillsEndARequest` aims each kill at the same call of a rebuild, in a cluster where nothing else happens. A gateway sees exactly that of the bad rebuild in `TestBadRequestEndsAtMostFourProcesses`, so no rule passes both. Only a parent learns how a process ended, and an engine that runs out of memory ends by SIGKILL too. The random runs, whose faults lie in wait for a repair, find such a story in about 2 seeds of 120,000.
 
 For the same reason the bound stays at eight where no one position explains the losses. With four, the stream of `TestKillsThatNoOnePositionExplainsEndNoRequest` would fail.

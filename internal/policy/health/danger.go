@@ -29,7 +29,7 @@ const (
 func (r Record) Danger(stage int, untried bool, advancedAt clock.Time) (danger Danger) {
 	deadly := slices.DeleteFunc(r.deaths(stage), func(s strike) bool { return s.at+inFlight < advancedAt })
 	for _, s := range deadly {
-		alike := len(deadly.Where(s.MayShareCause))
+		alike := len(deadly.Where(func(other wire.Strike) bool { return s.MayShareCause(other) && s.Positions.From < other.Length }))
 		switch {
 		case untried && s.Stuck && !s.gone():
 			return Likely

@@ -196,10 +196,11 @@ func (r Record) Trial(stage int) (trial wire.Trial) {
 	for _, s := range strikes {
 		trial.Positions = max(trial.Positions, s.Length)
 		trial.Alone = trial.Alone || s.Stuck || len(strikes) >= strikes.limit()-1
+		trial.Checked = trial.Checked || s.Call != 0 && len(strikes) > 1
 		suspect = suspect || s.Stuck || s.Panicked
 	}
 	if !suspect {
-		trial.Positions = 0
+		trial.Positions, trial.Checked = 0, false
 	}
 	trial.Pinned = r.Pinned()
 	return trial

@@ -15,6 +15,9 @@ import (
 const (
 	// maxDivergences is how often a stage's rebuild may fail to match before the generation fails.
 	maxDivergences = 2
+	// maxExcused is how many holders may end before a trial's calls, until its canaries stop. A new
+	// engine's canary is made up, and may be what ends it.
+	maxExcused = 4
 	// retryAfter spaces out the tries of a holder that has declined or dropped a stage.
 	retryAfter = 100 * time.Millisecond
 )
@@ -28,6 +31,9 @@ func (s policy) Lost(b *owner.Binding, how owner.Loss, now clock.Time) error {
 		}
 		// Each call of a trial is announced, so a death outside one is not this generation's doing.
 		if b.Role() == wire.Copying || !inCall && (!how.Died || b.Tried()) {
+			if how.Died && b.Tried() {
+				s.stagePlan(g, b.Stage()).excused++
+			}
 			return nil
 		}
 		s.strike(b, s.unfinished(b), now)
@@ -64,10 +70,7 @@ func (s *Gateway) unfinished(b *owner.Binding) wire.Strike {
 	case call.Steps > 0:
 		strike.Positions, strike.InCall = call.Positions, true
 	case b.Role() == wire.Current && !b.Unproven() && !g.Reusing() && wire.CopiesLog(s.config.Spec, b.Stage()): // it had nothing to recompute
-		strike.Positions = wire.Span{From: g.Delivered(), To: g.Length()}
-		if g.Earlier().Generation != 0 { // it may have taken over state that is ahead of its client
-			strike.Positions.To = s.config.Spec.MaxPositions
-		}
+		strike.Positions = wire.Span{From: g.Delivered(), To: s.config.Spec.MaxPositions}
 	}
 	return strike
 }
@@ -147,6 +150,9 @@ func (s *Gateway) inStuckCall(b *owner.Binding, now clock.Time) bool {
 func (s policy) Trial(g *owner.Generation, stage int) wire.Trial {
 	record := s.recordOf(g, s.tickedAt)
 	trial := record.Trial(stage)
+	if p := planOf(g); p.stages != nil && p.stages[stage].excused >= maxExcused {
+		trial.Checked = false
+	}
 	// A token's own call slows a failover, so it has one only when the next loss would leave one replica.
 	if inPrompt(g) && record.Struck(stage) || record.Deaths(stage) > 0 && len(s.working(record, stage)) == 2 {
 		trial.Watched = g.Length()

@@ -43,6 +43,7 @@ type stagePlan struct {
 	refused  *health.Holder
 	retryAt  clock.Time
 	diverged int
+	excused  int // see maxExcused
 	// roomlessSince is when a drain first found no memory for the stage, or 0.
 	roomlessSince clock.Time
 }

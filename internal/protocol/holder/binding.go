@@ -189,7 +189,8 @@ func (b *binding) setFields(fields model.Fields) {
 // assign gives a binding its generation and its role.
 func (h *Holder) assign(b *binding, o *owner, m *wire.Bind, now clock.Time) {
 	b.id, b.in.Reader, b.generation, b.owner, b.role = m.Binding, m.Binding, m.Generation, o, m.Role
-	b.known, b.positions, b.expected, b.trial = m.Known, m.Positions, min(m.Expected, m.Positions), m.Trial
+	b.known, b.positions, b.expected = m.Known, m.Positions, min(m.Expected, m.Positions)
+	h.setTrial(b, m.Trial)
 	b.seen = m.Seen
 	b.readyAt, b.urgent, b.cold, b.workSince = -1, m.Urgent, m.Stored && m.Role == wire.Copying, now
 	h.byID.Put(b.id, b)
@@ -230,7 +231,7 @@ func (h *Holder) activate(b *binding, m *wire.Activate, now clock.Time) {
 	b.resume, b.consumed = max(m.Resume, m.Consumed.Length, b.in.Cursor), m.Consumed
 	b.target, b.workSince, b.workFrom = max(b.resume, b.known), now, b.log.Len()
 	h.count(b, +1, now)
-	b.trial = m.Trial
+	h.setTrial(b, m.Trial)
 	h.claim(b, b.target, now)
 	h.read(b, m.Source, now)
 	if h.verify(b, now) {

@@ -86,6 +86,13 @@ func (h *Holder) failStep(b *binding, step *model.Step, err error, failure wire.
 	h.drop(b.principal(), now)
 }
 
+func (h *Holder) setTrial(b *binding, trial wire.Trial) {
+	if trial.Checked && h.engine.failure == nil {
+		h.engine.canaries = max(h.engine.canaries, 1)
+	}
+	b.trial = trial
+}
+
 // callWorked keeps the input for a canary.
 func (h *Holder) callWorked(step *model.Step, sampling model.Sampling) {
 	if h.engine.goodInput == nil && step.Position == 0 {

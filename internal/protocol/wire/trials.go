@@ -24,6 +24,8 @@ type Trial struct {
 	// Alone gives them calls of their own. Otherwise they may share calls with other generations on
 	// trial, where calls are too slow to make one for each.
 	Alone bool
+	// Checked has the engine pass a canary first, so that one that is broken already is no strike.
+	Checked bool
 	// Pinned keeps all of the state in the engine, since engines have failed when it was exported or imported.
 	Pinned bool
 	// Watched is how many positions have their steps announced. A prompt's are shared as usual, and a
@@ -34,7 +36,7 @@ type Trial struct {
 func (t *Trial) fields(c *codec.Codec) {
 	c.Count(&t.Positions)
 	watched := t.Watched > 0 // few are, and every binding has a trial
-	c.Flags(&t.Alone, &t.Pinned, &watched)
+	c.Flags(&t.Alone, &t.Pinned, &watched, &t.Checked)
 	if watched {
 		c.Count(&t.Watched)
 	}

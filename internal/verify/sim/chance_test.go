@@ -56,17 +56,27 @@ func TestSixLostReplicasEndNoRequest(t *testing.T) {
 func TestErrorsThatNoOnePositionExplainsEndNoRequest(t *testing.T) {
 	s := newScript(t, replicas(6), slowCalls)
 	c := s.streaming(20)
-	failing := s.at(c, 0)
-	for _, p := range s.processes {
-		p.engine.failsNext = p.holder != nil && p.info.Stage == 0 && p.info.Replica != (failing.info.Replica+1)%6 && p.info.Replica != (failing.info.Replica+2)%6
-	}
-	for _, p := range s.processes { // so that the stream meets all that fail
-		if p.holder != nil && p.info.Stage == 0 && !p.engine.failsNext {
-			drain(s.world, p)
+	setPicky := func(picky bool) {
+		for _, p := range s.processes {
+			p.engine.picky = picky && p.info.Stage == 0
 		}
 	}
-	s.verdict()
-	s.expect(s.failedCalls[c.seed()] == maxCasualties && c.err == nil, "after %d failed calls it ended with: %v", s.failedCalls[c.seed()], c.err)
+	setPicky(true) // the first fails in a step, and the others in a rebuild
+	s.await("four failed calls", func() bool { return s.failedCalls[c.seed()] == maxCasualties })
+	setPicky(false)
+	s.finish()
+}
+
+// A bad rollout has broken engines that have had no work yet.
+func TestEnginesThatAreBrokenAlreadyEndNoRequest(t *testing.T) {
+	s := newScript(t, replicas(5), oneStage, slowRestarts)
+	for _, p := range s.processes {
+		p.engine.broken = p.holder != nil
+	}
+	c := s.request(4, 5)
+	s.after(time.Second, func() { join(s.world, nil) })
+	s.awaitClients()
+	s.expect(c.err == nil && s.exits == 5, "after %d exits it ended with: %v", s.exits, c.err)
 }
 
 func TestBadRequestsDoNotPassForChanceToEachOther(t *testing.T) {
