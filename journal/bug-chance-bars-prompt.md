@@ -22,6 +22,7 @@
 
 - Doubting only the verdict, and not the trial. Copies then queued for calls of their own at one holder, and hundreds stalled.
 - Laying a loss to a running request for only 2 s. That left 4 barred runs of 160 instead of 7, but two bad requests that took turns passed for chance to each other, and ended 13 processes.
+- Lifting a conviction that rests on several copies, once another gets past its strikes. That lifted only 2 bars of 7.
 
 **What is left.** 7 of those 160 runs still bar the prompt. All have prompts of 1.5 s, with kills from the start. Such kills also stall long prompts, as often when they are no copies. `TestKnownFiveKillsEndARequest` aims each kill at the same call of a rebuild, in a cluster where nothing else happens. A gateway sees exactly that of the bad rebuild in `TestBadRequestEndsAtMostFourProcesses`, so no rule passes both. Only a parent learns how a process ended, and an engine that runs out of memory ends by SIGKILL too. The random runs, whose faults lie in wait for a repair, find such a story in about 2 seeds of 120,000.
 
