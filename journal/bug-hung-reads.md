@@ -10,4 +10,10 @@
 
 **Test.** `TestReadsBehindAHungOneTakeNoMemoryOnceGivenUp` in `internal/protocol/store`.
 
-**Cost.** While reads are late, standbys stay in memory. What was asked for in the hang's first 250 ms stays taken until the disk answers.
+**Cost.** While reads are late, standbys stay in memory.
+
+## What the disk had been given still took too much
+
+A second model tester let 28 next turns ask for their chunks within the hang's first 250 ms. Those buffers stayed taken, so two accepted prompts of 26 MiB in a stage of 32 got no token, and all others got 429.
+
+Reads in flight now have a limit, as writes had, and both together fit the store's own buffers. The rest wait in the store, and are freed as soon as their user leaves (`TestHungReadsKeepNoMemoryFromARequest`). The cost is that a stage with under 512 MiB has half as many bytes of writes in flight.

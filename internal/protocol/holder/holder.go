@@ -110,6 +110,7 @@ type Holder struct {
 	expected            expected
 	drainWatch          drainWatch
 	tickedAt, checkedAt clock.Time
+	recomputedBy        clock.Time // see giveUpOnSlowReads
 
 	scheduler Scheduler
 	costs     Costs

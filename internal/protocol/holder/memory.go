@@ -54,7 +54,7 @@ func (h *Holder) applyLimit() {
 		}
 	}
 	h.config.Memory, m.retry = limit, true
-	h.store.LimitWrites(h.buffers() / 2) // so that a disk which hangs takes nothing from generations
+	h.store.LimitTransfers(h.buffers() / 2) // so that a disk which hangs takes nothing from generations
 	h.shrinkStore(0)
 }
 

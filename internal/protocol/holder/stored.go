@@ -14,8 +14,12 @@ import (
 // This file brings positions from the store into the engine. A failover, a conversation's next turn
 // and a generation that had to wait for memory all go this way.
 
-// diskPerMemory is how many bytes the store may put on the disk for each byte of Config.Memory.
-const diskPerMemory = 4
+const (
+	// diskPerMemory is how many bytes the store may put on the disk for each byte of Config.Memory.
+	diskPerMemory = 4
+	// readPatience is how long a silent disk is waited for at most, and how much work a slow one is always left.
+	readPatience = time.Second
+)
 
 // startFromStore starts a new binding from a stored turn or a running prompt, if there is one.
 func (h *Holder) startFromStore(b *binding, m *wire.Bind, now clock.Time) {
@@ -202,27 +206,41 @@ func (h *Holder) storeChanged(now clock.Time) {
 	h.retrySaves()
 }
 
-// giveUpOnSlowReads has streams recompute what the disk takes too long to give back.
+// giveUpOnSlowReads has streams recompute what the disk takes too long to give back. They share the engine
+// as they do the disk, so only as many give up as it would serve sooner.
 func (h *Holder) giveUpOnSlowReads(now clock.Time) {
-	for _, b := range slices.Clone(h.fetching) {
-		if !b.dropped && h.recomputingIsQuicker(b, now) {
+	if len(h.fetching) == 0 {
+		return
+	}
+	var onDisk, inEngine time.Duration
+	for _, b := range h.bindings {
+		onDisk += h.readTime(b)
+		if b.owner != nil && !b.cold {
+			inEngine += h.costs.Bulk * time.Duration(max(b.target-b.computed(), 0))
+		}
+	}
+	inEngine = max(inEngine, h.recomputedBy-now) // their heirs may have yet to come
+	for _, b := range slices.Backward(slices.Clone(h.fetching)) {
+		read, recompute := h.readTime(b), h.costs.Bulk*time.Duration(b.loadTo-b.loadFrom)
+		hung := h.store.Slow(now) && now-b.queuedAt > min(inEngine+recompute, readPatience)
+		awaited := b.role != wire.Copying || b.urgent
+		slower := awaited && recompute > 0 && 2*read > recompute && onDisk > max(inEngine+recompute+store.SlowRead, readPatience)
+		if !b.dropped && (hung || slower) {
+			onDisk, inEngine = onDisk-read, inEngine+recompute
+			h.recomputedBy = now + inEngine
 			h.store.Shun(now) // or its heir would read the same chunks
 			h.giveUpReading(b, now)
 		}
 	}
 	h.fetching = slices.DeleteFunc(h.fetching, func(b *binding) bool { return b.dropped || b.stateless })
-	h.store.StartReads(now) // which frees what they had asked for
 }
 
-// recomputingIsQuicker judges a binding that waits for the disk. The others that wait share the disk
-// as they would share the engine.
-func (h *Holder) recomputingIsQuicker(b *binding, now clock.Time) bool {
-	left := clock.Time(b.loadTo - b.loadFrom)
-	recompute, read := h.costs.Bulk*left, h.store.ChunkTime()*left/clock.Time(h.chunkPositions)
-	if h.store.Slow(now) {
-		return now-b.queuedAt > min(recompute, time.Second)
+// readTime is the disk's time for what a binding is loading.
+func (h *Holder) readTime(b *binding) time.Duration {
+	if b.owner == nil || b.room == 0 || b.cold {
+		return 0
 	}
-	return recompute > 0 && (read-2*recompute)*clock.Time(len(h.fetching)) > time.Second
+	return h.store.ChunkTime() * time.Duration(b.loadTo-b.loadFrom) / time.Duration(h.chunkPositions)
 }
 
 func (h *Holder) giveUpReading(b *binding, now clock.Time) {

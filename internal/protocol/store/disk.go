@@ -12,8 +12,8 @@ const (
 	// Full chunks are written together, once they add up to writeBytes or the first is writeDelay old.
 	writeBytes = 512 << 10
 	writeDelay = 500 * time.Millisecond
-	// maxWriting is the most for LimitWrites.
-	maxWriting = 8 << 20
+	// maxTransfers is the most bytes that the disk has to write, and the most to read.
+	maxTransfers = 8 << 20
 	// restAfterError is how long the disk is left alone after a write has failed, as when it is full.
 	restAfterError = 5 * time.Second
 )
@@ -30,10 +30,10 @@ type Transfer struct {
 }
 
 // Disk is a scratch file. Its methods return at once, and later call done as an event of the store's
-// process. Reads must not wait behind writes.
+// process. Reads must not wait behind writes, and may be answered in any order.
 type Disk interface {
 	Write(batch []Transfer, done func(now clock.Time))
-	Read(batch []Transfer, done func(now clock.Time))
+	Read(t *Transfer, done func(now clock.Time))
 }
 
 // disk is what the store knows of its Disk.
@@ -41,16 +41,19 @@ type disk struct {
 	space
 	reads
 
-	unwritten  []*Chunk
-	writeAt    clock.Time
-	writing    int        // chunks
-	wroteAt    clock.Time // when the disk was last given a batch
-	restUntil  clock.Time
-	writeLimit int64
+	unwritten []*Chunk
+	writeAt   clock.Time
+	writing   int        // chunks
+	wroteAt   clock.Time // when the disk was last given a batch
+	restUntil clock.Time
+	// transferLimit is how many chunks the disk may have to write, and how many to read.
+	transferLimit int
 }
 
-// LimitWrites bounds the bytes that the disk has been given and has not taken. One chunk always goes.
-func (s *Store) LimitWrites(bytes int64) { s.writeLimit = min(bytes, maxWriting) }
+// LimitTransfers bounds the bytes that a disk which hangs can keep. Reads and writes get half each, and at least a chunk.
+func (s *Store) LimitTransfers(bytes int64) {
+	s.transferLimit = max(int(min(bytes/2, maxTransfers)/s.bytesOf(1)), 1)
+}
 
 // Spills reports whether a full chunk can be expected to give its memory back.
 func (s *Store) Spills(now clock.Time) bool {
@@ -87,7 +90,7 @@ func (s *Store) Flush(now clock.Time) {
 	for _, c := range s.unwritten {
 		switch {
 		case c.Bytes == nil || c.lost:
-		case s.bytesOf(s.writing+len(batch)+1) > max(s.writeLimit, s.bytesOf(1)) || !s.Spills(now):
+		case s.writing+len(batch) >= s.transferLimit || !s.Spills(now):
 			waiting = append(waiting, c)
 		default:
 			c.slot, c.sum, c.busy = s.takeSlot(), crc32.Checksum(c.Bytes, castagnoli), true

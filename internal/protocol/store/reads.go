@@ -2,32 +2,39 @@ package store
 
 import (
 	"cmp"
+	"container/list"
 	"errors"
 	"hash/crc32"
-	"slices"
 	"time"
 
 	"fernhollow.example/baton/internal/runtime/clock"
 )
 
-// SlowRead is how long reads may go unanswered before recomputing is the better bet.
-const SlowRead = 250 * time.Millisecond
+const (
+	// SlowRead is how long reads may go unanswered before recomputing is the better bet.
+	SlowRead = 250 * time.Millisecond
+	// maxReading is how many reads the disk has at once. Most disks take about as long for these as for one.
+	maxReading = 32
+)
 
 var errDamaged = errors.New("its checksum is wrong")
 
 // reads is what the store has asked of its Disk, or is about to.
 type reads struct {
-	unread     []Transfer
-	reading    int // batches
+	unread list.List // of chunks
+	// reading begins with the oldest read that has no answer. So one that hangs soon stops the rest, and is noticed.
+	reading    []*Transfer
 	answeredAt clock.Time
-	// The disk has lately been busy for readTime, to give readChunks.
+	// The disk has lately been busy for readTime, to give readChunks. That counts once it has reached SlowRead.
 	readTime     time.Duration
 	readChunks   int
+	measured     bool
 	shunnedUntil clock.Time
+	warnOfLossAt clock.Time
 }
 
 // Slow reports whether reads are taking too long.
-func (s *Store) Slow(now clock.Time) bool { return s.reading > 0 && now-s.answeredAt > SlowRead }
+func (s *Store) Slow(now clock.Time) bool { return len(s.reading) > 0 && now-s.answeredAt > SlowRead }
 
 // Shun notes that reading has just been slower than recomputing.
 func (s *Store) Shun(now clock.Time) { s.shunnedUntil = now + restAfterError }
@@ -35,26 +42,31 @@ func (s *Store) Shun(now clock.Time) { s.shunnedUntil = now + restAfterError }
 // Shunned reports whether new work had better not wait for stored state.
 func (s *Store) Shunned(now clock.Time) bool { return s.Slow(now) || now < s.shunnedUntil }
 
-// ChunkTime is how long the disk has lately taken for each chunk that it read.
-func (s *Store) ChunkTime() time.Duration { return s.readTime / time.Duration(max(s.readChunks, 1)) }
+// ChunkTime is how long the disk has lately taken for each chunk that it read, or 0 if it is too early to say.
+func (s *Store) ChunkTime() time.Duration {
+	if !s.measured {
+		return 0
+	}
+	return s.readTime / time.Duration(s.readChunks)
+}
 
-func (r *reads) noteAnswer(chunks int, now clock.Time) {
+func (r *reads) noteStart(now clock.Time) {
+	if now-r.answeredAt > SlowRead { // a lone read of long ago says nothing of what many at once will take
+		r.readTime, r.readChunks, r.measured = 0, 0, false
+	}
+	r.answeredAt = now
+}
+
+func (r *reads) noteAnswer(t *Transfer, now clock.Time) {
 	if r.readTime > SlowRead {
 		r.readTime, r.readChunks = r.readTime/2, r.readChunks/2
 	}
-	r.readTime, r.readChunks = r.readTime+now-r.answeredAt, r.readChunks+chunks
-	r.reading, r.answeredAt = r.reading-1, now
-}
-
-// callOff frees a chunk that waits to be read, if nobody wants it any more.
-func (s *Store) callOff(t Transfer) bool {
-	c := t.chunk
-	if c.fetchers > 0 {
-		return false
+	r.readTime, r.readChunks, r.answeredAt = r.readTime+now-r.answeredAt, r.readChunks+1, now
+	r.measured = r.measured || r.readTime > SlowRead
+	t.chunk, t.Bytes = nil, nil
+	for len(r.reading) > 0 && r.reading[0].chunk == nil {
+		r.reading = r.reading[1:]
 	}
-	c.busy, c.full = false, true
-	s.settle(c)
-	return true
 }
 
 // Fetch brings a chunk into memory, and keeps it there until the user's Release. Reading begins at
@@ -63,8 +75,15 @@ func (s *Store) Fetch(c *Chunk) {
 	c.fetchers++
 	if c.Bytes == nil && c.slot != noSlot && !c.lost {
 		s.Allocate(c)
-		c.busy, c.full = true, false
-		s.unread = append(s.unread, Transfer{Offset: s.bytesOf(c.slot), Bytes: c.Bytes, chunk: c})
+		c.busy, c.full, c.unread = true, false, s.unread.PushBack(c)
+	}
+}
+
+// callOff ends a chunk's wait to be read, if nobody wants it any more.
+func (s *Store) callOff(c *Chunk) {
+	if c.unread != nil && c.fetchers == 0 {
+		s.unread.Remove(c.unread)
+		c.busy, c.full, c.unread = false, true, nil
 	}
 }
 
@@ -73,34 +92,32 @@ func (c *Chunk) Ready() bool {
 	return !c.lost && c.Bytes != nil && c.Filler == nil && (c.full || c.slot == noSlot)
 }
 
-// StartReads hands the disk what has been fetched. A slow disk gets no more, since what it has been
-// given cannot be called off, and keeps its memory.
+// StartReads hands the disk the first of what has been fetched. What it has been given cannot be called
+// off, and keeps its memory.
 func (s *Store) StartReads(now clock.Time) {
-	s.unread = slices.DeleteFunc(s.unread, s.callOff)
-	batch := s.unread
-	if len(batch) == 0 || s.Slow(now) {
-		return
-	}
-	if s.reading == 0 {
-		s.answeredAt = now
-	}
-	s.unread, s.reading = nil, s.reading+1
-	s.config.Disk.Read(batch, func(now clock.Time) {
-		s.noteAnswer(len(batch), now)
-		s.StartReads(now)
-		var failure error
-		for _, t := range batch {
-			c := t.chunk
-			c.busy, c.full = false, true
-			if t.Err != nil || crc32.Checksum(c.Bytes, castagnoli) != c.sum {
-				failure = cmp.Or(t.Err, errDamaged)
-				s.Lose(c)
-			}
-			s.settle(c)
+	for s.unread.Len() > 0 && len(s.reading) < min(s.transferLimit, maxReading) && !s.Slow(now) {
+		if len(s.reading) == 0 {
+			s.noteStart(now)
 		}
-		if failure != nil {
-			s.config.Logger.Warn("stored state cannot be read, and will be computed again", "error", failure)
+		c, _ := s.unread.Remove(s.unread.Front()).(*Chunk)
+		t := &Transfer{Offset: s.bytesOf(c.slot), Bytes: c.Bytes, chunk: c}
+		c.unread, s.reading = nil, append(s.reading, t)
+		s.config.Disk.Read(t, func(now clock.Time) { s.read(t, now) })
+	}
+}
+
+func (s *Store) read(t *Transfer, now clock.Time) {
+	c := t.chunk
+	s.noteAnswer(t, now)
+	c.busy, c.full = false, true
+	if t.Err != nil || crc32.Checksum(c.Bytes, castagnoli) != c.sum {
+		s.Lose(c)
+		if now >= s.warnOfLossAt {
+			s.warnOfLossAt = now + restAfterError
+			s.config.Logger.Warn("stored state cannot be read, and will be computed again", "error", cmp.Or(t.Err, errDamaged))
 		}
-		s.config.Changed(now)
-	})
+	}
+	s.settle(c)
+	s.StartReads(now)
+	s.config.Changed(now)
 }

@@ -31,3 +31,25 @@ func TestReadsBehindAHungOneTakeNoMemoryOnceGivenUp(t *testing.T) {
 		t.Errorf("once the disk answers, it reads %q", again.Bytes)
 	}
 }
+
+func TestOneHungReadIsNoticedWhileOthersAreAnswered(t *testing.T) {
+	d := &disk{}
+	s := newStore(d)
+	spill(s, d, 'a', 'b')
+	s.Fetch(find(s, 'a'))
+	s.StartReads(now)
+	at := now
+	for ; at < now+100*store.SlowRead && !s.Slow(at); at += store.SlowRead / 10 {
+		c := find(s, 'b')
+		s.Fetch(c)
+		s.StartReads(at)
+		for _, done := range d.pending[1:] {
+			done(at)
+		}
+		d.pending = d.pending[:1]
+		s.Release(c, true)
+	}
+	if !s.Slow(at) {
+		t.Errorf("a read has hung for %v, and the disk is not taken for slow", at-now)
+	}
+}

@@ -29,6 +29,7 @@ type Chunk struct {
 	expires clock.Time // 0 if it has no name
 	idle    *list.Element
 	idleIn  *list.List
+	unread  *list.Element
 
 	users, fetchers int
 	full, lost      bool
@@ -78,7 +79,8 @@ func New(config Config) *Store {
 		config.Logger = slog.New(slog.DiscardHandler)
 	}
 	s := &Store{config: config, named: map[wire.Key]*Chunk{}, expireAt: clock.Never}
-	s.writeAt, s.discardAt, s.writeLimit = clock.Never, clock.Never, maxWriting
+	s.writeAt, s.discardAt = clock.Never, clock.Never
+	s.LimitTransfers(2 * maxTransfers)
 	s.shared, _ = config.Disk.(SharedDisk)
 	return s
 }
@@ -159,6 +161,7 @@ func (s *Store) Release(c *Chunk, fetched bool) {
 	c.users--
 	if fetched {
 		c.fetchers--
+		s.callOff(c)
 	}
 	s.settle(c)
 }

@@ -37,10 +37,8 @@ func (d *disk) Write(batch []store.Transfer, done func(clock.Time)) {
 	d.pending = append(d.pending, done)
 }
 
-func (d *disk) Read(batch []store.Transfer, done func(clock.Time)) {
-	for _, t := range batch {
-		copy(t.Bytes, d.bytes[t.Offset:])
-	}
+func (d *disk) Read(t *store.Transfer, done func(clock.Time)) {
+	copy(t.Bytes, d.bytes[t.Offset:])
 	d.pending = append(d.pending, done)
 }
 

@@ -25,6 +25,10 @@ type File struct {
 	limit         atomic.Int64
 	reads, writes lane
 	written       chan struct{} // gets a value after a write
+
+	mu       sync.Mutex
+	answers  []func(now clock.Time) // of reads that have ended
+	answered int                    // bytes
 }
 
 // lane is jobs that one goroutine does in order. The store bounds how many there are.
@@ -64,7 +68,7 @@ func newFile(file *os.File, measure func(*os.File) (usage, error)) *File {
 	return f
 }
 
-// Run does the transfers until ctx ends, and reports each batch through do. It returns at once.
+// Run does the transfers until ctx ends, and reports them through do. It returns at once.
 func (f *File) Run(ctx context.Context, do func(event func(now clock.Time)) bool) {
 	f.do = do
 	go f.reads.run(ctx)
@@ -75,15 +79,31 @@ func (f *File) Run(ctx context.Context, do func(event func(now clock.Time)) bool
 // Close frees the file.
 func (f *File) Close() { _ = f.file.Close() } // nothing in it is wanted
 
-func (f *File) Read(transfers []store.Transfer, done func(now clock.Time)) {
-	f.reads.add(func() {
-		for i := range transfers {
-			t := &transfers[i]
-			_, t.Err = f.file.ReadAt(t.Bytes, t.Offset)
-			f.reads.count(len(t.Bytes))
+// Read overlaps with other reads, since a disk on a network takes far longer to answer than to send.
+func (f *File) Read(t *store.Transfer, done func(now clock.Time)) {
+	go func() {
+		_, t.Err = f.file.ReadAt(t.Bytes, t.Offset)
+		f.mu.Lock()
+		defer f.mu.Unlock()
+		f.answers, f.answered = append(f.answers, done), f.answered+len(t.Bytes)
+		if len(f.answers) == 1 {
+			f.reads.add(f.answer)
 		}
-		f.do(done)
+	}()
+}
+
+// answer reports all the reads that have ended, in one event.
+func (f *File) answer() {
+	f.mu.Lock()
+	answers, bytes := f.answers, f.answered
+	f.answers, f.answered = nil, 0
+	f.mu.Unlock()
+	f.do(func(now clock.Time) {
+		for _, done := range answers {
+			done(now)
+		}
 	})
+	f.reads.count(bytes)
 }
 
 func (f *File) Write(transfers []store.Transfer, done func(now clock.Time)) {

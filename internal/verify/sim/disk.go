@@ -61,13 +61,13 @@ func (d *disk) Write(batch []store.Transfer, done func(clock.Time)) {
 	})
 }
 
-func (d *disk) Read(batch []store.Transfer, done func(clock.Time)) {
+func (d *disk) Read(read *store.Transfer, done func(clock.Time)) {
 	if d.slowness+d.readTime > store.SlowRead {
 		d.process.world.reach(slowRead)
 	}
 	now := d.process.world.now
-	d.readsEndAt = max(d.readsEndAt, now) + time.Duration(len(batch))*d.readTime
-	d.do(batch, d.readsEndAt-now, done, func(t *store.Transfer) {
+	d.readsEndAt = max(d.readsEndAt, now) + d.readTime
+	d.do([]store.Transfer{*read}, d.readsEndAt-now, done, func(t *store.Transfer) {
 		if copy(t.Bytes, d.slots[t.Offset]); d.damaging > 0 {
 			t.Bytes[d.process.world.random.IntN(len(t.Bytes))]++
 			d.damaged = true
