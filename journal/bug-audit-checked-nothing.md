@@ -10,7 +10,7 @@
 
 A second tester then changed one bit of a record, and the rest of the file passed for the lost tail of a killed process. A file that still ends with its closing entry is now an error, and the report counts those that end early.
 
-A third found three more ways: a record whose first block was zeroed, one of two gateways' records left out, and a fault dated an hour late. Each is now an error. Steps with no owner are excused only by a record that was cut before them and is not a stage's, since nearly every run has a killed stage.
+A third found three more ways: a record whose first block was zeroed, one of two gateways' records left out, and a fault dated an hour late. Each is now an error. At first any gateway's cut record excused all later steps with no owner, and a fourth tester hid 20 of 21 generations behind one kill. A first stage records whose prompt it took, so that gateway's own record is now demanded.
 
 **Tests.** `TestADamagedRecordIsNotTakenForACutOne`, `TestEveryFolderIsReadOnce`, `TestAVerdictDoesNotRestOnNothing` and `TestACoveredFaultOfEverythingIsChecked`.
 

@@ -31,9 +31,9 @@ type Checker struct {
 	remains     map[uint64]*remains // of generations that were judged, and may be resumed
 	completions map[uint64][]uint64 // the generations of each
 	report      Report
-	// orphanAt is the first step of a generation that no gateway's record has, or never.
-	orphanAt clock.Time
-	headless bool // some record is lost from its very start
+	// orphansOwners are the gateways of the generations whose beginning no record has.
+	orphansOwners map[origin]bool
+	headless      bool // some record is lost from its very start
 }
 
 // claim is one granted epoch of a name. The grant lies between from and until.
@@ -47,7 +47,7 @@ type claim struct {
 func NewChecker(options Options) *Checker {
 	return &Checker{
 		options: options, claims: map[string][]claim{}, generations: map[uint64]*generation{},
-		remains: map[uint64]*remains{}, completions: map[uint64][]uint64{}, orphanAt: never,
+		remains: map[uint64]*remains{}, completions: map[uint64][]uint64{}, orphansOwners: map[origin]bool{},
 	}
 }
 

@@ -6,10 +6,8 @@ import (
 	"io/fs"
 	"path/filepath"
 	"slices"
-	"strings"
 	"time"
 
-	"fernhollow.example/baton/internal/protocol/roster"
 	"fernhollow.example/baton/internal/runtime/clock"
 )
 
@@ -58,24 +56,32 @@ func recordsUnder(root string, seen map[string]bool) (paths []string, err error)
 	return paths, err
 }
 
-// noteOrphan is for a generation that has no beginning.
+// noteOrphan is for a generation that has no beginning. Its first stage knows whose prompt it took.
 func (t *trial) noteOrphan() {
-	for _, b := range t.bindings {
-		if i := slices.IndexFunc(b.entries, func(e entry) bool { return e.kind == Stepped }); i >= 0 {
-			t.orphanAt = min(t.orphanAt, b.entries[i].at)
+	for _, o := range t.origins {
+		if o.source == nil && o.name != "" {
+			t.orphansOwners[o] = true
 		}
 	}
 }
 
-// mayLackOwner reports whether a record that was given, and may be a gateway's, has lost what came before a time.
-func (c *Checker) mayLackOwner(at clock.Time) bool {
-	stages := map[*Process]bool{}
-	for name, claims := range c.claims {
+// missingOwner returns the name of a gateway that has generations and no record, or "".
+func (c *Checker) missingOwner() string {
+	named := map[*Process]bool{}
+	for _, claims := range c.claims {
 		for _, cl := range claims {
-			stages[cl.process] = !strings.HasPrefix(name, roster.GatewayPrefix)
+			named[cl.process] = true
 		}
 	}
-	return c.headless || slices.ContainsFunc(c.processes, func(p *Process) bool { return !stages[p] && p.lostAfter(at+c.options.Tolerance) })
+	if c.headless || slices.ContainsFunc(c.processes, func(p *Process) bool { return !p.whole && !named[p] }) {
+		return "" // a record that was cut before its claim may be anyone's
+	}
+	for o := range c.orphansOwners {
+		if c.holderOf(o.name, o.epoch) == nil {
+			return o.name
+		}
+	}
+	return ""
 }
 
 // unchecked returns why a finished record, from first to last, cannot show that the promises were kept, or nil.
@@ -86,8 +92,8 @@ func (c *Checker) unchecked(first, last clock.Time) error {
 	if c.report.Tokens > 0 && c.report.Steps == 0 {
 		return errors.New("the record has tokens and no steps, so none was checked: are the stages' folders missing?")
 	}
-	if c.orphanAt != never && !c.mayLackOwner(c.orphanAt) {
-		return errors.New("stages ran generations that no gateway's record has, so those were not checked: is a record missing?")
+	if name := c.missingOwner(); name != "" {
+		return fmt.Errorf("stages ran generations of %s that no record has, so those were not checked: is a record missing?", name)
 	}
 	for i := range c.options.Faults {
 		switch f := &c.options.Faults[i]; {

@@ -6,6 +6,8 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	"fernhollow.example/baton/internal/runtime/clock"
 )
 
 // The old record has one generation, with one failover.
@@ -44,7 +46,12 @@ func recordOf(t *testing.T, dir string, events ...Event) string {
 
 func TestAVerdictDoesNotRestOnNothing(t *testing.T) {
 	copied, idle, orphan, zeroed := t.TempDir(), t.TempDir(), t.TempDir(), t.TempDir()
-	recordOf(t, orphan, Event{Kind: Stepped, Generation: 77, Binding: 1, Count: 1})
+	recordOf(t, orphan, Event{Kind: Accepted, Generation: 77, Binding: 1, Count: 1, Name: "gateway/7"},
+		Event{Kind: Stepped, At: clock.Now() + time.Minute, Generation: 77, Binding: 1, Count: 1})
+	killed := recordOf(t, orphan, Event{Kind: Claimed, Name: "gateway/6"}, Event{Kind: Claimed, Name: "gateway/6"})
+	if info, err := os.Stat(killed); err != nil || os.Truncate(killed, info.Size()-1) != nil {
+		t.Fatal("cannot cut a record short")
+	}
 	path := recordOf(t, zeroed)
 	data, _ := os.ReadFile(path)
 	clear(data[:16])
