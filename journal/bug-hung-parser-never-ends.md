@@ -13,3 +13,5 @@
 **Cost.** A request can get 503 although a third gateway serves, if two have lost their tokenizers since their last pulse.
 
 **What did not work.** Counting every connection's life from the first cut would fail a long prompt that meets two unrelated losses of gateways.
+
+**Another model tester** gave gateways an engine that takes 8 s to start, and no second copy yet. The reply then ended the tokenizer of each of four. A resume that loses an engine in its own call now waits for the next (`TestAResumedReplyThatEndsAnEngineWaitsForTheNext`), so one reply ends at most three engines of two gateways. The tester's script demands two, and still fails. Making every stream wait would hold an innocent one for 2 minutes when a sidecar is down.

@@ -92,7 +92,10 @@ func (p *parser) parse(tokens []model.Token) ([][]model.Delta, error) {
 		deltas, err := p.parseOnce(tokens, losses)
 		if endedEngine(err) {
 			losses++
-			began = time.Now() // A hang outlasts the patience, and the next gateway would count from 0.
+			began = time.Now()    // A hang outlasts the patience, and the next gateway would count from 0.
+			if m.asker.Accepted { // It may have ended another gateway's engine already.
+				patience = startTimeout
+			}
 		}
 		switch {
 		case losses == maxLosses:

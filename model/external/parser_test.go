@@ -108,6 +108,20 @@ func TestAReplyThatEndsEnginesSlowlyIsNotPassedOn(t *testing.T) {
 	}
 }
 
+func TestAResumedReplyThatEndsAnEngineWaitsForTheNext(t *testing.T) {
+	var lostAt atomic.Int64
+	m, _ := openParsing(t, func(request byte, _ []byte) bool {
+		if request == 'P' {
+			lostAt.Store(time.Now().UnixNano())
+		}
+		return time.Since(time.Unix(0, lostAt.Load())) > 2500*time.Millisecond // so long does it take to start
+	})
+	resumed := m.For(t.Context(), model.Asker{Movable: true, Accepted: true}).(model.Interpreter)
+	if _, err := must(resumed.NewParser([]model.Token{1}, "")).Parse([]model.Token{2}); err == nil || errors.Is(err, model.ErrEngineLost) {
+		t.Errorf("got %v, want an error that sends it to no other gateway", err)
+	}
+}
+
 func TestAPromptThatEndsAnEngineIsNotReplayed(t *testing.T) {
 	var deadly, unlucky atomic.Int32
 	m, _ := openParsing(t, func(_ byte, body []byte) bool {
