@@ -109,3 +109,12 @@ func TestAnotherGatewaysAdviceDoesNotEndTheWaitForAFrozenOne(t *testing.T) {
 	s.runFor(20 * time.Second)
 	s.expect(!stage.dead, "the stage has left a generation that its peer knows nothing of")
 }
+
+func TestTheWaitForAFrozenGatewayEnds(t *testing.T) {
+	s := newScript(t, replicas(2))
+	stage := s.at(s.streaming(10), 1)
+	s.freezeFor(s.gateway(), betweenTurns, time.Minute)
+	stage.drain()
+	s.runFor(38 * time.Second)
+	s.expect(stage.dead, "the stage still waits, though every generation of that gateway has run out of time")
+}
