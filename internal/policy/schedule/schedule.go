@@ -273,13 +273,13 @@ func (s *scheduler) Finished(took time.Duration, failed bool, now clock.Time) {
 // rebuildOrder puts first what takes only a moment, as a standby's last positions do. Of the rest the
 // longest goes first, since it would otherwise set the worst wait, and idle peers can take the short ones.
 // Time waited counts as length, or longer rebuilds that keep coming would pass a short one for ever.
-// No stream waits for a resumed prompt, so it makes way for as long as any prompt does.
+// No stream waits for a resumed prompt, so it makes way for as long as any prompt does, unless others wait for its memory.
 func (s *scheduler) rebuildOrder(v *holder.View) clock.Time {
 	own := time.Duration(v.Target-max(v.WorkFrom, v.LoadTo)) * s.sizes.bulk
 	switch {
 	case own <= maxSliceTime:
 		return own
-	case isResumedPrompt(v):
+	case isResumedPrompt(v) && !s.holder.ShortOfMemory():
 		return clock.Never/2 + max(v.WorkSince, v.SteppedAt) + maxOverdue
 	}
 	return clock.Never/2 + v.WorkSince - own

@@ -127,6 +127,9 @@ func (b *binding) AheadOfStandby() (positions int, sentAt clock.Time) {
 	return ahead, b.copiedAt
 }
 
+// ShortOfMemory reports whether the running generations have to take turns.
+func (h *Holder) ShortOfMemory() bool { return !h.runningFit() }
+
 // Config returns the holder's settings, in which no limit is zero.
 func (h *Holder) Config() Config { return h.config }
 
