@@ -6,11 +6,11 @@
 
 **Cause.** A disk passed if no present member objected, even if none of them could have known.
 
-**Fix.** A member notes who serves beside it. With no leader, it resumes only if one of those is present. Otherwise it waits 10 s, and then resumes only to wipe the directory.
+**Fix.** A member notes who serves beside it. With no leader, it resumes only if one of those is present. Otherwise it waits 10 s, and then resumes, but wipes the directory if its folder may be a copy.
 
 **Test.** `TestAnOldDiskWithNoWitnessRepeatsNoEpoch`.
 
-**Cost.** In that case a good disk also ends in a new incarnation, after 10 s.
+**Cost.** In that case a good disk also waits 10 s.
 
 **What did not work.** A new incarnation whenever some member is missing would break the promise that two of three keep their names. The first version also distrusted a disk whose witness was there with an empty one, so one bad disk of three cost the incarnation. `TestAnOldDiskDoesNotVote` caught that.
 

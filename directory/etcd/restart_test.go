@@ -179,7 +179,7 @@ func oldDiskWithNoWitness(t *testing.T, size int, age func(b bed, folder string)
 	b.holders(1) // so that the log grows
 	time.Sleep(settleTime)
 	onlyB.Signal(syscall.SIGSTOP)
-	restore := b.snapshotDisk(onlyB[0])
+	restore := b.copyDisk(onlyB[0])
 	onlyB.Signal(syscall.SIGCONT)
 	dir := b.open(etcd.Config{})
 	for range 50 {

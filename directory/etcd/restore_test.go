@@ -183,3 +183,74 @@ func TestALateWitnessStillKeepsTheNames(t *testing.T) {
 	b.await(b.members[1:])
 	b.expectHeld(held)
 }
+
+// The second to stop has only the third for a witness, and that one does not come.
+func TestMembersThatStoppedInTurnKeepTheNames(t *testing.T) {
+	t.Parallel()
+	b := newBed(t, 3)
+	held := b.holders(1)
+	for i := range 3 {
+		b.must(b.members[i : i+1].Stop())
+		time.Sleep(lease)
+	}
+	b.must(b.members[:2].Start())
+	ctx, cancel := context.WithTimeout(t.Context(), 2*conformance.Patience)
+	defer cancel()
+	_, err := b.members[:2].AwaitServing(ctx)
+	b.must(err)
+	b.expectHeld(held)
+}
+
+// It has not yet noted that the other has left, so it misses its only witness.
+func TestTheMemberThatStaysSurvivesACrashJustAfterAShrink(t *testing.T) {
+	t.Parallel()
+	b, held := partBed(t, 2, 2)
+	stays := b.members[:1]
+	list(stays)
+	b.restartInTurn(stays, b.members)
+	time.Sleep(lease)
+	stale := map[string]string{}
+	for _, name := range []string{"members.json", "notes.json"} {
+		stale[name] = filepath.Join(t.TempDir(), name)
+		b.must(os.Link(filepath.Join(stays[0].DataDir, name), stale[name]))
+	}
+	b.must(b.members[1:].Stop())
+	stays.Kill()
+	for name, kept := range stale {
+		b.must(os.Rename(kept, filepath.Join(stays[0].DataDir, name)))
+	}
+	b.must(stays.Start())
+	ctx, cancel := context.WithTimeout(t.Context(), 2*conformance.Patience)
+	defer cancel()
+	_, err := stays.AwaitServing(ctx)
+	b.must(err)
+	b.expectHeld(held)
+}
+
+// C is down while A and B grant a name. B returns from a snapshot, and A, its only witness, long after.
+func TestASnapshotWithNoWitnessRepeatsNoEpoch(t *testing.T) {
+	t.Parallel()
+	b := newBed(t, 3)
+	onlyA, onlyB, onlyC := b.members[:1], b.members[1:2], b.members[2:]
+	onlyC.Kill()
+	b.grantAndForget(b.members[:2], "first")
+	time.Sleep(settleTime)
+	onlyB.Signal(syscall.SIGSTOP)
+	restore := b.snapshotDisk(onlyB[0])
+	onlyB.Signal(syscall.SIGCONT)
+	before := b.grantAndForget(b.members[:2], "a")
+	b.members.Kill()
+	restore()
+	b.must(b.members[1:].Start())
+
+	ctx, cancel := context.WithTimeout(t.Context(), 2*conformance.Patience)
+	defer cancel()
+	next, err := b.open(etcd.Config{}).Claim(ctx, directory.Record{Name: "a"})
+	b.must(err)
+	if after := next.Record().Epoch; after.Incarnation == before.Incarnation && after.Number <= before.Number {
+		t.Errorf("epoch %v was granted after %v", after, before)
+	}
+	b.must(onlyA.Start())
+	b.await(b.members)
+	conformance.Watch(t, b.open(etcd.Config{Endpoints: onlyA.Endpoints()}), "a").Await(next)
+}

@@ -47,10 +47,11 @@ type standing struct {
 	seats   []uint64      // the ids of a leader's voters, once a quorum has confirmed that it leads
 
 	// A member knows these only of itself.
-	id     uint64 // etcd's, from the disk
-	past   past
-	beside []string // the others that served when it last did, if its disk says so and etcd is not running
-	unsure bool     // the disk is a copy, or has lost its notes, so it does not say who could have seen it get further
+	id       uint64 // etcd's, from the disk
+	past     past
+	beside   []string // the others that served when it last did, if its disk says so and etcd is not running
+	unsure   bool     // the disk is a copy, or has lost its notes, so it does not say who could have seen it get further
+	original bool     // the disk is known to be no copy, though it may be a snapshot
 }
 
 // course is what a member should do.
@@ -65,9 +66,9 @@ const (
 	join
 	// found a new cluster, and so a new incarnation, because the old one can never have a quorum.
 	found
-	// replace the directory's contents with a new incarnation, unless a witness comes: its quorum needs
-	// this member's disk, and nobody present could tell if that were an old copy.
-	replace
+	// risk resuming, after a wait for a witness: the quorum needs this member's disk, and nobody
+	// present could tell if that were old.
+	risk
 )
 
 // decide picks a course from the standings of the members that answered, of whom only confirmed leaders
@@ -85,11 +86,11 @@ func decide(self standing, others []standing) (course, standing) {
 	}
 	// Lists and memories of the voters may each be out of date. Resuming in vain costs nothing.
 	completes := func(s standing) bool { return hasQuorum(self.Cluster, s.voterNames(), present) }
-	if self.Voter && self.isVouchedFor(others) && (hasQuorum(self.Cluster, self.Listed, present) || slices.ContainsFunc(present, completes)) {
-		return resume, standing{}
-	}
-	if self.Voter && slices.ContainsFunc(present, completes) {
-		return replace, standing{}
+	if self.Voter && (hasQuorum(self.Cluster, self.Listed, present) || slices.ContainsFunc(present, completes)) {
+		if self.isVouchedFor(others) {
+			return resume, standing{}
+		}
+		return risk, standing{}
 	}
 	remembersOne := func(s standing) bool { return mayHaveQuorum(s.voterNames(), present) }
 	if mayHaveQuorum(self.Listed, present) || slices.ContainsFunc(present, remembersOne) {

@@ -132,10 +132,10 @@ func TestDecideWithNoLeader(t *testing.T) {
 		}, resume},
 		{"its witness is there", []standing{with(three("a"), besideC), three("c")}, resume},
 		{"its witness has the one bad disk", []standing{with(three("a"), besideC), three("b"), with(three("c"), joining)}, resume},
-		{"its witness is missing", []standing{with(three("a"), besideC), three("b")}, replace},
-		{"and a bare majority is left", []standing{with(five("a"), besideC), five("b"), five("d")}, replace},
-		{"and its list is too short to be a majority", []standing{with(stands("a", "a", "abc"), besideC)}, wait},
-		{"and the list has changed", []standing{with(stands("a", "abd", "abc"), besideC), stands("b", "abd", "abc"), stands("d", "abd", "")}, replace},
+		{"its witness is missing", []standing{with(three("a"), besideC), three("b")}, risk},
+		{"and a bare majority is left", []standing{with(five("a"), besideC), five("b"), five("d")}, risk},
+		{"and the others may just have left", []standing{with(stands("a", "a", "abc"), besideC)}, risk},
+		{"and the list has changed", []standing{with(stands("a", "abd", "abc"), besideC), stands("b", "abd", "abc"), stands("d", "abd", "")}, risk},
 		{"a quorum stays, beside a smaller directory", []standing{three("b"), three("c"), with(stands("a", "a", "a"), leadsAnother)}, resume},
 	} {
 		if got, _ := decide(test.present[0], test.present[1:]); got != test.want {

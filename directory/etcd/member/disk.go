@@ -127,7 +127,8 @@ func (d *disk) read() (standing, error) {
 		return standing{}, err
 	}
 	self.Cluster, self.id, self.Index = log.cluster, log.member, log.last
-	self.Witnessed, self.beside, self.unsure, d.seals = noted.Witnessed, noted.Beside, noted.unsure, noted.Seals
+	self.Witnessed, self.beside, d.seals = noted.Witnessed, noted.Beside, noted.Seals
+	self.unsure, self.original = noted.unsure, noted.original
 	self.past = past{Term: log.term, Commit: log.commit}
 	if len(d.seals) > 0 {
 		self.past.Seal = d.seals[len(d.seals)-1]

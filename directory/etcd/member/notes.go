@@ -29,7 +29,7 @@ type notes struct {
 	File fileID `json:"file"`
 	Sum  uint64 `json:"sum"` // of the rest
 
-	unsure bool // standing.unsure
+	unsure, original bool // as in standing
 }
 
 // fileID tells a file from a copy of it. A file system may use an inode again, and may not know the time.
@@ -58,7 +58,8 @@ func (d *disk) readNotes(id uint64) (noted notes, err error) {
 	if noted.ID != id {
 		return d.readWitnessed(), nil
 	}
-	noted.unsure = noted.File != identify(d.path(notesFile))
+	noted.original = noted.File == identify(d.path(notesFile))
+	noted.unsure = !noted.original
 	return noted, nil
 }
 

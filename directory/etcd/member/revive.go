@@ -50,7 +50,7 @@ func (s *server) settleRevivals(ctx context.Context) bool {
 	return begun
 }
 
-// wipeIfUnvouched empties a directory that rests on a disk which no witness has come to vouch for, so that
+// wipeIfUnvouched empties a directory that rests on what may be a copy, for which no witness has come, so that
 // clients start a new incarnation. It reports whether the member may go on.
 func (m *Member) wipeIfUnvouched(ctx context.Context, s *server) bool {
 	if s.unvouched == nil {

@@ -41,7 +41,7 @@ type server struct {
 	etcd        *etcdserver.EtcdServer
 	raft        http.Handler
 	established bool      // the directory was serving before this member joined it
-	unvouched   *standing // the disk from which it resumed with no witness, until it has acted on that
+	unvouched   *standing // the disk from which it resumed with no witness, if that may be a copy, until it has acted on that
 	lateBefore  bool      // see whyLate
 	nextSeal    time.Time
 

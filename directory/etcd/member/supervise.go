@@ -18,8 +18,8 @@ const (
 	// lateWitnessTime is how long a member waits for the rest before it resumes with a bare
 	// quorum. One of them may know that its disk is old.
 	lateWitnessTime = 400 * time.Millisecond
-	// lastWitnessTime is how long it waits for the only members that could know that, before it starts
-	// a new directory. Streams outlast this and the quiet time that follows.
+	// lastWitnessTime is how long it waits for the only members that could know that, before it resumes
+	// all the same. Streams outlast this and the quiet time that follows.
 	lastWitnessTime = 10 * time.Second
 	// listeningTime is how long a member that lists no other waits before it founds a directory. The
 	// members of one that counts it in call within that time.
@@ -105,7 +105,7 @@ func (m *Member) tryStart(ctx context.Context, search *search) (*server, error) 
 	}
 	self := m.standing()
 	course, leader := decide(self, others)
-	if course != replace {
+	if course != risk {
 		search.unvouched = time.Time{}
 	} else if search.unvouched.IsZero() {
 		search.unvouched = time.Now()
@@ -128,11 +128,11 @@ func (m *Member) tryStart(ctx context.Context, search *search) (*server, error) 
 		return nil, errors.New("it is listening for a directory that it may belong to")
 	case course == found:
 		return m.found()
-	case course == replace && time.Since(search.unvouched) < lastWitnessTime:
+	case course == risk && time.Since(search.unvouched) < lastWitnessTime:
 		return nil, fmt.Errorf("it is waiting for %v, who can tell whether its data folder is an old copy", self.witnesses())
-	case course == replace:
+	case course == risk:
 		server, err := m.resume(ctx, leader, others)
-		if err == nil {
+		if err == nil && !self.original {
 			server.unvouched = &self
 		}
 		return server, err
