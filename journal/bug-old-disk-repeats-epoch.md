@@ -18,7 +18,7 @@ A model tester then found that a folder with no notes needed no witness, and tha
 
 ## A disk that no member can tell from a good one
 
-**How it showed.** B is stopped and copied, C freezes, A and B go on, and then B returns from the copy beside C, without A. A lone member needs only the copy. Either granted a lower epoch. When A then came back with the history that was lost, the whole directory stopped answering.
+**How it showed.** B is stopped and copied, C freezes, A and B go on, and then B returns from the copy beside C, without A. A lone member needs only the copy. Either granted a lower epoch. When A then came back with the history that was lost, the three never all served again.
 
 **Cause.** The disks hold exactly what they would had B never come back, and there two of three must keep their names. So no rule on their contents can serve both.
 

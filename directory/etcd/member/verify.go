@@ -36,7 +36,7 @@ func (m *Member) verify(ctx context.Context, s *server) (bool, error) {
 	for _, address := range voters {
 		go func() {
 			theirs, err := etcdserver.HashByRev(ctx, s.etcd.Cluster().ID(), m.peers, m.cfg.url(address), own.Revision)
-			verdicts <- verdict{err == nil && theirs.CompactRevision == own.CompactRevision, theirs.GetHash() == own.Hash}
+			verdicts <- verdict{err == nil && sameStart(theirs.CompactRevision, own.CompactRevision), theirs.GetHash() == own.Hash}
 		}()
 	}
 	agree, possible := 1, size
@@ -52,6 +52,10 @@ func (m *Member) verify(ctx context.Context, s *server) (bool, error) {
 	}
 	return agree > size/2, nil
 }
+
+// sameStart reports whether two histories were compacted alike. A compaction to 0 drops nothing, and a
+// restart may forget it, which etcd shows as -1.
+func sameStart(a, b int64) bool { return max(a, 0) == max(b, 0) }
 
 // seal returns a checksum of the present keys, unless it is too soon for another.
 func (s *server) seal(ctx context.Context) (sealed []seal) {
