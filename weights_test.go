@@ -2,6 +2,8 @@ package baton_test
 
 import (
 	"context"
+	"errors"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -98,4 +100,40 @@ func TestAStageThatWakesAfterAWipeBesideOtherWeightsStops(t *testing.T) {
 	})
 	eventually(t, 20*time.Second, "the old stage has stopped", func() bool { return old.Alive() != nil })
 	must(t, newer.Alive())
+}
+
+// ofAnotherBuild shows a gateway every stage as one of another build.
+type ofAnotherBuild struct{ directory.Directory }
+
+func (d ofAnotherBuild) Watch(ctx context.Context, prefix string, apply func([]directory.Change)) {
+	d.Directory.Watch(ctx, prefix, func(changes []directory.Change) {
+		changes = slices.Clone(changes)
+		for i := range changes {
+			if info, ok := roster.Decode(changes[i].Record); ok && info.Role == roster.Stage {
+				info.Program = "another"
+				changes[i].Meta = info.Encode()
+			}
+		}
+		apply(changes)
+	})
+}
+
+func TestACursorNamesTheBuildOfAModelWithNoSettings(t *testing.T) {
+	t.Parallel()
+	c := newClusterOf(t, withWeights(1), 1)
+	gateway := c.startGateway(baton.GatewayConfig{})
+	resume := baton.Request{Prompt: []baton.Token{1}, MaxTokens: 10, Resumable: true}
+	stream, err := gateway.Generate(t.Context(), resume)
+	must(t, err)
+	for token, err := range stream.Tokens() {
+		must(t, err)
+		resume.Seen = append(resume.Seen, token)
+	}
+	resume.Seen, resume.Cursor = resume.Seen[:5], string(stream.AppendCursor(nil, 5))
+	c.node.Directory = ofAnotherBuild{c.node.Directory}
+	if _, err := c.startGateway(baton.GatewayConfig{}).Generate(t.Context(), resume); !errors.Is(err, baton.ErrOtherModel) {
+		t.Errorf("another build gives %v", err)
+	}
+	_, err = gateway.Generate(t.Context(), resume)
+	must(t, err)
 }

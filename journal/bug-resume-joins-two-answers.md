@@ -1,6 +1,6 @@
 # A resume could join two forks of an inexact model, or two builds
 
-**Found by** a model reviewer, from the code. The simulator showed both.
+**Found by** a model reviewer, from the code, and a model tester, who got wrong answers with 200 from real processes. The simulator showed both faults.
 
 **How it showed.** Two streams of one completion had gone different ways, as an inexact model's can. A resume of the one took two stages of the other, and its tokens followed from a history that the client never had. And when every stage of a model with no `Settings` was replaced by another build, a resume, or an inexact model's rebuild, finished the old build's answer.
 
@@ -8,7 +8,7 @@
 
 **Fix.** Such a stage keeps only the positions that the cursor's own generation has accepted, or that came from the same tokens seen. It reads the other inputs again, and the resume starts afresh if they differ. A cursor names the build, and another build refuses it as `other_model`. A running stream fails as `diverged`.
 
-**Tests.** `TestAResumeOfAnInexactModelJoinsNoTwoForks` and `TestAnAnswerIsNotFinishedByAnotherBuild`.
+**Tests.** `TestAResumeOfAnInexactModelJoinsNoTwoForks`, `TestAnAnswerIsNotFinishedByAnotherBuild` and `TestACursorNamesTheBuildOfAModelWithNoSettings`.
 
 **Cost.** Four bytes in such a cursor. With no `Settings`, no stream resumes at a new build, even one with the same weights. Cursors of a027db7 name no build, and are taken.
 
