@@ -6,8 +6,10 @@
 
 **Cause.** The order to free the old binding may wait that long for company. The resume found it, still current, and looked no further. A search would not have helped: it went by inputs, of which the old binding may have as many as its heir.
 
-**Fix.** A binding that has handed back sends a resume searching, and the search goes by steps begun.
+The referee's scene `crowded`, seed 7713, showed another shape: the cursor named a spare's holder, which had a binding left from an older resume.
 
-**Test.** `TestAResumeJustAfterAHandoverTakesTheHeir`, and those seeds.
+**Fix.** Only a running binding of the cursor's own generation spares a resume the search, and the search goes by steps begun.
 
-**Cost.** Such a resume takes two more round trips.
+**Test.** `TestAResumeJustAfterAHandoverTakesTheHeir`, `TestAResumeLooksPastWhatAnOlderStreamHasLeft`, and those seeds.
+
+**Cost.** Such a resume, and a second one from one cursor, takes two more round trips.

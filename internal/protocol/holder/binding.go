@@ -127,7 +127,7 @@ func (h *Holder) bind(o *owner, m *wire.Bind, now clock.Time) error {
 		return nil
 	}
 	b := h.earlierSelf(m)
-	if m.Seeking && (b == nil || b.role != wire.Current || b.yielded) { // whose heir may have gone on
+	if m.Seeking && (b == nil || b.role != wire.Current || b.yielded || b.generation != m.Earlier) { // another may have got further
 		h.coder.Send(o.link, &wire.Dropped{Binding: m.Binding, Cause: wire.Missing})
 		return nil
 	}

@@ -98,10 +98,9 @@ func TestAResumeTakesOverAStreamThatWasLaunchedAgain(t *testing.T) {
 	s.expectEachStepOnce(c)
 }
 
-// Two streams of an inexact model have gone different ways from one cursor, each on its own replica.
-// A resume of the one is led to a stage of the other.
-func TestAResumeOfAnInexactModelJoinsNoTwoForks(t *testing.T) {
-	s := newScript(t, replicas(2), func(s *setup) { s.whimsy, s.inexact = 1, true })
+// twoStreams returns a client whose stream has got 20 tokens further than an older one of its completion, which lingers on
+// the other replica. Its cursor names that replica for all stages but the first.
+func twoStreams(s *script) *client {
 	c := s.streaming(20)
 	old, cursor := c.stream, c.request.Earlier
 	c.stream, c.request.Earlier = nil, owner.Whereabouts{}
@@ -110,7 +109,7 @@ func TestAResumeOfAnInexactModelJoinsNoTwoForks(t *testing.T) {
 	})
 	for tries := 0; c.stream == nil || c.stream.route[1] == old.route[1]; tries++ {
 		if tries == 20 {
-			t.Fatal("both forks are on one replica")
+			s.t.Fatal("both streams are on one replica")
 		}
 		c.hangUp(0)
 		c.request.Tag[0] -= 1 << 32 // it is the same completion, which finds no state
@@ -120,6 +119,28 @@ func TestAResumeOfAnInexactModelJoinsNoTwoForks(t *testing.T) {
 	c.hangUp(0)
 	c.request.Earlier.Holders = slices.Clone(c.request.Earlier.Holders)
 	copy(c.request.Earlier.Holders[1:3], cursor.Holders[1:3])
+	return c
+}
+
+func TestAResumeLooksPastWhatAnOlderStreamHasLeft(t *testing.T) {
+	s := newScript(t, replicas(2))
+	c := twoStreams(s)
+	want := len(c.request.Prompt) + len(c.request.Seen) - 1
+	c.connect()
+	s.finish()
+	s.expect(c.reused == want, "it reused %d positions, want %d", c.reused, want)
+}
+
+// The two streams have gone different ways, and only the older one's last stages are left.
+func TestAResumeOfAnInexactModelJoinsNoTwoForks(t *testing.T) {
+	s := newScript(t, replicas(2), func(s *setup) { s.whimsy, s.inexact = 1, true })
+	c := twoStreams(s)
+	for _, p := range s.processes {
+		if p.holder != nil && p.info.Stage > 0 && p.holder.Live() > 0 {
+			s.crash(p, betweenTurns, false, false)
+		}
+	}
+	s.runFor(50 * time.Millisecond)
 	c.connect()
 	s.awaitTokens(c, 1)
 	s.expect(c.reused == 0, "its next token rests on %d positions of two forks", c.reused)
