@@ -111,6 +111,7 @@ func (d *Detector) timedOut(h *Holder, now clock.Time) bool {
 	if h.Link.Session().Connecting() {
 		timeout = 2 * permit // a handshake takes several round trips
 	}
+	timeout = max(timeout, h.domain.crowding())
 	// Silence means nothing while the gateway hears nobody, or has no lease to speak under.
 	silence := min(h.Link.Silence(now), d.links.LeasedFor(now), now-d.probes.unansweredAt)
 	// Trouble that comes after a machine fell silent is no excuse for it. The work that other lost
@@ -121,4 +122,14 @@ func (d *Detector) timedOut(h *Holder, now clock.Time) bool {
 		h.domain.leastDoubt = doubt
 	}
 	return silence >= stretched(timeout, doubt) && d.probes.answered && (h.Link.Running() == 0 || d.HasPeer(h))
+}
+
+// crowding is how long heartbeats may wait behind the bulk data that a machine is sending.
+func (m *domain) crowding() (longest time.Duration) {
+	for _, h := range m.holders {
+		if !h.down {
+			longest = max(longest, h.Report.Crowding)
+		}
+	}
+	return min(longest, maxPermit)
 }

@@ -35,6 +35,7 @@ type reports struct {
 	exposed time.Duration // in the latest report
 	loaded  int64         // likewise
 	working int
+	crowded bool
 
 	weighedAt, reconnectedAt clock.Time
 }
@@ -91,6 +92,12 @@ func (h *Holder) reportToAll(now clock.Time) {
 }
 
 func (h *Holder) sendDueReports(now clock.Time) {
+	// Owners must hear of a crowded cable before their heartbeats are stuck in it.
+	crowded := h.links.Crowding(now) > 0
+	if crowded && !h.reports.crowded {
+		h.reportToAllSoon(now)
+	}
+	h.reports.crowded = crowded
 	// A report that is nearly due goes now, which saves a wake-up.
 	early := h.reports.latestEvery / 8
 	if now+early < h.reports.next {
@@ -129,6 +136,7 @@ func (h *Holder) report(o *owner, now clock.Time) {
 	report.Held, report.Kept, report.Loaded = h.capacity()-h.free()-h.store.Spare()-h.remnants.bytes, h.store.Kept(), r.loaded
 	report.Unrenewed, report.LeaseLeft = max(h.links.SinceRenewal(now), 0), max(h.links.LeaseLeft(now), 0)
 	report.Unheard, report.Working, report.Draining = h.unheardInstances(), r.working, h.draining
+	report.Crowding = h.links.Crowding(now)
 	report.CPU, report.Owners = h.cpu.reading(), h.workingOwners()
 	if h.running {
 		report.Running, report.Expected = max(now-h.job.startedAt, 0), h.job.expected

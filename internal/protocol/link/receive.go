@@ -97,7 +97,8 @@ func (s *Session) takeHeader(h *header, now clock.Time) {
 	if now < s.provenUntil {
 		s.wantsProof = false
 	}
-	if s.out.ack(h.received) {
+	if before := s.out.bytes; s.out.ack(h.received) {
+		s.noteAcked(before-s.out.bytes, now)
 		s.waitingAt, s.ackedAt = now, now
 	}
 	if h.kind == frameAsk {

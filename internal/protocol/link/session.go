@@ -39,6 +39,7 @@ type Session struct {
 	dirty      bool
 	postponed  bool
 	out        outbox
+	burst      burst
 	sent       uint64 // the last frame put on conn
 	spokeAt    clock.Time
 	ackedAt    clock.Time
@@ -91,6 +92,7 @@ func (s *Session) queue(head, body []byte) {
 		s.waitingAt = clock.Never // until the next flush
 	}
 	s.out.add(head, body)
+	s.noteQueued()
 }
 
 func (s *Session) touch() {

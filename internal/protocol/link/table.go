@@ -45,6 +45,7 @@ type Table struct {
 	hopeless              int  // sessions that were, at the last sweep
 
 	repeatedAsks budget.Budget
+	cable        cable
 
 	dirty, postponed, sweeping []*Session
 	batch                      [][]byte
@@ -235,6 +236,7 @@ func (t *Table) remove(s *Session, proofReturned bool) {
 	if !proofReturned {
 		t.owedTill = max(t.owedTill, s.promised)
 	}
+	s.endBurst()
 	s.closed, s.removed, s.up, s.held, s.out = true, true, false, nil, outbox{}
 	t.hangUp(&s.conn)
 	t.hangUp(&s.watch)

@@ -61,6 +61,8 @@ type Report struct {
 	Unheard  []uint64
 	Working  int
 	Draining bool
+	// Crowding is as in link.Table.
+	Crowding time.Duration
 }
 
 // PositionDoubt is how many times too low Costs.Position can be, as when all calls have been small.
@@ -111,7 +113,11 @@ func (m *Report) fields(c *codec.Codec) {
 	c.Count(&m.Working)
 	m.CPU.fields(c)
 	c.Bool(&m.Draining)
-	c.Bool(&m.Diskless)
+	crowded := m.Crowding > 0
+	c.Flags(&m.Diskless, &crowded)
+	if crowded {
+		c.Span(&m.Crowding)
+	}
 }
 
 // Reused says that a new binding began with Length positions that it did not have to compute.
