@@ -20,6 +20,8 @@ import (
 const (
 	// promptPositions is long enough that an engine takes the path that it has for prompts.
 	promptPositions = 48
+	// fullCall is about how many positions share a call that has a high fixed cost.
+	fullCall = 2048
 	// filler is each byte of a made-up activation, which is a small number in every floating-point
 	// format. With zeros, many layers would ignore their weights.
 	filler = 0x3c
@@ -28,17 +30,15 @@ const (
 )
 
 // Run gives an engine a token, a prompt, a copy of that prompt's state, and a batch.
-// It returns the time that each position of the prompt added to a call.
+// It returns the time for a position of a prompt, with its share of a call.
 func Run(engine model.Engine, spec model.Spec, stage int) (pace time.Duration, err error) {
 	err = rehearse(engine, spec, stage, func(r *rehearsal) error {
 		if err := r.warmUp(); err != nil {
 			return err
 		}
-		prompt := r.took[1]
-		if length := time.Duration(r.promptLength()); length > 2 {
-			prompt = max(prompt-slices.Min(r.took), 0) / (length - 1)
-		}
-		pace = max(prompt, 1)
+		call := slices.Min(r.took)
+		pace = (r.took[1] - call) / time.Duration(max(r.promptLength()-1, 1))
+		pace = max(pace+call/time.Duration(min(r.limits.Positions, fullCall)), 1)
 		return nil
 	})
 	return pace, err
