@@ -1,0 +1,36 @@
+package sim
+
+import (
+	"testing"
+	"time"
+
+	"fernhollow.example/baton/internal/policy/placement"
+	"fernhollow.example/baton/internal/verify/known"
+)
+
+// With large logs, each heir needs the one before it to have recomputed, so their calls add up.
+func TestLosingADeepReplicaCostsUnderFiveSeconds(t *testing.T) {
+	lose := func(stages int) error {
+		s := newScript(t, replicas(2), func(s *setup) {
+			s.stages, s.stepDelay, s.cost, s.device.callCost = stages, 0, 100*time.Microsecond, 30*time.Millisecond
+			s.standby, s.disks, s.activationBytes, s.stateBytes, s.maxPositions = placement.ByBudget, true, 4096, 64, 1000
+		})
+		c := s.request(450, 8)
+		s.awaitTokens(c, 4)
+		s.expect(s.lateStreams() == nil, "before the loss, %v", s.lateStreams())
+		var replica []*process
+		for stage := range stages {
+			replica = append(replica, s.at(c, stage))
+		}
+		for _, p := range replica {
+			s.kill(p)
+		}
+		s.awaitClients()
+		s.expect(c.err == nil, "the stream ended with %v", c.err)
+		return s.lateStreams()
+	}
+	if err := lose(16); err != nil {
+		t.Error(err)
+	}
+	known.Fails(t, "deep-replica-repairs-slowly", lose(80))
+}
