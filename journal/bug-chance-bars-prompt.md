@@ -27,3 +27,5 @@
 **What is left.** 7 of those 160 runs still bar the prompt. All have prompts of 1.5 s, with kills from the start. Such kills also stall long prompts, as often when they are no copies. `TestKnownFiveKillsEndARequest` aims each kill at the same call of a rebuild, in a cluster where nothing else happens. A gateway sees exactly that of the bad rebuild in `TestBadRequestEndsAtMostFourProcesses`, so no rule passes both. Only a parent learns how a process ended, and an engine that runs out of memory ends by SIGKILL too. The random runs, whose faults lie in wait for a repair, find such a story in about 2 seeds of 120,000.
 
 For the same reason the bound stays at eight where no one position explains the losses. With four, the stream of `TestKillsThatNoOnePositionExplainsEndNoRequest` would fail.
+
+**A model tester of this fix** crashed four engines in a request's exports. Those losses passed for chance, so the next bad prompt ended 10 processes and was not barred. Strikes in transfers now explain a loss from the third on, since one kill gives many streams two (`TestABadExportDoesNotPassForChance`).

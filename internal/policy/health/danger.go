@@ -55,9 +55,12 @@ func (r Record) deaths(stage int) Record {
 // Struck reports whether an engine of a stage has failed while it may have been computing the request.
 func (r Record) Struck(stage int) bool { return len(r.at(stage)) > 0 }
 
-// Explains reports whether a holder has failed while it may have been computing the request.
+// Explains reports whether a holder has failed while it may have been computing the request, or in one of
+// more transfers of its state than a loss explains.
 func (r Record) Explains(h *Holder) bool {
-	return slices.ContainsFunc(r, func(s strike) bool { return s.Instance == h.Instance && s.Task == wire.Computing })
+	return slices.ContainsFunc(r, func(s strike) bool {
+		return s.Instance == h.Instance && (s.Task == wire.Computing || r.Transfers(s.Stage) >= maxStrikes-1)
+	})
 }
 
 // EndedAt reports whether a holder seems to have ended or hung under the request, whatever its verdict says so far.

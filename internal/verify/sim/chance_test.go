@@ -7,6 +7,7 @@ import (
 
 	"fernhollow.example/baton/internal/policy/placement"
 	"fernhollow.example/baton/internal/protocol/owner"
+	"fernhollow.example/baton/internal/protocol/wire"
 )
 
 // These tests are about losses that are no request's doing, and about bad requests in their midst.
@@ -110,4 +111,16 @@ func TestABadRequestAmidChanceIsBarredOnceThatEnds(t *testing.T) {
 	}
 	s.expect(s.exits == 2*maxCasualties+1 && c.refused, "with its retries it ended %d processes, and then with: %v", s.exits, c.err)
 	s.expect(bystander.err == nil, "the bystander ended with: %v", bystander.err)
+}
+
+func TestABadExportDoesNotPassForChance(t *testing.T) {
+	for seed := range uint64(5) {
+		s := newSeededScript(t, seed, replicas(14), slowRestarts, oneStage, standbys)
+		s.poison(s.newClient(0, 20, 300), 0, 5, exits).task = wire.Exporting
+		s.await("four exits in exports", func() bool { return s.exits == maxCasualties })
+		bad := s.newClient(5*time.Second, 20, 20)
+		s.poison(bad, 0, 5, exits)
+		s.verdict()
+		s.expect(s.exits <= 2*maxCasualties, "seed %d: two requests ended %d processes", seed, s.exits)
+	}
 }
