@@ -57,9 +57,9 @@ func (f *targetFlags) connect() (*etcd.Directory, error) {
 func (f *targetFlags) readStatus(ctx context.Context, directory *etcd.Directory) (status.Report, error) {
 	report, err := status.Read(ctx, directory)
 	if err == nil {
-		var unreaped []string
-		unreaped, err = directory.Unreaped(ctx)
-		report.Lapse(unreaped)
+		var dead, doubtful []string
+		dead, doubtful, err = directory.Unreaped(ctx)
+		report.Lapse(dead, doubtful)
 	}
 	if errors.Is(err, etcd.ErrNoQuorum) && f.Key == "" && f.CA == "" {
 		err = fmt.Errorf("%w (if the cluster has a key, give it with --key)", err)

@@ -3,6 +3,7 @@ package etcd_test
 import (
 	"slices"
 	"testing"
+	"time"
 
 	"fernhollow.example/baton/directory/etcd"
 )
@@ -12,9 +13,10 @@ func TestTheDeadAreKnownWhereNobodyReaps(t *testing.T) {
 	b, endpoints := ownEtcd(t)
 	dir := b.open(etcd.Config{Endpoints: endpoints})
 	b.claim(dir, "dead").Abandon()
-	dead, err := dir.Unreaped(t.Context())
+	b.claim(b.open(etcd.Config{Endpoints: endpoints, Lease: time.Minute}), "quiet")
+	dead, doubtful, err := dir.Unreaped(t.Context())
 	b.must(err)
-	if !slices.Equal(dead, []string{"dead"}) {
-		t.Errorf("the dead are %q", dead)
+	if !slices.Equal(dead, []string{"dead"}) || !slices.Equal(doubtful, []string{"quiet"}) {
+		t.Errorf("the dead are %q, and the doubtful %q", dead, doubtful)
 	}
 }

@@ -187,13 +187,19 @@ func (r *Report) addHolders(entries []directory.Entry) {
 	}
 }
 
-// Lapse corrects the rows of names that are listed only because nobody has freed them.
-func (r Report) Lapse(names []string) {
+// Lapse corrects the rows of names that are listed only because nobody has freed them, and marks those that may be.
+func (r Report) Lapse(dead, doubtful []string) {
 	for _, rows := range [][]Process{r.Gateways, r.Endpoints} {
 		for i := range rows {
 			row := &rows[i]
-			if slices.Contains(names, row.Name) && row.State != Joining || slices.Contains(names, roster.Incoming(row.Name)) && row.State == Joining {
+			name := row.Name
+			if row.State == Joining {
+				name = roster.Incoming(name)
+			}
+			if slices.Contains(dead, name) {
 				row.State, row.Reason, row.Live = Lapsed, "it has stopped renewing its lease", 0
+			} else if slices.Contains(doubtful, name) {
+				row.Reason = "unconfirmed, since no gateway runs to check leases"
 			}
 		}
 	}

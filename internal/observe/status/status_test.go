@@ -125,8 +125,8 @@ func TestTextSaysWhyTheDirectoryTakesNoWrites(t *testing.T) {
 
 func TestAnUnreapedNameDoesNotServe(t *testing.T) {
 	report := status.Report{Gateways: []status.Process{{Name: "gateway/0", State: status.Serving, Live: 3}, {Name: "gateway/1", State: status.Serving}}}
-	report.Lapse([]string{"gateway/0"})
-	if dead, alive := report.Gateways[0], report.Gateways[1]; dead.State != status.Lapsed || dead.Live != 0 || alive.State != status.Serving {
+	report.Lapse([]string{"gateway/0"}, []string{"gateway/1"})
+	if dead, alive := report.Gateways[0], report.Gateways[1]; dead.State != status.Lapsed || dead.Live != 0 || alive.State != status.Serving || alive.Reason == "" {
 		t.Errorf("got %+v", report.Gateways)
 	}
 }
