@@ -156,6 +156,8 @@ func (f *Fleet) admits(h *Holder, request *Request, positions int, now clock.Tim
 		return memoryLimit
 	case Live(h) > 0 && !HasRoom(h, f.Bytes(h.Stage, request)+r.Loaded): // standbys give way only on an idle holder, so that any size gets in somewhere
 		return memoryLimit
+	case !f.extrasFit(h, request):
+		return extrasLimit(request)
 	case Live(h) >= f.liveLimit(h, leeway) || Live(h) > fewLive(leeway) && max(r.Lag, r.CPUWait) > lag:
 		return tokenLimit
 	case r.Exposed > stretched(f.exposedLimit(h), leeway) && f.hasSurvivor(h):

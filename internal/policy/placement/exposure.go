@@ -81,10 +81,9 @@ func (f *Fleet) ChargeExposure(h *Holder, found int, common Prefix) {
 }
 
 // ChargeGrowth counts all that a new generation could grow to.
-func (f *Fleet) ChargeGrowth(h *Holder, request *Request) { h.Report.Most += f.grown(h.Stage, request) }
-
-func (f *Fleet) grown(stage int, request *Request) int64 {
-	return f.bytes(stage, request.Positions) + request.Extras.Fields
+func (f *Fleet) ChargeGrowth(h *Holder, request *Request) {
+	h.Report.Most += f.most(h.Stage, request)
+	h.Report.Extras += request.Extras.Weight(f.spec, h.Stage)
 }
 
 // survivorsCope reports whether a holder's peers could take a request's share of its work too. With no disk,
@@ -100,7 +99,7 @@ func (f *Fleet) survivorsCope(h *Holder, request *Request) bool {
 		room += int64(maxExposed/r.Bulk) * wire.PositionBytes(f.spec, h.Stage)
 	}
 	_, left := f.loss(h)
-	return (r.Most+f.grown(h.Stage, request))*int64(holders) <= room*int64(left)
+	return (r.Most+f.most(h.Stage, request))*int64(holders) <= room*int64(left)
 }
 
 // Risk is higher the more likely it is that two holders are lost at once. It is 0 if the fleet has nothing safer.

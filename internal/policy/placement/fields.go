@@ -7,7 +7,8 @@ import (
 )
 
 // This file bounds the fields that a loss would have a gateway send again. Each heir needs its request's,
-// however short the generation is, and they are not in a holder's exposure.
+// however short the generation is, and they are not in a holder's exposure. It also bounds the memory of fields
+// and notes, which paging cannot free.
 
 const (
 	// fieldByteTime is what it takes to send a byte of fields, and for a stage to decode it.
@@ -16,9 +17,31 @@ const (
 	maxResend = 2 * time.Second
 	// fewFieldBytes weigh no more than the rest of a binding does.
 	fewFieldBytes = 512
+	// Fields and notes that take one part in trifleShare of the memory keep no request out.
+	trifleShare = 32
 )
 
 var fieldsLimit = &limit{cause: "has more bytes of fields than could be sent to its peers in time", lasts: time.Second}
+
+// extrasLimit is a guess for a request with notes, since those of the others count at their longest until a first token.
+func extrasLimit(request *Request) *limit {
+	return &limit{cause: "lacks the memory for this request's fields and notes", lasts: time.Second, guessed: request.Extras.Notes > 0}
+}
+
+// extrasFit reports whether a holder's fields and notes, with those of a request, would fit its peers after its loss,
+// or itself if it has none. A disk is no help with them.
+func (f *Fleet) extrasFit(h *Holder, request *Request) bool {
+	weight := request.Extras.Weight(f.spec, h.Stage)
+	if weight <= 3*fewFieldBytes || h.Report.Extras <= h.Report.Memory/trifleShare { // so that any size gets in
+		return true
+	}
+	lost, left := f.loss(h)
+	room := h.Report.Memory
+	if left > 0 {
+		room = room * int64(left) / int64(lost+left)
+	}
+	return h.Report.Extras+weight <= times(room, 1-spareMemory*request.blame())
+}
 
 // resendsInTime reports whether a holder's fields, with those of a request, could reach its peers in time.
 func (f *Fleet) resendsInTime(h *Holder, request *Request) bool {

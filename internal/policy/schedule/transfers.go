@@ -184,6 +184,7 @@ func (s *scheduler) fillExports(least uint8) {
 		}
 		if *e.Mark() == rank {
 			*e.Mark() = notQueued
+			s.job.paging = s.job.paging || e.Pages()
 			s.countTransfer(&s.export, s.holder.AddExport(e, s.transferLimit(&s.export)))
 		}
 	}
@@ -191,10 +192,12 @@ func (s *scheduler) fillExports(least uint8) {
 
 // addImport adds a binding's next import to the job, unless its urgency has changed since it was queued.
 func (s *scheduler) addImport(b *holder.Binding, putOff bool) {
-	if v := b.View(); s.canWait(&v) != putOff {
+	v := b.View()
+	if s.canWait(&v) != putOff {
 		s.holder.Requeue(b)
 		return
 	}
+	s.job.paging = s.job.paging || v.Paged
 	count := s.holder.AddImport(b, s.transferLimit(&s.load))
 	s.countTransfer(&s.load, count)
 	s.job.rebuilds = s.job.rebuilds || count > 0 && !putOff

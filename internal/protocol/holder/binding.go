@@ -79,6 +79,7 @@ type binding struct {
 	claimed, reserved   int64
 	extraBytes          int64 // of its fields and notes
 	decodedBytes        int64 // of its fields in the engine
+	noteBytes           int   // see wire.Bind
 
 	// A binding's refill has recomputed its log up to refilled, and refills that binding. See refill.go.
 	refill, refills *binding
@@ -171,7 +172,7 @@ func (h *Holder) bind(o *owner, m *wire.Bind, now clock.Time) error {
 func (h *Holder) newBinding(m *wire.Bind) *binding {
 	likely := min(m.Positions, m.Known+256)
 	b := &binding{
-		index: len(h.bindings), sampling: m.Sampling, tag: m.Tag, prompt: m.Prompt,
+		index: len(h.bindings), sampling: m.Sampling, tag: m.Tag, prompt: m.Prompt, noteBytes: m.NoteBytes,
 		extraBytes: int64(len(m.Sampling.Fields)), decodedBytes: wire.DecodedBytes(m.Sampling.Fields),
 		inputs: inputs{queue: h.inputPool.NewArray()}, log: h.logPool.NewArray(),
 		inSums: newSums(likely), logSums: newSums(likely),
@@ -216,6 +217,9 @@ func (h *Holder) count(b *binding, sign int, now clock.Time) {
 		o.live += sign
 		h.stats.Live += sign
 		h.memory.most += int64(sign) * (h.bytesFor(b.positions) + wire.FieldsBytes(b.sampling.Fields))
+		if b.sampling.Fields != "" {
+			h.memory.withFields += sign
+		}
 		h.reserve(b, sign > 0)
 	} else {
 		h.stats.Spares += sign

@@ -25,6 +25,7 @@ type memory struct {
 
 	claimed     int64
 	most        int64      // see wire.Report
+	withFields  int        // current bindings
 	waiting     []*binding // for memory, in order
 	spares      []*binding // that wait for memory to come free
 	victim      *binding   // making way, since pagingSince
@@ -129,6 +130,17 @@ func (h *Holder) loadedBytes() (bytes int64) {
 		}
 	}
 	return bytes
+}
+
+// finalExtras is the fields and notes of the current bindings after their last tokens. Only fields can ask for notes.
+func (h *Holder) finalExtras() (sum wire.Extras) {
+	for i := 0; h.memory.withFields > 0 && i < len(h.bindings); i++ {
+		if b := h.bindings[i]; b.role == wire.Current && b.owner != nil {
+			sum.Fields += int64(len(b.sampling.Fields)) + b.decodedBytes
+			sum.Notes += b.finalNoteBytes()
+		}
+	}
+	return sum
 }
 
 // reserve counts what a current binding is expected to grow to, or takes it off the count.

@@ -29,6 +29,20 @@ func (h *Holder) keepNotes(b *binding, from int, notes []string) {
 	}
 }
 
+// finalNoteBytes is what a binding's notes would take after its last token. It goes by those so far, and before
+// the first token by the longest that they may be.
+func (b *binding) finalNoteBytes() int64 {
+	made, all := int64(b.computed()-b.firstToken()), int64(b.positions-b.firstToken())
+	switch {
+	case b.noteBytes == 0:
+		return 0
+	case made <= 0:
+		return all * int64(wire.NoteOverhead+b.noteBytes)
+	}
+	skipped := int64(min(b.seen.Length, len(b.notes)) * wire.NoteOverhead)
+	return skipped + (b.extraBytes-int64(len(b.sampling.Fields))-skipped)*all/made
+}
+
 func (b *binding) noteAt(position int) string {
 	if index := position - (b.prompt - 1); index >= 0 && index < len(b.notes) {
 		return b.notes[index]

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"fernhollow.example/baton/internal/base/budget"
+	"fernhollow.example/baton/internal/protocol/wire"
 	"fernhollow.example/baton/internal/runtime/clock"
 )
 
@@ -34,6 +35,7 @@ type reports struct {
 
 	exposed time.Duration // in the latest report
 	loaded  int64         // likewise
+	extras  wire.Extras   // likewise
 	working int
 	crowded bool
 
@@ -126,18 +128,18 @@ func (h *Holder) report(o *owner, now clock.Time) {
 	r := &h.reports
 	fresh := now-r.weighedAt > minReportEvery
 	if fresh {
-		r.weighedAt, r.loaded = now, h.loadedBytes()
+		r.weighedAt, r.loaded, r.extras = now, h.loadedBytes(), h.finalExtras()
 	}
 	report := h.scheduler.Report(fresh, now)
 	r.exposed, report.CPUWait = report.Exposed, h.cpu.wait
 	report.Term, report.Others, report.Cores = o.term, h.stats.Live-o.live, h.config.Cores
 	report.Memory, report.Largest, report.Reserved = capacityOf(h.memory.wanted), capacityOf(h.memory.largest), h.stats.ReservedBytes
-	report.Diskless, report.Most, report.WarmUpPace = !h.store.Holds(report.Memory), h.memory.most, h.config.WarmUpPace
+	report.Diskless, report.Most, report.WarmUpPace = !h.store.Holds(report.Memory), h.memory.most+r.extras.Notes, h.config.WarmUpPace
 	report.Held, report.Kept, report.Loaded = h.capacity()-h.free()-h.store.Spare()-h.remnants.bytes, h.store.Kept(), r.loaded
 	report.Unrenewed, report.LeaseLeft = max(h.links.SinceRenewal(now), 0), max(h.links.LeaseLeft(now), 0)
 	report.Unheard, report.Working, report.Draining = h.unheardInstances(), r.working, h.draining
 	report.Crowding = h.links.Crowding(now)
-	report.CPU, report.Owners = h.cpu.reading(), h.workingOwners()
+	report.CPU, report.Owners, report.Extras = h.cpu.reading(), h.workingOwners(), r.extras.Weight(h.config.Spec, h.config.Stage)
 	if h.running {
 		report.Running, report.Expected = max(now-h.job.startedAt, 0), h.job.expected
 		if h.job.trial { // a new engine has no estimate, and the patience that this earns is not for a suspect

@@ -81,10 +81,11 @@ type View struct {
 	Role                                  wire.Role
 	Length, Prompt, Known, Resume, Target int
 	WorkFrom, LoadTo                      int
+	ResidentAt                            clock.Time
 	WorkSince, QueuedAt, SteppedAt        clock.Time
 	Trial                                 wire.Trial
 	Urgent, PacedLoad                     bool
-	PutOff                                bool
+	PutOff, Paged                         bool
 }
 
 // View returns the binding's present state.
@@ -92,7 +93,7 @@ func (b *binding) View() View {
 	return View{
 		Role: b.role, Cursor: b.in.Cursor, Length: b.log.Len(), Prompt: b.prompt, Known: b.known, Resume: b.resume, Target: b.target,
 		WorkFrom: b.workFrom, LoadTo: b.loadTo, WorkSince: b.workSince, QueuedAt: b.queuedAt, Trial: b.trial,
-		Urgent: b.urgent, PacedLoad: b.pacedLoad, PutOff: b.putOff, SteppedAt: b.steppedAt,
+		Urgent: b.urgent, PacedLoad: b.pacedLoad, PutOff: b.putOff, SteppedAt: b.steppedAt, Paged: b.paged, ResidentAt: b.residentAt,
 	}
 }
 
@@ -164,6 +165,9 @@ func (e Export) View() ExportView {
 		Awaited: b.yielding, CatchUp: f.catchUp, CaughtUp: f.caughtUp,
 	}
 }
+
+// Pages reports whether the export frees memory for another binding.
+func (e Export) Pages() bool { return e.feed == nil && e.from.pagingOut }
 
 // Mark points to a byte that stays with the export, for the scheduler's own use.
 func (e Export) Mark() *uint8 {

@@ -209,6 +209,9 @@ func (o *Owner) bind(g *Generation, stage int, p *Peer, m wire.Bind, now clock.T
 	b := &Binding{id: o.newID(), generation: g, stage: stage, peer: p, index: len(p.bindings), role: m.Role}
 	m.Binding, m.Generation, m.Term, m.Source = b.id, g.id, p.permit.term, g.upstream(stage)
 	m.Stage, m.Sampling, m.Tag = stage, g.sampling, g.tag
+	if stage == len(g.slots)-1 {
+		m.NoteBytes = g.noteBytes
+	}
 	m.Resumes, m.Seen, m.AcceptedAt = g.acceptedAt != 0, g.seen, g.acceptedAt
 	m.Prompt, m.Known, m.Positions, m.Expected = g.prompt, g.known, g.positions, g.expected
 	switch m.Role {

@@ -135,6 +135,7 @@ type Generation struct {
 	// requeueAsked is as in wire.Requeue, and requeuedFrom is the id that it had when it last obeyed.
 	requeueAsked bool
 	requeuedFrom uint64
+	noteBytes    int // see Request
 
 	// Plan is for the policy.
 	Plan any
@@ -218,7 +219,7 @@ func (o *Owner) Accept(request *Request, expected int, sink Sink, now clock.Time
 		positions: len(request.Prompt) + request.MaxTokens, expected: expected,
 		slots: make([]slot, o.config.Spec.Stages), prompt: len(request.Prompt), sampling: request.Sampling,
 		ignoreEndOfText: request.IgnoreEndOfText, resumable: request.Resumable, resumed: request.Resumed,
-		tag: request.Tag, names: request.Names, earlier: request.Earlier,
+		tag: request.Tag, names: request.Names, earlier: request.Earlier, noteBytes: request.NoteBytes,
 	}
 	for _, tokens := range [][]model.Token{request.Prompt, request.Seen} {
 		for _, token := range tokens {

@@ -98,6 +98,8 @@ type Bind struct {
 	AcceptedAt clock.Time
 	// Positions is the most that the generation can reach, and Expected what it probably will.
 	Positions, Expected int
+	// NoteBytes is the longest note that a token can come with, or 0 if the stage makes none.
+	NoteBytes int
 	// Limit is how far every stage has got, and so how far a Rebuilding binding reads.
 	// With a large log, a Copying one takes no more than that from its store.
 	Limit int
@@ -134,6 +136,7 @@ func (m *Bind) fields(c *codec.Codec) {
 	c.Count(&m.Known)
 	c.Count(&m.Positions)
 	c.Count(&m.Expected)
+	c.Count(&m.NoteBytes)
 	c.Count(&m.Limit)
 	c.Bool(&m.Force)
 	c.Bool(&m.Stored)

@@ -29,6 +29,8 @@ type Report struct {
 	Diskless bool
 	// Most is what its current bindings could grow to.
 	Most int64
+	// Extras is the [Extras.Weight] of their fields and notes at their longest.
+	Extras int64
 	// WarmUpPace is what a position took in the engine's warm-up, or 0 if it had none. It stands in for a Pace of 0.
 	WarmUpPace time.Duration
 
@@ -94,7 +96,7 @@ func (m *Report) fields(c *codec.Codec) {
 	for _, count := range []*int{&m.Others, &m.Owners, &m.Cores, &m.RecentPositions, &m.LatestPositions} {
 		c.Count(count)
 	}
-	for _, bytes := range []*int64{&m.Memory, &m.Reserved, &m.Held, &m.Kept, &m.Largest, &m.Most, &m.Loaded} {
+	for _, bytes := range []*int64{&m.Memory, &m.Reserved, &m.Held, &m.Kept, &m.Largest, &m.Most, &m.Extras, &m.Loaded} {
 		c.Int64(bytes)
 	}
 	for _, span := range []*time.Duration{

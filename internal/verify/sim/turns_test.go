@@ -1,0 +1,75 @@
+package sim
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"fernhollow.example/baton/internal/policy/placement"
+	"fernhollow.example/baton/internal/protocol/owner"
+	"fernhollow.example/baton/model"
+)
+
+// Paging takes all the engine's time that it can get.
+func TestStreamsThatCameInAFailoverGetTheirTurnsInMemory(t *testing.T) {
+	s := costly(t, func(s *setup) {
+		s.stages, s.standby, s.memory, s.cost, s.stepDelay = 1, placement.Never, 24<<20, 200*time.Microsecond, 50*time.Millisecond
+	})
+	for i := range 60 {
+		s.newClient(time.Duration(i)*20*time.Millisecond, 20, 500)
+	}
+	s.runFor(17 * time.Second)
+	s.kill(s.at(s.clients[0], 0))
+	for period := range 3 {
+		had := map[*client]int{}
+		for _, c := range s.clients {
+			had[c] = len(c.request.Seen)
+		}
+		s.runFor(5 * time.Second)
+		for _, c := range s.clients {
+			s.expect(len(c.request.Seen) > had[c] || c.done && c.err == nil || c.refused, "client %d had no token in period %d", c.number, period)
+		}
+	}
+	s.expect(s.lateStreams() == nil, "%v", s.lateStreams())
+}
+
+// Their text stays in memory while a generation is paged out.
+func TestOnlyTheFieldsThatASurvivorCanHoldAreAccepted(t *testing.T) {
+	s := costly(t, func(s *setup) {
+		s.stages, s.stateBytes, s.memory, s.cost, s.stepDelay = 1, 64, 8<<20, 20*time.Microsecond, 100*time.Millisecond
+	})
+	for i := range 40 {
+		s.withFields(time.Duration(i)*50*time.Millisecond, 200<<10, 100)
+	}
+	s.runFor(3 * time.Second)
+	live := s.gateway().owner.Live()
+	s.expect(live >= 10, "only %d of the 12 that fit were accepted", live)
+	if err := s.lateAfterKill(s.clients[0]); err != nil {
+		t.Error(err)
+	}
+	paged := s.firstStage().holder.Stats().PagedOut
+	s.expect(paged == 0, "%d streams were accepted, and the survivor had to decode fields again %d times", live, paged)
+}
+
+// The simulator's notes begin with their request's fields.
+func TestOnlyTheNotesThatAStageCanHoldAreAccepted(t *testing.T) {
+	for _, gap := range []time.Duration{0, 50 * time.Millisecond} {
+		s := costly(t, replicas(1), func(s *setup) {
+			s.stages, s.notes, s.stateBytes, s.memory, s.cost, s.stepDelay = 1, true, 64, 4<<20, 20*time.Microsecond, 10*time.Millisecond
+		})
+		sampling := model.Sampling{Seed: 4, Fields: model.Fields(strings.Repeat(" ", 400))}
+		for i := range 40 {
+			s.send(time.Duration(i)*gap, owner.Request{Prompt: randomPrompt(s.random, 10), MaxTokens: 1000, Sampling: sampling, NoteBytes: 1024})
+		}
+		s.runFor(40 * time.Second)
+		completed := 0
+		for _, c := range s.clients {
+			s.expect(c.done && (c.err == nil || c.refused), "client %d has %d tokens, and the error %v", c.number, len(c.request.Seen), c.err)
+			if c.err == nil {
+				completed++
+			}
+		}
+		s.expect(s.lateStreams() == nil, "%v", s.lateStreams())
+		s.expect(gap == 0 || completed >= 3, "only %d completed, as if every note were as long as it may be", completed)
+	}
+}
