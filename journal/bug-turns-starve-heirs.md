@@ -19,4 +19,6 @@ Fields are not needed for that: in the simulator, state alone failed 18 of 100. 
 
 **What did not work.** The first guess was a wait for memory that never ended. But the line for memory moved within a quarter of a second, and the streams that starved were in the scheduler's queues. Sharing the engine alone still failed those 18.
 
+**The same kind.** A stream that nearly filled its stage could not fit the survivor beside the text of others' fields. At the head of the line it had them all paged out and handed back, and they came back with their fields: 16 of 23 failed in the simulator. Admission now leaves room for a stage's longest generation beside fields and notes (`TestALongStreamFitsASurvivorBesideTheFieldsThatItAccepted`). That must count a peer that has just gone, or the room is given away in the failover. One that still cannot fit, as among resumes, is handed back at once and waits alone (`TestAStreamThatCannotFitBesideFieldsHoldsUpNoOther`).
+
 **Left as it is.** An engine that is busy with paging gives each stream about one token a turn.

@@ -84,6 +84,7 @@ func (f *Fleet) ChargeExposure(h *Holder, found int, common Prefix) {
 func (f *Fleet) ChargeGrowth(h *Holder, request *Request) {
 	h.Report.Most += f.most(h.Stage, request)
 	h.Report.Extras += request.Extras.Weight(f.spec, h.Stage)
+	h.Report.Longest = max(h.Report.Longest, f.longest(h.Stage, request))
 }
 
 // survivorsCope reports whether a holder's peers could take a request's share of its work too. With no disk,

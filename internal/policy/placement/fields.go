@@ -29,18 +29,32 @@ func extrasLimit(request *Request) *limit {
 }
 
 // extrasFit reports whether a holder's fields and notes, with those of a request, would fit its peers after its loss,
-// or itself if it has none. A disk is no help with them.
+// or itself if it has none. A disk is no help with them, so the longest generation must also fit beside them.
 func (f *Fleet) extrasFit(h *Holder, request *Request) bool {
-	weight := request.Extras.Weight(f.spec, h.Stage)
-	if weight <= 3*fewFieldBytes || h.Report.Extras <= h.Report.Memory/trifleShare { // so that any size gets in
+	r, weight, own := &h.Report, request.Extras.Weight(f.spec, h.Stage), f.longest(h.Stage, request)
+	heavy, long := weight > 3*fewFieldBytes && r.Extras+weight > r.Memory/trifleShare, own > r.Memory/2
+	if !heavy && !long {
 		return true
 	}
-	lost, left := f.loss(h)
-	room := h.Report.Memory
-	if left > 0 {
-		room = room * int64(left) / int64(lost+left)
+	var heaviest, longest int64
+	for _, peer := range f.columns[h.Stage] { // also one that has just gone, whose work is on its way
+		heaviest, longest = max(heaviest, peer.Report.Extras), max(longest, peer.Report.Longest)
 	}
-	return h.Report.Extras+weight <= times(room, 1-spareMemory*request.blame())
+	lost, left := f.loss(h)
+	afterLoss := func(weight int64) int64 { return weight * int64(lost+max(left, 0)) / int64(max(left, 1)) }
+	fitsBeside := func(bytes, weight int64) bool { return bytes <= r.Memory/2 || bytes+afterLoss(weight)/2 <= r.Memory }
+	switch {
+	case long && !fitsBeside(own, heaviest), heavy && !fitsBeside(longest, r.Extras+weight):
+		return false
+	case !heavy || r.Extras <= r.Memory/trifleShare: // so that any size gets in
+		return true
+	}
+	return afterLoss(r.Extras+weight) <= times(r.Memory, 1-spareMemory*request.blame())
+}
+
+// longest is a request's part in wire.Report.Longest.
+func (f *Fleet) longest(stage int, request *Request) int64 {
+	return f.bytes(stage, request.Positions) + request.Extras.Fields
 }
 
 // resendsInTime reports whether a holder's fields, with those of a request, could reach its peers in time.

@@ -217,9 +217,6 @@ func (h *Holder) count(b *binding, sign int, now clock.Time) {
 		o.live += sign
 		h.stats.Live += sign
 		h.memory.most += int64(sign) * (h.bytesFor(b.positions) + wire.FieldsBytes(b.sampling.Fields))
-		if b.sampling.Fields != "" {
-			h.memory.withFields += sign
-		}
 		h.reserve(b, sign > 0)
 	} else {
 		h.stats.Spares += sign

@@ -25,7 +25,6 @@ type memory struct {
 
 	claimed     int64
 	most        int64      // see wire.Report
-	withFields  int        // current bindings
 	waiting     []*binding // for memory, in order
 	spares      []*binding // that wait for memory to come free
 	victim      *binding   // making way, since pagingSince
@@ -132,15 +131,16 @@ func (h *Holder) loadedBytes() (bytes int64) {
 	return bytes
 }
 
-// finalExtras is the fields and notes of the current bindings after their last tokens. Only fields can ask for notes.
-func (h *Holder) finalExtras() (sum wire.Extras) {
-	for i := 0; h.memory.withFields > 0 && i < len(h.bindings); i++ {
-		if b := h.bindings[i]; b.role == wire.Current && b.owner != nil {
-			sum.Fields += int64(len(b.sampling.Fields)) + b.decodedBytes
-			sum.Notes += b.finalNoteBytes()
+// finalSizes is the fields and notes of the current bindings after their last tokens, and wire.Report.Longest.
+func (h *Holder) finalSizes() (sum wire.Extras, longest int64) {
+	for _, b := range h.bindings {
+		if b.role == wire.Current && b.owner != nil {
+			fields := int64(len(b.sampling.Fields)) + b.decodedBytes
+			sum.Fields, sum.Notes = sum.Fields+fields, sum.Notes+b.finalNoteBytes()
+			longest = max(longest, h.bytesFor(b.positions)+fields)
 		}
 	}
-	return sum
+	return sum, longest
 }
 
 // reserve counts what a current binding is expected to grow to, or takes it off the count.
@@ -190,10 +190,7 @@ func (h *Holder) claim(b *binding, positions int, now clock.Time) bool {
 	if b.room == 0 && b.role == wire.Current && len(h.memory.waiting) > 0 && h.memory.waiting[0] != b && b.refills == nil {
 		return false // others came first
 	}
-	size := h.chunkPositions
-	// A rebuild is of use only with room for a step after it. Otherwise two can displace each other for ever.
-	wanted := max(positions, b.target, b.loadTo, b.limit+1, b.resume+1)
-	room := max(min((wanted+size-1)/size*size, b.positions), positions)
+	room := h.roomFor(b, positions)
 	more := h.bytesOf(b, room) - b.claimed
 	if !h.makeRoom(more, now) && (b.role != wire.Current || !h.insistOnRoom(b, more, now)) {
 		return false
@@ -208,6 +205,14 @@ func (h *Holder) claim(b *binding, positions int, now clock.Time) bool {
 		h.grant(b, 1)
 	}
 	return true
+}
+
+// roomFor is how many positions a claim for some of them takes.
+func (h *Holder) roomFor(b *binding, positions int) int {
+	size := h.chunkPositions
+	// A rebuild is of use only with room for a step after it. Otherwise two can displace each other for ever.
+	wanted := max(positions, b.target, b.loadTo, b.limit+1, b.resume+1)
+	return max(min((wanted+size-1)/size*size, b.positions), positions)
 }
 
 // runningFit reports whether the running generations would all fit, if nothing else took memory.

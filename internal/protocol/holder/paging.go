@@ -34,9 +34,13 @@ func (h *Holder) grantMemory(now clock.Time) {
 	for len(m.waiting) > 0 {
 		b := m.waiting[0]
 		if b.owner != nil && !b.pagingOut && !h.claim(b, b.needs(), now) {
-			h.makeWay(b, now)
-			if b = h.nextServed(b, now); b == nil {
-				break
+			if h.crowdedOut(b) {
+				h.handBack(b, now)
+			} else {
+				h.makeWay(b, now)
+				if b = h.nextServed(b, now); b == nil {
+					break
+				}
 			}
 		}
 		m.waiting, b.queued = slices.DeleteFunc(m.waiting, func(other *binding) bool { return other == b }), false
@@ -46,6 +50,19 @@ func (h *Holder) grantMemory(now clock.Time) {
 		h.reschedule(b, now)
 	}
 	m.spares, m.retry = nil, false
+}
+
+// crowdedOut reports whether a binding would not fit even if all other state made way, because of the fields and
+// notes of running generations. It must not hold up the line, since only their ends can make room.
+func (h *Holder) crowdedOut(waiting *binding) bool {
+	var unpaged int64
+	for _, b := range h.bindings {
+		if b != waiting && b.role == wire.Current && b.owner != nil {
+			unpaged += b.extraBytes
+		}
+	}
+	own := h.bytesOf(waiting, h.roomFor(waiting, waiting.needs()))
+	return own <= h.capacity() && own+unpaged > h.capacity() && waiting.pins == 0 && waiting.refills == nil
 }
 
 // nextServed claims memory for the first in line, or else for a refill, and returns which or nil. A refill may

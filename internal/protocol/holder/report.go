@@ -36,6 +36,7 @@ type reports struct {
 	exposed time.Duration // in the latest report
 	loaded  int64         // likewise
 	extras  wire.Extras   // likewise
+	longest int64         // likewise
 	working int
 	crowded bool
 
@@ -128,7 +129,8 @@ func (h *Holder) report(o *owner, now clock.Time) {
 	r := &h.reports
 	fresh := now-r.weighedAt > minReportEvery
 	if fresh {
-		r.weighedAt, r.loaded, r.extras = now, h.loadedBytes(), h.finalExtras()
+		r.weighedAt, r.loaded = now, h.loadedBytes()
+		r.extras, r.longest = h.finalSizes()
 	}
 	report := h.scheduler.Report(fresh, now)
 	r.exposed, report.CPUWait = report.Exposed, h.cpu.wait
@@ -139,7 +141,8 @@ func (h *Holder) report(o *owner, now clock.Time) {
 	report.Unrenewed, report.LeaseLeft = max(h.links.SinceRenewal(now), 0), max(h.links.LeaseLeft(now), 0)
 	report.Unheard, report.Working, report.Draining = h.unheardInstances(), r.working, h.draining
 	report.Crowding = h.links.Crowding(now)
-	report.CPU, report.Owners, report.Extras = h.cpu.reading(), h.workingOwners(), r.extras.Weight(h.config.Spec, h.config.Stage)
+	report.Extras, report.Longest = r.extras.Weight(h.config.Spec, h.config.Stage), r.longest
+	report.CPU, report.Owners = h.cpu.reading(), h.workingOwners()
 	if h.running {
 		report.Running, report.Expected = max(now-h.job.startedAt, 0), h.job.expected
 		if h.job.trial { // a new engine has no estimate, and the patience that this earns is not for a suspect

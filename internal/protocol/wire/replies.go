@@ -31,6 +31,8 @@ type Report struct {
 	Most int64
 	// Extras is the [Extras.Weight] of their fields and notes at their longest.
 	Extras int64
+	// Longest is the most that the state and fields of any one of them could grow to.
+	Longest int64
 	// WarmUpPace is what a position took in the engine's warm-up, or 0 if it had none. It stands in for a Pace of 0.
 	WarmUpPace time.Duration
 
@@ -96,7 +98,7 @@ func (m *Report) fields(c *codec.Codec) {
 	for _, count := range []*int{&m.Others, &m.Owners, &m.Cores, &m.RecentPositions, &m.LatestPositions} {
 		c.Count(count)
 	}
-	for _, bytes := range []*int64{&m.Memory, &m.Reserved, &m.Held, &m.Kept, &m.Largest, &m.Most, &m.Extras, &m.Loaded} {
+	for _, bytes := range []*int64{&m.Memory, &m.Reserved, &m.Held, &m.Kept, &m.Largest, &m.Most, &m.Extras, &m.Longest, &m.Loaded} {
 		c.Int64(bytes)
 	}
 	for _, span := range []*time.Duration{

@@ -73,3 +73,35 @@ func TestOnlyTheNotesThatAStageCanHoldAreAccepted(t *testing.T) {
 		s.expect(gap == 0 || completed >= 3, "only %d completed, as if every note were as long as it may be", completed)
 	}
 }
+
+// longBesideFields kills the holder of a stream that nearly fills a stage, whose peer has been offered large fields.
+func longBesideFields(t *testing.T, resumed bool) (*script, *client) {
+	t.Helper()
+	s := costly(t, func(s *setup) {
+		s.stages, s.memory, s.cost, s.stepDelay = 1, 32<<20, 20*time.Microsecond, 50*time.Millisecond
+	})
+	long := s.request(13_500, 300)
+	s.awaitTokens(long, 1)
+	sampling := model.Sampling{Seed: 1, Fields: model.Fields(strings.Repeat(" ", 250<<10))}
+	for i := range 20 {
+		s.send(time.Duration(i)*50*time.Millisecond, owner.Request{Prompt: randomPrompt(s.random, 10), MaxTokens: 300, Sampling: sampling, Resumed: resumed})
+	}
+	s.runFor(3 * time.Second)
+	s.kill(s.at(long, 0))
+	s.awaitClients()
+	return s, long
+}
+
+func TestALongStreamFitsASurvivorBesideTheFieldsThatItAccepted(t *testing.T) {
+	s, long := longBesideFields(t, false)
+	s.expect(long.err == nil && s.lateStreams() == nil, "it ended with %v, and %v", long.err, s.lateStreams())
+}
+
+// No limit refuses a resume.
+func TestAStreamThatCannotFitBesideFieldsHoldsUpNoOther(t *testing.T) {
+	s, long := longBesideFields(t, true)
+	for _, c := range s.clients[1:] {
+		s.expect(c.err == nil && c.longestWait < 5*time.Second, "client %d waited %v, and ended with %v", c.number, c.longestWait, c.err)
+	}
+	s.expect(long.err == nil, "once they had ended, the long one ended with %v", long.err)
+}
