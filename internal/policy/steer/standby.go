@@ -54,7 +54,10 @@ func (s *Gateway) standbyHolder(p *place, toRun bool) *health.Holder {
 			// Large fields cannot, and a holder that is nearly full would decline only once they had been sent.
 			need.Bytes = fields + p.holder.Report.Memory/8
 		}
-		need.Unwanted = func(h *health.Holder) bool { return unwanted(h) || s.health.Dead(p.holder, h, p.now) }
+		bytes := need.Bytes
+		need.Unwanted = func(h *health.Holder) bool { // the fields of its other standbys are held, and not reserved
+			return unwanted(h) || s.health.Dead(p.holder, h, p.now) || bytes > 0 && h.Report.Held+bytes > h.Report.Memory
+		}
 	}
 	return s.prefersStored(p, need, s.fleet.Partner(need, p.g.ID(), p.now))
 }

@@ -70,6 +70,8 @@ func TestOnlyTheNotesThatAStageCanHoldAreAccepted(t *testing.T) {
 			}
 		}
 		s.expect(s.lateStreams() == nil, "%v", s.lateStreams())
+		rebuilt := s.firstStage().holder.Stats().Rebuilt
+		s.expect(rebuilt == 0, "streams made way for others' notes, and %d positions were rebuilt", rebuilt)
 		s.expect(gap == 0 || completed >= 3, "only %d completed, as if every note were as long as it may be", completed)
 	}
 }
