@@ -140,6 +140,9 @@ func (h *Holder) finalSizes() (sum wire.Extras, longest int64) {
 			longest = max(longest, h.bytesFor(b.positions)+fields)
 		}
 	}
+	if longest <= capacityOf(h.memory.wanted)/2 {
+		return sum, 0
+	}
 	return sum, longest
 }
 

@@ -136,11 +136,14 @@ func (m *Bind) fields(c *codec.Codec) {
 	c.Count(&m.Known)
 	c.Count(&m.Positions)
 	c.Count(&m.Expected)
-	c.Count(&m.NoteBytes)
 	c.Count(&m.Limit)
 	c.Bool(&m.Force)
 	c.Bool(&m.Stored)
-	c.Flags(&m.Urgent, &m.Newest, &m.Seeking, &m.Resumes)
+	notes := m.NoteBytes > 0
+	c.Flags(&m.Urgent, &m.Newest, &m.Seeking, &m.Resumes, &notes)
+	if notes {
+		c.Count(&m.NoteBytes)
+	}
 	if m.Resumes {
 		m.Seen.fields(c)
 		c.Duration(&m.AcceptedAt)

@@ -31,7 +31,7 @@ type Report struct {
 	Most int64
 	// Extras is the [Extras.Weight] of their fields and notes at their longest.
 	Extras int64
-	// Longest is the most that the state and fields of any one of them could grow to.
+	// Longest is the most that the state and fields of any one of them could grow to, or 0 if that is within half of Memory.
 	Longest int64
 	// WarmUpPace is what a position took in the engine's warm-up, or 0 if it had none. It stands in for a Pace of 0.
 	WarmUpPace time.Duration
@@ -98,7 +98,7 @@ func (m *Report) fields(c *codec.Codec) {
 	for _, count := range []*int{&m.Others, &m.Owners, &m.Cores, &m.RecentPositions, &m.LatestPositions} {
 		c.Count(count)
 	}
-	for _, bytes := range []*int64{&m.Memory, &m.Reserved, &m.Held, &m.Kept, &m.Largest, &m.Most, &m.Extras, &m.Longest, &m.Loaded} {
+	for _, bytes := range []*int64{&m.Memory, &m.Reserved, &m.Held, &m.Kept, &m.Largest, &m.Most, &m.Loaded} {
 		c.Int64(bytes)
 	}
 	for _, span := range []*time.Duration{
@@ -117,8 +117,12 @@ func (m *Report) fields(c *codec.Codec) {
 	c.Count(&m.Working)
 	m.CPU.fields(c)
 	c.Bool(&m.Draining)
-	crowded := m.Crowding > 0
-	c.Flags(&m.Diskless, &crowded)
+	crowded, heavy := m.Crowding > 0, m.Extras != 0 || m.Longest != 0
+	c.Flags(&m.Diskless, &crowded, &heavy)
+	if heavy {
+		c.Int64(&m.Extras)
+		c.Int64(&m.Longest)
+	}
 	if crowded {
 		c.Span(&m.Crowding)
 	}
