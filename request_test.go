@@ -61,8 +61,12 @@ func TestOnlyTheSameClientResumesFromAGenerationsState(t *testing.T) {
 	bob := c.interrupted(first, request)
 	// The check is no secret, so it is the stages that must refuse.
 	bob.Cursor = baton.PointCursorAt(second, bob, ann)
-	if c.goOn(second, bob) > 0 {
-		t.Error("another client's state was reused")
+	// What it reused would not tell: a resume that has searched in vain takes over its own first try.
+	steps := func(s baton.StageStats) uint64 { return s.Steps }
+	before := c.total(steps)
+	c.goOn(second, bob)
+	if got, want := c.total(steps)-before, uint64(3*(500+len(bob.Seen))); got < want {
+		t.Errorf("only %d of %d positions were computed, so another client's state was reused", got, want)
 	}
 
 	borrowed := ann
