@@ -134,9 +134,9 @@ func (b *binding) begun() int {
 func (b *binding) replaying() bool { return b.in.Cursor < b.computed() }
 
 // loadsInherited reports whether some outputs that the binding took over are still only in the store.
-// Those below its resume point are a standby's copies, which no reader waits for.
+// Those below its resume point are a standby's copies, which no reader waits for, and those that it found are no steps of its own.
 func (b *binding) loadsInherited() bool {
-	return max(b.log.Len(), b.resume) < b.inherited && !b.stateless
+	return max(b.log.Len(), b.resume, b.found) < b.inherited && !b.stateless
 }
 
 // confirm compares inputs that have come again, up to a length, with those that the binding had.

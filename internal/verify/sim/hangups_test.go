@@ -2,11 +2,13 @@ package sim
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
 	"fernhollow.example/baton/internal/protocol/owner"
 	"fernhollow.example/baton/internal/verify/audit"
+	"fernhollow.example/baton/model"
 )
 
 // redoneByResumes has clients hang up and come back after a while, as others wait for the memory that they hold.
@@ -124,4 +126,46 @@ func TestAHangUpCostsOtherStreamsNothing(t *testing.T) {
 	s.streaming(900)
 	s.finishSmoothly()
 	s.expect(len(staying.generations) == 1, "a running stream gave up its memory")
+}
+
+// With no peer to move to, the first resume comes to a stage that is draining already.
+func TestAPromptResumeRedoesNoStepOnADrainingStage(t *testing.T) {
+	s := newScript(t, replicas(1))
+	c := s.streaming(100)
+	stage := s.at(c, 0)
+	stage.drain()
+	for range 3 {
+		c.hangUp(0)
+		s.runFor(100 * time.Millisecond)
+		c.connect()
+		s.awaitTokens(c, 5)
+	}
+	redone := s.finish().RedoneSteps
+	s.expect(redone == 0, "%d steps ran twice", redone)
+	s.runFor(6 * time.Second) // it waits 5 s for resumes of the generations that were hung up
+	s.expect(stage.dead, "the stage has not left")
+}
+
+func TestAResumeOnAStoredPromptLeavesAHungEngine(t *testing.T) {
+	s := newScript(t, replicas(3), oneStage, func(s *setup) { s.cost, s.keepTurns = 200*time.Microsecond, time.Minute })
+	first := s.request(600, 5)
+	s.awaitTokens(first, 1)
+	stage := s.at(first, 0)
+	s.runFor(2 * time.Second)
+	goOn := func(token model.Token) *client {
+		next := first.request
+		next.Prompt, next.Seen, next.Earlier = append(slices.Clip(next.Prompt), token), nil, owner.Whereabouts{}
+		return s.send(0, next)
+	}
+	s.poison(goOn(1), 0, 600, hangs)
+	s.runFor(100 * time.Millisecond)
+	c := goOn(2)
+	s.runFor(5 * time.Millisecond)
+	s.expect(s.at(c, 0) == stage, "it did not go to its stored prompt")
+	c.request.Earlier, c.request.Resumed = c.stream.where, true // as the cursor of its start says
+	c.hangUp(0)
+	s.runFor(100 * time.Millisecond)
+	c.connect()
+	s.runFor(5 * time.Second)
+	s.expect(c.done && c.err == nil, "it waits for a call that it is not in, or ended with %v", c.err)
 }
