@@ -4,7 +4,8 @@
 // A cluster has a directory, stages and gateways. Each stage process runs one stage of a [Model]
 // and passes activations straight to the next. A gateway accepts requests, routes them, and when a
 // stage is lost rebuilds only that stage on a peer. No token is dropped, and no step runs twice unless
-// its result was lost with its stage. docs/guarantees.md has the exact promises.
+// its result was lost because its stage died, failed the call, or was paused or cut off for longer than
+// a permit. docs/guarantees.md has the exact promises.
 //
 //	node := baton.Node{Directory: dir}
 //	stage, err := baton.StartStage(ctx, baton.StageConfig{Node: node, Model: m, Stage: 0, Replica: baton.AnyFree})
