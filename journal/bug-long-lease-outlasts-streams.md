@@ -14,4 +14,6 @@
 
 **Not chosen.** Saying goodbye to every peer, as a node that leaves does, would be quicker if all answer. But one frozen peer would hold it up for the whole lease, and a gateway would take its own goodbye for its stages giving up their permits.
 
+**What did not work.** The exemption first held only in the incarnation that the holder had seen, and a model tester made two members wipe in turn. It now also holds in any other, until the erased lease would have ended.
+
 **What is left.** If the directory is down for longer than the lease and then wiped, no holder is sure of anything, and the quiet time is a whole lease. With 30 s, streams then fail.

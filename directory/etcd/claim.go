@@ -44,6 +44,7 @@ func (d *Directory) Claim(ctx context.Context, record directory.Record) (directo
 		held, err := d.tryClaim(atPace(ctx, claimPace), record)
 		switch {
 		case err == nil:
+			d.noteFreed(record.Name, exemption{}) // the new lease has to earn its own
 			return held, nil
 		case errors.Is(err, directory.ErrHeld):
 			return nil, err
@@ -69,6 +70,13 @@ func (d *Directory) tryClaim(ctx context.Context, record directory.Record) (*lea
 	claim := txn.If(txn.Missing(name)).Then(txn.Put(name, era.encodeRecord(record, token, d.lease)), txn.Put(beat, encodeBeat(d.lease, 0)))
 	sent := clock.Now()
 	reply, err := d.write(ctx, era, txn.Else(claim, txn.GetAll(d.keys.beat(record.Name, ""))))
+	if errors.Is(err, errEraOver) {
+		// A try may have got through before a restart. Its record would be in the way of the next claim.
+		undo := txn.Else(txn.If(txn.Missing(beat)).Then(), txn.Delete(beat), txn.Delete(name))
+		if _, err := d.pool.txn(ctx, undo); err != nil {
+			return nil, err
+		}
+	}
 	if err != nil {
 		return nil, err
 	}

@@ -105,6 +105,7 @@ func (d *Directory) enterOpen(ctx context.Context, name string) (*era, error) {
 type exemption struct {
 	incarnation uint64
 	until       clock.Time // a later quiet time has another cause
+	sure        clock.Time // the end of the erased lease, until which no incarnation gives the name to another
 }
 
 func (d *Directory) noteFreed(name string, free exemption) {
@@ -118,7 +119,7 @@ func (d *Directory) isFreed(name string, era *era) bool {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	free := d.freed[name]
-	return free.incarnation == era.Incarnation && clock.Now() < free.until
+	return clock.Now() < free.sure || free.incarnation == era.Incarnation && clock.Now() < free.until
 }
 
 func (d *Directory) newEra(guard *pb.Compare) *pb.TxnRequest {

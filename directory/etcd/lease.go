@@ -132,8 +132,8 @@ func (l *lease) announceLease(renewed clock.Time) {
 	ctx, cancel := context.WithTimeout(l.dir.closed, l.dir.lease)
 	defer cancel()
 	era, _, err := l.dir.enter(ctx, l.dir.lease) // if it fails for one lease, there is nothing left to protect
-	if err == nil && era.Incarnation != l.era.Incarnation && clock.Now() < renewed+clock.Shorten(l.dir.lease) {
-		l.wiped.Store(&exemption{era.Incarnation, clock.Now() + l.dir.lease})
+	if sure := renewed + clock.Shorten(l.dir.lease); err == nil && era.Incarnation != l.era.Incarnation && clock.Now() < sure {
+		l.wiped.Store(&exemption{era.Incarnation, clock.Now() + l.dir.lease, sure})
 	}
 }
 

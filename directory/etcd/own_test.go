@@ -6,6 +6,7 @@ import (
 	"net"
 	"net/url"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -17,6 +18,7 @@ import (
 
 	"fernhollow.example/baton/directory"
 	"fernhollow.example/baton/directory/etcd"
+	"fernhollow.example/baton/directory/etcd/internal/quiet"
 	"fernhollow.example/baton/directory/etcd/internal/testbed"
 	"fernhollow.example/baton/directory/etcd/internal/txn"
 	"fernhollow.example/baton/directory/internal/conformance"
@@ -131,10 +133,14 @@ func TestOnlyAHolderThatReleasesAWipedNameSkipsTheQuiet(t *testing.T) {
 	long := etcd.Config{Endpoints: endpoints, Lease: 15 * lease}
 	dir := b.open(long)
 	released, kept := b.claim(dir, "released"), b.claim(dir, "kept")
-	_, err := b.store(endpoints[0]).Txn(t.Context(), txn.If().Then(txn.DeleteAll(etcd.DefaultPrefix)))
-	b.must(err)
+	wipe := func() {
+		_, err := b.store(endpoints[0]).Txn(t.Context(), txn.If().Then(txn.DeleteAll(etcd.DefaultPrefix)))
+		b.must(err)
+	}
+	wipe()
 	b.expectLost(released, kept)
 	time.Sleep(lease)
+	wipe() // as when two members each start afresh
 	b.must(released.Release(t.Context()))
 
 	claim := func(dir *etcd.Directory, name string, patience time.Duration) error {
@@ -147,6 +153,10 @@ func TestOnlyAHolderThatReleasesAWipedNameSkipsTheQuiet(t *testing.T) {
 		t.Error("a name was granted that a holder may still rely on")
 	}
 	b.must(claim(dir, "released", 5*lease))
+	wipe()
+	if claim(dir, "released", lease/2) == nil {
+		t.Error("one release served for two leases")
+	}
 }
 
 // tap passes transactions on to a store, and keeps them.
@@ -183,6 +193,33 @@ func TestALateTryOfAWaitingClaimTakesNothing(t *testing.T) {
 	if record, err := waiter.Lookup(t.Context(), "a"); !errors.Is(err, directory.ErrNotFound) {
 		t.Errorf("the name is taken: %+v, %v", record, err)
 	}
+}
+
+// restarting is a store that applies the first claim, and restarts before it answers.
+type restarting struct {
+	pb.UnimplementedKVServer
+	store     pb.KVClient
+	restarted atomic.Bool
+}
+
+func (r *restarting) Txn(ctx context.Context, request *pb.TxnRequest) (*pb.TxnResponse, error) {
+	reply, err := r.store.Txn(ctx, request)
+	if !strings.Contains(request.String(), "names/a") || r.restarted.Swap(true) {
+		return reply, err
+	}
+	all, err := r.store.Txn(ctx, txn.If().Then(txn.GetAll(etcd.DefaultPrefix)))
+	if err == nil {
+		_, err = r.store.Txn(ctx, quiet.Begin(txn.All(all, 0), all.Header.Revision))
+	}
+	return nil, errors.Join(errors.New("the member has restarted"), err)
+}
+
+func TestAClaimThatARestartCutShortIsNotInItsOwnWay(t *testing.T) {
+	t.Parallel()
+	b, endpoints := ownEtcd(t)
+	dir := b.open(etcd.Config{Endpoints: b.serve(&restarting{store: b.store(endpoints[0])})})
+	_, err := dir.Claim(t.Context(), directory.Record{Name: "a"})
+	b.must(err)
 }
 
 func TestAnUnknownFormatIsRefused(t *testing.T) {
