@@ -12,6 +12,8 @@ import (
 	"testing"
 	"time"
 
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+
 	"fernhollow.example/baton/directory"
 	"fernhollow.example/baton/directory/etcd"
 	"fernhollow.example/baton/directory/etcd/internal/testbed"
@@ -253,4 +255,53 @@ func TestASnapshotWithNoWitnessRepeatsNoEpoch(t *testing.T) {
 	b.must(onlyA.Start())
 	b.await(b.members)
 	conformance.Watch(t, b.open(etcd.Config{Endpoints: onlyA.Endpoints()}), "a").Await(next)
+}
+
+// A is only frozen while B, from an old disk, and C go on without it. It wakes with a history that they have lost.
+func TestAMemberThatSleptThroughARestoreCatchesUp(t *testing.T) {
+	t.Parallel()
+	for name, keep := range map[string]func(bed, *testbed.Member) func(){"a copy": bed.copyDisk, "a snapshot": bed.snapshotDisk} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			b := newBed(t, 3)
+			onlyA, onlyB := b.members[:1], b.members[1:2]
+			b.grantAndForget(b.members, "first")
+			time.Sleep(lease)
+			b.members[1:].Kill()
+			restore := keep(b, onlyB[0])
+			b.must(onlyB.Start())
+			b.grantAndForget(b.members[:2], "a")
+			onlyA.Signal(syscall.SIGSTOP)
+			onlyB.Kill()
+			restore()
+			b.must(b.members[1:].Start())
+
+			ctx, cancel := context.WithTimeout(t.Context(), 2*conformance.Patience)
+			defer cancel()
+			next, err := b.open(etcd.Config{Endpoints: b.members[1:].Endpoints()}).Claim(ctx, directory.Record{Name: "a"})
+			b.must(err)
+			b.restartInTurn(onlyB, b.members[1:]) // it must not forget whom to keep out
+			if name == "a snapshot" {             // and nothing is left of the time at which the histories parted
+				for i := range 2 {
+					b.grantAndForget(b.members[1:], fmt.Sprint("b", i))
+				}
+				store := b.store(onlyB[0].ClientAddress)
+				reply, err := store.Txn(t.Context(), txn.If().Then(txn.Put("last", nil)))
+				b.must(err)
+				_, err = store.Compact(t.Context(), &pb.CompactionRequest{Revision: reply.Header.Revision})
+				b.must(err)
+			}
+			onlyA.Signal(syscall.SIGCONT)
+			dir := b.open(etcd.Config{Endpoints: onlyA.Endpoints()})
+			conformance.Eventually(t, "the member answers", func() bool {
+				record, err := dir.Lookup(t.Context(), "a")
+				if err == nil && record.Epoch != next.Record().Epoch || errors.Is(err, directory.ErrNotFound) {
+					t.Fatalf("it answered %+v, %v", record, err)
+				}
+				return err == nil
+			})
+			b.await(b.members)
+			b.must(b.members.Stop()) // none has crashed
+		})
+	}
 }

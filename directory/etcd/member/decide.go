@@ -39,8 +39,10 @@ type standing struct {
 
 	// Delays are how long each other member took to answer its last survey.
 	Delays map[string]time.Duration `json:"delays"`
-	// KnowsRevivals means that it runs, and takes calls at revivalPath and divergedPath. Earlier versions do not.
+	// KnowsRevivals means that it takes calls at revivalPath and divergedPath, and stops when shunned. Earlier versions do not.
 	KnowsRevivals bool `json:"knows_revivals,omitempty"`
+	// Shuns has the members with which it exchanges nothing until they have stopped etcd.
+	Shuns []string `json:"shuns,omitempty"`
 
 	address string        // where it answered
 	delay   time.Duration // and how soon

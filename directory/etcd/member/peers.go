@@ -22,7 +22,7 @@ const (
 	quorumPath   = "/baton/v1/quorum"   // succeeds if the member is in touch with a quorum
 	admitPath    = "/baton/v1/admit"    // takes an applicant, returns an admission
 	promotePath  = "/baton/v1/promote"  // takes a learner's id
-	revivalPath  = "/baton/v1/revival"  // says that the caller is about to resume with no leader
+	revivalPath  = "/baton/v1/revival"  // says that the caller is about to resume with no leader, and takes the names to shun
 	divergedPath = "/baton/v1/diverged" // takes a past, returns whether the directory's differs
 )
 
@@ -47,7 +47,7 @@ func (m *Member) newPeerServer() *http.Server {
 	handle(mux, revivalPath, whileRunning(m, (*server).noteRevival))
 	handle(mux, divergedPath, whileRunning(m, (*server).contradicts))
 	mux.HandleFunc("/", func(w http.ResponseWriter, r *http.Request) {
-		if server := m.server.Load(); server != nil {
+		if server := m.server.Load(); server != nil && !server.refuses(r) {
 			server.raft.ServeHTTP(w, r)
 		} else {
 			http.Error(w, errNotRunning.Error(), http.StatusServiceUnavailable)

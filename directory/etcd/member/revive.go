@@ -17,19 +17,22 @@ import (
 
 // announceRevival tells the members that run that this one is about to complete their quorum. They would
 // otherwise take claims from the moment of its first vote.
-func (m *Member) announceRevival(ctx context.Context, others []standing) (err error) {
+func (m *Member) announceRevival(ctx context.Context, others []standing, shun []string) (err error) {
 	ctx, cancel := context.WithTimeout(ctx, surveyTimeout)
 	defer cancel()
 	for _, other := range others {
-		if other.KnowsRevivals {
-			err = errors.Join(err, m.call(ctx, other.address, revivalPath, struct{}{}, &struct{}{}))
+		if other.KnowsRevivals && other.Running {
+			err = errors.Join(err, m.call(ctx, other.address, revivalPath, shun, &struct{}{}))
 		}
 	}
 	return err
 }
 
-func (s *server) noteRevival(context.Context, struct{}) (struct{}, error) {
+func (s *server) noteRevival(ctx context.Context, shun []string) (struct{}, error) {
 	s.revivals.Add(1)
+	if len(shun) > 0 && !s.caughtUp(ctx) { // or else it has a leader, whom only the caller cannot reach
+		s.shun(shun...)
+	}
 	return struct{}{}, nil
 }
 
@@ -107,7 +110,9 @@ func (s *server) contradicts(ctx context.Context, other past) (bool, error) {
 	}
 	switch then, err := s.keysAt(ctx, other.Seal.Revision); {
 	case errors.Is(err, mvcc.ErrCompacted):
-		return false, nil // it is so far behind that it gets the whole database
+		// Nothing is left to compare with, so it passes only if there has been no revival since.
+		now, err := s.keysAt(ctx, 0)
+		return err == nil && sealOf(now).Formats != other.Seal.Formats, err
 	case errors.Is(err, mvcc.ErrFutureRev):
 		return true, nil
 	case err != nil:

@@ -43,6 +43,7 @@ type server struct {
 	established bool      // the directory was serving before this member joined it
 	unvouched   *standing // the disk from which it resumed with no witness, if that may be a copy, until it has acted on that
 	lateBefore  bool      // see whyLate
+	began       time.Time
 	nextSeal    time.Time
 
 	running context.Context // ends when clients must leave
@@ -50,6 +51,7 @@ type server struct {
 	workers sync.WaitGroup
 
 	serving atomic.Bool
+	shunned shunned
 	// revivals counts the members that have resumed with no leader, this one included, and settled
 	// those of them after which a quiet time has begun.
 	revivals, settled atomic.Int64
@@ -60,21 +62,23 @@ type server struct {
 
 // startServer starts etcd: as the founder of a cluster, or else from the log on the disk.
 // It uses etcd's server without package embed, which would own the ports and take TLS only from files.
-func (m *Member) startServer(founds bool) (*server, error) {
+func (m *Member) startServer(founds bool, shun ...string) (*server, error) {
 	cfg, err := m.etcdConfig(founds)
 	if err != nil {
 		return nil, err
 	}
 	shrinkWAL()
-	s := &server{}
+	s := &server{began: time.Now(), shunned: shunned{names: map[string]bool{}}}
 	cfg.Logger = newZapLogger(m.log, func(cause error) { m.beforeCrash(s, cause) })
 	cfg.ServerFeatureGate = features.NewDefaultServerFeatureGate(m.cfg.Name, cfg.Logger)
 	etcd, err := etcdserver.NewServer(cfg)
 	if err != nil {
 		return nil, fmt.Errorf("%w: %w", errDisk, err)
 	}
+	s.etcd = etcd
+	s.shun(shun...)
 	etcd.Start()
-	s.etcd, s.raft = etcd, etcdhttp.NewPeerHandler(cfg.Logger, etcd)
+	s.raft = etcdhttp.NewPeerHandler(cfg.Logger, etcd)
 	s.running, s.dismiss = context.WithCancel(context.Background())
 	return s, nil
 }

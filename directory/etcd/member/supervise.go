@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"time"
 )
@@ -67,6 +68,7 @@ func (m *Member) supervise(ctx context.Context) error {
 // run looks after one run of etcd, and returns why it ended.
 func (m *Member) run(ctx context.Context, server *server) error {
 	m.server.Store(server)
+	m.inRaft.Store(true)
 	err := m.tend(ctx, server)
 	if ctx.Err() != nil {
 		m.condition.note(errors.New("it is stopping"))
@@ -78,6 +80,7 @@ func (m *Member) run(ctx context.Context, server *server) error {
 	m.server.Store(nil)
 	m.refuseClients()
 	server.stop()
+	m.inRaft.Store(false)
 	if errors.Is(err, errGiveUp) {
 		err = errors.Join(err, m.disk.wipe())
 	}
@@ -149,8 +152,9 @@ func (m *Member) resume(ctx context.Context, leader standing, others []standing)
 		m.log.Warn("the data folder has a history that the directory lacks, so this member will start empty")
 		return m.join(ctx, leader)
 	}
+	shun := toShun(m.standing(), others, leader.Leading)
 	if !leader.Leading {
-		if err := m.announceRevival(ctx, others); err != nil {
+		if err := m.announceRevival(ctx, others, shun); err != nil {
 			return nil, err
 		}
 	}
@@ -159,7 +163,7 @@ func (m *Member) resume(ctx context.Context, leader standing, others []standing)
 		m.disk.inspect() // it may have been damaged since it was read
 		return nil, err
 	}
-	server, err := m.startServer(false)
+	server, err := m.startServer(false, shun...)
 	if err == nil && !leader.Leading {
 		server.revivals.Add(1)
 	} else if errors.Is(err, errDisk) && !isSystemError(err) {
@@ -195,7 +199,7 @@ func (m *Member) join(ctx context.Context, leader standing) (*server, error) {
 	if err := m.disk.beginLog(leader.Cluster, admitted.ID); err != nil {
 		return nil, err
 	}
-	server, err := m.startServer(false)
+	server, err := m.startServer(false, leader.Shuns...)
 	if err == nil {
 		server.established = leader.Voter
 	}
@@ -264,6 +268,13 @@ func (m *Member) review(ctx context.Context, server *server) error {
 		m.disk.takeNotes(others, server.seal(ctx))
 	}
 	self := m.standing()
+	if other, stop := m.reviewShunning(ctx, server, self, others); stop {
+		return fmt.Errorf("it and %s have resumed apart, so it must check its data again", other)
+	}
+	if _, learning := server.learning(); learning && self.Voter && time.Since(server.began) > lastWitnessTime &&
+		!mayHaveQuorum(slices.Collect(maps.Keys(server.voters())), others) {
+		return fmt.Errorf("most voters lost their data before it got its vote, so %w", errGiveUp)
+	}
 	if rival, ok := m.findRival(ctx, self, others); ok {
 		m.disk.noteVoters(rival.Voters)
 		return fmt.Errorf("%s leads a larger directory, so %w", rival.Name, errGiveUp)
@@ -367,6 +378,7 @@ func (m *Member) advance(ctx context.Context, server *server) error {
 // standing returns how this member stands now.
 func (m *Member) standing() standing {
 	self := m.disk.standing()
+	self.KnowsRevivals = true
 	if server := m.server.Load(); server != nil {
 		self.Cluster = uint64(server.etcd.Cluster().ID())
 		self.Leading = server.etcd.Leader() == server.etcd.MemberID()
@@ -375,7 +387,8 @@ func (m *Member) standing() standing {
 		if delays := m.delays.Load(); delays != nil {
 			self.Delays = *delays
 		}
-		self.Running, self.KnowsRevivals, self.beside, self.unsure = true, true, nil, false
+		self.Shuns = server.shunned.all()
+		self.Running, self.beside, self.unsure = true, nil, false
 		if self.Leading {
 			self.Witnessed = highest(self.Witnessed, server.acknowledged())
 		}

@@ -64,7 +64,7 @@ func (s *server) seal(ctx context.Context) (sealed []seal) {
 		return nil
 	}
 	if all, err := s.keysAt(ctx, 0); err == nil { // otherwise the earlier seals still hold
-		sealed = []seal{{all.Rev, checksum(all.KVs)}}
+		sealed = []seal{sealOf(all)}
 	}
 	s.nextSeal = time.Now().Add(min(sealPause*time.Since(began), commitInterval))
 	return sealed
