@@ -12,4 +12,4 @@
 
 **Cost.** Two more flushes a second.
 
-**What did not work.** Flushing the notes' name on a slow disk too delayed a leader's hand-over: at 200 ms a flush, the least lease left fell from 0.65 s to 0.46 s in six runs each. There the name now waits for the next flush, which at worst leaves older notes.
+**What did not work.** Flushing the notes' name on a slow disk too delayed a leader's hand-over: at 200 ms a flush, the least lease left fell from 0.65 s to 0.46 s in six runs each. That flush now runs beside the wait for the next survey.

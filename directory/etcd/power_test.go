@@ -30,6 +30,9 @@ func TestAVoterHasFlushedEveryFolderOnTheWayToItsData(t *testing.T) {
 			t.Errorf("the member became a voter before it flushed %q", folder)
 		}
 	}
+	if last := strings.LastIndex(after, `notes.json"`); last < 0 || !strings.Contains(after[last:], "<"+member.DataDir+">") {
+		t.Error("the member did not flush the name of its last notes")
+	}
 	if _, after, _ = strings.Cut(after, `voter.json"`); !strings.Contains(after, "<"+member.DataDir+">") {
 		t.Error("the member did not flush the name of its mark")
 	}

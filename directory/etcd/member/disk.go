@@ -49,6 +49,8 @@ type disk struct {
 	lock   *fileutil.LockedFile
 	log    *slog.Logger
 
+	flushing sync.WaitGroup // the name of the last notes
+
 	mu   sync.Mutex
 	self standing // its maps are replaced, never changed
 }
@@ -75,7 +77,10 @@ func openDisk(cfg Config, log *slog.Logger) (*disk, error) {
 
 func (d *disk) path(name string) string { return filepath.Join(d.root, name) }
 
-func (d *disk) close() error { return errors.Join(os.RemoveAll(d.path(tlsFolder)), d.lock.Close()) }
+func (d *disk) close() error {
+	d.flushing.Wait()
+	return errors.Join(os.RemoveAll(d.path(tlsFolder)), d.lock.Close())
+}
 
 func (d *disk) standing() standing {
 	d.mu.Lock()

@@ -106,6 +106,7 @@ func (d *disk) takeNotes(others []standing, sealed []seal) {
 		self.beside = slices.Sorted(maps.Keys(shown))
 	}
 	d.seals = slices.Compact(append(d.seals[max(0, len(d.seals)+len(sealed)-keptSeals):], sealed...))
+	d.flushing.Wait()
 	began := time.Now()
 	err := d.swap(notesFile, func(path string) any {
 		noted := notes{ID: self.id, Witnessed: self.Witnessed, Beside: self.beside, Seals: d.seals, File: identify(path)}
@@ -113,9 +114,8 @@ func (d *disk) takeNotes(others []standing, sealed []seal) {
 		return noted
 	})
 	self.Flushes = [2]time.Duration{self.Flushes[1], time.Since(began)}
-	if err == nil && self.Flushes[1] < slowFlush { // a second slow flush would hold up a leader's hand-over
-		err = flush(d.root)
-	}
+	// This runs beside the wait for the next survey, since on a slow disk it would hold up a leader's hand-over.
+	d.flushing.Go(func() { _ = flush(d.root) }) // failing that, a loss of power may leave older notes
 	if err != nil {
 		d.log.Debug("cannot note the other members' progress", "error", err)
 	}
