@@ -134,7 +134,20 @@ func (d *Detector) noteTrouble(h *Holder, now clock.Time) {
 		// TCP backs off, so after an outage other links may stay silent for as long again.
 		m.troubledUntil = max(m.troubledUntil, now+min(max(now-h.suspectedAt, lateMemory), maxTimeout))
 	}
-	if s := h.Link.Session(); s != nil && s.LostPackets() {
-		m.troubledUntil = now + lossMemory
+	h.noteLoss(now)
+}
+
+// noteLoss asks the kernel whether packets from the holder have been lost. Any network has a stray one,
+// which makes a machine lossy only until it has been repaired.
+func (h *Holder) noteLoss(now clock.Time) {
+	if s := h.Link.Session(); s == nil || !s.LostPackets() {
+		return
 	}
+	m := h.domain
+	m.lossyUntil = now + lossTimeout
+	if m.lossAt > 0 && now-m.lossAt < lossMemory {
+		m.lossyUntil = now + lossMemory
+	}
+	m.lossAt = now
+	m.troubledUntil = now + lossMemory
 }

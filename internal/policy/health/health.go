@@ -93,6 +93,8 @@ type domain struct {
 	// asked and troubled are its part in the latest round of probes.
 	asked, troubled bool
 	troubledUntil   clock.Time
+	lossAt          clock.Time // when a packet of its was last lost
+	lossyUntil      clock.Time
 	leastDoubt      float64    // since it was last heard
 	queuedAt        clock.Time // since when its reports have been gathered to see whether it is starved, or 0
 	lost            bool       // see probation.go

@@ -20,6 +20,8 @@ const (
 	// wakingLooks is how many times at least the gateway looks for an answer during a permit. A longer
 	// gap between two looks was its own stall, and the answer may be waiting to be read.
 	wakingLooks = 8
+	// lossTimeout lets TCP's timer send a packet three more times, after 0.2, 0.6 and 1.4 s and some round trips.
+	lossTimeout = 1800 * time.Millisecond
 )
 
 // silence is what is known of a holder since its last report.
@@ -112,6 +114,11 @@ func (d *Detector) timedOut(h *Holder, now clock.Time) bool {
 		timeout = 2 * permit // a handshake takes several round trips
 	}
 	timeout = max(timeout, h.domain.crowding())
+	// The first loss may be what holds the answer up. Only the packets that came behind it show that.
+	h.noteLoss(now)
+	if now < h.domain.lossyUntil {
+		timeout = max(timeout, lossTimeout)
+	}
 	// Silence means nothing while the gateway hears nobody, or has no lease to speak under.
 	silence := min(h.Link.Silence(now), d.links.LeasedFor(now), now-d.probes.unansweredAt)
 	// Trouble that comes after a machine fell silent is no excuse for it. The work that other lost

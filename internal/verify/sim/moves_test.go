@@ -28,14 +28,6 @@ func TestBentRoutesComeHomeOnABusyFleet(t *testing.T) {
 	}
 }
 
-func TestLossyNetworkCausesNoFailover(t *testing.T) {
-	file := fleetWorkload("auto", faultPlan{Do: "loss", Target: "machine", Count: 6, Percent: 2, For: 120})
-	file.Cluster.Work, file.Duration = 20, 137
-	if failovers := expectHarm(t, file, harm{}).failovers; failovers > 0 {
-		t.Errorf("%d stages failed over", failovers)
-	}
-}
-
 func TestAPromptThatFailedOverHoldsUpNoShorterOne(t *testing.T) {
 	s := newScript(t, replicas(2), standbys, func(s *setup) { s.stages, s.cost = 1, 4*time.Millisecond })
 	long := s.request(1000, 5)

@@ -187,7 +187,10 @@ var policyMutants = []struct {
 		{"policy/steer/moves.go", "home != nil && s.shouldGoHome(p, home)", "false"},
 	}},
 	{"lost packets", "TestLossyNetworkCausesNoFailover", []patch{
-		{"policy/health/doubt.go", "m.troubledUntil = now + lossMemory", ""},
+		{"policy/health/doubt.go", "s == nil || !s.LostPackets()", "true || s == nil"},
+	}},
+	{"patience with a lossy machine", "TestLossyNetworkCausesNoFailover", []patch{
+		{"policy/health/silence.go", "timeout = max(timeout, lossTimeout)", ""},
 	}},
 	{"stalls", "TestProcessThatStallsBesideItsNeighboursKeepsItsWork", []patch{
 		{"policy/health/silence.go", "if h.unanswered < permit {", "if false {"},
