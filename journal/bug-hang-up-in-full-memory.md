@@ -6,15 +6,14 @@
 
 **Cause.** A binding's results went with its state: at once on completion, and after a hang-up as soon as a claim wanted the memory. A stage that was draining when the stream came to it also freed it early.
 
-**Fix.** The two are freed apart. For the rest of the 5 s a remnant keeps the checksums, the undelivered outputs and, at the last stage, the tokens. A resume replays those, and has the state rebuilt only if it needs a new step. A draining stage waits for those of streams that were cut, and sends those of completed ones to a peer.
+**Fix.** The two are freed apart. For the rest of the 5 s a remnant keeps the checksums, the undelivered outputs and, at the last stage, the tokens. A resume replays those, and has the state rebuilt only if it needs a new step. A draining stage waits for those of streams that were cut, and sends those of completed ones to a peer, or waits for them too if no peer says that it has kept them.
 
-**Tests.** `TestAPromptResumeRedoesNoStepInFullMemory`, `TestALateResumeRedoesNoStepInFullMemory`, `TestALateResumeRedoesNoStepOnADrainingStage`, `TestAResumeOfAFinishedStreamRedoesNoStep`, `TestADrainHandsOnTheResultsOfAFinishedStream` and `TestAHangUpCostsOtherStreamsNothing`.
+**Tests.** `TestAPromptResumeRedoesNoStepInFullMemory`, `TestALateResumeRedoesNoStepInFullMemory`, `TestALateResumeRedoesNoStepOnADrainingStage`, `TestAResumeOfAFinishedStreamRedoesNoStep`, `TestADrainHandsOnTheResultsOfAFinishedStream`, `TestADrainWaitsForTheResultsThatItCannotHandOn`, `TestTheResultsOfAFinishedStreamOutlastOtherWork` and `TestAHangUpCostsOtherStreamsNothing`.
 
-**Cost.** A resumable stream leaves 2 KiB, and 8 to 12 bytes for each position, at each stage for 5 s. A resume of a remnant rebuilds its stages one after another. A drain can last until 5 s after any hang-up, and one with no peer takes 0.5 s if a resumable stream has just completed.
+**Cost.** A resumable stream leaves 2 KiB, and 8 to 12 bytes for each position, at each stage for 5 s. A resume of a remnant rebuilds its stages one after another. A drain can last until 5 s after any hang-up, and with no peer until 5 s after a resumable stream has completed. Work that needs the memory of remnants waits for them, up to 5 s, and may have its state rebuilt meanwhile.
 
 **What did not work.**
 
 - Keeping the whole state for 0.75 s, whoever wanted it. Later resumes still redid a step. Worse, admission had given that memory away already, so a model tester saw the next prompt cost other streams their standbys, or their state: waits of 6 to 8 s.
 - Keeping the whole state of a completed stream for 5 s. It held every drain open, which broke `TestHundredsOfJoinsAndLeavesUnderLoad`.
-
-**What is left.** Remnants of completed streams are dropped beyond an eighth of the memory, or if a generation could not run beside them. A draining stage cannot hand on one of over 2 MiB, nor any if it has no peer.
+- Giving the remnants of completed streams an eighth of the memory, and dropping them for a waiting generation or after 0.5 s of a drain. Each of those made a resume compute everything again.

@@ -13,9 +13,6 @@ import (
 // ownerPatience is how long an owner keeps a generation that makes no progress.
 const ownerPatience = 30 * time.Second
 
-// adviceTime is how long a holder with remnants waits for an owner to name a peer. None does if there is none.
-const adviceTime = 500 * time.Millisecond
-
 // expected has the generations that may be bound here again.
 type expected map[uint64]expectation
 
@@ -51,11 +48,11 @@ func (h *Holder) expireExpected(now clock.Time) {
 // drainWatch times a draining holder's want of a lease. It can run no step then, so after ownerPatience
 // its generations have failed or moved, though no owner may be able to say so. After a pause it
 // starts again, since the holder has yet to try for a lease.
-type drainWatch struct{ beganAt, askedAt, unleasedSince clock.Time }
+type drainWatch struct{ askedAt, unleasedSince clock.Time }
 
 // Drain tells owners to move their generations elsewhere.
 func (h *Holder) Drain(now clock.Time) {
-	h.draining, h.drainWatch = true, drainWatch{now, now, now}
+	h.draining, h.drainWatch = true, drainWatch{now, now}
 	h.reportToAll(now)
 }
 
@@ -72,6 +69,5 @@ func (h *Holder) Drained(now clock.Time) bool {
 		w.unleasedSince = now
 	}
 	w.askedAt = now
-	awaitsHeir := len(h.remnants.finished) > 0 && h.cacheMove.link == nil && now-w.beganAt < adviceTime
-	return h.Empty() && len(h.expected) == 0 && !awaitsHeir || now-w.unleasedSince >= ownerPatience
+	return h.Empty() && len(h.expected) == 0 && !h.remnants.onlyHere() || now-w.unleasedSince >= ownerPatience
 }

@@ -245,7 +245,9 @@ func (h *Holder) Message(s *link.Session, bytes []byte, now clock.Time) error {
 		return h.takeCachedChunk(m, payload, now)
 	case *wire.Remnant:
 		h.received(s, len(payload), 0, now)
-		return h.takeRemnant(m, payload, now)
+		return h.takeRemnant(s, m, payload, now)
+	case *wire.Inherited:
+		h.remnants.inherited(m)
 	case *wire.Grant:
 		h.takeGrant(s, m.Bytes, now)
 	default:

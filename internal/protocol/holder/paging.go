@@ -100,7 +100,6 @@ func (h *Holder) makeWay(waiting *binding, now clock.Time) {
 	spills = spills && victim != nil && !victim.trial.Pinned
 	switch {
 	case victim == nil:
-		h.trimFinished(h.remnants.finishedBytes-(h.bytesOf(waiting, waiting.positions)-waiting.claimed-h.free()), now)
 		if now-max(waiting.queuedAt, h.memory.steppedAt) > maxMemoryWait {
 			h.displace(now)
 		}

@@ -10,7 +10,7 @@ import (
 )
 
 // This file hands a draining holder's remnants of completed streams to a peer, where a resume's search finds
-// them. Waiting for them to expire would add lingerTime to every drain.
+// them. Waiting for them to expire would add lingerTime to every drain, so it waits only for those that no peer has taken.
 
 // sendRemnant leaves out one that is too large for a message.
 func (h *Holder) sendRemnant(s *link.Session, r remnant, now clock.Time) {
@@ -42,7 +42,7 @@ func (h *Holder) resultBytes() int {
 	return wire.SumBytes
 }
 
-func (h *Holder) takeRemnant(m *wire.Remnant, payload []byte, now clock.Time) error {
+func (h *Holder) takeRemnant(s *link.Session, m *wire.Remnant, payload []byte, now clock.Time) error {
 	payload, notes, err := cutNotes(payload, m.Length, wire.SumBytes+h.resultBytes())
 	if err != nil || m.Prompt < 1 || m.Length < 1 || m.Length > h.config.Spec.MaxPositions {
 		return codec.ErrMalformed
@@ -63,7 +63,21 @@ func (h *Holder) takeRemnant(m *wire.Remnant, payload []byte, now clock.Time) er
 	}
 	h.keepNotes(b, m.Length-len(notes), notes)
 	h.shed(b, now)
+	h.coder.Send(s, &wire.Inherited{Generation: m.Generation, Tag: m.Tag})
 	return nil
+}
+
+func (r *remnants) inherited(m *wire.Inherited) {
+	for i := range r.finished {
+		if f := &r.finished[i]; f.tag == m.Tag && f.generation == m.Generation {
+			f.handedOn = true
+		}
+	}
+}
+
+// onlyHere reports whether a resume could find some results nowhere else.
+func (r *remnants) onlyHere() bool {
+	return slices.ContainsFunc(r.finished, func(f remnant) bool { return !f.handedOn })
 }
 
 // remnantsToMove has the newest first, in case time runs out.

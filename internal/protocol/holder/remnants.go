@@ -14,27 +14,22 @@ import (
 // stage, its tokens. A resume takes it over as it would any stateless binding: it releases those outputs
 // again, and hands back when a new input comes, so that its heir only rebuilds.
 
-const (
-	// finishedShare is the part of the memory that remnants of completed streams may take. Beyond it the oldest go.
-	finishedShare = 8
-	// remnantOverhead is about what a binding itself takes.
-	remnantOverhead = 2 << 10
-)
+// remnantOverhead is about what a binding itself takes.
+const remnantOverhead = 2 << 10
 
 // remnant has beside its binding what searches go by, since thousands may wait.
 type remnant struct {
 	*binding
-	tag   wire.Tag
-	until clock.Time
+	tag      wire.Tag
+	until    clock.Time
+	handedOn bool // a peer has it too
 }
 
 // remnants are not among Holder.bindings. Their memory is claimed.
 type remnants struct {
-	// Those of streams that were cut stay until they expire, and a drain waits for them. A client
-	// has seldom missed the end of a finished one: see finishedShare and remnantmove.go.
+	// All stay until they expire, and a drain waits for them. It can hand on those of finished streams: see remnantmove.go.
 	cut, finished []remnant
 	bytes         int64
-	finishedBytes int64
 }
 
 // Remnants is the number of ended generations of which the holder keeps only the results.
@@ -69,22 +64,11 @@ func (h *Holder) shed(b *binding, now clock.Time) {
 	h.unlist(b)
 	r := &h.remnants
 	b.remnant, r.bytes = true, r.bytes+b.claimed
-	if !b.finished {
-		r.cut = append(r.cut, remnant{b, b.tag, b.retireUntil})
-		return
+	list := &r.cut
+	if b.finished {
+		list = &r.finished
 	}
-	r.finished, r.finishedBytes = append(r.finished, remnant{b, b.tag, b.retireUntil}), r.finishedBytes+b.claimed
-	h.trimFinished(h.capacity()/finishedShare, now)
-}
-
-// trimFinished drops the oldest remnants of completed streams, until the rest take at most some bytes.
-func (h *Holder) trimFinished(bytes int64, now clock.Time) {
-	for r := &h.remnants; r.finishedBytes > max(bytes, 0); {
-		oldest := r.finished[0].binding
-		r.finished[0], r.finished = remnant{}, r.finished[1:]
-		h.relist(oldest)
-		h.drop(oldest, now)
-	}
+	*list = append(*list, remnant{binding: b, tag: b.tag, until: b.retireUntil})
 }
 
 // eachRemnant visits those of a completion.
@@ -114,9 +98,6 @@ func (h *Holder) takeRemnants(matches func(remnant) bool, take func(*binding)) {
 
 func (h *Holder) relist(b *binding) {
 	h.remnants.bytes -= b.claimed
-	if b.finished {
-		h.remnants.finishedBytes -= b.claimed
-	}
 	b.remnant, b.index, h.bindings = false, len(h.bindings), append(h.bindings, b)
 }
 

@@ -203,6 +203,18 @@ func (m *Remnant) fields(c *codec.Codec) {
 	c.Span(&m.For)
 }
 
+// Inherited answers a [Remnant] that the heir had room for.
+type Inherited struct {
+	Generation uint64
+	Tag        Tag
+}
+
+func (*Inherited) kind() uint8 { return kindInherited }
+func (m *Inherited) fields(c *codec.Codec) {
+	c.Uint64(&m.Generation)
+	m.Tag.fields(c)
+}
+
 // Grant lets a peer send as many more bytes of [Copy], [Chunk] and [Remnant] over a link as have arrived.
 type Grant struct{ Bytes int }
 

@@ -62,6 +62,7 @@ const (
 	kindLocate
 	kindLocated
 	kindRemnant
+	kindInherited
 )
 
 var makers = [...]func() Message{
@@ -75,6 +76,7 @@ var makers = [...]func() Message{
 	kindReused: maker[Reused], kindInCall: maker[InCall], kindKept: maker[Kept], kindCharge: maker[Charge],
 	kindSecured: maker[Secured], kindRepeat: maker[Repeat], kindGrant: maker[Grant], kindRequeue: maker[Requeue],
 	kindTopUp: maker[TopUp], kindLocate: maker[Locate], kindLocated: maker[Located], kindRemnant: maker[Remnant],
+	kindInherited: maker[Inherited],
 }
 
 func maker[T any, P interface {

@@ -1,0 +1,76 @@
+package sim
+
+import (
+	"errors"
+	"testing"
+	"time"
+
+	"fernhollow.example/baton/internal/protocol/owner"
+	"fernhollow.example/baton/internal/verify/known"
+)
+
+func (s *script) resumable(prompt, tokens int) *client {
+	request := owner.Request{Prompt: randomPrompt(s.random, prompt), MaxTokens: tokens, Resumable: true}
+	request.Sampling.Seed = 1
+	c := s.send(0, request)
+	s.awaitTokens(c, 1)
+	return c
+}
+
+func TestTheResultsOfAFinishedStreamOutlastOtherWork(t *testing.T) {
+	for name, work := range map[string]func(*script){
+		"many short streams": func(s *script) {
+			for range 40 {
+				s.resumable(20, 2)
+			}
+		},
+		"a prompt that needs all the memory": func(s *script) {
+			s.runFor(100 * time.Millisecond)
+			s.request(850, 2)
+			s.runFor(2 * time.Second)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newScript(t, replicas(1), func(s *setup) { s.stages, s.memory, s.stateBytes, s.cost = 1, 256<<10, 256, 10*time.Microsecond })
+			c := finishUnheard(s)
+			work(s)
+			c.connect()
+			s.finish()
+			s.expect(c.reused > 0, "the resume computed everything again")
+		})
+	}
+}
+
+func TestADrainWaitsForTheResultsThatItCannotHandOn(t *testing.T) {
+	s := newScript(t, replicas(1))
+	c := finishUnheard(s)
+	leaving := s.pick(func(p *process) bool { return p.holder != nil && p.info.Stage == 1 })
+	leaving.drain()
+	s.runFor(4 * time.Second)
+	if leaving.dead {
+		t.Fatal("the only stage that had the results has left")
+	}
+	c.connect()
+	s.expectEachStepOnce(c)
+	s.await("the drain's end", func() bool { return leaving.dead })
+}
+
+// The first stage's heir computes other outputs than its reader has had. To a resume, that looks like two forks.
+func TestKnownAResumeOfAnInexactModelRedoesStepsAfterARebuild(t *testing.T) {
+	s := newScript(t, func(s *setup) { s.whimsy, s.inexact = 1, true })
+	c := s.resumable(20, 60)
+	s.awaitTokens(c, 5)
+	first := s.at(c, 0)
+	c.stream = nil
+	s.runFor(100 * time.Millisecond)
+	s.kill(first)
+	s.runFor(500 * time.Millisecond)
+	c.connect()
+	s.awaitClients()
+	s.expect(c.err == nil, "it ended with %v", c.err)
+	var verdict error
+	if c.reused == 0 {
+		verdict = errors.New("the resume computed everything again")
+	}
+	known.Fails(t, "inexact-resume-redoes-steps", verdict)
+}
