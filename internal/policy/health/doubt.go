@@ -140,7 +140,7 @@ func (d *Detector) noteTrouble(h *Holder, now clock.Time) {
 // noteLoss asks the kernel whether packets from the holder have been lost. Any network has a stray one,
 // which makes a machine lossy only until it has been repaired.
 func (h *Holder) noteLoss(now clock.Time) {
-	if s := h.Link.Session(); s == nil || !s.LostPackets() {
+	if s := h.Link.Session(); s == nil || !s.Connected() || !s.LostPackets() {
 		return
 	}
 	m := h.domain

@@ -187,7 +187,7 @@ var policyMutants = []struct {
 		{"policy/steer/moves.go", "home != nil && s.shouldGoHome(p, home)", "false"},
 	}},
 	{"lost packets", "TestLossyNetworkCausesNoFailover", []patch{
-		{"policy/health/doubt.go", "s == nil || !s.LostPackets()", "true || s == nil"},
+		{"policy/health/doubt.go", "s == nil || !s.Connected() || !s.LostPackets()", "true || s == nil"},
 	}},
 	{"patience with a lossy machine", "TestLossyNetworkCausesNoFailover", []patch{
 		{"policy/health/silence.go", "timeout = max(timeout, lossTimeout)", ""},
