@@ -1,18 +1,20 @@
-# A resume of an inexact model runs steps again after a rebuild
+# A resume of an inexact model runs steps again
 
-**Open.** It is the known issue `inexact-resume-redoes-steps`.
+**Partly fixed.** The rest is the known issue `inexact-resume-redoes-steps`.
 
-**Found by** a model developer, who read the code, and then in the simulator.
+**Found by** a model developer, who read the code, and a model tester, on real processes.
 
-**How it shows.** A stage is rebuilt, and its outputs differ from the lost ones. If the client then resumes from a cursor that is older than the rebuild, or after the stream has completed, every stage starts afresh: 124 and 237 steps ran again, in a stream of 60 tokens on three stages. No token that the client had seen changes. A resume from a later cursor of a stream that still runs redoes nothing.
+**How it showed.** A resume threw all its state away, and every step ran again. No token that the client had seen changed.
 
-**Cause.** A resume has each stage compare its old inputs with what its source has now, since two streams of one completion may have gone different ways. A rebuilt source differs too, in its outputs and in all its later checksums.
+1. The stream had completed, and a stage had been rebuilt at any earlier time, or had started from another run's stored prompt.
+2. A stage was rebuilt after the client's cursor.
 
-**Test.** `TestKnownAResumeOfAnInexactModelRedoesStepsAfterARebuild`.
+**Cause.** A resume has each stage compare its old inputs with what its source has now, since two streams of one completion may have gone different ways. A source that had forgotten those outputs sent the checksum of its whole log, so any earlier difference counted (1). A source that has rebuilt them really has others (2).
 
-**Why it is open.** Neither of these was built.
+**Fix for 1.** The source also sends its checksum at the start of those outputs. The reader can then compare just them, as it does when it gets the bytes.
 
-- Skipping the comparison would join two forks, which gives a wrong answer: see [that bug](bug-resume-joins-two-answers.md).
-- A rebuilt stage could go on from its reader's checksum. That would cover only cursors after the rebuild.
+**Tests.** `TestAResumeOfAnInexactModelRedoesNoStepLongAfterARebuild` and, for 2, `TestKnownAResumeOfAnInexactModelRedoesStepsAfterARebuild`.
 
-A fix needs a checksum of the tokens themselves at every stage, and only the first stage sees those.
+**Cost.** Four bytes in such a message.
+
+**Why 2 is open.** Skipping the comparison would join two forks, which gives a wrong answer: see [that bug](bug-resume-joins-two-answers.md). A fix needs a checksum of the tokens themselves at every stage, and only the first stage sees those. That was not built.

@@ -14,6 +14,17 @@ var castagnoli = crc32.MakeTable(crc32.Castagnoli)
 // Extend returns the checksum of a log after more bytes. That of an empty log is 0.
 func Extend(sum uint32, more []byte) uint32 { return crc32.Update(sum, castagnoli, more) }
 
+// Rebase returns the checksum that some bytes would have given after another log. They took their own from before to sum.
+func Rebase(sum, before, other uint32, bytes int) uint32 {
+	// A CRC is linear, so the difference between two logs goes the same way whatever follows both.
+	var zeros [4 << 10]byte
+	for ; bytes > 0 && before != other; bytes -= len(zeros) {
+		more := zeros[:min(bytes, len(zeros))]
+		before, other = Extend(before, more), Extend(other, more)
+	}
+	return sum ^ before ^ other
+}
+
 // Feed is the sending end.
 type Feed struct {
 	Link   *link.Session

@@ -137,8 +137,12 @@ func (h *Holder) takeRepeat(s *link.Session, m *wire.Repeat, now clock.Time) err
 	if m.From+m.Count > b.received() {
 		return codec.ErrMalformed
 	}
+	sum := m.Sum
+	if h.config.Spec.Inexact { // earlier outputs may rightly differ, after a rebuild or a stored start
+		sum = flow.Rebase(m.Sum, m.Before, b.inSums.at[m.From], m.Count*h.inBytes)
+	}
 	b.in.Trim(&m.Data)
-	if h.accept(b, s, &m.Data, false, now) && h.confirm(b, b.in.Cursor, m.Sum, now) {
+	if h.accept(b, s, &m.Data, false, now) && h.confirm(b, b.in.Cursor, sum, now) {
 		h.accepted(b, s, &m.Data, now)
 	}
 	return nil

@@ -136,13 +136,14 @@ func ReaderOf(message []byte) uint64 {
 // Repeat stands for a [Data] whose reader has had the outputs, and whose source has forgotten them.
 type Repeat struct {
 	Data
-	// Sum is the checksum of the log up to their end.
-	Sum uint32
+	// Before and Sum are the checksums of the log up to their start and their end.
+	Before, Sum uint32
 }
 
 func (*Repeat) kind() uint8 { return kindRepeat }
 func (m *Repeat) fields(c *codec.Codec) {
 	m.Data.fields(c)
+	c.Uint32(&m.Before)
 	c.Uint32(&m.Sum)
 }
 

@@ -2,10 +2,12 @@ package sim
 
 import (
 	"errors"
+	"slices"
 	"testing"
 	"time"
 
 	"fernhollow.example/baton/internal/protocol/owner"
+	"fernhollow.example/baton/internal/verify/audit"
 	"fernhollow.example/baton/internal/verify/known"
 )
 
@@ -53,6 +55,24 @@ func TestADrainWaitsForTheResultsThatItCannotHandOn(t *testing.T) {
 	c.connect()
 	s.expectEachStepOnce(c)
 	s.await("the drain's end", func() bool { return leaving.dead })
+}
+
+// The first stage's checksums differ from its reader's since the rebuild, though the outputs that the client missed do not.
+func TestAResumeOfAnInexactModelRedoesNoStepLongAfterARebuild(t *testing.T) {
+	for name, change := range map[string]func(*setup){"small logs": func(*setup) {}, "large logs": wideActivations} {
+		s := newScript(t, change, func(s *setup) { s.whimsy, s.inexact = 1, true })
+		c := s.resumable(20, 60)
+		s.kill(s.at(c, 0))
+		s.awaitTokens(c, 5)
+		unheard := c.stream
+		c.stream = nil
+		s.await("its end", func() bool { return unheard.ended })
+		since := len(s.record)
+		c.connect()
+		s.awaitClients()
+		stepped := slices.ContainsFunc(s.record[since:], func(e recorded) bool { return e.Kind == audit.Stepped })
+		s.expect(c.err == nil && !stepped, "%s: it ended with %v; steps ran again: %v", name, c.err, stepped)
+	}
 }
 
 // The first stage's heir computes other outputs than its reader has had. To a resume, that looks like two forks.
