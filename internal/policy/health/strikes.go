@@ -274,6 +274,11 @@ func (r Record) Certain() Record {
 	return slices.DeleteFunc(slices.Clone(r), func(s strike) bool { return s.Call == 0 && !s.gone() })
 }
 
+// WithoutSilent leaves out the holders that are only silent.
+func (r Record) WithoutSilent() Record {
+	return slices.DeleteFunc(slices.Clone(r), func(s strike) bool { return s.Call == 0 && !s.gone() && !s.Stuck })
+}
+
 // Verify polls the holders that are only silent or stuck. One that works again and is idle would not say so.
 func (d *Detector) Verify(r Record, now clock.Time) {
 	for _, s := range r {

@@ -7,6 +7,7 @@ import (
 
 	"fernhollow.example/baton/internal/base/budget"
 	"fernhollow.example/baton/internal/policy/health"
+	"fernhollow.example/baton/internal/policy/placement"
 	"fernhollow.example/baton/internal/protocol/owner"
 	"fernhollow.example/baton/internal/protocol/wire"
 	"fernhollow.example/baton/internal/runtime/clock"
@@ -167,7 +168,7 @@ func (s *Gateway) priorStrikes(r *owner.Request, now clock.Time) (health.Record,
 		alike, ofCopy := strike.Stream == streamOf(r.Sampling), countsForCopies(strike, len(r.Prompt))
 		return !wasAccepted(r) && ofCopy || alike && (ofCopy || strike.Tag == r.Tag[0] || strike.Task != wire.Computing)
 	}).From(len(r.Prompt) + len(r.Seen))
-	return record, barOf(record)
+	return record, s.barOf(record, now)
 }
 
 // countsForCopies reports whether a strike counts against other streams with a prompt of some length.
@@ -180,15 +181,19 @@ func wasAccepted(r *owner.Request) bool {
 	return r.Resumed || r.Earlier.Generation != 0 || len(r.Seen) > 0
 }
 
-// barOf returns the error of a request that its record bars, or nil.
-func barOf(record health.Record) error {
+// barOf returns the error of a request that its record bars, or nil. It is ErrOverloaded while the bar rests on
+// holders that may yet come back.
+func (s *Gateway) barOf(record health.Record, now clock.Time) error {
 	switch {
 	case record.Convicted():
 		return fmt.Errorf("%w, as it did a short while ago", owner.ErrPoisonous)
-	case record.Barred():
+	case !record.Barred():
+		return nil
+	case record.WithoutSilent().Barred():
 		return fmt.Errorf("%w wherever this request was tried, a short while ago", owner.ErrModel)
 	}
-	return nil
+	s.health.Verify(record, now)
+	return &placement.OverloadedError{Cause: "the stages that last ran this request do not answer", RetryAfter: time.Second}
 }
 
 // recordOf returns the strikes against a generation. If its client has resumed it, some may have been

@@ -1,6 +1,7 @@
 package steer
 
 import (
+	"errors"
 	"slices"
 	"time"
 
@@ -63,9 +64,15 @@ func (s *Gateway) holderOfCopy(p *place) *health.Holder {
 // launchUnlessBarred is for a generation with no route. A copy that it has waited for may have used up their tries.
 func (s *Gateway) launchUnlessBarred(g *owner.Generation, now clock.Time) {
 	p := planOf(g)
-	if err := barOf(s.charges.of(p.request, now)); err != nil && inPrompt(g) && len(p.record) > 0 {
-		s.Cancel(g, err, now)
-	} else if !s.holdsBack(g, now) {
+	var bar error
+	if inPrompt(g) && len(p.record) > 0 {
+		bar = s.barOf(s.charges.of(p.request, now), now)
+	}
+	switch {
+	case errors.Is(bar, placement.ErrOverloaded): // it waits until they are gone or back
+	case bar != nil:
+		s.Cancel(g, bar, now)
+	case !s.holdsBack(g, now):
 		s.relaunch(g, now)
 	}
 }

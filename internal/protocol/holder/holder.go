@@ -218,7 +218,7 @@ func (h *Holder) Message(s *link.Session, bytes []byte, now clock.Time) error {
 		m.Sampling.Fields = model.Fields(payload)
 		return h.bind(h.ownerOf(s, now), m, now)
 	case *wire.Locate:
-		h.locate(h.ownerOf(s, now), m)
+		h.locate(h.ownerOf(s, now), m, now)
 	case *wire.Warm:
 		h.links.Open(m.Peer, now)
 	case *wire.Yield:

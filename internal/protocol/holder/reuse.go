@@ -68,10 +68,18 @@ func (h *Holder) furthest(m *wire.Bind) (best *binding) {
 	return best
 }
 
-func (h *Holder) locate(o *owner, m *wire.Locate) {
+// locate takes what it finds from its owner, which might otherwise move it, or go on with it, before the resume's Bind comes.
+func (h *Holder) locate(o *owner, m *wire.Locate, now clock.Time) {
 	answer := wire.Located{Generation: m.Generation}
-	if b := h.furthest(&wire.Bind{Generation: m.Generation, Tag: m.Tag, Seen: wire.Mark{Length: m.Seen}, Newest: true}); b != nil {
+	resume := &wire.Bind{
+		Generation: m.Generation, Tag: m.Tag, Seen: wire.Mark{Length: m.Seen}, Newest: true, Resumes: true, AcceptedAt: m.AcceptedAt,
+	}
+	if b := h.furthest(resume); !h.superseded(o, resume, now) && b != nil {
 		answer.Role, answer.Length = b.role, b.begun()
+		if b.owner != nil {
+			h.coder.Send(b.owner.link, &wire.Dropped{Binding: b.id, Cause: wire.TakenOver})
+			h.unbind(b, &wire.Unbind{Linger: true, HandedOff: true}, now)
+		}
 	}
 	h.coder.Send(o.link, &answer)
 }

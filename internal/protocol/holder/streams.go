@@ -22,11 +22,8 @@ type resumeLog struct {
 	turnedAt          clock.Time
 }
 
-// superseded notes a current binding's stream, and reports whether a later one has surely been here.
+// superseded notes a binding's stream, and reports whether a later one has surely been here.
 func (h *Holder) superseded(o *owner, m *wire.Bind, now clock.Time) bool {
-	if m.Role != wire.Current {
-		return false
-	}
 	l := &h.resumes
 	if now-l.turnedAt > ownerPatience || len(l.current) >= maxResumes || l.current == nil {
 		l.previous, l.current, l.turnedAt = l.current, map[wire.Tag]stream{}, now

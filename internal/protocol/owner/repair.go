@@ -210,9 +210,12 @@ func causeOf(cause wire.Cause) audit.Cause {
 
 func (o *Owner) takeDropped(b *Binding, m *wire.Dropped, now clock.Time) {
 	g := b.generation
-	if m.Cause == wire.TakenOver && b.role == wire.Current {
-		o.end(g, ErrSuperseded, false, now) // the resume is coming for the other stages too
+	if m.Cause == wire.TakenOver {
+		o.end(g, ErrSuperseded, false, now) // the resume is coming for the other bindings too
 		return
+	}
+	if m.Cause == wire.Missing {
+		o.DropSpare(g, b.stage, now) // it would take over before the state has been sought
 	}
 	if m.Cause == wire.Diverged && g.Reusing() {
 		o.recordLoss(b, audit.CallFailed, now)

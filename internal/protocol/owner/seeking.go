@@ -25,7 +25,7 @@ func (g *Generation) stopSeeking(stage int) {
 
 // Locate asks a holder what it has of a resume's earlier selves. The policy hears the answer.
 func (o *Owner) Locate(g *Generation, p *Peer, now clock.Time) {
-	o.send(p, &wire.Locate{Generation: g.id, Tag: g.tag, Seen: g.seen.Length}, now)
+	o.send(p, &wire.Locate{Generation: g.id, Tag: g.tag, Seen: g.seen.Length, AcceptedAt: g.acceptedAt}, now)
 }
 
 // Recall parts a resume from its route, and leaves all its state for the next. Each stage in found has

@@ -67,10 +67,12 @@ func (t *Tag) fields(c *codec.Codec) {
 }
 
 // Locate asks a holder what a [Bind] with these fields and Newest would take over. The answer is [Located].
+// That binding's stream is cut, so that the answer stays true.
 type Locate struct {
 	Generation uint64
 	Tag        Tag
 	Seen       int
+	AcceptedAt clock.Time
 }
 
 func (*Locate) kind() uint8 { return kindLocate }
@@ -78,6 +80,7 @@ func (m *Locate) fields(c *codec.Codec) {
 	c.Uint64(&m.Generation)
 	m.Tag.fields(c)
 	c.Count(&m.Seen)
+	c.Duration(&m.AcceptedAt)
 }
 
 // Bind makes a binding. Its payload is Sampling.Fields.

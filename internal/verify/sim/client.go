@@ -31,6 +31,7 @@ type client struct {
 	refusals int
 	// refusedBy is the gateway that last refused it. As the proxy does, it tries another first.
 	refusedBy *process
+	refusal   error // the latest
 	// follows is the conversation's last turn, if there was one.
 	follows *client
 	// twin is another client whose prompt begins in the same way, and who may be running at the same time.
@@ -164,6 +165,7 @@ func (c *client) connect() {
 
 func (c *client) refuse(err error) {
 	c.world.say("client %d is refused: %v", c.number, err)
+	c.refusal = err
 	if c.refusals++; c.refusals < maxRefusals {
 		c.world.after(refusalPause, c.connect)
 	} else {

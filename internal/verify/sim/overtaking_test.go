@@ -1,0 +1,86 @@
+package sim
+
+import (
+	"errors"
+	"slices"
+	"testing"
+	"time"
+
+	"fernhollow.example/baton/internal/policy/placement"
+	"fernhollow.example/baton/internal/protocol/owner"
+	"fernhollow.example/baton/internal/runtime/clock"
+	"fernhollow.example/baton/internal/verify/audit"
+)
+
+// The older stream's gateway hears no hang-up, and goes on with its handover while the resume looks for the state.
+func TestAResumeDuringAHandoverRedoesNoStep(t *testing.T) {
+	t.Parallel()
+	for _, stages := range []int{1, 3} {
+		for late := time.Duration(0); late < 40*time.Millisecond; late += time.Millisecond / 2 {
+			s := newScript(t, twoGateways, func(s *setup) { s.stages, s.latency = stages, 4*time.Millisecond })
+			c := s.streaming(20)
+			unheard := c.stream
+			s.at(c, 0).drain()
+			s.next(audit.Copied, 0)
+			c.stream, c.refusedBy = nil, unheard.gateway
+			s.runFor(late)
+			c.connect()
+			s.expectEachStepOnce(c)
+		}
+	}
+}
+
+// The first stage's heir reports how far it has got, with positions that had passed every stage long before.
+func TestARebuildIsNoProgress(t *testing.T) {
+	s := newScript(t, replicas(2), func(s *setup) { s.stages = 2 })
+	c := s.request(600, 5)
+	s.runFor(500 * time.Millisecond)
+	first, last := s.at(c, 0), s.at(c, 1)
+	for _, p := range s.processes {
+		p.engine.slowness = 150
+	}
+	s.crash(first, betweenTurns, false, false)
+	s.crash(last, betweenTurns, false, false)
+	s.verdict()
+}
+
+// Nothing has ended. The holders only fall silent, each under the request, and the client resumes before they are back.
+func TestSilentHoldersEndNoResume(t *testing.T) {
+	s := newScript(t, replicas(10), func(s *setup) { s.stages, s.stepDelay, s.lease = 1, 100*time.Millisecond, 10*time.Second })
+	c := s.streaming(2000)
+	var heals []func()
+	for moved := true; moved; {
+		holder := s.at(c, 0)
+		heals = append(heals, s.network.partition(&cut{blocks: around(holder), resets: true}))
+		moved = s.runUntil(time.Second, func() bool { return s.at(c, 0) != holder })
+		s.runFor(100 * time.Millisecond)
+	}
+	c.hangUp(0)
+	s.runFor(100 * time.Millisecond)
+	c.connect()
+	s.expect(errors.Is(c.refusal, placement.ErrOverloaded), "it got %v, want a refusal that it may retry", c.refusal)
+	for _, heal := range heals {
+		s.after(500*time.Millisecond, heal)
+	}
+	s.verdict()
+	s.expect(c.err == nil, "it ended with %v", c.err)
+}
+
+// The cursor leads to a holder whose work is being moved at once, so the resume has an heir there before it is declined.
+func TestAResumeSeeksItsStateBeforeAnHeirTakesOver(t *testing.T) {
+	s := newScript(t, func(s *setup) { s.stages = 2 })
+	c := s.streaming(20)
+	cursor := c.request.Earlier
+	c.hangUp(0)
+	c.request.Earlier.Holders = slices.Clone(cursor.Holders)
+	wrong := s.pick(func(p *process) bool { return p.holder != nil && p.info.Stage == 1 && p.holder.Empty() })
+	c.request.Earlier.Holders[1] = uint32(wrong.links.Instance())
+	c.connect()
+	gateway := s.gateway()
+	heir := s.peerOf(s.pick(func(p *process) bool { return p != wrong && p.holder != nil && p.info.Stage == 1 && p.holder.Empty() }))
+	gateway.turn(func(now clock.Time) {
+		gateway.owner.AddSpare(c.stream.generation, 1, heir, owner.Spare{Force: true}, now)
+		gateway.owner.HandOver(c.stream.generation, 1, "a link to its neighbour was dead", true, now)
+	})
+	s.expectEachStepOnce(c)
+}
