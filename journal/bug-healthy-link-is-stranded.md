@@ -8,6 +8,6 @@
 
 **Fix.** Outputs are given up only once the holder or a neighbour reports the link between them.
 
-**Test.** That seed, in `TestSeedsThatOnceFailed`.
+**Test.** `TestAHealthyStageOnABlamedMachineKeepsItsSteps`. It needs standbys, whose links are the second dead one that gets the machine blamed, and a reader that lags.
 
 **Cost.** On a machine that really is cut off, a stream whose link has not been reported yet waits for that.

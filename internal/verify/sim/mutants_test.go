@@ -189,6 +189,9 @@ var policyMutants = []struct {
 	{"lost packets", "TestLossyNetworkCausesNoFailover", []patch{
 		{"policy/health/doubt.go", "s == nil || !s.Connected() || !s.LostPackets()", "true || s == nil"},
 	}},
+	{"a report before outputs are given up", "TestAHealthyStageOnABlamedMachineKeepsItsSteps", []patch{
+		{"policy/steer/reconcile.go", "if stalls && ", "if (stalls || true) && "},
+	}},
 	{"patience with a lossy machine", "TestLossyNetworkCausesNoFailover", []patch{
 		{"policy/health/silence.go", "timeout = max(timeout, lossTimeout)", ""},
 	}},

@@ -17,15 +17,42 @@ func TestTheSourceOfAHolderThatIsCutOffKeepsItsSteps(t *testing.T) {
 			return from.holder != nil && to.holder != nil && (from == victim || to == victim)
 		}}))
 		s.verdict()
-		placed, stranded := map[uint64]string{}, 0
-		for _, e := range s.record {
-			switch {
-			case e.Kind == audit.Placed:
-				placed[e.Binding] = e.Name
-			case e.Kind == audit.Lost && audit.Cause(e.Value) == audit.CutOff && placed[e.Binding] != victim.name:
-				stranded++
-			}
-		}
+		stranded := s.strandedBeside(victim)
 		s.expect(stranded == 0, "seed %d: %d bindings of healthy holders were given up", seed, stranded)
+	}
+}
+
+// strandedBeside counts the bindings that were given up as cut off, except the victim's.
+func (s *script) strandedBeside(victim *process) (stranded int) {
+	placed := map[uint64]string{}
+	for _, e := range s.record {
+		switch {
+		case e.Kind == audit.Placed:
+			placed[e.Binding] = e.Name
+		case e.Kind == audit.Lost && audit.Cause(e.Value) == audit.CutOff && placed[e.Binding] != victim.name:
+			stranded++
+		}
+	}
+	return stranded
+}
+
+// The dead links of one stage get its machine blamed. The other stage there still has prompts to deliver, over links that work.
+func TestAHealthyStageOnABlamedMachineKeepsItsSteps(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(3) {
+		s := newSeededScript(t, seed, replicas(2), standbys, func(s *setup) { s.hosts, s.window = 4, 1 })
+		victim := s.pick(func(p *process) bool { return p.name == "m/r0/s2" })
+		s.pick(func(p *process) bool { return p.name == "m/r1/s2" }).engine.slowness = 5 // so that outputs wait for it
+		for i := range 4 {
+			s.newClient(time.Duration(i)*50*time.Millisecond, 400, 20)
+		}
+		s.runFor(400 * time.Millisecond)
+		s.after(5*time.Second, s.network.partition(&cut{blocks: func(from, to *process) bool {
+			return from.holder != nil && to.holder != nil && (from == victim || to == victim)
+		}}))
+		s.finish()
+		stranded := s.strandedBeside(victim)
+		measured(t, "seed %d: %d bindings of healthy holders were given up", seed, stranded)
+		s.expect(stranded == 0, "want none")
 	}
 }
