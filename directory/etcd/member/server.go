@@ -17,6 +17,8 @@ import (
 	"go.etcd.io/etcd/server/v3/etcdserver/api/etcdhttp"
 	"go.etcd.io/etcd/server/v3/features"
 	"go.etcd.io/etcd/server/v3/storage/wal"
+
+	"fernhollow.example/baton/internal/runtime/spool"
 )
 
 const (
@@ -90,6 +92,7 @@ func (m *Member) beforeCrash(s *server, cause error) {
 		m.log.Error("etcd cannot use the data folder, so this member will start empty", "error", m.disk.disown())
 	}
 	m.flushLog()
+	spool.Stderr.Flush() // the program's log waits there in its turn
 }
 
 // isSystemError tells a failure of the machine from one of the data.
