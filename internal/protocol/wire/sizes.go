@@ -26,7 +26,7 @@ func PositionBytes(spec model.Spec, stage int) int64 {
 // DecodedBytes is what an engine is taken to make of a request's fields, beside their text.
 // It allows for maps and lists of anything, in Go or in Python, where a small value takes many times its text.
 func DecodedBytes(fields model.Fields) int64 {
-	const objectBytes, valueBytes = 256, 48
+	const objectBytes, valueBytes = 320, 48
 	count := func(mark string) int { return strings.Count(string(fields), mark) } // also those in strings, which is quick and safe
 	return int64(2*len(fields) + objectBytes*count("{") + valueBytes*(count("[")+count(",")+count(":")))
 }
