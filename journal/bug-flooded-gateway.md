@@ -19,7 +19,7 @@
 
 On real processes, one run each on five cores of a busy machine, no stream was lost with that cable, also when 4,000 clients came within 0.5 s. The flood's refusals took 53 ms at the median and up to 1.7 s.
 
-**Cost.** After a network has lost over a tenth of its packets for some seconds, streams take tens of seconds to catch up. If a gateway's round trips become over 100 ms longer for good, it refuses new requests until it has 200 generations. A burst that meets a hiccup waits, or is partly refused. Clients that ignore `Retry-After` can still fill a cable with requests. At 10,000 requests a second, one core answered about 6,500, and the rest still waited in line.
+**Cost.** After a network has lost over a tenth of its packets for some seconds, streams take tens of seconds to catch up (since cut: [ration-never-ends](bug-ration-never-ends.md)). If a gateway's round trips become over 100 ms longer for good, it refuses new requests until it has 200 generations. A burst that meets a hiccup waits, or is partly refused. Clients that ignore `Retry-After` can still fill a cable with requests. At 10,000 requests a second, one core answered about 6,500, and the rest still waited in line.
 
 **What did not work.**
 

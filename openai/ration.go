@@ -9,12 +9,13 @@ import (
 const (
 	// usedMemory is long enough to span the moment in which the throttle makes tokens wait.
 	usedMemory = 2 * time.Second
-	// A ration grows only while the network loses under clearShare of the writes. Tokens always wait for it,
-	// so it grows until there are losses, and those show a lap later. It therefore grows by just
-	// slowGrowth each second, until the network has had room for calmTime.
-	clearShare             = 0.02
+	// Tokens always wait for a ration, so it grows until there are losses, and those show a lap later.
+	// It therefore grows by just slowGrowth each second, and then by fastGrowth for each calmTime
+	// in which the network has had room.
 	slowGrowth, fastGrowth = 0.03, 0.1
 	calmTime               = 5 * time.Second
+	// maxCut undoes a second of doubling.
+	maxCut = 0.5
 	// Where the links to stages share the full network, their round trips show a queue before it loses
 	// anything. The ration keeps that under maxQueue, since lost heartbeats look like lost stages.
 	maxQueue, queueCut = 50 * time.Millisecond, 0.15
@@ -34,6 +35,7 @@ type ration struct {
 	perWrite atomic.Int64 // or 0 for any number
 	// crowded means that many streams are behind. Their generations may have ended, so the gateway cannot tell.
 	crowded  atomic.Bool
+	streams  atomic.Int64 // that are open
 	tokens   atomic.Int64 // written in this period
 	leftSome atomic.Bool  // a write in it had no room for all that there were
 
@@ -45,6 +47,8 @@ type ration struct {
 	writes     float64 // a second, to carry those
 	mostWrites float64 // a second: those that filled the network
 	cutAt      time.Time
+	usual      usualLoad
+	doubling   bool // since the last cut, in the hope that an outage is over
 }
 
 func (r *ration) applies() bool { return r.perWrite.Load() > 0 }
@@ -66,9 +70,12 @@ func (r *ration) count(tokens int, leftSome bool) {
 }
 
 // endPeriod reports whether the ration has held tokens back.
-func (r *ration) endPeriod(passed time.Duration) (behind bool) {
+func (r *ration) endPeriod(limited bool, passed time.Duration) (behind bool) {
 	recent := float64(r.tokens.Swap(0)) / passed.Seconds()
-	r.used += (recent - r.used) * min(passed.Seconds()/usedMemory.Seconds(), 1)
+	r.used = smooth(r.used, recent, passed, usedMemory)
+	if !limited {
+		r.usual.observe(recent, int(r.streams.Load()), passed)
+	}
 	return r.leftSome.Swap(false)
 }
 
@@ -79,23 +86,29 @@ func (r *ration) begin(held float64, now time.Time) {
 }
 
 func (r *ration) cut(share float64, now time.Time) {
-	r.rate, r.cutAt = max(r.rate*(1-min(share, 0.5)), leastRate), now
+	if r.doubling { // the network may have shrunk for good, and must not be flooded again and again
+		r.doubling, share = false, maxCut
+		r.usual.tokens /= 2
+	}
+	r.rate, r.cutAt = max(r.rate*(1-min(share, maxCut)), leastRate), now
 }
 
 // adjust follows the share of the writes that the network has held up.
-func (r *ration) adjust(held float64, behind bool, passed time.Duration, now time.Time) {
+func (r *ration) adjust(held float64, full, behind bool, passed time.Duration, now time.Time) {
 	switch since := now.Sub(r.cutAt); {
 	case since >= maxSampleWait && time.Duration(r.queue.Load()) > maxQueue:
 		r.cut(queueCut, now)
 	case since < maxLap+maxSampleWait: // the samples are of writes before the cut
-	case held > clearShare:
+	case full:
 		r.cut(2*held, now)
 	case !behind && r.used < r.rate*0.9:
-		r.rate = 0
+		r.rate, r.doubling = 0, false
+	case r.doubling || r.usual.suggestsOutage(r.rate, int(r.streams.Load())):
+		r.rate, r.doubling = r.rate*math.Exp2(passed.Seconds()), true
 	case since < calmTime:
 		r.rate *= 1 + slowGrowth*passed.Seconds()
 	default:
-		r.rate *= 1 + fastGrowth*passed.Seconds()
+		r.rate *= 1 + fastGrowth*since.Seconds()/calmTime.Seconds()*passed.Seconds()
 	}
 }
 

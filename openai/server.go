@@ -185,7 +185,7 @@ func (s *Server) serve(w http.ResponseWriter, r *http.Request) {
 	answer := explain(err)
 	if answer.status == http.StatusTooManyRequests && r.Method == http.MethodPost && s.writers.throttle.pausesRefusals.Load() {
 		conn.Unpin()
-		time.Sleep(refusalPause)
+		s.writers.throttle.pause()
 	}
 	answer.write(w)
 }

@@ -63,6 +63,8 @@ func sendStream(ctx context.Context, w http.ResponseWriter, c *completion, write
 		c.reader.during = s.keepAliveDuring
 	}
 
+	writers.throttle.ration.streams.Add(1)
+	defer writers.throttle.ration.streams.Add(-1)
 	baton.Announce(c.generation, writers.line, s)
 	defer context.AfterFunc(ctx, s.poke)()
 	timer := time.NewTimer(keepAliveGap)

@@ -14,8 +14,8 @@ const (
 	samplesPerPeriod, hostSamples = 256, 64
 	// leastSamples is how many a verdict needs, and maxSampleWait how long they are waited for.
 	leastSamples, maxSampleWait = 128, 500 * time.Millisecond
-	// The network is full if it loses or holds up more than maxHeldShare of the writes. It takes twice
-	// that to start the throttle, so that a network which loses a few packets at any load does not.
+	// The network is full if it loses or holds up more than maxHeldShare of the writes, beyond its [ownLoss].
+	// That is not known before the first cut, so it takes twice the share to start the throttle.
 	maxHeldShare = 0.1
 	// fullMemory is how long it then counts as full. That outlasts the climb back to the rate that filled it.
 	fullMemory = 2 * time.Second
@@ -27,8 +27,9 @@ const (
 	// The rate is at least leastRate, and gives each stream in line a write before a keep-alive is due.
 	leastRate, maxLap = 1000, keepAliveGap * 3 / 4
 	// Refused requests fill the network too. So for pauseMemory after it was full, a refusal takes
-	// refusalPause, which slows the clients that ask again at once.
-	refusalPause, pauseMemory = 500 * time.Millisecond, 10 * time.Second
+	// refusalPause, which slows the clients that ask again at once. While over manyPaused wait so,
+	// the pause may be all that keeps the network from filling, and it goes on.
+	refusalPause, pauseMemory, manyPaused = 500 * time.Millisecond, 10 * time.Second, 100
 	// maxCredit lets a writer that woke late catch up, but saves no burst for one that was idle.
 	maxCredit = 5 * time.Millisecond
 )
@@ -48,14 +49,17 @@ type throttle struct {
 	limited        atomic.Bool
 	ration         ration
 	pausesRefusals atomic.Bool
+	paused         atomic.Int32 // refusals
 
 	mu               sync.Mutex
 	begun            map[netip.Addr]int // samples of this period
 	votes            map[netip.Addr]vote
 	samples          int // in votes
+	ownLoss          ownLoss
 	judgedAt, fullAt time.Time
 	used, rate       float64 // writes a second: lately made, and allowed while limited
 	nextAt           time.Time
+	pauseUntil       time.Time
 	inLine           int // the most since the last verdict
 }
 
@@ -82,6 +86,13 @@ func (t *throttle) await(inLine int) {
 	if wait > time.Millisecond {
 		time.Sleep(wait)
 	}
+}
+
+// pause delays a refusal.
+func (t *throttle) pause() {
+	t.paused.Add(1)
+	defer t.paused.Add(-1)
+	time.Sleep(refusalPause)
 }
 
 // floor is the least rate, for the streams in line.
@@ -139,7 +150,10 @@ func (t *throttle) endPeriod() time.Duration {
 	if t.samples >= leastSamples || now.Sub(t.judgedAt) >= maxSampleWait {
 		t.judge(now)
 	}
-	t.pausesRefusals.Store(now.Sub(t.fullAt) < pauseMemory || t.ration.rate > 0)
+	if t.fullAt.Equal(now) || t.paused.Load() > manyPaused {
+		t.pauseUntil = now.Add(pauseMemory)
+	}
+	t.pausesRefusals.Store(now.Before(t.pauseUntil) || t.ration.rate > 0)
 	if now.Sub(t.fullAt) < fullMemory {
 		return resendWait
 	}
@@ -150,15 +164,17 @@ func (t *throttle) endPeriod() time.Duration {
 func (t *throttle) judge(now time.Time) {
 	passed := now.Sub(t.judgedAt)
 	recent := float64(t.writes.Swap(0)) / passed.Seconds()
-	t.used += (recent - t.used) * min(passed.Seconds()/maxSampleWait.Seconds(), 1)
-	behind := t.ration.endPeriod(passed)
-	switch held := t.heldShare(); {
+	t.used = smooth(t.used, recent, passed, maxSampleWait)
+	behind := t.ration.endPeriod(t.limited.Load(), passed)
+	held := t.heldShare()
+	full := t.samples >= leastSamples && t.ownLoss.exceeded(held, t.limited.Load(), passed)
+	switch {
 	case t.ration.rate > 0:
-		if held > maxHeldShare {
+		if full {
 			t.fullAt = now
 		}
-		t.ration.adjust(held, behind, passed, now)
-	case held > 2*maxHeldShare, held > maxHeldShare && t.limited.Load():
+		t.ration.adjust(held, full, behind, passed, now)
+	case full:
 		if t.limited.Load() {
 			t.rate = min(t.rate, max(t.used, recent))
 		} else {
