@@ -247,7 +247,7 @@ func (h *Holder) finishPagingIn(t *transfer, parts layout, now clock.Time) {
 	if b.loadFrom == b.loadTo {
 		b.paged, b.residentAt = false, now
 		b.loadFrom, b.loadTo = 0, 0
-		h.pump(b)
 	}
+	h.pump(b) // the log may be back before the state, which may yet be given up
 	h.schedule(b, now)
 }

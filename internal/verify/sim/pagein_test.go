@@ -1,0 +1,28 @@
+package sim
+
+import (
+	"testing"
+	"time"
+)
+
+// The last stage's heir reads a log that is on a slow disk. Its source may give up the state when only that log is back.
+func TestAReaderGetsTheLogOfAPageInThatIsGivenUp(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(30) {
+		s := newSeededScript(t, seed, replicas(1), func(s *setup) {
+			s.stages, s.disks, s.stateBytes, s.memory = 2, true, 256, 204000
+			s.readTime, s.cost = 200*time.Millisecond, 300*time.Microsecond
+		})
+		for range 3 {
+			s.newClient(0, 5, 330)
+		}
+		s.runUntil(time.Minute, func() bool { return len(s.clients[0].request.Seen) > 265 })
+		s.runFor(s.upTo(time.Second))
+		restart := s.crash(s.pick(func(p *process) bool { return p.holder != nil && p.info.Stage == 1 }), betweenTurns, false, false)
+		restart()
+		s.verdict()
+		for _, c := range s.clients {
+			s.expect(c.err == nil || c.refused, "seed %d: client %d ended with %v", seed, c.number, c.err)
+		}
+	}
+}
