@@ -10,6 +10,7 @@ import (
 	"fernhollow.example/baton/internal/protocol/owner"
 	"fernhollow.example/baton/internal/runtime/clock"
 	"fernhollow.example/baton/internal/verify/audit"
+	"fernhollow.example/baton/internal/verify/known"
 )
 
 // The older stream's gateway hears no hang-up, and goes on with its handover while the resume looks for the state.
@@ -83,4 +84,26 @@ func TestAResumeSeeksItsStateBeforeAnHeirTakesOver(t *testing.T) {
 		gateway.owner.HandOver(c.stream.generation, 1, "a link to its neighbour was dead", true, now)
 	})
 	s.expectEachStepOnce(c)
+}
+
+// The second gateway has not heard of the newcomer, and so does not ask it.
+func TestKnownAResumeMissesAStageThatItsGatewayHasNotHeardOf(t *testing.T) {
+	s := newScript(t, replicas(1), twoGateways)
+	s.streaming(20).cancel() // so that the drain waits, and the stage has a holder that both gateways know
+	c := s.streaming(20)
+	old, leaving := c.stream.gateway, s.at(c, 1)
+	s.after(3*time.Second, raise(&s.pick(func(p *process) bool { return p.owner != nil && p != old }).view.stale, 1))
+	move(s.world, leaving)
+	s.await("the handover", func() bool { return s.at(c, 1) != leaving })
+	s.awaitTokens(c, 2)
+	c.hangUp(0)
+	c.refusedBy = old
+	c.connect()
+	s.awaitClients()
+	s.expect(c.err == nil, "it ended with %v", c.err)
+	var verdict error
+	if c.reused == 0 {
+		verdict = errors.New("the resume computed a stage again")
+	}
+	known.Fails(t, "late-news-redoes-resume", verdict)
 }
