@@ -145,7 +145,7 @@ func TestRationedStreamsAreWholeAndOnlyResumesJoinThem(t *testing.T) {
 		throttle.ration.perWrite.Store(1)
 		throttle.ration.crowded.Store(true)
 	})
-	await(t, "the server to take stock", f.writers.throttle.pausesRefusals.Load)
+	await(t, "the server to take stock", f.pause.applies.Load)
 	began := time.Now()
 	f.post(ask(everything)).wantError(http.StatusTooManyRequests, "overloaded")
 	wantSame(t, time.Since(began) >= refusalPause, true)

@@ -71,6 +71,7 @@ type Server struct {
 	intake          *intake
 	arrivals        arrivals
 	writers         *writers
+	pause           pause
 	pulses          *pulses
 	http            *http.Server
 }
@@ -135,10 +136,13 @@ func (s *Server) Serve(listener net.Listener) error {
 
 // endPeriod takes stock of the CPU and the network.
 func (s *Server) endPeriod(cpuWait time.Duration) {
-	if ration := &s.writers.throttle.ration; ration.applies() {
+	ration := &s.writers.throttle.ration
+	if ration.applies() {
 		ration.queue.Store(int64(s.gateway.LinkWait()))
 	}
-	s.writers.otherWait.Store(int64(max(cpuWait, s.writers.throttle.endPeriod())))
+	networkWait := s.writers.throttle.endPeriod()
+	s.writers.otherWait.Store(int64(max(cpuWait, networkWait)))
+	s.pause.endPeriod(networkWait > 0 || ration.applies(), func() time.Duration { return s.gateway.LinkWait() - cpuWait })
 	s.intake.observe(cpuWait)
 }
 
@@ -183,9 +187,8 @@ func (s *Server) serve(w http.ResponseWriter, r *http.Request) {
 		return
 	}
 	answer := explain(err)
-	if answer.status == http.StatusTooManyRequests && r.Method == http.MethodPost && s.writers.throttle.pausesRefusals.Load() {
-		conn.Unpin()
-		s.writers.throttle.pause()
+	if answer.status == http.StatusTooManyRequests && r.Method == http.MethodPost {
+		s.pause.await(conn.Unpin)
 	}
 	answer.write(w)
 }

@@ -26,10 +26,6 @@ const (
 	rateGrowth = 0.1
 	// The rate is at least leastRate, and gives each stream in line a write before a keep-alive is due.
 	leastRate, maxLap = 1000, keepAliveGap * 3 / 4
-	// Refused requests fill the network too. So for pauseMemory after it was full, a refusal takes
-	// refusalPause, which slows the clients that ask again at once. While over manyPaused wait so,
-	// the pause may be all that keeps the network from filling, and it goes on.
-	refusalPause, pauseMemory, manyPaused = 500 * time.Millisecond, 10 * time.Second, 100
 	// maxCredit lets a writer that woke late catch up, but saves no burst for one that was idle.
 	maxCredit = 5 * time.Millisecond
 )
@@ -44,12 +40,10 @@ const (
 // Fewer packets do not help a network that is short of bytes. So once the writes are as few as they may
 // be, their tokens are rationed too.
 type throttle struct {
-	writes         atomic.Int64 // since the last verdict
-	wanted         atomic.Int32 // samples that this period has yet to begin
-	limited        atomic.Bool
-	ration         ration
-	pausesRefusals atomic.Bool
-	paused         atomic.Int32 // refusals
+	writes  atomic.Int64 // since the last verdict
+	wanted  atomic.Int32 // samples that this period has yet to begin
+	limited atomic.Bool
+	ration  ration
 
 	mu               sync.Mutex
 	begun            map[netip.Addr]int // samples of this period
@@ -59,7 +53,6 @@ type throttle struct {
 	judgedAt, fullAt time.Time
 	used, rate       float64 // writes a second: lately made, and allowed while limited
 	nextAt           time.Time
-	pauseUntil       time.Time
 	inLine           int // the most since the last verdict
 }
 
@@ -86,13 +79,6 @@ func (t *throttle) await(inLine int) {
 	if wait > time.Millisecond {
 		time.Sleep(wait)
 	}
-}
-
-// pause delays a refusal.
-func (t *throttle) pause() {
-	t.paused.Add(1)
-	defer t.paused.Add(-1)
-	time.Sleep(refusalPause)
 }
 
 // floor is the least rate, for the streams in line.
@@ -150,10 +136,6 @@ func (t *throttle) endPeriod() time.Duration {
 	if t.samples >= leastSamples || now.Sub(t.judgedAt) >= maxSampleWait {
 		t.judge(now)
 	}
-	if t.fullAt.Equal(now) || t.paused.Load() > manyPaused {
-		t.pauseUntil = now.Add(pauseMemory)
-	}
-	t.pausesRefusals.Store(now.Before(t.pauseUntil) || t.ration.rate > 0)
 	if now.Sub(t.fullAt) < fullMemory {
 		return resendWait
 	}

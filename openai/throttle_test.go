@@ -69,28 +69,6 @@ func TestTheThrottleNeverKeepsAStreamWaitingForLong(t *testing.T) {
 	})
 }
 
-func TestRefusalsPauseUntilTheCrowdThatFilledTheNetworkHasLeft(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		throttle := newThrottle()
-		refuse := func(perPeriod int, loss float64, length time.Duration) bool {
-			for range length / cpuWaitPeriod {
-				for range perPeriod {
-					if throttle.pausesRefusals.Load() {
-						go throttle.pause()
-					}
-				}
-				offer(throttle, 3000, 1e9, 0, path{64, loss}, path{64, loss})
-			}
-			return throttle.pausesRefusals.Load()
-		}
-		wantSame(t, refuse(50, 0, time.Second), false)
-		wantSame(t, refuse(50, 0.3, cpuWaitPeriod), true)
-		wantSame(t, refuse(50, 0, 3*pauseMemory), true)
-		wantSame(t, refuse(1, 0, pauseMemory+time.Second), false)
-		time.Sleep(refusalPause)
-	})
-}
-
 func TestWhoseLossesMeanAFullNetwork(t *testing.T) {
 	well, bad := path{samples: 10}, path{samples: 10, loss: 0.4}
 	for name, c := range map[string]struct {
