@@ -146,6 +146,7 @@ type Generation struct {
 	sampling           model.Sampling
 	ignoreEndOfText    bool
 	resumable, resumed bool
+	hasCursor          bool // its client gets cursors, or came with one
 	tag                wire.Tag
 	names              Names
 	earlier            Whereabouts
@@ -219,7 +220,8 @@ func (o *Owner) Accept(request *Request, expected int, sink Sink, now clock.Time
 		positions: len(request.Prompt) + request.MaxTokens, expected: expected,
 		slots: make([]slot, o.config.Spec.Stages), prompt: len(request.Prompt), sampling: request.Sampling,
 		ignoreEndOfText: request.IgnoreEndOfText, resumable: request.Resumable, resumed: request.Resumed,
-		tag: request.Tag, names: request.Names, earlier: request.Earlier, noteBytes: request.NoteBytes,
+		hasCursor: request.Resumable || request.Earlier.Generation != 0,
+		tag:       request.Tag, names: request.Names, earlier: request.Earlier, noteBytes: request.NoteBytes,
 	}
 	for _, tokens := range [][]model.Token{request.Prompt, request.Seen} {
 		for _, token := range tokens {
@@ -289,11 +291,11 @@ func (o *Owner) end(g *Generation, err error, endOfText bool, now clock.Time) {
 	switch {
 	case err == nil:
 		ending, counter, leaves.Keys = audit.Completed, &o.counts.Completed, o.keysToKeep(g)
-		leaves.Finished = g.resumable
+		leaves.Finished = g.hasCursor
 	case errors.Is(err, ErrHandedOff), errors.Is(err, ErrSuperseded):
 		ending, leaves.Linger, leaves.HandedOff = audit.HandedOff, true, true
 	case errors.Is(err, ErrCancelled): // a client that hangs up may be about to resume
-		leaves.Linger, leaves.Keys = g.resumable, o.keysToKeep(g)
+		leaves.Linger, leaves.Keys = g.hasCursor, o.keysToKeep(g)
 	default:
 		ending, counter, leaves.Linger = audit.Failed, &o.counts.Failed, errors.Is(err, ErrCutOff)
 	}

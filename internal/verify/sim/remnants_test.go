@@ -11,8 +11,8 @@ import (
 	"fernhollow.example/baton/internal/verify/known"
 )
 
-func (s *script) resumable(prompt, tokens int) *client {
-	request := owner.Request{Prompt: randomPrompt(s.random, prompt), MaxTokens: tokens, Resumable: true}
+func (s *script) resumable(tokens int) *client {
+	request := owner.Request{Prompt: randomPrompt(s.random, 20), MaxTokens: tokens, Resumable: true}
 	request.Sampling.Seed = 1
 	c := s.send(0, request)
 	s.awaitTokens(c, 1)
@@ -23,7 +23,7 @@ func TestTheResultsOfAFinishedStreamOutlastOtherWork(t *testing.T) {
 	for name, work := range map[string]func(*script){
 		"many short streams": func(s *script) {
 			for range 40 {
-				s.resumable(20, 2)
+				s.resumable(2)
 			}
 		},
 		"a prompt that needs all the memory": func(s *script) {
@@ -61,7 +61,7 @@ func TestADrainWaitsForTheResultsThatItCannotHandOn(t *testing.T) {
 func TestAResumeOfAnInexactModelRedoesNoStepLongAfterARebuild(t *testing.T) {
 	for name, change := range map[string]func(*setup){"small logs": func(*setup) {}, "large logs": wideActivations} {
 		s := newScript(t, change, func(s *setup) { s.whimsy, s.inexact = 1, true })
-		c := s.resumable(20, 60)
+		c := s.resumable(60)
 		s.kill(s.at(c, 0))
 		s.awaitTokens(c, 5)
 		unheard := c.stream
@@ -78,7 +78,7 @@ func TestAResumeOfAnInexactModelRedoesNoStepLongAfterARebuild(t *testing.T) {
 // The first stage's heir computes other outputs than its reader has had. To a resume, that looks like two forks.
 func TestKnownAResumeOfAnInexactModelRedoesStepsAfterARebuild(t *testing.T) {
 	s := newScript(t, func(s *setup) { s.whimsy, s.inexact = 1, true })
-	c := s.resumable(20, 60)
+	c := s.resumable(60)
 	s.awaitTokens(c, 5)
 	first := s.at(c, 0)
 	c.stream = nil
@@ -93,4 +93,25 @@ func TestKnownAResumeOfAnInexactModelRedoesStepsAfterARebuild(t *testing.T) {
 		verdict = errors.New("the resume computed everything again")
 	}
 	known.Fails(t, "inexact-resume-redoes-steps", verdict)
+}
+
+// The resume asks for no more cursors, but its client still has the first.
+func TestACursorOutlastsAResumeThatAskedForNoMore(t *testing.T) {
+	for name, lose := range map[string]time.Duration{"in mid-stream": 100 * time.Millisecond, "at its end": 3 * time.Second} {
+		t.Run(name, func(t *testing.T) {
+			s := newScript(t)
+			c := s.resumable(40)
+			c.hangUp(0)
+			c.request.Resumable = false
+			c.connect()
+			unheard := c.stream
+			c.stream = nil
+			s.runFor(lose)
+			c.stream = unheard
+			c.hangUp(0)
+			s.runFor(100 * time.Millisecond)
+			c.connect()
+			s.expectEachStepOnce(c)
+		})
+	}
 }
