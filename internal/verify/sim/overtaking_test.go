@@ -2,6 +2,7 @@ package sim
 
 import (
 	"errors"
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -106,4 +107,25 @@ func TestKnownAResumeMissesAStageThatItsGatewayHasNotHeardOf(t *testing.T) {
 		verdict = errors.New("the resume computed a stage again")
 	}
 	known.Fails(t, "late-news-redoes-resume", verdict)
+}
+
+// The second stage has outputs that it may release only once their inputs have come again, and those cannot come.
+func TestKnownAResumeOverADeadLinkRedoesSteps(t *testing.T) {
+	s := newScript(t, replicas(2))
+	c := s.streaming(20)
+	source, reader, unheard := s.at(c, 0), s.at(c, 1), c.stream
+	c.stream = nil
+	s.runFor(200 * time.Millisecond)
+	c.stream = unheard
+	c.hangUp(0)
+	s.runFor(100 * time.Millisecond)
+	s.after(3*time.Second, s.block(source, reader))
+	c.connect()
+	s.awaitClients()
+	s.expect(c.err == nil, "it ended with %v", c.err)
+	var verdict error
+	if again := s.checker.Finish(s.now).Steps - s.stages*c.positions(); again > 0 {
+		verdict = fmt.Errorf("%d steps ran again", again)
+	}
+	known.Fails(t, "dead-link-redoes-resume", verdict)
 }
