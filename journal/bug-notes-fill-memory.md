@@ -8,7 +8,9 @@
 
 **Fix.** Stages report what their notes would take at `max_tokens`, and that must fit half of the memory after a loss. A generation's notes are taken to be as long as its own so far, and 2 KiB before its first token. A request that this guess would refuse first waits for the real figure.
 
-**Test.** `TestOnlyTheNotesThatAStageCanHoldAreAccepted`.
+At first the new request itself also counted at 2 KiB, which no waiting corrects. Doubled, and doubled again for a loss, that filled a stage: two replicas accepted 2 requests where one accepted 11. It now counts at the longest note that its gateway has seen, and they accept 20.
+
+**Tests.** `TestOnlyTheNotesThatAStageCanHoldAreAccepted` and `TestTwoReplicasTakeTheNotesThatOneCanHold`.
 
 **Cost.** Fewer requests with notes are accepted, the more so in a burst, or if `max_tokens` is far above their answers. A model whose notes grow much longer late in an answer can still overfill a stage.
 

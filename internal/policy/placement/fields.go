@@ -1,9 +1,11 @@
 package placement
 
 import (
+	"cmp"
 	"time"
 
 	"fernhollow.example/baton/internal/protocol/link"
+	"fernhollow.example/baton/internal/protocol/wire"
 )
 
 // This file bounds the fields that a loss would have a gateway send again. Each heir needs its request's,
@@ -49,7 +51,9 @@ func (f *Fleet) extrasFit(h *Holder, request *Request) bool {
 	case !heavy || r.Extras <= r.Memory/trifleShare: // so that any size gets in
 		return true
 	}
-	return afterLoss(r.Extras+weight) <= times(r.Memory, 1-spareMemory*request.blame())
+	// Once it is in, it counts at its longest until its first token. So a low guess lets in only one too many.
+	likely := wire.Extras{Fields: request.Extras.Fields, Notes: cmp.Or(request.LikelyNotes, request.Extras.Notes)}
+	return afterLoss(r.Extras+likely.Weight(f.spec, h.Stage)) <= times(r.Memory, 1-spareMemory*request.blame())
 }
 
 // longest is a request's part in wire.Report.Longest.

@@ -43,6 +43,8 @@ type Request struct {
 	// Known positions are to be computed first. The generation will probably reach Expected, and at most Positions.
 	Known, Expected, Positions int
 	Extras                     wire.Extras
+	// LikelyNotes is what its notes will probably take, or 0 if that is unknown.
+	LikelyNotes int64
 	// FieldBytes is the size of its fields.
 	FieldBytes int
 	// Warm has a holder for each stage that has Stored of the positions, or nil. It may be empty.

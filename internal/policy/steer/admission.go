@@ -195,7 +195,7 @@ func (s *Gateway) Generate(r *owner.Request, sink owner.Sink, now clock.Time) (*
 	known, positions := len(r.Prompt)+len(r.Seen), len(r.Prompt)+r.MaxTokens
 	request := placement.Request{
 		Known: known, Positions: positions, Expected: min(positions, max(len(r.Prompt)+int(a.output), known+1)),
-		Extras: r.Extras(), FieldBytes: len(r.Sampling.Fields), Accepted: r.Resumed, Overload: a.overload(),
+		Extras: r.Extras(), LikelyNotes: s.LikelyNotes(r), FieldBytes: len(r.Sampling.Fields), Accepted: r.Resumed, Overload: a.overload(),
 	}
 	s.findWarm(&request, r.Earlier, r.Names.Chunks, now)
 	cost := costOf(request.Expected-request.Saved(), r.Weight)

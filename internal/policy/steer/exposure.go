@@ -2,6 +2,8 @@ package steer
 
 import (
 	"cmp"
+	"math"
+	"slices"
 	"time"
 
 	"fernhollow.example/baton/internal/policy/health"
@@ -66,7 +68,7 @@ func (s *Gateway) staysProtected(p *place) bool {
 	need.Unwanted = func(h *health.Holder) bool { return unwanted(h) || s.health.Dead(p.holder, h, p.now) }
 	to := s.fleet.Partner(need, p.g.ID(), p.now)
 	if to == nil || !p.mayCopy() || s.mayFindSafer(p.holder, heir, to, p.now) {
-		return waited > FirstAnswerTime // in which a successor may show itself
+		return !s.mayGetPeer(p.holder, heir, math.MaxInt, p.now)
 	}
 	if p.current.Peer().Copies() < maxMoves && !p.plan.rests(p.stage, p.now) {
 		s.AddReserve(p.g, p.stage, peerOf(to), p.now)
@@ -80,7 +82,7 @@ func losesWork(h *health.Holder) bool {
 }
 
 // awaitsRelief reports whether a standby on such a holder is kept until tendStandby has replaced it. It is if the
-// stage would break the rule without it, and another holder could have a copy, or a successor may yet show itself.
+// stage would break the rule without it, and another holder could have a copy, now or soon.
 func (s *Gateway) awaitsRelief(p *place, spare *owner.Binding) bool {
 	at, exposure := holderOf(spare.Peer()), s.exposure(p, nil)
 	if p.holder.Verdict > health.Draining || spare.Role() != wire.Copying {
@@ -105,12 +107,26 @@ func (s *Gateway) awaitsRelief(p *place, spare *owner.Binding) bool {
 		p.holder.Report.Exposed += exposure // so that the next standby is judged without this one
 		return false
 	}
-	return p.mayCopy() && (s.saferHolder(p) != nil || at.Leaving && drainWait(at, p.now) <= FirstAnswerTime)
+	return p.mayCopy() && (s.saferHolder(p) != nil || s.mayGetPeer(at, p.holder, math.MaxInt, p.now))
 }
 
-// mayFindSafer reports whether a copy of what one holder runs would be at risk on another, while a leaving one's successor may yet show itself.
+// mayFindSafer reports whether a copy of what one holder runs would be at risk on another, while a safer one may yet show itself.
 func (s *Gateway) mayFindSafer(leaving, from, to *health.Holder, now clock.Time) bool {
-	return leaving.Leaving && s.fleet.Risk(from, to) > s.fleet.Risk(from, leaving) && drainWait(leaving, now) <= FirstAnswerTime
+	risk := s.fleet.Risk(from, to)
+	return risk > s.fleet.Risk(from, leaving) && s.mayGetPeer(leaving, from, risk, now)
+}
+
+// mayGetPeer reports whether a leaving holder should wait for a place, at less than some risk, for a copy of what another runs.
+// Its successor may yet answer, or a peer get over its trouble or its probation. Half of the drain is left for the copy.
+func (s *Gateway) mayGetPeer(leaving, from *health.Holder, risk int, now clock.Time) bool {
+	if !leaving.Leaving {
+		return false
+	}
+	mayRecover := func(h *health.Holder) bool {
+		return h != from && !h.Leaving && h.Verdict > health.Serving && h.Verdict <= health.Suspect && s.fleet.Risk(from, h) < risk
+	}
+	waited := drainWait(leaving, now)
+	return waited <= FirstAnswerTime || waited <= maxHold/2 && slices.ContainsFunc(s.fleet.Column(leaving.Stage), mayRecover)
 }
 
 // turnOf is how long a holder's standbys stay on one that has begun to drain. If all were replaced at once, and

@@ -79,6 +79,7 @@ type Owner struct {
 	coder       wire.Coder
 	historyPool *blocks.Pool
 	counts      Counts
+	longestNote int // with its overhead, or 0 until a request that may have notes has had a token
 
 	linked  []*Peer
 	revoked []*Peer // whose permits are running out

@@ -73,6 +73,11 @@ func (o *Owner) takeTokens(s *link.Session, m *wire.Data, payload []byte, now cl
 	return nil
 }
 
+// LikelyNotes is what a request's notes would take if each were the longest that this owner has seen, or 0 if it has seen none.
+func (o *Owner) LikelyNotes(r *Request) int64 {
+	return min(r.Extras().Notes, int64(r.MaxTokens)*int64(o.longestNote))
+}
+
 func (o *Owner) emit(g *Generation, token model.Token, note []byte, now clock.Time) {
 	if vocabulary := o.config.Spec.Vocabulary; int(token) >= vocabulary { // it could crash whatever looks it up
 		o.end(g, fmt.Errorf("%w: it gave token %d, outside its vocabulary of %d", ErrModel, token, vocabulary), false, now)
@@ -90,6 +95,9 @@ func (o *Owner) emit(g *Generation, token model.Token, note []byte, now clock.Ti
 			slices.MinFunc(g.slots, func(a, b slot) int { return a.found - b.found }).found)
 	}
 	o.counts.Tokens++
+	if g.noteBytes > 0 {
+		o.longestNote = max(o.longestNote, wire.NoteOverhead+len(note))
+	}
 	g.seeking = nil
 	g.append(token)
 	g.sink.Token(token, note, now)
