@@ -27,6 +27,8 @@ const (
 	// A prompt that is overdue by more than maxOverdue goes no further ahead for it. So each gets a slice
 	// in about that time, and none is ended for making no progress.
 	maxOverdue = 10 * time.Second
+	// promisedWait is the longest that a loss should cost a stream.
+	promisedWait = 5 * time.Second
 	// trialTime is how long the fixed cost of the calls for all bindings on trial may take.
 	trialTime = 500 * time.Millisecond
 )
@@ -281,6 +283,7 @@ func (s *scheduler) Finished(took time.Duration, failed bool, now clock.Time) {
 // rebuildOrder puts first what takes only a moment, as a standby's last positions do. Of the rest the
 // longest goes first, since it would otherwise set the worst wait, and idle peers can take the short ones.
 // Time waited counts as length, or longer rebuilds that keep coming would pass a short one for ever.
+// A stream's that can still be in time passes those that cannot, and those that only race another holder.
 // No stream waits for a resumed prompt, so it makes way for as long as any prompt does, unless others wait for its memory.
 func (s *scheduler) rebuildOrder(v *holder.View) clock.Time {
 	own := time.Duration(v.Target-max(v.WorkFrom, v.LoadTo)) * s.sizes.bulk
@@ -289,6 +292,8 @@ func (s *scheduler) rebuildOrder(v *holder.View) clock.Time {
 		return own
 	case isResumedPrompt(v) && !s.holder.ShortOfMemory():
 		return clock.Never/2 + max(v.WorkSince, v.SteppedAt) + maxOverdue
+	case own < promisedWait && v.Role == wire.Current && !isResumedPrompt(v):
+		return clock.Never/4 + v.WorkSince - own
 	}
 	return clock.Never/2 + v.WorkSince - own
 }

@@ -107,7 +107,7 @@ func (s *Gateway) awaitsRelief(p *place, spare *owner.Binding) bool {
 		p.holder.Report.Exposed += exposure // so that the next standby is judged without this one
 		return false
 	}
-	return p.mayCopy() && (s.saferHolder(p) != nil || s.mayGetPeer(at, p.holder, math.MaxInt, p.now))
+	return p.mayCopy() && (s.standbyHolder(p, false) != nil || s.mayGetPeer(at, p.holder, math.MaxInt, p.now))
 }
 
 // mayFindSafer reports whether a copy of what one holder runs would be at risk on another, while a safer one may yet show itself.

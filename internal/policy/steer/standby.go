@@ -79,13 +79,15 @@ func (s *Gateway) prefersStored(p *place, need placement.Need, other *health.Hol
 // saferHolder returns a holder that is less likely than the standby's to be gone when the stage's own is lost, or nil.
 func (s *Gateway) saferHolder(p *place) *health.Holder {
 	at := holderOf(p.spare().Peer())
-	if losesWork(at) {
-		if h := s.standbyHolder(p, false); h != nil && !s.mayFindSafer(at, p.holder, h, p.now) {
-			return h
-		}
-		return nil
-	}
 	risk := s.fleet.Risk(p.holder, at)
+	if losesWork(at) {
+		h := s.standbyHolder(p, false)
+		// One that stays still protects better than one that would be lost with the stage's own.
+		if h == nil || s.mayFindSafer(at, p.holder, h, p.now) || !at.Leaving && p.holder.Verdict == health.Serving && s.fleet.Risk(p.holder, h) > risk {
+			return nil
+		}
+		return h
+	}
 	if risk == 0 {
 		return nil
 	}
@@ -105,7 +107,7 @@ func (p *place) awaitsNewStandby() bool {
 // has caught up, so the stage is never without one, even if that holder turns out to have no room.
 func (s *Gateway) tendStandby(p *place) {
 	spare, reserve := p.spare(), p.g.Reserve(p.stage)
-	if spare.Role() != wire.Copying || spare.Urgent() && !p.awaitsNewStandby() {
+	if spare.Role() != wire.Copying {
 		return
 	}
 	if reserve != nil {

@@ -48,7 +48,9 @@ func (h *Holder) subscribe(s *link.Session, m *wire.Subscribe, now clock.Time) e
 		f = new(feed)
 	}
 	f.Feed, f.copying, f.catchUp = flow.NewFeed(s, m), m.Copy, m.CatchUp
-	if !m.Copy {
+	if m.Copy {
+		f.secured = m.From // as after a handover. The stage before would otherwise take it that there is no standby
+	} else {
 		f.consumed, f.has = wire.Mark{Length: m.From, Sum: m.Sum}, m.Has
 	}
 	if b != nil {

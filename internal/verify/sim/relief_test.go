@@ -1,10 +1,13 @@
 package sim
 
 import (
+	"slices"
 	"strings"
 	"testing"
 	"time"
 
+	"fernhollow.example/baton/internal/policy/placement"
+	"fernhollow.example/baton/internal/policy/steer"
 	"fernhollow.example/baton/internal/protocol/owner"
 	"fernhollow.example/baton/model"
 )
@@ -50,5 +53,82 @@ func TestTwoReplicasTakeTheNotesThatOneCanHold(t *testing.T) {
 	s.expect(s.lateStreams() == nil, "%v", s.lateStreams())
 	for _, c := range s.clients {
 		s.expect(c.err == nil || c.refused, "client %d ended with: %v", c.number, c.err)
+	}
+}
+
+// The long stream cannot be in time, and the short one can.
+func TestAShortRepairPassesALongRebuild(t *testing.T) {
+	s := costly(t, replicas(1), func(s *setup) { s.stages, s.standby = 1, placement.Never })
+	long := s.request(longHistory, 200)
+	s.awaitTokens(long, 1)
+	short := s.request(300, 100)
+	s.startStage(1, 0, "", false)
+	s.awaitTokens(short, 30)
+	s.expect(s.at(short, 0) == s.at(long, 0), "they are on two holders")
+	s.kill(s.at(long, 0))
+	s.awaitClients()
+	s.expect(short.err == nil && short.longestWait < 5*time.Second, "the short stream waited %v, and has the error %v", short.longestWait, short.err)
+	s.expect(long.err == nil, "the long stream ended with: %v", long.err)
+}
+
+// missRenewals has a process nearly lose its lease, so that gateways begin to move work off it.
+func (s *script) missRenewals(p *process) {
+	s.t.Helper()
+	undo := loseDirectory(s.world, p)
+	s.await("the verdict", func() bool {
+		s.gateway().owner.Poll(s.peerOf(p), s.gateway().clock())
+		s.runFor(20 * time.Millisecond)
+		return slices.ContainsFunc(s.gateway().owner.Holders(), func(h steer.HolderView) bool { return h.State == "draining" })
+	})
+	s.runFor(100 * time.Millisecond)
+	undo()
+}
+
+// The only other peer is on the stream's machine.
+func TestAStandbyOnATroubledHolderDoesNotMoveToItsStreamsMachine(t *testing.T) {
+	s := costly(t, replicas(1), func(s *setup) { s.stages, s.hosts = 1, 2 })
+	c := s.request(longHistory, 900)
+	s.awaitTokens(c, 1)
+	standby := s.startStage(1, 0, "", false)
+	s.startStage(2, 0, "", false)
+	s.runFor(8 * time.Second)
+	stop := s.judgeExposure()
+	s.missRenewals(standby)
+	s.runFor(8 * time.Second)
+	stop()
+	s.finishAfterKill(c)
+}
+
+// The standby was about to take over when its stream's holder recovered.
+func TestAStandbyLeavesItsStreamsMachineAfterAMoveIsCalledOff(t *testing.T) {
+	s := costly(t, replicas(1), func(s *setup) { s.stages, s.hosts = 1, 2 })
+	c := s.request(longHistory, 1200)
+	s.awaitTokens(c, 1)
+	holder := s.at(c, 0)
+	holder.engine.exportCost = 10 * time.Millisecond
+	s.startStage(2, 0, "", false)
+	s.standbyOf(0)
+	s.missRenewals(holder)
+	s.runFor(8 * time.Second)
+	s.expect(s.at(c, 0) == holder, "the stream has moved")
+	s.startStage(1, 0, "", false)
+	s.runFor(15 * time.Second)
+	s.judgeExposure()()
+	s.finishAfterKill(c)
+}
+
+// With large logs, an earlier stage's standby that is ahead of the next one's cannot feed it.
+func TestStandbysStayInStepAfterADrain(t *testing.T) {
+	for phase := range time.Duration(16) {
+		s := costly(t, replicas(3), func(s *setup) { s.activationBytes, s.cost, s.stepDelay = 3072, 5*time.Millisecond, 200*time.Millisecond })
+		c := s.request(1500, 40)
+		s.awaitTokens(c, 10)
+		s.runFor(phase * 130 * time.Millisecond)
+		leaving := s.at(c, 1)
+		leaving.drain()
+		s.await("the handover", func() bool { return s.at(c, 1) != leaving })
+		s.standbyOf(0) // its next copy
+		s.crash(s.at(c, 0), betweenTurns, false, false)
+		s.finishAfterKill(c)
 	}
 }
