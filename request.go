@@ -228,10 +228,18 @@ func noteBytes(sampling model.Sampling) int {
 	if sampling.Fields.Decode(&members) != nil {
 		return model.MaxNoteBytes
 	}
+	longest := 0
 	for name := range members {
-		if !slices.Contains(notelessFields, name) {
+		switch {
+		case name == "logprobs" || name == "top_logprobs":
+			var top uint8
+			if text, ok := members["top_logprobs"]; ok && json.Unmarshal(text, &top) != nil {
+				return model.MaxNoteBytes
+			}
+			longest = (1 + int(top)) * len(model.AppendLogprob(nil, model.Logprob{}))
+		case !slices.Contains(notelessFields, name):
 			return model.MaxNoteBytes
 		}
 	}
-	return 0
+	return longest
 }

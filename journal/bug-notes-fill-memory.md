@@ -8,7 +8,7 @@
 
 **Fix.** Stages report what their notes would take at `max_tokens`, and that must fit half of the memory after a loss. A generation's notes are taken to be as long as its own so far, and 2 KiB before its first token. A request that this guess would refuse first waits for the real figure.
 
-At first the new request itself also counted at 2 KiB, which no waiting corrects. Doubled, and doubled again for a loss, that filled a stage: two replicas accepted 2 requests where one accepted 11. It now counts at the longest note that its gateway has seen, and they accept 20.
+At first the new request itself also counted at 2 KiB, which no waiting corrects. Doubled, and doubled again for a loss, that filled a stage: two replicas accepted 2 requests where one accepted 11. It now counts at the longest note that its gateway has seen, and they accept 20. That was not enough for a burst with slow first tokens: 16 of 30 chats were refused on an idle cluster. So `logprobs` alone now gets room for just the `top_logprobs` that it asks for, and only a model's own fields start at 2 KiB.
 
 **Tests.** `TestOnlyTheNotesThatAStageCanHoldAreAccepted` and `TestTwoReplicasTakeTheNotesThatOneCanHold`.
 

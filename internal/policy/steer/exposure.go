@@ -15,7 +15,7 @@ import (
 
 // This file measures what a loss would cost a generation, and starts no stream that it would cost too much.
 
-// maxHold is how long a drain waits for copies, and a first token for one that does not advance. Neither may take 30 s.
+// maxHold is how long a drain or a first token waits for copies that do not advance. Neither may take 30 s.
 const maxHold = 15 * time.Second
 
 // heldPositions is the most that a hold keeps back of a prompt. Each lets it last for another maxHold.
@@ -55,7 +55,7 @@ func (s *Gateway) staysProtected(p *place) bool {
 	if !p.holder.Leaving { // it is in trouble, and waits for no seal
 		return true
 	}
-	waited := drainWait(p.holder, p.now)
+	waited := stalledWait(p.holder, p)
 	if waited > maxHold { // what the reserve has by now is still worth keeping
 		return s.SealReserve(p.g, p.stage, p.now) || waited > maxHold+FirstAnswerTime
 	}
@@ -88,10 +88,10 @@ func (s *Gateway) awaitsRelief(p *place, spare *owner.Binding) bool {
 	if p.holder.Verdict > health.Draining || spare.Role() != wire.Copying {
 		return false
 	}
-	if !spare.Ready() && !spare.Adopted() && s.exposure(p, spare) == exposure { // it has nothing
+	if !spare.Ready() && !spare.Adopted() && !p.g.Held() && s.exposure(p, spare) == exposure { // it has nothing, and keeps no first token back
 		return false
 	}
-	if at.Leaving && drainWait(at, p.now) > maxHold {
+	if at.Leaving && stalledWait(at, p) > maxHold {
 		return false
 	}
 	if p.g.Reserve(p.stage) != nil {
@@ -117,7 +117,7 @@ func (s *Gateway) mayFindSafer(leaving, from, to *health.Holder, now clock.Time)
 }
 
 // mayGetPeer reports whether a leaving holder should wait for a place, at less than some risk, for a copy of what another runs.
-// Its successor may yet answer, or a peer get over its trouble or its probation. Half of the drain is left for the copy.
+// Its successor may yet answer, or a peer get over its trouble or its probation.
 func (s *Gateway) mayGetPeer(leaving, from *health.Holder, risk int, now clock.Time) bool {
 	if !leaving.Leaving {
 		return false
@@ -140,6 +140,16 @@ func drainWait(h *health.Holder, now clock.Time) time.Duration {
 	l := listingOf(peerOf(h))
 	l.heldSince = cmp.Or(l.heldSince, now)
 	return now - l.heldSince
+}
+
+// stalledWait is the part of a drainWait since a reserve that it is for last gained ground. Like a first token,
+// a drain waits for at most heldPositions times maxHold in all.
+func stalledWait(h *health.Holder, p *place) time.Duration {
+	l, waited := listingOf(peerOf(h)), drainWait(h, p.now)
+	if reserve := p.g.Reserve(p.stage); reserve != nil && !reserve.Ready() {
+		l.relievedAt = max(l.relievedAt, reserve.SecuredAt())
+	}
+	return max(p.now-max(l.heldSince, l.relievedAt), waited-(heldPositions-1)*maxHold)
 }
 
 // tendHold releases a held first token, or else one more position of its prompt if that is due to make progress.

@@ -35,6 +35,7 @@ type listing struct {
 	advisedAt    clock.Time
 	listedAt     clock.Time
 	heldSince    clock.Time // see drainWait
+	relievedAt   clock.Time // see stalledWait
 	standing     standing   // when its work was last reconciled, at reconciledAt
 	reconciledAt clock.Time
 	longCall     time.Duration // see noteCall

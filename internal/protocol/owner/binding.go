@@ -62,6 +62,7 @@ type Binding struct {
 	ready, loaded bool
 	copied        Copied
 	secured       int // see wire.Secured
+	securedAt     clock.Time
 	exported      bool
 	adopted       bool
 	// announcedAt is the history's length when cursors began to name this spare, or 0.

@@ -37,6 +37,7 @@ func (o *Owner) SwapReserve(g *Generation, stage int, now clock.Time) {
 	slot.reserve = nil
 	o.unbind(slot.spare, wire.Unbind{}, now)
 	slot.spare = b
+	o.keepInStep(slot, now)
 	o.announceRoute(g)
 	o.repair(g, now) // the stage before may have been waiting for the old one's answer to a seal
 }
@@ -64,6 +65,16 @@ func (o *Owner) promoteReserve(s *slot, now clock.Time) {
 	b.source, b.seal.Source, b.sealed = s.current.id, 0, nil
 	b.stopCopying()
 	o.send(b.peer, &wire.Rewire{Binding: b.id, Source: s.current.asSource()}, now)
+	o.keepInStep(s, now)
+}
+
+// keepInStep has a reserve that has become the standby catch up at once. Behind a large log, the
+// earlier stage has forgotten the outputs that the old standby had.
+func (o *Owner) keepInStep(s *slot, now clock.Time) {
+	if stage := s.spare.peer.Stage; stage > 0 && !wire.CopiesLog(o.config.Spec, stage-1) {
+		g := s.spare.generation
+		o.topUp(g.slots[stage:stage+1], g.history.Len(), now)
+	}
 }
 
 // fallBackOnReserve puts a reserve in the place of a spare that is lost.

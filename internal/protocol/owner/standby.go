@@ -11,7 +11,7 @@ func (o *Owner) takeSecured(b *Binding, m *wire.Secured, now clock.Time) {
 	if b.secured == 0 && !b.ready && b.generation.resumable { // from now on it is worth a resume's while
 		o.announceRoute(b.generation)
 	}
-	b.secured, b.generation.securedAt = m.Length, now
+	b.secured, b.securedAt, b.generation.securedAt = m.Length, now, now
 	if b.generation.Held() {
 		o.config.Policy.Changed(b.generation)
 	}
@@ -22,6 +22,9 @@ func (b *Binding) keepsTurn() bool { return b != nil && b.role == wire.Copying &
 
 // SecuredAt is when a standby was last known to advance.
 func (g *Generation) SecuredAt() clock.Time { return g.securedAt }
+
+// SecuredAt is the same for one copy.
+func (b *Binding) SecuredAt() clock.Time { return b.securedAt }
 
 // Hold keeps the last positions of a new request's prompt from the first stage, and so puts off the
 // first token, until Release. It is for before Launch. A resume cannot be held: its stages may

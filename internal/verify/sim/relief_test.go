@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"slices"
 	"strings"
 	"testing"
@@ -9,6 +10,8 @@ import (
 	"fernhollow.example/baton/internal/policy/placement"
 	"fernhollow.example/baton/internal/policy/steer"
 	"fernhollow.example/baton/internal/protocol/owner"
+	"fernhollow.example/baton/internal/verify/audit"
+	"fernhollow.example/baton/internal/verify/known"
 	"fernhollow.example/baton/model"
 )
 
@@ -119,11 +122,13 @@ func TestAStandbyLeavesItsStreamsMachineAfterAMoveIsCalledOff(t *testing.T) {
 
 // With large logs, an earlier stage's standby that is ahead of the next one's cannot feed it.
 func TestStandbysStayInStepAfterADrain(t *testing.T) {
-	for phase := range time.Duration(16) {
-		s := costly(t, replicas(3), func(s *setup) { s.activationBytes, s.cost, s.stepDelay = 3072, 5*time.Millisecond, 200*time.Millisecond })
+	for phase := range 16 {
+		s := costly(t, replicas(3), func(s *setup) {
+			s.activationBytes, s.cost, s.stepDelay = 3072, 5*time.Millisecond, 200*time.Millisecond
+		})
 		c := s.request(1500, 40)
 		s.awaitTokens(c, 10)
-		s.runFor(phase * 130 * time.Millisecond)
+		s.runFor(time.Duration(phase) * 130 * time.Millisecond)
 		leaving := s.at(c, 1)
 		leaving.drain()
 		s.await("the handover", func() bool { return s.at(c, 1) != leaving })
@@ -131,4 +136,72 @@ func TestStandbysStayInStepAfterADrain(t *testing.T) {
 		s.crash(s.at(c, 0), betweenTurns, false, false)
 		s.finishAfterKill(c)
 	}
+}
+
+// A whole copy takes over 20 s.
+func TestADrainWaitsForAsLongAsItsCopiesAdvance(t *testing.T) {
+	for _, ofStandby := range []bool{true, false} {
+		s := costly(t, replicas(3), func(s *setup) { s.stages, s.stateBytes, s.keepTurns = 1, 8192, 0 })
+		c := s.request(longHistory, 2500)
+		s.awaitTokens(c, 50)
+		leaving := s.at(c, 0)
+		leaving.engine.exportCost = 180 * time.Millisecond
+		if ofStandby {
+			leaving = s.standbyOf(0)
+		}
+		stop, began := s.judgeExposure(), s.now
+		leaving.drain()
+		s.await("the drain's end", func() bool { return leaving.dead })
+		s.expect(s.now-began > 20*time.Second, "the drain took only %v", s.now-began)
+		stop()
+		s.finishAfterKill(c)
+	}
+}
+
+// The reserve is sealed a few positions behind the heir, and a middle stage copies only what the last one's standby has.
+func lateAfterDrainAndLoss(t *testing.T, between time.Duration) (late error) {
+	t.Helper()
+	for phase := range 16 {
+		s := costly(t, replicas(3), func(s *setup) {
+			s.stages, s.stateBytes, s.activationBytes, s.cost, s.stepDelay = 3, 4096, 6144, 6*time.Millisecond, 200*time.Millisecond
+		})
+		c := s.request(1500, 30)
+		s.awaitTokens(c, 5)
+		s.runFor(time.Duration(phase) * 330 * time.Millisecond)
+		leaving := s.at(c, 1)
+		leaving.drain()
+		s.await("the handover", func() bool { return s.at(c, 1) != leaving })
+		s.runFor(between)
+		s.crash(s.at(c, 0), betweenTurns, false, false)
+		s.crash(s.at(c, 1), betweenTurns, false, false)
+		s.awaitClients()
+		s.expect(c.err == nil, "the stream ended with: %v", c.err)
+		late = cmp.Or(late, s.lateStreams())
+	}
+	return late
+}
+
+func TestAReserveCatchesUpOnceItIsTheStandby(t *testing.T) {
+	if err := lateAfterDrainAndLoss(t, 450*time.Millisecond); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestTwoStagesLostWithinAStepOfAHandover(t *testing.T) {
+	known.Fails(t, "loss-within-a-step-of-drain", lateAfterDrainAndLoss(t, 100*time.Millisecond))
+}
+
+// The only peer begins to drain before it has any of a stored prompt.
+func TestAFirstTokenIsHeldThroughAMoveOfItsStandby(t *testing.T) {
+	s, first, holder := storedOnce(t, func(s *setup) { s.latency = 5 * time.Millisecond })
+	leaving := s.pick(func(p *process) bool { return p.runsStage() && p != holder })
+	holder.engine.exportCost = 30 * time.Millisecond
+	next := s.ask(first, 50)
+	s.next(audit.Reused, 0)
+	leaving.drain()
+	s.runFor(700 * time.Millisecond)
+	move(s.world, leaving)
+	s.awaitTokens(next, 1)
+	s.judgeExposure()()
+	s.finishAfterKill(next)
 }
