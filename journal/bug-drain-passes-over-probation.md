@@ -6,7 +6,7 @@
 
 **Cause.** A machine that returns gets no copy for 3 s. The drain waited only a second, for a successor.
 
-**Fix.** One rule, `mayGetPeer`, says how long a drain waits for a place: also while a peer that stays is slow, late or on probation, for up to half of its 15 s.
+**Fix.** One rule, `mayGetPeer`, says how long a drain waits for a place: also while a peer that stays is slow, late or on probation, for up to 7.5 s.
 
 **Test.** `TestADrainWaitsForAPeerOnProbation`.
 

@@ -11,3 +11,5 @@
 **Test.** `TestAShortRepairPassesALongRebuild`.
 
 **Cost.** A rebuild that is late anyway is later by the short ones.
+
+**What did not work.** Leaving resumed prompts out of the first group starved them when memory was short. Giving that group up whenever memory was short mixed two orders in one queue, and waits passed 5 s.

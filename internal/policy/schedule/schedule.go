@@ -292,7 +292,7 @@ func (s *scheduler) rebuildOrder(v *holder.View) clock.Time {
 		return own
 	case isResumedPrompt(v) && !s.holder.ShortOfMemory():
 		return clock.Never/2 + max(v.WorkSince, v.SteppedAt) + maxOverdue
-	case own < promisedWait && v.Role == wire.Current && !isResumedPrompt(v) && !s.holder.ShortOfMemory(): // or they would keep coming
+	case v.Role == wire.Current && (own < promisedWait || s.holder.ShortOfMemory()): // short ones then keep coming
 		return clock.Never/4 + v.WorkSince - own
 	}
 	return clock.Never/2 + v.WorkSince - own
