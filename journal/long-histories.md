@@ -16,4 +16,10 @@ Its first version failed 30 of 120 seeds. The causes are in the files that name 
 
 ## Still failing
 
-7 of seeds 0 to 1,499 fail, and were not traced. Two have a standby on its stream's machine, two more are just over the limit, two wait 12 and 14 s with large logs, and one prompt stalls. With three documents and bursts of four it was 7 of 1,200, among them waits of 5.3 to 8 s after the loss of a replica of three stages. So the mode is not part of a plain `make sim`.
+4 of seeds 0 to 1,499 fail, so the mode is not part of a plain `make sim`. Any change of timing draws others.
+
+| Seeds | What |
+| --- | --- |
+| 368, 701 | [catching-up-prompt-stalls](bug-catching-up-prompt-stalls.md). The second was only seen to look alike |
+| 1454 | Two replicas and large logs. A loss came 9 s after a peer's return, when new standbys lacked 130 of 3,200 positions. The judge takes copies for remade then, but one that has never caught up is of no use behind a large log, so streams waited 16 s |
+| 758 | A loss would have cost 4.05 s, against the 4 s allowed. Not traced |

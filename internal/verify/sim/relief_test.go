@@ -205,3 +205,26 @@ func TestAFirstTokenIsHeldThroughAMoveOfItsStandby(t *testing.T) {
 	s.judgeExposure()()
 	s.finishAfterKill(next)
 }
+
+// The first stage computes for a minute what only the second's standby has found stored, and that takes over meanwhile.
+func TestAPromptThatCatchesUpSurvivesTheLossOfALaterStage(t *testing.T) {
+	s := costly(t, replicas(1), func(s *setup) { s.cost, s.activationBytes = 5*time.Millisecond, 3072 })
+	first := s.request(longHistory, 2)
+	last := s.at(first, 1)
+	s.awaitClients()
+	s.runFor(40 * time.Second)
+	s.kill(s.firstStage())
+	s.runFor(3 * time.Second)
+	s.startStage(0, 0, "", false)
+	other := s.startStage(1, 1, "", false)
+	s.runFor(time.Second)
+	s.freezeFor(last, betweenTurns, 900*time.Millisecond)
+	s.gateway().owner.Poll(s.peerOf(last), s.gateway().clock())
+	s.runFor(600 * time.Millisecond)
+	next := s.ask(first, 2)
+	s.runFor(10 * time.Second)
+	s.expect(s.at(next, 1) == other, "it runs where it is stored")
+	s.kill(other)
+	s.awaitClients()
+	known.Fails(t, "catching-up-prompt-stalls", next.err)
+}
