@@ -23,3 +23,5 @@
 **Cost.** On 16 Mbit/s that only clients' tokens use, a standing ration carries about 4,150 tokens a second where it carried 5,050, since it is cut later and deeper. Outages that keep interrupting the recovery look like a network that has shrunk.
 
 **What did not work.** Cutting by the share that was held up, and not twice that, won little of the cost back, and left 21 of 500 streams silent for over 2.5 s. The samples understate a bad loss, since they leave out clients that have been silent for a second.
+
+Allowing for the network's own loss after every cut in the rate of writes, and not only once there is a ration, doubled the mean loss on `gateway-cable`, and two runs of five lost streams. With the present rule one of four lost 13, in the seconds before the throttle began. The code before this fix lost 4 in one run of three, so that cable still loses a few streams now and then.

@@ -22,7 +22,8 @@ func (u *usualLoad) suggestsOutage(rate float64, streams int) bool {
 }
 
 // ownLoss is the share of writes that a network holds up at any load. No cut in the rate cures that, so it
-// must not cause one cut after another. Each loss is taken for the network's own until the cut has cured it.
+// must not cause one cut after another. A loss that has led to a ration is taken for the network's own,
+// until the cuts have cured it.
 type ownLoss struct {
 	share  float64
 	lately float64 // the share of the last verdicts, which one by one are too noisy
@@ -35,13 +36,15 @@ func (o *ownLoss) exceeded(held float64, limited bool, passed time.Duration) boo
 		limit = max(limit, 2*maxHeldShare)
 	}
 	if held > limit {
-		o.share, o.lately = maxHeldShare, maxHeldShare
 		return true
 	}
 	o.lately = smooth(o.lately, held, passed, time.Second)
 	o.share = min(o.share, o.lately)
 	return false
 }
+
+// suspect allows for as much as may be the network's own.
+func (o *ownLoss) suspect() { o.share, o.lately = maxHeldShare, maxHeldShare }
 
 // smooth moves a mean towards a value that has held for some time.
 func smooth(mean, value float64, passed, memory time.Duration) float64 {

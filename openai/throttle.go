@@ -15,7 +15,7 @@ const (
 	// leastSamples is how many a verdict needs, and maxSampleWait how long they are waited for.
 	leastSamples, maxSampleWait = 128, 500 * time.Millisecond
 	// The network is full if it loses or holds up more than maxHeldShare of the writes, beyond its [ownLoss].
-	// That is not known before the first cut, so it takes twice the share to start the throttle.
+	// That is not known before a ration, so it takes twice the share to start the throttle.
 	maxHeldShare = 0.1
 	// fullMemory is how long it then counts as full. That outlasts the climb back to the rate that filled it.
 	fullMemory = 2 * time.Second
@@ -176,6 +176,9 @@ func (t *throttle) judge(now time.Time) {
 	t.ration.share(t.inLine, behind)
 	if t.ration.rate > 0 {
 		t.rate = t.floor()
+		if full {
+			t.ownLoss.suspect()
+		}
 	}
 	clear(t.votes)
 	t.samples, t.judgedAt, t.inLine = 0, now, 0
