@@ -10,3 +10,5 @@
 **Undone.** For the first, the stage asked the directory for a peer, and left if it had one. Another model tester then drained that peer too. It knew of no generation and left at once, so the stream failed when its gateway woke. A lost stream is worse than a drain of 37 s, so the wait is back.
 
 **Wrong guess.** Counting the 30 s from the end of the lease looked simpler. But a stage that wakes from a long pause would then leave before it had tried for its name, while a long prompt may still be on its way to it.
+
+**The test could fail by chance.** It waited for the peer's drain to end. A peer that has the stream's standby rightly waits for the frozen gateway too, and by then both had left. With `--standby always` it failed in that way. It now gives the peer 5 s to leave, and goes on either way.
