@@ -21,5 +21,5 @@ Its first version failed 30 of 120 seeds. The causes are in the files that name 
 | Seeds | What |
 | --- | --- |
 | 368, 701 | [catching-up-prompt-stalls](bug-catching-up-prompt-stalls.md). The second was only seen to look alike |
-| 1454 | Two replicas and large logs. A loss came 9 s after a peer's return, when new standbys lacked 130 of 3,200 positions. The judge takes copies for remade then, but one that has never caught up is of no use behind a large log, so streams waited 16 s |
+| 1454 | Two replicas and large logs. A loss came 9 s after a peer's return, when new standbys lacked 130 of 3,200 positions. The judge takes copies for remade then, but one that has never caught up is of no use behind a large log, so streams waited 16 s. That is the known issue `new-standby-behind-large-log`; no fix was tried |
 | 758 | A loss would have cost 4.05 s, against the 4 s allowed. Not traced |
