@@ -16,7 +16,8 @@ func TestAKillAmongLargeFieldsCostsUnderFiveSeconds(t *testing.T) {
 			s.withFields(time.Duration(i)*10*time.Millisecond, fieldBytes, 20)
 		}
 		s.runFor(15 * time.Second)
-		s.expect(fieldBytes > 1<<10 || s.gateway().owner.Live() == 1200, "small fields were refused")
+		live := s.gateway().owner.Live()
+		s.expect(live >= min(1200, 64<<20/fieldBytes), "with fields of %d bytes, only %d were accepted", fieldBytes, live)
 		return s.lateAfterKill(s.clients[0])
 	}
 	for _, bytes := range []int{1 << 10, 30 << 10, 250 << 10} {

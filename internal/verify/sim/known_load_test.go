@@ -45,6 +45,7 @@ func TestWithNoDiskAKillAmongUnusuallyLongAnswersCostsUnderFiveSeconds(t *testin
 		s.newClient(time.Duration(i)*time.Millisecond, 40, 1200+10*i)
 	}
 	s.runFor(10 * time.Second)
+	s.expect(s.gateway().owner.Live() >= 18, "only %d of 36 were accepted", s.gateway().owner.Live())
 	if err := s.lateAfterKill(s.clients[20]); err != nil {
 		t.Error(err)
 	}
