@@ -35,7 +35,7 @@ import (
 //
 // The check is a digest of the fields above, the whole model, the request, the output so far, and whether
 // that has reached MaxTokens. It keeps one answer from being joined to another, and needs no secret. The
-// signature proves that the work was accepted, so that a resume is not refused for load. Checking it
+// signature proves that the work was accepted, so that new requests cannot crowd out its resume. Checking it
 // takes the whole request, so the pass signs just the id, the time, the client and the cluster: a server
 // can then tell its own revoked key from a stranger, unread, even if another cluster has its secret.
 // None of them guards a generation's state: holders give that only to a request with the same tag.

@@ -118,7 +118,7 @@ type GatewayConfig struct {
 	BalancerDelay time.Duration
 
 	// CursorSecret signs cursors, and must be the same at every gateway: derive it from the cluster's
-	// key. A resume with a signed cursor is not refused for load. With none, it is admitted like a new request.
+	// key. No load of new requests refuses a resume with a signed cursor. With none, it is admitted like a new request.
 	CursorSecret []byte
 	// AcceptedCursorSecret signs nothing, but cursors that it signed count as signed. It lets
 	// CursorSecret change one gateway at a time.

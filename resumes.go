@@ -6,7 +6,7 @@ import (
 	"fernhollow.example/baton/internal/runtime/clock"
 )
 
-// A resume with a signed cursor is not refused for load. These limits keep a client from turning
+// No load of new requests refuses a signed resume. These limits keep a client from turning
 // one accepted request into endless work by replaying cursors. Past any of them a resume still
 // works, but is admitted like a new request.
 const (
