@@ -24,10 +24,10 @@ A model tester then found that a folder with no notes needed no witness, and tha
 
 **Fix.** Two things lie outside the contents.
 
-- *The time.* Whenever a member resumes with no leader, epochs go on from the wall clock in microseconds. The member tells those that run first, since they take claims from the moment of its vote. This holds for any old disk.
+- *The time.* Whenever a member resumes with no leader, epochs go on from the wall clock in microseconds. Those that run learn of it from its term. This holds for any old disk.
 - *The file.* The notes name their own inode and its time of birth. A copy therefore knows that it is one, and votes only beside a leader or all members.
 
-A member that returns beside a leader also asks whether its term, its commit index and its last checksum are part of the leader's history, and starts empty if not.
+A member that returns with the history that was lost [joins again](bug-spliced-logs.md).
 
 **Tests.** `restore_test.go`.
 

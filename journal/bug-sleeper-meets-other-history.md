@@ -6,7 +6,7 @@
 
 **Cause.** Disks are compared only when etcd starts, and A never stopped. Raft spliced the two logs, whose terms were the same. With a snapshot that had always been so. Wiping through Raft, in place of founding a new cluster, opened it to copies too.
 
-**Fix.** Whoever resumes with no leader exchanges nothing with the members that are absent, and has those that run do the same. A member that starts later takes that over. One that hears of it stops etcd, which ends it, and then passes the checks of a start.
+**The first fix,** [since replaced](bug-spliced-logs.md). Whoever resumes with no leader exchanges nothing with the members that are absent, and has those that run do the same. A member that starts later takes that over. One that hears of it stops etcd, which ends it, and then passes the checks of a start.
 
 **Test.** `TestAMemberThatSleptThroughARestoreCatchesUp`.
 
@@ -17,5 +17,3 @@
 etcd's `CutPeer` panics the second time on a member that has joined since its own start. So the member pauses the peer itself, and has to reach etcd's transport by reflection.
 
 **Not chosen.** Removing the absent members would cost one its vote after every ordinary restart of two. Comparing with a member that runs fails once the history has been compacted, which takes seconds.
-
-**What is left.** If the two histories meet only when no leader is left, Raft may elect either. Members that differ then find that out before they serve.

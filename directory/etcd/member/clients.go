@@ -110,7 +110,7 @@ func (m *Member) interceptor(s *server) grpc.UnaryServerInterceptor {
 				return nil, status.FromContextError(err).Err()
 			}
 			defer done()
-			if !s.settleRevivals(ctx) {
+			if s.awaitLeader(ctx); !s.settleRevival(ctx) {
 				return nil, rpctypes.ErrGRPCNoLeader
 			}
 		}
@@ -120,7 +120,11 @@ func (m *Member) interceptor(s *server) grpc.UnaryServerInterceptor {
 		if err := grpc.SetHeader(ctx, relay.Offer()); err != nil {
 			return nil, err
 		}
-		return next(ctx, request)
+		reply, err := next(ctx, request)
+		if err == nil && relay.IsCheck(ctx) && s.missesRevival() {
+			return nil, rpctypes.ErrGRPCNoLeader
+		}
+		return reply, err
 	}
 }
 

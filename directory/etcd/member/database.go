@@ -21,8 +21,6 @@ import (
 	"go.etcd.io/etcd/server/v3/storage/mvcc"
 	"go.etcd.io/etcd/server/v3/storage/schema"
 	"google.golang.org/protobuf/proto"
-
-	"fernhollow.example/baton/directory/etcd/internal/format"
 )
 
 // etcd's log has checksums, and its database has none. So a running member seals its keys beside
@@ -32,8 +30,6 @@ import (
 type seal struct {
 	Revision int64  `json:"revision"`
 	Sum      uint64 `json:"sum"`
-	// Formats is that of the format keys alone, which change at each revival.
-	Formats uint64 `json:"formats,omitempty"`
 }
 
 var crcTable = crc64.MakeTable(crc64.ECMA)
@@ -50,11 +46,6 @@ func checksum(keys []*mvccpb.KeyValue) (sum uint64) {
 		sum += crc64.Checksum(data, crcTable)
 	}
 	return sum
-}
-
-func sealOf(all *mvcc.RangeResult) seal {
-	others := func(kv *mvccpb.KeyValue) bool { return !bytes.HasSuffix(kv.Key, []byte(format.Key("/"))) }
-	return seal{all.Rev, checksum(all.KVs), checksum(slices.DeleteFunc(slices.Clone(all.KVs), others))}
 }
 
 // readDatabase opens a database to read. bbolt reports damage by a panic or a fault, which this

@@ -32,25 +32,24 @@ type standing struct {
 	Voters map[string]string `json:"voters"`
 	// Index is an index of the Raft log that the member has on its disk.
 	Index uint64 `json:"index"`
-	// Witnessed has the highest Index that each other member has shown in that cluster.
-	Witnessed map[string]uint64 `json:"witnessed"`
+	// Revival is that in which the entry at Index was written, and Term the member's latest in Raft.
+	Revival uint64 `json:"revival,omitempty"`
+	Term    uint64 `json:"term,omitempty"`
+	sightings
 	// Flushes are how long the disk took for the member's last two flushes.
 	Flushes [2]time.Duration `json:"flushes"`
 
 	// Delays are how long each other member took to answer its last survey.
 	Delays map[string]time.Duration `json:"delays"`
-	// KnowsRevivals means that it takes calls at revivalPath and divergedPath, and stops when shunned. Earlier versions do not.
-	KnowsRevivals bool `json:"knows_revivals,omitempty"`
-	// Shuns has the members with which it exchanges nothing until they have stopped etcd.
-	Shuns []string `json:"shuns,omitempty"`
+	// Strays are the members in which a leader has found a history that it lacks.
+	Strays []string `json:"strays,omitempty"`
 
 	address string        // where it answered
 	delay   time.Duration // and how soon
 	seats   []uint64      // the ids of a leader's voters, once a quorum has confirmed that it leads
 
 	// A member knows these only of itself.
-	id       uint64 // etcd's, from the disk
-	past     past
+	id       uint64   // etcd's, from the disk
 	beside   []string // the others that served when it last did, if its disk says so and etcd is not running
 	unsure   bool     // the disk is a copy, or has lost its notes, so it does not say who could have seen it get further
 	original bool     // the disk is known to be no copy, though it may be a snapshot
@@ -71,6 +70,8 @@ const (
 	// risk resuming, after a wait for a witness: the quorum needs this member's disk, and nobody
 	// present could tell if that were old.
 	risk
+	// expect the members that run to elect a leader, who can judge this member's disk.
+	expect
 )
 
 // decide picks a course from the standings of the members that answered, of whom only confirmed leaders
@@ -89,10 +90,11 @@ func decide(self standing, others []standing) (course, standing) {
 	// Lists and memories of the voters may each be out of date. Resuming in vain costs nothing.
 	completes := func(s standing) bool { return hasQuorum(self.Cluster, s.voterNames(), present) }
 	if self.Voter && (hasQuorum(self.Cluster, self.Listed, present) || slices.ContainsFunc(present, completes)) {
-		if self.isVouchedFor(others) {
-			return resume, standing{}
+		running := func(s standing) bool { return s.Running && s.Voter && s.Cluster == self.Cluster }
+		if !self.Running && count(self.voterNames(), others, running) > len(self.Voters)/2 {
+			return expect, standing{}
 		}
-		return risk, standing{}
+		return self.withNoLeader(others), standing{}
 	}
 	remembersOne := func(s standing) bool { return mayHaveQuorum(s.voterNames(), present) }
 	if mayHaveQuorum(self.Listed, present) || slices.ContainsFunc(present, remembersOne) {
@@ -111,6 +113,14 @@ func decide(self standing, others []standing) (course, standing) {
 		return found, standing{}
 	}
 	return wait, standing{}
+}
+
+// withNoLeader returns the course of a member that completes a quorum.
+func (s standing) withNoLeader(others []standing) course {
+	if s.isVouchedFor(others) {
+		return resume
+	}
+	return risk
 }
 
 // chooseLeader returns the leader of the member's own cluster, or else that of the largest.
@@ -148,6 +158,17 @@ func (s standing) witnesses() []string {
 // isNeededUnvouched reports whether a quorum rests on this member's disk, which may be old.
 func (s standing) isNeededUnvouched(others []standing) bool {
 	return !s.isVouchedFor(others) && !hasQuorum(s.Cluster, s.voterNames(), others)
+}
+
+// blocksFounding reports whether this member is a stray, and too few others have data ever to remove it.
+func (s standing) blocksFounding(others []standing) bool {
+	return slices.ContainsFunc(others, func(leader standing) bool {
+		present := append([]standing{s}, others...)
+		for i, one := range present {
+			present[i].Voter = one.Voter && !slices.Contains(leader.Strays, one.Name)
+		}
+		return leader.Cluster == s.Cluster && slices.Contains(leader.Strays, s.Name) && !mayHaveQuorum(leader.voterNames(), present)
+	})
 }
 
 // outranks reports whether a member leads another directory, to which a member at an address
@@ -201,13 +222,6 @@ func mayRetire(name string, self standing, others []standing) bool {
 	serving := func(s standing) bool { return s.Serving && s.Cluster == self.Cluster }
 	unwanted := count(rest, present, func(s standing) bool { return serving(s) && s.leavesOut(name) }) > 0
 	return unwanted && count(rest, present, serving) > len(rest)/2
-}
-
-// forgot reports whether another member has seen more of this one's log than its disk now has.
-func forgot(self standing, others []standing) bool {
-	return self.Voter && slices.ContainsFunc(others, func(other standing) bool {
-		return other.Cluster == self.Cluster && other.Witnessed[self.Name] > self.Index
-	})
 }
 
 // successor returns a member with a much faster disk, if this one leads with a slow one.

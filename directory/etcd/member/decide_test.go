@@ -51,10 +51,24 @@ func TestDecide(t *testing.T) {
 func TestOnlyAWitnessOfTheSameClusterCounts(t *testing.T) {
 	self := standing{Name: "a", Cluster: 1, Voter: true, Index: 10}
 	saw := func(cluster, index uint64) []standing {
-		return []standing{{Name: "b", Cluster: cluster, Witnessed: map[string]uint64{"a": index, "c": 99}}}
+		return []standing{{Name: "b", Cluster: cluster, sightings: sightings{Witnessed: map[string]uint64{"a": index, "c": 99}}}}
 	}
 	if !forgot(self, saw(1, 11)) || forgot(self, saw(1, 10)) || forgot(self, saw(2, 11)) {
 		t.Error("a disk is old exactly if a member of its own cluster saw it further on")
+	}
+}
+
+func TestAWitnessOfALostHistoryDoesNotCount(t *testing.T) {
+	self := standing{Name: "a", Cluster: 1, Voter: true, Revival: 2, Index: 10}
+	for seen, want := range map[position]bool{{0, 99}: false, {1, 99}: false, {2, 10}: false, {2, 11}: true, {3, 5}: true} {
+		witness := standing{Name: "b", Cluster: 1, sightings: sightings{}.addSightings(map[string]position{"a": seen})}
+		if got := forgot(self, []standing{witness}); got != want {
+			t.Errorf("seen at %v, got %v", seen, got)
+		}
+	}
+	earlier := standing{Name: "b", Cluster: 1, Leading: true, sightings: sightings{Witnessed: map[string]uint64{"a": 11}}}
+	if !forgot(self, []standing{earlier}) {
+		t.Error("the word of an earlier version's leader was not taken")
 	}
 }
 
@@ -118,6 +132,7 @@ func TestDecideWithNoLeader(t *testing.T) {
 		return s
 	}
 	besideC := func(s *standing) { s.beside = []string{"c"} }
+	running := func(s *standing) { s.Running = true }
 	joining := func(s *standing) { s.Voter, s.Cluster = false, 0 }
 	leadsAnother := func(s *standing) { s.Cluster, s.Leading = 2, true }
 	three := func(name string) standing { return stands(name, "abc", "abc") }
@@ -133,9 +148,14 @@ func TestDecideWithNoLeader(t *testing.T) {
 		{"its witness is there", []standing{with(three("a"), besideC), three("c")}, resume},
 		{"its witness has the one bad disk", []standing{with(three("a"), besideC), three("b"), with(three("c"), joining)}, resume},
 		{"its witness is missing", []standing{with(three("a"), besideC), three("b")}, risk},
+		{"and the others can elect a leader to ask", []standing{
+			with(five("a"), besideC), with(five("b"), running), with(five("d"), running), with(five("e"), running),
+		}, expect},
 		{"and a bare majority is left", []standing{with(five("a"), besideC), five("b"), five("d")}, risk},
 		{"and the others may just have left", []standing{with(stands("a", "a", "abc"), besideC)}, risk},
 		{"and the list has changed", []standing{with(stands("a", "abd", "abc"), besideC), stands("b", "abd", "abc"), stands("d", "abd", "")}, risk},
+		{"the others are electing one", []standing{three("a"), with(three("b"), running), with(three("c"), running)}, expect},
+		{"one alone cannot", []standing{three("a"), with(three("b"), running), three("c")}, resume},
 		{"a quorum stays, beside a smaller directory", []standing{three("b"), three("c"), with(stands("a", "a", "a"), leadsAnother)}, resume},
 	} {
 		if got, _ := decide(test.present[0], test.present[1:]); got != test.want {

@@ -131,13 +131,10 @@ func (d *disk) read() (standing, error) {
 	if err != nil {
 		return standing{}, err
 	}
-	self.Cluster, self.id, self.Index = log.cluster, log.member, log.last
-	self.Witnessed, self.beside, d.seals = noted.Witnessed, noted.Beside, noted.Seals
+	self.Cluster, self.id, self.Term = log.cluster, log.member, log.term
+	self.Revival, self.Index = revivalOf(log.lastTerm), log.last
+	self.sightings, self.beside, d.seals = sightings{noted.Witnessed, noted.WitnessedIn}, noted.Beside, noted.Seals
 	self.unsure, self.original = noted.unsure, noted.original
-	self.past = past{Term: log.term, Commit: log.commit}
-	if len(d.seals) > 0 {
-		self.past.Seal = d.seals[len(d.seals)-1]
-	}
 
 	applied, err := checkDatabase(d.database(), d.seals)
 	if err == nil && applied < log.start {
@@ -162,7 +159,7 @@ func (d *disk) readMark() (mark voterMark, err error) {
 }
 
 // logSummary says whose a Raft log is, which indexes it spans, and how far Raft had got.
-type logSummary struct{ cluster, member, start, last, term, commit uint64 }
+type logSummary struct{ cluster, member, start, last, lastTerm, term uint64 }
 
 func readLog(folder string) (logSummary, error) {
 	snapshots, err := wal.ValidSnapshotEntries(zap.NewNop(), folder)
@@ -180,9 +177,13 @@ func readLog(folder string) (logSummary, error) {
 	if err := errors.Join(err, proto.Unmarshal(header, &metadata)); err != nil {
 		return logSummary{}, err
 	}
+	lastTerm := start.GetTerm()
+	if len(entries) > 0 {
+		lastTerm = entries[len(entries)-1].GetTerm()
+	}
 	return logSummary{
 		cluster: metadata.GetClusterID(), member: metadata.GetNodeID(),
-		start: start.GetIndex(), last: start.GetIndex() + uint64(len(entries)), term: state.GetTerm(), commit: state.GetCommit(),
+		start: start.GetIndex(), last: start.GetIndex() + uint64(len(entries)), lastTerm: lastTerm, term: state.GetTerm(),
 	}, nil
 }
 

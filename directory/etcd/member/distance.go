@@ -97,7 +97,7 @@ func (s *server) abdicate(term context.Context, name string) {
 		return
 	}
 	s.etcd.PauseSending()
-	defer s.resumeSending()
+	defer s.etcd.ResumeSending()
 	select {
 	case <-s.running.Done():
 	case <-time.After(silentTime):

@@ -65,7 +65,6 @@ type Member struct {
 	relay     *relay.Server
 	gate      *gate
 	server    atomic.Pointer[server]  // nil while etcd is not running
-	inRaft    atomic.Bool             // it stays true while a server stops
 	front     atomic.Pointer[handOff] // where gRPC connections go
 	condition condition
 	heard     lastHeard

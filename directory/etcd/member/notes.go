@@ -21,10 +21,11 @@ const (
 
 // notes are what a serving member has seen, by which it and the others judge their disks after a restart.
 type notes struct {
-	ID        uint64            `json:"id"` // of the member that took them
-	Witnessed map[string]uint64 `json:"witnessed"`
-	Beside    []string          `json:"beside"`
-	Seals     []seal            `json:"seals"`
+	ID          uint64            `json:"id"` // of the member that took them
+	Witnessed   map[string]uint64 `json:"witnessed"`
+	WitnessedIn map[string]uint64 `json:"witnessed_in,omitempty"`
+	Beside      []string          `json:"beside"`
+	Seals       []seal            `json:"seals"`
 	// File is the one that they were written to.
 	File fileID `json:"file"`
 	Sum  uint64 `json:"sum"` // of the rest
@@ -82,26 +83,25 @@ func (d *disk) readWitnessed() (noted notes) {
 	return noted
 }
 
-// forgetBeyond drops what was witnessed past an index that this member has caught up to. Only committed
+// forgetBeyond drops what was witnessed past a position that this member has caught up to. Only committed
 // entries are witnessed, so that is wrong, and would cost another member its disk at each of its restarts.
-func (d *disk) forgetBeyond(index uint64) {
+func (d *disk) forgetBeyond(reached position) {
 	self := d.standing()
-	self.Witnessed = maps.Clone(self.Witnessed)
-	maps.DeleteFunc(self.Witnessed, func(_ string, witnessed uint64) bool { return witnessed > index })
+	self.sightings = self.sightingsUpTo(reached)
 	d.setStanding(self)
 }
 
 // takeNotes stores how far the others' logs have got, and any new seal. It also times the flush.
 func (d *disk) takeNotes(others []standing, sealed []seal) {
 	self := d.standing()
-	shown := map[string]uint64{}
+	shown := map[string]position{}
 	for _, other := range others {
 		// The log of one that does not serve may end in entries that a leader will take back.
 		if other.Serving && other.Cluster == self.Cluster {
-			shown[other.Name] = other.Index
+			shown[other.Name] = other.position()
 		}
 	}
-	self.Witnessed = highest(self.Witnessed, shown)
+	self.sightings = self.addSightings(shown)
 	if len(shown)+1 > len(self.Voters)/2 { // with fewer, it writes nothing more
 		self.beside = slices.Sorted(maps.Keys(shown))
 	}
@@ -109,7 +109,7 @@ func (d *disk) takeNotes(others []standing, sealed []seal) {
 	d.flushing.Wait()
 	began := time.Now()
 	err := d.swap(notesFile, func(path string) any {
-		noted := notes{ID: self.id, Witnessed: self.Witnessed, Beside: self.beside, Seals: d.seals, File: identify(path)}
+		noted := notes{ID: self.id, Witnessed: self.Witnessed, WitnessedIn: self.WitnessedIn, Beside: self.beside, Seals: d.seals, File: identify(path)}
 		noted.Sum = noted.sum()
 		return noted
 	})
@@ -120,14 +120,4 @@ func (d *disk) takeNotes(others []standing, sealed []seal) {
 		d.log.Debug("cannot note the other members' progress", "error", err)
 	}
 	d.setStanding(self)
-}
-
-// highest merges indexes by name.
-func highest(some, more map[string]uint64) map[string]uint64 {
-	all := map[string]uint64{}
-	maps.Copy(all, some)
-	for name, index := range more {
-		all[name] = max(all[name], index)
-	}
-	return all
 }

@@ -22,8 +22,6 @@ const (
 	quorumPath   = "/baton/v1/quorum"   // succeeds if the member is in touch with a quorum
 	admitPath    = "/baton/v1/admit"    // takes an applicant, returns an admission
 	promotePath  = "/baton/v1/promote"  // takes a learner's id
-	revivalPath  = "/baton/v1/revival"  // says that the caller is about to resume with no leader, and takes the names to shun
-	divergedPath = "/baton/v1/diverged" // takes a past, returns whether the directory's differs
 )
 
 // membersPath is etcd's own, and a GET. It lists the members with their ids.
@@ -44,10 +42,8 @@ func (m *Member) newPeerServer() *http.Server {
 	handle(mux, quorumPath, whileRunning(m, (*server).confirmQuorum))
 	handle(mux, admitPath, m.admit)
 	handle(mux, promotePath, whileRunning(m, (*server).promote))
-	handle(mux, revivalPath, whileRunning(m, (*server).noteRevival))
-	handle(mux, divergedPath, whileRunning(m, (*server).contradicts))
 	mux.HandleFunc("/", func(w http.ResponseWriter, r *http.Request) {
-		if server := m.server.Load(); server != nil && !server.refuses(r) {
+		if server := m.server.Load(); server != nil {
 			server.raft.ServeHTTP(w, r)
 		} else {
 			http.Error(w, errNotRunning.Error(), http.StatusServiceUnavailable)

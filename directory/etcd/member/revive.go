@@ -2,55 +2,81 @@ package member
 
 import (
 	"context"
-	"errors"
+	"math/rand/v2"
+	"slices"
+	"strconv"
+	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/mvccpb"
-	"go.etcd.io/etcd/server/v3/storage/mvcc"
 
 	"fernhollow.example/baton/directory/etcd/internal/quiet"
+	"fernhollow.example/baton/directory/etcd/internal/txn"
 )
 
-// A quorum that comes back with a member's disk may have forgotten grants, and no member may be left that
-// knows. So after each such revival the directory grants nothing for a lease, which the clients that can
-// tell need to say so, and then goes on with epochs above any that it can have granted.
+// A member that resumes with no leader begins a revival. Its disk may be old, so the quorum that it completes may
+// have forgotten entries, which an absent member still has.
+//
+// Such a member first raises its Raft term to the time in nanoseconds. So no term is used in both histories, and
+// once the new one has an entry, Raft never elects a member with the old one. The [screen] keeps that member from
+// passing for a follower. The term also tells every member of the revival. After one, the directory grants nothing
+// for a lease, and then goes on with epochs above any that it can have granted.
 
-// announceRevival tells the members that run that this one is about to complete their quorum. They would
-// otherwise take claims from the moment of its first vote.
-func (m *Member) announceRevival(ctx context.Context, others []standing, shun []string) (err error) {
-	ctx, cancel := context.WithTimeout(ctx, surveyTimeout)
-	defer cancel()
-	for _, other := range others {
-		if other.KnowsRevivals && other.Running {
-			err = errors.Join(err, m.call(ctx, other.address, revivalPath, shun, &struct{}{}))
-		}
+const (
+	// electionBits are the low bits of a term, which count the elections within a revival.
+	electionBits = 20
+	// revivalKey holds the last revival after which a quiet time has begun.
+	revivalKey = "baton-revival"
+)
+
+func revivalOf(term uint64) uint64 { return term >> electionBits }
+
+// revivalTerm returns the term in which a revival begins. Where the clock is behind, chance keeps two apart.
+func revivalTerm(present []standing, now time.Time) (term uint64) {
+	for _, one := range present {
+		term = max(term, one.Term)
 	}
-	return err
+	return max(uint64(max(0, now.UnixNano())), term+1<<electionBits+rand.Uint64N(16<<electionBits))
 }
 
-func (s *server) noteRevival(ctx context.Context, shun []string) (struct{}, error) {
-	s.revivals.Add(1)
-	if len(shun) > 0 && !s.caughtUp(ctx) { // or else it has a leader, whom only the caller cannot reach
-		s.shun(shun...)
-	}
-	return struct{}{}, nil
-}
-
-// settleRevivals begins the quiet time if one is due, and reports whether none is due any more.
+// settleRevival begins the quiet time if one is due, and reports whether none is due any more.
 // Calls that overlap may each begin it, which does no harm.
-func (s *server) settleRevivals(ctx context.Context) bool {
-	due := s.revivals.Load()
-	if s.settled.Load() == due {
+func (s *server) settleRevival(ctx context.Context) bool {
+	due := revivalOf(s.screen.term.Load())
+	if s.settled.Load() >= due {
 		return true
 	}
-	if !s.caughtUp(ctx) {
+	if !s.caughtUp(ctx) || s.missesRevival() {
 		return false
 	}
-	begun := s.rewrite(ctx, quiet.Begin)
+	due = revivalOf(s.etcd.Term())
+	mark := strconv.FormatUint(due, 10)
+	begun := s.rewrite(ctx, func(keys []*mvccpb.KeyValue, revision int64) *pb.TxnRequest {
+		if slices.ContainsFunc(keys, func(kv *mvccpb.KeyValue) bool { return string(kv.Key) == revivalKey && string(kv.Value) == mark }) {
+			return txn.If().Then()
+		}
+		return txn.If().Then(txn.Nest(quiet.Begin(keys, revision)), txn.Put(revivalKey, []byte(mark)))
+	})
 	if begun {
 		s.settled.Store(due)
 	}
 	return begun
+}
+
+// missesRevival reports whether this member has yet to apply an entry of the present revival. With a lost history
+// it never does, though a leader of an earlier version tells it that it has caught up.
+func (s *server) missesRevival() bool {
+	return revivalOf(s.etcd.Term()) < revivalOf(s.screen.term.Load())
+}
+
+// awaitLeader returns when there is one, or ctx ends. A call would otherwise wait inside Raft, and slip into a revival.
+func (s *server) awaitLeader(ctx context.Context) {
+	if changed := s.etcd.LeaderChangedNotify(); s.etcd.Leader() == 0 {
+		select {
+		case <-changed:
+		case <-ctx.Done():
+		}
+	}
 }
 
 // wipeIfUnvouched empties a directory that rests on what may be a copy, for which no witness has come, so that
@@ -79,45 +105,4 @@ func (s *server) rewrite(ctx context.Context, change func([]*mvccpb.KeyValue, in
 		_, err = s.commit(ctx, change(all.KVs, all.Rev))
 	}
 	return err == nil
-}
-
-// past is what a stopped member's disk holds as settled.
-type past struct {
-	Term   uint64 `json:"term"`
-	Commit uint64 `json:"commit"`
-	Seal   seal   `json:"seal"` // the last, or zero
-}
-
-// hasDiverged reports whether this member's disk has a history that a leader's directory has forgotten.
-// Raft cannot repair that: the leader would stop sending, or be deposed by what was forgotten.
-func (m *Member) hasDiverged(ctx context.Context, leader standing) (diverged bool, err error) {
-	if leader.KnowsRevivals {
-		err = m.call(ctx, leader.address, divergedPath, m.disk.standing().past, &diverged)
-	}
-	return diverged, err
-}
-
-// contradicts reports whether another member's past is no part of this one's.
-func (s *server) contradicts(ctx context.Context, other past) (bool, error) {
-	if _, err := s.confirmQuorum(ctx, struct{}{}); err != nil {
-		return false, err
-	}
-	if other.Term > s.etcd.Term() || other.Commit > s.etcd.CommittedIndex() {
-		return true, nil
-	}
-	if other.Seal.Revision == 0 {
-		return false, nil
-	}
-	switch then, err := s.keysAt(ctx, other.Seal.Revision); {
-	case errors.Is(err, mvcc.ErrCompacted):
-		// Nothing is left to compare with, so it passes only if there has been no revival since.
-		now, err := s.keysAt(ctx, 0)
-		return err == nil && sealOf(now).Formats != other.Seal.Formats, err
-	case errors.Is(err, mvcc.ErrFutureRev):
-		return true, nil
-	case err != nil:
-		return false, err
-	default:
-		return checksum(then.KVs) != other.Seal.Sum, nil
-	}
 }

@@ -42,6 +42,7 @@ var shrinkWAL = sync.OnceFunc(func() { wal.SegmentSizeBytes = walSegmentBytes })
 type server struct {
 	etcd        *etcdserver.EtcdServer
 	raft        http.Handler
+	screen      *screen
 	established bool      // the directory was serving before this member joined it
 	unvouched   *standing // the disk from which it resumed with no witness, if that may be a copy, until it has acted on that
 	lateBefore  bool      // see whyLate
@@ -52,25 +53,23 @@ type server struct {
 	dismiss context.CancelFunc
 	workers sync.WaitGroup
 
-	serving atomic.Bool
-	shunned shunned
-	// revivals counts the members that have resumed with no leader, this one included, and settled
-	// those of them after which a quiet time has begun.
-	revivals, settled atomic.Int64
+	serving  atomic.Bool
+	outdated atomic.Bool   // see errMissedRevival
+	settled  atomic.Uint64 // a revival after which a quiet time has begun
 
 	changing     sync.Mutex // one change of membership at a time
 	lastAdmitted time.Time
 }
 
-// startServer starts etcd: as the founder of a cluster, or else from the log on the disk.
+// startServer starts etcd: as the founder of a cluster, or else from the log on the disk, in a term if that is not zero.
 // It uses etcd's server without package embed, which would own the ports and take TLS only from files.
-func (m *Member) startServer(founds bool, shun ...string) (*server, error) {
+func (m *Member) startServer(founds bool, term uint64) (*server, error) {
 	cfg, err := m.etcdConfig(founds)
 	if err != nil {
 		return nil, err
 	}
 	shrinkWAL()
-	s := &server{began: time.Now(), shunned: shunned{names: map[string]bool{}}}
+	s := &server{began: time.Now()}
 	cfg.Logger = newZapLogger(m.log, func(cause error) { m.beforeCrash(s, cause) })
 	cfg.ServerFeatureGate = features.NewDefaultServerFeatureGate(m.cfg.Name, cfg.Logger)
 	etcd, err := etcdserver.NewServer(cfg)
@@ -78,7 +77,7 @@ func (m *Member) startServer(founds bool, shun ...string) (*server, error) {
 		return nil, fmt.Errorf("%w: %w", errDisk, err)
 	}
 	s.etcd = etcd
-	s.shun(shun...)
+	s.installScreen(term)
 	etcd.Start()
 	s.raft = etcdhttp.NewPeerHandler(cfg.Logger, etcd)
 	s.running, s.dismiss = context.WithCancel(context.Background())

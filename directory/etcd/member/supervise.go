@@ -22,6 +22,8 @@ const (
 	// lastWitnessTime is how long it waits for the only members that could know that, before it resumes
 	// all the same. Streams outlast this and the quiet time that follows.
 	lastWitnessTime = 10 * time.Second
+	// electionTime is how long it waits for a quorum that runs to elect a leader. That allows for one split vote.
+	electionTime = 5 * electionTimeout
 	// listeningTime is how long a member that lists no other waits before it founds a directory. The
 	// members of one that counts it in call within that time.
 	listeningTime = witnessInterval + surveyTimeout + 100*time.Millisecond
@@ -42,7 +44,19 @@ var errGiveUp = errors.New("it gives up its data")
 type search struct {
 	began     time.Time
 	unvouched time.Time // since when only a witness has been lacking, or zero
+	expecting time.Time // since when the others could have elected a leader, or zero
 	namesake  time.Time // when a voter of the same name last answered elsewhere
+}
+
+// lasts keeps the time since which something has been true, and returns for how long.
+func lasts(since *time.Time, holds bool) time.Duration {
+	if !holds {
+		*since = time.Time{}
+		return 0
+	} else if since.IsZero() {
+		*since = time.Now()
+	}
+	return time.Since(*since)
 }
 
 // supervise keeps etcd running until ctx ends or the disk fails.
@@ -51,7 +65,7 @@ func (m *Member) supervise(ctx context.Context) error {
 		server, err := m.tryStart(ctx, &search)
 		if err == nil {
 			err = m.run(ctx, server)
-			search.began, search.unvouched = time.Now(), time.Time{}
+			search.began, search.unvouched, search.expecting = time.Now(), time.Time{}, time.Time{}
 		}
 		if errors.Is(err, errDisk) {
 			return err
@@ -68,7 +82,6 @@ func (m *Member) supervise(ctx context.Context) error {
 // run looks after one run of etcd, and returns why it ended.
 func (m *Member) run(ctx context.Context, server *server) error {
 	m.server.Store(server)
-	m.inRaft.Store(true)
 	err := m.tend(ctx, server)
 	if ctx.Err() != nil {
 		m.condition.note(errors.New("it is stopping"))
@@ -80,7 +93,6 @@ func (m *Member) run(ctx context.Context, server *server) error {
 	m.server.Store(nil)
 	m.refuseClients()
 	server.stop()
-	m.inRaft.Store(false)
 	if errors.Is(err, errGiveUp) {
 		err = errors.Join(err, m.disk.wipe())
 	}
@@ -108,11 +120,10 @@ func (m *Member) tryStart(ctx context.Context, search *search) (*server, error) 
 	}
 	self := m.standing()
 	course, leader := decide(self, others)
-	if course != risk {
-		search.unvouched = time.Time{}
-	} else if search.unvouched.IsZero() {
-		search.unvouched = time.Now()
+	if lasts(&search.expecting, course == expect) >= electionTime {
+		course = self.withNoLeader(others)
 	}
+	unvouched := lasts(&search.unvouched, course == risk)
 	seat := leader.Voters[self.Name]
 	taken := course == join && seat != "" && seat != self.Peers[self.Name]
 	if taken && m.answers(ctx, peer{self.Name, seat}) {
@@ -126,15 +137,17 @@ func (m *Member) tryStart(ctx context.Context, search *search) (*server, error) 
 	case course == join:
 		return m.join(ctx, leader)
 	case course == resume && (leader.Leading || len(silent) == 0 || waited >= lateWitnessTime):
-		return m.resume(ctx, leader, others)
+		return m.resume(leader, others)
 	case course == found && len(self.Listed) == 1 && waited < listeningTime:
 		return nil, errors.New("it is listening for a directory that it may belong to")
 	case course == found:
 		return m.found()
-	case course == risk && time.Since(search.unvouched) < lastWitnessTime:
+	case course == expect:
+		return nil, errors.New("it is waiting for the others to elect a leader")
+	case course == risk && unvouched < lastWitnessTime:
 		return nil, fmt.Errorf("it is waiting for %v, who can tell whether its data folder is an old copy", self.witnesses())
 	case course == risk:
-		server, err := m.resume(ctx, leader, others)
+		server, err := m.resume(leader, others)
 		if err == nil && !self.original {
 			server.unvouched = &self
 		}
@@ -145,28 +158,18 @@ func (m *Member) tryStart(ctx context.Context, search *search) (*server, error) 
 }
 
 // resume starts etcd from the disk, behind a leader or with none.
-func (m *Member) resume(ctx context.Context, leader standing, others []standing) (*server, error) {
-	if diverged, err := m.hasDiverged(ctx, leader); err != nil {
-		return nil, err
-	} else if diverged {
-		m.log.Warn("the data folder has a history that the directory lacks, so this member will start empty")
-		return m.join(ctx, leader)
-	}
-	shun := toShun(m.standing(), others, leader.Leading)
-	if !leader.Leading {
-		if err := m.announceRevival(ctx, others, shun); err != nil {
-			return nil, err
-		}
-	}
+func (m *Member) resume(leader standing, others []standing) (*server, error) {
 	m.log.Info("resuming from the data folder")
 	if err := m.disk.rewriteIfRoom(); err != nil {
 		m.disk.inspect() // it may have been damaged since it was read
 		return nil, err
 	}
-	server, err := m.startServer(false, shun...)
-	if err == nil && !leader.Leading {
-		server.revivals.Add(1)
-	} else if errors.Is(err, errDisk) && !isSystemError(err) {
+	var term uint64
+	if !leader.Leading {
+		term = revivalTerm(append(others, m.standing()), time.Now())
+	}
+	server, err := m.startServer(false, term)
+	if errors.Is(err, errDisk) && !isSystemError(err) {
 		m.log.Warn("etcd cannot use the data folder, so this member will start empty", "cause", err)
 		return nil, cmp.Or(m.disk.wipe(), errGiveUp)
 	}
@@ -180,7 +183,7 @@ func (m *Member) found() (*server, error) {
 	if err := m.disk.wipe(); err != nil {
 		return nil, err
 	}
-	return m.startServer(true)
+	return m.startServer(true, 0)
 }
 
 // join starts with an empty disk and a new id, behind a confirmed leader.
@@ -199,7 +202,7 @@ func (m *Member) join(ctx context.Context, leader standing) (*server, error) {
 	if err := m.disk.beginLog(leader.Cluster, admitted.ID); err != nil {
 		return nil, err
 	}
-	server, err := m.startServer(false, leader.Shuns...)
+	server, err := m.startServer(false, 0)
 	if err == nil {
 		server.established = leader.Voter
 	}
@@ -268,8 +271,11 @@ func (m *Member) review(ctx context.Context, server *server) error {
 		m.disk.takeNotes(others, server.seal(ctx))
 	}
 	self := m.standing()
-	if other, stop := m.reviewShunning(ctx, server, self, others); stop {
-		return fmt.Errorf("it and %s have resumed apart, so it must check its data again", other)
+	if server.outdated.Load() {
+		return errMissedRevival
+	}
+	if self.blocksFounding(others) {
+		return fmt.Errorf("most members have lost their data or have another history, so %w", errGiveUp)
 	}
 	if _, learning := server.learning(); learning && self.Voter && time.Since(server.began) > lastWitnessTime &&
 		!mayHaveQuorum(slices.Collect(maps.Keys(server.voters())), others) {
@@ -285,6 +291,7 @@ func (m *Member) review(ctx context.Context, server *server) error {
 			m.condition.compareLists(m.log, self, others)
 		}
 		if self.Leading {
+			m.removeStrays(ctx, server)
 			m.retireAbsent(ctx, server, self, others, silent)
 		}
 		if name, ok := successor(self, others); ok {
@@ -335,7 +342,7 @@ func (m *Member) noteVoters(server *server) {
 // advance takes the next step from learner to voter to serving.
 func (m *Member) advance(ctx context.Context, server *server) error {
 	if server.serving.Load() {
-		server.settleRevivals(ctx)
+		server.settleRevival(ctx)
 		return nil
 	}
 	if !server.caughtUp(ctx) {
@@ -360,7 +367,7 @@ func (m *Member) advance(ctx context.Context, server *server) error {
 	if learning || !m.disk.standing().Voter {
 		return nil
 	}
-	if !m.wipeIfUnvouched(ctx, server) || !server.settleRevivals(ctx) {
+	if !m.wipeIfUnvouched(ctx, server) || !server.settleRevival(ctx) {
 		return nil
 	}
 	if sound, err := m.verify(ctx, server); err != nil {
@@ -368,7 +375,7 @@ func (m *Member) advance(ctx context.Context, server *server) error {
 	} else if !sound {
 		return nil
 	}
-	m.disk.forgetBeyond(server.etcd.AppliedIndex())
+	m.disk.forgetBeyond(m.standing().position())
 	m.disk.takeNotes(m.heard.all(), server.seal(ctx))
 	m.log.Info("the directory member is serving", "address", m.clientAddress())
 	m.condition.note(nil)
@@ -378,19 +385,19 @@ func (m *Member) advance(ctx context.Context, server *server) error {
 // standing returns how this member stands now.
 func (m *Member) standing() standing {
 	self := m.disk.standing()
-	self.KnowsRevivals = true
 	if server := m.server.Load(); server != nil {
 		self.Cluster = uint64(server.etcd.Cluster().ID())
 		self.Leading = server.etcd.Leader() == server.etcd.MemberID()
 		self.Serving = server.serving.Load() && server.etcd.Leader() != 0
+		self.Revival, self.Term = revivalOf(server.etcd.Term()), max(self.Term, server.screen.term.Load())
 		self.Index = server.etcd.AppliedIndex() // etcd applies only what its own disk has
 		if delays := m.delays.Load(); delays != nil {
 			self.Delays = *delays
 		}
-		self.Shuns = server.shunned.all()
 		self.Running, self.beside, self.unsure = true, nil, false
 		if self.Leading {
-			self.Witnessed = highest(self.Witnessed, server.acknowledged())
+			self.sightings = self.addSightings(server.acknowledged())
+			self.Strays = server.screen.strays()
 		}
 	}
 	return self

@@ -50,7 +50,7 @@ func (m *Member) survey(ctx context.Context) (others []standing, silent silence)
 	ctx, cancel := context.WithTimeout(ctx, surveyTimeout)
 	defer cancel()
 	self := m.disk.standing()
-	p := &poll{member: m, hello: greeting{self.Name, self.Peers, self.Voters, !m.inRaft.Load()}, asked: map[peer]bool{}, answers: map[string]standing{}, silent: silence{}}
+	p := &poll{member: m, hello: greeting{self.Name, self.Peers, self.Voters}, asked: map[peer]bool{}, answers: map[string]standing{}, silent: silence{}}
 	p.ask(ctx, m.cfg.Peers)
 	p.ask(ctx, self.Voters)
 	p.ask(ctx, m.callers.recent())
@@ -127,17 +127,12 @@ type greeting struct {
 	Name   string            `json:"name"`
 	Peers  map[string]string `json:"peers"`
 	Voters map[string]string `json:"voters"`
-	// Stopped means that its etcd does not run.
-	Stopped bool `json:"stopped,omitempty"`
 }
 
 // greet answers a survey. A member whose list is out of date learns of the others only from their calls.
 func (m *Member) greet(_ context.Context, hello greeting) (standing, error) {
 	if name, own := m.cfg.Name, m.cfg.Peers[m.cfg.Name]; hello.Peers[name] == own || hello.Voters[name] == own {
 		m.callers.note(peer{hello.Name, hello.Peers[hello.Name]})
-	}
-	if server := m.server.Load(); server != nil && hello.Stopped {
-		server.welcome(hello.Name)
 	}
 	return m.standing(), nil
 }

@@ -64,7 +64,7 @@ func (s *server) seal(ctx context.Context) (sealed []seal) {
 		return nil
 	}
 	if all, err := s.keysAt(ctx, 0); err == nil { // otherwise the earlier seals still hold
-		sealed = []seal{sealOf(all)}
+		sealed = []seal{{all.Rev, checksum(all.KVs)}}
 	}
 	s.nextSeal = time.Now().Add(min(sealPause*time.Since(began), commitInterval))
 	return sealed
@@ -93,14 +93,17 @@ func (s *server) useStore(use func(mvcc.KV) error) error {
 
 // acknowledged returns, for a leader, how much of the committed log each member has said that it has.
 // etcd tells this only through expvar, and only for the server that a process started last.
-func (s *server) acknowledged() map[string]uint64 {
+func (s *server) acknowledged() map[string]position {
 	status, _ := expvar.Get("raft.status").(expvar.Func).Value().(raft.Status)
 	if status.ID != uint64(s.etcd.MemberID()) {
 		return nil
 	}
-	indexes := map[string]uint64{}
+	log := *raftField[*raft.MemoryStorage](s.etcd, "raftStorage")
+	reached := map[string]position{}
 	for _, member := range s.etcd.Cluster().Members() {
-		indexes[member.Name] = min(status.Progress[uint64(member.ID)].Match, status.GetCommit())
+		index := min(status.Progress[uint64(member.ID)].Match, status.GetCommit())
+		term, _ := log.Term(index) // zero, for one that is far behind
+		reached[member.Name] = position{revivalOf(term), index}
 	}
-	return indexes
+	return reached
 }
