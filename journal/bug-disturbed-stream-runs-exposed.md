@@ -1,14 +1,19 @@
-# A request that is disturbed before its first token can start with no standby
+# Resumes and overlapping drains left streams with no standby
 
-**Found by** a model developer, with the simulator's runs of long histories.
-**Open.**
+**Found by** a model developer, with the simulator's runs of long histories, once those judged resumed prompts and let planned changes overlap.
 
-**How it shows.** A request on a stored prompt is resumed while its first token is held. It gets that token at once, with nearly nothing copied.
+| How it showed | Cause | Fix | Test |
+| --- | --- | --- | --- |
+| A request that was resumed while its first token was held got it at once, with nothing copied | A resume was never held, since its stages may need the held positions to hand back | It is held, and what a stage says it has had is released | `TestARequestResumedBeforeItsFirstTokenStartsProtected` |
+| A kill just after a prompt's hand-off cost all of the prompt | A prompt's only cursor is older than its standby | The holder tells the resume where its standby was | `TestAResumeFindsAStandbyThatItsCursorDoesNotName` |
+| Two hand-offs within a round lost the standby | The first resume had yet to adopt it | It adopts at its first token, or once it has caught up with its holder | `TestAStreamThatIsHandedOffTwiceKeepsItsStandby` |
+| A drain just after a resume copied everything again | The drain did not look for the old standby | It adopts that first | `TestAResumeKeepsItsStandbyThroughADrain` |
+| A hand-off threw a reserve away | Only the standby is adopted | A draining gateway keeps a stream until its reserve is the standby | `TestADrainingGatewayKeepsAStreamWhoseReserveIsCatchingUp` |
+| A holder and its heir moved together, and the only copy ended up on the holder's machine | The reserve had been placed for the heir | A reserve replaces a safer standby only if no better place exists | `TestAStreamStaysProtectedWhileItsHolderAndItsHeirMoveOnTwoMachines` |
+| A prompt's safer copy was dropped when its holder moved | It never caught up with the running prompt, so it stayed a reserve | One that is near enough becomes the standby | `TestASaferCopyOfAPromptOutlastsItsHoldersMove` |
 
-**Cause.** A resume cannot be held, since its stages may need the held positions to hand back. A request with two strikes gets no standby until it has had two tokens. And a resume adopts only the old standby, so a reserve that a drain was making starts again.
+**Cost.** A resumed long prompt waits for its standby as a new one does. A gateway's drain waits for the copies of a stage's. `Reused` has four more bytes.
 
-**What was fixed.** A cursor now names a standby from its first positions on, and not only once it has caught up. A resume adopts a standby on a draining holder too. Before its first token it adopts only once the holder is lost: adopting on suspicion failed if the standby was one position ahead, and the stream was then rebuilt from nothing. The tests are `TestAResumeKeepsAStandbyThatIsStillCatchingUp` and `TestAFreezeJustAfterAResumeFindsTheOldStandby`.
+**Still open,** as `prompt-on-trial-runs-exposed`. After two strikes a stage gets no standby, so that none can take over before the next loss is judged.
 
-**Not tried.** Holding a resume's first token at the last stage, and naming the reserve in cursors.
-
-**Test.** `TestARequestResumedBeforeItsFirstTokenStartsProtected`, which is expected to fail.
+**What failed.** Comparing the exposure of a reserve that had not caught up with the standby's. Behind a large log both count as nothing, so an empty reserve replaced a whole standby.

@@ -1,14 +1,15 @@
-# A new request takes the memory of a standby that is needed
+# A new request took the memory of a standby that was needed
 
 **Found by** a model developer, with the simulator's runs of long histories.
-**Open** for an idle holder, for gateways that admit at the same moment, and for answers that outgrow their estimate.
 
-**How it shows.** A long prompt is admitted at the holder of a long stream's standby, which is dropped. For some seconds a loss would cost that stream 12 s.
+**How it showed.** A long prompt was admitted at the holder of a long stream's standby, or answers outgrew their estimate. The standby was dropped, and a loss would have cost its stream 12 s.
 
-**Cause.** Admission counted only running generations, and a standby that is in the engine cannot go back to the store.
+**Cause.** Admission counted only running generations, and a standby that was in the engine could not go back to the store.
 
-**What was fixed.** Holders report their loaded standbys, and one that runs anything refuses what would displace them (`TestABusyHolderRefusesWhatWouldDisplaceAStandby`). That costs refusals when memory is nearly full, until those streams end.
+**Fix.** It now can. It is saved while copies go on arriving, and the chunk that has some of both is joined at the end. A stream waits up to a second for that memory, and a new prompt 10 s. A holder that runs anything refuses what would displace its loaded standbys. So does an idle one with no disk, if they would take over 2.5 s to rebuild.
 
-**What failed.** Counting them on an idle holder too refused a large request for as long as the other stream ran, beside an idle replica. Paging a standby out would end the bug, but copies that arrive meanwhile have no place in a paged binding.
+**Tests.** Those in `unload_test.go`, and `TestABusyHolderRefusesWhatWouldDisplaceAStandby`.
 
-**Test.** `TestAnIdleHolderKeepsAStandbyWhenMemoryRunsOut`, which is expected to fail.
+**Cost.** Those waits, and refusals when memory is nearly full. With no disk, a large request can be refused beside an idle replica for as long as a long stream runs. A standby that has left the engine is loaded again only to take over.
+
+**Still open,** as `full-memory-drops-standby`, where no disk takes the standby and the work that needs its memory cannot be refused: a resume, an heir, or a request that another gateway has accepted at the same moment. One of the two states must then go, and keeping the standby would stop an accepted stream for the sake of a loss that may never come.

@@ -1,14 +1,15 @@
-# With large logs, two stages lost within a step of a handover cost a whole rebuild
+# With large logs, a standby that was a little behind cost a whole rebuild
 
 **Found by** a model developer, with the simulator's runs of long histories.
-**Open.**
 
-**How it shows.** A middle stage of three is drained. Its heir and the stage before are lost 100 ms after the handover, and the stream waits 10 s, in 3 of 16 phases.
+**How it showed.** A middle stage was drained, and its heir and the stage before were lost 100 ms after the handover. The stream waited 10 s, in 3 of 16 phases. In seed 1454, a loss came while new standbys lacked 130 of 3,200 positions, and streams waited 16 s.
 
-**Cause.** The reserve is sealed a few positions before the handover. The earlier stage's standby goes by the heir, so it can pass the reserve, and it has no outputs.
+**Cause.** The heir needed a few outputs that the stage before had forgotten, or had never had. That stage computed them again from position 0, and so did each one before it.
 
-**What was fixed.** The reserve used to stay behind until its next copy was due, which could take seconds. It is now topped up at once: `TestAReserveCatchesUpOnceItIsTheStandby`. That may still have to wait for the later stage's step.
+**Fix.** The second state in which it does so now starts as a copy of the first, up to the position that the reader needs. So it no longer matters why a standby is behind. It still starts from 0 if the first state is paged out, or if copying is dearer than computing.
 
-**Not tried.** Having the leaving holder tell its source the sealed reserve's length, and no more.
+**Tests.** `TestTwoStagesLostWithinAStepOfAHandover` and `TestANewStandbyBehindALargeLogSavesWhatItHas`.
 
-**Test.** `TestTwoStagesLostWithinAStepOfAHandover`, which is expected to fail.
+**Cost.** An export and an import in place of the computing. A failure of either counts as a failed export.
+
+**What was not enough.** Topping a reserve up at the handover (`TestAReserveCatchesUpOnceItIsTheStandby`) left a gap of one step.

@@ -14,4 +14,16 @@
 
 **What did not work.** The engine's work was first counted from the bindings alone. Heirs come later than the next check, so too many gave up, and 4.7 s became 6.2.
 
-**Still open,** as `slow-disk-delays-failover`. A disk that cannot overlap reads may be too slow even with the engine's help. In the simulator, 40 streams that take 7 s to rebuild wait 4.7 s at 3 ms a chunk, and 5.2 s at 4 ms. Only counting the read as exposure would end that. It needs the disk's speed under load, which a stage does not know before a failover, since until then it only writes.
+## A disk that is slower than the engine
+
+**How it showed.** In the simulator, 40 streams that take 7 s to rebuild waited 7.7 s for a disk that reads a chunk in 15 ms, though memory had room for all their standbys. Seed 353 of the long histories waited 5.1 s for imports that its engine had never timed.
+
+**Fix.** Standbys that a peer would need over 2 s to rebuild are kept in its engine, while a quarter of its memory stays free. They go back to the disk if the memory is needed. Imports with a fixed cost also never grew beyond one chunk, since a smaller one was to show that cost, and none is smaller.
+
+**Tests.** `TestAKillCostsUnderFiveSecondsWithStandbysOnADiskThatIsSlowerThanTheEngine` and `TestImportsWithAFixedCostGrowBeyondAChunk`.
+
+**Cost.** Such standbys take memory and imports, and admission counts them at a busy holder.
+
+**A wrong guess.** Seed 353 was first put down to that fixed cost, which its engine does not have.
+
+**Still open,** as `slow-disk-delays-failover`, for standbys that memory has no room for. Counting their reads as exposure needs the disk's speed in a failover. A stage cannot measure that beforehand: a read of what it has just written comes from the kernel's cache, and the disk may turn slow only later. Never relying on a disk would halve what a stage can run.

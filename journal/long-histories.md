@@ -10,7 +10,7 @@ Its first version failed 30 of 120 seeds. The causes are in the files that name 
 | --- | --- |
 | 8 to 40 s after a loss | Copies are being remade. The next fault comes as soon as they are |
 | What a request has found stored, until its first token | [kill-before-held-first-token](bug-kill-before-held-first-token.md) |
-| The first 50 tokens of a request that was resumed or met a loss in its prompt, and planned changes that overlap | [disturbed-stream-runs-exposed](bug-disturbed-stream-runs-exposed.md) |
+| The first 50 tokens of a request that lost one stage twice in its prompt | [prompt-on-trial-runs-exposed](bug-disturbed-stream-runs-exposed.md) |
 | Short memory | [full-memory-drops-standby](bug-full-memory-drops-standby.md) |
 | The wait for a first token | It also waits for other prompts, so the checker's 5 s failed under load with little lost |
 
@@ -21,5 +21,4 @@ Its first version failed 30 of 120 seeds. The causes are in the files that name 
 | Seeds | What |
 | --- | --- |
 | 368, 701 | [catching-up-prompt-stalls](bug-catching-up-prompt-stalls.md). The second was only seen to look alike |
-| 1454 | Two replicas and large logs. A loss came 9 s after a peer's return, when new standbys lacked 130 of 3,200 positions. The judge takes copies for remade then, but one that has never caught up is of no use behind a large log, so streams waited 16 s. That is the known issue `new-standby-behind-large-log`; no fix was tried |
 | 758 | A loss would have cost 4.05 s, against the 4 s allowed. Not traced |

@@ -154,7 +154,7 @@ func (f *Fleet) admits(h *Holder, request *Request, positions int, now clock.Tim
 		return nil
 	case !HasRoom(h, max(f.Bytes(h.Stage, request), spare)) || !f.survivorsCope(h, request):
 		return memoryLimit
-	case Live(h) > 0 && !HasRoom(h, f.Bytes(h.Stage, request)+r.Loaded): // standbys give way only on an idle holder, so that any size gets in somewhere
+	case !HasRoom(h, f.Bytes(h.Stage, request)+r.Loaded) && !f.standbysGiveWay(h):
 		return memoryLimit
 	case !f.extrasFit(h, request):
 		return extrasLimit(request)

@@ -64,6 +64,9 @@ func (f *Fleet) Bears(h *Holder, exposure time.Duration) bool {
 	return exposure <= maxExposed && h.Report.Exposed <= f.exposedLimit(h)
 }
 
+// LoadsInTime reports whether a holder would soon enough have its standbys in its engine, if they took over now.
+func LoadsInTime(h *Holder) bool { return h.Report.Loads <= maxExposed }
+
 // Takes is Bears for a generation that the holder does not have yet.
 func (f *Fleet) Takes(h *Holder, exposure time.Duration) bool {
 	return exposure <= maxExposed && h.Report.Exposed+exposure <= f.exposedLimit(h)
@@ -101,6 +104,13 @@ func (f *Fleet) survivorsCope(h *Holder, request *Request) bool {
 	}
 	_, left := f.loss(h)
 	return (r.Most+f.most(h.Stage, request))*int64(holders) <= room*int64(left)
+}
+
+// standbysGiveWay reports whether a request may have the memory of a holder's standbys. It may if the holder is
+// idle, so that any size gets in somewhere, and they can go to a disk or would be rebuilt in time.
+func (f *Fleet) standbysGiveWay(h *Holder) bool {
+	positions := int(h.Report.Loaded / wire.PositionBytes(f.spec, h.Stage))
+	return Live(h) == 0 && (!h.Report.Diskless || RebuildTime(h, positions) <= maxExposed)
 }
 
 // Risk is higher the more likely it is that two holders are lost at once. It is 0 if the fleet has nothing safer.

@@ -99,9 +99,24 @@ func (f *Fleet) KeepsLoaded(from, to *Holder, length int) bool {
 	own := int64(length) * int64(wire.CopyBytes(f.spec, from.Stage))
 	loading := max(float64(from.Report.Reserved)/f.spread(from, maxPartners), float64(own)) * float64(holder.ByteTime+holder.FreshByteTime)
 	// An engine's imports may cost far more than their bytes. That is measured badly, so it only keeps the five-second promise.
-	measured := max(f.heldPositions(from)/f.spread(from, maxPartners), float64(length)) * float64(from.Report.Transfer)
-	taken := max(to.Report.Held, to.Report.Reserved+to.Report.Loaded)
-	return (loading > float64(loadBudget) || measured > float64(dearBudget/2)) && 4*(taken+own) < 3*to.Report.Memory
+	measured := f.orphaned(from, length) * float64(from.Report.Transfer)
+	return (loading > float64(loadBudget) || measured > float64(dearBudget/2)) && f.hasRoomToLoad(to, length)
+}
+
+// LoadsAtLeisure is KeepsLoaded for a standby that has caught up, if a rebuild would be too late in its place. Nothing
+// shows how fast a disk reads or an engine imports until it has to, so the promise rests on them only if it must.
+func (f *Fleet) LoadsAtLeisure(from, to *Holder, length int) bool {
+	return f.orphaned(from, length)*float64(from.Report.Bulk) > float64(dearBudget) && f.hasRoomToLoad(to, length)
+}
+
+// orphaned is how many positions a holder's loss would leave to the heir of a generation of some length.
+func (f *Fleet) orphaned(h *Holder, length int) float64 {
+	return max(f.heldPositions(h)/f.spread(h, maxPartners), float64(length))
+}
+
+func (f *Fleet) hasRoomToLoad(h *Holder, length int) bool {
+	taken := max(h.Report.Held, h.Report.Reserved+h.Report.Loaded)
+	return 4*(taken+int64(length)*int64(wire.CopyBytes(f.spec, h.Stage))) < 3*h.Report.Memory
 }
 
 // ChargeLoaded counts a standby that is to be in a holder's engine.

@@ -255,7 +255,7 @@ func (s *Gateway) launch(g *owner.Generation, home *placement.Replica, request *
 		}
 		// A short prompt that is computed is copied as it goes, and its standby can wait for repairs.
 		if placement.RebuildTime(h, request.Known-positions) > wire.SecuredEvery || !movable(g, h) {
-			s.Hold(g, min(request.Known-request.Saved(), heldPositions))
+			s.Hold(g, heldPositions)
 			s.noteChange(g) // which gives it its standbys, and releases it at once unless it needs them
 		}
 		route[stage] = peerOf(h)

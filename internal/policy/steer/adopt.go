@@ -30,3 +30,9 @@ func (s *Gateway) adoptStandby(p *place, awaited bool) bool {
 	s.AddSpare(p.g, p.stage, peerOf(h), owner.Spare{Copy: true, Adopt: true, Stored: stored, Force: p.current.Lost()}, p.now)
 	return true
 }
+
+// adoptsInTime reports whether it has adopted that standby, or waits until the resume has caught up with it.
+func (s *Gateway) adoptsInTime(p *place) bool {
+	waits := p.g.Replays(p.stage) && s.earlierStandby(p) != nil && p.now-p.plan.launchedAt < 3*resumeTime
+	return waits || s.adoptStandby(p, false)
+}

@@ -22,7 +22,7 @@ const maxHold = 15 * time.Second
 const heldPositions = 16
 
 // exposure is the time to compute again what a spare lacks, or at most wire.SecuredEvery more. It may be nil.
-// One that has never caught up is of no use behind a large log, which has forgotten what it lacks.
+// Behind a large log one counts only once it has caught up, since every earlier stage would compute the same positions.
 func (s *Gateway) exposure(p *place, spare *owner.Binding) time.Duration {
 	lacking := p.g.Offered()
 	if spare != nil && (spare.Ready() || p.stage == 0 || wire.CopiesLog(s.config.Spec, p.stage-1)) {
@@ -34,7 +34,13 @@ func (s *Gateway) exposure(p *place, spare *owner.Binding) time.Duration {
 // overexposed reports whether a stage breaks the rule of package placement, and more copying would help.
 func (s *Gateway) overexposed(p *place) bool {
 	exposure := s.exposure(p, p.spare())
-	return s.reducible(p, exposure) && !s.fleet.Bears(p.holder, exposure)
+	return s.reducible(p, exposure) && !s.fleet.Bears(p.holder, exposure) || p.awaitsLoad()
+}
+
+// awaitsLoad reports whether a standby is among more than its holder could bring into the engine in time.
+func (p *place) awaitsLoad() bool {
+	spare := p.spare()
+	return spare != nil && !spare.Stored() && !movable(p.g, p.holder) && !placement.LoadsInTime(holderOf(spare.Peer()))
 }
 
 // reducible reports whether a standby that keeps up would leave a stage with less than some exposure.
@@ -165,7 +171,12 @@ func (s *Gateway) tendHold(g *owner.Generation, now clock.Time) {
 // awaitsStandby reports whether a held first token should go on waiting.
 func (s *Gateway) awaitsStandby(g *owner.Generation, now clock.Time) bool {
 	for stage := range s.config.Spec.Stages {
-		if p := placeOf(g, stage, now); s.overexposed(p) && (p.spare() != nil || p.mayCopy() && s.standbyHolder(p, false) != nil) {
+		p := placeOf(g, stage, now)
+		// What a load takes shows only once the stream's own holders have loaded the same positions.
+		if p.spare() != nil && placement.RebuildTime(p.holder, g.Consumed(stage)-g.Delivered()) > maxMovedRebuild {
+			return true
+		}
+		if s.overexposed(p) && (p.spare() != nil || p.mayCopy() && s.standbyHolder(p, false) != nil) {
 			return true
 		}
 	}

@@ -77,6 +77,7 @@ func (s *Gateway) drain(p *place) {
 		}
 	case spare != nil && (!toSuccessor || !spare.Ready()):
 		s.Load(p.g, p.stage, wire.CatchingUp, p.now)
+	case spare == nil && s.adoptsInTime(p):
 	case p.current.Peer().Copies() >= maxMoves:
 	case toSuccessor:
 		s.startCopy(p, home, owner.Spare{Urgent: true})

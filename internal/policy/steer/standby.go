@@ -23,10 +23,10 @@ func (s *Gateway) wantsStandby(g *owner.Generation, h *health.Holder) bool {
 func (s *Gateway) addStandby(p *place) {
 	sinceLaunch := p.now - p.plan.launchedAt
 	switch {
-	case p.g.Fresh() && s.earlierStandby(p) != nil && sinceLaunch < resumeTime:
+	case p.g.Fresh() && !p.g.Held() && s.earlierStandby(p) != nil && sinceLaunch < resumeTime:
 	case p.g.Seeks(p.stage) && p.holder.HeardAt-p.plan.launchedAt < resumeTime:
 		// If its holder lacks the state, a standby would take over, and step while that is looked for.
-	case s.adoptStandby(p, false):
+	case s.adoptsInTime(p):
 	case !wire.CopiesLog(s.config.Spec, p.stage) && p.plan.saved > 0 && p.g.Consumed(p.stage) == 0 && sinceLaunch < owner.RoundTime:
 		// Its holder is about to say how much the standby may take from the store.
 	case p.current.Unproven() && !p.g.Fresh() && movable(p.g, p.holder):
@@ -115,18 +115,42 @@ func (s *Gateway) tendStandby(p *place) {
 	} else if to := s.saferHolder(p); to != nil && p.mayCopy() && p.current.Peer().Copies() < maxMoves && !congested(peerOf(to)) {
 		s.AddReserve(p.g, p.stage, peerOf(to), p.now)
 	}
-	if h := holderOf(spare.Peer()); p.spare() == spare && spare.Stored() && s.fleet.KeepsLoaded(p.holder, h, p.g.Length()) {
+	if h := holderOf(spare.Peer()); p.spare() == spare && spare.Stored() && s.shouldLoad(p, h) {
 		placement.ChargeLoaded(h, wire.Reservation(s.config.Spec, p.stage, p.g.Length()))
 		s.Load(p.g, p.stage, wire.InTime, p.now)
 	}
 }
 
-// followReserve makes a reserve the standby once it has as much, and gives up one that never will.
+func (s *Gateway) shouldLoad(p *place, at *health.Holder) bool {
+	length := p.g.Length()
+	return s.fleet.KeepsLoaded(p.holder, at, length) ||
+		p.spare().Ready() && !p.g.Fresh() && s.fleet.LoadsAtLeisure(p.holder, at, length) && s.fleet.RebuildWait(at, p.now) == 0
+}
+
+// followReserve makes a reserve the standby once it has as much, and gives up one that never will, or that is badly placed.
 func (s *Gateway) followReserve(p *place, reserve *owner.Binding) {
-	switch h := holderOf(reserve.Peer()); {
-	case h.Verdict > health.Suspect || h.Leaving || reserve.Sealed() || s.health.Dead(p.holder, h, p.now):
+	h, exposure := holderOf(reserve.Peer()), s.exposure(p, reserve)
+	risk, riskNow := s.fleet.Risk(p.holder, h), s.fleet.Risk(p.holder, holderOf(p.spare().Peer()))
+	// A prompt's copies may never catch up, and an adopted one may not have said yet what it has.
+	measured := reserve.Secured() > 0 && p.spare().Secured() > 0
+	behind := placement.RebuildTime(p.holder, p.spare().Secured()-reserve.Secured())
+	caughtUp := reserve.Ready() && exposure <= s.exposure(p, p.spare())+2*wire.SecuredEvery || measured && behind <= 2*wire.SecuredEvery
+	var safer *health.Holder
+	if risk > riskNow {
+		safer = s.saferHolder(p)
+	}
+	switch {
+	case h.Verdict > health.Suspect || reserve.Sealed() || s.health.Dead(p.holder, h, p.now):
 		s.DropReserve(p.g, p.stage, p.now)
-	case h.Verdict == health.Serving && reserve.Ready() && s.exposure(p, reserve) <= s.exposure(p, p.spare())+2*wire.SecuredEvery:
+	case h.Leaving && risk < riskNow && measured && s.fleet.Bears(p.holder, behind):
+		s.SwapReserve(p.g, p.stage, p.now) // so it is kept until another is as safe
+	case h.Leaving:
+		s.DropReserve(p.g, p.stage, p.now)
+	case risk > riskNow && (safer == nil || s.fleet.Risk(p.holder, safer) < risk): // it was placed for an heir
+		if safer != nil || !p.awaitsNewStandby() {
+			s.DropReserve(p.g, p.stage, p.now)
+		}
+	case h.Verdict == health.Serving && caughtUp:
 		s.SwapReserve(p.g, p.stage, p.now)
 	}
 }

@@ -69,11 +69,12 @@ type binding struct {
 	index               int // in Holder.bindings
 	source              wire.Source
 	positions, expected int
-	sourceFrom          int  // the cursor when it began to read its source
-	inherited           int  // the positions that it had computed when a resume took it over
-	copyDue             int  // see wire.TopUp
-	toldSecured         int  // see tellSecured
-	caughtUp            bool // a copying spare has had all that its source had
+	sourceFrom          int    // the cursor when it began to read its source
+	inherited           int    // the positions that it had computed when a resume took it over
+	copyDue             int    // see wire.TopUp
+	toldSecured         int    // see tellSecured
+	standby             uint32 // see wire.Reused
+	caughtUp            bool   // a copying spare has had all that its source had
 	sampling            model.Sampling
 	tag                 wire.Tag
 	claimed, reserved   int64
@@ -226,6 +227,7 @@ func (h *Holder) count(b *binding, sign int, now clock.Time) {
 
 // activate makes a spare current.
 func (h *Holder) activate(b *binding, m *wire.Activate, now clock.Time) {
+	h.stopUnloading(b, now)
 	h.count(b, -1, now)
 	b.role, b.readyAt, b.cold = wire.Current, -1, false
 	b.urgent = b.urgent && b.known > b.prompt // the rest of a new prompt waits in line with the others

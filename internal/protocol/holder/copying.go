@@ -1,6 +1,7 @@
 package holder
 
 import (
+	"slices"
 	"time"
 
 	"fernhollow.example/baton/internal/protocol/link"
@@ -36,9 +37,9 @@ func (h *Holder) offerCopy(b *binding, f *feed) {
 // countCopied finds how many positions a standby has, which may be from its own store.
 func (b *binding) countCopied() {
 	b.copied = 0
-	for _, f := range b.feeds {
+	for _, f := range slices.Backward(b.feeds) { // a reserve comes after the standby
 		if f.copying {
-			b.copied = max(b.copied, f.Next())
+			b.copied, b.standby = max(b.copied, f.Next()), uint32(f.Link.Peer().Instance)
 		}
 	}
 }

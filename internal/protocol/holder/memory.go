@@ -2,6 +2,7 @@ package holder
 
 import (
 	"slices"
+	"time"
 
 	"fernhollow.example/baton/internal/protocol/wire"
 	"fernhollow.example/baton/internal/runtime/clock"
@@ -9,7 +10,8 @@ import (
 
 // This file keeps Config.Memory. Generations are admitted on the length that they are expected to
 // reach, and claim memory as they grow. When it runs out, the cheapest thing goes first: finished
-// turns, then state that waits for a resume, then large logs, then standbys. After that, running
+// turns, then state that waits for a resume, then large logs, then standbys, which go to the disk
+// if they can: see unload.go. After that, running
 // generations are paged out: see paging.go.
 
 // The store's buffers get a share of the memory. Half of that is only for chunks on their way
@@ -123,12 +125,24 @@ func (h *Holder) keepsInMemory(bytes int64) bool {
 
 // loadedBytes is as in wire.Report.
 func (h *Holder) loadedBytes() (bytes int64) {
+	diskless := !h.store.Holds(capacityOf(h.memory.wanted))
 	for i := 0; h.stats.Spares > 0 && i < len(h.bindings); i++ {
-		if b := h.bindings[i]; b.role == wire.Copying && !b.cold && b.owner != nil {
+		if b := h.bindings[i]; b.role == wire.Copying && (!b.cold || diskless) && b.owner != nil {
 			bytes += h.bytesOf(b, max(b.expected, b.room))
 		}
 	}
 	return bytes
+}
+
+// loadTime is wire.Report.Loads.
+func (h *Holder) loadTime() time.Duration {
+	positions := 0
+	for i := 0; h.stats.Spares > 0 && i < len(h.bindings); i++ {
+		if b := h.bindings[i]; b.role == wire.Copying && !b.cold && b.owner != nil && !b.shelved {
+			positions += b.loadTo - b.loadFrom
+		}
+	}
+	return time.Duration(float64(positions) * h.costs.Import.Slope)
 }
 
 // finalSizes is the fields and notes of the current bindings after their last tokens, and wire.Report.Longest.
@@ -225,6 +239,9 @@ func (h *Holder) runningFit() bool { return h.stats.ReservedBytes <= h.capacity(
 func (h *Holder) insistOnRoom(b *binding, bytes int64, now clock.Time) bool {
 	h.takeBackUnused(b, bytes)
 	h.forgetSentLogs(bytes)
+	if h.free() < bytes && h.standbyToUnload(b, now) != nil {
+		return false
+	}
 	if h.dropStandbys(bytes, !h.store.Spills(now) || h.runningFit() && !h.store.Writing(now), now) {
 		return true
 	}
@@ -292,7 +309,8 @@ func (h *Holder) dropStandbys(bytes int64, evenCold bool, now clock.Time) bool {
 		if h.free() >= bytes {
 			break
 		}
-		if b.role != wire.Current && !b.dropped && (h.holdsMemory(b) || b.fetched > 0 || evenCold) {
+		frees := h.holdsMemory(b) || b.fetched > 0 || evenCold && b.claimed+h.overflow() > 0
+		if b.role != wire.Current && !b.dropped && frees {
 			h.giveUp(b, wire.Full, now)
 		}
 	}
@@ -308,6 +326,11 @@ func (h *Holder) awaitMemory(b *binding, now clock.Time) {
 	case b.role == wire.Copying && !b.urgent && b.log.Len() == 0 && b.fetched == 0:
 		b.cold, b.queued = true, false
 		h.reportReady(b)
+	case !b.urgent && b.sealing == nil && h.mayUnload(b, now):
+		if h.memory.victim == nil {
+			h.startUnloading(b, now)
+		}
+		b.shelved, h.memory.spares = true, append(h.memory.spares, b)
 	case b.role == wire.Copying && !b.urgent, b.sealing != nil: // one that owes a seal would hold up a handover for ever
 		h.giveUp(b, wire.Full, now)
 	default: // it displaces nothing until it is current

@@ -86,6 +86,11 @@ func (h *Holder) makeWay(waiting *binding, now clock.Time) {
 		}
 		return
 	}
+	if standby := h.standbyToUnload(waiting, now); standby != nil {
+		h.startUnloading(standby, now)
+		h.finishPagingOut(now)
+		return
+	}
 	spills := h.store.Spills(now) && !h.store.Behind(now)
 	victim := h.longestResident(waiting, spills, now)
 	if spills && victim != nil && !h.store.Takes(h.chunksOf(victim)) { // a part of it on the disk would free nothing
@@ -222,7 +227,10 @@ func (h *Holder) finishPagingOut(now clock.Time) {
 		if b.log.Len() > 0 {
 			h.offerSave(b)
 		}
-	case b.saving != nil && b.saving.next == b.saving.end && b.pins == 0:
+	case b.saving == nil || b.saving.next < b.saving.end || b.pins > 0:
+	case b.unloading():
+		h.finishUnloading(b, now)
+	default:
 		b.stored, b.fetched, b.loadFrom, b.loadTo = b.saving.chunks, 0, 0, b.saving.end
 		b.saving, b.pagingOut, b.paged, h.memory.victim = nil, false, b.loadTo > 0, nil
 		if !h.isLast() { // tokens take no room, and a takeover reads them

@@ -35,6 +35,7 @@ type reports struct {
 
 	exposed time.Duration // in the latest report
 	loaded  int64         // likewise
+	loads   time.Duration // likewise
 	extras  wire.Extras   // likewise
 	longest int64         // likewise
 	working int
@@ -129,11 +130,11 @@ func (h *Holder) report(o *owner, now clock.Time) {
 	r := &h.reports
 	fresh := now-r.weighedAt > minReportEvery
 	if fresh {
-		r.weighedAt, r.loaded = now, h.loadedBytes()
+		r.weighedAt, r.loaded, r.loads = now, h.loadedBytes(), h.loadTime()
 		r.extras, r.longest = h.finalSizes()
 	}
 	report := h.scheduler.Report(fresh, now)
-	r.exposed, report.CPUWait = report.Exposed, h.cpu.wait
+	r.exposed, report.CPUWait, report.Loads = report.Exposed, h.cpu.wait, r.loads
 	report.Term, report.Others, report.Cores = o.term, h.stats.Live-o.live, h.config.Cores
 	report.Memory, report.Largest, report.Reserved = capacityOf(h.memory.wanted), capacityOf(h.memory.largest), h.stats.ReservedBytes
 	report.Diskless, report.Most, report.WarmUpPace = !h.store.Holds(report.Memory), h.memory.most+r.extras.Notes, h.config.WarmUpPace

@@ -98,6 +98,7 @@ func (h *Holder) detach(b *binding, heir uint64, now clock.Time) {
 		h.config.Audit.Record(event)
 	}
 	h.endRefill(b, now)
+	h.stopUnloading(b, now)
 	b.yielding, b.yielded, b.announced, b.sealing, b.undecided = false, false, false, nil, nil
 	b.consumed = wire.Mark{} // its new reader says what it has
 	b.resume, b.limit, b.released, b.target = 0, 0, 0, 0

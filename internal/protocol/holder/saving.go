@@ -82,7 +82,8 @@ func (h *Holder) finishSave(t *transfer, now clock.Time) {
 		count := min(size-offset, t.start+t.count-s.next)
 		h.copyPositions(c.Bytes, offset, t.bytes, s.next-t.start, count)
 		s.next += count
-		if offset+count == size || s.next == s.end {
+		if offset+count == size || s.next == s.end && !b.unloading() { // see joinTail
+			c.InSum = b.inSums.at[s.next]
 			h.store.Filled(c, now)
 		}
 	}

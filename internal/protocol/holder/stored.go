@@ -87,7 +87,9 @@ func (h *Holder) noteReuse(b *binding, earlier bool, now clock.Time) {
 		h.config.Audit.Record(event)
 	}
 	if b.role == wire.Current {
-		h.coder.Send(b.owner.link, &wire.Reused{Binding: b.id, Length: b.in.Cursor, Inherited: b.received(), Earlier: earlier, Found: b.found})
+		h.coder.Send(b.owner.link, &wire.Reused{
+			Binding: b.id, Length: b.in.Cursor, Inherited: b.received(), Earlier: earlier, Found: b.found, Standby: b.standby,
+		})
 	}
 }
 
@@ -130,6 +132,10 @@ func (h *Holder) fetchUpTo(b *binding, end int) {
 
 // startImport adds a binding's next stored positions to the job, or has it wait for them.
 func (h *Holder) startImport(b *binding, limit int, now clock.Time) {
+	if b.copiesPrincipal() {
+		h.copyPrincipal(b, limit)
+		return
+	}
 	size := h.chunkPositions
 	h.fetchUpTo(b, (b.loadFrom+max(2*limit, DefaultWindow/h.copyBytes))/size+1)
 	end := b.loadFrom
@@ -237,7 +243,7 @@ func (h *Holder) giveUpOnSlowReads(now clock.Time) {
 
 // readTime is the disk's time for what a binding is loading.
 func (h *Holder) readTime(b *binding) time.Duration {
-	if b.owner == nil || b.room == 0 || b.cold {
+	if b.owner == nil || b.room == 0 || b.cold || b.copiesPrincipal() {
 		return 0
 	}
 	return h.store.ChunkTime() * time.Duration(b.loadTo-b.loadFrom) / time.Duration(h.chunkPositions)

@@ -18,8 +18,8 @@ const (
 	FreshByteTime = 3 * time.Nanosecond
 )
 
-// transfer moves positions of state out of the engine (from) or into it (to).
-// What leaves goes to a standby (feed), or else into the store.
+// transfer moves positions of state out of the engine (from) or into it (to), or both for a refill.
+// What only leaves goes to a standby (feed), or else into the store.
 type transfer struct {
 	from, to     *binding
 	feed         *feed
@@ -59,8 +59,11 @@ func (h *Holder) addTransfer(t transfer) []byte {
 	h.job.transferred += t.count
 	b := t.binding()
 	b.pins++
+	if t.from != nil && t.to != nil {
+		t.to.pins++
+	}
 	// An owner knows of the copies that it has asked for. Of the others it must be told.
-	h.job.watched = h.job.watched || b.pagingOut || b.paged || t.to == nil && t.feed == nil && b.owner != nil || t.to != nil && t.start < b.trial.Positions
+	h.job.watched = h.job.watched || b.pagingOut || b.paged || t.from != nil && t.feed == nil && b.owner != nil || t.to != nil && t.start < b.trial.Positions
 	h.job.transfers = append(h.job.transfers, t)
 	return t.bytes
 }
@@ -71,6 +74,8 @@ func (t *transfer) run(engine model.Engine, stateBytes int) error {
 	state := t.bytes[:t.count*stateBytes]
 	if t.from != nil {
 		t.from.state.Export(state, t.start, t.count)
+	}
+	if t.to == nil {
 		return nil
 	}
 	return t.to.stateIn(engine).Import(state, t.count)
@@ -118,6 +123,12 @@ func (h *Holder) finishTransfer(t *transfer, now clock.Time) {
 		h.finishCopy(t, now)
 	default:
 		h.finishSave(t, now)
+	}
+	if t.from != nil && t.to != nil {
+		if t.err != nil {
+			h.drop(t.to, now)
+		}
+		h.unpin(t.to)
 	}
 	h.unpin(t.binding())
 }

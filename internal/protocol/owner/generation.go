@@ -187,9 +187,11 @@ func (g *Generation) Fresh() bool { return g.history.Len() == g.known }
 func (g *Generation) Resumable() bool { return g.resumable }
 
 // Findable reports whether the client's latest cursor names the holders that run the generation,
-// and will go on doing so. A resume that looked elsewhere would run their steps again.
+// and will go on doing so. A resume that looked elsewhere would run their steps again, and a reserve would be lost.
 func (g *Generation) Findable() bool {
-	moving := func(s slot) bool { return s.current.phase != serving || s.spare != nil && s.spare.announcedAt > 0 }
+	moving := func(s slot) bool {
+		return s.current.phase != serving || s.reserve != nil || g.replays(s) || s.spare != nil && s.spare.announcedAt > 0
+	}
 	return g.id == 0 || g.history.Len() > g.movedAt && !slices.ContainsFunc(g.slots, moving)
 }
 

@@ -167,6 +167,7 @@ func (o *Owner) takeReused(b *Binding, m *wire.Reused) {
 	slot := &b.generation.slots[b.stage]
 	b.generation.reused, slot.reused, slot.inherited, slot.continues = true, m.Length, m.Inherited, m.Earlier
 	slot.found = m.Found
+	o.followEarlier(b, m)
 	b.generation.stopSeeking(b.stage)
 	o.config.Policy.Changed(b.generation)
 }

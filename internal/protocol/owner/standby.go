@@ -1,6 +1,8 @@
 package owner
 
 import (
+	"slices"
+
 	"fernhollow.example/baton/internal/protocol/wire"
 	"fernhollow.example/baton/internal/runtime/clock"
 )
@@ -17,6 +19,21 @@ func (o *Owner) takeSecured(b *Binding, m *wire.Secured, now clock.Time) {
 	}
 }
 
+// followEarlier takes in what a stage's first binding began with. Its holder knows better than any cursor where the standby was.
+func (o *Owner) followEarlier(b *Binding, m *wire.Reused) {
+	g := b.generation
+	if g.Held() {
+		o.Release(g, m.Inherited)
+	}
+	if stages := len(g.slots); m.Earlier && m.Standby != 0 {
+		g.earlier.Holders = slices.Concat(g.earlier.Holders, make([]uint32, 2*stages))[:2*stages]
+		g.earlier.Holders[stages+b.stage] = m.Standby
+	}
+}
+
+// Replays reports whether a stage of a resume is ahead of the history. Its standby may be too, and cannot then be adopted.
+func (g *Generation) Replays(stage int) bool { return g.replays(g.slots[stage]) }
+
 // keepsTurn reports whether a spare has enough of a finished turn to be worth storing it too.
 func (b *Binding) keepsTurn() bool { return b != nil && b.role == wire.Copying && b.secured > 0 }
 
@@ -26,11 +43,11 @@ func (g *Generation) SecuredAt() clock.Time { return g.securedAt }
 // SecuredAt is the same for one copy.
 func (b *Binding) SecuredAt() clock.Time { return b.securedAt }
 
-// Hold keeps the last positions of a new request's prompt from the first stage, and so puts off the
-// first token, until Release. It is for before Launch. A resume cannot be held: its stages may
-// have to be given those positions before they can hand back.
+// Hold keeps the last positions of a prompt from the first stage, and so puts off the first token, until
+// Release. It is for before Launch. What a stage of a resume has had already is released at once, since
+// that stage needs it again before it can hand back.
 func (o *Owner) Hold(g *Generation, positions int) {
-	if g.id == 0 && g.earlier.Generation == 0 && g.history.Len() == g.prompt {
+	if g.id == 0 && g.history.Len() == g.prompt {
 		g.held = min(max(positions, 0), g.prompt)
 	}
 }

@@ -64,6 +64,9 @@ func (o *Owner) takeTokens(s *link.Session, m *wire.Data, payload []byte, now cl
 		o.counts.Fenced += uint64(m.Count)
 		return nil
 	}
+	if g.Held() {
+		o.config.Policy.Changed(g)
+	}
 	if g.in.Cursor == g.history.Len() {
 		o.emit(g, binary.LittleEndian.Uint32(tokens[len(tokens)-model.TokenBytes:]), note, now)
 	}
@@ -97,6 +100,9 @@ func (o *Owner) emit(g *Generation, token model.Token, note []byte, now clock.Ti
 	o.counts.Tokens++
 	if g.noteBytes > 0 {
 		o.longestNote = max(o.longestNote, wire.NoteOverhead+len(note))
+	}
+	if g.earlier.Generation != 0 && (g.Fresh() || slices.ContainsFunc(g.slots, g.replays)) {
+		o.config.Policy.Changed(g) // it may now adopt its standbys, which a second resume would not find
 	}
 	g.seeking = nil
 	g.append(token)

@@ -5,6 +5,7 @@ import (
 	"container/list"
 	"errors"
 	"hash/crc32"
+	"slices"
 	"time"
 
 	"fernhollow.example/baton/internal/runtime/clock"
@@ -77,6 +78,16 @@ func (s *Store) Fetch(c *Chunk) {
 		s.Allocate(c)
 		c.busy, c.full, c.unread = true, false, s.unread.PushBack(c)
 	}
+}
+
+// Unfetch undoes a Fetch, for a user that keeps the chunk.
+func (s *Store) Unfetch(c *Chunk, now clock.Time) {
+	c.fetchers--
+	s.callOff(c)
+	if c.full && c.slot == noSlot && !slices.Contains(s.unwritten, c) {
+		s.queueWrite(c, now)
+	}
+	s.settle(c)
 }
 
 // callOff ends a chunk's wait to be read, if nobody wants it any more.

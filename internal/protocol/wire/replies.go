@@ -21,7 +21,7 @@ type Report struct {
 	// Memory is the holder's limit, and Reserved what its current bindings are expected to grow to.
 	// Held is what all bindings have now, and Kept what the store has of finished turns.
 	Memory, Reserved, Held, Kept int64
-	// Loaded is what standbys take of Held, in the engine.
+	// Loaded is what standbys take of Held: those in the engine, and all if it is Diskless.
 	Loaded int64
 	// Largest is the highest that Memory has been. A generation that was accepted then may still grow to it.
 	Largest int64
@@ -47,6 +47,8 @@ type Report struct {
 	Standing time.Duration
 	// Exposed is the model's time for the positions that have no copy.
 	Exposed time.Duration
+	// Loads is the engine's time for what its standbys have yet to bring from the store, of those that are to.
+	Loads time.Duration
 	// GrantWait is how long it has kept a peer waiting to send more copies.
 	GrantWait time.Duration
 	// Lag is the least that tokens have lately waited here: a queue that does not go away.
@@ -118,7 +120,11 @@ func (m *Report) fields(c *codec.Codec) {
 	m.CPU.fields(c)
 	c.Bool(&m.Draining)
 	crowded, heavy := m.Crowding > 0, m.Extras != 0 || m.Longest != 0
-	c.Flags(&m.Diskless, &crowded, &heavy)
+	loading := m.Loads > 0
+	c.Flags(&m.Diskless, &crowded, &heavy, &loading)
+	if loading {
+		c.Span(&m.Loads)
+	}
 	if heavy {
 		c.Int64(&m.Extras)
 		c.Int64(&m.Longest)
@@ -138,6 +144,8 @@ type Reused struct {
 	Earlier bool
 	// Found is how many came from the store, when this binding or the earlier one began.
 	Found int
+	// Standby has the low bits of the instance that last copied the earlier binding, or 0.
+	Standby uint32
 }
 
 func (*Reused) kind() uint8 { return kindReused }
@@ -147,6 +155,7 @@ func (m *Reused) fields(c *codec.Codec) {
 	c.Count(&m.Inherited)
 	c.Bool(&m.Earlier)
 	c.Count(&m.Found)
+	c.Uint32(&m.Standby)
 }
 
 // Located answers [Locate]. Length is how far the binding has computed, and 0 if there is none.

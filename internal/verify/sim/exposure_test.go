@@ -81,7 +81,7 @@ func TestEveryTurnOfAConversationIsProtectedFromItsFirstToken(t *testing.T) {
 	}
 	eachLog(t, conversation)
 	t.Run("standbys that wait in the store", func(t *testing.T) {
-		conversation(t, func(s *setup) { s.stateBytes = 64 })
+		conversation(t, func(s *setup) { s.stateBytes, s.cost = 64, 150*time.Microsecond })
 	})
 }
 
@@ -119,6 +119,24 @@ func TestABurstOnAStoredPromptIsProtectedOrRefused(t *testing.T) {
 	}
 }
 
+// Each holder has the prompt stored, and its engine takes 6 s for its own half of the burst.
+func TestABurstOnAStoredPromptWaitsForItsStandbysToLoad(t *testing.T) {
+	s := costly(t, func(s *setup) { s.stages, s.stateBytes, s.stepDelay = 1, 512, 100*time.Millisecond })
+	first := s.request(longHistory, 20)
+	s.awaitClients()
+	s.runFor(8 * time.Second)
+	for range 16 {
+		s.ask(first, 150)
+		s.runFor(time.Millisecond)
+	}
+	burst := s.clients[1:]
+	s.await("first tokens", func() bool {
+		return !slices.ContainsFunc(burst, func(c *client) bool { return !c.done && len(c.request.Seen) == 0 })
+	})
+	busiest := slices.MaxFunc(burst, func(a, b *client) int { return s.at(a, 0).holder.Live() - s.at(b, 0).holder.Live() })
+	s.finishAfterKill(busiest)
+}
+
 func TestALongTurnIsStoredWhole(t *testing.T) {
 	s := costly(t, replicas(1), func(s *setup) { s.stages = 1 })
 	const length = 64_000 // whose paced save takes well over the 5 s for which an ended binding lingers
@@ -134,7 +152,8 @@ func TestAPeerThatWasFullIsAskedAgain(t *testing.T) {
 		s := costly(t, func(s *setup) { s.stages, s.disks, s.keepTurns, s.memory = 1, false, 0, 40<<20 })
 		c := s.request(longHistory, 2000)
 		s.awaitTokens(c, 1)
-		other := s.request(longHistory, 2)
+		other := s.newClient(0, longHistory, 2)
+		other.request.Resumed = true // or it would be refused
 		s.await("the other request", func() bool { return other.done })
 		s.expect(s.count(audit.Lost, s.gateway()) > 0, "the peer never dropped the standby")
 		s.runFor(8 * time.Second)

@@ -22,11 +22,9 @@ type exposures struct {
 // exposedCompletion is a request and its resumes.
 type exposedCompletion struct {
 	tokens int
-	// disturbed means that it met a loss or was resumed before its first token. Nothing then holds that token for a standby.
-	disturbed bool
+	// losses counts by stage those of its prompt. After two, the stage is on trial until it has had two tokens.
+	losses map[int]int
 }
-
-func (c *exposedCompletion) disturb() { c.disturbed = c.disturbed || c.tokens == 0 }
 
 type exposedGeneration struct {
 	*exposedCompletion
@@ -48,9 +46,7 @@ func (x *exposures) note(p *process, e *audit.Event) {
 	switch g, b := x.generations[e.Generation], x.bindings[e.Binding]; {
 	case e.Kind == audit.Began:
 		if x.completions[e.Binding] == nil {
-			x.completions[e.Binding] = &exposedCompletion{}
-		} else {
-			x.completions[e.Binding].disturb()
+			x.completions[e.Binding] = &exposedCompletion{losses: map[int]int{}}
 		}
 		x.generations[e.Generation] = &exposedGeneration{exposedCompletion: x.completions[e.Binding]}
 	case e.Kind == audit.Placed:
@@ -69,7 +65,9 @@ func (x *exposures) note(p *process, e *audit.Event) {
 	case e.Kind == audit.Copied, e.Kind == audit.Produced:
 		b.has = max(b.has, e.From+e.Count)
 	case e.Kind == audit.Lost:
-		b.disturb()
+		if b.current && b.tokens == 0 {
+			b.losses[b.stage]++
+		}
 		delete(x.bindings, e.Binding)
 	case e.Kind == audit.Freed, e.Kind == audit.Dropped && !b.ended:
 		delete(x.bindings, e.Binding)
@@ -92,10 +90,10 @@ func (x *exposures) lacking(b *exposedBinding) int {
 }
 
 // owed is the part of lacking that the rule is known to cover. It leaves out what a request has found stored, until its first
-// token (kill-before-held-first-token), and the start of a request that was disturbed (disturbed-stream-runs-exposed).
+// token (kill-before-held-first-token), and the start of one on trial (prompt-on-trial-runs-exposed).
 func (x *exposures) owed(b *exposedBinding) int {
 	switch {
-	case b.disturbed && b.tokens < 50:
+	case b.losses[b.stage] > 1 && b.tokens < 50:
 		return 0
 	case b.tokens == 0:
 		return min(x.lacking(b), b.has-b.found)

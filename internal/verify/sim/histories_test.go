@@ -169,7 +169,6 @@ func (h *histories) strike() {
 	case h.remaking || victim == nil:
 	case h.chance(0.5):
 		h.lose(victim)
-	case h.now < h.changedAt+settleTime || h.some(func(p *process) bool { return p.draining }): // see disturbed-stream-runs-exposed
 	default:
 		h.changedAt = h.now
 		f := oneOf(h.random, namedFault{"drain", drain}, namedFault{"move", move}, namedFault{"join", join}, gatewayDrain)

@@ -24,9 +24,3 @@ func TestKnownTurnsInTinyMemoryGiveOneTokenEach(t *testing.T) {
 	r := Run(2013442, nil)
 	known.Fails(t, "turns-crawl-in-tiny-memory", showing(&r, "never got its ending"))
 }
-
-func TestKnownANewStandbyBehindALargeLogIsOfNoUse(t *testing.T) {
-	t.Parallel()
-	r := runHistories(1454, nil)
-	known.Fails(t, "new-standby-behind-large-log", showing(&r, "waited"))
-}

@@ -196,3 +196,20 @@ func TestADrainLeavesTheLaterStandbysUsable(t *testing.T) {
 	f := s.finish()
 	s.expect(f.RebuiltPositions+f.OtherRebuiltPositions < 100, "want failovers to the standbys: %+v", f)
 }
+
+// Every stage but the last has a large log, and its heir has none of it. The last is lost before its new standby has caught up.
+func TestANewStandbyBehindALargeLogSavesWhatItHas(t *testing.T) {
+	for stages := 2; stages <= 3; stages++ {
+		s := costly(t, replicas(3), func(s *setup) { s.stages, s.activationBytes = stages, 3072 })
+		c := s.request(longHistory, 400)
+		s.awaitTokens(c, 20)
+		for stage := range stages {
+			s.kill(s.at(c, stage))
+		}
+		s.awaitTokens(c, 2)
+		last, g := stages-1, c.stream.generation
+		s.await("a new standby", func() bool { return g.Spare(last) != nil && g.Spare(last).Secured() > longHistory-2000 })
+		s.expect(!g.Spare(last).Ready(), "it has caught up")
+		s.finishAfterKill(c)
+	}
+}

@@ -39,8 +39,8 @@ type engine struct {
 
 // device is how an engine differs from one that only computes. Its times pass with the CPU idle.
 type device struct {
-	callCost, exportCost time.Duration // of each, whatever its size
-	limits               model.Limits
+	callCost, exportCost, importCost time.Duration // of each, whatever its size
+	limits                           model.Limits
 }
 
 // usage is what one job has asked of the engine.
@@ -283,6 +283,7 @@ func (s *state) Import(src []byte, count int) error {
 		s.words = append(s.words, s.last)
 	}
 	s.engine.job.copied += count
+	s.engine.job.idle += s.engine.importCost
 	return s.transfer(wire.Importing, len(s.words)-count, count)
 }
 

@@ -10,7 +10,6 @@ import (
 	"fernhollow.example/baton/internal/protocol/owner"
 	"fernhollow.example/baton/internal/protocol/wire"
 	"fernhollow.example/baton/internal/verify/audit"
-	"fernhollow.example/baton/internal/verify/known"
 )
 
 // More of the rule of exposure_test.go. The runs of histories_test.go found most of these.
@@ -307,24 +306,6 @@ func (s *script) exposed(c *client) error {
 		return fmt.Errorf("a loss would cost the stream %v", worst)
 	}
 	return nil
-}
-
-func TestAnIdleHolderKeepsAStandbyWhenMemoryRunsOut(t *testing.T) {
-	s, c := crowdedPeer(t)
-	s.newClient(0, longHistory, 2)
-	s.runFor(time.Second)
-	known.Fails(t, "full-memory-drops-standby", s.exposed(c))
-}
-
-func TestARequestResumedBeforeItsFirstTokenStartsProtected(t *testing.T) {
-	s, first, _ := storedOnce(t, func(*setup) {})
-	s.latency = 30 * time.Millisecond // so a copy takes seconds
-	next := s.ask(first, 50)
-	s.runFor(time.Second)
-	next.request.Earlier = next.stream.where
-	next.handOff()
-	s.awaitTokens(next, 1)
-	known.Fails(t, "disturbed-stream-runs-exposed", s.exposed(next))
 }
 
 // The old standby may have the position whose token the client has not seen, so only a binding with no source can take it over.

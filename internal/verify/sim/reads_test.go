@@ -1,9 +1,13 @@
 package sim
 
 import (
+	"slices"
 	"testing"
 	"time"
 
+	"fernhollow.example/baton/internal/policy/placement"
+	"fernhollow.example/baton/internal/protocol/owner"
+	"fernhollow.example/baton/internal/runtime/clock"
 	"fernhollow.example/baton/internal/verify/known"
 )
 
@@ -20,8 +24,25 @@ func TestATurnIsRecomputedIfThatIsQuickerThanItsDisk(t *testing.T) {
 	s.finish()
 }
 
-// killOverDisks returns lateAfterKill for standbys on the disk, which the engine would take 7 s to compute again.
-func killOverDisks(t *testing.T, slow func(*disk)) error {
+// crowdOutStandbys leaves each stage for a moment only the memory of what it runs.
+func (s *script) crowdOutStandbys() {
+	s.t.Helper()
+	stages := slices.DeleteFunc(slices.Clone(s.processes), func(p *process) bool { return !p.runsStage() })
+	for _, p := range stages {
+		p.turn(func(clock.Time) { p.holder.SetMemory(p.holder.Stats().ReservedBytes * 11 / 10) })
+		c := s.newClient(0, 1, 1)
+		c.request.Resumed, c.request.Earlier = true, owner.Whereabouts{Generation: 1, Holders: []uint32{uint32(p.links.Instance())}}
+	}
+	s.runFor(2 * time.Second)
+	for _, p := range stages {
+		stats := p.holder.Stats()
+		s.expect(stats.DiskBytes > stats.ReservedBytes*2/3, "%v has only %d bytes on its disk", p, stats.DiskBytes)
+		p.turn(func(clock.Time) { p.holder.SetMemory(s.memory) })
+	}
+}
+
+// killOverDisks returns lateAfterKill for standbys which the engine would take 7 s to compute again.
+func killOverDisks(t *testing.T, onDisk bool, slow func(*disk)) error {
 	t.Helper()
 	s := newScript(t, replicas(2), standbys, func(s *setup) {
 		s.stages, s.disks, s.stateBytes, s.memory, s.maxPositions = 1, true, 64, 40<<20, 4000
@@ -31,6 +52,9 @@ func killOverDisks(t *testing.T, slow func(*disk)) error {
 		s.awaitTokens(s.request(3000, 150), 1)
 	}
 	s.runFor(2 * time.Second)
+	if onDisk {
+		s.crowdOutStandbys()
+	}
 	s.eachDisk(slow)
 	return s.lateAfterKill(s.clients[0])
 }
@@ -42,14 +66,30 @@ func TestAKillCostsUnderFiveSecondsWithStandbysOnASlowDisk(t *testing.T) {
 		"takes 3 ms for each in turn":        func(d *disk) { d.readTime = 3 * time.Millisecond },
 		"pauses for 600 ms":                  func(d *disk) { d.readsEndAt = d.process.world.now + 600*time.Millisecond },
 	} {
-		if err := killOverDisks(t, slow); err != nil {
+		if err := killOverDisks(t, true, slow); err != nil {
 			t.Errorf("with a disk that %s, %v", name, err)
 		}
 	}
 }
 
 func TestAKillCostsUnderFiveSecondsWithStandbysOnADiskThatIsSlowerThanTheEngine(t *testing.T) {
-	known.Fails(t, "slow-disk-delays-failover", killOverDisks(t, func(d *disk) { d.readTime = 15 * time.Millisecond }))
+	crawl := func(d *disk) { d.readTime = 15 * time.Millisecond }
+	if err := killOverDisks(t, false, crawl); err != nil {
+		t.Error(err)
+	}
+	known.Fails(t, "slow-disk-delays-failover", killOverDisks(t, true, crawl))
+}
+
+// A call for each chunk would take 6 s in all.
+func TestImportsWithAFixedCostGrowBeyondAChunk(t *testing.T) {
+	s := costly(t, func(s *setup) {
+		s.stages, s.stateBytes, s.cost, s.device.importCost = 1, 64, 20*time.Microsecond, 12*time.Millisecond
+		s.standby, s.stepDelay = placement.Always, 200*time.Millisecond
+	})
+	c := s.request(36_000, 30)
+	s.awaitTokens(c, 15)
+	s.expect(c.stream.generation.Spare(0).Stored(), "the standby is loaded already")
+	s.finishAfterKill(c)
 }
 
 func TestHungReadsKeepNoMemoryFromARequest(t *testing.T) {

@@ -188,7 +188,9 @@ func TestAReserveCatchesUpOnceItIsTheStandby(t *testing.T) {
 }
 
 func TestTwoStagesLostWithinAStepOfAHandover(t *testing.T) {
-	known.Fails(t, "loss-within-a-step-of-drain", lateAfterDrainAndLoss(t, 100*time.Millisecond))
+	if err := lateAfterDrainAndLoss(t, 100*time.Millisecond); err != nil {
+		t.Error(err)
+	}
 }
 
 // The only peer begins to drain before it has any of a stored prompt.

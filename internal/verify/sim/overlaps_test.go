@@ -1,0 +1,139 @@
+package sim
+
+import (
+	"testing"
+	"time"
+
+	"fernhollow.example/baton/internal/verify/audit"
+	"fernhollow.example/baton/internal/verify/known"
+)
+
+// The rule of exposure_test.go, through resumes and through planned changes that overlap.
+
+func TestARequestResumedBeforeItsFirstTokenStartsProtected(t *testing.T) {
+	s, first, _ := storedOnce(t, func(*setup) {})
+	s.latency = 30 * time.Millisecond // so a copy takes seconds
+	next := s.ask(first, 50)
+	s.runFor(time.Second)
+	next.request.Earlier = next.stream.where
+	next.handOff()
+	s.awaitTokens(next, 1)
+	s.expect(len(next.generations) == 2, "it was not resumed")
+	s.judgeExposure()()
+	s.finishAfterKill(next)
+}
+
+// A prompt's only cursor is from before it had a standby.
+func TestAResumeFindsAStandbyThatItsCursorDoesNotName(t *testing.T) {
+	s := costly(t, func(s *setup) { s.stages = 1 })
+	c := s.request(longHistory, 20)
+	c.request.Earlier = c.stream.where
+	s.runFor(9 * time.Second)
+	c.handOff()
+	s.await("the resume", func() bool { return len(c.generations) == 2 })
+	s.runFor(50 * time.Millisecond)
+	s.finishAfterKill(c)
+}
+
+func TestAStreamThatIsHandedOffTwiceKeepsItsStandby(t *testing.T) {
+	for phase := range 4 {
+		s := costly(t, func(s *setup) { s.stages = 1 })
+		c := s.request(longHistory, 100)
+		s.awaitTokens(c, 10+phase)
+		for range 2 {
+			c.handOff()
+			s.awaitTokens(c, 1)
+			s.runFor(time.Millisecond)
+		}
+		s.expect(len(c.generations) == 3, "it had %d generations", len(c.generations))
+		s.finishAfterKill(c)
+	}
+}
+
+// The drain begins before the resume has adopted its standby.
+func TestAResumeKeepsItsStandbyThroughADrain(t *testing.T) {
+	eachLog(t, func(t *testing.T, logs func(*setup)) {
+		for _, ofStandby := range []bool{true, false} {
+			s := costly(t, logs, replicas(3), func(s *setup) { s.stepDelay = 200 * time.Millisecond })
+			c := s.request(longHistory, 100)
+			s.awaitTokens(c, 10)
+			leaving := s.at(c, 1)
+			if ofStandby {
+				leaving = s.standbyOf(1)
+			}
+			s.awaitTokens(c, 1)
+			c.handOff()
+			s.next(audit.Reused, 1)
+			leaving.drain()
+			s.runFor(700 * time.Millisecond)
+			s.finishAfterKill(c)
+		}
+	})
+}
+
+func TestADrainingGatewayKeepsAStreamWhoseReserveIsCatchingUp(t *testing.T) {
+	s := costly(t, replicas(3), func(s *setup) { s.stages = 1 })
+	c := s.request(longHistory, 600)
+	s.awaitTokens(c, 50)
+	g, leaving := c.stream.generation, s.standbyOf(0)
+	leaving.drain()
+	s.await("a reserve", func() bool { return g.Reserve(0) != nil && g.Reserve(0).Secured() > longHistory/2 })
+	s.await("the hand-off", func() bool {
+		c.handOff()
+		return g.Ended()
+	})
+	s.await("the drain's end", func() bool { return leaving.dead })
+	s.awaitTokens(c, 5)
+	copied := 0
+	for _, e := range s.record {
+		if e.Kind == audit.Copied {
+			copied += e.Count
+		}
+	}
+	s.expect(copied < 2*longHistory+500, "%d positions were copied, so the reserve began again", copied)
+	s.finishAfterKill(c)
+}
+
+// The reserve that is made for the heir is on the stream's own machine, so it is no standby for the stream.
+func TestAStreamStaysProtectedWhileItsHolderAndItsHeirMoveOnTwoMachines(t *testing.T) {
+	s := costly(t, func(s *setup) { s.stages, s.hosts = 1, 2 })
+	c := s.request(longHistory, 900)
+	s.awaitTokens(c, 50)
+	leaving := []*process{s.at(c, 0), s.standbyOf(0)}
+	stop := s.judgeExposure()
+	for _, p := range leaving {
+		move(s.world, p)
+		s.runFor(500 * time.Millisecond)
+	}
+	s.await("the moves' end", func() bool { return leaving[0].dead && leaving[1].dead })
+	stop()
+	s.finishAfterKill(c)
+}
+
+// A prompt's reserve never has all that its source has.
+func TestASaferCopyOfAPromptOutlastsItsHoldersMove(t *testing.T) {
+	s := costly(t, func(s *setup) { s.stages, s.hosts = 1, 1 })
+	c := s.request(longHistory, 50)
+	s.runFor(5 * time.Second)
+	s.hosts = 3
+	safer := s.startStage(2, 0, "", false)
+	s.await("a safer copy", func() bool {
+		return s.exposures.worst(s.at(c, 0), s.exposures.lacking) < time.Second && s.count(audit.Copied, safer) > 0
+	})
+	stop := s.judgeExposure()
+	move(s.world, safer)
+	s.await("the move's end", func() bool { return safer.dead })
+	stop()
+	s.finishSmoothly()
+}
+
+func TestAPromptThatHasLostAStageTwiceGetsAStandby(t *testing.T) {
+	s := costly(t, replicas(4), func(s *setup) { s.stages = 1 })
+	c := s.request(2*longHistory, 2)
+	for range 2 {
+		s.runFor(3 * time.Second)
+		s.crash(s.at(c, 0), betweenTurns, false, false)
+	}
+	s.runFor(10 * time.Second)
+	known.Fails(t, "prompt-on-trial-runs-exposed", s.exposed(c))
+}

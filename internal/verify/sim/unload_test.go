@@ -1,0 +1,79 @@
+package sim
+
+import (
+	"testing"
+	"time"
+
+	"fernhollow.example/baton/internal/verify/audit"
+	"fernhollow.example/baton/internal/verify/known"
+)
+
+// Standbys whose memory is needed.
+
+// The stream's length decides how much of its last chunk is in the engine, and a slow export how many copies come meanwhile.
+func TestAnIdleHolderKeepsAStandbyWhenMemoryRunsOut(t *testing.T) {
+	for phase := range 6 {
+		s, c := crowdedPeer(t)
+		s.runFor(time.Duration(phase) * 700 * time.Millisecond)
+		peer := s.standbyOf(0)
+		peer.engine.exportCost = time.Duration(phase) * 3 * time.Millisecond
+		stop := s.judgeExposure()
+		other := s.request(longHistory, 2)
+		s.expect(s.at(other, 0) == peer, "phase %d: the standby is not in the way", phase)
+		s.await("the other request", func() bool { return other.done })
+		stop()
+		s.expect(s.count(audit.Lost, s.gateway()) == 0, "phase %d: the standby was dropped", phase)
+		peer.engine.exportCost = 0
+		s.finishAfterKill(c)
+	}
+}
+
+func TestAStandbyThatIsLeavingTheEngineCanTakeOver(t *testing.T) {
+	s, c := crowdedPeer(t)
+	peer := s.standbyOf(0)
+	peer.engine.exportCost = 10 * time.Millisecond
+	other := s.request(longHistory, 2)
+	s.runFor(200 * time.Millisecond)
+	s.expect(other.stream.generation.Delivered() == 0, "the other request did not have to wait")
+	peer.engine.exportCost = 0
+	s.finishAfterKill(c)
+}
+
+// Both answers are far longer than expected, and end up needing over half of a stage each.
+func TestStandbysOutlastAnswersThatOutgrowTheirEstimate(t *testing.T) {
+	s := costly(t, func(s *setup) { s.stages, s.keepTurns, s.memory, s.stepDelay = 1, 0, 48<<20, time.Millisecond })
+	first := s.request(7000, 6000)
+	s.runFor(500 * time.Millisecond)
+	second := s.request(7000, 6000)
+	s.expect(s.at(first, 0) != s.at(second, 0), "both are on one holder")
+	stop := s.judgeExposure()
+	s.awaitTokens(first, 5800)
+	stop()
+	s.expect(s.count(audit.Lost, s.gateway()) == 0, "a standby was dropped")
+	s.finishSmoothly()
+}
+
+func disklessCrowdedPeer(t *testing.T) (*script, *client) {
+	t.Helper()
+	s := costly(t, func(s *setup) { s.stages, s.disks, s.keepTurns, s.memory = 1, false, 0, 40<<20 })
+	c := s.request(longHistory, 1000)
+	s.awaitTokens(c, 50)
+	return s, c
+}
+
+func TestAnIdleHolderWithNoDiskRefusesWhatWouldDisplaceALongStandby(t *testing.T) {
+	s, c := disklessCrowdedPeer(t)
+	stop := s.judgeExposure()
+	s.newClient(0, longHistory, 2)
+	s.runFor(5 * time.Second)
+	stop()
+	s.finishAfterKill(c)
+	s.awaitTokens(s.request(longHistory, 2), 1) // now there is room
+}
+
+func TestAStandbyOutlastsAResumeAtAHolderWithNoDisk(t *testing.T) {
+	s, c := disklessCrowdedPeer(t)
+	s.newClient(0, longHistory, 2).request.Resumed = true
+	s.runFor(time.Second)
+	known.Fails(t, "full-memory-drops-standby", s.exposed(c))
+}
