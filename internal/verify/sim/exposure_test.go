@@ -133,6 +133,8 @@ func TestABurstOnAStoredPromptWaitsForItsStandbysToLoad(t *testing.T) {
 	s.await("first tokens", func() bool {
 		return !slices.ContainsFunc(burst, func(c *client) bool { return !c.done && len(c.request.Seen) == 0 })
 	})
+	burst = slices.DeleteFunc(slices.Clone(burst), func(c *client) bool { return c.done })
+	s.expect(len(burst) >= 8, "only %d are running", len(burst))
 	busiest := slices.MaxFunc(burst, func(a, b *client) int { return s.at(a, 0).holder.Live() - s.at(b, 0).holder.Live() })
 	s.finishAfterKill(busiest)
 }
