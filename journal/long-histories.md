@@ -20,5 +20,5 @@ Its first version failed 30 of 120 seeds. The causes are in the files that name 
 
 | Seeds | What |
 | --- | --- |
-| 368, 701 | [catching-up-prompt-stalls](bug-catching-up-prompt-stalls.md). The second was only seen to look alike |
+| 368, 701 | [catching-up-prompt-stalls](bug-catching-up-prompt-stalls.md), which has since been fixed |
 | 758 | A loss would have cost 4.05 s, against the 4 s allowed. Not traced |

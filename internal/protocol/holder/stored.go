@@ -86,10 +86,12 @@ func (h *Holder) noteReuse(b *binding, earlier bool, now clock.Time) {
 		event.Value = uint64(b.received())
 		h.config.Audit.Record(event)
 	}
-	if b.role == wire.Current {
-		h.coder.Send(b.owner.link, &wire.Reused{
-			Binding: b.id, Length: b.in.Cursor, Inherited: b.received(), Earlier: earlier, Found: b.found, Standby: b.standby,
-		})
+	m := &wire.Reused{Binding: b.id, Length: b.in.Cursor, Inherited: b.received(), Earlier: earlier, Found: b.found, Standby: b.standby}
+	switch b.role {
+	case wire.Current:
+		h.coder.Send(b.owner.link, m)
+	case wire.Copying: // it matters only once the copy has taken over
+		h.coder.SendLater(b.owner.link, m)
 	}
 }
 

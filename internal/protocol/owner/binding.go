@@ -18,6 +18,7 @@ type slot struct {
 	// recomputed is the same for heirs, of the positions that the first binding found stored.
 	advanced, recomputed int
 	advancing            *Binding
+	ahead                int // how many positions an heir began with, if that was more than had been delivered
 	// reused is how many positions the first binding began with. continues means that they were
 	// those of the generation's earlier self, of which the earlier standby is a copy.
 	reused    int
@@ -84,6 +85,7 @@ type Copied struct {
 	// Whole means that it has had all that its source had, and Imported that its engine has too.
 	Whole, Imported bool
 	imports         bool // from its start
+	reused          int  // positions that it began with
 }
 
 // Loss is how a binding ended unasked.
@@ -154,34 +156,6 @@ func (b *Binding) Stored() bool { return b.loading == wire.NoHaste }
 
 // Loaded reports whether an urgent spare could take over at once.
 func (b *Binding) Loaded() bool { return b.loaded }
-
-// takeAdvanced counts new positions as progress if they have now passed every stage, though none
-// leaves the last, which has found them stored. The news is dated back, since it may have been long on its way.
-func (b *Binding) takeAdvanced(m *wire.Advanced, now clock.Time) {
-	g := b.generation
-	lacks := func(later slot) bool {
-		c := later.current
-		has := later.reused >= m.Length || c != b && c.resume >= m.Length
-		return !has || c.phase == lost || c.peer.Silence(now) > wire.AdvancedEvery
-	}
-	// The last stage's own count if it computes what its lost predecessor had found.
-	hidden := !slices.ContainsFunc(g.slots[min(b.stage+1, len(g.slots)-1):], lacks)
-	// If no stage has found them stored, later ones have them only because they have passed before.
-	hidden = hidden && slices.ContainsFunc(g.slots, func(s slot) bool { return s.reused >= m.Length })
-	slot := &g.slots[b.stage]
-	mark := &slot.advanced
-	if b.resume > 0 && m.Length <= slot.reused {
-		mark = &slot.recomputed
-	}
-	if m.Length <= *mark {
-		return
-	}
-	// A binding's first message may be of positions that a lost one had, and never told of.
-	if slot.advancing == b && hidden && g.Fresh() {
-		g.progressAt = max(g.progressAt, now-wire.AdvancedEvery)
-	}
-	*mark, slot.advancing = m.Length, b
-}
 
 // upstream is the log that a stage should read now. There is none while its writer is lost.
 func (g *Generation) upstream(stage int) wire.Source {

@@ -118,6 +118,7 @@ func (o *Owner) activate(g *Generation, stage int, order wire.Activate, now cloc
 	b.role, b.resume, b.source, b.trial = wire.Current, order.Resume, order.Source.Binding, order.Trial
 	b.seal.Source, b.sealed = 0, nil // it reads again, so what it said as a spare no longer holds
 	slot.current, slot.spare, slot.continues, g.movedAt = b, nil, false, g.history.Len()
+	b.noteHeadStart()
 	o.record(audit.Event{Kind: audit.Current, Stage: stage, Binding: b.id, From: order.Resume}, g, now)
 	o.send(b.peer, &order, now)
 	o.promoteReserve(slot, now)
@@ -164,6 +165,11 @@ func (o *Owner) takeReady(b *Binding, m *wire.Ready) {
 }
 
 func (o *Owner) takeReused(b *Binding, m *wire.Reused) {
+	if b.copied.Length > 0 {
+		b.copied.reused = m.Length
+		b.noteHeadStart()
+		return
+	}
 	slot := &b.generation.slots[b.stage]
 	b.generation.reused, slot.reused, slot.inherited, slot.continues = true, m.Length, m.Inherited, m.Earlier
 	slot.found = m.Found

@@ -11,7 +11,6 @@ import (
 	"fernhollow.example/baton/internal/policy/steer"
 	"fernhollow.example/baton/internal/protocol/owner"
 	"fernhollow.example/baton/internal/verify/audit"
-	"fernhollow.example/baton/internal/verify/known"
 	"fernhollow.example/baton/model"
 )
 
@@ -228,5 +227,26 @@ func TestAPromptThatCatchesUpSurvivesTheLossOfALaterStage(t *testing.T) {
 	s.expect(s.at(next, 1) == other, "it runs where it is stored")
 	s.kill(other)
 	s.awaitClients()
-	known.Fails(t, "catching-up-prompt-stalls", next.err)
+	s.expect(next.err == nil, "it ended with: %v", next.err)
+	s.finish()
+}
+
+// The stages after the first have passed the whole prompt on within seconds, though only one has it stored.
+func TestAPromptThatOnlyAMiddleStageHasStoredIsNotStalled(t *testing.T) {
+	s := costly(t, replicas(1), func(s *setup) { s.stages, s.cost = 3, 200*time.Microsecond })
+	first := s.request(longHistory, 2)
+	lost := []*process{s.at(first, 0), s.at(first, 2)}
+	s.awaitClients()
+	s.runFor(40 * time.Second)
+	for _, p := range lost {
+		s.kill(p)
+	}
+	s.runFor(3 * time.Second)
+	slow := s.startStage(0, 0, "", false)
+	s.startStage(0, 2, "", false)
+	s.runFor(time.Second)
+	slow.engine.slowness = 25
+	next := s.ask(first, 2)
+	s.finish()
+	s.expect(next.err == nil, "the next turn ended with: %v", next.err)
 }

@@ -1,0 +1,47 @@
+package owner
+
+import (
+	"slices"
+
+	"fernhollow.example/baton/internal/protocol/wire"
+	"fernhollow.example/baton/internal/runtime/clock"
+)
+
+// This file sees the progress of a prompt that some stage has found stored. Its positions leave the last
+// stage at once, and earlier stages may then need minutes to get as far.
+
+// takeAdvanced counts a stage's new positions as progress if the later stages have them already.
+// The news is dated back, since it may have been long on its way.
+func (b *Binding) takeAdvanced(m *wire.Advanced, now clock.Time) {
+	g := b.generation
+	lacks := func(later slot) bool {
+		c := later.current
+		has := later.reused >= m.Length || c != b && max(c.resume, g.in.Cursor) >= m.Length
+		return !has || c.phase == lost || c.peer.Silence(now) > wire.AdvancedEvery
+	}
+	// The last stage's own count if it computes what its lost predecessor had found.
+	hidden := !slices.ContainsFunc(g.slots[min(b.stage+1, len(g.slots)-1):], lacks)
+	// If no stage has found them stored, later ones have them only because they have passed before.
+	hidden = hidden && (slices.ContainsFunc(g.slots, func(s slot) bool { return s.reused >= m.Length }) ||
+		slices.ContainsFunc(g.slots[b.stage+1:], func(s slot) bool { return s.ahead >= m.Length }))
+	slot := &g.slots[b.stage]
+	mark := &slot.advanced
+	if b.resume > 0 && m.Length <= slot.reused {
+		mark = &slot.recomputed
+	}
+	if m.Length <= *mark {
+		return
+	}
+	// A binding's first message may be of positions that a lost one had, and never told of.
+	if slot.advancing == b && hidden && g.Fresh() {
+		g.progressAt = max(g.progressAt, now-wire.AdvancedEvery)
+	}
+	*mark, slot.advancing = m.Length, b
+}
+
+// noteHeadStart records what a copy began with, once that is known and the copy has taken over.
+func (b *Binding) noteHeadStart() {
+	if g := b.generation; b.role == wire.Current && b.copied.reused > g.in.Cursor {
+		g.slots[b.stage].ahead = max(g.slots[b.stage].ahead, b.copied.reused)
+	}
+}
