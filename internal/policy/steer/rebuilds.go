@@ -17,10 +17,19 @@ const raceAfter = 400 * time.Millisecond
 // and a second rebuild would come too late.
 const longRebuild = time.Second
 
-// awaitsRebuild reports whether a stream has long waited for an heir that has more rebuilds to do, or is still importing.
+// promptRaceAfter is raceAfter for a prompt, which no stream waits for. It only must not stall.
+const promptRaceAfter = 5 * time.Second
+
+// awaitsRebuild reports whether a generation has long waited for an heir that has more rebuilds to do, or is still importing.
 func (p *place) awaitsRebuild() bool {
-	return (queued(p.current) || p.current.Unproven() && p.holder.Report.Running > raceAfter/2) && !p.g.Fresh() && p.now-p.g.ProgressAt() > raceAfter
+	waited := p.now - p.g.ProgressAt()
+	if p.g.Fresh() {
+		return p.current.Unproven() && waited > promptRaceAfter && (p.racing() || p.holder.Report.Backlog > promptRaceAfter)
+	}
+	return (queued(p.current) || p.current.Unproven() && p.holder.Report.Running > raceAfter/2) && waited > raceAfter
 }
+
+func (p *place) racing() bool { return p.spare() != nil && p.spare().Role() == wire.Rebuilding }
 
 func queued(b *owner.Binding) bool {
 	return b.Unproven() && holderOf(b.Peer()).Report.Rebuilds > 0
@@ -52,6 +61,9 @@ func (s *Gateway) raceRebuild(p *place) {
 	own := time.Duration(need.Positions) * p.holder.Report.Bulk
 	h := s.fleet.Heir(need, p.now)
 	mayLose := p.holder.Verdict == health.Slow || own > longRebuild || 2*own < s.fleet.RebuildWait(p.holder, p.now)
+	if p.g.Fresh() && h != nil { // the rest of it will wait behind that peer's prompts
+		mayLose = 2*(h.Report.Backlog+own) < p.holder.Report.Backlog
+	}
 	if h != nil && h.Verdict == health.Serving && s.fleet.RebuildWait(h, p.now) == 0 && mayLose {
 		s.DropSpare(p.g, p.stage, p.now)
 		s.fleet.ChargeRebuild(h, need, p.now)
