@@ -210,9 +210,20 @@ func (r Record) Trial(stage int) (trial wire.Trial) {
 func (r Record) Spent(stage int) bool {
 	strikes := r.at(stage)
 	return slices.ContainsFunc(strikes, func(s strike) bool {
-		alike := strikes.Where(func(other wire.Strike) bool { return other.MayShareCause(s.Strike) })
-		return s.Alone && (s.own || !s.Doubtful) && (len(alike) >= strikes.limit() || len(strikes) >= maxScattered || slices.ContainsFunc(strikes, s.confirms))
+		return s.Alone && (s.own || !s.Doubtful) && (strikes.alike(s.Strike) >= strikes.limit() || len(strikes) >= maxScattered || slices.ContainsFunc(strikes, s.confirms))
 	})
+}
+
+// alike is the most strikes that one position of a failed call can have caused.
+func (r Record) alike(failure wire.Strike) (most int) {
+	for _, s := range r { // the best position is where one of their spans begins
+		at := max(s.Positions.From, failure.Positions.From)
+		cause := wire.Strike{Positions: wire.Span{From: at, To: at + 1}}
+		if failure.MayShareCause(cause) {
+			most = max(most, len(r.Where(cause.MayShareCause)))
+		}
+	}
+	return most
 }
 
 // Doubtful reports whether the strikes at a stage may well be chance.

@@ -24,3 +24,24 @@ func TestErrorAndExitOfOneEngineAreOneStrike(t *testing.T) {
 		t.Errorf("got %+v, want only the failed call", r.Strikes())
 	}
 }
+
+// A holder that ends just as the client leaves may have been at any position, but not at two.
+func TestOnlyStrikesAtOnePositionAddUp(t *testing.T) {
+	for _, test := range []struct {
+		spans []wire.Span
+		spent bool
+	}{
+		{[]wire.Span{{From: 78, To: 92}, {To: 4}, {To: 14}, {}}, false},
+		{[]wire.Span{{To: 10}, {From: 10, To: 20}, {From: 20, To: 30}, {To: 80}}, false},
+		{[]wire.Span{{From: 3, To: 92}, {To: 4}, {To: 14}, {}}, true},
+		{[]wire.Span{{}, {}, {}, {}}, true},
+	} {
+		var r Record
+		for i, span := range test.spans {
+			r = r.With(wire.Strike{Instance: uint64(i), Positions: span, Alone: true}, nil, time.Second)
+		}
+		if r.Spent(0) != test.spent {
+			t.Errorf("failures at %v: spent is %v", test.spans, !test.spent)
+		}
+	}
+}

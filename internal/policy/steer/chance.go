@@ -5,6 +5,8 @@ import (
 	"time"
 
 	"fernhollow.example/baton/internal/policy/health"
+	"fernhollow.example/baton/internal/protocol/owner"
+	"fernhollow.example/baton/internal/protocol/wire"
 	"fernhollow.example/baton/internal/runtime/clock"
 )
 
@@ -64,4 +66,18 @@ func (s *Gateway) unexplainedLosses(now clock.Time) []*health.Holder {
 		}
 	}
 	return lost
+}
+
+// passedByCopy reports whether another copy of a prompt has computed all that an engine may have failed on.
+// A popular prompt is on every holder, so no loss is without it, and only its success shows one to be chance.
+func (s *Gateway) passedByCopy(g *owner.Generation, failed wire.Span) bool {
+	p, end := planOf(g), g.Length()
+	if failed != (wire.Span{}) {
+		end = min(failed.To, end)
+	}
+	unsampled := end < p.prompt && s.config.Spec.StateIgnoresSampling
+	return inPrompt(g) && slices.ContainsFunc(s.Generations(), func(other *owner.Generation) bool {
+		o := planOf(other)
+		return o.request == p.request && o.tag != p.tag && other.Routed() && other.Delivered() >= end && (unsampled || o.sampling == p.sampling)
+	})
 }

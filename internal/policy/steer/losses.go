@@ -120,7 +120,7 @@ func (s *Gateway) strike(b *owner.Binding, strike wire.Strike, now clock.Time) {
 	p := planOf(g)
 	strike.Instance, strike.Stage, strike.Stream, strike.Length = h.Instance, b.Stage(), streamOf(p.sampling), g.Length()
 	strike.Tag, p.record = p.tag, s.recordOf(g, now)
-	strike.Doubtful = strike.Task == wire.Computing && !strike.Panicked && s.amidChance(p.record, h, now)
+	strike.Doubtful = strike.Task == wire.Computing && !strike.Panicked && (s.amidChance(p.record, h, now) || s.passedByCopy(g, strike.Positions))
 	p.record = p.record.With(strike, h, now)
 	for _, other := range s.copiesOf(g) {
 		planOf(other).record = planOf(other).record.Merge(p.record.Where(func(s wire.Strike) bool { return countsForCopies(s, p.prompt) }).Shared())

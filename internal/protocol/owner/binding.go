@@ -124,7 +124,11 @@ func (b *Binding) Unproven() bool { return b.resume > 0 && b.resume >= b.generat
 func (b *Binding) LeftAt() clock.Time { return b.leftAt }
 
 // Tried reports whether the binding's holder announces every call that it can be in.
-func (b *Binding) Tried() bool { return b.trial.Positions >= b.generation.Length() && !b.untried }
+func (b *Binding) Tried() bool {
+	g := b.generation
+	watched := b.trial.Watched == g.prompt && g.Length() == g.prompt
+	return (b.trial.Positions >= g.Length() || watched) && !b.untried
+}
 
 // Call is the call of the engine that the binding is known to be in.
 func (b *Binding) Call() wire.InCall { return b.call }

@@ -277,7 +277,15 @@ func (s *script) loseReplicasInTurn(c *client, count int, silent bool) {
 }
 
 func TestLostMachinesConvictNobody(t *testing.T) {
-	s := newScript(t, replicas(8), func(s *setup) { s.hosts, s.device.callCost = 8, 20*time.Millisecond })
+	loseMachinesInTurn(t, 1, func(s *setup) { s.hosts = 8 })
+	// If its stages stay together, every lost process has run the stream, and no loss elsewhere puts its strikes in doubt.
+	for seed := range uint64(40) {
+		loseMachinesInTurn(t, seed, func(s *setup) { s.stages, s.ownHosts = 2, true })
+	}
+}
+
+func loseMachinesInTurn(t *testing.T, seed uint64, layout func(*setup)) {
+	s := newSeededScript(t, seed, replicas(8), layout, func(s *setup) { s.device.callCost = 20 * time.Millisecond })
 	c := s.streaming(200)
 	for range maxCasualties + 1 { // the first is in a step, and the others in one call of the rebuild
 		victim := s.at(c, 1)
@@ -291,8 +299,10 @@ func TestLostMachinesConvictNobody(t *testing.T) {
 		s.await("a move", func() bool { return c.done || s.at(c, 1) != victim })
 	}
 	s.verdict()
-	measured(t, "it ended with %v", c.err)
-	s.expect(!errors.Is(c.err, owner.ErrPoisonous), "it was convicted")
+	if c.err != nil {
+		measured(t, "seed %d: it ended with %v", seed, c.err)
+	}
+	s.expect(!errors.Is(c.err, owner.ErrPoisonous), "seed %d: it was convicted", seed)
 }
 
 func TestBadRequestEndsAtMostFourProcesses(t *testing.T) {

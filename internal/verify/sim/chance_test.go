@@ -124,3 +124,45 @@ func TestABadExportDoesNotPassForChance(t *testing.T) {
 		s.expect(s.exits <= 2*maxCasualties, "seed %d: two requests ended %d processes", seed, s.exits)
 	}
 }
+
+// The last stage has nothing to do with the prompt until the first stage's slow call has returned.
+func TestAKillOutsideAWatchedPromptsCallsIsNoStrike(t *testing.T) {
+	s := newScript(t, replicas(8), slowCalls, func(s *setup) { s.stages = 2 })
+	for _, p := range s.processes {
+		if p.holder != nil && p.info.Stage == 0 {
+			p.engine.stuckFor = 800 * time.Millisecond
+		}
+	}
+	c := s.request(20, 5)
+	for kill := range maxCasualties {
+		s.runFor(10 * time.Millisecond)
+		s.await("a live holder", func() bool { return !s.at(c, 1).dead })
+		victim := s.at(c, 1)
+		if kill >= 2 {
+			s.await("its call", func() bool { return victim.working })
+		}
+		s.runFor(5 * time.Millisecond)
+		s.crash(victim, betweenTurns, false, false)
+	}
+	s.verdict()
+	s.expect(c.err == nil, "it ended with: %v", c.err)
+}
+
+func TestKillsWhereACopyHasPassedEndNoPrompt(t *testing.T) {
+	s := newScript(t, replicas(8), slowCalls, oneStage)
+	first := s.streaming(20)
+	c := s.retry(first, first.request.Sampling.Seed)
+	s.await("a route", func() bool { return c.stream != nil && c.stream.route != nil })
+	s.killUnderPrompt(maxCasualties, c)
+	s.verdict()
+	s.expect(c.err == nil, "it ended with: %v", c.err)
+}
+
+func TestCopiesThatPassDoNotExcuseABadSeed(t *testing.T) {
+	s := newScript(t, replicas(10), slowRestarts, oneStage)
+	good := s.request(20, 900)
+	s.awaitTokens(good, 1)
+	s.poison(s.retry(good, good.request.Sampling.Seed+1), 0, 5, exits)
+	s.verdict()
+	s.expect(s.exits == maxCasualties && good.err == nil, "it ended %d processes, and the other stream ended with: %v", s.exits, good.err)
+}

@@ -251,7 +251,7 @@ var policyMutants = []struct {
 		{"policy/steer/steer.go", "s.takeCharge(m, now)", ""},
 	}},
 	{"four strikes", "TestDoubleFaultsConvictNobody", []patch{
-		{"policy/health/strikes.go", "(len(alike) >= strikes.limit() ||", "(len(alike) >= 2 ||"},
+		{"policy/health/strikes.go", "(strikes.alike(s.Strike) >= strikes.limit() ||", "(strikes.alike(s.Strike) >= 2 ||"},
 	}},
 	{"strikes by stage", "TestThreeLostReplicasEndNoRequest", []patch{
 		{"policy/health/strikes.go", "return s.Stage == stage && s.Task == wire.Computing", "return s.Task == wire.Computing"},
@@ -270,7 +270,6 @@ var policyMutants = []struct {
 	}},
 	{"lost machines prove nothing", "TestLostMachinesConvictNobody", []patch{
 		{"policy/health/strikes.go", "s.holder == nil || s.machineLost()", "s.holder == nil"},
-		{"policy/steer/chance.go", "return count >= chanceLosses", "return false"},
 	}},
 	{"losses without the request", "TestSixLostReplicasEndNoRequest", []patch{
 		{"policy/steer/chance.go", "return count >= chanceLosses", "return false"},

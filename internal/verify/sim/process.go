@@ -107,6 +107,8 @@ func (w *world) startStage(replica, stage int, address string, incoming bool) *p
 	p := w.newProcess(roster.StageName(w.spec.Name, replica, stage), roster.Info{Role: roster.Stage, Replica: replica, Stage: stage}, address)
 	if w.hosts > 0 {
 		p.info.Host = strconv.Itoa((replica + stage) % w.hosts)
+	} else if w.ownHosts {
+		p.info.Host = strconv.Itoa(replica)
 	}
 	p.engine = engine{process: p, stage: stage, device: w.device}
 	p.call.init(p)
