@@ -1,20 +1,15 @@
-# A resume of an inexact model runs steps again
-
-**Partly fixed.** The rest is the known issue `inexact-resume-redoes-steps`.
+# A resume of an inexact model ran steps again
 
 **Found by** a model developer, who read the code, and a model tester, on real processes.
 
-**How it showed.** A resume threw all its state away, and every step ran again. No token that the client had seen changed.
+**How it showed.** A resume threw all its state away, and every step ran again, if a stage had been rebuilt after the client's cursor or had to be for the resume. No token that the client had seen changed.
 
-1. The stream had completed, and a stage had been rebuilt at any earlier time, or had started from another run's stored prompt.
-2. A stage was rebuilt after the client's cursor.
+**Cause.** A resume has each stage compare its old inputs with what its source has now, since two streams of one completion may have gone different ways. A source that has rebuilt them has other bytes, though its tokens are the same. And a rebuilt last stage may have other tokens than it first gave.
 
-**Cause.** A resume has each stage compare its old inputs with what its source has now, since two streams of one completion may have gone different ways. A source that had forgotten those outputs sent the checksum of its whole log, so any earlier difference counted (1). A source that has rebuilt them really has others (2).
+**Fix.** In an inexact model, the checksums of every log but the last are those of the tokens, and travel with the outputs. Stages then compare them just as in an exact model, so two special cases have gone: `vouched` and `Rebase`. A stage that a resume takes over also tells the gateway which tokens it has followed beyond the cursor, and those stand against a rebuilt last stage's.
 
-**Fix for 1.** The source also sends its checksum at the start of those outputs. The reader can then compare just them, as it does when it gets the bytes.
+**Tests.** `TestAResumeOfAnInexactModelRedoesNoStepAfterARebuild` and `TestAResumeOfAnInexactModelRedoesOnlyAStageThatIsLost`. The simulator's seeds now include inexact models, and check that each token follows from its client's own history.
 
-**Tests.** `TestAResumeOfAnInexactModelRedoesNoStepLongAfterARebuild` and, for 2, `TestKnownAResumeOfAnInexactModelRedoesStepsAfterARebuild`.
+**Cost.** Four bytes for each position between two stages of an inexact model. If a request has notes, such as log probabilities, those of a lost last stage are gone. Its heir's token then stands, and if that differs the other stages rebuild for the new history.
 
-**Cost.** Four bytes in such a message.
-
-**Why 2 is open.** Skipping the comparison would join two forks, which gives a wrong answer: see [that bug](bug-resume-joins-two-answers.md). A fix needs a checksum of the tokens themselves at every stage, and only the first stage sees those. That was not built.
+**What did not work.** Comparing only the outputs that the client had missed helped after earlier rebuilds, and not after later ones. Skipping the comparison [joins two forks](bug-resume-joins-two-answers.md).

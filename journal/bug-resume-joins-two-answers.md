@@ -6,7 +6,7 @@
 
 **Cause.** Only the first stage is compared with the history. Later ones are compared with their sources, but not in an inexact model. A cursor named the spec, and not the build.
 
-**Fix.** Such a stage keeps only the positions that the cursor's own generation has accepted, or that came from the same tokens seen. It reads the other inputs again, and the resume starts afresh if they differ. A cursor names the build, and another build refuses it as `other_model`. A running stream fails as `diverged`.
+**Fix.** Such a stage keeps only the positions that the cursor's own generation has accepted, or that came from the same tokens seen. It reads the other inputs again, and the resume starts afresh if they differ. [Checksums of the tokens](bug-inexact-resume-redoes-steps.md) have since taken the place of that. A cursor names the build, and another build refuses it as `other_model`. A running stream fails as `diverged`.
 
 **Tests.** `TestAResumeOfAnInexactModelJoinsNoTwoForks`, `TestAnAnswerIsNotFinishedByAnotherBuild` and `TestACursorNamesTheBuildOfAModelWithNoSettings`.
 

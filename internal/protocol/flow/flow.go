@@ -14,15 +14,18 @@ var castagnoli = crc32.MakeTable(crc32.Castagnoli)
 // Extend returns the checksum of a log after more bytes. That of an empty log is 0.
 func Extend(sum uint32, more []byte) uint32 { return crc32.Update(sum, castagnoli, more) }
 
-// Rebase returns the checksum that some bytes would have given after another log. They took their own from before to sum.
-func Rebase(sum, before, other uint32, bytes int) uint32 {
-	// A CRC is linear, so the difference between two logs goes the same way whatever follows both.
-	var zeros [4 << 10]byte
-	for ; bytes > 0 && before != other; bytes -= len(zeros) {
-		more := zeros[:min(bytes, len(zeros))]
-		before, other = Extend(before, more), Extend(other, more)
+// Appended returns the four bytes, as a little-endian number, that took a log from one checksum to the next.
+func Appended(before, after uint32) uint32 {
+	// A CRC adds them to its register and shifts that 32 times. Each shift can be undone.
+	register := ^after
+	for range 32 {
+		if register>>31 == 1 {
+			register = (register^crc32.Castagnoli)<<1 | 1
+		} else {
+			register <<= 1
+		}
 	}
-	return sum ^ before ^ other
+	return register ^ ^before
 }
 
 // Feed is the sending end.
@@ -48,14 +51,21 @@ func (f *Feed) Skip(count int) { f.next.From += count }
 
 // Pump sends the log's positions below upTo, as far as credit goes. It reports whether it
 // stopped for a congested link, and must be called again. A lone position never waits for that.
-func (f *Feed) Pump(log *blocks.Array, upTo int) (congested bool) {
+func (f *Feed) Pump(log *blocks.Array, upTo int) (congested bool) { return f.PumpWith(log, nil, upTo) }
+
+// PumpWith is Pump for a log whose checksums, by length, go with it, unless they are nil. See [wire.SumsTokens].
+func (f *Feed) PumpWith(log *blocks.Array, sums []uint32, upTo int) (congested bool) {
 	for upTo = min(upTo, f.Credit); f.next.From < upTo; f.next.From += f.next.Count {
 		if upTo-f.next.From > 1 && f.Link.Congested() {
 			return true
 		}
 		var outputs []byte
 		outputs, f.next.Count = log.Run(f.next.From, upTo-f.next.From)
-		wire.SendData(f.Link, &f.next, outputs)
+		if sums == nil {
+			wire.SendData(f.Link, &f.next, outputs)
+		} else {
+			wire.SendDataWithSums(f.Link, &f.next, sums[f.next.From+1:][:f.next.Count], outputs)
+		}
 	}
 	return false
 }

@@ -1,16 +1,19 @@
 package flow
 
 import (
-	"bytes"
+	"encoding/binary"
+	"math/rand/v2"
 	"testing"
 )
 
-func TestRebaseGivesTheChecksumAfterAnotherLog(t *testing.T) {
-	before, other := Extend(0, []byte("one log")), Extend(0, []byte("another"))
-	for _, size := range []int{0, 1, 4096, 10000} {
-		more := bytes.Repeat([]byte{7}, size)
-		if got, want := Rebase(Extend(before, more), before, other, size), Extend(other, more); got != want {
-			t.Errorf("after %d bytes: got %x, want %x", size, got, want)
+func TestAppendedReadsATokenFromTwoChecksums(t *testing.T) {
+	random, before := rand.New(rand.NewPCG(1, 2)), uint32(0)
+	for i := range 1000 {
+		token := random.Uint32() >> (i % 33)
+		after := Extend(before, binary.LittleEndian.AppendUint32(nil, token))
+		if got := Appended(before, after); got != token {
+			t.Fatalf("from %x to %x: got %x, want %x", before, after, got, token)
 		}
+		before = after
 	}
 }

@@ -142,13 +142,13 @@ func (h *Holder) bind(o *owner, m *wire.Bind, now clock.Time) error {
 	delete(h.expected, m.Generation)
 	delete(h.expected, m.Earlier)
 	if b != nil {
-		blanked, vouched, named := b.firstToken(), h.vouched(b, m), b.generation == m.Earlier
+		blanked, named := b.firstToken(), b.generation == m.Earlier
 		if b.remnant {
 			h.revive(b, m)
 		}
 		h.detach(b, m.Binding, now)
 		h.assign(b, o, m, now)
-		h.takeOver(b, m, blanked, vouched, named, now)
+		h.takeOver(b, m, blanked, named, now)
 	} else {
 		b = h.newBinding(m)
 		h.assign(b, o, m, now)
@@ -260,7 +260,8 @@ func (h *Holder) matches(b *binding, mark *wire.Mark, now clock.Time) bool {
 	if mark.Length == 0 || b.log.Len() < mark.Length {
 		return true
 	}
-	if b.logSums.at[mark.Length] != mark.Sum && !h.config.Spec.Inexact {
+	mayDiffer := h.config.Spec.Inexact && h.isLast() // it may rebuild other tokens than the history has
+	if b.logSums.at[mark.Length] != mark.Sum && !mayDiffer {
 		h.stats.Diverged++
 		h.giveUp(b, wire.Diverged, now)
 		return false

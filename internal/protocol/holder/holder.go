@@ -95,6 +95,8 @@ type Holder struct {
 	chunkPositions               int
 	// copiesLog is as in wire.CopiesLog, and sourceCopiesLog is that of the stage before.
 	copiesLog, sourceCopiesLog bool
+	// Likewise for wire.SumsTokens.
+	sumsTokens, sourceSumsTokens bool
 
 	owners    []*owner
 	charges   []relayedCharge
@@ -141,6 +143,7 @@ func New(config Config, newScheduler func(*Holder) Scheduler) *Holder {
 		config: config, inBytes: spec.InBytes(config.Stage), outBytes: spec.OutBytes(config.Stage),
 		copyBytes: wire.CopyBytes(spec, config.Stage), chunkPositions: wire.ChunkPositions(spec),
 		copiesLog: wire.CopiesLog(spec, config.Stage), sourceCopiesLog: config.Stage == 0 || wire.CopiesLog(spec, config.Stage-1),
+		sumsTokens: wire.SumsTokens(spec, config.Stage), sourceSumsTokens: wire.SumsTokens(spec, config.Stage-1),
 		copyWindows: map[*link.Session]*copyWindow{}, unheard: map[*link.Session]clock.Time{},
 		reports: newReports(), memory: memory{wanted: config.Memory, largest: config.Memory}, expected: expected{},
 	}

@@ -220,7 +220,7 @@ func (h *Holder) finishStep(b *binding, step *model.Step, gathered bool, now clo
 		}
 		b.inputs.done(b.log.Len())
 		yieldsToken := b.role == wire.Current && b.log.Len() >= b.known && b.log.Len() > b.resume
-		b.logSums.extend(step.Out, h.outBytes)
+		h.sumOutputs(b, step.Out)
 		h.extended(b, step.Count, yieldsToken && h.config.Spec.StepDelay > 0, now)
 	}
 	h.unpin(b)

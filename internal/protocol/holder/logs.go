@@ -32,9 +32,7 @@ func (h *Holder) logStart(b *binding) int {
 func (h *Holder) repeat(b *binding, f *feed) {
 	end := min(b.log.First(), f.has, b.released, f.Credit)
 	if end > f.Next() {
-		h.coder.Send(f.Link, &wire.Repeat{
-			Data: wire.Data{Pair: f.Pair(), From: f.Next(), Count: end - f.Next()}, Before: b.logSums.at[f.Next()], Sum: b.logSums.at[end],
-		})
+		h.coder.Send(f.Link, &wire.Repeat{Data: wire.Data{Pair: f.Pair(), From: f.Next(), Count: end - f.Next()}, Sum: b.logSums.at[end]})
 		f.Skip(end - f.Next())
 	}
 }

@@ -52,9 +52,9 @@ func (b *binding) noteAt(position int) string {
 
 // sendOutputs sends a reader the released outputs that it lacks, and reports whether its link is congested.
 // Only the newest can be a token that the owner waits for, so no other needs its note.
-func (b *binding) sendOutputs(f *feed) (congested bool) {
+func (h *Holder) sendOutputs(b *binding, f *feed) (congested bool) {
 	if b.notes == nil {
-		return f.Pump(&b.log, b.released)
+		return f.PumpWith(&b.log, h.sumsToSend(b), b.released)
 	}
 	newest := min(b.released, f.Credit) - 1
 	congested = f.Pump(&b.log, newest)

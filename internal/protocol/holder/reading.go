@@ -3,7 +3,6 @@ package holder
 import (
 	"fernhollow.example/baton/internal/base/codec"
 	"fernhollow.example/baton/internal/base/prefetch"
-	"fernhollow.example/baton/internal/protocol/flow"
 	"fernhollow.example/baton/internal/protocol/link"
 	"fernhollow.example/baton/internal/protocol/wire"
 	"fernhollow.example/baton/internal/runtime/clock"
@@ -105,25 +104,35 @@ func (h *Holder) Preview(messages [][]byte) {
 	}
 }
 
-func (h *Holder) takeData(s *link.Session, m *wire.Data, inputs []byte, now clock.Time) error {
-	if len(inputs) != m.Count*h.inBytes {
+func (h *Holder) takeData(s *link.Session, m *wire.Data, payload []byte, now clock.Time) error {
+	sumBytes := 0
+	if h.sourceSumsTokens {
+		sumBytes = wire.SumBytes
+	}
+	if len(payload) != m.Count*(sumBytes+h.inBytes) {
 		return codec.ErrMalformed
 	}
 	b := h.byID.Get(m.Reader)
 	if b == nil {
 		return nil
 	}
-	inputs = inputs[b.in.Trim(m)*h.inBytes:]
+	sums, inputs := payload[:m.Count*sumBytes], payload[m.Count*sumBytes:]
+	had := b.in.Trim(m)
+	sums, inputs = sums[had*sumBytes:], inputs[had*h.inBytes:]
 	if !h.accept(b, s, m, false, now) {
 		return nil
 	}
 	again := min(b.received()-m.From, m.Count)
-	if again > 0 && !h.confirm(b, m.From+again, flow.Extend(b.inSums.at[m.From], inputs[:again*h.inBytes]), now) {
+	if again > 0 && !h.confirm(b, m.From+again, sumAfter(b.inSums.at[m.From], sums[:again*sumBytes], inputs[:again*h.inBytes]), now) {
 		return nil
 	}
 	if again < m.Count {
 		b.inputs.add(inputs[again*h.inBytes:], m.From+again, m.Count-again)
-		b.inSums.extend(inputs[again*h.inBytes:], h.inBytes)
+		if h.sourceSumsTokens {
+			b.inSums.decode(sums[again*sumBytes:])
+		} else {
+			b.inSums.extend(inputs[again*h.inBytes:], h.inBytes)
+		}
 	}
 	h.accepted(b, s, m, now)
 	return nil
@@ -137,12 +146,8 @@ func (h *Holder) takeRepeat(s *link.Session, m *wire.Repeat, now clock.Time) err
 	if m.From+m.Count > b.received() {
 		return codec.ErrMalformed
 	}
-	sum := m.Sum
-	if h.config.Spec.Inexact { // earlier outputs may rightly differ, after a rebuild or a stored start
-		sum = flow.Rebase(m.Sum, m.Before, b.inSums.at[m.From], m.Count*h.inBytes)
-	}
 	b.in.Trim(&m.Data)
-	if h.accept(b, s, &m.Data, false, now) && h.confirm(b, b.in.Cursor, sum, now) {
+	if h.accept(b, s, &m.Data, false, now) && h.confirm(b, b.in.Cursor, m.Sum, now) {
 		h.accepted(b, s, &m.Data, now)
 	}
 	return nil

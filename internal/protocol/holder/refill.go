@@ -146,7 +146,7 @@ func (h *Holder) sendRefilled(b *binding, f *feed) (congested bool) {
 	if r == nil || r.dropped || f.Next() < r.log.First() {
 		return false
 	}
-	congested = f.Pump(&r.log, b.refilled)
+	congested = f.PumpWith(&r.log, h.sumsToSend(r), b.refilled)
 	if !h.copiesLog {
 		h.forgetLog(r, min(b.sent(), b.refilled))
 	}

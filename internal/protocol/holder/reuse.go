@@ -4,9 +4,11 @@ import (
 	"cmp"
 	"slices"
 
+	"fernhollow.example/baton/internal/protocol/flow"
 	"fernhollow.example/baton/internal/protocol/wire"
 	"fernhollow.example/baton/internal/runtime/clock"
 	"fernhollow.example/baton/internal/verify/audit"
+	"fernhollow.example/baton/model"
 )
 
 // This file gives a resumed request the binding that its earlier generation had here.
@@ -30,20 +32,6 @@ func (h *Holder) earlierSelf(m *wire.Bind) *binding {
 		return b
 	}
 	return nil
-}
-
-// vouched is how many positions of an earlier binding may be used without reading their inputs again. Two streams of
-// an inexact model can go different ways, and no reader's checksum would show that it had followed the other.
-func (h *Holder) vouched(b *binding, m *wire.Bind) int {
-	switch {
-	case !h.config.Spec.Inexact || m.Role != wire.Current:
-		return b.computed()
-	case b.generation == m.Earlier:
-		return b.in.Cursor
-	case b.seen == m.Seen:
-		return min(b.in.Cursor, b.prompt+b.seen.Length)
-	}
-	return min(b.in.Cursor, b.prompt)
 }
 
 // furthest returns the earlier binding that has run the most steps, or else the best spare, or nil.
@@ -107,12 +95,12 @@ func (h *Holder) detach(b *binding, heir uint64, now clock.Time) {
 
 // takeOver starts a detached binding in its new generation. The earlier one had blanked some outputs,
 // and named says that it is the one in the Bind.
-func (h *Holder) takeOver(b *binding, m *wire.Bind, blanked, vouched int, named bool, now clock.Time) {
+func (h *Holder) takeOver(b *binding, m *wire.Bind, blanked int, named bool, now clock.Time) {
 	if b.received() == 0 {
 		h.startFromStore(b, m, now)
 		return
 	}
-	b.in.Cursor = min(b.computed(), vouched, max(b.known-1, m.Limit))
+	b.in.Cursor = min(b.computed(), max(b.known-1, m.Limit))
 	b.cold = b.cold && b.log.Len() == 0 && b.fetched == 0
 	h.reblank(b, min(blanked, b.log.Len()))
 	b.inherited = b.computed()
@@ -123,6 +111,20 @@ func (h *Holder) takeOver(b *binding, m *wire.Bind, blanked, vouched int, named 
 		}
 	}
 	h.release(b)
+}
+
+// maxFollowed keeps a wire.Reused within the size of a message.
+const maxFollowed = 1 << 18
+
+// followed is for a wire.Reused. At every stage of an inexact model, the checksums of the inputs are those of the tokens.
+func (h *Holder) followed(b *binding) (after uint32, tokens []model.Token) {
+	if !h.config.Spec.Inexact || b.received() <= b.known {
+		return 0, nil
+	}
+	for position := b.known; position < min(b.received(), b.known+maxFollowed); position++ {
+		tokens = append(tokens, flow.Appended(b.inSums.at[position], b.inSums.at[position+1]))
+	}
+	return b.inSums.at[b.known], tokens
 }
 
 // received is the number of inputs that the binding has had, in any generation.

@@ -161,7 +161,7 @@ func (h *Holder) pump(b *binding) {
 			continue
 		}
 		h.repeat(b, f)
-		if h.sendRefilled(b, f) || f.Next() >= b.log.First() && b.sendOutputs(f) {
+		if h.sendRefilled(b, f) || f.Next() >= b.log.First() && h.sendOutputs(b, f) {
 			h.congested.Add(b)
 		}
 	}

@@ -89,6 +89,7 @@ func (h *Holder) noteReuse(b *binding, earlier bool, now clock.Time) {
 	m := &wire.Reused{Binding: b.id, Length: b.in.Cursor, Inherited: b.received(), Earlier: earlier, Found: b.found, Standby: b.standby}
 	switch b.role {
 	case wire.Current:
+		m.After, m.Followed = h.followed(b)
 		h.coder.Send(b.owner.link, m)
 	case wire.Copying: // it matters only once the copy has taken over
 		h.coder.SendLater(b.owner.link, m)
@@ -194,7 +195,7 @@ func (h *Holder) finishImport(t *transfer, parts layout, now clock.Time) {
 	if h.copiesLog {
 		h.blank(b, parts.log, t.start)
 		b.log.Append(parts.log, t.count)
-		b.logSums.extend(parts.log, h.outBytes)
+		h.sumOutputs(b, parts.log)
 	} else {
 		b.log.Skip(t.count)
 		b.logSums.decode(parts.log)

@@ -36,3 +36,30 @@ func (s *sums) decode(src []byte) {
 		s.push(binary.LittleEndian.Uint32(src))
 	}
 }
+
+// sumAfter is the checksum after some records: the last of those that came with them, if any did.
+func sumAfter(before uint32, sums, records []byte) uint32 {
+	if len(sums) > 0 {
+		return lastInSum(sums)
+	}
+	return flow.Extend(before, records)
+}
+
+// sumOutputs extends the checksums of a binding's log over some new outputs.
+func (h *Holder) sumOutputs(b *binding, outputs []byte) {
+	if !h.sumsTokens {
+		b.logSums.extend(outputs, h.outBytes)
+		return
+	}
+	for _, sum := range b.inSums.at[len(b.logSums.at):][:len(outputs)/h.outBytes] {
+		b.logSums.push(sum)
+	}
+}
+
+// sumsToSend returns the checksums of a binding's log, if its readers cannot compute them.
+func (h *Holder) sumsToSend(b *binding) []uint32 {
+	if h.sumsTokens {
+		return b.logSums.at
+	}
+	return nil
+}

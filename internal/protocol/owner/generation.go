@@ -132,6 +132,8 @@ type Generation struct {
 
 	refills []*Binding // see refills.go
 	seeking []bool     // by stage, from a resume until its first token; see seeking.go
+	// followed is the tokens that stages have had beyond the history, in an earlier generation. See [Generation.follow].
+	followed []model.Token
 	// requeueAsked is as in wire.Requeue, and requeuedFrom is the id that it had when it last obeyed.
 	requeueAsked bool
 	requeuedFrom uint64

@@ -174,6 +174,9 @@ func (o *Owner) takeReused(b *Binding, m *wire.Reused) {
 	b.generation.reused, slot.reused, slot.inherited, slot.continues = true, m.Length, m.Inherited, m.Earlier
 	slot.found = m.Found
 	o.followEarlier(b, m)
+	if g := b.generation; len(m.Followed) > len(g.followed) && g.Fresh() && m.After == g.historySum(g.known) {
+		g.followed = m.Followed
+	}
 	b.generation.stopSeeking(b.stage)
 	o.config.Policy.Changed(b.generation)
 }

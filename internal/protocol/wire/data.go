@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"fernhollow.example/baton/internal/base/codec"
+	"fernhollow.example/baton/model"
 )
 
 // Pair names a reader and the log that it reads. Each is a binding or, for the owner, the generation.
@@ -94,9 +95,16 @@ type Unsubscribe struct{ Pair }
 func (*Unsubscribe) kind() uint8 { return kindUnsubscribe }
 
 // Data carries positions of a log. Its payload is their outputs, and from the last stage then the last one's note.
+// If [SumsTokens] holds, the log's checksum at each position comes first.
 type Data struct {
 	Pair
 	From, Count int
+}
+
+// SumsTokens reports whether the checksums of a stage's log are those of the tokens behind it, and not of its bytes.
+// An inexact model's bytes differ after any rebuild, and only the tokens show whether two stages have the same history.
+func SumsTokens(spec model.Spec, stage int) bool {
+	return spec.Inexact && stage >= 0 && stage < spec.Stages-1
 }
 
 func (*Data) kind() uint8 { return kindData }
@@ -136,14 +144,13 @@ func ReaderOf(message []byte) uint64 {
 // Repeat stands for a [Data] whose reader has had the outputs, and whose source has forgotten them.
 type Repeat struct {
 	Data
-	// Before and Sum are the checksums of the log up to their start and their end.
-	Before, Sum uint32
+	// Sum is the checksum of the log up to their end.
+	Sum uint32
 }
 
 func (*Repeat) kind() uint8 { return kindRepeat }
 func (m *Repeat) fields(c *codec.Codec) {
 	m.Data.fields(c)
-	c.Uint32(&m.Before)
 	c.Uint32(&m.Sum)
 }
 

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"fernhollow.example/baton/internal/base/codec"
+	"fernhollow.example/baton/model"
 )
 
 // This file has the messages from a holder to an owner.
@@ -146,6 +147,9 @@ type Reused struct {
 	Found int
 	// Standby has the low bits of the instance that last copied the earlier binding, or 0.
 	Standby uint32
+	// Followed is for an inexact model: the tokens that it has had beyond Bind.Known, and After the checksum of those before.
+	Followed []model.Token
+	After    uint32
 }
 
 func (*Reused) kind() uint8 { return kindReused }
@@ -156,6 +160,8 @@ func (m *Reused) fields(c *codec.Codec) {
 	c.Bool(&m.Earlier)
 	c.Count(&m.Found)
 	c.Uint32(&m.Standby)
+	codec.List(c, &m.Followed, (*codec.Codec).Uint32)
+	c.Uint32(&m.After)
 }
 
 // Located answers [Locate]. Length is how far the binding has computed, and 0 if there is none.

@@ -17,6 +17,8 @@
 package wire
 
 import (
+	"encoding/binary"
+
 	"fernhollow.example/baton/internal/base/codec"
 	"fernhollow.example/baton/internal/protocol/link"
 )
@@ -102,6 +104,16 @@ func SendData(s *link.Session, m *Data, payload []byte) {
 	var head [dataBytes]byte
 	m.put(&head)
 	s.Send(head[:], payload)
+}
+
+// SendDataWithSums queues a [Data] of a log for which [SumsTokens] holds.
+func SendDataWithSums(s *link.Session, m *Data, sums []uint32, outputs []byte) {
+	head := make([]byte, dataBytes, dataBytes+len(sums)*SumBytes)
+	m.put((*[dataBytes]byte)(head))
+	for _, sum := range sums {
+		head = binary.LittleEndian.AppendUint32(head, sum)
+	}
+	s.Send(head, outputs)
 }
 
 // SendCopy queues a [Copy] with its payload.

@@ -284,6 +284,9 @@ func (s *stream) Token(token model.Token, note []byte, _ clock.Time) {
 	if i := len(c.request.Seen); c.want != nil && (i >= len(c.want) || c.want[i] != token) {
 		c.world.problem("token %d of client %d is not that of a run with no faults", i, c.number)
 	}
+	if c.world.inexact && !c.world.mayFollow(slices.Concat(c.request.Prompt, c.request.Seen), c.seed(), token) {
+		c.world.problem("token %d of client %d follows from another history", len(c.request.Seen), c.number)
+	}
 	position := len(c.request.Prompt) + len(c.request.Seen) - 1
 	if want := c.world.noteOf(c.request.Sampling.Fields, position, token); string(note) != want {
 		c.world.problem("token %d of client %d has the wrong note: %q, and not %q", len(c.request.Seen), c.number, note, want)

@@ -71,6 +71,9 @@ func (s *setup) firstWord(seed uint32) uint32 {
 
 // compute returns a position's state and output.
 func (s *setup) compute(last, input, seed uint32, stage int) (word, output uint32) {
+	if s.inexact {
+		return s.computeInexactly(last, input, seed, stage)
+	}
 	word = mix(last+uint32(stage), input)
 	switch {
 	case stage < s.stages-1:
@@ -79,6 +82,28 @@ func (s *setup) compute(last, input, seed uint32, stage int) (word, output uint3
 		return word, mix(mix(word, 1), seed) % vocabulary
 	}
 	return word, mix(word, 1) % vocabulary
+}
+
+// Whimsy changes only the low bits of an inexact model's words and tokens. The high ones follow from the
+// history alone, and so show a token that rests on another.
+const looseWordBits, looseTokenBits = 16, 5
+
+func (s *setup) computeInexactly(last, input, seed uint32, stage int) (word, output uint32) {
+	firm := input
+	if stage > 0 {
+		firm >>= looseWordBits
+	}
+	firm = mix(last>>looseWordBits+uint32(stage), firm) % (1 << (32 - looseWordBits))
+	word = firm<<looseWordBits | mix(last, input)%(1<<looseWordBits)
+	if stage < s.stages-1 {
+		return word, word
+	}
+	return word, (mix(firm, seed)<<looseTokenBits | mix(word, 1)%(1<<looseTokenBits)) % vocabulary
+}
+
+// mayFollow reports whether an inexact model can give a token after a history.
+func (s *setup) mayFollow(history []model.Token, seed uint32, token model.Token) bool {
+	return s.newOracle(history, seed).next>>looseTokenBits == token>>looseTokenBits
 }
 
 // noteOf is what the last stage returns with the token after a position. Some tokens have nothing.
@@ -229,7 +254,11 @@ func (e *engine) step(step *model.Step) *poison {
 	clear(step.Out)
 	for i := range step.Count {
 		last := s.last
-		if w.whimsy > 0 && w.chance(w.whimsy) {
+		switch {
+		case w.whimsy == 0 || !w.chance(w.whimsy):
+		case w.inexact:
+			last ^= w.random.Uint32N(1 << looseWordBits)
+		default:
 			last += w.random.Uint32()
 		}
 		word, output := w.compute(last, binary.LittleEndian.Uint32(step.In[i*inBytes:]), s.seed, e.stage)

@@ -104,6 +104,10 @@ var mutants = []struct {
 	{"checksum", audit.SameTokens, []patch{
 		{"protocol/holder/binding.go", "b.logSums.at[mark.Length] != mark.Sum", "false"},
 	}},
+	{"checksum of an inexact model's tokens", "follows from another history", []patch{
+		{"protocol/holder/binding.go", "h.config.Spec.Inexact && h.isLast()", "h.config.Spec.Inexact"},
+		{"protocol/holder/reuse.go", "if sum != b.inSums.at[length] {", "if false {"},
+	}},
 	{"hand-back", audit.StepOnce, []patch{
 		{"protocol/owner/repair.go", "at = old.final", "at = 0"},
 	}},

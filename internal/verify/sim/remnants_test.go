@@ -1,14 +1,12 @@
 package sim
 
 import (
-	"errors"
 	"slices"
 	"testing"
 	"time"
 
 	"fernhollow.example/baton/internal/protocol/owner"
 	"fernhollow.example/baton/internal/verify/audit"
-	"fernhollow.example/baton/internal/verify/known"
 )
 
 func (s *script) resumable(tokens int) *client {
@@ -60,7 +58,7 @@ func TestADrainWaitsForTheResultsThatItCannotHandOn(t *testing.T) {
 // The first stage's checksums differ from its reader's since the rebuild, though the outputs that the client missed do not.
 func TestAResumeOfAnInexactModelRedoesNoStepLongAfterARebuild(t *testing.T) {
 	for name, change := range map[string]func(*setup){"small logs": func(*setup) {}, "large logs": wideActivations} {
-		s := newScript(t, change, func(s *setup) { s.whimsy, s.inexact = 1, true })
+		s := newScript(t, change, inexact)
 		c := s.resumable(60)
 		s.kill(s.at(c, 0))
 		s.awaitTokens(c, 5)
@@ -75,24 +73,50 @@ func TestAResumeOfAnInexactModelRedoesNoStepLongAfterARebuild(t *testing.T) {
 	}
 }
 
-// The first stage's heir computes other outputs than its reader has had. To a resume, that looks like two forks.
-func TestKnownAResumeOfAnInexactModelRedoesStepsAfterARebuild(t *testing.T) {
-	s := newScript(t, func(s *setup) { s.whimsy, s.inexact = 1, true })
-	c := s.resumable(60)
-	s.awaitTokens(c, 5)
-	first := s.at(c, 0)
-	c.stream = nil
-	s.runFor(100 * time.Millisecond)
-	s.kill(first)
-	s.runFor(500 * time.Millisecond)
-	c.connect()
-	s.awaitClients()
-	s.expect(c.err == nil, "it ended with %v", c.err)
-	var verdict error
-	if c.reused == 0 {
-		verdict = errors.New("the resume computed everything again")
+func inexact(s *setup) { s.whimsy, s.inexact = 1, true }
+
+// An heir computes other outputs than its reader has had, and at the last stage other tokens than the history has.
+func TestAResumeOfAnInexactModelRedoesNoStepAfterARebuild(t *testing.T) {
+	for name, change := range map[string]func(*setup){"small logs": func(*setup) {}, "large logs": wideActivations} {
+		for stage := range 3 {
+			s := newScript(t, inexact, change)
+			c := s.resumable(60)
+			s.awaitTokens(c, 5)
+			victim, unheard := s.at(c, stage), c.stream
+			c.stream = nil
+			s.runFor(100 * time.Millisecond)
+			s.kill(victim)
+			s.runFor(500 * time.Millisecond)
+			passed, since := unheard.generation.Delivered(), len(s.record)
+			c.connect()
+			s.finish()
+			again := slices.ContainsFunc(s.record[since:], func(e recorded) bool { return e.Kind == audit.Stepped && e.From < passed })
+			s.expect(c.reused > 0 && !again, "%s, stage %d: it reused %d positions; steps ran again: %v", name, stage, c.reused, again)
+		}
 	}
-	known.Fails(t, "inexact-resume-redoes-steps", verdict)
+}
+
+// The resume itself computes that stage anew, and the others keep what they have.
+func TestAResumeOfAnInexactModelRedoesOnlyAStageThatIsLost(t *testing.T) {
+	for stage := range 3 {
+		s := newScript(t, inexact)
+		c := s.resumable(60)
+		s.awaitTokens(c, 5)
+		victim, unheard := s.at(c, stage), c.stream
+		c.stream = nil
+		s.runFor(200 * time.Millisecond)
+		passed := unheard.generation.Delivered()
+		c.stream = unheard
+		c.hangUp(0)
+		s.runFor(50 * time.Millisecond)
+		s.kill(victim)
+		s.runFor(50 * time.Millisecond)
+		since := len(s.record)
+		c.connect()
+		s.finish()
+		again := slices.ContainsFunc(s.record[since:], func(e recorded) bool { return e.Kind == audit.Stepped && e.From < passed && e.Stage != stage })
+		s.expect(!again, "stage %d was lost, and another ran its steps again", stage)
+	}
 }
 
 // The resume asks for no more cursors, but its client still has the first.

@@ -90,6 +90,7 @@ func runMode(m *mode, seed uint64, trace io.Writer) (result Result) {
 	if m.poisons { // its position has to be known, and reached
 		s.whimsy, s.endOfText = 0, nil
 	}
+	s.inexact = s.whimsy > 0 && rand.New(rand.NewPCG(seed, 46)).IntN(2) == 0
 	if seed/uint64(len(modes))%4 == 3 { // a quarter of each mode's seeds
 		s.hosts = 4
 	}
@@ -130,7 +131,7 @@ func runMode(m *mode, seed uint64, trace io.Writer) (result Result) {
 // judgeLosses holds the causes in the record to what really happened.
 func (n *nemesis) judgeLosses(r *audit.Report) {
 	w, m := n.world, n.mode
-	if n.harmed || w.exits > 0 || m.poisons || m.meddles || w.whimsy > 0 {
+	if n.harmed || w.exits > 0 || m.poisons || m.meddles || w.whimsy > 0 && !w.inexact {
 		return
 	}
 	// A stream that is not resumable leaves nothing, and short memory need not keep the results of a completed one.
@@ -355,7 +356,7 @@ func (w *world) judgeEndings(m *mode, n *nemesis) {
 		case c.err == nil, c.refused, errors.Is(c.err, owner.ErrCancelled):
 		case errors.Is(c.err, owner.ErrStalled) && (m.mayStall || c.diverged && n.leftSlow):
 		case errors.Is(c.err, owner.ErrStalled) && (n.injected > 1 || poisoned > 1 || c.doomed()) && w.heldUpByEngines(c):
-		case errors.Is(c.err, owner.ErrDiverged) && w.whimsy > 0:
+		case errors.Is(c.err, owner.ErrDiverged) && w.whimsy > 0 && !w.inexact:
 		// Poison that has failed on only one machine is not named.
 		case (errors.Is(c.err, owner.ErrPoisonous) || errors.Is(c.err, owner.ErrModel)) && c.doomed():
 		default:
