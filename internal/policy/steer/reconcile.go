@@ -203,7 +203,8 @@ func (s *Gateway) replace(p *place) {
 		s.HandOver(p.g, p.stage, deadLink, true, p.now)
 	}
 	// A machine may be blamed for one holder's links, and the others on it can then still deliver.
-	stalls := p.holder.Stalls(s.neighbour(p, -1)) || p.holder.Stalls(s.neighbour(p, +1))
+	// Inputs that a stage has had before go round a dead link, by the gateway.
+	stalls := p.holder.Stalls(s.neighbour(p, -1)) && !p.g.Replays(p.stage) || p.holder.Stalls(s.neighbour(p, +1)) && !p.g.Replays(p.stage+1)
 	if stalls && p.now-p.current.LeftAt() > strandAfter && (s.undeliverable(p) || !p.current.Fenced() && s.cutOff(p)) {
 		s.Strand(p.g, p.stage, p.now)
 	}

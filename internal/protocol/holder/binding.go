@@ -64,11 +64,13 @@ type binding struct {
 	feeds     []*feed
 	feedRoom  [2]*feed // for feeds, which rarely needs more
 	firstFeed feed
+	detour    wire.Data // what a reader still wants by way of the owner; see detour.go
 
 	id, generation      uint64
 	index               int // in Holder.bindings
 	source              wire.Source
 	positions, expected int
+	detoured            uint64 // the source that it has asked for a detour
 	sourceFrom          int    // the cursor when it began to read its source
 	inherited           int    // the positions that it had computed when a resume took it over
 	copyDue             int    // see wire.TopUp

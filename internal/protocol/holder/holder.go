@@ -209,6 +209,8 @@ func (h *Holder) Message(s *link.Session, bytes []byte, now clock.Time) error {
 		return h.takeCopy(s, m, payload, now)
 	case *wire.Subscribe:
 		return h.subscribe(s, m, now)
+	case *wire.Detour:
+		h.with(m.Source, func(b *binding) { h.takeDetour(b, m, now) })
 	case *wire.Credit:
 		h.credit(m)
 	case *wire.Secured:

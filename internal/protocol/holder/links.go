@@ -70,8 +70,12 @@ func (h *Holder) checkLinks(now clock.Time) {
 			h.reports.working++
 		}
 	})
-	if !slices.Equal(before, h.unheardInstances()) {
+	unheard := h.unheardInstances()
+	if !slices.Equal(before, unheard) {
 		h.reportToAllSoon(now)
+	}
+	if len(unheard) > 0 {
+		h.askForDetours(unheard)
 	}
 }
 

@@ -146,6 +146,10 @@ func (h *Holder) takeRepeat(s *link.Session, m *wire.Repeat, now clock.Time) err
 	if m.From+m.Count > b.received() {
 		return codec.ErrMalformed
 	}
+	if s == b.owner.link {
+		h.takeDetoured(b, s, m, now)
+		return nil
+	}
 	b.in.Trim(&m.Data)
 	if h.accept(b, s, &m.Data, false, now) && h.confirm(b, b.in.Cursor, m.Sum, now) {
 		h.accepted(b, s, &m.Data, now)

@@ -165,6 +165,7 @@ func (h *Holder) pump(b *binding) {
 			h.congested.Add(b)
 		}
 	}
+	h.sendDetoured(b)
 	if !h.copiesLog {
 		h.forgetLog(b, b.secured())
 	}

@@ -151,6 +151,10 @@ func (o *Owner) Message(s *link.Session, bytes []byte, now clock.Time) error {
 			o.subscribeRefill(p, m)
 		}
 		o.with(m.Reader, func(b *Binding) { o.subscribe(b, m, now) })
+	case *wire.Detour:
+		o.passOn(m, m.Reader, m.Source, now)
+	case *wire.Repeat:
+		o.passOn(m, m.Source, m.Reader, now)
 	case *wire.Credit:
 		o.credit(m)
 	case *wire.Unsubscribe:

@@ -117,7 +117,7 @@ func (o *Owner) activate(g *Generation, stage int, order wire.Activate, now cloc
 	b.untried = b.role == wire.Rebuilding && !b.Tried()
 	b.role, b.resume, b.source, b.trial = wire.Current, order.Resume, order.Source.Binding, order.Trial
 	b.seal.Source, b.sealed = 0, nil // it reads again, so what it said as a spare no longer holds
-	slot.current, slot.spare, slot.continues, g.movedAt = b, nil, false, g.history.Len()
+	slot.current, slot.spare, slot.continues, slot.inherited, g.movedAt = b, nil, false, 0, g.history.Len()
 	b.noteHeadStart()
 	o.record(audit.Event{Kind: audit.Current, Stage: stage, Binding: b.id, From: order.Resume}, g, now)
 	o.send(b.peer, &order, now)
@@ -247,6 +247,13 @@ func (o *Owner) takeDropped(b *Binding, m *wire.Dropped, now clock.Time) {
 
 // replays reports whether a stage has outputs of an earlier generation that it has yet to release.
 func (g *Generation) replays(s slot) bool { return s.inherited >= g.history.Len() }
+
+// passOn carries a message between two bindings whose link is dead. See [wire.Detour].
+func (o *Owner) passOn(m wire.Message, from, to uint64, now clock.Time) {
+	if sender, receiver := o.bindings[from], o.bindings[to]; sender != nil && receiver != nil {
+		o.send(receiver.peer, m, now)
+	}
+}
 
 // requeue frees a generation's memory at every stage, and has it launched again as accepted work.
 // It is for just after a token, when no step is under way.

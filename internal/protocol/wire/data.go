@@ -141,7 +141,7 @@ func ReaderOf(message []byte) uint64 {
 	return binary.LittleEndian.Uint64(message[1:])
 }
 
-// Repeat stands for a [Data] whose reader has had the outputs, and whose source has forgotten them.
+// Repeat stands for a [Data] whose reader has had the outputs, and whose source has forgotten them or cannot reach it.
 type Repeat struct {
 	Data
 	// Sum is the checksum of the log up to their end.
@@ -153,6 +153,12 @@ func (m *Repeat) fields(c *codec.Codec) {
 	m.Data.fields(c)
 	c.Uint32(&m.Sum)
 }
+
+// Detour asks for some positions as [Repeat]s, which the owner of both ends passes on, as it does this message.
+// It comes from a reader that has had them, and whose link to its source is dead.
+type Detour struct{ Data }
+
+func (*Detour) kind() uint8 { return kindDetour }
 
 // Copy carries positions to a standby. Its payload is their state, then [LogBytes] for each, then
 // four bytes for each: the checksum of the stage's input up to and including that position.

@@ -65,6 +65,7 @@ const (
 	kindLocated
 	kindRemnant
 	kindInherited
+	kindDetour
 )
 
 var makers = [...]func() Message{
@@ -78,7 +79,7 @@ var makers = [...]func() Message{
 	kindReused: maker[Reused], kindInCall: maker[InCall], kindKept: maker[Kept], kindCharge: maker[Charge],
 	kindSecured: maker[Secured], kindRepeat: maker[Repeat], kindGrant: maker[Grant], kindRequeue: maker[Requeue],
 	kindTopUp: maker[TopUp], kindLocate: maker[Locate], kindLocated: maker[Located], kindRemnant: maker[Remnant],
-	kindInherited: maker[Inherited],
+	kindInherited: maker[Inherited], kindDetour: maker[Detour],
 }
 
 func maker[T any, P interface {

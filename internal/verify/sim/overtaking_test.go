@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -109,23 +110,44 @@ func TestKnownAResumeMissesAStageThatItsGatewayHasNotHeardOf(t *testing.T) {
 	known.Fails(t, "late-news-redoes-resume", verdict)
 }
 
-// The second stage has outputs that it may release only once their inputs have come again, and those cannot come.
-func TestKnownAResumeOverADeadLinkRedoesSteps(t *testing.T) {
-	s := newScript(t, replicas(2))
-	c := s.streaming(20)
-	source, reader, unheard := s.at(c, 0), s.at(c, 1), c.stream
-	c.stream = nil
-	s.runFor(200 * time.Millisecond)
-	c.stream = unheard
-	c.hangUp(0)
-	s.runFor(100 * time.Millisecond)
-	s.after(3*time.Second, s.block(source, reader))
-	c.connect()
-	s.awaitClients()
-	s.expect(c.err == nil, "it ended with %v", c.err)
-	var verdict error
-	if again := s.checker.Finish(s.now).Steps - s.stages*c.positions(); again > 0 {
-		verdict = fmt.Errorf("%d steps ran again", again)
+// A stage has outputs that it may release only once their inputs have come again, and its link cannot bring those.
+func TestAResumeOverADeadLinkRedoesNoStep(t *testing.T) {
+	t.Parallel()
+	for model, change := range map[string]func(*setup){
+		"exact": func(*setup) {}, "inexact": inexact, "large logs": wideActivations, "standbys": standbys, "machines": func(s *setup) { s.hosts = 4 },
+	} {
+		for name, blocks := range map[string]func(from, to, source, reader *process) bool{
+			"forwards":  func(from, to, source, reader *process) bool { return from == source && to == reader },
+			"backwards": func(from, to, source, reader *process) bool { return from == reader && to == source },
+			"all of the reader's": func(from, to, _, reader *process) bool {
+				return from.holder != nil && to.holder != nil && (from == reader || to == reader)
+			},
+			"all of the source's": func(from, to, source, _ *process) bool {
+				return from.holder != nil && to.holder != nil && (from == source || to == source)
+			},
+		} {
+			for _, missed := range []time.Duration{200 * time.Millisecond, 5 * time.Second} { // the second takes longer to release than the link to be judged
+				for stage := range 2 {
+					t.Run(fmt.Sprint(model, "/", name, "/", missed, "/", stage), func(t *testing.T) {
+						s := newScript(t, replicas(2), change)
+						c := s.streaming(20)
+						source, reader, unheard := s.at(c, stage), s.at(c, stage+1), c.stream
+						c.stream = nil
+						s.runFor(missed)
+						passed := unheard.generation.Delivered()
+						c.stream = unheard
+						c.hangUp(0)
+						s.runFor(100 * time.Millisecond)
+						s.after(3*time.Second, s.network.partition(&cut{blocks: func(from, to *process) bool { return blocks(from, to, source, reader) }}))
+						since := len(s.record)
+						c.connect()
+						redone := s.finish().RedoneSteps
+						s.expect(!slices.ContainsFunc(s.record[since:], func(e recorded) bool { return e.Kind == audit.Stepped && e.From < passed }), "old steps ran again")
+						// A holder with no link at all can deliver no new step that it runs.
+						s.expect(redone == 0 || redone == 1 && strings.HasPrefix(name, "all"), "%d steps ran again", redone)
+					})
+				}
+			}
+		}
 	}
-	known.Fails(t, "dead-link-redoes-resume", verdict)
 }
