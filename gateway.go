@@ -182,7 +182,7 @@ func StartGateway(ctx context.Context, config GatewayConfig) (*Gateway, error) {
 	g.owner = steer.New(steer.Config{
 		Spec: g.spec, Permit: config.Permit, Standby: placement.Standby(config.Standby), MaxGenerations: config.MaxGenerations,
 		Random: node.NewRandom(), Audit: p.recorder(), Logger: p.config.Logger, WhyUnreachable: g.whyUnreachable,
-		DeliveryWait: func() time.Duration { return time.Duration(g.deliveryWait.Load()) },
+		DeliveryWait: func() time.Duration { return time.Duration(g.deliveryWait.Load()) }, ReadDirectory: func() { go g.readDirectory() },
 	})
 	if err := p.listen(gatewayMachine{g.owner, g}, g.answer); err != nil {
 		return nil, err
@@ -236,6 +236,14 @@ func (g *Gateway) watch(ctx context.Context) error {
 	case <-ctx.Done():
 		return ctx.Err()
 	}
+}
+
+// readDirectory is for a resume that seeks its state. No search waits longer than the time limit.
+func (g *Gateway) readDirectory() {
+	ctx, cancel := context.WithTimeout(g.process.node.Context(), steer.NewsPatience)
+	defer cancel()
+	entries, err := g.process.config.Directory.List(ctx, g.spec.Name+"/")
+	g.process.node.Do(func(now clock.Time) { g.owner.TakeDirectory(entries, err, now) })
 }
 
 // awaitStages gives the stages a moment to answer, since no request goes to one that has not.

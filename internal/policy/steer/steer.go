@@ -44,6 +44,8 @@ type Config struct {
 	Standby        placement.Standby
 	MaxGenerations int
 	Random         *rand.Rand
+	// ReadDirectory starts a fresh read of the stages' names, and must not block. [Gateway.TakeDirectory] follows, even if it fails.
+	ReadDirectory func()
 	// WhyUnreachable gives the cause of the latest failed dial of an address, or "". It may be nil.
 	WhyUnreachable func(address string) string
 	// DeliveryWait is how long tokens wait to be sent to clients. It may be nil.
@@ -67,6 +69,7 @@ type Gateway struct {
 	keeping     keeping
 
 	view      view
+	news      news
 	admission admission
 	charges   charges
 	losses    losses
@@ -95,7 +98,7 @@ func New(config Config) *Gateway {
 		health:  health.New(health.Config{Permit: config.Permit, Stages: config.Spec.Stages, Random: config.Random, Logger: config.Logger}),
 		charges: charges{byRequest: map[wire.Key]*charged{}, forSilence: budget.New(2*config.Spec.Stages, 2*time.Second)},
 		view:    view{byName: map[string]*listing{}, byInstance: map[uint64]*listing{}}, admission: newAdmission(config.Spec),
-		sentAway: map[departure]clock.Time{}, searches: map[uint64]*search{},
+		sentAway: map[departure]clock.Time{}, searches: map[uint64]*search{}, news: news{reads: budget.New(readBurst, readEvery)},
 	}
 	s.Owner = owner.New(owner.Config{Spec: config.Spec, Policy: policy{s}, Random: config.Random, Audit: config.Audit, Logger: config.Logger})
 	return s
@@ -149,6 +152,7 @@ func (s *Gateway) lookAtHolders(now clock.Time) {
 	s.sendAway(now)
 	s.followLeftCalls(now)
 	s.resendCharges(now)
+	s.tendSearches()
 	for _, l := range s.view.listed {
 		s.follow(l, now)
 	}

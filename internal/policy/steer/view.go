@@ -150,9 +150,11 @@ const FirstAnswerTime = time.Second
 
 // Expects reports whether some holder was listed within FirstAnswerTime, and has yet to answer.
 func (s *Gateway) Expects(now clock.Time) bool {
-	return slices.ContainsFunc(s.view.listed, func(l *listing) bool {
-		return l.HeardAt == 0 && l.Verdict != health.Gone && now-l.listedAt < FirstAnswerTime
-	})
+	return slices.ContainsFunc(s.view.listed, func(l *listing) bool { return l.expected(now) })
+}
+
+func (l *listing) expected(now clock.Time) bool {
+	return l.HeardAt == 0 && l.Verdict != health.Gone && now-l.listedAt < FirstAnswerTime
 }
 
 // Holders returns a view of each holder, by replica and stage.

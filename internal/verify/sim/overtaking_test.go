@@ -12,7 +12,6 @@ import (
 	"fernhollow.example/baton/internal/protocol/owner"
 	"fernhollow.example/baton/internal/runtime/clock"
 	"fernhollow.example/baton/internal/verify/audit"
-	"fernhollow.example/baton/internal/verify/known"
 )
 
 // The older stream's gateway hears no hang-up, and goes on with its handover while the resume looks for the state.
@@ -88,26 +87,47 @@ func TestAResumeSeeksItsStateBeforeAnHeirTakesOver(t *testing.T) {
 	s.expectEachStepOnce(c)
 }
 
-// The second gateway has not heard of the newcomer, and so does not ask it.
-func TestKnownAResumeMissesAStageThatItsGatewayHasNotHeardOf(t *testing.T) {
-	s := newScript(t, replicas(1), twoGateways)
-	s.streaming(20).cancel() // so that the drain waits, and the stage has a holder that both gateways know
-	c := s.streaming(20)
-	old, leaving := c.stream.gateway, s.at(c, 1)
-	s.after(3*time.Second, raise(&s.pick(func(p *process) bool { return p.owner != nil && p != old }).view.stale, 1))
-	move(s.world, leaving)
-	s.await("the handover", func() bool { return s.at(c, 1) != leaving })
-	s.awaitTokens(c, 2)
-	c.hangUp(0)
-	c.refusedBy = old
-	c.connect()
-	s.awaitClients()
-	s.expect(c.err == nil, "it ended with %v", c.err)
-	var verdict error
-	if c.reused == 0 {
-		verdict = errors.New("the resume computed a stage again")
+// The second gateway has not heard of the newcomer. The cursor may name that, or the holder that has left.
+func TestAResumeWaitsForAStageThatItsGatewayHasNotHeardOf(t *testing.T) {
+	for _, oldCursor := range []bool{false, true} {
+		for _, readsTake := range []time.Duration{0, time.Second} {
+			s := newScript(t, replicas(1), twoGateways)
+			s.streaming(20).cancel() // so that the drain waits, and the stage has a holder that both gateways know
+			c := s.streaming(20)
+			unheard, leaving := c.stream, s.at(c, 1)
+			lagging := s.pick(func(p *process) bool { return p.owner != nil && p != unheard.gateway })
+			s.after(3*time.Second, raise(&lagging.view.stale, 1))
+			lagging.view.readsTake = readsTake
+			if oldCursor {
+				c.stream = nil
+			}
+			before := unheard.route[1]
+			move(s.world, leaving)
+			s.await("the handover", func() bool { return unheard.route[1] != before })
+			s.runFor(100 * time.Millisecond)
+			c.stream, c.refusedBy = unheard, unheard.gateway
+			c.hangUp(0)
+			c.connect()
+			redone := s.finish().RedoneSteps
+			s.expect(c.reused > 0 && redone == 0, "old cursor: %v, reads of %v: it reused %d positions, and %d steps ran again", oldCursor, readsTake, c.reused, redone)
+		}
 	}
-	known.Fails(t, "late-news-redoes-resume", verdict)
+}
+
+// The directory may have lost its leader with the same machine.
+func TestAResumeWhoseHolderHasDiedDoesNotWaitForTheDirectory(t *testing.T) {
+	s := newScript(t)
+	c := s.streaming(20)
+	victim := s.at(c, 1)
+	c.hangUp(0)
+	s.kill(victim)
+	s.gateway().view.readsTake = time.Minute
+	s.runFor(50 * time.Millisecond)
+	began := s.now
+	c.connect()
+	s.awaitTokens(c, 1)
+	s.expect(s.now-began < 500*time.Millisecond, "its first token took %v", s.now-began)
+	s.finish()
 }
 
 // A stage has outputs that it may release only once their inputs have come again, and its link cannot bring those.
