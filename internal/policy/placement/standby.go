@@ -56,7 +56,12 @@ func (f *Fleet) Allowance(h *Holder) int {
 	if h.Stage == f.spec.Stages-1 { // a rebuild samples each token of the reply again, which prompts say nothing of
 		dearest = max(dearest, r.RecentTime/time.Duration(max(r.RecentPositions, 1)))
 	}
-	return min(f.share(h), int(dearBudget/dearest))
+	limit := dearBudget
+	if !wire.CopiesLog(f.spec, max(h.Stage-1, 0)) {
+		// When a replica is lost, each heir may wait for the outputs of the one before. A new engine's first calls are small.
+		limit = max(limit/time.Duration(f.spec.Stages)-2*r.Call, 0)
+	}
+	return min(f.share(h), int(limit/dearest))
 }
 
 // share is a generation's part of the positions that a holder's peers could rebuild within the budget.

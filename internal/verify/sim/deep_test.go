@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"fernhollow.example/baton/internal/policy/placement"
-	"fernhollow.example/baton/internal/verify/known"
 )
 
 // With large logs, each heir needs the one before it to have recomputed, so their calls add up.
@@ -29,8 +28,9 @@ func TestLosingADeepReplicaCostsUnderFiveSeconds(t *testing.T) {
 		s.expect(c.err == nil, "the stream ended with %v", c.err)
 		return s.lateStreams()
 	}
-	if err := lose(16); err != nil {
-		t.Error(err)
+	for _, stages := range []int{16, 80} {
+		if err := lose(stages); err != nil {
+			t.Errorf("with %d stages, %v", stages, err)
+		}
 	}
-	known.Fails(t, "deep-replica-repairs-slowly", lose(80))
 }
