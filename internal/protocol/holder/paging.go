@@ -109,6 +109,7 @@ func (h *Holder) makeWay(waiting *binding, now clock.Time) {
 			h.displace(now)
 		}
 	case now-victim.residentAt < h.residence(victim, spills, now-waiting.queuedAt):
+	case !spills && h.rebuildsAhead(waiting):
 	default:
 		h.stopSaving(victim, now) // for a borrower
 		victim.pagingOut, h.memory.victim, h.memory.pagingSince = spills, victim, now
@@ -120,6 +121,21 @@ func (h *Holder) makeWay(waiting *binding, now clock.Time) {
 			h.awaitToken(victim, now)
 		}
 	}
+}
+
+// rebuildsAhead reports whether a binding that has to be rebuilt would only wait for the engine, if it had its memory now.
+// Its victim would join the same line, and so would the next, until every stream waited for all. Far longer ones can be passed.
+func (h *Holder) rebuildsAhead(waiting *binding) bool {
+	if waiting.log.Len() > 0 {
+		return false
+	}
+	ahead := 0
+	for _, b := range h.bindings {
+		if h.workOf(b) == Rebuild && b.room > 0 && b.role == wire.Current && b.target <= 2*waiting.target {
+			ahead += b.target - b.log.Len()
+		}
+	}
+	return ahead > waiting.target/2
 }
 
 // chunksOf is how many chunks a binding takes when it is paged out.

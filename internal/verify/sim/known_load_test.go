@@ -2,6 +2,7 @@ package sim
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 )
@@ -49,4 +50,6 @@ func TestWithNoDiskAKillAmongUnusuallyLongAnswersCostsUnderFiveSeconds(t *testin
 	if err := s.lateAfterKill(s.clients[20]); err != nil {
 		t.Error(err)
 	}
+	long := slices.DeleteFunc(slices.Clone(s.clients), func(c *client) bool { return c.longestWait < 3*time.Second })
+	s.expect(len(long) < 8, "%d streams waited 3 s, though admission allows for 2.5 s of rebuilds", len(long))
 }
