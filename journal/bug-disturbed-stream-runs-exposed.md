@@ -11,9 +11,8 @@
 | A hand-off threw a reserve away | Only the standby is adopted | A draining gateway keeps a stream until its reserve is the standby | `TestADrainingGatewayKeepsAStreamWhoseReserveIsCatchingUp` |
 | A holder and its heir moved together, and the only copy ended up on the holder's machine | The reserve had been placed for the heir | A reserve replaces a safer standby only if no better place exists | `TestAStreamStaysProtectedWhileItsHolderAndItsHeirMoveOnTwoMachines` |
 | A prompt's safer copy was dropped when its holder moved | It never caught up with the running prompt, so it stayed a reserve | One that is near enough becomes the standby | `TestASaferCopyOfAPromptOutlastsItsHoldersMove` |
+| A prompt that had lost a stage twice ran on with no standby | One might have taken over before the next loss was judged | A long one gets a standby, which waits for that | `TestAPromptThatHasLostAStageTwiceGetsAStandby` |
 
 **Cost.** A resumed long prompt waits for its standby as a new one does. A gateway's drain waits for the copies of a stage's. `Reused` has four more bytes.
-
-**Still open,** as `prompt-on-trial-runs-exposed`. After two strikes a stage gets no standby, so that none can take over before the next loss is judged.
 
 **What failed.** Comparing the exposure of a reserve that had not caught up with the standby's. Behind a large log both count as nothing, so an empty reserve replaced a whole standby.

@@ -10,7 +10,6 @@ Its first version failed 30 of 120 seeds. The causes are in the files that name 
 | --- | --- |
 | 8 to 40 s after a loss | Copies are being remade. The next fault comes as soon as they are |
 | What a request has found stored, until its first token | [kill-before-held-first-token](bug-kill-before-held-first-token.md) |
-| The first 50 tokens of a request that lost one stage twice in its prompt | [prompt-on-trial-runs-exposed](bug-disturbed-stream-runs-exposed.md) |
 | Short memory | [full-memory-drops-standby](bug-full-memory-drops-standby.md) |
 | The wait for a first token | It also waits for other prompts, so the checker's 5 s failed under load with little lost |
 

@@ -66,7 +66,7 @@ func (p *plan) avoids(h *health.Holder) bool {
 	return p.stages != nil && p.stages[h.Stage].refused == h || p.record.FailedAt(h, wire.Computing)
 }
 
-// onTrial reports whether a stage is on trial. It then gets no spare that could take over before its next loss is judged.
+// onTrial reports whether a stage is on trial. No spare may then take over before its next loss is judged.
 func (p *plan) onTrial(stage int) bool { return p.record.Trial(stage).Positions > 0 }
 
 // mayCopy reports whether a stage's state may be copied. After a strike that waits for a token, since

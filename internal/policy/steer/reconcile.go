@@ -100,6 +100,7 @@ func (s *Gateway) reconcileStage(p *place) {
 	case verdict == health.Slow || verdict == health.Draining:
 		s.drain(p)
 	case p.plan.onTrial(p.stage):
+		s.protectOnTrial(p)
 	default:
 		s.reconcileHealthy(p)
 	}

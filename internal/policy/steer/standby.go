@@ -41,6 +41,18 @@ func (s *Gateway) addStandby(p *place) {
 	}
 }
 
+// protectOnTrial gives a standby to a stage on trial that would be slow to rebuild. Copies of a prompt get none, since
+// they are to be tried on one holder.
+func (s *Gateway) protectOnTrial(p *place) {
+	switch {
+	case movable(p.g, p.holder):
+	case p.spare() != nil:
+		s.tendStandby(p)
+	case s.wantsStandby(p.g, p.holder) && len(s.copiesOf(p.g)) == 0:
+		s.addStandby(p)
+	}
+}
+
 func (s *Gateway) startStandby(p *place, to *health.Holder) {
 	s.startCopy(p, to, owner.Spare{Stored: !s.fleet.KeepsLoaded(p.holder, to, p.g.Length())})
 }

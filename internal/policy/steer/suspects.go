@@ -120,7 +120,8 @@ func (s *Gateway) sparesLast(g *owner.Generation, stage int, now clock.Time) boo
 
 // Withholds gives the others time to finish, or a second replica time to come, before a suspect's standby takes over.
 func (s policy) Withholds(g *owner.Generation, stage int, now clock.Time) bool {
-	withholds := g.Current(stage).Lost() && (now-g.ProgressAt() < lastWait && s.sparesLast(g, stage, now) || followsStreams(g, stage, now))
+	spent := func() bool { return planOf(g).onTrial(stage) && s.recordOf(g, now).Spent(stage) } // it is about to be judged
+	withholds := g.Current(stage).Lost() && (spent() || now-g.ProgressAt() < lastWait && s.sparesLast(g, stage, now) || followsStreams(g, stage, now))
 	planOf(g).withheld = planOf(g).withheld || withholds
 	return withholds
 }

@@ -22,8 +22,6 @@ type exposures struct {
 // exposedCompletion is a request and its resumes.
 type exposedCompletion struct {
 	tokens int
-	// losses counts by stage those of its prompt. After two, the stage is on trial until it has had two tokens.
-	losses map[int]int
 }
 
 type exposedGeneration struct {
@@ -46,7 +44,7 @@ func (x *exposures) note(p *process, e *audit.Event) {
 	switch g, b := x.generations[e.Generation], x.bindings[e.Binding]; {
 	case e.Kind == audit.Began:
 		if x.completions[e.Binding] == nil {
-			x.completions[e.Binding] = &exposedCompletion{losses: map[int]int{}}
+			x.completions[e.Binding] = &exposedCompletion{}
 		}
 		x.generations[e.Generation] = &exposedGeneration{exposedCompletion: x.completions[e.Binding]}
 	case e.Kind == audit.Placed:
@@ -65,9 +63,6 @@ func (x *exposures) note(p *process, e *audit.Event) {
 	case e.Kind == audit.Copied, e.Kind == audit.Produced:
 		b.has = max(b.has, e.From+e.Count)
 	case e.Kind == audit.Lost:
-		if b.current && b.tokens == 0 {
-			b.losses[b.stage]++
-		}
 		delete(x.bindings, e.Binding)
 	case e.Kind == audit.Freed, e.Kind == audit.Dropped && !b.ended:
 		delete(x.bindings, e.Binding)
@@ -90,12 +85,9 @@ func (x *exposures) lacking(b *exposedBinding) int {
 }
 
 // owed is the part of lacking that the rule is known to cover. It leaves out what a request has found stored, until its first
-// token (kill-before-held-first-token), and the start of one on trial (prompt-on-trial-runs-exposed).
+// token (kill-before-held-first-token).
 func (x *exposures) owed(b *exposedBinding) int {
-	switch {
-	case b.losses[b.stage] > 1 && b.tokens < 50:
-		return 0
-	case b.tokens == 0:
+	if b.tokens == 0 {
 		return min(x.lacking(b), b.has-b.found)
 	}
 	return x.lacking(b)

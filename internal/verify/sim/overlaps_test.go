@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"fernhollow.example/baton/internal/verify/audit"
-	"fernhollow.example/baton/internal/verify/known"
 )
 
 // The rule of exposure_test.go, through resumes and through planned changes that overlap.
@@ -135,5 +134,6 @@ func TestAPromptThatHasLostAStageTwiceGetsAStandby(t *testing.T) {
 		s.crash(s.at(c, 0), betweenTurns, false, false)
 	}
 	s.runFor(10 * time.Second)
-	known.Fails(t, "prompt-on-trial-runs-exposed", s.exposed(c))
+	s.judgeExposure()()
+	s.finishAfterKill(c)
 }
