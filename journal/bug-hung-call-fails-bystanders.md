@@ -18,4 +18,4 @@
 
 - *The wait.* For 20 s a hung call looks like a compilation. A stage that gave up within 5 s would end healthy engines, and their steps would run twice, which is worse than any wait. Sparing only new engines does not help, since engines also compile for each new shape. The step cannot start elsewhere while the call may return.
 - *A slow call after a hung one* (`TestKnownAHungCallAndASlowOneFailAStream`). 23 s and 8 s are more than the 30 s in which a generation must advance or fail. Until the second call returns, it looks like a request that hangs every engine, which is promised its error by then. One of the three figures would have to give.
-- *More long streams in the call than there are heirs.* Some must share one with a bad token, and may have no time for another rebuild. In the sweep, 1 stream failed in 48 runs with three replicas, and none with six.
+- *More streams in the call than there are heirs.* Some must share one with a bad token. [A later fix](bug-hung-call-leaves-no-time.md) saves more of them.

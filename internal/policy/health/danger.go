@@ -52,8 +52,8 @@ func (r Record) deaths(stage int) Record {
 	})
 }
 
-// Struck reports whether an engine of a stage has failed while it may have been computing the request.
-func (r Record) Struck(stage int) bool { return len(r.at(stage)) > 0 }
+// Struck is how many engines of a stage have failed while they may have been computing the request.
+func (r Record) Struck(stage int) int { return len(r.at(stage)) }
 
 // Explains reports whether a holder has failed while it may have been computing the request, or in one of
 // more transfers of its state than a loss explains.

@@ -234,8 +234,12 @@ func (s *scheduler) fill(waiting line, work holder.Work, most int) {
 func (s *scheduler) fillTrial() {
 	company := min(int(time.Duration(s.trials.Len())*s.run.call()/trialTime)+1, s.limits.Steps)
 	for s.trials.Len() > 0 {
-		alone := s.trials.First().View().Trial.Alone
+		trial := s.trials.First().View().Trial
+		alone := trial.Alone
 		steps, positions := s.holder.Job().Size()
+		if trial.Company > 0 && (steps == 0 || trial.Company < company) {
+			company = min(trial.Company, s.limits.Steps)
+		}
 		if steps >= company || positions >= s.sizes.bulkSlice || alone && !s.holder.Job().Empty() {
 			return
 		}

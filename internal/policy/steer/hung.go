@@ -14,8 +14,21 @@ import (
 // This file is for the generations in a call that may never return. When its holder gives up they have
 // only 6 s left, and one of them may hang the next engine too.
 
-// promptWait leaves a prompt that follows streams the time for a few calls before it would stall.
+// promptWait leaves a generation that follows streams the time for a few calls before it would stall.
 const promptWait = 27 * time.Second
+
+// companyAfter is how many streams of a stuck call must share each call of their heirs, if all are to
+// have had one by promptWait. Those that share one with the cause fail, but the late ones would all fail.
+func (s *Gateway) companyAfter(b *owner.Binding) int {
+	g := b.Generation()
+	heirs := s.working(planOf(g).record, b.Stage())
+	if inPrompt(g) || len(heirs) == 0 {
+		return 1
+	}
+	// Trials take turns with the heir's own tokens.
+	alone := 2 * holderOf(b.Peer()).Report.Call * time.Duration(b.Call().Steps) / time.Duration(len(heirs))
+	return int(alone/(promptWait-wire.HopelessCall)) + 1
+}
 
 // awaitCall uses the wait to get an heir ready, if possible one that nothing else in the call goes to.
 func (s *Gateway) awaitCall(p *place) {
@@ -50,10 +63,14 @@ func awaitsOther(p *place, h *health.Holder) bool {
 	})
 }
 
-// followsStreams reports whether a prompt that has waited out a hung call lets the streams that did so
-// too have its heir first. It is the likelier cause, and they have no time for another move.
+// followsStreams reports whether a generation that has waited out a hung call lets streams that did so too have
+// its heir first. A prompt is the likelier cause, and a short stream has time for another move, as long ones have not.
 func followsStreams(g *owner.Generation, stage int, now clock.Time) bool {
 	late := func(g *owner.Generation) bool { return now-g.ProgressAt() > wire.HopelessCall/2 }
-	ahead := func(b *owner.Binding) bool { return !inPrompt(b.Generation()) && late(b.Generation()) }
-	return inPrompt(g) && late(g) && now-g.ProgressAt() < promptWait && slices.ContainsFunc(g.Spare(stage).Peer().Bindings(), ahead)
+	heir := g.Spare(stage).Peer()
+	ahead := func(b *owner.Binding) bool {
+		other := b.Generation()
+		return !inPrompt(other) && late(other) && (inPrompt(g) || movable(g, holderOf(heir)) && !movable(other, holderOf(heir)))
+	}
+	return late(g) && now-g.ProgressAt() < promptWait && slices.ContainsFunc(heir.Bindings(), ahead)
 }

@@ -80,7 +80,7 @@ func (s *Gateway) launchUnlessBarred(g *owner.Generation, now clock.Time) {
 // awaitsStrike reports whether a silent holder may have ended under a generation that is then not to go just anywhere.
 func (s *Gateway) awaitsStrike(p *place) bool {
 	return !p.current.Lost() && p.holder.Verdict >= health.Suspect &&
-		(p.plan.onTrial(p.stage) || inPrompt(p.g) && p.plan.record.Struck(p.stage) || len(s.copiesOf(p.g)) > 0)
+		(p.plan.onTrial(p.stage) || inPrompt(p.g) && p.plan.record.Struck(p.stage) > 0 || len(s.copiesOf(p.g)) > 0)
 }
 
 // holdsBack reports whether a generation that has no route must wait for one.

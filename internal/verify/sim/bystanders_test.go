@@ -116,3 +116,30 @@ func TestBystandersOfAHungPromptGoBeforeIt(t *testing.T) {
 		}
 	}
 }
+
+func TestLongBystandersOfAHungTokenGoBeforeAShortStream(t *testing.T) {
+	for seed := range uint64(4) {
+		if failed := bystandersOfAHang(t, seed, 3, 4, 30); failed > 0 {
+			t.Errorf("seed %d: %d bystanders failed", seed, failed)
+		}
+	}
+}
+
+// A call for each of them would take their heir more than the 6 s that they have.
+func TestAllStreamsOfAFullCallOutliveItsHang(t *testing.T) {
+	s := newScript(t, replicas(1), oneStage, slowRestarts, func(s *setup) { s.device.callCost, s.stepDelay = 200*time.Millisecond, 0 })
+	for range 12 {
+		for range 5 {
+			s.newClient(0, 4, 400)
+		}
+		s.runFor(time.Second)
+	}
+	hung := s.at(s.clients[0], 0)
+	hung.engine.hangsNext = true
+	s.await("the hang", func() bool { return len(s.hangs) > 0 })
+	inCall, _ := hung.job.Size()
+	s.expect(inCall >= 30, "only %d streams are in the call", inCall)
+	s.startStage(1, 0, "", false)
+	s.verdict()
+	s.expect(countFailed(s.clients) == 0, "%d streams failed", countFailed(s.clients))
+}
