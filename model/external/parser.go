@@ -46,6 +46,7 @@ type parser struct {
 	model   *Model
 	opening []byte        // the prompt and the fields, as they are sent
 	tokens  []model.Token // that have been parsed
+	calls   int           // that they took
 
 	// Where the parser is, and its id there.
 	host *process
@@ -88,7 +89,11 @@ func (p *parser) parse(tokens []model.Token) ([][]model.Delta, error) {
 	if m.asker.Movable {
 		patience = movableWait
 	}
-	for losses := 0; ; time.Sleep(enginePoll) {
+	losses := 0
+	if m.asker.Accepted && p.calls == 1 { // A resume has read what its client had seen, and is where it was cut.
+		losses = m.suspects.losses(p.reply())
+	}
+	for ; ; time.Sleep(enginePoll) {
 		deltas, err := p.parseOnce(tokens, losses)
 		if endedEngine(err) {
 			losses++
@@ -98,10 +103,13 @@ func (p *parser) parse(tokens []model.Token) ([][]model.Delta, error) {
 			}
 		}
 		switch {
-		case losses == maxLosses:
+		case losses >= maxLosses:
 			return nil, errEndsEngines
 		case !errors.Is(err, model.ErrEngineLost) || time.Since(began) > patience || m.lifetime.Err() != nil:
-			p.tokens = append(p.tokens, tokens...)
+			if losses > 0 && errors.Is(err, model.ErrEngineLost) {
+				m.suspects.add(p.reply(), 0) // The resume may come here again.
+			}
+			p.tokens, p.calls = append(p.tokens, tokens...), p.calls+1
 			return deltas, err
 		case m.ctx.Err() != nil:
 			return nil, m.ctx.Err()
@@ -109,6 +117,11 @@ func (p *parser) parse(tokens []model.Token) ([][]model.Delta, error) {
 			m.reviveSoon(&m.main)
 		}
 	}
+}
+
+// reply names the reply so far among the suspects.
+func (p *parser) reply() []byte {
+	return appendTokens(append([]byte{askParse}, p.opening...), p.tokens)
 }
 
 func (p *parser) parseOnce(tokens []model.Token, losses int) (deltas [][]model.Delta, err error) {

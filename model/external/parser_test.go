@@ -122,6 +122,35 @@ func TestAResumedReplyThatEndsAnEngineWaitsForTheNext(t *testing.T) {
 	}
 }
 
+func TestAReplyThatComesBackToItsGatewayEndsOnlyOneMoreEngine(t *testing.T) {
+	var lostAt, losses atomic.Int64
+	m, _ := openParsing(t, func(request byte, body []byte) bool {
+		if request == 'P' && body[len(body)-4] == 3 {
+			losses.Add(1)
+			lostAt.Store(time.Now().UnixNano())
+		}
+		return time.Since(time.Unix(0, lostAt.Load())) > 2500*time.Millisecond // so long does it take to start
+	})
+	for _, resumed := range []bool{false, true} {
+		for deadline := time.Now().Add(20 * time.Second); m.Ready() != nil; time.Sleep(10 * time.Millisecond) {
+			if time.Now().After(deadline) {
+				t.Fatal("the engine is not back")
+			}
+		}
+		asked := m.For(t.Context(), model.Asker{Movable: true, Accepted: resumed}).(model.Interpreter)
+		parser := must(asked.NewParser([]model.Token{1}, ""))
+		wantDelta(t, parser)
+		if _, err := parser.Parse([]model.Token{3}); err == nil {
+			t.Fatal("the token was parsed")
+		} else if !errors.Is(err, model.ErrEngineLost) {
+			break
+		}
+	}
+	if losses.Load() != 2 {
+		t.Errorf("it ended %d engines", losses.Load())
+	}
+}
+
 func TestAPromptThatEndsAnEngineIsNotReplayed(t *testing.T) {
 	var deadly, unlucky atomic.Int32
 	m, _ := openParsing(t, func(_ byte, body []byte) bool {
