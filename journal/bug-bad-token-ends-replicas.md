@@ -17,3 +17,5 @@ A request whose last try is still under way at another gateway now waits for the
 **What went wrong on the way.** A bystander that had got one token further was held too, and failed, because its first strike covered all later positions. Only positions that were in the history at both losses now make a suspect. Narrowing the strike itself gave a fifth process to a request whose resume was a token behind.
 
 **What is left.** After 24 s the bad stream ends the third replica, and the others fail if restarts take over 53 s (`TestKnownABadTokenEndsThreeReplicas`). Holding it for good would fail a stream in ordinary double kills, which meet streams far more often than prompts.
+
+[No rule serves both](kills-and-bad-requests.md) the innocent request and the bad one.

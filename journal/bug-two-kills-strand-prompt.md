@@ -13,3 +13,5 @@
 **What failed.** Giving every suspect the last replica after 24 s completed the innocent prompt. But a bad one then ended all three replicas, in each of the ten seeds of `TestABadPromptLeavesTheLastReplicaToOthers`. Where restarts take a minute, that would fail every stream for the sake of one.
 
 Stopping its 30 s while it waits was not built. That breaks the promise that nothing hangs, and with no supervisor it would wait for ever.
+
+[No rule serves both](kills-and-bad-requests.md) the innocent request and the bad one.
