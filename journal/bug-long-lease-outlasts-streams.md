@@ -16,4 +16,4 @@
 
 **What did not work.** The exemption first held only in the incarnation that the holder had seen, and a model tester made two members wipe in turn. It now also holds in any other, until the erased lease would have ended.
 
-**What is left.** If the directory is down for longer than the lease and then wiped, no holder is sure of anything, and the quiet time is a whole lease. With 30 s, streams then fail.
+**What is left.** If the directory is down for longer than the lease and then wiped, no holder is sure of anything, and the quiet time is a whole lease. With 30 s, streams then fail (`late-wipe-costs-whole-lease`). No rule can tell that holder from one that was cut off, and whose name went to another just before the wipe: the members that knew are empty.

@@ -16,7 +16,7 @@
 
 The term also tells each member that a quiet time is due, and a key says that it has begun. A restart no longer forgets that.
 
-**Tests.** `fork_test.go`, `TestALeaderTellsALostHistoryByItsAnswers`, `TestAWitnessOfALostHistoryDoesNotCount`.
+**Tests.** `fork_test.go`, `TestRandomRestores` by hand, `TestALeaderTellsALostHistoryByItsAnswers`, `TestAWitnessOfALostHistoryDoesNotCount`.
 
 **Cost.** An election takes one more round trip. Terms have 19 digits. A member that restarts during an election waits for its end, 1.5 s at most, since its term would depose the winner. The member reaches etcd's transport and log by reflection. In return, a member that was away during a restart of the others keeps its disk, however late it comes.
 

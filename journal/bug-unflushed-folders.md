@@ -8,7 +8,7 @@
 
 **Fix.** A member flushes every folder on the way to its data before it marks itself a voter, and its own after each rename.
 
-**Test.** `TestAVoterHasFlushedEveryFolderOnTheWayToItsData`.
+**Test.** `TestAVoterHasFlushedEveryFolderOnTheWayToItsData`, on a quick disk and a slow one.
 
 **Cost.** Two more flushes a second.
 

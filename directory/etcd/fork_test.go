@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"syscall"
 	"testing"
 	"time"
@@ -11,6 +12,7 @@ import (
 	"fernhollow.example/baton/directory"
 	"fernhollow.example/baton/directory/etcd"
 	"fernhollow.example/baton/directory/etcd/internal/testbed"
+	"fernhollow.example/baton/directory/etcd/internal/txn"
 	"fernhollow.example/baton/directory/internal/conformance"
 )
 
@@ -114,5 +116,28 @@ func TestALostHistoryAndALostDiskStartANewDirectory(t *testing.T) {
 	b.await(b.members)
 	if next := b.claim(b.open(etcd.Config{}), "a"); held.Remaining() > 0 || next.Record().Epoch.Incarnation == held.Record().Epoch.Incarnation {
 		t.Errorf("epoch %v was granted after %v, which had %v left", next.Record().Epoch, held.Record().Epoch, held.Remaining())
+	}
+}
+
+// So much is written meanwhile that the leader sends its whole database.
+func TestAMemberThatSleptLongThroughARevivalKeepsItsVote(t *testing.T) {
+	t.Parallel()
+	b := newBed(t, 3)
+	before, rest := b.seats(), b.members[1:]
+	time.Sleep(lease)
+	b.members[:1].Signal(syscall.SIGSTOP)
+	rest.Kill()
+	b.must(rest.Start())
+	held := b.claim(b.open(etcd.Config{Endpoints: rest.Endpoints()}), "a")
+	store := b.store(rest[0].ClientAddress)
+	for range 2100 {
+		_, err := store.Txn(t.Context(), txn.If().Then(txn.Put("filler", nil)))
+		b.must(err)
+	}
+	b.members[:1].Signal(syscall.SIGCONT)
+	b.expectOnly(b.members[0], held)
+	b.await(b.members)
+	if after := b.seats(); !maps.Equal(before, after) {
+		t.Errorf("the members were %v, and are now %v", before, after)
 	}
 }

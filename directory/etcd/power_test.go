@@ -11,13 +11,20 @@ import (
 // A file's name survives a loss of power only once its folder has been flushed.
 func TestAVoterHasFlushedEveryFolderOnTheWayToItsData(t *testing.T) {
 	t.Parallel()
+	t.Run("on a quick disk", func(t *testing.T) { expectFlushedFolders(t) })
+	t.Run("on a slow one", func(t *testing.T) { expectFlushedFolders(t, "-e", "inject=fdatasync:delay_enter=100ms") })
+}
+
+func expectFlushedFolders(t *testing.T, options ...string) {
+	t.Helper()
+	t.Parallel()
 	b := newBed(t, 1)
 	member, trace := b.members[0], filepath.Join(t.TempDir(), "trace")
 	b.members.Kill()
 	b.wipe(member)
 	b.must(b.members.Start()) // it listens for 1.6 s before it writes
 	b.members.Signal(syscall.SIGSTOP)
-	b.trace(member, trace, "-y", "-e", "trace=fsync,fdatasync,rename,renameat,renameat2")
+	b.trace(member, trace, append(options, "-y", "-e", "trace=fsync,fdatasync,rename,renameat,renameat2")...)
 	b.members.Signal(syscall.SIGCONT)
 	b.await(b.members)
 	b.must(b.members.Stop())

@@ -19,6 +19,7 @@ import (
 	"fernhollow.example/baton/directory/etcd/internal/testbed"
 	"fernhollow.example/baton/directory/etcd/internal/txn"
 	"fernhollow.example/baton/directory/internal/conformance"
+	"fernhollow.example/baton/internal/verify/known"
 )
 
 // grantAndForget has some members grant a name many times, and returns the last epoch. No client is left that saw it.
@@ -252,9 +253,37 @@ func TestASnapshotWithNoWitnessRepeatsNoEpoch(t *testing.T) {
 	if after := next.Record().Epoch; after.Incarnation == before.Incarnation && after.Number <= before.Number {
 		t.Errorf("epoch %v was granted after %v", after, before)
 	}
+	var verdict error
+	if next.Record().Epoch.Incarnation == before.Incarnation {
+		verdict = errors.New("the snapshot has voted, and the incarnation goes on without what it lacks")
+	}
+	known.Fails(t, "snapshot-votes-with-no-witness", verdict)
 	b.must(onlyA.Start())
 	b.await(b.members)
 	conformance.Watch(t, b.open(etcd.Config{Endpoints: onlyA.Endpoints()}), "a").Await(next)
+}
+
+// The holder cannot know that nobody got its name just before the wipe, and no member is left that could.
+func TestKnownAWipeAfterALongOutageCostsAWholeLease(t *testing.T) {
+	t.Parallel()
+	const long = 2 * lease
+	b := newBed(t, 1)
+	dir := b.open(etcd.Config{Lease: long})
+	held := b.claim(dir, "a")
+	b.members.Kill()
+	b.wipe(b.members...)
+	time.Sleep(long)
+	b.must(b.members.Start())
+	b.await(b.members)
+	back := time.Now()
+	b.expectLost(held)
+	b.must(held.Release(t.Context()))
+	b.claim(dir, "a")
+	var verdict error
+	if waited := time.Since(back); waited > long*3/4 {
+		verdict = fmt.Errorf("with a lease of %v, the holder had its name back after %v", long, waited)
+	}
+	known.Fails(t, "late-wipe-costs-whole-lease", verdict)
 }
 
 // A is only frozen while B, from an old disk, and C go on without it. It wakes with a history that they have lost.

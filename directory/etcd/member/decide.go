@@ -49,10 +49,11 @@ type standing struct {
 	seats   []uint64      // the ids of a leader's voters, once a quorum has confirmed that it leads
 
 	// A member knows these only of itself.
-	id       uint64   // etcd's, from the disk
-	beside   []string // the others that served when it last did, if its disk says so and etcd is not running
-	unsure   bool     // the disk is a copy, or has lost its notes, so it does not say who could have seen it get further
-	original bool     // the disk is known to be no copy, though it may be a snapshot
+	id        uint64   // etcd's, from the disk
+	movedFrom string   // the address at which the disk was written, if that was another
+	beside    []string // the others that served when it last did, if its disk says so and etcd is not running
+	unsure    bool     // the disk is a copy, or has lost its notes, so it does not say who could have seen it get further
+	original  bool     // the disk is known to be no copy, though it may be a snapshot
 }
 
 // course is what a member should do.

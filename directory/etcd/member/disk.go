@@ -9,6 +9,7 @@ import (
 	"maps"
 	"os"
 	"path/filepath"
+	"strings"
 	"sync"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -116,10 +117,12 @@ func (d *disk) read() (standing, error) {
 	} else if err != nil {
 		return standing{}, err
 	}
-	if was := mark.Peers[mark.Name]; was != d.mark.Peers[mark.Name] {
-		return standing{}, fmt.Errorf("it was written when this member's address was %s", was)
-	}
 	self := standing{Voter: true, Voters: map[string]string{}}
+	if was := mark.Peers[mark.Name]; was != d.mark.Peers[mark.Name] {
+		if self.movedFrom = addressOf(was); self.movedFrom == "" || d.mark.Peers[mark.Name] != strings.Replace(was, self.movedFrom, d.peers[mark.Name], 1) {
+			return standing{}, fmt.Errorf("it was written when this member's address was %s", was) // with a key, or without
+		}
+	}
 	for name, url := range mark.Peers { // for a folder that has no membersFile
 		self.Voters[name] = addressOf(url)
 	}

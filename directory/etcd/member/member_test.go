@@ -203,7 +203,7 @@ func TestAMemberMovesByARestartOfEachInTurn(t *testing.T) {
 	conformance.Watch(t, dir, "").Await(held)
 }
 
-func TestAFolderFromOtherAddressesIsNotResumed(t *testing.T) {
+func TestALoneMemberMovesAndGrowsAtOnce(t *testing.T) {
 	t.Parallel()
 	before, endpoints := configs(t, 1, nil)
 	first := start(t, before[0])

@@ -112,6 +112,10 @@ func (m *Member) tryStart(ctx context.Context, search *search) (*server, error) 
 	if ctx.Err() != nil {
 		return nil, ctx.Err() // the others were given no time, so their silence means nothing
 	}
+	if was := m.disk.standing(); was.movedFrom != "" && !m.mayMoveWithData(ctx, others) {
+		m.log.Warn("the data folder was written at another address, so this member will start empty", "address", was.movedFrom)
+		m.disk.setStanding(standing{Voters: was.Voters})
+	}
 	if forgot(m.standing(), others) {
 		m.log.Warn("the data folder is an old copy, so this member will not vote until it has caught up")
 		if err := m.disk.wipe(); err != nil {
@@ -274,6 +278,9 @@ func (m *Member) review(ctx context.Context, server *server) error {
 	if server.outdated.Load() {
 		return errMissedRevival
 	}
+	if self.movedFrom != "" {
+		m.followMoves(server, self, others)
+	}
 	if self.blocksFounding(others) {
 		return fmt.Errorf("most members have lost their data or have another history, so %w", errGiveUp)
 	}
@@ -366,6 +373,11 @@ func (m *Member) advance(ctx context.Context, server *server) error {
 	}
 	if learning || !m.disk.standing().Voter {
 		return nil
+	}
+	if m.disk.standing().movedFrom != "" {
+		if moved, err := m.finishMove(ctx, server); !moved {
+			return err
+		}
 	}
 	if !m.wipeIfUnvouched(ctx, server) || !server.settleRevival(ctx) {
 		return nil

@@ -1,0 +1,88 @@
+package etcd_test
+
+import (
+	"context"
+	"maps"
+	"os"
+	"slices"
+	"syscall"
+	"testing"
+	"time"
+
+	"fernhollow.example/baton/directory/etcd"
+	"fernhollow.example/baton/directory/etcd/internal/testbed"
+)
+
+// move gives stopped members new peer addresses and lists, and copies of their folders.
+func (b bed) move(members testbed.Cluster) {
+	b.Helper()
+	for _, member := range members {
+		var err error
+		member.PeerAddress, err = testbed.FreeAddress()
+		b.must(err)
+		b.copyDisk(member)()
+	}
+	list(b.members)
+}
+
+func TestMembersThatAQuorumNeedsMoveWithTheirData(t *testing.T) {
+	t.Parallel()
+	for name, test := range map[string]struct{ size, moved int }{"one": {1, 1}, "one of two": {2, 1}, "two": {2, 2}} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			b, held := partBed(t, test.size, test.size)
+			before, moved := b.seats(), b.members[:test.moved]
+			b.must(moved.Stop())
+			b.move(moved)
+			b.must(moved.Start())
+			b.await(b.members)
+			b.expectHeld(held)
+			b.members.Kill()
+			b.must(b.members.Start())
+			b.await(b.members)
+			b.expectHeld(held)
+			if after := b.seats(); !maps.Equal(before, after) {
+				t.Errorf("the members were %v, and are now %v", before, after)
+			}
+		})
+	}
+}
+
+func TestACopyOfARunningLoneMemberIsAnotherDirectory(t *testing.T) {
+	t.Parallel()
+	b, held := partBed(t, 1, 2)
+	first, twin := b.members[:1], b.members[1:]
+	b.must(first.Stop())
+	b.must(os.CopyFS(twin[0].DataDir, os.DirFS(first[0].DataDir)))
+	b.must(first.Start())
+	b.await(first)
+	twin[0].Name = first[0].Name
+	list(twin)
+	b.must(twin.Start())
+	time.Sleep(lease)
+	if epoch := b.claim(b.open(etcd.Config{Endpoints: twin.Endpoints()}), "a").Record().Epoch; epoch.Incarnation == held[0].Record().Epoch.Incarnation {
+		t.Errorf("the copy granted %v", epoch)
+	}
+}
+
+// Both processes have the same id in Raft, so they must never both be heard.
+func TestAMemberThatSleptThroughItsOwnMoveStaysOut(t *testing.T) {
+	t.Parallel()
+	b, held := partBed(t, 2, 3)
+	old, moved := b.members[1:2], b.members[2:]
+	old.Signal(syscall.SIGSTOP)
+	b.must(os.CopyFS(moved[0].DataDir, os.DirFS(old[0].DataDir)))
+	moved[0].Name = old[0].Name
+	wanted := slices.Concat(b.members[:1], moved)
+	list(wanted)
+	b.must(moved.Start())
+	b.await(wanted)
+	old.Signal(syscall.SIGCONT)
+	ctx, cancel := context.WithTimeout(t.Context(), 2*lease)
+	defer cancel()
+	if record, err := b.open(etcd.Config{Endpoints: old.Endpoints()}).Lookup(ctx, held[0].Record().Name); err == nil {
+		t.Errorf("the old process answered %+v", record)
+	}
+	b.expectHeld(held)
+	b.must(b.members.Stop()) // none has crashed
+}
