@@ -11,8 +11,12 @@
 | A hand-off threw a reserve away | Only the standby is adopted | A draining gateway keeps a stream until its reserve is the standby | `TestADrainingGatewayKeepsAStreamWhoseReserveIsCatchingUp` |
 | A holder and its heir moved together, and the only copy ended up on the holder's machine | The reserve had been placed for the heir | A reserve replaces a safer standby only if no better place exists | `TestAStreamStaysProtectedWhileItsHolderAndItsHeirMoveOnTwoMachines` |
 | A prompt's safer copy was dropped when its holder moved | It never caught up with the running prompt, so it stayed a reserve | One that is near enough becomes the standby | `TestASaferCopyOfAPromptOutlastsItsHoldersMove` |
+| A drain dropped a standby when its reserve's holder moved too | It had used up its wait for a successor | It waits a second from the reserve's last progress | `TestAStandbyOutlastsAMoveOfItsReservesHolder` |
+| A drain dropped a standby that had nearly everything | Behind a large log it counted as empty until it had caught up | Only an empty one is dropped | `TestANewStandbyBehindALargeLogOutlastsItsHoldersDrain` |
 | A prompt that had lost a stage twice ran on with no standby | One might have taken over before the next loss was judged | A long one gets a standby, which waits for that | `TestAPromptThatHasLostAStageTwiceGetsAStandby` |
 
 **Cost.** A resumed long prompt waits for its standby as a new one does. A gateway's drain waits for the copies of a stage's. `Reused` has four more bytes.
 
 **What failed.** Comparing the exposure of a reserve that had not caught up with the standby's. Behind a large log both count as nothing, so an empty reserve replaced a whole standby.
+
+**Shown only by seeds.** A reserve was dropped at the handover if it had found more stored than the heir had (630). One that followed a prompt behind a large log counted as stalled (1284). A resumed prompt waited 3 s to adopt its standby, as if that could be ahead of it (451).

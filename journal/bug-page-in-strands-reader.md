@@ -11,5 +11,3 @@
 **Test.** `TestAReaderGetsTheLogOfAPageInThatIsGivenUp`, in which 3 of 30 seeds stalled.
 
 **Cost.** None.
-
-**What is left.** That seed, 2013442 and 5054866 outlast the simulator's ten minutes. Their stages have memory for one long stream, and a disk that takes over 0.2 s for a chunk. In the one that was traced, a stream's turn at the first stage ends before the last has rebuilt it. So each turn gives one token, for a whole rebuild. That is the known issue `turns-crawl-in-tiny-memory`; no fix was tried.

@@ -210,13 +210,17 @@ func (s *scheduler) transferLimit(cost *costModel) int {
 		call = max(call, s.run.call()/4)
 	}
 	most := min(max(s.window/8, int(call/holder.ByteTime)), holder.MaxTransferBytes) / s.copyBytes
-	switch chunk := wire.ChunkPositions(s.spec); {
+	least := 2
+	if cost == &s.load {
+		least = wire.ChunkPositions(s.spec)
+	}
+	switch {
 	case cost.calls == 0: // it is likely to cost far less than computing
 		most = min(most, int(maxBulkTime/max(s.sizes.bulk, 1)))
 	case cost.knowsSlope():
 		most = min(most, cost.positionsIn(max(pieceTime, cost.call())))
-	case cost == &s.load && cost.large.positions < float64(2*chunk) && cost.large.time > float64(pieceTime/2) && cost.large.time < float64(maxBulkTime/2):
-		most = min(most, 4*chunk) // imports are of whole chunks, so only a larger one can show how much is fixed
+	case cost.large.positions <= float64(least) && cost.large.time > float64(pieceTime/2) && cost.large.time < float64(maxBulkTime):
+		most = min(most, 3*least) // none is smaller, so a larger one has to show how much of that is fixed
 	case cost.large.time > float64(pieceTime): // a smaller one will show how much of that is fixed
 		most = min(most, max(int(cost.large.positions/4), 2))
 	default:

@@ -94,7 +94,7 @@ func (s *Gateway) awaitsRelief(p *place, spare *owner.Binding) bool {
 	if p.holder.Verdict > health.Draining || spare.Role() != wire.Copying {
 		return false
 	}
-	if !spare.Ready() && !spare.Adopted() && !p.g.Held() && s.exposure(p, spare) == exposure { // it has nothing, and keeps no first token back
+	if !spare.Ready() && !spare.Adopted() && !p.g.Held() && spare.Secured() == 0 { // it has nothing, and keeps no first token back
 		return false
 	}
 	if at.Leaving && stalledWait(at, p) > maxHold {
@@ -123,7 +123,7 @@ func (s *Gateway) mayFindSafer(leaving, from, to *health.Holder, now clock.Time)
 }
 
 // mayGetPeer reports whether a leaving holder should wait for a place, at less than some risk, for a copy of what another runs.
-// Its successor may yet answer, or a peer get over its trouble or its probation.
+// Its successor may yet answer, or that of a reserve's holder, or a peer get over its trouble or its probation.
 func (s *Gateway) mayGetPeer(leaving, from *health.Holder, risk int, now clock.Time) bool {
 	if !leaving.Leaving {
 		return false
@@ -132,7 +132,7 @@ func (s *Gateway) mayGetPeer(leaving, from *health.Holder, risk int, now clock.T
 		return h != from && !h.Leaving && h.Verdict > health.Serving && h.Verdict <= health.Suspect && s.fleet.Risk(from, h) < risk
 	}
 	waited := drainWait(leaving, now)
-	return waited <= FirstAnswerTime || waited <= maxHold/2 && slices.ContainsFunc(s.fleet.Column(leaving.Stage), mayRecover)
+	return min(waited, now-listingOf(peerOf(leaving)).relievedAt) <= FirstAnswerTime || waited <= maxHold/2 && slices.ContainsFunc(s.fleet.Column(leaving.Stage), mayRecover)
 }
 
 // turnOf is how long a holder's standbys stay on one that has begun to drain. If all were replaced at once, and
@@ -152,7 +152,7 @@ func drainWait(h *health.Holder, now clock.Time) time.Duration {
 // a drain waits for at most heldPositions times maxHold in all.
 func stalledWait(h *health.Holder, p *place) time.Duration {
 	l, waited := listingOf(peerOf(h)), drainWait(h, p.now)
-	if reserve := p.g.Reserve(p.stage); reserve != nil && !reserve.Ready() {
+	if reserve := p.g.Reserve(p.stage); reserve != nil && !reserve.Sealed() { // behind a large log, one that is ready may be far behind
 		l.relievedAt = max(l.relievedAt, reserve.SecuredAt())
 	}
 	return max(p.now-max(l.heldSince, l.relievedAt), waited-(heldPositions-1)*maxHold)

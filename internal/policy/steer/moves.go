@@ -72,7 +72,11 @@ func (s *Gateway) drain(p *place) {
 	case s.waitedForRoom(p):
 		s.HandOver(p.g, p.stage, p.holder.Reason, false, p.now)
 	case spare != nil && spare.Urgent():
-		if s.staysProtected(p) {
+		switch {
+		case !s.staysProtected(p):
+		case s.outrunsHeir(p):
+			s.HandOver(p.g, p.stage, p.holder.Reason, true, p.now)
+		default:
 			s.handOver(p, p.holder.Reason)
 		}
 	case spare != nil && (!toSuccessor || !spare.Ready()):
@@ -84,6 +88,13 @@ func (s *Gateway) drain(p *place) {
 	default:
 		s.startCopy(p, s.standbyHolder(p, true), owner.Spare{Urgent: true})
 	}
+}
+
+// outrunsHeir reports whether a drain has long waited for an heir to catch up, which could compute the rest in time.
+func (s *Gateway) outrunsHeir(p *place) bool {
+	spare := p.spare()
+	return p.holder.Leaving && !spare.Loaded() && holderOf(spare.Peer()).Verdict == health.Serving &&
+		drainWait(p.holder, p.now) > maxHold && s.fleet.Bears(p.holder, s.exposure(p, spare))
 }
 
 // homeOf returns the holder at the generation's home if the stage could move there, and otherwise nil.

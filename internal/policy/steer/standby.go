@@ -22,8 +22,9 @@ func (s *Gateway) wantsStandby(g *owner.Generation, h *health.Holder) bool {
 
 func (s *Gateway) addStandby(p *place) {
 	sinceLaunch := p.now - p.plan.launchedAt
+	longPrompt := inPrompt(p.g) && !movable(p.g, p.holder) && p.g.MayAdopt(p.stage) // it would run on with no copy
 	switch {
-	case p.g.Fresh() && !p.g.Held() && s.earlierStandby(p) != nil && sinceLaunch < resumeTime:
+	case p.g.Fresh() && !longPrompt && s.earlierStandby(p) != nil && sinceLaunch < resumeTime:
 	case p.g.Seeks(p.stage) && p.holder.HeardAt-p.plan.launchedAt < resumeTime:
 		// If its holder lacks the state, a standby would take over, and step while that is looked for.
 	case s.adoptsInTime(p):

@@ -2,6 +2,7 @@ package holder
 
 import (
 	"slices"
+	"time"
 
 	"fernhollow.example/baton/internal/base/blocks"
 	"fernhollow.example/baton/internal/base/codec"
@@ -105,11 +106,12 @@ type binding struct {
 	workSince    clock.Time
 	workFrom     int // the position at workSince
 	residentAt   clock.Time
-	startingAt   clock.Time // when it was last seen waiting for the first token of its residence
-	residentFrom int        // the position at residentAt
-	steppedAt    clock.Time // when it last had a slice of its prompt
-	copiedAt     clock.Time // when it last sent a standby any positions
-	advancedAt   clock.Time // see wire.Advanced
+	startingAt   clock.Time    // when it was last seen waiting for the first token of its residence
+	pagingInTime time.Duration // the latest
+	residentFrom int           // the position at residentAt
+	steppedAt    clock.Time    // when it last had a slice of its prompt
+	copiedAt     clock.Time    // when it last sent a standby any positions
+	advancedAt   clock.Time    // see wire.Advanced
 	retireUntil  clock.Time
 	delivered    int // see wire.Unbind
 }

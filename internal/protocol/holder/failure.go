@@ -139,7 +139,7 @@ func (h *Holder) watchEngine(now clock.Time) {
 		return
 	}
 	if gap := now - max(h.tickedAt, job.startedAt); gap > 2*watchEvery {
-		job.startedAt += gap
+		job.startedAt, job.untimed = job.startedAt+gap, true
 	}
 	if job.watched || now-job.startedAt >= wire.LongCall { // again, for a resume that has taken a binding over
 		h.announce(true)

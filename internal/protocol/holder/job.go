@@ -36,6 +36,7 @@ type Job struct {
 	positions, transferred int  // of steps, and of transfers
 	trial                  bool // its steps are on trial
 	watched                bool // owners are told of it before it runs
+	untimed                bool // the process was frozen meanwhile, and the engine may not have been
 	expected               time.Duration
 	startedAt              clock.Time
 }
@@ -169,7 +170,7 @@ func (h *Holder) Finish(job *Job, now clock.Time) {
 	if h.engine.failure == nil { // or else the stage is stopping, and owners will take that for the call's doing
 		h.announce(false)
 	}
-	h.scheduler.Finished(took, failed, now)
+	h.scheduler.Finished(took, failed || job.untimed, now)
 	clear(job.closing)
 	clear(job.transfers)
 	clear(job.steps)

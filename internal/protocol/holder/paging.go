@@ -187,6 +187,9 @@ func (h *Holder) residence(b *binding, spills bool, waited time.Duration) time.D
 	least, wanted := max(2*h.rebuildTime(b), start+min(start/2, h.longestResidence())), h.longestResidence()
 	if spills {
 		least = min(2*(h.costs.Export.Of(b.log.Len())+h.costs.Import.Of(b.log.Len())), wanted)
+		if b.pagingInTime > store.SlowRead { // the turn must outlast the same read at each later stage, and repay it
+			least = b.pagingInTime*time.Duration(h.config.Spec.Stages-1-h.config.Stage) + min(b.pagingInTime, h.longestResidence())
+		}
 		wanted = min(time.Duration(b.claimed)*residencePerByte, wanted)
 	}
 	if waited > h.longestResidence() {
@@ -265,11 +268,12 @@ func (b *binding) isWanted() bool {
 
 func (h *Holder) finishPagingIn(t *transfer, parts layout, now clock.Time) {
 	b := t.to
+	h.memory.steppedAt = now // a slow disk is no deadlock
 	if h.copiesLog && !h.isLast() {
 		b.log.Restore(parts.log, t.start, t.count)
 	}
 	if b.loadFrom == b.loadTo {
-		b.paged, b.residentAt = false, now
+		b.paged, b.pagingInTime, b.residentAt = false, now-b.residentAt, now
 		b.loadFrom, b.loadTo = 0, 0
 	}
 	h.pump(b) // the log may be back before the state, which may yet be given up

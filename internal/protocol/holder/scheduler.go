@@ -26,7 +26,7 @@ type Scheduler interface {
 	Deadline(now clock.Time) clock.Time
 	// Fill adds work to the empty job, and returns the most that it should take, or 0 if that is unknown.
 	Fill(now clock.Time) (expected time.Duration)
-	// Finished ends every job, after the work that follows from it has been offered.
+	// Finished ends every job, after the work that follows from it has been offered. With failed, its time says nothing of its cost.
 	Finished(took time.Duration, failed bool, now clock.Time)
 	Gauge
 }

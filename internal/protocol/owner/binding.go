@@ -85,7 +85,7 @@ type Copied struct {
 	// Whole means that it has had all that its source had, and Imported that its engine has too.
 	Whole, Imported bool
 	imports         bool // from its start
-	reused          int  // positions that it began with
+	reused, found   int  // positions that it began with, and those from a store
 }
 
 // Loss is how a binding ended unasked.

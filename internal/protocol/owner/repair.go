@@ -166,7 +166,7 @@ func (o *Owner) takeReady(b *Binding, m *wire.Ready) {
 
 func (o *Owner) takeReused(b *Binding, m *wire.Reused) {
 	if b.copied.Length > 0 {
-		b.copied.reused = m.Length
+		b.copied.reused, b.copied.found = m.Length, m.Found
 		b.noteHeadStart()
 		return
 	}

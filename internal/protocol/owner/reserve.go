@@ -49,10 +49,10 @@ func (o *Owner) SealReserve(g *Generation, stage int, now clock.Time) bool {
 	return slot.reserve == nil || o.seal(slot.reserve, slot.current, 0, now)
 }
 
-// reserveFitsSpare reports whether the reserve has only positions that the spare has copied too.
+// reserveFitsSpare reports whether the reserve has only positions that the spare has copied too, or that it found stored.
 func (s *slot) reserveFitsSpare() bool {
 	return s.reserve != nil && s.reserve.sealed != nil && s.spare.role == wire.Copying && s.spare.sealed != nil &&
-		s.reserve.sealed.Consumed.Length <= s.spare.sealed.Consumed.Length
+		s.reserve.sealed.Consumed.Length <= max(s.spare.sealed.Consumed.Length, s.reserve.copied.found)
 }
 
 // promoteReserve makes a reserve the standby of the binding that has just become current.

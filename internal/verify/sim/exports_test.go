@@ -28,3 +28,28 @@ func TestAFailedExportRedoesNoStep(t *testing.T) {
 		}
 	}
 }
+
+// Its first export has room for only one position.
+func TestAStandbyKeepsUpWithExportsThatHaveAFixedCost(t *testing.T) {
+	s := costly(t, func(s *setup) {
+		s.stages, s.stateBytes, s.keepTurns, s.cost, s.device.exportCost = 1, 40<<10, 0, 5*time.Millisecond, 40*time.Millisecond
+	})
+	c, began := s.request(2000, 20), s.now
+	s.awaitTokens(c, 1)
+	s.expect(s.now-began < 25*time.Second, "a prompt of 10 s took %v", s.now-began)
+	s.judgeExposure()()
+	s.finishAfterKill(c)
+}
+
+func TestADrainEndsThoughExportsAreSlowerThanTokens(t *testing.T) {
+	s := costly(t, standbys, func(s *setup) { s.stages, s.keepTurns, s.device.exportPace = 1, 0, 50*time.Millisecond })
+	for range 8 {
+		s.awaitTokens(s.request(2, 600), 5)
+	}
+	s.runFor(5 * time.Second)
+	leaving := s.at(s.clients[0], 0)
+	leaving.drain()
+	s.expect(s.runUntil(20*time.Second, func() bool { return leaving.dead }), "the drain is not over")
+	s.finishSmoothly()
+	s.expect(s.lateStreams() == nil, "%v", s.lateStreams())
+}

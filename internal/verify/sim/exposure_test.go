@@ -307,17 +307,17 @@ func TestAStandbyThatCannotBeReplacedHoldsNoDrainOpen(t *testing.T) {
 
 // Either copy would take over 4 minutes. The slower gains less than wire.SecuredEvery in 15 s, so it shows no progress.
 func TestASlowReserveHoldsADrainOpenOnlySoLong(t *testing.T) {
-	for exportCost, want := range map[time.Duration]time.Duration{150 * time.Millisecond: 15 * time.Second, 100 * time.Millisecond: 4 * time.Minute} {
+	for exportPace, want := range map[time.Duration]time.Duration{75 * time.Millisecond: 15 * time.Second, 50 * time.Millisecond: 4 * time.Minute} {
 		s := costly(t, replicas(3), func(s *setup) { s.stages, s.stateBytes, s.keepTurns, s.window = 1, 16384, 0, 8192 })
 		c := s.request(longHistory, 5500)
 		s.awaitTokens(c, 50)
 		leaving, engine := s.standbyOf(0), &s.at(c, 0).engine
-		engine.exportCost = exportCost
+		engine.exportPace = exportPace
 		began := s.now
 		leaving.drain()
 		s.runUntil(5*time.Minute, func() bool { return leaving.dead })
 		s.expect(s.now-began > want && s.now-began < want+3*time.Second && !c.done, "the drain took %v, want %v", s.now-began, want)
-		engine.exportCost = 0
+		engine.exportPace = 0
 		s.finishSmoothly()
 	}
 }

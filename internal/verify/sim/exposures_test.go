@@ -34,6 +34,7 @@ type exposedBinding struct {
 	stage      int
 	holder     *process
 	has, found int
+	resume     int
 	current    bool
 }
 
@@ -57,7 +58,7 @@ func (x *exposures) note(p *process, e *audit.Event) {
 	case e.Kind == audit.Bound:
 		b.holder = p
 	case e.Kind == audit.Current:
-		b.current = true
+		b.current, b.resume = true, e.From
 	case e.Kind == audit.Reused:
 		b.has, b.found = max(b.has, e.Count), e.Count
 	case e.Kind == audit.Copied, e.Kind == audit.Produced:
@@ -91,6 +92,16 @@ func (x *exposures) owed(b *exposedBinding) int {
 		return min(x.lacking(b), b.has-b.found)
 	}
 	return x.lacking(b)
+}
+
+// repairing reports whether some heir has yet to get back to where its generation was.
+func (x *exposures) repairing() bool {
+	for _, b := range x.bindings {
+		if b.current && !b.ended && b.has < b.resume {
+			return true
+		}
+	}
+	return false
 }
 
 // worst is the longest that the loss of a process and its machine would make a stream wait, if its peers shared the rebuilds.

@@ -150,7 +150,7 @@ func (h *histories) look() {
 	case h.some(func(p *process) bool { return p.healthyPeers() == 0 }):
 		h.whole, h.remaking = max(h.whole, h.now), true
 	case h.remaking && h.now-h.whole < remakeTime:
-		h.remaking = h.now-h.whole < settleTime || h.some(func(p *process) bool { return p.draining || h.lossCost(p) > mostExposed/2 })
+		h.remaking = h.now-h.whole < settleTime || h.exposures.repairing() || h.some(func(p *process) bool { return p.draining || h.lossCost(p) > mostExposed/2 })
 	case h.some(func(p *process) bool { return !h.exposures.judge(p) }):
 		h.whole, h.remaking = clock.Never, true // what followed would show nothing new
 		return

@@ -40,6 +40,7 @@ type engine struct {
 // device is how an engine differs from one that only computes. Its times pass with the CPU idle.
 type device struct {
 	callCost, exportCost, importCost time.Duration // of each, whatever its size
+	exportPace                       time.Duration // of each position
 	limits                           model.Limits
 }
 
@@ -299,7 +300,7 @@ func (s *state) Export(dst []byte, from, count int) {
 		binary.LittleEndian.PutUint32(dst[i*size:], word)
 	}
 	s.engine.job.copied += count
-	s.engine.job.idle += s.engine.exportCost
+	s.engine.job.idle += s.engine.exportCost + time.Duration(count)*s.engine.exportPace
 	if job := &s.engine.job; s.transfer(wire.Exporting, from, count) != nil && !job.hangs && !job.exits {
 		panic(errPoison) // an export has no other way to fail
 	}

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -109,6 +110,38 @@ func TestAStreamStaysProtectedWhileItsHolderAndItsHeirMoveOnTwoMachines(t *testi
 	s.finishAfterKill(c)
 }
 
+func TestAStandbyOutlastsAMoveOfItsReservesHolder(t *testing.T) {
+	s := costly(t, replicas(3), func(s *setup) { s.stages, s.latency = 1, 5*time.Millisecond })
+	c := s.request(longHistory, 900)
+	s.awaitTokens(c, 50)
+	holder, leaving := s.at(c, 0), s.standbyOf(0)
+	third := s.pick(func(p *process) bool { return p.runsStage() && p != holder && p != leaving })
+	holder.engine.exportCost = 20 * time.Millisecond
+	stop := s.judgeExposure()
+	leaving.drain()
+	s.runFor(1500 * time.Millisecond)
+	move(s.world, third)
+	s.await("the drain's end", func() bool { return leaving.dead })
+	stop()
+	s.finishAfterKill(c)
+}
+
+func TestANewStandbyBehindALargeLogOutlastsItsHoldersDrain(t *testing.T) {
+	s := costly(t, replicas(3), func(s *setup) { s.activationBytes, s.latency = 3072, 5*time.Millisecond })
+	c := s.request(longHistory, 400)
+	s.awaitTokens(c, 20)
+	s.at(c, 1).engine.exportCost = 20 * time.Millisecond
+	s.crash(s.standbyOf(1), betweenTurns, false, false)
+	s.startStage(3, 1, "", false)
+	g := c.stream.generation
+	s.await("a new standby", func() bool {
+		return g.Spare(1) != nil && !g.Spare(1).Ready() && g.Spare(1).Secured() > longHistory-2000
+	})
+	s.standbyOf(1).drain()
+	s.runFor(300 * time.Millisecond)
+	s.finishAfterKill(c)
+}
+
 // A prompt's reserve never has all that its source has.
 func TestASaferCopyOfAPromptOutlastsItsHoldersMove(t *testing.T) {
 	s := costly(t, func(s *setup) { s.stages, s.hosts = 1, 1 })
@@ -136,4 +169,14 @@ func TestAPromptThatHasLostAStageTwiceGetsAStandby(t *testing.T) {
 	s.runFor(10 * time.Second)
 	s.judgeExposure()()
 	s.finishAfterKill(c)
+}
+
+// Its standby takes over only while it has tries left.
+func TestALongPromptThatEndsEnginesEndsNoMoreForItsStandby(t *testing.T) {
+	s := costly(t, replicas(8), func(s *setup) { s.stages = 1 })
+	c := s.request(longHistory, 2)
+	s.poison(c, 0, longHistory/2, exits)
+	s.awaitClients()
+	ended := slices.DeleteFunc(slices.Clone(s.processes), func(p *process) bool { return !p.dead })
+	s.expect(len(ended) <= 4 && c.err != nil, "it ended %d processes, and has the error %v", len(ended), c.err)
 }

@@ -26,3 +26,16 @@ func TestAReaderGetsTheLogOfAPageInThatIsGivenUp(t *testing.T) {
 		}
 	}
 }
+
+// Each stage has memory for one of the two streams, and takes over a second to read one back.
+func TestTurnsOverASlowDiskGiveManyTokensEach(t *testing.T) {
+	s := newScript(t, replicas(1), func(s *setup) {
+		s.disks, s.stateBytes, s.memory, s.readTime, s.cost, s.latency = true, 256, 200<<10, 210*time.Millisecond, 3*time.Millisecond, 4*time.Millisecond
+	})
+	for range 2 {
+		s.request(1, 390)
+	}
+	done := func() bool { return s.clients[0].done && s.clients[1].done }
+	s.expect(s.runUntil(3*time.Minute, done), "after three minutes they have %d and %d tokens", len(s.clients[0].request.Seen), len(s.clients[1].request.Seen))
+	s.finish()
+}

@@ -112,18 +112,23 @@ func TestAStageThatCatchesUpKeepsNoRequestAliveThatCannotEnd(t *testing.T) {
 	s.expect(errors.Is(next.err, owner.ErrStalled), "30 s after its last stage was lost for good, it has ended with: %v", next.err)
 }
 
+// The copy is so slow that it shows no progress, so the drain does not wait for it.
 func TestACopyThatOutlastsADrainGoesOn(t *testing.T) {
 	for _, ofStandby := range []bool{true, false} {
-		s := costly(t, replicas(3), func(s *setup) { s.stages, s.stateBytes, s.keepTurns = 1, 8192, 0 })
+		s := costly(t, replicas(3), func(s *setup) { s.stages, s.stateBytes, s.keepTurns, s.window = 1, 16384, 0, 8192 })
 		c := s.request(longHistory, 1500)
 		s.awaitTokens(c, 50)
 		leaving := s.at(c, 0)
-		leaving.engine.exportCost = 100 * time.Millisecond // so a whole copy takes over 20 s
+		engine := &leaving.engine
+		engine.exportPace = 100 * time.Millisecond
 		if ofStandby {
 			leaving = s.standbyOf(0)
 		}
 		leaving.drain()
 		s.await("the drain's end", func() bool { return leaving.dead })
+		spare := c.stream.generation.Spare(0)
+		s.expect(spare != nil && !spare.Ready(), "the copy has not outlasted the drain")
+		engine.exportPace = 0
 		s.finishSmoothly()
 		s.expect(s.count(audit.Placed, s.gateway()) == 3, "%d bindings were made, so a copy began again", s.count(audit.Placed, s.gateway()))
 	}
@@ -201,6 +206,24 @@ func TestALaterStageKnowsWhatARebuildWouldCost(t *testing.T) {
 	s.request(1500, 20)
 	s.finishSmoothly()
 	s.expect(least > s.cost/2, "a stage took a position of %v to cost %v", s.cost, least)
+}
+
+// The engine finishes its call meanwhile, so that seems to have taken no time.
+func TestAFreezeDoesNotMakeARebuildLookCheap(t *testing.T) {
+	for after := 5 * time.Millisecond; after < 200*time.Millisecond; after += 15 * time.Millisecond {
+		s := costly(t, replicas(1), func(s *setup) { s.stages, s.cost = 1, 5*time.Millisecond })
+		least := time.Hour
+		s.overhear = func(m wire.Message) {
+			if r, ok := m.(*wire.Report); ok && r.Bulk > 0 {
+				least = min(least, r.Bulk)
+			}
+		}
+		s.request(200, 5)
+		s.runFor(after)
+		s.freezeFor(s.firstStage(), betweenTurns, time.Second)
+		s.awaitClients()
+		s.expect(least > s.cost/10, "frozen after %v, a stage took a position of %v to cost %v", after, s.cost, least)
+	}
 }
 
 func TestAStreamStaysProtectedWhileItsHolderAndItsStandbyBothDrain(t *testing.T) {
