@@ -20,3 +20,5 @@
 **What failed.** Comparing the exposure of a reserve that had not caught up with the standby's. Behind a large log both count as nothing, so an empty reserve replaced a whole standby.
 
 **Shown only by seeds.** A reserve was dropped at the handover if it had found more stored than the heir had (630). One that followed a prompt behind a large log counted as stalled (1284). A resumed prompt waited 3 s to adopt its standby, as if that could be ahead of it (451).
+
+A race of rebuilds dropped a prompt's standby, and a drain waited for the prompt's end, since both counted what was not computed yet as lacking (341, and `TestADrainHandsALongPromptOverOnceItsReserveIsLevel`).

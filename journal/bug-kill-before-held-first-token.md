@@ -8,6 +8,11 @@
 
 **What was fixed.** If computing took over 30 s, the request failed as `stalled`. An heir's progress through positions that were only found stored now counts, in the owner and in the checker. `TestALostStoredPromptIsComputedHoweverLongThatTakes` shows it.
 
-**Ways that were weighed, and not built.** Not using a store that no peer shares would make every such request wait 12 s. Refusing it gives the client the same wait. Copying all long stored turns to a peer after each loss or join would close the gap for turns, at the price of gigabytes just when standbys are remade, and would leave it open for a prompt that is borrowed from a running request.
+**Why holding or refusing cannot help.** The first token needs the prompt's state. If the only machine that has it dies, it must be computed, whatever was decided at admission. Refusing the request, or not using that store, gives its client the same wait every time, and not only after a kill. So only a copy that exists before the request can help. A finished turn has one, at its standby, so two cases are left.
+
+| Case | What would end it | Why that was not built |
+| --- | --- | --- |
+| A turn whose second copy was lost, or that was stored with no peer | Copying all such turns after each loss or join | It moves gigabytes just when running streams need their standbys remade, for turns that may never come |
+| The prompt of a running request | Letting the new standby borrow from that request's | The borrowed state takes as long to save as to copy. No progress shows meanwhile, so with a slow export the hold would end with no standby. It was designed, and not tried |
 
 **Test.** `TestAKillBeforeAHeldFirstTokenCostsUnderFiveSeconds`, which is expected to fail.

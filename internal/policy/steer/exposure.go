@@ -53,6 +53,9 @@ func (s *Gateway) reducible(p *place, exposure time.Duration) bool {
 func (s *Gateway) staysProtected(p *place) bool {
 	heir, reserve := holderOf(p.spare().Peer()), p.g.Reserve(p.stage)
 	exposure := s.exposure(p, reserve)
+	if reserve != nil && p.g.Fresh() && p.spare().Loaded() && min(reserve.Secured(), p.spare().Secured()) > 0 {
+		exposure = placement.RebuildTime(p.holder, p.spare().Secured()-reserve.Secured()) // the rest of a prompt is not computed yet
+	}
 	// A reserve is waited for until it has caught up. Otherwise many would stop at once, each just within the limit.
 	exposed := p.holder.Leaving && s.reducible(p, exposure) && (reserve != nil && !reserve.Sealed() || reserve == nil && !s.fleet.Takes(heir, exposure))
 	if !exposed && s.SealReserve(p.g, p.stage, p.now) {

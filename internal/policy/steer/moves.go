@@ -94,7 +94,7 @@ func (s *Gateway) drain(p *place) {
 func (s *Gateway) outrunsHeir(p *place) bool {
 	spare := p.spare()
 	return p.holder.Leaving && !spare.Loaded() && holderOf(spare.Peer()).Verdict == health.Serving &&
-		drainWait(p.holder, p.now) > maxHold && s.fleet.Bears(p.holder, s.exposure(p, spare))
+		drainWait(p.holder, p.now) > maxHold && s.fleet.Bears(p.holder, s.exposure(p, spare)) && p.g.KeepsReserve(p.stage)
 }
 
 // homeOf returns the holder at the generation's home if the stage could move there, and otherwise nil.

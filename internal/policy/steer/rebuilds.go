@@ -53,7 +53,7 @@ func (s *Gateway) raceRebuild(p *place) {
 	if p.stage > 0 && queued(p.g.Current(p.stage-1)) {
 		return // a peer would wait for the same inputs
 	}
-	if 2*s.exposure(p, p.spare()) < s.exposure(p, nil) {
+	if spare := p.spare(); 2*s.exposure(p, spare) < s.exposure(p, nil) || spare != nil && 2*spare.Secured() > p.g.Delivered() {
 		return // its standby has come through the move, and is worth more than a race
 	}
 	need := s.need(p)

@@ -49,6 +49,12 @@ func (o *Owner) SealReserve(g *Generation, stage int, now clock.Time) bool {
 	return slot.reserve == nil || o.seal(slot.reserve, slot.current, 0, now)
 }
 
+// KeepsReserve reports whether a stage's reserve, if it has one, would outlast a handover that copies nothing more.
+func (g *Generation) KeepsReserve(stage int) bool {
+	s := &g.slots[stage]
+	return s.reserve == nil || s.reserve.sealed != nil && s.reserve.sealed.Consumed.Length <= max(s.spare.secured, s.reserve.copied.found)
+}
+
 // reserveFitsSpare reports whether the reserve has only positions that the spare has copied too, or that it found stored.
 func (s *slot) reserveFitsSpare() bool {
 	return s.reserve != nil && s.reserve.sealed != nil && s.spare.role == wire.Copying && s.spare.sealed != nil &&

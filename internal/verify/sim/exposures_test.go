@@ -35,6 +35,7 @@ type exposedBinding struct {
 	holder     *process
 	has, found int
 	resume     int
+	rebuilds   bool
 	current    bool
 }
 
@@ -63,6 +64,8 @@ func (x *exposures) note(p *process, e *audit.Event) {
 		b.has, b.found = max(b.has, e.Count), e.Count
 	case e.Kind == audit.Copied, e.Kind == audit.Produced:
 		b.has = max(b.has, e.From+e.Count)
+	case e.Kind == audit.Rebuilt:
+		b.rebuilds = true
 	case e.Kind == audit.Lost:
 		delete(x.bindings, e.Binding)
 	case e.Kind == audit.Freed, e.Kind == audit.Dropped && !b.ended:
@@ -94,10 +97,10 @@ func (x *exposures) owed(b *exposedBinding) int {
 	return x.lacking(b)
 }
 
-// repairing reports whether some heir has yet to get back to where its generation was.
+// repairing reports whether some heir has yet to get back to where its generation was, or has a peer that races it.
 func (x *exposures) repairing() bool {
 	for _, b := range x.bindings {
-		if b.current && !b.ended && b.has < b.resume {
+		if !b.ended && (b.current && b.has < b.resume || !b.current && b.rebuilds) {
 			return true
 		}
 	}

@@ -180,3 +180,15 @@ func TestALongPromptThatEndsEnginesEndsNoMoreForItsStandby(t *testing.T) {
 	ended := slices.DeleteFunc(slices.Clone(s.processes), func(p *process) bool { return !p.dead })
 	s.expect(len(ended) <= 4 && c.err != nil, "it ended %d processes, and has the error %v", len(ended), c.err)
 }
+
+func TestADrainHandsALongPromptOverOnceItsReserveIsLevel(t *testing.T) {
+	s := costly(t, replicas(3), func(s *setup) { s.stages = 1 })
+	c := s.request(3*longHistory, 5)
+	s.runFor(time.Second)
+	stop, leaving := s.judgeExposure(), s.at(c, 0)
+	leaving.drain()
+	s.expect(s.runUntil(10*time.Second, func() bool { return leaving.dead }), "the drain is not over")
+	s.runFor(2 * time.Second)
+	stop()
+	s.finishSmoothly()
+}
