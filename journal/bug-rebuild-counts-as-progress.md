@@ -11,3 +11,7 @@
 **Test.** `TestARebuildIsNoProgress`.
 
 **Cost.** Such a prompt now fails as `stalled` if its rebuild takes over 30 s, as it does after the loss of one stage.
+
+**A second shape** came as seed 83015777. Computing what a lost binding had found stored counts once. But a first heir's mark rose only with news of those very positions, so a second heir's rebuild counted again. The mark now also rises with news of later ones, and with what an heir of the last stage has delivered (`TestASecondRebuildOfAStoredPromptIsNoProgress`).
+
+**What is left.** An owner never learns how far a lost binding got after its last message. If its heir needs long for those positions, they count again, and the ending comes late. Seed 81004277 once showed 35 s, on a network that never healed. Counting nothing of an heir would fail prompts that do advance.

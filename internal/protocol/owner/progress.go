@@ -28,6 +28,8 @@ func (b *Binding) takeAdvanced(m *wire.Advanced, now clock.Time) {
 	mark := &slot.advanced
 	if b.resume > 0 && m.Length <= slot.reused {
 		mark = &slot.recomputed
+	} else if b.resume > 0 {
+		slot.recomputed = slot.reused
 	}
 	if m.Length <= *mark {
 		return
@@ -37,6 +39,13 @@ func (b *Binding) takeAdvanced(m *wire.Advanced, now clock.Time) {
 		g.progressAt = max(g.progressAt, now-wire.AdvancedEvery)
 	}
 	*mark, slot.advancing = m.Length, b
+}
+
+// noteRecomputed is for a binding that is being replaced. An heir of the last stage has had all that it delivered.
+func (b *Binding) noteRecomputed() {
+	if slot := &b.generation.slots[b.stage]; b.resume > 0 && !b.Unproven() && b.stage == len(b.generation.slots)-1 {
+		slot.recomputed = max(slot.recomputed, b.generation.in.Cursor)
+	}
 }
 
 // noteHeadStart records what a copy began with, once that is known and the copy has taken over.

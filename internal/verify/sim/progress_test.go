@@ -1,0 +1,34 @@
+package sim
+
+import (
+	"errors"
+	"slices"
+	"testing"
+	"time"
+
+	"fernhollow.example/baton/internal/policy/placement"
+	"fernhollow.example/baton/internal/protocol/owner"
+	"fernhollow.example/baton/internal/verify/audit"
+)
+
+// The first heir computes what was found stored. If it is quick, it tells of none of that.
+func TestASecondRebuildOfAStoredPromptIsNoProgress(t *testing.T) {
+	s := costly(t, replicas(3), oneStage, func(s *setup) { s.cost, s.standby = 200*time.Microsecond, placement.Never })
+	first := s.request(longHistory, 2)
+	s.awaitClients()
+	s.runFor(40 * time.Second)
+	request := owner.Request{Prompt: slices.Concat(first.request.Prompt, randomPrompt(s.random, 4000)), MaxTokens: 2}
+	next := s.send(0, request)
+	next.follows = first
+	s.next(audit.Reused, 0)
+	for kill := range 2 {
+		passed := max(next.stream.generation.Delivered(), longHistory) + 500
+		s.await("new positions", func() bool { return next.stream.generation.Delivered() > passed })
+		for _, p := range s.processes {
+			p.engine.slowness = 40 * kill
+		}
+		s.crash(s.at(next, 0), betweenTurns, false, false)
+	}
+	s.verdict()
+	s.expect(errors.Is(next.err, owner.ErrStalled), "it ended with: %v", next.err)
+}
