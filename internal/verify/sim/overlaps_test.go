@@ -192,3 +192,17 @@ func TestADrainHandsALongPromptOverOnceItsReserveIsLevel(t *testing.T) {
 	stop()
 	s.finishSmoothly()
 }
+
+// The gateway hears of the drain, and then from the first stage, before the second has said that it has the state.
+func TestAResumeKeepsItsStandbyThroughADrainThatBeganFirst(t *testing.T) {
+	s := costly(t, replicas(3), func(s *setup) { s.stepDelay = 200 * time.Millisecond })
+	c := s.request(longHistory, 100)
+	s.awaitTokens(c, 10)
+	leaving := s.at(c, 1)
+	c.handOff()
+	s.await("the resume", func() bool { return len(c.generations) == 2 })
+	leaving.drain()
+	s.after(5*time.Millisecond, s.block(s.gateway(), leaving))
+	s.runFor(700 * time.Millisecond)
+	s.finishAfterKill(c)
+}
