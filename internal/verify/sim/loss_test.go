@@ -2,7 +2,9 @@ package sim
 
 import (
 	"fmt"
+	"slices"
 	"testing"
+	"time"
 )
 
 // When loss begins, or only one machine has it, the other machines give the gateway no cause for doubt.
@@ -24,5 +26,28 @@ func TestLossyNetworkCausesNoFailover(t *testing.T) {
 				}
 			})
 		}
+	}
+}
+
+// A lost packet holds a heartbeat up for longer than the usual permit, and steps would wait for the next.
+func TestPermitsGrowWhileMostMachinesLosePackets(t *testing.T) {
+	t.Parallel()
+	file := smallWorkload(faultPlan{At: 2, Do: "loss", Target: "machine", Count: 3, Percent: 5, For: 30})
+	file.Duration = 30
+	r := newReplay(file, replayOptions{})
+	var permits []time.Duration
+	for at := 15 * time.Second; at < 30*time.Second; at += time.Second {
+		r.after(at, func() {
+			for _, h := range r.fronts[0].process.owner.Holders() {
+				permits = append(permits, h.Permit)
+			}
+		})
+	}
+	r.run()
+	slices.Sort(permits)
+	median := permits[len(permits)/2]
+	measured(t, "the median permit was %v", median)
+	if median < 2*firstTimeout {
+		t.Errorf("want one that outlasts a heartbeat and its repair, %v", 2*firstTimeout)
 	}
 }

@@ -190,6 +190,9 @@ var policyMutants = []struct {
 	{"homecoming", "TestBentRoutesComeHomeOnABusyFleet", []patch{
 		{"policy/steer/moves.go", "home != nil && s.shouldGoHome(p, home)", "false"},
 	}},
+	{"doubt from lost packets", "TestPermitsGrowWhileMostMachinesLosePackets", []patch{
+		{"policy/health/doubt.go", "m.troubledUntil = now + lossMemory", ""},
+	}},
 	{"lost packets", "TestLossyNetworkCausesNoFailover", []patch{
 		{"policy/health/doubt.go", "s == nil || !s.Connected() || !s.LostPackets()", "true || s == nil"},
 	}},
