@@ -6,12 +6,18 @@
 
 **Cause.** A stage's outputs filled its cable's queue within one heartbeat. Its reports, and those of its neighbours, then came later than a permit. Round trips could not warn of that, since they were short until then.
 
-**Fix.** A stage times the acknowledgements of its bursts. While a window takes over 0.4 s, and during its very first bursts, it tells its gateways before the cable is full. They then wait for its machine as long as a window takes, and so does the stage for its links.
+**Fix.** Outputs no longer overfill the cable. Until a link has carried a megabyte quickly, they go in flights of 32 KiB, in frames that are acknowledged at once. A thin cable spreads a flight's frames out, and then gets 8 KiB. A long path or a busy reader delays them together, and gets more. Prompts that wait for a link take turns, or the last would end as `stalled`.
 
-**Test.** `TestHeartbeatsBehindBulkDataAreSeldomTakenForAFailure`.
+A stage also times the acknowledgements of larger bursts, such as copies. While a window would take over 0.4 s, and during its first flights and bursts, it tells its gateways. They then wait for its machine as long as a window takes, and so does the stage for its links.
 
-**Cost.** A freeze is noticed after up to 2.5 s on such a cable, or for 10 s after a slow reader has looked like one. It takes 1 s in a burst, until one burst of that stage has carried a megabyte.
+**Tests.** `TestBulkDataOnAThinCableCausesNoFailover` and `TestBulkDataGoesInSmallFlightsOnlyOnAThinCable`. In six simulated minutes at each speed, warnings alone left 269 failovers at 2 Mbit/s, 34 at 4 and 8 at 7. Flights leave none.
 
-**Still open,** as `thin-cable-redoes-steps`. From 7 to 12 Mbit/s, 4 of 25 simulated minutes had one to three failovers. At 4 Mbit/s one minute had 17. A frame of 256 KiB then takes longer than a link's patience, so links are also taken for dead. That needs smaller frames, or acknowledgements of part of one.
+**Cost.** One more kind of frame. A link's first megabyte of bulk data takes about 32 round trips, or fewer if they would take over 0.4 s. A freeze is noticed after up to 2.5 s on a cable that has been warned of, or for 10 s after a slow reader has looked like one. It takes 1 s while a link's first megabyte is in flights.
+
+**Still open,** as `thin-cable-redoes-steps`. At 1 Mbit/s, two of six simulated minutes had failovers: even the smallest flights of three links fill that for longer than a permit. On real processes behind `tc` at 4 Mbit/s, three of eight runs of 45 s still lost a stage or a link, where all four without flights did. At 10 Mbit/s none of four did. Round trips there still reached 0.8 s. Copies do not go in flights, and the kernel may send a whole flight as one packet, which no cable then spreads. Which of the two it was has not been measured.
 
 **What did not work.** Letting a link's own round trips lengthen its permit without limit only halved the failovers. A window of 1 KiB left 3 at 10 Mbit/s, and would slow every other network. Going by the latest burst alone left 4, since a cable lets the start of each through at once. Warning only once an acknowledgement had taken 30 ms was too late. Lengthening the permits themselves also slowed heartbeats, and cost waits of up to 388 ms on a cable of 300 Mbit/s.
+
+More patience did not do it either. With 2.5 s for every silence, 4 Mbit/s still had 6 failovers in six minutes, and more requests stalled: the lost packets were the cause.
+
+Flights with no warning left no failover in the simulator, and eight evictions in 45 s on real processes at 4 Mbit/s. There a link within the machine also passed for proof that the cable was fast, so each link is now tried alone.

@@ -56,15 +56,24 @@ func (f *Feed) Pump(log *blocks.Array, upTo int) (congested bool) { return f.Pum
 // PumpWith is Pump for a log whose checksums, by length, go with it, unless they are nil. See [wire.SumsTokens].
 func (f *Feed) PumpWith(log *blocks.Array, sums []uint32, upTo int) (congested bool) {
 	for upTo = min(upTo, f.Credit); f.next.From < upTo; f.next.From += f.next.Count {
-		if upTo-f.next.From > 1 && f.Link.Congested() {
-			return true
+		count := upTo - f.next.From
+		bulk := count > 1
+		if bulk {
+			room := f.Link.Room()
+			if room == 0 {
+				return true
+			}
+			count = min(count, (room-1)/len(log.At(f.next.From))+1)
 		}
 		var outputs []byte
-		outputs, f.next.Count = log.Run(f.next.From, upTo-f.next.From)
+		outputs, f.next.Count = log.Run(f.next.From, count)
 		if sums == nil {
 			wire.SendData(f.Link, &f.next, outputs)
 		} else {
 			wire.SendDataWithSums(f.Link, &f.next, sums[f.next.From+1:][:f.next.Count], outputs)
+		}
+		if bulk {
+			f.Link.SentBulk()
 		}
 	}
 	return false

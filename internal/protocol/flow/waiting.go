@@ -17,12 +17,18 @@ func (w *Waiting[T]) Add(sender T) {
 	}
 }
 
-// Retry gives each sender one turn, in the order that they began to wait. pump may Add it again.
-func (w *Waiting[T]) Retry(pump func(T)) {
+// Retry gives each sender one turn, in order. pump may Add it again. It then goes behind those that could send
+// nothing, or on a thin cable the first would take every window. sent is any measure of how far a sender has got.
+func (w *Waiting[T]) Retry(pump func(T), sent func(T) int) {
 	turns := len(w.senders)
+	var served []T
 	for _, sender := range w.senders[:turns] {
 		sender.place().waiting = false
+		before := sent(sender)
 		pump(sender)
+		if last := len(w.senders) - 1; last >= turns && sent(sender) > before {
+			served, w.senders = append(served, w.senders[last]), w.senders[:last]
+		}
 	}
-	w.senders = slices.Delete(w.senders, 0, turns)
+	w.senders = append(slices.Delete(w.senders, 0, turns), served...)
 }

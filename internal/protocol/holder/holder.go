@@ -283,7 +283,7 @@ func (h *Holder) Tick(now clock.Time) {
 	h.watchEngine(now)
 	h.tickedAt = now
 	h.releaseDue(now)
-	h.congested.Retry(h.pump)
+	h.congested.Retry(h.pump, (*binding).sent)
 	h.sendDueReports(now)
 	if now-h.checkedAt >= checkEvery {
 		h.freeOutlived(now-h.checkedAt, now)

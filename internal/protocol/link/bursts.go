@@ -20,10 +20,11 @@ const (
 
 // cable is what a table's bursts have shown.
 type cable struct {
-	bursts     int
-	tried      bool          // and not thin
-	windowTime time.Duration // the longest since thinUntil last passed
-	thinUntil  clock.Time
+	bursts       int
+	tried        bool          // and not thin
+	windowTime   time.Duration // the longest since thinUntil last passed
+	thinUntil    clock.Time
+	untriedUntil clock.Time // for a link whose data still goes in flights
 }
 
 // burst times a session's acknowledgements while it has much to send.
@@ -79,7 +80,7 @@ func (t *Table) Crowding(now clock.Time) time.Duration {
 	switch c := &t.cable; {
 	case now < c.thinUntil:
 		return c.windowTime
-	case c.bursts > 0 && !c.tried:
+	case c.bursts > 0 && !c.tried, now < c.untriedUntil:
 		return max(untriedWindow, c.windowTime)
 	}
 	return 0

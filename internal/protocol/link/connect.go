@@ -138,7 +138,7 @@ func (t *Table) greet(conn ConnID, frame []byte, now clock.Time) {
 	var hello greeting
 	t.codec.StartReading(frame)
 	hello.fields(&t.codec)
-	if hello.kind >= frameData && hello.kind <= frameBye || !t.forgetLoose(conn) {
+	if hello.kind >= frameData && hello.kind <= frameFlight || !t.forgetLoose(conn) {
 		return // left over from a session that has ended
 	}
 	s := t.accepted[hello.session]
@@ -207,7 +207,7 @@ func (s *Session) establish(g *greeting, now clock.Time) {
 	if s.out.ack(g.received) {
 		s.waitingAt, s.ackedAt = now, now
 	}
-	s.sent, s.owesAck = s.out.acked, true
+	s.sent, s.owesAck, s.flight.first = s.out.acked, true, 0
 	s.touch()
 }
 

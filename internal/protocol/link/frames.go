@@ -25,6 +25,7 @@ const (
 	frameAck     = 5 // header
 	frameAsk     = 6 // header; the sender wants a fresh lease proof
 	frameBye     = 7 // header; numbered like data, and the last
+	frameFlight  = 8 // as frameData, to be acknowledged at once
 )
 
 // Identity is a name under one epoch.

@@ -27,12 +27,12 @@ func (s *Session) takeFrame(frame []byte, now clock.Time) {
 	t.codec.StartReading(frame)
 	h.fields(&t.codec)
 	body := t.codec.Rest()
-	numbered := h.kind == frameData || h.kind == frameBye
+	numbered := h.kind == frameData || h.kind == frameFlight || h.kind == frameBye
 	expected := s.received
 	if numbered {
 		expected++
 	}
-	if t.codec.Err() != nil || h.kind < frameData || h.kind > frameBye || h.sequence > expected || h.received > s.sent {
+	if t.codec.Err() != nil || h.kind < frameData || h.kind > frameFlight || h.sequence > expected || h.received > s.sent {
 		s.disconnect(now) // a frame is missing or broken; a new connection sends it again
 		return
 	}
@@ -63,7 +63,7 @@ func (s *Session) takeFrame(frame []byte, now clock.Time) {
 	}
 	t.busy, s.usedAt = true, now
 	s.unacked += len(frame)
-	if s.unacked >= ackBytes || now-s.unackedAt >= ackDelay {
+	if h.kind == frameFlight || s.unacked >= ackBytes || now-s.unackedAt >= ackDelay {
 		s.acknowledge()
 	}
 	if len(s.held) == 0 && s.Proven(now) {
@@ -99,6 +99,7 @@ func (s *Session) takeHeader(h *header, now clock.Time) {
 	}
 	if before := s.out.bytes; s.out.ack(h.received) {
 		s.noteAcked(before-s.out.bytes, now)
+		s.noteLanded(h.sentAt, now)
 		s.waitingAt, s.ackedAt = now, now
 	}
 	if h.kind == frameAsk {

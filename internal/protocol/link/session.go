@@ -40,6 +40,7 @@ type Session struct {
 	postponed  bool
 	out        outbox
 	burst      burst
+	flight     flight
 	sent       uint64 // the last frame put on conn
 	spokeAt    clock.Time
 	ackedAt    clock.Time
@@ -242,8 +243,12 @@ func (s *Session) flush(now clock.Time) {
 		return
 	}
 	frames := t.batch[:0]
+	s.noteFlown(s.sent, now)
 	for _, frame := range s.out.frames[s.sent-s.out.acked:] {
 		s.sent++
+		if s.sent <= s.flight.last && frame.bytes[0] == frameData {
+			frame.bytes[0] = frameFlight
+		}
 		frames = append(frames, frame.bytes)
 		s.stamp(frame.bytes, frame.bytes[0], now)
 	}

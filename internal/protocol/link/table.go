@@ -237,7 +237,7 @@ func (t *Table) remove(s *Session, proofReturned bool) {
 		t.owedTill = max(t.owedTill, s.promised)
 	}
 	s.endBurst()
-	s.closed, s.removed, s.up, s.held, s.out = true, true, false, nil, outbox{}
+	s.closed, s.removed, s.up, s.held, s.out, s.flight = true, true, false, nil, outbox{}, flight{}
 	t.hangUp(&s.conn)
 	t.hangUp(&s.watch)
 	t.uncache(s)

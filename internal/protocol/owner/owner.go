@@ -196,7 +196,7 @@ func (o *Owner) with(id uint64, apply func(*Binding)) {
 
 // Tick does what has come due. Call it after every event, at Deadline, and often while there are generations.
 func (o *Owner) Tick(now clock.Time) {
-	o.congested.Retry(o.pump)
+	o.congested.Retry(o.pump, func(b *Binding) int { return b.feed.Next() })
 	if len(o.revoked) > 0 {
 		o.evictFenced(now)
 	}

@@ -15,19 +15,26 @@ func falseAlarms(t *testing.T, mbit, streams int) int {
 	file.Cluster.ActivationBytes, file.Cluster.Machines.Layout, file.Cluster.Machines.Mbit = 4096, "spread", mbit
 	file.Traffic[0].Streams, file.Traffic[0].Prompt, file.Traffic[0].CancelShare = streams, lengths{400, 0, 400}, 0
 	r := play(t, file, replayOptions{check: true})
-	if r.waits.between(0, 60).endings[completed] == 0 {
-		t.Errorf("no request completed on %d Mbit/s", mbit)
+	if f := r.checker.Finish(r.now).Figures; r.waits.between(0, 60).endings[completed] == 0 || f.Failed > 0 && mbit > 1 {
+		t.Errorf("of %d streams on %d Mbit/s, %d requests completed and %d failed", streams, mbit, f.Completed, f.Failed)
 	}
 	return r.sampleAt(file.Duration).failovers
 }
 
-// A warning can itself be late, so the limit is on how often. There were about a hundred in each run.
-func TestHeartbeatsBehindBulkDataAreSeldomTakenForAFailure(t *testing.T) {
-	if failovers := falseAlarms(t, 10, 12) + falseAlarms(t, 10, 14); failovers > 15 {
-		t.Errorf("%d failovers with no fault", failovers)
+func TestBulkDataOnAThinCableCausesNoFailover(t *testing.T) {
+	t.Parallel()
+	for _, c := range []struct{ mbit, streams int }{{2, 4}, {4, 4}, {4, 12}, {4, 14}, {10, 12}, {10, 14}} {
+		if failovers := falseAlarms(t, c.mbit, c.streams); failovers > 0 {
+			t.Errorf("%d failovers with no fault, among %d streams on %d Mbit/s", failovers, c.streams, c.mbit)
+		}
 	}
+}
+
+// The first flights of three links fill this cable for most of a second, and the smallest ones for longer than a permit.
+func TestKnownBulkDataOnACableOfOneMegabitCausesFailovers(t *testing.T) {
+	t.Parallel()
 	var verdict error
-	if failovers := falseAlarms(t, 4, 12) + falseAlarms(t, 4, 14); failovers > 0 {
+	if failovers := falseAlarms(t, 1, 1) + falseAlarms(t, 1, 2) + falseAlarms(t, 1, 3); failovers > 0 {
 		verdict = fmt.Errorf("%d failovers with no fault", failovers)
 	}
 	known.Fails(t, "thin-cable-redoes-steps", verdict)

@@ -1,0 +1,50 @@
+package link
+
+import (
+	"testing"
+	"time"
+)
+
+// sendBulk has a new session send 8 MiB as fast as it may. Each round of frames reaches the reader after a delay,
+// and each byte takes perByte more. It returns how long that took, and the most that was sent at once after the first rounds.
+func sendBulk(delay, perByte time.Duration) (took time.Duration, most int) {
+	a, b := newSide("a", 1), newSide("b", 2)
+	session, now := a.Dial(b.self, false, began), began
+	exchange(a, b, now, nil)
+	for left, round := 8<<20, 0; left > 0; round++ {
+		a.Renew(now+time.Minute, now)
+		queued := 0
+		for room := session.Room(); room > 0 && left > 0; room = session.Room() {
+			size := min(room, maxChunkBytes)
+			session.Send(make([]byte, size), nil)
+			session.SentBulk()
+			queued, left = queued+size, left-size
+		}
+		if round > spreadFlights {
+			most = max(most, queued)
+		}
+		a.Flush(now)
+		now += delay
+		for _, frame := range a.unsent {
+			now += perByte * time.Duration(len(frame))
+			b.Received(b.conn, frame, now)
+			b.Flush(now)
+		}
+		a.unsent = nil
+		exchange(a, b, now, nil)
+	}
+	return now - began, most
+}
+
+func TestBulkDataGoesInSmallFlightsOnlyOnAThinCable(t *testing.T) {
+	if _, most := sendBulk(time.Millisecond, 2*time.Microsecond); most > leastFlight {
+		t.Errorf("a cable of 4 Mbit/s got %d bytes at once", most)
+	}
+	for _, delay := range []time.Duration{time.Millisecond, 20 * time.Millisecond, 300 * time.Millisecond} {
+		// Eight rounds would do with a whole window from the start.
+		limit := 16*delay + thinWindow
+		if took, most := sendBulk(delay, time.Nanosecond); most < BulkWindow || took > limit {
+			t.Errorf("behind a delay of %v, it took %v with up to %d bytes at once; want a whole window, and at most %v", delay, took, most, limit)
+		}
+	}
+}
