@@ -34,9 +34,11 @@ func (o *Owner) SwapReserve(g *Generation, stage int, now clock.Time) {
 	if b == nil || b.Sealed() || slot.current.phase != serving {
 		return
 	}
+	// Cursors and the source both name the old one to a resume, until they have heard.
+	o.send(slot.current.peer, &wire.Unsubscribe{Pair: wire.Pair{Reader: slot.spare.id, Source: slot.current.id}}, now)
 	slot.reserve = nil
 	o.unbind(slot.spare, wire.Unbind{}, now)
-	slot.spare = b
+	slot.spare, g.movedAt = b, g.history.Len()
 	o.keepInStep(slot, now)
 	o.announceRoute(g)
 	o.repair(g, now) // the stage before may have been waiting for the old one's answer to a seal
