@@ -256,6 +256,9 @@ func (o *Owner) lose(b *Binding, reason string, cause audit.Cause, how Loss, now
 	if slot := &g.slots[b.stage]; slot.spare == b && cause != audit.CallFailed {
 		o.fallBackOnReserve(slot, now)
 	}
+	if slot := &g.slots[b.stage]; slot.current == b && slot.spare != nil && g.Seeks(b.stage) {
+		o.unbind(slot.spare, wire.Unbind{Linger: slot.spare.adopted}, now) // it would take over while the state is sought
+	}
 	o.forget(b, now)
 	b.phase, b.reason = lost, reason
 	if err := o.config.Policy.Lost(b, how, now); err != nil {

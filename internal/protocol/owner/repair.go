@@ -225,9 +225,6 @@ func (o *Owner) takeDropped(b *Binding, m *wire.Dropped, now clock.Time) {
 		o.end(g, ErrSuperseded, false, now) // the resume is coming for the other bindings too
 		return
 	}
-	if m.Cause == wire.Missing {
-		o.DropSpare(g, b.stage, now) // it would take over before the state has been sought
-	}
 	if m.Cause == wire.Diverged && g.Reusing() {
 		o.recordLoss(b, audit.CallFailed, now)
 		o.startAfresh(g, wire.Unbind{}, now)
