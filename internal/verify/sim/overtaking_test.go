@@ -12,6 +12,7 @@ import (
 	"fernhollow.example/baton/internal/protocol/owner"
 	"fernhollow.example/baton/internal/runtime/clock"
 	"fernhollow.example/baton/internal/verify/audit"
+	"fernhollow.example/baton/internal/verify/known"
 )
 
 // The older stream's gateway hears no hang-up, and goes on with its handover while the resume looks for the state.
@@ -170,4 +171,28 @@ func TestAResumeOverADeadLinkRedoesNoStep(t *testing.T) {
 			}
 		}
 	}
+}
+
+// The cursor leads to a holder that has not heard that it was replaced. It has a running binding, so nobody is asked.
+func TestKnownAResumeTrustsAHolderThatWasGivenUp(t *testing.T) {
+	s := newScript(t, replicas(2), twoGateways)
+	c := s.streaming(20)
+	unheard, first := c.stream, s.at(c, 0)
+	before := unheard.route[0]
+	c.stream = nil
+	s.after(3*time.Second, s.network.partition(&cut{blocks: func(from, to *process) bool {
+		return from == unheard.gateway && to == first || from == first && to == unheard.gateway
+	}}))
+	s.await("the failover", func() bool { return unheard.route[0] != before })
+	s.runFor(200 * time.Millisecond)
+	passed, since := unheard.generation.Delivered(), len(s.record)
+	c.refusedBy = unheard.gateway
+	c.connect()
+	s.awaitClients()
+	s.expect(c.err == nil && len(s.problems) == 0, "it ended with %v: %q", c.err, s.problems)
+	var verdict error
+	if slices.ContainsFunc(s.record[since:], func(e recorded) bool { return e.Kind == audit.Stepped && e.by == first && e.From < passed-1 }) {
+		verdict = errors.New("the replaced holder ran its heir's steps again")
+	}
+	known.Fails(t, "replaced-holder-redoes-resume", verdict)
 }
