@@ -120,7 +120,7 @@ func (s *Gateway) worthKeeping(p *place, spare *owner.Binding) bool {
 		return false // it saves little, and could pass nothing on
 	case !p.current.Serving() || p.holder.Verdict >= health.Suspect:
 		return !s.health.Stuck(h) || !s.health.HasPeer(h) // it is all that there is
-	case spare.Role() == wire.Rebuilding && p.holder.Verdict == health.Serving:
+	case spare.Role() == wire.Rebuilding && (p.holder.Verdict == health.Serving || p.holder.Leaving && p.g.Fresh() && !p.plan.record.Pinned()):
 		return p.current.Unproven() && h.Verdict == health.Serving // or else the alarm was false, or the race is lost
 	case spare.Role() == wire.Copying && spare.Ready() && p.holder.Verdict == health.Isolated:
 		return h.Verdict == health.Serving || h.Verdict == health.Suspect

@@ -5,6 +5,8 @@ import (
 	"testing"
 	"time"
 
+	"fernhollow.example/baton/internal/protocol/owner"
+	"fernhollow.example/baton/internal/runtime/clock"
 	"fernhollow.example/baton/internal/verify/audit"
 )
 
@@ -205,4 +207,21 @@ func TestAResumeKeepsItsStandbyThroughADrainThatBeganFirst(t *testing.T) {
 	s.after(5*time.Millisecond, s.block(s.gateway(), leaving))
 	s.runFor(700 * time.Millisecond)
 	s.finishAfterKill(c)
+}
+
+// The rebuild is left from a race, and gets no further while the drain waits for a reserve.
+func TestADrainHandsNothingToARebuildThatHasBeenPassed(t *testing.T) {
+	s := costly(t, replicas(3), func(s *setup) { s.stages = 1 })
+	c := s.request(3*longHistory, 5)
+	s.runFor(4 * time.Second)
+	g, leaving, peer := c.stream.generation, s.at(c, 0), s.standbyOf(0)
+	leaving.drain()
+	s.runFor(100 * time.Millisecond)
+	gateway := s.gateway()
+	gateway.turn(func(now clock.Time) {
+		gateway.owner.DropSpare(g, 0, now)
+		gateway.owner.AddSpare(g, 0, s.peerOf(peer), owner.Spare{}, now)
+	})
+	figures := s.finish()
+	s.expect(figures.RebuiltPositions+figures.OtherRebuiltPositions < 2500, "%d positions were rebuilt", figures.RebuiltPositions+figures.OtherRebuiltPositions)
 }
