@@ -176,6 +176,7 @@ var policyMutants = []struct {
 		{"policy/health/health.go", "d.rememberLost(before)", ""},
 	}},
 	{"longest rebuild first", "TestSurvivorsShareALargeLoss", []patch{
+		{"policy/schedule/schedule.go", "return clock.Never/4 + v.WorkSince - own", "return own"},
 		{"policy/schedule/schedule.go", "return clock.Never/2 + v.WorkSince - own", "return own"},
 	}},
 	{"raced rebuilds", "TestSurvivorsShareALargeLoss", []patch{
