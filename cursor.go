@@ -99,8 +99,7 @@ func (g *Gateway) startingCursor(r *Request) (cursor, receipt, error) {
 	if !r.Resumable && r.Cursor == "" {
 		return c, receipt{}, nil
 	}
-	fingerprint := sha256.Sum256([]byte(g.cursorModel))
-	c.model, c.signer = [4]byte(fingerprint[:]), hmac.New(sha256.New, g.config.CursorSecret)
+	c.model, c.signer = g.modelInCursors(), hmac.New(sha256.New, g.config.CursorSecret)
 	c.tag, c.cluster = tagOf(r, g.cursorModel), g.process.node.Incarnation()
 	c.digest = sha256.Sum256(fmt.Appendf(nil, "%x %t %q", c.tag, r.IgnoreEndOfText, r.Format))
 	if r.Cursor == "" {
@@ -108,8 +107,16 @@ func (g *Gateway) startingCursor(r *Request) (cursor, receipt, error) {
 	}
 	c.advance(r.Seen)
 	brought, err := c.decode(r.Cursor)
+	if err == nil && g.spec.Settings == "" && len(r.Seen) > 0 && brought.where.Build == 0 {
+		err = fmt.Errorf("%w: an older version of baton issued it, whose build may have other weights", ErrOtherModel)
+	}
 	brought.signed = err == nil && slices.ContainsFunc(g.cursorSigners(), func(signer hash.Hash) bool { return c.signedBy(signer, r.Cursor) })
 	return c, brought, err
+}
+
+func (g *Gateway) modelInCursors() [4]byte {
+	sum := sha256.Sum256([]byte(g.cursorModel))
+	return [4]byte(sum[:])
 }
 
 // CheckCursor returns the error that [Gateway.Generate] would give for a request's cursor. A server
@@ -237,7 +244,7 @@ func (c *cursor) decode(text string) (receipt, error) {
 	switch {
 	case err == nil && isFirstVersion(raw):
 		return receipt{}, fmt.Errorf("%w: an older version of baton issued it, and it does not name its model", ErrOtherModel)
-	case err != nil || size < headBytes || (size-headBytes)%4 != 0 || raw[0] != cursorVersion:
+	case err != nil || !isWellFormed(raw):
 		return receipt{}, invalid("the cursor is malformed")
 	case [4]byte(raw[13:]) != c.model:
 		return receipt{}, fmt.Errorf("%w: the gateway that issued it has other model settings", ErrOtherModel)
@@ -248,29 +255,38 @@ func (c *cursor) decode(text string) (receipt, error) {
 	}
 	want := c.seal(raw[:size:size])
 	if !hmac.Equal(want[:size+checkBytes], raw[:size+checkBytes]) {
-		if c.hasOlderPass(raw) {
+		if hasOlderPass(c.signer, raw, c.client) {
 			return receipt{}, fmt.Errorf("%w: an older version of baton issued it, which may read this request otherwise", ErrOtherModel)
 		}
 		return receipt{}, invalid("the cursor does not match this request, the tokens seen, or this gateway's tokenizer")
 	}
 	c.id, c.resumes = completionID(raw[1:]), min(raw[29], maxResumes)+1
-	r := receipt{issued: issuedAt(raw), cached: int(number(25))}
-	r.where.Generation = binary.LittleEndian.Uint64(raw[30:])
+	return receipt{where: whereaboutsIn(raw), issued: issuedAt(raw), cached: int(number(25))}, nil
+}
+
+func isWellFormed(raw []byte) bool {
+	size := len(raw) - checkBytes - signatureBytes
+	return size >= headBytes && (size-headBytes)%4 == 0 && raw[0] == cursorVersion
+}
+
+func whereaboutsIn(raw []byte) owner.Whereabouts {
+	where := owner.Whereabouts{Generation: binary.LittleEndian.Uint64(raw[30:])}
+	size := len(raw) - checkBytes - signatureBytes
 	if (size-headBytes)%8 != 0 {
 		size -= 4
-		r.where.Build = number(size)
+		where.Build = binary.LittleEndian.Uint32(raw[size:])
 	}
 	for at := headBytes; at < size; at += 4 {
-		r.where.Holders = append(r.where.Holders, number(at))
+		where.Holders = append(where.Holders, binary.LittleEndian.Uint32(raw[at:]))
 	}
-	return r, nil
+	return where
 }
 
 // hasOlderPass recognizes the cursors whose pass did not name the cluster. It grants nothing.
-func (c *cursor) hasOlderPass(raw []byte) bool {
-	c.signer.Reset()
-	_, _ = fmt.Fprintf(c.signer, "pass %x %q", raw[:stampBytes], c.client) // a hash cannot fail
-	return hmac.Equal(c.signer.Sum(nil)[:passBytes], raw[len(raw)-passBytes:])
+func hasOlderPass(signer hash.Hash, raw []byte, client string) bool {
+	signer.Reset()
+	_, _ = fmt.Fprintf(signer, "pass %x %q", raw[:stampBytes], client) // a hash cannot fail
+	return hmac.Equal(signer.Sum(nil)[:passBytes], raw[len(raw)-passBytes:])
 }
 
 // isFirstVersion recognizes the cursors that had no version byte, and were whole words long.

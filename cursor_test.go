@@ -80,11 +80,14 @@ func TestACursorBeforeTheFirstTokenKeepsTheID(t *testing.T) {
 	}
 }
 
+// a027db7 issued it.
+const lastReleaseCursor = "Ams__me52mjfbE3MnUing-ln_j9rAAAAAAAAAAAANeAVi9pZoQJd59Ii8z41Zx1A2f4AAAAAAAAAAAAAAABMIW3n1teX2b_FnDLO6EvrOpeZ9g"
+
 func TestACursorOfTheLastReleaseGoesOnOrIsSentElsewhere(t *testing.T) {
 	t.Parallel()
 	gateway := newCluster(t, 1).startGateway(baton.GatewayConfig{})
 	request := baton.Request{Prompt: prompt(1, 5), MaxTokens: 10, Resumable: true}
-	request.Cursor = "Ams__me52mjfbE3MnUing-ln_j9rAAAAAAAAAAAANeAVi9pZoQJd59Ii8z41Zx1A2f4AAAAAAAAAAAAAAABMIW3n1teX2b_FnDLO6EvrOpeZ9g" // a027db7 issued it
+	request.Cursor = lastReleaseCursor
 	must(t, gateway.CheckCursor(request))
 	request.Format = "as it was spelt"
 	if err := gateway.CheckCursor(request); !errors.Is(err, baton.ErrOtherModel) {

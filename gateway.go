@@ -105,7 +105,7 @@ type GatewayConfig struct {
 	Model Model
 	// Index makes the name gateway/Index. It may be AnyFree.
 	Index int
-	// URL is where clients reach the gateway, for status to show.
+	// URL is where clients reach the gateway, for status to show and for other versions to pass its resumes to.
 	URL string
 	// MaxGenerations is the most that the gateway runs at once. Signed resumes may double it.
 	MaxGenerations int
@@ -162,6 +162,7 @@ type Gateway struct {
 	// Guarded by the node's lock.
 	owner *steer.Gateway
 	departure
+	others   otherVersions
 	resumes  resumeLedger
 	troubles troubles
 }
@@ -173,6 +174,7 @@ func StartGateway(ctx context.Context, config GatewayConfig) (*Gateway, error) {
 		return nil, err
 	}
 	g := &Gateway{config: config, departure: departure{openGateways: map[string]openGateway{}}}
+	g.others = otherVersions{gateways: map[string]foreigner{}, stages: map[string]foreigner{}}
 	p := &g.process
 	var err error
 	if g.spec, err = p.prepare(config.Node, config.Model, roster.Info{Role: roster.Gateway, URL: config.URL}); err != nil {
@@ -227,6 +229,7 @@ func (g *Gateway) watch(ctx context.Context) error {
 		n.Do(func(now clock.Time) {
 			g.owner.Apply(changes, now)
 			g.noteGateways(changes, now)
+			g.noteVersions(changes)
 		})
 		setViewed()
 	})

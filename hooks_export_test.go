@@ -8,3 +8,9 @@ import (
 
 // Pause stops a gateway for a time, as SIGSTOP would.
 func Pause(g *Gateway, d time.Duration) { g.process.node.Inspect(func(clock.Time) { time.Sleep(d) }) }
+
+// CursorWithNoBuild is [Stream.AppendCursor] as a027db7 had it.
+func CursorWithNoBuild(s *Stream, n int) string {
+	s.where.Build = 0
+	return string(s.AppendCursor(nil, n))
+}

@@ -131,8 +131,25 @@ func TestACursorNamesTheBuildOfAModelWithNoSettings(t *testing.T) {
 	}
 	resume.Seen, resume.Cursor = resume.Seen[:5], string(stream.AppendCursor(nil, 5))
 	c.node.Directory = ofAnotherBuild{c.node.Directory}
-	if _, err := c.startGateway(baton.GatewayConfig{}).Generate(t.Context(), resume); !errors.Is(err, baton.ErrOtherModel) {
+	other := c.startGateway(baton.GatewayConfig{})
+	if _, err := other.Generate(t.Context(), resume); !errors.Is(err, baton.ErrOtherModel) {
 		t.Errorf("another build gives %v", err)
+	}
+	_, err = gateway.Generate(t.Context(), resume)
+	must(t, err)
+
+	older := resume
+	older.Cursor = baton.CursorWithNoBuild(stream, 5)
+	if _, err := other.Generate(t.Context(), older); !errors.Is(err, baton.ErrOtherModel) {
+		t.Errorf("a cursor that names no build gives %v", err)
+	}
+
+	resume.Ended = true // so that it gets no route
+	stream, err = gateway.Generate(t.Context(), resume)
+	must(t, err)
+	resume.Ended, resume.Cursor = false, string(stream.AppendCursor(nil, 5))
+	if _, err := other.Generate(t.Context(), resume); !errors.Is(err, baton.ErrOtherModel) {
+		t.Errorf("with a cursor from before the route, another build gives %v", err)
 	}
 	_, err = gateway.Generate(t.Context(), resume)
 	must(t, err)

@@ -38,7 +38,7 @@ func (f *gatewayFlags) check() error {
 type gatewayCommand struct {
 	Name    string `placeholder:"NAME" help:"Take this name, such as gateway/0, and wait for it if it is held. Otherwise the lowest free one."`
 	HTTP    string `default:"127.0.0.1:8080" help:"Where clients connect. Beyond loopback it needs --api-keys."`
-	URL     string `placeholder:"URL" help:"The URL at which operators reach this gateway, if it does not follow from --http and --advertise."`
+	URL     string `placeholder:"URL" help:"The URL at which operators and other gateways reach this gateway, if it does not follow from --http and --advertise."`
 	History string `type:"path" placeholder:"DIR" help:"Where to keep a day of history for \"baton trace\"; baton/history in the user's cache folder unless given. Gateways may share one, and then answer for each other."`
 
 	gatewayFlags `group:"gateway"`

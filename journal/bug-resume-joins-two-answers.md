@@ -10,6 +10,6 @@
 
 **Tests.** `TestAResumeOfAnInexactModelJoinsNoTwoForks`, `TestAnAnswerIsNotFinishedByAnotherBuild` and `TestACursorNamesTheBuildOfAModelWithNoSettings`.
 
-**Cost.** Four bytes in such a cursor. With no `Settings`, no stream resumes at a new build, even one with the same weights. Cursors of a027db7 name no build, and are taken.
+**Cost.** Four bytes in such a cursor. With no `Settings`, no stream resumes at a new build, even one with the same weights. Cursors of a027db7 name no build, and were taken, which was [a bug too](bug-new-build-finishes-old-answer.md).
 
 **A wrong guess.** The first test passed without the fix. Its old fork had run past the cursor, and the next input gave it away. Only a fork that has stopped short goes unseen.

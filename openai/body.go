@@ -82,8 +82,20 @@ func (b *bodies) read(w http.ResponseWriter, r *http.Request, memory *claim, par
 	return parse(f)
 }
 
+// received is a body that has been read to its end.
+type received struct {
+	io.ReadCloser
+	bytes []byte
+}
+
 // receive charges memory as bytes arrive, so a Content-Length alone reserves nothing.
 func (b *bodies) receive(w http.ResponseWriter, r *http.Request, memory *claim) ([]byte, error) {
+	if body, ok := r.Body.(received); ok {
+		if len(body.bytes) > smallBody && !memory.grow(int64(len(body.bytes)-smallBody)) {
+			return nil, errNoMemory
+		}
+		return body.bytes, nil
+	}
 	if r.ContentLength > int64(b.limit) {
 		return nil, b.tooLarge()
 	}

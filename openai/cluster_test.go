@@ -135,8 +135,13 @@ type front struct {
 // front starts a gateway. Each change is applied to its server before it listens.
 func (c *cluster) front(changes ...func(*Server)) *front {
 	c.t.Helper()
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		c.t.Fatal(err)
+	}
 	gateway, err := baton.StartGateway(c.t.Context(), baton.GatewayConfig{
 		Node: c.node, Model: c.model, Index: baton.AnyFree, CursorSecret: []byte("secret"), MaxGenerations: c.maxGenerations,
+		URL: "http://" + listener.Addr().String(),
 	})
 	if err != nil {
 		c.t.Fatal(err)
@@ -144,10 +149,6 @@ func (c *cluster) front(changes ...func(*Server)) *front {
 	server := NewServer(Config{Gateway: gateway, Tokenizer: c.tokenizer, Logger: c.node.Logger})
 	for _, change := range changes {
 		change(server)
-	}
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
-	if err != nil {
-		c.t.Fatal(err)
 	}
 	served := make(chan error, 1)
 	go func() { served <- server.Serve(listener) }()

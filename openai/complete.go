@@ -49,6 +49,12 @@ func (s *Server) complete(w http.ResponseWriter, r *http.Request, account *accou
 	if r.Header.Get(cursorHeader) != "" && s.onResume != nil {
 		s.onResume()
 	}
+	switch answered, err := s.relay(w, r, account); {
+	case err != nil:
+		return s.turnAway(r, account, err)
+	case answered:
+		return nil
+	}
 	slot := &claim{resource: s.connections.requests, account: account}
 	defer slot.release()
 	c, err := s.accept(w, r, slot, chat)

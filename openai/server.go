@@ -3,7 +3,7 @@
 // A request passes through these files in turn: listener.go bounds connections, turns.go paces a crowd,
 // access.go decides who may ask, intake.go refuses what there is no CPU to read, body.go reads within
 // the key's share of memory (shares.go), request.go parses in turn (parsing.go), with declared.go for the model's own fields,
-// and complete.go starts the generation. Its tokens become pieces in reading.go, and JSON in reply.go
+// and complete.go starts the generation, unless relay.go has passed a resume on. Its tokens become pieces in reading.go, and JSON in reply.go
 // and details.go, which stream.go sends with the help of writers.go,
 // no faster than throttle.go finds that the network carries them. That last part runs for every token, so
 // it does not allocate, use reflection or, unless the network is full, touch a timer.
@@ -62,6 +62,7 @@ type Server struct {
 	// spelling returns a digest of the tokenizer's texts.
 	spelling     func() string
 	namesWarning sync.Once
+	relayWarning sync.Once
 
 	access          *access
 	bodies          *bodies

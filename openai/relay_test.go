@@ -1,0 +1,103 @@
+package openai
+
+import (
+	"bufio"
+	"errors"
+	"io"
+	"net/http"
+	"strings"
+	"testing"
+	"time"
+
+	"fernhollow.example/baton"
+	"fernhollow.example/baton/model/fake"
+)
+
+const resumableEight = `"prompt":"hi","max_tokens":8,"stream":true,"resumable":true`
+
+// upgraded starts another version of the model in the same directory, and returns its gateway.
+func (c *cluster) upgraded(beside *front) *front {
+	c.t.Helper()
+	m, err := fake.New(fake.Config{Stages: 2, StateBytes: 64, ActivationBytes: 32})
+	if err != nil {
+		c.t.Fatal(err)
+	}
+	f := (&cluster{t: c.t, node: c.node, model: m, tokenizer: m}).start(1).front()
+	cursor := beside.post(ask(`"max_tokens":1,"stream":true,"resumable":true`)).Header.Get(startHeader)
+	await(c.t, "it to see the old version", func() bool { return len(f.gateway.GatewaysFor(cursor, "")) > 0 })
+	return f
+}
+
+func TestAResumeIsPassedOnToItsOwnVersion(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t).start(1)
+	_, leaving := c.front(), c.front()
+	newer := c.upgraded(leaving)
+	tokens, texts := c.reference("hi", 8)
+	release := c.holdAt(len("hi") + 2)
+	before := leaving.gateway.Stats().Tokens
+	first := leaving.post(ask(resumableEight))
+	await(t, "three tokens", func() bool { return leaving.gateway.Stats().Tokens >= before+3 })
+	leaving.gateway.Drain()
+	cursors := first.cursorsUntilCut()
+	seen := len(cursors)
+
+	// A load balancer does not send so large a body twice.
+	body := askf(resumableEight+`,"seen_token_ids":%v`+strings.Repeat(" ", 4*smallBody), tokens[:seen])
+	rest := newer.post(body, cursorHeader, cursors[seen-1])
+	wantSame(t, rest.Header.Get(requestIDHeader), first.Header.Get(requestIDHeader))
+	wantSame(t, newer.Stats().BodyBytes, 0)
+	newer.gateway.Drain()
+	left := make(chan error, 1)
+	go func() { left <- newer.gateway.Wait() }()
+	select {
+	case <-left:
+		t.Error("a drain did not wait for the stream that it passes on")
+	case <-time.After(200 * time.Millisecond):
+	}
+	release()
+	wantSame(t, summarize(t, rest.events()[:8-seen]...).text, strings.Join(texts[seen:], ""))
+	wantSame(t, <-left, nil)
+}
+
+func TestAStreamThatWasPassedOnIsCutAndCancelledLikeAnother(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t).start(1)
+	old := c.front()
+	newer := c.upgraded(old)
+	defer c.holdAt(len("hi") + 2)()
+	resume := func() response {
+		first := old.post(ask(resumableEight))
+		_ = first.Body.Close()
+		await(t, "the hang-up", func() bool { return old.gateway.Pulse().Live == 0 })
+		rest := newer.post(ask(resumableEight), cursorHeader, first.Header.Get(startHeader))
+		wantSame(t, rest.StatusCode, http.StatusOK)
+		return rest
+	}
+	_ = resume().Body.Close()
+	await(t, "the hang-up to be passed on", func() bool { return old.gateway.Pulse().Live == 0 })
+
+	rest := resume()
+	_ = old.http.Close()
+	if _, err := io.ReadAll(rest.Body); !errors.Is(err, io.ErrUnexpectedEOF) {
+		t.Errorf("the cut came as %v", err)
+	}
+}
+
+func TestAResumeThatNoOtherGatewayTakesIsAnsweredHere(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t).start(1)
+	readings := make(chan baton.Pulse)
+	defer close(readings)
+	frozen := c.front(func(s *Server) { s.pulses.read = func() baton.Pulse { return <-readings } })
+	newer := c.upgraded(frozen)
+	first := frozen.post(ask(resumableEight))
+	_, _ = bufio.NewReader(first.Body).ReadString('\n')
+	cursor := first.Header.Get(startHeader)
+	newer.post(ask(resumableEight), cursorHeader, cursor).wantError(http.StatusConflict, "other_model")
+
+	c.front()
+	await(t, "it to see both", func() bool { return len(newer.gateway.GatewaysFor(cursor, "")) == 2 })
+	newer.post(ask(resumableEight), cursorHeader, cursor, relayedHeader, "1").wantError(http.StatusConflict, "other_model")
+	newer.post(ask(resumableEight+`,"seed":1`), cursorHeader, cursor).wantError(http.StatusConflict, "other_model")
+}
