@@ -17,6 +17,8 @@ const (
 	// A body may take bodyBytesPerPosition for each position of the model, and at least minBodyLimit.
 	bodyBytesPerPosition = 32
 	minBodyLimit         = 1 << 20
+	// A resume adds the tokens seen to a body that may have been at the limit.
+	seenBytesPerPosition = len("4294967295, ")
 	// bodyBudget bounds the bodies that are in memory at once, with half as much again for resumes.
 	// The first smallBody bytes of each are outside it, so that ordinary requests always get through.
 	bodyBudget = 128 << 20
@@ -29,13 +31,22 @@ const (
 // bodies reads request bodies within limits on size, time and total memory.
 type bodies struct {
 	limit   int
+	forSeen int // what a resume may add
 	memory  resource
 	parsing parsing
 }
 
 func newBodies(maxPositions int) *bodies {
-	limit := max(minBodyLimit, min(maxPositions, bodyBudget/4/bodyBytesPerPosition)*bodyBytesPerPosition)
-	return &bodies{limit, resource{newPool(bodyBudget), newPool(bodyBudget / 2)}, newParsing()}
+	positions := min(maxPositions, bodyBudget/4/bodyBytesPerPosition)
+	limit, forSeen := max(minBodyLimit, positions*bodyBytesPerPosition), smallBody+positions*seenBytesPerPosition
+	return &bodies{limit, forSeen, resource{newPool(bodyBudget), newPool(bodyBudget / 2)}, newParsing()}
+}
+
+func (b *bodies) limitOf(r *http.Request) int {
+	if r.Header.Get(cursorHeader) != "" {
+		return b.limit + b.forSeen
+	}
+	return b.limit
 }
 
 // read calls parse with the body's fields.
@@ -61,7 +72,7 @@ func (b *bodies) read(w http.ResponseWriter, r *http.Request, memory *claim, par
 		}
 	}
 	if gzipped {
-		if body, err = b.unzip(body); err != nil {
+		if body, err = unzip(body, b.limitOf(r)); err != nil {
 			return err
 		}
 		if len(body) > smallBody && !memory.grow(int64(len(body)-smallBody)) { // it may wait for the tokenizer, with no turn
@@ -96,10 +107,11 @@ func (b *bodies) receive(w http.ResponseWriter, r *http.Request, memory *claim) 
 		}
 		return body.bytes, nil
 	}
-	if r.ContentLength > int64(b.limit) {
-		return nil, b.tooLarge()
+	limit := b.limitOf(r)
+	if r.ContentLength > int64(limit) {
+		return nil, tooLarge(limit)
 	}
-	most := b.limit + 1 // the spare byte leaves room to find the end
+	most := limit + 1 // the spare byte leaves room to find the end
 	if r.ContentLength >= 0 {
 		most = int(r.ContentLength) + 1
 	}
@@ -118,8 +130,8 @@ func (b *bodies) receive(w http.ResponseWriter, r *http.Request, memory *claim) 
 		n, err := r.Body.Read(body[len(body):cap(body)])
 		body = body[:len(body)+n]
 		switch {
-		case len(body) > b.limit:
-			return nil, b.tooLarge()
+		case len(body) > limit:
+			return nil, tooLarge(limit)
 		case errors.Is(err, io.EOF):
 			return body, nil
 		case errors.Is(err, os.ErrDeadlineExceeded):
@@ -145,20 +157,20 @@ func isGzipped(w http.ResponseWriter, r *http.Request) (bool, error) {
 }
 
 // unzip needs a turn at parsing, which bounds the memory that it takes.
-func (b *bodies) unzip(zipped []byte) (body []byte, err error) {
+func unzip(zipped []byte, limit int) (body []byte, err error) {
 	reader, err := gzip.NewReader(bytes.NewReader(zipped))
 	if err == nil {
-		body, err = io.ReadAll(io.LimitReader(reader, int64(b.limit)+1))
+		body, err = io.ReadAll(io.LimitReader(reader, int64(limit)+1))
 	}
 	switch {
 	case err != nil:
 		return nil, newError(http.StatusBadRequest, "invalid_request", "the request body is not valid gzip: %v", err)
-	case len(body) > b.limit:
-		return nil, b.tooLarge()
+	case len(body) > limit:
+		return nil, tooLarge(limit)
 	}
 	return body, nil
 }
 
-func (b *bodies) tooLarge() error {
-	return newError(http.StatusRequestEntityTooLarge, "request_too_large", "the request body is over the limit of %d bytes", b.limit)
+func tooLarge(limit int) error {
+	return newError(http.StatusRequestEntityTooLarge, "request_too_large", "the request body is over the limit of %d bytes", limit)
 }

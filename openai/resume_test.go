@@ -2,6 +2,7 @@ package openai
 
 import (
 	"net/http"
+	"strings"
 	"testing"
 
 	"fernhollow.example/baton/model"
@@ -43,4 +44,15 @@ func TestAResumeNeedsAGatewayThatReadsTheReplyAlike(t *testing.T) {
 		to.post(chat, cursorHeader, cursor).wantError(http.StatusBadRequest, "invalid_request")
 		from.post(chat, cursorHeader, cursor).body()
 	}
+}
+
+func TestABodyAtTheLimitCanBeResumed(t *testing.T) {
+	t.Parallel()
+	f := newCluster(t).start(1).front()
+	padding := strings.Repeat(" ", f.bodies.limit-len(ask(everything)))
+	events := f.post(ask(everything) + padding).events()
+	seen, cursor := summarize(t, events[:3]...).tokens, cursorLine.FindStringSubmatch(events[2])[1]
+	rest := f.post(askf(everything+`,"seen_token_ids":%v`, seen)+padding, cursorHeader, cursor).events()
+	wantSame(t, transcript(t, rest...), transcript(t, events[3:]...))
+	f.post(ask(everything)+padding+strings.Repeat(" ", f.bodies.forSeen+1), cursorHeader, cursor).wantError(http.StatusRequestEntityTooLarge, "request_too_large")
 }

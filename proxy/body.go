@@ -12,11 +12,12 @@ import (
 
 	"fernhollow.example/baton/internal/base/shares"
 	"fernhollow.example/baton/internal/runtime/connlimit"
+	"fernhollow.example/baton/internal/runtime/resume"
 )
 
 const (
-	// maxBodyBytes is the most that any gateway takes.
-	maxBodyBytes = 32 << 20
+	// maxBodyBytes is the most that any gateway takes, and maxSeenBytes what it lets a resume add.
+	maxBodyBytes, maxSeenBytes = 32 << 20, 12<<20 + 16<<10
 	// bodyBudget bounds the bodies of the running requests, which are kept for resuming. The first
 	// smallBody bytes of each are outside it, so ordinary requests get through while large ones are refused.
 	bodyBudget = 512 << 20
@@ -43,9 +44,16 @@ type body struct {
 	began time.Time
 }
 
+func bodyLimit(r *http.Request) int64 {
+	if r.Header.Get(resume.CursorHeader) != "" {
+		return maxBodyBytes + maxSeenBytes
+	}
+	return maxBodyBytes
+}
+
 // beginBody reads a body if it is small.
 func beginBody(w http.ResponseWriter, r *http.Request) (*body, error) {
-	if r.ContentLength > maxBodyBytes {
+	if r.ContentLength > bodyLimit(r) {
 		return nil, errTooLarge
 	}
 	coding := strings.ToLower(r.Header.Get("Content-Encoding"))
@@ -103,12 +111,13 @@ type meter struct {
 	io.Reader
 	budget        *shares.Pool[keyDigest]
 	holder        shares.Holder[keyDigest]
+	limit         int64
 	read, charged int64
 }
 
 func (m *meter) Read(p []byte) (int, error) {
 	n, err := m.Reader.Read(p)
-	if m.read += int64(n); m.read > maxBodyBytes {
+	if m.read += int64(n); m.read > m.limit {
 		return 0, errTooLarge
 	}
 	if owed := m.read - smallBody - m.charged; owed > 0 {

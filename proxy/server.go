@@ -186,7 +186,7 @@ func (s *Server) route(w http.ResponseWriter, r *http.Request) error {
 			return err
 		}
 	}
-	meter := &meter{budget: s.bodies, holder: holderOf(r.Header)}
+	meter := &meter{budget: s.bodies, holder: holderOf(r.Header), limit: bodyLimit(r)}
 	defer meter.release()
 	if err := body.finish(meter); err != nil {
 		return err
