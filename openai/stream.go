@@ -221,7 +221,7 @@ func (s *eventStream) keepAliveDuring(call func()) {
 func (s *eventStream) finish() {
 	s.generation.Complete() // after a stop string it is still running, and the write may block
 	last := s.reply.appendChoice(nil, s.last, nil, s.reason, s.count)
-	if first, rest := lastchunk.Split(last); rest != nil && !s.Resumable {
+	if first, rest := lastchunk.Split(last); rest != nil && !s.Resumable && s.response == nil {
 		s.endEvent(append(s.beginEvent(), first...))
 		last = rest
 	}

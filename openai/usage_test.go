@@ -5,10 +5,12 @@ import (
 	"encoding/json"
 	"math"
 	"net/http"
+	"slices"
 	"strings"
 	"testing"
 
 	"fernhollow.example/baton/model"
+	"fernhollow.example/baton/model/fake"
 )
 
 func TestANamesCountersOutliveItsKeys(t *testing.T) {
@@ -83,5 +85,31 @@ func TestAnEndingWithHeldTextHasNoContent(t *testing.T) {
 	held, ending := events[len(events)-3], events[len(events)-2]
 	if !strings.Contains(held, whole.Choices[0].Message.Content+`"},"finish_reason":null`) || !strings.Contains(ending, `"delta":{},"finish_reason":"length"`) {
 		t.Errorf("the stream ends with\n%s\n%s", held, ending)
+	}
+}
+
+// ponderer gives every token as the first byte of a character of reasoning, so the ending has text that was held.
+type ponderer struct{ *fake.Model }
+
+func (ponderer) NewParser([]model.Token, model.Fields) (model.Parser, error) { return pondering{}, nil }
+
+type pondering struct{}
+
+func (pondering) Parse(tokens []model.Token) ([][]model.Delta, error) {
+	return slices.Repeat([][]model.Delta{{{Kind: model.DeltaReasoning, Text: "\xe6"}}}, len(tokens)), nil
+}
+func (pondering) Flush() ([]model.Delta, error) { return nil, nil }
+func (pondering) Close()                        {}
+
+func TestReasoningThatWasHeldBackIsNoToken(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t).start(1)
+	c.tokenizer = ponderer{newFake(t)}
+	f := c.front()
+	for _, stream := range []string{"false", "true"} {
+		body := `{"model":"fake","input":"Hi","max_output_tokens":3,"stream":` + stream + `}`
+		if got := f.do(http.MethodPost, "/v1/responses", strings.NewReader(body)).body(); !strings.Contains(got, `"reasoning_tokens":3`) {
+			t.Errorf("got %s", got)
+		}
 	}
 }
