@@ -87,6 +87,8 @@ type Node struct {
 	AuditDir string
 	// DrainTimeout is how long a drain may take before what is left fails.
 	DrainTimeout time.Duration
+	// OnDrainTimeout, if set, is called if that happens. Wait still returns nil, since the process must not be restarted.
+	OnDrainTimeout func()
 	// FailIfNameTaken makes Wait return an error if the process wakes from a pause to find that another
 	// has claimed its fixed name without Replace. Set it under a supervisor that restarts only failures.
 	// Otherwise that counts as being replaced. With AnyFree, or in a drain, the process takes another name instead.
@@ -109,7 +111,8 @@ func (n Node) withDefaults() (Node, error) {
 // drainSilence is how long Drain waits for a process that has no name and does not answer.
 const drainSilence = 30 * time.Second
 
-// Drain drains a stage or a gateway anywhere in the cluster, and returns when it has left.
+// Drain drains a stage or a gateway anywhere in the cluster, and returns when it has left. It returns an
+// error if the drain timed out, or if the process ended without saying that its work was done.
 func Drain(ctx context.Context, config Node, name string) error {
 	config, err := config.withDefaults()
 	if err != nil {
@@ -119,28 +122,39 @@ func Drain(ctx context.Context, config Node, name string) error {
 	if err != nil {
 		return fmt.Errorf("drain %s: %w", name, err)
 	}
-	if _, err := node.Ask(ctx, config.Transport, holder, node.TopicDrain, ""); err != nil {
+	listening, stopListening := context.WithCancel(ctx)
+	defer stopListening()
+	outcome, err := node.AskToDrain(ctx, listening, config.Transport, holder)
+	if err != nil {
 		return err
 	}
 	for heardAt := time.Now(); ; {
-		present, err := config.Directory.Lookup(ctx, name)
-		if errors.Is(err, directory.ErrNotFound) || err == nil && present.Instance != holder.Instance {
-			// It may only have lost its lease, and then goes on with its work.
-			asking, cancel := context.WithTimeout(ctx, time.Second)
-			_, err = node.Ask(asking, config.Transport, holder, node.TopicDrain, "")
-			silent := asking.Err() != nil
-			cancel()
-			if err != nil && (!silent || time.Since(heardAt) > drainSilence) {
-				return nil
-			}
-		}
-		if err == nil {
-			heardAt = time.Now()
-		}
 		select {
+		case err, said := <-outcome:
+			if said {
+				return err
+			}
+			outcome = nil
 		case <-time.After(noticeTime):
 		case <-ctx.Done():
 			return fmt.Errorf("%s is still draining: %w", name, ctx.Err())
+		}
+		present, err := config.Directory.Lookup(ctx, name)
+		// With no name it may only have lost its lease, and then goes on with its work.
+		nameless := errors.Is(err, directory.ErrNotFound) || err == nil && present.Instance != holder.Instance
+		asking, cancel := context.WithTimeout(ctx, time.Second)
+		switch {
+		case outcome == nil:
+			outcome, err = node.AskToDrain(asking, listening, config.Transport, holder)
+		case nameless:
+			_, err = node.Ask(asking, config.Transport, holder, node.TopicDrain, "")
+		}
+		refused := asking.Err() == nil && outcome == nil
+		cancel()
+		if err == nil || !nameless {
+			heardAt = time.Now()
+		} else if len(outcome) == 0 && (refused || time.Since(heardAt) > drainSilence) {
+			return fmt.Errorf("%s has gone without finishing its drain, or without saying so: %w", name, err)
 		}
 	}
 }

@@ -3,6 +3,8 @@ package baton_test
 import (
 	"context"
 	"errors"
+	"fmt"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -113,4 +115,34 @@ func TestADrainingGatewayWaitsForAClientThatHasNowhereElseToResume(t *testing.T)
 	_, err = gateway.Generate(t.Context(), request)
 	must(t, err)
 	must(t, gateway.Wait())
+}
+
+func TestDrainSaysHowItEnded(t *testing.T) {
+	t.Parallel()
+	for ending, want := range map[string]string{"finish": "", "crash": "without finishing", "timeout": "timed out"} {
+		t.Run(ending, func(t *testing.T) {
+			t.Parallel()
+			c := newCluster(t, 1)
+			if ending == "timeout" {
+				c.node.DrainTimeout = 200 * time.Millisecond
+			}
+			gateway := c.startGateway(baton.GatewayConfig{})
+			stream, err := gateway.Generate(t.Context(), baton.Request{Prompt: prompt(1, 5), MaxTokens: 100_000})
+			must(t, err)
+			drained := make(chan error)
+			go func() { drained <- baton.Drain(t.Context(), c.node, "gateway/0") }()
+			eventually(t, 10*time.Second, "the gateway drains", func() bool { return gateway.Pulse().Draining })
+			switch ending {
+			case "finish":
+				stream.Complete()
+			case "crash":
+				time.Sleep(100 * time.Millisecond) // for its answer to the question
+				gateway.Close()
+			}
+			if err := <-drained; (err == nil) != (want == "") || !strings.Contains(fmt.Sprint(err), want) {
+				t.Errorf("got %v, want %q", err, want)
+			}
+			must(t, gateway.Wait())
+		})
+	}
 }

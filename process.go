@@ -97,10 +97,15 @@ func (p *process) drain(begin func(now clock.Time), empty func(now clock.Time) b
 		ctx, cancel := context.WithTimeout(p.node.Context(), p.config.DrainTimeout)
 		defer cancel()
 		p.announceDrain(ctx)
+		reason := node.ErrLeft
 		if !p.node.Until(ctx, empty) && p.node.Context().Err() == nil {
 			p.config.Logger.Warn("the drain timed out; what is left fails", "timeout", p.config.DrainTimeout)
+			reason = node.ErrDrainTimedOut
+			if p.config.OnDrainTimeout != nil {
+				p.config.OnDrainTimeout()
+			}
 		}
-		p.node.Leave(p.node.Context())
+		p.node.LeaveFor(p.node.Context(), reason)
 	}()
 }
 

@@ -76,6 +76,7 @@ func (f *nodeFlags) join() (baton.Node, *etcd.Directory, error) {
 	return baton.Node{
 		Directory: directory, Transport: dataPlane, Listen: f.Listen, Advertise: f.Advertise, Host: f.Host, Zone: f.Zone,
 		Logger: logger, AuditDir: f.Audit, DrainTimeout: f.DrainTimeout, FailIfNameTaken: true,
+		OnDrainTimeout: cluster.FindLifeline().DrainTimedOut,
 	}, directory, nil
 }
 

@@ -87,7 +87,7 @@ func TestDrainTimeoutFailsWhatIsLeft(t *testing.T) {
 	c, err := client.New(client.Config{URLs: r.cluster.URLs(), Patience: 1})
 	must(t, err)
 	stream := open(t, c, "too long", endless)
-	r.run("drain", "gateway/0")
+	r.fails("drain timed out", "drain", "gateway/0")
 	if err := rest(stream); !errors.Is(err, client.ErrLost) {
 		t.Errorf("the stream ended with %v", err)
 	}

@@ -9,11 +9,13 @@ import (
 )
 
 // A lifeline is a socket pair between the supervisor and one child. The child writes one byte when
-// it holds its name. The supervisor writes 8 bytes for each change of a stage's share of memory. The
-// end of the stream tells the supervisor that the child has exited, and tells the child to stop at once.
+// it holds its name, and another if its drain times out. The supervisor writes 8 bytes for each change of a stage's
+// share of memory. The end of the stream tells the supervisor that the child has exited, and tells the child to stop at once.
 const (
 	lifelineVariable   = "BATON_LIFELINE"
 	lifelineDescriptor = 3
+
+	readyByte, timedOutByte = 1, 2
 )
 
 func newLifeline() (ours, theirs *os.File, err error) {
@@ -95,7 +97,14 @@ func (l Lifeline) MemoryShares() iter.Seq[int64] {
 // Ready tells the supervisor that the node holds its name.
 func (l Lifeline) Ready() {
 	if l.file != nil {
-		_, _ = l.file.Write([]byte{1}) // a supervisor that has gone shows in Cut
+		_, _ = l.file.Write([]byte{readyByte}) // a supervisor that has gone shows in Cut
+	}
+}
+
+// DrainTimedOut tells the supervisor that the node leaves with work unfinished, which its exit status does not.
+func (l Lifeline) DrainTimedOut() {
+	if l.file != nil {
+		_, _ = l.file.Write([]byte{timedOutByte})
 	}
 }
 

@@ -217,7 +217,7 @@ func (c *Cluster) Drain(ctx context.Context, name string) error {
 	if err := awaitExit(ctx, leaving); err != nil {
 		return err
 	}
-	if holder != nil && !holder.cmd.ProcessState.Success() {
+	if holder != nil && (!holder.cmd.ProcessState.Success() || holder.timedOut.Load()) {
 		return holder.failure()
 	}
 	return nil
@@ -234,7 +234,7 @@ func (c *Cluster) Scale(ctx context.Context, replicas int) error {
 	if err := cmp.Or(c.provideAll(ctx, new(errgroup.Group), coming), awaitExit(ctx, leaving)); err != nil {
 		return err
 	}
-	if i := slices.IndexFunc(leaving, func(p *process) bool { return p.overdue.Load() }); i >= 0 {
+	if i := slices.IndexFunc(leaving, func(p *process) bool { return p.overdue.Load() || p.timedOut.Load() }); i >= 0 {
 		return leaving[i].failure()
 	}
 	return nil

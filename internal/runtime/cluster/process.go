@@ -24,10 +24,11 @@ type process struct {
 	began time.Time
 	line  *os.File // our end of its lifeline
 
-	ready   chan struct{} // closed once it holds its name
-	exited  chan struct{} // closed once it has been reaped, and cmd.ProcessState is set
-	retired atomic.Bool   // it was told to leave, so its exit is no crash
-	overdue atomic.Bool   // it was killed for not leaving
+	ready    chan struct{} // closed once it holds its name
+	exited   chan struct{} // closed once it has been reaped, and cmd.ProcessState is set
+	retired  atomic.Bool   // it was told to leave, so its exit is no crash
+	overdue  atomic.Bool   // it was killed for not leaving
+	timedOut atomic.Bool   // it left with work unfinished
 	// jilted counts the newcomers that have crashed, and that it may be leaving for. It is guarded by Cluster.mu.
 	jilted int
 }
@@ -86,7 +87,8 @@ func (p *process) follow() {
 	if n, _ := p.line.Read(make([]byte, 1)); n > 0 {
 		close(p.ready)
 	}
-	_, _ = io.Copy(io.Discard, p.line)
+	rest, _ := io.ReadAll(p.line)
+	p.timedOut.Store(slices.Contains(rest, timedOutByte))
 	_ = p.cmd.Wait() // the outcome is in ProcessState
 	p.line.Close()
 }
@@ -143,6 +145,9 @@ func (p *process) awaitReady(ctx context.Context) error {
 func (p *process) failure() error {
 	if p.overdue.Load() {
 		return fmt.Errorf("%s was killed, since it did not leave within --drain-timeout (see %s)", p.name, p.log)
+	}
+	if p.timedOut.Load() {
+		return fmt.Errorf("%s: its drain timed out, and what was left has failed (see %s)", p.name, p.log)
 	}
 	return fmt.Errorf("%s ended with %v; the last line of %s is: %s", p.name, p.cmd.ProcessState, p.log, lastLine(p.log))
 }

@@ -21,6 +21,8 @@ type Question struct {
 	Instance uint64 `json:"instance"`
 	Topic    string `json:"topic"`
 	Argument string `json:"argument,omitempty"`
+	// Follow asks for a second answer, when the process leaves. See [AskToDrain].
+	Follow bool `json:"follow,omitempty"`
 }
 
 // TopicDrain asks a process to drain.
@@ -35,9 +37,13 @@ type answer struct {
 func Ask(ctx context.Context, via transport.Transport, holder directory.Record, topic, argument string) ([]byte, error) {
 	body, err := ask(ctx, via, holder.Address, Question{Instance: holder.Instance, Topic: topic, Argument: argument})
 	if err != nil {
-		return nil, fmt.Errorf("ask %s at %s: %w", holder.Name, holder.Address, errors.Join(err, ctx.Err()))
+		return nil, askError(ctx, holder, err)
 	}
 	return body, nil
+}
+
+func askError(ctx context.Context, holder directory.Record, err error) error {
+	return fmt.Errorf("ask %s at %s: %w", holder.Name, holder.Address, errors.Join(err, ctx.Err()))
 }
 
 func ask(ctx context.Context, via transport.Transport, address string, question Question) ([]byte, error) {
@@ -46,23 +52,40 @@ func ask(ctx context.Context, via transport.Transport, address string, question 
 		return nil, err
 	}
 	defer func() { _ = wire.Close() }()
+	return put(ctx, wire, question)
+}
+
+func put(ctx context.Context, wire transport.Conn, question Question) ([]byte, error) {
 	defer context.AfterFunc(ctx, func() { _ = wire.Close() })()
 	encoded, _ := json.Marshal(question) // plain fields cannot fail
 	if err := wire.Send(append([]byte{frameQuestion}, encoded...)); err != nil {
 		return nil, err
 	}
-	frame, err := wire.Receive()
+	reply, err := receiveAnswer(wire)
 	if err != nil {
-		return nil, err
-	}
-	var reply answer
-	if err := json.Unmarshal(frame, &reply); err != nil {
 		return nil, err
 	}
 	if reply.Error != "" {
 		return nil, errors.New(reply.Error)
 	}
 	return reply.Body, nil
+}
+
+func receiveAnswer(wire transport.Conn) (reply answer, err error) {
+	frame, err := wire.Receive()
+	if err == nil {
+		err = json.Unmarshal(frame, &reply)
+	}
+	return reply, err
+}
+
+func sendAnswer(wire transport.Conn, body []byte, err error) error {
+	reply := answer{Body: body}
+	if err != nil {
+		reply.Error = err.Error()
+	}
+	encoded, _ := json.Marshal(reply) // plain fields cannot fail
+	return wire.Send(encoded)
 }
 
 // addressed reports whether a question is for this node. One who has asked it to drain may ask again
@@ -78,10 +101,15 @@ func (n *Node) addressed(question Question) (addressed bool) {
 	return addressed
 }
 
-func (n *Node) answer(wire transport.Conn, frame []byte) {
+// answer calls detach for a connection that is to outlast the table's time limit, and the instance.
+func (n *Node) answer(wire transport.Conn, frame []byte, detach func()) {
 	var question Question
-	var reply answer
+	var body []byte
 	err := json.Unmarshal(frame, &question)
+	if question.Follow {
+		n.farewell.askers.RLock()
+		defer n.farewell.askers.RUnlock()
+	}
 	switch {
 	case err != nil:
 	case !n.addressed(question):
@@ -89,13 +117,12 @@ func (n *Node) answer(wire transport.Conn, frame []byte) {
 	case n.config.Answer == nil:
 		err = errors.New("this process takes no questions")
 	default:
-		reply.Body, err = n.config.Answer(question)
+		body, err = n.config.Answer(question)
 	}
-	if err != nil {
-		reply.Error = err.Error()
-	}
-	encoded, _ := json.Marshal(reply) // plain fields cannot fail
-	if wire.Send(encoded) == nil {
+	if err == nil && question.Follow {
+		detach()
+		n.answerAtEnd(wire)
+	} else if sendAnswer(wire, body, err) == nil {
 		_, _ = wire.Receive() // the asker hangs up first, so that the answer is not cut off
 	}
 }

@@ -251,5 +251,6 @@ func (n *Node) LeaveFor(ctx context.Context, reason error) {
 	if lease != nil {
 		n.release(lease)
 	}
+	n.sayFarewell(ctx, reason)
 	n.Stop(reason)
 }

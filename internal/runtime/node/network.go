@@ -163,7 +163,12 @@ func (n *Node) serve(wire transport.Conn) {
 	case err != nil:
 		w.report(c, w.links.Broken)
 	case len(frame) > 0 && frame[0] == frameQuestion:
-		n.answer(wire, frame[1:])
+		n.answer(wire, frame[1:], func() {
+			w.report(c, func(id link.ConnID, now clock.Time) {
+				c.wire = nil
+				w.links.Broken(id, now)
+			})
+		})
 		w.report(c, w.links.Broken)
 	case w.report(c, func(id link.ConnID, now clock.Time) { w.links.Received(id, frame, now) }):
 		w.read(c, wire)

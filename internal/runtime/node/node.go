@@ -74,6 +74,7 @@ type Node struct {
 	random   *rand.Rand
 
 	incarnation atomic.Uint64
+	farewell    farewell
 
 	mu        sync.Mutex
 	stopped   bool
@@ -123,6 +124,7 @@ func New(config Config, machine Machine) (*Node, error) {
 		alarm: alarm, wakeAt: clock.Never, resumeAt: clock.Never, dialErrors: map[string]error{}, drainedAs: map[uint64]bool{},
 	}
 	n.ctx, n.stop = context.WithCancelCause(context.Background())
+	n.farewell.ready = make(chan struct{})
 	n.startInstance()
 	return n, nil
 }
