@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"fernhollow.example/baton/internal/runtime/node"
+	"fernhollow.example/baton/model"
 )
 
 // PointCursorAt forges a cursor for one request that names the generation of another.
@@ -17,7 +18,7 @@ func PointCursorAt(g *Gateway, request, other Request) string {
 }
 
 func gatewayWithSecret(secret string) *Gateway {
-	return &Gateway{fingerprint: "m", process: process{node: new(node.Node)}, config: GatewayConfig{CursorSecret: []byte(secret)}}
+	return &Gateway{spec: model.Spec{Settings: "1"}, fingerprint: "m", process: process{node: new(node.Node)}, config: GatewayConfig{CursorSecret: []byte(secret)}}
 }
 
 // issue returns a request that resumes a new completion, with a cursor of some age.

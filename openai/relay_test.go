@@ -51,8 +51,8 @@ func TestAResumeIsPassedOnToItsOwnVersion(t *testing.T) {
 	left := make(chan error, 1)
 	go func() { left <- newer.gateway.Wait() }()
 	select {
-	case <-left:
-		t.Error("a drain did not wait for the stream that it passes on")
+	case err := <-left:
+		t.Fatalf("a drain ended with %v, and did not wait for the stream that it passes on", err)
 	case <-time.After(200 * time.Millisecond):
 	}
 	release()
