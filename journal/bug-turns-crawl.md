@@ -13,3 +13,23 @@
 **Cost.** With such a disk, a stream waits longer for its turn.
 
 **What failed.** Resting the disk for a minute after a slow read mended two of the seeds. Keeping a rebuilt stream's memory for 4 s, until its first token, mended no more, and made other streams wait 18 s.
+
+## The disk was tried again every 5 s
+
+**Found by** the simulator, as seeds 50119018, 81006958 and 81019402.
+
+**Cause.** A slow read rested the disk for 5 s, which is less than a round of such turns. So the next victim went to the disk again, even in the middle of its rebuild, waited for the read, gave it up and was rebuilt. A read that was slow and not given up changed nothing.
+
+**Fix.** A turn that comes back more slowly than it would be rebuilt, or not at all, keeps turns off the disk. That lasts 5 s, and four times as long after each further attempt, up to 5 minutes. Until a turn has come back in time, a rebuild is not paged out.
+
+| 120 runs of two or three streams, with memory for one | Median | Ninth tenth | Worst | Worst wait for a token |
+| --- | --: | --: | --: | --: |
+| No disk | 34 s | 102 s | 204 s | 9 s |
+| 0.1 to 1 s for a chunk, before | 63 s | 471 s | over 1,200 s | 58 s |
+| After | 47 s | 113 s | 270 s | 16 s |
+
+**Tests.** `TestTurnsOverASlowDiskTakeAboutAsLongAsWithNone` and `TestTurnsGoBackToADiskThatHasRecovered`.
+
+**Cost.** A disk that has recovered may go unused for turns for three times as long as it was slow, and at most 5 minutes. Standbys and finished turns still use it.
+
+**What did less.** Counting only reads that were given up left the worst run at 436 s, even with the disk never tried again.

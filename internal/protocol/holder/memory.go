@@ -33,6 +33,7 @@ type memory struct {
 	pagingSince clock.Time
 	steppedAt   clock.Time // when the engine last ran any steps
 	retry       bool
+	slowDisk    slowDisk
 }
 
 // SetMemory changes Config.Memory. Running generations that no longer fit together take turns.

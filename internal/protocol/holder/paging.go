@@ -91,7 +91,7 @@ func (h *Holder) makeWay(waiting *binding, now clock.Time) {
 		h.finishPagingOut(now)
 		return
 	}
-	spills := h.store.Spills(now) && !h.store.Behind(now)
+	spills := h.store.Spills(now) && !h.store.Behind(now) && now >= h.memory.slowDisk.until
 	victim := h.longestResident(waiting, spills, now)
 	if spills && victim != nil && !h.store.Takes(h.chunksOf(victim)) { // a part of it on the disk would free nothing
 		spills, victim = false, h.longestResident(waiting, false, now)
@@ -160,7 +160,7 @@ func (h *Holder) longestResident(waiting *binding, spills bool, now clock.Time) 
 			continue
 		}
 		// A rebuild would be wasted unless a step has followed it. A refill ends by itself.
-		if (!spills || b.trial.Pinned || b.refills != nil) && b.log.Len() < max(b.residentFrom+1, b.resume+1, b.known) {
+		if (!spills || h.memory.slowDisk.rest > 0 || b.trial.Pinned || b.refills != nil) && b.log.Len() < max(b.residentFrom+1, b.resume+1, b.known) {
 			b.startingAt = now
 			continue
 		}
@@ -275,6 +275,7 @@ func (h *Holder) finishPagingIn(t *transfer, parts layout, now clock.Time) {
 	if b.loadFrom == b.loadTo {
 		b.paged, b.pagingInTime, b.residentAt = false, now-b.residentAt, now
 		b.loadFrom, b.loadTo = 0, 0
+		h.judgePageIn(b, now)
 	}
 	h.pump(b) // the log may be back before the state, which may yet be given up
 	h.schedule(b, now)

@@ -255,6 +255,7 @@ func (h *Holder) readTime(b *binding) time.Duration {
 func (h *Holder) giveUpReading(b *binding, now clock.Time) {
 	if b.paged {
 		h.store.RestDisk(now) // or it might be paged out again before it has had a token
+		h.memory.slowDisk.passOver(now)
 		b.queued = false
 		h.handBack(b, now)
 	} else {

@@ -154,7 +154,7 @@ func TestSeedsThatOnceFailed(t *testing.T) {
 		"a generation's notes outgrew a whole stage":                                {520050226, 520076974},
 		"nobody asked an idle holder whether its call had ended":                    {600163466},
 		"one wipe struck a stream and its spare":                                    {520063043},
-		"turns over a slow disk gave one token each":                                {1059118, 2013442, 5054866, 50052358},
+		"turns over a slow disk gave one token each":                                {1059118, 2013442, 5054866, 50052358, 50119018, 81006958, 81019402},
 		"a resume on trial got a standby":                                           {2243577},
 		"a standby was dropped just before the death that its copy caused":          {2052309},
 		"a resume got past a strike that lay ahead of it":                           {142461},

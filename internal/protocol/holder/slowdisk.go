@@ -1,0 +1,38 @@
+package holder
+
+import (
+	"time"
+
+	"fernhollow.example/baton/internal/runtime/clock"
+)
+
+// This file keeps turns in memory off a disk that gives them back more slowly than they are rebuilt. Only a
+// turn shows whether that is still so, and its stream pays for the attempt. So attempts become rarer while they fail.
+
+const (
+	shortestDiskRest = 5 * time.Second
+	longestDiskRest  = 5 * time.Minute
+)
+
+type slowDisk struct {
+	rest  time.Duration // the latest, or 0 if a turn has come back in time since
+	until clock.Time
+}
+
+func (d *slowDisk) passOver(now clock.Time) {
+	if now >= d.until { // the turns that were on the disk together count once
+		d.rest = min(max(4*d.rest, shortestDiskRest), longestDiskRest)
+		d.until = now + d.rest
+	}
+}
+
+// judgePageIn is for a binding that is back. The others here share the disk as they would the engine.
+// But its own stages read one after another, and would rebuild side by side.
+func (h *Holder) judgePageIn(b *binding, now clock.Time) {
+	read, streams := h.store.ChunkTime()*time.Duration(h.chunksOf(b)), h.stats.Live
+	if read*time.Duration(streams+h.config.Spec.Stages-1) > max(h.rebuildTime(b)*time.Duration(streams), maxMemoryWait) {
+		h.memory.slowDisk.passOver(now)
+	} else {
+		h.memory.slowDisk.rest = 0
+	}
+}
