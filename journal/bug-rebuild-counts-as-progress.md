@@ -14,4 +14,6 @@
 
 **A second shape** came as seed 83015777. Computing what a lost binding had found stored counts once. But a first heir's mark rose only with news of those very positions, so a second heir's rebuild counted again. The mark now also rises with news of later ones, and with what an heir of the last stage has delivered (`TestASecondRebuildOfAStoredPromptIsNoProgress`).
 
-**What is left.** An owner never learns how far a lost binding got after its last message. If its heir needs long for those positions, they count again, and the ending comes late. Seed 81004277 once showed 35 s, on a network that never healed. Counting nothing of an heir would fail prompts that do advance.
+**Still open,** as `untold-progress-counts-twice`. An owner never learns how far a lost binding got after its last message. If its heir needs long for those positions, they count again, and the ending comes late. Seed 81004277 once showed 35 s, on a network that never healed. `TestARebuildOfWhatALostHeirNeverToldOfIsNoProgress` shows 45 s, and is expected to fail.
+
+To the owner, an heir that was quick and one that had computed nothing look the same once they are cut off. So it must either let the second heir go on, or fail a prompt that advances through new positions. It does the first. More frequent reports would narrow the gap after a kill, and not after a cut.

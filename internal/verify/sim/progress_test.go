@@ -9,6 +9,7 @@ import (
 	"fernhollow.example/baton/internal/policy/placement"
 	"fernhollow.example/baton/internal/protocol/owner"
 	"fernhollow.example/baton/internal/verify/audit"
+	"fernhollow.example/baton/internal/verify/known"
 )
 
 // The first heir computes what was found stored. If it is quick, it tells of none of that.
@@ -31,4 +32,27 @@ func TestASecondRebuildOfAStoredPromptIsNoProgress(t *testing.T) {
 	}
 	s.verdict()
 	s.expect(errors.Is(next.err, owner.ErrStalled), "it ended with: %v", next.err)
+}
+
+// The first heir is lost just before it would have said how far it had got, and the second is far slower.
+func TestARebuildOfWhatALostHeirNeverToldOfIsNoProgress(t *testing.T) {
+	s := costly(t, replicas(3), func(s *setup) { s.standby = placement.Never })
+	first := s.request(longHistory, 2)
+	s.awaitClients()
+	s.runFor(40 * time.Second)
+	next := s.ask(first, 2)
+	s.next(audit.Reused, 0)
+	s.runFor(10 * time.Millisecond)
+	s.crash(s.at(next, 0), betweenTurns, false, false)
+	s.runFor(4500 * time.Millisecond)
+	for _, p := range s.processes {
+		p.engine.slowness = 10
+	}
+	s.crash(s.at(next, 0), betweenTurns, false, false)
+	s.awaitClients()
+	var late error
+	if r := s.checker.Finish(s.now); r.Broken[audit.NothingHangs] > 0 {
+		late = errors.New(r.Violations[0].What)
+	}
+	known.Fails(t, "untold-progress-counts-twice", late)
 }
