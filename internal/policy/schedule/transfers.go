@@ -107,9 +107,13 @@ func (s *scheduler) QueueExport(e holder.Export) {
 	case v.CatchUp && v.Behind <= piece:
 		s.queueExport(e, handoverRank)
 	default:
+		rank := copyRank + uint8(bits.Len32(uint32(v.Behind)))
+		if v.Second && s.backlog.positions > 0 && s.backlog.exposed > pace.MuchExposed {
+			// A loss would not cost what a reserve lacks, and a prompt whose copy waits for it would run on.
+			rank = min(rank, copyRank+uint8(bits.Len32(uint32(wire.SecuredEvery/max(s.sizes.bulk, 1)))))
+		}
 		// A frame costs far more than the few positions of one copy, so all that share a link go
 		// together, and then come due together.
-		rank := copyRank + uint8(bits.Len32(uint32(v.Behind)))
 		if *e.Mark() == notQueued && v.CaughtUp && v.PromptLeft <= 0 && v.Behind <= v.Lag+1 {
 			s.holder.EachCopy(v.Link, v.Lag/4, func(other holder.Export) { s.queueExport(other, rank) })
 		}

@@ -152,6 +152,8 @@ type ExportView struct {
 	PromptLeft int
 	// Awaited is set if a stream waits for the export. The others are as in feed.
 	Awaited, CatchUp, CaughtUp bool
+	// Second is set if another copy of the same binding has more.
+	Second bool
 }
 
 // View returns the state of an export that is being offered.
@@ -162,7 +164,7 @@ func (e Export) View() ExportView {
 	}
 	return ExportView{
 		Link: f.Link, Behind: b.released - f.Next(), Lag: b.copyLag(f), PromptLeft: b.known - b.released,
-		Awaited: b.yielding, CatchUp: f.catchUp, CaughtUp: f.caughtUp,
+		Awaited: b.yielding, CatchUp: f.catchUp, CaughtUp: f.caughtUp, Second: f.Next() < b.copied,
 	}
 }
 

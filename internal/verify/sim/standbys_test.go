@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"fernhollow.example/baton/internal/protocol/owner"
 	"fernhollow.example/baton/internal/verify/audit"
 )
 
@@ -57,4 +58,22 @@ func (p *process) setDrift(ppm int64) {
 	before := p.clock()
 	p.ppm = ppm
 	p.offset += before - p.clock()
+}
+
+// The stream's reserve lacks far more than the prompt's standby does, and takes many seconds to make.
+func TestAReserveDoesNotHoldUpTheCopyOfAPrompt(t *testing.T) {
+	s := costly(t, replicas(3), oneStage, func(s *setup) { s.keepTurns = 0 })
+	c := s.request(4*longHistory, 1000)
+	leaving := s.at(c, 0)
+	s.awaitTokens(c, 50)
+	prompt := s.newClient(0, longHistory, 2)
+	prompt.request.Resumed, prompt.request.Earlier = true, owner.Whereabouts{Generation: 1, Holders: []uint32{uint32(leaving.links.Instance())}}
+	s.runFor(2 * time.Second)
+	s.expect(s.at(prompt, 0) == leaving, "the prompt runs elsewhere")
+	leaving.engine.exportPace = 100 * time.Microsecond
+	stop := s.judgeExposure()
+	leaving.drain()
+	s.await("the drain", func() bool { return leaving.dead })
+	stop()
+	s.finishSmoothly()
 }
