@@ -10,6 +10,10 @@
 
 **Tests.** Those in `unload_test.go`, and `TestABusyHolderRefusesWhatWouldDisplaceAStandby`.
 
-**Cost.** Those waits, and refusals when memory is nearly full. With no disk, a large request can be refused beside an idle replica for as long as a long stream runs. A standby that has left the engine is loaded again only to take over.
+**Cost.** Those waits, and refusals when memory is nearly full. With no disk, a large request can be refused beside an idle replica for as long as a long stream runs.
 
-**Still open,** as `full-memory-drops-standby`, where no disk takes the standby and the work that needs its memory cannot be refused: a resume, an heir, or a request that another gateway has accepted at the same moment. One of the two states must then go, and keeping the standby would stop an accepted stream for the sake of a loss that may never come.
+## A resume displaced a standby beside an empty replica
+
+A resume is never refused, and its route went by load alone. With three replicas and no disks, it took the memory of a standby in three runs of four, and a loss would have cost 8.5 s. It now goes where it displaces nothing, if there is such a holder (`TestAResumeGoesWhereItDisplacesNoStandby`). That may be a busier one.
+
+**Still open,** as `full-memory-drops-standby`, where no disk takes the standby and the work that needs its memory cannot be refused: a resume, an heir, or a request that another gateway has accepted at the same moment. One of the two states must then go, and keeping the standby would stop an accepted stream for the sake of a loss that may never come. In the test, two streams and one standby need 74 MB on two machines of 40, and keeping the half that fits would still leave 6 s to compute.

@@ -26,4 +26,8 @@
 
 **A wrong guess.** Seed 353 was first put down to that fixed cost, which its engine does not have.
 
+## Standbys stayed on the disk when the memory was back
+
+One moment of full memory sent standbys to the disk for the rest of their streams, while their owners took them for loaded. A kill 5 s later cost 7.5 s. Their holder now loads them again, at the pace of any background load, while a quarter of its memory stays free (`TestStandbysLeaveTheDiskOnceThereIsRoom`). That costs their reads and imports.
+
 **Still open,** as `slow-disk-delays-failover`, for standbys that memory has no room for. Counting their reads as exposure needs the disk's speed in a failover. A stage cannot measure that beforehand: a read of what it has just written comes from the kernel's cache, and the disk may turn slow only later. Never relying on a disk would halve what a stage can run.

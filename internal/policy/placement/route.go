@@ -32,6 +32,8 @@ const (
 	// A stored prefix is worth storedPreference and the time that it saves, up to maxStoredPreference.
 	storedPreference    = 0.5
 	maxStoredPreference = 4
+	// displacementCost outweighs any usual difference in load.
+	displacementCost = 4
 	// fewGenerations are so few that balance matters less than the number of links.
 	fewGenerations = 8
 	// A holder that only other gateways use counts as having more: one part in unseenShare of what it can run, up to maxUnseen.
@@ -106,6 +108,15 @@ func (f *Fleet) score(h *Holder, crowding time.Duration, now clock.Time) float64
 	return f.load(h, now)/(f.usualLoad+fewGenerations) + f.unseen(h) + float64(max(backlog-freeBacklog-2*f.usualBacklog, 0))/float64(backlogUnit+2*f.usualBacklog) + 2*full*full*full*full
 }
 
+// displacement is the part of a score that steers accepted work, which nothing refuses, away from memory that is in use.
+// Standbys count where they would be dropped.
+func (f *Fleet) displacement(h *Holder, request *Request) float64 {
+	if !request.Accepted || !h.Report.Diskless || HasRoom(h, f.Bytes(h.Stage, request)+h.Report.Loaded) {
+		return 0
+	}
+	return displacementCost * float64(f.spec.Stages)
+}
+
 // unseen is the part of a score that is a guess: the holder's report may be seconds old, and other
 // gateways may have been adding to it.
 func (f *Fleet) unseen(h *Holder) float64 {
@@ -138,6 +149,7 @@ func (f *Fleet) Route(route []*Holder, request *Request, now clock.Time) (*Repli
 				return f.routeWarm(route, request, math.Inf(1), refusal, now)
 			}
 			score += f.score(h, r.crowding, now) - ownPreference*float64(h.Link.Running())/float64(Live(h)+1)
+			score += f.displacement(h, request)
 			if h.Replica != r.Number {
 				score += float64(borrowTime) / float64(stepTime+h.Report.Position)
 			}
@@ -215,7 +227,7 @@ func (f *Fleet) anyHolder(stage int, request *Request, now clock.Time) (*Holder,
 			if full == nil || h.Verdict == health.Serving && limit.lasts <= full.lasts {
 				full = limit
 			}
-		} else if score := f.score(h, 0, now) + 1000*float64(h.Verdict); score < least {
+		} else if score := f.score(h, 0, now) + f.displacement(h, request) + 1000*float64(h.Verdict); score < least {
 			best, least = h, score
 		}
 	}

@@ -99,6 +99,7 @@ type binding struct {
 	pacedLoad    bool  // a standby that is leaving the store at no one's cost
 	awaited      bool  // a spare that a stream waits for, or soon will
 	shelved      bool  // in memory.spares
+	crowded      bool  // a standby that is cold only for want of memory
 	handedOff    bool  // see wire.Unbind
 	finished     bool  // likewise
 	remnant      bool  // see remnants.go

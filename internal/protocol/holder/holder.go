@@ -294,6 +294,7 @@ func (h *Holder) Tick(now clock.Time) {
 		h.giveUpOnSlowReads(now)
 		h.retrySaves()
 		h.applyLimit()
+		h.reload(now)
 	}
 	h.tendRefills(now)
 	h.grantMemory(now)

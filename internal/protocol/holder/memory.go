@@ -325,7 +325,7 @@ func (h *Holder) awaitMemory(b *binding, now clock.Time) {
 	case b.role == wire.Current:
 		h.memory.waiting, h.memory.retry = append(h.memory.waiting, b), true
 	case b.role == wire.Copying && !b.urgent && b.log.Len() == 0 && b.fetched == 0:
-		b.cold, b.queued = true, false
+		b.cold, b.crowded, b.queued = true, true, false
 		h.reportReady(b)
 	case !b.urgent && b.sealing == nil && h.mayUnload(b, now):
 		if h.memory.victim == nil {

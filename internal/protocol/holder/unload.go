@@ -11,6 +11,7 @@ import (
 
 // This file sends a standby from the engine back to the store when its memory is needed, so that its stream
 // stays protected. It is saved as any victim is, while copies go on arriving in the chunks that follow.
+// It returns once there is room again.
 
 // promptPatience is how long a prompt that has not begun waits for that. All else waits for maxMemoryWait.
 const promptPatience = 10 * time.Second
@@ -73,6 +74,7 @@ func (h *Holder) finishUnloading(b *binding, now clock.Time) {
 	b.stored = append(saved, b.stored[min(len(saved), len(b.stored)):]...)
 	b.fetched, b.loadFrom, b.loadTo = 0, 0, b.computed()
 	b.saving, b.pagingOut, b.cold, h.memory.victim = nil, false, !b.urgent, nil
+	b.crowded = b.cold
 	b.log.Free()
 	b.logSums = newSums(0)
 	h.freeState(b)
@@ -105,4 +107,23 @@ func (h *Holder) joinTail(b *binding, tail *store.Chunk, now clock.Time) bool {
 		h.store.Filled(tail, now)
 	}
 	return true
+}
+
+// reload brings standbys back that their owners take to be in the engine, as long as a quarter of the memory stays free.
+// The disk may be too slow for a failover.
+func (h *Holder) reload(now clock.Time) {
+	var taken int64
+	for i := 0; h.stats.Spares > 0 && i < len(h.bindings); i++ {
+		b := h.bindings[i]
+		if !b.crowded || !b.cold || b.owner == nil {
+			continue
+		}
+		if taken == 0 {
+			taken = max(h.capacity()-h.free()-h.store.Spare(), h.stats.ReservedBytes+h.loadedBytes())
+		}
+		if bytes := h.bytesOf(b, max(b.expected, b.computed())); 4*(taken+bytes) < 3*h.capacity() && len(h.memory.waiting) == 0 {
+			taken, b.crowded = taken+bytes, false
+			h.load(b, wire.InTime, now)
+		}
+	}
 }

@@ -44,6 +44,16 @@ func (s *script) crowdOutStandbys() {
 // killOverDisks returns lateAfterKill for standbys which the engine would take 7 s to compute again.
 func killOverDisks(t *testing.T, onDisk bool, slow func(*disk)) error {
 	t.Helper()
+	s := manyStandbys(t)
+	if onDisk {
+		s.crowdOutStandbys()
+	}
+	s.eachDisk(slow)
+	return s.lateAfterKill(s.clients[0])
+}
+
+func manyStandbys(t *testing.T) *script {
+	t.Helper()
 	s := newScript(t, replicas(2), standbys, func(s *setup) {
 		s.stages, s.disks, s.stateBytes, s.memory, s.maxPositions = 1, true, 64, 40<<20, 4000
 		s.cost, s.stepDelay = 60*time.Microsecond, 400*time.Millisecond
@@ -52,11 +62,7 @@ func killOverDisks(t *testing.T, onDisk bool, slow func(*disk)) error {
 		s.awaitTokens(s.request(3000, 150), 1)
 	}
 	s.runFor(2 * time.Second)
-	if onDisk {
-		s.crowdOutStandbys()
-	}
-	s.eachDisk(slow)
-	return s.lateAfterKill(s.clients[0])
+	return s
 }
 
 func TestAKillCostsUnderFiveSecondsWithStandbysOnASlowDisk(t *testing.T) {
@@ -78,6 +84,16 @@ func TestAKillCostsUnderFiveSecondsWithStandbysOnADiskThatIsSlowerThanTheEngine(
 		t.Error(err)
 	}
 	known.Fails(t, "slow-disk-delays-failover", killOverDisks(t, true, crawl))
+}
+
+func TestStandbysLeaveTheDiskOnceThereIsRoom(t *testing.T) {
+	s := manyStandbys(t)
+	s.crowdOutStandbys()
+	s.runFor(5 * time.Second)
+	s.eachDisk(func(d *disk) { d.readTime = 15 * time.Millisecond })
+	if err := s.lateAfterKill(s.clients[0]); err != nil {
+		t.Error(err)
+	}
 }
 
 // A call for each chunk would take 6 s in all.

@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"fernhollow.example/baton/internal/policy/placement"
 	"fernhollow.example/baton/internal/verify/audit"
 	"fernhollow.example/baton/internal/verify/known"
 )
@@ -76,4 +77,21 @@ func TestAStandbyOutlastsAResumeAtAHolderWithNoDisk(t *testing.T) {
 	s.newClient(0, longHistory, 2).request.Resumed = true
 	s.runFor(time.Second)
 	known.Fails(t, "full-memory-drops-standby", s.exposed(c))
+}
+
+func TestAResumeGoesWhereItDisplacesNoStandby(t *testing.T) {
+	for _, seed := range []uint64{1, 2, 3, 4} {
+		s := newSeededScript(t, seed, func(s *setup) {
+			s.stages, s.standby, s.stateBytes, s.maxPositions, s.memory = 1, placement.ByBudget, 2048, 1<<16, 40<<20
+			s.stepDelay = 30 * time.Millisecond
+		})
+		c := s.request(longHistory, 200)
+		s.awaitTokens(c, 50)
+		resume := s.newClient(0, longHistory, 2)
+		resume.request.Resumed = true
+		s.runFor(time.Second)
+		if err := s.exposed(c); err != nil {
+			t.Errorf("seed %d: %v", seed, err)
+		}
+	}
 }
