@@ -193,7 +193,7 @@ func (m *machine) Message(s *link.Session, message []byte, _ clock.Time) error {
 		m.incoming <- l
 	} else if !l.dialed {
 		l.confirmed = true
-		s.Persist()
+		s.Persist(true)
 	}
 	return l.take(message)
 }

@@ -219,12 +219,14 @@ func (h *Holder) count(b *binding, sign int, now clock.Time) {
 		o.boundAt = now
 	}
 	o.bindings += sign
-	if b.role == wire.Current {
+	switch {
+	case o.absent:
+	case b.role == wire.Current:
 		o.live += sign
 		h.stats.Live += sign
 		h.memory.most += int64(sign) * (h.bytesFor(b.positions) + wire.FieldsBytes(b.sampling.Fields))
 		h.reserve(b, sign > 0)
-	} else {
+	default:
 		h.stats.Spares += sign
 	}
 	h.loadChanged(o, now)
@@ -334,7 +336,7 @@ func (h *Holder) giveUpWith(b *binding, m wire.Dropped, now clock.Time) {
 	if b.owner != nil && b.refills == nil {
 		m.Binding, h.unflushed = b.id, true
 		h.coder.Send(b.owner.link, &m)
-		h.expect(b, false, now)
+		h.expect(b, now)
 	}
 	h.drop(b, now)
 }

@@ -37,7 +37,7 @@ func (h *Holder) unbind(b *binding, m *wire.Unbind, now clock.Time) {
 		b.retireUntil = now + lingerTime
 	}
 	if m.Linger {
-		h.expect(b, false, now)
+		h.expect(b, now)
 	}
 	if b.role == wire.Copying {
 		h.keepCopy(b, m.Keys, now)

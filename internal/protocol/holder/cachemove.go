@@ -44,7 +44,7 @@ func (h *Holder) moveCache(now clock.Time) {
 		h.tellOwners(h.keptHere(q.received), nil)
 		q.received, q.toldAt = nil, now
 	}
-	if !q.pending() || q.link == nil && len(h.bindings) > 0 {
+	if !q.pending() || q.link == nil && len(h.bindings) > h.Unattended() {
 		return
 	}
 	if q.link == nil && h.store.Kept() == 0 && len(h.remnants.finished) == 0 {

@@ -17,28 +17,34 @@ const ownerPatience = 30 * time.Second
 type expected map[uint64]expectation
 
 // expectation lasts for lingerTime, in which the holder must have had a name for owners to find it by.
-// It ends after ownerPatience in any case, and only then if the owner is frozen.
+// It ends after ownerPatience in any case, and only then while the owner is frozen.
 type expectation struct {
 	since, findableSince clock.Time
-	frozen               bool
+	owner                *owner // nil unless it was absent
 }
 
-func (h *Holder) expect(b *binding, frozen bool, now clock.Time) {
-	h.expected[b.generation] = expectation{now, now, frozen}
+func (e expectation) frozen() bool { return e.owner != nil && e.owner.frozen() }
+
+func (h *Holder) expect(b *binding, now clock.Time) {
+	e := expectation{since: now, findableSince: now}
+	if b.owner != nil && b.owner.absent {
+		e.owner = b.owner
+	}
+	h.expected[b.generation] = e
 }
 
 // leaveExpectedToPeer keeps only what a frozen owner has. The peer knows nothing of that, and might leave too.
 func (h *Holder) leaveExpectedToPeer() {
-	maps.DeleteFunc(h.expected, func(_ uint64, e expectation) bool { return !e.frozen })
+	maps.DeleteFunc(h.expected, func(_ uint64, e expectation) bool { return !e.frozen() })
 }
 
 func (h *Holder) expireExpected(now clock.Time) {
 	leased := h.links.Leased(now)
 	for generation, e := range h.expected {
 		switch {
-		case now-e.since >= ownerPatience || leased && !e.frozen && now-e.findableSince >= lingerTime:
+		case now-e.since >= ownerPatience || leased && !e.frozen() && now-e.findableSince >= lingerTime:
 			delete(h.expected, generation)
-		case !leased:
+		case !leased || e.frozen():
 			e.findableSince = now
 			h.expected[generation] = e
 		}
@@ -56,9 +62,10 @@ func (h *Holder) Drain(now clock.Time) {
 	h.reportToAll(now)
 }
 
-// Empty reports whether the holder has nothing that a stream may need, unless that has completed, and nothing left to hand on.
+// Empty reports whether the holder has nothing that a stream may need, unless that has completed or its owner is absent,
+// and nothing left to hand on.
 func (h *Holder) Empty() bool {
-	return len(h.bindings)+len(h.remnants.cut) == 0 && !h.cacheMove.pending()
+	return len(h.bindings)-h.Unattended()+len(h.remnants.cut) == 0 && !h.cacheMove.pending()
 }
 
 // Drained reports whether no generation needs the holder any more. It must be asked often.

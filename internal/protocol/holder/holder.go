@@ -286,7 +286,7 @@ func (h *Holder) Tick(now clock.Time) {
 	h.congested.Retry(h.pump, (*binding).sent)
 	h.sendDueReports(now)
 	if now-h.checkedAt >= checkEvery {
-		h.freeOutlived(now-h.checkedAt, now)
+		h.watchOwners(now-h.checkedAt, now)
 		h.checkedAt = now
 		h.checkLinks(now)
 		h.expireRetired(now)

@@ -149,7 +149,7 @@ func (h *Holder) loadTime() time.Duration {
 // finalSizes is the fields and notes of the current bindings after their last tokens, and wire.Report.Longest.
 func (h *Holder) finalSizes() (sum wire.Extras, longest int64) {
 	for _, b := range h.bindings {
-		if b.role == wire.Current && b.owner != nil {
+		if b.role == wire.Current && b.owner != nil && !b.owner.absent {
 			fields := int64(len(b.sampling.Fields)) + b.decodedBytes
 			sum.Fields, sum.Notes = sum.Fields+fields, sum.Notes+b.finalNoteBytes()
 			longest = max(longest, h.bytesFor(b.positions)+fields)
@@ -165,7 +165,7 @@ func (h *Holder) finalSizes() (sum wire.Extras, longest int64) {
 func (h *Holder) reserve(b *binding, counted bool) {
 	h.stats.ReservedBytes -= b.reserved
 	b.reserved = 0
-	if counted {
+	if counted && !b.owner.absent {
 		b.reserved = h.bytesOf(b, max(b.expected, b.target, b.room))
 	}
 	h.stats.ReservedBytes += b.reserved

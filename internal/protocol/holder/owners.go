@@ -9,10 +9,6 @@ import (
 	"fernhollow.example/baton/internal/runtime/clock"
 )
 
-// ownerSilence is how long state outlives its owner: lingerTime after the usual lease has ended.
-// A client that resumes at another gateway within that time finds the state still here.
-const ownerSilence = 7 * time.Second
-
 // owner is a gateway, as one holder knows it.
 type owner struct {
 	link *link.Session
@@ -25,6 +21,8 @@ type owner struct {
 	boundAt              clock.Time // when bindings last rose from zero
 	// unleased is for how long it has shown no lease while this holder ran, and had one.
 	unleased time.Duration
+	absent   bool // since absentAt: see absence.go
+	absentAt clock.Time
 }
 
 func (h *Holder) ownerOf(s *link.Session, now clock.Time) *owner {
@@ -35,6 +33,7 @@ func (h *Holder) ownerOf(s *link.Session, now clock.Time) *owner {
 		h.announceCache(o)
 		h.repeatCharges(o, now)
 	}
+	h.setAbsent(o, false, now)
 	return o
 }
 
@@ -82,37 +81,18 @@ func (h *Holder) raiseTerm(o *owner, term uint32, now clock.Time) {
 }
 
 func (h *Holder) dropAll(o *owner, now clock.Time) {
-	frozen := !o.link.HungUp() && h.outlived(o, now)
 	for _, b := range slices.Backward(h.bindings) {
-		if b.owner == o {
-			h.expect(b, frozen, now)
-			h.drop(b, now)
+		if b.owner != o {
+			continue
 		}
+		if !o.absent { // or it has been expected since then
+			h.expect(b, now)
+		}
+		h.drop(b, now)
 	}
 }
 
 func (h *Holder) loseOwner(o *owner, now clock.Time) {
 	h.dropAll(o, now)
 	h.owners = slices.DeleteFunc(h.owners, func(other *owner) bool { return other == o })
-}
-
-// freeOutlived takes the time since its last call. Of a long gap, the process was frozen for most.
-func (h *Holder) freeOutlived(passed time.Duration, now clock.Time) {
-	for _, o := range slices.Backward(h.owners) {
-		o.unleased = min(o.unleased+min(passed, watchEvery), o.link.Unproven(now))
-		if o.unleased < 0 || !h.links.Leased(now) {
-			o.unleased = 0
-		}
-		if h.outlived(o, now) {
-			h.config.Logger.Warn("a gateway is silent; freeing its state", "gateway", o.link.Peer().Name, "bindings", o.bindings)
-			h.loseOwner(o, now)
-			o.link.Close()
-		}
-	}
-}
-
-// outlived reports whether an owner has long been silent, or has long had no lease though the
-// directory works. In the second case its frames still arrive, but its orders must wait.
-func (h *Holder) outlived(o *owner, now clock.Time) bool {
-	return o.bindings > 0 && now-o.boundAt > ownerSilence && (o.unleased > lingerTime || o.link.Silence(now) > ownerSilence)
 }

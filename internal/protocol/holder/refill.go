@@ -62,7 +62,7 @@ func (h *Holder) tendRefills(now clock.Time) {
 
 // needsRefill is false for a spare, whose reader may come before its Activate and its source.
 func (h *Holder) needsRefill(b *binding) bool {
-	return h.logStart(b) > 0 && b.role == wire.Current && b.owner != nil && b.lacksOutputs(h.logStart(b))
+	return h.logStart(b) > 0 && b.role == wire.Current && b.owner != nil && !b.owner.absent && b.lacksOutputs(h.logStart(b))
 }
 
 func (h *Holder) tendRefill(b *binding, now clock.Time) {

@@ -130,9 +130,9 @@ func (s *Session) Release() {
 	s.usedAt = s.table.now
 }
 
-// Persist has an accepted session wait for its dialer however long that is away. The handler must
-// close it if the dialer is gone for good.
-func (s *Session) Persist() { s.patient = true }
+// Persist says whether an accepted session waits for its dialer however long that is away. The handler must
+// then close it if the dialer is gone for good.
+func (s *Session) Persist(patient bool) { s.patient = patient }
 
 // Congested reports whether bulk data should wait, so that urgent messages never queue behind much.
 func (s *Session) Congested() bool { return s.out.bytes >= BulkWindow }

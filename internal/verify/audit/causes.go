@@ -2,15 +2,11 @@ package audit
 
 import (
 	"slices"
-	"time"
 
 	"fernhollow.example/baton/internal/runtime/clock"
 )
 
 // This file says whether a binding really failed. An owner's word is not enough, since it may be a false alarm.
-
-// ownerAbsence is the shortest pause of an owner after which its holders may have freed its state.
-const ownerAbsence = 5 * time.Second
 
 // failed reports whether a binding was lost in a way that lets its steps start again.
 // A loss that came after its replacement is not why it was replaced.
@@ -37,7 +33,7 @@ func (c *Checker) outOfReach(holder, owner *Process, at clock.Time, deadLink boo
 		case c.hits(&f, holder):
 			return f.Cut || lasted >= c.options.Permit
 		case c.hits(&f, owner):
-			return f.Cut || lasted >= ownerAbsence
+			return f.Cut
 		}
 		return false
 	})

@@ -18,6 +18,7 @@ func TestARedoneStepNeedsARealFault(t *testing.T) {
 		{"its holder paused for less", holder, 90 * time.Millisecond, false, true},
 		{"its holder was cut off", holder, 90 * time.Millisecond, true, false},
 		{"its owner paused", owner, time.Second, false, true},
+		{"its owner paused for long", owner, 9 * time.Second, false, true},
 		{"its owner was cut off", owner, time.Second, true, false},
 		{"another holder paused", other, time.Second, false, true},
 	}
@@ -67,6 +68,32 @@ func TestAResumeMayNotPassOverAHealthyHolder(t *testing.T) {
 		s.end(Completed)
 		if r := s.Finish(s.now); r.OK() != freed || r.RedoneSteps != 1 {
 			t.Errorf("with the state freed: %v, got\n%v", freed, r)
+		}
+	}
+}
+
+func TestAHolderMayNotFreeAResultWhileItsOwnerIsPaused(t *testing.T) {
+	for _, holderPaused := range []bool{false, true} {
+		s := newScene(Options{AllFaults: true})
+		s.token(1, 0)
+		s.step(Stepped, 0, 1, 0, 1)
+		pause := Fault{PID: s.procs[0].pid, At: time.Unix(0, int64(s.now)), Until: time.Unix(7, int64(s.now))}
+		s.AddFault(pause)
+		if holderPaused {
+			pause.PID = s.procs[1].pid
+			s.AddFault(pause)
+		}
+		s.now += 7 * time.Second
+		s.do(1, Event{Kind: Dropped, Binding: 1})
+		s.do(1, Event{Kind: Freed, Binding: 1})
+		s.end(Cancelled)
+		s.generation++
+		s.do(0, Event{Kind: Began, Count: 2, Value: 2, Source: s.generation - 1, Stage: 1})
+		s.bind(0, 1, 0)
+		s.recompute(1)
+		s.end(Completed)
+		if r := s.Finish(s.now); r.OK() != holderPaused {
+			t.Errorf("with the holder paused too: %v, got\n%v", holderPaused, r)
 		}
 	}
 }

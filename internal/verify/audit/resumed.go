@@ -2,11 +2,15 @@ package audit
 
 import (
 	"slices"
+	"time"
 
 	"fernhollow.example/baton/internal/runtime/clock"
 )
 
 // This file finds the steps that started twice across a resume, and asks why.
+
+// ownerAbsence is the least time for which a holder waits for a silent owner before it frees anything.
+const ownerAbsence = 5 * time.Second
 
 // remains is what the trial of a resume needs of an earlier generation.
 type remains struct {
@@ -27,6 +31,17 @@ type relic struct {
 	stepped      int32
 	failed       bool
 	heir         uint64
+	// forsaken is the end of its results, if its holder ended it only for want of news from its owner.
+	forsaken int32
+}
+
+// forsaken is as in relic. A holder that has a reason of its own gives a binding up at once, and a call that fails produces nothing.
+func (g *generation) forsaken(b *binding) int32 {
+	if b.current == never || b.after != nil || b.lost != never || b.heir != 0 || len(b.entries) == 0 ||
+		b.dropped >= g.ended || b.dropped-b.entries[len(b.entries)-1].at < ownerAbsence {
+		return 0
+	}
+	return min(b.stepped(), b.reach(Produced, never))
 }
 
 func (c *Checker) remainsOf(g *generation) *remains {
@@ -40,7 +55,7 @@ func (c *Checker) remainsOf(g *generation) *remains {
 		if b.current != never && b.before == nil {
 			began = b.wasBound
 		}
-		r.bindings = append(r.bindings, relic{b.stage, began, b.wasFreed, b.stepped(), c.failed(g, b), b.heir})
+		r.bindings = append(r.bindings, relic{b.stage, began, b.wasFreed, b.stepped(), c.failed(g, b), b.heir, g.forsaken(b)})
 	}
 	return r
 }
@@ -64,6 +79,8 @@ type legacy struct {
 	// The ends of all its steps, and of those on bindings that did not fail. Of those, the same holder
 	// still had the ones below kept, and some holder that could be reached the ones below keptElsewhere.
 	stepped, sound, kept, keptElsewhere int32
+	// forsaken is as in relic, of the holders that could be reached.
+	forsaken int32
 }
 
 func (t *trial) legacyOf(r *remains, b *binding) (l legacy) {
@@ -74,6 +91,9 @@ func (t *trial) legacyOf(r *remains, b *binding) (l legacy) {
 		l.stepped = max(l.stepped, old.stepped)
 		if !old.failed {
 			l.sound = max(l.sound, old.stepped)
+		}
+		if old.forsaken > 0 && !t.outOfReach(old.began.process, t.owner, old.freed.at, false) && !t.outOfReach(old.began.process, t.owner, b.wasBound.at, false) {
+			l.forsaken = max(l.forsaken, old.forsaken)
 		}
 		switch gone := old.freed.precedes(b.wasBound) && old.heir != b.number; {
 		case gone || !old.began.precedes(b.wasBound):
@@ -121,6 +141,8 @@ func (t *trial) checkResumed(b *binding, selves []*remains) {
 			t.fail(StepOnce, "%v stepped position %d again, though its holder had the result from before the resume", b, from)
 		case t.requeued && earlier.id == t.earlier && left.sound > from:
 			t.fail(StepOnce, "%v stepped position %d again, which was under way when the turn in memory ended", b, from)
+		case t.brought < t.prompt && earlier.id == t.earlier && left.forsaken > from:
+			t.fail(StepOnce, "%v stepped position %d again, whose result a healthy holder had freed while the owner was away", b, from)
 		case left.keptElsewhere > from:
 			t.fail(StepOnce, "%v stepped position %d again, though a healthy holder had the result from generation %x", b, from, earlier.id)
 		}

@@ -28,6 +28,8 @@ const (
 	crawlLimit = 6 * runLimit
 	// freeLimit is how soon state must be freed once nobody wants it.
 	freeLimit = 10 * time.Second
+	// absenceLimit is how long a stage may keep results for a gateway that it does not hear.
+	absenceLimit = 32 * time.Second
 	// cacheMoveLimit is how long a draining stage may try to reach the heir of its stored turns.
 	cacheMoveLimit = 11 * time.Second
 	// settleLimit is how much longer than a dozen frames' time a new gateway may take to hear from all stages.
@@ -112,6 +114,7 @@ func runMode(m *mode, seed uint64, trace io.Writer) (result Result) {
 	if long {
 		w.streamCalmly()
 	}
+	w.patient = m.patient
 	w.drawClients(m, crowd)
 	n := newNemesis(w, m)
 	w.awaitClients()
@@ -224,7 +227,7 @@ func (w *world) drawClients(m *mode, crowd int) {
 		}
 		delay := w.upTo(w.upTo(time.Second))
 		c := w.newClient(delay, prompt, tokens)
-		c.request.Resumable, c.turnsLeft = i%3 != 2, turns
+		c.request.Resumable, c.turnsLeft = i%3 != 2 && !m.patient, turns
 		if turns > 0 && w.chance(0.6) {
 			c.addTwin(delay + w.upTo(time.Duration(prompt)*w.cost+time.Duration(tokens*w.stages)*(w.stepDelay+w.latency)))
 		}
@@ -266,7 +269,7 @@ func (w *world) awaitClients() {
 			return
 		}
 		for _, c := range w.clients {
-			if c.stream != nil && c.stream.gateway.paused {
+			if c.stream != nil && c.stream.gateway.paused && !w.patient {
 				c.resume()
 			}
 		}
@@ -326,6 +329,10 @@ func (w *world) awaitZeroState() {
 	keepsResults := func(p *process) bool { return !p.dead && p.holder != nil && p.holder.Remnants() > 0 }
 	if !w.runUntil(freeLimit, func() bool { return !slices.ContainsFunc(w.processes, keepsResults) }) {
 		w.problem("a stage still keeps a stream's results, %v after its state", freeLimit)
+	}
+	awaitsGateway := func(p *process) bool { return !p.dead && p.holder != nil && p.holder.Unattended() > 0 }
+	if !w.runUntil(absenceLimit, func() bool { return !slices.ContainsFunc(w.processes, awaitsGateway) }) {
+		w.problem("a stage still keeps results for a lost gateway, %v after their state", absenceLimit)
 	}
 	if !w.runUntil(cacheMoveLimit, func() bool { return !slices.ContainsFunc(w.processes, (*process).movesCache) }) {
 		w.problem("a draining stage still hands its stored turns on, after %v", cacheMoveLimit)

@@ -1,0 +1,112 @@
+package sim
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"fernhollow.example/baton/internal/protocol/owner"
+	"fernhollow.example/baton/internal/verify/audit"
+)
+
+// absences keep a gateway from some or all of the cluster. No stage is at fault.
+var absences = map[string]func(*script, *process) (undo func()){
+	"paused":                     func(s *script, g *process) func() { return s.freeze(g, s.anyPoint(), false) },
+	"cut off":                    func(s *script, g *process) func() { return isolate(s.world, g) },
+	"cut off from the directory": func(s *script, g *process) func() { return loseDirectory(s.world, g) },
+	"cut off from the stages":    func(s *script, g *process) func() { return s.network.partition(&cut{blocks: around(g)}) },
+	"cut off from the stages with resets": func(s *script, g *process) func() {
+		return s.network.partition(&cut{blocks: around(g), resets: true})
+	},
+}
+
+// plainStreams starts streams that cannot resume, and returns once each has had some tokens.
+func (s *script) plainStreams(count, tokens int) {
+	for range count {
+		s.send(s.upTo(30*time.Millisecond), owner.Request{Prompt: randomPrompt(s.random, 20), MaxTokens: tokens})
+	}
+	for _, c := range s.clients {
+		s.awaitTokens(c, 5)
+	}
+}
+
+// stepsAgain counts the calls for a position whose token the owner did not have yet, beyond the first at each stage.
+func (s *script) stepsAgain() (again int) {
+	type step struct {
+		completion      uint64
+		stage, position int
+	}
+	completions, lengths, started := map[uint64]uint64{}, map[uint64]int{}, map[step]bool{}
+	for _, e := range s.record {
+		completion := completions[e.Generation]
+		switch e.Kind {
+		case audit.Began:
+			completions[e.Generation] = e.Binding
+		case audit.Emitted:
+			lengths[completion] = e.From + 1
+		case audit.Stepped, audit.Rebuilt:
+			if last := (step{completion, e.Stage, e.From + e.Count}); last.position == lengths[completion] {
+				if started[last] {
+					s.say("again: %+v by %v", e.Event, e.by)
+					again++
+				}
+				started[last] = true
+			}
+		default:
+		}
+	}
+	return again
+}
+
+func TestAGatewaysLongAbsenceRedoesNoStep(t *testing.T) {
+	setups := map[string]func(*setup){
+		"no standbys": func(*setup) {}, "standbys": standbys, "large logs": wideActivations, "one replica": replicas(1),
+		"a long lease": func(s *setup) { s.lease = 30 * time.Second },
+	}
+	for name, absence := range absences {
+		for kind, change := range setups {
+			for _, length := range []time.Duration{9 * time.Second, 25 * time.Second} {
+				t.Run(fmt.Sprintf("%s for %v with %s", name, length, kind), func(t *testing.T) {
+					s := newScript(t, change)
+					s.plainStreams(4, 80)
+					undo := absence(s, s.gateway())
+					s.runFor(length)
+					undo()
+					s.finish()
+					s.expect(s.stepsAgain() == 0, "%d steps ran again", s.stepsAgain())
+				})
+			}
+		}
+	}
+}
+
+func TestADeadGatewaysResultsAreNoLoad(t *testing.T) {
+	s := newScript(t, replicas(1))
+	stage := s.at(s.streaming(500), 0)
+	running := stage.holder.Stats().HeldBytes
+	s.clients[0].done = true
+	s.gateway().die(true)
+	s.runFor(freeLimit)
+	stats := stage.holder.Stats()
+	s.expect(stats.Live == 0 && stats.ReservedBytes == 0 && stage.engine.open == 0 && stats.HeldBytes < running/2, "it holds %+v", stats)
+	s.expect(stage.holder.Unattended() == 1, "the results have gone")
+	s.runFor(absenceLimit)
+	s.expect(stage.holder.Unattended() == 0, "the results have stayed")
+}
+
+// The gateway goes away at any point of the clusters and loads that seeds draw.
+func TestSeededAbsencesRedoNoStep(t *testing.T) {
+	away := func(w *world, _ *process) func() {
+		gateway := w.pick(func(p *process) bool { return p.owner != nil })
+		if wake := pause(w, gateway); wake != nil {
+			w.after(between(w.random, 6*time.Second, 20*time.Second), wake)
+		}
+		return nil
+	}
+	absent := mode{name: "absences", maxFaults: 1, healing: 1, faults: []namedFault{{"long pause of a gateway", away}}, patient: true}
+	for seed := range uint64(300) {
+		if r := runMode(&absent, seed, tracer()); !r.OK() {
+			t.Fatal(&r)
+		}
+	}
+}

@@ -1,0 +1,15 @@
+# A gateway's pause or cut of over 7 s makes every plain stream run a step twice
+
+**Found by** a model tester, with a record of every call of the engines.
+
+**How it showed.** A gateway was paused or cut off for 9 s. Its streams waited and went on, with the right tokens. But the step in flight of each ran again on a healthy stage: 36 of 36.
+
+**Cause.** After 7 s of silence a stage dropped the gateway's bindings with their undelivered outputs, and closed its session. The gateway keeps a generation for 29 s. The checker excused any step after a gateway's pause of 5 s, and the simulator's clients left a paused gateway after 3 s.
+
+**Fix.** At 7 s the stage frees only the state, as it does for memory. The bindings count as no load, and they and the session stay for 30 s more. A gateway that has kept its name finds them handed back, and one that has lost it takes them over. The checker has lost the excuse, and reports a result that a healthy stage freed while the gateway was paused.
+
+**Tests.** `TestAGatewaysLongAbsenceRedoesNoStep`, `TestSeededAbsencesRedoNoStep`, `TestADeadGatewaysResultsAreNoLoad` and `TestAHolderMayNotFreeAResultWhileItsOwnerIsPaused`.
+
+**Cost.** A dead gateway's streams leave 8 to 12 bytes for each position, their fields and their notes at each stage for 30 s more, unless a resume takes them. A prompt also leaves its outputs. A stream that goes on from them has its stages rebuilt one after another.
+
+**What would not have done.** Remnants, which have no owner. A gateway that is cut off from the stages and not from the directory keeps its name, and would take the end of the session for the loss of the stage.
