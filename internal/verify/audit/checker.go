@@ -105,6 +105,9 @@ func (p *Process) Record(e Event) {
 		c.claims[e.Name] = append(c.claims[e.Name], claim{e.Epoch, e.At, e.Until, p})
 		return
 	}
+	if r := c.remains[e.Generation]; r != nil && e.Kind == Freed && r.free(&e, p.last) {
+		return
+	}
 	g := c.generations[e.Generation]
 	if g == nil {
 		g = newGeneration(e.Generation)

@@ -186,3 +186,30 @@ func TestARecordWithoutCausesStillOpens(t *testing.T) {
 		t.Errorf("got %v\n%v", err, r)
 	}
 }
+
+// A holder frees a result a little over 5 s after it has dropped the binding, when the generation may have been judged.
+func TestAResumeIsJudgedByAStateThatWentLate(t *testing.T) {
+	for _, freed := range []bool{true, false} {
+		s := newScene(Options{})
+		s.token(1, 0)
+		s.step(Stepped, 0, 1, 0, 1)
+		s.end(Cancelled)
+		s.do(1, Event{Kind: Dropped, Binding: 1})
+		s.do(2, Event{Kind: Dropped, Stage: 1, Binding: 2})
+		s.now += linger + 10*time.Millisecond
+		s.sweep(s.now)
+		if freed {
+			s.do(1, Event{Kind: Freed, Binding: 1})
+		}
+		s.now += 2 * linger
+		s.sweep(s.now)
+		s.generation++
+		s.do(0, Event{Kind: Began, Count: 2, Value: 2, Source: s.generation - 1})
+		s.bind(0, 1, 0)
+		s.recompute(1)
+		s.end(Completed)
+		if r := s.Finish(s.now); r.OK() != freed || r.RedoneSteps != 1 {
+			t.Errorf("with the state freed: %v, got\n%v", freed, r)
+		}
+	}
+}

@@ -25,7 +25,8 @@ type remains struct {
 
 // relic is what remains of a binding.
 type relic struct {
-	stage int
+	stage  int
+	number uint64
 	// A resume had to take it over from began until freed. One that came as a spare begins only with its first step.
 	began, freed moment
 	stepped      int32
@@ -55,16 +56,25 @@ func (c *Checker) remainsOf(g *generation) *remains {
 		if b.current != never && b.before == nil {
 			began = b.wasBound
 		}
-		r.bindings = append(r.bindings, relic{b.stage, began, b.wasFreed, b.stepped(), c.failed(g, b), b.heir, g.forsaken(b)})
+		r.bindings = append(r.bindings, relic{b.stage, b.number, began, b.wasFreed, b.stepped(), c.failed(g, b), b.heir, g.forsaken(b)})
 	}
 	return r
+}
+
+// free takes a Freed that comes after its generation was judged, and reports whether it knows the binding.
+func (r *remains) free(e *Event, now moment) bool {
+	i := slices.IndexFunc(r.bindings, func(old relic) bool { return old.stage == e.Stage && old.number == e.Binding })
+	if i >= 0 {
+		r.bindings[i].freed, r.bindings[i].heir = now, e.Source
+	}
+	return i >= 0
 }
 
 // earlierSelves returns the generations of the same completion that began before this one, for a client that had no more tokens.
 func (t *trial) earlierSelves() (selves []*remains) {
 	for _, id := range slices.Compact(slices.Sorted(slices.Values(append([]uint64{t.earlier}, t.completions[t.completion]...)))) {
 		r := t.remains[id]
-		if g := t.generations[id]; g != nil {
+		if g := t.generations[id]; g != nil && r == nil { // or else it has only stragglers
 			r = t.remainsOf(g)
 		}
 		if r != nil && r.brought <= t.brought && (id == t.earlier || r.began < t.began) {
