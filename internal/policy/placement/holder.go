@@ -35,8 +35,8 @@ func drained(h *Holder, work time.Duration, now clock.Time) time.Duration {
 	return max(work-(now-h.HeardAt), 0)
 }
 
-// HasRoom reports whether a holder's current bindings leave some bytes free.
-func HasRoom(h *Holder, bytes int64) bool { return h.Report.Reserved+bytes <= h.Report.Memory }
+// HasRoom reports whether a holder's current bindings and kept results leave some bytes free.
+func HasRoom(h *Holder, bytes int64) bool { return h.Report.Committed()+bytes <= h.Report.Memory }
 
 // CanHold reports whether an accepted generation could grow to some bytes at a holder.
 func CanHold(h *Holder, bytes int64) bool { return bytes <= max(h.Report.Memory, h.Report.Largest) }

@@ -104,7 +104,7 @@ func (f *Fleet) Bytes(stage int, request *Request) int64 {
 func (f *Fleet) score(h *Holder, crowding time.Duration, now clock.Time) float64 {
 	r := &h.Report
 	backlog := max(drained(h, r.Backlog, now), crowding)
-	full := float64(r.Reserved) / float64(max(r.Memory, 1))
+	full := float64(r.Committed()) / float64(max(r.Memory, 1))
 	return f.load(h, now)/(f.usualLoad+fewGenerations) + f.unseen(h) + float64(max(backlog-freeBacklog-2*f.usualBacklog, 0))/float64(backlogUnit+2*f.usualBacklog) + 2*full*full*full*full
 }
 

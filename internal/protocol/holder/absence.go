@@ -82,6 +82,9 @@ func (h *Holder) keepOnlyResults(o *owner, now clock.Time) {
 		if b.stateless && b.in.Cursor > b.known && !h.isLast() { // its last input is a token, made of all earlier outputs
 			h.forgetLog(b, min(b.in.Cursor-1, b.log.Len()))
 		}
+		if !b.dropped {
+			h.countResults(b, b.claimed)
+		}
 	}
 }
 

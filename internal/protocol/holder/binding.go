@@ -81,6 +81,7 @@ type binding struct {
 	sampling            model.Sampling
 	tag                 wire.Tag
 	claimed, reserved   int64
+	resultBytes         int64 // see countResults
 	extraBytes          int64 // of its fields and notes
 	decodedBytes        int64 // of its fields in the engine
 	noteBytes           int   // see wire.Bind
@@ -219,6 +220,7 @@ func (h *Holder) count(b *binding, sign int, now clock.Time) {
 		o.boundAt = now
 	}
 	o.bindings += sign
+	h.countResults(b, 0)
 	switch {
 	case o.absent:
 	case b.role == wire.Current:
@@ -366,6 +368,7 @@ func (h *Holder) drop(b *binding, now clock.Time) {
 		h.retire(b, now)
 	}
 	b.dropped = true
+	h.countResults(b, 0)
 	h.record(audit.Freed, b, 0, 0, 0, now)
 	h.unlist(b)
 	h.releaseStored(b)

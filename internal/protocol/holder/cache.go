@@ -36,6 +36,9 @@ func (h *Holder) unbind(b *binding, m *wire.Unbind, now clock.Time) {
 	if m.Linger || m.Finished {
 		b.retireUntil = now + lingerTime
 	}
+	if b.retireUntil > 0 && b.role == wire.Current {
+		h.countResults(b, h.remnantBytes(b))
+	}
 	if m.Linger {
 		h.expect(b, now)
 	}

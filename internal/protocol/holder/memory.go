@@ -75,6 +75,9 @@ func (h *Holder) overflow() int64 { return max(h.store.Memory()-h.buffers()/2, 0
 
 func (h *Holder) free() int64 { return h.capacity() - h.memory.claimed - h.overflow() }
 
+// committed is the memory that no new work can have: what running generations are expected to grow to, and the results that are kept.
+func (h *Holder) committed() int64 { return h.stats.ReservedBytes + h.remnants.bytes }
+
 // storeRoom is how much the store could grow before the limit itself is reached.
 func (h *Holder) storeRoom() int64 { return h.config.Memory - h.memory.claimed - h.store.Memory() }
 
@@ -112,15 +115,15 @@ func (h *Holder) takes(m *wire.Bind, now clock.Time) bool {
 		}
 		return fields < h.bytesFor(0) || h.keepsInMemory(fields)
 	case m.Role == wire.Current:
-		return h.stats.ReservedBytes+size(m.Expected) <= h.capacity()
+		return h.committed()+size(m.Expected) <= h.capacity()
 	}
-	return h.stats.ReservedBytes+size(max(m.Known, m.Limit)) <= h.capacity()
+	return h.committed()+size(max(m.Known, m.Limit)) <= h.capacity()
 }
 
 // keepsInMemory reports whether what a standby cannot put on the disk is likely to last. One that only just
 // fits would soon be dropped, and copied again.
 func (h *Holder) keepsInMemory(bytes int64) bool {
-	used := max(h.stats.ReservedBytes, h.memory.claimed) + h.store.Memory() - h.store.Spare()
+	used := max(h.committed(), h.memory.claimed) + h.store.Memory() - h.store.Spare()
 	return used+bytes <= h.capacity()-h.capacity()/8
 }
 
@@ -233,8 +236,8 @@ func (h *Holder) roomFor(b *binding, positions int) int {
 	return max(min((wanted+size-1)/size*size, b.positions), positions)
 }
 
-// runningFit reports whether the running generations would all fit, if nothing else took memory.
-func (h *Holder) runningFit() bool { return h.stats.ReservedBytes <= h.capacity() }
+// runningFit reports whether the running generations would all fit, if all that can make way did.
+func (h *Holder) runningFit() bool { return h.committed() <= h.capacity() }
 
 // insistOnRoom frees logs and standbys that are kept only for a failover, and reports whether a binding can then have some more bytes.
 func (h *Holder) insistOnRoom(b *binding, bytes int64, now clock.Time) bool {

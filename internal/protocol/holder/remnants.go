@@ -29,7 +29,24 @@ type remnant struct {
 type remnants struct {
 	// All stay until they expire, and a drain waits for them. It can hand on those of finished streams: see remnantmove.go.
 	cut, finished []remnant
-	bytes         int64
+	// bytes is all results that outlast their state, also of bindings that have yet to lose it. See countResults.
+	bytes int64
+}
+
+// countResults sets what a binding that is no load adds to [Holder.committed]. Nothing can free that before its time.
+func (h *Holder) countResults(b *binding, bytes int64) {
+	h.remnants.bytes += bytes - b.resultBytes
+	b.resultBytes = bytes
+}
+
+// remnantBytes is what a retired binding takes as a remnant.
+func (h *Holder) remnantBytes(b *binding) int64 {
+	outputs := b.log.Len() - b.log.First()
+	if !h.isLast() && !b.stateless {
+		outputs = min(outputs, max(b.log.Len()-b.delivered, 0))
+	}
+	return remnantOverhead + blocks.Bytes(h.outBytes, outputs) + b.extraBytes - int64(len(b.sampling.Fields)) +
+		int64(wire.SumBytes*(cap(b.inSums.at)+cap(b.logSums.at)))
 }
 
 // Remnants is the number of ended generations of which the holder keeps only the results.
@@ -59,11 +76,11 @@ func (h *Holder) shed(b *binding, now clock.Time) {
 		b.inputs.queue.Free()
 	}
 	b.setFields("")
-	log := blocks.Bytes(h.outBytes, b.log.Len()-b.log.First())
-	h.setClaim(b, 0, remnantOverhead+log+b.extraBytes+int64(wire.SumBytes*(cap(b.inSums.at)+cap(b.logSums.at))))
+	h.setClaim(b, 0, h.remnantBytes(b))
+	h.countResults(b, b.claimed)
 	h.unlist(b)
 	r := &h.remnants
-	b.remnant, r.bytes = true, r.bytes+b.claimed
+	b.remnant = true
 	list := &r.cut
 	if b.finished {
 		list = &r.finished
@@ -97,7 +114,6 @@ func (h *Holder) takeRemnants(matches func(remnant) bool, take func(*binding)) {
 }
 
 func (h *Holder) relist(b *binding) {
-	h.remnants.bytes -= b.claimed
 	b.remnant, b.index, h.bindings = false, len(h.bindings), append(h.bindings, b)
 }
 

@@ -138,7 +138,8 @@ func (h *Holder) report(o *owner, now clock.Time) {
 	report.Term, report.Others, report.Cores = o.term, h.stats.Live-o.live, h.config.Cores
 	report.Memory, report.Largest, report.Reserved = capacityOf(h.memory.wanted), capacityOf(h.memory.largest), h.stats.ReservedBytes
 	report.Diskless, report.Most, report.WarmUpPace = !h.store.Holds(report.Memory), h.memory.most+r.extras.Notes, h.config.WarmUpPace
-	report.Held, report.Kept, report.Loaded = h.capacity()-h.free()-h.store.Spare()-h.remnants.bytes, h.store.Kept(), r.loaded
+	report.Held, report.Kept, report.Loaded = h.capacity()-h.free()-h.store.Spare(), h.store.Kept(), r.loaded
+	report.Results = h.remnants.bytes
 	report.Unrenewed, report.LeaseLeft = max(h.links.SinceRenewal(now), 0), max(h.links.LeaseLeft(now), 0)
 	report.Unheard, report.Working, report.Draining = h.unheardInstances(), r.working, h.draining
 	report.Crowding = h.links.Crowding(now)
@@ -152,7 +153,7 @@ func (h *Holder) report(o *owner, now clock.Time) {
 	}
 	h.coder.Send(o.link, &report)
 	o.reportedAt, o.reportAt = now, clock.Never
-	if o.bindings > 0 || len(h.bindings) > 0 || h.running || len(h.unheard) > 0 {
+	if o.bindings > 0 || len(h.bindings) > 0 || report.Results > 0 || h.running || len(h.unheard) > 0 {
 		h.reportBy(o, now+h.reportInterval(o))
 	} else {
 		r.idleAreDue = false

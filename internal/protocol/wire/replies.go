@@ -22,6 +22,8 @@ type Report struct {
 	// Memory is the holder's limit, and Reserved what its current bindings are expected to grow to.
 	// Held is what all bindings have now, and Kept what the store has of finished turns.
 	Memory, Reserved, Held, Kept int64
+	// Results is what it keeps for resumes and for absent owners. It is no part of Reserved, and cannot make way either.
+	Results int64
 	// Loaded is what standbys take of Held: those in the engine, and all if it is Diskless.
 	Loaded int64
 	// Largest is the highest that Memory has been. A generation that was accepted then may still grow to it.
@@ -72,6 +74,9 @@ type Report struct {
 	Crowding time.Duration
 }
 
+// Committed is the memory that no new work can have.
+func (m *Report) Committed() int64 { return m.Reserved + m.Results }
+
 // PositionDoubt is how many times too low Costs.Position can be, as when all calls have been small.
 const PositionDoubt = 8
 
@@ -101,7 +106,7 @@ func (m *Report) fields(c *codec.Codec) {
 	for _, count := range []*int{&m.Others, &m.Owners, &m.Cores, &m.RecentPositions, &m.LatestPositions} {
 		c.Count(count)
 	}
-	for _, bytes := range []*int64{&m.Memory, &m.Reserved, &m.Held, &m.Kept, &m.Largest, &m.Most, &m.Loaded} {
+	for _, bytes := range []*int64{&m.Memory, &m.Reserved, &m.Held, &m.Kept, &m.Largest, &m.Most, &m.Loaded, &m.Results} {
 		c.Int64(bytes)
 	}
 	for _, span := range []*time.Duration{

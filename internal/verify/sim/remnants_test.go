@@ -7,6 +7,7 @@ import (
 
 	"fernhollow.example/baton/internal/protocol/owner"
 	"fernhollow.example/baton/internal/verify/audit"
+	"fernhollow.example/baton/model"
 )
 
 func (s *script) resumable(tokens int) *client {
@@ -17,16 +18,21 @@ func (s *script) resumable(tokens int) *client {
 	return c
 }
 
+// insist sends work that was accepted elsewhere, so that no lack of memory refuses it.
+func (s *script) insist(prompt int) *client {
+	return s.send(0, owner.Request{Prompt: randomPrompt(s.random, prompt), MaxTokens: 2, Resumable: true, Resumed: true})
+}
+
 func TestTheResultsOfAFinishedStreamOutlastOtherWork(t *testing.T) {
 	for name, work := range map[string]func(*script){
 		"many short streams": func(s *script) {
 			for range 40 {
-				s.resumable(2)
+				s.awaitTokens(s.insist(20), 1)
 			}
 		},
 		"a prompt that needs all the memory": func(s *script) {
 			s.runFor(100 * time.Millisecond)
-			s.request(850, 2)
+			s.insist(850)
 			s.runFor(2 * time.Second)
 		},
 	} {
@@ -137,5 +143,42 @@ func TestACursorOutlastsAResumeThatAskedForNoMore(t *testing.T) {
 			c.connect()
 			s.expectEachStepOnce(c)
 		})
+	}
+}
+
+// Each question leaves checksums for the whole stored document, and asks for almost no work.
+func TestTheResultsOfManyQuestionsStallNoAcceptedWork(t *testing.T) {
+	for name, leave := range map[string]func(*client){"completed": nil, "hung up": (*client).cancel} {
+		s := newScript(t, replicas(1), func(s *setup) {
+			s.stages, s.memory, s.stateBytes, s.cost, s.maxPositions, s.disks, s.keepTurns = 2, 2<<20, 32, 20*time.Microsecond, 5000, true, time.Minute
+		})
+		ask := func(prompt []model.Token, tokens int) *client {
+			return s.send(0, owner.Request{Prompt: slices.Concat(prompt, randomPrompt(s.random, 20)), MaxTokens: tokens, Resumable: true})
+		}
+		document := randomPrompt(s.random, 3000)
+		first := ask(document, 2)
+		s.await("the document", func() bool { return first.done })
+		streams := []*client{ask(randomPrompt(s.random, 4000), 400), ask(randomPrompt(s.random, 4000), 400)}
+		s.awaitTokens(streams[1], 1)
+		for range 150 {
+			c, began := ask(document, 3), s.now
+			c.follows = first
+			s.await("an answer", func() bool { return len(c.request.Seen) > 0 || c.refusals > 0 })
+			s.expect(s.now-began < time.Second, "%s: an accepted question took %v", name, s.now-began)
+			if c.refusals > 0 {
+				c.cancel()
+				s.runFor(50 * time.Millisecond)
+			} else if leave != nil {
+				leave(c)
+			}
+		}
+		s.verdict()
+		for _, c := range streams {
+			s.expect(c.err == nil && c.longestWait < time.Second, "%s: a stream waited %v, and ended with %v", name, c.longestWait, c.err)
+		}
+		s.runFor(3 * time.Second)
+		last := ask(randomPrompt(s.random, 4900), 2)
+		s.awaitClients()
+		s.expect(last.refusals == 0, "%s: the gateway has not heard that the results have gone", name)
 	}
 }
