@@ -47,8 +47,8 @@ func (h *Holder) outlived(o *owner, now clock.Time) bool {
 	return o.bindings > 0 && now-o.boundAt > ownerSilence && (o.unleased > lingerTime || o.link.Silence(now) > ownerSilence)
 }
 
-// frozen reports whether an owner is absent, and nothing shows that its process has ended.
-func (o *owner) frozen() bool { return o.absent && !o.link.HungUp() }
+// frozen reports whether an owner is absent, and nothing shows that its instance has ended.
+func (o *owner) frozen() bool { return o.absent && !o.replaced && !o.link.HungUp() }
 
 func (h *Holder) setAbsent(o *owner, absent bool, now clock.Time) {
 	if o.absent == absent {

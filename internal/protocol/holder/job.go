@@ -120,7 +120,15 @@ func (h *Holder) HasWork(now clock.Time) bool {
 }
 
 func (h *Holder) mayFill(now clock.Time) bool {
-	return h.links.Leased(now) && h.engine.failure == nil && h.scheduler.HasWork(now)
+	return h.leaseOutlastsCall(now) && h.engine.failure == nil && h.scheduler.HasWork(now)
+}
+
+// leaseOutlastsCall reports whether the outputs of a usual call could still be delivered. After the lease nobody accepts
+// them, and if the name is lost, their steps run again. That may cost an eighth of the lease, so slow engines still work.
+func (h *Holder) leaseOutlastsCall(now clock.Time) bool {
+	left := h.links.LeaseLeft(now)
+	delivery := h.costs.Run.Of(h.costs.Slice) + h.config.Spec.StepDelay + h.reports.latestEvery
+	return left > max(min(delivery, (left+h.links.SinceRenewal(now))/8), 0)
 }
 
 // Next returns what the model should do now, or nil. The job must be run at once, since its

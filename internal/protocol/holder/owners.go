@@ -23,12 +23,17 @@ type owner struct {
 	unleased time.Duration
 	absent   bool // since absentAt: see absence.go
 	absentAt clock.Time
+	replaced bool // a later instance has come from its address
 }
 
 func (h *Holder) ownerOf(s *link.Session, now clock.Time) *owner {
 	o, ok := s.User.(*owner)
 	if !ok {
 		o = &owner{link: s, reportEvery: minReportEvery, reportAt: clock.Never, reportedAt: now - idleReportEvery}
+		for _, old := range h.owners {
+			was, is := old.link.Peer(), s.Peer()
+			old.replaced = old.replaced || was.Address == is.Address && was.Name == is.Name && was.Instance != is.Instance
+		}
 		s.User, h.owners = o, append(h.owners, o)
 		h.announceCache(o)
 		h.repeatCharges(o, now)

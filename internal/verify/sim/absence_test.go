@@ -2,6 +2,7 @@ package sim
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -30,28 +31,20 @@ func (s *script) plainStreams(count, tokens int) {
 	}
 }
 
-// stepsAgain counts the calls for a position whose token the owner did not have yet, beyond the first at each stage.
+// stepsAgain counts the positions that a stage computed again before its reader had had them, whatever the record calls that.
 func (s *script) stepsAgain() (again int) {
-	type step struct {
-		completion      uint64
-		stage, position int
-	}
-	completions, lengths, started := map[uint64]uint64{}, map[uint64]int{}, map[step]bool{}
+	completions, computed, consumed := map[uint64]uint64{}, map[stageOf]int{}, map[stageOf]int{}
 	for _, e := range s.record {
-		completion := completions[e.Generation]
+		at, end := stageOf{completions[e.Generation], e.Stage}, e.From+e.Count
 		switch e.Kind {
 		case audit.Began:
 			completions[e.Generation] = e.Binding
-		case audit.Emitted:
-			lengths[completion] = e.From + 1
+		case audit.Accepted:
+			at.stage--
+			consumed[at] = max(consumed[at], end)
 		case audit.Stepped, audit.Rebuilt:
-			if last := (step{completion, e.Stage, e.From + e.Count}); last.position == lengths[completion] {
-				if started[last] {
-					s.say("again: %+v by %v", e.Event, e.by)
-					again++
-				}
-				started[last] = true
-			}
+			again += max(min(end, computed[at])-max(e.From, consumed[at]), 0)
+			computed[at] = max(computed[at], end)
 		default:
 		}
 	}
@@ -108,5 +101,37 @@ func TestSeededAbsencesRedoNoStep(t *testing.T) {
 		if r := runMode(&absent, seed, tracer()); !r.OK() {
 			t.Fatal(&r)
 		}
+	}
+}
+
+// The gateway comes back as a new instance, and has no use for some bindings of its old one.
+func TestADrainDoesNotWaitForAGatewayThatIsBack(t *testing.T) {
+	for _, length := range []time.Duration{6 * time.Second, 9 * time.Second} {
+		s := newScript(t, standbys)
+		s.plainStreams(1, 80)
+		leaving := s.at(s.clients[0], 1)
+		reconnect, heal := loseDirectory(s.world, s.gateway()), s.network.partition(&cut{blocks: around(s.gateway())})
+		s.runFor(length)
+		s.clients[0].cancel()
+		reconnect()
+		s.runFor(time.Second)
+		heal()
+		s.runFor(2 * time.Second)
+		leaving.drain()
+		s.expect(s.runUntil(freeLimit, func() bool { return leaving.dead }), "after a cut of %v, the drain took over %v", length, freeLimit)
+	}
+}
+
+// No peer could take their work, so they go on while they can still deliver.
+func TestStagesThatAllLoseTheDirectoryRedoNoStep(t *testing.T) {
+	for stage := range 3 {
+		s := newScript(t)
+		s.plainStreams(8, 100)
+		column := slices.DeleteFunc(slices.Clone(s.processes), func(p *process) bool { return p.holder == nil || p.info.Stage != stage })
+		undo := forAll(column, func(p *process) func() { return loseDirectory(s.world, p) })
+		s.runFor(9 * time.Second)
+		undo()
+		s.finish()
+		s.expect(s.stepsAgain() == 0, "stage %d: %d steps ran again", stage, s.stepsAgain())
 	}
 }
