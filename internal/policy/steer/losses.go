@@ -39,7 +39,7 @@ func (s policy) Lost(b *owner.Binding, how owner.Loss, now clock.Time) error {
 		s.strike(b, s.unfinished(b), now)
 		return s.judge(planOf(g).record, b.Stage())
 	}
-	if m.Cause == wire.Missing {
+	if m.Cause == wire.Missing || m.Cause == wire.Forked { // neither says anything of the holder or the model
 		return nil
 	}
 	stage := s.stagePlan(g, b.Stage())

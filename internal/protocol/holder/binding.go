@@ -77,6 +77,7 @@ type binding struct {
 	copyDue             int    // see wire.TopUp
 	toldSecured         int    // see tellSecured
 	standby             uint32 // see wire.Reused
+	presumed            bool   // it was taken over, and nothing has shown yet that the history up to its cursor is its own
 	caughtUp            bool   // a copying spare has had all that its source had
 	sampling            model.Sampling
 	tag                 wire.Tag
@@ -271,8 +272,12 @@ func (h *Holder) matches(b *binding, mark *wire.Mark, now clock.Time) bool {
 	}
 	mayDiffer := h.config.Spec.Inexact && h.isLast() // it may rebuild other tokens than the history has
 	if b.logSums.at[mark.Length] != mark.Sum && !mayDiffer {
-		h.stats.Diverged++
-		h.giveUp(b, wire.Diverged, now)
+		cause := wire.Forked
+		if mark.Length <= b.in.Cursor && !b.presumed { // it had the right inputs
+			cause = wire.Diverged
+			h.stats.Diverged++
+		}
+		h.giveUp(b, cause, now)
 		return false
 	}
 	*mark = wire.Mark{}

@@ -86,7 +86,7 @@ func (h *Holder) keepCopy(b *binding, keys []wire.Key, now clock.Time) {
 		return
 	}
 	size := h.chunkPositions
-	for number, c := range b.stored[:min(len(b.stored), len(keys), b.loadTo/size)] {
+	for number, c := range b.stored[:min(len(b.stored), len(keys), min(b.loadTo, b.compared())/size)] {
 		if c == nil || c.Lost() || number*size < b.loadFrom { // a part of it may be only in the engine
 			continue
 		}
@@ -101,7 +101,7 @@ func (h *Holder) keepCopy(b *binding, keys []wire.Key, now clock.Time) {
 // keep names a binding's whole chunks, starts saving those that the store lacks, and returns their keys.
 func (h *Holder) keep(b *binding, keys []wire.Key, now clock.Time) []wire.Key {
 	size := h.chunkPositions
-	keys = keys[:min(len(keys), min(b.log.Len(), b.in.Cursor)/size)] // beyond its cursor, it may have followed other tokens
+	keys = keys[:min(len(keys), min(b.log.Len(), b.compared())/size)]
 	positions := len(keys) * size
 	moving := time.Duration(positions*h.copyBytes) * FreshByteTime
 	if now < h.cache.savedAt+trustExportCost {

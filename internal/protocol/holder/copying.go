@@ -15,6 +15,7 @@ import (
 
 // offerCopy offers the scheduler what a standby lacks.
 func (h *Holder) offerCopy(b *binding, f *feed) {
+	h.repeatCopy(b, f)
 	if untold := f.Next() - f.told; time.Duration(untold)*h.costs.Bulk >= wire.SecuredEvery || untold > 0 && h.costs.Bulk == 0 {
 		f.told = f.Next()
 		h.coder.Send(b.owner.link, &wire.Secured{Pair: f.Pair(), Length: f.told})
@@ -32,6 +33,37 @@ func (h *Holder) offerCopy(b *binding, f *feed) {
 	if min(copyable, f.Credit) > f.Next() {
 		h.scheduler.QueueExport(Export{b, f})
 	}
+}
+
+// repeatCopy lets a standby compare what it has inherited, as far as the binding has got. Nothing is copied
+// before that is done, since no more than has been released ever is.
+func (h *Holder) repeatCopy(b *binding, f *feed) {
+	end := min(f.has, b.released)
+	if !f.compares || end <= f.Next() && end < f.has {
+		return
+	}
+	h.coder.Send(f.Link, &wire.Repeat{Data: wire.Data{Pair: f.Pair(), From: f.Next(), Count: end - f.Next()}, Sum: b.inSums.at[end]})
+	f.Skip(end - f.Next())
+	f.compares, b.copied = end < f.has, max(b.copied, end)
+}
+
+// compareCopy takes what repeatCopy sends. It needs no credit, since it takes no memory.
+func (h *Holder) compareCopy(b *binding, s *link.Session, m *wire.Repeat, now clock.Time) {
+	if s != b.in.Link || m.Source != b.in.Source || m.From != b.in.Cursor {
+		return
+	}
+	b.in.Cursor += m.Count
+	if !h.confirm(b, b.in.Cursor, m.Sum, now) {
+		return
+	}
+	b.presumed = false
+	if m.Count > 0 {
+		h.recordRead(audit.Copied, b, s, &m.Data, m.Sum, now)
+	}
+	if !h.sourceCopiesLog {
+		h.tellSecured(b, b.in.Cursor)
+	}
+	h.finishSeal(b)
 }
 
 // countCopied finds how many positions a standby has, which may be from its own store.

@@ -35,6 +35,7 @@ func (h *Holder) connect(b *binding, now clock.Time) {
 	b.in.Subscribe(&h.coder, s, wire.Subscribe{
 		Sum: b.inSums.at[b.in.Cursor], Has: b.received(), Credit: h.creditFor(b),
 		Stage: h.config.Stage, Copy: b.role == wire.Copying, CatchUp: b.urgent, Refill: b.refills != nil,
+		Compare: b.role == wire.Copying && (b.presumed || b.replaying()),
 	})
 }
 
@@ -151,7 +152,9 @@ func (h *Holder) takeRepeat(s *link.Session, m *wire.Repeat, now clock.Time) err
 		return nil
 	}
 	b.in.Trim(&m.Data)
-	if h.accept(b, s, &m.Data, false, now) && h.confirm(b, b.in.Cursor, m.Sum, now) {
+	if b.role == wire.Copying {
+		h.compareCopy(b, s, m, now)
+	} else if h.accept(b, s, &m.Data, false, now) && h.confirm(b, b.in.Cursor, m.Sum, now) {
 		h.accepted(b, s, &m.Data, now)
 	}
 	return nil
@@ -159,6 +162,7 @@ func (h *Holder) takeRepeat(s *link.Session, m *wire.Repeat, now clock.Time) err
 
 // accepted does what follows when a binding's cursor has moved over a message.
 func (h *Holder) accepted(b *binding, s *link.Session, m *wire.Data, now clock.Time) {
+	b.presumed = false // its source has checked what it began with
 	h.recordRead(audit.Accepted, b, s, m, b.inSums.at[m.From+m.Count], now)
 	h.finishSeal(b)
 	h.finishYield(b)

@@ -16,7 +16,8 @@ import (
 // The binding itself changes hands, so a call in flight ends as it would have, and no state is copied.
 // It may have more positions than the client has vouched for. Its cursor goes back to the client's,
 // it reads those inputs again, and it releases each output only once the same input has come. So a
-// token still depends on every stage having checked its source.
+// token still depends on every stage having checked its source. A standby's cursor goes back too. Its
+// source's checksums bring it forward, or else its inputs once it has taken over.
 
 // earlierSelf returns the binding that a Bind takes over, or nil.
 func (h *Holder) earlierSelf(m *wire.Bind) *binding {
@@ -28,7 +29,7 @@ func (h *Holder) earlierSelf(m *wire.Bind) *binding {
 		return b
 	case m.Role != wire.Copying || b.received() > b.computed() || b.pagingOut || b.paged: // a standby runs no steps, and is not paged
 		return nil
-	case m.Source.Binding == 0 || b.received() <= max(m.Known-1, m.Limit): // a copy cannot be read again
+	case m.Source.Binding == 0 || b.received() <= max(m.Known-1, m.Limit): // one that is ahead would protect no better
 		return b
 	}
 	return nil
@@ -101,7 +102,11 @@ func (h *Holder) takeOver(b *binding, m *wire.Bind, blanked int, named bool, now
 		h.startFromStore(b, m, now)
 		return
 	}
-	b.in.Cursor = min(b.computed(), max(b.known-1, m.Limit))
+	if b.role == wire.Current {
+		b.in.Cursor = b.computed()
+	}
+	b.in.Cursor = min(b.in.Cursor, b.known-1) // a standby vouches for no more than it has compared
+	b.presumed = b.in.Cursor > b.prompt
 	b.cold = b.cold && b.log.Len() == 0 && b.fetched == 0
 	h.reblank(b, min(blanked, b.log.Len()))
 	b.inherited = b.computed()
@@ -151,11 +156,19 @@ func (b *binding) loadsInherited() bool {
 	return max(b.log.Len(), b.resume, b.found) < b.inherited && !b.stateless
 }
 
+// compared is how many positions are known to follow from the generation's history.
+func (b *binding) compared() int {
+	if b.presumed {
+		return b.prompt
+	}
+	return b.in.Cursor
+}
+
 // confirm compares inputs that have come again, up to a length, with those that the binding had.
 // It drops the binding and returns false if they differ.
 func (h *Holder) confirm(b *binding, length int, sum uint32, now clock.Time) bool {
 	if sum != b.inSums.at[length] {
-		h.giveUp(b, wire.Diverged, now)
+		h.giveUp(b, wire.Forked, now)
 		return false
 	}
 	h.release(b)

@@ -29,6 +29,7 @@ type feed struct {
 	secured   int       // see wire.Secured
 	told      int       // the standby's length when its owner was last told
 	copying   bool
+	compares  bool  // a copying reader is owed a checksum; see wire.Subscribe
 	caughtUp  bool  // a copying reader has been told that it had everything
 	catchUp   bool  // the reader is about to take over
 	exporting bool  // a transfer for it is running
@@ -47,11 +48,11 @@ func (h *Holder) subscribe(s *link.Session, m *wire.Subscribe, now clock.Time) e
 	} else {
 		f = new(feed)
 	}
-	f.Feed, f.copying, f.catchUp = flow.NewFeed(s, m), m.Copy, m.CatchUp
+	f.Feed, f.copying, f.catchUp, f.compares, f.has = flow.NewFeed(s, m), m.Copy, m.CatchUp, m.Compare, m.Has
 	if m.Copy {
 		f.secured = m.From // as after a handover. The stage before would otherwise take it that there is no standby
 	} else {
-		f.consumed, f.has = wire.Mark{Length: m.From, Sum: m.Sum}, m.Has
+		f.consumed = wire.Mark{Length: m.From, Sum: m.Sum}
 	}
 	if b != nil {
 		h.addFeed(b, f, now)

@@ -203,8 +203,8 @@ func (g *Generation) ProgressAt() clock.Time { return g.progressAt }
 // Earlier says where state may be left of the generation's earlier self.
 func (g *Generation) Earlier() Whereabouts { return g.earlier }
 
-// MayAdopt reports whether a stage may take over the standby of that earlier self. A copy is not
-// compared with its source, so the current binding must run on from the same state, or else have
+// MayAdopt reports whether a stage may take over the standby of that earlier self. A copy is compared
+// with its source only in its inputs, so the current binding must run on from the same state, or else have
 // been lost at once by a resume whose cursor vouches for the history.
 func (g *Generation) MayAdopt(stage int) bool {
 	slot := &g.slots[stage]

@@ -60,10 +60,13 @@ func (g *Generation) keysToFind() []wire.Key {
 	return g.names.Chunks
 }
 
-// keysToKeep names the whole history.
+// keysToKeep names the history. Until a resume's first token, its stages may have followed another after the prompt.
 func (o *Owner) keysToKeep(g *Generation) []wire.Key {
 	if !g.names.shared || !o.config.Policy.Keeps(g) {
 		return nil
+	}
+	if g.earlier.Generation != 0 && g.Fresh() {
+		return wire.PromptKeys(o.config.Spec, g.names.Chunks, g.prompt)
 	}
 	size := wire.ChunkPositions(o.config.Spec)
 	named := len(g.names.Chunks) * size

@@ -204,6 +204,7 @@ func (o *Owner) takeSealed(b *Binding, m *wire.Sealed, now clock.Time) {
 var reasons = map[wire.Cause]string{
 	wire.Full: "it had no room", wire.Diverged: "its rebuild diverged",
 	wire.ModelFailed: "its model failed", wire.CutOff: "it was cut off", wire.Missing: "it lacked the state to resume",
+	wire.Forked:    "its state had diverged in an earlier stream",
 	wire.TakenOver: "its state went to a resume of the request", wire.Unreadable: "its stored state could not be read",
 }
 
@@ -225,7 +226,7 @@ func (o *Owner) takeDropped(b *Binding, m *wire.Dropped, now clock.Time) {
 		o.end(g, ErrSuperseded, false, now) // the resume is coming for the other bindings too
 		return
 	}
-	if m.Cause == wire.Diverged && g.Reusing() {
+	if (m.Cause == wire.Diverged || m.Cause == wire.Forked && b.role == wire.Current) && g.Reusing() {
 		o.recordLoss(b, audit.CallFailed, now)
 		o.startAfresh(g, wire.Unbind{}, now)
 		return

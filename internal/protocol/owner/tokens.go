@@ -141,7 +141,7 @@ func (g *Generation) historySum(length int) (sum uint32) {
 }
 
 func (o *Owner) subscribe(b *Binding, m *wire.Subscribe, now clock.Time) {
-	if g := b.generation; g.Reusing() && m.Sum != g.historySum(m.From) {
+	if g := b.generation; m.Sum != g.historySum(m.From) {
 		o.startAfresh(g, wire.Unbind{}, now)
 		return
 	}

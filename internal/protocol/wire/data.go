@@ -31,6 +31,9 @@ type Subscribe struct {
 	Has int
 	// Copy asks for the source's state as well as its log. CatchUp is as in [Credit].
 	Copy, CatchUp bool
+	// Compare is for a copy that another generation began. Its source sends the checksums of its inputs
+	// up to Has as [Repeat]s, and at least one, before it adds anything.
+	Compare bool
 	// Refill means that the reader is no binding of the owner's. It recomputes a log that its holder has forgotten.
 	Refill bool
 	// Stage is the reader's. The owner counts as the stage after the last.
@@ -54,7 +57,7 @@ func (m *Subscribe) fields(c *codec.Codec) {
 	c.Uint32(&m.Sum)
 	c.Count(&m.Has)
 	c.Count(&m.Stage)
-	c.Flags(&m.Copy, &m.CatchUp, &m.Refill)
+	c.Flags(&m.Copy, &m.CatchUp, &m.Refill, &m.Compare)
 }
 
 // Credit lets a source send the positions below UpTo.
@@ -142,6 +145,7 @@ func ReaderOf(message []byte) uint64 {
 }
 
 // Repeat stands for a [Data] whose reader has had the outputs, and whose source has forgotten them or cannot reach it.
+// It also stands for a [Copy]: see Subscribe.Compare.
 type Repeat struct {
 	Data
 	// Sum is the checksum of the log up to their end.

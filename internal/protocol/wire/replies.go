@@ -259,6 +259,7 @@ const (
 	Unreadable               // stored positions were damaged, or too slow to read
 	CutOff                   // see [Yield]
 	Missing                  // see Bind.Seeking
+	Forked                   // it was taken over, and had followed other inputs than the generation has
 )
 
 // Dropped says that a holder has freed a binding of its own accord.

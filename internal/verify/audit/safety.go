@@ -94,10 +94,11 @@ func (t *trial) checkCursor(b *binding) {
 		case Produced:
 			computed = max(computed, min(e.to, inherited))
 		case Copied:
-			if e.from != computed {
+			// What it has inherited is only compared, and all of that comes first.
+			if e.from != cursor || e.to > inherited && e.from != computed {
 				t.fail(SameTokens, "%v took a copy of %v when it had %d positions", b, e.span(), computed)
 			}
-			cursor, computed = max(cursor, e.to), e.to
+			cursor, computed = e.to, max(computed, e.to)
 		case Accepted:
 			// The owner has no use for the outputs of the prompt, so it may start at the last one.
 			skipsPrompt := b.isOwner() && b.reachBefore(i) == 0 && int(e.from) < t.prompt

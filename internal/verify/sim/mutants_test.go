@@ -194,6 +194,9 @@ var policyMutants = []struct {
 	{"doubt from lost packets", "TestPermitsGrowWhileMostMachinesLosePackets", []patch{
 		{"policy/health/doubt.go", "m.troubledUntil = now + lossMemory", ""},
 	}},
+	{"comparison of an adopted standby", "TestAResumeGoesOnFromNoStandbyOfAnotherFork", []patch{
+		{"protocol/holder/reuse.go", "if sum != b.inSums.at[length] {", "if sum != b.inSums.at[length] && b.role == wire.Current {"},
+	}},
 	{"lost packets", "TestLossyNetworkCausesNoFailover", []patch{
 		{"policy/health/doubt.go", "s == nil || !s.Connected() || !s.LostPackets()", "true || s == nil"},
 	}},

@@ -93,6 +93,9 @@ func runMode(m *mode, seed uint64, trace io.Writer) (result Result) {
 		s.whimsy, s.endOfText = 0, nil
 	}
 	s.inexact = s.whimsy > 0 && rand.New(rand.NewPCG(seed, 46)).IntN(2) == 0
+	if m.forks {
+		s.whimsy, s.inexact, s.gateways, s.standby, s.endOfText = oneOf(random, 0.1, 1), true, 2, placement.Always, nil
+	}
 	if seed/uint64(len(modes))%4 == 3 { // a quarter of each mode's seeds
 		s.hosts = 4
 	}
@@ -222,6 +225,8 @@ func (w *world) drawClients(m *mode, crowd int) {
 		switch {
 		case rambles:
 			tokens = shortestRamble + random.IntN(150)
+		case m.forks:
+			prompt, tokens, turns = 31+random.IntN(30), 40+random.IntN(100), random.IntN(2)
 		case chats && i < 4:
 			prompt, turns = 50+random.IntN(100), 1+random.IntN(2)
 		}

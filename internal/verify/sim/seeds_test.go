@@ -90,6 +90,8 @@ func TestSeeds(t *testing.T) {
 				run := Run
 				if *onlyMode == longHistories {
 					run = runHistories
+				} else if *onlyMode == forksMode.name {
+					run = runForks
 				} else if *onlyMode != "" && modeOf(*firstSeed+i).name != *onlyMode {
 					continue
 				}
