@@ -1,13 +1,15 @@
-# A resume trusts a holder that has been replaced
+# A resume trusted a holder that had been replaced
 
-**Open.** It is the known issue `replaced-holder-redoes-resume`.
+**Found by** the simulator, as seed 50086049, and a model tester, whose resumes ran over 200 steps again.
 
-**Found by** the simulator, as seed 50086049.
+**How it showed.** A gateway was cut off from a stage, and gave its work to an heir. The client missed the tokens that followed, and resumed at another gateway. Its cursor led to the first holder, which had heard of nothing, and ran the heir's steps again. The tokens of an exact model were right.
 
-**How it shows.** A gateway is cut off from one stage, and gives its work to an heir. The client misses the tokens that follow, and resumes at another gateway. Its cursor leads to the first holder, which has heard of nothing, and now runs the heir's steps again. The tokens are right.
+**Cause.** A stage was sought only if the cursor's holder lacked a running binding. But once a permit has run out, an owner takes the work back with no word to the holder.
 
-**Cause.** A stage is sought only if the cursor's holder lacks a running binding.
+**Fix.** A holder declines a resume's first try if the binding's permit has run out, and the search takes the binding that has got furthest. The holder remembers the lapse for a second resume.
 
-**Test.** `TestKnownAResumeTrustsAHolderThatWasGivenUp`.
+**Tests.** `TestAResumeLooksPastAHolderThatWasGivenUp` and `TestForkedCompletions`.
 
-**Why it is open.** No fix was built. A lapsed permit is no sign by itself, since every resume after a gateway's loss finds one. A fix would have such a holder wait while its peers are asked, which costs those resumes a search.
+**Cost.** A resume that comes more than a permit after its gateway fell silent now searches, which is why this was first left open. That is two more round trips and a read of the directory, or two permits if a peer or the directory is silent. Its fields are sent twice.
+
+**What was not tried.** A closed connection is no proof that the owner replaced nothing, since a cut may reset it.

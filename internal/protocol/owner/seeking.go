@@ -10,8 +10,8 @@ import (
 
 // This file lets a resume find its state where its cursor does not lead.
 //
-// A resume first goes to the holders that its cursor names, as if nothing had moved. One that does not
-// have the running binding declines, and computes nothing. The policy then asks that stage's other
+// A resume first goes to the holders that its cursor names, as if nothing had moved. One that cannot be
+// sure that it has the running binding declines, and computes nothing. The policy then asks that stage's other
 // holders, and has the generation launched again. Each stage is sought once.
 
 // Seeks reports whether a stage of a resume has neither found its state, nor looked everywhere.

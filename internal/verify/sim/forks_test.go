@@ -65,6 +65,15 @@ func unheardFailover(w *world, _ *process) func() {
 	return nil
 }
 
+func TestForkedCompletions(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(100) {
+		if r := runForks(seed, tracer()); !r.OK() {
+			t.Fatal(&r)
+		}
+	}
+}
+
 // forks is a completion whose gateway lost its way to the first replica, and got some tokens from the second.
 // The client has missed those. Its resume at another gateway goes on at the first replica, and is now further.
 type forks struct {

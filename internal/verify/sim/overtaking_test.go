@@ -12,7 +12,6 @@ import (
 	"fernhollow.example/baton/internal/protocol/owner"
 	"fernhollow.example/baton/internal/runtime/clock"
 	"fernhollow.example/baton/internal/verify/audit"
-	"fernhollow.example/baton/internal/verify/known"
 )
 
 // The older stream's gateway hears no hang-up, and goes on with its handover while the resume looks for the state.
@@ -173,26 +172,36 @@ func TestAResumeOverADeadLinkRedoesNoStep(t *testing.T) {
 	}
 }
 
-// The cursor leads to a holder that has not heard that it was replaced. It has a running binding, so nobody is asked.
-func TestKnownAResumeTrustsAHolderThatWasGivenUp(t *testing.T) {
-	s := newScript(t, replicas(2), twoGateways)
-	c := s.streaming(20)
-	unheard, first := c.stream, s.at(c, 0)
-	before := unheard.route[0]
-	c.stream = nil
-	s.after(3*time.Second, s.network.partition(&cut{blocks: func(from, to *process) bool {
-		return from == unheard.gateway && to == first || from == first && to == unheard.gateway
-	}}))
-	s.await("the failover", func() bool { return unheard.route[0] != before })
-	s.runFor(200 * time.Millisecond)
-	passed, since := unheard.generation.Delivered(), len(s.record)
-	c.refusedBy = unheard.gateway
-	c.connect()
-	s.awaitClients()
-	s.expect(c.err == nil && len(s.problems) == 0, "it ended with %v: %q", c.err, s.problems)
-	var verdict error
-	if slices.ContainsFunc(s.record[since:], func(e recorded) bool { return e.Kind == audit.Stepped && e.by == first && e.From < passed-1 }) {
-		verdict = errors.New("the replaced holder ran its heir's steps again")
+// The cursor leads to a holder that has not heard that it was replaced. An earlier resume may have looked there and left.
+func TestAResumeLooksPastAHolderThatWasGivenUp(t *testing.T) {
+	t.Parallel()
+	for _, change := range []func(*setup){func(*setup) {}, inexact, standbys, wideActivations} {
+		for _, stages := range [][]int{{0}, {1}, {2}, {0, 1, 2}} {
+			for _, tries := range []int{1, 2} {
+				s := newScript(t, replicas(2), twoGateways, change)
+				c := s.streaming(20)
+				unheard, before := c.stream, c.stream.route
+				var replaced []*process
+				for _, stage := range stages {
+					replaced = append(replaced, s.at(c, stage))
+				}
+				c.stream = nil
+				s.after(3*time.Second, s.part(unheard.gateway, replaced))
+				s.await("the failover", func() bool { return unheard.route[stages[0]] != before[stages[0]] })
+				s.runFor(400 * time.Millisecond)
+				passed, since := unheard.generation.Delivered(), len(s.record)
+				c.refusedBy = unheard.gateway
+				c.connect()
+				if tries == 2 {
+					s.await("the search", func() bool { return replaced[0].holder.Live() == 0 })
+					c.hangUp(0)
+					s.runFor(10 * time.Millisecond)
+					c.connect()
+				}
+				s.awaitClients()
+				again := slices.ContainsFunc(s.record[since:], func(e recorded) bool { return e.Kind == audit.Stepped && e.From < passed })
+				s.expect(c.err == nil && len(s.problems) == 0 && !again, "stages %v, %d tries: it ended with %v: %q; steps ran again: %v", stages, tries, c.err, s.problems, again)
+			}
+		}
 	}
-	known.Fails(t, "replaced-holder-redoes-resume", verdict)
 }

@@ -88,11 +88,12 @@ func TestSeeds(t *testing.T) {
 		workers.Go(func() {
 			for i := next.Add(1) - 1; i < *seedCount; i = next.Add(1) - 1 {
 				run := Run
-				if *onlyMode == longHistories {
+				switch {
+				case *onlyMode == longHistories:
 					run = runHistories
-				} else if *onlyMode == forksMode.name {
+				case *onlyMode == forksMode.name:
 					run = runForks
-				} else if *onlyMode != "" && modeOf(*firstSeed+i).name != *onlyMode {
+				case *onlyMode != "" && modeOf(*firstSeed+i).name != *onlyMode:
 					continue
 				}
 				r := run(*firstSeed+i, tracer())
