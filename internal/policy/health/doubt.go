@@ -134,6 +134,9 @@ func (d *Detector) noteTrouble(h *Holder, now clock.Time) {
 		// TCP backs off, so after an outage other links may stay silent for as long again.
 		m.troubledUntil = max(m.troubledUntil, now+min(max(now-h.suspectedAt, lateMemory), maxTimeout))
 	}
+	if h.suspect && h.unanswered >= d.Permit(h) {
+		m.backAt = now
+	}
 	h.noteLoss(now)
 }
 

@@ -95,6 +95,7 @@ type domain struct {
 	troubledUntil   clock.Time
 	lossAt          clock.Time // when a packet of its was last lost
 	lossyUntil      clock.Time
+	backAt          clock.Time // when one of its holders last answered after its time was up
 	leastDoubt      float64    // since it was last heard
 	queuedAt        clock.Time // since when its reports have been gathered to see whether it is starved, or 0
 	lost            bool       // see probation.go
@@ -125,6 +126,8 @@ type Detector struct {
 	// Suspicions counts the times that a holder's answer was late, and DeadLinks the links between
 	// holders that were reported dead.
 	Suspicions, DeadLinks uint64
+	// Host is the gateway's own machine.
+	Host string
 
 	config     Config
 	links      *link.Table
@@ -138,6 +141,7 @@ type Detector struct {
 	watched  int // holders that run the gateway's work
 	judgedAt clock.Time
 	probes   probes
+	outageAt clock.Time // see outage.go
 	// polls and witnessPolls are the budgets of polls.go, and wanted is for its use.
 	polls, witnessPolls budget.Budget
 	wanted              []*Holder

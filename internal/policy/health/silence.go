@@ -29,6 +29,7 @@ type silence struct {
 	suspect bool
 	down    bool // it has lost its work or its link
 	exited  bool
+	excused bool // see outage.go
 	// witness means that it was polled for another's sake, so its silence starts no more polls.
 	witness     bool
 	wanted      bool // a poll waits for the budget
@@ -107,6 +108,9 @@ func (d *Detector) timedOut(h *Holder, now clock.Time) bool {
 	}
 	permit := d.Permit(h)
 	if h.unanswered < permit {
+		return false
+	}
+	if d.excusedByOutage(h, now) {
 		return false
 	}
 	timeout := permit

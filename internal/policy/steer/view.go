@@ -75,6 +75,9 @@ func (s *Gateway) Apply(changes []directory.Change, now clock.Time) {
 				"name", change.Name, "model", info.Model, "want_model", s.fingerprint, "protocol", info.Protocol, "want_protocol", link.Protocol)
 		case info.Role == roster.Gateway:
 			v.gateways = slices.Insert(v.gateways, at, change.Name)
+			if change.Instance == s.links.Instance() {
+				s.health.Host = info.Host
+			}
 		case info.Stage >= 0 && info.Stage < s.config.Spec.Stages:
 			s.listIfAlike(change.Record, info, now)
 		}

@@ -77,7 +77,7 @@ func (p *pipe) send(frame []byte) {
 		p.launch(frame)
 		return
 	}
-	if p.held = append(p.held, frame); !lost {
+	if p.held = append(p.held, frame); !lost && p.timeout == firstTimeout { // once its timer has run out, a sender only repeats
 		p.gaps++
 	}
 	switch {
