@@ -68,6 +68,16 @@ func (r Record) EndedAt(h *Holder) bool {
 	return slices.ContainsFunc(r, func(s strike) bool { return s.holder == h && s.Call == 0 && s.Task == wire.Computing && s.stands() })
 }
 
+// LostMachines counts the strikes at a stage whose whole machine was lost. It is 0 once the request has had
+// all the tries that doubt allows, since one that does end machines must be stopped too.
+func (r Record) LostMachines(stage int) int {
+	strikes := r.at(stage)
+	if len(strikes) >= maxScattered {
+		return 0
+	}
+	return len(slices.DeleteFunc(strikes, func(s strike) bool { return !s.machineLost() }))
+}
+
 // machineLost reports whether the strike's witness was lost with it.
 func (s strike) machineLost() bool {
 	return s.witness != nil && s.witness.Verdict >= Unreachable && s.witness.HeardAt <= s.at

@@ -41,7 +41,7 @@ func (s *Gateway) amidChance(record health.Record, failed *health.Holder, now cl
 	if s.losses.surveyedAt != now { // one loss strikes many generations
 		s.losses.unexplained, s.losses.surveyedAt = s.unexplainedLosses(now), now
 	}
-	count := 0
+	count := record.LostMachines(failed.Stage) // their other stages ran the request too, and so seem explained
 	for _, h := range s.losses.unexplained {
 		if h != failed && !record.Explains(h) {
 			count++

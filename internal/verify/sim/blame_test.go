@@ -299,10 +299,7 @@ func loseMachinesInTurn(t *testing.T, seed uint64, layout func(*setup)) {
 		s.await("a move", func() bool { return c.done || s.at(c, 1) != victim })
 	}
 	s.verdict()
-	if c.err != nil {
-		measured(t, "seed %d: it ended with %v", seed, c.err)
-	}
-	s.expect(!errors.Is(c.err, owner.ErrPoisonous), "seed %d: it was convicted", seed)
+	s.expect(c.err == nil, "seed %d: it ended with: %v", seed, c.err)
 }
 
 func TestBadRequestEndsAtMostFourProcesses(t *testing.T) {

@@ -166,3 +166,56 @@ func TestCopiesThatPassDoNotExcuseABadSeed(t *testing.T) {
 	s.verdict()
 	s.expect(s.exits == maxCasualties && good.err == nil, "it ended %d processes, and the other stream ended with: %v", s.exits, good.err)
 }
+
+// loseMachine ends all stages on the machine of a process, and restarts none.
+func (s *script) loseMachine(victim *process, silent bool) {
+	for _, p := range s.processes {
+		if p.holder != nil && !p.dead && p.info.Host == victim.info.Host {
+			s.crash(p, betweenTurns, silent, false)
+		}
+	}
+}
+
+// loseMachinesUnder loses one machine after another, each in a call of the client's last stage, and counts them.
+func (s *script) loseMachinesUnder(c *client, most int, silent bool) (lost int) {
+	s.t.Helper()
+	for ; lost < most; lost++ {
+		s.await("a call", func() bool {
+			return c.done || c.stream != nil && c.stream.route != nil && !s.at(c, 1).dead && s.at(c, 1).working
+		})
+		if c.done {
+			break
+		}
+		s.runFor(5 * time.Millisecond)
+		s.loseMachine(s.at(c, 1), silent)
+	}
+	return lost
+}
+
+func packed(s *setup) { s.stages, s.ownHosts, s.device.callCost = 2, true, 20*time.Millisecond }
+
+// Every lost process has run the stream, so no loss elsewhere puts its strikes in doubt.
+func TestSevenLostMachinesEndNoRequest(t *testing.T) {
+	for seed := range uint64(60) {
+		s := newSeededScript(t, seed, replicas(10), packed, func(s *setup) { s.stages, s.vouches = 2+int(seed/2%2), seed%5 > 0 })
+		c := s.request(200, 200)
+		s.awaitTokens(c, int(seed%3))
+		s.loseMachinesUnder(c, 2*maxCasualties-1, seed%2 == 0)
+		s.verdict()
+		s.expect(c.err == nil, "seed %d: it ended with: %v", seed, c.err)
+	}
+}
+
+func TestARequestThatEndsWholeMachinesIsBarredAtLast(t *testing.T) {
+	s := newScript(t, replicas(14), packed)
+	c := s.request(20, 20)
+	lost := s.loseMachinesUnder(c, 12, false)
+	s.runFor(30 * time.Second)
+	for range 3 {
+		c = s.retry(c, c.request.Sampling.Seed)
+		lost += s.loseMachinesUnder(c, 1, false)
+		s.awaitClients()
+		s.expect(!errors.Is(c.err, owner.ErrPoisonous), "lost machines convicted it")
+	}
+	s.expect(lost <= 2*maxCasualties+1 && c.refused, "with its retries it ended %d machines, and then with: %v", lost, c.err)
+}

@@ -206,6 +206,9 @@ var policyMutants = []struct {
 	{"patience with a lossy machine", "TestLossyNetworkCausesNoFailover", []patch{
 		{"policy/health/silence.go", "timeout = max(timeout, lossTimeout)", ""},
 	}},
+	{"patience after an outage", "TestGatewaysFlappingCableCostsNoStageItsWork", []patch{
+		{"policy/health/silence.go", "if d.excusedByOutage(h, now) {", "if false {"},
+	}},
 	{"stalls", "TestProcessThatStallsBesideItsNeighboursKeepsItsWork", []patch{
 		{"policy/health/silence.go", "if h.unanswered < permit {", "if false {"},
 	}},
@@ -279,7 +282,7 @@ var policyMutants = []struct {
 	{"panics wait for the canary", "TestEnginesThatPanicConvictNobody", []patch{
 		{"protocol/holder/failure.go", "h.engine.panics = append(h.engine.panics, heldNews{b.owner, failure})", "h.coder.Send(b.owner.link, &failure)"},
 	}},
-	{"lost machines prove nothing", "TestLostMachinesConvictNobody", []patch{
+	{"lost machines prove nothing", "TestARequestThatEndsWholeMachinesIsBarredAtLast", []patch{
 		{"policy/health/strikes.go", "s.holder == nil || s.machineLost()", "s.holder == nil"},
 	}},
 	{"losses without the request", "TestSixLostReplicasEndNoRequest", []patch{
