@@ -29,7 +29,7 @@ const (
 	tokens = 16
 )
 
-// Run gives an engine a token, a prompt, a copy of that prompt's state, and a batch.
+// Run gives an engine a token, two prompts, a copy of a prompt's state, and a batch.
 // It returns the time for a position of a prompt, with its share of a call.
 func Run(engine model.Engine, spec model.Spec, stage int) (pace time.Duration, err error) {
 	err = rehearse(engine, spec, stage, func(r *rehearsal) error {
@@ -37,7 +37,7 @@ func Run(engine model.Engine, spec model.Spec, stage int) (pace time.Duration, e
 			return err
 		}
 		call := slices.Min(r.took)
-		pace = (r.took[1] - call) / time.Duration(max(r.promptLength()-1, 1))
+		pace = (r.took[2] - call) / time.Duration(max(r.promptLength()-1, 1))
 		pace = max(pace+call/time.Duration(min(r.limits.Positions, fullCall)), 1)
 		return nil
 	})
@@ -50,6 +50,9 @@ func (r *rehearsal) warmUp() error {
 		return err
 	}
 	length := r.promptLength()
+	if _, err := r.run(length, r.newGeneration(length, rand.Uint64())); err != nil { // it may compile, so the next is timed
+		return err
+	}
 	seed := rand.Uint64()
 	original := r.newGeneration(length, seed)
 	if _, err := r.run(length, original); err != nil {

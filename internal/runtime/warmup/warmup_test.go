@@ -44,3 +44,27 @@ func TestThePaceIncludesAShareOfEachCall(t *testing.T) {
 		})
 	}
 }
+
+// compiler is a device that takes a minute longer for its first call of each length.
+type compiler struct {
+	device
+	compiled map[int]bool
+}
+
+func (c compiler) Run(batch []model.Step) error {
+	if !c.compiled[batch[0].Count] {
+		c.compiled[batch[0].Count] = true
+		time.Sleep(time.Minute)
+	}
+	return c.device.Run(batch)
+}
+
+func TestThePaceLeavesOutCompiling(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const want = 10 * time.Millisecond
+		pace, err := warmup.Run(compiler{device{position: want}, map[int]bool{}}, model.Spec{Stages: 1, MaxPositions: 4096, Vocabulary: 16}, 0)
+		if err != nil || (pace-want).Abs() > want/10 {
+			t.Errorf("the pace is %v, %v; want about %v", pace, err, want)
+		}
+	})
+}
