@@ -172,6 +172,18 @@ func (s standing) blocksFounding(others []standing) bool {
 	})
 }
 
+// feignsQuorum reports whether this member, which has been removed, is all that makes a quorum seem possible.
+// All must be present. An absent one may serve with fewer voters, and empty members would found a second directory.
+func (s standing) feignsQuorum(others []standing) bool {
+	present := append([]standing{s}, others...)
+	missesSome := func(one standing) bool {
+		known := slices.Compact(slices.Sorted(slices.Values(slices.Concat(one.Listed, one.voterNames()))))
+		return count(known, present, func(standing) bool { return true }) < len(known)
+	}
+	lacksQuorum := func(one standing) bool { return len(one.Voters) > 0 && !hasQuorum(s.Cluster, one.voterNames(), others) }
+	return s.Voter && !slices.ContainsFunc(present, missesSome) && slices.ContainsFunc(present, lacksQuorum)
+}
+
 // outranks reports whether a member leads another directory, to which a member at an address
 // should go over. Two can arise while the lists of peers differ, and the smaller one must end.
 func (s standing) outranks(self standing, address string) bool {

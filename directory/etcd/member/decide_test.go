@@ -178,3 +178,25 @@ func TestADiskWithNoWitnessEndsTheIncarnationOnlyIfTheQuorumNeedsIt(t *testing.T
 		}
 	}
 }
+
+func TestARemovedMemberKeepsItsDiskWhileAnyoneIsAbsent(t *testing.T) {
+	all := map[string]string{"a": "", "b": "", "c": ""}
+	voter := func(name string, voters map[string]string) standing {
+		return standing{Name: name, Cluster: 1, Voter: true, Voters: voters, Listed: []string{"a", "b", "c"}}
+	}
+	two := map[string]string{"a": "", "b": ""}
+	for _, test := range []struct {
+		story  string
+		others []standing
+		want   bool
+	}{
+		{"one of the two voters is empty", []standing{{Name: "a"}, voter("b", two)}, true},
+		{"both have their data", []standing{voter("a", two), voter("b", two)}, false},
+		{"one is absent, and may serve alone", []standing{voter("b", two)}, false},
+		{"one knows of an absent member", []standing{{Name: "a", Listed: []string{"a", "d"}}, voter("b", two)}, false},
+	} {
+		if got := voter("c", all).feignsQuorum(test.others); got != test.want {
+			t.Errorf("%s: got %v", test.story, got)
+		}
+	}
+}

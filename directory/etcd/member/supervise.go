@@ -236,7 +236,7 @@ func (m *Member) tend(ctx context.Context, server *server) error {
 		case <-ctx.Done():
 			return ctx.Err()
 		case <-server.etcd.StopNotify():
-			return errors.New("etcd stopped, as it does when the others have removed it")
+			return m.whyStopped(ctx)
 		case <-time.After(interval):
 		}
 
@@ -244,6 +244,14 @@ func (m *Member) tend(ctx context.Context, server *server) error {
 			return err
 		}
 	}
+}
+
+// whyStopped ends a run that etcd has ended itself.
+func (m *Member) whyStopped(ctx context.Context) error {
+	if others, _ := m.survey(ctx); ctx.Err() == nil && m.disk.standing().feignsQuorum(others) {
+		return fmt.Errorf("it has been removed, and most voters have lost their data, so %w", errGiveUp)
+	}
+	return errors.New("etcd stopped, as it does when the others have removed it")
 }
 
 // whyLate ends a run that has not come to serve. If most members serve and are near, the fault lies

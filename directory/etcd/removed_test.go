@@ -1,0 +1,39 @@
+package etcd_test
+
+import (
+	"context"
+	"testing"
+	"time"
+
+	"fernhollow.example/baton/directory/etcd"
+	"fernhollow.example/baton/directory/etcd/internal/testbed"
+	"fernhollow.example/baton/directory/internal/conformance"
+)
+
+// Of the two voters that are left, one loses its disk. The third has data, but no seat.
+func TestARemovedMembersDiskDoesNotHoldUpANewDirectory(t *testing.T) {
+	t.Parallel()
+	stop := func(b bed, members testbed.Cluster) { b.must(members.Stop()) }
+	kill := func(_ bed, members testbed.Cluster) { members.Kill() }
+	for name, end := range map[string]func(bed, testbed.Cluster){"stopped": stop, "killed": kill} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			b := newBed(t, 3)
+			kept := b.members[:2]
+			list(kept)
+			b.restartInTurn(kept[:1], b.members)
+			end(b, b.members[2:])
+			b.expectMembers(kept)
+			time.Sleep(settleTime)
+			kept.Kill()
+			b.wipe(kept[0])
+			list(b.members)
+			b.must(b.members.Start())
+			ctx, cancel := context.WithTimeout(t.Context(), 3*conformance.Patience)
+			defer cancel()
+			_, err := b.members.AwaitServing(ctx)
+			b.must(err)
+			b.claim(b.open(etcd.Config{}), "a")
+		})
+	}
+}
