@@ -217,5 +217,6 @@ func TestARequestThatEndsWholeMachinesIsBarredAtLast(t *testing.T) {
 		s.awaitClients()
 		s.expect(!errors.Is(c.err, owner.ErrPoisonous), "lost machines convicted it")
 	}
+	measured(t, "it ended %d machines", lost)
 	s.expect(lost <= 2*maxCasualties+1 && c.refused, "with its retries it ended %d machines, and then with: %v", lost, c.err)
 }

@@ -38,6 +38,7 @@ func TestGatewaysFlappingCableCostsNoStageItsWork(t *testing.T) {
 			c.Stages, c.Gateways, c.Work, c.StepDelayMS = 3, 1, 20, 20
 			c.Machines.Count, c.Machines.Cores, c.Machines.GatewayMachines = test.machines, 4, 1
 			file.Traffic = []trafficClass{{Streams: 18, Ramp: 1, Prompt: lengths{60, 0.5, 500}, Output: lengths{200, 0.5, 400}}}
+			var suspicions uint64
 			for seed := range uint64(30) {
 				r := newReplay(file, replayOptions{seed: seed + 1, trace: tracer()})
 				gateway := r.fronts[0].process
@@ -46,9 +47,15 @@ func TestGatewaysFlappingCableCostsNoStageItsWork(t *testing.T) {
 				}
 				r.flap(gateway.host, 1+int(seed%5), test.longest)
 				r.run()
-				if stats := gateway.owner.Stats(); stats.Evictions > 0 || len(r.problems) > 0 {
+				stats := gateway.owner.Stats()
+				suspicions += stats.Suspicions
+				if stats.Evictions > 0 || len(r.problems) > 0 {
 					t.Errorf("seed %d: %d stages lost their work; %q", seed+1, stats.Evictions, r.problems)
 				}
+			}
+			measured(t, "%d suspicions", suspicions)
+			if suspicions == 0 {
+				t.Error("the cuts went unnoticed")
 			}
 		})
 	}
