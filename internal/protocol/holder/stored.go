@@ -67,6 +67,7 @@ func (h *Holder) reuseStored(b *binding, keys []wire.Key, most int, now clock.Ti
 			h.store.Release(c, false)
 			break
 		}
+		h.hurrySave(c) // or it might be given up for making no progress, before the import has come that far
 		b.stored = append(b.stored, c)
 	}
 	length := len(b.stored) * h.chunkPositions
@@ -171,11 +172,16 @@ func (h *Holder) awaitChunk(b *binding, c *store.Chunk, now clock.Time) {
 		h.giveUpReading(b, now)
 		return
 	}
+	h.hurrySave(c)
+	h.fetching, h.unflushed = append(h.fetching, b), true
+}
+
+// hurrySave is for a chunk that a binding needs, and that may have yet to leave the engine.
+func (h *Holder) hurrySave(c *store.Chunk) {
 	if filler, ok := c.Filler.(*binding); ok {
 		filler.saving.awaited = true
 		h.offerSave(filler)
 	}
-	h.fetching, h.unflushed = append(h.fetching, b), true
 }
 
 func (h *Holder) finishImport(t *transfer, parts layout, now clock.Time) {
