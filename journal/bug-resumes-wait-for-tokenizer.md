@@ -1,4 +1,4 @@
-# After a gateway's death, its streams wait in line for another's tokenizer (open)
+# After a gateway's death, its streams wait in line for another's tokenizer (open for clients that resend text)
 
 **Found by** a model developer, in a model tester's case for another bug.
 
@@ -6,10 +6,14 @@
 
 **Cause.** A resume is tokenized again from its text, and a gateway gives all prompts of up to 64 KiB to one engine process, one at a time. Models that are written in Go do not use that line.
 
-**Test.** `TestTheResumesOfALostGatewayAreTokenizedInTime`, marked as a known issue.
+**Fix.** Such a gateway begins a stream with the prompt's tokens, if its client asks. The proxy and the Go client do, and resume with those in place of the text. The cursor covers the tokens, so others are refused. If a gateway rejects them, as one of a027db7 does, the text is sent. In the same case the longest wait fell from 16.5 s to 0.3 s.
 
-**No fix was built.** These were considered:
+**Tests.** `TestAResumeIsNotTokenizedAgain`, `TestAPackedPromptServesOnlyItsOwnCursor` and `TestAResumeWhoseTokensAreRejectedBringsItsText`.
+
+**Cost.** With an `--engine`, each such stream carries its prompt back, at up to 4 bytes a token for the usual vocabularies, and the proxy keeps that beside the body.
+
+**Still open.** A client that resumes with text waits as before, which `TestTheResumesOfALostGatewayAreTokenizedInTime` shows, marked as a known issue. A resume's fields, stop strings and parser still take short calls in the line, so they wait for an engine that hangs. These were considered for text:
 
 - Sharing resumes with the process for long prompts would halve the wait at best, and put them behind prompts that take seconds.
 - More tokenizers, started when the line is long, come late if the engine takes seconds to start. Kept ready, each costs an engine's memory on every gateway. An engine behind a socket may not serve them in parallel.
-- A cursor that carried the prompt's tokens would need no tokenizer, but would grow with the prompt. The stages' stored prompts cannot stand in, since they are found by their tokens.
+- A cursor comes with every token, so it cannot carry the prompt. The stages' stored prompts cannot stand in, since they are found by their tokens.

@@ -31,6 +31,7 @@ type completion struct {
 	reply      reply
 	count      int // tokens so far, the seen ones included
 
+	sendsPrompt bool
 	atStopToken bool // the tokens that were read last end with one that a stop string names
 	hasMore     bool // they were not all that there are
 }
@@ -76,6 +77,7 @@ func (s *Server) complete(w http.ResponseWriter, r *http.Request, account *accou
 	}
 	switch {
 	case c.wantsEvents():
+		c.sendsPrompt = s.sendsPrompt(c, r)
 		sendStream(r.Context(), w, c, s.writers)
 		return nil
 	case c.response != nil:

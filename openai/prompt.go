@@ -19,7 +19,7 @@ func (r *request) readPrompt(f *fields, spec model.Spec, tokenizer model.Tokeniz
 	if r.chat {
 		name, other, otherPath = other, name, "/v1/completions"
 	}
-	raw := f.take(name)
+	raw, packed := f.take(name), f.take(packedField)
 	if f.take(other) != nil {
 		f.fail(badField(other, "unsupported_parameter", "belongs to %s; this path takes %s", otherPath, name))
 	}
@@ -28,6 +28,11 @@ func (r *request) readPrompt(f *fields, spec model.Spec, tokenizer model.Tokeniz
 	switch {
 	case f.err != nil:
 		return nil // spare the tokenizer
+	case packed != nil && raw != nil:
+		err = badField(packedField, "invalid_value", "takes the place of %s", name)
+	case packed != nil:
+		r.packed = true
+		tokens, err = unpackPrompt(packed, &spec)
 	case raw == nil:
 		err = badField(name, "missing_required_parameter", "is required")
 	case r.chat:

@@ -56,6 +56,9 @@ func (c *completion) readSeen() error {
 	if len(c.Seen) > 0 && c.Cursor == "" {
 		return badField("seen_token_ids", "invalid_value", "needs the cursor of its last token in the Last-Event-ID header")
 	}
+	if c.packed && c.Cursor == "" {
+		return badField(packedField, "invalid_value", "needs a cursor in the Last-Event-ID header")
+	}
 	err := c.read(c.Seen, func(model.Token, piece) {})
 	switch {
 	case tokenizerFailed(err):

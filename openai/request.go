@@ -25,6 +25,7 @@ type request struct {
 	stops           [][]byte
 	stopTokens      []model.Token
 	hasNames        bool // some message has a name
+	packed          bool // the prompt came as the tokens that an earlier stream gave
 	logprobs        bool
 	topLogprobs     int
 	tokenIDs        bool

@@ -55,6 +55,9 @@ func sendStream(ctx context.Context, w http.ResponseWriter, c *completion, write
 		w: w, conn: connectionOf(ctx), began: time.Now(),
 	}
 	s.mu.Lock() // and not released at the end, which keeps the writers off a finished reply
+	if c.sendsPrompt {
+		_, _ = w.Write(appendPromptLines(nil, c.Prompt)) // a failure shows in open
+	}
 	if c.chat && len(c.Seen) == 0 {
 		s.endEvent(s.reply.appendRole(s.beginEvent()))
 	}

@@ -60,18 +60,6 @@ func parseCompletion(r resume.Request, earlier *prompts) (*completion, bool) {
 		members["stream_options"] = json.RawMessage(`{"include_usage":true}`)
 	}
 	c.Route = resume.Route{Model: modelIn(members), Conversation: conversationOf(r.Header, members, earlier)}
-	c.Body = appendObject(make([]byte, 0, len(r.Body)+64), members)
+	c.Body = jsonobject.Append(make([]byte, 0, len(r.Body)+64), members)
 	return c, true
-}
-
-// appendObject spares the values the second scan that [json.Marshal] would give them.
-func appendObject(dst []byte, members map[string]json.RawMessage) []byte {
-	separator := byte('{')
-	for name, value := range members {
-		quoted, _ := json.Marshal(name) // a string cannot fail
-		dst = append(append(dst, separator), quoted...)
-		dst = append(append(dst, ':'), value...)
-		separator = ','
-	}
-	return append(dst, '}')
 }

@@ -19,6 +19,7 @@ import (
 
 	"fernhollow.example/baton"
 	"fernhollow.example/baton/directory/memory"
+	"fernhollow.example/baton/model"
 	"fernhollow.example/baton/model/fake"
 	"fernhollow.example/baton/openai"
 	network "fernhollow.example/baton/transport/memory"
@@ -52,6 +53,11 @@ func newRig(t *testing.T, keys ...string) *rig {
 
 func newRigKeeping(t *testing.T, turns time.Duration, keys ...string) *rig {
 	t.Helper()
+	return newRigWith(t, turns, func(m *fake.Model) model.Tokenizer { return m }, keys...)
+}
+
+func newRigWith(t *testing.T, turns time.Duration, tokenizer func(*fake.Model) model.Tokenizer, keys ...string) *rig {
+	t.Helper()
 	t.Parallel()
 	m, err := fake.New(fake.Config{Stages: 1, Work: 1, StateBytes: 32, ActivationBytes: 32})
 	must(t, err)
@@ -66,7 +72,7 @@ func newRigKeeping(t *testing.T, turns time.Duration, keys ...string) *rig {
 		must(t, err)
 		t.Cleanup(gateway.Close)
 		await(t, "a gateway", func() bool { return gateway.Ready() == nil })
-		r.gateway = listen(t, openai.NewServer(openai.Config{Gateway: gateway, Tokenizer: m, APIKeys: keys, Logger: quiet}))
+		r.gateway = listen(t, openai.NewServer(openai.Config{Gateway: gateway, Tokenizer: tokenizer(m), APIKeys: keys, Logger: quiet}))
 		wires = append(wires, serve(t, r.wire(r.gateway)))
 	}
 	r.server, r.proxy = start(t, wires...)

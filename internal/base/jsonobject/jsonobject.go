@@ -76,3 +76,15 @@ func Shrink(value json.RawMessage) json.RawMessage {
 	shrunk, _ := jsontext.AppendFormat(nil, value, jsontext.AllowDuplicateNames(true), jsontext.AllowInvalidUTF8(true))
 	return shrunk
 }
+
+// Append appends an object that has members. It spares the values the second scan that [json.Marshal] would give them.
+func Append(dst []byte, members map[string]json.RawMessage) []byte {
+	separator := byte('{')
+	for name, value := range members {
+		quoted, _ := json.Marshal(name) // a string cannot fail
+		dst = append(append(dst, separator), quoted...)
+		dst = append(append(dst, ':'), value...)
+		separator = ','
+	}
+	return append(dst, '}')
+}

@@ -28,10 +28,11 @@ type Event struct {
 type eventReader struct {
 	lines  *bufio.Scanner
 	cursor []byte
+	prompt *packedPrompt
 }
 
-func newEventReader(body io.Reader) *eventReader {
-	r := &eventReader{lines: bufio.NewScanner(body)}
+func newEventReader(body io.Reader, prompt *packedPrompt) *eventReader {
+	r := &eventReader{lines: bufio.NewScanner(body), prompt: prompt}
 	r.lines.Buffer(nil, maxLineBytes)
 	r.lines.Split(wholeLines)
 	return r
@@ -50,6 +51,8 @@ func (r *eventReader) next() (Event, error) {
 		switch string(name) {
 		case "id":
 			r.cursor = append(r.cursor[:0], value...)
+		case "prompt":
+			r.prompt.add(value)
 		case "data":
 			event := Event{Data: value, Cursor: r.cursor}
 			r.cursor = r.cursor[:0]

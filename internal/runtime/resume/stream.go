@@ -56,6 +56,7 @@ type Stream struct {
 	generation Generation
 	header     http.Header
 	cursor     []byte
+	prompt     packedPrompt
 
 	conn   *connection // nil once the stream has ended
 	events *eventReader
@@ -181,8 +182,12 @@ func (s *Stream) end(err error) {
 
 // connect asks the gateways for what follows the seen tokens. lost is nil the first time.
 func (s *Stream) connect(lost *connection) error {
+	if !s.prompt.whole {
+		s.prompt = newPackedPrompt(s.generation.Body)
+	}
 	request := Request{http.MethodPost, s.generation.Path, s.generation.Header.Clone(), s.body(), s.generation.Route}
 	request.Header.Set(StartHeader, "keep")
+	request.Header.Set(promptHeader, "keep")
 	if !s.watch.hasChoice(request.Model) { // a hand-off would lose the stream, unless its reader came back at once
 		request.Header.Set(StartHeader, "stay")
 	}
@@ -191,12 +196,14 @@ func (s *Stream) connect(lost *connection) error {
 	}
 	conn, err := s.watch.newSearch(&request, lost).send(s.ctx)
 	if err != nil {
+		// A gateway of an earlier release may take the text.
+		s.prompt.whole = s.prompt.whole && classify(err) != rejected
 		return err
 	}
 	if fresh := conn.reply.Header.Get(StartHeader); fresh != "" {
 		s.cursor = []byte(fresh)
 	}
-	s.conn, s.url, s.events = conn, conn.gateway.base, newEventReader((*waiter)(s))
+	s.conn, s.url, s.events = conn, conn.gateway.base, newEventReader((*waiter)(s), &s.prompt)
 	s.counts = conn.counts
 	s.connectedAt, _ = s.watch.now()
 	return nil
@@ -205,6 +212,9 @@ func (s *Stream) connect(lost *connection) error {
 func (s *Stream) body() []byte {
 	const members = `,"stream":true,"resumable":true,"return_token_ids":true`
 	object, seen := s.generation.Body, s.generation.Seen
+	if s.prompt.whole && len(s.cursor) > 0 {
+		object = s.prompt.replaceIn(object)
+	}
 	body := make([]byte, 0, len(object)+128+7*len(seen))
 	body = append(append(body, object[:len(object)-1]...), members...)
 	if len(seen) > 0 {

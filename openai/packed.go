@@ -1,0 +1,59 @@
+package openai
+
+import (
+	"encoding/base64"
+	"encoding/binary"
+	"encoding/json"
+	"net/http"
+	"slices"
+
+	"fernhollow.example/baton/model"
+)
+
+// This file lets a client keep its prompt's tokens, and resume with those in place of the text. One
+// engine would otherwise have to tokenize all the prompts of a lost gateway while their clients wait.
+// The cursor covers the tokens, so a client cannot bring others.
+
+const (
+	// promptHeader is "keep" in a request whose client wants them.
+	promptHeader = "Baton-Prompt"
+	packedField  = "packed_prompt"
+)
+
+// sendsPrompt reports whether a stream begins with its prompt's tokens. A tokenizer in this process has no line to spare.
+func (s *Server) sendsPrompt(c *completion, r *http.Request) bool {
+	_, queued := s.tokenizer.(model.QueuedTokenizer)
+	return queued && c.Resumable && !c.packed && r.Header.Get(promptHeader) == "keep"
+}
+
+// appendPromptLines appends tokens as varints in base64, over some lines. An empty one ends them.
+func appendPromptLines(dst []byte, tokens []model.Token) []byte {
+	raw := make([]byte, 0, 3*len(tokens))
+	for _, token := range tokens {
+		raw = binary.AppendUvarint(raw, uint64(token))
+	}
+	for part := range slices.Chunk(raw, writeBytes/4*3) { // whole groups of three, so that the lines can be joined
+		dst = append(base64.RawURLEncoding.AppendEncode(append(dst, "prompt: "...), part), '\n')
+	}
+	return append(dst, "prompt:\n"...)
+}
+
+func unpackPrompt(member json.RawMessage, spec *model.Spec) (tokens []model.Token, err error) {
+	errMalformed := badField(packedField, "invalid_value", "must be what the stream's prompt lines had")
+	var text string
+	if json.Unmarshal(member, &text) != nil {
+		return nil, errMalformed
+	}
+	raw, err := base64.RawURLEncoding.DecodeString(text)
+	if err != nil {
+		return nil, errMalformed
+	}
+	for len(raw) > 0 && len(tokens) < spec.MaxPositions {
+		token, size := binary.Uvarint(raw)
+		if size <= 0 || token >= uint64(spec.Vocabulary) {
+			return nil, errMalformed
+		}
+		tokens, raw = append(tokens, model.Token(token)), raw[size:]
+	}
+	return tokens, nil
+}

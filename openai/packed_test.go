@@ -1,0 +1,29 @@
+package openai
+
+import (
+	"net/http"
+	"regexp"
+	"strings"
+	"testing"
+
+	"fernhollow.example/baton/model"
+)
+
+func TestAPackedPromptServesOnlyItsOwnCursor(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t).start(1)
+	c.tokenizer = queued{Tokenizer: c.tokenizer, wait: func(model.Asker, string) error { return nil }}
+	f := c.front()
+	wantSame(t, strings.Contains(f.post(ask(resumableEight)).body(), "prompt:"), false)
+	first := f.post(ask(resumableEight), promptHeader, "keep")
+	cursor, packed := first.Header.Get(startHeader), regexp.MustCompile(`^prompt: (\S+)\nprompt:\n`).FindStringSubmatch(first.body())[1]
+
+	const members = resumableEight + `,"prompt":null,"packed_prompt":%v`
+	wantSame(t, len(f.post(askf(members, packed), cursorHeader, cursor).events()), 8+2)
+	f.post(askf(members, packed)).wantError(http.StatusBadRequest, "invalid_value")
+	f.post(askf(members+`,"prompt":"ho"`, packed), cursorHeader, cursor).wantError(http.StatusBadRequest, "invalid_value")
+	f.post(askf(members, "AQI"), cursorHeader, cursor).wantError(http.StatusBadRequest, "invalid_request")
+	for _, malformed := range []any{7, "", "!", "gA", "_____w8"} {
+		f.post(askf(members, malformed), cursorHeader, cursor).wantError(http.StatusBadRequest, "invalid_value")
+	}
+}
