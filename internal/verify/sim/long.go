@@ -44,7 +44,7 @@ func (w *world) restAndServe() {
 func (w *world) serve(prompt, tokens int) {
 	c := w.newClient(0, prompt, tokens)
 	w.awaitClients()
-	if c.err != nil {
+	if c.err != nil && !c.doomed() { // by chance, it may begin as a poisonous request did
 		w.problem("with every fault healed, a request ended with: %v", c.err)
 	}
 }

@@ -172,6 +172,7 @@ func TestSeedsThatOnceFailed(t *testing.T) {
 		"a holder gave up its outputs for the dead links of another on its machine": {44968},
 		"a resume took a binding that had handed back":                              {149646, 208890, 215766, 219906, 222618},
 		"a spare ran steps while its stage was sought":                              {83021892},
+		"a last request began as the poisonous one did":                             {93021549},
 		"a simulated newcomer asked for a drain once dead":                          {23527385},
 	} {
 		for _, seed := range seeds {
