@@ -13,3 +13,5 @@
 **Cost.** A node that has left waits up to 1 s for an asker that is frozen. If the asker is cut off just when the node leaves, the command fails though the drain did not.
 
 **What was not changed.** The node itself still exits 0 after a timeout, or a supervisor would restart what the operator has drained.
+
+**A mistake on the way.** At first a node that was closed in its drain still went on to say that it had left. The new test showed that in 4 runs of 30 under the race detector.

@@ -88,6 +88,9 @@ func (drainTimedOutError) Error() string        { return "its drain timed out, a
 func (drainTimedOutError) Is(target error) bool { return errors.Is(ErrLeft, target) }
 
 func (n *Node) sayFarewell(ctx context.Context, reason error) {
+	if n.ctx.Err() != nil { // it was stopped before it could leave
+		return
+	}
 	f := &n.farewell
 	f.once.Do(func() {
 		f.reason = reason
