@@ -8,8 +8,10 @@
 
 **Fix.** A holder declines a resume's first try if the binding's permit has run out, and the search takes the binding that has got furthest. The holder remembers the lapse for a second resume.
 
-**Tests.** `TestAResumeLooksPastAHolderThatWasGivenUp` and `TestForkedCompletions`.
+**Tests.** `TestAResumeLooksPastAHolderThatWasGivenUp`, `TestAResumeThatSeeksOneStageKeepsAllItsStandbys` and `TestForkedCompletions`.
 
 **Cost.** A resume that comes more than a permit after its gateway fell silent now searches, which is why this was first left open. That is two more round trips and a read of the directory, or two permits if a peer or the directory is silent. Its fields are sent twice.
+
+**What failed at first.** When one stage was sought, the others had changed hands twice, no longer passed for the cursor's own, and had their standbys copied anew. A binding now remembers the generation that it was taken from.
 
 **What was not tried.** A closed connection is no proof that the owner replaced nothing, since a cut may reset it.

@@ -68,7 +68,8 @@ type binding struct {
 	detour    wire.Data // what a reader still wants by way of the owner; see detour.go
 
 	id, generation      uint64
-	index               int // in Holder.bindings
+	earlier             uint64 // see continues
+	index               int    // in Holder.bindings
 	source              wire.Source
 	positions, expected int
 	detoured            uint64 // the source that it has asked for a detour
@@ -150,7 +151,10 @@ func (h *Holder) bind(o *owner, m *wire.Bind, now clock.Time) error {
 	delete(h.expected, m.Generation)
 	delete(h.expected, m.Earlier)
 	if b != nil {
-		blanked, named := b.firstToken(), b.generation == m.Earlier
+		blanked, named := b.firstToken(), b.continues(m.Earlier)
+		if named {
+			b.earlier = m.Earlier
+		}
 		if b.remnant {
 			h.revive(b, m)
 		}

@@ -42,7 +42,7 @@ func (h *Holder) furthest(m *wire.Bind) (best *binding) {
 		return nil
 	}
 	consider := func(b *binding) {
-		earlier := b.generation == m.Earlier || m.Newest && b.generation != m.Generation
+		earlier := b.generation != m.Generation && (m.Newest || b.continues(m.Earlier))
 		if !earlier || b.tag != m.Tag || b.seen.Length > m.Seen.Length || b.refills != nil {
 			return
 		}
@@ -55,6 +55,11 @@ func (h *Holder) furthest(m *wire.Bind) (best *binding) {
 	}
 	h.eachRemnant(m.Tag, consider)
 	return best
+}
+
+// continues reports whether a binding is a generation's, or was last taken from it by name, as by a resume's first try.
+func (b *binding) continues(generation uint64) bool {
+	return generation != 0 && (b.generation == generation || b.earlier == generation)
 }
 
 // mayHaveHeir reports whether a binding's steps may have gone to another. Once its permit has run out, that needs no word to it.

@@ -205,3 +205,24 @@ func TestAResumeLooksPastAHolderThatWasGivenUp(t *testing.T) {
 		}
 	}
 }
+
+// Permits run out one by one, so some stages take a resume's first try while another is sought.
+func TestAResumeThatSeeksOneStageKeepsAllItsStandbys(t *testing.T) {
+	for stage := range 3 {
+		s := newScript(t, replicas(2), twoGateways, standbys)
+		c := s.streaming(300)
+		s.runFor(time.Second)
+		lost, holder := c.stream.gateway, s.at(c, stage)
+		s.after(time.Second, s.block(lost, holder))
+		s.runFor(s.permit - 20*time.Millisecond)
+		c.stream = nil
+		s.kill(lost)
+		s.runFor(25 * time.Millisecond)
+		since := len(s.record)
+		c.connect()
+		s.awaitClients()
+		s.expect(len(c.generations) == 3, "stage %d was not sought", stage)
+		anew := slices.ContainsFunc(s.record[since:], func(e recorded) bool { return e.Kind == audit.Copied && e.From < 300 })
+		s.expect(c.err == nil && !anew, "stage %d: it ended with %v; a standby was copied anew: %v", stage, c.err, anew)
+	}
+}
