@@ -34,6 +34,15 @@ type relic struct {
 	heir         uint64
 	// forsaken is the end of its results, if its holder ended it only for want of news from its owner.
 	forsaken int32
+	// rebuildsTo is the resume point of the heir of a handover, if it had yet to get there.
+	rebuildsTo int32
+}
+
+func (c *Checker) rebuildsTo(g *generation, b *binding) int32 {
+	if b.before == nil || c.failed(g, b.before) || int(b.reach(Produced, never)) >= b.resume {
+		return 0
+	}
+	return int32(b.resume)
 }
 
 // forsaken is as in relic. A holder that has a reason of its own gives a binding up at once, and a call that fails produces nothing.
@@ -56,7 +65,7 @@ func (c *Checker) remainsOf(g *generation) *remains {
 		if b.current != never && b.before == nil {
 			began = b.wasBound
 		}
-		r.bindings = append(r.bindings, relic{b.stage, b.number, began, b.wasFreed, b.stepped(), c.failed(g, b), b.heir, g.forsaken(b)})
+		r.bindings = append(r.bindings, relic{b.stage, b.number, began, b.wasFreed, b.stepped(), c.failed(g, b), b.heir, g.forsaken(b), c.rebuildsTo(g, b)})
 	}
 	return r
 }
@@ -135,9 +144,15 @@ func (t *trial) checkResumed(b *binding, selves []*remains) {
 	if first < 0 {
 		return
 	}
-	var accepted, redone int32
+	// A resume that takes a rebuild over has to end it. Those positions would have been computed again anyway.
+	var accepted, redone, rebuilt int32
 	for _, earlier := range selves {
 		accepted = max(accepted, earlier.accepted)
+		for _, old := range earlier.bindings {
+			if old.heir == b.number && old.stage == b.stage {
+				rebuilt = old.rebuildsTo
+			}
+		}
 	}
 	from, end, late := max(b.entries[first].from, min(int32(t.prompt)-1, accepted)), b.reach(Stepped, never), false
 	for _, earlier := range selves {
@@ -145,7 +160,7 @@ func (t *trial) checkResumed(b *binding, selves []*remains) {
 		if min(left.stepped, end) <= from {
 			continue
 		}
-		redone, late = max(redone, min(left.stepped, end)-from), late || earlier.hungUp && !t.requeued
+		redone, late = max(redone, min(left.stepped, end)-max(from, rebuilt)), late || earlier.hungUp && !t.requeued
 		switch {
 		case left.kept > from:
 			t.fail(StepOnce, "%v stepped position %d again, though its holder had the result from before the resume", b, from)

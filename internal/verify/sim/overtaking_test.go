@@ -12,6 +12,7 @@ import (
 	"fernhollow.example/baton/internal/protocol/owner"
 	"fernhollow.example/baton/internal/runtime/clock"
 	"fernhollow.example/baton/internal/verify/audit"
+	"fernhollow.example/baton/internal/verify/known"
 )
 
 // The older stream's gateway hears no hang-up, and goes on with its handover while the resume looks for the state.
@@ -225,4 +226,62 @@ func TestAResumeThatSeeksOneStageKeepsAllItsStandbys(t *testing.T) {
 		anew := slices.ContainsFunc(s.record[since:], func(e recorded) bool { return e.Kind == audit.Copied && e.From < 300 })
 		s.expect(c.err == nil && !anew, "stage %d: it ended with %v; a standby was copied anew: %v", stage, c.err, anew)
 	}
+}
+
+// The stage was handed over, and its heir has yet to rebuild the positions that the client has missed. They
+// are computed once more whether or not the client resumes.
+func TestAResumeThatEndsARebuildRedoesNoStep(t *testing.T) {
+	for stage := range 3 {
+		s := newScript(t, replicas(2))
+		c := s.streaming(200)
+		unheard, holder := c.stream, s.at(c, stage)
+		c.stream = nil
+		s.runFor(200 * time.Millisecond)
+		gateway, heir := s.gateway(), s.peerOf(s.pick(func(p *process) bool { return p.holder != nil && p.info.Stage == stage && p != holder }))
+		gateway.turn(func(now clock.Time) {
+			gateway.owner.AddSpare(unheard.generation, stage, heir, owner.Spare{}, now)
+			gateway.owner.HandOver(unheard.generation, stage, "it is slow", true, now)
+		})
+		s.runFor(50 * time.Millisecond)
+		c.stream = unheard
+		c.hangUp(0)
+		s.runFor(10 * time.Millisecond)
+		c.connect()
+		redone := s.finish().RedoneSteps
+		runs := map[[2]int]int{}
+		for _, e := range s.record {
+			for position := e.From; position < e.From+e.Count && (e.Kind == audit.Stepped || e.Kind == audit.Rebuilt); position++ {
+				at := [2]int{e.Stage, position}
+				runs[at]++
+				s.expect(runs[at] == 1 || runs[at] == 2 && e.Stage == stage, "stage %d computed position %d %d times", e.Stage, position, runs[at])
+			}
+		}
+		s.expect(redone == 0, "stage %d: %d steps ran again", stage, redone)
+	}
+}
+
+// Neither resume comes to a holder that has the other's state, and no stage can tell which was first.
+func TestKnownTwoResumesAtOnceBothRun(t *testing.T) {
+	s := newScript(t, twoGateways, func(s *setup) { s.stages, s.latency = 1, 2*time.Millisecond })
+	c := s.streaming(20)
+	holder := s.at(c, 0)
+	c.hangUp(0)
+	s.kill(holder)
+	s.runFor(70 * time.Millisecond)
+	since := len(s.record)
+	c.resumedFrom = len(c.request.Seen)
+	c.connect()
+	c.stream, c.refusedBy = nil, c.stream.gateway
+	c.connect()
+	s.awaitClients()
+	s.expect(c.err == nil && len(s.problems) == 0, "it ended with %v: %q", c.err, s.problems)
+	var verdict error
+	stepped := map[int]bool{}
+	for _, e := range s.record[since:] {
+		if e.Kind == audit.Stepped && stepped[e.From] {
+			verdict = fmt.Errorf("both resumes stepped position %d", e.From)
+		}
+		stepped[e.From] = stepped[e.From] || e.Kind == audit.Stepped
+	}
+	known.Fails(t, "two-resumes-miss-each-other", verdict)
 }
