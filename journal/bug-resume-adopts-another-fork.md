@@ -8,7 +8,7 @@
 
 **Fix.** An adopted standby's cursor goes back to what the client has vouched for, as a running binding's does. Its source sends the checksum of its inputs before any copy, and a standby that differs is dropped. One that takes over before that reads its inputs again. The owner checks every first stage that subscribes. Nothing beyond the prompt is stored before it has been compared.
 
-**Tests.** `TestAResumeGoesOnFromNoStandbyOfAnotherFork`, `TestNoForkIsStoredUnderTheNamesOfAnother`, and the simulator's mode `forks`. Its other modes missed this because a client lost at most one token, and a fork needs two.
+**Tests.** `TestAResumeGoesOnFromNoStandbyOfAnotherFork`, `TestNoForkIsStoredUnderTheNamesOfAnother`, and the simulator's mode `forks`. The simulator had missed this because a client lost at most one token, and because its model's state rested only on its last position, so that any copy mended it. Such a state now gives wrong tokens.
 
 **Cost.** One message for each adopted standby, and a checksum of the history when the first stage moves. A resume that is left before its first token stores only its prompt.
 

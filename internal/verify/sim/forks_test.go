@@ -147,7 +147,8 @@ func TestAResumeGoesOnFromNoStandbyOfAnotherFork(t *testing.T) {
 								}
 							}
 							f.awaitClients()
-							f.expect(f.client.err == nil && len(f.problems) == 0, "it ended with %v: %q", f.client.err, f.problems[:min(len(f.problems), 1)])
+							f.expect(f.client.err == nil && len(f.problems) == 0, "measured: %d problems; it ended with %v: %q",
+								len(f.problems), f.client.err, f.problems[:min(len(f.problems), 1)])
 						})
 					}
 				}

@@ -58,6 +58,7 @@ type state struct {
 	fields model.Fields
 	words  []uint32
 	spoilt bool
+	joined bool // it has imported positions that followed from other ones than it had
 }
 
 func mix(a, b uint32) uint32 { return uint32((uint64(a)<<32|uint64(b)+1)*0x9e3779b97f4a7c15>>29) ^ a }
@@ -100,6 +101,14 @@ func (s *setup) computeInexactly(last, input, seed uint32, stage int) (word, out
 		return word, word
 	}
 	return word, (mix(firm, seed)<<looseTokenBits | mix(word, 1)%(1<<looseTokenBits)) % vocabulary
+}
+
+// succession is the firm bits of two words, of which an inexact model has computed the second from the first.
+// A real state depends on all its positions, but this one only on its last word, so an import would hide what came before.
+type succession [2]uint32
+
+func successionOf(last, word uint32) succession {
+	return succession{last >> looseWordBits, word >> looseWordBits}
 }
 
 // mayFollow reports whether an inexact model can give a token after a history.
@@ -256,6 +265,8 @@ func (e *engine) step(step *model.Step) *poison {
 	for i := range step.Count {
 		last := s.last
 		switch {
+		case s.joined:
+			last = ^last
 		case w.whimsy == 0 || !w.chance(w.whimsy):
 		case w.inexact:
 			last ^= w.random.Uint32N(1 << looseWordBits)
@@ -265,6 +276,9 @@ func (e *engine) step(step *model.Step) *poison {
 		word, output := w.compute(last, binary.LittleEndian.Uint32(step.In[i*inBytes:]), s.seed, e.stage)
 		if bad := e.poisonAt(wire.Computing, step.Position+i, word); bad != nil {
 			return bad
+		}
+		if w.inexact {
+			w.successions[successionOf(s.last, word)] = true
 		}
 		s.last, s.words = word, append(s.words, word)
 		binary.LittleEndian.PutUint32(step.Out[i*outBytes:], output)
@@ -308,9 +322,11 @@ func (s *state) Export(dst []byte, from, count int) {
 
 func (s *state) Import(src []byte, count int) error {
 	size := len(src) / max(count, 1)
+	w := s.engine.process.world
 	for i := range count {
-		s.last = binary.LittleEndian.Uint32(src[i*size:])
-		s.words = append(s.words, s.last)
+		word := binary.LittleEndian.Uint32(src[i*size:])
+		s.joined = s.joined || w.inexact && !w.successions[successionOf(s.last, word)]
+		s.last, s.words = word, append(s.words, word)
 	}
 	s.engine.job.copied += count
 	s.engine.job.idle += s.engine.importCost

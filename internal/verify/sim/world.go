@@ -95,6 +95,7 @@ type world struct {
 	restarts int
 	// failedCalls counts the injected failures of calls, by the seed of each generation in them.
 	failedCalls map[uint32]int
+	successions map[succession]bool
 	// overhear, if set, sees each message as it arrives.
 	overhear func(m wire.Message)
 	// died, if set, learns of each process's end.
@@ -124,7 +125,7 @@ func newWorld(s setup, random *rand.Rand, trace io.Writer) *world {
 	}
 	w.directory = registry{world: w, incarnation: 1, leases: map[string]*lease{}}
 	w.network = network{world: w}
-	w.counts.stepped, w.failedCalls = map[uint64]int{}, map[uint32]int{}
+	w.counts.stepped, w.failedCalls, w.successions = map[uint64]int{}, map[uint32]int{}, map[succession]bool{}
 	for replica := range s.replicas {
 		w.join(replica)
 	}
