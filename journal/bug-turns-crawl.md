@@ -33,3 +33,9 @@
 **Cost.** A disk that has recovered may go unused for turns for three times as long as it was slow, and at most 5 minutes. Standbys and finished turns still use it.
 
 **What did less.** Counting only reads that were given up left the worst run at 436 s, even with the disk never tried again.
+
+## With no disk, three streams can still crawl
+
+Seed 95016658 outlasts its ten minutes, one of 33,000 runs with short memory. Its window of one position makes a rebuild take 4 s. Each of three streams holds one of three stages, and loses it before its token has passed the others, so a turn gives one token. All advance, and would end.
+
+Letting the first stage keep a rebuilt stream until its token came back ended that seed in 370 s. But in 300 runs with no disk it gained 4% at the ninth tenth, and raised the worst wait for a token from 9 to 17 s. It was left out.
