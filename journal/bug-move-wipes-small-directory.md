@@ -8,7 +8,7 @@
 
 **Fix.** Such a member still joins afresh if there is a leader. Otherwise it resumes, and changes its address through Raft before it serves. Raft works meanwhile, because a member that knows where the other is can both send and fetch.
 
-The folder counts as empty, as before, if its member still answers at the old address, if the new list leaves out a voter, if the new address is another voter's, or if a key was added or removed.
+The folder counts as empty, as before, if its member still answers at the old address, if the new list keeps no majority of the voters, if the new address is another voter's, or if a key was added or removed.
 
 **Tests.** `move_test.go`.
 

@@ -86,3 +86,20 @@ func TestAMemberThatSleptThroughItsOwnMoveStaysOut(t *testing.T) {
 	b.expectHeld(held)
 	b.must(b.members.Stop()) // none has crashed
 }
+
+func TestAMemberMovesWithAListThatLeavesOutADeadOne(t *testing.T) {
+	t.Parallel()
+	b, held := partBed(t, 3, 3)
+	moved, wanted := b.members[:1], b.members[:2]
+	b.members[2:].Kill()
+	b.await(wanted)
+	time.Sleep(settleTime)
+	b.must(moved.Stop())
+	address, err := testbed.FreeAddress()
+	b.must(err)
+	moved[0].PeerAddress = address
+	list(wanted)
+	b.must(moved.Start())
+	b.await(wanted)
+	b.expectHeld(held)
+}

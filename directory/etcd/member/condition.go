@@ -79,6 +79,11 @@ func whyNoQuorum(self standing, others []standing, silent silence) error {
 	if i := slices.IndexFunc(others, self.listDiffers); i >= 0 {
 		reason += fmt.Sprintf("; the peers are %v here, and %v at %s", self.Listed, others[i].Listed, others[i].Name)
 	}
+	present := append([]standing{self}, others...)
+	if i := slices.IndexFunc(present, func(s standing) bool { return s.isDisownedBy(present) }); i >= 0 {
+		reason += fmt.Sprintf("; a member with data lists %s at another address: restart that member with the new list, or stop the old process",
+			present[i].Name)
+	}
 	if slices.ContainsFunc(self.voterNames(), self.leavesOut) {
 		reason += fmt.Sprintf("; the voters are still %v: start most of them or, if they are gone for good, empty every data folder",
 			self.voterNames())

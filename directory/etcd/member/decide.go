@@ -97,8 +97,10 @@ func decide(self standing, others []standing) (course, standing) {
 		}
 		return self.withNoLeader(others), standing{}
 	}
-	remembersOne := func(s standing) bool { return mayHaveQuorum(s.voterNames(), present) }
-	if mayHaveQuorum(self.Listed, present) || slices.ContainsFunc(present, remembersOne) {
+	all := slices.Clone(present)
+	present = slices.DeleteFunc(present, func(s standing) bool { return s.isDisownedBy(all) })
+	knowsOfOne := func(s standing) bool { return s.Serving || mayHaveQuorum(s.voterNames(), present) }
+	if self.isDisownedBy(all) || mayHaveQuorum(self.Listed, present) || slices.ContainsFunc(present, knowsOfOne) {
 		return wait, standing{}
 	}
 
@@ -182,6 +184,15 @@ func (s standing) feignsQuorum(others []standing) bool {
 	}
 	lacksQuorum := func(one standing) bool { return len(one.Voters) > 0 && !hasQuorum(s.Cluster, one.voterNames(), others) }
 	return s.Voter && !slices.ContainsFunc(present, missesSome) && slices.ContainsFunc(present, lacksQuorum)
+}
+
+func (s standing) isServedNearBy(other standing) bool {
+	return other.Serving && other.Cluster == s.Cluster && other.delay < farTime
+}
+
+// shouldHaveCaughtUp reports whether a member reaches its leader, and its disk flushes quickly.
+func (s standing) shouldHaveCaughtUp(others []standing, flush time.Duration) bool {
+	return flush < slowFlush && slices.ContainsFunc(others, func(other standing) bool { return other.Leading && s.isServedNearBy(other) })
 }
 
 // outranks reports whether a member leads another directory, to which a member at an address

@@ -200,3 +200,15 @@ func TestARemovedMemberKeepsItsDiskWhileAnyoneIsAbsent(t *testing.T) {
 		}
 	}
 }
+
+func TestOnlyAMemberWithALeaderAndAQuickDiskBlamesItsData(t *testing.T) {
+	self := standing{Name: "a", Cluster: 1}
+	followers := []standing{{Name: "b", Cluster: 1, Serving: true}, {Name: "c", Cluster: 1, Serving: true}, {Name: "d", Cluster: 1, Serving: true}}
+	all := append([]standing{{Name: "e", Cluster: 1, Serving: true, Leading: true}}, followers...)
+	if !self.shouldHaveCaughtUp(all, slowFlush/2) {
+		t.Error("it is excused for no reason")
+	}
+	if self.shouldHaveCaughtUp(followers, slowFlush/2) || self.shouldHaveCaughtUp(all, 2*slowFlush) {
+		t.Error("a cut link or a slow disk is blamed on its data")
+	}
+}

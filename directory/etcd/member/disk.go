@@ -11,6 +11,7 @@ import (
 	"path/filepath"
 	"strings"
 	"sync"
+	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/client/pkg/v3/fileutil"
@@ -255,6 +256,13 @@ func (d *disk) noteVoters(voters map[string]string) {
 	}
 	self.Voters = voters
 	d.setStanding(self)
+}
+
+// timeFlush returns how long the disk takes to flush a small file.
+func (d *disk) timeFlush() time.Duration {
+	began := time.Now()
+	_ = d.swap(membersFile, func(string) any { return d.standing().Voters }) // it stays as it is
+	return time.Since(began)
 }
 
 // replace writes a file that outlasts a loss of power.

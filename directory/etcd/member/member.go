@@ -70,6 +70,7 @@ type Member struct {
 	heard     lastHeard
 	delays    atomic.Pointer[map[string]time.Duration] // standing.Delays
 	callers   callers
+	aside     atomic.Bool // see staysOut
 
 	stop context.CancelFunc
 	done chan struct{}

@@ -16,10 +16,9 @@ import (
 // mayMoveWithData reports whether a member whose address has changed should keep its folder.
 func (m *Member) mayMoveWithData(ctx context.Context, others []standing) bool {
 	self := m.standing()
-	inTheWay := func(name string) bool {
-		return self.leavesOut(name) || name != self.Name && self.Voters[name] == self.Peers[self.Name]
-	}
-	return !slices.ContainsFunc(others, func(other standing) bool { return other.Leading && other.Voter }) &&
+	inTheWay := func(name string) bool { return name != self.Name && self.Voters[name] == self.Peers[self.Name] }
+	keepsMost := len(slices.DeleteFunc(self.voterNames(), self.leavesOut)) > len(self.Voters)/2
+	return keepsMost && !slices.ContainsFunc(others, func(other standing) bool { return other.Leading && other.Voter }) &&
 		!slices.ContainsFunc(self.voterNames(), inTheWay) && !m.answers(ctx, peer{self.Name, self.movedFrom})
 }
 

@@ -27,9 +27,6 @@ const (
 	// listeningTime is how long a member that lists no other waits before it founds a directory. The
 	// members of one that counts it in call within that time.
 	listeningTime = witnessInterval + surveyTimeout + 100*time.Millisecond
-	// namesakeTime is how long a member stays out after it last heard another process of its name,
-	// so that it does not take that one's place during a restart.
-	namesakeTime = time.Minute
 	// joinTimeout is how long a member may take to catch up before it starts over.
 	joinTimeout = 30 * time.Second
 )
@@ -128,16 +125,10 @@ func (m *Member) tryStart(ctx context.Context, search *search) (*server, error) 
 		course = self.withNoLeader(others)
 	}
 	unvouched := lasts(&search.unvouched, course == risk)
-	seat := leader.Voters[self.Name]
-	taken := course == join && seat != "" && seat != self.Peers[self.Name]
-	if taken && m.answers(ctx, peer{self.Name, seat}) {
-		search.namesake = time.Now()
+	if err := m.staysOut(ctx, search, course, leader, others); err != nil {
+		return nil, err
 	}
 	switch waited := time.Since(search.began); {
-	case taken && time.Since(search.namesake) < namesakeTime:
-		return nil, fmt.Errorf("%s is running at %s, or was in the last minute: stop one of the two", self.Name, seat)
-	case taken && len(self.Listed) == 1:
-		return nil, fmt.Errorf("its data folder is from %s at %s, whose directory still runs: list its peers, or empty the folder", self.Name, seat)
 	case course == join:
 		return m.join(ctx, leader)
 	case course == resume && (leader.Leading || len(silent) == 0 || waited >= lateWitnessTime):
@@ -254,20 +245,20 @@ func (m *Member) whyStopped(ctx context.Context) error {
 	return errors.New("etcd stopped, as it does when the others have removed it")
 }
 
-// whyLate ends a run that has not come to serve. If most members serve and are near, the fault lies
-// in this one's data, which would be no better the next time.
+// whyLate ends a run that has not come to serve. If most members serve, and nothing else holds this one up,
+// the fault lies in its data, which would be no better the next time.
 func (m *Member) whyLate(ctx context.Context, server *server) error {
 	others, _ := m.survey(ctx)
 	self := m.standing()
-	well := func(s standing) bool { return s.Serving && s.Cluster == self.Cluster && s.delay < farTime }
-	if count(self.voterNames(), others, well) > len(self.Voters)/2 {
-		if server.lateBefore { // the first time, they may only just have come back
-			return fmt.Errorf("it cannot catch up with members that serve, so %w", errGiveUp)
-		}
-		server.lateBefore = true
-		return nil
+	if count(self.voterNames(), others, self.isServedNearBy) <= len(self.Voters)/2 {
+		return errors.New("it did not catch up in time")
 	}
-	return errors.New("it did not catch up in time")
+	blamed := self.shouldHaveCaughtUp(others, m.disk.timeFlush())
+	if blamed && server.lateBefore { // the first time, they may only just have come back
+		return fmt.Errorf("it cannot catch up with members that serve, so %w", errGiveUp)
+	}
+	server.lateBefore = blamed
+	return nil
 }
 
 // review asks the others how they stand, and acts on it. It returns an error if the server has to stop.

@@ -2,6 +2,7 @@ package member
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"net/http"
 	"slices"
@@ -131,6 +132,9 @@ type greeting struct {
 
 // greet answers a survey. A member whose list is out of date learns of the others only from their calls.
 func (m *Member) greet(_ context.Context, hello greeting) (standing, error) {
+	if m.aside.Load() {
+		return standing{}, errors.New("another process has this member's seat")
+	}
 	if name, own := m.cfg.Name, m.cfg.Peers[m.cfg.Name]; hello.Peers[name] == own || hello.Voters[name] == own {
 		m.callers.note(peer{hello.Name, hello.Peers[hello.Name]})
 	}

@@ -1,0 +1,101 @@
+package etcd_test
+
+import (
+	"maps"
+	"os"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"fernhollow.example/baton/directory/etcd"
+	"fernhollow.example/baton/directory/etcd/internal/testbed"
+	"fernhollow.example/baton/directory/internal/conformance"
+)
+
+// succeed starts members with the names of some that have stopped, and with copies of their folders. Then those that stay get the new list.
+func (b bed) succeed(old, moved, stay testbed.Cluster) (wanted testbed.Cluster) {
+	b.Helper()
+	b.must(old.Stop())
+	for i := range old {
+		b.must(os.CopyFS(moved[i].DataDir, os.DirFS(old[i].DataDir)))
+		moved[i].Name = old[i].Name
+	}
+	wanted = slices.Concat(moved, stay)
+	list(wanted)
+	b.must(moved.Start())
+	b.await(wanted)
+	return wanted
+}
+
+// awaitStayingOut waits until a member says that another process has its name.
+func (b bed) awaitStayingOut(second testbed.Cluster, first *testbed.Member) {
+	b.Helper()
+	dir := b.open(etcd.Config{Endpoints: second.Endpoints()})
+	conformance.Eventually(b.T, "the second process says why it stays out", func() bool {
+		_, err := dir.Members(b.Context())
+		return err != nil && strings.Contains(err.Error(), "is running at "+first.PeerAddress)
+	})
+}
+
+func TestTheOldMachinesOfTwoMovedMembersFoundNoDirectory(t *testing.T) {
+	t.Parallel()
+	for _, others := range []string{"running", "down"} {
+		t.Run("the new ones are "+others, func(t *testing.T) {
+			t.Parallel()
+			b, held := partBed(t, 3, 5)
+			old, stay, moved := b.members[:2], b.members[2:3], b.members[3:]
+			wanted := b.succeed(old, moved, stay)
+			b.restartInTurn(stay, wanted)
+			b.wipe(old...)
+			if others == "down" {
+				moved.Kill()
+			}
+			b.must(old.Start())
+			time.Sleep(lease)
+			if members, err := b.open(etcd.Config{Endpoints: old.Endpoints()}).Members(t.Context()); err == nil {
+				t.Errorf("the old machines serve: %+v", members)
+			}
+			if others == "down" {
+				b.must(moved.Start())
+			}
+			b.await(wanted)
+			b.expectHeld(held)
+		})
+	}
+}
+
+// The member that stays still lists the old address.
+func TestAnOldMachineDoesNotPassForALostDisk(t *testing.T) {
+	t.Parallel()
+	b, held := partBed(t, 2, 3)
+	stay, old, moved := b.members[:1], b.members[1:2], b.members[2:]
+	wanted := b.succeed(old, moved, stay)
+	b.wipe(old...)
+	b.must(old.Start())
+	b.awaitStayingOut(old, moved[0])
+	moved.Kill()
+	time.Sleep(lease + settleTime)
+	b.must(moved.Start())
+	b.await(wanted)
+	b.expectHeld(held)
+}
+
+func TestTheLeadersNamesakeStaysOutDuringItsRestart(t *testing.T) {
+	t.Parallel()
+	b, held := partBed(t, 3, 4)
+	voters, twin := b.members[:3], b.members[3:]
+	ordered, before := b.await(voters), b.seats()
+	twin[0].Name, twin[0].Peers = ordered[0].Name, maps.Clone(ordered[0].Peers)
+	twin[0].Peers[twin[0].Name] = twin[0].PeerAddress
+	b.must(twin.Start())
+	b.awaitStayingOut(twin, ordered[0])
+	ordered[:1].Kill()
+	time.Sleep(lease)
+	b.must(ordered[:1].Start())
+	b.await(voters)
+	if after := b.seats(); !maps.Equal(before, after) {
+		t.Errorf("the members were %v, and are now %v", before, after)
+	}
+	b.expectHeld(held)
+}
