@@ -16,6 +16,8 @@
 
 **Cost.** If most members are replaced by empty ones at new addresses, no directory forms until the rest have the new list. The log says so.
 
+**What did not work.** At first the old machines stayed out only while someone told them of the seat, and founded as soon as the one member in their list restarted. They now keep the address, and store the voters.
+
 **Not chosen.** Going by the voters' addresses alone would leave such a replacement waiting until every folder was emptied.
 
-**What is left.** Old folders that make a quorum, and start while they reach no member that knows of the move, resume as a second directory. They hold what they would had the members never moved. Empty old machines still found one if the moved members are down, and those that stayed have the old list.
+**What is left.** Old folders that make a quorum, and start while they reach no member that knows of the move, resume as a second directory. They hold what they would had the members never moved. Empty old machines still found one if they have never heard of the move, and no member that they reach has the new list.

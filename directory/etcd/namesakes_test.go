@@ -65,6 +65,28 @@ func TestTheOldMachinesOfTwoMovedMembersFoundNoDirectory(t *testing.T) {
 	}
 }
 
+// Only the member that stayed is in the old list, so no other can tell the old machines of the move.
+func TestOldMachinesStayOutWhileTheMemberThatToldThemIsDown(t *testing.T) {
+	t.Parallel()
+	b, held := partBed(t, 3, 5)
+	old, stay, moved := b.members[:2], b.members[2:3], b.members[3:]
+	b.succeed(old, moved, stay)
+	b.wipe(old...)
+	b.must(old.Start())
+	b.awaitStayingOut(old[:1], moved[0])
+	b.awaitStayingOut(old[1:], moved[1])
+	stay.Kill()
+	for range 2 {
+		time.Sleep(lease)
+		if members, err := b.open(etcd.Config{Endpoints: old.Endpoints()}).Members(t.Context()); err == nil {
+			t.Fatalf("the old machines serve: %+v", members)
+		}
+		old.Kill()
+		b.must(old.Start())
+	}
+	b.expectHeld(held)
+}
+
 // The member that stays still lists the old address.
 func TestAnOldMachineDoesNotPassForALostDisk(t *testing.T) {
 	t.Parallel()

@@ -15,37 +15,50 @@ import (
 // so that it does not take that one's place during a restart.
 const namesakeTime = time.Minute
 
+// namesake is a process that has been heard in this member's seat.
+type namesake struct {
+	address string
+	heardAt time.Time
+}
+
 // staysOut returns an error while another process has this member's seat. It then answers no survey.
-func (m *Member) staysOut(ctx context.Context, search *search, course course, leader standing, others []standing) (err error) {
+func (m *Member) staysOut(ctx context.Context, known *namesake, course course, leader standing, others []standing) (err error) {
 	defer func() { m.aside.Store(err != nil) }()
 	self := m.standing()
-	if leader.Voter {
-		others = []standing{leader} // the others' memories may be older
+	if leader.Voter { // the others' memories may be older
+		others = []standing{leader}
+		if leader.Voters[self.Name] == self.Peers[self.Name] {
+			*known = namesake{}
+		}
 	}
-	if self.Voter && course != join { // a quorum may need its disk
-		return nil
+	var voters map[string]string
+	if !self.Voter || course == join { // or else a quorum may need its disk
+		voters = self.seatedElsewhere(others)
 	}
-	seat := self.seatElsewhere(others)
-	if seat != "" && m.answers(ctx, peer{self.Name, seat}) {
-		search.namesake = time.Now()
+	// Those who told of the seat may be down by now.
+	if seat := cmp.Or(voters[self.Name], known.address); seat != "" && m.answers(ctx, peer{self.Name, seat}) {
+		*known = namesake{seat, time.Now()}
+		if voters != nil && !self.Voter {
+			m.disk.noteVoters(voters) // so that it finds them after a restart too
+		}
 	}
 	switch {
-	case seat != "" && time.Since(search.namesake) < namesakeTime:
-		return fmt.Errorf("%s is running at %s, or was in the last minute: stop one of the two", self.Name, seat)
-	case seat != "" && course == join && len(self.Listed) == 1:
-		return fmt.Errorf("its data folder is from %s at %s, whose directory still runs: list its peers, or empty the folder", self.Name, seat)
+	case time.Since(known.heardAt) < namesakeTime:
+		return fmt.Errorf("%s is running at %s, or was in the last minute: stop one of the two", self.Name, known.address)
+	case voters != nil && course == join && len(self.Listed) == 1:
+		return fmt.Errorf("its data folder is from %s at %s, whose directory still runs: list its peers, or empty the folder", self.Name, voters[self.Name])
 	}
 	return nil
 }
 
-// seatElsewhere returns another address at which a voter knows this member, or "".
-func (s standing) seatElsewhere(others []standing) string {
+// seatedElsewhere returns the voters of a member with data that knows this one at another address, or nil.
+func (s standing) seatedElsewhere(others []standing) map[string]string {
 	for _, other := range others {
 		if seat := other.Voters[s.Name]; other.Voter && seat != "" && seat != s.Peers[s.Name] {
-			return seat
+			return other.Voters
 		}
 	}
-	return ""
+	return nil
 }
 
 // isDisownedBy reports whether this member is empty, and a voter both knows and lists its name at other addresses.

@@ -42,7 +42,7 @@ type search struct {
 	began     time.Time
 	unvouched time.Time // since when only a witness has been lacking, or zero
 	expecting time.Time // since when the others could have elected a leader, or zero
-	namesake  time.Time // when a voter of the same name last answered elsewhere
+	namesake  namesake
 }
 
 // lasts keeps the time since which something has been true, and returns for how long.
@@ -58,11 +58,11 @@ func lasts(since *time.Time, holds bool) time.Duration {
 
 // supervise keeps etcd running until ctx ends or the disk fails.
 func (m *Member) supervise(ctx context.Context) error {
-	for search := (search{began: time.Now()}); ; {
-		server, err := m.tryStart(ctx, &search)
+	for current := (search{began: time.Now()}); ; {
+		server, err := m.tryStart(ctx, &current)
 		if err == nil {
 			err = m.run(ctx, server)
-			search.began, search.unvouched, search.expecting = time.Now(), time.Time{}, time.Time{}
+			current = search{began: time.Now()}
 		}
 		if errors.Is(err, errDisk) {
 			return err
@@ -125,7 +125,7 @@ func (m *Member) tryStart(ctx context.Context, search *search) (*server, error) 
 		course = self.withNoLeader(others)
 	}
 	unvouched := lasts(&search.unvouched, course == risk)
-	if err := m.staysOut(ctx, search, course, leader, others); err != nil {
+	if err := m.staysOut(ctx, &search.namesake, course, leader, others); err != nil {
 		return nil, err
 	}
 	switch waited := time.Since(search.began); {
