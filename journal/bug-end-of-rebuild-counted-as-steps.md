@@ -1,12 +1,14 @@
 # The checker counted the end of a rebuild as steps that ran again
 
-**Found by** the simulator, as seeds 70054774 and 91008528.
+**Found by** the simulator, as seeds 70054774, 91008528, 93018062 and 94041850.
 
 **How it showed.** One step was said to be redone, though nothing had failed. A stage had been handed to an heir that rebuilds, and the client resumed before that was done, from a cursor below the heir's resume point.
 
 **Cause.** A resume records all that it computes as steps, and the checker counted those beyond the cursor. But the heir had to compute them anyway. With or without the resume, each position runs once as a step and once more for the move.
 
-**Fix.** The count leaves out what the very binding that a resume takes over had yet to rebuild after a handover. No verdict has changed: a result that some holder still had must not be computed again.
+**Fix.** The checker leaves out what the very binding that a resume takes over had yet to rebuild. Every position from that heir's resume point on is judged as before.
+
+**What failed at first.** Only the count was corrected, and only after a handover. That missed an heir's heir, a second resume, and an old binding whose order to end was still on its way.
 
 **Test.** `TestAResumeThatEndsARebuildRedoesNoStep`, which also counts the runs of each position itself.
 

@@ -1,6 +1,7 @@
 package audit
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -34,15 +35,7 @@ type relic struct {
 	heir         uint64
 	// forsaken is the end of its results, if its holder ended it only for want of news from its owner.
 	forsaken int32
-	// rebuildsTo is the resume point of the heir of a handover, if it had yet to get there.
-	rebuildsTo int32
-}
-
-func (c *Checker) rebuildsTo(g *generation, b *binding) int32 {
-	if b.before == nil || c.failed(g, b.before) || int(b.reach(Produced, never)) >= b.resume {
-		return 0
-	}
-	return int32(b.resume)
+	resume   int32
 }
 
 // forsaken is as in relic. A holder that has a reason of its own gives a binding up at once, and a call that fails produces nothing.
@@ -65,7 +58,7 @@ func (c *Checker) remainsOf(g *generation) *remains {
 		if b.current != never && b.before == nil {
 			began = b.wasBound
 		}
-		r.bindings = append(r.bindings, relic{b.stage, b.number, began, b.wasFreed, b.stepped(), c.failed(g, b), b.heir, g.forsaken(b), c.rebuildsTo(g, b)})
+		r.bindings = append(r.bindings, relic{b.stage, b.number, began, b.wasFreed, b.stepped(), c.failed(g, b), b.heir, g.forsaken(b), int32(b.resume)})
 	}
 	return r
 }
@@ -139,28 +132,34 @@ func (t *trial) checkResume() {
 	}
 }
 
+// rebuildEnd is the resume point of the heir that a binding has taken over, perhaps by way of other resumes.
+// What that heir still lacked below it had to be computed again anyway.
+func rebuildEnd(b *binding, selves []*remains) (end int32) {
+	number := b.number
+	for _, earlier := range slices.Backward(slices.SortedFunc(slices.Values(selves), func(x, y *remains) int { return cmp.Compare(x.began, y.began) })) {
+		if i := slices.IndexFunc(earlier.bindings, func(old relic) bool { return old.heir == number && old.stage == b.stage }); i >= 0 {
+			number, end = earlier.bindings[i].number, max(end, earlier.bindings[i].resume)
+		}
+	}
+	return end
+}
+
 func (t *trial) checkResumed(b *binding, selves []*remains) {
 	first := slices.IndexFunc(b.entries, func(e entry) bool { return e.kind == Stepped })
 	if first < 0 {
 		return
 	}
-	// A resume that takes a rebuild over has to end it. Those positions would have been computed again anyway.
-	var accepted, redone, rebuilt int32
+	var accepted, redone int32
 	for _, earlier := range selves {
 		accepted = max(accepted, earlier.accepted)
-		for _, old := range earlier.bindings {
-			if old.heir == b.number && old.stage == b.stage {
-				rebuilt = old.rebuildsTo
-			}
-		}
 	}
-	from, end, late := max(b.entries[first].from, min(int32(t.prompt)-1, accepted)), b.reach(Stepped, never), false
+	from, end, late := max(b.entries[first].from, min(int32(t.prompt)-1, accepted), rebuildEnd(b, selves)), b.reach(Stepped, never), false
 	for _, earlier := range selves {
 		left := t.legacyOf(earlier, b)
 		if min(left.stepped, end) <= from {
 			continue
 		}
-		redone, late = max(redone, min(left.stepped, end)-max(from, rebuilt)), late || earlier.hungUp && !t.requeued
+		redone, late = max(redone, min(left.stepped, end)-from), late || earlier.hungUp && !t.requeued
 		switch {
 		case left.kept > from:
 			t.fail(StepOnce, "%v stepped position %d again, though its holder had the result from before the resume", b, from)

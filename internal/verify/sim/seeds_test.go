@@ -171,7 +171,7 @@ func TestSeedsThatOnceFailed(t *testing.T) {
 		"a stage had no holder, or a slow network, and the judge did not know":      {200058914, 311015991, 311545633, 311997821},
 		"a holder gave up its outputs for the dead links of another on its machine": {44968},
 		"a resume took a binding that had handed back":                              {149646, 208890, 215766, 219906, 222618},
-		"the end of a rebuild was counted as steps":                                 {70054774, 91008528},
+		"the end of a rebuild was counted as steps":                                 {70054774, 91008528, 93018062, 94041850},
 		"a spare ran steps while its stage was sought":                              {83021892},
 		"a last request began as the poisonous one did":                             {93021549},
 		"a simulated newcomer asked for a drain once dead":                          {23527385},
