@@ -31,6 +31,8 @@ const (
 	promisedWait = 5 * time.Second
 	// trialTime is how long the fixed cost of the calls for all bindings on trial may take.
 	trialTime = 500 * time.Millisecond
+	// lastTrialCalls is what the last trial may need: a rebuild, a turn each of tokens and other work, and its step.
+	lastTrialCalls = 4
 )
 
 type scheduler struct {
@@ -149,7 +151,7 @@ func (s *scheduler) Fill(now clock.Time) (expected time.Duration) {
 			s.addImport(s.imports.Pop(), false)
 		}
 	case s.trials.Len() > 0 && s.trialGoesNext(now):
-		s.fillTrial()
+		s.fillTrial(now)
 	case s.rebuilds.Len() > 0 && !s.copyPassesRebuild(now):
 		s.fill(&s.rebuilds, holder.Rebuild, s.sizes.bulkSlice)
 	case s.backgroundAt() <= now:
@@ -231,22 +233,30 @@ func (s *scheduler) fill(waiting line, work holder.Work, most int) {
 }
 
 // fillTrial makes a call of bindings on trial, and of as few as there is time for.
-func (s *scheduler) fillTrial() {
-	company := min(int(time.Duration(s.trials.Len())*s.run.call()/trialTime)+1, s.limits.Steps)
+func (s *scheduler) fillTrial(now clock.Time) {
+	waiting, company := s.trials.Len(), s.limits.Steps
 	for s.trials.Len() > 0 {
-		trial := s.trials.First().View().Trial
-		alone := trial.Alone
 		steps, positions := s.holder.Job().Size()
-		if trial.Company > 0 && (steps == 0 || trial.Company < company) {
-			company = min(trial.Company, s.limits.Steps)
-		}
-		if steps >= company || positions >= s.sizes.bulkSlice || alone && !s.holder.Job().Empty() {
+		company = min(company, s.companyOf(new(s.trials.First().View()), waiting, now))
+		if steps >= company || positions >= s.sizes.bulkSlice {
 			return
 		}
-		if s.addSteps(s.trials.Pop(), holder.Trial, s.sizes.bulkSlice) > 0 && alone {
-			return
-		}
+		s.addSteps(s.trials.Pop(), holder.Trial, s.sizes.bulkSlice)
 	}
+}
+
+// companyOf is how many of the waiting trials may share a call with one.
+func (s *scheduler) companyOf(v *holder.View, waiting int, now clock.Time) int {
+	call := s.run.call()
+	switch {
+	case v.Trial.Within > 0:
+		// Trials take turns with tokens. Where they take longer than that, the later ones have more company.
+		left := max(v.TrialDue-now-lastTrialCalls*call, call, 1)
+		return int(2*time.Duration(waiting)*call/left) + 1
+	case v.Trial.Alone:
+		return 1
+	}
+	return int(time.Duration(waiting)*call/trialTime) + 1
 }
 
 // addSteps lets a binding fill the job up to a number of positions, and returns how many it has added.

@@ -17,19 +17,6 @@ import (
 // promptWait leaves a generation that follows streams the time for a few calls before it would stall.
 const promptWait = 27 * time.Second
 
-// companyAfter is how many streams of a stuck call must share each call of their heirs, if all are to
-// have had one by promptWait. Those that share one with the cause fail, but the late ones would all fail.
-func (s *Gateway) companyAfter(b *owner.Binding) int {
-	g := b.Generation()
-	heirs := s.working(planOf(g).record, b.Stage())
-	if inPrompt(g) || len(heirs) == 0 {
-		return 1
-	}
-	// Trials take turns with the heir's own tokens.
-	alone := 2 * holderOf(b.Peer()).Report.Call * time.Duration(b.Call().Steps) / time.Duration(len(heirs))
-	return int(alone/(promptWait-wire.HopelessCall)) + 1
-}
-
 // awaitCall uses the wait to get an heir ready, if possible one that nothing else in the call goes to.
 func (s *Gateway) awaitCall(p *place) {
 	if p.current.Call().Positions.From < p.g.Delivered() {

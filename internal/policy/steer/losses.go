@@ -143,7 +143,6 @@ func (s *Gateway) inStuckCall(b *owner.Binding, now clock.Time) bool {
 	strike.Task = transferOf(b)
 	if !planOf(b.Generation()).record.FailedAt(h, strike.Task) {
 		s.strike(b, strike, now)
-		s.stagePlan(b.Generation(), b.Stage()).company = s.companyAfter(b)
 	}
 	return strike.Task == wire.Computing
 }
@@ -154,8 +153,9 @@ func (s policy) Trial(g *owner.Generation, stage int) wire.Trial {
 	if p := planOf(g); p.stages != nil && p.stages[stage].excused >= maxExcused {
 		trial.Checked = false
 	}
-	if p := planOf(g); trial.Alone && record.Struck(stage) == 1 && p.stages != nil && p.stages[stage].company > 1 {
-		trial.Alone, trial.Company = false, p.stages[stage].company
+	// Streams that share a call with the cause of a stuck one fail, but those that had no call in time would all fail.
+	if trial.Alone && record.Struck(stage) == 1 && !inPrompt(g) {
+		trial.Within = max(g.ProgressAt()+promptWait-s.tickedAt, 1)
 	}
 	// A token's own call slows a failover, so it has one only when the next loss would leave one replica.
 	if inPrompt(g) && record.Struck(stage) > 0 || record.Deaths(stage) > 0 && len(s.working(record, stage)) == 2 {

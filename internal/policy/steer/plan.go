@@ -44,8 +44,6 @@ type stagePlan struct {
 	retryAt  clock.Time
 	diverged int
 	excused  int // see maxExcused
-	// company is as in wire.Trial, for the stage's latest stuck call.
-	company int
 	// roomlessSince is when a drain first found no memory for the stage, or 0.
 	roomlessSince clock.Time
 }

@@ -43,6 +43,7 @@ type binding struct {
 	target           int // the length at which no prompt or rebuild is left
 	copied           int // the positions sent to a standby
 	trial            wire.Trial
+	trialDue         clock.Time
 
 	prompt   int
 	known    int       // positions from known-1 on yield new tokens
@@ -204,7 +205,7 @@ func (b *binding) setFields(fields model.Fields) {
 func (h *Holder) assign(b *binding, o *owner, m *wire.Bind, now clock.Time) {
 	b.id, b.in.Reader, b.generation, b.owner, b.role = m.Binding, m.Binding, m.Generation, o, m.Role
 	b.known, b.positions, b.expected = m.Known, m.Positions, min(m.Expected, m.Positions)
-	h.setTrial(b, m.Trial)
+	h.setTrial(b, m.Trial, now)
 	b.seen = m.Seen
 	b.readyAt, b.urgent, b.cold, b.workSince = -1, m.Urgent, m.Stored && m.Role == wire.Copying, now
 	h.byID.Put(b.id, b)
@@ -249,7 +250,7 @@ func (h *Holder) activate(b *binding, m *wire.Activate, now clock.Time) {
 	b.resume, b.consumed = max(m.Resume, m.Consumed.Length, b.in.Cursor), m.Consumed
 	b.target, b.workSince, b.workFrom = max(b.resume, b.known), now, b.log.Len()
 	h.count(b, +1, now)
-	h.setTrial(b, m.Trial)
+	h.setTrial(b, m.Trial, now)
 	h.claim(b, b.target, now)
 	h.read(b, m.Source, now)
 	if h.verify(b, now) {

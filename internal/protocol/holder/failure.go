@@ -86,11 +86,11 @@ func (h *Holder) failStep(b *binding, step *model.Step, err error, failure wire.
 	h.drop(b.principal(), now)
 }
 
-func (h *Holder) setTrial(b *binding, trial wire.Trial) {
+func (h *Holder) setTrial(b *binding, trial wire.Trial, now clock.Time) {
 	if trial.Checked && h.engine.failure == nil {
 		h.engine.canaries = max(h.engine.canaries, 1)
 	}
-	b.trial = trial
+	b.trial, b.trialDue = trial, now+trial.Within
 }
 
 // callWorked keeps the input for a canary.

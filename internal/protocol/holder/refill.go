@@ -75,7 +75,7 @@ func (h *Holder) tendRefill(b *binding, now clock.Time) {
 		h.startRefill(b, from, now)
 	}
 	r := b.refill
-	r.trial = b.trial
+	r.trial, r.trialDue = b.trial, b.trialDue
 	if r.source != b.source {
 		h.read(r, b.source, now)
 	}

@@ -81,7 +81,7 @@ type View struct {
 	Role                                  wire.Role
 	Length, Prompt, Known, Resume, Target int
 	WorkFrom, LoadTo                      int
-	ResidentAt                            clock.Time
+	ResidentAt, TrialDue                  clock.Time
 	WorkSince, QueuedAt, SteppedAt        clock.Time
 	Trial                                 wire.Trial
 	Urgent, PacedLoad                     bool
@@ -92,7 +92,7 @@ type View struct {
 func (b *binding) View() View {
 	return View{
 		Role: b.role, Cursor: b.in.Cursor, Length: b.log.Len(), Prompt: b.prompt, Known: b.known, Resume: b.resume, Target: b.target,
-		WorkFrom: b.workFrom, LoadTo: b.loadTo, WorkSince: b.workSince, QueuedAt: b.queuedAt, Trial: b.trial,
+		WorkFrom: b.workFrom, LoadTo: b.loadTo, WorkSince: b.workSince, QueuedAt: b.queuedAt, Trial: b.trial, TrialDue: b.trialDue,
 		Urgent: b.urgent, PacedLoad: b.pacedLoad, PutOff: b.putOff, SteppedAt: b.steppedAt, Paged: b.paged, ResidentAt: b.residentAt,
 	}
 }

@@ -22,7 +22,7 @@ const MaxTransferBytes = 2 << 20
 func (h *Holder) AddSteps(b *Binding, work Work, most int, gather bool) int {
 	job, limits, now := &h.job, h.config.Limits, h.job.startedAt
 	most = min(most, limits.Positions-job.positions)
-	alone := work == Trial && b.trial.Alone
+	alone := work == Trial && b.trial.Alone && b.trial.Within == 0
 	if work <= Import || most < 1 || len(job.steps) >= limits.Steps || alone && !job.Empty() {
 		h.Requeue(b)
 		return 0

@@ -24,8 +24,8 @@ type Trial struct {
 	// Alone gives them calls of their own. Otherwise they may share calls with other generations on
 	// trial, where calls are too slow to make one for each.
 	Alone bool
-	// Company, if set, is how many may share a call, in place of what the holder finds time for.
-	Company int
+	// Within, if set, is how soon the generation needs a step. It is alone only as far as that leaves time for all.
+	Within time.Duration
 	// Checked has the engine pass a canary first, so that one that is broken already is no strike.
 	Checked bool
 	// Pinned keeps all of the state in the engine, since engines have failed when it was exported or imported.
@@ -37,13 +37,13 @@ type Trial struct {
 
 func (t *Trial) fields(c *codec.Codec) {
 	c.Count(&t.Positions)
-	watched, accompanied := t.Watched > 0, t.Company > 0 // few are, and every binding has a trial
-	c.Flags(&t.Alone, &t.Pinned, &watched, &t.Checked, &accompanied)
+	watched, hurried := t.Watched > 0, t.Within > 0 // few are, and every binding has a trial
+	c.Flags(&t.Alone, &t.Pinned, &watched, &t.Checked, &hurried)
 	if watched {
 		c.Count(&t.Watched)
 	}
-	if accompanied {
-		c.Count(&t.Company)
+	if hurried {
+		c.Span(&t.Within)
 	}
 }
 

@@ -143,3 +143,28 @@ func TestAllStreamsOfAFullCallOutliveItsHang(t *testing.T) {
 	s.verdict()
 	s.expect(countFailed(s.clients) == 0, "%d streams failed", countFailed(s.clients))
 }
+
+// Each standby lags, so it needs two calls, and the heir has streams of its own to serve in between.
+func TestStreamsOfAHungCallOutliveItOnABusyHeir(t *testing.T) {
+	for _, call := range []time.Duration{50 * time.Millisecond, 100 * time.Millisecond, 200 * time.Millisecond, 500 * time.Millisecond} {
+		for _, count := range []int{2, 3} {
+			s := newScript(t, replicas(count), oneStage, slowRestarts, func(s *setup) {
+				s.device.callCost, s.stepDelay, s.standby = call, 0, placement.Always
+			})
+			for range 36 * count {
+				s.newClient(0, 20, int(50*time.Second/call))
+				s.runFor(100 * time.Millisecond)
+			}
+			s.runFor(2 * time.Second)
+			running := slices.DeleteFunc(slices.Clone(s.clients), func(c *client) bool { return c.done })
+			hung := s.at(running[0], 0)
+			hung.engine.hangsNext = true
+			s.await("the hang", func() bool { return len(s.hangs) > 0 })
+			inCall, _ := hung.job.Size()
+			s.awaitClients()
+			if failed := countFailed(running); failed > 0 || inCall < 10 {
+				t.Errorf("calls of %v on %d replicas: %d streams failed, of %d in the call", call, count, failed, inCall)
+			}
+		}
+	}
+}
