@@ -10,14 +10,16 @@
 - A struck prompt's calls are announced, but a holder's death outside them still counted, and at any position.
 - A popular prompt is on every holder, so no loss was ever without it. That other copies had computed the same positions counted for nothing.
 
-**Fix.** Strikes add up only if they all have one position in common. A death outside a watched prompt's calls is no strike, as in a trial. A strike is in doubt if a running copy has passed its positions. That copy must have the same sampling, unless the model says that those positions do not depend on it.
+**Fix.** Strikes add up only if they all have one position in common. A death outside a watched prompt's calls is no strike, as in a trial. A strike is in doubt if a running copy has passed its positions. That copy must have the same sampling, unless the model says that those positions do not depend on it, and the call was not the first.
 
-**Tests.** `TestOnlyStrikesAtOnePositionAddUp`, `TestAKillOutsideAWatchedPromptsCallsIsNoStrike` and `TestKillsWhereACopyHasPassedEndNoPrompt`. For the other side, `TestCopiesThatPassDoNotExcuseABadSeed`.
+**Tests.** `TestOnlyStrikesAtOnePositionAddUp`, `TestAKillOutsideAWatchedPromptsCallsIsNoStrike` and `TestKillsWhereACopyHasPassedEndNoPrompt`. For the other side, `TestCopiesThatPassDoNotExcuseABadSeed` and `TestCopiesThatPassDoNotExcuseSamplingThatEndsAFirstCall`.
 
 | Runs with a 422, of 400 | Before | After |
 | --- | --: | --: |
 | Different prompts | 11 | 1 |
 | Copies of one prompt | 50 | 10 |
+
+**A bug in the first fix.** It took `StateIgnoresSampling` to mean that nothing reads the sampling before the last position. But the first call makes the state, and is given it. A model tester sent sampling on which that always crashed, beside a good copy: it ended 8 processes and one more for each retry, and was never barred. It now ends 4, and gets 422.
 
 **Cost.** A prompt that ends engines only now and then can end eight while a copy of it runs.
 

@@ -72,7 +72,7 @@ func (r Record) EndedAt(h *Holder) bool {
 // all the tries that doubt allows, since one that does end machines must be stopped too.
 func (r Record) LostMachines(stage int) int {
 	strikes := r.at(stage)
-	if len(strikes) >= maxScattered {
+	if len(strikes) >= MaxScattered {
 		return 0
 	}
 	return len(slices.DeleteFunc(strikes, func(s strike) bool { return !s.machineLost() }))

@@ -20,8 +20,8 @@ import (
 // maxStrikes is also the most processes of a stage that one bad position can end.
 const maxStrikes = 4
 
-// maxScattered ends a request under which engines fail at no one position, or while others fail without it.
-const maxScattered = 2 * maxStrikes
+// MaxScattered ends a request under which engines fail at no one position, or while others fail without it.
+const MaxScattered = 2 * maxStrikes
 
 // maxRecord bounds a record. The oldest strikes go first.
 const maxRecord = 16 * maxStrikes
@@ -210,7 +210,7 @@ func (r Record) Trial(stage int) (trial wire.Trial) {
 func (r Record) Spent(stage int) bool {
 	strikes := r.at(stage)
 	return slices.ContainsFunc(strikes, func(s strike) bool {
-		return s.Alone && (s.own || !s.Doubtful) && (strikes.alike(s.Strike) >= strikes.limit() || len(strikes) >= maxScattered || slices.ContainsFunc(strikes, s.confirms))
+		return s.Alone && (s.own || !s.Doubtful) && (strikes.alike(s.Strike) >= strikes.limit() || len(strikes) >= MaxScattered || slices.ContainsFunc(strikes, s.confirms))
 	})
 }
 
@@ -241,7 +241,7 @@ func (r Record) doubtful() bool {
 // limit is how many of these strikes one position may cause.
 func (r Record) limit() int {
 	if r.doubtful() {
-		return maxScattered
+		return MaxScattered
 	}
 	return maxStrikes
 }

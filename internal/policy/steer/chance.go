@@ -75,7 +75,8 @@ func (s *Gateway) passedByCopy(g *owner.Generation, failed wire.Span) bool {
 	if failed != (wire.Span{}) {
 		end = min(failed.To, end)
 	}
-	unsampled := end < p.prompt && s.config.Spec.StateIgnoresSampling
+	// The first call also makes the state, and that reads the sampling.
+	unsampled := failed.From > 0 && end < p.prompt && s.config.Spec.StateIgnoresSampling
 	return inPrompt(g) && slices.ContainsFunc(s.Generations(), func(other *owner.Generation) bool {
 		o := planOf(other)
 		return o.request == p.request && o.tag != p.tag && other.Routed() && other.Delivered() >= end && (unsampled || o.sampling == p.sampling)

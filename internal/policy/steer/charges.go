@@ -219,6 +219,11 @@ func (s *Gateway) dropPassedStrikes(g *owner.Generation, now clock.Time) {
 	record := p.record
 	p.record = record.Ahead(g.Length()).Where(func(strike wire.Strike) bool { return !copiedAgain(g, strike) })
 	s.withdraw(p, record.Without(p.record), now)
+	for stage := range p.stages {
+		if p.record.Struck(stage) == 0 {
+			p.stages[stage].excused = nil
+		}
+	}
 }
 
 // copiedAgain reports whether a copy that began after a strike in a transfer has done all that may have failed.

@@ -2,6 +2,7 @@ package steer
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
 	"fernhollow.example/baton/internal/policy/health"
@@ -32,7 +33,7 @@ func (s policy) Lost(b *owner.Binding, how owner.Loss, now clock.Time) error {
 		// Each call of a trial is announced, so a death outside one is not this generation's doing.
 		if b.Role() == wire.Copying || !inCall && (!how.Died || b.Tried()) {
 			if how.Died && b.Tried() {
-				s.stagePlan(g, b.Stage()).excused++
+				return s.excuse(g, b.Stage(), h)
 			}
 			return nil
 		}
@@ -60,6 +61,21 @@ func (s policy) Lost(b *owner.Binding, how owner.Loss, now clock.Time) error {
 		return owner.ErrDiverged
 	}
 	return nil
+}
+
+// excuse notes a death that is no strike. It is still one of the request's tries, since a call can leave an engine to fail in the next.
+func (s *Gateway) excuse(g *owner.Generation, stage int, ended *health.Holder) error {
+	p := s.stagePlan(g, stage)
+	p.excused = append(slices.DeleteFunc(p.excused, func(h *health.Holder) bool { return h == ended }), ended)
+	gone := slices.DeleteFunc(slices.Clone(p.excused), func(h *health.Holder) bool { return h != ended && h.Verdict != health.Gone })
+	if planOf(g).record.Certain().Struck(stage)+len(gone) >= health.MaxScattered {
+		return errEverywhere(stage)
+	}
+	return nil
+}
+
+func errEverywhere(stage int) error {
+	return fmt.Errorf("%w at stage %d, wherever it was tried", owner.ErrModel, stage)
 }
 
 // unfinished is the strike for a call that has not returned.
@@ -108,7 +124,7 @@ func (s *Gateway) judge(record health.Record, stage int) error {
 	}
 	record.Excuse()
 	if !s.health.Convict(record, stage) {
-		return fmt.Errorf("%w at stage %d, wherever it was tried", owner.ErrModel, stage)
+		return errEverywhere(stage)
 	}
 	s.config.Logger.Warn("a request makes the model fail, and is refused from now on", "for", chargeTime)
 	return fmt.Errorf("%w at stage %d", owner.ErrPoisonous, stage)
@@ -150,7 +166,7 @@ func (s *Gateway) inStuckCall(b *owner.Binding, now clock.Time) bool {
 func (s policy) Trial(g *owner.Generation, stage int) wire.Trial {
 	record := s.recordOf(g, s.tickedAt)
 	trial := record.Trial(stage)
-	if p := planOf(g); p.stages != nil && p.stages[stage].excused >= maxExcused {
+	if p := planOf(g); p.stages != nil && len(p.stages[stage].excused) >= maxExcused {
 		trial.Checked = false
 	}
 	// Streams that share a call with the cause of a stuck one fail, but those that had no call in time would all fail.

@@ -43,7 +43,8 @@ type stagePlan struct {
 	refused  *health.Holder
 	retryAt  clock.Time
 	diverged int
-	excused  int // see maxExcused
+	// excused are the holders that have ended outside the calls of its present trial.
+	excused []*health.Holder
 	// roomlessSince is when a drain first found no memory for the stage, or 0.
 	roomlessSince clock.Time
 }

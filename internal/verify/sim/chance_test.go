@@ -2,6 +2,7 @@ package sim
 
 import (
 	"errors"
+	"slices"
 	"testing"
 	"time"
 
@@ -165,6 +166,29 @@ func TestCopiesThatPassDoNotExcuseABadSeed(t *testing.T) {
 	s.poison(s.retry(good, good.request.Sampling.Seed+1), 0, 5, exits)
 	s.verdict()
 	s.expect(s.exits == maxCasualties && good.err == nil, "it ended %d processes, and the other stream ended with: %v", s.exits, good.err)
+}
+
+// An engine reads the sampling when it makes a state, also if what it then computes does not depend on that.
+func TestCopiesThatPassDoNotExcuseSamplingThatEndsAFirstCall(t *testing.T) {
+	s := newScript(t, replicas(10), slowRestarts, oneStage, func(s *setup) { s.stateIgnoresSampling, s.device.limits.Positions = true, 64 })
+	good := s.request(400, 900)
+	s.awaitTokens(good, 1)
+	bad := s.retry(good, good.request.Sampling.Seed+1)
+	s.poison(bad, 0, 0, exits).seed = bad.seed()
+	s.verdict()
+	s.expect(s.exits == maxCasualties && errors.Is(bad.err, owner.ErrPoisonous), "it ended %d processes, and then with: %v", s.exits, bad.err)
+}
+
+func TestAPromptThatEndsEnginesOneCallLateHasEightTries(t *testing.T) {
+	for seed := range uint64(4) {
+		s := newSeededScript(t, seed, replicas(14), oneStage, func(s *setup) {
+			s.gateways, s.cost, s.maxPositions, s.stepDelay, s.device.callCost = 1, 100*time.Microsecond, 4000, 0, 10*time.Millisecond
+		})
+		others := slices.Clone(s.crowd(28, 900))
+		s.poison(s.newClient(0, 3000, 20), 0, 100, exits).late = true
+		s.awaitClients()
+		s.expect(s.exits <= 2*maxCasualties && countFailed(others) == 0, "seed %d: it ended %d processes and %d others", seed, s.exits, countFailed(others))
+	}
 }
 
 // loseMachine ends all stages on the machine of a process, and restarts none.

@@ -57,7 +57,7 @@ func eachLog(t *testing.T, test func(*testing.T, func(*setup))) {
 }
 
 func TestEveryTurnOfAConversationIsProtectedFromItsFirstToken(t *testing.T) {
-	conversation := func(t *testing.T, change func(*setup)) {
+	conversation := func(t *testing.T, change func(*setup)) (waitedInStore bool) {
 		t.Helper()
 		s := costly(t, change, replicas(4))
 		stop := s.judgeExposure()
@@ -77,11 +77,17 @@ func TestEveryTurnOfAConversationIsProtectedFromItsFirstToken(t *testing.T) {
 			s.expect(s.now-began < 2*time.Second && copied < longHistory/10, "a turn began after %v, and a copy of %d positions", s.now-began, copied)
 		}
 		stop()
+		standby := c.stream.generation.Spare(s.stages - 1)
+		waitedInStore = standby != nil && standby.Stored()
 		s.finishAfterKill(c)
+		return waitedInStore
 	}
-	eachLog(t, conversation)
+	eachLog(t, func(t *testing.T, logs func(*setup)) { conversation(t, logs) })
+	t.Run("small states", func(t *testing.T) { conversation(t, func(s *setup) { s.stateBytes = 64 }) })
 	t.Run("standbys that wait in the store", func(t *testing.T) {
-		conversation(t, func(s *setup) { s.stateBytes, s.cost = 64, 150*time.Microsecond })
+		if !conversation(t, func(s *setup) { s.stateBytes, s.cost = 64, 150*time.Microsecond }) {
+			t.Error("the standby was in its engine")
+		}
 	})
 }
 

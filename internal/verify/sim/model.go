@@ -20,6 +20,8 @@ var errInjected = errors.New("an injected failure")
 // engine is a model that costs no real time. A position's state is one word, a hash of the last
 // one and the input, so any position that is skipped, repeated or mixed up changes every token.
 type engine struct {
+	damaged bool // by a late poison
+
 	process *process
 	stage   int
 	open    int // states that are not closed
@@ -203,6 +205,9 @@ func (e *engine) run(batch []model.Step) error {
 	if e.hangsNext {
 		return e.succumb(hangs)
 	}
+	if e.damaged {
+		return e.succumb(exits)
+	}
 	if e.failsNext || e.broken || e.picky && batch[0].Position+batch[0].Count > 1 || e.flaky > 0 && w.chance(e.flaky) {
 		return e.fail(batch)
 	}
@@ -274,7 +279,7 @@ func (e *engine) step(step *model.Step) *poison {
 			last += w.random.Uint32()
 		}
 		word, output := w.compute(last, binary.LittleEndian.Uint32(step.In[i*inBytes:]), s.seed, e.stage)
-		if bad := e.poisonAt(wire.Computing, step.Position+i, word); bad != nil {
+		if bad := e.poisonAt(wire.Computing, step.Position+i, word, s.seed); bad != nil {
 			return bad
 		}
 		if w.inexact {

@@ -33,6 +33,8 @@ type poison struct {
 	effect          effect
 	task            wire.Task // that meets it
 	strikes         int
+	late            bool   // the call returns, and the next one ends the process
+	seed            uint32 // if set, the only one that meets it
 	// onSpared, if set, lets the position be computed once, and is then called. So only a rebuild meets the poison.
 	onSpared func(*process)
 	computed bool
@@ -78,11 +80,13 @@ func (c *client) meets(bad *poison) bool {
 	return bad.position < c.positions() && c.stateAt(bad.stage, bad.position) == bad.word
 }
 
-func (e *engine) poisonAt(task wire.Task, position int, word uint32) *poison {
+func (e *engine) poisonAt(task wire.Task, position int, word, seed uint32) *poison {
 	w := e.process.world
 	for _, bad := range w.poisons {
 		switch spared := bad.onSpared; {
-		case bad.word != word || bad.position != position || bad.stage != e.stage || bad.task != task:
+		case bad.word != word || bad.position != position || bad.stage != e.stage || bad.task != task || bad.seed != 0 && bad.seed != seed:
+		case bad.late:
+			e.damaged = true
 		case spared != nil:
 			bad.onSpared, bad.computed = nil, true
 			spared(e.process)
@@ -105,7 +109,7 @@ func (e *engine) poisonAt(task wire.Task, position int, word uint32) *poison {
 func (s *state) transfer(task wire.Task, from, count int) error {
 	e := s.engine
 	for position := from; position < from+count && len(e.process.world.poisons) > 0 && !e.job.hangs && !e.job.exits; position++ {
-		if bad := e.poisonAt(task, position, s.words[position]); bad != nil {
+		if bad := e.poisonAt(task, position, s.words[position], s.seed); bad != nil {
 			return e.succumb(bad.effect)
 		}
 	}
