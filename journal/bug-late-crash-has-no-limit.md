@@ -6,10 +6,10 @@
 
 **Cause.** A trial announces each of its calls, so a death outside one was no strike, and nothing else counted it. The next call of a busy engine is someone else's.
 
-**Fix.** Such a death is still no strike, so it brings no 422 and no bar. But it is one of the request's eight tries, once the holder is known to be gone. The count ends with the trial.
+**Fix.** Such a death is still no strike, so it brings no 422 and no bar. But deaths that all follow a call with one position are among the request's eight tries, once the holders are known to be gone. The count ends with the trial.
 
 **Test.** `TestAPromptThatEndsEnginesOneCallLateHasEightTries`. The tester's case ended 2 and 8 processes in two runs.
 
-**Cost.** An innocent request that loses eight holders with no two tokens between them now ends with 500, also if none was computing it. A retry of the bad prompt has eight tries again, as any does whose strikes are in doubt.
+**Cost.** An innocent request that loses eight holders, each in or just after a call with one position, ends with 500. A retry of the bad prompt has eight tries again, as any does whose strikes are in doubt.
 
-**What did not work.** Making the death a strike in doubt was dropped before it was built. Its positions are unknown, so it would add up with any real strike, and one kill in a trial's call would then convict an innocent prompt. The first test passed without the fix: its heirs were idle, so the next call was the prompt's own.
+**What did not work.** Counting every such death failed three innocent copies in `TestAKillASecondBarsNoPopularPrompt`, which had only waited in line. Making the death a strike in doubt was dropped before it was built. Its positions are unknown, so it would add up with any real strike, and one kill in a trial's call would then convict an innocent prompt. The first test passed without the fix: its heirs were idle, so the next call was the prompt's own.

@@ -214,6 +214,16 @@ func (r Record) Spent(stage int) bool {
 	})
 }
 
+// SuspectUpTo is the end of the positions of a prompt that can have caused all strikes at a stage.
+func (r Record) SuspectUpTo(stage, prompt int) int {
+	for _, s := range r.at(stage) {
+		if s.Positions != (wire.Span{}) {
+			prompt = min(prompt, s.Positions.To)
+		}
+	}
+	return prompt
+}
+
 // alike is the most strikes that one position of a failed call can have caused.
 func (r Record) alike(failure wire.Strike) (most int) {
 	for _, s := range r { // the best position is where one of their spans begins

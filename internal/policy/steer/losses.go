@@ -2,7 +2,6 @@ package steer
 
 import (
 	"fmt"
-	"slices"
 	"time"
 
 	"fernhollow.example/baton/internal/policy/health"
@@ -33,7 +32,7 @@ func (s policy) Lost(b *owner.Binding, how owner.Loss, now clock.Time) error {
 		// Each call of a trial is announced, so a death outside one is not this generation's doing.
 		if b.Role() == wire.Copying || !inCall && (!how.Died || b.Tried()) {
 			if how.Died && b.Tried() {
-				return s.excuse(g, b.Stage(), h)
+				return s.excuse(b)
 			}
 			return nil
 		}
@@ -63,12 +62,25 @@ func (s policy) Lost(b *owner.Binding, how owner.Loss, now clock.Time) error {
 	return nil
 }
 
-// excuse notes a death that is no strike. It is still one of the request's tries, since a call can leave an engine to fail in the next.
-func (s *Gateway) excuse(g *owner.Generation, stage int, ended *health.Holder) error {
-	p := s.stagePlan(g, stage)
-	p.excused = append(slices.DeleteFunc(p.excused, func(h *health.Holder) bool { return h == ended }), ended)
-	gone := slices.DeleteFunc(slices.Clone(p.excused), func(h *health.Holder) bool { return h != ended && h.Verdict != health.Gone })
-	if planOf(g).record.Certain().Struck(stage)+len(gone) >= health.MaxScattered {
+// excusedDeath is a holder that has ended outside a trial's calls, and the positions of the last that it had made.
+type excusedDeath struct {
+	holder *health.Holder
+	after  wire.Span
+}
+
+// excuse notes a death that is no strike. A call can leave an engine to fail in the next, so deaths that
+// all follow one position are still tries of the request.
+func (s *Gateway) excuse(b *owner.Binding) error {
+	g, stage := b.Generation(), b.Stage()
+	p, death := s.stagePlan(g, stage), excusedDeath{holderOf(b.Peer()), b.Call().Positions}
+	tries := planOf(g).record.Certain().Struck(stage) + 1
+	for _, earlier := range p.excused {
+		if earlier.holder.Verdict == health.Gone && earlier.after.Overlaps(death.after) {
+			tries++
+		}
+	}
+	p.excused = append(p.excused[max(len(p.excused)-maxRecent+1, 0):], death)
+	if death.after != (wire.Span{}) && tries >= health.MaxScattered {
 		return errEverywhere(stage)
 	}
 	return nil
@@ -134,6 +146,7 @@ func (s *Gateway) judge(record health.Record, stage int) error {
 func (s *Gateway) strike(b *owner.Binding, strike wire.Strike, now clock.Time) {
 	g, h := b.Generation(), holderOf(b.Peer())
 	p := planOf(g)
+	s.dropPassedStrikes(g, now) // or those that have been shared would come back as new
 	strike.Instance, strike.Stage, strike.Stream, strike.Length = h.Instance, b.Stage(), streamOf(p.sampling), g.Length()
 	strike.Tag, p.record = p.tag, s.recordOf(g, now)
 	strike.Doubtful = strike.Task == wire.Computing && !strike.Panicked && (s.amidChance(p.record, h, now) || s.passedByCopy(g, strike.Positions))

@@ -43,8 +43,7 @@ type stagePlan struct {
 	refused  *health.Holder
 	retryAt  clock.Time
 	diverged int
-	// excused are the holders that have ended outside the calls of its present trial.
-	excused []*health.Holder
+	excused  []excusedDeath // of its present trial
 	// roomlessSince is when a drain first found no memory for the stage, or 0.
 	roomlessSince clock.Time
 }

@@ -42,14 +42,14 @@ func (s *Gateway) addStandby(p *place) {
 	}
 }
 
-// protectOnTrial gives a standby to a stage on trial that would be slow to rebuild. Copies of a prompt get none, since
+// protectOnTrial gives a standby to a stage on trial that would be slow to rebuild. Copies of a prompt get none while
 // they are to be tried on one holder.
 func (s *Gateway) protectOnTrial(p *place) {
 	switch {
 	case movable(p.g, p.holder):
 	case p.spare() != nil:
 		s.tendStandby(p)
-	case s.wantsStandby(p.g, p.holder) && len(s.copiesOf(p.g)) == 0:
+	case s.wantsStandby(p.g, p.holder) && (len(s.copiesOf(p.g)) == 0 || s.trialPassed(p.g, p.stage)):
 		s.addStandby(p)
 	}
 }

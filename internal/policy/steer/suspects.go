@@ -39,6 +39,17 @@ func (s *Gateway) copiesOf(g *owner.Generation) []*owner.Generation {
 	return copies
 }
 
+// trialPassed reports whether a prompt or a copy has got past every position that could explain all its strikes at a stage.
+// The strikes stand until it has tokens, but its copies need no longer be tried on one holder.
+func (s *Gateway) trialPassed(g *owner.Generation, stage int) bool {
+	end := planOf(g).record.SuspectUpTo(stage, planOf(g).prompt)
+	return slices.ContainsFunc(append(s.copiesOf(g), g), func(other *owner.Generation) bool { return hasPassed(other, stage, end) })
+}
+
+func hasPassed(g *owner.Generation, stage, position int) bool {
+	return g.Routed() && g.Delivered() >= position && g.Current(stage).Serving() && !g.Current(stage).Unproven()
+}
+
 // holderOfCopy returns where a struck stage is being tried already, or nil. If the prompt is bad, that
 // holder is lost anyway.
 func (s *Gateway) holderOfCopy(p *place) *health.Holder {
@@ -88,7 +99,7 @@ func (s *Gateway) holdsBack(g *owner.Generation, now clock.Time) bool {
 	p := planOf(g)
 	for stage := 0; stage < s.config.Spec.Stages && len(p.record) > 0; stage++ {
 		onTrial := func(other *owner.Generation) bool { return other.Routed() && planOf(other).onTrial(stage) }
-		waits := p.onTrial(stage) && slices.ContainsFunc(s.copiesOf(g), onTrial)
+		waits := p.onTrial(stage) && slices.ContainsFunc(s.copiesOf(g), onTrial) && !s.trialPassed(g, stage)
 		// Its last try may still be under way at another gateway, which has yet to see its client hang up.
 		spent := p.record.Spent(stage) && !p.record.Doubtful(stage)
 		if waits || spent || s.sparesLast(g, stage, now) {
@@ -126,14 +137,28 @@ func (s policy) Withholds(g *owner.Generation, stage int, now clock.Time) bool {
 	return withholds
 }
 
-// refuseSuspect returns the refusal of a new request that would be kept off a last replica, and might stall.
+// refuseSuspect returns the refusal of a new request that would be kept off a last replica or behind a copy, and might stall.
 func (s *Gateway) refuseSuspect(r *owner.Request, record health.Record) error {
 	for stage := 0; stage < s.config.Spec.Stages && len(record) > 0 && !wasAccepted(r); stage++ {
 		if working := s.working(record, stage); record.Danger(stage, true, 0) == health.Likely && len(working) == 1 && servesInnocents(working[0]) {
 			return &placement.OverloadedError{Cause: "engines have just failed under this prompt, and only one replica is left", RetryAfter: 5 * time.Second}
 		}
+		if record.Trial(stage).Positions > 0 && s.inLongTrial(r, stage, record.SuspectUpTo(stage, len(r.Prompt))) {
+			return &placement.OverloadedError{Cause: "engines have just failed under this prompt, and it is being tried again", RetryAfter: 5 * time.Second}
+		}
 	}
 	return nil
+}
+
+// inLongTrial reports whether a copy of a request is on trial, and may need more than half of its time to pass a position.
+func (s *Gateway) inLongTrial(r *owner.Request, stage, position int) bool {
+	return slices.ContainsFunc(s.Generations(), func(g *owner.Generation) bool {
+		p := planOf(g)
+		if p.request != r.Names.Request || !g.Routed() || !inPrompt(g) || !p.onTrial(stage) || hasPassed(g, stage, position) {
+			return false
+		}
+		return placement.RebuildTime(holderOf(g.Current(stage).Peer()), max(position, g.Delivered())) > promptWait/2
+	})
 }
 
 // working returns the holders of a stage that a request with some record has not ended, and that could run it.

@@ -191,6 +191,27 @@ func TestAPromptThatEndsEnginesOneCallLateHasEightTries(t *testing.T) {
 	}
 }
 
+// Each kill comes just after the tokens that clear the strikes before it, and so before any round has seen them.
+func TestStrikesThatAStreamHasPassedDoNotComeBack(t *testing.T) {
+	for seed := range uint64(6) {
+		s := newSeededScript(t, seed, replicas(14), oneStage, standbys, func(s *setup) { s.gateways, s.stepDelay = 1, 0 })
+		c := s.request(20, 900)
+		s.awaitTokens(c, 5)
+		for range 4 {
+			for range 3 {
+				s.await("a live holder", func() bool { return c.done || !s.at(c, 0).dead })
+				if c.done {
+					t.Fatalf("seed %d: it ended with: %v", seed, c.err)
+				}
+				s.crash(s.at(c, 0), betweenTurns, false, false)
+			}
+			s.awaitTokens(c, 4)
+		}
+		s.verdict()
+		s.expect(c.err == nil, "seed %d: it ended with: %v", seed, c.err)
+	}
+}
+
 // loseMachine ends all stages on the machine of a process, and restarts none.
 func (s *script) loseMachine(victim *process, silent bool) {
 	for _, p := range s.processes {

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"fernhollow.example/baton/internal/policy/placement"
 	"fernhollow.example/baton/internal/protocol/owner"
 	"fernhollow.example/baton/internal/runtime/clock"
 	"fernhollow.example/baton/internal/verify/audit"
@@ -170,6 +171,44 @@ func TestAPromptThatHasLostAStageTwiceGetsAStandby(t *testing.T) {
 	}
 	s.runFor(10 * time.Second)
 	s.judgeExposure()()
+	s.finishAfterKill(c)
+}
+
+// killTwice puts a long prompt on trial, each time after it has run for a while, and waits for the holders to be back.
+func (s *script) killTwice(c *client, after time.Duration) {
+	for range 2 {
+		s.runFor(after)
+		s.after(restartDelay, s.crash(s.at(c, 0), betweenTurns, false, false))
+	}
+	s.runFor(2 * time.Second)
+}
+
+func TestCopiesDoNotStallBehindALongPromptOnTrial(t *testing.T) {
+	for _, after := range []time.Duration{2 * time.Second, 20 * time.Second} {
+		s := costly(t, replicas(6), func(s *setup) { s.stages, s.gateways, s.stateBytes = 1, 1, 64 })
+		c := s.request(5*longHistory, 2)
+		s.killTwice(c, after)
+		late := s.retry(c, c.request.Sampling.Seed+1)
+		s.awaitClients()
+		s.expect(c.err == nil && late.err == nil, "kills after %v: they ended with %v and %v", after, c.err, late.err)
+	}
+}
+
+func TestACopyIsRefusedWhileATrialHasFarToGo(t *testing.T) {
+	s := costly(t, replicas(6), func(s *setup) { s.stages, s.gateways, s.standby = 1, 1, placement.Never })
+	c := s.request(5*longHistory, 2)
+	s.killTwice(c, 20*time.Second)
+	late := s.retry(c, c.request.Sampling.Seed+1)
+	s.await("its ending", func() bool { return late.done })
+	s.expect(late.refused, "it was accepted, and ended with: %v", late.err)
+}
+
+func TestCopiesOfAPromptThatHasLostAStageTwiceGetStandbys(t *testing.T) {
+	s := costly(t, replicas(6), func(s *setup) { s.stages, s.gateways, s.stateIgnoresSampling = 1, 1, false })
+	c := s.request(2*longHistory, 100)
+	s.retry(c, c.request.Sampling.Seed+1)
+	s.killTwice(c, 2*time.Second)
+	s.awaitTokens(c, 3)
 	s.finishAfterKill(c)
 }
 
