@@ -259,8 +259,8 @@ func (s *scheduler) companyOf(v *holder.View, waiting int, now clock.Time) int {
 	return int(time.Duration(waiting)*call/trialTime) + 1
 }
 
-// addSteps lets a binding fill the job up to a number of positions, and returns how many it has added.
-func (s *scheduler) addSteps(b *holder.Binding, work holder.Work, most int) int {
+// addSteps lets a binding fill the job up to a number of positions.
+func (s *scheduler) addSteps(b *holder.Binding, work holder.Work, most int) {
 	_, positions := s.holder.Job().Size()
 	// Gathering is worth it only to save a call that costs something by itself.
 	count := s.holder.AddSteps(b, work, min(most-positions, max(s.sizes.positions-positions, 1)), s.sizes.mixed)
@@ -272,7 +272,6 @@ func (s *scheduler) addSteps(b *holder.Binding, work holder.Work, most int) int 
 		s.job.promptPositions += count
 		s.prompts.served(count)
 	}
-	return count
 }
 
 func (s *scheduler) Finished(took time.Duration, failed bool, now clock.Time) {
