@@ -8,8 +8,10 @@
 
 **Fix.** At 7 s the stage frees only the state, as it does for memory. The bindings count as no load, and they and the session stay for 30 s more. A gateway that has kept its name finds them handed back, and one that has lost it takes them over. The checker has lost the excuse, and reports a result that a healthy stage freed while the gateway was paused.
 
-**Tests.** `TestAGatewaysLongAbsenceRedoesNoStep`, `TestSeededAbsencesRedoNoStep`, `TestADeadGatewaysResultsAreNoLoad` and `TestAHolderMayNotFreeAResultWhileItsOwnerIsPaused`.
+**Tests.** `TestAGatewaysLongAbsenceRedoesNoStep`, `TestSeededAbsencesRedoNoStep`, `TestADeadGatewaysResultsAreNoLoad`, `TestAHolderMayNotFreeAResultWhileItsOwnerIsPaused` and `TestAnOwnerNeedNotGoBackToAHolderThatHandedOver`.
 
 **Cost.** A dead gateway's streams leave 8 to 12 bytes for each position, their fields and their notes at each stage for 30 s more, unless a resume takes them. A prompt also leaves its outputs. A stream that goes on from them has its stages rebuilt one after another.
 
 **What would not have done.** Remnants, which have no owner. A gateway that is cut off from the stages and not from the directory keeps its name, and would take the end of the session for the loss of the stage.
+
+**What is left.** If a gateway keeps its name through a cut from all stages, and one replica answers a permit before the others when that heals, those count as cut off and their steps run again. The simulator showed it with cuts that reset connections, in 27 of 8,000 runs of all kinds of absence.

@@ -97,3 +97,21 @@ func TestAHolderMayNotFreeAResultWhileItsOwnerIsPaused(t *testing.T) {
 		}
 	}
 }
+
+// The owner paused before the old holder heard that it was replaced, and the heir has been freed, having run no step.
+func TestAnOwnerNeedNotGoBackToAHolderThatHandedOver(t *testing.T) {
+	s := newScene(Options{AllFaults: true})
+	s.token(1, 0)
+	s.step(Stepped, 0, 1, 0, 1)
+	s.accept(1, 2, 1, 1)
+	s.bind(0, 3, 2)
+	s.end(Cancelled)
+	s.generation++
+	s.do(0, Event{Kind: Began, Count: 2, Value: 2, Source: s.generation - 1, Stage: 1})
+	s.bind(0, 3, 0)
+	s.recompute(3)
+	s.end(Completed)
+	if r := s.Finish(s.now); !r.OK() {
+		t.Error(r)
+	}
+}

@@ -36,6 +36,8 @@ type relic struct {
 	// forsaken is the end of its results, if its holder ended it only for want of news from its owner.
 	forsaken int32
 	resume   int32
+	// handedOver means that its reader has had all its results.
+	handedOver bool
 }
 
 // forsaken is as in relic. A holder that has a reason of its own gives a binding up at once, and a call that fails produces nothing.
@@ -58,7 +60,10 @@ func (c *Checker) remainsOf(g *generation) *remains {
 		if b.current != never && b.before == nil {
 			began = b.wasBound
 		}
-		r.bindings = append(r.bindings, relic{b.stage, b.number, began, b.wasFreed, b.stepped(), c.failed(g, b), b.heir, g.forsaken(b), int32(b.resume)})
+		r.bindings = append(r.bindings, relic{
+			stage: b.stage, number: b.number, began: began, freed: b.wasFreed, stepped: b.stepped(), failed: c.failed(g, b), heir: b.heir,
+			forsaken: g.forsaken(b), resume: int32(b.resume), handedOver: b.after != nil && b.lost == never,
+		})
 	}
 	return r
 }
@@ -86,6 +91,9 @@ func (t *trial) earlierSelves() (selves []*remains) {
 	return selves
 }
 
+// relaunched reports whether the generation goes on with a stream that its own owner had been giving tokens to.
+func (g *generation) relaunched() bool { return g.brought < g.prompt }
+
 // legacy is what an earlier generation had done at one stage, when a binding of its resume came there.
 type legacy struct {
 	// The ends of all its steps, and of those on bindings that did not fail. Of those, the same holder
@@ -111,6 +119,7 @@ func (t *trial) legacyOf(r *remains, b *binding) (l legacy) {
 		case gone || !old.began.precedes(b.wasBound):
 		case old.began.process == b.holder && r.id == t.earlier:
 			l.kept = max(l.kept, old.stepped)
+		case old.handedOver && t.relaunched(): // its owner goes to the heir, whose work is a rebuild
 		case !old.failed && !t.outOfReach(old.began.process, t.owner, b.wasBound.at, false):
 			l.keptElsewhere = max(l.keptElsewhere, old.stepped)
 		}
@@ -165,7 +174,7 @@ func (t *trial) checkResumed(b *binding, selves []*remains) {
 			t.fail(StepOnce, "%v stepped position %d again, though its holder had the result from before the resume", b, from)
 		case t.requeued && earlier.id == t.earlier && left.sound > from:
 			t.fail(StepOnce, "%v stepped position %d again, which was under way when the turn in memory ended", b, from)
-		case t.brought < t.prompt && earlier.id == t.earlier && left.forsaken > from:
+		case t.relaunched() && earlier.id == t.earlier && left.forsaken > from:
 			t.fail(StepOnce, "%v stepped position %d again, whose result a healthy holder had freed while the owner was away", b, from)
 		case left.keptElsewhere > from:
 			t.fail(StepOnce, "%v stepped position %d again, though a healthy holder had the result from generation %x", b, from, earlier.id)
