@@ -34,7 +34,7 @@ type HolderStats struct {
 	Live, Spares int
 	// ReservedBytes is what the live ones are expected to grow to.
 	ReservedBytes int64
-	// HeldBytes is the state, logs and stored chunks in memory, and DiskBytes the chunks on the disk.
+	// HeldBytes is the state, logs, kept results and stored chunks in memory, and DiskBytes the chunks on the disk.
 	HeldBytes, DiskBytes int64
 	// KeptBytes is the finished turns, wherever they are.
 	KeptBytes int64

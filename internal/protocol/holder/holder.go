@@ -65,7 +65,7 @@ type Stats struct {
 	Live, Spares int
 	// ReservedBytes is what the live ones are expected to grow to.
 	ReservedBytes int64
-	// HeldBytes is the state, logs and stored chunks in memory, and DiskBytes the chunks on the disk.
+	// HeldBytes is the state, logs, remnants and stored chunks in memory, and DiskBytes the chunks on the disk.
 	HeldBytes, DiskBytes int64
 	// KeptBytes is the finished turns, wherever they are.
 	KeptBytes int64
@@ -184,6 +184,11 @@ func (h *Holder) Stats() Stats {
 	load := h.scheduler.Report(true, h.tickedAt)
 	stats.Backlog, stats.Lag, stats.Waiting = load.Backlog, load.Lag, len(h.memory.waiting)
 	stats.HeldBytes, stats.DiskBytes, stats.KeptBytes = h.store.Memory(), h.store.OnDisk(), h.store.Kept()
+	for _, list := range [][]remnant{h.remnants.cut, h.remnants.finished} {
+		for _, r := range list {
+			stats.HeldBytes += r.claimed
+		}
+	}
 	for _, b := range h.bindings {
 		stats.HeldBytes += h.heldBy(b)
 		if b.offered {

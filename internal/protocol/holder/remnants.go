@@ -52,6 +52,9 @@ func (h *Holder) remnantBytes(b *binding) int64 {
 // Remnants is the number of ended generations of which the holder keeps only the results.
 func (h *Holder) Remnants() int { return len(h.remnants.cut) + len(h.remnants.finished) }
 
+// ResultBytes is as in wire.Report.Results.
+func (h *Holder) ResultBytes() int64 { return h.remnants.bytes }
+
 // shed frees a retired binding's state, and the rest too unless a resume may come for it.
 func (h *Holder) shed(b *binding, now clock.Time) {
 	if b.dropped || b.remnant {

@@ -339,6 +339,11 @@ func (w *world) awaitZeroState() {
 	if !w.runUntil(absenceLimit, func() bool { return !slices.ContainsFunc(w.processes, awaitsGateway) }) {
 		w.problem("a stage still keeps results for a lost gateway, %v after their state", absenceLimit)
 	}
+	for _, p := range w.processes {
+		if !p.dead && p.holder != nil && p.holder.Empty() && p.holder.Remnants()+p.holder.Unattended() == 0 && p.holder.ResultBytes() != 0 {
+			w.problem("%v keeps no results, and counts %d bytes of them", p, p.holder.ResultBytes())
+		}
+	}
 	if !w.runUntil(cacheMoveLimit, func() bool { return !slices.ContainsFunc(w.processes, (*process).movesCache) }) {
 		w.problem("a draining stage still hands its stored turns on, after %v", cacheMoveLimit)
 	}
