@@ -14,4 +14,4 @@
 
 **What would not have done.** Remnants, which have no owner. A gateway that is cut off from the stages and not from the directory keeps its name, and would take the end of the session for the loss of the stage.
 
-**What is left.** If a gateway keeps its name through a cut from all stages, and one replica answers a permit before the others when that heals, those count as cut off and their steps run again. The simulator showed it with cuts that reset connections, in 27 of 8,000 runs of all kinds of absence.
+**What is left.** If a gateway keeps its name through a cut from all stages, and one replica answers a permit before the others when that heals, those count as cut off and their steps run again. In the simulator, 27 of 8,000 runs with all kinds of absence redid a step, and this was the cause in the nine that were read.
