@@ -8,7 +8,9 @@
 
 **Fix.** At 7 s the stage frees only the state, as it does for memory. The bindings count as no load, and they and the session stay for 30 s more. A gateway that has kept its name finds them handed back, and one that has lost it takes them over. The checker has lost the excuse, and reports a result that a healthy stage freed while the gateway was paused.
 
-**Tests.** `TestAGatewaysLongAbsenceRedoesNoStep`, `TestSeededAbsencesRedoNoStep`, `TestADeadGatewaysResultsAreNoLoad`, `TestAHolderMayNotFreeAResultWhileItsOwnerIsPaused` and `TestAnOwnerNeedNotGoBackToAHolderThatHandedOver`.
+A sweep then showed a second pause between a new launch and its orders. The next launch named a generation that no stage knew, and computed everything again. A stream that cannot resume now takes over by its tag.
+
+**Tests.** `TestAGatewayThatPausesAgainAsItGoesOnRedoesNoStep`, `TestAGatewaysLongAbsenceRedoesNoStep`, `TestSeededAbsencesRedoNoStep`, `TestADeadGatewaysResultsAreNoLoad`, `TestAHolderMayNotFreeAResultWhileItsOwnerIsPaused` and `TestAnOwnerNeedNotGoBackToAHolderThatHandedOver`.
 
 **Cost.** A dead gateway's streams leave 8 to 12 bytes for each position, their fields and their notes at each stage for 30 s more, unless a resume takes them. A prompt also leaves its outputs. A stream that goes on from them has its stages rebuilt one after another.
 

@@ -135,3 +135,23 @@ func TestStagesThatAllLoseTheDirectoryRedoNoStep(t *testing.T) {
 		s.expect(s.stepsAgain() == 0, "stage %d: %d steps ran again", stage, s.stepsAgain())
 	}
 }
+
+// The second time, the gateway names a generation of which no stage has heard.
+func TestAGatewayThatPausesAgainAsItGoesOnRedoesNoStep(t *testing.T) {
+	s := newScript(t)
+	s.patient = true
+	s.plainStreams(1, 80)
+	gateway, watch := s.gateway(), s.watch
+	s.watch = func(p *process, e *audit.Event) {
+		if watch(p, e); e.Kind == audit.Began {
+			s.watch = watch
+			s.after(3*time.Second, s.freeze(gateway, beforeFlush, false))
+		}
+	}
+	heal := s.block(s.at(s.clients[0], 2), gateway) // so that the token in flight has not arrived
+	s.after(3*time.Second, s.freeze(gateway, betweenTurns, false))
+	s.await("a new instance", func() bool { return s.restarts > 0 })
+	heal()
+	s.finish()
+	s.expect(s.restarts == 2 && s.stepsAgain() == 0, "it lost its name %d times, and %d steps ran again", s.restarts, s.stepsAgain())
+}
