@@ -14,6 +14,8 @@
 
 **A second shape** came as seed 83015777. Computing what a lost binding had found stored counts once. But a first heir's mark rose only with news of those very positions, so a second heir's rebuild counted again. The mark now also rises with news of later ones, and with what an heir of the last stage has delivered (`TestASecondRebuildOfAStoredPromptIsNoProgress`).
 
+**A third shape** came as seed 97022381. Only the first stage had a prompt stored, and the second's report was held up for 7 s. It then counted, since the last stage had those positions, though only from that very binding. What an earlier stage has stored no longer makes a stage's reports count (`TestLateNewsOfPositionsThatHavePassedIsNoProgress`).
+
 **Still open,** as `untold-progress-counts-twice`. An owner never learns how far a lost binding got after its last message. If its heir needs long for those positions, they count again, and the ending comes late. Seed 81004277 once showed 35 s, on a network that never healed. `TestARebuildOfWhatALostHeirNeverToldOfIsNoProgress` shows 45 s, and is expected to fail.
 
 To the owner, an heir that was quick and one that had computed nothing look the same once they are cut off. So it must either let the second heir go on, or fail a prompt that advances through new positions. It does the first. More frequent reports would narrow the gap after a kill, and not after a cut.

@@ -21,8 +21,8 @@ func (b *Binding) takeAdvanced(m *wire.Advanced, now clock.Time) {
 	}
 	// The last stage's own count if it computes what its lost predecessor had found.
 	hidden := !slices.ContainsFunc(g.slots[min(b.stage+1, len(g.slots)-1):], lacks)
-	// If no stage has found them stored, later ones have them only because they have passed before.
-	hidden = hidden && (slices.ContainsFunc(g.slots, func(s slot) bool { return s.reused >= m.Length }) ||
+	// If no stage from this one on has found them stored, later ones have them only because they have passed before.
+	hidden = hidden && (slices.ContainsFunc(g.slots[b.stage:], func(s slot) bool { return s.reused >= m.Length }) ||
 		slices.ContainsFunc(g.slots[b.stage+1:], func(s slot) bool { return s.ahead >= m.Length }))
 	slot := &g.slots[b.stage]
 	mark := &slot.advanced

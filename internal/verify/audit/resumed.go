@@ -20,8 +20,10 @@ type remains struct {
 	brought     int
 	accepted    int32 // by the owner
 	// hungUp means that its client left it, though perhaps only as it completed.
-	hungUp   bool
-	bindings []relic
+	hungUp bool
+	// requeuedFrom is the generation whose turn in memory it follows, or 0.
+	requeuedFrom uint64
+	bindings     []relic
 }
 
 // relic is what remains of a binding.
@@ -51,6 +53,9 @@ func (g *generation) forsaken(b *binding) int32 {
 
 func (c *Checker) remainsOf(g *generation) *remains {
 	r := &remains{id: g.id, began: g.began, last: g.last, brought: g.brought, hungUp: g.ended != never && (g.ending == Cancelled || g.ending == Completed)}
+	if g.requeued {
+		r.requeuedFrom = g.earlier
+	}
 	for _, b := range g.bindings {
 		if b.isOwner() {
 			r.accepted = b.reach(Accepted, never)
@@ -168,7 +173,7 @@ func (t *trial) checkResumed(b *binding, selves []*remains) {
 		if min(left.stepped, end) <= from {
 			continue
 		}
-		redone, late = max(redone, min(left.stepped, end)-from), late || earlier.hungUp && !t.requeued
+		redone, late = max(redone, min(left.stepped, end)-from), late || earlier.hungUp && !t.wasRequeued(earlier, selves)
 		switch {
 		case left.kept > from:
 			t.fail(StepOnce, "%v stepped position %d again, though its holder had the result from before the resume", b, from)
@@ -184,4 +189,9 @@ func (t *trial) checkResumed(b *binding, selves []*remains) {
 	if late {
 		t.report.AbandonedSteps += int(redone)
 	}
+}
+
+// wasRequeued reports whether an earlier generation ended with a turn in memory, which the record also calls cancelled.
+func (t *trial) wasRequeued(earlier *remains, selves []*remains) bool {
+	return t.requeued && t.earlier == earlier.id || slices.ContainsFunc(selves, func(r *remains) bool { return r.requeuedFrom == earlier.id })
 }

@@ -8,6 +8,7 @@ import (
 
 	"fernhollow.example/baton/internal/policy/placement"
 	"fernhollow.example/baton/internal/protocol/owner"
+	"fernhollow.example/baton/internal/protocol/wire"
 	"fernhollow.example/baton/internal/verify/audit"
 	"fernhollow.example/baton/internal/verify/known"
 )
@@ -55,4 +56,27 @@ func TestARebuildOfWhatALostHeirNeverToldOfIsNoProgress(t *testing.T) {
 		late = errors.New(r.Violations[0].What)
 	}
 	known.Fails(t, "untold-progress-counts-twice", late)
+}
+
+// Only the first stage has the prompt stored. The second's report is held up, and then it gets no more inputs.
+func TestLateNewsOfPositionsThatHavePassedIsNoProgress(t *testing.T) {
+	s := costly(t, replicas(1), func(s *setup) { s.stages, s.cost, s.window = 3, 2*time.Millisecond, 256 })
+	first := s.request(longHistory, 2)
+	later := []*process{s.at(first, 1), s.at(first, 2)}
+	s.awaitClients()
+	s.runFor(40 * time.Second)
+	for _, p := range later {
+		s.crash(p, betweenTurns, false, false)()
+	}
+	s.runFor(5 * time.Second)
+	next := s.ask(first, 2)
+	s.next(audit.Stepped, 1)
+	s.runFor(2*wire.AdvancedEvery - 30*time.Millisecond)
+	heal := s.block(s.at(next, 1), s.gateway())
+	s.runFor(60 * time.Millisecond)
+	s.block(s.at(next, 0), s.at(next, 1))
+	s.runFor(12 * time.Second)
+	heal()
+	s.runFor(19 * time.Second)
+	s.expect(errors.Is(next.err, owner.ErrStalled), "31 s after its last progress, it has ended with: %v", next.err)
 }

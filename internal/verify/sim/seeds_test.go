@@ -175,6 +175,8 @@ func TestSeedsThatOnceFailed(t *testing.T) {
 		"the end of a rebuild was counted as steps":                                 {70054774, 91008528, 93018062, 94041850},
 		"a spare ran steps while its stage was sought":                              {83021892},
 		"a last request began as the poisonous one did":                             {93021549},
+		"a step that a hang-up had left was counted against a later turn in memory": {95280478, 97016650},
+		"late news of positions that had passed counted as progress":                {97022381},
 		"a simulated newcomer asked for a drain once dead":                          {23527385},
 	} {
 		for _, seed := range seeds {
