@@ -9,8 +9,12 @@ import (
 	"fmt"
 	"io"
 	"log/slog"
+	"net"
 	"net/http"
+	"reflect"
 	"time"
+
+	"go.etcd.io/etcd/server/v3/etcdserver/api/rafthttp"
 
 	"fernhollow.example/baton/directory/etcd/internal/dial"
 )
@@ -33,7 +37,22 @@ const (
 )
 
 func newPeerClient(config *tls.Config) *http.Client {
-	return &http.Client{Timeout: callTimeout, Transport: &http.Transport{TLSClientConfig: dial.WithPass(config, dial.Urgent, "http/1.1")}}
+	return &http.Client{Timeout: callTimeout, Transport: &http.Transport{DialContext: dialPeer, TLSClientConfig: dial.WithPass(config, dial.Urgent, "http/1.1")}}
+}
+
+func dialPeer(ctx context.Context, _, address string) (net.Conn, error) {
+	return dial.Member(ctx, address)
+}
+
+// useOwnDialer has Raft give up a connection whose path is broken. etcd's own would wait for TCP, which after
+// a cut may take as long again. The transport must have no peers, and offers no hook.
+func useOwnDialer(transport *rafthttp.Transport) {
+	for _, name := range []string{"streamRt", "pipelineRt"} {
+		field := (*http.RoundTripper)(reflect.ValueOf(transport).Elem().FieldByName(name).Addr().UnsafePointer())
+		own := (*field).(*http.Transport).Clone()
+		own.DialContext = dialPeer
+		*field = own
+	}
 }
 
 func (m *Member) newPeerServer() *http.Server {

@@ -73,6 +73,7 @@ func (s *server) installScreen(term uint64) {
 	s.screen = &screen{Transport: transport, Raft: s.etcd, server: s, floor: term}
 	s.screen.term.Store(term)
 	transport.RemoveAllPeers() // each keeps the receiver that it was started with
+	useOwnDialer(transport)
 	transport.Raft, *field = s.screen, s.screen
 	self := uint64(s.etcd.MemberID())
 	if term != 0 {
