@@ -15,11 +15,13 @@ Its first version failed 30 of 120 seeds. The causes are in the files that name 
 
 ## Still failing
 
-Of 2,500 seeds from 5,000 and 6,000, three failed, and one of those has been [mended](bug-turn-loses-its-save.md). So the mode is not part of a plain `make sim`. Any change of timing draws others. The two that are left concern prompts with no token yet.
+Of 3,500 seeds from 5,000, 6,000 and 8,000, five failed, and one of those has been [mended](bug-turn-loses-its-save.md). So the mode is not part of a plain `make sim`. Any change of timing draws others.
 
 | Seed | What |
 | --- | --- |
 | 5328 | 4.001 s at the first of three stages with large logs. Its copy may not pass the last stage's, which stood still for 5 s. A rebuild would have run beside the last stage's own work on the same positions, but the judge looks only one stage ahead |
 | 6335 | 7.4 s, just as the 40 s after a loss ran out. Two heirs were still computing a prompt that the lost stage had found stored, and an heir is copied only once it has caught up |
+| 8236 | A stream waited 5.06 s. A machine froze while the last copies were still being remade after a drain, with two replicas and large logs. Noticing that took a second |
+| 8252 | 11.7 s, just after a peer had won the rebuild of a prompt with no token yet. Not traced further |
 
 Seed 701 showed [reserves that held up other copies](bug-reserve-starves-standby.md). Seed 1199 once showed 6.6 s during drains that overlapped, and could not be brought back.
