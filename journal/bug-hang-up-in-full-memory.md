@@ -10,7 +10,7 @@
 
 **Tests.** `TestAPromptResumeRedoesNoStepInFullMemory`, `TestALateResumeRedoesNoStepInFullMemory`, `TestALateResumeRedoesNoStepOnADrainingStage`, `TestAResumeOfAFinishedStreamRedoesNoStep`, `TestADrainHandsOnTheResultsOfAFinishedStream`, `TestADrainWaitsForTheResultsThatItCannotHandOn`, `TestTheResultsOfAFinishedStreamOutlastOtherWork` and `TestAHangUpCostsOtherStreamsNothing`.
 
-**Cost.** A resumable stream leaves 2 KiB, and 8 to 12 bytes for each position, at each stage for 5 s. A resume of a remnant rebuilds its stages one after another. A drain can last until 5 s after any hang-up, and with no peer until 5 s after a resumable stream has completed. Accepted work that needs the memory of remnants waits for them, up to 5 s, and [new work is refused](bug-results-fill-memory.md).
+**Cost.** A resumable stream leaves 2 KiB, and 8 to 12 bytes for each position, at each stage for 5 s. A drain can last until 5 s after any hang-up, and with no peer until 5 s after a resumable stream has completed. Accepted work that needs the memory of remnants waits for them, up to 5 s, and [new work is refused](bug-results-fill-memory.md).
 
 **What did not work.**
 

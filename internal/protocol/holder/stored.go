@@ -91,6 +91,7 @@ func (h *Holder) noteReuse(b *binding, earlier bool, now clock.Time) {
 	switch b.role {
 	case wire.Current:
 		m.After, m.Followed = h.followed(b)
+		m.Stateless = b.stateless
 		h.coder.Send(b.owner.link, m)
 	case wire.Copying: // it matters only once the copy has taken over
 		h.coder.SendLater(b.owner.link, m)

@@ -25,6 +25,7 @@ type slot struct {
 	inherited int // see wire.Reused
 	found     int // likewise
 	continues bool
+	stateless bool // see wire.Reused
 	adopted   bool // that standby has been asked for
 }
 

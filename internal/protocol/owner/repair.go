@@ -36,8 +36,9 @@ func (o *Owner) repair(g *Generation, now clock.Time) {
 func (o *Owner) sealReaders(g *Generation, stage int, now clock.Time) (order wire.Activate, done bool) {
 	old, spare := g.slots[stage].current, g.slots[stage].spare
 	// What a binding computed before it handed back is read to the end, so that no step is redone.
+	// But if it has no state and has delivered it all, its reader's heir would have it recompute that log.
 	at := 0
-	if old.phase == yielded {
+	if old.phase == yielded && (!g.slots[stage].stateless || old.final > g.in.Cursor) {
 		at = old.final
 	}
 	order.Resume, done = old.resume, true
@@ -62,6 +63,10 @@ func (o *Owner) sealReaders(g *Generation, stage int, now clock.Time) (order wir
 		// A reader that has handed back leaves the rest of this log to its heir. If there is no rest, it is
 		// not waited for: it may need a source itself, to recompute a log that it has forgotten.
 		if next.current.phase == lost || next.current.phase == yielded && at > next.current.final {
+			return order, false
+		}
+		// A reader with no state goes first. This stage's heir would serve nothing until it had matched all that it has read.
+		if next.stateless && next.current.phase != serving && old.phase == yielded && next.inherited <= old.final {
 			return order, false
 		}
 		if next.spare != nil && next.spare.source == old.id {
@@ -118,6 +123,7 @@ func (o *Owner) activate(g *Generation, stage int, order wire.Activate, now cloc
 	b.role, b.resume, b.source, b.trial = wire.Current, order.Resume, order.Source.Binding, order.Trial
 	b.seal.Source, b.sealed = 0, nil // it reads again, so what it said as a spare no longer holds
 	slot.current, slot.spare, slot.continues, slot.inherited, g.movedAt = b, nil, false, 0, g.history.Len()
+	slot.stateless = false
 	old.noteRecomputed()
 	b.noteHeadStart()
 	o.record(audit.Event{Kind: audit.Current, Stage: stage, Binding: b.id, From: order.Resume}, g, now)
@@ -173,7 +179,7 @@ func (o *Owner) takeReused(b *Binding, m *wire.Reused) {
 	}
 	slot := &b.generation.slots[b.stage]
 	b.generation.reused, slot.reused, slot.inherited, slot.continues = true, m.Length, m.Inherited, m.Earlier
-	slot.found = m.Found
+	slot.found, slot.stateless = m.Found, m.Stateless
 	o.followEarlier(b, m)
 	if g := b.generation; len(m.Followed) > len(g.followed) && g.Fresh() && m.After == g.historySum(g.known) {
 		g.followed = m.Followed
@@ -185,11 +191,22 @@ func (o *Owner) takeReused(b *Binding, m *wire.Reused) {
 func (o *Owner) takeYielded(b *Binding, m *wire.Yielded, now clock.Time) {
 	if m.Stateless && b.role == wire.Current {
 		o.HandOver(b.generation, b.stage, reasons[wire.Full], true, now)
+		o.handOverStateless(b.generation, now)
 	}
 	if b.phase == yielding {
 		b.phase, b.final, b.leftAt = yielded, m.Length, now
 		o.repair(b.generation, now)
 		o.config.Policy.Changed(b.generation)
+	}
+}
+
+// handOverStateless is for when a stage needs an heir. Those that a resume found with no state will too, and each
+// would otherwise ask only once the one before it had been rebuilt.
+func (o *Owner) handOverStateless(g *Generation, now clock.Time) {
+	for stage := range g.slots {
+		if g.slots[stage].stateless {
+			o.HandOver(g, stage, reasons[wire.Full], true, now)
+		}
 	}
 }
 

@@ -148,6 +148,8 @@ type Reused struct {
 	Inherited int
 	// Earlier means that they are those of Bind.Earlier, and not of the store.
 	Earlier bool
+	// Stateless means that it has only their results, and will hand back at its first new input.
+	Stateless bool
 	// Found is how many came from the store, when this binding or the earlier one began.
 	Found int
 	// Standby has the low bits of the instance that last copied the earlier binding, or 0.
@@ -162,7 +164,7 @@ func (m *Reused) fields(c *codec.Codec) {
 	c.Uint64(&m.Binding)
 	c.Count(&m.Length)
 	c.Count(&m.Inherited)
-	c.Bool(&m.Earlier)
+	c.Flags(&m.Earlier, &m.Stateless)
 	c.Count(&m.Found)
 	c.Uint32(&m.Standby)
 	codec.List(c, &m.Followed, (*codec.Codec).Uint32)
