@@ -39,6 +39,6 @@ A member that returns with the history that was lost [joins again](bug-spliced-l
 - A new incarnation for new claims after every restart breaks the promise that only a wipe changes it, and an outside store cannot order two incarnations. It is used only for earlier releases, which know no lift and would otherwise grant small numbers after large ones. The live page then took such a node for a new cluster, and now goes by the others (`TestANodeOfAnEarlierReleaseDoesNotRenameTheCluster`).
 - Raft's term is no sign of a restore: the lost history may have reached the same one.
 
-**What cannot be done.** A volume's snapshot keeps the inode too, so it still votes if its witnesses are gone. To refuse it, two of three could never resume (`snapshot-votes-with-no-witness`).
+**What cannot be done.** A volume's snapshot keeps the inode too, so it still votes if its witnesses are gone. To refuse it, two of three [could never resume](directory-limits.md) (`snapshot-votes-with-no-witness`).
 
 An operator's etcd says nothing when it restarts, so there is no moment at which to lift. Numbers from the clock in every claim would keep epochs apart, but not holders: a claim would also have to wait a lease every time, in case the store had just forgotten one. Nodes that run do notice, at their next renewal. So that assumption stays.
