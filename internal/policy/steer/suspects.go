@@ -79,6 +79,12 @@ func (s *Gateway) launchUnlessBarred(g *owner.Generation, now clock.Time) {
 	if inPrompt(g) && len(p.record) > 0 {
 		bar = s.barOf(s.charges.of(p.request, now), now)
 	}
+	// The generation that made the last try may have ended before that could be judged.
+	for stage := 0; bar == nil && stage < s.config.Spec.Stages; stage++ {
+		if !p.record.Doubtful(stage) {
+			bar = s.judge(p.record, stage)
+		}
+	}
 	switch {
 	case errors.Is(bar, placement.ErrOverloaded): // it waits until they are gone or back
 	case bar != nil:
