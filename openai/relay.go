@@ -1,18 +1,15 @@
 package openai
 
 import (
-	"bufio"
 	"bytes"
 	"context"
 	"errors"
-	"fmt"
 	"io"
 	"log"
 	"net"
 	"net/http"
 	"net/http/httputil"
 	"net/url"
-	"strings"
 	"time"
 
 	"fernhollow.example/baton"
@@ -75,13 +72,14 @@ func (s *Server) relay(w http.ResponseWriter, r *http.Request, account *account)
 	}
 	connlimit.KeepAlive(w, r)
 	for _, other := range others[:min(len(others), relayTries)] {
-		err := checkPulse(r.Context(), other)
-		if err == nil {
-			err = passOn(w, r, body, other.URL, func() {
+		err := s.targets.watch(r.Context(), other, func(ctx context.Context, c *call) error {
+			return passOn(w, r.WithContext(ctx), body, other.URL, func(reply *http.Response) {
+				c.answered.Store(true)
+				c.ReadCloser, reply.Body = reply.Body, c
 				letGo()
 				s.connections.replies.add(conn)
 			})
-		}
+		})
 		switch {
 		case err == nil:
 			return true, nil
@@ -97,29 +95,9 @@ func (s *Server) relay(w http.ResponseWriter, r *http.Request, account *account)
 	return false, nil
 }
 
-// checkPulse returns nil if the gateway is at its URL and not frozen. Its answer to a resume may rightly take long.
-func checkPulse(ctx context.Context, other baton.OtherGateway) error {
-	ctx, cancel := context.WithTimeout(ctx, relayPulseTime)
-	defer cancel()
-	request, err := http.NewRequestWithContext(ctx, http.MethodGet, strings.TrimSuffix(other.URL, "/")+"/pulse", nil)
-	if err != nil {
-		return err
-	}
-	reply, err := relayTransport.RoundTrip(request)
-	if err != nil {
-		return err
-	}
-	defer reply.Body.Close()
-	line, err := bufio.NewReader(reply.Body).ReadSlice('\n')
-	if err == nil && !bytes.Contains(line, fmt.Appendf(nil, `"version":%q`, other.ModelVersion)) {
-		return fmt.Errorf("the answer is not the pulse of version %s", other.ModelVersion)
-	}
-	return err
-}
-
 // passOn sends a request to a gateway and, if that takes it, calls taken and copies the reply, cut and all.
 // It returns an error only if it has sent the client nothing.
-func passOn(w http.ResponseWriter, r *http.Request, body []byte, to string, taken func()) error {
+func passOn(w http.ResponseWriter, r *http.Request, body []byte, to string, taken func(*http.Response)) error {
 	target, err := url.Parse(to)
 	if err != nil {
 		return err
@@ -137,7 +115,7 @@ func passOn(w http.ResponseWriter, r *http.Request, body []byte, to string, take
 			switch reply.StatusCode {
 			case http.StatusOK, http.StatusUnprocessableEntity, http.StatusInternalServerError:
 				w.Header().Del(requestIDHeader) // the reply has it too
-				taken()
+				taken(reply)
 				return nil
 			}
 			return errNotTaken

@@ -3,9 +3,11 @@ package openai
 import (
 	"bufio"
 	"errors"
+	"fmt"
 	"io"
 	"net/http"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -100,4 +102,92 @@ func TestAResumeThatNoOtherGatewayTakesIsAnsweredHere(t *testing.T) {
 	await(t, "it to see both", func() bool { return len(newer.gateway.GatewaysFor(cursor, "")) == 2 })
 	newer.post(ask(resumableEight), cursorHeader, cursor, relayedHeader, "1").wantError(http.StatusConflict, "other_model")
 	newer.post(ask(resumableEight+`,"seed":1`), cursorHeader, cursor).wantError(http.StatusConflict, "other_model")
+}
+
+// freezable is a gateway whose pulse stops when frozen is closed.
+func (c *cluster) freezable(change func(*Server)) (f *front, frozen chan struct{}) {
+	frozen = make(chan struct{})
+	return c.front(change, func(s *Server) {
+		read := s.pulses.read
+		s.pulses.read = func() baton.Pulse {
+			select {
+			case <-frozen:
+				<-c.t.Context().Done()
+			default:
+			}
+			return read()
+		}
+	}), frozen
+}
+
+func TestAResumeDoesNotWaitForAGatewayThatFreezesUnderIt(t *testing.T) {
+	t.Parallel()
+	for _, answers := range []bool{false, true} {
+		t.Run(fmt.Sprint("answers=", answers), func(t *testing.T) {
+			t.Parallel()
+			c := newCluster(t).start(1)
+			arrived := make(chan struct{})
+			old, frozen := c.freezable(func(s *Server) {
+				serve := s.http.Handler
+				s.http.Handler = http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+					if r.Header.Get(relayedHeader) == "" {
+						serve.ServeHTTP(w, r)
+						return
+					}
+					_, _ = io.Copy(io.Discard, r.Body)
+					if answers {
+						_ = http.NewResponseController(w).Flush()
+					}
+					close(arrived)
+					select {
+					case <-r.Context().Done():
+					case <-time.After(15 * time.Second):
+					}
+				})
+			})
+			newer := c.upgraded(old)
+			cursor := old.post(ask(resumableEight)).Header.Get(startHeader)
+			var patient atomic.Bool
+			go func() {
+				<-arrived
+				time.Sleep(relayPulseTime + 3*pulseInterval)
+				patient.Store(true)
+				close(frozen)
+			}()
+			rest := newer.post(ask(resumableEight), cursorHeader, cursor)
+			if !answers {
+				rest.wantError(http.StatusConflict, "other_model")
+			} else if _, err := io.ReadAll(rest.Body); !errors.Is(err, io.ErrUnexpectedEOF) {
+				t.Errorf("the stream ended with %v, and was not cut", err)
+			}
+			if !patient.Load() {
+				t.Error("it gave up on a gateway that had a pulse")
+			}
+			wantSame(t, newer.arrivals.longestWait(), 0)
+		})
+	}
+}
+
+func TestResumesThatArePassedOnShareOnePulse(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t).start(1)
+	old := c.front()
+	newer := c.upgraded(old)
+	listeners := func() int {
+		old.connections.pulses.mu.Lock()
+		defer old.connections.pulses.mu.Unlock()
+		return old.connections.pulses.count
+	}
+	release := c.holdAt(len("hi") + 2)
+	var streams []response
+	for range 3 {
+		cursor := old.post(ask(resumableEight)).Header.Get(startHeader)
+		streams = append(streams, newer.post(ask(resumableEight), cursorHeader, cursor))
+	}
+	await(t, "one listener", func() bool { return listeners() == 1 })
+	release()
+	for _, rest := range streams {
+		wantSame(t, len(rest.events()), 8+2)
+	}
+	await(t, "it to leave", func() bool { return listeners() == 0 })
 }

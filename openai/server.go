@@ -71,6 +71,7 @@ type Server struct {
 	mayParse        func(*account) bool
 	intake          *intake
 	arrivals        arrivals
+	targets         targets
 	writers         *writers
 	pause           pause
 	pulses          *pulses
@@ -94,6 +95,7 @@ func NewServer(config Config) *Server {
 		bodies:      newBodies(spec.MaxPositions),
 		connections: newConnections(logger),
 		intake:      newIntake(),
+		targets:     targets{all: map[baton.OtherGateway]*target{}},
 		writers:     startWriters(config.Gateway.NoteDeliveryWait),
 	}
 	s.pulses = newPulses(config.Gateway, s.readPulse, &s.arrivals)
