@@ -38,12 +38,13 @@ type search struct {
 	choices []func(version string) bool
 	doubts  int
 
-	tried   []*gateway
-	lacking []*gateway // they answered that they do not have the model
-	unable  bool       // some gateway said that it can serve nobody
-	refused bool       // for load
-	mute    int        // gateways that said that their tokenizer is lost
-	answer  error      // the one that says most so far
+	tried    []*gateway
+	lacking  []*gateway // they answered that they do not have the model
+	unable   bool       // some gateway said that it can serve nobody
+	refused  bool       // for load
+	rejected bool       // by some gateway, whatever the others said
+	mute     int        // gateways that said that their tokenizer is lost
+	answer   error      // the one that says most so far
 }
 
 // newSearch takes the connection that was lost, if the request is a resume.
@@ -265,6 +266,7 @@ func (s *search) note(g *gateway, err error) (final bool) {
 			return s.mute == 2 // this prompt may be what ends them
 		}
 	case rejected:
+		s.rejected = true
 		return !s.resuming() && !s.cursor // during an upgrade, only some gateways can take a resume
 	case refused:
 		if s.refused && !s.resuming() {

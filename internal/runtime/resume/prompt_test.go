@@ -7,6 +7,7 @@ import (
 	"strings"
 	"testing"
 	"testing/synctest"
+	"time"
 )
 
 // packing is a gateway that gives a prompt's tokens and takes none, as an older one behind the same address would.
@@ -55,5 +56,29 @@ func TestAPackedPromptIsBounded(t *testing.T) {
 	}
 	if p.whole || p.text != nil {
 		t.Errorf("it keeps %d bytes", len(p.text))
+	}
+}
+
+// byHost sends each request to the gateway that its URL names.
+type byHost map[string]http.RoundTripper
+
+func (b byHost) RoundTrip(r *http.Request) (*http.Response, error) { return b[r.URL.Host].RoundTrip(r) }
+
+func TestAnotherGatewaysRefusalDoesNotHideThatTheTokensAreRejected(t *testing.T) {
+	for code, status := range map[string]int{"starting": 503, "draining": 503, "overloaded": 429} {
+		synctest.Test(t, func(t *testing.T) {
+			older, other := packing{newFake(), new(int)}, newFake()
+			older.cutsAfter = streamTokens * older.gap * 3 / 4
+			other.beat.Ready = false
+			other.refuse(status, code)
+			transport := byHost{"older": older, "other": other}
+			p, err := NewPool(Config{URLs: []string{"http://older", "http://other"}, HTTPClient: &http.Client{Transport: transport}})
+			if err != nil {
+				t.Fatal(err)
+			}
+			defer p.Close()
+			time.Sleep(time.Second) // for their pulses
+			wantWhole(t, open(t, p), 1)
+		})
 	}
 }

@@ -194,10 +194,11 @@ func (s *Stream) connect(lost *connection) error {
 	if len(s.cursor) > 0 {
 		request.Header.Set(CursorHeader, string(s.cursor))
 	}
-	conn, err := s.watch.newSearch(&request, lost).send(s.ctx)
+	pass := s.watch.newSearch(&request, lost)
+	conn, err := pass.send(s.ctx)
 	if err != nil {
 		// A gateway of an earlier release may take the text.
-		s.prompt.whole = s.prompt.whole && classify(err) != rejected
+		s.prompt.whole = s.prompt.whole && !pass.rejected
 		return err
 	}
 	if fresh := conn.reply.Header.Get(StartHeader); fresh != "" {
