@@ -8,7 +8,7 @@
 
 **Fix.** At 7 s the stage frees only the state, as it does for memory. The bindings count as no load, and they and the session stay for 30 s more. A gateway that has kept its name finds them handed back, and one that has lost it takes them over. The checker has lost the excuse, and reports a result that a healthy stage freed while the gateway was paused.
 
-A sweep then showed a second pause between a new launch and its orders. The next launch named a generation that no stage knew, and computed everything again. A stream that cannot resume now takes over by its tag.
+A sweep then showed a second pause between a new launch and its orders. The next launch named a generation that no stage knew, and computed everything again. A launch now takes over any binding of its own stream, which the tag and the time of its acceptance identify. The first fix went by the tag alone, and so had to leave out streams that can resume: it would have taken their resumes' state.
 
 **Tests.** `TestAGatewayThatPausesAgainAsItGoesOnRedoesNoStep`, `TestAGatewaysLongAbsenceRedoesNoStep`, `TestSeededAbsencesRedoNoStep`, `TestADeadGatewaysResultsAreNoLoad`, `TestAHolderMayNotFreeAResultWhileItsOwnerIsPaused` and `TestAnOwnerNeedNotGoBackToAHolderThatHandedOver`.
 

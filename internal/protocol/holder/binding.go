@@ -118,6 +118,7 @@ type binding struct {
 	steppedAt    clock.Time    // when it last had a slice of its prompt
 	copiedAt     clock.Time    // when it last sent a standby any positions
 	advancedAt   clock.Time    // see wire.Advanced
+	acceptedAt   clock.Time    // see wire.Bind
 	retireUntil  clock.Time
 	delivered    int // see wire.Unbind
 }
@@ -206,7 +207,7 @@ func (h *Holder) assign(b *binding, o *owner, m *wire.Bind, now clock.Time) {
 	b.id, b.in.Reader, b.generation, b.owner, b.role = m.Binding, m.Binding, m.Generation, o, m.Role
 	b.known, b.positions, b.expected = m.Known, m.Positions, min(m.Expected, m.Positions)
 	h.setTrial(b, m.Trial, now)
-	b.seen = m.Seen
+	b.seen, b.acceptedAt = m.Seen, m.AcceptedAt
 	b.readyAt, b.urgent, b.cold, b.workSince = -1, m.Urgent, m.Stored && m.Role == wire.Copying, now
 	h.byID.Put(b.id, b)
 	h.record(audit.Bound, b, 0, 0, 0, now)

@@ -42,7 +42,9 @@ func (h *Holder) furthest(m *wire.Bind) (best *binding) {
 		return nil
 	}
 	consider := func(b *binding) {
-		earlier := b.generation != m.Generation && (m.Newest || b.continues(m.Earlier))
+		// The launch that a Bind names may never have come here, so any of the same stream will do.
+		own := m.Role == wire.Current && b.acceptedAt == m.AcceptedAt
+		earlier := b.generation != m.Generation && (m.Newest || own || b.continues(m.Earlier))
 		if !earlier || b.tag != m.Tag || b.seen.Length > m.Seen.Length || b.refills != nil {
 			return
 		}

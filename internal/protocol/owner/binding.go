@@ -200,8 +200,6 @@ func (o *Owner) bind(g *Generation, stage int, p *Peer, m wire.Bind, now clock.T
 	case wire.Current:
 		slot.current, m.Earlier, m.Keys, m.Force = b, g.earlier.Generation, g.keysToFind(), g.resumed
 		m.Newest, m.Seeking = g.seeking != nil, g.Seeks(stage)
-		// The last launch may have reached no holder. With no cursor, every generation with the tag is this stream's own.
-		m.Newest = m.Newest || m.Earlier != 0 && !g.hasCursor
 		o.startRunning(b, now)
 	case wire.Copying:
 		if slot.spare == nil {

@@ -115,7 +115,7 @@ type Bind struct {
 	// Earlier is a generation whose binding is to be taken over, if it has the same Tag.
 	Earlier uint64
 	Tag     Tag
-	// Newest means that the client has just resumed or never can, so a binding of any other generation with the Tag will do.
+	// Newest means that the client has just resumed, so a binding of any other generation with the Tag will do.
 	// With Seeking, the holder declines unless that is a current one of Earlier, and cannot have been replaced.
 	Newest, Seeking bool
 	// Keys name the history's chunks, of which the holder may have the first ones stored.

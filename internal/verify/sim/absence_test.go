@@ -138,20 +138,32 @@ func TestStagesThatAllLoseTheDirectoryRedoNoStep(t *testing.T) {
 
 // The second time, the gateway names a generation of which no stage has heard.
 func TestAGatewayThatPausesAgainAsItGoesOnRedoesNoStep(t *testing.T) {
-	s := newScript(t)
-	s.patient = true
-	s.plainStreams(1, 80)
-	gateway, watch := s.gateway(), s.watch
-	s.watch = func(p *process, e *audit.Event) {
-		if watch(p, e); e.Kind == audit.Began {
-			s.watch = watch
-			s.after(3*time.Second, s.freeze(gateway, beforeFlush, false))
+	for _, kind := range []string{"plain", "resumable", "resumed"} {
+		for _, length := range []time.Duration{3 * time.Second, 9 * time.Second} {
+			t.Run(fmt.Sprintf("%s for %v", kind, length), func(t *testing.T) {
+				s := newScript(t)
+				s.patient = true
+				s.send(0, owner.Request{Prompt: randomPrompt(s.random, 20), MaxTokens: 80, Resumable: kind != "plain"})
+				c := s.clients[0]
+				s.awaitTokens(c, 5)
+				if kind == "resumed" {
+					c.resume()
+					s.awaitTokens(c, 5)
+				}
+				gateway, watch := s.gateway(), s.watch
+				s.watch = func(p *process, e *audit.Event) {
+					if watch(p, e); e.Kind == audit.Began {
+						s.watch = watch
+						s.after(length, s.freeze(gateway, beforeFlush, false))
+					}
+				}
+				heal := s.block(s.at(c, 2), gateway) // so that the token in flight has not arrived
+				s.after(3*time.Second, s.freeze(gateway, betweenTurns, false))
+				s.await("a new instance", func() bool { return s.restarts > 0 })
+				heal()
+				s.finish()
+				s.expect(s.restarts == 2 && s.stepsAgain() == 0, "it lost its name %d times, and %d steps ran again", s.restarts, s.stepsAgain())
+			})
 		}
 	}
-	heal := s.block(s.at(s.clients[0], 2), gateway) // so that the token in flight has not arrived
-	s.after(3*time.Second, s.freeze(gateway, betweenTurns, false))
-	s.await("a new instance", func() bool { return s.restarts > 0 })
-	heal()
-	s.finish()
-	s.expect(s.restarts == 2 && s.stepsAgain() == 0, "it lost its name %d times, and %d steps ran again", s.restarts, s.stepsAgain())
 }
