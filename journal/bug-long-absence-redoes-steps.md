@@ -12,8 +12,8 @@ A sweep then showed a second pause between a new launch and its orders. The next
 
 **Tests.** `TestAGatewayThatPausesAgainAsItGoesOnRedoesNoStep`, `TestAGatewaysLongAbsenceRedoesNoStep`, `TestSeededAbsencesRedoNoStep`, `TestADeadGatewaysResultsAreNoLoad`, `TestAHolderMayNotFreeAResultWhileItsOwnerIsPaused` and `TestAnOwnerNeedNotGoBackToAHolderThatHandedOver`.
 
-**Cost.** A dead gateway's streams leave 8 to 12 bytes for each position, their fields and their notes at each stage for 30 s more, unless a resume takes them. A prompt also leaves its outputs. A stream that goes on from them has its stages rebuilt one after another.
+**Cost.** A dead gateway's streams leave 8 to 12 bytes for each position, their fields and their notes at each stage for 30 s more, unless a resume takes them. A prompt also leaves its outputs.
 
 **What would not have done.** Remnants, which have no owner. A gateway that is cut off from the stages and not from the directory keeps its name, and would take the end of the session for the loss of the stage.
 
-**What is left.** If a gateway keeps its name through a cut from all stages, and one replica answers a permit before the others when that heals, those count as cut off and their steps run again. In the simulator, 27 of 8,000 runs with all kinds of absence redid a step, and this was the cause in the nine that were read.
+**A healed cut.** If the gateway kept its name, and one replica answered first when the cut healed, the others counted as cut off and their steps ran again. The patience after an outage, from [the flapping cable](bug-flapping-cable-redoes-steps.md), ended that too: 8 of 2,000 simulated absences redo a step without it, and none with it. `TestSeededHealedCutsRedoNoStep` shows it.

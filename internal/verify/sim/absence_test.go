@@ -104,6 +104,22 @@ func TestSeededAbsencesRedoNoStep(t *testing.T) {
 	}
 }
 
+// The gateway keeps its name. When the cut heals, each link comes back at its own time.
+func TestSeededHealedCutsRedoNoStep(t *testing.T) {
+	away := func(w *world, _ *process) func() {
+		gateway := w.pick(func(p *process) bool { return p.owner != nil })
+		length := between(w.random, time.Second, 9*time.Second)
+		w.after(length, w.network.partition(&cut{blocks: around(gateway), resets: true}))
+		return nil
+	}
+	healed := mode{name: "healed cuts", maxFaults: 1, healing: 1, replicas: 2, faults: []namedFault{{"cut of a gateway", away}}, patient: true}
+	for seed := range uint64(200) {
+		if r := runMode(&healed, seed, tracer()); !r.OK() || r.Report.RedoneSteps > 0 {
+			t.Error(&r)
+		}
+	}
+}
+
 // The gateway comes back as a new instance, and has no use for some bindings of its old one.
 func TestADrainDoesNotWaitForAGatewayThatIsBack(t *testing.T) {
 	for _, length := range []time.Duration{6 * time.Second, 9 * time.Second} {
@@ -164,6 +180,40 @@ func TestAGatewayThatPausesAgainAsItGoesOnRedoesNoStep(t *testing.T) {
 				s.finish()
 				s.expect(s.restarts == 2 && s.stepsAgain() == 0, "it lost its name %d times, and %d steps ran again", s.restarts, s.stepsAgain())
 			})
+		}
+	}
+}
+
+// Every stage has only its results. If each waited for its next input, their rebuilds would add up to over 30 s.
+func TestStagesThatKeptOnlyResultsRebuildTogether(t *testing.T) {
+	const prompt, cost = 2000, 4 * time.Millisecond
+	for name, change := range map[string]func(*setup){"small logs": func(*setup) {}, "large logs": wideActivations} {
+		for _, resumes := range []bool{false, true} {
+			for seed := range uint64(3) {
+				t.Run(fmt.Sprintf("%s, resumes %v, seed %d", name, resumes, seed), func(t *testing.T) {
+					s := newSeededScript(t, seed, change, func(s *setup) { s.stages, s.replicas, s.gateways, s.cost = 4, 2, 2, cost })
+					s.patient = true
+					s.send(0, owner.Request{Prompt: randomPrompt(s.random, prompt), MaxTokens: 20, Resumable: resumes})
+					c := s.clients[0]
+					s.awaitTokens(c, 5)
+					s.runFor(s.upTo(50 * time.Millisecond))
+					wake := s.freeze(c.stream.gateway, betweenTurns, false)
+					s.runFor(9 * time.Second)
+					if resumes {
+						c.stream.gateway.die(true)
+						c.resume()
+					} else {
+						wake()
+					}
+					for range 8 {
+						since := s.now
+						s.awaitTokens(c, 1)
+						s.expect(s.now-since < 2*prompt*cost, "a token took %v, and one rebuild takes %v", s.now-since, prompt*cost)
+					}
+					s.finish()
+					s.expect(s.stepsAgain() == 0, "%d steps ran again", s.stepsAgain())
+				})
+			}
 		}
 	}
 }
