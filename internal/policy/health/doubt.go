@@ -116,6 +116,7 @@ func (d *Detector) countTrouble(now clock.Time) {
 		}
 	}
 	if !p.answered && now-p.sentAt > d.config.Permit/2 {
+		d.explainSilence(now)
 		p.unansweredAt = now
 		d.pollWitnesses(now, d.holders...)
 	}
@@ -136,6 +137,9 @@ func (d *Detector) noteTrouble(h *Holder, now clock.Time) {
 	}
 	if h.suspect && h.unanswered >= d.Permit(h) {
 		m.backAt = now
+		if m != d.byPlace["host "+d.Host] {
+			d.explainSilence(now)
+		}
 	}
 	h.noteLoss(now)
 }

@@ -138,10 +138,10 @@ type Detector struct {
 	byPlace    map[string]*domain
 	machines   bool // the domains are machines
 
-	watched  int // holders that run the gateway's work
-	judgedAt clock.Time
-	probes   probes
-	outageAt clock.Time // see outage.go
+	watched               int // holders that run the gateway's work
+	judgedAt              clock.Time
+	probes                probes
+	outageAt, explainedAt clock.Time // see outage.go
 	// polls and witnessPolls are the budgets of polls.go, and wanted is for its use.
 	polls, witnessPolls budget.Budget
 	wanted              []*Holder

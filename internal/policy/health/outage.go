@@ -15,8 +15,26 @@ func (d *Detector) excusedByOutage(h *Holder, now clock.Time) bool {
 	// While anyone answers, the others may as well be lost, so one silence shows only one outage, unless the directory is silent too.
 	if d.probes.unansweredAt == now || (!h.excused || d.directoryLateAt == now) && d.othersSilent(h, now) {
 		d.outageAt, h.excused = now, true
+		if d.directoryLateAt == now {
+			h.explained = h.Link.Silence(now)
+		}
 	}
-	return d.outageAt > 0 && now-d.outageAt < maxTimeout
+	// On a lossy cable short outages never stop, so the time between them adds up.
+	return d.outageAt > 0 && now-d.outageAt < maxTimeout && h.Link.Silence(now)-h.explained < d.config.Permit+maxTimeout
+}
+
+// explainSilence puts the time since another machine was last heard down to an outage.
+func (d *Detector) explainSilence(now clock.Time) {
+	own, since := d.byPlace["host "+d.Host], d.explainedAt
+	for _, m := range d.domains {
+		if m != own {
+			since = max(since, m.heardAt)
+		}
+	}
+	d.explainedAt = now
+	for _, h := range d.holders {
+		h.explained += min(now-since, h.Link.Silence(now))
+	}
 }
 
 // othersSilent reports whether all other machines are silent too, or have come back late or lost packets since a holder was last heard.

@@ -26,10 +26,11 @@ const (
 
 // silence is what is known of a holder since its last report.
 type silence struct {
-	suspect bool
-	down    bool // it has lost its work or its link
-	exited  bool
-	excused bool // see outage.go
+	suspect   bool
+	down      bool // it has lost its work or its link
+	exited    bool
+	excused   bool          // see outage.go
+	explained time.Duration // by outages
 	// witness means that it was polled for another's sake, so its silence starts no more polls.
 	witness     bool
 	wanted      bool // a poll waits for the budget

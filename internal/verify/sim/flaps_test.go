@@ -2,8 +2,11 @@ package sim
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
+
+	"fernhollow.example/baton/internal/policy/steer"
 )
 
 // flap cuts a machine's cable several times in a row.
@@ -58,5 +61,40 @@ func TestGatewaysFlappingCableCostsNoStageItsWork(t *testing.T) {
 				t.Error("the cuts went unnoticed")
 			}
 		})
+	}
+}
+
+// Each lost packet can look like a short outage, and with a long lease nothing else would end the wait.
+func TestGatewaysLossyCableExcusesNoFrozenMachineForLong(t *testing.T) {
+	file := smallWorkload()
+	c := &file.Cluster
+	c.Replicas, c.Stages, c.Gateways, c.Work, c.StepDelayMS = 2, 4, 1, 20, 10
+	c.Machines.Count, c.Machines.Cores, c.Machines.GatewayMachines = 2, 4, 1
+	file.Duration, file.Traffic = 12, []trafficClass{{Streams: 12, Ramp: 1, Prompt: lengths{60, 0.5, 500}, Output: lengths{400, 0, 400}}}
+	for seed := range uint64(6) {
+		r := newReplay(file, replayOptions{seed: seed + 1, lease: 20 * time.Second, trace: tracer()})
+		gateway, frozenAt, took := r.fronts[0].process, r.startAt+4*time.Second, time.Duration(0)
+		r.after(frozenAt-2*time.Second, func() {
+			for _, h := range slices.Concat(r.stageHosts, r.gatewayHosts) {
+				h.loss = 0.03
+			}
+		})
+		r.after(frozenAt, func() {
+			for _, p := range r.alive(func(p *process) bool { return p.host == r.stageHosts[0] }) {
+				r.freeze(p, betweenTurns, false)
+			}
+		})
+		for wait := time.Duration(0); wait < 7*time.Second; wait += 50 * time.Millisecond {
+			r.after(frozenAt+wait, func() {
+				if slices.ContainsFunc(gateway.owner.Holders(), func(h steer.HolderView) bool { return h.Host == r.stageHosts[0].name && h.Bound > 0 }) {
+					took = wait
+				}
+			})
+		}
+		r.run()
+		measured(t, "seed %d: it kept its work for %v", seed+1, took)
+		if took == 0 || took > 4500*time.Millisecond {
+			t.Errorf("seed %d: the frozen machine kept its work for %v", seed+1, took)
+		}
 	}
 }

@@ -35,6 +35,7 @@ type replayOptions struct {
 	load float64
 	// shrink divides the bytes of activations and states, which still cost what the real ones would.
 	shrink int
+	lease  time.Duration
 	// check gives the checker the record, which takes much memory.
 	check bool
 	trace io.Writer
@@ -81,7 +82,7 @@ func (w *workload) setup(options replayOptions) setup {
 		cores = c.Machines.Cores
 	}
 	return setup{
-		disks: true, keepTurns: 5 * time.Minute, cores: cores,
+		disks: true, keepTurns: 5 * time.Minute, cores: cores, lease: options.lease,
 		stages: c.Stages, window: holder.DefaultWindow / options.shrink, memory: int64(memory), permit: steer.DefaultPermit,
 		stepDelay: milliseconds(c.StepDelayMS), cost: times(positionCost(c.Work), 1/options.scale), costs: costs,
 		byteWeight: float64(options.shrink) / options.scale,
