@@ -11,7 +11,7 @@ import (
 // askToRequeue asks a binding's owner to free it at that time.
 func (h *Holder) askToRequeue(b *binding) {
 	h.unflushed = true
-	h.coder.Send(b.owner.link, &wire.Requeue{Ref: wire.Ref{Binding: b.id}})
+	h.coder.Send(b.owner.link, &wire.Requeue{Ref: wire.Ref{Binding: b.id}, Stateless: b.stateless && b.owner.absent})
 }
 
 // awaitToken stops waiting for a binding's next token once that is late. It may wait for memory too.

@@ -176,7 +176,7 @@ func (o *Owner) Message(s *link.Session, bytes []byte, now clock.Time) error {
 	case *wire.Yielded:
 		o.with(m.Binding, func(b *Binding) { o.takeYielded(b, m, now) })
 	case *wire.Requeue:
-		o.with(m.Binding, func(b *Binding) { b.generation.requeueAsked = true })
+		o.with(m.Binding, func(b *Binding) { b.takeRequeue(m) })
 	case *wire.Sealed:
 		o.with(m.Reader, func(b *Binding) { o.takeSealed(b, m, now) })
 	case *wire.Dropped:

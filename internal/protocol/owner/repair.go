@@ -200,7 +200,7 @@ func (o *Owner) takeYielded(b *Binding, m *wire.Yielded, now clock.Time) {
 	}
 }
 
-// handOverStateless is for when a stage needs an heir. Those that a resume found with no state will too, and each
+// handOverStateless is for when a stage needs an heir. Those that are known to have no state will too, and each
 // would otherwise ask only once the one before it had been rebuilt.
 func (o *Owner) handOverStateless(g *Generation, now clock.Time) {
 	for stage := range g.slots {
@@ -268,6 +268,13 @@ func (g *Generation) replays(s slot) bool { return s.inherited >= g.history.Len(
 func (o *Owner) passOn(m wire.Message, from, to uint64, now clock.Time) {
 	if sender, receiver := o.bindings[from], o.bindings[to]; sender != nil && receiver != nil {
 		o.send(receiver.peer, m, now)
+	}
+}
+
+func (b *Binding) takeRequeue(m *wire.Requeue) {
+	b.generation.requeueAsked = true
+	if slot := &b.generation.slots[b.stage]; m.Stateless && slot.current == b {
+		slot.stateless = true
 	}
 }
 

@@ -229,9 +229,17 @@ func (m *Yielded) fields(c *codec.Codec) {
 }
 
 // Requeue asks the owner to free a generation's memory at every stage after its next token, and to launch it again.
-type Requeue struct{ Ref }
+type Requeue struct {
+	Ref
+	// Stateless is as in Reused, for a binding whose state was freed in its owner's absence.
+	Stateless bool
+}
 
 func (*Requeue) kind() uint8 { return kindRequeue }
+func (m *Requeue) fields(c *codec.Codec) {
+	m.Ref.fields(c)
+	c.Bool(&m.Stateless)
+}
 
 // Sealed says that a reader accepts no more from a source.
 type Sealed struct {

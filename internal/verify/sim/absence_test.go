@@ -185,9 +185,14 @@ func TestAGatewayThatPausesAgainAsItGoesOnRedoesNoStep(t *testing.T) {
 }
 
 // Every stage has only its results. If each waited for its next input, their rebuilds would add up to over 30 s.
+// A token that has stopped halfway can cost two.
 func TestStagesThatKeptOnlyResultsRebuildTogether(t *testing.T) {
 	const prompt, cost = 2000, 4 * time.Millisecond
-	for name, change := range map[string]func(*setup){"small logs": func(*setup) {}, "large logs": wideActivations} {
+	setups := map[string]func(*setup){
+		"small logs": func(*setup) {}, "large logs": wideActivations,
+		"a long lease": func(s *setup) { s.lease, s.stepDelay = 30*time.Second, 100*time.Millisecond }, // the token stops halfway
+	}
+	for name, change := range setups {
 		for _, resumes := range []bool{false, true} {
 			for seed := range uint64(3) {
 				t.Run(fmt.Sprintf("%s, resumes %v, seed %d", name, resumes, seed), func(t *testing.T) {
@@ -196,7 +201,7 @@ func TestStagesThatKeptOnlyResultsRebuildTogether(t *testing.T) {
 					s.send(0, owner.Request{Prompt: randomPrompt(s.random, prompt), MaxTokens: 20, Resumable: resumes})
 					c := s.clients[0]
 					s.awaitTokens(c, 5)
-					s.runFor(s.upTo(50 * time.Millisecond))
+					s.runFor(s.upTo(4 * s.stepDelay))
 					wake := s.freeze(c.stream.gateway, betweenTurns, false)
 					s.runFor(9 * time.Second)
 					if resumes {
@@ -208,7 +213,7 @@ func TestStagesThatKeptOnlyResultsRebuildTogether(t *testing.T) {
 					for range 8 {
 						since := s.now
 						s.awaitTokens(c, 1)
-						s.expect(s.now-since < 2*prompt*cost, "a token took %v, and one rebuild takes %v", s.now-since, prompt*cost)
+						s.expect(s.now-since < 5*prompt*cost/2, "a token took %v, and one rebuild takes %v", s.now-since, prompt*cost)
 					}
 					s.finish()
 					s.expect(s.stepsAgain() == 0, "%d steps ran again", s.stepsAgain())
