@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -144,5 +145,33 @@ func TestDrainSaysHowItEnded(t *testing.T) {
 			}
 			must(t, gateway.Wait())
 		})
+	}
+}
+
+// The time is up while its last steps wait out their delay.
+func TestAStageWhoseDrainTimesOutRedoesNoStep(t *testing.T) {
+	t.Parallel()
+	slow, err := fake.New(fake.Config{Stages: 1, Work: 5, StateBytes: 64, ActivationBytes: 64, StepDelay: time.Second})
+	must(t, err)
+	c := newClusterOf(t, slow, 0)
+	var timedOut atomic.Bool
+	c.node.DrainTimeout, c.node.OnDrainTimeout = time.Millisecond, func() { timedOut.Store(true) }
+	leaving := c.startStage(baton.StageConfig{})
+	gateway := c.startGateway(baton.GatewayConfig{})
+	request := baton.Request{Prompt: prompt(1, 10), MaxTokens: 3}
+	stream, err := gateway.Generate(t.Context(), request)
+	must(t, err)
+	heir := c.startStage(baton.StageConfig{Replica: 1})
+	eventually(t, 10*time.Second, "a step has run", func() bool { return leaving.Stats().Steps > 0 })
+	leaving.Drain()
+	must(t, leaving.Wait())
+	var got []baton.Token
+	for token, err := range stream.Tokens() {
+		must(t, err)
+		got = append(got, token)
+	}
+	steps, want := leaving.Stats().Steps+heir.Stats().Steps, len(request.Prompt)+request.MaxTokens-1
+	if steps != uint64(want) || !slices.Equal(got, c.want(request)) || !timedOut.Load() {
+		t.Errorf("%d steps ran, want %d; the tokens are %v; timed out: %v", steps, want, got, timedOut.Load())
 	}
 }

@@ -86,7 +86,7 @@ func (g *Gateway) drain() {
 		g.handOff(now)
 		g.left = g.owner.Live() == 0 && now >= max(g.stayUntil, g.retryBy) && g.arriving.Load() == 0
 		return g.left
-	})
+	}, nil)
 }
 
 func (g *Gateway) beginDrain(clock.Time) {

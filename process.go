@@ -22,6 +22,8 @@ const (
 	announceTimeout = 2 * time.Second
 	// noticeTime lets gateways see that a process is draining before it may count as empty.
 	noticeTime = 50 * time.Millisecond
+	// haltTime is how long a stage whose drain has timed out may take to deliver the steps that it has begun.
+	haltTime = 5 * time.Second
 )
 
 // process is the life that stages and gateways share: join, serve, drain, stop.
@@ -86,8 +88,8 @@ func (p *process) listen(m machine, answer func(node.Question) ([]byte, error)) 
 	return nil
 }
 
-// drain leaves the cluster once a condition holds or the time is up. It returns at once.
-func (p *process) drain(begin func(now clock.Time), empty func(now clock.Time) bool) {
+// drain leaves the cluster once it is empty, or once the time is up and it has halted. halted may be nil. It returns at once.
+func (p *process) drain(begin func(now clock.Time), empty, halted func(now clock.Time) bool) {
 	if p.draining.Swap(true) {
 		return
 	}
@@ -103,6 +105,11 @@ func (p *process) drain(begin func(now clock.Time), empty func(now clock.Time) b
 			reason = node.ErrDrainTimedOut
 			if p.config.OnDrainTimeout != nil {
 				p.config.OnDrainTimeout()
+			}
+			if halted != nil {
+				halting, cancel := context.WithTimeout(p.node.Context(), haltTime)
+				defer cancel()
+				p.node.Until(halting, halted)
 			}
 		}
 		p.node.LeaveFor(p.node.Context(), reason)

@@ -253,7 +253,7 @@ func (s *Stage) Name() string { return s.process.node.Name() }
 // Drain starts handing the stage's generations to its peers, or finishing them if it has none.
 // The stage then stops.
 func (s *Stage) Drain() {
-	s.process.drain(s.holder.Drain, s.holder.Drained)
+	s.process.drain(s.holder.Drain, s.holder.Drained, s.holder.Halt)
 }
 
 // Wait returns when the stage has stopped. If it was drained, closed or replaced, the error is nil
