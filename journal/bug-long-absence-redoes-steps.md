@@ -12,7 +12,7 @@ A sweep then showed a second pause between a new launch and its orders. The next
 
 **Tests.** `TestAGatewayThatPausesAgainAsItGoesOnRedoesNoStep`, `TestAGatewaysLongAbsenceRedoesNoStep`, `TestSeededAbsencesRedoNoStep`, `TestADeadGatewaysResultsAreNoLoad`, `TestAHolderMayNotFreeAResultWhileItsOwnerIsPaused` and `TestAnOwnerNeedNotGoBackToAHolderThatHandedOver`.
 
-**Cost.** A dead gateway's streams leave 8 to 12 bytes for each position, their fields and their notes at each stage for 30 s more, unless a resume takes them. A prompt also leaves its outputs.
+**Cost.** A dead gateway's streams leave 8 to 12 bytes for each position, their fields and their notes at each stage for 30 s more, unless a resume takes them. A prompt also leaves the outputs that it has not delivered.
 
 **What would not have done.** Remnants, which have no owner. A gateway that is cut off from the stages and not from the directory keeps its name, and would take the end of the session for the loss of the stage.
 

@@ -83,9 +83,17 @@ func (h *Holder) keepOnlyResults(o *owner, now clock.Time) {
 			h.forgetLog(b, min(b.in.Cursor-1, b.log.Len()))
 		}
 		if !b.dropped {
-			h.countResults(b, b.claimed)
+			h.countResults(b, b.claimed-h.deliveredBytes(b))
 		}
 	}
+}
+
+// deliveredBytes is the outputs of an absent owner's binding that its reader has. They only shorten a rebuild, and so make way.
+func (h *Holder) deliveredBytes(b *binding) int64 {
+	if !b.stateless || b.owner == nil || !b.owner.absent || h.isLast() {
+		return 0
+	}
+	return int64(max(b.sent()-b.log.First(), 0)) * int64(h.outBytes)
 }
 
 // Unattended is the number of bindings whose owners are absent.

@@ -132,9 +132,11 @@ func (h *Holder) forgetWholeLog(b *binding) {
 // forgetSentLogs frees outputs that only a rebuild would read, until some bytes are free.
 func (h *Holder) forgetSentLogs(bytes int64) {
 	for _, b := range h.bindings {
-		if h.copiesLog || h.free() >= bytes {
+		if h.free() >= bytes {
 			return
 		}
-		h.forgetLog(b, b.sent())
+		if !h.copiesLog || h.deliveredBytes(b) > 0 {
+			h.forgetLog(b, b.sent())
+		}
 	}
 }

@@ -7,7 +7,9 @@ import (
 	"time"
 
 	"fernhollow.example/baton/internal/protocol/owner"
+	"fernhollow.example/baton/internal/protocol/wire"
 	"fernhollow.example/baton/internal/verify/audit"
+	"fernhollow.example/baton/model"
 )
 
 // absences keep a gateway from some or all of the cluster. No stage is at fault.
@@ -220,5 +222,27 @@ func TestStagesThatKeptOnlyResultsRebuildTogether(t *testing.T) {
 				})
 			}
 		}
+	}
+}
+
+// The gateway goes away in the middle of a prompt that takes most of a stage's memory. It comes back when that is wanted.
+func TestDeliveredOutputsOfAnAbsentGatewayMakeWay(t *testing.T) {
+	const prompt = 2000
+	for _, stateBytes := range []int{64, 1024} { // large logs, and small ones
+		s := newScript(t, replicas(1), func(s *setup) {
+			s.stages, s.gateways, s.activationBytes, s.stateBytes = 2, 2, 512, stateBytes
+			s.memory = wire.Reservation(model.Spec{Stages: 2, ActivationBytes: 512, StateBytes: stateBytes}, 0, prompt*5/4)
+		})
+		s.patient = true
+		s.send(0, owner.Request{Prompt: randomPrompt(s.random, prompt), MaxTokens: 5})
+		first := s.clients[0]
+		s.await("most of the prompt", func() bool { return first.stream != nil && first.stream.generation.Delivered() > prompt*3/4 })
+		wake := s.freeze(first.stream.gateway, betweenTurns, false)
+		s.runFor(freeLimit)
+		s.send(0, owner.Request{Prompt: randomPrompt(s.random, prompt), MaxTokens: 5})
+		s.await("the second stream's end", func() bool { return s.clients[1].done })
+		wake()
+		s.finish()
+		s.expect(s.stepsAgain() == 0, "%d steps ran again", s.stepsAgain())
 	}
 }
