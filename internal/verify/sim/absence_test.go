@@ -9,6 +9,7 @@ import (
 	"fernhollow.example/baton/internal/protocol/owner"
 	"fernhollow.example/baton/internal/protocol/wire"
 	"fernhollow.example/baton/internal/verify/audit"
+	"fernhollow.example/baton/internal/verify/known"
 	"fernhollow.example/baton/model"
 )
 
@@ -245,4 +246,17 @@ func TestDeliveredOutputsOfAnAbsentGatewayMakeWay(t *testing.T) {
 		s.finish()
 		s.expect(s.stepsAgain() == 0, "%d steps ran again", s.stepsAgain())
 	}
+}
+
+// A rebuild is no progress, and this one takes 36 s.
+func TestKnownALongRebuildAfterAnAbsenceFailsAStream(t *testing.T) {
+	s := newScript(t, replicas(2), func(s *setup) { s.gateways, s.cost = 2, 12*time.Millisecond })
+	c := s.streaming(3000)
+	s.patient = true
+	s.freeze(c.stream.gateway, betweenTurns, false)
+	s.runFor(9 * time.Second)
+	c.stream.gateway.die(true)
+	c.resume()
+	s.verdict()
+	known.Fails(t, "long-rebuild-after-absence", c.err)
 }
