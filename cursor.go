@@ -227,14 +227,24 @@ func issuedAt(raw []byte) time.Time {
 // Issued reports whether the cluster recently gave a cursor to a client. It needs no more of the
 // request, so a server can ask before it reads a body. [Gateway.Continues] has the last word.
 func (g *Gateway) Issued(cursor, client string) bool {
+	return g.hasRecentPass(cursor, func(signer hash.Hash, raw []byte) bool {
+		pass := passOf(signer, [stampBytes]byte(raw), client, g.process.node.Incarnation())
+		return hmac.Equal(pass[:], raw[len(raw)-passBytes:])
+	})
+}
+
+// IssuedByOlderRelease is [Gateway.Issued] for the cursors that do not name their cluster. It only shows
+// that a resume is worth passing on to [Gateway.GatewaysFor], which judge it.
+func (g *Gateway) IssuedByOlderRelease(cursor, client string) bool {
+	return g.hasRecentPass(cursor, func(signer hash.Hash, raw []byte) bool { return hasOlderPass(signer, raw, client) })
+}
+
+func (g *Gateway) hasRecentPass(cursor string, signed func(signer hash.Hash, raw []byte) bool) bool {
 	raw, err := base64.RawURLEncoding.DecodeString(cursor)
 	if err != nil || len(raw) < headBytes || time.Since(issuedAt(raw)).Abs() > resumeWindow {
 		return false
 	}
-	return slices.ContainsFunc(g.cursorSigners(), func(signer hash.Hash) bool {
-		pass := passOf(signer, [stampBytes]byte(raw), client, g.process.node.Incarnation())
-		return hmac.Equal(pass[:], raw[len(raw)-passBytes:])
-	})
+	return slices.ContainsFunc(g.cursorSigners(), func(signer hash.Hash) bool { return signed(signer, raw) })
 }
 
 // decode checks a client's cursor against c, which has advanced over the tokens seen, and takes its id.

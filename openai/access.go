@@ -18,7 +18,7 @@ type access struct {
 	anonymous *account
 	// revoked is shared by all the keys that have been taken out, and may only finish what they began.
 	revoked *tally
-	// issued is [baton.Gateway.Issued].
+	// issued is [baton.Gateway.Issued], for this release or the last.
 	issued  func(cursor, client string) bool
 	origins *http.CrossOriginProtection
 }

@@ -55,6 +55,9 @@ func (s *Server) complete(w http.ResponseWriter, r *http.Request, account *accou
 		return s.turnAway(r, account, err)
 	case answered:
 		return nil
+	case account.revoked && !s.gateway.Issued(r.Header.Get(cursorHeader), account.client):
+		s.reportUnknownKey(r) // only an older release could have vouched for it
+		return errUnknownKey
 	}
 	slot := &claim{resource: s.connections.requests, account: account}
 	defer slot.release()

@@ -2,6 +2,9 @@ package openai
 
 import (
 	"bufio"
+	"crypto/hmac"
+	"crypto/sha256"
+	"encoding/base64"
 	"errors"
 	"fmt"
 	"io"
@@ -190,4 +193,32 @@ func TestResumesThatArePassedOnShareOnePulse(t *testing.T) {
 		wantSame(t, len(rest.events()), 8+2)
 	}
 	await(t, "it to leave", func() bool { return listeners() == 0 })
+}
+
+// withOlderPass gives a cursor the pass that a027db7 would have.
+func withOlderPass(t *testing.T, cursor, key string) string {
+	t.Helper()
+	raw, err := base64.RawURLEncoding.DecodeString(cursor)
+	wantSame(t, err, nil)
+	signer := hmac.New(sha256.New, []byte("secret"))
+	_, _ = fmt.Fprintf(signer, "pass %x %q", raw[:21], newAccount(Key{Secret: key}, nil).client)
+	copy(raw[len(raw)-4:], signer.Sum(nil))
+	return base64.RawURLEncoding.EncodeToString(raw)
+}
+
+func TestARevokedKeysResumeOfTheLastReleaseIsOnlyPassedOn(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t).start(1)
+	old, same := c.front(), c.front()
+	newer := c.upgraded(old)
+	wantSame(t, errors.Join(old.SetKeys([]Key{{Secret: "gone"}}), same.SetKeys([]Key{{Secret: "kept"}}), newer.SetKeys([]Key{{Secret: "kept"}})), nil)
+	cursor := withOlderPass(t, old.post(ask(resumableEight), "Authorization", "Bearer gone").Header.Get(startHeader), "gone")
+	await(t, "it to see both", func() bool { return len(newer.gateway.GatewaysFor(cursor, "")) == 2 })
+
+	rest := newer.post(ask(resumableEight), cursorHeader, cursor, "Authorization", "Bearer gone")
+	wantSame(t, rest.StatusCode, http.StatusOK)
+	wantSame(t, len(rest.events()), 8+2)
+	newer.post(ask(resumableEight), cursorHeader, cursor, "Authorization", "Bearer other").wantError(http.StatusUnauthorized, "invalid_api_key")
+	// That pass does not name its cluster, so it is no proof here.
+	same.post(ask(resumableEight), cursorHeader, cursor, "Authorization", "Bearer gone").wantError(http.StatusUnauthorized, "invalid_api_key")
 }

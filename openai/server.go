@@ -82,6 +82,9 @@ type Server struct {
 func NewServer(config Config) *Server {
 	spec := config.Gateway.Spec()
 	logger := cmp.Or(config.Logger, slog.Default())
+	issued := func(cursor, client string) bool {
+		return config.Gateway.Issued(cursor, client) || config.Gateway.IssuedByOlderRelease(cursor, client)
+	}
 	s := &Server{
 		gateway:     config.Gateway,
 		spec:        spec,
@@ -91,7 +94,7 @@ func NewServer(config Config) *Server {
 		started:     time.Now(),
 		logger:      logger,
 		spelling:    sync.OnceValue(func() string { return digestTexts(config.Tokenizer, spec.Vocabulary) }),
-		access:      newAccess(config.APIKeys, config.Gateway.Issued),
+		access:      newAccess(config.APIKeys, issued),
 		bodies:      newBodies(spec.MaxPositions),
 		connections: newConnections(logger),
 		intake:      newIntake(),
