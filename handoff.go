@@ -163,7 +163,7 @@ func dueShare(count int, passed, whole time.Duration) int {
 // movable returns the generations that another gateway would take on.
 func (g *Gateway) movable(now clock.Time) []*owner.Generation {
 	// In an outage the others would refuse the resumes, while here the generations can wait it out.
-	if !g.hasSuccessor() || g.besideOlderRelease() || errors.Is(g.owner.Admits(now), ErrNoLiveStage) {
+	if !g.hasSuccessor() || g.mayStrandResumes() || errors.Is(g.owner.Admits(now), ErrNoLiveStage) {
 		return nil
 	}
 	return slices.DeleteFunc(g.owner.Generations(), func(generation *owner.Generation) bool {

@@ -5,12 +5,15 @@ import (
 	"crypto/sha256"
 	"encoding/base64"
 	"math/rand/v2"
+	"net"
+	"net/url"
 	"slices"
 
 	"fernhollow.example/baton/directory"
 	"fernhollow.example/baton/internal/protocol/link"
 	"fernhollow.example/baton/internal/protocol/roster"
 	"fernhollow.example/baton/internal/runtime/clock"
+	"fernhollow.example/baton/transport"
 )
 
 // This file follows the other versions of the gateway's model, which run beside it during an upgrade.
@@ -56,10 +59,19 @@ func (g *Gateway) noteVersions(changes []directory.Change) {
 	}
 }
 
-// besideOlderRelease reports whether a load balancer may give a resume to a gateway that can neither take it nor pass it on.
-func (g *Gateway) besideOlderRelease() bool {
+// mayPassTo reports whether a resume, with its API key and prompt, would be as private on its way to a URL as on the links.
+func (g *Gateway) mayPassTo(address string) bool {
+	if links, ok := g.process.config.Transport.(transport.Cleartext); ok && links.Cleartext() {
+		return true
+	}
+	to, err := url.Parse(address)
+	return err == nil && (to.Scheme != "http" || to.Hostname() == "localhost" || net.ParseIP(to.Hostname()).IsLoopback())
+}
+
+// mayStrandResumes reports whether a load balancer may give a resume to a gateway that can neither take it nor pass it on.
+func (g *Gateway) mayStrandResumes() bool {
 	for _, other := range g.others.gateways {
-		if !other.draining && other.protocol < link.Protocol {
+		if !other.draining && (other.protocol < link.Protocol || !g.mayPassTo(g.config.URL)) {
 			return true
 		}
 	}
@@ -68,7 +80,8 @@ func (g *Gateway) besideOlderRelease() bool {
 
 // GatewaysFor returns where a client's cursor may belong, best first, if another version of the model issued it.
 // Here its resume would be refused, or would run steps again. A server should pass it on, since a client
-// behind a load balancer cannot choose its gateway.
+// behind a load balancer cannot choose its gateway. Plain HTTP to another machine is left out, unless the
+// links are [transport.Cleartext] too.
 func (g *Gateway) GatewaysFor(cursor, client string) (gateways []OtherGateway) {
 	raw, err := base64.RawURLEncoding.DecodeString(cursor)
 	if err != nil || !isWellFormed(raw) {
@@ -102,7 +115,7 @@ func (g *Gateway) GatewaysFor(cursor, client string) (gateways []OtherGateway) {
 	rand.Shuffle(len(others), func(i, j int) { others[i], others[j] = others[j], others[i] })
 	for _, draining := range []bool{false, true} {
 		for _, other := range others {
-			if other.draining == draining && other.url != "" && mayHaveIssued(other.version) {
+			if other.draining == draining && other.url != "" && g.mayPassTo(other.url) && mayHaveIssued(other.version) {
 				gateways = append(gateways, OtherGateway{other.url, other.model})
 			}
 		}

@@ -51,6 +51,12 @@ type Advertiser interface {
 	Advertise(address string)
 }
 
+// Cleartext is a Transport that can say that it does not encrypt. Only then do gateways send each other
+// requests over plain HTTP. A Transport that wraps one should pass the call on.
+type Cleartext interface {
+	Cleartext() bool
+}
+
 // Conn carries frames both ways, whole and in order. One goroutine may send while another receives.
 type Conn interface {
 	// Send queues frames and never waits for the peer or keeps the slices. It should put them on

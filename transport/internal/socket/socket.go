@@ -75,6 +75,9 @@ type Transport struct {
 	reportIndirect sync.Once
 }
 
+// Cleartext implements [transport.Cleartext].
+func (t *Transport) Cleartext() bool { return t.tls == nil }
+
 // New returns a transport. If config is invalid, each of its methods says why.
 func New(config Config) *Transport {
 	t := &Transport{
