@@ -1,7 +1,9 @@
 package openai
 
 import (
+	"fmt"
 	"net/http"
+	"sort"
 	"strings"
 	"testing"
 
@@ -55,4 +57,43 @@ func TestABodyAtTheLimitCanBeResumed(t *testing.T) {
 	rest := f.post(askf(everything+`,"seen_token_ids":%v`, seen)+padding, cursorHeader, cursor).events()
 	wantSame(t, transcript(t, rest...), transcript(t, events[3:]...))
 	f.post(ask(everything)+padding+strings.Repeat(" ", f.bodies.forSeen+1), cursorHeader, cursor).wantError(http.StatusRequestEntityTooLarge, "request_too_large")
+}
+
+func TestARequestAtTheLimitsOnHeadersAndFieldsCanBeResumed(t *testing.T) {
+	t.Parallel()
+	f := newCluster(t).start(1).front()
+	for name, form := range map[string]func(size int) (members string, headers []string){
+		"header lines": func(size int) (_ string, headers []string) {
+			for i := range size {
+				headers = append(headers, fmt.Sprint("A", i), "1")
+			}
+			return "", headers
+		},
+		"header bytes": func(size int) (string, []string) { return "", []string{"A", strings.Repeat("a", 10*size)} },
+		"fields": func(size int) (members string, _ []string) {
+			for i := range size {
+				members += fmt.Sprintf(`,"a%d":null`, i)
+			}
+			return members, nil
+		},
+	} {
+		tooLarge := sort.Search(2000, func(size int) bool {
+			members, headers := form(size)
+			reply := f.post(ask(everything+members), headers...)
+			defer reply.Body.Close()
+			return reply.StatusCode != http.StatusOK
+		})
+		if tooLarge == 2000 {
+			t.Fatalf("there is no limit on %s", name)
+		}
+		members, headers := form(tooLarge - 1)
+		events := f.post(ask(everything+members), headers...).events()
+		seen, cursor := summarize(t, events[:3]...).tokens, cursorLine.FindStringSubmatch(events[2])[1]
+		rest := f.post(askf(everything+members+`,"seen_token_ids":%v`, seen), append(headers, cursorHeader, cursor, relayedHeader, "1")...)
+		if rest.StatusCode != http.StatusOK {
+			t.Errorf("at the limit on %s, the resume got %d", name, rest.StatusCode)
+			continue
+		}
+		wantSame(t, transcript(t, rest.events()...), transcript(t, events[3:]...))
+	}
 }

@@ -48,6 +48,17 @@ var (
 
 type bounded map[string]json.RawMessage
 
+// count leaves out what a resume adds to a body that may have been at the limit.
+func (b *bounded) count() int {
+	count := len(*b)
+	for _, name := range []string{"seen_token_ids", "packed_prompt"} {
+		if (*b)[name] != nil {
+			count--
+		}
+	}
+	return count
+}
+
 func (b *bounded) UnmarshalJSONFrom(decoder *jsontext.Decoder) error {
 	if decoder.PeekKind() != '{' {
 		return cmp.Or(decoder.SkipValue(), errNoObject)
@@ -64,7 +75,7 @@ func (b *bounded) UnmarshalJSONFrom(decoder *jsontext.Decoder) error {
 		if err != nil {
 			return err
 		}
-		if (*b)[name] = bytes.Clone(value); len(*b) > maxMembers {
+		if (*b)[name] = bytes.Clone(value); len(*b) > maxMembers && b.count() > maxMembers {
 			return errTooMany
 		}
 	}

@@ -28,7 +28,7 @@ func (c *Conn) limited() *Conn { return c }
 // is closed after that answer: its goroutine would never wait, so a few could take the CPU.
 func Guard(server *http.Server) {
 	handler, connContext := server.Handler, server.ConnContext
-	server.MaxHeaderBytes = MaxHeadBytes
+	server.MaxHeaderBytes = MaxHeadBytes + resumeBytes
 	server.DisableGeneralOptionsHandler = true // or "OPTIONS *" would go round the guard
 	server.ConnContext = func(ctx context.Context, conn net.Conn) context.Context {
 		if connContext != nil {
@@ -49,7 +49,12 @@ func Guard(server *http.Server) {
 		if c.pipelines.Load() || r.ContentLength != 0 || c.limiter.Crowded() {
 			w.Header().Set("Connection", "close") // or net/http would wait for the body before it answers
 		}
-		handler.ServeHTTP(w, r)
+		if c.head.needsResumeRoom() && r.Header.Get("Last-Event-ID") == "" {
+			w.Header().Set("Connection", "close")
+			http.Error(w, "431 Request Header Fields Too Large", http.StatusRequestHeaderFieldsTooLarge)
+		} else {
+			handler.ServeHTTP(w, r)
+		}
 		if w.Header().Get("Connection") == "close" {
 			c.sending.Store(r.ContentLength > leastDiscard)
 			_ = c.SetReadDeadline(time.Now().Add(lingerTime))

@@ -63,6 +63,7 @@ func TestWhatOneConnectionMayCost(t *testing.T) {
 		"many headers":              {[]string{ask, lines(300), lastAsk}, "200 431"},
 		"many after blank lines":    {[]string{"POST / HTTP/1.1\r\nHost: a\r\n\r\n", "\n\n" + lines(300), lastAsk}, "200 431"},
 		"a long header":             {[]string{opening + "a: " + strings.Repeat("a", MaxHeadBytes) + "\r\n\r\n", lastAsk}, "431"},
+		"many in a resume":          {[]string{opening + "Last-Event-ID: a\r\n" + strings.Repeat("a:\n", maxHeadLines+resumeLines) + "\r\n"}, "431"},
 		"pipelined":                 {[]string{ask + ask + lastAsk}, "200"},
 		"pipelined options":         {[]string{"OPTIONS * HTTP/1.1\r\nHost: a\r\n\r\n" + lastAsk}, "200"},
 		"a body that is not wanted": {[]string{"POST / HTTP/1.1\r\nHost: a\r\nContent-Length: 9\r\n\r\n"}, "200"},

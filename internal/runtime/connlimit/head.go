@@ -7,6 +7,8 @@ const (
 	MaxHeadBytes = 16 << 10
 	// maxHeadLines bounds their number, since net/http takes some hundred bytes for the shortest.
 	maxHeadLines = 200
+	// A resume adds its cursor and a few lines to a head that may have been at the limits.
+	resumeBytes, resumeLines = 2 << 10, 8
 )
 
 // head follows the bytes of a request up to its blank line. Its zero value expects a request.
@@ -35,7 +37,14 @@ func (h *head) end() (followed bool) {
 	return h.state.followed
 }
 
-// fits takes what has been read, and reports whether the head is still within its limits.
+// needsResumeRoom reports whether the head is past the limits of other requests.
+func (h *head) needsResumeRoom() bool {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	return h.state.bytes > MaxHeadBytes || h.state.lines > maxHeadLines
+}
+
+// fits takes what has been read, and reports whether the head is still within the limits of a resume.
 func (h *head) fits(read []byte) bool {
 	h.mu.Lock()
 	defer h.mu.Unlock()
@@ -55,5 +64,5 @@ func (h *head) fits(read []byte) bool {
 			s.inLine = true
 		}
 	}
-	return s.bytes <= MaxHeadBytes && s.lines <= maxHeadLines
+	return s.bytes <= MaxHeadBytes+resumeBytes && s.lines <= maxHeadLines+resumeLines
 }
