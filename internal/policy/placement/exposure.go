@@ -90,22 +90,6 @@ func (f *Fleet) ChargeGrowth(h *Holder, request *Request) {
 	h.Report.Longest = max(h.Report.Longest, f.longest(h.Stage, request))
 }
 
-// survivorsCope reports whether a holder's peers could take a request's share of its work too. With no disk,
-// what they cannot hold is rebuilt for each turn in memory, so a stream waits for all of that. Nothing
-// can be done about answers that turn out longer than usual, so it goes by the longest that they may be.
-func (f *Fleet) survivorsCope(h *Holder, request *Request) bool {
-	r, holders := &h.Report, f.staying[h.Stage]
-	if !r.Diskless || holders < 2 || Live(h) == 0 {
-		return true
-	}
-	room := r.Memory
-	if r.Bulk > 0 {
-		room += int64(maxExposed/r.Bulk) * wire.PositionBytes(f.spec, h.Stage)
-	}
-	_, left := f.loss(h)
-	return (r.Most+f.most(h.Stage, request))*int64(holders) <= room*int64(left)
-}
-
 // standbysGiveWay reports whether a request may have the memory of a holder's standbys. It may if the holder is
 // idle, so that any size gets in somewhere, and they can go to a disk or would be rebuilt in time.
 func (f *Fleet) standbysGiveWay(h *Holder) bool {

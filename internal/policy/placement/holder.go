@@ -38,6 +38,20 @@ func drained(h *Holder, work time.Duration, now clock.Time) time.Duration {
 // HasRoom reports whether a holder's current bindings and kept results leave some bytes free.
 func HasRoom(h *Holder, bytes int64) bool { return h.Report.Committed()+bytes <= h.Report.Memory }
 
+// KeepsStandby reports whether a holder has a disk for another standby, or else the memory.
+func KeepsStandby(h *Holder, bytes int64) bool {
+	r := &h.Report
+	return !r.Diskless || bytes <= standbyRoom(r.Memory, max(r.Committed()+r.Loaded, r.Held))
+}
+
+// standbyRoom is what a holder with no disk will give to standbys, when some of its memory is used.
+func standbyRoom(memory, used int64) int64 {
+	if used == 0 {
+		return memory
+	}
+	return memory - memory/8 - used
+}
+
 // CanHold reports whether an accepted generation could grow to some bytes at a holder.
 func CanHold(h *Holder, bytes int64) bool { return bytes <= max(h.Report.Memory, h.Report.Largest) }
 

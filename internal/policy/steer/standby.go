@@ -72,7 +72,20 @@ func (s *Gateway) standbyHolder(p *place, toRun bool) *health.Holder {
 			return unwanted(h) || s.health.Dead(p.holder, h, p.now) || bytes > 0 && h.Report.Held+bytes > h.Report.Memory
 		}
 	}
-	return s.prefersStored(p, need, s.fleet.Partner(need, p.g.ID(), p.now))
+	return s.prefersStored(p, need, s.prefersRoomy(p, need, s.fleet.Partner(need, p.g.ID(), p.now)))
+}
+
+// prefersRoomy returns a holder that can keep a standby, or else another. The draw might never come to the only one that can.
+func (s *Gateway) prefersRoomy(p *place, need placement.Need, other *health.Holder) *health.Holder {
+	bytes := wire.Reservation(s.config.Spec, p.stage, max(p.g.Length(), p.plan.expected))
+	if other == nil || placement.KeepsStandby(other, bytes) {
+		return other
+	}
+	unwanted, risk := need.Unwanted, s.fleet.Risk(p.holder, other)
+	need.Unwanted = func(h *health.Holder) bool {
+		return !placement.KeepsStandby(h, bytes) || s.fleet.Risk(p.holder, h) > risk || unwanted(h)
+	}
+	return cmp.Or(s.fleet.Partner(need, p.g.ID(), p.now), other)
 }
 
 // prefersStored returns a holder that has stored the start of the history and is as safe as another, or else that other.
@@ -176,7 +189,7 @@ func (s *Gateway) startCopy(p *place, to *health.Holder, kind owner.Spare) {
 	bytes := wire.Reservation(s.config.Spec, p.stage, p.g.Length()) + p.plan.extras.Fields
 	if kind.Urgent {
 		placement.Charge(to, bytes, 0)
-	} else if !kind.Stored {
+	} else if !kind.Stored || to.Report.Diskless {
 		placement.ChargeLoaded(to, bytes)
 	}
 	kind.Copy = true

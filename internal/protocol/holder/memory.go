@@ -121,10 +121,10 @@ func (h *Holder) takes(m *wire.Bind, now clock.Time) bool {
 }
 
 // keepsInMemory reports whether what a standby cannot put on the disk is likely to last. One that only just
-// fits would soon be dropped, and copied again.
+// fits would soon be dropped, and copied again, unless there is nothing else here.
 func (h *Holder) keepsInMemory(bytes int64) bool {
 	used := max(h.committed(), h.memory.claimed) + h.store.Memory() - h.store.Spare()
-	return used+bytes <= h.capacity()-h.capacity()/8
+	return used+bytes <= h.capacity()-h.capacity()/8 || len(h.bindings) == 0 && used+bytes <= h.capacity()
 }
 
 // loadedBytes is as in wire.Report.
@@ -158,7 +158,7 @@ func (h *Holder) finalSizes() (sum wire.Extras, longest int64) {
 			longest = max(longest, h.bytesFor(b.positions)+fields)
 		}
 	}
-	if longest <= capacityOf(h.memory.wanted)/2 {
+	if memory := capacityOf(h.memory.wanted); longest <= memory/2 && (h.memory.most <= memory/8 || h.store.Holds(memory)) {
 		return sum, 0
 	}
 	return sum, longest

@@ -34,7 +34,8 @@ type Report struct {
 	Most int64
 	// Extras is the [Extras.Weight] of their fields and notes at their longest.
 	Extras int64
-	// Longest is the most that the state and fields of any one of them could grow to, or 0 if that is within half of Memory.
+	// Longest is the most that the state and fields of any one of them could grow to. It is 0 if that is within
+	// half of Memory, unless the holder is Diskless and Most is over an eighth.
 	Longest int64
 	// WarmUpPace is what a position took in the engine's warm-up, or 0 if it had none. It stands in for a Pace of 0.
 	WarmUpPace time.Duration
