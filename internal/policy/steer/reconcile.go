@@ -235,9 +235,10 @@ func (s *Gateway) prepareHeir(p *place, lastResort bool) {
 }
 
 // mayRebuildEarly reports whether a stage can be rebuilt while its holder may still go on. If its source has a
-// large log, that may have every stage before it recompute the whole history.
+// large log, that may have every stage before it recompute the whole history. And it must not be a second run
+// of positions that the holder computes for the first time.
 func (s *Gateway) mayRebuildEarly(p *place) bool {
-	return p.stage == 0 || wire.CopiesLog(s.config.Spec, p.stage-1)
+	return (p.stage == 0 || wire.CopiesLog(s.config.Spec, p.stage-1)) && !p.g.Trails(p.stage)
 }
 
 func (s *Gateway) startRebuild(p *place, lastResort bool) {

@@ -41,6 +41,13 @@ func (b *Binding) takeAdvanced(m *wire.Advanced, now clock.Time) {
 	*mark, slot.advancing = m.Length, b
 }
 
+// Trails reports whether a stage may have yet to run positions that have been delivered, since a later stage found them stored.
+func (g *Generation) Trails(stage int) bool {
+	found := func(later slot) bool { return max(later.found, later.ahead) >= g.in.Cursor }
+	own := g.slots[stage]
+	return g.history.Len() == g.prompt && max(own.reused, own.ahead, own.advanced) < g.in.Cursor && slices.ContainsFunc(g.slots[stage+1:], found)
+}
+
 // noteRecomputed is for a binding that is being replaced. An heir of the last stage has had all that it delivered.
 func (b *Binding) noteRecomputed() {
 	if slot := &b.generation.slots[b.stage]; b.resume > 0 && !b.Unproven() && b.stage == len(b.generation.slots)-1 {
