@@ -12,4 +12,4 @@
 
 **What did not work.** Handing all over in any order. An heir serves nothing until it has matched what its reader has had, so it was still two rebuilds if that reader was the old one. Adopting the old standby of a stage that had handed back was tried with it, and left out: one that has gone rebuilds only once it has taken over.
 
-**What is left.** On real processes the wait is now 11 s on four stages. One run on six took 22 s: the fifth stage was rebuilt only after the first. The cause is not known, and 36 scripted variations in the simulator did not show it.
+**What failed at first.** One run on six real stages still took 22 s. The stages answer over separate links, and one that said so only after the others had asked for heirs was not handed over. The simulator shows that wait once one link is held up: `TestAStageThatAnswersAResumeLateIsRebuiltWithTheOthers`. A late answer now joins the others.

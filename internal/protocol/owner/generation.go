@@ -154,7 +154,8 @@ type Generation struct {
 	earlier            Whereabouts
 	// reused means that some stage began with state that it did not compute, and afresh that none may.
 	reused, afresh bool
-	held           int // see Hold
+	needsHeirs     bool // see handOverStateless
+	held           int  // see Hold
 	securedAt      clock.Time
 }
 

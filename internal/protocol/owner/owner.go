@@ -170,7 +170,7 @@ func (o *Owner) Message(s *link.Session, bytes []byte, now clock.Time) error {
 	case *wire.Secured:
 		o.with(m.Reader, func(b *Binding) { o.takeSecured(b, m, now) })
 	case *wire.Reused:
-		o.with(m.Binding, func(b *Binding) { o.takeReused(b, m) })
+		o.with(m.Binding, func(b *Binding) { o.takeReused(b, m, now) })
 	case *wire.InCall:
 		o.with(m.Binding, func(b *Binding) { b.call, b.untried = *m, false })
 	case *wire.Yielded:

@@ -171,7 +171,7 @@ func (o *Owner) takeReady(b *Binding, m *wire.Ready) {
 	o.config.Policy.Changed(g)
 }
 
-func (o *Owner) takeReused(b *Binding, m *wire.Reused) {
+func (o *Owner) takeReused(b *Binding, m *wire.Reused, now clock.Time) {
 	if b.copied.Length > 0 {
 		b.copied.reused, b.copied.found = m.Length, m.Found
 		b.noteHeadStart()
@@ -185,6 +185,9 @@ func (o *Owner) takeReused(b *Binding, m *wire.Reused) {
 		g.followed = m.Followed
 	}
 	b.generation.stopSeeking(b.stage)
+	if m.Stateless && b.generation.needsHeirs { // another stage's answer has overtaken this one
+		o.handOverStateless(b.generation, now)
+	}
 	o.config.Policy.Changed(b.generation)
 }
 
@@ -203,6 +206,7 @@ func (o *Owner) takeYielded(b *Binding, m *wire.Yielded, now clock.Time) {
 // handOverStateless is for when a stage needs an heir. Those that are known to have no state will too, and each
 // would otherwise ask only once the one before it had been rebuilt.
 func (o *Owner) handOverStateless(g *Generation, now clock.Time) {
+	g.needsHeirs = true
 	for stage := range g.slots {
 		if g.slots[stage].stateless {
 			o.HandOver(g, stage, reasons[wire.Full], true, now)

@@ -27,7 +27,7 @@ func (o *Owner) Launch(g *Generation, route []*Peer, now clock.Time) {
 		began.Source, began.From = g.requeuedFrom, 1
 	}
 	o.record(began, g, now)
-	g.requeueAsked, g.requeuedFrom, g.followed = false, 0, nil
+	g.requeueAsked, g.requeuedFrom, g.followed, g.needsHeirs = false, 0, nil, false
 	for stage, p := range route {
 		b := o.bind(g, stage, p, wire.Bind{Role: wire.Current, Urgent: g.resumed}, now)
 		o.record(audit.Event{Kind: audit.Current, Stage: stage, Binding: b.id}, g, now)

@@ -29,3 +29,24 @@ func TestAResumeWithNoStateRebuildsItsStagesTogether(t *testing.T) {
 		}
 	}
 }
+
+// The stages answer over separate links, so one may ask for an heir before another has said that it has no state.
+func TestAStageThatAnswersAResumeLateIsRebuiltWithTheOthers(t *testing.T) {
+	t.Parallel()
+	const prompt = 3000
+	for stage := range 4 {
+		s := newScript(t, replicas(2), func(s *setup) { s.stages = 4 })
+		c := s.streaming(prompt)
+		unheard, late := c.stream, s.at(c, stage)
+		c.stream = nil
+		length := unheard.generation.Length()
+		s.await("a token", func() bool { return unheard.generation.Length() > length })
+		unheard.gateway.turn(func(now clock.Time) { unheard.gateway.owner.Cancel(unheard.generation, nil, now) })
+		s.runFor(200 * time.Millisecond)
+		s.after(20*time.Millisecond, s.network.partition(&cut{blocks: func(from, to *process) bool { return from == late && to.owner != nil }}))
+		c.tokenAt, c.longestWait = s.now, 0
+		c.connect()
+		s.finish()
+		s.expect(c.longestWait < 3*prompt*s.cost/2, "stage %d: it waited %v, and one stage's rebuild takes %v", stage, c.longestWait, prompt*s.cost)
+	}
+}
