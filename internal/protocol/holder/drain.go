@@ -34,9 +34,9 @@ func (h *Holder) expect(b *binding, now clock.Time) {
 	h.expected[b.generation] = e
 }
 
-// leaveExpectedToPeer keeps only what a frozen owner has. The peer knows nothing of that, and might leave too.
+// leaveExpectedToPeer keeps only what an absent owner has. The peer lacks its results, which a new instance will come for.
 func (h *Holder) leaveExpectedToPeer() {
-	maps.DeleteFunc(h.expected, func(_ uint64, e expectation) bool { return !e.frozen() })
+	maps.DeleteFunc(h.expected, func(_ uint64, e expectation) bool { return e.owner == nil || !e.owner.absent })
 }
 
 func (h *Holder) expireExpected(now clock.Time) {

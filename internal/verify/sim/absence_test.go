@@ -141,6 +141,25 @@ func TestADrainDoesNotWaitForAGatewayThatIsBack(t *testing.T) {
 	}
 }
 
+// The gateway comes back as a new instance, which greets the stage before it has launched its streams again.
+func TestADrainWaitsForTheStreamsOfAGatewayThatWakes(t *testing.T) {
+	for seed := range uint64(10) {
+		s := newSeededScript(t, seed, replicas(2))
+		s.patient = true
+		s.plainStreams(8, 80)
+		leaving, gateway := s.at(s.clients[0], 2), s.gateway()
+		wake := s.freeze(gateway, betweenTurns, false)
+		s.runFor(8 * time.Second)
+		leaving.drain()
+		s.runFor(4 * time.Second)
+		s.after(700*time.Millisecond, s.block(s.at(s.clients[0], 0), gateway)) // a launch waits for its earlier holders
+		wake()
+		s.finish()
+		s.expect(s.stepsAgain() == 0, "seed %d: %d steps ran again", seed, s.stepsAgain())
+		s.expect(s.runUntil(freeLimit, func() bool { return leaving.dead }), "seed %d: the drain has not ended", seed)
+	}
+}
+
 // No peer could take their work, so they go on while they can still deliver.
 func TestStagesThatAllLoseTheDirectoryRedoNoStep(t *testing.T) {
 	for stage := range 3 {
