@@ -91,7 +91,7 @@ func losesWork(h *health.Holder) bool {
 }
 
 // awaitsRelief reports whether a standby on such a holder is kept until tendStandby has replaced it. It is if the
-// stage would break the rule without it, and another holder could have a copy, now or soon.
+// stage would break the rule without it, and either that holder stays, or another could have a copy, now or soon.
 func (s *Gateway) awaitsRelief(p *place, spare *owner.Binding) bool {
 	at, exposure := holderOf(spare.Peer()), s.exposure(p, nil)
 	if p.holder.Verdict > health.Draining || spare.Role() != wire.Copying {
@@ -115,6 +115,9 @@ func (s *Gateway) awaitsRelief(p *place, spare *owner.Binding) bool {
 	if s.fleet.Takes(p.holder, exposure) {
 		p.holder.Report.Exposed += exposure // so that the next standby is judged without this one
 		return false
+	}
+	if !at.Leaving && p.holder.Verdict == health.Serving {
+		return true
 	}
 	return p.mayCopy() && (s.standbyHolder(p, false) != nil || s.mayGetPeer(at, p.holder, math.MaxInt, p.now))
 }

@@ -58,6 +58,10 @@ func (s *Gateway) moveWithoutCopy(p *place) {
 			s.HandOver(p.g, p.stage, p.holder.Reason, true, p.now)
 		}
 	case spare.Loaded() || spare.Role() == wire.Rebuilding:
+		stays := p.holder.Verdict == health.Slow && !p.holder.Leaving && !p.plan.record.Pinned()
+		if stays && s.wantsStandby(p.g, p.holder) && !movable(p.g, holderOf(spare.Peer())) {
+			s.StayOn(p.g, p.stage) // or the move would use up the only copy
+		}
 		s.HandOver(p.g, p.stage, p.holder.Reason, true, p.now)
 	default:
 		s.Load(p.g, p.stage, wire.AtOnce, p.now)

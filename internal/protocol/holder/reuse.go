@@ -45,7 +45,8 @@ func (h *Holder) furthest(m *wire.Bind) (best *binding) {
 		// The launch that a Bind names may never have come here, so any of the same stream will do.
 		own := m.Role == wire.Current && b.acceptedAt == m.AcceptedAt
 		earlier := b.generation != m.Generation && (m.Newest || own || b.continues(m.Earlier))
-		if !earlier || b.tag != m.Tag || b.seen.Length > m.Seen.Length || b.refills != nil {
+		demoted := m.Earlier == m.Generation && b.generation == m.Generation && b.yielded && !b.stateless
+		if !earlier && !demoted || b.tag != m.Tag || b.seen.Length > m.Seen.Length || b.refills != nil {
 			return
 		}
 		if best == nil || cmp.Or(cmp.Compare(best.role, b.role), b.begun()-best.begun()) > 0 {

@@ -108,6 +108,10 @@ func (o *Owner) activate(g *Generation, stage int, order wire.Activate, now cloc
 	} else {
 		o.counts.Handovers++
 	}
+	if old.staysOn && old.phase == yielded && old.final > 0 && !slot.reserveFitsSpare() {
+		o.forget(old, now)
+		defer o.demote(old, order.Resume, now)
+	}
 	o.unbind(old, wire.Unbind{}, now)
 	if !slot.reserveFitsSpare() {
 		o.unbind(slot.reserve, wire.Unbind{}, now)

@@ -67,3 +67,16 @@ func (g *Generation) Held() bool { return g.held > 0 }
 
 // Offered is how much of the history the first stage may read.
 func (g *Generation) Offered() int { return g.history.Len() - g.held }
+
+// StayOn has a stage's current binding become the standby of its heir, once it has handed back.
+func (o *Owner) StayOn(g *Generation, stage int) { g.slots[stage].current.staysOn = true }
+
+// demote gives the state of a binding that has just been replaced to a new standby, as a resume's adoption
+// would. If the holder cannot do that, the standby begins empty.
+func (o *Owner) demote(old *Binding, resume int, now clock.Time) {
+	g := old.generation
+	b := o.bind(g, old.stage, old.peer, wire.Bind{Role: wire.Copying, Earlier: g.id, Limit: resume, Force: true}, now)
+	b.adopted = true
+	o.coder.SendLater(old.peer.link, &wire.Unbind{Ref: wire.Ref{Binding: old.id}})
+	o.warmLinks(b)
+}
