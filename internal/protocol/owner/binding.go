@@ -50,7 +50,7 @@ type Binding struct {
 	phase      phase
 	reason     string // why it is being replaced
 	abrupt     bool
-	staysOn    bool // see StayOn
+	staysOn    bool       // see StayOn
 	leftAt     clock.Time // when it last changed its phase
 	trial      wire.Trial
 	untried    bool // it began a rebuild before its trial, and has announced no call since
