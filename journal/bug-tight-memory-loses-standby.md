@@ -1,0 +1,17 @@
+# In tight memory, a resume can lose its standby
+
+**Found by** a model tester, as a lead: a stage's kill 0.3 to 1.5 s after a gateway's had streams rebuilt from position 0, for 8 to 21 s. In one run the heir dropped two streams for lack of room, 2 ms after it had taken them over. In another, a [verdict of slowness](bug-slow-verdict-uses-up-standby.md) had come just before.
+
+**How it shows.** With memory for all streams on one holder, it did not show in 139 simulated runs. With memory for about four of six, a kill 20 ms after six resumes costs a whole rebuild in 5 runs of 36. It is not proven that this is what the tester saw.
+
+**Cause.** Between a hang-up and its resume's adoption, a standby has no owner. Such state is the first to go when memory is needed, and only a standby with an owner can go to the disk instead.
+
+**Still open,** as `tight-memory-loses-standby`: `TestAKillAfterResumesInTightMemoryCostsUnderFiveSeconds`.
+
+**What failed.** Keeping those standbys until a running generation insists on the memory mended three runs, but a sweep of 80 with three rounds of faults each only went from 24 late to 23. It would also let the standby of a client that has gone displace one that is in use. Some of the 23 had other causes: one had no gateway that was ready, and in one the streams waited for their heir's memory. The rest were not traced.
+
+**What to try.** Let a standby with no owner be unloaded, and let one that is being unloaded be adopted.
+
+## An import that fails at a takeover
+
+The same tester saw one such error cost a rebuild of 16 s. That is a second fault, at the only copy. After an error nothing is known of the state, and the store frees each chunk as it enters the engine. Keeping them would take a standby's room twice, and was not tried. The guarantees now name this condition.
