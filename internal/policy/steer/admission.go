@@ -264,6 +264,9 @@ func (s *Gateway) launch(g *owner.Generation, home *placement.Replica, request *
 	plan.setHome(home)
 	plan.saved, plan.launchedAt = request.Saved(), now
 	s.Launch(g, route, now)
+	if g.Asking() {
+		s.noteChange(g)
+	}
 }
 
 // relaunch routes a generation that has lost its route, as when it outlived the gateway's last instance.

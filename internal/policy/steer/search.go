@@ -17,18 +17,26 @@ import (
 // search is the questions of one generation, on one route.
 type search struct {
 	generation *owner.Generation
-	// found has the best holder so far for each stage that was asked about, or nil, and best what that has.
-	found             map[int]*owner.Peer
-	best              map[int]wire.Located
+	// lost has the stages whose first holder has declined or gone, and best the best answer so far for each stage.
+	lost              map[int]bool
+	best              map[int]located
 	asked, unanswered []*owner.Peer
 	// since is when it took on its latest stage, and until when the last to be asked has had its time.
 	since, until clock.Time
 }
 
-// seek reports whether a resume has lost a stage before it had found its state. It then asks that stage's
-// holders, and recalls the generation when all have answered, or have had a permit's time to. That includes
-// those that the gateway has yet to hear of: see news.go.
+type located struct {
+	wire.Located
+	at *owner.Peer
+}
+
+// seek reports whether a resume looks for its state. It asks every holder at first, and those of a stage again if that
+// is lost later, before its state was found. It goes on when all have answered, or have had a permit's time to. For a
+// lost stage, that includes those that the gateway has yet to hear of: see news.go.
 func (s *Gateway) seek(g *owner.Generation, now clock.Time) bool {
+	if g.Routed() && g.Asking() {
+		s.searchOf(g)
+	}
 	for stage := 0; stage < s.config.Spec.Stages && g.Routed(); stage++ {
 		if g.Seeks(stage) && g.Current(stage).Lost() {
 			s.beginSearch(g, stage, now)
@@ -40,29 +48,56 @@ func (s *Gateway) seek(g *owner.Generation, now clock.Time) bool {
 	}
 	awaitsNews := false
 	for stage := range s.config.Spec.Stages {
-		if _, sought := pending.found[stage]; sought {
+		if pending.lost[stage] || g.Asking() {
 			s.ask(pending, stage, now)
-			awaitsNews = s.awaitsNews(pending, stage, now) || awaitsNews
 		}
+		awaitsNews = pending.lost[stage] && s.awaitsNews(pending, stage, now) || awaitsNews
 	}
 	pending.unanswered = slices.DeleteFunc(pending.unanswered, func(p *owner.Peer) bool { return !mayAnswer(p) })
-	if !awaitsNews && (len(pending.unanswered) == 0 || now >= pending.until) {
-		delete(s.searches, g.ID()) // Recall does nothing if a late answer has brought the state after all
-		s.Recall(g, pending.found, now)
+	if awaitsNews || now < pending.until && slices.ContainsFunc(pending.unanswered, pending.awaits) {
+		return true
 	}
+	delete(s.searches, g.ID())
+	found := pending.found()
+	if len(found) == 0 {
+		s.Settle(g)
+		return false
+	}
+	s.Recall(g, found, now) // which does nothing if a late answer has brought the state after all
 	return true
+}
+
+// awaits is false for a holder that is silent already, unless its stage has no state to go on from.
+func (pending *search) awaits(p *owner.Peer) bool {
+	return pending.generation.Seeks(p.Stage) || holderOf(p).Verdict < health.Suspect
+}
+
+// found has the best holder, or nil, for each stage that is lost, or that has run more steps elsewhere.
+func (pending *search) found() map[int]*owner.Peer {
+	g, found := pending.generation, map[int]*owner.Peer{}
+	for stage := range pending.lost {
+		found[stage] = pending.best[stage].at
+	}
+	for stage, best := range pending.best {
+		if !g.Seeks(stage) && best.Role == wire.Current && best.Length > g.Inherited(stage) {
+			found[stage] = best.at
+		}
+	}
+	return found
 }
 
 func mayAnswer(p *owner.Peer) bool { return holderOf(p).Verdict <= health.Suspect && !p.Revoked() }
 
-func (s *Gateway) beginSearch(g *owner.Generation, stage int, now clock.Time) {
-	pending := s.searches[g.ID()]
-	if pending == nil {
-		pending = &search{generation: g, found: map[int]*owner.Peer{}, best: map[int]wire.Located{}}
-		s.searches[g.ID()] = pending
+func (s *Gateway) searchOf(g *owner.Generation) *search {
+	if s.searches[g.ID()] == nil {
+		s.searches[g.ID()] = &search{generation: g, lost: map[int]bool{}, best: map[int]located{}}
 	}
-	if _, sought := pending.found[stage]; !sought {
-		pending.found[stage], pending.since, pending.until = nil, now, max(pending.until, now+2*s.config.Permit)
+	return s.searches[g.ID()]
+}
+
+func (s *Gateway) beginSearch(g *owner.Generation, stage int, now clock.Time) {
+	if pending := s.searchOf(g); !pending.lost[stage] {
+		pending.lost[stage], pending.since, pending.until = true, now, max(pending.until, now+2*s.config.Permit)
 	}
 }
 
@@ -87,14 +122,26 @@ func (s *Gateway) tendSearches() {
 	}
 }
 
-func (s *Gateway) takeLocated(p *owner.Peer, m *wire.Located) {
+func (s *Gateway) takeLocated(p *owner.Peer, m *wire.Located, now clock.Time) {
 	pending := s.searches[m.Generation]
 	if pending == nil {
 		return
 	}
+	switch g := pending.generation; {
+	case m.Superseded:
+		s.Cancel(g, owner.ErrSuperseded, now)
+		return
+	case m.Rank > g.Rank(): // another resume may be about to bind where this one has looked
+		g.Outrank(m.Rank)
+		pending.asked, pending.unanswered = nil, nil
+		s.noteChange(g)
+		return
+	case m.Rank < g.Rank(): // it has been asked again
+		return
+	}
 	best := pending.best[p.Stage]
 	if m.Length > 0 && (best.Length == 0 || cmp.Or(cmp.Compare(best.Role, m.Role), m.Length-best.Length) > 0) {
-		pending.found[p.Stage], pending.best[p.Stage] = p, *m
+		pending.best[p.Stage] = located{*m, p}
 	}
 	pending.unanswered = slices.DeleteFunc(pending.unanswered, func(other *owner.Peer) bool { return other == p })
 	s.noteChange(pending.generation)

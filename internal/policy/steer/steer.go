@@ -261,7 +261,7 @@ func (s policy) Heard(p *owner.Peer, message wire.Message, now clock.Time) {
 	case *wire.Charge:
 		s.takeCharge(m, now)
 	case *wire.Located:
-		s.takeLocated(p, m)
+		s.takeLocated(p, m, now)
 	}
 }
 

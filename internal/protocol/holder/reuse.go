@@ -74,9 +74,11 @@ func (b *binding) mayHaveHeir(now clock.Time) bool {
 func (h *Holder) locate(o *owner, m *wire.Locate, now clock.Time) {
 	answer := wire.Located{Generation: m.Generation}
 	resume := &wire.Bind{
-		Generation: m.Generation, Tag: m.Tag, Seen: wire.Mark{Length: m.Seen}, Newest: true, Resumes: true, AcceptedAt: m.AcceptedAt,
+		Generation: m.Generation, Earlier: m.Earlier, Tag: m.Tag, Seen: wire.Mark{Length: m.Seen},
+		Newest: true, Resumes: true, AcceptedAt: m.AcceptedAt, Rank: m.Rank,
 	}
-	if b := h.furthest(resume); !h.superseded(o, resume, now) && b != nil {
+	answer.Rank, answer.Superseded = h.noteStream(o, resume, true, now)
+	if b := h.furthest(resume); b != nil && !answer.Superseded && answer.Rank == m.Rank {
 		answer.Role, answer.Length = b.role, b.begun()
 		if b.owner != nil {
 			b.lapsed = !b.owner.covers(now)

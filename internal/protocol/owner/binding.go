@@ -201,6 +201,9 @@ func (o *Owner) bind(g *Generation, stage int, p *Peer, m wire.Bind, now clock.T
 	case wire.Current:
 		slot.current, m.Earlier, m.Keys, m.Force = b, g.earlier.Generation, g.keysToFind(), g.resumed
 		m.Newest, m.Seeking = g.seeking != nil, g.Seeks(stage)
+		if g.seeking != nil && !g.Seeks(stage) {
+			m.Rank = g.rank
+		}
 		o.startRunning(b, now)
 	case wire.Copying:
 		if slot.spare == nil {

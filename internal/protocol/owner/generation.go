@@ -132,6 +132,7 @@ type Generation struct {
 
 	refills []*Binding // see refills.go
 	seeking []bool     // by stage, from a resume until its first token; see seeking.go
+	asking  bool       // see Asking
 	// followed is the tokens that stages have had beyond the history, in an earlier generation. See [Generation.follow].
 	followed []model.Token
 	// requeueAsked is as in wire.Requeue, and requeuedFrom is the id that it had when it last obeyed.
@@ -145,6 +146,7 @@ type Generation struct {
 	prompt, expected   int
 	seen               wire.Mark // see wire.Bind
 	acceptedAt         clock.Time
+	rank               uint64 // see wire.Locate
 	sampling           model.Sampling
 	ignoreEndOfText    bool
 	resumable, resumed bool
@@ -237,7 +239,7 @@ func (o *Owner) Accept(request *Request, expected int, sink Sink, now clock.Time
 		g.seen, g.acceptedAt = wire.Mark{Length: len(request.Seen), Sum: g.historySum(g.history.Len())}, max(now, 1)
 	}
 	if request.Earlier.Generation != 0 {
-		g.seeking = slices.Repeat([]bool{true}, len(g.slots))
+		g.seeking, g.asking = slices.Repeat([]bool{true}, len(g.slots)), true
 	}
 	o.generations = append(o.generations, g)
 	return g

@@ -11,8 +11,23 @@ import (
 // This file lets a resume find its state where its cursor does not lead.
 //
 // A resume first goes to the holders that its cursor names, as if nothing had moved. One that cannot be
-// sure that it has the running binding declines, and computes nothing. The policy then asks that stage's other
-// holders, and has the generation launched again. Each stage is sought once.
+// sure that it has the running binding declines. One that is sure may still know nothing of an earlier resume
+// that could not reach it. So the first stage gets no input until the policy has asked all holders. If a stage
+// is better run elsewhere, the generation is then launched again. Each stage is sought once.
+
+// Asking reports whether a resume waits for Settle or Recall.
+func (g *Generation) Asking() bool { return g.asking && g.seeking != nil }
+
+// Settle lets a resume go on with the route that it has.
+func (o *Owner) Settle(g *Generation) {
+	if g.id != 0 {
+		g.asking = false
+		o.pump(g.slots[0].current)
+	}
+}
+
+// Inherited is how many inputs a stage of a resume had had before.
+func (g *Generation) Inherited(stage int) int { return g.slots[stage].inherited }
 
 // Seeks reports whether a stage of a resume has neither found its state, nor looked everywhere.
 func (g *Generation) Seeks(stage int) bool { return g.seeking != nil && g.seeking[stage] }
@@ -25,8 +40,19 @@ func (g *Generation) stopSeeking(stage int) {
 
 // Locate asks a holder what it has of a resume's earlier selves. The policy hears the answer.
 func (o *Owner) Locate(g *Generation, p *Peer, now clock.Time) {
-	o.send(p, &wire.Locate{Generation: g.id, Tag: g.tag, Seen: g.seen.Length, AcceptedAt: g.acceptedAt}, now)
+	if g.rank == 0 { // a later resume has mostly seen more, and then need not ask twice
+		g.Outrank(uint64(g.seen.Length) << 32)
+	}
+	o.send(p, &wire.Locate{
+		Generation: g.id, Earlier: g.earlier.Generation, Tag: g.tag, Seen: g.seen.Length, AcceptedAt: g.acceptedAt, Rank: g.rank,
+	}, now)
 }
+
+// Rank is as in wire.Locate.
+func (g *Generation) Rank() uint64 { return g.rank }
+
+// Outrank raises a resume's rank above another. The lower half of a rank only keeps it apart from other resumes'.
+func (g *Generation) Outrank(rank uint64) { g.rank = (rank>>32+1)<<32 | uint64(uint32(g.id)) }
 
 // Recall parts a resume from its route, and leaves all its state for the next. Each stage in found has
 // been sought, and is best run by that holder, if it is not nil.
@@ -49,6 +75,6 @@ func (o *Owner) Recall(g *Generation, found map[int]*Peer, now clock.Time) {
 		}
 	}
 	o.unroute(g, audit.HandedOff, wire.Unbind{Linger: true, HandedOff: true}, now)
-	g.earlier = earlier
+	g.earlier, g.asking = earlier, false
 	o.config.Policy.Changed(g)
 }

@@ -159,6 +159,9 @@ func (o *Owner) credit(m *wire.Credit) {
 // pump sends a binding of the first stage what it lacks of the history.
 func (o *Owner) pump(b *Binding) {
 	history := &b.generation.history
+	if g := b.generation; g.Asking() && b == g.slots[0].current { // other readers only rebuild
+		return
+	}
 	if b.feed.Link != nil && b.feed.Pump(history, b.generation.Offered()) {
 		o.congested.Add(b)
 	}

@@ -69,18 +69,22 @@ func (t *Tag) fields(c *codec.Codec) {
 // Locate asks a holder what a [Bind] with these fields and Newest would take over. The answer is [Located].
 // That binding's stream is cut, so that the answer stays true.
 type Locate struct {
-	Generation uint64
-	Tag        Tag
-	Seen       int
-	AcceptedAt clock.Time
+	Generation, Earlier uint64
+	Tag                 Tag
+	Seen                int
+	AcceptedAt          clock.Time
+	// Rank orders resumes that seek at once. The holder takes no later Locate or Bind of a lower one.
+	Rank uint64
 }
 
 func (*Locate) kind() uint8 { return kindLocate }
 func (m *Locate) fields(c *codec.Codec) {
 	c.Uint64(&m.Generation)
+	c.Uint64(&m.Earlier)
 	m.Tag.fields(c)
 	c.Count(&m.Seen)
 	c.Duration(&m.AcceptedAt)
+	c.Uint64(&m.Rank)
 }
 
 // Bind makes a binding. Its payload is Sampling.Fields.
@@ -99,6 +103,8 @@ type Bind struct {
 	Resumes    bool
 	Seen       Mark
 	AcceptedAt clock.Time
+	// Rank is that of the [Locate] that a resume's binding follows, or 0.
+	Rank uint64
 	// Positions is the most that the generation can reach, and Expected what it probably will.
 	Positions, Expected int
 	// NoteBytes is the longest note that a token can come with, or 0 if the stage makes none.
@@ -150,6 +156,7 @@ func (m *Bind) fields(c *codec.Codec) {
 	if m.Resumes {
 		m.Seen.fields(c)
 		c.Duration(&m.AcceptedAt)
+		c.Uint64(&m.Rank)
 	}
 	c.Uint64(&m.Earlier)
 	m.Tag.fields(c)

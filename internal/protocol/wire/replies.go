@@ -177,6 +177,10 @@ type Located struct {
 	Generation uint64
 	Role       Role
 	Length     int
+	// Rank is the highest that has sought the completion here. If that is another's, nothing was looked for.
+	Rank uint64
+	// Superseded means that a stream that seems later has been here.
+	Superseded bool
 }
 
 func (*Located) kind() uint8 { return kindLocated }
@@ -184,6 +188,8 @@ func (m *Located) fields(c *codec.Codec) {
 	c.Uint64(&m.Generation)
 	c.Byte((*uint8)(&m.Role))
 	c.Count(&m.Length)
+	c.Uint64(&m.Rank)
+	c.Bool(&m.Superseded)
 }
 
 // Advanced says how far a binding has got in a long prompt. It comes every AdvancedEvery.

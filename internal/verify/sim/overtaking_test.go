@@ -12,7 +12,6 @@ import (
 	"fernhollow.example/baton/internal/protocol/owner"
 	"fernhollow.example/baton/internal/runtime/clock"
 	"fernhollow.example/baton/internal/verify/audit"
-	"fernhollow.example/baton/internal/verify/known"
 )
 
 // The older stream's gateway hears no hang-up, and goes on with its handover while the resume looks for the state.
@@ -261,27 +260,95 @@ func TestAResumeThatEndsARebuildRedoesNoStep(t *testing.T) {
 }
 
 // Neither resume comes to a holder that has the other's state, and no stage can tell which was first.
-func TestKnownTwoResumesAtOnceBothRun(t *testing.T) {
-	s := newScript(t, twoGateways, func(s *setup) { s.stages, s.latency = 1, 2*time.Millisecond })
-	c := s.streaming(20)
-	holder := s.at(c, 0)
-	c.hangUp(0)
-	s.kill(holder)
-	s.runFor(70 * time.Millisecond)
-	since := len(s.record)
-	c.resumedFrom = len(c.request.Seen)
-	c.connect()
-	c.stream, c.refusedBy = nil, c.stream.gateway
-	c.connect()
-	s.awaitClients()
-	s.expect(c.err == nil && len(s.problems) == 0, "it ended with %v: %q", c.err, s.problems)
-	var verdict error
-	stepped := map[int]bool{}
-	for _, e := range s.record[since:] {
-		if e.Kind == audit.Stepped && stepped[e.From] {
-			verdict = fmt.Errorf("both resumes stepped position %d", e.From)
+func TestOfTwoResumesAtOnceOnlyOneRuns(t *testing.T) {
+	t.Parallel()
+	for _, stages := range []int{1, 3} {
+		for apart := time.Duration(0); apart < 6*time.Millisecond; apart += 200 * time.Microsecond {
+			s := newScript(t, twoGateways, func(s *setup) { s.stages, s.latency = stages, 2*time.Millisecond })
+			c := s.streaming(20)
+			holder := s.at(c, 0)
+			c.hangUp(0)
+			s.kill(holder)
+			s.runFor(70 * time.Millisecond)
+			since := len(s.record)
+			c.resumedFrom = len(c.request.Seen)
+			c.connect()
+			c.stream, c.refusedBy = nil, c.stream.gateway
+			s.runFor(apart)
+			c.connect()
+			s.awaitClients()
+			again := s.stepsAgainSince(since)
+			s.expect(c.err == nil && len(s.problems) == 0 && again == 0, "%d stages, %v apart: it ended with %v: %q; %d steps ran again", stages, apart, c.err, s.problems, again)
 		}
-		stepped[e.From] = stepped[e.From] || e.Kind == audit.Stepped
 	}
-	known.Fails(t, "two-resumes-miss-each-other", verdict)
+}
+
+// No clock can tell the two apart, but the second has the cursor with which the first began.
+func TestAResumeIsNotCutByTheOneThatItsCursorNames(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(30) {
+		s := newSeededScript(t, seed, twoGateways, replicas(2))
+		s.send(0, owner.Request{Prompt: randomPrompt(s.random, 20), MaxTokens: 12, Resumable: true})
+		c := s.clients[0]
+		s.awaitTokens(c, 3)
+		c.hangUp(300 * time.Millisecond)
+		c.resumedFrom = len(c.request.Seen)
+		c.connect()
+		c.request.Earlier, c.refusedBy = c.stream.where, c.stream.gateway
+		c.hangUp(300 * time.Millisecond)
+		c.connect()
+		s.verdict()
+		s.expect(c.err == nil && !c.sentAway, "seed %d: it ended with %v; it was cut: %v", seed, c.err, c.sentAway)
+	}
+}
+
+// stepsAgainSince counts the steps that ran more than once from an event on.
+func (s *script) stepsAgainSince(since int) (again int) {
+	stepped := map[[2]int]bool{}
+	for _, e := range s.record[since:] {
+		for position := e.From; position < e.From+e.Count && e.Kind == audit.Stepped; position++ {
+			if stepped[[2]int{e.Stage, position}] {
+				again++
+			}
+			stepped[[2]int{e.Stage, position}] = true
+		}
+	}
+	return again
+}
+
+// The first resume could not reach the cursor's holders, which are sure of their state. Its client missed its tokens too.
+func TestAResumeLooksForAnEarlierOneThatWentElsewhere(t *testing.T) {
+	t.Parallel()
+	for name, change := range map[string]func(*setup){"exact": func(*setup) {}, "inexact": inexact, "standbys": standbys, "large logs": wideActivations} {
+		for _, heard := range []bool{false, true} {
+			s := newScript(t, replicas(2), twoGateways, change)
+			c := s.streaming(20)
+			cursor, first := c.request.Earlier, c.stream.gateway
+			var route []*process
+			for stage := range s.stages {
+				route = append(route, s.at(c, stage))
+			}
+			s.after(5*time.Second, s.part(s.pick(func(p *process) bool { return p.owner != nil && p != first }), route))
+			c.hangUp(0)
+			c.refusedBy, c.resumedFrom = first, len(c.request.Seen)
+			c.connect()
+			unheard := c.stream
+			c.stream, c.refusedBy, c.request.Earlier = nil, unheard.gateway, cursor
+			length := unheard.generation.Length()
+			s.await("the first resume's tokens", func() bool { return unheard.generation.Length() > length+5 })
+			passed := unheard.generation.Delivered()
+			if heard {
+				c.stream = unheard
+				c.hangUp(0)
+				s.runFor(10 * time.Millisecond)
+			}
+			since := len(s.record)
+			c.connect()
+			s.awaitClients()
+			old := slices.ContainsFunc(s.record[since:], func(e recorded) bool { return e.Kind == audit.Stepped && e.From < passed })
+			again := s.stepsAgainSince(since)
+			s.expect(c.err == nil && len(s.problems) == 0, "%s, heard %v: it ended with %v: %q", name, heard, c.err, s.problems)
+			s.expect(!old && again == 0, "%s, heard %v: missed steps ran again: %v; %d later ones ran twice", name, heard, old, again)
+		}
+	}
 }
