@@ -2,7 +2,7 @@
 
 **Found by** a model tester, as a lead: a stage's kill 0.3 to 1.5 s after a gateway's had streams rebuilt from position 0, for 8 to 21 s. In one run the heir dropped two streams for lack of room, 2 ms after it had taken them over. In another, a [verdict of slowness](bug-slow-verdict-uses-up-standby.md) had come just before.
 
-**How it shows.** With memory for all streams on one holder, it did not show in 139 simulated runs. With memory for about four of six, a kill 20 ms after six resumes costs a whole rebuild in 5 runs of 36. It is not proven that this is what the tester saw.
+**How it shows.** With memory for all streams on one holder, it did not show in 139 simulated runs. With memory for about four of six, a kill 20 ms after six resumes cost a whole rebuild in 5 runs of 36. Since resumes ask all holders first, it shows in none of those, and in one of 36 with the kill after 10 ms. It is not proven that this is what the tester saw.
 
 **Cause.** Between a hang-up and its resume's adoption, a standby has no owner. Such state is the first to go when memory is needed, and only a standby with an owner can go to the disk instead.
 

@@ -12,10 +12,10 @@ import (
 // Each stage has a disk, and the memory for about four of the six streams.
 func TestAKillAfterResumesInTightMemoryCostsUnderFiveSeconds(t *testing.T) {
 	var late error
-	for seed := range 36 {
+	for seed := range 72 {
 		s := costly(t, replicas(3), func(s *setup) {
 			s.gateways, s.stateBytes, s.activationBytes, s.ownHosts = 2, 128, 64, true
-			s.memory, s.latency = int64(6300+200*(seed/6))<<10, time.Duration(3+seed%6)*time.Millisecond
+			s.memory, s.latency = int64(6300+200*(seed%36/6))<<10, time.Duration(3+seed%6)*time.Millisecond
 		})
 		first := s.request(6500, 3000)
 		s.awaitTokens(first, 1)
@@ -27,7 +27,7 @@ func TestAKillAfterResumesInTightMemoryCostsUnderFiveSeconds(t *testing.T) {
 			c.hangUp(0)
 			c.connect()
 		}
-		s.runFor(20 * time.Millisecond)
+		s.runFor(time.Duration(10+10*(seed/36)) * time.Millisecond)
 		s.crash(s.at(s.clients[5], 0), betweenTurns, false, false)
 		s.runFor(10 * time.Second)
 		if waited := longestWait(s.clients); waited >= 5*time.Second {
