@@ -22,3 +22,24 @@ The method: `bin/referee -goals -seed 811 bench/workloads/NAME.json` on a 32-cor
 | | Refused | 0, 256, 213 | 0, 200, 0 |
 
 `peak` and `chat` show no cost beyond the spread between runs. `overhead` shows nothing either way: the guest's host was busy during `chat` and `overhead`, and both commits lost most of their speed in the last two runs.
+
+## Again, at 126cabf
+
+The same method, on a quiet host. All 12 runs kept the promises, and refused nothing. Bytes are those of the loopback device over a whole run, clients included.
+
+| Workload | Figure | a027db7 | 126cabf |
+| --- | --- | --- | --- |
+| `peak` | Worst extra wait at a kill | 304, 276, 294 | 252, 148, 291 |
+| | At a pause | 425, 410, 365 | 225, 399, 395 |
+| | At a drain, move or join | 34, 36, 32 | 89, 31, 35 |
+| | First token, p99 | 1,301, 1,270, 1,264 | 1,333, 1,306, 1,306 |
+| | CPU for a step, µs | 456, 429, 404 | 453, 455, 453 |
+| | GiB | 14.0, 14.1, 14.1 | 16.1, 15.5, 17.0 |
+| | GB sent | 16.2, 16.3, 16.2 | 16.4, 16.3, 16.3 |
+| `chat` | Worst extra wait at a kill | 35, 26, 40 | 34, 25, 14 |
+| | At a drain, move or join | 12, 12, 15 | 12, 11, 13 |
+| | First token, p99 | 102, 102, 100 | 110, 99, 102 |
+| | CPU for a step, µs | 215, 206, 221 | 203, 200, 228 |
+| | GB sent | 4.9, 4.9, 4.9 | 2.5, 2.6, 2.4 |
+
+`peak` now takes 1.4 to 2.9 GiB more, and its first tokens about 3% longer. Which fix costs that memory was not traced. `chat` sends half the bytes. Later fixes, such as the search that every resume makes, are not in these figures.
