@@ -6,7 +6,7 @@
 
 **Cause.** Strikes are in doubt when processes are lost that no request is suspected of. But all stages of those machines had run the stream, so each loss seemed explained by it.
 
-**Fix.** A strike whose whole machine was lost counts as such a loss, so two give the request eight tries. That ends with the eighth strike, so a request that does end machines is still barred.
+**Fix.** A strike whose whole machine was lost counts as such a loss, so two give the request eight tries. That ends with the eighth strike, so a request that does end machines is still barred. At first it [was not, while it was retried](bug-retries-end-machines.md).
 
 **Tests.** `TestSevenLostMachinesEndNoRequest`, `TestARequestThatEndsWholeMachinesIsBarredAtLast`, and the old test, which now demands that the stream completes. With seven losses, about 120 of 1,500 runs failed before, and none does now.
 

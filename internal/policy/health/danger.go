@@ -78,6 +78,15 @@ func (r Record) LostMachines(stage int) int {
 	return len(slices.DeleteFunc(strikes, func(s strike) bool { return !s.machineLost() }))
 }
 
+// TookAlong reports whether a holder was on a machine that the request seems to have ended, or on that of
+// one that has just failed under it. As with LostMachines, that takes all the tries that doubt allows.
+func (r Record) TookAlong(h, failed *Holder) bool {
+	strikes := r.at(failed.Stage)
+	return len(strikes) >= MaxScattered && slices.ContainsFunc(strikes, func(s strike) bool {
+		return s.machineLost() && (h.Together(s.holder) || h.Together(failed))
+	})
+}
+
 // machineLost reports whether the strike's witness was lost with it.
 func (s strike) machineLost() bool {
 	return s.witness != nil && s.witness.Verdict >= Unreachable && s.witness.HeardAt <= s.at

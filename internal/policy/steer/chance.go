@@ -43,7 +43,7 @@ func (s *Gateway) amidChance(record health.Record, failed *health.Holder, now cl
 	}
 	count := record.LostMachines(failed.Stage) // their other stages ran the request too, and so seem explained
 	for _, h := range s.losses.unexplained {
-		if h != failed && !record.Explains(h) {
+		if h != failed && !record.Explains(h) && !record.TookAlong(h, failed) {
 			count++
 		}
 	}
