@@ -207,16 +207,23 @@ func TestALoneMemberMovesAndGrowsAtOnce(t *testing.T) {
 	t.Parallel()
 	before, endpoints := configs(t, 1, nil)
 	first := start(t, before[0])
-	awaitServing(t, open(t, endpoints, nil), 1)
+	dir := open(t, endpoints, nil)
+	awaitServing(t, dir, 1)
+	held := conformance.Claim(t, dir, directory.Record{Name: "a"})
 	if err := first.Close(); err != nil {
 		t.Fatal(err)
 	}
 	after, endpoints := configs(t, 3, nil)
 	after[0].DataDir = before[0].DataDir
+	after[0].ClientAddress, endpoints[0] = before[0].ClientAddress, before[0].ClientAddress // where the holder looks
 	for _, cfg := range after {
 		start(t, cfg)
 	}
-	awaitServing(t, open(t, endpoints, nil), 3)
+	grown := open(t, endpoints, nil)
+	awaitServing(t, grown, 3)
+	if record, err := grown.Lookup(t.Context(), "a"); err != nil || record.Epoch != held.Record().Epoch || conformance.IsLost(held) {
+		t.Errorf("the name was held under %v, and is now %+v: %v", held.Record().Epoch, record, err)
+	}
 }
 
 func TestGarbageDisturbsNothing(t *testing.T) {
