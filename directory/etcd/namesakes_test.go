@@ -121,3 +121,59 @@ func TestTheLeadersNamesakeStaysOutDuringItsRestart(t *testing.T) {
 	}
 	b.expectHeld(held)
 }
+
+func TestOldMachinesThatKnowOfTheMoveStayOutIfTheyBootFirst(t *testing.T) {
+	t.Parallel()
+	for _, folders := range []string{"emptied", "kept"} {
+		t.Run("their folders are "+folders, func(t *testing.T) {
+			t.Parallel()
+			b, held := partBed(t, 3, 5)
+			old, stay, moved := b.members[:2], b.members[2:3], b.members[3:]
+			wanted := slices.Clone(b.members[:3])
+			for i := range old {
+				b.must(old[i : i+1].Stop())
+				moved[i].Name, wanted[i] = old[i].Name, moved[i]
+				list(wanted)
+				b.must(moved[i : i+1].Start())
+				b.await(wanted)
+			}
+			b.restartInTurn(slices.Concat(moved[:1], stay), wanted)
+			list(b.members[:3])
+			if folders == "emptied" {
+				b.wipe(old...)
+			}
+			b.must(old.Start())
+			list(wanted)
+			b.awaitStayingOut(old[:1], moved[0])
+			b.awaitStayingOut(old[1:], moved[1])
+			b.members.Kill()
+			b.must(old.Start())
+			time.Sleep(lease)
+			if members, err := b.open(etcd.Config{Endpoints: old.Endpoints()}).Members(t.Context()); err == nil {
+				t.Fatalf("the old machines serve: %+v", members)
+			}
+			b.must(wanted.Start())
+			b.await(wanted)
+			b.expectHeld(held)
+		})
+	}
+}
+
+func TestAMemberThatOnceStayedOutCountsLikeAnyOther(t *testing.T) {
+	t.Parallel()
+	b, held := partBed(t, 3, 4)
+	old, early := b.members[2:3], b.members[3:]
+	wanted := slices.Concat(b.members[:2], early)
+	early[0].Name = old[0].Name
+	list(wanted)
+	b.must(early.Start())
+	b.awaitStayingOut(early, old[0])
+	b.must(slices.Concat(early, old).Stop())
+	b.must(early.Start())
+	b.await(wanted)
+	time.Sleep(settleTime) // for the promotion to reach every disk
+	wanted.Kill()
+	b.must(wanted[1:].Start())
+	b.await(wanted[1:])
+	b.expectHeld(held)
+}

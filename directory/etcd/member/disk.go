@@ -23,13 +23,14 @@ import (
 
 // What the data folder holds. The folders get removed, so their names must be ours alone.
 const (
-	lockFile    = "lock"
-	etcdFolder  = "baton-etcd"
-	tlsFolder   = "baton-tls"
-	voterFile   = "voter.json"     // a voterMark; without it, etcdFolder counts for nothing
-	witnessFile = "witnessed.json" // standing.Witnessed, in a folder that has no notesFile
-	notesFile   = "notes.json"     // notes
-	membersFile = "members.json"   // standing.Voters; it outlasts a wipe, so that a member that is joining never founds
+	lockFile     = "lock"
+	etcdFolder   = "baton-etcd"
+	tlsFolder    = "baton-tls"
+	voterFile    = "voter.json"     // a voterMark; without it, etcdFolder counts for nothing
+	witnessFile  = "witnessed.json" // standing.Witnessed, in a folder that has no notesFile
+	notesFile    = "notes.json"     // notes
+	membersFile  = "members.json"   // standing.Voters; it outlasts a wipe, so that a member that is joining never founds
+	lostSeatFile = "lost-seat.json" // a lostSeat; it outlasts a wipe too
 
 	folderVersion = 1
 )
@@ -50,6 +51,8 @@ type disk struct {
 	seals  []seal
 	lock   *fileutil.LockedFile
 	log    *slog.Logger
+
+	seatLostTo string // lostSeat.To
 
 	flushing sync.WaitGroup // the name of the last notes
 
@@ -74,6 +77,7 @@ func openDisk(cfg Config, log *slog.Logger) (*disk, error) {
 		return nil, fmt.Errorf("%w: %w", errDisk, err)
 	}
 	d.inspect()
+	d.seatLostTo = d.readLostSeat()
 	return d, nil
 }
 

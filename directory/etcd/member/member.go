@@ -132,6 +132,7 @@ func Start(ctx context.Context, cfg Config) (_ *Member, err error) {
 		return nil, err
 	}
 	opened = append(opened, m.disk.close)
+	m.aside.Store(m.disk.seatLostTo != "")
 	if cfg.TLS != nil {
 		if m.peerTLS, err = writePeerTLS(cfg.TLS, m.disk.path(tlsFolder)); err != nil {
 			return nil, err

@@ -3,7 +3,9 @@ package member
 import (
 	"cmp"
 	"context"
+	"encoding/json"
 	"fmt"
+	"os"
 	"slices"
 	"time"
 )
@@ -19,6 +21,36 @@ const namesakeTime = time.Minute
 type namesake struct {
 	address string
 	heardAt time.Time
+}
+
+// lostSeat says that a member, while at one address, heard another process in its seat. Only a leader can give
+// the seat back: without one, an absent namesake may be about to boot.
+type lostSeat struct {
+	At string `json:"at"`
+	To string `json:"to"`
+}
+
+// readLostSeat returns the address of the namesake that the folder knows of, if any.
+func (d *disk) readLostSeat() string {
+	var lost lostSeat
+	if data, err := os.ReadFile(d.path(lostSeatFile)); err != nil || json.Unmarshal(data, &lost) != nil || lost.At != d.peers[d.mark.Name] {
+		return ""
+	}
+	return lost.To
+}
+
+// noteLostSeat stores the address of a namesake, or that there is none.
+func (d *disk) noteLostSeat(to string) {
+	var err error
+	if to == "" {
+		err = os.RemoveAll(d.path(lostSeatFile)) // the folder is flushed before the member counts as a voter here
+	} else if to != d.seatLostTo {
+		err = d.replace(lostSeatFile, lostSeat{At: d.peers[d.mark.Name], To: to})
+	}
+	if err != nil {
+		d.log.Warn("cannot note who has this member's seat", "error", err)
+	}
+	d.seatLostTo = to
 }
 
 // staysOut returns an error while another process has this member's seat. It then answers no survey.
@@ -41,10 +73,16 @@ func (m *Member) staysOut(ctx context.Context, known *namesake, course course, l
 		if voters != nil && !self.Voter {
 			m.disk.noteVoters(voters) // so that it finds them after a restart too
 		}
+		if voters != nil {
+			m.disk.noteLostSeat(seat)
+		}
 	}
 	switch {
 	case time.Since(known.heardAt) < namesakeTime:
 		return fmt.Errorf("%s is running at %s, or was in the last minute: stop one of the two", self.Name, known.address)
+	case m.disk.seatLostTo != "" && !leader.Voter && self.movedFrom == "": // a folder that moves brings its seat along
+		return fmt.Errorf("%s has run at %s, so this process waits for a leader: if that directory is gone for good, empty the data folder",
+			self.Name, m.disk.seatLostTo)
 	case voters != nil && course == join && len(self.Listed) == 1:
 		return fmt.Errorf("its data folder is from %s at %s, whose directory still runs: list its peers, or empty the folder", self.Name, voters[self.Name])
 	}

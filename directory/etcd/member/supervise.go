@@ -78,6 +78,7 @@ func (m *Member) supervise(ctx context.Context) error {
 
 // run looks after one run of etcd, and returns why it ended.
 func (m *Member) run(ctx context.Context, server *server) error {
+	m.disk.noteLostSeat("")
 	m.server.Store(server)
 	err := m.tend(ctx, server)
 	if ctx.Err() != nil {
