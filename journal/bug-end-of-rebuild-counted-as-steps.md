@@ -10,6 +10,8 @@
 
 **What failed at first.** Only the count was corrected, and only after a handover. That missed an heir's heir, a second resume, and an old binding whose order to end was still on its way.
 
-**Test.** `TestAResumeThatEndsARebuildRedoesNoStep`, which also counts the runs of each position itself.
+The second attempt excused too much, as a model tester saw: also what the heir had rebuilt already. Now the excuse holds only if the resume starts where that heir had got to.
+
+**Tests.** `TestAResumeThatEndsARebuildRedoesNoStep`, which also counts the runs of each position itself, and `TestAResumeIsExcusedOnlyWhatAnHeirHadYetToRebuild`.
 
 **Cost.** None.

@@ -14,4 +14,6 @@
 
 ## An import that fails at a takeover
 
-The same tester saw one such error cost a rebuild of 16 s. That is a second fault, at the only copy. After an error nothing is known of the state, and the store frees each chunk as it enters the engine. Keeping them would take a standby's room twice, and was not tried. The guarantees now name this condition.
+The same tester saw one such error cost a rebuild of 16 s. That is a second fault, at the only copy. After an error nothing is known of the state, and the store frees each chunk as it enters the engine. Keeping them would take a standby's room twice, and was not tried.
+
+**Still open,** as `import-error-costs-rebuild`: in `TestKnownOneImportErrorAtATakeoverCostsARebuild` the stream waits 13 s. The guarantees named it as a condition for a while, but a weaker promise is no fix.

@@ -1,8 +1,11 @@
 package audit
 
 import (
+	"fmt"
 	"testing"
 	"time"
+
+	"fernhollow.example/baton/internal/verify/known"
 )
 
 func TestARedoneStepNeedsARealFault(t *testing.T) {
@@ -114,4 +117,47 @@ func TestAnOwnerNeedNotGoBackToAHolderThatHandedOver(t *testing.T) {
 	if r := s.Finish(s.now); !r.OK() {
 		t.Error(r)
 	}
+}
+
+func TestAResumesHeirMayNotPassOverAHealthyHolder(t *testing.T) {
+	s := newScene(Options{AllFaults: true})
+	s.token(1, 0)
+	s.step(Stepped, 0, 1, 0, 1)
+	s.resume(HandedOff, 0, 3)
+	s.do(3, Event{Kind: Bound, Binding: 3})
+	s.loseFor(GivenUp, 0, 3)
+	s.bind(0, 4, 0)
+	s.recompute(4)
+	s.end(Completed)
+	if r := s.Finish(s.now); r.Broken[StepOnce] == 0 || r.RedoneSteps != 1 {
+		t.Errorf("got\n%v", r)
+	}
+}
+
+// A record ends in the same way after a drain, after one that ran out of time, and after an engine's failure.
+func TestKnownAHolderThatLeavesWithAResultPassesForLost(t *testing.T) {
+	s := newScene(Options{AllFaults: true})
+	s.token(1, 0)
+	s.step(Stepped, 0, 1, 0, 1)
+	s.AddFault(Fault{PID: s.procs[0].pid, At: time.Unix(0, int64(s.now)), Until: time.Unix(12, int64(s.now))})
+	s.now += 7 * time.Second
+	s.do(1, Event{Kind: Dropped, Binding: 1})
+	s.now += 5 * time.Second
+	s.do(1, Event{Kind: Freed, Binding: 1})
+	s.procs[1].End(s.now, true)
+	s.end(Cancelled)
+	s.generation++
+	s.do(0, Event{Kind: Began, Count: 2, Stage: 1, Value: 2, Source: s.generation - 1})
+	s.bind(0, 3, 0)
+	s.recompute(3)
+	s.end(Completed)
+	r := s.Finish(s.now)
+	if r.RedoneSteps != 1 || r.AbandonedSteps != 0 {
+		t.Errorf("one step was redone, and no client hung up; got\n%v", r)
+	}
+	var verdict error
+	if r.OK() {
+		verdict = fmt.Errorf("the promises pass for kept, with %d step redone", r.RedoneSteps)
+	}
+	known.Fails(t, "audit-excuses-early-exit", verdict)
 }

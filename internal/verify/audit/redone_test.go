@@ -153,6 +153,12 @@ func TestAStepIsRedoneOnlyForACause(t *testing.T) {
 			s.procs[1].Record(Event{Kind: Freed, At: s.now + time.Millisecond, Generation: s.generation - 1, Binding: 1, Value: 1, Source: 1})
 			s.recompute(1)
 		}, 1, true},
+		{"a resume goes elsewhere, and loses its binding before a step", func(s *scene) {
+			s.resume(HandedOff, 0, 3)
+			s.lose(0, 3)
+			s.bind(0, 4, 0)
+			s.recompute(4)
+		}, 1, false},
 		{"a resume goes elsewhere", func(s *scene) { s.resume(HandedOff, 0, 3); s.recompute(3) }, 1, false},
 		{"a client hangs up and asks again", func(s *scene) { s.resume(Cancelled, 0, 3); s.recompute(3) }, 1, false},
 		{"a client resumes twice from one cursor", func(s *scene) {
@@ -176,6 +182,28 @@ func TestAStepIsRedoneOnlyForACause(t *testing.T) {
 				t.Errorf("want %d redone, and broken to be %v; got\n%v", test.redone, test.broken, r)
 			}
 		})
+	}
+}
+
+// Binding 1 hands over to binding 3, which rebuilds some positions. A resume takes that over, and steps position 1.
+func TestAResumeIsExcusedOnlyWhatAnHeirHadYetToRebuild(t *testing.T) {
+	for _, test := range []struct{ resume, rebuilt, redone int }{{2, 0, 0}, {2, 1, 0}, {2, 2, 1}, {3, 2, 1}} {
+		s := newScene(Options{AllFaults: true})
+		s.token(1, 0)
+		for position := 1; position < test.resume; position++ {
+			s.step(Stepped, 0, 1, 0, position)
+		}
+		s.bind(0, 3, test.resume)
+		for position := range test.rebuilt {
+			s.step(Rebuilt, 0, 3, 0, position)
+		}
+		s.resume(HandedOff, 0, 3)
+		s.procs[3].Record(Event{Kind: Freed, At: s.now + time.Millisecond, Generation: s.generation - 1, Binding: 3, Value: 1, Source: 3})
+		s.recompute(3)
+		s.end(Completed)
+		if r := s.Finish(s.now); r.RedoneSteps != test.redone || r.OK() != (test.redone == 0) {
+			t.Errorf("%+v: got\n%v", test, r)
+		}
 	}
 }
 

@@ -37,7 +37,8 @@ type relic struct {
 	heir         uint64
 	// forsaken is the end of its results, if its holder ended it only for want of news from its owner.
 	forsaken int32
-	resume   int32
+	// An heir's rebuild is over once what it has produced reaches its resume point.
+	resume, produced int32
 	// handedOver means that its reader has had all its results.
 	handedOver bool
 }
@@ -67,7 +68,7 @@ func (c *Checker) remainsOf(g *generation) *remains {
 		}
 		r.bindings = append(r.bindings, relic{
 			stage: b.stage, number: b.number, began: began, freed: b.wasFreed, stepped: b.stepped(), failed: c.failed(g, b), heir: b.heir,
-			forsaken: g.forsaken(b), resume: int32(b.resume), handedOver: b.after != nil && b.lost == never,
+			forsaken: g.forsaken(b), resume: int32(b.resume), produced: b.reach(Produced, never), handedOver: b.after != nil && b.lost == never,
 		})
 	}
 	return r
@@ -140,19 +141,21 @@ func (t *trial) checkResume() {
 	}
 	selves := t.earlierSelves()
 	for _, b := range t.reigns {
-		if b.before == nil {
-			t.checkResumed(b, selves)
-		}
+		t.checkResumed(b, selves)
 	}
 }
 
-// rebuildEnd is the resume point of the heir that a binding has taken over, perhaps by way of other resumes.
-// What that heir still lacked below it had to be computed again anyway.
-func rebuildEnd(b *binding, selves []*remains) (end int32) {
-	number := b.number
+// pastRebuild moves a position on to the resume point of the heir that a binding has taken over, perhaps by way
+// of other resumes, if that heir still lacked it. The rest of its rebuild had to be computed again anyway.
+func pastRebuild(from int32, b *binding, selves []*remains) int32 {
+	number, end := b.number, from
 	for _, earlier := range slices.Backward(slices.SortedFunc(slices.Values(selves), func(x, y *remains) int { return cmp.Compare(x.began, y.began) })) {
 		if i := slices.IndexFunc(earlier.bindings, func(old relic) bool { return old.heir == number && old.stage == b.stage }); i >= 0 {
-			number, end = earlier.bindings[i].number, max(end, earlier.bindings[i].resume)
+			old := earlier.bindings[i]
+			if old.produced > from {
+				return from
+			}
+			number, end = old.number, max(end, old.resume)
 		}
 	}
 	return end
@@ -167,14 +170,22 @@ func (t *trial) checkResumed(b *binding, selves []*remains) {
 	for _, earlier := range selves {
 		accepted = max(accepted, earlier.accepted)
 	}
-	from, end, late := max(b.entries[first].from, min(int32(t.prompt)-1, accepted), rebuildEnd(b, selves)), b.reach(Stepped, never), false
+	from := max(b.entries[first].from, min(int32(t.prompt)-1, accepted))
+	// Only a stage's first binding looks for the earlier results, so an heir is judged by what that one passed over.
+	seeker, afterLoss := b, false
+	for old := b.before; old != nil; old = old.before {
+		seeker, afterLoss = old, afterLoss || t.failed(t.generation, old)
+		from = pastRebuild(max(from, old.stepped()), old, selves) // checkRedone has the steps below
+	}
+	from, end, late := pastRebuild(from, b, selves), b.reach(Stepped, never), false
 	for _, earlier := range selves {
-		left := t.legacyOf(earlier, b)
+		left := t.legacyOf(earlier, seeker)
 		if min(left.stepped, end) <= from {
 			continue
 		}
-		redone, late = max(redone, min(left.stepped, end)-from), late || earlier.hungUp && !t.wasRequeued(earlier, selves)
+		redone, late = max(redone, min(left.stepped, end)-from), late || earlier.hungUp && !t.endedByOwner(earlier, selves)
 		switch {
+		case afterLoss || !seeker.wasBound.came(): // only counted: see the known issues
 		case left.kept > from:
 			t.fail(StepOnce, "%v stepped position %d again, though its holder had the result from before the resume", b, from)
 		case t.requeued && earlier.id == t.earlier && left.sound > from:
@@ -191,7 +202,8 @@ func (t *trial) checkResumed(b *binding, selves []*remains) {
 	}
 }
 
-// wasRequeued reports whether an earlier generation ended with a turn in memory, which the record also calls cancelled.
-func (t *trial) wasRequeued(earlier *remains, selves []*remains) bool {
-	return t.requeued && t.earlier == earlier.id || slices.ContainsFunc(selves, func(r *remains) bool { return r.requeuedFrom == earlier.id })
+// endedByOwner reports whether an earlier generation ended with a turn in memory, or to be launched again.
+// The record also calls those cancelled.
+func (t *trial) endedByOwner(earlier *remains, selves []*remains) bool {
+	return (t.requeued || t.relaunched()) && t.earlier == earlier.id || slices.ContainsFunc(selves, func(r *remains) bool { return r.requeuedFrom == earlier.id })
 }

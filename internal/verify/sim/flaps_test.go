@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"fernhollow.example/baton/internal/policy/steer"
+	"fernhollow.example/baton/internal/verify/known"
 )
 
 // flap cuts a machine's cable several times in a row.
@@ -20,6 +21,23 @@ func (r *replay) flap(h *host, cuts int, longest time.Duration) {
 		})
 		at += length + between(r.targeting, 20*time.Millisecond, 250*time.Millisecond)
 	}
+}
+
+// flapGateway runs 18 streams while the gateway's cable is cut one to five times.
+func flapGateway(seed uint64, machines int, shared bool, longest time.Duration) *replay {
+	file := smallWorkload()
+	c := &file.Cluster
+	c.Stages, c.Gateways, c.Work, c.StepDelayMS = 3, 1, 20, 20
+	c.Machines.Count, c.Machines.Cores, c.Machines.GatewayMachines = machines, 4, 1
+	file.Traffic = []trafficClass{{Streams: 18, Ramp: 1, Prompt: lengths{60, 0.5, 500}, Output: lengths{200, 0.5, 400}}}
+	r := newReplay(file, replayOptions{seed: seed + 1, trace: tracer()})
+	gateway := r.fronts[0].process
+	if shared {
+		gateway.runOn(r.stageHosts[0])
+	}
+	r.flap(gateway.host, 1+int(seed%5), longest)
+	r.run()
+	return r
 }
 
 // After a cut each connection comes back at its own time, so some answer while others miss every gap.
@@ -36,21 +54,10 @@ func TestGatewaysFlappingCableCostsNoStageItsWork(t *testing.T) {
 	} {
 		t.Run(fmt.Sprintf("%+v", test), func(t *testing.T) {
 			t.Parallel()
-			file := smallWorkload()
-			c := &file.Cluster
-			c.Stages, c.Gateways, c.Work, c.StepDelayMS = 3, 1, 20, 20
-			c.Machines.Count, c.Machines.Cores, c.Machines.GatewayMachines = test.machines, 4, 1
-			file.Traffic = []trafficClass{{Streams: 18, Ramp: 1, Prompt: lengths{60, 0.5, 500}, Output: lengths{200, 0.5, 400}}}
 			var suspicions uint64
 			for seed := range uint64(30) {
-				r := newReplay(file, replayOptions{seed: seed + 1, trace: tracer()})
-				gateway := r.fronts[0].process
-				if test.shared {
-					gateway.runOn(r.stageHosts[0])
-				}
-				r.flap(gateway.host, 1+int(seed%5), test.longest)
-				r.run()
-				stats := gateway.owner.Stats()
+				r := flapGateway(seed, test.machines, test.shared, test.longest)
+				stats := r.fronts[0].process.owner.Stats()
 				suspicions += stats.Suspicions
 				if stats.Evictions > 0 || len(r.problems) > 0 {
 					t.Errorf("seed %d: %d stages lost their work; %q", seed+1, stats.Evictions, r.problems)
@@ -61,6 +68,20 @@ func TestGatewaysFlappingCableCostsNoStageItsWork(t *testing.T) {
 				t.Error("the cuts went unnoticed")
 			}
 		})
+	}
+}
+
+// The gateway goes on hearing the replica beside it, so its own cut can pass for the loss of the other machines.
+func TestKnownFlappingCableOfASharedMachineCostsAStageItsWork(t *testing.T) {
+	t.Parallel()
+	for machines, longest := range map[int]time.Duration{2: 400 * time.Millisecond, 3: 800 * time.Millisecond} {
+		var verdict error
+		for seed := uint64(0); seed < 100 && verdict == nil; seed++ {
+			if lost := flapGateway(seed, machines, true, longest).fronts[0].process.owner.Stats().Evictions; lost > 0 {
+				verdict = fmt.Errorf("with %d machines and seed %d, %d stages lost their work", machines, seed+1, lost)
+			}
+		}
+		known.Fails(t, "shared-cable-redoes-steps", verdict)
 	}
 }
 

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"fmt"
 	"io"
 	"math/rand/v2"
 	"runtime/debug"
@@ -13,6 +14,7 @@ import (
 	"fernhollow.example/baton/internal/protocol/holder"
 	"fernhollow.example/baton/internal/protocol/owner"
 	"fernhollow.example/baton/internal/runtime/clock"
+	"fernhollow.example/baton/internal/verify/known"
 	"fernhollow.example/baton/model"
 )
 
@@ -51,6 +53,19 @@ func TestLongHistoriesStayProtected(t *testing.T) {
 	if failovers < 20 {
 		t.Errorf("there were %d failovers: too few to show anything", failovers)
 	}
+}
+
+// Any change of timing draws other seeds. If these pass, look for more before calling it fixed.
+func TestKnownLongHistoriesCanWaitOverFiveSeconds(t *testing.T) {
+	t.Parallel()
+	var verdict error
+	for _, seed := range []uint64{8542, 5041, 5718} {
+		if r := runHistories(seed, tracer()); len(r.Problems) > 0 {
+			verdict = fmt.Errorf("seed %d: %s", seed, r.Problems[0])
+			break
+		}
+	}
+	known.Fails(t, "long-histories-wait", verdict)
 }
 
 func drawHistoriesSetup(random *rand.Rand) setup {

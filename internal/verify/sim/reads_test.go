@@ -1,12 +1,14 @@
 package sim
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
 
 	"fernhollow.example/baton/internal/policy/placement"
 	"fernhollow.example/baton/internal/protocol/owner"
+	"fernhollow.example/baton/internal/protocol/wire"
 	"fernhollow.example/baton/internal/runtime/clock"
 	"fernhollow.example/baton/internal/verify/known"
 )
@@ -84,6 +86,31 @@ func TestAKillCostsUnderFiveSecondsWithStandbysOnADiskThatIsSlowerThanTheEngine(
 		t.Error(err)
 	}
 	known.Fails(t, "slow-disk-delays-failover", killOverDisks(t, true, crawl))
+}
+
+// The standby is on its disk, and the store frees each chunk as it enters the engine.
+func TestKnownOneImportErrorAtATakeoverCostsARebuild(t *testing.T) {
+	wait := func(fails bool) time.Duration {
+		s, c := crowdedPeer(t)
+		other := s.request(longHistory, 2)
+		s.await("the other request", func() bool { return other.done })
+		if fails {
+			s.poison(c, 0, longHistory/2, failsCall).task = wire.Importing
+		}
+		s.kill(s.at(c, 0))
+		s.await("the error", func() bool { return !fails || s.poisons[0].strikes > 0 })
+		s.poisons = nil
+		s.awaitTokens(c, len(c.request.Seen)+3)
+		return c.longestWait
+	}
+	if waited := wait(false); waited >= 5*time.Second {
+		t.Errorf("with no error, the stream waited %v", waited)
+	}
+	var verdict error
+	if waited := wait(true); waited >= 5*time.Second {
+		verdict = fmt.Errorf("the stream waited %v", waited)
+	}
+	known.Fails(t, "import-error-costs-rebuild", verdict)
 }
 
 func TestStandbysLeaveTheDiskOnceThereIsRoom(t *testing.T) {

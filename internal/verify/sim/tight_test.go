@@ -1,8 +1,10 @@
 package sim
 
 import (
+	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -36,6 +38,16 @@ func TestAKillAfterResumesInTightMemoryCostsUnderFiveSeconds(t *testing.T) {
 		}
 	}
 	known.Fails(t, "tight-memory-loses-standby", late)
+}
+
+// Three streams each hold one of three stages, and lose it before their token has passed the others.
+func TestKnownTurnsWithNoDiskCrawl(t *testing.T) {
+	t.Parallel()
+	var verdict error
+	if r := Run(95016658, tracer()); len(r.Problems) > 0 && strings.Contains(r.Problems[0], "never got its ending") {
+		verdict = errors.New(r.Problems[0])
+	}
+	known.Fails(t, "diskless-turns-crawl", verdict)
 }
 
 func lacksStandby(c *client) bool {
