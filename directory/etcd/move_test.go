@@ -4,7 +4,9 @@ import (
 	"context"
 	"maps"
 	"os"
+	"path/filepath"
 	"slices"
+	"strings"
 	"syscall"
 	"testing"
 	"time"
@@ -102,4 +104,22 @@ func TestAMemberMovesWithAListThatLeavesOutADeadOne(t *testing.T) {
 	b.must(moved.Start())
 	b.await(wanted)
 	b.expectHeld(held)
+}
+
+// Until it knows, it takes empty processes at the old addresses for voters that have lost their disks.
+func TestAMemberThatStaysKnowsOfAMoveOnceTheMovedOnesServe(t *testing.T) {
+	t.Parallel()
+	b, _ := partBed(t, 3, 5)
+	old, stay, moved := b.members[:2], b.members[2:3], b.members[3:]
+	before := b.seats()
+	wanted := b.succeed(old, moved, stay)
+	voters, err := os.ReadFile(filepath.Join(stay[0].DataDir, "members.json"))
+	b.must(err)
+	after := bed{t, wanted}.seats()
+	for _, member := range moved {
+		// One of the two may find a leader, and join like a new member.
+		if after[member.Name] == before[member.Name] && !strings.Contains(string(voters), member.PeerAddress) {
+			t.Errorf("%s serves at %s, and the voters are stored as %s", member.Name, member.PeerAddress, voters)
+		}
+	}
 }

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"net/http"
 	"slices"
+	"time"
 
 	"go.etcd.io/etcd/client/pkg/v3/types"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/membership"
@@ -12,6 +13,9 @@ import (
 
 // A folder that was written at another address may be a copy of one that is still in use. So its member joins
 // like a new one if the others can do without it. If they cannot, it resumes, and then changes its address in Raft.
+
+// announceTime is the longest that a member which has moved waits for the running voters to store its address.
+const announceTime = 5 * time.Second
 
 // mayMoveWithData reports whether a member whose address has changed should keep its folder.
 func (m *Member) mayMoveWithData(ctx context.Context, others []standing) bool {
@@ -45,6 +49,14 @@ func (m *Member) finishMove(ctx context.Context, s *server) (bool, error) {
 		return false, nil
 	}
 	m.noteVoters(s)
+	// A voter that has yet to store the address would take an empty process at the old one for a lost disk.
+	unaware := func(other standing) bool {
+		return other.Running && other.Voter && other.Cluster == uint64(s.etcd.Cluster().ID()) && other.Voters[m.cfg.Name] != m.cfg.Peers[m.cfg.Name]
+	}
+	untold := slices.ContainsFunc(m.heard.all(), unaware)
+	if waited := lasts(&s.announcing, untold); untold && waited < announceTime {
+		return false, nil
+	}
 	if err := m.disk.replace(voterFile, m.disk.mark); err != nil {
 		return false, fmt.Errorf("%w: %w", errDisk, err)
 	}
