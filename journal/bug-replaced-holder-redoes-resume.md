@@ -6,11 +6,11 @@
 
 **Cause.** A stage was sought only if the cursor's holder lacked a running binding. But once a permit has run out, an owner takes the work back with no word to the holder.
 
-**Fix.** A holder declines a resume's first try if the binding's permit has run out, and the search takes the binding that has got furthest. The holder remembers the lapse for a second resume.
+**Fix.** [A resume asks all holders](bug-two-resumes-miss-each-other.md), and takes the binding that has got furthest. At first a holder declined if its permit had run out, but that [stalled a large cluster](bug-resumes-flood-their-gateway.md).
 
 **Tests.** `TestAResumeLooksPastAHolderThatWasGivenUp`, `TestAResumeThatSeeksOneStageKeepsAllItsStandbys` and `TestForkedCompletions`.
 
-**Cost.** A resume that comes more than a permit after its gateway fell silent now searches, which is why this was first left open. That is two more round trips and a read of the directory, or two permits if a peer or the directory is silent. Its fields are sent twice.
+**Cost.** That of the search. A resume that finds an heir is launched twice, and so sends its fields twice.
 
 **What failed at first.** When one stage was sought, the others had changed hands twice, no longer passed for the cursor's own, and had their standbys copied anew. A binding now remembers the generation that it was taken from.
 

@@ -16,4 +16,9 @@ func New(burst int, every time.Duration) Budget {
 }
 
 // Take reports whether one more event is allowed, and if so counts it.
-func (b Budget) Take(now time.Duration) bool { return b.limiter.AllowN(time.Unix(0, int64(now)), 1) }
+func (b Budget) Take(now time.Duration) bool { return b.TakeAll(1, now) }
+
+// TakeAll is Take for some events together.
+func (b Budget) TakeAll(count int, now time.Duration) bool {
+	return b.limiter.AllowN(time.Unix(0, int64(now)), count)
+}

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"maps"
 	"slices"
+	"time"
 
 	"fernhollow.example/baton/internal/policy/health"
 	"fernhollow.example/baton/internal/protocol/owner"
@@ -13,6 +14,10 @@ import (
 
 // This file looks for the state of a resume that has moved since its cursor was sent. Without it, the
 // steps that ran meanwhile would run again.
+
+// Resumes that have lost nothing share questionBurst questions, and then one in each questionEvery. A lost gateway's would
+// otherwise each ask every holder, and stall this one too. Those that get none trust the holders that their cursors name.
+const questionBurst, questionEvery = 4096, 200 * time.Microsecond
 
 // search is the questions of one generation, on one route.
 type search struct {
@@ -34,8 +39,12 @@ type located struct {
 // is lost later, before its state was found. It goes on when all have answered, or have had a permit's time to. For a
 // lost stage, that includes those that the gateway has yet to hear of: see news.go.
 func (s *Gateway) seek(g *owner.Generation, now clock.Time) bool {
-	if g.Routed() && g.Asking() {
+	switch {
+	case !g.Routed() || !g.Asking() || s.searches[g.ID()] != nil:
+	case s.questions.TakeAll(len(s.view.listed), now):
 		s.searchOf(g)
+	default:
+		s.Settle(g)
 	}
 	for stage := 0; stage < s.config.Spec.Stages && g.Routed(); stage++ {
 		if g.Seeks(stage) && g.Current(stage).Lost() {

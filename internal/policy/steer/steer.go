@@ -75,6 +75,7 @@ type Gateway struct {
 	losses    losses
 	sentAway  map[departure]clock.Time
 	searches  map[uint64]*search // by generation
+	questions budget.Budget      // see questionBurst
 
 	changed          []*owner.Generation
 	linkLines        []*linkLine
@@ -98,7 +99,8 @@ func New(config Config) *Gateway {
 		health:  health.New(health.Config{Permit: config.Permit, Stages: config.Spec.Stages, Random: config.Random, Logger: config.Logger}),
 		charges: charges{byRequest: map[wire.Key]*charged{}, forSilence: budget.New(2*config.Spec.Stages, 2*time.Second)},
 		view:    view{byName: map[string]*listing{}, byInstance: map[uint64]*listing{}}, admission: newAdmission(config.Spec),
-		sentAway: map[departure]clock.Time{}, searches: map[uint64]*search{}, news: news{reads: budget.New(readBurst, readEvery)},
+		sentAway: map[departure]clock.Time{}, searches: map[uint64]*search{}, questions: budget.New(questionBurst, questionEvery),
+		news: news{reads: budget.New(readBurst, readEvery)},
 	}
 	s.Owner = owner.New(owner.Config{Spec: config.Spec, Policy: policy{s}, Random: config.Random, Audit: config.Audit, Logger: config.Logger})
 	return s

@@ -79,7 +79,6 @@ type binding struct {
 	copyDue             int    // see wire.TopUp
 	toldSecured         int    // see tellSecured
 	standby             uint32 // see wire.Reused
-	lapsed              bool   // its permit had run out when a search took it from its owner
 	presumed            bool   // it was taken over, and nothing has shown yet that the history up to its cursor is its own
 	caughtUp            bool   // a copying spare has had all that its source had
 	sampling            model.Sampling
@@ -140,7 +139,7 @@ func (h *Holder) bind(o *owner, m *wire.Bind, now clock.Time) error {
 		return nil
 	}
 	b := h.earlierSelf(m)
-	if m.Seeking && (b == nil || b.generation != m.Earlier || b.mayHaveHeir(now)) { // another may have got further
+	if m.Seeking && (b == nil || b.role != wire.Current || b.yielded || b.generation != m.Earlier) { // another may have got further
 		h.coder.Send(o.link, &wire.Dropped{Binding: m.Binding, Cause: wire.Missing})
 		return nil
 	}

@@ -65,11 +65,6 @@ func (b *binding) continues(generation uint64) bool {
 	return generation != 0 && (b.generation == generation || b.earlier == generation)
 }
 
-// mayHaveHeir reports whether a binding's steps may have gone to another. Once its permit has run out, that needs no word to it.
-func (b *binding) mayHaveHeir(now clock.Time) bool {
-	return b.role != wire.Current || b.yielded || b.lapsed || b.owner != nil && !b.owner.covers(now)
-}
-
 // locate takes what it finds from its owner, which might otherwise move it, or go on with it, before the resume's Bind comes.
 func (h *Holder) locate(o *owner, m *wire.Locate, now clock.Time) {
 	answer := wire.Located{Generation: m.Generation}
@@ -81,7 +76,6 @@ func (h *Holder) locate(o *owner, m *wire.Locate, now clock.Time) {
 	if b := h.furthest(resume); b != nil && !answer.Superseded && answer.Rank == m.Rank {
 		answer.Role, answer.Length = b.role, b.begun()
 		if b.owner != nil {
-			b.lapsed = !b.owner.covers(now)
 			h.coder.Send(b.owner.link, &wire.Dropped{Binding: b.id, Cause: wire.TakenOver})
 			h.unbind(b, &wire.Unbind{Linger: true, HandedOff: true}, now)
 		}
@@ -104,7 +98,7 @@ func (h *Holder) detach(b *binding, heir uint64, now clock.Time) {
 	}
 	h.endRefill(b, now)
 	h.stopUnloading(b, now)
-	b.yielding, b.yielded, b.lapsed, b.announced, b.sealing, b.undecided = false, false, false, false, nil, nil
+	b.yielding, b.yielded, b.announced, b.sealing, b.undecided = false, false, false, nil, nil
 	b.detour = wire.Data{}
 	b.consumed = wire.Mark{} // its new reader says what it has
 	b.resume, b.limit, b.released, b.target = 0, 0, 0, 0

@@ -10,8 +10,8 @@ import (
 
 // This file lets a resume find its state where its cursor does not lead.
 //
-// A resume first goes to the holders that its cursor names, as if nothing had moved. One that cannot be
-// sure that it has the running binding declines. One that is sure may still know nothing of an earlier resume
+// A resume first goes to the holders that its cursor names, as if nothing had moved. One that does not
+// have the running binding declines. One that has may know nothing of an heir, or of an earlier resume
 // that could not reach it. So the first stage gets no input until the policy has asked all holders. If a stage
 // is better run elsewhere, the generation is then launched again. Each stage is sought once.
 

@@ -122,7 +122,7 @@ type Bind struct {
 	Earlier uint64
 	Tag     Tag
 	// Newest means that the client has just resumed, so a binding of any other generation with the Tag will do.
-	// With Seeking, the holder declines unless that is a current one of Earlier, and cannot have been replaced.
+	// With Seeking, the holder declines unless that is a current one of Earlier, and has not handed back.
 	Newest, Seeking bool
 	// Keys name the history's chunks, of which the holder may have the first ones stored.
 	Keys  []Key

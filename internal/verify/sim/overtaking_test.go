@@ -207,23 +207,24 @@ func TestAResumeLooksPastAHolderThatWasGivenUp(t *testing.T) {
 	}
 }
 
-// Permits run out one by one, so some stages take a resume's first try while another is sought.
+// One stage has gone to its standby, so the others take a resume's first try, and then its second.
 func TestAResumeThatSeeksOneStageKeepsAllItsStandbys(t *testing.T) {
 	for stage := range 3 {
-		s := newScript(t, replicas(2), twoGateways, standbys)
+		s := newScript(t, replicas(2), twoGateways, standbys, func(s *setup) { s.cost = 4 * time.Millisecond }) // too long to be moved for balance
 		c := s.streaming(300)
 		s.runFor(time.Second)
-		lost, holder := c.stream.gateway, s.at(c, stage)
-		s.after(time.Second, s.block(lost, holder))
-		s.runFor(s.permit - 20*time.Millisecond)
+		unheard, before := c.stream, c.stream.route[stage]
+		s.after(time.Second, s.part(unheard.gateway, []*process{s.at(c, stage)}))
 		c.stream = nil
-		s.kill(lost)
+		s.await("the failover", func() bool { return unheard.route[stage] != before })
+		s.runFor(200 * time.Millisecond)
+		s.kill(unheard.gateway)
 		s.runFor(25 * time.Millisecond)
 		since := len(s.record)
 		c.connect()
 		s.awaitClients()
 		s.expect(len(c.generations) == 3, "stage %d was not sought", stage)
-		anew := slices.ContainsFunc(s.record[since:], func(e recorded) bool { return e.Kind == audit.Copied && e.From < 300 })
+		anew := slices.ContainsFunc(s.record[since:], func(e recorded) bool { return e.Kind == audit.Copied && e.Stage != stage && e.From < 300 })
 		s.expect(c.err == nil && !anew, "stage %d: it ended with %v; a standby was copied anew: %v", stage, c.err, anew)
 	}
 }

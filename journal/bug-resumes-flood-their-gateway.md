@@ -1,0 +1,15 @@
+# A lost gateway's resumes stalled the gateway that took them
+
+**Found by** a model developer, who measured what the two fixes below cost at the brief's size. A model tester found it too, also with a plain drain. It was never in a release.
+
+**How it showed.** `bench/workloads/many-resumes.json` kills one of two gateways under 6,000 streams on 160 stages. In three runs, 3,889 to 4,529 requests failed, and streams waited up to 41 s. a027db7 lost none, and waited 1.3 to 1.9 s.
+
+**Cause.** Two fixes made nearly every resume ask every holder: [one](bug-replaced-holder-redoes-resume.md) once its permit had run out, and [the other](bug-two-resumes-miss-each-other.md) always. That is 480,000 questions from a gateway whose load has just doubled. Every test and case of them had a few holders, and all passed.
+
+**Fix.** A holder no longer declines for its permit, since the search finds an heir anyway. A resume that has lost nothing asks only while its gateway has a budget for that, and otherwise goes by its cursor.
+
+**Test.** `TestALostGatewaysResumesDoNotAllAskEveryHolder`. `TestAResumeThatSeeksOneStageKeepsAllItsStandbys` now gets its search from a real failover, and so no longer judges the standby of that one stage. Its stream is too long to be moved for balance, since such a move copies anew. Two attempts to mend that instead failed the same test, and were dropped.
+
+**Cost.** The two bugs are back for most resumes of a crowd, as `crowd-of-resumes-redoes-steps`. One question to each holder for a whole batch of resumes could end that, and was not built.
+
+**A wrong guess.** I blamed only the second fix, but the commit before it collapsed too.
