@@ -23,9 +23,10 @@ const questionBurst, questionEvery = 4096, 200 * time.Microsecond
 type search struct {
 	generation *owner.Generation
 	// lost has the stages whose first holder has declined or gone, and best the best answer so far for each stage.
-	lost              map[int]bool
-	best              map[int]located
-	asked, unanswered []*owner.Peer
+	lost       map[int]bool
+	best       map[int]located
+	asked      map[*owner.Peer]bool
+	unanswered []*owner.Peer
 	// since is when it took on its latest stage, and until when the last to be asked has had its time.
 	since, until clock.Time
 }
@@ -99,7 +100,7 @@ func mayAnswer(p *owner.Peer) bool { return holderOf(p).Verdict <= health.Suspec
 
 func (s *Gateway) searchOf(g *owner.Generation) *search {
 	if s.searches[g.ID()] == nil {
-		s.searches[g.ID()] = &search{generation: g, lost: map[int]bool{}, best: map[int]located{}}
+		s.searches[g.ID()] = &search{generation: g, lost: map[int]bool{}, best: map[int]located{}, asked: map[*owner.Peer]bool{}}
 	}
 	return s.searches[g.ID()]
 }
@@ -113,9 +114,9 @@ func (s *Gateway) beginSearch(g *owner.Generation, stage int, now clock.Time) {
 // ask puts the question to each holder of a stage once, as soon as it may answer.
 func (s *Gateway) ask(pending *search, stage int, now clock.Time) {
 	for _, h := range s.fleet.Column(stage) {
-		if p := peerOf(h); mayAnswer(p) && !slices.Contains(pending.asked, p) {
+		if p := peerOf(h); mayAnswer(p) && !pending.asked[p] {
 			s.Locate(pending.generation, p, now)
-			pending.asked = append(pending.asked, p)
+			pending.asked[p] = true
 			pending.unanswered, pending.until = append(pending.unanswered, p), max(pending.until, now+2*s.health.Permit(h))
 		}
 	}
@@ -142,7 +143,8 @@ func (s *Gateway) takeLocated(p *owner.Peer, m *wire.Located, now clock.Time) {
 		return
 	case m.Rank > g.Rank(): // another resume may be about to bind where this one has looked
 		g.Outrank(m.Rank)
-		pending.asked, pending.unanswered = nil, nil
+		clear(pending.asked)
+		pending.unanswered = nil
 		s.noteChange(g)
 		return
 	case m.Rank < g.Rank(): // it has been asked again
@@ -153,5 +155,7 @@ func (s *Gateway) takeLocated(p *owner.Peer, m *wire.Located, now clock.Time) {
 		pending.best[p.Stage] = located{*m, p}
 	}
 	pending.unanswered = slices.DeleteFunc(pending.unanswered, func(other *owner.Peer) bool { return other == p })
-	s.noteChange(pending.generation)
+	if !slices.ContainsFunc(pending.unanswered, pending.awaits) { // each look goes through all holders
+		s.noteChange(pending.generation)
+	}
 }

@@ -187,6 +187,11 @@ func (s *Gateway) follow(l *listing, now clock.Time) {
 		l.advisedAt = h.HeardAt
 		s.advise(l, now)
 	}
+	// When many are late together no work moves, and going through it all would only keep the gateway late.
+	if h.Verdict == health.Suspect && !s.health.Trusted() && !p.Revoked() {
+		l.standing = standing{}
+		return
+	}
 	// While an answer is late the gateway looks far more often than it could reconcile all this work.
 	if seen := (standing{h.Verdict, p.Revoked(), s.health.Trusted()}); seen != l.standing || now-l.reconciledAt >= tickEvery {
 		l.standing, l.reconciledAt = seen, now
