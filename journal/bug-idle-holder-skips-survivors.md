@@ -25,3 +25,5 @@ A sweep of sizes in the simulator then showed five more ways to the same wait:
 **What failed.** Mending the check alone left 8 of 160 runs late. Reporting the longest always added 16 bytes to every heartbeat, and that change of timing made one request of `TestAKillASecondBarsNoPopularPrompt` meet `five-kills-end-request`.
 
 **What is left.** Gateways that admit at the same moment do not see each other, and resumes are never refused: see `full-memory-drops-standby`.
+
+A model tester found that a stage's only holder skips the whole check, and so admits more than two did. That is open as `lone-diskless-holder-admits-too-much`. No fix has been tried.

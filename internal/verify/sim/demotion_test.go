@@ -1,8 +1,12 @@
 package sim
 
 import (
+	"fmt"
 	"testing"
 	"time"
+
+	"fernhollow.example/baton/internal/verify/known"
+	"fernhollow.example/baton/model"
 )
 
 // leftSlow returns a long stream whose last stage has just been moved off a holder that is slow for a while.
@@ -49,4 +53,30 @@ func TestAResumeAfterAMoveOffASlowHolderRedoesNoStep(t *testing.T) {
 		s.runFor(2 * time.Second)
 		s.finishAfterKill(c)
 	}
+}
+
+// A stream that waits behind another call has an input that it has not computed, and so cannot become a standby.
+func TestKnownAQueuedStreamLeavesNoStandbyAtASlowHolder(t *testing.T) {
+	s := costly(t, func(s *setup) {
+		s.keepTurns, s.stepDelay, s.device = 0, 0, device{callCost: 10 * time.Millisecond, limits: model.Limits{Steps: 1}}
+	})
+	c := s.request(7000, 3000)
+	s.awaitTokens(c, 30)
+	for range 8 {
+		s.request(20, 3000)
+	}
+	s.runFor(2 * time.Second)
+	slow := s.at(c, 1)
+	s.after(2*time.Second, raise(&slow.engine.slowness, 100))
+	s.await("a move", func() bool { return s.at(c, 1) != slow })
+	slow.engine.slowness = 1
+	s.runFor(300 * time.Millisecond)
+	c.longestWait = 0
+	s.kill(s.at(c, 1))
+	s.awaitTokens(c, 3)
+	var verdict error
+	if c.longestWait > recoveryTime {
+		verdict = fmt.Errorf("a stream waited %v", c.longestWait)
+	}
+	known.Fails(t, "queued-stream-leaves-no-standby", verdict)
 }

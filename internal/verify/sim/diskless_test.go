@@ -6,6 +6,8 @@ import (
 	"slices"
 	"testing"
 	"time"
+
+	"fernhollow.example/baton/internal/verify/known"
 )
 
 // killAmongOffers offers requests of some lengths to stages with no disk, kills the machine of the longest,
@@ -82,4 +84,19 @@ func TestWithNoDiskAKillAmongRequestsOfAnySizeCostsUnderFiveSeconds(t *testing.T
 			killAmongOffers(t, 2+random.IntN(3), 1+random.IntN(3), int64(memory), lengths...)
 		})
 	}
+}
+
+// A lone holder has no survivors to make room for, and so admits by the usual length of answers.
+func TestKnownALoneHolderWithNoDiskAdmitsTooMuch(t *testing.T) {
+	s := costly(t, replicas(1), func(s *setup) { s.stages, s.disks, s.memory = 1, false, 24<<20 })
+	for range 6 {
+		s.newClient(0, 2000, 1500).refusals = maxRefusals
+		s.runFor(2500 * time.Millisecond)
+	}
+	s.runFor(40 * time.Second)
+	var verdict error
+	if wait := longestWait(s.clients); wait > recoveryTime {
+		verdict = fmt.Errorf("a stream waited %v with no fault", wait)
+	}
+	known.Fails(t, "lone-diskless-holder-admits-too-much", verdict)
 }
