@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"fernhollow.example/baton/directory"
+	"fernhollow.example/baton/internal/protocol/holder"
 	"fernhollow.example/baton/internal/protocol/link"
 	"fernhollow.example/baton/internal/protocol/roster"
 	"fernhollow.example/baton/internal/runtime/clock"
@@ -22,8 +23,6 @@ const (
 	announceTimeout = 2 * time.Second
 	// noticeTime lets gateways see that a process is draining before it may count as empty.
 	noticeTime = 50 * time.Millisecond
-	// haltTime is how long a stage whose drain has timed out may take to deliver the steps that it has begun.
-	haltTime = 5 * time.Second
 )
 
 // process is the life that stages and gateways share: join, serve, drain, stop.
@@ -107,7 +106,7 @@ func (p *process) drain(begin func(now clock.Time), empty, halted func(now clock
 				p.config.OnDrainTimeout()
 			}
 			if halted != nil {
-				halting, cancel := context.WithTimeout(p.node.Context(), haltTime)
+				halting, cancel := context.WithTimeout(p.node.Context(), holder.HaltTime)
 				defer cancel()
 				p.node.Until(halting, halted)
 			}

@@ -14,4 +14,4 @@
 
 **What is left.** A call that runs for over 5 s beyond the timeout is lost with its process, as in a kill.
 
-A model tester found that an output counts as delivered once it is sent, though its reader may have halted too. 1 to 4 steps then ran again, in 8 runs of 10. That is open as `timed-out-drains-repeat-steps`. No fix has been tried.
+A model tester found that an output counts as delivered once it is sent, though its reader may have halted too. That has [its own entry](bug-timed-out-drains-repeat-steps.md).

@@ -4,7 +4,6 @@ import (
 	"maps"
 	"time"
 
-	"fernhollow.example/baton/internal/protocol/wire"
 	"fernhollow.example/baton/internal/runtime/clock"
 )
 
@@ -78,19 +77,4 @@ func (h *Holder) Drained(now clock.Time) bool {
 	}
 	w.askedAt = now
 	return h.Empty() && len(h.expected) == 0 && !h.remnants.onlyHere() || now-w.unleasedSince >= ownerPatience
-}
-
-// Halt is for a drain whose time is up. It starts no more steps, and reports whether all results have been sent,
-// so that heirs will only rebuild. It must be asked often.
-func (h *Holder) Halt(now clock.Time) (sent bool) {
-	sent = true
-	for _, b := range h.bindings {
-		if b.role != wire.Current || b.owner == nil || b.owner.absent || b.refills != nil {
-			continue
-		}
-		b.sourceFrom = 0 // there is no time to use up its inputs
-		h.takeYield(b, new(wire.Yield), now)
-		sent = sent && b.yielded && b.sent() >= b.finalLength()
-	}
-	return sent
 }

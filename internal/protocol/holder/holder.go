@@ -111,6 +111,7 @@ type Holder struct {
 	draining            bool
 	expected            expected
 	drainWatch          drainWatch
+	haltedAt            clock.Time // or 0
 	tickedAt, checkedAt clock.Time
 	recomputedBy        clock.Time // see giveUpOnSlowReads
 
@@ -220,6 +221,12 @@ func (h *Holder) Message(s *link.Session, bytes []byte, now clock.Time) error {
 		h.credit(m)
 	case *wire.Secured:
 		h.with(m.Source, func(b *binding) { h.takeSecured(b, m) })
+	case *wire.Halting:
+		h.with(m.Source, func(b *binding) { h.takeHalting(b, s, m) })
+	case *wire.Ending:
+		h.with(m.Reader, func(b *binding) { h.takeEnding(b, m) })
+	case *wire.Taken:
+		h.with(m.Source, func(b *binding) { b.halt.taken = max(b.halt.taken, m.Length) })
 	case *wire.Unsubscribe:
 		h.unsubscribe(s, m.Pair)
 	case *wire.Permit:

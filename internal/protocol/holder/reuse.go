@@ -99,7 +99,7 @@ func (h *Holder) detach(b *binding, heir uint64, now clock.Time) {
 	h.endRefill(b, now)
 	h.stopUnloading(b, now)
 	b.yielding, b.yielded, b.announced, b.sealing, b.undecided = false, false, false, nil, nil
-	b.detour = wire.Data{}
+	b.detour, b.halt = wire.Data{}, halt{}
 	b.consumed = wire.Mark{} // its new reader says what it has
 	b.resume, b.limit, b.released, b.target = 0, 0, 0, 0
 	b.caughtUp, b.pacedLoad, b.awaited, b.handedOff, b.retireUntil = false, false, false, false, 0

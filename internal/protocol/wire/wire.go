@@ -66,6 +66,9 @@ const (
 	kindRemnant
 	kindInherited
 	kindDetour
+	kindHalting
+	kindEnding
+	kindTaken
 )
 
 var makers = [...]func() Message{
@@ -79,7 +82,8 @@ var makers = [...]func() Message{
 	kindReused: maker[Reused], kindInCall: maker[InCall], kindKept: maker[Kept], kindCharge: maker[Charge],
 	kindSecured: maker[Secured], kindRepeat: maker[Repeat], kindGrant: maker[Grant], kindRequeue: maker[Requeue],
 	kindTopUp: maker[TopUp], kindLocate: maker[Locate], kindLocated: maker[Located], kindRemnant: maker[Remnant],
-	kindInherited: maker[Inherited], kindDetour: maker[Detour],
+	kindInherited: maker[Inherited], kindDetour: maker[Detour], kindHalting: maker[Halting], kindEnding: maker[Ending],
+	kindTaken: maker[Taken],
 }
 
 func maker[T any, P interface {

@@ -2,37 +2,74 @@ package sim
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
-	"fernhollow.example/baton/internal/runtime/clock"
 	"fernhollow.example/baton/internal/verify/audit"
-	"fernhollow.example/baton/internal/verify/known"
 )
 
-// The drains of a whole replica time out together. The first stage has sent an output that its reader will never use.
-func TestKnownDrainsThatTimeOutTogetherRepeatAPosition(t *testing.T) {
-	s := newScript(t, replicas(2), slowCalls, wideActivations, func(s *setup) { s.stages, s.gateways = 2, 1 })
-	c := s.streaming(20)
-	leaving := []*process{s.at(c, 0), s.at(c, 1)}
-	s.await("a call of the first stage", func() bool { return leaving[0].working })
-	unused, since := c.stream.generation.Delivered(), len(s.record)
-	for range 20 {
-		for _, p := range leaving {
-			p.turn(func(now clock.Time) { p.holder.Halt(now) })
+// checkNoOutputWasted demands that a position is computed again only after the next stage has stepped on it.
+// With heirs, it is enough that a process which stays has accepted it.
+func (s *script) checkNoOutputWasted(leaving []*process, heirs bool) {
+	s.t.Helper()
+	stepped, used := map[stageOf]int{}, map[stageOf]int{}
+	for _, e := range s.record {
+		here, before, end := stageOf{e.Generation, e.Stage}, stageOf{e.Generation, e.Stage - 1}, e.From+e.Count
+		if (e.Kind == audit.Stepped || e.Kind == audit.Rebuilt) && min(end, stepped[here]) > max(e.From, used[here]) {
+			s.t.Errorf("%v computed position %d again, which no stage had used", e.by, max(e.From, used[here]))
+			return
 		}
-		s.runFor(5 * time.Millisecond)
-	}
-	for _, p := range leaving {
-		s.crash(p, betweenTurns, false, false)
-	}
-	s.awaitClients()
-	s.expect(c.err == nil, "it ended with: %v", c.err)
-	var verdict error
-	for _, e := range s.record[since:] {
-		if (e.Kind == audit.Stepped || e.Kind == audit.Rebuilt) && e.Stage == 0 && e.From <= unused && unused < e.From+e.Count {
-			verdict = fmt.Errorf("%v computed position %d again, which no stage had used", e.by, unused)
+		if e.Kind == audit.Stepped {
+			stepped[here] = max(stepped[here], end)
+		}
+		if e.Kind == audit.Stepped || e.Kind == audit.Accepted && (heirs || e.by.owner != nil) && !slices.Contains(leaving, e.by) {
+			used[before] = max(used[before], end)
 		}
 	}
-	known.Fails(t, "timed-out-drains-repeat-steps", verdict)
+}
+
+// The drains of a whole replica time out, at once or one after another.
+func TestDrainsThatTimeOutTogetherWasteNoOutput(t *testing.T) {
+	for _, test := range []struct {
+		stages      int
+		call, apart time.Duration
+		heirs       bool // some outputs can only go to one
+	}{
+		{2, 50 * time.Millisecond, 0, false},
+		{4, 150 * time.Millisecond, 0, false},
+		{3, 150 * time.Millisecond, 100 * time.Millisecond, true},
+		{3, 150 * time.Millisecond, -100 * time.Millisecond, true},
+		{3, 700 * time.Millisecond, 0, true},
+	} {
+		t.Run(fmt.Sprintf("%+v", test), func(t *testing.T) {
+			t.Parallel()
+			for seed := range uint64(12) {
+				s := newSeededScript(t, seed, replicas(2), func(s *setup) {
+					s.stages, s.device.callCost = test.stages, test.call
+					if seed%2 == 0 {
+						wideActivations(s)
+					}
+					if seed%3 == 0 {
+						standbys(s)
+					}
+				})
+				c := s.request(20, 20)
+				for range 5 {
+					s.runFor(test.call * 2 / 3)
+					s.newClient(0, 20, 20)
+				}
+				s.awaitTokens(c, 3)
+				s.runFor(s.upTo(time.Duration(test.stages) * test.call))
+				var leaving []*process
+				for stage := range test.stages {
+					leaving = append(leaving, s.at(c, stage))
+					leaving[stage].drainWithin(time.Millisecond + max(time.Duration(stage)*test.apart, time.Duration(stage+1-test.stages)*test.apart))
+				}
+				redone := s.verdict().RedoneSteps
+				s.expect(redone == 0 && c.err == nil, "seed %d: %d steps were redone, and it ended with: %v", seed, redone, c.err)
+				s.checkNoOutputWasted(leaving, test.heirs)
+			}
+		})
+	}
 }

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"fernhollow.example/baton/directory"
+	"fernhollow.example/baton/internal/protocol/holder"
 	"fernhollow.example/baton/internal/protocol/link"
 	"fernhollow.example/baton/internal/protocol/roster"
 	"fernhollow.example/baton/internal/runtime/clock"
@@ -179,8 +180,21 @@ func (p *process) drain() {
 	})
 }
 
+// drainWithin is drain with a timeout.
+func (p *process) drainWithin(timeout time.Duration) {
+	p.drain()
+	p.world.after(timeout, func() { p.turn(func(now clock.Time) { p.timedOutAt = now }) })
+}
+
+func (p *process) mayLeave(now clock.Time) bool {
+	if p.timedOutAt == 0 {
+		return p.holder.Drained(now)
+	}
+	return p.holder.Halt(now) || now-p.timedOutAt >= holder.HaltTime
+}
+
 func (p *process) leave(now clock.Time) {
-	if !p.retired && p.holder.Drained(now) {
+	if !p.retired && p.mayLeave(now) {
 		p.retired = true
 		p.links.Retire(now)
 	}

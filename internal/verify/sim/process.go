@@ -73,13 +73,15 @@ type process struct {
 	silent   bool // it died with its machine, so nothing tells its peers
 	paused   bool
 	pausedAt clock.Time
-	pauses   []span // that have ended
-	unleased []span // the last is from the end of its present lease
-	stopAt   point  // where it is about to pause or die
-	onStop   func()
-	unsent   []func() // what it had not done yet when it paused, in order
-	deferred []func() // what has come up since, in no order
-	holding  bool     // sends go to unsent
+	// timedOutAt is when the time for its drain was up, by its own clock, or 0.
+	timedOutAt clock.Time
+	pauses     []span // that have ended
+	unleased   []span // the last is from the end of its present lease
+	stopAt     point  // where it is about to pause or die
+	onStop     func()
+	unsent     []func() // what it had not done yet when it paused, in order
+	deferred   []func() // what has come up since, in no order
+	holding    bool     // sends go to unsent
 
 	draining    bool
 	cutOff      int // faults that keep it from the directory
