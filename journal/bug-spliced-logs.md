@@ -11,7 +11,7 @@
 1. Histories part only when a quorum needs a disk that has forgotten something. Its member then has no leader to resume beside, so it raises its term, and takes part in no earlier one.
 2. So no term is in both histories, and entries with the same term and index again have the same past. That needs no right clock: the term is also above all that are present, by a random step.
 3. Once the new history has committed an entry, a majority has a later last term than the old one. Raft never elects a member with the old one again. The term is on every disk, also of the last release.
-4. That leaves such a member as a follower. Raft compares nothing below a follower's commit index. So a leader sends a follower no entries, and confirms it no read, until it has answered once. If it has committed past the leader's first entry, that answer shows it. If not, what it acknowledges commits nothing, no read finishes there, and it goes on to refuse an index that it has accepted. The leader removes it in both cases. This asks nothing of the follower's release.
+4. That leaves such a member as a follower. Raft compares nothing below a follower's commit index. So a leader sends a follower no entries, and confirms it no read, until it has answered once. If it has committed past the leader's first entry, that answer shows it. If not, what it acknowledges commits nothing, no read finishes there, and it goes on to refuse an index that it has accepted. The leader removes it in both cases. This asks nothing of the follower's release. A follower of this one [checks for itself](bug-old-leader-admits-lost-history.md).
 5. What a witness saw is a term and an index, so the lost history's word counts for nothing against the new one.
 
 The term also tells each member that a quiet time is due, and a key says that it has begun. A restart no longer forgets that.

@@ -43,6 +43,8 @@ type standing struct {
 	Delays map[string]time.Duration `json:"delays"`
 	// Strays are the members in which a leader has found a history that it lacks.
 	Strays []string `json:"strays,omitempty"`
+	// Astray means that the member has found that out by itself.
+	Astray bool `json:"astray,omitempty"`
 
 	address string        // where it answered
 	delay   time.Duration // and how soon
@@ -166,11 +168,14 @@ func (s standing) isNeededUnvouched(others []standing) bool {
 // blocksFounding reports whether this member is a stray, and too few others have data ever to remove it.
 func (s standing) blocksFounding(others []standing) bool {
 	return slices.ContainsFunc(others, func(leader standing) bool {
+		isStray := func(one standing) bool {
+			return leader.Leading && one.Astray || slices.Contains(leader.Strays, one.Name)
+		}
 		present := append([]standing{s}, others...)
 		for i, one := range present {
-			present[i].Voter = one.Voter && !slices.Contains(leader.Strays, one.Name)
+			present[i].Voter = one.Voter && !isStray(one)
 		}
-		return leader.Cluster == s.Cluster && slices.Contains(leader.Strays, s.Name) && !mayHaveQuorum(leader.voterNames(), present)
+		return leader.Cluster == s.Cluster && isStray(s) && !mayHaveQuorum(leader.voterNames(), present)
 	})
 }
 

@@ -12,17 +12,20 @@ import (
 	"go.etcd.io/etcd/server/v3/etcdserver"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/rafthttp"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/snap"
+	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 )
 
 // screen stands between Raft and the network.
 //
 // Raft assumes that a leader has all that any follower has committed, so a follower answers an append below its
-// commit index with that index, and compares nothing. After a revival that may be false. See [follower].
+// commit index with that index, and compares nothing. After a revival that may be false. Either side may run an
+// earlier version, so both check: see [follower] and [offer].
 type screen struct {
 	*rafthttp.Transport
 	rafthttp.Raft
 	server *server
+	log    *raft.MemoryStorage
 
 	floor uint64        // nothing is sent in an earlier term
 	term  atomic.Uint64 // the latest that is known to have a leader, or that this member began
@@ -30,6 +33,7 @@ type screen struct {
 	mu        sync.Mutex
 	led       uint64 // the last term in which this member led
 	followers map[uint64]*follower
+	offered   offer
 }
 
 // follower is what a leader has learned of another member's log in its term.
@@ -70,7 +74,7 @@ func raftField[T any](etcd *etcdserver.EtcdServer, name string) *T {
 func (s *server) installScreen(term uint64) {
 	field := raftField[rafthttp.Transporter](s.etcd, "transport")
 	transport := (*field).(*rafthttp.Transport)
-	s.screen = &screen{Transport: transport, Raft: s.etcd, server: s, floor: term}
+	s.screen = &screen{Transport: transport, Raft: s.etcd, server: s, log: *raftField[*raft.MemoryStorage](s.etcd, "raftStorage"), floor: term}
 	s.screen.term.Store(term)
 	transport.RemoveAllPeers() // each keeps the receiver that it was started with
 	useOwnDialer(transport)
@@ -107,6 +111,10 @@ func (s *screen) outgoing(m *raftpb.Message) *raftpb.Message {
 	case raftpb.MsgApp:
 		if !s.offer(m, m.GetIndex()) {
 			return &raftpb.Message{Type: m.Type, From: m.From, To: m.To, Term: m.Term, Index: m.Index, LogTerm: m.LogTerm, Commit: m.Commit}
+		}
+	case raftpb.MsgAppResp:
+		if !m.GetReject() && m.GetIndex() != 0 {
+			return s.compared(m)
 		}
 	case raftpb.MsgReadIndexResp:
 		if !s.offer(m, 0) {
@@ -154,6 +162,11 @@ func (s *screen) Process(ctx context.Context, m *raftpb.Message) error {
 	if m.GetType() == raftpb.MsgSnap && s.server.serving.Load() && revivalOf(m.GetTerm()) > revivalOf(s.server.etcd.Term()) {
 		s.server.outdated.Store(true) // its watchers may have seen revisions that now mean something else
 		return errMissedRevival
+	}
+	if m.GetType() == raftpb.MsgApp || m.GetType() == raftpb.MsgSnap {
+		s.mu.Lock()
+		s.offered.note(m)
+		s.mu.Unlock()
 	}
 	return s.Raft.Process(ctx, m)
 }

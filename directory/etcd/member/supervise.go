@@ -284,6 +284,9 @@ func (m *Member) review(ctx context.Context, server *server) error {
 	if self.blocksFounding(others) {
 		return fmt.Errorf("most members have lost their data or have another history, so %w", errGiveUp)
 	}
+	if m.isSuperseded(ctx, server, self, others) {
+		return fmt.Errorf("its data has a history that the directory has lost, so %w", errGiveUp)
+	}
 	if _, learning := server.learning(); learning && self.Voter && time.Since(server.began) > lastWitnessTime &&
 		!mayHaveQuorum(slices.Collect(maps.Keys(server.voters())), others) {
 		return fmt.Errorf("most voters lost their data before it got its vote, so %w", errGiveUp)
@@ -406,6 +409,7 @@ func (m *Member) standing() standing {
 		if delays := m.delays.Load(); delays != nil {
 			self.Delays = *delays
 		}
+		self.Astray = server.screen.isAstray()
 		self.Running, self.beside, self.unsure = true, nil, false
 		if self.Leading {
 			self.sightings = self.addSightings(server.acknowledged())

@@ -98,12 +98,10 @@ func (s *server) acknowledged() map[string]position {
 	if status.ID != uint64(s.etcd.MemberID()) {
 		return nil
 	}
-	log := *raftField[*raft.MemoryStorage](s.etcd, "raftStorage")
 	reached := map[string]position{}
 	for _, member := range s.etcd.Cluster().Members() {
 		index := min(status.Progress[uint64(member.ID)].Match, status.GetCommit())
-		term, _ := log.Term(index) // zero, for one that is far behind
-		reached[member.Name] = position{revivalOf(term), index}
+		reached[member.Name] = position{revivalOf(s.screen.termAt(index)), index}
 	}
 	return reached
 }
