@@ -16,4 +16,4 @@
 
 **What is left.** An old machine that never heard its namesake run has no note.
 
-**Seen on the way.** The second test at first killed all members at once after the promotion, and restarted two. In about half of the runs they made no quorum, with this fix or without. The cause is not known; the follower may not have stored that the promotion was committed. The test now lets the disks settle first.
+**Seen on the way.** The second test at first killed all members at once after the promotion, and restarted two. In about half of the runs they made no quorum, with this fix or without. That was [another bug](bug-crash-after-promotion.md).

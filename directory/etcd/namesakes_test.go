@@ -171,7 +171,6 @@ func TestAMemberThatOnceStayedOutCountsLikeAnyOther(t *testing.T) {
 	b.must(slices.Concat(early, old).Stop())
 	b.must(early.Start())
 	b.await(wanted)
-	time.Sleep(settleTime) // for the promotion to reach every disk
 	wanted.Kill()
 	b.must(wanted[1:].Start())
 	b.await(wanted[1:])

@@ -14,7 +14,7 @@ import (
 // A folder that was written at another address may be a copy of one that is still in use. So its member joins
 // like a new one if the others can do without it. If they cannot, it resumes, and then changes its address in Raft.
 
-// announceTime is the longest that a member which has moved waits for the running voters to store its address.
+// announceTime is the longest that a member waits for the running voters to store its new address or its vote.
 const announceTime = 5 * time.Second
 
 // mayMoveWithData reports whether a member whose address has changed should keep its folder.

@@ -43,6 +43,8 @@ type server struct {
 	etcd        *etcdserver.EtcdServer
 	raft        http.Handler
 	screen      *screen
+	store       *logStore
+	promotion   promotion
 	established bool      // the directory was serving before this member joined it
 	unvouched   *standing // the disk from which it resumed with no witness, if that may be a copy, until it has acted on that
 	lateBefore  bool      // see whyLate
@@ -78,6 +80,7 @@ func (m *Member) startServer(founds bool, term uint64) (*server, error) {
 		return nil, fmt.Errorf("%w: %w", errDisk, err)
 	}
 	s.etcd = etcd
+	s.installLogStore()
 	s.installScreen(term)
 	etcd.Start()
 	s.raft = etcdhttp.NewPeerHandler(cfg.Logger, etcd)

@@ -370,11 +370,15 @@ func (m *Member) advance(ctx context.Context, server *server) error {
 		}
 	}
 	if learning {
+		server.promotion.due = true
 		if err := m.call(ctx, leader, promotePath, uint64(server.etcd.MemberID()), &struct{}{}); err != nil {
 			m.log.Debug("not promoted yet", "cause", err)
 		}
 	}
 	if learning || !m.disk.standing().Voter {
+		return nil
+	}
+	if !server.promotion.isStored(server.etcd.CommittedIndex(), append([]standing{m.standing()}, m.heard.all()...)) {
 		return nil
 	}
 	if m.disk.standing().movedFrom != "" {
@@ -405,7 +409,7 @@ func (m *Member) standing() standing {
 		self.Leading = server.etcd.Leader() == server.etcd.MemberID()
 		self.Serving = server.serving.Load() && server.etcd.Leader() != 0
 		self.Revival, self.Term = revivalOf(server.etcd.Term()), max(self.Term, server.screen.term.Load())
-		self.Index = server.etcd.AppliedIndex() // etcd applies only what its own disk has
+		self.Index = min(server.etcd.AppliedIndex(), server.store.stored.Load()) // etcd applies while it writes
 		if delays := m.delays.Load(); delays != nil {
 			self.Delays = *delays
 		}
