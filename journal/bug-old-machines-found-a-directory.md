@@ -20,4 +20,4 @@
 
 **Not chosen.** Going by the voters' addresses alone would leave such a replacement waiting until every folder was emptied.
 
-**What is left.** Old folders that make a quorum, and start while they reach no member that knows of the move, resume as a second directory. They hold what they would had the members never moved. Empty old machines still found one if they have never heard their namesakes run, and no member that they reach has the new list.
+**What is left.** Old folders that make a quorum, and start while they reach no member that knows of the move, resume as a second directory. They hold what they would had the members never moved. Empty old machines still found one if they have never heard their namesakes run, and no member that they reach has the new list or [saw them move](bug-old-machines-after-a-full-move.md).

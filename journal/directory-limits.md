@@ -1,4 +1,4 @@
-# Why two of the directory's known issues have no fix
+# Why three of the directory's known issues have no fix
 
 Each is a pair of runs that look the same to all who must decide, and that call for different decisions.
 
@@ -27,3 +27,16 @@ This is `late-wipe-costs-whole-lease`. A holder has not reached the directory fo
 | 2 | Only the holder was cut off. Its name went to another just before the wipe, and that one is now cut off | A name has one holder, and the other may rely on it for a lease |
 
 The members that knew of the grant are empty. One that kept its disk need not have been in the quorum. So the claim must wait a lease in both runs. Only a shorter lease shortens that, since a lease is how long a holder goes on without the directory.
+
+## Old machines that never heard of a move
+
+This is `old-machines-form-second-directory`. A, B and C stop together, and later start with the same lists.
+
+| Run | What happened in between | What is promised |
+| --- | --- | --- |
+| 1 | Nothing | They serve again |
+| 2 | Their folders were copied to three new machines, which serve | There is one directory |
+
+A copy changes nothing in a folder, and the old lists name no new machine. If the folders were emptied, run 1 is a first start, or the loss of all disks.
+
+**Not chosen.** The new members could call their old addresses for ever. That fails whenever they are down or cut off as the old ones boot, and would end a directory that someone sets up at those addresses on purpose.

@@ -1,6 +1,8 @@
 package etcd_test
 
 import (
+	"context"
+	"errors"
 	"maps"
 	"os"
 	"slices"
@@ -11,6 +13,7 @@ import (
 	"fernhollow.example/baton/directory/etcd"
 	"fernhollow.example/baton/directory/etcd/internal/testbed"
 	"fernhollow.example/baton/directory/internal/conformance"
+	"fernhollow.example/baton/internal/verify/known"
 )
 
 // succeed starts members with the names of some that have stopped, and with copies of their folders. Then those that stay get the new list.
@@ -175,4 +178,46 @@ func TestAMemberThatOnceStayedOutCountsLikeAnyOther(t *testing.T) {
 	b.must(wanted[1:].Start())
 	b.await(wanted[1:])
 	b.expectHeld(held)
+}
+
+// Each member moves in its turn, and no old machine gets the new list. So only the voters in their folders tell of the move.
+func TestOldMachinesFoundNothingBesideOneThatSawTheOthersMove(t *testing.T) {
+	t.Parallel()
+	b, held := partBed(t, 3, 6)
+	old, moved := b.members[:3], b.members[3:]
+	wanted := slices.Clone(old)
+	for i := range old {
+		b.must(old[i : i+1].Stop())
+		moved[i].Name, wanted[i] = old[i].Name, moved[i]
+		list(wanted)
+		b.must(moved[i : i+1].Start())
+		b.await(wanted)
+	}
+	moved.Kill()
+	list(old)
+	b.must(old.Start())
+	time.Sleep(lease + settleTime)
+	if members, err := b.open(etcd.Config{Endpoints: old.Endpoints()}).Members(t.Context()); err == nil {
+		t.Fatalf("the old machines serve: %+v", members)
+	}
+	b.must(moved.Start())
+	b.await(moved)
+	b.expectHeld(held)
+}
+
+// Their folders and lists are what they would be had nobody moved, and they ask nobody who knows.
+func TestKnownOldMachinesThatNeverHeardOfAMoveServe(t *testing.T) {
+	t.Parallel()
+	b, _ := partBed(t, 3, 6)
+	old, moved := b.members[:3], b.members[3:]
+	b.succeed(old, moved, nil)
+	b.must(old.Start())
+	ctx, cancel := context.WithTimeout(t.Context(), conformance.Patience)
+	defer cancel()
+	var verdict error
+	if _, err := old.AwaitServing(ctx); err == nil {
+		verdict = errors.New("the old machines serve beside the new ones")
+	}
+	b.await(moved)
+	known.Fails(t, "old-machines-form-second-directory", verdict)
 }

@@ -81,8 +81,8 @@ func whyNoQuorum(self standing, others []standing, silent silence) error {
 	}
 	present := append([]standing{self}, others...)
 	if i := slices.IndexFunc(present, func(s standing) bool { return s.isDisownedBy(present) }); i >= 0 {
-		reason += fmt.Sprintf("; a member with data lists %s at another address: restart that member with the new list, or stop the old process",
-			present[i].Name)
+		reason += fmt.Sprintf("; a member with data knows %s at another address: restart that member with the new list, or stop the old process, "+
+			"or, if most members are gone for good, empty every data folder", present[i].Name)
 	}
 	if slices.ContainsFunc(self.voterNames(), self.leavesOut) {
 		reason += fmt.Sprintf("; the voters are still %v: start most of them or, if they are gone for good, empty every data folder",

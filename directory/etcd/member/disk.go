@@ -142,7 +142,7 @@ func (d *disk) read() (standing, error) {
 	self.Cluster, self.id, self.Term = log.cluster, log.member, log.term
 	self.Revival, self.Index = revivalOf(log.lastTerm), log.last
 	self.sightings, self.beside, d.seals = sightings{noted.Witnessed, noted.WitnessedIn}, noted.Beside, noted.Seals
-	self.unsure, self.original = noted.unsure, noted.original
+	self.Seated, self.unsure, self.original = noted.Seated, noted.unsure, noted.original
 
 	applied, err := checkDatabase(d.database(), d.seals)
 	if err == nil && applied < log.start {

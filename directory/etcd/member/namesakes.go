@@ -99,11 +99,26 @@ func (s standing) seatedElsewhere(others []standing) map[string]string {
 	return nil
 }
 
-// isDisownedBy reports whether this member is empty, and a voter both knows and lists its name at other addresses.
+// nowSeated returns what Seated becomes with the present list and voters.
+func (s standing) nowSeated() map[string]string {
+	seated := map[string]string{}
+	for name, listed := range s.Peers {
+		if s.Voters[name] == listed {
+			seated[name] = listed
+		} else if last, ok := s.Seated[name]; ok {
+			seated[name] = last
+		}
+	}
+	return seated
+}
+
+// isDisownedBy reports whether this member is empty, and a voter knows its name at another address. A voter that lists
+// it here may be waiting for it to move in, unless it has seen it move out.
 func (s standing) isDisownedBy(present []standing) bool {
 	address := cmp.Or(s.Peers[s.Name], s.address)
 	return !s.Voter && slices.ContainsFunc(present, func(other standing) bool {
 		seat := other.Voters[s.Name]
-		return other.Voter && seat != "" && seat != address && cmp.Or(other.Peers[s.Name], address) != address
+		awaited := cmp.Or(other.Peers[s.Name], address) == address && other.Seated[s.Name] != address
+		return other.Voter && seat != "" && seat != address && !awaited
 	})
 }

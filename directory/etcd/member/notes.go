@@ -25,6 +25,7 @@ type notes struct {
 	Witnessed   map[string]uint64 `json:"witnessed"`
 	WitnessedIn map[string]uint64 `json:"witnessed_in,omitempty"`
 	Beside      []string          `json:"beside"`
+	Seated      map[string]string `json:"seated,omitempty"`
 	Seals       []seal            `json:"seals"`
 	// File is the one that they were written to.
 	File fileID `json:"file"`
@@ -101,7 +102,7 @@ func (d *disk) takeNotes(others []standing, sealed []seal) {
 			shown[other.Name] = other.position()
 		}
 	}
-	self.sightings = self.addSightings(shown)
+	self.sightings, self.Seated = self.addSightings(shown), self.nowSeated()
 	if len(shown)+1 > len(self.Voters)/2 { // with fewer, it writes nothing more
 		self.beside = slices.Sorted(maps.Keys(shown))
 	}
@@ -109,7 +110,10 @@ func (d *disk) takeNotes(others []standing, sealed []seal) {
 	d.flushing.Wait()
 	began := time.Now()
 	err := d.swap(notesFile, func(path string) any {
-		noted := notes{ID: self.id, Witnessed: self.Witnessed, WitnessedIn: self.WitnessedIn, Beside: self.beside, Seals: d.seals, File: identify(path)}
+		noted := notes{
+			ID: self.id, Witnessed: self.Witnessed, WitnessedIn: self.WitnessedIn, Beside: self.beside, Seated: self.Seated,
+			Seals: d.seals, File: identify(path),
+		}
 		noted.Sum = noted.sum()
 		return noted
 	})

@@ -57,14 +57,15 @@ type promotion struct {
 	since time.Time
 }
 
-// isStored reports whether the running voters have stored the promotion, or have had their time for that.
+// isStored reports whether the running voters have stored the promotion and the address, or have had their time for that.
 // This member comes first in present.
 func (p *promotion) isStored(committed uint64, present []standing) bool {
 	if p.due && p.index == 0 {
 		p.index, p.since = committed, time.Now()
 	}
+	self := present[0]
 	lacks := func(one standing) bool {
-		return one.Running && one.Voter && one.Cluster == present[0].Cluster && one.Index < p.index
+		return one.Running && one.Voter && one.Cluster == self.Cluster && (one.Index < p.index || one.Voters[self.Name] != self.Peers[self.Name])
 	}
 	p.due = p.due && time.Since(p.since) < announceTime && slices.ContainsFunc(present, lacks)
 	return !p.due
