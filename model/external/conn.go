@@ -70,12 +70,14 @@ func (e lostInCallError) Unwrap() error { return e.error }
 
 func endedEngine(err error) bool { return errors.As(err, new(lostInCallError)) }
 
+var errNoAnswer = errors.New("it did not answer")
+
 // do makes a call. An error that does not wrap [model.ErrEngineLost] leaves the engine usable.
 func (c *conn) do(request call) error {
 	c.turn.Lock()
 	defer c.turn.Unlock()
 	if request.timeout > 0 {
-		tooLate := fmt.Errorf("it did not answer in %v", request.timeout)
+		tooLate := fmt.Errorf("%w in %v", errNoAnswer, request.timeout)
 		timer := time.AfterFunc(request.timeout, func() { _ = c.lose(tooLate) })
 		defer timer.Stop()
 	}

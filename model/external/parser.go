@@ -93,8 +93,9 @@ func (p *parser) parse(tokens []model.Token) ([][]model.Delta, error) {
 	if m.asker.Accepted && p.calls == 1 { // A resume has read what its client had seen, and is where it was cut.
 		losses = m.suspects.losses(p.reply())
 	}
-	for ; ; time.Sleep(enginePoll) {
-		deltas, err := p.parseOnce(tokens, losses)
+	for hung := false; ; time.Sleep(enginePoll) {
+		deltas, err := p.parseOnce(tokens, losses, hung)
+		hung = endedEngine(err) && errors.Is(err, errNoAnswer)
 		if endedEngine(err) {
 			losses++
 			began = time.Now()    // A hang outlasts the patience, and the next gateway would count from 0.
@@ -124,11 +125,14 @@ func (p *parser) reply() []byte {
 	return appendTokens(append([]byte{askParse}, p.opening...), p.tokens)
 }
 
-func (p *parser) parseOnce(tokens []model.Token, losses int) (deltas [][]model.Delta, err error) {
+func (p *parser) parseOnce(tokens []model.Token, losses int, hung bool) (deltas [][]model.Delta, err error) {
 	m := p.model
 	host := m.parsersHost()
 	if host != &m.parsing && m.main.running() {
 		m.reviveSoon(&m.parsing)
+	}
+	if hung { // A second hang would hold up every prompt and parser. A crash is over sooner than a copy starts.
+		host = m.tokenizerFor(true)
 	}
 	err = m.inTurn(host, running, 0, func(c *conn) (err error) {
 		err = answersBefore(c, losses)
