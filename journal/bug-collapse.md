@@ -24,7 +24,7 @@ is not left for its lease while the gateway's own renewals are late. An idle sta
 
 The final code came back in two runs of two. Single runs also passed with a pause of the directory for 6 s, and with a ramp of half
 a second. Killing ten replicas cost 3.4 and 3.1 s. `churn-600` and `churn-deep` kept every promise on one seed each, on ten cores.
-During the shortage itself leases lapse and no token flows, so one of over 29 s would still fail requests. 1,000 stages were not run.
+During the shortage itself leases lapse and no token flows, so one of over 29 s would still fail requests. [Later runs](cost-of-the-fixes.md#at-scale-at-f659fe2) have 1,000 stages.
 
 **Cost.** Where a core sends heartbeats for over 15 pairs of a stage and a gateway, permits are longer, and so is the wait
 after a freeze. In a large fleet, a gateway with no work on a holder may hear of its trouble only by sending some.

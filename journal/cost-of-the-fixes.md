@@ -43,3 +43,18 @@ The same method, on a quiet host. All 12 runs kept the promises, and refused not
 | | GB sent | 4.9, 4.9, 4.9 | 2.5, 2.6, 2.4 |
 
 `peak` now takes 1.4 to 2.9 GiB more, and its first tokens about 3% longer. Which fix costs that memory was not traced. `chat` sends half the bytes. Later fixes, such as the search that every resume makes, are not in these figures.
+
+## At scale, at f659fe2
+
+The same guest. The workload has 1,000 stages, 32 gateways and 6,000 streams for 90 s, with five changes a second, and then the loss of the directory's leader and of ten replicas. The commits ran in turn.
+
+| Seed | a027db7 | f659fe2: worst extra wait, refused |
+| --- | --- | --- |
+| 8101 | Collapsed: 1,464 requests failed, and waits reached 77 s | 4,430 ms, 18 |
+| 8102 | A wait of 7.2 s, and 503 with every stage alive | 2,783 ms, 6 |
+| 8103 | Took 53 s to start, and had not ended after 200 s | 4,437 ms, 25 |
+| 8104, with 16 cores for 12 s | Not run | 2,029 ms, 3 |
+
+f659fe2 kept every promise each time, at about 73,000 steps a second and 21 GiB. The comparison is not even: the guest's cores waited for the host's for 477, 77 and 1,017 s in a027db7's runs, and for 67, 67 and 10 s in the others, which were longer.
+
+The shortage of [the collapse](bug-collapse.md) was survived three times of three on ten cores each, with 2,480 to 2,495 tokens a second afterwards, and no wait over 823 ms. `many-resumes` had worst extra waits of 1,267, 894 and 1,292 ms.
