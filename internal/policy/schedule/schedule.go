@@ -174,7 +174,7 @@ func (s *scheduler) tokensGoFirst(now clock.Time) bool {
 	switch {
 	case s.tokensLast && s.needsOwnJob(now):
 		return false
-	case s.sizes.mixed:
+	case s.sizes.mixed && s.tokensLeaveRoom():
 		return true
 	case s.tokensLast:
 		return s.rebuilds.Len() == 0 && (s.prompts.Len() == 0 || now-s.promptsSince < (promptShare-1)*s.promptsTook)
@@ -185,6 +185,11 @@ func (s *scheduler) tokensGoFirst(now clock.Time) bool {
 		return now-s.tokens.First().View().QueuedAt >= deferral
 	}
 	return true
+}
+
+// tokensLeaveRoom reports whether other work could have a step, and half of the positions, in a call of tokens.
+func (s *scheduler) tokensLeaveRoom() bool {
+	return s.tokens.Len() < s.limits.Steps && 2*s.tokens.Len() <= min(s.limits.Positions, s.sizes.positions)
 }
 
 // trialGoesNext has trials take turns with other work, since one may last for a whole prompt.
