@@ -26,4 +26,4 @@ A sweep of sizes in the simulator then showed five more ways to the same wait:
 
 **What is left.** Gateways that admit at the same moment do not see each other, and resumes are never refused: see `full-memory-drops-standby`.
 
-A model tester found that a stage's only holder skips the whole check, and so admits more than two did. That is open as `lone-diskless-holder-admits-too-much`. No fix has been tried.
+A stage's [only holder](bug-lone-diskless-holder-admits-too-much.md) was missed at first.

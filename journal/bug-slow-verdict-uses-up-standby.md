@@ -10,4 +10,4 @@
 
 **Cost.** A slow holder keeps that memory, and imports the new positions. Only streams that are too long to rebuild at once do this.
 
-**What is left.** A binding that is paged out, or has its next input already, cannot be adopted. Its standby begins empty, as before. A model tester showed that this is common on a busy stage, and that a kill then costs 8 to 30 s. It is open as `queued-stream-leaves-no-standby`. No fix has been tried: the holder could drop the unread input.
+**What is left.** A binding that is paged out cannot be adopted, so its standby begins empty. One that [had its next input already](bug-queued-stream-leaves-no-standby.md) was missed at first.

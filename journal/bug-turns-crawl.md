@@ -36,6 +36,6 @@
 
 ## With no disk, three streams can still crawl
 
-Seed 95016658 outlasts its ten minutes, one of 33,000 runs with short memory. Its window of one position makes a rebuild take 4 s. Each of three streams holds one of three stages, and loses it before its token has passed the others, so a turn gives one token. All advance, and would end. It is the known issue `diskless-turns-crawl`: `TestKnownTurnsWithNoDiskCrawl`.
+Seed 95016658 outlasted its ten minutes, one of 33,000 runs with short memory. Its window of one position makes a rebuild take 4 s. Each of three streams holds one of three stages, and loses it before its token has passed the others, so a turn gives one token. All advance, and would end. Admission now [refuses](bug-lone-diskless-holder-admits-too-much.md) such requests, and that seed passes. But resumes and failovers are never refused, and three of them crawl just the same. It is the known issue `diskless-turns-crawl`: `TestKnownTurnsWithNoDiskCrawl`.
 
 Letting the first stage keep a rebuilt stream until its token came back ended that seed in 370 s. But in 300 runs with no disk it gained 4% at the ninth tenth, and raised the worst wait for a token from 9 to 17 s. It was left out.

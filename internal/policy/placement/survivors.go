@@ -49,16 +49,19 @@ type prospect struct {
 	added work
 }
 
-// survivorsCope reports whether any one loss could be borne, if a holder took a request.
+// survivorsCope reports whether a holder's work would fit the stage, also after any one loss, if it took a request.
 func (f *Fleet) survivorsCope(h *Holder, request *Request) bool {
-	holders := f.staying[h.Stage]
-	if !h.Report.Diskless || holders < 2 {
+	if !h.Report.Diskless {
 		return true
 	}
 	p := prospect{f, h, f.near(h), work{1, f.most(h.Stage, request), f.longest(h.Stage, request)}}
 	// Peers' reports can be old, so each holder also keeps to its share. An idle one need not, so that any size gets in.
 	own := p.workAt(h)
-	if _, left := f.loss(h); Live(h) > 0 && own.most*int64(holders) > p.room(own.longest)*int64(left) {
+	lost, left := f.loss(h)
+	if left < 1 { // nothing would survive it, and its own turns must still be in time
+		return Live(h) == 0 || own.most <= p.room(own.longest)
+	}
+	if Live(h) > 0 && own.most*int64(lost+left) > p.room(own.longest)*int64(left) {
 		return false
 	}
 	// The request also takes room that its peers' work would need. Two of them are the hardest to replace.
@@ -76,7 +79,7 @@ func (f *Fleet) survivorsCope(h *Holder, request *Request) bool {
 			longest, worst.longest = peer, w.longest
 		}
 	}
-	if lost, _ := f.loss(h); int64(lost+1)*max(worst.most, own.most) <= h.Report.Memory {
+	if int64(lost+1)*max(worst.most, own.most) <= h.Report.Memory {
 		return true
 	}
 	present := prospect{f, h, p.near, work{}}

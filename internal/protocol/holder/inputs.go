@@ -46,6 +46,11 @@ func (in *inputs) done(position int) {
 	}
 }
 
+func (in *inputs) clear() {
+	in.loneAt = 0
+	in.queue.Free()
+}
+
 // copyTo gathers inputs that do not lie together.
 func (in *inputs) copyTo(dst []byte, position, count, size int) {
 	if in.loneAt > 0 {

@@ -27,9 +27,11 @@ func (h *Holder) earlierSelf(m *wire.Bind) *binding {
 		return nil
 	case m.Role == wire.Current:
 		return b
-	case m.Role != wire.Copying || b.received() > b.computed() || b.pagingOut || b.paged: // a standby runs no steps, and is not paged
+	case m.Role != wire.Copying || b.pagingOut || b.paged: // a standby is not paged
 		return nil
-	case m.Source.Binding == 0 || b.received() <= max(m.Known-1, m.Limit): // one that is ahead would protect no better
+	case b.received() > b.computed() && (!b.yielded || b.stepping): // it may yet run a step, which a standby must not
+		return nil
+	case m.Source.Binding == 0 || b.computed() <= max(m.Known-1, m.Limit): // one that is ahead would protect no better
 		return b
 	}
 	return nil
@@ -108,6 +110,9 @@ func (h *Holder) detach(b *binding, heir uint64, now clock.Time) {
 // takeOver starts a detached binding in its new generation. The earlier one had blanked some outputs,
 // and named says that it is the one in the Bind.
 func (h *Holder) takeOver(b *binding, m *wire.Bind, blanked int, named bool, now clock.Time) {
+	if b.role == wire.Copying {
+		b.dropInputs()
+	}
 	if b.received() == 0 {
 		h.startFromStore(b, m, now)
 		return
@@ -127,6 +132,14 @@ func (h *Holder) takeOver(b *binding, m *wire.Bind, blanked int, named bool, now
 		}
 	}
 	h.release(b)
+}
+
+// dropInputs forgets the inputs that a binding has not computed. Its heir has computed them, and sends the results as copies.
+func (b *binding) dropInputs() {
+	length := b.computed()
+	b.inputs.clear()
+	b.inSums.truncate(length)
+	b.in.Cursor = min(b.in.Cursor, length)
 }
 
 // maxFollowed keeps a wire.Reused within the size of a message.
@@ -192,7 +205,7 @@ func (h *Holder) reblank(b *binding, from int) {
 	if !h.isLast() {
 		return
 	}
-	b.logSums = sums{latest: b.logSums.at[from], at: b.logSums.at[:from+1]}
+	b.logSums.truncate(from)
 	for from < b.log.Len() {
 		outputs, count := b.log.Run(from, b.log.Len()-from)
 		h.blank(b, outputs, from)

@@ -17,6 +17,8 @@ func newSums(expected int) sums { return sums{at: make([]uint32, 1, expected+1)}
 
 func (s *sums) push(sum uint32) { s.latest, s.at = sum, append(s.at, sum) }
 
+func (s *sums) truncate(length int) { s.latest, s.at = s.at[length], s.at[:length+1] }
+
 func (s *sums) extend(records []byte, size int) {
 	for ; len(records) > 0; records = records[size:] {
 		s.push(flow.Extend(s.latest, records[:size]))

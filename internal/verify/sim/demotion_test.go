@@ -1,11 +1,9 @@
 package sim
 
 import (
-	"fmt"
 	"testing"
 	"time"
 
-	"fernhollow.example/baton/internal/verify/known"
 	"fernhollow.example/baton/model"
 )
 
@@ -55,28 +53,32 @@ func TestAResumeAfterAMoveOffASlowHolderRedoesNoStep(t *testing.T) {
 	}
 }
 
-// A stream that waits behind another call has an input that it has not computed, and so cannot become a standby.
-func TestKnownAQueuedStreamLeavesNoStandbyAtASlowHolder(t *testing.T) {
-	s := costly(t, func(s *setup) {
-		s.keepTurns, s.stepDelay, s.device = 0, 0, device{callCost: 10 * time.Millisecond, limits: model.Limits{Steps: 1}}
+// A stream that waits behind another call has an input that it has not computed.
+func TestAQueuedStreamLeavesAStandbyAtASlowHolder(t *testing.T) {
+	eachLog(t, func(t *testing.T, change func(*setup)) {
+		t.Helper()
+		for stage := range 2 {
+			for _, after := range []time.Duration{0, 300 * time.Millisecond} {
+				s := costly(t, change, func(s *setup) {
+					s.keepTurns, s.stepDelay, s.device = 0, 0, device{callCost: 10 * time.Millisecond, limits: model.Limits{Steps: 1}}
+				})
+				c := s.request(7000, 400)
+				s.awaitTokens(c, 30)
+				for range 8 {
+					s.request(20, 300)
+				}
+				s.runFor(2 * time.Second)
+				slow := s.at(c, stage)
+				slow.engine.slowness = 200
+				s.await("a move", func() bool { return s.at(c, stage) != slow })
+				slow.engine.slowness = 1
+				s.runFor(after)
+				c.longestWait = 0
+				s.kill(s.at(c, stage))
+				s.awaitTokens(c, len(c.request.Seen)+3)
+				s.expect(c.longestWait < recoveryTime, "the stream waited %v for stage %d", c.longestWait, stage)
+				s.expect(s.verdict().Failed == 0, "a generation failed")
+			}
+		}
 	})
-	c := s.request(7000, 3000)
-	s.awaitTokens(c, 30)
-	for range 8 {
-		s.request(20, 3000)
-	}
-	s.runFor(2 * time.Second)
-	slow := s.at(c, 1)
-	s.after(2*time.Second, raise(&slow.engine.slowness, 100))
-	s.await("a move", func() bool { return s.at(c, 1) != slow })
-	slow.engine.slowness = 1
-	s.runFor(300 * time.Millisecond)
-	c.longestWait = 0
-	s.kill(s.at(c, 1))
-	s.awaitTokens(c, 3)
-	var verdict error
-	if c.longestWait > recoveryTime {
-		verdict = fmt.Errorf("a stream waited %v", c.longestWait)
-	}
-	known.Fails(t, "queued-stream-leaves-no-standby", verdict)
 }

@@ -6,8 +6,6 @@ import (
 	"slices"
 	"testing"
 	"time"
-
-	"fernhollow.example/baton/internal/verify/known"
 )
 
 // killAmongOffers offers requests of some lengths to stages with no disk, kills the machine of the longest,
@@ -86,17 +84,20 @@ func TestWithNoDiskAKillAmongRequestsOfAnySizeCostsUnderFiveSeconds(t *testing.T
 	}
 }
 
-// A lone holder has no survivors to make room for, and so admits by the usual length of answers.
-func TestKnownALoneHolderWithNoDiskAdmitsTooMuch(t *testing.T) {
-	s := costly(t, replicas(1), func(s *setup) { s.stages, s.disks, s.memory = 1, false, 24<<20 })
-	for range 6 {
-		s.newClient(0, 2000, 1500).refusals = maxRefusals
-		s.runFor(2500 * time.Millisecond)
+// Nothing has shown yet that answers are long, so only max_tokens can keep the fourth request out.
+func TestTheLastHolderWithNoDiskAdmitsOnlyWhatItCanHold(t *testing.T) {
+	for count := 1; count <= 2; count++ {
+		s := costly(t, replicas(count), func(s *setup) { s.stages, s.disks, s.memory = 1, false, 24<<20 })
+		for i := range 12 {
+			if i == 2 && count > 1 {
+				s.crash(s.at(s.clients[0], 0), betweenTurns, false, false)
+			}
+			s.newClient(0, 2000, 1500).refusals = maxRefusals
+			s.runFor(2500 * time.Millisecond)
+		}
+		s.runFor(25 * time.Second)
+		streams := slices.DeleteFunc(slices.Clone(s.clients), func(c *client) bool { return len(c.request.Seen) == 0 })
+		s.expect(len(streams) == 3, "of %d replicas, the last accepted %d requests, and has room for 3", count, len(streams))
+		s.expect(longestWait(streams) < recoveryTime, "at the last of %d replicas, a stream waited %v", count, longestWait(streams))
 	}
-	s.runFor(40 * time.Second)
-	var verdict error
-	if wait := longestWait(s.clients); wait > recoveryTime {
-		verdict = fmt.Errorf("a stream waited %v with no fault", wait)
-	}
-	known.Fails(t, "lone-diskless-holder-admits-too-much", verdict)
 }

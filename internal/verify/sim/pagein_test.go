@@ -48,8 +48,11 @@ func twoInTurns(t *testing.T, change func(*setup)) *script {
 	s := newScript(t, replicas(1), change, func(s *setup) {
 		s.stateBytes, s.memory, s.cost, s.latency, s.stepDelay = 256, 200<<10, 4*time.Millisecond, 10*time.Millisecond, 30*time.Millisecond
 	})
-	for range 2 {
+	s.request(5, 400)
+	if s.disks {
 		s.request(5, 400)
+	} else {
+		s.newClient(0, 5, 400).request.Resumed = true // so it is not refused
 	}
 	return s
 }
