@@ -9,5 +9,3 @@ Open. **Found by** a model tester, after [the first fix](bug-late-crash-has-no-l
 **Tests.** `TestAStreamThatEndsEnginesAMomentLateHasEightTries` and `TestARetryOfAPromptThatEndsEnginesOneCallLateHasOneTry`, which are expected to fail.
 
 **Why it is open.** No fix was built. A count that tokens do not clear would also end the innocent streams that move with the bad one, since they lose the same holders at the same times. They would have to be parted first.
-
-**Also open.** In seed 66002913 a bad request that is resumed after its third process ends five, where the simulator allows four. Its cause is not known. In seed 110364981 [two bad requests end nine](bug-retry-waits-for-no-verdict.md).

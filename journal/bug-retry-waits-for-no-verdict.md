@@ -13,5 +13,3 @@
 **Cost.** None was measured.
 
 **Wrong guesses.** I twice judged only a generation's own strikes, first by who had met them and then by its completion's tag. A retry has neither.
-
-**Also seen.** In 2 of 33,334 runs with poison (110027289 and 110364981), two bad requests ended 9 or 10 processes, where the simulator allows four each. In the one that was traced, each took the other's victims at another gateway for chance, which gives it eight tries.

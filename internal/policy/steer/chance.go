@@ -61,9 +61,15 @@ func (s *Gateway) unexplainedLosses(now clock.Time) []*health.Holder {
 		return h.HeardAt == 0 || now-h.HeardAt > chanceTime || len(peerOf(h).Bindings()) > 0 // whose strikes are yet to come
 	})
 	for _, request := range s.charges.order[max(len(s.charges.order)-maxRecent, 0):] {
-		if record := s.charges.of(request, now); len(record) > 1 {
-			lost = slices.DeleteFunc(lost, record.Explains)
-		}
+		lost = s.withoutVictims(lost, request, now)
+	}
+	return lost
+}
+
+// withoutVictims removes the lost holders that a request is suspected of.
+func (s *Gateway) withoutVictims(lost []*health.Holder, request wire.Key, now clock.Time) []*health.Holder {
+	if record := s.charges.of(request, now); len(record) > 1 {
+		return slices.DeleteFunc(lost, record.Explains)
 	}
 	return lost
 }

@@ -105,6 +105,9 @@ func (s *Gateway) applyCharge(request wire.Key, strikes health.Record, withdrawn
 	s.charges.apply(request, strikes, withdrawn, now)
 	if withdrawn {
 		s.withdrawShared(request, strikes)
+	} else {
+		// The survey is kept for all the losses of one instant, and this charge may be for one of them.
+		s.losses.unexplained = s.withoutVictims(s.losses.unexplained, request, now)
 	}
 	if withdrawn || !strikes.Convicted() {
 		return

@@ -279,7 +279,10 @@ func (s policy) Closed(p *owner.Peer, why link.Reason, now clock.Time) {
 	s.tickBy(s.tickedAt+time.Millisecond, now)
 }
 
-func (s policy) Evicted(p *owner.Peer, now clock.Time) { s.health.Evicted(holderOf(p), now) }
+func (s policy) Evicted(p *owner.Peer, now clock.Time) {
+	s.health.Evicted(holderOf(p), now)
+	s.followLeftCalls(now) // before any heir is chosen, since this may have been a request's last try
+}
 
 func (s policy) Changed(g *owner.Generation) { s.noteChange(g) }
 

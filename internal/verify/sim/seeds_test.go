@@ -135,6 +135,7 @@ func TestSeedsThatOnceFailed(t *testing.T) {
 		"the simulated watch missed a change during a pause":                        {359944},
 		"the checker or the simulator demanded the impossible":                      {2749, 2902, 3606, 5182, 6086, 6454, 12709, 13533, 18021, 19069, 372604, 950468, 20158289},
 		"strikes that a stream had passed came back":                                {94080873},
+		"a strike came too late for the choice of an heir, or for another's doubt":  {66002913, 110364981},
 		"a retry waited for a verdict that nobody would give":                       {110017089, 110103981},
 		"a reader had a position from reused state":                                 {909322, 1089138},
 		"a promoted standby that was still in the store could not be displaced":     {10107802},

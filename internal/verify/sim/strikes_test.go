@@ -135,3 +135,45 @@ func TestARetryOfAPromptThatEndsEnginesOneCallLateHasOneTry(t *testing.T) {
 	s.await("its retry's ending", func() bool { return c.done })
 	known.Fails(t, "late-crash-ends-many", beyond(s.exits, 2*maxCasualties+1))
 }
+
+// retryInTheLastTry has a bad prompt's client hang up as the fourth engine computes it, and retry at once.
+// It returns the most processes that ended if the retry went to that engine, and if it went to another.
+func retryInTheLastTry(t *testing.T) (there, elsewhere int) {
+	t.Helper()
+	for seed := range uint64(100) { // the exit comes at every moment between two ticks
+		s := newSeededScript(t, seed, replicas(5), oneStage, slowRestarts, func(s *setup) { s.device.callCost += time.Duration(seed) * 100 * time.Microsecond })
+		c := s.request(20, 20)
+		bad := s.poison(c, 0, 5, exits)
+		s.await("the last try", func() bool { return bad.strikes == maxCasualties })
+		last, most := s.at(c, 0), &elsewhere
+		c.hangUp(0)
+		s.after(time.Microsecond, c.connect)
+		s.await("the retry", func() bool { return c.stream != nil && c.stream.route != nil })
+		if s.at(c, 0) == last {
+			most = &there
+		}
+		s.verdict()
+		*most = max(*most, s.exits)
+	}
+	return there, elsewhere
+}
+
+func TestARetryDuringTheLastTryGetsNoFifthProcess(t *testing.T) {
+	there, elsewhere := retryInTheLastTry(t)
+	if there != maxCasualties {
+		t.Errorf("behind the call that it had left, it ended %d processes", there)
+	}
+	known.Fails(t, "retry-overlaps-last-try", beyond(elsewhere, maxCasualties))
+}
+
+// Where no exit can be proven, holders that end at about the same time are given up in the same instant.
+func TestBadRequestsThatAreStruckTogetherDoNotPassForChance(t *testing.T) {
+	for seed := range uint64(100) {
+		s := newSeededScript(t, seed, replicas(10), oneStage, slowRestarts, func(s *setup) { s.vouches = false })
+		for i := range uint64(2) {
+			s.poison(s.newClient(time.Duration(i*seed)*6*time.Millisecond, 20, 20), 0, 5, exits)
+		}
+		s.verdict()
+		s.expect(s.exits <= 2*maxCasualties, "seed %d: two requests ended %d processes", seed, s.exits)
+	}
+}
