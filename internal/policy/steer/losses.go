@@ -29,14 +29,19 @@ func (s policy) Lost(b *owner.Binding, how owner.Loss, now clock.Time) error {
 		if inCall || how.Died {
 			s.strikeTransfer(b, s.unfinished(b), now)
 		}
+		if how.Died && b.Role() == wire.Current && !inPrompt(g) {
+			s.stagePlan(g, b.Stage()).deaths++
+		}
 		// Each call of a trial is announced, so a death outside one is not this generation's doing.
 		if b.Role() == wire.Copying || !inCall && (!how.Died || b.Tried()) {
-			if how.Died && b.Tried() {
-				return s.excuse(b)
+			if !how.Died || !b.Tried() {
+				return nil
 			}
-			return nil
+			s.excuse(b, now)
+		} else {
+			s.strike(b, s.unfinished(b), now)
 		}
-		s.strike(b, s.unfinished(b), now)
+		s.chargeExcused(g, b.Stage(), now)
 		return s.judge(planOf(g).record, b.Stage())
 	}
 	if m.Cause == wire.Missing || m.Cause == wire.Forked { // neither says anything of the holder or the model
@@ -58,30 +63,6 @@ func (s policy) Lost(b *owner.Binding, how owner.Loss, now clock.Time) error {
 	}
 	if stage.diverged >= maxDivergences {
 		return owner.ErrDiverged
-	}
-	return nil
-}
-
-// excusedDeath is a holder that has ended outside a trial's calls, and the positions of the last that it had made.
-type excusedDeath struct {
-	holder *health.Holder
-	after  wire.Span
-}
-
-// excuse notes a death that is no strike. A call can leave an engine to fail in the next, so deaths that
-// all follow one position are still tries of the request.
-func (s *Gateway) excuse(b *owner.Binding) error {
-	g, stage := b.Generation(), b.Stage()
-	p, death := s.stagePlan(g, stage), excusedDeath{holderOf(b.Peer()), b.Call().Positions}
-	tries := planOf(g).record.Certain().Struck(stage) + 1
-	for _, earlier := range p.excused {
-		if earlier.holder.Verdict == health.Gone && earlier.after.Overlaps(death.after) {
-			tries++
-		}
-	}
-	p.excused = append(p.excused[max(len(p.excused)-maxRecent+1, 0):], death)
-	if death.after != (wire.Span{}) && tries >= health.MaxScattered {
-		return errEverywhere(stage)
 	}
 	return nil
 }

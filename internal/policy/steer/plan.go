@@ -43,7 +43,8 @@ type stagePlan struct {
 	refused  *health.Holder
 	retryAt  clock.Time
 	diverged int
-	excused  []excusedDeath // of its present trial
+	excused  health.Record // the deaths outside the calls of its present trial
+	deaths   int           // of its holders, since its first token
 	// roomlessSince is when a drain first found no memory for the stage, or 0.
 	roomlessSince clock.Time
 }

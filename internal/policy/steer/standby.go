@@ -17,13 +17,15 @@ import (
 const resumeTime = time.Second
 
 func (s *Gateway) wantsStandby(g *owner.Generation, h *health.Holder) bool {
-	return s.config.Standby.Wants(g.Length(), listingOf(peerOf(h)).allowance)
+	return s.config.Standby.Wants(g.Length(), listingOf(peerOf(h)).allowance) || s.relapsed(planOf(g), h.Stage)
 }
 
 func (s *Gateway) addStandby(p *place) {
 	sinceLaunch := p.now - p.plan.launchedAt
 	longPrompt := inPrompt(p.g) && !movable(p.g, p.holder) && p.g.MayAdopt(p.stage) // it would run on with no copy
 	switch {
+	case s.relapsed(p.plan, p.stage) && !p.g.Fresh(): // its holder may have only moments left
+		s.startCopy(p, s.standbyHolder(p, false), owner.Spare{})
 	case p.g.Fresh() && !longPrompt && s.earlierStandby(p) != nil && sinceLaunch < resumeTime:
 	case p.g.Seeks(p.stage) && p.holder.HeardAt-p.plan.launchedAt < resumeTime:
 		// If its holder lacks the state, a standby would take over, and step while that is looked for.
@@ -42,11 +44,11 @@ func (s *Gateway) addStandby(p *place) {
 	}
 }
 
-// protectOnTrial gives a standby to a stage on trial that would be slow to rebuild. Copies of a prompt get none while
-// they are to be tried on one holder.
+// protectOnTrial gives a standby to a stage on trial that would be slow to rebuild, or has relapsed. Copies of
+// a prompt get none while they are to be tried on one holder.
 func (s *Gateway) protectOnTrial(p *place) {
 	switch {
-	case movable(p.g, p.holder):
+	case movable(p.g, p.holder) && !s.relapsed(p.plan, p.stage):
 	case p.spare() != nil:
 		s.tendStandby(p)
 	case s.wantsStandby(p.g, p.holder) && (len(s.copiesOf(p.g)) == 0 || s.trialPassed(p.g, p.stage)):

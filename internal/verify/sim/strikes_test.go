@@ -102,15 +102,14 @@ func beyond(ended, limit int) error {
 	return fmt.Errorf("it ended %d processes, where the limit is %d", ended, limit)
 }
 
-// Each heir rebuilds the bad position, and makes a few tokens before it ends.
-func TestAStreamThatEndsEnginesAMomentLateHasEightTries(t *testing.T) {
-	s := newScript(t, replicas(7), oneStage, func(s *setup) { s.gateways, s.stepDelay, s.device.callCost = 1, 0, 20*time.Millisecond })
+// endEnginesLate runs a stream that ends each engine some time after that has computed one of its positions.
+func (s *script) endEnginesLate(delay time.Duration) (ended int) {
 	s.watch = nil
-	bad, ended := s.poison(s.newClient(0, 20, 200), 0, 40, exits), 0
+	bad := s.poison(s.newClient(0, 20, 200), 0, 40, exits)
 	var damage func(*process)
 	damage = func(p *process) {
 		bad.onSpared = damage
-		s.after(100*time.Millisecond, func() {
+		s.after(delay, func() {
 			if !p.dead {
 				ended++
 				s.after(time.Second, s.crash(p, betweenTurns, false, false))
@@ -119,21 +118,49 @@ func TestAStreamThatEndsEnginesAMomentLateHasEightTries(t *testing.T) {
 	}
 	bad.onSpared = damage
 	s.awaitClients()
-	known.Fails(t, "late-crash-ends-many", beyond(ended, 2*maxCasualties))
+	return ended
 }
 
-func TestARetryOfAPromptThatEndsEnginesOneCallLateHasOneTry(t *testing.T) {
-	s := newScript(t, replicas(24), oneStage, func(s *setup) {
-		s.gateways, s.cost, s.maxPositions, s.stepDelay, s.device.callCost = 1, 100*time.Microsecond, 4000, 0, 10*time.Millisecond
-	})
-	s.crowd(48, 900)
-	c := s.newClient(0, 3000, 20)
-	s.poison(c, 0, 100, exits).late = true
-	s.await("its ending", func() bool { return c.done })
-	s.runFor(1500 * time.Millisecond)
-	c = s.retry(c, c.request.Sampling.Seed)
-	s.await("its retry's ending", func() bool { return c.done })
-	known.Fails(t, "late-crash-ends-many", beyond(s.exits, 2*maxCasualties+1))
+// With no standby, each heir rebuilds the bad position, and makes a few tokens before it ends.
+func TestAStreamThatEndsEnginesAMomentLateHasEightTries(t *testing.T) {
+	s := newScript(t, replicas(7), oneStage, func(s *setup) { s.gateways, s.stepDelay, s.device.callCost = 1, 0, 20*time.Millisecond })
+	known.Fails(t, "late-crash-ends-many", beyond(s.endEnginesLate(100*time.Millisecond), 2*maxCasualties))
+}
+
+// The stream is too short for a standby by the budget.
+func TestAStandbyStopsAStreamThatEndsEnginesAMomentLate(t *testing.T) {
+	for _, delay := range []time.Duration{150 * time.Millisecond, 300 * time.Millisecond, time.Second} {
+		for seed := range uint64(4) {
+			s := newSeededScript(t, seed, replicas(7), oneStage, func(s *setup) {
+				s.stepDelay, s.device.callCost, s.cost, s.standby, s.vouches = 0, 20*time.Millisecond, 20*time.Microsecond, placement.ByBudget, seed > 0
+			})
+			s.crowd(10, 300)
+			ended := s.endEnginesLate(delay)
+			s.expect(ended <= maxCasualties && countFailed(s.clients) == 0, "seed %d, %v late: it ended %d processes, and %d requests failed", seed, delay, ended, countFailed(s.clients))
+		}
+	}
+}
+
+func TestARetryOfARequestThatEndsEnginesOneCallLateHasOneTry(t *testing.T) {
+	for seed := range uint64(8) {
+		s := newSeededScript(t, seed, replicas(24), oneStage, func(s *setup) {
+			s.gateways, s.cost, s.maxPositions, s.stepDelay, s.device.callCost = 1+int(seed/4), 100*time.Microsecond, 4000, 0, 10*time.Millisecond
+			s.vouches = seed%4 < 2
+		})
+		s.watch = nil
+		others := slices.Clone(s.crowd(48, 900))
+		c := s.newClient(0, []int{3000, 90}[seed%2], 20)
+		s.poison(c, 0, 100, exits).late = true
+		for retries := range 2 {
+			if retries > 0 {
+				s.runFor(1500 * time.Millisecond)
+				c = s.retry(c, c.request.Sampling.Seed)
+			}
+			s.await("its ending", func() bool { return c.done })
+			s.expect(s.exits <= 2*maxCasualties+retries, "seed %d: with %d retries it ended %d processes", seed, retries, s.exits)
+		}
+		s.expect(countFailed(others) == 0, "seed %d: %d others failed", seed, countFailed(others))
+	}
 }
 
 // retryInTheLastTry has a bad prompt's client hang up as the fourth engine computes it, and retry at once.
