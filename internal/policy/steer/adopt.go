@@ -1,6 +1,8 @@
 package steer
 
 import (
+	"cmp"
+
 	"fernhollow.example/baton/internal/policy/health"
 	"fernhollow.example/baton/internal/protocol/owner"
 )
@@ -10,6 +12,9 @@ import (
 // earlierStandby returns the holder of that standby if it could be used, and otherwise nil.
 func (s *Gateway) earlierStandby(p *place) *health.Holder {
 	_, h := s.earlierHolders(p.g.Earlier(), p.stage)
+	if p.plan.stages != nil && p.plan.stages[p.stage].standby.holder != p.holder { // a cursor may be out of date, or name a shorter copy
+		h = cmp.Or(p.plan.stages[p.stage].standby.holder, h)
+	}
 	if h == nil || h == p.holder || h.Verdict > health.Suspect || s.health.Stuck(h) || p.plan.avoids(h) || p.plan.record.Pinned() || s.unreachable(p, h) {
 		return nil
 	}

@@ -85,16 +85,19 @@ func (s *Gateway) staysProtected(p *place) bool {
 	return false
 }
 
-// losesWork reports whether a holder still works, and is having everything moved off it.
-func losesWork(h *health.Holder) bool {
-	return h.Verdict == health.Slow || h.Verdict == health.Draining
+// losesWork reports whether a holder still has its state, and is having everything moved off it.
+func (s *Gateway) losesWork(h *health.Holder) bool {
+	return h.Verdict == health.Slow || h.Verdict == health.Draining || h.Verdict == health.Broken && s.health.Stuck(h)
 }
 
 // awaitsRelief reports whether a standby on such a holder is kept until tendStandby has replaced it. It is if the
 // stage would break the rule without it, and either that holder stays, or another could have a copy, now or soon.
 func (s *Gateway) awaitsRelief(p *place, spare *owner.Binding) bool {
 	at, exposure := holderOf(spare.Peer()), s.exposure(p, nil)
-	if p.holder.Verdict > health.Draining || spare.Role() != wire.Copying {
+	if spare.Role() != wire.Copying || p.holder.Verdict > health.Draining && at.Verdict != health.Slow {
+		return false
+	}
+	if at.Verdict == health.Broken && (at.Leaving || spare.Call().Steps > 0 || p.g.Held()) { // it may be the cause, or be waited for
 		return false
 	}
 	if !spare.Ready() && !spare.Adopted() && !p.g.Held() && spare.Secured() == 0 { // it has nothing, and keeps no first token back
@@ -116,7 +119,7 @@ func (s *Gateway) awaitsRelief(p *place, spare *owner.Binding) bool {
 		p.holder.Report.Exposed += exposure // so that the next standby is judged without this one
 		return false
 	}
-	if !at.Leaving && p.holder.Verdict == health.Serving {
+	if !at.Leaving && !p.holder.Leaving && p.holder.Verdict != health.Draining {
 		return true
 	}
 	return p.mayCopy() && (s.standbyHolder(p, false) != nil || s.mayGetPeer(at, p.holder, math.MaxInt, p.now))

@@ -32,6 +32,7 @@ func (s *Gateway) handOver(p *place, reason string) {
 	}
 	if time.Duration(p.current.Peer().Leaving())*p.holder.Report.Export <= handoverTime {
 		holderOf(spare.Peer()).Report.Exposed += s.exposure(p, p.g.Reserve(p.stage))
+		s.leaveStandby(p)
 		s.HandOver(p.g, p.stage, reason, false, p.now)
 	}
 }
@@ -58,13 +59,18 @@ func (s *Gateway) moveWithoutCopy(p *place) {
 			s.HandOver(p.g, p.stage, p.holder.Reason, true, p.now)
 		}
 	case spare.Loaded() || spare.Role() == wire.Rebuilding:
-		stays := p.holder.Verdict == health.Slow && !p.holder.Leaving && !p.plan.record.Pinned()
-		if stays && s.wantsStandby(p.g, p.holder) && !movable(p.g, holderOf(spare.Peer())) {
-			s.StayOn(p.g, p.stage) // or the move would use up the only copy
-		}
+		s.leaveStandby(p)
 		s.HandOver(p.g, p.stage, p.holder.Reason, true, p.now)
 	default:
 		s.Load(p.g, p.stage, wire.AtOnce, p.now)
+	}
+}
+
+// leaveStandby has a holder that stays in the cluster keep a long stream's state. The move would otherwise use up its only copy.
+func (s *Gateway) leaveStandby(p *place) {
+	stays := p.holder.Verdict != health.Draining && !p.holder.Leaving && !p.plan.record.Pinned()
+	if spare := p.spare(); stays && spare != nil && s.wantsStandby(p.g, p.holder) && !movable(p.g, holderOf(spare.Peer())) {
+		s.StayOn(p.g, p.stage)
 	}
 }
 

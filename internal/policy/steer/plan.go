@@ -42,11 +42,18 @@ type stagePlan struct {
 	// as a last resort until refusalLapses more have passed.
 	refused  *health.Holder
 	retryAt  clock.Time
+	standby  foundCopy
 	diverged int
 	excused  health.Record // the deaths outside the calls of its present trial
 	deaths   int           // of its holders, since its first token
 	// roomlessSince is when a drain first found no memory for the stage, or 0.
 	roomlessSince clock.Time
+}
+
+// foundCopy is the longest standby that a resume's questions have found.
+type foundCopy struct {
+	holder *health.Holder
+	length int
 }
 
 func planOf(g *owner.Generation) *plan {

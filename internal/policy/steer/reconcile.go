@@ -87,11 +87,12 @@ func (s *Gateway) reconcileStage(p *place) {
 		}
 	case verdict == health.Broken && s.health.Stuck(p.holder):
 		if p.spare() != nil || s.mayRebuildEarly(p) || p.holder.Report.Running > dearRebuildAfter {
+			s.leaveStandby(p)
 			s.leaveAtOnce(p, p.holder.Reason)
 		}
 	case s.cutOff(p):
 		s.leaveAtOnce(p, deadLink)
-	case verdict <= health.Draining && p.awaitsNewStandby():
+	case verdict <= health.Draining && s.awaitsNewStandby(p):
 		s.tendStandby(p)
 	case (verdict == health.Slow || verdict == health.Draining) && (!p.holder.Leaving && s.needsNoCopy(p) || p.plan.record.Pinned()):
 		s.moveWithoutCopy(p)
@@ -126,10 +127,10 @@ func (s *Gateway) worthKeeping(p *place, spare *owner.Binding) bool {
 		return h.Verdict == health.Serving || h.Verdict == health.Suspect
 	case (spare.Role() == wire.Copying || p.stage > 0) && s.health.Dead(source, h, p.now):
 		return false
-	case losesWork(h):
+	case s.losesWork(h):
 		return s.awaitsRelief(p, spare)
 	}
-	return h.Verdict == health.Serving || h.Verdict == health.Suspect || h.Verdict == health.Broken && !s.health.Stuck(h)
+	return h.Verdict == health.Serving || h.Verdict == health.Suspect || h.Verdict == health.Broken
 }
 
 // neighbour returns the holder of a stage beside this one, or nil at either end.

@@ -150,6 +150,9 @@ func (s *Gateway) takeLocated(p *owner.Peer, m *wire.Located, now clock.Time) {
 	case m.Rank < g.Rank(): // it has been asked again
 		return
 	}
+	if m.Role == wire.Copying && m.Length > s.stagePlan(pending.generation, p.Stage).standby.length {
+		s.stagePlan(pending.generation, p.Stage).standby = foundCopy{holderOf(p), m.Length}
+	}
 	best := pending.best[p.Stage]
 	if m.Length > 0 && (best.Length == 0 || cmp.Or(cmp.Compare(best.Role, m.Role), m.Length-best.Length) > 0) {
 		pending.best[p.Stage] = located{*m, p}

@@ -108,7 +108,7 @@ func (s *Gateway) prefersStored(p *place, need placement.Need, other *health.Hol
 func (s *Gateway) saferHolder(p *place) *health.Holder {
 	at := holderOf(p.spare().Peer())
 	risk := s.fleet.Risk(p.holder, at)
-	if losesWork(at) {
+	if s.losesWork(at) {
 		h := s.standbyHolder(p, false)
 		// One that stays still protects better than one that would be lost with the stage's own.
 		if h == nil || s.mayFindSafer(at, p.holder, h, p.now) || !at.Leaving && p.holder.Verdict == health.Serving && s.fleet.Risk(p.holder, h) > risk {
@@ -126,9 +126,9 @@ func (s *Gateway) saferHolder(p *place) *health.Holder {
 }
 
 // awaitsNewStandby reports whether the stage's standby has been kept on a holder that is losing its work.
-func (p *place) awaitsNewStandby() bool {
+func (s *Gateway) awaitsNewStandby(p *place) bool {
 	spare := p.spare()
-	return spare != nil && spare.Role() == wire.Copying && losesWork(holderOf(spare.Peer()))
+	return spare != nil && spare.Role() == wire.Copying && s.losesWork(holderOf(spare.Peer()))
 }
 
 // tendStandby moves a standby to a safer holder, or has it loaded. The new copy is a reserve until it
@@ -162,7 +162,7 @@ func (s *Gateway) followReserve(p *place, reserve *owner.Binding) {
 	// A prompt's copies may never catch up, and an adopted one may not have said yet what it has.
 	measured := reserve.Secured() > 0 && p.spare().Secured() > 0
 	behind := placement.RebuildTime(p.holder, p.spare().Secured()-reserve.Secured())
-	caughtUp := reserve.Ready() && exposure <= s.exposure(p, p.spare())+2*wire.SecuredEvery || measured && behind <= 2*wire.SecuredEvery
+	caughtUp := (measured || reserve.Ready() && exposure <= s.exposure(p, p.spare())+2*wire.SecuredEvery) && behind <= 2*wire.SecuredEvery
 	var safer *health.Holder
 	if risk > riskNow {
 		safer = s.saferHolder(p)
@@ -175,7 +175,7 @@ func (s *Gateway) followReserve(p *place, reserve *owner.Binding) {
 	case h.Leaving:
 		s.DropReserve(p.g, p.stage, p.now)
 	case risk > riskNow && (safer == nil || s.fleet.Risk(p.holder, safer) < risk): // it was placed for an heir
-		if safer != nil || !p.awaitsNewStandby() {
+		if safer != nil || !s.awaitsNewStandby(p) {
 			s.DropReserve(p.g, p.stage, p.now)
 		}
 	case h.Verdict == health.Serving && caughtUp:

@@ -26,7 +26,11 @@ func (h *Holder) offerCopy(b *binding, f *feed) {
 	copyable := h.copyable(b, f)
 	// An heir releases nothing until it has caught up itself, and a stored turn must first be loaded. Its
 	// empty standby must not pass for ready, nor take over once the binding has something to lose.
-	repairing := b.released < max(b.resume, b.loadTo) && !b.yielding && (!f.catchUp || b.computed() > 0)
+	due := max(b.resume, b.loadTo)
+	if b.role != wire.Current { // the reader has overtaken its Activate
+		due = b.computed()
+	}
+	repairing := b.released < due && !b.yielding && (!f.catchUp || b.computed() > 0)
 	if copyable <= f.Next() && !f.caughtUp && !repairing {
 		h.sendCopy(b, f, 0, nil, true)
 	}

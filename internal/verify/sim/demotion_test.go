@@ -4,6 +4,11 @@ import (
 	"testing"
 	"time"
 
+	"fernhollow.example/baton/internal/policy/placement"
+	"fernhollow.example/baton/internal/protocol/owner"
+	"fernhollow.example/baton/internal/protocol/wire"
+	"fernhollow.example/baton/internal/runtime/clock"
+	"fernhollow.example/baton/internal/verify/known"
 	"fernhollow.example/baton/model"
 )
 
@@ -40,6 +45,37 @@ func TestAStandbyLeavesAHolderThatStaysSlow(t *testing.T) {
 	left := c.stream.generation.Spare(1).Peer()
 	s.await("another standby", func() bool { return c.stream.generation.Spare(1).Peer() != left })
 	s.finishAfterKill(c)
+}
+
+// Behind other copies, the first standby gets nothing new before it takes over again. A third replica's copy of it
+// can then arrive before its Activate, and find nothing to copy yet.
+func TestAnEmptyCopyDoesNotReplaceTheStandbyAtASlowHolder(t *testing.T) {
+	s := newSeededScript(t, 43, func(s *setup) {
+		s.standby, s.disks, s.keepTurns, s.ownHosts, s.stateIgnoresSampling = placement.ByBudget, true, time.Minute, true, true
+		s.stateBytes, s.activationBytes, s.maxPositions, s.eventLimit = 128, 512, 1<<14, 10*maxEvents
+		s.cost, s.stepDelay, s.latency, s.device.limits = 4*time.Millisecond, 5*time.Millisecond, 200*time.Microsecond, model.Limits{Steps: 2}
+	})
+	for range 3 {
+		s.awaitTokens(s.request(2000, 6000), 1)
+	}
+	var chat func()
+	chat = func() {
+		s.newClient(0, 10, 20).refusals = maxRefusals
+		s.after(300*time.Millisecond, chat)
+	}
+	chat()
+	c := s.clients[0]
+	for _, wait := range []time.Duration{10 * time.Second, 1037732175} {
+		s.runFor(wait)
+		slow := s.at(c, 1)
+		slow.engine.slowness = 60
+		s.await("a move", func() bool { return s.at(c, 1) != slow })
+		slow.engine.slowness = 1
+	}
+	s.runFor(300 * time.Millisecond)
+	s.crash(s.at(c, 1), betweenTurns, false, false)
+	s.awaitTokens(c, 3)
+	s.expect(c.longestWait < recoveryTime, "the stream waited %v", c.longestWait)
 }
 
 func TestAResumeAfterAMoveOffASlowHolderRedoesNoStep(t *testing.T) {
@@ -81,4 +117,99 @@ func TestAQueuedStreamLeavesAStandbyAtASlowHolder(t *testing.T) {
 			}
 		}
 	})
+}
+
+// twoLong returns two streams that are too long to rebuild, each with its standby at the other's holder.
+func twoLong(t *testing.T) (s *script, a, b *client) {
+	t.Helper()
+	s = costly(t, oneStage, func(s *setup) { s.keepTurns = 0 })
+	a, b = s.request(7000, 700), s.request(7000, 700)
+	s.awaitTokens(a, 100)
+	if s.at(a, 0) == s.at(b, 0) {
+		t.Fatal("the streams share a holder")
+	}
+	return s, a, b
+}
+
+// callOnce makes the next call of a holder take some time, and returns once that has ended.
+func (s *script) callOnce(p *process, takes time.Duration) {
+	s.t.Helper()
+	steps := p.holder.Stats().Steps
+	p.engine.slowness = int(takes / s.cost)
+	s.await("a call", func() bool { return p.holder.Stats().Steps > steps })
+	s.runFor(time.Millisecond)
+	p.engine.slowness = 1
+	s.runFor(takes + 100*time.Millisecond)
+}
+
+// sendTo gives the holder of a model of one stage a short request.
+func (s *script) sendTo(p *process) {
+	c := s.newClient(0, 20, 2)
+	c.request.Resumed, c.request.Earlier = true, owner.Whereabouts{Generation: 1, Holders: []uint32{uint32(p.links.Instance())}}
+}
+
+func TestOneLongCallLeavesTheStandbysAtItsHolder(t *testing.T) {
+	s, a, b := twoLong(t)
+	s.callOnce(s.at(b, 0), 1500*time.Millisecond)
+	s.finishAfterKill(a)
+}
+
+func TestAStreamThatLeavesAStuckHolderLeavesAStandbyThere(t *testing.T) {
+	s := costly(t, oneStage, func(s *setup) { s.keepTurns, s.device.limits = 0, model.Limits{Positions: 1} })
+	c := s.request(7000, 300)
+	s.awaitTokens(c, 30)
+	stuck := s.at(c, 0)
+	s.runFor(10 * time.Millisecond) // its next step is a step delay away
+	s.sendTo(stuck)
+	s.callOnce(stuck, 2*time.Second)
+	s.expect(s.at(c, 0) != stuck, "the stream has not moved")
+	s.finishAfterKill(c)
+}
+
+func TestOneLongCallLeavesStreamsTheirStandbysAtASlowHolder(t *testing.T) {
+	s, a, b := twoLong(t)
+	first, second := s.at(a, 0), s.at(b, 0)
+	first.engine.slowness = 20
+	s.await("a move", func() bool { return s.at(a, 0) == second })
+	first.engine.slowness = 1
+	s.runFor(100 * time.Millisecond)
+	s.callOnce(second, 2*time.Second)
+	s.finishAfterKill(a)
+}
+
+func TestAResumeWhoseCursorIsOlderThanAMoveFindsTheStandbyThatItLeft(t *testing.T) {
+	eachLog(t, func(t *testing.T, change func(*setup)) {
+		t.Helper()
+		for _, count := range []int{2, 3} {
+			s, c := leftSlow(t, time.Second, change, replicas(count))
+			c.hangUp(0)
+			c.connect()
+			s.runFor(time.Second)
+			s.finishAfterKill(c)
+		}
+	})
+}
+
+// A false alarm has a standby loaded, and one at the stream's home then takes over.
+func TestAStreamThatGoesHomeLeavesAStandby(t *testing.T) {
+	s, c := leftSlow(t, time.Second)
+	away := s.at(c, 1)
+	s.runFor(2 * wire.Probation)
+	s.gateway().turn(func(now clock.Time) { s.gateway().owner.Load(c.stream.generation, 1, wire.AtOnce, now) })
+	s.await("a move home", func() bool { return s.at(c, 1) != away })
+	s.finishAfterKill(c)
+}
+
+// The kill comes during the second of two faults. A call of a second cannot be told from one that will never return.
+func TestKnownAKillDuringALongCallAtTheStandbyCostsARebuild(t *testing.T) {
+	s := costly(t, oneStage, replicas(3), func(s *setup) { s.keepTurns = 0 })
+	c := s.request(7000, 300)
+	s.awaitTokens(c, 30)
+	standby := s.standbyOf(0)
+	s.sendTo(standby)
+	standby.engine.slowness = 2000
+	s.runFor(10 * time.Millisecond)
+	standby.engine.slowness = 1
+	s.runFor(1200 * time.Millisecond)
+	known.Fails(t, "kill-during-standbys-long-call", s.lateAfterKill(c))
 }
