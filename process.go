@@ -34,6 +34,7 @@ type process struct {
 	flushLog func()
 	naming   atomic.Pointer[naming]
 	draining atomic.Bool
+	drained  atomic.Bool // in time
 	done     chan struct{}
 }
 
@@ -99,7 +100,8 @@ func (p *process) drain(begin func(now clock.Time), empty, halted func(now clock
 		defer cancel()
 		p.announceDrain(ctx)
 		reason := node.ErrLeft
-		if !p.node.Until(ctx, empty) && p.node.Context().Err() == nil {
+		p.drained.Store(p.node.Until(ctx, empty))
+		if !p.drained.Load() && p.node.Context().Err() == nil {
 			p.config.Logger.Warn("the drain timed out; what is left fails", "timeout", p.config.DrainTimeout)
 			reason = node.ErrDrainTimedOut
 			if p.config.OnDrainTimeout != nil {
@@ -127,7 +129,11 @@ func (p *process) announceDrain(ctx context.Context) {
 // finish ends the process, once its node has stopped.
 func (p *process) finish() {
 	if p.audit != nil {
-		if err := p.audit.Close(); err != nil {
+		end := p.audit.Close
+		if p.drained.Load() {
+			end = p.audit.CloseDrained
+		}
+		if err := end(); err != nil {
 			p.config.Logger.Error("the audit record is incomplete", "error", err)
 		}
 	}

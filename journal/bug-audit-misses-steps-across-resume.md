@@ -14,6 +14,6 @@
 
 **Cost.** None.
 
-**Still open,** as `audit-excuses-early-exit`: `TestKnownAHolderThatLeavesWithAResultPassesForLost`. Those steps are now counted as redone after a loss, but the verdict is the same. A record ends in the same way after a drain, after one that ran out of time, and after an engine's failure. The last two excuse a step, so a verdict needs the reason for the exit in the record.
+The verdict on those steps needed [another fix](bug-audit-excuses-early-exit.md).
 
 The wider check also found [a bug in the product](bug-heir-of-resume-redoes-steps.md).

@@ -26,6 +26,9 @@ func (o *Owner) Launch(g *Generation, route []*Peer, now clock.Time) {
 	if g.requeuedFrom != 0 {
 		began.Source, began.From = g.requeuedFrom, 1
 	}
+	if o.config.Spec.Inexact {
+		began.Name = audit.Inexact
+	}
 	o.record(began, g, now)
 	g.requeueAsked, g.requeuedFrom, g.followed, g.needsHeirs = false, 0, nil, false
 	for stage, p := range route {

@@ -1,11 +1,11 @@
 package audit
 
 import (
-	"fmt"
+	"errors"
 	"testing"
 	"time"
 
-	"fernhollow.example/baton/internal/verify/known"
+	"fernhollow.example/baton/internal/runtime/clock"
 )
 
 func TestARedoneStepNeedsARealFault(t *testing.T) {
@@ -134,30 +134,66 @@ func TestAResumesHeirMayNotPassOverAHealthyHolder(t *testing.T) {
 	}
 }
 
-// A record ends in the same way after a drain, after one that ran out of time, and after an engine's failure.
-func TestKnownAHolderThatLeavesWithAResultPassesForLost(t *testing.T) {
-	s := newScene(Options{AllFaults: true})
-	s.token(1, 0)
-	s.step(Stepped, 0, 1, 0, 1)
-	s.AddFault(Fault{PID: s.procs[0].pid, At: time.Unix(0, int64(s.now)), Until: time.Unix(12, int64(s.now))})
-	s.now += 7 * time.Second
-	s.do(1, Event{Kind: Dropped, Binding: 1})
-	s.now += 5 * time.Second
-	s.do(1, Event{Kind: Freed, Binding: 1})
-	s.procs[1].End(s.now, true)
-	s.end(Cancelled)
-	s.generation++
-	s.do(0, Event{Kind: Began, Count: 2, Stage: 1, Value: 2, Source: s.generation - 1})
-	s.bind(0, 3, 0)
-	s.recompute(3)
-	s.end(Completed)
-	r := s.Finish(s.now)
-	if r.RedoneSteps != 1 || r.AbandonedSteps != 0 {
-		t.Errorf("one step was redone, and no client hung up; got\n%v", r)
+// A drain that ran out of time, or an engine's failure, excuses a step. A drain that chose its time does not.
+func TestADrainedHolderMayNotLeaveWithAResult(t *testing.T) {
+	redo := map[string]func(*scene){
+		"its owner is there": func(s *scene) {
+			s.procs[1].End(s.now, true)
+			s.loseFor(Gone, 0, 1)
+			s.redo()
+		},
+		"its owner is paused": func(s *scene) {
+			s.AddFault(Fault{PID: s.procs[0].pid, At: time.Unix(0, int64(s.now)), Until: time.Unix(12, int64(s.now))})
+			s.now += 7 * time.Second
+			s.do(1, Event{Kind: Dropped, Binding: 1})
+			s.now += 5 * time.Second
+			s.do(1, Event{Kind: Freed, Binding: 1})
+			s.procs[1].End(s.now, true)
+			s.end(Cancelled)
+			s.generation++
+			s.do(0, Event{Kind: Began, Count: 2, Stage: 1, Value: 2, Source: s.generation - 1})
+			s.bind(0, 3, 0)
+			s.recompute(3)
+		},
 	}
-	var verdict error
-	if r.OK() {
-		verdict = fmt.Errorf("the promises pass for kept, with %d step redone", r.RedoneSteps)
+	for name, play := range redo {
+		for _, drained := range []bool{false, true} {
+			s := newScene(Options{AllFaults: true})
+			s.token(1, 0)
+			s.step(Stepped, 0, 1, 0, 1)
+			s.procs[1].Drained = drained
+			play(s)
+			s.end(Completed)
+			if r := s.Finish(s.now); r.OK() == drained || r.RedoneSteps != 1 || r.AbandonedSteps != 0 {
+				t.Errorf("%s, drained: %v; got\n%v", name, drained, r)
+			}
+		}
 	}
-	known.Fails(t, "audit-excuses-early-exit", verdict)
+}
+
+func TestARecordSaysWhetherItsProcessDrained(t *testing.T) {
+	for broken, end := range []func(*File) error{(*File).Close, (*File).CloseDrained} {
+		dir, now := t.TempDir(), clock.Now()
+		step := func(binding uint64, at clock.Time) []Event {
+			return []Event{
+				{Kind: Accepted, At: at, Generation: 1, Binding: binding, Count: 1},
+				{Kind: Stepped, At: at, Generation: 1, Binding: binding, Count: 1},
+			}
+		}
+		left := end(write(t, dir, step(1, now)))
+		later := clock.Now()
+		owner := write(t, dir, []Event{
+			{Kind: Began, At: now, Generation: 1, Count: 1, Value: 1},
+			{Kind: Current, At: now, Generation: 1, Binding: 1},
+			{Kind: Lost, At: later, Generation: 1, Binding: 1, Value: uint64(Gone)},
+			{Kind: Current, At: later, Generation: 1, Binding: 2},
+			{Kind: Ended, At: later, Generation: 1},
+		})
+		if err := errors.Join(left, owner.Close(), write(t, dir, step(2, later)).Close()); err != nil {
+			t.Fatal(err)
+		}
+		if r, err := Check([]string{dir}, Options{AllFaults: true}); err != nil || r.Broken[StepOnce] != broken {
+			t.Errorf("want %d violations; got %v, error %v", broken, r, err)
+		}
+	}
 }

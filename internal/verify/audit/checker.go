@@ -56,6 +56,9 @@ func (c *Checker) AddFault(f Fault) { c.options.Faults = append(c.options.Faults
 
 // Process is the [Recorder] for the events of one process.
 type Process struct {
+	// Drained means that it chose when to end, so that its end is no loss. Older records do not say.
+	Drained bool
+
 	checker *Checker
 	machine string
 	pid     int

@@ -307,3 +307,24 @@ func TestEndedGenerationsAreForgotten(t *testing.T) {
 		t.Fatal("kept a generation that is over")
 	}
 }
+
+func TestOnlyAnInexactModelMayRebuildOtherTokens(t *testing.T) {
+	for _, model := range []string{"", Inexact} {
+		s := newScene(Options{})
+		s.generation++
+		s.do(0, Event{Kind: Began, Count: 1, Value: 2, Name: model})
+		s.bind(0, 1, 0)
+		s.bind(1, 2, 0)
+		s.token(1, 0)
+		s.lose(1, 2)
+		s.bind(1, 3, 1)
+		s.step(Rebuilt, 1, 3, 1, 0)
+		s.step(Stepped, 0, 1, 0, 1)
+		s.step(Stepped, 1, 3, 1, 1)
+		s.do(0, Event{Kind: Accepted, Stage: 2, Source: 3, From: 1, Count: 1, Value: 99, Name: nameOf(3), Epoch: first})
+		s.end(Completed)
+		if r := s.Finish(s.now); r.OK() != (model == Inexact) {
+			t.Errorf("model %q: got\n%v", model, r)
+		}
+	}
+}

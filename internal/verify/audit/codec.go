@@ -26,7 +26,7 @@ const (
 	maxEntrySize = 256 + maxName
 )
 
-// closed is the last entry of a file whose process ended in good order.
+// closed is the last entry of a file whose process ended in good order. Its Value is 1 if a drain had ended in time.
 const closed Kind = 255
 
 var errDamaged = errors.New("damaged entry")

@@ -21,6 +21,7 @@ const (
 	// Source is the generation that it goes on from, or 0. From is 1 if the owner itself had ended that one, for a turn in memory.
 	// Binding stands for the completion, which its resumes share. Older records have 0.
 	// Stage is how many tokens of the history the stream itself had given, before its owner launched it again.
+	// Name is [Inexact] if the model is. Older records do not say.
 	Began Kind = iota + 16
 	// Placed: Binding was sent to the holder of Name and Epoch, whose instance is Value, for Stage.
 	Placed
@@ -64,6 +65,9 @@ const (
 	// Fenced: the reader threw the positions away, because Source was sealed or replaced.
 	Fenced
 )
+
+// Inexact marks the generations of a model whose rebuilds may give other outputs.
+const Inexact = "inexact"
 
 // Ending is how a generation ended.
 type Ending uint64

@@ -81,8 +81,13 @@ func (f *File) Record(e Event) {
 func (f *File) Commit() { f.out.Commit() }
 
 // Close marks the record as whole. Later events are dropped.
-func (f *File) Close() error {
-	f.Record(Event{Kind: closed, At: clock.Now()})
+func (f *File) Close() error { return f.close(0) }
+
+// CloseDrained is Close for a process that left because nothing needed it any more.
+func (f *File) CloseDrained() error { return f.close(1) }
+
+func (f *File) close(drained uint64) error {
+	f.Record(Event{Kind: closed, At: clock.Now(), Value: drained})
 	if err := f.out.Close(); err != nil {
 		return fmt.Errorf("audit record %s: %w", f.name, err)
 	}

@@ -20,6 +20,7 @@ type generation struct {
 	earlier        uint64 // the generation that it goes on from
 	completion     uint64
 	requeued       bool
+	inexact        bool
 	ending         Ending
 	endings        int
 	// bindings includes the owner, as the reader of the last stage, with number 0.
@@ -75,7 +76,7 @@ func (g *generation) add(p *Process, e *Event) {
 	switch e.Kind {
 	case Began:
 		g.owner, g.began, g.prompt, g.stages = p, e.At, e.Count, int(e.Value)
-		g.brought = e.Count - e.Stage
+		g.brought, g.inexact = e.Count-e.Stage, e.Name == Inexact
 		g.earlier, g.requeued, g.completion = e.Source, e.From == 1, e.Binding
 	case Emitted:
 		g.tokens = append(g.tokens, entry{kind: Emitted, at: e.At, value: e.Value, from: int32(e.From), to: int32(e.From + 1)})

@@ -91,6 +91,7 @@ func (s *stream) advance() (more bool, err error) {
 	s.at = max(s.at, s.ahead.At)
 	if s.ahead.Kind == closed {
 		s.process.End(s.at, true)
+		s.process.Drained = s.ahead.Value == 1
 		return false, nil
 	}
 	return true, err

@@ -150,7 +150,8 @@ func (t *trial) checkSources(b *binding) {
 		case e.at-slack > source.replaced():
 			t.fail(NoOldEpoch, "%v took %v from %v, %v after it was replaced", b, e.span(), source, e.at-source.replaced())
 		}
-		if e.kind == Accepted && (b.isOwner() || e.to <= used) {
+		mayDiffer := t.inexact && b.isOwner() && source.before != nil // it need not have rebuilt the tokens that the owner has read
+		if e.kind == Accepted && (b.isOwner() || e.to <= used) && !mayDiffer {
 			if sum, ok := logs[e.origin].sumAt(source, e.to); ok && sum != e.value {
 				t.fail(SameTokens, "the input of %v up to position %d is not the log of %v", b, e.to, source)
 			}

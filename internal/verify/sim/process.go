@@ -174,9 +174,6 @@ func (p *process) clock() clock.Time {
 func (p *process) Record(e audit.Event) {
 	w := p.world
 	e.At = w.now
-	if w.inexact && (e.Kind == audit.Produced && e.Stage == w.stages-1 || e.Kind == audit.Accepted && e.Stage == w.stages) {
-		e.Value = 0 // a rebuilt last stage need not have the tokens that the owner has read
-	}
 	w.digest = (w.digest ^ uint64(e.At) ^ e.Value ^ e.Binding<<8 ^ uint64(e.Kind)) * 0x100000001b3
 	if p.host != nil {
 		w.counts.note(&e)
