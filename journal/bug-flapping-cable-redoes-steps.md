@@ -14,4 +14,4 @@
 
 **What did not work.** Excusing only the holders that were silent during the outage: one that is heard in a gap can meet the next cut, which nobody may notice. Going by unanswered probes alone missed cuts of under 200 ms.
 
-**What is left.** If the gateway shares its machine with stages, a silence of over 3 s while its lease is still renewed cannot be told from the loss of the other machines. Seven of 100 simulated runs with cuts of up to 800 ms take work from a stage so. With only one other machine, no cut can be told from its loss. Both are the known issue `shared-cable-redoes-steps`: `TestKnownFlappingCableOfASharedMachineCostsAStageItsWork`.
+**What is left.** A gateway that shares its machine with stages has [its own entry](bug-shared-cable-redoes-steps.md).

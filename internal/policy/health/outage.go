@@ -1,6 +1,7 @@
 package health
 
 import (
+	"iter"
 	"slices"
 
 	"fernhollow.example/baton/internal/runtime/clock"
@@ -20,7 +21,8 @@ func (d *Detector) excusedByOutage(h *Holder, now clock.Time) bool {
 		}
 	}
 	// On a lossy cable short outages never stop, so the time between them adds up.
-	return d.outageAt > 0 && now-d.outageAt < maxTimeout && h.Link.Silence(now)-h.explained < d.config.Permit+maxTimeout
+	lately := h.excused || d.outageAt > 0 && now-d.outageAt < maxTimeout
+	return lately && h.Link.Silence(now)-h.explained < d.config.Permit+maxTimeout || d.mayBeInOutage(h, now)
 }
 
 // explainSilence puts the time since another machine was last heard down to an outage.
@@ -37,18 +39,51 @@ func (d *Detector) explainSilence(now clock.Time) {
 	}
 }
 
-// othersSilent reports whether all other machines are silent too, or have come back late or lost packets since a holder was last heard.
-// The gateway's own needs no cable, and shows nothing.
-func (d *Detector) othersSilent(h *Holder, now clock.Time) bool {
-	own, silent := d.byPlace["host "+d.Host], false
-	for _, m := range d.domains {
+// witnessesOf returns the machines that can show whether the gateway's cable works, while a holder is silent. The gateway's own
+// needs no cable. If there is no third, the holder's neighbours are all that there is to go by.
+func (d *Detector) witnessesOf(h *Holder) iter.Seq[*domain] {
+	return func(yield func(*domain) bool) {
+		own, third := d.byPlace["host "+d.Host], false
+		if h.domain == own {
+			return
+		}
+		for _, m := range d.domains {
+			if m == own || m == h.domain || !slices.ContainsFunc(m.holders, func(h *Holder) bool { return !h.down }) {
+				continue
+			}
+			third = true
+			if !yield(m) {
+				return
+			}
+		}
+		if own != nil && !third {
+			yield(h.domain)
+		}
+	}
+}
+
+// othersSilent reports whether all witnesses are silent too, or have come back late or lost packets since a holder was last heard.
+func (d *Detector) othersSilent(h *Holder, now clock.Time) (silent bool) {
+	for m := range d.witnessesOf(h) {
 		switch {
-		case m == own || m == h.domain || !slices.ContainsFunc(m.holders, func(h *Holder) bool { return !h.down }):
 		case max(m.backAt, m.lossAt) > now-h.Link.Silence(now), m.asked && m.heardAt <= d.probes.sentAt && now-d.probes.sentAt > d.config.Permit/2:
 			silent = true
 		case m.heardAt > d.probes.sentAt:
 			return false
 		}
 	}
-	return silent && h.domain != own
+	return silent
+}
+
+// mayBeInOutage reports whether only the gateway's own machine has answered the latest probes. Once the others
+// have been silent for longer than TCP explains, they are taken for lost.
+func (d *Detector) mayBeInOutage(h *Holder, now clock.Time) bool {
+	if d.byPlace["host "+d.Host] == nil {
+		return false
+	}
+	asked, heardAt := false, h.domain.heardAt
+	for m := range d.witnessesOf(h) {
+		asked, heardAt = asked || m.asked, max(heardAt, m.heardAt)
+	}
+	return asked && heardAt <= d.probes.sentAt && now-heardAt < d.config.Permit+maxTimeout
 }

@@ -10,6 +10,9 @@ import (
 	"fernhollow.example/baton/internal/verify/known"
 )
 
+// longLease outlasts every cut here, so that no stage loses its work with its name.
+const longLease = 20 * time.Second
+
 // flap cuts a machine's cable several times in a row.
 func (r *replay) flap(h *host, cuts int, longest time.Duration) {
 	at := r.startAt + 1500*time.Millisecond + r.upTo(time.Second)
@@ -24,13 +27,13 @@ func (r *replay) flap(h *host, cuts int, longest time.Duration) {
 }
 
 // flapGateway runs 18 streams while the gateway's cable is cut one to five times.
-func flapGateway(seed uint64, machines int, shared bool, longest time.Duration) *replay {
+func flapGateway(seed uint64, machines int, shared bool, longest, lease time.Duration) *replay {
 	file := smallWorkload()
 	c := &file.Cluster
 	c.Stages, c.Gateways, c.Work, c.StepDelayMS = 3, 1, 20, 20
 	c.Machines.Count, c.Machines.Cores, c.Machines.GatewayMachines = machines, 4, 1
 	file.Traffic = []trafficClass{{Streams: 18, Ramp: 1, Prompt: lengths{60, 0.5, 500}, Output: lengths{200, 0.5, 400}}}
-	r := newReplay(file, replayOptions{seed: seed + 1, trace: tracer()})
+	r := newReplay(file, replayOptions{seed: seed + 1, lease: lease, trace: tracer()})
 	gateway := r.fronts[0].process
 	if shared {
 		gateway.runOn(r.stageHosts[0])
@@ -51,12 +54,14 @@ func TestGatewaysFlappingCableCostsNoStageItsWork(t *testing.T) {
 		{2, false, 800 * time.Millisecond},
 		{3, false, 400 * time.Millisecond},
 		{3, true, 400 * time.Millisecond},
+		{2, true, 200 * time.Millisecond},
+		{2, true, 400 * time.Millisecond},
 	} {
 		t.Run(fmt.Sprintf("%+v", test), func(t *testing.T) {
 			t.Parallel()
 			var suspicions uint64
 			for seed := range uint64(30) {
-				r := flapGateway(seed, test.machines, test.shared, test.longest)
+				r := flapGateway(seed, test.machines, test.shared, test.longest, 0)
 				stats := r.fronts[0].process.owner.Stats()
 				suspicions += stats.Suspicions
 				if stats.Evictions > 0 || len(r.problems) > 0 {
@@ -71,13 +76,52 @@ func TestGatewaysFlappingCableCostsNoStageItsWork(t *testing.T) {
 	}
 }
 
-// The gateway goes on hearing the replica beside it, so its own cut can pass for the loss of the other machines.
+// A holder's time can be up just after a cut has begun, in the middle of one, or just after the others are back.
+func TestOnlyAnotherMachineShowsThatASharedCableWorks(t *testing.T) {
+	t.Parallel()
+	for _, test := range []struct {
+		seed     uint64
+		machines int
+		longest  time.Duration
+	}{{268, 2, 200 * time.Millisecond}, {9, 3, 800 * time.Millisecond}, {168, 3, 800 * time.Millisecond}} {
+		if lost := flapGateway(test.seed, test.machines, true, test.longest, longLease).fronts[0].process.owner.Stats().Evictions; lost > 0 {
+			t.Errorf("%+v: %d stages lost their work", test, lost)
+		}
+	}
+}
+
+// A frozen stage's neighbours show that the cable works. If they are frozen too, only time does.
+func TestAFreezeOnTheOnlyOtherMachineIsFoundInTime(t *testing.T) {
+	t.Parallel()
+	for frozen, limit := range map[int]time.Duration{1: 400 * time.Millisecond, 3: 3400 * time.Millisecond} {
+		file := smallWorkload()
+		c := &file.Cluster
+		c.Replicas, c.Stages, c.Gateways, c.Work, c.StepDelayMS = 2, 3, 1, 20, 20
+		c.Machines.Count, c.Machines.Cores, c.Machines.GatewayMachines = 2, 4, 1
+		file.Duration, file.Traffic = 8, []trafficClass{{Streams: 18, Ramp: 1, Prompt: lengths{60, 0.5, 500}, Output: lengths{200, 0.5, 400}}}
+		r := newReplay(file, replayOptions{seed: 1, lease: longLease, trace: tracer()})
+		gateway := r.fronts[0].process.runOn(r.stageHosts[0])
+		r.after(r.startAt+2*time.Second, func() {
+			for _, p := range r.alive(func(p *process) bool { return p.host == r.stageHosts[1] && p.info.Stage < frozen }) {
+				r.freeze(p, betweenTurns, false)
+			}
+		})
+		r.run()
+		seen := r.waits.between(0, file.Duration)
+		if wait, lost := seen.extras.quantile(1), gateway.owner.Stats().Evictions; wait > limit || lost != uint64(frozen) {
+			t.Errorf("with %d stages frozen, %d lost their work, and a stream waited %v", frozen, lost, wait)
+		}
+	}
+}
+
+// The gateway goes on hearing the replica beside it. If every other connection misses each gap for 3 s, that is
+// just what the loss of the other machines looks like.
 func TestKnownFlappingCableOfASharedMachineCostsAStageItsWork(t *testing.T) {
 	t.Parallel()
-	for machines, longest := range map[int]time.Duration{2: 400 * time.Millisecond, 3: 800 * time.Millisecond} {
+	for _, machines := range []int{2, 3} {
 		var verdict error
 		for seed := uint64(0); seed < 100 && verdict == nil; seed++ {
-			if lost := flapGateway(seed, machines, true, longest).fronts[0].process.owner.Stats().Evictions; lost > 0 {
+			if lost := flapGateway(seed, machines, true, 800*time.Millisecond, longLease).fronts[0].process.owner.Stats().Evictions; lost > 0 {
 				verdict = fmt.Errorf("with %d machines and seed %d, %d stages lost their work", machines, seed+1, lost)
 			}
 		}
