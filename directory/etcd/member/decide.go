@@ -167,18 +167,32 @@ func (s standing) isNeededUnvouched(others []standing) bool {
 	return !s.isVouchedFor(others) && !hasQuorum(s.Cluster, s.voterNames(), others)
 }
 
-// blocksFounding reports whether this member is a stray, and too few others have data ever to remove it.
+// takesForStray reports whether this member leads, and lacks the history of another.
+func (s standing) takesForStray(other standing) bool {
+	return s.Leading && other.Cluster == s.Cluster && (other.Astray || slices.Contains(s.Strays, other.Name))
+}
+
+// blocksFounding reports whether this member is a stray or the leader of one, and too few others have data ever to
+// remove that. Either may run an earlier version, which would keep its data.
 func (s standing) blocksFounding(others []standing) bool {
-	return slices.ContainsFunc(others, func(leader standing) bool {
-		isStray := func(one standing) bool {
-			return leader.Leading && one.Astray || slices.Contains(leader.Strays, one.Name)
-		}
-		present := append([]standing{s}, others...)
+	all := append([]standing{s}, others...)
+	return slices.ContainsFunc(all, func(leader standing) bool {
+		present := slices.Clone(all)
 		for i, one := range present {
-			present[i].Voter = one.Voter && !isStray(one)
+			present[i].Voter = one.Voter && !leader.takesForStray(one)
 		}
-		return leader.Cluster == s.Cluster && isStray(s) && !mayHaveQuorum(leader.voterNames(), present)
+		involved := leader.takesForStray(s) || leader.Name == s.Name && slices.ContainsFunc(others, s.takesForStray)
+		return involved && !mayHaveQuorum(leader.voterNames(), present)
 	})
+}
+
+// forEarlierVersion returns what a member of one is told. It erases its disk as soon as another says that it leads,
+// and a leader with a stray may need that disk for its quorum.
+func (s standing) forEarlierVersion(others []standing) standing {
+	if s.Revival < revivalOf(s.Term) || slices.ContainsFunc(others, s.takesForStray) {
+		s.Leading = false // until an entry of this revival is committed, a stray may have yet to show
+	}
+	return s
 }
 
 // feignsQuorum reports whether this member, which has been removed, is all that makes a quorum seem possible.

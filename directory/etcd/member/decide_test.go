@@ -212,3 +212,30 @@ func TestOnlyAMemberWithALeaderAndAQuickDiskBlamesItsData(t *testing.T) {
 		t.Error("a cut link or a slow disk is blamed on its data")
 	}
 }
+
+func TestALeaderWithAStrayStrandsNoEarlierVersion(t *testing.T) {
+	leader, stray, empty := stands("a", "abc", "abc"), stands("b", "abc", "abc"), stands("c", "abc", "")
+	leader.Leading = true
+	if others := []standing{stray, empty}; leader.blocksFounding(others) || !leader.forEarlierVersion(others).Leading {
+		t.Error("a leader with a sound follower gives up, or hides")
+	}
+	if leader.Term = 1 << electionBits; leader.forEarlierVersion(nil).Leading {
+		t.Error("it says that it leads before its revival has an entry")
+	}
+	leader.Revival = 1
+	for _, foundBy := range []string{"the leader", "the stray"} {
+		leader.Strays, stray.Astray = nil, foundBy == "the stray"
+		if !stray.Astray {
+			leader.Strays = []string{"b"}
+		}
+		if leader.forEarlierVersion([]standing{stray}).Leading {
+			t.Errorf("found by %s: the disk that the quorum needs would be erased", foundBy)
+		}
+		if leader.blocksFounding([]standing{stray}) || stray.blocksFounding([]standing{leader}) {
+			t.Errorf("found by %s: a disk is given up while the third may have its own", foundBy)
+		}
+		if !leader.blocksFounding([]standing{stray, empty}) || !stray.blocksFounding([]standing{leader, empty}) {
+			t.Errorf("found by %s: a disk is kept that can never be in a quorum", foundBy)
+		}
+	}
+}

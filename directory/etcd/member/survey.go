@@ -138,6 +138,9 @@ func (m *Member) greet(_ context.Context, hello greeting) (standing, error) {
 	if name, own := m.cfg.Name, m.cfg.Peers[m.cfg.Name]; hello.Peers[name] == own || hello.Voters[name] == own {
 		m.callers.note(peer{hello.Name, hello.Peers[hello.Name]})
 	}
+	if hello.Name == "" {
+		return m.standing().forEarlierVersion(m.heard.all()), nil
+	}
 	return m.standing(), nil
 }
 
