@@ -4,10 +4,11 @@ import (
 	"cmp"
 
 	"fernhollow.example/baton/internal/policy/health"
+	"fernhollow.example/baton/internal/policy/placement"
 	"fernhollow.example/baton/internal/protocol/owner"
 )
 
-// This file gives a resume the standbys of its earlier self.
+// This file gives a resume the standbys of its earlier self, and the results that it could not reach at first.
 
 // earlierStandby returns the holder of that standby if it could be used, and otherwise nil.
 func (s *Gateway) earlierStandby(p *place) *health.Holder {
@@ -40,4 +41,24 @@ func (s *Gateway) adoptStandby(p *place, awaited bool) bool {
 func (s *Gateway) adoptsInTime(p *place) bool {
 	waits := (p.g.Seeks(p.stage) || p.g.Replays(p.stage)) && s.earlierStandby(p) != nil && p.now-p.plan.launchedAt < 3*resumeTime
 	return waits || s.adoptStandby(p, false)
+}
+
+// noteUnreached remembers the earlier holder of a stage that is to go on elsewhere, if that could not be asked.
+func (s *Gateway) noteUnreached(g *owner.Generation, stage int) {
+	if h, _ := s.earlierHolders(g.Earlier(), stage); h != nil && (h.Verdict >= health.Suspect || h.Link.Revoked()) {
+		s.stagePlan(g, stage).unreached = h
+	}
+}
+
+// holderOfResults returns that holder if it is back while it may still have the results, and otherwise nil. It counts as slow by then.
+func (s *Gateway) holderOfResults(p *place, need placement.Need) *health.Holder {
+	if p.plan.stages == nil || p.now-p.plan.launchedAt > NewsPatience {
+		return nil
+	}
+	switch h := p.plan.stages[p.stage].unreached; {
+	case h == nil || h == p.holder || h.Verdict > health.Slow || s.health.Machines() && h.Together(p.holder):
+	case !need.Unwanted(h) && placement.HasRoom(h, need.Bytes) && placement.CanHold(h, need.Most):
+		return h
+	}
+	return nil
 }

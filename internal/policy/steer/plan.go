@@ -46,6 +46,8 @@ type stagePlan struct {
 	diverged int
 	excused  health.Record // the deaths outside the calls of its present trial
 	deaths   int           // of its holders, since its first token
+	// unreached may have the results of a resume's earlier self. See noteUnreached.
+	unreached *health.Holder
 	// roomlessSince is when a drain first found no memory for the stage, or 0.
 	roomlessSince clock.Time
 }

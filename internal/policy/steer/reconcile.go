@@ -1,6 +1,7 @@
 package steer
 
 import (
+	"cmp"
 	"time"
 
 	"fernhollow.example/baton/internal/policy/health"
@@ -249,7 +250,7 @@ func (s *Gateway) startRebuild(p *place, lastResort bool) {
 	}
 	need := s.need(p)
 	need.LastResort, need.Positions = lastResort, p.g.Length()
-	h := s.holderOfCopy(p)
+	h := cmp.Or(s.holderOfCopy(p), s.holderOfResults(p, need))
 	if h == nil {
 		h = s.fleet.Heir(need, p.now)
 	}

@@ -73,6 +73,9 @@ func (s *Gateway) seek(g *owner.Generation, now clock.Time) bool {
 		s.Settle(g)
 		return false
 	}
+	for stage := range pending.lost {
+		s.noteUnreached(g, stage)
+	}
 	s.Recall(g, found, now) // which does nothing if a late answer has brought the state after all
 	return true
 }

@@ -243,7 +243,8 @@ func (h *Holder) count(b *binding, sign int, now clock.Time) {
 }
 
 // activate makes a spare current.
-func (h *Holder) activate(b *binding, m *wire.Activate, now clock.Time) {
+func (h *Holder) activate(spare *binding, m *wire.Activate, now clock.Time) {
+	b := h.inheritResults(spare, m, now)
 	h.stopUnloading(b, now)
 	h.count(b, -1, now)
 	b.role, b.readyAt, b.cold = wire.Current, -1, false
@@ -254,7 +255,11 @@ func (h *Holder) activate(b *binding, m *wire.Activate, now clock.Time) {
 	h.setTrial(b, m.Trial, now)
 	h.claim(b, b.target, now)
 	h.read(b, m.Source, now)
-	if h.verify(b, now) {
+	if b != spare {
+		h.noteInherited(b, wire.Reused{Heir: true}, now)
+		h.adoptEarly(b, now)
+	}
+	if !b.dropped && h.verify(b, now) {
 		h.release(b)
 		h.answerEnding(b)
 		h.reschedule(b, now)
@@ -278,8 +283,7 @@ func (h *Holder) matches(b *binding, mark *wire.Mark, now clock.Time) bool {
 	if mark.Length == 0 || b.log.Len() < mark.Length {
 		return true
 	}
-	mayDiffer := h.config.Spec.Inexact && h.isLast() // it may rebuild other tokens than the history has
-	if b.logSums.at[mark.Length] != mark.Sum && !mayDiffer {
+	if b.logSums.at[mark.Length] != mark.Sum && !h.mayDiffer() {
 		cause := wire.Forked
 		if mark.Length <= b.in.Cursor && !b.presumed { // it had the right inputs
 			cause = wire.Diverged
@@ -291,6 +295,9 @@ func (h *Holder) matches(b *binding, mark *wire.Mark, now clock.Time) bool {
 	*mark = wire.Mark{}
 	return true
 }
+
+// mayDiffer reports whether the stage may rebuild other tokens than the history has.
+func (h *Holder) mayDiffer() bool { return h.config.Spec.Inexact && h.isLast() }
 
 // owes reports whether a binding cannot hand back yet. Either it has inputs that an heir could not get,
 // since its source may have no log of them or has left, or outputs that it may not release and an heir would compute again.
@@ -359,6 +366,10 @@ func (h *Holder) giveUpWith(b *binding, m wire.Dropped, now clock.Time) {
 // retire ends a binding as far as its owner and its readers are concerned. Its state stays until drop.
 func (h *Holder) retire(b *binding, now clock.Time) {
 	h.record(audit.Dropped, b, 0, 0, 0, now)
+	h.disown(b, now)
+}
+
+func (h *Holder) disown(b *binding, now clock.Time) {
 	b.removeFeeds(func(*feed) bool { return true })
 	b.in.Seal(&h.coder)
 	h.count(b, -1, now)
@@ -380,9 +391,13 @@ func (h *Holder) drop(b *binding, now clock.Time) {
 	if b.owner != nil {
 		h.retire(b, now)
 	}
+	h.record(audit.Freed, b, 0, 0, 0, now)
+	h.discard(b, now)
+}
+
+func (h *Holder) discard(b *binding, now clock.Time) {
 	b.dropped = true
 	h.countResults(b, 0)
-	h.record(audit.Freed, b, 0, 0, 0, now)
 	h.unlist(b)
 	h.releaseStored(b)
 	h.stopSaving(b, now)

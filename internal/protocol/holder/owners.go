@@ -81,6 +81,7 @@ func (h *Holder) permit(o *owner, m *wire.Permit, now clock.Time) {
 // raiseTerm drops the bindings that the owner took back while it could not reach us.
 func (h *Holder) raiseTerm(o *owner, term uint32, now clock.Time) {
 	if o.raise(term) {
+		h.keepInherited(o, now)
 		h.dropAll(o, now)
 	}
 }

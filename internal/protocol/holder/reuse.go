@@ -125,13 +125,18 @@ func (h *Holder) takeOver(b *binding, m *wire.Bind, blanked int, named bool, now
 	b.cold = b.cold && b.log.Len() == 0 && b.fetched == 0
 	h.reblank(b, min(blanked, b.log.Len()))
 	b.inherited = b.computed()
-	h.noteReuse(b, named, now)
+	h.noteInherited(b, wire.Reused{Earlier: named}, now)
+	h.release(b)
+}
+
+// noteInherited tells the owner and the record what a binding has taken over.
+func (h *Holder) noteInherited(b *binding, m wire.Reused, now clock.Time) {
+	h.noteReuse(b, &m, now)
 	if h.config.Audit != nil {
 		for from, to := 0, max(min(b.in.Cursor, b.log.Len()), 1); to <= b.log.Len(); from, to = to, to+1 {
 			h.record(audit.Produced, b, from, to-from, b.logSums.at[to], now)
 		}
 	}
-	h.release(b)
 }
 
 // dropInputs forgets the inputs that a binding has not computed. Its heir has computed them, and sends the results as copies.

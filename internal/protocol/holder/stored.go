@@ -77,17 +77,17 @@ func (h *Holder) reuseStored(b *binding, keys []wire.Key, most int, now clock.Ti
 	b.loadTo, b.in.Cursor, b.found = length, length, length
 	b.inSums.at = append(b.inSums.at, make([]uint32, length-1)...) // imports fill these in
 	b.inSums.push(b.stored[len(b.stored)-1].InSum)
-	h.noteReuse(b, false, now)
+	h.noteReuse(b, &wire.Reused{}, now)
 }
 
-func (h *Holder) noteReuse(b *binding, earlier bool, now clock.Time) {
+func (h *Holder) noteReuse(b *binding, m *wire.Reused, now clock.Time) {
 	h.stats.Reused += uint64(b.in.Cursor)
 	if h.config.Audit != nil {
 		event := h.event(audit.Reused, b, 0, b.in.Cursor, 0, now)
 		event.Value = uint64(b.received())
 		h.config.Audit.Record(event)
 	}
-	m := &wire.Reused{Binding: b.id, Length: b.in.Cursor, Inherited: b.received(), Earlier: earlier, Found: b.found, Standby: b.standby}
+	m.Binding, m.Length, m.Inherited, m.Found, m.Standby = b.id, b.in.Cursor, b.received(), b.found, b.standby
 	switch b.role {
 	case wire.Current:
 		m.After, m.Followed = h.followed(b)

@@ -120,6 +120,7 @@ func (o *Owner) activate(g *Generation, stage int, order wire.Activate, now cloc
 	b.stopCopying()
 	o.startRunning(b, now)
 	order.Binding, order.Source, order.Trial = b.id, g.upstream(stage), o.config.Policy.Trial(g, stage)
+	order.Earlier = g.earlier.Generation
 	if order.Source.Binding == 0 && b.sealed != nil && b.sealed.Source == b.source {
 		b.paused = &b.sealed.Consumed
 	}
@@ -176,18 +177,18 @@ func (o *Owner) takeReady(b *Binding, m *wire.Ready) {
 }
 
 func (o *Owner) takeReused(b *Binding, m *wire.Reused, now clock.Time) {
-	if b.copied.Length > 0 {
+	if b.copied.Length > 0 && !m.Heir {
 		b.copied.reused, b.copied.found = m.Length, m.Found
 		b.noteHeadStart()
 		return
 	}
 	slot := &b.generation.slots[b.stage]
-	b.generation.reused, slot.reused, slot.inherited, slot.continues = true, m.Length, m.Inherited, m.Earlier
-	slot.found, slot.stateless = m.Found, m.Stateless
-	o.followEarlier(b, m)
-	if g := b.generation; len(m.Followed) > len(g.followed) && g.Fresh() && m.After == g.historySum(g.known) {
-		g.followed = m.Followed
+	if !m.Heir {
+		slot.reused, slot.found, slot.continues = m.Length, m.Found, m.Earlier
 	}
+	b.generation.reused, slot.inherited, slot.stateless = true, m.Inherited, m.Stateless
+	o.followEarlier(b, m)
+	b.generation.takeFollowed(m)
 	b.generation.stopSeeking(b.stage)
 	if m.Stateless && b.generation.needsHeirs { // another stage's answer has overtaken this one
 		o.handOverStateless(b.generation, now)

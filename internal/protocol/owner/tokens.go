@@ -76,6 +76,21 @@ func (o *Owner) takeTokens(s *link.Session, m *wire.Data, payload []byte, now cl
 	return nil
 }
 
+// takeFollowed keeps the tokens that a stage has had beyond the history, if those that it has had before them are the history's.
+func (g *Generation) takeFollowed(m *wire.Reused) {
+	given := g.history.Len() - g.known
+	if len(m.Followed)-given <= len(g.followed) {
+		return
+	}
+	sum := m.After
+	for _, token := range m.Followed[:given] {
+		sum = flow.Extend(sum, binary.LittleEndian.AppendUint32(nil, token))
+	}
+	if sum == g.historySum(g.history.Len()) {
+		g.followed = m.Followed[given:]
+	}
+}
+
 // follow returns the next token, given the last stage's. If that stage of an inexact model has been rebuilt, it may
 // have another than it first gave. The first stands, since the steps that have run on it would otherwise be of no use.
 func (g *Generation) follow(token model.Token) model.Token {

@@ -285,6 +285,8 @@ type Activate struct {
 	Consumed Mark
 	Source   Source
 	Trial    Trial
+	// Earlier is as in [Bind]. If the holder has that stream's results beyond Resume, they take the spare's place.
+	Earlier uint64
 }
 
 func (*Activate) kind() uint8 { return kindActivate }
@@ -294,6 +296,7 @@ func (m *Activate) fields(c *codec.Codec) {
 	m.Consumed.fields(c)
 	m.Source.fields(c)
 	m.Trial.fields(c)
+	c.Uint64(&m.Earlier)
 }
 
 // Rewire gives a sealed reader its new source.

@@ -151,6 +151,8 @@ type Reused struct {
 	Earlier bool
 	// Stateless means that it has only their results, and will hand back at its first new input.
 	Stateless bool
+	// Heir means that a spare has come by them as it became current. See Activate.Earlier.
+	Heir bool
 	// Found is how many came from the store, when this binding or the earlier one began.
 	Found int
 	// Standby has the low bits of the instance that last copied the earlier binding, or 0.
@@ -165,7 +167,7 @@ func (m *Reused) fields(c *codec.Codec) {
 	c.Uint64(&m.Binding)
 	c.Count(&m.Length)
 	c.Count(&m.Inherited)
-	c.Flags(&m.Earlier, &m.Stateless)
+	c.Flags(&m.Earlier, &m.Stateless, &m.Heir)
 	c.Count(&m.Found)
 	c.Uint32(&m.Standby)
 	codec.List(c, &m.Followed, (*codec.Codec).Uint32)

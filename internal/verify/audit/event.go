@@ -51,7 +51,7 @@ const (
 	// Freed: it let go of the state too, so no later resume can take that over. Value is 1 if one just has,
 	// and Source is then its binding.
 	Freed
-	// Bound: the holder took Binding, and chose the state that it begins with.
+	// Bound: the holder took Binding, and chose the state that it begins with. A resume's spare chooses again as it takes over.
 	Bound
 )
 

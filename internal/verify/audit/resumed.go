@@ -171,7 +171,7 @@ func (t *trial) checkResumed(b *binding, selves []*remains) {
 		accepted = max(accepted, earlier.accepted)
 	}
 	from := max(b.entries[first].from, min(int32(t.prompt)-1, accepted))
-	// Only a stage's first binding looks for the earlier results, so an heir is judged by what that one passed over.
+	// An heir answers for the results on its own holder, and for those that the stage's first binding passed over.
 	seeker, afterLoss := b, false
 	for old := b.before; old != nil; old = old.before {
 		seeker, afterLoss = old, afterLoss || t.failed(t.generation, old)
@@ -185,7 +185,9 @@ func (t *trial) checkResumed(b *binding, selves []*remains) {
 		}
 		redone, late = max(redone, min(left.stepped, end)-from), late || earlier.hungUp && !t.endedByOwner(earlier, selves)
 		switch {
-		case afterLoss || !seeker.wasBound.came(): // only counted: see the known issues
+		case t.legacyOf(earlier, b).kept > from:
+			t.fail(StepOnce, "%v stepped position %d again, though its holder had the result from before the resume", b, from)
+		case afterLoss || !seeker.wasBound.came(): // it may have had nowhere else to go
 		case left.kept > from:
 			t.fail(StepOnce, "%v stepped position %d again, though its holder had the result from before the resume", b, from)
 		case t.requeued && earlier.id == t.earlier && left.sound > from:

@@ -12,7 +12,6 @@ import (
 	"fernhollow.example/baton/internal/protocol/owner"
 	"fernhollow.example/baton/internal/runtime/clock"
 	"fernhollow.example/baton/internal/verify/audit"
-	"fernhollow.example/baton/internal/verify/known"
 )
 
 // The older stream's gateway hears no hang-up, and goes on with its handover while the resume looks for the state.
@@ -353,37 +352,4 @@ func TestAResumeLooksForAnEarlierOneThatWentElsewhere(t *testing.T) {
 			s.expect(!old && again == 0, "%s, heard %v: missed steps ran again: %v; %d later ones ran twice", name, heard, old, again)
 		}
 	}
-}
-
-// The resume cannot reach its holder, and the peer dies in its first call. The heir is back beside the results.
-func TestKnownTheHeirOfAResumeRedoesSteps(t *testing.T) {
-	s := newScript(t, replicas(2), func(s *setup) { s.stages = 1 })
-	c := s.streaming(200)
-	unheard, holder := c.stream, s.at(c, 0)
-	peer := s.pick(func(p *process) bool { return p.holder != nil && p != holder })
-	missed := len(c.request.Prompt) + len(c.request.Seen)
-	c.stream = nil
-	s.runFor(100 * time.Millisecond)
-	c.stream = unheard
-	c.hangUp(0)
-	s.runFor(10 * time.Millisecond)
-	wake := s.freeze(holder, betweenTurns, false)
-	s.runFor(time.Second)
-	c.connect()
-	s.await("the peer's first call", func() bool { return s.count(audit.Stepped, peer) > 0 })
-	s.kill(peer)
-	wake()
-	s.awaitClients()
-	s.expect(c.err == nil && len(s.problems) == 0, "it ended with %v: %q", c.err, s.problems)
-	var verdict error
-	stepped := map[int]bool{}
-	for _, e := range s.record {
-		if e.Kind == audit.Stepped && e.by == holder && e.From >= missed {
-			if stepped[e.From] {
-				verdict = fmt.Errorf("the holder stepped position %d again, though it had the result", e.From)
-			}
-			stepped[e.From] = true
-		}
-	}
-	known.Fails(t, "heir-of-resume-redoes-steps", verdict)
 }

@@ -1,0 +1,57 @@
+package sim
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"fernhollow.example/baton/internal/verify/audit"
+)
+
+// The resume cannot reach its holder, and goes to a peer. The holder is back when that peer is lost, with results that no other has.
+func TestTheHeirOfAResumeRedoesNoStep(t *testing.T) {
+	t.Parallel()
+	models := map[string]func(*setup){"exact": func(*setup) {}, "inexact": inexact, "large logs": wideActivations, "three replicas": replicas(3)}
+	for model, change := range models {
+		for _, place := range [][2]int{{0, 1}, {0, 3}, {1, 3}, {2, 3}} {
+			for _, fault := range []string{"killed at once", "killed later", "frozen later"} {
+				stage, stages := place[0], place[1]
+				if model == "three replicas" && fault == "killed at once" {
+					continue // the gateway has yet to hear that the holder is back, and has another peer
+				}
+				if model == "inexact" && stages == 1 && fault != "killed at once" {
+					continue // the peer has given other tokens, so the results are of no use
+				}
+				t.Run(fmt.Sprintf("%s, stage %d of %d, %s", model, stage, stages, fault), func(t *testing.T) {
+					s := newScript(t, replicas(2), change, func(s *setup) { s.stages = stages })
+					c := s.streaming(200)
+					unheard, holder := c.stream, s.at(c, stage)
+					c.stream = nil
+					s.runFor(1500 * time.Millisecond)
+					c.stream = unheard
+					passed := unheard.generation.Delivered()
+					c.hangUp(0)
+					s.runFor(10 * time.Millisecond)
+					wake := s.freeze(holder, betweenTurns, false)
+					s.runFor(time.Second)
+					c.connect()
+					peer := s.next(audit.Stepped, stage).by
+					if wake(); fault != "killed at once" {
+						s.awaitTokens(c, 20)
+					}
+					if fault == "frozen later" {
+						s.after(time.Second, s.freeze(peer, betweenTurns, false))
+					} else {
+						s.kill(peer)
+					}
+					since := len(s.record)
+					s.expect(c.stream.generation.Length() < passed, "the resume has already passed the %d earlier positions", passed)
+					s.finish()
+					again := slices.ContainsFunc(s.record[since:], func(e recorded) bool { return e.Kind == audit.Stepped && e.Stage == stage && e.From < passed })
+					s.expect(!again, "steps ran again whose results the holder had")
+				})
+			}
+		}
+	}
+}
