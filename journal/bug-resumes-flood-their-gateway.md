@@ -8,10 +8,10 @@
 
 **Fix.** A holder no longer declines for its permit, since the search finds an heir anyway. A resume that has lost nothing asks only while its gateway has a budget for that, and otherwise goes by its cursor. A search no longer goes through all holders for each answer.
 
-That was not enough: of three runs, one collapsed again and one waited 14 s. A profile showed a second loop, which is older. A gateway that is late finds most holders late, and went through all their generations in each tick, which kept it late. It moves no work while so many are late, so it now leaves them to the usual round. In five runs on one host the worst wait was then 1.9 to 2.6 s. Only the workload tests this part, since the simulator does not charge for those visits.
+That was not enough: of three runs, one collapsed again and one waited 14 s. A profile showed a second loop, which is older. A gateway that is late finds most holders late, and went through all their generations in each tick, which kept it late. It moves no work while so many are late, so it now leaves them to the usual round. In five runs on one host the worst wait was then 1.9 to 2.6 s. `TestAGatewayThatFindsAllHoldersLateKeepsToItsRound` counts those visits.
 
-**Test.** `TestALostGatewaysResumesDoNotAllAskEveryHolder`. `TestAResumeThatSeeksOneStageKeepsAllItsStandbys` now gets its search from a real failover, and so no longer judges the standby of that one stage. Its stream is too long to be moved for balance, since such a move copies anew. Two attempts to mend that instead failed the same test, and were dropped.
+**Test.** `TestALostGatewaysResumesShareTheirMessages`. `TestAResumeThatSeeksOneStageKeepsAllItsStandbys` now gets its search from a real failover, and so no longer judges the standby of that one stage. Its stream is too long to be moved for balance, since such a move copies anew. Two attempts to mend that instead failed the same test, and were dropped.
 
-**Cost.** The two bugs are back for most resumes of a crowd, as `crowd-of-resumes-redoes-steps`. One question to each holder for a whole batch of resumes could end that, and was not built.
+**Cost.** The two bugs were back for most resumes of a crowd, until [their questions shared messages](bug-crowd-of-resumes-redoes-steps.md).
 
 **A wrong guess.** I blamed only the second fix, but the commit before it collapsed too.

@@ -262,7 +262,7 @@ func (s *Gateway) withdrawShared(request wire.Key, strikes health.Record) {
 // Unrouted leaves the strikes of a generation that did not complete for its resume or its retry.
 func (s policy) Unrouted(g *owner.Generation, completed bool, now clock.Time) {
 	p := planOf(g)
-	delete(s.searches, g.ID())
+	s.endSearch(g)
 	s.dropPassedStrikes(g, now)
 	if completed {
 		if !p.record.Pinned() {

@@ -51,6 +51,7 @@ func (s *Gateway) TakeDirectory(entries []directory.Entry, err error, now clock.
 			n.unlisted = append(n.unlisted, stranger{e.Record, info})
 		}
 	}
+	s.searchesDue = now
 	s.tickBy(now, now)
 }
 

@@ -40,6 +40,7 @@ func placeOf(g *owner.Generation, stage int, now clock.Time) *place {
 func (p *place) spare() *owner.Binding { return p.g.Spare(p.stage) }
 
 func (s *Gateway) reconcile(g *owner.Generation, now clock.Time) {
+	s.visits++
 	s.dropPassedStrikes(g, now)
 	if planOf(g).record.Convicted() {
 		s.Cancel(g, owner.ErrPoisonous, now)

@@ -75,14 +75,16 @@ type Gateway struct {
 	losses    losses
 	sentAway  map[departure]clock.Time
 	searches  map[uint64]*search // by generation
-	questions budget.Budget      // see questionBurst
+	questions questions
 
 	changed          []*owner.Generation
 	linkLines        []*linkLine
 	round            round
 	tickedAt, tickAt clock.Time
 	surveyedAt       clock.Time
+	searchesDue      clock.Time
 	exposed          int
+	visits           int
 }
 
 // round is one pass over all generations.
@@ -99,8 +101,9 @@ func New(config Config) *Gateway {
 		health:  health.New(health.Config{Permit: config.Permit, Stages: config.Spec.Stages, Random: config.Random, Logger: config.Logger}),
 		charges: charges{byRequest: map[wire.Key]*charged{}, forSilence: budget.New(2*config.Spec.Stages, 2*time.Second)},
 		view:    view{byName: map[string]*listing{}, byInstance: map[uint64]*listing{}}, admission: newAdmission(config.Spec),
-		sentAway: map[departure]clock.Time{}, searches: map[uint64]*search{}, questions: budget.New(questionBurst, questionEvery),
-		news: news{reads: budget.New(readBurst, readEvery)},
+		sentAway: map[departure]clock.Time{}, searches: map[uint64]*search{},
+		questions: questions{budget.New(askBurst, askEvery), make([]stageQuestions, config.Spec.Stages)},
+		news:      news{reads: budget.New(readBurst, readEvery)},
 	}
 	s.Owner = owner.New(owner.Config{Spec: config.Spec, Policy: policy{s}, Random: config.Random, Audit: config.Audit, Logger: config.Logger})
 	return s
@@ -137,6 +140,7 @@ func (s *Gateway) Tick(now clock.Time) {
 	}
 	clear(s.changed)
 	s.changed = s.changed[:0]
+	s.sendQuestions(now)
 	s.sendCharges(now)
 }
 
@@ -154,7 +158,7 @@ func (s *Gateway) lookAtHolders(now clock.Time) {
 	s.sendAway(now)
 	s.followLeftCalls(now)
 	s.resendCharges(now)
-	s.tendSearches()
+	s.tendSearches(now)
 	for _, l := range s.view.listed {
 		s.follow(l, now)
 	}
@@ -292,6 +296,9 @@ func (s policy) Ended(g *owner.Generation, err error, _ clock.Time) {
 	s.running.Remove(g, plan.indexed)
 	s.admission.ended(plan, g.Length(), err)
 }
+
+// Visits is how often the gateway has gone through a generation's route, which is most of its policy's work.
+func (s *Gateway) Visits() int { return s.visits }
 
 // Settled reports whether every listed holder has answered.
 func (s *Gateway) Settled() bool {

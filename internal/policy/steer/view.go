@@ -40,6 +40,8 @@ type listing struct {
 	reconciledAt clock.Time
 	longCall     time.Duration // see noteCall
 	longCallAt   clock.Time
+	// It has been sent its stage's questions up to asked, and is no longer waited for up to answered.
+	asked, answered uint64
 }
 
 func listingOf(p *owner.Peer) *listing {

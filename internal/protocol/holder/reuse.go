@@ -67,22 +67,53 @@ func (b *binding) continues(generation uint64) bool {
 	return generation != 0 && (b.generation == generation || b.earlier == generation)
 }
 
-// locate takes what it finds from its owner, which might otherwise move it, or go on with it, before the resume's Bind comes.
+// locate goes through all bindings only for the completions that it has, which are few of a crowd.
 func (h *Holder) locate(o *owner, m *wire.Locate, now clock.Time) {
-	answer := wire.Located{Generation: m.Generation}
+	has := make(map[wire.Tag]bool, len(m.Questions))
+	for _, q := range m.Questions {
+		has[q.Tag] = false
+	}
+	note := func(tag wire.Tag) {
+		if _, asked := has[tag]; asked {
+			has[tag] = true
+		}
+	}
+	for _, b := range h.bindings {
+		note(b.tag)
+	}
+	for _, list := range [][]remnant{h.remnants.cut, h.remnants.finished} {
+		for i := range list {
+			note(list[i].tag)
+		}
+	}
+	reply := wire.Located{Number: m.Number}
+	for _, q := range m.Questions {
+		if a := h.answer(o, &q, has[q.Tag], now); a.Length > 0 || a.Superseded || a.Rank != q.Rank {
+			reply.Answers = append(reply.Answers, a)
+		}
+	}
+	h.coder.Send(o.link, &reply)
+}
+
+// answer takes what it finds from its owner, which might otherwise move it, or go on with it, before the resume's Bind comes.
+func (h *Holder) answer(o *owner, m *wire.Question, has bool, now clock.Time) wire.Answer {
+	answer := wire.Answer{Generation: m.Generation}
 	resume := &wire.Bind{
 		Generation: m.Generation, Earlier: m.Earlier, Tag: m.Tag, Seen: wire.Mark{Length: m.Seen},
 		Newest: true, Resumes: true, AcceptedAt: m.AcceptedAt, Rank: m.Rank,
 	}
 	answer.Rank, answer.Superseded = h.noteStream(o, resume, true, now)
-	if b := h.furthest(resume); b != nil && !answer.Superseded && answer.Rank == m.Rank {
+	if !has || answer.Superseded || answer.Rank != m.Rank {
+		return answer
+	}
+	if b := h.furthest(resume); b != nil {
 		answer.Role, answer.Length = b.role, b.begun()
 		if b.owner != nil {
 			h.coder.Send(b.owner.link, &wire.Dropped{Binding: b.id, Cause: wire.TakenOver})
 			h.unbind(b, &wire.Unbind{Linger: true, HandedOff: true}, now)
 		}
 	}
-	h.coder.Send(o.link, &answer)
+	return answer
 }
 
 // detach parts a binding from its generation. It keeps its state, its log and its inputs.

@@ -146,7 +146,7 @@ type Generation struct {
 	prompt, expected   int
 	seen               wire.Mark // see wire.Bind
 	acceptedAt         clock.Time
-	rank               uint64 // see wire.Locate
+	rank               uint64 // see wire.Question
 	sampling           model.Sampling
 	ignoreEndOfText    bool
 	resumable, resumed bool

@@ -89,6 +89,7 @@ type Owner struct {
 	bindings    map[uint64]*Binding
 	congested   flow.Waiting[*Binding]
 	lastID      uint64
+	questions   []wire.Question // room for Locate
 
 	stallsCheckedAt clock.Time
 }

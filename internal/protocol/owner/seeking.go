@@ -38,17 +38,21 @@ func (g *Generation) stopSeeking(stage int) {
 	}
 }
 
-// Locate asks a holder what it has of a resume's earlier selves. The policy hears the answer.
-func (o *Owner) Locate(g *Generation, p *Peer, now clock.Time) {
-	if g.rank == 0 { // a later resume has mostly seen more, and then need not ask twice
-		g.Outrank(uint64(g.seen.Length) << 32)
+// Locate asks a holder what it has of some resumes' earlier selves. The policy hears the answer, which has the number.
+func (o *Owner) Locate(resumes []*Generation, p *Peer, number uint64, now clock.Time) {
+	o.questions = o.questions[:0]
+	for _, g := range resumes {
+		if g.rank == 0 { // a later resume has mostly seen more, and then need not ask twice
+			g.Outrank(uint64(g.seen.Length) << 32)
+		}
+		o.questions = append(o.questions, wire.Question{
+			Generation: g.id, Earlier: g.earlier.Generation, Tag: g.tag, Seen: g.seen.Length, AcceptedAt: g.acceptedAt, Rank: g.rank,
+		})
 	}
-	o.send(p, &wire.Locate{
-		Generation: g.id, Earlier: g.earlier.Generation, Tag: g.tag, Seen: g.seen.Length, AcceptedAt: g.acceptedAt, Rank: g.rank,
-	}, now)
+	o.send(p, &wire.Locate{Number: number, Questions: o.questions}, now)
 }
 
-// Rank is as in wire.Locate.
+// Rank is as in wire.Question.
 func (g *Generation) Rank() uint64 { return g.rank }
 
 // Outrank raises a resume's rank above another. The lower half of a rank only keeps it apart from other resumes'.

@@ -66,19 +66,33 @@ func (t *Tag) fields(c *codec.Codec) {
 	c.Uint64(&t[1])
 }
 
-// Locate asks a holder what a [Bind] with these fields and Newest would take over. The answer is [Located].
-// That binding's stream is cut, so that the answer stays true.
+// MaxQuestions is the most that one [Locate] has.
+const MaxQuestions = 1024
+
+// Locate has the questions of some resumes. [Located] answers it, with the same Number.
 type Locate struct {
-	Generation, Earlier uint64
-	Tag                 Tag
-	Seen                int
-	AcceptedAt          clock.Time
-	// Rank orders resumes that seek at once. The holder takes no later Locate or Bind of a lower one.
-	Rank uint64
+	Number    uint64
+	Questions []Question
 }
 
 func (*Locate) kind() uint8 { return kindLocate }
 func (m *Locate) fields(c *codec.Codec) {
+	c.Uint64(&m.Number)
+	codec.List(c, &m.Questions, func(c *codec.Codec, q *Question) { q.fields(c) })
+}
+
+// Question asks a holder what a [Bind] with these fields and Newest would take over.
+// That binding's stream is cut, so that the answer stays true.
+type Question struct {
+	Generation, Earlier uint64
+	Tag                 Tag
+	Seen                int
+	AcceptedAt          clock.Time
+	// Rank orders resumes that seek at once. The holder takes no later Question or Bind of a lower one.
+	Rank uint64
+}
+
+func (m *Question) fields(c *codec.Codec) {
 	c.Uint64(&m.Generation)
 	c.Uint64(&m.Earlier)
 	m.Tag.fields(c)
@@ -103,7 +117,7 @@ type Bind struct {
 	Resumes    bool
 	Seen       Mark
 	AcceptedAt clock.Time
-	// Rank is that of the [Locate] that a resume's binding follows, or 0.
+	// Rank is that of the [Question] that a resume's binding follows, or 0.
 	Rank uint64
 	// Positions is the most that the generation can reach, and Expected what it probably will.
 	Positions, Expected int

@@ -174,8 +174,20 @@ func (m *Reused) fields(c *codec.Codec) {
 	c.Uint32(&m.After)
 }
 
-// Located answers [Locate]. Length is how far the binding has computed, and 0 if there is none.
+// Located answers [Locate]. It leaves out the questions of which the holder knows nothing.
 type Located struct {
+	Number  uint64
+	Answers []Answer
+}
+
+func (*Located) kind() uint8 { return kindLocated }
+func (m *Located) fields(c *codec.Codec) {
+	c.Uint64(&m.Number)
+	codec.List(c, &m.Answers, func(c *codec.Codec, a *Answer) { a.fields(c) })
+}
+
+// Answer is to a [Question]. Length is how far the binding has computed, and 0 if there is none.
+type Answer struct {
 	Generation uint64
 	Role       Role
 	Length     int
@@ -185,8 +197,7 @@ type Located struct {
 	Superseded bool
 }
 
-func (*Located) kind() uint8 { return kindLocated }
-func (m *Located) fields(c *codec.Codec) {
+func (m *Answer) fields(c *codec.Codec) {
 	c.Uint64(&m.Generation)
 	c.Byte((*uint8)(&m.Role))
 	c.Count(&m.Length)

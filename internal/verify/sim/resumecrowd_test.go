@@ -1,14 +1,13 @@
 package sim
 
 import (
-	"fmt"
 	"slices"
 	"testing"
 	"time"
 
+	"fernhollow.example/baton/internal/protocol/owner"
 	"fernhollow.example/baton/internal/protocol/wire"
 	"fernhollow.example/baton/internal/verify/audit"
-	"fernhollow.example/baton/internal/verify/known"
 )
 
 // These tests are about many resumes at once, in a cluster of many holders.
@@ -29,29 +28,51 @@ func (c *client) resumeElsewhere() {
 	c.connect()
 }
 
-// Their gateway's permits have run out by the time that they come.
-func TestALostGatewaysResumesDoNotAllAskEveryHolder(t *testing.T) {
-	s, crowd := crowdOnOneGateway(t)
-	questions, lost := 0, crowd[0].stream.gateway
-	s.overhear = func(m wire.Message) {
-		if _, asks := m.(*wire.Locate); asks {
-			questions++
+// Their gateway's permits have run out by the time that they come, one by one. With it, a third of the replicas may be lost.
+func TestALostGatewaysResumesShareTheirMessages(t *testing.T) {
+	t.Parallel()
+	for _, lostHolders := range []int{0, 39} {
+		s, crowd := crowdOnOneGateway(t)
+		messages, lost := 0, crowd[0].stream.gateway
+		s.overhear = func(m wire.Message) {
+			if _, asks := m.(*wire.Locate); asks {
+				messages++
+			}
 		}
+		for _, c := range crowd {
+			c.stream = nil
+		}
+		s.kill(lost)
+		for _, p := range slices.DeleteFunc(slices.Clone(s.processes), func(p *process) bool { return p.holder == nil })[:lostHolders] {
+			s.crash(p, betweenTurns, false, false)
+		}
+		s.runFor(2 * s.permit)
+		for _, c := range crowd {
+			c.connect()
+		}
+		s.awaitClients()
+		s.expect(messages > 0 && messages < 5000 && countFailed(crowd) == 0,
+			"%d holders lost: %d resumes sent %d messages, and %d failed", lostHolders, len(crowd), messages, countFailed(crowd))
 	}
-	for _, c := range crowd {
-		c.stream = nil
-	}
-	s.kill(lost)
-	s.runFor(2 * s.permit)
-	for _, c := range crowd {
-		c.connect()
-	}
-	s.awaitClients()
-	s.expect(questions > 0 && questions < 5000 && countFailed(crowd) == 0, "%d resumes asked %d questions, and %d failed", len(crowd), questions, countFailed(crowd))
 }
 
-// It is TestAResumeLooksPastAHolderThatWasGivenUp, once the others have used up the questions.
-func TestKnownAResumeInACrowdTrustsAHolderThatWasGivenUp(t *testing.T) {
+// A gateway that is late itself finds all holders late. It moves no work then, and must not spend its time on looking.
+func TestAGatewayThatFindsAllHoldersLateKeepsToItsRound(t *testing.T) {
+	s := newScript(t, replicas(4), func(s *setup) { s.stepDelay = 50 * time.Millisecond })
+	s.crowd(60, 40)
+	gateway := s.gateway()
+	heal := s.network.partition(&cut{blocks: func(from, to *process) bool { return from.holder != nil && to == gateway }})
+	s.runFor(s.permit)
+	before, live := gateway.owner.Visits(), gateway.owner.Live()
+	s.runFor(owner.RoundTime)
+	visits := gateway.owner.Visits() - before
+	s.expect(live > 30 && visits <= 2*live, "it made %d visits to %d generations in one round", visits, live)
+	heal()
+	s.finish()
+}
+
+// It is TestAResumeLooksPastAHolderThatWasGivenUp, once the others have used up the budget.
+func TestAResumeInACrowdLooksPastAHolderThatWasGivenUp(t *testing.T) {
 	s, crowd := crowdOnOneGateway(t)
 	c := crowd[0]
 	unheard, before := c.stream, c.stream.route[0]
@@ -68,11 +89,8 @@ func TestKnownAResumeInACrowdTrustsAHolderThatWasGivenUp(t *testing.T) {
 	c.connect()
 	s.awaitClients()
 	s.expect(c.err == nil, "it ended with: %v", c.err)
-	var verdict error
-	if again := slices.IndexFunc(s.record[since:], func(e recorded) bool {
+	again := slices.ContainsFunc(s.record[since:], func(e recorded) bool {
 		return e.Kind == audit.Stepped && e.From < passed && slices.Contains(c.generations[1:], e.Generation)
-	}); again >= 0 {
-		verdict = fmt.Errorf("position %d ran again", s.record[since+again].From)
-	}
-	known.Fails(t, "crowd-of-resumes-redoes-steps", verdict)
+	})
+	s.expect(!again, "steps ran again")
 }

@@ -1,0 +1,13 @@
+# Resumes in a crowd ran steps again
+
+**Found by** a model developer, as the cost of [a budget for questions](bug-resumes-flood-their-gateway.md).
+
+**How it showed.** Among 160 stages, all but the first 25 resumes of a crowd went by their cursors alone. One whose gateway had just replaced a stage that it could not reach ran that stage's steps again.
+
+**Cause.** Each resume sent each holder a message, and kept its own list of who had answered. That could not be afforded, so most did not ask. Searches for a lost stage had no budget at all.
+
+**Fix.** The budget now counts messages, and a question that finds it spent waits for the next. A holder gets all the questions that it has not had in one message, and answers only those that it knows something of. The gateway keeps two numbers for each holder. Searches for a lost stage go the same way.
+
+**Tests.** `TestAResumeInACrowdLooksPastAHolderThatWasGivenUp` and `TestALostGatewaysResumesShareTheirMessages`.
+
+**Cost.** In a crowd, a resume waits for the next message: 32 ms among 160 stages, or up to a tick more. Each holder still notes each resume's rank. `Locate` and `Located` have changed, in a protocol that has not been released.
