@@ -252,7 +252,7 @@ func (h *Holder) extended(b *binding, count int, delayLast bool, now clock.Time)
 	if length <= b.resume {
 		b.residentAt = now // a rebuild gives its stream nothing, so its residence begins when it ends
 	}
-	if length < b.known && now-max(b.advancedAt, b.workSince) > wire.AdvancedEvery && b.role == wire.Current && b.refills == nil {
+	if length < max(b.known, b.resume) && now-max(b.advancedAt, b.workSince) > wire.AdvancedEvery && b.role == wire.Current && b.refills == nil {
 		b.advancedAt = now
 		h.coder.Send(b.owner.link, &wire.Advanced{Ref: wire.Ref{Binding: b.id}, Length: length})
 	}

@@ -18,6 +18,7 @@ type slot struct {
 	// recomputed is the same for heirs, of the positions that the first binding found stored.
 	advanced, recomputed int
 	advancing            *Binding
+	restoring            restoring
 	ahead                int // how many positions an heir began with, if that was more than had been delivered
 	// reused is how many positions the first binding began with. continues means that they were
 	// those of the generation's earlier self, of which the earlier standby is a copy.

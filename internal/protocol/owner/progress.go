@@ -8,12 +8,16 @@ import (
 )
 
 // This file sees the progress of a prompt that some stage has found stored. Its positions leave the last
-// stage at once, and earlier stages may then need minutes to get as far.
+// stage at once, and earlier stages may then need minutes to get as far. The same goes for a stream whose
+// stages have given up its state and kept only its results.
 
 // takeAdvanced counts a stage's new positions as progress if the later stages have them already.
 // The news is dated back, since it may have been long on its way.
 func (b *Binding) takeAdvanced(m *wire.Advanced, now clock.Time) {
 	g := b.generation
+	if b.restores(m.Length) {
+		g.progressAt = max(g.progressAt, now-wire.AdvancedEvery)
+	}
 	lacks := func(later slot) bool {
 		c := later.current
 		has := later.reused >= m.Length || c != b && max(c.resume, g.in.Cursor) >= m.Length
@@ -39,6 +43,23 @@ func (b *Binding) takeAdvanced(m *wire.Advanced, now clock.Time) {
 		g.progressAt = max(g.progressAt, now-wire.AdvancedEvery)
 	}
 	*mark, slot.advancing = m.Length, b
+}
+
+// restoring is the rebuild of a state that its holder gave up though nothing there had failed. Each position counts once.
+type restoring struct {
+	from, to int
+	by       *Binding // the first heir, or the last to tell of new positions
+}
+
+// restores takes a length that a binding has reached, and reports whether that is progress in such a rebuild.
+func (b *Binding) restores(length int) bool {
+	r := &b.generation.slots[b.stage].restoring
+	if length <= r.from || length > r.to {
+		return false
+	}
+	counts := r.by == b // another's first message may be of positions that a lost one had
+	r.from, r.by = length, b
+	return counts
 }
 
 // Trails reports whether a stage may have yet to run positions that have been delivered, since a later stage found them stored.

@@ -205,7 +205,7 @@ func (m *Answer) fields(c *codec.Codec) {
 	c.Bool(&m.Superseded)
 }
 
-// Advanced says how far a binding has got in a long prompt. It comes every AdvancedEvery.
+// Advanced says how far a binding has got in a long prompt or rebuild. It comes every AdvancedEvery.
 type Advanced struct {
 	Ref
 	Length int

@@ -26,6 +26,7 @@ const (
 	// Placed: Binding was sent to the holder of Name and Epoch, whose instance is Value, for Stage.
 	Placed
 	// Current: Binding became Stage's current binding, with resume point From.
+	// Count is that too if the binding before it had kept only its results, and otherwise 0.
 	Current
 	// Lost: the owner gave Binding up. Value is a [Cause].
 	Lost

@@ -40,7 +40,7 @@ type binding struct {
 	holder *Process
 	// before and after are its neighbours in time among the stage's current bindings.
 	before, after                  *binding
-	resume                         int
+	resume, restores               int // see [Current]
 	placed, current, lost, dropped clock.Time
 	cause                          Cause
 	heir                           uint64 // the binding that took it over
@@ -127,7 +127,7 @@ func (g *generation) crown(b *binding, e *Event, now moment) {
 	if b.current != never {
 		return
 	}
-	b.current, b.resume, b.wasCrowned = e.At, e.From, now
+	b.current, b.resume, b.restores, b.wasCrowned = e.At, e.From, e.Count, now
 	for _, old := range g.reigns {
 		if old.stage == b.stage && old.after == nil {
 			old.after, b.before = b, old

@@ -40,7 +40,7 @@ func (t *trial) checkEnding() {
 }
 
 // progress lists, in order, when a stage or the owner reached a new highest position. What a lost binding
-// had only found stored is new to its heir, until the first token.
+// had only found stored is new to its heir, until the first token. So is the state that a holder has given up.
 func (t *trial) progress() []clock.Time {
 	var times []clock.Time
 	highest, found, redone := map[int]int32{}, map[int]int32{}, map[int]int32{}
@@ -59,12 +59,28 @@ func (t *trial) progress() []clock.Time {
 		}
 		highest[b.stage] = high
 	}
+	for _, b := range t.reigns {
+		times = b.appendRestored(times)
+	}
 	for _, e := range t.binding(t.stages, 0).entries {
 		if e.kind == Accepted {
 			times = append(times, e.at)
 		}
 	}
 	slices.Sort(times)
+	return times
+}
+
+// appendRestored adds when a binding, or its heirs, first rebuilt each position of a state that was given up.
+func (b *binding) appendRestored(times []clock.Time) []clock.Time {
+	var high int32
+	for heir := b; heir != nil && b.restores > 0; heir = heir.after {
+		for _, e := range heir.entries {
+			if e.kind == Produced && e.to > high && int(e.to) <= b.restores {
+				high, times = e.to, append(times, e.at)
+			}
+		}
+	}
 	return times
 }
 

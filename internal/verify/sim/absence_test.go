@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"testing"
@@ -9,7 +10,6 @@ import (
 	"fernhollow.example/baton/internal/protocol/owner"
 	"fernhollow.example/baton/internal/protocol/wire"
 	"fernhollow.example/baton/internal/verify/audit"
-	"fernhollow.example/baton/internal/verify/known"
 	"fernhollow.example/baton/model"
 )
 
@@ -267,15 +267,53 @@ func TestDeliveredOutputsOfAnAbsentGatewayMakeWay(t *testing.T) {
 	}
 }
 
-// A rebuild is no progress, and this one takes 36 s.
-func TestKnownALongRebuildAfterAnAbsenceFailsAStream(t *testing.T) {
-	s := newScript(t, replicas(2), func(s *setup) { s.gateways, s.cost = 2, 12*time.Millisecond })
-	c := s.streaming(3000)
-	s.patient = true
-	s.freeze(c.stream.gateway, betweenTurns, false)
-	s.runFor(9 * time.Second)
-	c.stream.gateway.die(true)
-	c.resume()
+// One rebuild takes 36 s. A token that has stopped halfway waits for two.
+func TestALongRebuildAfterAnAbsenceFailsNoStream(t *testing.T) {
+	t.Parallel()
+	setups := map[string]func(*setup){
+		"small logs": func(*setup) {}, "large logs": wideActivations, "one replica": replicas(1),
+		"a long lease": func(s *setup) { s.lease, s.stepDelay = 30*time.Second, 100*time.Millisecond },
+	}
+	for name, change := range setups {
+		for _, resumes := range []bool{false, true} {
+			t.Run(fmt.Sprintf("%s, resumes %v", name, resumes), func(t *testing.T) {
+				s, c := afterLongAbsence(t, change, resumes)
+				s.finish()
+				s.expect(c.err == nil && s.stepsAgain() == 0, "it ended with %v, and %d steps ran again", c.err, s.stepsAgain())
+			})
+		}
+	}
+}
+
+// The heir is lost near the end, with the peer that raced it. The next needs over 30 s to get as far.
+func TestARebuildAfterAnAbsenceIsProgressOnlyOnce(t *testing.T) {
+	s, c := afterLongAbsence(t, oneStage, true)
+	s.runFor(33 * time.Second)
+	for _, p := range slices.Clone(s.processes) {
+		if p.holder != nil {
+			s.after(time.Second, s.crash(p, betweenTurns, false, false))
+		}
+	}
 	s.verdict()
-	known.Fails(t, "long-rebuild-after-absence", c.err)
+	s.expect(errors.Is(c.err, owner.ErrStalled), "it ended with: %v", c.err)
+}
+
+// afterLongAbsence has a stream with a costly prompt go on when its stages have only its results.
+func afterLongAbsence(t *testing.T, change func(*setup), resumes bool) (*script, *client) {
+	t.Helper()
+	s := newScript(t, replicas(2), func(s *setup) { s.gateways, s.cost = 2, 12*time.Millisecond }, change)
+	s.patient = true
+	s.send(0, owner.Request{Prompt: randomPrompt(s.random, 3000), MaxTokens: 20, Resumable: resumes})
+	c := s.clients[0]
+	s.awaitTokens(c, 5)
+	s.runFor(s.stepDelay * 3 / 2)
+	wake := s.freeze(c.stream.gateway, betweenTurns, false)
+	s.runFor(9 * time.Second)
+	if resumes {
+		c.stream.gateway.die(true)
+		c.resume()
+	} else {
+		wake()
+	}
+	return s, c
 }
