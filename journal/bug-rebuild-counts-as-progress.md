@@ -16,6 +16,8 @@
 
 **A third shape** came as seed 97022381. Only the first stage had a prompt stored, and the second's report was held up for 7 s. It then counted, since the last stage had those positions, though only from that very binding. What an earlier stage has stored no longer makes a stage's reports count (`TestLateNewsOfPositionsThatHavePassedIsNoProgress`).
 
+**A fourth shape** came as seed 19937. It was the second, at a stage before the last. The mark now rises with what was delivered at every stage, unless a later one began with those positions. The same test now also runs with two stages.
+
 **Still open,** as `untold-progress-counts-twice`. An owner never learns how far a lost binding got after its last message. If its heir needs long for those positions, they count again, and the ending comes late. Seed 81004277 once showed 35 s, on a network that never healed. `TestARebuildOfWhatALostHeirNeverToldOfIsNoProgress` shows 45 s, and is expected to fail.
 
 To the owner, an heir that was quick and one that had computed nothing look the same once they are cut off. So it must either let the second heir go on, or fail a prompt that advances through new positions. It does the first. More frequent reports would narrow the gap after a kill, and not after a cut.

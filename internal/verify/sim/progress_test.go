@@ -15,7 +15,14 @@ import (
 
 // The first heir computes what was found stored. If it is quick, it tells of none of that.
 func TestASecondRebuildOfAStoredPromptIsNoProgress(t *testing.T) {
-	s := costly(t, replicas(3), oneStage, func(s *setup) { s.cost, s.standby = 200*time.Microsecond, placement.Never })
+	for _, stages := range []int{1, 2} {
+		rebuildStoredPromptTwice(t, stages)
+	}
+}
+
+func rebuildStoredPromptTwice(t *testing.T, stages int) {
+	t.Helper()
+	s := costly(t, replicas(3), func(s *setup) { s.stages, s.cost, s.standby = stages, 200*time.Microsecond, placement.Never })
 	first := s.request(longHistory, 2)
 	s.awaitClients()
 	s.runFor(40 * time.Second)
