@@ -16,6 +16,10 @@ A stage also times the acknowledgements of larger bursts, such as copies. While 
 
 **Still open,** as `thin-cable-redoes-steps`. At 1 Mbit/s, two of six simulated minutes had failovers: even the smallest flights of three links fill that for longer than a permit. On real processes behind `tc` at 4 Mbit/s, three of eight runs of 45 s still lost a stage or a link, where all four without flights did. At 10 Mbit/s none of four did. Round trips there still reached 0.8 s. Copies do not go in flights, and the kernel may send a whole flight as one packet, which no cable then spreads. Which of the two it was has not been measured.
 
+Later runs showed two causes on real processes. A reader sends no bulk data, so it gave no warning, and called a link dead while its source was warning of 2 to 8 s. A gateway now gives such a link the time that its other end asks for, up to 2.5 s: `TestALinkGetsTheTimeThatItsOtherEndAsksFor`. That costs as much when such a link is really dead.
+
+The other cause is open. At 2 Mbit/s, machines were silent for about a second while none of their stages had a warning out. With 24 such clusters on four cores, 10 of 12 runs redid steps before that change and 9 of 12 after it, nearly all for this reason. Why the warnings had lapsed was not found. The simulated case at 1 Mbit/s is alike: it outlasts the 1 s that an untried cable gets. Raising that would slow the finding of every freeze during a link's first megabyte, and would not help a machine with no warning.
+
 **What did not work.** Letting a link's own round trips lengthen its permit without limit only halved the failovers. A window of 1 KiB left 3 at 10 Mbit/s, and would slow every other network. Going by the latest burst alone left 4, since a cable lets the start of each through at once. Warning only once an acknowledgement had taken 30 ms was too late. Lengthening the permits themselves also slowed heartbeats, and cost waits of up to 388 ms on a cable of 300 Mbit/s.
 
 More patience did not do it either. With 2.5 s for every silence, 4 Mbit/s still had 6 failovers in six minutes, and more requests stalled: the lost packets were the cause.

@@ -79,3 +79,19 @@ func TestAnOldReportDoesNotMakeALinkDead(t *testing.T) {
 		t.Error("a new report did not settle it")
 	}
 }
+
+// A reader sends no bulk data, so it does not know why its own frames wait.
+func TestALinkGetsTheTimeThatItsOtherEndAsksFor(t *testing.T) {
+	d, holders := newFleet()
+	reader, source := holders[perMachine+1], holders[0]
+	const start, crowding = time.Second, 2 * time.Second
+	now := start
+	for ; !d.Dead(reader, source, now) && now < time.Minute; now += 50 * time.Millisecond {
+		d.Heard(reader, &wire.Report{Unheard: []uint64{source.Instance}}, now)
+		d.Heard(source, &wire.Report{Crowding: crowding}, now)
+		d.judgeLinks(now)
+	}
+	if took, want := now-start, crowding+certainAfter; took < want || took > want+100*time.Millisecond {
+		t.Errorf("the link was dead after %v, want %v", took, want)
+	}
+}
