@@ -83,13 +83,13 @@ func (r Record) LostMachines(stage int) int {
 func (r Record) TookAlong(h, failed *Holder) bool {
 	strikes := r.at(failed.Stage)
 	return len(strikes) >= MaxScattered && slices.ContainsFunc(strikes, func(s strike) bool {
-		return s.machineLost() && (h.Together(s.holder) || h.Together(failed))
+		return s.machineLost() && (s.holder != nil && h.Together(s.holder) || h.Together(failed))
 	})
 }
 
-// machineLost reports whether the strike's witness was lost with it.
+// machineLost reports whether the strike's witness was lost with it, here or at the gateway that told of it.
 func (s strike) machineLost() bool {
-	return s.witness != nil && s.witness.Verdict >= Unreachable && s.witness.HeardAt <= s.at
+	return s.MachineLost || s.witness != nil && s.witness.Verdict >= Unreachable && s.witness.HeardAt <= s.at
 }
 
 // fellWith reports whether another stage of the same replica was lost too.

@@ -69,6 +69,8 @@ func (r Record) Merge(other Record) Record {
 			}
 			if old.is(both[i].Strike) {
 				both[i].Left, both[i].own = both[i].Left || old.Left, both[i].own || old.own
+				// News that comes back may find the machine restarted.
+				both[i].MachineLost, both[i].witness = both[i].MachineLost || old.MachineLost, cmp.Or(old.witness, both[i].witness)
 			}
 		}
 	}
@@ -321,6 +323,7 @@ func (r Record) Barred() bool {
 // Strikes returns the record as other gateways are told it.
 func (r Record) Strikes() (strikes []wire.Strike) {
 	for _, s := range r {
+		s.MachineLost = s.machineLost()
 		strikes = append(strikes, s.Strike)
 	}
 	return strikes

@@ -35,6 +35,17 @@ func (l *losses) noteDelisted(h *health.Holder) {
 	}
 }
 
+// listedOrLost returns a holder that is listed or lately was, or nil.
+func (s *Gateway) listedOrLost(instance uint64) *health.Holder {
+	if h := s.health.Instance(instance); h != nil {
+		return h
+	}
+	if i := slices.IndexFunc(s.losses.delisted, func(h *health.Holder) bool { return h.Instance == instance }); i >= 0 {
+		return s.losses.delisted[i]
+	}
+	return nil
+}
+
 // amidChance reports whether, beside a holder that has just failed under a request with some record,
 // processes have lately been lost that neither it nor any other request is suspected of.
 func (s *Gateway) amidChance(record health.Record, failed *health.Holder, now clock.Time) bool {

@@ -93,7 +93,7 @@ func (s *Gateway) takeCharge(m *wire.Charge, now clock.Time) {
 	var strikes health.Record
 	for _, strike := range m.Strikes {
 		if strike.Stage < s.config.Spec.Stages {
-			strikes = strikes.With(strike, s.health.Instance(strike.Instance), now)
+			strikes = strikes.With(strike, s.listedOrLost(strike.Instance), now)
 		}
 	}
 	s.health.Verify(strikes, now)

@@ -113,6 +113,8 @@ type Strike struct {
 	Convicts bool
 	// Left means that a stream has ended without getting past it.
 	Left bool
+	// MachineLost means that a gateway has seen the holder's machine go with it.
+	MachineLost bool
 }
 
 // MayShareCause reports whether one position can have caused both failures.
@@ -129,7 +131,7 @@ func strikeFields(c *codec.Codec, s *Strike) {
 	c.Uint64(&s.Tag)
 	c.Count(&s.Length)
 	s.Positions.fields(c)
-	c.Flags(&s.Alone, &s.Stuck, &s.Panicked, &s.InCall, &s.Doubtful, &s.Convicts, &s.Left)
+	c.Flags(&s.Alone, &s.Stuck, &s.Panicked, &s.InCall, &s.Doubtful, &s.Convicts, &s.Left, &s.MachineLost)
 }
 
 // Charge spreads the strikes against a request. Its owner sends it to some holders, and they to all other owners.

@@ -17,26 +17,48 @@ import (
 // Only the first stage has run the prompt, and each retry comes while the earlier losses are recent.
 func TestAPromptThatEndsWholeMachinesIsBarredWhileItIsRetried(t *testing.T) {
 	for _, stages := range []int{2, 3} {
-		s := newScript(t, replicas(16), packed, func(s *setup) { s.stages = stages })
-		c, lost := s.request(20, 20), 0
-		for range 5 {
-			for {
-				s.await("a call", func() bool {
-					return c.done || c.stream != nil && c.stream.route != nil && !s.at(c, 0).dead && s.at(c, 0).working
-				})
-				if c.done {
-					break
-				}
-				s.runFor(5 * time.Millisecond)
-				s.loseMachine(s.at(c, 0), false)
-				lost++
+		for gateways := 1; gateways <= 3; gateways++ {
+			for seed := range uint64(3) {
+				s := newSeededScript(t, seed, replicas([]int{6, 16, 6}[seed]), packed, func(s *setup) { s.stages, s.gateways = stages, gateways })
+				lost := s.retryEndingMachines(seed != 1)
+				s.expect(lost <= 2*maxCasualties+1, "%d stages, %d gateways, seed %d: with its retries it ended %d machines", stages, gateways, seed, lost)
 			}
-			s.expect(!errors.Is(c.err, owner.ErrPoisonous), "lost machines convicted it")
-			s.runFor(1500 * time.Millisecond)
-			c = s.retry(c, c.request.Sampling.Seed)
 		}
-		s.expect(lost <= 2*maxCasualties+1, "%d stages: with its retries it ended %d machines", stages, lost)
 	}
+}
+
+// retryEndingMachines sends a prompt that ends its first stage's machine five times, never twice running to one gateway if there is another.
+func (s *script) retryEndingMachines(restarts bool) (lost int) {
+	s.t.Helper()
+	c := s.request(20, 20)
+	for range 5 {
+		var gateway *process
+		for {
+			s.await("a call", func() bool {
+				return c.done || c.stream != nil && c.stream.route != nil && !s.at(c, 0).dead && s.at(c, 0).working
+			})
+			if c.done {
+				break
+			}
+			gateway = c.stream.gateway
+			s.runFor(5 * time.Millisecond)
+			host := s.at(c, 0).info.Host
+			for _, p := range s.processes {
+				if p.holder == nil || p.dead || p.info.Host != host {
+					continue
+				}
+				if restart := s.crash(p, betweenTurns, false, false); restarts {
+					s.after(restartDelay, restart)
+				}
+			}
+			lost++
+		}
+		s.expect(!errors.Is(c.err, owner.ErrPoisonous), "lost machines convicted it")
+		s.runFor(1500 * time.Millisecond)
+		c = s.retry(c, c.request.Sampling.Seed)
+		c.refusedBy = gateway
+	}
+	return lost
 }
 
 func TestPromptsOfAHungCallOutliveItBehindItsStreams(t *testing.T) {
