@@ -61,3 +61,26 @@ func followsStreams(g *owner.Generation, stage int, now clock.Time) bool {
 	}
 	return late(g) && now-g.ProgressAt() < promptWait && slices.ContainsFunc(heir.Bindings(), ahead)
 }
+
+// leaveStreams moves a short prompt that follows streams on a stage's last replica to a second that runs none, such as
+// the hung holder's successor. Prompts that are spread over more stay apart, since one of them may hang its heir.
+func (s *Gateway) leaveStreams(p *place) {
+	spare := p.spare()
+	if spare == nil || !p.current.Lost() || !inPrompt(p.g) || !movable(p.g, holderOf(spare.Peer())) || !followsStreams(p.g, p.stage, p.now) {
+		return
+	}
+	if len(s.working(p.plan.record, p.stage)) != 2 {
+		return
+	}
+	need := s.need(p)
+	unwanted, isStream := need.Unwanted, func(b *owner.Binding) bool { return b.Role() != wire.Copying && !inPrompt(b.Generation()) }
+	need.Positions = p.g.Length()
+	need.Unwanted = func(h *health.Holder) bool {
+		return unwanted(h) || h.Report.Others > 0 || slices.ContainsFunc(peerOf(h).Bindings(), isStream)
+	}
+	if h := s.fleet.Heir(need, p.now); h != nil {
+		s.DropSpare(p.g, p.stage, p.now)
+		s.fleet.ChargeRebuild(h, need, p.now)
+		s.AddSpare(p.g, p.stage, peerOf(h), owner.Spare{}, p.now)
+	}
+}

@@ -198,6 +198,7 @@ func (s *Gateway) leaveAtOnce(p *place, reason string) {
 func (s *Gateway) replace(p *place) {
 	s.prepareHeir(p, true)
 	if p.plan.withheld {
+		s.leaveStreams(p)
 		s.Repair(p.g, p.now)
 	}
 	if !p.g.Routed() || p.g.Current(p.stage) != p.current || p.current.Lost() {

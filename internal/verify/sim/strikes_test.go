@@ -61,9 +61,11 @@ func (s *script) retryEndingMachines(restarts bool) (lost int) {
 	return lost
 }
 
-func TestPromptsOfAHungCallOutliveItBehindItsStreams(t *testing.T) {
-	s := newScript(t, replicas(2), oneStage, slowRestarts, standbys, func(s *setup) {
-		s.gateways, s.device.callCost, s.stepDelay = 1, 400*time.Millisecond, 0
+// hangUnderStreamsAndPrompts has one of two replicas hang in a call with about 20 streams and some prompts.
+func hangUnderStreamsAndPrompts(t *testing.T, prompts int, restartTime time.Duration) *script {
+	t.Helper()
+	s := newScript(t, replicas(2), oneStage, standbys, func(s *setup) {
+		s.gateways, s.device.callCost, s.stepDelay, s.restartTime = 1, 400*time.Millisecond, 0, restartTime
 	})
 	for range 40 {
 		s.newClient(0, 20, 125)
@@ -71,14 +73,24 @@ func TestPromptsOfAHungCallOutliveItBehindItsStreams(t *testing.T) {
 	}
 	s.runFor(2 * time.Second)
 	hung := s.at(s.clients[0], 0)
-	for range 16 {
+	for range prompts {
 		s.newClient(0, 4, 5)
 	}
 	s.runFor(5 * time.Millisecond)
 	hung.engine.hangsNext = true
 	s.awaitClients()
 	s.expect(countFailed(s.clients[:40]) == 0, "%d streams failed", countFailed(s.clients[:40]))
-	known.Fails(t, "hung-call-leaves-prompts-no-time", stalls(s.clients))
+	return s
+}
+
+func TestPromptsOfAHungCallOutliveItBehindItsStreams(t *testing.T) {
+	known.Fails(t, "hung-call-leaves-prompts-no-time", stalls(hangUnderStreamsAndPrompts(t, 16, 35*time.Second).clients))
+}
+
+func TestPromptsOfAHungCallGoOnAtItsHoldersSuccessor(t *testing.T) {
+	if err := stalls(hangUnderStreamsAndPrompts(t, 6, restartDelay).clients); err != nil {
+		t.Error(err)
+	}
 }
 
 // stalls is an error if any of the clients has stalled.
