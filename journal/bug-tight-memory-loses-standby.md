@@ -6,14 +6,16 @@
 
 **Cause.** Between a hang-up and its resume's adoption, a standby has no owner. Such state is the first to go when memory is needed, and only a standby with an owner can go to the disk instead.
 
-**Still open,** as `tight-memory-loses-standby`: `TestAKillAfterResumesInTightMemoryCostsUnderFiveSeconds`.
+**Fix.** A standby that a resume has asked about is kept as one with an owner is. It goes to the disk if its memory is needed, and can be adopted on the way there. One whose client has not come back is still the first to go.
+
+**Test.** `TestAKillAfterResumesInTightMemoryCostsUnderFiveSeconds`. In 432 such runs, a stream waited over 5 s in 31 before, and in 24 after. None of those 24 had a rebuild. They have memory for three streams, and in the two that were traced an heir had four, whose turns took its engine 1.7 s each.
+
+**Cost.** A stream can wait a second for such a standby's memory, as it can for any other's.
 
 **What failed.** Keeping those standbys until a running generation insists on the memory mended three runs, but a sweep of 80 with three rounds of faults each only went from 24 late to 23. It would also let the standby of a client that has gone displace one that is in use. Some of the 23 had other causes: one had no gateway that was ready, and in one the streams waited for their heir's memory. The rest were not traced.
 
-**What to try.** Let a standby with no owner be unloaded, and let one that is being unloaded be adopted.
-
 ## An import that fails at a takeover
 
-The same tester saw one such error cost a rebuild of 16 s. That is a second fault, at the only copy. After an error nothing is known of the state, and the store frees each chunk as it enters the engine. Keeping them would take a standby's room twice, and was not tried.
+The same tester saw one such error cost a rebuild of 16 s. That is a second fault, at the only copy. After an error nothing is known of the state, and the store frees each chunk as it enters the engine. Keeping them would take a standby's room twice, and was not tried. Keeping only those on the disk would not help a standby that is in its engine already, and fails on its last few positions.
 
 **Still open,** as `import-error-costs-rebuild`: in `TestKnownOneImportErrorAtATakeoverCostsARebuild` the stream waits 13 s. The guarantees named it as a condition for a while, but a weaker promise is no fix.

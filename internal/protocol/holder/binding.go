@@ -341,7 +341,7 @@ func (b *binding) finalLength() int {
 
 // reportReady tells the owner once a spare has caught up. A cold one has then only stored its positions.
 func (h *Holder) reportReady(b *binding) {
-	if b.readyAt >= 0 && (b.cold || b.log.Len() >= b.readyAt) {
+	if b.readyAt >= 0 && b.owner != nil && (b.cold || b.log.Len() >= b.readyAt) {
 		b.readyAt = -1
 		h.coder.Send(b.owner.link, &wire.Ready{Ref: wire.Ref{Binding: b.id}, Loaded: b.awaited || b.urgent && !b.cold})
 	}

@@ -27,7 +27,7 @@ func (h *Holder) earlierSelf(m *wire.Bind) *binding {
 		return nil
 	case m.Role == wire.Current:
 		return b
-	case m.Role != wire.Copying || b.pagingOut || b.paged: // a standby is not paged
+	case m.Role != wire.Copying || b.pagingOut && !b.unloading() || b.paged: // a standby is not paged
 		return nil
 	case b.received() > b.computed() && (!b.yielded || b.stepping): // it may yet run a step, which a standby must not
 		return nil
@@ -115,6 +115,7 @@ func (h *Holder) answer(o *owner, m *wire.Question, has bool, now clock.Time) wi
 			h.coder.Send(b.owner.link, &wire.Dropped{Binding: b.id, Cause: wire.TakenOver})
 			h.unbind(b, &wire.Unbind{Linger: true, HandedOff: true}, now)
 		}
+		b.handedOff = b.handedOff || b.role == wire.Copying // its client had only hung up
 	}
 	return answer
 }

@@ -18,9 +18,12 @@ const promptPatience = 10 * time.Second
 
 func (b *binding) unloading() bool { return b.role == wire.Copying && b.pagingOut }
 
+// hasTaker reports whether a binding has an owner, or a resume is coming for it.
+func (b *binding) hasTaker() bool { return b.owner != nil || b.handedOff && !b.dropped }
+
 // mayUnload reports whether a binding is a standby with memory to give, and the disk would take its state.
 func (h *Holder) mayUnload(b *binding, now clock.Time) bool {
-	return b.role == wire.Copying && b.owner != nil && b.room > 0 && !b.replaying() &&
+	return b.role == wire.Copying && b.hasTaker() && b.room > 0 && !b.replaying() &&
 		h.store.Spills(now) && !h.store.Behind(now) && h.store.Takes(h.chunksOf(b))
 }
 
@@ -30,10 +33,10 @@ func (h *Holder) standbyToUnload(waiting *binding, now clock.Time) *binding {
 	if waiting.log.Len() == 0 && waiting.resume == 0 && waiting.known == waiting.prompt {
 		patience = promptPatience
 	}
-	if h.stats.Spares == 0 || slices.Contains(h.memory.waiting, waiting) && now-waiting.queuedAt > patience {
+	if h.stats.Spares+len(h.cache.retired) == 0 || slices.Contains(h.memory.waiting, waiting) && now-waiting.queuedAt > patience {
 		return nil
 	}
-	if victim := h.memory.victim; victim != nil && victim.unloading() && victim.owner != nil {
+	if victim := h.memory.victim; victim != nil && victim.unloading() && victim.hasTaker() {
 		return victim
 	}
 	for _, b := range h.bindings {

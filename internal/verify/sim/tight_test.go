@@ -12,31 +12,29 @@ import (
 
 // Each stage has a disk, and the memory for about four of the six streams.
 func TestAKillAfterResumesInTightMemoryCostsUnderFiveSeconds(t *testing.T) {
-	var late error
 	for seed := range 72 {
-		s := costly(t, replicas(3), func(s *setup) {
-			s.gateways, s.stateBytes, s.activationBytes, s.ownHosts = 2, 128, 64, true
-			s.memory, s.latency = int64(6300+200*(seed%36/6))<<10, time.Duration(3+seed%6)*time.Millisecond
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			s := costly(t, replicas(3), func(s *setup) {
+				s.gateways, s.stateBytes, s.activationBytes, s.ownHosts = 2, 128, 64, true
+				s.memory, s.latency = int64(6300+200*(seed%36/6))<<10, time.Duration(3+seed%6)*time.Millisecond
+			})
+			first := s.request(6500, 3000)
+			s.awaitTokens(first, 1)
+			for range 5 {
+				s.ask(first, 3000)
+			}
+			s.await("standbys", func() bool { return !slices.ContainsFunc(s.clients, lacksStandby) })
+			for _, c := range s.clients {
+				c.hangUp(0)
+				c.connect()
+			}
+			s.runFor(time.Duration(10+10*(seed/36)) * time.Millisecond)
+			s.crash(s.at(s.clients[5], 0), betweenTurns, false, false)
+			s.runFor(10 * time.Second)
+			s.expect(longestWait(s.clients) < 5*time.Second, "a stream waited %v", longestWait(s.clients))
 		})
-		first := s.request(6500, 3000)
-		s.awaitTokens(first, 1)
-		for range 5 {
-			s.ask(first, 3000)
-		}
-		s.await("standbys", func() bool { return !slices.ContainsFunc(s.clients, lacksStandby) })
-		for _, c := range s.clients {
-			c.hangUp(0)
-			c.connect()
-		}
-		s.runFor(time.Duration(10+10*(seed/36)) * time.Millisecond)
-		s.crash(s.at(s.clients[5], 0), betweenTurns, false, false)
-		s.runFor(10 * time.Second)
-		if waited := longestWait(s.clients); waited >= 5*time.Second {
-			late = fmt.Errorf("in run %d, a stream waited %v", seed, waited)
-			break
-		}
 	}
-	known.Fails(t, "tight-memory-loses-standby", late)
 }
 
 // Three streams each hold one of three stages, and lose it before their token has passed the others.
