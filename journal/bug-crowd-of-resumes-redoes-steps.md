@@ -10,6 +10,6 @@
 
 **Tests.** `TestAResumeInACrowdLooksPastAHolderThatWasGivenUp` and `TestALostGatewaysResumesShareTheirMessages`.
 
-**Cost.** In a crowd, a resume waits for the next message: 32 ms among 160 stages, or up to a tick more. Each holder still notes each resume's rank. `Locate` and `Located` have changed, in a protocol that has not been released.
+**Cost.** In a crowd, a resume waits for the next message: 32 ms among 160 stages, or up to a tick more. Each holder still notes each resume's rank. `Locate` and `Located` have changed, in a protocol that has not been released. In three runs each of `bench/workloads/many-resumes.json` on 16 cores, the worst extra wait rose from 1.4 to 2.1 s to 1.9 to 2.3 s.
 
 **What it uncovered.** With the new timing, seed 1 of `TestAPromptResumeRedoesNoStepInFullMemory` counted one step twice. A search passed over an heir that had computed nothing yet, so the stage's rebuild ran elsewhere, as steps. Such an heir is now found, if nothing better is.
