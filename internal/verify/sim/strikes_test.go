@@ -224,7 +224,7 @@ func TestARetryDuringTheLastTryGetsNoFifthProcess(t *testing.T) {
 	if there != maxCasualties {
 		t.Errorf("behind the call that it had left, it ended %d processes", there)
 	}
-	known.Fails(t, "retry-overlaps-last-try", beyond(elsewhere, maxCasualties))
+	known.Fails(t, "copies-end-a-fifth", beyond(elsewhere, maxCasualties))
 }
 
 // Where no exit can be proven, holders that end at about the same time are given up in the same instant.
@@ -237,4 +237,24 @@ func TestBadRequestsThatAreStruckTogetherDoNotPassForChance(t *testing.T) {
 		s.verdict()
 		s.expect(s.exits <= 2*maxCasualties, "seed %d: two requests ended %d processes", seed, s.exits)
 	}
+}
+
+// The fourth process ends in a copy's first call, which it shares with others, so it takes a fifth to show the cause.
+func TestCopiesThatStartAMomentApartEndFourProcessesInAll(t *testing.T) {
+	most := 0
+	for _, seed := range []uint64{11, 110, 118, 222} {
+		s := newSeededScript(t, seed, replicas(10), slowRestarts, func(s *setup) {
+			s.stages, s.stateIgnoresSampling, s.vouches, s.standby = 2, seed%2 == 0, seed%8 > 1, placement.ByBudget
+			s.device.callCost, s.stepDelay, s.cost = 20*time.Millisecond, 0, 20*time.Microsecond
+		})
+		s.crowd(24, 40)
+		first := s.newClient(0, 20, 20)
+		s.poison(first, 0, 5, exits)
+		for range 2 {
+			s.send(s.upTo(time.Duration(seed%7)*10*time.Millisecond), first.request)
+		}
+		s.awaitClients()
+		most = max(most, s.exits)
+	}
+	known.Fails(t, "copies-end-a-fifth", beyond(most, maxCasualties))
 }
