@@ -108,9 +108,6 @@ func (h *Holder) answer(o *owner, m *wire.Question, has bool, now clock.Time) wi
 	}
 	if b := h.furthest(resume); b != nil {
 		answer.Role, answer.Length = b.role, b.begun()
-		if answer.Length == 0 && b.resume > 0 { // an heir that has yet to start is still where the stage is rebuilt
-			answer.Role, answer.Length = wire.Rebuilding, 1
-		}
 		if b.owner != nil {
 			h.coder.Send(b.owner.link, &wire.Dropped{Binding: b.id, Cause: wire.TakenOver})
 			h.unbind(b, &wire.Unbind{Linger: true, HandedOff: true}, now)

@@ -41,6 +41,7 @@ type relic struct {
 	resume, produced int32
 	// handedOver means that its reader has had all its results.
 	handedOver bool
+	last       bool // it was its stage's current binding at the end
 }
 
 // forsaken is as in relic. A holder that has a reason of its own gives a binding up at once, and a call that fails produces nothing.
@@ -69,6 +70,7 @@ func (c *Checker) remainsOf(g *generation) *remains {
 		r.bindings = append(r.bindings, relic{
 			stage: b.stage, number: b.number, began: began, freed: b.wasFreed, stepped: b.stepped(), failed: c.failed(g, b), heir: b.heir,
 			forsaken: g.forsaken(b), resume: int32(b.resume), produced: b.reach(Produced, never), handedOver: b.after != nil && b.lost == never,
+			last: b.current != never && b.after == nil && b.lost == never,
 		})
 	}
 	return r
@@ -161,6 +163,19 @@ func pastRebuild(from int32, b *binding, selves []*remains) int32 {
 	return end
 }
 
+// dueRebuild is the resume point of an heir that had yet to begin its rebuild when its generation ended, in an earlier
+// generation or since, or 0. It had nothing to take over, and the positions below had to be computed again anyway.
+func dueRebuild(stage int, earlier *remains, selves []*remains) (end int32) {
+	for _, r := range selves {
+		for _, old := range r.bindings {
+			if r.began >= earlier.began && old.stage == stage && old.last && old.produced == 0 {
+				end = max(end, old.resume)
+			}
+		}
+	}
+	return end
+}
+
 func (t *trial) checkResumed(b *binding, selves []*remains) {
 	first := slices.IndexFunc(b.entries, func(e entry) bool { return e.kind == Stepped })
 	if first < 0 {
@@ -183,7 +198,7 @@ func (t *trial) checkResumed(b *binding, selves []*remains) {
 		if min(left.stepped, end) <= from {
 			continue
 		}
-		redone, late = max(redone, min(left.stepped, end)-from), late || earlier.hungUp && !t.endedByOwner(earlier, selves)
+		redone, late = max(redone, min(left.stepped, end)-max(from, dueRebuild(b.stage, earlier, selves))), late || earlier.hungUp && !t.endedByOwner(earlier, selves)
 		switch {
 		case t.legacyOf(earlier, b).kept > from:
 			t.fail(StepOnce, "%v stepped position %d again, though its holder had the result from before the resume", b, from)
