@@ -36,8 +36,8 @@ type stageQuestions struct {
 	list       []*question // in order
 	last, sent uint64
 	due        bool // some holder has not had them all
-	// All holders that may answer have done so up to byAll, and those that are not silent up to byPrompt.
-	byAll, byPrompt uint64
+	// All holders that may answer have done so up to byAll.
+	byAll uint64
 }
 
 func mayAnswer(h *health.Holder) bool { return h.Verdict <= health.Suspect && !h.Link.Revoked() }
@@ -60,15 +60,11 @@ func (pending *search) withdraw() {
 	clear(pending.asked)
 }
 
-// awaitsAnswers is false for a holder that is silent already, unless its stage has no state to go on from.
+// awaitsAnswers waits for suspects too. One that is back within a permit has lost nothing, and may have got furthest.
 func (s *Gateway) awaitsAnswers(pending *search, now clock.Time) bool {
 	for stage, own := range pending.asked {
 		q := &s.questions.stages[stage]
-		answered := q.byPrompt
-		if pending.generation.Seeks(stage) {
-			answered = q.byAll
-		}
-		if own != nil && (own.number > q.sent || own.number > answered && now < pending.until) {
+		if own != nil && (own.number > q.sent || own.number > q.byAll && now < pending.until) {
 			return true
 		}
 	}
@@ -122,8 +118,8 @@ func (s *Gateway) countAnswers(stage int, now clock.Time) {
 	if len(q.list) == 0 {
 		return
 	}
-	wasByAll, wasByPrompt := q.byAll, q.byPrompt
-	q.byAll, q.byPrompt = q.sent, q.sent
+	wasByAll := q.byAll
+	q.byAll = q.sent
 	for _, h := range s.fleet.Column(stage) {
 		l := listingOf(peerOf(h))
 		if !mayAnswer(h) {
@@ -132,15 +128,12 @@ func (s *Gateway) countAnswers(stage int, now clock.Time) {
 		}
 		q.due = q.due || l.asked < q.list[len(q.list)-1].number
 		q.byAll = min(q.byAll, l.answered)
-		if h.Verdict < health.Suspect {
-			q.byPrompt = min(q.byPrompt, l.answered)
-		}
 	}
-	if q.byAll <= wasByAll && q.byPrompt <= wasByPrompt {
+	if q.byAll <= wasByAll {
 		return
 	}
 	for _, one := range q.list {
-		news := one.number > wasByAll && one.number <= q.byAll || one.number > wasByPrompt && one.number <= q.byPrompt
+		news := one.number > wasByAll && one.number <= q.byAll
 		if news && one.search != nil && !s.awaitsAnswers(one.search, now) {
 			s.noteChange(one.search.generation)
 		}
