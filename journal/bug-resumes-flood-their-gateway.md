@@ -10,7 +10,7 @@
 
 That was not enough: of three runs, one collapsed again and one waited 14 s. A profile showed a second loop, which is older. A gateway that is late finds most holders late, and went through all their generations in each tick, which kept it late. It moves no work while so many are late, so it now leaves them to the usual round. In five runs on one host the worst wait was then 1.9 to 2.6 s. `TestAGatewayThatFindsAllHoldersLateKeepsToItsRound` counts those visits.
 
-**Test.** `TestALostGatewaysResumesShareTheirMessages`. `TestAResumeThatSeeksOneStageKeepsAllItsStandbys` now gets its search from a real failover, and so no longer judges the standby of that one stage. Its stream is too long to be moved for balance, since such a move copies anew. Two attempts to mend that instead failed the same test, and were dropped.
+**Test.** `TestALostGatewaysResumesShareTheirMessages`. `TestAResumeThatSeeksOneStageKeepsAllItsStandbys` now gets its search from a real failover, and for a while had a stream too long to be moved for balance, since such a move copied anew. Two attempts to mend that failed the same test, and [a third](bug-balance-drops-resumes-standby.md) did not.
 
 **Cost.** The two bugs were back for most resumes of a crowd, until [their questions shared messages](bug-crowd-of-resumes-redoes-steps.md).
 

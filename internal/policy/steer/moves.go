@@ -144,6 +144,9 @@ func (s *Gateway) shouldGoHome(p *place, home *health.Holder) bool {
 	if !p.g.Findable() {
 		return false // it has had no token since its last move, and might never get one
 	}
+	if p.spare() == nil && p.g.MayAdoptOnceLost(p.stage) && s.earlierStandby(p) != nil && s.wantsStandby(p.g, p.holder) {
+		return false // the copy would take the place of a standby that has nearly everything
+	}
 	return p.current.Peer().Copies()+peerOf(home).Copies() == 0 && s.repaysMove(p.g, p.holder) &&
 		!placement.Backlogged(home) && s.fleet.Lighter(home, p.holder, p.now) && !p.plan.rests(p.stage, p.now)
 }

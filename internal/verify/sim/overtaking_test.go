@@ -207,25 +207,60 @@ func TestAResumeLooksPastAHolderThatWasGivenUp(t *testing.T) {
 }
 
 // One stage has gone to its standby, so the others take a resume's first try, and then its second.
+// That stage has a standby again only if there is a third replica.
 func TestAResumeThatSeeksOneStageKeepsAllItsStandbys(t *testing.T) {
-	for stage := range 3 {
-		s := newScript(t, replicas(2), twoGateways, standbys, func(s *setup) { s.cost = 4 * time.Millisecond }) // too long to be moved for balance
-		c := s.streaming(300)
-		s.runFor(time.Second)
-		unheard, before := c.stream, c.stream.route[stage]
-		s.after(time.Second, s.part(unheard.gateway, []*process{s.at(c, stage)}))
-		c.stream = nil
-		s.await("the failover", func() bool { return unheard.route[stage] != before })
-		s.runFor(200 * time.Millisecond)
-		s.kill(unheard.gateway)
-		s.runFor(25 * time.Millisecond)
-		since := len(s.record)
-		c.connect()
-		s.awaitClients()
-		s.expect(len(c.generations) == 3, "stage %d was not sought", stage)
-		anew := slices.ContainsFunc(s.record[since:], func(e recorded) bool { return e.Kind == audit.Copied && e.Stage != stage && e.From < 300 })
-		s.expect(c.err == nil && !anew, "stage %d: it ended with %v; a standby was copied anew: %v", stage, c.err, anew)
+	for _, cost := range []time.Duration{time.Millisecond, 4 * time.Millisecond} { // the second is too long to be moved for balance
+		for _, count := range []int{2, 3} {
+			for sought := range 3 {
+				t.Run(fmt.Sprint(cost, "/", count, "/", sought), func(t *testing.T) {
+					s := newScript(t, replicas(count), twoGateways, standbys, func(s *setup) { s.cost = cost })
+					c := s.streaming(300)
+					s.runFor(time.Second)
+					unheard, before := c.stream, c.stream.route[sought]
+					s.after(time.Second, s.part(unheard.gateway, []*process{s.at(c, sought)}))
+					c.stream = nil
+					s.await("the failover", func() bool { return unheard.route[sought] != before })
+					s.runFor(200 * time.Millisecond)
+					had := map[int]*process{}
+					for stage := range 3 {
+						if stage != sought || count > 2 {
+							s.await("a standby", func() bool { spare := unheard.generation.Spare(stage); return spare != nil && spare.Ready() })
+							had[stage] = s.pick(func(p *process) bool { return p.name == unheard.generation.Spare(stage).Peer().Address.Name })
+						}
+					}
+					s.kill(unheard.gateway)
+					s.runFor(25 * time.Millisecond)
+					since := len(s.record)
+					c.connect()
+					s.awaitClients()
+					s.expect(c.err == nil && len(c.generations) == 3, "it ended with %v, after %d launches", c.err, len(c.generations))
+					for stage, holder := range had {
+						s.expectKeptStandby(s.record[since:], c.generations[2], stage, holder)
+					}
+				})
+			}
+		}
 	}
+}
+
+// expectKeptStandby is for a resume that meets no fault. Only if the stage moves for balance may others get a whole copy.
+func (s *script) expectKeptStandby(record []recorded, generation uint64, stage int, holder *process) {
+	s.t.Helper()
+	var reigns int
+	var kept, anew, elsewhere bool
+	for _, e := range record {
+		switch {
+		case e.Stage != stage:
+		case e.Kind == audit.Current && e.Generation == generation:
+			reigns++
+		case e.Kind == audit.Reused && e.by == holder && e.Generation == generation && e.Count >= 300:
+			kept = true
+		case e.Kind == audit.Copied && e.From < 300:
+			anew, elsewhere = anew || e.by == holder, elsewhere || e.by != holder
+		}
+	}
+	s.expect(kept && !anew, "stage %d: its standby was taken over: %v, and copied anew: %v", stage, kept, anew)
+	s.expect(!elsewhere || reigns > 1, "stage %d stayed where it was, and got another standby", stage)
 }
 
 // The stage was handed over, and its heir has yet to rebuild the positions that the client has missed. They
