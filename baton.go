@@ -5,7 +5,8 @@
 // and passes activations straight to the next. A gateway accepts requests, routes them, and when a
 // stage is lost rebuilds only that stage on a peer. No token is dropped, and no step runs twice unless
 // its result was lost because its stage died, failed the call, or was paused or cut off for longer than
-// a permit. docs/guarantees.md has the exact promises.
+// a permit. A resume that comes over 5 s after its stream was cut or ended can find its state gone, and is
+// then a new request. docs/guarantees.md has the exact promises, and what they rest on.
 //
 //	node := baton.Node{Directory: dir}
 //	stage, err := baton.StartStage(ctx, baton.StageConfig{Node: node, Model: m, Stage: 0, Replica: baton.AnyFree})

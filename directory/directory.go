@@ -24,7 +24,8 @@ var (
 	ErrLost = errors.New("the lease has ended")
 )
 
-// Epoch numbers one claim of a name. No epoch of a name is granted twice.
+// Epoch numbers one claim of a name. No epoch of a name is granted twice, unless an etcd of your own is
+// restored from a backup while nodes run: see docs/guarantees.md.
 type Epoch struct {
 	// Incarnation changes only when the whole directory is wiped.
 	Incarnation uint64 `json:"incarnation"`
