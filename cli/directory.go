@@ -15,24 +15,33 @@ import (
 )
 
 type directoryCommand struct {
-	Name       string            `default:"directory/0" help:"This member's name in --peers."`
-	DataDir    string            `default:"baton-directory" type:"path" help:"Where this member keeps its data. Each lease renewal waits for this disk, so give it a fast one. A member that loses it catches up from the others."`
-	Listen     string            `default:"127.0.0.1:2379" help:"Where nodes reach this member. Beyond loopback it needs --key."`
-	PeerListen string            `default:"127.0.0.1:2380" help:"Where the other members reach this one."`
-	Peers      map[string]string `mapsep:"," placeholder:"NAME=HOST:PORT,..." help:"Every member's name and --peer-listen. Three members survive the loss of one, and five of two. Without it, this member is alone. To change the members, restart each in turn with the new list, and then stop those that it leaves out."`
-	Metrics    string            `placeholder:"HOST:PORT" help:"Serve Prometheus metrics, profiles, /livez and /readyz here. Profiles need the operator's token, and beyond loopback so do metrics."`
+	Name       string   `default:"directory/0" help:"This member's name in --peers."`
+	DataDir    string   `default:"baton-directory" type:"path" help:"Where this member keeps its data. Each lease renewal waits for this disk, so give it a fast one. A member that loses it catches up from the others."`
+	Listen     string   `default:"127.0.0.1:2379" help:"Where nodes reach this member. Beyond loopback it needs --key."`
+	PeerListen string   `default:"127.0.0.1:2380" help:"Where the other members reach this one."`
+	Peers      []string `placeholder:"NAME=HOST:PORT" help:"Every member's name and --peer-listen. Three members survive the loss of one, and five of two. Without it, this member is alone. To change the members, restart each in turn with the new list, and then stop those that it leaves out."`
+	Metrics    string   `placeholder:"HOST:PORT" help:"Serve Prometheus metrics, profiles, /livez and /readyz here. Profiles need the operator's token, and beyond loopback so do metrics."`
 
 	tokenFlag
 	commonFlags
+
+	peers map[string]string // addresses by name
 }
 
 func (c *directoryCommand) Validate() error {
-	peers := map[string]string{}
-	for name, address := range c.Peers { // lists are often written with a space after each comma
-		peers[strings.TrimSpace(name)] = strings.TrimSpace(address)
+	c.peers = map[string]string{}
+	for _, peer := range c.Peers {
+		name, address, named := strings.Cut(peer, "=")
+		name, address = strings.TrimSpace(name), strings.TrimSpace(address) // lists are often written with a space after each comma
+		if !named {
+			return fmt.Errorf("--peers has %q, want NAME=HOST:PORT", peer)
+		}
+		if first, seen := c.peers[name]; seen && first != address {
+			return fmt.Errorf("--peers lists %q twice, at %s and at %s: give each member its own name", name, first, address)
+		}
+		c.peers[name] = address
 	}
-	c.Peers = peers
-	if _, listed := c.Peers[c.Name]; !listed && len(c.Peers) > 0 {
+	if _, listed := c.peers[c.Name]; !listed && len(c.peers) > 0 {
 		return fmt.Errorf("--peers does not list this member, whose --name is %q", c.Name)
 	}
 	if c.Metrics != "" {
@@ -54,7 +63,7 @@ func (c *directoryCommand) Run(ctx context.Context) error {
 		return err
 	}
 	config := member.Config{
-		Name: c.Name, DataDir: c.DataDir, ClientAddress: c.Listen, PeerAddress: c.PeerListen, Peers: c.Peers, Logger: c.startLogging(),
+		Name: c.Name, DataDir: c.DataDir, ClientAddress: c.Listen, PeerAddress: c.PeerListen, Peers: c.peers, Logger: c.startLogging(),
 	}
 	var err error
 	if config.TLS, err = c.keyTLS(); err != nil {

@@ -166,6 +166,9 @@ func TestMistakesAreNamed(t *testing.T) {
 		{"proxy http://127.0.0.1:1 --share 3f9a1c0e5b7d2468=1%,3F9A1C0E5B7D2468=2%", exitUsage, "twice"},
 		{"proxy http://127.0.0.1:1 --metrics 0.0.0.0:0", exitFailure, "--key"},
 		{"directory --peers a=127.0.0.1:2380", exitUsage, "--name"},
+		{"directory --peers a=127.0.0.1:2380,a=127.0.0.1:2381", exitUsage, "twice"},
+		{"directory --peers a=127.0.0.1:2380 --peers a=127.0.0.1:2381", exitUsage, "twice"},
+		{"directory --peers 127.0.0.1:2380", exitUsage, "NAME=HOST:PORT"},
 		{"directory --listen 0.0.0.0:0 --peer-listen " + inUse, exitFailure, "key"},
 		{"status", exitFailure, "no cluster is running"},
 		{"status" + directory, exitFailure, "--key"},
@@ -200,7 +203,7 @@ func TestFlagsComeFromTheEnvironment(t *testing.T) {
 
 func TestPeersMayHaveSpaces(t *testing.T) {
 	t.Setenv("BATON_PEERS", "directory/0=a:1, directory/1 = b:2")
-	if peers := parse(t, "directory", "--name=directory/1").Directory.Peers; peers["directory/1"] != "b:2" {
+	if peers := parse(t, "directory", "--name=directory/1").Directory.peers; peers["directory/1"] != "b:2" {
 		t.Errorf("got %q", peers)
 	}
 }

@@ -309,3 +309,15 @@ func BenchmarkLookup(b *testing.B) {
 		}
 	}
 }
+
+// A frozen gateway ends its stream only once it wakes.
+func TestAResumeMayComeBeforeTheEarlierEnd(t *testing.T) {
+	first := ended(started(time.Now()))
+	for gap, want := range map[time.Duration]string{2 * time.Second: "2.000 s after gateway/0", -2 * time.Second: "back 2.000 s before gateway/0"} {
+		resumed := first
+		resumed.Gateway, resumed.Began = "gateway/1", first.Ended.Add(gap)
+		if text := Text([]baton.Trace{first, resumed}, time.UTC); !strings.Contains(text, want) {
+			t.Errorf("no %q in:\n%s", want, text)
+		}
+	}
+}

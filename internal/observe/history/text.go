@@ -25,7 +25,11 @@ func Text(traces []baton.Trace, zone *time.Location) string {
 		if !resumed {
 			writeIdentity(&b, trace)
 		} else if !before.Ended.IsZero() {
-			fmt.Fprintf(&b, "  the client came back %.3f s after %s ended it\n", trace.Began.Sub(before.Ended).Seconds(), before.Gateway)
+			gap, order := trace.Began.Sub(before.Ended), "after"
+			if gap < 0 { // a frozen gateway ends it only once it wakes
+				order = "before"
+			}
+			fmt.Fprintf(&b, "  the client came back %.3f s %s %s ended it\n", gap.Abs().Seconds(), order, before.Gateway)
 		}
 		writeCourse(&b, trace)
 		writeWait(&b, "the wait for its first token", trace.FirstToken)

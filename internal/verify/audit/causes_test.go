@@ -197,3 +197,47 @@ func TestARecordSaysWhetherItsProcessDrained(t *testing.T) {
 		}
 	}
 }
+
+// A resume asks for the result after it has bound, and gets its first input once it has stopped waiting for the answer.
+func TestAResumeMayPassOverAHolderThatWasCutOffAsItAsked(t *testing.T) {
+	for _, asking := range []bool{true, false} {
+		s := newScene(Options{AllFaults: true})
+		s.token(1, 0)
+		s.step(Stepped, 0, 1, 0, 1)
+		s.resume(HandedOff, 0, 3)
+		s.do(3, Event{Kind: Bound, Binding: 3})
+		if !asking {
+			s.accept(0, 3, 0, 0)
+		}
+		s.AddFault(Fault{PID: s.procs[1].pid, At: time.Unix(0, int64(s.now+time.Microsecond)), Cut: true})
+		s.now += 300 * time.Millisecond
+		if asking {
+			s.accept(0, 3, 0, 0)
+		}
+		s.run(Stepped, 0, 3, 0)
+		s.step(Stepped, 0, 3, 0, 1)
+		s.end(Completed)
+		if r := s.Finish(s.now); r.OK() != asking || r.RedoneSteps != 1 {
+			t.Errorf("with the cut as it asked: %v, got\n%v", asking, r)
+		}
+	}
+}
+
+// The gateway hears of a hang-up in both cases, as a frozen one does when it wakes.
+func TestAStepIsAbandonedOnlyIfItsHolderLetTheResultGo(t *testing.T) {
+	for abandoned, fate := range []func(*scene){
+		func(s *scene) { s.procs[1].End(s.now, false) },
+		func(s *scene) { s.do(1, Event{Kind: Freed, Binding: 1}) },
+	} {
+		s := newScene(Options{})
+		s.token(1, 0)
+		s.step(Stepped, 0, 1, 0, 1)
+		fate(s)
+		s.resume(Cancelled, 0, 3)
+		s.recompute(3)
+		s.end(Completed)
+		if r := s.Finish(s.now); !r.OK() || r.RedoneSteps != 1 || r.AbandonedSteps != abandoned {
+			t.Errorf("want %d after a hang-up; got\n%v", abandoned, r)
+		}
+	}
+}

@@ -187,3 +187,11 @@ func BenchmarkRecord(b *testing.B) {
 		f.Commit()
 	}
 }
+
+func TestOnlyACutRecordIsSaidToEndEarly(t *testing.T) {
+	for cut := range 2 {
+		if text := (Report{Figures: Figures{Records: 2, CutRecords: cut}}).String(); strings.Contains(text, "early") != (cut > 0) {
+			t.Errorf("with %d cut records:\n%s", cut, text)
+		}
+	}
+}

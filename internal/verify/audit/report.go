@@ -79,7 +79,7 @@ type Figures struct {
 	// Steps counts positions run as steps. RedoneSteps had been started before, by a lost holder or before a resume.
 	Steps       int `json:"steps"`
 	RedoneSteps int `json:"redone_steps"`
-	// AbandonedSteps are those of them that a resume ran after its client had hung up on their results.
+	// AbandonedSteps are those of them that a resume ran after its client had hung up, and their holder had freed the results.
 	AbandonedSteps int `json:"abandoned_steps"`
 	// LostPositions were held by current bindings when they were lost. RebuiltPositions were
 	// computed again for their heirs, and OtherRebuiltPositions for anything else: false alarms
@@ -131,7 +131,11 @@ func (r Report) String() string {
 	for _, v := range r.Violations {
 		line("%v\n", v)
 	}
-	line("record       %d events of %d processes, of which %d did not close theirs, so it ends early", r.Events, r.Records, r.CutRecords)
+	cut := ""
+	if r.CutRecords > 0 {
+		cut = fmt.Sprintf(`; the records of %d may end early, as after a kill, or when "up" stops its stages`, r.CutRecords)
+	}
+	line("record       %d events of %d processes%s", r.Events, r.Records, cut)
 	line("generations  %d: %d completed, %d cancelled, %d failed, %d unfinished; %d tokens",
 		r.Generations, r.Completed, r.Cancelled, r.Failed, r.Unfinished, r.Tokens)
 	line("steps        %d, of which %d redone after a loss, and %d after a hang-up", r.Steps, r.RedoneSteps-r.AbandonedSteps, r.AbandonedSteps)

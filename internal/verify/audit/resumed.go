@@ -109,6 +109,16 @@ type legacy struct {
 	stepped, sound, kept, keptElsewhere int32
 	// forsaken is as in relic, of the holders that could be reached.
 	forsaken int32
+	// letGo is the end of those that a sound holder had freed, and given to no other resume.
+	letGo int32
+}
+
+// fed is when a binding had its first input. A resume's search goes on after its Bind, and is over by then.
+func (b *binding) fed() clock.Time {
+	if first := slices.IndexFunc(b.entries, func(e entry) bool { return e.kind == Accepted }); first >= 0 {
+		return b.entries[first].at
+	}
+	return b.wasBound.at
 }
 
 func (t *trial) legacyOf(r *remains, b *binding) (l legacy) {
@@ -120,6 +130,9 @@ func (t *trial) legacyOf(r *remains, b *binding) (l legacy) {
 		if !old.failed {
 			l.sound = max(l.sound, old.stepped)
 		}
+		if !old.failed && old.heir == 0 && old.freed.came() {
+			l.letGo = max(l.letGo, old.stepped)
+		}
 		if old.forsaken > 0 && !t.outOfReach(old.began.process, t.owner, old.freed.at, false) && !t.outOfReach(old.began.process, t.owner, b.wasBound.at, false) {
 			l.forsaken = max(l.forsaken, old.forsaken)
 		}
@@ -128,7 +141,7 @@ func (t *trial) legacyOf(r *remains, b *binding) (l legacy) {
 		case old.began.process == b.holder && r.id == t.earlier:
 			l.kept = max(l.kept, old.stepped)
 		case old.handedOver && t.relaunched(): // its owner goes to the heir, whose work is a rebuild
-		case !old.failed && !t.outOfReach(old.began.process, t.owner, b.wasBound.at, false):
+		case !old.failed && !t.outOfReach(old.began.process, t.owner, b.wasBound.at, false) && !t.outOfReach(old.began.process, t.owner, b.fed(), false):
 			l.keptElsewhere = max(l.keptElsewhere, old.stepped)
 		}
 	}
@@ -181,7 +194,7 @@ func (t *trial) checkResumed(b *binding, selves []*remains) {
 	if first < 0 {
 		return
 	}
-	var accepted, redone int32
+	var accepted, redone, abandoned int32
 	for _, earlier := range selves {
 		accepted = max(accepted, earlier.accepted)
 	}
@@ -192,13 +205,17 @@ func (t *trial) checkResumed(b *binding, selves []*remains) {
 		seeker, afterLoss = old, afterLoss || t.failed(t.generation, old)
 		from = pastRebuild(max(from, old.stepped()), old, selves) // checkRedone has the steps below
 	}
-	from, end, late := pastRebuild(from, b, selves), b.reach(Stepped, never), false
+	from, end := pastRebuild(from, b, selves), b.reach(Stepped, never)
 	for _, earlier := range selves {
 		left := t.legacyOf(earlier, seeker)
 		if min(left.stepped, end) <= from {
 			continue
 		}
-		redone, late = max(redone, min(left.stepped, end)-max(from, dueRebuild(b.stage, earlier, selves))), late || earlier.hungUp && !t.endedByOwner(earlier, selves)
+		counted := max(from, dueRebuild(b.stage, earlier, selves))
+		redone = max(redone, min(left.stepped, end)-counted)
+		if earlier.hungUp && !t.endedByOwner(earlier, selves) {
+			abandoned = max(abandoned, min(left.letGo, end)-counted)
+		}
 		switch {
 		case t.legacyOf(earlier, b).kept > from:
 			t.fail(StepOnce, "%v stepped position %d again, though its holder had the result from before the resume", b, from)
@@ -214,9 +231,7 @@ func (t *trial) checkResumed(b *binding, selves []*remains) {
 		}
 	}
 	t.report.RedoneSteps += int(redone)
-	if late {
-		t.report.AbandonedSteps += int(redone)
-	}
+	t.report.AbandonedSteps += int(abandoned)
 }
 
 // endedByOwner reports whether an earlier generation ended with a turn in memory, or to be launched again.

@@ -81,8 +81,9 @@ func (w *world) send(delay time.Duration, request owner.Request) *client {
 	c.request.Tag = wire.Tag{uint64(c.number) + 1, uint64(w.now)} // a long run numbers its clients twice
 	if w.notes && c.seed()%4 > 0 {
 		c.request.Sampling.Fields = model.Fields(fmt.Sprintf(`{"n":%d}`, c.seed()%4))
-		c.request.NoteBytes = len(w.noteOf(c.request.Sampling.Fields, len(request.Prompt)+request.MaxTokens, vocabulary-1))
 	}
+	// A twin may have fields that its own seed would not have given it.
+	c.request.NoteBytes = max(request.NoteBytes, len(w.noteOf(c.request.Sampling.Fields, len(request.Prompt)+request.MaxTokens, vocabulary-1)))
 	if w.whimsy == 0 {
 		c.want = w.reference(request.Prompt, request.MaxTokens, c.seed())
 	}

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"io"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -70,6 +71,18 @@ func TestForkedCompletions(t *testing.T) {
 	for seed := range uint64(100) {
 		if r := runForks(seed, tracer()); !r.OK() {
 			t.Fatal(&r)
+		}
+	}
+}
+
+func TestForkedSeedsThatOnceFailed(t *testing.T) {
+	for bug, seed := range map[string]uint64{
+		"a resume did not wait for a holder whose neighbour had died": 8474,
+		"the checker missed a cut that began during a search":         9903,
+		"a simulated twin did not say that it had notes":              6682,
+	} {
+		if r := runForks(seed, nil); !r.OK() {
+			t.Errorf("%s:\n%v", bug, &r)
 		}
 	}
 }
@@ -215,6 +228,14 @@ func TestAResumeThatGoesAnotherWayDoesNotFail(t *testing.T) {
 			c.connect()
 			s.awaitClients()
 			s.expect(c.err == nil && len(s.problems) == 0, "%s, %d stages: it ended with %v: %q", name, stages, c.err, s.problems)
+		}
+	}
+}
+
+func TestAHintNamesTheModeThatItsSeedDoesNotPick(t *testing.T) {
+	for mode, want := range map[string]string{modeOf(7).name: "make sim SEED=7", forksMode.name: "make sim SEED=7 MODE='forks'"} {
+		if text := (&Result{Seed: 7, Mode: mode}).String(); !strings.HasSuffix(text, want) {
+			t.Errorf("want %q at the end of\n%s", want, text)
 		}
 	}
 }

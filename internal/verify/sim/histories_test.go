@@ -46,7 +46,7 @@ func TestLongHistoriesStayProtected(t *testing.T) {
 	for seed := range uint64(12) {
 		r := runHistories(seed, tracer())
 		if !r.OK() {
-			t.Errorf("%v MODE='%s'", &r, longHistories)
+			t.Error(&r)
 		}
 		failovers += r.Report.Failovers
 	}

@@ -58,7 +58,11 @@ type Result struct {
 func (r *Result) OK() bool { return r.Report.OK() && len(r.Problems) == 0 }
 
 func (r *Result) String() string {
-	return fmt.Sprintf("seed %d (%s)\n%s\n%v\nreplay: make sim SEED=%d", r.Seed, r.Mode, strings.Join(r.Problems, "\n"), r.Report, r.Seed)
+	replay := fmt.Sprint("make sim SEED=", r.Seed)
+	if r.Mode != modeOf(r.Seed).name {
+		replay += " MODE='" + r.Mode + "'"
+	}
+	return fmt.Sprintf("seed %d (%s)\n%s\n%v\nreplay: %s", r.Seed, r.Mode, strings.Join(r.Problems, "\n"), r.Report, replay)
 }
 
 // Run simulates the cluster, the load and the faults that a seed stands for. If trace is not nil,
