@@ -179,6 +179,7 @@ func TestSeedsThatOnceFailed(t *testing.T) {
 		"a last request began as the poisonous one did":                             {93021549},
 		"a step that a hang-up had left was counted against a later turn in memory": {95280478, 97016650},
 		"late news of positions that had passed counted as progress":                {97022381},
+		"a turn in memory freed a result that a resume lacked":                      {120008422},
 		"a simulated newcomer asked for a drain once dead":                          {23527385},
 	} {
 		for _, seed := range seeds {

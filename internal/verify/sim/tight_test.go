@@ -54,6 +54,21 @@ func TestKnownTurnsWithNoDiskCrawl(t *testing.T) {
 	known.Fails(t, "diskless-turns-crawl", verdict)
 }
 
+// The last token of a turn is lost on its way to the client, which resumes before the stream's next turn.
+func TestAResumeBetweenTurnsRedoesNoStep(t *testing.T) {
+	s := twoInTurns(t, func(s *setup) { s.stages = 2 })
+	c := s.clients[0]
+	s.awaitTokens(c, 1)
+	first := c.stream.generation.ID()
+	s.await("the end of a turn", func() bool { return c.stream.generation.ID() != first })
+	s.runFor(100 * time.Millisecond)
+	c.hangUp(0)
+	c.request.Seen = c.request.Seen[:len(c.request.Seen)-1]
+	c.connect()
+	redone := s.verdict().RedoneSteps
+	s.expect(redone == 0, "%d steps ran again", redone)
+}
+
 func lacksStandby(c *client) bool {
 	for stage := range c.world.stages {
 		if len(c.request.Seen) < 3 || c.stream.generation.Spare(stage) == nil || !c.stream.generation.Spare(stage).Ready() {
