@@ -154,7 +154,7 @@ func (s *scheduler) Fill(now clock.Time) (expected time.Duration) {
 		s.fillTrial(now)
 	case s.rebuilds.Len() > 0 && !s.copyPassesRebuild(now):
 		s.fill(&s.rebuilds, holder.Rebuild, s.sizes.bulkSlice)
-	case s.backgroundAt() <= now:
+	case s.backgroundAt() <= now && (s.trials.Len() == 0 || !s.promptsAreDue(now)): // a copy is due again after each trial
 		s.fillBackground(now)
 	case s.holder.Live() <= s.prompts.Len(): // no token would be held up
 		s.fill(&s.prompts, holder.Prompt, s.sizes.bulkSlice)
@@ -177,7 +177,7 @@ func (s *scheduler) tokensGoFirst(now clock.Time) bool {
 	case s.sizes.mixed && s.tokensLeaveRoom():
 		return true
 	case s.tokensLast:
-		return s.rebuilds.Len() == 0 && (s.prompts.Len() == 0 || now-s.promptsSince < (promptShare-1)*s.promptsTook)
+		return s.rebuilds.Len() == 0 && !s.promptsAreDue(now)
 	case s.rebuilds.Len() > 0 && s.rebuilds.First().View().Role == wire.Current || s.imports.Len() > 0 && s.imports.First().View().Role == wire.Current:
 		// Tokens briefly make way for a repair that a stream waits for. Summed over all stages, they wait
 		// at most half as long as that stream has.
@@ -185,6 +185,11 @@ func (s *scheduler) tokensGoFirst(now clock.Time) bool {
 		return now-s.tokens.First().View().QueuedAt >= deferral
 	}
 	return true
+}
+
+// promptsAreDue reports whether prompts have waited for as long as their share of the time allows.
+func (s *scheduler) promptsAreDue(now clock.Time) bool {
+	return s.prompts.Len() > 0 && now-s.promptsSince >= (promptShare-1)*s.promptsTook
 }
 
 // tokensLeaveRoom reports whether other work could have a step, and half of the positions, in a call of tokens.

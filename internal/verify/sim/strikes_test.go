@@ -9,6 +9,7 @@ import (
 
 	"fernhollow.example/baton/internal/policy/placement"
 	"fernhollow.example/baton/internal/protocol/owner"
+	"fernhollow.example/baton/internal/verify/audit"
 	"fernhollow.example/baton/internal/verify/known"
 )
 
@@ -102,15 +103,27 @@ func stalls(clients []*client) error {
 	return fmt.Errorf("%d of %d requests stalled", len(stalled), len(clients))
 }
 
-func TestACrowdOfCopiesOutlivesFourKills(t *testing.T) {
-	var clients []*client
+// killFourUnderCopies returns the clients of four runs, in each of which 120 copies of a prompt lose four of six replicas.
+// uncalled counts the generations that failed with no step at all.
+func killFourUnderCopies(t *testing.T, prompt int) (clients []*client, uncalled int) {
+	t.Helper()
 	for seed := range uint64(4) {
 		s := newSeededScript(t, 2*seed, replicas(6), oneStage, func(s *setup) {
-			s.gateways, s.cost, s.maxPositions, s.stepDelay, s.device.callCost = 1, time.Millisecond, 4000, 0, 20*time.Millisecond
+			s.gateways, s.cost, s.maxPositions, s.stepDelay, s.device.callCost = 1, time.Millisecond, prompt+1000, 0, 20*time.Millisecond
 			s.standby, s.stateIgnoresSampling = placement.ByBudget, true
 		})
-		s.watch = nil
-		request := s.newClient(0, 3000, 30).request
+		generations, stepped := map[uint64]uint64{}, map[uint64]bool{}
+		s.watch = func(_ *process, e *audit.Event) {
+			switch {
+			case e.Kind == audit.Placed:
+				generations[e.Binding] = e.Generation
+			case e.Kind == audit.Stepped:
+				stepped[generations[e.Binding]] = true
+			case e.Kind == audit.Ended && audit.Ending(e.Value) == audit.Failed && !stepped[e.Generation]:
+				uncalled++
+			}
+		}
+		request := s.newClient(0, prompt, 30).request
 		for i := range 120 {
 			request.Sampling.Seed++
 			s.send(time.Duration(min(i, 20)*30+max(i-20, 0)*200)*time.Millisecond, request)
@@ -125,6 +138,20 @@ func TestACrowdOfCopiesOutlivesFourKills(t *testing.T) {
 		s.awaitClients()
 		clients = append(clients, s.clients...)
 	}
+	return clients, uncalled
+}
+
+// Trials have every other call, and their standbys are due a copy after each.
+func TestPromptsGetATurnAmongTrialsAndTheirCopies(t *testing.T) {
+	t.Parallel()
+	if _, uncalled := killFourUnderCopies(t, 3000); uncalled > 0 {
+		t.Errorf("%d accepted requests failed with no call", uncalled)
+	}
+}
+
+func TestACrowdOfCopiesOutlivesFourKills(t *testing.T) {
+	t.Parallel()
+	clients, _ := killFourUnderCopies(t, 6000)
 	known.Fails(t, "kills-stall-crowd-of-copies", stalls(clients))
 }
 
