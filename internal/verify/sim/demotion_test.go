@@ -213,3 +213,18 @@ func TestKnownAKillDuringALongCallAtTheStandbyCostsARebuild(t *testing.T) {
 	s.runFor(1200 * time.Millisecond)
 	known.Fails(t, "kill-during-standbys-long-call", s.lateAfterKill(c))
 }
+
+// A binding that has been asked to hand back cannot be asked to go on, nor be copied again.
+func TestKnownAnHeirThatIsLostDuringAHandoverCostsARebuild(t *testing.T) {
+	s := costly(t, oneStage, func(s *setup) { s.keepTurns = 0 })
+	c := s.request(7000, 300)
+	s.awaitTokens(c, 30)
+	leaving, heir := s.at(c, 0), s.standbyOf(0)
+	leaving.engine.slowness = 300
+	s.await("a call", func() bool { steps, _ := leaving.holder.Job().Size(); return steps > 0 })
+	leaving.engine.slowness = 1
+	s.gateway().turn(func(now clock.Time) { s.gateway().owner.HandOver(c.stream.generation, 0, "it is slow", true, now) })
+	s.crash(heir, betweenTurns, false, false)
+	s.awaitClients()
+	known.Fails(t, "heir-lost-in-handover", s.lateStreams())
+}
