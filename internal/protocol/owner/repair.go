@@ -295,6 +295,6 @@ func (b *Binding) takeRequeue(m *wire.Requeue) {
 // If it kept the other stages, those that wait for them could not use the one that it has given up.
 func (o *Owner) requeue(g *Generation, now clock.Time) {
 	id := g.id
-	o.startAfresh(g, wire.Unbind{Linger: g.hasCursor}, now) // its last token may never reach the client
+	o.startAfresh(g, wire.Unbind{Finished: g.hasCursor}, now) // its last token may never reach the client
 	g.resumed, g.requeuedFrom = true, id
 }

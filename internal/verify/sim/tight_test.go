@@ -37,19 +37,19 @@ func TestAKillAfterResumesInTightMemoryCostsUnderFiveSeconds(t *testing.T) {
 	}
 }
 
-// Three streams each hold one of three stages, and lose it before their token has passed the others.
+// Streams each hold one of three stages, and lose it before their token has passed the others.
 func TestKnownTurnsWithNoDiskCrawl(t *testing.T) {
 	t.Parallel()
 	s := newScript(t, replicas(1), func(s *setup) {
 		s.window, s.memory, s.stateBytes, s.eventLimit = 1, 200<<10, 256, 10*maxEvents
 		s.cost, s.latency, s.stepDelay = 4*time.Millisecond, 19*time.Millisecond, 8*time.Millisecond
 	})
-	for range 3 {
+	for range 4 {
 		s.newClient(0, 20, 420).request.Resumed = true // so it is not refused
 	}
 	var verdict error
 	if !s.runUntil(10*time.Minute, func() bool { return !slices.ContainsFunc(s.clients, func(c *client) bool { return !c.done }) }) {
-		verdict = errors.New("three short answers take over ten minutes")
+		verdict = errors.New("four short answers take over ten minutes")
 	}
 	known.Fails(t, "diskless-turns-crawl", verdict)
 }
