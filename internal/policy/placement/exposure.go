@@ -59,9 +59,27 @@ func (f *Fleet) loss(h *Holder) (lost, left int) {
 // heirs is how many peers would share a holder's work.
 func (f *Fleet) heirs(h *Holder) int { return min(max(f.staying[h.Stage]-1, 1), maxPartners) }
 
+// RefillTime is what a rebuild waits for its first inputs. Behind large logs, each earlier stage computes a slice of them in turn.
+func (f *Fleet) RefillTime(h *Holder) time.Duration {
+	const sliceCalls = 3
+	if h.Stage == 0 || wire.CopiesLog(f.spec, h.Stage-1) {
+		return 0
+	}
+	call := h.Report.Call
+	for i := 0; h.Report.Pace == 0 && i < len(f.columns[h.Stage]); i++ { // it has yet to measure its own
+		call = max(call, f.columns[h.Stage][i].Report.Call)
+	}
+	return time.Duration(h.Stage) * sliceCalls * call
+}
+
+// ownLimit is the most exposure for one generation. A standby that keeps up is always within it.
+func (f *Fleet) ownLimit(h *Holder) time.Duration {
+	return max(maxExposed-f.RefillTime(h), 2*wire.SecuredEvery)
+}
+
 // Bears reports whether a holder keeps the rule for a generation with some exposure, which its report includes.
 func (f *Fleet) Bears(h *Holder, exposure time.Duration) bool {
-	return exposure <= maxExposed && h.Report.Exposed <= f.exposedLimit(h)
+	return exposure <= f.ownLimit(h) && h.Report.Exposed <= f.exposedLimit(h)
 }
 
 // LoadsInTime reports whether a holder would soon enough have its standbys in its engine, if they took over now.
@@ -69,7 +87,7 @@ func LoadsInTime(h *Holder) bool { return h.Report.Loads <= maxExposed }
 
 // Takes is Bears for a generation that the holder does not have yet.
 func (f *Fleet) Takes(h *Holder, exposure time.Duration) bool {
-	return exposure <= maxExposed && h.Report.Exposed+exposure <= f.exposedLimit(h)
+	return exposure <= f.ownLimit(h) && h.Report.Exposed+exposure <= f.exposedLimit(h)
 }
 
 // ChargeExposure counts the positions that a new generation finds in a holder's store. They are there

@@ -69,7 +69,10 @@ func (s *Gateway) moveWithoutCopy(p *place) {
 // leaveStandby has a holder that stays in the cluster keep a long stream's state. The move would otherwise use up its only copy.
 func (s *Gateway) leaveStandby(p *place) {
 	stays := p.holder.Verdict != health.Draining && !p.holder.Leaving && !p.plan.record.Pinned()
-	if spare := p.spare(); stays && spare != nil && s.wantsStandby(p.g, p.holder) && !movable(p.g, holderOf(spare.Peer())) {
+	if !stays || p.spare() == nil || !s.wantsStandby(p.g, p.holder) {
+		return
+	}
+	if heir := holderOf(p.spare().Peer()); placement.RebuildTime(heir, p.g.Length())+s.fleet.RefillTime(heir) >= maxMovedRebuild {
 		s.StayOn(p.g, p.stage)
 	}
 }

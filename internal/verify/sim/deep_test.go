@@ -34,3 +34,20 @@ func TestLosingADeepReplicaCostsUnderFiveSeconds(t *testing.T) {
 		}
 	}
 }
+
+// The heir's own rebuild is short, but every earlier stage has to compute the same positions first.
+func TestAKillJustAfterADrainOfADeepStageCostsUnderFiveSeconds(t *testing.T) {
+	const stages = 48
+	s := newScript(t, func(s *setup) {
+		s.stages, s.stepDelay, s.device.callCost, s.device.exportPace = stages, 0, 20*time.Millisecond, 200*time.Microsecond
+		s.standby, s.disks, s.activationBytes, s.stateBytes, s.maxPositions = placement.ByBudget, true, 512, 128, 2000
+	})
+	c := s.request(1500, 12)
+	s.awaitTokens(c, 4)
+	leaving := s.at(c, stages-2)
+	drain(s.world, leaving)
+	s.await("the drain's end", func() bool { return leaving.dead })
+	s.kill(s.at(c, stages-2))
+	s.awaitClients()
+	s.expect(c.err == nil && s.lateStreams() == nil, "the stream ended with %v, and %v", c.err, s.lateStreams())
+}
