@@ -77,6 +77,13 @@ func (s *Gateway) leaveStandby(p *place) {
 	}
 }
 
+// mayGoBack reports whether a stage is being rebuilt from nothing, while the holder that it left has kept the state.
+// The heir that it was meant for has been lost during the handover.
+func (p *place) mayGoBack() bool {
+	spare, rebuilds := p.spare(), p.current.Unproven() && p.current.Copied().Length == 0 && !p.current.Ready()
+	return rebuilds && spare != nil && spare.Adopted() && holderOf(spare.Peer()).Verdict <= health.Broken && !p.plan.onTrial(p.stage)
+}
+
 // drain moves a stage to the process that is taking over its holder's name, or else to its standby.
 func (s *Gateway) drain(p *place) {
 	spare, home := p.spare(), s.homeOf(p)

@@ -87,6 +87,8 @@ func (s *Gateway) reconcileStage(p *place) {
 		if s.health.Trusted() || verdict == health.Gone || p.current.Peer().Revoked() {
 			s.prepareHeir(p, false)
 		}
+	case p.mayGoBack() && !s.health.Stuck(holderOf(p.spare().Peer())):
+		s.HandOver(p.g, p.stage, "its earlier holder still had the state", true, p.now)
 	case verdict == health.Broken && s.health.Stuck(p.holder):
 		if p.spare() != nil || s.mayRebuildEarly(p) || p.holder.Report.Running > dearRebuildAfter {
 			s.leaveStandby(p)
@@ -123,6 +125,8 @@ func (s *Gateway) worthKeeping(p *place, spare *owner.Binding) bool {
 		return false // it saves little, and could pass nothing on
 	case !p.current.Serving() || p.holder.Verdict >= health.Suspect:
 		return !s.health.Stuck(h) || !s.health.HasPeer(h) // it is all that there is
+	case p.mayGoBack():
+		return true
 	case spare.Role() == wire.Rebuilding && (p.holder.Verdict == health.Serving || p.holder.Leaving && p.g.Fresh() && !p.plan.record.Pinned()):
 		return p.current.Unproven() && h.Verdict == health.Serving // or else the alarm was false, or the race is lost
 	case spare.Role() == wire.Copying && spare.Ready() && p.holder.Verdict == health.Isolated:

@@ -214,17 +214,38 @@ func TestKnownAKillDuringALongCallAtTheStandbyCostsARebuild(t *testing.T) {
 	known.Fails(t, "kill-during-standbys-long-call", s.lateAfterKill(c))
 }
 
-// A binding that has been asked to hand back cannot be asked to go on, nor be copied again.
-func TestKnownAnHeirThatIsLostDuringAHandoverCostsARebuild(t *testing.T) {
-	s := costly(t, oneStage, func(s *setup) { s.keepTurns = 0 })
-	c := s.request(7000, 300)
+// loseHeirInHandover kills a long stream's heir once its holder, which is in a slow call, has been asked to hand back.
+func loseHeirInHandover(t *testing.T, leave func(*script, *process), change ...func(*setup)) error {
+	t.Helper()
+	s := costly(t, append(change, func(s *setup) { s.keepTurns, s.stepDelay = 0, time.Millisecond })...)
+	for range s.replicas {
+		s.request(200, 100)
+	}
+	c := s.request(7000, 600)
 	s.awaitTokens(c, 30)
-	leaving, heir := s.at(c, 0), s.standbyOf(0)
+	leaving := s.at(c, 1)
 	leaving.engine.slowness = 300
-	s.await("a call", func() bool { steps, _ := leaving.holder.Job().Size(); return steps > 0 })
+	leave(s, leaving)
+	s.await("a handover", func() bool { return !c.stream.generation.Current(1).Serving() })
 	leaving.engine.slowness = 1
-	s.gateway().turn(func(now clock.Time) { s.gateway().owner.HandOver(c.stream.generation, 0, "it is slow", true, now) })
-	s.crash(heir, betweenTurns, false, false)
-	s.awaitClients()
-	known.Fails(t, "heir-lost-in-handover", s.lateStreams())
+	heir := c.stream.generation.Spare(1).Peer().Address.Instance
+	s.crash(s.pick(func(p *process) bool { return p.holder != nil && p.links.Instance() == heir }), betweenTurns, false, false)
+	s.verdict()
+	return s.lateStreams()
+}
+
+func TestAStreamGoesBackToItsSlowHolderIfItsHeirIsLostDuringTheHandover(t *testing.T) {
+	eachLog(t, func(t *testing.T, change func(*setup)) {
+		t.Helper()
+		for _, count := range []int{2, 3} {
+			if err := loseHeirInHandover(t, func(*script, *process) {}, change, replicas(count)); err != nil {
+				t.Errorf("with %d replicas, %v", count, err)
+			}
+		}
+	})
+}
+
+// A binding that has been asked to hand back cannot be asked to go on, nor be copied again.
+func TestKnownAnHeirThatIsLostDuringADrainCostsARebuild(t *testing.T) {
+	known.Fails(t, "heir-lost-in-handover", loseHeirInHandover(t, func(s *script, p *process) { drain(s.world, p) }, replicas(3)))
 }
