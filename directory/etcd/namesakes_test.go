@@ -162,6 +162,36 @@ func TestOldMachinesThatKnowOfTheMoveStayOutIfTheyBootFirst(t *testing.T) {
 	}
 }
 
+func TestAnOldMachineTakesNoSeatFromAMemberThatBootsLater(t *testing.T) {
+	t.Parallel()
+	for _, folder := range []string{"has heard the member", "is as the move left it"} {
+		t.Run("its folder "+folder, func(t *testing.T) {
+			t.Parallel()
+			b, held := partBed(t, 3, 4)
+			stay, old, moved := b.members[:2], b.members[2:3], b.members[3:]
+			wanted := b.succeed(old, moved, stay)
+			b.restartInTurn(stay, wanted)
+			before := b.seats()
+			if folder == "has heard the member" {
+				b.wipe(old...)
+				b.must(old.Start())
+				b.awaitStayingOut(old, moved[0])
+			}
+			b.members.Kill()
+			b.must(slices.Concat(stay, old).Start())
+			b.await(stay)
+			time.Sleep(lease)
+			if after := b.seats(); !maps.Equal(before, after) {
+				t.Fatalf("the members were %v, and are now %v", before, after)
+			}
+			b.must(moved.Start())
+			b.await(wanted)
+			b.awaitStayingOut(old, moved[0])
+			b.expectHeld(held)
+		})
+	}
+}
+
 func TestAMemberThatOnceStayedOutCountsLikeAnyOther(t *testing.T) {
 	t.Parallel()
 	b, held := partBed(t, 3, 4)
@@ -173,6 +203,7 @@ func TestAMemberThatOnceStayedOutCountsLikeAnyOther(t *testing.T) {
 	b.awaitStayingOut(early, old[0])
 	b.must(slices.Concat(early, old).Stop())
 	b.must(early.Start())
+	time.Sleep(time.Minute) // which a restart does not cut short
 	b.await(wanted)
 	wanted.Kill()
 	b.must(wanted[1:].Start())

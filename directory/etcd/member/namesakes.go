@@ -21,9 +21,12 @@ const namesakeTime = time.Minute
 type namesake struct {
 	address string
 	heardAt time.Time
+	// missedAt is when a member whose folder knows of a namesake first met a leader. The namesake may be
+	// booting too, and nobody knows how long it has been gone, so its time counts from then.
+	missedAt time.Time
 }
 
-// lostSeat says that a member, while at one address, heard another process in its seat. Only a leader can give
+// lostSeat says that a member, while at one address, learned of another process in its seat. Only a leader can give
 // the seat back: without one, an absent namesake may be about to boot.
 type lostSeat struct {
 	At string `json:"at"`
@@ -53,6 +56,15 @@ func (d *disk) noteLostSeat(to string) {
 	d.seatLostTo = to
 }
 
+// noteSuccessor comes before an old folder is erased. If the log got further at another address, the seat has moved on.
+func (d *disk) noteSuccessor(others []standing) {
+	self := d.standing()
+	witnesses := slices.DeleteFunc(slices.Clone(others), func(other standing) bool { return !forgot(self, []standing{other}) })
+	if voters := self.seatedElsewhere(witnesses); voters != nil && self.movedFrom == "" {
+		d.noteLostSeat(voters[self.Name])
+	}
+}
+
 // staysOut returns an error while another process has this member's seat. It then answers no survey.
 func (m *Member) staysOut(ctx context.Context, known *namesake, course course, leader standing, others []standing) (err error) {
 	defer func() { m.aside.Store(err != nil) }()
@@ -61,6 +73,7 @@ func (m *Member) staysOut(ctx context.Context, known *namesake, course course, l
 		others = []standing{leader}
 		if leader.Voters[self.Name] == self.Peers[self.Name] {
 			*known = namesake{}
+			return nil
 		}
 	}
 	var voters map[string]string
@@ -69,7 +82,7 @@ func (m *Member) staysOut(ctx context.Context, known *namesake, course course, l
 	}
 	// Those who told of the seat may be down by now.
 	if seat := cmp.Or(voters[self.Name], known.address); seat != "" && m.answers(ctx, peer{self.Name, seat}) {
-		*known = namesake{seat, time.Now()}
+		known.address, known.heardAt = seat, time.Now()
 		if voters != nil && !self.Voter {
 			m.disk.noteVoters(voters) // so that it finds them after a restart too
 		}
@@ -77,11 +90,18 @@ func (m *Member) staysOut(ctx context.Context, known *namesake, course course, l
 			m.disk.noteLostSeat(seat)
 		}
 	}
+	lost := m.disk.seatLostTo != "" && self.movedFrom == "" // a folder that moves brings its seat along
+	if lost && leader.Voter && known.missedAt.IsZero() {
+		known.missedAt = time.Now()
+	}
 	switch {
 	case time.Since(known.heardAt) < namesakeTime:
 		return fmt.Errorf("%s is running at %s, or was in the last minute: stop one of the two", self.Name, known.address)
-	case m.disk.seatLostTo != "" && !leader.Voter && self.movedFrom == "": // a folder that moves brings its seat along
+	case lost && !leader.Voter:
 		return fmt.Errorf("%s has run at %s, so this process waits for a leader: if that directory is gone for good, empty the data folder",
+			self.Name, m.disk.seatLostTo)
+	case lost && time.Since(known.missedAt) < namesakeTime:
+		return fmt.Errorf("%s has run at %s, so this process gives it a minute to return: if it is gone for good, wait, or empty the data folder",
 			self.Name, m.disk.seatLostTo)
 	case voters != nil && course == join && len(self.Listed) == 1:
 		return fmt.Errorf("its data folder is from %s at %s, whose directory still runs: list its peers, or empty the folder", self.Name, voters[self.Name])

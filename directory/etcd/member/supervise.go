@@ -116,6 +116,7 @@ func (m *Member) tryStart(ctx context.Context, search *search) (*server, error) 
 	}
 	if forgot(m.standing(), others) {
 		m.log.Warn("the data folder is an old copy, so this member will not vote until it has caught up")
+		m.disk.noteSuccessor(others)
 		if err := m.disk.wipe(); err != nil {
 			return nil, err
 		}
