@@ -214,6 +214,13 @@ func TestAMemberThatOnceStayedOutCountsLikeAnyOther(t *testing.T) {
 // Each member moves in its turn, and no old machine gets the new list. So only the voters in their folders tell of the move.
 func TestOldMachinesFoundNothingBesideOneThatSawTheOthersMove(t *testing.T) {
 	t.Parallel()
+	t.Run("their folders are kept", func(t *testing.T) { expectNoFoundingAfterAFullMove(t, 0) })
+	t.Run("the first two are emptied", func(t *testing.T) { expectNoFoundingAfterAFullMove(t, 2) })
+}
+
+func expectNoFoundingAfterAFullMove(t *testing.T, emptied int) {
+	t.Helper()
+	t.Parallel()
 	b, held := partBed(t, 3, 6)
 	old, moved := b.members[:3], b.members[3:]
 	wanted := slices.Clone(old)
@@ -225,6 +232,7 @@ func TestOldMachinesFoundNothingBesideOneThatSawTheOthersMove(t *testing.T) {
 		b.await(wanted)
 	}
 	moved.Kill()
+	b.wipe(old[:emptied]...)
 	list(old)
 	b.must(old.Start())
 	time.Sleep(lease + settleTime)
