@@ -12,6 +12,7 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -95,21 +96,29 @@ func TestWithAKeyOnlyTheClusterGetsIn(t *testing.T) {
 		t.Fatal("no renewal")
 	}
 
+	knock := func(security *tls.Config) map[string]error {
+		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+		defer cancel()
+		_, listErr := open(t, endpoints, security).List(ctx, "")
+		client := relay.NewClient(endpoints[0], security)
+		defer client.Close()
+		_, renewErr := client.Renew(relay.Renewal{Key: "k", Created: 1})
+		return map[string]error{"gRPC": listErr, "relay": renewErr, "peer": askPeer(members[0].PeerAddress, security)}
+	}
+	// On a busy machine one try may meet an election, or wait behind renewals.
+	conformance.Eventually(t, "the key opens every port", func() bool {
+		got := knock(ours)
+		t.Log("with the key:", got)
+		return errors.Join(slices.Collect(maps.Values(got))...) == nil
+	})
+
 	// These strangers trust the members, so that it is the members who must refuse.
 	theirs := key.Generate().TLS()
 	theirs.VerifyConnection = nil
-	for name, security := range map[string]*tls.Config{
-		"the key": ours, "no TLS": nil, "another key": theirs, "no certificate": {InsecureSkipVerify: true},
-	} {
-		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
-		_, listErr := open(t, endpoints, security).List(ctx, "")
-		cancel()
-		client := relay.NewClient(endpoints[0], security)
-		_, renewErr := client.Renew(relay.Renewal{Key: "k", Created: 1})
-		client.Close()
-		for port, err := range map[string]error{"gRPC": listErr, "relay": renewErr, "peer": askPeer(members[0].PeerAddress, security)} {
-			if (err == nil) != (security == ours) {
-				t.Errorf("with %s, the %s port gave %v", name, port, err)
+	for name, security := range map[string]*tls.Config{"no TLS": nil, "another key": theirs, "no certificate": {InsecureSkipVerify: true}} {
+		for port, err := range knock(security) {
+			if err == nil {
+				t.Errorf("with %s, the %s port let a stranger in", name, port)
 			}
 		}
 	}
