@@ -15,3 +15,5 @@
 **Not chosen.** The leader's list cannot tell the old machine from a move: in both, it has the name at the seat's address.
 
 **What is left.** An empty process that never heard its namesake is, to everyone, a member that moves. It gets the seat of one that is down.
+
+In a random run, a member was started too early at its new address, so it had to wait its minute. An old machine of its name ran too, and its minute ended at the same time. Either can get the seat then.
