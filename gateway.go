@@ -347,10 +347,10 @@ type Pulse struct {
 	Live int
 }
 
-// Pulse returns the gateway's present state. It takes the lock that every token needs, so it
-// does not return while the gateway is stuck.
+// Pulse returns the gateway's present state. It needs the lock that every token needs, so it
+// does not return while the gateway is stuck. It waits in no line.
 func (g *Gateway) Pulse() (pulse Pulse) {
-	g.process.node.Inspect(func(now clock.Time) {
+	g.process.node.Glance(func(now clock.Time) {
 		refusal := g.refusal(now)
 		pulse = Pulse{Ready: refusal == nil, Serving: refusal == nil || errors.Is(refusal, ErrOverloaded), Draining: g.closing(), Live: g.owner.Live()}
 	})

@@ -212,7 +212,7 @@ func (g *Gateway) Continues(request Request) (privileged bool) {
 	if err != nil {
 		return false
 	}
-	g.process.node.Inspect(func(now clock.Time) { privileged = g.resumes.privileged(&place, brought, now) })
+	g.process.node.InspectBatched(func(now clock.Time) { privileged = g.resumes.privileged(&place, brought, now) })
 	return privileged
 }
 

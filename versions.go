@@ -8,6 +8,7 @@ import (
 	"net"
 	"net/url"
 	"slices"
+	"sync/atomic"
 
 	"fernhollow.example/baton/directory"
 	"fernhollow.example/baton/internal/protocol/link"
@@ -27,6 +28,7 @@ type version struct {
 // otherVersions has their processes, by name.
 type otherVersions struct {
 	gateways, stages map[string]foreigner
+	anyGateway       atomic.Bool // so that a crowd of resumes need not wait for the lock twice
 }
 
 type foreigner struct {
@@ -57,6 +59,7 @@ func (g *Gateway) noteVersions(changes []directory.Change) {
 			g.others.stages[change.Name] = other
 		}
 	}
+	g.others.anyGateway.Store(len(g.others.gateways) > 0)
 }
 
 // mayPassTo reports whether a resume, with its API key and prompt, would be as private on its way to a URL as on the links.
@@ -84,13 +87,13 @@ func (g *Gateway) mayStrandResumes() bool {
 // links are [transport.Cleartext] too.
 func (g *Gateway) GatewaysFor(cursor, client string) (gateways []OtherGateway) {
 	raw, err := base64.RawURLEncoding.DecodeString(cursor)
-	if err != nil || !isWellFormed(raw) {
+	if err != nil || !isWellFormed(raw) || !g.others.anyGateway.Load() {
 		return nil
 	}
 	holders := whereaboutsIn(raw).Holders
 	var others []foreigner
 	var holding version
-	g.process.node.Inspect(func(clock.Time) {
+	g.process.node.InspectBatched(func(clock.Time) {
 		for _, other := range g.others.gateways {
 			others = append(others, other)
 		}
@@ -100,9 +103,6 @@ func (g *Gateway) GatewaysFor(cursor, client string) (gateways []OtherGateway) {
 			}
 		}
 	})
-	if len(others) == 0 {
-		return nil
-	}
 	mayHaveIssued := func(v version) bool {
 		switch {
 		case holding != version{}:

@@ -147,6 +147,7 @@ type Detector struct {
 	wanted              []*Holder
 	directoryLateAt     clock.Time // when the gateway's own renewal was last overdue
 	cutOff              bool
+	reachJudgedAt       clock.Time
 	inStepAt            clock.Time // when the gateway last had a lease, or its holders had none either
 	samples             []time.Duration
 }

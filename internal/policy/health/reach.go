@@ -21,7 +21,27 @@ func (d *Detector) CutOff() bool { return d.cutOff }
 
 func (d *Detector) judgeReach(now clock.Time) {
 	unleased := d.aloneWithoutLease(now)
+	if d.cutOff && d.stillUnanswered() {
+		return
+	}
 	d.cutOff = unleased || d.hearsNothing(now) || slices.ContainsFunc(d.byStage, func(stage []*Holder) bool { return d.missesStage(stage, now) })
+	d.reachJudgedAt = now
+}
+
+// stillUnanswered reports whether some holder owes an answer, and none has sent a byte since the last judgement.
+// Sending thousands of streams away ends the evidence of a cut, and stalls the gateway, which starts each silence anew.
+func (d *Detector) stillUnanswered() (owed bool) {
+	for _, h := range d.holders {
+		s := h.Link.Session()
+		if s == nil || !s.Greeted() || h.exited {
+			continue
+		}
+		if s.HeardSince(d.reachJudgedAt) {
+			return false
+		}
+		owed = owed || h.Link.Awaited() || !s.Settled()
+	}
+	return owed
 }
 
 // hearsNothing reports whether holders have been asked as far as the budget goes, and none has sent a byte. With all of them

@@ -20,12 +20,16 @@ type departure struct {
 	length  int
 }
 
-// sendAway ends the stuck generations that can be resumed, if this gateway is cut off and there is
-// another. Their clients could not tell that from a slow model.
+// sendsAway reports whether this gateway is cut off, and there is another.
+func (s *Gateway) sendsAway() bool {
+	return s.health.CutOff() && slices.ContainsFunc(s.view.gateways, func(name string) bool { return name != s.Name() })
+}
+
+// sendAway ends the stuck generations that can be resumed. Their clients could not tell that from a slow model.
 //
 // One that comes back with no new token stays, so that gateways cannot pass a client round for ever.
 func (s *Gateway) sendAway(now clock.Time) {
-	if !s.health.CutOff() || !slices.ContainsFunc(s.view.gateways, func(name string) bool { return name != s.Name() }) {
+	if !s.sendsAway() {
 		return
 	}
 	maps.DeleteFunc(s.sentAway, func(_ departure, at clock.Time) bool { return now-at > departureMemory })

@@ -163,6 +163,9 @@ func (s *Session) Silence(now clock.Time) time.Duration {
 	return now - max(s.heardAt, s.table.awakeAt)
 }
 
+// HeardSince reports whether the peer has sent anything after a time.
+func (s *Session) HeardSince(t clock.Time) bool { return s.heardAt > t }
+
 // Stalled reports whether the peer has taken far too long to acknowledge a frame.
 func (s *Session) Stalled(now clock.Time) bool { return s.Waiting(now) > s.patience() }
 

@@ -75,6 +75,7 @@ type Node struct {
 
 	incarnation atomic.Uint64
 	farewell    farewell
+	line        line
 
 	mu        sync.Mutex
 	stopped   bool
@@ -120,7 +121,7 @@ func New(config Config, machine Machine) (*Node, error) {
 		return nil, err
 	}
 	n := &Node{
-		config: config, machine: machine, listener: listener, address: address, random: NewRandom(),
+		config: config, machine: machine, listener: listener, address: address, random: NewRandom(), line: newLine(),
 		alarm: alarm, wakeAt: clock.Never, resumeAt: clock.Never, dialErrors: map[string]error{}, drainedAs: map[uint64]bool{},
 	}
 	n.ctx, n.stop = context.WithCancelCause(context.Background())
@@ -156,10 +157,14 @@ func (n *Node) Do(event func(now clock.Time)) bool { return n.do(event, false) }
 // DoBatched is Do for events that come in crowds, such as new requests. If the last one was only a
 // moment ago, what comes of this one waits for company, so that a crowd wakes each peer once and its
 // tokens go round together. A lone event never waits.
-func (n *Node) DoBatched(event func(now clock.Time)) bool { return n.do(event, true) }
+func (n *Node) DoBatched(event func(now clock.Time)) bool {
+	n.line.join()
+	defer n.line.leave()
+	return n.do(event, true)
+}
 
 func (n *Node) do(event func(now clock.Time), batched bool) bool {
-	n.mu.Lock()
+	n.lock()
 	defer n.mu.Unlock()
 	if n.stopped {
 		return false
@@ -200,7 +205,7 @@ func (n *Node) wakeBy(deadline clock.Time) {
 
 // Inspect runs a function that sends nothing under the node's lock, even after the node has stopped.
 func (n *Node) Inspect(look func(now clock.Time)) {
-	n.mu.Lock()
+	n.lock()
 	defer n.mu.Unlock()
 	look(clock.Now())
 	n.commitAudit()

@@ -101,7 +101,7 @@ const (
 
 func (s *search) rank(g *gateway) rank {
 	switch {
-	case g.silent():
+	case g.silent() && !s.mayBeSwamped(g):
 		return rankSilent
 	case g.retired || g.beat.Draining || g == s.lost: // a drain's cut may come before the beat that tells of it
 		return rankLeaving
@@ -111,12 +111,19 @@ func (s *search) rank(g *gateway) rank {
 		return rankOtherVersion
 	case s.left != nil && s.left.version != "" && g.protocol != s.left.protocol:
 		return rankOtherProtocol
-	case g.state != unknown && !g.beat.Ready:
+	case g.state != unknown && !g.beat.Ready || g.silent():
 		return rankFull
 	case s.clock < g.shunnedUntil:
 		return rankShunned
 	}
 	return rankReady
+}
+
+// mayBeSwamped reports whether a gateway's pulse may be late only for the crowd that this resume is part of.
+// The gateway that has sent the crowd away would keep what came back, even if it is cut off.
+func (s *search) mayBeSwamped(g *gateway) bool {
+	sentAway := s.resuming() && s.lost.alive() && !s.lost.beat.Serving
+	return sentAway && g.state == beating && g.quiet <= s.config.Silence
 }
 
 // compare puts the better gateway first. Resumes come in a crowd whose clients are all waiting, so

@@ -1,0 +1,22 @@
+# A crowd of resumes was thrown back and forth
+
+**Found by** a model tester, with 160 stages, 6,000 streams, two gateways and proxies. a027db7 has both bugs.
+
+**How it showed.** One gateway was killed and started again at once. All streams, the survivor's too, got a tenth of their tokens for up to 52 s, and up to 701 requests failed. One run had 45,000 resumes. And of the streams that a cut-off or draining gateway sent away, hundreds or thousands came back to it, and waited for the whole cut.
+
+**Causes.**
+
+- 2,100 request goroutines stood at the gateway's lock, and its pulse, links and lease stood behind them for up to 1.2 s. No single turn was long. The proxy took the gateway for frozen, and moved all its streams to the other, which then did the same.
+- The proxy put a gateway whose pulse was 150 ms late after the one that had sent the stream away. That one keeps what comes back.
+- A gateway that was cut off went on admitting, since among 160 holders some were not suspected yet.
+- Cancelling thousands of streams took it 200 ms. That counts as a sleep, which starts each silence anew, and no stream was left to show the cut. So it took itself for well for 0.5 to 2 s, just as the resumes came.
+
+**Fix.** At most 256 requests wait at the lock, and whoever has the lock next reads the pulse. A resume tries a late gateway before the one that sent it away. A gateway that cannot serve is no witness against another. One that sends streams away admits none, and stays cut off until a holder answers.
+
+**Tests.** `TestACrowdDelaysNoSignOfLifeAndFewOtherEvents`, `TestAResumeTriesALateGatewayBeforeTheOneThatSentItAway`, `TestAGatewayThatCannotServeIsNoReasonToLeaveALateOne` and `TestAGatewayThatHasSentItsClientsAwayAdmitsNoneUntilItHearsAgain`. Each of the six rules was taken out, and a test failed.
+
+On the tester's rig, with eight cores of a busy host and 1.6 s between tokens, one run then had two kills, two cuts, two drains and a freeze. Most moved all 6,000 streams. No request failed, and the longest waits between two tokens were 3.3 to 5.6 s. Cuts had cost 13 to 30 s.
+
+**Cost.** A resume from a draining gateway may spend 350 ms on one that has just frozen. A stream on a frozen gateway waits there while no other can serve.
+
+**What failed.** The limit at the lock alone ended the bouncing after a kill, but pulses still came up to 350 ms late, and cuts were as bad as before. The proxy's rules alone changed nothing, since the cut-off gateway said that it was well. My first guess for that was a holder that had not been asked yet. A longer freeze limit at the proxy was not tried: a crowd of separate clients cannot see how many resume.
