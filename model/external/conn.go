@@ -190,6 +190,7 @@ func (c *conn) readReplies() error {
 // noteUnread follows the error that ended reading. A socket that is closed unread is reset, unless
 // a process that the engine started still holds it.
 func (c *conn) noteUnread(err error) {
+	_ = c.socket.CloseWrite() // or a request that is written after this look would count as read
 	unread := errors.Is(err, syscall.ECONNRESET)
 	if socket, err := c.socket.SyscallConn(); err == nil {
 		_ = socket.Control(func(fd uintptr) { unread = unread || rawio.Unread(fd) })
