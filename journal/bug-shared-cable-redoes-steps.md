@@ -10,7 +10,7 @@
 
 **Tests.** `TestGatewaysFlappingCableCostsNoStageItsWork`, `TestOnlyAnotherMachineShowsThatASharedCableWorks` and `TestAFreezeOnTheOnlyOtherMachineIsFoundInTime`. In 300 runs each with cuts of up to 100, 200, 300 and 400 ms, no stage lost its work for silence. On real processes, nine cuts of 350 ms redid 22 steps in both of two runs before the fix, and none after it.
 
-**Cost.** With a gateway on one of two machines, the freeze or silent loss of the whole other machine costs its streams 1.7 to 2.1 s with the usual lease, and 3.2 s with a long one. So does that of a stage which is alone there. A stage among others is found as fast as before, in about 0.2 s. Up to 2.5 s of uncopied work may follow, so with a long lease the worst case is over 5 s. The longest wait in simulated runs with long prompts and large states was 4.1 s.
+**Cost.** With a gateway on one of two machines, the freeze or silent loss of the whole other machine costs its streams 1.7 to 2.1 s with the usual lease, and 3.2 s with a long one. So does that of a stage which is alone there. A stage among others is found as fast as before, in about 0.2 s. Up to 2.5 s of uncopied work may follow, so with a long lease the worst case was over 5 s, [until the wait made room for it](bug-wait-for-the-cable-outlasts-promise.md). The longest wait in simulated runs with long prompts and large states was 4.1 s.
 
 **What did not work.** Waiting only 1.8 s, as for lost packets, would have left room for that worst case. It still lost work in 31 runs of 100.
 

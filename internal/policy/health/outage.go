@@ -3,6 +3,7 @@ package health
 import (
 	"iter"
 	"slices"
+	"time"
 
 	"fernhollow.example/baton/internal/runtime/clock"
 )
@@ -16,13 +17,31 @@ func (d *Detector) excusedByOutage(h *Holder, now clock.Time) bool {
 	// While anyone answers, the others may as well be lost, so one silence shows only one outage, unless the directory is silent too.
 	if d.probes.unansweredAt == now || (!h.excused || d.directoryLateAt == now) && d.othersSilent(h, now) {
 		d.outageAt, h.excused = now, true
-		if d.directoryLateAt == now {
+		// A machine that is silent alone may have taken the directory's leader along. An election is over sooner than this.
+		if d.directoryLateAt == now && (!d.ownWitness(h) || h.Link.Silence(now) >= maxTimeout) {
 			h.explained = h.Link.Silence(now)
 		}
 	}
 	// On a lossy cable short outages never stop, so the time between them adds up.
 	lately := h.excused || d.outageAt > 0 && now-d.outageAt < maxTimeout
-	return lately && h.Link.Silence(now)-h.explained < d.config.Permit+maxTimeout || d.mayBeInOutage(h, now)
+	return lately && h.Link.Silence(now)-h.explained < d.patience(h) || d.mayBeInOutage(h, now)
+}
+
+// patience is how long an outage may excuse a holder. Where the loss of one machine looks just like an outage, the promise limits it.
+func (d *Detector) patience(h *Holder) time.Duration {
+	if d.ownWitness(h) {
+		// A stalled link's silence counts from the first poll, which may be a permit after the loss.
+		return min(d.config.Permit+maxTimeout, d.timeToSpare(h.domain)-d.Permit(h))
+	}
+	return d.config.Permit + maxTimeout
+}
+
+// ownWitness reports whether a holder's machine is the only one across the gateway's cable.
+func (d *Detector) ownWitness(h *Holder) bool {
+	for m := range d.witnessesOf(h) {
+		return m == h.domain
+	}
+	return false
 }
 
 // explainSilence puts the time since another machine was last heard down to an outage.
@@ -85,5 +104,5 @@ func (d *Detector) mayBeInOutage(h *Holder, now clock.Time) bool {
 	for m := range d.witnessesOf(h) {
 		asked, heardAt = asked || m.asked, max(heardAt, m.heardAt)
 	}
-	return asked && heardAt <= d.probes.sentAt && now-heardAt < d.config.Permit+maxTimeout
+	return asked && heardAt <= d.probes.sentAt && now-heardAt < d.patience(h)
 }

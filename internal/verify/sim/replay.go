@@ -34,8 +34,8 @@ type replayOptions struct {
 	// load multiplies the streams, and leaves their costs.
 	load float64
 	// shrink divides the bytes of activations and states, which still cost what the real ones would.
-	shrink int
-	lease  time.Duration
+	shrink        int
+	lease, permit time.Duration
 	// check gives the checker the record, which takes much memory.
 	check bool
 	trace io.Writer
@@ -83,7 +83,7 @@ func (w *workload) setup(options replayOptions) setup {
 	}
 	return setup{
 		disks: true, keepTurns: 5 * time.Minute, cores: cores, lease: options.lease,
-		stages: c.Stages, window: holder.DefaultWindow / options.shrink, memory: int64(memory), permit: steer.DefaultPermit,
+		stages: c.Stages, window: holder.DefaultWindow / options.shrink, memory: int64(memory), permit: cmp.Or(options.permit, steer.DefaultPermit),
 		stepDelay: milliseconds(c.StepDelayMS), cost: times(positionCost(c.Work), 1/options.scale), costs: costs,
 		byteWeight: float64(options.shrink) / options.scale,
 		device:     device{callCost: milliseconds(c.CallCostMS), exportCost: milliseconds(c.ExportCostMS)}, latency: 100 * time.Microsecond, vouches: true,
