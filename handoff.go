@@ -18,7 +18,8 @@ const (
 	// a few milliseconds, where a crowd of them would queue for the other gateways' cores.
 	handOffTime = 450 * time.Millisecond
 	// returnTime is how long a gateway stays after a hand-off, for clients that can reach no other.
-	returnTime = 250 * time.Millisecond
+	// It outlasts the 350 ms in which they find that the other has frozen.
+	returnTime = 750 * time.Millisecond
 	// retryTime is how long it waits for the next try of such a client, whose stream has broken. It outlasts Retry-After.
 	retryTime = 2 * time.Second
 )

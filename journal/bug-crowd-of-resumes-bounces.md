@@ -11,12 +11,14 @@
 - A gateway that was cut off went on admitting, since among 160 holders some were not suspected yet.
 - Cancelling thousands of streams took it 200 ms. That counts as a sleep, which starts each silence anew, and no stream was left to show the cut. So it took itself for well for 0.5 to 2 s, just as the resumes came.
 
-**Fix.** At most 256 requests wait at the lock, and whoever has the lock next reads the pulse. A resume tries a late gateway before the one that sent it away. A gateway that cannot serve is no witness against another. One that sends streams away admits none, and stays cut off until a holder answers.
+**Fix.** At most 256 requests wait at the lock, and whoever has the lock next reads the pulse. A resume tries a gateway that is late, but not yet frozen, before the draining one that sent it away. That one stays 750 ms for it. A gateway that is cut off admits nothing, and stays cut off until a holder answers.
 
-**Tests.** `TestACrowdDelaysNoSignOfLifeAndFewOtherEvents`, `TestAResumeTriesALateGatewayBeforeTheOneThatSentItAway`, `TestAGatewayThatCannotServeIsNoReasonToLeaveALateOne` and `TestAGatewayThatHasSentItsClientsAwayAdmitsNoneUntilItHearsAgain`. Each of the six rules was taken out, and a test failed.
+**Tests.** `TestACrowdDelaysNoSignOfLifeAndFewOtherEvents`, `TestAResumeTriesALateGatewayBeforeTheOneThatDrains`, `TestADrainWaitsForAClientThatTriesAFrozenGatewayFirst` and `TestAGatewayThatHasSentItsClientsAwayAdmitsNoneUntilItHearsAgain`. Each rule was taken out, and a test failed.
 
 On the tester's rig, with eight cores of a busy host and 1.6 s between tokens, one run then had two kills, two cuts, two drains and a freeze. Most moved all 6,000 streams. No request failed, and the longest waits between two tokens were 3.3 to 5.6 s. Cuts had cost 13 to 30 s.
 
-**Cost.** A resume from a draining gateway may spend 350 ms on one that has just frozen. A stream on a frozen gateway waits there while no other can serve.
+**Cost.** A resume from a draining gateway may spend 350 ms on one that has just frozen. A gateway's drain that hands streams off takes 0.5 s longer.
 
 **What failed.** The limit at the lock alone ended the bouncing after a kill, but pulses still came up to 350 ms late, and cuts were as bad as before. The proxy's rules alone changed nothing, since the cut-off gateway said that it was well. My first guess for that was a holder that had not been asked yet. A longer freeze limit at the proxy was not tried: a crowd of separate clients cannot see how many resume.
+
+The first fix made two bugs, which the next model tester found. A resume tried a frozen gateway for 350 ms, and the draining one left after 250, so its streams failed. And a gateway that said that it could not serve was no witness against a silent one. But one with no tokenizer takes resumes, and behind a load balancer the pulse speaks for one gateway only, so streams waited on a frozen gateway until they failed. That rule is gone (`TestAFrozenGatewayIsLeftForOneThatTakesOnlyResumes`).

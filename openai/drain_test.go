@@ -144,3 +144,19 @@ func TestAFullGatewayTakesAsManyResumesAgain(t *testing.T) {
 	wantSame(t, full.post(body, cursorHeader, first.Header.Get(startHeader)).StatusCode, http.StatusOK)
 	full.post(body, cursorHeader, second.Header.Get(startHeader)).wantError(http.StatusTooManyRequests, "overloaded")
 }
+
+// A client needs about 450 ms to find that the other gateway has frozen.
+func TestADrainWaitsForAClientThatTriesAFrozenGatewayFirst(t *testing.T) {
+	c := newCluster(t).start(1)
+	_, leaving := c.front(), c.front()
+	release := c.holdAt(1)
+	body := ask(`"prompt":"hi","max_tokens":8,"stream":true,"resumable":true`)
+	first := leaving.post(body, startHeader, "keep")
+	began := time.Now()
+	leaving.gateway.Drain()
+	first.cursorsUntilCut()
+	release()
+	if err := leaving.gateway.Wait(); err != nil || time.Since(began) < 600*time.Millisecond {
+		t.Errorf("it left after %v with %v", time.Since(began), err)
+	}
+}

@@ -120,10 +120,9 @@ func (s *search) rank(g *gateway) rank {
 }
 
 // mayBeSwamped reports whether a gateway's pulse may be late only for the crowd that this resume is part of.
-// The gateway that has sent the crowd away would keep what came back, even if it is cut off.
+// The draining gateway that has sent the crowd away would keep what came back.
 func (s *search) mayBeSwamped(g *gateway) bool {
-	sentAway := s.resuming() && s.lost.alive() && !s.lost.beat.Serving
-	return sentAway && g.state == beating && g.quiet <= s.config.Silence
+	return s.resuming() && s.lost.beat.Draining && g.state == beating && g.quiet <= s.freeze
 }
 
 // compare puts the better gateway first. Resumes come in a crowd whose clients are all waiting, so

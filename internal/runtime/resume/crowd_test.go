@@ -6,37 +6,38 @@ import (
 	"time"
 )
 
-// A gateway that drains or is cut off keeps what comes back to it.
-func TestAResumeTriesALateGatewayBeforeTheOneThatSentItAway(t *testing.T) {
-	for name, test := range map[string]struct {
-		says beat
-		late time.Duration
+// A draining gateway keeps what comes back to it, and leaves 750 ms after its last cut.
+func TestAResumeTriesALateGatewayBeforeTheOneThatDrains(t *testing.T) {
+	for _, test := range []struct {
+		cutAfter, lateFor time.Duration
+		posts             int
 	}{
-		"draining": {beat{Draining: true}, 450 * ms},
-		"cut off":  {beat{}, 2 * time.Second},
+		{250 * ms, 450 * ms, 1},
+		{250 * ms, time.Minute, 2},
+		{650 * ms, time.Minute, 2},
 	} {
 		synctest.Test(t, func(t *testing.T) {
 			a, b := newFake(), newFake()
-			a.cutsAfter = 250 * ms
+			a.cutsAfter = test.cutAfter
 			s := openAt(t, newPool(t, direct(a, b)), b)
-			a.with(func() { a.beat, a.cutsAfter = test.says, 0 })
+			a.with(func() { a.beat, a.cutsAfter = beat{Draining: true}, 0 })
 			b.freeze()
-			time.AfterFunc(test.late, b.thaw)
-			wantWhole(t, s, 1)
-			if a.postCount() != 1 {
-				t.Errorf("the resume went back to the gateway that is %s", name)
+			defer time.AfterFunc(test.lateFor, b.thaw).Stop()
+			wantBetween(t, wantWhole(t, s, 1), 0, 650*ms)
+			if a.postCount() != test.posts {
+				t.Errorf("%+v: the draining gateway got %d requests", test, a.postCount())
 			}
 		})
 	}
 }
 
-func TestAGatewayThatCannotServeIsNoReasonToLeaveALateOne(t *testing.T) {
+// One that has lost its tokenizer says that it does not serve, and still takes resumes.
+func TestAFrozenGatewayIsLeftForOneThatTakesOnlyResumes(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		a, b := newFake(), newFake()
 		s := openAt(t, newPool(t, direct(a, b)), b)
 		b.with(func() { b.beat = beat{} })
 		time.AfterFunc(200*ms, a.freeze)
-		time.AfterFunc(2*time.Second, a.thaw)
-		wantWhole(t, s, 0)
+		wantBetween(t, wantWhole(t, s, 1), 0, time.Second)
 	})
 }

@@ -88,9 +88,6 @@ func (g *gateway) alive() bool {
 	return g.state == pulseless || g.state == beating && g.quiet <= 2*tick
 }
 
-// unable reports whether the gateway says that it can serve nobody. One that drains still takes resumes in need.
-func (g *gateway) unable() bool { return g.state == beating && !g.beat.Serving && !g.beat.Draining }
-
 // silent reports whether the gateway is gone, or has missed enough beats to be asked last.
 func (g *gateway) silent() bool { return g.state == down || g.state != pulseless && g.quiet > 3*tick }
 

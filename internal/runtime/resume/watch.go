@@ -18,8 +18,9 @@ const (
 //
 // Time is counted in ticks, so a process that was itself frozen has seen no silence.
 //
-// Nobody is blamed unless some gateway that could take the stream has been answering for a while. If all are silent
-// or cannot serve, there is nowhere to go, and hanging up would only throw away generations that may be about to go on.
+// Nobody is blamed unless some gateway of the same model has been answering for a while. If all are silent, the
+// cluster is paused or we are cut off. There is then nowhere to go, and hanging up would only throw
+// away generations that may be about to go on.
 type watch struct {
 	config Config
 	freeze time.Duration // the silence after which a gateway counts as frozen
@@ -74,7 +75,7 @@ func (w *watch) look() {
 		if min(g.quiet, w.clock-g.dialledAt) > pulseTimeout {
 			g.hangUpPulse(errSilent)
 		}
-		if g.alive() && !g.unable() {
+		if g.alive() {
 			answering[g.serves.Model] = true
 		}
 	}
