@@ -40,9 +40,9 @@ func TestAKillASecondBarsNoPopularPrompt(t *testing.T) {
 
 func TestSixLostReplicasEndNoRequest(t *testing.T) {
 	failed := 0
-	for seed := range uint64(100) {
+	for seed := range uint64(200) {
 		s := newSeededScript(t, seed, replicas(8), func(s *setup) {
-			s.standby = placement.ByBudget
+			s.standby = []placement.Standby{placement.ByBudget, placement.Never}[seed/100] // a standby saves most by itself
 			s.hosts, s.device.callCost = []int{0, 8}[seed%2], []time.Duration{0, 5 * time.Millisecond, 40 * time.Millisecond}[seed%3]
 		})
 		c := s.request(500, 30)
@@ -52,7 +52,7 @@ func TestSixLostReplicasEndNoRequest(t *testing.T) {
 		s.expect(c.err == nil, "seed %d: it ended with: %v", seed, c.err)
 		failed += countFailed(s.clients)
 	}
-	measured(t, "%d of 100 requests failed", failed)
+	measured(t, "%d of 200 requests failed", failed)
 }
 
 func TestErrorsThatNoOnePositionExplainsEndNoRequest(t *testing.T) {
