@@ -247,8 +247,9 @@ func (h *Holder) activate(spare *binding, m *wire.Activate, now clock.Time) {
 	b := h.inheritResults(spare, m, now)
 	h.stopUnloading(b, now)
 	h.count(b, -1, now)
+	b.putOff = b.putOff || b.offered && b.role == wire.Rebuilding // a spare's place in line is behind every stream's rebuild
 	b.role, b.readyAt, b.cold = wire.Current, -1, false
-	b.urgent = b.urgent && b.known > b.prompt // the rest of a new prompt waits in line with the others
+	b.urgent = b.known > b.prompt // the rest of a new prompt waits in line with the others, but not that of a stream's history
 	b.resume, b.consumed = max(m.Resume, m.Consumed.Length, b.in.Cursor), m.Consumed
 	b.target, b.workSince, b.workFrom = max(b.resume, b.known), now, b.log.Len()
 	h.count(b, +1, now)

@@ -250,6 +250,8 @@ func (h *Holder) Message(s *link.Session, bytes []byte, now clock.Time) error {
 		h.with(m.Binding, func(b *binding) { h.unbind(b, m, now) })
 	case *wire.Load:
 		h.with(m.Binding, func(b *binding) { h.load(b, m.Haste, now) })
+	case *wire.LeaveDisk:
+		h.with(m.Binding, func(b *binding) { h.leaveDisk(b, now) })
 	case *wire.TopUp:
 		h.with(m.Binding, func(b *binding) { h.topUp(b, m.Length) })
 	case *wire.Charge:

@@ -132,7 +132,7 @@ func (h *Holder) rebuildsAhead(waiting *binding) bool {
 	ahead := 0
 	for _, b := range h.bindings {
 		if h.workOf(b) == Rebuild && b.room > 0 && b.role == wire.Current && b.target <= 2*waiting.target {
-			ahead += b.target - b.log.Len()
+			ahead += min(b.target, b.room) - b.log.Len() // for the rest it waits for memory itself
 		}
 	}
 	return ahead > waiting.target/2

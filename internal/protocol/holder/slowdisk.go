@@ -3,6 +3,7 @@ package holder
 import (
 	"time"
 
+	"fernhollow.example/baton/internal/protocol/wire"
 	"fernhollow.example/baton/internal/runtime/clock"
 )
 
@@ -34,5 +35,24 @@ func (h *Holder) judgePageIn(b *binding, now clock.Time) {
 		h.memory.slowDisk.passOver(now)
 	} else {
 		h.memory.slowDisk.rest = 0
+	}
+	if later := h.config.Spec.Stages - 1 - h.config.Stage; read*time.Duration(later) > max(2*h.rebuildTime(b), maxMemoryWait) {
+		h.reportDisk(b)
+	}
+}
+
+// reportDisk has a binding's other stages leave their disks too.
+func (h *Holder) reportDisk(b *binding) {
+	if b.owner != nil {
+		h.unflushed = true
+		h.coder.Send(b.owner.link, &wire.LeaveDisk{Ref: wire.Ref{Binding: b.principal().id}})
+	}
+}
+
+// leaveDisk gives up what a binding has on the disk, so that it is rebuilt instead.
+func (h *Holder) leaveDisk(b *binding, now clock.Time) {
+	h.memory.slowDisk.passOver(now)
+	if b.pagingOut || b.paged && !b.stateless {
+		h.handBack(b, now)
 	}
 }

@@ -261,10 +261,9 @@ func (h *Holder) readTime(b *binding) time.Duration {
 
 func (h *Holder) giveUpReading(b *binding, now clock.Time) {
 	if b.paged {
-		h.store.RestDisk(now) // or it might be paged out again before it has had a token
-		h.memory.slowDisk.passOver(now)
 		b.queued = false
-		h.handBack(b, now)
+		h.reportDisk(b)
+		h.leaveDisk(b, now)
 	} else {
 		h.giveUp(b, wire.Unreadable, now)
 	}

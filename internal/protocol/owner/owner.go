@@ -178,6 +178,8 @@ func (o *Owner) Message(s *link.Session, bytes []byte, now clock.Time) error {
 		o.with(m.Binding, func(b *Binding) { o.takeYielded(b, m, now) })
 	case *wire.Requeue:
 		o.with(m.Binding, func(b *Binding) { b.takeRequeue(m) })
+	case *wire.LeaveDisk:
+		o.with(m.Binding, func(b *Binding) { o.takeLeaveDisk(b, now) })
 	case *wire.Sealed:
 		o.with(m.Reader, func(b *Binding) { o.takeSealed(b, m, now) })
 	case *wire.Dropped:

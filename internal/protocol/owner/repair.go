@@ -201,6 +201,7 @@ func (o *Owner) takeReused(b *Binding, m *wire.Reused, now clock.Time) {
 
 func (o *Owner) takeYielded(b *Binding, m *wire.Yielded, now clock.Time) {
 	if m.Stateless && b.role == wire.Current {
+		b.giveUpLaterState()
 		o.HandOver(b.generation, b.stage, reasons[wire.Full], true, now)
 		o.handOverStateless(b.generation, now)
 	}

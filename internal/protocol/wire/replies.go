@@ -261,6 +261,12 @@ func (m *Requeue) fields(c *codec.Codec) {
 	c.Bool(&m.Stateless)
 }
 
+// LeaveDisk says that a holder's disk does not give a generation's turn back in time. The owner passes it on to the
+// other stages, which would otherwise each find the same only once the one before had been rebuilt.
+type LeaveDisk struct{ Ref }
+
+func (*LeaveDisk) kind() uint8 { return kindLeaveDisk }
+
 // Sealed says that a reader accepts no more from a source.
 type Sealed struct {
 	Pair

@@ -69,6 +69,7 @@ const (
 	kindHalting
 	kindEnding
 	kindTaken
+	kindLeaveDisk
 )
 
 var makers = [...]func() Message{
@@ -83,7 +84,7 @@ var makers = [...]func() Message{
 	kindSecured: maker[Secured], kindRepeat: maker[Repeat], kindGrant: maker[Grant], kindRequeue: maker[Requeue],
 	kindTopUp: maker[TopUp], kindLocate: maker[Locate], kindLocated: maker[Located], kindRemnant: maker[Remnant],
 	kindInherited: maker[Inherited], kindDetour: maker[Detour], kindHalting: maker[Halting], kindEnding: maker[Ending],
-	kindTaken: maker[Taken],
+	kindTaken: maker[Taken], kindLeaveDisk: maker[LeaveDisk],
 }
 
 func maker[T any, P interface {

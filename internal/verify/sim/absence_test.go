@@ -10,6 +10,7 @@ import (
 	"fernhollow.example/baton/internal/protocol/owner"
 	"fernhollow.example/baton/internal/protocol/wire"
 	"fernhollow.example/baton/internal/verify/audit"
+	"fernhollow.example/baton/internal/verify/known"
 	"fernhollow.example/baton/model"
 )
 
@@ -316,4 +317,16 @@ func afterLongAbsence(t *testing.T, change func(*setup), resumes bool) (*script,
 		wake()
 	}
 	return s, c
+}
+
+// Every process loses its name, and with it the results of the positions that are on their way through the stages.
+func TestKnownAWipedDirectoryRedoesSteps(t *testing.T) {
+	s := newScript(t)
+	s.plainStreams(8, 100)
+	wipe(s.world, nil)
+	var verdict error
+	if redone := s.finish().RedoneSteps; redone > 0 {
+		verdict = fmt.Errorf("%d steps ran again", redone)
+	}
+	known.Fails(t, "wipe-redoes-steps", verdict)
 }
