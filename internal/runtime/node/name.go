@@ -239,6 +239,7 @@ func (n *Node) LeaveFor(ctx context.Context, reason error) {
 	var lease directory.Lease
 	n.Do(func(now clock.Time) {
 		n.config.Reclaim = false
+		n.noteLeaving(now)
 		n.links.Retire(now)
 	})
 	n.Until(ctx, func(now clock.Time) bool {

@@ -211,6 +211,12 @@ func (n *Node) Inspect(look func(now clock.Time)) {
 	n.commitAudit()
 }
 
+func (n *Node) noteLeaving(now clock.Time) {
+	if n.config.Audit != nil {
+		n.config.Audit.Record(audit.Event{Kind: audit.Leaving, At: now})
+	}
+}
+
 func (n *Node) commitAudit() {
 	if n.config.Audit != nil {
 		n.config.Audit.Commit()
@@ -274,6 +280,7 @@ func (n *Node) Stop(reason error) {
 	}
 	n.stopped = true
 	n.alarm.Close()
+	n.noteLeaving(clock.Now())
 	n.stopInstance(clock.Now())
 	if n.lease != nil {
 		n.lease.Abandon()

@@ -23,7 +23,7 @@ func (c *Checker) failed(g *generation, b *binding) bool {
 // outOfReach reports whether an owner had a true cause to do without a holder at some time.
 // A dead link to another stage is one only if the holder was given up for that.
 func (c *Checker) outOfReach(holder, owner *Process, at clock.Time, deadLink bool) bool {
-	if !c.options.AllFaults || holder == nil || !holder.Drained && holder.end-c.slack(holder, owner) <= at {
+	if !c.options.AllFaults || holder == nil || !holder.Drained && min(holder.left, holder.end)-c.slack(holder, owner) <= at {
 		return true
 	}
 	return slices.ContainsFunc(c.options.Faults, func(f Fault) bool {

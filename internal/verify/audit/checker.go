@@ -58,6 +58,7 @@ func (c *Checker) AddFault(f Fault) { c.options.Faults = append(c.options.Faults
 type Process struct {
 	// Drained means that it chose when to end, so that its end is no loss. Older records do not say.
 	Drained bool
+	left    clock.Time // when it stopped serving
 
 	checker *Checker
 	machine string
@@ -93,7 +94,7 @@ func (m moment) precedes(other moment) bool {
 
 // Process adds a process to the record.
 func (c *Checker) Process(machine string, pid int) *Process {
-	p := &Process{checker: c, machine: machine, pid: pid, end: never}
+	p := &Process{checker: c, machine: machine, pid: pid, end: never, left: never}
 	c.processes = append(c.processes, p)
 	c.report.Records++
 	return p
@@ -106,6 +107,10 @@ func (p *Process) Record(e Event) {
 	p.last = moment{p, c.report.Events, e.At}
 	if e.Kind == Claimed {
 		c.claims[e.Name] = append(c.claims[e.Name], claim{e.Epoch, e.At, e.Until, p})
+		return
+	}
+	if e.Kind == Leaving {
+		p.left = min(p.left, e.At)
 		return
 	}
 	if r := c.remains[e.Generation]; r != nil && e.Kind == Freed && r.free(&e, p.last) {

@@ -13,6 +13,8 @@ type Kind uint8
 const (
 	// Claimed: the directory granted Epoch of Name. The grant lies between At and Until.
 	Claimed Kind = iota + 1
+	// Leaving: the node is about to tell its peers that it serves no more. Its record may end much later. Older records lack it.
+	Leaving
 )
 
 // Events of an owner. All have Generation.
