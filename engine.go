@@ -16,8 +16,9 @@ const waitingEvery = 10 * time.Second
 // preparedEngine is an engine that is loaded and warm.
 type preparedEngine struct {
 	engine model.Engine
-	sample string        // as in roster.Info
-	pace   time.Duration // of its warm-up, or 0
+	sample string // as in roster.Info
+	// pace and call are the times of its warm-up, or 0.
+	pace, call time.Duration
 }
 
 // awaitEngine loads the stage's engine and warms it up, for as long as that takes. If ctx ends
@@ -60,7 +61,7 @@ func (p *process) prepareEngine(config StageConfig, spec model.Spec, lost func(c
 		life := watched.Lifetime()
 		defer context.AfterFunc(life, func() { lost(context.Cause(life)) })()
 	}
-	prepared.pace, err = warmup.Run(prepared.engine, spec, stage)
+	prepared.pace, prepared.call, err = warmup.Run(prepared.engine, spec, stage)
 	switch {
 	case errors.Is(err, model.ErrEngineLost):
 		return prepared, fmt.Errorf("warm up stage %d: %w", stage, err)

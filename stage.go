@@ -114,7 +114,7 @@ func StartStage(ctx context.Context, config StageConfig) (*Stage, error) {
 	settings := holder.Config{
 		Spec: spec, Stage: config.Stage, Memory: config.Memory, KeepTurns: config.KeepTurns, Cores: runtime.NumCPU(),
 		CPUTimes: cputime.Read, IdleTime: cputime.Idle, Window: holder.DefaultWindow, Audit: p.recorder(), Logger: p.config.Logger,
-		WarmUpPace: prepared.pace,
+		WarmUpPace: prepared.pace, WarmUpCall: prepared.call,
 	}
 	if limited, ok := prepared.engine.(model.Limited); ok {
 		settings.Limits = limited.Limits()

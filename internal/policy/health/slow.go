@@ -82,6 +82,9 @@ func (d *Detector) costly(h *Holder) bool {
 			return false
 		}
 		usual, known := d.peersTime(h, positions)
+		if !known {
+			usual, known = d.warmUpTime(h, positions)
+		}
 		return known && took > costFactor*usual
 	}
 	return h.Link.Running() > 0 && (excessive(r.RecentTime, r.RecentPositions) || excessive(r.LatestTime, r.LatestPositions))
@@ -94,6 +97,14 @@ func (d *Detector) peersTime(h *Holder, positions int) (time.Duration, bool) {
 		scaled := c.RecentTime * time.Duration(positions) / time.Duration(max(c.RecentPositions, 1))
 		scaled = min(scaled, c.Call+wire.PositionDoubt*c.Position*time.Duration(positions)) // a fixed cost does not grow
 		return max(c.RecentTime, scaled, c.Position*time.Duration(positions)), other != h && c.RecentPositions > 0
+	})
+}
+
+// warmUpTime is peersTime for when no peer has run anything yet.
+func (d *Detector) warmUpTime(h *Holder, positions int) (time.Duration, bool) {
+	return d.median(d.byStage[h.Stage], func(other *Holder) (time.Duration, bool) {
+		r := &other.Report
+		return r.WarmUpCall + wire.PositionDoubt*r.WarmUpPace*time.Duration(positions), other != h && r.WarmUpCall > 0
 	})
 }
 

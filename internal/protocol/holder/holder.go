@@ -38,8 +38,8 @@ type Config struct {
 	Spec   model.Spec
 	Stage  int
 	Limits model.Limits
-	// WarmUpPace is as in wire.Report.
-	WarmUpPace time.Duration
+	// WarmUpPace and WarmUpCall are as in wire.Report.
+	WarmUpPace, WarmUpCall time.Duration
 	// Memory is the most bytes for state, logs and the store.
 	Memory int64
 	// Disk takes what the store need not keep in memory. It may be nil.

@@ -138,6 +138,7 @@ func (h *Holder) report(o *owner, now clock.Time) {
 	report.Term, report.Others, report.Cores = o.term, h.stats.Live-o.live, h.config.Cores
 	report.Memory, report.Largest, report.Reserved = capacityOf(h.memory.wanted), capacityOf(h.memory.largest), h.stats.ReservedBytes
 	report.Diskless, report.Most, report.WarmUpPace = !h.store.Holds(report.Memory), h.memory.most+r.extras.Notes, h.config.WarmUpPace
+	report.WarmUpCall = h.config.WarmUpCall
 	report.Held, report.Kept, report.Loaded = h.capacity()-h.free()-h.store.Spare(), h.store.Kept(), r.loaded
 	report.Results = h.remnants.bytes
 	report.Unrenewed, report.LeaseLeft = max(h.links.SinceRenewal(now), 0), max(h.links.LeaseLeft(now), 0)

@@ -39,6 +39,8 @@ type Report struct {
 	Longest int64
 	// WarmUpPace is what a position took in the engine's warm-up, or 0 if it had none. It stands in for a Pace of 0.
 	WarmUpPace time.Duration
+	// WarmUpCall is the quickest call of that warm-up.
+	WarmUpCall time.Duration
 
 	Costs
 	// Backlog is the time that the waiting prompts and rebuilds will take.
@@ -118,6 +120,7 @@ func (m *Report) fields(c *codec.Codec) {
 	}
 	if m.Pace == 0 { // so that heartbeats do not carry it for ever
 		c.Span(&m.WarmUpPace)
+		c.Span(&m.WarmUpCall)
 	}
 	for size := range m.Waits {
 		c.Span(&m.Waits[size])

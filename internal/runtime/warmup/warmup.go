@@ -30,18 +30,18 @@ const (
 )
 
 // Run gives an engine a token, two prompts, a copy of a prompt's state, and a batch.
-// It returns the time for a position of a prompt, with its share of a call.
-func Run(engine model.Engine, spec model.Spec, stage int) (pace time.Duration, err error) {
+// It returns the time for a position of a prompt, with its share of a call, and that of the quickest call.
+func Run(engine model.Engine, spec model.Spec, stage int) (pace, call time.Duration, err error) {
 	err = rehearse(engine, spec, stage, func(r *rehearsal) error {
 		if err := r.warmUp(); err != nil {
 			return err
 		}
-		call := slices.Min(r.took)
+		call = slices.Min(r.took)
 		pace = (r.took[2] - call) / time.Duration(max(r.promptLength()-1, 1))
 		pace = max(pace+call/time.Duration(min(r.limits.Positions, fullCall)), 1)
 		return nil
 	})
-	return pace, err
+	return pace, call, err
 }
 
 func (r *rehearsal) warmUp() error {

@@ -37,7 +37,7 @@ func TestThePaceIncludesAShareOfEachCall(t *testing.T) {
 		{call: time.Second}:                 500 * time.Microsecond,
 	} {
 		synctest.Test(t, func(t *testing.T) {
-			pace, err := warmup.Run(d, model.Spec{Stages: 1, MaxPositions: 4096, Vocabulary: 16}, 0)
+			pace, _, err := warmup.Run(d, model.Spec{Stages: 1, MaxPositions: 4096, Vocabulary: 16}, 0)
 			if err != nil || (pace-want).Abs() > want/10 {
 				t.Errorf("%+v has a pace of %v, %v; want about %v", d, pace, err, want)
 			}
@@ -62,7 +62,7 @@ func (c compiler) Run(batch []model.Step) error {
 func TestThePaceLeavesOutCompiling(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const want = 10 * time.Millisecond
-		pace, err := warmup.Run(compiler{device{position: want}, map[int]bool{}}, model.Spec{Stages: 1, MaxPositions: 4096, Vocabulary: 16}, 0)
+		pace, _, err := warmup.Run(compiler{device{position: want}, map[int]bool{}}, model.Spec{Stages: 1, MaxPositions: 4096, Vocabulary: 16}, 0)
 		if err != nil || (pace-want).Abs() > want/10 {
 			t.Errorf("the pace is %v, %v; want about %v", pace, err, want)
 		}

@@ -249,3 +249,16 @@ func TestAStreamGoesBackToItsSlowHolderIfItsHeirIsLostDuringTheHandover(t *testi
 func TestKnownAnHeirThatIsLostDuringADrainCostsARebuild(t *testing.T) {
 	known.Fails(t, "heir-lost-in-handover", loseHeirInHandover(t, func(s *script, p *process) { drain(s.world, p) }, replicas(3)))
 }
+
+func TestASlowEngineIsLeftForAPeerThatHasRunNothing(t *testing.T) {
+	eachLog(t, func(t *testing.T, change func(*setup)) {
+		t.Helper()
+		s := newScript(t, replicas(2), change)
+		c := s.request(500, 300)
+		s.awaitTokens(c, 20)
+		slow := s.at(c, 1)
+		slow.engine.callCost = 100 * time.Millisecond
+		s.expect(s.runUntil(2*time.Second, func() bool { return s.at(c, 1) != slow }), "the stream stays on the slow engine")
+		s.expect(s.finish().RedoneSteps == 0, "a step ran again")
+	})
+}

@@ -42,7 +42,7 @@ func (p *process) holderConfig() holder.Config {
 		CPUTimes: p.cpuTimes, IdleTime: p.idleTime, Window: w.window, Audit: p, Logger: cmp.Or(w.stageLog, quiet),
 	}
 	if !w.unwarmed {
-		config.WarmUpPace = w.cost
+		config.WarmUpPace, config.WarmUpCall = w.cost, w.device.callCost+w.cost
 	}
 	if p.disk = (disk{process: p, slots: map[int64][]byte{}, readTime: w.readTime, room: cmp.Or(w.diskRoom, math.MaxInt64)}); w.disks {
 		config.Disk = &p.disk
