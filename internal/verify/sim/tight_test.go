@@ -12,12 +12,17 @@ import (
 
 // Each stage has a disk, and the memory for about four of the six streams.
 func TestAKillAfterResumesInTightMemoryCostsUnderFiveSeconds(t *testing.T) {
-	for seed := range 72 {
-		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+	type run struct{ kibibytes, latencyMs, killAfterMs int }
+	runs := []run{{7100, 5, 5}} // few runs fill the memory just as a standby is handed on
+	for i := range 72 {
+		runs = append(runs, run{6300 + 200*(i%36/6), 3 + i%6, 10 + 10*(i/36)})
+	}
+	for _, run := range runs {
+		t.Run(fmt.Sprint(run), func(t *testing.T) {
 			t.Parallel()
 			s := costly(t, replicas(3), func(s *setup) {
 				s.gateways, s.stateBytes, s.activationBytes, s.ownHosts = 2, 128, 64, true
-				s.memory, s.latency = int64(6300+200*(seed%36/6))<<10, time.Duration(3+seed%6)*time.Millisecond
+				s.memory, s.latency = int64(run.kibibytes)<<10, time.Duration(run.latencyMs)*time.Millisecond
 			})
 			first := s.request(6500, 3000)
 			s.awaitTokens(first, 1)
@@ -29,10 +34,13 @@ func TestAKillAfterResumesInTightMemoryCostsUnderFiveSeconds(t *testing.T) {
 				c.hangUp(0)
 				c.connect()
 			}
-			s.runFor(time.Duration(10+10*(seed/36)) * time.Millisecond)
+			s.runFor(time.Duration(run.killAfterMs) * time.Millisecond)
 			s.crash(s.at(s.clients[5], 0), betweenTurns, false, false)
 			s.runFor(10 * time.Second)
 			s.expect(longestWait(s.clients) < 5*time.Second, "a stream waited %v", longestWait(s.clients))
+			for _, c := range s.clients {
+				s.expect(c.err == nil && (c.done || s.now-c.tokenAt < 5*time.Second), "client %d still waits, or ended with %v", c.number, c.err)
+			}
 		})
 	}
 }
