@@ -10,6 +10,6 @@
 
 **Test.** `TestAReplyThatHasHungAnEngineIsTriedApart`.
 
-**Cost.** That reply may wait for the copy to start, and long prompts wait for its second hang.
+**Cost.** That reply may wait for the copy to start, and long prompts wait for its second hang. With an engine that starts slowly, an innocent reply in a call that hung once waited 20 s, not 10.
 
 **Not chosen.** After a crash the reply stays with the engine that runs, since an innocent one would otherwise wait for a start. The other parsers could leave an engine that is slow to answer. But each replays its whole reply where it goes, ahead of all prompts, so one long call would overload the next engine too. That was not tried.

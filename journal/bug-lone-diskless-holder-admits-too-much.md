@@ -10,6 +10,6 @@
 
 **Test.** `TestTheLastHolderWithNoDiskAdmitsOnlyWhatItCanHold`. `TestTurnsOverASlowDiskTakeAboutAsLongAsWithNone` needed the old admission for its run with no disk, so its second request is now a resume. That run's times moved by under 0.1%.
 
-**Cost.** A lone replica with no disk accepts fewer requests whose `max_tokens` is far above their answers.
+**Cost.** A lone replica with no disk accepts fewer requests whose `max_tokens` is far above their answers. A model tester sent short chats with the default `max_tokens` to one with little memory: it served 36 and refused 390, where it had served 147 and refused none.
 
 **Wrong guess.** That this would end [`diskless-turns-crawl`](bug-turns-crawl.md). Its seed passes, but resumes still crawl.
