@@ -23,4 +23,4 @@ The simulator then showed two more causes, each of waits of 8 to 22 s. The heir 
 
 **A wrong guess.** Resting the whole store of every stage made waits of 8 s: chunks that were about to be written kept their memory for those 5 s. Now only new turns stay off the disk.
 
-**What is left** (`bad-disk-slows-turns`). In the tester's case no stream fails now, but the longest wait is still 9 s. With a disk that takes no writes it was 9 s too, since every turn is then a rebuild. With large logs, the stages before the heir refill theirs, and each of those waits for memory. In 24 simulated runs each of hung, damaging and slow disks, 22 of the 72 had a wait of over 5 s, and the worst was 12 s. With small logs 2 had, and the worst was 6 s. No stream failed. `TestKnownTurnsOnABadDiskWaitBehindLargeLogs` shows it.
+**What is left** (`bad-disk-slows-turns`). In the tester's case no stream fails now, but the longest wait is still 9 s. With a disk that takes no writes it was 9 s too, since every turn is then a rebuild. With 4 stages, failing reads and rebuilds of 6 s, the four streams waited 19 to 25 s. The worst one began its stages 6 s apart, perhaps behind the rebuilds of the other three. With large logs, the stages before the heir refill theirs, and each of those waits for memory. In 24 simulated runs each of hung, damaging and slow disks, 22 of the 72 had a wait of over 5 s, and the worst was 12 s. With small logs 2 had, and the worst was 6 s. No stream failed. `TestKnownTurnsOnABadDiskWaitBehindLargeLogs` shows it.
