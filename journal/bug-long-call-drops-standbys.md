@@ -16,8 +16,14 @@
 
 **Cost.** A stuck holder keeps that memory. If it never returns, a stream with no third replica has a standby that is of no use, where it had none.
 
-## Still open
+## A kill during that call
 
-Few of the 15 were traced. In two the kill came while the standby's holder was still in its long call. Nothing tells that from a call that will never return, so the stream is rebuilt at a third replica. Waiting would cost 23 s after a real hang, and was not tried. That is `kill-during-standbys-long-call`: `TestKnownAKillDuringALongCallAtTheStandbyCostsARebuild`.
+Few of the 15 were traced. In two the kill came while the standby's holder was still in its long call. Nothing tells that from a call that will never return, so the standby was dropped for a rebuild at a third replica.
 
-In another, the heir was stuck too before it had made a step, and so left no standby.
+**Fix.** The standby takes over, leaves at once for the rebuild, and stays behind as its standby. The stream goes back if the call ends first. It does so once for each token, or a row of long calls would let no rebuild finish.
+
+**Tests.** `TestAKillDuringALongCallAtTheStandbyCostsUnderFiveSeconds`: the waits were 7 to 15 s. `TestAStreamDoesNotWaitForACallAtItsStandbyThatNeverReturns`.
+
+**Cost.** The rebuild begins two round trips later. After a freeze it begins only once the holder is lost, and behind a large log only 3 s into the call. If the holder sticks again before a token, the rebuild starts afresh.
+
+**Still open,** as `kill-during-standbys-long-call`: `TestKnownAKillDuringALongCallAtTheStandbyCostsARebuild`. Its call has 7 s left, and the only state is inside that engine. Only a second standby could help.

@@ -66,22 +66,53 @@ func (s *Gateway) moveWithoutCopy(p *place) {
 	}
 }
 
-// leaveStandby has a holder that stays in the cluster keep a long stream's state. The move would otherwise use up its only copy.
+// leaveStandby has a holder keep a long stream's state. The move would otherwise use up its only copy.
+// One that drains keeps it only if its heir turns out to lack it.
 func (s *Gateway) leaveStandby(p *place) {
-	stays := p.holder.Verdict != health.Draining && !p.holder.Leaving && !p.plan.record.Pinned()
-	if !stays || p.spare() == nil || !s.wantsStandby(p.g, p.holder) {
+	if p.plan.record.Pinned() || p.spare() == nil || !s.wantsStandby(p.g, p.holder) {
 		return
 	}
+	when := owner.Always
+	if p.holder.Verdict == health.Draining || p.holder.Leaving {
+		if p.spare().Role() != wire.Copying { // the rebuild is meant
+			return
+		}
+		when = owner.IfHeirLacks
+	}
 	if heir := holderOf(p.spare().Peer()); placement.RebuildTime(heir, p.g.Length())+s.fleet.RefillTime(heir) >= maxMovedRebuild {
-		s.StayOn(p.g, p.stage)
+		s.StayOn(p.g, p.stage, when)
 	}
 }
 
-// mayGoBack reports whether a stage is being rebuilt from nothing, while the holder that it left has kept the state.
-// The heir that it was meant for has been lost during the handover.
+// mayGoBack reports whether a stage is being rebuilt, while the holder that it left has kept the state.
+// That holder was stuck, or the heir that the state was meant for has been lost during the handover.
 func (p *place) mayGoBack() bool {
-	spare, rebuilds := p.spare(), p.current.Unproven() && p.current.Copied().Length == 0 && !p.current.Ready()
+	spare, rebuilds := p.spare(), p.current.Unproven() && p.current.Lacks()
 	return rebuilds && spare != nil && spare.Adopted() && holderOf(spare.Peer()).Verdict <= health.Broken && !p.plan.onTrial(p.stage)
+}
+
+// goBack gives up the rebuild.
+func (s *Gateway) goBack(p *place) {
+	s.stagePlan(p.g, p.stage).wentBackAt = p.g.Length()
+	s.HandOver(p.g, p.stage, "its earlier holder still had the state", true, p.now)
+}
+
+// mayOutlastCall reports whether a standby whose holder is stuck takes a lost stage over all the same. It leaves for a rebuild
+// at once, as from any stuck holder, but its state stays. So the stream goes on when either the call or the rebuild ends.
+func (p *place) mayOutlastCall(spare *owner.Binding) bool {
+	lost := p.current.Lost() || p.holder.Verdict >= health.Suspect
+	return lost && spare.Role() == wire.Copying && spare.Call().Steps == 0 && !p.plan.onTrial(p.stage) &&
+		placement.RebuildTime(p.holder, spare.Secured()) >= maxMovedRebuild
+}
+
+// leaveStuck moves a stage off a stuck holder. An heir there leaves its copy behind, but only once for each
+// token, since going back and forth would never finish a rebuild.
+func (s *Gateway) leaveStuck(p *place) {
+	if p.current.Unproven() && p.current.Copied().Length > 0 && s.stagePlan(p.g, p.stage).wentBackAt != p.g.Length() {
+		s.prepareHeir(p, true)
+	}
+	s.leaveStandby(p)
+	s.leaveAtOnce(p, p.holder.Reason)
 }
 
 // drain moves a stage to the process that is taking over its holder's name, or else to its standby.

@@ -50,6 +50,8 @@ type stagePlan struct {
 	unreached *health.Holder
 	// roomlessSince is when a drain first found no memory for the stage, or 0.
 	roomlessSince clock.Time
+	// wentBackAt is the history's length when a rebuild was last given up for the holder before.
+	wentBackAt int
 }
 
 // foundCopy is the longest standby that a resume's questions have found.

@@ -87,12 +87,11 @@ func (s *Gateway) reconcileStage(p *place) {
 		if s.health.Trusted() || verdict == health.Gone || p.current.Peer().Revoked() {
 			s.prepareHeir(p, false)
 		}
-	case p.mayGoBack() && !s.health.Stuck(holderOf(p.spare().Peer())):
-		s.HandOver(p.g, p.stage, "its earlier holder still had the state", true, p.now)
+	case p.mayGoBack() && p.spare().Kept() && !s.health.Stuck(holderOf(p.spare().Peer())):
+		s.goBack(p)
 	case verdict == health.Broken && s.health.Stuck(p.holder):
 		if p.spare() != nil || s.mayRebuildEarly(p) || p.holder.Report.Running > dearRebuildAfter {
-			s.leaveStandby(p)
-			s.leaveAtOnce(p, p.holder.Reason)
+			s.leaveStuck(p)
 		}
 	case s.cutOff(p):
 		s.leaveAtOnce(p, deadLink)
@@ -124,7 +123,7 @@ func (s *Gateway) worthKeeping(p *place, spare *owner.Binding) bool {
 	case p.current.Lost() && spare.Role() == wire.Copying && p.g.Fresh() && movable(p.g, p.holder) && s.unreachable(p, h):
 		return false // it saves little, and could pass nothing on
 	case !p.current.Serving() || p.holder.Verdict >= health.Suspect:
-		return !s.health.Stuck(h) || !s.health.HasPeer(h) // it is all that there is
+		return !s.health.Stuck(h) || !s.health.HasPeer(h) || p.mayOutlastCall(spare) // it is all that there is
 	case p.mayGoBack():
 		return true
 	case spare.Role() == wire.Rebuilding && (p.holder.Verdict == health.Serving || p.holder.Leaving && p.g.Fresh() && !p.plan.record.Pinned()):

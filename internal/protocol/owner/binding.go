@@ -51,7 +51,7 @@ type Binding struct {
 	phase      phase
 	reason     string // why it is being replaced
 	abrupt     bool
-	staysOn    bool       // see StayOn
+	stay       Stay
 	leftAt     clock.Time // when it last changed its phase
 	trial      wire.Trial
 	untried    bool // it began a rebuild before its trial, and has announced no call since
@@ -89,6 +89,7 @@ type Copied struct {
 	Whole, Imported bool
 	imports         bool // from its start
 	reused, found   int  // positions that it began with, and those from a store
+	inherited       int  // see wire.Reused
 }
 
 // Loss is how a binding ended unasked.

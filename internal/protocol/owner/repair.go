@@ -108,7 +108,7 @@ func (o *Owner) activate(g *Generation, stage int, order wire.Activate, now cloc
 	} else {
 		o.counts.Handovers++
 	}
-	if old.staysOn && old.phase == yielded && old.final > 0 && !slot.reserveFitsSpare() {
+	if old.staysOn(b) && !slot.reserveFitsSpare() {
 		o.forget(old, now)
 		defer o.demote(old, order.Resume, now)
 	}
@@ -181,8 +181,11 @@ func (o *Owner) takeReady(b *Binding, m *wire.Ready) {
 
 func (o *Owner) takeReused(b *Binding, m *wire.Reused, now clock.Time) {
 	if b.copied.Length > 0 && !m.Heir {
-		b.copied.reused, b.copied.found = m.Length, m.Found
+		b.copied.reused, b.copied.found, b.copied.inherited = m.Length, m.Found, m.Inherited
 		b.noteHeadStart()
+		if current := b.generation.slots[b.stage].current; b.Kept() && current.Unproven() && current.Lacks() {
+			o.config.Policy.Changed(b.generation)
+		}
 		return
 	}
 	slot := &b.generation.slots[b.stage]

@@ -68,8 +68,34 @@ func (g *Generation) Held() bool { return g.held > 0 }
 // Offered is how much of the history the first stage may read.
 func (g *Generation) Offered() int { return g.history.Len() - g.held }
 
-// StayOn has a stage's current binding become the standby of its heir, once it has handed back.
-func (o *Owner) StayOn(g *Generation, stage int) { g.slots[stage].current.staysOn = true }
+// Stay says when a binding that has handed back becomes the standby of its heir.
+type Stay uint8
+
+// The zero Stay is never.
+const (
+	IfHeirLacks Stay = iota + 1 // see [Binding.Lacks]
+	Always
+)
+
+// StayOn sets that for a stage's current binding.
+func (o *Owner) StayOn(g *Generation, stage int, when Stay) { g.slots[stage].current.stay = when }
+
+// staysOn reports whether a binding that is being replaced is to be the standby, and has state for that.
+func (b *Binding) staysOn(heir *Binding) bool {
+	asked := b.stay == Always || b.stay == IfHeirLacks && heir.Lacks()
+	return asked && b.phase == yielded && (b.final > 0 || b.secured > 0)
+}
+
+// Lacks reports whether a spare, or an heir that has made no step, has most of the history to compute.
+func (b *Binding) Lacks() bool {
+	if b.copied.Length == 0 {
+		return !b.ready
+	}
+	return !b.copied.Whole && 2*max(b.secured, b.copied.inherited) < b.generation.in.Cursor
+}
+
+// Kept reports whether a standby has said that it began with most of the history.
+func (b *Binding) Kept() bool { return b.adopted && 2*b.copied.inherited > b.generation.in.Cursor }
 
 // demote gives the state of a binding that has just been replaced to a new standby, as a resume's adoption
 // would. If the holder cannot do that, the standby begins empty.

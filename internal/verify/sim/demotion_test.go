@@ -134,12 +134,18 @@ func twoLong(t *testing.T) (s *script, a, b *client) {
 // callOnce makes the next call of a holder take some time, and returns once that has ended.
 func (s *script) callOnce(p *process, takes time.Duration) {
 	s.t.Helper()
+	s.callOnceFor(p, takes, takes+100*time.Millisecond)
+}
+
+// callOnceFor returns some time into that call.
+func (s *script) callOnceFor(p *process, takes, wait time.Duration) {
+	s.t.Helper()
 	steps := p.holder.Stats().Steps
 	p.engine.slowness = int(takes / s.cost)
 	s.await("a call", func() bool { return p.holder.Stats().Steps > steps })
 	s.runFor(time.Millisecond)
 	p.engine.slowness = 1
-	s.runFor(takes + 100*time.Millisecond)
+	s.runFor(wait)
 }
 
 // sendTo gives the holder of a model of one stage a short request.
@@ -200,7 +206,44 @@ func TestAStreamThatGoesHomeLeavesAStandby(t *testing.T) {
 	s.finishAfterKill(c)
 }
 
-// The kill comes during the second of two faults. A call of a second cannot be told from one that will never return.
+// killDuringCall kills a long stream's holder 1.2 s into a call of its standby's engine, and returns the stream's longest wait.
+func killDuringCall(t *testing.T, takes time.Duration, stage int, change ...func(*setup)) time.Duration {
+	t.Helper()
+	s := costly(t, append(change, replicas(3), func(s *setup) { s.keepTurns, s.device.limits = 0, model.Limits{Positions: 1} })...)
+	c := s.request(7000, 300)
+	s.awaitTokens(c, 30)
+	standby := s.standbyOf(stage)
+	short := s.newClient(0, 20, 2)
+	short.request.Resumed, short.request.Earlier = true, owner.Whereabouts{Generation: 1, Holders: make([]uint32, s.stages)}
+	short.request.Earlier.Holders[stage] = uint32(standby.links.Instance())
+	s.callOnceFor(standby, takes, 1200*time.Millisecond)
+	s.kill(s.at(c, stage))
+	s.awaitClients()
+	s.expect(c.err == nil, "the stream ended with %v", c.err)
+	return c.longestWait
+}
+
+func TestAKillDuringALongCallAtTheStandbyCostsUnderFiveSeconds(t *testing.T) {
+	eachLog(t, func(t *testing.T, change func(*setup)) {
+		t.Helper()
+		for _, takes := range []time.Duration{2 * time.Second, 4 * time.Second} {
+			for _, at := range [][2]int{{0, 1}, {0, 2}, {1, 2}} {
+				if waited := killDuringCall(t, takes, at[0], change, func(s *setup) { s.stages = at[1] }); waited >= 5*time.Second {
+					t.Errorf("with a call of %v at stage %d of %d, the stream waited %v", takes, at[0], at[1], waited)
+				}
+			}
+		}
+	})
+}
+
+// The rebuild takes 7 s.
+func TestAStreamDoesNotWaitForACallAtItsStandbyThatNeverReturns(t *testing.T) {
+	if waited := killDuringCall(t, time.Minute, 0, oneStage); waited >= 9*time.Second {
+		t.Errorf("the stream waited %v", waited)
+	}
+}
+
+// The call has 7 s left, and the rebuild takes as long.
 func TestKnownAKillDuringALongCallAtTheStandbyCostsARebuild(t *testing.T) {
 	s := costly(t, oneStage, replicas(3), func(s *setup) { s.keepTurns = 0 })
 	c := s.request(7000, 300)
@@ -245,7 +288,19 @@ func TestAStreamGoesBackToItsSlowHolderIfItsHeirIsLostDuringTheHandover(t *testi
 	})
 }
 
-// A binding that has been asked to hand back cannot be asked to go on, nor be copied again.
+func TestAStreamGoesBackToItsDrainingHolderIfItsHeirIsLostDuringTheHandover(t *testing.T) {
+	eachLog(t, func(t *testing.T, change func(*setup)) {
+		t.Helper()
+		for _, slowness := range []int{1, 300} {
+			leave := func(s *script, p *process) { p.engine.slowness = slowness; drain(s.world, p) }
+			if err := loseHeirInHandover(t, leave, change); err != nil {
+				t.Errorf("with calls %d times as long, %v", slowness, err)
+			}
+		}
+	})
+}
+
+// The holder is stuck in the reserve's first export. A standby would have the heir export too, which might hang it.
 func TestKnownAnHeirThatIsLostDuringADrainCostsARebuild(t *testing.T) {
 	known.Fails(t, "heir-lost-in-handover", loseHeirInHandover(t, func(s *script, p *process) { drain(s.world, p) }, replicas(3)))
 }
