@@ -45,7 +45,15 @@ func (s *Gateway) needsNoCopy(p *place) bool {
 		sooner := p.g.Fresh() || h != p.holder && time.Duration(p.g.Length())*h.Report.Bulk < p.holder.Report.RecentTime
 		return sooner && (h == p.holder || h.Report.Bulk > 0) && movable(p.g, h)
 	}
-	return p.spare() != nil && p.spare().Ready() || s.mayRebuildEarly(p) && slices.ContainsFunc(s.fleet.Column(p.stage), quick)
+	return p.spare() != nil && p.spareIsNear() || s.mayRebuildEarly(p) && slices.ContainsFunc(s.fleet.Column(p.stage), quick)
+}
+
+// spareIsNear reports whether a stream would hardly wait for its spare. A copy of an heir that was
+// still loading has once caught up, and may be far behind.
+func (p *place) spareIsNear() bool {
+	spare := p.spare()
+	behind := placement.RebuildTime(holderOf(spare.Peer()), p.g.Delivered()-spare.Secured())
+	return spare.Ready() && (spare.Role() == wire.Rebuilding || p.g.Fresh() || behind < maxMovedRebuild)
 }
 
 // moveWithoutCopy moves a stage off a holder that is failing, and so would be slow to copy. As in a failover,

@@ -172,6 +172,8 @@ func (s *Gateway) followReserve(p *place, reserve *owner.Binding) {
 		s.DropReserve(p.g, p.stage, p.now)
 	case h.Leaving && risk < riskNow && measured && s.fleet.Bears(p.holder, behind):
 		s.SwapReserve(p.g, p.stage, p.now) // so it is kept until another is as safe
+	case h.Leaving && risk < riskNow && placement.RebuildTime(p.holder, reserve.Secured()) >= maxMovedRebuild && stalledWait(h, p) <= maxHold:
+		// Only it would outlast the standby's machine or zone, so the drain waits for it to get that far.
 	case h.Leaving:
 		s.DropReserve(p.g, p.stage, p.now)
 	case risk > riskNow && (safer == nil || s.fleet.Risk(p.holder, safer) < risk): // it was placed for an heir

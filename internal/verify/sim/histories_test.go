@@ -55,11 +55,23 @@ func TestLongHistoriesStayProtected(t *testing.T) {
 	}
 }
 
+func TestLongHistoriesThatOnceLostTheirProtection(t *testing.T) {
+	t.Parallel()
+	for seed, what := range map[uint64]string{
+		5041:  "the only copy off a machine is a reserve on a holder that drains",
+		30573: "streams leave a slow heir whose standbys caught up while it was loading",
+	} {
+		if r := runHistories(seed, tracer()); !r.OK() {
+			t.Errorf("when %s: %v", what, &r)
+		}
+	}
+}
+
 // Any change of timing draws other seeds. If these pass, look for more before calling it fixed.
 func TestKnownLongHistoriesCanWaitOverFiveSeconds(t *testing.T) {
 	t.Parallel()
 	var verdict error
-	for _, seed := range []uint64{8542, 5041, 5718} {
+	for _, seed := range []uint64{8542, 5718} {
 		if r := runHistories(seed, tracer()); len(r.Problems) > 0 {
 			verdict = fmt.Errorf("seed %d: %s", seed, r.Problems[0])
 			break
