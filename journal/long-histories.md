@@ -24,6 +24,6 @@ Of 3,500 seeds from 5,000, 6,000 and 8,000, five failed, and one of those has be
 | 8236 | A stream waited 5.06 s. A machine froze while the last copies were still being remade after a drain, with two replicas and large logs. Noticing that took a second |
 | 8252 | 11.7 s, just after a peer had won the rebuild of a prompt with no token yet. Not traced further |
 
-Those four pass with today's timing, though none was mended. Of 1,800 seeds from 5,000 and 8,000, three others failed. One was [a drain that dropped the safest copy](bug-drain-drops-safest-copy.md). In 8542 a stream waited 11.9 s in a run that loses two machines, 23 s apart: it passes now, and was not traced. In 5718 a loss would cost 4.015 s. What is left is the known issue `long-histories-wait`: `TestKnownLongHistoriesCanWaitOverFiveSeconds`.
+Those four pass with today's timing, though none was mended. Of 1,800 seeds from 5,000 and 8,000, three others failed. One was [a drain that dropped the safest copy](bug-drain-drops-safest-copy.md). In 8542 a stream waited 11.9 s in a run that loses two machines, 23 s apart: it passes now, and was not traced. In 5718 a loss would cost 4.015 s, and in 30952, the only one of 1,200 from 30,000, it would cost 9.7 s. What is left is the known issue `long-histories-wait`: `TestKnownLongHistoriesCanWaitOverFiveSeconds`.
 
 Seed 701 showed [reserves that held up other copies](bug-reserve-starves-standby.md). Seed 1199 once showed 6.6 s during drains that overlapped, and could not be brought back.

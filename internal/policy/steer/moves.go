@@ -108,6 +108,9 @@ func (s *Gateway) goBack(p *place) {
 // mayOutlastCall reports whether a standby whose holder is stuck takes a lost stage over all the same. It leaves for a rebuild
 // at once, as from any stuck holder, but its state stays. So the stream goes on when either the call or the rebuild ends.
 func (p *place) mayOutlastCall(spare *owner.Binding) bool {
+	if reserve := p.g.Reserve(p.stage); reserve != nil && !reserve.Lacks() && p.current.Serving() {
+		return false // that can still take its place
+	}
 	lost := p.current.Lost() || p.holder.Verdict >= health.Suspect
 	return lost && spare.Role() == wire.Copying && spare.Call().Steps == 0 && !p.plan.onTrial(p.stage) &&
 		placement.RebuildTime(p.holder, spare.Secured()) >= maxMovedRebuild

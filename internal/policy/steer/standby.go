@@ -110,8 +110,9 @@ func (s *Gateway) saferHolder(p *place) *health.Holder {
 	risk := s.fleet.Risk(p.holder, at)
 	if s.losesWork(at) {
 		h := s.standbyHolder(p, false)
-		// One that stays still protects better than one that would be lost with the stage's own.
-		if h == nil || s.mayFindSafer(at, p.holder, h, p.now) || !at.Leaving && p.holder.Verdict == health.Serving && s.fleet.Risk(p.holder, h) > risk {
+		// One that stays and works still protects better than one that would be lost with the stage's own.
+		stays := !at.Leaving && !s.health.Stuck(at)
+		if h == nil || s.mayFindSafer(at, p.holder, h, p.now) || stays && p.holder.Verdict == health.Serving && s.fleet.Risk(p.holder, h) > risk {
 			return nil
 		}
 		return h

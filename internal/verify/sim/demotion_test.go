@@ -206,8 +206,8 @@ func TestAStreamThatGoesHomeLeavesAStandby(t *testing.T) {
 	s.finishAfterKill(c)
 }
 
-// killDuringCall kills a long stream's holder 1.2 s into a call of its standby's engine, and returns the stream's longest wait.
-func killDuringCall(t *testing.T, takes time.Duration, stage int, change ...func(*setup)) time.Duration {
+// killDuringCall kills a long stream's holder some time into a call of its standby's engine, and returns the stream's longest wait.
+func killDuringCall(t *testing.T, takes, after time.Duration, stage int, change ...func(*setup)) time.Duration {
 	t.Helper()
 	s := costly(t, append(change, replicas(3), func(s *setup) { s.keepTurns, s.device.limits = 0, model.Limits{Positions: 1} })...)
 	c := s.request(7000, 300)
@@ -216,7 +216,7 @@ func killDuringCall(t *testing.T, takes time.Duration, stage int, change ...func
 	short := s.newClient(0, 20, 2)
 	short.request.Resumed, short.request.Earlier = true, owner.Whereabouts{Generation: 1, Holders: make([]uint32, s.stages)}
 	short.request.Earlier.Holders[stage] = uint32(standby.links.Instance())
-	s.callOnceFor(standby, takes, 1200*time.Millisecond)
+	s.callOnceFor(standby, takes, after)
 	s.kill(s.at(c, stage))
 	s.awaitClients()
 	s.expect(c.err == nil, "the stream ended with %v", c.err)
@@ -228,7 +228,7 @@ func TestAKillDuringALongCallAtTheStandbyCostsUnderFiveSeconds(t *testing.T) {
 		t.Helper()
 		for _, takes := range []time.Duration{2 * time.Second, 4 * time.Second} {
 			for _, at := range [][2]int{{0, 1}, {0, 2}, {1, 2}} {
-				if waited := killDuringCall(t, takes, at[0], change, func(s *setup) { s.stages = at[1] }); waited >= 5*time.Second {
+				if waited := killDuringCall(t, takes, 1200*time.Millisecond, at[0], change, func(s *setup) { s.stages = at[1] }); waited >= 5*time.Second {
 					t.Errorf("with a call of %v at stage %d of %d, the stream waited %v", takes, at[0], at[1], waited)
 				}
 			}
@@ -238,7 +238,13 @@ func TestAKillDuringALongCallAtTheStandbyCostsUnderFiveSeconds(t *testing.T) {
 
 // The rebuild takes 7 s.
 func TestAStreamDoesNotWaitForACallAtItsStandbyThatNeverReturns(t *testing.T) {
-	if waited := killDuringCall(t, time.Minute, 0, oneStage); waited >= 9*time.Second {
+	if waited := killDuringCall(t, time.Minute, 1200*time.Millisecond, 0, oneStage); waited >= 9*time.Second {
+		t.Errorf("the stream waited %v", waited)
+	}
+}
+
+func TestAStandbyLeavesAHungEngineEvenForItsStreamsMachine(t *testing.T) {
+	if waited := killDuringCall(t, time.Minute, 6*time.Second, 0, oneStage, func(s *setup) { s.hosts = 2 }); waited >= time.Second {
 		t.Errorf("the stream waited %v", waited)
 	}
 }
