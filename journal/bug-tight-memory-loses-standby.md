@@ -16,6 +16,12 @@
 
 ## An import that fails at a takeover
 
-The same tester saw one such error cost a rebuild of 16 s. That is a second fault, at the only copy. After an error nothing is known of the state, and the store frees each chunk as it enters the engine. Keeping them would take a standby's room twice, and was not tried. Keeping only those on the disk would not help a standby that is in its engine already, and fails on its last few positions.
+The same tester saw one such error cost a rebuild of 16 s. That is a second fault, at the only copy. After an error nothing is known of the state, and the store frees each chunk as it enters the engine.
 
-**Still open,** as `import-error-costs-rebuild`: in `TestKnownOneImportErrorAtATakeoverCostsARebuild` the stream waits 13 s. The guarantees named it as a condition for a while, but a weaker promise is no fix.
+**Fix.** An heir keeps the chunks that are on its disk until its import has ended. After one error it begins again with a new state.
+
+**Test.** `TestOneImportErrorAtATakeoverFromTheDiskCostsUnderFiveSeconds`. The stream waited 13 s before.
+
+**Cost.** The disk holds those chunks a little longer. An engine that always fails on that state fails once more.
+
+**Still open,** as `import-error-costs-rebuild`: `TestKnownOneImportErrorAtATakeoverCostsARebuild`. Keeping chunks that are in memory would take a standby's room twice, just when all heirs need it. A standby that is partly in its engine already has no chunks for that part. Exporting it after the error could give wrong tokens.

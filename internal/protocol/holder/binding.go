@@ -39,6 +39,7 @@ type binding struct {
 	room              int // the positions that memory is claimed for
 	// The positions from loadFrom to loadTo are in stored, and not in the engine.
 	loadFrom, loadTo int
+	reimport         reimport
 	found            int // see wire.Reused
 	target           int // the length at which no prompt or rebuild is left
 	copied           int // the positions sent to a standby

@@ -132,6 +132,7 @@ func (h *Holder) detach(b *binding, heir uint64, now clock.Time) {
 	}
 	h.endRefill(b, now)
 	h.stopUnloading(b, now)
+	h.releaseSpent(b)
 	b.yielding, b.yielded, b.announced, b.sealing, b.undecided = false, false, false, nil, nil
 	b.detour, b.halt = wire.Data{}, halt{}
 	b.consumed = wire.Mark{} // its new reader says what it has

@@ -158,8 +158,7 @@ func (h *Holder) startImport(b *binding, limit int, now clock.Time) {
 		h.copyPositions(bytes, b.loadFrom-start, b.stored[number].Bytes, offset, count)
 		b.loadFrom += count
 		if offset+count == size || b.loadFrom == b.loadTo {
-			h.store.Release(b.stored[number], true)
-			b.stored[number] = nil
+			h.spendChunk(b, number, offset, end == b.loadTo, now)
 		}
 	}
 }
@@ -199,6 +198,9 @@ func (h *Holder) finishImport(t *transfer, parts layout, now clock.Time) {
 		b.inSums.at[t.start+1+i] = binary.LittleEndian.Uint32(parts.inSums[i*wire.SumBytes:])
 	}
 	b.pacedLoad = b.pacedLoad && b.loading()
+	if !b.loading() {
+		h.releaseSpent(b)
+	}
 	if h.copiesLog {
 		h.blank(b, parts.log, t.start)
 		b.log.Append(parts.log, t.count)
@@ -270,6 +272,7 @@ func (h *Holder) giveUpReading(b *binding, now clock.Time) {
 }
 
 func (h *Holder) releaseStored(b *binding) {
+	h.releaseSpent(b)
 	for number, c := range slices.Backward(b.stored) {
 		if c != nil {
 			h.store.Release(c, number < b.fetched)

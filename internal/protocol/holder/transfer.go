@@ -104,7 +104,7 @@ func (h *Holder) finishTransfer(t *transfer, now clock.Time) {
 		b := t.binding()
 		failure := h.callFailed(t.err, 1)
 		failure.Alone = false // a transfer does not show that the request cannot be computed
-		if h.engine.failure == nil {
+		if h.engine.failure == nil && (t.from != nil || !h.importAgain(b, now)) {
 			h.failTransfer(b, t.from != nil, failure, now)
 		}
 	} else if t.from != nil {

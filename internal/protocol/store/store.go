@@ -47,6 +47,9 @@ func (c *Chunk) Expires() clock.Time { return c.expires }
 // Lost reports that the bytes can never be had.
 func (c *Chunk) Lost() bool { return c.lost }
 
+// Written reports whether the disk has the bytes, or is being given them.
+func (c *Chunk) Written() bool { return c.slot != noSlot }
+
 // Config sets a store up.
 type Config struct {
 	ChunkBytes int

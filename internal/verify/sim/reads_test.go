@@ -88,27 +88,46 @@ func TestAKillCostsUnderFiveSecondsWithStandbysOnADiskThatIsSlowerThanTheEngine(
 	known.Fails(t, "slow-disk-delays-failover", killOverDisks(t, true, crawl))
 }
 
-// The standby is on its disk, and the store frees each chunk as it enters the engine.
-func TestKnownOneImportErrorAtATakeoverCostsARebuild(t *testing.T) {
-	wait := func(fails bool) time.Duration {
-		s, c := crowdedPeer(t)
-		other := s.request(longHistory, 2)
-		s.await("the other request", func() bool { return other.done })
-		if fails {
-			s.poison(c, 0, longHistory/2, failsCall).task = wire.Importing
+// waitAfterImportErrors returns a stream's longest wait, if its heir fails some imports of a position that is on its disk.
+func waitAfterImportErrors(t *testing.T, errors, position int) time.Duration {
+	t.Helper()
+	s, c := crowdedPeer(t)
+	other := s.request(longHistory, 2)
+	s.await("the other request", func() bool { return other.done })
+	s.poison(c, 0, position, failsCall).task = wire.Importing
+	s.kill(s.at(c, 0))
+	s.await("the errors", func() bool { return s.poisons[0].strikes >= errors })
+	s.poisons = nil
+	s.awaitTokens(c, len(c.request.Seen)+3)
+	if c.longestWait < 5*time.Second { // which the checker demands too
+		s.expect(s.verdict().Failed == 0, "a generation failed")
+	}
+	return c.longestWait
+}
+
+func TestOneImportErrorAtATakeoverFromTheDiskCostsUnderFiveSeconds(t *testing.T) {
+	t.Parallel()
+	for _, c := range []struct{ errors, position int }{{0, 0}, {1, 0}, {1, longHistory / 2}, {1, longHistory}} {
+		if waited := waitAfterImportErrors(t, c.errors, c.position); waited >= 5*time.Second {
+			t.Errorf("with %+v, the stream waited %v", c, waited)
 		}
-		s.kill(s.at(c, 0))
-		s.await("the error", func() bool { return !fails || s.poisons[0].strikes > 0 })
-		s.poisons = nil
-		s.awaitTokens(c, len(c.request.Seen)+3)
-		return c.longestWait
 	}
-	if waited := wait(false); waited >= 5*time.Second {
-		t.Errorf("with no error, the stream waited %v", waited)
-	}
+	waitAfterImportErrors(t, 2, longHistory/2) // it is rebuilt
+}
+
+// The standby is in its engine, and is importing its last few positions as it takes over.
+func TestKnownOneImportErrorAtATakeoverCostsARebuild(t *testing.T) {
+	s := costly(t, oneStage, func(s *setup) { s.keepTurns, s.device.importCost = 0, 5*time.Millisecond })
+	c := s.request(7000, 600)
+	s.awaitTokens(c, 30)
+	s.poison(c, 0, 7100, failsCall).task = wire.Importing
+	s.await("the import", func() bool { return s.poisons[0].strikes > 0 })
+	s.poisons = nil
+	s.kill(s.at(c, 0))
+	s.awaitTokens(c, len(c.request.Seen)+3)
 	var verdict error
-	if waited := wait(true); waited >= 5*time.Second {
-		verdict = fmt.Errorf("the stream waited %v", waited)
+	if c.longestWait >= 5*time.Second {
+		verdict = fmt.Errorf("the stream waited %v", c.longestWait)
 	}
 	known.Fails(t, "import-error-costs-rebuild", verdict)
 }
