@@ -15,4 +15,4 @@
 | A turn whose second copy was lost, or that was stored with no peer | Copying all such turns after each loss or join | It moves gigabytes just when running streams need their standbys remade, for turns that may never come |
 | The prompt of a running request | Letting the new standby borrow from that request's | The borrowed state takes as long to save as to copy. No progress shows meanwhile, so with a slow export the hold would end with no standby. It was designed, and not tried |
 
-**Test.** `TestAKillBeforeAHeldFirstTokenCostsUnderFiveSeconds`, which is expected to fail.
+**Test.** `TestAKillBeforeAHeldFirstTokenCostsUnderFiveSeconds`, which is expected to fail. Copying turns at a join would not pass it: with no kill its first token waits 2.7 s for the copy, and the kill comes 1.2 s after the join.

@@ -8,7 +8,7 @@
 
 **Fix.** A standby that a resume has asked about is kept as one with an owner is. It goes to the disk if its memory is needed, and can be adopted on the way there. One whose client has not come back is still the first to go.
 
-**Test.** `TestAKillAfterResumesInTightMemoryCostsUnderFiveSeconds`. In 432 such runs, a stream waited over 5 s in 31 before, and in 24 after. None of those 24 had a rebuild. They have memory for three streams, and in the two that were traced an heir had four, whose turns took its engine 1.7 s each.
+**Test.** `TestAKillAfterResumesInTightMemoryCostsUnderFiveSeconds`. In 432 such runs, a stream waited over 5 s in 31 before, and in 24 after. None of those 24 had a rebuild. They have memory for three streams, and in the two that were traced an heir had four, whose turns took its engine 1.7 s each. That is open, with no fix tried, as `turns-at-heir-wait`: `TestKnownStreamsThatTakeTurnsAtAnHeirWaitOverFiveSeconds`.
 
 **Cost.** A stream can wait a second for such a standby's memory, as it can for any other's.
 
