@@ -95,3 +95,25 @@ func TestALinkGetsTheTimeThatItsOtherEndAsksFor(t *testing.T) {
 		t.Errorf("the link was dead after %v, want %v", took, want)
 	}
 }
+
+// A holder reports a link only once its own data cannot explain the wait.
+func TestALinkDoesNotGetThatTimeTwice(t *testing.T) {
+	const start, crowding = time.Second, 2 * time.Second
+	for _, bothReport := range []bool{false, true} {
+		d, holders := newFleet()
+		reader, source := holders[perMachine+1], holders[0]
+		read, sent := wire.Report{Unheard: []uint64{source.Instance}, Crowding: crowding}, wire.Report{Crowding: crowding}
+		if bothReport {
+			read.Crowding, sent.Unheard = 0, []uint64{reader.Instance}
+		}
+		now := start
+		for ; !reader.cannotReach(source, now) && now < time.Minute; now += 50 * time.Millisecond {
+			d.Heard(reader, &read, now)
+			d.Heard(source, &sent, now)
+			d.judgeLinks(now)
+		}
+		if took := now - start; took > certainAfter+100*time.Millisecond {
+			t.Errorf("with both ends reporting: %v, the link was dead after %v", bothReport, took)
+		}
+	}
+}
