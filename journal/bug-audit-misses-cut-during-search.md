@@ -6,8 +6,10 @@
 
 **Cause.** The checker asked whether the holder could be reached when the resume bound its stage. The search goes on after that.
 
-**Fix.** A fault also counts if it began before the binding's first input, which waits for the search. A later one still excuses nothing.
+**Fix.** A fault also counts if it began before the first stage's first input, which waits for the search. A later one still excuses nothing.
 
 **Test.** `TestAResumeMayPassOverAHolderThatWasCutOffAsItAsked`, for both.
+
+**What went wrong on the way.** The first form went by each stage's own first input, which for a later stage may come a whole rebuild after the search: `TestACutAfterTheSearchExcusesNoLaterStage`.
 
 **Cost.** The record does not say whether the holder had answered, so a fault between its answer and that input is an excuse too.

@@ -223,6 +223,57 @@ func TestAResumeMayPassOverAHolderThatWasCutOffAsItAsked(t *testing.T) {
 	}
 }
 
+// The second stage's first input comes when the first has computed it, which is after the search.
+func TestACutAfterTheSearchExcusesNoLaterStage(t *testing.T) {
+	for _, asking := range []bool{true, false} {
+		s := newScene(Options{AllFaults: true})
+		s.token(1, 0)
+		s.step(Stepped, 0, 1, 0, 1)
+		s.step(Stepped, 1, 2, 1, 1)
+		s.do(1, Event{Kind: Freed, Binding: 1})
+		s.resume(HandedOff, 0, 3)
+		s.bind(1, 4, 0)
+		s.do(4, Event{Kind: Bound, Stage: 1, Binding: 4})
+		if !asking {
+			s.accept(0, 3, 0, 0)
+		}
+		s.AddFault(Fault{PID: s.procs[2].pid, At: time.Unix(0, int64(s.now+time.Microsecond)), Cut: true})
+		s.now += 300 * time.Millisecond
+		if asking {
+			s.accept(0, 3, 0, 0)
+		}
+		s.run(Stepped, 0, 3, 0)
+		s.step(Stepped, 0, 3, 0, 1)
+		s.step(Stepped, 1, 4, 3, 0)
+		s.step(Stepped, 1, 4, 3, 1)
+		s.end(Completed)
+		if r := s.Finish(s.now); r.OK() != asking {
+			t.Errorf("with the cut as it asked: %v, got\n%v", asking, r)
+		}
+	}
+}
+
+// The stage's holder is lost once its result has been read. A standby has that position too, and an empty heir must compute it anyway.
+func TestAResumeRedoesAStepThatAnHeirHadACopyOf(t *testing.T) {
+	for copied := range 2 {
+		s := newScene(Options{})
+		s.token(1, 0)
+		s.step(Stepped, 0, 1, 0, 1)
+		s.accept(1, 2, 1, 1)
+		if copied > 0 {
+			s.do(3, Event{Kind: Copied, Binding: 3, Source: 1, Count: 2, Value: 1, Name: nameOf(1), Epoch: first})
+		}
+		s.lose(0, 1)
+		s.bind(0, 3, 2)
+		s.resume(Cancelled, 0, 4)
+		s.recompute(4)
+		s.end(Completed)
+		if r := s.Finish(s.now); r.RedoneSteps != copied {
+			t.Errorf("want %d redone; got\n%v", copied, r)
+		}
+	}
+}
+
 // The gateway hears of a hang-up in both cases, as a frozen one does when it wakes.
 func TestAStepIsAbandonedOnlyIfItsHolderLetTheResultGo(t *testing.T) {
 	for abandoned, fate := range []func(*scene){

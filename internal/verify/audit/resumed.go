@@ -41,7 +41,8 @@ type relic struct {
 	resume, produced int32
 	// handedOver means that its reader has had all its results.
 	handedOver bool
-	last       bool // it was its stage's current binding at the end
+	// empty means that it was its stage's current binding at the end, and had neither computed nor been given anything.
+	empty bool
 }
 
 // forsaken is as in relic. A holder that has a reason of its own gives a binding up at once, and a call that fails produces nothing.
@@ -70,7 +71,7 @@ func (c *Checker) remainsOf(g *generation) *remains {
 		r.bindings = append(r.bindings, relic{
 			stage: b.stage, number: b.number, began: began, freed: b.wasFreed, stepped: b.stepped(), failed: c.failed(g, b), heir: b.heir,
 			forsaken: g.forsaken(b), resume: int32(b.resume), produced: b.reach(Produced, never), handedOver: b.after != nil && b.lost == never,
-			last: b.current != never && b.after == nil && b.lost == never,
+			empty: b.current != never && b.after == nil && b.lost == never && max(b.reach(Produced, never), b.reach(Copied, never), b.reach(Reused, never)) == 0,
 		})
 	}
 	return r
@@ -113,12 +114,27 @@ type legacy struct {
 	letGo int32
 }
 
-// fed is when a binding had its first input. A resume's search goes on after its Bind, and is over by then.
+// searched is when the search for a binding's stage was over. That goes on after the Bind, until the first stage gets
+// its first input. A later stage's own may come long after.
+func (t *trial) searched(b *binding) clock.Time {
+	end := b.fed()
+	for _, other := range t.reigns {
+		if other.stage == 0 && other.before == nil { // an heir may be fed meanwhile, for its rebuild
+			end = min(end, other.fed())
+		}
+	}
+	if end == never {
+		return b.wasBound.at
+	}
+	return max(end, b.wasBound.at)
+}
+
+// fed is when a binding had its first input, or never.
 func (b *binding) fed() clock.Time {
 	if first := slices.IndexFunc(b.entries, func(e entry) bool { return e.kind == Accepted }); first >= 0 {
 		return b.entries[first].at
 	}
-	return b.wasBound.at
+	return never
 }
 
 func (t *trial) legacyOf(r *remains, b *binding) (l legacy) {
@@ -141,7 +157,7 @@ func (t *trial) legacyOf(r *remains, b *binding) (l legacy) {
 		case old.began.process == b.holder && r.id == t.earlier:
 			l.kept = max(l.kept, old.stepped)
 		case old.handedOver && t.relaunched(): // its owner goes to the heir, whose work is a rebuild
-		case !old.failed && !t.outOfReach(old.began.process, t.owner, b.wasBound.at, false) && !t.outOfReach(old.began.process, t.owner, b.fed(), false):
+		case !old.failed && !t.outOfReach(old.began.process, t.owner, b.wasBound.at, false) && !t.outOfReach(old.began.process, t.owner, t.searched(b), false):
 			l.keptElsewhere = max(l.keptElsewhere, old.stepped)
 		}
 	}
@@ -181,7 +197,7 @@ func pastRebuild(from int32, b *binding, selves []*remains) int32 {
 func dueRebuild(stage int, earlier *remains, selves []*remains) (end int32) {
 	for _, r := range selves {
 		for _, old := range r.bindings {
-			if r.began >= earlier.began && old.stage == stage && old.last && old.produced == 0 {
+			if r.began >= earlier.began && old.stage == stage && old.empty {
 				end = max(end, old.resume)
 			}
 		}
