@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"fernhollow.example/baton/internal/runtime/clock"
+	"fernhollow.example/baton/internal/verify/audit"
 )
 
 // Pause stops a gateway for a time, as SIGSTOP would.
@@ -14,3 +15,6 @@ func CursorWithNoBuild(s *Stream, n int) string {
 	s.where.Build = 0
 	return string(s.AppendCursor(nil, n))
 }
+
+// AuditRecord returns the record that a stage writes.
+func (s *Stage) AuditRecord() *audit.File { return s.process.audit }

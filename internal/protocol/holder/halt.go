@@ -33,8 +33,12 @@ func (h *Holder) Halt(now clock.Time) (done bool) {
 	h.haltedAt = cmp.Or(h.haltedAt, now)
 	// The second half of the time is for calls that run late, and for the heirs of readers.
 	hurried := now+h.costs.Run.Of(h.costs.Slice)+h.config.Spec.StepDelay > h.haltedAt+HaltTime/2
-	done = true
+	// A resume may come for the results of a stream that has ended.
+	done = len(h.remnants.cut) == 0 && !h.remnants.onlyHere()
 	for _, b := range h.bindings {
+		if b.role == wire.Current && b.owner == nil && now < b.retireUntil {
+			done = false
+		}
 		if b.role != wire.Current || b.owner == nil || b.owner.absent || b.refills != nil {
 			continue
 		}

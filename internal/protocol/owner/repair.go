@@ -203,6 +203,9 @@ func (o *Owner) takeReused(b *Binding, m *wire.Reused, now clock.Time) {
 }
 
 func (o *Owner) takeYielded(b *Binding, m *wire.Yielded, now clock.Time) {
+	if !m.Stateless && b.role == wire.Current && b.phase == serving { // only a holder that halts does that unasked
+		o.HandOver(b.generation, b.stage, "its drain timed out", false, now)
+	}
 	if m.Stateless && b.role == wire.Current {
 		b.giveUpLaterState()
 		o.HandOver(b.generation, b.stage, reasons[wire.Full], true, now)

@@ -308,6 +308,34 @@ func TestEndedGenerationsAreForgotten(t *testing.T) {
 	}
 }
 
+func TestAnInexactModelExcusesOnlyTheLastStagesHeir(t *testing.T) {
+	for name, play := range map[string]func(*scene){
+		"the first binding of the last stage": func(s *scene) {
+			s.step(Stepped, 0, 1, 0, 1)
+			s.step(Stepped, 1, 2, 1, 1)
+			s.do(0, Event{Kind: Accepted, Stage: 2, Source: 2, From: 1, Count: 1, Value: 99, Name: nameOf(2), Epoch: first})
+		},
+		"the heir of an earlier stage": func(s *scene) {
+			s.failOver()
+			s.step(Stepped, 0, 3, 0, 1)
+			s.do(2, Event{Kind: Accepted, Stage: 1, Binding: 2, Source: 3, From: 1, Count: 1, Value: 99, Name: nameOf(3), Epoch: first})
+			s.run(Stepped, 1, 2, 1)
+		},
+	} {
+		s := newScene(Options{})
+		s.generation++
+		s.do(0, Event{Kind: Began, Count: 1, Value: 2, Name: Inexact})
+		s.bind(0, 1, 0)
+		s.bind(1, 2, 0)
+		s.token(1, 0)
+		play(s)
+		s.end(Completed)
+		if r := s.Finish(s.now); r.Broken[SameTokens] != 1 {
+			t.Errorf("%s: got\n%v", name, r)
+		}
+	}
+}
+
 func TestOnlyAnInexactModelMayRebuildOtherTokens(t *testing.T) {
 	for _, model := range []string{"", Inexact} {
 		s := newScene(Options{})

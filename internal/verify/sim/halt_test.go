@@ -10,23 +10,62 @@ import (
 	"fernhollow.example/baton/internal/verify/known"
 )
 
-// wastedOutput returns an error if a position was computed again before the next stage had stepped on it.
+// wastedOutput reports a position that was computed again, though the next stage never stepped on its first output.
 // With heirs, it is enough that a process which stays has accepted it.
 func (s *script) wastedOutput(leaving []*process, heirs bool) error {
-	stepped, used := map[stageOf]int{}, map[stageOf]int{}
+	stepped, used, leftAt := map[stageOf]int{}, map[stageOf]int{}, map[stageOf]int{}
+	for _, e := range s.record {
+		if e.Kind == audit.Stepped && slices.Contains(leaving, e.by) {
+			leftAt[stageOf{e.Generation, e.Stage}] = e.From + e.Count
+		}
+	}
 	for _, e := range s.record {
 		here, before, end := stageOf{e.Generation, e.Stage}, stageOf{e.Generation, e.Stage - 1}, e.From+e.Count
 		if (e.Kind == audit.Stepped || e.Kind == audit.Rebuilt) && min(end, stepped[here]) > max(e.From, used[here]) {
 			return fmt.Errorf("%v computed position %d again, which no stage had used", e.by, max(e.From, used[here]))
 		}
-		if e.Kind == audit.Stepped {
-			stepped[here] = max(stepped[here], end)
-		}
-		if e.Kind == audit.Stepped || e.Kind == audit.Accepted && (heirs || e.by.owner != nil) && !slices.Contains(leaving, e.by) {
+		switch {
+		case e.Kind == audit.Stepped:
+			stepped[here], used[before] = max(stepped[here], end), max(used[before], end)
+		case e.Kind != audit.Accepted:
+		case slices.Contains(leaving, e.by):
+			used[before] = max(used[before], min(end, leftAt[here]))
+		case heirs || e.by.owner != nil:
 			used[before] = max(used[before], end)
 		}
 	}
 	return nil
+}
+
+// staggered starts six streams, and returns the first one's holders once it has a few tokens.
+func (s *script) staggered(prompt int) []*process {
+	c := s.request(prompt, 20)
+	for range 5 {
+		s.runFor(s.device.callCost * 2 / 3)
+		s.newClient(0, prompt, 20)
+	}
+	s.awaitTokens(c, 3)
+	s.runFor(s.upTo(time.Duration(s.stages) * s.device.callCost))
+	return s.holdersOf(c)
+}
+
+func (s *script) holdersOf(c *client) (holders []*process) {
+	for stage := range s.stages {
+		holders = append(holders, s.at(c, stage))
+	}
+	return holders
+}
+
+func (s *script) expectNoWaste(seed uint64, leaving []*process, heirs bool) {
+	s.t.Helper()
+	f, wasted := s.verdict(), s.wastedOutput(leaving, heirs)
+	s.expect(f.RedoneSteps+f.Failed == 0 && wasted == nil, "seed %d: %d steps were redone, and %d streams failed; %v", seed, f.RedoneSteps, f.Failed, wasted)
+}
+
+func timeOut(leaving []*process) {
+	for _, p := range leaving {
+		p.drainWithin(time.Millisecond)
+	}
 }
 
 // The drains of a whole replica time out, at once or one after another.
@@ -54,50 +93,118 @@ func TestDrainsThatTimeOutTogetherWasteNoOutput(t *testing.T) {
 						standbys(s)
 					}
 				})
-				c := s.request(20, 20)
-				for range 5 {
-					s.runFor(test.call * 2 / 3)
-					s.newClient(0, 20, 20)
+				leaving := s.staggered(20)
+				for stage, p := range leaving {
+					p.drainWithin(time.Millisecond + max(time.Duration(stage)*test.apart, time.Duration(stage+1-test.stages)*test.apart))
 				}
-				s.awaitTokens(c, 3)
-				s.runFor(s.upTo(time.Duration(test.stages) * test.call))
-				var leaving []*process
-				for stage := range test.stages {
-					leaving = append(leaving, s.at(c, stage))
-					leaving[stage].drainWithin(time.Millisecond + max(time.Duration(stage)*test.apart, time.Duration(stage+1-test.stages)*test.apart))
-				}
-				redone := s.verdict().RedoneSteps
-				s.expect(redone == 0 && c.err == nil, "seed %d: %d steps were redone, and it ended with: %v", seed, redone, c.err)
-				if err := s.wastedOutput(leaving, test.heirs); err != nil {
-					t.Errorf("seed %d: %v", seed, err)
-				}
+				s.expectNoWaste(seed, leaving, test.heirs)
 			}
 		})
 	}
 }
 
-// A reader has more of a prompt than it can use in time, and behind a large log its heir is slow to catch up.
+func TestAHaltingStageUsesItsSourcesLastOutputs(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(4) {
+		s := newSeededScript(t, seed, replicas(2), func(s *setup) { s.stages, s.device.callCost = 2, 400*time.Millisecond })
+		leaving := s.staggered(600)
+		timeOut(leaving)
+		s.expectNoWaste(seed, leaving, false)
+	}
+}
+
+// Its source has left on its word, and its own drain has time.
+func TestAStageUsesWhatItHasTakenBeforeItHandsBack(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(6) {
+		s := newSeededScript(t, seed, replicas(2), func(s *setup) { s.stages, s.device.callCost = 2, 50*time.Millisecond })
+		leaving := s.staggered(600)
+		timeOut(leaving[:1])
+		s.runFor(s.upTo(s.device.callCost))
+		leaving[1].drain()
+		s.expectNoWaste(seed, leaving, true)
+	}
+}
+
+// timeOutUnderPrompts ends a replica whose stages have more inputs than they can use in a halt.
+func timeOutUnderPrompts(t *testing.T, seed uint64, change ...func(*setup)) (*script, []*process) {
+	t.Helper()
+	s := newSeededScript(t, seed, append(change, func(s *setup) {
+		s.stages, s.device.callCost, s.cost = 4, 600*time.Millisecond, 50*time.Microsecond
+	})...)
+	c := s.request(20, 7)
+	for i := range 9 {
+		s.runFor(240 * time.Millisecond)
+		s.newClient(0, []int{1500, 20, 20}[i%3], 7)
+	}
+	s.awaitTokens(c, 2)
+	s.runFor(s.upTo(s.device.callCost))
+	leaving := s.holdersOf(c)
+	timeOut(leaving)
+	return s, leaving
+}
+
+func TestAHaltingStageStartsNoCallThatItCannotEnd(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(6) {
+		s, leaving := timeOutUnderPrompts(t, seed)
+		s.expectNoWaste(seed, leaving, true)
+	}
+}
+
+// With large logs, a reader's heir can take no new input until it has rebuilt the earlier positions.
 func TestKnownTimedOutDrainsWasteAPromptsOutputs(t *testing.T) {
 	t.Parallel()
-	const stages, call = 4, 600 * time.Millisecond
-	var verdict error
-	for seed := uint64(0); seed < 12 && verdict == nil; seed++ {
-		s := newSeededScript(t, seed, replicas(2), wideActivations, func(s *setup) { s.stages, s.device.callCost, s.window = stages, call, 64<<10 })
-		s.patient = true
-		c := s.request(20, 7)
-		for range 4 {
-			s.runFor(call * 2 / 3)
-			s.newClient(0, 1500, 7)
+	s, leaving := timeOutUnderPrompts(t, 1, wideActivations)
+	s.awaitClients()
+	known.Fails(t, "timed-out-drains-repeat-steps", s.wastedOutput(leaving, true))
+}
+
+func TestATimedOutDrainKeepsResultsForAResume(t *testing.T) {
+	t.Parallel()
+	for name, end := range map[string]func(*script) *client{
+		"completed": finishUnheard,
+		"cut": func(s *script) *client {
+			c := s.streaming(200)
+			c.hangUp(100 * time.Millisecond)
+			s.runFor(200 * time.Millisecond)
+			return c
+		},
+	} {
+		for _, count := range []int{1, 2} {
+			for stage := range 3 {
+				t.Run(fmt.Sprintf("%s, stage %d, %d replicas", name, stage, count), func(t *testing.T) {
+					s := newScript(t, replicas(count))
+					c := end(s)
+					leaving := s.pick(func(p *process) bool { return p.info.Stage == stage && s.count(audit.Stepped, p) > 0 })
+					leaving.drainWithin(time.Millisecond)
+					s.runFor(time.Second)
+					if count == 1 { // too late to be handed anything
+						s.join(1)
+					}
+					s.runFor(2 * time.Second)
+					c.connect()
+					s.expect(s.runUntil(2100*time.Millisecond, func() bool { return leaving.dead }), "the stage has not left in time")
+					s.expectEachStepOnce(c)
+				})
+			}
 		}
-		s.awaitTokens(c, 1)
-		s.runFor(s.upTo(stages * call))
-		var leaving []*process
-		for stage := range stages {
-			leaving = append(leaving, s.at(c, stage))
-			leaving[stage].drainWithin(100 * time.Millisecond)
-		}
-		s.verdict()
-		verdict = s.wastedOutput(leaving, true)
 	}
-	known.Fails(t, "timed-out-drains-repeat-steps", verdict)
+}
+
+func TestStreamsDoNotWaitForAHaltingStageToLeave(t *testing.T) {
+	t.Parallel()
+	s := newScript(t, replicas(2), func(s *setup) { s.stages = 2 })
+	var clients []*client
+	for range 4 {
+		clients = append(clients, s.streaming(500))
+	}
+	leaving := s.at(clients[0], 0)
+	clients[0].cancel() // the stage stays for its resume
+	s.runFor(20 * time.Millisecond)
+	leaving.drainWithin(time.Millisecond)
+	s.finish()
+	for _, c := range clients {
+		s.expect(c.longestWait < 2*time.Second, "client %d waited %v", c.number, c.longestWait)
+	}
 }

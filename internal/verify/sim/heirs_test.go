@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"fernhollow.example/baton/internal/policy/placement"
 	"fernhollow.example/baton/internal/verify/audit"
 )
 
@@ -50,6 +51,36 @@ func TestTheHeirOfAResumeRedoesNoStep(t *testing.T) {
 					s.finish()
 					again := slices.ContainsFunc(s.record[since:], func(e recorded) bool { return e.Kind == audit.Stepped && e.Stage == stage && e.From < passed })
 					s.expect(!again, "steps ran again whose results the holder had")
+				})
+			}
+		}
+	}
+}
+
+// The resume cannot reach any of its holders, and an inexact model goes another way at their peers. One of those is then lost.
+func TestAnHeirTakesNoResultsOfAnotherHistory(t *testing.T) {
+	t.Parallel()
+	for _, place := range [][2]int{{0, 1}, {0, 2}, {1, 2}, {1, 3}} {
+		for _, tokens := range []int{1, 2, 20} {
+			for _, standby := range []placement.Standby{placement.Never, placement.Always} {
+				stage, stages := place[0], place[1]
+				t.Run(fmt.Sprintf("stage %d of %d, %d tokens, %v", stage, stages, tokens, standby), func(t *testing.T) {
+					s := newScript(t, replicas(2), inexact, func(s *setup) { s.stages, s.standby = stages, standby })
+					c := s.streaming(200)
+					holders := s.holdersOf(c)
+					c.hangUp(1500 * time.Millisecond)
+					s.runFor(1510 * time.Millisecond)
+					wake := forAll(holders, func(p *process) func() { return s.freeze(p, betweenTurns, false) })
+					s.runFor(time.Second)
+					c.connect()
+					peer := s.next(audit.Stepped, stage).by
+					wake()
+					s.awaitTokens(c, tokens)
+					s.kill(peer)
+					s.finish()
+					if stage < stages-1 && tokens > 1 { // what its reader has consumed shows the fork at once
+						s.expect(!c.diverged, "an heir took results that did not match")
+					}
 				})
 			}
 		}
