@@ -289,6 +289,7 @@ type gatewayMachine struct {
 func (m gatewayMachine) Tick(now clock.Time) {
 	m.gateway.lookForTrouble(now)
 	m.Gateway.Tick(now)
+	m.Ticked(now, clock.Now())
 	m.gateway.notifier.run()
 }
 

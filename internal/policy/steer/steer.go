@@ -34,6 +34,8 @@ const (
 	tickEvery     = 20 * time.Millisecond
 	lateTickEvery = 5 * time.Millisecond
 	idleTickEvery = 500 * time.Millisecond
+	// longestRest is the most that a slow look delays the next. Links take a longer gap for a sleep.
+	longestRest = 100 * time.Millisecond
 )
 
 // Config sets a gateway up.
@@ -83,6 +85,7 @@ type Gateway struct {
 	tickedAt, tickAt clock.Time
 	surveyedAt       clock.Time
 	searchesDue      clock.Time
+	restUntil        clock.Time // see Ticked
 	exposed          int
 	visits           int
 }
@@ -124,7 +127,7 @@ func (s *Gateway) Name() string { return s.links.Identity().Name }
 
 // Tick does what has come due. Call it after every event, and at Deadline.
 func (s *Gateway) Tick(now clock.Time) {
-	due := now >= s.tickAt
+	due := now >= s.lookAt()
 	if due {
 		s.lookAtHolders(now)
 	}
@@ -147,7 +150,17 @@ func (s *Gateway) Tick(now clock.Time) {
 }
 
 // Deadline is the latest time for the next Tick.
-func (s *Gateway) Deadline() clock.Time { return min(s.tickAt, s.Owner.Deadline()) }
+func (s *Gateway) Deadline() clock.Time { return min(s.lookAt(), s.Owner.Deadline()) }
+
+func (s *Gateway) lookAt() clock.Time { return max(s.tickAt, s.restUntil) }
+
+// Ticked tells how long a Tick took, so that looks at the holders leave most of the time to their answers.
+// Otherwise a look that outlasts its period would follow every message, and keep the gateway late.
+func (s *Gateway) Ticked(began, ended clock.Time) {
+	if s.tickedAt == began {
+		s.restUntil = ended + min(2*(ended-began), longestRest)
+	}
+}
 
 // lookAtHolders asks for the verdicts, and does what they call for.
 func (s *Gateway) lookAtHolders(now clock.Time) {

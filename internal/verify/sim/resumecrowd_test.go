@@ -94,3 +94,21 @@ func TestAResumeInACrowdLooksPastAHolderThatWasGivenUp(t *testing.T) {
 	})
 	s.expect(!again, "steps ran again")
 }
+
+// With thousands of searches open, a look takes longer than its period.
+func TestSlowLooksLeaveMostOfTheTimeToMessages(t *testing.T) {
+	const cost = 30 * time.Millisecond
+	s := newScript(t, replicas(4), func(s *setup) { s.stepDelay = 50 * time.Millisecond })
+	s.crowd(120, 40)
+	gateway := s.gateway()
+	looks, visits := 0, gateway.owner.Visits()
+	s.runUntil(time.Second, func() bool {
+		if gateway.owner.Visits() > visits {
+			looks, visits = looks+1, gateway.owner.Visits()
+			gateway.owner.Ticked(gateway.clock(), gateway.clock()+cost)
+		}
+		return false
+	})
+	s.expect(looks > 5 && time.Duration(looks)*cost < time.Second/2, "it made %d looks of %v in a second", looks, cost)
+	s.finish()
+}
