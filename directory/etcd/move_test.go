@@ -2,7 +2,9 @@ package etcd_test
 
 import (
 	"context"
+	"encoding/json"
 	"maps"
+	"net/http"
 	"os"
 	"path/filepath"
 	"slices"
@@ -13,6 +15,7 @@ import (
 
 	"fernhollow.example/baton/directory/etcd"
 	"fernhollow.example/baton/directory/etcd/internal/testbed"
+	"fernhollow.example/baton/directory/internal/conformance"
 )
 
 // move gives stopped members new peer addresses and lists, and copies of their folders.
@@ -121,5 +124,60 @@ func TestAMemberThatStaysKnowsOfAMoveOnceTheMovedOnesServe(t *testing.T) {
 		if after[member.Name] == before[member.Name] && !strings.Contains(string(voters), member.PeerAddress) {
 			t.Errorf("%s serves at %s, and the voters are stored as %s", member.Name, member.PeerAddress, voters)
 		}
+	}
+}
+
+// awaitStanding waits until a member tells its peers that something is true of it, which it may do before it can serve.
+func (b bed) awaitStanding(member *testbed.Member, field string) {
+	b.Helper()
+	conformance.Eventually(b.T, member.Name+" says that it is "+field, func() bool {
+		request, err := http.NewRequestWithContext(b.Context(), http.MethodPut, "http://"+member.PeerAddress+"/baton/v1/standing", strings.NewReader("{}"))
+		b.must(err)
+		response, err := http.DefaultClient.Do(request)
+		if err != nil {
+			return false
+		}
+		defer response.Body.Close()
+		var standing map[string]any
+		return json.NewDecoder(response.Body).Decode(&standing) == nil && standing[field] == true
+	})
+}
+
+// Its term is then older than theirs, so they take it for a process that a move has left behind.
+func TestAMovingMemberGetsInAfterTheOthersResumeWithoutIt(t *testing.T) {
+	t.Parallel()
+	for _, quorum := range []string{"stands", "needs it"} {
+		t.Run("their quorum "+quorum, func(t *testing.T) {
+			t.Parallel()
+			b, held := partBed(t, 3, 3)
+			slow, quick, stay := b.members[:1], b.members[1:2], b.members[2:]
+			time.Sleep(settleTime)
+			b.must(b.members[:2].Stop())
+			var err error
+			quick[0].PeerAddress, err = testbed.FreeAddress()
+			b.must(err)
+			slow[0].PeerAddress, err = testbed.FreeAddress()
+			b.must(err)
+			list(b.members)
+			way := b.proxy(slow[0].PeerAddress)
+			slow[0].Peers[slow[0].Name] = way.address
+			mend := way.cut()
+			defer mend()
+
+			b.must(slow.Start())
+			b.awaitStanding(slow[0], "running")
+			slow.Signal(syscall.SIGSTOP)
+			b.must(quick.Start())
+			b.await(b.members[1:])
+			wanted := b.members
+			if quorum == "needs it" {
+				quick.Kill()
+				wanted = slices.Concat(slow, stay)
+			}
+			mend()
+			slow.Signal(syscall.SIGCONT)
+			b.await(wanted)
+			b.expectHeld(held)
+		})
 	}
 }

@@ -76,3 +76,11 @@ func (m *Member) isLeftBehind(s *server, r *http.Request) bool {
 		return m.cfg.url(other.Peers[other.Name]) == from && revivalOf(other.Term) >= revivalOf(s.etcd.Term())
 	})
 }
+
+// isTakenForLeftBehind reports whether a voter refuses this member, which is moving, by the rule above: the others have
+// resumed after it, and without it. It would never learn their term, since they call its old address.
+func (s standing) isTakenForLeftBehind(others []standing) bool {
+	return s.movedFrom != "" && slices.ContainsFunc(others, func(other standing) bool {
+		return other.Running && other.Voter && other.Cluster == s.Cluster && other.Voters[s.Name] == s.movedFrom && other.Revival > revivalOf(s.Term)
+	})
+}

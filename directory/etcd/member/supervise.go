@@ -279,6 +279,9 @@ func (m *Member) review(ctx context.Context, server *server) error {
 	if server.outdated.Load() {
 		return errMissedRevival
 	}
+	if self.isTakenForLeftBehind(others) {
+		return errors.New("the others have resumed without it while it was moving")
+	}
 	if self.movedFrom != "" {
 		m.followMoves(server, self, others)
 	}
