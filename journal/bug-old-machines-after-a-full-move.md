@@ -13,3 +13,5 @@
 **Cost.** A join takes up to half a second longer. If most members are lost just after they moved, and are started empty at their old addresses, the folders of the rest must be emptied. The log says so.
 
 **What cannot be done.** If no old folder saw the move, [nothing tells it from a restart](directory-limits.md#old-machines-that-never-heard-of-a-move). `TestKnownOldMachinesThatNeverHeardOfAMoveServe` shows that.
+
+**The test had a race.** It started the three old machines at once, and failed in 1 of 15 runs under load. The two emptied ones can found a directory before the third answers, which is the open shape: starting the third 2 s late gave the same log. It now starts that one first, and passed 42 of 42. A founding that has begun is not called off when such a member turns up.

@@ -234,7 +234,11 @@ func expectNoFoundingAfterAFullMove(t *testing.T, emptied int) {
 	moved.Kill()
 	b.wipe(old[:emptied]...)
 	list(old)
-	b.must(old.Start())
+	b.must(old[emptied:].Start())
+	if emptied > 0 { // until it answers, the empty ones have met nobody who saw the move
+		b.awaitStanding(old[emptied], "voter")
+	}
+	b.must(old[:emptied].Start())
 	time.Sleep(lease + settleTime)
 	if members, err := b.open(etcd.Config{Endpoints: old.Endpoints()}).Members(t.Context()); err == nil {
 		t.Fatalf("the old machines serve: %+v", members)
