@@ -259,7 +259,7 @@ func (s *Gateway) startRebuild(p *place, lastResort bool) {
 	if h == nil {
 		h = s.fleet.Heir(need, p.now)
 	}
-	if h == nil || s.health.Stuck(h) || p.plan.avoids(h) && p.plan.rests(p.stage, p.now) {
+	if h == nil || s.health.Stuck(h) || h.Leaving && peerOf(h).Halting() || p.plan.avoids(h) && p.plan.rests(p.stage, p.now) {
 		return
 	}
 	if p.current.Serving() && (h == p.holder || s.unreachable(p, h)) {

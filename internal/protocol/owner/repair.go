@@ -204,6 +204,7 @@ func (o *Owner) takeReused(b *Binding, m *wire.Reused, now clock.Time) {
 
 func (o *Owner) takeYielded(b *Binding, m *wire.Yielded, now clock.Time) {
 	if !m.Stateless && b.role == wire.Current && b.phase == serving { // only a holder that halts does that unasked
+		b.peer.halting = true
 		o.HandOver(b.generation, b.stage, "its drain timed out", false, now)
 	}
 	if m.Stateless && b.role == wire.Current {

@@ -208,3 +208,19 @@ func TestStreamsDoNotWaitForAHaltingStageToLeave(t *testing.T) {
 		s.expect(c.longestWait < 2*time.Second, "client %d waited %v", c.number, c.longestWait)
 	}
 }
+
+func TestAHaltingStageIsNoHeir(t *testing.T) {
+	t.Parallel()
+	s := newScript(t, replicas(1), func(s *setup) { s.stages = 2 })
+	ended, running := s.streaming(500), s.streaming(500)
+	leaving := s.at(running, 0)
+	ended.cancel() // the stage stays for its resume
+	s.runFor(20 * time.Millisecond)
+	before := s.count(audit.Rebuilt, leaving)
+	leaving.drainWithin(time.Millisecond)
+	s.await("it to leave", func() bool { return leaving.dead })
+	s.expect(s.count(audit.Rebuilt, leaving) == before, "it made %d calls to rebuild", s.count(audit.Rebuilt, leaving)-before)
+	s.join(1)
+	s.awaitClients()
+	s.expect(running.err == nil, "the stream ended with: %v", running.err)
+}
