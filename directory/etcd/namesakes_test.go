@@ -264,3 +264,55 @@ func TestKnownOldMachinesThatNeverHeardOfAMoveServe(t *testing.T) {
 	b.await(moved)
 	known.Fails(t, "old-machines-form-second-directory", verdict)
 }
+
+// The member that stays keeps the old list, and has not seen the move on its present disk.
+func TestOldMachinesFoundNothingBesideOneThatJoinedAfterTheMove(t *testing.T) {
+	t.Parallel()
+	b, held := partBed(t, 3, 5)
+	old, stay, moved := b.members[:2], b.members[2:3], b.members[3:]
+	wanted := slices.Clone(b.members[:3])
+	for i := range old {
+		b.must(old[i : i+1].Stop())
+		moved[i].Name, wanted[i] = old[i].Name, moved[i]
+		list(wanted)
+		b.must(moved[i : i+1].Start())
+		b.await(wanted)
+	}
+	stay.Kill()
+	list(b.members[:3])
+	b.wipe(b.members[:3]...)
+	b.must(stay.Start())
+	b.await(wanted)
+	moved.Kill()
+	b.must(old.Start())
+	time.Sleep(lease + settleTime)
+	if members, err := b.open(etcd.Config{Endpoints: old.Endpoints()}).Members(t.Context()); err == nil {
+		t.Fatalf("the old machines serve: %+v", members)
+	}
+	b.must(moved.Start())
+	b.await(wanted)
+	b.expectHeld(held)
+}
+
+func TestAFolderFromBeforeAWipeTakesNoSeatFromAMovedMember(t *testing.T) {
+	t.Parallel()
+	b, _ := partBed(t, 3, 4)
+	stay, old, moved := b.members[:2], b.members[2:3], b.members[3:]
+	b.members.Kill()
+	b.wipe(stay...)
+	moved[0].Name = old[0].Name
+	wanted := slices.Concat(stay, moved)
+	list(wanted)
+	b.must(wanted.Start())
+	b.await(wanted)
+	moved.Kill()
+	b.await(stay)
+	b.must(old.Start())
+	dir := b.open(etcd.Config{Endpoints: old.Endpoints()})
+	conformance.Eventually(t, "the old machine says why it stays out", func() bool {
+		_, err := dir.Members(t.Context())
+		return err != nil && strings.Contains(err.Error(), "has run at "+moved[0].PeerAddress)
+	})
+	b.must(moved.Start())
+	b.await(wanted)
+}

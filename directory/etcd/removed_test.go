@@ -2,6 +2,9 @@ package etcd_test
 
 import (
 	"context"
+	"os"
+	"path/filepath"
+	"strings"
 	"testing"
 	"time"
 
@@ -36,4 +39,23 @@ func TestARemovedMembersDiskDoesNotHoldUpANewDirectory(t *testing.T) {
 			b.claim(b.open(etcd.Config{}), "a")
 		})
 	}
+}
+
+// Two are a quorum of the three voters that are left, but not of the four that were.
+func TestALossOfPowerJustAfterAMemberLeftStrandsNobody(t *testing.T) {
+	t.Parallel()
+	b := newBed(t, 4)
+	list(b.members[:2])
+	b.restartInTurn(b.members[:2], b.members)
+	b.must(b.members[3:].Stop())
+	b.members.Kill()
+	for _, member := range b.members[:3] {
+		voters, err := os.ReadFile(filepath.Join(member.DataDir, "members.json"))
+		b.must(err)
+		if strings.Contains(string(voters), b.members[3].Name) {
+			t.Errorf("%s has stored the voters as %s", member.Name, voters)
+		}
+	}
+	b.must(b.members[1:3].Start())
+	b.await(b.members[1:3])
 }

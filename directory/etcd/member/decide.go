@@ -30,7 +30,7 @@ type standing struct {
 	// Voters has the peer address of each voter, as the member last saw them. They are the directory's
 	// real members. The lists only say what the operator wants, and differ while they are being changed.
 	Voters map[string]string `json:"voters"`
-	// Seated has the last address of each member at which both the list and the voters had it.
+	// Seated has the addresses in the list with which the member last joined or served.
 	Seated map[string]string `json:"seated,omitempty"`
 	// Index is an index of the Raft log that the member has on its disk.
 	Index uint64 `json:"index"`

@@ -143,6 +143,9 @@ func (d *disk) read() (standing, error) {
 	self.Revival, self.Index = revivalOf(log.lastTerm), log.last
 	self.sightings, self.beside, d.seals = sightings{noted.Witnessed, noted.WitnessedIn}, noted.Beside, noted.Seals
 	self.Seated, self.unsure, self.original = noted.Seated, noted.unsure, noted.original
+	if self.Seated == nil {
+		self.Seated = maps.Clone(self.Voters) // the mark's list
+	}
 
 	applied, err := checkDatabase(d.database(), d.seals)
 	if err == nil && applied < log.start {
@@ -245,7 +248,7 @@ func (d *disk) markVoter(cluster, id uint64) error {
 	if err := d.replace(voterFile, d.mark); err != nil {
 		return fmt.Errorf("%w: %w", errDisk, err)
 	}
-	d.setStanding(standing{Cluster: cluster, id: id, Voter: true, Voters: d.standing().Voters})
+	d.setStanding(standing{Cluster: cluster, id: id, Voter: true, Voters: d.standing().Voters, Seated: d.peers})
 	return nil
 }
 

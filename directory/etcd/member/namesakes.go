@@ -21,9 +21,21 @@ const namesakeTime = time.Minute
 type namesake struct {
 	address string
 	heardAt time.Time
-	// missedAt is when a member whose folder knows of a namesake first met a leader. The namesake may be
-	// booting too, and nobody knows how long it has been gone, so its time counts from then.
-	missedAt time.Time
+	// missed is for how long a leader has been there without it. An outage does not count: the namesake may be booting too.
+	missed time.Duration
+	ledAt  time.Time // of the last survey, if that found a leader
+}
+
+func (n *namesake) hear(address string, now time.Time) { *n = namesake{address: address, heardAt: now} }
+
+// miss counts the time between two surveys that both found a leader.
+func (n *namesake) miss(led bool, now time.Time) {
+	if !led {
+		n.ledAt = time.Time{}
+		return
+	}
+	n.missed += now.Sub(cmp.Or(n.ledAt, now))
+	n.ledAt = now
 }
 
 // lostSeat says that a member, while at one address, learned of another process in its seat. Only a leader can give
@@ -80,9 +92,12 @@ func (m *Member) staysOut(ctx context.Context, known *namesake, course course, l
 	if !self.Voter || course == join { // or else a quorum may need its disk
 		voters = self.seatedElsewhere(others)
 	}
+	if voters != nil && self.Voter && leader.Voter && self.movedFrom == "" { // a move left this folder behind
+		m.disk.noteLostSeat(voters[self.Name])
+	}
 	// Those who told of the seat may be down by now.
 	if seat := cmp.Or(voters[self.Name], known.address); seat != "" && m.answers(ctx, peer{self.Name, seat}) {
-		known.address, known.heardAt = seat, time.Now()
+		known.hear(seat, time.Now())
 		if voters != nil && !self.Voter {
 			m.disk.noteVoters(voters) // so that it finds them after a restart too
 		}
@@ -91,16 +106,14 @@ func (m *Member) staysOut(ctx context.Context, known *namesake, course course, l
 		}
 	}
 	lost := m.disk.seatLostTo != "" && self.movedFrom == "" // a folder that moves brings its seat along
-	if lost && leader.Voter && known.missedAt.IsZero() {
-		known.missedAt = time.Now()
-	}
+	known.miss(lost && leader.Voter, time.Now())
 	switch {
 	case time.Since(known.heardAt) < namesakeTime:
 		return fmt.Errorf("%s is running at %s, or was in the last minute: stop one of the two", self.Name, known.address)
 	case lost && !leader.Voter:
 		return fmt.Errorf("%s has run at %s, so this process waits for a leader: if that directory is gone for good, empty the data folder",
 			self.Name, m.disk.seatLostTo)
-	case lost && time.Since(known.missedAt) < namesakeTime:
+	case lost && known.missed < namesakeTime:
 		return fmt.Errorf("%s has run at %s, so this process gives it a minute to return: if it is gone for good, wait, or empty the data folder",
 			self.Name, m.disk.seatLostTo)
 	case voters != nil && course == join && len(self.Listed) == 1:
@@ -119,21 +132,8 @@ func (s standing) seatedElsewhere(others []standing) map[string]string {
 	return nil
 }
 
-// nowSeated returns what Seated becomes with the present list and voters.
-func (s standing) nowSeated() map[string]string {
-	seated := map[string]string{}
-	for name, listed := range s.Peers {
-		if s.Voters[name] == listed {
-			seated[name] = listed
-		} else if last, ok := s.Seated[name]; ok {
-			seated[name] = last
-		}
-	}
-	return seated
-}
-
 // isDisownedBy reports whether this member is empty, and a voter knows its name at another address. A voter that lists
-// it here may be waiting for it to move in, unless it has seen it move out.
+// it here may be waiting for it to move in, unless it has served with that list, which may then be from before a move.
 func (s standing) isDisownedBy(present []standing) bool {
 	address := cmp.Or(s.Peers[s.Name], s.address)
 	return !s.Voter && slices.ContainsFunc(present, func(other standing) bool {

@@ -102,7 +102,7 @@ func (d *disk) takeNotes(others []standing, sealed []seal) {
 			shown[other.Name] = other.position()
 		}
 	}
-	self.sightings, self.Seated = self.addSightings(shown), self.nowSeated()
+	self.sightings, self.Seated = self.addSightings(shown), self.Peers
 	if len(shown)+1 > len(self.Voters)/2 { // with fewer, it writes nothing more
 		self.beside = slices.Sorted(maps.Keys(shown))
 	}

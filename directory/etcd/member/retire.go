@@ -3,6 +3,7 @@ package member
 import (
 	"context"
 	"errors"
+	"slices"
 	"time"
 )
 
@@ -28,15 +29,24 @@ func (m *Member) retireAbsent(ctx context.Context, server *server, self standing
 // leave gives up this member's place before it stops, if it is unwanted. The leader would do that
 // a moment later, but only if the rest are a quorum that counts this member.
 func (m *Member) leave(ctx context.Context, server *server) {
-	ctx, cancel := context.WithTimeout(ctx, changeTimeout)
+	asking, cancel := context.WithTimeout(ctx, changeTimeout)
 	defer cancel()
+	if m.askToLeave(asking, server) && asking.Err() == nil {
+		server.left.Store(true) // so that another that leaves does not wait for this one
+		m.awaitForgotten(ctx)
+	}
+}
+
+// askToLeave reports whether this member was unwanted, and so asked for its own removal.
+func (m *Member) askToLeave(ctx context.Context, server *server) (asked bool) {
 	for ctx.Err() == nil && m.standing().Serving {
 		others, _ := m.survey(ctx)
 		self := m.standing()
 		self.Voters = server.voters()
 		if self.Voters[self.Name] == "" || !mayRetire(self.Name, self, others) {
-			return
+			return asked
 		}
+		asked = true
 		m.log.Info("leaving the directory, since a list of peers leaves this member out")
 		server.stepDown()
 		server.dismiss()
@@ -47,9 +57,27 @@ func (m *Member) leave(ctx context.Context, server *server) {
 		stop()
 		select {
 		case <-server.etcd.StoppingNotify():
-			return
+			return true
 		case <-time.After(searchInterval):
 		}
+	}
+	return asked
+}
+
+// awaitForgotten waits until the serving members have stored the voters without this one. After a loss of power
+// they go by what they stored, and would wait for a larger quorum than Raft needs.
+func (m *Member) awaitForgotten(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, announceTime)
+	defer cancel()
+	self := m.disk.standing()
+	remembers := func(other standing) bool {
+		return other.Serving && other.Cluster == self.Cluster && other.Voters[self.Name] != ""
+	}
+	for ctx.Err() == nil {
+		if others, _ := m.survey(ctx); !slices.ContainsFunc(others, remembers) {
+			return
+		}
+		time.Sleep(searchInterval)
 	}
 }
 

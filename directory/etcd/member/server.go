@@ -57,6 +57,7 @@ type server struct {
 	workers sync.WaitGroup
 
 	serving  atomic.Bool
+	left     atomic.Bool   // it has asked for its own removal, and takes no more notes
 	outdated atomic.Bool   // see errMissedRevival
 	settled  atomic.Uint64 // a revival after which a quiet time has begun
 

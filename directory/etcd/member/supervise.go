@@ -411,7 +411,7 @@ func (m *Member) standing() standing {
 	if server := m.server.Load(); server != nil {
 		self.Cluster = uint64(server.etcd.Cluster().ID())
 		self.Leading = server.etcd.Leader() == server.etcd.MemberID()
-		self.Serving = server.serving.Load() && server.etcd.Leader() != 0
+		self.Serving = server.serving.Load() && !server.left.Load() && server.etcd.Leader() != 0
 		self.Revival, self.Term = revivalOf(server.etcd.Term()), max(self.Term, server.screen.term.Load())
 		self.Index = min(server.etcd.AppliedIndex(), server.store.stored.Load()) // etcd applies while it writes
 		if delays := m.delays.Load(); delays != nil {
