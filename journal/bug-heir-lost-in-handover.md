@@ -15,3 +15,5 @@ Fixed, unless the holder is stuck in an export. **Found by** a rerun of a model 
 **Still open,** as `heir-lost-in-handover`: `TestKnownAnHeirThatIsLostDuringADrainCostsARebuild`. There the holder is stuck in an export, so the request's state may be what hangs engines. A standby would have the heir export it too, and none is left.
 
 **What failed.** Staying on only for an heir that is no copy missed a reserve that had just begun, and then took the lost heir's place.
+
+**A wider shape,** which a model tester found on real processes: the peer has just restarted, and one export of the new copy takes 1.6 s. The stream leaves for a rebuild, and waits 11.5 s with no process lost. Keeping the state, and going back if the export returns, has not been tried.

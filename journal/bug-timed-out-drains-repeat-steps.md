@@ -18,4 +18,4 @@
 
 Two rules were tried in the simulator, on 18 such runs that each wasted 1,200 to 2,900 positions. Starting calls for 4.5 s, and not 2.5, wasted about as many. So did never stopping early, which also lost calls in flight.
 
-A review found that no test needed the ordered stop, the early stop, or a reader's promise. Each now has one in `halt_test.go`.
+A review found that no test needed the ordered stop, the early stop, or a reader's promise. Each got one in `halt_test.go`. A later handover took their edge, and a second review found that 80 seeds restore it. No test fails if `Taken` is never sent.

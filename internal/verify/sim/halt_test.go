@@ -83,7 +83,7 @@ func TestDrainsThatTimeOutTogetherWasteNoOutput(t *testing.T) {
 	} {
 		t.Run(fmt.Sprintf("%+v", test), func(t *testing.T) {
 			t.Parallel()
-			for seed := range uint64(12) {
+			for seed := range uint64(80) {
 				s := newSeededScript(t, seed, replicas(2), func(s *setup) {
 					s.stages, s.device.callCost = test.stages, test.call
 					if seed%2 == 0 {
@@ -116,7 +116,7 @@ func TestAHaltingStageUsesItsSourcesLastOutputs(t *testing.T) {
 // Its source has left on its word, and its own drain has time.
 func TestAStageUsesWhatItHasTakenBeforeItHandsBack(t *testing.T) {
 	t.Parallel()
-	for seed := range uint64(6) {
+	for seed := range uint64(80) {
 		s := newSeededScript(t, seed, replicas(2), func(s *setup) { s.stages, s.device.callCost = 2, 50*time.Millisecond })
 		leaving := s.staggered(600)
 		timeOut(leaving[:1])

@@ -151,8 +151,10 @@ func TestPromptsGetATurnAmongTrialsAndTheirCopies(t *testing.T) {
 
 func TestACrowdOfCopiesOutlivesFourKills(t *testing.T) {
 	t.Parallel()
-	clients, _ := killFourUnderCopies(t, 6000)
-	known.Fails(t, "kills-stall-crowd-of-copies", stalls(clients))
+	for _, prompt := range []int{3000, 6000} {
+		clients, _ := killFourUnderCopies(t, prompt)
+		known.Fails(t, "kills-stall-crowd-of-copies", stalls(clients))
+	}
 }
 
 // beyond is an error if more processes have ended than a limit allows.

@@ -70,7 +70,7 @@ func TestKnownTurnsWithNoDiskCrawl(t *testing.T) {
 		s.newClient(0, 20, 420).request.Resumed = true // so it is not refused
 	}
 	var verdict error
-	if !s.runUntil(5*time.Minute, func() bool { return !slices.ContainsFunc(s.clients, func(c *client) bool { return !c.done }) }) {
+	if !s.runUntil(10*time.Minute, func() bool { return !slices.ContainsFunc(s.clients, func(c *client) bool { return !c.done }) }) {
 		verdict = errors.New("four short answers take over ten minutes")
 	}
 	known.Fails(t, "diskless-turns-crawl", verdict)
