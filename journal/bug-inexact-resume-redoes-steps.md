@@ -13,3 +13,5 @@
 **Cost.** Four bytes for each position between two stages of an inexact model. If a request has notes, such as log probabilities, those of a lost last stage are gone. Its heir's token then stands, and if that differs the other stages rebuild for the new history.
 
 **What did not work.** Comparing only the outputs that the client had missed helped after earlier rebuilds, and not after later ones. Skipping the comparison [joins two forks](bug-resume-joins-two-answers.md).
+
+**Still open,** as `inexact-resume-with-notes-redoes-steps`. A model tester showed that cost on real processes: 45 to 49 of 49 unseen steps ran again, in 9 runs of 9. Any field of the model's own counts as having notes. Letting the first token stand where the rebuilt one's note is empty has not been tried.

@@ -1,12 +1,14 @@
 package sim
 
 import (
+	"errors"
 	"slices"
 	"testing"
 	"time"
 
 	"fernhollow.example/baton/internal/protocol/owner"
 	"fernhollow.example/baton/internal/verify/audit"
+	"fernhollow.example/baton/internal/verify/known"
 	"fernhollow.example/baton/model"
 )
 
@@ -87,19 +89,36 @@ func TestAResumeOfAnInexactModelRedoesNoStepAfterARebuild(t *testing.T) {
 		for stage := range 3 {
 			s := newScript(t, inexact, change)
 			c := s.resumable(60)
-			s.awaitTokens(c, 5)
-			victim, unheard := s.at(c, stage), c.stream
-			c.stream = nil
-			s.runFor(100 * time.Millisecond)
-			s.kill(victim)
-			s.runFor(500 * time.Millisecond)
-			passed, since := unheard.generation.Delivered(), len(s.record)
-			c.connect()
-			s.finish()
-			again := slices.ContainsFunc(s.record[since:], func(e recorded) bool { return e.Kind == audit.Stepped && e.From < passed })
+			again := s.resumeFromBeforeAKill(c, stage)
 			s.expect(c.reused > 0 && !again, "%s, stage %d: it reused %d positions; steps ran again: %v", name, stage, c.reused, again)
 		}
 	}
+}
+
+// resumeFromBeforeAKill reports whether the resume ran a step again.
+func (s *script) resumeFromBeforeAKill(c *client, stage int) (again bool) {
+	s.awaitTokens(c, 5)
+	victim, unheard := s.at(c, stage), c.stream
+	c.stream = nil
+	s.runFor(100 * time.Millisecond)
+	s.kill(victim)
+	s.runFor(500 * time.Millisecond)
+	passed, since := unheard.generation.Delivered(), len(s.record)
+	c.connect()
+	s.finish()
+	return slices.ContainsFunc(s.record[since:], func(e recorded) bool { return e.Kind == audit.Stepped && e.From < passed })
+}
+
+// The first tokens' notes were lost with the last stage, so its heir's tokens stand.
+func TestKnownAResumeOfAnInexactModelWithNotesRedoesSteps(t *testing.T) {
+	s := newScript(t, inexact)
+	c := s.resumable(60)
+	c.request.NoteBytes = 8
+	var verdict error
+	if s.resumeFromBeforeAKill(c, s.stages-1) {
+		verdict = errors.New("healthy stages ran steps again")
+	}
+	known.Fails(t, "inexact-resume-with-notes-redoes-steps", verdict)
 }
 
 // The resume itself computes that stage anew, and the others keep what they have.
