@@ -11,3 +11,5 @@
 **Test.** `TestOldMachinesFoundNothingBesideOneThatJoinedAfterTheMove`.
 
 **Cost.** If a member serves with the new list before the others move, and most then start empty at the new addresses, its folder must be emptied too. The log says so.
+
+The next model tester showed that this cost needs no unusual order: the first of several members that move always has such a list. With two members, one lost disk is enough. The fix stays, since the old bug gave a name two holders. It is open as `lost-disk-in-a-move-hangs`.

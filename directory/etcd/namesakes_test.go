@@ -316,3 +316,24 @@ func TestAFolderFromBeforeAWipeTakesNoSeatFromAMovedMember(t *testing.T) {
 	b.must(moved.Start())
 	b.await(wanted)
 }
+
+// The first has served with the new list, so it takes the empty one at a listed address for an old machine.
+func TestKnownADiskThatIsLostMidwayThroughAMoveStopsTheDirectory(t *testing.T) {
+	t.Parallel()
+	b, _ := partBed(t, 2, 4)
+	old, moved := b.members[:2], b.members[2:]
+	for i := range old {
+		moved[i].Name = old[i].Name
+	}
+	list(moved)
+	b.must(old[:1].Stop())
+	b.must(os.CopyFS(moved[0].DataDir, os.DirFS(old[0].DataDir)))
+	b.must(moved[:1].Start())
+	b.await(testbed.Cluster{moved[0], old[1]})
+	old[1:].Kill()
+	b.must(moved[1:].Start())
+	ctx, cancel := context.WithTimeout(t.Context(), conformance.Patience)
+	defer cancel()
+	_, err := moved.AwaitServing(ctx)
+	known.Fails(t, "lost-disk-in-a-move-hangs", err)
+}
