@@ -31,9 +31,12 @@ linters:
         control-layer:
           list-mode: lax
           files:
-            - "**/internal/protocol/**"
-            - "**/internal/policy/**"
-            - "**/internal/runtime/node/**"
+            - "**/internal/gateway/**"
+            - "**/internal/stage/**"
+            - "**/internal/wire/**"
+            - "**/internal/roster/**"
+            - "**/endpoint/link/**"
+            - "**/endpoint/node/**"
             - "!$test"
           deny:
             - pkg: fernhollow.example/baton/transport/

@@ -120,8 +120,8 @@ test-llama: build ## Check and test the Llama engine; needs pytorch, transformer
 	cd python/llama && $(check_python) && pytest -q
 
 .PHONY: lint-page
-lint-page: internal/observe/dashboard/node_modules ## Check the live page's script with tsc and eslint
-	cd internal/observe/dashboard && npm run check
+lint-page: internal/operate/dashboard/node_modules ## Check the live page's script with tsc and eslint
+	cd internal/operate/dashboard && npm run check
 
 .PHONY: npm-packages
 npm-packages: $(addsuffix node_modules,$(call folders_with,package.json))

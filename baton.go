@@ -31,7 +31,7 @@ import (
 	"time"
 
 	"fernhollow.example/baton/directory"
-	"fernhollow.example/baton/internal/runtime/node"
+	"fernhollow.example/baton/endpoint/node"
 	"fernhollow.example/baton/model"
 	"fernhollow.example/baton/transport"
 	"fernhollow.example/baton/transport/tcp"

@@ -12,7 +12,7 @@ import (
 
 	"fernhollow.example/baton"
 	"fernhollow.example/baton/directory"
-	"fernhollow.example/baton/internal/runtime/clock"
+	"fernhollow.example/baton/internal/sys/clock"
 	"fernhollow.example/baton/internal/verify/audit"
 	"fernhollow.example/baton/model/fake"
 )

@@ -6,7 +6,7 @@ import (
 	"fmt"
 	"time"
 
-	"fernhollow.example/baton/internal/runtime/warmup"
+	"fernhollow.example/baton/internal/stage/warmup"
 	"fernhollow.example/baton/model"
 )
 

@@ -10,7 +10,7 @@ import (
 	"time"
 
 	"fernhollow.example/baton"
-	"fernhollow.example/baton/internal/protocol/roster"
+	"fernhollow.example/baton/internal/roster"
 	"fernhollow.example/baton/model"
 )
 

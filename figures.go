@@ -3,8 +3,8 @@ package baton
 import (
 	"time"
 
-	"fernhollow.example/baton/internal/policy/steer"
-	"fernhollow.example/baton/internal/runtime/clock"
+	"fernhollow.example/baton/internal/gateway/steer"
+	"fernhollow.example/baton/internal/sys/clock"
 )
 
 // OwnerStats, HolderStats and HolderView repeat internal types, so that their fields show in the

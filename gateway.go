@@ -10,12 +10,12 @@ import (
 	"time"
 
 	"fernhollow.example/baton/directory"
-	"fernhollow.example/baton/internal/policy/placement"
-	"fernhollow.example/baton/internal/policy/steer"
-	"fernhollow.example/baton/internal/protocol/owner"
-	"fernhollow.example/baton/internal/protocol/roster"
-	"fernhollow.example/baton/internal/runtime/clock"
-	"fernhollow.example/baton/internal/runtime/node"
+	"fernhollow.example/baton/endpoint/node"
+	"fernhollow.example/baton/internal/gateway/owner"
+	"fernhollow.example/baton/internal/gateway/placement"
+	"fernhollow.example/baton/internal/gateway/steer"
+	"fernhollow.example/baton/internal/roster"
+	"fernhollow.example/baton/internal/sys/clock"
 	"fernhollow.example/baton/model"
 	"fernhollow.example/baton/transport"
 )

@@ -7,10 +7,10 @@ import (
 	"time"
 
 	"fernhollow.example/baton/directory"
-	"fernhollow.example/baton/internal/protocol/link"
-	"fernhollow.example/baton/internal/protocol/owner"
-	"fernhollow.example/baton/internal/protocol/roster"
-	"fernhollow.example/baton/internal/runtime/clock"
+	"fernhollow.example/baton/endpoint/link"
+	"fernhollow.example/baton/internal/gateway/owner"
+	"fernhollow.example/baton/internal/roster"
+	"fernhollow.example/baton/internal/sys/clock"
 )
 
 const (

@@ -5,7 +5,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"fernhollow.example/baton/internal/runtime/clock"
+	"fernhollow.example/baton/internal/sys/clock"
 )
 
 const (

@@ -3,7 +3,7 @@ package baton
 import (
 	"time"
 
-	"fernhollow.example/baton/internal/runtime/clock"
+	"fernhollow.example/baton/internal/sys/clock"
 	"fernhollow.example/baton/internal/verify/audit"
 )
 

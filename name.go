@@ -7,8 +7,8 @@ import (
 	"fmt"
 
 	"fernhollow.example/baton/directory"
-	"fernhollow.example/baton/internal/protocol/roster"
-	"fernhollow.example/baton/internal/runtime/node"
+	"fernhollow.example/baton/endpoint/node"
+	"fernhollow.example/baton/internal/roster"
 )
 
 // firstStray is the number from which a draining process looks for a name to finish its work under.

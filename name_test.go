@@ -10,7 +10,7 @@ import (
 	"fernhollow.example/baton"
 	"fernhollow.example/baton/directory"
 	"fernhollow.example/baton/directory/memory"
-	"fernhollow.example/baton/internal/runtime/node"
+	"fernhollow.example/baton/endpoint/node"
 	"fernhollow.example/baton/key"
 	"fernhollow.example/baton/model/fake"
 	"fernhollow.example/baton/transport/tcp"

@@ -4,7 +4,7 @@ import (
 	"sync"
 	"time"
 
-	"fernhollow.example/baton/internal/runtime/clock"
+	"fernhollow.example/baton/internal/sys/clock"
 )
 
 // notifyPatience is the longest that the gateway stands still for the functions of Notify.

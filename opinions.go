@@ -6,8 +6,8 @@ import (
 	"time"
 
 	"fernhollow.example/baton/directory"
-	"fernhollow.example/baton/internal/observe/opinion"
-	"fernhollow.example/baton/internal/protocol/roster"
+	"fernhollow.example/baton/internal/operate/opinion"
+	"fernhollow.example/baton/internal/roster"
 )
 
 const (

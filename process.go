@@ -9,12 +9,12 @@ import (
 	"time"
 
 	"fernhollow.example/baton/directory"
-	"fernhollow.example/baton/internal/protocol/holder"
-	"fernhollow.example/baton/internal/protocol/link"
-	"fernhollow.example/baton/internal/protocol/roster"
-	"fernhollow.example/baton/internal/runtime/clock"
-	"fernhollow.example/baton/internal/runtime/node"
-	"fernhollow.example/baton/internal/runtime/spool"
+	"fernhollow.example/baton/endpoint/link"
+	"fernhollow.example/baton/endpoint/node"
+	"fernhollow.example/baton/internal/roster"
+	"fernhollow.example/baton/internal/stage/holder"
+	"fernhollow.example/baton/internal/sys/clock"
+	"fernhollow.example/baton/internal/sys/spool"
 	"fernhollow.example/baton/internal/verify/audit"
 	"fernhollow.example/baton/model"
 )

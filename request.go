@@ -11,9 +11,9 @@ import (
 	"strings"
 	"time"
 
-	"fernhollow.example/baton/internal/policy/steer"
-	"fernhollow.example/baton/internal/protocol/owner"
-	"fernhollow.example/baton/internal/runtime/clock"
+	"fernhollow.example/baton/internal/gateway/owner"
+	"fernhollow.example/baton/internal/gateway/steer"
+	"fernhollow.example/baton/internal/sys/clock"
 	"fernhollow.example/baton/model"
 )
 

@@ -3,7 +3,7 @@ package baton
 import (
 	"time"
 
-	"fernhollow.example/baton/internal/runtime/clock"
+	"fernhollow.example/baton/internal/sys/clock"
 )
 
 // No load of new requests refuses a signed resume. These limits keep a client from turning

@@ -5,7 +5,7 @@ import (
 	"testing"
 	"time"
 
-	"fernhollow.example/baton/internal/runtime/node"
+	"fernhollow.example/baton/endpoint/node"
 	"fernhollow.example/baton/model"
 )
 

@@ -8,14 +8,14 @@ import (
 	"runtime"
 	"time"
 
-	"fernhollow.example/baton/internal/policy/schedule"
-	"fernhollow.example/baton/internal/protocol/holder"
-	"fernhollow.example/baton/internal/protocol/roster"
-	"fernhollow.example/baton/internal/runtime/clock"
-	"fernhollow.example/baton/internal/runtime/cputime"
-	"fernhollow.example/baton/internal/runtime/node"
-	"fernhollow.example/baton/internal/runtime/scratch"
-	"fernhollow.example/baton/internal/runtime/tuning"
+	"fernhollow.example/baton/endpoint/node"
+	"fernhollow.example/baton/internal/roster"
+	"fernhollow.example/baton/internal/stage/holder"
+	"fernhollow.example/baton/internal/stage/schedule"
+	"fernhollow.example/baton/internal/stage/scratch"
+	"fernhollow.example/baton/internal/sys/clock"
+	"fernhollow.example/baton/internal/sys/cputime"
+	"fernhollow.example/baton/internal/sys/tuning"
 	"fernhollow.example/baton/model"
 )
 

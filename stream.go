@@ -9,10 +9,10 @@ import (
 	"sync"
 	"time"
 
+	"fernhollow.example/baton/endpoint/link"
 	"fernhollow.example/baton/internal/base/prefetch"
-	"fernhollow.example/baton/internal/protocol/link"
-	"fernhollow.example/baton/internal/protocol/owner"
-	"fernhollow.example/baton/internal/runtime/clock"
+	"fernhollow.example/baton/internal/gateway/owner"
+	"fernhollow.example/baton/internal/sys/clock"
 )
 
 // Stream is the output of one generation. The generation never waits for its reader: tokens are

@@ -10,12 +10,12 @@ import (
 	"sync"
 	"time"
 
-	"fernhollow.example/baton/internal/base/requestid"
-	"fernhollow.example/baton/internal/protocol/link"
-	"fernhollow.example/baton/internal/protocol/owner"
-	"fernhollow.example/baton/internal/protocol/roster"
-	"fernhollow.example/baton/internal/runtime/clock"
-	"fernhollow.example/baton/internal/runtime/node"
+	"fernhollow.example/baton/endpoint/link"
+	"fernhollow.example/baton/endpoint/node"
+	"fernhollow.example/baton/internal/gateway/owner"
+	"fernhollow.example/baton/internal/http/requestid"
+	"fernhollow.example/baton/internal/roster"
+	"fernhollow.example/baton/internal/sys/clock"
 )
 
 const (

@@ -11,9 +11,9 @@ import (
 	"sync/atomic"
 
 	"fernhollow.example/baton/directory"
-	"fernhollow.example/baton/internal/protocol/link"
-	"fernhollow.example/baton/internal/protocol/roster"
-	"fernhollow.example/baton/internal/runtime/clock"
+	"fernhollow.example/baton/endpoint/link"
+	"fernhollow.example/baton/internal/roster"
+	"fernhollow.example/baton/internal/sys/clock"
 	"fernhollow.example/baton/transport"
 )
 

@@ -9,8 +9,8 @@ import (
 
 	"fernhollow.example/baton"
 	"fernhollow.example/baton/directory"
-	"fernhollow.example/baton/internal/protocol/link"
-	"fernhollow.example/baton/internal/protocol/roster"
+	"fernhollow.example/baton/endpoint/link"
+	"fernhollow.example/baton/internal/roster"
 	"fernhollow.example/baton/internal/verify/known"
 	"fernhollow.example/baton/key"
 	"fernhollow.example/baton/transport/tcp"

@@ -6,9 +6,9 @@ import (
 	"strings"
 	"time"
 
-	"fernhollow.example/baton/internal/protocol/link"
-	"fernhollow.example/baton/internal/protocol/roster"
-	"fernhollow.example/baton/internal/runtime/clock"
+	"fernhollow.example/baton/endpoint/link"
+	"fernhollow.example/baton/internal/roster"
+	"fernhollow.example/baton/internal/sys/clock"
 )
 
 // This file explains waits. The gateway notes its troubles as they happen, and a trace names those

@@ -13,7 +13,7 @@ import (
 	"time"
 
 	"fernhollow.example/baton/directory"
-	"fernhollow.example/baton/internal/protocol/roster"
+	"fernhollow.example/baton/internal/roster"
 	"fernhollow.example/baton/model"
 )
 

@@ -12,7 +12,7 @@ import (
 	"fernhollow.example/baton"
 	"fernhollow.example/baton/directory"
 	"fernhollow.example/baton/directory/memory"
-	"fernhollow.example/baton/internal/protocol/roster"
+	"fernhollow.example/baton/internal/roster"
 )
 
 func TestAStageThatWakesBesideOtherWeightsStops(t *testing.T) {

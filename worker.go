@@ -3,9 +3,9 @@ package baton
 import (
 	"runtime"
 
-	"fernhollow.example/baton/internal/protocol/holder"
-	"fernhollow.example/baton/internal/runtime/clock"
-	"fernhollow.example/baton/internal/runtime/node"
+	"fernhollow.example/baton/endpoint/node"
+	"fernhollow.example/baton/internal/stage/holder"
+	"fernhollow.example/baton/internal/sys/clock"
 	"fernhollow.example/baton/model"
 )
 

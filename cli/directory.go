@@ -9,9 +9,9 @@ import (
 	"strings"
 
 	"fernhollow.example/baton/directory/etcd/member"
-	"fernhollow.example/baton/internal/observe/metrics"
-	"fernhollow.example/baton/internal/observe/operator"
-	"fernhollow.example/baton/internal/runtime/tuning"
+	"fernhollow.example/baton/internal/operate/metrics"
+	"fernhollow.example/baton/internal/operate/operator"
+	"fernhollow.example/baton/internal/sys/tuning"
 )
 
 type directoryCommand struct {

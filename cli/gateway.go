@@ -11,8 +11,8 @@ import (
 	"time"
 
 	"fernhollow.example/baton"
-	"fernhollow.example/baton/internal/protocol/roster"
-	"fernhollow.example/baton/internal/runtime/tuning"
+	"fernhollow.example/baton/internal/roster"
+	"fernhollow.example/baton/internal/sys/tuning"
 	"fernhollow.example/baton/openai"
 )
 

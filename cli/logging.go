@@ -4,8 +4,8 @@ import (
 	"log/slog"
 	"os"
 
-	"fernhollow.example/baton/internal/runtime/floodgate"
-	"fernhollow.example/baton/internal/runtime/spool"
+	"fernhollow.example/baton/internal/sys/floodgate"
+	"fernhollow.example/baton/internal/sys/spool"
 )
 
 // standardError never blocks, so that a stuck log collector can neither freeze a node nor keep it

@@ -14,7 +14,7 @@ import (
 
 	"fernhollow.example/baton"
 	"fernhollow.example/baton/directory"
-	"fernhollow.example/baton/internal/runtime/cluster"
+	"fernhollow.example/baton/internal/operate/cluster"
 )
 
 func TestMain(m *testing.M) {

@@ -7,8 +7,8 @@ import (
 	"net/http"
 	"sync/atomic"
 
-	"fernhollow.example/baton/internal/observe/operator"
-	"fernhollow.example/baton/internal/runtime/connlimit"
+	"fernhollow.example/baton/internal/http/connlimit"
+	"fernhollow.example/baton/internal/operate/operator"
 )
 
 // maxMetricsConnections keeps a node's descriptors and memory for its work. Past it, the oldest makes room.

@@ -9,7 +9,7 @@ import (
 	"testing"
 	"time"
 
-	"fernhollow.example/baton/internal/observe/operator"
+	"fernhollow.example/baton/internal/operate/operator"
 )
 
 func TestProbesNeedNoTokenAndFollowTheNode(t *testing.T) {

@@ -9,7 +9,7 @@ import (
 
 	"fernhollow.example/baton"
 	"fernhollow.example/baton/directory/etcd"
-	"fernhollow.example/baton/internal/runtime/cluster"
+	"fernhollow.example/baton/internal/operate/cluster"
 	"fernhollow.example/baton/transport"
 	"fernhollow.example/baton/transport/tcp"
 	"fernhollow.example/baton/transport/unix"

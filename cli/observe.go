@@ -8,11 +8,11 @@ import (
 	"path/filepath"
 
 	"fernhollow.example/baton"
-	"fernhollow.example/baton/internal/observe/dashboard"
-	"fernhollow.example/baton/internal/observe/history"
-	"fernhollow.example/baton/internal/observe/metrics"
-	"fernhollow.example/baton/internal/observe/operator"
-	"fernhollow.example/baton/internal/observe/status"
+	"fernhollow.example/baton/internal/operate/dashboard"
+	"fernhollow.example/baton/internal/operate/history"
+	"fernhollow.example/baton/internal/operate/metrics"
+	"fernhollow.example/baton/internal/operate/operator"
+	"fernhollow.example/baton/internal/operate/status"
 	"fernhollow.example/baton/model"
 	"fernhollow.example/baton/openai"
 )

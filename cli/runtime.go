@@ -1,6 +1,6 @@
 package cli
 
-import "fernhollow.example/baton/internal/runtime/tuning"
+import "fernhollow.example/baton/internal/sys/tuning"
 
 var (
 	// One thread reads tokens and one writes them out. More only cost CPU, up to about 150,000 tokens a second.

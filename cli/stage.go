@@ -8,11 +8,11 @@ import (
 	"time"
 
 	"fernhollow.example/baton"
-	"fernhollow.example/baton/internal/observe/metrics"
-	"fernhollow.example/baton/internal/observe/operator"
-	"fernhollow.example/baton/internal/protocol/roster"
-	"fernhollow.example/baton/internal/runtime/cluster"
-	"fernhollow.example/baton/internal/runtime/tuning"
+	"fernhollow.example/baton/internal/operate/cluster"
+	"fernhollow.example/baton/internal/operate/metrics"
+	"fernhollow.example/baton/internal/operate/operator"
+	"fernhollow.example/baton/internal/roster"
+	"fernhollow.example/baton/internal/sys/tuning"
 )
 
 // stageFlags are those that `up` passes on to stages.

@@ -11,7 +11,7 @@ import (
 
 	"golang.org/x/term"
 
-	"fernhollow.example/baton/internal/observe/status"
+	"fernhollow.example/baton/internal/operate/status"
 )
 
 const watchInterval = 500 * time.Millisecond // as often as holders report their load

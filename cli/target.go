@@ -10,8 +10,8 @@ import (
 	"github.com/alecthomas/kong"
 
 	"fernhollow.example/baton/directory/etcd"
-	"fernhollow.example/baton/internal/observe/status"
-	"fernhollow.example/baton/internal/runtime/cluster"
+	"fernhollow.example/baton/internal/operate/cluster"
+	"fernhollow.example/baton/internal/operate/status"
 )
 
 // localFlags find a cluster that `up` is running.

@@ -5,7 +5,7 @@ import (
 	"io"
 	"path/filepath"
 
-	"fernhollow.example/baton/internal/observe/operator"
+	"fernhollow.example/baton/internal/operate/operator"
 )
 
 // tokenFlag names the operator's token.

@@ -11,9 +11,9 @@ import (
 	"time"
 
 	"fernhollow.example/baton"
-	"fernhollow.example/baton/internal/observe/history"
-	"fernhollow.example/baton/internal/observe/status"
-	"fernhollow.example/baton/internal/runtime/cluster"
+	"fernhollow.example/baton/internal/operate/cluster"
+	"fernhollow.example/baton/internal/operate/history"
+	"fernhollow.example/baton/internal/operate/status"
 )
 
 // lookupTime is how long gateways get to search their history. A frozen one takes all of it.

@@ -12,8 +12,8 @@ import (
 	"time"
 
 	"fernhollow.example/baton"
-	"fernhollow.example/baton/internal/runtime/cluster"
-	"fernhollow.example/baton/internal/runtime/spool"
+	"fernhollow.example/baton/internal/operate/cluster"
+	"fernhollow.example/baton/internal/sys/spool"
 	"fernhollow.example/baton/openai"
 )
 

@@ -15,7 +15,7 @@ import (
 	"slices"
 	"time"
 
-	"fernhollow.example/baton/internal/runtime/resume"
+	"fernhollow.example/baton/internal/http/resume"
 	"fernhollow.example/baton/model"
 )
 

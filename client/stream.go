@@ -6,7 +6,7 @@ import (
 	"errors"
 	"io"
 
-	"fernhollow.example/baton/internal/runtime/resume"
+	"fernhollow.example/baton/internal/http/resume"
 	"fernhollow.example/baton/model"
 )
 

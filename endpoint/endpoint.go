@@ -18,10 +18,10 @@ import (
 	"time"
 
 	"fernhollow.example/baton/directory"
-	"fernhollow.example/baton/internal/protocol/link"
-	"fernhollow.example/baton/internal/runtime/clock"
-	"fernhollow.example/baton/internal/runtime/node"
-	"fernhollow.example/baton/internal/runtime/spool"
+	"fernhollow.example/baton/endpoint/link"
+	"fernhollow.example/baton/endpoint/node"
+	"fernhollow.example/baton/internal/sys/clock"
+	"fernhollow.example/baton/internal/sys/spool"
 	"fernhollow.example/baton/transport"
 	"fernhollow.example/baton/transport/tcp"
 )

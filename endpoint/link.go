@@ -10,9 +10,9 @@ import (
 	"time"
 
 	"fernhollow.example/baton/directory"
+	"fernhollow.example/baton/endpoint/link"
 	"fernhollow.example/baton/internal/base/codec"
-	"fernhollow.example/baton/internal/protocol/link"
-	"fernhollow.example/baton/internal/runtime/clock"
+	"fernhollow.example/baton/internal/sys/clock"
 )
 
 // MaxMessage is the largest message that a link carries.

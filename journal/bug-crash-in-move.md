@@ -8,7 +8,7 @@
 
 **Fix.** A newcomer's crash marks the name's other processes, and the exit of such a one leaves the name due.
 
-**Test.** `TestAHolderThatLeavesForANewcomerThatCrashedIsReplaced` in `internal/runtime/cluster`.
+**Test.** `TestAHolderThatLeavesForANewcomerThatCrashedIsReplaced` in `internal/operate/cluster`.
 
 **Cost.** After such a crash, a plain SIGTERM to a holder that stayed is followed by one restart. `baton drain` still ends it for good.
 

@@ -8,6 +8,6 @@
 
 **Fix.** A sample looks for a freeze itself before it charges anything.
 
-**Test.** `TestAFreezeHasItsWaitWhicheverTimerWakesFirst` in `internal/observe/dashboard`.
+**Test.** `TestAFreezeHasItsWaitWhicheverTimerWakesFirst` in `internal/operate/dashboard`.
 
 **Cost.** None.

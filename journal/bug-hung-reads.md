@@ -8,7 +8,7 @@
 
 **Fix.** A disk that is slow to read is given no more reads, and nothing more to keep. A read that waits is called off when its user gives up.
 
-**Test.** `TestReadsBehindAHungOneTakeNoMemoryOnceGivenUp` in `internal/protocol/store`.
+**Test.** `TestReadsBehindAHungOneTakeNoMemoryOnceGivenUp` in `internal/stage/store`.
 
 **Cost.** While reads are late, standbys stay in memory.
 

@@ -8,7 +8,7 @@
 
 **Fix.** The pulse names the protocol, and a resume prefers its own. Another is the last resort.
 
-**Test.** `TestAResumeAsksItsOwnProtocolFirst` in `internal/runtime/resume`.
+**Test.** `TestAResumeAsksItsOwnProtocolFirst` in `internal/http/resume`.
 
 **Cost.** In an upgrade, resumes crowd onto the gateways of their own release.
 

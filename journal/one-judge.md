@@ -10,7 +10,7 @@ to one never reached the other.
 | --- | --- |
 | `bench/referee` | The judge outside. It plays workloads and scenes on one `testbed`, with one `oracle` |
 | `test/promises` | Gone: it is `referee scenes` |
-| `baton chaos` | The judge inside: `internal/runtime/cluster`, `load` and the `audit` checker |
+| `baton chaos` | The judge inside: `internal/operate/cluster`, `load` and the `audit` checker |
 | The rig of `test/e2e` | Test helpers over the same supervisor and the same checker. It has no judge of its own, and needs only Go |
 | `test/deploy` | Stays. What it tests is the shipped units and HAProxy file, which no judge reads |
 

@@ -1,6 +1,6 @@
 # Hiding a gateway's loss from stock clients
 
-A stock SDK lost its stream when a gateway died, and hung when one froze. Only the Go client resumed, and a freeze cost it 3 s. `baton proxy` and the Go client now share one package, `internal/runtime/resume`.
+A stock SDK lost its stream when a gateway died, and hung when one froze. Only the Go client resumed, and a freeze cost it 3 s. `baton proxy` and the Go client now share one package, `internal/http/resume`.
 
 All timings here come from a 32-core virtual machine that was busy with other work, at load averages of 15 to 60. They are noisy, and on the high side.
 

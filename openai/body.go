@@ -10,7 +10,7 @@ import (
 	"strings"
 	"time"
 
-	"fernhollow.example/baton/internal/runtime/connlimit"
+	"fernhollow.example/baton/internal/http/connlimit"
 )
 
 const (

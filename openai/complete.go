@@ -10,8 +10,8 @@ import (
 	"time"
 
 	"fernhollow.example/baton"
-	"fernhollow.example/baton/internal/runtime/connlimit"
-	"fernhollow.example/baton/internal/runtime/responses"
+	"fernhollow.example/baton/internal/http/connlimit"
+	"fernhollow.example/baton/internal/http/responses"
 	"fernhollow.example/baton/model"
 )
 

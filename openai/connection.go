@@ -9,8 +9,8 @@ import (
 	"syscall"
 	"time"
 
-	"fernhollow.example/baton/internal/runtime/connlimit"
-	"fernhollow.example/baton/internal/runtime/rawio"
+	"fernhollow.example/baton/internal/http/connlimit"
+	"fernhollow.example/baton/internal/sys/rawio"
 )
 
 // writeBytes is the most that is written under one deadline, and that a stream formats at a time.

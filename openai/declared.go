@@ -7,7 +7,7 @@ import (
 	"slices"
 	"strconv"
 
-	"fernhollow.example/baton/internal/base/jsonobject"
+	"fernhollow.example/baton/internal/http/jsonobject"
 	"fernhollow.example/baton/model"
 )
 

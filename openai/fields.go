@@ -8,7 +8,7 @@ import (
 	"net/http"
 	"strconv"
 
-	"fernhollow.example/baton/internal/base/jsonobject"
+	"fernhollow.example/baton/internal/http/jsonobject"
 	"fernhollow.example/baton/model"
 )
 

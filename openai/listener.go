@@ -6,7 +6,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"fernhollow.example/baton/internal/runtime/connlimit"
+	"fernhollow.example/baton/internal/http/connlimit"
 )
 
 const (

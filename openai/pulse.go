@@ -9,7 +9,7 @@ import (
 	"time"
 
 	"fernhollow.example/baton"
-	"fernhollow.example/baton/internal/protocol/link"
+	"fernhollow.example/baton/endpoint/link"
 )
 
 const (

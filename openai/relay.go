@@ -13,7 +13,7 @@ import (
 	"time"
 
 	"fernhollow.example/baton"
-	"fernhollow.example/baton/internal/runtime/connlimit"
+	"fernhollow.example/baton/internal/http/connlimit"
 )
 
 // This file passes a resume on to the version of the model that began its answer. In an upgrade, a load

@@ -6,7 +6,7 @@ import (
 	"math"
 
 	"fernhollow.example/baton"
-	"fernhollow.example/baton/internal/runtime/responses"
+	"fernhollow.example/baton/internal/http/responses"
 	"fernhollow.example/baton/model"
 )
 

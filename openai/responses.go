@@ -6,7 +6,7 @@ import (
 	"net/http"
 	"strings"
 
-	"fernhollow.example/baton/internal/runtime/responses"
+	"fernhollow.example/baton/internal/http/responses"
 	"fernhollow.example/baton/model"
 )
 

@@ -22,9 +22,9 @@ import (
 	"time"
 
 	"fernhollow.example/baton"
-	"fernhollow.example/baton/internal/base/requestid"
-	"fernhollow.example/baton/internal/runtime/connlimit"
-	"fernhollow.example/baton/internal/runtime/responses"
+	"fernhollow.example/baton/internal/http/connlimit"
+	"fernhollow.example/baton/internal/http/requestid"
+	"fernhollow.example/baton/internal/http/responses"
 	"fernhollow.example/baton/model"
 )
 

@@ -9,7 +9,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"fernhollow.example/baton/internal/runtime/rawio"
+	"fernhollow.example/baton/internal/sys/rawio"
 )
 
 // This file ends a server without cutting a reply. A load balancer cuts the connections of a server

@@ -10,7 +10,7 @@ import (
 	"time"
 
 	"fernhollow.example/baton"
-	"fernhollow.example/baton/internal/runtime/connlimit"
+	"fernhollow.example/baton/internal/http/connlimit"
 )
 
 // usualStart is how long clients stay in the listener's queue. Most starts are over by then, and so refuse nobody.

@@ -11,7 +11,7 @@ import (
 	"time"
 
 	"fernhollow.example/baton"
-	"fernhollow.example/baton/internal/base/lastchunk"
+	"fernhollow.example/baton/internal/http/lastchunk"
 	"fernhollow.example/baton/model"
 )
 

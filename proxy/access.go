@@ -11,7 +11,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"fernhollow.example/baton/internal/runtime/resume"
+	"fernhollow.example/baton/internal/http/resume"
 )
 
 // keyedTime is how long the proxy remembers that the gateways ask for API keys.

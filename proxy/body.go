@@ -11,8 +11,8 @@ import (
 	"time"
 
 	"fernhollow.example/baton/internal/base/shares"
-	"fernhollow.example/baton/internal/runtime/connlimit"
-	"fernhollow.example/baton/internal/runtime/resume"
+	"fernhollow.example/baton/internal/http/connlimit"
+	"fernhollow.example/baton/internal/http/resume"
 )
 
 const (

@@ -6,7 +6,7 @@ import (
 	"strings"
 	"testing"
 
-	"fernhollow.example/baton/internal/base/jsonobject"
+	"fernhollow.example/baton/internal/http/jsonobject"
 )
 
 func TestTurnsShareAConversationAndNothingElseDoes(t *testing.T) {

@@ -10,7 +10,7 @@ import (
 	"time"
 
 	"fernhollow.example/baton/internal/base/shares"
-	"fernhollow.example/baton/internal/runtime/resume"
+	"fernhollow.example/baton/internal/http/resume"
 )
 
 const (

@@ -9,8 +9,8 @@ import (
 	"slices"
 	"strings"
 
-	"fernhollow.example/baton/internal/base/jsonobject"
-	"fernhollow.example/baton/internal/runtime/resume"
+	"fernhollow.example/baton/internal/http/jsonobject"
+	"fernhollow.example/baton/internal/http/resume"
 )
 
 const modelsPath = "/v1/models"

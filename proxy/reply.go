@@ -10,7 +10,7 @@ import (
 	"strconv"
 	"time"
 
-	"fernhollow.example/baton/internal/runtime/resume"
+	"fernhollow.example/baton/internal/http/resume"
 )
 
 var (

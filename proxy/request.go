@@ -4,9 +4,9 @@ import (
 	"encoding/json"
 	"net/http"
 
-	"fernhollow.example/baton/internal/base/jsonobject"
-	"fernhollow.example/baton/internal/runtime/responses"
-	"fernhollow.example/baton/internal/runtime/resume"
+	"fernhollow.example/baton/internal/http/jsonobject"
+	"fernhollow.example/baton/internal/http/responses"
+	"fernhollow.example/baton/internal/http/resume"
 )
 
 const chatPath, completionsPath = "/v1/chat/completions", "/v1/completions"

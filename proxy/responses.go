@@ -8,8 +8,8 @@ import (
 	"io"
 	"net/http"
 
-	"fernhollow.example/baton/internal/runtime/responses"
-	"fernhollow.example/baton/internal/runtime/resume"
+	"fernhollow.example/baton/internal/http/responses"
+	"fernhollow.example/baton/internal/http/resume"
 )
 
 // This file serves /v1/responses. Gateways see only a chat, so it is resumed like any other.

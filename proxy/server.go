@@ -22,10 +22,10 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
-	"fernhollow.example/baton/internal/base/requestid"
 	"fernhollow.example/baton/internal/base/shares"
-	"fernhollow.example/baton/internal/runtime/connlimit"
-	"fernhollow.example/baton/internal/runtime/resume"
+	"fernhollow.example/baton/internal/http/connlimit"
+	"fernhollow.example/baton/internal/http/requestid"
+	"fernhollow.example/baton/internal/http/resume"
 )
 
 const (

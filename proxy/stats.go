@@ -4,7 +4,7 @@ import (
 	"maps"
 	"sync"
 
-	"fernhollow.example/baton/internal/runtime/resume"
+	"fernhollow.example/baton/internal/http/resume"
 )
 
 // GatewayStats are one gateway's figures, as the proxy sees them.

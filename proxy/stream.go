@@ -10,8 +10,8 @@ import (
 	"sync"
 	"time"
 
-	"fernhollow.example/baton/internal/base/lastchunk"
-	"fernhollow.example/baton/internal/runtime/resume"
+	"fernhollow.example/baton/internal/http/lastchunk"
+	"fernhollow.example/baton/internal/http/resume"
 )
 
 const (

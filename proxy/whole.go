@@ -9,7 +9,7 @@ import (
 	"maps"
 	"net/http"
 
-	"fernhollow.example/baton/internal/runtime/resume"
+	"fernhollow.example/baton/internal/http/resume"
 	"fernhollow.example/baton/model"
 )
 

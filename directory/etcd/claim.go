@@ -12,7 +12,7 @@ import (
 	"fernhollow.example/baton/directory"
 	"fernhollow.example/baton/directory/etcd/internal/txn"
 	"fernhollow.example/baton/directory/internal/tenure"
-	"fernhollow.example/baton/internal/runtime/clock"
+	"fernhollow.example/baton/internal/sys/clock"
 )
 
 // maxWaiting bounds Directory.waiting. When it is full it is emptied, which only delays reaping.

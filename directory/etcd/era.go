@@ -15,7 +15,7 @@ import (
 
 	"fernhollow.example/baton/directory/etcd/internal/format"
 	"fernhollow.example/baton/directory/etcd/internal/txn"
-	"fernhollow.example/baton/internal/runtime/clock"
+	"fernhollow.example/baton/internal/sys/clock"
 )
 
 // ErrFormat means that the directory holds data that this version cannot read.

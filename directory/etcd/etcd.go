@@ -21,7 +21,7 @@ import (
 
 	"fernhollow.example/baton/directory"
 	"fernhollow.example/baton/directory/etcd/internal/dial"
-	"fernhollow.example/baton/internal/runtime/spool"
+	"fernhollow.example/baton/internal/sys/spool"
 )
 
 // DefaultPrefix starts every key, unless [Config] says otherwise.

@@ -13,7 +13,7 @@ import (
 	"fernhollow.example/baton/directory/etcd/internal/relay"
 	"fernhollow.example/baton/directory/etcd/internal/txn"
 	"fernhollow.example/baton/directory/internal/tenure"
-	"fernhollow.example/baton/internal/runtime/clock"
+	"fernhollow.example/baton/internal/sys/clock"
 )
 
 // lease implements [directory.Lease].

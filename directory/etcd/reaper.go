@@ -14,7 +14,7 @@ import (
 	"fernhollow.example/baton/directory/etcd/internal/relay"
 	"fernhollow.example/baton/directory/etcd/internal/txn"
 	"fernhollow.example/baton/directory/internal/tenure"
-	"fernhollow.example/baton/internal/runtime/clock"
+	"fernhollow.example/baton/internal/sys/clock"
 )
 
 const (

@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"fernhollow.example/baton/directory/etcd/internal/relay"
-	"fernhollow.example/baton/internal/runtime/clock"
+	"fernhollow.example/baton/internal/sys/clock"
 )
 
 const (

@@ -18,7 +18,7 @@ import (
 	"fernhollow.example/baton/directory/etcd/internal/dial"
 	"fernhollow.example/baton/directory/etcd/internal/relay"
 	"fernhollow.example/baton/directory/etcd/internal/txn"
-	"fernhollow.example/baton/internal/runtime/clock"
+	"fernhollow.example/baton/internal/sys/clock"
 )
 
 const (

@@ -8,7 +8,7 @@ import (
 
 	"fernhollow.example/baton/directory"
 	"fernhollow.example/baton/directory/internal/tenure"
-	"fernhollow.example/baton/internal/runtime/clock"
+	"fernhollow.example/baton/internal/sys/clock"
 )
 
 // lease implements [directory.Lease].

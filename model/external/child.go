@@ -12,7 +12,7 @@ import (
 	"syscall"
 	"time"
 
-	"fernhollow.example/baton/internal/runtime/spool"
+	"fernhollow.example/baton/internal/sys/spool"
 )
 
 const (

@@ -13,7 +13,7 @@ import (
 	"syscall"
 	"time"
 
-	"fernhollow.example/baton/internal/runtime/rawio"
+	"fernhollow.example/baton/internal/sys/rawio"
 	"fernhollow.example/baton/model"
 )
 

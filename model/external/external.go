@@ -14,7 +14,7 @@ import (
 	"sync"
 	"time"
 
-	"fernhollow.example/baton/internal/runtime/spool"
+	"fernhollow.example/baton/internal/sys/spool"
 	"fernhollow.example/baton/model"
 )
 

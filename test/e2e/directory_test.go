@@ -7,7 +7,7 @@ import (
 	"testing"
 	"time"
 
-	"fernhollow.example/baton/internal/observe/status"
+	"fernhollow.example/baton/internal/operate/status"
 )
 
 var members = []string{"directory/0", "directory/1", "directory/2"}

@@ -5,7 +5,7 @@ import (
 	"testing"
 	"time"
 
-	"fernhollow.example/baton/internal/observe/status"
+	"fernhollow.example/baton/internal/operate/status"
 )
 
 // A peer knows nothing of a frozen gateway's generations, so it would not wait for them in its own drain.

@@ -6,8 +6,8 @@ import (
 	"time"
 
 	"fernhollow.example/baton/client"
-	"fernhollow.example/baton/internal/observe/status"
-	"fernhollow.example/baton/internal/protocol/roster"
+	"fernhollow.example/baton/internal/operate/status"
+	"fernhollow.example/baton/internal/roster"
 	"fernhollow.example/baton/model/tiny"
 )
 

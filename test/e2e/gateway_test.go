@@ -13,7 +13,7 @@ import (
 	"time"
 
 	"fernhollow.example/baton/client"
-	"fernhollow.example/baton/internal/observe/status"
+	"fernhollow.example/baton/internal/operate/status"
 )
 
 func TestClientsResumeWhenAGatewayFails(t *testing.T) {

@@ -6,7 +6,7 @@ import (
 	"sync"
 	"testing"
 
-	"fernhollow.example/baton/internal/observe/status"
+	"fernhollow.example/baton/internal/operate/status"
 )
 
 // wantNothingRedone ends a test in which every change was planned.

@@ -13,7 +13,7 @@ import (
 	"syscall"
 	"testing"
 
-	"fernhollow.example/baton/internal/observe/status"
+	"fernhollow.example/baton/internal/operate/status"
 )
 
 // pipeline starts both stages of a model and some gateways, which it returns.

@@ -12,7 +12,7 @@ import (
 	"testing"
 
 	"fernhollow.example/baton"
-	"fernhollow.example/baton/internal/observe/status"
+	"fernhollow.example/baton/internal/operate/status"
 )
 
 func get(t *testing.T, url, token string) (status int, body string) {

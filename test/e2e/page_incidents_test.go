@@ -10,9 +10,9 @@ import (
 	"testing"
 	"time"
 
-	"fernhollow.example/baton/internal/observe/chronicle"
-	"fernhollow.example/baton/internal/observe/operator"
-	"fernhollow.example/baton/internal/observe/status"
+	"fernhollow.example/baton/internal/operate/chronicle"
+	"fernhollow.example/baton/internal/operate/operator"
+	"fernhollow.example/baton/internal/operate/status"
 )
 
 // liveState is part of what the live page draws.

@@ -9,7 +9,7 @@ import (
 	"github.com/go-rod/rod/lib/proto"
 
 	"fernhollow.example/baton"
-	"fernhollow.example/baton/internal/observe/status"
+	"fernhollow.example/baton/internal/operate/status"
 )
 
 func TestLivePageRecordsALoneGatewaysCrashAndNotItsDrain(t *testing.T) {

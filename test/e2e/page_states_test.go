@@ -7,8 +7,8 @@ import (
 	"strings"
 	"testing"
 
-	"fernhollow.example/baton/internal/observe/operator"
-	"fernhollow.example/baton/internal/protocol/roster"
+	"fernhollow.example/baton/internal/operate/operator"
+	"fernhollow.example/baton/internal/roster"
 )
 
 // watchedRig is a cluster on the host "rack-7", with the live page of gateway/0 open.

@@ -21,11 +21,11 @@ import (
 	"fernhollow.example/baton/directory"
 	"fernhollow.example/baton/directory/etcd"
 	"fernhollow.example/baton/directory/memory"
-	"fernhollow.example/baton/internal/observe/dashboard"
-	"fernhollow.example/baton/internal/observe/metrics"
-	"fernhollow.example/baton/internal/observe/operator"
-	"fernhollow.example/baton/internal/observe/status"
-	"fernhollow.example/baton/internal/protocol/roster"
+	"fernhollow.example/baton/internal/operate/dashboard"
+	"fernhollow.example/baton/internal/operate/metrics"
+	"fernhollow.example/baton/internal/operate/operator"
+	"fernhollow.example/baton/internal/operate/status"
+	"fernhollow.example/baton/internal/roster"
 )
 
 // tab is a page in a real browser.

@@ -9,7 +9,7 @@ import (
 	"testing"
 	"time"
 
-	"fernhollow.example/baton/internal/observe/status"
+	"fernhollow.example/baton/internal/operate/status"
 )
 
 func TestUpKeepsRunningItsOwnProgramOnceTheFileIsReplaced(t *testing.T) {

@@ -15,8 +15,8 @@ import (
 	"testing"
 	"time"
 
-	"fernhollow.example/baton/internal/observe/status"
-	"fernhollow.example/baton/internal/runtime/tuning"
+	"fernhollow.example/baton/internal/operate/status"
+	"fernhollow.example/baton/internal/sys/tuning"
 )
 
 // nodeLog returns what the processes of a name have logged under `baton up`.

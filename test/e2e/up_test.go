@@ -13,7 +13,7 @@ import (
 	"syscall"
 	"testing"
 
-	"fernhollow.example/baton/internal/observe/status"
+	"fernhollow.example/baton/internal/operate/status"
 )
 
 // up runs `baton up` with one replica, and returns once it says that it is ready.

@@ -7,7 +7,7 @@ import (
 	"testing"
 	"time"
 
-	"fernhollow.example/baton/internal/runtime/spool"
+	"fernhollow.example/baton/internal/sys/spool"
 )
 
 type slowOutput struct{ lines atomic.Int64 }

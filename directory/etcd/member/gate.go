@@ -8,7 +8,7 @@ import (
 
 	"fernhollow.example/baton/directory/etcd/internal/dial"
 	"fernhollow.example/baton/directory/etcd/internal/relay"
-	"fernhollow.example/baton/internal/runtime/clock"
+	"fernhollow.example/baton/internal/sys/clock"
 )
 
 // maxCalls is how many claims and listings of one member can be ahead of a renewal.

@@ -16,7 +16,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"fernhollow.example/baton/directory/etcd/internal/dial"
-	"fernhollow.example/baton/internal/runtime/connlimit"
+	"fernhollow.example/baton/internal/http/connlimit"
 )
 
 const (

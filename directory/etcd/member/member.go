@@ -29,7 +29,7 @@ import (
 
 	"fernhollow.example/baton/directory/etcd/internal/dial"
 	"fernhollow.example/baton/directory/etcd/internal/relay"
-	"fernhollow.example/baton/internal/runtime/spool"
+	"fernhollow.example/baton/internal/sys/spool"
 )
 
 // maxMembers is the most that etcd recommends.

@@ -18,7 +18,7 @@ import (
 	"go.etcd.io/etcd/server/v3/features"
 	"go.etcd.io/etcd/server/v3/storage/wal"
 
-	"fernhollow.example/baton/internal/runtime/spool"
+	"fernhollow.example/baton/internal/sys/spool"
 )
 
 const (

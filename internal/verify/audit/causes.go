@@ -3,7 +3,7 @@ package audit
 import (
 	"slices"
 
-	"fernhollow.example/baton/internal/runtime/clock"
+	"fernhollow.example/baton/internal/sys/clock"
 )
 
 // This file says whether a binding really failed. An owner's word is not enough, since it may be a false alarm.

@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"fernhollow.example/baton/directory"
-	"fernhollow.example/baton/internal/runtime/clock"
+	"fernhollow.example/baton/internal/sys/clock"
 )
 
 // scene writes the record of one generation through two stages, with a prompt of one token.

@@ -6,7 +6,7 @@ import (
 	"hash/crc32"
 
 	"fernhollow.example/baton/directory"
-	"fernhollow.example/baton/internal/runtime/clock"
+	"fernhollow.example/baton/internal/sys/clock"
 )
 
 // A record file is a line of JSON (the header), then entries back to back, then zeros:

@@ -3,7 +3,7 @@ package audit
 
 import (
 	"fernhollow.example/baton/directory"
-	"fernhollow.example/baton/internal/runtime/clock"
+	"fernhollow.example/baton/internal/sys/clock"
 )
 
 // Kind says what an event records, and which of its fields are set.

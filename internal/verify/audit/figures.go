@@ -1,6 +1,6 @@
 package audit
 
-import "fernhollow.example/baton/internal/runtime/clock"
+import "fernhollow.example/baton/internal/sys/clock"
 
 // count adds the generation to the report's figures.
 func (t *trial) count() {

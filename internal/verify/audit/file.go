@@ -9,8 +9,8 @@ import (
 	"sync"
 	"time"
 
-	"fernhollow.example/baton/internal/runtime/clock"
-	"fernhollow.example/baton/internal/runtime/spool"
+	"fernhollow.example/baton/internal/sys/clock"
+	"fernhollow.example/baton/internal/sys/spool"
 )
 
 const (

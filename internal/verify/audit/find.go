@@ -8,7 +8,7 @@ import (
 	"slices"
 	"time"
 
-	"fernhollow.example/baton/internal/runtime/clock"
+	"fernhollow.example/baton/internal/sys/clock"
 )
 
 // This file keeps a verdict from resting on nothing: on a folder that was not read, or a fault that hit no record.

@@ -7,7 +7,7 @@ import (
 	"testing"
 	"time"
 
-	"fernhollow.example/baton/internal/runtime/clock"
+	"fernhollow.example/baton/internal/sys/clock"
 )
 
 // The old record has one generation, with one failover.

@@ -5,7 +5,7 @@ import (
 	"slices"
 
 	"fernhollow.example/baton/directory"
-	"fernhollow.example/baton/internal/runtime/clock"
+	"fernhollow.example/baton/internal/sys/clock"
 )
 
 // generation is all that the record says about one generation.

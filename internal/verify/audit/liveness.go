@@ -4,7 +4,7 @@ import (
 	"slices"
 	"time"
 
-	"fernhollow.example/baton/internal/runtime/clock"
+	"fernhollow.example/baton/internal/sys/clock"
 )
 
 const (

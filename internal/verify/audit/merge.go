@@ -8,7 +8,7 @@ import (
 	"slices"
 	"time"
 
-	"fernhollow.example/baton/internal/runtime/clock"
+	"fernhollow.example/baton/internal/sys/clock"
 )
 
 // sweepEvery is how much of the record's time passes between looks for finished generations.

@@ -5,7 +5,7 @@ import (
 	"slices"
 	"time"
 
-	"fernhollow.example/baton/internal/runtime/clock"
+	"fernhollow.example/baton/internal/sys/clock"
 )
 
 // This file finds the steps that started twice across a resume, and asks why.

@@ -4,7 +4,7 @@ import (
 	"fmt"
 	"slices"
 
-	"fernhollow.example/baton/internal/runtime/clock"
+	"fernhollow.example/baton/internal/sys/clock"
 )
 
 // trial judges one generation.

@@ -6,7 +6,7 @@ import (
 	"testing"
 	"time"
 
-	"fernhollow.example/baton/internal/runtime/clock"
+	"fernhollow.example/baton/internal/sys/clock"
 )
 
 // BenchmarkCheck reads a record shaped like the peak: 6,000 live generations of 250 tokens on 40

@@ -6,7 +6,7 @@ import (
 	"slices"
 	"strings"
 
-	"fernhollow.example/baton/internal/runtime/clock"
+	"fernhollow.example/baton/internal/sys/clock"
 )
 
 // maxStory is the most lines that a story has. A longer one loses its middle.

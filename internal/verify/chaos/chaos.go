@@ -22,8 +22,8 @@ import (
 	"time"
 
 	"fernhollow.example/baton/client"
-	"fernhollow.example/baton/internal/observe/status"
-	"fernhollow.example/baton/internal/runtime/cluster"
+	"fernhollow.example/baton/internal/operate/cluster"
+	"fernhollow.example/baton/internal/operate/status"
 	"fernhollow.example/baton/internal/verify/audit"
 	"fernhollow.example/baton/internal/verify/load"
 )

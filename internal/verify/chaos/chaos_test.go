@@ -8,7 +8,7 @@ import (
 	"testing"
 	"time"
 
-	"fernhollow.example/baton/internal/observe/status"
+	"fernhollow.example/baton/internal/operate/status"
 	"fernhollow.example/baton/internal/verify/audit"
 	"fernhollow.example/baton/internal/verify/load"
 )

@@ -13,8 +13,8 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"fernhollow.example/baton/internal/observe/status"
-	"fernhollow.example/baton/internal/runtime/cluster"
+	"fernhollow.example/baton/internal/operate/cluster"
+	"fernhollow.example/baton/internal/operate/status"
 	"fernhollow.example/baton/internal/verify/audit"
 	"fernhollow.example/baton/internal/verify/load"
 )

@@ -9,7 +9,7 @@ import (
 	"syscall"
 	"time"
 
-	"fernhollow.example/baton/internal/observe/status"
+	"fernhollow.example/baton/internal/operate/status"
 	"fernhollow.example/baton/internal/verify/load"
 )
 

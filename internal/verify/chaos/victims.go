@@ -4,7 +4,7 @@ import (
 	"math/rand/v2"
 	"slices"
 
-	"fernhollow.example/baton/internal/observe/status"
+	"fernhollow.example/baton/internal/operate/status"
 )
 
 // These choose a fault's victims in a cluster where every process serves.

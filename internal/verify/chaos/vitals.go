@@ -11,7 +11,7 @@ import (
 
 	"github.com/prometheus/procfs"
 
-	"fernhollow.example/baton/internal/observe/status"
+	"fernhollow.example/baton/internal/operate/status"
 	"fernhollow.example/baton/internal/verify/load"
 )
 

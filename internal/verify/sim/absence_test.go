@@ -7,10 +7,10 @@ import (
 	"testing"
 	"time"
 
-	"fernhollow.example/baton/internal/protocol/owner"
-	"fernhollow.example/baton/internal/protocol/wire"
+	"fernhollow.example/baton/internal/gateway/owner"
 	"fernhollow.example/baton/internal/verify/audit"
 	"fernhollow.example/baton/internal/verify/known"
+	"fernhollow.example/baton/internal/wire"
 	"fernhollow.example/baton/model"
 )
 

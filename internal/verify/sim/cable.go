@@ -4,7 +4,7 @@ import (
 	"time"
 
 	"fernhollow.example/baton/internal/base/fifo"
-	"fernhollow.example/baton/internal/runtime/clock"
+	"fernhollow.example/baton/internal/sys/clock"
 )
 
 // This file limits a machine's bandwidth as the referee does, with a plain queue in each direction,

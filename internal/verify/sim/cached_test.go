@@ -5,7 +5,7 @@ import (
 	"testing"
 	"time"
 
-	"fernhollow.example/baton/internal/protocol/owner"
+	"fernhollow.example/baton/internal/gateway/owner"
 )
 
 func TestWhatWasFoundStoredSurvivesAnInterruptedPrompt(t *testing.T) {

@@ -7,8 +7,8 @@ import (
 	"testing"
 	"time"
 
-	"fernhollow.example/baton/internal/protocol/wire"
 	"fernhollow.example/baton/internal/verify/audit"
+	"fernhollow.example/baton/internal/wire"
 )
 
 // The mechanisms that decide how much is copied, and what. See mechanisms_test.go.

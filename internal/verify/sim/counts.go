@@ -3,8 +3,8 @@ package sim
 import (
 	"reflect"
 
-	"fernhollow.example/baton/internal/protocol/wire"
 	"fernhollow.example/baton/internal/verify/audit"
+	"fernhollow.example/baton/internal/wire"
 	"fernhollow.example/baton/model"
 )
 

@@ -4,7 +4,7 @@ import (
 	"testing"
 	"time"
 
-	"fernhollow.example/baton/internal/policy/placement"
+	"fernhollow.example/baton/internal/gateway/placement"
 )
 
 // With large logs, each heir needs the one before it to have recomputed, so their calls add up.

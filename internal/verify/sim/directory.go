@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"fernhollow.example/baton/directory"
-	"fernhollow.example/baton/internal/runtime/clock"
+	"fernhollow.example/baton/internal/sys/clock"
 )
 
 // registry is the directory. It keeps the interface's one rule and no more: a name is free the very

@@ -6,9 +6,9 @@ import (
 	"math"
 	"time"
 
-	"fernhollow.example/baton/internal/protocol/holder"
-	"fernhollow.example/baton/internal/protocol/store"
-	"fernhollow.example/baton/internal/runtime/clock"
+	"fernhollow.example/baton/internal/stage/holder"
+	"fernhollow.example/baton/internal/stage/store"
+	"fernhollow.example/baton/internal/sys/clock"
 )
 
 // diskLatency is how long a healthy disk takes to answer, from its cache.

@@ -4,7 +4,7 @@ import (
 	"testing"
 	"time"
 
-	"fernhollow.example/baton/internal/protocol/wire"
+	"fernhollow.example/baton/internal/wire"
 )
 
 // The export fails while the step after it waits out its delay, or while a prompt's outputs wait for their reader.

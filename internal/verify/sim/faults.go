@@ -5,7 +5,7 @@ import (
 	"slices"
 	"time"
 
-	"fernhollow.example/baton/internal/runtime/clock"
+	"fernhollow.example/baton/internal/sys/clock"
 	"fernhollow.example/baton/internal/verify/audit"
 )
 

@@ -6,7 +6,7 @@ import (
 	"testing"
 	"time"
 
-	"fernhollow.example/baton/internal/policy/steer"
+	"fernhollow.example/baton/internal/gateway/steer"
 	"fernhollow.example/baton/internal/verify/known"
 )
 

@@ -4,7 +4,7 @@ import (
 	"time"
 
 	"fernhollow.example/baton/internal/base/fifo"
-	"fernhollow.example/baton/internal/protocol/owner"
+	"fernhollow.example/baton/internal/gateway/owner"
 	"fernhollow.example/baton/model"
 )
 

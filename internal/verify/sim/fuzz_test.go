@@ -5,9 +5,9 @@ import (
 	"testing"
 	"time"
 
-	"fernhollow.example/baton/internal/protocol/link"
-	"fernhollow.example/baton/internal/runtime/clock"
-	"fernhollow.example/baton/internal/runtime/node"
+	"fernhollow.example/baton/endpoint/link"
+	"fernhollow.example/baton/endpoint/node"
+	"fernhollow.example/baton/internal/sys/clock"
 )
 
 // A change takes four bytes: how many messages to let pass, what to do, where, and with which value.

@@ -4,8 +4,8 @@ import (
 	"slices"
 	"time"
 
-	"fernhollow.example/baton/internal/protocol/roster"
-	"fernhollow.example/baton/internal/runtime/clock"
+	"fernhollow.example/baton/internal/roster"
+	"fernhollow.example/baton/internal/sys/clock"
 )
 
 const (

@@ -5,8 +5,8 @@ import (
 	"testing"
 	"time"
 
-	"fernhollow.example/baton/internal/policy/placement"
-	"fernhollow.example/baton/internal/protocol/owner"
+	"fernhollow.example/baton/internal/gateway/owner"
+	"fernhollow.example/baton/internal/gateway/placement"
 )
 
 func TestOnlyHungEnginesOnItsRouteExcuseAStall(t *testing.T) {

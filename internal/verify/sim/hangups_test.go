@@ -6,7 +6,7 @@ import (
 	"testing"
 	"time"
 
-	"fernhollow.example/baton/internal/protocol/owner"
+	"fernhollow.example/baton/internal/gateway/owner"
 	"fernhollow.example/baton/internal/verify/audit"
 	"fernhollow.example/baton/model"
 )

@@ -6,7 +6,7 @@ import (
 	"testing"
 	"time"
 
-	"fernhollow.example/baton/internal/policy/placement"
+	"fernhollow.example/baton/internal/gateway/placement"
 	"fernhollow.example/baton/internal/verify/audit"
 )
 

@@ -5,8 +5,8 @@ import (
 	"time"
 
 	"fernhollow.example/baton/internal/base/fifo"
-	"fernhollow.example/baton/internal/runtime/clock"
-	"fernhollow.example/baton/internal/runtime/cputime"
+	"fernhollow.example/baton/internal/sys/clock"
+	"fernhollow.example/baton/internal/sys/cputime"
 )
 
 const (

@@ -4,10 +4,10 @@ import (
 	"time"
 
 	"fernhollow.example/baton/directory"
-	"fernhollow.example/baton/internal/protocol/holder"
-	"fernhollow.example/baton/internal/protocol/link"
-	"fernhollow.example/baton/internal/protocol/roster"
-	"fernhollow.example/baton/internal/runtime/clock"
+	"fernhollow.example/baton/endpoint/link"
+	"fernhollow.example/baton/internal/roster"
+	"fernhollow.example/baton/internal/stage/holder"
+	"fernhollow.example/baton/internal/sys/clock"
 	"fernhollow.example/baton/internal/verify/audit"
 )
 

@@ -5,7 +5,7 @@ import (
 	"testing"
 	"time"
 
-	"fernhollow.example/baton/internal/protocol/owner"
+	"fernhollow.example/baton/internal/gateway/owner"
 )
 
 // The freeze of the only other machine looks like a cut of the gateway's own cable, which is waited for.

@@ -8,7 +8,7 @@ import (
 	"testing"
 	"time"
 
-	"fernhollow.example/baton/internal/protocol/owner"
+	"fernhollow.example/baton/internal/gateway/owner"
 )
 
 // Faults of whole machines, and of gateways.

@@ -8,7 +8,7 @@ import (
 	"testing"
 	"time"
 
-	"fernhollow.example/baton/internal/protocol/owner"
+	"fernhollow.example/baton/internal/gateway/owner"
 )
 
 // Each test here puts one mechanism of the policy to work, and bounds what users see. TestMutants

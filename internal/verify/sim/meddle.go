@@ -4,10 +4,10 @@ import (
 	"slices"
 	"time"
 
-	"fernhollow.example/baton/internal/policy/steer"
-	"fernhollow.example/baton/internal/protocol/owner"
-	"fernhollow.example/baton/internal/protocol/wire"
-	"fernhollow.example/baton/internal/runtime/clock"
+	"fernhollow.example/baton/internal/gateway/owner"
+	"fernhollow.example/baton/internal/gateway/steer"
+	"fernhollow.example/baton/internal/sys/clock"
+	"fernhollow.example/baton/internal/wire"
 )
 
 const meddled = "the simulator meddled"

@@ -6,7 +6,7 @@ import (
 	"fmt"
 	"time"
 
-	"fernhollow.example/baton/internal/protocol/wire"
+	"fernhollow.example/baton/internal/wire"
 	"fernhollow.example/baton/model"
 )
 

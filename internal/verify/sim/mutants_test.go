@@ -25,7 +25,7 @@ type patch struct{ file, old, new string }
 
 const wrongToken = "is not that of a run with no faults"
 
-var launchAnyRoute = patch{"protocol/owner/verbs.go", " || p.Stage != stage {\n\t\t\treturn false", " || stage < 0 {\n\t\t\treturn false"}
+var launchAnyRoute = patch{"gateway/owner/verbs.go", " || p.Stage != stage {\n\t\t\treturn false", " || stage < 0 {\n\t\t\treturn false"}
 
 // A mutant is the protocol without one safeguard. It exists only as an overlay for the compiler.
 var mutants = []struct {
@@ -34,98 +34,98 @@ var mutants = []struct {
 	patches []patch
 }{
 	{"seal", audit.NoOldEpoch, []patch{
-		{"protocol/holder/reading.go", "b.sealing = nil\n\tb.in.Seal(&h.coder)", "b.sealing = nil"},
+		{"stage/holder/reading.go", "b.sealing = nil\n\tb.in.Seal(&h.coder)", "b.sealing = nil"},
 	}},
 	{"notes in copies", "has the wrong note", []patch{
-		{"protocol/holder/copying.go", "payload = b.appendNotes(payload, m.From, f.Next())", ""},
+		{"stage/holder/copying.go", "payload = b.appendNotes(payload, m.From, f.Next())", ""},
 	}},
 	{"notes of a rebuild", "has the wrong note", []patch{
-		{"protocol/holder/job.go", "if step.Notes != nil {", "if step.Position >= b.resume {"},
+		{"stage/holder/job.go", "if step.Notes != nil {", "if step.Position >= b.resume {"},
 	}},
 	{"lease proof", audit.NoOldEpoch, []patch{
-		{"protocol/link/session.go", "if now < s.provenUntil {", "if true {"},
+		{"../endpoint/link/session.go", "if now < s.provenUntil {", "if true {"},
 	}},
 	{"permit", audit.StepOnce, []patch{
-		{"protocol/holder/verbs.go", "!b.owner.covers(now)", "false"},
+		{"stage/holder/verbs.go", "!b.owner.covers(now)", "false"},
 	}},
 	{"one offer", audit.StepOnce, []patch{
-		{"protocol/holder/verbs.go", "!b.offered || work", "work"},
+		{"stage/holder/verbs.go", "!b.offered || work", "work"},
 	}},
 	{"kind of work", audit.StepOnce, []patch{
-		{"protocol/holder/verbs.go", " || work != h.workOf(b)", ""},
+		{"stage/holder/verbs.go", " || work != h.workOf(b)", ""},
 	}},
 	{"steps only", "panic", []patch{
-		{"protocol/holder/verbs.go", "work <= Import || ", ""},
+		{"stage/holder/verbs.go", "work <= Import || ", ""},
 	}},
 	{"phase", audit.StepOnce, []patch{
-		{"protocol/holder/scheduler.go", "b.yielding && (b.yielded || !h.owes(b))", "false"},
+		{"stage/holder/scheduler.go", "b.yielding && (b.yielded || !h.owes(b))", "false"},
 	}},
 	{"end of a rebuild", audit.StepOnce, []patch{
-		{"protocol/holder/verbs.go", "most = min(most, max(b.resume, b.limit)-position)", ""},
+		{"stage/holder/verbs.go", "most = min(most, max(b.resume, b.limit)-position)", ""},
 	}},
 	{"open job", wrongToken, []patch{
-		{"protocol/holder/verbs.go", "!h.job.open || !b.offered", "!b.offered"},
+		{"stage/holder/verbs.go", "!h.job.open || !b.offered", "!b.offered"},
 	}},
 	{"open job for an export", wrongToken, []patch{
-		{"protocol/holder/verbs.go", "case !h.job.open:", ""},
+		{"stage/holder/verbs.go", "case !h.job.open:", ""},
 	}},
 	{"one export", wrongToken, []patch{
-		{"protocol/holder/verbs.go", " && !e.feed.exporting", ""},
+		{"stage/holder/verbs.go", " && !e.feed.exporting", ""},
 	}},
 	{"memory claim", "more than its limit", []patch{
-		{"protocol/holder/verbs.go", "b.needs() > b.room && !h.claim(b, b.needs(), h.job.startedAt)", "false"},
-		{"protocol/holder/verbs.go", "b.room-position, ", ""},
+		{"stage/holder/verbs.go", "b.needs() > b.room && !h.claim(b, b.needs(), h.job.startedAt)", "false"},
+		{"stage/holder/verbs.go", "b.room-position, ", ""},
 	}},
 	{"empty step", "ran 0 positions", []patch{
-		{"protocol/holder/verbs.go", "most < 1 || ", ""},
+		{"stage/holder/verbs.go", "most < 1 || ", ""},
 	}},
 	{"engine's limit on positions", "over its limits", []patch{
-		{"protocol/holder/verbs.go", "limits.Positions-job.positions", "most"},
+		{"stage/holder/verbs.go", "limits.Positions-job.positions", "most"},
 	}},
 	{"engine's limit on steps", "over its limits", []patch{
-		{"protocol/holder/verbs.go", " || len(job.steps) >= limits.Steps", ""},
+		{"stage/holder/verbs.go", " || len(job.steps) >= limits.Steps", ""},
 	}},
 	{"route at the owner", "refused a message", []patch{launchAnyRoute}},
 	{"route at both ends", wrongToken, []patch{
 		launchAnyRoute,
-		{"protocol/holder/binding.go", "m.Stage != h.config.Stage || ", ""},
-		{"protocol/holder/serving.go", "m.SourceStage() != h.config.Stage", "false"},
-		{"protocol/owner/owner.go", "m.SourceStage() >= 0", "false"},
+		{"stage/holder/binding.go", "m.Stage != h.config.Stage || ", ""},
+		{"stage/holder/serving.go", "m.SourceStage() != h.config.Stage", "false"},
+		{"gateway/owner/owner.go", "m.SourceStage() >= 0", "false"},
 	}},
 	{"cursor", audit.SameTokens, []patch{
-		{"protocol/flow/flow.go", "had := in.Cursor - m.From", "m.From = in.Cursor\n\thad := 0"},
+		{"wire/flow/flow.go", "had := in.Cursor - m.From", "m.From = in.Cursor\n\thad := 0"},
 	}},
 	{"epoch check", audit.NoOldEpoch, []patch{
-		{"protocol/link/connect.go", "hello.to.Instance == t.instance && slices.Contains(t.names, hello.to.Identity)", "len(t.names) > 0"},
+		{"../endpoint/link/connect.go", "hello.to.Instance == t.instance && slices.Contains(t.names, hello.to.Identity)", "len(t.names) > 0"},
 	}},
 	{"binding term", audit.StepOnce, []patch{
-		{"protocol/holder/owners.go", "if o.raise(term) {", "if false {"},
+		{"stage/holder/owners.go", "if o.raise(term) {", "if false {"},
 	}},
 	{"checksum", audit.SameTokens, []patch{
-		{"protocol/holder/binding.go", "b.logSums.at[mark.Length] != mark.Sum", "false"},
+		{"stage/holder/binding.go", "b.logSums.at[mark.Length] != mark.Sum", "false"},
 	}},
 	{"checksum of an inexact model's tokens", "follows from another history", []patch{
-		{"protocol/holder/binding.go", "h.config.Spec.Inexact && h.isLast()", "h.config.Spec.Inexact"},
-		{"protocol/holder/reuse.go", "if sum != b.inSums.at[length] {", "if false {"},
+		{"stage/holder/binding.go", "h.config.Spec.Inexact && h.isLast()", "h.config.Spec.Inexact"},
+		{"stage/holder/reuse.go", "if sum != b.inSums.at[length] {", "if false {"},
 	}},
 	{"hand-back", audit.StepOnce, []patch{
-		{"protocol/owner/repair.go", "at = old.final", "at = 0"},
+		{"gateway/owner/repair.go", "at = old.final", "at = 0"},
 	}},
 	{"takeover of a call", audit.StepOnce, []patch{
-		{"protocol/holder/reuse.go", "case b == nil:", "case b == nil || b.stepping:"},
+		{"stage/holder/reuse.go", "case b == nil:", "case b == nil || b.stepping:"},
 	}},
 	{"delivery before memory is freed", audit.StepOnce, []patch{
-		{"protocol/holder/handback.go", "b.log.Len() <= b.resume:", "true:"},
+		{"stage/holder/handback.go", "b.log.Len() <= b.resume:", "true:"},
 	}},
 	{"names of one key", "its key had stored none", []patch{
-		{"protocol/owner/names.go", `fmt.Appendf(nil, "client %q", r.Client)`, "nil"},
+		{"gateway/owner/names.go", `fmt.Appendf(nil, "client %q", r.Client)`, "nil"},
 	}},
 	{"lending only what is shared", wrongToken, []patch{
-		{"protocol/running/running.go", " && e.keys[shared] == keys[shared]", ""},
-		{"protocol/owner/tokens.go", "m.Sum != g.historySum(m.From)", "false"}, // which would start the generation afresh
+		{"base/running/running.go", " && e.keys[shared] == keys[shared]", ""},
+		{"gateway/owner/tokens.go", "m.Sum != g.historySum(m.From)", "false"}, // which would start the generation afresh
 	}},
 	{"seal number", audit.StepOnce, []patch{
-		{"protocol/owner/repair.go", " && m.Number == b.seal.Number", ""},
+		{"gateway/owner/repair.go", " && m.Number == b.seal.Number", ""},
 	}},
 }
 
@@ -135,164 +135,164 @@ var policyMutants = []struct {
 	patches    []patch
 }{
 	{"self-doubt", "TestGatewayThatHearsFewMachinesDoubtsItself", []patch{
-		{"policy/health/doubt.go", "share * share * share", "0 * share"},
+		{"gateway/health/doubt.go", "share * share * share", "0 * share"},
 	}},
 	{"slow verdict", "TestStarvedMachineLosesItsWork", []patch{
-		{"policy/health/health.go", "d.judgeSpeed(h, now)", ""},
+		{"gateway/health/health.go", "d.judgeSpeed(h, now)", ""},
 	}},
 	{"dead links", "TestMachineCutFromOtherStagesLosesItsWork", []patch{
-		{"policy/health/health.go", "d.noteLinks(h, now)", ""},
+		{"gateway/health/health.go", "d.noteLinks(h, now)", ""},
 	}},
 	{"lease loss", "TestMachineCutFromTheDirectoryHandsOver", []patch{
-		{"policy/health/health.go", "case d.losingLease(h, now):", "case false:"},
+		{"gateway/health/health.go", "case d.losingLease(h, now):", "case false:"},
 	}},
 	{"broken engine", "TestEngineThatFailsAllButItsCanaryIsAvoided", []patch{
-		{"policy/health/engine.go", "h.brokenUntil = now + wire.Probation", ""},
+		{"gateway/health/engine.go", "h.brokenUntil = now + wire.Probation", ""},
 	}},
 	{"canary", "TestFlakyEngineIsLeftAloneAndExits", []patch{
-		{"protocol/holder/failure.go", "checkEvery/max(h.costs.Run.Of(1), 1)+1, most)", "0, most)"},
+		{"stage/holder/failure.go", "checkEvery/max(h.costs.Run.Of(1), 1)+1, most)", "0, most)"},
 	}},
 	{"engine time for prompts", "TestSlowCopiesLeaveTimeForPrompts", []patch{
-		{"policy/pace/rate.go", "+rest, now+least)", "+rest, 0*least)"},
+		{"base/pace/rate.go", "+rest, now+least)", "+rest, 0*least)"},
 	}},
 	{"placement across machines", "TestStandbysSurviveTheirHoldersMachine", []patch{
-		{"policy/placement/spares.go", "f.machines && holders[0].Together(others[0])", "false"},
-		{"policy/placement/spares.go", "f.machines && h.Together(need.Away) {", "false {"},
-		{"policy/placement/spares.go", " || f.machines && h.Together(need.Away):", ":"},
+		{"gateway/placement/spares.go", "f.machines && holders[0].Together(others[0])", "false"},
+		{"gateway/placement/spares.go", "f.machines && h.Together(need.Away) {", "false {"},
+		{"gateway/placement/spares.go", " || f.machines && h.Together(need.Away):", ":"},
 	}},
 	{"standbys", "TestStandbysSurviveTheirHoldersMachine", []patch{
-		{"policy/placement/standby.go", "s == ByBudget && length > allowance", "false"},
+		{"gateway/placement/standby.go", "s == ByBudget && length > allowance", "false"},
 	}},
 	{"copy rate", "TestCopiesLeaveTheCableToTokens", []patch{
-		{"policy/pace/rate.go", "{ return r.freeAt[lane] }", "{ return 0 }"},
+		{"base/pace/rate.go", "{ return r.freeAt[lane] }", "{ return 0 }"},
 	}},
 	{"delay feedback", "TestCopiesLeaveTheCableToTokens", []patch{
-		{"policy/pace/rate.go", "r.late++", ""},
+		{"base/pace/rate.go", "r.late++", ""},
 	}},
 	{"flight", "TestFailingMachineIsLeftWithoutCopying", []patch{
-		{"policy/steer/reconcile.go", "!p.holder.Leaving && s.needsNoCopy(p)", "false"},
+		{"gateway/steer/reconcile.go", "!p.holder.Leaving && s.needsNoCopy(p)", "false"},
 	}},
 	{"probation", "TestMachineThatReturnsShakyGetsNoWork", []patch{
-		{"policy/health/health.go", "d.rememberLost(before)", ""},
+		{"gateway/health/health.go", "d.rememberLost(before)", ""},
 	}},
 	{"longest rebuild first", "TestSurvivorsShareALargeLoss", []patch{
-		{"policy/schedule/schedule.go", "return clock.Never/4 + v.WorkSince - own", "return own"},
-		{"policy/schedule/schedule.go", "return clock.Never/2 + v.WorkSince - own", "return own"},
+		{"stage/schedule/schedule.go", "return clock.Never/4 + v.WorkSince - own", "return own"},
+		{"stage/schedule/schedule.go", "return clock.Never/2 + v.WorkSince - own", "return own"},
 	}},
 	{"raced rebuilds", "TestSurvivorsShareALargeLoss", []patch{
-		{"policy/steer/reconcile.go", "case p.awaitsRebuild() &&", "case false &&"},
+		{"gateway/steer/reconcile.go", "case p.awaitsRebuild() &&", "case false &&"},
 	}},
 	{"repairs first", "TestNewStandbysDoNotHoldUpRepairs", []patch{
-		{"policy/steer/standby.go", "|| !movable(p.g, p.holder)", "|| true"},
+		{"gateway/steer/standby.go", "|| !movable(p.g, p.holder)", "|| true"},
 	}},
 	{"order of copies", "TestLongestRebuildIsCopiedFirst", []patch{
-		{"policy/schedule/transfers.go", "uint8(bits.Len32(uint32(v.Behind)))", "0"},
+		{"stage/schedule/transfers.go", "uint8(bits.Len32(uint32(v.Behind)))", "0"},
 	}},
 	{"homecoming", "TestBentRoutesComeHomeOnABusyFleet", []patch{
-		{"policy/steer/moves.go", "home != nil && s.shouldGoHome(p, home)", "false"},
+		{"gateway/steer/moves.go", "home != nil && s.shouldGoHome(p, home)", "false"},
 	}},
 	{"doubt from lost packets", "TestPermitsGrowWhileMostMachinesLosePackets", []patch{
-		{"policy/health/doubt.go", "m.troubledUntil = now + lossMemory", ""},
+		{"gateway/health/doubt.go", "m.troubledUntil = now + lossMemory", ""},
 	}},
 	{"comparison of an adopted standby", "TestAResumeGoesOnFromNoStandbyOfAnotherFork", []patch{
-		{"protocol/holder/reuse.go", "if sum != b.inSums.at[length] {", "if sum != b.inSums.at[length] && b.role == wire.Current {"},
+		{"stage/holder/reuse.go", "if sum != b.inSums.at[length] {", "if sum != b.inSums.at[length] && b.role == wire.Current {"},
 	}},
 	{"lost packets", "TestLossyNetworkCausesNoFailover", []patch{
-		{"policy/health/doubt.go", "s == nil || !s.Connected() || !s.LostPackets()", "true || s == nil"},
+		{"gateway/health/doubt.go", "s == nil || !s.Connected() || !s.LostPackets()", "true || s == nil"},
 	}},
 	{"a report before outputs are given up", "TestAHealthyStageOnABlamedMachineKeepsItsSteps", []patch{
-		{"policy/steer/reconcile.go", "if stalls && ", "if (stalls || true) && "},
+		{"gateway/steer/reconcile.go", "if stalls && ", "if (stalls || true) && "},
 	}},
 	{"patience with a lossy machine", "TestLossyNetworkCausesNoFailover", []patch{
-		{"policy/health/silence.go", "timeout = max(timeout, lossTimeout)", ""},
+		{"gateway/health/silence.go", "timeout = max(timeout, lossTimeout)", ""},
 	}},
 	{"patience after an outage", "TestGatewaysFlappingCableCostsNoStageItsWork", []patch{
-		{"policy/health/silence.go", "if d.excusedByOutage(h, now) {", "if false {"},
+		{"gateway/health/silence.go", "if d.excusedByOutage(h, now) {", "if false {"},
 	}},
 	{"stalls", "TestProcessThatStallsBesideItsNeighboursKeepsItsWork", []patch{
-		{"policy/health/silence.go", "if h.unanswered < permit {", "if false {"},
+		{"gateway/health/silence.go", "if h.unanswered < permit {", "if false {"},
 	}},
 	{"busy is not sick", "TestMachineThatIsBusyWithItsOwnWorkKeepsIt", []patch{
-		{"policy/health/slow.go", "used += other.Report.CPU.Used", ""},
+		{"gateway/health/slow.go", "used += other.Report.CPU.Used", ""},
 	}},
 	{"idle time", "TestSickMachineIsLeftAtOnceAndUntilItIsWell", []patch{
-		{"protocol/holder/cpu.go", "m.samples[0].Queued || crowded", "m.samples[0].Queued || crowded && false"},
+		{"stage/holder/cpu.go", "m.samples[0].Queued || crowded", "m.samples[0].Queued || crowded && false"},
 	}},
 	{"stopped time", "TestThrottledProcessIsLeft", []patch{
-		{"policy/health/slow.go", "h.Report.CPU.Stopped || ", ""},
+		{"gateway/health/slow.go", "h.Report.CPU.Stopped || ", ""},
 	}},
 	{"one departure", "TestGatewaysDoNotPassAClientRoundForEver", []patch{
-		{"policy/steer/cutoff.go", "sent && g.Fresh()", "false && sent && g.Fresh()"},
+		{"gateway/steer/cutoff.go", "sent && g.Fresh()", "false && sent && g.Fresh()"},
 	}},
 	{"hearing nothing", "TestGatewayThatHearsNothingHandsItsStreamsOnQuickly", []patch{
-		{"policy/health/reach.go", "d.hearsNothing(now) || ", ""},
+		{"gateway/health/reach.go", "d.hearsNothing(now) || ", ""},
 	}},
 	{"slow start", "TestNewcomerIsNotRushed", []patch{
-		{"policy/placement/holder.go", "cold*f.usualLoad", "cold*0"},
+		{"gateway/placement/holder.go", "cold*f.usualLoad", "cold*0"},
 	}},
 	{"crowded machines", "TestJoinDelaysNobody", []patch{
-		{"policy/placement/route.go", "max(drained(h, r.Backlog, now), crowding)", "drained(h, r.Backlog, now)"},
+		{"gateway/placement/route.go", "max(drained(h, r.Backlog, now), crowding)", "drained(h, r.Backlog, now)"},
 	}},
 	{"admission", "TestOverloadKeepsGoodputAndSpeed", []patch{
-		{"policy/placement/admission.go", "case request.Accepted:", "case true:"},
+		{"gateway/placement/admission.go", "case request.Accepted:", "case true:"},
 	}},
 	{"short prompts' part", "TestShortPromptsPassOverdueLongOnes", []patch{
-		{"policy/schedule/prompts.go", " && l.owed <= 0", ""},
+		{"stage/schedule/prompts.go", " && l.owed <= 0", ""},
 	}},
 	{"patience of long prompts", "TestShortPromptsPassOverdueLongOnes", []patch{
-		{"policy/placement/admission.go", "longPatience = 2", "longPatience = 0"},
+		{"gateway/placement/admission.go", "longPatience = 2", "longPatience = 0"},
 	}},
 	{"prompts in order in an overload", "TestLongPromptsKeepTheirShareOfAnOverload", []patch{
-		{"policy/schedule/prompts.go", "s.backlog.pressure()", "0"},
+		{"stage/schedule/prompts.go", "s.backlog.pressure()", "0"},
 	}},
 	{"standing queue", "TestLongPromptsKeepTheirShareOfAnOverload", []patch{
-		{"policy/schedule/backlog.go", "goal = l.waits[0]", "goal = 0"},
+		{"stage/schedule/backlog.go", "goal = l.waits[0]", "goal = 0"},
 	}},
 	{"spare memory", "TestOverloadLeavesMemoryForAModestKey", []patch{
-		{"policy/placement/admission.go", "spareMemory = 0.1", "spareMemory = 0.0"},
+		{"gateway/placement/admission.go", "spareMemory = 0.1", "spareMemory = 0.0"},
 	}},
 	{"shares", "TestKeyThatFloodsLeavesAnotherItsShare", []patch{
-		{"policy/steer/shares.go", "if had >= s.most {", "if true {"},
+		{"gateway/steer/shares.go", "if had >= s.most {", "if true {"},
 	}},
 	{"poison trials", "TestPoisonFailsAlone", []patch{
-		{"policy/health/strikes.go", "	return trial\n", "	return wire.Trial{}\n"},
-		{"policy/steer/losses.go", "trial.Watched = g.Length()", "trial.Watched = 0"},
+		{"gateway/health/strikes.go", "	return trial\n", "	return wire.Trial{}\n"},
+		{"gateway/steer/losses.go", "trial.Watched = g.Length()", "trial.Watched = 0"},
 	}},
 	{"trials of rebuilds", "TestBadRequestEndsAtMostFourProcesses", []patch{
-		{"protocol/holder/scheduler.go", "case position < b.trial.Positions:", "case position < b.trial.Positions && position >= b.resume:"},
+		{"stage/holder/scheduler.go", "case position < b.trial.Positions:", "case position < b.trial.Positions && position >= b.resume:"},
 	}},
 	{"strikes outlast a generation", "TestBadRequestEndsAtMostFourProcesses", []patch{
-		{"policy/steer/steer.go", "s.takeCharge(m, now)", ""},
+		{"gateway/steer/steer.go", "s.takeCharge(m, now)", ""},
 	}},
 	{"four strikes", "TestDoubleFaultsConvictNobody", []patch{
-		{"policy/health/strikes.go", "(strikes.alike(s.Strike) >= strikes.limit() ||", "(strikes.alike(s.Strike) >= 2 ||"},
+		{"gateway/health/strikes.go", "(strikes.alike(s.Strike) >= strikes.limit() ||", "(strikes.alike(s.Strike) >= 2 ||"},
 	}},
 	{"strikes by stage", "TestThreeLostReplicasEndNoRequest", []patch{
-		{"policy/health/strikes.go", "return s.Stage == stage && s.Task == wire.Computing", "return s.Task == wire.Computing"},
+		{"gateway/health/strikes.go", "return s.Stage == stage && s.Task == wire.Computing", "return s.Task == wire.Computing"},
 	}},
 	{"strikes in transfers", "TestStateThatCannotBeCopiedEndsAtMostFourProcesses", []patch{
-		{"policy/health/strikes.go", "return s.Task != wire.Computing || length", "return length"},
+		{"gateway/health/strikes.go", "return s.Task != wire.Computing || length", "return length"},
 	}},
 	{"a new copy clears them", "TestStreamThatOutlivesManyHoldersKeepsItsStandby", []patch{
-		{"policy/steer/charges.go", "return !copiedAgain(g, strike)", "return true"},
+		{"gateway/steer/charges.go", "return !copiedAgain(g, strike)", "return true"},
 	}},
 	{"two panics", "TestRequestThatPanicsSparesTheThirdReplica", []patch{
-		{"policy/health/strikes.go", "s.Panicked && earlier.Panicked &&", "false &&"},
+		{"gateway/health/strikes.go", "s.Panicked && earlier.Panicked &&", "false &&"},
 	}},
 	{"panics wait for the canary", "TestEnginesThatPanicConvictNobody", []patch{
-		{"protocol/holder/failure.go", "h.engine.panics = append(h.engine.panics, heldNews{b.owner, failure})", "h.coder.Send(b.owner.link, &failure)"},
+		{"stage/holder/failure.go", "h.engine.panics = append(h.engine.panics, heldNews{b.owner, failure})", "h.coder.Send(b.owner.link, &failure)"},
 	}},
 	{"lost machines prove nothing", "TestARequestThatEndsWholeMachinesIsBarredAtLast", []patch{
-		{"policy/health/strikes.go", "s.holder == nil || s.machineLost()", "s.holder == nil"},
+		{"gateway/health/strikes.go", "s.holder == nil || s.machineLost()", "s.holder == nil"},
 	}},
 	{"losses without the request", "TestSixLostReplicasEndNoRequest", []patch{
-		{"policy/steer/chance.go", "return count >= chanceLosses", "return false"},
+		{"gateway/steer/chance.go", "return count >= chanceLosses", "return false"},
 	}},
 	{"slow calls prove nothing", "TestSlowCallsAreNotHeldAgainstARequest", []patch{
-		{"policy/health/strikes.go", "return s.Call != 0 ||", "return true ||"},
+		{"gateway/health/strikes.go", "return s.Call != 0 ||", "return true ||"},
 	}},
 	{"leaving a stuck holder", "TestSlowCallIsWaitedForWhileOthersMove", []patch{
-		{"policy/steer/reconcile.go", "case verdict == health.Broken && s.health.Stuck(p.holder):", "case false:"},
+		{"gateway/steer/reconcile.go", "case verdict == health.Broken && s.health.Stuck(p.holder):", "case false:"},
 	}},
 }
 

@@ -5,9 +5,9 @@ import (
 	"sync"
 	"time"
 
-	"fernhollow.example/baton/internal/protocol/wire"
-	"fernhollow.example/baton/internal/runtime/clock"
+	"fernhollow.example/baton/internal/sys/clock"
 	"fernhollow.example/baton/internal/verify/audit"
+	"fernhollow.example/baton/internal/wire"
 )
 
 // mode is a kind of run: which faults it has, and so what it may demand.

@@ -4,8 +4,8 @@ import (
 	"slices"
 	"time"
 
-	"fernhollow.example/baton/internal/protocol/link"
-	"fernhollow.example/baton/internal/runtime/clock"
+	"fernhollow.example/baton/endpoint/link"
+	"fernhollow.example/baton/internal/sys/clock"
 )
 
 // network carries frames between processes. It does what a transport may do: it delays frames,

@@ -6,7 +6,7 @@ import (
 	"slices"
 	"time"
 
-	"fernhollow.example/baton/internal/protocol/wire"
+	"fernhollow.example/baton/internal/wire"
 )
 
 // restartDelay is how long a supervisor takes to replace a process that has crashed.

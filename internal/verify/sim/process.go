@@ -7,14 +7,14 @@ import (
 	"strconv"
 	"time"
 
-	"fernhollow.example/baton/internal/policy/steer"
-	"fernhollow.example/baton/internal/protocol/holder"
-	"fernhollow.example/baton/internal/protocol/link"
-	"fernhollow.example/baton/internal/protocol/roster"
-	"fernhollow.example/baton/internal/protocol/wire"
-	"fernhollow.example/baton/internal/runtime/clock"
-	"fernhollow.example/baton/internal/runtime/node"
+	"fernhollow.example/baton/endpoint/link"
+	"fernhollow.example/baton/endpoint/node"
+	"fernhollow.example/baton/internal/gateway/steer"
+	"fernhollow.example/baton/internal/roster"
+	"fernhollow.example/baton/internal/stage/holder"
+	"fernhollow.example/baton/internal/sys/clock"
 	"fernhollow.example/baton/internal/verify/audit"
+	"fernhollow.example/baton/internal/wire"
 )
 
 const (

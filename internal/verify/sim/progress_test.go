@@ -6,11 +6,11 @@ import (
 	"testing"
 	"time"
 
-	"fernhollow.example/baton/internal/policy/placement"
-	"fernhollow.example/baton/internal/protocol/owner"
-	"fernhollow.example/baton/internal/protocol/wire"
+	"fernhollow.example/baton/internal/gateway/owner"
+	"fernhollow.example/baton/internal/gateway/placement"
 	"fernhollow.example/baton/internal/verify/audit"
 	"fernhollow.example/baton/internal/verify/known"
+	"fernhollow.example/baton/internal/wire"
 )
 
 // The first heir computes what was found stored. If it is quick, it tells of none of that.

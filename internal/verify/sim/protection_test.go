@@ -6,10 +6,10 @@ import (
 	"testing"
 	"time"
 
-	"fernhollow.example/baton/internal/policy/placement"
-	"fernhollow.example/baton/internal/protocol/owner"
-	"fernhollow.example/baton/internal/protocol/wire"
+	"fernhollow.example/baton/internal/gateway/owner"
+	"fernhollow.example/baton/internal/gateway/placement"
 	"fernhollow.example/baton/internal/verify/audit"
+	"fernhollow.example/baton/internal/wire"
 )
 
 // More of the rule of exposure_test.go. The runs of histories_test.go found most of these.

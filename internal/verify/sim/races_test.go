@@ -6,9 +6,9 @@ import (
 	"testing"
 	"time"
 
-	"fernhollow.example/baton/internal/policy/steer"
-	"fernhollow.example/baton/internal/protocol/owner"
-	"fernhollow.example/baton/internal/runtime/clock"
+	"fernhollow.example/baton/internal/gateway/owner"
+	"fernhollow.example/baton/internal/gateway/steer"
+	"fernhollow.example/baton/internal/sys/clock"
 	"fernhollow.example/baton/internal/verify/audit"
 )
 

@@ -6,11 +6,11 @@ import (
 	"testing"
 	"time"
 
-	"fernhollow.example/baton/internal/policy/placement"
-	"fernhollow.example/baton/internal/protocol/owner"
-	"fernhollow.example/baton/internal/protocol/wire"
-	"fernhollow.example/baton/internal/runtime/clock"
+	"fernhollow.example/baton/internal/gateway/owner"
+	"fernhollow.example/baton/internal/gateway/placement"
+	"fernhollow.example/baton/internal/sys/clock"
 	"fernhollow.example/baton/internal/verify/known"
+	"fernhollow.example/baton/internal/wire"
 )
 
 func TestATurnIsRecomputedIfThatIsQuickerThanItsDisk(t *testing.T) {

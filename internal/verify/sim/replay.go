@@ -9,10 +9,10 @@ import (
 	"slices"
 	"time"
 
-	"fernhollow.example/baton/internal/policy/steer"
-	"fernhollow.example/baton/internal/protocol/holder"
-	"fernhollow.example/baton/internal/protocol/roster"
-	"fernhollow.example/baton/internal/runtime/clock"
+	"fernhollow.example/baton/internal/gateway/steer"
+	"fernhollow.example/baton/internal/roster"
+	"fernhollow.example/baton/internal/stage/holder"
+	"fernhollow.example/baton/internal/sys/clock"
 )
 
 const (

@@ -5,9 +5,9 @@ import (
 	"testing"
 	"time"
 
-	"fernhollow.example/baton/internal/protocol/owner"
-	"fernhollow.example/baton/internal/protocol/wire"
+	"fernhollow.example/baton/internal/gateway/owner"
 	"fernhollow.example/baton/internal/verify/audit"
+	"fernhollow.example/baton/internal/wire"
 )
 
 // These tests are about many resumes at once, in a cluster of many holders.

@@ -10,13 +10,13 @@ import (
 	"strings"
 	"time"
 
-	"fernhollow.example/baton/internal/policy/placement"
-	"fernhollow.example/baton/internal/policy/steer"
-	"fernhollow.example/baton/internal/protocol/holder"
-	"fernhollow.example/baton/internal/protocol/owner"
-	"fernhollow.example/baton/internal/protocol/wire"
-	"fernhollow.example/baton/internal/runtime/clock"
+	"fernhollow.example/baton/internal/gateway/owner"
+	"fernhollow.example/baton/internal/gateway/placement"
+	"fernhollow.example/baton/internal/gateway/steer"
+	"fernhollow.example/baton/internal/stage/holder"
+	"fernhollow.example/baton/internal/sys/clock"
 	"fernhollow.example/baton/internal/verify/audit"
+	"fernhollow.example/baton/internal/wire"
 	"fernhollow.example/baton/model"
 )
 

@@ -3,9 +3,9 @@ package sim
 import (
 	"time"
 
-	"fernhollow.example/baton/internal/policy/schedule"
-	"fernhollow.example/baton/internal/protocol/holder"
-	"fernhollow.example/baton/internal/runtime/clock"
+	"fernhollow.example/baton/internal/stage/holder"
+	"fernhollow.example/baton/internal/stage/schedule"
+	"fernhollow.example/baton/internal/sys/clock"
 )
 
 // randomScheduler is a stage's own scheduler, until [meddle] has it fill jobs at random. The real

@@ -7,9 +7,9 @@ import (
 	"testing"
 	"time"
 
-	"fernhollow.example/baton/internal/protocol/owner"
-	"fernhollow.example/baton/internal/protocol/wire"
+	"fernhollow.example/baton/internal/gateway/owner"
 	"fernhollow.example/baton/internal/verify/audit"
+	"fernhollow.example/baton/internal/wire"
 	"fernhollow.example/baton/model"
 )
 

@@ -4,8 +4,8 @@ import (
 	"errors"
 	"time"
 
-	"fernhollow.example/baton/internal/protocol/holder"
-	"fernhollow.example/baton/internal/protocol/wire"
+	"fernhollow.example/baton/internal/stage/holder"
+	"fernhollow.example/baton/internal/wire"
 )
 
 // situation is something that seeded runs must get into. A fault that is drawn may still miss, so

@@ -5,10 +5,10 @@ import (
 	"testing"
 	"time"
 
-	"fernhollow.example/baton/internal/protocol/owner"
-	"fernhollow.example/baton/internal/protocol/wire"
-	"fernhollow.example/baton/internal/runtime/clock"
+	"fernhollow.example/baton/internal/gateway/owner"
+	"fernhollow.example/baton/internal/sys/clock"
 	"fernhollow.example/baton/internal/verify/audit"
+	"fernhollow.example/baton/internal/wire"
 	"fernhollow.example/baton/model"
 )
 

@@ -5,8 +5,8 @@ import (
 	"testing"
 	"time"
 
-	"fernhollow.example/baton/internal/policy/placement"
-	"fernhollow.example/baton/internal/protocol/wire"
+	"fernhollow.example/baton/internal/gateway/placement"
+	"fernhollow.example/baton/internal/wire"
 )
 
 // These tests are about what a request may cost others before it is judged, and what chance may cost it.

@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"fernhollow.example/baton/internal/base/fifo"
-	"fernhollow.example/baton/internal/runtime/clock"
+	"fernhollow.example/baton/internal/sys/clock"
 )
 
 const (

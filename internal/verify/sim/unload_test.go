@@ -4,7 +4,7 @@ import (
 	"testing"
 	"time"
 
-	"fernhollow.example/baton/internal/policy/placement"
+	"fernhollow.example/baton/internal/gateway/placement"
 	"fernhollow.example/baton/internal/verify/audit"
 	"fernhollow.example/baton/internal/verify/known"
 )

@@ -17,10 +17,10 @@ import (
 
 	"fernhollow.example/baton/directory"
 	"fernhollow.example/baton/internal/base/agenda"
-	"fernhollow.example/baton/internal/policy/placement"
-	"fernhollow.example/baton/internal/protocol/wire"
-	"fernhollow.example/baton/internal/runtime/clock"
+	"fernhollow.example/baton/internal/gateway/placement"
+	"fernhollow.example/baton/internal/sys/clock"
 	"fernhollow.example/baton/internal/verify/audit"
+	"fernhollow.example/baton/internal/wire"
 	"fernhollow.example/baton/model"
 )
 

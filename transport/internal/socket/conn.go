@@ -12,7 +12,7 @@ import (
 	"syscall"
 	"time"
 
-	"fernhollow.example/baton/internal/runtime/rawio"
+	"fernhollow.example/baton/internal/sys/rawio"
 	"fernhollow.example/baton/transport"
 )
 

@@ -7,7 +7,7 @@ import (
 	"sync"
 	"syscall"
 
-	"fernhollow.example/baton/internal/runtime/rawio"
+	"fernhollow.example/baton/internal/sys/rawio"
 	"fernhollow.example/baton/transport"
 )
 

@@ -15,7 +15,7 @@ import (
 	"sync"
 	"time"
 
-	"fernhollow.example/baton/internal/runtime/spool"
+	"fernhollow.example/baton/internal/sys/spool"
 	"fernhollow.example/baton/key"
 	"fernhollow.example/baton/transport"
 )

@@ -7,7 +7,7 @@ import (
 	"net"
 	"syscall"
 
-	"fernhollow.example/baton/internal/runtime/rawio"
+	"fernhollow.example/baton/internal/sys/rawio"
 )
 
 // Raw returns a connection that reads and writes through package rawio, which costs an idle process less.

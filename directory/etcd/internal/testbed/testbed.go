@@ -19,7 +19,7 @@ import (
 
 	"fernhollow.example/baton/directory/etcd"
 	"fernhollow.example/baton/directory/etcd/member"
-	"fernhollow.example/baton/internal/runtime/tuning"
+	"fernhollow.example/baton/internal/sys/tuning"
 	"fernhollow.example/baton/key"
 )
 

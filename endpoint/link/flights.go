@@ -1,0 +1,121 @@
+package link
+
+import (
+	"cmp"
+	"math"
+	"time"
+
+	"fernhollow.example/baton/internal/sys/clock"
+)
+
+// This file keeps bulk data from overfilling a cable that is thin, or has yet to show that it is not. TCP would
+// fill its queue until packets are lost, and heartbeats on other connections would then wait for seconds.
+//
+// Such data goes in flights: a small window of two frames or more, and then nothing until all are acknowledged.
+// A thin cable spreads those frames out. A long path or a busy reader only delays them together, and gets a larger window.
+
+const (
+	// A flight has firstFlight bytes on a new session, and at least leastFlight.
+	firstFlight, leastFlight = 32 << 10, 8 << 10
+	// A path is thin for spreadMemory after it has spread spreadFlights in a row. One may be a pause of the reader.
+	spreadFlights, spreadMemory = 3, time.Minute
+	// Flights that are closer than flightsPause count as one burst. See [Table.Crowding].
+	flightsPause = 250 * time.Millisecond
+)
+
+// flight is a session's latest.
+type flight struct {
+	window int
+	last   uint64 // its last frame
+	// If several of its frames left at once, then first is the first of those, and they have so many bytes after it.
+	first     uint64
+	bytes     int
+	sentAt    clock.Time
+	firstAt   clock.Time // when the peer had the first, by its clock
+	carried   int        // in flights, since the path was last thin
+	thinUntil clock.Time
+	spread    int // how many flights in a row have been
+}
+
+func (s *Session) window() int {
+	if s.table.now < s.table.cable.thinUntil {
+		return cmp.Or(s.flight.window, leastFlight)
+	}
+	return cmp.Or(s.flight.window, firstFlight)
+}
+
+// provedFast is for each session alone, since another may stay on the machine. It takes more than a cable lets through at once.
+func (s *Session) provedFast() bool {
+	return s.flight.carried >= BulkWindow && s.table.now >= max(s.flight.thinUntil, s.table.cable.thinUntil)
+}
+
+func (s *Session) inFlight() bool { return s.flight.last > s.out.acked }
+
+// Room is the most bulk data that the next message should have. At 0 it should wait.
+func (s *Session) Room() int {
+	switch {
+	case s.Congested() || s.inFlight():
+		return 0
+	case s.provedFast():
+		return math.MaxInt
+	}
+	return s.window() / 2
+}
+
+// SentBulk must follow each message that had [Session.Room].
+func (s *Session) SentBulk() {
+	if s.provedFast() || !s.out.open() {
+		return
+	}
+	if s.out.bytes >= s.window() && len(s.out.frames) > 0 {
+		s.flight.last, s.flight.first = s.out.last()+1, 0
+		s.flight.carried += s.window()
+		s.table.cable.untriedUntil = s.table.now + flightsPause
+	}
+	if s.out.used-s.out.start >= s.window()/2 {
+		s.out.closeFrame()
+	}
+}
+
+// noteFlown follows the sending of the frames after some number.
+func (s *Session) noteFlown(after uint64, now clock.Time) {
+	f := &s.flight
+	if after >= f.last {
+		return
+	}
+	f.first, f.bytes, f.sentAt, f.firstAt = 0, 0, now, 0
+	for _, frame := range s.out.frames[after+1-s.out.acked : f.last-s.out.acked] {
+		f.first, f.bytes = after+1, f.bytes+len(frame.bytes)
+	}
+}
+
+// noteLanded follows an acknowledgement, which the peer sent at some time by its clock.
+func (s *Session) noteLanded(at, now clock.Time) {
+	f := &s.flight
+	if f.first == 0 || s.out.acked < f.first {
+		return
+	}
+	f.firstAt = cmp.Or(f.firstAt, at)
+	if s.inFlight() {
+		return
+	}
+	window := s.window()
+	f.first = 0
+	if slow(f.bytes, at-f.firstAt) {
+		f.window, f.spread = max(window/2, leastFlight), f.spread+1
+		if f.spread >= spreadFlights {
+			f.carried, f.thinUntil = 0, now+spreadMemory
+			s.table.cable.add((at-f.firstAt)*BulkWindow/time.Duration(f.bytes), false, now)
+		}
+		return
+	}
+	f.spread = 0
+	if slow(window, now-f.sentAt) { // only the window made it slow
+		f.window = min(2*window, BulkWindow)
+	}
+}
+
+// slow reports whether some bytes have taken as long as on a thin cable.
+func slow(bytes int, took time.Duration) bool {
+	return took >= thinWindow*time.Duration(bytes)/BulkWindow
+}

@@ -1,0 +1,42 @@
+package link
+
+import (
+	"cmp"
+	"time"
+
+	"fernhollow.example/baton/internal/sys/clock"
+)
+
+const (
+	maxRoundTrip = time.Second
+	// quickestFor is short, so that a path that has become longer is not taken for a queue.
+	quickestFor = 5 * time.Second
+)
+
+// roundTrips follows a session's round trips as TCP does (RFC 6298). So one hiccup is soon forgotten,
+// and does not make the next failover slow.
+type roundTrips struct{ mean, deviation time.Duration }
+
+func (r *roundTrips) add(sample time.Duration) {
+	off := min(sample, maxRoundTrip) - r.mean
+	r.mean += off / 8
+	r.deviation += (off.Abs() - r.deviation) / 4
+}
+
+func (r *roundTrips) margin() time.Duration { return r.mean + 4*r.deviation }
+
+// queueing tracks how much longer the latest round trip took than the quickest recent one.
+type queueing struct {
+	latest, quickest, quickestBefore time.Duration
+	shiftAt                          clock.Time
+}
+
+func (q *queueing) add(sample time.Duration, now clock.Time) {
+	if now >= q.shiftAt {
+		q.quickestBefore, q.quickest, q.shiftAt = cmp.Or(q.quickest, sample), sample, now+quickestFor
+	}
+	q.latest, q.quickest = sample, min(q.quickest, sample)
+}
+
+func (q *queueing) least() time.Duration { return min(q.quickest, q.quickestBefore) }
+func (q *queueing) time() time.Duration  { return q.latest - q.least() }

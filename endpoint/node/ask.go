@@ -1,0 +1,128 @@
+package node
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+
+	"fernhollow.example/baton/directory"
+	"fernhollow.example/baton/internal/sys/clock"
+	"fernhollow.example/baton/transport"
+)
+
+// frameQuestion starts a connection that carries one question and its answer, each in JSON.
+// No frame of package link starts with it.
+const frameQuestion = '?'
+
+// Question is an operator's request to one process. The transport has checked who may ask.
+type Question struct {
+	// Instance is whom the question is for. Any other process refuses it.
+	Instance uint64 `json:"instance"`
+	Topic    string `json:"topic"`
+	Argument string `json:"argument,omitempty"`
+	// Follow asks for a second answer, when the process leaves. See [AskToDrain].
+	Follow bool `json:"follow,omitempty"`
+}
+
+// TopicDrain asks a process to drain.
+const TopicDrain = "drain"
+
+type answer struct {
+	Error string `json:"error,omitempty"`
+	Body  []byte `json:"body,omitempty"`
+}
+
+// Ask puts a question to the holder that a record describes. The asker needs no name.
+func Ask(ctx context.Context, via transport.Transport, holder directory.Record, topic, argument string) ([]byte, error) {
+	body, err := ask(ctx, via, holder.Address, Question{Instance: holder.Instance, Topic: topic, Argument: argument})
+	if err != nil {
+		return nil, askError(ctx, holder, err)
+	}
+	return body, nil
+}
+
+func askError(ctx context.Context, holder directory.Record, err error) error {
+	return fmt.Errorf("ask %s at %s: %w", holder.Name, holder.Address, errors.Join(err, ctx.Err()))
+}
+
+func ask(ctx context.Context, via transport.Transport, address string, question Question) ([]byte, error) {
+	wire, err := via.Dial(ctx, address)
+	if err != nil {
+		return nil, err
+	}
+	defer func() { _ = wire.Close() }()
+	return put(ctx, wire, question)
+}
+
+func put(ctx context.Context, wire transport.Conn, question Question) ([]byte, error) {
+	defer context.AfterFunc(ctx, func() { _ = wire.Close() })()
+	encoded, _ := json.Marshal(question) // plain fields cannot fail
+	if err := wire.Send(append([]byte{frameQuestion}, encoded...)); err != nil {
+		return nil, err
+	}
+	reply, err := receiveAnswer(wire)
+	if err != nil {
+		return nil, err
+	}
+	if reply.Error != "" {
+		return nil, errors.New(reply.Error)
+	}
+	return reply.Body, nil
+}
+
+func receiveAnswer(wire transport.Conn) (reply answer, err error) {
+	frame, err := wire.Receive()
+	if err == nil {
+		err = json.Unmarshal(frame, &reply)
+	}
+	return reply, err
+}
+
+func sendAnswer(wire transport.Conn, body []byte, err error) error {
+	reply := answer{Body: body}
+	if err != nil {
+		reply.Error = err.Error()
+	}
+	encoded, _ := json.Marshal(reply) // plain fields cannot fail
+	return wire.Send(encoded)
+}
+
+// addressed reports whether a question is for this node. One who has asked it to drain may ask again
+// after it has become a new instance, to learn whether it has left.
+func (n *Node) addressed(question Question) (addressed bool) {
+	n.Inspect(func(clock.Time) {
+		present, drain := question.Instance == n.links.Instance(), question.Topic == TopicDrain
+		if present && drain {
+			n.drainedAs[question.Instance] = true
+		}
+		addressed = present || drain && n.drainedAs[question.Instance]
+	})
+	return addressed
+}
+
+// answer calls detach for a connection that is to outlast the table's time limit, and the instance.
+func (n *Node) answer(wire transport.Conn, frame []byte, detach func()) {
+	var question Question
+	var body []byte
+	err := json.Unmarshal(frame, &question)
+	if question.Follow {
+		n.farewell.askers.RLock()
+		defer n.farewell.askers.RUnlock()
+	}
+	switch {
+	case err != nil:
+	case !n.addressed(question):
+		err = errors.New("another process is at this address")
+	case n.config.Answer == nil:
+		err = errors.New("this process takes no questions")
+	default:
+		body, err = n.config.Answer(question)
+	}
+	if err == nil && question.Follow {
+		detach()
+		n.answerAtEnd(wire)
+	} else if sendAnswer(wire, body, err) == nil {
+		_, _ = wire.Receive() // the asker hangs up first, so that the answer is not cut off
+	}
+}

@@ -1,0 +1,54 @@
+package node
+
+import (
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"fernhollow.example/baton/directory/memory"
+	"fernhollow.example/baton/internal/sys/clock"
+	"fernhollow.example/baton/internal/verify/audit"
+	"fernhollow.example/baton/transport"
+)
+
+// watchedWire is a connection that calls a function in place of sending.
+type watchedWire struct {
+	transport.Conn
+	onSend func()
+}
+
+func (w watchedWire) Send(...[]byte) error {
+	w.onSend()
+	return nil
+}
+
+// A kill must not lose an event whose effects another process has seen.
+func TestAnEventIsInTheRecordBeforeTheNodeSends(t *testing.T) {
+	dir := t.TempDir()
+	record, err := audit.Create(dir)
+	must(t, err)
+	defer record.Close()
+	paths, err := filepath.Glob(filepath.Join(dir, "*"))
+	must(t, err)
+	n := start(t, memory.New(testLease), nil)
+
+	// The node waits only so long for its disk, so a busy machine gets several events to show it.
+	recorded := false
+	n.Do(func(now clock.Time) {
+		n.config.Audit = record
+		defer delete(n.network.conns, 1)
+		for _, name := range []string{"first", "second", "third"} {
+			n.network.conns[1] = &conn{wire: watchedWire{onSend: func() {
+				text, err := os.ReadFile(paths[0])
+				recorded = recorded || err == nil && strings.Contains(string(text), name)
+			}}}
+			record.Record(audit.Event{Kind: audit.Claimed, At: now, Name: name})
+			n.network.Send(1, nil)
+		}
+		n.config.Audit = nil
+	})
+	if !recorded {
+		t.Error("no event was in the file when the node sent")
+	}
+}

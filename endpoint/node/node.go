@@ -1,0 +1,312 @@
+// Package node runs a protocol state machine over a real transport, directory and clock.
+//
+// One mutex guards the link table and the machine. Whichever goroutine has an event (a
+// connection's reader, the timer, a caller of Do) takes it, applies the event, and writes what
+// came of it before letting go. So a frame crosses no channel on its way through a process.
+package node
+
+import (
+	"context"
+	crand "crypto/rand"
+	"encoding/binary"
+	"log/slog"
+	"math/rand/v2"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"fernhollow.example/baton/directory"
+	"fernhollow.example/baton/endpoint/link"
+	"fernhollow.example/baton/internal/sys/clock"
+	"fernhollow.example/baton/internal/verify/audit"
+	"fernhollow.example/baton/transport"
+)
+
+const (
+	// Batched events are a crowd while they come within crowdGap of each other.
+	crowdGap = 500 * time.Microsecond
+	// crowdWait is the longest that a crowd's messages wait.
+	crowdWait = 2 * time.Millisecond
+)
+
+// Machine is the protocol that a node runs.
+type Machine interface {
+	link.Handler
+	// Start gives the machine the table of a new instance, and Stop takes it away.
+	Start(links *link.Table)
+	Stop(now clock.Time)
+	// Tick is called after every event, and at Deadline.
+	Tick(now clock.Time)
+	Deadline() clock.Time
+}
+
+// Config sets a node up.
+type Config struct {
+	Directory directory.Directory
+	Transport transport.Transport
+	Listen    string
+	// Advertise is a host, or host:port. If empty, it is the address that the listener is bound to.
+	Advertise string
+	Logger    *slog.Logger
+	// Audit may be nil. It is the record that the machine writes to, and the node commits it before
+	// anything is sent and at the end of every turn.
+	Audit *audit.File
+	// Meta describes the node in the directory, and Load is its figure there. Load runs under the lock.
+	Meta []byte
+	Load func() int
+	// Reclaim makes a node whose lease has ended claim its name again, as a new instance.
+	Reclaim bool
+	// Displaced is called if another process has that name by then. It claims another name, or returns
+	// the reason to stop. If it is nil, the reason is ErrReplaced.
+	Displaced func(ctx context.Context, name string) error
+	// Answer handles questions from [Ask]. It may be nil.
+	Answer func(Question) ([]byte, error)
+}
+
+// Node is one process's presence in the cluster.
+type Node struct {
+	config   Config
+	machine  Machine
+	listener transport.Listener
+	address  string
+	ctx      context.Context // ends when the node stops
+	stop     context.CancelCauseFunc
+	random   *rand.Rand
+
+	incarnation atomic.Uint64
+	farewell    farewell
+	line        line
+
+	mu        sync.Mutex
+	stopped   bool
+	links     *link.Table
+	network   *network
+	retired   link.Stats // of earlier tables
+	name      string
+	lease     directory.Lease
+	announced func(meta []byte) []byte // see Announce
+	alarm     *clock.Alarm
+	wakeAt    clock.Time
+	batchedAt clock.Time
+	resumeAt  clock.Time // when postponed messages go
+
+	dialErrors map[string]error // by address
+	drainedAs  map[uint64]bool  // the instances that were asked to drain
+}
+
+// NewRandom returns a generator with an unguessable seed.
+func NewRandom() *rand.Rand {
+	var seed [16]byte
+	_, _ = crand.Read(seed[:]) // it cannot fail
+	return rand.New(rand.NewPCG(binary.LittleEndian.Uint64(seed[:]), binary.LittleEndian.Uint64(seed[8:])))
+}
+
+// New listens, but takes no connection until Start.
+func New(config Config, machine Machine) (*Node, error) {
+	listener, err := config.Transport.Listen(config.Listen)
+	if err != nil {
+		return nil, err
+	}
+	address, err := advertised(config.Advertise, listener.Address())
+	if err != nil {
+		_ = listener.Close()
+		return nil, err
+	}
+	if advertiser, ok := listener.(transport.Advertiser); ok {
+		advertiser.Advertise(address)
+	}
+	alarm, err := clock.NewAlarm()
+	if err != nil {
+		_ = listener.Close()
+		return nil, err
+	}
+	n := &Node{
+		config: config, machine: machine, listener: listener, address: address, random: NewRandom(), line: newLine(),
+		alarm: alarm, wakeAt: clock.Never, resumeAt: clock.Never, dialErrors: map[string]error{}, drainedAs: map[uint64]bool{},
+	}
+	n.ctx, n.stop = context.WithCancelCause(context.Background())
+	n.farewell.ready = make(chan struct{})
+	n.startInstance()
+	return n, nil
+}
+
+// Start runs the machine, which has no name until Claim or TakeOver.
+func (n *Node) Start() {
+	go n.accept()
+	go n.keepTime()
+}
+
+func (n *Node) startInstance() {
+	n.network = &network{node: n, conns: map[link.ConnID]*conn{}}
+	n.links = link.NewTable(n.random.Uint64()|1, n.network, n.machine, n.random, n.config.Logger)
+	n.network.links = n.links
+	n.machine.Start(n.links)
+}
+
+func (n *Node) stopInstance(now clock.Time) {
+	n.machine.Stop(now)
+	n.network.closeAll()
+	n.retired = n.linkStats()
+	n.links.Stats = link.Stats{}
+}
+
+// Do applies an event under the node's lock, and sends what comes of it.
+// It does nothing and returns false once the node has stopped.
+func (n *Node) Do(event func(now clock.Time)) bool { return n.do(event, false) }
+
+// DoBatched is Do for events that come in crowds, such as new requests. If the last one was only a
+// moment ago, what comes of this one waits for company, so that a crowd wakes each peer once and its
+// tokens go round together. A lone event never waits.
+func (n *Node) DoBatched(event func(now clock.Time)) bool {
+	n.line.join()
+	defer n.line.leave()
+	return n.do(event, true)
+}
+
+func (n *Node) do(event func(now clock.Time), batched bool) bool {
+	n.lock()
+	defer n.mu.Unlock()
+	if n.stopped {
+		return false
+	}
+	defer n.commitAudit()
+	now := clock.Now()
+	event(now)
+	if batched && now-n.batchedAt <= crowdGap {
+		n.links.Postpone()
+		n.resumeAt = min(n.resumeAt, now+crowdWait)
+		n.wakeBy(n.resumeAt)
+	} else {
+		n.flush(now)
+	}
+	if batched {
+		n.batchedAt = clock.Now() // a flush that took long must not make the next event seem alone
+	}
+	return true
+}
+
+func (n *Node) flush(now clock.Time) {
+	if now >= n.resumeAt {
+		n.links.Resume()
+		n.resumeAt = clock.Never
+	}
+	n.links.Tick(now)
+	n.machine.Tick(now)
+	n.links.Flush(now)
+	n.wakeBy(min(n.links.Deadline(), n.machine.Deadline(), n.resumeAt))
+}
+
+func (n *Node) wakeBy(deadline clock.Time) {
+	if deadline < n.wakeAt {
+		n.wakeAt = deadline
+		n.alarm.Set(deadline)
+	}
+}
+
+// Inspect runs a function that sends nothing under the node's lock, even after the node has stopped.
+func (n *Node) Inspect(look func(now clock.Time)) {
+	n.lock()
+	defer n.mu.Unlock()
+	look(clock.Now())
+	n.commitAudit()
+}
+
+func (n *Node) noteLeaving(now clock.Time) {
+	if n.config.Audit != nil {
+		n.config.Audit.Record(audit.Event{Kind: audit.Leaving, At: now})
+	}
+}
+
+func (n *Node) commitAudit() {
+	if n.config.Audit != nil {
+		n.config.Audit.Commit()
+	}
+}
+
+func (n *Node) keepTime() {
+	for n.alarm.Wait() {
+		n.Do(func(clock.Time) { n.wakeAt = clock.Never })
+	}
+}
+
+// Name returns the name that the node last claimed.
+func (n *Node) Name() (name string) {
+	n.Inspect(func(clock.Time) { name = n.name })
+	return name
+}
+
+func (n *Node) instance() (instance uint64) {
+	n.Inspect(func(clock.Time) { instance = n.links.Instance() })
+	return instance
+}
+
+// Stats are the figures of a node's links and lease. The type has no name of its own, so that it is
+// assignable to the public one, which documents the fields.
+type Stats = struct {
+	Reconnects, Refusals, FramesHeld uint64
+	Sessions, QueuedBytes            int
+	LeaseLeft                        time.Duration
+}
+
+// Stats returns the present figures.
+func (n *Node) Stats() (stats Stats) {
+	n.Inspect(func(clock.Time) {
+		links := n.linkStats()
+		stats = Stats{
+			Reconnects: links.Reconnects, Refusals: links.Refusals, FramesHeld: links.FramesHeld,
+			Sessions: n.links.Sessions(), QueuedBytes: n.links.QueuedBytes(),
+		}
+		if n.lease != nil {
+			stats.LeaseLeft = n.lease.Remaining()
+		}
+	})
+	return stats
+}
+
+func (n *Node) linkStats() link.Stats {
+	a, b := n.retired, n.links.Stats
+	return link.Stats{Reconnects: a.Reconnects + b.Reconnects, Refusals: a.Refusals + b.Refusals, FramesHeld: a.FramesHeld + b.FramesHeld}
+}
+
+// Context ends when the node stops, with the reason as its cause.
+func (n *Node) Context() context.Context { return n.ctx }
+
+// Stop ends the node at once, as a crash would. Only the first reason counts.
+func (n *Node) Stop(reason error) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	if n.stopped {
+		return
+	}
+	n.stopped = true
+	n.alarm.Close()
+	n.noteLeaving(clock.Now())
+	n.stopInstance(clock.Now())
+	if n.lease != nil {
+		n.lease.Abandon()
+	}
+	// Last, because this tells peers that the machine will start nothing more.
+	_ = n.listener.Close()
+	n.stop(reason)
+}
+
+// Until waits for a condition, which is checked under the lock. It reports false if ctx ended or
+// the node stopped first. It polls, so it is for rare things such as the end of a drain.
+func (n *Node) Until(ctx context.Context, condition func(now clock.Time) bool) bool {
+	for met := false; n.Do(func(now clock.Time) { met = condition(now) }); {
+		if met || !n.sleep(ctx, 10*time.Millisecond) {
+			return met
+		}
+	}
+	return false
+}
+
+func (n *Node) sleep(ctx context.Context, d time.Duration) bool {
+	select {
+	case <-time.After(d):
+		return true
+	case <-ctx.Done():
+	case <-n.ctx.Done():
+	}
+	return false
+}

@@ -1,0 +1,41 @@
+package health
+
+import (
+	"cmp"
+
+	"fernhollow.example/baton/internal/sys/clock"
+	"fernhollow.example/baton/internal/wire"
+)
+
+// This file keeps work away from an engine that is in trouble. Whether it has to stop is for its holder to find out.
+
+// Stuck reports whether a holder's engine is in a call that should long have returned.
+func (d *Detector) Stuck(h *Holder) bool {
+	r := &h.Report
+	if r.Running <= wire.LongCall {
+		return false
+	}
+	expected := r.Expected
+	if expected == 0 {
+		expected, _ = d.peersTime(h, 4)
+	}
+	return r.Running > min(wire.LongCall+costFactor*cmp.Or(expected, wire.LongCall), wire.HopelessCall/2)
+}
+
+// FreeAt is the latest time at which the holder's engine is known to have been between calls.
+func (h *Holder) FreeAt() clock.Time { return h.HeardAt - h.Report.Running }
+
+// Failed takes an error or a panic of a holder's engine.
+func (d *Detector) Failed(h *Holder, now clock.Time) {
+	h.brokenUntil = now + wire.Probation
+	d.decide(h, now)
+}
+
+// Excuse lifts that verdict from the holders on which a request failed, since it fails everywhere.
+func (r Record) Excuse() {
+	for _, s := range r {
+		if s.holder != nil {
+			s.holder.brokenUntil = 0
+		}
+	}
+}

@@ -1,0 +1,320 @@
+// Package health answers one question: whose fault is this? Evidence goes in, and a verdict on each
+// holder comes out. It acts on nothing.
+//
+// Evidence is about an edge between two things that fail separately: this gateway, the directory, a
+// machine, a holder or a request. Silence may be the gateway's own fault, a dead link has two ends,
+// and an error may be the request's. So each kind is judged by what the others show.
+package health
+
+import (
+	"cmp"
+	"log/slog"
+	"math/rand/v2"
+	"slices"
+	"strconv"
+	"time"
+
+	"fernhollow.example/baton/endpoint/link"
+	"fernhollow.example/baton/internal/base/budget"
+	"fernhollow.example/baton/internal/sys/clock"
+	"fernhollow.example/baton/internal/wire"
+)
+
+// Verdict is how good a place a holder is for work, best first.
+type Verdict uint8
+
+// The verdicts. Up to Broken, the holder answers.
+const (
+	Serving     Verdict = iota
+	Slow                // it is short of CPU, or its engine is
+	Draining            // it wants to leave, or is about to lose its lease
+	Isolated            // its peers cannot reach it
+	Broken              // its engine has failed, or is stuck
+	Suspect             // an answer is late
+	Unreachable         // it has never answered, has lost its work, or has long been silent
+	Gone                // it has exited, or left the directory
+)
+
+func (v Verdict) String() string {
+	return [...]string{"serving", "slow", "draining", "unreachable", "broken", "suspect", "unreachable", "gone"}[v]
+}
+
+// Link is what the gateway's end of a holder's link shows.
+type Link interface {
+	// Running is the number of the gateway's generations that the holder runs.
+	Running() int
+	// FieldBytes is the size of their fields.
+	FieldBytes() int
+	// Awaited reports whether a poll is unanswered, and Revoked whether the holder is about to lose its work.
+	Awaited() bool
+	Revoked() bool
+	Silence(now clock.Time) time.Duration
+	// Session may return nil.
+	Session() *link.Session
+}
+
+// Holder is what a gateway knows of one stage process.
+type Holder struct {
+	Link           Link
+	Name           string
+	Instance       uint64
+	Replica, Stage int
+	Host, Zone     string
+	// Leaving means that the holder has said so, and Delisted that it has no name any more.
+	Leaving, Delisted bool
+	// Report is the latest, plus whatever the gateway has placed since. HeardAt is 0 before the first.
+	Report  wire.Report
+	HeardAt clock.Time
+
+	Verdict Verdict
+	Reason  string
+	// ServingSince is when the holder last came back, with nothing to do.
+	ServingSince clock.Time
+	// Poll and Revoke are what the latest Judge advises.
+	Poll, Revoke bool
+
+	domain   *domain
+	permit   time.Duration
+	quickest time.Duration // see Queueing
+	silence
+	// unanswered is how long a poll has been out while the gateway was awake. A report does not end
+	// that if the holder has not got the poll.
+	unanswered                        time.Duration
+	deadLinks                         []*deadLink // that it reports
+	isolatedUntil                     clock.Time
+	costlySince                       clock.Time
+	slowUntil, leftUntil, brokenUntil clock.Time
+}
+
+// domain is holders that are likely to fail together: a machine or, if all share one, a replica.
+type domain struct {
+	holders           []*Holder
+	heardAt, failedAt clock.Time
+	// asked and troubled are its part in the latest round of probes.
+	asked, troubled bool
+	troubledUntil   clock.Time
+	lossAt          clock.Time // when a packet of its was last lost
+	lossyUntil      clock.Time
+	backAt          clock.Time // when one of its holders last answered after its time was up
+	leastDoubt      float64    // since it was last heard
+	queuedAt        clock.Time // since when its reports have been gathered to see whether it is starved, or 0
+	lost            bool       // see probation.go
+	probationUntil  clock.Time
+	unrenewedAt     clock.Time
+	evidence        evidence
+	// It was last blamed for dead links at blamedAt, and most of them were dead at cutAt.
+	blamedAt, cutAt clock.Time
+}
+
+// Together reports whether two holders are likely to fail together.
+func (h *Holder) Together(other *Holder) bool { return h.domain == other.domain }
+
+// Neighbours returns the holders that are likely to fail with this one, itself included.
+func (h *Holder) Neighbours() []*Holder { return h.domain.holders }
+
+// Config sets a detector up.
+type Config struct {
+	// Permit is the length of a permit on a quiet link.
+	Permit time.Duration
+	// Stages and StepDelay are the model's.
+	Stages    int
+	StepDelay time.Duration
+	Random    *rand.Rand
+	Logger    *slog.Logger
+}
+
+// Detector judges the holders of one gateway. It is not safe for concurrent use.
+type Detector struct {
+	// Suspicions counts the times that a holder's answer was late, and DeadLinks the links between
+	// holders that were reported dead.
+	Suspicions, DeadLinks uint64
+	// Host is the gateway's own machine.
+	Host string
+
+	config     Config
+	links      *link.Table
+	holders    []*Holder
+	byInstance map[uint64]*Holder
+	byStage    [][]*Holder
+	domains    []*domain
+	byPlace    map[string]*domain
+	machines   bool // the domains are machines
+
+	watched               int // holders that run the gateway's work
+	judgedAt              clock.Time
+	probes                probes
+	outageAt, explainedAt clock.Time // see outage.go
+	// polls and witnessPolls are the budgets of polls.go, and wanted is for its use.
+	polls, witnessPolls budget.Budget
+	wanted              []*Holder
+	directoryLateAt     clock.Time // when the gateway's own renewal was last overdue
+	cutOff              bool
+	reachJudgedAt       clock.Time
+	inStepAt            clock.Time // when the gateway last had a lease, or its holders had none either
+	samples             []time.Duration
+}
+
+// New returns a detector with no holders.
+func New(config Config) *Detector {
+	return &Detector{
+		config: config, byStage: make([][]*Holder, config.Stages),
+		polls: budget.New(pollBurst, pollEvery), witnessPolls: budget.New(pollBurst, pollEvery),
+	}
+}
+
+// Start gives the detector the links of a new instance of the gateway, which has heard from nobody.
+func (d *Detector) Start(links *link.Table) {
+	d.links, d.probes = links, probes{}
+	for _, h := range d.holders {
+		h.silence, h.deadLinks, h.HeardAt = silence{}, nil, 0
+		h.Verdict = max(h.Verdict, Unreachable)
+	}
+}
+
+// Machines reports whether the holders are on more than one.
+func (d *Detector) Machines() bool { return d.machines }
+
+// Set replaces the holders.
+func (d *Detector) Set(holders []*Holder) {
+	d.holders, d.byInstance, d.domains = holders, make(map[uint64]*Holder, len(holders)), nil
+	d.machines = slices.ContainsFunc(holders, func(h *Holder) bool { return h.Host != holders[0].Host })
+	clear(d.byStage)
+	before := d.byPlace
+	d.byPlace = map[string]*domain{}
+	for _, h := range holders {
+		place := "host " + h.Host
+		if !d.machines {
+			place = strconv.Itoa(h.Replica)
+		}
+		if d.byPlace[place] == nil {
+			d.byPlace[place] = cmp.Or(before[place], &domain{leastDoubt: 1})
+			d.byPlace[place].holders = nil
+			d.domains = append(d.domains, d.byPlace[place])
+		}
+		h.domain = d.byPlace[place]
+		h.domain.holders = append(h.domain.holders, h)
+		d.byInstance[h.Instance], d.byStage[h.Stage] = h, append(d.byStage[h.Stage], h)
+	}
+	d.rememberLost(before)
+}
+
+// Heard takes a report.
+func (d *Detector) Heard(h *Holder, report *wire.Report, now clock.Time) {
+	if h.Delisted {
+		return
+	}
+	if h.down && h.suspect { // it lost its work for being silent, and may soon again
+		d.markSlow(lateMemory, now, h)
+	}
+	h.Report = *report
+	h.permit = d.choosePermit(h)
+	d.noteTrouble(h, now)
+	h.HeardAt, h.domain.heardAt, h.domain.leastDoubt = now, now, 1
+	h.Leaving, h.silence = h.Leaving || report.Draining, silence{}
+	d.noteLinks(h, now)
+	d.judgeSpeed(h, now)
+	d.decide(h, now)
+}
+
+// Judge brings every verdict up to date. It reports whether an answer is late, so that the next
+// call should come soon.
+func (d *Detector) Judge(now clock.Time) (late bool) {
+	watched := 0
+	for _, h := range d.holders {
+		late = d.watch(h, now) || late
+		watched += min(h.Link.Running(), 1)
+	}
+	d.watched, d.judgedAt = watched, now
+	for _, m := range d.domains {
+		d.watchReturn(m, now)
+	}
+	d.countTrouble(now)
+	d.judgeLinks(now)
+	d.judgeReach(now)
+	d.watchDirectory(now)
+	d.grantPolls(now)
+	for _, h := range d.holders {
+		h.Revoke = d.timedOut(h, now)
+		d.decide(h, now)
+	}
+	return late
+}
+
+// decide picks the worst that is known of a holder.
+func (d *Detector) decide(h *Holder, now clock.Time) {
+	before := h.Verdict
+	if now < h.leftUntil && !d.maySpare(h, now) {
+		h.leftUntil = 0 // it is needed after all, and its work must not go back and forth
+	}
+	h.Verdict, h.Reason = d.verdict(h, now)
+	if h.Verdict == Slow && before == Serving {
+		d.config.Logger.Warn("moving work off a slow stage", "stage", h.Name, "wait_for_core", h.Report.CPUWait, "call", h.Report.RecentTime)
+	}
+	if h.Verdict == Serving && before != Serving && h.Link.Running()+h.Report.Others == 0 && before != Suspect {
+		h.ServingSince = now
+	}
+}
+
+func (d *Detector) verdict(h *Holder, now clock.Time) (Verdict, string) {
+	switch {
+	case h.Delisted || h.exited:
+		return Gone, "it exited"
+	case h.HeardAt == 0:
+		return Unreachable, "it has never answered"
+	case h.down || h.suspect && (d.cutOff || now-h.suspectedAt > unreachableAfter):
+		return Unreachable, "it stopped answering"
+	case h.suspect || h.Link.Revoked() || h.questioned():
+		return Suspect, "its answer is late"
+	case d.Stuck(h):
+		return Broken, "its model is stuck"
+	case now < h.brokenUntil:
+		return Broken, "its model has failed"
+	case h.domain.isolated(now) || now < h.isolatedUntil:
+		return Isolated, "its peers cannot reach it"
+	case h.Leaving:
+		return Draining, "it was draining"
+	case d.losingLease(h, now):
+		return Draining, "it cannot reach the directory"
+	case now < h.leftUntil:
+		return Slow, "it is slow"
+	}
+	return Serving, ""
+}
+
+// HasPeer reports whether another holder of the same stage answers, so that work has somewhere to go.
+func (d *Detector) HasPeer(h *Holder) bool {
+	return slices.ContainsFunc(d.byStage[h.Stage], func(other *Holder) bool {
+		return other != h && other.Verdict <= Broken && !d.Stuck(other)
+	})
+}
+
+// Queueing is how long round trips wait on most of the gateway's busy links. Only if unloaded may a
+// link's quickest round trip become longer.
+func (d *Detector) Queueing(unloaded bool) time.Duration {
+	queueing, _ := d.median(d.holders, func(h *Holder) (time.Duration, bool) {
+		s := h.Link.Session()
+		if h.Link.Running() == 0 || !s.Greeted() {
+			return 0, false
+		}
+		if unloaded || h.quickest == 0 || s.Quickest() < h.quickest {
+			h.quickest = s.Quickest()
+		}
+		return s.Queueing() + s.Quickest() - h.quickest, true
+	})
+	return queueing
+}
+
+// median returns the middle figure of the holders that have one.
+func (d *Detector) median(holders []*Holder, figure func(*Holder) (time.Duration, bool)) (time.Duration, bool) {
+	d.samples = d.samples[:0]
+	for _, h := range holders {
+		if sample, ok := figure(h); ok {
+			d.samples = append(d.samples, sample)
+		}
+	}
+	if len(d.samples) == 0 {
+		return 0, false
+	}
+	slices.Sort(d.samples)
+	return d.samples[(len(d.samples)-1)/2], true
+}

@@ -1,0 +1,73 @@
+package health
+
+import (
+	"slices"
+	"time"
+
+	"fernhollow.example/baton/internal/sys/clock"
+)
+
+// This file rations polls. Every kind of doubt calls for some, and there is most doubt when the cluster
+// is short of CPU. Polls that grew with the fleet or with lateness would keep it short for ever.
+// Only two kinds are free: a holder's first, and those for a late heartbeat, which the work bounds.
+
+const (
+	// A gateway may send pollBurst polls, and one more every pollEvery. Probes have as much again.
+	pollBurst = 64
+	pollEvery = 100 * time.Millisecond
+	// An idle holder is polled every refreshEvery, or less often if that would take a third of the
+	// budget. It is every redialEvery if the holder has no link, or was last seen stuck or losing its lease.
+	refreshEvery = 30 * time.Second
+	redialEvery  = 500 * time.Millisecond
+	// exitMemory gives the directory time to drop a holder that has exited.
+	exitMemory = 5 * time.Second
+)
+
+// poll asks for news of the holders from which none is on its way.
+func (d *Detector) poll(now clock.Time, holders ...*Holder) {
+	for _, h := range holders {
+		if !h.Link.Awaited() && !h.down && h.HeardAt < now && !h.wanted {
+			h.wanted = true
+			d.decide(h, now)
+		}
+	}
+}
+
+// pollWitnesses is poll for the sake of another holder.
+func (d *Detector) pollWitnesses(now clock.Time, holders ...*Holder) {
+	for _, h := range holders {
+		h.witness = h.witness || !h.Link.Awaited()
+	}
+	d.poll(now, holders...)
+}
+
+// refresh keeps in touch with a holder from which no news is due.
+func (d *Detector) refresh(h *Holder, now clock.Time) {
+	stale := now-h.HeardAt > max(refreshEvery, 3*pollEvery*time.Duration(len(d.holders)))
+	stale = stale || h.Verdict == Draining && !h.Leaving
+	switch {
+	case h.Link.Awaited() || h.Link.Revoked():
+	case h.HeardAt == 0 && h.polledAt == 0:
+		h.Poll, h.polledAt = true, now
+	case (h.HeardAt == 0 || h.down || d.Stuck(h) || stale) && now-h.polledAt >= redialEvery:
+		h.wanted, h.polledAt = true, now
+	}
+}
+
+// grantPolls sends as many of the wanted polls as the budget allows. It draws lots, so that holders
+// which never answer cannot use it all up.
+func (d *Detector) grantPolls(now clock.Time) {
+	d.wanted = d.wanted[:0]
+	for _, h := range d.holders {
+		h.wanted = h.wanted && !h.Poll
+		if h.wanted {
+			d.wanted = append(d.wanted, h)
+		}
+	}
+	// With no lease the gateway would not be listened to, and each poll would only bring an ask for proof.
+	for len(d.wanted) > 0 && d.links.Leased(now) && d.polls.Take(now) {
+		i := d.config.Random.IntN(len(d.wanted))
+		d.wanted[i].Poll, d.wanted[i].wanted = true, false
+		d.wanted = slices.Delete(d.wanted, i, i+1)
+	}
+}

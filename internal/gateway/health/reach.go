@@ -1,0 +1,97 @@
+package health
+
+import (
+	"slices"
+	"time"
+
+	"fernhollow.example/baton/internal/sys/clock"
+)
+
+// This file finds out that the gateway itself is cut off, while its clients still reach it.
+
+const (
+	// CutOffTime is how long a gateway must hear nothing at all.
+	CutOffTime = 500 * time.Millisecond
+	// usualLease is how long the directory needs to tell whose fault a smaller cut is.
+	usualLease = 2 * time.Second
+)
+
+// CutOff reports whether the gateway cannot serve while others probably can.
+func (d *Detector) CutOff() bool { return d.cutOff }
+
+func (d *Detector) judgeReach(now clock.Time) {
+	unleased := d.aloneWithoutLease(now)
+	if d.cutOff && d.stillUnanswered() {
+		return
+	}
+	d.cutOff = unleased || d.hearsNothing(now) || slices.ContainsFunc(d.byStage, func(stage []*Holder) bool { return d.missesStage(stage, now) })
+	d.reachJudgedAt = now
+}
+
+// stillUnanswered reports whether some holder owes an answer, and none has sent a byte since the last judgement.
+// Sending thousands of streams away ends the evidence of a cut, and stalls the gateway, which starts each silence anew.
+func (d *Detector) stillUnanswered() (owed bool) {
+	for _, h := range d.holders {
+		s := h.Link.Session()
+		if s == nil || !s.Greeted() || h.exited {
+			continue
+		}
+		if s.HeardSince(d.reachJudgedAt) {
+			return false
+		}
+		owed = owed || h.Link.Awaited() || !s.Settled()
+	}
+	return owed
+}
+
+// hearsNothing reports whether holders have been asked as far as the budget goes, and none has sent a byte. With all of them
+// in one domain, they may as well have failed.
+func (d *Detector) hearsNothing(now clock.Time) bool {
+	overdue := false
+	for _, h := range d.holders {
+		s := h.Link.Session()
+		if s != nil && s.Greeted() && !h.exited && (s.Silence(now) < CutOffTime || h.Verdict < Suspect && !h.wanted && !h.Link.Awaited()) {
+			return false
+		}
+		// A connection that breaks this soon was closed by the other side.
+		overdue = overdue || h.suspect && h.Link.Silence(now) >= CutOffTime && (d.cutOff || s.Connected())
+	}
+	return overdue && len(d.domains) > 1
+}
+
+// missesStage reports whether a stage's holders keep their leases, and none of them answers.
+func (d *Detector) missesStage(holders []*Holder, now clock.Time) bool {
+	// The directory drops dead holders within two leases, of which the gateway's own is a sample.
+	wait := 2 * usualLease
+	if !d.cutOff { // or each renewal would undo the finding
+		wait = max(wait, 2*d.links.LeaseLeft(now))
+	}
+	answers := slices.ContainsFunc(holders, func(h *Holder) bool { return h.Verdict < Unreachable })
+	return !answers && slices.ContainsFunc(holders, func(h *Holder) bool { return h.Verdict == Unreachable && h.Link.Silence(now) > wait })
+}
+
+// aloneWithoutLease tells a cut from the loss of the directory's quorum. In that, holders go on
+// answering, and their leases lapse and return with the gateway's.
+func (d *Detector) aloneWithoutLease(now clock.Time) bool {
+	if d.links.Leased(now) {
+		d.inStepAt = now
+		return false
+	}
+	watched, silent, proven := 0, 0, 0
+	for _, h := range d.holders {
+		if h.Link.Running() == 0 && !h.Link.Awaited() {
+			continue
+		}
+		watched++
+		// An idle holder owes no more than an acknowledgement, since it cannot take a poll that has no proof.
+		if s := h.Link.Session(); s.Silence(now) > usualLease && (h.Link.Running() > 0 || !s.Settled()) {
+			silent++
+		} else if s.Proven(now) {
+			proven++
+		}
+	}
+	if 2*proven <= watched {
+		d.inStepAt = now
+	}
+	return 2*silent > watched || now-d.inStepAt > usualLease
+}

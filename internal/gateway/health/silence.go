@@ -1,0 +1,147 @@
+package health
+
+import (
+	"time"
+
+	"fernhollow.example/baton/endpoint/link"
+	"fernhollow.example/baton/internal/sys/clock"
+)
+
+// This file judges silence. A holder loses its work once it has left a poll unanswered for a whole
+// permit, counted only while the gateway was awake to hear an answer. The gateway waits longer while
+// it doubts itself: see doubt.go.
+
+const (
+	// unreachableAfter is when a suspect stops counting as live for new requests.
+	unreachableAfter = 1500 * time.Millisecond
+	// retries is how often a late holder is polled. Each poll and answer lets TCP repair a lost packet
+	// at once, which by itself would take longer than a permit.
+	retries = 3
+	// wakingLooks is how many times at least the gateway looks for an answer during a permit. A longer
+	// gap between two looks was its own stall, and the answer may be waiting to be read.
+	wakingLooks = 8
+	// lossTimeout lets TCP's timer send a packet three more times, after 0.2, 0.6 and 1.4 s and some round trips.
+	lossTimeout = 1800 * time.Millisecond
+)
+
+// silence is what is known of a holder since its last report.
+type silence struct {
+	suspect   bool
+	down      bool // it has lost its work or its link
+	exited    bool
+	excused   bool          // see outage.go
+	explained time.Duration // by outages
+	// witness means that it was polled for another's sake, so its silence starts no more polls.
+	witness     bool
+	wanted      bool // a poll waits for the budget
+	suspectedAt clock.Time
+	polledAt    clock.Time
+	polls       int
+}
+
+// Closed takes the end of a holder's session.
+func (d *Detector) Closed(h *Holder, why link.Reason, now clock.Time) {
+	h.down, h.exited, h.polledAt = true, why == link.Exited || why == link.Left, now
+	if why == link.Exited {
+		h.polledAt += exitMemory
+		d.questionNeighbours(h, now)
+	}
+	d.decide(h, now)
+}
+
+// Evicted takes the news that a holder has lost its work.
+func (d *Detector) Evicted(h *Holder, now clock.Time) {
+	h.down = true
+	d.decide(h, now)
+}
+
+// questionNeighbours keeps work off the idle holders beside one that has failed, until they answer.
+func (d *Detector) questionNeighbours(h *Holder, now clock.Time) {
+	h.domain.failedAt = now
+	d.pollWitnesses(now, h.domain.holders...)
+}
+
+func (h *Holder) questioned() bool {
+	return h.HeardAt < h.domain.failedAt && h.Link.Running() == 0 && (h.wanted || h.Poll || h.Link.Awaited())
+}
+
+// watch sees whether a holder is late, and whether it should be polled.
+func (d *Detector) watch(h *Holder, now clock.Time) (late bool) {
+	running, awaited := h.Link.Running() > 0, h.Link.Awaited()
+	if h.down || h.HeardAt == 0 || !running && !awaited {
+		h.suspect, h.unanswered = h.suspect && (awaited || h.down), 0
+		d.refresh(h, now)
+		return false
+	}
+	// What a permit leaves after a heartbeat is due is cut into four: a poll follows each of the first three.
+	permit, overdue := d.Permit(h), h.Link.Silence(now)
+	step := (permit - ReportEvery(permit)) / (retries + 1)
+	if running && (!h.suspect || !awaited) { // being given work does not clear a suspect
+		overdue -= ReportEvery(permit)
+	}
+	if overdue <= step {
+		h.suspect, h.unanswered = false, 0
+		return false
+	}
+	if awaited {
+		h.unanswered = min(h.unanswered+min(now-d.judgedAt, permit/wakingLooks), overdue-step)
+	}
+	watched := running || !h.witness
+	if watched && h.polls < retries && now-h.polledAt >= step {
+		h.Poll, h.wanted, h.polledAt = h.Poll || running, !running, now
+		h.polls++
+	}
+	if !h.suspect && overdue > 2*step {
+		h.suspect, h.suspectedAt = true, now
+		d.Suspicions++
+		if watched {
+			d.questionNeighbours(h, now)
+			d.probe(now)
+		}
+	}
+	return overdue < unreachableAfter
+}
+
+// timedOut reports whether a holder has been silent for long enough to lose its work.
+func (d *Detector) timedOut(h *Holder, now clock.Time) bool {
+	if !h.suspect || h.down {
+		return false
+	}
+	permit := d.Permit(h)
+	if h.unanswered < permit {
+		return false
+	}
+	if d.excusedByOutage(h, now) {
+		return false
+	}
+	timeout := permit
+	if h.Link.Session().Connecting() {
+		timeout = 2 * permit // a handshake takes several round trips
+	}
+	timeout = max(timeout, h.domain.crowding())
+	// The first loss may be what holds the answer up. Only the packets that came behind it show that.
+	h.noteLoss(now)
+	if now < h.domain.lossyUntil {
+		timeout = max(timeout, lossTimeout)
+	}
+	// Silence means nothing while the gateway hears nobody, or has no lease to speak under.
+	silence := min(h.Link.Silence(now), d.links.LeasedFor(now), now-d.probes.unansweredAt)
+	// Trouble that comes after a machine fell silent is no excuse for it. The work that other lost
+	// machines leave makes the survivors late. On a single machine it is all the same trouble.
+	doubt := d.doubt(h)
+	if d.machines {
+		doubt = min(h.domain.leastDoubt, doubt)
+		h.domain.leastDoubt = doubt
+	}
+	return silence >= stretched(timeout, doubt) && d.probes.answered && (h.Link.Running() == 0 || d.HasPeer(h))
+}
+
+// crowding is how long heartbeats may wait behind the bulk data that a machine is sending.
+func (m *domain) crowding() (longest time.Duration) {
+	for _, h := range m.holders {
+		if !h.down {
+			longest = max(longest, h.Report.Crowding)
+		}
+	}
+	return min(longest, maxPermit)
+}

@@ -1,0 +1,144 @@
+package health
+
+import (
+	"cmp"
+	"time"
+
+	"fernhollow.example/baton/internal/sys/clock"
+	"fernhollow.example/baton/internal/wire"
+)
+
+// This file finds holders that answer and still hold streams up. A holder measures its own shortage
+// of CPU, and tells every gateway. What it cannot know is whether its neighbours had the cores, which
+// would make the machine busy and not sick.
+
+const (
+	// costFactor is more than healthy engines of different makes are likely to differ by. Calls that
+	// are shorter than slowCall are too noisy to compare.
+	costFactor = 10
+	slowCall   = 15 * time.Millisecond
+	// costlyTime is how long calls must stay slow, so that one stall does not count.
+	costlyTime = 200 * time.Millisecond
+	// At most one in maxSlowPart of a stage's holders is left for being slow.
+	maxSlowPart = 5
+	// A holder that waits maxFitWait for a core has none to spare.
+	maxFitWait = 3 * time.Millisecond
+)
+
+// judgeSpeed takes a holder's report.
+func (d *Detector) judgeSpeed(h *Holder, now clock.Time) {
+	if !d.costly(h) {
+		h.costlySince = 0
+	} else if h.costlySince == 0 {
+		h.costlySince = now
+	}
+	if h.Report.CPU.Stopped || h.staysCostly(now) {
+		d.markSlow(wire.Probation, now, h)
+	}
+	if d.machines && d.starved(h, now) {
+		d.markSlow(wire.Probation, now, h.domain.holders...)
+	}
+}
+
+func (h *Holder) staysCostly(now clock.Time) bool {
+	return h.costlySince > 0 && now-h.costlySince >= costlyTime
+}
+
+// starved reports whether most working holders of a machine queue for cores, and together get few. If
+// recent reports suggest so, the rest are polled, and the verdict waits for them all.
+func (d *Detector) starved(h *Holder, now clock.Time) bool {
+	m := h.domain
+	since := cmp.Or(m.queuedAt, now-d.config.Permit)
+	used, queued, served, complete := 0.0, 0, 0, true
+	for _, other := range m.holders {
+		if other.HeardAt >= since {
+			used += other.Report.CPU.Used
+			if other.Report.CPU.Queued {
+				queued++
+			} else if other.Link.Running()+other.Report.Others > 0 {
+				served++
+			}
+		} else if !other.down && other.HeardAt > 0 {
+			complete = false
+		}
+	}
+	short := queued > served && used < wire.StarvedShare*float64(h.Report.Cores)
+	switch {
+	case m.queuedAt > 0 && complete:
+		m.queuedAt = 0
+		return short
+	case m.queuedAt == 0 && short && h.Report.CPU.Queued:
+		m.queuedAt = now
+		d.poll(now, m.holders...)
+	}
+	return false
+}
+
+// costly reports whether the engine's latest calls took far longer than they would elsewhere.
+func (d *Detector) costly(h *Holder) bool {
+	r := &h.Report
+	excessive := func(took time.Duration, positions int) bool {
+		if took <= slowCall {
+			return false
+		}
+		usual, known := d.peersTime(h, positions)
+		if !known {
+			usual, known = d.warmUpTime(h, positions)
+		}
+		return known && took > costFactor*usual
+	}
+	return h.Link.Running() > 0 && (excessive(r.RecentTime, r.RecentPositions) || excessive(r.LatestTime, r.LatestPositions))
+}
+
+// peersTime is the most that a call of some positions would take on a typical peer.
+func (d *Detector) peersTime(h *Holder, positions int) (time.Duration, bool) {
+	return d.median(d.byStage[h.Stage], func(other *Holder) (time.Duration, bool) {
+		c := &other.Report.Costs
+		scaled := c.RecentTime * time.Duration(positions) / time.Duration(max(c.RecentPositions, 1))
+		scaled = min(scaled, c.Call+wire.PositionDoubt*c.Position*time.Duration(positions)) // a fixed cost does not grow
+		return max(c.RecentTime, scaled, c.Position*time.Duration(positions)), other != h && c.RecentPositions > 0
+	})
+}
+
+// warmUpTime is peersTime for when no peer has run anything yet.
+func (d *Detector) warmUpTime(h *Holder, positions int) (time.Duration, bool) {
+	return d.median(d.byStage[h.Stage], func(other *Holder) (time.Duration, bool) {
+		r := &other.Report
+		return r.WarmUpCall + wire.PositionDoubt*r.WarmUpPace*time.Duration(positions), other != h && r.WarmUpCall > 0
+	})
+}
+
+// markSlow notes a finding against holders, and leaves those that can be spared now.
+func (d *Detector) markSlow(lasts time.Duration, now clock.Time, holders ...*Holder) {
+	for _, h := range holders {
+		h.slowUntil = max(h.slowUntil, now+lasts)
+	}
+	for _, h := range holders {
+		if d.maySpare(h, now) {
+			h.leftUntil = h.slowUntil
+		}
+		d.decide(h, now)
+	}
+}
+
+// maySpare reports whether a stage can do without a slow holder: it is one of a few, or they are all on
+// one machine. If most of its peers wait for cores too, the work would fare no better there. That does not
+// hold for costly calls, which are judged against what its peers really take.
+func (d *Detector) maySpare(h *Holder, now clock.Time) bool {
+	peers := d.byStage[h.Stage]
+	elsewhere, fit, left, alone := 0, 0, 1, true
+	for _, other := range peers {
+		slow := now < other.slowUntil
+		if other == h || other.Verdict > Slow || slow && other.Together(h) {
+			continue
+		}
+		elsewhere++
+		alone = alone && !slow
+		if now < other.leftUntil {
+			left++
+		} else if !slow && other.Report.CPUWait < maxFitWait {
+			fit++
+		}
+	}
+	return elsewhere > 0 && h.staysCostly(now) || 2*fit > elsewhere && (alone || now < h.leftUntil || maxSlowPart*left <= len(peers))
+}

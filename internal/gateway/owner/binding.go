@@ -1,0 +1,337 @@
+package owner
+
+import (
+	"slices"
+
+	"fernhollow.example/baton/internal/sys/clock"
+	"fernhollow.example/baton/internal/verify/audit"
+	"fernhollow.example/baton/internal/wire"
+	"fernhollow.example/baton/internal/wire/flow"
+)
+
+// slot is one stage of one generation.
+type slot struct {
+	current *Binding // never nil while the generation has a route; it may be lost
+	spare   *Binding
+	reserve *Binding // see reserve.go
+	// advanced is the most that a wire.Advanced has said, which came from advancing.
+	// recomputed is the same for heirs, of the positions that the first binding found stored.
+	advanced, recomputed int
+	advancing            *Binding
+	restoring            restoring
+	ahead                int // how many positions an heir began with, if that was more than had been delivered
+	// reused is how many positions the first binding began with. continues means that they were
+	// those of the generation's earlier self, of which the earlier standby is a copy.
+	reused    int
+	inherited int // see wire.Reused
+	found     int // likewise
+	continues bool
+	stateless bool // see wire.Reused
+	adopted   bool // that standby has been asked for
+}
+
+// phase is how far a binding is on its way out. From yielded on, it is fenced.
+type phase uint8
+
+const (
+	serving  phase = iota
+	yielding       // asked to hand back
+	yielded        // starts no more steps, and still serves its log
+	lost           // starts no more steps, and nothing more can be had from it
+)
+
+// Binding is one generation's use of one holder.
+type Binding struct {
+	id         uint64
+	generation *Generation
+	stage      int
+	peer       *Peer
+	index      int // in peer.bindings; -1 once the binding has ended
+	role       wire.Role
+	phase      phase
+	reason     string // why it is being replaced
+	abrupt     bool
+	stay       Stay
+	leftAt     clock.Time // when it last changed its phase
+	trial      wire.Trial
+	untried    bool // it began a rebuild before its trial, and has announced no call since
+	call       wire.InCall
+
+	source  uint64 // the log that it was last told to read, or 0
+	resume  int
+	final   int        // the log's length, once yielded
+	copying *Peer      // whom it copies from, until it is ready
+	loading wire.Haste // NoHaste while it is stored
+	// ready means that it has caught up once, and loaded that it has done what loading asks.
+	ready, loaded bool
+	copied        Copied
+	secured       int // see wire.Secured
+	securedAt     clock.Time
+	exported      bool
+	adopted       bool
+	// announcedAt is the history's length when cursors began to name this spare, or 0.
+	announcedAt int
+
+	seal   wire.Seal // the last one sent
+	sealed *wire.Sealed
+	// paused is what it had read when it became current with no source. It stands in for a seal.
+	paused *wire.Mark
+
+	feed       flow.Feed // at the first stage
+	flow.Place           // among those that wait for a congested link
+}
+
+// Copied is what a binding that began as a copy has shown of its generation's state.
+type Copied struct {
+	// Length is the history's when the copy began, or 0 for a binding that is none.
+	Length int
+	// Whole means that it has had all that its source had, and Imported that its engine has too.
+	Whole, Imported bool
+	imports         bool // from its start
+	reused, found   int  // positions that it began with, and those from a store
+	inherited       int  // see wire.Reused
+}
+
+// Loss is how a binding ended unasked.
+type Loss struct {
+	// Dropped is the holder's own word, or nil.
+	Dropped *wire.Dropped
+	// Died means that its process ended, or that its connection had closed, which is a weaker sign of that.
+	Died bool
+}
+
+// Generation returns the binding's generation.
+func (b *Binding) Generation() *Generation { return b.generation }
+
+// Stage returns the binding's stage.
+func (b *Binding) Stage() int { return b.stage }
+
+// Peer returns the binding's holder.
+func (b *Binding) Peer() *Peer { return b.peer }
+
+// Role returns what the binding does.
+func (b *Binding) Role() wire.Role { return b.role }
+
+// Serving reports whether the binding has not been asked to hand back, and is not lost.
+func (b *Binding) Serving() bool { return b.phase == serving }
+
+// Fenced reports whether the binding starts no more steps.
+func (b *Binding) Fenced() bool { return b.phase >= yielded }
+
+// Lost reports whether nothing more can be had from the binding.
+func (b *Binding) Lost() bool { return b.phase == lost }
+
+// Unproven reports whether a current binding has taken over, and no position has gone round since.
+func (b *Binding) Unproven() bool { return b.resume > 0 && b.resume >= b.generation.in.Cursor }
+
+// LeftAt is when the binding was asked to hand back, or when it did.
+func (b *Binding) LeftAt() clock.Time { return b.leftAt }
+
+// Tried reports whether the binding's holder announces every call that it can be in.
+func (b *Binding) Tried() bool {
+	g := b.generation
+	watched := b.trial.Watched == g.prompt && g.Length() == g.prompt
+	return (b.trial.Positions >= g.Length() || watched) && !b.untried
+}
+
+// Call is the call of the engine that the binding is known to be in.
+func (b *Binding) Call() wire.InCall { return b.call }
+
+// Exported reports whether a copy of the binding has been asked for.
+func (b *Binding) Exported() bool { return b.exported }
+
+// Copied returns how far the binding has got as a copy.
+func (b *Binding) Copied() Copied {
+	c := b.copied
+	c.Imported = c.Whole && (c.imports || b.role == wire.Current && !b.Unproven())
+	return c
+}
+
+// Secured is how many positions a standby has at least. See wire.Secured.
+func (b *Binding) Secured() int { return b.secured }
+
+// Adopted reports whether a standby takes over that of the generation's earlier self.
+func (b *Binding) Adopted() bool { return b.adopted }
+
+// Ready reports whether a spare has once caught up.
+func (b *Binding) Ready() bool { return b.ready }
+
+// Urgent reports whether a spare was made or asked to take over.
+func (b *Binding) Urgent() bool { return b.loading >= wire.CatchingUp }
+
+// Stored reports whether a standby has not been asked to be in its holder's engine.
+func (b *Binding) Stored() bool { return b.loading == wire.NoHaste }
+
+// Loaded reports whether an urgent spare could take over at once.
+func (b *Binding) Loaded() bool { return b.loaded }
+
+// upstream is the log that a stage should read now. There is none while its writer is lost.
+func (g *Generation) upstream(stage int) wire.Source {
+	if stage == 0 {
+		return wire.Source{Binding: g.id}
+	}
+	return g.slots[stage-1].current.asSource()
+}
+
+// Consumed is how many of a stage's outputs its reader is known not to need again.
+func (g *Generation) Consumed(stage int) int {
+	if g.Fresh() { // the last stage may have begun further on than the others
+		return g.slots[stage].reused
+	}
+	return g.in.Cursor
+}
+
+func (b *Binding) asSource() wire.Source {
+	if b.phase == lost {
+		return wire.Source{}
+	}
+	return wire.Source{Binding: b.id, Holder: b.peer.Address}
+}
+
+// bind makes a stage's first binding, or its spare. m has the role and its options.
+func (o *Owner) bind(g *Generation, stage int, p *Peer, m wire.Bind, now clock.Time) *Binding {
+	slot := &g.slots[stage]
+	b := &Binding{id: o.newID(), generation: g, stage: stage, peer: p, index: len(p.bindings), role: m.Role}
+	m.Binding, m.Generation, m.Term, m.Source = b.id, g.id, p.permit.term, g.upstream(stage)
+	m.Stage, m.Sampling, m.Tag = stage, g.sampling, g.tag
+	if stage == len(g.slots)-1 {
+		m.NoteBytes = g.noteBytes
+	}
+	m.Resumes, m.Seen, m.AcceptedAt = g.acceptedAt != 0, g.seen, g.acceptedAt
+	m.Prompt, m.Known, m.Positions, m.Expected = g.prompt, g.known, g.positions, g.expected
+	switch m.Role {
+	case wire.Current:
+		slot.current, m.Earlier, m.Keys, m.Force = b, g.earlier.Generation, g.keysToFind(), g.resumed
+		m.Newest, m.Seeking = g.seeking != nil, g.Seeks(stage)
+		if g.seeking != nil && !g.Seeks(stage) {
+			m.Rank = g.rank
+		}
+		o.startRunning(b, now)
+	case wire.Copying:
+		if slot.spare == nil {
+			slot.spare = b
+		} else {
+			slot.reserve = b
+		}
+		m.Source = slot.current.asSource()
+		if m.Earlier == 0 {
+			m.Keys, m.Limit = g.keysToFind(), g.Consumed(stage)
+		}
+		b.copied, slot.current.exported = Copied{Length: g.history.Len(), imports: !m.Stored}, true
+		b.startCopying(slot.current.peer)
+		if m.Urgent {
+			b.loading = wire.CatchingUp
+		} else if !m.Stored {
+			b.loading = wire.InTime
+		}
+	case wire.Rebuilding:
+		// Whatever the owner has read from the last stage, every stage has consumed.
+		slot.spare, m.Limit, m.Keys, b.loading = b, g.in.Cursor, g.keysToFind(), wire.AtOnce
+	}
+	m.Trial = o.config.Policy.Trial(g, stage)
+	if m.Trial.Alone || m.Trial.Pinned {
+		m.Keys = nil // stored state may be what engines fail on
+	}
+	b.source, b.trial = m.Source.Binding, m.Trial
+	p.bindings, o.bindings[b.id] = append(p.bindings, b), b
+	o.record(audit.Event{
+		Kind: audit.Placed, Stage: stage, Binding: b.id, Name: p.Address.Name, Epoch: p.Address.Epoch, Value: p.Address.Instance,
+	}, g, now)
+	o.send(p, &m, now, []byte(g.sampling.Fields)...)
+	return b
+}
+
+// unbind frees a binding, if there is one and it has not ended.
+func (o *Owner) unbind(b *Binding, m wire.Unbind, now clock.Time) {
+	if b == nil || b.index < 0 {
+		return
+	}
+	m.Binding = b.id
+	// The next request may be here in a moment, and a trial that goes on may end the process.
+	if m.Linger || len(m.Keys) > 0 || b.trial.Positions > 0 {
+		o.coder.Send(b.peer.link, &m)
+	} else {
+		o.coder.SendLater(b.peer.link, &m)
+	}
+	o.forget(b, now)
+}
+
+// lose gives up a binding that is fenced and can serve nothing more.
+func (o *Owner) lose(b *Binding, reason string, cause audit.Cause, how Loss, now clock.Time) {
+	g := b.generation
+	o.recordLoss(b, cause, now)
+	if slot := &g.slots[b.stage]; slot.spare == b && cause != audit.CallFailed {
+		o.fallBackOnReserve(slot, now)
+	}
+	if slot := &g.slots[b.stage]; slot.current == b && slot.spare != nil && g.Seeks(b.stage) {
+		o.unbind(slot.spare, wire.Unbind{Linger: slot.spare.adopted}, now) // it would take over while the state is sought
+	}
+	o.forget(b, now)
+	b.phase, b.reason = lost, reason
+	if err := o.config.Policy.Lost(b, how, now); err != nil {
+		o.end(g, err, false, now)
+	}
+	o.config.Policy.Changed(g)
+}
+
+func (o *Owner) recordLoss(b *Binding, cause audit.Cause, now clock.Time) {
+	o.record(audit.Event{Kind: audit.Lost, Stage: b.stage, Binding: b.id, Value: uint64(cause)}, b.generation, now)
+}
+
+func (o *Owner) forget(b *Binding, now clock.Time) {
+	p, slot := b.peer, &b.generation.slots[b.stage]
+	last := p.bindings[len(p.bindings)-1]
+	p.bindings[b.index], last.index = last, b.index
+	p.bindings = slices.Delete(p.bindings, len(p.bindings)-1, len(p.bindings))
+	b.index, b.feed.Link = -1, nil
+	delete(o.bindings, b.id)
+	b.stopCopying()
+	o.endSubscription(b)
+	switch {
+	case b.role == wire.Current:
+		p.running--
+		p.fieldBytes -= len(b.generation.sampling.Fields)
+		if b.phase != serving {
+			p.leaving--
+		}
+		p.watch(now)
+	case slot.reserve == b:
+		slot.reserve = nil
+	case slot.spare == b:
+		slot.spare = nil
+		o.unbind(slot.reserve, wire.Unbind{}, now)
+		if b.announcedAt > 0 {
+			b.generation.movedAt = b.generation.history.Len()
+		}
+		if (b.ready || b.secured > 0) && b.generation.resumable && b.generation.id != 0 {
+			o.announceRoute(b.generation)
+		}
+	}
+}
+
+// endSubscription tells the source of a binding that has ended, since its holder may never do so. A large
+// log, and the standby behind it, would go on waiting for it.
+func (o *Owner) endSubscription(b *Binding) {
+	g := b.generation
+	for _, s := range g.slots[max(b.stage-1, 0) : b.stage+1] {
+		if g.id != 0 && s.current.id == b.source && s.current.index >= 0 {
+			o.coder.SendLater(s.current.peer.link, &wire.Unsubscribe{Pair: wire.Pair{Reader: b.id, Source: b.source}})
+		}
+	}
+}
+
+func (b *Binding) startCopying(from *Peer) {
+	if b.copying == nil {
+		b.copying = from
+		from.copies++
+		b.peer.copies++
+	}
+}
+
+func (b *Binding) stopCopying() {
+	if b.copying != nil {
+		b.copying.copies--
+		b.peer.copies--
+		b.copying = nil
+	}
+}

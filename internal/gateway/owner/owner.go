@@ -1,0 +1,223 @@
+// Package owner is the safety half of a gateway: it holds generations and their bindings, replaces
+// bindings, and releases tokens. It does no I/O, and it decides nothing. Where things run, and when a
+// holder is given up, is for a [Policy], which acts through the methods in verbs.go.
+//
+// Its invariants hold whatever the policy does:
+//
+//   - A generation's history only grows.
+//   - Each stage of a generation has one current binding and at most one spare that could take over.
+//   - A spare becomes current only after the old binding is fenced and all its readers are sealed.
+//
+// Right tokens rest on seals and cursors alone. Clocks only decide when a binding is fenced, and
+// so that no step runs twice.
+package owner
+
+import (
+	"log/slog"
+	"math/rand/v2"
+	"slices"
+
+	"fernhollow.example/baton/endpoint/link"
+	"fernhollow.example/baton/internal/base/blocks"
+	"fernhollow.example/baton/internal/base/codec"
+	"fernhollow.example/baton/internal/base/ids"
+	"fernhollow.example/baton/internal/sys/clock"
+	"fernhollow.example/baton/internal/verify/audit"
+	"fernhollow.example/baton/internal/wire"
+	"fernhollow.example/baton/internal/wire/flow"
+	"fernhollow.example/baton/model"
+)
+
+// Policy is told what happens. Its methods must not call the owner's verbs.
+type Policy interface {
+	// Terms gives what a holder's next permit should say.
+	Terms(p *Peer) Terms
+	// Heard gets a holder's wire.Report, wire.Kept, wire.Charge and wire.Located messages.
+	Heard(p *Peer, m wire.Message, now clock.Time)
+	// Closed reports the end of a holder's session, and Evicted that it has lost all of this owner's work.
+	Closed(p *Peer, why link.Reason, now clock.Time)
+	Evicted(p *Peer, now clock.Time)
+	// Lost reports a binding that ended unasked. An error makes its generation fail.
+	Lost(b *Binding, how Loss, now clock.Time) error
+	// Trial says how a stage's next binding is to run.
+	Trial(g *Generation, stage int) wire.Trial
+	// Withholds says whether a stage's spare must not take over yet. The policy then calls [Owner.Repair] later.
+	Withholds(g *Generation, stage int, now clock.Time) bool
+	// Keeps says whether holders are to store a generation that is ending.
+	Keeps(g *Generation) bool
+	// Changed reports that a generation's bindings have changed, or that it has lost its route.
+	Changed(g *Generation)
+	// Unrouted reports that a generation is about to give up all its bindings. It may then end, or be launched again.
+	Unrouted(g *Generation, completed bool, now clock.Time)
+	Ended(g *Generation, err error, now clock.Time)
+}
+
+// Config sets an owner up.
+type Config struct {
+	Spec   model.Spec
+	Policy Policy
+	Random *rand.Rand
+	// Audit may be nil.
+	Audit  audit.Recorder
+	Logger *slog.Logger
+}
+
+// Counts are an owner's counters.
+type Counts struct {
+	Completed, Cancelled, Failed, Tokens uint64
+	// Fenced counts positions that came from a binding after it was sealed.
+	Fenced uint64
+	// Failovers and Handovers count stages of generations that moved, without and with the help
+	// of their holder. Evictions count holders that lost all of this owner's work at once.
+	Failovers, Handovers, Evictions uint64
+}
+
+// Owner owns generations. It is not safe for concurrent use.
+type Owner struct {
+	config      Config
+	links       *link.Table
+	coder       wire.Coder
+	historyPool *blocks.Pool
+	counts      Counts
+	longestNote int // with its overhead, or 0 until a request that may have notes has had a token
+
+	linked  []*Peer
+	revoked []*Peer // whose permits are running out
+
+	generations []*Generation
+	byID        ids.Map[Generation]
+	bindings    map[uint64]*Binding
+	congested   flow.Waiting[*Binding]
+	lastID      uint64
+	questions   []wire.Question // room for Locate
+
+	stallsCheckedAt clock.Time
+}
+
+// New returns an owner, which does nothing until Start.
+func New(config Config) *Owner {
+	return &Owner{
+		config: config, historyPool: blocks.NewPool(model.TokenBytes), bindings: map[uint64]*Binding{}, lastID: config.Random.Uint64() >> 1,
+	}
+}
+
+// Start gives the owner the links of a new instance.
+func (o *Owner) Start(links *link.Table) { o.links = links }
+
+// Stop parts every generation from its route, because the instance is over. Its table is thrown
+// away unflushed, so holders keep their state for a while, and a new Launch finds it as a resume would.
+func (o *Owner) Stop(now clock.Time) {
+	for _, g := range o.generations {
+		o.unroute(g, audit.Cancelled, wire.Unbind{}, now)
+		g.resumed = true
+	}
+	for _, p := range o.linked {
+		p.link, p.permit, p.awaited, p.held = nil, permit{term: p.permit.term}, false, false
+	}
+	o.linked, o.revoked = nil, nil
+}
+
+// Counts returns the counters.
+func (o *Owner) Counts() Counts { return o.counts }
+
+// Live is the number of generations.
+func (o *Owner) Live() int { return len(o.generations) }
+
+// Generation returns one of the live generations, whose order changes when one ends.
+func (o *Owner) Generation(index int) *Generation { return o.generations[index] }
+
+// Generations returns the live generations.
+func (o *Owner) Generations() []*Generation { return slices.Clone(o.generations) }
+
+func (o *Owner) newID() uint64 {
+	o.lastID++
+	return o.lastID
+}
+
+// Message implements link.Handler.
+func (o *Owner) Message(s *link.Session, bytes []byte, now clock.Time) error {
+	message, payload, err := o.coder.Decode(bytes)
+	p, ok := s.User.(*Peer)
+	if err != nil || !ok {
+		return codec.ErrMalformed
+	}
+	switch m := message.(type) {
+	case *wire.Data:
+		return o.takeTokens(s, m, payload, now)
+	case *wire.Subscribe:
+		if m.SourceStage() >= 0 {
+			return codec.ErrMalformed
+		}
+		if m.Refill {
+			o.subscribeRefill(p, m)
+		}
+		o.with(m.Reader, func(b *Binding) { o.subscribe(b, m, now) })
+	case *wire.Detour:
+		o.passOn(m, m.Reader, m.Source, now)
+	case *wire.Repeat:
+		o.passOn(m, m.Source, m.Reader, now)
+	case *wire.Credit:
+		o.credit(m)
+	case *wire.Unsubscribe:
+		o.unsubscribe(m.Pair)
+	case *wire.Report:
+		o.takeReport(p, m, now)
+	case *wire.Kept, *wire.Charge, *wire.Located:
+		o.config.Policy.Heard(p, m, now)
+	case *wire.Ready:
+		o.with(m.Binding, func(b *Binding) { o.takeReady(b, m) })
+	case *wire.Advanced:
+		o.with(m.Binding, func(b *Binding) { b.takeAdvanced(m, now) })
+	case *wire.Secured:
+		o.with(m.Reader, func(b *Binding) { o.takeSecured(b, m, now) })
+	case *wire.Reused:
+		o.with(m.Binding, func(b *Binding) { o.takeReused(b, m, now) })
+	case *wire.InCall:
+		o.with(m.Binding, func(b *Binding) { b.call, b.untried = *m, false })
+	case *wire.Yielded:
+		o.with(m.Binding, func(b *Binding) { o.takeYielded(b, m, now) })
+	case *wire.Requeue:
+		o.with(m.Binding, func(b *Binding) { b.takeRequeue(m) })
+	case *wire.LeaveDisk:
+		o.with(m.Binding, func(b *Binding) { o.takeLeaveDisk(b, now) })
+	case *wire.Sealed:
+		o.with(m.Reader, func(b *Binding) { o.takeSealed(b, m, now) })
+	case *wire.Dropped:
+		o.with(m.Binding, func(b *Binding) { o.takeDropped(b, m, now) })
+	default:
+		return codec.ErrMalformed
+	}
+	return nil
+}
+
+// with applies a reply, unless the owner has ended the binding since the holder sent it.
+func (o *Owner) with(id uint64, apply func(*Binding)) {
+	if b := o.bindings[id]; b != nil {
+		apply(b)
+	}
+}
+
+// Tick does what has come due. Call it after every event, at Deadline, and often while there are generations.
+func (o *Owner) Tick(now clock.Time) {
+	o.congested.Retry(o.pump, func(b *Binding) int { return b.feed.Next() })
+	if len(o.revoked) > 0 {
+		o.evictFenced(now)
+	}
+	o.endStalled(now)
+}
+
+// Deadline is when the next revoked permit ends.
+func (o *Owner) Deadline() clock.Time {
+	deadline := clock.Never
+	for _, p := range o.revoked {
+		deadline = min(deadline, p.permit.until)
+	}
+	return deadline
+}
+
+func (o *Owner) record(event audit.Event, g *Generation, now clock.Time) {
+	if o.config.Audit != nil {
+		event.At, event.Generation = now, g.id
+		o.config.Audit.Record(event)
+	}
+}

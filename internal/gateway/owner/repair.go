@@ -1,0 +1,308 @@
+package owner
+
+import (
+	"fernhollow.example/baton/internal/sys/clock"
+	"fernhollow.example/baton/internal/verify/audit"
+	"fernhollow.example/baton/internal/wire"
+)
+
+// repair takes the replacement of each fenced binding as far as it can go now. It looks only at
+// the route's state, so it can be called after any event, and events may race in any order.
+//
+// It goes from the last stage backwards, because a stage's resume point comes from its reader.
+func (o *Owner) repair(g *Generation, now clock.Time) {
+	if g.id == 0 {
+		return
+	}
+	switched := false
+	for stage := len(g.slots) - 1; stage >= 0; stage-- {
+		slot := &g.slots[stage]
+		if slot.current.phase < yielded || slot.spare == nil || o.config.Policy.Withholds(g, stage, now) {
+			continue
+		}
+		if order, ok := o.sealReaders(g, stage, now); ok {
+			o.activate(g, stage, order, now)
+			switched = true
+		}
+	}
+	if switched {
+		o.announceRoute(g)
+		o.config.Policy.Changed(g)
+	}
+}
+
+// sealReaders asks each reader of a fenced binding to stop accepting it. Once all have, it returns
+// the resume point and what downstream consumed.
+func (o *Owner) sealReaders(g *Generation, stage int, now clock.Time) (order wire.Activate, done bool) {
+	old, spare := g.slots[stage].current, g.slots[stage].spare
+	// What a binding computed before it handed back is read to the end, so that no step is redone.
+	// But if it has no state and has delivered it all, its reader's heir would have it recompute that log.
+	at := 0
+	if old.phase == yielded && (!g.slots[stage].stateless || old.final > g.in.Cursor) {
+		at = old.final
+	}
+	order.Resume, done = old.resume, true
+	if spare.source == old.id {
+		copyAt := at
+		if old.abrupt {
+			copyAt = 0 // recomputing the tail is quicker than waiting for its copy
+		}
+		done = o.seal(spare, old, copyAt, now)
+		if done {
+			order.Resume = max(order.Resume, spare.sealed.Consumed.Length)
+		}
+	}
+	if stage == len(g.slots)-1 {
+		if g.in.Cursor < at {
+			return order, false
+		}
+		g.in.Seal(&o.coder)
+		order.Consumed = wire.Mark{Length: g.in.Cursor, Sum: g.inSum}
+	} else {
+		next := &g.slots[stage+1]
+		// A reader that has handed back leaves the rest of this log to its heir. If there is no rest, it is
+		// not waited for: it may need a source itself, to recompute a log that it has forgotten.
+		if next.current.phase == lost || next.current.phase == yielded && at > next.current.final {
+			return order, false
+		}
+		// A reader with no state goes first. This stage's heir would serve nothing until it had matched all that it has read.
+		if next.stateless && next.current.phase != serving && old.phase == yielded && next.inherited <= old.final {
+			return order, false
+		}
+		if next.spare != nil && next.spare.source == old.id {
+			done = o.seal(next.spare, old, 0, now) && done
+		}
+		switch reader := next.current; {
+		case reader.paused != nil:
+			order.Consumed = *reader.paused
+		case o.seal(reader, old, at, now):
+			order.Consumed = reader.sealed.Consumed
+		default:
+			return order, false
+		}
+		order.Resume = max(order.Resume, next.current.resume)
+	}
+	// The owner can be ahead of the next stage if a later one reused an earlier generation's state.
+	order.Resume = max(order.Resume, order.Consumed.Length, g.in.Cursor)
+	return order, done
+}
+
+// seal sends a Seal unless that is done already, and reports whether the reader has answered.
+func (o *Owner) seal(reader, source *Binding, at int, now clock.Time) bool {
+	if reader.sealed != nil && reader.sealed.Source == source.id {
+		return true
+	}
+	if last := reader.seal; last.Source != source.id || last.At != at {
+		reader.seal = wire.Seal{Pair: wire.Pair{Reader: reader.id, Source: source.id}, At: at, Number: last.Number + 1}
+		o.send(reader.peer, new(reader.seal), now)
+	}
+	return false
+}
+
+// activate makes a stage's spare current, and points its readers at it.
+func (o *Owner) activate(g *Generation, stage int, order wire.Activate, now clock.Time) {
+	slot := &g.slots[stage]
+	old, b := slot.current, slot.spare
+	if old.phase == lost {
+		o.counts.Failovers++
+	} else {
+		o.counts.Handovers++
+	}
+	if old.staysOn(b) && !slot.reserveFitsSpare() {
+		o.forget(old, now)
+		defer o.demote(old, order.Resume, now)
+	}
+	o.unbind(old, wire.Unbind{}, now)
+	if !slot.reserveFitsSpare() {
+		o.unbind(slot.reserve, wire.Unbind{}, now)
+	}
+	g.stopSeeking(stage)
+	b.stopCopying()
+	o.startRunning(b, now)
+	order.Binding, order.Source, order.Trial = b.id, g.upstream(stage), o.config.Policy.Trial(g, stage)
+	order.Earlier = g.earlier.Generation
+	if order.Source.Binding == 0 && b.sealed != nil && b.sealed.Source == b.source {
+		b.paused = &b.sealed.Consumed
+	}
+	b.untried = b.role == wire.Rebuilding && !b.Tried()
+	b.role, b.resume, b.source, b.trial = wire.Current, order.Resume, order.Source.Binding, order.Trial
+	b.seal.Source, b.sealed = 0, nil // it reads again, so what it said as a spare no longer holds
+	slot.current, slot.spare, slot.continues, slot.inherited, g.movedAt = b, nil, false, 0, g.history.Len()
+	old.noteRecomputed()
+	crowned := audit.Event{Kind: audit.Current, Stage: stage, Binding: b.id, From: order.Resume}
+	if slot.stateless {
+		slot.stateless, slot.restoring, crowned.Count = false, restoring{to: order.Resume, by: b}, order.Resume
+	}
+	b.noteHeadStart()
+	o.record(crowned, g, now)
+	o.send(b.peer, &order, now)
+	o.promoteReserve(slot, now)
+
+	if stage == len(g.slots)-1 {
+		o.readLastStage(g)
+	} else {
+		for _, reader := range []*Binding{g.slots[stage+1].current, g.slots[stage+1].spare} {
+			if reader != nil && reader.role != wire.Copying {
+				reader.source, reader.paused = b.id, nil
+				o.send(reader.peer, &wire.Rewire{Binding: reader.id, Source: b.asSource()}, now)
+			}
+		}
+	}
+	if old.phase != lost && !wire.CopiesLog(o.config.Spec, stage) {
+		o.topUp(g.slots[stage+1:], order.Resume, now)
+	}
+	g.sink.Moved(Move{Stage: stage, From: old.peer.Address.Identity, To: b.peer.Address.Identity, Reason: old.reason, Position: order.Resume})
+}
+
+// topUp brings the standbys of some stages up to a length, below which an earlier stage's heir has no log.
+func (o *Owner) topUp(later []slot, length int, now clock.Time) {
+	for _, s := range later {
+		if s.current.phase != lost && s.spare != nil {
+			o.send(s.current.peer, &wire.TopUp{Binding: s.current.id, Length: length}, now)
+		}
+	}
+}
+
+func (o *Owner) takeReady(b *Binding, m *wire.Ready) {
+	if b.role == wire.Current {
+		return
+	}
+	g, first := b.generation, !b.ready
+	b.ready, b.loaded = true, m.Loaded
+	b.copied.Whole = b.copied.Whole || b.loading != wire.AtOnce // which is ready with whatever it has
+	if b.loaded || !b.Urgent() {
+		b.stopCopying()
+	}
+	if first && g.resumable {
+		o.announceRoute(g)
+	}
+	o.config.Policy.Changed(g)
+}
+
+func (o *Owner) takeReused(b *Binding, m *wire.Reused, now clock.Time) {
+	if b.copied.Length > 0 && !m.Heir {
+		b.copied.reused, b.copied.found, b.copied.inherited = m.Length, m.Found, m.Inherited
+		b.noteHeadStart()
+		if current := b.generation.slots[b.stage].current; b.Kept() && current.Unproven() && current.Lacks() {
+			o.config.Policy.Changed(b.generation)
+		}
+		return
+	}
+	slot := &b.generation.slots[b.stage]
+	if !m.Heir {
+		slot.reused, slot.found, slot.continues = m.Length, m.Found, m.Earlier
+	}
+	b.generation.reused, slot.inherited, slot.stateless = true, m.Inherited, m.Stateless
+	o.followEarlier(b, m)
+	b.generation.takeFollowed(m)
+	b.generation.stopSeeking(b.stage)
+	if m.Stateless && b.generation.needsHeirs { // another stage's answer has overtaken this one
+		o.handOverStateless(b.generation, now)
+	}
+	o.config.Policy.Changed(b.generation)
+}
+
+func (o *Owner) takeYielded(b *Binding, m *wire.Yielded, now clock.Time) {
+	if !m.Stateless && b.role == wire.Current && b.phase == serving { // only a holder that halts does that unasked
+		b.peer.halting = true
+		o.HandOver(b.generation, b.stage, "its drain timed out", false, now)
+	}
+	if m.Stateless && b.role == wire.Current {
+		b.giveUpLaterState()
+		o.HandOver(b.generation, b.stage, reasons[wire.Full], true, now)
+		o.handOverStateless(b.generation, now)
+	}
+	if b.phase == yielding {
+		b.phase, b.final, b.leftAt = yielded, m.Length, now
+		o.repair(b.generation, now)
+		o.config.Policy.Changed(b.generation)
+	}
+}
+
+// handOverStateless is for when a stage needs an heir. Those that are known to have no state will too, and each
+// would otherwise ask only once the one before it had been rebuilt.
+func (o *Owner) handOverStateless(g *Generation, now clock.Time) {
+	g.needsHeirs = true
+	for stage := range g.slots {
+		if g.slots[stage].stateless {
+			o.HandOver(g, stage, reasons[wire.Full], true, now)
+		}
+	}
+}
+
+func (o *Owner) takeSealed(b *Binding, m *wire.Sealed, now clock.Time) {
+	if m.Pair == b.seal.Pair && m.Number == b.seal.Number {
+		b.sealed = m
+		o.repair(b.generation, now)
+	}
+}
+
+// reasons say of a holder why it dropped a binding.
+var reasons = map[wire.Cause]string{
+	wire.Full: "it had no room", wire.Diverged: "its rebuild diverged",
+	wire.ModelFailed: "its model failed", wire.CutOff: "it was cut off", wire.Missing: "it lacked the state to resume",
+	wire.Forked:    "its state had diverged in an earlier stream",
+	wire.TakenOver: "its state went to a resume of the request", wire.Unreadable: "its stored state could not be read",
+}
+
+// causeOf puts a holder's word in the record's terms.
+func causeOf(cause wire.Cause) audit.Cause {
+	switch cause {
+	case wire.Full, wire.Unreadable, wire.TakenOver, wire.Missing:
+		return audit.GivenUp
+	case wire.CutOff:
+		return audit.CutOff
+	default:
+		return audit.CallFailed
+	}
+}
+
+func (o *Owner) takeDropped(b *Binding, m *wire.Dropped, now clock.Time) {
+	g := b.generation
+	if m.Cause == wire.TakenOver {
+		o.end(g, ErrSuperseded, false, now) // the resume is coming for the other bindings too
+		return
+	}
+	if (m.Cause == wire.Diverged || m.Cause == wire.Forked && b.role == wire.Current) && g.Reusing() {
+		o.recordLoss(b, audit.CallFailed, now)
+		o.startAfresh(g, wire.Unbind{}, now)
+		return
+	}
+	if m.Yields {
+		if err := o.config.Policy.Lost(b, Loss{Dropped: m}, now); err != nil {
+			o.end(g, err, false, now)
+			return
+		}
+		o.HandOver(g, b.stage, reasons[m.Cause], true, now)
+		o.config.Policy.Changed(g)
+		return
+	}
+	o.lose(b, reasons[m.Cause], causeOf(m.Cause), Loss{Dropped: m}, now)
+	o.repair(g, now)
+}
+
+// replays reports whether a stage has outputs of an earlier generation that it has yet to release.
+func (g *Generation) replays(s slot) bool { return s.inherited >= g.history.Len() }
+
+// passOn carries a message between two bindings whose link is dead. See [wire.Detour].
+func (o *Owner) passOn(m wire.Message, from, to uint64, now clock.Time) {
+	if sender, receiver := o.bindings[from], o.bindings[to]; sender != nil && receiver != nil {
+		o.send(receiver.peer, m, now)
+	}
+}
+
+func (b *Binding) takeRequeue(m *wire.Requeue) {
+	b.generation.requeueAsked = true
+	if slot := &b.generation.slots[b.stage]; m.Stateless && slot.current == b {
+		slot.stateless = true
+	}
+}
+
+// requeue frees a generation's memory at every stage, and has it launched again as accepted work.
+// It is for just after a token, when no step is under way.
+// If it kept the other stages, those that wait for them could not use the one that it has given up.
+func (o *Owner) requeue(g *Generation, now clock.Time) {
+	id := g.id
+	o.startAfresh(g, wire.Unbind{Finished: g.hasCursor}, now) // its last token may never reach the client
+	g.resumed, g.requeuedFrom = true, id
+}

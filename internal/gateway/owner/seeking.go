@@ -1,0 +1,84 @@
+package owner
+
+import (
+	"slices"
+
+	"fernhollow.example/baton/internal/sys/clock"
+	"fernhollow.example/baton/internal/verify/audit"
+	"fernhollow.example/baton/internal/wire"
+)
+
+// This file lets a resume find its state where its cursor does not lead.
+//
+// A resume first goes to the holders that its cursor names, as if nothing had moved. One that does not
+// have the running binding declines. One that has may know nothing of an heir, or of an earlier resume
+// that could not reach it. So the first stage gets no input until the policy has asked all holders. If a stage
+// is better run elsewhere, the generation is then launched again. Each stage is sought once.
+
+// Asking reports whether a resume waits for Settle or Recall.
+func (g *Generation) Asking() bool { return g.asking && g.seeking != nil }
+
+// Settle lets a resume go on with the route that it has.
+func (o *Owner) Settle(g *Generation) {
+	if g.id != 0 {
+		g.asking = false
+		o.pump(g.slots[0].current)
+	}
+}
+
+// Inherited is how many inputs a stage of a resume had had before.
+func (g *Generation) Inherited(stage int) int { return g.slots[stage].inherited }
+
+// Seeks reports whether a stage of a resume has neither found its state, nor looked everywhere.
+func (g *Generation) Seeks(stage int) bool { return g.seeking != nil && g.seeking[stage] }
+
+func (g *Generation) stopSeeking(stage int) {
+	if g.seeking != nil {
+		g.seeking[stage] = false
+	}
+}
+
+// Locate asks a holder what it has of some resumes' earlier selves. The policy hears the answer, which has the number.
+func (o *Owner) Locate(resumes []*Generation, p *Peer, number uint64, now clock.Time) {
+	o.questions = o.questions[:0]
+	for _, g := range resumes {
+		if g.rank == 0 { // a later resume has mostly seen more, and then need not ask twice
+			g.Outrank(uint64(g.seen.Length) << 32)
+		}
+		o.questions = append(o.questions, wire.Question{
+			Generation: g.id, Earlier: g.earlier.Generation, Tag: g.tag, Seen: g.seen.Length, AcceptedAt: g.acceptedAt, Rank: g.rank,
+		})
+	}
+	o.send(p, &wire.Locate{Number: number, Questions: o.questions}, now)
+}
+
+// Rank is as in wire.Question.
+func (g *Generation) Rank() uint64 { return g.rank }
+
+// Outrank raises a resume's rank above another. The lower half of a rank only keeps it apart from other resumes'.
+func (g *Generation) Outrank(rank uint64) { g.rank = (rank>>32+1)<<32 | uint64(uint32(g.id)) }
+
+// Recall parts a resume from its route, and leaves all its state for the next. Each stage in found has
+// been sought, and is best run by that holder, if it is not nil.
+func (o *Owner) Recall(g *Generation, found map[int]*Peer, now clock.Time) {
+	if g.id == 0 || g.seeking == nil {
+		return
+	}
+	stages := len(g.slots)
+	earlier := g.earlier
+	earlier.Holders = slices.Concat(earlier.Holders, make([]uint32, 2*stages))[:2*stages]
+	for stage, slot := range g.slots {
+		p, sought := found[stage]
+		if sought {
+			g.stopSeeking(stage)
+		} else {
+			p = slot.current.peer
+		}
+		if p != nil {
+			earlier.Holders[stage] = uint32(p.Address.Instance)
+		}
+	}
+	o.unroute(g, audit.HandedOff, wire.Unbind{Linger: true, HandedOff: true}, now)
+	g.earlier, g.asking = earlier, false
+	o.config.Policy.Changed(g)
+}

@@ -1,0 +1,216 @@
+package placement
+
+import (
+	"cmp"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"fernhollow.example/baton/internal/gateway/health"
+	"fernhollow.example/baton/internal/sys/clock"
+	"fernhollow.example/baton/model"
+)
+
+// Replica is the holders that share a replica number. Links between them carry full batches.
+type Replica struct {
+	Number int
+	// Homed counts this gateway's generations whose home this is.
+	Homed int
+
+	place    int         // on the ring
+	distance float64     // from the gateway's point on it; see nearGateways
+	stages   [][]*Holder // two for a stage while it moves
+	partners []*Replica  // see partnersOf
+	// crowding is the waiting work for each core of its busiest machine.
+	crowding time.Duration
+}
+
+// At returns the replica's serving holder of a stage, or nil.
+func (r *Replica) At(stage int) *Holder {
+	for _, h := range r.stages[stage] {
+		if h.Verdict == health.Serving {
+			return h
+		}
+	}
+	return nil
+}
+
+// mostly reports whether more than half of the replica's stages have a holder that fits.
+func (r *Replica) mostly(fits func(*Holder) bool) bool {
+	count := 0
+	for _, holders := range r.stages {
+		if slices.ContainsFunc(holders, fits) {
+			count++
+		}
+	}
+	return 2*count > len(r.stages)
+}
+
+// Viable reports whether most of the replica's stages are serving.
+func (r *Replica) Viable() bool {
+	return r.mostly(func(h *Holder) bool { return h.Verdict == health.Serving })
+}
+
+// Abandoned reports whether half of the replica's stages are gone or going. A suspect may yet answer.
+func (r *Replica) Abandoned() bool {
+	return !r.mostly(func(h *Holder) bool { return h.Verdict == health.Serving || h.Verdict == health.Suspect })
+}
+
+// Fleet is all the holders of one model. Its replicas form a ring, in the order of their numbers.
+type Fleet struct {
+	spec     model.Spec
+	random   *rand.Rand
+	byNumber map[int]*Replica
+	byBits   map[uint32]*Holder
+	ring     []*Replica
+	columns  [][]*Holder     // by stage
+	staying  []int           // by stage: the holders that are not leaving
+	bulk     []time.Duration // by stage; see ShareCost
+	machines bool
+	zones    bool // the holders are in several
+	gateways int
+	// orphansUntil is when a holder will have rebuilt what other gateways have probably sent it.
+	orphansUntil map[*Holder]clock.Time
+
+	usualLoad    float64       // the mean over serving holders
+	usualBacklog time.Duration // the median over replicas
+	unseenLoad   float64       // see unseenShare
+}
+
+// NewFleet returns a fleet with no holders.
+func NewFleet(spec model.Spec, random *rand.Rand) *Fleet {
+	return &Fleet{
+		spec: spec, random: random, byNumber: map[int]*Replica{}, orphansUntil: map[*Holder]clock.Time{},
+		columns: make([][]*Holder, spec.Stages), bulk: make([]time.Duration, spec.Stages),
+	}
+}
+
+// Set replaces the holders, which may be on several machines. The gateway is number rank of so many.
+func (f *Fleet) Set(holders []*Holder, machines bool, rank, gateways int) {
+	for _, r := range f.ring {
+		clear(r.stages)
+	}
+	clear(f.columns)
+	f.staying = make([]int, f.spec.Stages)
+	before := f.byNumber
+	f.gateways, f.zones = gateways, slices.ContainsFunc(holders, func(h *Holder) bool { return h.Zone != holders[0].Zone })
+	f.byNumber, f.byBits, f.ring, f.machines = map[int]*Replica{}, map[uint32]*Holder{}, nil, machines
+	for _, h := range holders {
+		r := f.byNumber[h.Replica]
+		if r == nil {
+			r = before[h.Replica]
+			if r == nil {
+				r = &Replica{Number: h.Replica, stages: make([][]*Holder, f.spec.Stages)}
+			}
+			f.byNumber[r.Number], f.ring = r, append(f.ring, r)
+		}
+		r.stages[h.Stage], f.columns[h.Stage] = append(r.stages[h.Stage], h), append(f.columns[h.Stage], h)
+		f.byBits[uint32(h.Instance)] = h
+		if !h.Leaving {
+			f.staying[h.Stage]++
+		}
+	}
+	slices.SortFunc(f.ring, func(a, b *Replica) int { return cmp.Compare(a.Number, b.Number) })
+	for i, r := range f.ring {
+		r.place, r.partners = i, nil
+		r.distance = f.apart(i, rank*len(f.ring)/gateways) * max(float64(gateways)/nearGateways, 1)
+		r.distance *= max(r.distance, 1)
+	}
+}
+
+// apart is how far two places on the ring are from each other, from 0 to 1.
+func (f *Fleet) apart(a, b int) float64 {
+	steps := max(a-b, b-a)
+	return float64(2*min(steps, len(f.ring)-steps)) / float64(len(f.ring))
+}
+
+// Survey works out the figures that all choices share. Call it many times a second.
+func (f *Fleet) Survey(now clock.Time) {
+	maps.DeleteFunc(f.orphansUntil, func(_ *Holder, until clock.Time) bool { return until < now })
+	total, serving, measured, unseen := 0, 0, 0, 0
+	crowding := map[string]time.Duration{}
+	for _, column := range f.columns {
+		for _, h := range column {
+			if h.Verdict == health.Serving {
+				total, serving = total+Live(h), serving+1
+			}
+			if h.Report.Position > 0 {
+				measured, unseen = measured+1, unseen+min(f.MaxLive(h)/unseenShare, maxUnseen)
+			}
+			if h.Verdict <= health.Broken && f.machines && h.Report.Cores > 0 && h.Report.Backlog > 0 {
+				crowding[h.Host] += drained(h, h.Report.Backlog, now) / time.Duration(h.Report.Cores)
+			}
+		}
+	}
+	f.usualLoad, f.unseenLoad = float64(total)/float64(max(serving, 1)), float64(unseen)/float64(max(measured, 1))
+	backlogs := make([]time.Duration, 0, len(f.ring))
+	for _, r := range f.ring {
+		r.crowding = 0
+		own := time.Duration(0)
+		for stage := range r.stages {
+			if h := r.At(stage); h != nil {
+				r.crowding, own = max(r.crowding, crowding[h.Host]), max(own, drained(h, h.Report.Backlog, now))
+			}
+		}
+		backlogs = append(backlogs, max(r.crowding, own))
+	}
+	slices.Sort(backlogs)
+	if len(backlogs) > 0 {
+		f.usualBacklog = backlogs[(len(backlogs)-1)/2]
+	}
+}
+
+// Replica returns the replica of a holder, or nil if it has left the fleet.
+func (f *Fleet) Replica(h *Holder) *Replica { return f.byNumber[h.Replica] }
+
+// Replicas is the number that have any holder.
+func (f *Fleet) Replicas() int { return len(f.ring) }
+
+// Gateways is the number that share the fleet.
+func (f *Fleet) Gateways() int { return max(f.gateways, 1) }
+
+// Column returns the holders of a stage.
+func (f *Fleet) Column(stage int) []*Holder { return f.columns[stage] }
+
+// Find returns the holder of a stage whose instance has some low bits, or nil.
+func (f *Fleet) Find(stage int, bits uint32) *Holder {
+	if h := f.byBits[bits]; h != nil && h.Stage == stage {
+		return h
+	}
+	return nil
+}
+
+// Lighter reports whether a generation would be better off on one holder than on another.
+func (f *Fleet) Lighter(to, from *Holder, now clock.Time) bool {
+	return f.load(to, now) <= f.load(from, now)*(1+ownPreference)+1
+}
+
+// Relief returns a replica to which a generation should move from a crowded home, or nil.
+func (f *Fleet) Relief(home *Replica, now clock.Time) *Replica {
+	// A smaller gap may be on purpose, for the sake of stored prefixes.
+	margin := fewGenerations + f.unseenLoad
+	load := func(r *Replica) float64 {
+		most := 0.0
+		for stage := range r.stages {
+			if h := r.At(stage); h != nil {
+				others := f.load(h, now) - float64(h.Link.Running())
+				most = max(most, others+float64(r.Homed))
+			}
+		}
+		return most
+	}
+	crowded := load(home)
+	if crowded <= f.usualLoad+margin/2 {
+		return nil
+	}
+	var best *Replica
+	least := (crowded - margin) / (1 + storedPreference)
+	for _, r := range f.ring {
+		l := load(r) + nearPreference*max(r.distance-1, 0)*(f.usualLoad+fewGenerations)
+		if l < least && r.Viable() {
+			best, least = r, l
+		}
+	}
+	return best
+}

@@ -1,0 +1,64 @@
+// Package placement chooses holders: for a new generation, for its standby copies and for an orphan.
+// It also says whether a request can be admitted at all. It starts nothing.
+//
+// Each gateway chooses alone, from the directory and from its holders' reports.
+package placement
+
+import (
+	"time"
+
+	"fernhollow.example/baton/internal/gateway/health"
+	"fernhollow.example/baton/internal/sys/clock"
+)
+
+// Holder is one stage process.
+type Holder = health.Holder
+
+// warmUpTime is how long a newcomer takes to get its full share. If it got all new prompts until it
+// had caught up, it would be the busiest holder by far, with the coldest memory.
+const warmUpTime = 15 * time.Second
+
+// Live is the number of generations that a holder runs.
+func Live(h *Holder) int { return h.Link.Running() + h.Report.Others }
+
+// load is Live, plus the part of the usual load that a newcomer is not yet ready for.
+func (f *Fleet) load(h *Holder, now clock.Time) float64 {
+	cold := 1 - min(float64(now-h.ServingSince)/float64(warmUpTime), 1)
+	return float64(Live(h)) + cold*f.usualLoad
+}
+
+// drained is how much of some reported work a holder still has, given the report's age.
+func drained(h *Holder, work time.Duration, now clock.Time) time.Duration {
+	if h.Link.Running() > 0 {
+		return work // the report is fresh, and has been charged since
+	}
+	return max(work-(now-h.HeardAt), 0)
+}
+
+// HasRoom reports whether a holder's current bindings and kept results leave some bytes free.
+func HasRoom(h *Holder, bytes int64) bool { return h.Report.Committed()+bytes <= h.Report.Memory }
+
+// KeepsStandby reports whether a holder has a disk for another standby, or else the memory.
+func KeepsStandby(h *Holder, bytes int64) bool {
+	r := &h.Report
+	return !r.Diskless || bytes <= standbyRoom(r.Memory, max(r.Committed()+r.Loaded, r.Held))
+}
+
+// standbyRoom is what a holder with no disk will give to standbys, when some of its memory is used.
+func standbyRoom(memory, used int64) int64 {
+	if used == 0 {
+		return memory
+	}
+	return memory - memory/8 - used
+}
+
+// CanHold reports whether an accepted generation could grow to some bytes at a holder.
+func CanHold(h *Holder, bytes int64) bool { return bytes <= max(h.Report.Memory, h.Report.Largest) }
+
+// Backlogged reports whether prompts queue at a holder. Each step of a handover would wait for a slice of them.
+func Backlogged(h *Holder) bool { return h.Report.Backlog > freeBacklog }
+
+// timeFor is how long a holder will take for some positions of a prompt or a rebuild.
+func timeFor(h *Holder, positions int) time.Duration {
+	return time.Duration(positions) * max(h.Report.Pace, time.Microsecond)
+}

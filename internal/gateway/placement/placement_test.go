@@ -1,0 +1,232 @@
+package placement_test
+
+import (
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"strings"
+	"testing"
+	"time"
+
+	"fernhollow.example/baton/internal/gateway/health"
+	"fernhollow.example/baton/internal/gateway/placement"
+	"fernhollow.example/baton/internal/wire"
+	"fernhollow.example/baton/model"
+)
+
+const (
+	stages = 2
+	// now is long after every holder has warmed up.
+	now = time.Hour
+)
+
+// bindings is a holder's link, of which placement asks only how much of the gateway's work it runs.
+type bindings struct {
+	health.Link
+	running int
+}
+
+func (b *bindings) Running() int { return b.running }
+
+func run(h *placement.Holder, more int) { h.Link = &bindings{running: h.Link.Running() + more} }
+
+// newFleet returns one gateway's view of idle replicas, and their holders by replica and then stage.
+func newFleet(replicas, rank, gateways int, hostOf func(replica int) string) (*placement.Fleet, []*placement.Holder) {
+	const position = 100 * time.Microsecond
+	holders := make([]*placement.Holder, replicas*stages)
+	for i := range holders {
+		holders[i] = &placement.Holder{
+			Link: &bindings{}, Instance: uint64(i + 1), Replica: i / stages, Stage: i % stages, Host: hostOf(i / stages), HeardAt: now,
+			Report: wire.Report{Memory: 1 << 30, Costs: wire.Costs{Position: position, Bulk: position, Pace: position}},
+		}
+	}
+	detector := health.New(health.Config{Stages: stages})
+	detector.Set(holders)
+	fleet := placement.NewFleet(model.Spec{Stages: stages}, rand.New(rand.NewPCG(1, uint64(rank))))
+	fleet.Set(holders, detector.Machines(), rank, gateways)
+	return fleet, holders
+}
+
+func oneHost(int) string { return "host" }
+
+func place(fleet *placement.Fleet) ([]*placement.Holder, error) {
+	route := make([]*placement.Holder, stages)
+	fleet.Survey(now)
+	_, err := fleet.Route(route, &placement.Request{Known: 10, Expected: 20, Positions: 20}, now)
+	return route, err
+}
+
+func heirOf(fleet *placement.Fleet, h *placement.Holder) *placement.Holder {
+	return fleet.Heir(needOf(h), now)
+}
+
+func needOf(h *placement.Holder) placement.Need {
+	none := func(*placement.Holder) bool { return false }
+	return placement.Need{Away: h, Bytes: 1000, Unwanted: none, Unreachable: none}
+}
+
+func TestGatewaysTogetherUseEveryReplica(t *testing.T) {
+	for _, replicas := range []int{1, 2, 9, 40, 101, 250} {
+		for _, gateways := range []int{1, 2, 3, 7, 32, 300} {
+			used := map[int]bool{}
+			for rank := range gateways {
+				fleet, _ := newFleet(replicas, rank, gateways, oneHost)
+				for range 4 * max(replicas/gateways, 8) {
+					route, err := place(fleet)
+					if err != nil || route[0].Replica != route[1].Replica {
+						t.Fatalf("an idle fleet gave the route %v, %v", route, err)
+					}
+					run(route[0], 1)
+					run(route[1], 1)
+					used[route[0].Replica] = true
+				}
+			}
+			if len(used) != replicas {
+				t.Errorf("%d gateways use %d of %d replicas", gateways, len(used), replicas)
+			}
+		}
+	}
+}
+
+func TestOrphansSpreadByCostAndNotByCount(t *testing.T) {
+	fleet, holders := newFleet(5, 0, 1, oneHost)
+	dead := holders[0]
+	dead.Verdict = health.Gone
+	const long, short = 20_000, 400
+	rebuilds := map[*placement.Holder]int{}
+	for i := range 301 {
+		positions := short
+		if i == 0 {
+			positions = long
+		}
+		heir := heirOf(fleet, dead)
+		need := needOf(dead)
+		need.Positions = positions
+		fleet.ChargeRebuild(heir, need, now)
+		rebuilds[heir] += positions
+	}
+	const fair = (long + 300*short) / 4
+	for heir, positions := range rebuilds {
+		if heir == dead || heir.Stage != 0 || positions < fair*9/10 || positions > fair*11/10 {
+			t.Errorf("r%d/s%d rebuilds %d positions, and a fair share is %d", heir.Replica, heir.Stage, positions, fair)
+		}
+	}
+}
+
+func TestStandbysAvoidTheHoldersHost(t *testing.T) {
+	fleet, holders := newFleet(6, 0, 1, func(replica int) string { return fmt.Sprint("host", replica/5) }) // only the last is elsewhere
+	run(holders[5*stages], 500)
+	home := holders[0]
+	for generation := range uint64(50) {
+		if standby := fleet.Partner(needOf(home), generation, now); standby.Replica != 5 {
+			t.Fatalf("the standby is in replica %d", standby.Replica)
+		}
+		if heir := heirOf(fleet, home); heir.Replica != 5 {
+			t.Fatalf("the heir is in replica %d", heir.Replica)
+		}
+	}
+	holders[5*stages].Verdict = health.Gone
+	if heir := heirOf(fleet, home); heir == nil || heir == home {
+		t.Error("with no other host, a peer on the same one must do")
+	}
+}
+
+func TestANewcomerTakesNoMorePromptsThanAPeerCould(t *testing.T) {
+	fleet, holders := newFleet(2, 0, 1, oneHost)
+	for stage := range stages {
+		holders[stage].Report.Waits[0] = time.Minute
+		holders[stages+stage].Report.Costs = wire.Costs{}
+	}
+	fleet.Survey(now)
+	route, taken := make([]*placement.Holder, stages), 0
+	for ; taken < 1000; taken++ {
+		if _, err := fleet.Route(route, &placement.Request{Known: 5000, Expected: 5010, Positions: 5010}, now); err != nil {
+			break
+		}
+		run(route[0], 1)
+		run(route[1], 1)
+	}
+	if taken != 5 { // each takes half a second, and may wait two
+		t.Errorf("a replica that has made no call took %d prompts, want 5", taken)
+	}
+}
+
+func TestARefusalNamesItsCause(t *testing.T) {
+	for _, test := range []struct {
+		spoil func(*placement.Holder)
+		want  error
+		cause string
+	}{
+		{func(h *placement.Holder) { h.Verdict = health.Gone }, placement.ErrNoLiveStage, "stage 1"},
+		{func(h *placement.Holder) { h.Verdict, h.Leaving = health.Draining, true }, placement.ErrNoLiveStage, "stage 1"},
+		{func(h *placement.Holder) { h.Report.Memory = 1 }, placement.ErrTooLarge, "stage 1"},
+		{func(h *placement.Holder) { h.Report.Reserved = h.Report.Memory }, placement.ErrOverloaded, "stage 1 lacks the memory"},
+		{func(h *placement.Holder) { h.Report.Others = 1e6 }, placement.ErrOverloaded, "all the generations"},
+		{func(h *placement.Holder) { h.Report.Waits[0] = time.Hour }, placement.ErrOverloaded, "too many prompts"},
+		{func(h *placement.Holder) { h.Report.Exposed = time.Hour }, placement.ErrOverloaded, "uncopied state"},
+	} {
+		fleet, holders := newFleet(2, 0, 1, oneHost)
+		test.spoil(holders[1])
+		if route, err := place(fleet); err != nil || route[1] != holders[3] {
+			t.Errorf("%s: with one good replica left, got %v, %v", test.cause, route, err)
+		}
+		test.spoil(holders[3])
+		if _, err := place(fleet); !errors.Is(err, test.want) || !strings.Contains(err.Error(), test.cause) {
+			t.Errorf("got %v, want %v with %q", err, test.want, test.cause)
+		}
+	}
+	empty, _ := newFleet(0, 0, 1, oneHost)
+	if _, err := place(empty); !errors.Is(err, placement.ErrNoLiveStage) {
+		t.Errorf("an empty fleet gave %v", err)
+	}
+}
+
+func TestPromptsGoPastALongBacklogOnly(t *testing.T) {
+	fleet, holders := newFleet(2, 0, 1, oneHost)
+	run(holders[stages], 100)
+	for backlog, want := range map[time.Duration]int{400 * time.Millisecond: 0, time.Second: 1} {
+		holders[0].Report.Backlog = backlog
+		if route, err := place(fleet); err != nil || route[0].Replica != want {
+			t.Errorf("with a backlog of %v, the route is in replica %d, %v", backlog, route[0].Replica, err)
+		}
+	}
+}
+
+func TestStandbysSpreadEvenly(t *testing.T) {
+	for _, replicas := range []int{2, 5, 12, 40, 44, 250} {
+		for _, perHost := range []int{1, 2, 3} {
+			fleet, holders := newFleet(replicas, 0, 1, func(replica int) string { return fmt.Sprint("host", replica/perHost) })
+			const each = 1000
+			standbys := map[*placement.Holder]int{}
+			for i := range each * replicas {
+				standbys[fleet.Partner(needOf(holders[i%replicas*stages]), uint64(i), now)]++
+			}
+			for h, count := range standbys {
+				if count > each*16/10 || replicas >= 40 && count > each*12/10 {
+					t.Errorf("of %d replicas, %d to a host, number %d has %d standbys, and the mean is %d", replicas, perHost, h.Replica, count, each)
+				}
+			}
+		}
+	}
+}
+
+func TestChanceSpreadsAGatewayNoWiderInALargeFleet(t *testing.T) {
+	const replicas, gateways, rank = 250, 40, 20
+	random := rand.New(rand.NewPCG(2, 2))
+	for range 100 {
+		fleet, holders := newFleet(replicas, rank, gateways, oneHost)
+		for i := 0; i < len(holders); i += stages {
+			others := 80 + random.IntN(160)
+			for _, h := range holders[i : i+stages] {
+				h.Report.Others = others
+			}
+		}
+		route, err := place(fleet)
+		if err != nil {
+			t.Fatal(err)
+		}
+		if away := route[0].Replica - replicas*rank/gateways; max(away, -away) > 40 {
+			t.Fatalf("a request went %d replicas away", away)
+		}
+	}
+}

@@ -1,0 +1,289 @@
+package steer
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"math"
+	"slices"
+	"time"
+
+	"fernhollow.example/baton/internal/base/pace"
+	"fernhollow.example/baton/internal/gateway/health"
+	"fernhollow.example/baton/internal/gateway/owner"
+	"fernhollow.example/baton/internal/gateway/placement"
+	"fernhollow.example/baton/internal/sys/clock"
+	"fernhollow.example/baton/internal/wire"
+	"fernhollow.example/baton/model"
+)
+
+// This file accepts or refuses requests. Package placement knows the holders' limits, and this the gateway's own.
+
+const (
+	// maxHistoryBytes bounds what all generations' histories may grow to.
+	maxHistoryBytes = 2 << 30
+	// maxRemembered bounds each table that clients can fill: of shares, refusals and strikes.
+	maxRemembered = 1 << 16
+	// firstOutput is the output that requests are expected to have, until some have finished.
+	firstOutput = 256
+	// The gateway is behind while round trips on most of its links, or tokens for clients, queue for over maxQueueing.
+	maxQueueing = 100 * time.Millisecond
+	// With up to fewGenerations, a queue is not blamed on the gateway's load.
+	fewGenerations = 100
+	// windowGrowth is how fast the gateway takes on more once it has caught up, as a share each second.
+	windowGrowth = 0.25
+	// A burst can bring many times what the gateway carries before a queue has stood for long enough to
+	// count. So at any sign of one, generations may grow by only burstGrowth. That doubles with each calm burstDoubling.
+	burstGrowth   = 1.25
+	burstDoubling = 250 * time.Millisecond
+	// The count of refusals fades with refusalMemory, and manyRefusals mean an overload. It is capped at
+	// twice that, so that the overload ends soon after the crowd has left.
+	refusalMemory = 5 * time.Second
+	manyRefusals  = 3
+)
+
+// ErrMeasuring is not a refusal. A patient request gets it in place of one that would rest on a guess.
+var ErrMeasuring = errors.New("it is not known yet whether there is room")
+
+type admission struct {
+	accepted, refusedNoStage, refusedOverloaded uint64
+
+	positions int     // what all histories may grow to
+	output    float64 // of a typical request
+	route     []*placement.Holder
+
+	// window is the most generations that the gateway's CPU is thought to carry, or 0 if no limit is known.
+	window               float64
+	burst                float64 // likewise, by a queue that may be a hiccup
+	inbound, outbound    pace.Standing
+	observedAt, queuedAt clock.Time
+
+	refusals float64 // recent ones, for load
+
+	shares  shares
+	demand  demand
+	retries retryLine
+}
+
+func newAdmission(spec model.Spec) admission {
+	return admission{
+		output: firstOutput, route: make([]*placement.Holder, spec.Stages),
+		// Round trips may also be slow because of the network, so they get longer to recover.
+		inbound: pace.Standing{Period: 500 * time.Millisecond}, outbound: pace.Standing{Period: 200 * time.Millisecond},
+	}
+}
+
+// Queueing is how long round trips wait on most of the busy links. A queue that stands looks like a
+// longer path, so the difference is put down to the path only while the gateway has little work.
+func (s *Gateway) Queueing() time.Duration { return s.health.Queueing(s.Live() <= 2*fewGenerations) }
+
+// observeLoad looks at how long work waits for the gateway, on its way in from stages and out to clients.
+func (s *Gateway) observeLoad(now clock.Time) {
+	a, in, out := &s.admission, s.Queueing(), time.Duration(0)
+	if s.config.DeliveryWait != nil {
+		out = s.config.DeliveryWait()
+	}
+	a.inbound.Observe(in, now)
+	a.outbound.Observe(out, now)
+	a.observeBurst(max(in, out), s.Live(), now)
+	if a.overload() < 1 { // it may be a hiccup
+		in, out = a.inbound.Delay(now), a.outbound.Delay(now)
+	}
+	a.observe(max(in, out), s.Live(), now)
+}
+
+func (a *admission) observeBurst(queueing time.Duration, live int, now clock.Time) {
+	switch {
+	case queueing > maxQueueing && live > fewGenerations:
+		a.burst, a.queuedAt = cmp.Or(a.burst, burstGrowth*float64(live)), now
+	case now-a.queuedAt < burstDoubling: // a full gateway has calm moments too
+	case a.burst > 2*float64(live):
+		a.burst = 0
+	default:
+		a.burst *= math.Exp2(float64(min(now-a.observedAt, time.Second)) / float64(burstDoubling))
+	}
+}
+
+// holdsBurst reports whether new requests must wait to see if a queue stands.
+func (s *Gateway) holdsBurst() bool {
+	return s.admission.burst > 0 && float64(s.Live()) >= s.admission.burst
+}
+
+func (a *admission) observe(queueing time.Duration, live int, now clock.Time) {
+	switch {
+	case queueing > maxQueueing && live > fewGenerations:
+		a.window = max(0.95*float64(live), fewGenerations)
+	case a.window > 2*float64(live):
+		a.window = 0
+	default:
+		a.window *= 1 + windowGrowth*min(now-a.observedAt, time.Second).Seconds()
+	}
+	a.refusals *= math.Exp(-float64(now-a.observedAt) / float64(refusalMemory))
+	a.demand.observe(live, now-a.observedAt)
+	a.observedAt = now
+}
+
+// overload is as in placement.Request.
+func (a *admission) overload() float64 { return min(a.refusals/manyRefusals, 1) }
+
+func (a *admission) ended(p *plan, length int, err error) {
+	a.positions -= p.positions
+	if err == nil {
+		a.output += (float64(length-p.prompt) - a.output) / 64
+	}
+	a.demand.ended(length, length-p.prompt)
+}
+
+// Admits returns the refusal that a small request would get now, or nil.
+func (s *Gateway) Admits(now clock.Time) error {
+	_, err := s.admit(&placement.Request{Known: 1, Expected: 2, Positions: 2, Overload: s.admission.overload()}, now)
+	return err
+}
+
+// Measuring reports whether some engine is about to show its speed, or a queue whether it stands.
+func (s *Gateway) Measuring() bool {
+	return s.holdsBurst() || slices.ContainsFunc(s.view.listed, func(l *listing) bool { return l.Verdict == health.Serving && placement.Measuring(&l.Holder) })
+}
+
+// electionTime is the longest gap between renewals that the loss of one member of the directory makes,
+// which is with etcd's own defaults.
+const electionTime = 2750 * time.Millisecond
+
+// expectsLease reports whether the gateway has a lease, or may lack one only until the directory has a new leader.
+func (s *Gateway) expectsLease(now clock.Time) bool {
+	return s.links.Leased(now) || s.Name() != "" && s.links.SinceRenewal(now) < electionTime
+}
+
+// admit leaves a route in s.admission.route, and returns its home.
+func (s *Gateway) admit(request *placement.Request, now clock.Time) (*placement.Replica, error) {
+	a, live := &s.admission, float64(s.Live())
+	overloaded := func(cause string) error { return &placement.OverloadedError{Cause: cause, RetryAfter: time.Second} }
+	share := 1.0
+	switch {
+	case request.Accepted: // a lost gateway's streams must fit in one that is full
+		share = 2
+	case a.shares.contested(): // some of each hard limit is kept for clients that have had less than their share
+		share = 0.9 + request.Leeway/10
+	}
+	switch {
+	case !s.expectsLease(now):
+		return nil, fmt.Errorf("%w: this gateway cannot reach the directory", placement.ErrNoLiveStage)
+	case s.sendsAway(): // among many holders, some are not suspected yet
+		return nil, fmt.Errorf("%w: this gateway is cut off from the cluster", placement.ErrNoLiveStage)
+	case live >= share*float64(s.config.MaxGenerations):
+		return nil, overloaded(fmt.Sprintf("this gateway runs its limit of %d generations", s.config.MaxGenerations))
+	case float64((a.positions+request.Positions)*model.TokenBytes) > share*maxHistoryBytes:
+		return nil, overloaded("this gateway holds its limit of tokens")
+	}
+	home, err := s.fleet.Route(a.route, request, now)
+	full := a.window > 0 && live >= a.window*(1+request.Leeway/10)
+	if err == nil && !request.Accepted && (full || s.holdsBurst()) {
+		return nil, &placement.OverloadedError{Cause: "this gateway is behind with the generations that it has", RetryAfter: time.Second, Guessed: !full}
+	}
+	return home, err
+}
+
+// Generate accepts a request or refuses it.
+func (s *Gateway) Generate(r *owner.Request, sink owner.Sink, now clock.Time) (*owner.Generation, error) {
+	record, err := s.priorStrikes(r, now)
+	if err != nil {
+		return nil, err
+	}
+	a := &s.admission
+	if err := s.refuseSuspect(r, record); err != nil {
+		a.refusedOverloaded++
+		return nil, err
+	}
+	known, positions := len(r.Prompt)+len(r.Seen), len(r.Prompt)+r.MaxTokens
+	request := placement.Request{
+		Known: known, Positions: positions, Expected: min(positions, max(len(r.Prompt)+int(a.output), known+1)),
+		Extras: r.Extras(), LikelyNotes: s.LikelyNotes(r), FieldBytes: len(r.Sampling.Fields), Accepted: r.Resumed, Overload: a.overload(),
+	}
+	s.findWarm(&request, r.Earlier, r.Names.Chunks, now)
+	cost := costOf(request.Expected-request.Saved(), r.Weight)
+	request.Leeway = a.shares.leeway(r.Client, cost, now)
+	home, err := s.admit(&request, now)
+	overloaded, _ := errors.AsType[*placement.OverloadedError](err)
+	switch {
+	case overloaded != nil && overloaded.Guessed && r.Patient:
+		return nil, ErrMeasuring
+	case overloaded != nil:
+		overloaded.RetryAfter = a.retries.join(overloaded.RetryAfter, cmp.Or(overloaded.Spacing, a.demand.spacing()), request.Leeway, now)
+		a.refusedOverloaded++
+		a.refusals = min(a.refusals+1, 2*manyRefusals)
+		a.demand.refused(r.Names.Request, known-request.Saved())
+		return nil, err
+	case errors.Is(err, placement.ErrNoLiveStage):
+		a.refusedNoStage++
+		a.demand.refused(r.Names.Request, known-request.Saved())
+		return nil, err
+	case err != nil:
+		return nil, err
+	case len(r.Seen) > 0 && !r.Earlier.Allows(peerOf(a.route[0])):
+		return nil, owner.ErrOtherBuild
+	}
+	a.accepted++
+	a.positions += positions
+	a.shares.charge(r.Client, cost)
+	if !r.Resumed {
+		a.demand.accepted(r.Names.Request, known-request.Saved())
+	}
+	g := s.Accept(r, request.Expected, sink, now)
+	g.Plan = &plan{request: r.Names.Request, sampling: r.Sampling, record: record, prompt: len(r.Prompt), expected: request.Expected, positions: positions, extras: request.Extras}
+	planOf(g).client, planOf(g).weight, planOf(g).paidFor = r.Client, r.Weight, request.Expected
+	planOf(g).tag = r.Tag[0]
+	if r.Earlier.Generation == 0 {
+		planOf(g).repeated = s.earnCredit(r, request.Saved())
+	}
+	planOf(g).indexed = s.running.Add(g, wire.PromptKeys(s.config.Spec, r.Names.Chunks, len(r.Prompt)))
+	if !s.holdsBack(g, now) {
+		s.launch(g, home, &request, now)
+	}
+	s.tickBy(now+tickEvery, now)
+	return g, nil
+}
+
+func (s *Gateway) launch(g *owner.Generation, home *placement.Replica, request *placement.Request, now clock.Time) {
+	route := make([]*owner.Peer, len(s.admission.route))
+	for stage, h := range s.admission.route {
+		positions := request.Left(h)
+		if stage < len(request.Warm) && request.Warm[stage] == h {
+			positions = request.LeftIfWarm()
+		}
+		placement.Charge(h, s.fleet.Bytes(stage, request), positions)
+		s.fleet.ChargeGrowth(h, request)
+		if g.Earlier().Generation == 0 { // or else its holders count it already
+			s.fleet.ChargeExposure(h, request.Known-positions, request.Common)
+		}
+		// A short prompt that is computed is copied as it goes, and its standby can wait for repairs.
+		if placement.RebuildTime(h, request.Known-positions) > wire.SecuredEvery || !movable(g, h) {
+			s.Hold(g, heldPositions)
+			s.noteChange(g) // which gives it its standbys, and releases it at once unless it needs them
+		}
+		route[stage] = peerOf(h)
+	}
+	plan := planOf(g)
+	plan.setHome(home)
+	plan.saved, plan.launchedAt = request.Saved(), now
+	s.Launch(g, route, now)
+	if g.Asking() {
+		s.noteChange(g)
+	}
+}
+
+// relaunch routes a generation that has lost its route, as when it outlived the gateway's last instance.
+func (s *Gateway) relaunch(g *owner.Generation, now clock.Time) {
+	p := planOf(g)
+	request := placement.Request{Known: g.Length(), Expected: p.expected, Positions: p.positions, Extras: p.extras, Accepted: true}
+	for stage := range s.config.Spec.Stages {
+		if h, _ := s.earlierHolders(g.Earlier(), stage); h != nil && h.HeardAt == 0 && h.Link.Silence(now) < FirstAnswerTime && h.Verdict != health.Gone {
+			return // its state is worth waiting a moment for
+		}
+	}
+	s.findWarm(&request, g.Earlier(), nil, now)
+	home, err := s.fleet.Route(s.admission.route, &request, now)
+	waits := func(h *placement.Holder) bool { return s.waitsForLink(g, peerOf(h), true) }
+	if err == nil && s.links.Leased(now) && !slices.ContainsFunc(s.admission.route, waits) {
+		s.launch(g, home, &request, now)
+	}
+}

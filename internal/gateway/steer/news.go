@@ -1,0 +1,81 @@
+package steer
+
+import (
+	"slices"
+	"time"
+
+	"fernhollow.example/baton/directory"
+	"fernhollow.example/baton/endpoint/link"
+	"fernhollow.example/baton/internal/base/budget"
+	"fernhollow.example/baton/internal/gateway/health"
+	"fernhollow.example/baton/internal/roster"
+	"fernhollow.example/baton/internal/sys/clock"
+	"fernhollow.example/baton/internal/wire"
+)
+
+// This file keeps a search from ending while the view lacks a holder, to which the state may have moved.
+//
+// A watch cannot tell that it lags, so a search has the directory read afresh. That says only whom to wait
+// for. The view still comes from the watch alone, and so never goes backwards.
+
+const (
+	// NewsPatience is how long a stage keeps the state that is sought.
+	NewsPatience = 5 * time.Second
+	// All searches share readBurst reads, and then one in each readEvery.
+	readBurst, readEvery = 4, 100 * time.Millisecond
+)
+
+// news is what the latest read of the directory has shown.
+type news struct {
+	reads    budget.Budget
+	reading  bool
+	askedAt  clock.Time // when the latest read began
+	trueAt   clock.Time // likewise, of those that have worked
+	unlisted []stranger
+}
+
+// TakeDirectory takes the outcome of a Config.ReadDirectory.
+func (s *Gateway) TakeDirectory(entries []directory.Entry, err error, now clock.Time) {
+	n := &s.news
+	n.reading = false
+	if err != nil {
+		return
+	}
+	n.trueAt, n.unlisted = n.askedAt, nil
+	for _, e := range entries {
+		if s.view.byInstance[e.Instance] != nil {
+			continue
+		}
+		info, ok := roster.Decode(e.Record)
+		if ok && info.Role == roster.Stage && info.Model == s.fingerprint && info.Protocol == link.Protocol && s.view.alike(info) {
+			n.unlisted = append(n.unlisted, stranger{e.Record, info})
+		}
+	}
+	s.searchesDue = now
+	s.tickBy(now, now)
+}
+
+// awaitsNews reports whether a stage may have a live holder that a search cannot ask yet.
+func (s *Gateway) awaitsNews(pending *search, stage int, now clock.Time) bool {
+	n := &s.news
+	if now-pending.since >= NewsPatience {
+		return false
+	}
+	lags := slices.ContainsFunc(n.unlisted, func(u stranger) bool { return u.info.Stage == stage && s.view.byInstance[u.record.Instance] == nil })
+	unread := n.trueAt < pending.since && (now < pending.until || !s.accountsFor(pending, stage))
+	if (lags || unread) && !n.reading && n.reads.Take(now) { // also to see if the one that is awaited has left
+		n.reading, n.askedAt = true, now
+		s.config.ReadDirectory()
+	}
+	return lags || unread || slices.ContainsFunc(s.fleet.Column(stage), func(h *health.Holder) bool { return listingOf(peerOf(h)).expected(now) })
+}
+
+// accountsFor reports whether a stage's state has been found, or seems lost with its holder. The directory then gets
+// no longer to answer than a holder does, since it may have lost its leader with the same machine.
+func (s *Gateway) accountsFor(pending *search, stage int) bool {
+	if best := pending.best[stage]; best.Length > 0 && best.Role == wire.Current {
+		return true
+	}
+	h, _ := s.earlierHolders(pending.generation.Earlier(), stage)
+	return h != nil && h.Verdict >= health.Suspect && !h.Leaving
+}

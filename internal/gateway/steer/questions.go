@@ -1,0 +1,159 @@
+package steer
+
+import (
+	"slices"
+	"time"
+
+	"fernhollow.example/baton/internal/base/budget"
+	"fernhollow.example/baton/internal/gateway/health"
+	"fernhollow.example/baton/internal/gateway/owner"
+	"fernhollow.example/baton/internal/sys/clock"
+	"fernhollow.example/baton/internal/wire"
+)
+
+// This file puts the questions of all searches to a stage's holders together.
+//
+// A lost gateway's resumes come by the thousand, and a message for each of them and each holder would stall this
+// one too. So questions are numbered, a holder gets all that it has not had at once, and it answers with the last
+// number. What is waited for is then a number for each holder, however many searches there are.
+
+// Holders are sent askBurst messages, and then one in each askEvery. Questions wait for that, and gather.
+const askBurst, askEvery = 4096, 200 * time.Microsecond
+
+// question is a search's, to the holders of one stage.
+type question struct {
+	search *search // nil once it is withdrawn
+	number uint64
+}
+
+// questions has at most one that is not withdrawn for each generation and stage.
+type questions struct {
+	budget budget.Budget
+	stages []stageQuestions
+}
+
+type stageQuestions struct {
+	list       []*question // in order
+	last, sent uint64
+	due        bool // some holder has not had them all
+	// All holders that may answer have done so up to byAll.
+	byAll uint64
+}
+
+func mayAnswer(h *health.Holder) bool { return h.Verdict <= health.Suspect && !h.Link.Revoked() }
+
+// ask has a search's question put to each holder of a stage once, as soon as that may answer.
+func (s *Gateway) ask(pending *search, stage int) {
+	if q := &s.questions.stages[stage]; pending.asked[stage] == nil {
+		q.last++
+		pending.asked[stage] = &question{pending, q.last}
+		q.list, q.due = append(q.list, pending.asked[stage]), true
+	}
+}
+
+func (pending *search) withdraw() {
+	for _, q := range pending.asked {
+		if q != nil {
+			q.search = nil
+		}
+	}
+	clear(pending.asked)
+}
+
+// awaitsAnswers waits for suspects too. One that is back within a permit has lost nothing, and may have got furthest.
+func (s *Gateway) awaitsAnswers(pending *search, now clock.Time) bool {
+	for stage, own := range pending.asked {
+		q := &s.questions.stages[stage]
+		if own != nil && (own.number > q.sent || own.number > q.byAll && now < pending.until) {
+			return true
+		}
+	}
+	return false
+}
+
+// sendQuestions sends those of all stages or of none, since most searches need them all.
+func (s *Gateway) sendQuestions(now clock.Time) {
+	holders, due := 0, false
+	for stage := range s.questions.stages {
+		if s.questions.stages[stage].due {
+			holders, due = holders+len(s.fleet.Column(stage)), true
+		}
+	}
+	if !due || !s.questions.budget.TakeAll(min(holders, askBurst), now) {
+		return
+	}
+	for stage := range s.questions.stages {
+		if q := &s.questions.stages[stage]; q.due {
+			q.sent, q.due = q.last, false
+			s.askHolders(stage, now)
+			s.countAnswers(stage, now)
+		}
+	}
+}
+
+func (s *Gateway) askHolders(stage int, now clock.Time) {
+	q := &s.questions.stages[stage]
+	q.list = slices.DeleteFunc(q.list, func(q *question) bool { return q.search == nil })
+	generations := make([]*owner.Generation, 0, min(len(q.list), wire.MaxQuestions))
+	for _, h := range s.fleet.Column(stage) {
+		l, from := listingOf(peerOf(h)), len(q.list)
+		for from > 0 && q.list[from-1].number > l.asked && mayAnswer(h) {
+			from--
+		}
+		until := now + 2*s.health.Permit(h)
+		for some := range slices.Chunk(q.list[from:], wire.MaxQuestions) {
+			generations = generations[:0]
+			for _, one := range some {
+				generations = append(generations, one.search.generation)
+				one.search.until, l.asked = max(one.search.until, until), one.number
+			}
+			s.Locate(generations, &l.peer, l.asked, now)
+		}
+	}
+}
+
+// countAnswers sees how far a stage's holders have answered, and has the searches go on that waited for that.
+func (s *Gateway) countAnswers(stage int, now clock.Time) {
+	q := &s.questions.stages[stage]
+	if len(q.list) == 0 {
+		return
+	}
+	wasByAll := q.byAll
+	q.byAll = q.sent
+	for _, h := range s.fleet.Column(stage) {
+		l := listingOf(peerOf(h))
+		if !mayAnswer(h) {
+			l.answered = l.asked
+			continue
+		}
+		q.due = q.due || l.asked < q.list[len(q.list)-1].number
+		q.byAll = min(q.byAll, l.answered)
+	}
+	if q.byAll <= wasByAll {
+		return
+	}
+	for _, one := range q.list {
+		news := one.number > wasByAll && one.number <= q.byAll
+		if news && one.search != nil && !s.awaitsAnswers(one.search, now) {
+			s.noteChange(one.search.generation)
+		}
+	}
+}
+
+// tendQuestions is for holders that have fallen silent or come back.
+func (s *Gateway) tendQuestions(now clock.Time) {
+	for stage := range s.questions.stages {
+		q := &s.questions.stages[stage]
+		q.list = slices.DeleteFunc(q.list, func(q *question) bool { return q.search == nil })
+		s.countAnswers(stage, now)
+	}
+}
+
+func (s *Gateway) takeLocated(p *owner.Peer, m *wire.Located, now clock.Time) {
+	for i := range m.Answers {
+		s.takeAnswer(p, &m.Answers[i], now)
+	}
+	l := listingOf(p)
+	l.answered = max(l.answered, min(m.Number, l.asked))
+	s.countAnswers(p.Stage, now)
+}

@@ -1,0 +1,140 @@
+package steer
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+
+	"fernhollow.example/baton/internal/gateway/owner"
+	"fernhollow.example/baton/internal/sys/clock"
+	"fernhollow.example/baton/internal/wire"
+)
+
+// This file looks for the state of a resume that has moved since its cursor was sent. Without it, the
+// steps that ran meanwhile would run again.
+
+// search is the questions of one generation, on one route.
+type search struct {
+	generation *owner.Generation
+	// lost has the stages whose first holder has declined or gone, and best the best answer so far for each stage.
+	lost  map[int]bool
+	best  map[int]located
+	asked []*question // by stage, or nil
+	// since is when it took on its latest stage, and until when the last to be asked has had its time.
+	since, until clock.Time
+}
+
+type located struct {
+	wire.Answer
+	at *owner.Peer
+}
+
+// seek reports whether a resume looks for its state. It asks every holder at first, and those of a stage again if that
+// is lost later, before its state was found. It goes on when all have answered, or have had a permit's time to. For a
+// lost stage, that includes those that the gateway has yet to hear of: see news.go.
+func (s *Gateway) seek(g *owner.Generation, now clock.Time) bool {
+	if g.Routed() && g.Asking() {
+		s.searchOf(g)
+	}
+	for stage := 0; stage < s.config.Spec.Stages && g.Routed(); stage++ {
+		if g.Seeks(stage) && g.Current(stage).Lost() {
+			s.beginSearch(g, stage, now)
+		}
+	}
+	pending := s.searches[g.ID()]
+	if pending == nil {
+		return false
+	}
+	awaitsNews := false
+	for stage := range s.config.Spec.Stages {
+		if pending.lost[stage] || g.Asking() {
+			s.ask(pending, stage)
+		}
+		awaitsNews = pending.lost[stage] && s.awaitsNews(pending, stage, now) || awaitsNews
+	}
+	if awaitsNews || s.awaitsAnswers(pending, now) {
+		return true
+	}
+	s.endSearch(g)
+	found := pending.found()
+	if len(found) == 0 {
+		s.Settle(g)
+		return false
+	}
+	for stage := range pending.lost {
+		s.noteUnreached(g, stage)
+	}
+	s.Recall(g, found, now) // which does nothing if a late answer has brought the state after all
+	return true
+}
+
+// found has the best holder, or nil, for each stage that is lost, or that has run more steps elsewhere.
+func (pending *search) found() map[int]*owner.Peer {
+	g, found := pending.generation, map[int]*owner.Peer{}
+	for stage := range pending.lost {
+		found[stage] = pending.best[stage].at
+	}
+	for stage, best := range pending.best {
+		if !g.Seeks(stage) && best.Role == wire.Current && best.Length > g.Inherited(stage) {
+			found[stage] = best.at
+		}
+	}
+	return found
+}
+
+func (s *Gateway) searchOf(g *owner.Generation) *search {
+	if s.searches[g.ID()] == nil {
+		s.searches[g.ID()] = &search{generation: g, lost: map[int]bool{}, best: map[int]located{}, asked: make([]*question, s.config.Spec.Stages)}
+	}
+	return s.searches[g.ID()]
+}
+
+func (s *Gateway) beginSearch(g *owner.Generation, stage int, now clock.Time) {
+	if pending := s.searchOf(g); !pending.lost[stage] {
+		pending.lost[stage], pending.since, pending.until = true, now, max(pending.until, now+2*s.config.Permit)
+	}
+}
+
+func (s *Gateway) endSearch(g *owner.Generation) {
+	if pending := s.searches[g.ID()]; pending != nil {
+		pending.withdraw()
+		delete(s.searches, g.ID())
+	}
+}
+
+// tendSearches has those look again that may wait for a time or for news. A late gateway looks far more often than it could do that.
+func (s *Gateway) tendSearches(now clock.Time) {
+	s.tendQuestions(now)
+	if len(s.searches) == 0 || now < s.searchesDue {
+		return
+	}
+	s.searchesDue = now + tickEvery
+	for _, id := range slices.Sorted(maps.Keys(s.searches)) {
+		if pending := s.searches[id]; len(pending.lost) > 0 || !s.awaitsAnswers(pending, now) {
+			s.noteChange(pending.generation)
+		}
+	}
+}
+
+func (s *Gateway) takeAnswer(p *owner.Peer, m *wire.Answer, now clock.Time) {
+	pending := s.searches[m.Generation]
+	if pending == nil {
+		return
+	}
+	switch g := pending.generation; {
+	case m.Superseded:
+		s.Cancel(g, owner.ErrSuperseded, now)
+	case m.Rank > g.Rank(): // another resume may be about to bind where this one has looked
+		g.Outrank(m.Rank)
+		pending.withdraw()
+		s.noteChange(g)
+	case m.Rank < g.Rank(): // it has been asked again
+	case m.Length > 0:
+		if m.Role == wire.Copying && m.Length > s.stagePlan(g, p.Stage).standby.length {
+			s.stagePlan(g, p.Stage).standby = foundCopy{holderOf(p), m.Length}
+		}
+		if best := pending.best[p.Stage]; best.Length == 0 || cmp.Or(cmp.Compare(best.Role, m.Role), m.Length-best.Length) > 0 {
+			pending.best[p.Stage] = located{*m, p}
+		}
+	}
+}

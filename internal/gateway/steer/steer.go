@@ -1,0 +1,321 @@
+// Package steer is the policy half of a gateway. It compares the route that each generation should
+// have with the one that it has, and calls the owner's verbs to close the gap. Package health says
+// who is at fault, and placement where things go. It says which copies are wanted, and
+// leaves it to the stages when their bytes are sent.
+//
+// Nothing here can break a promise of safety: the simulator calls the verbs at random to show that.
+package steer
+
+import (
+	"log/slog"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"fernhollow.example/baton/endpoint/link"
+	"fernhollow.example/baton/internal/base/budget"
+	"fernhollow.example/baton/internal/base/running"
+	"fernhollow.example/baton/internal/gateway/health"
+	"fernhollow.example/baton/internal/gateway/owner"
+	"fernhollow.example/baton/internal/gateway/placement"
+	"fernhollow.example/baton/internal/roster"
+	"fernhollow.example/baton/internal/sys/clock"
+	"fernhollow.example/baton/internal/verify/audit"
+	"fernhollow.example/baton/internal/wire"
+	"fernhollow.example/baton/model"
+)
+
+// DefaultPermit is the usual Config.Permit.
+const DefaultPermit = 120 * time.Millisecond
+
+const (
+	// The gateway looks at its holders every tickEvery while it has generations, every lateTickEvery
+	// while an answer is late, and otherwise every idleTickEvery.
+	tickEvery     = 20 * time.Millisecond
+	lateTickEvery = 5 * time.Millisecond
+	idleTickEvery = 500 * time.Millisecond
+	// longestRest is the most that a slow look delays the next. Links take a longer gap for a sleep.
+	longestRest = 100 * time.Millisecond
+)
+
+// Config sets a gateway up.
+type Config struct {
+	Spec model.Spec
+	// Permit is the length of a permit on a quiet link.
+	Permit         time.Duration
+	Standby        placement.Standby
+	MaxGenerations int
+	Random         *rand.Rand
+	// ReadDirectory starts a fresh read of the stages' names, and must not block. [Gateway.TakeDirectory] follows, even if it fails.
+	ReadDirectory func()
+	// WhyUnreachable gives the cause of the latest failed dial of an address, or "". It may be nil.
+	WhyUnreachable func(address string) string
+	// DeliveryWait is how long tokens wait to be sent to clients. It may be nil.
+	DeliveryWait func() time.Duration
+	// Audit may be nil.
+	Audit  audit.Recorder
+	Logger *slog.Logger
+}
+
+// Gateway is a gateway's whole state machine. It is not safe for concurrent use.
+type Gateway struct {
+	*owner.Owner
+
+	config      Config
+	fingerprint string
+	links       *link.Table
+	health      *health.Detector
+	fleet       *placement.Fleet
+	prefixes    placement.Prefixes
+	running     running.Prompts[*owner.Generation]
+	keeping     keeping
+
+	view      view
+	news      news
+	admission admission
+	charges   charges
+	losses    losses
+	sentAway  map[departure]clock.Time
+	searches  map[uint64]*search // by generation
+	questions questions
+
+	changed          []*owner.Generation
+	linkLines        []*linkLine
+	round            round
+	tickedAt, tickAt clock.Time
+	surveyedAt       clock.Time
+	searchesDue      clock.Time
+	restUntil        clock.Time // see Ticked
+	exposed          int
+	visits           int
+}
+
+// round is one pass over all generations.
+type round struct {
+	began   clock.Time
+	next    int
+	exposed int
+}
+
+// New returns a gateway, which does nothing until Start.
+func New(config Config) *Gateway {
+	s := &Gateway{
+		config: config, fingerprint: roster.Fingerprint(config.Spec), fleet: placement.NewFleet(config.Spec, config.Random),
+		health: health.New(health.Config{
+			Permit: config.Permit, Stages: config.Spec.Stages, StepDelay: config.Spec.StepDelay, Random: config.Random, Logger: config.Logger,
+		}),
+		charges: charges{byRequest: map[wire.Key]*charged{}, forSilence: budget.New(2*config.Spec.Stages, 2*time.Second)},
+		view:    view{byName: map[string]*listing{}, byInstance: map[uint64]*listing{}}, admission: newAdmission(config.Spec),
+		sentAway: map[departure]clock.Time{}, searches: map[uint64]*search{},
+		questions: questions{budget.New(askBurst, askEvery), make([]stageQuestions, config.Spec.Stages)},
+		news:      news{reads: budget.New(readBurst, readEvery)},
+	}
+	s.Owner = owner.New(owner.Config{Spec: config.Spec, Policy: policy{s}, Random: config.Random, Audit: config.Audit, Logger: config.Logger})
+	return s
+}
+
+// Start gives the gateway the links of a new instance. Generations that outlived the last one go on
+// as a client's resume would: under new ids, from the state that stages still hold.
+func (s *Gateway) Start(links *link.Table) {
+	s.links, s.tickAt = links, 0
+	s.Owner.Start(links)
+	s.health.Start(links)
+}
+
+// Name is the name that the gateway holds, if any.
+func (s *Gateway) Name() string { return s.links.Identity().Name }
+
+// Tick does what has come due. Call it after every event, and at Deadline.
+func (s *Gateway) Tick(now clock.Time) {
+	due := now >= s.lookAt()
+	if due {
+		s.lookAtHolders(now)
+	}
+	s.Owner.Tick(now)
+	s.serveLinkLines(now)
+	if due {
+		s.reconcileSome(now)
+	}
+	// The longest orphans choose their heirs first, so that the short ones can even the rest out.
+	slices.SortStableFunc(s.changed, func(a, b *owner.Generation) int { return b.Length() - a.Length() })
+	for i := 0; i < len(s.changed); i++ { //nolint:intrange // reconciling one may add to the list
+		g := s.changed[i]
+		planOf(g).changed = false
+		s.reconcile(g, now)
+	}
+	clear(s.changed)
+	s.changed = s.changed[:0]
+	s.sendQuestions(now)
+	s.sendCharges(now)
+}
+
+// Deadline is the latest time for the next Tick.
+func (s *Gateway) Deadline() clock.Time { return min(s.lookAt(), s.Owner.Deadline()) }
+
+func (s *Gateway) lookAt() clock.Time { return max(s.tickAt, s.restUntil) }
+
+// Ticked tells how long a Tick took, so that looks at the holders leave most of the time to their answers.
+// Otherwise a look that outlasts its period would follow every message, and keep the gateway late.
+func (s *Gateway) Ticked(began, ended clock.Time) {
+	if s.tickedAt == began {
+		s.restUntil = ended + min(2*(ended-began), longestRest)
+	}
+}
+
+// lookAtHolders asks for the verdicts, and does what they call for.
+func (s *Gateway) lookAtHolders(now clock.Time) {
+	late := s.health.Judge(now)
+	if now-s.surveyedAt >= tickEvery { // it is the dearest part, and no late answer hangs on it
+		s.surveyedAt = now
+		s.fleet.Survey(now)
+	}
+	s.observeLoad(now)
+	s.sendAway(now)
+	s.followLeftCalls(now)
+	s.resendCharges(now)
+	s.tendSearches(now)
+	for _, l := range s.view.listed {
+		s.follow(l, now)
+	}
+	s.tickedAt = now
+	switch {
+	case late:
+		s.tickAt = now + lateTickEvery
+	case s.Live() > 0 || s.Name() == "":
+		s.tickAt = now + tickEvery
+	default:
+		s.tickAt = now + idleTickEvery
+	}
+}
+
+// follow carries out the advice on one holder.
+func (s *Gateway) follow(l *listing, now clock.Time) {
+	h, p := &l.Holder, &l.peer
+	if h.Poll && s.Name() != "" { // or else it waits for the name
+		h.Poll = false
+		s.Poll(p, now)
+	}
+	if h.Revoke {
+		s.Revoke(p, "it stopped answering")
+	}
+	if h.Verdict == health.Serving {
+		l.standing = standing{}
+		return
+	}
+	if h.HeardAt > l.advisedAt && h.Verdict <= health.Broken {
+		l.advisedAt = h.HeardAt
+		s.advise(l, now)
+	}
+	// When many are late together no work moves, and going through it all would only keep the gateway late.
+	if h.Verdict == health.Suspect && !s.health.Trusted() && !p.Revoked() {
+		l.standing = standing{}
+		return
+	}
+	// While an answer is late the gateway looks far more often than it could reconcile all this work.
+	if seen := (standing{h.Verdict, p.Revoked(), s.health.Trusted()}); seen != l.standing || now-l.reconciledAt >= tickEvery {
+		l.standing, l.reconciledAt = seen, now
+		for _, b := range p.Bindings() {
+			s.noteChange(b.Generation())
+		}
+	}
+}
+
+// standing is what decides the fate of a troubled holder's work.
+type standing struct {
+	verdict          health.Verdict
+	revoked, trusted bool
+}
+
+// advise answers a report that calls for more than a permit.
+func (s *Gateway) advise(l *listing, now clock.Time) {
+	h := &l.Holder
+	if !h.Report.Draining {
+		return
+	}
+	if target := s.fleet.CacheTarget(h); target != nil {
+		s.Advise(&l.peer, &wire.SendCache{To: peerOf(target).Address}, now)
+	}
+}
+
+// reconcileSome visits the generations that are due, so that each round is spread over owner.RoundTime.
+func (s *Gateway) reconcileSome(now clock.Time) {
+	r := &s.round
+	for due := int(int64(s.Live()) * int64(min(now-r.began+tickEvery, owner.RoundTime)) / int64(owner.RoundTime)); r.next < min(due, s.Live()); r.next++ {
+		g := s.Generation(r.next)
+		s.review(g, now)
+		s.reconcile(g, now)
+		if s.isExposed(g, now) {
+			r.exposed++
+		}
+	}
+	if now-r.began >= owner.RoundTime {
+		s.exposed, *r = r.exposed, round{began: now}
+	}
+}
+
+func (s *Gateway) noteChange(g *owner.Generation) {
+	if plan := planOf(g); !plan.changed {
+		plan.changed, s.changed = true, append(s.changed, g)
+	}
+}
+
+// policy is the gateway as its owner sees it.
+type policy struct{ *Gateway }
+
+func (s policy) Terms(p *owner.Peer) owner.Terms {
+	l := listingOf(p)
+	permit := s.health.Permit(&l.Holder)
+	return owner.Terms{Permit: permit, ReportEvery: health.ReportEvery(permit), CopyLag: l.allowance, Refusing: s.admission.overload() == 1}
+}
+
+func (s policy) Heard(p *owner.Peer, message wire.Message, now clock.Time) {
+	l := listingOf(p)
+	switch m := message.(type) {
+	case *wire.Report:
+		before := l.Verdict
+		s.health.Heard(&l.Holder, m, now)
+		l.noteCall(m.Running, now)
+		s.fleet.ShareCost(&l.Holder)
+		l.allowance = s.fleet.Allowance(&l.Holder)
+		if l.Verdict != before {
+			s.tickBy(s.tickedAt+lateTickEvery, now)
+		}
+	case *wire.Kept:
+		if len(m.Holders) == s.config.Spec.Stages {
+			s.prefixes.Add(m, now)
+		}
+	case *wire.Charge:
+		s.takeCharge(m, now)
+	case *wire.Located:
+		s.takeLocated(p, m, now)
+	}
+}
+
+func (s *Gateway) tickBy(at, now clock.Time) { s.tickAt = min(s.tickAt, max(at, now)) }
+
+func (s policy) Closed(p *owner.Peer, why link.Reason, now clock.Time) {
+	s.health.Closed(holderOf(p), why, now)
+	s.tickBy(s.tickedAt+time.Millisecond, now)
+}
+
+func (s policy) Evicted(p *owner.Peer, now clock.Time) {
+	s.health.Evicted(holderOf(p), now)
+	s.followLeftCalls(now) // before any heir is chosen, since this may have been a request's last try
+}
+
+func (s policy) Changed(g *owner.Generation) { s.noteChange(g) }
+
+func (s policy) Ended(g *owner.Generation, err error, _ clock.Time) {
+	plan := planOf(g)
+	plan.setHome(nil)
+	s.running.Remove(g, plan.indexed)
+	s.admission.ended(plan, g.Length(), err)
+}
+
+// Visits is how often the gateway has gone through a generation's route, which is most of its policy's work.
+func (s *Gateway) Visits() int { return s.visits }
+
+// Settled reports whether every listed holder has answered.
+func (s *Gateway) Settled() bool {
+	return !slices.ContainsFunc(s.view.listed, func(l *listing) bool { return l.HeardAt == 0 && l.Verdict != health.Gone })
+}

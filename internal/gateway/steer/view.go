@@ -1,0 +1,235 @@
+package steer
+
+import (
+	"cmp"
+	"math"
+	"slices"
+	"time"
+
+	"fernhollow.example/baton/directory"
+	"fernhollow.example/baton/endpoint/link"
+	"fernhollow.example/baton/internal/gateway/health"
+	"fernhollow.example/baton/internal/gateway/owner"
+	"fernhollow.example/baton/internal/gateway/placement"
+	"fernhollow.example/baton/internal/roster"
+	"fernhollow.example/baton/internal/sys/clock"
+)
+
+// view is the gateway's copy of the directory.
+type view struct {
+	byName     map[string]*listing // a holder has two names while it takes one over
+	byInstance map[uint64]*listing
+	listed     []*listing
+	gateways   []string // sorted
+	// strangers are not listed, since they may have other weights than a stage that is.
+	strangers []stranger
+}
+
+// listing is one stage process: the owner's promises to it, and the policy's opinion of it.
+type listing struct {
+	health.Holder
+	peer         owner.Peer
+	names        int
+	info         roster.Info
+	allowance    int // see placement.Fleet.Allowance
+	advisedAt    clock.Time
+	listedAt     clock.Time
+	heldSince    clock.Time // see drainWait
+	relievedAt   clock.Time // see stalledWait
+	standing     standing   // when its work was last reconciled, at reconciledAt
+	reconciledAt clock.Time
+	longCall     time.Duration // see noteCall
+	longCallAt   clock.Time
+	// It has been sent its stage's questions up to asked, and is no longer waited for up to answered.
+	asked, answered uint64
+}
+
+func listingOf(p *owner.Peer) *listing {
+	l, _ := p.User.(*listing)
+	return l
+}
+
+func holderOf(p *owner.Peer) *health.Holder { return &listingOf(p).Holder }
+
+func peerOf(h *health.Holder) *owner.Peer {
+	p, _ := h.Link.(*owner.Peer)
+	return p
+}
+
+// Apply takes changes from the directory.
+func (s *Gateway) Apply(changes []directory.Change, now clock.Time) {
+	v := &s.view
+	for _, change := range changes {
+		if old := v.byName[change.Name]; old != nil {
+			old.names--
+			delete(v.byName, change.Name)
+		}
+		v.strangers = slices.DeleteFunc(v.strangers, func(s stranger) bool { return s.record.Name == change.Name })
+		at, found := slices.BinarySearch(v.gateways, change.Name)
+		if found {
+			v.gateways = slices.Delete(v.gateways, at, at+1)
+		}
+		info, ok := roster.Decode(change.Record)
+		switch {
+		case change.Gone || !ok:
+		case info.Model != s.fingerprint || info.Protocol != link.Protocol:
+			s.config.Logger.Warn("not using a node with other model settings or another protocol version",
+				"name", change.Name, "model", info.Model, "want_model", s.fingerprint, "protocol", info.Protocol, "want_protocol", link.Protocol)
+		case info.Role == roster.Gateway:
+			v.gateways = slices.Insert(v.gateways, at, change.Name)
+			if change.Instance == s.links.Instance() {
+				s.health.Host = info.Host
+			}
+		case info.Stage >= 0 && info.Stage < s.config.Spec.Stages:
+			s.listIfAlike(change.Record, info, now)
+		}
+	}
+	s.listStrangers(now)
+	var holders []*health.Holder
+	v.listed = slices.DeleteFunc(v.listed, func(l *listing) bool {
+		l.Delisted = l.names == 0
+		if l.Delisted {
+			l.Verdict = health.Gone
+			s.losses.noteDelisted(&l.Holder)
+			delete(v.byInstance, l.Instance)
+			s.Forget(&l.peer, "its lease ended")
+			for _, b := range l.peer.Bindings() {
+				s.noteChange(b.Generation())
+			}
+		} else {
+			holders = append(holders, &l.Holder)
+		}
+		return l.Delisted
+	})
+	s.health.Set(holders)
+	rank, _ := slices.BinarySearch(v.gateways, s.Name())
+	s.fleet.Set(holders, s.health.Machines(), rank, max(len(v.gateways), rank+1))
+	s.tickBy(now, now)
+}
+
+func (s *Gateway) list(record directory.Record, info roster.Info, now clock.Time) {
+	v := &s.view
+	l := v.byInstance[record.Instance]
+	if l == nil {
+		l = &listing{allowance: math.MaxInt32, listedAt: now, info: info}
+		l.peer = owner.Peer{User: l, Stage: info.Stage, Build: info.Build()}
+		l.Holder = health.Holder{
+			Link: &l.peer, Instance: record.Instance, Replica: info.Replica, Stage: info.Stage, Host: info.Host, Zone: info.Zone,
+			Verdict: health.Unreachable,
+		}
+		v.byInstance[l.Instance], v.listed = l, append(v.listed, l)
+	}
+	// A holder with two names goes by the public one, which is the shorter.
+	if l.names == 0 || len(record.Name) <= len(l.Name) {
+		l.peer.Address, l.Name = link.PeerOf(record), record.Name
+	}
+	l.names++
+	l.Leaving = l.Leaving || info.Draining
+	v.byName[record.Name] = l
+}
+
+// Peers returns the owner's end of every listed holder.
+func (s *Gateway) Peers() (peers []*owner.Peer) {
+	for _, l := range s.view.listed {
+		peers = append(peers, &l.peer)
+	}
+	return peers
+}
+
+// HolderView is the gateway's opinion of one stage process.
+type HolderView struct {
+	Name           string
+	Epoch          uint64
+	Replica, Stage int
+	Host           string
+	// State is serving, slow, draining, suspect, unreachable, broken or gone, and Reason says why.
+	State, Reason string
+	// Live counts the generations of all gateways, and Bound this one's.
+	Live, Bound int
+	// Permit is the present length of the holder's permits, or 0 if there is no link.
+	Permit time.Duration
+}
+
+// FirstAnswerTime is how long a new holder may take to answer before it is shown as unreachable.
+const FirstAnswerTime = time.Second
+
+// Expects reports whether some holder was listed within FirstAnswerTime, and has yet to answer.
+func (s *Gateway) Expects(now clock.Time) bool {
+	return slices.ContainsFunc(s.view.listed, func(l *listing) bool { return l.expected(now) })
+}
+
+func (l *listing) expected(now clock.Time) bool {
+	return l.HeardAt == 0 && l.Verdict != health.Gone && now-l.listedAt < FirstAnswerTime
+}
+
+// Holders returns a view of each holder, by replica and stage.
+func (s *Gateway) Holders() []HolderView {
+	views := make([]HolderView, 0, len(s.view.listed))
+	for _, l := range s.view.listed {
+		view := HolderView{
+			Name: l.Name, Epoch: l.peer.Address.Epoch.Number, Replica: l.Replica, Stage: l.Stage, Host: l.Host,
+			State: l.Verdict.String(), Reason: l.Reason, Live: placement.Live(&l.Holder), Bound: l.peer.Running(),
+		}
+		if l.Verdict == health.Unreachable && s.config.WhyUnreachable != nil {
+			view.Reason = cmp.Or(s.config.WhyUnreachable(l.peer.Address.Address), view.Reason)
+		}
+		if l.Verdict == health.Unreachable && l.HeardAt == 0 && s.tickedAt-l.listedAt < FirstAnswerTime {
+			view.State, view.Reason = health.Suspect.String(), "it has not answered yet"
+		}
+		if l.peer.Session() != nil {
+			view.Permit = s.health.Permit(&l.Holder)
+		}
+		views = append(views, view)
+	}
+	slices.SortFunc(views, func(a, b HolderView) int {
+		return cmp.Or(a.Replica-b.Replica, a.Stage-b.Stage, cmp.Compare(a.Name, b.Name))
+	})
+	return views
+}
+
+// StepTime is how long a holder says that a step has lately taken, with its wait for the model. It is 0 if unknown.
+// One long call counts if it was heard of since some time.
+func (s *Gateway) StepTime(name string, since clock.Time) time.Duration {
+	l := cmp.Or(s.view.byName[name], s.view.byName[roster.PublicName(name)])
+	if l == nil {
+		return 0
+	}
+	step := max(l.Report.Running, l.Report.RecentTime, l.Report.Lag)
+	if l.longCallAt >= since {
+		return max(step, l.longCall)
+	}
+	return step
+}
+
+// noteCall keeps a call for as long again as it ran, since the report after it may come before its token.
+func (l *listing) noteCall(running time.Duration, now clock.Time) {
+	if running >= l.longCall || now-l.longCallAt > l.longCall {
+		l.longCall, l.longCallAt = running, now
+	}
+}
+
+// Stats are a gateway's gauges and counters.
+type Stats struct {
+	// Live counts generations. Exposed ones should have a standby for some stage and lack it.
+	Live, Exposed                          int
+	Accepted, Completed, Cancelled, Failed uint64
+	RefusedNoStage, RefusedOverloaded      uint64
+	Tokens                                 uint64
+	// Fenced to Evictions are as in owner.Counts.
+	Fenced                          uint64
+	Failovers, Handovers, Evictions uint64
+	Suspicions, Complaints          uint64
+	// ReplicasNeeded is this gateway's part of the replicas that the demand needs, refused demand included.
+	ReplicasNeeded float64
+}
+
+// Stats returns the present figures.
+func (s *Gateway) Stats() Stats {
+	c, a := s.Counts(), &s.admission
+	return Stats{
+		Live: s.Live(), Exposed: min(s.exposed, s.Live()), Accepted: a.accepted, Completed: c.Completed, Cancelled: c.Cancelled, Failed: c.Failed,
+		RefusedNoStage: a.refusedNoStage, RefusedOverloaded: a.refusedOverloaded, Tokens: c.Tokens, Fenced: c.Fenced,
+		Failovers: c.Failovers, Handovers: c.Handovers, Evictions: c.Evictions,
+		Suspicions: s.health.Suspicions, Complaints: s.health.DeadLinks, ReplicasNeeded: s.replicasNeeded(),
+	}
+}

@@ -1,0 +1,71 @@
+package steer
+
+import (
+	"fernhollow.example/baton/internal/gateway/health"
+	"fernhollow.example/baton/internal/gateway/owner"
+	"fernhollow.example/baton/internal/gateway/placement"
+	"fernhollow.example/baton/internal/sys/clock"
+	"fernhollow.example/baton/internal/wire"
+)
+
+// This file finds the holders that need not compute all of a request.
+
+// findWarm looks for the state of the request's earlier self, or else for a prefix that is stored or running.
+func (s *Gateway) findWarm(request *placement.Request, earlier owner.Whereabouts, keys []wire.Key, now clock.Time) {
+	stages := s.config.Spec.Stages
+	if earlier.Generation != 0 {
+		request.Warm, request.Stored = make([]*health.Holder, stages), request.Known-1
+		request.Unproven = !request.Accepted
+		for stage := range stages {
+			// A crowd of resumes makes a gateway late itself, so a suspect is tried. A wrong guess costs
+			// one permit, where giving up the holder's state may cost a rebuild.
+			holder, standby := s.earlierHolders(earlier, stage)
+			switch {
+			case holder != nil && holder.Verdict <= health.Suspect && !holder.Link.Revoked():
+				request.Warm[stage] = holder
+			case standby != nil && standby.Verdict <= health.Draining:
+				request.Warm[stage] = standby
+			}
+		}
+		return
+	}
+	size := wire.ChunkPositions(s.config.Spec)
+	keys = keys[:min(len(keys), (request.Known-1)/size)]
+	latest, several := s.prefixes.Find(keys, size, now)
+	request.Stored, request.Common = latest.Positions, several
+	// Hints are too coarse to tell whether less than wire.HintEvery more is stored too.
+	if g, chunks := s.running.Longest(keys, s.lendable); chunks*size >= request.Saved()+wire.HintEvery {
+		request.Stored = chunks * size
+		for stage := range stages {
+			request.Warm = append(request.Warm, holderOf(g.Current(stage).Peer()))
+		}
+		return
+	}
+	for stage, bits := range latest.Holders {
+		request.Warm = append(request.Warm, s.fleet.Find(stage, bits))
+	}
+}
+
+// lendable is how many chunks of a generation's prompt all its holders have, and know by name. A copy has no names.
+func (s *Gateway) lendable(g *owner.Generation) int {
+	if !g.Routed() || g.Fresh() {
+		return 0
+	}
+	for stage := range s.config.Spec.Stages {
+		if b := g.Current(stage); !b.Serving() || b.Copied().Length > 0 {
+			return 0
+		}
+	}
+	return wire.MaxKeys
+}
+
+// earlierHolders returns where a stage's current binding and its standby were. Either may be nil.
+func (s *Gateway) earlierHolders(where owner.Whereabouts, stage int) (holder, standby *health.Holder) {
+	find := func(index int) *health.Holder {
+		if index >= len(where.Holders) {
+			return nil
+		}
+		return s.fleet.Find(stage, where.Holders[index])
+	}
+	return find(stage), find(s.config.Spec.Stages + stage)
+}

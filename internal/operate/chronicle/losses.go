@@ -1,0 +1,103 @@
+package chronicle
+
+import (
+	"math"
+	"time"
+
+	"fernhollow.example/baton"
+	"fernhollow.example/baton/internal/roster"
+)
+
+// The directory tells of a loss only when the lease ends, which in an outage is much later, and it
+// knows no cause. This file dates and sorts losses by what the gateway saw first.
+
+// ailment is since when, and why, a holder has been of no use. Both are zero while it serves.
+type ailment struct {
+	term   uint64
+	reason string
+	since  time.Time
+}
+
+// Watch takes the gateway's present view of the stages.
+func (r *Recorder) Watch(holders []baton.HolderView, at time.Time) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.ailments == nil {
+		r.ailments = map[string]ailment{}
+	}
+	for _, holder := range holders {
+		name := roster.PublicName(holder.Name)
+		switch known, found := r.ailments[name]; holder.State {
+		case "serving", "slow":
+			r.ailments[name] = ailment{term: holder.Epoch}
+		case "gone", "unreachable", "broken":
+			if found && known.term == holder.Epoch && known.since.IsZero() {
+				r.ailments[name] = ailment{holder.Epoch, holder.Reason, at}
+				if holder.Reason == exited {
+					r.chronicle.noteExit(name, holder.Epoch, at)
+				}
+			}
+		}
+	}
+}
+
+// Loss records that a process is lost, as the directory told at a time. streams counts only for a gateway.
+func (r *Recorder) Loss(tenant Tenant, streams int, at time.Time) {
+	r.lose(tenant, Cost{Cut: streams}, at)
+}
+
+// Silence is Loss for a gateway that may only be frozen or cut off.
+func (r *Recorder) Silence(tenant Tenant, streams int, at time.Time) {
+	r.lose(tenant, Cost{Held: streams}, at)
+}
+
+func (r *Recorder) lose(tenant Tenant, cost Cost, at time.Time) {
+	subject := tenant.Subject
+	subject.Term = tenant.Epoch.Number
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if tenant.Role != roster.Stage {
+		event := r.involve(GatewayLost, "", subject, at)
+		event.Cost.Cut, event.Cost.Held = event.Cost.Cut+cost.Cut, event.Cost.Held+cost.Held
+		r.chronicle.excuseIfSucceeded(tenant, at)
+		return
+	}
+	first := r.ailments[tenant.Name]
+	// One that went on renewing its lease long after it stopped answering has had a second failure.
+	if first.term != subject.Term || first.since.IsZero() || first.reason != exited && at.Sub(first.since) > leaseLag {
+		first = ailment{since: at}
+	}
+	r.involve(StageLost, first.reason, subject, first.since).heardAt = at
+	r.chronicle.excuseIfSucceeded(tenant, first.since)
+}
+
+// noteExit has an exit saved, in case this gateway does not live to see the lease end.
+func (c *Chronicle) noteExit(name string, term uint64, at time.Time) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if tenant, found := c.tenants[name]; found && tenant.value.Epoch.Number == term && !tenant.value.departed() {
+		tenant.value.ExitedAt = at.UnixMilli()
+		c.put(tenant.value)
+	}
+}
+
+// afterItsGateway completes an excerpt that was last saved at a time. Those that were there then
+// have gone since, unless the directory lists them, which Merge checks.
+func (e Excerpt) afterItsGateway(savedAt time.Time) Excerpt {
+	exits := Event{Kind: StageLost, Reason: exited, Began: math.MaxInt64}
+	for i, tenant := range e.Tenants {
+		if tenant.departed() {
+			continue
+		}
+		e.Tenants[i].GoneAt, e.Tenants[i].Unseen = savedAt.UnixMilli(), tenant.ExitedAt == 0
+		if tenant.ExitedAt != 0 && !tenant.Excused {
+			tenant.Term = tenant.Epoch.Number
+			exits.Subjects = append(exits.Subjects, tenant.Subject)
+			exits.Began, exits.Ended = min(exits.Began, tenant.ExitedAt), max(exits.Ended, tenant.ExitedAt)
+		}
+	}
+	if len(exits.Subjects) > 0 {
+		e.Events = append(e.Events, exits)
+	}
+	return e
+}

@@ -1,0 +1,162 @@
+package chronicle
+
+import (
+	"fmt"
+	"testing"
+
+	"fernhollow.example/baton"
+	"fernhollow.example/baton/directory"
+	"fernhollow.example/baton/internal/roster"
+	"fernhollow.example/baton/internal/verify/known"
+)
+
+const silent = "it stopped answering"
+
+func (g gateway) leaves(name string, epoch uint64, seconds float64) {
+	g.Recorder.Move(baton.Placement{Name: name, Epoch: epoch}, exited, at(seconds))
+}
+
+func (g gateway) finds(name string, epoch uint64, state, reason string, seconds float64) {
+	g.Watch([]baton.HolderView{{Name: name, Epoch: epoch, State: "serving"}}, at(seconds-0.2))
+	g.Watch([]baton.HolderView{{Name: name, Epoch: epoch, State: state, Reason: reason}}, at(seconds))
+}
+
+func TestTwoExitsASecondApartAreTwoIncidentsWithTheirOwnWaits(t *testing.T) {
+	g := newGateway(0)
+	for i, name := range []string{"a", "b"} {
+		g.leaves(name, uint64(i+1), float64(i))
+		g.finds(name, uint64(i+1), "gone", exited, float64(i)+0.1)
+	}
+	g.leaves("a", 1, 1.2)
+	g.Recovery(baton.Recovery{Moves: []baton.Move{{From: baton.Placement{Name: "b"}, Reason: exited, At: at(1)}}, Wait: at(3).Sub(origin)})
+	g.sees(2, gone("a"))
+	g.sees(2.5, gone("b"))
+	g.second(3, 0, 0)
+	g.expectIncidents(t, "Lost b on rack-1: it exited {moves:1,longestWait:3}", "Lost a on rack-1: it exited {moves:2}")
+}
+
+func TestAHostsIdleStagesShareTheIncidentOfItsBusyOnes(t *testing.T) {
+	g, other := newGateway(0), newGateway(1)
+	g.leaves("a", 1, 0)
+	other.leaves("b", 2, 0.01)
+	g.finds("a", 1, "gone", exited, 0.1)
+	g.finds("b", 2, "gone", exited, 0.3)
+	g.sees(1.4, gone("a"))
+	g.second(2, 0, 0)
+	g.sees(2.1, gone("b"))
+	g.second(3, 0, 0)
+	other.second(3, 0, 0)
+	g.hears(other)
+	g.expectIncidents(t, "Lost a and b on rack-1: it exited {moves:2}")
+}
+
+func TestALateMoveOffAFrozenHolderKeepsTheFirstCause(t *testing.T) {
+	g := newGateway(0)
+	g.finds("a", 1, "unreachable", silent, 1)
+	g.sees(2, gone("a"))
+	g.second(3, 0, 0)
+	g.leaves("a", 1, 29)
+	g.second(30, 0, 0)
+	g.expectIncidents(t, "Lost a on rack-1: it stopped answering {moves:1}")
+}
+
+func TestAGatewaysCrashIsOneIncidentHoweverLateItIsSeen(t *testing.T) {
+	early, late := newGateway(1), newGateway(2)
+	early.sees(0, gone("gateway/0"))
+	early.sees(0.5, claim("gateway/0", 9, false))
+	early.sees(1.5, gone("gateway/0"))
+	early.second(2, 0, 0)
+	late.sees(300, gone("gateway/0"))
+	late.second(301, 0, 0)
+	early.hears(late)
+	early.expectIncidents(t, "Lost gateway/0 on rack-1:  {cut:40}", "Lost gateway/0 on rack-1:  {cut:40}")
+}
+
+func TestAStageThatComesBackUnderAnotherNameIsNotMissing(t *testing.T) {
+	g, name := newGateway(0), func(replica int) string { return roster.StageName("m", replica, 0) }
+	g.sees(0, claim(name(0), 10, false), claim(name(1), 11, false))
+	g.sees(1, claim(name(2), 12, false)) // before any crash, so it stands in for nobody
+	g.finds(name(0), 10, "gone", exited, 2)
+	g.finds(name(1), 11, "gone", exited, 2)
+	g.sees(3, claim(name(3), 13, false))
+	g.sees(4, gone(name(0)), gone(name(1)))
+	g.expectMissing(t, name(1))
+}
+
+func TestWhatWentWhileNoGatewayRanMayHaveDrained(t *testing.T) {
+	dir, before, witness := t.TempDir(), newGateway(0), newGateway(1)
+	if err := before.save(dir, before.name); err != nil {
+		t.Fatal(err)
+	}
+	restart := func() gateway {
+		g := gateway{Chronicle: New()}
+		g.sees(0, claim("a", 1, false), claim("gateway/0", 9, false), claim("gateway/1", 4, false))
+		if err := g.load(dir, origin); err != nil {
+			t.Fatal(err)
+		}
+		return g
+	}
+	g := restart()
+	if missing := g.Missing(); len(missing) != 1 || !missing[0].Unseen {
+		t.Errorf("by its file alone, it misses %+v", missing)
+	}
+	witness.sees(1, gone("b"))
+	g.hears(witness)
+	if missing := g.Missing(); len(missing) != 1 || missing[0].Unseen {
+		t.Errorf("with a witness, it misses %+v", missing)
+	}
+	if err := ForgetProcesses(dir); err != nil {
+		t.Fatal(err)
+	}
+	restart().expectMissing(t)
+}
+
+func TestAnExitOutlivesAGatewayThatDiesBeforeTheLeaseEnds(t *testing.T) {
+	dir, before := t.TempDir(), newGateway(0)
+	before.sees(0, claim("b", 2, true))
+	before.finds("a", 1, "gone", exited, 1)
+	before.finds("b", 2, "gone", exited, 1) // it has drained
+	if err := before.save(dir, before.name); err != nil {
+		t.Fatal(err)
+	}
+	g := gateway{Chronicle: New(), name: "the restarted gateway"}
+	g.Apply([]directory.Change{claim("a", 8, false), claim("gateway/0", 9, false)}, origin)
+	if err := g.load(dir, origin); err != nil {
+		t.Fatal(err)
+	}
+	g.expectIncidents(t, "Lost a on rack-1:  {}")
+}
+
+func TestAStageThatDrainedAfterTheLastSaveIsNotMissing(t *testing.T) {
+	dir, before := t.TempDir(), newGateway(0)
+	if err := before.save(dir, before.name); err != nil {
+		t.Fatal(err)
+	}
+	g := gateway{Chronicle: New()}
+	g.sees(0, claim("a", 1, false), claim("gateway/0", 9, false), claim("gateway/1", 4, false))
+	verdict := g.load(dir, origin)
+	if verdict != nil {
+		t.Fatal(verdict)
+	}
+	if missing := g.Missing(); len(missing) > 0 {
+		verdict = fmt.Errorf("it misses %+v", missing)
+	}
+	known.Fails(t, "unseen-drain-is-missing", verdict)
+}
+
+func TestAProcessThatIsBackUnderAnotherNameIsNotMissing(t *testing.T) {
+	listening := func(name string, epoch uint64, url string) directory.Change {
+		change := claim(name, epoch, false)
+		change.Meta = roster.Info{Role: roster.Gateway, Host: "rack-1", URL: url}.Encode()
+		return change
+	}
+	g := newGateway(0)
+	g.sees(1, listening("gateway/2", 5, "http://a"), listening("gateway/3", 6, "http://b"), claim("m/r1/s0", 7, false))
+	g.sees(2, listening("gateway/4", 8, "http://a"))
+	g.sees(3, gone("gateway/2"), gone("gateway/3"), gone("m/r1/s0"))
+	g.expectMissing(t, "gateway/3", "m/r1/s0")
+	g.sees(60, claim("m/r0/s1", 9, false))
+	g.expectMissing(t, "gateway/3", "m/r1/s0")
+	g.sees(61, listening("gateway/5", 10, "http://b"), claim("m/r0/s0", 11, false))
+	g.expectMissing(t)
+}

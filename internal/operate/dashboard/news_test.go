@@ -1,0 +1,50 @@
+package dashboard
+
+import (
+	"log/slog"
+	"testing"
+	"time"
+
+	"fernhollow.example/baton"
+	"fernhollow.example/baton/directory"
+	"fernhollow.example/baton/directory/memory"
+	"fernhollow.example/baton/internal/operate/chronicle"
+	"fernhollow.example/baton/model/fake"
+	"fernhollow.example/baton/transport/tcp"
+)
+
+func TestAGatewayHearsFromThoseWithAPageAndBlamesNoneWithout(t *testing.T) {
+	model, err := fake.New(fake.Defaults())
+	if err != nil {
+		t.Fatal(err)
+	}
+	node := baton.Node{Directory: memory.New(time.Minute), Transport: tcp.New(tcp.Config{}), Logger: slog.New(slog.DiscardHandler)}
+	asker, teller := New(), New()
+	var gateways []*baton.Gateway
+	for index, onNews := range []func(string) ([]byte, error){asker.News, teller.News, nil} {
+		gateway, err := baton.StartGateway(t.Context(), baton.GatewayConfig{Node: node, Model: model, Index: index, OnNews: onNews})
+		if err != nil {
+			t.Fatal(err)
+		}
+		defer gateway.Close()
+		gateways = append(gateways, gateway)
+		record, _ := node.Directory.Lookup(t.Context(), gateway.Name())
+		asker.apply([]directory.Change{{Record: record}})
+	}
+	asker.config = Config{Gateway: gateways[0], Node: node}
+	teller.sampler.condition.Exposed = 7
+	teller.AddMove(baton.Move{At: time.Now(), From: baton.Placement{Name: "fake/r0/s0"}, Reason: "it exited"})
+	teller.recorder.Charge("gateway/1", chronicle.Interval{To: time.Now()})
+
+	conditions := asker.askAll(t.Context())
+	if told, bare := conditions["gateway/1"], conditions["gateway/2"]; told == nil || told.Exposed != 7 || bare == nil || !bare.Unknown {
+		t.Errorf("the gateway with a page is %+v, and the one without is %+v", told, bare)
+	}
+	if incidents := asker.chronicle.Incidents(10); len(incidents) != 1 || incidents[0].Title != "Failover from fake/r0/s0" {
+		t.Errorf("the incidents are %+v", incidents)
+	}
+	gateways[1].Close()
+	if told := asker.askAll(t.Context())["gateway/1"]; told != nil {
+		t.Errorf("a stopped gateway is %+v", told)
+	}
+}

@@ -1,0 +1,140 @@
+package dashboard
+
+import (
+	"cmp"
+	"context"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"fernhollow.example/baton"
+	"fernhollow.example/baton/internal/operate/chronicle"
+	"fernhollow.example/baton/internal/operate/status"
+	"fernhollow.example/baton/internal/roster"
+)
+
+const shownIncidents = 100
+
+// state is all that the page shows. web/types.d.ts mirrors it.
+type state struct {
+	Now     int64   `json:"now"`
+	Gateway string  `json:"gateway"`
+	Model   string  `json:"model"`
+	Stages  int     `json:"stages"`
+	Verdict verdict `json:"verdict"`
+
+	// Cluster has the missing processes too, as gone. It is Stale if the directory cannot be read.
+	Cluster status.Report `json:"cluster"`
+	Stale   bool          `json:"stale"`
+	// Missing are the names that can be dismissed.
+	Missing []string `json:"missing"`
+	// unseen are those of them that went while no gateway was watching.
+	unseen []string
+
+	Exposed         int                  `json:"exposed"`
+	TokensPerSecond uint64               `json:"tokensPerSecond"`
+	Seconds         []second             `json:"seconds"`
+	Incidents       []chronicle.Incident `json:"incidents"`
+}
+
+func (d *Dashboard) gather(ctx context.Context) state {
+	var conditions map[string]*condition
+	var asking sync.WaitGroup
+	asking.Go(func() { conditions = d.askAll(ctx) })
+	report, err := status.Read(ctx, d.config.Status)
+	asking.Wait()
+	if err != nil {
+		members := report.Directories
+		report = status.Of(nil, d.view.entries())
+		report.Directories = members
+	}
+
+	gateway := d.config.Gateway
+	s := state{
+		Now: time.Now().UnixMilli(), Gateway: gateway.Name(), Model: gateway.Spec().Name, Stages: gateway.Spec().Stages,
+		Cluster: report, Stale: err != nil, Missing: []string{}, Incidents: d.chronicle.Incidents(shownIncidents),
+	}
+	s.markExited(gateway.Holders())
+	s.addMissing(d.chronicle.Missing())
+	s.addConditions(conditions)
+	s.Verdict = judge(s, conditions)
+	return s
+}
+
+// markExited shows a crash a whole lease before the directory does.
+func (s *state) markExited(views []baton.HolderView) {
+	exited := map[string]uint64{}
+	for _, view := range views {
+		if view.State == string(status.Gone) {
+			exited[view.Name] = view.Epoch
+		}
+	}
+	for i := range s.Cluster.Endpoints {
+		row := &s.Cluster.Endpoints[i]
+		if epoch, found := exited[row.Name]; found && epoch == row.Epoch && row.State != status.Draining {
+			row.State, row.Reason, row.Live = status.Gone, "", 0
+		}
+	}
+}
+
+func (s *state) addMissing(missing []chronicle.Tenant) {
+	listed := map[string]bool{}
+	for _, row := range s.Cluster.All() {
+		listed[row.Name] = true
+	}
+	for _, tenant := range missing {
+		if listed[tenant.Name] {
+			continue
+		}
+		s.Missing = append(s.Missing, tenant.Name)
+		if tenant.Unseen {
+			s.unseen = append(s.unseen, tenant.Name)
+		}
+		row := status.Process{
+			Name: tenant.Name, State: status.Gone, Host: tenant.Host, PID: tenant.PID,
+			Epoch: tenant.Epoch.Number, Replica: tenant.Replica, Stage: tenant.Stage,
+		}
+		if tenant.Role == roster.Gateway {
+			s.Cluster.Gateways = append(s.Cluster.Gateways, row)
+		} else {
+			s.Cluster.Endpoints = append(s.Cluster.Endpoints, row)
+		}
+	}
+	s.Cluster.Sort()
+}
+
+// addConditions sums up the gateways that answered, and marks those that did not.
+func (s *state) addConditions(conditions map[string]*condition) {
+	for i := range s.Cluster.Gateways {
+		row := &s.Cluster.Gateways[i]
+		if c, asked := conditions[row.Name]; asked && c == nil && row.State == status.Serving {
+			row.State, row.Reason = status.Unreachable, "no answer to "+s.Gateway
+		}
+	}
+	sums := map[int64]second{}
+	for _, c := range conditions {
+		if c == nil || len(c.Seconds) == 0 {
+			continue
+		}
+		s.Exposed += c.Exposed
+		s.TokensPerSecond += c.Seconds[len(c.Seconds)-1].Tokens
+		for _, sample := range c.Seconds {
+			if s.Now-sample.At <= timelineSeconds*1000 {
+				sums[sample.At] = sums[sample.At].plus(sample)
+			}
+		}
+	}
+	s.Seconds = slices.AppendSeq([]second{}, maps.Values(sums))
+	slices.SortFunc(s.Seconds, func(a, b second) int { return cmp.Compare(a.At, b.At) })
+}
+
+func (a second) plus(b second) second {
+	waits := a.Waits + b.Waits
+	return second{
+		At: b.At, Tokens: a.Tokens + b.Tokens, Waits: waits,
+		Mean:    (a.Mean*float64(a.Waits) + b.Mean*float64(b.Waits)) / float64(max(waits, 1)),
+		Longest: max(a.Longest, b.Longest), LongestFirst: max(a.LongestFirst, b.LongestFirst),
+		Failed: a.Failed + b.Failed, Refused: a.Refused + b.Refused,
+	}
+}

@@ -1,0 +1,138 @@
+package dashboard
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+
+	"fernhollow.example/baton/internal/operate/chronicle"
+	"fernhollow.example/baton/internal/operate/status"
+)
+
+// harmSeconds is how long a failed request or a broken promise keeps the cluster degraded.
+const harmSeconds = 10
+
+// verdict is the line at the top of the page.
+type verdict struct {
+	// Level is down if no request can be served, and degraded if anything needs an operator.
+	Level string `json:"level"`
+	// Reasons has the worst first.
+	Reasons []string `json:"reasons"`
+}
+
+func judge(s state, conditions map[string]*condition) verdict {
+	var outages []string
+	if s.Stale {
+		outages = append(outages, "the directory does not answer "+s.Gateway)
+	}
+	outages = append(outages, s.Cluster.Outages()...)
+	down := !accepting(conditions) || !s.Stale && len(outages) > 0 && len(s.Cluster.ServedGroups()) <= 1
+
+	reasons := outages
+	if !down || len(outages) == 0 { // otherwise gateways only repeat the outage
+		reasons = append(reasons, refusalsOf(conditions)...)
+	}
+	reasons = slices.Concat(reasons, s.missing(s.Cluster.Gateways, "gateways"), s.missing(s.Cluster.Endpoints, "stages"),
+		s.Cluster.Faults(), recentHarm(s))
+	if !down {
+		reasons = append(reasons, lastHolders(s.Cluster.Endpoints)...)
+	}
+	switch {
+	case down && len(reasons) == 0:
+		return verdict{"down", []string{"every gateway is draining"}}
+	case down:
+		return verdict{"down", reasons}
+	case len(reasons) > 0:
+		return verdict{"degraded", reasons}
+	}
+	return verdict{"healthy", []string{"requests are accepted, and nothing is missing"}}
+}
+
+// accepting reports whether some gateway serves. One that is full still does.
+func accepting(conditions map[string]*condition) bool {
+	for _, c := range conditions {
+		if c != nil && !c.Unknown && !c.Draining && (c.Trouble == "" || c.Trouble == chronicle.Overload) {
+			return true
+		}
+	}
+	return false
+}
+
+func refusalsOf(conditions map[string]*condition) (sentences []string) {
+	predicates := map[chronicle.Kind]string{
+		chronicle.NoLease:  "cut off from the directory",
+		chronicle.Outage:   "refusing every request",
+		chronicle.Overload: "refusing requests for lack of room",
+	}
+	gateways := map[string][]status.Process{}
+	for _, name := range slices.Sorted(maps.Keys(conditions)) {
+		if c := conditions[name]; c != nil && predicates[c.Trouble] != "" {
+			predicate := status.Explained(predicates[c.Trouble], c.Reason)
+			gateways[predicate] = append(gateways[predicate], status.Process{Name: name})
+		}
+	}
+	for _, predicate := range slices.Sorted(maps.Keys(gateways)) {
+		sentences = append(sentences, status.Sentence(gateways[predicate], "gateways", predicate))
+	}
+	return sentences
+}
+
+// missing leaves those with a reason to the report's own faults.
+func (s state) missing(rows []status.Process, plural string) []string {
+	gone := slices.DeleteFunc(slices.Clone(rows), func(p status.Process) bool { return p.State != status.Gone || p.Reason != "" })
+	if len(gone) == 0 {
+		return nil
+	}
+	predicate := "missing"
+	if !slices.ContainsFunc(gone, func(p status.Process) bool { return !slices.Contains(s.unseen, p.Name) }) {
+		predicate += ", or drained while no gateway was watching"
+	}
+	return []string{status.Sentence(gone, plural, predicate)}
+}
+
+// lastHolders names the stages that the loss of one process would take down.
+func lastHolders(rows []status.Process) []string {
+	type place struct {
+		group status.Group
+		stage int
+	}
+	holders := map[place]int{}
+	serving := slices.DeleteFunc(slices.Clone(rows), func(p status.Process) bool { return p.State != status.Serving && p.State != status.Joining })
+	serving = slices.CompactFunc(serving, func(a, b status.Process) bool { return a.Name == b.Name }) // a name that is changing hands
+	for _, p := range serving {
+		holders[place{p.Group(), p.Stage}]++
+	}
+	last := slices.DeleteFunc(serving, func(p status.Process) bool { return holders[place{p.Group(), p.Stage}] > 1 })
+	switch len(last) {
+	case 0:
+		return nil
+	case 1:
+		return []string{status.Sentence(last, "stages", fmt.Sprint("the only holder of stage ", last[0].Stage))}
+	}
+	return []string{status.Sentence(last, "processes", "the only holders of their stages")}
+}
+
+func recentHarm(s state) (sentences []string) {
+	var recent second
+	for _, sample := range s.Seconds {
+		if s.Now-sample.At <= harmSeconds*1000 {
+			recent = recent.plus(sample)
+		}
+	}
+	for _, incident := range s.Incidents {
+		if incident.Cost.Cut > 0 && s.Now-incident.Ended <= harmSeconds*1000 {
+			sentences = append(sentences, "a gateway's loss has just cut streams")
+			break
+		}
+	}
+	if recent.Longest > chronicle.PromisedWait.Seconds() {
+		sentences = append(sentences, fmt.Sprintf("a stream has waited %.0f s for a token", recent.Longest))
+	}
+	switch {
+	case recent.Failed == 1:
+		sentences = append(sentences, "a request has just failed")
+	case recent.Failed > 1:
+		sentences = append(sentences, fmt.Sprintf("%d requests have just failed", recent.Failed))
+	}
+	return sentences
+}

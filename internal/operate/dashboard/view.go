@@ -1,0 +1,89 @@
+package dashboard
+
+import (
+	"context"
+	"strings"
+	"sync"
+	"time"
+
+	"fernhollow.example/baton/directory"
+	"fernhollow.example/baton/endpoint/node"
+	"fernhollow.example/baton/internal/operate/chronicle"
+	"fernhollow.example/baton/internal/roster"
+)
+
+// view is the dashboard's copy of the directory, which outlasts an outage of the real one.
+type view struct {
+	mu       sync.Mutex
+	listings map[string]*listing // by name
+}
+
+type listing struct {
+	directory.Entry
+	// heard is the revision of that gateway's chronicle up to which this one has its news.
+	heard uint64
+}
+
+func (d *Dashboard) apply(changes []directory.Change) {
+	d.view.mu.Lock()
+	defer d.view.mu.Unlock()
+	now := time.Now()
+	for _, tenant := range d.chronicle.Apply(changes, now) {
+		if listed := d.view.listings[tenant.Name]; listed != nil && tenant.Role == roster.Gateway {
+			go d.recordGatewayLoss(tenant, listed.Entry, now)
+		} else {
+			d.recorder.Loss(tenant, 0, now)
+		}
+	}
+	for _, change := range changes {
+		switch listed := d.view.listings[change.Name]; {
+		case change.Gone:
+			delete(d.view.listings, change.Name)
+		case listed != nil && listed.Epoch == change.Epoch:
+			listed.Record = change.Record
+		default:
+			d.view.listings[change.Name] = &listing{Entry: directory.Entry{Record: change.Record}}
+		}
+	}
+}
+
+// recordGatewayLoss asks the gateway itself, since one that is frozen or cut off has cut no stream yet.
+func (d *Dashboard) recordGatewayLoss(tenant chronicle.Tenant, last directory.Entry, at time.Time) {
+	ctx, cancel := context.WithTimeout(context.Background(), newsTimeout)
+	defer cancel()
+	const noNews = "18446744073709551615" // the last revision that there can be
+	if _, err := node.Ask(ctx, d.config.Node.Transport, last.Record, topicNews, noNews); err == nil || ctx.Err() != nil {
+		d.recorder.Silence(tenant, last.Load, at)
+	} else {
+		d.recorder.Loss(tenant, last.Load, at)
+	}
+}
+
+// update changes the listing of a record, unless its name has changed hands.
+func (v *view) update(record directory.Record, change func(*listing)) {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	if listed := v.listings[record.Name]; listed != nil && listed.Epoch == record.Epoch {
+		change(listed)
+	}
+}
+
+func (v *view) entries() (entries []directory.Entry) {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	for _, listed := range v.listings {
+		entries = append(entries, listed.Entry)
+	}
+	return entries
+}
+
+func (v *view) gatewaysBesides(own string) (others []listing) {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	for name, listed := range v.listings {
+		if name != own && strings.HasPrefix(name, roster.GatewayPrefix) {
+			others = append(others, *listed)
+		}
+	}
+	return others
+}

@@ -1,0 +1,99 @@
+package history
+
+import (
+	"fmt"
+	"strings"
+	"time"
+
+	"fernhollow.example/baton"
+	"fernhollow.example/baton/internal/roster"
+)
+
+// Text tells the story of one id for a person to read, with times in a zone.
+func Text(traces []baton.Trace, zone *time.Location) string {
+	var b strings.Builder
+	earlier := map[string]baton.Trace{} // a request id may stand for several completions
+	for _, trace := range traces {
+		before, resumed := earlier[trace.ID]
+		earlier[trace.ID] = trace
+		verb := "accepted"
+		if resumed {
+			verb = "resumed"
+		}
+		fmt.Fprintf(&b, "%s  %s by %s, with %d prompt tokens\n",
+			trace.Began.In(zone).Format("2006-01-02 15:04:05.000 MST"), verb, trace.Gateway, trace.PromptTokens)
+		if !resumed {
+			writeIdentity(&b, trace)
+		} else if !before.Ended.IsZero() {
+			gap, order := trace.Began.Sub(before.Ended), "after"
+			if gap < 0 { // a frozen gateway ends it only once it wakes
+				order = "before"
+			}
+			fmt.Fprintf(&b, "  the client came back %.3f s %s %s ended it\n", gap.Abs().Seconds(), order, before.Gateway)
+		}
+		writeCourse(&b, trace)
+		writeWait(&b, "the wait for its first token", trace.FirstToken)
+		writeWait(&b, "its longest gap", trace.LongestGap)
+	}
+	return b.String()
+}
+
+func writeIdentity(b *strings.Builder, trace baton.Trace) {
+	fmt.Fprintf(b, "  completion %s", trace.ID)
+	if trace.RequestID != "" {
+		fmt.Fprintf(b, ", request %q", trace.RequestID)
+	}
+	if trace.Client != "" {
+		fmt.Fprintf(b, ", key %q", trace.Client)
+	}
+	if trace.CachedTokens > 0 {
+		fmt.Fprintf(b, ", %d prompt tokens found stored", trace.CachedTokens)
+	}
+	b.WriteByte('\n')
+	if trace.Model != "" {
+		fmt.Fprintf(b, "  model %q, version %s\n", trace.Model, trace.ModelVersion)
+	}
+}
+
+func writeCourse(b *strings.Builder, trace baton.Trace) {
+	line := func(at time.Time, format string, args ...any) {
+		fmt.Fprintf(b, "  %+9.3f s  %s\n", at.Sub(trace.Began).Seconds(), fmt.Sprintf(format, args...))
+	}
+	for stage, holder := range trace.Route {
+		line(trace.Began, "stage %d placed on %s", stage, holderText(holder))
+	}
+	for _, move := range trace.Moves {
+		line(move.At, "stage %d left %s for %s at position %d: %s",
+			move.Stage, holderText(move.From), holderText(move.To), move.Position, move.Reason)
+	}
+	switch {
+	case EndIsUnreadable(trace):
+		fmt.Fprintf(b, "  its end is unknown, since not all of the history could be read: %q\n", trace.Error)
+	case trace.Outcome == Interrupted:
+		fmt.Fprintf(b, "  interrupted: no end is on record and %s is not running it, so the gateway died or cannot be asked\n", trace.Gateway)
+	case trace.Ended.IsZero():
+		fmt.Fprintf(b, "  still running, with %d tokens so far\n", trace.Tokens)
+	case trace.Error != "":
+		line(trace.Ended, "%s after %d tokens: %q", trace.Outcome, trace.Tokens, trace.Error)
+	default:
+		line(trace.Ended, "%s after %d tokens", trace.Outcome, trace.Tokens)
+	}
+}
+
+func writeWait(b *strings.Builder, name string, wait baton.Wait) {
+	if wait.Duration == 0 {
+		return
+	}
+	fmt.Fprintf(b, "  %s: %.3f s, from %+.3f s\n", name, wait.Duration.Seconds(), wait.After.Seconds())
+	for _, cause := range wait.Causes {
+		fmt.Fprintf(b, "    - %s\n", cause)
+	}
+	if slowest := wait.Slowest; slowest.Name != "" {
+		fmt.Fprintf(b, "    - the slowest stage was %s: a step took %.3f s there, and at most %.3f s elsewhere\n",
+			slowest.Name, slowest.Step.Seconds(), slowest.Others.Seconds())
+	}
+}
+
+func holderText(holder baton.Placement) string {
+	return fmt.Sprintf("%s (epoch %d)", strings.TrimSuffix(holder.Name, roster.Incoming("")), holder.Epoch)
+}

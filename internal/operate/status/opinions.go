@@ -1,0 +1,74 @@
+package status
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+
+	"fernhollow.example/baton/internal/roster"
+)
+
+// place is one stage of one replica.
+type place struct{ replica, stage int }
+
+// judge is a gateway, with its opinions of the stages.
+type judge struct {
+	name     string
+	info     roster.Info
+	opinions map[place]roster.Opinion
+}
+
+func newJudge(name string, info roster.Info) judge {
+	j := judge{name, info, map[place]roster.Opinion{}}
+	if info.Opinions != nil {
+		for _, opinion := range info.Opinions.Unpack(info.Stages) {
+			j.opinions[place{opinion.Replica, opinion.Stage}] = opinion
+		}
+	}
+	return j
+}
+
+// judgeStage returns the state of a stage that the directory takes for serving, and the reason.
+//
+// A stage that only some gateways cannot use still serves, and the reason names them. But one word
+// is enough for a broken engine, which only the gateways that gave it work can know of.
+func judgeStage(stage Process, gateways []judge) (State, string) {
+	var critics []string
+	var worst roster.Opinion
+	sameModel, users, voters := 0, 0, 0
+	for _, gateway := range gateways {
+		if gateway.info.Model != stage.Model {
+			continue
+		}
+		sameModel++
+		if gateway.info.Protocol != stage.Protocol {
+			continue
+		}
+		users++
+		if gateway.info.Opinions != nil {
+			voters++
+		}
+		if opinion, found := gateway.opinions[place{stage.Replica, stage.Stage}]; found && stage.Epoch <= opinion.Epoch {
+			critics = append(critics, gateway.name)
+			if rank(State(opinion.State)) >= rank(State(worst.State)) {
+				worst = opinion
+			}
+		}
+	}
+	switch state := State(worst.State); {
+	case len(gateways) > 0 && sameModel == 0:
+		return Ignored, "no gateway has the same model settings"
+	case len(gateways) > 0 && users == 0:
+		return Ignored, fmt.Sprintf("no gateway speaks protocol %d", stage.Protocol)
+	case len(critics) == 0:
+		return Serving, ""
+	case state == Broken || state != slow && len(critics) == voters:
+		return state, cmp.Or(worst.Reason, "no gateway can use it")
+	}
+	return Serving, Explained(fmt.Sprintf("%s for %s", worst.State, Listed(critics)), worst.Reason)
+}
+
+// rank orders states from the best to the worst.
+func rank(state State) int {
+	return slices.Index([]State{Serving, slow, Draining, Joining, Starting, Ignored, Lapsed, Unreachable, Broken, Gone}, state)
+}

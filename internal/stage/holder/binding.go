@@ -1,0 +1,433 @@
+package holder
+
+import (
+	"slices"
+	"time"
+
+	"fernhollow.example/baton/internal/base/blocks"
+	"fernhollow.example/baton/internal/base/codec"
+	"fernhollow.example/baton/internal/base/prefetch"
+	"fernhollow.example/baton/internal/stage/store"
+	"fernhollow.example/baton/internal/sys/clock"
+	"fernhollow.example/baton/internal/verify/audit"
+	"fernhollow.example/baton/internal/wire"
+	"fernhollow.example/baton/internal/wire/flow"
+	"fernhollow.example/baton/model"
+)
+
+// binding is one generation's use of this holder.
+//
+// Positions pass three marks: in.Cursor (accepted), log.Len() (computed or imported) and
+// released (readable by others). Only after a takeover can the log be ahead of the cursor: see reuse.go.
+type binding struct {
+	// What every step touches comes before id, to share cache lines.
+	owner             *owner // nil once retired
+	role              wire.Role
+	queued            bool // or parked, or in a job: something will schedule it again
+	offered, putOff   bool // see Scheduler.Queue
+	flow.Place             // among those that wait for a congested link
+	stepping          bool
+	announced         bool // its owner has been told of the call that it is in
+	delayed           bool // the last position waits out the step delay
+	yielding, yielded bool
+	dropped           bool
+	pagingOut, paged  bool // see memory.go
+	stateless         bool // see handBack
+	cold              bool // a standby that stays in the store
+	queuedAt          clock.Time
+	pins              int // jobs that need the state
+	room              int // the positions that memory is claimed for
+	// The positions from loadFrom to loadTo are in stored, and not in the engine.
+	loadFrom, loadTo int
+	reimport         reimport
+	found            int // see wire.Reused
+	target           int // the length at which no prompt or rebuild is left
+	copied           int // the positions sent to a standby
+	trial            wire.Trial
+	trialDue         clock.Time
+
+	prompt   int
+	known    int       // positions from known-1 on yield new tokens
+	seen     wire.Mark // see wire.Bind
+	resume   int       // positions below it are rebuilds
+	limit    int       // how far a rebuilding spare reads
+	consumed wire.Mark // what the log must match; zero once it has
+	readyAt  int       // the length at which a spare reports Ready; -1 for none
+
+	in      flow.Inlet
+	sealing *wire.Seal // waits for the cursor
+	inSums  sums
+	inputs  inputs
+
+	state     model.State // nil until the first job
+	log       blocks.Array
+	logSums   sums
+	released  int
+	notes     []string // by position, from the prompt's last; nil unless the model gave some
+	feeds     []*feed
+	feedRoom  [2]*feed // for feeds, which rarely needs more
+	firstFeed feed
+	detour    wire.Data // what a reader still wants by way of the owner; see detour.go
+	halt      halt
+
+	id, generation      uint64
+	earlier             uint64 // see continues
+	index               int    // in Holder.bindings
+	source              wire.Source
+	positions, expected int
+	detoured            uint64 // the source that it has asked for a detour
+	sourceFrom          int    // the cursor when it began to read its source
+	inherited           int    // the positions that it had computed when a resume took it over
+	copyDue             int    // see wire.TopUp
+	toldSecured         int    // see tellSecured
+	standby             uint32 // see wire.Reused
+	presumed            bool   // it was taken over, and nothing has shown yet that the history up to its cursor is its own
+	caughtUp            bool   // a copying spare has had all that its source had
+	sampling            model.Sampling
+	tag                 wire.Tag
+	claimed, reserved   int64
+	resultBytes         int64 // see countResults
+	extraBytes          int64 // of its fields and notes
+	decodedBytes        int64 // of its fields in the engine
+	noteBytes           int   // see wire.Bind
+
+	// A binding's refill has recomputed its log up to refilled, and refills that binding. See refill.go.
+	refill, refills *binding
+	refilled        int
+
+	stored    []*store.Chunk // by number; nil once used
+	fetched   int            // the number of the first chunk that has not been fetched
+	saving    *saving
+	undecided []wire.Key // see startFromStore
+	indexed   wire.Key   // in cache.running
+
+	urgent       bool  // see wire.Bind
+	pacedLoad    bool  // a standby that is leaving the store at no one's cost
+	awaited      bool  // a spare that a stream waits for, or soon will
+	shelved      bool  // in memory.spares
+	crowded      bool  // a standby that is cold only for want of memory
+	handedOff    bool  // see wire.Unbind
+	finished     bool  // likewise
+	remnant      bool  // see remnants.go
+	saveMark     uint8 // see Export.Mark
+	workSince    clock.Time
+	workFrom     int // the position at workSince
+	residentAt   clock.Time
+	startingAt   clock.Time    // when it was last seen waiting for the first token of its residence
+	pagingInTime time.Duration // the latest
+	residentFrom int           // the position at residentAt
+	steppedAt    clock.Time    // when it last had a slice of its prompt
+	copiedAt     clock.Time    // when it last sent a standby any positions
+	advancedAt   clock.Time    // see wire.Advanced
+	acceptedAt   clock.Time    // see wire.Bind
+	retireUntil  clock.Time
+	delivered    int // see wire.Unbind
+}
+
+// Prefetch asks for what every step touches of the binding itself.
+func (b *binding) Prefetch() { prefetch.Before(b, &b.id) }
+
+// firstToken is the first position whose token a resume could ask for. It is below known-1 if the owner has launched the stream again.
+func (b *binding) firstToken() int { return b.prompt + b.seen.Length - 1 }
+
+func (h *Holder) bind(o *owner, m *wire.Bind, now clock.Time) error {
+	if m.Stage != h.config.Stage || h.byID.Get(m.Binding) != nil || m.Role > wire.Rebuilding || m.Prompt < 1 || m.Known < m.Prompt+m.Seen.Length ||
+		m.Positions < m.Known || m.Positions > h.config.Spec.MaxPositions || m.Limit > m.Positions {
+		return codec.ErrMalformed
+	}
+	h.raiseTerm(o, m.Term, now)
+	if h.superseded(o, m, now) {
+		h.coder.Send(o.link, &wire.Dropped{Binding: m.Binding, Cause: wire.TakenOver})
+		return nil
+	}
+	b := h.earlierSelf(m)
+	if m.Seeking && (b == nil || b.role != wire.Current || b.yielded || b.generation != m.Earlier) { // another may have got further
+		h.coder.Send(o.link, &wire.Dropped{Binding: m.Binding, Cause: wire.Missing})
+		return nil
+	}
+	if !h.takes(m, now) {
+		h.stats.Declined++
+		h.report(o, now)
+		h.coder.Send(o.link, &wire.Dropped{Binding: m.Binding, Cause: wire.Full})
+		return nil
+	}
+	delete(h.expected, m.Generation)
+	delete(h.expected, m.Earlier)
+	if b != nil {
+		blanked, named := b.firstToken(), b.continues(m.Earlier)
+		if named {
+			b.earlier = m.Earlier
+		}
+		if b.remnant {
+			h.revive(b, m)
+		}
+		h.detach(b, m.Binding, now)
+		h.assign(b, o, m, now)
+		h.takeOver(b, m, blanked, named, now)
+	} else {
+		b = h.newBinding(m)
+		h.assign(b, o, m, now)
+		h.startFromStore(b, m, now)
+	}
+	if b.role != wire.Copying && !b.stateless { // a standby lends nothing, and would hide a binding that does
+		// Only the prompt's keys are sure to name what it has: a resume may bring another history than was computed.
+		b.indexed = h.cache.running.Add(b, wire.PromptKeys(h.config.Spec, m.Keys, b.prompt))
+	}
+	b.workFrom = b.in.Cursor
+	h.scheduler.Bound(b, now)
+	h.claimExtras(b)
+	if !b.cold {
+		h.claim(b, b.in.Cursor+1, now)
+	}
+	h.read(b, m.Source, now)
+	h.adoptEarly(b, now)
+	h.reschedule(b, now)
+	return nil
+}
+
+func (h *Holder) newBinding(m *wire.Bind) *binding {
+	likely := min(m.Positions, m.Known+256)
+	b := &binding{
+		index: len(h.bindings), sampling: m.Sampling, tag: m.Tag, prompt: m.Prompt, noteBytes: m.NoteBytes,
+		extraBytes: int64(len(m.Sampling.Fields)), decodedBytes: wire.DecodedBytes(m.Sampling.Fields),
+		inputs: inputs{queue: h.inputPool.NewArray()}, log: h.logPool.NewArray(),
+		inSums: newSums(likely), logSums: newSums(likely),
+	}
+	b.feeds = b.feedRoom[:0]
+	h.bindings = append(h.bindings, b)
+	return b
+}
+
+func (b *binding) setFields(fields model.Fields) {
+	b.extraBytes += int64(len(fields) - len(b.sampling.Fields))
+	b.sampling.Fields = fields
+}
+
+// assign gives a binding its generation and its role.
+func (h *Holder) assign(b *binding, o *owner, m *wire.Bind, now clock.Time) {
+	b.id, b.in.Reader, b.generation, b.owner, b.role = m.Binding, m.Binding, m.Generation, o, m.Role
+	b.known, b.positions, b.expected = m.Known, m.Positions, min(m.Expected, m.Positions)
+	h.setTrial(b, m.Trial, now)
+	b.seen, b.acceptedAt = m.Seen, m.AcceptedAt
+	b.readyAt, b.urgent, b.cold, b.workSince = -1, m.Urgent, m.Stored && m.Role == wire.Copying, now
+	h.byID.Put(b.id, b)
+	h.record(audit.Bound, b, 0, 0, 0, now)
+	h.count(b, +1, now)
+	switch b.role {
+	case wire.Current:
+		b.target = b.known
+	case wire.Rebuilding:
+		b.limit, b.target, b.readyAt, b.awaited = m.Limit, m.Limit, m.Limit, true
+	case wire.Copying:
+	}
+}
+
+// count adds a binding to the gauges, or with -1 takes it off them.
+func (h *Holder) count(b *binding, sign int, now clock.Time) {
+	o := b.owner
+	if o.bindings == 0 {
+		o.boundAt = now
+	}
+	o.bindings += sign
+	h.countResults(b, 0)
+	switch {
+	case o.absent:
+	case b.role == wire.Current:
+		o.live += sign
+		h.stats.Live += sign
+		h.memory.most += int64(sign) * (h.bytesFor(b.positions) + wire.FieldsBytes(b.sampling.Fields))
+		h.reserve(b, sign > 0)
+	default:
+		h.stats.Spares += sign
+	}
+	h.loadChanged(o, now)
+}
+
+// activate makes a spare current.
+func (h *Holder) activate(spare *binding, m *wire.Activate, now clock.Time) {
+	b := h.inheritResults(spare, m, now)
+	h.stopUnloading(b, now)
+	h.count(b, -1, now)
+	b.putOff = b.putOff || b.offered && b.role == wire.Rebuilding // a spare's place in line is behind every stream's rebuild
+	b.role, b.readyAt, b.cold = wire.Current, -1, false
+	b.urgent = b.known > b.prompt // the rest of a new prompt waits in line with the others, but not that of a stream's history
+	b.resume, b.consumed = max(m.Resume, m.Consumed.Length, b.in.Cursor), m.Consumed
+	b.target, b.workSince, b.workFrom = max(b.resume, b.known), now, b.log.Len()
+	h.count(b, +1, now)
+	h.setTrial(b, m.Trial, now)
+	h.claim(b, b.target, now)
+	h.read(b, m.Source, now)
+	if b != spare {
+		h.noteInherited(b, wire.Reused{Heir: true}, now)
+		h.adoptEarly(b, now)
+	}
+	if !b.dropped && h.verify(b, now) {
+		h.release(b)
+		h.answerEnding(b)
+		h.reschedule(b, now)
+	}
+}
+
+// verify compares the log with what downstream consumed, and with what each reader had before it
+// subscribed. It drops the binding and returns false if they differ.
+func (h *Holder) verify(b *binding, now clock.Time) bool {
+	h.wantRefill(b)
+	for _, f := range b.feeds {
+		if !h.matches(b, &f.consumed, now) {
+			return false
+		}
+	}
+	return h.matches(b, &b.consumed, now)
+}
+
+// matches is verify for one mark, which it clears once the log is long enough and has matched it.
+func (h *Holder) matches(b *binding, mark *wire.Mark, now clock.Time) bool {
+	if mark.Length == 0 || b.log.Len() < mark.Length {
+		return true
+	}
+	if b.logSums.at[mark.Length] != mark.Sum && !h.mayDiffer() {
+		cause := wire.Forked
+		if mark.Length <= b.in.Cursor && !b.presumed { // it had the right inputs
+			cause = wire.Diverged
+			h.stats.Diverged++
+		}
+		h.giveUp(b, cause, now)
+		return false
+	}
+	*mark = wire.Mark{}
+	return true
+}
+
+// mayDiffer reports whether the stage may rebuild other tokens than the history has.
+func (h *Holder) mayDiffer() bool { return h.config.Spec.Inexact && h.isLast() }
+
+// owes reports whether a binding cannot hand back yet. Either it has inputs that an heir could not get,
+// since its source may have no log of them or has left, or outputs that it may not release and an heir would compute again.
+func (h *Holder) owes(b *binding) bool {
+	return !h.sourceCopiesLog && b.log.Len() < b.sourceFrom && !b.stateless || b.owesTaken() || b.replaying() || b.loadsInherited()
+}
+
+// takeYield gives a binding up if it would otherwise wait for inputs that cannot come.
+func (h *Holder) takeYield(b *binding, m *wire.Yield, now clock.Time) {
+	b.yielding = true
+	if h.overdue(now) {
+		b.sourceFrom, b.halt.promised = 0, 0 // rebuilding the source is quicker than waiting for an engine that may never return
+	}
+	if m.CutOff && (b.replaying() || b.loadsInherited()) {
+		h.giveUp(b, wire.CutOff, now)
+		return
+	}
+	h.finishYield(b)
+}
+
+// finishYield hands a binding back, once the model runs no step of it, if that was asked for or it has
+// an input and no state.
+func (h *Holder) finishYield(b *binding) {
+	b.yielding = b.yielding || b.stateless && b.log.Len() < b.in.Cursor
+	inStep := b.stepping && b.consumed.Length == 0 // a rebuild that has yet to match runs none
+	if b.yielding && !b.yielded && !inStep && b.owner != nil && !h.owes(b) {
+		b.yielded = true
+		b.undecided = nil // or its source would skip positions that its heir needs
+		h.coder.Send(b.owner.link, &wire.Yielded{Binding: b.id, Length: b.finalLength(), Stateless: b.stateless})
+		h.release(b)
+	}
+}
+
+// finalLength is how much of the log readers can get from a binding that computes no more.
+func (b *binding) finalLength() int {
+	if b.consumed.Length > 0 {
+		return 0
+	}
+	return b.log.Len()
+}
+
+// reportReady tells the owner once a spare has caught up. A cold one has then only stored its positions.
+func (h *Holder) reportReady(b *binding) {
+	if b.readyAt >= 0 && b.owner != nil && (b.cold || b.log.Len() >= b.readyAt) {
+		b.readyAt = -1
+		h.coder.Send(b.owner.link, &wire.Ready{Ref: wire.Ref{Binding: b.id}, Loaded: b.awaited || b.urgent && !b.cold})
+	}
+}
+
+func (h *Holder) giveUp(b *binding, cause wire.Cause, now clock.Time) {
+	h.giveUpWith(b, wire.Dropped{Cause: cause}, now)
+}
+
+func (h *Holder) giveUpWith(b *binding, m wire.Dropped, now clock.Time) {
+	if b.refills != nil && m.Cause == wire.ModelFailed { // or else it would be tried again for ever
+		h.giveUpWith(b.refills, m, now)
+	}
+	if b.owner != nil && b.refills == nil {
+		m.Binding, h.unflushed = b.id, true
+		h.coder.Send(b.owner.link, &m)
+		h.expect(b, now)
+	}
+	h.drop(b, now)
+}
+
+// retire ends a binding as far as its owner and its readers are concerned. Its state stays until drop.
+func (h *Holder) retire(b *binding, now clock.Time) {
+	h.record(audit.Dropped, b, 0, 0, 0, now)
+	h.disown(b, now)
+}
+
+func (h *Holder) disown(b *binding, now clock.Time) {
+	b.removeFeeds(func(*feed) bool { return true })
+	b.in.Seal(&h.coder)
+	h.count(b, -1, now)
+	h.byID.Delete(b.id)
+	h.cache.running.Remove(b, b.indexed)
+	if h.memory.victim == b && !b.pagingOut {
+		h.memory.victim, h.memory.retry = nil, true
+	}
+	if i := slices.Index(b.owner.parked, b); i >= 0 { // another owner may take it over
+		b.owner.parked, b.queued = slices.Delete(b.owner.parked, i, i+1), false
+	}
+	b.owner = nil
+}
+
+func (h *Holder) drop(b *binding, now clock.Time) {
+	if b.dropped || b.remnant { // which ends in its own time
+		return
+	}
+	if b.owner != nil {
+		h.retire(b, now)
+	}
+	h.record(audit.Freed, b, 0, 0, 0, now)
+	h.discard(b, now)
+}
+
+func (h *Holder) discard(b *binding, now clock.Time) {
+	b.dropped = true
+	h.countResults(b, 0)
+	h.unlist(b)
+	h.releaseStored(b)
+	h.stopSaving(b, now)
+	b.pins++
+	h.unpin(b)
+}
+
+func (h *Holder) unlist(b *binding) {
+	last := h.bindings[len(h.bindings)-1]
+	h.bindings[b.index], last.index = last, b.index
+	h.bindings = slices.Delete(h.bindings, len(h.bindings)-1, len(h.bindings))
+}
+
+// unpin frees a dropped binding's memory when nothing needs it any more.
+func (h *Holder) unpin(b *binding) {
+	h.memory.retry = h.memory.retry || b.pagingOut || b.owner == nil
+	b.pins--
+	if b.pins > 0 || !b.dropped {
+		return
+	}
+	b.log.Free()
+	b.inputs.queue.Free()
+	h.closeState(b)
+	h.setClaim(b, 0, 0)
+}
+
+func (h *Holder) closeState(b *binding) {
+	if b.state != nil {
+		h.closing, b.state = append(h.closing, b.state), nil
+	}
+}

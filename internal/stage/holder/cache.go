@@ -1,0 +1,190 @@
+package holder
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"fernhollow.example/baton/internal/base/running"
+	"fernhollow.example/baton/internal/stage/store"
+	"fernhollow.example/baton/internal/sys/clock"
+	"fernhollow.example/baton/internal/wire"
+)
+
+// This file keeps what an ended generation leaves, for a resume or the conversation's next turn,
+// and what a running one has of a new prompt.
+
+const (
+	// lingerTime is how long an ended generation stays for a resume, or for a save that makes no progress.
+	// If its state is wanted sooner, its results stay: see remnants.go.
+	lingerTime = 5 * time.Second
+	// trustExportCost is how long after a save the cost of exports can prevent the next. Saves may be all that measures it.
+	trustExportCost   = 10 * time.Second
+	maxHintsInMessage = 64 << 10
+)
+
+type cache struct {
+	retired []*binding
+	heldUp  []*binding // saves that wait for the disk
+	running running.Prompts[*binding]
+	savedAt clock.Time
+}
+
+func (h *Holder) unbind(b *binding, m *wire.Unbind, now clock.Time) {
+	h.retire(b, now)
+	b.handedOff, b.finished, b.delivered = m.HandedOff, m.Finished, m.Delivered
+	if m.Linger || m.Finished {
+		b.retireUntil = now + lingerTime
+	}
+	if b.retireUntil > 0 && b.role == wire.Current {
+		h.countResults(b, h.remnantBytes(b))
+	}
+	if m.Linger {
+		h.expect(b, now)
+	}
+	if b.role == wire.Copying {
+		h.keepCopy(b, m.Keys, now)
+	}
+	if hints := h.hints(h.keep(b, m.Keys, now), b.prompt, now); len(hints) > 0 && len(m.Route) > 0 {
+		h.tellOwners(&wire.Kept{Hints: hints, Holders: m.Route, Standbys: m.Standbys, For: h.config.KeepTurns}, nil)
+	}
+	if !m.Linger {
+		h.forgetWholeLog(b)
+	}
+	b.workSince = now
+	h.finishRetiring(b, now)
+	if !b.dropped && !b.remnant {
+		h.cache.retired = append(h.cache.retired, b)
+	}
+}
+
+func (h *Holder) finishRetiring(b *binding, now clock.Time) {
+	if b.owner == nil && (b.saving == nil || b.pagingOut) && (b.finished || now >= b.retireUntil) {
+		h.shed(b, now)
+	}
+}
+
+// borrow has the running binding that shares most of a new one's history store that part, where the new one will find it.
+func (h *Holder) borrow(keys []wire.Key, now clock.Time) {
+	lender, chunks := h.cache.running.Longest(keys, func(b *binding) int { return b.released / h.chunkPositions })
+	if chunks == 0 || h.store.Named(keys[chunks-1]) != nil || h.store.Behind(now) {
+		return
+	}
+	// A save that ran out of memory would cost the new binding a failover.
+	needed := h.bytesFor(chunks * h.chunkPositions)
+	if !h.store.Spills(now) {
+		needed += int64(chunks * h.chunkPositions * h.copyBytes)
+	}
+	if h.free()+h.store.Spare() >= needed && lender.trial.Positions == 0 && !lender.yielding {
+		h.keep(lender, keys[:chunks], now)
+	}
+}
+
+// keepCopy names the whole chunks that a standby has in the store, so that the next turn's standby starts from them.
+func (h *Holder) keepCopy(b *binding, keys []wire.Key, now clock.Time) {
+	if h.config.KeepTurns == 0 {
+		return
+	}
+	size := h.chunkPositions
+	for number, c := range b.stored[:min(len(b.stored), len(keys), min(b.loadTo, b.compared())/size)] {
+		if c == nil || c.Lost() || number*size < b.loadFrom { // a part of it may be only in the engine
+			continue
+		}
+		if named := h.store.Named(keys[number]); named != nil {
+			h.store.Name(named, keys[number], now+h.config.KeepTurns)
+		} else if c.Expires() == 0 {
+			h.store.Name(c, keys[number], now+h.config.KeepTurns)
+		}
+	}
+}
+
+// keep names a binding's whole chunks, starts saving those that the store lacks, and returns their keys.
+func (h *Holder) keep(b *binding, keys []wire.Key, now clock.Time) []wire.Key {
+	size := h.chunkPositions
+	keys = keys[:min(len(keys), min(b.log.Len(), b.compared())/size)]
+	positions := len(keys) * size
+	moving := time.Duration(positions*h.copyBytes) * FreshByteTime
+	if now < h.cache.savedAt+trustExportCost {
+		moving += 2 * h.costs.Export.Of(positions)
+	}
+	worthIt := moving < h.costs.Run.Of(positions) || b.role == wire.Copying // whose engine may never have run
+	if h.config.KeepTurns == 0 || len(keys) == 0 || b.trial.Pinned || b.pagingOut || b.paged || b.consumed.Length > 0 || !worthIt {
+		return nil
+	}
+	s := cmp.Or(b.saving, &saving{})
+	begun := s.end // a save that is under way only grows at its end
+	s.chunks = append(s.chunks, make([]*store.Chunk, max(len(keys)-len(s.chunks), 0))...)
+	for number, key := range slices.Backward(keys) {
+		end := (number + 1) * size
+		if c := h.store.Find(key, now); c != nil {
+			h.store.Name(c, key, now+h.config.KeepTurns)
+			h.store.Release(c, false)
+		} else if end > begun {
+			c = h.store.Promise(b)
+			c.InSum, s.chunks[number], s.end = b.inSums.at[end], c, max(s.end, end)
+			h.store.Name(c, key, now+h.config.KeepTurns)
+		}
+	}
+	if s.end > 0 {
+		b.saving, h.cache.savedAt = s, now
+		h.offerSave(b)
+	}
+	return keys
+}
+
+// hints picks the chunks of a stored turn that owners are to hear of. The next turn repeats all of this
+// one, or its prompt, or some part that only a trace knows. A part in use is told again before they forget it.
+func (h *Holder) hints(keys []wire.Key, prompt int, now clock.Time) (hints []uint64) {
+	size := h.chunkPositions
+	for number, key := range slices.Backward(keys) {
+		ends := number == len(keys)-1 || number == prompt/size-1
+		if !ends && (number+1)*size%wire.HintEvery != 0 {
+			continue
+		}
+		if c := h.store.Named(key); c != nil && (ends || c.HintedUntil < now+h.config.KeepTurns/2) {
+			c.HintedUntil, hints = now+h.config.KeepTurns, append(hints, key.Hint())
+		}
+	}
+	return hints
+}
+
+func (h *Holder) expireRetired(now clock.Time) {
+	h.cache.retired = slices.DeleteFunc(h.cache.retired, func(b *binding) bool {
+		if now >= b.workSince+lingerTime {
+			h.drop(b, now)
+		} else {
+			h.finishRetiring(b, now)
+		}
+		return b.dropped || b.remnant
+	})
+	h.expireRemnants(now, now)
+}
+
+func (h *Holder) dropRetired(now clock.Time) {
+	for _, b := range h.cache.retired {
+		h.drop(b, now)
+	}
+	h.cache.retired = nil
+	h.expireRemnants(clock.Never, now)
+}
+
+// announceCache tells a new owner what is stored here.
+func (h *Holder) announceCache(o *owner) {
+	var hints []uint64
+	h.store.Each(func(c *store.Chunk) {
+		if c.HintedUntil > 0 && len(hints) < maxHintsInMessage {
+			hints = append(hints, c.Key().Hint())
+		}
+	})
+	if len(hints) > 0 {
+		slices.Sort(hints)
+		h.coder.Send(o.link, h.keptHere(hints))
+	}
+}
+
+// keptHere is news of this stage alone.
+func (h *Holder) keptHere(hints []uint64) *wire.Kept {
+	holders := make([]uint32, h.config.Spec.Stages)
+	holders[h.config.Stage] = uint32(h.links.Instance())
+	return &wire.Kept{Hints: hints, Holders: holders, For: h.config.KeepTurns}
+}

@@ -1,0 +1,127 @@
+package holder
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"fernhollow.example/baton/endpoint/link"
+	"fernhollow.example/baton/internal/base/codec"
+	"fernhollow.example/baton/internal/stage/store"
+	"fernhollow.example/baton/internal/sys/clock"
+	"fernhollow.example/baton/internal/wire"
+)
+
+// This file hands a draining holder's finished turns and streams to a peer, once its generations have left.
+
+// cacheMoveTime is the most that handing turns on adds to a drain.
+const cacheMoveTime = 10 * time.Second
+
+type cacheMove struct {
+	target   link.Peer
+	link     *link.Session // nil until it begins
+	remnants []remnant
+	chunks   []*store.Chunk
+	fetched  int // of chunks
+	endAt    clock.Time
+	over     bool
+
+	received []uint64 // hints that have come since owners were told, at toldAt
+	toldAt   clock.Time
+}
+
+func (q *cacheMove) pending() bool { return q.target.Instance != 0 && !q.over }
+
+func (h *Holder) setCacheTarget(target link.Peer) {
+	if h.draining && h.cacheMove.link == nil {
+		h.cacheMove.target = target
+	}
+}
+
+func (h *Holder) moveCache(now clock.Time) {
+	q := &h.cacheMove
+	if len(q.received) > 0 && now-q.toldAt >= minToldEvery {
+		h.tellOwners(h.keptHere(q.received), nil)
+		q.received, q.toldAt = nil, now
+	}
+	if !q.pending() || q.link == nil && len(h.bindings) > h.Unattended() {
+		return
+	}
+	if q.link == nil && h.store.Kept() == 0 && len(h.remnants.finished) == 0 {
+		h.endCacheMove()
+		return
+	}
+	if q.link == nil {
+		h.beginCacheMove(now)
+	}
+	for ; len(q.remnants) > 0 && !q.link.Ended() && h.mayCopy(q.link); q.remnants = q.remnants[1:] {
+		h.sendRemnant(q.link, q.remnants[0], now)
+	}
+	for len(q.chunks) > 0 && !q.link.Ended() && h.mayCopy(q.link) {
+		for ; q.fetched < min(len(q.chunks), DefaultWindow/(h.chunkPositions*h.copyBytes)+1); q.fetched++ {
+			h.store.Fetch(q.chunks[q.fetched])
+		}
+		c := q.chunks[0]
+		if c.Ready() {
+			h.coder.SendWith(q.link, &wire.Chunk{Stage: h.config.Stage, Key: c.Key(), Hinted: c.HintedUntil > 0, For: max(c.Expires()-now, 0)}, c.Bytes)
+			h.windowOf(q.link).sent += len(c.Bytes)
+		} else if !c.Lost() {
+			break
+		}
+		h.store.Release(c, true)
+		q.chunks, q.fetched = q.chunks[1:], q.fetched-1
+	}
+	h.store.StartReads(now)
+	if len(q.chunks)+len(q.remnants) == 0 && q.link.Settled() || q.link.Ended() || q.link.Stalled(now) || now >= q.endAt {
+		h.endCacheMove()
+	}
+}
+
+// beginCacheMove lines the chunks up, the most recently used first, in case time runs out.
+func (h *Holder) beginCacheMove(now clock.Time) {
+	q := &h.cacheMove
+	q.link, q.endAt, q.remnants = h.links.Open(q.target, now), now+cacheMoveTime, h.remnantsToMove()
+	h.store.Each(func(c *store.Chunk) {
+		if h.store.Find(c.Key(), now) != nil {
+			q.chunks = append(q.chunks, c)
+		}
+	})
+	slices.SortFunc(q.chunks, func(a, b *store.Chunk) int {
+		return cmp.Or(cmp.Compare(b.Expires(), a.Expires()), cmp.Compare(a.Key()[0], b.Key()[0]))
+	})
+}
+
+func (h *Holder) endCacheMove() {
+	q := &h.cacheMove
+	for i, c := range q.chunks {
+		h.store.Release(c, i < q.fetched)
+	}
+	q.chunks, q.remnants, q.over = nil, nil, q.link != nil
+	q.target = link.Peer{}
+}
+
+func (h *Holder) takeCachedChunk(m *wire.Chunk, bytes []byte, now clock.Time) error {
+	if m.Stage != h.config.Stage { // keys are the same at every stage, and state is not
+		return nil
+	}
+	if len(bytes) != h.chunkPositions*h.copyBytes {
+		return codec.ErrMalformed
+	}
+	c := h.store.Find(m.Key, now)
+	if c == nil {
+		if h.config.KeepTurns == 0 || m.For == 0 || !h.shrinkStore(int64(len(bytes))) {
+			return nil
+		}
+		c = h.store.Promise(nil)
+		h.store.Allocate(c)
+		copy(c.Bytes, bytes)
+		c.InSum = lastInSum(bytes)
+		h.store.Name(c, m.Key, now+min(m.For, h.config.KeepTurns))
+		h.store.Filled(c, now)
+	}
+	if m.Hinted {
+		c.HintedUntil, h.cacheMove.received = now+h.config.KeepTurns, append(h.cacheMove.received, m.Key.Hint())
+	}
+	h.store.Release(c, false)
+	return nil
+}

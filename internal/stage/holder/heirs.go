@@ -1,0 +1,78 @@
+package holder
+
+import (
+	"slices"
+
+	"fernhollow.example/baton/internal/sys/clock"
+	"fernhollow.example/baton/internal/verify/audit"
+	"fernhollow.example/baton/internal/wire"
+)
+
+// This file is for a resume that comes to its earlier results only as an heir, since it could not reach them at first.
+//
+// They are taken over when the spare becomes current, and no sooner: a spare may be dropped at any time, and they would go with it.
+
+// keepInherited leaves for an heir the results that an owner's bindings took over, and had yet to release when it gave
+// them up. The order to take them over may only just have come, with the news that it no longer holds.
+func (h *Holder) keepInherited(o *owner, now clock.Time) {
+	for _, b := range slices.Backward(h.bindings) {
+		if b.owner == o && b.role == wire.Current && b.replaying() && b.refills == nil {
+			h.unbind(b, &wire.Unbind{Linger: true, Delivered: b.delivered}, now)
+		}
+	}
+}
+
+// resultsAhead returns an earlier binding of the stream that has run steps which a spare is about to run, or nil.
+func (h *Holder) resultsAhead(spare *binding, m *wire.Activate) *binding {
+	b := h.furthest(&wire.Bind{Earlier: m.Earlier, Tag: spare.tag, Seen: spare.seen, AcceptedAt: spare.acceptedAt, Newest: spare.acceptedAt != 0})
+	if b == nil || b.role != wire.Current || b.begun() <= max(m.Resume, m.Consumed.Length, spare.in.Cursor, b.found) {
+		return nil
+	}
+	if b.owner != nil && b.generation != m.Earlier { // that stream may be the newer one
+		return nil
+	}
+	return b
+}
+
+// inheritResults returns the binding that is to be activated: the spare, or one with more results that has taken its place.
+// That one goes on from the spare's cursor, so all that the spare has told its owner and its source stays true.
+func (h *Holder) inheritResults(spare *binding, m *wire.Activate, now clock.Time) *binding {
+	if m.Earlier == 0 {
+		return spare
+	}
+	b := h.resultsAhead(spare, m)
+	if b == nil {
+		h.record(audit.Bound, spare, 0, 0, 0, now)
+		return spare
+	}
+	o, cursor, blanked := spare.owner, spare.in.Cursor, b.firstToken()
+	terms := &wire.Bind{
+		Binding: spare.id, Generation: spare.generation, Role: spare.role, Sampling: spare.sampling, Urgent: spare.urgent,
+		Known: spare.known, Positions: spare.positions, Expected: spare.expected, Seen: spare.seen, AcceptedAt: spare.acceptedAt,
+	}
+	if b.remnant {
+		h.revive(b, terms)
+	}
+	b.seen = spare.seen
+	h.reblank(b, min(blanked, b.log.Len()))
+	read := m.Consumed
+	forked := read.Length <= b.log.Len() && b.logSums.at[read.Length] != read.Sum && !h.mayDiffer()
+	if forked || b.inSums.at[cursor] != spare.inSums.at[cursor] { // its results are of another history
+		h.giveUp(b, wire.TakenOver, now)
+		h.record(audit.Bound, spare, 0, 0, 0, now)
+		return spare
+	}
+	h.detach(b, spare.id, now)
+	b.in, b.source, b.sourceFrom, b.toldSecured, b.detoured = spare.in, spare.source, spare.sourceFrom, spare.toldSecured, spare.detoured
+	b.presumed, b.indexed, spare.in.Link = spare.presumed, wire.Key{}, nil
+	for _, f := range spare.feeds { // readers may subscribe before the order comes
+		early := *f
+		h.early = append(h.early, &early)
+	}
+	h.disown(spare, now)
+	h.discard(spare, now)
+	h.assign(b, o, terms, now)
+	h.claimExtras(b)
+	b.inherited = b.computed()
+	return b
+}

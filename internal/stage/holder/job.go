@@ -1,0 +1,273 @@
+package holder
+
+import (
+	"errors"
+	"slices"
+	"time"
+
+	"fernhollow.example/baton/internal/base/guard"
+	"fernhollow.example/baton/internal/base/prefetch"
+	"fernhollow.example/baton/internal/sys/clock"
+	"fernhollow.example/baton/internal/verify/audit"
+	"fernhollow.example/baton/internal/wire"
+	"fernhollow.example/baton/model"
+)
+
+// longJob is the time beyond which a job would hold up timers and I/O if it had the only thread.
+const longJob = 3 * time.Millisecond
+
+// Job is what the model does at one go. Run may be called while other goroutines use the holder.
+type Job struct {
+	// Long is set if the job may take over longJob.
+	Long bool
+
+	closing    []model.State
+	transfers  []transfer
+	steps      []model.Step
+	caller     model.Caller
+	bindings   []*binding // of steps
+	gathered   []bool     // by step: its In and Out are in scratch, since they span blocks
+	scratch    []byte
+	stateBytes int
+	canary     *canaryStep // in place of all other work but closing
+	err        error       // of the steps, or of the canary
+
+	open                   bool // verbs may add to it
+	positions, transferred int  // of steps, and of transfers
+	trial                  bool // its steps are on trial
+	watched                bool // owners are told of it before it runs
+	untimed                bool // the process was frozen meanwhile, and the engine may not have been
+	expected               time.Duration
+	startedAt              clock.Time
+}
+
+// Empty reports whether nothing has been added to the job.
+func (j *Job) Empty() bool { return len(j.steps)+len(j.transfers) == 0 }
+
+// Size is the number of steps in the job, and of their positions.
+func (j *Job) Size() (steps, positions int) { return len(j.steps), j.positions }
+
+// Run does the job. It touches only the states and buffers that Next pinned for it.
+func (j *Job) Run(engine model.Engine) {
+	for _, state := range j.closing {
+		_ = guard.Call(func() error { state.Close(); return nil }) // the state is gone either way
+	}
+	for i := range j.transfers {
+		t := &j.transfers[i]
+		t.err = guard.Call(func() error { return t.run(engine, j.stateBytes) })
+	}
+	if j.canary != nil {
+		j.err = guard.Call(func() error { return j.canary.run(engine) })
+	}
+	if len(j.steps) > 0 {
+		j.err = guard.Call(func() error {
+			for i, b := range j.bindings {
+				j.steps[i].State = b.stateIn(engine)
+			}
+			return j.caller.Run(engine, j.steps)
+		})
+	}
+}
+
+func (b *binding) stateIn(engine model.Engine) model.State {
+	if b.state == nil {
+		b.state = engine.NewState(b.sampling)
+	}
+	return b.state
+}
+
+// addStep puts up to most of a binding's waiting positions into the job, and returns how many.
+func (h *Holder) addStep(b *binding, most int, mayGather bool) int {
+	b.prefetchStep()
+	job, position := &h.job, b.log.Len()
+	in, count := b.inputs.next(position, most)
+	out, count := b.log.Space(count)
+	gather := count < most && mayGather
+	if gather {
+		count, in, out = most, job.space(most*h.inBytes), job.space(most*h.outBytes)
+		b.inputs.copyTo(in, position, count, h.inBytes)
+	}
+	b.stepping = true
+	b.pins++
+	job.positions += count
+	job.bindings, job.gathered = append(job.bindings, b), append(job.gathered, gather)
+	job.steps = append(job.steps, model.Step{
+		Position: position, Count: count, PromptLength: b.prompt, In: in[:count*h.inBytes], Out: out,
+	})
+	return count
+}
+
+// prefetchStep asks for what a step touches outside its binding. That arrives while the job is being filled.
+func (b *binding) prefetchStep() {
+	prefetch.Value(b.state)
+	b.log.Prefetch()
+	prefetch.End(b.logSums.at)
+	for _, f := range b.feeds {
+		prefetch.Object(f)
+	}
+}
+
+// space returns scratch bytes that last until Finish.
+func (j *Job) space(size int) []byte {
+	used := len(j.scratch)
+	j.scratch = slices.Grow(j.scratch, size)[:used+size]
+	return j.scratch[used : used+size : used+size]
+}
+
+// HasWork reports whether Next may return a job.
+func (h *Holder) HasWork(now clock.Time) bool {
+	return len(h.closing) > 0 || h.engine.canaries > 0 || h.mayFill(now)
+}
+
+func (h *Holder) mayFill(now clock.Time) bool {
+	return h.leaseOutlastsCall(now) && h.engine.failure == nil && h.scheduler.HasWork(now)
+}
+
+// leaseOutlastsCall reports whether the outputs of a usual call could still be delivered. After the lease nobody accepts
+// them, and if the name is lost, their steps run again. That may cost an eighth of the lease, so slow engines still work.
+func (h *Holder) leaseOutlastsCall(now clock.Time) bool {
+	left := h.links.LeaseLeft(now)
+	delivery := h.costs.Run.Of(h.costs.Slice) + h.config.Spec.StepDelay + h.reports.latestEvery
+	return left > max(min(delivery, (left+h.links.SinceRenewal(now))/8), 0)
+}
+
+// Next returns what the model should do now, or nil. The job must be run at once, since its
+// permits were checked at now, and handed to Finish before the next call. If tick is set, Next has
+// been an event like any other, whose messages must go out before the job runs.
+func (h *Holder) Next(now clock.Time) (job *Job, tick bool) {
+	job = &h.job
+	job.startedAt, job.stateBytes, job.expected = now, h.config.Spec.StateBytes, max(h.costs.Run.Of(0), 1)
+	if h.engine.canaries > 0 {
+		job.canary = h.newCanary()
+	}
+	for job.Empty() && job.canary == nil && h.mayFill(now) {
+		job.open = true
+		job.expected = h.scheduler.Fill(now)
+		job.open = false
+	}
+	if job.watched { // the call may end the process
+		h.announce(true)
+		h.unflushed = true
+	}
+	job.closing, h.closing = h.closing, job.closing[:0]
+	h.store.StartReads(now)
+	tick, h.unflushed = h.unflushed, false
+	if job.Empty() && len(job.closing) == 0 && job.canary == nil {
+		return nil, tick
+	}
+	h.running, job.Long = true, job.expected == 0 || job.expected > longJob
+	return job, tick
+}
+
+// Finish takes the results of the job that Next returned.
+func (h *Holder) Finish(job *Job, now clock.Time) {
+	took := now - job.startedAt
+	h.running = false
+	h.stats.Busy += took
+	if job.canary != nil {
+		h.finishCanary(job.err)
+	}
+	if len(job.steps) > 0 {
+		h.finishSteps(job, now)
+	}
+	failed := job.err != nil
+	for i := range job.transfers {
+		failed = failed || job.transfers[i].err != nil
+		h.finishTransfer(&job.transfers[i], now)
+	}
+	if h.engine.failure == nil { // or else the stage is stopping, and owners will take that for the call's doing
+		h.announce(false)
+	}
+	h.scheduler.Finished(took, failed || job.untimed, now)
+	clear(job.closing)
+	clear(job.transfers)
+	clear(job.steps)
+	clear(job.bindings)
+	*job = Job{
+		closing: job.closing[:0], transfers: job.transfers[:0], steps: job.steps[:0], bindings: job.bindings[:0],
+		gathered: job.gathered[:0], scratch: job.scratch[:0], caller: job.caller,
+	}
+}
+
+func (h *Holder) finishSteps(job *Job, now clock.Time) {
+	var failure wire.Dropped
+	if job.err != nil {
+		failure = h.callFailed(job.err, len(job.bindings))
+	} else {
+		h.callWorked(&job.steps[0], job.bindings[0].sampling)
+	}
+	culprit := -1
+	if blamed, ok := errors.AsType[*model.StepError](job.err); ok && blamed.Index >= 0 && blamed.Index < len(job.steps) {
+		culprit, failure.Alone = blamed.Index, true
+	}
+	if h.engine.failure != nil {
+		return
+	}
+	for i, b := range job.bindings {
+		if job.err != nil && (culprit < 0 || culprit == i) && !b.dropped {
+			h.failStep(b, &job.steps[i], job.err, failure, now)
+		}
+		h.finishStep(b, &job.steps[i], job.gathered[i], now)
+	}
+	if job.err == nil {
+		h.stats.Batches++
+		h.memory.steppedAt = now
+	}
+}
+
+func (h *Holder) finishStep(b *binding, step *model.Step, gathered bool, now clock.Time) {
+	b.stepping, b.queued = false, false
+	if !b.dropped {
+		h.blank(b, step.Out, step.Position)
+		if step.Notes != nil {
+			h.keepNotes(b, step.Position, step.Notes)
+		}
+		if gathered {
+			b.log.Append(step.Out, step.Count)
+		} else {
+			b.log.Commit(step.Count)
+		}
+		b.inputs.done(b.log.Len())
+		yieldsToken := b.role == wire.Current && b.log.Len() >= b.known && b.log.Len() > b.resume
+		h.sumOutputs(b, step.Out)
+		h.extended(b, step.Count, yieldsToken && h.config.Spec.StepDelay > 0, now)
+	}
+	h.unpin(b)
+}
+
+// blank clears the last stage's outputs that nobody reads, given from a position on. The model may
+// have left anything there, and stored ones may be another request's tokens.
+func (h *Holder) blank(b *binding, outputs []byte, from int) {
+	if unread := b.firstToken() - from; unread > 0 && h.isLast() {
+		clear(outputs[:min(unread*h.outBytes, len(outputs))])
+	}
+}
+
+// extended does what follows when a binding's log has grown by count outputs.
+func (h *Holder) extended(b *binding, count int, delayLast bool, now clock.Time) {
+	length := b.log.Len()
+	if b.owner == nil {
+		return
+	}
+	if length <= b.resume {
+		b.residentAt = now // a rebuild gives its stream nothing, so its residence begins when it ends
+	}
+	if length < max(b.known, b.resume) && now-max(b.advancedAt, b.workSince) > wire.AdvancedEvery && b.role == wire.Current && b.refills == nil {
+		b.advancedAt = now
+		h.coder.Send(b.owner.link, &wire.Advanced{Ref: wire.Ref{Binding: b.id}, Length: length})
+	}
+	h.record(audit.Produced, b, length-count, count, b.logSums.latest, now)
+	if !h.verify(b, now) {
+		return
+	}
+	if delayLast {
+		b.delayed = true
+		h.delays.add(b, now, h.config.Spec.StepDelay, time.Duration(h.costs.Run.Slope))
+	}
+	h.release(b)
+	h.reportReady(b)
+	h.grant(b, h.window(b)/2)
+	h.answerEnding(b)
+	h.finishYield(b)
+	h.schedule(b, now)
+}

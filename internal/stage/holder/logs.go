@@ -1,0 +1,142 @@
+package holder
+
+import (
+	"math"
+
+	"fernhollow.example/baton/internal/wire"
+)
+
+// This file is for a stage whose outputs outweigh its state. It keeps only the end of each log.
+//
+// A log is there for the next stage's replacement. If that stage has a standby, the replacement needs
+// nothing below the standby's length, which comes here in a wire.Secured. So the log forgets those
+// positions, and this stage's own standby copies their state and no outputs. That standby never gets
+// ahead of the next stage's, so each can feed the next after the loss of both. A handover does take it
+// ahead, and the later stages' standbys then follow at once.
+//
+// A reader that asks for more than is left, as after the loss of a stage and its standby, has the
+// beginning recomputed: see refill.go.
+
+// logStart is the first position whose output the binding has, or will have without being rebuilt.
+func (h *Holder) logStart(b *binding) int {
+	switch {
+	case h.copiesLog && !b.stateless:
+		return 0
+	case b.paged:
+		return b.log.First()
+	}
+	return max(b.log.First(), b.loadTo)
+}
+
+// repeat serves a reader that wants outputs again, which it has and the log has forgotten.
+func (h *Holder) repeat(b *binding, f *feed) {
+	end := min(b.log.First(), f.has, b.released, f.Credit)
+	if end > f.Next() {
+		h.coder.Send(f.Link, &wire.Repeat{Data: wire.Data{Pair: f.Pair(), From: f.Next(), Count: end - f.Next()}, Sum: b.logSums.at[end]})
+		f.Skip(end - f.Next())
+	}
+}
+
+func (h *Holder) takeSecured(b *binding, m *wire.Secured) {
+	for _, f := range b.feeds {
+		if f.Pair() == m.Pair {
+			f.secured = m.Length
+		}
+	}
+	h.pump(b)
+}
+
+// tellSecured tells a binding's source that a standby has some positions, if that is news.
+func (h *Holder) tellSecured(b *binding, length int) {
+	if b.in.Link != nil && length != b.toldSecured {
+		b.toldSecured = length
+		h.coder.Send(b.in.Link, &wire.Secured{Pair: b.in.Pair, Length: length})
+	}
+}
+
+// standbyLength is how many positions the binding's standby has confirmed. A reserve comes after it.
+func (b *binding) standbyLength() int {
+	for _, f := range b.feeds {
+		if f.copying {
+			return f.secured
+		}
+	}
+	return 0
+}
+
+// leastOfReaders is the lowest of some mark among the readers of a binding's log, or 0 if it has none.
+func (b *binding) leastOfReaders(mark func(*feed) int) int {
+	least := math.MaxInt
+	for _, f := range b.feeds {
+		if !f.copying {
+			least = min(least, mark(f))
+		}
+	}
+	if least == math.MaxInt {
+		return 0
+	}
+	return min(least, b.log.Len())
+}
+
+// sent is how much of the log every reader has been sent.
+func (b *binding) sent() int { return b.leastOfReaders((*feed).Next) }
+
+// secured is how much of the log no reader's replacement will ask for.
+func (b *binding) secured() int {
+	return b.leastOfReaders(func(f *feed) int { return min(f.secured, f.Next()) })
+}
+
+// copyable is how far a standby may be brought.
+func (h *Holder) copyable(b *binding, f *feed) int {
+	if h.copiesLog || f.catchUp || b.yielding {
+		return b.released
+	}
+	if secured := b.secured(); secured > 0 {
+		return min(secured, b.released)
+	}
+	return min(b.sent(), b.released)
+}
+
+func (h *Holder) topUp(b *binding, length int) {
+	b.copyDue = length
+	h.pump(b)
+}
+
+// copyLag is how far a binding's standby may fall behind.
+func (b *binding) copyLag(f *feed) int {
+	if f.Next() < b.copyDue {
+		return 0
+	}
+	return b.owner.copyLag
+}
+
+// forgetLog frees a log's blocks below a position.
+func (h *Holder) forgetLog(b *binding, below int) {
+	first := b.log.First()
+	if b.paged && !b.stateless {
+		return
+	}
+	b.log.Forget(below)
+	if b.log.First() != first {
+		h.lowerClaim(b)
+	}
+}
+
+// forgetWholeLog is for a binding that is only being saved.
+func (h *Holder) forgetWholeLog(b *binding) {
+	if !h.copiesLog {
+		h.forgetLog(b, b.log.Len())
+	}
+}
+
+// forgetSentLogs frees outputs that only a rebuild would read, until some bytes are free.
+func (h *Holder) forgetSentLogs(bytes int64) {
+	for _, b := range h.bindings {
+		if h.free() >= bytes {
+			return
+		}
+		if !h.copiesLog || h.deliveredBytes(b) > 0 {
+			h.forgetLog(b, b.sent())
+		}
+	}
+}

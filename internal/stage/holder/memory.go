@@ -1,0 +1,343 @@
+package holder
+
+import (
+	"slices"
+	"time"
+
+	"fernhollow.example/baton/internal/sys/clock"
+	"fernhollow.example/baton/internal/wire"
+)
+
+// This file keeps Config.Memory. Generations are admitted on the length that they are expected to
+// reach, and claim memory as they grow. When it runs out, the cheapest thing goes first: finished
+// turns, then state that waits for a resume, then large logs, then standbys, which go to the disk
+// if they can: see unload.go. After that, running
+// generations are paged out: see paging.go.
+
+// The store's buffers get a share of the memory. Half of that is only for chunks on their way
+// between the engine and the disk, so that paging never lacks room to work in.
+const (
+	bufferShare = 16
+	maxBuffers  = 32 << 20
+)
+
+type memory struct {
+	// wanted is the limit that was last set, and largest the highest. See applyLimit.
+	wanted, largest int64
+
+	claimed     int64
+	most        int64      // see wire.Report
+	waiting     []*binding // for memory, in order
+	spares      []*binding // that wait for memory to come free
+	victim      *binding   // making way, since pagingSince
+	pagingSince clock.Time
+	steppedAt   clock.Time // when the engine last ran any steps
+	retry       bool
+	slowDisk    slowDisk
+}
+
+// SetMemory changes Config.Memory. Running generations that no longer fit together take turns.
+func (h *Holder) SetMemory(bytes int64) {
+	h.memory.wanted, h.memory.largest = bytes, max(h.memory.largest, bytes)
+	h.applyLimit()
+}
+
+// Memory returns Config.Memory as it was last set.
+func (h *Holder) Memory() int64 { return h.memory.wanted }
+
+// applyLimit puts the wanted limit in force. A generation that was accepted under a higher one, and
+// would not fit even alone, has its memory on top.
+func (h *Holder) applyLimit() {
+	m, limit := &h.memory, h.memory.wanted
+	for i := 0; m.wanted < m.largest && i < len(h.bindings); i++ {
+		b := h.bindings[i]
+		soon := h.bytesOf(b, min(max(b.computed(), b.target)+2*h.chunkPositions, b.positions))
+		if b.owner != nil && !b.cold && soon > capacityOf(m.wanted) {
+			limit = max(limit, min(m.wanted+soon, m.largest))
+		}
+	}
+	h.config.Memory, m.retry = limit, true
+	h.store.LimitTransfers(h.buffers() / 2) // so that a disk which hangs takes nothing from generations
+	h.shrinkStore(0)
+}
+
+func buffersOf(memory int64) int64 { return min(memory/bufferShare, maxBuffers) }
+
+func capacityOf(memory int64) int64 { return memory - buffersOf(memory) }
+
+func (h *Holder) buffers() int64 { return buffersOf(h.config.Memory) }
+
+// capacity is the most that bindings can claim.
+func (h *Holder) capacity() int64 { return capacityOf(h.config.Memory) }
+
+// overflow is what the store takes of the capacity.
+func (h *Holder) overflow() int64 { return max(h.store.Memory()-h.buffers()/2, 0) }
+
+func (h *Holder) free() int64 { return h.capacity() - h.memory.claimed - h.overflow() }
+
+// committed is the memory that no new work can have: what running generations are expected to grow to, and the results that are kept.
+func (h *Holder) committed() int64 { return h.stats.ReservedBytes + h.remnants.bytes }
+
+// storeRoom is how much the store could grow before the limit itself is reached.
+func (h *Holder) storeRoom() int64 { return h.config.Memory - h.memory.claimed - h.store.Memory() }
+
+// heldBy is the bytes of a binding's state and log that are in memory.
+func (h *Holder) heldBy(b *binding) int64 {
+	loaded := b.log.Len()
+	if b.paged {
+		loaded = b.loadFrom
+	}
+	return int64(loaded)*int64(h.config.Spec.StateBytes) + int64(b.log.Len()-b.log.First())*int64(h.outBytes) + b.extraBytes
+}
+
+func (h *Holder) bytesFor(positions int) int64 {
+	return wire.Reservation(h.config.Spec, h.config.Stage, positions)
+}
+
+// bytesOf is what a binding takes at a length, without the part of its log that is gone.
+func (h *Holder) bytesOf(b *binding, positions int) int64 {
+	return h.bytesFor(positions) - int64(min(h.logStart(b), positions))*int64(h.outBytes) + b.extraBytes + b.decodedBytes
+}
+
+// takes reports whether there is room for a new binding.
+func (h *Holder) takes(m *wire.Bind, now clock.Time) bool {
+	fieldsBytes := wire.FieldsBytes(m.Sampling.Fields)
+	size := func(positions int) int64 { return h.bytesFor(positions) + fieldsBytes }
+	switch {
+	case size(m.Positions) > capacityOf(h.memory.largest):
+		return false
+	case m.Force:
+		return true
+	case m.Role == wire.Copying && m.Stored:
+		fields := int64(len(m.Sampling.Fields)) // they never go to the disk
+		if !h.store.Spills(now) {
+			return h.keepsInMemory(fields + int64(m.Expected*h.copyBytes))
+		}
+		return fields < h.bytesFor(0) || h.keepsInMemory(fields)
+	case m.Role == wire.Current:
+		return h.committed()+size(m.Expected) <= h.capacity()
+	}
+	return h.committed()+size(max(m.Known, m.Limit)) <= h.capacity()
+}
+
+// keepsInMemory reports whether what a standby cannot put on the disk is likely to last. One that only just
+// fits would soon be dropped, and copied again, unless there is nothing else here.
+func (h *Holder) keepsInMemory(bytes int64) bool {
+	used := max(h.committed(), h.memory.claimed) + h.store.Memory() - h.store.Spare()
+	return used+bytes <= h.capacity()-h.capacity()/8 || len(h.bindings) == 0 && used+bytes <= h.capacity()
+}
+
+// loadedBytes is as in wire.Report.
+func (h *Holder) loadedBytes() (bytes int64) {
+	diskless := !h.store.Holds(capacityOf(h.memory.wanted))
+	for i := 0; h.stats.Spares > 0 && i < len(h.bindings); i++ {
+		if b := h.bindings[i]; b.role == wire.Copying && (!b.cold || diskless) && b.owner != nil {
+			bytes += h.bytesOf(b, max(b.expected, b.room))
+		}
+	}
+	return bytes
+}
+
+// loadTime is wire.Report.Loads.
+func (h *Holder) loadTime() time.Duration {
+	positions := 0
+	for i := 0; h.stats.Spares > 0 && i < len(h.bindings); i++ {
+		if b := h.bindings[i]; b.role == wire.Copying && !b.cold && b.owner != nil && !b.shelved {
+			positions += b.loadTo - b.loadFrom
+		}
+	}
+	return time.Duration(float64(positions) * h.costs.Import.Slope)
+}
+
+// finalSizes is the fields and notes of the current bindings after their last tokens, and wire.Report.Longest.
+func (h *Holder) finalSizes() (sum wire.Extras, longest int64) {
+	for _, b := range h.bindings {
+		if b.role == wire.Current && b.owner != nil && !b.owner.absent {
+			fields := int64(len(b.sampling.Fields)) + b.decodedBytes
+			sum.Fields, sum.Notes = sum.Fields+fields, sum.Notes+b.finalNoteBytes()
+			longest = max(longest, h.bytesFor(b.positions)+fields)
+		}
+	}
+	if memory := capacityOf(h.memory.wanted); longest <= memory/2 && (h.memory.most <= memory/8 || h.store.Holds(memory)) {
+		return sum, 0
+	}
+	return sum, longest
+}
+
+// reserve counts what a current binding is expected to grow to, or takes it off the count.
+func (h *Holder) reserve(b *binding, counted bool) {
+	h.stats.ReservedBytes -= b.reserved
+	b.reserved = 0
+	if counted && !b.owner.absent {
+		b.reserved = h.bytesOf(b, max(b.expected, b.target, b.room))
+	}
+	h.stats.ReservedBytes += b.reserved
+}
+
+func (h *Holder) setClaim(b *binding, room int, bytes int64) {
+	h.memory.retry = h.memory.retry || bytes < b.claimed
+	h.memory.claimed += bytes - b.claimed
+	b.room, b.claimed = room, bytes
+}
+
+// claimExtras counts the fields and notes of a binding that has no memory for positions. It holds them all the same.
+func (h *Holder) claimExtras(b *binding) { h.setClaim(b, b.room, max(b.claimed, b.extraBytes)) }
+
+// holdsMemory reports whether ending a binding would free more than a trifle of what is claimed.
+func (h *Holder) holdsMemory(b *binding) bool {
+	return b.claimed > b.extraBytes || b.claimed >= h.bytesFor(0)
+}
+
+// lowerClaim gives back the memory of the outputs that a binding's log has lost.
+func (h *Holder) lowerClaim(b *binding) {
+	if b.stateless {
+		h.freeState(b)
+		return
+	}
+	h.setClaim(b, b.room, min(b.claimed, h.bytesOf(b, b.room)))
+	if b.role == wire.Current && b.owner != nil {
+		h.reserve(b, true)
+	}
+}
+
+// needs is how many positions a binding's next piece of work needs memory for.
+func (b *binding) needs() int { return max(b.log.Len()+1, b.loadTo) }
+
+// claim gets memory for a binding's first positions, and for all that it is known to need.
+func (h *Holder) claim(b *binding, positions int, now clock.Time) bool {
+	if positions <= b.room || b.stateless {
+		return true
+	}
+	if b.room == 0 && b.role == wire.Current && len(h.memory.waiting) > 0 && h.memory.waiting[0] != b && b.refills == nil {
+		return false // others came first
+	}
+	room := h.roomFor(b, positions)
+	more := h.bytesOf(b, room) - b.claimed
+	if !h.makeRoom(more, now) && (b.role != wire.Current || !h.insistOnRoom(b, more, now)) {
+		return false
+	}
+	first := b.room == 0
+	h.setClaim(b, room, h.bytesOf(b, room))
+	if b.role == wire.Current {
+		h.reserve(b, true)
+	}
+	if first {
+		b.residentAt, b.residentFrom, h.unflushed = now, b.log.Len(), true
+		h.grant(b, 1)
+	}
+	return true
+}
+
+// roomFor is how many positions a claim for some of them takes.
+func (h *Holder) roomFor(b *binding, positions int) int {
+	size := h.chunkPositions
+	// A rebuild is of use only with room for a step after it. Otherwise two can displace each other for ever.
+	wanted := max(positions, b.target, b.loadTo, b.limit+1, b.resume+1)
+	return max(min((wanted+size-1)/size*size, b.positions), positions)
+}
+
+// runningFit reports whether the running generations would all fit, if all that can make way did.
+func (h *Holder) runningFit() bool { return h.committed() <= h.capacity() }
+
+// insistOnRoom frees logs and standbys that are kept only for a failover, and reports whether a binding can then have some more bytes.
+func (h *Holder) insistOnRoom(b *binding, bytes int64, now clock.Time) bool {
+	h.takeBackUnused(b, bytes)
+	h.forgetSentLogs(bytes)
+	if h.free() < bytes && h.standbyToUnload(b, now) != nil {
+		return false
+	}
+	if h.dropStandbys(bytes, !h.store.Spills(now) || h.runningFit() && !h.store.Writing(now), now) {
+		return true
+	}
+	// Its own chunks give their memory back as they enter the engine. Those that cannot go to the
+	// disk would otherwise keep it waiting for ever.
+	var own int64
+	for _, c := range b.stored {
+		if c != nil && h.store.Monopolize(c) {
+			own += int64(len(c.Bytes))
+		}
+	}
+	return h.free()+min(own, h.overflow()) >= bytes
+}
+
+// takeBackUnused ends the claims of bindings that still wait for their first input, until some bytes
+// are free for one that has work. Their generations may be waiting for it at an earlier stage.
+func (h *Holder) takeBackUnused(needy *binding, bytes int64) {
+	for _, b := range h.bindings {
+		if h.free() >= bytes || needy.in.Cursor == 0 {
+			return
+		}
+		if b.role == wire.Current && b.in.Cursor == 0 {
+			h.setClaim(b, 0, b.extraBytes)
+		}
+	}
+}
+
+// hasRoomForCopy reports whether the store can take a standby's positions up to a length.
+func (h *Holder) hasRoomForCopy(b *binding, from, end int, now clock.Time) bool {
+	var bytes int64
+	for number := from / h.chunkPositions; number*h.chunkPositions < end; number++ {
+		if number >= len(b.stored) || b.stored[number] == nil {
+			bytes += int64(h.chunkPositions * h.copyBytes)
+		}
+	}
+	unusedBuffers := max(h.buffers()/2-h.store.Memory(), 0)
+	return h.makeRoom(max(bytes-unusedBuffers, 0), now) || !b.cold && h.storeRoom() >= bytes
+}
+
+// shrinkStore forgets finished turns until some bytes are free, and reports whether they are.
+func (h *Holder) shrinkStore(bytes int64) bool {
+	if lacking := bytes - h.free(); lacking > 0 {
+		h.store.Shrink(lacking)
+	}
+	return h.free() >= bytes
+}
+
+// makeRoom frees what nothing depends on, and reports whether some bytes are then free.
+func (h *Holder) makeRoom(bytes int64, now clock.Time) bool {
+	if h.shrinkStore(bytes) {
+		return true
+	}
+	h.store.Flush(now)
+	for _, b := range h.cache.retired {
+		if h.free() < bytes && !b.handedOff {
+			h.shed(b, now)
+		}
+	}
+	return h.free() >= bytes
+}
+
+// dropStandbys gives up standbys until some bytes are free. A cold one takes little while the disk works.
+func (h *Holder) dropStandbys(bytes int64, evenCold bool, now clock.Time) bool {
+	for _, b := range slices.Clone(h.bindings) {
+		if h.free() >= bytes {
+			break
+		}
+		frees := h.holdsMemory(b) || b.fetched > 0 || evenCold && b.claimed+h.overflow() > 0
+		if b.role != wire.Current && !b.dropped && frees {
+			h.giveUp(b, wire.Full, now)
+		}
+	}
+	return h.free() >= bytes
+}
+
+// awaitMemory is for a binding whose claim has failed.
+func (h *Holder) awaitMemory(b *binding, now clock.Time) {
+	h.unflushed = true
+	switch {
+	case b.role == wire.Current:
+		h.memory.waiting, h.memory.retry = append(h.memory.waiting, b), true
+	case b.role == wire.Copying && !b.urgent && b.log.Len() == 0 && b.fetched == 0:
+		b.cold, b.crowded, b.queued = true, true, false
+		h.reportReady(b)
+	case !b.urgent && b.sealing == nil && h.mayUnload(b, now):
+		if h.memory.victim == nil {
+			h.startUnloading(b, now)
+		}
+		b.shelved, h.memory.spares = true, append(h.memory.spares, b)
+	case b.role == wire.Copying && !b.urgent, b.sealing != nil: // one that owes a seal would hold up a handover for ever
+		h.giveUp(b, wire.Full, now)
+	default: // it displaces nothing until it is current
+		b.shelved, h.memory.spares = true, append(h.memory.spares, b)
+	}
+}

@@ -1,0 +1,98 @@
+package holder
+
+import (
+	"slices"
+
+	"fernhollow.example/baton/internal/base/codec"
+	"fernhollow.example/baton/internal/wire"
+	"fernhollow.example/baton/model"
+)
+
+// This file has the bytes that the last stage returns with its tokens. They lie beside the log, so that
+// a request without them pays nothing, and travel in the same message as their tokens, so that neither
+// can arrive alone. They are never stored: only positions that yield no token come from another request.
+
+// maxNotesPerCopy keeps a copy within the size of a message.
+const maxNotesPerCopy = 256
+
+// keepNotes gives a binding the notes of some positions, from one on.
+func (h *Holder) keepNotes(b *binding, from int, notes []string) {
+	for i, note := range notes {
+		if from+i < b.firstToken() || !h.isLast() {
+			continue
+		}
+		index := from + i - (b.prompt - 1)
+		missing := max(index+1-len(b.notes), 0)
+		b.notes = append(b.notes, make([]string, missing)...)
+		b.extraBytes += int64(missing*wire.NoteOverhead + len(note) - len(b.notes[index]))
+		b.notes[index] = note
+	}
+}
+
+// finalNoteBytes is what a binding's notes would take after its last token. It goes by those so far, and before
+// the first token by the longest that they may be.
+func (b *binding) finalNoteBytes() int64 {
+	made, all := int64(b.computed()-b.firstToken()), int64(b.positions-b.firstToken())
+	switch {
+	case b.noteBytes == 0:
+		return 0
+	case made <= 0:
+		return all * int64(wire.NoteOverhead+b.noteBytes)
+	}
+	skipped := int64(min(b.seen.Length, len(b.notes)) * wire.NoteOverhead)
+	return skipped + (b.extraBytes-int64(len(b.sampling.Fields))-skipped)*all/made
+}
+
+func (b *binding) noteAt(position int) string {
+	if index := position - (b.prompt - 1); index >= 0 && index < len(b.notes) {
+		return b.notes[index]
+	}
+	return ""
+}
+
+// sendOutputs sends a reader the released outputs that it lacks, and reports whether its link is congested.
+// Only the newest can be a token that the owner waits for, so no other needs its note.
+func (h *Holder) sendOutputs(b *binding, f *feed) (congested bool) {
+	if b.notes == nil {
+		return f.PumpWith(&b.log, h.sumsToSend(b), b.released)
+	}
+	newest := min(b.released, f.Credit) - 1
+	congested = f.Pump(&b.log, newest)
+	if f.Next() == newest {
+		wire.SendData(f.Link, &wire.Data{Pair: f.Pair(), From: newest, Count: 1}, append(slices.Clip(b.log.At(newest)), b.noteAt(newest)...))
+		f.Skip(1)
+	}
+	return congested
+}
+
+// appendNotes adds to a copy's payload the notes of the positions from one to another, if there are any.
+func (b *binding) appendNotes(payload []byte, from, to int) []byte {
+	if b.notes == nil {
+		return payload
+	}
+	var notes []string
+	for position := max(from, b.firstToken()); position < to; position++ {
+		notes = append(notes, b.noteAt(position))
+	}
+	var c codec.Codec
+	c.StartWriting(payload)
+	codec.List(&c, &notes, (*codec.Codec).String)
+	return c.Rest()
+}
+
+// cutNotes parts the payload of a copy from the notes of its last positions.
+func cutNotes(payload []byte, count, positionBytes int) (positions []byte, notes []string, err error) {
+	size := count * positionBytes
+	if len(payload) == size {
+		return payload, nil, nil
+	}
+	var c codec.Codec
+	c.StartReading(payload[min(size, len(payload)):])
+	var read []string // apart from notes, which would otherwise be allocated for every copy
+	codec.List(&c, &read, (*codec.Codec).String)
+	tooLong := func(note string) bool { return len(note) > model.MaxNoteBytes }
+	if c.Err() != nil || len(c.Rest()) > 0 || len(read) > count || slices.ContainsFunc(read, tooLong) {
+		return nil, nil, codec.ErrMalformed
+	}
+	return payload[:size], read, nil
+}

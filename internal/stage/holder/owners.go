@@ -1,0 +1,104 @@
+package holder
+
+import (
+	"slices"
+	"time"
+
+	"fernhollow.example/baton/endpoint/link"
+	"fernhollow.example/baton/internal/sys/clock"
+	"fernhollow.example/baton/internal/wire"
+)
+
+// owner is a gateway, as one holder knows it.
+type owner struct {
+	link *link.Session
+	permit
+	parked               []*binding // waiting for a permit
+	reportEvery          time.Duration
+	reportAt, reportedAt clock.Time
+	copyLag              int
+	bindings, live       int
+	boundAt              clock.Time // when bindings last rose from zero
+	// unleased is for how long it has shown no lease while this holder ran, and had one.
+	unleased time.Duration
+	absent   bool // since absentAt: see absence.go
+	absentAt clock.Time
+	replaced bool // a later instance has come from its address
+}
+
+func (h *Holder) ownerOf(s *link.Session, now clock.Time) *owner {
+	o, ok := s.User.(*owner)
+	if !ok {
+		o = &owner{link: s, reportEvery: minReportEvery, reportAt: clock.Never, reportedAt: now - idleReportEvery}
+		for _, old := range h.owners {
+			was, is := old.link.Peer(), s.Peer()
+			old.replaced = old.replaced || was.Address == is.Address && was.Name == is.Name && was.Instance != is.Instance
+		}
+		s.User, h.owners = o, append(h.owners, o)
+		h.announceCache(o)
+		h.repeatCharges(o, now)
+	}
+	h.setAbsent(o, false, now)
+	return o
+}
+
+// workingOwners counts those that get heartbeats.
+func (h *Holder) workingOwners() (count int) {
+	for _, o := range h.owners {
+		count += min(o.live, 1)
+	}
+	return count
+}
+
+// tellOwners sends a message to every owner but the one on a link.
+func (h *Holder) tellOwners(m wire.Message, except *link.Session) {
+	for _, o := range h.owners {
+		if o.link != except {
+			h.coder.Send(o.link, m)
+		}
+	}
+}
+
+func (h *Holder) permit(o *owner, m *wire.Permit, now clock.Time) {
+	h.raiseTerm(o, m.Term, now)
+	o.extend(m.Until)
+	o.reportEvery, o.copyLag = max(m.ReportEvery, minReportEvery), m.CopyLag
+	h.reports.latestEvery = o.reportEvery
+	if m.Refusing {
+		h.scheduler.Overloaded(now)
+	}
+	if m.Poll {
+		h.report(o, now)
+	}
+	parked := o.parked
+	o.parked = nil
+	for _, b := range parked {
+		b.queued = false
+		h.schedule(b, now)
+	}
+}
+
+// raiseTerm drops the bindings that the owner took back while it could not reach us.
+func (h *Holder) raiseTerm(o *owner, term uint32, now clock.Time) {
+	if o.raise(term) {
+		h.keepInherited(o, now)
+		h.dropAll(o, now)
+	}
+}
+
+func (h *Holder) dropAll(o *owner, now clock.Time) {
+	for _, b := range slices.Backward(h.bindings) {
+		if b.owner != o {
+			continue
+		}
+		if !o.absent { // or it has been expected since then
+			h.expect(b, now)
+		}
+		h.drop(b, now)
+	}
+}
+
+func (h *Holder) loseOwner(o *owner, now clock.Time) {
+	h.dropAll(o, now)
+	h.owners = slices.DeleteFunc(h.owners, func(other *owner) bool { return other == o })
+}

@@ -1,0 +1,189 @@
+package holder
+
+import (
+	"fernhollow.example/baton/endpoint/link"
+	"fernhollow.example/baton/internal/base/codec"
+	"fernhollow.example/baton/internal/base/prefetch"
+	"fernhollow.example/baton/internal/sys/clock"
+	"fernhollow.example/baton/internal/verify/audit"
+	"fernhollow.example/baton/internal/wire"
+)
+
+// maxWindow bounds the bytes of input that a binding takes ahead to fill large calls.
+const maxWindow = 8 << 20
+
+// read points a binding at a source, or at none.
+func (h *Holder) read(b *binding, source wire.Source, now clock.Time) {
+	if source.Binding != 0 && source.Binding == b.in.Source {
+		h.grant(b, 1)
+		return
+	}
+	b.in.Seal(&h.coder)
+	b.in.Source, b.source, b.sealing = source.Binding, source, nil
+	h.connect(b, now)
+}
+
+func (h *Holder) connect(b *binding, now clock.Time) {
+	if b.in.Source == 0 || b.undecided != nil {
+		return
+	}
+	b.sourceFrom, b.toldSecured = b.in.Cursor, 0
+	b.halt.asked, b.halt.ending = false, nil
+	s := b.owner.link
+	if b.source.Holder.Instance != 0 {
+		s = h.links.Open(b.source.Holder, now)
+	}
+	b.in.Subscribe(&h.coder, s, wire.Subscribe{
+		Sum: b.inSums.at[b.in.Cursor], Has: b.received(), Credit: h.creditFor(b),
+		Stage: h.config.Stage, Copy: b.role == wire.Copying, CatchUp: b.urgent, Refill: b.refills != nil,
+		Compare: b.role == wire.Copying && (b.presumed || b.replaying()),
+	})
+}
+
+// window is how many positions a binding's source may send ahead of what it has dealt with.
+func (h *Holder) window(b *binding) int {
+	if b.role == wire.Copying {
+		return max(4*h.config.Window/h.copyBytes, 4)
+	}
+	window := max(h.config.Window/h.inBytes, min(2*h.costs.Slice, maxWindow/h.inBytes), 2)
+	if b.role == wire.Rebuilding || b.resume >= b.known {
+		// Rebuilds come in a herd, whose inputs would fill the network ahead of tokens. So each begins
+		// with a few calls' worth, and gets more once its turn has come.
+		return min(window, max(8*(h.costs.Slice+b.log.Len()-b.workFrom), 2))
+	}
+	return window
+}
+
+func (b *binding) onlyRebuilds() bool { return b.role == wire.Rebuilding || b.refills != nil }
+
+func (h *Holder) creditFor(b *binding) int {
+	credit := b.log.Len() + h.window(b)
+	switch {
+	case b.cold, b.role == wire.Copying && b.log.Len() < b.workFrom: // a copy does not wait for a stored start to be loaded
+		credit = b.in.Cursor + h.window(b)
+	case b.room == 0:
+		credit = b.in.Cursor + 1 // inputs take memory too
+	}
+	if b.onlyRebuilds() {
+		return min(credit, b.limit) // beyond it, a rebuild could be a second run of a step
+	}
+	return credit
+}
+
+func (h *Holder) grant(b *binding, step int) {
+	credit := h.creditFor(b)
+	if b.onlyRebuilds() && credit == b.limit {
+		step = 1
+	}
+	b.in.Grant(&h.coder, credit, step)
+}
+
+// accept reports whether a binding takes a message. If not, the message is to be thrown away.
+func (h *Holder) accept(b *binding, s *link.Session, m *wire.Data, copying bool, now clock.Time) bool {
+	if copying != (b.role == wire.Copying) || !b.in.Accept(s, m) {
+		h.stats.Fenced += uint64(m.Count)
+		h.recordRead(audit.Fenced, b, s, m, 0, now)
+		return false
+	}
+	return true
+}
+
+// Preview implements link.Previewer. It fetches the bindings, and then what taking an input writes to.
+func (h *Holder) Preview(messages [][]byte) {
+	due := make([]*binding, 0, link.PreviewSize)
+	for _, message := range messages {
+		if b := h.byID.Get(wire.ReaderOf(message)); b != nil {
+			b.Prefetch()
+			due = append(due, b)
+		}
+	}
+	for _, b := range due {
+		prefetch.End(b.inSums.at)
+		if b.role == wire.Copying {
+			prefetch.Object(b)
+			prefetch.End(b.stored)
+		}
+	}
+}
+
+func (h *Holder) takeData(s *link.Session, m *wire.Data, payload []byte, now clock.Time) error {
+	sumBytes := 0
+	if h.sourceSumsTokens {
+		sumBytes = wire.SumBytes
+	}
+	if len(payload) != m.Count*(sumBytes+h.inBytes) {
+		return codec.ErrMalformed
+	}
+	b := h.byID.Get(m.Reader)
+	if b == nil {
+		return nil
+	}
+	sums, inputs := payload[:m.Count*sumBytes], payload[m.Count*sumBytes:]
+	had := b.in.Trim(m)
+	sums, inputs = sums[had*sumBytes:], inputs[had*h.inBytes:]
+	if !h.accept(b, s, m, false, now) {
+		return nil
+	}
+	again := min(b.received()-m.From, m.Count)
+	if again > 0 && !h.confirm(b, m.From+again, sumAfter(b.inSums.at[m.From], sums[:again*sumBytes], inputs[:again*h.inBytes]), now) {
+		return nil
+	}
+	if again < m.Count {
+		b.inputs.add(inputs[again*h.inBytes:], m.From+again, m.Count-again)
+		if h.sourceSumsTokens {
+			b.inSums.decode(sums[again*sumBytes:])
+		} else {
+			b.inSums.extend(inputs[again*h.inBytes:], h.inBytes)
+		}
+	}
+	h.accepted(b, s, m, now)
+	return nil
+}
+
+func (h *Holder) takeRepeat(s *link.Session, m *wire.Repeat, now clock.Time) error {
+	b := h.byID.Get(m.Reader)
+	if b == nil {
+		return nil
+	}
+	if m.From+m.Count > b.received() {
+		return codec.ErrMalformed
+	}
+	if s == b.owner.link {
+		h.takeDetoured(b, s, m, now)
+		return nil
+	}
+	b.in.Trim(&m.Data)
+	if b.role == wire.Copying {
+		h.compareCopy(b, s, m, now)
+	} else if h.accept(b, s, &m.Data, false, now) && h.confirm(b, b.in.Cursor, m.Sum, now) {
+		h.accepted(b, s, &m.Data, now)
+	}
+	return nil
+}
+
+// accepted does what follows when a binding's cursor has moved over a message.
+func (h *Holder) accepted(b *binding, s *link.Session, m *wire.Data, now clock.Time) {
+	b.presumed = false // its source has checked what it began with
+	h.recordRead(audit.Accepted, b, s, m, b.inSums.at[m.From+m.Count], now)
+	h.finishSeal(b)
+	h.answerEnding(b)
+	h.finishYield(b)
+	h.schedule(b, now)
+}
+
+func (h *Holder) seal(b *binding, m *wire.Seal) {
+	b.sealing = m
+	h.finishSeal(b)
+}
+
+func (h *Holder) finishSeal(b *binding) {
+	m := b.sealing
+	if m == nil || b.in.Source == m.Source && b.in.Cursor < m.At || h.mayStopShort(b, m.At) {
+		return
+	}
+	b.sealing = nil
+	b.in.Seal(&h.coder)
+	b.undecided = nil // the answer must stay true
+	consumed := wire.Mark{Length: b.in.Cursor, Sum: b.inSums.at[b.in.Cursor]}
+	h.coder.Send(b.owner.link, &wire.Sealed{Pair: m.Pair, Consumed: consumed, Number: m.Number})
+}

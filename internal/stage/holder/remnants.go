@@ -1,0 +1,131 @@
+package holder
+
+import (
+	"slices"
+
+	"fernhollow.example/baton/internal/base/blocks"
+	"fernhollow.example/baton/internal/sys/clock"
+	"fernhollow.example/baton/internal/wire"
+)
+
+// This file keeps the results of an ended generation's steps for a resume, once its state has gone.
+//
+// A remnant is a binding with only its checksums, the outputs that it had not delivered and, at the last
+// stage, its tokens. A resume takes it over as it would any stateless binding: it releases those outputs
+// again, and hands back when a new input comes, so that its heir only rebuilds.
+
+// remnantOverhead is about what a binding itself takes.
+const remnantOverhead = 2 << 10
+
+// remnant has beside its binding what searches go by, since thousands may wait.
+type remnant struct {
+	*binding
+	tag      wire.Tag
+	until    clock.Time
+	handedOn bool // a peer has it too
+}
+
+// remnants are not among Holder.bindings. Their memory is claimed.
+type remnants struct {
+	// All stay until they expire, and a drain waits for them. It can hand on those of finished streams: see remnantmove.go.
+	cut, finished []remnant
+	// bytes is all results that outlast their state, also of bindings that have yet to lose it. See countResults.
+	bytes int64
+}
+
+// countResults sets what a binding that is no load adds to [Holder.committed]. Nothing can free that before its time.
+func (h *Holder) countResults(b *binding, bytes int64) {
+	h.remnants.bytes += bytes - b.resultBytes
+	b.resultBytes = bytes
+}
+
+// remnantBytes is what a retired binding takes as a remnant.
+func (h *Holder) remnantBytes(b *binding) int64 {
+	outputs := b.log.Len() - b.log.First()
+	if !h.isLast() && !b.stateless {
+		outputs = min(outputs, max(b.log.Len()-b.delivered, 0))
+	}
+	return remnantOverhead + blocks.Bytes(h.outBytes, outputs) + b.extraBytes - int64(len(b.sampling.Fields)) +
+		int64(wire.SumBytes*(cap(b.inSums.at)+cap(b.logSums.at)))
+}
+
+// Remnants is the number of ended generations of which the holder keeps only the results.
+func (h *Holder) Remnants() int { return len(h.remnants.cut) + len(h.remnants.finished) }
+
+// ResultBytes is as in wire.Report.Results.
+func (h *Holder) ResultBytes() int64 { return h.remnants.bytes }
+
+// shed frees a retired binding's state, and the rest too unless a resume may come for it.
+func (h *Holder) shed(b *binding, now clock.Time) {
+	if b.dropped || b.remnant {
+		return
+	}
+	if now >= b.retireUntil || b.role != wire.Current || b.log.Len() == 0 || b.loading() && !b.paged {
+		h.drop(b, now)
+		return
+	}
+	if b.pins > 0 { // a step may be under way, and whoever wants the memory asks again after it
+		return
+	}
+	h.abandonState(b, now)
+	switch {
+	case h.isLast():
+	case b.delivered >= b.log.Len():
+		b.log.Skip(0)
+	default:
+		b.log.Forget(b.delivered)
+	}
+	if b.log.Len() == b.received() {
+		b.inputs.queue.Free()
+	}
+	b.setFields("")
+	h.setClaim(b, 0, h.remnantBytes(b))
+	h.countResults(b, b.claimed)
+	h.unlist(b)
+	r := &h.remnants
+	b.remnant = true
+	list := &r.cut
+	if b.finished {
+		list = &r.finished
+	}
+	*list = append(*list, remnant{binding: b, tag: b.tag, until: b.retireUntil})
+}
+
+// eachRemnant visits those of a completion.
+func (h *Holder) eachRemnant(tag wire.Tag, visit func(*binding)) {
+	for _, list := range [][]remnant{h.remnants.cut, h.remnants.finished} {
+		for i := range list {
+			if list[i].tag == tag {
+				visit(list[i].binding)
+			}
+		}
+	}
+}
+
+// takeRemnants makes bindings again of those that match, and passes them on.
+func (h *Holder) takeRemnants(matches func(remnant) bool, take func(*binding)) {
+	for _, list := range []*[]remnant{&h.remnants.cut, &h.remnants.finished} {
+		*list = slices.DeleteFunc(*list, func(r remnant) bool {
+			if !matches(r) {
+				return false
+			}
+			h.relist(r.binding)
+			take(r.binding)
+			return true
+		})
+	}
+}
+
+func (h *Holder) relist(b *binding) {
+	b.remnant, b.index, h.bindings = false, len(h.bindings), append(h.bindings, b)
+}
+
+// revive is for a remnant that a resume takes over. A refill would need its fields.
+func (h *Holder) revive(b *binding, m *wire.Bind) {
+	h.takeRemnants(func(r remnant) bool { return r.binding == b }, func(*binding) { b.setFields(m.Sampling.Fields) })
+	h.freeState(b)
+}
+
+func (h *Holder) expireRemnants(by, now clock.Time) {
+	h.takeRemnants(func(r remnant) bool { return r.until <= by }, func(b *binding) { h.drop(b, now) })
+}

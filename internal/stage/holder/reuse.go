@@ -1,0 +1,255 @@
+package holder
+
+import (
+	"cmp"
+	"slices"
+
+	"fernhollow.example/baton/internal/sys/clock"
+	"fernhollow.example/baton/internal/verify/audit"
+	"fernhollow.example/baton/internal/wire"
+	"fernhollow.example/baton/internal/wire/flow"
+	"fernhollow.example/baton/model"
+)
+
+// This file gives a resumed request the binding that its earlier generation had here.
+//
+// The binding itself changes hands, so a call in flight ends as it would have, and no state is copied.
+// It may have more positions than the client has vouched for. Its cursor goes back to the client's,
+// it reads those inputs again, and it releases each output only once the same input has come. So a
+// token still depends on every stage having checked its source. A standby's cursor goes back too. Its
+// source's checksums bring it forward, or else its inputs once it has taken over.
+
+// earlierSelf returns the binding that a Bind takes over, or nil.
+func (h *Holder) earlierSelf(m *wire.Bind) *binding {
+	b := h.furthest(m)
+	switch {
+	case b == nil:
+		return nil
+	case m.Role == wire.Current:
+		return b
+	case m.Role != wire.Copying || b.pagingOut && !b.unloading() || b.paged: // a standby is not paged
+		return nil
+	case b.received() > b.computed() && (!b.yielded || b.stepping): // it may yet run a step, which a standby must not
+		return nil
+	case m.Source.Binding == 0 || b.computed() <= max(m.Known-1, m.Limit): // one that is ahead would protect no better
+		return b
+	}
+	return nil
+}
+
+// furthest returns the earlier binding that has run the most steps, or else the best spare, or nil.
+// The last to come may be one that its owner had already given up.
+func (h *Holder) furthest(m *wire.Bind) (best *binding) {
+	if m.Earlier == 0 && !m.Newest {
+		return nil
+	}
+	consider := func(b *binding) {
+		// The launch that a Bind names may never have come here, so any of the same stream will do.
+		own := m.Role == wire.Current && b.acceptedAt == m.AcceptedAt
+		earlier := b.generation != m.Generation && (m.Newest || own || b.continues(m.Earlier))
+		demoted := m.Earlier == m.Generation && b.generation == m.Generation && b.yielded && !b.stateless
+		if !earlier && !demoted || b.tag != m.Tag || b.seen.Length > m.Seen.Length || b.refills != nil {
+			return
+		}
+		if best == nil || cmp.Or(cmp.Compare(best.role, b.role), b.begun()-best.begun()) > 0 {
+			best = b
+		}
+	}
+	for _, b := range h.bindings {
+		consider(b)
+	}
+	h.eachRemnant(m.Tag, consider)
+	return best
+}
+
+// continues reports whether a binding is a generation's, or was last taken from it by name, as by a resume's first try.
+func (b *binding) continues(generation uint64) bool {
+	return generation != 0 && (b.generation == generation || b.earlier == generation)
+}
+
+// locate goes through all bindings only for the completions that it has, which are few of a crowd.
+func (h *Holder) locate(o *owner, m *wire.Locate, now clock.Time) {
+	has := make(map[wire.Tag]bool, len(m.Questions))
+	for _, q := range m.Questions {
+		has[q.Tag] = false
+	}
+	note := func(tag wire.Tag) {
+		if _, asked := has[tag]; asked {
+			has[tag] = true
+		}
+	}
+	for _, b := range h.bindings {
+		note(b.tag)
+	}
+	for _, list := range [][]remnant{h.remnants.cut, h.remnants.finished} {
+		for i := range list {
+			note(list[i].tag)
+		}
+	}
+	reply := wire.Located{Number: m.Number}
+	for _, q := range m.Questions {
+		if a := h.answer(o, &q, has[q.Tag], now); a.Length > 0 || a.Superseded || a.Rank != q.Rank {
+			reply.Answers = append(reply.Answers, a)
+		}
+	}
+	h.coder.Send(o.link, &reply)
+}
+
+// answer takes what it finds from its owner, which might otherwise move it, or go on with it, before the resume's Bind comes.
+func (h *Holder) answer(o *owner, m *wire.Question, has bool, now clock.Time) wire.Answer {
+	answer := wire.Answer{Generation: m.Generation}
+	resume := &wire.Bind{
+		Generation: m.Generation, Earlier: m.Earlier, Tag: m.Tag, Seen: wire.Mark{Length: m.Seen},
+		Newest: true, Resumes: true, AcceptedAt: m.AcceptedAt, Rank: m.Rank,
+	}
+	answer.Rank, answer.Superseded = h.noteStream(o, resume, true, now)
+	if !has || answer.Superseded || answer.Rank != m.Rank {
+		return answer
+	}
+	if b := h.furthest(resume); b != nil {
+		answer.Role, answer.Length = b.role, b.begun()
+		if b.owner != nil {
+			h.coder.Send(b.owner.link, &wire.Dropped{Binding: b.id, Cause: wire.TakenOver})
+			h.unbind(b, &wire.Unbind{Linger: true, HandedOff: true}, now)
+		}
+		b.handedOff = b.handedOff || b.role == wire.Copying // its client had only hung up
+	}
+	return answer
+}
+
+// detach parts a binding from its generation. It keeps its state, its log and its inputs.
+func (h *Holder) detach(b *binding, heir uint64, now clock.Time) {
+	if o := b.owner; o != nil {
+		h.coder.Send(o.link, &wire.Dropped{Binding: b.id, Cause: wire.TakenOver})
+		h.retire(b, now)
+	} else {
+		h.cache.retired = slices.DeleteFunc(h.cache.retired, func(other *binding) bool { return other == b })
+	}
+	if h.config.Audit != nil {
+		event := h.event(audit.Freed, b, 0, 0, 1, now)
+		event.Source = heir
+		h.config.Audit.Record(event)
+	}
+	h.endRefill(b, now)
+	h.stopUnloading(b, now)
+	h.releaseSpent(b)
+	b.yielding, b.yielded, b.announced, b.sealing, b.undecided = false, false, false, nil, nil
+	b.detour, b.halt = wire.Data{}, halt{}
+	b.consumed = wire.Mark{} // its new reader says what it has
+	b.resume, b.limit, b.released, b.target = 0, 0, 0, 0
+	b.caughtUp, b.pacedLoad, b.awaited, b.handedOff, b.retireUntil = false, false, false, false, 0
+}
+
+// takeOver starts a detached binding in its new generation. The earlier one had blanked some outputs,
+// and named says that it is the one in the Bind.
+func (h *Holder) takeOver(b *binding, m *wire.Bind, blanked int, named bool, now clock.Time) {
+	if b.role == wire.Copying {
+		b.dropInputs()
+	}
+	if b.received() == 0 {
+		h.startFromStore(b, m, now)
+		return
+	}
+	if b.role == wire.Current {
+		b.in.Cursor = b.computed()
+	}
+	b.in.Cursor = min(b.in.Cursor, b.known-1) // a standby vouches for no more than it has compared
+	b.presumed = b.in.Cursor > b.prompt
+	b.cold = b.cold && b.log.Len() == 0 && b.fetched == 0
+	h.reblank(b, min(blanked, b.log.Len()))
+	b.inherited = b.computed()
+	h.noteInherited(b, wire.Reused{Earlier: named}, now)
+	h.release(b)
+}
+
+// noteInherited tells the owner and the record what a binding has taken over.
+func (h *Holder) noteInherited(b *binding, m wire.Reused, now clock.Time) {
+	h.noteReuse(b, &m, now)
+	if h.config.Audit != nil {
+		for from, to := 0, max(min(b.in.Cursor, b.log.Len()), 1); to <= b.log.Len(); from, to = to, to+1 {
+			h.record(audit.Produced, b, from, to-from, b.logSums.at[to], now)
+		}
+	}
+}
+
+// dropInputs forgets the inputs that a binding has not computed. Its heir has computed them, and sends the results as copies.
+func (b *binding) dropInputs() {
+	length := b.computed()
+	b.inputs.clear()
+	b.inSums.truncate(length)
+	b.in.Cursor = min(b.in.Cursor, length)
+}
+
+// maxFollowed keeps a wire.Reused within the size of a message.
+const maxFollowed = 1 << 18
+
+// followed is for a wire.Reused. At every stage of an inexact model, the checksums of the inputs are those of the tokens.
+func (h *Holder) followed(b *binding) (after uint32, tokens []model.Token) {
+	if !h.config.Spec.Inexact || b.received() <= b.known {
+		return 0, nil
+	}
+	for position := b.known; position < min(b.received(), b.known+maxFollowed); position++ {
+		tokens = append(tokens, flow.Appended(b.inSums.at[position], b.inSums.at[position+1]))
+	}
+	return b.inSums.at[b.known], tokens
+}
+
+// received is the number of inputs that the binding has had, in any generation.
+func (b *binding) received() int { return len(b.inSums.at) - 1 }
+
+// computed is the number of positions that the binding has, in the engine or in the store.
+func (b *binding) computed() int { return max(b.log.Len(), b.loadTo) }
+
+// begun also counts a call in flight, as one position.
+func (b *binding) begun() int {
+	if b.stepping {
+		return b.computed() + 1
+	}
+	return b.computed()
+}
+
+// replaying reports whether the binding has outputs whose inputs have yet to come again.
+func (b *binding) replaying() bool { return b.in.Cursor < b.computed() }
+
+// loadsInherited reports whether some outputs that the binding took over are still only in the store.
+// Those below its resume point are a standby's copies, which no reader waits for, and those that it found are no steps of its own.
+func (b *binding) loadsInherited() bool {
+	return max(b.log.Len(), b.resume, b.found) < b.inherited && !b.stateless
+}
+
+// compared is how many positions are known to follow from the generation's history.
+func (b *binding) compared() int {
+	if b.presumed {
+		return b.prompt
+	}
+	return b.in.Cursor
+}
+
+// confirm compares inputs that have come again, up to a length, with those that the binding had.
+// It drops the binding and returns false if they differ.
+func (h *Holder) confirm(b *binding, length int, sum uint32, now clock.Time) bool {
+	if sum != b.inSums.at[length] {
+		h.giveUp(b, wire.Forked, now)
+		return false
+	}
+	h.release(b)
+	h.grant(b, 1)
+	return true
+}
+
+// reblank makes a log that was taken over, and its checksums, what the binding would have computed.
+// Below a position, they are so already.
+func (h *Holder) reblank(b *binding, from int) {
+	if !h.isLast() {
+		return
+	}
+	b.logSums.truncate(from)
+	for from < b.log.Len() {
+		outputs, count := b.log.Run(from, b.log.Len()-from)
+		h.blank(b, outputs, from)
+		b.logSums.extend(outputs, h.outBytes)
+		from += count
+	}
+}
+
+func (h *Holder) isLast() bool { return h.config.Stage == h.config.Spec.Stages-1 }

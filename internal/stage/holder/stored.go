@@ -1,0 +1,282 @@
+package holder
+
+import (
+	"encoding/binary"
+	"slices"
+	"time"
+
+	"fernhollow.example/baton/internal/stage/store"
+	"fernhollow.example/baton/internal/sys/clock"
+	"fernhollow.example/baton/internal/verify/audit"
+	"fernhollow.example/baton/internal/wire"
+)
+
+// This file brings positions from the store into the engine. A failover, a conversation's next turn
+// and a generation that had to wait for memory all go this way.
+
+const (
+	// diskPerMemory is how many bytes the store may put on the disk for each byte of Config.Memory.
+	diskPerMemory = 4
+	// readPatience is how long a silent disk is waited for at most, and how much work a slow one is always left.
+	readPatience = time.Second
+)
+
+// startFromStore starts a new binding from a stored turn or a running prompt, if there is one.
+func (h *Holder) startFromStore(b *binding, m *wire.Bind, now clock.Time) {
+	if b.role == wire.Current {
+		h.borrow(wire.PromptKeys(h.config.Spec, m.Keys, b.firstToken()), now)
+	}
+	// From firstToken on, positions yield tokens, which a turn with a longer prompt did not store.
+	switch {
+	case b.role == wire.Rebuilding:
+		if h.copiesLog { // or else it may be rebuilt for the sake of its log
+			h.reuseStored(b, m.Keys, min(m.Limit, b.firstToken()), now)
+		}
+		h.reportReady(b)
+	case h.copiesLog:
+		h.reuseStored(b, m.Keys, b.firstToken(), now)
+	case b.role == wire.Copying:
+		h.reuseStored(b, m.Keys, min(m.Limit, b.firstToken()), now)
+	case len(m.Keys) > 0 && h.store.Named(m.Keys[0]) != nil:
+		b.undecided = m.Keys // state that comes with no log cannot feed a reader that has less
+	}
+}
+
+// reuseForReader starts an undecided binding, now that its reader has asked for the log from a position on.
+func (h *Holder) reuseForReader(b *binding, from int, now clock.Time) {
+	keys := b.undecided
+	b.undecided = nil
+	h.reuseStored(b, keys, min(from, b.firstToken()), now)
+	b.workFrom = b.in.Cursor
+	h.connect(b, now)
+	h.finishSeal(b)
+	h.schedule(b, now)
+}
+
+// reuseStored starts a binding from the longest stored prefix of its history, of at most some positions.
+func (h *Holder) reuseStored(b *binding, keys []wire.Key, most int, now clock.Time) {
+	if len(keys) == 0 || h.store.Shunned(now) {
+		return
+	}
+	for _, key := range keys[:min(len(keys), most/h.chunkPositions)] {
+		c := h.store.Find(key, now)
+		if c == nil {
+			break
+		}
+		if b.role == wire.Copying && c.Filler != nil { // a save that may yet be abandoned protects nothing
+			h.store.Release(c, false)
+			break
+		}
+		h.hurrySave(c) // or it might be given up for making no progress, before the import has come that far
+		b.stored = append(b.stored, c)
+	}
+	length := len(b.stored) * h.chunkPositions
+	if length == 0 {
+		return
+	}
+	b.loadTo, b.in.Cursor, b.found = length, length, length
+	b.inSums.at = append(b.inSums.at, make([]uint32, length-1)...) // imports fill these in
+	b.inSums.push(b.stored[len(b.stored)-1].InSum)
+	h.noteReuse(b, &wire.Reused{}, now)
+}
+
+func (h *Holder) noteReuse(b *binding, m *wire.Reused, now clock.Time) {
+	h.stats.Reused += uint64(b.in.Cursor)
+	if h.config.Audit != nil {
+		event := h.event(audit.Reused, b, 0, b.in.Cursor, 0, now)
+		event.Value = uint64(b.received())
+		h.config.Audit.Record(event)
+	}
+	m.Binding, m.Length, m.Inherited, m.Found, m.Standby = b.id, b.in.Cursor, b.received(), b.found, b.standby
+	switch b.role {
+	case wire.Current:
+		m.After, m.Followed = h.followed(b)
+		m.Stateless = b.stateless
+		h.coder.Send(b.owner.link, m)
+	case wire.Copying: // it matters only once the copy has taken over
+		h.coder.SendLater(b.owner.link, m)
+	}
+}
+
+// storeCopy adds the positions of a copy to a binding's chunks.
+func (h *Holder) storeCopy(b *binding, from int, payload []byte, now clock.Time) {
+	if b.loadFrom == b.loadTo { // what it has so far may have been computed here
+		b.loadFrom = from
+	}
+	b.loadTo = from + len(payload)/h.copyBytes
+	for position := from; position < b.loadTo; {
+		number, offset := position/h.chunkPositions, position%h.chunkPositions
+		if number >= len(b.stored) {
+			b.stored = append(b.stored, make([]*store.Chunk, number+1-len(b.stored))...)
+		}
+		if b.stored[number] == nil {
+			b.stored[number] = h.store.Promise(nil)
+			h.store.Allocate(b.stored[number])
+			b.fetched = min(b.fetched, number)
+			if !b.cold && int64((number-b.fetched)*h.chunkPositions*h.copyBytes) <= max(h.storeRoom(), 0) { // the earlier chunks come back too
+				h.fetchUpTo(b, number+1)
+			}
+		}
+		c, count := b.stored[number], min(h.chunkPositions-offset, b.loadTo-position)
+		h.copyPositions(c.Bytes, offset, payload, position-from, count)
+		position += count
+		if offset+count == h.chunkPositions {
+			c.InSum = lastInSum(c.Bytes)
+			h.store.Filled(c, now)
+		}
+	}
+}
+
+func (h *Holder) fetchUpTo(b *binding, end int) {
+	for ; b.fetched < min(end, len(b.stored)); b.fetched++ {
+		if c := b.stored[b.fetched]; c != nil {
+			h.store.Fetch(c)
+		}
+	}
+}
+
+// startImport adds a binding's next stored positions to the job, or has it wait for them.
+func (h *Holder) startImport(b *binding, limit int, now clock.Time) {
+	if b.copiesPrincipal() {
+		h.copyPrincipal(b, limit)
+		return
+	}
+	size := h.chunkPositions
+	h.fetchUpTo(b, (b.loadFrom+max(2*limit, DefaultWindow/h.copyBytes))/size+1)
+	end := b.loadFrom
+	for end < min(b.loadTo, b.loadFrom+limit) && b.stored[end/size].Ready() {
+		end = min((end/size+1)*size, b.loadTo) // whole chunks, or the engine and the store would both hold a part
+	}
+	if end == b.loadFrom {
+		h.awaitChunk(b, b.stored[end/size], now)
+		return
+	}
+	bytes := h.addTransfer(transfer{to: b, start: b.loadFrom, count: end - b.loadFrom})
+	for start := b.loadFrom; b.loadFrom < end; {
+		number, offset := b.loadFrom/size, b.loadFrom%size
+		count := min(size-offset, end-b.loadFrom)
+		h.copyPositions(bytes, b.loadFrom-start, b.stored[number].Bytes, offset, count)
+		b.loadFrom += count
+		if offset+count == size || b.loadFrom == b.loadTo {
+			h.spendChunk(b, number, offset, end == b.loadTo, now)
+		}
+	}
+}
+
+func (h *Holder) awaitChunk(b *binding, c *store.Chunk, now clock.Time) {
+	if c.Lost() && c.Filler != nil { // its save was abandoned, which says nothing of the disk
+		h.giveUp(b, wire.Full, now)
+		return
+	}
+	if c.Lost() {
+		h.giveUpReading(b, now)
+		return
+	}
+	h.hurrySave(c)
+	h.fetching, h.unflushed = append(h.fetching, b), true
+}
+
+// hurrySave is for a chunk that a binding needs, and that may have yet to leave the engine.
+func (h *Holder) hurrySave(c *store.Chunk) {
+	if filler, ok := c.Filler.(*binding); ok {
+		filler.saving.awaited = true
+		h.offerSave(filler)
+	}
+}
+
+func (h *Holder) finishImport(t *transfer, parts layout, now clock.Time) {
+	b := t.to
+	b.queued = false
+	if b.dropped {
+		return
+	}
+	if b.paged {
+		h.finishPagingIn(t, parts, now)
+		return
+	}
+	for i := range t.count {
+		b.inSums.at[t.start+1+i] = binary.LittleEndian.Uint32(parts.inSums[i*wire.SumBytes:])
+	}
+	b.pacedLoad = b.pacedLoad && b.loading()
+	if !b.loading() {
+		h.releaseSpent(b)
+	}
+	if h.copiesLog {
+		h.blank(b, parts.log, t.start)
+		b.log.Append(parts.log, t.count)
+		h.sumOutputs(b, parts.log)
+	} else {
+		b.log.Skip(t.count)
+		b.logSums.decode(parts.log)
+		h.lowerClaim(b)
+	}
+	h.extended(b, t.count, false, now)
+}
+
+// storeChanged reschedules whatever waited for the store.
+func (h *Holder) storeChanged(now clock.Time) {
+	waiting := h.fetching
+	h.fetching, h.memory.retry = nil, true
+	for _, b := range waiting {
+		b.queued = false
+		h.schedule(b, now)
+	}
+	h.retrySaves()
+}
+
+// giveUpOnSlowReads has streams recompute what the disk takes too long to give back. They share the engine
+// as they do the disk, so only as many give up as it would serve sooner.
+func (h *Holder) giveUpOnSlowReads(now clock.Time) {
+	if len(h.fetching) == 0 {
+		return
+	}
+	var onDisk, inEngine time.Duration
+	for _, b := range h.bindings {
+		onDisk += h.readTime(b)
+		if b.owner != nil && !b.cold {
+			inEngine += h.costs.Bulk * time.Duration(max(b.target-b.computed(), 0))
+		}
+	}
+	inEngine = max(inEngine, h.recomputedBy-now) // their heirs may have yet to come
+	for _, b := range slices.Backward(slices.Clone(h.fetching)) {
+		read, recompute := h.readTime(b), h.costs.Bulk*time.Duration(b.loadTo-b.loadFrom)
+		hung := h.store.Slow(now) && now-b.queuedAt > min(inEngine+recompute, readPatience)
+		awaited := b.role != wire.Copying || b.urgent
+		slower := awaited && recompute > 0 && 2*read > recompute && onDisk > max(inEngine+recompute+store.SlowRead, readPatience)
+		if !b.dropped && (hung || slower) {
+			onDisk, inEngine = onDisk-read, inEngine+recompute
+			h.recomputedBy = now + inEngine
+			h.store.Shun(now) // or its heir would read the same chunks
+			h.giveUpReading(b, now)
+		}
+	}
+	h.fetching = slices.DeleteFunc(h.fetching, func(b *binding) bool { return b.dropped || b.stateless })
+}
+
+// readTime is the disk's time for what a binding is loading.
+func (h *Holder) readTime(b *binding) time.Duration {
+	if b.owner == nil || b.room == 0 || b.cold || b.copiesPrincipal() {
+		return 0
+	}
+	return h.store.ChunkTime() * time.Duration(b.loadTo-b.loadFrom) / time.Duration(h.chunkPositions)
+}
+
+func (h *Holder) giveUpReading(b *binding, now clock.Time) {
+	if b.paged {
+		b.queued = false
+		h.reportDisk(b)
+		h.leaveDisk(b, now)
+	} else {
+		h.giveUp(b, wire.Unreadable, now)
+	}
+}
+
+func (h *Holder) releaseStored(b *binding) {
+	h.releaseSpent(b)
+	for number, c := range slices.Backward(b.stored) {
+		if c != nil {
+			h.store.Release(c, number < b.fetched)
+		}
+	}
+	b.stored, b.fetched = nil, 0
+}

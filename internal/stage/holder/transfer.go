@@ -1,0 +1,134 @@
+package holder
+
+import (
+	"cmp"
+	"encoding/binary"
+	"time"
+
+	"fernhollow.example/baton/internal/sys/clock"
+	"fernhollow.example/baton/internal/wire"
+	"fernhollow.example/baton/model"
+)
+
+// What moving state costs, roughly, in CPU time for each byte.
+const (
+	// ByteTime is for a move to another process or to the disk.
+	ByteTime = time.Nanosecond
+	// FreshByteTime is for a move into memory that the kernel has yet to find pages for.
+	FreshByteTime = 3 * time.Nanosecond
+)
+
+// transfer moves positions of state out of the engine (from) or into it (to), or both for a refill.
+// What only leaves goes to a standby (feed), or else into the store.
+type transfer struct {
+	from, to     *binding
+	feed         *feed
+	start, count int
+	bytes        []byte
+	all          bool // the source had no more when the transfer began
+	err          error
+}
+
+// layout is the parts of a copy's payload or of a chunk, each with a record for every position. See wire.LogBytes.
+type layout struct{ state, log, inSums []byte }
+
+func (h *Holder) layoutOf(bytes []byte) layout {
+	count := len(bytes) / h.copyBytes
+	logAt := count * h.config.Spec.StateBytes
+	sumsAt := len(bytes) - count*wire.SumBytes
+	return layout{bytes[:logAt], bytes[logAt:sumsAt], bytes[sumsAt:]}
+}
+
+// copyPositions copies between two layouts, at an offset in positions into each.
+func (h *Holder) copyPositions(dst []byte, dstAt int, src []byte, srcAt, count int) {
+	to, from := h.layoutOf(dst), h.layoutOf(src)
+	part := func(dst, src []byte, size int) { copy(dst[dstAt*size:], src[srcAt*size:][:count*size]) }
+	part(to.state, from.state, h.config.Spec.StateBytes)
+	part(to.log, from.log, h.copyBytes-h.config.Spec.StateBytes-wire.SumBytes)
+	part(to.inSums, from.inSums, wire.SumBytes)
+}
+
+// lastInSum is the checksum of the input up to the end of a layout's last position.
+func lastInSum(bytes []byte) uint32 {
+	return binary.LittleEndian.Uint32(bytes[len(bytes)-wire.SumBytes:])
+}
+
+// addTransfer gives a transfer its buffer, pins its bindings and adds it to the job.
+func (h *Holder) addTransfer(t transfer) []byte {
+	t.bytes = h.job.space(t.count * h.copyBytes)
+	h.job.transferred += t.count
+	b := t.binding()
+	b.pins++
+	if t.from != nil && t.to != nil {
+		t.to.pins++
+	}
+	// An owner knows of the copies that it has asked for. Of the others it must be told.
+	h.job.watched = h.job.watched || b.pagingOut || b.paged || t.from != nil && t.feed == nil && b.owner != nil || t.to != nil && t.start < b.trial.Positions
+	h.job.transfers = append(h.job.transfers, t)
+	return t.bytes
+}
+
+func (t *transfer) binding() *binding { return cmp.Or(t.from, t.to) }
+
+func (t *transfer) run(engine model.Engine, stateBytes int) error {
+	state := t.bytes[:t.count*stateBytes]
+	if t.from != nil {
+		t.from.state.Export(state, t.start, t.count)
+	}
+	if t.to == nil {
+		return nil
+	}
+	return t.to.stateIn(engine).Import(state, t.count)
+}
+
+// failTransfer gives up a binding's state. An export has not spoilt the results of its steps, so those are still delivered.
+func (h *Holder) failTransfer(b *binding, export bool, failure wire.Dropped, now clock.Time) {
+	switch {
+	case !export || b.dropped || b.role != wire.Current || b.log.Len() <= b.resume:
+		h.giveUpWith(b, failure, now)
+	case b.stateless: // by another export of this job
+	case b.owner == nil:
+		h.abandonState(b, now)
+	default:
+		failure.Binding, failure.Yields = b.id, true
+		h.coder.Send(b.owner.link, &failure)
+		h.abandonState(b, now)
+		b.yielding = true
+		h.serveOnlyLog(b, now)
+	}
+}
+
+func (h *Holder) finishTransfer(t *transfer, now clock.Time) {
+	parts := h.layoutOf(t.bytes)
+	if t.err != nil {
+		b := t.binding()
+		failure := h.callFailed(t.err, 1)
+		failure.Alone = false // a transfer does not show that the request cannot be computed
+		if h.engine.failure == nil && (t.from != nil || !h.importAgain(b, now)) {
+			h.failTransfer(b, t.from != nil, failure, now)
+		}
+	} else if t.from != nil {
+		t.from.inSums.encode(parts.inSums, t.start)
+		if h.copiesLog {
+			t.from.log.CopyTo(parts.log, t.start, t.count)
+		} else {
+			t.from.logSums.encode(parts.log, t.start)
+		}
+	}
+	switch {
+	case t.err != nil:
+	case t.to != nil:
+		h.finishImport(t, parts, now)
+	case t.feed != nil:
+		h.finishCopy(t, now)
+	default:
+		h.finishSave(t, now)
+	}
+	if t.from != nil && t.to != nil {
+		if t.err != nil {
+			h.drop(t.to, now)
+		}
+		h.unpin(t.to)
+	}
+	h.unpin(t.binding())
+}

@@ -1,0 +1,132 @@
+package holder
+
+import (
+	"slices"
+	"time"
+
+	"fernhollow.example/baton/internal/stage/store"
+	"fernhollow.example/baton/internal/sys/clock"
+	"fernhollow.example/baton/internal/wire"
+)
+
+// This file sends a standby from the engine back to the store when its memory is needed, so that its stream
+// stays protected. It is saved as any victim is, while copies go on arriving in the chunks that follow.
+// It returns once there is room again.
+
+// promptPatience is how long a prompt that has not begun waits for that. All else waits for maxMemoryWait.
+const promptPatience = 10 * time.Second
+
+func (b *binding) unloading() bool { return b.role == wire.Copying && b.pagingOut }
+
+// hasTaker reports whether a binding has an owner, or a resume is coming for it.
+func (b *binding) hasTaker() bool { return b.owner != nil || b.handedOff && !b.dropped }
+
+// mayUnload reports whether a binding is a standby with memory to give, and the disk would take its state.
+func (h *Holder) mayUnload(b *binding, now clock.Time) bool {
+	return b.role == wire.Copying && b.hasTaker() && b.room > 0 && !b.replaying() &&
+		h.store.Spills(now) && !h.store.Behind(now) && h.store.Takes(h.chunksOf(b))
+}
+
+// standbyToUnload returns a standby that a binding should wait for, or nil. Then standbys may be dropped for it.
+func (h *Holder) standbyToUnload(waiting *binding, now clock.Time) *binding {
+	patience := maxMemoryWait
+	if waiting.log.Len() == 0 && waiting.resume == 0 && waiting.known == waiting.prompt {
+		patience = promptPatience
+	}
+	if h.stats.Spares+len(h.cache.retired) == 0 || slices.Contains(h.memory.waiting, waiting) && now-waiting.queuedAt > patience {
+		return nil
+	}
+	if victim := h.memory.victim; victim != nil && victim.unloading() && victim.hasTaker() {
+		return victim
+	}
+	for _, b := range h.bindings {
+		if h.mayUnload(b, now) {
+			return b
+		}
+	}
+	return nil
+}
+
+func (h *Holder) startUnloading(b *binding, now clock.Time) {
+	h.stopSaving(b, now)
+	b.pagingOut, h.memory.victim, h.memory.pagingSince, h.memory.retry = true, b, now, true
+}
+
+// stopUnloading is for a standby that is about to run.
+func (h *Holder) stopUnloading(b *binding, now clock.Time) {
+	if b.unloading() {
+		h.stopPagingOut(b, now)
+	}
+}
+
+// finishUnloading puts the saved chunks in front of those that have come since, and frees the state.
+func (h *Holder) finishUnloading(b *binding, now clock.Time) {
+	saved, end := b.saving.chunks, b.saving.end
+	if end%h.chunkPositions > 0 && !h.joinTail(b, saved[len(saved)-1], now) {
+		return
+	}
+	for number, c := range b.stored[:min(b.fetched, len(b.stored))] {
+		switch {
+		case c == nil:
+		case number < len(saved):
+			h.store.Release(c, true)
+		default:
+			h.store.Unfetch(c, now)
+		}
+	}
+	b.stored = append(saved, b.stored[min(len(saved), len(b.stored)):]...)
+	b.fetched, b.loadFrom, b.loadTo = 0, 0, b.computed()
+	b.saving, b.pagingOut, b.cold, h.memory.victim = nil, false, !b.urgent, nil
+	b.crowded = b.cold
+	b.log.Free()
+	b.logSums = newSums(0)
+	h.freeState(b)
+	h.reportReady(b)
+	h.grant(b, 1)
+	h.reschedule(b, now)
+}
+
+// joinTail adds to a saved chunk that is not full its later positions, and reports whether they could be had yet.
+func (h *Holder) joinTail(b *binding, tail *store.Chunk, now clock.Time) bool {
+	size, end := h.chunkPositions, b.saving.end
+	number, offset := end/size, end%size
+	count := min(size-offset, b.computed()-end)
+	if count > 0 {
+		h.fetchUpTo(b, number+1)
+		h.store.StartReads(now)
+		later := b.stored[number]
+		if later.Lost() {
+			h.giveUp(b, wire.Unreadable, now)
+			h.memory.victim = nil
+		}
+		if !later.Ready() {
+			return false
+		}
+		h.copyPositions(tail.Bytes, offset, later.Bytes, offset, count)
+	}
+	tail.Filler = nil
+	if offset+count == size {
+		tail.InSum = lastInSum(tail.Bytes)
+		h.store.Filled(tail, now)
+	}
+	return true
+}
+
+// reload brings standbys back that their owners take to be in the engine, as long as a quarter of the memory stays free.
+// The disk may be too slow for a failover.
+func (h *Holder) reload(now clock.Time) {
+	var taken int64
+	for i := 0; h.stats.Spares > 0 && i < len(h.bindings); i++ {
+		b := h.bindings[i]
+		if !b.crowded || !b.cold || b.owner == nil {
+			continue
+		}
+		if taken == 0 {
+			taken = max(h.capacity()-h.free()-h.store.Spare(), h.stats.ReservedBytes+h.loadedBytes())
+		}
+		if bytes := h.bytesOf(b, max(b.expected, b.computed())); 4*(taken+bytes) < 3*h.capacity() && len(h.memory.waiting) == 0 {
+			taken, b.crowded = taken+bytes, false
+			h.load(b, wire.InTime, now)
+		}
+	}
+}

@@ -1,0 +1,120 @@
+package holder
+
+import (
+	"fernhollow.example/baton/endpoint/link"
+	"fernhollow.example/baton/internal/sys/clock"
+	"fernhollow.example/baton/internal/verify/audit"
+	"fernhollow.example/baton/internal/wire"
+)
+
+// This file is all that a scheduler can do. Each verb checks its own conditions, and adds nothing if
+// they do not hold. So a wrong call may cost time, and cannot make a step run twice or a token wrong.
+//
+// A job is open only during Fill, under a live lease. The verbs that add to it go by the time at
+// which it was opened, and return how many positions they have added.
+
+// MaxTransferBytes keeps a copy within one message.
+const MaxTransferBytes = 2 << 20
+
+// AddSteps adds up to some of a binding's positions to the job, if its work is of the kind that the
+// scheduler takes it for. They are all steps, or all rebuilds. With gather, positions that do not lie
+// together in memory are copied, instead of being left for another call.
+func (h *Holder) AddSteps(b *Binding, work Work, most int, gather bool) int {
+	job, limits, now := &h.job, h.config.Limits, h.job.startedAt
+	most = min(most, limits.Positions-job.positions)
+	alone := work == Trial && b.trial.Alone && b.trial.Within == 0
+	if work <= Import || most < 1 || len(job.steps) >= limits.Steps || alone && !job.Empty() {
+		h.Requeue(b)
+		return 0
+	}
+	if !h.take(b, work) {
+		return 0
+	}
+	position, kind, counter := b.log.Len(), audit.Stepped, &h.stats.Steps
+	switch {
+	case b.role != wire.Current || position < b.resume:
+		kind, counter = audit.Rebuilt, &h.stats.Rebuilt
+		most = min(most, max(b.resume, b.limit)-position)
+	case !b.owner.covers(now):
+		b.owner.parked = append(b.owner.parked, b)
+		return 0
+	case work == Trial:
+		most = min(most, max(b.trial.Positions, b.trial.Watched)-position)
+	}
+	count := h.addStep(b, min(most, b.room-position, b.in.Cursor-position), gather)
+	*counter += uint64(count)
+	if position < b.prompt {
+		b.steppedAt = now
+	}
+	h.record(kind, b, position, count, 0, now)
+	job.trial, job.open = job.trial || work == Trial, !alone
+	job.watched = job.watched || job.trial || b.trial.Watched == b.prompt && position < b.prompt
+	return count
+}
+
+// AddImport adds about some positions to the job, of those that a binding has in the store.
+func (h *Holder) AddImport(b *Binding, most int) int {
+	before := h.job.transferred
+	if h.take(b, Import) {
+		h.startImport(b, h.transferSize(most), h.job.startedAt)
+	}
+	return h.job.transferred - before
+}
+
+// AddExport adds up to some positions of an export to the job. Those of a dropped binding have ended.
+func (h *Holder) AddExport(e Export, most int) int {
+	b, before := e.from, h.job.transferred
+	switch {
+	case !h.job.open:
+	case e.feed != nil && !e.feed.exporting:
+		h.startCopy(b, e.feed, h.transferSize(most))
+	case e.feed == nil && b.saving != nil && !b.saving.running && b.saving.next < b.saving.end:
+		h.startSave(b, h.transferSize(most), h.job.startedAt)
+	}
+	return h.job.transferred - before
+}
+
+// Grant opens a link's window again, and returns by how many bytes. It needs no open job.
+func (h *Holder) Grant(s *link.Session) (bytes int) {
+	if w := h.copyWindows[s]; w != nil {
+		bytes, w.received = w.received, 0
+		h.coder.Send(s, &wire.Grant{Bytes: bytes})
+	}
+	return bytes
+}
+
+// Requeue hands an offer back, so that the binding is offered again with the work that it has now.
+func (h *Holder) Requeue(b *Binding) {
+	if h.job.open && b.offered {
+		b.queued, b.offered, b.putOff = false, false, false
+		h.schedule(b, h.job.startedAt)
+	}
+}
+
+// SetCosts tells the holder what the engine's calls take.
+func (h *Holder) SetCosts(costs Costs) { h.costs = costs }
+
+// ReportSoon has every owner sent a fresh report at the next Tick.
+func (h *Holder) ReportSoon(now clock.Time) {
+	h.reports.weighedAt = 0
+	h.reportToAllSoon(now)
+}
+
+// take ends a binding's offer, and reports whether some work of it may enter the job. A binding is not
+// offered again while it is in a job, or while it waits for something.
+func (h *Holder) take(b *binding, work Work) bool {
+	if !h.job.open || !b.offered || work != h.workOf(b) {
+		h.Requeue(b)
+		return false
+	}
+	b.offered, b.putOff = false, false
+	if b.needs() > b.room && !h.claim(b, b.needs(), h.job.startedAt) {
+		h.awaitMemory(b, h.job.startedAt)
+		return false
+	}
+	return true
+}
+
+func (h *Holder) transferSize(positions int) int {
+	return max(min(positions, MaxTransferBytes/h.copyBytes), 1)
+}

@@ -1,0 +1,259 @@
+package schedule
+
+import (
+	"math/bits"
+	"time"
+
+	"fernhollow.example/baton/endpoint/link"
+	"fernhollow.example/baton/internal/base/fifo"
+	"fernhollow.example/baton/internal/base/pace"
+	"fernhollow.example/baton/internal/stage/holder"
+	"fernhollow.example/baton/internal/sys/clock"
+	"fernhollow.example/baton/internal/wire"
+)
+
+// This file decides when copies, saves and the imports of standbys run, and how large transfers are.
+
+const (
+	// promptCopyTime is how far a copy may fall behind a prompt. No stream waits on it yet.
+	promptCopyTime = 50 * time.Millisecond
+	// pieceTime is how long a transfer may take, unless its fixed cost is more. If the engine turns slow, it
+	// still ends before it counts as stuck, so tokens go on while the rest is copied.
+	pieceTime = 10 * time.Millisecond
+	// unknownTransfer stands for the time of a kind of transfer that has never been made. It fills a job.
+	unknownTransfer = time.Hour
+)
+
+// Exports wait in queues by rank, and the highest goes first. An export's mark is its rank. A copy ranks
+// by how far it is behind, since that is how long its stream would wait if this holder died now.
+const (
+	notQueued uint8 = iota
+	saveRank
+	copyRank                        // plus the bits of the number of positions
+	handoverRank = copyRank + 32    // the last piece before a handover
+	awaitedRank  = handoverRank + 1 // a stream waits for it, so it is not paced
+)
+
+// grant is a link whose window has waited to be opened since some time.
+type grant struct {
+	link  *link.Session
+	since clock.Time
+}
+
+type background struct {
+	exports [awaitedRank + 1]fifo.Queue[holder.Export]
+	ranks   uint64                      // has a bit for each queue that is not empty
+	loads   fifo.Queue[*holder.Binding] // imports that can wait
+	grants  fifo.Queue[grant]
+	rate    pace.Rate
+	unsaved int // the most positions that a save lacks, of those queued since the last export
+}
+
+func (g *background) Queued(delay, exposed time.Duration, now clock.Time) {
+	g.rate.Observe(delay, exposed, now)
+}
+func (g *background) QueueGrant(s *link.Session, now clock.Time) { g.grants.Push(grant{s, now}) }
+func (g *background) hasAwaitedExports() bool                    { return g.exports[awaitedRank].Len() > 0 }
+
+// freeAt is when the next piece of a lane may start, if it has any work.
+func (g *background) freeAt(lane pace.Lane, hasWork bool) clock.Time {
+	if !hasWork {
+		return clock.Never
+	}
+	return g.rate.FreeAt(lane)
+}
+
+// backgroundAt is when the next transfer that no stream waits for may start.
+func (g *background) backgroundAt() clock.Time {
+	return min(g.freeAt(pace.Sending, g.ranks != 0), g.freeAt(pace.Loading, g.loads.Len() > 0))
+}
+
+// grantAt is when the next grant is due. A holder takes no copies while streams wait for its rebuilds.
+func (s *scheduler) grantAt() clock.Time {
+	return s.freeAt(pace.Receiving, s.grants.Len() > 0 && !s.job.rebuilds && (s.rebuilds.Len() == 0 || isResumedPrompt(new(s.rebuilds.First().View()))))
+}
+
+// grantWait is as in wire.Report.
+func (g *background) grantWait(now clock.Time) time.Duration {
+	if g.grants.Len() == 0 {
+		return 0
+	}
+	return now - g.grants.First().since
+}
+
+func (s *scheduler) Tick(now clock.Time) {
+	s.unpause(now)
+	for s.grantAt() <= now {
+		s.rate.Spend(pace.Receiving, s.holder.Grant(s.grants.Pop().link), 0, now)
+	}
+}
+
+// QueueExport queues a save, or a copy whose standby has fallen far enough behind.
+func (s *scheduler) QueueExport(e holder.Export) {
+	v, piece := e.View(), s.transferLimit(&s.export)
+	if v.PromptLeft > 1 {
+		v.Lag = max(v.Lag, int(promptCopyTime/max(s.sizes.bulk, 1)))
+	}
+	if v.CatchUp { // so that what is left for the handover fits one export
+		v.Lag = min(v.Lag, piece/2)
+	}
+	switch {
+	case v.Awaited:
+		s.queueExport(e, awaitedRank)
+	case v.Link == nil:
+		s.unsaved = max(s.unsaved, v.Behind)
+		s.queueExport(e, saveRank)
+	case v.Behind <= v.Lag && v.CaughtUp:
+	case v.CatchUp && v.Behind <= piece:
+		s.queueExport(e, handoverRank)
+	default:
+		rank := copyRank + uint8(bits.Len32(uint32(v.Behind)))
+		if v.Second && s.backlog.positions > 0 && s.backlog.exposed > pace.MuchExposed {
+			// A loss would not cost what a reserve lacks, and a prompt whose copy waits for it would run on.
+			rank = min(rank, copyRank+uint8(bits.Len32(uint32(wire.SecuredEvery/max(s.sizes.bulk, 1)))))
+		}
+		// A frame costs far more than the few positions of one copy, so all that share a link go
+		// together, and then come due together.
+		if *e.Mark() == notQueued && v.CaughtUp && v.PromptLeft <= 0 && v.Behind <= v.Lag+1 {
+			s.holder.EachCopy(v.Link, v.Lag/4, func(other holder.Export) { s.queueExport(other, rank) })
+		}
+		s.queueExport(e, rank)
+	}
+}
+
+// queueExport queues an export, or moves it up. The entry that it leaves behind no longer matches its mark.
+func (g *background) queueExport(e holder.Export, rank uint8) {
+	if mark := e.Mark(); rank > *mark {
+		*mark = rank
+		g.exports[rank].Push(e)
+		g.ranks |= 1 << rank
+	}
+}
+
+// canWait reports whether an import is of a standby that no stream waits for.
+func (s *scheduler) canWait(v *holder.View) bool {
+	return v.Role == wire.Copying && (v.PacedLoad || !v.Urgent)
+}
+
+// queueLoad queues an import if it can wait, and reports whether it has.
+func (s *scheduler) queueLoad(b *holder.Binding) bool {
+	switch v := b.View(); {
+	case !s.canWait(&v):
+		return false
+	case v.Urgent:
+		s.loads.PushFront(b)
+	default:
+		s.loads.Push(b)
+	}
+	return true
+}
+
+// copyPassesRebuild reports whether a transfer is due, and the next rebuild is a resume's prompt. That is
+// new work, which would otherwise have no copy until its end.
+func (s *scheduler) copyPassesRebuild(now clock.Time) bool {
+	v := s.rebuilds.First().View()
+	return s.backgroundAt() <= now && v.Role == wire.Current && v.Resume < v.Known && s.backlog.exposed > pace.MuchExposed
+}
+
+// fillBackground serves the lane that has been free for longest.
+func (s *scheduler) fillBackground(now clock.Time) {
+	if s.backgroundAt() == s.freeAt(pace.Sending, s.ranks != 0) {
+		s.rate.Expose(time.Duration(s.unsaved)*s.sizes.bulk, now) // a long turn keeps its memory until it is saved
+		s.job.lane, s.unsaved = pace.Sending, 0
+		s.fillExports(saveRank)
+	} else {
+		s.job.lane = pace.Loading
+		for s.loads.Len() > 0 && s.takesTransfers() {
+			b := s.loads.Pop()
+			if v := b.View(); v.PutOff {
+				s.rate.Expose(time.Duration((s.loads.Len()+1)*(v.LoadTo-v.Length))*s.load.position(), now)
+				s.addImport(b, true)
+			}
+		}
+	}
+	s.job.background = s.job.transfers > 0
+}
+
+func (s *scheduler) takesTransfers() bool {
+	return s.job.transferTime < max(sliceTime/4, s.run.call()/4)
+}
+
+// fillExports adds exports of at least some rank to the job.
+func (s *scheduler) fillExports(least uint8) {
+	for s.ranks>>least != 0 && s.takesTransfers() {
+		rank := uint8(bits.Len64(s.ranks) - 1)
+		e := s.exports[rank].Pop()
+		if s.exports[rank].Len() == 0 {
+			s.ranks &^= 1 << rank
+		}
+		if *e.Mark() == rank {
+			*e.Mark() = notQueued
+			s.job.paging = s.job.paging || e.Pages()
+			s.countTransfer(&s.export, s.holder.AddExport(e, s.transferLimit(&s.export)))
+		}
+	}
+}
+
+// addImport adds a binding's next import to the job, unless its urgency has changed since it was queued.
+func (s *scheduler) addImport(b *holder.Binding, putOff bool) {
+	v := b.View()
+	if s.canWait(&v) != putOff {
+		s.holder.Requeue(b)
+		return
+	}
+	s.job.paging = s.job.paging || v.Paged
+	count := s.holder.AddImport(b, s.transferLimit(&s.load))
+	s.countTransfer(&s.load, count)
+	s.job.rebuilds = s.job.rebuilds || count > 0 && !putOff
+}
+
+// transferLimit is the most positions in one export or import.
+func (s *scheduler) transferLimit(cost *costModel) int {
+	call := cost.call()
+	if s.backlog.exposed > pace.MuchExposed { // a copy may get only one piece between two long calls
+		call = max(call, s.run.call()/4)
+	}
+	most := min(max(s.window/8, int(call/holder.ByteTime)), holder.MaxTransferBytes) / s.copyBytes
+	least := 2
+	if cost == &s.load {
+		least = wire.ChunkPositions(s.spec)
+	}
+	switch {
+	case cost.calls == 0: // it is likely to cost far less than computing
+		most = min(most, int(maxBulkTime/max(s.sizes.bulk, 1)))
+	case cost.knowsSlope():
+		most = min(most, cost.positionsIn(max(pieceTime, cost.call())))
+	case cost.large.positions <= float64(least) && cost.large.time > float64(pieceTime/2) && cost.large.time < float64(maxBulkTime):
+		most = min(most, 3*least) // none is smaller, so a larger one has to show how much of that is fixed
+	case cost.large.time > float64(pieceTime): // a smaller one will show how much of that is fixed
+		most = min(most, max(int(cost.large.positions/4), 2))
+	default:
+		most = min(most, int(float64(pieceTime)/cost.large.time*cost.large.positions))
+	}
+	return max(most, 1)
+}
+
+func (s *scheduler) countTransfer(cost *costModel, positions int) {
+	job := &s.job
+	if positions == 0 {
+		return
+	}
+	if cost.calls == 0 {
+		job.transferTime += unknownTransfer
+	}
+	job.transferTime += max(cost.Of(positions), time.Duration(positions*s.copyBytes)*holder.ByteTime)
+	if job.transfers > 0 && job.transferCost != cost {
+		cost = nil
+	}
+	job.transferCost, job.transfers, job.transferred = cost, job.transfers+1, job.transferred+positions
+}
+
+func (s *scheduler) finishTransfers(job *job, took time.Duration, failed bool, now clock.Time) {
+	if job.transferCost != nil && !failed {
+		job.transferCost.add(took/time.Duration(job.transfers), (job.transferred+job.transfers-1)/job.transfers)
+		s.shareCosts()
+	}
+	if job.background {
+		s.rate.Spend(job.lane, job.transferred*s.copyBytes, took, now) // so prompts get the engine in between
+	}
+}

@@ -1,0 +1,109 @@
+package scratch
+
+import (
+	"errors"
+	"os"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"fernhollow.example/baton/internal/stage/store"
+	"fernhollow.example/baton/internal/sys/clock"
+)
+
+const mebibyte = 1 << 20
+
+// onSmallDisk returns a real file that takes its disk to have 10 MiB, of which others have some.
+func onSmallDisk(t *testing.T, others int64) *File {
+	file, err := os.CreateTemp(t.TempDir(), "")
+	if err != nil {
+		t.Fatal(err)
+	}
+	f := newFile(file, func(file *os.File) (usage, error) {
+		disk, err := measureDisk(file)
+		return usage{size: 10 * mebibyte, free: 10*mebibyte - others - disk.own, own: disk.own}, err
+	})
+	t.Cleanup(f.Close)
+	f.Run(t.Context(), func(event func(clock.Time)) bool {
+		event(0)
+		return true
+	})
+	return f
+}
+
+// write puts some MiB in the file, and returns how many of them it refused.
+func write(f *File, count int) (refused int) {
+	batch, done := make([]store.Transfer, count), make(chan struct{})
+	for i := range batch {
+		batch[i] = store.Transfer{Offset: int64(i) * mebibyte, Bytes: make([]byte, mebibyte)}
+	}
+	f.Write(batch, func(clock.Time) { close(done) })
+	<-done
+	for _, transfer := range batch {
+		if transfer.Err != nil {
+			refused++
+		}
+	}
+	return refused
+}
+
+func TestTheFileLeavesRoomOnItsDisk(t *testing.T) {
+	f := onSmallDisk(t, 4*mebibyte+mebibyte/2)
+	if want := int64(3*mebibyte + mebibyte/2); f.Limit() != want {
+		t.Errorf("the limit is %d, want %d", f.Limit(), want)
+	}
+	if refused := write(f, 8); refused != 3 {
+		t.Errorf("%d of 8 MiB were refused, want 3", refused)
+	}
+}
+
+func TestOnlyAFileThatTakesSpaceWatchesItsDisk(t *testing.T) {
+	file, err := os.CreateTemp(t.TempDir(), "")
+	if err != nil {
+		t.Fatal(err)
+	}
+	synctest.Test(t, func(t *testing.T) {
+		var looks, others, own, wakes atomic.Int64
+		f := newFile(file, func(*os.File) (usage, error) {
+			looks.Add(1)
+			return usage{size: 10 * mebibyte, free: 10*mebibyte - others.Load() - own.Load(), own: own.Load()}, nil
+		})
+		defer f.Close()
+		f.Run(t.Context(), func(func(clock.Time)) bool { return wakes.Add(1) > 0 })
+		time.Sleep(time.Minute)
+		if looks.Load() > 2 {
+			t.Errorf("an empty file looked at its disk %d times", looks.Load())
+		}
+
+		own.Store(mebibyte)
+		f.Write([]store.Transfer{{Bytes: []byte{1}}}, nil)
+		time.Sleep(time.Minute)
+		others.Store(9 * mebibyte)
+		before := wakes.Load()
+		time.Sleep(2 * lookEvery)
+		if f.Limit() != 0 || wakes.Load() == before {
+			t.Errorf("on a full disk the limit is %d, and the store was woken %d times", f.Limit(), wakes.Load()-before)
+		}
+	})
+}
+
+func TestDiscardedSpaceIsFreed(t *testing.T) {
+	f := onSmallDisk(t, 0)
+	write(f, 4)
+	f.Discard(0, mebibyte)
+	f.Discard(3*mebibyte, mebibyte)
+	write(f, 0)
+	if own := f.lookAtDisk().own; own/mebibyte != 2 {
+		t.Errorf("the file takes %d bytes, want 2 MiB", own)
+	}
+}
+
+func TestATmpfsIsNoDisk(t *testing.T) {
+	if _, err := os.Stat("/dev/shm"); err != nil {
+		t.Skip("there is no /dev/shm")
+	}
+	if _, err := Create("/dev/shm"); !errors.Is(err, ErrInMemory) {
+		t.Errorf("got %v", err)
+	}
+}
