@@ -12,6 +12,7 @@ import (
 
 	"fernhollow.example/baton"
 	"fernhollow.example/baton/directory"
+	"fernhollow.example/baton/internal/record"
 	"fernhollow.example/baton/internal/sys/clock"
 	"fernhollow.example/baton/internal/verify/audit"
 	"fernhollow.example/baton/model/fake"
@@ -184,9 +185,9 @@ func TestTheAuditExcusesOnlyAStageThatDidNotDrain(t *testing.T) {
 	for broken, end := range []func(*baton.Stage){(*baton.Stage).Close, (*baton.Stage).Drain} {
 		c := newCluster(t, 0)
 		c.node.AuditDir = t.TempDir()
-		step := func(record *audit.File, binding uint64) {
-			for _, kind := range []audit.Kind{audit.Accepted, audit.Stepped} {
-				record.Record(audit.Event{Kind: kind, At: clock.Now(), Generation: 1, Binding: binding, Count: 1})
+		step := func(file *audit.File, binding uint64) {
+			for _, kind := range []record.Kind{record.Accepted, record.Stepped} {
+				file.Record(record.Event{Kind: kind, At: clock.Now(), Generation: 1, Binding: binding, Count: 1})
 			}
 		}
 		owner, err := audit.Create(c.node.AuditDir)
@@ -194,15 +195,15 @@ func TestTheAuditExcusesOnlyAStageThatDidNotDrain(t *testing.T) {
 		heir, err := audit.Create(c.node.AuditDir)
 		must(t, err)
 		stage := c.startStage(baton.StageConfig{})
-		owner.Record(audit.Event{Kind: audit.Began, At: clock.Now(), Generation: 1, Count: 1, Value: 1})
-		owner.Record(audit.Event{Kind: audit.Current, At: clock.Now(), Generation: 1, Binding: 1})
+		owner.Record(record.Event{Kind: record.Began, At: clock.Now(), Generation: 1, Count: 1, Value: 1})
+		owner.Record(record.Event{Kind: record.Current, At: clock.Now(), Generation: 1, Binding: 1})
 		step(stage.AuditRecord(), 1)
 		end(stage)
 		must(t, stage.Wait())
-		owner.Record(audit.Event{Kind: audit.Lost, At: clock.Now(), Generation: 1, Binding: 1, Value: uint64(audit.Gone)})
-		owner.Record(audit.Event{Kind: audit.Current, At: clock.Now(), Generation: 1, Binding: 2})
+		owner.Record(record.Event{Kind: record.Lost, At: clock.Now(), Generation: 1, Binding: 1, Value: uint64(record.Gone)})
+		owner.Record(record.Event{Kind: record.Current, At: clock.Now(), Generation: 1, Binding: 2})
 		step(heir, 2)
-		owner.Record(audit.Event{Kind: audit.Ended, At: clock.Now(), Generation: 1})
+		owner.Record(record.Event{Kind: record.Ended, At: clock.Now(), Generation: 1})
 		must(t, errors.Join(owner.Close(), heir.Close()))
 		if r, err := audit.Check([]string{c.node.AuditDir}, audit.Options{AllFaults: true}); err != nil || r.Broken[audit.StepOnce] != broken {
 			t.Errorf("want %d violations; got %v, error %v", broken, r, err)

@@ -11,6 +11,7 @@ import (
 	"fernhollow.example/baton/directory"
 	"fernhollow.example/baton/endpoint/link"
 	"fernhollow.example/baton/endpoint/node"
+	"fernhollow.example/baton/internal/record"
 	"fernhollow.example/baton/internal/roster"
 	"fernhollow.example/baton/internal/stage/holder"
 	"fernhollow.example/baton/internal/sys/clock"
@@ -67,7 +68,7 @@ func (p *process) prepare(config Node, m Model, info roster.Info) (spec model.Sp
 	return spec, err
 }
 
-func (p *process) recorder() audit.Recorder {
+func (p *process) recorder() record.Recorder {
 	if p.audit == nil {
 		return nil
 	}

@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"fernhollow.example/baton/directory/memory"
+	"fernhollow.example/baton/internal/record"
 	"fernhollow.example/baton/internal/sys/clock"
 	"fernhollow.example/baton/internal/verify/audit"
 	"fernhollow.example/baton/transport"
@@ -26,9 +27,9 @@ func (w watchedWire) Send(...[]byte) error {
 // A kill must not lose an event whose effects another process has seen.
 func TestAnEventIsInTheRecordBeforeTheNodeSends(t *testing.T) {
 	dir := t.TempDir()
-	record, err := audit.Create(dir)
+	file, err := audit.Create(dir)
 	must(t, err)
-	defer record.Close()
+	defer file.Close()
 	paths, err := filepath.Glob(filepath.Join(dir, "*"))
 	must(t, err)
 	n := start(t, memory.New(testLease), nil)
@@ -36,14 +37,14 @@ func TestAnEventIsInTheRecordBeforeTheNodeSends(t *testing.T) {
 	// The node waits only so long for its disk, so a busy machine gets several events to show it.
 	recorded := false
 	n.Do(func(now clock.Time) {
-		n.config.Audit = record
+		n.config.Audit = file
 		defer delete(n.network.conns, 1)
 		for _, name := range []string{"first", "second", "third"} {
 			n.network.conns[1] = &conn{wire: watchedWire{onSend: func() {
 				text, err := os.ReadFile(paths[0])
 				recorded = recorded || err == nil && strings.Contains(string(text), name)
 			}}}
-			record.Record(audit.Event{Kind: audit.Claimed, At: now, Name: name})
+			file.Record(record.Event{Kind: record.Claimed, At: now, Name: name})
 			n.network.Send(1, nil)
 		}
 		n.config.Audit = nil

@@ -8,8 +8,8 @@ import (
 
 	"fernhollow.example/baton/directory"
 	"fernhollow.example/baton/endpoint/link"
+	"fernhollow.example/baton/internal/record"
 	"fernhollow.example/baton/internal/sys/clock"
-	"fernhollow.example/baton/internal/verify/audit"
 	"fernhollow.example/baton/transport"
 )
 
@@ -32,10 +32,10 @@ func (n *Node) TryClaim(ctx context.Context, name string) error { return n.tryCl
 
 // tryClaim is TryClaim. Unless it may rename, a node that has got another name meanwhile keeps that.
 func (n *Node) tryClaim(ctx context.Context, name string, rename bool) error {
-	record := directory.Record{Name: name, Address: n.address}
+	entry := directory.Record{Name: name, Address: n.address}
 	var askedAt clock.Time
-	n.Inspect(func(now clock.Time) { record.Instance, record.Meta, askedAt = n.links.Instance(), n.meta(), now })
-	lease, err := n.config.Directory.Claim(ctx, record)
+	n.Inspect(func(now clock.Time) { entry.Instance, entry.Meta, askedAt = n.links.Instance(), n.meta(), now })
+	lease, err := n.config.Directory.Claim(ctx, entry)
 	if err != nil {
 		return err
 	}
@@ -45,9 +45,9 @@ func (n *Node) tryClaim(ctx context.Context, name string, rename bool) error {
 	n.Do(func(now clock.Time) {
 		identity := link.PeerOf(lease.Record()).Identity
 		if n.config.Audit != nil {
-			n.config.Audit.Record(audit.Event{Kind: audit.Claimed, At: askedAt, Until: now, Name: name, Epoch: identity.Epoch})
+			n.config.Audit.Record(record.Event{Kind: record.Claimed, At: askedAt, Until: now, Name: name, Epoch: identity.Epoch})
 		}
-		if taken = n.links.Instance() == record.Instance && (rename || n.lease == nil); taken {
+		if taken = n.links.Instance() == entry.Instance && (rename || n.lease == nil); taken {
 			old, n.lease, n.name, meta = n.lease, lease, name, n.meta()
 			n.incarnation.Store(lease.Record().Epoch.Incarnation)
 			n.links.SetName(identity, now+lease.Remaining(), now)
@@ -69,7 +69,7 @@ func (n *Node) tryClaim(ctx context.Context, name string, rename bool) error {
 		go n.giveUp(old)
 	}
 	n.config.Logger.Info("claimed a name", "name", name, "epoch", lease.Record().Epoch.Number, "address", n.address)
-	if !bytes.Equal(meta, record.Meta) { // Announce came during the claim
+	if !bytes.Equal(meta, entry.Meta) { // Announce came during the claim
 		if err := n.publishMeta(ctx); err != nil {
 			n.config.Logger.Warn("the name's record is out of date", "name", name, "error", err)
 		}

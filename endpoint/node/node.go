@@ -17,6 +17,7 @@ import (
 
 	"fernhollow.example/baton/directory"
 	"fernhollow.example/baton/endpoint/link"
+	"fernhollow.example/baton/internal/record"
 	"fernhollow.example/baton/internal/sys/clock"
 	"fernhollow.example/baton/internal/verify/audit"
 	"fernhollow.example/baton/transport"
@@ -213,7 +214,7 @@ func (n *Node) Inspect(look func(now clock.Time)) {
 
 func (n *Node) noteLeaving(now clock.Time) {
 	if n.config.Audit != nil {
-		n.config.Audit.Record(audit.Event{Kind: audit.Leaving, At: now})
+		n.config.Audit.Record(record.Event{Kind: record.Leaving, At: now})
 	}
 }
 

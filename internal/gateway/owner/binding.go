@@ -3,8 +3,8 @@ package owner
 import (
 	"slices"
 
+	"fernhollow.example/baton/internal/record"
 	"fernhollow.example/baton/internal/sys/clock"
-	"fernhollow.example/baton/internal/verify/audit"
 	"fernhollow.example/baton/internal/wire"
 	"fernhollow.example/baton/internal/wire/flow"
 )
@@ -234,8 +234,8 @@ func (o *Owner) bind(g *Generation, stage int, p *Peer, m wire.Bind, now clock.T
 	}
 	b.source, b.trial = m.Source.Binding, m.Trial
 	p.bindings, o.bindings[b.id] = append(p.bindings, b), b
-	o.record(audit.Event{
-		Kind: audit.Placed, Stage: stage, Binding: b.id, Name: p.Address.Name, Epoch: p.Address.Epoch, Value: p.Address.Instance,
+	o.record(record.Event{
+		Kind: record.Placed, Stage: stage, Binding: b.id, Name: p.Address.Name, Epoch: p.Address.Epoch, Value: p.Address.Instance,
 	}, g, now)
 	o.send(p, &m, now, []byte(g.sampling.Fields)...)
 	return b
@@ -257,10 +257,10 @@ func (o *Owner) unbind(b *Binding, m wire.Unbind, now clock.Time) {
 }
 
 // lose gives up a binding that is fenced and can serve nothing more.
-func (o *Owner) lose(b *Binding, reason string, cause audit.Cause, how Loss, now clock.Time) {
+func (o *Owner) lose(b *Binding, reason string, cause record.Cause, how Loss, now clock.Time) {
 	g := b.generation
 	o.recordLoss(b, cause, now)
-	if slot := &g.slots[b.stage]; slot.spare == b && cause != audit.CallFailed {
+	if slot := &g.slots[b.stage]; slot.spare == b && cause != record.CallFailed {
 		o.fallBackOnReserve(slot, now)
 	}
 	if slot := &g.slots[b.stage]; slot.current == b && slot.spare != nil && g.Seeks(b.stage) {
@@ -274,8 +274,8 @@ func (o *Owner) lose(b *Binding, reason string, cause audit.Cause, how Loss, now
 	o.config.Policy.Changed(g)
 }
 
-func (o *Owner) recordLoss(b *Binding, cause audit.Cause, now clock.Time) {
-	o.record(audit.Event{Kind: audit.Lost, Stage: b.stage, Binding: b.id, Value: uint64(cause)}, b.generation, now)
+func (o *Owner) recordLoss(b *Binding, cause record.Cause, now clock.Time) {
+	o.record(record.Event{Kind: record.Lost, Stage: b.stage, Binding: b.id, Value: uint64(cause)}, b.generation, now)
 }
 
 func (o *Owner) forget(b *Binding, now clock.Time) {

@@ -9,8 +9,8 @@ import (
 
 	"fernhollow.example/baton/endpoint/link"
 	"fernhollow.example/baton/internal/base/blocks"
+	"fernhollow.example/baton/internal/record"
 	"fernhollow.example/baton/internal/sys/clock"
-	"fernhollow.example/baton/internal/verify/audit"
 	"fernhollow.example/baton/internal/wire"
 	"fernhollow.example/baton/internal/wire/flow"
 	"fernhollow.example/baton/model"
@@ -294,17 +294,17 @@ func (o *Owner) endStalled(now clock.Time) {
 }
 
 func (o *Owner) end(g *Generation, err error, endOfText bool, now clock.Time) {
-	ending, counter, leaves := audit.Cancelled, &o.counts.Cancelled, wire.Unbind{}
+	ending, counter, leaves := record.Cancelled, &o.counts.Cancelled, wire.Unbind{}
 	switch {
 	case err == nil:
-		ending, counter, leaves.Keys = audit.Completed, &o.counts.Completed, o.keysToKeep(g)
+		ending, counter, leaves.Keys = record.Completed, &o.counts.Completed, o.keysToKeep(g)
 		leaves.Finished = g.hasCursor
 	case errors.Is(err, ErrHandedOff), errors.Is(err, ErrSuperseded):
-		ending, leaves.Linger, leaves.HandedOff = audit.HandedOff, true, true
+		ending, leaves.Linger, leaves.HandedOff = record.HandedOff, true, true
 	case errors.Is(err, ErrCancelled): // a client that hangs up may be about to resume
 		leaves.Linger, leaves.Keys = g.hasCursor, o.keysToKeep(g)
 	default:
-		ending, counter, leaves.Linger = audit.Failed, &o.counts.Failed, errors.Is(err, ErrCutOff)
+		ending, counter, leaves.Linger = record.Failed, &o.counts.Failed, errors.Is(err, ErrCutOff)
 	}
 	*counter++
 	o.unroute(g, ending, leaves, now)
@@ -318,12 +318,12 @@ func (o *Owner) end(g *Generation, err error, endOfText bool, now clock.Time) {
 }
 
 // unroute ends a generation as the holders know it. leaves says what they keep of it.
-func (o *Owner) unroute(g *Generation, ending audit.Ending, leaves wire.Unbind, now clock.Time) {
+func (o *Owner) unroute(g *Generation, ending record.Ending, leaves wire.Unbind, now clock.Time) {
 	if g.id == 0 {
 		return
 	}
-	o.config.Policy.Unrouted(g, ending == audit.Completed, now)
-	o.record(audit.Event{Kind: audit.Ended, Value: uint64(ending)}, g, now)
+	o.config.Policy.Unrouted(g, ending == record.Completed, now)
+	o.record(record.Event{Kind: record.Ended, Value: uint64(ending)}, g, now)
 	g.earlier = g.whereabouts()
 	g.in.Seal(&o.coder)
 	o.byID.Delete(g.id)
@@ -353,7 +353,7 @@ func (g *Generation) Reusing() bool { return (g.reused || g.earlier.Generation !
 
 // startAfresh parts a generation from all its state, and has it launched again.
 func (o *Owner) startAfresh(g *Generation, leaves wire.Unbind, now clock.Time) {
-	o.unroute(g, audit.Cancelled, leaves, now)
+	o.unroute(g, record.Cancelled, leaves, now)
 	g.earlier, g.afresh, g.seeking = Whereabouts{Build: g.earlier.Build}, true, nil
 	o.config.Policy.Changed(g)
 }

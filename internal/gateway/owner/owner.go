@@ -21,8 +21,8 @@ import (
 	"fernhollow.example/baton/internal/base/blocks"
 	"fernhollow.example/baton/internal/base/codec"
 	"fernhollow.example/baton/internal/base/ids"
+	"fernhollow.example/baton/internal/record"
 	"fernhollow.example/baton/internal/sys/clock"
-	"fernhollow.example/baton/internal/verify/audit"
 	"fernhollow.example/baton/internal/wire"
 	"fernhollow.example/baton/internal/wire/flow"
 	"fernhollow.example/baton/model"
@@ -58,7 +58,7 @@ type Config struct {
 	Policy Policy
 	Random *rand.Rand
 	// Audit may be nil.
-	Audit  audit.Recorder
+	Audit  record.Recorder
 	Logger *slog.Logger
 }
 
@@ -108,7 +108,7 @@ func (o *Owner) Start(links *link.Table) { o.links = links }
 // away unflushed, so holders keep their state for a while, and a new Launch finds it as a resume would.
 func (o *Owner) Stop(now clock.Time) {
 	for _, g := range o.generations {
-		o.unroute(g, audit.Cancelled, wire.Unbind{}, now)
+		o.unroute(g, record.Cancelled, wire.Unbind{}, now)
 		g.resumed = true
 	}
 	for _, p := range o.linked {
@@ -215,7 +215,7 @@ func (o *Owner) Deadline() clock.Time {
 	return deadline
 }
 
-func (o *Owner) record(event audit.Event, g *Generation, now clock.Time) {
+func (o *Owner) record(event record.Event, g *Generation, now clock.Time) {
 	if o.config.Audit != nil {
 		event.At, event.Generation = now, g.id
 		o.config.Audit.Record(event)

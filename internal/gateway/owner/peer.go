@@ -5,8 +5,8 @@ import (
 	"time"
 
 	"fernhollow.example/baton/endpoint/link"
+	"fernhollow.example/baton/internal/record"
 	"fernhollow.example/baton/internal/sys/clock"
-	"fernhollow.example/baton/internal/verify/audit"
 	"fernhollow.example/baton/internal/wire"
 )
 
@@ -187,7 +187,7 @@ func (o *Owner) evict(p *Peer, now clock.Time) []*Binding {
 	o.config.Policy.Evicted(p, now)
 	for _, b := range lost {
 		if b.index >= 0 { // its generation may have failed with the one before
-			o.lose(b, p.reason, audit.Gone, Loss{Died: died}, now)
+			o.lose(b, p.reason, record.Gone, Loss{Died: died}, now)
 		}
 	}
 	p.died = false

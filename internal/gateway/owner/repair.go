@@ -1,8 +1,8 @@
 package owner
 
 import (
+	"fernhollow.example/baton/internal/record"
 	"fernhollow.example/baton/internal/sys/clock"
-	"fernhollow.example/baton/internal/verify/audit"
 	"fernhollow.example/baton/internal/wire"
 )
 
@@ -129,7 +129,7 @@ func (o *Owner) activate(g *Generation, stage int, order wire.Activate, now cloc
 	b.seal.Source, b.sealed = 0, nil // it reads again, so what it said as a spare no longer holds
 	slot.current, slot.spare, slot.continues, slot.inherited, g.movedAt = b, nil, false, 0, g.history.Len()
 	old.noteRecomputed()
-	crowned := audit.Event{Kind: audit.Current, Stage: stage, Binding: b.id, From: order.Resume}
+	crowned := record.Event{Kind: record.Current, Stage: stage, Binding: b.id, From: order.Resume}
 	if slot.stateless {
 		slot.stateless, slot.restoring, crowned.Count = false, restoring{to: order.Resume, by: b}, order.Resume
 	}
@@ -246,14 +246,14 @@ var reasons = map[wire.Cause]string{
 }
 
 // causeOf puts a holder's word in the record's terms.
-func causeOf(cause wire.Cause) audit.Cause {
+func causeOf(cause wire.Cause) record.Cause {
 	switch cause {
 	case wire.Full, wire.Unreadable, wire.TakenOver, wire.Missing:
-		return audit.GivenUp
+		return record.GivenUp
 	case wire.CutOff:
-		return audit.CutOff
+		return record.CutOff
 	default:
-		return audit.CallFailed
+		return record.CallFailed
 	}
 }
 
@@ -264,7 +264,7 @@ func (o *Owner) takeDropped(b *Binding, m *wire.Dropped, now clock.Time) {
 		return
 	}
 	if (m.Cause == wire.Diverged || m.Cause == wire.Forked && b.role == wire.Current) && g.Reusing() {
-		o.recordLoss(b, audit.CallFailed, now)
+		o.recordLoss(b, record.CallFailed, now)
 		o.startAfresh(g, wire.Unbind{}, now)
 		return
 	}

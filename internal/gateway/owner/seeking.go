@@ -3,8 +3,8 @@ package owner
 import (
 	"slices"
 
+	"fernhollow.example/baton/internal/record"
 	"fernhollow.example/baton/internal/sys/clock"
-	"fernhollow.example/baton/internal/verify/audit"
 	"fernhollow.example/baton/internal/wire"
 )
 
@@ -78,7 +78,7 @@ func (o *Owner) Recall(g *Generation, found map[int]*Peer, now clock.Time) {
 			earlier.Holders[stage] = uint32(p.Address.Instance)
 		}
 	}
-	o.unroute(g, audit.HandedOff, wire.Unbind{Linger: true, HandedOff: true}, now)
+	o.unroute(g, record.HandedOff, wire.Unbind{Linger: true, HandedOff: true}, now)
 	g.earlier, g.asking = earlier, false
 	o.config.Policy.Changed(g)
 }

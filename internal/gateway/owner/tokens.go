@@ -8,8 +8,8 @@ import (
 	"fernhollow.example/baton/endpoint/link"
 	"fernhollow.example/baton/internal/base/codec"
 	"fernhollow.example/baton/internal/base/prefetch"
+	"fernhollow.example/baton/internal/record"
 	"fernhollow.example/baton/internal/sys/clock"
-	"fernhollow.example/baton/internal/verify/audit"
 	"fernhollow.example/baton/internal/wire"
 	"fernhollow.example/baton/internal/wire/flow"
 	"fernhollow.example/baton/model"
@@ -50,12 +50,12 @@ func (o *Owner) takeTokens(s *link.Session, m *wire.Data, payload []byte, now cl
 	if g == nil || m.Count == 0 {
 		return nil
 	}
-	accepted, kind := g.in.Accept(s, m), audit.Fenced
+	accepted, kind := g.in.Accept(s, m), record.Fenced
 	if accepted {
-		g.inSum, g.progressAt, kind = flow.Extend(g.inSum, tokens), now, audit.Accepted
+		g.inSum, g.progressAt, kind = flow.Extend(g.inSum, tokens), now, record.Accepted
 	}
 	if o.config.Audit != nil {
-		o.record(audit.Event{
+		o.record(record.Event{
 			Kind: kind, Stage: len(g.slots), Source: m.Source, From: m.From, Count: m.Count, Value: uint64(g.inSum),
 			Name: s.Peer().Name, Epoch: s.Peer().Epoch,
 		}, g, now)
@@ -117,7 +117,7 @@ func (o *Owner) emit(g *Generation, token model.Token, note []byte, now clock.Ti
 		return
 	}
 	if o.config.Audit != nil {
-		o.record(audit.Event{Kind: audit.Emitted, From: g.history.Len(), Value: uint64(token)}, g, now)
+		o.record(record.Event{Kind: record.Emitted, From: g.history.Len(), Value: uint64(token)}, g, now)
 	}
 	if g.reused && g.Fresh() {
 		g.sink.Reused(slices.MinFunc(g.slots, func(a, b slot) int { return a.reused - b.reused }).reused,

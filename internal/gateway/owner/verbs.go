@@ -1,8 +1,8 @@
 package owner
 
 import (
+	"fernhollow.example/baton/internal/record"
 	"fernhollow.example/baton/internal/sys/clock"
-	"fernhollow.example/baton/internal/verify/audit"
 	"fernhollow.example/baton/internal/wire"
 )
 
@@ -21,19 +21,19 @@ func (o *Owner) Launch(g *Generation, route []*Peer, now clock.Time) {
 	g.id, g.known, g.inSum, g.reused = o.newID(), g.history.Len(), 0, false
 	g.in.Pair, g.in.Cursor = wire.Pair{Reader: g.id}, 0
 	o.byID.Put(g.id, g)
-	began := audit.Event{Kind: audit.Began, Count: g.known, Value: uint64(len(g.slots)), Source: g.earlier.Generation, Binding: g.tag[0]}
+	began := record.Event{Kind: record.Began, Count: g.known, Value: uint64(len(g.slots)), Source: g.earlier.Generation, Binding: g.tag[0]}
 	began.Stage = g.known - g.prompt - g.seen.Length
 	if g.requeuedFrom != 0 {
 		began.Source, began.From = g.requeuedFrom, 1
 	}
 	if o.config.Spec.Inexact {
-		began.Name = audit.Inexact
+		began.Name = record.Inexact
 	}
 	o.record(began, g, now)
 	g.requeueAsked, g.requeuedFrom, g.followed, g.needsHeirs = false, 0, nil, false
 	for stage, p := range route {
 		b := o.bind(g, stage, p, wire.Bind{Role: wire.Current, Urgent: g.resumed}, now)
-		o.record(audit.Event{Kind: audit.Current, Stage: stage, Binding: b.id}, g, now)
+		o.record(record.Event{Kind: record.Current, Stage: stage, Binding: b.id}, g, now)
 	}
 	o.readLastStage(g)
 	o.announceRoute(g)
@@ -147,7 +147,7 @@ func (o *Owner) Strand(g *Generation, stage int, now clock.Time) {
 		o.send(b.peer, &wire.Yield{Ref: wire.Ref{Binding: b.id}, CutOff: true}, now)
 	case b.phase == yielded:
 		o.send(b.peer, &wire.Unbind{Ref: wire.Ref{Binding: b.id}}, now)
-		o.lose(b, b.reason, audit.CutOff, Loss{}, now)
+		o.lose(b, b.reason, record.CutOff, Loss{}, now)
 		o.repair(g, now)
 	}
 }

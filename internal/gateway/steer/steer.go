@@ -18,9 +18,9 @@ import (
 	"fernhollow.example/baton/internal/gateway/health"
 	"fernhollow.example/baton/internal/gateway/owner"
 	"fernhollow.example/baton/internal/gateway/placement"
+	"fernhollow.example/baton/internal/record"
 	"fernhollow.example/baton/internal/roster"
 	"fernhollow.example/baton/internal/sys/clock"
-	"fernhollow.example/baton/internal/verify/audit"
 	"fernhollow.example/baton/internal/wire"
 	"fernhollow.example/baton/model"
 )
@@ -53,7 +53,7 @@ type Config struct {
 	// DeliveryWait is how long tokens wait to be sent to clients. It may be nil.
 	DeliveryWait func() time.Duration
 	// Audit may be nil.
-	Audit  audit.Recorder
+	Audit  record.Recorder
 	Logger *slog.Logger
 }
 

@@ -7,9 +7,9 @@ import (
 	"fernhollow.example/baton/internal/base/blocks"
 	"fernhollow.example/baton/internal/base/codec"
 	"fernhollow.example/baton/internal/base/prefetch"
+	"fernhollow.example/baton/internal/record"
 	"fernhollow.example/baton/internal/stage/store"
 	"fernhollow.example/baton/internal/sys/clock"
-	"fernhollow.example/baton/internal/verify/audit"
 	"fernhollow.example/baton/internal/wire"
 	"fernhollow.example/baton/internal/wire/flow"
 	"fernhollow.example/baton/model"
@@ -211,7 +211,7 @@ func (h *Holder) assign(b *binding, o *owner, m *wire.Bind, now clock.Time) {
 	b.seen, b.acceptedAt = m.Seen, m.AcceptedAt
 	b.readyAt, b.urgent, b.cold, b.workSince = -1, m.Urgent, m.Stored && m.Role == wire.Copying, now
 	h.byID.Put(b.id, b)
-	h.record(audit.Bound, b, 0, 0, 0, now)
+	h.record(record.Bound, b, 0, 0, 0, now)
 	h.count(b, +1, now)
 	switch b.role {
 	case wire.Current:
@@ -367,7 +367,7 @@ func (h *Holder) giveUpWith(b *binding, m wire.Dropped, now clock.Time) {
 
 // retire ends a binding as far as its owner and its readers are concerned. Its state stays until drop.
 func (h *Holder) retire(b *binding, now clock.Time) {
-	h.record(audit.Dropped, b, 0, 0, 0, now)
+	h.record(record.Dropped, b, 0, 0, 0, now)
 	h.disown(b, now)
 }
 
@@ -393,7 +393,7 @@ func (h *Holder) drop(b *binding, now clock.Time) {
 	if b.owner != nil {
 		h.retire(b, now)
 	}
-	h.record(audit.Freed, b, 0, 0, 0, now)
+	h.record(record.Freed, b, 0, 0, 0, now)
 	h.discard(b, now)
 }
 

@@ -5,8 +5,8 @@ import (
 	"time"
 
 	"fernhollow.example/baton/endpoint/link"
+	"fernhollow.example/baton/internal/record"
 	"fernhollow.example/baton/internal/sys/clock"
-	"fernhollow.example/baton/internal/verify/audit"
 	"fernhollow.example/baton/internal/wire"
 )
 
@@ -62,7 +62,7 @@ func (h *Holder) compareCopy(b *binding, s *link.Session, m *wire.Repeat, now cl
 	}
 	b.presumed = false
 	if m.Count > 0 {
-		h.recordRead(audit.Copied, b, s, &m.Data, m.Sum, now)
+		h.recordRead(record.Copied, b, s, &m.Data, m.Sum, now)
 	}
 	if !h.sourceCopiesLog {
 		h.tellSecured(b, b.in.Cursor)
@@ -128,7 +128,7 @@ func (h *Holder) takeCopy(s *link.Session, m *wire.Copy, payload []byte, now clo
 		h.keepNotes(b, m.From+m.Count-len(notes), notes)
 		h.claimExtras(b)
 		h.stats.Copied += uint64(m.Count)
-		h.recordRead(audit.Copied, b, s, &m.Data, b.inSums.latest, now)
+		h.recordRead(record.Copied, b, s, &m.Data, b.inSums.latest, now)
 		if !h.sourceCopiesLog {
 			h.tellSecured(b, b.in.Cursor)
 		}

@@ -3,8 +3,8 @@ package holder
 import (
 	"slices"
 
+	"fernhollow.example/baton/internal/record"
 	"fernhollow.example/baton/internal/sys/clock"
-	"fernhollow.example/baton/internal/verify/audit"
 	"fernhollow.example/baton/internal/wire"
 )
 
@@ -42,7 +42,7 @@ func (h *Holder) inheritResults(spare *binding, m *wire.Activate, now clock.Time
 	}
 	b := h.resultsAhead(spare, m)
 	if b == nil {
-		h.record(audit.Bound, spare, 0, 0, 0, now)
+		h.record(record.Bound, spare, 0, 0, 0, now)
 		return spare
 	}
 	o, cursor, blanked := spare.owner, spare.in.Cursor, b.firstToken()
@@ -59,7 +59,7 @@ func (h *Holder) inheritResults(spare *binding, m *wire.Activate, now clock.Time
 	forked := read.Length <= b.log.Len() && b.logSums.at[read.Length] != read.Sum && !h.mayDiffer()
 	if forked || b.inSums.at[cursor] != spare.inSums.at[cursor] { // its results are of another history
 		h.giveUp(b, wire.TakenOver, now)
-		h.record(audit.Bound, spare, 0, 0, 0, now)
+		h.record(record.Bound, spare, 0, 0, 0, now)
 		return spare
 	}
 	h.detach(b, spare.id, now)

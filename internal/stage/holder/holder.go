@@ -21,10 +21,10 @@ import (
 	"fernhollow.example/baton/internal/base/blocks"
 	"fernhollow.example/baton/internal/base/codec"
 	"fernhollow.example/baton/internal/base/ids"
+	"fernhollow.example/baton/internal/record"
 	"fernhollow.example/baton/internal/stage/store"
 	"fernhollow.example/baton/internal/sys/clock"
 	"fernhollow.example/baton/internal/sys/cputime"
-	"fernhollow.example/baton/internal/verify/audit"
 	"fernhollow.example/baton/internal/wire"
 	"fernhollow.example/baton/internal/wire/flow"
 	"fernhollow.example/baton/model"
@@ -55,7 +55,7 @@ type Config struct {
 	// Window is the bytes that a binding lets its source send ahead, at least.
 	Window int
 	// Audit may be nil.
-	Audit  audit.Recorder
+	Audit  record.Recorder
 	Logger *slog.Logger
 }
 
@@ -329,13 +329,13 @@ func (h *Holder) Deadline() clock.Time {
 	return deadline
 }
 
-func (h *Holder) record(kind audit.Kind, b *binding, from, count int, sum uint32, now clock.Time) {
+func (h *Holder) record(kind record.Kind, b *binding, from, count int, sum uint32, now clock.Time) {
 	if h.config.Audit != nil {
 		h.config.Audit.Record(h.event(kind, b, from, count, sum, now))
 	}
 }
 
-func (h *Holder) recordRead(kind audit.Kind, b *binding, s *link.Session, m *wire.Data, sum uint32, now clock.Time) {
+func (h *Holder) recordRead(kind record.Kind, b *binding, s *link.Session, m *wire.Data, sum uint32, now clock.Time) {
 	if h.config.Audit == nil {
 		return
 	}
@@ -347,8 +347,8 @@ func (h *Holder) recordRead(kind audit.Kind, b *binding, s *link.Session, m *wir
 	h.config.Audit.Record(event)
 }
 
-func (h *Holder) event(kind audit.Kind, b *binding, from, count int, sum uint32, now clock.Time) audit.Event {
-	return audit.Event{
+func (h *Holder) event(kind record.Kind, b *binding, from, count int, sum uint32, now clock.Time) record.Event {
+	return record.Event{
 		Kind: kind, At: now, Generation: b.generation, Stage: h.config.Stage, Binding: b.id,
 		From: from, Count: count, Value: uint64(sum),
 	}

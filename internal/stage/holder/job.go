@@ -7,8 +7,8 @@ import (
 
 	"fernhollow.example/baton/internal/base/guard"
 	"fernhollow.example/baton/internal/base/prefetch"
+	"fernhollow.example/baton/internal/record"
 	"fernhollow.example/baton/internal/sys/clock"
-	"fernhollow.example/baton/internal/verify/audit"
 	"fernhollow.example/baton/internal/wire"
 	"fernhollow.example/baton/model"
 )
@@ -256,7 +256,7 @@ func (h *Holder) extended(b *binding, count int, delayLast bool, now clock.Time)
 		b.advancedAt = now
 		h.coder.Send(b.owner.link, &wire.Advanced{Ref: wire.Ref{Binding: b.id}, Length: length})
 	}
-	h.record(audit.Produced, b, length-count, count, b.logSums.latest, now)
+	h.record(record.Produced, b, length-count, count, b.logSums.latest, now)
 	if !h.verify(b, now) {
 		return
 	}

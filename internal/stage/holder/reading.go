@@ -4,8 +4,8 @@ import (
 	"fernhollow.example/baton/endpoint/link"
 	"fernhollow.example/baton/internal/base/codec"
 	"fernhollow.example/baton/internal/base/prefetch"
+	"fernhollow.example/baton/internal/record"
 	"fernhollow.example/baton/internal/sys/clock"
-	"fernhollow.example/baton/internal/verify/audit"
 	"fernhollow.example/baton/internal/wire"
 )
 
@@ -82,7 +82,7 @@ func (h *Holder) grant(b *binding, step int) {
 func (h *Holder) accept(b *binding, s *link.Session, m *wire.Data, copying bool, now clock.Time) bool {
 	if copying != (b.role == wire.Copying) || !b.in.Accept(s, m) {
 		h.stats.Fenced += uint64(m.Count)
-		h.recordRead(audit.Fenced, b, s, m, 0, now)
+		h.recordRead(record.Fenced, b, s, m, 0, now)
 		return false
 	}
 	return true
@@ -164,7 +164,7 @@ func (h *Holder) takeRepeat(s *link.Session, m *wire.Repeat, now clock.Time) err
 // accepted does what follows when a binding's cursor has moved over a message.
 func (h *Holder) accepted(b *binding, s *link.Session, m *wire.Data, now clock.Time) {
 	b.presumed = false // its source has checked what it began with
-	h.recordRead(audit.Accepted, b, s, m, b.inSums.at[m.From+m.Count], now)
+	h.recordRead(record.Accepted, b, s, m, b.inSums.at[m.From+m.Count], now)
 	h.finishSeal(b)
 	h.answerEnding(b)
 	h.finishYield(b)

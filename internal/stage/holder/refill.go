@@ -5,8 +5,8 @@ import (
 	"slices"
 	"time"
 
+	"fernhollow.example/baton/internal/record"
 	"fernhollow.example/baton/internal/sys/clock"
-	"fernhollow.example/baton/internal/verify/audit"
 	"fernhollow.example/baton/internal/wire"
 )
 
@@ -127,7 +127,7 @@ func (h *Holder) startRefill(b *binding, from int, now clock.Time) {
 	if from > 0 {
 		r.loadTo, r.in.Cursor, r.workFrom = from, from, from
 		r.inSums = sums{latest: b.inSums.at[from], at: append(r.inSums.at, b.inSums.at[1:from+1]...)}
-		h.record(audit.Reused, r, 0, from, uint32(from), now)
+		h.record(record.Reused, r, 0, from, uint32(from), now)
 	}
 	h.claim(r, 1, now)
 	h.schedule(r, now)

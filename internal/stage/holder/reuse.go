@@ -4,8 +4,8 @@ import (
 	"cmp"
 	"slices"
 
+	"fernhollow.example/baton/internal/record"
 	"fernhollow.example/baton/internal/sys/clock"
-	"fernhollow.example/baton/internal/verify/audit"
 	"fernhollow.example/baton/internal/wire"
 	"fernhollow.example/baton/internal/wire/flow"
 	"fernhollow.example/baton/model"
@@ -126,7 +126,7 @@ func (h *Holder) detach(b *binding, heir uint64, now clock.Time) {
 		h.cache.retired = slices.DeleteFunc(h.cache.retired, func(other *binding) bool { return other == b })
 	}
 	if h.config.Audit != nil {
-		event := h.event(audit.Freed, b, 0, 0, 1, now)
+		event := h.event(record.Freed, b, 0, 0, 1, now)
 		event.Source = heir
 		h.config.Audit.Record(event)
 	}
@@ -167,7 +167,7 @@ func (h *Holder) noteInherited(b *binding, m wire.Reused, now clock.Time) {
 	h.noteReuse(b, &m, now)
 	if h.config.Audit != nil {
 		for from, to := 0, max(min(b.in.Cursor, b.log.Len()), 1); to <= b.log.Len(); from, to = to, to+1 {
-			h.record(audit.Produced, b, from, to-from, b.logSums.at[to], now)
+			h.record(record.Produced, b, from, to-from, b.logSums.at[to], now)
 		}
 	}
 }

@@ -5,9 +5,9 @@ import (
 	"slices"
 	"time"
 
+	"fernhollow.example/baton/internal/record"
 	"fernhollow.example/baton/internal/stage/store"
 	"fernhollow.example/baton/internal/sys/clock"
-	"fernhollow.example/baton/internal/verify/audit"
 	"fernhollow.example/baton/internal/wire"
 )
 
@@ -83,7 +83,7 @@ func (h *Holder) reuseStored(b *binding, keys []wire.Key, most int, now clock.Ti
 func (h *Holder) noteReuse(b *binding, m *wire.Reused, now clock.Time) {
 	h.stats.Reused += uint64(b.in.Cursor)
 	if h.config.Audit != nil {
-		event := h.event(audit.Reused, b, 0, b.in.Cursor, 0, now)
+		event := h.event(record.Reused, b, 0, b.in.Cursor, 0, now)
 		event.Value = uint64(b.received())
 		h.config.Audit.Record(event)
 	}

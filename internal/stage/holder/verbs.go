@@ -2,8 +2,8 @@ package holder
 
 import (
 	"fernhollow.example/baton/endpoint/link"
+	"fernhollow.example/baton/internal/record"
 	"fernhollow.example/baton/internal/sys/clock"
-	"fernhollow.example/baton/internal/verify/audit"
 	"fernhollow.example/baton/internal/wire"
 )
 
@@ -30,10 +30,10 @@ func (h *Holder) AddSteps(b *Binding, work Work, most int, gather bool) int {
 	if !h.take(b, work) {
 		return 0
 	}
-	position, kind, counter := b.log.Len(), audit.Stepped, &h.stats.Steps
+	position, kind, counter := b.log.Len(), record.Stepped, &h.stats.Steps
 	switch {
 	case b.role != wire.Current || position < b.resume:
-		kind, counter = audit.Rebuilt, &h.stats.Rebuilt
+		kind, counter = record.Rebuilt, &h.stats.Rebuilt
 		most = min(most, max(b.resume, b.limit)-position)
 	case !b.owner.covers(now):
 		b.owner.parked = append(b.owner.parked, b)

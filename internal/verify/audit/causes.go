@@ -3,6 +3,7 @@ package audit
 import (
 	"slices"
 
+	"fernhollow.example/baton/internal/record"
 	"fernhollow.example/baton/internal/sys/clock"
 )
 
@@ -14,10 +15,10 @@ func (c *Checker) failed(g *generation, b *binding) bool {
 	switch {
 	case b.lost == never, b.after != nil && b.after.wasCrowned.precedes(b.wasLost):
 		return false
-	case b.cause == GivenUp, b.cause == LogGone:
+	case b.cause == record.GivenUp, b.cause == record.LogGone:
 		return false
 	}
-	return b.cause == CallFailed || c.outOfReach(b.holder, g.owner, b.lost, b.cause == CutOff)
+	return b.cause == record.CallFailed || c.outOfReach(b.holder, g.owner, b.lost, b.cause == record.CutOff)
 }
 
 // outOfReach reports whether an owner had a true cause to do without a holder at some time.

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"fernhollow.example/baton/internal/record"
 	"fernhollow.example/baton/internal/sys/clock"
 )
 
@@ -29,13 +30,13 @@ func TestARedoneStepNeedsARealFault(t *testing.T) {
 		t.Run(test.name, func(t *testing.T) {
 			s := newScene(Options{AllFaults: true, Permit: 120 * time.Millisecond})
 			s.token(1, 0)
-			s.step(Stepped, 0, 1, 0, 1)
+			s.step(record.Stepped, 0, 1, 0, 1)
 			at := time.Unix(0, int64(s.now))
 			s.AddFault(Fault{PID: s.procs[test.process].pid, At: at, Until: at.Add(test.lasts), Cut: test.cut})
 			s.now += test.lasts
-			s.loseFor(Gone, 0, 1)
+			s.loseFor(record.Gone, 0, 1)
 			s.redo()
-			s.end(Completed)
+			s.end(record.Completed)
 			if r := s.Finish(s.now); (r.Broken[StepOnce] > 0) != test.broken {
 				t.Errorf("want broken to be %v; got\n%v", test.broken, r)
 			}
@@ -44,14 +45,14 @@ func TestARedoneStepNeedsARealFault(t *testing.T) {
 }
 
 func TestADeadLinkBetweenStagesExcusesNoLossForSilence(t *testing.T) {
-	for cause, broken := range map[Cause]bool{Gone: true, CutOff: false} {
+	for cause, broken := range map[record.Cause]bool{record.Gone: true, record.CutOff: false} {
 		s := newScene(Options{AllFaults: true})
 		s.token(1, 0)
-		s.step(Stepped, 0, 1, 0, 1)
+		s.step(record.Stepped, 0, 1, 0, 1)
 		s.AddFault(Fault{PID: s.procs[1].pid, At: time.Unix(0, int64(s.now)), Cut: true, Beside: true})
 		s.loseFor(cause, 0, 1)
 		s.redo()
-		s.end(Completed)
+		s.end(record.Completed)
 		if r := s.Finish(s.now); (r.Broken[StepOnce] > 0) != broken {
 			t.Errorf("cause %d: want broken to be %v; got\n%v", cause, broken, r)
 		}
@@ -62,13 +63,13 @@ func TestAResumeMayNotPassOverAHealthyHolder(t *testing.T) {
 	for _, freed := range []bool{false, true} {
 		s := newScene(Options{AllFaults: true})
 		s.token(1, 0)
-		s.step(Stepped, 0, 1, 0, 1)
+		s.step(record.Stepped, 0, 1, 0, 1)
 		if freed {
-			s.do(1, Event{Kind: Freed, Binding: 1})
+			s.do(1, record.Event{Kind: record.Freed, Binding: 1})
 		}
-		s.resume(Cancelled, 0, 3)
+		s.resume(record.Cancelled, 0, 3)
 		s.recompute(3)
-		s.end(Completed)
+		s.end(record.Completed)
 		if r := s.Finish(s.now); r.OK() != freed || r.RedoneSteps != 1 {
 			t.Errorf("with the state freed: %v, got\n%v", freed, r)
 		}
@@ -79,7 +80,7 @@ func TestAHolderMayNotFreeAResultWhileItsOwnerIsPaused(t *testing.T) {
 	for _, holderPaused := range []bool{false, true} {
 		s := newScene(Options{AllFaults: true})
 		s.token(1, 0)
-		s.step(Stepped, 0, 1, 0, 1)
+		s.step(record.Stepped, 0, 1, 0, 1)
 		pause := Fault{PID: s.procs[0].pid, At: time.Unix(0, int64(s.now)), Until: time.Unix(7, int64(s.now))}
 		s.AddFault(pause)
 		if holderPaused {
@@ -87,14 +88,14 @@ func TestAHolderMayNotFreeAResultWhileItsOwnerIsPaused(t *testing.T) {
 			s.AddFault(pause)
 		}
 		s.now += 7 * time.Second
-		s.do(1, Event{Kind: Dropped, Binding: 1})
-		s.do(1, Event{Kind: Freed, Binding: 1})
-		s.end(Cancelled)
+		s.do(1, record.Event{Kind: record.Dropped, Binding: 1})
+		s.do(1, record.Event{Kind: record.Freed, Binding: 1})
+		s.end(record.Cancelled)
 		s.generation++
-		s.do(0, Event{Kind: Began, Count: 2, Value: 2, Source: s.generation - 1, Stage: 1})
+		s.do(0, record.Event{Kind: record.Began, Count: 2, Value: 2, Source: s.generation - 1, Stage: 1})
 		s.bind(0, 1, 0)
 		s.recompute(1)
-		s.end(Completed)
+		s.end(record.Completed)
 		if r := s.Finish(s.now); r.OK() != holderPaused {
 			t.Errorf("with the holder paused too: %v, got\n%v", holderPaused, r)
 		}
@@ -105,15 +106,15 @@ func TestAHolderMayNotFreeAResultWhileItsOwnerIsPaused(t *testing.T) {
 func TestAnOwnerNeedNotGoBackToAHolderThatHandedOver(t *testing.T) {
 	s := newScene(Options{AllFaults: true})
 	s.token(1, 0)
-	s.step(Stepped, 0, 1, 0, 1)
+	s.step(record.Stepped, 0, 1, 0, 1)
 	s.accept(1, 2, 1, 1)
 	s.bind(0, 3, 2)
-	s.end(Cancelled)
+	s.end(record.Cancelled)
 	s.generation++
-	s.do(0, Event{Kind: Began, Count: 2, Value: 2, Source: s.generation - 1, Stage: 1})
+	s.do(0, record.Event{Kind: record.Began, Count: 2, Value: 2, Source: s.generation - 1, Stage: 1})
 	s.bind(0, 3, 0)
 	s.recompute(3)
-	s.end(Completed)
+	s.end(record.Completed)
 	if r := s.Finish(s.now); !r.OK() {
 		t.Error(r)
 	}
@@ -122,13 +123,13 @@ func TestAnOwnerNeedNotGoBackToAHolderThatHandedOver(t *testing.T) {
 func TestAResumesHeirMayNotPassOverAHealthyHolder(t *testing.T) {
 	s := newScene(Options{AllFaults: true})
 	s.token(1, 0)
-	s.step(Stepped, 0, 1, 0, 1)
-	s.resume(HandedOff, 0, 3)
-	s.do(3, Event{Kind: Bound, Binding: 3})
-	s.loseFor(GivenUp, 0, 3)
+	s.step(record.Stepped, 0, 1, 0, 1)
+	s.resume(record.HandedOff, 0, 3)
+	s.do(3, record.Event{Kind: record.Bound, Binding: 3})
+	s.loseFor(record.GivenUp, 0, 3)
 	s.bind(0, 4, 0)
 	s.recompute(4)
-	s.end(Completed)
+	s.end(record.Completed)
 	if r := s.Finish(s.now); r.Broken[StepOnce] == 0 || r.RedoneSteps != 1 {
 		t.Errorf("got\n%v", r)
 	}
@@ -139,19 +140,19 @@ func TestADrainedHolderMayNotLeaveWithAResult(t *testing.T) {
 	redo := map[string]func(*scene){
 		"its owner is there": func(s *scene) {
 			s.procs[1].End(s.now, true)
-			s.loseFor(Gone, 0, 1)
+			s.loseFor(record.Gone, 0, 1)
 			s.redo()
 		},
 		"its owner is paused": func(s *scene) {
 			s.AddFault(Fault{PID: s.procs[0].pid, At: time.Unix(0, int64(s.now)), Until: time.Unix(12, int64(s.now))})
 			s.now += 7 * time.Second
-			s.do(1, Event{Kind: Dropped, Binding: 1})
+			s.do(1, record.Event{Kind: record.Dropped, Binding: 1})
 			s.now += 5 * time.Second
-			s.do(1, Event{Kind: Freed, Binding: 1})
+			s.do(1, record.Event{Kind: record.Freed, Binding: 1})
 			s.procs[1].End(s.now, true)
-			s.end(Cancelled)
+			s.end(record.Cancelled)
 			s.generation++
-			s.do(0, Event{Kind: Began, Count: 2, Stage: 1, Value: 2, Source: s.generation - 1})
+			s.do(0, record.Event{Kind: record.Began, Count: 2, Stage: 1, Value: 2, Source: s.generation - 1})
 			s.bind(0, 3, 0)
 			s.recompute(3)
 		},
@@ -160,10 +161,10 @@ func TestADrainedHolderMayNotLeaveWithAResult(t *testing.T) {
 		for _, drained := range []bool{false, true} {
 			s := newScene(Options{AllFaults: true})
 			s.token(1, 0)
-			s.step(Stepped, 0, 1, 0, 1)
+			s.step(record.Stepped, 0, 1, 0, 1)
 			s.procs[1].Drained = drained
 			play(s)
-			s.end(Completed)
+			s.end(record.Completed)
 			if r := s.Finish(s.now); r.OK() == drained || r.RedoneSteps != 1 || r.AbandonedSteps != 0 {
 				t.Errorf("%s, drained: %v; got\n%v", name, drained, r)
 			}
@@ -174,20 +175,20 @@ func TestADrainedHolderMayNotLeaveWithAResult(t *testing.T) {
 func TestARecordSaysWhetherItsProcessDrained(t *testing.T) {
 	for broken, end := range []func(*File) error{(*File).Close, (*File).CloseDrained} {
 		dir, now := t.TempDir(), clock.Now()
-		step := func(binding uint64, at clock.Time) []Event {
-			return []Event{
-				{Kind: Accepted, At: at, Generation: 1, Binding: binding, Count: 1},
-				{Kind: Stepped, At: at, Generation: 1, Binding: binding, Count: 1},
+		step := func(binding uint64, at clock.Time) []record.Event {
+			return []record.Event{
+				{Kind: record.Accepted, At: at, Generation: 1, Binding: binding, Count: 1},
+				{Kind: record.Stepped, At: at, Generation: 1, Binding: binding, Count: 1},
 			}
 		}
 		left := end(write(t, dir, step(1, now)))
 		later := clock.Now()
-		owner := write(t, dir, []Event{
-			{Kind: Began, At: now, Generation: 1, Count: 1, Value: 1},
-			{Kind: Current, At: now, Generation: 1, Binding: 1},
-			{Kind: Lost, At: later, Generation: 1, Binding: 1, Value: uint64(Gone)},
-			{Kind: Current, At: later, Generation: 1, Binding: 2},
-			{Kind: Ended, At: later, Generation: 1},
+		owner := write(t, dir, []record.Event{
+			{Kind: record.Began, At: now, Generation: 1, Count: 1, Value: 1},
+			{Kind: record.Current, At: now, Generation: 1, Binding: 1},
+			{Kind: record.Lost, At: later, Generation: 1, Binding: 1, Value: uint64(record.Gone)},
+			{Kind: record.Current, At: later, Generation: 1, Binding: 2},
+			{Kind: record.Ended, At: later, Generation: 1},
 		})
 		if err := errors.Join(left, owner.Close(), write(t, dir, step(2, later)).Close()); err != nil {
 			t.Fatal(err)
@@ -203,9 +204,9 @@ func TestAResumeMayPassOverAHolderThatWasCutOffAsItAsked(t *testing.T) {
 	for _, asking := range []bool{true, false} {
 		s := newScene(Options{AllFaults: true})
 		s.token(1, 0)
-		s.step(Stepped, 0, 1, 0, 1)
-		s.resume(HandedOff, 0, 3)
-		s.do(3, Event{Kind: Bound, Binding: 3})
+		s.step(record.Stepped, 0, 1, 0, 1)
+		s.resume(record.HandedOff, 0, 3)
+		s.do(3, record.Event{Kind: record.Bound, Binding: 3})
 		if !asking {
 			s.accept(0, 3, 0, 0)
 		}
@@ -214,9 +215,9 @@ func TestAResumeMayPassOverAHolderThatWasCutOffAsItAsked(t *testing.T) {
 		if asking {
 			s.accept(0, 3, 0, 0)
 		}
-		s.run(Stepped, 0, 3, 0)
-		s.step(Stepped, 0, 3, 0, 1)
-		s.end(Completed)
+		s.run(record.Stepped, 0, 3, 0)
+		s.step(record.Stepped, 0, 3, 0, 1)
+		s.end(record.Completed)
 		if r := s.Finish(s.now); r.OK() != asking || r.RedoneSteps != 1 {
 			t.Errorf("with the cut as it asked: %v, got\n%v", asking, r)
 		}
@@ -228,12 +229,12 @@ func TestACutAfterTheSearchExcusesNoLaterStage(t *testing.T) {
 	for _, asking := range []bool{true, false} {
 		s := newScene(Options{AllFaults: true})
 		s.token(1, 0)
-		s.step(Stepped, 0, 1, 0, 1)
-		s.step(Stepped, 1, 2, 1, 1)
-		s.do(1, Event{Kind: Freed, Binding: 1})
-		s.resume(HandedOff, 0, 3)
+		s.step(record.Stepped, 0, 1, 0, 1)
+		s.step(record.Stepped, 1, 2, 1, 1)
+		s.do(1, record.Event{Kind: record.Freed, Binding: 1})
+		s.resume(record.HandedOff, 0, 3)
 		s.bind(1, 4, 0)
-		s.do(4, Event{Kind: Bound, Stage: 1, Binding: 4})
+		s.do(4, record.Event{Kind: record.Bound, Stage: 1, Binding: 4})
 		if !asking {
 			s.accept(0, 3, 0, 0)
 		}
@@ -242,11 +243,11 @@ func TestACutAfterTheSearchExcusesNoLaterStage(t *testing.T) {
 		if asking {
 			s.accept(0, 3, 0, 0)
 		}
-		s.run(Stepped, 0, 3, 0)
-		s.step(Stepped, 0, 3, 0, 1)
-		s.step(Stepped, 1, 4, 3, 0)
-		s.step(Stepped, 1, 4, 3, 1)
-		s.end(Completed)
+		s.run(record.Stepped, 0, 3, 0)
+		s.step(record.Stepped, 0, 3, 0, 1)
+		s.step(record.Stepped, 1, 4, 3, 0)
+		s.step(record.Stepped, 1, 4, 3, 1)
+		s.end(record.Completed)
 		if r := s.Finish(s.now); r.OK() != asking {
 			t.Errorf("with the cut as it asked: %v, got\n%v", asking, r)
 		}
@@ -258,16 +259,16 @@ func TestAResumeRedoesAStepThatAnHeirHadACopyOf(t *testing.T) {
 	for copied := range 2 {
 		s := newScene(Options{})
 		s.token(1, 0)
-		s.step(Stepped, 0, 1, 0, 1)
+		s.step(record.Stepped, 0, 1, 0, 1)
 		s.accept(1, 2, 1, 1)
 		if copied > 0 {
-			s.do(3, Event{Kind: Copied, Binding: 3, Source: 1, Count: 2, Value: 1, Name: nameOf(1), Epoch: first})
+			s.do(3, record.Event{Kind: record.Copied, Binding: 3, Source: 1, Count: 2, Value: 1, Name: nameOf(1), Epoch: first})
 		}
 		s.lose(0, 1)
 		s.bind(0, 3, 2)
-		s.resume(Cancelled, 0, 4)
+		s.resume(record.Cancelled, 0, 4)
 		s.recompute(4)
-		s.end(Completed)
+		s.end(record.Completed)
 		if r := s.Finish(s.now); r.RedoneSteps != copied {
 			t.Errorf("want %d redone; got\n%v", copied, r)
 		}
@@ -278,15 +279,15 @@ func TestAResumeRedoesAStepThatAnHeirHadACopyOf(t *testing.T) {
 func TestAStepIsAbandonedOnlyIfItsHolderLetTheResultGo(t *testing.T) {
 	for abandoned, fate := range []func(*scene){
 		func(s *scene) { s.procs[1].End(s.now, false) },
-		func(s *scene) { s.do(1, Event{Kind: Freed, Binding: 1}) },
+		func(s *scene) { s.do(1, record.Event{Kind: record.Freed, Binding: 1}) },
 	} {
 		s := newScene(Options{})
 		s.token(1, 0)
-		s.step(Stepped, 0, 1, 0, 1)
+		s.step(record.Stepped, 0, 1, 0, 1)
 		fate(s)
-		s.resume(Cancelled, 0, 3)
+		s.resume(record.Cancelled, 0, 3)
 		s.recompute(3)
-		s.end(Completed)
+		s.end(record.Completed)
 		if r := s.Finish(s.now); !r.OK() || r.RedoneSteps != 1 || r.AbandonedSteps != abandoned {
 			t.Errorf("want %d after a hang-up; got\n%v", abandoned, r)
 		}

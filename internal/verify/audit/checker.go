@@ -1,3 +1,4 @@
+// Package audit stores the record of what a cluster did, and holds it to the promises.
 package audit
 
 import (
@@ -7,6 +8,7 @@ import (
 	"time"
 
 	"fernhollow.example/baton/directory"
+	"fernhollow.example/baton/internal/record"
 	"fernhollow.example/baton/internal/sys/clock"
 )
 
@@ -101,19 +103,19 @@ func (c *Checker) Process(machine string, pid int) *Process {
 }
 
 // Record takes the process's next event.
-func (p *Process) Record(e Event) {
+func (p *Process) Record(e record.Event) {
 	c := p.checker
 	c.report.Events++
 	p.last = moment{p, c.report.Events, e.At}
-	if e.Kind == Claimed {
+	if e.Kind == record.Claimed {
 		c.claims[e.Name] = append(c.claims[e.Name], claim{e.Epoch, e.At, e.Until, p})
 		return
 	}
-	if e.Kind == Leaving {
+	if e.Kind == record.Leaving {
 		p.left = min(p.left, e.At)
 		return
 	}
-	if r := c.remains[e.Generation]; r != nil && e.Kind == Freed && r.free(&e, p.last) {
+	if r := c.remains[e.Generation]; r != nil && e.Kind == record.Freed && r.free(&e, p.last) {
 		return
 	}
 	g := c.generations[e.Generation]
@@ -122,7 +124,7 @@ func (p *Process) Record(e Event) {
 		c.generations[e.Generation] = g
 	}
 	g.add(p, &e)
-	if e.Kind == Began && g.completion != 0 {
+	if e.Kind == record.Began && g.completion != 0 {
 		c.completions[g.completion] = append(c.completions[g.completion], g.id)
 	}
 }
@@ -162,7 +164,7 @@ func (c *Checker) retire(now clock.Time, over []*generation) {
 	for _, g := range over {
 		delete(c.generations, g.id)
 		(&trial{Checker: c, generation: g, now: now}).run()
-		if g.owner != nil && (g.ended == never || g.ending != Completed || len(c.completions[g.completion]) > 1) {
+		if g.owner != nil && (g.ended == never || g.ending != record.Completed || len(c.completions[g.completion]) > 1) {
 			c.remains[g.id] = c.remainsOf(g)
 		}
 	}

@@ -6,6 +6,7 @@ import (
 	"hash/crc32"
 
 	"fernhollow.example/baton/directory"
+	"fernhollow.example/baton/internal/record"
 	"fernhollow.example/baton/internal/sys/clock"
 )
 
@@ -27,7 +28,7 @@ const (
 )
 
 // closed is the last entry of a file whose process ended in good order. Its Value is 1 if a drain had ended in time.
-const closed Kind = 255
+const closed record.Kind = 255
 
 var errDamaged = errors.New("damaged entry")
 
@@ -37,16 +38,16 @@ type fields struct {
 	name    string
 }
 
-func fieldsOf(e *Event) fields {
+func fieldsOf(e *record.Event) fields {
 	return fields{name: e.Name, numbers: [numbers]uint64{
 		uint64(e.From), e.Value, uint64(e.Count), e.Generation, e.Binding, e.Source,
 		e.Epoch.Number, uint64(e.Stage), e.Epoch.Incarnation, uint64(e.Until),
 	}}
 }
 
-func (f *fields) event(kind Kind, at clock.Time) Event {
+func (f *fields) event(kind record.Kind, at clock.Time) record.Event {
 	n := &f.numbers
-	return Event{
+	return record.Event{
 		Kind: kind, At: at, Name: f.name,
 		From: int(n[0]), Value: n[1], Count: int(n[2]), Generation: n[3], Binding: n[4], Source: n[5],
 		Epoch: directory.Epoch{Number: n[6], Incarnation: n[8]}, Stage: int(n[7]), Until: clock.Time(n[9]),
@@ -60,7 +61,7 @@ type codec struct {
 }
 
 // appendBody encodes an event.
-func (c *codec) appendBody(dst []byte, e *Event) []byte {
+func (c *codec) appendBody(dst []byte, e *record.Event) []byte {
 	const spread = 0x9e3779b97f4a7c15
 	slot := uint16((e.Generation*spread+uint64(e.Kind))*spread>>32) % slots
 	old, now := &c.last[slot], fieldsOf(e)
@@ -88,14 +89,14 @@ func (c *codec) appendBody(dst []byte, e *Event) []byte {
 }
 
 // decodeBody is the inverse of appendBody.
-func (c *codec) decodeBody(body []byte) (Event, error) {
+func (c *codec) decodeBody(body []byte) (record.Event, error) {
 	if len(body) < 3 {
-		return Event{}, errDamaged
+		return record.Event{}, errDamaged
 	}
-	kind, last := Kind(body[0]), &c.last[binary.LittleEndian.Uint16(body[1:])%slots]
+	kind, last := record.Kind(body[0]), &c.last[binary.LittleEndian.Uint16(body[1:])%slots]
 	mask, n := binary.Uvarint(body[3:])
 	if n <= 0 {
-		return Event{}, errDamaged
+		return record.Event{}, errDamaged
 	}
 	body = body[3+n:]
 	elapsed, n := binary.Varint(body)
@@ -108,7 +109,7 @@ func (c *codec) decodeBody(body []byte) (Event, error) {
 		}
 	}
 	if n <= 0 {
-		return Event{}, errDamaged
+		return record.Event{}, errDamaged
 	}
 	if mask&nameBit != 0 {
 		last.name = string(body[n:])

@@ -1,6 +1,9 @@
 package audit
 
-import "fernhollow.example/baton/internal/sys/clock"
+import (
+	"fernhollow.example/baton/internal/record"
+	"fernhollow.example/baton/internal/sys/clock"
+)
 
 // count adds the generation to the report's figures.
 func (t *trial) count() {
@@ -10,9 +13,9 @@ func (t *trial) count() {
 	switch {
 	case t.ended == never:
 		r.Unfinished++
-	case t.ending == Completed:
+	case t.ending == record.Completed:
 		r.Completed++
-	case t.ending == Cancelled || t.ending == HandedOff:
+	case t.ending == record.Cancelled || t.ending == record.HandedOff:
 		r.Cancelled++
 	default:
 		r.Failed++
@@ -23,7 +26,7 @@ func (t *trial) count() {
 			continue
 		}
 		r.Failovers++
-		r.LostPositions += int(b.reach(Produced, never))
+		r.LostPositions += int(b.reach(record.Produced, never))
 		if !t.faulted(b.holder, b.lost) {
 			r.HealthyFailovers++
 		}
@@ -39,15 +42,15 @@ func (t *trial) countPositions(b *binding) {
 	for _, e := range b.entries {
 		n := int(e.to - e.from)
 		switch e.kind {
-		case Stepped:
+		case record.Stepped:
 			r.Steps += n
-		case Rebuilt:
+		case record.Rebuilt:
 			*rebuilt += n
-		case Copied:
+		case record.Copied:
 			r.CopiedPositions += n
-		case Reused:
+		case record.Reused:
 			r.ReusedPositions += n
-		case Fenced:
+		case record.Fenced:
 			r.FencedFrames++
 		default:
 		}

@@ -9,6 +9,7 @@ import (
 	"sync"
 	"time"
 
+	"fernhollow.example/baton/internal/record"
 	"fernhollow.example/baton/internal/sys/clock"
 	"fernhollow.example/baton/internal/sys/spool"
 )
@@ -67,7 +68,7 @@ func Create(dir string) (*File, error) {
 }
 
 // Record appends an event. After a failure, such as a full disk, it does nothing, and Close reports why.
-func (f *File) Record(e Event) {
+func (f *File) Record(e record.Event) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	f.entry = f.codec.appendBody(f.entry[:lengthBytes], &e)
@@ -87,7 +88,7 @@ func (f *File) Close() error { return f.close(0) }
 func (f *File) CloseDrained() error { return f.close(1) }
 
 func (f *File) close(drained uint64) error {
-	f.Record(Event{Kind: closed, At: clock.Now(), Value: drained})
+	f.Record(record.Event{Kind: closed, At: clock.Now(), Value: drained})
 	if err := f.out.Close(); err != nil {
 		return fmt.Errorf("audit record %s: %w", f.name, err)
 	}

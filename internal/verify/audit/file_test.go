@@ -15,16 +15,17 @@ import (
 	"time"
 
 	"fernhollow.example/baton/directory"
+	"fernhollow.example/baton/internal/record"
 	"fernhollow.example/baton/internal/sys/clock"
 )
 
 // someEvents returns n events, the same each time.
-func someEvents(n int) []Event {
+func someEvents(n int) []record.Event {
 	rng := rand.New(rand.NewPCG(1, 2))
-	events := make([]Event, n)
+	events := make([]record.Event, n)
 	for i := range events {
-		events[i] = Event{
-			Kind: Accepted + Kind(rng.IntN(3)), At: clock.Time(rng.Int64()), Until: clock.Time(rng.IntN(2)),
+		events[i] = record.Event{
+			Kind: record.Accepted + record.Kind(rng.IntN(3)), At: clock.Time(rng.Int64()), Until: clock.Time(rng.IntN(2)),
 			Generation: rng.Uint64N(50), Stage: rng.IntN(4), Binding: rng.Uint64(), Source: rng.Uint64N(3),
 			From: rng.IntN(1 << 20), Count: rng.IntN(3), Value: rng.Uint64(), Name: strings.Repeat("n", rng.IntN(3)),
 			Epoch: directory.Epoch{Incarnation: rng.Uint64N(2), Number: rng.Uint64N(2)},
@@ -33,7 +34,7 @@ func someEvents(n int) []Event {
 	return events
 }
 
-func write(t testing.TB, dir string, events []Event) *File {
+func write(t testing.TB, dir string, events []record.Event) *File {
 	t.Helper()
 	f, err := Create(dir)
 	if err != nil {
@@ -55,14 +56,14 @@ func onlyFile(t *testing.T, dir string) string {
 	return paths[0]
 }
 
-func readBack(t *testing.T, dir string) []Event {
+func readBack(t *testing.T, dir string) []record.Event {
 	t.Helper()
 	r, err := openRecord(onlyFile(t, dir))
 	if err != nil {
 		t.Fatal(err)
 	}
 	defer r.close()
-	var events []Event
+	var events []record.Event
 	for {
 		e, err := r.next()
 		if errors.Is(err, io.EOF) {
@@ -117,15 +118,15 @@ func TestPowerCutLeavesAPrefix(t *testing.T) {
 func TestCheckMergesFiles(t *testing.T) {
 	dir, now := t.TempDir(), clock.Now()
 	at := func(ms int) clock.Time { return now + time.Duration(ms)*time.Millisecond }
-	owner := write(t, dir, []Event{
-		{Kind: Began, At: at(1), Generation: 1, Count: 1, Value: 1},
-		{Kind: Current, At: at(2), Generation: 1, Binding: 1},
-		{Kind: Current, At: at(4), Generation: 1, Binding: 2},
-		{Kind: Ended, At: at(6), Generation: 1},
+	owner := write(t, dir, []record.Event{
+		{Kind: record.Began, At: at(1), Generation: 1, Count: 1, Value: 1},
+		{Kind: record.Current, At: at(2), Generation: 1, Binding: 1},
+		{Kind: record.Current, At: at(4), Generation: 1, Binding: 2},
+		{Kind: record.Ended, At: at(6), Generation: 1},
 	})
-	zombie := write(t, filepath.Join(dir, "nested"), []Event{
-		{Kind: Accepted, At: at(3), Generation: 1, Binding: 1, Count: 1},
-		{Kind: Stepped, At: at(4) + 1, Generation: 1, Binding: 1, Count: 1},
+	zombie := write(t, filepath.Join(dir, "nested"), []record.Event{
+		{Kind: record.Accepted, At: at(3), Generation: 1, Binding: 1, Count: 1},
+		{Kind: record.Stepped, At: at(4) + 1, Generation: 1, Binding: 1, Count: 1},
 	})
 	if err := errors.Join(owner.Close(), zombie.Close(), os.WriteFile(filepath.Join(dir, "empty.audit"), nil, 0o600)); err != nil {
 		t.Fatal(err)
@@ -140,17 +141,17 @@ func TestCheckMergesFiles(t *testing.T) {
 func TestARecordWithTheSlewedClockIsPlacedByWallTime(t *testing.T) {
 	const lead = 900 * time.Millisecond
 	dir, now := t.TempDir(), clock.Now()
-	owner := write(t, dir, []Event{
-		{Kind: Began, At: now, Generation: 1, Count: 1, Value: 1},
-		{Kind: Current, At: now, Generation: 1, Binding: 1},
-		{Kind: Current, At: now + lead, Generation: 1, Binding: 2},
-		{Kind: Ended, At: now + 2*lead, Generation: 1},
+	owner := write(t, dir, []record.Event{
+		{Kind: record.Began, At: now, Generation: 1, Count: 1, Value: 1},
+		{Kind: record.Current, At: now, Generation: 1, Binding: 1},
+		{Kind: record.Current, At: now + lead, Generation: 1, Binding: 2},
+		{Kind: record.Ended, At: now + 2*lead, Generation: 1},
 	})
 	// It steps halfway through its turn, by a clock that is ahead.
 	stageDir := filepath.Join(dir, "stage")
-	stage := write(t, stageDir, []Event{
-		{Kind: Accepted, At: now + lead/2 + lead, Generation: 1, Binding: 1, Count: 1},
-		{Kind: Stepped, At: now + lead/2 + lead, Generation: 1, Binding: 1, Count: 1},
+	stage := write(t, stageDir, []record.Event{
+		{Kind: record.Accepted, At: now + lead/2 + lead, Generation: 1, Binding: 1, Count: 1},
+		{Kind: record.Stepped, At: now + lead/2 + lead, Generation: 1, Binding: 1, Count: 1},
 	})
 	closing := errors.Join(owner.Close(), stage.Close())
 	data, reading := os.ReadFile(onlyFile(t, stageDir))
@@ -183,7 +184,7 @@ func BenchmarkRecord(b *testing.B) {
 	f := write(b, b.TempDir(), nil)
 	defer f.Close()
 	for i := 0; b.Loop(); i++ {
-		f.Record(Event{Kind: Stepped, At: clock.Time(i) * 5000, Generation: uint64(i % 150), Binding: 3, From: i / 150, Count: 1})
+		f.Record(record.Event{Kind: record.Stepped, At: clock.Time(i) * 5000, Generation: uint64(i % 150), Binding: 3, From: i / 150, Count: 1})
 		f.Commit()
 	}
 }

@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"fernhollow.example/baton/internal/record"
 	"fernhollow.example/baton/internal/sys/clock"
 )
 
@@ -29,7 +30,7 @@ func TestEveryFolderIsReadOnce(t *testing.T) {
 }
 
 // recordOf writes a whole record, and returns its path.
-func recordOf(t *testing.T, dir string, events ...Event) string {
+func recordOf(t *testing.T, dir string, events ...record.Event) string {
 	t.Helper()
 	record, err := Create(dir)
 	if err != nil {
@@ -46,9 +47,9 @@ func recordOf(t *testing.T, dir string, events ...Event) string {
 
 func TestAVerdictDoesNotRestOnNothing(t *testing.T) {
 	copied, idle, orphan, zeroed := t.TempDir(), t.TempDir(), t.TempDir(), t.TempDir()
-	recordOf(t, orphan, Event{Kind: Accepted, Generation: 77, Binding: 1, Count: 1, Name: "gateway/7"},
-		Event{Kind: Stepped, At: clock.Now() + time.Minute, Generation: 77, Binding: 1, Count: 1})
-	killed := recordOf(t, orphan, Event{Kind: Claimed, Name: "gateway/6"}, Event{Kind: Claimed, Name: "gateway/6"})
+	recordOf(t, orphan, record.Event{Kind: record.Accepted, Generation: 77, Binding: 1, Count: 1, Name: "gateway/7"},
+		record.Event{Kind: record.Stepped, At: clock.Now() + time.Minute, Generation: 77, Binding: 1, Count: 1})
+	killed := recordOf(t, orphan, record.Event{Kind: record.Claimed, Name: "gateway/6"}, record.Event{Kind: record.Claimed, Name: "gateway/6"})
 	if info, err := os.Stat(killed); err != nil || os.Truncate(killed, info.Size()-1) != nil {
 		t.Fatal("cannot cut a record short")
 	}
@@ -87,7 +88,7 @@ func TestACoveredFaultOfEverythingIsChecked(t *testing.T) {
 	s.AddFault(Fault{At: time.Unix(0, int64(s.now)), Covered: true})
 	s.now += 7 * time.Second
 	s.token(2, 1)
-	s.end(Completed)
+	s.end(record.Completed)
 	if r := s.Finish(s.now); r.Broken[NextToken] == 0 {
 		t.Errorf("a wait of 7 s passes:\n%v", r)
 	}
@@ -95,7 +96,7 @@ func TestACoveredFaultOfEverythingIsChecked(t *testing.T) {
 
 func TestADamagedRecordIsNotTakenForACutOne(t *testing.T) {
 	dir := t.TempDir()
-	path := recordOf(t, dir, Event{Kind: Began, Generation: 1})
+	path := recordOf(t, dir, record.Event{Kind: record.Began, Generation: 1})
 	data, _ := os.ReadFile(path)
 	data[strings.Index(string(data), "\n")+6] ^= 1
 	_ = os.WriteFile(path, data, 0o600)

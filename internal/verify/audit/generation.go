@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"fernhollow.example/baton/directory"
+	"fernhollow.example/baton/internal/record"
 	"fernhollow.example/baton/internal/sys/clock"
 )
 
@@ -21,7 +22,7 @@ type generation struct {
 	completion     uint64
 	requeued       bool
 	inexact        bool
-	ending         Ending
+	ending         record.Ending
 	endings        int
 	// bindings includes the owner, as the reader of the last stage, with number 0.
 	bindings []*binding
@@ -42,7 +43,7 @@ type binding struct {
 	before, after                  *binding
 	resume, restores               int // see [Current]
 	placed, current, lost, dropped clock.Time
-	cause                          Cause
+	cause                          record.Cause
 	heir                           uint64 // the binding that took it over
 	// The owner's moments and the holder's, for what has to come before what.
 	wasPlaced, wasCrowned, wasLost moment
@@ -64,42 +65,42 @@ type entry struct {
 	value    uint64
 	from, to int32
 	origin   int32
-	kind     Kind
+	kind     record.Kind
 }
 
 func newGeneration(id uint64) *generation {
 	return &generation{id: id, began: never, ended: never}
 }
 
-func (g *generation) add(p *Process, e *Event) {
+func (g *generation) add(p *Process, e *record.Event) {
 	g.last = max(g.last, e.At)
 	switch e.Kind {
-	case Began:
+	case record.Began:
 		g.owner, g.began, g.prompt, g.stages = p, e.At, e.Count, int(e.Value)
-		g.brought, g.inexact = e.Count-e.Stage, e.Name == Inexact
+		g.brought, g.inexact = e.Count-e.Stage, e.Name == record.Inexact
 		g.earlier, g.requeued, g.completion = e.Source, e.From == 1, e.Binding
-	case Emitted:
-		g.tokens = append(g.tokens, entry{kind: Emitted, at: e.At, value: e.Value, from: int32(e.From), to: int32(e.From + 1)})
-	case Ended:
+	case record.Emitted:
+		g.tokens = append(g.tokens, entry{kind: record.Emitted, at: e.At, value: e.Value, from: int32(e.From), to: int32(e.From + 1)})
+	case record.Ended:
 		g.endings++
-		g.ended, g.ending = min(g.ended, e.At), Ending(e.Value)
-	case Placed:
+		g.ended, g.ending = min(g.ended, e.At), record.Ending(e.Value)
+	case record.Placed:
 		b := g.binding(e.Stage, e.Binding)
 		b.placed, b.name, b.epoch = min(b.placed, e.At), e.Name, e.Epoch
 		b.wasPlaced = cmp.Or(b.wasPlaced, p.last)
-	case Current:
+	case record.Current:
 		g.crown(g.binding(e.Stage, e.Binding), e, p.last)
-	case Lost:
+	case record.Lost:
 		if b := g.binding(e.Stage, e.Binding); b.lost == never {
-			b.lost, b.cause, b.wasLost = e.At, Cause(e.Value), p.last
+			b.lost, b.cause, b.wasLost = e.At, record.Cause(e.Value), p.last
 		}
-	case Bound:
+	case record.Bound:
 		b := g.binding(e.Stage, e.Binding)
 		b.holder, b.wasBound = p, p.last
-	case Dropped:
+	case record.Dropped:
 		b := g.binding(e.Stage, e.Binding)
 		b.holder, b.dropped = p, e.At
-	case Freed:
+	case record.Freed:
 		b := g.binding(e.Stage, e.Binding)
 		b.wasFreed, b.heir = p.last, e.Source
 	default:
@@ -107,23 +108,23 @@ func (g *generation) add(p *Process, e *Event) {
 	}
 }
 
-func (g *generation) addEntry(p *Process, e *Event) {
+func (g *generation) addEntry(p *Process, e *record.Event) {
 	b := g.binding(e.Stage, e.Binding)
 	b.holder, b.wasBound = p, cmp.Or(b.wasBound, p.last) // older records have no Bound
 	en := entry{kind: e.Kind, at: e.At, value: e.Value, from: int32(e.From), to: int32(e.From + e.Count)}
 	switch e.Kind {
-	case Stepped, Reused:
+	case record.Stepped, record.Reused:
 		b.hadSteps = cmp.Or(b.hadSteps, p.last)
-	case Accepted, Fenced:
+	case record.Accepted, record.Fenced:
 		en.origin = g.origin(e.Stage-1, e)
-	case Copied:
+	case record.Copied:
 		en.origin = g.origin(e.Stage, e)
 	default:
 	}
 	b.entries = append(b.entries, en)
 }
 
-func (g *generation) crown(b *binding, e *Event, now moment) {
+func (g *generation) crown(b *binding, e *record.Event, now moment) {
 	if b.current != never {
 		return
 	}
@@ -147,7 +148,7 @@ func (g *generation) binding(stage int, number uint64) *binding {
 	return b
 }
 
-func (g *generation) origin(stage int, e *Event) int32 {
+func (g *generation) origin(stage int, e *record.Event) int32 {
 	o := origin{name: e.Name, epoch: e.Epoch}
 	if e.Source != 0 {
 		o.source = g.binding(stage, e.Source)
@@ -186,7 +187,7 @@ func (b *binding) survives(t clock.Time) bool {
 }
 
 // reach is the end of the positions that entries of one kind had covered before time t.
-func (b *binding) reach(kind Kind, t clock.Time) int32 {
+func (b *binding) reach(kind record.Kind, t clock.Time) int32 {
 	var to int32
 	for i := range b.entries {
 		if e := &b.entries[i]; e.kind == kind && e.at < t {

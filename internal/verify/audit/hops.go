@@ -1,6 +1,10 @@
 package audit
 
-import "slices"
+import (
+	"slices"
+
+	"fernhollow.example/baton/internal/record"
+)
 
 // step is a position at the stage that is to run it.
 type step struct{ stage, position int }
@@ -18,7 +22,7 @@ func (t *trial) countWastedHops() {
 			charge(&r.StaleHops, step{b.stage, t.nextResume(b)})
 		}
 		for _, e := range b.entries {
-			if e.kind == Fenced && t.carriesSteps(b, e) {
+			if e.kind == record.Fenced && t.carriesSteps(b, e) {
 				for position := max(int(e.from), b.resume); position < int(e.to); position++ {
 					charge(&r.FencedHops, step{b.stage, position})
 				}

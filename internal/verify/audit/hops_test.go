@@ -1,10 +1,14 @@
 package audit
 
-import "testing"
+import (
+	"testing"
+
+	"fernhollow.example/baton/internal/record"
+)
 
 func TestWastedHops(t *testing.T) {
 	fence := func(s *scene, stage, reader, source int) {
-		s.do(reader, Event{Kind: Fenced, Stage: stage, Binding: uint64(reader), Source: uint64(source), From: 1, Count: 1})
+		s.do(reader, record.Event{Kind: record.Fenced, Stage: stage, Binding: uint64(reader), Source: uint64(source), From: 1, Count: 1})
 	}
 	tests := []struct {
 		name                string
@@ -22,13 +26,13 @@ func TestWastedHops(t *testing.T) {
 		}, 1, 0, 1},
 		{"two heirs that have gone, the first still a spare", func(s *scene) {
 			s.lose(0, 1)
-			s.do(0, Event{Kind: Placed, Binding: 4})
+			s.do(0, record.Event{Kind: record.Placed, Binding: 4})
 			s.lose(0, 4)
 			s.bind(0, 3, 1)
 			s.lose(0, 3)
 		}, 2, 0, 2},
 		{"a standby that has gone", func(s *scene) {
-			s.do(0, Event{Kind: Placed, Binding: 4})
+			s.do(0, record.Event{Kind: record.Placed, Binding: 4})
 			s.lose(0, 4)
 		}, 0, 0, 0},
 	}
@@ -37,7 +41,7 @@ func TestWastedHops(t *testing.T) {
 			s := newScene(Options{})
 			s.token(1, 0)
 			test.play(s)
-			s.end(Cancelled)
+			s.end(record.Cancelled)
 			if r := s.Finish(s.now); r.StaleHops != test.stale || r.FencedHops != test.fenced || r.MostWastedHops != test.most {
 				t.Errorf("want %d stale, %d fenced and at most %d:\n%v", test.stale, test.fenced, test.most, r)
 			}

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"fernhollow.example/baton/internal/record"
 	"fernhollow.example/baton/internal/sys/clock"
 )
 
@@ -47,15 +48,15 @@ func (t *trial) progress() []clock.Time {
 	for _, b := range t.reigns {
 		high := highest[b.stage]
 		for _, e := range b.entries {
-			if e.kind == Produced && (e.to > high || e.to <= found[b.stage] && e.to > redone[b.stage] && e.at < t.firstToken()) {
+			if e.kind == record.Produced && (e.to > high || e.to <= found[b.stage] && e.to > redone[b.stage] && e.at < t.firstToken()) {
 				high, times = max(high, e.to), append(times, e.at)
 			}
-			if e.kind == Produced && b.before != nil {
+			if e.kind == record.Produced && b.before != nil {
 				redone[b.stage] = max(redone[b.stage], e.to)
 			}
 		}
 		if b.before == nil {
-			found[b.stage] = b.reach(Reused, never)
+			found[b.stage] = b.reach(record.Reused, never)
 		}
 		highest[b.stage] = high
 	}
@@ -63,7 +64,7 @@ func (t *trial) progress() []clock.Time {
 		times = b.appendRestored(times)
 	}
 	for _, e := range t.binding(t.stages, 0).entries {
-		if e.kind == Accepted {
+		if e.kind == record.Accepted {
 			times = append(times, e.at)
 		}
 	}
@@ -76,7 +77,7 @@ func (b *binding) appendRestored(times []clock.Time) []clock.Time {
 	var high int32
 	for heir := b; heir != nil && b.restores > 0; heir = heir.after {
 		for _, e := range heir.entries {
-			if e.kind == Produced && e.to > high && int(e.to) <= b.restores {
+			if e.kind == record.Produced && e.to > high && int(e.to) <= b.restores {
 				high, times = e.to, append(times, e.at)
 			}
 		}
@@ -133,7 +134,7 @@ func (t *trial) checkWait(f *Fault, b *binding, start clock.Time) {
 	if t.firstToken() > start && b.after != nil {
 		recovered = false // its heir never caught up, so any token was already under way
 	}
-	if t.ending == Failed && !recovered && !t.excused(start, t.ended) {
+	if t.ending == record.Failed && !recovered && !t.excused(start, t.ended) {
 		t.fail(NextToken, "it failed after the loss of %v, though a healthy peer was left", b)
 	}
 }
@@ -147,7 +148,7 @@ func caughtUp(f *Fault, b *binding) clock.Time {
 	}
 	var had int32
 	for old := b; old != nil; old = old.before {
-		had = max(had, old.reach(Produced, never), old.reach(Reused, never))
+		had = max(had, old.reach(record.Produced, never), old.reach(record.Reused, never))
 	}
 	for heir := b.after; heir != nil; heir = heir.after {
 		goal := min(heir.resume, int(had))
@@ -155,7 +156,7 @@ func caughtUp(f *Fault, b *binding) clock.Time {
 			return heir.current
 		}
 		for _, e := range heir.entries {
-			if e.kind == Produced && int(e.to) >= goal {
+			if e.kind == record.Produced && int(e.to) >= goal {
 				return max(e.at, heir.current)
 			}
 		}

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"time"
 
+	"fernhollow.example/baton/internal/record"
 	"fernhollow.example/baton/internal/sys/clock"
 )
 
@@ -71,7 +72,7 @@ type stream struct {
 	// offset turns the process's clock into wall time.
 	offset time.Duration
 	// ahead is the next event, if any has been read, and at is the latest time read so far.
-	ahead Event
+	ahead record.Event
 	at    clock.Time
 }
 

@@ -8,6 +8,8 @@ import (
 	"fmt"
 	"io"
 	"os"
+
+	"fernhollow.example/baton/internal/record"
 )
 
 // errNoHeader marks a file that lost even its header to a power cut.
@@ -46,29 +48,29 @@ func openRecord(path string) (*reader, error) {
 
 // next returns the next event, or io.EOF at the first entry that is missing or not whole. Whatever
 // follows such an entry is part of a lost tail, since a power cut keeps pages in no special order.
-func (r *reader) next() (Event, error) {
+func (r *reader) next() (record.Event, error) {
 	prefix, err := r.in.Peek(lengthBytes)
 	if err != nil {
-		return Event{}, err
+		return record.Event{}, err
 	}
 	size := int(binary.LittleEndian.Uint16(prefix))
 	if size == 0 || size > maxEntrySize {
-		return Event{}, io.EOF
+		return record.Event{}, io.EOF
 	}
 	entry, err := r.in.Peek(lengthBytes + size + 1)
 	if err != nil {
-		return Event{}, err
+		return record.Event{}, err
 	}
 	body := entry[lengthBytes : lengthBytes+size]
 	if checkByte(body) != entry[len(entry)-1] {
-		return Event{}, io.EOF
+		return record.Event{}, io.EOF
 	}
 	if r.codec == nil {
 		r.codec = new(codec)
 	}
 	e, err := r.codec.decodeBody(body)
 	if err != nil {
-		return Event{}, io.EOF
+		return record.Event{}, io.EOF
 	}
 	_, err = r.in.Discard(len(entry))
 	return e, err
@@ -87,7 +89,7 @@ func (r *reader) checkUnread() error {
 	}
 	for ; len(tail) > lengthBytes+1; tail = tail[1:] {
 		body := tail[lengthBytes : len(tail)-1]
-		if int(binary.LittleEndian.Uint16(tail)) == len(body) && Kind(body[0]) == closed && checkByte(body) == tail[len(tail)-1] {
+		if int(binary.LittleEndian.Uint16(tail)) == len(body) && record.Kind(body[0]) == closed && checkByte(body) == tail[len(tail)-1] {
 			return errors.New("the record is damaged: it has its end, but not all that came before")
 		}
 	}

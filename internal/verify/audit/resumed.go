@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"fernhollow.example/baton/internal/record"
 	"fernhollow.example/baton/internal/sys/clock"
 )
 
@@ -51,17 +52,17 @@ func (g *generation) forsaken(b *binding) int32 {
 		b.dropped >= g.ended || b.dropped-b.entries[len(b.entries)-1].at < ownerAbsence {
 		return 0
 	}
-	return min(b.stepped(), b.reach(Produced, never))
+	return min(b.stepped(), b.reach(record.Produced, never))
 }
 
 func (c *Checker) remainsOf(g *generation) *remains {
-	r := &remains{id: g.id, began: g.began, last: g.last, brought: g.brought, hungUp: g.ended != never && (g.ending == Cancelled || g.ending == Completed)}
+	r := &remains{id: g.id, began: g.began, last: g.last, brought: g.brought, hungUp: g.ended != never && (g.ending == record.Cancelled || g.ending == record.Completed)}
 	if g.requeued {
 		r.requeuedFrom = g.earlier
 	}
 	for _, b := range g.bindings {
 		if b.isOwner() {
-			r.accepted = b.reach(Accepted, never)
+			r.accepted = b.reach(record.Accepted, never)
 			continue
 		}
 		began := b.hadSteps
@@ -70,15 +71,15 @@ func (c *Checker) remainsOf(g *generation) *remains {
 		}
 		r.bindings = append(r.bindings, relic{
 			stage: b.stage, number: b.number, began: began, freed: b.wasFreed, stepped: b.stepped(), failed: c.failed(g, b), heir: b.heir,
-			forsaken: g.forsaken(b), resume: int32(b.resume), produced: b.reach(Produced, never), handedOver: b.after != nil && b.lost == never,
-			empty: b.current != never && b.after == nil && b.lost == never && max(b.reach(Produced, never), b.reach(Copied, never), b.reach(Reused, never)) == 0,
+			forsaken: g.forsaken(b), resume: int32(b.resume), produced: b.reach(record.Produced, never), handedOver: b.after != nil && b.lost == never,
+			empty: b.current != never && b.after == nil && b.lost == never && max(b.reach(record.Produced, never), b.reach(record.Copied, never), b.reach(record.Reused, never)) == 0,
 		})
 	}
 	return r
 }
 
 // free takes a Freed that comes after its generation was judged, and reports whether it knows the binding.
-func (r *remains) free(e *Event, now moment) bool {
+func (r *remains) free(e *record.Event, now moment) bool {
 	i := slices.IndexFunc(r.bindings, func(old relic) bool { return old.stage == e.Stage && old.number == e.Binding })
 	if i >= 0 {
 		r.bindings[i].freed, r.bindings[i].heir = now, e.Source
@@ -131,7 +132,7 @@ func (t *trial) searched(b *binding) clock.Time {
 
 // fed is when a binding had its first input, or never.
 func (b *binding) fed() clock.Time {
-	if first := slices.IndexFunc(b.entries, func(e entry) bool { return e.kind == Accepted }); first >= 0 {
+	if first := slices.IndexFunc(b.entries, func(e entry) bool { return e.kind == record.Accepted }); first >= 0 {
 		return b.entries[first].at
 	}
 	return never
@@ -206,7 +207,7 @@ func dueRebuild(stage int, earlier *remains, selves []*remains) (end int32) {
 }
 
 func (t *trial) checkResumed(b *binding, selves []*remains) {
-	first := slices.IndexFunc(b.entries, func(e entry) bool { return e.kind == Stepped })
+	first := slices.IndexFunc(b.entries, func(e entry) bool { return e.kind == record.Stepped })
 	if first < 0 {
 		return
 	}
@@ -221,7 +222,7 @@ func (t *trial) checkResumed(b *binding, selves []*remains) {
 		seeker, afterLoss = old, afterLoss || t.failed(t.generation, old)
 		from = pastRebuild(max(from, old.stepped()), old, selves) // checkRedone has the steps below
 	}
-	from, end := pastRebuild(from, b, selves), b.reach(Stepped, never)
+	from, end := pastRebuild(from, b, selves), b.reach(record.Stepped, never)
 	for _, earlier := range selves {
 		left := t.legacyOf(earlier, seeker)
 		if min(left.stepped, end) <= from {

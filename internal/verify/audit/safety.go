@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 
+	"fernhollow.example/baton/internal/record"
 	"fernhollow.example/baton/internal/sys/clock"
 )
 
@@ -72,7 +73,7 @@ func (t *trial) checkEpochs() {
 	}
 	for _, b := range t.bindings {
 		for _, e := range b.entries {
-			if e.kind != Accepted && e.kind != Copied {
+			if e.kind != record.Accepted && e.kind != record.Copied {
 				continue
 			}
 			if cl := &newer[e.origin]; e.at > cl.until && e.at-t.slack(b.holder, cl.process) > cl.until {
@@ -89,24 +90,24 @@ func (t *trial) checkCursor(b *binding) {
 	var cursor, computed, inherited int32
 	for i, e := range b.entries {
 		switch e.kind {
-		case Reused:
+		case record.Reused:
 			cursor, computed, inherited = e.to, e.to, int32(e.value)
-		case Produced:
+		case record.Produced:
 			computed = max(computed, min(e.to, inherited))
-		case Copied:
+		case record.Copied:
 			// What it has inherited is only compared, and all of that comes first.
 			if e.from != cursor || e.to > inherited && e.from != computed {
 				t.fail(SameTokens, "%v took a copy of %v when it had %d positions", b, e.span(), computed)
 			}
 			cursor, computed = e.to, max(computed, e.to)
-		case Accepted:
+		case record.Accepted:
 			// The owner has no use for the outputs of the prompt, so it may start at the last one.
 			skipsPrompt := b.isOwner() && b.reachBefore(i) == 0 && int(e.from) < t.prompt
 			if e.from != cursor && !skipsPrompt {
 				t.fail(SameTokens, "%v accepted %v at cursor %d", b, e.span(), cursor)
 			}
 			cursor = e.to
-		case Stepped, Rebuilt:
+		case record.Stepped, record.Rebuilt:
 			if e.from < computed {
 				t.fail(StepOnce, "%v ran %v when it already had %d positions", b, e.span(), computed)
 			} else if e.from > computed || e.to > cursor {
@@ -121,7 +122,7 @@ func (t *trial) checkCursor(b *binding) {
 // reachBefore is the end of what the binding accepted before its i-th entry.
 func (b *binding) reachBefore(i int) int32 {
 	for i--; i >= 0; i-- {
-		if b.entries[i].kind == Accepted {
+		if b.entries[i].kind == record.Accepted {
 			return b.entries[i].to
 		}
 	}
@@ -132,10 +133,10 @@ func (b *binding) reachBefore(i int) int32 {
 // from however many bindings, is a prefix of that binding's log.
 func (t *trial) checkSources(b *binding) {
 	// Input that the binding never used for a step harmed nobody: a bad rebuild ends that way.
-	used := b.reach(Stepped, never)
+	used := b.reach(record.Stepped, never)
 	logs := make([]logWalk, len(t.origins))
 	for _, e := range b.entries {
-		if e.kind != Accepted && e.kind != Copied {
+		if e.kind != record.Accepted && e.kind != record.Copied {
 			continue
 		}
 		source := t.origins[e.origin].source
@@ -151,7 +152,7 @@ func (t *trial) checkSources(b *binding) {
 			t.fail(NoOldEpoch, "%v took %v from %v, %v after it was replaced", b, e.span(), source, e.at-source.replaced())
 		}
 		mayDiffer := t.inexact && b.isOwner() && source.before != nil // it need not have rebuilt the tokens that the owner has read
-		if e.kind == Accepted && (b.isOwner() || e.to <= used) && !mayDiffer {
+		if e.kind == record.Accepted && (b.isOwner() || e.to <= used) && !mayDiffer {
 			if sum, ok := logs[e.origin].sumAt(source, e.to); ok && sum != e.value {
 				t.fail(SameTokens, "the input of %v up to position %d is not the log of %v", b, e.to, source)
 			}
@@ -164,7 +165,7 @@ type logWalk struct{ next int }
 
 func (w *logWalk) sumAt(b *binding, to int32) (sum uint64, ok bool) {
 	for ; w.next < len(b.entries); w.next++ {
-		if e := &b.entries[w.next]; e.kind == Produced && e.to >= to {
+		if e := &b.entries[w.next]; e.kind == record.Produced && e.to >= to {
 			return e.value, e.to == to
 		}
 	}
@@ -175,11 +176,11 @@ func (w *logWalk) sumAt(b *binding, to int32) (sum uint64, ok bool) {
 func (t *trial) checkTurn(b *binding) {
 	slack := t.slack(b.holder, t.owner)
 	for _, e := range b.entries {
-		if e.kind == Rebuilt && b.current != never && int(e.to) > b.resume {
+		if e.kind == record.Rebuilt && b.current != never && int(e.to) > b.resume {
 			t.fail(StepOnce, "%v called %v a rebuild, past its resume point %d", b, e.span(), b.resume)
 		}
 		switch {
-		case e.kind != Stepped:
+		case e.kind != record.Stepped:
 		case b.current == never && t.ownerKnown(b.holder, e.at):
 			t.fail(StepOnce, "%v stepped %v and never was current", b, e.span())
 		case int(e.from) < b.resume:
@@ -192,7 +193,7 @@ func (t *trial) checkTurn(b *binding) {
 
 // checkHistory: the owner's history only grows, by tokens that it has accepted, until the end.
 func (t *trial) checkHistory() {
-	accepted := t.binding(t.stages, 0).reach(Accepted, never)
+	accepted := t.binding(t.stages, 0).reach(record.Accepted, never)
 	for i, e := range t.tokens {
 		switch {
 		case int(e.from) != t.prompt+i:

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"fernhollow.example/baton/internal/record"
 	"fernhollow.example/baton/internal/sys/clock"
 )
 
@@ -25,30 +26,30 @@ func BenchmarkCheck(b *testing.B) {
 	for i := range b.N {
 		now += 160 * time.Microsecond
 		g, sum := i%live, rand.Uint64()
-		record := func(file int, e Event) {
+		write := func(file int, e record.Event) {
 			e.At, e.Generation = now, ids[g]
 			files[file].Record(e)
 		}
 		p, firstFile := positions[g], 1+g%replicas*stages
 		if p == 0 {
 			ids[g] = rand.Uint64()
-			record(0, Event{Kind: Began, Count: 1, Value: stages})
+			write(0, record.Event{Kind: record.Began, Count: 1, Value: stages})
 			for s := range stages {
-				record(0, Event{Kind: Current, Stage: s, Binding: uint64(s + 1)})
+				write(0, record.Event{Kind: record.Current, Stage: s, Binding: uint64(s + 1)})
 			}
 		}
 		for s := range stages {
-			e := Event{Stage: s, Binding: uint64(s + 1), Source: uint64(s), From: p, Count: 1, Value: sum, Name: names[firstFile+s-1]}
-			for _, e.Kind = range []Kind{Accepted, Stepped, Produced} {
-				record(firstFile+s, e)
+			e := record.Event{Stage: s, Binding: uint64(s + 1), Source: uint64(s), From: p, Count: 1, Value: sum, Name: names[firstFile+s-1]}
+			for _, e.Kind = range []record.Kind{record.Accepted, record.Stepped, record.Produced} {
+				write(firstFile+s, e)
 			}
 		}
-		record(0, Event{Kind: Accepted, Stage: stages, Source: stages, From: p, Count: 1, Value: sum})
-		record(0, Event{Kind: Emitted, From: p + 1, Value: sum >> 48})
+		write(0, record.Event{Kind: record.Accepted, Stage: stages, Source: stages, From: p, Count: 1, Value: sum})
+		write(0, record.Event{Kind: record.Emitted, From: p + 1, Value: sum >> 48})
 		if positions[g] = (p + 1) % length; positions[g] == 0 {
-			record(0, Event{Kind: Ended})
+			write(0, record.Event{Kind: record.Ended})
 			for s := range stages {
-				record(firstFile+s, Event{Kind: Dropped, Stage: s, Binding: uint64(s + 1)})
+				write(firstFile+s, record.Event{Kind: record.Dropped, Stage: s, Binding: uint64(s + 1)})
 			}
 		}
 	}

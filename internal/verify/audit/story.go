@@ -6,18 +6,19 @@ import (
 	"slices"
 	"strings"
 
+	"fernhollow.example/baton/internal/record"
 	"fernhollow.example/baton/internal/sys/clock"
 )
 
 // maxStory is the most lines that a story has. A longer one loses its middle.
 const maxStory = 120
 
-var verbs = map[Kind]string{
-	Stepped: "stepped", Rebuilt: "rebuilt", Reused: "reused", Emitted: "emitted",
-	Accepted: "accepted", Copied: "copied", Fenced: "fenced",
+var verbs = map[record.Kind]string{
+	record.Stepped: "stepped", record.Rebuilt: "rebuilt", record.Reused: "reused", record.Emitted: "emitted",
+	record.Accepted: "accepted", record.Copied: "copied", record.Fenced: "fenced",
 }
 
-var endings = map[Ending]string{Completed: "completed", Cancelled: "was cancelled", Failed: "failed", HandedOff: "was handed off"}
+var endings = map[record.Ending]string{record.Completed: "completed", record.Cancelled: "was cancelled", record.Failed: "failed", record.HandedOff: "was handed off"}
 
 func (b *binding) String() string {
 	if b == nil || b.isOwner() {
@@ -94,18 +95,18 @@ func (n *narrator) sayRuns(b *binding, entries []entry) {
 		until clock.Time
 	}
 	var runs []*run
-	open := map[Kind]*run{}
+	open := map[record.Kind]*run{}
 	for _, e := range entries {
 		if r := open[e.kind]; r != nil && r.to == e.from && r.origin == e.origin {
 			r.to, r.until = e.to, e.at
-		} else if e.kind != Produced {
+		} else if e.kind != record.Produced {
 			open[e.kind] = &run{e, e.at}
 			runs = append(runs, open[e.kind])
 		}
 	}
 	for _, r := range runs {
 		text := fmt.Sprintf("%v %s %s", b, verbs[r.kind], r.span())
-		if r.kind >= Accepted {
+		if r.kind >= record.Accepted {
 			text += fmt.Sprintf(" from %v", n.origins[r.origin].source)
 		}
 		if r.until != r.at {

@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"fernhollow.example/baton/internal/gateway/owner"
-	"fernhollow.example/baton/internal/verify/audit"
+	"fernhollow.example/baton/internal/record"
 	"fernhollow.example/baton/internal/verify/known"
 	"fernhollow.example/baton/internal/wire"
 	"fernhollow.example/baton/model"
@@ -41,12 +41,12 @@ func (s *script) stepsAgain() (again int) {
 	for _, e := range s.record {
 		at, end := stageOf{completions[e.Generation], e.Stage}, e.From+e.Count
 		switch e.Kind {
-		case audit.Began:
+		case record.Began:
 			completions[e.Generation] = e.Binding
-		case audit.Accepted:
+		case record.Accepted:
 			at.stage--
 			consumed[at] = max(consumed[at], end)
-		case audit.Stepped, audit.Rebuilt:
+		case record.Stepped, record.Rebuilt:
 			again += max(min(end, computed[at])-max(e.From, consumed[at]), 0)
 			computed[at] = max(computed[at], end)
 		default:
@@ -190,8 +190,8 @@ func TestAGatewayThatPausesAgainAsItGoesOnRedoesNoStep(t *testing.T) {
 					s.awaitTokens(c, 5)
 				}
 				gateway, watch := s.gateway(), s.watch
-				s.watch = func(p *process, e *audit.Event) {
-					if watch(p, e); e.Kind == audit.Began {
+				s.watch = func(p *process, e *record.Event) {
+					if watch(p, e); e.Kind == record.Began {
 						s.watch = watch
 						s.after(length, s.freeze(gateway, beforeFlush, false))
 					}

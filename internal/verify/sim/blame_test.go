@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"fernhollow.example/baton/internal/gateway/owner"
-	"fernhollow.example/baton/internal/verify/audit"
+	"fernhollow.example/baton/internal/record"
 	"fernhollow.example/baton/internal/wire"
 )
 
@@ -459,7 +459,7 @@ func TestAnAnswerClearsNoStrikeOfALostStage(t *testing.T) {
 	s := newScript(t, func(s *setup) { s.stepDelay = 100 * time.Millisecond })
 	c := s.request(10, 1)
 	s.await("the prompt at stage 1", func() bool {
-		return slices.ContainsFunc(s.record, func(e recorded) bool { return e.Kind == audit.Stepped && e.Stage == 1 && e.From+e.Count == 10 })
+		return slices.ContainsFunc(s.record, func(e recorded) bool { return e.Kind == record.Stepped && e.Stage == 1 && e.From+e.Count == 10 })
 	})
 	s.poison(c, 0, 1, exits)
 	s.after(restartDelay, s.crash(s.at(c, 0), betweenTurns, false, false))

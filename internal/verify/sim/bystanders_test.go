@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"fernhollow.example/baton/internal/gateway/placement"
-	"fernhollow.example/baton/internal/verify/audit"
+	"fernhollow.example/baton/internal/record"
 )
 
 // These tests are about streams that share a holder, or a call, with a bad request.
@@ -36,7 +36,7 @@ func TestAStreamThatLooksLikeABadTokenStillCompletes(t *testing.T) {
 	s.crash(s.at(c, 0), betweenTurns, false, false)
 	since := len(s.record)
 	s.await("its next step", func() bool {
-		return slices.ContainsFunc(s.record[since:], func(e recorded) bool { return e.Kind == audit.Stepped && e.Binding == c.binding(s, 0) })
+		return slices.ContainsFunc(s.record[since:], func(e recorded) bool { return e.Kind == record.Stepped && e.Binding == c.binding(s, 0) })
 	})
 	s.runFor(5 * time.Millisecond)
 	s.crash(s.at(c, 0), betweenTurns, false, false)
@@ -50,7 +50,7 @@ func TestAStreamThatLooksLikeABadTokenStillCompletes(t *testing.T) {
 // binding is the one that last became current at a stage of the client's generation.
 func (c *client) binding(s *script, stage int) uint64 {
 	for _, e := range slices.Backward(s.record) {
-		if e.Kind == audit.Current && e.Stage == stage && e.Generation == c.stream.generation.ID() {
+		if e.Kind == record.Current && e.Stage == stage && e.Generation == c.stream.generation.ID() {
 			return e.Binding
 		}
 	}
@@ -65,7 +65,7 @@ func TestALongPromptThatMeetsKillsAtTwoPlacesIsNoSuspect(t *testing.T) {
 	s.crash(s.at(c, 0), betweenTurns, false, false)
 	since := len(s.record)
 	s.await("its rebuild", func() bool {
-		return slices.ContainsFunc(s.record[since:], func(e recorded) bool { return e.Kind == audit.Rebuilt && e.Binding == c.binding(s, 0) })
+		return slices.ContainsFunc(s.record[since:], func(e recorded) bool { return e.Kind == record.Rebuilt && e.Binding == c.binding(s, 0) })
 	})
 	s.runFor(5 * time.Millisecond)
 	s.crash(s.at(c, 0), betweenTurns, false, false)

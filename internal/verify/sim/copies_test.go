@@ -7,7 +7,7 @@ import (
 	"testing"
 	"time"
 
-	"fernhollow.example/baton/internal/verify/audit"
+	"fernhollow.example/baton/internal/record"
 	"fernhollow.example/baton/internal/wire"
 )
 
@@ -106,7 +106,7 @@ func TestStandbyOfAnHeirIsNotReadyWhileItIsEmpty(t *testing.T) {
 	s.await("the heir's standby", ready)
 	copied := 0
 	for _, e := range s.record[since:] {
-		if e.Kind == audit.Copied && e.Stage == 1 {
+		if e.Kind == record.Copied && e.Stage == 1 {
 			copied += e.Count
 		}
 	}
@@ -117,9 +117,9 @@ func TestStandbyOfAnHeirIsNotReadyWhileItIsEmpty(t *testing.T) {
 // nextCopies runs until standbys have taken more positions, and returns how many.
 func (s *script) nextCopies() (positions int) {
 	since := len(s.record)
-	s.next(audit.Copied, 0)
+	s.next(record.Copied, 0)
 	for _, e := range s.record[since:] {
-		if e.Kind == audit.Copied {
+		if e.Kind == record.Copied {
 			positions += e.Count
 		}
 	}
@@ -141,9 +141,9 @@ func TestLongestRebuildIsCopiedFirst(t *testing.T) {
 	lengths, copied := map[uint64]int{}, map[uint64]int{}
 	for _, e := range s.record {
 		switch e.Kind {
-		case audit.Stepped:
+		case record.Stepped:
 			lengths[e.Generation] += e.Count
-		case audit.Copied:
+		case record.Copied:
 			copied[e.Generation] += e.Count
 		default:
 		}

@@ -3,7 +3,7 @@ package sim
 import (
 	"reflect"
 
-	"fernhollow.example/baton/internal/verify/audit"
+	"fernhollow.example/baton/internal/record"
 	"fernhollow.example/baton/internal/wire"
 	"fernhollow.example/baton/model"
 )
@@ -33,18 +33,18 @@ func (c *counts) message(bytes []byte) {
 	}
 }
 
-func (c *counts) note(e *audit.Event) {
+func (c *counts) note(e *record.Event) {
 	switch e.Kind {
-	case audit.Stepped:
+	case record.Stepped:
 		key, end := e.Generation*model.MaxStages+uint64(e.Stage), e.From+e.Count
 		reach := c.stepped[key]
 		c.redone += max(min(reach, end)-e.From, 0)
 		c.stepped[key] = max(reach, end)
-	case audit.Rebuilt:
+	case record.Rebuilt:
 		c.rebuilt += e.Count
-	case audit.Copied:
+	case record.Copied:
 		c.copied += e.Count
-	case audit.Reused:
+	case record.Reused:
 		c.reused += e.Count
 	default:
 	}

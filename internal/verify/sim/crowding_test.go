@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"fernhollow.example/baton/internal/gateway/placement"
-	"fernhollow.example/baton/internal/verify/audit"
+	"fernhollow.example/baton/internal/record"
 )
 
 // For a moment one replica is left, and gets every prompt. Their rebuilds would take it over 30 s.
@@ -55,7 +55,7 @@ func TestARaceOfRebuildsRunsNoNewPositionOfAStoredPrompt(t *testing.T) {
 		s.finish()
 		ran := 0
 		for _, e := range s.record[since:] {
-			if e.Stage == 0 && (e.Kind == audit.Rebuilt || e.Kind == audit.Stepped) {
+			if e.Stage == 0 && (e.Kind == record.Rebuilt || e.Kind == record.Stepped) {
 				ran += e.Count
 			}
 		}

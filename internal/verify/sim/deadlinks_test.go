@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"fernhollow.example/baton/internal/gateway/placement"
-	"fernhollow.example/baton/internal/verify/audit"
+	"fernhollow.example/baton/internal/record"
 )
 
 // withDeadLink returns two replicas, of which one has lost the link between its stages under a stream.
@@ -53,7 +53,7 @@ func TestSourcesStayPutWhileTheirOnlyReaderIsCutOff(t *testing.T) {
 		return from.holder != nil && to.holder != nil && (from == only || to == only)
 	}}))
 	s.finish()
-	placed := s.count(audit.Current, s.gateway())
+	placed := s.count(record.Current, s.gateway())
 	s.expect(placed < 10*len(s.clients), "%d streams had %d bindings", len(s.clients), placed)
 }
 
@@ -98,7 +98,7 @@ func TestAHolderThatIsCutOffGetsNoWorkForItsRoom(t *testing.T) {
 		s.runFor(4 * time.Second)
 		given := 0
 		for _, e := range s.record[since:] {
-			if e.Kind == audit.Placed && e.Name == victim.name {
+			if e.Kind == record.Placed && e.Name == victim.name {
 				given++
 			}
 		}
@@ -121,9 +121,9 @@ func TestNoStageReturnsToADeadLinkForItsRoom(t *testing.T) {
 		placed, route, returns := map[uint64]string{}, map[stageOf]string{}, 0
 		for i, e := range s.record {
 			switch at := (stageOf{e.Generation, e.Stage}); e.Kind {
-			case audit.Placed:
+			case record.Placed:
 				placed[e.Binding] = e.Name
-			case audit.Current:
+			case record.Current:
 				moved := route[at] != "" && e.Stage < 2
 				route[at] = placed[e.Binding]
 				if i >= since && moved && route[stageOf{e.Generation, 0}] == a.name && route[stageOf{e.Generation, 1}] == b.name {

@@ -5,7 +5,7 @@ import (
 	"testing"
 	"time"
 
-	"fernhollow.example/baton/internal/verify/audit"
+	"fernhollow.example/baton/internal/record"
 )
 
 // How soon a fault is noticed, and what is not taken for one.
@@ -165,10 +165,10 @@ func TestAnEngineFarSlowerThanItsPeersIsLeftBesideAnother(t *testing.T) {
 		s.finish()
 		began, longest := map[uint64]time.Duration{}, time.Duration(0)
 		for _, e := range s.record {
-			if e.Kind == audit.Emitted {
+			if e.Kind == record.Emitted {
 				longest = max(longest, e.At-began[e.Generation])
 			}
-			if e.Kind == audit.Began || e.Kind == audit.Emitted {
+			if e.Kind == record.Began || e.Kind == record.Emitted {
 				began[e.Generation] = e.At
 			}
 		}

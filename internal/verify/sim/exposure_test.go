@@ -8,7 +8,7 @@ import (
 
 	"fernhollow.example/baton/internal/gateway/owner"
 	"fernhollow.example/baton/internal/gateway/placement"
-	"fernhollow.example/baton/internal/verify/audit"
+	"fernhollow.example/baton/internal/record"
 	"fernhollow.example/baton/internal/verify/known"
 	"fernhollow.example/baton/model"
 )
@@ -70,7 +70,7 @@ func TestEveryTurnOfAConversationIsProtectedFromItsFirstToken(t *testing.T) {
 			s.awaitTokens(c, 1)
 			copied := 0
 			for _, e := range s.record[since:] {
-				if e.Kind == audit.Copied {
+				if e.Kind == record.Copied {
 					copied += e.Count
 				}
 			}
@@ -163,7 +163,7 @@ func TestAPeerThatWasFullIsAskedAgain(t *testing.T) {
 		other := s.newClient(0, longHistory, 2)
 		other.request.Resumed = true // or it would be refused
 		s.await("the other request", func() bool { return other.done })
-		s.expect(s.count(audit.Lost, s.gateway()) > 0, "the peer never dropped the standby")
+		s.expect(s.count(record.Lost, s.gateway()) > 0, "the peer never dropped the standby")
 		s.runFor(8 * time.Second)
 		s.judgeExposure()()
 		if leaving := s.at(c, 0); drains {
@@ -267,7 +267,7 @@ func TestAKillBeforeAHeldFirstTokenCostsUnderFiveSeconds(t *testing.T) {
 }
 
 // standbyOf runs until a process copies more of a stage, and returns it.
-func (s *script) standbyOf(stage int) *process { return s.next(audit.Copied, stage).by }
+func (s *script) standbyOf(stage int) *process { return s.next(record.Copied, stage).by }
 
 func TestAStandbyOutlastsItsHoldersDrainUntilAnotherHasCaughtUp(t *testing.T) {
 	eachLog(t, func(t *testing.T, logs func(*setup)) {
@@ -340,7 +340,7 @@ func TestAStandbyOnASlowHolderIsKeptUntilAnotherHasCaughtUp(t *testing.T) {
 	stop := s.judgeExposure()
 	slow.engine.slowness = 200
 	dropped := func(e recorded) bool {
-		return e.Kind == audit.Dropped && e.by == slow && e.Generation == c.generations[0]
+		return e.Kind == record.Dropped && e.by == slow && e.Generation == c.generations[0]
 	}
 	s.await("the standby's move", func() bool { return slices.ContainsFunc(s.record[max(len(s.record)-100, 0):], dropped) })
 	s.runFor(100 * time.Millisecond)

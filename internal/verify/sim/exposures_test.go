@@ -4,7 +4,7 @@ import (
 	"slices"
 	"time"
 
-	"fernhollow.example/baton/internal/verify/audit"
+	"fernhollow.example/baton/internal/record"
 )
 
 // This file judges the rule behind the 5 s promise from the record, and not from any gateway's figure.
@@ -39,36 +39,36 @@ type exposedBinding struct {
 	current    bool
 }
 
-func (x *exposures) note(p *process, e *audit.Event) {
+func (x *exposures) note(p *process, e *record.Event) {
 	if x.bindings == nil {
 		x.bindings, x.generations, x.completions = map[uint64]*exposedBinding{}, map[uint64]*exposedGeneration{}, map[uint64]*exposedCompletion{}
 	}
 	switch g, b := x.generations[e.Generation], x.bindings[e.Binding]; {
-	case e.Kind == audit.Began:
+	case e.Kind == record.Began:
 		if x.completions[e.Binding] == nil {
 			x.completions[e.Binding] = &exposedCompletion{}
 		}
 		x.generations[e.Generation] = &exposedGeneration{exposedCompletion: x.completions[e.Binding]}
-	case e.Kind == audit.Placed:
+	case e.Kind == record.Placed:
 		x.bindings[e.Binding] = &exposedBinding{exposedGeneration: g, stage: e.Stage}
-	case e.Kind == audit.Emitted:
+	case e.Kind == record.Emitted:
 		g.tokens++
-	case e.Kind == audit.Ended:
+	case e.Kind == record.Ended:
 		g.ended = true
 	case b == nil:
-	case e.Kind == audit.Bound:
+	case e.Kind == record.Bound:
 		b.holder = p
-	case e.Kind == audit.Current:
+	case e.Kind == record.Current:
 		b.current, b.resume = true, e.From
-	case e.Kind == audit.Reused:
+	case e.Kind == record.Reused:
 		b.has, b.found = max(b.has, e.Count), e.Count
-	case e.Kind == audit.Copied, e.Kind == audit.Produced:
+	case e.Kind == record.Copied, e.Kind == record.Produced:
 		b.has = max(b.has, e.From+e.Count)
-	case e.Kind == audit.Rebuilt:
+	case e.Kind == record.Rebuilt:
 		b.rebuilds = true
-	case e.Kind == audit.Lost:
+	case e.Kind == record.Lost:
 		delete(x.bindings, e.Binding)
-	case e.Kind == audit.Freed, e.Kind == audit.Dropped && !b.ended:
+	case e.Kind == record.Freed, e.Kind == record.Dropped && !b.ended:
 		delete(x.bindings, e.Binding)
 	}
 }

@@ -10,8 +10,8 @@ import (
 
 	"fernhollow.example/baton/endpoint/link"
 	"fernhollow.example/baton/internal/gateway/owner"
+	"fernhollow.example/baton/internal/record"
 	"fernhollow.example/baton/internal/sys/clock"
-	"fernhollow.example/baton/internal/verify/audit"
 )
 
 // This file has streams of one completion that go different ways, as an inexact model's can.
@@ -136,7 +136,7 @@ func (f *forks) adopt() {
 		}
 	})
 	for stage, p := range f.second {
-		f.await("the adoption", func() bool { return f.count(audit.Reused, p) > 0 })
+		f.await("the adoption", func() bool { return f.count(record.Reused, p) > 0 })
 		f.expect(g.Current(stage).Peer().Address.Instance == f.first[stage].links.Instance(), "stage %d is not on the first replica", stage)
 	}
 }

@@ -6,7 +6,7 @@ import (
 	"testing"
 	"time"
 
-	"fernhollow.example/baton/internal/verify/audit"
+	"fernhollow.example/baton/internal/record"
 	"fernhollow.example/baton/internal/verify/known"
 )
 
@@ -15,19 +15,19 @@ import (
 func (s *script) wastedOutput(leaving []*process, heirs bool) error {
 	stepped, used, leftAt := map[stageOf]int{}, map[stageOf]int{}, map[stageOf]int{}
 	for _, e := range s.record {
-		if e.Kind == audit.Stepped && slices.Contains(leaving, e.by) {
+		if e.Kind == record.Stepped && slices.Contains(leaving, e.by) {
 			leftAt[stageOf{e.Generation, e.Stage}] = e.From + e.Count
 		}
 	}
 	for _, e := range s.record {
 		here, before, end := stageOf{e.Generation, e.Stage}, stageOf{e.Generation, e.Stage - 1}, e.From+e.Count
-		if (e.Kind == audit.Stepped || e.Kind == audit.Rebuilt) && min(end, stepped[here]) > max(e.From, used[here]) {
+		if (e.Kind == record.Stepped || e.Kind == record.Rebuilt) && min(end, stepped[here]) > max(e.From, used[here]) {
 			return fmt.Errorf("%v computed position %d again, which no stage had used", e.by, max(e.From, used[here]))
 		}
 		switch {
-		case e.Kind == audit.Stepped:
+		case e.Kind == record.Stepped:
 			stepped[here], used[before] = max(stepped[here], end), max(used[before], end)
-		case e.Kind != audit.Accepted:
+		case e.Kind != record.Accepted:
 		case slices.Contains(leaving, e.by):
 			used[before] = max(used[before], min(end, leftAt[here]))
 		case heirs || e.by.owner != nil:
@@ -176,7 +176,7 @@ func TestATimedOutDrainKeepsResultsForAResume(t *testing.T) {
 				t.Run(fmt.Sprintf("%s, stage %d, %d replicas", name, stage, count), func(t *testing.T) {
 					s := newScript(t, replicas(count))
 					c := end(s)
-					leaving := s.pick(func(p *process) bool { return p.info.Stage == stage && s.count(audit.Stepped, p) > 0 })
+					leaving := s.pick(func(p *process) bool { return p.info.Stage == stage && s.count(record.Stepped, p) > 0 })
 					leaving.drainWithin(time.Millisecond)
 					s.runFor(time.Second)
 					if count == 1 { // too late to be handed anything
@@ -216,10 +216,10 @@ func TestAHaltingStageIsNoHeir(t *testing.T) {
 	leaving := s.at(running, 0)
 	ended.cancel() // the stage stays for its resume
 	s.runFor(20 * time.Millisecond)
-	before := s.count(audit.Rebuilt, leaving)
+	before := s.count(record.Rebuilt, leaving)
 	leaving.drainWithin(time.Millisecond)
 	s.await("it to leave", func() bool { return leaving.dead })
-	s.expect(s.count(audit.Rebuilt, leaving) == before, "it made %d calls to rebuild", s.count(audit.Rebuilt, leaving)-before)
+	s.expect(s.count(record.Rebuilt, leaving) == before, "it made %d calls to rebuild", s.count(record.Rebuilt, leaving)-before)
 	s.join(1)
 	s.awaitClients()
 	s.expect(running.err == nil, "the stream ended with: %v", running.err)

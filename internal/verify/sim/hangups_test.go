@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"fernhollow.example/baton/internal/gateway/owner"
-	"fernhollow.example/baton/internal/verify/audit"
+	"fernhollow.example/baton/internal/record"
 	"fernhollow.example/baton/model"
 )
 
@@ -105,7 +105,7 @@ func TestADrainHandsOnTheResultsOfAFinishedStream(t *testing.T) {
 			t.Run(fmt.Sprintf("%s of stage %d", name, stage), func(t *testing.T) {
 				s := newScript(t, func(s *setup) { s.notes = true })
 				c := finishUnheard(s)
-				leaving := s.pick(func(p *process) bool { return p.info.Stage == stage && s.count(audit.Stepped, p) > 0 })
+				leaving := s.pick(func(p *process) bool { return p.info.Stage == stage && s.count(record.Stepped, p) > 0 })
 				leave(s.world, leaving)
 				s.runFor(2 * time.Second)
 				s.expect(leaving.dead, "the stage has not left")

@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"fernhollow.example/baton/internal/gateway/placement"
-	"fernhollow.example/baton/internal/verify/audit"
+	"fernhollow.example/baton/internal/record"
 )
 
 // The resume cannot reach its holder, and goes to a peer. The holder is back when that peer is lost, with results that no other has.
@@ -37,7 +37,7 @@ func TestTheHeirOfAResumeRedoesNoStep(t *testing.T) {
 					wake := s.freeze(holder, betweenTurns, false)
 					s.runFor(time.Second)
 					c.connect()
-					peer := s.next(audit.Stepped, stage).by
+					peer := s.next(record.Stepped, stage).by
 					if wake(); fault != "killed at once" {
 						s.awaitTokens(c, 20)
 					}
@@ -49,7 +49,7 @@ func TestTheHeirOfAResumeRedoesNoStep(t *testing.T) {
 					since := len(s.record)
 					s.expect(c.stream.generation.Length() < passed, "the resume has already passed the %d earlier positions", passed)
 					s.finish()
-					again := slices.ContainsFunc(s.record[since:], func(e recorded) bool { return e.Kind == audit.Stepped && e.Stage == stage && e.From < passed })
+					again := slices.ContainsFunc(s.record[since:], func(e recorded) bool { return e.Kind == record.Stepped && e.Stage == stage && e.From < passed })
 					s.expect(!again, "steps ran again whose results the holder had")
 				})
 			}
@@ -73,7 +73,7 @@ func TestAnHeirTakesNoResultsOfAnotherHistory(t *testing.T) {
 					wake := forAll(holders, func(p *process) func() { return s.freeze(p, betweenTurns, false) })
 					s.runFor(time.Second)
 					c.connect()
-					peer := s.next(audit.Stepped, stage).by
+					peer := s.next(record.Stepped, stage).by
 					wake()
 					s.awaitTokens(c, tokens)
 					s.kill(peer)

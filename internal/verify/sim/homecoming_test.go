@@ -4,7 +4,7 @@ import (
 	"testing"
 	"time"
 
-	"fernhollow.example/baton/internal/verify/audit"
+	"fernhollow.example/baton/internal/record"
 )
 
 // The home looks well between its slow calls, long before its heir can have given a token.
@@ -16,7 +16,7 @@ func TestAStageGoesHomeOnlyAfterAToken(t *testing.T) {
 		c := s.request(200, 20)
 		home := s.at(c, 0)
 		for position := 0; position < 100; {
-			position = s.next(audit.Produced, 0).From
+			position = s.next(record.Produced, 0).From
 		}
 		home.engine.stuckFor = stuck
 		s.await("a move, or a token", func() bool { return len(c.request.Seen) > 0 || s.at(c, 0) != home })

@@ -5,7 +5,7 @@ import (
 	"testing"
 	"time"
 
-	"fernhollow.example/baton/internal/verify/audit"
+	"fernhollow.example/baton/internal/record"
 	"fernhollow.example/baton/internal/verify/known"
 )
 
@@ -18,7 +18,7 @@ func twoKillsBesideABusyReplica(t *testing.T, prompt int, change ...func(*setup)
 	s.crowd(6, 1500)
 	c := s.request(prompt, 5)
 	s.await("half of the prompt", func() bool {
-		return slices.ContainsFunc(s.record, func(e recorded) bool { return e.Kind == audit.Stepped && e.From >= prompt/2 })
+		return slices.ContainsFunc(s.record, func(e recorded) bool { return e.Kind == record.Stepped && e.From >= prompt/2 })
 	})
 	s.killUnderPrompt(2, c)
 	return s, c
@@ -58,7 +58,7 @@ func (s *script) killUnderPrompt(kills int, c *client) {
 		victim, since := s.at(c, 0), len(s.record)
 		s.await("a step", func() bool {
 			return slices.ContainsFunc(s.record[since:], func(e recorded) bool {
-				return e.by == victim && e.Kind == audit.Stepped && e.Count > 1
+				return e.by == victim && e.Kind == record.Stepped && e.Count > 1
 			})
 		})
 		s.runFor(5 * time.Millisecond)

@@ -5,7 +5,7 @@ import (
 	"testing"
 	"time"
 
-	"fernhollow.example/baton/internal/verify/audit"
+	"fernhollow.example/baton/internal/record"
 )
 
 // These tests are about a resume whose furthest state is on a holder that answers late, or not at all.
@@ -32,7 +32,7 @@ func TestAResumeWaitsForASuspectThatAnswersWithinAPermit(t *testing.T) {
 		},
 		"its heartbeat is late": func(s *script, heir *process) {
 			s.crowd(8, 80) // so that the other gateway watches it
-			s.next(audit.Stepped, 1)
+			s.next(record.Stepped, 1)
 			s.freezeFor(heir, betweenTurns, s.permit-5*time.Millisecond)
 			s.runFor(s.permit - 15*time.Millisecond)
 		},
@@ -45,7 +45,7 @@ func TestAResumeWaitsForASuspectThatAnswersWithinAPermit(t *testing.T) {
 			c.connect()
 			s.awaitClients()
 			s.expect(!slices.ContainsFunc(s.record[since:], func(e recorded) bool {
-				return e.Kind == audit.Stepped && e.From < passed && slices.Contains(c.generations[1:], e.Generation)
+				return e.Kind == record.Stepped && e.From < passed && slices.Contains(c.generations[1:], e.Generation)
 			}), "steps ran again")
 			s.finish()
 		})

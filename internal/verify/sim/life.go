@@ -5,10 +5,10 @@ import (
 
 	"fernhollow.example/baton/directory"
 	"fernhollow.example/baton/endpoint/link"
+	"fernhollow.example/baton/internal/record"
 	"fernhollow.example/baton/internal/roster"
 	"fernhollow.example/baton/internal/stage/holder"
 	"fernhollow.example/baton/internal/sys/clock"
-	"fernhollow.example/baton/internal/verify/audit"
 )
 
 const (
@@ -81,7 +81,7 @@ func (p *process) claim(name string) {
 		info.Draining = p.draining
 		granted = w.directory.claim(p, directory.Record{Name: name, Address: p.address, Instance: p.links.Instance(), Meta: info.Encode()})
 		if granted != nil {
-			p.Record(audit.Event{Kind: audit.Claimed, Until: w.now, Name: name, Epoch: granted.Epoch})
+			p.Record(record.Event{Kind: record.Claimed, Until: w.now, Name: name, Epoch: granted.Epoch})
 		} else if old := w.directory.leases[name]; old != nil && p.lease != nil {
 			if !p.dead && !p.draining { // asking takes a message of its own, after the claim
 				old.holder.drain()

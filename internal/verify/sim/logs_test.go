@@ -5,8 +5,8 @@ import (
 	"time"
 
 	"fernhollow.example/baton/internal/gateway/owner"
+	"fernhollow.example/baton/internal/record"
 	"fernhollow.example/baton/internal/sys/clock"
-	"fernhollow.example/baton/internal/verify/audit"
 )
 
 // wideActivations are 64 times the state.
@@ -95,7 +95,7 @@ func TestAStandbyThatLacksTheLogLosesNoStep(t *testing.T) {
 	gateway.turn(func(now clock.Time) {
 		gateway.owner.AddSpare(c.stream.generation, 0, s.peerOf(heir), owner.Spare{Copy: true, Urgent: true}, now)
 	})
-	s.next(audit.Copied, 0)
+	s.next(record.Copied, 0)
 	s.kill(old)
 	s.finish()
 	s.expectNoStepTwice(heir)
@@ -136,7 +136,7 @@ func (s *script) expectNoStepTwice(p *process) {
 	}
 	first := map[stageStep]*process{}
 	for _, e := range s.record {
-		for position := e.From; e.Kind == audit.Stepped && e.Stage == p.info.Stage && position < e.From+e.Count; position++ {
+		for position := e.From; e.Kind == record.Stepped && e.Stage == p.info.Stage && position < e.From+e.Count; position++ {
 			if first[stageStep{e.Generation, position}] == p {
 				s.t.Errorf("%v ran position %d again, which %v had run", e.by, position, p)
 				return

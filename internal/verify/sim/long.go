@@ -3,7 +3,7 @@ package sim
 import (
 	"time"
 
-	"fernhollow.example/baton/internal/verify/audit"
+	"fernhollow.example/baton/internal/record"
 )
 
 // This file makes a few runs outlast every timer in the code. Most are over in seconds.
@@ -21,8 +21,8 @@ func lengthen(s *setup) {
 
 // streamCalmly runs one long stream before any fault. It must lose no binding, not even a standby.
 func (w *world) streamCalmly() {
-	w.watch = func(p *process, e *audit.Event) {
-		if e.Kind == audit.Lost {
+	w.watch = func(p *process, e *record.Event) {
+		if e.Kind == record.Lost {
 			w.problem("%v lost a binding of stage %d in a calm", p, e.Stage)
 		}
 	}

@@ -8,8 +8,8 @@ import (
 	"time"
 
 	"fernhollow.example/baton/internal/gateway/owner"
+	"fernhollow.example/baton/internal/record"
 	"fernhollow.example/baton/internal/sys/clock"
-	"fernhollow.example/baton/internal/verify/audit"
 	"fernhollow.example/baton/model"
 )
 
@@ -64,7 +64,7 @@ func TestTheFieldsOfStandbysCountAsMemory(t *testing.T) {
 	s.watchStores()
 	f := s.verdict()
 	s.expect(f.Failed == 0 && f.Completed > 20, "want many to complete, and none to fail: %+v", f)
-	declined := s.count(audit.Lost, s.gateway())
+	declined := s.count(record.Lost, s.gateway())
 	s.expect(declined < 4*f.Completed, "%d standbys were sent their fields and then declined, for %d streams", declined, f.Completed)
 }
 
@@ -81,7 +81,7 @@ func TestTheSparesOfALostStageDoNotOverflowALink(t *testing.T) {
 	f := s.finish()
 	atOnce := map[clock.Time]int{}
 	for _, e := range s.record {
-		if e.Kind == audit.Placed {
+		if e.Kind == record.Placed {
 			atOnce[e.At]++
 		}
 	}

@@ -5,8 +5,8 @@ import (
 	"sync"
 	"time"
 
+	"fernhollow.example/baton/internal/record"
 	"fernhollow.example/baton/internal/sys/clock"
-	"fernhollow.example/baton/internal/verify/audit"
 	"fernhollow.example/baton/internal/wire"
 )
 
@@ -148,19 +148,19 @@ func newNemesis(w *world, m *mode) *nemesis {
 	return n
 }
 
-func (n *nemesis) watch(p *process, e *audit.Event) {
+func (n *nemesis) watch(p *process, e *record.Event) {
 	w := n.world
 	switch {
 	case !n.mode.gentle:
 	case p.holder != nil:
 		n.reached[e.Binding] = true
-	case e.Kind == audit.Current:
+	case e.Kind == record.Current:
 		n.current[e.Binding] = true
-	case e.Kind == audit.Lost && n.current[e.Binding] && n.reached[e.Binding]:
+	case e.Kind == record.Lost && n.current[e.Binding] && n.reached[e.Binding]:
 		n.lostWork++
 	}
 	switch e.Kind {
-	case audit.Placed, audit.Lost, audit.Current, audit.Rebuilt, audit.Reused, audit.Fenced:
+	case record.Placed, record.Lost, record.Current, record.Rebuilt, record.Reused, record.Fenced:
 		if n.ambush && w.chance(0.3) {
 			n.ambush = false
 			w.after(w.upTo(w.upTo(6*w.latency)), n.strike)

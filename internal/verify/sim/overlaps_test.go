@@ -7,8 +7,8 @@ import (
 
 	"fernhollow.example/baton/internal/gateway/owner"
 	"fernhollow.example/baton/internal/gateway/placement"
+	"fernhollow.example/baton/internal/record"
 	"fernhollow.example/baton/internal/sys/clock"
-	"fernhollow.example/baton/internal/verify/audit"
 )
 
 // The rule of exposure_test.go, through resumes and through planned changes that overlap.
@@ -66,7 +66,7 @@ func TestAResumeKeepsItsStandbyThroughADrain(t *testing.T) {
 			}
 			s.awaitTokens(c, 1)
 			c.handOff()
-			s.next(audit.Reused, 1)
+			s.next(record.Reused, 1)
 			leaving.drain()
 			s.runFor(700 * time.Millisecond)
 			s.finishAfterKill(c)
@@ -89,7 +89,7 @@ func TestADrainingGatewayKeepsAStreamWhoseReserveIsCatchingUp(t *testing.T) {
 	s.awaitTokens(c, 5)
 	copied := 0
 	for _, e := range s.record {
-		if e.Kind == audit.Copied {
+		if e.Kind == record.Copied {
 			copied += e.Count
 		}
 	}
@@ -153,7 +153,7 @@ func TestASaferCopyOfAPromptOutlastsItsHoldersMove(t *testing.T) {
 	s.hosts = 3
 	safer := s.startStage(2, 0, "", false)
 	s.await("a safer copy", func() bool {
-		return s.exposures.worst(s.at(c, 0), s.exposures.lacking) < time.Second && s.count(audit.Copied, safer) > 0
+		return s.exposures.worst(s.at(c, 0), s.exposures.lacking) < time.Second && s.count(record.Copied, safer) > 0
 	})
 	stop := s.judgeExposure()
 	move(s.world, safer)

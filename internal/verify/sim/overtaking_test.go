@@ -10,8 +10,8 @@ import (
 
 	"fernhollow.example/baton/internal/gateway/owner"
 	"fernhollow.example/baton/internal/gateway/placement"
+	"fernhollow.example/baton/internal/record"
 	"fernhollow.example/baton/internal/sys/clock"
-	"fernhollow.example/baton/internal/verify/audit"
 )
 
 // The older stream's gateway hears no hang-up, and goes on with its handover while the resume looks for the state.
@@ -23,7 +23,7 @@ func TestAResumeDuringAHandoverRedoesNoStep(t *testing.T) {
 			c := s.streaming(20)
 			unheard := c.stream
 			s.at(c, 0).drain()
-			s.next(audit.Copied, 0)
+			s.next(record.Copied, 0)
 			c.stream, c.refusedBy = nil, unheard.gateway
 			s.runFor(late)
 			c.connect()
@@ -162,7 +162,7 @@ func TestAResumeOverADeadLinkRedoesNoStep(t *testing.T) {
 						since := len(s.record)
 						c.connect()
 						redone := s.finish().RedoneSteps
-						s.expect(!slices.ContainsFunc(s.record[since:], func(e recorded) bool { return e.Kind == audit.Stepped && e.From < passed }), "old steps ran again")
+						s.expect(!slices.ContainsFunc(s.record[since:], func(e recorded) bool { return e.Kind == record.Stepped && e.From < passed }), "old steps ran again")
 						// A holder with no link at all can deliver no new step that it runs.
 						s.expect(redone == 0 || redone == 1 && strings.HasPrefix(name, "all"), "%d steps ran again", redone)
 					})
@@ -199,7 +199,7 @@ func TestAResumeLooksPastAHolderThatWasGivenUp(t *testing.T) {
 					c.connect()
 				}
 				s.awaitClients()
-				again := slices.ContainsFunc(s.record[since:], func(e recorded) bool { return e.Kind == audit.Stepped && e.From < passed })
+				again := slices.ContainsFunc(s.record[since:], func(e recorded) bool { return e.Kind == record.Stepped && e.From < passed })
 				s.expect(c.err == nil && len(s.problems) == 0 && !again, "stages %v, %d tries: it ended with %v: %q; steps ran again: %v", stages, tries, c.err, s.problems, again)
 			}
 		}
@@ -244,18 +244,18 @@ func TestAResumeThatSeeksOneStageKeepsAllItsStandbys(t *testing.T) {
 }
 
 // expectKeptStandby is for a resume that meets no fault. Only if the stage moves for balance may others get a whole copy.
-func (s *script) expectKeptStandby(record []recorded, generation uint64, stage int, holder *process) {
+func (s *script) expectKeptStandby(events []recorded, generation uint64, stage int, holder *process) {
 	s.t.Helper()
 	var reigns int
 	var kept, anew, elsewhere bool
-	for _, e := range record {
+	for _, e := range events {
 		switch {
 		case e.Stage != stage:
-		case e.Kind == audit.Current && e.Generation == generation:
+		case e.Kind == record.Current && e.Generation == generation:
 			reigns++
-		case e.Kind == audit.Reused && e.by == holder && e.Generation == generation && e.Count >= 300:
+		case e.Kind == record.Reused && e.by == holder && e.Generation == generation && e.Count >= 300:
 			kept = true
-		case e.Kind == audit.Copied && e.From < 300:
+		case e.Kind == record.Copied && e.From < 300:
 			anew, elsewhere = anew || e.by == holder, elsewhere || e.by != holder
 		}
 	}
@@ -285,7 +285,7 @@ func TestAResumeThatEndsARebuildRedoesNoStep(t *testing.T) {
 		redone := s.finish().RedoneSteps
 		runs := map[[2]int]int{}
 		for _, e := range s.record {
-			for position := e.From; position < e.From+e.Count && (e.Kind == audit.Stepped || e.Kind == audit.Rebuilt); position++ {
+			for position := e.From; position < e.From+e.Count && (e.Kind == record.Stepped || e.Kind == record.Rebuilt); position++ {
 				at := [2]int{e.Stage, position}
 				runs[at]++
 				s.expect(runs[at] == 1 || runs[at] == 2 && e.Stage == stage, "stage %d computed position %d %d times", e.Stage, position, runs[at])
@@ -342,7 +342,7 @@ func TestAResumeIsNotCutByTheOneThatItsCursorNames(t *testing.T) {
 func (s *script) stepsAgainSince(since int) (again int) {
 	stepped := map[[2]int]bool{}
 	for _, e := range s.record[since:] {
-		for position := e.From; position < e.From+e.Count && e.Kind == audit.Stepped; position++ {
+		for position := e.From; position < e.From+e.Count && e.Kind == record.Stepped; position++ {
 			if stepped[[2]int{e.Stage, position}] {
 				again++
 			}
@@ -381,7 +381,7 @@ func TestAResumeLooksForAnEarlierOneThatWentElsewhere(t *testing.T) {
 			since := len(s.record)
 			c.connect()
 			s.awaitClients()
-			old := slices.ContainsFunc(s.record[since:], func(e recorded) bool { return e.Kind == audit.Stepped && e.From < passed })
+			old := slices.ContainsFunc(s.record[since:], func(e recorded) bool { return e.Kind == record.Stepped && e.From < passed })
 			again := s.stepsAgainSince(since)
 			s.expect(c.err == nil && len(s.problems) == 0, "%s, heard %v: it ended with %v: %q", name, heard, c.err, s.problems)
 			s.expect(!old && again == 0, "%s, heard %v: missed steps ran again: %v; %d later ones ran twice", name, heard, old, again)

@@ -4,7 +4,7 @@ import (
 	"testing"
 	"time"
 
-	"fernhollow.example/baton/internal/verify/audit"
+	"fernhollow.example/baton/internal/record"
 )
 
 // The last stage's heir reads a log that is on a slow disk. Its source may give up the state when only that log is back.
@@ -79,10 +79,10 @@ func TestTurnsGoBackToADiskThatHasRecovered(t *testing.T) {
 	s.await("a rebuild", func() bool { return s.firstStage().holder.Stats().Rebuilt > 0 })
 	s.eachDisk(func(d *disk) { d.readTime = 0 })
 	s.awaitClients()
-	bound := s.count(audit.Bound, s.firstStage())
+	bound := s.count(record.Bound, s.firstStage())
 	for range 2 {
 		s.newClient(0, 5, 400).request.Resumed = true // so it is not refused
 	}
 	s.finish()
-	s.expect(s.count(audit.Bound, s.firstStage()) == bound+2, "later turns were rebuilt too")
+	s.expect(s.count(record.Bound, s.firstStage()) == bound+2, "later turns were rebuilt too")
 }

@@ -10,6 +10,7 @@ import (
 	"fernhollow.example/baton/endpoint/link"
 	"fernhollow.example/baton/endpoint/node"
 	"fernhollow.example/baton/internal/gateway/steer"
+	"fernhollow.example/baton/internal/record"
 	"fernhollow.example/baton/internal/roster"
 	"fernhollow.example/baton/internal/stage/holder"
 	"fernhollow.example/baton/internal/sys/clock"
@@ -170,8 +171,8 @@ func (p *process) clock() clock.Time {
 	return p.offset + now + now*clock.Time(p.ppm)/1e6
 }
 
-// Record implements audit.Recorder. The record is kept in true time.
-func (p *process) Record(e audit.Event) {
+// Record implements record.Recorder. The record is kept in true time.
+func (p *process) Record(e record.Event) {
 	w := p.world
 	e.At = w.now
 	w.digest = (w.digest ^ uint64(e.At) ^ e.Value ^ e.Binding<<8 ^ uint64(e.Kind)) * 0x100000001b3

@@ -8,6 +8,7 @@ import (
 
 	"fernhollow.example/baton/internal/gateway/owner"
 	"fernhollow.example/baton/internal/gateway/placement"
+	"fernhollow.example/baton/internal/record"
 	"fernhollow.example/baton/internal/verify/audit"
 	"fernhollow.example/baton/internal/verify/known"
 	"fernhollow.example/baton/internal/wire"
@@ -29,7 +30,7 @@ func rebuildStoredPromptTwice(t *testing.T, stages int) {
 	request := owner.Request{Prompt: slices.Concat(first.request.Prompt, randomPrompt(s.random, 4000)), MaxTokens: 2}
 	next := s.send(0, request)
 	next.follows = first
-	s.next(audit.Reused, 0)
+	s.next(record.Reused, 0)
 	for kill := range 2 {
 		passed := max(next.stream.generation.Delivered(), longHistory) + 500
 		s.await("new positions", func() bool { return next.stream.generation.Delivered() > passed })
@@ -49,7 +50,7 @@ func TestARebuildOfWhatALostHeirNeverToldOfIsNoProgress(t *testing.T) {
 	s.awaitClients()
 	s.runFor(40 * time.Second)
 	next := s.ask(first, 2)
-	s.next(audit.Reused, 0)
+	s.next(record.Reused, 0)
 	s.runFor(10 * time.Millisecond)
 	s.crash(s.at(next, 0), betweenTurns, false, false)
 	s.runFor(4500 * time.Millisecond)
@@ -77,7 +78,7 @@ func TestLateNewsOfPositionsThatHavePassedIsNoProgress(t *testing.T) {
 	}
 	s.runFor(5 * time.Second)
 	next := s.ask(first, 2)
-	s.next(audit.Stepped, 1)
+	s.next(record.Stepped, 1)
 	s.runFor(2*wire.AdvancedEvery - 30*time.Millisecond)
 	heal := s.block(s.at(next, 1), s.gateway())
 	s.runFor(60 * time.Millisecond)

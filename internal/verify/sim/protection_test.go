@@ -8,7 +8,7 @@ import (
 
 	"fernhollow.example/baton/internal/gateway/owner"
 	"fernhollow.example/baton/internal/gateway/placement"
-	"fernhollow.example/baton/internal/verify/audit"
+	"fernhollow.example/baton/internal/record"
 	"fernhollow.example/baton/internal/wire"
 )
 
@@ -130,7 +130,7 @@ func TestACopyThatOutlastsADrainGoesOn(t *testing.T) {
 		s.expect(spare != nil && !spare.Ready(), "the copy has not outlasted the drain")
 		engine.exportPace = 0
 		s.finishSmoothly()
-		s.expect(s.count(audit.Placed, s.gateway()) == 3, "%d bindings were made, so a copy began again", s.count(audit.Placed, s.gateway()))
+		s.expect(s.count(record.Placed, s.gateway()) == 3, "%d bindings were made, so a copy began again", s.count(record.Placed, s.gateway()))
 	}
 }
 
@@ -289,8 +289,8 @@ func TestAResumeKeepsAStandbyThatIsStillCatchingUp(t *testing.T) {
 func TestAReserveDoesNotSpeakForTheStandby(t *testing.T) {
 	s := costly(t, replicas(3), func(s *setup) { s.activationBytes = 3072 })
 	c := s.request(longHistory, 100)
-	first := s.next(audit.Stepped, 0).Binding
-	reader := s.next(audit.Stepped, 1).Binding
+	first := s.next(record.Stepped, 0).Binding
+	reader := s.next(record.Stepped, 1).Binding
 	s.awaitTokens(c, 20)
 	leaving := s.standbyOf(1)
 	s.overhear = func(m wire.Message) {

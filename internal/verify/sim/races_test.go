@@ -8,8 +8,8 @@ import (
 
 	"fernhollow.example/baton/internal/gateway/owner"
 	"fernhollow.example/baton/internal/gateway/steer"
+	"fernhollow.example/baton/internal/record"
 	"fernhollow.example/baton/internal/sys/clock"
-	"fernhollow.example/baton/internal/verify/audit"
 )
 
 // Races within the protocol. Each test ends with the checker's verdict on its whole record.
@@ -28,12 +28,12 @@ func TestSealOvertakesTheLastOutputOfADrain(t *testing.T) {
 	c := s.streaming(10)
 	old, reader := s.at(c, 1), s.at(c, 2)
 	heal := s.block(old, reader)
-	last := s.next(audit.Stepped, 1)
+	last := s.next(record.Stepped, 1)
 	old.drain()
 	s.runFor(800 * time.Millisecond)
-	s.expect(s.count(audit.Placed, s.gateway()) > 3 && s.at(c, 1) == old, "the switch did not wait for the last output")
+	s.expect(s.count(record.Placed, s.gateway()) > 3 && s.at(c, 1) == old, "the switch did not wait for the last output")
 	heal()
-	current := s.next(audit.Current, 1)
+	current := s.next(record.Current, 1)
 	s.expect(current.From == last.From+1, "the heir resumes at %d, after a last step at %d", current.From, last.From)
 	s.finishSmoothly()
 }
@@ -51,11 +51,11 @@ func TestUpstreamFailsWhileAReplacementCatchesUp(t *testing.T) {
 		gateway.owner.Apply(gateway.view.update(s.directory.leases), now)
 		gateway.owner.AddSpare(c.stream.generation, 1, heir, owner.Spare{}, now)
 	})
-	spare := s.next(audit.Rebuilt, 1).by
+	spare := s.next(record.Rebuilt, 1).by
 	s.freezeFor(upstream, beforeSend, time.Second)
-	s.next(audit.Current, 0)
+	s.next(record.Current, 0)
 	s.expect(s.at(c, 1) != spare, "the replacement had caught up already")
-	s.next(audit.Current, 1)
+	s.next(record.Current, 1)
 	s.expect(s.at(c, 1) == spare, "the replacement did not go on from the new upstream")
 	s.finish()
 }
@@ -67,15 +67,15 @@ func TestStandbyIsAheadOfTheCursor(t *testing.T) {
 	old, reader := s.at(c, 1), s.at(c, 2)
 	// The reader never gets the next output. A drain makes sure that the standby does.
 	s.block(old, reader)
-	last := s.next(audit.Stepped, 1)
+	last := s.next(record.Stepped, 1)
 	old.drain()
 	for copied := 0; copied <= last.From; {
-		e := s.next(audit.Copied, 1)
+		e := s.next(record.Copied, 1)
 		copied = e.From + e.Count
 	}
 	s.kill(old)
-	current := s.next(audit.Current, 1)
-	gap := s.next(audit.Accepted, 2)
+	current := s.next(record.Current, 1)
+	gap := s.next(record.Accepted, 2)
 	s.expect(current.From == last.From+1 && gap.From == last.From, "resumed at %d and read on from %d, after a step at %d", current.From, gap.From, last.From)
 	s.expect(s.finish().RedoneSteps == 0, "the step that the standby had was run again")
 }
@@ -86,19 +86,19 @@ func TestRenewedPermitRevivesNoBinding(t *testing.T) {
 	old := s.at(c, 1)
 	// The holder hears nothing of losing the generation, and has an input waiting for a permit.
 	heal := s.block(s.gateway(), old)
-	s.next(audit.Current, 1)
-	steps := s.count(audit.Stepped, old)
+	s.next(record.Current, 1)
+	steps := s.count(record.Stepped, old)
 	s.expect(!old.holder.Empty(), "the old binding is gone already")
 	heal()
 	s.await("the old binding's end", old.holder.Empty)
-	s.expect(s.count(audit.Stepped, old) == steps, "the old binding stepped again")
+	s.expect(s.count(record.Stepped, old) == steps, "the old binding stepped again")
 	c.cancel()
 	s.runFor(2 * time.Second)
 	for range 4 {
 		s.request(5, 20)
 	}
 	s.finish()
-	s.expect(s.count(audit.Stepped, old) > steps, "the holder got no permit for other generations")
+	s.expect(s.count(record.Stepped, old) > steps, "the holder got no permit for other generations")
 }
 
 func TestRouteReturnsToAHolderUnderTheSameEpoch(t *testing.T) {
@@ -106,10 +106,10 @@ func TestRouteReturnsToAHolderUnderTheSameEpoch(t *testing.T) {
 	c := s.streaming(10)
 	first, name := s.at(c, 1), c.stream.route[1]
 	s.freezeFor(first, beforeSend, 700*time.Millisecond) // past its permit, within its lease
-	s.next(audit.Current, 1)
+	s.next(record.Current, 1)
 	s.runFor(600 * time.Millisecond)
 	s.kill(s.at(c, 1))
-	s.next(audit.Current, 1)
+	s.next(record.Current, 1)
 	s.expect(c.stream.route[1] == name, "the route went to %v, and not back to %v", c.stream.route[1], name)
 	s.finish()
 }
@@ -239,10 +239,10 @@ func TestResumeFindsStateThatHasJustMoved(t *testing.T) {
 	s.awaitTokens(c, 2)
 	home := s.startStage(0, 1, "", false)
 	s.await("the way home", func() bool { return c.stream.route[1].Name == home.name })
-	steps := s.count(audit.Stepped, home)
+	steps := s.count(record.Stepped, home)
 	c.stream.gateway.die(false)
 	s.awaitTokens(c, 1)
-	s.expect(s.count(audit.Reused, home) == 1 && s.count(audit.Stepped, home) <= steps+3, "the resume looked for stage 1 in the wrong place")
+	s.expect(s.count(record.Reused, home) == 1 && s.count(record.Stepped, home) <= steps+3, "the resume looked for stage 1 in the wrong place")
 	s.finish()
 }
 

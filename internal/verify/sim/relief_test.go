@@ -10,7 +10,7 @@ import (
 	"fernhollow.example/baton/internal/gateway/owner"
 	"fernhollow.example/baton/internal/gateway/placement"
 	"fernhollow.example/baton/internal/gateway/steer"
-	"fernhollow.example/baton/internal/verify/audit"
+	"fernhollow.example/baton/internal/record"
 	"fernhollow.example/baton/model"
 )
 
@@ -198,7 +198,7 @@ func TestAFirstTokenIsHeldThroughAMoveOfItsStandby(t *testing.T) {
 	leaving := s.pick(func(p *process) bool { return p.runsStage() && p != holder })
 	holder.engine.exportCost = 30 * time.Millisecond
 	next := s.ask(first, 50)
-	s.next(audit.Reused, 0)
+	s.next(record.Reused, 0)
 	leaving.drain()
 	s.runFor(700 * time.Millisecond)
 	move(s.world, leaving)

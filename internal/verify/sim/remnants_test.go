@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"fernhollow.example/baton/internal/gateway/owner"
-	"fernhollow.example/baton/internal/verify/audit"
+	"fernhollow.example/baton/internal/record"
 	"fernhollow.example/baton/internal/verify/known"
 	"fernhollow.example/baton/model"
 )
@@ -76,7 +76,7 @@ func TestAResumeOfAnInexactModelRedoesNoStepLongAfterARebuild(t *testing.T) {
 		since := len(s.record)
 		c.connect()
 		s.awaitClients()
-		stepped := slices.ContainsFunc(s.record[since:], func(e recorded) bool { return e.Kind == audit.Stepped })
+		stepped := slices.ContainsFunc(s.record[since:], func(e recorded) bool { return e.Kind == record.Stepped })
 		s.expect(c.err == nil && !stepped, "%s: it ended with %v; steps ran again: %v", name, c.err, stepped)
 	}
 }
@@ -106,7 +106,7 @@ func (s *script) resumeFromBeforeAKill(c *client, stage int) (again bool) {
 	passed, since := unheard.generation.Delivered(), len(s.record)
 	c.connect()
 	s.finish()
-	return slices.ContainsFunc(s.record[since:], func(e recorded) bool { return e.Kind == audit.Stepped && e.From < passed })
+	return slices.ContainsFunc(s.record[since:], func(e recorded) bool { return e.Kind == record.Stepped && e.From < passed })
 }
 
 // The first tokens' notes were lost with the last stage, so its heir's tokens stand.
@@ -139,7 +139,7 @@ func TestAResumeOfAnInexactModelRedoesOnlyAStageThatIsLost(t *testing.T) {
 		since := len(s.record)
 		c.connect()
 		s.finish()
-		again := slices.ContainsFunc(s.record[since:], func(e recorded) bool { return e.Kind == audit.Stepped && e.From < passed && e.Stage != stage })
+		again := slices.ContainsFunc(s.record[since:], func(e recorded) bool { return e.Kind == record.Stepped && e.From < passed && e.Stage != stage })
 		s.expect(!again, "stage %d was lost, and another ran its steps again", stage)
 	}
 }

@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"fernhollow.example/baton/internal/gateway/owner"
-	"fernhollow.example/baton/internal/verify/audit"
+	"fernhollow.example/baton/internal/record"
 	"fernhollow.example/baton/internal/wire"
 )
 
@@ -90,7 +90,7 @@ func TestAResumeInACrowdLooksPastAHolderThatWasGivenUp(t *testing.T) {
 	s.awaitClients()
 	s.expect(c.err == nil, "it ended with: %v", c.err)
 	again := slices.ContainsFunc(s.record[since:], func(e recorded) bool {
-		return e.Kind == audit.Stepped && e.From < passed && slices.Contains(c.generations[1:], e.Generation)
+		return e.Kind == record.Stepped && e.From < passed && slices.Contains(c.generations[1:], e.Generation)
 	})
 	s.expect(!again, "steps ran again")
 }

@@ -5,8 +5,8 @@ import (
 	"time"
 
 	"fernhollow.example/baton/internal/gateway/owner"
+	"fernhollow.example/baton/internal/record"
 	"fernhollow.example/baton/internal/sys/clock"
-	"fernhollow.example/baton/internal/verify/audit"
 	"fernhollow.example/baton/internal/wire"
 )
 
@@ -26,7 +26,7 @@ func orphan(t *testing.T) (s *script, c *client, holder *process) {
 func TestAResumeThatLosesAStageFindsTheOldStandby(t *testing.T) {
 	for name, await := range map[string]func(*script, *client){
 		"before the stage has heard of it": func(*script, *client) {},
-		"before its first token":           func(s *script, _ *client) { s.next(audit.Reused, 1) },
+		"before its first token":           func(s *script, _ *client) { s.next(record.Reused, 1) },
 		"just after its first token":       func(s *script, c *client) { s.awaitTokens(c, 1) },
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -76,7 +76,7 @@ func TestAResumeTakesOverTheCallInFlight(t *testing.T) {
 					s := newScript(t, slowCalls, standbys, change)
 					c := s.request(20, 40)
 					s.awaitTokens(c, 15)
-					s.next(audit.Stepped, stage)
+					s.next(record.Stepped, stage)
 					cut(s, c)
 					f := s.finishSmoothly()
 					s.expect(len(c.generations) == 2 && f.Steps == s.stages*c.positions(),
@@ -137,7 +137,7 @@ func TestAStageThatStartsFromAStoredTurnAnswersAnEarlierSeal(t *testing.T) {
 	s.runFor(5 * time.Second)
 	s.after(100*time.Millisecond, s.block(route[2], route[1]))
 	c := s.repeat(first)
-	s.next(audit.Produced, 0)
+	s.next(record.Produced, 0)
 	gateway, peer := c.stream.gateway, s.peerOf(s.at(c, 0))
 	gateway.turn(func(now clock.Time) {
 		gateway.owner.HandOver(c.stream.generation, 0, "a test", true, now)
@@ -152,7 +152,7 @@ func TestAResumeTakesTheBindingThatRanAndNotASpareBesideIt(t *testing.T) {
 	gateway, peer := c.stream.gateway, s.peerOf(s.at(c, 1))
 	gateway.turn(func(now clock.Time) { gateway.owner.AddSpare(c.stream.generation, 1, peer, owner.Spare{}, now) })
 	s.awaitTokens(c, 2)
-	s.next(audit.Stepped, 1)
+	s.next(record.Stepped, 1)
 	c.handOff()
 	s.finishSmoothly()
 	s.expect(len(c.generations) == 2, "it was not handed off")
@@ -173,7 +173,7 @@ func TestAResumeThatTakesOverAStoredStandbyLoadsItBeforeItHandsBack(t *testing.T
 		s.await("the resume", func() bool { return len(c.generations) == 3 }) // it first looks for a running binding
 		s.runFor(late)
 		gateway.turn(func(now clock.Time) { gateway.owner.HandOver(c.stream.generation, 1, "a test", false, now) })
-		from := s.next(audit.Current, 1).From
+		from := s.next(record.Current, 1).From
 		s.expect(from > 0, "after %v, the heir took the stored positions for new steps", late)
 		s.verdict()
 	}
@@ -184,7 +184,7 @@ func TestAResumeTakesTheBindingThatGotFurthest(t *testing.T) {
 	for _, secondStays := range []bool{false, true} {
 		s := newScript(t, replicas(1), slowCalls)
 		c := s.streaming(20)
-		s.next(audit.Stepped, 1)
+		s.next(record.Stepped, 1)
 		gateway, stage, id := c.stream.gateway, s.at(c, 1), c.stream.generation.ID()
 		session, coder := s.peerOf(stage).Session(), new(wire.Coder)
 		gateway.turn(func(clock.Time) {

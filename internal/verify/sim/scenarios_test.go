@@ -7,7 +7,7 @@ import (
 
 	"fernhollow.example/baton/internal/gateway/owner"
 	"fernhollow.example/baton/internal/gateway/placement"
-	"fernhollow.example/baton/internal/verify/audit"
+	"fernhollow.example/baton/internal/record"
 )
 
 // Ways in which other serving systems have failed their users.
@@ -32,7 +32,7 @@ func TestStageIsLostBeforeItsFirstOutput(t *testing.T) {
 	for _, frozen := range []bool{false, true} {
 		s := newScript(t)
 		s.request(10, 5)
-		if p := s.next(audit.Stepped, 1).by; frozen {
+		if p := s.next(record.Stepped, 1).by; frozen {
 			s.freezeFor(p, betweenTurns, 8*time.Second)
 		} else {
 			s.kill(p)
@@ -92,13 +92,13 @@ func TestFrozenHolderWakesAndSendsEverything(t *testing.T) {
 	for _, at := range []point{betweenTurns, beforeFlush, beforeSend} {
 		s := newScript(t)
 		c := s.streaming(10)
-		zombie := s.next(audit.Produced, 1).by
+		zombie := s.next(record.Produced, 1).by
 		s.runFor(s.stepDelay - time.Microsecond) // its output is about to leave
 		s.freezeFor(zombie, at, 3*time.Second)
 		s.await("the freeze", func() bool { return zombie.paused })
-		steps := s.count(audit.Stepped, zombie)
-		s.await("a new epoch", func() bool { return s.count(audit.Claimed, zombie) == 2 })
-		s.expect(s.count(audit.Stepped, zombie) == steps && !c.done, "the zombie stepped, or the stream ended too soon to tell")
+		steps := s.count(record.Stepped, zombie)
+		s.await("a new epoch", func() bool { return s.count(record.Claimed, zombie) == 2 })
+		s.expect(s.count(record.Stepped, zombie) == steps && !c.done, "the zombie stepped, or the stream ended too soon to tell")
 		s.expect(s.finish().Failovers == 1, "its clean-up disturbed the new route")
 	}
 }
@@ -132,24 +132,24 @@ func TestReplacementDiesDuringItsRebuild(t *testing.T) {
 	s := newScript(t)
 	c := s.streaming(300)
 	s.kill(s.at(c, 1))
-	s.kill(s.next(audit.Rebuilt, 1).by)
+	s.kill(s.next(record.Rebuilt, 1).by)
 	s.expect(s.finish().Completed == 1, "the next replacement did not finish")
 }
 
 func TestHangUpLeavesZeroState(t *testing.T) {
 	for name, reach := range map[string]func(*script, *client){
 		"queued":        func(*script, *client) {},
-		"in its prompt": func(s *script, _ *client) { s.next(audit.Stepped, 1) },
-		"being copied":  func(s *script, _ *client) { s.next(audit.Copied, 1) },
+		"in its prompt": func(s *script, _ *client) { s.next(record.Stepped, 1) },
+		"being copied":  func(s *script, _ *client) { s.next(record.Copied, 1) },
 		"in a rebuild": func(s *script, c *client) {
-			s.next(audit.Stepped, 2)
+			s.next(record.Stepped, 2)
 			s.kill(s.at(c, 1))
-			s.next(audit.Rebuilt, 1)
+			s.next(record.Rebuilt, 1)
 		},
 		"in a move": func(s *script, c *client) {
 			s.awaitTokens(c, 1)
 			move(s.world, s.at(c, 1))
-			s.next(audit.Current, 1)
+			s.next(record.Current, 1)
 		},
 	} {
 		t.Run(name, func(t *testing.T) {

@@ -9,6 +9,7 @@ import (
 	"fernhollow.example/baton/internal/gateway/owner"
 	"fernhollow.example/baton/internal/gateway/placement"
 	"fernhollow.example/baton/internal/gateway/steer"
+	"fernhollow.example/baton/internal/record"
 	"fernhollow.example/baton/internal/stage/holder"
 	"fernhollow.example/baton/internal/verify/audit"
 )
@@ -22,7 +23,7 @@ type script struct {
 }
 
 type recorded struct {
-	audit.Event
+	record.Event
 	by *process
 }
 
@@ -47,7 +48,7 @@ func newSeededScript(t *testing.T, seed uint64, change ...func(*setup)) *script 
 		f(&config)
 	}
 	s := &script{world: newWorld(config, rand.New(rand.NewPCG(seed, 1)), tracer()), t: t}
-	s.watch = func(p *process, e *audit.Event) {
+	s.watch = func(p *process, e *record.Event) {
 		s.record = append(s.record, recorded{*e, p})
 		s.exposures.note(p, e)
 	}
@@ -89,7 +90,7 @@ func (s *script) awaitTokens(c *client, more int) {
 }
 
 // next runs until the record has a new event of a kind at a stage.
-func (s *script) next(kind audit.Kind, stage int) recorded {
+func (s *script) next(kind record.Kind, stage int) recorded {
 	s.t.Helper()
 	i := len(s.record)
 	s.await("an event", func() bool {
@@ -104,7 +105,7 @@ func (s *script) next(kind audit.Kind, stage int) recorded {
 }
 
 // count is the number of events of a kind that a process has recorded.
-func (s *script) count(kind audit.Kind, p *process) (n int) {
+func (s *script) count(kind record.Kind, p *process) (n int) {
 	for _, e := range s.record {
 		if e.Kind == kind && e.by == p {
 			n++
@@ -116,7 +117,7 @@ func (s *script) count(kind audit.Kind, p *process) (n int) {
 // at returns the process that runs a stage of a client's generation.
 func (s *script) at(c *client, stage int) *process {
 	name := c.stream.route[stage]
-	i := slices.IndexFunc(s.record, func(e recorded) bool { return e.Kind == audit.Claimed && e.Name == name.Name && e.Epoch == name.Epoch })
+	i := slices.IndexFunc(s.record, func(e recorded) bool { return e.Kind == record.Claimed && e.Name == name.Name && e.Epoch == name.Epoch })
 	return s.record[i].by
 }
 

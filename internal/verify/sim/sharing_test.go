@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"fernhollow.example/baton/internal/gateway/owner"
-	"fernhollow.example/baton/internal/verify/audit"
+	"fernhollow.example/baton/internal/record"
 	"fernhollow.example/baton/internal/wire"
 	"fernhollow.example/baton/model"
 )
@@ -63,7 +63,7 @@ func TestALendersFateCostsItsBorrowerNothing(t *testing.T) {
 			first := s.streaming(3000)
 			s.at(first, 0).disk.slowness = 200 * time.Millisecond // so that the save lasts
 			next := s.askAbout(first, 3000, 5)
-			s.next(audit.Reused, 0)
+			s.next(record.Reused, 0)
 			fate(first)
 			f := s.finish()
 			s.expect(next.reused == 3000/32*32 && f.Failovers == 0, "%d positions were reused, with %d failovers", next.reused, f.Failovers)
@@ -93,7 +93,7 @@ func TestALenderIsPagedOutWithItsOwnState(t *testing.T) {
 	stage := s.at(first, 0)
 	stage.disk.slowness = 5 * time.Millisecond
 	s.askAbout(first, 2900, 5)
-	s.next(audit.Reused, 0)
+	s.next(record.Reused, 0)
 	s.newClient(0, 3000, 5).request.Earlier.Generation = 1 // which nothing may refuse
 	s.finish()
 	s.expect(stage.holder.Stats().PagedOut > 0, "nothing was paged out")

@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"fernhollow.example/baton/internal/gateway/owner"
-	"fernhollow.example/baton/internal/verify/audit"
+	"fernhollow.example/baton/internal/record"
 )
 
 func TestResumeFindsTheOldStandbyOfAStageThatFrozeWithItsGateway(t *testing.T) {
@@ -32,7 +32,7 @@ func TestStandbysOutlastAnIdleLink(t *testing.T) {
 	c := s.request(500, 3000)
 	s.runFor(5 * time.Minute)
 	s.finishSmoothly()
-	s.expect(c.err == nil && s.count(audit.Placed, s.gateway()) == 2, "the gateway made %d bindings, want one and its standby", s.count(audit.Placed, s.gateway()))
+	s.expect(c.err == nil && s.count(record.Placed, s.gateway()) == 2, "the gateway made %d bindings, want one and its standby", s.count(record.Placed, s.gateway()))
 }
 
 // A standby's holder probes a quiet link, and gets no answer. Its clock's lead must not count as a round trip.

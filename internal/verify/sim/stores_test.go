@@ -6,8 +6,8 @@ import (
 	"time"
 
 	"fernhollow.example/baton/internal/gateway/owner"
+	"fernhollow.example/baton/internal/record"
 	"fernhollow.example/baton/internal/sys/clock"
-	"fernhollow.example/baton/internal/verify/audit"
 	"fernhollow.example/baton/internal/wire"
 	"fernhollow.example/baton/model"
 )
@@ -18,7 +18,7 @@ func TestStandbyAdoptsStateThatItsHolderComputed(t *testing.T) {
 	s.runFor(300 * time.Millisecond)
 	old, lost := s.at(c, 0), c.stream.gateway
 	// The holder never gets the last token, so all that it has is of use to a standby.
-	s.next(audit.Stepped, 0)
+	s.next(record.Stepped, 0)
 	s.block(lost, old)
 	s.awaitTokens(c, 1)
 	c.hangUp(time.Hour)
@@ -30,7 +30,7 @@ func TestStandbyAdoptsStateThatItsHolderComputed(t *testing.T) {
 	c.connect()
 	s.await("the search", func() bool { return len(c.generations) == 3 })
 	heal()
-	adopted := s.next(audit.Copied, 0)
+	adopted := s.next(record.Copied, 0)
 	heir := s.at(c, 0)
 	s.expect(adopted.by == old && adopted.From > 100, "%v copies from %d, want %v to go on from what it had computed", adopted.by, adopted.From, old)
 	s.runFor(100 * time.Millisecond)
@@ -70,8 +70,8 @@ func TestMemoryRunsOutDuringTheLastImport(t *testing.T) {
 	s.send(0, turn).follows = first
 	turn.Earlier.Generation = 1
 	s.send(50*time.Millisecond, turn).follows = first
-	s.watch = func(_ *process, e *audit.Event) {
-		if e.Kind == audit.Produced {
+	s.watch = func(_ *process, e *record.Event) {
+		if e.Kind == record.Produced {
 			stage.engine.stuckFor, s.watch = 900*time.Millisecond, nil
 		}
 	}
@@ -176,7 +176,7 @@ func TestARebuildTakesNoTokenFromALongerTurn(t *testing.T) {
 	c.follows = longer
 	s.awaitTokens(c, 10)
 	s.kill(s.at(c, 0))
-	reused := s.next(audit.Reused, 0)
+	reused := s.next(record.Reused, 0)
 	s.finish()
 	s.expect(c.err == nil && reused.Count == 64, "it ended with %v, after a rebuild that reused %d positions", c.err, reused.Count)
 }
@@ -205,11 +205,11 @@ func TestStandbyOfAStoredTurnIsNotReadyWhileItIsEmpty(t *testing.T) {
 	s.runFor(time.Second)
 	warm.disk.slowness = 20 * time.Millisecond
 	c := s.repeat(first)
-	s.next(audit.Reused, 0)
+	s.next(record.Reused, 0)
 	g, gateway := c.stream.generation, c.stream.gateway
 	peer := s.peerOf(s.pick(func(p *process) bool { return p.holder != nil && p != warm }))
 	gateway.turn(func(now clock.Time) { gateway.owner.AddSpare(g, 0, peer, owner.Spare{Copy: true, Urgent: true}, now) })
 	s.await("the standby", func() bool { return g.Spare(0).Ready() })
-	s.expect(slices.ContainsFunc(s.record, func(e recorded) bool { return e.Kind == audit.Copied && e.From+e.Count >= 256 }), "it was ready without the turn")
+	s.expect(slices.ContainsFunc(s.record, func(e recorded) bool { return e.Kind == record.Copied && e.From+e.Count >= 256 }), "it was ready without the turn")
 	s.finishSmoothly()
 }

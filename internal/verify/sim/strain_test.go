@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"fernhollow.example/baton/internal/gateway/placement"
-	"fernhollow.example/baton/internal/verify/audit"
+	"fernhollow.example/baton/internal/record"
 )
 
 func busyScript(t *testing.T, generations int, change ...func(*setup)) (*script, []*client) {
@@ -66,11 +66,11 @@ func TestOneSlowReplicaOfTwoIsNotTheGatewaysFault(t *testing.T) {
 func TestHiccupStartsNoRebuilds(t *testing.T) {
 	s, _ := busyScript(t, 120)
 	gateway := s.gateway()
-	placed := s.count(audit.Placed, gateway)
+	placed := s.count(record.Placed, gateway)
 	// One replica still answers, so the others' generations have somewhere to go.
 	s.after(800*time.Millisecond, s.network.partition(&cut{blocks: func(from, to *process) bool { return to == gateway && from.info.Replica > 0 }}))
 	s.runFor(time.Second)
 	s.expect(gateway.owner.Stats().Suspicions >= 9, "it suspected only %d holders", gateway.owner.Stats().Suspicions)
-	s.expect(s.count(audit.Placed, gateway) == placed, "it placed %d spares", s.count(audit.Placed, gateway)-placed)
+	s.expect(s.count(record.Placed, gateway) == placed, "it placed %d spares", s.count(record.Placed, gateway)-placed)
 	s.finishSmoothly()
 }

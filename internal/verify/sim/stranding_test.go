@@ -4,7 +4,7 @@ import (
 	"testing"
 	"time"
 
-	"fernhollow.example/baton/internal/verify/audit"
+	"fernhollow.example/baton/internal/record"
 )
 
 // The reader's heir is full, and declines at first. That is no reason for the source to give up what it has computed.
@@ -27,9 +27,9 @@ func (s *script) strandedBeside(victim *process) (stranded int) {
 	placed := map[uint64]string{}
 	for _, e := range s.record {
 		switch {
-		case e.Kind == audit.Placed:
+		case e.Kind == record.Placed:
 			placed[e.Binding] = e.Name
-		case e.Kind == audit.Lost && audit.Cause(e.Value) == audit.CutOff && placed[e.Binding] != victim.name:
+		case e.Kind == record.Lost && record.Cause(e.Value) == record.CutOff && placed[e.Binding] != victim.name:
 			stranded++
 		}
 	}

@@ -9,7 +9,7 @@ import (
 
 	"fernhollow.example/baton/internal/gateway/owner"
 	"fernhollow.example/baton/internal/gateway/placement"
-	"fernhollow.example/baton/internal/verify/audit"
+	"fernhollow.example/baton/internal/record"
 	"fernhollow.example/baton/internal/verify/known"
 )
 
@@ -113,13 +113,13 @@ func killFourUnderCopies(t *testing.T, prompt int) (clients []*client, uncalled 
 			s.standby, s.stateIgnoresSampling = placement.ByBudget, true
 		})
 		generations, stepped := map[uint64]uint64{}, map[uint64]bool{}
-		s.watch = func(_ *process, e *audit.Event) {
+		s.watch = func(_ *process, e *record.Event) {
 			switch {
-			case e.Kind == audit.Placed:
+			case e.Kind == record.Placed:
 				generations[e.Binding] = e.Generation
-			case e.Kind == audit.Stepped:
+			case e.Kind == record.Stepped:
 				stepped[generations[e.Binding]] = true
-			case e.Kind == audit.Ended && audit.Ending(e.Value) == audit.Failed && !stepped[e.Generation]:
+			case e.Kind == record.Ended && record.Ending(e.Value) == record.Failed && !stepped[e.Generation]:
 				uncalled++
 			}
 		}

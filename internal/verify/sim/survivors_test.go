@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"fernhollow.example/baton/internal/gateway/placement"
-	"fernhollow.example/baton/internal/verify/audit"
+	"fernhollow.example/baton/internal/record"
 )
 
 // The mechanisms that follow a machine's loss. See mechanisms_test.go.
@@ -62,7 +62,7 @@ func midRebuild(t *testing.T) (*script, *client, *process) {
 	s.awaitClients()
 	c := s.streaming(4000)
 	s.crash(s.at(c, 1), betweenTurns, false, false)
-	heir := s.next(audit.Rebuilt, 1).by
+	heir := s.next(record.Rebuilt, 1).by
 	s.runFor(3 * time.Second)
 	return s, c, heir
 }

@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"fernhollow.example/baton/internal/gateway/placement"
-	"fernhollow.example/baton/internal/verify/audit"
+	"fernhollow.example/baton/internal/record"
 	"fernhollow.example/baton/internal/verify/known"
 )
 
@@ -23,7 +23,7 @@ func TestAnIdleHolderKeepsAStandbyWhenMemoryRunsOut(t *testing.T) {
 		s.expect(s.at(other, 0) == peer, "phase %d: the standby is not in the way", phase)
 		s.await("the other request", func() bool { return other.done })
 		stop()
-		s.expect(s.count(audit.Lost, s.gateway()) == 0, "phase %d: the standby was dropped", phase)
+		s.expect(s.count(record.Lost, s.gateway()) == 0, "phase %d: the standby was dropped", phase)
 		peer.engine.exportCost = 0
 		s.finishAfterKill(c)
 	}
@@ -50,7 +50,7 @@ func TestStandbysOutlastAnswersThatOutgrowTheirEstimate(t *testing.T) {
 	stop := s.judgeExposure()
 	s.awaitTokens(first, 5800)
 	stop()
-	s.expect(s.count(audit.Lost, s.gateway()) == 0, "a standby was dropped")
+	s.expect(s.count(record.Lost, s.gateway()) == 0, "a standby was dropped")
 	s.finishSmoothly()
 }
 

@@ -5,7 +5,7 @@ import (
 	"testing"
 	"time"
 
-	"fernhollow.example/baton/internal/verify/audit"
+	"fernhollow.example/baton/internal/record"
 )
 
 // joinBuild starts a replica of a model that has no Settings.
@@ -26,7 +26,7 @@ func TestAGatewayUsesOneBuildAtATime(t *testing.T) {
 	s.streaming(100)
 	s.awaitClients()
 	for _, p := range newer {
-		s.expect(s.count(audit.Bound, p) == 0, "%v got work or state beside another build", p)
+		s.expect(s.count(record.Bound, p) == 0, "%v got work or state beside another build", p)
 	}
 	for _, p := range old {
 		s.crash(p, betweenTurns, false, false)

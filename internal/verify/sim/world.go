@@ -18,6 +18,7 @@ import (
 	"fernhollow.example/baton/directory"
 	"fernhollow.example/baton/internal/base/agenda"
 	"fernhollow.example/baton/internal/gateway/placement"
+	"fernhollow.example/baton/internal/record"
 	"fernhollow.example/baton/internal/sys/clock"
 	"fernhollow.example/baton/internal/verify/audit"
 	"fernhollow.example/baton/internal/wire"
@@ -109,7 +110,7 @@ type world struct {
 	problems   []string
 	trace      io.Writer
 	// watch, if set, sees each event of the record as it is made.
-	watch func(p *process, e *audit.Event)
+	watch func(p *process, e *record.Event)
 }
 
 func newWorld(s setup, random *rand.Rand, trace io.Writer) *world {

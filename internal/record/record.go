@@ -1,5 +1,5 @@
-// Package audit is the record of what a cluster did, and the checker that holds it to the promises.
-package audit
+// Package record has the events in which a node says what it did. Package audit stores and checks them.
+package record
 
 import (
 	"fernhollow.example/baton/directory"
