@@ -162,81 +162,6 @@ func (s *Gateway) Ticked(began, ended clock.Time) {
 	}
 }
 
-// lookAtHolders asks for the verdicts, and does what they call for.
-func (s *Gateway) lookAtHolders(now clock.Time) {
-	late := s.health.Judge(now)
-	if now-s.surveyedAt >= tickEvery { // it is the dearest part, and no late answer hangs on it
-		s.surveyedAt = now
-		s.fleet.Survey(now)
-	}
-	s.observeLoad(now)
-	s.sendAway(now)
-	s.followLeftCalls(now)
-	s.resendCharges(now)
-	s.tendSearches(now)
-	for _, l := range s.view.listed {
-		s.follow(l, now)
-	}
-	s.tickedAt = now
-	switch {
-	case late:
-		s.tickAt = now + lateTickEvery
-	case s.Live() > 0 || s.Name() == "":
-		s.tickAt = now + tickEvery
-	default:
-		s.tickAt = now + idleTickEvery
-	}
-}
-
-// follow carries out the advice on one holder.
-func (s *Gateway) follow(l *listing, now clock.Time) {
-	h, p := &l.Holder, &l.peer
-	if h.Poll && s.Name() != "" { // or else it waits for the name
-		h.Poll = false
-		s.Poll(p, now)
-	}
-	if h.Revoke {
-		s.Revoke(p, "it stopped answering")
-	}
-	if h.Verdict == health.Serving {
-		l.standing = standing{}
-		return
-	}
-	if h.HeardAt > l.advisedAt && h.Verdict <= health.Broken {
-		l.advisedAt = h.HeardAt
-		s.advise(l, now)
-	}
-	// When many are late together no work moves, and going through it all would only keep the gateway late.
-	if h.Verdict == health.Suspect && !s.health.Trusted() && !p.Revoked() {
-		l.standing = standing{}
-		return
-	}
-	// While an answer is late the gateway looks far more often than it could reconcile all this work.
-	if seen := (standing{h.Verdict, p.Revoked(), s.health.Trusted()}); seen != l.standing || now-l.reconciledAt >= tickEvery {
-		l.standing, l.reconciledAt = seen, now
-		for _, b := range p.Bindings() {
-			s.noteChange(b.Generation())
-		}
-	}
-}
-
-// standing is what decides the fate of a troubled holder's work.
-type standing struct {
-	verdict          health.Verdict
-	revoked, trusted bool
-}
-
-// advise answers a report that calls for more than a permit.
-func (s *Gateway) advise(l *listing, now clock.Time) {
-	h := &l.Holder
-	if !h.Report.Draining {
-		return
-	}
-	if target := s.fleet.CacheTarget(h); target != nil {
-		s.Advise(&l.peer, &wire.SendCache{To: peerOf(target).Address}, now)
-	}
-}
-
 // reconcileSome visits the generations that are due, so that each round is spread over owner.RoundTime.
 func (s *Gateway) reconcileSome(now clock.Time) {
 	r := &s.round
@@ -259,58 +184,7 @@ func (s *Gateway) noteChange(g *owner.Generation) {
 	}
 }
 
-// policy is the gateway as its owner sees it.
-type policy struct{ *Gateway }
-
-func (s policy) Terms(p *owner.Peer) owner.Terms {
-	l := listingOf(p)
-	permit := s.health.Permit(&l.Holder)
-	return owner.Terms{Permit: permit, ReportEvery: health.ReportEvery(permit), CopyLag: l.allowance, Refusing: s.admission.overload() == 1}
-}
-
-func (s policy) Heard(p *owner.Peer, message wire.Message, now clock.Time) {
-	l := listingOf(p)
-	switch m := message.(type) {
-	case *wire.Report:
-		before := l.Verdict
-		s.health.Heard(&l.Holder, m, now)
-		l.noteCall(m.Running, now)
-		s.fleet.ShareCost(&l.Holder)
-		l.allowance = s.fleet.Allowance(&l.Holder)
-		if l.Verdict != before {
-			s.tickBy(s.tickedAt+lateTickEvery, now)
-		}
-	case *wire.Kept:
-		if len(m.Holders) == s.config.Spec.Stages {
-			s.prefixes.Add(m, now)
-		}
-	case *wire.Charge:
-		s.takeCharge(m, now)
-	case *wire.Located:
-		s.takeLocated(p, m, now)
-	}
-}
-
 func (s *Gateway) tickBy(at, now clock.Time) { s.tickAt = min(s.tickAt, max(at, now)) }
-
-func (s policy) Closed(p *owner.Peer, why link.Reason, now clock.Time) {
-	s.health.Closed(holderOf(p), why, now)
-	s.tickBy(s.tickedAt+time.Millisecond, now)
-}
-
-func (s policy) Evicted(p *owner.Peer, now clock.Time) {
-	s.health.Evicted(holderOf(p), now)
-	s.followLeftCalls(now) // before any heir is chosen, since this may have been a request's last try
-}
-
-func (s policy) Changed(g *owner.Generation) { s.noteChange(g) }
-
-func (s policy) Ended(g *owner.Generation, err error, _ clock.Time) {
-	plan := planOf(g)
-	plan.setHome(nil)
-	s.running.Remove(g, plan.indexed)
-	s.admission.ended(plan, g.Length(), err)
-}
 
 // Visits is how often the gateway has gone through a generation's route, which is most of its policy's work.
 func (s *Gateway) Visits() int { return s.visits }

@@ -8,6 +8,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"strconv"
 	"strings"
 	"testing"
@@ -130,171 +131,12 @@ var mutants = []struct {
 }
 
 // A policy's mutant keeps every promise of safety, and makes users wait. So a test catches it, and not the checker.
-var policyMutants = []struct {
+type policyMutant struct {
 	name, test string
 	patches    []patch
-}{
-	{"self-doubt", "TestGatewayThatHearsFewMachinesDoubtsItself", []patch{
-		{"gateway/health/doubt.go", "share * share * share", "0 * share"},
-	}},
-	{"slow verdict", "TestStarvedMachineLosesItsWork", []patch{
-		{"gateway/health/health.go", "d.judgeSpeed(h, now)", ""},
-	}},
-	{"dead links", "TestMachineCutFromOtherStagesLosesItsWork", []patch{
-		{"gateway/health/health.go", "d.noteLinks(h, now)", ""},
-	}},
-	{"lease loss", "TestMachineCutFromTheDirectoryHandsOver", []patch{
-		{"gateway/health/health.go", "case d.losingLease(h, now):", "case false:"},
-	}},
-	{"broken engine", "TestEngineThatFailsAllButItsCanaryIsAvoided", []patch{
-		{"gateway/health/engine.go", "h.brokenUntil = now + wire.Probation", ""},
-	}},
-	{"canary", "TestFlakyEngineIsLeftAloneAndExits", []patch{
-		{"stage/holder/failure.go", "checkEvery/max(h.costs.Run.Of(1), 1)+1, most)", "0, most)"},
-	}},
-	{"engine time for prompts", "TestSlowCopiesLeaveTimeForPrompts", []patch{
-		{"base/pace/rate.go", "+rest, now+least)", "+rest, 0*least)"},
-	}},
-	{"placement across machines", "TestStandbysSurviveTheirHoldersMachine", []patch{
-		{"gateway/placement/spares.go", "f.machines && holders[0].Together(others[0])", "false"},
-		{"gateway/placement/spares.go", "f.machines && h.Together(need.Away) {", "false {"},
-		{"gateway/placement/spares.go", " || f.machines && h.Together(need.Away):", ":"},
-	}},
-	{"standbys", "TestStandbysSurviveTheirHoldersMachine", []patch{
-		{"gateway/placement/standby.go", "s == ByBudget && length > allowance", "false"},
-	}},
-	{"copy rate", "TestCopiesLeaveTheCableToTokens", []patch{
-		{"base/pace/rate.go", "{ return r.freeAt[lane] }", "{ return 0 }"},
-	}},
-	{"delay feedback", "TestCopiesLeaveTheCableToTokens", []patch{
-		{"base/pace/rate.go", "r.late++", ""},
-	}},
-	{"flight", "TestFailingMachineIsLeftWithoutCopying", []patch{
-		{"gateway/steer/reconcile.go", "!p.holder.Leaving && s.needsNoCopy(p)", "false"},
-	}},
-	{"probation", "TestMachineThatReturnsShakyGetsNoWork", []patch{
-		{"gateway/health/health.go", "d.rememberLost(before)", ""},
-	}},
-	{"longest rebuild first", "TestSurvivorsShareALargeLoss", []patch{
-		{"stage/schedule/schedule.go", "return clock.Never/4 + v.WorkSince - own", "return own"},
-		{"stage/schedule/schedule.go", "return clock.Never/2 + v.WorkSince - own", "return own"},
-	}},
-	{"raced rebuilds", "TestSurvivorsShareALargeLoss", []patch{
-		{"gateway/steer/reconcile.go", "case p.awaitsRebuild() &&", "case false &&"},
-	}},
-	{"repairs first", "TestNewStandbysDoNotHoldUpRepairs", []patch{
-		{"gateway/steer/standby.go", "|| !movable(p.g, p.holder)", "|| true"},
-	}},
-	{"order of copies", "TestLongestRebuildIsCopiedFirst", []patch{
-		{"stage/schedule/transfers.go", "uint8(bits.Len32(uint32(v.Behind)))", "0"},
-	}},
-	{"homecoming", "TestBentRoutesComeHomeOnABusyFleet", []patch{
-		{"gateway/steer/moves.go", "home != nil && s.shouldGoHome(p, home)", "false"},
-	}},
-	{"doubt from lost packets", "TestPermitsGrowWhileMostMachinesLosePackets", []patch{
-		{"gateway/health/doubt.go", "m.troubledUntil = now + lossMemory", ""},
-	}},
-	{"comparison of an adopted standby", "TestAResumeGoesOnFromNoStandbyOfAnotherFork", []patch{
-		{"stage/holder/reuse.go", "if sum != b.inSums.at[length] {", "if sum != b.inSums.at[length] && b.role == wire.Current {"},
-	}},
-	{"lost packets", "TestLossyNetworkCausesNoFailover", []patch{
-		{"gateway/health/doubt.go", "s == nil || !s.Connected() || !s.LostPackets()", "true || s == nil"},
-	}},
-	{"a report before outputs are given up", "TestAHealthyStageOnABlamedMachineKeepsItsSteps", []patch{
-		{"gateway/steer/reconcile.go", "if stalls && ", "if (stalls || true) && "},
-	}},
-	{"patience with a lossy machine", "TestLossyNetworkCausesNoFailover", []patch{
-		{"gateway/health/silence.go", "timeout = max(timeout, lossTimeout)", ""},
-	}},
-	{"patience after an outage", "TestGatewaysFlappingCableCostsNoStageItsWork", []patch{
-		{"gateway/health/silence.go", "if d.excusedByOutage(h, now) {", "if false {"},
-	}},
-	{"stalls", "TestProcessThatStallsBesideItsNeighboursKeepsItsWork", []patch{
-		{"gateway/health/silence.go", "if h.unanswered < permit {", "if false {"},
-	}},
-	{"busy is not sick", "TestMachineThatIsBusyWithItsOwnWorkKeepsIt", []patch{
-		{"gateway/health/slow.go", "used += other.Report.CPU.Used", ""},
-	}},
-	{"idle time", "TestSickMachineIsLeftAtOnceAndUntilItIsWell", []patch{
-		{"stage/holder/cpu.go", "m.samples[0].Queued || crowded", "m.samples[0].Queued || crowded && false"},
-	}},
-	{"stopped time", "TestThrottledProcessIsLeft", []patch{
-		{"gateway/health/slow.go", "h.Report.CPU.Stopped || ", ""},
-	}},
-	{"one departure", "TestGatewaysDoNotPassAClientRoundForEver", []patch{
-		{"gateway/steer/cutoff.go", "sent && g.Fresh()", "false && sent && g.Fresh()"},
-	}},
-	{"hearing nothing", "TestGatewayThatHearsNothingHandsItsStreamsOnQuickly", []patch{
-		{"gateway/health/reach.go", "d.hearsNothing(now) || ", ""},
-	}},
-	{"slow start", "TestNewcomerIsNotRushed", []patch{
-		{"gateway/placement/holder.go", "cold*f.usualLoad", "cold*0"},
-	}},
-	{"crowded machines", "TestJoinDelaysNobody", []patch{
-		{"gateway/placement/route.go", "max(drained(h, r.Backlog, now), crowding)", "drained(h, r.Backlog, now)"},
-	}},
-	{"admission", "TestOverloadKeepsGoodputAndSpeed", []patch{
-		{"gateway/placement/admission.go", "case request.Accepted:", "case true:"},
-	}},
-	{"short prompts' part", "TestShortPromptsPassOverdueLongOnes", []patch{
-		{"stage/schedule/prompts.go", " && l.owed <= 0", ""},
-	}},
-	{"patience of long prompts", "TestShortPromptsPassOverdueLongOnes", []patch{
-		{"gateway/placement/admission.go", "longPatience = 2", "longPatience = 0"},
-	}},
-	{"prompts in order in an overload", "TestLongPromptsKeepTheirShareOfAnOverload", []patch{
-		{"stage/schedule/prompts.go", "s.backlog.pressure()", "0"},
-	}},
-	{"standing queue", "TestLongPromptsKeepTheirShareOfAnOverload", []patch{
-		{"stage/schedule/backlog.go", "goal = l.waits[0]", "goal = 0"},
-	}},
-	{"spare memory", "TestOverloadLeavesMemoryForAModestKey", []patch{
-		{"gateway/placement/admission.go", "spareMemory = 0.1", "spareMemory = 0.0"},
-	}},
-	{"shares", "TestKeyThatFloodsLeavesAnotherItsShare", []patch{
-		{"gateway/steer/shares.go", "if had >= s.most {", "if true {"},
-	}},
-	{"poison trials", "TestPoisonFailsAlone", []patch{
-		{"gateway/health/strikes.go", "	return trial\n", "	return wire.Trial{}\n"},
-		{"gateway/steer/losses.go", "trial.Watched = g.Length()", "trial.Watched = 0"},
-	}},
-	{"trials of rebuilds", "TestBadRequestEndsAtMostFourProcesses", []patch{
-		{"stage/holder/scheduler.go", "case position < b.trial.Positions:", "case position < b.trial.Positions && position >= b.resume:"},
-	}},
-	{"strikes outlast a generation", "TestBadRequestEndsAtMostFourProcesses", []patch{
-		{"gateway/steer/steer.go", "s.takeCharge(m, now)", ""},
-	}},
-	{"four strikes", "TestDoubleFaultsConvictNobody", []patch{
-		{"gateway/health/strikes.go", "(strikes.alike(s.Strike) >= strikes.limit() ||", "(strikes.alike(s.Strike) >= 2 ||"},
-	}},
-	{"strikes by stage", "TestThreeLostReplicasEndNoRequest", []patch{
-		{"gateway/health/strikes.go", "return s.Stage == stage && s.Task == wire.Computing", "return s.Task == wire.Computing"},
-	}},
-	{"strikes in transfers", "TestStateThatCannotBeCopiedEndsAtMostFourProcesses", []patch{
-		{"gateway/health/strikes.go", "return s.Task != wire.Computing || length", "return length"},
-	}},
-	{"a new copy clears them", "TestStreamThatOutlivesManyHoldersKeepsItsStandby", []patch{
-		{"gateway/steer/charges.go", "return !copiedAgain(g, strike)", "return true"},
-	}},
-	{"two panics", "TestRequestThatPanicsSparesTheThirdReplica", []patch{
-		{"gateway/health/strikes.go", "s.Panicked && earlier.Panicked &&", "false &&"},
-	}},
-	{"panics wait for the canary", "TestEnginesThatPanicConvictNobody", []patch{
-		{"stage/holder/failure.go", "h.engine.panics = append(h.engine.panics, heldNews{b.owner, failure})", "h.coder.Send(b.owner.link, &failure)"},
-	}},
-	{"lost machines prove nothing", "TestARequestThatEndsWholeMachinesIsBarredAtLast", []patch{
-		{"gateway/health/strikes.go", "s.holder == nil || s.machineLost()", "s.holder == nil"},
-	}},
-	{"losses without the request", "TestSixLostReplicasEndNoRequest", []patch{
-		{"gateway/steer/chance.go", "return count >= chanceLosses", "return false"},
-	}},
-	{"slow calls prove nothing", "TestSlowCallsAreNotHeldAgainstARequest", []patch{
-		{"gateway/health/strikes.go", "return s.Call != 0 ||", "return true ||"},
-	}},
-	{"leaving a stuck holder", "TestSlowCallIsWaitedForWhileOthersMove", []patch{
-		{"gateway/steer/reconcile.go", "case verdict == health.Broken && s.health.Stuck(p.holder):", "case false:"},
-	}},
 }
+
+var policyMutants = slices.Concat(healthMutants, copiesMutants, placementMutants, blameMutants)
 
 var figures = regexp.MustCompile(`measured: .*`)
 

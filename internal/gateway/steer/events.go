@@ -1,0 +1,64 @@
+package steer
+
+import (
+	"time"
+
+	"fernhollow.example/baton/endpoint/link"
+	"fernhollow.example/baton/internal/gateway/health"
+	"fernhollow.example/baton/internal/gateway/owner"
+	"fernhollow.example/baton/internal/sys/clock"
+	"fernhollow.example/baton/internal/wire"
+)
+
+// This file takes the owner's questions and news.
+
+// policy is the gateway as its owner sees it.
+type policy struct{ *Gateway }
+
+func (s policy) Terms(p *owner.Peer) owner.Terms {
+	l := listingOf(p)
+	permit := s.health.Permit(&l.Holder)
+	return owner.Terms{Permit: permit, ReportEvery: health.ReportEvery(permit), CopyLag: l.allowance, Refusing: s.admission.overload() == 1}
+}
+
+func (s policy) Heard(p *owner.Peer, message wire.Message, now clock.Time) {
+	l := listingOf(p)
+	switch m := message.(type) {
+	case *wire.Report:
+		before := l.Verdict
+		s.health.Heard(&l.Holder, m, now)
+		l.noteCall(m.Running, now)
+		s.fleet.ShareCost(&l.Holder)
+		l.allowance = s.fleet.Allowance(&l.Holder)
+		if l.Verdict != before {
+			s.tickBy(s.tickedAt+lateTickEvery, now)
+		}
+	case *wire.Kept:
+		if len(m.Holders) == s.config.Spec.Stages {
+			s.prefixes.Add(m, now)
+		}
+	case *wire.Charge:
+		s.takeCharge(m, now)
+	case *wire.Located:
+		s.takeLocated(p, m, now)
+	}
+}
+
+func (s policy) Closed(p *owner.Peer, why link.Reason, now clock.Time) {
+	s.health.Closed(holderOf(p), why, now)
+	s.tickBy(s.tickedAt+time.Millisecond, now)
+}
+
+func (s policy) Evicted(p *owner.Peer, now clock.Time) {
+	s.health.Evicted(holderOf(p), now)
+	s.followLeftCalls(now) // before any heir is chosen, since this may have been a request's last try
+}
+
+func (s policy) Changed(g *owner.Generation) { s.noteChange(g) }
+
+func (s policy) Ended(g *owner.Generation, err error, _ clock.Time) {
+	plan := planOf(g)
+	plan.setHome(nil)
+	s.running.Remove(g, plan.indexed)
+	s.admission.ended(plan, g.Length(), err)
+}

@@ -1,0 +1,84 @@
+package steer
+
+import (
+	"fernhollow.example/baton/internal/gateway/health"
+	"fernhollow.example/baton/internal/sys/clock"
+	"fernhollow.example/baton/internal/wire"
+)
+
+// This file asks health for its verdicts, and passes them on to the owner.
+
+// lookAtHolders asks for the verdicts, and does what they call for.
+func (s *Gateway) lookAtHolders(now clock.Time) {
+	late := s.health.Judge(now)
+	if now-s.surveyedAt >= tickEvery { // it is the dearest part, and no late answer hangs on it
+		s.surveyedAt = now
+		s.fleet.Survey(now)
+	}
+	s.observeLoad(now)
+	s.sendAway(now)
+	s.followLeftCalls(now)
+	s.resendCharges(now)
+	s.tendSearches(now)
+	for _, l := range s.view.listed {
+		s.follow(l, now)
+	}
+	s.tickedAt = now
+	switch {
+	case late:
+		s.tickAt = now + lateTickEvery
+	case s.Live() > 0 || s.Name() == "":
+		s.tickAt = now + tickEvery
+	default:
+		s.tickAt = now + idleTickEvery
+	}
+}
+
+// follow carries out the advice on one holder.
+func (s *Gateway) follow(l *listing, now clock.Time) {
+	h, p := &l.Holder, &l.peer
+	if h.Poll && s.Name() != "" { // or else it waits for the name
+		h.Poll = false
+		s.Poll(p, now)
+	}
+	if h.Revoke {
+		s.Revoke(p, "it stopped answering")
+	}
+	if h.Verdict == health.Serving {
+		l.standing = standing{}
+		return
+	}
+	if h.HeardAt > l.advisedAt && h.Verdict <= health.Broken {
+		l.advisedAt = h.HeardAt
+		s.advise(l, now)
+	}
+	// When many are late together no work moves, and going through it all would only keep the gateway late.
+	if h.Verdict == health.Suspect && !s.health.Trusted() && !p.Revoked() {
+		l.standing = standing{}
+		return
+	}
+	// While an answer is late the gateway looks far more often than it could reconcile all this work.
+	if seen := (standing{h.Verdict, p.Revoked(), s.health.Trusted()}); seen != l.standing || now-l.reconciledAt >= tickEvery {
+		l.standing, l.reconciledAt = seen, now
+		for _, b := range p.Bindings() {
+			s.noteChange(b.Generation())
+		}
+	}
+}
+
+// standing is what decides the fate of a troubled holder's work.
+type standing struct {
+	verdict          health.Verdict
+	revoked, trusted bool
+}
+
+// advise answers a report that calls for more than a permit.
+func (s *Gateway) advise(l *listing, now clock.Time) {
+	h := &l.Holder
+	if !h.Report.Draining {
+		return
+	}
+	if target := s.fleet.CacheTarget(h); target != nil {
+		s.Advise(&l.peer, &wire.SendCache{To: peerOf(target).Address}, now)
+	}
+}

@@ -1,0 +1,50 @@
+package sim
+
+var blameMutants = []policyMutant{
+	{"broken engine", "TestEngineThatFailsAllButItsCanaryIsAvoided", []patch{
+		{"gateway/health/engine.go", "h.brokenUntil = now + wire.Probation", ""},
+	}},
+	{"canary", "TestFlakyEngineIsLeftAloneAndExits", []patch{
+		{"stage/holder/failure.go", "checkEvery/max(h.costs.Run.Of(1), 1)+1, most)", "0, most)"},
+	}},
+	{"poison trials", "TestPoisonFailsAlone", []patch{
+		{"gateway/health/strikes.go", "	return trial\n", "	return wire.Trial{}\n"},
+		{"gateway/steer/losses.go", "trial.Watched = g.Length()", "trial.Watched = 0"},
+	}},
+	{"trials of rebuilds", "TestBadRequestEndsAtMostFourProcesses", []patch{
+		{"stage/holder/scheduler.go", "case position < b.trial.Positions:", "case position < b.trial.Positions && position >= b.resume:"},
+	}},
+	{"strikes outlast a generation", "TestBadRequestEndsAtMostFourProcesses", []patch{
+		{"gateway/steer/events.go", "s.takeCharge(m, now)", ""},
+	}},
+	{"four strikes", "TestDoubleFaultsConvictNobody", []patch{
+		{"gateway/health/strikes.go", "(strikes.alike(s.Strike) >= strikes.limit() ||", "(strikes.alike(s.Strike) >= 2 ||"},
+	}},
+	{"strikes by stage", "TestThreeLostReplicasEndNoRequest", []patch{
+		{"gateway/health/strikes.go", "return s.Stage == stage && s.Task == wire.Computing", "return s.Task == wire.Computing"},
+	}},
+	{"strikes in transfers", "TestStateThatCannotBeCopiedEndsAtMostFourProcesses", []patch{
+		{"gateway/health/strikes.go", "return s.Task != wire.Computing || length", "return length"},
+	}},
+	{"a new copy clears them", "TestStreamThatOutlivesManyHoldersKeepsItsStandby", []patch{
+		{"gateway/steer/charges.go", "return !copiedAgain(g, strike)", "return true"},
+	}},
+	{"two panics", "TestRequestThatPanicsSparesTheThirdReplica", []patch{
+		{"gateway/health/strikes.go", "s.Panicked && earlier.Panicked &&", "false &&"},
+	}},
+	{"panics wait for the canary", "TestEnginesThatPanicConvictNobody", []patch{
+		{"stage/holder/failure.go", "h.engine.panics = append(h.engine.panics, heldNews{b.owner, failure})", "h.coder.Send(b.owner.link, &failure)"},
+	}},
+	{"lost machines prove nothing", "TestARequestThatEndsWholeMachinesIsBarredAtLast", []patch{
+		{"gateway/health/strikes.go", "s.holder == nil || s.machineLost()", "s.holder == nil"},
+	}},
+	{"losses without the request", "TestSixLostReplicasEndNoRequest", []patch{
+		{"gateway/steer/chance.go", "return count >= chanceLosses", "return false"},
+	}},
+	{"slow calls prove nothing", "TestSlowCallsAreNotHeldAgainstARequest", []patch{
+		{"gateway/health/strikes.go", "return s.Call != 0 ||", "return true ||"},
+	}},
+	{"leaving a stuck holder", "TestSlowCallIsWaitedForWhileOthersMove", []patch{
+		{"gateway/steer/reconcile.go", "case verdict == health.Broken && s.health.Stuck(p.holder):", "case false:"},
+	}},
+}

@@ -1,0 +1,43 @@
+package sim
+
+var copiesMutants = []policyMutant{
+	{"engine time for prompts", "TestSlowCopiesLeaveTimeForPrompts", []patch{
+		{"base/pace/rate.go", "+rest, now+least)", "+rest, 0*least)"},
+	}},
+	{"placement across machines", "TestStandbysSurviveTheirHoldersMachine", []patch{
+		{"gateway/placement/spares.go", "f.machines && holders[0].Together(others[0])", "false"},
+		{"gateway/placement/spares.go", "f.machines && h.Together(need.Away) {", "false {"},
+		{"gateway/placement/spares.go", " || f.machines && h.Together(need.Away):", ":"},
+	}},
+	{"standbys", "TestStandbysSurviveTheirHoldersMachine", []patch{
+		{"gateway/placement/standby.go", "s == ByBudget && length > allowance", "false"},
+	}},
+	{"copy rate", "TestCopiesLeaveTheCableToTokens", []patch{
+		{"base/pace/rate.go", "{ return r.freeAt[lane] }", "{ return 0 }"},
+	}},
+	{"delay feedback", "TestCopiesLeaveTheCableToTokens", []patch{
+		{"base/pace/rate.go", "r.late++", ""},
+	}},
+	{"flight", "TestFailingMachineIsLeftWithoutCopying", []patch{
+		{"gateway/steer/reconcile.go", "!p.holder.Leaving && s.needsNoCopy(p)", "false"},
+	}},
+	{"longest rebuild first", "TestSurvivorsShareALargeLoss", []patch{
+		{"stage/schedule/schedule.go", "return clock.Never/4 + v.WorkSince - own", "return own"},
+		{"stage/schedule/schedule.go", "return clock.Never/2 + v.WorkSince - own", "return own"},
+	}},
+	{"raced rebuilds", "TestSurvivorsShareALargeLoss", []patch{
+		{"gateway/steer/reconcile.go", "case p.awaitsRebuild() &&", "case false &&"},
+	}},
+	{"repairs first", "TestNewStandbysDoNotHoldUpRepairs", []patch{
+		{"gateway/steer/standby.go", "|| !movable(p.g, p.holder)", "|| true"},
+	}},
+	{"order of copies", "TestLongestRebuildIsCopiedFirst", []patch{
+		{"stage/schedule/transfers.go", "uint8(bits.Len32(uint32(v.Behind)))", "0"},
+	}},
+	{"homecoming", "TestBentRoutesComeHomeOnABusyFleet", []patch{
+		{"gateway/steer/moves.go", "home != nil && s.shouldGoHome(p, home)", "false"},
+	}},
+	{"comparison of an adopted standby", "TestAResumeGoesOnFromNoStandbyOfAnotherFork", []patch{
+		{"stage/holder/reuse.go", "if sum != b.inSums.at[length] {", "if sum != b.inSums.at[length] && b.role == wire.Current {"},
+	}},
+}
