@@ -8,7 +8,7 @@ import (
 
 // Protocol is the version of these frames and of the messages in package wire.
 // Nodes of different versions refuse each other.
-const Protocol = 4
+const Protocol = 5
 
 // The first byte of a frame. A connection goes:
 //
