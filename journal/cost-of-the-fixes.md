@@ -1,6 +1,6 @@
 # What the bug fixes cost together
 
-Each `bug-*.md` has its own fix's cost. This compares a027db7 with 3413525, which has most of the fixes.
+Each `bugs/*.md` has its own fix's cost. This compares a027db7 with 3413525, which has most of the fixes.
 
 The method: `bin/referee -goals -seed 811 bench/workloads/NAME.json` on a 32-core AMD EPYC guest, three runs of each commit in turn. Every run is listed. All 18 kept the promises, and failed no request. Times are in ms. The referee does not count bytes.
 
@@ -57,4 +57,4 @@ The same guest. The workload has 1,000 stages, 32 gateways and 6,000 streams for
 
 f659fe2 kept every promise each time, at about 73,000 steps a second and 21 GiB. The comparison is not even: the guest's cores waited for the host's for 477, 77 and 1,017 s in a027db7's runs, and for 67, 67 and 10 s in the others, which were longer.
 
-The shortage of [the collapse](bug-collapse.md) was survived three times of three on ten cores each, with 2,480 to 2,495 tokens a second afterwards, and no wait over 823 ms. `many-resumes` had worst extra waits of 1,267, 894 and 1,292 ms.
+The shortage of [the collapse](bugs/collapse.md) was survived three times of three on ten cores each, with 2,480 to 2,495 tokens a second afterwards, and no wait over 823 ms. `many-resumes` had worst extra waits of 1,267, 894 and 1,292 ms.

@@ -16,7 +16,7 @@ One run of each on 2027-01-07, on a shared machine. The figures are the 100 stre
 
 **Why not 20 ms.** One turn of accepted requests can take about that long, so a harmless burst might be refused. That was not measured.
 
-One core then answered only about 3,000 requests a second beside its streams, which was [mended later](bug-flooded-gateway.md).
+One core then answered only about 3,000 requests a second beside its streams, which was [mended later](bugs/flooded-gateway.md).
 
 ## Connections that have yet to ask
 
@@ -49,7 +49,7 @@ On `gateway-cable` itself, four runs of the last version or near it kept every p
 
 **Holding admission's window for 2 s after each wait** was tried and dropped. It cut throughput by 11 to 19%, since each refused client costs packets too, and the worst waits were about the same.
 
-Fewer packets do little for a cable that is short of bytes. With 16 Mbit/s and 2,650 clients, the worst wait fell from 10.7 to 3.5 s and lost streams from 3,134 to 10. With 1,400 clients none is lost. That was [mended later](bug-flooded-gateway.md) too.
+Fewer packets do little for a cable that is short of bytes. With 16 Mbit/s and 2,650 clients, the worst wait fell from 10.7 to 3.5 s and lost streams from 3,134 to 10. With 1,400 clients none is lost. That was [mended later](bugs/flooded-gateway.md) too.
 
 ## A gateway that is cut from the stages
 

@@ -20,4 +20,4 @@ In the first two, waiting is no way out: the suspect has 30 s, and so have the o
 | Have a stage report how its engine's process ended | It would show a crash of an `--engine` that baton started, but never a kill: running out of memory is a SIGKILL too, and in a container can take the stage with it. So it could shorten the second issue for such engines only. It was not built |
 | Give no 422 and no bar for deaths | Each retry of a bad request would end more processes, with no limit |
 
-[What a gateway can know](bug-chance-adds-up.md) is used: positions, announced calls, other losses, and what copies of the prompt have computed.
+[What a gateway can know](bugs/chance-adds-up.md) is used: positions, announced calls, other losses, and what copies of the prompt have computed.

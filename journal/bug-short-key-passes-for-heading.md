@@ -1,20 +1,0 @@
-# A short random key can pass for a heading (open)
-
-**Found by** a model tester, in [the fix for headings](bug-heading-is-a-key.md).
-
-**How it shows.** About 0.8% of the keys from `openssl rand -base64 12` are skipped, and get 401. The log names the line.
-
-**Cause.** A bare line is a key only if it looks random, and `+` or `/` can cut so short a key into pieces that look like words.
-
-**Test.** `TestKnownAShortRandomKeyMayPassForAHeading`, marked as a known issue.
-
-**What did not work.** A second rule priced each line of 16 characters and mixed case twice: as random base64, and as typed text, by the odds of each kind of character and each pair of letters. It took the line for a key unless typing was cheaper by some margin. The trial had 200,000 keys, and 20,000 generated headings of that length, with three words in ten an abbreviation such as `GCP` or `k8s`.
-
-| Margin | Keys still skipped | More headings that became keys |
-| --- | --- | --- |
-| 0 bits | 179 | 84 |
-| 4 bits | 50 | 457 |
-| 8 bits | 10 | 1,434 |
-| 12 bits | 2 | 3,481 |
-
-A heading that opens the gateway is worse than a key that is refused and logged, so the rule was not kept. None can be exact: `StandardGCPK8sUK` is a heading, and also the base64 of 12 bytes.
