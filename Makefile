@@ -2,6 +2,8 @@
 
 VERSION   ?= $(shell git describe --tags --always --dirty)
 PLATFORMS ?= linux/amd64 linux/arm64 darwin/amd64 darwin/arm64
+# What a release archive has beside the program.
+SHIPPED = README.md CHANGELOG.md docs deploy python
 
 folders_with = $(dir $(shell git ls-files $(1) '*/$(1)'))
 
@@ -51,8 +53,8 @@ dist: ## Build release archives in dist/
 	set -e; for platform in $(PLATFORMS); do \
 		os=$${platform%/*}; arch=$${platform#*/}; name=baton-$(VERSION)-$$os-$$arch; \
 		CGO_ENABLED=0 GOOS=$$os GOARCH=$$arch go build -trimpath -ldflags '-s -w -X fernhollow.example/baton/cli.version=$(VERSION)' \
-			-o dist/$$name/baton ./cmd/baton; \
-		cp -R README.md docs deploy python dist/$$name/; \
+			-o dist/$$name/bin/baton ./cmd/baton; \
+		git archive HEAD $(SHIPPED) | tar -x -C dist/$$name; \
 		tar -C dist -czf dist/$$name.tar.gz $$name; \
 		rm -r dist/$$name; \
 	done
@@ -93,7 +95,7 @@ bin/.kubernetes/bin/kube-apiserver:
 	micromamba create -qy -p "$(CURDIR)/bin/.kubernetes" -c conda-forge kubernetes-server=1.34.3 kubernetes-client=1.34.3 etcd=3.4.16
 
 .PHONY: test-deploy
-test-deploy: test-deploy-files ## Do that, and then try docs/deploy.md in network namespaces; needs root and haproxy
+test-deploy: test-deploy-files ## Do that, and then try docs/guides/deploy.md in network namespaces; needs root and haproxy
 	test/deploy/try.sh
 
 .PHONY: test-sdk test-sdk-go test-sdk-node test-sdk-python

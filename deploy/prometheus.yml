@@ -1,4 +1,4 @@
-# Prometheus settings for the three machines of docs/deploy.md. Put alerts.yml beside this file, and
+# Prometheus settings for the three machines of docs/guides/deploy.md. Put alerts.yml beside this file, and
 # the token too: baton token --key /etc/baton/key > baton-token
 global:
   scrape_interval: 15s

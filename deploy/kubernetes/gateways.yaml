@@ -1,4 +1,4 @@
-# Put your ingress in front of this service. docs/deploy.md says what it must do.
+# Put your ingress in front of this service. docs/guides/deploy.md says what it must do.
 apiVersion: v1
 kind: Service
 metadata:

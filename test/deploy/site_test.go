@@ -19,7 +19,7 @@ import (
 
 const apiKey = "5f1c09e2d7a41be6307c"
 
-// site is the three machines of docs/deploy.md, on loopback addresses of their own. No systemd
+// site is the three machines of docs/guides/deploy.md, on loopback addresses of their own. No systemd
 // runs here: each unit's command line is started with the environment file.
 type site struct {
 	t        *testing.T

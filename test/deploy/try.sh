@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# Tries docs/deploy.md with the files in deploy/, on four machines that are network namespaces.
+# Tries docs/guides/deploy.md with the files in deploy/, on four machines that are network namespaces.
 # It needs root, iproute2, haproxy, curl and bin/baton. With ETCD set to an etcd program it uses
 # that, with its own TLS files from openssl, in place of `baton directory`. With OLD set to an
 # earlier baton, it starts with that, and upgrades as for a change of protocol.

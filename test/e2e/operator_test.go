@@ -67,7 +67,7 @@ func TestMetricsAlertsAndTheirManualAgree(t *testing.T) {
 		}
 	}
 
-	alerts, manual := readText(t, "../../deploy/alerts.yml"), readText(t, "../../docs/operations.md")
+	alerts, manual := readText(t, "../../deploy/alerts.yml"), readText(t, "../../docs/guides/monitor.md")
 	released := readText(t, "testdata/released-metrics.txt")
 	for _, name := range regexp.MustCompile(`\bbaton_[a-z_]+`).FindAllString(alerts+manual+released, -1) {
 		if strings.HasPrefix(name, "baton_directory_") {

@@ -13,7 +13,7 @@ import (
 
 const stages = 4
 
-// A node is a name, the machine that it runs on and its present process, set up as in docs/deploy.md.
+// A node is a name, the machine that it runs on and its present process, set up as in docs/guides/deploy.md.
 type node struct {
 	*testbed.Machine
 	name, binary   string

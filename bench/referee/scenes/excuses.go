@@ -38,7 +38,7 @@ const (
 	wiped effect = "wiped"
 	// "After larger losses, generations go on as fast as the survivors can rebuild, or fail."
 	larger effect = "larger loss"
-	// fleet.md: "A request gets 429, with `Retry-After` and the cause, if the gateway or every replica of some stage is at a limit".
+	// capacity.md: "A request gets 429, with `Retry-After` and the cause, if the gateway or every replica of some stage is at a limit".
 	atLimit effect = "at a limit"
 )
 

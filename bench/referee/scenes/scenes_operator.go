@@ -14,7 +14,7 @@ import (
 	"time"
 )
 
-// upgrade follows docs/deploy.md from an older program whose protocol may differ. Each machine stops
+// upgrade follows docs/guides/deploy.md from an older program whose protocol may differ. Each machine stops
 // its gateway and its stages, and starts the new ones. The last old gateway goes with the last old replica.
 func upgrade(s *scene) {
 	s.prepare(6000, 20000)

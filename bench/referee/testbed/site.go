@@ -1,5 +1,5 @@
 // Package testbed starts baton's processes, on this machine or on machines that are network
-// namespaces, and breaks the network between them. It knows only what docs/deploy.md tells an operator.
+// namespaces, and breaks the network between them. It knows only what docs/guides/deploy.md tells an operator.
 package testbed
 
 import (

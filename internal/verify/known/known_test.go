@@ -23,7 +23,7 @@ func names(pattern *regexp.Regexp, text string) (found []string) {
 	return found
 }
 
-func TestTheREADMEListsTheBugsThatTestsShow(t *testing.T) {
+func TestTheManualListsTheBugsThatTestsShow(t *testing.T) {
 	project := os.DirFS("../../..")
 	var tested []string
 	err := fs.WalkDir(project, ".", func(path string, entry fs.DirEntry, err error) error {
@@ -37,16 +37,14 @@ func TestTheREADMEListsTheBugsThatTestsShow(t *testing.T) {
 		tested = append(tested, names(marked, string(source))...)
 		return err
 	})
-	readme, readErr := fs.ReadFile(project, "README.md")
+	page, readErr := fs.ReadFile(project, "docs/known-issues.md")
 	if err := errors.Join(err, readErr); err != nil {
 		t.Fatal(err)
 	}
-	_, section, found := strings.Cut(string(readme), "\n## Known issues\n")
-	section, _, _ = strings.Cut(section, "\n## ")
-	issues := names(listed, section)
+	issues := names(listed, string(page))
 	slices.Sort(issues)
 	slices.Sort(tested)
-	if !found || !slices.Equal(issues, slices.Compact(tested)) {
-		t.Errorf("the README's known issues are\n%q\nand tests show\n%q", issues, tested)
+	if !slices.Equal(issues, slices.Compact(tested)) {
+		t.Errorf("the manual's known issues are\n%q\nand tests show\n%q", issues, tested)
 	}
 }
