@@ -21,7 +21,10 @@ type machineShape struct {
 	GatewayMbit     int    `json:"gateway_mbit"`    // the same for a gateway machine, whose clients share it with the stages
 	GatewayPackets  int    `json:"gateway_packets"` // and in packets; 0 is no limit
 	FreeGateways    int    `json:"free_gateways"`   // how many of the gateway machines have no such limits
+	Zones           int    `json:"zones"`           // the machines of each role are dealt round so many; 0 gives no --zone
 }
+
+func (m machineShape) zoneOf(one *machine) int { return one.Index % m.Zones }
 
 func (m machineShape) gatewayCable() testbed.Cable {
 	return testbed.Cable{Mbit: m.GatewayMbit, Packets: m.GatewayPackets}
@@ -46,7 +49,7 @@ func (c clusterShape) replicasPerMachine() int { return c.Replicas / c.Machines.
 func (c clusterShape) validateMachines() error {
 	switch m := c.Machines; {
 	case m == nil:
-	case min(m.Count, m.GatewayMachines) < 1 || min(m.Spares, m.Cores, m.GatewayCores, m.DirectoryCores, m.Mbit, m.FreeGateways) < 0:
+	case min(m.Count, m.GatewayMachines) < 1 || min(m.Spares, m.Cores, m.GatewayCores, m.DirectoryCores, m.Mbit, m.FreeGateways, m.Zones) < 0:
 		return errors.New("machines need a count and gateway_machines, and no negative number")
 	case m.sharesCores() != (m.GatewayCores == 0) || m.sharesCores() && m.DirectoryCores > 0:
 		return errors.New("give machines both cores and gateway_cores, or no cores at all")

@@ -14,6 +14,8 @@ const (
 	firstWindow = 10 * time.Second
 	// throttlePeriod is one cycle of stopping and running.
 	throttlePeriod = 50 * time.Millisecond
+	// leaderlessTime is how long the directory takes to elect a new leader.
+	leaderlessTime = 600 * time.Millisecond
 )
 
 // firing is one time that a workload's plan was carried out.
@@ -27,7 +29,8 @@ type firing struct {
 }
 
 var targets = []string{
-	"machine", "zone-machines", "gateway-machine", "all-machines", "busiest-gateway", "busiest-stage", "random-stage", "whole-replica",
+	"machine", "gateway-machine", "all-machines", "zone", "whole-zone", "directory-leader", "directory-majority",
+	"busiest-gateway", "busiest-stage", "random-stage", "whole-replica", "same",
 }
 
 // actions carry a firing out. What one returns, if anything, is called after the plan's for_s.
@@ -44,9 +47,14 @@ var actions = map[string]func(*replay, *firing) (undo func()){
 	"squeeze":    (*replay).squeeze,
 }
 
-func (plan *faultPlan) aimsAtMachines() bool { return strings.Contains(plan.Target, "machine") }
-func (plan *faultPlan) aimsAtGateways() bool { return strings.Contains(plan.Target, "gateway") }
-func (plan *faultPlan) count() int           { return max(plan.Count, 1) }
+func (plan *faultPlan) aimsAtMachines() bool {
+	return strings.Contains(plan.Target, "machine") || plan.aimsAtZone()
+}
+
+func (plan *faultPlan) aimsAtZone() bool      { return strings.Contains(plan.Target, "zone") }
+func (plan *faultPlan) aimsAtDirectory() bool { return strings.Contains(plan.Target, "directory") }
+func (plan *faultPlan) aimsAtGateways() bool  { return strings.Contains(plan.Target, "gateway") }
+func (plan *faultPlan) count() int            { return max(plan.Count, 1) }
 
 // lasts is how long after a fault its plan heals it or restarts its victims.
 func (plan *faultPlan) lasts() time.Duration { return max(plan.For, plan.RestartAfter).duration() }
@@ -72,6 +80,10 @@ func (r *replay) fire(plan *faultPlan) {
 	f := &firing{plan: plan, at: r.elapsed(), until: r.elapsed() + plan.window()}
 	switch {
 	case plan.Do == "join":
+	case plan.aimsAtDirectory():
+		r.stopDirectory(plan)
+	case plan.Target == "same":
+		f.victims = r.alive(r.wasLastVictim)
 	case plan.aimsAtMachines():
 		f.hosts = r.pickHosts(plan)
 		f.victims = r.alive(func(p *process) bool { return slices.Contains(f.hosts, p.host) })
@@ -90,16 +102,33 @@ func (r *replay) fire(plan *faultPlan) {
 	}
 }
 
+// stopDirectory stands in for a fault of its members, which are not simulated.
+func (r *replay) stopDirectory(plan *faultPlan) {
+	switch undo := outage(r.world, nil); {
+	case plan.Target == "directory-leader":
+		r.after(leaderlessTime, undo)
+	case plan.lasts() > 0:
+		r.after(plan.lasts(), undo)
+	}
+}
+
+// wasLastVictim reports whether the latest fault hit a process of the same name.
+func (r *replay) wasLastVictim(p *process) bool {
+	return len(r.fired) > 0 && slices.ContainsFunc(r.fired[len(r.fired)-1].victims, func(victim *process) bool { return victim.name == p.name })
+}
+
 // alive returns the processes that fit, of those that run and are not leaving.
 func (r *replay) alive(fits func(*process) bool) []*process {
 	return slices.DeleteFunc(slices.Clone(r.processes), func(p *process) bool { return p.dead || p.paused || p.draining || !fits(p) })
 }
 
-// pickHosts returns neighbouring hosts that run something.
+// pickHosts returns the hosts of one zone, or neighbouring ones, that run something.
 func (r *replay) pickHosts(plan *faultPlan) []*host {
 	hosts := r.stageHosts
 	if plan.aimsAtGateways() {
 		hosts = r.gatewayHosts
+	} else if plan.Target == "whole-zone" {
+		hosts = slices.Concat(r.stageHosts, r.gatewayHosts)
 	}
 	hosts = slices.DeleteFunc(slices.Clone(hosts), func(h *host) bool {
 		return len(r.alive(func(p *process) bool { return p.host == h })) == 0
@@ -108,7 +137,7 @@ func (r *replay) pickHosts(plan *faultPlan) []*host {
 		return hosts
 	}
 	first := r.targeting.IntN(len(hosts))
-	if zone := hosts[first].zone; plan.Target == "zone-machines" {
+	if zone := hosts[first].zone; plan.aimsAtZone() {
 		return slices.DeleteFunc(hosts, func(h *host) bool { return h.zone != zone })
 	}
 	return slices.Concat(hosts[first:], hosts[:first])[:min(plan.count(), len(hosts))]

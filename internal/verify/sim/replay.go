@@ -101,6 +101,7 @@ func (r *replay) boot() {
 	} else {
 		for i := range m.GatewayMachines {
 			r.gatewayHosts = append(r.gatewayHosts, r.newHost(fmt.Sprint("gw", i), m.GatewayCores))
+			r.gatewayHosts[i].zone = m.zoneOf(i)
 		}
 		r.addMachines(m.Count)
 	}
@@ -114,9 +115,7 @@ func (r *replay) addMachines(count int) (added []*host) {
 	for range count {
 		h := r.newHost(fmt.Sprint("m", len(r.stageHosts)), c.Machines.Cores)
 		h.plugIn(c.Machines.Mbit)
-		if size := c.Machines.ZoneSize; size > 0 {
-			h.zone = fmt.Sprint("z", len(r.stageHosts)/size)
-		}
+		h.zone = c.Machines.zoneOf(len(r.stageHosts))
 		r.stageHosts, added = append(r.stageHosts, h), append(added, h)
 	}
 	r.addReplicas(c.Replicas/c.Machines.Count, added)

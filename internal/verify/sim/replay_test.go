@@ -2,6 +2,7 @@ package sim
 
 import (
 	"io"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -69,6 +70,30 @@ func TestReplaySurvivesEachFault(t *testing.T) {
 	}
 }
 
+func TestReplayHitsWholeZones(t *testing.T) {
+	for _, c := range []struct {
+		plans   []faultPlan
+		victims int // of the last
+	}{
+		{[]faultPlan{{At: 3, Do: "power-loss", Target: "zone", RestartAfter: 3}}, 4},
+		{[]faultPlan{{At: 3, Do: "pause", Target: "directory-leader", For: 3}, {At: 3, Do: "kill", Target: "whole-zone"}}, 5},
+		{[]faultPlan{{At: 3, Do: "pause", Target: "zone", For: 1}, {At: 5, Do: "pause", Target: "same", For: 1}}, 4},
+	} {
+		file := smallWorkload(c.plans...)
+		file.Cluster.Replicas, file.Cluster.Gateways = 6, 3
+		file.Cluster.Machines = &machineShape{Count: 6, Cores: 1, Zones: 3, Layout: "auto", GatewayMachines: 3, GatewayCores: 2}
+		r := play(t, file, replayOptions{check: true})
+		last := r.fired[len(r.fired)-1]
+		elsewhere := func(p *process) bool { return p.info.Zone == "" || p.info.Zone != last.victims[0].info.Zone }
+		if len(last.victims) != c.victims || slices.ContainsFunc(last.victims, elsewhere) {
+			t.Errorf("%s hit %v, want %d processes of one zone", last.plan.title(), last.victims, c.victims)
+		}
+		if seen := r.waits.between(0, 60); seen.endings[failed] > 0 || last.worstExtra > 5*time.Second {
+			t.Errorf("%s failed %d requests, and cost %v", last.plan.title(), seen.endings[failed], last.worstExtra)
+		}
+	}
+}
+
 func TestReplayIsDeterministic(t *testing.T) {
 	report := func(seed uint64) string {
 		file := smallWorkload(faultPlan{At: 2, Do: "loss", Target: "machine", For: 2, Percent: 10}, faultPlan{At: 4, Do: "kill", Target: "busiest-gateway"})
@@ -110,7 +135,10 @@ func TestSummaryNamesMissedGoals(t *testing.T) {
 }
 
 func TestWorkloadFilesLoad(t *testing.T) {
-	for _, name := range []string{"machines-planned", "machines-lost", "machines-gray", "machines-wire", "overload", "saturated", "device", "chat", "dense", "gateway-loss"} {
+	for _, name := range []string{
+		"machines-planned", "machines-lost", "machines-gray", "machines-wire", "overload", "saturated", "device", "chat", "dense", "gateway-loss",
+		"zone-loss", "whole-zone", "rolling-losses", "large-stages", "agents", "real-bytes", "no-directory",
+	} {
 		if file, err := loadWorkload(workloadPath(name)); err != nil || file.Name != name {
 			t.Errorf("%s: %v", name, err)
 		}

@@ -53,10 +53,18 @@ type machineShape struct {
 	Count           int    `json:"count"`
 	Cores           int    `json:"cores"`
 	Layout          string `json:"layout"` // packed: whole replicas; spread: on neighbours; auto: a stage takes the first free name
-	ZoneSize        int    `json:"zone_size"`
+	Zones           int    `json:"zones"`  // the machines of each role are dealt round so many
 	GatewayMachines int    `json:"gateway_machines"`
 	GatewayCores    int    `json:"gateway_cores"`
 	Mbit            int    `json:"mbit"` // what a stage machine can send, and receive, each second; 0 is no limit
+}
+
+// zoneOf is the zone of a role's machine with some index.
+func (m *machineShape) zoneOf(index int) string {
+	if m.Zones == 0 {
+		return ""
+	}
+	return fmt.Sprint("zone-", index%m.Zones)
 }
 
 type trafficClass struct {
@@ -172,10 +180,14 @@ func (w *workload) validate() error {
 			return fmt.Errorf("the simulator has no fault %q", plan.Do)
 		case plan.Do != "join" && !slices.Contains(targets, plan.Target):
 			return fmt.Errorf("the simulator has no target %q", plan.Target)
-		case (plan.Do == "term" || plan.Do == "move") && plan.aimsAtGateways():
+		case (plan.Do == "term" || plan.Do == "move") && (plan.aimsAtGateways() || plan.Target == "whole-zone"):
 			return errors.New("the simulator cannot drain a gateway")
 		case plan.aimsAtMachines() && c.Machines == nil:
 			return fmt.Errorf("the target %q needs machines in the cluster", plan.Target)
+		case plan.aimsAtZone() && c.Machines.Zones == 0:
+			return fmt.Errorf("the target %q needs zones in the machines", plan.Target)
+		case plan.aimsAtDirectory() && plan.Do != "kill" && plan.Do != "pause":
+			return errors.New("the simulator can only kill or pause the directory's members")
 		case !slices.Contains([]string{"", "all", "stages", "gateways", "directory"}, plan.From):
 			return fmt.Errorf("a cut cannot be from %q", plan.From)
 		}
