@@ -110,6 +110,8 @@ type GatewayConfig struct {
 	// MaxGenerations is the most that the gateway runs at once. Signed resumes may double it.
 	MaxGenerations int
 	Standby        Standby
+	// NoZoneReserve admits more in a fleet of three or more zones: it leaves room for the loss of a machine, and not of a zone.
+	NoZoneReserve bool
 	// Permit is how long a stage on a quiet link may be silent before it loses its work.
 	// Links with long round trips get more.
 	Permit time.Duration
@@ -182,7 +184,7 @@ func StartGateway(ctx context.Context, config GatewayConfig) (*Gateway, error) {
 	}
 	g.fingerprint, g.cursorModel, g.hooks.gateway = roster.Fingerprint(g.spec), cursorModelOf(g.spec), g
 	g.owner = steer.New(steer.Config{
-		Spec: g.spec, Permit: config.Permit, Standby: placement.Standby(config.Standby), MaxGenerations: config.MaxGenerations,
+		Spec: g.spec, Permit: config.Permit, Standby: placement.Standby(config.Standby), MaxGenerations: config.MaxGenerations, NoZoneReserve: config.NoZoneReserve,
 		Random: node.NewRandom(), Audit: p.recorder(), Logger: p.config.Logger, WhyUnreachable: g.whyUnreachable,
 		DeliveryWait: func() time.Duration { return time.Duration(g.deliveryWait.Load()) }, ReadDirectory: func() { go g.readDirectory() },
 	})

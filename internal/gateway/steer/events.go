@@ -31,6 +31,7 @@ func (s policy) Heard(p *owner.Peer, message wire.Message, now clock.Time) {
 		s.fleet.ShareCost(&l.Holder)
 		l.allowance = s.fleet.Allowance(&l.Holder)
 		if l.Verdict != before {
+			s.fleet.Changed()
 			s.tickBy(s.tickedAt+lateTickEvery, now)
 		}
 	case *wire.Kept:

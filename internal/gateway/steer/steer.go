@@ -46,6 +46,8 @@ type Config struct {
 	Standby        placement.Standby
 	MaxGenerations int
 	Random         *rand.Rand
+	// NoZoneReserve is as in placement.Fleet.
+	NoZoneReserve bool
 	// ReadDirectory starts a fresh read of the stages' names, and must not block. [Gateway.TakeDirectory] follows, even if it fails.
 	ReadDirectory func()
 	// WhyUnreachable gives the cause of the latest failed dial of an address, or "". It may be nil.
@@ -110,6 +112,7 @@ func New(config Config) *Gateway {
 		questions: questions{budget.New(askBurst, askEvery), make([]stageQuestions, config.Spec.Stages)},
 		news:      news{reads: budget.New(readBurst, readEvery)},
 	}
+	s.fleet.NoZoneReserve = config.NoZoneReserve
 	s.Owner = owner.New(owner.Config{Spec: config.Spec, Policy: policy{s}, Random: config.Random, Audit: config.Audit, Logger: config.Logger})
 	return s
 }
