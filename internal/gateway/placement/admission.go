@@ -19,8 +19,8 @@ const (
 	// A long prompt may also wait longPatience times its own time, since two or three of them are no overload.
 	// It loses that in an overload, where a longer queue would only add delay.
 	longPatience = 2
-	// spareMemory is the share of memory that an overload may not fill. It is for a lost machine's
-	// generations, for modest clients, and so that a long prompt fits as often as a short one.
+	// spareMemory is the share of memory that an overload may not fill. It is for modest clients,
+	// and so that a long prompt fits as often as a short one.
 	spareMemory = 0.1
 	// A round is one token of every generation. It may take as long as a token does on an idle
 	// pipeline, within these bounds, and a holder runs minLive if that is within the upper one.
@@ -88,6 +88,9 @@ func stretched[T ~int | ~int64](limit T, leeway float64) T { return times(limit,
 // used most, and 0 for one that has used nothing or when there is no overload.
 func (r *Request) blame() float64 { return r.Overload * (1 - r.Leeway) }
 
+// spare is the share of memory that a request must leave to other clients.
+func (r *Request) spare() float64 { return spareMemory * r.blame() }
+
 // fewLive is the number of generations below which a holder's delay does not refuse a request. Costs are
 // measured badly with so few, so a client with leeway gets it twice here.
 func fewLive(leeway float64) int { return stretched(stretched(minLive, leeway), leeway) }
@@ -146,13 +149,13 @@ func (f *Fleet) hasSurvivor(h *Holder) bool {
 func (f *Fleet) admits(h *Holder, request *Request, positions int, now clock.Time) *limit {
 	r, leeway := &h.Report, request.Leeway
 	lag := stretched(2*r.Call+max(f.idleInterval(h)/time.Duration(2*f.spec.Stages), minRound), leeway)
-	spare := times(r.Memory, spareMemory*request.blame())
+	spare := times(r.Memory, request.spare())
 	switch {
 	case f.outgrows(h, request):
 		return memoryLimit
 	case request.Accepted:
 		return nil
-	case !HasRoom(h, max(f.Bytes(h.Stage, request), spare)) || !f.survivorsCope(h, request):
+	case !HasRoom(h, max(f.Bytes(h.Stage, request), spare)):
 		return memoryLimit
 	case !HasRoom(h, f.Bytes(h.Stage, request)+r.Loaded) && !f.standbysGiveWay(h):
 		return memoryLimit
@@ -164,6 +167,9 @@ func (f *Fleet) admits(h *Holder, request *Request, positions int, now clock.Tim
 		return exposedLimit
 	case !f.resendsInTime(h, request):
 		return fieldsLimit
+	}
+	if limit := f.keepsHeadroom(h, request); limit != nil {
+		return limit
 	}
 	if excess := f.excessWait(h, request, positions, now); excess > 0 {
 		return &limit{cause: "has too many prompts waiting", lasts: excess, takes: timeFor(h, positions), guessed: Measuring(h)}

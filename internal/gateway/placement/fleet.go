@@ -59,6 +59,9 @@ func (r *Replica) Abandoned() bool {
 
 // Fleet is all the holders of one model. Its replicas form a ring, in the order of their numbers.
 type Fleet struct {
+	// NoZoneReserve keeps room only for the loss of a machine, however many zones there are.
+	NoZoneReserve bool
+
 	spec     model.Spec
 	random   *rand.Rand
 	byNumber map[int]*Replica
@@ -73,6 +76,10 @@ type Fleet struct {
 	// orphansUntil is when a holder will have rebuilt what other gateways have probably sent it.
 	orphansUntil map[*Holder]clock.Time
 
+	headroom  []headroom // by stage, as of countedAt
+	counted   bool
+	countedAt clock.Time
+
 	usualLoad    float64       // the mean over serving holders
 	usualBacklog time.Duration // the median over replicas
 	unseenLoad   float64       // see unseenShare
@@ -83,6 +90,7 @@ func NewFleet(spec model.Spec, random *rand.Rand) *Fleet {
 	return &Fleet{
 		spec: spec, random: random, byNumber: map[int]*Replica{}, orphansUntil: map[*Holder]clock.Time{},
 		columns: make([][]*Holder, spec.Stages), bulk: make([]time.Duration, spec.Stages),
+		headroom: make([]headroom, spec.Stages),
 	}
 }
 
@@ -92,6 +100,7 @@ func (f *Fleet) Set(holders []*Holder, machines bool, rank, gateways int) {
 		clear(r.stages)
 	}
 	clear(f.columns)
+	f.Changed()
 	f.staying = make([]int, f.spec.Stages)
 	before := f.byNumber
 	f.gateways, f.zones = gateways, slices.ContainsFunc(holders, func(h *Holder) bool { return h.Zone != holders[0].Zone })
@@ -128,6 +137,7 @@ func (f *Fleet) apart(a, b int) float64 {
 // Survey works out the figures that all choices share. Call it many times a second.
 func (f *Fleet) Survey(now clock.Time) {
 	maps.DeleteFunc(f.orphansUntil, func(_ *Holder, until clock.Time) bool { return until < now })
+	f.recount(time.Second, now)
 	total, serving, measured, unseen := 0, 0, 0, 0
 	crowding := map[string]time.Duration{}
 	for _, column := range f.columns {

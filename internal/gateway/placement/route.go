@@ -129,6 +129,7 @@ func (f *Fleet) unseen(h *Holder) float64 {
 // Route picks a home and a holder for each stage of a generation, or refuses it. Stages that the
 // home lacks are borrowed.
 func (f *Fleet) Route(route []*Holder, request *Request, now clock.Time) (*Replica, error) {
+	f.recount(recountEvery, now)
 	borrowed := make([]*Holder, len(route)) // by stage, once looked for
 	holderAt := func(r *Replica, stage int) (h *Holder, refusal error) {
 		if h := r.At(stage); h != nil && f.admits(h, request, request.Left(h), now) == nil {

@@ -250,8 +250,7 @@ func (s *Gateway) launch(g *owner.Generation, home *placement.Replica, request *
 		if stage < len(request.Warm) && request.Warm[stage] == h {
 			positions = request.LeftIfWarm()
 		}
-		placement.Charge(h, s.fleet.Bytes(stage, request), positions)
-		s.fleet.ChargeGrowth(h, request)
+		s.fleet.ChargeRequest(h, request, positions)
 		if g.Earlier().Generation == 0 { // or else its holders count it already
 			s.fleet.ChargeExposure(h, request.Known-positions, request.Common)
 		}

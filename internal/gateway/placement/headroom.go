@@ -1,0 +1,285 @@
+package placement
+
+import (
+	"slices"
+	"time"
+
+	"fernhollow.example/baton/internal/gateway/health"
+	"fernhollow.example/baton/internal/sys/clock"
+)
+
+// This file has one rule: all that a stage accepts must fit what would be left after its largest loss.
+//
+// The rule counts memory and the engines' time for tokens. It keeps no time for prompts, since tokens and
+// rebuilds go before them.
+
+const (
+	// recountEvery bounds the cost of totals, which go through every holder. Requests are added as they come.
+	recountEvery = 50 * time.Millisecond
+	// replacementTime is how long a stage that has shrunk may use the room that it had kept. If it kept room
+	// for the next loss at once, the very loss that it was ready for would bring refusals.
+	replacementTime = time.Minute
+)
+
+var (
+	memoryRoomLimit = &limit{cause: "lacks the memory for this request, beside the room kept for a loss", lasts: time.Second}
+	tokenRoomLimit  = &limit{cause: "runs all the generations that it can, beside the room kept for a loss", lasts: time.Second}
+	noHeirLimit     = &limit{cause: "lacks a peer with the memory to take this request over", lasts: time.Second}
+)
+
+// scope is what a stage must be able to lose.
+type scope uint8
+
+const (
+	oneProcess scope = iota
+	oneMachine
+	oneZone
+)
+
+// domain names the holders that are lost together.
+type domain struct {
+	name     string
+	instance uint64
+}
+
+func (s scope) domainOf(h *Holder) domain {
+	switch s {
+	case oneZone:
+		return domain{name: h.Zone}
+	case oneMachine:
+		return domain{name: h.Host}
+	default:
+		return domain{instance: h.Instance}
+	}
+}
+
+// amount is some work, or the room for it.
+type amount struct {
+	bytes       int64
+	generations float64
+}
+
+func (a amount) plus(b amount) amount {
+	return amount{a.bytes + b.bytes, a.generations + b.generations}
+}
+
+func (a amount) minus(b amount) amount {
+	return amount{a.bytes - b.bytes, a.generations - b.generations}
+}
+
+func (a amount) atLeast(b amount) amount {
+	return amount{max(a.bytes, b.bytes), max(a.generations, b.generations)}
+}
+
+func (a amount) atMost(b amount) amount {
+	return amount{min(a.bytes, b.bytes), min(a.generations, b.generations)}
+}
+
+// leaders is the highest of some values, and the highest outside that one's domain.
+type leaders struct {
+	domain        domain
+	first, second int64
+}
+
+func (l *leaders) add(d domain, value int64) {
+	switch {
+	case d == l.domain:
+		l.first = max(l.first, value)
+	case value > l.first:
+		*l = leaders{d, value, l.first}
+	default:
+		l.second = max(l.second, value)
+	}
+}
+
+func (l *leaders) outside(d domain) int64 {
+	if d == l.domain {
+		return l.second
+	}
+	return l.first
+}
+
+// headroom is the totals of one stage.
+type headroom struct {
+	scope   scope
+	domains int
+	// used counts the work of holders that are leaving too, and capacity only those that stay. usable is what may be used.
+	used, usable, capacity amount
+	// left is the most that a loss would have left, within the last replacementTime.
+	left survivors
+	// largest is the holders' memory, and roomiest what is free of it.
+	largest, roomiest leaders
+	// A generation cannot be divided. lastHeir, if not nil, is the only holder with room for the stage's longest.
+	lastHeir *Holder
+	longest  int64
+}
+
+// survivors is what a stage would have after its largest loss.
+type survivors struct {
+	amount
+	seenAt clock.Time
+}
+
+func stays(h *Holder) bool { return h.Verdict <= health.Draining && !h.Leaving }
+
+// claimed is the memory that a holder's generations will need. With no disk, one that has to make way
+// is computed again, so each counts as the longest that it may be.
+func claimed(h *Holder) int64 {
+	switch r := &h.Report; {
+	case Live(h) == 0: // the report may be of generations that have ended
+		return r.Results
+	case r.Diskless:
+		return max(r.Most, r.Reserved) + r.Results
+	default:
+		return r.Committed()
+	}
+}
+
+// claim is what a request adds to claimed.
+func (f *Fleet) claim(h *Holder, request *Request) int64 {
+	if h.Report.Diskless {
+		return f.most(h.Stage, request)
+	}
+	return f.Bytes(h.Stage, request)
+}
+
+// free is the memory that a holder has for one more generation. Standbys give way only if there is a disk.
+func free(h *Holder) int64 {
+	if h.Report.Diskless {
+		return h.Report.Memory - claimed(h) - h.Report.Loaded
+	}
+	return h.Report.Memory - claimed(h)
+}
+
+// sharers is how many engines share each core of a holder's machine, and at least 1.
+func (f *Fleet) sharers(h *Holder) float64 {
+	if h.Report.Cores == 0 || !f.machines {
+		return 1
+	}
+	return max(float64(len(h.Neighbours()))/float64(h.Report.Cores), 1)
+}
+
+func (f *Fleet) capacityOf(h *Holder) amount {
+	return amount{h.Report.Memory, float64(f.MaxLive(h)) / f.sharers(h)}
+}
+
+// Changed is for when a holder's verdict has. The next request then sees fresh totals.
+func (f *Fleet) Changed() { f.counted = false }
+
+// recount works the totals out again, if they are older than some age.
+func (f *Fleet) recount(maxAge time.Duration, now clock.Time) {
+	if f.counted && now-f.countedAt < maxAge {
+		return
+	}
+	for stage, column := range f.columns {
+		f.headroom[stage] = f.count(column, f.headroom[stage].left, now)
+	}
+	f.counted, f.countedAt = true, now
+}
+
+func (f *Fleet) count(column []*Holder, before survivors, now clock.Time) headroom {
+	staying := slices.DeleteFunc(slices.Clone(column), func(h *Holder) bool { return !stays(h) })
+	room := headroom{scope: f.scopeOf(staying)}
+	byDomain := map[domain]amount{}
+	var lost amount
+	for _, h := range staying {
+		d, capacity := room.scope.domainOf(h), f.capacityOf(h)
+		sum := byDomain[d].plus(capacity)
+		byDomain[d], lost, room.capacity = sum, lost.atLeast(sum), room.capacity.plus(capacity)
+		room.largest.add(d, h.Report.Memory)
+		room.roomiest.add(d, free(h))
+	}
+	for _, h := range column {
+		if h.Verdict <= health.Broken {
+			room.used = room.used.plus(amount{claimed(h), float64(Live(h))})
+		}
+	}
+	room.domains = len(byDomain)
+	switch {
+	case room.domains < 2: // nothing would be left, so refusals would protect nobody
+		lost = amount{}
+	case room.scope == oneProcess: // its cores stay
+		lost.generations = 0
+	}
+	room.usable = room.capacity.minus(lost)
+	if room.left = (survivors{room.usable, now}); before.bytes > room.usable.bytes && now-before.seenAt < replacementTime {
+		room.left, room.usable = before, room.usable.atLeast(before.atMost(room.capacity))
+	}
+	room.findLastHeir(staying)
+	return room
+}
+
+// scopeOf picks a zone only among three or more, since the room for one of two is half of the fleet.
+func (f *Fleet) scopeOf(holders []*Holder) scope {
+	second := slices.IndexFunc(holders, func(h *Holder) bool { return h.Zone != holders[0].Zone })
+	inThirdZone := func(h *Holder) bool { return h.Zone != holders[0].Zone && h.Zone != holders[second].Zone }
+	switch {
+	case !f.NoZoneReserve && second >= 0 && slices.ContainsFunc(holders, inThirdZone):
+		return oneZone
+	case slices.ContainsFunc(holders, func(h *Holder) bool { return h.Host != holders[0].Host }):
+		return oneMachine
+	}
+	return oneProcess
+}
+
+func (r *headroom) findLastHeir(holders []*Holder) {
+	var at domain
+	for _, h := range holders {
+		if Live(h) > 0 && h.Report.Longest > r.longest {
+			r.longest, at = min(h.Report.Longest, claimed(h)), r.scope.domainOf(h)
+		}
+	}
+	isHeir := func(h *Holder) bool { return r.scope.domainOf(h) != at && claimed(h)+r.longest <= h.Report.Memory }
+	if i := slices.IndexFunc(holders, isHeir); i >= 0 && !slices.ContainsFunc(holders[i+1:], isHeir) {
+		r.lastHeir = holders[i]
+	}
+}
+
+// keepsHeadroom returns the limit that a request would pass at a holder, or nil.
+func (f *Fleet) keepsHeadroom(h *Holder, request *Request) *limit {
+	room, bytes := &f.headroom[h.Stage], f.claim(h, request)
+	if room.domains == 0 { // every holder is suspect, and most will answer a moment later
+		return nil
+	}
+	spare := times(room.usable.bytes, request.spare())
+	generations := room.usable.generations * (1 + request.Leeway/2)
+	// Peers' reports can be seconds old, so each holder also stops once it has its own part.
+	own := room.partOf(f.capacityOf(h), amount{room.usable.bytes, generations})
+	switch {
+	case room.used.bytes+max(bytes, spare) > room.usable.bytes, claimed(h) >= own.bytes:
+		return memoryRoomLimit
+	case claimed(h)+bytes > h.Report.Memory:
+		return memoryLimit
+	case h == room.lastHeir && claimed(h)+bytes+room.longest > h.Report.Memory:
+		return memoryRoomLimit
+	case !f.hasHeir(h, request):
+		return noHeirLimit
+	case room.usable.generations >= room.capacity.generations: // none is kept
+	case room.used.generations >= generations, float64(Live(h)) >= own.generations:
+		return tokenRoomLimit
+	}
+	return nil
+}
+
+// partOf is the part of some amount that falls to a holder of some capacity.
+func (r *headroom) partOf(capacity, whole amount) amount {
+	return amount{
+		bytes:       times(whole.bytes, float64(capacity.bytes)/float64(max(r.capacity.bytes, 1))),
+		generations: whole.generations * capacity.generations / r.capacity.generations,
+	}
+}
+
+// hasHeir reports whether some holder that would outlive this one could take a request over, or none would outlive it.
+func (f *Fleet) hasHeir(h *Holder, request *Request) bool {
+	room := &f.headroom[h.Stage]
+	d := room.scope.domainOf(h)
+	return room.domains < 2 || room.largest.outside(d) >= f.most(h.Stage, request) && room.roomiest.outside(d) >= f.claim(h, request)
+}
+
+// ChargeRequest counts a new generation with some positions to compute, until its holder's reports do.
+func (f *Fleet) ChargeRequest(h *Holder, request *Request, positions int) {
+	room := &f.headroom[h.Stage]
+	room.used = room.used.plus(amount{f.claim(h, request), 1})
+	Charge(h, f.Bytes(h.Stage, request), positions)
+	f.ChargeGrowth(h, request)
+}
