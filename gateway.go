@@ -14,6 +14,7 @@ import (
 	"fernhollow.example/baton/internal/gateway/owner"
 	"fernhollow.example/baton/internal/gateway/placement"
 	"fernhollow.example/baton/internal/gateway/steer"
+	"fernhollow.example/baton/internal/operate/opinion"
 	"fernhollow.example/baton/internal/roster"
 	"fernhollow.example/baton/internal/sys/clock"
 	"fernhollow.example/baton/model"
@@ -158,6 +159,7 @@ type Gateway struct {
 	notifier      notifier
 	deliveryWait  atomic.Int64 // a time.Duration
 	frontRefusals atomic.Uint64
+	verdicts      atomic.Pointer[opinion.Verdicts]
 
 	// Guarded by the node's lock.
 	owner *steer.Gateway

@@ -23,6 +23,8 @@ type judgement struct {
 	opinion roster.Opinion
 	// against counts the latest looks that disagree with it.
 	against int
+	// served means that some look has found it fit for work.
+	served bool
 }
 
 // Settler remembers earlier looks. The zero value is ready for use.
@@ -41,9 +43,8 @@ func (s *Settler) Look(views []steer.HolderView) (opinions []roster.Opinion, set
 		}
 		key := process{view.Name, view.Epoch}
 		j := s.judgements[key].after(view)
-		if j != (judgement{}) {
-			next[key] = j
-		}
+		j.served = s.judgements[key].served || takesWork(view.State)
+		next[key] = j
 		if j.opinion.State != "" {
 			opinions = append(opinions, j.opinion)
 		}
