@@ -27,7 +27,9 @@ func (g *Gateway) publishOpinions() {
 			return
 		case <-ticks:
 		}
-		opinions, settled := settler.Look(g.ownerViews())
+		views := g.ownerViews()
+		opinions, settled := settler.Look(views)
+		g.verdicts.Store(settler.Verdicts(views))
 		packed := roster.PackOpinions(opinions, g.spec.Stages)
 		if !settled || reflect.DeepEqual(packed, published) {
 			continue

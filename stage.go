@@ -71,9 +71,10 @@ type StageStats struct {
 
 // Stage is a running stage. It is safe for concurrent use.
 type Stage struct {
-	process process
-	holder  *worker
-	store   *scratch.File // may be nil
+	process   process
+	holder    *worker
+	store     *scratch.File // may be nil
+	readiness readiness
 	// modelErr is set before process.done is closed.
 	modelErr error
 }
@@ -274,7 +275,8 @@ func (s *Stage) Alive() error {
 	return nil
 }
 
-// Ready returns nil if gateways may give the stage new work, and otherwise the reason.
+// Ready returns nil if some gateway says that it can give the stage work, or if the cluster has had
+// no gateway to ask. Otherwise it returns the reason. It may take half a second, and suits a readiness probe.
 func (s *Stage) Ready() error {
 	if err := s.Alive(); err != nil {
 		return err
@@ -285,7 +287,7 @@ func (s *Stage) Ready() error {
 	if s.process.node.Stats().LeaseLeft <= 0 {
 		return errors.New("the stage has no lease from the directory")
 	}
-	return nil
+	return s.readiness.check(&s.process)
 }
 
 // Memory returns the most bytes of state and logs that the stage holds.

@@ -169,6 +169,8 @@ func (g *Gateway) answer(question node.Question) ([]byte, error) {
 		return nil, nil
 	case topicLookup:
 		return g.lookUp(question.Argument)
+	case topicUsable:
+		return g.objectionTo(question.Argument)
 	case topicNews:
 		if g.config.OnNews != nil {
 			return g.config.OnNews(question.Argument)
