@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"os"
 	"reflect"
 
 	"github.com/alecthomas/kong"
@@ -71,6 +72,9 @@ func (c *commands) Validate(parsed *kong.Context) error {
 	command := parsed.Selected()
 	if command == nil {
 		return nil
+	}
+	if err := checkVariables(parsed, os.Environ()); err != nil {
+		return err
 	}
 	user, ok := reflect.TypeAssert[modelUser](command.Target.Addr())
 	if !ok {

@@ -5,6 +5,8 @@ import (
 	"maps"
 	"slices"
 	"strings"
+
+	"fernhollow.example/baton/internal/base/typo"
 )
 
 // This file judges the members of a request that nothing has taken. Any of them might shape an answer
@@ -51,38 +53,11 @@ func refuseUnknown(f *fields) error {
 	return nil
 }
 
-var separators = strings.NewReplacer("_", "", "-", "", " ", "")
-
 // meantField returns the known field that a name is nearest to, if it is near enough for a slip.
 func meantField(name string, known []string) string {
-	const mostSlips, lettersPerSlip = 2, 4
-	name = strings.ToLower(separators.Replace(name))
-	squashed := make([]string, len(known))
-	for i, right := range known {
-		squashed[i] = strings.ToLower(separators.Replace(right))
+	meant, slips := typo.Meant(name, known)
+	if meant == "model" && slips > 0 {
+		return "" // Without a model the request is refused anyway, so "mode" is no slip.
 	}
-	for slips := range mostSlips + 1 {
-		for i, right := range squashed {
-			// Without a model the request is refused anyway, so "mode" is no slip.
-			if slips*lettersPerSlip <= len(right) && (slips == 0 || right != "model") && within(name, right, slips) {
-				return known[i]
-			}
-		}
-	}
-	return ""
-}
-
-// within reports whether some slips turn a into b. A slip adds, drops or changes a letter, or swaps two.
-func within(a, b string, slips int) bool {
-	for a != "" && b != "" && a[0] == b[0] {
-		a, b = a[1:], b[1:]
-	}
-	if a == "" || b == "" {
-		return len(a)+len(b) <= slips
-	}
-	if slips == 0 {
-		return false
-	}
-	swapped := len(a) > 1 && len(b) > 1 && a[0] == b[1] && a[1] == b[0]
-	return within(a[1:], b, slips-1) || within(a, b[1:], slips-1) || within(a[1:], b[1:], slips-1) || swapped && within(a[2:], b[2:], slips-1)
+	return meant
 }
