@@ -61,6 +61,8 @@ type Server struct {
 	http     *http.Server
 	prompts  prompts
 	errors   errorCounts
+	shares   map[string]float64
+	logger   *slog.Logger
 
 	connections *connlimit.Limiter
 	limit       int64
@@ -81,6 +83,7 @@ func NewServer(config Config) (*Server, error) {
 	}
 	s := &Server{gateways: gateways, via: "1.1 baton-" + rand.Text() + keepsDetails, limit: requestLimit()}
 	s.access.gateways, s.keys.gateways, s.connections = gateways, gateways, connlimit.New(int(2*s.limit), logger)
+	s.shares, s.logger = config.Shares, logger
 	s.requests, s.parsing = semaphore.NewWeighted(s.limit), newParsing()
 	s.places, s.bodies = shares.New[keyDigest](s.limit), shares.New[keyDigest](bodyBudget)
 	s.errors.byStatus = map[int]uint64{429: 0, 502: 0, 503: 0} // from zero, so that the first of each shows as a rise
@@ -106,6 +109,7 @@ func requestLimit() int64 { return int64(min(maxRequests, connlimit.Descriptors(
 func (s *Server) Serve(listener net.Listener) error {
 	defer s.gateways.Close()
 	defer s.gateways.Hold()()
+	defer s.watchShares()()
 	err := s.http.Serve(s.connections.Listen(listener))
 	if errors.Is(err, http.ErrServerClosed) {
 		return nil

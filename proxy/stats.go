@@ -14,6 +14,8 @@ type GatewayStats = resume.GatewayStats
 type Stats struct {
 	Connections, ConnectionLimit int
 	Gateways                     []GatewayStats
+	// UnservedShares tells, for each version in Config.Shares, whether gateways answer and none of them has it.
+	UnservedShares map[string]bool
 	// Errors counts the requests under /v1 that got an error's status, the proxy's own or a gateway's.
 	Errors map[int]uint64
 }
@@ -21,7 +23,8 @@ type Stats struct {
 // Stats returns the present figures.
 func (s *Server) Stats() Stats {
 	open, limit := s.connections.Count()
-	return Stats{Connections: open, ConnectionLimit: limit, Gateways: s.gateways.Stats(), Errors: s.errors.read()}
+	gateways := s.gateways.Stats()
+	return Stats{Connections: open, ConnectionLimit: limit, Gateways: gateways, UnservedShares: s.unservedShares(servedVersions(gateways)), Errors: s.errors.read()}
 }
 
 // errorCounts has a counter for each HTTP status.

@@ -7,6 +7,8 @@ import (
 	"fernhollow.example/baton/proxy"
 )
 
+var oneIf = map[bool]float64{true: 1}
+
 // Proxy returns the handler of a proxy's /metrics.
 func Proxy(read func() proxy.Stats, version string) http.Handler {
 	return handler(nil, func(s scrape) {
@@ -18,6 +20,9 @@ func Proxy(read func() proxy.Stats, version string) http.Handler {
 			s.add("proxy_errors_total", "Requests that got an error's HTTP status, the proxy's own or a gateway's.",
 				float64(count), "status", strconv.Itoa(status))
 		}
+		for version, unserved := range stats.UnservedShares {
+			s.add("proxy_share_unserved", "1 while --share names a version that none of the answering gateways has.", oneIf[unserved], "model_version", version)
+		}
 		for _, gateway := range stats.Gateways {
 			s.proxied(gateway)
 		}
@@ -25,7 +30,6 @@ func Proxy(read func() proxy.Stats, version string) http.Handler {
 }
 
 func (s scrape) proxied(g proxy.GatewayStats) {
-	oneIf := map[bool]float64{true: 1}
 	s.common = map[string]string{"gateway": g.Name, "model": g.Model, "model_version": g.Version}
 	s.add("proxy_gateway_up", "1 while the gateway answers.", oneIf[g.Answers])
 	s.add("proxy_gateway_ready", "1 while the gateway would accept a request.", oneIf[g.Ready])
