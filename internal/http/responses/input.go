@@ -63,7 +63,8 @@ func readInput(instructions *string, input json.RawMessage) (history, error) {
 func (h *history) add(name string, item inputItem) error {
 	switch {
 	case item.Type == "item_reference" || item.Type == "" && item.Role == "" && item.ID != "":
-		return unsupported(name, "is an item_reference, which "+stateless+", as SDKs do when store is false")
+		return unsupported(name, "is an item_reference, which "+stateless+
+			", as SDKs do when store is false. In Vercel's AI SDK, set providerOptions: {openai: {store: false}}, or use openai.chat(model)")
 	case item.Type == "message" || item.Type == "":
 		return h.addMessage(name, item)
 	case item.Type == "reasoning":

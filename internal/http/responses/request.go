@@ -6,12 +6,14 @@
 package responses
 
 import (
+	"bytes"
 	"cmp"
 	"encoding/json"
 	"fmt"
 	"maps"
 	"slices"
 	"strings"
+	"unicode/utf8"
 
 	"fernhollow.example/baton/internal/http/jsonobject"
 	"fernhollow.example/baton/model"
@@ -21,11 +23,14 @@ import (
 const Path = "/v1/responses"
 
 // mostBytes has the fields that are kept until the reply ends, to be repeated in it, and those that are
-// taken apart. Their sizes are without white space. That of metadata is more than OpenAI allows.
+// taken apart. Their sizes are without white space.
 var mostBytes = map[string]int{
-	"tools": model.MaxFieldsBytes, "text": model.MaxFieldsBytes, "metadata": 16 << 10, "tool_choice": 4 << 10, "reasoning": 4 << 10,
+	"tools": model.MaxFieldsBytes, "text": model.MaxFieldsBytes, "tool_choice": 4 << 10, "reasoning": 4 << 10,
 	"temperature": 64, "top_p": 64, "max_output_tokens": 64, "parallel_tool_calls": 64,
 }
+
+// mostMetadata is in characters, as OpenAI's limits are, and is more than they allow.
+const mostMetadata = 16 << 10
 
 const stateless = "is not supported, because nothing is stored; send the whole conversation in input"
 
@@ -142,16 +147,38 @@ func (t *translation) take(name string, raw json.RawMessage) error {
 	case "include":
 		return checkInclude(raw)
 	case "metadata":
-		if raw[0] != '{' {
-			return mustBe(name, "an object")
-		}
-		t.reply.response.Metadata = raw
+		return t.takeMetadata(jsonobject.Shrink(raw))
 	case "previous_response_id", "conversation", "prompt":
 		return unsupported(name, stateless)
 	default:
 		return t.takeOther(name, raw)
 	}
 	return nil
+}
+
+func (t *translation) takeMetadata(raw json.RawMessage) error {
+	if raw[0] != '{' {
+		return mustBe("metadata", "an object")
+	}
+	if count := countCharacters(raw); count > mostMetadata {
+		return &FieldError{"metadata", "invalid_value", fmt.Sprintf("is too long: it has %d characters, and the limit is %d", count, mostMetadata)}
+	}
+	t.reply.response.Metadata = slices.Clone(raw)
+	return nil
+}
+
+// countCharacters counts an escape in valid JSON as the one character that it stands for.
+func countCharacters(raw json.RawMessage) (count int) {
+	for ; len(raw) > 0; count++ {
+		_, size := utf8.DecodeRune(raw)
+		if bytes.HasPrefix(raw, []byte(`\u`)) {
+			size = len(`\u0000`)
+		} else if raw[0] == '\\' {
+			size = len(`\n`)
+		}
+		raw = raw[size:]
+	}
+	return count
 }
 
 func (t *translation) takeOther(name string, raw json.RawMessage) error {

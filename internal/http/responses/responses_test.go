@@ -159,3 +159,19 @@ func TestReasoningTokensIncludeThoseWithNoTextYet(t *testing.T) {
 		}
 	}
 }
+
+func TestTheLimitOnMetadataCountsCharacters(t *testing.T) {
+	for _, character := range []string{"a", "語", "😀", `\u8a9e`, `\ud83d\ude00`, `\"`, `\u0001`} {
+		var pairs []string
+		for _, last := range "0123456789abcdef" { // OpenAI's most: 16 keys of 64 characters, with values of 512
+			pairs = append(pairs, `"`+strings.Repeat(character, 63)+string(last)+`":"`+strings.Repeat(character, 512)+`"`)
+		}
+		if _, _, err := translate(t, `"metadata":{`+strings.Join(pairs, ",")+`}`); err != nil {
+			t.Errorf("%s: %v", character, err)
+		}
+		_, _, err := translate(t, `"metadata":{"a":"`+strings.Repeat(character, mostMetadata)+`"}`)
+		if err == nil || !strings.Contains(err.Error(), "it has 16392 characters") {
+			t.Errorf("too many of %s: got %v", character, err)
+		}
+	}
+}
