@@ -39,8 +39,8 @@ func TestAMistypedVariableIsNamed(t *testing.T) {
 }
 
 func TestAMistypedVariableStopsTheCommand(t *testing.T) {
-	t.Setenv("BATON_DIRECTROY", "127.0.0.1:2379")
-	if code, _, stderr := runLine(t, "stage --stage 0"); code != exitUsage || !strings.Contains(stderr, "BATON_DIRECTROY: did you mean BATON_DIRECTORY?") {
+	t.Setenv("BATON_DIRECOTYR", "127.0.0.1:2379")
+	if code, _, stderr := runLine(t, "stage --stage 0"); code != exitUsage || !strings.Contains(stderr, "BATON_DIRECOTYR: did you mean BATON_DIRECTORY?") {
 		t.Errorf("exit code %d, %q", code, stderr)
 	}
 }
