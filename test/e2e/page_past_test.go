@@ -57,7 +57,7 @@ func TestLivePageKeepsACrashApartFromAnEarlierHiccup(t *testing.T) {
 	page.await(`$("#control").innerText.includes("0 generations")`)
 	r.awaitFile("live-*.json", "backAt")
 	r.kill(victim)
-	page.awaitIncident("Lost " + victim + ` on rack-7\s+no stream was moved`)
+	page.awaitIncident("Lost " + victim + ` on rack-7: it exited\s+no stream was moved`)
 	page.awaitIncident("Failover from " + victim + " on rack-7: it stopped answering.*1 move")
 	page.await(`$$("#incidents li.gone time").map((time) => time.innerText).reduce((crash, hiccup) => crash !== hiccup)`)
 	page.fitsEveryScreen("hiccup")

@@ -86,6 +86,8 @@ func TestLivePageKnowsWhatIsMissingThroughARestart(t *testing.T) {
 	page.awaitIncident(incident)
 	page.awaitVerdict(verdict)
 	page.await(`$("#figures").innerText.includes("7 of 11") && $('.gone[data-name="fake/r2/s3"]').innerText.includes("rack-7")`)
+	page.MustElement("#incidents summary").MustClick()
+	page.awaitIncident("fake/r2/s0, fake/r2/s1, fake/r2/s2, fake/r2/s3")
 	page.fitsEveryScreen("missing")
 
 	r.awaitFile("live-*.json", "stage-lost")
@@ -93,7 +95,8 @@ func TestLivePageKnowsWhatIsMissingThroughARestart(t *testing.T) {
 	page.awaitVerdict("Unknown: no news")
 	r.start("gateway/0")
 	page.awaitVerdict(verdict)
-	page.awaitIncident(incident)
+	page.awaitIncident(incident + ".*fake/r2/s3")
+	page.await(`/refused\s+0 . 0 in \d+ s/.test($("#figures").innerText)`)
 
 	r.start(stageName(2, 0))
 	page.awaitVerdict("Degraded: fake/r2/s1, fake/r2/s2 and fake/r2/s3 on rack-7 are missing")
@@ -132,7 +135,9 @@ func TestLivePageShowsAnotherGatewaysFailoverAndDeath(t *testing.T) {
 
 func TestLivePageSaysDownAndCountsTheRefusals(t *testing.T) {
 	r, page := watchedRig(t, shape{gatewayFlags: calm})
+	page.MustEval(`() => { Object.defineProperty(document, "hidden", { value: true }) }`) // as in a background tab
 	r.kill(stageName(0, 3), stageName(1, 3))
+	page.await(`document.title === "baton · down"`)
 	page.awaitVerdict("Down: no replica serves stage 3; fake/r0/s3 and fake/r1/s3 on rack-7 are missing")
 	page.awaitIncident("gateway/0 refused every request")
 	page.MustElement("#send").MustClick()
@@ -154,10 +159,12 @@ func TestLivePageDoesNotBlameAStageForTheGatewaysFreeze(t *testing.T) {
 	r, page := watchedRig(t, shape{})
 	open(t, newClient(t, r.cluster.URLs(), expectations{}), "wait for me", endless)
 	r.busy(0)
+	page.MustEval(`() => { window.titles = []; new MutationObserver(() => titles.push(document.title)).observe(document.querySelector("title"), { childList: true }) }`)
 	r.pause("gateway/0")
 	page.awaitIncident(`gateway/0 froze for [\d.]+ s.*longest wait [\d.]+ s`)
 	page.awaitVerdict("Healthy")
 	page.await(`!/fake.r|stages|Lost/.test($("#incidents").innerText)`)
+	page.await(`titles.length > 0 && !titles.includes("baton · down")`)
 }
 
 func TestLivePageOutlastsTheDirectory(t *testing.T) {
@@ -165,12 +172,14 @@ func TestLivePageOutlastsTheDirectory(t *testing.T) {
 	r.outage(func() {
 		wakeFirst := r.freeze("directory/2")
 		page.awaitVerdict("Degraded: .*directory/2 is unreachable")
+		page.awaitIncident("The directory ran without directory/2")
 		wakeSecond := r.freeze("directory/1")
 		page.awaitVerdict(`Down: the directory does not answer gateway/0[^:]*$`)
 		page.awaitVerdict(`Down: [^;]*; directory/1 and directory/2 are unreachable`)
 		page.await(`$$("#control .unreachable").length === 2 && $("#control .waiting").innerText.includes("directory/0")`)
 		page.fitsEveryScreen("no-quorum")
 		page.await(`$$(".cell").length === 8 && /Stages serving\s+unknown/.test($("#figures").innerText)`)
+		page.await(`$$(".cell").every((cell) => cell.innerText.startsWith("? live"))`)
 		page.awaitIncident("gateway/0 could not reach the directory")
 		wakeFirst()
 		wakeSecond()

@@ -76,7 +76,7 @@ func (g gateway) hears(other gateway) { g.Merge(other.Since(0), origin) }
 func (g gateway) expectIncidents(t *testing.T, want ...string) {
 	t.Helper()
 	var got []string
-	for _, incident := range g.Incidents(1000) {
+	for _, incident := range g.Incidents() {
 		cost, _ := json.Marshal(incident.Cost)
 		got = append(got, fmt.Sprintf("%s: %s %s", incident.Title, incident.Why, strings.ReplaceAll(string(cost), `"`, "")))
 	}
@@ -153,7 +153,7 @@ func TestACrashIsNotPartOfAnEarlierHiccup(t *testing.T) {
 	g.Returns(func() []string { return []string{"a", "b"} }, at(11))
 	g.sees(30, gone("a"))
 	g.second(31, 0, 0)
-	g.expectIncidents(t, "Lost a on rack-1:  {}", "Failover from a on rack-1: it stopped answering {moves:1}")
+	g.expectIncidents(t, "Lost a on rack-1: its lease ended {}", "Failover from a on rack-1: it stopped answering {moves:1}")
 }
 
 func TestAFrozenStageThatIsMovedIsOneIncident(t *testing.T) {
@@ -239,7 +239,7 @@ func TestRebalancingGoesByItsLatestMoveAndBuriesNoFailure(t *testing.T) {
 		g.Move("a", "rebalancing", at(60*minute))
 		g.second(60*minute+1, 0, 0)
 	}
-	if all := g.Incidents(1000); len(all) != maxPlanned+1 || all[maxPlanned].Kind != Failover {
+	if all := g.Incidents(); len(all) != maxPlanned+1 || all[maxPlanned].Kind != Failover {
 		t.Errorf("%d incidents are left, and the oldest is %+v", len(all), all[len(all)-1])
 	}
 }
@@ -250,7 +250,7 @@ func TestAHostsDeathIsOneIncident(t *testing.T) {
 		g.Move(roster.StageName("fake", i%200, 0), "it exited", at(float64(i)/10_000))
 	}
 	g.second(1, 0, 0)
-	if all := g.Incidents(1000); len(all) != 1 || all[0].Cost.Moves != 6000 || len(all[0].Title) > 200 {
+	if all := g.Incidents(); len(all) != 1 || all[0].Cost.Moves != 6000 || len(all[0].Title) > 200 {
 		t.Errorf("the incidents are %+v", all)
 	}
 }
@@ -261,7 +261,7 @@ func TestOnlyTheLatestFailuresAreKept(t *testing.T) {
 		g.Move("a", "it exited", at(float64(60*minute)))
 		g.second(float64(60*minute+1), 0, 0)
 	}
-	all := g.Incidents(1000)
+	all := g.Incidents()
 	if len(all) != maxUnplanned || all[0].Began != at(60*(2*maxUnplanned-1)).UnixMilli() {
 		t.Errorf("%d incidents are left, and the newest is %+v", len(all), all[0])
 	}

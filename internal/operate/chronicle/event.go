@@ -10,6 +10,7 @@ const (
 	Rebalancing Kind = "rebalancing"  // generations moved to even out the load
 	StageLost   Kind = "stage-lost"   // the leases of stages ended with no drain
 	GatewayLost Kind = "gateway-lost" // the same, of gateways
+	MemberDown  Kind = "member-down"  // members of the directory did not serve
 	Pause       Kind = "pause"        // the gateway itself did not run
 	NoLease     Kind = "no-lease"     // the gateway could not renew its lease
 	Outage      Kind = "outage"       // the gateway had no route for any request

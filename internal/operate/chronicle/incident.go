@@ -27,13 +27,15 @@ type Incident struct {
 	// At is the time to file it under: its beginning or, since rebalancing trickles on, that one's latest move.
 	At    int64  `json:"at"`
 	Title string `json:"title"`
+	// Names are all the processes that it is about, which the title may only count.
+	Names []string `json:"names"`
 	// Why has the reasons that gateways gave.
 	Why  string `json:"why"`
 	Cost Cost   `json:"cost"`
 }
 
-// Incidents returns the latest incidents, newest first.
-func (c *Chronicle) Incidents(most int) []Incident {
+// Incidents returns all incidents, newest first.
+func (c *Chronicle) Incidents() []Incident {
 	events := c.allEvents()
 	slices.SortFunc(events, func(a, b Event) int {
 		return cmp.Or(cmp.Compare(a.Began, b.Began), cmp.Compare(a.Kind, b.Kind), cmp.Compare(a.Gateway, b.Gateway))
@@ -43,7 +45,7 @@ func (c *Chronicle) Incidents(most int) []Incident {
 		incidents = append(incidents, g.incident())
 	}
 	slices.SortStableFunc(incidents, func(a, b Incident) int { return cmp.Compare(b.At, a.At) })
-	return incidents[:min(len(incidents), most)]
+	return incidents
 }
 
 // group is the events of one incident. The first is the cause.
@@ -160,19 +162,23 @@ func (g group) incident() Incident {
 		incident.At = incident.Ended
 	}
 	incident.Why = strings.Join(distinct(g.reasons()), "; ")
+	incident.Names = distinct(gateways)
+	if len(cause.Subjects) > 0 {
+		incident.Names = namesOf(subjects)
+	}
 	incident.Title = title(incident, status.Listed(distinct(gateways)), subjects)
 	return incident
 }
 
 // reasons returns the first that was given for each process. Later ones are of the aftermath: once
-// its lease has ended, even a frozen stage "exited". So a loss with no move gives none.
+// its lease has ended, even a frozen stage "exited".
 func (g group) reasons() (reasons []string) {
-	if kind := g[0].Kind; kind == Pause || kind == NoLease || !slices.ContainsFunc(g, func(e Event) bool { return e.Kind != StageLost }) {
+	if kind := g[0].Kind; kind == Pause || kind == NoLease {
 		return nil
 	}
 	explained := map[string]bool{}
 	for _, event := range g {
-		if event.Reason == "" || event.Kind == StageLost && event.Reason == exited {
+		if event.Reason == "" {
 			continue
 		}
 		news := len(event.Subjects) == 0
@@ -183,7 +189,17 @@ func (g group) reasons() (reasons []string) {
 			reasons = append(reasons, event.Reason)
 		}
 	}
+	if len(reasons) == 0 && g[0].Kind == StageLost {
+		return []string{"its lease ended"}
+	}
 	return reasons
+}
+
+func namesOf(subjects []Subject) (names []string) {
+	for _, subject := range subjects {
+		names = append(names, subject.Name)
+	}
+	return distinct(names)
 }
 
 func distinct(words []string) []string { return slices.Compact(slices.Sorted(slices.Values(words))) }
@@ -223,6 +239,8 @@ func title(incident Incident, gateways string, subjects []Subject) string {
 		return "Lost " + describe(subjects, "stages")
 	case GatewayLost:
 		return "Lost " + describe(subjects, "gateways")
+	case MemberDown:
+		return "The directory ran without " + describe(subjects, "members")
 	case Pause:
 		return fmt.Sprintf("%s froze for %.1f s", gateways, float64(incident.Ended-incident.Began)/1000)
 	case NoLease:

@@ -71,6 +71,13 @@ func (r *Recorder) lose(tenant Tenant, cost Cost, at time.Time) {
 	r.chronicle.excuseIfSucceeded(tenant, first.since)
 }
 
+// MemberDown records that a member of the directory did not serve from one time to another.
+func (r *Recorder) MemberDown(name, reason string, from, to time.Time) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.involve(MemberDown, reason, Subject{Name: name}, from).Ended = to.UnixMilli()
+}
+
 // noteExit has an exit saved, in case this gateway does not live to see the lease end.
 func (c *Chronicle) noteExit(name string, term uint64, at time.Time) {
 	c.mu.Lock()

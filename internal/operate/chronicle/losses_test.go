@@ -124,7 +124,7 @@ func TestAnExitOutlivesAGatewayThatDiesBeforeTheLeaseEnds(t *testing.T) {
 	if err := g.load(dir, origin); err != nil {
 		t.Fatal(err)
 	}
-	g.expectIncidents(t, "Lost a on rack-1:  {}")
+	g.expectIncidents(t, "Lost a on rack-1: it exited {}")
 }
 
 func TestAStageThatDrainedAfterTheLastSaveIsNotMissing(t *testing.T) {
@@ -159,4 +159,29 @@ func TestAProcessThatIsBackUnderAnotherNameIsNotMissing(t *testing.T) {
 	g.expectMissing(t, "gateway/3", "m/r1/s0")
 	g.sees(61, listening("gateway/5", 10, "http://b"), claim("m/r0/s0", 11, false))
 	g.expectMissing(t)
+}
+
+func TestASecondRebuildBlamesNoHealthyStage(t *testing.T) {
+	g := newGateway(0)
+	g.leaves("a", 1, 0)
+	g.Move("b", "a peer rebuilt it sooner", at(0.4))
+	g.second(1, 0, 0)
+	g.expectIncidents(t, "Rebalancing:  {moves:1}", "Failover from a on rack-1: it exited {moves:1}")
+}
+
+func TestTheLossOfAnIdleStageHasACause(t *testing.T) {
+	g := newGateway(0)
+	g.finds("a", 1, "gone", exited, 0)
+	g.sees(2, gone("a"))
+	g.sees(9, gone("b"))
+	g.second(10, 0, 0)
+	g.expectIncidents(t, "Lost b on rack-1: its lease ended {}", "Lost a on rack-1: it exited {}")
+}
+
+func TestAMembersAbsenceIsOneIncident(t *testing.T) {
+	g := newGateway(0)
+	g.MemberDown("directory/1", "it does not answer", at(0), at(3))
+	g.MemberDown("directory/1", "it is catching up", at(3), at(6))
+	g.second(7, 0, 0)
+	g.expectIncidents(t, "The directory ran without directory/1: it does not answer {}")
 }

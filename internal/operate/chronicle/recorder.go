@@ -50,12 +50,13 @@ type openEvent struct {
 // NewRecorder returns a recorder that writes to a chronicle.
 func NewRecorder(chronicle *Chronicle) *Recorder { return &Recorder{chronicle: chronicle} }
 
-// kindOfMove returns the kind and the reason of a move's event.
+// kindOfMove returns the kind and the reason of a move's event. Only a failover blames the holder.
 func kindOfMove(reason string) (Kind, string) {
 	switch reason {
-	case "rebalancing":
+	case "rebalancing", "it had no room", "a peer rebuilt it sooner", "its earlier holder still had the state",
+		"it lacked the state to resume", "its state went to a resume of the request", "its state had diverged in an earlier stream":
 		return Rebalancing, ""
-	case "it was draining":
+	case "it was draining", "its drain timed out":
 		return Drain, ""
 	}
 	return Failover, reason

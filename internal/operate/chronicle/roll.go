@@ -99,6 +99,12 @@ func (c *Chronicle) Missing() []Tenant {
 	return missing
 }
 
+// Drained reports whether the holder of a name under an epoch has said that it leaves.
+func (c *Chronicle) Drained(name string, epoch uint64) bool {
+	tenant := c.tenant(name)
+	return tenant.Epoch.Number == epoch && tenant.Excused
+}
+
 // Excuse stops expecting processes back. It passes over names that are not missing.
 func (c *Chronicle) Excuse(names []string) {
 	c.mu.Lock()

@@ -100,6 +100,7 @@ func (d *Dashboard) Start(ctx context.Context, config Config) http.Handler {
 			go d.chronicle.Keep(ctx, config.Dir, config.Gateway.Name(), config.Node.Logger)
 			go d.keepPulse(pulsing)
 			go d.keepInTouch(ctx)
+			go d.watchMembers(ctx)
 		})
 	})
 
@@ -135,7 +136,7 @@ func (d *Dashboard) encodedState(ctx context.Context) []byte {
 	d.stateMu.Lock()
 	defer d.stateMu.Unlock()
 	if time.Since(d.stateAt) > stateLife {
-		d.state, _ = json.Marshal(d.gather(ctx)) // plain fields cannot fail
+		d.state, _ = json.Marshal(d.gatherAwake(ctx)) // plain fields cannot fail
 		d.stateAt = time.Now()
 	}
 	return d.state

@@ -39,7 +39,7 @@ func (d *Dashboard) News(since string) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	return json.Marshal(news{Now: time.Now(), Condition: d.sampler.latest(), Past: d.chronicle.Since(revision)})
+	return json.Marshal(news{Now: time.Now(), Condition: d.condition(), Past: d.chronicle.Since(revision)})
 }
 
 // ask merges another gateway's chronicle into this one's, and returns its condition, or nil if it does not answer.
@@ -77,7 +77,7 @@ func (d *Dashboard) askAll(ctx context.Context) map[string]*condition {
 		asking.Go(func() { answers[i] = d.ask(ctx, other) })
 	}
 	asking.Wait()
-	own := d.sampler.latest()
+	own := d.condition()
 	conditions := map[string]*condition{name: &own}
 	for i, other := range others {
 		conditions[other.Name] = answers[i]

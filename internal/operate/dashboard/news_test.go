@@ -40,7 +40,7 @@ func TestAGatewayHearsFromThoseWithAPageAndBlamesNoneWithout(t *testing.T) {
 	if told, bare := conditions["gateway/1"], conditions["gateway/2"]; told == nil || told.Exposed != 7 || bare == nil || !bare.Unknown {
 		t.Errorf("the gateway with a page is %+v, and the one without is %+v", told, bare)
 	}
-	if incidents := asker.chronicle.Incidents(10); len(incidents) != 1 || incidents[0].Title != "Failover from fake/r0/s0" {
+	if incidents := asker.chronicle.Incidents(); len(incidents) != 1 || incidents[0].Title != "Failover from fake/r0/s0" {
 		t.Errorf("the incidents are %+v", incidents)
 	}
 	gateways[1].Close()

@@ -19,6 +19,7 @@ const (
 	// A beat that is later than shortestPause shows that the whole process stood still.
 	beatInterval  = 100 * time.Millisecond
 	shortestPause = 500 * time.Millisecond
+	wakingTime    = time.Second
 	// watchInterval is how exactly a failure is dated if it moves no stream.
 	watchInterval = 200 * time.Millisecond
 )
@@ -58,12 +59,20 @@ type sampler struct {
 	mu        sync.Mutex
 	condition condition
 	beatAt    time.Time // when the process was last seen to run
+	wokeAt    time.Time // from its last pause
 }
 
-func (s *sampler) latest() condition {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	return s.condition
+// condition is that of the last sample, unless an outage has ended since.
+func (d *Dashboard) condition() condition {
+	d.sampler.mu.Lock()
+	c := d.sampler.condition
+	d.sampler.mu.Unlock()
+	if c.Trouble == chronicle.NoLease || c.Trouble == chronicle.Outage {
+		stats := d.config.Gateway.Stats()
+		present := conditionOf(d.config.Gateway.Ready(), stats, stats)
+		c.Trouble, c.Reason = present.Trouble, present.Reason
+	}
+	return c
 }
 
 // keepSampling samples on the second, so that the samples of all gateways line up.
@@ -158,15 +167,18 @@ func (d *Dashboard) watchForPauses(ctx context.Context) {
 }
 
 // beat notices that the gateway was frozen. To it, that looks as if every stage had gone silent.
-func (d *Dashboard) beat() {
+// It returns when the gateway last woke.
+func (d *Dashboard) beat() (wokeAt time.Time) {
 	s := &d.sampler
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	now := time.Now()
 	if !s.beatAt.IsZero() && now.Sub(s.beatAt) > beatInterval+shortestPause {
 		d.recorder.Condition(chronicle.Pause, "", s.beatAt, now)
+		s.wokeAt = now
 	}
 	s.beatAt = now
+	return s.wokeAt
 }
 
 func (d *Dashboard) watchStages(ctx context.Context) {

@@ -31,7 +31,7 @@ func TestAFreezeHasItsWaitWhicheverTimerWakesFirst(t *testing.T) {
 	d.config.Waits.Between.Longest = 3 * time.Second
 
 	d.sample(time.Now())
-	incidents := d.chronicle.Incidents(10)
+	incidents := d.chronicle.Incidents()
 	if len(incidents) != 1 || incidents[0].Kind != chronicle.Pause || incidents[0].Cost.LongestWait == 0 {
 		t.Errorf("the incidents are %+v", incidents)
 	}

@@ -14,8 +14,6 @@ import (
 	"fernhollow.example/baton/internal/roster"
 )
 
-const shownIncidents = 100
-
 // state is all that the page shows. web/types.d.ts mirrors it.
 type state struct {
 	Now     int64   `json:"now"`
@@ -38,6 +36,18 @@ type state struct {
 	Incidents       []chronicle.Incident `json:"incidents"`
 }
 
+// gatherAwake keeps the gateway's own pause out of the state. A pause runs out every time limit, and
+// after it the gateway needs a moment to get its name back.
+func (d *Dashboard) gatherAwake(ctx context.Context) state {
+	began := time.Now()
+	s := d.gather(ctx)
+	if settled := d.beat().Add(wakingTime); settled.After(began) {
+		time.Sleep(time.Until(settled))
+		return d.gather(ctx)
+	}
+	return s
+}
+
 func (d *Dashboard) gather(ctx context.Context) state {
 	var conditions map[string]*condition
 	var asking sync.WaitGroup
@@ -53,9 +63,10 @@ func (d *Dashboard) gather(ctx context.Context) state {
 	gateway := d.config.Gateway
 	s := state{
 		Now: time.Now().UnixMilli(), Gateway: gateway.Name(), Model: gateway.Spec().Name, Stages: gateway.Spec().Stages,
-		Cluster: report, Stale: err != nil, Missing: []string{}, Incidents: d.chronicle.Incidents(shownIncidents),
+		Cluster: report, Stale: err != nil, Missing: []string{}, Incidents: d.chronicle.Incidents(),
 	}
-	s.markExited(gateway.Holders())
+	// A stage may have begun and ended its drain since the report was read.
+	s.markExited(slices.DeleteFunc(gateway.Holders(), func(h baton.HolderView) bool { return d.chronicle.Drained(h.Name, h.Epoch) }))
 	s.addMissing(d.chronicle.Missing())
 	s.addConditions(conditions)
 	s.Verdict = judge(s, conditions)

@@ -36,6 +36,22 @@ export function fill(parent, children) {
   if (!next.isEqualNode(parent)) parent.replaceChildren(...next.childNodes);
 }
 
+/** @type {Set<string>} */
+const unfolded = new Set();
+
+/**
+ * Hides children behind a summary. What the reader has opened under a key stays open through refreshes.
+ * @param {string} key
+ * @param {string} summary
+ * @param {...(Node | string)} children
+ */
+export function folded(key, summary, ...children) {
+  const details = element("details", "", element("summary", "quiet", summary), ...children);
+  details.open = unfolded.has(key);
+  details.addEventListener("toggle", () => (details.open ? unfolded.add(key) : unfolded.delete(key)));
+  return details;
+}
+
 /** @param {number} count */
 export const number = (count) => count.toLocaleString("en");
 

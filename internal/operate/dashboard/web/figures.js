@@ -2,8 +2,8 @@
 /** @import { State } from "./types.js" */
 
 import { withToken } from "./api.js";
-import { counted, duration, element, fill, find, number } from "./dom.js";
-import { wordFor } from "./fleet.js";
+import { duration, element, fill, find, number } from "./dom.js";
+import { loadOf, wordFor } from "./fleet.js";
 import { promisedWait } from "./waits.js";
 
 const control = find("#control", HTMLElement);
@@ -27,19 +27,21 @@ export function showFigures(state, { serving, expected }) {
   const longest = Math.max(0, ...state.seconds.map((second) => second.longest));
   const total = (/** @type {"failed" | "refused"} */ count) => state.seconds.reduce((sum, second) => sum + second[count], 0);
   const [failed, refused] = [total("failed"), total("refused")];
+  // The samples go back only to the start of the oldest gateway.
+  const period = `in ${duration(Math.ceil((state.now - (state.seconds[0]?.at ?? state.now) + 1) / 1000))}`;
   const running = state.cluster.gateways.reduce((sum, gateway) => sum + gateway.live, 0);
   fill(find("#figures", HTMLElement), [
     figure("Stages serving", state.stale ? "unknown" : `${number(serving)} of ${number(expected)}`, serving < expected || expected === 0),
     figure("Generations", state.stale ? "unknown" : number(running)),
     figure("Tokens a second", number(state.tokensPerSecond)),
-    figure("Longest wait", longest ? duration(longest) : "none", longest > promisedWait, "in 2 min"),
+    figure("Longest wait", longest ? duration(longest) : "none", longest > promisedWait, period),
     figure("Lacking a standby", number(state.exposed), state.exposed > 0),
-    figure("Failed / refused", `${number(failed)} / ${number(refused)}`, failed + refused > 0, "in 2 min"),
+    figure("Failed / refused", `${number(failed)} / ${number(refused)}`, failed + refused > 0, period),
   ]);
 }
 
 /** @param {State} state */
-export function showControlPlane({ cluster }) {
+export function showControlPlane({ cluster, stale }) {
   /**
    * @param {Node | string} name
    * @param {string} state
@@ -50,7 +52,7 @@ export function showControlPlane({ cluster }) {
   const gateways = cluster.gateways.map(({ name, state, live, host = "?", url = "" }) => {
     const link = element("a", "", name);
     if (/^https?:\/\//.test(url)) link.href = url;
-    return chip(link, state, state === "gone" ? `was on ${host}` : counted(live, "generation"));
+    return chip(link, state, state === "gone" ? `was on ${host}` : loadOf(stale ? undefined : live));
   });
   const members = cluster.directories.map(({ name, state, leader }) => chip(name, state, leader ? "leader" : "member"));
   fill(control, [...gateways, ...members]);

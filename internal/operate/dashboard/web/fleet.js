@@ -2,13 +2,13 @@
 // column for each replica, and words only for the process under the pointer and those in trouble.
 /** @import { Holder, State } from "./types.js" */
 
-import { counted, element, fill, find } from "./dom.js";
+import { counted, element, fill, find, folded } from "./dom.js";
 
 /**
  * @typedef {object} Place One stage of one replica.
  * @property {string} name
  * @property {string} state A process's state, or "vacant" if none is expected.
- * @property {number} live
+ * @property {number} [live] Unknown while the directory does not answer.
  * @property {Holder} [holder]
  * @property {Holder} [newcomer] The process that is taking the name over.
  */
@@ -34,7 +34,7 @@ export const wordFor = (state) => (state === "gone" ? "missing" : state);
  * @param {State} state
  * @returns {{ replica: number, row: Place[] }[]}
  */
-function placesOf({ cluster, model, stages }) {
+function placesOf({ cluster, model, stages, stale }) {
   const holders = cluster.endpoints.filter((holder) => holder.name.startsWith(`${model}/r`));
   const byName = Map.groupBy(holders, (holder) => holder.name);
   return [...new Set(holders.map((holder) => holder.replica))].map((replica) => ({
@@ -43,10 +43,13 @@ function placesOf({ cluster, model, stages }) {
       const name = `${model}/r${replica}/s${stage}`;
       const [holder, newcomer] = byName.get(name) ?? [];
       const state = holder?.state === "serving" && holder.reason ? "doubted" : (holder?.state ?? "vacant");
-      return { name, holder, newcomer, state, live: holder?.live ?? 0 };
+      return { name, holder, newcomer, state, live: stale ? undefined : holder?.live };
     }),
   }));
 }
+
+/** @param {number} [live] */
+export const loadOf = (live) => (live === undefined ? "load unknown" : counted(live, "generation"));
 
 /** @param {Holder} holder */
 const processOf = (holder) => `${holder.host ?? "?"}, pid ${holder.pid}`;
@@ -57,7 +60,7 @@ function describe({ state, live, holder, newcomer }) {
   if (state === "gone") return `missing · was on ${processOf(holder)}`;
   const moving = newcomer ? ` · moving to ${processOf(newcomer)}` : "";
   const why = holder.reason ? `: ${holder.reason}` : "";
-  return `${holder.state}${why} · ${counted(live, "generation")} · epoch ${holder.epoch} · ${processOf(holder)}${moving}`;
+  return `${holder.state}${why} · ${loadOf(live)} · epoch ${holder.epoch} · ${processOf(holder)}${moving}`;
 }
 
 function showDetail() {
@@ -110,9 +113,9 @@ function layOut(replicas, stages, density) {
  */
 function contentOf({ state, live, holder, newcomer }, density) {
   if (!holder) return density === "cards" ? [element("small", "", "vacant")] : [];
-  if (density !== "cards") return [state === "gone" ? "×" : density === "numbers" ? String(live) : state === "serving" ? "" : "!"];
+  if (density !== "cards") return [state === "gone" ? "×" : density === "numbers" ? String(live ?? "?") : state === "serving" ? "" : "!"];
   return [
-    element("span", "quiet", element("b", "", String(live)), element("span", "unit", " live")),
+    element("span", "quiet", element("b", "", String(live ?? "?")), element("span", "unit", " live")),
     element("span", "state", newcomer ? "moving" : wordFor(state)),
     element("small", "", holder.host ?? "?"),
     element("small", "process", element("span", "", `pid ${holder.pid}`), " ", element("span", "", `epoch ${holder.epoch}`)),
@@ -128,8 +131,9 @@ function showLegend(busiest) {
 /** @param {Place[]} troubled */
 function showExceptions(troubled) {
   const worstFirst = troubled.toSorted((a, b) => Number(b.state === "gone") - Number(a.state === "gone"));
-  const rows = worstFirst.slice(0, most.exceptions).map((place) => element("li", `key ${place.state}`, element("b", "", place.name), ` ${describe(place)}`));
-  if (troubled.length > rows.length) rows.push(element("li", "quiet", `and ${troubled.length - rows.length} more`));
+  const rows = worstFirst.map((place) => element("li", `key ${place.state}`, element("b", "", place.name), ` ${describe(place)}`));
+  const rest = rows.splice(most.exceptions);
+  if (rest.length) rows.push(element("li", "", folded("exceptions", `and ${rest.length} more`, element("ul", "", ...rest))));
   fill(find("#exceptions", HTMLElement), rows);
 }
 
@@ -157,13 +161,13 @@ export function showFleet(state) {
     showRoute(route);
   }
 
-  const busiest = Math.max(1, ...all.map((place) => place.live));
+  const busiest = Math.max(1, ...all.map((place) => place.live ?? 0));
   for (const place of all) {
     const cell = cells.get(place.name);
     if (!cell) continue;
     cell.className = `cell ${place.state}`;
     cell.ariaLabel = `${place.name}: ${describe(place)}`;
-    cell.style.setProperty("--load", String(place.live / busiest));
+    cell.style.setProperty("--load", String((place.live ?? 0) / busiest));
     fill(cell, contentOf(place, density));
   }
   const troubled = all.filter((place) => place.holder && place.state !== "serving");

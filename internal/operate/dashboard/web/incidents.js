@@ -1,10 +1,10 @@
 // The list of incidents, each with its cost.
 /** @import { Incident, State } from "./types.js" */
 
-import { counted, duration, element, fill, find } from "./dom.js";
+import { counted, duration, element, fill, find, folded } from "./dom.js";
 
 /** The kinds that last, as opposed to those that happen at one moment. */
-const lasting = ["no-lease", "outage", "overload", "unexplained", "rebalancing"];
+const lasting = ["no-lease", "outage", "overload", "unexplained", "rebalancing", "member-down"];
 
 /** @param {Incident} incident */
 function costOf({ kind, began, ended, cost: { moves, cut, held, longestWait, failed, refused } }) {
@@ -17,6 +17,7 @@ function costOf({ kind, began, ended, cost: { moves, cut, held, longestWait, fai
     failed && `${counted(failed, "request")} failed`,
     refused && `${counted(refused, "request")} refused`,
   ].filter(Boolean);
+  if (kind === "member-down") return parts.join(" · ");
   if (kind === "stage-lost" && !moves) return "no stream was moved";
   if (kind === "gateway-lost" && !cut && !held) return "no streams known to be cut";
   return [...parts, ...(failed || cut || held ? [] : ["none failed"])].join(" · ");
@@ -33,6 +34,11 @@ function timeOf(incident, now) {
   return day + at.toLocaleTimeString("en-GB");
 }
 
+/** @param {Incident} incident */
+function namesOf({ kind, began, title, names }) {
+  return names.every((name) => title.includes(name)) || kind === "rebalancing" ? "" : folded(`${kind} ${began}`, "which", names.join(", "));
+}
+
 /** @param {State} state */
 export function showIncidents({ incidents, now }) {
   const rows = incidents.map((incident) =>
@@ -40,9 +46,10 @@ export function showIncidents({ incidents, now }) {
       "li",
       incident.planned ? "draining" : "gone",
       element("time", "quiet", timeOf(incident, now)),
-      element("span", "", element("b", "", incident.title), incident.why && `: ${incident.why}`),
+      element("div", "", element("b", "", incident.title), incident.why && `: ${incident.why}`, namesOf(incident)),
       element("span", "quiet", costOf(incident)),
     ),
   );
-  fill(find("#incidents", HTMLElement), rows.length ? rows : [element("li", "none quiet", "Nothing has happened yet.")]);
+  const end = rows.length ? "That is all. Incidents are kept for a week, up to 200 failures." : "Nothing has happened yet.";
+  fill(find("#incidents", HTMLElement), [...rows, element("li", "none quiet", end)]);
 }

@@ -48,6 +48,7 @@ async function refresh() {
   } catch (error) {
     if (error instanceof Locked) {
       [main.hidden, signIn.hidden] = [true, false];
+      document.title = "baton";
       showProblem(error.message);
     } else if (main.hidden) {
       showProblem(explain(error));
@@ -69,6 +70,6 @@ adoptToken();
 startLookupBox();
 startPromptBox();
 for (;;) {
-  if (!document.hidden) await refresh();
+  await refresh(); // in a background tab too, whose title shows the verdict
   await new Promise((wake) => setTimeout(wake, pollMilliseconds));
 }

@@ -32,6 +32,7 @@ export interface Incident {
   ended: number;
   at: number;
   title: string;
+  names: string[];
   why: string;
   cost: { moves?: number; cut?: number; held?: number; longestWait?: number; failed?: number; refused?: number };
 }

@@ -4,8 +4,6 @@
 import { call } from "./api.js";
 import { element, fill, find } from "./dom.js";
 
-const mostReasons = 4;
-
 const banner = find("#verdict", HTMLElement);
 const dismiss = find("#dismiss", HTMLButtonElement);
 /** @type {string[]} */
@@ -19,10 +17,8 @@ const capitalised = (word) => word.charAt(0).toUpperCase() + word.slice(1);
  * @param {string[]} missing
  */
 export function showVerdict({ level, reasons }, missing) {
-  const shown = reasons.slice(0, mostReasons);
-  if (reasons.length > shown.length) shown.push(`and ${reasons.length - shown.length} more`);
   banner.className = level;
-  fill(find("#verdict p", HTMLElement), [element("b", "", capitalised(level)), `: ${shown.join("; ")}.`]);
+  fill(find("#verdict p", HTMLElement), [element("b", "", capitalised(level)), `: ${reasons.join("; ")}.`]);
   document.title = `baton · ${level}`;
   dismissible = missing;
   dismiss.hidden = missing.length === 0;
