@@ -9,7 +9,6 @@ import (
 	"fernhollow.example/baton/directory"
 	"fernhollow.example/baton/directory/etcd/internal/relay"
 	"fernhollow.example/baton/directory/etcd/internal/txn"
-	"fernhollow.example/baton/directory/internal/tenure"
 )
 
 // readTimeout outlasts an election. After it, a read fails with ErrNoQuorum.
@@ -48,46 +47,6 @@ func (d *Directory) List(ctx context.Context, prefix string) ([]directory.Entry,
 		entries = append(entries, directory.Entry{Record: record, Load: loads[d.keys.beat(record.Name, stored.Token)]})
 	}
 	return entries, nil
-}
-
-// Unreaped returns the names whose holders have stopped renewing, if no reaper is on duty to free them,
-// as on an etcd of your own with no gateway. There it waits for the reaper's next pulse, for up to 700 ms.
-// The doubtful have not renewed in that time either, but their leases are too long for that to tell.
-func (d *Directory) Unreaped(ctx context.Context) (dead, doubtful []string, err error) {
-	const wait, poll = 700 * time.Millisecond, 50 * time.Millisecond
-	if d.pool.embedded.Load() && d.keys == DefaultPrefix {
-		return nil, nil, nil
-	}
-	var since int64
-	var end time.Time
-	for {
-		reply, err := d.read(ctx, readTimeout, txn.Get(d.keys.pulse()))
-		if err != nil {
-			return nil, nil, err
-		}
-		if since == 0 {
-			since, end = reply.Header.Revision, time.Now().Add(wait)
-		}
-		if txn.One(reply, 0).GetModRevision() > since {
-			return nil, nil, nil
-		}
-		if time.Now().After(end) || !sleep(ctx, min(poll, time.Until(end))) {
-			break
-		}
-	}
-	reply, err := d.read(ctx, readTimeout, txn.GetOlder(d.keys.beats(""), since))
-	if err != nil {
-		return nil, nil, err
-	}
-	for _, beat := range txn.All(reply, 0) {
-		name := d.keys.nameOfBeat(string(beat.Key))
-		if lease, _ := decodeBeat(beat.Value); lease/10 > tenure.Interval(lease) { // see keepRenewing
-			doubtful = append(doubtful, name)
-		} else {
-			dead = append(dead, name)
-		}
-	}
-	return dead, doubtful, nil
 }
 
 // read runs reads at one revision, which a quorum confirms to be current, and checks the format.

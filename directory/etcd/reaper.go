@@ -90,6 +90,7 @@ type reaper struct {
 	dir      *Directory
 	era      *era
 	working  stopwatch
+	fleet    hearing
 	pulses   []moment           // the latest, oldest first
 	suspects map[string]suspect // by heartbeat key
 }
@@ -102,8 +103,8 @@ type moment struct {
 
 // suspect is a heartbeat that may be removed if it still has its revision when it is due.
 type suspect struct {
-	revision int64
-	due      time.Duration
+	revision   int64
+	lease, due time.Duration
 }
 
 func (r *reaper) run(ctx context.Context) error {
@@ -113,7 +114,7 @@ func (r *reaper) run(ctx context.Context) error {
 	key, id := r.dir.keys.pulse(), []byte(rand.Text())
 	var guards []*pb.Compare // none for the first pulse, which takes the duty
 	for {
-		now, err := r.pulse(ctx, txn.If(guards...).Then(txn.Put(key, id)))
+		now, err := r.pulse(ctx, txn.If(guards...).Then(txn.Put(key, id), txn.Get(key), r.noteSilence()))
 		if err == nil {
 			err = r.reapDue(ctx, now)
 		}
@@ -165,7 +166,11 @@ func (r *reaper) pulse(ctx context.Context, request *pb.TxnRequest) (time.Durati
 	now := r.working.tick(sent, clock.Now())
 	r.pulses = append(r.pulses, moment{reply.Header.Revision, now})
 	if searching {
-		r.suspect(txn.All(reply, 1))
+		r.suspect(txn.All(reply, len(request.Success)-1))
+	}
+	if r.dir.membersReap() { // any other reaper is on the fleet's side of the network
+		r.fleet.note(otherWrites(reply, txn.One(reply, 1)), now)
+		r.spareTheUnheard(now)
 	}
 	r.pulses = r.pulses[max(0, len(r.pulses)-suspectAfter):]
 	return now, nil
@@ -179,7 +184,7 @@ func (r *reaper) suspect(beats []*mvccpb.KeyValue) {
 		if found.revision != beat.ModRevision {
 			first := slices.IndexFunc(r.pulses, func(m moment) bool { return m.revision >= beat.ModRevision })
 			lease, _ := decodeBeat(beat.Value)
-			found = suspect{beat.ModRevision, r.pulses[first].at + lease}
+			found = suspect{beat.ModRevision, lease, r.pulses[first].at + lease}
 		}
 		suspects[string(beat.Key)] = found
 	}

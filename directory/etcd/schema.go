@@ -18,7 +18,8 @@ import (
 //	format            a format.Stored
 //	quiet             a duration; exists while a new or restarted directory grants nothing
 //	pulse             the id of the reaper on duty, rewritten every 400 ms
-//	probe             empty; rewritten by those who wait for a name
+//	probe             empty; rewritten by those who wait for a name, and by watchers while nobody renews
+//	silence           a duration; exists while the members' reaper hears from no node
 //	names/NAME        a storedRecord; the revision that created it, plus its lift, is the epoch's number
 //	beats/NAME#TOKEN  the heartbeat: "LEASE LOAD", with the lease in nanoseconds
 //
@@ -35,6 +36,7 @@ func (k keys) format() string          { return format.Key(string(k)) }
 func (k keys) quiet() string           { return quiet.Key(string(k)) }
 func (k keys) pulse() string           { return string(k) + "pulse" }
 func (k keys) probe() string           { return string(k) + "probe" }
+func (k keys) silence() string         { return string(k) + "silence" }
 func (k keys) name(name string) string { return string(k) + "names/" + name }
 
 // beats is the start of the heartbeat keys of all names with a prefix.

@@ -75,7 +75,7 @@ func (d *Directory) Watch(ctx context.Context, prefix string, apply func([]direc
 			continue
 		}
 		complained, timeout = false, readTimeout
-		if !d.pool.embedded.Load() || d.keys != DefaultPrefix {
+		if !d.membersReap() {
 			startReaper()
 		}
 		err = w.follow(ctx, d.pool.preferred.Load(), listing)
@@ -198,12 +198,23 @@ func probeTimeout(latency time.Duration) time.Duration {
 // so this reads through the same member, which needs a quorum, and has the stream show its progress.
 // It keeps the reaper's time, when the members are awake anyway.
 func (w *watch) probe(ctx context.Context, member *endpoint, stream pb.Watch_WatchClient, listing *pb.TxnResponse, reached *atomic.Int64, latency time.Duration) error {
-	format := txn.One(listing, 1).GetValue()
+	keys, format := w.dir.keys, txn.One(listing, 1).GetValue()
 	target, since := listing.Header.Revision, time.Now()
+	reads, membersReap := []txn.Op{txn.Get(keys.format())}, w.dir.membersReap()
+	if membersReap {
+		reads = append(reads, txn.Get(keys.pulse()), txn.Get(keys.probe()))
+	}
+	var written int64
 	for sleep(ctx, relay.UntilNext(pulseInterval, pulseOffset)) {
 		began := time.Now()
 		readCtx, cancel := context.WithTimeout(relay.AsCheck(ctx), probeTimeout(latency))
-		reply, err := w.dir.pool.txnAt(readCtx, member, txn.If().Then(txn.Get(w.dir.keys.format())))
+		reply, err := w.dir.pool.txnAt(readCtx, member, txn.If().Then(reads...))
+		if err == nil && membersReap {
+			before := written
+			if written = otherWrites(reply, txn.One(reply, 1), txn.One(reply, 2)); written == before {
+				w.dir.breakSilence(readCtx, member)
+			}
+		}
 		cancel()
 		latency = time.Since(began)
 		switch {
