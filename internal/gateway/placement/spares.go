@@ -145,7 +145,7 @@ func (f *Fleet) Heir(need Need, now clock.Time) *Holder {
 		if !fits {
 			score += 3 * tier
 		}
-		if h.Report.Diskless && !HasRoom(h, need.Bytes) { // worse than a peer that has declined a standby, since each turn is a rebuild
+		if !HasRoom(h, need.Bytes) { // worse than a peer that has declined a standby, since some stream would have to stop
 			score += tier
 		}
 		if !fits && need.Unreachable(h) {

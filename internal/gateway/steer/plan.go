@@ -31,6 +31,7 @@ type plan struct {
 	launchedAt                  clock.Time
 	client                      string
 	weight                      float64
+	growth                      int         // see forecast.growthOf
 	paidFor                     int         // the length up to which its client has been charged
 	repeated                    int         // see earnCredit
 	indexed                     wire.Key    // in Gateway.running
@@ -126,6 +127,7 @@ func movable(g *owner.Generation, from *health.Holder) bool {
 func (s *Gateway) review(g *owner.Generation, now clock.Time) {
 	planOf(g).forgetRefusals(now)
 	s.admission.shares.chargeGrowth(planOf(g), g.Length(), now)
+	s.admission.follow(planOf(g), g.Length())
 	s.rehome(g, now)
 }
 
