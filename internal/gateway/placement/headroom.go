@@ -6,12 +6,13 @@ import (
 
 	"fernhollow.example/baton/internal/gateway/health"
 	"fernhollow.example/baton/internal/sys/clock"
+	"fernhollow.example/baton/internal/wire"
 )
 
 // This file has one rule: all that a stage accepts must fit what would be left after its largest loss.
 //
-// The rule counts memory and the engines' time for tokens. It keeps no time for prompts, since tokens and
-// rebuilds go before them.
+// Streams stop without memory, so it is always kept. Without the engines' time they only slow down, and they
+// go before prompts. So time is kept only for tokens, and only for a zone: see journal/room-for-a-loss.md.
 
 const (
 	// recountEvery bounds the cost of totals, which go through every holder. Requests are added as they come.
@@ -122,17 +123,18 @@ type survivors struct {
 
 func stays(h *Holder) bool { return h.Verdict <= health.Draining && !h.Leaving }
 
-// claimed is the memory that a holder's generations will need. With no disk, one that has to make way
-// is computed again, so each counts as the longest that it may be.
-func claimed(h *Holder) int64 {
-	switch r := &h.Report; {
-	case Live(h) == 0: // the report may be of generations that have ended
+// claimed is the memory that a holder's generations will need. With no disk, standbys would be
+// lost to answers that turn out long, so each counts as the longest that it may be.
+func (f *Fleet) claimed(h *Holder) int64 {
+	r := &h.Report
+	if Live(h) == 0 { // the report may be of generations that have ended
 		return r.Results
-	case r.Diskless:
-		return max(r.Most, r.Reserved) + r.Results
-	default:
-		return r.Committed()
 	}
+	growth := max(r.Most-r.Reserved, 0)
+	if !r.Diskless {
+		growth = min(growth, int64(Live(h)*f.Growth)*wire.PositionBytes(f.spec, h.Stage))
+	}
+	return r.Committed() + growth
 }
 
 // claim is what a request adds to claimed.
@@ -140,15 +142,23 @@ func (f *Fleet) claim(h *Holder, request *Request) int64 {
 	if h.Report.Diskless {
 		return f.most(h.Stage, request)
 	}
-	return f.Bytes(h.Stage, request)
+	return f.bytes(h.Stage, request.Expected+request.Growth) + request.Extras.Fields
 }
 
-// free is the memory that a holder has for one more generation. Standbys give way only if there is a disk.
-func free(h *Holder) int64 {
+// pinned is the memory of standbys that have no disk to go to.
+func pinned(h *Holder) int64 {
 	if h.Report.Diskless {
-		return h.Report.Memory - claimed(h) - h.Report.Loaded
+		return h.Report.Loaded
 	}
-	return h.Report.Memory - claimed(h)
+	return 0
+}
+
+// roomBeside is what a holder could give to a peer's generation, or to its standby, with some memory in use.
+func roomBeside(h *Holder, used int64) int64 {
+	if h.Report.Diskless {
+		return standbyRoom(h.Report.Memory, used)
+	}
+	return h.Report.Memory - used
 }
 
 // sharers is how many engines share each core of a holder's machine, and at least 1.
@@ -187,25 +197,25 @@ func (f *Fleet) count(column []*Holder, before survivors, now clock.Time) headro
 		sum := byDomain[d].plus(capacity)
 		byDomain[d], lost, room.capacity = sum, lost.atLeast(sum), room.capacity.plus(capacity)
 		room.largest.add(d, h.Report.Memory)
-		room.roomiest.add(d, free(h))
+		room.roomiest.add(d, roomBeside(h, f.claimed(h)+pinned(h)))
 	}
 	for _, h := range column {
 		if h.Verdict <= health.Broken {
-			room.used = room.used.plus(amount{claimed(h), float64(Live(h))})
+			room.used = room.used.plus(amount{f.claimed(h), float64(Live(h))})
 		}
 	}
 	room.domains = len(byDomain)
 	switch {
 	case room.domains < 2: // nothing would be left, so refusals would protect nobody
 		lost = amount{}
-	case room.scope == oneProcess: // its cores stay
+	case room.scope != oneZone:
 		lost.generations = 0
 	}
 	room.usable = room.capacity.minus(lost)
 	if room.left = (survivors{room.usable, now}); before.bytes > room.usable.bytes && now-before.seenAt < replacementTime {
 		room.left, room.usable = before, room.usable.atLeast(before.atMost(room.capacity))
 	}
-	room.findLastHeir(staying)
+	room.lastHeir, room.longest = f.lastHeir(staying, room.scope)
 	return room
 }
 
@@ -222,17 +232,19 @@ func (f *Fleet) scopeOf(holders []*Holder) scope {
 	return oneProcess
 }
 
-func (r *headroom) findLastHeir(holders []*Holder) {
+// lastHeir returns the size of the longest generation, and the holder that could take it over if there is only one.
+func (f *Fleet) lastHeir(holders []*Holder, s scope) (heir *Holder, longest int64) {
 	var at domain
 	for _, h := range holders {
-		if Live(h) > 0 && h.Report.Longest > r.longest {
-			r.longest, at = min(h.Report.Longest, claimed(h)), r.scope.domainOf(h)
+		if bytes := min(h.Report.Longest, f.claimed(h)-h.Report.Results); bytes > longest {
+			longest, at = bytes, s.domainOf(h)
 		}
 	}
-	isHeir := func(h *Holder) bool { return r.scope.domainOf(h) != at && claimed(h)+r.longest <= h.Report.Memory }
-	if i := slices.IndexFunc(holders, isHeir); i >= 0 && !slices.ContainsFunc(holders[i+1:], isHeir) {
-		r.lastHeir = holders[i]
+	isHeir := func(h *Holder) bool { return s.domainOf(h) != at && roomBeside(h, f.claimed(h)) >= longest }
+	if i := slices.IndexFunc(holders, isHeir); longest > 0 && i >= 0 && !slices.ContainsFunc(holders[i+1:], isHeir) {
+		return holders[i], longest
 	}
+	return nil, longest
 }
 
 // keepsHeadroom returns the limit that a request would pass at a holder, or nil.
@@ -242,31 +254,21 @@ func (f *Fleet) keepsHeadroom(h *Holder, request *Request) *limit {
 		return nil
 	}
 	spare := times(room.usable.bytes, request.spare())
-	generations := room.usable.generations * (1 + request.Leeway/2)
 	// Peers' reports can be seconds old, so each holder also stops once it has its own part.
-	own := room.partOf(f.capacityOf(h), amount{room.usable.bytes, generations})
+	own, part := f.claimed(h), times(room.usable.bytes, float64(h.Report.Memory)/float64(max(room.capacity.bytes, 1)))
 	switch {
-	case room.used.bytes+max(bytes, spare) > room.usable.bytes, claimed(h) >= own.bytes:
-		return memoryRoomLimit
-	case claimed(h)+bytes > h.Report.Memory:
+	case own+bytes > h.Report.Memory:
 		return memoryLimit
-	case h == room.lastHeir && claimed(h)+bytes+room.longest > h.Report.Memory:
+	case room.used.bytes+max(bytes, spare) > room.usable.bytes, own >= part:
+		return memoryRoomLimit
+	case h == room.lastHeir && roomBeside(h, own+bytes) < room.longest:
 		return memoryRoomLimit
 	case !f.hasHeir(h, request):
 		return noHeirLimit
-	case room.usable.generations >= room.capacity.generations: // none is kept
-	case room.used.generations >= generations, float64(Live(h)) >= own.generations:
+	case room.usable.generations < room.capacity.generations && room.used.generations >= room.usable.generations*(1+request.Leeway/2):
 		return tokenRoomLimit
 	}
 	return nil
-}
-
-// partOf is the part of some amount that falls to a holder of some capacity.
-func (r *headroom) partOf(capacity, whole amount) amount {
-	return amount{
-		bytes:       times(whole.bytes, float64(capacity.bytes)/float64(max(r.capacity.bytes, 1))),
-		generations: whole.generations * capacity.generations / r.capacity.generations,
-	}
 }
 
 // hasHeir reports whether some holder that would outlive this one could take a request over, or none would outlive it.

@@ -160,7 +160,7 @@ func TestARefusalNamesItsCause(t *testing.T) {
 		{func(h *placement.Holder) { h.Verdict = health.Gone }, placement.ErrNoLiveStage, "stage 1"},
 		{func(h *placement.Holder) { h.Verdict, h.Leaving = health.Draining, true }, placement.ErrNoLiveStage, "stage 1"},
 		{func(h *placement.Holder) { h.Report.Memory = 1 }, placement.ErrTooLarge, "stage 1"},
-		{func(h *placement.Holder) { h.Report.Reserved = h.Report.Memory }, placement.ErrOverloaded, "stage 1 lacks the memory"},
+		{func(h *placement.Holder) { h.Report.Others, h.Report.Reserved = 1, h.Report.Memory/2 }, placement.ErrOverloaded, "stage 1 lacks the memory"},
 		{func(h *placement.Holder) { h.Report.Others = 1e6 }, placement.ErrOverloaded, "all the generations"},
 		{func(h *placement.Holder) { h.Report.Waits[0] = time.Hour }, placement.ErrOverloaded, "too many prompts"},
 		{func(h *placement.Holder) { h.Report.Exposed = time.Hour }, placement.ErrOverloaded, "uncopied state"},

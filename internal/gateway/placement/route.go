@@ -45,6 +45,8 @@ type Request struct {
 	// Known positions are to be computed first. The generation will probably reach Expected, and at most Positions.
 	Known, Expected, Positions int
 	Extras                     wire.Extras
+	// Growth is the positions that admission counts beyond Expected.
+	Growth int
 	// LikelyNotes is what its notes will probably take, or 0 if that is unknown.
 	LikelyNotes int64
 	// FieldBytes is the size of its fields.
@@ -111,7 +113,7 @@ func (f *Fleet) score(h *Holder, crowding time.Duration, now clock.Time) float64
 // displacement is the part of a score that steers accepted work, which nothing refuses, away from memory that is in use.
 // Standbys count where they would be dropped.
 func (f *Fleet) displacement(h *Holder, request *Request) float64 {
-	if !request.Accepted || !h.Report.Diskless || HasRoom(h, f.Bytes(h.Stage, request)+h.Report.Loaded) {
+	if !request.Accepted || HasRoom(h, f.Bytes(h.Stage, request)+pinned(h)) {
 		return 0
 	}
 	return displacementCost * float64(f.spec.Stages)

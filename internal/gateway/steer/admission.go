@@ -24,8 +24,6 @@ const (
 	maxHistoryBytes = 2 << 30
 	// maxRemembered bounds each table that clients can fill: of shares, refusals and strikes.
 	maxRemembered = 1 << 16
-	// firstOutput is the output that requests are expected to have, until some have finished.
-	firstOutput = 256
 	// The gateway is behind while round trips on most of its links, or tokens for clients, queue for over maxQueueing.
 	maxQueueing = 100 * time.Millisecond
 	// With up to fewGenerations, a queue is not blamed on the gateway's load.
@@ -48,8 +46,7 @@ var ErrMeasuring = errors.New("it is not known yet whether there is room")
 type admission struct {
 	accepted, refusedNoStage, refusedOverloaded uint64
 
-	positions int     // what all histories may grow to
-	output    float64 // of a typical request
+	positions int // what all histories may grow to
 	route     []*placement.Holder
 
 	// window is the most generations that the gateway's CPU is thought to carry, or 0 if no limit is known.
@@ -60,6 +57,7 @@ type admission struct {
 
 	refusals float64 // recent ones, for load
 
+	forecast
 	shares  shares
 	demand  demand
 	retries retryLine
@@ -67,7 +65,7 @@ type admission struct {
 
 func newAdmission(spec model.Spec) admission {
 	return admission{
-		output: firstOutput, route: make([]*placement.Holder, spec.Stages),
+		forecast: forecast{output: firstOutput}, route: make([]*placement.Holder, spec.Stages),
 		// Round trips may also be slow because of the network, so they get longer to recover.
 		inbound: pace.Standing{Period: 500 * time.Millisecond}, outbound: pace.Standing{Period: 200 * time.Millisecond},
 	}
@@ -128,9 +126,7 @@ func (a *admission) overload() float64 { return min(a.refusals/manyRefusals, 1) 
 
 func (a *admission) ended(p *plan, length int, err error) {
 	a.positions -= p.positions
-	if err == nil {
-		a.output += (float64(length-p.prompt) - a.output) / 64
-	}
+	a.forecast.ended(p, length, err == nil)
 	a.demand.ended(length, length-p.prompt)
 }
 
@@ -175,6 +171,7 @@ func (s *Gateway) admit(request *placement.Request, now clock.Time) (*placement.
 	case float64((a.positions+request.Positions)*model.TokenBytes) > share*maxHistoryBytes:
 		return nil, overloaded("this gateway holds its limit of tokens")
 	}
+	s.fleet.Growth = a.growth / max(s.Live(), 1)
 	home, err := s.fleet.Route(a.route, request, now)
 	full := a.window > 0 && live >= a.window*(1+request.Leeway/10)
 	if err == nil && !request.Accepted && (full || s.holdsBurst()) {
@@ -199,6 +196,7 @@ func (s *Gateway) Generate(r *owner.Request, sink owner.Sink, now clock.Time) (*
 		Known: known, Positions: positions, Expected: min(positions, max(len(r.Prompt)+int(a.output), known+1)),
 		Extras: r.Extras(), LikelyNotes: s.LikelyNotes(r), FieldBytes: len(r.Sampling.Fields), Accepted: r.Resumed, Overload: a.overload(),
 	}
+	request.Growth = a.growthOf(&plan{prompt: len(r.Prompt), expected: request.Expected, positions: positions}, known)
 	s.findWarm(&request, r.Earlier, r.Names.Chunks, now)
 	cost := costOf(request.Expected-request.Saved(), r.Weight)
 	request.Leeway = a.shares.leeway(r.Client, cost, now)
@@ -232,6 +230,7 @@ func (s *Gateway) Generate(r *owner.Request, sink owner.Sink, now clock.Time) (*
 	g.Plan = &plan{request: r.Names.Request, sampling: r.Sampling, record: record, prompt: len(r.Prompt), expected: request.Expected, positions: positions, extras: request.Extras}
 	planOf(g).client, planOf(g).weight, planOf(g).paidFor = r.Client, r.Weight, request.Expected
 	planOf(g).tag = r.Tag[0]
+	a.follow(planOf(g), known)
 	if r.Earlier.Generation == 0 {
 		planOf(g).repeated = s.earnCredit(r, request.Saved())
 	}

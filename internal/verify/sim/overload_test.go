@@ -19,7 +19,7 @@ type bottleneck struct {
 var bottlenecks = []bottleneck{
 	{"prompts", 20, func(w *workload) { w.Traffic[0].Prompt.Median = 400 }},
 	{"tokens", 20, func(w *workload) { w.Cluster.Work, w.Traffic[0].Prompt.Median = 12_000, 4 }},
-	{"memory", 12, func(w *workload) { w.Cluster.Work, w.Cluster.StateBytes, w.Cluster.MemoryMiB = 200, 512, 2 }},
+	{"memory", 12, func(w *workload) { w.Cluster.Work, w.Cluster.StateBytes, w.Cluster.MemoryMiB = 200, 512, 4 }},
 }
 
 // offer returns what callers saw once a load had lasted for some time.
