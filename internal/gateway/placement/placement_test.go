@@ -160,17 +160,18 @@ func TestARefusalNamesItsCause(t *testing.T) {
 		{func(h *placement.Holder) { h.Verdict = health.Gone }, placement.ErrNoLiveStage, "stage 1"},
 		{func(h *placement.Holder) { h.Verdict, h.Leaving = health.Draining, true }, placement.ErrNoLiveStage, "stage 1"},
 		{func(h *placement.Holder) { h.Report.Memory = 1 }, placement.ErrTooLarge, "stage 1"},
-		{func(h *placement.Holder) { h.Report.Others, h.Report.Reserved = 1, h.Report.Memory/2 }, placement.ErrOverloaded, "stage 1 lacks the memory"},
+		{func(h *placement.Holder) { h.Report.Reserved = h.Report.Memory }, placement.ErrOverloaded, "stage 1 lacks the memory"},
 		{func(h *placement.Holder) { h.Report.Others = 1e6 }, placement.ErrOverloaded, "all the generations"},
 		{func(h *placement.Holder) { h.Report.Waits[0] = time.Hour }, placement.ErrOverloaded, "too many prompts"},
 		{func(h *placement.Holder) { h.Report.Exposed = time.Hour }, placement.ErrOverloaded, "uncopied state"},
 	} {
-		fleet, holders := newFleet(2, 0, 1, oneHost)
+		fleet, holders := newFleet(3, 0, 1, oneHost)
 		test.spoil(holders[1])
-		if route, err := place(fleet); err != nil || route[1] != holders[3] {
-			t.Errorf("%s: with one good replica left, got %v, %v", test.cause, route, err)
+		if route, err := place(fleet); err != nil || route[1] == holders[1] {
+			t.Errorf("%s: with two good replicas left, got %v, %v", test.cause, route, err)
 		}
 		test.spoil(holders[3])
+		test.spoil(holders[5])
 		if _, err := place(fleet); !errors.Is(err, test.want) || !strings.Contains(err.Error(), test.cause) {
 			t.Errorf("got %v, want %v with %q", err, test.want, test.cause)
 		}

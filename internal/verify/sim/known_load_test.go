@@ -47,7 +47,7 @@ func TestWithNoDiskAKillAmongUnusuallyLongAnswersCostsUnderFiveSeconds(t *testin
 	}
 	s.runFor(10 * time.Second)
 	s.expect(s.gateway().owner.Live() >= 14, "only %d of 36 were accepted", s.gateway().owner.Live())
-	if err := s.lateAfterKill(s.clients[0]); err != nil {
+	if err := s.lateAfterKill(s.clients[20]); err != nil {
 		t.Error(err)
 	}
 	long := slices.DeleteFunc(slices.Clone(s.clients), func(c *client) bool { return c.longestWait < 3*time.Second })

@@ -16,7 +16,7 @@ func TestAReaderGetsTheLogOfAPageInThatIsGivenUp(t *testing.T) {
 			s.readTime, s.cost = 200*time.Millisecond, 300*time.Microsecond
 		})
 		for range 3 {
-			s.newClient(0, 5, 330)
+			s.overbook(5, 330)
 		}
 		s.runUntil(time.Minute, func() bool { return len(s.clients[0].request.Seen) > 265 })
 		s.runFor(s.upTo(time.Second))
@@ -35,7 +35,7 @@ func TestTurnsOverASlowDiskGiveManyTokensEach(t *testing.T) {
 		s.disks, s.stateBytes, s.memory, s.readTime, s.cost, s.latency = true, 256, 200<<10, 210*time.Millisecond, 3*time.Millisecond, 4*time.Millisecond
 	})
 	for range 2 {
-		s.request(1, 390)
+		s.overbook(1, 390)
 	}
 	done := func() bool { return s.clients[0].done && s.clients[1].done }
 	s.expect(s.runUntil(3*time.Minute, done), "after three minutes they have %d and %d tokens", len(s.clients[0].request.Seen), len(s.clients[1].request.Seen))
@@ -49,11 +49,7 @@ func twoInTurns(t *testing.T, change func(*setup)) *script {
 		s.stateBytes, s.memory, s.cost, s.latency, s.stepDelay = 256, 200<<10, 4*time.Millisecond, 10*time.Millisecond, 30*time.Millisecond
 	})
 	s.request(5, 400)
-	if s.disks {
-		s.request(5, 400)
-	} else {
-		s.newClient(0, 5, 400).request.Resumed = true // so it is not refused
-	}
+	s.overbook(5, 400)
 	return s
 }
 

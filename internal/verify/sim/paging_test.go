@@ -19,8 +19,8 @@ func outgrown(t *testing.T, change func(*setup)) *script {
 		s.disks, s.stateBytes, s.activationBytes, s.memory = true, 2048, 64, 5<<20
 		s.cost, s.stepDelay, s.latency = 80*time.Microsecond, 4*time.Millisecond, 200*time.Microsecond
 	}, change)
-	for i := range 14 {
-		s.newClient(time.Duration(i)*5*time.Millisecond, 20, 700)
+	for i := range 14 { // at least six get in
+		s.newClient(time.Duration(i)*5*time.Millisecond, 20, 700).request.Resumed = i < 6 || s.activationBytes <= s.stateBytes && s.disks
 	}
 	s.watchStores()
 	s.await("paging", func() bool { return s.reached[pagedOut] })
@@ -89,7 +89,7 @@ func TestAStalledDiskHoldsUpNoStreamOnceItsRivalHasGone(t *testing.T) {
 	s := newScript(t, replicas(1), func(s *setup) {
 		s.stages, s.disks, s.stateBytes, s.memory, s.cost = 1, true, 2048, 5<<20, 20*time.Microsecond
 	})
-	older, rival := s.request(20, 2000), s.request(400, 1600) // the rival outgrows its room first
+	older, rival := s.request(20, 2000), s.overbook(400, 1600) // the rival outgrows its room first
 	stage := s.at(older, 0)
 	stage.disk.slowness = time.Minute
 	s.await("paging", func() bool { return stage.holder.Stats().PagedOut > 0 })
@@ -106,7 +106,7 @@ func TestARebuildKeepsItsMemoryUntilItEnds(t *testing.T) {
 	})
 	var clients []*client
 	for range 4 {
-		clients = append(clients, s.request(10, 440))
+		clients = append(clients, s.overbook(10, 440))
 	}
 	for range 16 { // turns in memory make the whole way take about a minute
 		s.awaitTokens(clients[0], 20)

@@ -92,7 +92,7 @@ func TestAKillCostsUnderFiveSecondsWithStandbysOnADiskThatIsSlowerThanTheEngine(
 func waitAfterImportErrors(t *testing.T, errors, position int) time.Duration {
 	t.Helper()
 	s, c := crowdedPeer(t)
-	other := s.request(longHistory, 2)
+	other := s.overbook(longHistory, 2)
 	s.await("the other request", func() bool { return other.done })
 	s.poison(c, 0, position, failsCall).task = wire.Importing
 	s.kill(s.at(c, 0))

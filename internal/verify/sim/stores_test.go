@@ -186,7 +186,8 @@ func TestAStandbyWithNoRoomToLoadStaysOnTheDisk(t *testing.T) {
 		s.stages, s.disks, s.stateBytes = 1, true, 256
 		s.memory = wire.Reservation(model.Spec{Stages: 1, StateBytes: s.stateBytes}, 0, 1200)
 	})
-	c, other := s.streaming(700), s.streaming(700)
+	c, other := s.streaming(700), s.overbook(700, 200)
+	s.awaitTokens(other, 5)
 	s.watchStores()
 	g := c.stream.generation
 	s.await("a standby", func() bool { return g.Spare(0) != nil && g.Spare(0).Ready() })

@@ -20,7 +20,7 @@ func waitAfterResumesAndKill(t *testing.T, kibibytes int, latency, later time.Du
 	first := s.request(6500, 3000)
 	s.awaitTokens(first, 1)
 	for range 5 {
-		s.ask(first, 3000)
+		s.ask(first, 3000).request.Resumed = kibibytes < 6000 // or else some would be refused
 	}
 	s.await("standbys", func() bool { return !slices.ContainsFunc(s.clients, lacksStandby) })
 	for _, c := range s.clients {

@@ -19,7 +19,7 @@ func TestAnIdleHolderKeepsAStandbyWhenMemoryRunsOut(t *testing.T) {
 		peer := s.standbyOf(0)
 		peer.engine.exportCost = time.Duration(phase) * 3 * time.Millisecond
 		stop := s.judgeExposure()
-		other := s.request(longHistory, 2)
+		other := s.overbook(longHistory, 2)
 		s.expect(s.at(other, 0) == peer, "phase %d: the standby is not in the way", phase)
 		s.await("the other request", func() bool { return other.done })
 		stop()
@@ -33,7 +33,7 @@ func TestAStandbyThatIsLeavingTheEngineCanTakeOver(t *testing.T) {
 	s, c := crowdedPeer(t)
 	peer := s.standbyOf(0)
 	peer.engine.exportCost = 10 * time.Millisecond
-	other := s.request(longHistory, 2)
+	other := s.overbook(longHistory, 2)
 	s.runFor(200 * time.Millisecond)
 	s.expect(other.stream.generation.Delivered() == 0, "the other request did not have to wait")
 	peer.engine.exportCost = 0
@@ -45,7 +45,7 @@ func TestStandbysOutlastAnswersThatOutgrowTheirEstimate(t *testing.T) {
 	s := costly(t, func(s *setup) { s.stages, s.keepTurns, s.memory, s.stepDelay = 1, 0, 48<<20, time.Millisecond })
 	first := s.request(7000, 6000)
 	s.runFor(500 * time.Millisecond)
-	second := s.request(7000, 6000)
+	second := s.overbook(7000, 6000)
 	s.expect(s.at(first, 0) != s.at(second, 0), "both are on one holder")
 	stop := s.judgeExposure()
 	s.awaitTokens(first, 5800)
