@@ -187,7 +187,8 @@ func StartGateway(ctx context.Context, config GatewayConfig) (*Gateway, error) {
 	g.fingerprint, g.cursorModel, g.hooks.gateway = roster.Fingerprint(g.spec), cursorModelOf(g.spec), g
 	g.owner = steer.New(steer.Config{
 		Spec: g.spec, Permit: config.Permit, Standby: placement.Standby(config.Standby), MaxGenerations: config.MaxGenerations, NoZoneReserve: config.NoZoneReserve,
-		Random: node.NewRandom(), Audit: p.recorder(), Logger: p.config.Logger, WhyUnreachable: g.whyUnreachable,
+		RefusedUnread: g.frontRefusals.Load,
+		Random:        node.NewRandom(), Audit: p.recorder(), Logger: p.config.Logger, WhyUnreachable: g.whyUnreachable,
 		DeliveryWait: func() time.Duration { return time.Duration(g.deliveryWait.Load()) }, ReadDirectory: func() { go g.readDirectory() },
 	})
 	if err := p.listen(gatewayMachine{g.owner, g}, g.answer); err != nil {

@@ -34,6 +34,8 @@ type Request struct {
 	// cluster in proportion to Weight, which defaults to 1.
 	Client string
 	Weight float64
+	// Contested says that there are other clients. A tenth of each limit is then kept for them before they first ask.
+	Contested bool
 	// CacheSalt divides a client's stored state further: only requests with the same salt share any.
 	CacheSalt string
 	// ClientName and RequestID go into the request's trace, and [Lookup] finds it by RequestID.
@@ -121,7 +123,7 @@ func (g *Gateway) Generate(ctx context.Context, request Request) (*Stream, error
 		NoteBytes: noteBytes(request.Sampling),
 		Prompt:    request.Prompt, Seen: request.Seen, MaxTokens: request.MaxTokens, Sampling: request.Sampling,
 		IgnoreEndOfText: request.IgnoreEndOfText, Tag: place.completionTag(), Resumable: request.Resumable, Earlier: brought.where,
-		Client: request.tenant(), Weight: cmp.Or(request.Weight, 1),
+		Client: request.tenant(), Weight: cmp.Or(request.Weight, 1), Contested: request.Contested,
 	}
 	if order.Sampling.Seed == 0 {
 		order.Sampling.Seed = place.id.seed()

@@ -155,6 +155,7 @@ func (s *Server) mayRead(account *account) error {
 // start starts the generation of a request that has been read, perhaps with what is reserved for resumes.
 func (s *Server) start(c *completion, r *http.Request, account *account, usedReserve bool) (err error) {
 	c.Client, c.ClientName, c.Weight = account.client, account.name, account.weight
+	c.Contested = !account.alone
 	c.RequestID, c.Cursor = requestID(r), r.Header.Get(cursorHeader)
 	c.KeepsStartCursor = r.Header.Get(startHeader) == "keep"
 	if c.Resumable || c.Cursor != "" {

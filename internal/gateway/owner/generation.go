@@ -63,6 +63,8 @@ type Request struct {
 	// Client says who asks. Clients never share state, and under overload they share the cluster by Weight.
 	Client string
 	Weight float64
+	// Contested means that room is to be kept for other clients, even if none has asked yet.
+	Contested bool
 	// Earlier says where state may still be held. It may be zero.
 	Earlier Whereabouts
 	// Names is filled in by [NameRequest].

@@ -54,6 +54,8 @@ type Config struct {
 	WhyUnreachable func(address string) string
 	// DeliveryWait is how long tokens wait to be sent to clients. It may be nil.
 	DeliveryWait func() time.Duration
+	// RefusedUnread counts the requests that were refused before they came here. It may be nil.
+	RefusedUnread func() uint64
 	// Audit may be nil.
 	Audit  record.Recorder
 	Logger *slog.Logger
