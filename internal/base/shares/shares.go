@@ -44,7 +44,8 @@ func (p *Pool[K]) Take(h Holder[K], amount int64) bool {
 	held, free := p.holdings[h.Key], p.capacity-p.used
 	weights := p.weights - held.weight + h.Weight
 	withinShare := h.Alone || float64(held.amount) <= lending*float64(free-amount)*h.Weight/weights
-	if amount > free || !withinShare {
+	nearlyEmpty := lending*(p.used+amount) <= free-amount // or a very light key would be refused with nobody to gain
+	if amount > free || !withinShare && !nearlyEmpty {
 		return false
 	}
 	p.holdings[h.Key], p.weights = holding{held.amount + amount, h.Weight}, weights
