@@ -89,7 +89,12 @@ func stretched[T ~int | ~int64](limit T, leeway float64) T { return times(limit,
 func (r *Request) blame() float64 { return r.Overload * (1 - r.Leeway) }
 
 // spare is the share of memory that a request must leave to other clients.
-func (r *Request) spare() float64 { return spareMemory * r.blame() }
+func (r *Request) spare() float64 {
+	if r.Contested {
+		return spareMemory * (1 - r.Leeway)
+	}
+	return spareMemory * r.blame()
+}
 
 // fewLive is the number of generations below which a holder's delay does not refuse a request. Costs are
 // measured badly with so few, so a client with leeway gets it twice here.

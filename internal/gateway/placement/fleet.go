@@ -79,6 +79,7 @@ type Fleet struct {
 	orphansUntil map[*Holder]clock.Time
 
 	headroom  []headroom // by stage, as of countedAt
+	costs     []costs    // likewise
 	counted   bool
 	countedAt clock.Time
 
@@ -92,7 +93,7 @@ func NewFleet(spec model.Spec, random *rand.Rand) *Fleet {
 	return &Fleet{
 		spec: spec, random: random, byNumber: map[int]*Replica{}, orphansUntil: map[*Holder]clock.Time{},
 		columns: make([][]*Holder, spec.Stages), bulk: make([]time.Duration, spec.Stages),
-		headroom: make([]headroom, spec.Stages),
+		headroom: make([]headroom, spec.Stages), costs: make([]costs, spec.Stages),
 	}
 }
 

@@ -118,7 +118,9 @@ type headroom struct {
 // survivors is what a stage would have after its largest loss.
 type survivors struct {
 	amount
-	seenAt clock.Time
+	zones       int     // 0 unless the loss is of one
+	lostHolders float64 // of average size
+	seenAt      clock.Time
 }
 
 func stays(h *Holder) bool { return h.Verdict <= health.Draining && !h.Leaving }
@@ -182,13 +184,15 @@ func (f *Fleet) recount(maxAge time.Duration, now clock.Time) {
 		return
 	}
 	for stage, column := range f.columns {
-		f.headroom[stage] = f.count(column, f.headroom[stage].left, now)
+		staying := slices.DeleteFunc(slices.Clone(column), func(h *Holder) bool { return !stays(h) })
+		f.headroom[stage] = f.count(column, staying, f.headroom[stage].left, now)
+		measured := slices.DeleteFunc(staying, func(h *Holder) bool { return h.Report.Pace == 0 })
+		f.learnCosts(stage, measured)
 	}
 	f.counted, f.countedAt = true, now
 }
 
-func (f *Fleet) count(column []*Holder, before survivors, now clock.Time) headroom {
-	staying := slices.DeleteFunc(slices.Clone(column), func(h *Holder) bool { return !stays(h) })
+func (f *Fleet) count(column, staying []*Holder, before survivors, now clock.Time) headroom {
 	room := headroom{scope: f.scopeOf(staying)}
 	byDomain := map[domain]amount{}
 	var lost amount
@@ -212,7 +216,11 @@ func (f *Fleet) count(column []*Holder, before survivors, now clock.Time) headro
 		lost.generations = 0
 	}
 	room.usable = room.capacity.minus(lost)
-	if room.left = (survivors{room.usable, now}); before.bytes > room.usable.bytes && now-before.seenAt < replacementTime {
+	room.left = survivors{amount: room.usable, lostHolders: float64(len(staying)) * float64(lost.bytes) / float64(max(room.capacity.bytes, 1)), seenAt: now}
+	if room.scope == oneZone {
+		room.left.zones = room.domains - 1
+	}
+	if before.bytes > room.usable.bytes && now-before.seenAt < replacementTime {
 		room.left, room.usable = before, room.usable.atLeast(before.atMost(room.capacity))
 	}
 	room.lastHeir, room.longest = f.lastHeir(staying, room.scope)

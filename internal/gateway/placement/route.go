@@ -62,6 +62,8 @@ type Request struct {
 	Accepted bool
 	// Leeway stretches the limits of admission, for a client that has had less than its share. It is from 0 to 1.
 	Leeway float64
+	// Contested means that there are other clients, even if none has asked yet.
+	Contested bool
 	// Overload is 0 if the gateway has lately refused nothing, and 1 if it has refused several requests.
 	Overload float64
 }

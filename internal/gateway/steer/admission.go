@@ -81,6 +81,7 @@ func (s *Gateway) observeLoad(now clock.Time) {
 	if s.config.DeliveryWait != nil {
 		out = s.config.DeliveryWait()
 	}
+	s.observeDemand(now)
 	a.inbound.Observe(in, now)
 	a.outbound.Observe(out, now)
 	a.observeBurst(max(in, out), s.Live(), now)
@@ -117,7 +118,6 @@ func (a *admission) observe(queueing time.Duration, live int, now clock.Time) {
 		a.window *= 1 + windowGrowth*min(now-a.observedAt, time.Second).Seconds()
 	}
 	a.refusals *= math.Exp(-float64(now-a.observedAt) / float64(refusalMemory))
-	a.demand.observe(live, now-a.observedAt)
 	a.observedAt = now
 }
 
@@ -127,12 +127,14 @@ func (a *admission) overload() float64 { return min(a.refusals/manyRefusals, 1) 
 func (a *admission) ended(p *plan, length int, err error) {
 	a.positions -= p.positions
 	a.forecast.ended(p, length, err == nil)
-	a.demand.ended(length, length-p.prompt)
+	if err == nil || errors.Is(err, owner.ErrCancelled) { // a failure says nothing of what was wanted
+		a.demand.ended(length, length-p.prompt)
+	}
 }
 
 // Admits returns the refusal that a small request would get now, or nil.
 func (s *Gateway) Admits(now clock.Time) error {
-	_, err := s.admit(&placement.Request{Known: 1, Expected: 2, Positions: 2, Overload: s.admission.overload()}, now)
+	_, err := s.admit(&placement.Request{Known: 1, Expected: 2, Positions: 2, Overload: s.admission.overload(), Contested: s.admission.shares.contested()}, now)
 	return err
 }
 
@@ -158,7 +160,7 @@ func (s *Gateway) admit(request *placement.Request, now clock.Time) (*placement.
 	switch {
 	case request.Accepted: // a lost gateway's streams must fit in one that is full
 		share = 2
-	case a.shares.contested(): // some of each hard limit is kept for clients that have had less than their share
+	case request.Contested: // some of each hard limit is kept for clients that have had less than their share
 		share = 0.9 + request.Leeway/10
 	}
 	switch {
@@ -198,6 +200,8 @@ func (s *Gateway) Generate(r *owner.Request, sink owner.Sink, now clock.Time) (*
 	}
 	request.Growth = a.growthOf(&plan{prompt: len(r.Prompt), expected: request.Expected, positions: positions}, known)
 	s.findWarm(&request, r.Earlier, r.Names.Chunks, now)
+	a.demand.expect(request.Expected, request.Expected-len(r.Prompt))
+	request.Contested = r.Contested || a.shares.contested()
 	cost := costOf(request.Expected-request.Saved(), r.Weight)
 	request.Leeway = a.shares.leeway(r.Client, cost, now)
 	home, err := s.admit(&request, now)

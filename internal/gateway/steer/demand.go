@@ -4,17 +4,15 @@ import (
 	"math"
 	"time"
 
-	"fernhollow.example/baton/internal/gateway/health"
+	"fernhollow.example/baton/internal/gateway/placement"
+	"fernhollow.example/baton/internal/sys/clock"
 	"fernhollow.example/baton/internal/wire"
 )
 
-// This file works out how many replicas the demand needs, for an autoscaler. It goes by what is asked
-// and what that costs, and not by how busy holders are: an engine that batches is always busy.
+// This file measures what clients ask for, for an autoscaler.
 
 const (
 	demandMemory = 10 * time.Second
-	// targetUse is how full the needed replicas would be. The rest is for bursts and for a lost machine.
-	targetUse = 0.7
 	// leastDemand is what is left of one request after three times demandMemory.
 	leastDemand = 0.05
 )
@@ -26,6 +24,7 @@ type demand struct {
 	live                    float64 // generations times seconds
 	// length and output are those of a typical generation at its end.
 	length, output float64
+	unread         uint64
 	ends           int
 	refusals       *[maxRemembered]uint32 // keeps a retry from counting as new demand
 }
@@ -35,6 +34,14 @@ func (d *demand) observe(live int, elapsed time.Duration) {
 	left := math.Exp(-float64(elapsed) / float64(demandMemory))
 	d.time, d.live = d.time*left+elapsed.Seconds(), d.live*left+float64(live)*elapsed.Seconds()
 	d.offered, d.taken, d.prompts = d.offered*left, d.taken*left, d.prompts*left
+}
+
+// expect stands in for ended, until some generation has.
+func (d *demand) expect(length, output int) {
+	if d.ends == 0 {
+		d.length += (float64(length) - d.length) / (d.offered + 1)
+		d.output += (float64(output) - d.output) / (d.offered + 1)
+	}
 }
 
 func (d *demand) ended(length, output int) {
@@ -69,34 +76,34 @@ func (d *demand) spacing() time.Duration {
 	return time.Duration(d.time / (d.taken + 1) * float64(time.Second))
 }
 
-// replicasNeeded goes by whichever is shortest at any stage: the engine's time, generations or memory.
-func (s *Gateway) replicasNeeded() (needed float64) {
+// refusedUnread takes the total of the requests that never reached the gateway. The new ones count as typical.
+func (d *demand) refusedUnread(total uint64) {
+	added := float64(total - d.unread)
+	if d.offered > 0 {
+		d.prompts += added * (d.prompts / d.offered)
+	}
+	d.offered, d.unread = d.offered+added, total
+}
+
+func (d *demand) lately() placement.Demand {
+	return placement.Demand{Requests: d.offered / d.time, Prompts: d.prompts / d.time, Length: d.length, Output: d.output, Live: d.live / d.time}
+}
+
+func (s *Gateway) observeDemand(now clock.Time) {
+	a, live := &s.admission, s.Live()
+	if !s.links.Leased(now) { // they pile up, which is no sign of more demand
+		live = 0
+	}
+	a.demand.observe(live, now-a.observedAt)
+	if s.config.RefusedUnread != nil {
+		a.demand.refusedUnread(s.config.RefusedUnread())
+	}
+}
+
+func (s *Gateway) replicasNeeded() float64 {
 	d := &s.admission.demand
-	if d.time == 0 {
+	if d.time == 0 || d.offered < leastDemand && s.Live() == 0 {
 		return 0
 	}
-	live := d.live / d.time * max((d.offered+1)/(d.taken+1), 1)
-	for stage := range s.config.Spec.Stages {
-		var time, generations, memory, holders float64
-		for _, h := range s.fleet.Column(stage) {
-			r := &h.Report
-			if h.Verdict > health.Draining || r.Bulk == 0 {
-				continue
-			}
-			// An engine has at most a core, and less where more of them share a machine than it has cores.
-			sharers := 1.0
-			if r.Cores > 0 && s.health.Machines() {
-				sharers = max(float64(len(h.Neighbours()))/float64(r.Cores), 1)
-			}
-			holders++
-			time += sharers * (d.prompts*r.Bulk.Seconds() + d.offered*d.output*r.Position.Seconds()) / d.time
-			generations += live / float64(s.fleet.MaxLive(h))
-			memory += live * float64(wire.Reservation(s.config.Spec, stage, int(d.length))) / float64(max(r.Memory, 1))
-		}
-		if holders == 0 && d.offered > leastDemand { // nothing tells the cost, so all gateways together ask for one replica
-			needed = max(needed, 1/float64(s.fleet.Gateways()))
-		}
-		needed = max(needed, max(time, generations, memory)/max(holders, 1)/targetUse)
-	}
-	return needed
+	return s.fleet.ReplicasFor(d.lately())
 }

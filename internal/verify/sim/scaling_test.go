@@ -1,0 +1,65 @@
+package sim
+
+import (
+	"math"
+	"testing"
+	"time"
+
+	"fernhollow.example/baton/internal/gateway/owner"
+	"fernhollow.example/baton/model"
+)
+
+// neededAt returns the sum of the gateways' figures, under a steady load that is short of memory first.
+func neededAt(at seconds, zones int, faults ...faultPlan) (needed float64) {
+	file := memoryOverload()
+	file.Duration, file.Traffic[0].Rate, file.Faults = at+1, 30, faults
+	file.Cluster.Replicas, file.Cluster.Machines.Count, file.Cluster.Machines.Zones = 6, 6, zones
+	r := newReplay(file, replayOptions{})
+	r.at(at, func() {
+		for _, f := range r.fronts {
+			needed += f.process.owner.Stats().ReplicasNeeded
+		}
+	})
+	r.run()
+	return needed
+}
+
+func TestAnOutageLeavesTheReplicasNeeded(t *testing.T) {
+	want := neededAt(45, 3)
+	for _, plan := range []faultPlan{
+		{At: 20, Do: "pause", Target: "directory-majority", For: 26},
+		{At: 20, Do: "kill", Target: "machine", Count: 6},
+		{At: 20, Do: "pause", Target: "machine", Count: 6, For: 15},
+		{At: 20, Do: "kill", Target: "zone"},
+	} {
+		needed := neededAt(45, 3, plan)
+		measured(t, "%s: %.2f, and %.2f with no fault", plan.title(), needed, want)
+		if want < 3 || math.Abs(needed/want-1) > 0.1 {
+			t.Errorf("%s: want over 3 replicas, and as many within a tenth", plan.title())
+		}
+	}
+}
+
+func TestReplicasNeededIncludeTheRoomForALoss(t *testing.T) {
+	inZones, onMachines := neededAt(15, 3), neededAt(15, 0)
+	if math.Abs(inZones*2/3-(onMachines-1)) > 0.1 {
+		t.Errorf("%.2f are needed in three zones and %.2f in one, want two thirds of the first to be one less than the second", inZones, onMachines)
+	}
+}
+
+func TestAKeyHasItsShareFromItsFirstRequest(t *testing.T) {
+	for limit, change := range map[string]func(*setup){
+		"generations": func(s *setup) { s.maxGenerations = 40 },
+		"memory":      func(s *setup) { s.memory = 1 << 20 },
+	} {
+		s := newScript(t, replicas(2), change, func(s *setup) { s.stages, s.cost = 1, 20*time.Microsecond })
+		ask := func(key string) *client {
+			c := s.send(0, owner.Request{Prompt: randomPrompt(s.random, 10), MaxTokens: 500, Sampling: model.Sampling{Seed: 1}, Client: key, Contested: true})
+			s.runFor(20 * time.Millisecond)
+			return c
+		}
+		for ask("flood").refusals == 0 {
+		}
+		s.expect(ask("new").refusals == 0, "at the limit on %s, a new key's request was refused", limit)
+	}
+}
