@@ -61,8 +61,8 @@ func (r *Replica) Abandoned() bool {
 type Fleet struct {
 	// NoZoneReserve keeps room only for the loss of a machine, however many zones there are.
 	NoZoneReserve bool
-	// Growth is the mean of Request.Growth over running generations, as it stands now.
-	Growth int
+	// OwnGrowth is the mean of Request.Growth over the gateway's generations as they stand, and OthersGrowth over the rest.
+	OwnGrowth, OthersGrowth int
 
 	spec     model.Spec
 	random   *rand.Rand

@@ -134,7 +134,8 @@ func (f *Fleet) claimed(h *Holder) int64 {
 	}
 	growth := max(r.Most-r.Reserved, 0)
 	if !r.Diskless {
-		growth = min(growth, int64(Live(h)*f.Growth)*wire.PositionBytes(f.spec, h.Stage))
+		positions := h.Link.Running()*f.OwnGrowth + r.Others*f.OthersGrowth
+		growth = min(growth, int64(positions)*wire.PositionBytes(f.spec, h.Stage))
 	}
 	return r.Committed() + growth
 }

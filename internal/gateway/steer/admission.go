@@ -173,7 +173,7 @@ func (s *Gateway) admit(request *placement.Request, now clock.Time) (*placement.
 	case float64((a.positions+request.Positions)*model.TokenBytes) > share*maxHistoryBytes:
 		return nil, overloaded("this gateway holds its limit of tokens")
 	}
-	s.fleet.Growth = a.growth / max(s.Live(), 1)
+	s.fleet.OwnGrowth, s.fleet.OthersGrowth = a.means(s.Live())
 	home, err := s.fleet.Route(a.route, request, now)
 	full := a.window > 0 && live >= a.window*(1+request.Leeway/10)
 	if err == nil && !request.Accepted && (full || s.holdsBurst()) {
@@ -198,7 +198,7 @@ func (s *Gateway) Generate(r *owner.Request, sink owner.Sink, now clock.Time) (*
 		Known: known, Positions: positions, Expected: min(positions, max(len(r.Prompt)+int(a.output), known+1)),
 		Extras: r.Extras(), LikelyNotes: s.LikelyNotes(r), FieldBytes: len(r.Sampling.Fields), Accepted: r.Resumed, Overload: a.overload(),
 	}
-	request.Growth = a.growthOf(&plan{prompt: len(r.Prompt), expected: request.Expected, positions: positions}, known)
+	request.Growth = a.growthOf(&plan{prompt: len(r.Prompt), expected: request.Expected, positions: positions}, known).total()
 	s.findWarm(&request, r.Earlier, r.Names.Chunks, now)
 	a.demand.expect(request.Expected, request.Expected-len(r.Prompt))
 	request.Contested = r.Contested || a.shares.contested()

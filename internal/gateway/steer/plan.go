@@ -31,7 +31,7 @@ type plan struct {
 	launchedAt                  clock.Time
 	client                      string
 	weight                      float64
-	growth                      int         // see forecast.growthOf
+	growth                      growth
 	paidFor                     int         // the length up to which its client has been charged
 	repeated                    int         // see earnCredit
 	indexed                     wire.Key    // in Gateway.running

@@ -4,6 +4,9 @@ import (
 	"slices"
 	"testing"
 	"time"
+
+	"fernhollow.example/baton/internal/gateway/owner"
+	"fernhollow.example/baton/internal/sys/clock"
 )
 
 // overbook is request for a generation that admission has no room for, such as one that a lost gateway leaves.
@@ -65,5 +68,27 @@ func TestAdmissionForeseesLongAnswers(t *testing.T) {
 	measured(t, "%d were accepted before any answer had ended, %d after short ones, and %d as they turned long", atFirst, amongShort, turningLong)
 	if atFirst != 12 || amongShort != 40 || turningLong > 30 {
 		t.Error("want 12, 40 and at most 30")
+	}
+}
+
+// At their limits, the 40 would need five times the memory that may be used.
+func TestANewGatewayFearsNoGrowthOfOthersStreams(t *testing.T) {
+	s := costly(t, replicas(2), func(s *setup) {
+		s.stages, s.memory, s.cost, s.stepDelay, s.keepTurns = 1, 40<<20, 20*time.Microsecond, 50*time.Millisecond, 0
+	})
+	for range 100 {
+		s.awaitTokens(s.request(10, 2), 2)
+	}
+	for range 40 {
+		s.request(10, 2500)
+	}
+	newcomer := s.startGateway(1)
+	for i := range 3 {
+		s.runFor(500 * time.Millisecond)
+		request := owner.Request{Prompt: randomPrompt(s.random, 10), MaxTokens: 2500}
+		newcomer.turn(func(now clock.Time) {
+			_, err := newcomer.owner.Generate(&request, new(deafSink), now)
+			s.expect(err == nil, "its request %d got %v", i, err)
+		})
 	}
 }
