@@ -111,6 +111,9 @@ func (g *Gateway) startingCursor(r *Request) (cursor, receipt, error) {
 		err = fmt.Errorf("%w: an older version of baton issued it, whose build may have other weights", ErrOtherModel)
 	}
 	brought.signed = err == nil && slices.ContainsFunc(g.cursorSigners(), func(signer hash.Hash) bool { return c.signedBy(signer, r.Cursor) })
+	if err == nil && !brought.signed && g.config.SignedResumesOnly {
+		err = invalid("the cursor was not signed by this cluster for this limit on tokens, so the resume cannot be billed")
+	}
 	return c, brought, err
 }
 

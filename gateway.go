@@ -124,6 +124,9 @@ type GatewayConfig struct {
 	// AcceptedCursorSecret signs nothing, but cursors that it signed count as signed. It lets
 	// CursorSecret change one gateway at a time.
 	AcceptedCursorSecret []byte
+	// SignedResumesOnly refuses any other resume. Billing needs that, since the id, the time and the
+	// cached tokens of an unsigned cursor are whatever its client chose.
+	SignedResumesOnly bool
 
 	// The hooks may be nil. All but OnLookup, OnSearch and OnNews run one at a time, some 10 ms
 	// after the fact, and may call the gateway. One that blocks holds up only the other hooks, whose calls
