@@ -44,6 +44,9 @@ type Trace struct {
 	CachedTokens int `json:"cached_tokens,omitempty"`
 	// Tokens counts the output, with what was seen before a resume.
 	Tokens int `json:"tokens"`
+	// Resumes counts the earlier parts of the request, and SeenTokens the output that its client had from them.
+	Resumes    int `json:"resumes,omitempty"`
+	SeenTokens int `json:"seen_tokens,omitempty"`
 	// Outcome is running, completed, cancelled, handed off or failed.
 	Outcome string `json:"outcome"`
 	Error   string `json:"error,omitempty"`
@@ -106,7 +109,7 @@ func (k *sink) trace() Trace {
 		ID: k.story.id.String(), Gateway: k.story.gateway, Began: k.story.began, PromptTokens: k.story.promptTokens,
 		Tokens: k.seen + len(k.tokens), Outcome: "running", Moves: slices.Clone(k.story.moves),
 		RequestID: k.story.requestID, Client: k.story.clientName, CachedTokens: k.cached,
-		Model: k.gateway.spec.Name, ModelVersion: k.gateway.fingerprint,
+		Model: k.gateway.spec.Name, ModelVersion: k.gateway.fingerprint, Resumes: int(k.cursor.resumes), SeenTokens: k.story.seenTokens,
 	}
 	for _, holder := range k.story.route {
 		t.Route = append(t.Route, placementOf(holder))

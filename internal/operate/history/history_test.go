@@ -321,3 +321,24 @@ func TestAResumeMayComeBeforeTheEarlierEnd(t *testing.T) {
 		}
 	}
 }
+
+func TestAStorySaysWhichPartsAreMissing(t *testing.T) {
+	first := ended(started(time.Now()))
+	part := func(resumes int, outcome string) baton.Trace {
+		trace := first
+		trace.Resumes, trace.SeenTokens, trace.Outcome = resumes, 10*resumes, outcome
+		return trace
+	}
+	for want, traces := range map[string][]baton.Trace{
+		"":                      {part(0, "handed off"), part(1, "completed")},
+		"MISSING: part 1,":      {part(1, "completed")},
+		"MISSING: parts 2 to 3": {part(0, "handed off"), part(3, "completed")},
+		"MISSING: no later":     {part(0, "handed off")},
+	} {
+		text := Text(traces, time.UTC)
+		if !strings.Contains(text, want) || strings.Count(text, "MISSING") != strings.Count(want, "MISSING") ||
+			strings.Contains(text, "accepted") != (traces[0].Resumes == 0) {
+			t.Errorf("want %q in:\n%s", want, text)
+		}
+	}
+}

@@ -2,6 +2,7 @@ package history
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"time"
 
@@ -13,16 +14,16 @@ import (
 func Text(traces []baton.Trace, zone *time.Location) string {
 	var b strings.Builder
 	earlier := map[string]baton.Trace{} // a request id may stand for several completions
-	for _, trace := range traces {
-		before, resumed := earlier[trace.ID]
+	for i, trace := range traces {
+		before, known := earlier[trace.ID]
 		earlier[trace.ID] = trace
-		verb := "accepted"
-		if resumed {
-			verb = "resumed"
+		verb, firstToken := "accepted", "its first token"
+		if known || trace.Resumes > 0 {
+			verb, firstToken = "resumed", "its first token after the resume"
 		}
 		fmt.Fprintf(&b, "%s  %s by %s, with %d prompt tokens\n",
 			trace.Began.In(zone).Format("2006-01-02 15:04:05.000 MST"), verb, trace.Gateway, trace.PromptTokens)
-		if !resumed {
+		if !known {
 			writeIdentity(&b, trace)
 		} else if !before.Ended.IsZero() {
 			gap, order := trace.Began.Sub(before.Ended), "after"
@@ -31,11 +32,36 @@ func Text(traces []baton.Trace, zone *time.Location) string {
 			}
 			fmt.Fprintf(&b, "  the client came back %.3f s %s %s ended it\n", gap.Abs().Seconds(), order, before.Gateway)
 		}
+		writeMissingParts(&b, trace, traces)
 		writeCourse(&b, trace)
-		writeWait(&b, "the wait for its first token", trace.FirstToken)
+		writeWait(&b, "the wait for "+firstToken, trace.FirstToken)
 		writeWait(&b, "its longest gap", trace.LongestGap)
+		if trace.Outcome == "handed off" && !slices.ContainsFunc(traces[i+1:], func(later baton.Trace) bool { return later.ID == trace.ID }) {
+			b.WriteString("  MISSING: no later part was found. Either the client asked for no more, or " + elsewhere + "\n")
+		}
 	}
 	return b.String()
+}
+
+const elsewhere = "that gateway has left or cannot be asked; read its folder with --history"
+
+// writeMissingParts tells of the parts just before a resume that no trace was found for.
+func writeMissingParts(b *strings.Builder, resume baton.Trace, all []baton.Trace) {
+	first := 1 // of those, counting from 1
+	for _, other := range all {
+		if other.ID == resume.ID && other.Resumes < resume.Resumes {
+			first = max(first, other.Resumes+2)
+		}
+	}
+	switch last := resume.Resumes; {
+	case first == last:
+		fmt.Fprintf(b, "  MISSING: part %d, before this one: %s\n", last, elsewhere)
+	case first < last:
+		fmt.Fprintf(b, "  MISSING: parts %d to %d, before this one: %s\n", first, last, elsewhere)
+	}
+	if resume.Resumes > 0 {
+		fmt.Fprintf(b, "  this is part %d, which began after %d tokens\n", resume.Resumes+1, resume.SeenTokens)
+	}
 }
 
 func writeIdentity(b *strings.Builder, trace baton.Trace) {
