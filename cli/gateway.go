@@ -28,6 +28,7 @@ type gatewayFlags struct {
 	MaxGenerations int           `default:"20000" help:"Generations that one gateway runs at once. Past it, new requests get 429; resumes may double it. Higher takes more memory, and puts more streams on one process."`
 	Standby        baton.Standby `default:"budget" help:"Which generations keep a copy of their state on a peer: never, always, or budget for those that would take long to rebuild. Copies cost memory and bandwidth, and shorten recovery."`
 	Permit         time.Duration `default:"120ms" help:"The shortest time that a silent stage keeps its work. Shorter recovers from a freeze sooner, and takes more hiccups for freezes."`
+	Usage          string        `type:"path" placeholder:"DIR" help:"Append a line of JSON for each request to files in this folder, for billing with \"baton usage\". A line takes about 220 bytes, and no file is ever removed. Gateways may share the folder."`
 	HistorySize    byteSize      `default:"4GiB" help:"The most disk for request history. A request takes about 140 bytes, so too little forgets it before a day has passed."`
 }
 
@@ -115,6 +116,11 @@ func (c *gatewayCommand) Run(ctx context.Context) error {
 		return err
 	}
 	logEndings(&config)
+	meter, stopMeter, err := c.openUsage(&config, watched)
+	if err != nil {
+		return err
+	}
+	defer stopMeter()
 
 	claiming, cancel := starting(ctx)
 	defer cancel()
@@ -126,7 +132,7 @@ func (c *gatewayCommand) Run(ctx context.Context) error {
 
 	server := openai.NewServer(openai.Config{
 		Gateway: gateway, Tokenizer: model, Logger: node.Logger, Operator: watched.handler(ctx, gateway, model, directory),
-		OnResume: sprinter.Sprint,
+		OnResume: sprinter.Sprint, Meter: meter,
 	})
 	watched.front = server
 	followKeys(server)

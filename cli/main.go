@@ -32,6 +32,7 @@ type commands struct {
 	Status statusCommand `cmd:"" group:"any" help:"Show the cluster as it is now."`
 	Drain  drainCommand  `cmd:"" group:"any" help:"End a stage or a gateway, once its generations have moved or finished."`
 	Trace  traceCommand  `cmd:"" group:"any" help:"Tell where a request ran and why it moved, for a day after it ended."`
+	Usage  usageCommand  `cmd:"" group:"any" help:"Sum the usage records of gateways by API key and day."`
 	Token  tokenCommand  `cmd:"" group:"any" help:"Print the operator's token, which opens the live page, profiles and metrics."`
 	Bench  benchCommand  `cmd:"" group:"any" help:"Send load, check every token and measure the waits."`
 	Audit  auditCommand  `cmd:"" group:"any" help:"Check the records of a run against the promises."`

@@ -13,6 +13,7 @@ import (
 	"fernhollow.example/baton/internal/operate/metrics"
 	"fernhollow.example/baton/internal/operate/operator"
 	"fernhollow.example/baton/internal/operate/status"
+	"fernhollow.example/baton/internal/operate/usage"
 	"fernhollow.example/baton/model"
 	"fernhollow.example/baton/openai"
 )
@@ -25,6 +26,7 @@ type gatewayObserver struct {
 	node    baton.Node
 	dir     string
 	history *history.Store
+	usage   *usage.Log // may be nil
 	// front must be set before the handler serves.
 	front *openai.Server
 }
@@ -72,7 +74,7 @@ func (o *gatewayObserver) handler(ctx context.Context, gateway *baton.Gateway, t
 		Gateway: gateway, Node: o.node, Tokenizer: tokenizer, Status: directory, Waits: &o.waits, History: o.history, Dir: o.dir,
 	})
 	o.access.Metrics = metrics.Gateway(metrics.GatewayConfig{
-		Gateway: gateway, Waits: &o.waits, History: o.history, Version: buildVersion(),
+		Gateway: gateway, Waits: &o.waits, History: o.history, Usage: o.usage, Version: buildVersion(),
 		Front: func() openai.Stats { return o.front.Stats() },
 	})
 	return operator.Handler(o.access)

@@ -186,3 +186,11 @@ groups:
           summary: "{{ $labels.instance }} keeps less than a full day of request history."
           action: >-
             Raise --history-size, or fix the disk.
+
+      - alert: BatonUsageUnsaved
+        expr: baton_usage_unsaved_seconds > 30 or increase(baton_usage_dropped_lines_total[15m]) > 0
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $labels.instance }} cannot write its usage records, or has dropped some."
+          action: >-
+            Free or fix the disk of --usage, and do not restart the gateway before that. About 300,000 records can wait in its memory.

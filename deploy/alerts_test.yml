@@ -43,6 +43,7 @@ tests:
       - {series: baton_gateway_accepted_total, values: 0+10x200}
       - {series: 'baton_gateway_refused_total{reason="overloaded"}', values: 0+1x200}
       - {series: baton_history_evicted_files_total, values: 0+1x200}
+      - {series: baton_usage_unsaved_seconds, values: 0+15x200}
       - {series: 'baton_gateway_holders{stage="1",state="broken"}', values: 1x200}
       - {series: baton_gateway_replicas_needed, values: 3x200}
       - {series: 'up{job="baton-directory"}', values: 1x200}
@@ -56,7 +57,7 @@ tests:
     promql_expr_test:
       - expr: count(count by (alertname) (ALERTS{alertstate="firing"}))
         eval_time: 50m
-        exp_samples: [{labels: "{}", value: 20}]
+        exp_samples: [{labels: "{}", value: 21}]
 
   - name: the directory is down when no member even answers
     interval: 15s

@@ -30,6 +30,7 @@ type completion struct {
 	speller    speller
 	reply      reply
 	count      int // tokens so far, the seen ones included
+	delivery   delivery
 
 	sendsPrompt bool
 	atStopToken bool // the tokens that were read last end with one that a stop string names
@@ -68,6 +69,7 @@ func (s *Server) complete(w http.ResponseWriter, r *http.Request, account *accou
 	s.connections.replies.add(connectionOf(r.Context()))
 	account.accepted.Add(1)
 	account.live.Add(1)
+	s.startMeter(c, account.name)
 	defer c.close(account)
 
 	c.reply = newReply(c.request, s.spec.Name, s.gateway.ModelVersion(), c.generation, s.tokenizer)
@@ -214,6 +216,7 @@ func (s *Server) reportNames(w http.ResponseWriter) {
 }
 
 func (c *completion) close(account *account) {
+	c.stopMeter()
 	c.generation.Close()
 	c.stopReading()
 	account.live.Add(-1)
@@ -245,10 +248,12 @@ func (c *completion) collect(ctx context.Context, emit func(model.Token, piece))
 	for {
 		finish, last, err := c.advance(math.MaxInt, emit)
 		if err != nil {
+			c.noteEnding(err)
 			return "", piece{}, failure(err)
 		}
 		if finish != "" {
 			c.generation.Complete() // after a stop string it is still running, and the write may block
+			c.noteEnding(nil)
 			return finish, last, nil
 		}
 		select {

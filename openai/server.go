@@ -48,6 +48,8 @@ type Config struct {
 	Operator http.Handler
 	// OnResume, if set, is called as a request with a cursor begins. A crowd of them may follow.
 	OnResume func()
+	// Meter, if set, follows what each request is to be billed for.
+	Meter Meter
 }
 
 // Server is the HTTP front of one gateway.
@@ -57,6 +59,7 @@ type Server struct {
 	tokenizer model.Tokenizer
 	operator  http.Handler
 	onResume  func()
+	meter     Meter
 	started   time.Time
 	logger    *slog.Logger
 	// spelling returns a digest of the tokenizer's texts.
@@ -91,6 +94,7 @@ func NewServer(config Config) *Server {
 		tokenizer:   config.Tokenizer,
 		operator:    config.Operator,
 		onResume:    config.OnResume,
+		meter:       config.Meter,
 		started:     time.Now(),
 		logger:      logger,
 		spelling:    sync.OnceValue(func() string { return digestTexts(config.Tokenizer, spec.Vocabulary) }),

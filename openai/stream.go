@@ -95,9 +95,11 @@ func sendStream(ctx context.Context, w http.ResponseWriter, c *completion, write
 		panic(http.ErrAbortHandler)
 	case errors.Is(s.err, baton.ErrCutOff):
 		// There is no error event, as if the gateway had died, so that the client resumes.
+		s.noteEnding(s.err)
 		s.send()
 		panic(http.ErrAbortHandler)
 	case s.err != nil:
+		s.noteEnding(s.err)
 		s.fail()
 	default:
 		s.finish()
@@ -233,7 +235,9 @@ func (s *eventStream) finish() {
 		s.endEvent(s.reply.appendUsageChunk(s.beginEvent(), s.count))
 	}
 	s.endEvent(append(s.beginEvent(), "[DONE]"...))
-	_, _ = s.w.Write(s.buffer) // there is nothing left to cancel
+	if _, err := s.w.Write(s.buffer); err == nil {
+		s.noteEnding(nil)
+	}
 }
 
 // fail sends the error and cuts the body short: the SDKs take a clean end for success.
@@ -259,6 +263,9 @@ func (s *eventStream) send() {
 		s.buffer = append(slices.Insert(s.buffer, 0, head...), "\r\n"...)
 		_, err := s.conn.Write(s.buffer)
 		s.broken = err != nil
+	}
+	if !s.broken && len(s.conn.backlog) == 0 {
+		s.noteSent()
 	}
 	s.buffer, s.sentAt = s.buffer[:0], time.Since(s.began)
 }

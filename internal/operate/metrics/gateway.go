@@ -7,6 +7,7 @@ import (
 
 	"fernhollow.example/baton"
 	"fernhollow.example/baton/internal/operate/history"
+	"fernhollow.example/baton/internal/operate/usage"
 	"fernhollow.example/baton/openai"
 )
 
@@ -15,6 +16,7 @@ type GatewayConfig struct {
 	Gateway *baton.Gateway
 	Waits   *Waits
 	History *history.Store
+	Usage   *usage.Log // may be nil
 	Front   func() openai.Stats
 	Version string
 }
@@ -31,6 +33,7 @@ func Gateway(config GatewayConfig) http.Handler {
 		s.add("gateway_dropped_hook_calls_total", "Tokens, moves and traces that went unrecorded because the recording fell behind.", float64(stats.DroppedHookCalls))
 		s.front(config.Front())
 		s.history(config.History.Stats())
+		s.usage(config.Usage.Stats())
 		s.add("gateway_longest_wait_seconds", "The longest that a generation has now been waiting since its last token.", gateway.LongestWait().Seconds())
 		var waits Waits
 		gateway.BetweenHooks(func() { waits = *config.Waits })
@@ -81,6 +84,12 @@ func (s scrape) history(stats history.Stats) {
 	s.add("history_dropped_records_total", "Records lost to a full queue or a failed write.", float64(stats.Dropped))
 	s.add("history_evicted_files_total", "Files removed for lack of room before they were a day old.", float64(stats.Evicted))
 	s.add("history_disk_bytes", "The size of the history's folder.", float64(stats.DiskBytes))
+}
+
+func (s scrape) usage(stats usage.Stats) {
+	s.add("usage_unsaved_seconds", "The time since usage records were last made durable. A crash now would lose that much.", stats.Unsaved.Seconds())
+	s.add("usage_queued_bytes", "Usage records that are waiting for the disk.", float64(stats.QueuedBytes))
+	s.add("usage_dropped_lines_total", "Usage records lost to a full queue.", float64(stats.Dropped))
 }
 
 // holders reports zeroes too, so that a stage with no process left can raise an alert.

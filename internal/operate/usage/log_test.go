@@ -1,0 +1,206 @@
+package usage
+
+import (
+	"bytes"
+	"fmt"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"fernhollow.example/baton/openai"
+)
+
+var quiet = slog.New(slog.DiscardHandler)
+
+func must(tb testing.TB, err error) {
+	tb.Helper()
+	if err != nil {
+		tb.Fatal(err)
+	}
+}
+
+// begin starts a request whose id is a number, and which has sent a token.
+func begin(l *Log, number int, key string) (end func(openai.Outcome)) {
+	usage := openai.Usage{ID: fmt.Sprintf("%024x", number), Accepted: time.Now(), KeyName: key, PromptTokens: 10, OutputTokens: 1}
+	return l.Meter(func() openai.Usage { return usage })
+}
+
+func sumOf(tb testing.TB, paths ...string) Report {
+	tb.Helper()
+	report, err := Sum(tb.Context(), paths)
+	must(tb, err)
+	return report
+}
+
+func TestWhatACrashWouldLeave(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		dir := t.TempDir()
+		l := start(newFolder(dir), quiet)
+		end := begin(l, 1, "a")
+		begin(l, 2, "a")(openai.Completed)
+		synctest.Wait()
+		if got := sumOf(t, dir); got.Rows[0].Completed != 1 {
+			t.Errorf("at once: %+v", got)
+		}
+		time.Sleep(checkpointInterval)
+		synctest.Wait()
+		if got := sumOf(t, dir); got.Rows[0].Requests != 2 || got.Unended != 1 {
+			t.Errorf("after a checkpoint: %+v", got)
+		}
+		end(openai.Completed)
+		l.Close()
+		if files, _ := os.ReadDir(dir); len(files) != 1 || sumOf(t, dir).Rows[0].Completed != 2 {
+			t.Errorf("after a clean end: %+v in %v", sumOf(t, dir), files)
+		}
+	})
+}
+
+func TestFilesMayBeCollectedWhileTheyAreWritten(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		root := t.TempDir()
+		dir := filepath.Join(root, "live")
+		l := start(newFolder(dir), quiet)
+		for i := range 3 {
+			begin(l, i, "a")(openai.Completed)
+			synctest.Wait()
+			must(t, os.Rename(dir, fmt.Sprint(dir, i)))
+		}
+		begin(l, 3, "a")(openai.Completed)
+		time.Sleep(time.Hour)
+		begin(l, 4, "a")(openai.Completed)
+		l.Close()
+		if files, _ := filepath.Glob(root + "/*/*"); len(files) != 5 || sumOf(t, root).Rows[0].Requests != 5 {
+			t.Errorf("%+v in %v", sumOf(t, root), files)
+		}
+	})
+}
+
+// failing is a folder with one kind of trouble, until it is mended.
+type failing struct {
+	*folder
+	trouble string
+	mended  atomic.Bool
+}
+
+func (f *failing) append(lines []byte) error {
+	for f.trouble == "hung" && !f.mended.Load() {
+		time.Sleep(time.Second)
+	}
+	if f.trouble == "full" && !f.mended.Load() {
+		_ = f.folder.append(lines[:100])
+		return f.rewind(syscall.ENOSPC)
+	}
+	return f.folder.append(lines)
+}
+
+func (f *failing) sync() error {
+	if f.trouble == "full at the sync" && !f.mended.Load() {
+		return f.rewind(syscall.ENOSPC)
+	}
+	return f.folder.sync()
+}
+
+type logText struct {
+	sync.Mutex
+	text bytes.Buffer
+}
+
+func (l *logText) Write(line []byte) (int, error) {
+	l.Lock()
+	defer l.Unlock()
+	return l.text.Write(line)
+}
+
+func (l *logText) has(text string) bool {
+	l.Lock()
+	defer l.Unlock()
+	return strings.Contains(l.text.String(), text)
+}
+
+func TestABadDiskIsToldOfAndLosesNothingThatFitsInTheQueue(t *testing.T) {
+	for _, trouble := range []string{"hung", "full", "full at the sync"} {
+		synctest.Test(t, func(t *testing.T) {
+			var logged logText
+			disk := &failing{folder: newFolder(t.TempDir()), trouble: trouble}
+			l := start(disk, slog.New(slog.NewTextHandler(&logged, nil)))
+			for i := range 100 {
+				begin(l, i, "a")(openai.Completed)
+				time.Sleep(100 * time.Millisecond)
+			}
+			if stats := l.Stats(); stats.Unsaved != 10*time.Second || !logged.has("cannot write usage records") {
+				t.Errorf("%s: %+v, and the log has no complaint", trouble, stats)
+			}
+			disk.mended.Store(true)
+			l.Close()
+			if got := sumOf(t, disk.dir); got.Rows[0].Requests != 100 || got.Torn > 0 || logged.has("lost") {
+				t.Errorf("%s: %+v", trouble, got)
+			}
+		})
+	}
+}
+
+func TestLinesPastTheQueuesLimitAreCountedInTheSum(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		disk := &failing{folder: newFolder(t.TempDir()), trouble: "hung"}
+		l := start(disk, quiet)
+		for i := range 70 {
+			begin(l, i, strings.Repeat("a", 1<<20))(openai.Completed)
+		}
+		stats := l.Stats()
+		disk.mended.Store(true)
+		l.Close()
+		files, _ := filepath.Glob(disk.dir + "/*")
+		got := sumOf(t, append(files, disk.dir)...)
+		if stats.QueuedBytes > maxQueuedBytes || stats.Dropped != 7 {
+			t.Errorf("%+v", stats)
+		}
+		if got.Rows[0].Requests != 63 || got.Dropped != 7 {
+			t.Errorf("%d requests and %d dropped lines", got.Rows[0].Requests, got.Dropped)
+		}
+	})
+}
+
+func TestAnEndOnAHungDiskIsLoggedAndNotWaitedFor(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var logged logText
+		disk := &failing{folder: newFolder(t.TempDir()), trouble: "hung"}
+		l := start(disk, slog.New(slog.NewTextHandler(&logged, nil)))
+		begin(l, 1, "a")(openai.Completed)
+		if l.Close(); !logged.has(`are lost" unwritten_lines=1`) {
+			t.Error("the loss is not logged")
+		}
+		disk.mended.Store(true)
+		<-l.closed
+	})
+}
+
+func TestAFolderThatCannotBeMadeIsAnError(t *testing.T) {
+	if _, err := Open(filepath.Join(sample, "inside"), quiet); err == nil {
+		t.Error("it has opened")
+	}
+}
+
+func BenchmarkRequest(b *testing.B) {
+	l := start(newFolder(b.TempDir()), quiet)
+	defer l.Close()
+	for i := 0; b.Loop(); i++ {
+		begin(l, i, "a")(openai.Completed)
+	}
+}
+
+func BenchmarkCheckpointOfAFullGateway(b *testing.B) {
+	l := &Log{disk: newFolder(b.TempDir()), running: map[*func() openai.Usage]struct{}{}}
+	for i := range 20_000 {
+		begin(l, i, "a")
+	}
+	for b.Loop() {
+		l.checkpoint()
+	}
+}

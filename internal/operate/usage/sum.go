@@ -1,0 +1,169 @@
+package usage
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"runtime"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"time"
+	"unique"
+
+	"golang.org/x/sync/errgroup"
+
+	"fernhollow.example/baton/openai"
+)
+
+// Row is one key's usage on one day. A request belongs to the day, in UTC, of its first acceptance.
+type Row struct {
+	Day      string `json:"day"`
+	Key      string `json:"key"`
+	Requests uint64 `json:"requests"`
+	// Completed counts the requests whose answer was whole. The tokens are those of all.
+	Completed    uint64 `json:"completed"`
+	PromptTokens uint64 `json:"prompt_tokens"`
+	CachedTokens uint64 `json:"cached_tokens"`
+	OutputTokens uint64 `json:"output_tokens"`
+}
+
+// Report is the sum of some files, and what it may lack.
+type Report struct {
+	Rows []Row `json:"rows"`
+	// Unended counts the requests that are known only from a snapshot: they still run, or a crash cut them.
+	Unended uint64 `json:"unended_requests"`
+	// Torn counts the lines that were cut short, and Dropped those that gateways had no room for.
+	Torn    uint64 `json:"torn_lines"`
+	Dropped uint64 `json:"dropped_lines"`
+}
+
+type requestID [12]byte
+
+// progress orders the lines of a request that have the same output.
+type progress uint8
+
+const (
+	noRequest progress = iota // a note of dropped lines
+	unended
+	ended
+	completed
+)
+
+const secondsPerDay = 24 * 60 * 60
+
+// request is what a sum needs of a line. It is small, since there is one for every id.
+type request struct {
+	key                    unique.Handle[string]
+	day                    int32
+	prompt, cached, output uint32
+	progress               progress
+}
+
+func requestOf(l *line) request {
+	r := request{unique.Make(l.Key), int32(l.Accepted.Unix() / secondsPerDay), l.PromptTokens, l.CachedTokens, l.OutputTokens, ended}
+	switch l.Outcome {
+	case dropped:
+		r.progress, r.output = noRequest, l.Lines
+	case running:
+		r.progress = unended
+	case openai.Completed:
+		r.progress = completed
+	default:
+	}
+	return r
+}
+
+// isPast leaves no tie that could make a sum depend on the order of the files.
+func (r request) isPast(other request) bool {
+	return cmp.Or(cmp.Compare(r.output, other.output), cmp.Compare(r.progress, other.progress),
+		cmp.Compare(r.cached, other.cached), cmp.Compare(r.key.Value(), other.key.Value())) > 0
+}
+
+// ledger has the furthest line of each request. Its shards let files be read side by side.
+type ledger [256]struct {
+	mu       sync.Mutex
+	requests map[requestID]request
+}
+
+func (l *ledger) add(id requestID, next *line) {
+	shard, r := &l[id[len(id)-1]], requestOf(next)
+	shard.mu.Lock()
+	defer shard.mu.Unlock()
+	if shard.requests == nil {
+		shard.requests = map[requestID]request{}
+	}
+	if known, found := shard.requests[id]; !found || r.isPast(known) {
+		shard.requests[id] = r
+	}
+}
+
+// Sum reads files and folders. It fails for a line that is neither a record nor the start of one.
+func Sum(ctx context.Context, paths []string) (Report, error) {
+	found := finder{visited: map[string]bool{}}
+	for _, path := range paths {
+		if err := found.add(path); err != nil {
+			return Report{}, err
+		}
+	}
+	if len(found.files) == 0 {
+		return Report{}, fmt.Errorf("found no %s*%s in %s", filePrefix, fileSuffix, strings.Join(paths, ", "))
+	}
+	var all ledger
+	var torn atomic.Uint64
+	reading, ctx := errgroup.WithContext(ctx)
+	reading.SetLimit(runtime.GOMAXPROCS(0))
+	for _, path := range found.files {
+		reading.Go(func() error {
+			count, err := readFile(ctx, path, all.add)
+			torn.Add(uint64(count))
+			return err
+		})
+	}
+	if err := reading.Wait(); err != nil {
+		return Report{}, err
+	}
+	report := all.sum()
+	report.Torn = torn.Load()
+	return report, nil
+}
+
+func (l *ledger) sum() Report {
+	type place struct {
+		day int32
+		key unique.Handle[string]
+	}
+	report, rows := Report{Rows: []Row{}}, map[place]int{}
+	for i := range l {
+		for _, r := range l[i].requests {
+			if r.progress == noRequest {
+				report.Dropped += uint64(r.output)
+				continue
+			}
+			at, found := rows[place{r.day, r.key}]
+			if !found {
+				at = len(report.Rows)
+				rows[place{r.day, r.key}] = at
+				day := time.Unix(int64(r.day)*secondsPerDay, 0).UTC().Format(time.DateOnly)
+				report.Rows = append(report.Rows, Row{Day: day, Key: r.key.Value()})
+			}
+			report.Rows[at].add(r)
+			if r.progress == unended {
+				report.Unended++
+			}
+		}
+	}
+	slices.SortFunc(report.Rows, func(a, b Row) int { return cmp.Or(cmp.Compare(a.Day, b.Day), cmp.Compare(a.Key, b.Key)) })
+	return report
+}
+
+func (row *Row) add(r request) {
+	row.Requests++
+	if r.progress == completed {
+		row.Completed++
+	}
+	row.PromptTokens += uint64(r.prompt)
+	row.CachedTokens += uint64(r.cached)
+	row.OutputTokens += uint64(r.output)
+}

@@ -1,0 +1,109 @@
+package usage
+
+import (
+	"bytes"
+	"compress/gzip"
+	"os"
+	"path/filepath"
+	"reflect"
+	"slices"
+	"strings"
+	"testing"
+
+	"golang.org/x/text/encoding/unicode"
+)
+
+// sample is what the first version wrote. It must never change.
+const sample = "testdata/usage-v1.jsonl"
+
+var sampleSum = Report{Unended: 1, Dropped: 7, Rows: []Row{
+	{Day: "2027-01-07", Key: "search", Requests: 1, Completed: 1, PromptTokens: 1000, CachedTokens: 64, OutputTokens: 150},
+	{Day: "2027-01-08", Key: "café", Requests: 1, PromptTokens: 5, OutputTokens: 40},
+	{Day: "2027-01-08", Key: "search", Requests: 2, PromptTokens: 50, OutputTokens: 3},
+}}
+
+func sampleText(t *testing.T) string {
+	t.Helper()
+	text, err := os.ReadFile(sample)
+	must(t, err)
+	return string(text)
+}
+
+// folderWith returns a new folder that has one file.
+func folderWith(t *testing.T, name, content string) string {
+	t.Helper()
+	dir := t.TempDir()
+	must(t, os.WriteFile(filepath.Join(dir, name), []byte(content), 0o600))
+	return dir
+}
+
+func TestLinesAreWrittenAsInTheSample(t *testing.T) {
+	var written []byte
+	_, err := readFile(t.Context(), sample, func(_ requestID, l *line) { written = l.appendTo(written) })
+	if err != nil || string(written) != sampleText(t) {
+		t.Errorf("got %v and\n%s", err, written)
+	}
+}
+
+func TestTheSampleHasOneSumHoweverItWasCopied(t *testing.T) {
+	text := sampleText(t)
+	lines := slices.Collect(strings.Lines(text))
+	slices.Reverse(lines)
+	wide, _ := unicode.UTF16(unicode.LittleEndian, unicode.UseBOM).NewEncoder().String(text)
+	var packed bytes.Buffer
+	packer := gzip.NewWriter(&packed)
+	_, _ = packer.Write([]byte(text))
+	must(t, packer.Close())
+	for name, content := range map[string]string{
+		"plain.jsonl":      text,
+		"reversed.jsonl":   strings.Join(lines, ""),
+		"windows.jsonl":    strings.Repeat("\ufeff"+strings.ReplaceAll(text, "\n", "\r\n\r\n"), 2),
+		"wide.jsonl":       wide,
+		"joined.jsonl":     strings.ReplaceAll(text, "\n", ""),
+		"newer.jsonl":      strings.ReplaceAll(text, "}\n", `,"tier":"batch"}`+"\n"),
+		"usage-1.jsonl.1":  text + strings.Repeat("\x00", 1<<17),
+		"usage-1.jsonl.gz": packed.String(),
+	} {
+		root := folderWith(t, "notes.txt", "not for the sum")
+		must(t, os.Symlink(folderWith(t, name, content), filepath.Join(root, "link")))
+		must(t, os.Symlink(root, filepath.Join(root, "loop")))
+		if got := sumOf(t, root); !reflect.DeepEqual(got, sampleSum) {
+			t.Errorf("%s: %+v", name, got)
+		}
+	}
+}
+
+func TestALineThatIsTornAnywhereLosesOnlyItself(t *testing.T) {
+	for whole := range strings.Lines(sampleText(t)) {
+		whole = strings.TrimSpace(whole)
+		for cut := 1; cut < len(whole); cut++ {
+			for rest, want := range map[string]int{"": 0, "\x00\x00": 0, whole: 1} {
+				taken := 0
+				torn, err := readLine([]byte(whole[:cut]+rest), func(requestID, *line) { taken++ })
+				if err != nil || torn != 1 || taken != want {
+					t.Errorf("%q: %d taken, %d torn, %v", whole[:cut]+rest, taken, torn, err)
+				}
+			}
+		}
+	}
+}
+
+func TestAnyOtherDamageIsNamedAndGivesNoSum(t *testing.T) {
+	first, _, _ := strings.Cut(sampleText(t), "\n")
+	for want, change := range map[string][2]string{
+		"version 2":          {`"v":1`, `"v":2`},
+		"not a usage record": {first, "day,key"},
+		"/prompt_tokens":     {"1000", "-1"},
+		`"output_tokens"`:    {"output_tokens", "tokens"},
+		`"key"`:              {`"key"`, `"kye"`},
+		"its id":             {"e401", "e4"},
+	} {
+		dir := folderWith(t, "a.jsonl", first+"\n"+strings.Replace(first, change[0], change[1], 1))
+		if _, err := Sum(t.Context(), []string{dir}); err == nil || !strings.Contains(err.Error(), "a.jsonl, line 2") || !strings.Contains(err.Error(), want) {
+			t.Errorf("got %v, want %s", err, want)
+		}
+	}
+	if _, err := Sum(t.Context(), []string{t.TempDir()}); err == nil {
+		t.Error("an empty folder has a sum")
+	}
+}

@@ -1,0 +1,89 @@
+package openai
+
+import (
+	"context"
+	"errors"
+	"sync/atomic"
+	"time"
+
+	"fernhollow.example/baton"
+)
+
+// Usage is what a request has come to. Its figures count from the request's first acceptance, at
+// whichever gateway, so of several with one ID only the furthest counts.
+type Usage struct {
+	// ID is the completion's, and RequestID the client's X-Request-Id.
+	ID, RequestID       string
+	Accepted            time.Time
+	KeyName             string
+	Model, ModelVersion string
+	// CachedTokens are part of PromptTokens. OutputTokens counts those that were sent to the client.
+	PromptTokens, CachedTokens, OutputTokens int
+}
+
+// Outcome is how a request's stay at a gateway ended.
+type Outcome string
+
+// The outcomes. A resume may follow any but the first.
+const (
+	Completed Outcome = "completed"
+	Cancelled Outcome = "cancelled" // the client left
+	Cut       Outcome = "cut"       // the gateway sent the client elsewhere, as in a drain
+	Failed    Outcome = "failed"
+)
+
+// Meter is called for each request that is accepted or resumed. It may call read from any goroutine.
+// The server calls end when it has sent all that it will. Neither Meter nor end may block.
+type Meter func(read func() Usage) (end func(Outcome))
+
+// delivery is how much of a completion has gone to its client.
+type delivery struct {
+	tokens  atomic.Int64
+	outcome Outcome
+	end     func(Outcome) // nil if there is no meter
+}
+
+func (s *Server) startMeter(c *completion, keyName string) {
+	if s.meter == nil {
+		return
+	}
+	start := Usage{
+		ID: c.generation.ID(), RequestID: c.RequestID, Accepted: c.generation.Created(), KeyName: keyName,
+		Model: s.spec.Name, ModelVersion: s.gateway.ModelVersion(), PromptTokens: len(c.Prompt),
+	}
+	c.delivery.tokens.Store(int64(c.count))
+	c.delivery.outcome = Cancelled
+	c.delivery.end = s.meter(func() Usage {
+		usage := start
+		usage.OutputTokens, usage.CachedTokens = int(c.delivery.tokens.Load()), c.generation.CachedTokens()
+		return usage
+	})
+}
+
+// noteSent says that every token so far has gone to the client.
+func (c *completion) noteSent() {
+	if c.delivery.end != nil {
+		c.delivery.tokens.Store(int64(c.count))
+	}
+}
+
+// noteEnding takes the error that the client is told of, or nil for a whole answer.
+func (c *completion) noteEnding(err error) {
+	switch {
+	case err == nil:
+		c.noteSent()
+		c.delivery.outcome = Completed
+	case errors.Is(err, baton.ErrCutOff):
+		c.delivery.outcome = Cut
+	case errors.Is(err, baton.ErrCancelled), errors.Is(err, context.Canceled):
+		c.delivery.outcome = Cancelled
+	default:
+		c.delivery.outcome = Failed
+	}
+}
+
+func (c *completion) stopMeter() {
+	if c.delivery.end != nil {
+		c.delivery.end(c.delivery.outcome)
+	}
+}
