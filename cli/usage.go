@@ -39,6 +39,7 @@ func (c *usageCommand) Run(ctx context.Context, stdout io.Writer) error {
 		}
 	}
 	note(report.Unended, "Requests that still run or that a crash cut, counted as far as they were saved")
+	note(report.Unanswered, "Requests that gave no token, not counted")
 	note(report.Torn, "Torn lines, not counted")
 	note(report.Dropped, "Lines that gateways dropped while their disk failed, not counted")
 	return table.Flush()

@@ -34,6 +34,9 @@ type Report struct {
 	Rows []Row `json:"rows"`
 	// Unended counts the requests that are known only from a snapshot: they still run, or a crash cut them.
 	Unended uint64 `json:"unended_requests"`
+	// Unanswered counts the requests that no row has, since their clients got no token. A client
+	// that gives up on a gateway sends such a request again under a new id.
+	Unanswered uint64 `json:"unanswered_requests"`
 	// Torn counts the lines that were cut short, and Dropped those that gateways had no room for.
 	Torn    uint64 `json:"torn_lines"`
 	Dropped uint64 `json:"dropped_lines"`
@@ -99,6 +102,15 @@ func (l *ledger) add(id requestID, next *line) {
 	}
 }
 
+func (l *ledger) empty() bool {
+	for i := range l {
+		if len(l[i].requests) > 0 {
+			return false
+		}
+	}
+	return true
+}
+
 // Sum reads files and folders. It fails for a line that is neither a record nor the start of one.
 func Sum(ctx context.Context, paths []string) (Report, error) {
 	found := finder{visited: map[string]bool{}}
@@ -106,9 +118,6 @@ func Sum(ctx context.Context, paths []string) (Report, error) {
 		if err := found.add(path); err != nil {
 			return Report{}, err
 		}
-	}
-	if len(found.files) == 0 {
-		return Report{}, fmt.Errorf("found no %s*%s in %s", filePrefix, fileSuffix, strings.Join(paths, ", "))
 	}
 	var all ledger
 	var torn atomic.Uint64
@@ -123,6 +132,9 @@ func Sum(ctx context.Context, paths []string) (Report, error) {
 	}
 	if err := reading.Wait(); err != nil {
 		return Report{}, err
+	}
+	if all.empty() {
+		return Report{}, fmt.Errorf("found no usage record in %s", strings.Join(paths, ", "))
 	}
 	report := all.sum()
 	report.Torn = torn.Load()
@@ -139,6 +151,10 @@ func (l *ledger) sum() Report {
 		for _, r := range l[i].requests {
 			if r.progress == noRequest {
 				report.Dropped += uint64(r.output)
+				continue
+			}
+			if r.output == 0 && r.progress != completed {
+				report.Unanswered++
 				continue
 			}
 			at, found := rows[place{r.day, r.key}]

@@ -16,10 +16,10 @@ import (
 // sample is what the first version wrote. It must never change.
 const sample = "testdata/usage-v1.jsonl"
 
-var sampleSum = Report{Unended: 1, Dropped: 7, Rows: []Row{
+var sampleSum = Report{Unended: 1, Unanswered: 1, Dropped: 7, Rows: []Row{
 	{Day: "2027-01-07", Key: "search", Requests: 1, Completed: 1, PromptTokens: 1000, CachedTokens: 64, OutputTokens: 150},
 	{Day: "2027-01-08", Key: "café", Requests: 1, PromptTokens: 5, OutputTokens: 40},
-	{Day: "2027-01-08", Key: "search", Requests: 2, PromptTokens: 50, OutputTokens: 3},
+	{Day: "2027-01-08", Key: "search", Requests: 1, PromptTokens: 20, OutputTokens: 3},
 }}
 
 func sampleText(t *testing.T) string {
@@ -103,7 +103,7 @@ func TestAnyOtherDamageIsNamedAndGivesNoSum(t *testing.T) {
 			t.Errorf("got %v, want %s", err, want)
 		}
 	}
-	if _, err := Sum(t.Context(), []string{t.TempDir()}); err == nil {
-		t.Error("an empty folder has a sum")
+	if _, err := Sum(t.Context(), []string{t.TempDir(), folderWith(t, "empty.jsonl", "")}); err == nil {
+		t.Error("an empty folder or file has a sum")
 	}
 }
