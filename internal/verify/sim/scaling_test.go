@@ -58,7 +58,8 @@ func TestAKeyHasItsShareFromItsFirstRequest(t *testing.T) {
 			s.runFor(20 * time.Millisecond)
 			return c
 		}
-		for ask("flood").refusals == 0 {
+		for full := false; !full; {
+			full = ask("flood").refusals > 0
 		}
 		s.expect(ask("new").refusals == 0, "at the limit on %s, a new key's request was refused", limit)
 	}
