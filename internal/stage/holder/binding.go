@@ -145,6 +145,10 @@ func (h *Holder) bind(o *owner, m *wire.Bind, now clock.Time) error {
 		h.coder.Send(o.link, &wire.Dropped{Binding: m.Binding, Cause: wire.Missing})
 		return nil
 	}
+	if b == nil && m.Earlier == m.Generation { // a binding that has handed back was to become a copy
+		h.coder.Send(o.link, &wire.Dropped{Binding: m.Binding, Cause: wire.Missing})
+		return nil
+	}
 	if !h.takes(m, now) {
 		h.stats.Declined++
 		h.report(o, now)

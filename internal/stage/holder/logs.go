@@ -54,14 +54,14 @@ func (h *Holder) tellSecured(b *binding, length int) {
 	}
 }
 
-// standbyLength is how many positions the binding's standby has confirmed. A reserve comes after it.
-func (b *binding) standbyLength() int {
+// standbyLength is the most positions that a copy of the binding has confirmed.
+func (b *binding) standbyLength() (most int) {
 	for _, f := range b.feeds {
 		if f.copying {
-			return f.secured
+			most = max(most, f.secured)
 		}
 	}
-	return 0
+	return most
 }
 
 // leastOfReaders is the lowest of some mark among the readers of a binding's log, or 0 if it has none.
