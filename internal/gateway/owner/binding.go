@@ -11,9 +11,8 @@ import (
 
 // slot is one stage of one generation.
 type slot struct {
-	current *Binding // never nil while the generation has a route; it may be lost
-	spare   *Binding
-	reserve *Binding // see reserve.go
+	current *Binding   // never nil while the generation has a route; it may be lost
+	copies  []*Binding // see copies.go
 	// advanced is the most that a wire.Advanced has said, which came from advancing.
 	// recomputed is the same for heirs, of the positions that the first binding found stored.
 	advanced, recomputed int
@@ -51,7 +50,8 @@ type Binding struct {
 	phase      phase
 	reason     string // why it is being replaced
 	abrupt     bool
-	stay       Stay
+	stateful   bool       // it had state when it handed back
+	serial     uint64     // see Newer
 	leftAt     clock.Time // when it last changed its phase
 	trial      wire.Trial
 	untried    bool // it began a rebuild before its trial, and has announced no call since
@@ -59,6 +59,7 @@ type Binding struct {
 
 	source  uint64 // the log that it was last told to read, or 0
 	resume  int
+	limit   int        // how far it rebuilds as a copy
 	final   int        // the log's length, once yielded
 	copying *Peer      // whom it copies from, until it is ready
 	loading wire.Haste // NoHaste while it is stored
@@ -68,7 +69,7 @@ type Binding struct {
 	secured       int // see wire.Secured
 	securedAt     clock.Time
 	exported      bool
-	adopted       bool
+	kept          bool // see Kept
 	// announcedAt is the history's length when cursors began to name this spare, or 0.
 	announcedAt int
 
@@ -88,6 +89,7 @@ type Copied struct {
 	// Whole means that it has had all that its source had, and Imported that its engine has too.
 	Whole, Imported bool
 	imports         bool // from its start
+	adopts          bool // see Spare
 	reused, found   int  // positions that it began with, and those from a store
 	inherited       int  // see wire.Reused
 }
@@ -124,6 +126,9 @@ func (b *Binding) Lost() bool { return b.phase == lost }
 // Unproven reports whether a current binding has taken over, and no position has gone round since.
 func (b *Binding) Unproven() bool { return b.resume > 0 && b.resume >= b.generation.in.Cursor }
 
+// Newer reports whether a copy was made after another. One that has been current counts as the oldest.
+func (b *Binding) Newer(other *Binding) bool { return b.serial > other.serial }
+
 // LeftAt is when the binding was asked to hand back, or when it did.
 func (b *Binding) LeftAt() clock.Time { return b.leftAt }
 
@@ -147,11 +152,14 @@ func (b *Binding) Copied() Copied {
 	return c
 }
 
-// Secured is how many positions a standby has at least. See wire.Secured.
-func (b *Binding) Secured() int { return b.secured }
+// Has is how many positions a copy is known to have. It stays as it was when the copy takes over.
+func (b *Binding) Has() int { return max(b.secured, b.copied.inherited) }
 
-// Adopted reports whether a standby takes over that of the generation's earlier self.
-func (b *Binding) Adopted() bool { return b.adopted }
+// Empty reports whether a copy has yet to show that it has anything.
+func (b *Binding) Empty() bool { return !b.ready && b.Has() == 0 && !b.copied.adopts }
+
+// Kept reports whether a copy is from before the last takeover, so that it may have more than the current binding.
+func (b *Binding) Kept() bool { return b.kept }
 
 // Ready reports whether a spare has once caught up.
 func (b *Binding) Ready() bool { return b.ready }
@@ -188,10 +196,11 @@ func (b *Binding) asSource() wire.Source {
 	return wire.Source{Binding: b.id, Holder: b.peer.Address}
 }
 
-// bind makes a stage's first binding, or its spare. m has the role and its options.
+// bind makes a stage's first binding, or a copy. m has the role and its options.
 func (o *Owner) bind(g *Generation, stage int, p *Peer, m wire.Bind, now clock.Time) *Binding {
 	slot := &g.slots[stage]
 	b := &Binding{id: o.newID(), generation: g, stage: stage, peer: p, index: len(p.bindings), role: m.Role}
+	b.serial = b.id
 	m.Binding, m.Generation, m.Term, m.Source = b.id, g.id, p.permit.term, g.upstream(stage)
 	m.Stage, m.Sampling, m.Tag = stage, g.sampling, g.tag
 	if stage == len(g.slots)-1 {
@@ -208,16 +217,11 @@ func (o *Owner) bind(g *Generation, stage int, p *Peer, m wire.Bind, now clock.T
 		}
 		o.startRunning(b, now)
 	case wire.Copying:
-		if slot.spare == nil {
-			slot.spare = b
-		} else {
-			slot.reserve = b
-		}
-		m.Source = slot.current.asSource()
+		slot.copies, m.Source = append(slices.Clip(slot.copies), b), slot.current.asSource()
 		if m.Earlier == 0 {
 			m.Keys, m.Limit = g.keysToFind(), g.Consumed(stage)
 		}
-		b.copied, slot.current.exported = Copied{Length: g.history.Len(), imports: !m.Stored}, true
+		b.copied, slot.current.exported = Copied{Length: g.history.Len(), imports: !m.Stored, adopts: m.Earlier != 0}, true
 		b.startCopying(slot.current.peer)
 		if m.Urgent {
 			b.loading = wire.CatchingUp
@@ -226,7 +230,8 @@ func (o *Owner) bind(g *Generation, stage int, p *Peer, m wire.Bind, now clock.T
 		}
 	case wire.Rebuilding:
 		// Whatever the owner has read from the last stage, every stage has consumed.
-		slot.spare, m.Limit, m.Keys, b.loading = b, g.in.Cursor, g.keysToFind(), wire.AtOnce
+		m.Limit, m.Keys = g.in.Cursor, g.keysToFind()
+		slot.copies, b.limit, b.loading = append(slices.Clip(slot.copies), b), m.Limit, wire.AtOnce
 	}
 	m.Trial = o.config.Policy.Trial(g, stage)
 	if m.Trial.Alone || m.Trial.Pinned {
@@ -237,7 +242,10 @@ func (o *Owner) bind(g *Generation, stage int, p *Peer, m wire.Bind, now clock.T
 	o.record(record.Event{
 		Kind: record.Placed, Stage: stage, Binding: b.id, Name: p.Address.Name, Epoch: p.Address.Epoch, Value: p.Address.Instance,
 	}, g, now)
-	o.send(p, &m, now, []byte(g.sampling.Fields)...)
+	if m.Earlier == g.id { // its holder has them
+		m.Sampling.Fields = ""
+	}
+	o.send(p, &m, now, []byte(m.Sampling.Fields)...)
 	return b
 }
 
@@ -260,11 +268,10 @@ func (o *Owner) unbind(b *Binding, m wire.Unbind, now clock.Time) {
 func (o *Owner) lose(b *Binding, reason string, cause record.Cause, how Loss, now clock.Time) {
 	g := b.generation
 	o.recordLoss(b, cause, now)
-	if slot := &g.slots[b.stage]; slot.spare == b && cause != record.CallFailed {
-		o.fallBackOnReserve(slot, now)
-	}
-	if slot := &g.slots[b.stage]; slot.current == b && slot.spare != nil && g.Seeks(b.stage) {
-		o.unbind(slot.spare, wire.Unbind{Linger: slot.spare.adopted}, now) // it would take over while the state is sought
+	if slot := &g.slots[b.stage]; slot.current == b && g.Seeks(b.stage) {
+		for _, c := range slot.copies { // one would take over while the state is sought
+			o.unbind(c, wire.Unbind{Linger: c.copied.adopts}, now)
+		}
 	}
 	o.forget(b, now)
 	b.phase, b.reason = lost, reason
@@ -279,7 +286,7 @@ func (o *Owner) recordLoss(b *Binding, cause record.Cause, now clock.Time) {
 }
 
 func (o *Owner) forget(b *Binding, now clock.Time) {
-	p, slot := b.peer, &b.generation.slots[b.stage]
+	p := b.peer
 	last := p.bindings[len(p.bindings)-1]
 	p.bindings[b.index], last.index = last, b.index
 	p.bindings = slices.Delete(p.bindings, len(p.bindings)-1, len(p.bindings))
@@ -287,26 +294,16 @@ func (o *Owner) forget(b *Binding, now clock.Time) {
 	delete(o.bindings, b.id)
 	b.stopCopying()
 	o.endSubscription(b)
-	switch {
-	case b.role == wire.Current:
-		p.running--
-		p.fieldBytes -= len(b.generation.sampling.Fields)
-		if b.phase != serving {
-			p.leaving--
-		}
-		p.watch(now)
-	case slot.reserve == b:
-		slot.reserve = nil
-	case slot.spare == b:
-		slot.spare = nil
-		o.unbind(slot.reserve, wire.Unbind{}, now)
-		if b.announcedAt > 0 {
-			b.generation.movedAt = b.generation.history.Len()
-		}
-		if (b.ready || b.secured > 0) && b.generation.resumable && b.generation.id != 0 {
-			o.announceRoute(b.generation)
-		}
+	if b.role != wire.Current {
+		o.unlist(b, now)
+		return
 	}
+	p.running--
+	p.fieldBytes -= len(b.generation.sampling.Fields)
+	if b.phase != serving {
+		p.leaving--
+	}
+	p.watch(now)
 }
 
 // endSubscription tells the source of a binding that has ended, since its holder may never do so. A large

@@ -178,9 +178,6 @@ func (g *Generation) Ended() bool { return g.index < 0 }
 // Current returns a stage's current binding, which a routed generation always has.
 func (g *Generation) Current(stage int) *Binding { return g.slots[stage].current }
 
-// Spare returns a stage's spare, or nil.
-func (g *Generation) Spare(stage int) *Binding { return g.slots[stage].spare }
-
 // Length is that of the history.
 func (g *Generation) Length() int { return g.history.Len() }
 
@@ -194,10 +191,11 @@ func (g *Generation) Fresh() bool { return g.history.Len() == g.known }
 func (g *Generation) Resumable() bool { return g.resumable }
 
 // Findable reports whether the client's latest cursor names the holders that run the generation,
-// and will go on doing so. A resume that looked elsewhere would run their steps again, and a reserve would be lost.
+// and will go on doing so. A resume that looked elsewhere would run their steps again, and it takes over only one copy.
 func (g *Generation) Findable() bool {
 	moving := func(s slot) bool {
-		return s.current.phase != serving || s.reserve != nil || g.replays(s) || s.spare != nil && s.spare.announcedAt > 0
+		changes := len(s.copies) > 1 || len(s.copies) == 1 && s.spare().announcedAt > 0
+		return s.current.phase != serving || g.replays(s) || changes
 	}
 	return g.id == 0 || g.history.Len() > g.movedAt && !slices.ContainsFunc(g.slots, moving)
 }
@@ -270,7 +268,7 @@ func (o *Owner) announceRoute(g *Generation) {
 func (g *Generation) whereabouts() Whereabouts {
 	where := Whereabouts{Generation: g.id, Holders: make([]uint32, 2*len(g.slots)), Build: g.slots[0].current.peer.Build}
 	for stage, slot := range g.slots {
-		holder, standby := slot.current, slot.spare
+		holder, standby := slot.current, slot.spare()
 		if standby != nil && standby.announcedAt > 0 {
 			holder, standby = standby, holder
 		}
@@ -333,14 +331,16 @@ func (o *Owner) unroute(g *Generation, ending record.Ending, leaves wire.Unbind,
 	var standbys []uint32
 	// Backwards, so that all stages have the turn before the first tells other owners of it.
 	for stage, slot := range slices.Backward(g.slots) {
-		spareLeaves := wire.Unbind{Linger: leaves.Linger}
-		if len(leaves.Keys) > 0 && !g.Fresh() && slot.spare.keepsTurn() {
-			spareLeaves.Keys, standbys = leaves.Keys, append(standbys, uint32(slot.spare.peer.Address.Instance))
+		for _, b := range slot.copies {
+			copyLeaves := wire.Unbind{Linger: leaves.Linger}
+			if len(leaves.Keys) > 0 && !g.Fresh() && b.keepsTurn() {
+				copyLeaves.Keys, standbys = leaves.Keys, append(standbys, uint32(b.peer.Address.Instance))
+			}
+			o.unbind(b, copyLeaves, now)
 		}
 		if stage == 0 && len(leaves.Keys) > 0 {
 			leaves.Route, leaves.Standbys = g.earlier.Holders[:len(g.slots)], standbys
 		}
-		o.unbind(slot.spare, spareLeaves, now)
 		o.unbind(slot.current, leaves, now)
 	}
 	clear(g.slots)

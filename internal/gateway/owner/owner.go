@@ -5,7 +5,7 @@
 // Its invariants hold whatever the policy does:
 //
 //   - A generation's history only grows.
-//   - Each stage of a generation has one current binding and at most one spare that could take over.
+//   - Each stage of a generation has one current binding and a list of copies, of which the first, its spare, could take over.
 //   - A spare becomes current only after the old binding is fenced and all its readers are sealed.
 //
 // Right tokens rest on seals and cursors alone. Clocks only decide when a binding is fenced, and
@@ -165,7 +165,7 @@ func (o *Owner) Message(s *link.Session, bytes []byte, now clock.Time) error {
 	case *wire.Kept, *wire.Charge, *wire.Located:
 		o.config.Policy.Heard(p, m, now)
 	case *wire.Ready:
-		o.with(m.Binding, func(b *Binding) { o.takeReady(b, m) })
+		o.with(m.Binding, func(b *Binding) { o.takeReady(b, m, now) })
 	case *wire.Advanced:
 		o.with(m.Binding, func(b *Binding) { b.takeAdvanced(m, now) })
 	case *wire.Secured:

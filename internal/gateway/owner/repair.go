@@ -17,7 +17,7 @@ func (o *Owner) repair(g *Generation, now clock.Time) {
 	switched := false
 	for stage := len(g.slots) - 1; stage >= 0; stage-- {
 		slot := &g.slots[stage]
-		if slot.current.phase < yielded || slot.spare == nil || o.config.Policy.Withholds(g, stage, now) {
+		if slot.current.phase < yielded || len(slot.copies) == 0 || o.config.Policy.Withholds(g, stage, now) {
 			continue
 		}
 		if order, ok := o.sealReaders(g, stage, now); ok {
@@ -34,7 +34,7 @@ func (o *Owner) repair(g *Generation, now clock.Time) {
 // sealReaders asks each reader of a fenced binding to stop accepting it. Once all have, it returns
 // the resume point and what downstream consumed.
 func (o *Owner) sealReaders(g *Generation, stage int, now clock.Time) (order wire.Activate, done bool) {
-	old, spare := g.slots[stage].current, g.slots[stage].spare
+	old, spare := g.slots[stage].current, g.Spare(stage)
 	// What a binding computed before it handed back is read to the end, so that no step is redone.
 	// But if it has no state and has delivered it all, its reader's heir would have it recompute that log.
 	at := 0
@@ -52,6 +52,7 @@ func (o *Owner) sealReaders(g *Generation, stage int, now clock.Time) (order wir
 			order.Resume = max(order.Resume, spare.sealed.Consumed.Length)
 		}
 	}
+	done = o.sealCopies(g.slots[stage].copies[1:], old, now) && done
 	if stage == len(g.slots)-1 {
 		if g.in.Cursor < at {
 			return order, false
@@ -69,9 +70,7 @@ func (o *Owner) sealReaders(g *Generation, stage int, now clock.Time) (order wir
 		if next.stateless && next.current.phase != serving && old.phase == yielded && next.inherited <= old.final {
 			return order, false
 		}
-		if next.spare != nil && next.spare.source == old.id {
-			done = o.seal(next.spare, old, 0, now) && done
-		}
+		done = o.sealCopies(next.copies, old, now) && done
 		switch reader := next.current; {
 		case reader.paused != nil:
 			order.Consumed = *reader.paused
@@ -102,19 +101,11 @@ func (o *Owner) seal(reader, source *Binding, at int, now clock.Time) bool {
 // activate makes a stage's spare current, and points its readers at it.
 func (o *Owner) activate(g *Generation, stage int, order wire.Activate, now clock.Time) {
 	slot := &g.slots[stage]
-	old, b := slot.current, slot.spare
+	old, b := slot.current, slot.spare()
 	if old.phase == lost {
 		o.counts.Failovers++
 	} else {
 		o.counts.Handovers++
-	}
-	if old.staysOn(b) && !slot.reserveFitsSpare() {
-		o.forget(old, now)
-		defer o.demote(old, order.Resume, now)
-	}
-	o.unbind(old, wire.Unbind{}, now)
-	if !slot.reserveFitsSpare() {
-		o.unbind(slot.reserve, wire.Unbind{}, now)
 	}
 	g.stopSeeking(stage)
 	b.stopCopying()
@@ -127,7 +118,7 @@ func (o *Owner) activate(g *Generation, stage int, order wire.Activate, now cloc
 	b.untried = b.role == wire.Rebuilding && !b.Tried()
 	b.role, b.resume, b.source, b.trial = wire.Current, order.Resume, order.Source.Binding, order.Trial
 	b.seal.Source, b.sealed = 0, nil // it reads again, so what it said as a spare no longer holds
-	slot.current, slot.spare, slot.continues, slot.inherited, g.movedAt = b, nil, false, 0, g.history.Len()
+	slot.current, slot.copies, slot.continues, slot.inherited, g.movedAt = b, slot.copies[1:], false, 0, g.history.Len()
 	old.noteRecomputed()
 	crowned := record.Event{Kind: record.Current, Stage: stage, Binding: b.id, From: order.Resume}
 	if slot.stateless {
@@ -135,14 +126,15 @@ func (o *Owner) activate(g *Generation, stage int, order wire.Activate, now cloc
 	}
 	b.noteHeadStart()
 	o.record(crowned, g, now)
+	o.swapRoles(old, now)
+	o.unbind(old, wire.Unbind{}, now)
 	o.send(b.peer, &order, now)
-	o.promoteReserve(slot, now)
 
 	if stage == len(g.slots)-1 {
 		o.readLastStage(g)
 	} else {
-		for _, reader := range []*Binding{g.slots[stage+1].current, g.slots[stage+1].spare} {
-			if reader != nil && reader.role != wire.Copying {
+		for _, reader := range append([]*Binding{g.slots[stage+1].current}, g.slots[stage+1].copies...) {
+			if reader.role != wire.Copying {
 				reader.source, reader.paused = b.id, nil
 				o.send(reader.peer, &wire.Rewire{Binding: reader.id, Source: b.asSource()}, now)
 			}
@@ -151,24 +143,28 @@ func (o *Owner) activate(g *Generation, stage int, order wire.Activate, now cloc
 	if old.phase != lost && !wire.CopiesLog(o.config.Spec, stage) {
 		o.topUp(g.slots[stage+1:], order.Resume, now)
 	}
+	if stage > 0 && !wire.CopiesLog(o.config.Spec, stage-1) {
+		o.topUp(g.slots[stage:stage+1], g.history.Len(), now)
+	}
 	g.sink.Moved(Move{Stage: stage, From: old.peer.Address.Identity, To: b.peer.Address.Identity, Reason: old.reason, Position: order.Resume})
 }
 
 // topUp brings the standbys of some stages up to a length, below which an earlier stage's heir has no log.
 func (o *Owner) topUp(later []slot, length int, now clock.Time) {
 	for _, s := range later {
-		if s.current.phase != lost && s.spare != nil {
+		if s.current.phase != lost && len(s.copies) > 0 {
 			o.send(s.current.peer, &wire.TopUp{Binding: s.current.id, Length: length}, now)
 		}
 	}
 }
 
-func (o *Owner) takeReady(b *Binding, m *wire.Ready) {
+func (o *Owner) takeReady(b *Binding, m *wire.Ready, now clock.Time) {
 	if b.role == wire.Current {
 		return
 	}
 	g, first := b.generation, !b.ready
 	b.ready, b.loaded = true, m.Loaded
+	b.secured, b.securedAt = max(b.secured, b.limit), now
 	b.copied.Whole = b.copied.Whole || b.loading != wire.AtOnce // which is ready with whatever it has
 	if b.loaded || !b.Urgent() {
 		b.stopCopying()
@@ -183,7 +179,7 @@ func (o *Owner) takeReused(b *Binding, m *wire.Reused, now clock.Time) {
 	if b.copied.Length > 0 && !m.Heir {
 		b.copied.reused, b.copied.found, b.copied.inherited = m.Length, m.Found, m.Inherited
 		b.noteHeadStart()
-		if current := b.generation.slots[b.stage].current; b.Kept() && current.Unproven() && current.Lacks() {
+		if current := b.generation.slots[b.stage].current; b.kept && current.Unproven() {
 			o.config.Policy.Changed(b.generation)
 		}
 		return
@@ -214,6 +210,7 @@ func (o *Owner) takeYielded(b *Binding, m *wire.Yielded, now clock.Time) {
 	}
 	if b.phase == yielding {
 		b.phase, b.final, b.leftAt = yielded, m.Length, now
+		b.stateful = !m.Stateless && max(b.final, b.Has()) > 0
 		o.repair(b.generation, now)
 		o.config.Policy.Changed(b.generation)
 	}

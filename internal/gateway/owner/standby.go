@@ -13,7 +13,7 @@ func (o *Owner) takeSecured(b *Binding, m *wire.Secured, now clock.Time) {
 	if b.secured == 0 && !b.ready && b.generation.resumable { // from now on it is worth a resume's while
 		o.announceRoute(b.generation)
 	}
-	b.secured, b.securedAt, b.generation.securedAt = m.Length, now, now
+	b.secured, b.securedAt, b.generation.securedAt = max(b.secured, m.Length), now, now
 	if b.generation.Held() {
 		o.config.Policy.Changed(b.generation)
 	}
@@ -37,7 +37,7 @@ func (g *Generation) Replays(stage int) bool {
 }
 
 // keepsTurn reports whether a spare has enough of a finished turn to be worth storing it too.
-func (b *Binding) keepsTurn() bool { return b != nil && b.role == wire.Copying && b.secured > 0 }
+func (b *Binding) keepsTurn() bool { return b.role == wire.Copying && b.secured > 0 }
 
 // SecuredAt is when a standby was last known to advance.
 func (g *Generation) SecuredAt() clock.Time { return g.securedAt }
@@ -67,42 +67,3 @@ func (g *Generation) Held() bool { return g.held > 0 }
 
 // Offered is how much of the history the first stage may read.
 func (g *Generation) Offered() int { return g.history.Len() - g.held }
-
-// Stay says when a binding that has handed back becomes the standby of its heir.
-type Stay uint8
-
-// The zero Stay is never.
-const (
-	IfHeirLacks Stay = iota + 1 // see [Binding.Lacks]
-	Always
-)
-
-// StayOn sets that for a stage's current binding.
-func (o *Owner) StayOn(g *Generation, stage int, when Stay) { g.slots[stage].current.stay = when }
-
-// staysOn reports whether a binding that is being replaced is to be the standby, and has state for that.
-func (b *Binding) staysOn(heir *Binding) bool {
-	asked := b.stay == Always || b.stay == IfHeirLacks && heir.Lacks()
-	return asked && b.phase == yielded && (b.final > 0 || b.secured > 0)
-}
-
-// Lacks reports whether a spare, or an heir that has made no step, has most of the history to compute.
-func (b *Binding) Lacks() bool {
-	if b.copied.Length == 0 {
-		return !b.ready
-	}
-	return !b.copied.Whole && 2*max(b.secured, b.copied.inherited) < b.generation.in.Cursor
-}
-
-// Kept reports whether a standby has said that it began with most of the history.
-func (b *Binding) Kept() bool { return b.adopted && 2*b.copied.inherited > b.generation.in.Cursor }
-
-// demote gives the state of a binding that has just been replaced to a new standby, as a resume's adoption
-// would. If the holder cannot do that, the standby begins empty.
-func (o *Owner) demote(old *Binding, resume int, now clock.Time) {
-	g := old.generation
-	b := o.bind(g, old.stage, old.peer, wire.Bind{Role: wire.Copying, Earlier: g.id, Limit: resume, Force: true}, now)
-	b.adopted = true
-	o.coder.SendLater(old.peer.link, &wire.Unbind{Ref: wire.Ref{Binding: old.id}})
-	o.warmLinks(b)
-}

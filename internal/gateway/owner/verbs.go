@@ -6,7 +6,7 @@ import (
 	"fernhollow.example/baton/internal/wire"
 )
 
-// This file is all that a policy can do. Each verb checks its own conditions, and does nothing if
+// This file and copies.go are all that a policy can do. Each verb checks its own conditions, and does nothing if
 // they do not hold. So a wrong call may cost time, and cannot make a step run twice.
 
 // Launch gives a generation that has no route a holder for each stage.
@@ -49,76 +49,8 @@ func (o *Owner) isRoute(route []*Peer) bool {
 	return len(route) == o.config.Spec.Stages
 }
 
-// Spare says what kind of spare to make.
-type Spare struct {
-	// Copy has it copy the current binding. Otherwise it recomputes.
-	Copy bool
-	// Stored, Urgent and Force are as in wire.Bind.
-	Stored, Urgent, Force bool
-	// Adopt takes over the standby that the generation's earlier self had on that holder. See [Generation.MayAdopt].
-	Adopt bool
-}
-
-// AddSpare gives a stage that has no spare one on a holder.
-func (o *Owner) AddSpare(g *Generation, stage int, p *Peer, kind Spare, now clock.Time) {
-	slot := &g.slots[stage]
-	adopts := kind.Copy && kind.Adopt && g.MayAdopt(stage)
-	if g.id == 0 || slot.spare != nil || p.Stage != stage || kind.Copy && !adopts && slot.current.phase != serving {
-		return
-	}
-	if o.config.Spec.Inexact && p.Build != slot.current.peer.Build { // no checksum would tell their weights apart
-		o.end(g, ErrOtherBuild, false, now)
-		return
-	}
-	m := wire.Bind{Role: wire.Rebuilding, Force: kind.Force}
-	if kind.Copy {
-		m.Role, m.Stored, m.Urgent = wire.Copying, kind.Stored && !kind.Urgent, kind.Urgent
-	}
-	if adopts {
-		m.Earlier, m.Limit, slot.adopted = g.earlier.Generation, g.in.Cursor, true
-	}
-	b := o.bind(g, stage, p, m, now)
-	b.adopted = adopts
-	if kind.Copy {
-		o.warmLinks(b)
-	}
-	o.repair(g, now)
-}
-
-// warmLinks opens the links that switching to a spare would need.
-func (o *Owner) warmLinks(spare *Binding) {
-	g, stage := spare.generation, spare.stage
-	if source := g.upstream(stage); source.Holder.Instance != 0 {
-		o.coder.SendLater(spare.peer.link, &wire.Warm{Peer: source.Holder})
-	}
-	if stage+1 < len(g.slots) && g.slots[stage+1].current.phase == serving {
-		o.coder.SendLater(g.slots[stage+1].current.peer.link, &wire.Warm{Peer: spare.peer.Address})
-	}
-}
-
-// DropSpare frees a stage's spare, if it has one.
-func (o *Owner) DropSpare(g *Generation, stage int, now clock.Time) {
-	if spare := g.slots[stage].spare; spare != nil {
-		o.unbind(spare, wire.Unbind{}, now)
-		o.repair(g, now) // the stage before may have been waiting for its answer to a seal
-	}
-}
-
 // Repair lets the spares take over that the policy no longer withholds.
 func (o *Owner) Repair(g *Generation, now clock.Time) { o.repair(g, now) }
-
-// Load has a stage's standby leave the store. See wire.Load.
-func (o *Owner) Load(g *Generation, stage int, haste wire.Haste, now clock.Time) {
-	b := g.slots[stage].spare
-	if b == nil || b.role != wire.Copying || b.loading >= haste {
-		return
-	}
-	b.loading, b.loaded = haste, false
-	if b.Urgent() {
-		b.startCopying(g.slots[stage].current.peer)
-	}
-	o.send(b.peer, &wire.Load{Ref: wire.Ref{Binding: b.id}, Haste: haste}, now)
-}
 
 // HandOver asks a stage's current binding to hand back, so that its spare takes over. If abrupt, the
 // spare recomputes what it lacks, instead of waiting for a copy of it.
@@ -183,11 +115,15 @@ func (o *Owner) Advise(p *Peer, m wire.Message, now clock.Time) {
 	}
 }
 
-// Announce makes cursors name a stage's spare as its holder, and reports whether the client has
+// Announce puts a copy first and makes cursors name it as its stage's holder. It reports whether the client has
 // such a cursor. A move that waits for that leaves no moment at which a resume would look in the wrong place.
-func (o *Owner) Announce(g *Generation, stage int) bool {
-	spare := g.slots[stage].spare
-	if spare == nil || !g.resumable || g.history.Len() == g.prompt {
+func (o *Owner) Announce(spare *Binding, now clock.Time) bool {
+	o.Prefer(spare, now)
+	if !spare.isCopy() {
+		return false
+	}
+	g := spare.generation
+	if !g.resumable || g.history.Len() == g.prompt {
 		return true
 	}
 	if spare.announcedAt == 0 {

@@ -1,8 +1,6 @@
 package steer
 
 import (
-	"cmp"
-	"math"
 	"slices"
 	"time"
 
@@ -21,19 +19,52 @@ const maxHold = 15 * time.Second
 // heldPositions is the most that a hold keeps back of a prompt. Each lets it last for another maxHold.
 const heldPositions = 16
 
-// exposure is the time to compute again what a spare lacks, or at most wire.SecuredEvery more. It may be nil.
-// Behind a large log one counts only once it has caught up, since every earlier stage would compute the same positions.
-func (s *Gateway) exposure(p *place, spare *owner.Binding) time.Duration {
-	lacking := p.g.Offered()
-	if spare != nil && (spare.Ready() || p.stage == 0 || wire.CopiesLog(s.config.Spec, p.stage-1)) {
-		lacking -= spare.Secured()
+// unknownWait stands for a wait whose end nothing shows.
+const unknownWait = time.Hour
+
+// timeToServe is how long a stream would wait for a copy to take over, or at most wire.SecuredEvery more.
+// With no copy, it is the time for a rebuild.
+func (s *Gateway) timeToServe(p *place, b *owner.Binding) time.Duration {
+	if b == nil {
+		return placement.RebuildTime(p.holder, p.g.Offered())
+	}
+	wait := s.catchUpTime(p, b)
+	switch h := at(b); {
+	case s.blocked(p, h):
+		wait += unknownWait
+	case h.Verdict == health.Suspect:
+		wait += FirstAnswerTime
+	}
+	return wait
+}
+
+// catchUpTime is the time to compute what a copy lacks. Behind a large log, every earlier stage computes those
+// positions too, unless the copy has been keeping up.
+func (s *Gateway) catchUpTime(p *place, b *owner.Binding) time.Duration {
+	lacking := max(p.g.Offered()-b.Has(), 0)
+	if !b.Ready() && s.behindLargeLog(p) {
+		lacking = min(lacking*(p.stage+1), p.g.Offered())
 	}
 	return placement.RebuildTime(p.holder, lacking)
 }
 
+func (s *Gateway) behindLargeLog(p *place) bool {
+	return p.stage > 0 && !wire.CopiesLog(s.config.Spec, p.stage-1)
+}
+
+// blocked reports whether a holder could not run a stage now. If it only cannot reach a neighbour, a long stream
+// that has lost its own holder still goes there, and the neighbour moves.
+func (s *Gateway) blocked(p *place, h *health.Holder) bool {
+	if h.Verdict > health.Suspect || s.health.Stuck(h) {
+		return true
+	}
+	cutOff := h.Verdict == health.Isolated || s.unreachable(p, h)
+	return cutOff && (!p.current.Lost() || movable(p.g, p.holder))
+}
+
 // overexposed reports whether a stage breaks the rule of package placement, and more copying would help.
 func (s *Gateway) overexposed(p *place) bool {
-	exposure := s.exposure(p, p.spare())
+	exposure := s.timeToServe(p, p.spare())
 	return s.reducible(p, exposure) && !s.fleet.Bears(p.holder, exposure) || p.awaitsLoad()
 }
 
@@ -46,125 +77,6 @@ func (p *place) awaitsLoad() bool {
 // reducible reports whether a standby that keeps up would leave a stage with less than some exposure.
 func (s *Gateway) reducible(p *place, exposure time.Duration) bool {
 	return s.config.Standby != placement.Never && exposure > placement.RebuildTime(p.holder, listingOf(p.current.Peer()).allowance)+2*wire.SecuredEvery
-}
-
-// staysProtected reports whether a stage that is being drained would keep the rule at its heir, or never
-// could. Otherwise it has a reserve made, which the drain waits for.
-func (s *Gateway) staysProtected(p *place) bool {
-	heir, reserve := holderOf(p.spare().Peer()), p.g.Reserve(p.stage)
-	exposure := s.exposure(p, reserve)
-	if reserve != nil && p.g.Fresh() && p.spare().Loaded() && min(reserve.Secured(), p.spare().Secured()) > 0 {
-		exposure = placement.RebuildTime(p.holder, p.spare().Secured()-reserve.Secured()) // the rest of a prompt is not computed yet
-	}
-	// A reserve is waited for until it has caught up. Otherwise many would stop at once, each just within the limit.
-	exposed := p.holder.Leaving && s.reducible(p, exposure) && (reserve != nil && !reserve.Sealed() || reserve == nil && !s.fleet.Takes(heir, exposure))
-	if !exposed && s.SealReserve(p.g, p.stage, p.now) {
-		return true
-	}
-	if !p.holder.Leaving { // it is in trouble, and waits for no seal
-		return true
-	}
-	waited := stalledWait(p.holder, p)
-	if waited > maxHold { // what the reserve has by now is still worth keeping
-		return s.SealReserve(p.g, p.stage, p.now) || waited > maxHold+FirstAnswerTime
-	}
-	if reserve != nil {
-		return false
-	}
-	need := s.need(p)
-	unwanted := need.Unwanted
-	need.Away, need.Bytes = heir, 0
-	need.Unwanted = func(h *health.Holder) bool { return unwanted(h) || s.health.Dead(p.holder, h, p.now) }
-	to := s.fleet.Partner(need, p.g.ID(), p.now)
-	if to == nil || !p.mayCopy() || s.mayFindSafer(p.holder, heir, to, p.now) {
-		return !s.mayGetPeer(p.holder, heir, math.MaxInt, p.now)
-	}
-	if p.current.Peer().Copies() < maxMoves && !p.plan.rests(p.stage, p.now) {
-		s.AddReserve(p.g, p.stage, peerOf(to), p.now)
-	}
-	return false
-}
-
-// losesWork reports whether a holder still has its state, and is having everything moved off it.
-func (s *Gateway) losesWork(h *health.Holder) bool {
-	return h.Verdict == health.Slow || h.Verdict == health.Draining || h.Verdict == health.Broken && s.health.Stuck(h)
-}
-
-// awaitsRelief reports whether a standby on such a holder is kept until tendStandby has replaced it. It is if the
-// stage would break the rule without it, and either that holder stays, or another could have a copy, now or soon.
-func (s *Gateway) awaitsRelief(p *place, spare *owner.Binding) bool {
-	at, exposure := holderOf(spare.Peer()), s.exposure(p, nil)
-	if spare.Role() != wire.Copying || p.holder.Verdict > health.Draining && at.Verdict != health.Slow {
-		return false
-	}
-	if at.Verdict == health.Broken && (at.Leaving || spare.Call().Steps > 0 || p.g.Held()) { // it may be the cause, or be waited for
-		return false
-	}
-	if !spare.Ready() && !spare.Adopted() && !p.g.Held() && spare.Secured() == 0 { // it has nothing, and keeps no first token back
-		return false
-	}
-	if at.Leaving && stalledWait(at, p) > maxHold {
-		return false
-	}
-	if p.g.Reserve(p.stage) != nil {
-		return true
-	}
-	if at.Leaving && p.holder.Verdict == health.Serving && drainWait(at, p.now) < turnOf(p.holder) {
-		return true
-	}
-	if !s.reducible(p, exposure) {
-		return false
-	}
-	if s.fleet.Takes(p.holder, exposure) {
-		p.holder.Report.Exposed += exposure // so that the next standby is judged without this one
-		return false
-	}
-	if !at.Leaving && !p.holder.Leaving && p.holder.Verdict != health.Draining {
-		return true
-	}
-	return p.mayCopy() && (s.standbyHolder(p, false) != nil || s.mayGetPeer(at, p.holder, math.MaxInt, p.now))
-}
-
-// mayFindSafer reports whether a copy of what one holder runs would be at risk on another, while a safer one may yet show itself.
-func (s *Gateway) mayFindSafer(leaving, from, to *health.Holder, now clock.Time) bool {
-	risk := s.fleet.Risk(from, to)
-	return risk > s.fleet.Risk(from, leaving) && s.mayGetPeer(leaving, from, risk, now)
-}
-
-// mayGetPeer reports whether a leaving holder should wait for a place, at less than some risk, for a copy of what another runs.
-// Its successor may yet answer, or that of a reserve's holder, or a peer get over its trouble or its probation.
-func (s *Gateway) mayGetPeer(leaving, from *health.Holder, risk int, now clock.Time) bool {
-	if !leaving.Leaving {
-		return false
-	}
-	mayRecover := func(h *health.Holder) bool {
-		return h != from && !h.Leaving && h.Verdict > health.Serving && h.Verdict <= health.Suspect && s.fleet.Risk(from, h) < risk
-	}
-	waited := drainWait(leaving, now)
-	return min(waited, now-listingOf(peerOf(leaving)).relievedAt) <= FirstAnswerTime || waited <= maxHold/2 && slices.ContainsFunc(s.fleet.Column(leaving.Stage), mayRecover)
-}
-
-// turnOf is how long a holder's standbys stay on one that has begun to drain. If all were replaced at once, and
-// beside those of the heirs, the copies would fill the network before any rate had heard of the queue.
-func turnOf(h *health.Holder) time.Duration {
-	return time.Duration(h.Instance % uint64(2*owner.RoundTime))
-}
-
-// drainWait is how long a holder that is leaving has been kept waiting for reserves.
-func drainWait(h *health.Holder, now clock.Time) time.Duration {
-	l := listingOf(peerOf(h))
-	l.heldSince = cmp.Or(l.heldSince, now)
-	return now - l.heldSince
-}
-
-// stalledWait is the part of a drainWait since a reserve that it is for last gained ground. Like a first token,
-// a drain waits for at most heldPositions times maxHold in all.
-func stalledWait(h *health.Holder, p *place) time.Duration {
-	l, waited := listingOf(peerOf(h)), drainWait(h, p.now)
-	if reserve := p.g.Reserve(p.stage); reserve != nil && !reserve.Sealed() { // behind a large log, one that is ready may be far behind
-		l.relievedAt = max(l.relievedAt, reserve.SecuredAt())
-	}
-	return max(p.now-max(l.heldSince, l.relievedAt), waited-(heldPositions-1)*maxHold)
 }
 
 // tendHold releases a held first token, or else one more position of its prompt if that is due to make progress.
@@ -185,11 +97,17 @@ func (s *Gateway) awaitsStandby(g *owner.Generation, now clock.Time) bool {
 		if p.spare() != nil && placement.RebuildTime(p.holder, g.Consumed(stage)-g.Delivered()) > maxMovedRebuild {
 			return true
 		}
-		if s.overexposed(p) && (p.spare() != nil || p.mayCopy() && s.standbyHolder(p, false) != nil) {
+		if s.overexposed(p) && s.mayGainCopy(p) {
 			return true
 		}
 	}
 	return false
+}
+
+// mayGainCopy reports whether a stage has a copy that can advance, or could get one.
+func (s *Gateway) mayGainCopy(p *place) bool {
+	advances := func(b *owner.Binding) bool { return !s.fallsBehind(p, at(b)) }
+	return slices.ContainsFunc(p.copies(), advances) || p.mayCopy() && s.betterPlace(p) != nil
 }
 
 // isExposed reports whether some stage should have a standby, and has none that is ready, near enough and well placed.
@@ -199,7 +117,10 @@ func (s *Gateway) isExposed(g *owner.Generation, now clock.Time) bool {
 		if !s.wantsStandby(g, p.holder) {
 			continue
 		}
-		if spare := p.spare(); spare == nil || !spare.Ready() || !g.Fresh() && s.overexposed(p) || s.saferHolder(p) != nil {
+		if p.spare() == nil || slices.ContainsFunc(p.copies(), func(b *owner.Binding) bool { return !b.Ready() }) {
+			return true
+		}
+		if !g.Fresh() && s.overexposed(p) || s.betterPlace(p) != nil {
 			return true
 		}
 	}

@@ -1,6 +1,7 @@
 package steer
 
 import (
+	"math"
 	"slices"
 	"time"
 
@@ -12,17 +13,37 @@ import (
 
 // This file moves a stage whose holder still works: off one that is leaving or failing, or back to its home.
 
-const (
-	// handoverTime is how long the last exports of all handovers from one holder may hold up its tokens.
-	handoverTime = 10 * time.Millisecond
-	// maxMoves is how many whole copies leave a draining holder at once. Each has given up its standby meanwhile.
-	maxMoves = 8
-)
+// handoverTime is how long the last exports of all handovers from one holder may hold up its tokens.
+const handoverTime = 10 * time.Millisecond
 
-// handOver starts the switch to a spare that is loaded, at one stage of a generation at a time.
-func (s *Gateway) handOver(p *place, reason string) {
-	spare := p.spare()
-	if spare == nil || !spare.Loaded() || holderOf(spare.Peer()).Verdict != health.Serving {
+// destination returns the copy that a stage is to move to, or nil. That is one which was made ready for it at its
+// home or, if its holder is being left, the first that is on a sound holder.
+func (s *Gateway) destination(p *place) *owner.Binding {
+	if home := s.homeOf(p); home != nil {
+		if b := p.copyAt(home); b != nil && b.Urgent() && !s.fallsBehind(p, home) {
+			return b
+		}
+	}
+	if p.holder.Verdict == health.Serving {
+		return nil
+	}
+	for _, b := range p.copies() {
+		if site := s.site(p, at(b)); !site.Doomed && !site.Troubled {
+			return b
+		}
+	}
+	return nil
+}
+
+// moveTo hands a stage over to one of its copies. If abrupt, that computes what it lacks.
+func (s *Gateway) moveTo(p *place, b *owner.Binding, reason string, abrupt bool) {
+	s.Prefer(b, p.now)
+	s.HandOver(p.g, p.stage, reason, abrupt, p.now)
+}
+
+// moveSmoothly moves a stage to a copy once that is loaded, at one stage of a generation at a time.
+func (s *Gateway) moveSmoothly(p *place, b *owner.Binding, reason string) {
+	if !b.Loaded() || at(b).Verdict != health.Serving {
 		return
 	}
 	for stage := range s.config.Spec.Stages {
@@ -31,132 +52,77 @@ func (s *Gateway) handOver(p *place, reason string) {
 		}
 	}
 	if time.Duration(p.current.Peer().Leaving())*p.holder.Report.Export <= handoverTime {
-		holderOf(spare.Peer()).Report.Exposed += s.exposure(p, p.g.Reserve(p.stage))
-		s.leaveStandby(p)
-		s.HandOver(p.g, p.stage, reason, false, p.now)
+		s.moveTo(p, b, reason, false)
 	}
 }
 
 // needsNoCopy reports whether another holder could soon go on with no help from this one.
 func (s *Gateway) needsNoCopy(p *place) bool {
+	if b := s.destination(p); b != nil && p.isNear(b) {
+		return true
+	}
 	// What a slow holder would take says little of a peer. A stream that has begun waits for a rebuild,
 	// so that must take less than one more call would here.
 	quick := func(h *health.Holder) bool {
 		sooner := p.g.Fresh() || h != p.holder && time.Duration(p.g.Length())*h.Report.Bulk < p.holder.Report.RecentTime
 		return sooner && (h == p.holder || h.Report.Bulk > 0) && movable(p.g, h)
 	}
-	return p.spare() != nil && p.spareIsNear() || s.mayRebuildEarly(p) && slices.ContainsFunc(s.fleet.Column(p.stage), quick)
+	return s.mayRebuildEarly(p) && slices.ContainsFunc(s.fleet.Column(p.stage), quick)
 }
 
-// spareIsNear reports whether a stream would hardly wait for its spare. A copy of an heir that was
-// still loading has once caught up, and may be far behind.
-func (p *place) spareIsNear() bool {
-	spare := p.spare()
-	behind := placement.RebuildTime(holderOf(spare.Peer()), p.g.Delivered()-spare.Secured())
-	return spare.Ready() && (spare.Role() == wire.Rebuilding || p.g.Fresh() || behind < maxMovedRebuild)
+// isNear reports whether a stream would hardly wait for a copy. One whose source was still loading has
+// once caught up, and may be far behind.
+func (p *place) isNear(b *owner.Binding) bool {
+	behind := placement.RebuildTime(at(b), p.g.Delivered()-b.Has())
+	return b.Ready() && (p.g.Fresh() || behind < maxMovedRebuild)
 }
 
 // moveWithoutCopy moves a stage off a holder that is failing, and so would be slow to copy. As in a failover,
 // the heir computes what it lacks, but the stream goes on until the heir is loaded, and no step is redone.
 func (s *Gateway) moveWithoutCopy(p *place) {
-	switch spare := p.spare(); {
-	case spare == nil || !spare.Ready():
-		s.DropSpare(p.g, p.stage, p.now)
-		s.startRebuild(p, false)
-		if p.spare() != nil {
-			s.HandOver(p.g, p.stage, p.holder.Reason, true, p.now)
-		}
-	case spare.Loaded() || spare.Role() == wire.Rebuilding:
-		s.leaveStandby(p)
-		s.HandOver(p.g, p.stage, p.holder.Reason, true, p.now)
+	b := s.destination(p)
+	if b == nil || !b.Ready() && !isRebuild(b) {
+		s.Drop(b, p.now)
+		b = s.startRebuild(p, false)
+	}
+	switch {
+	case b == nil:
+	case b.Loaded() || isRebuild(b):
+		s.moveTo(p, b, p.holder.Reason, true)
 	default:
-		s.Load(p.g, p.stage, wire.AtOnce, p.now)
+		s.Load(b, wire.AtOnce, p.now)
 	}
 }
 
-// leaveStandby has a holder keep a long stream's state. The move would otherwise use up its only copy.
-// One that drains keeps it only if its heir turns out to lack it.
-func (s *Gateway) leaveStandby(p *place) {
-	if p.plan.record.Pinned() || p.spare() == nil || !s.wantsStandby(p.g, p.holder) {
-		return
-	}
-	when := owner.Always
-	if p.holder.Verdict == health.Draining || p.holder.Leaving {
-		if p.spare().Role() != wire.Copying { // the rebuild is meant
-			return
-		}
-		when = owner.IfHeirLacks
-	}
-	if heir := holderOf(p.spare().Peer()); placement.RebuildTime(heir, p.g.Length())+s.fleet.RefillTime(heir) >= maxMovedRebuild {
-		s.StayOn(p.g, p.stage, when)
-	}
-}
-
-// mayGoBack reports whether a stage is being rebuilt, while the holder that it left has kept the state.
-// That holder was stuck, or the heir that the state was meant for has been lost during the handover.
-func (p *place) mayGoBack() bool {
-	spare, rebuilds := p.spare(), p.current.Unproven() && p.current.Lacks()
-	return rebuilds && spare != nil && spare.Adopted() && holderOf(spare.Peer()).Verdict <= health.Broken && !p.plan.onTrial(p.stage)
-}
-
-// goBack gives up the rebuild.
-func (s *Gateway) goBack(p *place) {
-	s.stagePlan(p.g, p.stage).wentBackAt = p.g.Length()
-	s.HandOver(p.g, p.stage, "its earlier holder still had the state", true, p.now)
-}
-
-// mayOutlastCall reports whether a standby whose holder is stuck takes a lost stage over all the same. It leaves for a rebuild
-// at once, as from any stuck holder, but its state stays. So the stream goes on when either the call or the rebuild ends.
-func (p *place) mayOutlastCall(spare *owner.Binding) bool {
-	if reserve := p.g.Reserve(p.stage); reserve != nil && !reserve.Lacks() && p.current.Serving() {
-		return false // that can still take its place
-	}
-	lost := p.current.Lost() || p.holder.Verdict >= health.Suspect
-	return lost && spare.Role() == wire.Copying && spare.Call().Steps == 0 && !p.plan.onTrial(p.stage) &&
-		placement.RebuildTime(p.holder, spare.Secured()) >= maxMovedRebuild
-}
-
-// leaveStuck moves a stage off a stuck holder. An heir there leaves its copy behind, but only once for each
-// token, since going back and forth would never finish a rebuild.
-func (s *Gateway) leaveStuck(p *place) {
-	if p.current.Unproven() && p.current.Copied().Length > 0 && s.stagePlan(p.g, p.stage).wentBackAt != p.g.Length() {
-		s.prepareHeir(p, true)
-	}
-	s.leaveStandby(p)
-	s.leaveAtOnce(p, p.holder.Reason)
-}
-
-// drain moves a stage to the process that is taking over its holder's name, or else to its standby.
+// drain moves a stage to the process that is taking over its holder's name, or else to a copy that it has.
 func (s *Gateway) drain(p *place) {
-	spare, home := p.spare(), s.homeOf(p)
-	toSuccessor := home != nil && home.Replica == p.holder.Replica && (spare == nil || movable(p.g, p.holder))
+	b, home := s.destination(p), s.homeOf(p)
+	toSuccessor := home != nil && home.Replica == p.holder.Replica && p.copyAt(home) == nil
+	if b != nil { // the stream would be kept on a holder whose time is limited
+		toSuccessor = toSuccessor && b.Ready() && movable(p.g, p.holder)
+	}
 	switch {
 	case s.waitedForRoom(p):
-		s.HandOver(p.g, p.stage, p.holder.Reason, false, p.now)
-	case spare != nil && spare.Urgent():
-		switch {
-		case !s.staysProtected(p):
-		case s.outrunsHeir(p):
-			s.HandOver(p.g, p.stage, p.holder.Reason, true, p.now)
-		default:
-			s.handOver(p, p.holder.Reason)
-		}
-	case spare != nil && (!toSuccessor || !spare.Ready()):
-		s.Load(p.g, p.stage, wire.CatchingUp, p.now)
-	case spare == nil && s.adoptsInTime(p):
+		s.moveTo(p, b, p.holder.Reason, false)
+	case b != nil && b.Urgent() && s.outruns(p, b):
+		s.moveTo(p, b, p.holder.Reason, true)
+	case b != nil && b.Urgent():
+		s.moveSmoothly(p, b, p.holder.Reason)
+	case b != nil && !toSuccessor:
+		s.Load(b, wire.CatchingUp, p.now)
+	case p.spare() == nil && s.adoptsInTime(p):
 	case p.current.Peer().Copies() >= maxMoves:
 	case toSuccessor:
 		s.startCopy(p, home, owner.Spare{Urgent: true})
 	default:
-		s.startCopy(p, s.standbyHolder(p, true), owner.Spare{Urgent: true})
+		s.startCopy(p, s.newPlace(p, s.need(p), math.MaxInt), owner.Spare{Urgent: true})
 	}
 }
 
-// outrunsHeir reports whether a drain has long waited for an heir to catch up, which could compute the rest in time.
-func (s *Gateway) outrunsHeir(p *place) bool {
-	spare := p.spare()
-	return p.holder.Leaving && !spare.Loaded() && holderOf(spare.Peer()).Verdict == health.Serving &&
-		drainWait(p.holder, p.now) > maxHold && s.fleet.Bears(p.holder, s.exposure(p, spare)) && p.g.KeepsReserve(p.stage)
+// outruns reports whether a drain has long waited for a copy to catch up, which could compute the rest in time.
+func (s *Gateway) outruns(p *place, b *owner.Binding) bool {
+	waiting := !b.Loaded() && at(b).Verdict == health.Serving
+	return waiting && drainWait(p.holder, p.now) > maxHold && s.fleet.Bears(p.holder, s.timeToServe(p, b))
 }
 
 // homeOf returns the holder at the generation's home if the stage could move there, and otherwise nil.
@@ -165,29 +131,29 @@ func (s *Gateway) homeOf(p *place) *health.Holder {
 	if home == nil || home == p.holder {
 		return nil
 	}
-	if need := s.need(p); need.Unwanted(home) || !placement.HasRoom(home, need.Bytes) || !placement.CanHold(home, need.Most) {
+	if p.plan.avoids(home) || s.unreachable(p, home) {
+		return nil
+	}
+	if need := s.need(p); !placement.HasRoom(home, need.Bytes) || !placement.CanHold(home, need.Most) {
 		return nil
 	}
 	return home
 }
 
-// reconcileHealthy is for a stage whose holder is well: it goes home if it is away, and otherwise gets a standby.
+// reconcileHealthy is for a stage whose holder is well: it goes home if it is away, and otherwise gets its copies.
 func (s *Gateway) reconcileHealthy(p *place) {
-	spare, home := p.spare(), s.homeOf(p)
-	goesHome := home != nil && s.shouldGoHome(p, home)
+	b, home := s.destination(p), s.homeOf(p)
 	switch {
-	case spare != nil && spare.Urgent() && holderOf(spare.Peer()) == home:
-		if spare.Loaded() && s.Announce(p.g, p.stage) {
-			s.handOver(p, "rebalancing")
+	case b != nil:
+		if b.Loaded() && s.Announce(b, p.now) {
+			s.moveSmoothly(p, b, "rebalancing")
 		}
-	case goesHome && spare != nil && holderOf(spare.Peer()) == home:
-		s.Load(p.g, p.stage, wire.CatchingUp, p.now)
-	case goesHome:
+	case home == nil || s.fallsBehind(p, home) || !s.shouldGoHome(p, home):
+		s.protect(p)
+	case p.copyAt(home) != nil:
+		s.Load(p.copyAt(home), wire.CatchingUp, p.now)
+	default:
 		s.startCopy(p, home, owner.Spare{Urgent: true})
-	case spare == nil && s.wantsStandby(p.g, p.holder):
-		s.addStandby(p)
-	case spare != nil:
-		s.tendStandby(p)
 	}
 }
 

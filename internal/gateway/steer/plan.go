@@ -51,8 +51,8 @@ type stagePlan struct {
 	unreached *health.Holder
 	// roomlessSince is when a drain first found no memory for the stage, or 0.
 	roomlessSince clock.Time
-	// wentBackAt is the history's length when a rebuild was last given up for the holder before.
-	wentBackAt int
+	// overtakenAt is the history's length when a rebuild was last given up for a kept copy.
+	overtakenAt int
 }
 
 // foundCopy is the longest standby that a resume's questions have found.
@@ -106,6 +106,13 @@ func (p *plan) rests(stage int, now clock.Time) bool {
 	return p.stages != nil && now < p.stages[stage].retryAt
 }
 
+func (p *plan) overtakenAt(stage int) int {
+	if p.stages == nil {
+		return 0
+	}
+	return p.stages[stage].overtakenAt
+}
+
 func (p *plan) setHome(home *placement.Replica) {
 	if p.home != nil {
 		p.home.Homed--
@@ -116,7 +123,7 @@ func (p *plan) setHome(home *placement.Replica) {
 	}
 }
 
-// maxMovedRebuild keeps very long generations where they are, since a move gives up the standby for a moment.
+// maxMovedRebuild parts short generations from long ones, which are neither rebuilt nor copied again without need.
 const maxMovedRebuild = time.Second
 
 func movable(g *owner.Generation, from *health.Holder) bool {

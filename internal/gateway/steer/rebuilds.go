@@ -1,11 +1,11 @@
 package steer
 
 import (
+	"slices"
 	"time"
 
 	"fernhollow.example/baton/internal/gateway/health"
 	"fernhollow.example/baton/internal/gateway/owner"
-	"fernhollow.example/baton/internal/wire"
 )
 
 // This file has survivors share the rebuilds of a large loss.
@@ -29,35 +29,71 @@ func (p *place) awaitsRebuild() bool {
 	return (queued(p.current) || p.current.Unproven() && p.holder.Report.Running > raceAfter/2) && waited > raceAfter
 }
 
-func (p *place) racing() bool { return p.spare() != nil && p.spare().Role() == wire.Rebuilding }
+func (p *place) racing() bool { return slices.ContainsFunc(p.copies(), isRebuild) }
 
 func queued(b *owner.Binding) bool {
 	return b.Unproven() && holderOf(b.Peer()).Report.Rebuilds > 0
 }
 
-// lostRace reports whether a peer has finished the rebuild that the holder is still in.
-func (p *place) lostRace() bool {
-	spare := p.spare()
-	return p.current.Serving() && p.current.Unproven() && spare != nil && spare.Role() == wire.Rebuilding && spare.Ready()
+// needsRebuild reports whether a copy that rebuilds can still be of use to a stage that is serving. It does
+// not follow the stream, so it cannot once the alarm was false, or the stage has gone on beyond it.
+func (s *Gateway) needsRebuild(p *place, b *owner.Binding) bool {
+	h := at(b)
+	if h.Verdict == health.Slow || h.Verdict == health.Draining || s.blocked(p, h) {
+		return false
+	}
+	passed := p.holder.Verdict == health.Serving || p.holder.Leaving && p.g.Fresh()
+	return p.current.Unproven() || !passed
+}
+
+// farBehind reports whether a stage has been taken over by a binding that had much to compute, and has given nothing since.
+func (s *Gateway) farBehind(p *place) bool {
+	return p.current.Unproven() && 2*p.current.Has() < p.g.Delivered() &&
+		s.catchUpTime(p, p.current)+s.fleet.RefillTime(p.holder) >= maxMovedRebuild
+}
+
+// overtaken reports whether a stage's first copy could serve before its current binding has caught up. A stream goes
+// back to a kept copy only once for each token, since going back and forth would never finish a rebuild.
+func (s *Gateway) overtaken(p *place) bool {
+	b := p.spare()
+	if b == nil || !p.current.Serving() || !p.current.Unproven() {
+		return false
+	}
+	if s.blocked(p, at(b)) || at(b).Verdict == health.Suspect || b.Peer().Halting() {
+		return false
+	}
+	tried := p.plan.onTrial(p.stage)
+	if isRebuild(b) {
+		return b.Ready() && (p.holder.Verdict == health.Broken || !tried && p.awaitsRebuild())
+	}
+	ahead := b.Kept() && 2*b.Has() > p.g.Delivered() && s.farBehind(p)
+	return ahead && !tried && p.plan.overtakenAt(p.stage) != p.g.Length()
+}
+
+// giveWay hands a stage to the copy that has overtaken it.
+func (s *Gateway) giveWay(p *place) {
+	reason := "a peer rebuilt it sooner"
+	if !isRebuild(p.spare()) {
+		reason, s.stagePlan(p.g, p.stage).overtakenAt = "its earlier holder still had the state", p.g.Length()
+	}
+	s.HandOver(p.g, p.stage, reason, true, p.now)
 }
 
 // raceRebuild has an idle peer rebuild the stage too. A rebuild runs no step, so two at once are
 // harmless, and whichever is ready first goes on.
 func (s *Gateway) raceRebuild(p *place) {
-	if spare := p.spare(); spare != nil && spare.Role() == wire.Rebuilding {
-		if spare.Ready() {
-			s.HandOver(p.g, p.stage, "a peer rebuilt it sooner", true, p.now)
-		}
+	if p.racing() {
 		return
 	}
 	if p.stage > 0 && queued(p.g.Current(p.stage-1)) {
 		return // a peer would wait for the same inputs
 	}
-	if spare := p.spare(); 2*s.exposure(p, spare) < s.exposure(p, nil) || spare != nil && 2*spare.Secured() > p.g.Delivered() {
+	if b := p.spare(); b != nil && 2*b.Has() > p.g.Delivered() && !s.blocked(p, at(b)) {
 		return // its standby has come through the move, and is worth more than a race
 	}
 	need := s.need(p)
 	need.Positions, need.Backup = p.g.Length(), nil
+	need.Unwanted = func(h *health.Holder) bool { return p.plan.avoids(h) || s.unreachable(p, h) } // a copy that has little makes way
 	own := time.Duration(need.Positions) * p.holder.Report.Bulk
 	h := s.fleet.Heir(need, p.now)
 	mayLose := p.holder.Verdict == health.Slow || own > longRebuild || 2*own < s.fleet.RebuildWait(p.holder, p.now)
@@ -65,8 +101,7 @@ func (s *Gateway) raceRebuild(p *place) {
 		mayLose = 2*(h.Report.Backlog+own) < p.holder.Report.Backlog
 	}
 	if h != nil && h.Verdict == health.Serving && s.fleet.RebuildWait(h, p.now) == 0 && mayLose {
-		s.DropSpare(p.g, p.stage, p.now)
-		s.fleet.ChargeRebuild(h, need, p.now)
-		s.AddSpare(p.g, p.stage, peerOf(h), owner.Spare{}, p.now)
+		s.Drop(p.copyAt(h), p.now)
+		s.addRebuild(p, h, need)
 	}
 }

@@ -8,7 +8,7 @@ import (
 	"fernhollow.example/baton/internal/sys/clock"
 )
 
-// This file gives each stage of a generation the spare that it should have, and hands over when it should.
+// This file gives each stage of a generation the copies that it should have, and hands over when it should.
 // It looks only at the present state, so it can be called at any time.
 
 const (
@@ -36,6 +36,9 @@ func placeOf(g *owner.Generation, stage int, now clock.Time) *place {
 
 func (p *place) spare() *owner.Binding { return p.g.Spare(p.stage) }
 
+// unchanged reports whether the stage still has the binding that it had when the place was made.
+func (p *place) unchanged() bool { return p.g.Routed() && p.g.Current(p.stage) == p.current }
+
 func (s *Gateway) reconcile(g *owner.Generation, now clock.Time) {
 	s.visits++
 	s.dropPassedStrikes(g, now)
@@ -58,11 +61,10 @@ func (s *Gateway) reconcile(g *owner.Generation, now clock.Time) {
 }
 
 func (s *Gateway) reconcileStage(p *place) {
-	if p.g.Reserve(p.stage) != nil && !s.worthKeeping(p, p.spare()) {
-		s.SwapReserve(p.g, p.stage, p.now) // or its copy would begin again
-	}
-	if spare := p.spare(); spare != nil && !s.worthKeeping(p, spare) {
-		s.DropSpare(p.g, p.stage, p.now)
+	p.timeDrains()
+	s.sortCopies(p)
+	if !p.unchanged() {
+		return // a copy has taken over, and the generation is due another look
 	}
 	if p.current.Lost() {
 		p.plan.record = s.recordOf(p.g, p.now) // its last try may have been made elsewhere
@@ -73,8 +75,8 @@ func (s *Gateway) reconcileStage(p *place) {
 		if err := s.judge(p.plan.record, p.stage); err != nil {
 			s.Cancel(p.g, err, p.now)
 		}
-	case verdict == health.Broken && p.lostRace():
-		s.raceRebuild(p)
+	case s.overtaken(p):
+		s.giveWay(p)
 	case verdict == health.Broken && s.inStuckCall(p.current, p.now): // it is waited for, or its steps would run twice
 		s.awaitCall(p)
 	case p.g.Seeks(p.stage) && (p.current.Lost() || verdict >= health.Suspect): // an heir might pass its state over
@@ -84,16 +86,12 @@ func (s *Gateway) reconcileStage(p *place) {
 		if s.health.Trusted() || verdict == health.Gone || p.current.Peer().Revoked() {
 			s.prepareHeir(p, false)
 		}
-	case p.mayGoBack() && p.spare().Kept() && !s.health.Stuck(holderOf(p.spare().Peer())):
-		s.goBack(p)
 	case verdict == health.Broken && s.health.Stuck(p.holder):
 		if p.spare() != nil || s.mayRebuildEarly(p) || p.holder.Report.Running > dearRebuildAfter {
-			s.leaveStuck(p)
+			s.leaveAtOnce(p, p.holder.Reason)
 		}
 	case s.cutOff(p):
 		s.leaveAtOnce(p, deadLink)
-	case verdict <= health.Draining && s.awaitsNewStandby(p):
-		s.tendStandby(p)
 	case (verdict == health.Slow || verdict == health.Draining) && (!p.holder.Leaving && s.needsNoCopy(p) || p.plan.record.Pinned()):
 		s.moveWithoutCopy(p)
 	case p.awaitsRebuild() && s.mayRebuildEarly(p) && !p.plan.onTrial(p.stage):

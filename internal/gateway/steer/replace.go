@@ -2,6 +2,7 @@ package steer
 
 import (
 	"cmp"
+	"slices"
 
 	"fernhollow.example/baton/internal/gateway/health"
 	"fernhollow.example/baton/internal/gateway/owner"
@@ -11,38 +12,10 @@ import (
 
 // This file finds a stage's replacement, and sees the handover through.
 
-// worthKeeping reports whether a spare could take over, or soon will be able to.
-func (s *Gateway) worthKeeping(p *place, spare *owner.Binding) bool {
-	h := holderOf(spare.Peer())
-	source := p.holder
-	if spare.Role() == wire.Rebuilding && p.stage > 0 {
-		source = holderOf(p.g.Current(p.stage - 1).Peer())
-	}
-	switch {
-	case s.inStuckCall(spare, p.now):
-		return true // its rebuild may be the cause, and would hang the next holder too
-	case p.current.Lost() && spare.Role() == wire.Copying && p.g.Fresh() && movable(p.g, p.holder) && s.unreachable(p, h):
-		return false // it saves little, and could pass nothing on
-	case !p.current.Serving() || p.holder.Verdict >= health.Suspect:
-		return !s.health.Stuck(h) || !s.health.HasPeer(h) || p.mayOutlastCall(spare) // it is all that there is
-	case p.mayGoBack():
-		return true
-	case spare.Role() == wire.Rebuilding && (p.holder.Verdict == health.Serving || p.holder.Leaving && p.g.Fresh() && !p.plan.record.Pinned()):
-		return p.current.Unproven() && h.Verdict == health.Serving // or else the alarm was false, or the race is lost
-	case spare.Role() == wire.Copying && spare.Ready() && p.holder.Verdict == health.Isolated:
-		return h.Verdict == health.Serving || h.Verdict == health.Suspect
-	case (spare.Role() == wire.Copying || p.stage > 0) && s.health.Dead(source, h, p.now):
-		return false
-	case s.losesWork(h):
-		return s.awaitsRelief(p, spare)
-	}
-	return h.Verdict == health.Serving || h.Verdict == health.Suspect || h.Verdict == health.Broken
-}
-
 // leaveAtOnce hands a stage over to any heir that there is, without waiting for a copy.
 func (s *Gateway) leaveAtOnce(p *place, reason string) {
 	s.prepareHeir(p, true)
-	if p.spare() != nil {
+	if b := p.spare(); b != nil && !s.blocked(p, at(b)) {
 		s.HandOver(p.g, p.stage, reason, true, p.now)
 	}
 }
@@ -54,7 +27,7 @@ func (s *Gateway) replace(p *place) {
 		s.leaveStreams(p)
 		s.Repair(p.g, p.now)
 	}
-	if !p.g.Routed() || p.g.Current(p.stage) != p.current || p.current.Lost() {
+	if !p.unchanged() || p.current.Lost() {
 		return
 	}
 	if spare := p.spare(); spare != nil && s.health.Dead(p.holder, holderOf(spare.Peer()), p.now) {
@@ -74,34 +47,42 @@ func (s *Gateway) prepareHeir(p *place, lastResort bool) {
 	if p.spare() == nil && (lastResort || !p.g.Fresh() && !p.g.Replays(p.stage)) && s.adoptStandby(p, true) && p.g.Current(p.stage) != p.current {
 		return // it has taken over already
 	}
-	spare := p.spare()
-	if spare == nil {
-		// A rebuild would take the place of the earlier standby, which has nearly everything.
-		if lastResort || s.mayRebuildEarly(p) && (!p.g.MayAdoptOnceLost(p.stage) || s.earlierStandby(p) == nil) {
-			s.startRebuild(p, lastResort)
+	for _, b := range p.copies() { // they may have been lost too, and send no heartbeats that would show it
+		if peer := b.Peer(); peer.Running() == 0 && !peer.Awaited() && p.now-at(b).HeardAt > s.config.Permit/2 {
+			s.Poll(peer, p.now)
 		}
-		return
 	}
-	if p.current.Serving() {
-		s.Load(p.g, p.stage, wire.AtOnce, p.now)
+	switch spare := p.spare(); {
+	case slices.ContainsFunc(p.copies(), s.hangsInRebuild):
+	case spare != nil && !s.blocked(p, at(spare)):
+		if p.current.Serving() {
+			s.Load(spare, wire.AtOnce, p.now)
+		}
+	case lastResort:
+		s.startRebuild(p, true)
+	case p.g.MayAdoptOnceLost(p.stage) && s.earlierStandby(p) != nil: // which has nearly everything
+	case s.mayRebuildEarly(p):
+		s.startRebuild(p, false)
 	}
-	// It may have been lost too, and sends no heartbeats that would show it.
-	if h := holderOf(spare.Peer()); spare.Peer().Running() == 0 && !spare.Peer().Awaited() && p.now-h.HeardAt > s.config.Permit/2 {
-		s.Poll(spare.Peer(), p.now)
-	}
+}
+
+// hangsInRebuild reports whether a copy computes in a stuck call. Another rebuild might hang its holder too.
+func (s *Gateway) hangsInRebuild(b *owner.Binding) bool {
+	return isRebuild(b) && b.Call().Steps > 0 && s.health.Stuck(at(b))
 }
 
 // mayRebuildEarly reports whether a stage can be rebuilt while its holder may still go on. If its source has a
 // large log, that may have every stage before it recompute the whole history. And it must not be a second run
 // of positions that the holder computes for the first time.
 func (s *Gateway) mayRebuildEarly(p *place) bool {
-	return (p.stage == 0 || wire.CopiesLog(s.config.Spec, p.stage-1)) && !p.g.Trails(p.stage)
+	return !s.behindLargeLog(p) && !p.g.Trails(p.stage)
 }
 
-func (s *Gateway) startRebuild(p *place, lastResort bool) {
+// startRebuild returns a new copy that computes the stage again, or nil if there is no holder for one.
+func (s *Gateway) startRebuild(p *place, lastResort bool) *owner.Binding {
 	p.plan.record = s.recordOf(p.g, p.now) // the heir will do again what has failed elsewhere
 	if s.awaitsStrike(p) || p.current.Lost() && s.sparesLast(p.g, p.stage, p.now) {
-		return
+		return nil
 	}
 	need := s.need(p)
 	need.LastResort, need.Positions = lastResort, p.g.Length()
@@ -110,16 +91,30 @@ func (s *Gateway) startRebuild(p *place, lastResort bool) {
 		h = s.fleet.Heir(need, p.now)
 	}
 	if h == nil || s.health.Stuck(h) || h.Leaving && peerOf(h).Halting() || p.plan.avoids(h) && p.plan.rests(p.stage, p.now) {
-		return
+		return nil
 	}
-	if p.current.Serving() && (h == p.holder || s.unreachable(p, h)) {
-		return // it would be no better
+	if p.copyAt(h) != nil || p.current.Serving() && (h == p.holder || s.unreachable(p, h)) {
+		return nil // it would be no better
 	}
-	s.fleet.ChargeRebuild(h, need, p.now)
+	if p.spare() != nil && s.blocked(p, h) {
+		return nil
+	}
 	if p.plan.backup == nil {
 		p.plan.backup = s.fleet.Replica(h) // so that its other stages follow
 	}
-	s.AddSpare(p.g, p.stage, peerOf(h), owner.Spare{Force: lastResort}, p.now)
+	return s.addRebuild(p, h, need)
+}
+
+// addRebuild starts a rebuild on a holder, and puts it first. It returns nil if that has to wait.
+func (s *Gateway) addRebuild(p *place, h *health.Holder, need placement.Need) *owner.Binding {
+	if copies := p.copies(); len(copies) == owner.MaxCopies {
+		s.Drop(copies[len(copies)-1], p.now)
+	}
+	s.fleet.ChargeRebuild(h, need, p.now)
+	s.AddSpare(p.g, p.stage, peerOf(h), owner.Spare{Force: need.LastResort}, p.now)
+	b := p.copyAt(h)
+	s.Prefer(b, p.now)
+	return b
 }
 
 func (s *Gateway) need(p *place) placement.Need {
@@ -127,7 +122,7 @@ func (s *Gateway) need(p *place) placement.Need {
 	return placement.Need{
 		Away: p.holder, Bytes: bytes(max(p.g.Length(), p.plan.expected)) + p.plan.extras.Fields, Backup: p.plan.backup,
 		Most:        bytes(p.plan.positions) + p.plan.extras.At(s.config.Spec, p.stage),
-		Unwanted:    func(h *health.Holder) bool { return p.plan.avoids(h) || s.unreachable(p, h) },
+		Unwanted:    func(h *health.Holder) bool { return p.copyAt(h) != nil || p.plan.avoids(h) || s.unreachable(p, h) },
 		Unreachable: func(h *health.Holder) bool { return s.unreachable(p, h) },
 	}
 }

@@ -70,12 +70,12 @@ func (h *Holder) compareCopy(b *binding, s *link.Session, m *wire.Repeat, now cl
 	h.finishSeal(b)
 }
 
-// countCopied finds how many positions a standby has, which may be from its own store.
+// countCopied finds the copy that has the most positions, which may be from its own store.
 func (b *binding) countCopied() {
 	b.copied = 0
-	for _, f := range slices.Backward(b.feeds) { // a reserve comes after the standby
-		if f.copying {
-			b.copied, b.standby = max(b.copied, f.Next()), uint32(f.Link.Peer().Instance)
+	for _, f := range slices.Backward(b.feeds) {
+		if f.copying && f.Next() >= b.copied {
+			b.copied, b.standby = f.Next(), uint32(f.Link.Peer().Instance)
 		}
 	}
 }

@@ -109,7 +109,7 @@ func (s *scheduler) QueueExport(e holder.Export) {
 	default:
 		rank := copyRank + uint8(bits.Len32(uint32(v.Behind)))
 		if v.Second && s.backlog.positions > 0 && s.backlog.exposed > pace.MuchExposed {
-			// A loss would not cost what a reserve lacks, and a prompt whose copy waits for it would run on.
+			// A loss would not cost what a second copy lacks, and a prompt whose copy waits for it would run on.
 			rank = min(rank, copyRank+uint8(bits.Len32(uint32(wire.SecuredEvery/max(s.sizes.bulk, 1)))))
 		}
 		// A frame costs far more than the few positions of one copy, so all that share a link go

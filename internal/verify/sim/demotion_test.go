@@ -201,7 +201,7 @@ func TestAStreamThatGoesHomeLeavesAStandby(t *testing.T) {
 	s, c := leftSlow(t, time.Second)
 	away := s.at(c, 1)
 	s.runFor(2 * wire.Probation)
-	s.gateway().turn(func(now clock.Time) { s.gateway().owner.Load(c.stream.generation, 1, wire.AtOnce, now) })
+	s.gateway().turn(func(now clock.Time) { s.gateway().owner.Load(c.stream.generation.Spare(1), wire.AtOnce, now) })
 	s.await("a move home", func() bool { return s.at(c, 1) != away })
 	s.finishAfterKill(c)
 }
@@ -306,9 +306,26 @@ func TestAStreamGoesBackToItsDrainingHolderIfItsHeirIsLostDuringTheHandover(t *t
 	})
 }
 
-// The holder is stuck in the reserve's first export. A standby would have the heir export too, which might hang it.
-func TestKnownAnHeirThatIsLostDuringADrainCostsARebuild(t *testing.T) {
-	known.Fails(t, "heir-lost-in-handover", loseHeirInHandover(t, func(s *script, p *process) { drain(s.world, p) }, replicas(3)))
+func TestAnHeirThatIsLostDuringADrainCostsNoRebuild(t *testing.T) {
+	if err := loseHeirInHandover(t, func(s *script, p *process) { drain(s.world, p) }, replicas(3)); err != nil {
+		t.Error(err)
+	}
+}
+
+// The stream has no copy yet, so it leaves for a rebuild of 7 s.
+func TestAStreamGoesBackToAHolderWhoseLongExportHasEnded(t *testing.T) {
+	s := costly(t, oneStage, replicas(1), func(s *setup) { s.keepTurns = 0 })
+	c := s.request(7000, 600)
+	s.awaitTokens(c, 30)
+	holder := s.at(c, 0)
+	s.startStage(1, 0, "", false)
+	s.standbyOf(0)
+	holder.engine.exportCost = 1600 * time.Millisecond
+	s.await("a move", func() bool { return s.at(c, 0) != holder })
+	holder.engine.exportCost = 0
+	s.finish()
+	measured(t, "the stream waited %v", c.longestWait)
+	s.expect(c.longestWait < 3*time.Second, "want under 3 s")
 }
 
 func TestASlowEngineIsLeftForAPeerThatHasRunNothing(t *testing.T) {

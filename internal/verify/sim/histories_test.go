@@ -58,7 +58,7 @@ func TestLongHistoriesStayProtected(t *testing.T) {
 func TestLongHistoriesThatOnceLostTheirProtection(t *testing.T) {
 	t.Parallel()
 	for seed, what := range map[uint64]string{
-		5041:  "the only copy off a machine is a reserve on a holder that drains",
+		5041:  "the only copy off a machine is half made, on a holder that drains",
 		30573: "streams leave a slow heir whose standbys caught up while it was loading",
 	} {
 		if r := runHistories(seed, tracer()); !r.OK() {

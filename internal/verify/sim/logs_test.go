@@ -208,7 +208,7 @@ func TestANewStandbyBehindALargeLogSavesWhatItHas(t *testing.T) {
 		}
 		s.awaitTokens(c, 2)
 		last, g := stages-1, c.stream.generation
-		s.await("a new standby", func() bool { return g.Spare(last) != nil && g.Spare(last).Secured() > longHistory-2000 })
+		s.await("a new standby", func() bool { return g.Spare(last) != nil && g.Spare(last).Has() > longHistory-2000 })
 		s.expect(!g.Spare(last).Ready(), "it has caught up")
 		s.finishAfterKill(c)
 	}

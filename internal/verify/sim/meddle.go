@@ -48,6 +48,17 @@ type whim struct {
 	stage      int
 	peer       *owner.Peer
 	now        clock.Time
+	seen       []*owner.Binding // see someCopy
+}
+
+// someCopy mostly returns one of the stage's copies. It may also be the current binding, one that an earlier verb has ended, or nil.
+func (m *whim) someCopy() *owner.Binding {
+	copies := m.generation.Copies(m.stage)
+	m.seen = append(append(m.seen, copies...), m.generation.Current(m.stage), nil)
+	if len(copies) > 0 && m.chance(0.8) {
+		return oneOf(m.random, copies...)
+	}
+	return oneOf(m.random, m.seen...)
 }
 
 func (w *world) meddleWith(p *process, some []verb, now clock.Time) {
@@ -110,14 +121,13 @@ var (
 		addSpare, addSpare, addSpare, handOver, handOver,
 		{"DropSpare", func(m *whim) { m.gateway.DropSpare(m.generation, m.stage, m.now) }},
 		{"Load", func(m *whim) {
-			m.gateway.Load(m.generation, m.stage, oneOf(m.random, wire.InTime, wire.CatchingUp, wire.AtOnce), m.now)
+			m.gateway.Load(m.someCopy(), oneOf(m.random, wire.InTime, wire.CatchingUp, wire.AtOnce), m.now)
 		}},
-		{"AddReserve", func(m *whim) { m.gateway.AddReserve(m.generation, m.stage, m.peer, m.now) }},
-		{"DropReserve", func(m *whim) { m.gateway.DropReserve(m.generation, m.stage, m.now) }},
-		{"SwapReserve", func(m *whim) { m.gateway.SwapReserve(m.generation, m.stage, m.now) }},
-		{"SealReserve", func(m *whim) { m.gateway.SealReserve(m.generation, m.stage, m.now) }},
+		{"Drop", func(m *whim) { m.gateway.Drop(m.someCopy(), m.now) }},
+		{"Prefer", func(m *whim) { m.gateway.Prefer(m.someCopy(), m.now) }},
+		{"Repair", func(m *whim) { m.gateway.Repair(m.generation, m.now) }},
 		{"Strand", func(m *whim) { m.gateway.Strand(m.generation, m.stage, m.now) }},
-		{"Announce", func(m *whim) { m.gateway.Announce(m.generation, m.stage) }},
+		{"Announce", func(m *whim) { m.gateway.Announce(m.someCopy(), m.now) }},
 		{"Revoke", func(m *whim) { m.gateway.Revoke(m.peer, meddled) }},
 		{"Forget", func(m *whim) { m.gateway.Forget(m.peer, meddled) }},
 		{"Poll", func(m *whim) { m.gateway.Poll(m.peer, m.now) }},

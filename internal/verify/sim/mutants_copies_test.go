@@ -7,6 +7,7 @@ var copiesMutants = []policyMutant{
 	{"placement across machines", "TestStandbysSurviveTheirHoldersMachine", []patch{
 		{"gateway/placement/spares.go", "f.machines && holders[0].Together(others[0])", "false"},
 		{"gateway/placement/spares.go", "f.machines && h.Together(need.Away) {", "false {"},
+		{"gateway/placement/rank.go", "s.Risk >= sameMachine, s.Risk >= sameZone, ", ""},
 		{"gateway/placement/spares.go", " || f.machines && h.Together(need.Away):", ":"},
 	}},
 	{"standbys", "TestStandbysSurviveTheirHoldersMachine", []patch{
@@ -29,13 +30,25 @@ var copiesMutants = []policyMutant{
 		{"gateway/steer/reconcile.go", "case p.awaitsRebuild() &&", "case false &&"},
 	}},
 	{"repairs first", "TestNewStandbysDoNotHoldUpRepairs", []patch{
-		{"gateway/steer/standby.go", "|| !movable(p.g, p.holder)", "|| true"},
+		{"gateway/steer/copies.go", "|| !movable(p.g, p.holder)", "|| true"},
 	}},
 	{"order of copies", "TestLongestRebuildIsCopiedFirst", []patch{
 		{"stage/schedule/transfers.go", "uint8(bits.Len32(uint32(v.Behind)))", "0"},
 	}},
 	{"homecoming", "TestBentRoutesComeHomeOnABusyFleet", []patch{
-		{"gateway/steer/moves.go", "home != nil && s.shouldGoHome(p, home)", "false"},
+		{"gateway/steer/moves.go", "!s.shouldGoHome(p, home)", "true"},
+	}},
+	{"swap of roles", "TestALostHeirCostsADrainNoCopy", []patch{
+		{"gateway/owner/copies.go", "!old.keepsState()", "true"},
+	}},
+	{"drains wait for copies", "TestALostHeirCostsADrainNoCopy", []patch{
+		{"gateway/steer/copies.go", " || s.holdsDrain(p, b)", ""},
+	}},
+	{"copies outlast their links", "TestAStandbyThatIsCutOffFromItsHolderIsKeptUntilItIsReplaced", []patch{
+		{"gateway/steer/copies.go", "case s.holdsBackLog(p, b) ||", "case s.fallsBehind(p, h) ||"},
+	}},
+	{"return to a kept copy", "TestAStreamGoesBackToAHolderWhoseLongExportHasEnded", []patch{
+		{"gateway/steer/rebuilds.go", "ahead := b.Kept()", "ahead := false"},
 	}},
 	{"comparison of an adopted standby", "TestAResumeGoesOnFromNoStandbyOfAnotherFork", []patch{
 		{"stage/holder/reuse.go", "if sum != b.inSums.at[length] {", "if sum != b.inSums.at[length] && b.role == wire.Current {"},

@@ -125,6 +125,9 @@ var mutants = []struct {
 		{"base/running/running.go", " && e.keys[shared] == keys[shared]", ""},
 		{"gateway/owner/tokens.go", "m.Sum != g.historySum(m.From)", "false"}, // which would start the generation afresh
 	}},
+	{"seal of every copy", audit.NoOldEpoch, []patch{
+		{"gateway/owner/repair.go", "o.sealCopies(g.slots[stage].copies[1:], old, now)", "true"},
+	}},
 	{"seal number", audit.StepOnce, []patch{
 		{"gateway/owner/repair.go", " && m.Number == b.seal.Number", ""},
 	}},

@@ -74,13 +74,13 @@ func TestAResumeKeepsItsStandbyThroughADrain(t *testing.T) {
 	})
 }
 
-func TestADrainingGatewayKeepsAStreamWhoseReserveIsCatchingUp(t *testing.T) {
+func TestADrainingGatewayKeepsAStreamWhoseSecondCopyIsCatchingUp(t *testing.T) {
 	s := costly(t, replicas(3), func(s *setup) { s.stages = 1 })
 	c := s.request(longHistory, 600)
 	s.awaitTokens(c, 50)
 	g, leaving := c.stream.generation, s.standbyOf(0)
 	leaving.drain()
-	s.await("a reserve", func() bool { return g.Reserve(0) != nil && g.Reserve(0).Secured() > longHistory/2 })
+	s.awaitHalfCopy(g)
 	s.await("the hand-off", func() bool {
 		c.handOff()
 		return g.Ended()
@@ -93,11 +93,11 @@ func TestADrainingGatewayKeepsAStreamWhoseReserveIsCatchingUp(t *testing.T) {
 			copied += e.Count
 		}
 	}
-	s.expect(copied < 2*longHistory+500, "%d positions were copied, so the reserve began again", copied)
+	s.expect(copied < 2*longHistory+500, "%d positions were copied, so the second copy began again", copied)
 	s.finishAfterKill(c)
 }
 
-// The reserve that is made for the heir is on the stream's own machine, so it is no standby for the stream.
+// The holder's successor is on the stream's own machine, so it is no standby for the stream.
 func TestAStreamStaysProtectedWhileItsHolderAndItsHeirMoveOnTwoMachines(t *testing.T) {
 	s := costly(t, func(s *setup) { s.stages, s.hosts = 1, 2 })
 	c := s.request(longHistory, 900)
@@ -113,7 +113,7 @@ func TestAStreamStaysProtectedWhileItsHolderAndItsHeirMoveOnTwoMachines(t *testi
 	s.finishAfterKill(c)
 }
 
-func TestAStandbyOutlastsAMoveOfItsReservesHolder(t *testing.T) {
+func TestAStandbyOutlastsAMoveOfItsReplacementsHolder(t *testing.T) {
 	s := costly(t, replicas(3), func(s *setup) { s.stages, s.latency = 1, 5*time.Millisecond })
 	c := s.request(longHistory, 900)
 	s.awaitTokens(c, 50)
@@ -138,14 +138,14 @@ func TestANewStandbyBehindALargeLogOutlastsItsHoldersDrain(t *testing.T) {
 	s.startStage(3, 1, "", false)
 	g := c.stream.generation
 	s.await("a new standby", func() bool {
-		return g.Spare(1) != nil && !g.Spare(1).Ready() && g.Spare(1).Secured() > longHistory-2000
+		return g.Spare(1) != nil && !g.Spare(1).Ready() && g.Spare(1).Has() > longHistory-2000
 	})
 	s.standbyOf(1).drain()
 	s.runFor(300 * time.Millisecond)
 	s.finishAfterKill(c)
 }
 
-// A prompt's reserve never has all that its source has.
+// A prompt's copy never has all that its source has.
 func TestASaferCopyOfAPromptOutlastsItsHoldersMove(t *testing.T) {
 	s := costly(t, func(s *setup) { s.stages, s.hosts = 1, 1 })
 	c := s.request(longHistory, 50)
@@ -222,7 +222,7 @@ func TestALongPromptThatEndsEnginesEndsNoMoreForItsStandby(t *testing.T) {
 	s.expect(len(ended) <= 4 && c.err != nil, "it ended %d processes, and has the error %v", len(ended), c.err)
 }
 
-func TestADrainHandsALongPromptOverOnceItsReserveIsLevel(t *testing.T) {
+func TestADrainHandsALongPromptOverOnceItsCopyIsLevel(t *testing.T) {
 	s := costly(t, replicas(3), func(s *setup) { s.stages = 1 })
 	c := s.request(3*longHistory, 5)
 	s.runFor(time.Second)
@@ -248,7 +248,7 @@ func TestAResumeKeepsItsStandbyThroughADrainThatBeganFirst(t *testing.T) {
 	s.finishAfterKill(c)
 }
 
-// The rebuild is left from a race, and gets no further while the drain waits for a reserve.
+// The rebuild is left from a race, and gets no further.
 func TestADrainHandsNothingToARebuildThatHasBeenPassed(t *testing.T) {
 	s := costly(t, replicas(3), func(s *setup) { s.stages = 1 })
 	c := s.request(3*longHistory, 5)

@@ -119,8 +119,7 @@ func TestACopyThatOutlastsADrainGoesOn(t *testing.T) {
 		c := s.request(longHistory, 1500)
 		s.awaitTokens(c, 50)
 		leaving := s.at(c, 0)
-		engine := &leaving.engine
-		engine.exportPace = 100 * time.Millisecond
+		s.paceExports(100 * time.Millisecond)
 		if ofStandby {
 			leaving = s.standbyOf(0)
 		}
@@ -128,9 +127,21 @@ func TestACopyThatOutlastsADrainGoesOn(t *testing.T) {
 		s.await("the drain's end", func() bool { return leaving.dead })
 		spare := c.stream.generation.Spare(0)
 		s.expect(spare != nil && !spare.Ready(), "the copy has not outlasted the drain")
-		engine.exportPace = 0
+		s.paceExports(0)
 		s.finishSmoothly()
-		s.expect(s.count(record.Placed, s.gateway()) == 3, "%d bindings were made, so a copy began again", s.count(record.Placed, s.gateway()))
+		begun := 0
+		for _, e := range s.record {
+			if e.Kind == record.Copied && e.From == 0 {
+				begun++
+			}
+		}
+		s.expect(begun == 2 && spare.Ready(), "%d copies were begun, so one began again", begun)
+	}
+}
+
+func (s *script) paceExports(pace time.Duration) {
+	for _, p := range s.processes {
+		p.engine.exportPace = pace
 	}
 }
 
@@ -147,23 +158,44 @@ func TestASilentLossDoesNotStopTheEarlierStagesStandby(t *testing.T) {
 	s.finish()
 }
 
-func TestAReserveTakesThePlaceOfALostHeir(t *testing.T) {
+// The heir is lost in the handover, or after it while its new standby is half made.
+func TestALostHeirCostsADrainNoCopy(t *testing.T) {
 	for _, inHandover := range []bool{false, true} {
 		s := costly(t, replicas(4), func(s *setup) { s.stages = 1 })
 		c := s.request(longHistory, 600)
 		s.awaitTokens(c, 50)
 		heir, g := s.standbyOf(0), c.stream.generation
 		s.at(c, 0).drain()
-		s.await("a reserve", func() bool { return g.Reserve(0) != nil && g.Reserve(0).Secured() > longHistory/2 })
-		if inHandover {
-			s.await("the handover", func() bool { return !g.Current(0).Serving() })
+		s.await("the handover", func() bool { return !g.Current(0).Serving() })
+		var half *owner.Binding
+		if !inHandover {
+			half = s.awaitHalfCopy(g)
 		}
-		reserve := g.Reserve(0)
 		s.kill(heir)
 		s.runFor(time.Second)
-		s.expect(g.Spare(0) == reserve || g.Current(0) == reserve, "the reserve was thrown away")
+		s.expect(inHandover || g.CopyAt(half.Peer()) == half || g.Current(0) == half, "the new copy was thrown away")
 		s.finish()
+		measured(t, "the stream waited %v", c.longestWait)
+		s.expect(c.longestWait < time.Second, "want under a second")
 	}
+}
+
+// The link between the two is judged dead first, while the holder still serves.
+func TestAStandbyThatIsCutOffFromItsHolderIsKeptUntilItIsReplaced(t *testing.T) {
+	eachLog(t, func(t *testing.T, logs func(*setup)) {
+		for _, count := range []int{2, 3} {
+			s := costly(t, logs, replicas(count))
+			c := s.request(longHistory, 300)
+			s.awaitTokens(c, 30)
+			holder, standby := s.at(c, 1), s.standbyOf(1)
+			s.after(5*time.Second, s.block(holder, standby))
+			s.after(5*time.Second, s.block(standby, holder))
+			s.await("a complaint", func() bool { return s.gateway().owner.Stats().Complaints > 0 })
+			s.runFor(1200 * time.Millisecond)
+			s.finishAfterKill(c)
+			measured(t, "with %d replicas, the stream waited %v", count, c.longestWait)
+		}
+	})
 }
 
 func TestAPromptOnTrialHoldsNoRebuildUp(t *testing.T) {
@@ -285,8 +317,8 @@ func TestAResumeKeepsAStandbyThatIsStillCatchingUp(t *testing.T) {
 	s.finishAfterKill(next)
 }
 
-// Behind a large log, a standby keeps in step with that of the next stage, whatever a reserve there has.
-func TestAReserveDoesNotSpeakForTheStandby(t *testing.T) {
+// Behind a large log, a standby keeps in step with that of the next stage, whatever a second copy there has.
+func TestASecondCopyDoesNotSpeakForTheStandby(t *testing.T) {
 	s := costly(t, replicas(3), func(s *setup) { s.activationBytes = 3072 })
 	c := s.request(longHistory, 100)
 	first := s.next(record.Stepped, 0).Binding

@@ -144,7 +144,9 @@ func TestADrainWaitsForAsLongAsItsCopiesAdvance(t *testing.T) {
 		c := s.request(longHistory, 2500)
 		s.awaitTokens(c, 50)
 		leaving := s.at(c, 0)
-		leaving.engine.exportCost = 180 * time.Millisecond
+		for _, p := range s.processes { // the new copy comes from whichever runs the stream
+			p.engine.exportCost = 180 * time.Millisecond
+		}
 		if ofStandby {
 			leaving = s.standbyOf(0)
 		}
@@ -157,7 +159,7 @@ func TestADrainWaitsForAsLongAsItsCopiesAdvance(t *testing.T) {
 	}
 }
 
-// The reserve is sealed a few positions behind the heir, and a middle stage copies only what the last one's standby has.
+// A middle stage copies only what the last one's standby has.
 func lateAfterDrainAndLoss(t *testing.T, between time.Duration) (late error) {
 	t.Helper()
 	for phase := range 16 {
@@ -180,7 +182,7 @@ func lateAfterDrainAndLoss(t *testing.T, between time.Duration) (late error) {
 	return late
 }
 
-func TestAReserveCatchesUpOnceItIsTheStandby(t *testing.T) {
+func TestCopiesAreInStepSoonAfterAHandover(t *testing.T) {
 	if err := lateAfterDrainAndLoss(t, 450*time.Millisecond); err != nil {
 		t.Error(err)
 	}

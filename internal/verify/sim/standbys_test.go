@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -60,8 +61,8 @@ func (p *process) setDrift(ppm int64) {
 	p.offset += before - p.clock()
 }
 
-// The stream's reserve lacks far more than the prompt's standby does, and takes many seconds to make.
-func TestAReserveDoesNotHoldUpTheCopyOfAPrompt(t *testing.T) {
+// The stream's second copy lacks far more than the prompt's standby does, and takes many seconds to make.
+func TestASecondCopyDoesNotHoldUpTheCopyOfAPrompt(t *testing.T) {
 	s := costly(t, replicas(3), oneStage, func(s *setup) { s.keepTurns = 0 })
 	c := s.request(4*longHistory, 1000)
 	leaving := s.at(c, 0)
@@ -76,4 +77,12 @@ func TestAReserveDoesNotHoldUpTheCopyOfAPrompt(t *testing.T) {
 	s.await("the drain", func() bool { return leaving.dead })
 	stop()
 	s.finishSmoothly()
+}
+
+// awaitHalfCopy returns a copy of a first stage that has over half of a long history, and has yet to catch up.
+func (s *script) awaitHalfCopy(g *owner.Generation) *owner.Binding {
+	s.t.Helper()
+	half := func(b *owner.Binding) bool { return !b.Kept() && !b.Ready() && b.Has() > longHistory/2 }
+	s.await("half a copy", func() bool { return slices.ContainsFunc(g.Copies(0), half) })
+	return g.Copies(0)[slices.IndexFunc(g.Copies(0), half)]
 }

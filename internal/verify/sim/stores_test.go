@@ -193,7 +193,7 @@ func TestAStandbyWithNoRoomToLoadStaysOnTheDisk(t *testing.T) {
 	s.await("a standby", func() bool { return g.Spare(0) != nil && g.Spare(0).Ready() })
 	s.expect(s.at(c, 0) != s.at(other, 0) && g.Spare(0).Stored(), "the standby is not stored beside the other stream")
 	gateway := c.stream.gateway
-	gateway.turn(func(now clock.Time) { gateway.owner.Load(g, 0, wire.CatchingUp, now) })
+	gateway.turn(func(now clock.Time) { gateway.owner.Load(g.Spare(0), wire.CatchingUp, now) })
 	s.finishSmoothly()
 }
 
