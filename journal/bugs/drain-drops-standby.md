@@ -8,6 +8,6 @@
 
 **Fix.** If the stream would be over the limit on exposure without it, the standby stays, and so holds the drain open, until a reserve on a third holder has caught up. It goes at once if no holder could take a copy.
 
-**Test.** `TestAStandbyOutlastsItsHoldersDrainUntilAnotherHasCaughtUp` and `TestAStandbyOnASlowHolderIsKeptUntilAnotherHasCaughtUp`. `TestAStandbyThatCannotBeReplacedHoldsNoDrainOpen` and `TestASlowReserveHoldsADrainOpenOnlySoLong` show that the drain still ends.
+**Test.** `TestAStandbyOutlastsItsHoldersDrainUntilAnotherHasCaughtUp` and `TestAStandbyOnASlowHolderIsKeptUntilAnotherHasCaughtUp`. `TestAStandbyThatCannotBeReplacedHoldsNoDrainOpen` and `TestASlowCopyHoldsADrainOpenOnlySoLong` show that the drain still ends.
 
 **Cost.** Such a drain takes as long as one copy, 7 s for 100,000 positions on a busy machine, and waits up to 15 s for it. A copy that takes longer goes on after the drain, with the stream exposed meanwhile.

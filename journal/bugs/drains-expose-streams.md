@@ -8,7 +8,7 @@
 
 **Fix.** A drain waits a second for a successor, also if the only other place is on the stream's machine. A standby that is needed is replaced before its stream moves. A reserve takes the place of a spare that is lost or has run out of time. A reserve is waited for until it has caught up, and no race of rebuilds drops it.
 
-**Tests.** `TestAMoveAmongTwoReplicasKeepsAStreamProtected`, `TestAStreamStaysProtectedWhileItsHolderAndItsStandbyBothDrain`, `TestAReserveTakesThePlaceOfALostHeir` and `TestACopyThatOutlastsADrainGoesOn`.
+**Tests.** `TestAMoveAmongTwoReplicasKeepsAStreamProtected`, `TestAStreamStaysProtectedWhileItsHolderAndItsStandbyBothDrain`, `TestALostHeirCostsADrainNoCopy` and `TestACopyThatOutlastsADrainGoesOn`.
 
 **Cost.** A drain of long streams with no third holder takes a second more.
 

@@ -12,4 +12,4 @@
 
 **Cost.** An export and an import in place of the computing. A failure of either counts as a failed export.
 
-**What was not enough.** Topping a reserve up at the handover (`TestAReserveCatchesUpOnceItIsTheStandby`) left a gap of one step.
+**What was not enough.** Topping a reserve up at the handover (`TestCopiesAreInStepSoonAfterAHandover`) left a gap of one step.

@@ -8,8 +8,8 @@
 
 **Fix.** While prompts wait and a loss would cost over a second, a copy that has less than another of the same binding ranks as if it were at most 100 ms behind.
 
-**Test.** `TestAReserveDoesNotHoldUpTheCopyOfAPrompt`.
+**Test.** `TestASecondCopyDoesNotHoldUpTheCopyOfAPrompt`.
 
 **Cost.** That test's drain takes 1.8 s longer. Reserves now share the engine, where the one that lacked most went first.
 
-**What failed.** Doing so with no prompts too. With slow exports, the top-ups of one stream took all of the engine, and the drain got no reserve at all. `TestASlowReserveHoldsADrainOpenOnlySoLong` showed that.
+**What failed.** Doing so with no prompts too. With slow exports, the top-ups of one stream took all of the engine, and the drain got no reserve at all. `TestASlowCopyHoldsADrainOpenOnlySoLong` showed that.

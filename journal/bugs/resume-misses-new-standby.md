@@ -1,6 +1,6 @@
 # A hand-off could lose a standby that had just been swapped
 
-**Found by** the simulator, when a change of timing made `TestADrainingGatewayKeepsAStreamWhoseReserveIsCatchingUp` fail.
+**Found by** the simulator, when a change of timing made `TestADrainingGatewayKeepsAStreamWhoseSecondCopyIsCatchingUp` fail.
 
 **How it showed.** A gateway handed a long stream off in the moment that its reserve became its standby. The resume copied everything again, and a kill then cost 12 s.
 

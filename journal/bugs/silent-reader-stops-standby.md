@@ -8,6 +8,6 @@
 
 **Fix.** The owner tells the source of each binding that it ends. A reader speaks for its oldest copy.
 
-**Tests.** `TestASilentLossDoesNotStopTheEarlierStagesStandby` and `TestAReserveDoesNotSpeakForTheStandby`.
+**Tests.** `TestASilentLossDoesNotStopTheEarlierStagesStandby` and `TestASecondCopyDoesNotSpeakForTheStandby`.
 
 **Cost.** One small message for each binding that ends before its generation does.
