@@ -37,6 +37,7 @@ type commands struct {
 	Audit  auditCommand  `cmd:"" group:"any" help:"Check the records of a run against the promises."`
 
 	Directory directoryCommand `cmd:"" group:"machines" help:"Run a member of the directory, which grants names, leases and epochs."`
+	Member    memberCommand    `cmd:"" group:"machines" help:"Move or reset a member of the directory that stays out. Run it on that member's machine."`
 	Gateway   gatewayCommand   `cmd:"" group:"machines" help:"Run a gateway, which serves the OpenAI API. SIGTERM drains it."`
 	Proxy     proxyCommand     `cmd:"" group:"machines" help:"Run beside an application, so that its requests survive the loss of a gateway."`
 	Stage     stageCommand     `cmd:"" group:"machines" help:"Run a stage of the model. SIGTERM drains it."`

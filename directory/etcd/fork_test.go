@@ -18,13 +18,13 @@ import (
 
 // fork leaves A frozen with a history that B, from an old disk, and C have lost. Each history grants "a", and
 // has some rounds of other grants. It returns the holder in the new one.
-func (b bed) fork(keep func(bed, *testbed.Member) func(), lost, kept int) directory.Lease {
+func (b bed) fork(lost, kept int) directory.Lease {
 	b.Helper()
 	onlyA, onlyB := b.members[:1], b.members[1:2]
 	b.grantAndForget(b.members, "first")
 	time.Sleep(lease)
 	b.members[1:].Kill()
-	restore := keep(b, onlyB[0])
+	restore := b.snapshotDisk(onlyB[0])
 	b.must(onlyB.Start())
 	for i := range lost {
 		b.grantAndForget(b.members[:2], fmt.Sprint("lost", i))
@@ -67,21 +67,20 @@ func (b bed) expectOnly(member *testbed.Member, held directory.Lease) {
 func TestALostHistoryStaysLostWhenNobodyLeads(t *testing.T) {
 	t.Parallel()
 	for name, test := range map[string]struct {
-		keep       func(bed, *testbed.Member) func()
 		lost, kept int
 		dead       bool
 	}{
-		"a sleeper has the longer one":  {bed.snapshotDisk, 4, 0, false},
-		"a sleeper has the shorter one": {bed.snapshotDisk, 0, 1, false},
-		"a disk has the longer one":     {bed.copyDisk, 4, 0, true},
-		"a disk has the shorter one":    {bed.snapshotDisk, 0, 1, true},
+		"a sleeper has the longer one":  {4, 0, false},
+		"a sleeper has the shorter one": {0, 1, false},
+		"a disk has the longer one":     {4, 0, true},
+		"a disk has the shorter one":    {0, 1, true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			b := newBed(t, 3)
 			onlyA, onlyB, onlyC := b.members[:1], b.members[1:2], b.members[2:]
 			before := b.seats()
-			held := b.fork(test.keep, test.lost, test.kept)
+			held := b.fork(test.lost, test.kept)
 			b.members[1:].Kill()
 			if test.dead {
 				onlyA.Kill()
@@ -108,7 +107,7 @@ func TestALostHistoryStaysLostWhenNobodyLeads(t *testing.T) {
 func TestALostHistoryAndALostDiskStartANewDirectory(t *testing.T) {
 	t.Parallel()
 	b := newBed(t, 3)
-	held := b.fork(bed.snapshotDisk, 1, 0)
+	held := b.fork(1, 0)
 	b.members[1:2].Kill()
 	b.wipe(b.members[1])
 	b.members[:1].Signal(syscall.SIGCONT)

@@ -59,3 +59,23 @@ func TestALossOfPowerJustAfterAMemberLeftStrandsNobody(t *testing.T) {
 	b.must(b.members[1:3].Start())
 	b.await(b.members[1:3])
 }
+
+// Two members return that have the removal only in their Raft logs, and one of them still has the old list.
+func TestALossOfPowerDuringARemovalStrandsNobody(t *testing.T) {
+	t.Parallel()
+	b, held := partBed(t, 4, 4)
+	kept, all := b.members[:3], b.members[0].Peers
+	list(kept)
+	kept[1].Peers = all
+	b.restartInTurn(kept[:1], b.members)
+	stale, err := os.ReadFile(filepath.Join(kept[0].DataDir, "members.json"))
+	b.must(err)
+	b.must(b.members[3:].Stop())
+	kept.Kill()
+	for _, member := range kept {
+		b.must(os.WriteFile(filepath.Join(member.DataDir, "members.json"), stale, 0o600))
+	}
+	b.must(kept[:2].Start())
+	b.await(kept[:2])
+	b.expectHeld(held)
+}

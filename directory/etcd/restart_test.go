@@ -3,7 +3,6 @@ package etcd_test
 import (
 	"bytes"
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"maps"
@@ -148,28 +147,14 @@ func TestADiskThatLacksItsLastWritesJoinsAgain(t *testing.T) {
 	conformance.Watch(t, b.open(etcd.Config{Endpoints: victim.Endpoints()}), "second").Await(held)
 }
 
-// C is down while A and B grant a name. B then returns from an old copy, and A, who knows that, does not.
+// C is down while A and B grant a name. B then returns from an old copy, and A, who knows that, only much later.
 func TestAnOldDiskWithNoWitnessRepeatsNoEpoch(t *testing.T) {
 	t.Parallel()
-	t.Run("of three", func(t *testing.T) { oldDiskWithNoWitness(t, 3, func(bed, string) {}) })
-	t.Run("of five", func(t *testing.T) { oldDiskWithNoWitness(t, 5, func(bed, string) {}) })
-	t.Run("from before there were notes", func(t *testing.T) {
-		oldDiskWithNoWitness(t, 3, func(b bed, folder string) {
-			data, err := os.ReadFile(filepath.Join(folder, "notes.json"))
-			var notes struct{ Witnessed json.RawMessage }
-			b.must(errors.Join(err, json.Unmarshal(data, &notes), os.Remove(filepath.Join(folder, "notes.json"))))
-			b.must(os.WriteFile(filepath.Join(folder, "witnessed.json"), notes.Witnessed, 0o600))
-		})
-	})
-	t.Run("and with what it witnessed damaged", func(t *testing.T) {
-		oldDiskWithNoWitness(t, 3, func(b bed, folder string) {
-			b.must(os.Remove(filepath.Join(folder, "notes.json")))
-			b.must(os.WriteFile(filepath.Join(folder, "witnessed.json"), make([]byte, 20), 0o600))
-		})
-	})
+	t.Run("of three", func(t *testing.T) { oldDiskWithNoWitness(t, 3) })
+	t.Run("of five", func(t *testing.T) { oldDiskWithNoWitness(t, 5) })
 }
 
-func oldDiskWithNoWitness(t *testing.T, size int, age func(b bed, folder string)) {
+func oldDiskWithNoWitness(t *testing.T, size int) {
 	t.Helper()
 	t.Parallel()
 	b, half := newBed(t, size), size/2
@@ -186,22 +171,26 @@ func oldDiskWithNoWitness(t *testing.T, size int, age func(b bed, folder string)
 		b.must(b.claim(dir, "a").Release(t.Context()))
 	}
 	last := b.claim(dir, "a")
-	last.Abandon()
 	b.members.Kill()
 	restore()
-	age(b, onlyB[0].DataDir)
 	b.must(b.members[half:].Start())
 
-	ctx, cancel := context.WithTimeout(t.Context(), 2*conformance.Patience)
-	defer cancel()
-	next, err := b.open(etcd.Config{}).Claim(ctx, directory.Record{Name: "a"})
-	b.must(err)
-	if next.Record().Epoch.Incarnation == last.Record().Epoch.Incarnation {
-		t.Errorf("epoch %v was granted after %v", next.Record().Epoch, last.Record().Epoch)
-	}
+	b.expectNoGrant("a")
+	b.awaitReason(onlyB[0], "its data folder is a copy")
 	b.must(onlyA.Start())
 	b.await(b.members)
-	conformance.Watch(t, b.open(etcd.Config{Endpoints: onlyA.Endpoints()}), "a").Await(next)
+	b.expectOnly(onlyB[0], last)
+	b.expectHeld([]directory.Lease{last})
+}
+
+// expectNoGrant waits for longer than any member waits for a witness.
+func (b bed) expectNoGrant(name string) {
+	b.Helper()
+	ctx, cancel := context.WithTimeout(b.Context(), 15*time.Second)
+	defer cancel()
+	if _, err := b.open(etcd.Config{}).Claim(ctx, directory.Record{Name: name}); !errors.Is(err, etcd.ErrNoQuorum) {
+		b.Fatalf("the claim ended with %v", err)
+	}
 }
 
 func TestAMemberWithAnOldListAndNoDiskFoundsNothing(t *testing.T) {
@@ -248,16 +237,12 @@ func TestAMovedMemberKeepsItsPlaceWhenItsOldMachineReturns(t *testing.T) {
 	moved[0].Name = old[0].Name
 	wanted := slices.Concat(b.members[:2], moved)
 	list(wanted)
-	b.must(moved.Start())
+	b.moveIn(moved[0])
 	b.await(wanted)
 	before := b.seats()
 
 	b.must(old.Start())
-	dir := b.open(etcd.Config{Endpoints: old.Endpoints()})
-	conformance.Eventually(t, "the old one says why it stays out", func() bool {
-		_, err := dir.Members(t.Context())
-		return err != nil && strings.Contains(err.Error(), "is running at "+moved[0].PeerAddress)
-	})
+	b.awaitStayingOut(old, moved[0])
 	moved.Kill()
 	time.Sleep(lease)
 	b.must(moved.Start())
@@ -288,7 +273,9 @@ func TestAMemberMovesToAnotherNameForItsAddress(t *testing.T) {
 	moved := b.members[2]
 	moved.Peers = maps.Clone(moved.Peers)
 	moved.Peers[moved.Name] = strings.Replace(moved.PeerAddress, "127.0.0.1", "localhost", 1)
-	b.restartInTurn(b.members[2:], b.members)
+	b.must(b.members[2:].Stop())
+	b.moveIn(moved)
+	b.await(b.members)
 	b.expectHeld(held)
 }
 

@@ -18,6 +18,7 @@ import (
 	"fernhollow.example/baton/directory/etcd"
 	"fernhollow.example/baton/directory/etcd/internal/testbed"
 	"fernhollow.example/baton/directory/etcd/internal/txn"
+	"fernhollow.example/baton/directory/etcd/member"
 	"fernhollow.example/baton/directory/internal/conformance"
 	"fernhollow.example/baton/internal/verify/known"
 )
@@ -36,11 +37,10 @@ func (b bed) grantAndForget(members testbed.Cluster, name string) (last director
 
 // restoreUnseen keeps B's disk while B is stopped. C freezes, B starts again, and A and B grant a name. To C, B's
 // return from what was kept looks just like the return of a member that was down all along.
-// In the end A returns with the history that was lost, after the new one has had some more grants.
-func restoreUnseen(t *testing.T, keep func(bed, *testbed.Member) func(), more int) (before, after directory.Epoch) {
-	t.Helper()
-	b := newBed(t, 3)
-	onlyA, onlyB, onlyC := b.members[:1], b.members[1:2], b.members[2:]
+// It returns the epoch that B and C lack.
+func (b bed) restoreUnseen(keep func(bed, *testbed.Member) func()) (before directory.Epoch) {
+	b.Helper()
+	onlyB, onlyC := b.members[1:2], b.members[2:]
 	b.grantAndForget(b.members, "first")
 	time.Sleep(settleTime)
 	onlyB.Kill()
@@ -53,35 +53,46 @@ func restoreUnseen(t *testing.T, keep func(bed, *testbed.Member) func(), more in
 	restore()
 	b.must(onlyB.Start())
 	onlyC.Signal(syscall.SIGCONT)
-
-	ctx, cancel := context.WithTimeout(t.Context(), 2*conformance.Patience)
-	defer cancel()
-	next, err := b.open(etcd.Config{}).Claim(ctx, directory.Record{Name: "a"})
-	b.must(err)
-	for i := range more {
-		b.grantAndForget(b.members[1:], fmt.Sprint("b", i))
-	}
-	b.must(onlyA.Start())
-	b.await(b.members)
-	conformance.Watch(t, b.open(etcd.Config{Endpoints: onlyA.Endpoints()}), "a").Await(next)
-	return before, next.Record().Epoch
+	return before
 }
 
 func TestACopyOfAStoppedMembersDiskRepeatsNoEpoch(t *testing.T) {
 	t.Parallel()
-	if before, after := restoreUnseen(t, bed.copyDisk, 0); after.Incarnation == before.Incarnation {
+	b := newBed(t, 3)
+	before := b.restoreUnseen(bed.copyDisk)
+	b.expectNoGrant("a")
+	b.order(member.Reset, b.members[1])
+	b.must(member.Reset.Give(b.members[2].DataDir))
+	next := b.claim(b.open(etcd.Config{}), "a")
+	if after := next.Record().Epoch; after.Incarnation == before.Incarnation {
 		t.Errorf("epoch %v was granted after %v, so the copy has voted", after, before)
 	}
+	b.must(b.members[:1].Start())
+	b.await(b.members)
+	b.expectOnly(b.members[0], next)
 }
 
+// In the end A returns with the history that was lost, after the new one has had some more grants.
 func TestASnapshotOfAStoppedMembersDiskRepeatsNoEpoch(t *testing.T) {
 	t.Parallel()
 	for name, more := range map[string]int{"the lost history is the longer": 0, "the new one is": 2} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			if before, after := restoreUnseen(t, bed.snapshotDisk, more); after.Incarnation == before.Incarnation && after.Number <= before.Number {
+			b := newBed(t, 3)
+			before := b.restoreUnseen(bed.snapshotDisk)
+			ctx, cancel := context.WithTimeout(t.Context(), 2*conformance.Patience)
+			defer cancel()
+			next, err := b.open(etcd.Config{}).Claim(ctx, directory.Record{Name: "a"})
+			b.must(err)
+			if after := next.Record().Epoch; after.Incarnation == before.Incarnation && after.Number <= before.Number {
 				t.Errorf("epoch %v was granted after %v", after, before)
 			}
+			for i := range more {
+				b.grantAndForget(b.members[1:], fmt.Sprint("b", i))
+			}
+			b.must(b.members[:1].Start())
+			b.await(b.members)
+			conformance.Watch(t, b.open(etcd.Config{Endpoints: b.members[:1].Endpoints()}), "a").Await(next)
 		})
 	}
 }
@@ -289,7 +300,7 @@ func TestKnownAWipeAfterALongOutageCostsAWholeLease(t *testing.T) {
 // A is only frozen while B, from an old disk, and C go on without it. It wakes with a history that they have lost.
 func TestAMemberThatSleptThroughARestoreCatchesUp(t *testing.T) {
 	t.Parallel()
-	for name, keep := range map[string]func(bed, *testbed.Member) func(){"a copy": bed.copyDisk, "a snapshot": bed.snapshotDisk} {
+	for name, compacted := range map[string]bool{"soon": false, "after a compaction": true} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			b := newBed(t, 3)
@@ -297,7 +308,7 @@ func TestAMemberThatSleptThroughARestoreCatchesUp(t *testing.T) {
 			b.grantAndForget(b.members, "first")
 			time.Sleep(lease)
 			b.members[1:].Kill()
-			restore := keep(b, onlyB[0])
+			restore := b.snapshotDisk(onlyB[0])
 			b.must(onlyB.Start())
 			b.grantAndForget(b.members[:2], "a")
 			onlyA.Signal(syscall.SIGSTOP)
@@ -310,7 +321,7 @@ func TestAMemberThatSleptThroughARestoreCatchesUp(t *testing.T) {
 			next, err := b.open(etcd.Config{Endpoints: b.members[1:].Endpoints()}).Claim(ctx, directory.Record{Name: "a"})
 			b.must(err)
 			b.restartInTurn(onlyB, b.members[1:]) // it must not forget whom to keep out
-			if name == "a snapshot" {             // and nothing is left of the time at which the histories parted
+			if compacted {                        // and nothing is left of the time at which the histories parted
 				for i := range 2 {
 					b.grantAndForget(b.members[1:], fmt.Sprint("b", i))
 				}

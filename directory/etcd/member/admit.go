@@ -1,7 +1,6 @@
 package member
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -29,12 +28,13 @@ type applicant struct {
 	ClientURL string `json:"client_url"`
 	// Listed has the names in its list of peers.
 	Listed []string `json:"listed"`
+	// Moves means that the operator has given it the order [Move].
+	Moves bool `json:"moves,omitempty"`
 }
 
 // admission is what a member needs to start with an empty disk.
 type admission struct {
-	ID    uint64            `json:"id"`
-	Peers map[string]string `json:"peers"` // URLs by name, which earlier versions need
+	ID uint64 `json:"id"`
 }
 
 func (s *server) confirmQuorum(ctx context.Context, _ struct{}) (struct{}, error) {
@@ -59,26 +59,42 @@ func (m *Member) admit(ctx context.Context, who applicant) (admission, error) {
 	if server == nil {
 		return admission{}, errNotRunning
 	}
-	if address := server.voters()[who.Name]; address != "" && address != addressOf(who.PeerURL) && m.answers(ctx, peer{who.Name, address}) {
-		return admission{}, fmt.Errorf("%s is running at %s: stop one of the two", who.Name, address)
-	}
 	self := m.standing()
 	self.Listed = who.Listed
-	if slices.ContainsFunc(self.voterNames(), self.leavesOut) {
+	if slices.ContainsFunc(self.Voters.names(), self.leavesOut) {
 		others, silent := m.survey(ctx)
 		m.retireAbsent(ctx, server, self, others, silent)
+	}
+	if err := m.makeWay(ctx, server, who); err != nil {
+		return admission{}, err
 	}
 	return server.admit(ctx, who)
 }
 
-// answers reports whether a member is running at an address, and goes by it. One that has moved may
-// still be reached at its old one.
-func (m *Member) answers(ctx context.Context, who peer) bool {
-	asking, cancel := context.WithTimeout(ctx, surveyTimeout)
-	defer cancel()
-	var other standing
-	return m.call(asking, who.address, standingPath, greeting{Name: m.cfg.Name}, &other) == nil && other.Name == who.name &&
-		cmp.Or(other.Peers[who.name], who.address) == who.address
+// makeWay fails while a running voter has the applicant's name, unless that is to move and the rest can do without it.
+func (m *Member) makeWay(ctx context.Context, server *server, who applicant) error {
+	voters := server.voters()
+	seat := peer{who.Name, voters[who.Name]}
+	if seat.address == "" {
+		return nil
+	}
+	if seat.name != m.cfg.Name {
+		if sitting, _ := m.ask(ctx, seat, greeting{Name: m.cfg.Name}); !sitting.Running || sitting.Name != seat.name {
+			return nil
+		}
+	}
+	if !who.Moves {
+		return fmt.Errorf("%s is running at %s: stop one of the two", seat.name, seat.address)
+	}
+	others, _ := m.survey(ctx)
+	if self := m.standing(); !voters.without(seat.name).mostly(append(others, self), self.isServedBy) {
+		return fmt.Errorf("the directory would have no quorum while %s moves: start another member first", seat.name)
+	}
+	if seat.name == m.cfg.Name {
+		server.stepDown()
+		return errors.New("the member that moves is handing over leadership")
+	}
+	return nil
 }
 
 // admit removes an applicant's former self, and adds it as a learner under a new id.
@@ -94,11 +110,14 @@ func (s *server) admit(ctx context.Context, who applicant) (admission, error) {
 	defer cancel()
 	var displaced []types.ID
 	for _, member := range s.etcd.Cluster().Members() {
-		former := member.Name == who.Name || slices.Contains(member.PeerURLs, who.PeerURL)
+		here := slices.Contains(member.PeerURLs, who.PeerURL)
+		former := here || member.Name == who.Name
 		switch {
+		case former && !here && !who.Moves:
+			return admission{}, fmt.Errorf("the directory has %s at %s", who.Name, addressOf(member.PeerURLs[0]))
 		case former && member.ID == s.etcd.MemberID():
 			return admission{}, errors.New("the leader has the same name or address")
-		case !former && member.IsLearner && time.Since(s.lastAdmitted) < learnerTurn:
+		case !here && member.IsLearner && time.Since(s.lastAdmitted) < learnerTurn:
 			return admission{}, errors.New("another member is joining")
 		case former || member.IsLearner:
 			displaced = append(displaced, member.ID)
@@ -114,16 +133,11 @@ func (s *server) admit(ctx context.Context, who applicant) (admission, error) {
 		RaftAttributes: membership.RaftAttributes{PeerURLs: peerURLs.StringSlice(), IsLearner: true},
 		Attributes:     membership.Attributes{Name: who.Name, ClientURLs: []string{who.ClientURL}},
 	}
-	members, err := s.etcd.AddMember(ctx, learner)
-	if err != nil {
+	if _, err := s.etcd.AddMember(ctx, learner); err != nil {
 		return admission{}, err
 	}
 	s.lastAdmitted = time.Now()
-	admitted := admission{ID: uint64(learner.ID), Peers: map[string]string{}}
-	for _, member := range members {
-		admitted.Peers[member.Name] = member.PeerURLs[0]
-	}
-	return admitted, nil
+	return admission{ID: uint64(learner.ID)}, nil
 }
 
 func (s *server) promote(ctx context.Context, id uint64) (struct{}, error) {
@@ -145,8 +159,8 @@ func (s *server) learning() (leader string, learning bool) {
 }
 
 // voters returns the peer address of each voter, by name.
-func (s *server) voters() map[string]string {
-	voters := map[string]string{}
+func (s *server) voters() seats {
+	voters := seats{}
 	for _, member := range s.etcd.Cluster().Members() {
 		if !member.IsLearner {
 			voters[member.Name] = addressOf(member.PeerURLs[0])

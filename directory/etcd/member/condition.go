@@ -2,7 +2,6 @@ package member
 
 import (
 	"errors"
-	"fmt"
 	"log/slog"
 	"slices"
 	"sync"
@@ -61,34 +60,13 @@ func (c *condition) report(log *slog.Logger, cause error) {
 
 // compareLists warns while the voters are not those in this member's list, or another's list differs.
 func (c *condition) compareLists(log *slog.Logger, self standing, others []standing) {
-	unlisted := slices.DeleteFunc(self.voterNames(), func(name string) bool { return !self.leavesOut(name) })
+	unlisted := slices.DeleteFunc(self.Voters.names(), func(name string) bool { return !self.leavesOut(name) })
 	if len(unlisted) == 0 && !slices.ContainsFunc(others, self.listDiffers) || time.Since(c.listsReported) < listsInterval {
 		return
 	}
 	c.listsReported = time.Now()
 	log.Warn("the members have different lists of peers; a member that any list leaves out loses its place when it stops",
-		"here", self.Listed, "voters", self.voterNames())
-}
-
-// whyNoQuorum explains why the members that are up cannot serve.
-func whyNoQuorum(self standing, others []standing, silent silence) error {
-	reason := "too few members with their data are up to make a quorum"
-	if len(silent) > 0 {
-		reason += fmt.Sprintf(" (%v)", silent)
-	}
-	if i := slices.IndexFunc(others, self.listDiffers); i >= 0 {
-		reason += fmt.Sprintf("; the peers are %v here, and %v at %s", self.Listed, others[i].Listed, others[i].Name)
-	}
-	present := append([]standing{self}, others...)
-	if i := slices.IndexFunc(present, func(s standing) bool { return s.isDisownedBy(present) }); i >= 0 {
-		reason += fmt.Sprintf("; a member with data knows %s at another address: restart that member with the new list, or stop the old process, "+
-			"or, if most members are gone for good, empty every data folder", present[i].Name)
-	}
-	if slices.ContainsFunc(self.voterNames(), self.leavesOut) {
-		reason += fmt.Sprintf("; the voters are still %v: start most of them or, if they are gone for good, empty every data folder",
-			self.voterNames())
-	}
-	return errors.New(reason)
+		"here", self.Listed, "voters", self.Voters.names())
 }
 
 // Ready returns nil while the member takes clients and knows the leader, and otherwise the reason.

@@ -3,13 +3,14 @@ package member
 import (
 	"strings"
 	"testing"
+	"time"
 )
 
 func TestDecide(t *testing.T) {
 	empty := func(name string) standing { return standing{Name: name} }
 	voter := func(name string, cluster uint64) standing { return standing{Name: name, Cluster: cluster, Voter: true} }
 	leader := func(name string) standing {
-		return standing{Name: name, Cluster: 1, Voter: true, Leading: true, seats: []uint64{7}}
+		return standing{Name: name, Cluster: 1, Voter: true, Leading: true, voterIDs: []uint64{7}}
 	}
 	seated := standing{Name: "a", Cluster: 1, Voter: true, id: 7}
 	founder := func(name string) standing { return standing{Name: name, Cluster: 9, Leading: true} }
@@ -25,13 +26,13 @@ func TestDecide(t *testing.T) {
 		{"unless the leader has no place for it", 3, []standing{voter("a", 1), leader("b")}, join, "b"},
 		{"an empty disk joins", 3, []standing{empty("a"), leader("b")}, join, "b"},
 		{"two good disks are a quorum", 3, []standing{voter("a", 1), voter("b", 1)}, resume, ""},
-		{"one is not", 3, []standing{voter("a", 1)}, wait, ""},
-		{"an empty disk does not make a quorum", 3, []standing{empty("a"), voter("b", 1)}, wait, ""},
-		{"nor does another cluster's", 3, []standing{voter("a", 1), voter("b", 2)}, wait, ""},
-		{"an empty disk lets the others elect", 3, []standing{empty("a"), voter("b", 1), voter("c", 1)}, wait, ""},
-		{"one empty member cannot know that it is the first", 3, []standing{empty("a")}, wait, ""},
+		{"one is not", 3, []standing{voter("a", 1)}, stayOut, ""},
+		{"an empty disk does not make a quorum", 3, []standing{empty("a"), voter("b", 1)}, stayOut, ""},
+		{"nor does another cluster's", 3, []standing{voter("a", 1), voter("b", 2)}, stayOut, ""},
+		{"an empty disk lets the others elect", 3, []standing{empty("a"), voter("b", 1), voter("c", 1)}, stayOut, ""},
+		{"one empty member cannot know that it is the first", 3, []standing{empty("a")}, stayOut, ""},
 		{"two can", 3, []standing{empty("a"), empty("b")}, found, ""},
-		{"only the lower name founds", 3, []standing{empty("b"), empty("a")}, wait, ""},
+		{"only the lower name founds", 3, []standing{empty("b"), empty("a")}, stayOut, ""},
 		{"a latecomer joins the founder", 3, []standing{empty("a"), founder("b"), empty("c")}, join, "b"},
 		{"of two founders, the higher name yields", 3, []standing{founder("c"), founder("b")}, join, "b"},
 		{"a founder yields to a working cluster", 3, []standing{founder("a"), leader("b")}, join, "b"},
@@ -39,11 +40,14 @@ func TestDecide(t *testing.T) {
 		{"the last good disk cannot carry on", 3, []standing{voter("a", 1), empty("b"), empty("c")}, found, ""},
 		{"a lone member founds", 1, []standing{empty("a")}, found, ""},
 		{"a lone member resumes", 1, []standing{voter("a", 1)}, resume, ""},
-		{"five survive two lost disks", 5, []standing{empty("a"), empty("b"), voter("c", 1)}, wait, ""},
+		{"five survive two lost disks", 5, []standing{empty("a"), empty("b"), voter("c", 1)}, stayOut, ""},
 	} {
-		test.present[0].Listed = []string{"a", "b", "c", "d", "e"}[:test.size]
-		if got, leader := decide(test.present[0], test.present[1:]); got != test.want || leader.Name != test.leader {
-			t.Errorf("%s: got course %d and leader %q", test.story, got, leader.Name)
+		for i := range test.present {
+			test.present[i].Peers = seatsOf("abcde"[:test.size])
+			test.present[i].Listed = test.present[i].Peers.names()
+		}
+		if got := decide(test.present[0], test.present[1:]); got.course != test.want || got.leader.Name != test.leader {
+			t.Errorf("%s: got course %d and leader %q", test.story, got.course, got.leader.Name)
 		}
 	}
 }
@@ -66,20 +70,25 @@ func TestAWitnessOfALostHistoryDoesNotCount(t *testing.T) {
 			t.Errorf("seen at %v, got %v", seen, got)
 		}
 	}
-	earlier := standing{Name: "b", Cluster: 1, Leading: true, sightings: sightings{Witnessed: map[string]uint64{"a": 11}}}
-	if !forgot(self, []standing{earlier}) {
-		t.Error("the word of an earlier version's leader was not taken")
-	}
 }
 
 // stands returns a member with a list of peers and the voters that it remembers, each a string of one-letter names.
 // If it remembers any, it has their data.
 func stands(name, listed, voters string) standing {
-	s := standing{Name: name, Listed: strings.Split(listed, ""), Voters: map[string]string{}}
-	for _, voter := range voters {
-		s.Voters[string(voter)], s.Voter, s.Cluster = "address", true, 1
+	s := standing{Name: strings.ToLower(name), address: name, Peers: seatsOf(listed), Voters: seatsOf(voters)}
+	if s.Listed = s.Peers.names(); voters != "" {
+		s.Voter, s.Cluster = true, 1
 	}
 	return s
+}
+
+// seatsOf takes one letter for each member. A capital is that member at a second address.
+func seatsOf(letters string) seats {
+	group := seats{}
+	for _, letter := range letters {
+		group[strings.ToLower(string(letter))] = string(letter)
+	}
+	return group
 }
 
 func TestDecideWhileTheListsChange(t *testing.T) {
@@ -91,13 +100,19 @@ func TestDecideWhileTheListsChange(t *testing.T) {
 		want    course
 	}{
 		{"one member that grows to three keeps its data", []standing{stands("a", "abc", "a"), stands("b", "abc", ""), stands("c", "abc", "")}, resume},
-		{"and the newcomers wait for it", []standing{stands("a", "abc", ""), stands("b", "abc", ""), stands("c", "abc", "c")}, wait},
-		{"a short list founds nothing beside the voters", []standing{joining}, wait},
+		{"and the newcomers wait for it", []standing{stands("a", "abc", ""), stands("b", "abc", ""), stands("c", "abc", "c")}, stayOut},
+		{"a short list founds nothing beside the voters", []standing{joining}, stayOut},
 		{"nor do members that have left", []standing{stands("b", "abc", "abc"), stands("c", "abc", "ac")}, resume},
-		{"nor two new names beside one old", []standing{stands("a", "ade", ""), stands("d", "ade", ""), stands("e", "ade", "bce")}, wait},
-		{"empty members with different lists found nothing", []standing{stands("a", "abc", ""), stands("b", "abd", "")}, wait},
+		{"nor two new names beside one old", []standing{stands("a", "ade", ""), stands("d", "ade", ""), stands("e", "ade", "bce")}, stayOut},
+		{"empty members with different lists found nothing", []standing{stands("a", "abc", ""), stands("b", "abd", "")}, stayOut},
+		{"nor do old machines beside one that saw them move", []standing{stands("a", "abc", ""), stands("b", "abc", ""), stands("c", "abc", "ABc")}, stayOut},
+		{"or saw only one of them move", []standing{stands("a", "abc", ""), stands("b", "abc", ""), stands("c", "abc", "Abc")}, stayOut},
+		{"nor new machines beside one that has not", []standing{stands("A", "ABc", ""), stands("B", "ABc", ""), stands("c", "ABc", "abc")}, stayOut},
+		{"members that moved and then lost their disks do", []standing{stands("A", "ABc", ""), stands("B", "ABc", ""), stands("c", "ABc", "ABc")}, found},
+		{"an empty namesake is no lost disk", []standing{stands("a", "abc", ""), stands("B", "aBc", ""), stands("c", "abc", "abc")}, stayOut},
+		{"a removal that no record shows strands nobody", []standing{stands("a", "abcd", "abcd"), stands("b", "abc", "abcd")}, resume},
 	} {
-		if got, _ := decide(test.present[0], test.present[1:]); got != test.want {
+		if got := decide(test.present[0], test.present[1:]).course; got != test.want {
 			t.Errorf("%s: got course %d", test.story, got)
 		}
 	}
@@ -139,42 +154,50 @@ func TestDecideWithNoLeader(t *testing.T) {
 	five := func(name string) standing { return stands(name, "abcde", "abcde") }
 	for _, test := range []struct {
 		story   string
-		present []standing // the first decides
-		want    course
+		present []standing    // the first decides
+		after   time.Duration // which it resumes
 	}{
 		{"another remembers fewer voters", []standing{
 			five("a"), stands("b", "abcde", "abc"), with(five("c"), joining), with(five("d"), joining), with(five("e"), joining),
-		}, resume},
-		{"its witness is there", []standing{with(three("a"), besideC), three("c")}, resume},
-		{"its witness has the one bad disk", []standing{with(three("a"), besideC), three("b"), with(three("c"), joining)}, resume},
-		{"its witness is missing", []standing{with(three("a"), besideC), three("b")}, risk},
+		}, 0},
+		{"its witness is there", []standing{with(three("a"), besideC), three("c")}, lateWitnessTime},
+		{"its witness has the one bad disk", []standing{with(three("a"), besideC), three("b"), with(three("c"), joining)}, 0},
+		{"its witness is missing", []standing{with(three("a"), besideC), three("b")}, lastWitnessTime},
 		{"and the others can elect a leader to ask", []standing{
 			with(five("a"), besideC), with(five("b"), running), with(five("d"), running), with(five("e"), running),
-		}, expect},
-		{"and a bare majority is left", []standing{with(five("a"), besideC), five("b"), five("d")}, risk},
-		{"and the others may just have left", []standing{with(stands("a", "a", "abc"), besideC)}, risk},
-		{"and the list has changed", []standing{with(stands("a", "abd", "abc"), besideC), stands("b", "abd", "abc"), stands("d", "abd", "")}, risk},
-		{"the others are electing one", []standing{three("a"), with(three("b"), running), with(three("c"), running)}, expect},
-		{"one alone cannot", []standing{three("a"), with(three("b"), running), three("c")}, resume},
-		{"a quorum stays, beside a smaller directory", []standing{three("b"), three("c"), with(stands("a", "a", "a"), leadsAnother)}, resume},
+		}, lastWitnessTime},
+		{"and a bare majority is left", []standing{with(five("a"), besideC), five("b"), five("d")}, lastWitnessTime},
+		{"and the others may just have left", []standing{with(stands("a", "a", "abc"), besideC)}, lastWitnessTime},
+		{"and the list has changed", []standing{with(stands("a", "abd", "abc"), besideC), stands("b", "abd", "abc"), stands("d", "abd", "")}, lastWitnessTime},
+		{"the others are electing one", []standing{three("a"), with(three("b"), running), with(three("c"), running)}, electionTime},
+		{"one alone cannot", []standing{three("a"), with(three("b"), running), three("c")}, 0},
+		{"a quorum stays, beside a smaller directory", []standing{three("b"), three("c"), with(stands("a", "a", "a"), leadsAnother)}, 0},
 	} {
-		if got, _ := decide(test.present[0], test.present[1:]); got != test.want {
-			t.Errorf("%s: got course %d", test.story, got)
+		if got := decide(test.present[0], test.present[1:]); got.course != resume || got.after != test.after {
+			t.Errorf("%s: got course %d after %v", test.story, got.course, got.after)
 		}
 	}
 }
 
-func TestADiskWithNoWitnessEndsTheIncarnationOnlyIfTheQuorumNeedsIt(t *testing.T) {
-	five := func(name string) standing { return stands(name, "abcde", "abcde") }
-	self := five("a")
-	self.beside = []string{"c"}
-	for present, want := range map[string]bool{"bd": true, "bc": false, "bde": false} {
-		var others []standing
-		for _, name := range present {
-			others = append(others, five(string(name)))
-		}
-		if got := self.isNeededUnvouched(others); got != want {
-			t.Errorf("beside %s, got %v", present, got)
+func TestACopyStaysOutUntilALeaderOrEveryMemberIsThere(t *testing.T) {
+	self, b, c := stands("a", "abc", "abc"), stands("b", "abc", "abc"), stands("c", "abc", "abc")
+	self.copied, self.id = true, 7
+	leader := b
+	leader.Leading, leader.voterIDs = true, []uint64{7}
+	if got := decide(self, []standing{b}).course; got != stayOut {
+		t.Errorf("beside one member, got course %d", got)
+	}
+	if decide(self, []standing{b, c}).course != resume || decide(self, []standing{leader}).course != resume {
+		t.Error("it stays out though nobody can have seen it get further")
+	}
+}
+
+func TestAMemberLeavesItsDirectoryOnlyIfThatHasNoQuorumLeft(t *testing.T) {
+	for voters, want := range map[string]course{"ab": join, "AB": stayOut} {
+		leader := stands(voters[:1], voters+"c", voters)
+		leader.Cluster, leader.Leading, leader.Serving = 2, true, true
+		if got := decide(stands("c", "abc", "abc"), []standing{leader}).course; got != want {
+			t.Errorf("beside a directory of %s, got course %d", voters, got)
 		}
 	}
 }
@@ -182,7 +205,7 @@ func TestADiskWithNoWitnessEndsTheIncarnationOnlyIfTheQuorumNeedsIt(t *testing.T
 func TestARemovedMemberKeepsItsDiskWhileAnyoneIsAbsent(t *testing.T) {
 	all := map[string]string{"a": "", "b": "", "c": ""}
 	voter := func(name string, voters map[string]string) standing {
-		return standing{Name: name, Cluster: 1, Voter: true, Voters: voters, Listed: []string{"a", "b", "c"}}
+		return standing{Name: name, Cluster: 1, Voter: true, Voters: voters, Peers: all}
 	}
 	two := map[string]string{"a": "", "b": ""}
 	for _, test := range []struct {
@@ -193,7 +216,7 @@ func TestARemovedMemberKeepsItsDiskWhileAnyoneIsAbsent(t *testing.T) {
 		{"one of the two voters is empty", []standing{{Name: "a"}, voter("b", two)}, true},
 		{"both have their data", []standing{voter("a", two), voter("b", two)}, false},
 		{"one is absent, and may serve alone", []standing{voter("b", two)}, false},
-		{"one knows of an absent member", []standing{{Name: "a", Listed: []string{"a", "d"}}, voter("b", two)}, false},
+		{"one knows of an absent member", []standing{{Name: "a", Peers: seats{"a": "", "d": ""}}, voter("b", two)}, false},
 	} {
 		if got := voter("c", all).feignsQuorum(test.others); got != test.want {
 			t.Errorf("%s: got %v", test.story, got)
@@ -213,29 +236,16 @@ func TestOnlyAMemberWithALeaderAndAQuickDiskBlamesItsData(t *testing.T) {
 	}
 }
 
-func TestALeaderWithAStrayStrandsNoEarlierVersion(t *testing.T) {
+func TestAStrayAndItsLeaderGiveUpOnlyWithNoThirdDisk(t *testing.T) {
 	leader, stray, empty := stands("a", "abc", "abc"), stands("b", "abc", "abc"), stands("c", "abc", "")
-	leader.Leading = true
-	if others := []standing{stray, empty}; leader.blocksFounding(others) || !leader.forEarlierVersion(others).Leading {
-		t.Error("a leader with a sound follower gives up, or hides")
+	if leader.Leading = true; leader.isStrandedByStrays([]standing{stray, empty}) {
+		t.Error("a leader with a sound follower gives up")
 	}
-	if leader.Term = 1 << electionBits; leader.forEarlierVersion(nil).Leading {
-		t.Error("it says that it leads before its revival has an entry")
+	leader.Strays = []string{"b"}
+	if leader.isStrandedByStrays([]standing{stray}) || stray.isStrandedByStrays([]standing{leader}) {
+		t.Error("a disk is given up while the third may have its own")
 	}
-	leader.Revival = 1
-	for _, foundBy := range []string{"the leader", "the stray"} {
-		leader.Strays, stray.Astray = nil, foundBy == "the stray"
-		if !stray.Astray {
-			leader.Strays = []string{"b"}
-		}
-		if leader.forEarlierVersion([]standing{stray}).Leading {
-			t.Errorf("found by %s: the disk that the quorum needs would be erased", foundBy)
-		}
-		if leader.blocksFounding([]standing{stray}) || stray.blocksFounding([]standing{leader}) {
-			t.Errorf("found by %s: a disk is given up while the third may have its own", foundBy)
-		}
-		if !leader.blocksFounding([]standing{stray, empty}) || !stray.blocksFounding([]standing{leader, empty}) {
-			t.Errorf("found by %s: a disk is kept that can never be in a quorum", foundBy)
-		}
+	if !leader.isStrandedByStrays([]standing{stray, empty}) || !stray.isStrandedByStrays([]standing{leader, empty}) {
+		t.Error("a disk is kept that can never be in a quorum")
 	}
 }

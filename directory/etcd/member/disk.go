@@ -9,7 +9,6 @@ import (
 	"maps"
 	"os"
 	"path/filepath"
-	"strings"
 	"sync"
 	"time"
 
@@ -27,10 +26,9 @@ const (
 	etcdFolder   = "baton-etcd"
 	tlsFolder    = "baton-tls"
 	voterFile    = "voter.json"     // a voterMark; without it, etcdFolder counts for nothing
-	witnessFile  = "witnessed.json" // standing.Witnessed, in a folder that has no notesFile
 	notesFile    = "notes.json"     // notes
 	membersFile  = "members.json"   // standing.Voters; it outlasts a wipe, so that a member that is joining never founds
-	lostSeatFile = "lost-seat.json" // a lostSeat; it outlasts a wipe too
+	lostSeatFile = "lost-seat.json" // from release 4184008: where another process has the seat
 
 	folderVersion = 1
 )
@@ -51,8 +49,6 @@ type disk struct {
 	seals  []seal
 	lock   *fileutil.LockedFile
 	log    *slog.Logger
-
-	seatLostTo string // lostSeat.To
 
 	flushing sync.WaitGroup // the name of the last notes
 
@@ -77,7 +73,6 @@ func openDisk(cfg Config, log *slog.Logger) (*disk, error) {
 		return nil, fmt.Errorf("%w: %w", errDisk, err)
 	}
 	d.inspect()
-	d.seatLostTo = d.readLostSeat()
 	return d, nil
 }
 
@@ -98,6 +93,9 @@ func (d *disk) setStanding(self standing) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	self.Name, self.Listed, self.Peers = d.mark.Name, d.listed, d.peers
+	if self.Voters.elsewhere(self) != "" { // data counts only in its seat
+		self.Voter, self.Cluster = false, 0
+	}
 	d.self = self
 }
 
@@ -112,6 +110,10 @@ func (d *disk) inspect() {
 		self.Voters = nil
 		_ = json.Unmarshal(data, &self.Voters) // without it, the list of peers has to do
 	}
+	var lost struct{ At, To string }
+	if data, err := os.ReadFile(d.path(lostSeatFile)); err == nil && json.Unmarshal(data, &lost) == nil && lost.At == d.peers[d.mark.Name] {
+		self.Voters = seats{d.mark.Name: lost.To}
+	}
 	d.setStanding(self)
 }
 
@@ -122,14 +124,13 @@ func (d *disk) read() (standing, error) {
 	} else if err != nil {
 		return standing{}, err
 	}
-	self := standing{Voter: true, Voters: map[string]string{}}
-	if was := mark.Peers[mark.Name]; was != d.mark.Peers[mark.Name] {
-		if self.movedFrom = addressOf(was); self.movedFrom == "" || d.mark.Peers[mark.Name] != strings.Replace(was, self.movedFrom, d.peers[mark.Name], 1) {
-			return standing{}, fmt.Errorf("it was written when this member's address was %s", was) // with a key, or without
-		}
-	}
+	self := standing{Voters: seats{}}
 	for name, url := range mark.Peers { // for a folder that has no membersFile
 		self.Voters[name] = addressOf(url)
+	}
+	if was := mark.Peers[mark.Name]; was != d.mark.Peers[mark.Name] { // or it had a key and has none, or the reverse
+		d.log.Warn("the data folder was written at another address, so this member does not use it", "address", was)
+		return self, nil
 	}
 	log, err := readLog(datadir.ToWALDir(d.path(etcdFolder)))
 	if err != nil {
@@ -139,13 +140,10 @@ func (d *disk) read() (standing, error) {
 	if err != nil {
 		return standing{}, err
 	}
-	self.Cluster, self.id, self.Term = log.cluster, log.member, log.term
+	self.Voter, self.Cluster, self.id, self.Term = true, log.cluster, log.member, log.term
 	self.Revival, self.Index = revivalOf(log.lastTerm), log.last
 	self.sightings, self.beside, d.seals = sightings{noted.Witnessed, noted.WitnessedIn}, noted.Beside, noted.Seals
-	self.Seated, self.unsure, self.original = noted.Seated, noted.unsure, noted.original
-	if self.Seated == nil {
-		self.Seated = maps.Clone(self.Voters) // the mark's list
-	}
+	self.copied = noted.copied
 
 	applied, err := checkDatabase(d.database(), d.seals)
 	if err == nil && applied < log.start {
@@ -199,8 +197,14 @@ func readLog(folder string) (logSummary, error) {
 }
 
 // disown makes the folder count as empty from the next time that it is read. Any goroutine may call it.
-func (d *disk) disown() error {
-	if err := errors.Join(os.RemoveAll(d.path(voterFile)), flush(d.root)); err != nil {
+func (d *disk) disown() error { return d.remove(voterFile) }
+
+// remove takes things out of the folder, so that no loss of power brings them back.
+func (d *disk) remove(names ...string) (err error) {
+	for _, name := range names {
+		err = errors.Join(err, os.RemoveAll(d.path(name)))
+	}
+	if err = errors.Join(err, flush(d.root)); err != nil {
 		return fmt.Errorf("%w: %w", errDisk, err)
 	}
 	return nil
@@ -213,12 +217,7 @@ func (d *disk) wipe() error {
 	if err := d.disown(); err != nil {
 		return err
 	}
-	for _, name := range []string{witnessFile, notesFile, etcdFolder} {
-		if err := os.RemoveAll(d.path(name)); err != nil {
-			return fmt.Errorf("%w: %w", errDisk, err)
-		}
-	}
-	return nil
+	return d.remove(notesFile, etcdFolder)
 }
 
 // beginLog gives an empty folder the ids of a learner, so that etcd starts as one that has yet to hear
@@ -248,17 +247,17 @@ func (d *disk) markVoter(cluster, id uint64) error {
 	if err := d.replace(voterFile, d.mark); err != nil {
 		return fmt.Errorf("%w: %w", errDisk, err)
 	}
-	d.setStanding(standing{Cluster: cluster, id: id, Voter: true, Voters: d.standing().Voters, Seated: d.peers})
+	d.setStanding(standing{Cluster: cluster, id: id, Voter: true, Voters: d.standing().Voters})
 	return nil
 }
 
 // noteVoters stores who the voters are, if that has changed.
-func (d *disk) noteVoters(voters map[string]string) {
+func (d *disk) noteVoters(voters seats) {
 	self := d.standing()
 	if maps.Equal(self.Voters, voters) {
 		return
 	}
-	if err := d.replace(membersFile, voters); err != nil {
+	if err := errors.Join(d.replace(membersFile, voters), d.remove(lostSeatFile)); err != nil {
 		d.log.Warn("cannot note the directory's members", "error", err)
 	}
 	self.Voters = voters

@@ -2,9 +2,10 @@
 // that batches renewals, and a reaper. It is apart from package etcd so that a program that only
 // uses a directory does not link the server.
 //
-// Raft is safe only if no member forgets what it has promised, so a member does not trust its own
-// disk. Before it starts etcd it checks the disk and asks the others how they stand, and [decide]
-// picks a course. Before it serves, it compares its data with theirs.
+// A member that cannot show that it belongs and is current stays out, and says which [Order] ends that.
+// It belongs if the directory has no seat for its name at another address. It is current if its disk
+// is sound and those who could have seen its log get further have not. Before it starts etcd it asks
+// the others how they stand, and [decide] picks a course. Before it serves, it compares its data with theirs.
 package member
 
 import (
@@ -45,6 +46,7 @@ type Config struct {
 	// Peers maps the name of every member, this one included, to the peer address by which the
 	// others reach it. If empty, this member is the only one. To change the members, restart each in
 	// turn with the new list: one that the list leaves out loses its place when it stops.
+	// A member gets a new address only by the order [Move].
 	Peers map[string]string
 	// TLS, if set, guards both ports and must ask for client certificates. All members must have
 	// the same certificate, or ones whose chains end in the same authority and share a DNS name.
@@ -70,7 +72,6 @@ type Member struct {
 	heard     lastHeard
 	delays    atomic.Pointer[map[string]time.Duration] // standing.Delays
 	callers   callers
-	aside     atomic.Bool // see staysOut
 
 	stop context.CancelFunc
 	done chan struct{}
@@ -132,7 +133,6 @@ func Start(ctx context.Context, cfg Config) (_ *Member, err error) {
 		return nil, err
 	}
 	opened = append(opened, m.disk.close)
-	m.aside.Store(m.disk.seatLostTo != "")
 	if cfg.TLS != nil {
 		if m.peerTLS, err = writePeerTLS(cfg.TLS, m.disk.path(tlsFolder)); err != nil {
 			return nil, err

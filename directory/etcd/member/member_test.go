@@ -206,33 +206,31 @@ func TestAMemberMovesByARestartOfEachInTurn(t *testing.T) {
 			t.Fatal(err)
 		}
 		cfg.Peers = peers
-		start(t, cfg)
+		if start(t, cfg); i == 0 {
+			must(0, member.Move.Give(cfg.DataDir))
+		}
 		awaitServing(t, dir, 3)
 	}
 	conformance.Watch(t, dir, "").Await(held)
 }
 
-func TestALoneMemberMovesAndGrowsAtOnce(t *testing.T) {
+func TestAnOrderNeedsAMembersFolder(t *testing.T) {
 	t.Parallel()
-	before, endpoints := configs(t, 1, nil)
-	first := start(t, before[0])
-	dir := open(t, endpoints, nil)
-	awaitServing(t, dir, 1)
-	held := conformance.Claim(t, dir, directory.Record{Name: "a"})
-	if err := first.Close(); err != nil {
-		t.Fatal(err)
+	folder := t.TempDir()
+	if err := member.Reset.Give(folder); err == nil || !strings.Contains(err.Error(), "no directory member has run in") || len(must(os.ReadDir(folder))) > 0 {
+		t.Errorf("got %v", err)
 	}
-	after, endpoints := configs(t, 3, nil)
-	after[0].DataDir = before[0].DataDir
-	after[0].ClientAddress, endpoints[0] = before[0].ClientAddress, before[0].ClientAddress // where the holder looks
-	for _, cfg := range after {
-		start(t, cfg)
-	}
-	grown := open(t, endpoints, nil)
-	awaitServing(t, grown, 3)
-	if record, err := grown.Lookup(t.Context(), "a"); err != nil || record.Epoch != held.Record().Epoch || conformance.IsLost(held) {
-		t.Errorf("the name was held under %v, and is now %+v: %v", held.Record().Epoch, record, err)
-	}
+}
+
+func TestASeatThatWasLostUnderTheLastReleaseStaysLost(t *testing.T) {
+	t.Parallel()
+	members, endpoints := configs(t, 1, nil)
+	cfg, seat := members[0], must(testbed.FreeAddress())
+	must(0, os.WriteFile(filepath.Join(cfg.DataDir, "lost-seat.json"), fmt.Appendf(nil, `{"at": %q, "to": %q}`, cfg.PeerAddress, seat), 0o600))
+	running := start(t, cfg)
+	conformance.Eventually(t, "the member says why it stays out", func() bool { return strings.Contains(fmt.Sprint(running.Ready()), seat) })
+	must(0, member.Reset.Give(cfg.DataDir))
+	awaitServing(t, open(t, endpoints, nil), 1)
 }
 
 func TestGarbageDisturbsNothing(t *testing.T) {

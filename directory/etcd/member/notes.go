@@ -12,12 +12,8 @@ import (
 	"time"
 )
 
-const (
-	// keptSeals reach back further than the database on the disk is ever behind.
-	keptSeals = 16
-	// surveySkew is how many entries of the log may lie between two members that answer one survey.
-	surveySkew = 4
-)
+// keptSeals reach back further than the database on the disk is ever behind.
+const keptSeals = 16
 
 // notes are what a serving member has seen, by which it and the others judge their disks after a restart.
 type notes struct {
@@ -25,13 +21,13 @@ type notes struct {
 	Witnessed   map[string]uint64 `json:"witnessed"`
 	WitnessedIn map[string]uint64 `json:"witnessed_in,omitempty"`
 	Beside      []string          `json:"beside"`
-	Seated      map[string]string `json:"seated,omitempty"`
+	Seated      map[string]string `json:"seated,omitempty"` // unused, but part of the sum in notes of release 4184008
 	Seals       []seal            `json:"seals"`
 	// File is the one that they were written to.
 	File fileID `json:"file"`
 	Sum  uint64 `json:"sum"` // of the rest
 
-	unsure, original bool // as in standing
+	copied bool // as in standing
 }
 
 // fileID tells a file from a copy of it. A file system may use an inode again, and may not know the time.
@@ -46,11 +42,11 @@ func (n notes) sum() uint64 {
 	return crc64.Checksum(data, crcTable)
 }
 
-// readNotes makes do with witnessFile in a folder that an earlier version wrote last.
+// readNotes returns none for a member that has not served yet.
 func (d *disk) readNotes(id uint64) (noted notes, err error) {
 	data, err := os.ReadFile(d.path(notesFile))
 	if errors.Is(err, fs.ErrNotExist) {
-		return d.readWitnessed(), nil
+		return notes{}, nil
 	} else if err != nil {
 		return notes{}, err
 	}
@@ -58,30 +54,10 @@ func (d *disk) readNotes(id uint64) (noted notes, err error) {
 		return notes{}, fmt.Errorf("%s is damaged", notesFile)
 	}
 	if noted.ID != id {
-		return d.readWitnessed(), nil
+		return notes{}, nil
 	}
-	noted.original = noted.File == identify(d.path(notesFile))
-	noted.unsure = !noted.original
+	noted.copied = noted.File != identify(d.path(notesFile))
 	return noted, nil
-}
-
-func (d *disk) readWitnessed() (noted notes) {
-	data, err := os.ReadFile(d.path(witnessFile))
-	if errors.Is(err, fs.ErrNotExist) {
-		return notes{}
-	} else if err != nil || json.Unmarshal(data, &noted.Witnessed) != nil {
-		return notes{unsure: true}
-	}
-	var furthest uint64
-	for _, index := range noted.Witnessed {
-		furthest = max(furthest, index)
-	}
-	for name, index := range noted.Witnessed {
-		if index+surveySkew >= furthest {
-			noted.Beside = append(noted.Beside, name)
-		}
-	}
-	return noted
 }
 
 // forgetBeyond drops what was witnessed past a position that this member has caught up to. Only committed
@@ -98,11 +74,11 @@ func (d *disk) takeNotes(others []standing, sealed []seal) {
 	shown := map[string]position{}
 	for _, other := range others {
 		// The log of one that does not serve may end in entries that a leader will take back.
-		if other.Serving && other.Cluster == self.Cluster {
+		if self.isServedBy(other) {
 			shown[other.Name] = other.position()
 		}
 	}
-	self.sightings, self.Seated = self.addSightings(shown), self.Peers
+	self.sightings = self.addSightings(shown)
 	if len(shown)+1 > len(self.Voters)/2 { // with fewer, it writes nothing more
 		self.beside = slices.Sorted(maps.Keys(shown))
 	}
@@ -111,7 +87,7 @@ func (d *disk) takeNotes(others []standing, sealed []seal) {
 	began := time.Now()
 	err := d.swap(notesFile, func(path string) any {
 		noted := notes{
-			ID: self.id, Witnessed: self.Witnessed, WitnessedIn: self.WitnessedIn, Beside: self.beside, Seated: self.Seated,
+			ID: self.id, Witnessed: self.Witnessed, WitnessedIn: self.WitnessedIn, Beside: self.beside,
 			Seals: d.seals, File: identify(path),
 		}
 		noted.Sum = noted.sum()

@@ -63,7 +63,7 @@ func (m *Member) newPeerServer() *http.Server {
 	handle(mux, admitPath, m.admit)
 	handle(mux, promotePath, whileRunning(m, (*server).promote))
 	mux.HandleFunc("/", func(w http.ResponseWriter, r *http.Request) {
-		if server := m.server.Load(); server != nil && !m.isLeftBehind(server, r) {
+		if server := m.server.Load(); server != nil {
 			server.raft.ServeHTTP(w, r)
 		} else {
 			http.Error(w, errNotRunning.Error(), http.StatusServiceUnavailable)

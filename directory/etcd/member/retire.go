@@ -10,11 +10,19 @@ import (
 // A voter loses its place when it is gone and some other voter's list of peers leaves it out. One
 // that runs is never removed, so a wrong list costs nothing, and lists can change in any order.
 
+// mayRetire reports whether a voter that is gone, or about to go, should lose its place: another
+// voter's list leaves it out, and the rest are a quorum without it.
+func mayRetire(name string, self standing, others []standing) bool {
+	present, rest := append([]standing{self}, others...), self.Voters.without(name)
+	objects := func(one standing) bool { return self.isServedBy(one) && one.leavesOut(name) }
+	return rest.count(present, objects) > 0 && rest.mostly(present, self.isServedBy)
+}
+
 // retireAbsent has the leader remove the voters that are unwanted and did not answer a survey.
 func (m *Member) retireAbsent(ctx context.Context, server *server, self standing, others []standing, silent silence) {
 	self.Voters = server.voters()
-	for _, name := range self.voterNames() {
-		if silent[name] == nil || !mayRetire(name, self, others) {
+	for _, name := range self.Voters.names() {
+		if silent[peer{name, self.Voters[name]}] == nil || !mayRetire(name, self, others) {
 			continue
 		}
 		if err := server.remove(ctx, name); err != nil {
@@ -71,7 +79,7 @@ func (m *Member) awaitForgotten(ctx context.Context) {
 	defer cancel()
 	self := m.disk.standing()
 	remembers := func(other standing) bool {
-		return other.Serving && other.Cluster == self.Cluster && other.Voters[self.Name] != ""
+		return self.isServedBy(other) && other.Voters[self.Name] != ""
 	}
 	for ctx.Err() == nil {
 		if others, _ := m.survey(ctx); !slices.ContainsFunc(others, remembers) {

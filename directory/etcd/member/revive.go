@@ -7,7 +7,6 @@ import (
 	"strconv"
 	"time"
 
-	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/mvccpb"
 
 	"fernhollow.example/baton/directory/etcd/internal/quiet"
@@ -50,17 +49,27 @@ func (s *server) settleRevival(ctx context.Context) bool {
 		return false
 	}
 	due = revivalOf(s.etcd.Term())
-	mark := strconv.FormatUint(due, 10)
-	begun := s.rewrite(ctx, func(keys []*mvccpb.KeyValue, revision int64) *pb.TxnRequest {
-		if slices.ContainsFunc(keys, func(kv *mvccpb.KeyValue) bool { return string(kv.Key) == revivalKey && string(kv.Value) == mark }) {
-			return txn.If().Then()
-		}
-		return txn.If().Then(txn.Nest(quiet.Begin(keys, revision)), txn.Put(revivalKey, []byte(mark)))
-	})
-	if begun {
-		s.settled.Store(due)
+	if s.beginQuiet(ctx, strconv.FormatUint(due, 10)) != nil {
+		return false
 	}
-	return begun
+	s.settled.Store(due)
+	return true
+}
+
+// beginQuiet does so in every directory, unless it has been done for this revival.
+func (s *server) beginQuiet(ctx context.Context, revival string) error {
+	ctx, cancel := context.WithTimeout(ctx, quorumTimeout)
+	defer cancel()
+	all, err := s.keysAt(ctx, 0)
+	if err != nil {
+		return err
+	}
+	var changes []txn.Op
+	if !slices.ContainsFunc(all.KVs, func(kv *mvccpb.KeyValue) bool { return string(kv.Key) == revivalKey && string(kv.Value) == revival }) {
+		changes = []txn.Op{txn.Nest(quiet.Begin(all.KVs, all.Rev)), txn.Put(revivalKey, []byte(revival))}
+	}
+	_, err = s.commit(ctx, txn.If().Then(changes...))
+	return err
 }
 
 // missesRevival reports whether this member has yet to apply an entry of the present revival. With a lost history
@@ -77,32 +86,4 @@ func (s *server) awaitLeader(ctx context.Context) {
 		case <-ctx.Done():
 		}
 	}
-}
-
-// wipeIfUnvouched empties a directory that rests on what may be a copy, for which no witness has come, so that
-// clients start a new incarnation. It reports whether the member may go on.
-func (m *Member) wipeIfUnvouched(ctx context.Context, s *server) bool {
-	if s.unvouched == nil {
-		return true
-	}
-	if others, _ := m.survey(ctx); s.unvouched.isNeededUnvouched(others) {
-		if !s.rewrite(ctx, quiet.Wipe) {
-			return false
-		}
-		m.log.Warn("no member can tell whether this data folder is an old copy, so every name must be claimed again",
-			"witnesses", s.unvouched.witnesses())
-	}
-	s.unvouched = nil
-	return true
-}
-
-// rewrite commits what follows from the present keys, and reports whether it could.
-func (s *server) rewrite(ctx context.Context, change func([]*mvccpb.KeyValue, int64) *pb.TxnRequest) bool {
-	ctx, cancel := context.WithTimeout(ctx, quorumTimeout)
-	defer cancel()
-	all, err := s.keysAt(ctx, 0)
-	if err == nil {
-		_, err = s.commit(ctx, change(all.KVs, all.Rev))
-	}
-	return err == nil
 }

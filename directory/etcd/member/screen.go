@@ -19,8 +19,7 @@ import (
 // screen stands between Raft and the network.
 //
 // Raft assumes that a leader has all that any follower has committed, so a follower answers an append below its
-// commit index with that index, and compares nothing. After a revival that may be false. Either side may run an
-// earlier version, so both check: see [follower] and [offer].
+// commit index with that index, and compares nothing. After a revival that may be false. So the leader checks: see [follower].
 type screen struct {
 	*rafthttp.Transport
 	rafthttp.Raft
@@ -33,7 +32,6 @@ type screen struct {
 	mu        sync.Mutex
 	led       uint64 // the last term in which this member led
 	followers map[uint64]*follower
-	offered   offer
 }
 
 // follower is what a leader has learned of another member's log in its term.
@@ -112,10 +110,6 @@ func (s *screen) outgoing(m *raftpb.Message) *raftpb.Message {
 		if !s.offer(m, m.GetIndex()) {
 			return &raftpb.Message{Type: m.Type, From: m.From, To: m.To, Term: m.Term, Index: m.Index, LogTerm: m.LogTerm, Commit: m.Commit}
 		}
-	case raftpb.MsgAppResp:
-		if !m.GetReject() && m.GetIndex() != 0 {
-			return s.compared(m)
-		}
 	case raftpb.MsgReadIndexResp:
 		if !s.offer(m, 0) {
 			return nil
@@ -163,11 +157,6 @@ func (s *screen) Process(ctx context.Context, m *raftpb.Message) error {
 		s.server.outdated.Store(true) // its watchers may have seen revisions that now mean something else
 		return errMissedRevival
 	}
-	if m.GetType() == raftpb.MsgApp || m.GetType() == raftpb.MsgSnap {
-		s.mu.Lock()
-		s.offered.note(m)
-		s.mu.Unlock()
-	}
 	return s.Raft.Process(ctx, m)
 }
 
@@ -185,6 +174,11 @@ func (s *screen) noteTerm(m *raftpb.Message) {
 			known = s.term.Load()
 		}
 	}
+}
+
+func (s *screen) termAt(index uint64) uint64 {
+	term, _ := s.log.Term(index) // zero, for one that has been dropped
+	return term
 }
 
 // RemovePeer follows each removal of a member.

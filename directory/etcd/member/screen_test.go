@@ -51,53 +51,6 @@ func TestALeaderTellsALostHistoryByItsAnswers(t *testing.T) {
 	}
 }
 
-// The follower has committed 10 entries of term 2, and dropped the first 3. Raft acknowledges all 10 to a leader in term 5.
-func TestAFollowerAcknowledgesOnlyWhatItHasCompared(t *testing.T) {
-	termAt := func(index uint64) uint64 {
-		if index <= 3 {
-			return 0
-		}
-		return 2
-	}
-	for _, test := range []struct {
-		story  string
-		start  uint64
-		terms  []uint64 // the leader's, from there on
-		want   uint64
-		astray bool
-	}{
-		{"the logs are the same", 10, []uint64{2}, 10, false},
-		{"an append comes again", 8, []uint64{2, 2, 2, 5}, 10, false},
-		{"it shows only a part", 6, []uint64{2, 2}, 7, false},
-		{"a part that has been dropped", 1, []uint64{2, 2}, 2, false},
-		{"a later append has overtaken the answer", 11, []uint64{5, 5}, 0, false},
-		{"the leader has written over the end", 9, []uint64{2, 5, 5}, 0, true},
-		{"its log is the shorter", 6, []uint64{2, 5}, 0, true},
-		{"it is shorter than what has been dropped", 1, []uint64{2, 5}, 0, true},
-		{"it has kept an older entry", 6, []uint64{1, 1}, 0, true},
-	} {
-		m := &raftpb.Message{Type: raftpb.MsgApp.Enum(), Term: new(uint64(5)), Index: &test.start, LogTerm: &test.terms[0]}
-		for _, term := range test.terms[1:] {
-			m.Entries = append(m.Entries, &raftpb.Entry{Term: &term})
-		}
-		end := &raftpb.SnapshotMetadata{Index: new(test.start + uint64(len(m.Entries))), Term: &test.terms[len(m.Entries)]}
-		offers := []*raftpb.Message{m}
-		if end.GetIndex() <= 10 {
-			offers = append(offers, &raftpb.Message{Type: raftpb.MsgSnap.Enum(), Term: m.Term, Snapshot: &raftpb.Snapshot{Metadata: end}})
-		}
-		for _, m := range offers {
-			var o offer
-			o.note(m)
-			if got := o.acknowledge(5, 10, termAt); got != test.want || o.astray != test.astray {
-				t.Errorf("%s, by %v: it acknowledges %d, and is astray: %v", test.story, m.GetType(), got, o.astray)
-			}
-			if o.note(&raftpb.Message{Term: new(uint64(6)), Index: new(uint64(10)), LogTerm: new(uint64(2))}); o.acknowledge(6, 10, termAt) != 10 {
-				t.Errorf("%s: the next leader, which has its history, gets no answer", test.story)
-			}
-		}
-	}
-}
-
 func TestARevivalIsLaterThanAnyPresentWhateverTheClockSays(t *testing.T) {
 	now := time.Now()
 	last := revivalTerm([]standing{{Term: 7}}, now)

@@ -45,10 +45,8 @@ type server struct {
 	screen      *screen
 	store       *logStore
 	promotion   promotion
-	established bool      // the directory was serving before this member joined it
-	unvouched   *standing // the disk from which it resumed with no witness, if that may be a copy, until it has acted on that
-	lateBefore  bool      // see whyLate
-	announcing  time.Time // since when a voter has lacked the new address of this member, or zero
+	established bool // the directory was serving before this member joined it
+	lateBefore  bool // see whyLate
 	began       time.Time
 	nextSeal    time.Time
 

@@ -50,6 +50,9 @@ func (l *logStore) Save(state *raftpb.HardState, entries []*raftpb.Entry) error 
 	return nil
 }
 
+// announceTime is the longest that a member waits for the running voters to store that it has come or gone.
+const announceTime = 5 * time.Second
+
 // promotion is the wait of a member that has joined, until the others would count its vote after a crash.
 type promotion struct {
 	due   bool
@@ -65,7 +68,8 @@ func (p *promotion) isStored(committed uint64, present []standing) bool {
 	}
 	self := present[0]
 	lacks := func(one standing) bool {
-		return one.Running && one.Voter && one.Cluster == self.Cluster && (one.Index < p.index || one.Voters[self.Name] != self.Peers[self.Name])
+		stored := one.Index >= p.index && one.Voters.hold(self)
+		return one.Running && self.sharesDataWith(one) && !stored
 	}
 	p.due = p.due && time.Since(p.since) < announceTime && slices.ContainsFunc(present, lacks)
 	return !p.due

@@ -2,7 +2,6 @@ package member
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"net/http"
 	"slices"
@@ -21,13 +20,13 @@ const surveyTimeout = time.Second
 // peer is a name and an address at which it may be found.
 type peer struct{ name, address string }
 
-// silence has the reason why each member that was asked did not answer, by name.
-type silence map[string]error
+// silence has the reason why each member that was asked did not answer.
+type silence map[peer]error
 
 func (s silence) String() string {
 	var reasons []string
-	for name, err := range s {
-		reasons = append(reasons, fmt.Sprintf("%s: %s", name, key.Explain(err.Error())))
+	for who, err := range s {
+		reasons = append(reasons, fmt.Sprintf("%s: %s", who.name, key.Explain(err.Error())))
 	}
 	slices.Sort(reasons)
 	return strings.Join(reasons, "; ")
@@ -41,7 +40,7 @@ type poll struct {
 
 	mu      sync.Mutex
 	asked   map[peer]bool
-	answers map[string]standing
+	answers []standing
 	silent  silence
 }
 
@@ -51,21 +50,20 @@ func (m *Member) survey(ctx context.Context) (others []standing, silent silence)
 	ctx, cancel := context.WithTimeout(ctx, surveyTimeout)
 	defer cancel()
 	self := m.disk.standing()
-	p := &poll{member: m, hello: greeting{self.Name, self.Peers, self.Voters}, asked: map[peer]bool{}, answers: map[string]standing{}, silent: silence{}}
+	p := &poll{member: m, hello: greeting{self.Name, self.Peers, self.Voters}, asked: map[peer]bool{}, silent: silence{}}
+	p.asked[peer{self.Name, self.Peers[self.Name]}] = true
 	p.ask(ctx, m.cfg.Peers)
 	p.ask(ctx, self.Voters)
 	p.ask(ctx, m.callers.recent())
 	p.asking.Wait()
 
 	delays := map[string]time.Duration{}
-	for name, other := range p.answers {
-		delays[name] = other.delay
-		others = append(others, other)
-		delete(p.silent, name) // it was only silent at another address
+	for _, other := range p.answers {
+		delays[other.Name] = other.delay
 	}
 	m.delays.Store(&delays)
-	m.heard.note(others)
-	return others, p.silent
+	m.heard.note(p.answers)
+	return p.answers, p.silent
 }
 
 // ask starts to ask those of some members that have not been asked yet.
@@ -73,7 +71,7 @@ func (p *poll) ask(ctx context.Context, addresses map[string]string) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	for name, address := range addresses {
-		if who := (peer{name, address}); name != p.member.cfg.Name && !p.asked[who] {
+		if who := (peer{name, address}); !p.asked[who] {
 			p.asked[who] = true
 			p.asking.Go(func() { p.askOne(ctx, who) })
 		}
@@ -81,23 +79,30 @@ func (p *poll) ask(ctx context.Context, addresses map[string]string) {
 }
 
 func (p *poll) askOne(ctx context.Context, who peer) {
-	other := standing{address: who.address}
-	began := time.Now()
-	err := p.member.call(ctx, who.address, standingPath, p.hello, &other)
-	other.delay = time.Since(began)
-	if err == nil && other.Name != who.name {
-		err = fmt.Errorf("the member at its address is %q", other.Name)
-	}
+	other, err := p.member.ask(ctx, who, p.hello)
 	if _, listed := p.member.cfg.Peers[who.name]; err == nil && (listed || other.Peers[p.hello.Name] != "") {
 		p.ask(ctx, other.Voters)
 	}
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	if err != nil {
-		p.silent[who.name] = err
-	} else if first, twice := p.answers[who.name]; !twice || first.address != p.hello.Voters[who.name] {
-		p.answers[who.name] = other // of two that have one name, the voter counts
+		p.silent[who] = err
+	} else if !p.hello.isFrom(other) { // a member may reach itself under another name for its address
+		p.answers = append(p.answers, other)
 	}
+}
+
+// ask returns how one member stands.
+func (m *Member) ask(ctx context.Context, who peer, hello greeting) (standing, error) {
+	ctx, cancel := context.WithTimeout(ctx, surveyTimeout)
+	defer cancel()
+	other, began := standing{address: who.address}, time.Now()
+	err := m.call(ctx, who.address, standingPath, hello, &other)
+	other.delay = time.Since(began)
+	if err == nil && other.Name != who.name {
+		err = fmt.Errorf("the member at its address is %q", other.Name)
+	}
+	return other, err
 }
 
 // confirmLeaders asks those that say they lead to show a quorum, and takes back the word of any that
@@ -112,9 +117,11 @@ func (m *Member) confirmLeaders(ctx context.Context, others []standing) {
 				var members []membership.Member
 				other.Leading = m.call(ctx, other.address, quorumPath, struct{}{}, &struct{}{}) == nil &&
 					m.exchange(ctx, http.MethodGet, other.address, membersPath, nil, &members) == nil
+				other.members = seats{}
 				for _, member := range members {
+					other.members[member.Name] = addressOf(member.PeerURLs[0])
 					if !member.IsLearner {
-						other.seats = append(other.seats, uint64(member.ID))
+						other.voterIDs = append(other.voterIDs, uint64(member.ID))
 					}
 				}
 			})
@@ -130,16 +137,14 @@ type greeting struct {
 	Voters map[string]string `json:"voters"`
 }
 
+func (g greeting) isFrom(one standing) bool {
+	return g.Name == one.Name && g.Peers[g.Name] == one.Peers[g.Name]
+}
+
 // greet answers a survey. A member whose list is out of date learns of the others only from their calls.
 func (m *Member) greet(_ context.Context, hello greeting) (standing, error) {
-	if m.aside.Load() {
-		return standing{}, errors.New("another process has this member's seat")
-	}
 	if name, own := m.cfg.Name, m.cfg.Peers[m.cfg.Name]; hello.Peers[name] == own || hello.Voters[name] == own {
 		m.callers.note(peer{hello.Name, hello.Peers[hello.Name]})
-	}
-	if hello.Name == "" {
-		return m.standing().forEarlierVersion(m.heard.all()), nil
 	}
 	return m.standing(), nil
 }

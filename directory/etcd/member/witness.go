@@ -1,6 +1,9 @@
 package member
 
-import "slices"
+import (
+	"maps"
+	"slices"
+)
 
 // position is a place in the Raft log. An index alone means nothing, since a revival may use it again.
 type position struct{ revival, index uint64 }
@@ -14,7 +17,7 @@ func (s standing) position() position { return position{s.Revival, s.Index} }
 // sightings have the furthest position that each other member has shown in a cluster. The maps are never changed.
 type sightings struct {
 	Witnessed   map[string]uint64 `json:"witnessed"`              // the indexes
-	WitnessedIn map[string]uint64 `json:"witnessed_in,omitempty"` // their revivals, which earlier versions do not send
+	WitnessedIn map[string]uint64 `json:"witnessed_in,omitempty"` // their revivals
 }
 
 func (s sightings) sightingOf(name string) position {
@@ -44,11 +47,22 @@ func (s sightings) sightingsUpTo(limit position) sightings {
 }
 
 // forgot reports whether another member has seen more of this one's log than its disk now has.
-// A leader of an earlier version names no revival, but can only mean the present one.
 func forgot(self standing, others []standing) bool {
 	return self.Voter && slices.ContainsFunc(others, func(other standing) bool {
-		seen := other.sightingOf(self.Name)
-		earlierLeader := other.Leading && other.WitnessedIn == nil
-		return other.Cluster == self.Cluster && (seen.isPast(self.position()) || earlierLeader && seen.index > self.Index)
+		return other.Cluster == self.Cluster && other.sightingOf(self.Name).isPast(self.position())
 	})
+}
+
+// witnesses returns the voters that served when the member's disk ends, and so would have seen it get further.
+func (s standing) witnesses() seats {
+	witnesses := s.Voters.without(s.Name)
+	maps.DeleteFunc(witnesses, func(name, _ string) bool { return !slices.Contains(s.beside, name) })
+	return witnesses
+}
+
+// isVouchedFor reports whether a witness is present with its data. If all of them have lost their own
+// disks, this one is taken to be good, since only a minority may be bad.
+func (s standing) isVouchedFor(others []standing) bool {
+	witnesses := s.witnesses()
+	return witnesses.count(others, s.sharesDataWith) > 0 || witnesses.absent(others) == 0
 }

@@ -19,28 +19,18 @@ func Key(prefix string) string { return prefix + "quiet" }
 // Begin starts a quiet time of no length, and lifts the epochs, in every directory that has its format key
 // among the keys of a revision. Each client that meets the quiet time raises it to its own lease.
 func Begin(keys []*mvccpb.KeyValue, revision int64) *pb.TxnRequest {
-	return inEachDirectory(keys, func(prefix string, value []byte, stored format.Stored) txn.Op {
+	var changes []txn.Op
+	for _, kv := range keys {
+		var stored format.Stored
+		prefix, ok := strings.CutSuffix(string(kv.Key), format.Key(""))
+		if !ok || json.Unmarshal(kv.Value, &stored) != nil || stored.Version == 0 {
+			continue // a name may end like a format key, but its record has no version
+		}
 		lifted, _ := json.Marshal(stored.Lift(revision, time.Now())) // plain fields cannot fail
 		begin := txn.If(txn.Missing(Key(prefix))).Then(txn.Put(Key(prefix), []byte("0s")))
 		// Whoever else changes the format has done the same, or has begun a new incarnation.
-		unchanged := txn.If(txn.Equals(format.Key(prefix), value))
-		return txn.Nest(unchanged.Then(txn.Put(format.Key(prefix), lifted), txn.Nest(begin)))
-	})
-}
-
-// Wipe empties those directories. The first client to find one empty starts a new incarnation, and its quiet time.
-func Wipe(keys []*mvccpb.KeyValue, _ int64) *pb.TxnRequest {
-	return inEachDirectory(keys, func(prefix string, _ []byte, _ format.Stored) txn.Op { return txn.DeleteAll(prefix) })
-}
-
-func inEachDirectory(keys []*mvccpb.KeyValue, change func(prefix string, value []byte, stored format.Stored) txn.Op) *pb.TxnRequest {
-	var changes []txn.Op
-	for _, kv := range keys {
-		// A name may end like a format key, but its record has no version.
-		var stored format.Stored
-		if prefix, ok := strings.CutSuffix(string(kv.Key), format.Key("")); ok && json.Unmarshal(kv.Value, &stored) == nil && stored.Version != 0 {
-			changes = append(changes, change(prefix, kv.Value, stored))
-		}
+		unchanged := txn.If(txn.Equals(format.Key(prefix), kv.Value))
+		changes = append(changes, txn.Nest(unchanged.Then(txn.Put(format.Key(prefix), lifted), txn.Nest(begin))))
 	}
 	return txn.If().Then(changes...)
 }

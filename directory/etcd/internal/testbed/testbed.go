@@ -208,7 +208,7 @@ func (c Cluster) AwaitServing(ctx context.Context) (_ Cluster, err error) {
 		statuses, err := dir.Members(ctx)
 		var leader, followers Cluster
 		for _, m := range c {
-			i := slices.IndexFunc(statuses, func(s etcd.MemberStatus) bool { return s.Name == m.Name && s.Serving })
+			i := slices.IndexFunc(statuses, func(s etcd.MemberStatus) bool { return s.Name == m.Name && s.Address == m.ClientAddress && s.Serving })
 			if i >= 0 && statuses[i].Leader {
 				leader = append(leader, m)
 			} else if i >= 0 {

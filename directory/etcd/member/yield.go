@@ -7,7 +7,12 @@ import (
 	"time"
 )
 
+// A leader gives way if its disk is slow or it is far from the others.
+
 const (
+	// slowFlush is the flush time from which a leader holds up every renewal noticeably. Raft deposes
+	// a leader only if its flushes take a whole election timeout.
+	slowFlush = 80 * time.Millisecond
 	// farTime is the round trip to a quorum from which a leader holds up renewals noticeably. Raft
 	// does not depose it, since its heartbeats still come, only late.
 	farTime = 150 * time.Millisecond
@@ -16,6 +21,21 @@ const (
 	// silentTime is long enough for the others to elect one of themselves.
 	silentTime = 3 * electionTimeout
 )
+
+// successor returns a member with a much faster disk, if this one leads with a slow one.
+func successor(self standing, others []standing) (name string, ok bool) {
+	own := slices.Min(self.Flushes[:])
+	if !self.Leading || own < slowFlush {
+		return "", false
+	}
+	for _, other := range others {
+		measured := slices.Min(other.Flushes[:]) > 0
+		if self.sharesDataWith(other) && measured && slices.Max(other.Flushes[:]) < own/4 {
+			return other.Name, true
+		}
+	}
+	return "", false
+}
 
 // lastHeard has the answers to the last survey that got any. A leader that is far enough gets none.
 type lastHeard struct{ answers atomic.Pointer[[]standing] }
@@ -53,16 +73,16 @@ func (m *Member) yieldIfFar(term context.Context, s *server) {
 }
 
 // reachesQuorum reports whether most voters answer within farTime.
-func (m *Member) reachesQuorum(ctx context.Context, voters map[string]string) bool {
+func (m *Member) reachesQuorum(ctx context.Context, voters seats) bool {
 	answers, late := make(chan struct{}, len(voters)), time.After(farTime)
-	for name, address := range voters {
+	for name, address := range voters.without(m.cfg.Name) {
 		go func() { // it is not cut short, since that would cost the connection
-			if name == m.cfg.Name || m.answers(ctx, peer{name, address}) {
+			if _, err := m.ask(ctx, peer{name, address}, greeting{Name: m.cfg.Name}); err == nil {
 				answers <- struct{}{}
 			}
 		}()
 	}
-	for range len(voters)/2 + 1 {
+	for range len(voters) / 2 {
 		select {
 		case <-answers:
 		case <-late:
