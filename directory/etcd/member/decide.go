@@ -106,7 +106,7 @@ func planRevival(self standing, others []standing) plan {
 		return plan{why: fmt.Sprintf("its data folder is a copy, and only a leader or all of %v can tell whether it is old", rest.names())}
 	case !self.isVouchedFor(others):
 		why := fmt.Sprintf("it is waiting for %v, who can tell whether its data folder is old", self.witnesses().names())
-		return plan{why: why}
+		return plan{course: resume, after: lastWitnessTime, why: why}
 	case self.Voters.mostly(others, running):
 		return plan{course: resume, after: electionTime, why: "it is waiting for the others to elect a leader"}
 	case rest.absent(others) > 0:
