@@ -19,7 +19,7 @@ type directoryCommand struct {
 	DataDir    string   `default:"baton-directory" type:"path" help:"Where this member keeps its data. Each lease renewal waits for this disk, so give it a fast one. A member that loses it catches up from the others."`
 	Listen     string   `default:"127.0.0.1:2379" help:"Where nodes reach this member. Beyond loopback it needs --key."`
 	PeerListen string   `default:"127.0.0.1:2380" help:"Where the other members reach this one."`
-	Peers      []string `placeholder:"NAME=HOST:PORT" help:"Every member's name and --peer-listen. Three members survive the loss of one, and five of two. Without it, this member is alone. To change the members, restart each in turn with the new list, and then stop those that it leaves out."`
+	Peers      []string `placeholder:"NAME=HOST:PORT" help:"Every member's name and --peer-listen. Three members survive the loss of one, and five of two. Without it, this member is alone. To change the members, restart each in turn with the new list, and then stop those that it leaves out. A member takes a new address only after \"baton member move\"."`
 	Metrics    string   `placeholder:"HOST:PORT" help:"Serve Prometheus metrics, profiles, /livez and /readyz here. Profiles need the operator's token, and beyond loopback so do metrics."`
 
 	tokenFlag

@@ -1,6 +1,6 @@
 # Why three of the directory's known issues have no fix
 
-Each is a pair of runs that look the same to all who must decide, and that call for different decisions.
+Each is a pair of runs that look the same to all who must decide, and that call for different decisions. Members have since stopped moving by copies, which ended the third: see [members-that-do-not-guess.md](members-that-do-not-guess.md).
 
 ## A snapshot that no member can tell from a good disk
 

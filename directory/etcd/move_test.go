@@ -176,7 +176,7 @@ func TestAResetEndsAMoveThatHasLostItsQuorum(t *testing.T) {
 	b.expectNewDirectory(moved, held[0])
 }
 
-// A second failure comes before the move, and then while it is under way. Each time the folder is still there to go back to.
+// A second member fails while one waits to move. Its folder can still go back, and the move waits for the third.
 func TestAMoveThatCannotFinishCostsNoFolderAndNoQuorum(t *testing.T) {
 	t.Parallel()
 	b, held := partBed(t, 3, 4)

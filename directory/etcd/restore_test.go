@@ -264,14 +264,28 @@ func TestASnapshotWithNoWitnessRepeatsNoEpoch(t *testing.T) {
 	if after := next.Record().Epoch; after.Incarnation == before.Incarnation && after.Number <= before.Number {
 		t.Errorf("epoch %v was granted after %v", after, before)
 	}
-	var verdict error
-	if next.Record().Epoch.Incarnation == before.Incarnation {
-		verdict = errors.New("the snapshot has voted, and the incarnation goes on without what it lacks")
-	}
-	known.Fails(t, "snapshot-votes-with-no-witness", verdict)
 	b.must(onlyA.Start())
 	b.await(b.members)
 	conformance.Watch(t, b.open(etcd.Config{Endpoints: onlyA.Endpoints()}), "a").Await(next)
+}
+
+// No member could tell this snapshot from a sound disk, so whoever restores it says so.
+func TestASnapshotThatIsResetCatchesUpBeforeItVotes(t *testing.T) {
+	t.Parallel()
+	b := newBed(t, 3)
+	before := b.restoreUnseen(func(b bed, one *testbed.Member) func() {
+		restore := b.snapshotDisk(one)
+		return func() {
+			restore()
+			b.must(member.Reset.Give(one.DataDir))
+		}
+	})
+	b.expectNoGrant("a")
+	b.must(b.members[:1].Start())
+	b.await(b.members)
+	if record, err := b.open(etcd.Config{Endpoints: b.members[1:2].Endpoints()}).Lookup(t.Context(), "a"); err != nil || record.Epoch != before {
+		t.Errorf("the name was held under %v, and is now %+v: %v", before, record, err)
+	}
 }
 
 // The holder cannot know that nobody got its name just before the wipe, and no member is left that could.
