@@ -47,11 +47,11 @@ type directoryFlags struct {
 
 // open returns a client of the directory. Only a process that holds or reaps names needs a lease.
 func (f *directoryFlags) open(clusterKey keyFlag, lease time.Duration, logger *slog.Logger) (*etcd.Directory, error) {
-	config := etcd.Config{Endpoints: f.Directory, Lease: lease, Prefix: f.Prefix, Logger: logger, Observer: lease == 0}
+	config := etcd.Config{Endpoints: f.Directory, Lease: lease, Prefix: f.Prefix, CAFile: f.CA, Logger: logger, Observer: lease == 0}
 	var err error
 	switch {
 	case f.CA != "" || f.Cert != "":
-		if config.TLS, err = (transport.TLSInfo{TrustedCAFile: f.CA, CertFile: f.Cert, KeyFile: f.CertKey}).ClientConfig(); err != nil {
+		if config.TLS, err = (transport.TLSInfo{CertFile: f.Cert, KeyFile: f.CertKey}).ClientConfig(); err != nil {
 			return nil, fmt.Errorf("read the TLS files for etcd: %w", err)
 		}
 	case !f.Plain:

@@ -45,7 +45,10 @@ type Config struct {
 	// Prefix starts every key, so that several clusters can share one etcd.
 	Prefix string
 	// TLS, if set, is used for every connection.
-	TLS    *tls.Config
+	TLS *tls.Config
+	// CAFile, if set, has the authorities of an etcd of your own, in place of those in TLS. It is read
+	// for each connection, so that it can change.
+	CAFile string
 	Logger *slog.Logger
 	// Observer is for an operator's tool. Embedded members do not make it wait behind a crowd of nodes.
 	Observer bool
@@ -86,7 +89,11 @@ func Open(cfg Config) (*Directory, error) {
 		cfg.TLS = cfg.TLS.Clone()
 		cfg.TLS.NextProtos = append(slices.Clone(cfg.TLS.NextProtos), dial.Observer)
 	}
-	pool, err := newPool(cfg.Endpoints, cfg.TLS, log)
+	secure, err := newSecurity(cfg.TLS, cfg.CAFile)
+	if err != nil {
+		return nil, err
+	}
+	pool, err := newPool(cfg.Endpoints, secure, log)
 	if err != nil {
 		return nil, err
 	}

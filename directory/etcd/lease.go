@@ -44,7 +44,7 @@ func (d *Directory) startLease(ctx context.Context, era *era, record directory.R
 	}
 	l.record.Store(&record)
 	for _, member := range d.pool.members {
-		l.relays = append(l.relays, relay.NewClient(member.address, member.tls))
+		l.relays = append(l.relays, relay.NewClient(member.address, member.tls()))
 	}
 	if l.Remaining() < d.lease/2 {
 		// The claim was slow. If this fails too, the loop finds out and deals with it.

@@ -132,7 +132,7 @@ func (r report) problem() string {
 		return ErrFull.Error()
 	case len(r.status.Errors) > 0:
 		return "etcd reports " + strings.Join(r.status.Errors, ", ")
-	case r.status.DbSizeQuota > 0 && shareInUse(r.status) >= nearlyFull:
+	case isNearlyFull(r.status):
 		return fmt.Sprintf("it has used %.0f%% of its quota, and will take no writes once that is reached", 100*shareInUse(r.status))
 	}
 	return ""

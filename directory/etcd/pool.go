@@ -2,7 +2,6 @@ package etcd
 
 import (
 	"context"
-	"crypto/tls"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -18,7 +17,6 @@ import (
 	"golang.org/x/time/rate"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/backoff"
-	"google.golang.org/grpc/credentials"
 	"google.golang.org/grpc/credentials/insecure"
 	"google.golang.org/grpc/keepalive"
 	"google.golang.org/grpc/metadata"
@@ -52,11 +50,11 @@ type pool struct {
 type endpoint struct {
 	index   int
 	address string
-	tls     *tls.Config
+	tls     security
 	conn    *grpc.ClientConn
 }
 
-func newPool(addresses []string, config *tls.Config, log *slog.Logger) (*pool, error) {
+func newPool(addresses []string, config security, log *slog.Logger) (*pool, error) {
 	if len(addresses) == 0 {
 		return nil, errors.New("the directory needs the address of at least one member")
 	}
@@ -72,9 +70,9 @@ func newPool(addresses []string, config *tls.Config, log *slog.Logger) (*pool, e
 	return p, nil
 }
 
-func newEndpoint(index int, address string, config *tls.Config) (*endpoint, error) {
-	if strings.HasPrefix(address, "https://") && config == nil {
-		config = &tls.Config{MinVersion: tls.VersionTLS12}
+func newEndpoint(index int, address string, config security) (*endpoint, error) {
+	if strings.HasPrefix(address, "https://") && config() == nil {
+		config = plainTLS
 	}
 	address = hostPort(address)
 	_, port, err := net.SplitHostPort(address)
@@ -82,8 +80,8 @@ func newEndpoint(index int, address string, config *tls.Config) (*endpoint, erro
 		return nil, errors.New("it is not of the form host:port")
 	}
 	creds := insecure.NewCredentials()
-	if config != nil {
-		creds = credentials.NewTLS(dial.WithPass(config))
+	if config() != nil {
+		creds = freshTLS{config.credentials(), config}
 	}
 	conn, err := grpc.NewClient("passthrough:///"+address,
 		grpc.WithTransportCredentials(creds),

@@ -30,9 +30,7 @@ type upkeep struct {
 	revision int64
 	at       time.Time
 
-	// Making room blocks each member for a while, so tries that do not help get rarer.
-	nextRescue  time.Time
-	rescuePause time.Duration
+	rescuer rescuer
 }
 
 // run checks the store until ctx ends. Every reaper runs it, since a full store lets none go on duty.
@@ -56,7 +54,7 @@ func (u *upkeep) run(ctx context.Context) {
 func (u *upkeep) rescueIfStuck(ctx context.Context) {
 	for sleep(ctx, shortHistory+jitter(standbyInterval)) {
 		if status, err := u.status(ctx); err == nil && hasSpaceAlarm(status) {
-			u.rescue(u.dir.closed, status.Header.Revision) // the claim may be given up meanwhile
+			u.rescuer.try(u.dir.closed, u.dir, status.Header.Revision) // the claim may be given up meanwhile
 		}
 	}
 }
@@ -73,10 +71,10 @@ func (u *upkeep) check(ctx context.Context) error {
 		return err
 	}
 	if hasSpaceAlarm(status) {
-		u.rescue(ctx, status.Header.Revision)
+		u.rescuer.try(ctx, u.dir, status.Header.Revision)
 		return nil
 	}
-	u.rescuePause = 0
+	u.rescuer = rescuer{}
 	asking, cancel := context.WithTimeout(ctx, tryTimeout)
 	defer cancel()
 	return u.compactIfDue(asking, status)
@@ -104,23 +102,6 @@ func (u *upkeep) compactIfDue(ctx context.Context, status *pb.StatusResponse) er
 		}
 	}
 	return u.dir.compact(ctx, &pb.CompactionRequest{Revision: before})
-}
-
-// rescue brings a store that refuses writes back into service, unless it has tried that just now.
-func (u *upkeep) rescue(ctx context.Context, revision int64) {
-	if time.Now().Before(u.nextRescue) {
-		return
-	}
-	u.dir.log.Error("etcd is full and has raised its NOSPACE alarm, so no lease can be renewed; dropping its history")
-	err := u.dir.makeRoom(ctx, revision)
-	u.rescuePause = min(max(2*u.rescuePause, shortHistory), longHistory)
-	u.nextRescue = time.Now().Add(u.rescuePause)
-	if err != nil {
-		u.dir.log.Error("cannot make room in etcd: compact and defragment it, or raise its --quota-backend-bytes, "+
-			"and then disarm the alarm", "error", err)
-		return
-	}
-	u.dir.log.Info("etcd has room again, and its alarm is off")
 }
 
 // isShared reports whether the store's history may be someone else's too. etcd compacts only all of it.
