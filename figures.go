@@ -41,9 +41,9 @@ type HolderStats struct {
 	// Steps, Rebuilt, Copied, Reused and Fenced count positions.
 	Steps, Rebuilt, Copied, Reused, Fenced uint64
 	Batches, Declined, Diverged            uint64
-	// FailedCalls counts the engine's errors and panics, and PagedOut the times that a generation
-	// gave up its memory for another's turn.
-	FailedCalls, PagedOut uint64
+	// FailedCalls counts the engine's errors and panics, and Preemptions the times that a generation
+	// had to give up its memory for an older one.
+	FailedCalls, Preemptions uint64
 	// Busy is the time spent in the model.
 	Busy time.Duration
 	// Waiting is the number of generations with work to do, and Backlog the model's time for it.

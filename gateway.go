@@ -185,6 +185,7 @@ func StartGateway(ctx context.Context, config GatewayConfig) (*Gateway, error) {
 		Spec: g.spec, Permit: config.Permit, Standby: placement.Standby(config.Standby), MaxGenerations: config.MaxGenerations,
 		Random: node.NewRandom(), Audit: p.recorder(), Logger: p.config.Logger, WhyUnreachable: g.whyUnreachable,
 		DeliveryWait: func() time.Duration { return time.Duration(g.deliveryWait.Load()) }, ReadDirectory: func() { go g.readDirectory() },
+		ClockStart: time.Duration(time.Now().UnixNano()) - clock.Now(),
 	})
 	if err := p.listen(gatewayMachine{g.owner, g}, g.answer); err != nil {
 		return nil, err

@@ -50,6 +50,8 @@ type Trace struct {
 	// Route is as first placed, by stage.
 	Route []Placement `json:"route"`
 	Moves []Move      `json:"moves,omitempty"`
+	// Preemptions are the latest 256.
+	Preemptions []Preemption `json:"preemptions,omitempty"`
 	// FirstToken is the wait from acceptance, and LongestGap the longest wait since.
 	FirstToken Wait `json:"first_token,omitzero"`
 	LongestGap Wait `json:"longest_gap,omitzero"`
@@ -85,6 +87,7 @@ type story struct {
 	ahead                    prompts // at acceptance
 	route                    []link.Identity
 	moves                    []Move
+	preemptions              []Preemption
 	firstSlowest, gapSlowest Slowest // at the ends of those waits
 }
 
@@ -106,7 +109,7 @@ func (k *sink) trace() Trace {
 		ID: k.story.id.String(), Gateway: k.story.gateway, Began: k.story.began, PromptTokens: k.story.promptTokens,
 		Tokens: k.seen + len(k.tokens), Outcome: "running", Moves: slices.Clone(k.story.moves),
 		RequestID: k.story.requestID, Client: k.story.clientName, CachedTokens: k.cached,
-		Model: k.gateway.spec.Name, ModelVersion: k.gateway.fingerprint,
+		Model: k.gateway.spec.Name, ModelVersion: k.gateway.fingerprint, Preemptions: slices.Clone(k.story.preemptions),
 	}
 	for _, holder := range k.story.route {
 		t.Route = append(t.Route, placementOf(holder))

@@ -164,6 +164,9 @@ func (k *sink) explain(s span, slowest Slowest, ordinary func() string) Wait {
 			add(fmt.Sprintf("stage %d left %s: %s", move.Stage, publicName(move.From.Name), move.Reason))
 		}
 	}
+	if cause := k.story.preemptionCause(s); cause != "" {
+		add(cause)
+	}
 	for _, t := range k.gateway.troubles.list {
 		if s.overlaps(t.span) && (t.holder == "" || k.story.ranOn(t.holder)) {
 			add(t.cause)

@@ -119,6 +119,8 @@ type Bind struct {
 	AcceptedAt clock.Time
 	// Rank is that of the [Question] that a resume's binding follows, or 0.
 	Rank uint64
+	// Born is when the owner accepted the generation, since 1970. Older ones get memory first.
+	Born time.Duration
 	// Positions is the most that the generation can reach, and Expected what it probably will.
 	Positions, Expected int
 	// NoteBytes is the longest note that a token can come with, or 0 if the stage makes none.
@@ -159,6 +161,7 @@ func (m *Bind) fields(c *codec.Codec) {
 	c.Count(&m.Known)
 	c.Count(&m.Positions)
 	c.Count(&m.Expected)
+	c.Duration(&m.Born)
 	c.Count(&m.Limit)
 	c.Bool(&m.Force)
 	c.Bool(&m.Stored)

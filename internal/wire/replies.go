@@ -28,14 +28,13 @@ type Report struct {
 	Loaded int64
 	// Largest is the highest that Memory has been. A generation that was accepted then may still grow to it.
 	Largest int64
-	// Diskless says that generations which do not fit are rebuilt for each turn in memory.
+	// Diskless says that the holder has no disk that could take its standbys.
 	Diskless bool
 	// Most is what its current bindings could grow to.
 	Most int64
 	// Extras is the [Extras.Weight] of their fields and notes at their longest.
 	Extras int64
-	// Longest is the most that the state and fields of any one of them could grow to. It is 0 if that is within
-	// half of Memory, unless the holder is Diskless and Most is over an eighth.
+	// Longest is the most that the state and fields of any one of them could grow to. It is 0 if Most is within an eighth of Memory.
 	Longest int64
 	// WarmUpPace is what a position took in the engine's warm-up, or 0 if it had none. It stands in for a Pace of 0.
 	WarmUpPace time.Duration
@@ -250,25 +249,6 @@ func (m *Yielded) fields(c *codec.Codec) {
 	c.Count(&m.Length)
 	c.Bool(&m.Stateless)
 }
-
-// Requeue asks the owner to free a generation's memory at every stage after its next token, and to launch it again.
-type Requeue struct {
-	Ref
-	// Stateless is as in Reused, for a binding whose state was freed in its owner's absence.
-	Stateless bool
-}
-
-func (*Requeue) kind() uint8 { return kindRequeue }
-func (m *Requeue) fields(c *codec.Codec) {
-	m.Ref.fields(c)
-	c.Bool(&m.Stateless)
-}
-
-// LeaveDisk says that a holder's disk does not give a generation's turn back in time. The owner passes it on to the
-// other stages, which would otherwise each find the same only once the one before had been rebuilt.
-type LeaveDisk struct{ Ref }
-
-func (*LeaveDisk) kind() uint8 { return kindLeaveDisk }
 
 // Sealed says that a reader accepts no more from a source.
 type Sealed struct {

@@ -58,7 +58,9 @@ const (
 	kindSecured
 	kindRepeat
 	kindGrant
-	kindRequeue
+	kindPreempt
+	kindVacated
+	kindNoRoom
 	kindAdvanced
 	kindTopUp
 	kindLocate
@@ -69,7 +71,6 @@ const (
 	kindHalting
 	kindEnding
 	kindTaken
-	kindLeaveDisk
 )
 
 var makers = [...]func() Message{
@@ -81,10 +82,11 @@ var makers = [...]func() Message{
 	kindSealed: maker[Sealed], kindDropped: maker[Dropped], kindLoad: maker[Load], kindAdvanced: maker[Advanced],
 	kindSendCache: maker[SendCache], kindChunk: maker[Chunk],
 	kindReused: maker[Reused], kindInCall: maker[InCall], kindKept: maker[Kept], kindCharge: maker[Charge],
-	kindSecured: maker[Secured], kindRepeat: maker[Repeat], kindGrant: maker[Grant], kindRequeue: maker[Requeue],
+	kindSecured: maker[Secured], kindRepeat: maker[Repeat], kindGrant: maker[Grant],
+	kindPreempt: maker[Preempt], kindVacated: maker[Vacated], kindNoRoom: maker[NoRoom],
 	kindTopUp: maker[TopUp], kindLocate: maker[Locate], kindLocated: maker[Located], kindRemnant: maker[Remnant],
 	kindInherited: maker[Inherited], kindDetour: maker[Detour], kindHalting: maker[Halting], kindEnding: maker[Ending],
-	kindTaken: maker[Taken], kindLeaveDisk: maker[LeaveDisk],
+	kindTaken: maker[Taken],
 }
 
 func maker[T any, P interface {

@@ -161,27 +161,6 @@ func (a *Array) Skip(count int) {
 	a.last, a.first = nil, a.length
 }
 
-// Restore undoes Forget. It must be given all records in order, from index 0, and takes those that
-// it lacks. First is 0 once it has them all.
-func (a *Array) Restore(src []byte, from, count int) {
-	p := a.pool
-	for end := min(from+count, a.first); from < end; {
-		index, offset := from>>p.shift, from&(1<<p.shift-1)
-		if a.blocks[index] == nil {
-			a.blocks[index] = p.get()
-		}
-		n := min(end-from, 1<<p.shift-offset)
-		src = src[copy(p.bytes(a.blocks[index])[offset*p.recordBytes:], src[:n*p.recordBytes]):]
-		if index == len(a.blocks)-1 {
-			a.last = p.bytes(a.blocks[index])
-		}
-		from += n
-		if from == a.first {
-			a.first = 0
-		}
-	}
-}
-
 // Free empties the array and gives its blocks back to the pool.
 func (a *Array) Free() {
 	a.giveBack(0, len(a.blocks))

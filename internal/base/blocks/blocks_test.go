@@ -51,7 +51,7 @@ func TestRecordsStayInPlaceAndSpaceCountsOnlyOnceCommitted(t *testing.T) {
 	}
 }
 
-func TestForgottenRecordsCanBeRestored(t *testing.T) {
+func TestForgettingKeepsTheLaterRecords(t *testing.T) {
 	want := make([]byte, 512)
 	_, _ = rand.NewChaCha8([32]byte{}).Read(want)
 	for _, forgotten := range []int{0, 130, 512} {
@@ -61,13 +61,10 @@ func TestForgottenRecordsCanBeRestored(t *testing.T) {
 		if array.First() != forgotten/128*128 {
 			t.Fatalf("after Forget(%d), the first record is %d", forgotten, array.First())
 		}
-		for from := 0; from < len(want); from += 32 {
-			array.Restore(want[from:from+32], from, 32)
-		}
-		got := make([]byte, len(want))
-		array.CopyTo(got, 0, len(want))
-		if array.First() != 0 || !bytes.Equal(got, want) {
-			t.Errorf("the first %d records did not come back", forgotten)
+		got := make([]byte, len(want)-array.First())
+		array.CopyTo(got, array.First(), len(got))
+		if !bytes.Equal(got, want[array.First():]) {
+			t.Errorf("after Forget(%d), the other records have changed", forgotten)
 		}
 	}
 }

@@ -56,6 +56,8 @@ type Binding struct {
 	trial      wire.Trial
 	untried    bool // it began a rebuild before its trial, and has announced no call since
 	call       wire.InCall
+	preempted  bool // see preemption.go
+	lacksRoom  bool // likewise
 
 	source  uint64 // the log that it was last told to read, or 0
 	resume  int
@@ -193,7 +195,7 @@ func (o *Owner) bind(g *Generation, stage int, p *Peer, m wire.Bind, now clock.T
 	slot := &g.slots[stage]
 	b := &Binding{id: o.newID(), generation: g, stage: stage, peer: p, index: len(p.bindings), role: m.Role}
 	m.Binding, m.Generation, m.Term, m.Source = b.id, g.id, p.permit.term, g.upstream(stage)
-	m.Stage, m.Sampling, m.Tag = stage, g.sampling, g.tag
+	m.Stage, m.Sampling, m.Tag, m.Born = stage, g.sampling, g.tag, g.born
 	if stage == len(g.slots)-1 {
 		m.NoteBytes = g.noteBytes
 	}

@@ -104,6 +104,7 @@ type Sink interface {
 	// Routed gives a new route: the first, or one after a Move or a restart of the owner.
 	Routed(where Whereabouts, route []link.Identity)
 	Moved(move Move)
+	Preempted(preemption Preemption)
 	// Reused says, before the first token, how many positions no stage had to compute, and how
 	// many of those were found stored. The rest are the work of the generation's earlier self.
 	Reused(positions, found int)
@@ -135,10 +136,11 @@ type Generation struct {
 	asking  bool       // see Asking
 	// followed is the tokens that stages have had beyond the history, in an earlier generation. See [Generation.follow].
 	followed []model.Token
-	// requeueAsked is as in wire.Requeue, and requeuedFrom is the id that it had when it last obeyed.
-	requeueAsked bool
-	requeuedFrom uint64
-	noteBytes    int // see Request
+	// preempted means that a holder has asked for that on this route, and preemptedAs is the id that it had until it obeyed.
+	preempted   bool
+	preemptedAs uint64
+	born        time.Duration // see wire.Bind
+	noteBytes   int           // see Request
 
 	// Plan is for the policy.
 	Plan any
@@ -224,7 +226,7 @@ func (g *Generation) MayAdoptOnceLost(stage int) bool {
 func (o *Owner) Accept(request *Request, expected int, sink Sink, now clock.Time) *Generation {
 	g := &Generation{
 		index: len(o.generations), sink: sink, history: o.historyPool.NewArray(), progressAt: now,
-		positions: len(request.Prompt) + request.MaxTokens, expected: expected,
+		positions: len(request.Prompt) + request.MaxTokens, expected: expected, born: o.config.ClockStart + now,
 		slots: make([]slot, o.config.Spec.Stages), prompt: len(request.Prompt), sampling: request.Sampling,
 		ignoreEndOfText: request.IgnoreEndOfText, resumable: request.Resumable, resumed: request.Resumed,
 		hasCursor: request.Resumable || request.Earlier.Generation != 0,

@@ -16,6 +16,7 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"slices"
+	"time"
 
 	"fernhollow.example/baton/endpoint/link"
 	"fernhollow.example/baton/internal/base/blocks"
@@ -57,6 +58,8 @@ type Config struct {
 	Spec   model.Spec
 	Policy Policy
 	Random *rand.Rand
+	// ClockStart is when the owner's clock read zero, since 1970. An error only changes whose generations are preempted first.
+	ClockStart time.Duration
 	// Audit may be nil.
 	Audit  record.Recorder
 	Logger *slog.Logger
@@ -176,10 +179,12 @@ func (o *Owner) Message(s *link.Session, bytes []byte, now clock.Time) error {
 		o.with(m.Binding, func(b *Binding) { b.call, b.untried = *m, false })
 	case *wire.Yielded:
 		o.with(m.Binding, func(b *Binding) { o.takeYielded(b, m, now) })
-	case *wire.Requeue:
-		o.with(m.Binding, func(b *Binding) { b.takeRequeue(m) })
-	case *wire.LeaveDisk:
-		o.with(m.Binding, func(b *Binding) { o.takeLeaveDisk(b, now) })
+	case *wire.Preempt:
+		o.with(m.Binding, (*Binding).takePreempt)
+	case *wire.Vacated:
+		o.with(m.Binding, (*Binding).takeVacated)
+	case *wire.NoRoom:
+		o.with(m.Binding, func(b *Binding) { o.takeNoRoom(b, m) })
 	case *wire.Sealed:
 		o.with(m.Reader, func(b *Binding) { o.takeSealed(b, m, now) })
 	case *wire.Dropped:

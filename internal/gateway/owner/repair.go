@@ -208,7 +208,6 @@ func (o *Owner) takeYielded(b *Binding, m *wire.Yielded, now clock.Time) {
 		o.HandOver(b.generation, b.stage, "its drain timed out", false, now)
 	}
 	if m.Stateless && b.role == wire.Current {
-		b.giveUpLaterState()
 		o.HandOver(b.generation, b.stage, reasons[wire.Full], true, now)
 		o.handOverStateless(b.generation, now)
 	}
@@ -289,20 +288,4 @@ func (o *Owner) passOn(m wire.Message, from, to uint64, now clock.Time) {
 	if sender, receiver := o.bindings[from], o.bindings[to]; sender != nil && receiver != nil {
 		o.send(receiver.peer, m, now)
 	}
-}
-
-func (b *Binding) takeRequeue(m *wire.Requeue) {
-	b.generation.requeueAsked = true
-	if slot := &b.generation.slots[b.stage]; m.Stateless && slot.current == b {
-		slot.stateless = true
-	}
-}
-
-// requeue frees a generation's memory at every stage, and has it launched again as accepted work.
-// It is for just after a token, when no step is under way.
-// If it kept the other stages, those that wait for them could not use the one that it has given up.
-func (o *Owner) requeue(g *Generation, now clock.Time) {
-	id := g.id
-	o.startAfresh(g, wire.Unbind{Finished: g.hasCursor}, now) // its last token may never reach the client
-	g.resumed, g.requeuedFrom = true, id
 }

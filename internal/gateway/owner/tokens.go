@@ -136,8 +136,8 @@ func (o *Owner) emit(g *Generation, token model.Token, note []byte, now clock.Ti
 	switch {
 	case g.history.Len() == g.positions:
 		o.end(g, nil, false, now)
-	case g.requeueAsked && !slices.ContainsFunc(g.slots, g.replays):
-		o.requeue(g, now)
+	case g.preemptionIsDue():
+		o.preempt(g, now)
 	default:
 		o.pump(g.slots[0].current)
 		for _, reader := range g.refills {

@@ -23,14 +23,14 @@ func (o *Owner) Launch(g *Generation, route []*Peer, now clock.Time) {
 	o.byID.Put(g.id, g)
 	began := record.Event{Kind: record.Began, Count: g.known, Value: uint64(len(g.slots)), Source: g.earlier.Generation, Binding: g.tag[0]}
 	began.Stage = g.known - g.prompt - g.seen.Length
-	if g.requeuedFrom != 0 {
-		began.Source, began.From = g.requeuedFrom, 1
+	if g.preemptedAs != 0 {
+		began.Source, began.From = g.preemptedAs, 1
 	}
 	if o.config.Spec.Inexact {
 		began.Name = record.Inexact
 	}
 	o.record(began, g, now)
-	g.requeueAsked, g.requeuedFrom, g.followed, g.needsHeirs = false, 0, nil, false
+	g.preempted, g.preemptedAs, g.followed, g.needsHeirs = false, 0, nil, false
 	for stage, p := range route {
 		b := o.bind(g, stage, p, wire.Bind{Role: wire.Current, Urgent: g.resumed}, now)
 		o.record(record.Event{Kind: record.Current, Stage: stage, Binding: b.id}, g, now)

@@ -131,8 +131,6 @@ func (s *Gateway) drain(p *place) {
 	spare, home := p.spare(), s.homeOf(p)
 	toSuccessor := home != nil && home.Replica == p.holder.Replica && (spare == nil || movable(p.g, p.holder))
 	switch {
-	case s.waitedForRoom(p):
-		s.HandOver(p.g, p.stage, p.holder.Reason, false, p.now)
 	case spare != nil && spare.Urgent():
 		switch {
 		case !s.staysProtected(p):

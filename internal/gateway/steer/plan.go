@@ -48,8 +48,6 @@ type stagePlan struct {
 	deaths   int           // of its holders, since its first token
 	// unreached may have the results of a resume's earlier self. See noteUnreached.
 	unreached *health.Holder
-	// roomlessSince is when a drain first found no memory for the stage, or 0.
-	roomlessSince clock.Time
 	// wentBackAt is the history's length when a rebuild was last given up for the holder before.
 	wentBackAt int
 }

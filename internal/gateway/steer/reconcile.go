@@ -92,6 +92,8 @@ func (s *Gateway) reconcileStage(p *place) {
 		}
 	case s.cutOff(p):
 		s.leaveAtOnce(p, deadLink)
+	case s.findsRoom(p):
+		s.moveToRoom(p)
 	case verdict <= health.Draining && s.awaitsNewStandby(p):
 		s.tendStandby(p)
 	case (verdict == health.Slow || verdict == health.Draining) && (!p.holder.Leaving && s.needsNoCopy(p) || p.plan.record.Pinned()):

@@ -46,6 +46,8 @@ type Config struct {
 	Standby        placement.Standby
 	MaxGenerations int
 	Random         *rand.Rand
+	// ClockStart is as in owner.Config.
+	ClockStart time.Duration
 	// ReadDirectory starts a fresh read of the stages' names, and must not block. [Gateway.TakeDirectory] follows, even if it fails.
 	ReadDirectory func()
 	// WhyUnreachable gives the cause of the latest failed dial of an address, or "". It may be nil.
@@ -110,7 +112,9 @@ func New(config Config) *Gateway {
 		questions: questions{budget.New(askBurst, askEvery), make([]stageQuestions, config.Spec.Stages)},
 		news:      news{reads: budget.New(readBurst, readEvery)},
 	}
-	s.Owner = owner.New(owner.Config{Spec: config.Spec, Policy: policy{s}, Random: config.Random, Audit: config.Audit, Logger: config.Logger})
+	s.Owner = owner.New(owner.Config{
+		Spec: config.Spec, Policy: policy{s}, Random: config.Random, ClockStart: config.ClockStart, Audit: config.Audit, Logger: config.Logger,
+	})
 	return s
 }
 

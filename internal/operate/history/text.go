@@ -62,9 +62,19 @@ func writeCourse(b *strings.Builder, trace baton.Trace) {
 	for stage, holder := range trace.Route {
 		line(trace.Began, "stage %d placed on %s", stage, holderText(holder))
 	}
+	preemptions := trace.Preemptions
+	writePreemption := func(p baton.Preemption) {
+		line(p.At, "preempted at position %d: stage %d on %s was out of memory", p.Position, p.Stage, holderText(p.By))
+	}
 	for _, move := range trace.Moves {
+		for ; len(preemptions) > 0 && preemptions[0].At.Before(move.At); preemptions = preemptions[1:] {
+			writePreemption(preemptions[0])
+		}
 		line(move.At, "stage %d left %s for %s at position %d: %s",
 			move.Stage, holderText(move.From), holderText(move.To), move.Position, move.Reason)
+	}
+	for _, p := range preemptions {
+		writePreemption(p)
 	}
 	switch {
 	case EndIsUnreadable(trace):

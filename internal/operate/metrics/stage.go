@@ -29,7 +29,7 @@ func Stage(stage *baton.Stage, config baton.StageConfig, version string) http.Ha
 		s.add("stage_disk_bytes", "Stored state on the disk.", float64(stats.DiskBytes))
 		s.add("stage_kept_bytes", "The state of finished turns, in memory or on the disk.", float64(stats.KeptBytes))
 		s.add("stage_failed_calls_total", "Calls of the engine that ended in an error or a panic.", float64(stats.FailedCalls))
-		s.add("stage_paged_out_total", "Times that a generation gave up its memory for another's turn.", float64(stats.PagedOut))
+		s.add("stage_preemptions_total", "Times that a generation had to give up its memory for an older one.", float64(stats.Preemptions))
 		s.add("stage_held_bytes", "The state, logs, kept results and stored chunks that are in memory.", float64(stats.HeldBytes))
 		s.add("stage_memory_limit_bytes", "The most that may be reserved: --memory.", float64(stage.Memory()))
 		s.add("stage_waiting_generations", "Generations that are waiting for the model.", float64(stats.Waiting))

@@ -31,12 +31,13 @@ type binding struct {
 	delayed           bool // the last position waits out the step delay
 	yielding, yielded bool
 	dropped           bool
-	pagingOut, paged  bool // see memory.go
+	unloading         bool // see unload.go
 	stateless         bool // see handBack
 	cold              bool // a standby that stays in the store
 	queuedAt          clock.Time
-	pins              int // jobs that need the state
-	room              int // the positions that memory is claimed for
+	workedAt          clock.Time // when its log last grew
+	pins              int        // jobs that need the state
+	room              int        // the positions that memory is claimed for
 	// The positions from loadFrom to loadTo are in stored, and not in the engine.
 	loadFrom, loadTo int
 	reimport         reimport
@@ -101,27 +102,26 @@ type binding struct {
 	undecided []wire.Key // see startFromStore
 	indexed   wire.Key   // in cache.running
 
-	urgent       bool  // see wire.Bind
-	pacedLoad    bool  // a standby that is leaving the store at no one's cost
-	awaited      bool  // a spare that a stream waits for, or soon will
-	shelved      bool  // in memory.spares
-	crowded      bool  // a standby that is cold only for want of memory
-	handedOff    bool  // see wire.Unbind
-	finished     bool  // likewise
-	remnant      bool  // see remnants.go
-	saveMark     uint8 // see Export.Mark
-	workSince    clock.Time
-	workFrom     int // the position at workSince
-	residentAt   clock.Time
-	startingAt   clock.Time    // when it was last seen waiting for the first token of its residence
-	pagingInTime time.Duration // the latest
-	residentFrom int           // the position at residentAt
-	steppedAt    clock.Time    // when it last had a slice of its prompt
-	copiedAt     clock.Time    // when it last sent a standby any positions
-	advancedAt   clock.Time    // see wire.Advanced
-	acceptedAt   clock.Time    // see wire.Bind
-	retireUntil  clock.Time
-	delivered    int // see wire.Unbind
+	urgent      bool  // see wire.Bind
+	pacedLoad   bool  // a standby that is leaving the store at no one's cost
+	awaited     bool  // a spare that a stream waits for, or soon will
+	shelved     bool  // in memory.spares
+	crowded     bool  // a standby that is cold only for want of memory
+	handedOff   bool  // see wire.Unbind
+	finished    bool  // likewise
+	remnant     bool  // see remnants.go
+	saveMark    uint8 // see Export.Mark
+	workSince   clock.Time
+	workFrom    int           // the position at workSince
+	born        time.Duration // see wire.Bind
+	vacateAt    clock.Time    // when its preemption stops waiting for a token, or 0
+	toldNoRoom  bool          // see wire.NoRoom
+	steppedAt   clock.Time    // when it last had a slice of its prompt
+	copiedAt    clock.Time    // when it last sent a standby any positions
+	advancedAt  clock.Time    // see wire.Advanced
+	acceptedAt  clock.Time    // see wire.Bind
+	retireUntil clock.Time
+	delivered   int // see wire.Unbind
 }
 
 // Prefetch asks for what every step touches of the binding itself.
@@ -208,7 +208,7 @@ func (h *Holder) assign(b *binding, o *owner, m *wire.Bind, now clock.Time) {
 	b.id, b.in.Reader, b.generation, b.owner, b.role = m.Binding, m.Binding, m.Generation, o, m.Role
 	b.known, b.positions, b.expected = m.Known, m.Positions, min(m.Expected, m.Positions)
 	h.setTrial(b, m.Trial, now)
-	b.seen, b.acceptedAt = m.Seen, m.AcceptedAt
+	b.seen, b.acceptedAt, b.born = m.Seen, m.AcceptedAt, m.Born
 	b.readyAt, b.urgent, b.cold, b.workSince = -1, m.Urgent, m.Stored && m.Role == wire.Copying, now
 	h.byID.Put(b.id, b)
 	h.record(record.Bound, b, 0, 0, 0, now)
@@ -377,9 +377,7 @@ func (h *Holder) disown(b *binding, now clock.Time) {
 	h.count(b, -1, now)
 	h.byID.Delete(b.id)
 	h.cache.running.Remove(b, b.indexed)
-	if h.memory.victim == b && !b.pagingOut {
-		h.memory.victim, h.memory.retry = nil, true
-	}
+	b.vacateAt, b.toldNoRoom = 0, false
 	if i := slices.Index(b.owner.parked, b); i >= 0 { // another owner may take it over
 		b.owner.parked, b.queued = slices.Delete(b.owner.parked, i, i+1), false
 	}
@@ -415,7 +413,7 @@ func (h *Holder) unlist(b *binding) {
 
 // unpin frees a dropped binding's memory when nothing needs it any more.
 func (h *Holder) unpin(b *binding) {
-	h.memory.retry = h.memory.retry || b.pagingOut || b.owner == nil
+	h.memory.retry = h.memory.retry || b.unloading || b.owner == nil
 	b.pins--
 	if b.pins > 0 || !b.dropped {
 		return

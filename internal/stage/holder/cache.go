@@ -59,7 +59,7 @@ func (h *Holder) unbind(b *binding, m *wire.Unbind, now clock.Time) {
 }
 
 func (h *Holder) finishRetiring(b *binding, now clock.Time) {
-	if b.owner == nil && (b.saving == nil || b.pagingOut) && (b.finished || now >= b.retireUntil) {
+	if b.owner == nil && (b.saving == nil || b.unloading) && (b.finished || now >= b.retireUntil) {
 		h.shed(b, now)
 	}
 }
@@ -108,7 +108,7 @@ func (h *Holder) keep(b *binding, keys []wire.Key, now clock.Time) []wire.Key {
 		moving += 2 * h.costs.Export.Of(positions)
 	}
 	worthIt := moving < h.costs.Run.Of(positions) || b.role == wire.Copying // whose engine may never have run
-	if h.config.KeepTurns == 0 || len(keys) == 0 || b.trial.Pinned || b.pagingOut || b.paged || b.consumed.Length > 0 || !worthIt {
+	if h.config.KeepTurns == 0 || len(keys) == 0 || b.trial.Pinned || b.unloading || b.stateless || b.consumed.Length > 0 || !worthIt {
 		return nil
 	}
 	s := cmp.Or(b.saving, &saving{})

@@ -20,7 +20,7 @@ func (h *Holder) offerCopy(b *binding, f *feed) {
 		f.told = f.Next()
 		h.coder.Send(b.owner.link, &wire.Secured{Pair: f.Pair(), Length: f.told})
 	}
-	if f.exporting || b.paged {
+	if f.exporting || b.stateless {
 		return
 	}
 	copyable := h.copyable(b, f)
@@ -86,7 +86,7 @@ func (h *Holder) startCopy(b *binding, f *feed, most int) {
 	if b.notes != nil {
 		end = min(end, max(f.Next(), b.firstToken())+maxNotesPerCopy)
 	}
-	if !f.closed && !b.paged && end > f.Next() && (b.yielding || h.mayCopy(f.Link)) {
+	if !f.closed && !b.stateless && end > f.Next() && (b.yielding || h.mayCopy(f.Link)) {
 		f.exporting = true
 		h.addTransfer(transfer{from: b, feed: f, start: f.Next(), count: end - f.Next(), all: end == copyable})
 	}

@@ -5,22 +5,8 @@ import (
 	"fernhollow.example/baton/internal/wire"
 )
 
-// This file frees the memory of a running generation whose state cannot go to the disk. It must lose no
-// undelivered output, so the best time is just after a token has reached the owner, when no stage holds any.
-
-// askToRequeue asks a binding's owner to free it at that time.
-func (h *Holder) askToRequeue(b *binding) {
-	h.unflushed = true
-	h.coder.Send(b.owner.link, &wire.Requeue{Ref: wire.Ref{Binding: b.id}, Stateless: b.stateless && b.owner.absent})
-}
-
-// awaitToken stops waiting for a binding's next token once that is late. It may wait for memory too.
-func (h *Holder) awaitToken(b *binding, now clock.Time) {
-	spec := &h.config.Spec
-	if now-b.queuedAt > minResidence+clock.Time(spec.Stages)*spec.StepDelay {
-		h.handBack(b, now)
-	}
-}
+// This file frees the memory of a running generation at this stage alone, when its owner is absent
+// or its next token is far off. It loses no output that is still to be delivered.
 
 // handBack frees a binding's state, unless a job uses it. A current one goes on serving its log,
 // and yields when its next input comes, so that its heir only rebuilds.
@@ -33,7 +19,7 @@ func (h *Holder) handBack(b *binding, now clock.Time) {
 		h.giveUp(b, wire.Full, now)
 	default:
 		h.abandonState(b, now)
-		h.askToRequeue(b)
+		h.coder.Send(b.owner.link, &wire.Vacated{Ref: wire.Ref{Binding: b.id}})
 		h.serveOnlyLog(b, now)
 	}
 }
@@ -48,15 +34,19 @@ func (h *Holder) serveOnlyLog(b *binding, now clock.Time) {
 
 // abandonState frees a binding's state for good, wherever it is.
 func (h *Holder) abandonState(b *binding, now clock.Time) {
-	h.stopPagingOut(b, now)
+	h.stopSaving(b, now)
 	h.releaseStored(b)
-	b.loadFrom, b.loadTo, b.paged, b.stateless = 0, 0, true, true
+	b.loadFrom, b.loadTo, b.stateless = 0, 0, true
 	h.freeState(b)
 }
 
-// forgetLeftLog frees all the log of a binding that has no state, if it has been sent. Only a rebuild would read it.
+// hasLeftLog reports whether a binding has no state, and has sent all its log. Only a rebuild would read that.
+func (h *Holder) hasLeftLog(b *binding) bool {
+	return b.stateless && !h.isLast() && b.sent() == b.log.Len()
+}
+
 func (h *Holder) forgetLeftLog(b *binding) {
-	if b.stateless && !h.isLast() && b.sent() == b.log.Len() {
+	if h.hasLeftLog(b) {
 		b.log.Skip(0)
 		h.freeState(b)
 	}

@@ -72,9 +72,9 @@ type Stats struct {
 	// Steps, Rebuilt, Copied, Reused and Fenced count positions.
 	Steps, Rebuilt, Copied, Reused, Fenced uint64
 	Batches, Declined, Diverged            uint64
-	// FailedCalls counts the engine's errors and panics, and PagedOut the times that a generation
-	// gave up its memory for another.
-	FailedCalls, PagedOut uint64
+	// FailedCalls counts the engine's errors and panics, and Preemptions the times that a generation
+	// had to give up its memory for an older one.
+	FailedCalls, Preemptions uint64
 	// Busy is the time spent in the model.
 	Busy time.Duration
 	// Waiting is the number of bindings with work to do, and Backlog the model's time for it.
@@ -250,8 +250,6 @@ func (h *Holder) Message(s *link.Session, bytes []byte, now clock.Time) error {
 		h.with(m.Binding, func(b *binding) { h.unbind(b, m, now) })
 	case *wire.Load:
 		h.with(m.Binding, func(b *binding) { h.load(b, m.Haste, now) })
-	case *wire.LeaveDisk:
-		h.with(m.Binding, func(b *binding) { h.leaveDisk(b, now) })
 	case *wire.TopUp:
 		h.with(m.Binding, func(b *binding) { h.topUp(b, m.Length) })
 	case *wire.Charge:

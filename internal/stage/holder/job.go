@@ -211,7 +211,6 @@ func (h *Holder) finishSteps(job *Job, now clock.Time) {
 	}
 	if job.err == nil {
 		h.stats.Batches++
-		h.memory.steppedAt = now
 	}
 }
 
@@ -249,9 +248,7 @@ func (h *Holder) extended(b *binding, count int, delayLast bool, now clock.Time)
 	if b.owner == nil {
 		return
 	}
-	if length <= b.resume {
-		b.residentAt = now // a rebuild gives its stream nothing, so its residence begins when it ends
-	}
+	b.workedAt = now
 	if length < max(b.known, b.resume) && now-max(b.advancedAt, b.workSince) > wire.AdvancedEvery && b.role == wire.Current && b.refills == nil {
 		b.advancedAt = now
 		h.coder.Send(b.owner.link, &wire.Advanced{Ref: wire.Ref{Binding: b.id}, Length: length})

@@ -19,11 +19,8 @@ import (
 
 // logStart is the first position whose output the binding has, or will have without being rebuilt.
 func (h *Holder) logStart(b *binding) int {
-	switch {
-	case h.copiesLog && !b.stateless:
+	if h.copiesLog && !b.stateless {
 		return 0
-	case b.paged:
-		return b.log.First()
 	}
 	return max(b.log.First(), b.loadTo)
 }
@@ -113,9 +110,6 @@ func (b *binding) copyLag(f *feed) int {
 // forgetLog frees a log's blocks below a position.
 func (h *Holder) forgetLog(b *binding, below int) {
 	first := b.log.First()
-	if b.paged && !b.stateless {
-		return
-	}
 	b.log.Forget(below)
 	if b.log.First() != first {
 		h.lowerClaim(b)

@@ -11,11 +11,10 @@ import (
 // This file keeps Config.Memory. Generations are admitted on the length that they are expected to
 // reach, and claim memory as they grow. When it runs out, the cheapest thing goes first: finished
 // turns, then state that waits for a resume, then large logs, then standbys, which go to the disk
-// if they can: see unload.go. After that, running
-// generations are paged out: see paging.go.
+// if they can: see unload.go. After that, the youngest generations are preempted: see preemption.go.
 
 // The store's buffers get a share of the memory. Half of that is only for chunks on their way
-// between the engine and the disk, so that paging never lacks room to work in.
+// between the engine and the disk, so that unloading never lacks room to work in.
 const (
 	bufferShare = 16
 	maxBuffers  = 32 << 20
@@ -25,18 +24,17 @@ type memory struct {
 	// wanted is the limit that was last set, and largest the highest. See applyLimit.
 	wanted, largest int64
 
-	claimed     int64
-	most        int64      // see wire.Report
-	waiting     []*binding // for memory, in order
-	spares      []*binding // that wait for memory to come free
-	victim      *binding   // making way, since pagingSince
-	pagingSince clock.Time
-	steppedAt   clock.Time // when the engine last ran any steps
-	retry       bool
-	slowDisk    slowDisk
+	claimed        int64
+	most           int64      // see wire.Report
+	waiting        []*binding // for memory
+	spares         []*binding // that wait for memory to come free
+	next           *binding   // of those that wait, the one for which memory is being freed
+	unloading      *binding   // the standby that is making way, since unloadingSince
+	unloadingSince clock.Time
+	retry          bool
 }
 
-// SetMemory changes Config.Memory. Running generations that no longer fit together take turns.
+// SetMemory changes Config.Memory. Running generations that no longer fit together are preempted as they grow.
 func (h *Holder) SetMemory(bytes int64) {
 	h.memory.wanted, h.memory.largest = bytes, max(h.memory.largest, bytes)
 	h.applyLimit()
@@ -84,8 +82,8 @@ func (h *Holder) storeRoom() int64 { return h.config.Memory - h.memory.claimed -
 // heldBy is the bytes of a binding's state and log that are in memory.
 func (h *Holder) heldBy(b *binding) int64 {
 	loaded := b.log.Len()
-	if b.paged {
-		loaded = b.loadFrom
+	if b.stateless {
+		loaded = 0
 	}
 	return int64(loaded)*int64(h.config.Spec.StateBytes) + int64(b.log.Len()-b.log.First())*int64(h.outBytes) + b.extraBytes
 }
@@ -158,7 +156,7 @@ func (h *Holder) finalSizes() (sum wire.Extras, longest int64) {
 			longest = max(longest, h.bytesFor(b.positions)+fields)
 		}
 	}
-	if memory := capacityOf(h.memory.wanted); longest <= memory/2 && (h.memory.most <= memory/8 || h.store.Holds(memory)) {
+	if h.memory.most <= capacityOf(h.memory.wanted)/8 {
 		return sum, 0
 	}
 	return sum, longest
@@ -208,8 +206,8 @@ func (h *Holder) claim(b *binding, positions int, now clock.Time) bool {
 	if positions <= b.room || b.stateless {
 		return true
 	}
-	if b.room == 0 && b.role == wire.Current && len(h.memory.waiting) > 0 && h.memory.waiting[0] != b && b.refills == nil {
-		return false // others came first
+	if next := h.memory.next; next != nil && b.role == wire.Current && bySeniority(next, b) < 0 {
+		return false // what comes free is for an older one
 	}
 	room := h.roomFor(b, positions)
 	more := h.bytesOf(b, room) - b.claimed
@@ -222,7 +220,7 @@ func (h *Holder) claim(b *binding, positions int, now clock.Time) bool {
 		h.reserve(b, true)
 	}
 	if first {
-		b.residentAt, b.residentFrom, h.unflushed = now, b.log.Len(), true
+		h.unflushed = true
 		h.grant(b, 1)
 	}
 	return true
@@ -249,15 +247,19 @@ func (h *Holder) insistOnRoom(b *binding, bytes int64, now clock.Time) bool {
 	if h.dropStandbys(bytes, !h.store.Spills(now) || h.runningFit() && !h.store.Writing(now), now) {
 		return true
 	}
-	// Its own chunks give their memory back as they enter the engine. Those that cannot go to the
-	// disk would otherwise keep it waiting for ever.
+	return h.free()+h.ownChunkBytes(b) >= bytes
+}
+
+// ownChunkBytes is the memory that a binding's chunks will give back as they enter the engine. Those that
+// cannot go to the disk would otherwise keep it waiting for ever.
+func (h *Holder) ownChunkBytes(b *binding) int64 {
 	var own int64
 	for _, c := range b.stored {
 		if c != nil && h.store.Monopolize(c) {
 			own += int64(len(c.Bytes))
 		}
 	}
-	return h.free()+min(own, h.overflow()) >= bytes
+	return min(own, h.overflow())
 }
 
 // takeBackUnused ends the claims of bindings that still wait for their first input, until some bytes
@@ -331,7 +333,7 @@ func (h *Holder) awaitMemory(b *binding, now clock.Time) {
 		b.cold, b.crowded, b.queued = true, true, false
 		h.reportReady(b)
 	case !b.urgent && b.sealing == nil && h.mayUnload(b, now):
-		if h.memory.victim == nil {
+		if h.memory.unloading == nil {
 			h.startUnloading(b, now)
 		}
 		b.shelved, h.memory.spares = true, append(h.memory.spares, b)

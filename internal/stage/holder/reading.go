@@ -48,7 +48,7 @@ func (h *Holder) window(b *binding) int {
 	window := max(h.config.Window/h.inBytes, min(2*h.costs.Slice, maxWindow/h.inBytes), 2)
 	if b.role == wire.Rebuilding || b.resume >= b.known {
 		// Rebuilds come in a herd, whose inputs would fill the network ahead of tokens. So each begins
-		// with a few calls' worth, and gets more once its turn has come.
+		// with a few calls' worth, and gets more once it has begun.
 		return min(window, max(8*(h.costs.Slice+b.log.Len()-b.workFrom), 2))
 	}
 	return window

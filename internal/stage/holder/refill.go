@@ -66,7 +66,7 @@ func (h *Holder) needsRefill(b *binding) bool {
 }
 
 func (h *Holder) tendRefill(b *binding, now clock.Time) {
-	if r := b.refill; r == nil || r.owner != b.owner || r.limit < h.logStart(b) || b.lacksOutputs(h.logStart(r)) || r.copiesPrincipal() && b.paged {
+	if r := b.refill; r == nil || r.owner != b.owner || r.limit < h.logStart(b) || b.lacksOutputs(h.logStart(r)) || r.copiesPrincipal() && b.stateless {
 		h.endRefill(b, now)
 		from := h.refillStart(b)
 		if from > b.log.Len() { // that state is still on its way from the store
@@ -93,18 +93,18 @@ func (h *Holder) tendRefill(b *binding, now clock.Time) {
 func (h *Holder) refillStart(b *binding) int {
 	from := min(b.leastNeeded(), b.in.Cursor)
 	cheaper := h.costs.Bulk == 0 || h.costs.Export.Of(from)+h.costs.Import.Of(from) < h.costs.Bulk*time.Duration(from)
-	if b.paged || b.trial.Pinned || !cheaper {
+	if b.stateless || b.trial.Pinned || !cheaper {
 		return 0
 	}
 	return from
 }
 
 // copiesPrincipal reports whether a binding is a refill that has yet to get all the state that it starts from.
-func (b *binding) copiesPrincipal() bool { return b.refills != nil && b.loading() && !b.paged }
+func (b *binding) copiesPrincipal() bool { return b.refills != nil && b.loading() }
 
 // copyPrincipal adds some of that state to the job. If it is gone, the next Tick ends the refill.
 func (h *Holder) copyPrincipal(r *binding, most int) {
-	if r.refills.paged || r.refills.dropped {
+	if r.refills.stateless || r.refills.dropped {
 		h.unflushed = true
 		return
 	}
@@ -119,7 +119,7 @@ func (h *Holder) startRefill(b *binding, from int, now clock.Time) {
 	length := h.logStart(b)
 	m := &wire.Bind{
 		Binding: wire.Key{b.id, h.refills}.Next(nil)[0], Generation: b.generation, Role: wire.Current, Sampling: b.sampling,
-		Prompt: b.prompt, Known: length, Positions: length, Expected: length, Trial: b.trial,
+		Prompt: b.prompt, Known: length, Positions: length, Expected: length, Trial: b.trial, Born: b.born,
 	}
 	r := h.newBinding(m)
 	b.refill, r.refills, r.resume, r.limit = r, b, length, length

@@ -19,7 +19,7 @@ type reimport struct {
 func (h *Holder) spendChunk(b *binding, number, offset int, last bool, now clock.Time) {
 	c, r := b.stored[number], &b.reimport
 	b.stored[number] = nil
-	if b.consumed.Length > 0 && !b.paged && !r.tried && offset == 0 && number == len(r.spent) && (last || c.Written()) {
+	if b.consumed.Length > 0 && !r.tried && offset == 0 && number == len(r.spent) && (last || c.Written()) {
 		h.store.Unfetch(c, now)
 		r.spent = append(r.spent, c)
 		return
@@ -38,7 +38,7 @@ func (h *Holder) releaseSpent(b *binding) {
 // importAgain starts a failed import afresh, and reports whether it could. Nothing else may have used its state or its log.
 func (h *Holder) importAgain(b *binding, now clock.Time) bool {
 	unused := b.consumed.Length > 0 && b.released == 0 && b.pins == 1 && b.refill == nil && b.saving == nil
-	if len(b.reimport.spent) == 0 || !unused || b.owner == nil || b.paged || b.pagingOut {
+	if len(b.reimport.spent) == 0 || !unused || b.owner == nil || b.stateless {
 		return false
 	}
 	for _, c := range b.stored[:min(b.fetched, len(b.stored))] {

@@ -60,7 +60,7 @@ func (h *Holder) shed(b *binding, now clock.Time) {
 	if b.dropped || b.remnant {
 		return
 	}
-	if now >= b.retireUntil || b.role != wire.Current || b.log.Len() == 0 || b.loading() && !b.paged {
+	if now >= b.retireUntil || b.role != wire.Current || b.log.Len() == 0 || b.loading() {
 		h.drop(b, now)
 		return
 	}

@@ -27,7 +27,7 @@ func (h *Holder) earlierSelf(m *wire.Bind) *binding {
 		return nil
 	case m.Role == wire.Current:
 		return b
-	case m.Role != wire.Copying || b.pagingOut && !b.unloading() || b.paged: // a standby is not paged
+	case m.Role != wire.Copying || b.stateless:
 		return nil
 	case b.received() > b.computed() && (!b.yielded || b.stepping): // it may yet run a step, which a standby must not
 		return nil

@@ -8,7 +8,7 @@ import (
 )
 
 // This file takes positions out of the engine into the store: a finished turn, a running prompt
-// that another shares, or a generation whose memory is needed.
+// that another shares, or a standby whose memory is needed.
 
 // saving is the positions from next to end, on their way into chunks.
 type saving struct {
@@ -42,15 +42,15 @@ func (h *Holder) startSave(b *binding, most int, now clock.Time) {
 	unwritten := h.store.Unwritten()
 	s.heldUp = spills && unwritten > 0 && (!fits || unwritten+bytes > h.buffers()/2)
 	switch {
-	case s.heldUp && b.owner != nil && !b.pagingOut && h.store.Behind(now): // nothing else would end its borrower's wait
+	case s.heldUp && b.owner != nil && !b.unloading && h.store.Behind(now): // nothing else would end its borrower's wait
 		h.stopSaving(b, now)
 	case s.heldUp:
 		h.store.Flush(now)
 		h.cache.heldUp, h.unflushed = append(h.cache.heldUp, b), true
-	case b.pagingOut && !spills:
+	case b.unloading && !spills:
 		h.store.RestDisk(now) // or the room that this frees would start the same save again
-		h.stopPagingOut(b, now)
-	case !b.pagingOut && (!fits || !spills && h.free() < bytes):
+		h.stopUnloading(b, now)
+	case !b.unloading && (!fits || !spills && h.free() < bytes):
 		h.store.Refuse()
 		h.stopSaving(b, now)
 		h.finishRetiring(b, now)
@@ -82,7 +82,7 @@ func (h *Holder) finishSave(t *transfer, now clock.Time) {
 		count := min(size-offset, t.start+t.count-s.next)
 		h.copyPositions(c.Bytes, offset, t.bytes, s.next-t.start, count)
 		s.next += count
-		if offset+count == size || s.next == s.end && !b.unloading() { // see joinTail
+		if offset+count == size || s.next == s.end && !b.unloading { // see joinTail
 			c.InSum = b.inSums.at[s.next]
 			h.store.Filled(c, now)
 		}
@@ -93,7 +93,7 @@ func (h *Holder) finishSave(t *transfer, now clock.Time) {
 	switch {
 	case s.next < s.end:
 		h.offerSave(b)
-	case b.pagingOut:
+	case b.unloading:
 		h.store.Flush(now)
 		h.memory.retry = true
 	default:

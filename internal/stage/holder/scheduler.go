@@ -81,11 +81,11 @@ type View struct {
 	Role                                  wire.Role
 	Length, Prompt, Known, Resume, Target int
 	WorkFrom, LoadTo                      int
-	ResidentAt, TrialDue                  clock.Time
+	TrialDue                              clock.Time
 	WorkSince, QueuedAt, SteppedAt        clock.Time
 	Trial                                 wire.Trial
 	Urgent, PacedLoad                     bool
-	PutOff, Paged                         bool
+	PutOff                                bool
 }
 
 // View returns the binding's present state.
@@ -93,7 +93,7 @@ func (b *binding) View() View {
 	return View{
 		Role: b.role, Cursor: b.in.Cursor, Length: b.log.Len(), Prompt: b.prompt, Known: b.known, Resume: b.resume, Target: b.target,
 		WorkFrom: b.workFrom, LoadTo: b.loadTo, WorkSince: b.workSince, QueuedAt: b.queuedAt, Trial: b.trial, TrialDue: b.trialDue,
-		Urgent: b.urgent, PacedLoad: b.pacedLoad, PutOff: b.putOff, SteppedAt: b.steppedAt, Paged: b.paged, ResidentAt: b.residentAt,
+		Urgent: b.urgent, PacedLoad: b.pacedLoad, PutOff: b.putOff, SteppedAt: b.steppedAt,
 	}
 }
 
@@ -128,7 +128,7 @@ func (b *binding) AheadOfStandby() (positions int, sentAt clock.Time) {
 	return ahead, b.copiedAt
 }
 
-// ShortOfMemory reports whether the running generations have to take turns.
+// ShortOfMemory reports whether the running generations will not all fit.
 func (h *Holder) ShortOfMemory() bool { return !h.runningFit() }
 
 // Config returns the holder's settings, in which no limit is zero.
@@ -168,9 +168,6 @@ func (e Export) View() ExportView {
 	}
 }
 
-// Pages reports whether the export frees memory for another binding.
-func (e Export) Pages() bool { return e.feed == nil && e.from.pagingOut }
-
 // Mark points to a byte that stays with the export, for the scheduler's own use.
 func (e Export) Mark() *uint8 {
 	if e.feed != nil {
@@ -194,11 +191,9 @@ func (h *Holder) EachCopy(s *link.Session, behind int, visit func(Export)) {
 func (h *Holder) workOf(b *binding) Work {
 	position := b.log.Len()
 	switch {
-	case b.owner == nil || b.cold || b.pagingOut:
+	case b.owner == nil || b.cold || b.unloading:
 		return NoWork
-	case b.paged && b.isWanted():
-		return Import
-	case b.paged || b.yielding && (b.yielded || !h.owes(b)):
+	case b.stateless || b.yielding && (b.yielded || !h.owes(b)):
 		return NoWork
 	case b.loading():
 		return Import

@@ -174,7 +174,4 @@ func (h *Holder) pump(b *binding) {
 	if !h.sourceCopiesLog && b.role == wire.Current {
 		h.tellSecured(b, b.standbyLength())
 	}
-	if b.paged {
-		h.schedule(b, h.tickedAt)
-	}
 }

@@ -11,8 +11,7 @@ import (
 	"fernhollow.example/baton/internal/wire"
 )
 
-// This file brings positions from the store into the engine. A failover, a conversation's next turn
-// and a generation that had to wait for memory all go this way.
+// This file brings positions from the store into the engine. A failover and a conversation's next turn both go this way.
 
 const (
 	// diskPerMemory is how many bytes the store may put on the disk for each byte of Config.Memory.
@@ -169,7 +168,7 @@ func (h *Holder) awaitChunk(b *binding, c *store.Chunk, now clock.Time) {
 		return
 	}
 	if c.Lost() {
-		h.giveUpReading(b, now)
+		h.giveUp(b, wire.Unreadable, now)
 		return
 	}
 	h.hurrySave(c)
@@ -188,10 +187,6 @@ func (h *Holder) finishImport(t *transfer, parts layout, now clock.Time) {
 	b := t.to
 	b.queued = false
 	if b.dropped {
-		return
-	}
-	if b.paged {
-		h.finishPagingIn(t, parts, now)
 		return
 	}
 	for i := range t.count {
@@ -247,7 +242,7 @@ func (h *Holder) giveUpOnSlowReads(now clock.Time) {
 			onDisk, inEngine = onDisk-read, inEngine+recompute
 			h.recomputedBy = now + inEngine
 			h.store.Shun(now) // or its heir would read the same chunks
-			h.giveUpReading(b, now)
+			h.giveUp(b, wire.Unreadable, now)
 		}
 	}
 	h.fetching = slices.DeleteFunc(h.fetching, func(b *binding) bool { return b.dropped || b.stateless })
@@ -259,16 +254,6 @@ func (h *Holder) readTime(b *binding) time.Duration {
 		return 0
 	}
 	return h.store.ChunkTime() * time.Duration(b.loadTo-b.loadFrom) / time.Duration(h.chunkPositions)
-}
-
-func (h *Holder) giveUpReading(b *binding, now clock.Time) {
-	if b.paged {
-		b.queued = false
-		h.reportDisk(b)
-		h.leaveDisk(b, now)
-	} else {
-		h.giveUp(b, wire.Unreadable, now)
-	}
 }
 
 func (h *Holder) releaseStored(b *binding) {

@@ -63,7 +63,7 @@ func (h *Holder) addTransfer(t transfer) []byte {
 		t.to.pins++
 	}
 	// An owner knows of the copies that it has asked for. Of the others it must be told.
-	h.job.watched = h.job.watched || b.pagingOut || b.paged || t.from != nil && t.feed == nil && b.owner != nil || t.to != nil && t.start < b.trial.Positions
+	h.job.watched = h.job.watched || b.unloading || t.from != nil && t.feed == nil && b.owner != nil || t.to != nil && t.start < b.trial.Positions
 	h.job.transfers = append(h.job.transfers, t)
 	return t.bytes
 }

@@ -10,13 +10,11 @@ import (
 )
 
 // This file sends a standby from the engine back to the store when its memory is needed, so that its stream
-// stays protected. It is saved as any victim is, while copies go on arriving in the chunks that follow.
+// stays protected. It is saved while copies go on arriving in the chunks that follow.
 // It returns once there is room again.
 
 // promptPatience is how long a prompt that has not begun waits for that. All else waits for maxMemoryWait.
 const promptPatience = 10 * time.Second
-
-func (b *binding) unloading() bool { return b.role == wire.Copying && b.pagingOut }
 
 // hasTaker reports whether a binding has an owner, or a resume is coming for it.
 func (b *binding) hasTaker() bool { return b.owner != nil || b.handedOff && !b.dropped }
@@ -36,8 +34,8 @@ func (h *Holder) standbyToUnload(waiting *binding, now clock.Time) *binding {
 	if h.stats.Spares+len(h.cache.retired) == 0 || slices.Contains(h.memory.waiting, waiting) && now-waiting.queuedAt > patience {
 		return nil
 	}
-	if victim := h.memory.victim; victim != nil && victim.unloading() && victim.hasTaker() {
-		return victim
+	if b := h.memory.unloading; b != nil && b.hasTaker() {
+		return b
 	}
 	for _, b := range h.bindings {
 		if h.mayUnload(b, now) {
@@ -49,13 +47,43 @@ func (h *Holder) standbyToUnload(waiting *binding, now clock.Time) *binding {
 
 func (h *Holder) startUnloading(b *binding, now clock.Time) {
 	h.stopSaving(b, now)
-	b.pagingOut, h.memory.victim, h.memory.pagingSince, h.memory.retry = true, b, now, true
+	b.unloading, h.memory.unloading, h.memory.unloadingSince, h.memory.retry = true, b, now, true
 }
 
-// stopUnloading is for a standby that is about to run.
+// stopUnloading lets a standby keep the state that it has in the engine.
 func (h *Holder) stopUnloading(b *binding, now clock.Time) {
-	if b.unloading() {
-		h.stopPagingOut(b, now)
+	if b.unloading {
+		b.unloading, h.memory.unloading, h.memory.retry = false, nil, true
+		h.stopSaving(b, now)
+		h.schedule(b, now)
+	}
+}
+
+// chunksOf is how many chunks a binding takes when it is unloaded.
+func (h *Holder) chunksOf(b *binding) int {
+	return (b.log.Len() + h.chunkPositions - 1) / h.chunkPositions
+}
+
+// advanceUnloading takes the standby through its stages: no job uses it, it is saved, its state is closed.
+func (h *Holder) advanceUnloading(now clock.Time) {
+	b := h.memory.unloading
+	switch {
+	case b == nil:
+	case b.dropped:
+		h.memory.unloading = nil
+	case b.saving != nil && b.saving.heldUp && now-h.memory.unloadingSince > max(store.SlowRead, h.costs.Bulk*time.Duration(b.log.Len())):
+		h.store.RestDisk(now)
+		h.stopUnloading(b, now)
+	case b.saving == nil && b.pins == 0: // an import may still add to the log
+		b.saving = &saving{end: b.log.Len(), awaited: true}
+		for range h.chunksOf(b) {
+			b.saving.chunks = append(b.saving.chunks, h.store.Promise(b))
+		}
+		if b.log.Len() > 0 {
+			h.offerSave(b)
+		}
+	case b.saving != nil && b.saving.next >= b.saving.end && b.pins == 0:
+		h.finishUnloading(b, now)
 	}
 }
 
@@ -76,7 +104,7 @@ func (h *Holder) finishUnloading(b *binding, now clock.Time) {
 	}
 	b.stored = append(saved, b.stored[min(len(saved), len(b.stored)):]...)
 	b.fetched, b.loadFrom, b.loadTo = 0, 0, b.computed()
-	b.saving, b.pagingOut, b.cold, h.memory.victim = nil, false, !b.urgent, nil
+	b.saving, b.unloading, b.cold, h.memory.unloading = nil, false, !b.urgent, nil
 	b.crowded = b.cold
 	b.log.Free()
 	b.logSums = newSums(0)
@@ -97,7 +125,7 @@ func (h *Holder) joinTail(b *binding, tail *store.Chunk, now clock.Time) bool {
 		later := b.stored[number]
 		if later.Lost() {
 			h.giveUp(b, wire.Unreadable, now)
-			h.memory.victim = nil
+			h.memory.unloading = nil
 		}
 		if !later.Ready() {
 			return false

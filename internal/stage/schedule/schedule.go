@@ -55,7 +55,6 @@ type scheduler struct {
 	// promptsSince is when prompts last began to wait for a call, and promptsTook how long their last took.
 	promptsSince, rebuildsSince clock.Time
 	promptsTook                 time.Duration
-	pagingAhead                 time.Duration // see paging.go
 
 	run, export, load costModel
 	sizes             sizes
@@ -68,7 +67,6 @@ type scheduler struct {
 // that the cost of each can be learned.
 type job struct {
 	tokens, rebuilds, background bool
-	paging                       bool
 	promptPositions              int
 	lane                         pace.Lane // of a background job
 
@@ -107,11 +105,7 @@ func (s *scheduler) enqueue(b *holder.Binding, work holder.Work, now clock.Time)
 		s.trials.Push(b)
 	case holder.Import:
 		v := b.View()
-		since := v.WorkSince
-		if v.Paged { // or the oldest generations would take turn after turn ahead of the rest
-			since = v.ResidentAt
-		}
-		s.imports.Push(b, since+2*time.Duration(v.LoadTo*s.copyBytes)*holder.ByteTime)
+		s.imports.Push(b, v.WorkSince+2*time.Duration(v.LoadTo*s.copyBytes)*holder.ByteTime)
 	case holder.Rebuild:
 		s.rebuilds.Push(b, s.rebuildOrder(new(b.View())))
 	default:
@@ -140,13 +134,12 @@ func (s *scheduler) Fill(now clock.Time) (expected time.Duration) {
 	if s.sizes.batch == 0 {
 		s.resize()
 	}
-	transfersFirst := s.pagingAhead <= 0 || !s.hasWorkBehindTransfers(now)
 	switch {
 	case s.tokens.Len() > 0 && s.tokensGoFirst(now):
 		s.fillTokens(now)
-	case transfersFirst && s.hasAwaitedExports():
+	case s.hasAwaitedExports():
 		s.fillExports(awaitedRank)
-	case transfersFirst && s.imports.Len() > 0:
+	case s.imports.Len() > 0:
 		for s.imports.Len() > 0 && s.job.transferTime < max(sliceTime, s.run.call()) {
 			s.addImport(s.imports.Pop(), false)
 		}
@@ -287,7 +280,6 @@ func (s *scheduler) addSteps(b *holder.Binding, work holder.Work, most int) {
 func (s *scheduler) Finished(took time.Duration, failed bool, now clock.Time) {
 	done := s.job
 	s.job, s.tokensLast = job{}, done.tokens
-	s.sharePaging(&done, took, now)
 	if done.transfers > 0 {
 		s.finishTransfers(&done, took, failed, now)
 	}

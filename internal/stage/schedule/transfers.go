@@ -188,7 +188,6 @@ func (s *scheduler) fillExports(least uint8) {
 		}
 		if *e.Mark() == rank {
 			*e.Mark() = notQueued
-			s.job.paging = s.job.paging || e.Pages()
 			s.countTransfer(&s.export, s.holder.AddExport(e, s.transferLimit(&s.export)))
 		}
 	}
@@ -201,7 +200,6 @@ func (s *scheduler) addImport(b *holder.Binding, putOff bool) {
 		s.holder.Requeue(b)
 		return
 	}
-	s.job.paging = s.job.paging || v.Paged
 	count := s.holder.AddImport(b, s.transferLimit(&s.load))
 	s.countTransfer(&s.load, count)
 	s.job.rebuilds = s.job.rebuilds || count > 0 && !putOff

@@ -184,6 +184,7 @@ func TestTheLastReplicaIsNotRefusedForHavingNoStandbys(t *testing.T) {
 // deafSink is for a request whose answer does not matter.
 type deafSink struct{ attempt }
 
+func (*deafSink) Preempted(owner.Preemption)            {}
 func (*deafSink) Moved(owner.Move)                      {}
 func (*deafSink) Token(model.Token, []byte, clock.Time) {}
 func (*deafSink) End(error, bool)                       {}

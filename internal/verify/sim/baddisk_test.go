@@ -24,7 +24,7 @@ func waitInTurns(t *testing.T, seed uint64, activationBytes int, fault func(*dis
 	for range 4 {
 		s.newClient(s.upTo(time.Second), 130, 200).request.Resumed = true // so it is not refused
 	}
-	s.expect(s.runUntil(time.Minute, func() bool { return s.firstStage().holder.Stats().PagedOut > 4 }), "seed %d: no turns", seed)
+	s.expect(s.runUntil(time.Minute, func() bool { return s.firstStage().holder.Stats().Preemptions > 4 }), "seed %d: no turns", seed)
 	s.runFor(s.upTo(time.Second))
 	s.runUntil(time.Minute, func() bool {
 		return !slices.ContainsFunc(s.clients, func(c *client) bool { return len(c.request.Seen) < 3 })

@@ -46,8 +46,9 @@ type client struct {
 	// resumedFrom is how many tokens the client sent when it last resumed.
 	resumedFrom int
 	// diverged: a rebuild has failed to match, so only the state that was lost could have gone on.
-	diverged bool
-	sentAway bool // by a gateway that took itself for cut off
+	diverged    bool
+	sentAway    bool // by a gateway that took itself for cut off
+	preemptions int
 	// tokenAt is when the last token came, and longestWait the most time between two.
 	tokenAt, longestWait time.Duration
 	done                 bool
@@ -242,6 +243,8 @@ func (s *stream) Routed(where owner.Whereabouts, route []link.Identity) {
 	}
 }
 
+func (s *stream) Preempted(owner.Preemption) { s.client.preemptions++ }
+
 func (s *stream) Moved(move owner.Move) {
 	c := s.client
 	c.world.say("client %d: %+v", c.number, move)
@@ -360,6 +363,8 @@ func (a *attempt) cancel(now clock.Time) {
 }
 
 func (a *attempt) Routed(where owner.Whereabouts, _ []link.Identity) { a.where = &where }
+
+func (a *attempt) Preempted(owner.Preemption) { a.caller.replay.noteMove("it was preempted") }
 
 func (a *attempt) Moved(move owner.Move) { a.caller.replay.noteMove(move.Reason) }
 

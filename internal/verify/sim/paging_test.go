@@ -23,7 +23,7 @@ func outgrown(t *testing.T, change func(*setup)) *script {
 		s.newClient(time.Duration(i)*5*time.Millisecond, 20, 700)
 	}
 	s.watchStores()
-	s.await("paging", func() bool { return s.reached[pagedOut] })
+	s.await("paging", func() bool { return s.reached[preemption] })
 	return s
 }
 
@@ -92,7 +92,7 @@ func TestAStalledDiskHoldsUpNoStreamOnceItsRivalHasGone(t *testing.T) {
 	older, rival := s.request(20, 2000), s.request(400, 1600) // the rival outgrows its room first
 	stage := s.at(older, 0)
 	stage.disk.slowness = time.Minute
-	s.await("paging", func() bool { return stage.holder.Stats().PagedOut > 0 })
+	s.await("paging", func() bool { return stage.holder.Stats().Preemptions > 0 })
 	rival.cancel()
 	s.awaitClients()
 	s.expect(older.err == nil && older.longestWait < time.Second, "the stream waited %v, and ended with %v", older.longestWait, older.err)

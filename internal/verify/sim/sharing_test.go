@@ -96,7 +96,7 @@ func TestALenderIsPagedOutWithItsOwnState(t *testing.T) {
 	s.next(record.Reused, 0)
 	s.newClient(0, 3000, 5).request.Earlier.Generation = 1 // which nothing may refuse
 	s.finish()
-	s.expect(stage.holder.Stats().PagedOut > 0, "nothing was paged out")
+	s.expect(stage.holder.Stats().Preemptions > 0, "nothing was paged out")
 }
 
 func TestOnlyTrafficThatRepeatsItselfIsStored(t *testing.T) {

@@ -17,7 +17,7 @@ const (
 	runningPrefix
 	eviction
 	lostStore
-	pagedOut
+	preemption
 	fullDisk
 	damagedRead
 	slowRead
@@ -70,8 +70,8 @@ func (w *world) watchStores() {
 			if over := stats.HeldBytes - w.memory; over > w.chunkOverdraft() && !p.dead {
 				w.problem("%v holds %d bytes more than its limit", p, over)
 			}
-			if stats.PagedOut > 0 {
-				w.reach(pagedOut)
+			if stats.Preemptions > 0 {
+				w.reach(preemption)
 			}
 			if p.dead && kept[p] > 0 && followsUp {
 				w.reach(lostStore)

@@ -8,7 +8,7 @@ import (
 var situationNames = [situationCount]string{
 	runningPrefix: "a prompt reuses one that is still running",
 	storedPrefix:  "a turn reuses a stored prefix", eviction: "a turn is evicted", lostStore: "a store dies in mid-conversation",
-	pagedOut: "a generation is paged out", fullDisk: "a write finds the disk full", damagedRead: "a read is damaged", slowRead: "a read is slow",
+	preemption: "a generation is preempted", fullDisk: "a write finds the disk full", damagedRead: "a read is damaged", slowRead: "a read is slow",
 	poisonFailsCall: "poison fails a call", poisonBlamesStep: "poison fails a step", poisonPanics: "poison panics",
 	poisonExits: "poison ends a process", poisonHangs: "poison hangs", poisonedRebuild: "poison strikes only in a rebuild",
 	poisonedTransfer: "poison strikes in an export or an import",

@@ -76,7 +76,7 @@ func TestMemoryRunsOutDuringTheLastImport(t *testing.T) {
 		}
 	}
 	f := s.finish()
-	s.expect(f.ReusedPositions == 2*384 && stage.holder.Stats().PagedOut > 0, "want two hits, and too little memory for both: %+v", f)
+	s.expect(f.ReusedPositions == 2*384 && stage.holder.Stats().Preemptions > 0, "want two hits, and too little memory for both: %+v", f)
 }
 
 func TestTurnsLeftToAnotherStageAreIgnored(t *testing.T) {

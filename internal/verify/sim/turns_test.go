@@ -47,7 +47,7 @@ func TestOnlyTheFieldsThatASurvivorCanHoldAreAccepted(t *testing.T) {
 	if err := s.lateAfterKill(s.clients[0]); err != nil {
 		t.Error(err)
 	}
-	paged := s.firstStage().holder.Stats().PagedOut
+	paged := s.firstStage().holder.Stats().Preemptions
 	s.expect(paged == 0, "%d streams were accepted, and the survivor had to decode fields again %d times", live, paged)
 }
 
