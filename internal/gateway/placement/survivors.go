@@ -51,6 +51,9 @@ type prospect struct {
 
 // survivorsCope reports whether a holder's work would fit the stage, also after any one loss, if it took a request.
 func (f *Fleet) survivorsCope(h *Holder, request *Request) bool {
+	if !h.Report.Diskless {
+		return true
+	}
 	p := prospect{f, h, f.near(h), work{1, f.most(h.Stage, request), f.longest(h.Stage, request)}}
 	// Peers' reports can be old, so each holder also keeps to its share. An idle one need not, so that any size gets in.
 	own := p.workAt(h)
@@ -113,12 +116,12 @@ func (p prospect) rebuildable() int64 {
 
 // room is the work that a survivor can have: its memory, and what turns could rebuild in time beside a longest generation.
 func (p prospect) room(longest int64) int64 {
-	return p.taker.Report.Memory
+	return p.taker.Report.Memory + max(p.rebuildable()-turnRebuilds*longest, 0)
 }
 
 // needsStandbys reports whether some work cannot do without. They take their memory all the time, and not just after a loss.
 func (p prospect) needsStandbys(w work) bool {
-	return p.taker.Report.Diskless && w.longest > p.rebuildable() && p.rebuildable() > 0
+	return w.longest > p.rebuildable() && p.rebuildable() > 0
 }
 
 // free is what a holder could give to some work of its peers.
