@@ -119,7 +119,7 @@ type Bind struct {
 	AcceptedAt clock.Time
 	// Rank is that of the [Question] that a resume's binding follows, or 0.
 	Rank uint64
-	// Born is when the owner accepted the generation, since 1970. Older ones get memory first.
+	// Born is when the owner accepted the generation or last preempted it, since 1970. Older ones get memory first.
 	Born time.Duration
 	// Positions is the most that the generation can reach, and Expected what it probably will.
 	Positions, Expected int

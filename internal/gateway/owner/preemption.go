@@ -46,10 +46,10 @@ func (g *Generation) preemptionIsDue() bool {
 	return g.preempted && slices.ContainsFunc(g.slots, asks) && !slices.ContainsFunc(g.slots, g.replays)
 }
 
-// preempt frees a generation's memory at every stage, and has it launched again as accepted work. It then waits at its
+// preempt frees a generation's memory at every stage, and has it launched again as the youngest. It then waits at its
 // holders, which serve the generations of all gateways by age, and count it against new requests.
 func (o *Owner) preempt(g *Generation, now clock.Time) {
 	id := g.id
 	o.startAfresh(g, wire.Unbind{Finished: g.hasCursor}, now) // its last token may never reach the client
-	g.resumed, g.preemptedAs = true, id
+	g.resumed, g.preemptedAs, g.born = true, id, o.config.ClockStart+now
 }

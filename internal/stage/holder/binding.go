@@ -36,6 +36,7 @@ type binding struct {
 	cold              bool // a standby that stays in the store
 	queuedAt          clock.Time
 	workedAt          clock.Time // when its log last grew
+	streamingAt       clock.Time // when it first grew beyond its target, or 0
 	pins              int        // jobs that need the state
 	room              int        // the positions that memory is claimed for
 	// The positions from loadFrom to loadTo are in stored, and not in the engine.
@@ -114,6 +115,7 @@ type binding struct {
 	workSince   clock.Time
 	workFrom    int           // the position at workSince
 	born        time.Duration // see wire.Bind
+	claimedAt   clock.Time    // when it got its first memory
 	vacateAt    clock.Time    // when its preemption stops waiting for a token, or 0
 	toldNoRoom  bool          // see wire.NoRoom
 	steppedAt   clock.Time    // when it last had a slice of its prompt

@@ -220,7 +220,7 @@ func (h *Holder) claim(b *binding, positions int, now clock.Time) bool {
 		h.reserve(b, true)
 	}
 	if first {
-		h.unflushed = true
+		b.claimedAt, h.unflushed = now, true
 		h.grant(b, 1)
 	}
 	return true

@@ -15,11 +15,20 @@ import (
 const (
 	// maxMemoryWait is how long a generation waits for memory that is on its way: from the disk, or from a victim's owner.
 	maxMemoryWait = time.Second
+	// overdueAfter is how long it waits for older generations to end. The rest of the promised 5 s is for its rebuild.
+	overdueAfter = time.Second
 	// stalledAfter is the longest that a loss should leave a stream's other stages without work.
 	stalledAfter = 5 * time.Second
 )
 
 func (b *binding) seniority() seniority { return seniority{b.born, b.generation, b.refills != nil} }
+
+func (b *binding) idleSince() clock.Time { return max(b.workedAt, b.workSince) }
+
+// served is as in occupant.
+func (b *binding) served() bool {
+	return b.streamingAt != 0 && b.workedAt-b.streamingAt >= min(b.streamingAt-b.claimedAt, stalledAfter)
+}
 
 func bySeniority(a, b *binding) int { return a.seniority().compare(b.seniority()) }
 
@@ -93,7 +102,8 @@ func (h *Holder) makeWay(b *binding, bytes int64, now clock.Time) bool {
 	if h.dropStandbys(bytes, true, now) || h.job.pinsDropped() {
 		return true
 	}
-	victims := chooseVictims(b.seniority(), bytes-h.free()-h.ownChunkBytes(b), h.occupants(b, now))
+	lacking := shortfall{seniority: b.seniority(), bytes: bytes - h.free() - h.ownChunkBytes(b), overdue: now-b.idleSince() > overdueAfter}
+	victims := chooseVictims(lacking, h.occupants(b, now))
 	for _, victim := range victims {
 		h.preempt(victim.binding, now)
 	}
@@ -105,9 +115,9 @@ func (h *Holder) occupants(needy *binding, now clock.Time) (occupants []occupant
 	for _, b := range h.bindings {
 		if bytes := h.freeable(b); b.role == wire.Current && b != needy && bytes > 0 {
 			occupants = append(occupants, occupant{
-				binding: b, seniority: b.seniority(), bytes: bytes,
+				binding: b, seniority: b.seniority(), bytes: bytes, served: b.served(),
 				leaving: b.vacateAt != 0 || b.stateless || !b.hasTaker(),
-				stalled: !b.queued && now-max(b.workedAt, b.workSince) > stalledAfter,
+				stalled: !b.queued && now-b.idleSince() > stalledAfter,
 			})
 		}
 	}
@@ -141,7 +151,7 @@ func (h *Holder) preempt(b *binding, now clock.Time) {
 	}
 	if b.vacateAt == 0 && b.owner != nil && b.refills == nil {
 		spec := &h.config.Spec
-		b.vacateAt = max(b.workedAt, b.workSince) + maxMemoryWait + time.Duration(spec.Stages)*spec.StepDelay
+		b.vacateAt = b.idleSince() + maxMemoryWait + time.Duration(spec.Stages)*spec.StepDelay
 		h.stats.Preemptions++
 		h.coder.Send(b.owner.link, &wire.Preempt{Ref: wire.Ref{Binding: b.id}})
 	}

@@ -39,22 +39,47 @@ type occupant struct {
 	bytes int64
 	// leaving means that it has been preempted already.
 	leaving bool
+	// served means that it has given tokens for as long as it took to get to the first. Until then, preemption would mostly waste work.
+	served bool
 	// stalled means that it has long waited for another stage. Its age then counts for nothing, since that stage
 	// may be full of a younger generation's outputs, which can leave it only by way of this one.
 	stalled bool
 }
 
-// chooseVictims returns the occupants that are to free some bytes for a claim, the youngest first.
-// It returns none if all that the claim outranks would be too few.
-func chooseVictims(claim seniority, bytes int64, occupants []occupant) []occupant {
-	victims := slices.DeleteFunc(slices.Clone(occupants), func(o occupant) bool {
-		return !o.leaving && !o.stalled && o.compare(claim) <= 0
-	})
+// shortfall is the memory that a binding waits for.
+type shortfall struct {
+	seniority
+	bytes int64
+	// overdue means that it has waited for a while, and no generation has ended to make room.
+	overdue bool
+}
+
+// outranks reports whether a shortfall may be met from an occupant, given the oldest of them all.
+func (s shortfall) outranks(o occupant, oldest seniority) bool {
+	switch {
+	case o.leaving || o.stalled:
+		return true
+	case s.compare(o.seniority) < 0:
+		return o.served || s.overdue
+	}
+	return s.overdue && o.served && o.generation != oldest.generation
+}
+
+// chooseVictims returns the occupants that are to meet a shortfall: those that have been served, and the youngest first.
+// It returns none if all that the shortfall outranks would be too few.
+func chooseVictims(s shortfall, occupants []occupant) []occupant {
+	oldest := s.seniority
+	for _, o := range occupants {
+		if !o.leaving && o.compare(oldest) < 0 {
+			oldest = o.seniority
+		}
+	}
+	victims := slices.DeleteFunc(slices.Clone(occupants), func(o occupant) bool { return !s.outranks(o, oldest) })
 	slices.SortFunc(victims, func(a, b occupant) int {
-		return cmp.Or(trueFirst(a.leaving, b.leaving), b.compare(a.seniority))
+		return cmp.Or(trueFirst(a.leaving, b.leaving), trueFirst(a.served, b.served), b.compare(a.seniority))
 	})
 	for i, victim := range victims {
-		if bytes -= victim.bytes; bytes <= 0 {
+		if s.bytes -= victim.bytes; s.bytes <= 0 {
 			return victims[:i+1]
 		}
 	}
