@@ -30,6 +30,14 @@ func (b *binding) served() bool {
 	return b.streamingAt != 0 && b.workedAt-b.streamingAt >= min(b.streamingAt-b.claimedAt, stalledAfter)
 }
 
+// stalled is as in occupant. A binding that waits for this engine is not.
+func (b *binding) stalled(now clock.Time) bool {
+	if b.toldNoRoom {
+		return now-b.idleSince() > overdueAfter
+	}
+	return !b.queued && now-b.idleSince() > stalledAfter
+}
+
 func bySeniority(a, b *binding) int { return a.seniority().compare(b.seniority()) }
 
 // grantMemory serves those that wait, until it comes to one for which memory is being freed. It passes
@@ -117,7 +125,7 @@ func (h *Holder) occupants(needy *binding, now clock.Time) (occupants []occupant
 			occupants = append(occupants, occupant{
 				binding: b, seniority: b.seniority(), bytes: bytes, served: b.served(),
 				leaving: b.vacateAt != 0 || b.stateless || !b.hasTaker(),
-				stalled: !b.queued && now-b.idleSince() > stalledAfter,
+				stalled: b.stalled(now),
 			})
 		}
 	}

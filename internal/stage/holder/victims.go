@@ -41,8 +41,8 @@ type occupant struct {
 	leaving bool
 	// served means that it has given tokens for as long as it took to get to the first. Until then, preemption would mostly waste work.
 	served bool
-	// stalled means that it has long waited for another stage. Its age then counts for nothing, since that stage
-	// may be full of a younger generation's outputs, which can leave it only by way of this one.
+	// stalled means that it has long been unable to go on. Its age then counts for nothing. It may lack the room of
+	// younger generations' fields or unsent outputs, here or at another stage, and those go only if they run.
 	stalled bool
 }
 

@@ -118,6 +118,9 @@ var mutants = []struct {
 	{"delivery before memory is freed", audit.StepOnce, []patch{
 		{"stage/holder/handback.go", "b.log.Len() <= b.resume:", "true:"},
 	}},
+	{"preemption after a token", audit.StepOnce, []patch{
+		{"gateway/owner/owner.go", "(*Binding).takePreempt", "func(b *Binding) { o.preempt(b.generation, now) }"},
+	}},
 	{"names of one key", "its key had stored none", []patch{
 		{"gateway/owner/names.go", `fmt.Appendf(nil, "client %q", r.Client)`, "nil"},
 	}},
@@ -136,7 +139,7 @@ type policyMutant struct {
 	patches    []patch
 }
 
-var policyMutants = slices.Concat(healthMutants, copiesMutants, placementMutants, blameMutants)
+var policyMutants = slices.Concat(healthMutants, memoryMutants, copiesMutants, placementMutants, blameMutants)
 
 var figures = regexp.MustCompile(`measured: .*`)
 

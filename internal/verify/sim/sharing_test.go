@@ -83,7 +83,7 @@ func TestABorrowerDoesNotWaitForAStalledDisk(t *testing.T) {
 	s.finish()
 }
 
-func TestALenderIsPagedOutWithItsOwnState(t *testing.T) {
+func TestALenderMayBePreempted(t *testing.T) {
 	s := newScript(t, storing, oneStage, replicas(1), func(s *setup) {
 		s.stateBytes, s.cost = 4096, 200*time.Microsecond
 		s.memory = wire.Reservation(model.Spec{Stages: 1, StateBytes: s.stateBytes}, 0, 7500)
@@ -96,7 +96,7 @@ func TestALenderIsPagedOutWithItsOwnState(t *testing.T) {
 	s.next(record.Reused, 0)
 	s.newClient(0, 3000, 5).request.Earlier.Generation = 1 // which nothing may refuse
 	s.finish()
-	s.expect(stage.holder.Stats().Preemptions > 0, "nothing was paged out")
+	s.expect(stage.holder.Stats().Preemptions > 0, "nothing was preempted")
 }
 
 func TestOnlyTrafficThatRepeatsItselfIsStored(t *testing.T) {

@@ -213,3 +213,26 @@ func TestStandbyOfAStoredTurnIsNotReadyWhileItIsEmpty(t *testing.T) {
 	s.expect(slices.ContainsFunc(s.record, func(e recorded) bool { return e.Kind == record.Copied && e.From+e.Count >= 256 }), "it was ready without the turn")
 	s.finishSmoothly()
 }
+
+// A reserve's copy keeps the second turn from being saved. The third comes just before that is given up.
+func TestATurnKeepsTheSaveThatItStartsFrom(t *testing.T) {
+	s := costly(t, replicas(1), oneStage, func(s *setup) { s.device.importCost = 10 * time.Millisecond })
+	first := s.request(longHistory, 2)
+	holder := s.at(first, 0)
+	s.awaitClients()
+	s.runFor(8 * time.Second)
+	s.awaitTokens(s.request(2*longHistory, 1500), 1)
+	s.startStage(1, 0, "", false)
+	s.runFor(10 * time.Second)
+	s.startStage(2, 0, "", false)
+	second := s.ask(first, 100)
+	s.awaitTokens(second, 60)
+	holder.engine.exportPace = 300 * time.Microsecond
+	s.pick(func(p *process) bool { return p.holder != nil && p.info.Replica == 1 }).drain()
+	s.await("the second turn", func() bool { return second.done })
+	s.runFor(4900 * time.Millisecond)
+	third := s.ask(second, 2)
+	s.await("the third turn", func() bool { return third.done })
+	holder.engine.exportPace = 0
+	s.finishSmoothly()
+}

@@ -1,7 +1,6 @@
 package sim
 
 import (
-	"errors"
 	"fmt"
 	"slices"
 	"testing"
@@ -59,30 +58,16 @@ func TestKnownStreamsThatTakeTurnsAtAnHeirWaitOverFiveSeconds(t *testing.T) {
 	known.Fails(t, "turns-at-heir-wait", verdict)
 }
 
-// Streams each hold one of three stages, and lose it before their token has passed the others.
-func TestKnownTurnsWithNoDiskCrawl(t *testing.T) {
-	t.Parallel()
+// The last token before a preemption is lost on its way to the client, which resumes while the stream waits.
+func TestAResumeAfterAPreemptionRedoesNoStep(t *testing.T) {
 	s := newScript(t, replicas(1), func(s *setup) {
-		s.window, s.memory, s.stateBytes, s.eventLimit = 1, 200<<10, 256, 10*maxEvents
-		s.cost, s.latency, s.stepDelay = 4*time.Millisecond, 19*time.Millisecond, 8*time.Millisecond
+		s.stages, s.stateBytes, s.memory, s.cost, s.latency, s.stepDelay = 2, 256, 200<<10, 4*time.Millisecond, 10*time.Millisecond, 30*time.Millisecond
 	})
-	for range 4 {
-		s.newClient(0, 20, 420).request.Resumed = true // so it is not refused
-	}
-	var verdict error
-	if !s.runUntil(10*time.Minute, func() bool { return !slices.ContainsFunc(s.clients, func(c *client) bool { return !c.done }) }) {
-		verdict = errors.New("four short answers take over ten minutes")
-	}
-	known.Fails(t, "diskless-turns-crawl", verdict)
-}
-
-// The last token of a turn is lost on its way to the client, which resumes before the stream's next turn.
-func TestAResumeBetweenTurnsRedoesNoStep(t *testing.T) {
-	s := twoInTurns(t, func(s *setup) { s.stages = 2 })
-	c := s.clients[0]
+	s.request(5, 400)
+	c := s.unrefused(time.Millisecond, 15, 400)
 	s.awaitTokens(c, 1)
 	first := c.stream.generation.ID()
-	s.await("the end of a turn", func() bool { return c.stream.generation.ID() != first })
+	s.await("its preemption", func() bool { return c.stream.generation.ID() != first })
 	s.runFor(100 * time.Millisecond)
 	c.hangUp(0)
 	c.request.Seen = c.request.Seen[:len(c.request.Seen)-1]

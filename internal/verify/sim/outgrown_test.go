@@ -20,10 +20,10 @@ func outgrown(t *testing.T, change func(*setup)) *script {
 		s.cost, s.stepDelay, s.latency = 80*time.Microsecond, 4*time.Millisecond, 200*time.Microsecond
 	}, change)
 	for i := range 14 {
-		s.newClient(time.Duration(i)*5*time.Millisecond, 20, 700)
+		s.unrefused(time.Duration(i)*5*time.Millisecond, 20, 700)
 	}
 	s.watchStores()
-	s.await("paging", func() bool { return s.reached[preemption] })
+	s.await("a preemption", func() bool { return s.reached[preemption] })
 	return s
 }
 
@@ -35,20 +35,20 @@ func (s *script) eachDisk(change func(*disk)) {
 	}
 }
 
-// finishInTurns demands that every stream completed, and that none broke the promise.
-func (s *script) finishInTurns() {
+// finishInTime demands that every stream completed, and that none broke the promise.
+func (s *script) finishInTime() {
 	s.t.Helper()
 	s.awaitClients()
 	s.eachDisk(func(d *disk) { d.slowness = 0 })
 	f := s.verdict()
-	s.expect(f.Failed == 0 && f.Completed >= 6, "want at least six requests to be admitted, and all of those to complete: %+v", f)
+	s.expect(f.Failed == 0 && f.Completed == len(s.clients), "want all to complete: %+v", f)
 	for _, c := range s.clients {
 		s.expect(c.longestWait < 5*time.Second, "client %d waited %v", c.number, c.longestWait)
 	}
 }
 
 // watchStores also holds each stage to its limit.
-func TestGenerationsThatDoNotFitTakeTurnsWithinThePromise(t *testing.T) {
+func TestGenerationsThatDoNotFitKeepThePromise(t *testing.T) {
 	disks := map[string]func(*disk){
 		"a good disk":                          func(*disk) {},
 		"no disk":                              nil,
@@ -70,19 +70,18 @@ func TestGenerationsThatDoNotFitTakeTurnsWithinThePromise(t *testing.T) {
 				}
 				s.runFor(time.Second)
 				s.kill(s.pick(func(p *process) bool { return p.holder != nil && p.info.Stage == 1 }))
-				s.finishInTurns()
+				s.finishInTime()
 			})
 		}
 	}
 }
 
-func TestADrainDoesNotWaitLongForAFullPeer(t *testing.T) {
+func TestADrainBesideAFullPeerEndsAndDelaysNoStream(t *testing.T) {
 	s := outgrown(t, func(s *setup) { s.stages, s.stepDelay = 2, 50*time.Millisecond })
-	leaving, began := s.pick(func(p *process) bool { return p.holder != nil && p.live() > 0 }), s.now
+	leaving := s.pick(func(p *process) bool { return p.holder != nil && p.live() > 0 })
 	leaving.drain()
 	s.await("the drain", func() bool { return leaving.dead })
-	s.expect(s.now-began < 15*time.Second, "the drain took %v", s.now-began)
-	s.finishInTurns()
+	s.finishInTime()
 }
 
 func TestAStalledDiskHoldsUpNoStreamOnceItsRivalHasGone(t *testing.T) {
@@ -105,20 +104,20 @@ func TestARebuildKeepsItsMemoryUntilItEnds(t *testing.T) {
 		s.cost, s.stepDelay, s.latency = 5*time.Millisecond, 0, 13*time.Millisecond
 	})
 	var clients []*client
-	for range 4 {
-		clients = append(clients, s.request(10, 440))
+	for range 2 {
+		clients = append(clients, s.unrefused(0, 10, 440))
 	}
-	for range 16 { // turns in memory make the whole way take about a minute
+	for range 16 {
 		s.awaitTokens(clients[0], 20)
 	}
 	s.crash(s.at(clients[0], 0), betweenTurns, false, false)
-	s.expect(s.finish().Completed == 4, "not all streams completed")
+	s.expect(s.finish().Completed == 2, "not all streams completed")
 	for _, c := range clients {
 		s.expect(c.longestWait < 15*time.Second, "client %d waited %v", c.number, c.longestWait)
 	}
 }
 
-func TestTurnsInMemoryRedoNoStep(t *testing.T) {
+func TestPreemptionRedoesNoStep(t *testing.T) {
 	for name, fault := range map[string]func(*disk){
 		"a full disk":     func(d *disk) { d.full = 1 },
 		"a stalled disk":  func(d *disk) { d.slowness = 20 * time.Second },
@@ -136,7 +135,7 @@ func TestTurnsInMemoryRedoNoStep(t *testing.T) {
 	}
 }
 
-// Two streams fit until each fills five chunks, which is where a turn in memory ends.
+// Two streams fit until each fills five chunks, which is where one is preempted.
 func TestRebuildsThatEndWithAChunkDoNotDisplaceEachOtherForEver(t *testing.T) {
 	for seed := range uint64(30) {
 		s := newSeededScript(t, seed, replicas(1), func(s *setup) {
@@ -209,4 +208,48 @@ func TestARequestWithExtrasIsRefusedOrFits(t *testing.T) {
 			}
 		})
 	}
+}
+
+// The heir of the last stage reads the log of a source that may lose its state meanwhile.
+func TestAReaderGetsTheLogOfASourceThatIsPreempted(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(30) {
+		s := newSeededScript(t, seed, replicas(1), func(s *setup) {
+			s.stages, s.disks, s.stateBytes, s.memory = 2, true, 256, 204000
+			s.readTime, s.cost = 200*time.Millisecond, 300*time.Microsecond
+		})
+		for range 3 {
+			s.unrefused(0, 5, 330)
+		}
+		s.runUntil(time.Minute, func() bool { return len(s.clients[0].request.Seen) > 265 })
+		s.runFor(s.upTo(time.Second))
+		restart := s.crash(s.pick(func(p *process) bool { return p.holder != nil && p.info.Stage == 1 }), betweenTurns, false, false)
+		restart()
+		s.verdict()
+		for _, c := range s.clients {
+			s.expect(c.err == nil, "seed %d: client %d ended with %v", seed, c.number, c.err)
+		}
+	}
+}
+
+func TestStreamsThatCameInAFailoverGetMemoryToo(t *testing.T) {
+	s := costly(t, func(s *setup) {
+		s.stages, s.standby, s.memory, s.cost, s.stepDelay = 1, placement.Never, 24<<20, 200*time.Microsecond, 50*time.Millisecond
+	})
+	for i := range 60 {
+		s.newClient(time.Duration(i)*20*time.Millisecond, 20, 500)
+	}
+	s.runFor(17 * time.Second)
+	s.kill(s.at(s.clients[0], 0))
+	for period := range 3 {
+		had := map[*client]int{}
+		for _, c := range s.clients {
+			had[c] = len(c.request.Seen)
+		}
+		s.runFor(5 * time.Second)
+		for _, c := range s.clients {
+			s.expect(len(c.request.Seen) > had[c] || c.done && c.err == nil || c.refused, "client %d had no token in period %d", c.number, period)
+		}
+	}
+	s.expect(s.lateStreams() == nil, "%v", s.lateStreams())
 }

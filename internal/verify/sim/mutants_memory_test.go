@@ -1,0 +1,37 @@
+package sim
+
+var memoryMutants = []policyMutant{
+	{"youngest first", "TestTheYoungestOfAllGatewaysIsPreemptedAtEveryStage", []patch{
+		{"stage/holder/victims.go", "b.compare(a.seniority)", "a.compare(b.seniority)"},
+	}},
+	{"one age for all gateways", "TestTheYoungestOfAllGatewaysIsPreemptedAtEveryStage", []patch{
+		{"gateway/steer/steer.go", "ClockStart: config.ClockStart, ", ""},
+	}},
+	{"preemption at every stage", "TestTheYoungestOfAllGatewaysIsPreemptedAtEveryStage", []patch{
+		{"gateway/owner/preemption.go", "return g.preempted &&", "return false &&"},
+	}},
+	{"the oldest is spared", "TestPreemptedStreamsGoOnBesideTheOldest", []patch{
+		{"stage/holder/victims.go", " && o.generation != oldest.generation", ""},
+	}},
+	{"overdue streams", "TestPreemptedStreamsGoOnBesideTheOldest", []patch{
+		{"stage/holder/victims.go", "return s.overdue && o.served", "return false && o.served"},
+	}},
+	{"back of the line", "TestPreemptedStreamsGoOnBesideTheOldest", []patch{
+		{"gateway/owner/preemption.go", "o.config.ClockStart+now", "g.born"},
+	}},
+	{"tokens repay a rebuild", "TestStreamsWithSlowRebuildsDoNotCrawl", []patch{
+		{"stage/holder/preemption.go", "min(b.streamingAt-b.claimedAt, stalledAfter)", "0"},
+	}},
+	{"move to room", "TestAStreamThatLacksMemoryMovesToANewPeer", []patch{
+		{"gateway/steer/preemption.go", "p.current.LacksRoom()", "false"},
+	}},
+	{"victims with no token", "TestAFrozenGatewayKeepsNoMemoryFromAnOlderStream", []patch{
+		{"stage/holder/preemption.go", "now >= b.vacateAt || ", ""},
+	}},
+	{"occupants that cannot grow", "TestAStreamThatCannotFitBesideFieldsHoldsUpNoOther", []patch{
+		{"stage/holder/preemption.go", "if b.toldNoRoom {", "if false {"},
+	}},
+	{"stalled occupants", "TestOutputsThatWaitForAnOlderStreamsStageDoNotBlockIt", []patch{
+		{"stage/holder/victims.go", "o.leaving || o.stalled", "o.leaving"},
+	}},
+}
