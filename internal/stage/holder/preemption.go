@@ -61,7 +61,9 @@ func (h *Holder) grantMemory(now clock.Time) {
 		case h.claim(b, b.needs(), now):
 			h.stopWaiting(b, now)
 		case !h.makeWay(b, bytes, now):
-			unmet = bytes
+			if !b.stalled(now) || b.room == 0 { // or else they could have its own memory
+				unmet = bytes
+			}
 			h.tellOfRoom(b, false)
 		case h.claim(b, b.needs(), now):
 			h.stopWaiting(b, now)

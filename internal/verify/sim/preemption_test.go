@@ -36,7 +36,7 @@ func TestTheYoungestOfAllGatewaysIsPreemptedAtEveryStage(t *testing.T) {
 	for seed := range uint64(12) {
 		s := newSeededScript(t, seed, twoGateways, roomFor(3, 192))
 		for i := range 3 {
-			s.unrefused(time.Duration(i)*300*time.Millisecond, 150-10*i, 100-20*i)
+			s.unrefused(time.Duration(i)*300*time.Millisecond, 160-10*i, 56)
 		}
 		f := s.finishSmoothly()
 		got := []int{s.clients[0].preemptions, s.clients[1].preemptions, s.clients[2].preemptions}
