@@ -67,7 +67,11 @@ func (s *Gateway) awaitsNews(pending *search, stage int, now clock.Time) bool {
 		n.reading, n.askedAt = true, now
 		s.config.ReadDirectory()
 	}
-	return lags || unread || slices.ContainsFunc(s.fleet.Column(stage), func(h *health.Holder) bool { return listingOf(peerOf(h)).expected(now) })
+	unasked := func(h *health.Holder) bool {
+		l := listingOf(peerOf(h))
+		return l.expected(now) || mayAnswer(h) && l.asked < pending.asked[stage].number
+	}
+	return lags || unread || slices.ContainsFunc(s.fleet.Column(stage), unasked)
 }
 
 // accountsFor reports whether a stage's state has been found, or seems lost with its holder. The directory then gets
