@@ -66,21 +66,40 @@ func longBesideFields(t *testing.T, resumed bool) (*script, *client) {
 	}
 	s.runFor(3 * time.Second)
 	s.kill(s.at(long, 0))
-	s.awaitClients()
 	return s, long
 }
 
 func TestALongStreamFitsASurvivorBesideTheFieldsThatItAccepted(t *testing.T) {
 	s, long := longBesideFields(t, false)
+	s.awaitClients()
 	s.expect(long.err == nil && s.lateStreams() == nil, "it ended with %v, and %v", long.err, s.lateStreams())
 }
 
 // No limit refuses a resume.
 func TestAStreamThatCannotFitBesideFieldsHoldsUpNoOther(t *testing.T) {
-	s, long := longBesideFields(t, true)
-	measured(t, "the others waited up to %v", longestWait(s.clients[1:]))
+	s, _ := longBesideFields(t, true)
+	s.await("the first to end", func() bool { return s.clients[1].done })
 	for _, c := range s.clients[1:] {
-		s.expect(c.err == nil && c.longestWait < 5*time.Second, "client %d waited %v, and ended with %v", c.number, c.longestWait, c.err)
+		waited := max(c.longestWait, s.now-c.tokenAt)
+		s.expect(waited < 5*time.Second, "client %d waited %v", c.number, waited)
 	}
-	s.expect(long.err == nil, "once they had ended, the long one ended with %v", long.err)
+	s.awaitClients()
+	for _, c := range s.clients {
+		s.expect(c.err == nil, "client %d ended with %v", c.number, c.err)
+	}
+}
+
+// The fields of the streams that it has preempted take the room that the oldest needs to grow.
+func TestAnOldStreamThatCannotGrowLetsYoungerOnesFinish(t *testing.T) {
+	s := costly(t, replicas(1), func(s *setup) {
+		s.stages, s.memory, s.cost, s.stepDelay = 1, 32<<20, 20*time.Microsecond, 5*time.Millisecond
+	})
+	s.awaitTokens(s.request(12_400, 1000), 1)
+	for range 20 {
+		s.withFields(0, 250<<10, 500)
+		s.clients[len(s.clients)-1].request.Resumed = true
+	}
+	s.awaitClients()
+	measured(t, "the worst wait is %v", longestWait(s.clients))
+	s.finish()
 }

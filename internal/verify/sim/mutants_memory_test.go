@@ -28,7 +28,7 @@ var memoryMutants = []policyMutant{
 	{"victims with no token", "TestAFrozenGatewayKeepsNoMemoryFromAnOlderStream", []patch{
 		{"stage/holder/preemption.go", "now >= b.vacateAt || ", ""},
 	}},
-	{"occupants that cannot grow", "TestAStreamThatCannotFitBesideFieldsHoldsUpNoOther", []patch{
+	{"occupants that cannot grow", "TestAnOldStreamThatCannotGrowLetsYoungerOnesFinish", []patch{
 		{"stage/holder/preemption.go", "if b.toldNoRoom {", "if false {"},
 	}},
 	{"stalled occupants", "TestOutputsThatWaitForAnOlderStreamsStageDoNotBlockIt", []patch{

@@ -7,6 +7,7 @@ import (
 
 	"fernhollow.example/baton/internal/record"
 	"fernhollow.example/baton/internal/sys/clock"
+	"fernhollow.example/baton/internal/verify/known"
 	"fernhollow.example/baton/internal/wire"
 	"fernhollow.example/baton/model"
 )
@@ -112,4 +113,14 @@ func TestOutputsThatWaitForAnOlderStreamsStageDoNotBlockIt(t *testing.T) {
 	s.awaitClients()
 	measured(t, "the older stream waited %v, and ended with %v; the younger with %v", s.clients[0].longestWait, s.clients[0].err, young.err)
 	s.finishSmoothly()
+}
+
+// Each takes over half of the stage, and the older one runs for another minute.
+func TestKnownAStreamThatDoesNotFitBesideTheOldestFails(t *testing.T) {
+	s := newScript(t, roomFor(1, 900), func(s *setup) { s.stepDelay = 50 * time.Millisecond })
+	s.unrefused(0, 400, 480)
+	young := s.unrefused(time.Second, 400, 480)
+	s.verdict()
+	s.expect(s.clients[0].err == nil, "the oldest ended with %v", s.clients[0].err)
+	known.Fails(t, "no-room-beside-oldest", young.err)
 }

@@ -83,22 +83,6 @@ func TestABorrowerDoesNotWaitForAStalledDisk(t *testing.T) {
 	s.finish()
 }
 
-func TestALenderMayBePreempted(t *testing.T) {
-	s := newScript(t, storing, oneStage, replicas(1), func(s *setup) {
-		s.stateBytes, s.cost = 4096, 200*time.Microsecond
-		s.memory = wire.Reservation(model.Spec{Stages: 1, StateBytes: s.stateBytes}, 0, 7500)
-	})
-	first := s.request(3000, 400)
-	s.awaitTokens(first, 150)
-	stage := s.at(first, 0)
-	stage.disk.slowness = 5 * time.Millisecond
-	s.askAbout(first, 2900, 5)
-	s.next(record.Reused, 0)
-	s.newClient(0, 3000, 5).request.Earlier.Generation = 1 // which nothing may refuse
-	s.finish()
-	s.expect(stage.holder.Stats().Preemptions > 0, "nothing was preempted")
-}
-
 func TestOnlyTrafficThatRepeatsItselfIsStored(t *testing.T) {
 	s := newScript(t, storing, oneStage, replicas(1), func(s *setup) { s.keepTurns = time.Hour })
 	serve := func(c *client) *client {

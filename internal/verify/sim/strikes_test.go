@@ -151,10 +151,9 @@ func TestPromptsGetATurnAmongTrialsAndTheirCopies(t *testing.T) {
 
 func TestACrowdOfCopiesOutlivesFourKills(t *testing.T) {
 	t.Parallel()
-	for _, prompt := range []int{3000, 6000} {
-		clients, _ := killFourUnderCopies(t, prompt)
-		known.Fails(t, "kills-stall-crowd-of-copies", stalls(clients))
-	}
+	shorter, _ := killFourUnderCopies(t, 3000)
+	longer, _ := killFourUnderCopies(t, 6000)
+	known.Fails(t, "kills-stall-crowd-of-copies", stalls(append(shorter, longer...)))
 }
 
 // beyond is an error if more processes have ended than a limit allows.
