@@ -59,7 +59,7 @@ func TestPreemptedStreamsGoOnBesideTheOldest(t *testing.T) {
 	s.expect(s.lateStreams() == nil && oldest == 0, "want under 5 s, and never")
 }
 
-// A rebuild takes ten seconds, at two positions to a round trip. That is too slow for all four to stay within the 30 s.
+// A rebuild takes several seconds, at two positions to a round trip.
 func TestStreamsWithSlowRebuildsDoNotCrawl(t *testing.T) {
 	s := newScript(t, replicas(1), func(s *setup) {
 		s.window, s.memory, s.stateBytes, s.eventLimit = 1, 200<<10, 256, 10*maxEvents
@@ -71,7 +71,7 @@ func TestStreamsWithSlowRebuildsDoNotCrawl(t *testing.T) {
 	s.expect(s.runUntil(10*time.Minute, s.allEnded), "four short answers take over ten minutes")
 	took, f := s.now, s.verdict()
 	measured(t, "%d of 4 completed in %v, with %d launches", f.Completed, took, f.Generations)
-	s.expect(f.Completed >= 2 && f.Generations < 40, "want at least two, and many tokens for each launch")
+	s.expect(f.Completed == 4 && f.Generations < 28, "want all, and many tokens for each launch")
 }
 
 func TestAStreamThatLacksMemoryMovesToANewPeer(t *testing.T) {
@@ -102,13 +102,13 @@ func TestAFrozenGatewayKeepsNoMemoryFromAnOlderStream(t *testing.T) {
 	s.expect(old.longestWait < 1200*time.Millisecond, "want a second at most, for all stages together")
 }
 
-// Outputs outweigh state here. The young prompt's fill the first stage, and the old stream has the second, which is smaller.
+// The young prompt's outputs fill the first stage, and the old stream has the second, which is smaller.
 func TestOutputsThatWaitForAnOlderStreamsStageDoNotBlockIt(t *testing.T) {
-	s := newScript(t, func(s *setup) { s.stages, s.activationBytes = 2, 1024 }, roomFor(2, 256))
+	s := newScript(t, func(s *setup) { s.stages, s.activationBytes = 2, 256 }, roomFor(2, 512))
 	last := s.pick(func(p *process) bool { return p.holder != nil && p.info.Stage == 1 })
-	last.turn(func(clock.Time) { last.holder.SetMemory(s.memory / 5) })
-	s.awaitTokens(s.unrefused(0, 100, 390), 1)
-	young := s.unrefused(0, 440, 2)
+	last.turn(func(clock.Time) { last.holder.SetMemory(286_000) })
+	s.awaitTokens(s.unrefused(0, 370, 530), 1)
+	young := s.unrefused(0, 560, 2)
 	s.next(record.Stepped, 0)
 	s.awaitClients()
 	measured(t, "the older stream waited %v, and ended with %v; the younger with %v", s.clients[0].longestWait, s.clients[0].err, young.err)
