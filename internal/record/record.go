@@ -20,7 +20,7 @@ const (
 // Events of an owner. All have Generation.
 const (
 	// Began: a request was accepted, with Count tokens of history. Value is the number of stages.
-	// Source is the generation that it goes on from, or 0. From is 1 if the owner itself had ended that one, for a turn in memory.
+	// Source is the generation that it goes on from, or 0. From is 1 if the owner itself had preempted that one.
 	// Binding stands for the completion, which its resumes share. Older records have 0.
 	// Stage is how many tokens of the history the stream itself had given, before its owner launched it again.
 	// Name is [Inexact] if the model is. Older records do not say.

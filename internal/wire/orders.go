@@ -241,7 +241,7 @@ type Unbind struct {
 	Linger bool
 	// HandedOff says that one is on its way. The state then stays even if the holder drains, or lacks room.
 	HandedOff bool
-	// Finished says that the stream or its turn in memory has ended, though its client may have missed the end. Only its results stay.
+	// Finished says that the stream has ended or been preempted, though its client may have missed the end. Only its results stay.
 	Finished bool
 	// Delivered is how many positions have passed every stage, so that no resume needs their outputs.
 	Delivered int

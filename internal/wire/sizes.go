@@ -48,6 +48,6 @@ func (e Extras) At(spec model.Spec, stage int) int64 {
 	return e.Fields
 }
 
-// Weight is the memory that a stage needs to go on with them, however much else takes turns. Notes and the text
-// of fields cannot go to the disk, and must leave half for state. Fields are decoded again for each turn.
+// Weight is the memory that a stage needs to go on with them, however much else is preempted. Notes and the text
+// of fields cannot go to the disk, and must leave half for state. Fields are decoded again after each preemption.
 func (e Extras) Weight(spec model.Spec, stage int) int64 { return 2*e.At(spec, stage) - e.Fields }

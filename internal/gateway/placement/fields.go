@@ -10,7 +10,7 @@ import (
 
 // This file bounds the fields that a loss would have a gateway send again. Each heir needs its request's,
 // however short the generation is, and they are not in a holder's exposure. It also bounds the memory of fields
-// and notes, which paging cannot free.
+// and notes, which preemption cannot free.
 
 const (
 	// fieldByteTime is what it takes to send a byte of fields, and for a stage to decode it.

@@ -31,7 +31,7 @@ const (
 	promisedWait = 5 * time.Second
 	// trialTime is how long the fixed cost of the calls for all bindings on trial may take.
 	trialTime = 500 * time.Millisecond
-	// lastTrialCalls is what the last trial may need: a rebuild, a turn each of tokens and other work, and its step.
+	// lastTrialCalls is what the last trial may need: a rebuild, a call each of tokens and other work, and its step.
 	lastTrialCalls = 4
 )
 
@@ -51,7 +51,7 @@ type scheduler struct {
 
 	job        job
 	tokensLast bool // the last job had tokens
-	triedLast  bool // trials had the last turn that they waited for
+	triedLast  bool // trials had the last call that they waited for
 	// promptsSince is when prompts last began to wait for a call, and promptsTook how long their last took.
 	promptsSince, rebuildsSince clock.Time
 	promptsTook                 time.Duration
@@ -190,7 +190,7 @@ func (s *scheduler) tokensLeaveRoom() bool {
 	return s.tokens.Len() < s.limits.Steps && 2*s.tokens.Len() <= min(s.limits.Positions, s.sizes.positions)
 }
 
-// trialGoesNext has trials take turns with other work, since one may last for a whole prompt.
+// trialGoesNext has trials alternate with other work, since one may last for a whole prompt.
 func (s *scheduler) trialGoesNext(now clock.Time) bool {
 	s.triedLast = !s.triedLast || s.rebuilds.Len()+s.prompts.Len() == 0 && s.backgroundAt() > now
 	return s.triedLast
@@ -253,7 +253,7 @@ func (s *scheduler) companyOf(v *holder.View, waiting int, now clock.Time) int {
 	call := s.run.call()
 	switch {
 	case v.Trial.Within > 0:
-		// Trials take turns with tokens. Where they take longer than that, the later ones have more company.
+		// Trials alternate with tokens. Where they take longer than that, the later ones have more company.
 		left := max(v.TrialDue-now-lastTrialCalls*call, call, 1)
 		return int(2*time.Duration(waiting)*call/left) + 1
 	case v.Trial.Alone:

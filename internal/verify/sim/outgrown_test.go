@@ -91,13 +91,13 @@ func TestAStalledDiskHoldsUpNoStreamOnceItsRivalHasGone(t *testing.T) {
 	older, rival := s.request(20, 2000), s.request(400, 1600) // the rival outgrows its room first
 	stage := s.at(older, 0)
 	stage.disk.slowness = time.Minute
-	s.await("paging", func() bool { return stage.holder.Stats().Preemptions > 0 })
+	s.await("a preemption", func() bool { return stage.holder.Stats().Preemptions > 0 })
 	rival.cancel()
 	s.awaitClients()
 	s.expect(older.err == nil && older.longestWait < time.Second, "the stream waited %v, and ended with %v", older.longestWait, older.err)
 }
 
-// Each round trip brings the rebuild two positions, so a short turn in memory would get it nowhere.
+// Each round trip brings the rebuild two positions, so a short time in memory would get it nowhere.
 func TestARebuildKeepsItsMemoryUntilItEnds(t *testing.T) {
 	s := newScript(t, replicas(2), func(s *setup) {
 		s.stages, s.disks, s.stateBytes, s.memory, s.window = 2, true, 256, 200<<10, 1
