@@ -88,7 +88,7 @@ func TestAStalledDiskHoldsUpNoStreamOnceItsRivalHasGone(t *testing.T) {
 	s := newScript(t, replicas(1), func(s *setup) {
 		s.stages, s.disks, s.stateBytes, s.memory, s.cost = 1, true, 2048, 5<<20, 20*time.Microsecond
 	})
-	older, rival := s.request(20, 2000), s.request(400, 1600) // the rival outgrows its room first
+	older, rival := s.request(20, 2000), s.overbook(400, 1600) // the rival outgrows its room first
 	stage := s.at(older, 0)
 	stage.disk.slowness = time.Minute
 	s.await("a preemption", func() bool { return stage.holder.Stats().Preemptions > 0 })

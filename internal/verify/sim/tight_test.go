@@ -5,12 +5,10 @@ import (
 	"slices"
 	"testing"
 	"time"
-
-	"fernhollow.example/baton/internal/verify/known"
 )
 
-// waitAfterResumesAndKill returns the longest wait of six streams that resume, and lose a stage some time later. Each stage has a disk.
-func waitAfterResumesAndKill(t *testing.T, kibibytes int, latency, later time.Duration) time.Duration {
+// waitAfterResumesAndKill returns the longest wait of up to six streams that resume, and lose a stage some time later. Each stage has a disk.
+func waitAfterResumesAndKill(t *testing.T, kibibytes, least int, latency, later time.Duration) time.Duration {
 	t.Helper()
 	s := costly(t, replicas(3), func(s *setup) {
 		s.gateways, s.stateBytes, s.activationBytes, s.ownHosts = 2, 128, 64, true
@@ -21,13 +19,18 @@ func waitAfterResumesAndKill(t *testing.T, kibibytes int, latency, later time.Du
 	for range 5 {
 		s.ask(first, 3000)
 	}
-	s.await("standbys", func() bool { return !slices.ContainsFunc(s.clients, lacksStandby) })
-	for _, c := range s.clients {
+	var accepted []*client
+	s.await("standbys", func() bool {
+		accepted = slices.DeleteFunc(slices.Clone(s.clients), func(c *client) bool { return c.refused })
+		return !slices.ContainsFunc(accepted, lacksStandby)
+	})
+	s.expect(len(accepted) >= least, "only %d requests were accepted", len(accepted))
+	for _, c := range accepted {
 		c.hangUp(0)
 		c.connect()
 	}
 	s.runFor(later)
-	s.crash(s.at(s.clients[5], 0), betweenTurns, false, false)
+	s.crash(s.at(accepted[len(accepted)-1], 0), betweenTurns, false, false)
 	s.runFor(10 * time.Second)
 	return longestWait(s.clients)
 }
@@ -38,24 +41,22 @@ func TestAKillAfterResumesInTightMemoryCostsUnderFiveSeconds(t *testing.T) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			latency, later := time.Duration(3+seed%6)*time.Millisecond, time.Duration(10+10*(seed/36))*time.Millisecond
-			if waited := waitAfterResumesAndKill(t, 6300+200*(seed%36/6), latency, later); waited >= 5*time.Second {
+			if waited := waitAfterResumesAndKill(t, 6300+200*(seed%36/6), 6, latency, later); waited >= 5*time.Second {
 				t.Errorf("a stream waited %v", waited)
 			}
 		})
 	}
 }
 
-// A stage has the memory for two or three.
-func TestKnownStreamsThatTakeTurnsAtAnHeirWaitOverFiveSeconds(t *testing.T) {
+// A stage has the memory for two or three, so some are refused.
+func TestAKillAfterResumesInTighterMemoryCostsUnderFiveSeconds(t *testing.T) {
 	t.Parallel()
-	var verdict error
-	for seed := 0; seed < 24 && verdict == nil; seed++ {
+	for seed := range 24 {
 		latency := time.Duration(3+seed%6) * time.Millisecond
-		if waited := waitAfterResumesAndKill(t, 3900+500*(seed/6), latency, 5*time.Millisecond); waited >= 5*time.Second {
-			verdict = fmt.Errorf("a stream waited %v", waited)
+		if waited := waitAfterResumesAndKill(t, 3900+500*(seed/6), 3, latency, 5*time.Millisecond); waited >= 5*time.Second {
+			t.Errorf("seed %d: a stream waited %v", seed, waited)
 		}
 	}
-	known.Fails(t, "turns-at-heir-wait", verdict)
 }
 
 // The last token before a preemption is lost on its way to the client, which resumes while the stream waits.
