@@ -18,8 +18,8 @@ type Preemption struct {
 }
 
 func (k *sink) Preempted(p owner.Preemption) {
-	latest := k.story.preemptions[max(len(k.story.preemptions)+1-maxMoves, 0):]
-	k.story.preemptions = append(latest, Preemption{At: time.Now(), Stage: p.Stage, By: placementOf(p.By), Position: p.Position})
+	k.story.preemptions = k.story.preemptions[max(len(k.story.preemptions)+1-maxMoves, 0):]
+	k.story.preemptions = append(k.story.preemptions, Preemption{At: time.Now(), Stage: p.Stage, By: placementOf(p.By), Position: p.Position})
 }
 
 // preemptionCause explains a wait, or returns "". A stage gives its victim a second for one more token.

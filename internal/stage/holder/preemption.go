@@ -65,10 +65,10 @@ func (h *Holder) grantMemory(now clock.Time) {
 				unmet = bytes
 			}
 			h.tellOfRoom(b, false)
-		case h.claim(b, b.needs(), now):
-			h.stopWaiting(b, now)
-		default:
+		case !h.claim(b, b.needs(), now):
 			m.next = b
+		default:
+			h.stopWaiting(b, now)
 		}
 	}
 	for _, b := range m.spares {
