@@ -123,6 +123,9 @@ func runMode(m *mode, seed uint64, trace io.Writer) (result Result) {
 	}
 	w.patient = m.patient
 	w.drawClients(m, crowd)
+	if m.stores && crowd == 0 && rand.New(rand.NewPCG(seed, 47)).IntN(2) == 0 {
+		w.skipAdmission()
+	}
 	n := newNemesis(w, m)
 	w.awaitClients()
 	n.leftSlow = slices.ContainsFunc(w.processes, func(p *process) bool { return p.holder != nil && p.engine.slowness > 0 })
