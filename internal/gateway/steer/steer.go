@@ -48,6 +48,8 @@ type Config struct {
 	Random         *rand.Rand
 	// NoZoneReserve is as in placement.Fleet.
 	NoZoneReserve bool
+	// ClockStart is as in owner.Config.
+	ClockStart time.Duration
 	// ReadDirectory starts a fresh read of the stages' names, and must not block. [Gateway.TakeDirectory] follows, even if it fails.
 	ReadDirectory func()
 	// WhyUnreachable gives the cause of the latest failed dial of an address, or "". It may be nil.
@@ -115,7 +117,9 @@ func New(config Config) *Gateway {
 		news:      news{reads: budget.New(readBurst, readEvery)},
 	}
 	s.fleet.NoZoneReserve = config.NoZoneReserve
-	s.Owner = owner.New(owner.Config{Spec: config.Spec, Policy: policy{s}, Random: config.Random, Audit: config.Audit, Logger: config.Logger})
+	s.Owner = owner.New(owner.Config{
+		Spec: config.Spec, Policy: policy{s}, Random: config.Random, ClockStart: config.ClockStart, Audit: config.Audit, Logger: config.Logger,
+	})
 	return s
 }
 

@@ -31,7 +31,7 @@ const (
 	promisedWait = 5 * time.Second
 	// trialTime is how long the fixed cost of the calls for all bindings on trial may take.
 	trialTime = 500 * time.Millisecond
-	// lastTrialCalls is what the last trial may need: a rebuild, a turn each of tokens and other work, and its step.
+	// lastTrialCalls is what the last trial may need: a rebuild, a call each of tokens and other work, and its step.
 	lastTrialCalls = 4
 )
 
@@ -51,11 +51,10 @@ type scheduler struct {
 
 	job        job
 	tokensLast bool // the last job had tokens
-	triedLast  bool // trials had the last turn that they waited for
+	triedLast  bool // trials had the last call that they waited for
 	// promptsSince is when prompts last began to wait for a call, and promptsTook how long their last took.
 	promptsSince, rebuildsSince clock.Time
 	promptsTook                 time.Duration
-	pagingAhead                 time.Duration // see paging.go
 
 	run, export, load costModel
 	sizes             sizes
@@ -68,7 +67,6 @@ type scheduler struct {
 // that the cost of each can be learned.
 type job struct {
 	tokens, rebuilds, background bool
-	paging                       bool
 	promptPositions              int
 	lane                         pace.Lane // of a background job
 
@@ -107,11 +105,7 @@ func (s *scheduler) enqueue(b *holder.Binding, work holder.Work, now clock.Time)
 		s.trials.Push(b)
 	case holder.Import:
 		v := b.View()
-		since := v.WorkSince
-		if v.Paged { // or the oldest generations would take turn after turn ahead of the rest
-			since = v.ResidentAt
-		}
-		s.imports.Push(b, since+2*time.Duration(v.LoadTo*s.copyBytes)*holder.ByteTime)
+		s.imports.Push(b, v.WorkSince+2*time.Duration(v.LoadTo*s.copyBytes)*holder.ByteTime)
 	case holder.Rebuild:
 		s.rebuilds.Push(b, s.rebuildOrder(new(b.View())))
 	default:
@@ -140,13 +134,12 @@ func (s *scheduler) Fill(now clock.Time) (expected time.Duration) {
 	if s.sizes.batch == 0 {
 		s.resize()
 	}
-	transfersFirst := s.pagingAhead <= 0 || !s.hasWorkBehindTransfers(now)
 	switch {
 	case s.tokens.Len() > 0 && s.tokensGoFirst(now):
 		s.fillTokens(now)
-	case transfersFirst && s.hasAwaitedExports():
+	case s.hasAwaitedExports():
 		s.fillExports(awaitedRank)
-	case transfersFirst && s.imports.Len() > 0:
+	case s.imports.Len() > 0:
 		for s.imports.Len() > 0 && s.job.transferTime < max(sliceTime, s.run.call()) {
 			s.addImport(s.imports.Pop(), false)
 		}
@@ -197,7 +190,7 @@ func (s *scheduler) tokensLeaveRoom() bool {
 	return s.tokens.Len() < s.limits.Steps && 2*s.tokens.Len() <= min(s.limits.Positions, s.sizes.positions)
 }
 
-// trialGoesNext has trials take turns with other work, since one may last for a whole prompt.
+// trialGoesNext has trials alternate with other work, since one may last for a whole prompt.
 func (s *scheduler) trialGoesNext(now clock.Time) bool {
 	s.triedLast = !s.triedLast || s.rebuilds.Len()+s.prompts.Len() == 0 && s.backgroundAt() > now
 	return s.triedLast
@@ -260,7 +253,7 @@ func (s *scheduler) companyOf(v *holder.View, waiting int, now clock.Time) int {
 	call := s.run.call()
 	switch {
 	case v.Trial.Within > 0:
-		// Trials take turns with tokens. Where they take longer than that, the later ones have more company.
+		// Trials alternate with tokens. Where they take longer than that, the later ones have more company.
 		left := max(v.TrialDue-now-lastTrialCalls*call, call, 1)
 		return int(2*time.Duration(waiting)*call/left) + 1
 	case v.Trial.Alone:
@@ -287,7 +280,6 @@ func (s *scheduler) addSteps(b *holder.Binding, work holder.Work, most int) {
 func (s *scheduler) Finished(took time.Duration, failed bool, now clock.Time) {
 	done := s.job
 	s.job, s.tokensLast = job{}, done.tokens
-	s.sharePaging(&done, took, now)
 	if done.transfers > 0 {
 		s.finishTransfers(&done, took, failed, now)
 	}
