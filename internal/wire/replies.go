@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"fernhollow.example/baton/internal/base/codec"
+	"fernhollow.example/baton/internal/sys/clock"
 	"fernhollow.example/baton/model"
 )
 
@@ -212,6 +213,8 @@ func (m *Answer) fields(c *codec.Codec) {
 type Advanced struct {
 	Ref
 	Length int
+	// At is when it got there, by its holder's clock.
+	At clock.Time
 }
 
 // AdvancedEvery is well within the time for which a generation may make no progress.
@@ -221,6 +224,7 @@ func (*Advanced) kind() uint8 { return kindAdvanced }
 func (m *Advanced) fields(c *codec.Codec) {
 	m.Ref.fields(c)
 	c.Count(&m.Length)
+	c.Duration(&m.At)
 }
 
 // Ready says that a spare has caught up.

@@ -181,6 +181,7 @@ func TestSeedsThatOnceFailed(t *testing.T) {
 		"late news of positions that had passed counted as progress":                {97022381},
 		"a turn in memory freed a result that a resume lacked":                      {120008422},
 		"a simulated newcomer asked for a drain once dead":                          {23527385},
+		"late news of progress was dated by a guess":                                {500004929},
 	} {
 		for _, seed := range seeds {
 			if r := Run(seed, nil); !r.OK() {
