@@ -12,11 +12,11 @@ import (
 // stages have given up its state and kept only its results.
 
 // takeAdvanced counts a stage's new positions as progress if the later stages have them already.
-// The news is dated back, since it may have been long on its way.
 func (b *Binding) takeAdvanced(m *wire.Advanced, now clock.Time) {
 	g := b.generation
+	madeAt, _ := b.peer.link.Bounds(m.At) // the news may have been long on its way
 	if b.restores(m.Length) {
-		g.progressAt = max(g.progressAt, now-wire.AdvancedEvery)
+		g.progressAt = max(g.progressAt, madeAt)
 	}
 	lacks := func(later slot) bool {
 		c := later.current
@@ -40,7 +40,7 @@ func (b *Binding) takeAdvanced(m *wire.Advanced, now clock.Time) {
 	}
 	// A binding's first message may be of positions that a lost one had, and never told of.
 	if slot.advancing == b && hidden && g.Fresh() {
-		g.progressAt = max(g.progressAt, now-wire.AdvancedEvery)
+		g.progressAt = max(g.progressAt, madeAt)
 	}
 	*mark, slot.advancing = m.Length, b
 }

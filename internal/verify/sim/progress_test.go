@@ -88,3 +88,25 @@ func TestLateNewsOfPositionsThatHavePassedIsNoProgress(t *testing.T) {
 	s.runFor(19 * time.Second)
 	s.expect(errors.Is(next.err, owner.ErrStalled), "31 s after its last progress, it has ended with: %v", next.err)
 }
+
+// Only the second stage lacks the stored prompt, so its positions count. Its last report of them is held up.
+func TestLateNewsOfProgressCountsFromWhenItWasMade(t *testing.T) {
+	s := costly(t, replicas(1), func(s *setup) { s.stages, s.cost, s.window = 3, 2*time.Millisecond, 256 })
+	first := s.request(longHistory, 2)
+	forgetful := s.at(first, 1)
+	s.awaitClients()
+	s.runFor(40 * time.Second)
+	s.crash(forgetful, betweenTurns, false, false)()
+	s.runFor(5 * time.Second)
+	next := s.ask(first, 2)
+	s.await("a route", func() bool { return next.stream != nil && next.stream.route != nil })
+	s.runFor(2*wire.AdvancedEvery - 30*time.Millisecond)
+	heal := s.block(s.at(next, 1), s.gateway())
+	s.runFor(30 * time.Millisecond)
+	s.block(s.at(next, 0), s.at(next, 1))
+	s.runFor(6500 * time.Millisecond)
+	heal()
+	s.awaitClients()
+	r := s.checker.Finish(s.now)
+	s.expect(errors.Is(next.err, owner.ErrStalled) && r.Broken[audit.NothingHangs] == 0, "it ended with: %v\n%v", next.err, r)
+}
