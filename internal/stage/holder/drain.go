@@ -71,10 +71,17 @@ func (h *Holder) Empty() bool {
 // Drained reports whether no generation needs the holder any more. It must be asked often.
 func (h *Holder) Drained(now clock.Time) bool {
 	h.expireExpected(now)
+	h.watchLease(now)
+	unneeded := h.Empty() && len(h.expected) == 0 && !h.remnants.awaited()
+	return unneeded || h.drainWatch.hopeless(now)
+}
+
+func (h *Holder) watchLease(now clock.Time) {
 	w := &h.drainWatch
 	if paused := now-w.askedAt > lingerTime; paused || h.links.Leased(now) {
 		w.unleasedSince = now
 	}
 	w.askedAt = now
-	return h.Empty() && len(h.expected) == 0 && !h.remnants.onlyHere() || now-w.unleasedSince >= ownerPatience
 }
+
+func (w drainWatch) hopeless(now clock.Time) bool { return now-w.unleasedSince >= ownerPatience }

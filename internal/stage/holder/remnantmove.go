@@ -75,9 +75,9 @@ func (r *remnants) inherited(m *wire.Inherited) {
 	}
 }
 
-// onlyHere reports whether a resume could find some results nowhere else.
-func (r *remnants) onlyHere() bool {
-	return slices.ContainsFunc(r.finished, func(f remnant) bool { return !f.handedOn })
+// awaited reports whether a resume could find some results nowhere else.
+func (r *remnants) awaited() bool {
+	return len(r.cut) > 0 || slices.ContainsFunc(r.finished, func(f remnant) bool { return !f.handedOn })
 }
 
 // remnantsToMove has the newest first, in case time runs out.

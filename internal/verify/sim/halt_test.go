@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"fernhollow.example/baton/internal/record"
-	"fernhollow.example/baton/internal/verify/known"
+	"fernhollow.example/baton/internal/sys/clock"
 )
 
 // wastedOutput reports a position that was computed again, though the next stage never stepped on its first output.
@@ -59,7 +59,8 @@ func (s *script) holdersOf(c *client) (holders []*process) {
 func (s *script) expectNoWaste(seed uint64, leaving []*process, heirs bool) {
 	s.t.Helper()
 	f, wasted := s.verdict(), s.wastedOutput(leaving, heirs)
-	s.expect(f.RedoneSteps+f.Failed == 0 && wasted == nil, "seed %d: %d steps were redone, and %d streams failed; %v", seed, f.RedoneSteps, f.Failed, wasted)
+	s.expect(f.RedoneSteps+f.Failed == 0 && wasted == nil,
+		"measured: seed %d: %d steps were redone, and %d streams failed; %v", seed, f.RedoneSteps, f.Failed, wasted)
 }
 
 func timeOut(leaving []*process) {
@@ -126,7 +127,21 @@ func TestAStageUsesWhatItHasTakenBeforeItHandsBack(t *testing.T) {
 	}
 }
 
-// timeOutUnderPrompts ends a replica whose stages have more inputs than they can use in a halt.
+// Its source is far ahead, and is handed over to a rebuild, as a slow holder is.
+func TestAHaltingStageUsesWhatAnEarlierSourceLeftIt(t *testing.T) {
+	t.Parallel()
+	s := newScript(t, replicas(2), func(s *setup) { s.stages = 2 })
+	c := s.request(3000, 2)
+	leaving := s.holdersOf(c)
+	leaving[1].engine.slowness = 3
+	s.runFor(300 * time.Millisecond)
+	s.gateway().turn(func(now clock.Time) { s.gateway().owner.HandOver(c.stream.generation, 0, "it was slow", true, now) })
+	s.await("the handover", func() bool { return s.at(c, 0) != leaving[0] })
+	timeOut(leaving[1:])
+	s.expectNoWaste(1, leaving, true)
+}
+
+// timeOutUnderPrompts ends a replica whose stages have inputs for many seconds.
 func timeOutUnderPrompts(t *testing.T, seed uint64, change ...func(*setup)) (*script, []*process) {
 	t.Helper()
 	s := newSeededScript(t, seed, append(change, func(s *setup) {
@@ -144,7 +159,7 @@ func timeOutUnderPrompts(t *testing.T, seed uint64, change ...func(*setup)) (*sc
 	return s, leaving
 }
 
-func TestAHaltingStageStartsNoCallThatItCannotEnd(t *testing.T) {
+func TestAHaltingStageEndsTheCallsThatItStarts(t *testing.T) {
 	t.Parallel()
 	for seed := range uint64(6) {
 		s, leaving := timeOutUnderPrompts(t, seed)
@@ -153,11 +168,32 @@ func TestAHaltingStageStartsNoCallThatItCannotEnd(t *testing.T) {
 }
 
 // With large logs, a reader's heir can take no new input until it has rebuilt the earlier positions.
-func TestKnownTimedOutDrainsWasteAPromptsOutputs(t *testing.T) {
+func TestTimedOutDrainsWasteNoOutputOfAPrompt(t *testing.T) {
 	t.Parallel()
-	s, leaving := timeOutUnderPrompts(t, 1, wideActivations)
-	s.awaitClients()
-	known.Fails(t, "timed-out-drains-repeat-steps", s.wastedOutput(leaving, true))
+	for seed := range uint64(3) {
+		s, leaving := timeOutUnderPrompts(t, seed, wideActivations)
+		s.expectNoWaste(seed, leaving, true)
+	}
+}
+
+// The only replica's machine restarts, so no heir comes until all its stages have left.
+func TestTimedOutDrainsWithNoPeerWasteNoOutput(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(60) {
+		s := newSeededScript(t, seed, replicas(1), func(s *setup) {
+			s.stages, s.device.callCost = 2+int(seed%3), time.Duration(50+seed%5*100)*time.Millisecond
+			if seed%2 == 0 {
+				wideActivations(s)
+			}
+		})
+		leaving := s.staggered(20)
+		for _, p := range leaving {
+			p.drainWithin(time.Millisecond + s.upTo(time.Second))
+		}
+		s.await("all to leave", func() bool { return !slices.ContainsFunc(leaving, func(p *process) bool { return !p.dead }) })
+		s.join(1)
+		s.expectNoWaste(seed, leaving, false)
+	}
 }
 
 func TestATimedOutDrainKeepsResultsForAResume(t *testing.T) {

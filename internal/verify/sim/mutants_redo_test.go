@@ -1,0 +1,17 @@
+package sim
+
+// Without these rules, work is done again in ways that the checker excuses.
+var redoMutants = []policyMutant{
+	{"flush before a halting stage leaves", "TestTimedOutDrainsWithNoPeerWasteNoOutput", []patch{
+		{"gateway/owner/halt.go", " && b.generation.in.Cursor >= b.final", ""},
+	}},
+	{"flush before its heir takes over", "TestAStageUsesWhatItHasTakenBeforeItHandsBack", []patch{
+		{"gateway/owner/halt.go", "return b.peer.halting && ", "return false && "},
+	}},
+	{"flush of a source that has left", "TestAHaltingStageUsesWhatAnEarlierSourceLeftIt", []patch{
+		{"gateway/owner/halt.go", "g.in.Cursor < earlier.resume", "false"},
+	}},
+	{"halting together", "TestTimedOutDrainsWithNoPeerWasteNoOutput", []patch{
+		{"gateway/owner/halt.go", "earlier.peer.draining && ", "false && "},
+	}},
+}
