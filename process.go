@@ -13,7 +13,6 @@ import (
 	"fernhollow.example/baton/endpoint/node"
 	"fernhollow.example/baton/internal/record"
 	"fernhollow.example/baton/internal/roster"
-	"fernhollow.example/baton/internal/stage/holder"
 	"fernhollow.example/baton/internal/sys/clock"
 	"fernhollow.example/baton/internal/sys/spool"
 	"fernhollow.example/baton/internal/verify/audit"
@@ -109,9 +108,7 @@ func (p *process) drain(begin func(now clock.Time), empty, halted func(now clock
 				p.config.OnDrainTimeout()
 			}
 			if halted != nil {
-				halting, cancel := context.WithTimeout(p.node.Context(), holder.HaltTime)
-				defer cancel()
-				p.node.Until(halting, halted)
+				p.node.Until(p.node.Context(), halted)
 			}
 		}
 		p.node.LeaveFor(p.node.Context(), reason)

@@ -74,6 +74,8 @@ type Report struct {
 	Unheard  []uint64
 	Working  int
 	Draining bool
+	// Halting means that the time for its drain is up. See [Flushed].
+	Halting bool
 	// Crowding is as in link.Table.
 	Crowding time.Duration
 }
@@ -129,7 +131,7 @@ func (m *Report) fields(c *codec.Codec) {
 	codec.List(c, &m.Unheard, (*codec.Codec).Uint64)
 	c.Count(&m.Working)
 	m.CPU.fields(c)
-	c.Bool(&m.Draining)
+	c.Flags(&m.Draining, &m.Halting)
 	crowded, heavy := m.Crowding > 0, m.Extras != 0 || m.Longest != 0
 	loading := m.Loads > 0
 	c.Flags(&m.Diskless, &crowded, &heavy, &loading)

@@ -66,9 +66,7 @@ const (
 	kindRemnant
 	kindInherited
 	kindDetour
-	kindHalting
-	kindEnding
-	kindTaken
+	kindFlushed
 	kindLeaveDisk
 )
 
@@ -83,8 +81,8 @@ var makers = [...]func() Message{
 	kindReused: maker[Reused], kindInCall: maker[InCall], kindKept: maker[Kept], kindCharge: maker[Charge],
 	kindSecured: maker[Secured], kindRepeat: maker[Repeat], kindGrant: maker[Grant], kindRequeue: maker[Requeue],
 	kindTopUp: maker[TopUp], kindLocate: maker[Locate], kindLocated: maker[Located], kindRemnant: maker[Remnant],
-	kindInherited: maker[Inherited], kindDetour: maker[Detour], kindHalting: maker[Halting], kindEnding: maker[Ending],
-	kindTaken: maker[Taken], kindLeaveDisk: maker[LeaveDisk],
+	kindInherited: maker[Inherited], kindDetour: maker[Detour], kindFlushed: maker[Flushed],
+	kindLeaveDisk: maker[LeaveDisk],
 }
 
 func maker[T any, P interface {

@@ -27,11 +27,11 @@ type Peer struct {
 	// Build stands for the program of a model that has no Settings, and is otherwise 0.
 	Build uint32
 
+	departure
 	link     *link.Session
 	permit   permit
 	reason   string // why the permit is revoked
 	died     bool   // the process seems to have ended
-	halting  bool
 	bindings []*Binding
 	// running counts the current bindings, leaving those of them that are being handed over, and
 	// copies the spares that are catching up, on this holder or from it.
@@ -63,9 +63,6 @@ func (p *Peer) Awaited() bool { return p.awaited }
 
 // Revoked reports whether the peer is about to lose its work.
 func (p *Peer) Revoked() bool { return p.permit.revoked }
-
-// Halting reports whether the holder's drain has timed out, so that it would hand any work straight back.
-func (p *Peer) Halting() bool { return p.halting }
 
 // Session returns the link, for its timings. It is nil if there is none.
 func (p *Peer) Session() *link.Session { return p.link }
@@ -113,6 +110,7 @@ func (o *Owner) takeReport(p *Peer, m *wire.Report, now clock.Time) {
 	if p.running > 0 {
 		o.grant(p, now)
 	}
+	o.followDeparture(p, m, now)
 }
 
 func (o *Owner) grant(p *Peer, now clock.Time) {

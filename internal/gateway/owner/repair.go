@@ -20,6 +20,9 @@ func (o *Owner) repair(g *Generation, now clock.Time) {
 		if slot.current.phase < yielded || slot.spare == nil || o.config.Policy.Withholds(g, stage, now) {
 			continue
 		}
+		if slot.current.awaitsFlush() {
+			continue
+		}
 		if order, ok := o.sealReaders(g, stage, now); ok {
 			o.activate(g, stage, order, now)
 			switched = true
@@ -203,10 +206,6 @@ func (o *Owner) takeReused(b *Binding, m *wire.Reused, now clock.Time) {
 }
 
 func (o *Owner) takeYielded(b *Binding, m *wire.Yielded, now clock.Time) {
-	if !m.Stateless && b.role == wire.Current && b.phase == serving { // only a holder that halts does that unasked
-		b.peer.halting = true
-		o.HandOver(b.generation, b.stage, "its drain timed out", false, now)
-	}
 	if m.Stateless && b.role == wire.Current {
 		b.giveUpLaterState()
 		o.HandOver(b.generation, b.stage, reasons[wire.Full], true, now)

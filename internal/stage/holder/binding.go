@@ -68,7 +68,7 @@ type binding struct {
 	feedRoom  [2]*feed // for feeds, which rarely needs more
 	firstFeed feed
 	detour    wire.Data // what a reader still wants by way of the owner; see detour.go
-	halt      halt
+	flushed   bool      // see wire.Flushed
 
 	id, generation      uint64
 	earlier             uint64 // see continues
@@ -263,7 +263,6 @@ func (h *Holder) activate(spare *binding, m *wire.Activate, now clock.Time) {
 	}
 	if !b.dropped && h.verify(b, now) {
 		h.release(b)
-		h.answerEnding(b)
 		h.reschedule(b, now)
 	}
 }
@@ -302,16 +301,16 @@ func (h *Holder) matches(b *binding, mark *wire.Mark, now clock.Time) bool {
 func (h *Holder) mayDiffer() bool { return h.config.Spec.Inexact && h.isLast() }
 
 // owes reports whether a binding cannot hand back yet. Either it has inputs that an heir could not get,
-// since its source may have no log of them or has left, or outputs that it may not release and an heir would compute again.
+// since its source may have no log of them, or outputs that it may not release and an heir would compute again.
 func (h *Holder) owes(b *binding) bool {
-	return !h.sourceCopiesLog && b.log.Len() < b.sourceFrom && !b.stateless || b.owesTaken() || b.replaying() || b.loadsInherited()
+	return !h.sourceCopiesLog && b.log.Len() < b.sourceFrom && !b.stateless || b.replaying() || b.loadsInherited()
 }
 
 // takeYield gives a binding up if it would otherwise wait for inputs that cannot come.
 func (h *Holder) takeYield(b *binding, m *wire.Yield, now clock.Time) {
 	b.yielding = true
 	if h.overdue(now) {
-		b.sourceFrom, b.halt.promised = 0, 0 // rebuilding the source is quicker than waiting for an engine that may never return
+		b.sourceFrom = 0 // rebuilding the source is quicker than waiting for an engine that may never return
 	}
 	if m.CutOff && (b.replaying() || b.loadsInherited()) {
 		h.giveUp(b, wire.CutOff, now)

@@ -108,10 +108,9 @@ type Holder struct {
 	refilling []*binding // whose readers need forgotten outputs
 	refills   uint64     // how many there have been
 
-	draining            bool
+	draining, halting   bool
 	expected            expected
 	drainWatch          drainWatch
-	haltedAt            clock.Time // or 0
 	tickedAt, checkedAt clock.Time
 	recomputedBy        clock.Time // see giveUpOnSlowReads
 
@@ -221,12 +220,8 @@ func (h *Holder) Message(s *link.Session, bytes []byte, now clock.Time) error {
 		h.credit(m)
 	case *wire.Secured:
 		h.with(m.Source, func(b *binding) { h.takeSecured(b, m) })
-	case *wire.Halting:
-		h.with(m.Source, func(b *binding) { h.takeHalting(b, s, m) })
-	case *wire.Ending:
-		h.with(m.Reader, func(b *binding) { h.takeEnding(b, m) })
-	case *wire.Taken:
-		h.with(m.Source, func(b *binding) { b.halt.taken = max(b.halt.taken, m.Length) })
+	case *wire.Flushed:
+		h.with(m.Binding, func(b *binding) { b.flushed = true })
 	case *wire.Unsubscribe:
 		h.unsubscribe(s, m.Pair)
 	case *wire.Permit:

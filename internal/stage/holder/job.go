@@ -267,7 +267,6 @@ func (h *Holder) extended(b *binding, count int, delayLast bool, now clock.Time)
 	h.release(b)
 	h.reportReady(b)
 	h.grant(b, h.window(b)/2)
-	h.answerEnding(b)
 	h.finishYield(b)
 	h.schedule(b, now)
 }

@@ -28,7 +28,6 @@ func (h *Holder) connect(b *binding, now clock.Time) {
 		return
 	}
 	b.sourceFrom, b.toldSecured = b.in.Cursor, 0
-	b.halt.asked, b.halt.ending = false, nil
 	s := b.owner.link
 	if b.source.Holder.Instance != 0 {
 		s = h.links.Open(b.source.Holder, now)
@@ -166,7 +165,6 @@ func (h *Holder) accepted(b *binding, s *link.Session, m *wire.Data, now clock.T
 	b.presumed = false // its source has checked what it began with
 	h.recordRead(record.Accepted, b, s, m, b.inSums.at[m.From+m.Count], now)
 	h.finishSeal(b)
-	h.answerEnding(b)
 	h.finishYield(b)
 	h.schedule(b, now)
 }
@@ -178,7 +176,7 @@ func (h *Holder) seal(b *binding, m *wire.Seal) {
 
 func (h *Holder) finishSeal(b *binding) {
 	m := b.sealing
-	if m == nil || b.in.Source == m.Source && b.in.Cursor < m.At || h.mayStopShort(b, m.At) {
+	if m == nil || b.in.Source == m.Source && b.in.Cursor < m.At {
 		return
 	}
 	b.sealing = nil

@@ -143,6 +143,7 @@ func (h *Holder) report(o *owner, now clock.Time) {
 	report.Results = h.remnants.bytes
 	report.Unrenewed, report.LeaseLeft = max(h.links.SinceRenewal(now), 0), max(h.links.LeaseLeft(now), 0)
 	report.Unheard, report.Working, report.Draining = h.unheardInstances(), r.working, h.draining
+	report.Halting = h.halting
 	report.Crowding = h.links.Crowding(now)
 	report.Extras, report.Longest = r.extras.Weight(h.config.Spec, h.config.Stage), r.longest
 	report.CPU, report.Owners = h.cpu.reading(), h.workingOwners()

@@ -34,7 +34,6 @@ type feed struct {
 	catchUp   bool  // the reader is about to take over
 	exporting bool  // a transfer for it is running
 	mark      uint8 // see Export.Mark
-	toldEnd   bool  // see wire.Ending
 	closed    bool
 }
 

@@ -250,7 +250,11 @@ func drain(w *world, p *process) func() {
 	if p.holder == nil || p.draining {
 		return nil
 	}
-	p.drain()
+	if p.pid%3 == 0 {
+		p.drainWithin(time.Duration(p.pid) * time.Millisecond)
+	} else {
+		p.drain()
+	}
 	return func() { w.replace(p) }
 }
 

@@ -7,7 +7,6 @@ import (
 	"fernhollow.example/baton/endpoint/link"
 	"fernhollow.example/baton/internal/record"
 	"fernhollow.example/baton/internal/roster"
-	"fernhollow.example/baton/internal/stage/holder"
 	"fernhollow.example/baton/internal/sys/clock"
 )
 
@@ -190,7 +189,7 @@ func (p *process) mayLeave(now clock.Time) bool {
 	if p.timedOutAt == 0 {
 		return p.holder.Drained(now)
 	}
-	return p.holder.Halt(now) || now-p.timedOutAt >= holder.HaltTime
+	return p.holder.Halt(now)
 }
 
 func (p *process) leave(now clock.Time) {
