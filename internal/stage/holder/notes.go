@@ -29,6 +29,13 @@ func (h *Holder) keepNotes(b *binding, from int, notes []string) {
 	}
 }
 
+// takeInputNotes keeps the notes of tokens that the first stage reads.
+func (b *binding) takeInputNotes(from int, notes wire.NoteLog) {
+	if from+len(notes) <= b.positions {
+		b.extraBytes += b.inNotes.Put(from, notes...)
+	}
+}
+
 // finalNoteBytes is what a binding's notes would take after its last token. It goes by those so far, and before
 // the first token by the longest that they may be.
 func (b *binding) finalNoteBytes() int64 {

@@ -26,9 +26,10 @@ func (h *Holder) sendRemnant(s *link.Session, r remnant, now clock.Time) {
 	} else {
 		b.logSums.encode(results, 0)
 	}
-	if payload = b.appendNotes(payload, 0, length); len(payload) <= MaxTransferBytes {
+	if payload = b.appendNotes(payload, 0, length); len(payload)+int(b.inNotes.Bytes()) <= MaxTransferBytes {
 		h.coder.SendWith(s, &wire.Remnant{
 			Stage: h.config.Stage, Generation: b.generation, Tag: b.tag, Prompt: b.prompt, Seen: b.seen, Length: length, For: max(r.until-now, 0),
+			InNotes: b.inNotes,
 		}, payload)
 		h.windowOf(s).sent += len(payload)
 	}
@@ -62,6 +63,7 @@ func (h *Holder) takeRemnant(s *link.Session, m *wire.Remnant, payload []byte, n
 		b.logSums.decode(results)
 	}
 	h.keepNotes(b, m.Length-len(notes), notes)
+	b.takeInputNotes(0, m.InNotes)
 	h.shed(b, now)
 	h.coder.Send(s, &wire.Inherited{Generation: m.Generation, Tag: m.Tag})
 	return nil

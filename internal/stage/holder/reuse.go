@@ -164,6 +164,9 @@ func (h *Holder) takeOver(b *binding, m *wire.Bind, blanked int, named bool, now
 
 // noteInherited tells the owner and the record what a binding has taken over.
 func (h *Holder) noteInherited(b *binding, m wire.Reused, now clock.Time) {
+	if b.role == wire.Current {
+		h.coder.SendNotes(b.owner.link, b.id, b.inNotes, min(b.known-b.prompt, len(b.inNotes)))
+	}
 	h.noteReuse(b, &m, now)
 	if h.config.Audit != nil {
 		for from, to := 0, max(min(b.in.Cursor, b.log.Len()), 1); to <= b.log.Len(); from, to = to, to+1 {

@@ -11,6 +11,9 @@ var redoMutants = []policyMutant{
 	{"flush of a source that has left", "TestAHaltingStageUsesWhatAnEarlierSourceLeftIt", []patch{
 		{"gateway/owner/halt.go", "g.in.Cursor < earlier.resume", "false"},
 	}},
+	{"notes at the first stage", "TestAResumeOfAnInexactModelWithNotesRedoesNoStep", []patch{
+		{"wire/notes.go", "spec.Inexact && stage == 0", "false"},
+	}},
 	{"halting together", "TestTimedOutDrainsWithNoPeerWasteNoOutput", []patch{
 		{"gateway/owner/halt.go", "earlier.peer.draining && ", "false && "},
 	}},

@@ -1,14 +1,12 @@
 package sim
 
 import (
-	"errors"
 	"slices"
 	"testing"
 	"time"
 
 	"fernhollow.example/baton/internal/gateway/owner"
 	"fernhollow.example/baton/internal/record"
-	"fernhollow.example/baton/internal/verify/known"
 	"fernhollow.example/baton/model"
 )
 
@@ -96,12 +94,14 @@ func TestAResumeOfAnInexactModelRedoesNoStepAfterARebuild(t *testing.T) {
 }
 
 // resumeFromBeforeAKill reports whether the resume ran a step again.
-func (s *script) resumeFromBeforeAKill(c *client, stage int) (again bool) {
+func (s *script) resumeFromBeforeAKill(c *client, stages ...int) (again bool) {
 	s.awaitTokens(c, 5)
-	victim, unheard := s.at(c, stage), c.stream
+	holders, unheard := s.holdersOf(c), c.stream
 	c.stream = nil
 	s.runFor(100 * time.Millisecond)
-	s.kill(victim)
+	for _, stage := range stages {
+		s.kill(holders[stage])
+	}
 	s.runFor(500 * time.Millisecond)
 	passed, since := unheard.generation.Delivered(), len(s.record)
 	c.connect()
@@ -109,22 +109,24 @@ func (s *script) resumeFromBeforeAKill(c *client, stage int) (again bool) {
 	return slices.ContainsFunc(s.record[since:], func(e recorded) bool { return e.Kind == record.Stepped && e.From < passed })
 }
 
-// The first tokens' notes were lost with the last stage, so its heir's tokens stand.
-func TestKnownAResumeOfAnInexactModelWithNotesRedoesSteps(t *testing.T) {
-	s := newScript(t, inexact)
-	c := s.resumable(60)
-	c.request.NoteBytes = 8
-	var verdict error
-	if s.resumeFromBeforeAKill(c, s.stages-1) {
-		verdict = errors.New("healthy stages ran steps again")
+func withNotes(s *setup) { s.notes = true }
+
+// The first tokens' notes are lost with the last stage, and its heir has only those of its own tokens.
+func TestAResumeOfAnInexactModelWithNotesRedoesNoStep(t *testing.T) {
+	for stages := 1; stages <= 3; stages++ {
+		for _, lost := range [][]int{{stages - 1}, {0, stages - 1}} {
+			s := newScript(t, inexact, withNotes, func(s *setup) { s.stages = stages })
+			again := s.resumeFromBeforeAKill(s.resumable(60), slices.Compact(lost)...)
+			s.expect(!again, "measured: after the loss of stages %v of %d, healthy ones ran steps again", lost, stages)
+		}
 	}
-	known.Fails(t, "inexact-resume-with-notes-redoes-steps", verdict)
 }
 
 // The resume itself computes that stage anew, and the others keep what they have.
 func TestAResumeOfAnInexactModelRedoesOnlyAStageThatIsLost(t *testing.T) {
-	for stage := range 3 {
-		s := newScript(t, inexact)
+	for i := range 6 {
+		stage := i % 3
+		s := newScript(t, inexact, func(s *setup) { s.notes = i >= 3 })
 		c := s.resumable(60)
 		s.awaitTokens(c, 5)
 		victim, unheard := s.at(c, stage), c.stream
