@@ -208,6 +208,7 @@ type Remnant struct {
 	Seen           Mark
 	Prompt, Length int
 	For            time.Duration
+	InNotes        NoteLog // see KeepsNotes
 }
 
 func (*Remnant) kind() uint8 { return kindRemnant }
@@ -219,6 +220,7 @@ func (m *Remnant) fields(c *codec.Codec) {
 	c.Count(&m.Prompt)
 	c.Count(&m.Length)
 	c.Span(&m.For)
+	m.InNotes.fields(c)
 }
 
 // Inherited answers a [Remnant] that the heir had room for.

@@ -42,7 +42,7 @@ type Extras struct{ Fields, Notes int64 }
 
 // At is the part that a stage holds.
 func (e Extras) At(spec model.Spec, stage int) int64 {
-	if stage == spec.Stages-1 {
+	if stage == spec.Stages-1 || KeepsNotes(spec, stage) {
 		return e.Fields + e.Notes
 	}
 	return e.Fields

@@ -67,6 +67,7 @@ const (
 	kindInherited
 	kindDetour
 	kindFlushed
+	kindNotes
 	kindLeaveDisk
 )
 
@@ -81,7 +82,7 @@ var makers = [...]func() Message{
 	kindReused: maker[Reused], kindInCall: maker[InCall], kindKept: maker[Kept], kindCharge: maker[Charge],
 	kindSecured: maker[Secured], kindRepeat: maker[Repeat], kindGrant: maker[Grant], kindRequeue: maker[Requeue],
 	kindTopUp: maker[TopUp], kindLocate: maker[Locate], kindLocated: maker[Located], kindRemnant: maker[Remnant],
-	kindInherited: maker[Inherited], kindDetour: maker[Detour], kindFlushed: maker[Flushed],
+	kindInherited: maker[Inherited], kindDetour: maker[Detour], kindFlushed: maker[Flushed], kindNotes: maker[Notes],
 	kindLeaveDisk: maker[LeaveDisk],
 }
 

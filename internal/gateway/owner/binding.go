@@ -78,6 +78,7 @@ type Binding struct {
 	paused *wire.Mark
 
 	feed       flow.Feed // at the first stage
+	notesSent  int       // likewise
 	flow.Place           // among those that wait for a congested link
 }
 
@@ -194,7 +195,7 @@ func (o *Owner) bind(g *Generation, stage int, p *Peer, m wire.Bind, now clock.T
 	b := &Binding{id: o.newID(), generation: g, stage: stage, peer: p, index: len(p.bindings), role: m.Role}
 	m.Binding, m.Generation, m.Term, m.Source = b.id, g.id, p.permit.term, g.upstream(stage)
 	m.Stage, m.Sampling, m.Tag = stage, g.sampling, g.tag
-	if stage == len(g.slots)-1 {
+	if stage == len(g.slots)-1 || wire.KeepsNotes(o.config.Spec, stage) {
 		m.NoteBytes = g.noteBytes
 	}
 	m.Resumes, m.Seen, m.AcceptedAt = g.acceptedAt != 0, g.seen, g.acceptedAt

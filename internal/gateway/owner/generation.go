@@ -130,9 +130,11 @@ type Generation struct {
 	movedAt    int // its length when cursors last named a holder that is not the present one
 	positions  int // the history's length when it is complete
 
-	refills []*Binding // see refills.go
-	seeking []bool     // by stage, from a resume until its first token; see seeking.go
-	asking  bool       // see Asking
+	refills []*Binding   // see refills.go
+	notes   wire.NoteLog // of an inexact model; see notes.go
+	noted   int          // the end of those whose tokens it has emitted
+	seeking []bool       // by stage, from a resume until its first token; see seeking.go
+	asking  bool         // see Asking
 	// followed is the tokens that stages have had beyond the history, in an earlier generation. See [Generation.follow].
 	followed []model.Token
 	// requeueAsked is as in wire.Requeue, and requeuedFrom is the id that it had when it last obeyed.

@@ -172,6 +172,8 @@ func (o *Owner) Message(s *link.Session, bytes []byte, now clock.Time) error {
 		o.with(m.Reader, func(b *Binding) { o.takeSecured(b, m, now) })
 	case *wire.Reused:
 		o.with(m.Binding, func(b *Binding) { o.takeReused(b, m, now) })
+	case *wire.Notes:
+		o.with(m.Binding, func(b *Binding) { b.generation.takeNotes(m) })
 	case *wire.InCall:
 		o.with(m.Binding, func(b *Binding) { b.call, b.untried = *m, false })
 	case *wire.Yielded:

@@ -68,7 +68,8 @@ func (o *Owner) takeTokens(s *link.Session, m *wire.Data, payload []byte, now cl
 		o.config.Policy.Changed(g)
 	}
 	if g.in.Cursor == g.history.Len() {
-		o.emit(g, g.follow(binary.LittleEndian.Uint32(tokens[len(tokens)-model.TokenBytes:])), note, now)
+		token, note := o.follow(g, binary.LittleEndian.Uint32(tokens[len(tokens)-model.TokenBytes:]), note)
+		o.emit(g, token, note, now)
 	}
 	if g.id != 0 && g.slots[len(g.slots)-1].current.phase == yielded {
 		o.repair(g, now)
@@ -89,17 +90,6 @@ func (g *Generation) takeFollowed(m *wire.Reused) {
 	if sum == g.historySum(g.history.Len()) {
 		g.followed = m.Followed[given:]
 	}
-}
-
-// follow returns the next token, given the last stage's. If that stage of an inexact model has been rebuilt, it may
-// have another than it first gave. The first stands, since the steps that have run on it would otherwise be of no use.
-func (g *Generation) follow(token model.Token) model.Token {
-	if len(g.followed) == 0 || g.followed[0] != token && g.noteBytes > 0 { // the first one's note is lost
-		g.followed = nil
-		return token
-	}
-	token, g.followed = g.followed[0], g.followed[1:]
-	return token
 }
 
 // LikelyNotes is what a request's notes would take if each were the longest that this owner has seen, or 0 if it has seen none.
@@ -177,7 +167,11 @@ func (o *Owner) pump(b *Binding) {
 	if g := b.generation; g.Asking() && b == g.slots[0].current { // other readers only rebuild
 		return
 	}
-	if b.feed.Link != nil && b.feed.Pump(history, b.generation.Offered()) {
+	if b.feed.Link == nil {
+		return
+	}
+	o.sendNotes(b)
+	if b.feed.Pump(history, b.generation.Offered()) {
 		o.congested.Add(b)
 	}
 }

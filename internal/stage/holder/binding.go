@@ -67,8 +67,9 @@ type binding struct {
 	feeds     []*feed
 	feedRoom  [2]*feed // for feeds, which rarely needs more
 	firstFeed feed
-	detour    wire.Data // what a reader still wants by way of the owner; see detour.go
-	flushed   bool      // see wire.Flushed
+	detour    wire.Data    // what a reader still wants by way of the owner; see detour.go
+	inNotes   wire.NoteLog // see wire.KeepsNotes
+	flushed   bool         // see wire.Flushed
 
 	id, generation      uint64
 	earlier             uint64 // see continues

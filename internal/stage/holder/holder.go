@@ -220,6 +220,8 @@ func (h *Holder) Message(s *link.Session, bytes []byte, now clock.Time) error {
 		h.credit(m)
 	case *wire.Secured:
 		h.with(m.Source, func(b *binding) { h.takeSecured(b, m) })
+	case *wire.Notes:
+		h.with(m.Binding, func(b *binding) { b.takeInputNotes(m.From, m.Notes) })
 	case *wire.Flushed:
 		h.with(m.Binding, func(b *binding) { b.flushed = true })
 	case *wire.Unsubscribe:
