@@ -250,12 +250,16 @@ func drain(w *world, p *process) func() {
 	if p.holder == nil || p.draining {
 		return nil
 	}
-	if p.pid%3 == 0 {
-		p.drainWithin(time.Duration(p.pid) * time.Millisecond)
-	} else {
-		p.drain()
-	}
+	p.drain()
 	return func() { w.replace(p) }
+}
+
+func drainBriefly(w *world, p *process) func() {
+	heal := drain(w, p)
+	if heal != nil {
+		p.drainWithin(time.Duration(p.pid) * time.Millisecond)
+	}
+	return heal
 }
 
 func move(w *world, p *process) func() {

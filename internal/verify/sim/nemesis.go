@@ -46,7 +46,10 @@ type namedFault struct {
 var (
 	gatewayDrain = namedFault{"drain of a gateway", drainGateway}
 
-	planned  = []namedFault{{"drain", drain}, {"drain", drain}, {"move", move}, {"move", move}, {"join", join}, {"cancel", cancel}, {"resume", resume}, gatewayDrain}
+	planned = []namedFault{
+		{"drain", drain}, {"drain that times out", drainBriefly}, {"move", move}, {"move", move},
+		{"join", join}, {"cancel", cancel}, {"resume", resume}, gatewayDrain,
+	}
 	losses   = []namedFault{{"loss of a stage", loseStage}, {"loss of a stage", loseStage}, {"loss of a replica", loseReplica}}
 	ailments = []namedFault{
 		{"cut", cutOff}, {"cut", cutOff}, {"cut", cutOff}, {"isolation", isolate}, {"cut from the directory", loseDirectory},
