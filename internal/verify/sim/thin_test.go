@@ -8,9 +8,10 @@ import (
 )
 
 // falseAlarms runs prompts of 1.6 MB each between machines with a thin cable, and no fault. It counts failovers.
-func falseAlarms(t *testing.T, mbit, streams int) int {
+func falseAlarms(t *testing.T, mbit, streams int, run uint64) int {
 	t.Helper()
 	file := smallWorkload()
+	file.Seed += run
 	file.Duration = 60
 	file.Cluster.ActivationBytes, file.Cluster.Machines.Layout, file.Cluster.Machines.Mbit = 4096, "spread", mbit
 	file.Traffic[0].Streams, file.Traffic[0].Prompt, file.Traffic[0].CancelShare = streams, lengths{400, 0, 400}, 0
@@ -24,7 +25,7 @@ func falseAlarms(t *testing.T, mbit, streams int) int {
 func TestBulkDataOnAThinCableCausesNoFailover(t *testing.T) {
 	t.Parallel()
 	for _, c := range []struct{ mbit, streams int }{{2, 4}, {4, 4}, {4, 12}, {4, 14}, {10, 12}, {10, 14}} {
-		if failovers := falseAlarms(t, c.mbit, c.streams); failovers > 0 {
+		if failovers := falseAlarms(t, c.mbit, c.streams, 0); failovers > 0 {
 			t.Errorf("%d failovers with no fault, among %d streams on %d Mbit/s", failovers, c.streams, c.mbit)
 		}
 	}
@@ -34,7 +35,11 @@ func TestBulkDataOnAThinCableCausesNoFailover(t *testing.T) {
 func TestKnownBulkDataOnACableOfOneMegabitCausesFailovers(t *testing.T) {
 	t.Parallel()
 	var verdict error
-	if failovers := falseAlarms(t, 1, 1) + falseAlarms(t, 1, 2) + falseAlarms(t, 1, 3); failovers > 0 {
+	failovers := 0
+	for run := range uint64(15) {
+		failovers += falseAlarms(t, 1, 1+int(run%3), run/3)
+	}
+	if failovers > 0 {
 		verdict = fmt.Errorf("%d failovers with no fault", failovers)
 	}
 	known.Fails(t, "thin-cable-redoes-steps", verdict)
