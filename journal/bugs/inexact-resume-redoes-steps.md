@@ -14,4 +14,4 @@
 
 **What did not work.** Comparing only the outputs that the client had missed helped after earlier rebuilds, and not after later ones. Skipping the comparison [joins two forks](resume-joins-two-answers.md).
 
-**Still open,** as `inexact-resume-with-notes-redoes-steps`. A model tester showed that cost on real processes: 45 to 49 of 49 unseen steps ran again, in 9 runs of 9. Any field of the model's own counts as having notes. Letting the first token stand where the rebuilt one's note is empty has not been tried.
+**What this left** was `inexact-resume-with-notes-redoes-steps`, until [the first stage kept the notes](../notes-at-the-first-stage.md). A model tester showed that cost on real processes: 45 to 49 of 49 unseen steps ran again, in 9 runs of 9. Any field of the model's own counts as having notes. Letting the first token stand where the rebuilt one's note is empty has not been tried.

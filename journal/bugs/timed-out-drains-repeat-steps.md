@@ -14,7 +14,7 @@
 
 **What went wrong on the way.** The first form still lost an output in one real run of four. The source was handed over in the ordinary way, and its halting reader answered the seal with inputs that it never used. Holding that answer only once the reader had stopped left one simulated run in 400, in which it ran out of time just afterwards. It now answers once it has used them.
 
-**Still open,** as `timed-out-drains-repeat-steps`. The stage still leaves after 5 s. If its reader needs over half of that for the inputs that it has, and the reader's heir cannot catch up in the rest, those outputs are lost as in a kill. A model tester saw that in 7 real runs of 11, with prompts of 1,500 tokens, 4 KiB activations and calls of 600 ms: 950 to 2,150 positions. `TestKnownTimedOutDrainsWasteAPromptsOutputs` shows it. The audit passes, since the heir records them as rebuilt. The stage would have to stay while that heir advances, which ends the limit on a drain's time.
+**What this left** was `timed-out-drains-repeat-steps`, until [a flush](../flushing-halts.md) replaced the whole fix. The stage still leaves after 5 s. If its reader needs over half of that for the inputs that it has, and the reader's heir cannot catch up in the rest, those outputs are lost as in a kill. A model tester saw that in 7 real runs of 11, with prompts of 1,500 tokens, 4 KiB activations and calls of 600 ms: 950 to 2,150 positions. `TestKnownTimedOutDrainsWasteAPromptsOutputs` shows it. The audit passes, since the heir records them as rebuilt. The stage would have to stay while that heir advances, which ends the limit on a drain's time.
 
 Two rules were tried in the simulator, on 18 such runs that each wasted 1,200 to 2,900 positions. Starting calls for 4.5 s, and not 2.5, wasted about as many. So did never stopping early, which also lost calls in flight.
 
