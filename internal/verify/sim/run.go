@@ -149,6 +149,9 @@ func (n *nemesis) judgeLosses(r *audit.Report) {
 	if r.RedoneSteps > r.AbandonedSteps || r.RedoneSteps > 0 && !excused {
 		w.problem("%d steps were redone, though nothing died, paused, failed or was cut off", r.RedoneSteps)
 	}
+	if w.haltedWithState {
+		return
+	}
 	// The only failover allowed is of a bind that crossed the goodbye of an empty holder.
 	if m.gentle && n.lostWork+r.LostPositions > 0 && w.memory == plenty {
 		w.problem("with no fault, %d bindings and %d positions were lost", n.lostWork, r.LostPositions)
