@@ -38,31 +38,26 @@ func (e heldEngine) Run(batch []model.Step) error {
 // The stage's record ends only with its call, when the stream has long gone on without it.
 func TestTheAuditExcusesAStepThatLeftWithItsStage(t *testing.T) {
 	t.Parallel()
-	for name, leave := range map[string]func(*baton.Stage){"closed": (*baton.Stage).Close, "drained too late": (*baton.Stage).Drain} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			inner, err := fake.New(fake.Config{Stages: 1, Work: 5, StateBytes: 64, ActivationBytes: 64})
-			must(t, err)
-			held := heldModel{inner, new(atomic.Bool), make(chan struct{})}
-			c := newClusterOf(t, held, 0)
-			c.node.DrainTimeout, c.node.AuditDir = time.Millisecond, t.TempDir()
-			leaving, gateway := c.startStage(baton.StageConfig{}), c.startGateway(baton.GatewayConfig{})
-			stream, err := gateway.Generate(t.Context(), baton.Request{Prompt: prompt(1, 4), MaxTokens: 3})
-			must(t, err)
-			eventually(t, 10*time.Second, "the call has begun", held.held.Load)
-			heir := c.startStage(baton.StageConfig{Replica: 1})
-			go leave(leaving)
-			for _, err := range stream.Tokens() {
-				must(t, err)
-			}
-			close(held.release)
-			must(t, leaving.Wait())
-			gateway.Close()
-			heir.Close()
-			report, err := audit.Check([]string{c.node.AuditDir}, audit.Options{AllFaults: true})
-			if err != nil || report.RedoneSteps == 0 || report.Broken[audit.StepOnce] > 0 {
-				t.Errorf("want a step to be redone, and excused; got %v, error %v", report, err)
-			}
-		})
+	inner, err := fake.New(fake.Config{Stages: 1, Work: 5, StateBytes: 64, ActivationBytes: 64})
+	must(t, err)
+	held := heldModel{inner, new(atomic.Bool), make(chan struct{})}
+	c := newClusterOf(t, held, 0)
+	c.node.DrainTimeout, c.node.AuditDir = time.Millisecond, t.TempDir()
+	leaving, gateway := c.startStage(baton.StageConfig{}), c.startGateway(baton.GatewayConfig{})
+	stream, err := gateway.Generate(t.Context(), baton.Request{Prompt: prompt(1, 4), MaxTokens: 3})
+	must(t, err)
+	eventually(t, 10*time.Second, "the call has begun", held.held.Load)
+	heir := c.startStage(baton.StageConfig{Replica: 1})
+	go leaving.Close()
+	for _, err := range stream.Tokens() {
+		must(t, err)
+	}
+	close(held.release)
+	must(t, leaving.Wait())
+	gateway.Close()
+	heir.Close()
+	report, err := audit.Check([]string{c.node.AuditDir}, audit.Options{AllFaults: true})
+	if err != nil || report.RedoneSteps == 0 || report.Broken[audit.StepOnce] > 0 {
+		t.Errorf("want a step to be redone, and excused; got %v, error %v", report, err)
 	}
 }

@@ -16,7 +16,7 @@ A stage now only says in its reports that it is halting. The gateway already see
 - Each is let go, or replaced, once all that it computed has come out of the last stage.
 - A halting stage goes on for up to 2.5 s behind an earlier one that is still draining, since that one's time may be up next.
 
-There is no limit of 5 s any more. Leaving at a fixed time loses as much as being killed at that time, so the supervisor's kill is the hard limit. The stage cannot wait for ever: a generation that makes no progress ends after 30 s, and so does the wait of a stage that has no lease.
+There is no limit of 5 s any more. Leaving at a fixed time loses as much as being killed at that time, so the supervisor's kill is the hard limit. A call in flight is waited for as at any other time, for up to 23 s. The stage cannot wait for ever: a generation that makes no progress ends after 30 s, and so does the wait of a stage that has no lease.
 
 ## What was measured
 

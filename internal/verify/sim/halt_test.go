@@ -170,6 +170,17 @@ func TestAHaltingStageEndsTheCallsThatItStarts(t *testing.T) {
 	}
 }
 
+func TestAHaltingStageWaitsForALongCall(t *testing.T) {
+	t.Parallel()
+	s := newScript(t, replicas(2), func(s *setup) { s.stages = 1 })
+	c := s.streaming(20)
+	leaving := s.holdersOf(c)
+	leaving[0].engine.slowness = 8000
+	s.next(record.Stepped, 0)
+	timeOut(leaving)
+	s.expectNoWaste(1, leaving, false)
+}
+
 // With large logs, a reader's heir can take no new input until it has rebuilt the earlier positions.
 func TestTimedOutDrainsWasteNoOutputOfAPrompt(t *testing.T) {
 	t.Parallel()
