@@ -68,9 +68,8 @@ const (
 	kindRemnant
 	kindInherited
 	kindDetour
-	kindHalting
-	kindEnding
-	kindTaken
+	kindFlushed
+	kindNotes
 )
 
 var makers = [...]func() Message{
@@ -85,8 +84,7 @@ var makers = [...]func() Message{
 	kindSecured: maker[Secured], kindRepeat: maker[Repeat], kindGrant: maker[Grant],
 	kindPreempt: maker[Preempt], kindVacated: maker[Vacated], kindNoRoom: maker[NoRoom],
 	kindTopUp: maker[TopUp], kindLocate: maker[Locate], kindLocated: maker[Located], kindRemnant: maker[Remnant],
-	kindInherited: maker[Inherited], kindDetour: maker[Detour], kindHalting: maker[Halting], kindEnding: maker[Ending],
-	kindTaken: maker[Taken],
+	kindInherited: maker[Inherited], kindDetour: maker[Detour], kindFlushed: maker[Flushed], kindNotes: maker[Notes],
 }
 
 func maker[T any, P interface {
