@@ -72,9 +72,9 @@ type Stats struct {
 	// Steps, Rebuilt, Copied, Reused and Fenced count positions.
 	Steps, Rebuilt, Copied, Reused, Fenced uint64
 	Batches, Declined, Diverged            uint64
-	// FailedCalls counts the engine's errors and panics, and PagedOut the times that a generation
-	// gave up its memory for another.
-	FailedCalls, PagedOut uint64
+	// FailedCalls counts the engine's errors and panics, and Preemptions the times that a generation
+	// had to give up its memory for an older one.
+	FailedCalls, Preemptions uint64
 	// Busy is the time spent in the model.
 	Busy time.Duration
 	// Waiting is the number of bindings with work to do, and Backlog the model's time for it.
@@ -108,10 +108,9 @@ type Holder struct {
 	refilling []*binding // whose readers need forgotten outputs
 	refills   uint64     // how many there have been
 
-	draining            bool
+	draining, halting   bool
 	expected            expected
 	drainWatch          drainWatch
-	haltedAt            clock.Time // or 0
 	tickedAt, checkedAt clock.Time
 	recomputedBy        clock.Time // see giveUpOnSlowReads
 
@@ -221,12 +220,10 @@ func (h *Holder) Message(s *link.Session, bytes []byte, now clock.Time) error {
 		h.credit(m)
 	case *wire.Secured:
 		h.with(m.Source, func(b *binding) { h.takeSecured(b, m) })
-	case *wire.Halting:
-		h.with(m.Source, func(b *binding) { h.takeHalting(b, s, m) })
-	case *wire.Ending:
-		h.with(m.Reader, func(b *binding) { h.takeEnding(b, m) })
-	case *wire.Taken:
-		h.with(m.Source, func(b *binding) { b.halt.taken = max(b.halt.taken, m.Length) })
+	case *wire.Notes:
+		h.with(m.Binding, func(b *binding) { b.takeInputNotes(m.From, m.Notes) })
+	case *wire.Flushed:
+		h.with(m.Binding, func(b *binding) { b.flushed = true })
 	case *wire.Unsubscribe:
 		h.unsubscribe(s, m.Pair)
 	case *wire.Permit:
@@ -250,8 +247,6 @@ func (h *Holder) Message(s *link.Session, bytes []byte, now clock.Time) error {
 		h.with(m.Binding, func(b *binding) { h.unbind(b, m, now) })
 	case *wire.Load:
 		h.with(m.Binding, func(b *binding) { h.load(b, m.Haste, now) })
-	case *wire.LeaveDisk:
-		h.with(m.Binding, func(b *binding) { h.leaveDisk(b, now) })
 	case *wire.TopUp:
 		h.with(m.Binding, func(b *binding) { h.topUp(b, m.Length) })
 	case *wire.Charge:

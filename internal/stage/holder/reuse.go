@@ -27,7 +27,7 @@ func (h *Holder) earlierSelf(m *wire.Bind) *binding {
 		return nil
 	case m.Role == wire.Current:
 		return b
-	case m.Role != wire.Copying || b.pagingOut && !b.unloading() || b.paged: // a standby is not paged
+	case m.Role != wire.Copying || b.stateless:
 		return nil
 	case b.received() > b.computed() && (!b.yielded || b.stepping): // it may yet run a step, which a standby must not
 		return nil
@@ -134,7 +134,7 @@ func (h *Holder) detach(b *binding, heir uint64, now clock.Time) {
 	h.stopUnloading(b, now)
 	h.releaseSpent(b)
 	b.yielding, b.yielded, b.announced, b.sealing, b.undecided = false, false, false, nil, nil
-	b.detour, b.halt = wire.Data{}, halt{}
+	b.detour, b.flushed = wire.Data{}, false
 	b.consumed = wire.Mark{} // its new reader says what it has
 	b.resume, b.limit, b.released, b.target = 0, 0, 0, 0
 	b.caughtUp, b.pacedLoad, b.awaited, b.handedOff, b.retireUntil = false, false, false, false, 0
@@ -164,6 +164,9 @@ func (h *Holder) takeOver(b *binding, m *wire.Bind, blanked int, named bool, now
 
 // noteInherited tells the owner and the record what a binding has taken over.
 func (h *Holder) noteInherited(b *binding, m wire.Reused, now clock.Time) {
+	if b.role == wire.Current {
+		h.coder.SendNotes(b.owner.link, b.id, b.inNotes, min(b.known-b.prompt, len(b.inNotes)))
+	}
 	h.noteReuse(b, &m, now)
 	if h.config.Audit != nil {
 		for from, to := 0, max(min(b.in.Cursor, b.log.Len()), 1); to <= b.log.Len(); from, to = to, to+1 {

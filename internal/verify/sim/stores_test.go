@@ -76,7 +76,8 @@ func TestMemoryRunsOutDuringTheLastImport(t *testing.T) {
 		}
 	}
 	f := s.finish()
-	s.expect(f.ReusedPositions == 2*384 && stage.holder.Stats().PagedOut > 0, "want two hits, and too little memory for both: %+v", f)
+	apart := s.clients[2].endedAt-s.clients[1].endedAt > 30*s.stepDelay
+	s.expect(f.ReusedPositions == 2*384 && apart, "want two hits, and too little memory for both: %+v", f)
 }
 
 func TestTurnsLeftToAnotherStageAreIgnored(t *testing.T) {
@@ -212,5 +213,28 @@ func TestStandbyOfAStoredTurnIsNotReadyWhileItIsEmpty(t *testing.T) {
 	gateway.turn(func(now clock.Time) { gateway.owner.AddSpare(g, 0, peer, owner.Spare{Copy: true, Urgent: true}, now) })
 	s.await("the standby", func() bool { return g.Spare(0).Ready() })
 	s.expect(slices.ContainsFunc(s.record, func(e recorded) bool { return e.Kind == record.Copied && e.From+e.Count >= 256 }), "it was ready without the turn")
+	s.finishSmoothly()
+}
+
+// A reserve's copy keeps the second turn from being saved. The third comes just before that is given up.
+func TestATurnKeepsTheSaveThatItStartsFrom(t *testing.T) {
+	s := costly(t, replicas(1), oneStage, func(s *setup) { s.device.importCost = 10 * time.Millisecond })
+	first := s.request(longHistory, 2)
+	holder := s.at(first, 0)
+	s.awaitClients()
+	s.runFor(8 * time.Second)
+	s.awaitTokens(s.request(2*longHistory, 1500), 1)
+	s.startStage(1, 0, "", false)
+	s.runFor(10 * time.Second)
+	s.startStage(2, 0, "", false)
+	second := s.ask(first, 100)
+	s.awaitTokens(second, 60)
+	holder.engine.exportPace = 300 * time.Microsecond
+	s.pick(func(p *process) bool { return p.holder != nil && p.info.Replica == 1 }).drain()
+	s.await("the second turn", func() bool { return second.done })
+	s.runFor(4900 * time.Millisecond)
+	third := s.ask(second, 2)
+	s.await("the third turn", func() bool { return third.done })
+	holder.engine.exportPace = 0
 	s.finishSmoothly()
 }
