@@ -143,7 +143,7 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: "The directory member at {{ $labels.instance }} does not serve."
-          action: '"baton status" and its log give the cause. Start it again, or replace it as docs/directory.md says.'
+          action: '"baton status" and its log give the cause. Start it again, or replace it as docs/guides/repair-directory.md says.'
 
       - alert: BatonDirectoryDiskLow
         expr: baton_directory_disk_free_bytes < 256 * 1024 * 1024

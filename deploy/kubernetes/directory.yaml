@@ -16,7 +16,7 @@ kind: StatefulSet
 metadata:
   name: baton-directory
 spec:
-  # Change this only together with --peers, as docs/directory.md says.
+  # Change this only together with --peers, as docs/guides/repair-directory.md says.
   replicas: 3
   serviceName: baton-directory
   podManagementPolicy: Parallel
