@@ -20,6 +20,8 @@ spec:
   replicas: 3
   serviceName: baton-directory
   podManagementPolicy: Parallel
+  # A new pod has a new address, and CoreDNS may give out the old one for 30 s.
+  minReadySeconds: 35
   selector:
     matchLabels: {app: baton-directory}
   template:

@@ -102,6 +102,7 @@ func Open(cfg Config) (*Directory, error) {
 		reaping: make(chan struct{}, 1), waiting: map[string]*sighting{}, freed: map[string]exemption{},
 	}
 	d.closed, d.close = context.WithCancel(context.Background())
+	go pool.followNames(d.closed)
 	return d, nil
 }
 

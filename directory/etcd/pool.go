@@ -23,11 +23,14 @@ import (
 
 	"fernhollow.example/baton/directory/etcd/internal/dial"
 	"fernhollow.example/baton/directory/etcd/internal/relay"
+	"fernhollow.example/baton/internal/sys/hosts"
 )
 
 const (
 	// idleTimeout closes the gRPC connections of a process that only renews through relays.
 	idleTimeout = 5 * time.Second
+	// lookUpInterval is the time between two look-ups of a member that is not dialled.
+	lookUpInterval = time.Minute
 	// maxReplyBytes is room for some 50,000 records of the largest size.
 	maxReplyBytes = 256 << 20
 )
@@ -115,6 +118,15 @@ func (c readToTheEnd) Write(data []byte) (int, error) {
 
 func hostPort(url string) string {
 	return strings.TrimSuffix(strings.TrimPrefix(strings.TrimPrefix(url, "http://"), "https://"), "/")
+}
+
+// followNames keeps the addresses of all members known, since one may first be needed when no name server answers.
+func (p *pool) followNames(ctx context.Context) {
+	for open := true; open; open = sleep(ctx, jitter(lookUpInterval)) {
+		for _, member := range p.members {
+			hosts.Learn(member.address)
+		}
+	}
 }
 
 func (p *pool) close() error {

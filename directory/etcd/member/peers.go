@@ -47,11 +47,10 @@ func dialPeer(ctx context.Context, _, address string) (net.Conn, error) {
 // useOwnDialer has Raft give up a connection whose path is broken. etcd's own would wait for TCP, which after
 // a cut may take as long again. The transport must have no peers, and offers no hook.
 func useOwnDialer(transport *rafthttp.Transport) {
-	dialer := &raftDialer{connect: dial.Member, reached: map[string]string{}}
 	for _, name := range []string{"streamRt", "pipelineRt"} {
 		field := (*http.RoundTripper)(reflect.ValueOf(transport).Elem().FieldByName(name).Addr().UnsafePointer())
 		own := (*field).(*http.Transport).Clone()
-		own.DialContext = dialer.dial
+		own.DialContext = dialPeer
 		*field = own
 	}
 }

@@ -10,6 +10,8 @@ import (
 	"net"
 	"syscall"
 	"time"
+
+	"fernhollow.example/baton/internal/sys/hosts"
 )
 
 const (
@@ -34,5 +36,5 @@ func Member(ctx context.Context, address string) (net.Conn, error) {
 			})
 		},
 	}
-	return dialer.DialContext(ctx, "tcp", address)
+	return hosts.Dialer{Dialer: dialer}.DialContext(ctx, "tcp", address)
 }
