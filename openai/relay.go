@@ -14,6 +14,7 @@ import (
 
 	"fernhollow.example/baton"
 	"fernhollow.example/baton/internal/http/connlimit"
+	"fernhollow.example/baton/internal/sys/hosts"
 )
 
 // This file passes a resume on to the version of the model that began its answer. In an upgrade, a load
@@ -32,7 +33,7 @@ var errNotTaken = errors.New("it did not take the resume")
 
 // relayTransport keeps no connection, since each counts against the limit only while its request does.
 var relayTransport = &http.Transport{
-	DialContext: (&net.Dialer{Timeout: relayPulseTime}).DialContext, DisableKeepAlives: true, DisableCompression: true,
+	DialContext: hosts.Dialer{Dialer: net.Dialer{Timeout: relayPulseTime}}.DialContext, DisableKeepAlives: true, DisableCompression: true,
 }
 
 // relay reports whether another gateway has answered the request. If none has, the request can still be read.

@@ -25,6 +25,8 @@ metadata:
   name: baton-gateway
 spec:
   replicas: 3
+  # A proxy learns of a new pod by name, and CoreDNS may leave it out for 30 s.
+  minReadySeconds: 35
   strategy:
     rollingUpdate: {maxSurge: 1, maxUnavailable: 0}
   selector:

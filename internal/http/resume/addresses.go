@@ -10,11 +10,13 @@ import (
 	"slices"
 	"strings"
 	"time"
+
+	"fernhollow.example/baton/internal/sys/hosts"
 )
 
 const (
 	lookUpGap     = 2 * time.Second
-	lookUpTimeout = 10 * time.Second
+	lookUpTimeout = hosts.LookUpTimeout
 	// maxAddresses bounds the gateways that one name stands for.
 	maxAddresses = 256
 	maxIdleConns = 1024

@@ -15,6 +15,7 @@ import (
 	"sync"
 	"time"
 
+	"fernhollow.example/baton/internal/sys/hosts"
 	"fernhollow.example/baton/internal/sys/spool"
 	"fernhollow.example/baton/key"
 	"fernhollow.example/baton/transport"
@@ -150,7 +151,7 @@ func (t *Transport) call(ctx context.Context, dialer net.Dialer, network, addres
 		return nil, t.err
 	}
 	dialer.KeepAlive = keepAlive
-	socket, err := dialer.DialContext(ctx, network, address)
+	socket, err := hosts.Dialer{Dialer: dialer}.DialContext(ctx, network, address)
 	if err != nil {
 		return nil, err
 	}
