@@ -57,3 +57,15 @@ The package went from 4,240 lines to 4,017, without tests. `namesakes.go` (144 l
 
 - The survey skipped every member with its own name. A process that was to replace the leader therefore saw no leader, and advised a reset.
 - One test lost every name in a move of two members, which looked like a fault of the rule. The test bed had taken the old process's name for the new one's, and had wiped the old disk too early. It now compares addresses.
+
+## What can go once an outage of the directory is harmless
+
+These are estimates from reading the code.
+
+| If this is given up | These go | Lines |
+| --- | --- | --: |
+| The automatic wipe, so that members found a directory only if none has a record | `isStrandedLearner`, `isStrandedByStrays`, `takesForStray`, `feignsQuorum`, `whyStopped`, `mayMostly`, `mayHaveQuorum`, `areAmong`, `mayBeNeededBeside`, `Strays` in a standing, and one arm of `reconsider` | About 90 |
+| Ending the smaller of two directories without an order | `outranks`, `findRival`, and half of `chooseLeader` | About 30 |
+| Keeping names when most members restart, so that a member with no leader never resumes | `screen.go`, `revive.go`, `witness.go`, `notes.go`, `store.go`, `planRevival`, the lift of epochs and, if a restart always joins, `database.go` | About 800 |
+
+So the automatic wipe is a small part. The weight is in trusting a disk with no leader to ask. Giving that up would also end the assumption about snapshots, but it needs holders that keep their work through a wipe.

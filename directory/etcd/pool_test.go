@@ -2,6 +2,7 @@ package etcd
 
 import (
 	"context"
+	"crypto/tls"
 	"net"
 	"testing"
 	"time"
@@ -20,7 +21,7 @@ func TestAConnectionGoesIdleAfterATryWasGivenUp(t *testing.T) {
 		t.Fatal(err)
 	}
 	defer silent.Close()
-	member, err := newEndpoint(0, silent.Addr().String(), nil)
+	member, err := newEndpoint(0, silent.Addr().String(), func() *tls.Config { return nil })
 	if err != nil {
 		t.Fatal(err)
 	}
