@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"fernhollow.example/baton/internal/stage/warmup"
+	"fernhollow.example/baton/internal/sys/clock"
 	"fernhollow.example/baton/model"
 )
 
@@ -16,7 +17,7 @@ const waitingEvery = 10 * time.Second
 // preparedEngine is an engine that is loaded and warm.
 type preparedEngine struct {
 	engine model.Engine
-	sample string // as in roster.Info
+	sample *warmup.Sample // as in holder.Config
 	// pace and call are the times of its warm-up, or 0.
 	pace, call time.Duration
 }
@@ -68,8 +69,18 @@ func (p *process) prepareEngine(config StageConfig, spec model.Spec, lost func(c
 	case err != nil: // the input was made up, so only real requests can show that the engine is broken
 		p.config.Logger.Warn("the engine failed its warm-up, so its first requests may be slow", "error", err)
 	}
-	if spec.Settings == "" {
-		prepared.sample = warmup.Sample(prepared.engine, spec, stage)
+	if spec.Inexact && spec.Settings != "" { // with no Settings, only a sample can tell its weights apart
+		return prepared, nil
+	}
+	prepared.sample = warmup.TakeSample(prepared.engine, spec, stage)
+	if prepared.sample.Answer == 0 && !spec.Inexact {
+		p.config.Logger.Warn("the engine fails on made-up input or does not repeat its answer, so it gets no work beside a peer that does")
 	}
 	return prepared, nil
+}
+
+// miscomputes returns an error if gateways have found that the stage's engine computes wrongly.
+func (s *Stage) miscomputes() (err error) {
+	s.process.node.Inspect(func(clock.Time) { err = s.holder.Miscomputes() })
+	return err
 }

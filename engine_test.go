@@ -69,22 +69,6 @@ func withWeights(weights byte) scripted {
 	return scripted{2, func(_ int, step *model.Step) { step.Out[0] = weights }}
 }
 
-func TestOtherWeightsWithNoSettingsAreRefused(t *testing.T) {
-	t.Parallel()
-	c := newClusterOf(t, withWeights(1), 0)
-	var last *baton.Stage
-	for _, stage := range []int{0, 0, 1} {
-		last = c.startStage(baton.StageConfig{Stage: stage, Replica: baton.AnyFree, WarmUp: true})
-	}
-	for _, config := range []baton.StageConfig{{Replica: baton.AnyFree}, {Stage: 1, Replica: 7}, {Stage: 1, Replace: true}} {
-		config.Node, config.Model, config.WarmUp = c.node, withWeights(2), true
-		if _, err := baton.StartStage(t.Context(), config); err == nil || !strings.Contains(err.Error(), "set Spec.Settings") {
-			t.Errorf("stage %d of replica %d gives %v", config.Stage, config.Replica, err)
-		}
-	}
-	must(t, last.Ready())
-}
-
 func TestAnotherBuildWithNoSettingsIsRefused(t *testing.T) {
 	t.Parallel()
 	c := newClusterOf(t, withWeights(1), 1)

@@ -31,6 +31,12 @@ func (d *Detector) Failed(h *Holder, now clock.Time) {
 	d.decide(h, now)
 }
 
+// Bar keeps all work away from a holder for a reason, or with "" ends that.
+func (d *Detector) Bar(h *Holder, reason string, now clock.Time) {
+	h.Barred = reason
+	d.decide(h, now)
+}
+
 // Excuse lifts that verdict from the holders on which a request failed, since it fails everywhere.
 func (r Record) Excuse() {
 	for _, s := range r {

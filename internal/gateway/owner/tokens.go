@@ -50,6 +50,9 @@ func (o *Owner) takeTokens(s *link.Session, m *wire.Data, payload []byte, now cl
 	if g == nil || m.Count == 0 {
 		return nil
 	}
+	if g.tainted && o.purge(g, now) {
+		return nil
+	}
 	accepted, kind := g.in.Accept(s, m), record.Fenced
 	if accepted {
 		g.inSum, g.progressAt, kind = flow.Extend(g.inSum, tokens), now, record.Accepted

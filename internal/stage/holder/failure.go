@@ -100,6 +100,21 @@ func (h *Holder) callWorked(step *model.Step, sampling model.Sampling) {
 	}
 }
 
+// ownCall is a call that no request takes part in: a canary, or a step of a probe.
+type ownCall interface {
+	run(engine model.Engine) error
+	finish(h *Holder, err error, now clock.Time)
+}
+
+func (h *Holder) hasOwnCall() bool { return h.engine.canaries+len(h.probes.waiting) > 0 }
+
+func (h *Holder) nextOwnCall(now clock.Time) ownCall {
+	if h.engine.canaries > 0 {
+		return h.newCanary()
+	}
+	return h.nextProbeCall(now)
+}
+
 // newCanary returns a step that a working engine can compute.
 func (h *Holder) newCanary() *canaryStep {
 	step := model.Step{Count: 1, PromptLength: max(h.engine.goodPrompt, 1), In: make([]byte, h.inBytes), Out: make([]byte, h.outBytes)}
@@ -118,7 +133,7 @@ func (c *canaryStep) run(engine model.Engine) error {
 	return engine.Run([]model.Step{c.Step})
 }
 
-func (h *Holder) finishCanary(err error) {
+func (*canaryStep) finish(h *Holder, err error, _ clock.Time) {
 	h.engine.canaries--
 	if err != nil {
 		h.engine.canaries = 0

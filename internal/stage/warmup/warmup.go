@@ -1,13 +1,11 @@
 // Package warmup makes an engine's first calls, on made-up input, before any request waits for them.
-// Engines compile kernels and allocate pools in those calls, which can take minutes.
+// Engines compile kernels and allocate pools in those calls, which can take minutes. It also has the probes
+// by which engines are compared.
 package warmup
 
 import (
-	"bytes"
 	"cmp"
-	"crypto/sha256"
 	"encoding/binary"
-	"encoding/hex"
 	"math"
 	"math/rand/v2"
 	"slices"
@@ -22,9 +20,9 @@ const (
 	promptPositions = 48
 	// fullCall is about how many positions share a call that has a high fixed cost.
 	fullCall = 2048
-	// filler is each byte of a made-up activation, which is a small number in every floating-point
-	// format. With zeros, many layers would ignore their weights.
-	filler = 0x3c
+	// Each byte of a made-up activation is filler or just below, which makes a small number in every
+	// floating-point format. With zeros, many layers would ignore their weights.
+	filler, fillers = 0x3c, 4
 	// tokens is how many different tokens are used.
 	tokens = 16
 )
@@ -68,34 +66,6 @@ func (r *rehearsal) warmUp() error {
 	return err
 }
 
-// Sample returns a digest of what an engine computes from a fixed input. It returns "" if the
-// engine fails, or does not compute the same twice.
-func Sample(engine model.Engine, spec model.Spec, stage int) string {
-	first, err := sample(engine, spec, stage)
-	if err != nil {
-		return ""
-	}
-	second, err := sample(engine, spec, stage)
-	if err != nil || !bytes.Equal(first, second) {
-		return ""
-	}
-	sum := sha256.Sum256(first)
-	return hex.EncodeToString(sum[:8])
-}
-
-func sample(engine model.Engine, spec model.Spec, stage int) (computed []byte, err error) {
-	err = rehearse(engine, spec, stage, func(r *rehearsal) error {
-		generation := r.newGeneration(1, rand.Uint64())
-		output, err := r.run(r.promptLength(), generation)
-		if err != nil {
-			return err
-		}
-		computed = slices.Concat(output, r.export(generation))
-		return nil
-	})
-	return computed, err
-}
-
 func rehearse(engine model.Engine, spec model.Spec, stage int, play func(*rehearsal) error) error {
 	return guard.Call(func() error {
 		r := newRehearsal(engine, spec, stage)
@@ -110,12 +80,13 @@ type rehearsal struct {
 	spec   model.Spec
 	stage  int
 	limits model.Limits
+	random *rand.PCG // of inputs; unlike rand.Rand, it gives the same in every release of Go
 	states []model.State
 	took   []time.Duration // by each call
 }
 
 func newRehearsal(engine model.Engine, spec model.Spec, stage int) *rehearsal {
-	r := &rehearsal{engine: engine, spec: spec, stage: stage}
+	r := &rehearsal{engine: engine, spec: spec, stage: stage, random: rand.NewPCG(0, 0)}
 	if limited, ok := engine.(model.Limited); ok {
 		r.limits = limited.Limits()
 	}
@@ -138,7 +109,7 @@ func (r *rehearsal) run(count int, generations ...*model.Step) ([]byte, error) {
 	var batch []model.Step
 	for _, generation := range generations {
 		step := *generation
-		step.Count, step.In, step.Out = count, r.inputs(step.Position, count), make([]byte, count*r.spec.OutBytes(r.stage))
+		step.Count, step.In, step.Out = count, r.inputs(count), make([]byte, count*r.spec.OutBytes(r.stage))
 		batch = append(batch, step)
 		generation.Position += count
 	}
@@ -148,13 +119,16 @@ func (r *rehearsal) run(count int, generations ...*model.Step) ([]byte, error) {
 	return output, err
 }
 
-func (r *rehearsal) inputs(from, count int) []byte {
-	if r.stage > 0 {
-		return bytes.Repeat([]byte{filler}, count*r.spec.ActivationBytes)
+func (r *rehearsal) inputs(count int) []byte {
+	in := make([]byte, count*r.spec.InBytes(r.stage))
+	if r.stage == 0 {
+		for token := range slices.Chunk(in, model.TokenBytes) {
+			binary.LittleEndian.PutUint32(token, model.Token(r.random.Uint64()%uint64(min(tokens, r.spec.Vocabulary))))
+		}
+		return in
 	}
-	var in []byte
-	for i := range count {
-		in = binary.LittleEndian.AppendUint32(in, model.Token((from+i)%min(tokens, r.spec.Vocabulary)))
+	for i := range in {
+		in[i] = filler - byte(r.random.Uint64()%fillers)
 	}
 	return in
 }

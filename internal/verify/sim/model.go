@@ -24,7 +24,8 @@ type engine struct {
 
 	process *process
 	stage   int
-	open    int // states that are not closed
+	open    int // states of requests that are not closed
+	madeUp  int // likewise, of canaries and probes
 	device
 
 	slowness  int           // times the usual cost
@@ -54,13 +55,14 @@ type usage struct {
 }
 
 type state struct {
-	engine *engine
-	last   uint32 // of words, or what stands before the first
-	seed   uint32
-	fields model.Fields
-	words  []uint32
-	spoilt bool
-	joined bool // it has imported positions that followed from other ones than it had
+	engine  *engine
+	counter *int   // of open states
+	last    uint32 // of words, or what stands before the first
+	seed    uint32
+	fields  model.Fields
+	words   []uint32
+	spoilt  bool
+	joined  bool // it has imported positions that followed from other ones than it had
 }
 
 func mix(a, b uint32) uint32 { return uint32((uint64(a)<<32|uint64(b)+1)*0x9e3779b97f4a7c15>>29) ^ a }
@@ -164,10 +166,16 @@ func (s *setup) reference(prompt []model.Token, count int, seed uint32) []model.
 }
 
 func (e *engine) NewState(sampling model.Sampling) model.State {
-	e.open++
+	counter := &e.open
+	if job := e.process.job; job == nil || job.Empty() {
+		counter = &e.madeUp
+	}
+	if *counter++; e.madeUp > 2 {
+		e.process.world.problem("%v has left the state of a canary or a probe open", e.process)
+	}
 	e.job.states++
 	seed := uint32(sampling.Seed)
-	return &state{engine: e, seed: seed, fields: sampling.Fields, last: e.process.world.firstWord(seed)}
+	return &state{engine: e, counter: counter, seed: seed, fields: sampling.Fields, last: e.process.world.firstWord(seed)}
 }
 
 // Limits implements model.Limited.
@@ -268,7 +276,7 @@ func (e *engine) step(step *model.Step) *poison {
 	inBytes, outBytes := w.spec.InBytes(e.stage), w.spec.OutBytes(e.stage)
 	clear(step.Out)
 	for i := range step.Count {
-		last := s.last
+		last := s.last + e.slip(s.seed)
 		switch {
 		case s.joined:
 			last = ^last
@@ -340,6 +348,6 @@ func (s *state) Import(src []byte, count int) error {
 
 // Close leaves the state such that any further use panics or is reported.
 func (s *state) Close() {
-	s.engine.open--
+	*s.counter--
 	s.engine, s.words = nil, nil
 }

@@ -48,3 +48,52 @@ var blameMutants = []policyMutant{
 		{"gateway/steer/reconcile.go", "case verdict == health.Broken && s.health.Stuck(p.holder):", "case false:"},
 	}},
 }
+
+var checksMutants = []policyMutant{
+	{"first answers", "TestANewcomerThatComputesWronglyGetsNoWork", []patch{
+		{"gateway/steer/standings.go", "m.Standing == wire.KeptOut || *disputed:", "false:"},
+	}},
+	{"a loser needs backing", "TestAMachineThatWasKeptOutDoesNotWinByBeingLeftAlone", []patch{
+		{"gateway/vote/vote.go", "best.since == KeptOut &&", "false &&"},
+	}},
+	{"a silent holder's first answer", "TestASilentMachineLetsNoWrongNewcomerIn", []patch{
+		{"gateway/steer/standings.go", "l.Verdict == health.Gone {", "!answers {"},
+	}},
+	{"checks while it runs", "TestAMachineThatGoesWrongIsFoundAndItsStreamsFail", []patch{
+		{"stage/holder/probes.go", "h.coder.Send(o.link, &wire.CheckDue{})", ""},
+	}},
+	{"a changed answer", "TestAMachineThatGoesWrongIsFoundAndItsStreamsFail", []patch{
+		{"gateway/steer/exams.go", "differ(m.Answer, t.answer) || differ(m.First, l.conduct.first)", "false"},
+	}},
+	{"fresh inputs", "TestAFlawThatTheFirstInputMissesIsOutvoted", []patch{
+		{"gateway/steer/exams.go", "seed: s.config.Random.Uint64()", "seed: 1"},
+	}},
+	{"a slow peer has no vote", "TestASilentOrSlowPeerDelaysNoVote", []patch{
+		{"gateway/steer/exams.go", "t.awaited && !e.late(now)", "t.awaited"},
+	}},
+	{"a check after a divergence", "TestADivergenceStartsACheckAtOnce", []patch{
+		{"gateway/owner/makers.go", "o.config.Policy.Diverged(b)", ""},
+	}},
+	{"an heir that diverged made nothing", "TestAStreamOutlivesAnHeirThatComputesWrongly", []patch{
+		{"gateway/owner/makers.go", "m.Positions.To == 0", "false"},
+	}},
+	{"earlier holders of a stream", "TestAStreamFailsThoughItHasLeftTheMachine", []patch{
+		{"gateway/owner/makers.go", "return o.convicted.HasAny(m.id)", "return o.convicted.HasAny(m.id) && g.runsAt(m.id)"},
+		{"stage/holder/standing.go", "if h.tainted(b.makers) {", "if h.tainted(nil) {"},
+	}},
+	{"earlier holders in cursors", "TestAWrongAnswerCannotBeResumedEvenAtANewGateway", []patch{
+		{"gateway/owner/makers.go", "others = append(others, m.id)", ""},
+	}},
+	{"stages remember convictions", "TestAWrongAnswerCannotBeResumedEvenAtANewGateway", []patch{
+		{"stage/holder/standing.go", "len(convicted) > 0", "len(convicted) < 0"},
+	}},
+	{"makers of stored turns", "TestTurnsThatCameFromAMachineAreDroppedEverywhere", []patch{
+		{"stage/holder/standing.go", "c.Makers = makers;", "c.Makers = nil;"},
+	}},
+	{"turns of later stages", "TestTurnsThatCameFromAMachineAreDroppedEverywhere", []patch{
+		{"stage/holder/standing.go", "c.InSum != inSum", "false"},
+	}},
+	{"the share of checks", "TestAnEngineRationsTheChecksThatItIsAskedFor", []patch{
+		{"stage/holder/probes.go", "p.paidAt-now > probeBurst*probeShare*p.took", "false"},
+	}},
+}

@@ -8,7 +8,7 @@ import (
 	"fernhollow.example/baton/internal/sys/clock"
 )
 
-// This file lists only stages with the same weights. State and outputs pass between two stages only on
+// This file lists only one build of a model with no Settings. State and outputs pass between two stages only on
 // a gateway's order, so that keeps different weights apart, whatever the directory has for a moment.
 
 // stranger is a stage that may have other weights than the listed ones.
@@ -22,7 +22,7 @@ func (v *view) alike(info roster.Info) bool {
 	if info.Program == "" { // its spec identifies the weights
 		return true
 	}
-	return !slices.ContainsFunc(v.listed, func(l *listing) bool { return l.names > 0 && l.info.WeightsDiffer(info) != "" })
+	return !slices.ContainsFunc(v.listed, func(l *listing) bool { return l.names > 0 && l.info.Program != info.Program })
 }
 
 func (s *Gateway) listIfAlike(record directory.Record, info roster.Info, now clock.Time) {

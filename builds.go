@@ -18,7 +18,7 @@ import (
 )
 
 // A model with no Spec.Settings says that nothing but its code decides its output. Peers trust each
-// other's state, so this file keeps such a stage out of a cluster where that claim proves untrue.
+// other's state, so this file keeps such a stage out of a cluster that runs another build.
 
 // programDigest identifies the running executable.
 var programDigest = sync.OnceValues(func() (string, error) {
@@ -46,7 +46,7 @@ const settingsAdvice = "set Spec.Settings to something that changes with the wei
 
 // guardWeights puts what stands in for a model's missing Settings into the stage's record, and compares
 // it with the other stages', now and at every claim.
-func (p *process) guardWeights(ctx context.Context, spec model.Spec, sample string) error {
+func (p *process) guardWeights(ctx context.Context, spec model.Spec) error {
 	if spec.Settings != "" {
 		return nil
 	}
@@ -54,7 +54,7 @@ func (p *process) guardWeights(ctx context.Context, spec model.Spec, sample stri
 	if err != nil {
 		return fmt.Errorf("cannot identify the model by its program (%w): %s", err, settingsAdvice)
 	}
-	p.info.Program, p.info.Sample = program, sample
+	p.info.Program = program
 	p.config.Directory = weighedDirectory{p.config.Directory, p, p.info}
 	return checkWeights(ctx, p.config.Directory, p.info)
 }
@@ -70,8 +70,8 @@ func checkWeights(ctx context.Context, d directory.Directory, ours roster.Info) 
 		if theirs.Role != roster.Stage || theirs.Model != ours.Model || theirs.Protocol != ours.Protocol {
 			continue
 		}
-		if how := ours.WeightsDiffer(theirs); how != "" {
-			return fmt.Errorf("%s %s: %s", holder.Name, how, settingsAdvice)
+		if theirs.Program != ours.Program {
+			return fmt.Errorf("%s is another build of the program, and may have other weights: %s", holder.Name, settingsAdvice)
 		}
 	}
 	return nil

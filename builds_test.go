@@ -15,10 +15,48 @@ import (
 	"fernhollow.example/baton/internal/roster"
 )
 
+// disguise is the directory of one stage that others take for another build, as it does them.
+type disguise struct {
+	directory.Directory
+	program *atomic.Value
+}
+
+func asAnotherBuild(d directory.Directory) disguise { return disguise{d, new(atomic.Value)} }
+
+func (d disguise) swap(record directory.Record) directory.Record {
+	info, ok := roster.Decode(record)
+	if !ok {
+		return record
+	}
+	if info.Program == "another" {
+		info.Program, _ = d.program.Load().(string)
+	} else {
+		d.program.Store(info.Program)
+		info.Program = "another"
+	}
+	record.Meta = info.Encode()
+	return record
+}
+
+func (d disguise) Claim(ctx context.Context, record directory.Record) (directory.Lease, error) {
+	return d.Directory.Claim(ctx, d.swap(record))
+}
+
+func (d disguise) Watch(ctx context.Context, prefix string, apply func([]directory.Change)) {
+	d.Directory.Watch(ctx, prefix, func(changes []directory.Change) {
+		changes = slices.Clone(changes)
+		for i := range changes {
+			changes[i].Record = d.swap(changes[i].Record)
+		}
+		apply(changes)
+	})
+}
+
 func TestAStageThatWakesBesideOtherWeightsStops(t *testing.T) {
 	t.Parallel()
 	others, paused, client := withPausable(t)
 	others.model, paused.model = withWeights(2), withWeights(1)
+	others.node.Directory = asAnotherBuild(others.node.Directory)
 	old := paused.startStage(baton.StageConfig{WarmUp: true})
 	var newer *baton.Stage
 	client.pause(func() { newer = others.startStage(baton.StageConfig{Replica: 1, WarmUp: true}) })
@@ -75,7 +113,7 @@ func TestARefusedBuildGainsNothingFromAWipe(t *testing.T) {
 	var newer *baton.Stage
 	client.pause(func() {
 		client.present.Store(memory.New(0))
-		refused.node.Directory = client.present.Load()
+		refused.node.Directory = asAnotherBuild(client.present.Load())
 		newer = refused.startStage(baton.StageConfig{Replica: 1, WarmUp: true})
 	})
 	eventually(t, 20*time.Second, "one has stopped", func() bool { return old.Alive() != nil || newer.Alive() != nil })
@@ -94,7 +132,7 @@ func TestAStageThatWakesAfterAWipeBesideOtherWeightsStops(t *testing.T) {
 	var newer *baton.Stage
 	client.pause(func() {
 		client.present.Store(memory.New(0))
-		successor.node.Directory = client.present.Load()
+		successor.node.Directory = asAnotherBuild(client.present.Load())
 		newer = successor.startStage(baton.StageConfig{Replica: 1, WarmUp: true})
 		time.Sleep(6 * time.Second)
 	})

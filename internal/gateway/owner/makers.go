@@ -1,0 +1,143 @@
+package owner
+
+import (
+	"slices"
+
+	"fernhollow.example/baton/internal/record"
+	"fernhollow.example/baton/internal/sys/clock"
+	"fernhollow.example/baton/internal/wire"
+)
+
+// This file follows whose engines a generation rests on, and ends it if one is convicted of computing wrongly.
+
+// ErrMiscomputed ends a generation that may have a wrong token, and refuses its resume. It is an ErrDiverged.
+var ErrMiscomputed error = miscomputedError{}
+
+type miscomputedError struct{}
+
+func (miscomputedError) Error() string {
+	return "a machine that computes wrongly took part in this answer; discard it and send the request again"
+}
+func (miscomputedError) Unwrap() error { return ErrDiverged }
+
+// maker is a holder on which the history's tokens may rest, from a length on.
+type maker struct {
+	id   uint32
+	from int
+}
+
+// AllMakers returns the holders on which the tokens before a cursor may rest.
+func (w Whereabouts) AllMakers() wire.Makers {
+	return slices.Concat(w.Makers, w.Holders[:len(w.Holders)/2])
+}
+
+// maxMakers is how many a generation remembers. Its cursors have them all.
+func maxMakers(stages int) int { return 3*stages + wire.MaxMakers }
+
+// Convicted returns the holders that are known to compute wrongly.
+func (o *Owner) Convicted() wire.Makers { return o.convicted }
+
+// Vouch returns ErrMiscomputed if one of the tokens that a client has seen before a cursor may be wrong.
+func (o *Owner) Vouch(where Whereabouts, seen int) error {
+	if seen > 0 && len(o.convicted) > 0 && o.convicted.HasAny(where.AllMakers()...) {
+		return ErrMiscomputed
+	}
+	return nil
+}
+
+// Convict fails every generation that may have a token from some holders. One that only has state from them starts again.
+func (o *Owner) Convict(makers wire.Makers, now clock.Time) {
+	before := o.convicted
+	if o.convicted = before.With(wire.MaxConvictions, makers...); slices.Equal(before, o.convicted) {
+		return
+	}
+	for _, g := range o.Generations() {
+		o.purge(g, now)
+	}
+}
+
+// purge reports whether a generation had a convicted maker, and so has lost its route.
+func (o *Owner) purge(g *Generation, now clock.Time) bool {
+	g.tainted = false
+	convicted := func(m maker) bool { return o.convicted.HasAny(m.id) }
+	switch {
+	case !slices.ContainsFunc(g.makers, convicted):
+		return false
+	case slices.ContainsFunc(g.makers, func(m maker) bool { return m.from < g.history.Len() && convicted(m) }):
+		o.end(g, ErrMiscomputed, false, now)
+		return true
+	}
+	g.makers = slices.DeleteFunc(g.makers, convicted)
+	for _, s := range g.slots {
+		if s.current != nil && s.current.phase != lost {
+			o.recordLoss(s.current, record.CallFailed, now)
+		}
+	}
+	o.startAfresh(g, wire.Unbind{}, now)
+	return true
+}
+
+// addMakers notes that the tokens from a length on may rest on some holders.
+func (o *Owner) addMakers(g *Generation, from int, ids ...uint32) (added bool) {
+	if o.config.Spec.Inexact {
+		return false
+	}
+	for _, id := range ids {
+		if !slices.ContainsFunc(g.makers, func(m maker) bool { return m.id == id }) {
+			g.makers, added = append(g.makers, maker{id, from}), true
+		}
+	}
+	g.tainted = g.tainted || o.convicted.HasAny(ids...)
+	for len(g.makers) > maxMakers(len(g.slots)) {
+		oldest := slices.IndexFunc(g.makers, func(m maker) bool { return !g.runsAt(m.id) })
+		g.makers = slices.Delete(g.makers, oldest, oldest+1)
+	}
+	return added
+}
+
+func (g *Generation) runsAt(id uint32) bool {
+	return slices.ContainsFunc(g.slots, func(s slot) bool { return s.current != nil && s.current.peer.Maker() == id })
+}
+
+// Maker is the holder's entry in a wire.Makers.
+func (p *Peer) Maker() uint32 { return uint32(p.Address.Instance) }
+
+// RestsOn reports whether a holder has computed some of the generation's state or tokens.
+func (g *Generation) RestsOn(p *Peer) bool {
+	return slices.ContainsFunc(g.makers, func(m maker) bool { return m.id == p.Maker() })
+}
+
+// noteMaker is for a binding that becomes current.
+func (o *Owner) noteMaker(b *Binding) {
+	g := b.generation
+	o.addMakers(g, g.history.Len(), b.makers...)
+	o.addMakers(g, g.history.Len(), b.peer.Maker())
+}
+
+// takeMakers learns who made the state that a binding began with. Tokens may have overtaken that news.
+func (o *Owner) takeMakers(b *Binding, makers wire.Makers) {
+	g := b.generation
+	b.makers = b.makers.With(wire.MaxMakers, makers...)
+	if b.role == wire.Current && o.addMakers(g, g.known, makers...) && g.resumable {
+		o.announceRoute(g)
+	}
+}
+
+// takeDivergence clears the holder of a binding that has passed nothing on, so that its conviction spares the stream.
+func (o *Owner) takeDivergence(b *Binding, m *wire.Dropped) {
+	g := b.generation
+	o.config.Policy.Diverged(b)
+	if b.role == wire.Current && m.Positions.To == 0 {
+		g.makers = slices.DeleteFunc(g.makers, func(m maker) bool { return m == maker{b.peer.Maker(), g.history.Len()} })
+	}
+}
+
+// makersBeside returns the generation's makers that are not among some holders.
+func (g *Generation) makersBeside(holders []uint32) (others wire.Makers) {
+	for _, m := range g.makers {
+		if !slices.Contains(holders, m.id) {
+			others = append(others, m.id)
+		}
+	}
+	return others
+}

@@ -1,0 +1,159 @@
+package steer
+
+import (
+	"slices"
+	"time"
+
+	"fernhollow.example/baton/internal/gateway/health"
+	"fernhollow.example/baton/internal/gateway/owner"
+	"fernhollow.example/baton/internal/gateway/vote"
+	"fernhollow.example/baton/internal/sys/clock"
+	"fernhollow.example/baton/internal/wire"
+)
+
+// This file compares running holders. A few machines compute the same fresh input, and mostly agree.
+// If not, each computes it again, and its first input too. One that has changed an answer is wrong, and
+// the rest vote. No request waits for any of that.
+
+const (
+	// panelSize is how many machines take an exam, in a fleet of any size.
+	panelSize = 5
+	// examTime is enough for the slowest engine that can serve. After it, the answers that have come decide.
+	examTime = time.Minute
+)
+
+type exam struct {
+	seed    uint64
+	began   clock.Time
+	sitters []*sitter
+}
+
+// sitter is one holder's part in an exam.
+type sitter struct {
+	*listing
+	answer   uint64
+	awaited  bool
+	repeated bool // it has been asked again
+	firm     bool // and has given the same answers
+}
+
+// Diverged has the holder examined, and those whose results it has failed to reproduce.
+func (s policy) Diverged(b *owner.Binding) {
+	for _, h := range s.fleet.Column(b.Stage()) {
+		p := peerOf(h)
+		if involved := p == b.Peer() || b.Generation().RestsOn(p); involved && !slices.Contains(s.checks.suspects, listingOf(p)) {
+			s.checks.suspects = append(s.checks.suspects, listingOf(p))
+		}
+	}
+}
+
+// examine starts an exam of a holder and some of its peers, unless it has yet to answer in another.
+func (s *Gateway) examine(subject *listing, now clock.Time) {
+	awaits := func(e *exam) bool { return e.awaited(subject) != nil }
+	if !s.maySit(subject) || slices.ContainsFunc(s.checks.exams, awaits) {
+		return
+	}
+	e := &exam{seed: s.config.Random.Uint64(), began: now, sitters: []*sitter{{listing: subject}}}
+	peers := s.fleet.Column(subject.Stage)
+	start := s.config.Random.IntN(len(peers))
+	for i := 0; i < len(peers) && len(e.sitters) < panelSize; i++ {
+		l := listingOf(peerOf(peers[(start+i)%len(peers)]))
+		if s.maySit(l) && !slices.ContainsFunc(e.sitters, func(other *sitter) bool { return other.Together(&l.Holder) }) {
+			e.sitters = append(e.sitters, &sitter{listing: l})
+		}
+	}
+	for _, t := range e.sitters {
+		t.awaited = true
+		s.Advise(&t.peer, &wire.Check{Seed: e.seed}, now)
+	}
+	s.checks.exams = append(s.checks.exams, e)
+}
+
+func (s *Gateway) maySit(l *listing) bool {
+	return l.conduct.standing == wire.Admitted && l.Verdict < health.Unreachable && !s.health.Stuck(&l.Holder)
+}
+
+func (e *exam) awaited(l *listing) *sitter {
+	for _, t := range e.sitters {
+		if t.listing == l && t.awaited {
+			return t
+		}
+	}
+	return nil
+}
+
+func (s *Gateway) takeChecked(l *listing, m *wire.Checked, now clock.Time) {
+	i := slices.IndexFunc(s.checks.exams, func(e *exam) bool { return e.seed == m.Seed && e.awaited(l) != nil })
+	if i < 0 {
+		return
+	}
+	e := s.checks.exams[i]
+	t := e.awaited(l)
+	t.awaited = false
+	switch {
+	case !m.Again:
+		t.answer = m.Answer
+	case differ(m.Answer, t.answer) || differ(m.First, l.conduct.first):
+		s.convict(l, now)
+	default:
+		t.firm = m.Answer != 0
+	}
+	s.advance(e, now)
+}
+
+// differ reports whether two answers were both given, and are not the same.
+func differ(a, b uint64) bool { return a != 0 && b != 0 && a != b }
+
+// advance takes an exam as far as its answers allow.
+func (s *Gateway) advance(e *exam, now clock.Time) {
+	waits := func() bool {
+		return now-e.began < examTime && slices.ContainsFunc(e.sitters, func(t *sitter) bool { return t.awaited && s.maySit(t.listing) })
+	}
+	answered := slices.DeleteFunc(slices.Clone(e.sitters), func(t *sitter) bool { return t.answer == 0 })
+	disputed := slices.ContainsFunc(answered, func(t *sitter) bool { return t.answer != answered[0].answer })
+	// A machine that no other bears out can be compared only with itself.
+	alone := !slices.ContainsFunc(answered, func(t *sitter) bool { return t.Host != answered[0].Host })
+	closed := !waits() || e.late(now)
+	if disputed || alone && closed {
+		for _, t := range answered {
+			if !t.repeated && s.maySit(t.listing) {
+				t.repeated, t.awaited = true, true
+				s.Advise(&t.peer, &wire.Check{Seed: e.seed, Again: true}, now)
+			}
+		}
+	}
+	over := !waits()
+	if disputed {
+		s.countExam(e, over, now)
+	}
+	if over {
+		s.checks.exams = slices.DeleteFunc(s.checks.exams, func(other *exam) bool { return other == e })
+	}
+}
+
+// late reports whether those that have yet to give any answer are slow, and so have no vote.
+func (e *exam) late(now clock.Time) bool { return now-e.began > wire.LongCall }
+
+// countExam convicts those that are outvoted. Only a tie waits until the exam is over, since a slow peer may break it.
+func (s *Gateway) countExam(e *exam, over bool, now clock.Time) {
+	var ballots []vote.Ballot
+	voters := 0
+	for _, t := range e.sitters {
+		if t.conduct.votes() && t.firm {
+			ballots = append(ballots, t.ballot(t.answer))
+		}
+		if t.conduct.votes() && (t.answer != 0 || t.awaited && !e.late(now)) {
+			voters++
+		}
+	}
+	right, votes := vote.Count(ballots)
+	if !over && 2*votes <= voters {
+		return
+	}
+	for _, t := range e.sitters {
+		// One machine's word is not enough against a holder that had no chance to repeat its own.
+		if differ(t.answer, right) && (t.firm || votes > 1) {
+			s.convict(t.listing, now)
+		}
+	}
+}
