@@ -30,6 +30,7 @@ import (
 //	8 bytes       the generation
 //	4 bytes each  its holders, by stage, and then their standbys
 //	4 bytes       their build, only if the model has no Settings
+//	4 bytes each  other holders that its tokens may rest on, and 2 bytes of their number, only if there are any
 //	8 bytes       the check
 //	12 bytes      the signature, which ends with the 4 bytes of the pass
 //
@@ -191,7 +192,7 @@ func (c *cursor) encode(dst []byte, r receipt) []byte {
 	if r.where.Build != 0 {
 		raw = binary.LittleEndian.AppendUint32(raw, r.where.Build)
 	}
-	c.scratch = c.seal(raw)
+	c.scratch = c.seal(appendMakers(raw, r.where.Makers))
 	return base64.RawURLEncoding.AppendEncode(dst, c.scratch)
 }
 
@@ -275,13 +276,14 @@ func (c *cursor) decode(text string) (receipt, error) {
 }
 
 func isWellFormed(raw []byte) bool {
-	size := len(raw) - checkBytes - signatureBytes
+	size, _ := cutMakers(raw)
 	return size >= headBytes && (size-headBytes)%4 == 0 && raw[0] == cursorVersion
 }
 
 func whereaboutsIn(raw []byte) owner.Whereabouts {
 	where := owner.Whereabouts{Generation: binary.LittleEndian.Uint64(raw[30:])}
-	size := len(raw) - checkBytes - signatureBytes
+	size, makers := cutMakers(raw)
+	where.Makers = makers
 	if (size-headBytes)%8 != 0 {
 		size -= 4
 		where.Build = binary.LittleEndian.Uint32(raw[size:])

@@ -46,6 +46,9 @@ type HolderStats struct {
 	FailedCalls, PagedOut uint64
 	// Busy is the time spent in the model.
 	Busy time.Duration
+	// Checks counts the answers to made-up inputs, and Checking is their part of Busy.
+	Checks   uint64
+	Checking time.Duration
 	// Waiting is the number of generations with work to do, and Backlog the model's time for it.
 	Waiting      int
 	Backlog, Lag time.Duration
@@ -59,6 +62,8 @@ type HolderView struct {
 	Host           string
 	// State is serving, slow, draining, suspect, unreachable, broken or gone, and Reason says why.
 	State, Reason string
+	// Miscomputes means that it is broken because it computes other results than its peers, or than it did before.
+	Miscomputes bool
 	// Live counts the generations of all gateways, and Bound this one's.
 	Live, Bound int
 	// Permit is the present length of the holder's permits, or 0 if there is no link.

@@ -72,6 +72,8 @@ func (p *process) replace(ctx context.Context, number int, nameOf func(number in
 			return fmt.Errorf("cannot replace %s, which speaks protocol %d and not %d: %s", name, theirs.Protocol, p.info.Protocol, advice)
 		case theirs.Model != p.info.Model:
 			return fmt.Errorf("cannot replace %s, which has other model settings: give the same ones, or %s", name, advice)
+		case theirs.Contradicts(p.info):
+			return fmt.Errorf("cannot replace %s, which computes something else from the same input: drain the one that is wrong, or %s", name, settingsAdvice)
 		}
 		return nil
 	})

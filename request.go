@@ -114,7 +114,8 @@ func (g *Gateway) Generate(ctx context.Context, request Request) (*Stream, error
 	}
 	s := newStream(g, &request, place, brought)
 	if request.Ended || len(request.Seen) == request.MaxTokens {
-		s.finish(nil, false)
+		g.process.node.InspectBatched(func(clock.Time) { err = g.owner.Vouch(brought.where, len(request.Seen)) })
+		s.finish(err, false)
 		return s, nil
 	}
 	order := owner.Request{

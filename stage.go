@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"runtime"
+	"strconv"
 	"time"
 
 	"fernhollow.example/baton/endpoint/node"
@@ -114,7 +115,7 @@ func StartStage(ctx context.Context, config StageConfig) (*Stage, error) {
 	settings := holder.Config{
 		Spec: spec, Stage: config.Stage, Memory: config.Memory, KeepTurns: config.KeepTurns, Cores: runtime.NumCPU(),
 		CPUTimes: cputime.Read, IdleTime: cputime.Idle, Window: holder.DefaultWindow, Audit: p.recorder(), Logger: p.config.Logger,
-		WarmUpPace: prepared.pace, WarmUpCall: prepared.call,
+		WarmUpPace: prepared.pace, WarmUpCall: prepared.call, Sample: prepared.sample,
 	}
 	if limited, ok := prepared.engine.(model.Limited); ok {
 		settings.Limits = limited.Limits()
@@ -172,7 +173,10 @@ func (s *Stage) load(ctx context.Context, config StageConfig, spec model.Spec) (
 	if err != nil {
 		return preparedEngine{}, err
 	}
-	return prepared, p.guardWeights(ctx, spec, prepared.sample)
+	if prepared.sample != nil {
+		p.info.Sample = strconv.FormatUint(prepared.sample.Answer, 16)
+	}
+	return prepared, p.guardWeights(ctx, spec)
 }
 
 func (s *Stage) openStore(dir string) (err error) {
@@ -285,7 +289,7 @@ func (s *Stage) Ready() error {
 	if s.process.node.Stats().LeaseLeft <= 0 {
 		return errors.New("the stage has no lease from the directory")
 	}
-	return nil
+	return s.miscomputes()
 }
 
 // Memory returns the most bytes of state and logs that the stage holds.

@@ -58,7 +58,7 @@ type Stream struct {
 func newStream(g *Gateway, request *Request, place cursor, brought receipt) *Stream {
 	return &Stream{
 		gateway: g, ready: make(chan struct{}, 1), seen: place.tokens, cursor: place, cached: brought.cached, resumed: request.Cursor != "",
-		where:      owner.Whereabouts{Build: brought.where.Build}, // for a cursor from before it has a route
+		where:      owner.Whereabouts{Build: brought.where.Build, Makers: brought.where.AllMakers()}, // for a cursor from before it has a route
 		resumable:  request.Resumable,
 		mayHandOff: request.Resumable && !request.Stays,
 		hasCursor:  request.KeepsStartCursor || request.Cursor != "",

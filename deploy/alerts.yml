@@ -38,7 +38,17 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} computed another result than its peer had."
           action: >-
-            No client saw it. Drain the one that differs, and look for other weights, another build, a model that is not exact, or bad memory.
+            Either may be wrong, and clients may have had wrong tokens from the peer. Both are checked at once, and BatonMachineMiscomputes
+            names one that fails. If none does, look for a model that is not exact, or a fault that comes and goes.
+
+      - alert: BatonMachineMiscomputes
+        expr: max by (holder, host) (baton_gateway_miscomputing_holder) > 0
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $labels.holder }} on {{ $labels.host }} computes other results than its peers or than before, and gets no work."
+          action: >-
+            If it has served, answers that completed before it was found may be wrong. Drain it, and look for other weights, another driver, or bad
+            memory. If only two machines disagree, either may be the bad one: start the stage on a third.
 
       - alert: BatonLeaseLapsed
         expr: baton_lease_left_seconds == 0

@@ -49,6 +49,7 @@ tests:
       - {series: baton_directory_serving, values: 0x200}
       - {series: baton_directory_disk_free_bytes, values: 1000x200}
       - {series: baton_directory_flush_seconds, values: 0.2x200}
+      - {series: 'baton_gateway_miscomputing_holder{holder="m/r2/s0",host="c"}', values: 1x200}
       - {series: baton_stage_diverged_total, values: 0+1x200}
       - {series: baton_stage_backlog_seconds, values: 20x200}
       - {series: baton_stage_reserved_bytes, values: 95x200}
@@ -56,7 +57,7 @@ tests:
     promql_expr_test:
       - expr: count(count by (alertname) (ALERTS{alertstate="firing"}))
         eval_time: 50m
-        exp_samples: [{labels: "{}", value: 20}]
+        exp_samples: [{labels: "{}", value: 21}]
 
   - name: the directory is down when no member even answers
     interval: 15s

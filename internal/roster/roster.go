@@ -31,10 +31,10 @@ type Info struct {
 	// Model is the [Fingerprint] of the model that the process serves.
 	Model     string `json:"model"`
 	ModelName string `json:"model_name,omitempty"`
-	// Program and Sample stand in for a model's Settings where it has none. They are digests of the
-	// stage's executable, and of what its engine computes from a fixed input, if that is repeatable.
+	// Program is a digest of the stage's executable. It stands in for a model's Settings where it has none.
 	Program string `json:"program,omitempty"`
-	Sample  string `json:"sample,omitempty"`
+	// Sample is a digest of what the stage's engine computes from a fixed input. See [Info.FirstAnswer].
+	Sample string `json:"sample,omitempty"`
 	// Protocol is the version of the wire protocol that the process speaks.
 	Protocol int    `json:"protocol"`
 	Replica  int    `json:"replica"`
@@ -56,16 +56,18 @@ func (i Info) Encode() []byte {
 	return meta
 }
 
-// WeightsDiffer says how another stage with the same spec shows that it may have other weights, or
-// returns "". Such stages may share neither state nor a route.
-func (i Info) WeightsDiffer(other Info) string {
-	switch {
-	case i.Program != other.Program:
-		return "is another build of the program, and may have other weights"
-	case i.Stage == other.Stage && i.Sample != other.Sample && i.Sample != "" && other.Sample != "":
-		return "has other weights, since it computes something else from the same input"
-	}
-	return ""
+// FirstAnswer returns Sample as a number, which is 0 if the engine failed or did not compute the same twice.
+// It reports false for an engine that gets no made-up input.
+func (i Info) FirstAnswer() (digest uint64, checked bool) {
+	digest, err := strconv.ParseUint(i.Sample, 16, 64)
+	return digest, err == nil
+}
+
+// Contradicts reports whether two holders of a stage have each given a first answer, and not the same.
+func (i Info) Contradicts(other Info) bool {
+	ours, _ := i.FirstAnswer()
+	theirs, _ := other.FirstAnswer()
+	return ours != 0 && theirs != 0 && ours != theirs
 }
 
 // Build is a short form of Program, for cursors. It is 0 only if there is none.

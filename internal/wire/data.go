@@ -173,12 +173,18 @@ type Copy struct {
 	CaughtUp bool
 	// Exposed is as in the source's latest [Report].
 	Exposed time.Duration
+	// Makers are those of the state, beside the sender.
+	Makers Makers
 }
 
 func (*Copy) kind() uint8 { return kindCopy }
 func (m *Copy) fields(c *codec.Codec) {
 	m.Data.fields(c)
-	c.Bool(&m.CaughtUp)
+	moved := len(m.Makers) > 0
+	c.Flags(&m.CaughtUp, &moved)
+	if moved {
+		m.Makers.fields(c)
+	}
 	c.Span(&m.Exposed)
 }
 
@@ -189,6 +195,7 @@ type Chunk struct {
 	// Hinted means that owners are to be told of it. For is how long it may still be kept.
 	Hinted bool
 	For    time.Duration
+	Makers Makers // as in [Copy]
 }
 
 func (*Chunk) kind() uint8 { return kindChunk }
@@ -196,6 +203,7 @@ func (m *Chunk) fields(c *codec.Codec) {
 	c.Count(&m.Stage)
 	keyFields(c, &m.Key)
 	c.Bool(&m.Hinted)
+	m.Makers.fields(c)
 	c.Span(&m.For)
 }
 

@@ -163,6 +163,7 @@ type Reused struct {
 	// Followed is for an inexact model: the tokens that it has had beyond Bind.Known, and After the checksum of those before.
 	Followed []model.Token
 	After    uint32
+	Makers   Makers // as in [Copy]
 }
 
 func (*Reused) kind() uint8 { return kindReused }
@@ -175,6 +176,7 @@ func (m *Reused) fields(c *codec.Codec) {
 	c.Uint32(&m.Standby)
 	codec.List(c, &m.Followed, (*codec.Codec).Uint32)
 	c.Uint32(&m.After)
+	m.Makers.fields(c)
 }
 
 // Located answers [Locate]. It leaves out the questions of which the holder knows nothing.
@@ -309,7 +311,7 @@ type Dropped struct {
 	Call  uint32
 	Alone bool
 	// Positions are the binding's in that call, if it computed. Panicked means that it panicked, and the
-	// engine then passed its canaries.
+	// engine then passed its canaries. For Diverged, Positions are those that readers may have had.
 	Positions Span
 	Panicked  bool
 	// Yields means that only the state is gone. The binding still serves its log, and a [Yielded] follows.

@@ -70,6 +70,12 @@ const (
 	kindEnding
 	kindTaken
 	kindLeaveDisk
+	kindRuling
+	kindJudged
+	kindCheckDue
+	kindCheck
+	kindChecked
+	kindConvictions
 )
 
 var makers = [...]func() Message{
@@ -85,6 +91,8 @@ var makers = [...]func() Message{
 	kindTopUp: maker[TopUp], kindLocate: maker[Locate], kindLocated: maker[Located], kindRemnant: maker[Remnant],
 	kindInherited: maker[Inherited], kindDetour: maker[Detour], kindHalting: maker[Halting], kindEnding: maker[Ending],
 	kindTaken: maker[Taken], kindLeaveDisk: maker[LeaveDisk],
+	kindRuling: maker[Ruling], kindJudged: maker[Judged], kindCheckDue: maker[CheckDue], kindCheck: maker[Check],
+	kindChecked: maker[Checked], kindConvictions: maker[Convictions],
 }
 
 func maker[T any, P interface {

@@ -31,12 +31,13 @@ const (
 	Isolated            // its peers cannot reach it
 	Broken              // its engine has failed, or is stuck
 	Suspect             // an answer is late
+	Barred              // it answers, but its results are not to be trusted
 	Unreachable         // it has never answered, has lost its work, or has long been silent
 	Gone                // it has exited, or left the directory
 )
 
 func (v Verdict) String() string {
-	return [...]string{"serving", "slow", "draining", "unreachable", "broken", "suspect", "unreachable", "gone"}[v]
+	return [...]string{"serving", "slow", "draining", "unreachable", "broken", "suspect", "broken", "unreachable", "gone"}[v]
 }
 
 // Link is what the gateway's end of a holder's link shows.
@@ -68,6 +69,8 @@ type Holder struct {
 
 	Verdict Verdict
 	Reason  string
+	// Barred is the reason for that verdict, or "".
+	Barred string
 	// ServingSince is when the holder last came back, with nothing to do.
 	ServingSince clock.Time
 	// Poll and Revoke are what the latest Judge advises.
@@ -263,6 +266,8 @@ func (d *Detector) verdict(h *Holder, now clock.Time) (Verdict, string) {
 		return Unreachable, "it has never answered"
 	case h.down || h.suspect && (d.cutOff || now-h.suspectedAt > unreachableAfter):
 		return Unreachable, "it stopped answering"
+	case h.Barred != "":
+		return Barred, h.Barred
 	case h.suspect || h.Link.Revoked() || h.questioned():
 		return Suspect, "its answer is late"
 	case d.Stuck(h):

@@ -56,6 +56,7 @@ type Binding struct {
 	trial      wire.Trial
 	untried    bool // it began a rebuild before its trial, and has announced no call since
 	call       wire.InCall
+	makers     wire.Makers // see wire.Reused
 
 	source  uint64 // the log that it was last told to read, or 0
 	resume  int

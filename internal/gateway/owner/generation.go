@@ -85,6 +85,8 @@ type Whereabouts struct {
 	Holders []uint32
 	// Build is that of the holders. See [Peer].
 	Build uint32
+	// Makers are the holders that its tokens may rest on, beside those that run it.
+	Makers wire.Makers
 }
 
 // Allows reports whether a holder may go on with an answer that was begun here.
@@ -124,6 +126,7 @@ type Generation struct {
 	history    blocks.Array // the log that stage 0 reads
 	in         flow.Inlet   // from the last stage
 	inSum      uint32
+	tainted    bool // a maker that it has just gained is convicted
 	slots      []slot
 	progressAt clock.Time
 	known      int // the history's length when the route was made
@@ -154,6 +157,7 @@ type Generation struct {
 	tag                wire.Tag
 	names              Names
 	earlier            Whereabouts
+	makers             []maker
 	// reused means that some stage began with state that it did not compute, and afresh that none may.
 	reused, afresh bool
 	needsHeirs     bool // see handOverStateless
@@ -238,6 +242,9 @@ func (o *Owner) Accept(request *Request, expected int, sink Sink, now clock.Time
 	if len(request.Seen) > 0 || request.Resumed || request.Earlier.Generation != 0 {
 		g.seen, g.acceptedAt = wire.Mark{Length: len(request.Seen), Sum: g.historySum(g.history.Len())}, max(now, 1)
 	}
+	if len(request.Seen) > 0 {
+		o.addMakers(g, 0, request.Earlier.AllMakers()...)
+	}
 	if request.Earlier.Generation != 0 {
 		g.seeking, g.asking = slices.Repeat([]bool{true}, len(g.slots)), true
 	}
@@ -277,6 +284,7 @@ func (g *Generation) whereabouts() Whereabouts {
 			where.Holders[len(g.slots)+stage] = uint32(standby.peer.Address.Instance)
 		}
 	}
+	where.Makers = g.makersBeside(where.Holders[:len(g.slots)])
 	return where
 }
 

@@ -32,13 +32,15 @@ import (
 type Policy interface {
 	// Terms gives what a holder's next permit should say.
 	Terms(p *Peer) Terms
-	// Heard gets a holder's wire.Report, wire.Kept, wire.Charge and wire.Located messages.
+	// Heard gets a holder's wire.Report, wire.Kept, wire.Charge and wire.Located messages, and those about checks.
 	Heard(p *Peer, m wire.Message, now clock.Time)
 	// Closed reports the end of a holder's session, and Evicted that it has lost all of this owner's work.
 	Closed(p *Peer, why link.Reason, now clock.Time)
 	Evicted(p *Peer, now clock.Time)
 	// Lost reports a binding that ended unasked. An error makes its generation fail.
 	Lost(b *Binding, how Loss, now clock.Time) error
+	// Diverged reports a binding that has not reproduced the results of another.
+	Diverged(b *Binding)
 	// Trial says how a stage's next binding is to run.
 	Trial(g *Generation, stage int) wire.Trial
 	// Withholds says whether a stage's spare must not take over yet. The policy then calls [Owner.Repair] later.
@@ -79,6 +81,7 @@ type Owner struct {
 	coder       wire.Coder
 	historyPool *blocks.Pool
 	counts      Counts
+	convicted   wire.Makers
 	longestNote int // with its overhead, or 0 until a request that may have notes has had a token
 
 	linked  []*Peer
@@ -162,7 +165,7 @@ func (o *Owner) Message(s *link.Session, bytes []byte, now clock.Time) error {
 		o.unsubscribe(m.Pair)
 	case *wire.Report:
 		o.takeReport(p, m, now)
-	case *wire.Kept, *wire.Charge, *wire.Located:
+	case *wire.Kept, *wire.Charge, *wire.Located, *wire.Judged, *wire.CheckDue, *wire.Checked, *wire.Convictions:
 		o.config.Policy.Heard(p, m, now)
 	case *wire.Ready:
 		o.with(m.Binding, func(b *Binding) { o.takeReady(b, m) })

@@ -130,6 +130,7 @@ func (o *Owner) sendPermit(p *Peer, terms Terms, until clock.Time, poll bool, no
 func (o *Owner) startRunning(b *Binding, now clock.Time) {
 	p := b.peer
 	p.running++
+	o.noteMaker(b)
 	p.fieldBytes += len(b.generation.sampling.Fields)
 	if p.running == 1 && p.link != nil && p.link.Greeted() {
 		o.grant(p, now)

@@ -180,6 +180,7 @@ func (o *Owner) takeReady(b *Binding, m *wire.Ready) {
 }
 
 func (o *Owner) takeReused(b *Binding, m *wire.Reused, now clock.Time) {
+	o.takeMakers(b, m.Makers)
 	if b.copied.Length > 0 && !m.Heir {
 		b.copied.reused, b.copied.found, b.copied.inherited = m.Length, m.Found, m.Inherited
 		b.noteHeadStart()
@@ -259,6 +260,9 @@ func causeOf(cause wire.Cause) record.Cause {
 
 func (o *Owner) takeDropped(b *Binding, m *wire.Dropped, now clock.Time) {
 	g := b.generation
+	if m.Cause == wire.Diverged {
+		o.takeDivergence(b, m)
+	}
 	if m.Cause == wire.TakenOver {
 		o.end(g, ErrSuperseded, false, now) // the resume is coming for the other bindings too
 		return

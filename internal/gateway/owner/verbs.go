@@ -175,10 +175,10 @@ func (o *Owner) Poll(p *Peer, now clock.Time) {
 	o.sendPermit(p, o.config.Policy.Terms(p), 0, true, now)
 }
 
-// Advise sends a holder a wire.SendCache or a wire.Charge. Neither needs fencing.
+// Advise sends a holder a wire.SendCache, a wire.Charge or a message about checks. None needs fencing.
 func (o *Owner) Advise(p *Peer, m wire.Message, now clock.Time) {
 	switch m.(type) {
-	case *wire.SendCache, *wire.Charge:
+	case *wire.SendCache, *wire.Charge, *wire.Ruling, *wire.Check, *wire.Convictions:
 		o.send(p, m, now)
 	}
 }

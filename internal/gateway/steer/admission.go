@@ -185,6 +185,9 @@ func (s *Gateway) admit(request *placement.Request, now clock.Time) (*placement.
 
 // Generate accepts a request or refuses it.
 func (s *Gateway) Generate(r *owner.Request, sink owner.Sink, now clock.Time) (*owner.Generation, error) {
+	if err := s.Vouch(r.Earlier, len(r.Seen)); err != nil {
+		return nil, err
+	}
 	record, err := s.priorStrikes(r, now)
 	if err != nil {
 		return nil, err

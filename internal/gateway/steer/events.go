@@ -41,6 +41,8 @@ func (s policy) Heard(p *owner.Peer, message wire.Message, now clock.Time) {
 		s.takeCharge(m, now)
 	case *wire.Located:
 		s.takeLocated(p, m, now)
+	case *wire.Judged, *wire.CheckDue, *wire.Checked, *wire.Convictions:
+		s.checks.inbox = append(s.checks.inbox, heard{l, m})
 	}
 }
 

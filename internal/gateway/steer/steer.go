@@ -74,6 +74,7 @@ type Gateway struct {
 	news      news
 	admission admission
 	charges   charges
+	checks    checks
 	losses    losses
 	sentAway  map[departure]clock.Time
 	searches  map[uint64]*search // by generation
@@ -127,6 +128,7 @@ func (s *Gateway) Name() string { return s.links.Identity().Name }
 
 // Tick does what has come due. Call it after every event, and at Deadline.
 func (s *Gateway) Tick(now clock.Time) {
+	s.tendChecks(now)
 	due := now >= s.lookAt()
 	if due {
 		s.lookAtHolders(now)

@@ -31,6 +31,7 @@ type listing struct {
 	peer         owner.Peer
 	names        int
 	info         roster.Info
+	conduct      conduct
 	allowance    int // see placement.Fleet.Allowance
 	advisedAt    clock.Time
 	listedAt     clock.Time
@@ -104,6 +105,7 @@ func (s *Gateway) Apply(changes []directory.Change, now clock.Time) {
 	s.health.Set(holders)
 	rank, _ := slices.BinarySearch(v.gateways, s.Name())
 	s.fleet.Set(holders, s.health.Machines(), rank, max(len(v.gateways), rank+1))
+	s.findDisputes()
 	s.tickBy(now, now)
 }
 
@@ -117,6 +119,7 @@ func (s *Gateway) list(record directory.Record, info roster.Info, now clock.Time
 			Link: &l.peer, Instance: record.Instance, Replica: info.Replica, Stage: info.Stage, Host: info.Host, Zone: info.Zone,
 			Verdict: health.Unreachable,
 		}
+		l.awaitStanding(info)
 		v.byInstance[l.Instance], v.listed = l, append(v.listed, l)
 	}
 	// A holder with two names goes by the public one, which is the shorter.
@@ -144,6 +147,8 @@ type HolderView struct {
 	Host           string
 	// State is serving, slow, draining, suspect, unreachable, broken or gone, and Reason says why.
 	State, Reason string
+	// Miscomputes means that it is broken because it has lost a vote. See standings.go.
+	Miscomputes bool
 	// Live counts the generations of all gateways, and Bound this one's.
 	Live, Bound int
 	// Permit is the present length of the holder's permits, or 0 if there is no link.
@@ -169,6 +174,7 @@ func (s *Gateway) Holders() []HolderView {
 		view := HolderView{
 			Name: l.Name, Epoch: l.peer.Address.Epoch.Number, Replica: l.Replica, Stage: l.Stage, Host: l.Host,
 			State: l.Verdict.String(), Reason: l.Reason, Live: placement.Live(&l.Holder), Bound: l.peer.Running(),
+			Miscomputes: l.conduct.miscomputes(),
 		}
 		if l.Verdict == health.Unreachable && s.config.WhyUnreachable != nil {
 			view.Reason = cmp.Or(s.config.WhyUnreachable(l.peer.Address.Address), view.Reason)

@@ -21,6 +21,8 @@ func Stage(stage *baton.Stage, config baton.StageConfig, version string) http.Ha
 			"step": stats.Steps, "rebuilt": stats.Rebuilt, "copied": stats.Copied, "reused": stats.Reused,
 		})
 		s.add("stage_diverged_total", "Rebuilds that did not give what the lost stage had given.", float64(stats.Diverged))
+		s.add("stage_checks_total", "Answers to made-up inputs, by which the engine is compared with its peers.", float64(stats.Checks))
+		s.add("stage_check_seconds_total", "The model's time for those.", stats.Checking.Seconds())
 		s.add("stage_declined_total", "Generations and copies turned down for lack of memory.", float64(stats.Declined))
 
 		s.add("stage_generations", "Generations that the stage runs.", float64(stats.Live))

@@ -95,6 +95,8 @@ type binding struct {
 	refill, refills *binding
 	refilled        int
 
+	makers wire.Makers // the other holders that its state has come from
+
 	stored    []*store.Chunk // by number; nil once used
 	fetched   int            // the number of the first chunk that has not been fetched
 	saving    *saving
@@ -145,7 +147,7 @@ func (h *Holder) bind(o *owner, m *wire.Bind, now clock.Time) error {
 		h.coder.Send(o.link, &wire.Dropped{Binding: m.Binding, Cause: wire.Missing})
 		return nil
 	}
-	if !h.takes(m, now) {
+	if h.judgement.standing == wire.Convicted || !h.takes(m, now) {
 		h.stats.Declined++
 		h.report(o, now)
 		h.coder.Send(o.link, &wire.Dropped{Binding: m.Binding, Cause: wire.Full})
@@ -291,7 +293,7 @@ func (h *Holder) matches(b *binding, mark *wire.Mark, now clock.Time) bool {
 			cause = wire.Diverged
 			h.stats.Diverged++
 		}
-		h.giveUp(b, cause, now)
+		h.giveUpWith(b, wire.Dropped{Cause: cause, Positions: wire.Span{To: b.released}}, now)
 		return false
 	}
 	*mark = wire.Mark{}

@@ -94,6 +94,7 @@ func (h *Holder) keepCopy(b *binding, keys []wire.Key, now clock.Time) {
 			h.store.Name(named, keys[number], now+h.config.KeepTurns)
 		} else if c.Expires() == 0 {
 			h.store.Name(c, keys[number], now+h.config.KeepTurns)
+			h.stamp(c, b.makers)
 		}
 	}
 }
@@ -116,6 +117,7 @@ func (h *Holder) keep(b *binding, keys []wire.Key, now clock.Time) []wire.Key {
 	s.chunks = append(s.chunks, make([]*store.Chunk, max(len(keys)-len(s.chunks), 0))...)
 	for number, key := range slices.Backward(keys) {
 		end := (number + 1) * size
+		h.forgetOtherInput(key, b.inSums.at[end])
 		if c := h.store.Find(key, now); c != nil {
 			h.store.Name(c, key, now+h.config.KeepTurns)
 			h.store.Release(c, false)
@@ -123,6 +125,7 @@ func (h *Holder) keep(b *binding, keys []wire.Key, now clock.Time) []wire.Key {
 			c = h.store.Promise(b)
 			c.InSum, s.chunks[number], s.end = b.inSums.at[end], c, max(s.end, end)
 			h.store.Name(c, key, now+h.config.KeepTurns)
+			h.stamp(c, b.makers)
 		}
 	}
 	if s.end > 0 {

@@ -63,7 +63,7 @@ func (h *Holder) moveCache(now clock.Time) {
 		}
 		c := q.chunks[0]
 		if c.Ready() {
-			h.coder.SendWith(q.link, &wire.Chunk{Stage: h.config.Stage, Key: c.Key(), Hinted: c.HintedUntil > 0, For: max(c.Expires()-now, 0)}, c.Bytes)
+			h.coder.SendWith(q.link, &wire.Chunk{Stage: h.config.Stage, Key: c.Key(), Hinted: c.HintedUntil > 0, For: max(c.Expires()-now, 0), Makers: c.Makers}, c.Bytes)
 			h.windowOf(q.link).sent += len(c.Bytes)
 		} else if !c.Lost() {
 			break
@@ -100,7 +100,7 @@ func (h *Holder) endCacheMove() {
 	q.target = link.Peer{}
 }
 
-func (h *Holder) takeCachedChunk(m *wire.Chunk, bytes []byte, now clock.Time) error {
+func (h *Holder) takeCachedChunk(s *link.Session, m *wire.Chunk, bytes []byte, now clock.Time) error {
 	if m.Stage != h.config.Stage { // keys are the same at every stage, and state is not
 		return nil
 	}
@@ -117,6 +117,7 @@ func (h *Holder) takeCachedChunk(m *wire.Chunk, bytes []byte, now clock.Time) er
 		copy(c.Bytes, bytes)
 		c.InSum = lastInSum(bytes)
 		h.store.Name(c, m.Key, now+min(m.For, h.config.KeepTurns))
+		h.stamp(c, withSender(m.Makers, s))
 		h.store.Filled(c, now)
 	}
 	if m.Hinted {

@@ -101,7 +101,7 @@ func (h *Holder) finishCopy(t *transfer, now clock.Time) {
 }
 
 func (h *Holder) sendCopy(b *binding, f *feed, count int, payload []byte, all bool) {
-	m := wire.Copy{Data: wire.Data{Pair: f.Pair(), From: f.Next(), Count: count}, CaughtUp: all, Exposed: h.reports.exposed}
+	m := wire.Copy{Data: wire.Data{Pair: f.Pair(), From: f.Next(), Count: count}, CaughtUp: all, Exposed: h.reports.exposed, Makers: b.makers}
 	f.Skip(count)
 	payload = b.appendNotes(payload, m.From, f.Next())
 	h.windowOf(f.Link).sent += len(payload)
@@ -125,6 +125,8 @@ func (h *Holder) takeCopy(s *link.Session, m *wire.Copy, payload []byte, now clo
 		}
 		b.inSums.decode(h.layoutOf(payload).inSums)
 		h.storeCopy(b, m.From, payload, now)
+		b.addMakers(m.Makers...)
+		b.addMakers(uint32(s.Peer().Instance))
 		h.keepNotes(b, m.From+m.Count-len(notes), notes)
 		h.claimExtras(b)
 		h.stats.Copied += uint64(m.Count)

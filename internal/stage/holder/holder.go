@@ -23,6 +23,7 @@ import (
 	"fernhollow.example/baton/internal/base/ids"
 	"fernhollow.example/baton/internal/record"
 	"fernhollow.example/baton/internal/stage/store"
+	"fernhollow.example/baton/internal/stage/warmup"
 	"fernhollow.example/baton/internal/sys/clock"
 	"fernhollow.example/baton/internal/sys/cputime"
 	"fernhollow.example/baton/internal/wire"
@@ -40,6 +41,8 @@ type Config struct {
 	Limits model.Limits
 	// WarmUpPace and WarmUpCall are as in wire.Report.
 	WarmUpPace, WarmUpCall time.Duration
+	// Sample is nil if the engine gets no made-up input, and so is not checked.
+	Sample *warmup.Sample
 	// Memory is the most bytes for state, logs and the store.
 	Memory int64
 	// Disk takes what the store need not keep in memory. It may be nil.
@@ -77,6 +80,9 @@ type Stats struct {
 	FailedCalls, PagedOut uint64
 	// Busy is the time spent in the model.
 	Busy time.Duration
+	// Checks counts the answers to made-up inputs, and Checking is their part of Busy.
+	Checks   uint64
+	Checking time.Duration
 	// Waiting is the number of bindings with work to do, and Backlog the model's time for it.
 	Waiting      int
 	Backlog, Lag time.Duration
@@ -124,6 +130,8 @@ type Holder struct {
 
 	delays    delayLine
 	engine    engineRecord
+	probes    probes
+	judgement judgement
 	memory    memory
 	cache     cache
 	remnants  remnants
@@ -161,6 +169,7 @@ func New(config Config, newScheduler func(*Holder) Scheduler) *Holder {
 // Start gives the holder the links of a new instance.
 func (h *Holder) Start(links *link.Table) {
 	h.links = links
+	h.judgement.instances = h.judgement.instances.With(wire.MaxMakers, uint32(links.Instance()))
 	h.cpu.wait = 0 // or the freeze that ended the last instance would count
 }
 
@@ -256,12 +265,18 @@ func (h *Holder) Message(s *link.Session, bytes []byte, now clock.Time) error {
 		h.with(m.Binding, func(b *binding) { h.topUp(b, m.Length) })
 	case *wire.Charge:
 		h.relayCharge(m, s, now)
+	case *wire.Ruling:
+		return h.takeRuling(m, now)
+	case *wire.Check:
+		h.takeCheck(s, m, now)
+	case *wire.Convictions:
+		h.takeConvictions(m, now)
 	case *wire.SendCache:
 		h.leaveExpectedToPeer()
 		h.setCacheTarget(m.To)
 	case *wire.Chunk:
 		h.received(s, len(payload), 0, now)
-		return h.takeCachedChunk(m, payload, now)
+		return h.takeCachedChunk(s, m, payload, now)
 	case *wire.Remnant:
 		h.received(s, len(payload), 0, now)
 		return h.takeRemnant(s, m, payload, now)
@@ -299,6 +314,7 @@ func (h *Holder) Tick(now clock.Time) {
 	h.releaseDue(now)
 	h.congested.Retry(h.pump, (*binding).sent)
 	h.sendDueReports(now)
+	h.askForCheck(now)
 	if now-h.checkedAt >= checkEvery {
 		h.watchOwners(now-h.checkedAt, now)
 		h.checkedAt = now
@@ -322,7 +338,7 @@ const checkEvery = 40 * time.Millisecond
 
 // Deadline is the latest time for the next Tick.
 func (h *Holder) Deadline() clock.Time {
-	deadline := min(h.delays.deadline(), h.reports.next, h.canaryAt(), h.store.Deadline(), h.scheduler.Deadline(h.tickedAt))
+	deadline := min(h.delays.deadline(), h.reports.next, h.canaryAt(), h.checkDueAt(), h.store.Deadline(), h.scheduler.Deadline(h.tickedAt))
 	if h.running || len(h.cache.retired)+h.Remnants()+len(h.cache.heldUp)+len(h.fetching)+len(h.memory.waiting)+len(h.unheard)+len(h.cacheMove.received) > 0 || h.cacheMove.pending() {
 		deadline = min(deadline, h.tickedAt+watchEvery)
 	}

@@ -29,8 +29,8 @@ type Job struct {
 	gathered   []bool     // by step: its In and Out are in scratch, since they span blocks
 	scratch    []byte
 	stateBytes int
-	canary     *canaryStep // in place of all other work but closing
-	err        error       // of the steps, or of the canary
+	canary     ownCall // in place of all other work but closing
+	err        error   // of the steps, or of the canary
 
 	open                   bool // verbs may add to it
 	positions, transferred int  // of steps, and of transfers
@@ -116,7 +116,7 @@ func (j *Job) space(size int) []byte {
 
 // HasWork reports whether Next may return a job.
 func (h *Holder) HasWork(now clock.Time) bool {
-	return len(h.closing) > 0 || h.engine.canaries > 0 || h.mayFill(now)
+	return len(h.closing) > 0 || h.hasOwnCall() || h.mayFill(now)
 }
 
 func (h *Holder) mayFill(now clock.Time) bool {
@@ -137,9 +137,7 @@ func (h *Holder) leaseOutlastsCall(now clock.Time) bool {
 func (h *Holder) Next(now clock.Time) (job *Job, tick bool) {
 	job = &h.job
 	job.startedAt, job.stateBytes, job.expected = now, h.config.Spec.StateBytes, max(h.costs.Run.Of(0), 1)
-	if h.engine.canaries > 0 {
-		job.canary = h.newCanary()
-	}
+	job.canary = h.nextOwnCall(now)
 	for job.Empty() && job.canary == nil && h.mayFill(now) {
 		job.open = true
 		job.expected = h.scheduler.Fill(now)
@@ -165,7 +163,7 @@ func (h *Holder) Finish(job *Job, now clock.Time) {
 	h.running = false
 	h.stats.Busy += took
 	if job.canary != nil {
-		h.finishCanary(job.err)
+		job.canary.finish(h, job.err, now)
 	}
 	if len(job.steps) > 0 {
 		h.finishSteps(job, now)

@@ -52,6 +52,7 @@ func (h *Holder) takeRemnant(s *link.Session, m *wire.Remnant, payload []byte, n
 	}
 	b := h.newBinding(&wire.Bind{Tag: m.Tag, Prompt: m.Prompt, Known: m.Length, Positions: m.Length})
 	b.id, b.generation, b.seen = wire.Key{m.Generation, h.links.Instance()}.Next(nil)[0], m.Generation, m.Seen
+	b.makers = withSender(nil, s)
 	b.in.Cursor, b.delivered, b.finished, b.retireUntil = m.Length, m.Length, true, now+min(m.For, lingerTime)
 	b.inSums.decode(payload[:m.Length*wire.SumBytes])
 	if results := payload[m.Length*wire.SumBytes:]; h.isLast() {

@@ -69,6 +69,7 @@ func (h *Holder) reuseStored(b *binding, keys []wire.Key, most int, now clock.Ti
 		}
 		h.hurrySave(c) // or it might be given up for making no progress, before the import has come that far
 		b.stored = append(b.stored, c)
+		b.addMakers(c.Makers...)
 	}
 	length := len(b.stored) * h.chunkPositions
 	if length == 0 {
@@ -88,6 +89,7 @@ func (h *Holder) noteReuse(b *binding, m *wire.Reused, now clock.Time) {
 		h.config.Audit.Record(event)
 	}
 	m.Binding, m.Length, m.Inherited, m.Found, m.Standby = b.id, b.in.Cursor, b.received(), b.found, b.standby
+	m.Makers = b.makers
 	switch b.role {
 	case wire.Current:
 		m.After, m.Followed = h.followed(b)

@@ -20,6 +20,8 @@ type Chunk struct {
 	Bytes []byte
 	// InSum is the checksum of the stage's input up to the chunk's end.
 	InSum uint32
+	// Makers are the other holders whose engines the state has passed through.
+	Makers wire.Makers
 	// HintedUntil is when owners will forget where the chunk is, or 0 if they are not told.
 	HintedUntil clock.Time
 	// Filler is whoever has promised the bytes, until the chunk is full.
@@ -139,6 +141,9 @@ func (s *Store) Find(key wire.Key, now clock.Time) *Chunk {
 
 // Named returns the chunk that Find may find, or nil. It adds no user.
 func (s *Store) Named(key wire.Key) *Chunk { return s.named[key] }
+
+// Forget takes a chunk's name away. Its users keep it.
+func (s *Store) Forget(c *Chunk) { s.unname(c) }
 
 // Monopolize makes sure that a chunk's memory is freed when its user releases it. It reports false
 // if the chunk has other users, or the disk is at it.

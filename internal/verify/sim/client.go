@@ -282,7 +282,7 @@ func (s *stream) Token(token model.Token, note []byte, _ clock.Time) {
 	if c.stream != s {
 		return
 	}
-	if i := len(c.request.Seen); c.want != nil && (i >= len(c.want) || c.want[i] != token) {
+	if i := len(c.request.Seen); c.want != nil && (i >= len(c.want) || c.want[i] != token) && !c.world.mayBeWrong() {
 		c.world.problem("token %d of client %d is not that of a run with no faults", i, c.number)
 	}
 	if c.world.inexact && !c.world.mayFollow(slices.Concat(c.request.Prompt, c.request.Seen), c.seed(), token) {
@@ -324,6 +324,9 @@ func (s *stream) End(err error, endOfText bool) {
 	}
 	if got := len(c.request.Seen); err == nil && got != want && (c.want != nil || !endOfText) {
 		c.world.problem("client %d completed with %d of %d tokens", c.number, got, want)
+	}
+	if err == nil {
+		c.judgeAnswer()
 	}
 	if err == nil && c.turnsLeft > 0 {
 		c.followUp()

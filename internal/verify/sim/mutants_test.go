@@ -136,7 +136,7 @@ type policyMutant struct {
 	patches    []patch
 }
 
-var policyMutants = slices.Concat(healthMutants, copiesMutants, placementMutants, blameMutants)
+var policyMutants = slices.Concat(healthMutants, copiesMutants, placementMutants, blameMutants, checksMutants)
 
 var figures = regexp.MustCompile(`measured: .*`)
 

@@ -36,6 +36,8 @@ type mode struct {
 	patient bool
 	// forks: the model is inexact, and streams are long enough to go different ways.
 	forks bool
+	// flaws: one machine computes wrongly, and streams are long enough to outlast a check.
+	flaws bool
 }
 
 type namedFault struct {

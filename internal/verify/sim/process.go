@@ -52,6 +52,7 @@ type process struct {
 	holder     *holder.Holder // nil in a gateway
 	scheduler  *randomScheduler
 	engine     engine
+	guilt      guilt
 	disk       disk
 	job        *holder.Job
 	call       call
@@ -115,7 +116,9 @@ func (w *world) startStage(replica, stage int, address string, incoming bool) *p
 	}
 	p.engine = engine{process: p, stage: stage, device: w.device}
 	p.call.init(p)
-	p.holder = holder.New(p.holderConfig(), p.newScheduler)
+	config := p.holderConfig()
+	config.Sample = p.takeSample()
+	p.holder = holder.New(config, p.newScheduler)
 	p.machine = p.holder
 	p.begin(incoming)
 	return p
@@ -249,6 +252,9 @@ func (p *process) settle() {
 		p.world.launchWrongly(p.owner, now)
 	}
 	p.machine.Tick(now)
+	if p.holder != nil {
+		p.noteStanding()
+	}
 	if p.holder != nil && p.holder.Failure() != nil {
 		p.world.say("%v stops: %v", p, p.holder.Failure())
 		p.world.noteFailure(p.holder.Failure())

@@ -103,6 +103,10 @@ func runMode(m *mode, seed uint64, trace io.Writer) (result Result) {
 	if seed/uint64(len(modes))%4 == 3 { // a quarter of each mode's seeds
 		s.hosts = 4
 	}
+	if m.flaws {
+		s.whimsy, s.inexact, s.endOfText, s.hosts, s.ownHosts, s.memory = 0, false, nil, 0, true, plenty
+	}
+	s.checked = m.flaws || s.whimsy == 0 && rand.New(rand.NewPCG(seed, 47)).IntN(4) > 0
 	long := !m.stores && rand.New(rand.NewPCG(seed, 4)).IntN(longRunEvery) == 0
 	if long {
 		lengthen(&s)
@@ -141,7 +145,7 @@ func runMode(m *mode, seed uint64, trace io.Writer) (result Result) {
 // judgeLosses holds the causes in the record to what really happened.
 func (n *nemesis) judgeLosses(r *audit.Report) {
 	w, m := n.world, n.mode
-	if n.harmed || w.exits > 0 || m.poisons || m.meddles || w.whimsy > 0 && !w.inexact {
+	if n.harmed || w.exits > 0 || m.poisons || m.flaws || m.meddles || w.whimsy > 0 && !w.inexact {
 		return
 	}
 	// A stream that is not resumable leaves nothing, and short memory need not keep the results of a completed one.
@@ -231,6 +235,8 @@ func (w *world) drawClients(m *mode, crowd int) {
 			tokens = shortestRamble + random.IntN(150)
 		case m.forks:
 			prompt, tokens, turns = 31+random.IntN(30), 40+random.IntN(100), random.IntN(2)
+		case m.flaws:
+			prompt, tokens, turns = 50+random.IntN(100), 40+random.IntN(100), random.IntN(3)
 		case chats && i < 4:
 			prompt, turns = 50+random.IntN(100), 1+random.IntN(2)
 		}
@@ -243,6 +249,9 @@ func (w *world) drawClients(m *mode, crowd int) {
 	}
 	if m.poisons {
 		w.drawPoison()
+	}
+	if m.flaws {
+		w.drawFlaw()
 	}
 	if chats || w.memory < plenty {
 		w.watchStores()
@@ -378,6 +387,7 @@ func (w *world) judgeEndings(m *mode, n *nemesis) {
 		case errors.Is(c.err, owner.ErrStalled) && (m.mayStall || c.diverged && n.leftSlow):
 		case errors.Is(c.err, owner.ErrStalled) && (n.injected > 1 || poisoned > 1 || c.doomed()) && w.heldUpByEngines(c):
 		case errors.Is(c.err, owner.ErrDiverged) && w.whimsy > 0 && !w.inexact:
+		case errors.Is(c.err, owner.ErrDiverged) && w.servedWrongly():
 		// Poison that has failed on only one machine is not named.
 		case (errors.Is(c.err, owner.ErrPoisonous) || errors.Is(c.err, owner.ErrModel)) && c.doomed():
 		default:

@@ -39,6 +39,7 @@ type setup struct {
 	stepDelay                  time.Duration
 	cost                       time.Duration // of one position
 	unwarmed                   bool          // engines have had no warm-up
+	checked                    bool          // engines are compared with their peers
 	latency                    time.Duration // the most that a frame takes, with no fault
 	vouches                    bool          // the transport can tell that a process has exited
 	hosts                      int           // if set, a replica's stages are spread over so many machines
@@ -85,6 +86,7 @@ type world struct {
 	network   network
 	clients   []*client
 	poisons   []*poison
+	flaws     []flaw
 	counts    counts
 	reached   situations
 	// exits counts the processes that ended by their own doing.
