@@ -132,6 +132,11 @@ func (s *Gateway) takeJudged(l *listing, m *wire.Judged, now clock.Time) {
 		s.Advise(&l.peer, &wire.Convictions{Makers: convicted}, now)
 	}
 	l.conduct.told = true
+	for _, e := range s.checks.exams { // its link is new, and an answer may have been lost with the last
+		if t := e.awaited(l); t != nil {
+			t.awaited = false
+		}
+	}
 	s.setStanding(l, m.Standing, now-m.For, now)
 	disputed := &s.checks.disputed[l.Stage]
 	switch {
@@ -153,7 +158,7 @@ func (s *Gateway) countFirstAnswers(stage int, now clock.Time) {
 	var all, ofPresent []vote.Ballot
 	for _, h := range s.fleet.Column(stage) {
 		l := listingOf(peerOf(h))
-		answers := l.conduct.told && l.Verdict < health.Unreachable
+		answers := l.conduct.told && (l.Verdict < health.Unreachable || l.expected(now))
 		if !l.conduct.votes() || l.Verdict == health.Gone {
 			continue
 		}

@@ -110,14 +110,14 @@ func (w *world) mayOutvote(p *process) bool {
 			continue
 		}
 		flawed = flawed || peer.flaw() != nil
-		sound = sound || peer.flaw() == nil && peer.wellSince(p.bornAt-newsTime)
+		sound = sound || peer.flaw() == nil && peer.wellSince(w.now-newsTime)
 	}
 	return flawed && !sound && p.holder.Stats().Steps == 0
 }
 
 func (p *process) wellSince(at clock.Time) bool {
 	troubled := p.dead || p.draining || p.pausedAt > 0
-	return !troubled && p.bornAt < at
+	return !troubled && p.unleased[0].until < at
 }
 
 // mayBeWrong reports whether a machine has computed wrongly for a request, and may not be known for it yet.

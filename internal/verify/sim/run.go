@@ -381,7 +381,7 @@ func (w *world) judgeEndings(m *mode, n *nemesis) {
 	}
 	for _, c := range w.clients {
 		switch {
-		case c.sentAway && (m.gentle || m.stagesOnly):
+		case c.sentAway && (m.gentle || m.stagesOnly && m.maxFaults == 1): // two resumes at once cut each other
 			w.problem("client %d was sent away, though its gateway reached a whole route", c.number)
 		case c.err == nil, c.refused, errors.Is(c.err, owner.ErrCancelled):
 		case errors.Is(c.err, owner.ErrStalled) && (m.mayStall || c.diverged && n.leftSlow):
