@@ -21,6 +21,11 @@ func miscomputing(gateway *baton.Gateway) (hosts []string) {
 	return hosts
 }
 
+func knowsItIsOut(stage *baton.Stage) bool {
+	err := stage.Ready()
+	return err != nil && strings.Contains(err.Error(), "the engine computes other results")
+}
+
 func TestOtherWeightsWithNoSettingsAreKeptOut(t *testing.T) {
 	t.Parallel()
 	c := newClusterOf(t, withWeights(1), 0)
@@ -32,7 +37,7 @@ func TestOtherWeightsWithNoSettingsAreKeptOut(t *testing.T) {
 	c.model, c.node.Host = withWeights(2), "other"
 	for stage := range 2 {
 		other := c.startStage(baton.StageConfig{Stage: stage, Replica: 7, WarmUp: true})
-		eventually(t, 10*time.Second, "the stage knows that it is out", func() bool { return other.Ready() != nil })
+		eventually(t, 10*time.Second, "the stage knows that it is out", func() bool { return knowsItIsOut(other) })
 	}
 	if hosts := miscomputing(gateway); !slices.Equal(hosts, []string{"other", "other"}) {
 		t.Errorf("the gateway names %q", hosts)
@@ -41,7 +46,7 @@ func TestOtherWeightsWithNoSettingsAreKeptOut(t *testing.T) {
 	if err == nil || !strings.Contains(err.Error(), "set Spec.Settings") {
 		t.Errorf("a replacement gives %v", err)
 	}
-	must(t, last.Ready())
+	eventually(t, 10*time.Second, "the stage that was there is ready", func() bool { return last.Ready() == nil })
 }
 
 func TestAnAnswerThatAWrongMachineTookPartInIsNotResumed(t *testing.T) {
@@ -67,7 +72,7 @@ func TestAnAnswerThatAWrongMachineTookPartInIsNotResumed(t *testing.T) {
 	c.model, c.node.Host = slowly(new(atomic.Uint32)), "good"
 	c.startStage(baton.StageConfig{Replica: 1, WarmUp: true})
 	slip.Store(1)
-	eventually(t, 30*time.Second, "the stage knows that it is out", func() bool { return bad.Ready() != nil })
+	eventually(t, 30*time.Second, "the stage knows that it is out", func() bool { return knowsItIsOut(bad) })
 	if hosts := miscomputing(gateway); !slices.Equal(hosts, []string{"bad"}) {
 		t.Errorf("the gateway names %q", hosts)
 	}

@@ -123,11 +123,15 @@ func (o *Owner) takeMakers(b *Binding, makers wire.Makers) {
 	}
 }
 
-// takeDivergence clears the holder of a binding that has passed nothing on, so that its conviction spares the stream.
 func (o *Owner) takeDivergence(b *Binding, m *wire.Dropped) {
-	g := b.generation
 	o.config.Policy.Diverged(b)
-	if b.role == wire.Current && m.Positions.To == 0 {
+	b.notePassedOn(m.Positions.To)
+}
+
+// notePassedOn takes how many positions others may have from a binding that has ended. With none,
+// a conviction of its holder spares the stream.
+func (b *Binding) notePassedOn(positions int) {
+	if g := b.generation; b.role == wire.Current && positions == 0 {
 		g.makers = slices.DeleteFunc(g.makers, func(m maker) bool { return m == maker{b.peer.Maker(), g.history.Len()} })
 	}
 }

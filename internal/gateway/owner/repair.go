@@ -117,6 +117,7 @@ func (o *Owner) activate(g *Generation, stage int, order wire.Activate, now cloc
 		o.unbind(slot.reserve, wire.Unbind{}, now)
 	}
 	g.stopSeeking(stage)
+	old.notePassedOn(order.Resume)
 	b.stopCopying()
 	o.startRunning(b, now)
 	order.Binding, order.Source, order.Trial = b.id, g.upstream(stage), o.config.Policy.Trial(g, stage)

@@ -75,7 +75,7 @@ var checksMutants = []policyMutant{
 		{"gateway/owner/makers.go", "o.config.Policy.Diverged(b)", ""},
 	}},
 	{"an heir that diverged made nothing", "TestAStreamOutlivesAnHeirThatComputesWrongly", []patch{
-		{"gateway/owner/makers.go", "m.Positions.To == 0", "false"},
+		{"gateway/owner/makers.go", "positions == 0", "false"},
 	}},
 	{"earlier holders of a stream", "TestAStreamFailsThoughItHasLeftTheMachine", []patch{
 		{"gateway/owner/makers.go", "return o.convicted.HasAny(m.id)", "return o.convicted.HasAny(m.id) && g.runsAt(m.id)"},
