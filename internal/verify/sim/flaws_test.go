@@ -110,6 +110,7 @@ func TestANewcomerThatComputesWronglyGetsNoWork(t *testing.T) {
 		s.expectService()
 		s.expectOut(bad.name)
 		s.expect(s.count(record.Bound, bad) == 0, "it got work or state beside %d machines", machines)
+		s.expect(len(s.gateway().owner.Convicted()) == 0, "it was admitted for a moment")
 	}
 }
 
