@@ -24,8 +24,6 @@ const (
 	maxHistoryBytes = 2 << 30
 	// maxRemembered bounds each table that clients can fill: of shares, refusals and strikes.
 	maxRemembered = 1 << 16
-	// firstOutput is the output that requests are expected to have, until some have finished.
-	firstOutput = 256
 	// The gateway is behind while round trips on most of its links, or tokens for clients, queue for over maxQueueing.
 	maxQueueing = 100 * time.Millisecond
 	// With up to fewGenerations, a queue is not blamed on the gateway's load.
@@ -48,8 +46,7 @@ var ErrMeasuring = errors.New("it is not known yet whether there is room")
 type admission struct {
 	accepted, refusedNoStage, refusedOverloaded uint64
 
-	positions int     // what all histories may grow to
-	output    float64 // of a typical request
+	positions int // what all histories may grow to
 	route     []*placement.Holder
 
 	// window is the most generations that the gateway's CPU is thought to carry, or 0 if no limit is known.
@@ -60,6 +57,7 @@ type admission struct {
 
 	refusals float64 // recent ones, for load
 
+	forecast
 	shares  shares
 	demand  demand
 	retries retryLine
@@ -67,7 +65,7 @@ type admission struct {
 
 func newAdmission(spec model.Spec) admission {
 	return admission{
-		output: firstOutput, route: make([]*placement.Holder, spec.Stages),
+		forecast: forecast{output: firstOutput}, route: make([]*placement.Holder, spec.Stages),
 		// Round trips may also be slow because of the network, so they get longer to recover.
 		inbound: pace.Standing{Period: 500 * time.Millisecond}, outbound: pace.Standing{Period: 200 * time.Millisecond},
 	}
@@ -83,6 +81,7 @@ func (s *Gateway) observeLoad(now clock.Time) {
 	if s.config.DeliveryWait != nil {
 		out = s.config.DeliveryWait()
 	}
+	s.observeDemand(now)
 	a.inbound.Observe(in, now)
 	a.outbound.Observe(out, now)
 	a.observeBurst(max(in, out), s.Live(), now)
@@ -119,7 +118,6 @@ func (a *admission) observe(queueing time.Duration, live int, now clock.Time) {
 		a.window *= 1 + windowGrowth*min(now-a.observedAt, time.Second).Seconds()
 	}
 	a.refusals *= math.Exp(-float64(now-a.observedAt) / float64(refusalMemory))
-	a.demand.observe(live, now-a.observedAt)
 	a.observedAt = now
 }
 
@@ -128,15 +126,15 @@ func (a *admission) overload() float64 { return min(a.refusals/manyRefusals, 1) 
 
 func (a *admission) ended(p *plan, length int, err error) {
 	a.positions -= p.positions
-	if err == nil {
-		a.output += (float64(length-p.prompt) - a.output) / 64
+	a.forecast.ended(p, length, err == nil)
+	if err == nil || errors.Is(err, owner.ErrCancelled) { // a failure says nothing of what was wanted
+		a.demand.ended(length, length-p.prompt)
 	}
-	a.demand.ended(length, length-p.prompt)
 }
 
 // Admits returns the refusal that a small request would get now, or nil.
 func (s *Gateway) Admits(now clock.Time) error {
-	_, err := s.admit(&placement.Request{Known: 1, Expected: 2, Positions: 2, Overload: s.admission.overload()}, now)
+	_, err := s.admit(&placement.Request{Known: 1, Expected: 2, Positions: 2, Overload: s.admission.overload(), Contested: s.admission.shares.contested()}, now)
 	return err
 }
 
@@ -162,7 +160,7 @@ func (s *Gateway) admit(request *placement.Request, now clock.Time) (*placement.
 	switch {
 	case request.Accepted: // a lost gateway's streams must fit in one that is full
 		share = 2
-	case a.shares.contested(): // some of each hard limit is kept for clients that have had less than their share
+	case request.Contested: // some of each hard limit is kept for clients that have had less than their share
 		share = 0.9 + request.Leeway/10
 	}
 	switch {
@@ -175,6 +173,7 @@ func (s *Gateway) admit(request *placement.Request, now clock.Time) (*placement.
 	case float64((a.positions+request.Positions)*model.TokenBytes) > share*maxHistoryBytes:
 		return nil, overloaded("this gateway holds its limit of tokens")
 	}
+	s.fleet.OwnGrowth, s.fleet.OthersGrowth = a.means(s.Live())
 	home, err := s.fleet.Route(a.route, request, now)
 	full := a.window > 0 && live >= a.window*(1+request.Leeway/10)
 	if err == nil && !request.Accepted && (full || s.holdsBurst()) {
@@ -202,7 +201,10 @@ func (s *Gateway) Generate(r *owner.Request, sink owner.Sink, now clock.Time) (*
 		Known: known, Positions: positions, Expected: min(positions, max(len(r.Prompt)+int(a.output), known+1)),
 		Extras: r.Extras(), LikelyNotes: s.LikelyNotes(r), FieldBytes: len(r.Sampling.Fields), Accepted: r.Resumed, Overload: a.overload(),
 	}
+	request.Growth = a.growthOf(&plan{prompt: len(r.Prompt), expected: request.Expected, positions: positions}, known).total()
 	s.findWarm(&request, r.Earlier, r.Names.Chunks, now)
+	a.demand.expect(request.Expected, request.Expected-len(r.Prompt))
+	request.Contested = r.Contested || a.shares.contested()
 	cost := costOf(request.Expected-request.Saved(), r.Weight)
 	request.Leeway = a.shares.leeway(r.Client, cost, now)
 	home, err := s.admit(&request, now)
@@ -235,6 +237,7 @@ func (s *Gateway) Generate(r *owner.Request, sink owner.Sink, now clock.Time) (*
 	g.Plan = &plan{request: r.Names.Request, sampling: r.Sampling, record: record, prompt: len(r.Prompt), expected: request.Expected, positions: positions, extras: request.Extras}
 	planOf(g).client, planOf(g).weight, planOf(g).paidFor = r.Client, r.Weight, request.Expected
 	planOf(g).tag = r.Tag[0]
+	a.follow(planOf(g), known)
 	if r.Earlier.Generation == 0 {
 		planOf(g).repeated = s.earnCredit(r, request.Saved())
 	}
@@ -253,8 +256,7 @@ func (s *Gateway) launch(g *owner.Generation, home *placement.Replica, request *
 		if stage < len(request.Warm) && request.Warm[stage] == h {
 			positions = request.LeftIfWarm()
 		}
-		placement.Charge(h, s.fleet.Bytes(stage, request), positions)
-		s.fleet.ChargeGrowth(h, request)
+		s.fleet.ChargeRequest(h, request, positions)
 		if g.Earlier().Generation == 0 { // or else its holders count it already
 			s.fleet.ChargeExposure(h, request.Known-positions, request.Common)
 		}
