@@ -209,7 +209,6 @@ func (h *Holder) finishSteps(job *Job, now clock.Time) {
 	}
 	if job.err == nil {
 		h.stats.Batches++
-		h.memory.steppedAt = now
 	}
 }
 
@@ -247,12 +246,13 @@ func (h *Holder) extended(b *binding, count int, delayLast bool, now clock.Time)
 	if b.owner == nil {
 		return
 	}
-	if length <= b.resume {
-		b.residentAt = now // a rebuild gives its stream nothing, so its residence begins when it ends
+	b.workedAt = now
+	if b.streamingAt == 0 && length > b.target {
+		b.streamingAt = now
 	}
 	if length < max(b.known, b.resume) && now-max(b.advancedAt, b.workSince) > wire.AdvancedEvery && b.role == wire.Current && b.refills == nil {
 		b.advancedAt = now
-		h.coder.Send(b.owner.link, &wire.Advanced{Ref: wire.Ref{Binding: b.id}, Length: length})
+		h.coder.Send(b.owner.link, &wire.Advanced{Ref: wire.Ref{Binding: b.id}, Length: length, At: now})
 	}
 	h.record(record.Produced, b, length-count, count, b.logSums.latest, now)
 	if !h.verify(b, now) {
@@ -265,7 +265,6 @@ func (h *Holder) extended(b *binding, count int, delayLast bool, now clock.Time)
 	h.release(b)
 	h.reportReady(b)
 	h.grant(b, h.window(b)/2)
-	h.answerEnding(b)
 	h.finishYield(b)
 	h.schedule(b, now)
 }

@@ -6,34 +6,10 @@ import (
 	"time"
 
 	"fernhollow.example/baton/internal/gateway/owner"
-	"fernhollow.example/baton/internal/gateway/placement"
 	"fernhollow.example/baton/model"
 )
 
-// Paging takes all the engine's time that it can get.
-func TestStreamsThatCameInAFailoverGetTheirTurnsInMemory(t *testing.T) {
-	s := costly(t, func(s *setup) {
-		s.stages, s.standby, s.memory, s.cost, s.stepDelay = 1, placement.Never, 24<<20, 200*time.Microsecond, 50*time.Millisecond
-	})
-	for i := range 60 {
-		s.newClient(time.Duration(i)*20*time.Millisecond, 20, 500)
-	}
-	s.runFor(17 * time.Second)
-	s.kill(s.at(s.clients[0], 0))
-	for period := range 3 {
-		had := map[*client]int{}
-		for _, c := range s.clients {
-			had[c] = len(c.request.Seen)
-		}
-		s.runFor(5 * time.Second)
-		for _, c := range s.clients {
-			s.expect(len(c.request.Seen) > had[c] || c.done && c.err == nil || c.refused, "client %d had no token in period %d", c.number, period)
-		}
-	}
-	s.expect(s.lateStreams() == nil, "%v", s.lateStreams())
-}
-
-// Their text stays in memory while a generation is paged out.
+// Their text stays in memory while a generation waits for room.
 func TestOnlyTheFieldsThatASurvivorCanHoldAreAccepted(t *testing.T) {
 	s := costly(t, func(s *setup) {
 		s.stages, s.stateBytes, s.memory, s.cost, s.stepDelay = 1, 64, 8<<20, 20*time.Microsecond, 100*time.Millisecond
@@ -47,8 +23,8 @@ func TestOnlyTheFieldsThatASurvivorCanHoldAreAccepted(t *testing.T) {
 	if err := s.lateAfterKill(s.clients[0]); err != nil {
 		t.Error(err)
 	}
-	paged := s.firstStage().holder.Stats().PagedOut
-	s.expect(paged == 0, "%d streams were accepted, and the survivor had to decode fields again %d times", live, paged)
+	preempted := s.firstStage().holder.Stats().Preemptions
+	s.expect(preempted == 0, "%d streams were accepted, and the survivor had to decode fields again %d times", live, preempted)
 }
 
 // The simulator's notes begin with their request's fields.
@@ -90,43 +66,40 @@ func longBesideFields(t *testing.T, resumed bool) (*script, *client) {
 	}
 	s.runFor(3 * time.Second)
 	s.kill(s.at(long, 0))
-	s.awaitClients()
 	return s, long
 }
 
 func TestALongStreamFitsASurvivorBesideTheFieldsThatItAccepted(t *testing.T) {
 	s, long := longBesideFields(t, false)
+	s.awaitClients()
 	s.expect(long.err == nil && s.lateStreams() == nil, "it ended with %v, and %v", long.err, s.lateStreams())
 }
 
 // No limit refuses a resume.
 func TestAStreamThatCannotFitBesideFieldsHoldsUpNoOther(t *testing.T) {
-	s, long := longBesideFields(t, true)
+	s, _ := longBesideFields(t, true)
+	s.await("the first to end", func() bool { return s.clients[1].done })
 	for _, c := range s.clients[1:] {
-		s.expect(c.err == nil && c.longestWait < 5*time.Second, "client %d waited %v, and ended with %v", c.number, c.longestWait, c.err)
+		waited := max(c.longestWait, s.now-c.tokenAt)
+		s.expect(waited < 5*time.Second, "client %d waited %v", c.number, waited)
 	}
-	s.expect(long.err == nil, "once they had ended, the long one ended with %v", long.err)
+	s.awaitClients()
+	for _, c := range s.clients {
+		s.expect(c.err == nil, "client %d ended with %v", c.number, c.err)
+	}
 }
 
-// A reserve's copy keeps the second turn from being saved. The third comes just before that is given up.
-func TestATurnKeepsTheSaveThatItStartsFrom(t *testing.T) {
-	s := costly(t, replicas(1), oneStage, func(s *setup) { s.device.importCost = 10 * time.Millisecond })
-	first := s.request(longHistory, 2)
-	holder := s.at(first, 0)
+// The fields of the streams that it has preempted take the room that the oldest needs to grow.
+func TestAnOldStreamThatCannotGrowLetsYoungerOnesFinish(t *testing.T) {
+	s := costly(t, replicas(1), func(s *setup) {
+		s.stages, s.memory, s.cost, s.stepDelay = 1, 32<<20, 20*time.Microsecond, 5*time.Millisecond
+	})
+	s.awaitTokens(s.request(12_400, 1000), 1)
+	for range 20 {
+		s.withFields(0, 250<<10, 500)
+		s.clients[len(s.clients)-1].request.Resumed = true
+	}
 	s.awaitClients()
-	s.runFor(8 * time.Second)
-	s.awaitTokens(s.request(2*longHistory, 1500), 1)
-	s.startStage(1, 0, "", false)
-	s.runFor(10 * time.Second)
-	s.startStage(2, 0, "", false)
-	second := s.ask(first, 100)
-	s.awaitTokens(second, 60)
-	holder.engine.exportPace = 300 * time.Microsecond
-	s.pick(func(p *process) bool { return p.holder != nil && p.info.Replica == 1 }).drain()
-	s.await("the second turn", func() bool { return second.done })
-	s.runFor(4900 * time.Millisecond)
-	third := s.ask(second, 2)
-	s.await("the third turn", func() bool { return third.done })
-	holder.engine.exportPace = 0
-	s.finishSmoothly()
+	measured(t, "the worst wait is %v", longestWait(s.clients))
+	s.finish()
 }
