@@ -101,11 +101,8 @@ func (s scrape) holders(views []baton.HolderView, stages int) {
 	counts := map[cell]float64{}
 	for _, view := range views {
 		counts[cell{view.Stage, view.State}]++
-		if view.Miscomputes {
-			s.add("gateway_miscomputing_holder", "A stage process that gets no work, since it computes other results than its peers or than before.", 1,
-				"holder", view.Name, "host", strings.ToValidUTF8(view.Host, "?"))
-		}
 	}
+	s.miscomputing(views)
 	for stage := range stages {
 		for _, state := range []string{"serving", "slow", "draining", "suspect", "unreachable", "broken", "gone"} {
 			s.add("gateway_holders", "Stage processes, as the gateway judges them.", counts[cell{stage, state}],
