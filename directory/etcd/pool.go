@@ -2,7 +2,6 @@ package etcd
 
 import (
 	"context"
-	"crypto/tls"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -18,18 +17,20 @@ import (
 	"golang.org/x/time/rate"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/backoff"
-	"google.golang.org/grpc/credentials"
 	"google.golang.org/grpc/credentials/insecure"
 	"google.golang.org/grpc/keepalive"
 	"google.golang.org/grpc/metadata"
 
 	"fernhollow.example/baton/directory/etcd/internal/dial"
 	"fernhollow.example/baton/directory/etcd/internal/relay"
+	"fernhollow.example/baton/internal/sys/hosts"
 )
 
 const (
 	// idleTimeout closes the gRPC connections of a process that only renews through relays.
 	idleTimeout = 5 * time.Second
+	// lookUpInterval is the time between two look-ups of a member that is not dialled.
+	lookUpInterval = time.Minute
 	// maxReplyBytes is room for some 50,000 records of the largest size.
 	maxReplyBytes = 256 << 20
 )
@@ -52,11 +53,11 @@ type pool struct {
 type endpoint struct {
 	index   int
 	address string
-	tls     *tls.Config
+	tls     security
 	conn    *grpc.ClientConn
 }
 
-func newPool(addresses []string, config *tls.Config, log *slog.Logger) (*pool, error) {
+func newPool(addresses []string, config security, log *slog.Logger) (*pool, error) {
 	if len(addresses) == 0 {
 		return nil, errors.New("the directory needs the address of at least one member")
 	}
@@ -72,9 +73,9 @@ func newPool(addresses []string, config *tls.Config, log *slog.Logger) (*pool, e
 	return p, nil
 }
 
-func newEndpoint(index int, address string, config *tls.Config) (*endpoint, error) {
-	if strings.HasPrefix(address, "https://") && config == nil {
-		config = &tls.Config{MinVersion: tls.VersionTLS12}
+func newEndpoint(index int, address string, config security) (*endpoint, error) {
+	if strings.HasPrefix(address, "https://") && config() == nil {
+		config = plainTLS
 	}
 	address = hostPort(address)
 	_, port, err := net.SplitHostPort(address)
@@ -82,8 +83,8 @@ func newEndpoint(index int, address string, config *tls.Config) (*endpoint, erro
 		return nil, errors.New("it is not of the form host:port")
 	}
 	creds := insecure.NewCredentials()
-	if config != nil {
-		creds = credentials.NewTLS(dial.WithPass(config))
+	if config() != nil {
+		creds = freshTLS{config.credentials(), config}
 	}
 	conn, err := grpc.NewClient("passthrough:///"+address,
 		grpc.WithTransportCredentials(creds),
@@ -117,6 +118,15 @@ func (c readToTheEnd) Write(data []byte) (int, error) {
 
 func hostPort(url string) string {
 	return strings.TrimSuffix(strings.TrimPrefix(strings.TrimPrefix(url, "http://"), "https://"), "/")
+}
+
+// followNames keeps the addresses of all members known, since one may first be needed when no name server answers.
+func (p *pool) followNames(ctx context.Context) {
+	for open := true; open; open = sleep(ctx, jitter(lookUpInterval)) {
+		for _, member := range p.members {
+			hosts.Learn(member.address)
+		}
+	}
 }
 
 func (p *pool) close() error {

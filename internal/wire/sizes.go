@@ -42,12 +42,12 @@ type Extras struct{ Fields, Notes int64 }
 
 // At is the part that a stage holds.
 func (e Extras) At(spec model.Spec, stage int) int64 {
-	if stage == spec.Stages-1 {
+	if stage == spec.Stages-1 || KeepsNotes(spec, stage) {
 		return e.Fields + e.Notes
 	}
 	return e.Fields
 }
 
-// Weight is the memory that a stage needs to go on with them, however much else takes turns. Notes and the text
-// of fields cannot go to the disk, and must leave half for state. Fields are decoded again for each turn.
+// Weight is the memory that a stage needs to go on with them, however much else is preempted. Notes and the text
+// of fields cannot go to the disk, and must leave half for state. Fields are decoded again after each preemption.
 func (e Extras) Weight(spec model.Spec, stage int) int64 { return 2*e.At(spec, stage) - e.Fields }

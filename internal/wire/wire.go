@@ -58,7 +58,9 @@ const (
 	kindSecured
 	kindRepeat
 	kindGrant
-	kindRequeue
+	kindPreempt
+	kindVacated
+	kindNoRoom
 	kindAdvanced
 	kindTopUp
 	kindLocate
@@ -66,10 +68,14 @@ const (
 	kindRemnant
 	kindInherited
 	kindDetour
-	kindHalting
-	kindEnding
-	kindTaken
-	kindLeaveDisk
+	kindFlushed
+	kindNotes
+	kindRuling
+	kindJudged
+	kindCheckDue
+	kindCheck
+	kindChecked
+	kindConvictions
 )
 
 var makers = [...]func() Message{
@@ -81,10 +87,12 @@ var makers = [...]func() Message{
 	kindSealed: maker[Sealed], kindDropped: maker[Dropped], kindLoad: maker[Load], kindAdvanced: maker[Advanced],
 	kindSendCache: maker[SendCache], kindChunk: maker[Chunk],
 	kindReused: maker[Reused], kindInCall: maker[InCall], kindKept: maker[Kept], kindCharge: maker[Charge],
-	kindSecured: maker[Secured], kindRepeat: maker[Repeat], kindGrant: maker[Grant], kindRequeue: maker[Requeue],
+	kindSecured: maker[Secured], kindRepeat: maker[Repeat], kindGrant: maker[Grant],
+	kindPreempt: maker[Preempt], kindVacated: maker[Vacated], kindNoRoom: maker[NoRoom],
 	kindTopUp: maker[TopUp], kindLocate: maker[Locate], kindLocated: maker[Located], kindRemnant: maker[Remnant],
-	kindInherited: maker[Inherited], kindDetour: maker[Detour], kindHalting: maker[Halting], kindEnding: maker[Ending],
-	kindTaken: maker[Taken], kindLeaveDisk: maker[LeaveDisk],
+	kindInherited: maker[Inherited], kindDetour: maker[Detour], kindFlushed: maker[Flushed], kindNotes: maker[Notes],
+	kindRuling: maker[Ruling], kindJudged: maker[Judged], kindCheckDue: maker[CheckDue], kindCheck: maker[Check],
+	kindChecked: maker[Checked], kindConvictions: maker[Convictions],
 }
 
 func maker[T any, P interface {

@@ -182,7 +182,7 @@ func (o *Owner) swapRoles(old *Binding, now clock.Time) {
 		switch {
 		case b.role == wire.Rebuilding:
 		case b.source == old.id:
-			o.follow(b, slot.current, now)
+			o.rewire(b, slot.current, now)
 		default: // an earlier generation's, which nothing has been compared with
 			o.unbind(b, wire.Unbind{}, now)
 		}
@@ -200,8 +200,8 @@ func (b *Binding) keepsState() bool {
 	return b.phase == yielded && !b.peer.halting && b.stateful
 }
 
-// follow points a sealed copy at a new current binding.
-func (o *Owner) follow(b, current *Binding, now clock.Time) {
+// rewire points a sealed copy at a new current binding.
+func (o *Owner) rewire(b, current *Binding, now clock.Time) {
 	b.source, b.seal.Source, b.sealed = current.id, 0, nil
 	b.kept, current.exported = true, true
 	if b.copying != nil {

@@ -87,6 +87,8 @@ type Whereabouts struct {
 	Holders []uint32
 	// Build is that of the holders. See [Peer].
 	Build uint32
+	// Makers are the holders that its tokens may rest on, beside those that run it.
+	Makers wire.Makers
 }
 
 // Allows reports whether a holder may go on with an answer that was begun here.
@@ -106,6 +108,7 @@ type Sink interface {
 	// Routed gives a new route: the first, or one after a Move or a restart of the owner.
 	Routed(where Whereabouts, route []link.Identity)
 	Moved(move Move)
+	Preempted(preemption Preemption)
 	// Reused says, before the first token, how many positions no stage had to compute, and how
 	// many of those were found stored. The rest are the work of the generation's earlier self.
 	Reused(positions, found int)
@@ -126,21 +129,25 @@ type Generation struct {
 	history    blocks.Array // the log that stage 0 reads
 	in         flow.Inlet   // from the last stage
 	inSum      uint32
+	tainted    bool // a maker that it has just gained is convicted
 	slots      []slot
 	progressAt clock.Time
 	known      int // the history's length when the route was made
 	movedAt    int // its length when cursors last named a holder that is not the present one
 	positions  int // the history's length when it is complete
 
-	refills []*Binding // see refills.go
-	seeking []bool     // by stage, from a resume until its first token; see seeking.go
-	asking  bool       // see Asking
+	refills []*Binding   // see refills.go
+	notes   wire.NoteLog // of an inexact model; see notes.go
+	noted   int          // the end of those whose tokens it has emitted
+	seeking []bool       // by stage, from a resume until its first token; see seeking.go
+	asking  bool         // see Asking
 	// followed is the tokens that stages have had beyond the history, in an earlier generation. See [Generation.follow].
 	followed []model.Token
-	// requeueAsked is as in wire.Requeue, and requeuedFrom is the id that it had when it last obeyed.
-	requeueAsked bool
-	requeuedFrom uint64
-	noteBytes    int // see Request
+	// preempted means that a holder has asked for that on this route, and preemptedAs is the id that it had until it obeyed.
+	preempted   bool
+	preemptedAs uint64
+	born        time.Duration // see wire.Bind
+	noteBytes   int           // see Request
 
 	// Plan is for the policy.
 	Plan any
@@ -156,6 +163,7 @@ type Generation struct {
 	tag                wire.Tag
 	names              Names
 	earlier            Whereabouts
+	makers             []maker
 	// reused means that some stage began with state that it did not compute, and afresh that none may.
 	reused, afresh bool
 	needsHeirs     bool // see handOverStateless
@@ -224,7 +232,7 @@ func (g *Generation) MayAdoptOnceLost(stage int) bool {
 func (o *Owner) Accept(request *Request, expected int, sink Sink, now clock.Time) *Generation {
 	g := &Generation{
 		index: len(o.generations), sink: sink, history: o.historyPool.NewArray(), progressAt: now,
-		positions: len(request.Prompt) + request.MaxTokens, expected: expected,
+		positions: len(request.Prompt) + request.MaxTokens, expected: expected, born: o.config.ClockStart + now,
 		slots: make([]slot, o.config.Spec.Stages), prompt: len(request.Prompt), sampling: request.Sampling,
 		ignoreEndOfText: request.IgnoreEndOfText, resumable: request.Resumable, resumed: request.Resumed,
 		hasCursor: request.Resumable || request.Earlier.Generation != 0,
@@ -237,6 +245,9 @@ func (o *Owner) Accept(request *Request, expected int, sink Sink, now clock.Time
 	}
 	if len(request.Seen) > 0 || request.Resumed || request.Earlier.Generation != 0 {
 		g.seen, g.acceptedAt = wire.Mark{Length: len(request.Seen), Sum: g.historySum(g.history.Len())}, max(now, 1)
+	}
+	if len(request.Seen) > 0 {
+		o.addMakers(g, 0, request.Earlier.AllMakers()...)
 	}
 	if request.Earlier.Generation != 0 {
 		g.seeking, g.asking = slices.Repeat([]bool{true}, len(g.slots)), true
@@ -277,6 +288,7 @@ func (g *Generation) whereabouts() Whereabouts {
 			where.Holders[len(g.slots)+stage] = uint32(standby.peer.Address.Instance)
 		}
 	}
+	where.Makers = g.makersBeside(where.Holders[:len(g.slots)])
 	return where
 }
 

@@ -102,8 +102,6 @@ func (s *Gateway) drain(p *place) {
 		toSuccessor = toSuccessor && b.Ready() && movable(p.g, p.holder)
 	}
 	switch {
-	case s.waitedForRoom(p):
-		s.moveTo(p, b, p.holder.Reason, false)
 	case b != nil && b.Urgent() && s.outruns(p, b):
 		s.moveTo(p, b, p.holder.Reason, true)
 	case b != nil && b.Urgent():

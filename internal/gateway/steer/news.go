@@ -67,7 +67,7 @@ func (s *Gateway) awaitsNews(pending *search, stage int, now clock.Time) bool {
 		n.reading, n.askedAt = true, now
 		s.config.ReadDirectory()
 	}
-	unasked := func(h *health.Holder) bool { // one that has just begun to answer is asked only at the next look
+	unasked := func(h *health.Holder) bool {
 		l := listingOf(peerOf(h))
 		return l.expected(now) || mayAnswer(h) && l.asked < pending.asked[stage].number
 	}

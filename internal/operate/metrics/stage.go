@@ -21,6 +21,8 @@ func Stage(stage *baton.Stage, config baton.StageConfig, version string) http.Ha
 			"step": stats.Steps, "rebuilt": stats.Rebuilt, "copied": stats.Copied, "reused": stats.Reused,
 		})
 		s.add("stage_diverged_total", "Rebuilds that did not give what the lost stage had given.", float64(stats.Diverged))
+		s.add("stage_checks_total", "Answers to made-up inputs, by which the engine is compared with its peers.", float64(stats.Checks))
+		s.add("stage_check_seconds_total", "The model's time for those.", stats.Checking.Seconds())
 		s.add("stage_declined_total", "Generations and copies turned down for lack of memory.", float64(stats.Declined))
 
 		s.add("stage_generations", "Generations that the stage runs.", float64(stats.Live))
@@ -29,7 +31,7 @@ func Stage(stage *baton.Stage, config baton.StageConfig, version string) http.Ha
 		s.add("stage_disk_bytes", "Stored state on the disk.", float64(stats.DiskBytes))
 		s.add("stage_kept_bytes", "The state of finished turns, in memory or on the disk.", float64(stats.KeptBytes))
 		s.add("stage_failed_calls_total", "Calls of the engine that ended in an error or a panic.", float64(stats.FailedCalls))
-		s.add("stage_paged_out_total", "Times that a generation gave up its memory for another's turn.", float64(stats.PagedOut))
+		s.add("stage_preemptions_total", "Times that a generation had to give up its memory for an older one.", float64(stats.Preemptions))
 		s.add("stage_held_bytes", "The state, logs, kept results and stored chunks that are in memory.", float64(stats.HeldBytes))
 		s.add("stage_memory_limit_bytes", "The most that may be reserved: --memory.", float64(stage.Memory()))
 		s.add("stage_waiting_generations", "Generations that are waiting for the model.", float64(stats.Waiting))

@@ -31,12 +31,14 @@ type binding struct {
 	delayed           bool // the last position waits out the step delay
 	yielding, yielded bool
 	dropped           bool
-	pagingOut, paged  bool // see memory.go
+	unloading         bool // see unload.go
 	stateless         bool // see handBack
 	cold              bool // a standby that stays in the store
 	queuedAt          clock.Time
-	pins              int // jobs that need the state
-	room              int // the positions that memory is claimed for
+	workedAt          clock.Time // when its log last grew
+	streamingAt       clock.Time // when it first grew beyond its target, or 0
+	pins              int        // jobs that need the state
+	room              int        // the positions that memory is claimed for
 	// The positions from loadFrom to loadTo are in stored, and not in the engine.
 	loadFrom, loadTo int
 	reimport         reimport
@@ -67,8 +69,9 @@ type binding struct {
 	feeds     []*feed
 	feedRoom  [2]*feed // for feeds, which rarely needs more
 	firstFeed feed
-	detour    wire.Data // what a reader still wants by way of the owner; see detour.go
-	halt      halt
+	detour    wire.Data    // what a reader still wants by way of the owner; see detour.go
+	inNotes   wire.NoteLog // see wire.KeepsNotes
+	flushed   bool         // see wire.Flushed
 
 	id, generation      uint64
 	earlier             uint64 // see continues
@@ -95,33 +98,35 @@ type binding struct {
 	refill, refills *binding
 	refilled        int
 
+	makers wire.Makers // the other holders that its state has come from
+
 	stored    []*store.Chunk // by number; nil once used
 	fetched   int            // the number of the first chunk that has not been fetched
 	saving    *saving
 	undecided []wire.Key // see startFromStore
 	indexed   wire.Key   // in cache.running
 
-	urgent       bool  // see wire.Bind
-	pacedLoad    bool  // a standby that is leaving the store at no one's cost
-	awaited      bool  // a spare that a stream waits for, or soon will
-	shelved      bool  // in memory.spares
-	crowded      bool  // a standby that is cold only for want of memory
-	handedOff    bool  // see wire.Unbind
-	finished     bool  // likewise
-	remnant      bool  // see remnants.go
-	saveMark     uint8 // see Export.Mark
-	workSince    clock.Time
-	workFrom     int // the position at workSince
-	residentAt   clock.Time
-	startingAt   clock.Time    // when it was last seen waiting for the first token of its residence
-	pagingInTime time.Duration // the latest
-	residentFrom int           // the position at residentAt
-	steppedAt    clock.Time    // when it last had a slice of its prompt
-	copiedAt     clock.Time    // when it last sent a standby any positions
-	advancedAt   clock.Time    // see wire.Advanced
-	acceptedAt   clock.Time    // see wire.Bind
-	retireUntil  clock.Time
-	delivered    int // see wire.Unbind
+	urgent      bool  // see wire.Bind
+	pacedLoad   bool  // a standby that is leaving the store at no one's cost
+	awaited     bool  // a spare that a stream waits for, or soon will
+	shelved     bool  // in memory.spares
+	crowded     bool  // a standby that is cold only for want of memory
+	handedOff   bool  // see wire.Unbind
+	finished    bool  // likewise
+	remnant     bool  // see remnants.go
+	saveMark    uint8 // see Export.Mark
+	workSince   clock.Time
+	workFrom    int           // the position at workSince
+	born        time.Duration // see wire.Bind
+	claimedAt   clock.Time    // when it got its first memory
+	vacateAt    clock.Time    // when its preemption stops waiting for a token, or 0
+	toldNoRoom  bool          // see wire.NoRoom
+	steppedAt   clock.Time    // when it last had a slice of its prompt
+	copiedAt    clock.Time    // when it last sent a standby any positions
+	advancedAt  clock.Time    // see wire.Advanced
+	acceptedAt  clock.Time    // see wire.Bind
+	retireUntil clock.Time
+	delivered   int // see wire.Unbind
 }
 
 // Prefetch asks for what every step touches of the binding itself.
@@ -149,7 +154,7 @@ func (h *Holder) bind(o *owner, m *wire.Bind, now clock.Time) error {
 		h.coder.Send(o.link, &wire.Dropped{Binding: m.Binding, Cause: wire.Missing})
 		return nil
 	}
-	if !h.takes(m, now) {
+	if h.judgement.standing == wire.Convicted || !h.takes(m, now) {
 		h.stats.Declined++
 		h.report(o, now)
 		h.coder.Send(o.link, &wire.Dropped{Binding: m.Binding, Cause: wire.Full})
@@ -212,7 +217,7 @@ func (h *Holder) assign(b *binding, o *owner, m *wire.Bind, now clock.Time) {
 	b.id, b.in.Reader, b.generation, b.owner, b.role = m.Binding, m.Binding, m.Generation, o, m.Role
 	b.known, b.positions, b.expected = m.Known, m.Positions, min(m.Expected, m.Positions)
 	h.setTrial(b, m.Trial, now)
-	b.seen, b.acceptedAt = m.Seen, m.AcceptedAt
+	b.seen, b.acceptedAt, b.born = m.Seen, m.AcceptedAt, m.Born
 	b.readyAt, b.urgent, b.cold, b.workSince = -1, m.Urgent, m.Stored && m.Role == wire.Copying, now
 	h.byID.Put(b.id, b)
 	h.record(record.Bound, b, 0, 0, 0, now)
@@ -267,7 +272,6 @@ func (h *Holder) activate(spare *binding, m *wire.Activate, now clock.Time) {
 	}
 	if !b.dropped && h.verify(b, now) {
 		h.release(b)
-		h.answerEnding(b)
 		h.reschedule(b, now)
 	}
 }
@@ -295,7 +299,7 @@ func (h *Holder) matches(b *binding, mark *wire.Mark, now clock.Time) bool {
 			cause = wire.Diverged
 			h.stats.Diverged++
 		}
-		h.giveUp(b, cause, now)
+		h.giveUpWith(b, wire.Dropped{Cause: cause, Positions: wire.Span{To: b.released}}, now)
 		return false
 	}
 	*mark = wire.Mark{}
@@ -306,16 +310,16 @@ func (h *Holder) matches(b *binding, mark *wire.Mark, now clock.Time) bool {
 func (h *Holder) mayDiffer() bool { return h.config.Spec.Inexact && h.isLast() }
 
 // owes reports whether a binding cannot hand back yet. Either it has inputs that an heir could not get,
-// since its source may have no log of them or has left, or outputs that it may not release and an heir would compute again.
+// since its source may have no log of them, or outputs that it may not release and an heir would compute again.
 func (h *Holder) owes(b *binding) bool {
-	return !h.sourceCopiesLog && b.log.Len() < b.sourceFrom && !b.stateless || b.owesTaken() || b.replaying() || b.loadsInherited()
+	return !h.sourceCopiesLog && b.log.Len() < b.sourceFrom && !b.stateless || b.replaying() || b.loadsInherited()
 }
 
 // takeYield gives a binding up if it would otherwise wait for inputs that cannot come.
 func (h *Holder) takeYield(b *binding, m *wire.Yield, now clock.Time) {
 	b.yielding = true
 	if h.overdue(now) {
-		b.sourceFrom, b.halt.promised = 0, 0 // rebuilding the source is quicker than waiting for an engine that may never return
+		b.sourceFrom = 0 // rebuilding the source is quicker than waiting for an engine that may never return
 	}
 	if m.CutOff && (b.replaying() || b.loadsInherited()) {
 		h.giveUp(b, wire.CutOff, now)
@@ -381,9 +385,7 @@ func (h *Holder) disown(b *binding, now clock.Time) {
 	h.count(b, -1, now)
 	h.byID.Delete(b.id)
 	h.cache.running.Remove(b, b.indexed)
-	if h.memory.victim == b && !b.pagingOut {
-		h.memory.victim, h.memory.retry = nil, true
-	}
+	b.vacateAt, b.toldNoRoom = 0, false
 	if i := slices.Index(b.owner.parked, b); i >= 0 { // another owner may take it over
 		b.owner.parked, b.queued = slices.Delete(b.owner.parked, i, i+1), false
 	}
@@ -419,7 +421,7 @@ func (h *Holder) unlist(b *binding) {
 
 // unpin frees a dropped binding's memory when nothing needs it any more.
 func (h *Holder) unpin(b *binding) {
-	h.memory.retry = h.memory.retry || b.pagingOut || b.owner == nil
+	h.memory.retry = h.memory.retry || b.unloading || b.owner == nil
 	b.pins--
 	if b.pins > 0 || !b.dropped {
 		return

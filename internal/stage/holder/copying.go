@@ -20,7 +20,7 @@ func (h *Holder) offerCopy(b *binding, f *feed) {
 		f.told = f.Next()
 		h.coder.Send(b.owner.link, &wire.Secured{Pair: f.Pair(), Length: f.told})
 	}
-	if f.exporting || b.paged {
+	if f.exporting || b.stateless {
 		return
 	}
 	copyable := h.copyable(b, f)
@@ -86,7 +86,7 @@ func (h *Holder) startCopy(b *binding, f *feed, most int) {
 	if b.notes != nil {
 		end = min(end, max(f.Next(), b.firstToken())+maxNotesPerCopy)
 	}
-	if !f.closed && !b.paged && end > f.Next() && (b.yielding || h.mayCopy(f.Link)) {
+	if !f.closed && !b.stateless && end > f.Next() && (b.yielding || h.mayCopy(f.Link)) {
 		f.exporting = true
 		h.addTransfer(transfer{from: b, feed: f, start: f.Next(), count: end - f.Next(), all: end == copyable})
 	}
@@ -101,7 +101,7 @@ func (h *Holder) finishCopy(t *transfer, now clock.Time) {
 }
 
 func (h *Holder) sendCopy(b *binding, f *feed, count int, payload []byte, all bool) {
-	m := wire.Copy{Data: wire.Data{Pair: f.Pair(), From: f.Next(), Count: count}, CaughtUp: all, Exposed: h.reports.exposed}
+	m := wire.Copy{Data: wire.Data{Pair: f.Pair(), From: f.Next(), Count: count}, CaughtUp: all, Exposed: h.reports.exposed, Makers: b.makers}
 	f.Skip(count)
 	payload = b.appendNotes(payload, m.From, f.Next())
 	h.windowOf(f.Link).sent += len(payload)
@@ -125,6 +125,8 @@ func (h *Holder) takeCopy(s *link.Session, m *wire.Copy, payload []byte, now clo
 		}
 		b.inSums.decode(h.layoutOf(payload).inSums)
 		h.storeCopy(b, m.From, payload, now)
+		b.addMakers(m.Makers...)
+		b.addMakers(uint32(s.Peer().Instance))
 		h.keepNotes(b, m.From+m.Count-len(notes), notes)
 		h.claimExtras(b)
 		h.stats.Copied += uint64(m.Count)

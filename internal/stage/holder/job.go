@@ -29,8 +29,8 @@ type Job struct {
 	gathered   []bool     // by step: its In and Out are in scratch, since they span blocks
 	scratch    []byte
 	stateBytes int
-	canary     *canaryStep // in place of all other work but closing
-	err        error       // of the steps, or of the canary
+	canary     ownCall // in place of all other work but closing
+	err        error   // of the steps, or of the canary
 
 	open                   bool // verbs may add to it
 	positions, transferred int  // of steps, and of transfers
@@ -116,7 +116,7 @@ func (j *Job) space(size int) []byte {
 
 // HasWork reports whether Next may return a job.
 func (h *Holder) HasWork(now clock.Time) bool {
-	return len(h.closing) > 0 || h.engine.canaries > 0 || h.mayFill(now)
+	return len(h.closing) > 0 || h.hasOwnCall() || h.mayFill(now)
 }
 
 func (h *Holder) mayFill(now clock.Time) bool {
@@ -137,9 +137,7 @@ func (h *Holder) leaseOutlastsCall(now clock.Time) bool {
 func (h *Holder) Next(now clock.Time) (job *Job, tick bool) {
 	job = &h.job
 	job.startedAt, job.stateBytes, job.expected = now, h.config.Spec.StateBytes, max(h.costs.Run.Of(0), 1)
-	if h.engine.canaries > 0 {
-		job.canary = h.newCanary()
-	}
+	job.canary = h.nextOwnCall(now)
 	for job.Empty() && job.canary == nil && h.mayFill(now) {
 		job.open = true
 		job.expected = h.scheduler.Fill(now)
@@ -165,7 +163,7 @@ func (h *Holder) Finish(job *Job, now clock.Time) {
 	h.running = false
 	h.stats.Busy += took
 	if job.canary != nil {
-		h.finishCanary(job.err)
+		job.canary.finish(h, job.err, now)
 	}
 	if len(job.steps) > 0 {
 		h.finishSteps(job, now)
@@ -211,7 +209,6 @@ func (h *Holder) finishSteps(job *Job, now clock.Time) {
 	}
 	if job.err == nil {
 		h.stats.Batches++
-		h.memory.steppedAt = now
 	}
 }
 
@@ -249,12 +246,13 @@ func (h *Holder) extended(b *binding, count int, delayLast bool, now clock.Time)
 	if b.owner == nil {
 		return
 	}
-	if length <= b.resume {
-		b.residentAt = now // a rebuild gives its stream nothing, so its residence begins when it ends
+	b.workedAt = now
+	if b.streamingAt == 0 && length > b.target {
+		b.streamingAt = now
 	}
 	if length < max(b.known, b.resume) && now-max(b.advancedAt, b.workSince) > wire.AdvancedEvery && b.role == wire.Current && b.refills == nil {
 		b.advancedAt = now
-		h.coder.Send(b.owner.link, &wire.Advanced{Ref: wire.Ref{Binding: b.id}, Length: length})
+		h.coder.Send(b.owner.link, &wire.Advanced{Ref: wire.Ref{Binding: b.id}, Length: length, At: now})
 	}
 	h.record(record.Produced, b, length-count, count, b.logSums.latest, now)
 	if !h.verify(b, now) {
@@ -267,7 +265,6 @@ func (h *Holder) extended(b *binding, count int, delayLast bool, now clock.Time)
 	h.release(b)
 	h.reportReady(b)
 	h.grant(b, h.window(b)/2)
-	h.answerEnding(b)
 	h.finishYield(b)
 	h.schedule(b, now)
 }

@@ -36,6 +36,8 @@ type mode struct {
 	patient bool
 	// forks: the model is inexact, and streams are long enough to go different ways.
 	forks bool
+	// flaws: one machine computes wrongly, and streams are long enough to outlast a check.
+	flaws bool
 }
 
 type namedFault struct {
@@ -46,7 +48,10 @@ type namedFault struct {
 var (
 	gatewayDrain = namedFault{"drain of a gateway", drainGateway}
 
-	planned  = []namedFault{{"drain", drain}, {"drain", drain}, {"move", move}, {"move", move}, {"join", join}, {"cancel", cancel}, {"resume", resume}, gatewayDrain}
+	planned = []namedFault{
+		{"drain", drain}, {"drain that times out", drainBriefly}, {"move", move}, {"move", move},
+		{"join", join}, {"cancel", cancel}, {"resume", resume}, gatewayDrain,
+	}
 	losses   = []namedFault{{"loss of a stage", loseStage}, {"loss of a stage", loseStage}, {"loss of a replica", loseReplica}}
 	ailments = []namedFault{
 		{"cut", cutOff}, {"cut", cutOff}, {"cut", cutOff}, {"isolation", isolate}, {"cut from the directory", loseDirectory},
