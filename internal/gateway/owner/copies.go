@@ -195,9 +195,20 @@ func (o *Owner) swapRoles(old *Binding, now clock.Time) {
 	o.warmLinks(b)
 }
 
-// keepsState reports whether a binding that has been replaced is known to have state, on a holder that stays long enough.
+// keepsState reports whether a binding that has been replaced has state, which its holder has the time and the room to keep.
 func (b *Binding) keepsState() bool {
-	return b.phase == yielded && !b.peer.halting && b.stateful
+	hasState := b.phase == yielded && b.stateful
+	return hasState && !b.peer.halting && !b.LacksRoom()
+}
+
+// mostCopied is the most positions that a sealed copy has taken.
+func (s *slot) mostCopied() (most int) {
+	for _, b := range s.copies {
+		if b.role == wire.Copying && b.sealed != nil {
+			most = max(most, b.sealed.Consumed.Length)
+		}
+	}
+	return most
 }
 
 // rewire points a sealed copy at a new current binding.

@@ -111,7 +111,7 @@ func (o *Owner) activate(g *Generation, stage int, order wire.Activate, now cloc
 		o.counts.Handovers++
 	}
 	g.stopSeeking(stage)
-	old.notePassedOn(order.Resume)
+	old.notePassedOn(max(order.Resume, slot.mostCopied()))
 	b.stopCopying()
 	o.startRunning(b, now)
 	order.Binding, order.Source, order.Trial = b.id, g.upstream(stage), o.config.Policy.Trial(g, stage)

@@ -142,7 +142,7 @@ func (s *Gateway) betterPlace(p *place) *health.Holder {
 	if best == 0 {
 		return nil
 	}
-	need := s.need(p)
+	need := s.needOfNewCopy(p)
 	need.Bytes = 0 // a standby can wait in the store
 	if fields := p.plan.extras.Fields; fields > wire.Reservation(s.config.Spec, p.stage, 0) {
 		// Large fields cannot, and a holder that is nearly full would decline only once they had been sent.

@@ -93,7 +93,6 @@ func (s *Gateway) raceRebuild(p *place) {
 	}
 	need := s.need(p)
 	need.Positions, need.Backup = p.g.Length(), nil
-	need.Unwanted = func(h *health.Holder) bool { return p.plan.avoids(h) || s.unreachable(p, h) } // a copy that has little makes way
 	own := time.Duration(need.Positions) * p.holder.Report.Bulk
 	h := s.fleet.Heir(need, p.now)
 	mayLose := p.holder.Verdict == health.Slow || own > longRebuild || 2*own < s.fleet.RebuildWait(p.holder, p.now)
@@ -101,7 +100,7 @@ func (s *Gateway) raceRebuild(p *place) {
 		mayLose = 2*(h.Report.Backlog+own) < p.holder.Report.Backlog
 	}
 	if h != nil && h.Verdict == health.Serving && s.fleet.RebuildWait(h, p.now) == 0 && mayLose {
-		s.Drop(p.copyAt(h), p.now)
+		s.Drop(p.copyAt(h), p.now) // it has little
 		s.addRebuild(p, h, need)
 	}
 }

@@ -84,7 +84,7 @@ func (s *Gateway) startRebuild(p *place, lastResort bool) *owner.Binding {
 	if s.awaitsStrike(p) || p.current.Lost() && s.sparesLast(p.g, p.stage, p.now) {
 		return nil
 	}
-	need := s.need(p)
+	need := s.needOfNewCopy(p)
 	need.LastResort, need.Positions = lastResort, p.g.Length()
 	h := cmp.Or(s.holderOfCopy(p), s.holderOfResults(p, need))
 	if h == nil {
@@ -122,7 +122,15 @@ func (s *Gateway) need(p *place) placement.Need {
 	return placement.Need{
 		Away: p.holder, Bytes: bytes(max(p.g.Length(), p.plan.expected)) + p.plan.extras.Fields, Backup: p.plan.backup,
 		Most:        bytes(p.plan.positions) + p.plan.extras.At(s.config.Spec, p.stage),
-		Unwanted:    func(h *health.Holder) bool { return p.copyAt(h) != nil || p.plan.avoids(h) || s.unreachable(p, h) },
+		Unwanted:    func(h *health.Holder) bool { return p.plan.avoids(h) || s.unreachable(p, h) },
 		Unreachable: func(h *health.Holder) bool { return s.unreachable(p, h) },
 	}
+}
+
+// needOfNewCopy also rules out the holders that have a copy already.
+func (s *Gateway) needOfNewCopy(p *place) placement.Need {
+	need := s.need(p)
+	unwanted := need.Unwanted
+	need.Unwanted = func(h *health.Holder) bool { return p.copyAt(h) != nil || unwanted(h) }
+	return need
 }
