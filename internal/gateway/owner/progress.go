@@ -69,13 +69,13 @@ func (g *Generation) Trails(stage int) bool {
 	return g.history.Len() == g.prompt && max(own.reused, own.ahead, own.advanced) < g.in.Cursor && slices.ContainsFunc(g.slots[stage+1:], found)
 }
 
-// noteRecomputed is for a binding that is being replaced. An heir has had all that was delivered since it came,
-// unless a later stage began with those positions.
-func (b *Binding) noteRecomputed() {
+// noteRecomputed is for a binding that is being replaced, when some later reader has a length. An heir has had
+// all that was read since it came, unless a later stage began with those positions.
+func (b *Binding) noteRecomputed(read int) {
 	g := b.generation
-	began := func(later slot) bool { return max(later.reused, later.ahead) >= g.in.Cursor }
-	if slot := &g.slots[b.stage]; b.resume > 0 && !b.Unproven() && !slices.ContainsFunc(g.slots[b.stage+1:], began) {
-		slot.recomputed, slot.restoring.from = max(slot.recomputed, g.in.Cursor), max(slot.restoring.from, g.in.Cursor)
+	began := func(later slot) bool { return max(later.reused, later.ahead) >= read }
+	if slot := &g.slots[b.stage]; b.resume > 0 && b.resume < read && !slices.ContainsFunc(g.slots[b.stage+1:], began) {
+		slot.recomputed, slot.restoring.from = max(slot.recomputed, read), max(slot.restoring.from, read)
 	}
 }
 

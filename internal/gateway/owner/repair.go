@@ -128,7 +128,8 @@ func (o *Owner) activate(g *Generation, stage int, order wire.Activate, now cloc
 	b.role, b.resume, b.source, b.trial = wire.Current, order.Resume, order.Source.Binding, order.Trial
 	b.seal.Source, b.sealed = 0, nil // it reads again, so what it said as a spare no longer holds
 	slot.current, slot.spare, slot.continues, slot.inherited, g.movedAt = b, nil, false, 0, g.history.Len()
-	old.noteRecomputed()
+	old.noteRecomputed(g.in.Cursor)
+	old.noteRecomputed(order.Consumed.Length)
 	crowned := record.Event{Kind: record.Current, Stage: stage, Binding: b.id, From: order.Resume}
 	if slot.stateless {
 		slot.stateless, slot.restoring, crowned.Count = false, restoring{to: order.Resume, by: b}, order.Resume
