@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"fernhollow.example/baton/internal/base/codec"
+	"fernhollow.example/baton/internal/sys/clock"
 	"fernhollow.example/baton/model"
 )
 
@@ -72,6 +73,8 @@ type Report struct {
 	Unheard  []uint64
 	Working  int
 	Draining bool
+	// Halting means that the time for its drain is up. See [Flushed].
+	Halting bool
 	// Crowding is as in link.Table.
 	Crowding time.Duration
 }
@@ -127,7 +130,7 @@ func (m *Report) fields(c *codec.Codec) {
 	codec.List(c, &m.Unheard, (*codec.Codec).Uint64)
 	c.Count(&m.Working)
 	m.CPU.fields(c)
-	c.Bool(&m.Draining)
+	c.Flags(&m.Draining, &m.Halting)
 	crowded, heavy := m.Crowding > 0, m.Extras != 0 || m.Longest != 0
 	loading := m.Loads > 0
 	c.Flags(&m.Diskless, &crowded, &heavy, &loading)
@@ -211,6 +214,8 @@ func (m *Answer) fields(c *codec.Codec) {
 type Advanced struct {
 	Ref
 	Length int
+	// At is when it got there, by its holder's clock.
+	At clock.Time
 }
 
 // AdvancedEvery is well within the time for which a generation may make no progress.
@@ -220,6 +225,7 @@ func (*Advanced) kind() uint8 { return kindAdvanced }
 func (m *Advanced) fields(c *codec.Codec) {
 	m.Ref.fields(c)
 	c.Count(&m.Length)
+	c.Duration(&m.At)
 }
 
 // Ready says that a spare has caught up.

@@ -139,7 +139,7 @@ type policyMutant struct {
 	patches    []patch
 }
 
-var policyMutants = slices.Concat(healthMutants, memoryMutants, copiesMutants, placementMutants, blameMutants)
+var policyMutants = slices.Concat(healthMutants, memoryMutants, copiesMutants, placementMutants, blameMutants, redoMutants)
 
 var figures = regexp.MustCompile(`measured: .*`)
 
