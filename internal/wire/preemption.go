@@ -19,10 +19,12 @@ type NoRoom struct {
 	Ref
 	// Over means that it waits no more.
 	Over bool
+	// Empty means that it has no state, and so would lose nothing by a move.
+	Empty bool
 }
 
 func (*NoRoom) kind() uint8 { return kindNoRoom }
 func (m *NoRoom) fields(c *codec.Codec) {
 	m.Ref.fields(c)
-	c.Bool(&m.Over)
+	c.Flags(&m.Over, &m.Empty)
 }

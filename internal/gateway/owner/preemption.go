@@ -35,7 +35,7 @@ func (b *Binding) takeVacated() {
 func (b *Binding) LacksRoom() bool { return b.lacksRoom }
 
 func (o *Owner) takeNoRoom(b *Binding, m *wire.NoRoom) {
-	b.lacksRoom = !m.Over
+	b.lacksRoom = m.Empty && !m.Over
 	o.config.Policy.Changed(b.generation)
 }
 

@@ -1,20 +1,42 @@
 package steer
 
-import "fernhollow.example/baton/internal/gateway/placement"
+import (
+	"fernhollow.example/baton/internal/gateway/health"
+	"fernhollow.example/baton/internal/gateway/placement"
+	"fernhollow.example/baton/internal/wire"
+)
 
-// findsRoom reports whether a stage waits for memory that a peer has free.
-func (s *Gateway) findsRoom(p *place) bool {
-	return p.current.LacksRoom() && s.fleet.Heir(s.need(p), p.now) != nil
+// This file moves stages off a holder that is out of memory, if a peer has some. That costs less than preemption.
+
+const noRoom = "it had no room"
+
+func (s *Gateway) standbyHasRoom(p *place) bool {
+	if p.spare() == nil || !p.spare().Ready() {
+		return false
+	}
+	h := holderOf(p.spare().Peer())
+	return h.Verdict == health.Serving && placement.HasRoom(h, s.need(p).Bytes)
 }
 
-// moveToRoom hands such a stage to its standby, unless that has no room either.
-func (s *Gateway) moveToRoom(p *place) {
-	if spare := p.spare(); spare != nil {
-		if h, bytes := holderOf(spare.Peer()), s.need(p).Bytes; placement.HasRoom(h, bytes) {
-			placement.Charge(h, bytes, 0)
-		} else {
-			s.DropSpare(p.g, p.stage, p.now)
-		}
+// findsRoom reports whether a stage should move for want of memory. One that has state goes only to a copy of it.
+func (s *Gateway) findsRoom(p *place) bool {
+	if p.current.LacksRoom() {
+		return s.fleet.Heir(s.need(p), p.now) != nil
 	}
-	s.leaveAtOnce(p, "it had no room")
+	return !placement.HasRoom(p.holder, 0) && s.standbyHasRoom(p)
+}
+
+func (s *Gateway) moveToRoom(p *place) {
+	switch {
+	case !s.standbyHasRoom(p):
+		s.DropSpare(p.g, p.stage, p.now)
+		s.leaveAtOnce(p, noRoom)
+	case p.spare().Loaded():
+		bytes := s.need(p).Bytes
+		placement.Charge(p.holder, -bytes, 0)
+		placement.Charge(holderOf(p.spare().Peer()), bytes, 0)
+		s.HandOver(p.g, p.stage, noRoom, true, p.now)
+	default:
+		s.Load(p.g, p.stage, wire.AtOnce, p.now)
+	}
 }

@@ -116,7 +116,6 @@ type binding struct {
 	workSince   clock.Time
 	workFrom    int           // the position at workSince
 	born        time.Duration // see wire.Bind
-	claimedAt   clock.Time    // when it got its first memory
 	vacateAt    clock.Time    // when its preemption stops waiting for a token, or 0
 	toldNoRoom  bool          // see wire.NoRoom
 	steppedAt   clock.Time    // when it last had a slice of its prompt

@@ -220,7 +220,7 @@ func (h *Holder) claim(b *binding, positions int, now clock.Time) bool {
 		h.reserve(b, true)
 	}
 	if first {
-		b.claimedAt, h.unflushed = now, true
+		h.unflushed = true
 		h.grant(b, 1)
 	}
 	return true

@@ -15,8 +15,6 @@ import (
 const (
 	// maxMemoryWait is how long a generation waits for memory that is on its way: from the disk, or from a victim's owner.
 	maxMemoryWait = time.Second
-	// overdueAfter is how long it waits for older generations to end. The rest of the promised 5 s is for its rebuild.
-	overdueAfter = time.Second
 	// stalledAfter is the longest that a loss should leave a stream's other stages without work.
 	stalledAfter = 5 * time.Second
 )
@@ -25,15 +23,10 @@ func (b *binding) seniority() seniority { return seniority{b.born, b.generation,
 
 func (b *binding) idleSince() clock.Time { return max(b.workedAt, b.workSince) }
 
-// served is as in occupant.
-func (b *binding) served() bool {
-	return b.streamingAt != 0 && b.workedAt-b.streamingAt >= min(b.streamingAt-b.claimedAt, stalledAfter)
-}
-
 // stalled is as in occupant. A binding that waits for this engine is not.
 func (b *binding) stalled(now clock.Time) bool {
 	if b.toldNoRoom {
-		return now-b.idleSince() > overdueAfter
+		return now-b.idleSince() > patience
 	}
 	return !b.queued && now-b.idleSince() > stalledAfter
 }
@@ -93,7 +86,7 @@ func (h *Holder) stopWaiting(b *binding, now clock.Time) {
 func (h *Holder) tellOfRoom(b *binding, found bool) {
 	if b.owner != nil && b.toldNoRoom == found {
 		b.toldNoRoom = !found
-		h.coder.Send(b.owner.link, &wire.NoRoom{Ref: wire.Ref{Binding: b.principal().id}, Over: found})
+		h.coder.Send(b.owner.link, &wire.NoRoom{Ref: wire.Ref{Binding: b.principal().id}, Over: found, Empty: b.principal().computed() == 0})
 	}
 }
 
@@ -112,7 +105,7 @@ func (h *Holder) makeWay(b *binding, bytes int64, now clock.Time) bool {
 	if h.dropStandbys(bytes, true, now) || h.job.pinsDropped() {
 		return true
 	}
-	lacking := shortfall{seniority: b.seniority(), bytes: bytes - h.free() - h.ownChunkBytes(b), overdue: now-b.idleSince() > overdueAfter}
+	lacking := shortfall{seniority: b.seniority(), bytes: bytes - h.free() - h.ownChunkBytes(b), waited: now - b.idleSince()}
 	victims := chooseVictims(lacking, h.occupants(b, now))
 	for _, victim := range victims {
 		h.preempt(victim.binding, now)
@@ -124,8 +117,10 @@ func (h *Holder) makeWay(b *binding, bytes int64, now clock.Time) bool {
 func (h *Holder) occupants(needy *binding, now clock.Time) (occupants []occupant) {
 	for _, b := range h.bindings {
 		if bytes := h.freeable(b); b.role == wire.Current && b != needy && bytes > 0 {
+			rebuild := h.costs.Bulk * time.Duration(b.computed())
 			occupants = append(occupants, occupant{
-				binding: b, seniority: b.seniority(), bytes: bytes, served: b.served(),
+				binding: b, seniority: b.seniority(), bytes: bytes, rebuild: rebuild,
+				served:  b.streamingAt != 0 && now-b.streamingAt >= min(rebuild, stalledAfter),
 				leaving: b.vacateAt != 0 || b.stateless || !b.hasTaker(),
 				stalled: b.stalled(now),
 			})

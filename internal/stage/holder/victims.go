@@ -37,44 +37,69 @@ type occupant struct {
 	binding *binding
 	seniority
 	bytes int64
+	// rebuild is the engine's time for its state.
+	rebuild time.Duration
 	// leaving means that it has been preempted already.
 	leaving bool
-	// served means that it has given tokens for as long as it took to get to the first. Until then, preemption would mostly waste work.
+	// served means that it has given tokens for as long as a rebuild takes. Until then, preemption would mostly waste work.
 	served bool
 	// stalled means that it has long been unable to go on. Its age then counts for nothing. It may lack the room of
 	// younger generations' fields or unsent outputs, here or at another stage, and those go only if they run.
 	stalled bool
 }
 
-// shortfall is the memory that a binding waits for.
+// shortfall is the memory that a binding has waited for.
 type shortfall struct {
 	seniority
-	bytes int64
-	// overdue means that it has waited for a while, and no generation has ended to make room.
-	overdue bool
+	bytes  int64
+	waited time.Duration
 }
 
-// outranks reports whether a shortfall may be met from an occupant, given the oldest of them all.
-func (s shortfall) outranks(o occupant, oldest seniority) bool {
+const (
+	// patience is how long a shortfall waits for older generations to end. The rest of the promised 5 s is for its rebuild.
+	patience = time.Second
+	// dearRebuild is that rest. A victim that needs longer is sure to miss the 5 s, so its gateway first gets as long to move it.
+	dearRebuild = 4 * time.Second
+)
+
+// outranks reports whether a shortfall may be met from an occupant.
+func (s shortfall) outranks(o occupant) bool {
 	switch {
 	case o.leaving || o.stalled:
 		return true
+	case o.rebuild > dearRebuild && s.waited < dearRebuild:
+		return false
 	case s.compare(o.seniority) < 0:
-		return o.served || s.overdue
+		return o.served || s.waited > patience
 	}
-	return s.overdue && o.served && o.generation != oldest.generation
+	return o.served && s.waited > patience
 }
 
-// chooseVictims returns the occupants that are to meet a shortfall: those that have been served, and the youngest first.
-// It returns none if all that the shortfall outranks would be too few.
-func chooseVictims(s shortfall, occupants []occupant) []occupant {
+// besideOldest returns the occupants without the oldest generation, unless the shortfall cannot be met beside that.
+func (s shortfall) besideOldest(occupants []occupant) []occupant {
 	oldest := s.seniority
 	for _, o := range occupants {
 		if !o.leaving && o.compare(oldest) < 0 {
 			oldest = o.seniority
 		}
 	}
-	victims := slices.DeleteFunc(slices.Clone(occupants), func(o occupant) bool { return !s.outranks(o, oldest) })
+	var others []occupant
+	var bytes int64
+	for _, o := range occupants {
+		if o.seniority != oldest {
+			others, bytes = append(others, o), bytes+o.bytes
+		}
+	}
+	if bytes < s.bytes {
+		return slices.Clone(occupants)
+	}
+	return others
+}
+
+// chooseVictims returns the occupants that are to meet a shortfall: those that have been served, and the youngest first.
+// It returns none if all that the shortfall outranks would be too few.
+func chooseVictims(s shortfall, occupants []occupant) []occupant {
+	victims := slices.DeleteFunc(s.besideOldest(occupants), func(o occupant) bool { return !s.outranks(o) })
 	slices.SortFunc(victims, func(a, b occupant) int {
 		return cmp.Or(trueFirst(a.leaving, b.leaving), trueFirst(a.served, b.served), b.compare(a.seniority))
 	})

@@ -66,27 +66,22 @@ func longBesideFields(t *testing.T, resumed bool) (*script, *client) {
 	}
 	s.runFor(3 * time.Second)
 	s.kill(s.at(long, 0))
+	s.awaitClients()
 	return s, long
 }
 
 func TestALongStreamFitsASurvivorBesideTheFieldsThatItAccepted(t *testing.T) {
 	s, long := longBesideFields(t, false)
-	s.awaitClients()
 	s.expect(long.err == nil && s.lateStreams() == nil, "it ended with %v, and %v", long.err, s.lateStreams())
 }
 
 // No limit refuses a resume.
 func TestAStreamThatCannotFitBesideFieldsHoldsUpNoOther(t *testing.T) {
-	s, _ := longBesideFields(t, true)
-	s.await("the first to end", func() bool { return s.clients[1].done })
+	s, long := longBesideFields(t, true)
 	for _, c := range s.clients[1:] {
-		waited := max(c.longestWait, s.now-c.tokenAt)
-		s.expect(waited < 5*time.Second, "client %d waited %v", c.number, waited)
+		s.expect(c.err == nil && c.longestWait < 5*time.Second, "client %d waited %v, and ended with %v", c.number, c.longestWait, c.err)
 	}
-	s.awaitClients()
-	for _, c := range s.clients {
-		s.expect(c.err == nil, "client %d ended with %v", c.number, c.err)
-	}
+	s.expect(long.err == nil, "once they had ended, the long one ended with %v", long.err)
 }
 
 // The fields of the streams that it has preempted take the room that the oldest needs to grow.

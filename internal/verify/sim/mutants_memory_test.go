@@ -11,16 +11,25 @@ var memoryMutants = []policyMutant{
 		{"gateway/owner/preemption.go", "return g.preempted &&", "return false &&"},
 	}},
 	{"the oldest is spared", "TestPreemptedStreamsGoOnBesideTheOldest", []patch{
-		{"stage/holder/victims.go", " && o.generation != oldest.generation", ""},
+		{"stage/holder/victims.go", "if bytes < s.bytes {", "if true {"},
+	}},
+	{"the oldest yields", "TestTheOldestYieldsToAStreamThatCannotFitBesideIt", []patch{
+		{"stage/holder/victims.go", "if bytes < s.bytes {", "if false {"},
+	}},
+	{"time to move a dear victim", "TestStreamsThatDoNotFitTheirHeirMoveOnInTime", []patch{
+		{"stage/holder/victims.go", "o.rebuild > dearRebuild && ", "false && "},
+	}},
+	{"move to a standby with room", "TestStreamsThatDoNotFitTheirHeirMoveOnInTime", []patch{
+		{"gateway/steer/preemption.go", "!placement.HasRoom(p.holder, 0)", "false"},
 	}},
 	{"overdue streams", "TestPreemptedStreamsGoOnBesideTheOldest", []patch{
-		{"stage/holder/victims.go", "return s.overdue && o.served", "return false && o.served"},
+		{"stage/holder/victims.go", "return o.served && s.waited", "return false && s.waited"},
 	}},
 	{"back of the line", "TestPreemptedStreamsGoOnBesideTheOldest", []patch{
 		{"gateway/owner/preemption.go", "o.config.ClockStart+now", "g.born"},
 	}},
 	{"tokens repay a rebuild", "TestStreamsWithSlowRebuildsDoNotCrawl", []patch{
-		{"stage/holder/preemption.go", "min(b.streamingAt-b.claimedAt, stalledAfter)", "0"},
+		{"stage/holder/preemption.go", "min(rebuild, stalledAfter)", "0"},
 	}},
 	{"move to room", "TestAStreamThatLacksMemoryMovesToANewPeer", []patch{
 		{"gateway/steer/preemption.go", "p.current.LacksRoom()", "false"},

@@ -99,21 +99,27 @@ func TestAStalledDiskHoldsUpNoStreamOnceItsRivalHasGone(t *testing.T) {
 
 // Each round trip brings the rebuild two positions, so a short time in memory would get it nowhere.
 func TestARebuildKeepsItsMemoryUntilItEnds(t *testing.T) {
+	killAmongSlowRebuilds(t, 2, 15*time.Second)
+	killAmongSlowRebuilds(t, 4, 30*time.Second) // four times what the survivor holds
+}
+
+func killAmongSlowRebuilds(t *testing.T, streams int, limit time.Duration) {
+	t.Helper()
 	s := newScript(t, replicas(2), func(s *setup) {
 		s.stages, s.disks, s.stateBytes, s.memory, s.window = 2, true, 256, 200<<10, 1
 		s.cost, s.stepDelay, s.latency = 5*time.Millisecond, 0, 13*time.Millisecond
 	})
 	var clients []*client
-	for range 2 {
-		clients = append(clients, s.unrefused(0, 10, 440))
+	for range streams {
+		clients = append(clients, s.overbook(10, 440))
 	}
 	for range 16 {
 		s.awaitTokens(clients[0], 20)
 	}
 	s.crash(s.at(clients[0], 0), betweenTurns, false, false)
-	s.expect(s.finish().Completed == 2, "not all streams completed")
+	s.expect(s.finish().Completed == streams, "not all streams completed")
 	for _, c := range clients {
-		s.expect(c.longestWait < 15*time.Second, "client %d waited %v", c.number, c.longestWait)
+		s.expect(c.longestWait < limit, "client %d waited %v", c.number, c.longestWait)
 	}
 }
 

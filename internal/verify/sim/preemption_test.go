@@ -7,7 +7,6 @@ import (
 
 	"fernhollow.example/baton/internal/record"
 	"fernhollow.example/baton/internal/sys/clock"
-	"fernhollow.example/baton/internal/verify/known"
 	"fernhollow.example/baton/internal/wire"
 	"fernhollow.example/baton/model"
 )
@@ -53,10 +52,10 @@ func TestPreemptedStreamsGoOnBesideTheOldest(t *testing.T) {
 		s.unrefused(time.Duration(i)*50*time.Millisecond, 250, 250)
 	}
 	s.watchStores()
-	f := s.finishSmoothly()
+	f := s.finish()
 	oldest := s.clients[0].preemptions
 	measured(t, "the worst wait is %v, in %d launches; the oldest was preempted %d times", longestWait(s.clients), f.Generations, oldest)
-	s.expect(s.lateStreams() == nil && oldest == 0, "want under 5 s, and never")
+	s.expect(s.lateStreams() == nil && oldest+f.RedoneSteps == 0, "want under 5 s, never, and no step redone")
 }
 
 // A rebuild takes several seconds, at two positions to a round trip.
@@ -68,10 +67,10 @@ func TestStreamsWithSlowRebuildsDoNotCrawl(t *testing.T) {
 	for range 4 {
 		s.unrefused(0, 20, 420)
 	}
-	s.expect(s.runUntil(10*time.Minute, s.allEnded), "four short answers take over ten minutes")
+	s.runUntil(10*time.Minute, s.allEnded)
 	took, f := s.now, s.verdict()
 	measured(t, "%d of 4 completed in %v, with %d launches", f.Completed, took, f.Generations)
-	s.expect(f.Completed == 4 && f.Generations < 28, "want all, and many tokens for each launch")
+	s.expect(f.Completed == 4 && took < 6*time.Minute, "want all, in under six minutes")
 }
 
 func TestAStreamThatLacksMemoryMovesToANewPeer(t *testing.T) {
@@ -116,11 +115,11 @@ func TestOutputsThatWaitForAnOlderStreamsStageDoNotBlockIt(t *testing.T) {
 }
 
 // Each takes over half of the stage, and the older one runs for another minute.
-func TestKnownAStreamThatDoesNotFitBesideTheOldestFails(t *testing.T) {
-	s := newScript(t, roomFor(1, 900), func(s *setup) { s.stepDelay = 50 * time.Millisecond })
+func TestTheOldestYieldsToAStreamThatCannotFitBesideIt(t *testing.T) {
+	s := newScript(t, roomFor(1, 1100), func(s *setup) { s.stepDelay = 50 * time.Millisecond })
 	s.unrefused(0, 400, 480)
-	young := s.unrefused(time.Second, 400, 480)
-	s.verdict()
-	s.expect(s.clients[0].err == nil, "the oldest ended with %v", s.clients[0].err)
-	known.Fails(t, "no-room-beside-oldest", young.err)
+	s.unrefused(time.Second, 400, 480)
+	s.finishSmoothly()
+	measured(t, "the worst wait is %v", longestWait(s.clients))
+	s.expect(s.lateStreams() == nil, "want under 5 s")
 }

@@ -7,10 +7,12 @@ import (
 	"time"
 
 	"fernhollow.example/baton/internal/verify/known"
+	"fernhollow.example/baton/internal/wire"
 )
 
 // waitAfterResumesAndKill returns the longest wait of up to six streams that resume, and lose a stage some time later. Each stage has a disk.
-func waitAfterResumesAndKill(t *testing.T, kibibytes, least int, latency, later time.Duration) time.Duration {
+// It also reports whether the two survivors have room for all that were accepted.
+func waitAfterResumesAndKill(t *testing.T, kibibytes, least int, latency, later time.Duration) (waited time.Duration, fit bool) {
 	t.Helper()
 	s := costly(t, replicas(3), func(s *setup) {
 		s.gateways, s.stateBytes, s.activationBytes, s.ownHosts = 2, 128, 64, true
@@ -34,7 +36,11 @@ func waitAfterResumesAndKill(t *testing.T, kibibytes, least int, latency, later 
 	s.runFor(later)
 	s.crash(s.at(accepted[len(accepted)-1], 0), betweenTurns, false, false)
 	s.runFor(10 * time.Second)
-	return longestWait(s.clients)
+	for _, c := range accepted {
+		waited = max(waited, c.longestWait, s.now-c.tokenAt)
+	}
+	each := s.memory * 15 / 16 / wire.Reservation(s.spec, 0, 6800)
+	return waited, int64(len(accepted)) <= 2*each
 }
 
 // A stage has the memory for about four of the streams.
@@ -43,24 +49,32 @@ func TestAKillAfterResumesInTightMemoryCostsUnderFiveSeconds(t *testing.T) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			latency, later := time.Duration(3+seed%6)*time.Millisecond, time.Duration(10+10*(seed/36))*time.Millisecond
-			if waited := waitAfterResumesAndKill(t, 6300+200*(seed%36/6), 6, latency, later); waited >= 5*time.Second {
+			if waited, _ := waitAfterResumesAndKill(t, 6300+200*(seed%36/6), 6, latency, later); waited >= 5*time.Second {
 				t.Errorf("a stream waited %v", waited)
 			}
 		})
 	}
 }
 
-// A stage has the memory for two or three, so some are refused. The rest fit the survivors, but not the one that has their standbys.
-func TestKnownStreamsThatDoNotFitTheirHeirWaitOverFiveSeconds(t *testing.T) {
+// A stage has the memory for two or three, so a lost one's streams may not fit the survivor that has their standbys.
+// The requests come at one moment, and the two gateways sometimes accept more than both survivors hold.
+func TestStreamsThatDoNotFitTheirHeirMoveOnInTime(t *testing.T) {
 	t.Parallel()
-	var verdict error
-	for seed := 0; seed < 24 && verdict == nil; seed++ {
+	var worst time.Duration
+	var overbooked error
+	for seed := range 24 {
 		latency := time.Duration(3+seed%6) * time.Millisecond
-		if waited := waitAfterResumesAndKill(t, 3900+500*(seed/6), 3, latency, 5*time.Millisecond); waited >= 5*time.Second {
-			verdict = fmt.Errorf("a stream waited %v", waited)
+		if waited, fit := waitAfterResumesAndKill(t, 3900+500*(seed/6), 3, latency, 5*time.Millisecond); fit {
+			worst = max(worst, waited)
+		} else if waited >= 5*time.Second {
+			overbooked = fmt.Errorf("a stream waited %v", waited)
 		}
 	}
-	known.Fails(t, "turns-at-heir-wait", verdict)
+	measured(t, "where the survivors have room, the worst wait is %v", worst)
+	if worst == 0 || worst >= 5*time.Second {
+		t.Error("want under 5 s")
+	}
+	known.Fails(t, "burst-overbooks-survivors", overbooked)
 }
 
 // The last token before a preemption is lost on its way to the client, which resumes while the stream waits.

@@ -37,7 +37,7 @@ func TestAStandbyThatIsLeavingTheEngineCanTakeOver(t *testing.T) {
 	s.runFor(200 * time.Millisecond)
 	s.expect(other.stream.generation.Delivered() == 0, "the other request did not have to wait")
 	peer.engine.exportCost = 0
-	s.after(10*time.Second, other.cancel) // it does not fit beside the stream
+	s.after(3*time.Second, other.cancel) // it does not fit beside the stream
 	s.finishAfterKill(c)
 }
 
