@@ -40,7 +40,7 @@ var memoryMutants = []policyMutant{
 	{"occupants that cannot grow", "TestAnOldStreamThatCannotGrowLetsYoungerOnesFinish", []patch{
 		{"stage/holder/preemption.go", "if b.toldNoRoom {", "if false {"},
 	}},
-	{"stalled occupants", "TestOutputsThatWaitForAnOlderStreamsStageDoNotBlockIt", []patch{
+	{"stalled occupants", "TestAPromptThatIsHeldUpElsewhereGivesItsMemoryUp", []patch{
 		{"stage/holder/victims.go", "o.leaving || o.stalled", "o.leaving"},
 	}},
 }

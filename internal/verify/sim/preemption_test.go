@@ -78,13 +78,13 @@ func TestAStreamThatLacksMemoryMovesToANewPeer(t *testing.T) {
 	s.unrefused(0, 180, 200)
 	young := s.unrefused(100*time.Millisecond, 150, 200)
 	s.await("a preemption", func() bool { return young.preemptions > 0 })
-	s.runFor(time.Second)
+	s.runFor(400 * time.Millisecond)
 	for stage := range s.stages {
 		s.startStage(1, stage, "", false)
 	}
 	s.finishSmoothly()
-	measured(t, "it waited %v", young.longestWait)
-	s.expect(s.lateStreams() == nil, "want under 5 s")
+	measured(t, "it waited %v, and the older one was preempted %d times", young.longestWait, s.clients[0].preemptions)
+	s.expect(s.lateStreams() == nil && s.clients[0].preemptions == 0, "want under 5 s, and never")
 }
 
 func TestAFrozenGatewayKeepsNoMemoryFromAnOlderStream(t *testing.T) {
@@ -122,4 +122,18 @@ func TestTheOldestYieldsToAStreamThatCannotFitBesideIt(t *testing.T) {
 	s.finishSmoothly()
 	measured(t, "the worst wait is %v", longestWait(s.clients))
 	s.expect(s.lateStreams() == nil, "want under 5 s")
+}
+
+// The two prompts share only the second stage. The older is held up at its first, halfway through.
+func TestAPromptThatIsHeldUpElsewhereGivesItsMemoryUp(t *testing.T) {
+	s := newScript(t, roomFor(1, 600), func(s *setup) { s.stages, s.cost = 2, time.Millisecond })
+	old := s.request(500, 2)
+	s.runFor(250 * time.Millisecond)
+	s.at(old, 0).engine.stuckFor = 20 * time.Second
+	s.startStage(1, 0, "", false)
+	s.runFor(3 * time.Second)
+	young, began := s.unrefused(0, 250, 2), s.now
+	s.finish()
+	measured(t, "the younger took %v", young.endedAt-began)
+	s.expect(young.endedAt-began < 5*time.Second, "want under 5 s")
 }
