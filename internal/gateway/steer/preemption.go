@@ -37,6 +37,6 @@ func (s *Gateway) moveToRoom(p *place) {
 		placement.Charge(holderOf(p.spare().Peer()), bytes, 0)
 		s.HandOver(p.g, p.stage, noRoom, true, p.now)
 	default:
-		s.Load(p.g, p.stage, wire.AtOnce, p.now)
+		s.Load(p.spare(), wire.AtOnce, p.now)
 	}
 }
