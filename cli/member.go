@@ -16,6 +16,10 @@ func (c *memberCommand) Run(stdout io.Writer) error {
 	if err := c.Order.Give(c.DataDir); err != nil {
 		return err
 	}
-	_, err := fmt.Fprintf(stdout, "The member in %s will %s now, or at its next start. \"baton status\" shows when it serves.\n", c.DataDir, c.Order)
+	when := "now, or at its next start"
+	if c.Order == member.Move {
+		when += ", if its address is new"
+	}
+	_, err := fmt.Fprintf(stdout, "The member in %s will %s %s. \"baton status\" shows when it serves.\n", c.DataDir, c.Order, when)
 	return err
 }

@@ -308,3 +308,45 @@ func TestAProcessThatOnlyClaimsASeatsAddressStaysOut(t *testing.T) {
 		t.Errorf("the members were %v, and are now %v", before, after)
 	}
 }
+
+// Both machines have a folder of the same name, so the command is easily given on the old one.
+func TestAMoveThatIsOrderedInTheOldFolderTakesNoSeatBack(t *testing.T) {
+	t.Parallel()
+	b, _ := partBed(t, 3, 4)
+	stay, old, moved := b.members[:2], b.members[2:3], b.members[3:]
+	wanted := b.succeed(old, moved, stay)
+	b.must(member.Move.Give(old[0].DataDir))
+	b.must(old.Start())
+	b.awaitStayingOut(old, moved[0])
+	b.await(wanted)
+}
+
+// The two that were given up have a quorum of the old directory. The one that was reset tells them of the new.
+func TestMembersThatReturnAfterAResetStayOut(t *testing.T) {
+	t.Parallel()
+	for name, rebooted := range map[string]bool{"from a loss of power": true, "from a pause": false} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			b, held := partBed(t, 3, 5)
+			old, stay, fresh, wanted := b.members[:2], b.members[2:3], b.members[3:], b.members[2:]
+			old.Signal(syscall.SIGSTOP)
+			stay.Kill()
+			fresh[0].Name, fresh[1].Name = old[0].Name, old[1].Name
+			list(wanted)
+			b.must(member.Reset.Give(stay[0].DataDir))
+			b.must(wanted.Start())
+			b.expectNewDirectory(wanted, held[0])
+			next := b.claim(b.open(etcd.Config{Endpoints: wanted.Endpoints()}), "next")
+
+			if rebooted {
+				old.Kill()
+				b.must(old.Start())
+			}
+			old.Signal(syscall.SIGCONT)
+			b.awaitStayingOut(old[:1], fresh[0])
+			b.awaitStayingOut(old[1:], fresh[1])
+			b.await(wanted)
+			b.expectOnly(stay[0], next)
+		})
+	}
+}

@@ -64,7 +64,7 @@ func chooseLeader(self standing, present []standing) (leader standing, ok bool) 
 		case !one.Leading || !one.Voter:
 		case self.hasDataOf(one.Cluster):
 			return one, true
-		case self.mayBeNeededBeside(one, present) && !one.outranks(self):
+		case self.mayBeNeededBeside(one, present) && !one.supersedes(self, present):
 		case !ok || len(one.Voters) > len(leader.Voters):
 			leader, ok = one, true
 		}
@@ -81,12 +81,24 @@ func (s standing) mayBeNeededBeside(leader standing, present []standing) bool {
 	return s.Voter && s.Voters.mayMostly(known, s.sharesDataWith)
 }
 
-// outranks reports whether this member leads another directory than one whom it wants as a member, and a
-// larger one. Two can arise while the lists of peers differ, and the smaller one must end.
-func (s standing) outranks(other standing) bool {
+// supersedes reports whether this member leads a directory beside which that of another must not serve.
+func (s standing) supersedes(other standing, present []standing) bool {
 	rival := s.Leading && s.Voter && s.Cluster != other.Cluster
+	return rival && (s.outranks(other) || s.hasReplaced(other, present))
+}
+
+// hasReplaced reports whether this member's directory was founded in place of another member's, as after a
+// reset: it has that member's name at a new address, and the seats that they share have all gone over to it.
+func (s standing) hasReplaced(other standing, present []standing) bool {
+	wentOver := other.Voters.count(present, s.sharesDataWith) > 0 && s.Voters.count(present, other.sharesDataWith) == 0
+	return wentOver && s.Voters.elsewhere(other) != ""
+}
+
+// outranks reports whether this member's directory is larger than that of one whom it wants as a member.
+// Two can arise while the lists of peers differ, and the smaller one must end.
+func (s standing) outranks(other standing) bool {
 	wanted := s.Peers.hold(other) || s.Voters.hold(other)
-	return rival && wanted && len(s.Voters) > len(other.Voters)
+	return wanted && len(s.Voters) > len(other.Voters)
 }
 
 // completesQuorum reports whether most voters may be present with this member's data. Any list or record

@@ -220,6 +220,10 @@ func TestAnOrderNeedsAMembersFolder(t *testing.T) {
 	if err := member.Reset.Give(folder); err == nil || !strings.Contains(err.Error(), "no directory member has run in") || len(must(os.ReadDir(folder))) > 0 {
 		t.Errorf("got %v", err)
 	}
+	must(0, os.Mkdir(filepath.Join(folder, "lock"), 0o700)) // as /var and /run have
+	if err := member.Reset.Give(folder); err == nil {
+		t.Error("a folder named lock passed for a member's lock file")
+	}
 }
 
 func TestASeatThatWasLostUnderTheLastReleaseStaysLost(t *testing.T) {

@@ -10,6 +10,8 @@ import (
 	"os"
 	"slices"
 	"time"
+
+	"golang.org/x/sys/unix"
 )
 
 // keptSeals reach back further than the database on the disk is ever behind.
@@ -25,7 +27,9 @@ type notes struct {
 	Seals       []seal            `json:"seals"`
 	// File is the one that they were written to.
 	File fileID `json:"file"`
-	Sum  uint64 `json:"sum"` // of the rest
+	Sum  uint64 `json:"sum"` // of the fields above, so that release 4184008 can check it too
+	// Changed stands in for File on a file system that numbers its inodes anew at each mount.
+	Changed changeTimes `json:"changed,omitzero"`
 
 	copied bool // as in standing
 }
@@ -36,8 +40,30 @@ type fileID struct {
 	Born  int64  `json:"born"`
 }
 
+// changeTimes are the ctimes of two files. They outlast a mount, and no copy can keep them.
+type changeTimes struct {
+	Mark  int64 `json:"mark"`
+	Notes int64 `json:"notes"`
+}
+
+// isCopy reports whether the folder's notes are not the file that the member wrote.
+func (d *disk) isCopy(noted notes) bool {
+	if noted.File == identify(d.path(notesFile)) {
+		return false
+	}
+	// A restore that skips unchanged files leaves the mark alone. The notes' time was read before their flush.
+	lag := time.Duration(changeTime(d.path(notesFile)) - noted.Changed.Notes)
+	return noted.Changed.Mark != changeTime(d.path(voterFile)) || lag.Abs() > witnessInterval
+}
+
+func changeTime(path string) int64 {
+	var stat unix.Stat_t
+	_ = unix.Stat(path, &stat) // without it, only the inode counts
+	return stat.Ctim.Nano()
+}
+
 func (n notes) sum() uint64 {
-	n.Sum = 0
+	n.Sum, n.Changed = 0, changeTimes{}
 	data, _ := json.Marshal(n) // plain fields cannot fail
 	return crc64.Checksum(data, crcTable)
 }
@@ -56,7 +82,7 @@ func (d *disk) readNotes(id uint64) (noted notes, err error) {
 	if noted.ID != id {
 		return notes{}, nil
 	}
-	noted.copied = noted.File != identify(d.path(notesFile))
+	noted.copied = d.isCopy(noted)
 	return noted, nil
 }
 
@@ -88,7 +114,7 @@ func (d *disk) takeNotes(others []standing, sealed []seal) {
 	err := d.swap(notesFile, func(path string) any {
 		noted := notes{
 			ID: self.id, Witnessed: self.Witnessed, WitnessedIn: self.WitnessedIn, Beside: self.beside,
-			Seals: d.seals, File: identify(path),
+			Seals: d.seals, File: identify(path), Changed: changeTimes{changeTime(d.path(voterFile)), changeTime(path)},
 		}
 		noted.Sum = noted.sum()
 		return noted

@@ -23,7 +23,7 @@ const (
 // Give leaves an order in the data folder of a member. The member carries it out once: now if it runs, or else
 // at its next start. An order needs no network, since a member that stays out may reach nobody.
 func (o Order) Give(dataDir string) error {
-	if _, err := os.Stat(filepath.Join(dataDir, lockFile)); errors.Is(err, os.ErrNotExist) {
+	if lock, err := os.Stat(filepath.Join(dataDir, lockFile)); errors.Is(err, os.ErrNotExist) || err == nil && lock.IsDir() {
 		return fmt.Errorf("no directory member has run in %s: start it first, and give its --data-dir", dataDir)
 	}
 	if err := os.WriteFile(filepath.Join(dataDir, o.file()), nil, 0o600); err != nil {
@@ -54,6 +54,15 @@ func (d *disk) finish(o Order) error {
 		return nil
 	}
 	return d.remove(o.file())
+}
+
+// finishMove takes [Move] away if the folder has its seat. So an order that was given on the old
+// machine by mistake does not take the seat back at that machine's next start.
+func (d *disk) finishMove() error {
+	if !d.standing().Voter {
+		return nil
+	}
+	return d.finish(Move)
 }
 
 // reset carries out [Reset], while etcd is not running.

@@ -29,6 +29,9 @@ func (m *Member) tryStart(ctx context.Context, search *search) (*server, error) 
 			return nil, err
 		}
 	}
+	if err := m.disk.finishMove(); err != nil {
+		return nil, err
+	}
 	if err := m.disk.checkRoom(roomToStart); err != nil {
 		return nil, err
 	}

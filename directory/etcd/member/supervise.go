@@ -79,10 +79,8 @@ func (m *Member) tend(ctx context.Context, server *server) error {
 		if err := m.advance(ctx, server); err != nil {
 			return err
 		}
-		if m.disk.standing().Voter { // it has its seat
-			if err := m.disk.finish(Move); err != nil {
-				return err
-			}
+		if err := m.disk.finishMove(); err != nil {
+			return err
 		}
 		interval := witnessInterval
 		if !server.serving.Load() {
@@ -162,7 +160,7 @@ func (m *Member) review(ctx context.Context, server *server) error {
 	}
 	if rival, ok := m.findRival(ctx, self, others); ok {
 		m.disk.noteVoters(rival.Voters)
-		return fmt.Errorf("%s leads a larger directory, so %w", rival.Name, errGiveUp)
+		return fmt.Errorf("%s leads a larger or newer directory, so %w", rival.Name, errGiveUp)
 	}
 	if !self.Voter || server.etcd.Leader() == 0 {
 		return m.reconsider(ctx, server, self, others, silent)
@@ -205,7 +203,7 @@ func (m *Member) reconsider(ctx context.Context, server *server, self standing, 
 
 // findRival returns the confirmed leader of a directory that this member should leave its own for.
 func (m *Member) findRival(ctx context.Context, self standing, others []standing) (standing, bool) {
-	rivals := slices.DeleteFunc(slices.Clone(others), func(other standing) bool { return !other.outranks(self) })
+	rivals := slices.DeleteFunc(slices.Clone(others), func(other standing) bool { return !other.supersedes(self, others) })
 	m.confirmLeaders(ctx, rivals)
 	if i := slices.IndexFunc(rivals, func(rival standing) bool { return rival.Leading }); i >= 0 {
 		return rivals[i], true
