@@ -34,7 +34,7 @@ The package went from 4,240 lines to 4,017, without tests. `namesakes.go` (144 l
 
 - A move needs one command, and a quorum. Of two members, the old process must still run. A lone member moves by adding a second and removing the first.
 - If most members get new addresses at once, they need a reset, and every node claims its name again. They used to keep their names.
-- A copy of a folder waits for a missing member, as an empty folder does. A file system that changes inode numbers at each mount makes every folder look like a copy.
+- A copy of a folder waits for a missing member, as an empty folder does.
 
 ## What has no fix
 
@@ -42,7 +42,7 @@ The package went from 4,240 lines to 4,017, without tests. `namesakes.go` (144 l
 
 **Most members start empty, and meet nobody with a record.** That is exactly a first start. It is a second directory if they are the emptied old machines of members that have moved.
 
-**A reset is the operator's word that the missing members are gone.** If most of those return with their folders, they serve the old directory.
+**A reset is the operator's word that the missing members are gone.** If most of those return with their folders, they serve the old directory, unless [a member that stayed tells them of the new one](bugs/replaced-members-return.md).
 
 ## Leads that this settled
 

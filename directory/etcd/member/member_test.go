@@ -237,6 +237,15 @@ func TestASeatThatWasLostUnderTheLastReleaseStaysLost(t *testing.T) {
 	awaitServing(t, open(t, endpoints, nil), 1)
 }
 
+func TestASeatThatWasLostAtAnotherAddressKeepsNobodyOut(t *testing.T) {
+	t.Parallel()
+	members, endpoints := configs(t, 1, nil)
+	note := fmt.Appendf(nil, `{"at": %q, "to": %q}`, must(testbed.FreeAddress()), must(testbed.FreeAddress()))
+	must(0, os.WriteFile(filepath.Join(members[0].DataDir, "lost-seat.json"), note, 0o600))
+	start(t, members[0])
+	awaitServing(t, open(t, endpoints, nil), 1)
+}
+
 func TestGarbageDisturbsNothing(t *testing.T) {
 	t.Parallel()
 	members, endpoints := configs(t, 1, nil)
