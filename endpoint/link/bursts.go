@@ -13,32 +13,25 @@ const (
 	burstBytes, sampleBytes = 256 << 10, 64 << 10
 	// A cable is thin for thinMemory after a window of bulk data would have taken thinWindow.
 	thinWindow, thinMemory = 400 * time.Millisecond, 10 * time.Second
-	// The measurement comes too late for a first warning, and cables let the start of a burst through faster.
-	// So until one burst has carried a window, a cable is taken to need untriedWindow in each burst.
-	untriedWindow = time.Second
 )
 
 // cable is what a table's bursts have shown.
 type cable struct {
-	bursts       int
-	tried        bool          // and not thin
-	windowTime   time.Duration // the longest since thinUntil last passed
-	thinUntil    clock.Time
-	untriedUntil clock.Time // for a link whose data still goes in flights
+	windowTime time.Duration // the longest since thinUntil last passed
+	thinUntil  clock.Time
 }
 
 // burst times a session's acknowledgements while it has much to send.
 type burst struct {
-	since        clock.Time // when the present sample began, or 0 if there is no burst
-	acked, total int        // in that sample, and in the burst
-	previous     time.Duration
+	since    clock.Time // when the present sample began, or 0 if there is no burst
+	acked    int        // in that sample
+	previous time.Duration
 }
 
 // noteQueued follows each message.
 func (s *Session) noteQueued() {
 	if s.burst.since == 0 && s.out.bytes >= burstBytes {
-		s.burst.since, s.burst.acked, s.burst.total = max(s.table.now, 1), 0, 0
-		s.table.cable.bursts++
+		s.burst.since, s.burst.acked = max(s.table.now, 1), 0
 	}
 }
 
@@ -50,38 +43,26 @@ func (s *Session) noteAcked(bytes int, now clock.Time) {
 	}
 	if b.acked += bytes; b.acked >= sampleBytes {
 		sample := (now - b.since) * BulkWindow / time.Duration(b.acked)
-		b.total += b.acked
-		s.table.cable.add(min(sample, b.previous), b.total >= BulkWindow, now) // one slow sample may be a pause of either end
+		s.table.cable.add(min(sample, b.previous), now) // one slow sample may be a pause of either end
 		b.since, b.acked, b.previous = now, 0, sample
 	}
 	if s.out.bytes < sampleBytes {
-		s.endBurst()
+		b.since = 0
 	}
 }
 
-func (s *Session) endBurst() {
-	if s.burst.since != 0 {
-		s.burst.since = 0
-		s.table.cable.bursts--
-	}
-}
-
-func (c *cable) add(windowTime time.Duration, longBurst bool, now clock.Time) {
-	if now >= c.thinUntil {
-		c.windowTime, c.tried = 0, c.tried || longBurst
-	}
+func (c *cable) add(windowTime time.Duration, now clock.Time) {
 	if windowTime >= thinWindow {
-		c.windowTime, c.thinUntil, c.tried = max(c.windowTime, windowTime), now+thinMemory, false
+		c.windowTime, c.thinUntil = max(c.crowding(now), windowTime), now+thinMemory
 	}
 }
 
-// Crowding is how long a frame may wait behind bulk data, if the cable is thin or may be. It is otherwise 0.
-func (t *Table) Crowding(now clock.Time) time.Duration {
-	switch c := &t.cable; {
-	case now < c.thinUntil:
-		return c.windowTime
-	case c.bursts > 0 && !c.tried, now < c.untriedUntil:
-		return max(untriedWindow, c.windowTime)
+func (c *cable) crowding(now clock.Time) time.Duration {
+	if now >= c.thinUntil {
+		return 0
 	}
-	return 0
+	return c.windowTime
 }
+
+// Crowding is how long a frame may wait behind bulk data, if the cable has been measured to be thin. It is otherwise 0.
+func (t *Table) Crowding(now clock.Time) time.Duration { return t.cable.crowding(now) }

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 
+	"fernhollow.example/baton/internal/base/codec"
 	"fernhollow.example/baton/internal/sys/clock"
 )
 
@@ -17,9 +18,37 @@ func (t *Table) Accepted(now clock.Time) ConnID {
 // Connected reports that a dial has succeeded.
 func (t *Table) Connected(conn ConnID, now clock.Time) {
 	t.advance(now)
-	if s := t.conns[conn]; s != nil {
-		s.sendGreeting(frameHello, now)
+	if p := t.probeOn(conn); p != nil {
+		t.greetSuspect(p)
 	}
+	s := t.conns[conn]
+	if s == nil {
+		return
+	}
+	if conn == s.rival {
+		s.conn, s.rival, s.up, s.connAt = conn, s.conn, false, now
+		s.attempt++
+		t.Stats.Reconnects++
+	}
+	t.hangUp(&s.rival)
+	s.greetedOn = conn
+	s.sendGreeting(frameHello, now)
+}
+
+// AwaitsWelcome reports whether a connection has been made, and the peer has yet to answer its hello.
+func (s *Session) AwaitsWelcome() bool { return !s.up && s.conn != 0 && s.conn == s.greetedOn }
+
+// TryNewConnection dials beside a connection that is silent, or a dial that hangs, and keeps whichever gets
+// through first. It gives up its previous try, and makes none while the peer has yet to answer a hello.
+func (s *Session) TryNewConnection() {
+	t := s.table
+	if s.AwaitsWelcome() || s.closed || s.conn == 0 {
+		return
+	}
+	t.hangUp(&s.rival)
+	s.rival = t.newConn()
+	t.conns[s.rival] = s
+	t.network.Dial(s.rival, s.target.Address)
 }
 
 // Broken reports that a connection or a dial has failed, or that a watch cannot tell.
@@ -30,6 +59,8 @@ func (t *Table) Broken(conn ConnID, now clock.Time) {
 	case s == nil:
 		t.forgetLoose(conn)
 		t.network.Close(conn)
+	case s.rival == conn:
+		t.hangUp(&s.rival)
 	case s.watch == conn:
 		t.hangUp(&s.watch)
 		t.busy = true
@@ -128,9 +159,14 @@ func (s *Session) sendGreeting(kind uint8, now clock.Time) {
 		from: Peer{Identity: t.names[len(t.names)-1], Instance: t.instance}, to: s.target,
 		received: s.received, sentAt: now,
 	}
+	t.sendFrame(s.conn, g.fields)
+}
+
+// sendFrame sends a frame that has no number, at once.
+func (t *Table) sendFrame(conn ConnID, fields func(*codec.Codec)) {
 	t.codec.StartWriting(nil)
-	g.fields(&t.codec)
-	t.network.Send(s.conn, [][]byte{t.codec.Rest()})
+	fields(&t.codec)
+	t.network.Send(conn, [][]byte{t.codec.Rest()})
 }
 
 // greet answers the first frame of an accepted connection.
@@ -138,7 +174,7 @@ func (t *Table) greet(conn ConnID, frame []byte, now clock.Time) {
 	var hello greeting
 	t.codec.StartReading(frame)
 	hello.fields(&t.codec)
-	if hello.kind >= frameData && hello.kind <= frameFlight || !t.forgetLoose(conn) {
+	if hello.kind >= frameData && hello.kind <= frameFinding || !t.forgetLoose(conn) {
 		return // left over from a session that has ended
 	}
 	s := t.accepted[hello.session]

@@ -19,8 +19,6 @@ const (
 	firstFlight, leastFlight = 32 << 10, 8 << 10
 	// A path is thin for spreadMemory after it has spread spreadFlights in a row. One may be a pause of the reader.
 	spreadFlights, spreadMemory = 3, time.Minute
-	// Flights that are closer than flightsPause count as one burst. See [Table.Crowding].
-	flightsPause = 250 * time.Millisecond
 )
 
 // flight is a session's latest.
@@ -70,7 +68,6 @@ func (s *Session) SentBulk() {
 	if s.out.bytes >= s.window() && len(s.out.frames) > 0 {
 		s.flight.last, s.flight.first = s.out.last()+1, 0
 		s.flight.carried += s.window()
-		s.table.cable.untriedUntil = s.table.now + flightsPause
 	}
 	if s.out.used-s.out.start >= s.window()/2 {
 		s.out.closeFrame()
@@ -105,7 +102,7 @@ func (s *Session) noteLanded(at, now clock.Time) {
 		f.window, f.spread = max(window/2, leastFlight), f.spread+1
 		if f.spread >= spreadFlights {
 			f.carried, f.thinUntil = 0, now+spreadMemory
-			s.table.cable.add((at-f.firstAt)*BulkWindow/time.Duration(f.bytes), false, now)
+			s.table.cable.add((at-f.firstAt)*BulkWindow/time.Duration(f.bytes), now)
 		}
 		return
 	}

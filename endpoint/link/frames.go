@@ -1,6 +1,8 @@
 package link
 
 import (
+	"time"
+
 	"fernhollow.example/baton/directory"
 	"fernhollow.example/baton/internal/base/codec"
 	"fernhollow.example/baton/internal/sys/clock"
@@ -16,16 +18,19 @@ const Protocol = 5
 //	hello           ------>
 //	                <------     welcome, or refusal
 //	data, ack, ask  <----->     data, ack, ask
+//	check           <----->     finding
 //	bye             <----->     ack
 const (
-	frameHello   = 1 // greeting, kept the same in every version as far as its protocol field
-	frameWelcome = 2 // greeting
-	frameRefusal = 3 // one byte of Reason, then text; the same in every version
-	frameData    = 4 // header, then messages, each a 4-byte length and that many bytes; with none, a probe
-	frameAck     = 5 // header
-	frameAsk     = 6 // header; the sender wants a fresh lease proof
-	frameBye     = 7 // header; numbered like data, and the last
-	frameFlight  = 8 // as frameData, to be acknowledged at once
+	frameHello   = 1  // greeting, kept the same in every version as far as its protocol field
+	frameWelcome = 2  // greeting
+	frameRefusal = 3  // one byte of Reason, then text; the same in every version
+	frameData    = 4  // header, then messages, each a 4-byte length and that many bytes; with none, a probe
+	frameAck     = 5  // header
+	frameAsk     = 6  // header; the sender wants a fresh lease proof
+	frameBye     = 7  // header; numbered like data, and the last
+	frameFlight  = 8  // as frameData, to be acknowledged at once
+	frameCheck   = 9  // check; not numbered, and so not sent again
+	frameFinding = 10 // finding; likewise
 )
 
 // Identity is a name under one epoch.
@@ -77,6 +82,34 @@ func (g *greeting) fields(c *codec.Codec) {
 	g.to.Fields(c)
 	c.Uint64(&g.received)
 	c.Duration(&g.sentAt)
+}
+
+// check asks a witness to try for some time to reach a suspect.
+type check struct {
+	kind    uint8
+	id      uint64
+	wait    time.Duration
+	suspect Peer
+}
+
+func (k *check) fields(c *codec.Codec) {
+	c.Byte(&k.kind)
+	c.Uint64(&k.id)
+	c.Span(&k.wait)
+	k.suspect.Fields(c)
+}
+
+// finding answers the check with its id.
+type finding struct {
+	kind    uint8
+	id      uint64
+	reached bool
+}
+
+func (f *finding) fields(c *codec.Codec) {
+	c.Byte(&f.kind)
+	c.Uint64(&f.id)
+	c.Bool(&f.reached)
 }
 
 const headerBytes = 1 + 5*8

@@ -12,10 +12,16 @@ func (t *Table) Received(conn ConnID, frame []byte, now clock.Time) {
 	t.advance(now)
 	s := t.conns[conn]
 	switch {
+	case s == nil && t.probeOn(conn) != nil:
+		t.takeSuspectsAnswer(t.probeOn(conn), frame)
 	case s == nil:
 		t.greet(conn, frame, now)
 	case !s.up:
 		s.takeAnswer(frame, now)
+	case len(frame) > 0 && frame[0] == frameCheck:
+		s.takeCheck(frame, now)
+	case len(frame) > 0 && frame[0] == frameFinding:
+		s.takeFinding(frame)
 	default:
 		s.takeFrame(frame, now)
 	}
@@ -80,6 +86,7 @@ func (s *Session) takeFrame(frame []byte, now clock.Time) {
 
 func (s *Session) takeHeader(h *header, now clock.Time) {
 	s.heardAt, s.failures = now, 0
+	s.table.hangUp(&s.rival)
 	s.offset.add(h, s.spokeAt, now)
 	if h.sentAt > s.nonce {
 		s.nonce, s.nonceAt = h.sentAt, now

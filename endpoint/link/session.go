@@ -19,6 +19,8 @@ type Session struct {
 	peer   Peer // who the other side last said that it is
 
 	conn       ConnID // 0 if there is none
+	rival      ConnID // see TryNewConnection
+	greetedOn  ConnID // the last to carry our hello
 	up         bool   // the greetings are done
 	regreeting bool   // we hung up to greet under a new name
 	everUp     bool
@@ -66,6 +68,7 @@ type Session struct {
 	askedAt     clock.Time
 	askStands   bool // the peer has shown no lease since
 	peerAsked   bool
+	questions   []*Question // that the peer has yet to answer
 }
 
 // Peer returns the other side, under the name and epoch of its lease proof.

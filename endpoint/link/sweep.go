@@ -47,6 +47,7 @@ func (t *Table) sweep(now clock.Time) {
 		t.network.Close(t.loose[0].conn)
 		t.loose = t.loose[1:]
 	}
+	t.sweepProbes(now)
 	t.sweeping = append(t.sweeping[:0], t.sessions...) // handlers may open and close sessions
 	t.hopeless = 0
 	for _, s := range t.sweeping {

@@ -46,6 +46,8 @@ type Table struct {
 
 	repeatedAsks budget.Budget
 	cable        cable
+	probes       []*probe
+	lastQuestion uint64
 
 	dirty, postponed, sweeping []*Session
 	batch                      [][]byte
@@ -236,9 +238,9 @@ func (t *Table) remove(s *Session, proofReturned bool) {
 	if !proofReturned {
 		t.owedTill = max(t.owedTill, s.promised)
 	}
-	s.endBurst()
 	s.closed, s.removed, s.up, s.held, s.out, s.flight = true, true, false, nil, outbox{}, flight{}
 	t.hangUp(&s.conn)
+	t.hangUp(&s.rival)
 	t.hangUp(&s.watch)
 	t.uncache(s)
 	if !s.dialer {
