@@ -16,6 +16,7 @@ const machineCount, perMachine = 12, 4
 type quietLink struct{}
 
 func (quietLink) Running() int                     { return 0 }
+func (quietLink) Bound() bool                      { return false }
 func (quietLink) Awaited() bool                    { return false }
 func (quietLink) FieldBytes() int                  { return 0 }
 func (quietLink) Revoked() bool                    { return false }
@@ -34,10 +35,10 @@ func newFleet() (*Detector, []*Holder) {
 	return d, holders
 }
 
-// troubleMachines makes the last round of probes show trouble on so many machines, from the first.
+// troubleMachines makes so many machines strained for good, from the first.
 func (d *Detector) troubleMachines(count int) {
-	d.probes = probes{asked: machineCount, troubled: count, answered: true}
+	d.strain = strain{machines: machineCount, strained: count}
 	for _, m := range d.domains[:count] {
-		m.troubled = true
+		m.strained, m.strainedUntil = true, clock.Never
 	}
 }

@@ -1,5 +1,5 @@
 // Package health answers one question: whose fault is this? Evidence goes in, and a verdict on each
-// holder comes out. It acts on nothing.
+// holder comes out. It asks questions, and moves no work.
 //
 // Evidence is about an edge between two things that fail separately: this gateway, the directory, a
 // machine, a holder or a request. Silence may be the gateway's own fault, a dead link has two ends,
@@ -43,6 +43,8 @@ func (v Verdict) String() string {
 type Link interface {
 	// Running is the number of the gateway's generations that the holder runs.
 	Running() int
+	// Bound reports whether it has any binding of the gateway's, if only a standby.
+	Bound() bool
 	// FieldBytes is the size of their fields.
 	FieldBytes() int
 	// Awaited reports whether a poll is unanswered, and Revoked whether the holder is about to lose its work.
@@ -90,18 +92,18 @@ type Holder struct {
 type domain struct {
 	holders           []*Holder
 	heardAt, failedAt clock.Time
-	// asked and troubled are its part in the latest round of probes.
-	asked, troubled bool
-	troubledUntil   clock.Time
-	lossAt          clock.Time // when a packet of its was last lost
-	lossyUntil      clock.Time
-	backAt          clock.Time // when one of its holders last answered after its time was up
-	leastDoubt      float64    // since it was last heard
-	queuedAt        clock.Time // since when its reports have been gathered to see whether it is starved, or 0
-	lost            bool       // see probation.go
-	probationUntil  clock.Time
-	unrenewedAt     clock.Time
-	evidence        evidence
+	dialedAt          clock.Time // see redialDue
+	lastHeard         *Holder
+	inquiry           *inquiry // the latest
+	strained          bool     // at the latest count
+	strainedUntil     clock.Time
+	lossAt            clock.Time // when a packet of its was last lost
+	lossyUntil        clock.Time
+	queuedAt          clock.Time // since when its reports have been gathered to see whether it is starved, or 0
+	lost              bool       // see probation.go
+	probationUntil    clock.Time
+	unrenewedAt       clock.Time
+	evidence          evidence
 	// It was last blamed for dead links at blamedAt, and most of them were dead at cutAt.
 	blamedAt, cutAt clock.Time
 }
@@ -126,9 +128,9 @@ type Config struct {
 // Detector judges the holders of one gateway. It is not safe for concurrent use.
 type Detector struct {
 	// Suspicions counts the times that a holder's answer was late, and DeadLinks the links between
-	// holders that were reported dead.
-	Suspicions, DeadLinks uint64
-	// Host is the gateway's own machine.
+	// holders that were reported dead. Questions counts the times that witnesses were asked.
+	Suspicions, DeadLinks, Questions uint64
+	// Host is the gateway's own machine. It takes effect at the next Set.
 	Host string
 
 	config     Config
@@ -138,33 +140,39 @@ type Detector struct {
 	byStage    [][]*Holder
 	domains    []*domain
 	byPlace    map[string]*domain
-	machines   bool // the domains are machines
+	own        *domain // the gateway's machine, or nil if that is none of them
+	machines   bool    // the domains are machines
 
-	watched               int // holders that run the gateway's work
-	judgedAt              clock.Time
-	probes                probes
-	outageAt, explainedAt clock.Time // see outage.go
-	// polls and witnessPolls are the budgets of polls.go, and wanted is for its use.
-	polls, witnessPolls budget.Budget
-	wanted              []*Holder
-	directoryLateAt     clock.Time // when the gateway's own renewal was last overdue
-	cutOff              bool
-	reachJudgedAt       clock.Time
-	inStepAt            clock.Time // when the gateway last had a lease, or its holders had none either
-	samples             []time.Duration
+	watched           int // holders that run the gateway's work
+	judgedAt          clock.Time
+	anyone, elsewhere contact    // with any machine, and with any but the gateway's own
+	candidatesAt      clock.Time // see pollCandidates
+	strain            strain
+	// These ration all that lateness makes the gateway send. wanted is for grantPolls.
+	polls, candidatePolls, questions, redials budget.Budget
+
+	wanted          []*Holder
+	directoryLateAt clock.Time // when the gateway's own renewal was last overdue
+	gateways        []gateway
+	consultation    consultation
+	cutOff          bool
+	reachJudgedAt   clock.Time
+	inStepAt        clock.Time // when the gateway last had a lease, or its holders had none either
+	samples         []time.Duration
 }
 
 // New returns a detector with no holders.
 func New(config Config) *Detector {
 	return &Detector{
 		config: config, byStage: make([][]*Holder, config.Stages),
-		polls: budget.New(pollBurst, pollEvery), witnessPolls: budget.New(pollBurst, pollEvery),
+		polls: budget.New(pollBurst, pollEvery), candidatePolls: budget.New(pollBurst, pollEvery),
+		questions: budget.New(askBurst, askEvery), redials: budget.New(2*pollBurst, pollEvery),
 	}
 }
 
 // Start gives the detector the links of a new instance of the gateway, which has heard from nobody.
 func (d *Detector) Start(links *link.Table) {
-	d.links, d.probes = links, probes{}
+	d.links = links
 	for _, h := range d.holders {
 		h.silence, h.deadLinks, h.HeardAt = silence{}, nil, 0
 		h.Verdict = max(h.Verdict, Unreachable)
@@ -187,7 +195,7 @@ func (d *Detector) Set(holders []*Holder) {
 			place = strconv.Itoa(h.Replica)
 		}
 		if d.byPlace[place] == nil {
-			d.byPlace[place] = cmp.Or(before[place], &domain{leastDoubt: 1})
+			d.byPlace[place] = cmp.Or(before[place], new(domain))
 			d.byPlace[place].holders = nil
 			d.domains = append(d.domains, d.byPlace[place])
 		}
@@ -195,6 +203,7 @@ func (d *Detector) Set(holders []*Holder) {
 		h.domain.holders = append(h.domain.holders, h)
 		d.byInstance[h.Instance], d.byStage[h.Stage] = h, append(d.byStage[h.Stage], h)
 	}
+	d.own = d.byPlace["host "+d.Host]
 	d.rememberLost(before)
 }
 
@@ -208,8 +217,12 @@ func (d *Detector) Heard(h *Holder, report *wire.Report, now clock.Time) {
 	}
 	h.Report = *report
 	h.permit = d.choosePermit(h)
-	d.noteTrouble(h, now)
-	h.HeardAt, h.domain.heardAt, h.domain.leastDoubt = now, now, 1
+	d.noteStrain(h, now)
+	h.HeardAt, h.domain.heardAt, h.domain.lastHeard = now, now, h
+	d.noteContact(&d.anyone, now)
+	if h.domain != d.own {
+		d.noteContact(&d.elsewhere, now)
+	}
 	h.Leaving, h.silence = h.Leaving || report.Draining, silence{}
 	d.noteLinks(h, now)
 	d.judgeSpeed(h, now)
@@ -228,13 +241,15 @@ func (d *Detector) Judge(now clock.Time) (late bool) {
 	for _, m := range d.domains {
 		d.watchReturn(m, now)
 	}
-	d.countTrouble(now)
+	d.countStrain(now)
+	for _, h := range d.holders {
+		d.judgeSilence(h, now)
+	}
 	d.judgeLinks(now)
 	d.judgeReach(now)
 	d.watchDirectory(now)
 	d.grantPolls(now)
 	for _, h := range d.holders {
-		h.Revoke = d.timedOut(h, now)
 		d.decide(h, now)
 	}
 	return late

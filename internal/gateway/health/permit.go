@@ -33,8 +33,8 @@ func (d *Detector) choosePermit(h *Holder) time.Duration {
 	}
 	least := max(d.config.Permit, time.Duration(d.perCore(h)*float64(max(h.Report.Owners, 1))*float64(permitPerProcess)), time.Duration(d.watched)*permitPerWatched)
 	margin := min(s.Margin(), d.stretch(h, 2*least)+4*s.Quickest())
-	// While the gateway doubts itself it would wait that long anyway.
-	patient := stretched(least, d.lastingDoubt()) / 2
+	// In a strained fleet the gateway would wait that long anyway.
+	patient := d.strain.stretch(least) / 2
 	return max(d.config.Permit, min(max(least, least/2+margin, patient), maxPermit))
 }
 

@@ -12,7 +12,7 @@ import (
 // Only two kinds are free: a holder's first, and those for a late heartbeat, which the work bounds.
 
 const (
-	// A gateway may send pollBurst polls, and one more every pollEvery. Probes have as much again.
+	// A gateway may send pollBurst polls, and one more every pollEvery. The search for witnesses has as many again.
 	pollBurst = 64
 	pollEvery = 100 * time.Millisecond
 	// An idle holder is polled every refreshEvery, or less often if that would take a third of the
@@ -33,10 +33,10 @@ func (d *Detector) poll(now clock.Time, holders ...*Holder) {
 	}
 }
 
-// pollWitnesses is poll for the sake of another holder.
-func (d *Detector) pollWitnesses(now clock.Time, holders ...*Holder) {
+// pollBystanders is poll for the sake of another holder.
+func (d *Detector) pollBystanders(now clock.Time, holders ...*Holder) {
 	for _, h := range holders {
-		h.witness = h.witness || !h.Link.Awaited()
+		h.bystander = h.bystander || !h.Link.Awaited()
 	}
 	d.poll(now, holders...)
 }

@@ -1,7 +1,7 @@
 package health
 
 import (
-	"slices"
+	"cmp"
 	"time"
 
 	"fernhollow.example/baton/internal/sys/clock"
@@ -10,8 +10,9 @@ import (
 // This file finds out that the gateway itself is cut off, while its clients still reach it.
 
 const (
-	// CutOffTime is how long a gateway must hear nothing at all.
-	CutOffTime = 500 * time.Millisecond
+	// CutOffTime is how long a gateway must hear nothing at all. For the last consultTime of that, it asks other gateways.
+	CutOffTime  = 500 * time.Millisecond
+	consultTime = CutOffTime / 2
 	// usualLease is how long the directory needs to tell whose fault a smaller cut is.
 	usualLease = 2 * time.Second
 )
@@ -21,11 +22,15 @@ func (d *Detector) CutOff() bool { return d.cutOff }
 
 func (d *Detector) judgeReach(now clock.Time) {
 	unleased := d.aloneWithoutLease(now)
+	missed := d.unheardHolder(now)
+	for _, stage := range d.byStage {
+		missed = cmp.Or(missed, d.missedOfStage(stage, now))
+	}
+	d.consult(missed, now)
 	if d.cutOff && d.stillUnanswered() {
 		return
 	}
-	d.cutOff = unleased || d.hearsNothing(now) || slices.ContainsFunc(d.byStage, func(stage []*Holder) bool { return d.missesStage(stage, now) })
-	d.reachJudgedAt = now
+	d.cutOff, d.reachJudgedAt = unleased || d.consultation.blamesGateway(now), now
 }
 
 // stillUnanswered reports whether some holder owes an answer, and none has sent a byte since the last judgement.
@@ -44,30 +49,43 @@ func (d *Detector) stillUnanswered() (owed bool) {
 	return owed
 }
 
-// hearsNothing reports whether holders have been asked as far as the budget goes, and none has sent a byte. With all of them
-// in one domain, they may as well have failed.
-func (d *Detector) hearsNothing(now clock.Time) bool {
-	overdue := false
+// unheardHolder returns a suspect if holders have been asked as far as the budget goes, and none has sent a byte.
+// With all of them in one domain, they may as well have failed.
+func (d *Detector) unheardHolder(now clock.Time) (unheard *Holder) {
+	const quiet = CutOffTime - consultTime
+	if len(d.domains) < 2 {
+		return nil
+	}
 	for _, h := range d.holders {
 		s := h.Link.Session()
-		if s != nil && s.Greeted() && !h.exited && (s.Silence(now) < CutOffTime || h.Verdict < Suspect && !h.wanted && !h.Link.Awaited()) {
-			return false
+		if s != nil && s.Greeted() && !h.exited && (s.Silence(now) < quiet || h.Verdict < Suspect && !h.wanted && !h.Link.Awaited()) {
+			return nil
 		}
 		// A connection that breaks this soon was closed by the other side.
-		overdue = overdue || h.suspect && h.Link.Silence(now) >= CutOffTime && (d.cutOff || s.Connected())
+		if h.suspect && h.Link.Silence(now) >= quiet && (d.cutOff || s.Connected()) {
+			unheard = h
+		}
 	}
-	return overdue && len(d.domains) > 1
+	return unheard
 }
 
-// missesStage reports whether a stage's holders keep their leases, and none of them answers.
-func (d *Detector) missesStage(holders []*Holder, now clock.Time) bool {
+// missedOfStage returns one of a stage's holders if they keep their leases, and none of them answers.
+func (d *Detector) missedOfStage(holders []*Holder, now clock.Time) *Holder {
 	// The directory drops dead holders within two leases, of which the gateway's own is a sample.
 	wait := 2 * usualLease
 	if !d.cutOff { // or each renewal would undo the finding
 		wait = max(wait, 2*d.links.LeaseLeft(now))
 	}
-	answers := slices.ContainsFunc(holders, func(h *Holder) bool { return h.Verdict < Unreachable })
-	return !answers && slices.ContainsFunc(holders, func(h *Holder) bool { return h.Verdict == Unreachable && h.Link.Silence(now) > wait })
+	var missed *Holder
+	for _, h := range holders {
+		if h.Verdict < Unreachable {
+			return nil
+		}
+		if h.Verdict == Unreachable && h.Link.Silence(now) > wait {
+			missed = h
+		}
+	}
+	return missed
 }
 
 // aloneWithoutLease tells a cut from the loss of the directory's quorum. In that, holders go on

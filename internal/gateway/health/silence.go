@@ -8,8 +8,8 @@ import (
 )
 
 // This file judges silence. A holder loses its work once it has left a poll unanswered for a whole
-// permit, counted only while the gateway was awake to hear an answer. The gateway waits longer while
-// it doubts itself: see doubt.go.
+// permit, counted only while the gateway was awake to hear an answer, and witnesses cannot reach
+// it either. If they can, or there are none, it has cutTime.
 
 const (
 	// unreachableAfter is when a suspect stops counting as live for new requests.
@@ -22,17 +22,19 @@ const (
 	wakingLooks = 8
 	// lossTimeout lets TCP's timer send a packet three more times, after 0.2, 0.6 and 1.4 s and some round trips.
 	lossTimeout = 1800 * time.Millisecond
+	// cutTime counts from the suspicion, and leaves time for a takeover within 2 s.
+	cutTime = 1700 * time.Millisecond
 )
 
 // silence is what is known of a holder since its last report.
 type silence struct {
-	suspect   bool
-	down      bool // it has lost its work or its link
-	exited    bool
-	excused   bool          // see outage.go
-	explained time.Duration // by outages
-	// witness means that it was polled for another's sake, so its silence starts no more polls.
-	witness     bool
+	suspect    bool
+	down       bool // it has lost its work or its link
+	exited     bool
+	inquiry    *inquiry // nil unless it is a suspect, or was given up as one
+	likelyLost bool
+	// bystander means that it was polled for another's sake, so its silence starts no more polls.
+	bystander   bool
 	wanted      bool // a poll waits for the budget
 	suspectedAt clock.Time
 	polledAt    clock.Time
@@ -58,7 +60,7 @@ func (d *Detector) Evicted(h *Holder, now clock.Time) {
 // questionNeighbours keeps work off the idle holders beside one that has failed, until they answer.
 func (d *Detector) questionNeighbours(h *Holder, now clock.Time) {
 	h.domain.failedAt = now
-	d.pollWitnesses(now, h.domain.holders...)
+	d.pollBystanders(now, h.domain.holders...)
 }
 
 func (h *Holder) questioned() bool {
@@ -86,7 +88,7 @@ func (d *Detector) watch(h *Holder, now clock.Time) (late bool) {
 	if awaited {
 		h.unanswered = min(h.unanswered+min(now-d.judgedAt, permit/wakingLooks), overdue-step)
 	}
-	watched := running || !h.witness
+	watched := running || !h.bystander
 	if watched && h.polls < retries && now-h.polledAt >= step {
 		h.Poll, h.wanted, h.polledAt = h.Poll || running, !running, now
 		h.polls++
@@ -96,44 +98,58 @@ func (d *Detector) watch(h *Holder, now clock.Time) (late bool) {
 		d.Suspicions++
 		if watched {
 			d.questionNeighbours(h, now)
-			d.probe(now)
 		}
 	}
 	return overdue < unreachableAfter
 }
 
-// timedOut reports whether a holder has been silent for long enough to lose its work.
+// inUse reports whether a holder has answered, and has not been given up since.
+func (h *Holder) inUse() bool { return h.HeardAt > 0 && !h.down }
+
+func (d *Detector) judgeSilence(h *Holder, now clock.Time) {
+	h.Revoke, h.likelyLost = false, false
+	if h.down {
+		return
+	}
+	if !h.suspect {
+		h.inquiry = nil
+		return
+	}
+	if h.inquiry = inquiryAbout(h, now); h.inquiry == nil {
+		return
+	}
+	if h.unanswered >= d.Permit(h) {
+		// The first loss may be what holds the answer up. Only the packets that came behind it show that.
+		h.noteLoss(now)
+	}
+	h.Revoke, h.likelyLost = d.timedOut(h, now), d.likelyLost(h, now)
+	if h.inquiry.suspect == h {
+		h.inquiry.concluded = h.inquiry.concluded || h.Revoke
+		d.inquire(h, now)
+	}
+}
+
+// timedOut reports whether a suspect is to lose its work.
 func (d *Detector) timedOut(h *Holder, now clock.Time) bool {
-	if !h.suspect || h.down {
+	// Silence means nothing while the gateway has no lease to speak under.
+	leased := d.links.LeasedFor(now)
+	if h.unanswered < d.Permit(h) || min(h.Link.Silence(now), leased) < d.timeout(h, now) {
 		return false
 	}
-	permit := d.Permit(h)
-	if h.unanswered < permit {
-		return false
-	}
-	if d.excusedByOutage(h, now) {
-		return false
-	}
-	timeout := permit
+	lost := h.inquiry.finding() == link.Unreached || min(d.cutFor(h, now), leased) >= cutTime
+	return lost && (h.Link.Running() == 0 || d.HasPeer(h))
+}
+
+// timeout is the least silence that costs a holder its work. It allows for what would hold a witness up too.
+func (d *Detector) timeout(h *Holder, now clock.Time) time.Duration {
+	timeout := d.Permit(h)
 	if h.Link.Session().Connecting() {
-		timeout = 2 * permit // a handshake takes several round trips
+		timeout *= 2 // a handshake takes several round trips
 	}
-	timeout = max(timeout, h.domain.crowding())
-	// The first loss may be what holds the answer up. Only the packets that came behind it show that.
-	h.noteLoss(now)
 	if now < h.domain.lossyUntil {
 		timeout = max(timeout, lossTimeout)
 	}
-	// Silence means nothing while the gateway hears nobody, or has no lease to speak under.
-	silence := min(h.Link.Silence(now), d.links.LeasedFor(now), now-d.probes.unansweredAt)
-	// Trouble that comes after a machine fell silent is no excuse for it. The work that other lost
-	// machines leave makes the survivors late. On a single machine it is all the same trouble.
-	doubt := d.doubt(h)
-	if d.machines {
-		doubt = min(h.domain.leastDoubt, doubt)
-		h.domain.leastDoubt = doubt
-	}
-	return silence >= stretched(timeout, doubt) && d.probes.answered && (h.Link.Running() == 0 || d.HasPeer(h))
+	return d.stretch(h, max(timeout, h.domain.crowding()))
 }
 
 // crowding is how long heartbeats may wait behind the bulk data that a machine is sending.

@@ -49,6 +49,9 @@ func (p *Peer) Bindings() []*Binding { return p.bindings }
 // Running is the number of current bindings.
 func (p *Peer) Running() int { return p.running }
 
+// Bound reports whether the peer has any binding.
+func (p *Peer) Bound() bool { return len(p.bindings) > 0 }
+
 // FieldBytes is the size of the current bindings' fields.
 func (p *Peer) FieldBytes() int { return p.fieldBytes }
 

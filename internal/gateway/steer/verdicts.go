@@ -52,13 +52,13 @@ func (s *Gateway) follow(l *listing, now clock.Time) {
 		l.advisedAt = h.HeardAt
 		s.advise(l, now)
 	}
-	// When many are late together no work moves, and going through it all would only keep the gateway late.
-	if h.Verdict == health.Suspect && !s.health.Trusted() && !p.Revoked() {
+	// Until a suspect is likely lost none of its work moves, and going through it all would only keep the gateway late.
+	if h.Verdict == health.Suspect && !h.LikelyLost() && !p.Revoked() {
 		l.standing = standing{}
 		return
 	}
 	// While an answer is late the gateway looks far more often than it could reconcile all this work.
-	if seen := (standing{h.Verdict, p.Revoked(), s.health.Trusted()}); seen != l.standing || now-l.reconciledAt >= tickEvery {
+	if seen := (standing{h.Verdict, p.Revoked(), h.LikelyLost()}); seen != l.standing || now-l.reconciledAt >= tickEvery {
 		l.standing, l.reconciledAt = seen, now
 		for _, b := range p.Bindings() {
 			s.noteChange(b.Generation())
@@ -68,8 +68,8 @@ func (s *Gateway) follow(l *listing, now clock.Time) {
 
 // standing is what decides the fate of a troubled holder's work.
 type standing struct {
-	verdict          health.Verdict
-	revoked, trusted bool
+	verdict             health.Verdict
+	revoked, likelyLost bool
 }
 
 // advise answers a report that calls for more than a permit.

@@ -1,0 +1,77 @@
+package health
+
+import (
+	"slices"
+	"time"
+
+	"fernhollow.example/baton/internal/sys/clock"
+)
+
+// This file measures how much of the fleet is strained: its answers do come, but late, or it loses packets.
+// Witnesses are then late too, and moving work would make things worse. So timeouts stretch with the share
+// of strained machines, as in Lifeguard (Dadgar, Phillips and Currey, 2018). Silent machines do not count.
+
+const (
+	// maxTimeout is about when TCP sends a packet for the fifth time.
+	maxTimeout = 3 * time.Second
+	// A machine counts as strained for lateMemory after a late answer, and for lossMemory after a lost
+	// packet, which is seen far less often than it matters.
+	lateMemory, lossMemory = time.Second, 15 * time.Second
+)
+
+// strain counts the machines that the gateway has news of or waits for, and those of them that are strained.
+type strain struct{ machines, strained int }
+
+// stretch goes by the cube of the share: a few machines cost little, and half of them make a timeout four times as long.
+func (s strain) stretch(timeout time.Duration) time.Duration {
+	share := float64(s.strained) / float64(max(s.machines, 1))
+	return timeout + time.Duration(share*share*share*float64(max(maxTimeout-timeout, 0)))
+}
+
+// stretch returns a timeout for evidence against a holder, which its own machine's strain does not lengthen.
+func (d *Detector) stretch(h *Holder, timeout time.Duration) time.Duration {
+	others := d.strain
+	if h.domain.strained {
+		others.strained--
+	}
+	return others.stretch(timeout)
+}
+
+func (d *Detector) countStrain(now clock.Time) {
+	d.strain = strain{}
+	for _, m := range d.domains {
+		m.strained = now < m.strainedUntil
+		if m.strained {
+			d.strain.strained++
+		}
+		if m.strained || now-m.heardAt < lateMemory || slices.ContainsFunc(m.holders, (*Holder).works) {
+			d.strain.machines++
+		}
+	}
+}
+
+func (h *Holder) works() bool { return h.Link.Running() > 0 && !h.suspect }
+
+// noteStrain takes the arrival of a holder's report. Less than a whole permit of silence does not count, since
+// the work that a lost machine leaves makes survivors that late.
+func (d *Detector) noteStrain(h *Holder, now clock.Time) {
+	if late := now - h.suspectedAt; h.suspect && !h.down && late > d.config.Permit/4 {
+		h.domain.strainedUntil = max(h.domain.strainedUntil, now+min(max(late, lateMemory), maxTimeout))
+	}
+	h.noteLoss(now)
+}
+
+// noteLoss asks the kernel whether packets from the holder have been lost. Any network has a stray one,
+// which makes a machine lossy only until it has been repaired.
+func (h *Holder) noteLoss(now clock.Time) {
+	if s := h.Link.Session(); s == nil || !s.Connected() || !s.LostPackets() {
+		return
+	}
+	m := h.domain
+	m.lossyUntil = now + lossTimeout
+	if m.lossAt > 0 && now-m.lossAt < lossMemory {
+		m.lossyUntil = now + lossMemory
+	}
+	m.lossAt = now
+	m.strainedUntil = now + lossMemory
+}

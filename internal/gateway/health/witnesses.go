@@ -1,0 +1,227 @@
+package health
+
+import (
+	"slices"
+	"time"
+
+	"fernhollow.example/baton/endpoint/link"
+	"fernhollow.example/baton/internal/sys/clock"
+)
+
+// This file asks witnesses about a suspect. Silence alone cannot tell a lost machine from a bad link of the
+// gateway's own, but a process elsewhere can. A witness is one that has been heard since the suspicion began,
+// so it does not matter how many machines were lost together.
+
+const (
+	// witnessCount is how many are asked about each suspect.
+	witnessCount = 2
+	// candidateCount is how many machines are polled to find them, so that some answer if a third are lost.
+	candidateCount = 4
+	// A gateway may ask about askBurst suspects, which is a third of 2,000 machines, and one more every askEvery.
+	askBurst = 700
+	askEvery = 200 * time.Millisecond
+)
+
+// inquiry is about one suspect, and stands for its neighbours too while none of them is heard.
+type inquiry struct {
+	suspect   *Holder
+	openedAt  clock.Time
+	askedAt   clock.Time
+	questions []*link.Question
+	concluded bool // the suspect was given up
+}
+
+func (q *inquiry) finding() link.Finding { return findingOf(q.questions) }
+
+func findingOf(questions []*link.Question) (found link.Finding) {
+	for _, question := range questions {
+		found = max(found, question.Finding)
+	}
+	return found
+}
+
+// covers reports whether what is found out holds for a holder on the suspect's machine.
+func (q *inquiry) covers(h *Holder) bool {
+	switch {
+	case q == nil || q.suspect.inquiry != q:
+		return false
+	case q.suspect.down && !q.concluded: // its link has ended, and nothing more will be found out
+		return false
+	}
+	return q.suspect == h || h.domain.heardAt <= q.openedAt
+}
+
+// inquiryAbout returns a suspect's inquiry. It opens one only if there is work to take back.
+func inquiryAbout(h *Holder, now clock.Time) *inquiry {
+	switch m := h.domain; {
+	case h.inquiry.covers(h):
+		return h.inquiry
+	case m.inquiry.covers(h):
+		return m.inquiry
+	case h.Link.Bound():
+		m.inquiry = &inquiry{suspect: h, openedAt: now}
+		return m.inquiry
+	}
+	return nil
+}
+
+// inquire takes the next step in a suspect's own inquiry.
+func (d *Detector) inquire(h *Holder, now clock.Time) {
+	if d.lacksWitness(h, now) {
+		d.pollCandidates(now)
+	}
+	if d.questionDue(h, now) && d.questions.Take(now) {
+		d.askWitnesses(h, now)
+	}
+	if d.redialDue(h, now) && d.redials.Take(now) {
+		h.domain.dialedAt = now
+		h.Link.Session().TryNewConnection()
+	}
+}
+
+// redialDue reports whether the fault may be in the connection alone. After a cut, TCP may not try that for seconds.
+func (d *Detector) redialDue(h *Holder, now clock.Time) bool {
+	s, permit := h.Link.Session(), d.Permit(h)
+	if h.unanswered < permit || s.AwaitsWelcome() || now-h.domain.dialedAt < permit/6+handshakeTime(s) {
+		return false
+	}
+	found := h.inquiry.finding()
+	return found == link.Reached || found == link.Unanswered && d.onlyOtherMachine(h)
+}
+
+// lacksWitness reports whether an inquiry waits to hear one: to ask it, or to show that the gateway is not cut off.
+func (d *Detector) lacksWitness(h *Holder, now clock.Time) bool {
+	q, heardAt := h.inquiry, d.witnesses(h).last
+	if q.finding() == link.Unanswered && heardAt <= max(q.openedAt, q.askedAt) {
+		return true
+	}
+	return q.finding() != link.Unreached && now-heardAt > d.config.Permit*2/3
+}
+
+// questionDue holds a question back until a permit before the answer could matter. So a fleet in which
+// everything is late asks few.
+func (d *Detector) questionDue(h *Holder, now clock.Time) bool {
+	q, permit := h.inquiry, d.Permit(h)
+	if q.finding() != link.Unanswered || now-q.askedAt < permit*time.Duration(len(q.questions))/witnessCount {
+		return false
+	}
+	return h.Link.Silence(now)+permit >= d.timeout(h, now) && d.witnesses(h).last > max(q.openedAt, q.askedAt)
+}
+
+// askWitnesses draws lots among those that are furthest from the suspect.
+func (d *Detector) askWitnesses(h *Holder, now clock.Time) {
+	q := h.inquiry
+	var witnesses []*Holder
+	for _, m := range d.domains {
+		if m.heardAt > max(q.openedAt, q.askedAt) && d.mayWitness(m, h) && m.lastHeard.Link.Session() != nil {
+			witnesses = append(witnesses, m.lastHeard)
+		}
+	}
+	d.config.Random.Shuffle(len(witnesses), func(i, j int) { witnesses[i], witnesses[j] = witnesses[j], witnesses[i] })
+	slices.SortStableFunc(witnesses, func(a, b *Holder) int { return distance(b, h) - distance(a, h) })
+	suspect := h.Link.Session()
+	wait := d.Permit(h)*2/3 + handshakeTime(suspect) // so the answer comes just before the suspect's time is up
+	for _, w := range witnesses[:min(len(witnesses), witnessCount)] {
+		q.questions = append(q.questions, w.Link.Session().AskAbout(suspect, wait, now))
+	}
+	q.askedAt = now
+	d.Questions++
+}
+
+// handshakeTime is the round trips for TCP, the cluster's key and the hello.
+func handshakeTime(s *link.Session) time.Duration { return 4 * s.Quickest() }
+
+func distance(a, b *Holder) int {
+	switch {
+	case a.Zone != b.Zone:
+		return 2
+	case !a.Together(b):
+		return 1
+	}
+	return 0
+}
+
+// mayWitness reports whether a machine can tell a suspect's fault from the gateway's. Its own shares its network link.
+func (d *Detector) mayWitness(m *domain, suspect *Holder) bool {
+	return m != d.own || suspect.domain == d.own
+}
+
+// contact is the latest stretch of time in which reports kept coming from some machines.
+type contact struct{ since, last clock.Time }
+
+func (d *Detector) unbroken(c *contact, now clock.Time) bool { return now-c.last <= 2*d.config.Permit }
+
+func (d *Detector) noteContact(c *contact, now clock.Time) {
+	if !d.unbroken(c, now) {
+		c.since = now
+	}
+	c.last = now
+}
+
+// witnesses is the gateway's contact with all the machines that may witness for a suspect.
+func (d *Detector) witnesses(suspect *Holder) *contact {
+	if suspect.domain == d.own {
+		return &d.anyone
+	}
+	return &d.elsewhere
+}
+
+// onlyOtherMachine reports whether the gateway runs beside stages, and no third machine is left to ask.
+func (d *Detector) onlyOtherMachine(h *Holder) bool {
+	return d.own != nil && !slices.ContainsFunc(d.domains, func(m *domain) bool {
+		return m != d.own && m != h.domain && slices.ContainsFunc(m.holders, (*Holder).inUse)
+	})
+}
+
+// cutFor is how long a suspect has been silent while the gateway was not cut off itself. With two machines
+// nobody can tell, and waiting longer would break the promise of 5 s for every real loss.
+func (d *Detector) cutFor(h *Holder, now clock.Time) time.Duration {
+	openedAt := h.inquiry.openedAt
+	cut := d.inContactFor(d.witnesses(h), openedAt, now)
+	if d.onlyOtherMachine(h) {
+		return max(cut, d.inContactFor(&d.anyone, max(openedAt, h.domain.heardAt), now))
+	}
+	return cut
+}
+
+func (d *Detector) inContactFor(c *contact, from, now clock.Time) time.Duration {
+	if !d.unbroken(c, now) {
+		return 0
+	}
+	return now - max(from, c.since)
+}
+
+// LikelyLost reports whether replacements should get ready for a holder that does not answer.
+func (h *Holder) LikelyLost() bool { return h.likelyLost || h.down || h.HeardAt == 0 }
+
+// likelyLost need not wait for the witnesses' time to be up, since one that reaches a suspect says so at once.
+func (d *Detector) likelyLost(h *Holder, now clock.Time) bool {
+	q := h.inquiry
+	unrefuted := q.askedAt > 0 && now-q.askedAt >= d.Permit(h)/8 && q.finding() != link.Reached
+	return unrefuted || d.cutFor(h, now) >= cutTime/2
+}
+
+// pollCandidates polls a holder on each of a few machines, unless it has just done so. If none of the last
+// few has answered, it polls everybody.
+func (d *Detector) pollCandidates(now clock.Time) {
+	if now-d.candidatesAt < d.config.Permit/2 || !d.links.Leased(now) {
+		return
+	}
+	if d.anyone.last < d.candidatesAt {
+		d.pollBystanders(now, d.holders...)
+	}
+	d.candidatesAt = now
+	left := candidateCount
+	for _, i := range d.config.Random.Perm(len(d.domains)) {
+		holders := d.domains[i].holders
+		at := slices.IndexFunc(holders, func(h *Holder) bool { return h.inUse() && !h.Link.Awaited() })
+		if at < 0 {
+			continue
+		}
+		if left == 0 || !d.candidatePolls.Take(now) {
+			return
+		}
+		holders[at].Poll, holders[at].bystander = true, true
+		left--
+	}
+}
