@@ -81,7 +81,7 @@ func (s *Gateway) reconcileStage(p *place) {
 	case !p.current.Serving():
 		s.replace(p)
 	case verdict >= health.Suspect:
-		if s.health.Trusted() || verdict == health.Gone || p.current.Peer().Revoked() {
+		if p.holder.LikelyLost() || verdict == health.Gone || p.current.Peer().Revoked() {
 			s.prepareHeir(p, false)
 		}
 	case p.mayGoBack() && p.spare().Kept() && !s.health.Stuck(holderOf(p.spare().Peer())):

@@ -68,6 +68,7 @@ func (s *Gateway) Apply(changes []directory.Change, now clock.Time) {
 		at, found := slices.BinarySearch(v.gateways, change.Name)
 		if found {
 			v.gateways = slices.Delete(v.gateways, at, at+1)
+			s.health.RemoveGateway(change.Name)
 		}
 		info, ok := roster.Decode(change.Record)
 		switch {
@@ -79,6 +80,8 @@ func (s *Gateway) Apply(changes []directory.Change, now clock.Time) {
 			v.gateways = slices.Insert(v.gateways, at, change.Name)
 			if change.Instance == s.links.Instance() {
 				s.health.Host = info.Host
+			} else {
+				s.health.AddGateway(link.PeerOf(change.Record), info.Host)
 			}
 		case info.Stage >= 0 && info.Stage < s.config.Spec.Stages:
 			s.listIfAlike(change.Record, info, now)
