@@ -67,6 +67,9 @@ func (h *Holder) questioned() bool {
 	return h.HeardAt < h.domain.failedAt && h.Link.Running() == 0 && (h.wanted || h.Poll || h.Link.Awaited())
 }
 
+// LostWith reports whether a holder is late, and has not been heard since another was. It is no place for that one's work.
+func (h *Holder) LostWith(other *Holder) bool { return h.suspect && h.HeardAt < other.suspectedAt }
+
 // watch sees whether a holder is late, and whether it should be polled.
 func (d *Detector) watch(h *Holder, now clock.Time) (late bool) {
 	running, awaited := h.Link.Running() > 0, h.Link.Awaited()

@@ -6,7 +6,6 @@ import (
 
 	"fernhollow.example/baton/endpoint/link"
 	"fernhollow.example/baton/internal/sys/clock"
-	"fernhollow.example/baton/internal/wire"
 )
 
 func TestTimeoutGrowsWithTheShareOfTroubledMachines(t *testing.T) {

@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"fernhollow.example/baton/internal/gateway/steer"
-	"fernhollow.example/baton/internal/verify/known"
 )
 
 // longLease outlasts every cut here, so that no stage loses its work with its name.
@@ -114,18 +113,22 @@ func TestAFreezeOnTheOnlyOtherMachineIsFoundInTime(t *testing.T) {
 	}
 }
 
-// The gateway goes on hearing the replica beside it. If every other connection misses each gap for 3 s, that is
-// just what the loss of the other machines looks like.
-func TestKnownFlappingCableOfASharedMachineCostsAStageItsWork(t *testing.T) {
-	t.Parallel()
+// The gateway goes on hearing the replica beside it, and each old connection can miss every gap for 3 s.
+func TestFlappingCableOfASharedMachineCostsNoStageItsWork(t *testing.T) {
 	for _, machines := range []int{2, 3} {
-		var verdict error
-		for seed := uint64(0); seed < 100 && verdict == nil; seed++ {
-			if lost := flapGateway(seed, machines, true, 800*time.Millisecond, longLease).fronts[0].process.owner.Stats().Evictions; lost > 0 {
-				verdict = fmt.Errorf("with %d machines and seed %d, %d stages lost their work", machines, seed+1, lost)
+		t.Run(fmt.Sprint(machines, " machines"), func(t *testing.T) {
+			t.Parallel()
+			var bad []uint64
+			for seed := range uint64(100) {
+				if flapGateway(seed, machines, true, 800*time.Millisecond, longLease).fronts[0].process.owner.Stats().Evictions > 0 {
+					bad = append(bad, seed+1)
+				}
 			}
-		}
-		known.Fails(t, "shared-cable-redoes-steps", verdict)
+			measured(t, "stages lost their work in %d runs of 100", len(bad))
+			if len(bad) > 0 {
+				t.Errorf("the seeds were %v", bad)
+			}
+		})
 	}
 }
 

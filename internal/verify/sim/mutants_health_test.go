@@ -1,8 +1,29 @@
 package sim
 
 var healthMutants = []policyMutant{
-	{"self-doubt", "TestGatewayThatHearsFewMachinesDoubtsItself", []patch{
-		{"gateway/health/doubt.go", "share * share * share", "0 * share"},
+	{"a witness that reaches the suspect", "TestGatewayThatHearsFewMachinesDoubtsItself", []patch{
+		{"../endpoint/link/witness.go", "if f.reached {", "if false {"},
+	}},
+	{"a witness that does not", "TestLosingAThirdOfTheMachinesCostsWhatLosingOneDoes", []patch{
+		{"gateway/health/silence.go", "h.inquiry.finding() == link.Unreached || ", ""},
+	}},
+	{"a replacement that was lost too", "TestLosingAThirdOfTheMachinesCostsWhatLosingOneDoes", []patch{
+		{"gateway/health/silence.go", "h.suspect && h.HeardAt < other.suspectedAt", "false"},
+	}},
+	{"the search for witnesses", "TestNearlyIdleGatewayFindsWitnessesAmongTheSurvivors", []patch{
+		{"gateway/health/witnesses.go", "		d.pollCandidates(now)\n", ""},
+	}},
+	{"a limit for a holder that only witnesses reach", "TestMachineThatOnlyGatewaysCannotReachLosesItsWorkWithinTwoSeconds", []patch{
+		{"gateway/health/silence.go", " || min(d.cutFor(h, now), leased) >= cutTime", ""},
+	}},
+	{"no witness on the gateway's machine", "TestFlappingCableOfASharedMachineCostsNoStageItsWork", []patch{
+		{"gateway/health/health.go", `d.own = d.byPlace["host "+d.Host]`, ""},
+	}},
+	{"new connections beside a silent one", "TestFlappingCableOfASharedMachineCostsNoStageItsWork", []patch{
+		{"gateway/health/witnesses.go", "h.Link.Session().TryNewConnection()", ""},
+	}},
+	{"other gateways as witnesses", "TestGatewaysKeepTheirStreamsWhileAllStagesAreAway", []patch{
+		{"gateway/health/gateways.go", "c.confirmedAt = now", ""},
 	}},
 	{"slow verdict", "TestStarvedMachineLosesItsWork", []patch{
 		{"gateway/health/health.go", "d.judgeSpeed(h, now)", ""},
@@ -16,11 +37,11 @@ var healthMutants = []policyMutant{
 	{"probation", "TestMachineThatReturnsShakyGetsNoWork", []patch{
 		{"gateway/health/health.go", "d.rememberLost(before)", ""},
 	}},
-	{"doubt from lost packets", "TestPermitsGrowWhileMostMachinesLosePackets", []patch{
-		{"gateway/health/doubt.go", "m.troubledUntil = now + lossMemory", ""},
+	{"strain from lost packets", "TestPermitsGrowWhileMostMachinesLosePackets", []patch{
+		{"gateway/health/strain.go", "m.strainedUntil = now + lossMemory", ""},
 	}},
 	{"lost packets", "TestLossyNetworkCausesNoFailover", []patch{
-		{"gateway/health/doubt.go", "s == nil || !s.Connected() || !s.LostPackets()", "true || s == nil"},
+		{"gateway/health/strain.go", "s == nil || !s.Connected() || !s.LostPackets()", "true || s == nil"},
 	}},
 	{"a report before outputs are given up", "TestAHealthyStageOnABlamedMachineKeepsItsSteps", []patch{
 		{"gateway/steer/replace.go", "if stalls && ", "if (stalls || true) && "},
@@ -28,11 +49,8 @@ var healthMutants = []policyMutant{
 	{"patience with a lossy machine", "TestLossyNetworkCausesNoFailover", []patch{
 		{"gateway/health/silence.go", "timeout = max(timeout, lossTimeout)", ""},
 	}},
-	{"patience after an outage", "TestGatewaysFlappingCableCostsNoStageItsWork", []patch{
-		{"gateway/health/silence.go", "if d.excusedByOutage(h, now) {", "if false {"},
-	}},
 	{"stalls", "TestProcessThatStallsBesideItsNeighboursKeepsItsWork", []patch{
-		{"gateway/health/silence.go", "if h.unanswered < permit {", "if false {"},
+		{"gateway/health/silence.go", "h.unanswered < d.Permit(h) || ", ""},
 	}},
 	{"busy is not sick", "TestMachineThatIsBusyWithItsOwnWorkKeepsIt", []patch{
 		{"gateway/health/slow.go", "used += other.Report.CPU.Used", ""},
@@ -47,6 +65,6 @@ var healthMutants = []policyMutant{
 		{"gateway/steer/cutoff.go", "sent && g.Fresh()", "false && sent && g.Fresh()"},
 	}},
 	{"hearing nothing", "TestGatewayThatHearsNothingHandsItsStreamsOnQuickly", []patch{
-		{"gateway/health/reach.go", "d.hearsNothing(now) || ", ""},
+		{"gateway/health/reach.go", "missed := d.unheardHolder(now)", "var missed *Holder"},
 	}},
 }

@@ -45,9 +45,10 @@ type namedFault struct {
 
 var (
 	gatewayDrain = namedFault{"drain of a gateway", drainGateway}
+	zoneLoss     = namedFault{"loss of a zone", loseZone}
 
 	planned  = []namedFault{{"drain", drain}, {"drain", drain}, {"move", move}, {"move", move}, {"join", join}, {"cancel", cancel}, {"resume", resume}, gatewayDrain}
-	losses   = []namedFault{{"loss of a stage", loseStage}, {"loss of a stage", loseStage}, {"loss of a replica", loseReplica}}
+	losses   = []namedFault{{"loss of a stage", loseStage}, {"loss of a stage", loseStage}, {"loss of a replica", loseReplica}, zoneLoss}
 	ailments = []namedFault{
 		{"cut", cutOff}, {"cut", cutOff}, {"cut", cutOff}, {"isolation", isolate}, {"cut from the directory", loseDirectory},
 		{"slow model", slowModel}, {"stuck model", stuckModel},
@@ -110,6 +111,30 @@ func loseReplica(w *world, victim *process) func() {
 		}
 	}
 	return nil
+}
+
+// loseZone has a third of the replicas die, go silent, freeze or be cut off together.
+func loseZone(w *world, victim *process) func() {
+	zone, covered := w.zoneOf(victim), w.survivorsHaveRoom()
+	switch how := w.random.IntN(4); how {
+	case 0, 1:
+		forAll(zone, func(p *process) func() { return w.crash(p, betweenTurns, how == 1, covered) })
+		return nil
+	case 2:
+		return forAll(zone, func(p *process) func() { return w.freeze(p, betweenTurns, covered) })
+	}
+	reconnect := forAll(zone, func(p *process) func() { return loseDirectory(w, p) })
+	heal := w.network.partition(&cut{blocks: func(from, to *process) bool { return slices.Contains(zone, from) != slices.Contains(zone, to) }})
+	return func() { reconnect(); heal() }
+}
+
+// zoneOf returns the stages of every third replica, a process's own among them.
+func (w *world) zoneOf(member *process) []*process {
+	return w.stagesWhere(func(p *process) bool { return p.info.Replica%3 == member.info.Replica%3 })
+}
+
+func (w *world) stagesWhere(fits func(*process) bool) []*process {
+	return slices.DeleteFunc(slices.Clone(w.processes), func(p *process) bool { return p.holder == nil || p.dead || !fits(p) })
 }
 
 // nemesis injects a run's faults. Races hide in repairs, which are short, so about half of its
