@@ -94,8 +94,9 @@ type domain struct {
 	heardAt, failedAt clock.Time
 	dialedAt          clock.Time // see redialDue
 	lastHeard         *Holder
-	inquiry           *inquiry // the latest
-	strained          bool     // at the latest count
+	inquiry           *inquiry   // the latest
+	timedAt           clock.Time // when it last sent a heartbeat, or answered a poll for another's sake
+	strained          bool       // at the latest count
 	strainedUntil     clock.Time
 	lossAt            clock.Time // when a packet of its was last lost
 	lossyUntil        clock.Time

@@ -67,8 +67,11 @@ func (h *Holder) questioned() bool {
 	return h.HeardAt < h.domain.failedAt && h.Link.Running() == 0 && (h.wanted || h.Poll || h.Link.Awaited())
 }
 
-// LostWith reports whether a holder is late, and has not been heard since another was. It is no place for that one's work.
-func (h *Holder) LostWith(other *Holder) bool { return h.suspect && h.HeardAt < other.suspectedAt }
+// LostWith reports whether a holder is late, and has not been heard since another was. It is then no place
+// for that one's work, unless most are late.
+func (d *Detector) LostWith(h, other *Holder) bool {
+	return h.suspect && h.HeardAt < other.suspectedAt && !d.strain.widespread()
+}
 
 // watch sees whether a holder is late, and whether it should be polled.
 func (d *Detector) watch(h *Holder, now clock.Time) (late bool) {
@@ -85,6 +88,9 @@ func (d *Detector) watch(h *Holder, now clock.Time) (late bool) {
 		overdue -= ReportEvery(permit)
 	}
 	if overdue <= step {
+		if h.suspect && h.Link.Session().HeardSince(h.suspectedAt) {
+			d.noteReturn(h, now)
+		}
 		h.suspect, h.unanswered = false, 0
 		return false
 	}
@@ -139,7 +145,7 @@ func (d *Detector) timedOut(h *Holder, now clock.Time) bool {
 	if h.unanswered < d.Permit(h) || min(h.Link.Silence(now), leased) < d.timeout(h, now) {
 		return false
 	}
-	lost := h.inquiry.finding() == link.Unreached || min(d.cutFor(h, now), leased) >= cutTime
+	lost := h.inquiry.finding() == link.Unreached || min(d.cutFor(h, now), leased) >= d.strain.stretch(cutTime)
 	return lost && (h.Link.Running() == 0 || d.HasPeer(h))
 }
 
@@ -152,7 +158,12 @@ func (d *Detector) timeout(h *Holder, now clock.Time) time.Duration {
 	if now < h.domain.lossyUntil {
 		timeout = max(timeout, lossTimeout)
 	}
-	return d.stretch(h, max(timeout, h.domain.crowding()))
+	timeout = max(timeout, h.domain.crowding())
+	// Later strain is no excuse, since the work of lost machines causes it. On one machine it is all the same strain.
+	if q := h.inquiry; d.machines && q.finding() == link.Unreached {
+		return min(q.strain.stretch(timeout), d.stretch(h, timeout))
+	}
+	return d.stretch(h, timeout)
 }
 
 // crowding is how long heartbeats may wait behind the bulk data that a machine is sending.

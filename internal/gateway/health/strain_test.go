@@ -6,6 +6,7 @@ import (
 
 	"fernhollow.example/baton/endpoint/link"
 	"fernhollow.example/baton/internal/sys/clock"
+	"fernhollow.example/baton/internal/wire"
 )
 
 func TestTimeoutGrowsWithTheShareOfTroubledMachines(t *testing.T) {
@@ -35,6 +36,29 @@ type silentLink struct {
 
 func (l silentLink) Silence(now clock.Time) time.Duration { return now - l.since }
 func (silentLink) Session() *link.Session                 { return new(link.Session) }
+
+func TestLaterTroubleDoesNotExcuseASilentMachine(t *testing.T) {
+	const start = time.Hour
+	d, holders := newFleet()
+	d.links = new(link.Table)
+	first, neighbour := holders[0], holders[1]
+	d.troubleMachines(1)
+	q := &inquiry{suspect: first, openedAt: start, strain: d.strainBeside(first), questions: []*link.Question{{Finding: link.Unreached}}}
+	for _, h := range holders[:2] {
+		h.Link, h.suspect, h.unanswered, h.inquiry = silentLink{since: start}, true, d.config.Permit, q
+	}
+	if d.timedOut(first, start+100*time.Millisecond) {
+		t.Fatal("it lost its work within a permit")
+	}
+	d.troubleMachines(machineCount)
+	if later := start + 250*time.Millisecond; !d.timedOut(first, later) || !d.timedOut(neighbour, later) {
+		t.Error("the machine kept its work, though the others had answered while it was silent")
+	}
+	d.Heard(holders[2], new(wire.Report), start+time.Second)
+	if d.judgeSilence(neighbour, start+time.Second); neighbour.Revoke {
+		t.Error("a finding about one process still counted against another once their machine had answered")
+	}
+}
 
 func TestPermitGrowsWithTheHoldersOnACore(t *testing.T) {
 	for cores, want := range map[int]time.Duration{0: 120 * time.Millisecond, 8: 120 * time.Millisecond, 1: 384 * time.Millisecond} {

@@ -17,6 +17,8 @@ const (
 	witnessCount = 2
 	// candidateCount is how many machines are polled to find them, so that some answer if a third are lost.
 	candidateCount = 4
+	// handshakeTrips is the round trips of a new connection: for TCP, the cluster's key and the hello.
+	handshakeTrips = 4
 	// A gateway may ask about askBurst suspects, which is a third of 2,000 machines, and one more every askEvery.
 	askBurst = 700
 	askEvery = 200 * time.Millisecond
@@ -27,6 +29,7 @@ type inquiry struct {
 	suspect   *Holder
 	openedAt  clock.Time
 	askedAt   clock.Time
+	strain    strain // at askedAt
 	questions []*link.Question
 	concluded bool // the suspect was given up
 }
@@ -124,12 +127,11 @@ func (d *Detector) askWitnesses(h *Holder, now clock.Time) {
 	for _, w := range witnesses[:min(len(witnesses), witnessCount)] {
 		q.questions = append(q.questions, w.Link.Session().AskAbout(suspect, wait, now))
 	}
-	q.askedAt = now
+	q.askedAt, q.strain = now, d.strainBeside(h)
 	d.Questions++
 }
 
-// handshakeTime is the round trips for TCP, the cluster's key and the hello.
-func handshakeTime(s *link.Session) time.Duration { return 4 * s.Quickest() }
+func handshakeTime(s *link.Session) time.Duration { return handshakeTrips * s.Quickest() }
 
 func distance(a, b *Holder) int {
 	switch {
@@ -198,7 +200,7 @@ func (h *Holder) LikelyLost() bool { return h.likelyLost || h.down || h.HeardAt 
 func (d *Detector) likelyLost(h *Holder, now clock.Time) bool {
 	q := h.inquiry
 	unrefuted := q.askedAt > 0 && now-q.askedAt >= d.Permit(h)/8 && q.finding() != link.Reached
-	return unrefuted || d.cutFor(h, now) >= cutTime/2
+	return !d.strain.widespread() && (unrefuted || d.cutFor(h, now) >= cutTime/2)
 }
 
 // pollCandidates polls a holder on each of a few machines, unless it has just done so. If none of the last
