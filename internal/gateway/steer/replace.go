@@ -23,7 +23,7 @@ func (s *Gateway) worthKeeping(p *place, spare *owner.Binding) bool {
 		return true // its rebuild may be the cause, and would hang the next holder too
 	case p.current.Lost() && spare.Role() == wire.Copying && p.g.Fresh() && movable(p.g, p.holder) && s.unreachable(p, h):
 		return false // it saves little, and could pass nothing on
-	case spare.Role() == wire.Rebuilding && h.LostWith(p.holder) && s.health.HasPeer(h):
+	case spare.Role() == wire.Rebuilding && s.health.LostWith(h, p.holder) && s.health.HasPeer(h):
 		return false
 	case !p.current.Serving() || p.holder.Verdict >= health.Suspect:
 		return !s.health.Stuck(h) || !s.health.HasPeer(h) || p.mayOutlastCall(spare) // it is all that there is

@@ -217,9 +217,10 @@ func TestAResumeThatSeeksOneStageKeepsAllItsStandbys(t *testing.T) {
 					c := s.streaming(300)
 					s.runFor(time.Second)
 					unheard, before := c.stream, c.stream.route[sought]
-					s.after(time.Second, s.part(unheard.gateway, []*process{s.at(c, sought)}))
+					heal := s.part(unheard.gateway, []*process{s.at(c, sought)})
 					c.stream = nil
 					s.await("the failover", func() bool { return unheard.route[sought] != before })
+					s.after(800*time.Millisecond, heal)
 					s.runFor(200 * time.Millisecond)
 					had := map[int]*process{}
 					for stage := range 3 {
