@@ -111,6 +111,8 @@ type GatewayConfig struct {
 	// MaxGenerations is the most that the gateway runs at once. Signed resumes may double it.
 	MaxGenerations int
 	Standby        Standby
+	// NoZoneReserve admits more in a fleet of three or more zones: it leaves room for the loss of a machine, and not of a zone.
+	NoZoneReserve bool
 	// Permit is how long a stage on a quiet link may be silent before it loses its work.
 	// Links with long round trips get more.
 	Permit time.Duration
@@ -124,6 +126,9 @@ type GatewayConfig struct {
 	// AcceptedCursorSecret signs nothing, but cursors that it signed count as signed. It lets
 	// CursorSecret change one gateway at a time.
 	AcceptedCursorSecret []byte
+	// SignedResumesOnly refuses any other resume. Billing needs that, since the id, the time and the
+	// cached tokens of an unsigned cursor are whatever its client chose.
+	SignedResumesOnly bool
 
 	// The hooks may be nil. All but OnLookup, OnSearch and OnNews run one at a time, some 10 ms
 	// after the fact, and may call the gateway. One that blocks holds up only the other hooks, whose calls
@@ -184,8 +189,9 @@ func StartGateway(ctx context.Context, config GatewayConfig) (*Gateway, error) {
 	}
 	g.fingerprint, g.cursorModel, g.hooks.gateway = roster.Fingerprint(g.spec), cursorModelOf(g.spec), g
 	g.owner = steer.New(steer.Config{
-		Spec: g.spec, Permit: config.Permit, Standby: placement.Standby(config.Standby), MaxGenerations: config.MaxGenerations,
-		Random: node.NewRandom(), Audit: p.recorder(), Logger: p.config.Logger, WhyUnreachable: g.whyUnreachable,
+		Spec: g.spec, Permit: config.Permit, Standby: placement.Standby(config.Standby), MaxGenerations: config.MaxGenerations, NoZoneReserve: config.NoZoneReserve,
+		RefusedUnread: g.frontRefusals.Load,
+		Random:        node.NewRandom(), Audit: p.recorder(), Logger: p.config.Logger, WhyUnreachable: g.whyUnreachable,
 		DeliveryWait: func() time.Duration { return time.Duration(g.deliveryWait.Load()) }, ReadDirectory: func() { go g.readDirectory() },
 	})
 	if err := p.listen(gatewayMachine{g.owner, g}, g.answer); err != nil {

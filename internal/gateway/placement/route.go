@@ -45,6 +45,8 @@ type Request struct {
 	// Known positions are to be computed first. The generation will probably reach Expected, and at most Positions.
 	Known, Expected, Positions int
 	Extras                     wire.Extras
+	// Growth is the positions that admission counts beyond Expected.
+	Growth int
 	// LikelyNotes is what its notes will probably take, or 0 if that is unknown.
 	LikelyNotes int64
 	// FieldBytes is the size of its fields.
@@ -60,6 +62,8 @@ type Request struct {
 	Accepted bool
 	// Leeway stretches the limits of admission, for a client that has had less than its share. It is from 0 to 1.
 	Leeway float64
+	// Contested means that there are other clients, even if none has asked yet.
+	Contested bool
 	// Overload is 0 if the gateway has lately refused nothing, and 1 if it has refused several requests.
 	Overload float64
 }
@@ -111,7 +115,7 @@ func (f *Fleet) score(h *Holder, crowding time.Duration, now clock.Time) float64
 // displacement is the part of a score that steers accepted work, which nothing refuses, away from memory that is in use.
 // Standbys count where they would be dropped.
 func (f *Fleet) displacement(h *Holder, request *Request) float64 {
-	if !request.Accepted || !h.Report.Diskless || HasRoom(h, f.Bytes(h.Stage, request)+h.Report.Loaded) {
+	if !request.Accepted || HasRoom(h, f.Bytes(h.Stage, request)+pinned(h)) {
 		return 0
 	}
 	return displacementCost * float64(f.spec.Stages)
@@ -129,6 +133,7 @@ func (f *Fleet) unseen(h *Holder) float64 {
 // Route picks a home and a holder for each stage of a generation, or refuses it. Stages that the
 // home lacks are borrowed.
 func (f *Fleet) Route(route []*Holder, request *Request, now clock.Time) (*Replica, error) {
+	f.recount(recountEvery, now)
 	borrowed := make([]*Holder, len(route)) // by stage, once looked for
 	holderAt := func(r *Replica, stage int) (h *Holder, refusal error) {
 		if h := r.At(stage); h != nil && f.admits(h, request, request.Left(h), now) == nil {
