@@ -14,7 +14,7 @@ var healthMutants = []policyMutant{
 		{"gateway/health/witnesses.go", "		d.pollCandidates(now)\n", ""},
 	}},
 	{"a limit for a holder that only witnesses reach", "TestMachineThatOnlyGatewaysCannotReachLosesItsWorkWithinTwoSeconds", []patch{
-		{"gateway/health/silence.go", " || min(d.cutFor(h, now), leased) >= cutTime", ""},
+		{"gateway/health/silence.go", " || min(d.cutFor(h, now), leased) >= d.strain.stretch(cutTime)", ""},
 	}},
 	{"no witness on the gateway's machine", "TestFlappingCableOfASharedMachineCostsNoStageItsWork", []patch{
 		{"gateway/health/health.go", `d.own = d.byPlace["host "+d.Host]`, ""},
