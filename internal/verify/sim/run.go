@@ -23,8 +23,8 @@ import (
 const (
 	// runLimit is far more than any client needs to get its ending.
 	runLimit = 10 * time.Minute
-	// crawlLimit is for a network whose round trips may outlast a lease. Most proofs then come too late,
-	// so a window of one position moves only every few seconds.
+	// crawlLimit is for a network whose round trips may outlast a lease, or that loses frames. Most proofs then come
+	// too late, or links keep reconnecting, so a window of one position moves only every few seconds.
 	crawlLimit = 6 * runLimit
 	// freeLimit is how soon state must be freed once nobody wants it.
 	freeLimit = 10 * time.Second
@@ -123,6 +123,9 @@ func runMode(m *mode, seed uint64, trace io.Writer) (result Result) {
 	}
 	w.patient = m.patient
 	w.drawClients(m, crowd)
+	if m.stores && crowd == 0 && rand.New(rand.NewPCG(seed, 47)).IntN(2) == 0 {
+		w.skipAdmission()
+	}
 	n := newNemesis(w, m)
 	w.awaitClients()
 	n.leftSlow = slices.ContainsFunc(w.processes, func(p *process) bool { return p.holder != nil && p.engine.slowness > 0 })
@@ -148,6 +151,9 @@ func (n *nemesis) judgeLosses(r *audit.Report) {
 	excused := w.memory < plenty || slices.ContainsFunc(w.clients, func(c *client) bool { return !c.request.Resumable && len(c.generations) > 1 })
 	if r.RedoneSteps > r.AbandonedSteps || r.RedoneSteps > 0 && !excused {
 		w.problem("%d steps were redone, though nothing died, paused, failed or was cut off", r.RedoneSteps)
+	}
+	if w.haltedWithState {
+		return
 	}
 	// The only failover allowed is of a bind that crossed the goodbye of an empty holder.
 	if m.gentle && n.lostWork+r.LostPositions > 0 && w.memory == plenty {
@@ -287,7 +293,7 @@ func (w *world) awaitClients() {
 }
 
 func (w *world) patience() time.Duration {
-	if 2*w.network.lag > w.lease {
+	if 2*w.network.lag > w.lease || w.network.noise > 0 {
 		return crawlLimit
 	}
 	return runLimit

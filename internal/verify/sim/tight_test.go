@@ -1,7 +1,6 @@
 package sim
 
 import (
-	"errors"
 	"fmt"
 	"slices"
 	"testing"
@@ -10,8 +9,8 @@ import (
 	"fernhollow.example/baton/internal/verify/known"
 )
 
-// waitAfterResumesAndKill returns the longest wait of six streams that resume, and lose a stage some time later. Each stage has a disk.
-func waitAfterResumesAndKill(t *testing.T, kibibytes int, latency, later time.Duration) time.Duration {
+// waitAfterResumesAndKill returns the longest wait of up to six streams that resume, and lose a stage some time later. Each stage has a disk.
+func waitAfterResumesAndKill(t *testing.T, kibibytes, least int, latency, later time.Duration) time.Duration {
 	t.Helper()
 	s := costly(t, replicas(3), func(s *setup) {
 		s.gateways, s.stateBytes, s.activationBytes, s.ownHosts = 2, 128, 64, true
@@ -20,15 +19,20 @@ func waitAfterResumesAndKill(t *testing.T, kibibytes int, latency, later time.Du
 	first := s.request(6500, 3000)
 	s.awaitTokens(first, 1)
 	for range 5 {
-		s.ask(first, 3000).request.Resumed = kibibytes < 6000 // or else some would be refused
+		s.ask(first, 3000)
 	}
-	s.await("standbys", func() bool { return !slices.ContainsFunc(s.clients, lacksStandby) })
-	for _, c := range s.clients {
+	var accepted []*client
+	s.await("standbys", func() bool {
+		accepted = slices.DeleteFunc(slices.Clone(s.clients), func(c *client) bool { return c.refused })
+		return !slices.ContainsFunc(accepted, lacksStandby)
+	})
+	s.expect(len(accepted) >= least, "only %d requests were accepted", len(accepted))
+	for _, c := range accepted {
 		c.hangUp(0)
 		c.connect()
 	}
 	s.runFor(later)
-	s.crash(s.at(s.clients[5], 0), betweenTurns, false, false)
+	s.crash(s.at(accepted[len(accepted)-1], 0), betweenTurns, false, false)
 	s.runFor(10 * time.Second)
 	return longestWait(s.clients)
 }
@@ -39,50 +43,36 @@ func TestAKillAfterResumesInTightMemoryCostsUnderFiveSeconds(t *testing.T) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			latency, later := time.Duration(3+seed%6)*time.Millisecond, time.Duration(10+10*(seed/36))*time.Millisecond
-			if waited := waitAfterResumesAndKill(t, 6300+200*(seed%36/6), latency, later); waited >= 5*time.Second {
+			if waited := waitAfterResumesAndKill(t, 6300+200*(seed%36/6), 6, latency, later); waited >= 5*time.Second {
 				t.Errorf("a stream waited %v", waited)
 			}
 		})
 	}
 }
 
-// A stage has the memory for two or three.
-func TestKnownStreamsThatTakeTurnsAtAnHeirWaitOverFiveSeconds(t *testing.T) {
+// A stage has the memory for two or three, so some are refused. The rest fit the survivors, but not the one that has their standbys.
+func TestKnownStreamsThatDoNotFitTheirHeirWaitOverFiveSeconds(t *testing.T) {
 	t.Parallel()
 	var verdict error
 	for seed := 0; seed < 24 && verdict == nil; seed++ {
 		latency := time.Duration(3+seed%6) * time.Millisecond
-		if waited := waitAfterResumesAndKill(t, 3900+500*(seed/6), latency, 5*time.Millisecond); waited >= 5*time.Second {
+		if waited := waitAfterResumesAndKill(t, 3900+500*(seed/6), 3, latency, 5*time.Millisecond); waited >= 5*time.Second {
 			verdict = fmt.Errorf("a stream waited %v", waited)
 		}
 	}
 	known.Fails(t, "turns-at-heir-wait", verdict)
 }
 
-// Streams each hold one of three stages, and lose it before their token has passed the others.
-func TestKnownTurnsWithNoDiskCrawl(t *testing.T) {
-	t.Parallel()
+// The last token before a preemption is lost on its way to the client, which resumes while the stream waits.
+func TestAResumeAfterAPreemptionRedoesNoStep(t *testing.T) {
 	s := newScript(t, replicas(1), func(s *setup) {
-		s.window, s.memory, s.stateBytes, s.eventLimit = 1, 200<<10, 256, 10*maxEvents
-		s.cost, s.latency, s.stepDelay = 4*time.Millisecond, 19*time.Millisecond, 8*time.Millisecond
+		s.stages, s.stateBytes, s.memory, s.cost, s.latency, s.stepDelay = 2, 256, 200<<10, 4*time.Millisecond, 10*time.Millisecond, 30*time.Millisecond
 	})
-	for range 4 {
-		s.newClient(0, 20, 420).request.Resumed = true // so it is not refused
-	}
-	var verdict error
-	if !s.runUntil(10*time.Minute, func() bool { return !slices.ContainsFunc(s.clients, func(c *client) bool { return !c.done }) }) {
-		verdict = errors.New("four short answers take over ten minutes")
-	}
-	known.Fails(t, "diskless-turns-crawl", verdict)
-}
-
-// The last token of a turn is lost on its way to the client, which resumes before the stream's next turn.
-func TestAResumeBetweenTurnsRedoesNoStep(t *testing.T) {
-	s := twoInTurns(t, func(s *setup) { s.stages = 2 })
-	c := s.clients[0]
+	s.request(5, 400)
+	c := s.unrefused(time.Millisecond, 15, 400)
 	s.awaitTokens(c, 1)
 	first := c.stream.generation.ID()
-	s.await("the end of a turn", func() bool { return c.stream.generation.ID() != first })
+	s.await("its preemption", func() bool { return c.stream.generation.ID() != first })
 	s.runFor(100 * time.Millisecond)
 	c.hangUp(0)
 	c.request.Seen = c.request.Seen[:len(c.request.Seen)-1]
