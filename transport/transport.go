@@ -4,7 +4,10 @@
 // lose the frames in flight; the layer above reconnects and sends them again.
 package transport
 
-import "context"
+import (
+	"context"
+	"time"
+)
 
 const (
 	// MaxFrame is the largest frame that a transport must carry. It refuses larger ones.
@@ -73,6 +76,13 @@ type Conn interface {
 type Lossy interface {
 	// Gaps is a count that grows when data arrives while earlier data is missing.
 	Gaps() int
+}
+
+// Queueing is a Conn that can tell a full network from a slow reader. A node then keeps its bulk data from
+// holding heartbeats up.
+type Queueing interface {
+	// QueueWait is how much longer the smoothed round trip of packets is than the quickest.
+	QueueWait() time.Duration
 }
 
 // Buffered is a Conn that reads ahead. A node that has fallen behind then answers a run of frames at once.

@@ -3,6 +3,7 @@ package node
 import (
 	"context"
 	"errors"
+	"time"
 
 	"fernhollow.example/baton/endpoint/link"
 	"fernhollow.example/baton/internal/sys/clock"
@@ -89,6 +90,15 @@ func (w *network) Gaps(id link.ConnID) int {
 	if c := w.conns[id]; c != nil {
 		if wire, ok := c.wire.(transport.Lossy); ok {
 			return wire.Gaps()
+		}
+	}
+	return 0
+}
+
+func (w *network) QueueWait(id link.ConnID) time.Duration {
+	if c := w.conns[id]; c != nil {
+		if wire, ok := c.wire.(transport.Queueing); ok {
+			return wire.QueueWait()
 		}
 	}
 	return 0

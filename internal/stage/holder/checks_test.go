@@ -29,10 +29,12 @@ type network struct {
 	unsent map[link.ConnID][][]byte
 }
 
-func (n *network) Dial(conn link.ConnID, _ string) { n.dialed = conn }
-func (*network) Gaps(link.ConnID) int              { return 0 }
-func (*network) Watch(link.ConnID, string)         {}
-func (*network) Close(link.ConnID)                 {}
+func (n *network) Dial(conn link.ConnID, _ string)   { n.dialed = conn }
+func (*network) QueueWait(link.ConnID) time.Duration { return 0 }
+
+func (*network) Gaps(link.ConnID) int      { return 0 }
+func (*network) Watch(link.ConnID, string) {}
+func (*network) Close(link.ConnID)         {}
 
 func (n *network) Send(conn link.ConnID, frames [][]byte) {
 	for _, frame := range frames {

@@ -50,15 +50,22 @@ func (w *VectorWriter) Write(fd uintptr, pieces [][]byte) (int, error) {
 }
 
 // OutOfOrder is how many packets a TCP socket has received ahead of a missing one. Other sockets have none.
-func OutOfOrder(fd uintptr) int {
-	var info unix.TCPInfo
+func OutOfOrder(fd uintptr) int { return int(tcpInfo(fd).Rcv_ooopack) }
+
+// QueueWait is how much longer a TCP socket's smoothed round trip is than its quickest. It is 0 for other sockets.
+func QueueWait(fd uintptr) time.Duration {
+	info := tcpInfo(fd)
+	return time.Duration(info.Rtt-min(info.Min_rtt, info.Rtt)) * time.Microsecond
+}
+
+func tcpInfo(fd uintptr) (info unix.TCPInfo) {
 	size := uint32(unix.SizeofTCPInfo)
 	_, _, errno := syscall.RawSyscall6(unix.SYS_GETSOCKOPT, fd, unix.IPPROTO_TCP, unix.TCP_INFO,
 		uintptr(unsafe.Pointer(&info)), uintptr(unsafe.Pointer(&size)), 0)
 	if errno != 0 {
-		return 0
+		return unix.TCPInfo{}
 	}
-	return int(info.Rcv_ooopack)
+	return info
 }
 
 // SetMinRetransmit sets the least time after which a TCP socket sends a lost packet again. The kernel

@@ -25,6 +25,9 @@ func (VectorWriter) Write(fd uintptr, pieces [][]byte) (int, error) {
 // OutOfOrder is known only on Linux.
 func OutOfOrder(uintptr) int { return 0 }
 
+// QueueWait is known only on Linux.
+func QueueWait(uintptr) time.Duration { return 0 }
+
 // SetMinRetransmit works only on Linux.
 func SetMinRetransmit(uintptr, time.Duration) {}
 

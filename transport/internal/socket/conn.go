@@ -107,6 +107,14 @@ func (c *conn) Gaps() (gaps int) {
 	return gaps
 }
 
+// QueueWait implements transport.Queueing.
+func (c *conn) QueueWait() (wait time.Duration) {
+	if c.raw != nil {
+		_ = c.raw.Control(func(fd uintptr) { wait = rawio.QueueWait(fd) }) // a closed socket has none
+	}
+	return wait
+}
+
 // fill waits for more bytes, or sets readErr.
 func (c *conn) fill() {
 	if c.tls == nil {
