@@ -13,12 +13,15 @@ import (
 //
 // Such data goes in flights: a small window of two frames or more, and then nothing until all are acknowledged.
 // A thin cable spreads those frames out. A long path or a busy reader only delays them together, and gets a larger window.
+// So does a thin cable if the kernel sends the flight as one packet, so the window also keeps the wait in queues short.
 
 const (
 	// A flight has firstFlight bytes on a new session, and at least leastFlight.
 	firstFlight, leastFlight = 32 << 10, 8 << 10
 	// A path is thin for spreadMemory after it has spread spreadFlights in a row. One may be a pause of the reader.
 	spreadFlights, spreadMemory = 3, time.Minute
+	// A window doubles only while flights wait less than flightWait in queues, and halves at twice that.
+	flightWait = 30 * time.Millisecond
 )
 
 // flight is a session's latest.
@@ -30,7 +33,7 @@ type flight struct {
 	bytes     int
 	sentAt    clock.Time
 	firstAt   clock.Time // when the peer had the first, by its clock
-	carried   int        // in flights, since the path was last thin
+	carried   int        // in flights, since one was last slow
 	thinUntil clock.Time
 	spread    int // how many flights in a row have been
 }
@@ -96,8 +99,11 @@ func (s *Session) noteLanded(at, now clock.Time) {
 	if s.inFlight() {
 		return
 	}
-	window := s.window()
+	window, waited := s.window(), s.networkWait(now)
 	f.first = 0
+	if slow(window, waited) {
+		f.carried = 0
+	}
 	if slow(f.bytes, at-f.firstAt) {
 		f.window, f.spread = max(window/2, leastFlight), f.spread+1
 		if f.spread >= spreadFlights {
@@ -107,9 +113,18 @@ func (s *Session) noteLanded(at, now clock.Time) {
 		return
 	}
 	f.spread = 0
-	if slow(window, now-f.sentAt) { // only the window made it slow
+	switch {
+	case waited >= 2*flightWait:
+		f.window = max(window/2, leastFlight)
+	case waited < flightWait && slow(window, now-f.sentAt): // perhaps only the window made it slow
 		f.window = min(2*window, BulkWindow)
 	}
+}
+
+// networkWait is how long the flight that has landed waited in the network's queues, and not for a busy reader.
+func (s *Session) networkWait(now clock.Time) time.Duration {
+	const smoothing = 8 // one round trip is this part of the kernel's average
+	return min(now-s.flight.sentAt-s.queueing.quickestEver, smoothing*s.table.network.QueueWait(s.conn))
 }
 
 // slow reports whether some bytes have taken as long as on a thin cable.

@@ -48,3 +48,32 @@ func TestBulkDataGoesInSmallFlightsOnlyOnAThinCable(t *testing.T) {
 		}
 	}
 }
+
+// The kernel may send a flight as one packet, and a cable lets the start of a burst through at full speed.
+func TestFlightsThatArriveWholeKeepAThinCablesQueueShort(t *testing.T) {
+	const perByte, burst = 2 * time.Microsecond, 256 << 10
+	a, b := newSide("a", 1), newSide("b", 2)
+	session, now := a.Dial(b.self, false, began), began
+	for ; now < began+3*sweepEvery; now += sweepEvery { // a table that has just woken times no round trip
+		exchange(a, b, now, nil)
+	}
+	for sent := 0; sent < 8<<20; {
+		a.Renew(now+time.Minute, now)
+		queued := 0
+		for room := session.Room(); room > 0; room = session.Room() {
+			size := min(room, maxChunkBytes)
+			session.Send(make([]byte, size), nil)
+			session.SentBulk()
+			queued += size
+		}
+		if queued > firstFlight {
+			t.Fatalf("after %d bytes, a cable of 4 Mbit/s got %d at once", sent, queued)
+		}
+		a.Flush(now)
+		if sent += queued; sent > burst {
+			took := perByte * time.Duration(queued)
+			now, a.queueWait = now+took, a.queueWait+(took-a.queueWait)/8
+		}
+		exchange(a, b, now, nil)
+	}
+}

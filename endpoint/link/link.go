@@ -72,6 +72,8 @@ type Network interface {
 	Send(conn ConnID, frames [][]byte)
 	// Gaps is a count that grows when a connection has lost packets on their way here.
 	Gaps(conn ConnID) int
+	// QueueWait is how long a connection's packets have lately waited in the network on average, or 0 if that is unknown.
+	QueueWait(conn ConnID) time.Duration
 	// Close ends a connection, a dial or a watch. It may be called twice.
 	Close(conn ConnID)
 }

@@ -21,13 +21,14 @@ const began = time.Hour
 // side is a table with the network and the handler that it talks to. It has one connection at a time.
 type side struct {
 	*Table
-	self     Peer
-	conn     ConnID
-	dialing  bool
-	unsent   [][]byte
-	messages []string
-	endings  []Reason
-	logged   bytes.Buffer
+	self      Peer
+	conn      ConnID
+	dialing   bool
+	unsent    [][]byte
+	messages  []string
+	endings   []Reason
+	queueWait time.Duration
+	logged    bytes.Buffer
 }
 
 func newSide(name string, instance uint64) *side {
@@ -46,10 +47,11 @@ func (s *side) Closed(_ *Session, why Reason, _ clock.Time) { s.endings = append
 
 type sideNetwork side
 
-func (n *sideNetwork) Dial(conn ConnID, _ string) { n.conn, n.dialing, n.unsent = conn, true, nil }
-func (*sideNetwork) Gaps(ConnID) int              { return 0 }
-func (*sideNetwork) Watch(ConnID, string)         {}
-func (*sideNetwork) Close(ConnID)                 {}
+func (n *sideNetwork) Dial(conn ConnID, _ string)     { n.conn, n.dialing, n.unsent = conn, true, nil }
+func (*sideNetwork) Gaps(ConnID) int                  { return 0 }
+func (n *sideNetwork) QueueWait(ConnID) time.Duration { return n.queueWait }
+func (*sideNetwork) Watch(ConnID, string)             {}
+func (*sideNetwork) Close(ConnID)                     {}
 
 func (n *sideNetwork) Send(_ ConnID, frames [][]byte) {
 	for _, frame := range frames {

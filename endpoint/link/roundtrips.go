@@ -28,6 +28,7 @@ func (r *roundTrips) margin() time.Duration { return r.mean + 4*r.deviation }
 // queueing tracks how much longer the latest round trip took than the quickest recent one.
 type queueing struct {
 	latest, quickest, quickestBefore time.Duration
+	quickestEver                     time.Duration // a queue that never empties makes the recent ones longer
 	shiftAt                          clock.Time
 }
 
@@ -36,6 +37,7 @@ func (q *queueing) add(sample time.Duration, now clock.Time) {
 		q.quickestBefore, q.quickest, q.shiftAt = cmp.Or(q.quickest, sample), sample, now+quickestFor
 	}
 	q.latest, q.quickest = sample, min(q.quickest, sample)
+	q.quickestEver = max(min(cmp.Or(q.quickestEver, sample), sample), 1)
 }
 
 func (q *queueing) least() time.Duration { return min(q.quickest, q.quickestBefore) }

@@ -65,6 +65,7 @@ type flow struct {
 	// The window doubles with each round trip up to threshold, and then grows by a packet.
 	window, threshold int
 	narrowedAt        clock.Time
+	queueWait         time.Duration // smoothed as TCP does its round trips
 }
 
 type segment struct {
@@ -150,6 +151,7 @@ func (f *flow) drop(s *segment) {
 
 func (f *flow) arrive(s *segment) {
 	s.arrived = true
+	f.queueWait += (f.world.now - s.sentAt - f.queueWait) / 8
 	for f.sent.Len() > 0 && f.sent.First().arrived {
 		done := f.sent.Pop()
 		switch {

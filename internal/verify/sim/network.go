@@ -224,6 +224,13 @@ func (s *sockets) Gaps(id link.ConnID) int {
 	return 0
 }
 
+func (s *sockets) QueueWait(id link.ConnID) time.Duration {
+	if e := s.ends[id]; e != nil && e.pipe != nil && e.other.pipe.flow != nil {
+		return e.other.pipe.flow.queueWait
+	}
+	return 0
+}
+
 func (s *sockets) Close(id link.ConnID) {
 	if e := s.ends[id]; e != nil {
 		delete(s.ends, id)
