@@ -2,6 +2,7 @@ package health
 
 import (
 	"cmp"
+	"slices"
 	"time"
 
 	"fernhollow.example/baton/internal/sys/clock"
@@ -19,6 +20,13 @@ const (
 
 // CutOff reports whether the gateway cannot serve while others probably can.
 func (d *Detector) CutOff() bool { return d.cutOff }
+
+// LacksStage reports whether some stage has no holder that answers, whoever is at fault.
+func (d *Detector) LacksStage() bool {
+	return slices.ContainsFunc(d.byStage, func(stage []*Holder) bool {
+		return !slices.ContainsFunc(stage, func(h *Holder) bool { return h.Verdict < Suspect })
+	})
+}
 
 func (d *Detector) judgeReach(now clock.Time) {
 	unleased := d.aloneWithoutLease(now)

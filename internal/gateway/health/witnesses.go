@@ -194,7 +194,7 @@ func (d *Detector) inContactFor(c *contact, from, now clock.Time) time.Duration 
 }
 
 // LikelyLost reports whether replacements should get ready for a holder that does not answer.
-func (h *Holder) LikelyLost() bool { return h.likelyLost || h.down || h.HeardAt == 0 }
+func (h *Holder) LikelyLost() bool { return h.likelyLost || !h.inUse() || h.Verdict == Barred }
 
 // likelyLost need not wait for the witnesses' time to be up, since one that reaches a suspect says so at once.
 func (d *Detector) likelyLost(h *Holder, now clock.Time) bool {
