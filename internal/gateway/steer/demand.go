@@ -91,7 +91,7 @@ func (d *demand) lately() placement.Demand {
 
 func (s *Gateway) observeDemand(now clock.Time) {
 	a, live := &s.admission, s.Live()
-	if !s.links.Leased(now) { // they pile up, which is no sign of more demand
+	if !s.links.Leased(now) || s.health.LacksStage() { // they pile up, which is no sign of more demand
 		live = 0
 	}
 	a.demand.observe(live, now-a.observedAt)
