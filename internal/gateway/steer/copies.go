@@ -78,6 +78,8 @@ func (p *place) handsOver() bool { return !p.current.Serving() && !p.current.Los
 func (s *Gateway) needs(p *place, b *owner.Binding) bool {
 	h := at(b)
 	switch {
+	case isRebuild(b) && s.health.LostWith(h, p.holder) && s.health.HasPeer(h):
+		return false
 	case !p.current.Serving():
 		return b == p.spare() || h.Verdict < health.Suspect // the takeover waits for every copy's seal
 	case p.holder.Verdict >= health.Suspect:
