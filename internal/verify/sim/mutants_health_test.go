@@ -49,7 +49,7 @@ var healthMutants = []policyMutant{
 	{"patience with a lossy machine", "TestLossyNetworkCausesNoFailover", []patch{
 		{"gateway/health/silence.go", "timeout = max(timeout, lossTimeout)", ""},
 	}},
-	{"stalls", "TestProcessThatStallsBesideItsNeighboursKeepsItsWork", []patch{
+	{"stalls", "TestMachinesPauseWithinAPermitCostsItNoWork", []patch{
 		{"gateway/health/silence.go", "h.unanswered < d.Permit(h) || ", ""},
 	}},
 	{"busy is not sick", "TestMachineThatIsBusyWithItsOwnWorkKeepsIt", []patch{
