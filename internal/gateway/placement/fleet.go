@@ -12,12 +12,13 @@ import (
 	"fernhollow.example/baton/model"
 )
 
-// Replica is the holders that share a replica number. Links between them carry full batches.
+// Replica is a holder for each stage, as seats.go groups them. Links between them carry full batches.
 type Replica struct {
 	Number int
 	// Homed counts this gateway's generations whose home this is.
 	Homed int
 
+	zone     string      // of its first holder
 	place    int         // on the ring
 	distance float64     // from the gateway's point on it; see nearGateways
 	stages   [][]*Holder // two for a stage while it moves
@@ -66,6 +67,7 @@ type Fleet struct {
 
 	spec     model.Spec
 	random   *rand.Rand
+	seating  seating
 	byNumber map[int]*Replica
 	byBits   map[uint32]*Holder
 	ring     []*Replica
@@ -93,6 +95,7 @@ func NewFleet(spec model.Spec, random *rand.Rand) *Fleet {
 	return &Fleet{
 		spec: spec, random: random, byNumber: map[int]*Replica{}, orphansUntil: map[*Holder]clock.Time{},
 		columns: make([][]*Holder, spec.Stages), bulk: make([]time.Duration, spec.Stages),
+		seating:  seating{map[seat]seat{}, map[seat]seat{}},
 		headroom: make([]headroom, spec.Stages), costs: make([]costs, spec.Stages),
 	}
 }
@@ -108,13 +111,16 @@ func (f *Fleet) Set(holders []*Holder, machines bool, rank, gateways int) {
 	before := f.byNumber
 	f.gateways, f.zones = gateways, slices.ContainsFunc(holders, func(h *Holder) bool { return h.Zone != holders[0].Zone })
 	f.byNumber, f.byBits, f.ring, f.machines = map[int]*Replica{}, map[uint32]*Holder{}, nil, machines
+	f.regroup(holders)
 	for _, h := range holders {
-		r := f.byNumber[h.Replica]
+		number := f.seating.replicaOf(h)
+		r := f.byNumber[number]
 		if r == nil {
-			r = before[h.Replica]
+			r = before[number]
 			if r == nil {
-				r = &Replica{Number: h.Replica, stages: make([][]*Holder, f.spec.Stages)}
+				r = &Replica{Number: number, stages: make([][]*Holder, f.spec.Stages)}
 			}
+			r.zone = h.Zone
 			f.byNumber[r.Number], f.ring = r, append(f.ring, r)
 		}
 		r.stages[h.Stage], f.columns[h.Stage] = append(r.stages[h.Stage], h), append(f.columns[h.Stage], h)
@@ -175,7 +181,7 @@ func (f *Fleet) Survey(now clock.Time) {
 }
 
 // Replica returns the replica of a holder, or nil if it has left the fleet.
-func (f *Fleet) Replica(h *Holder) *Replica { return f.byNumber[h.Replica] }
+func (f *Fleet) Replica(h *Holder) *Replica { return f.byNumber[f.seating.replicaOf(h)] }
 
 // Replicas is the number that have any holder.
 func (f *Fleet) Replicas() int { return len(f.ring) }

@@ -32,6 +32,8 @@ const (
 	// A stored prefix is worth storedPreference and the time that it saves, up to maxStoredPreference.
 	storedPreference    = 0.5
 	maxStoredPreference = 4
+	// detourCost is for a stage that is borrowed from another zone, whose loss would then hit the stream too.
+	detourCost = 0.5
 	// displacementCost outweighs any usual difference in load.
 	displacementCost = 4
 	// fewGenerations are so few that balance matters less than the number of links.
@@ -121,6 +123,13 @@ func (f *Fleet) displacement(h *Holder, request *Request) float64 {
 	return displacementCost * float64(f.spec.Stages)
 }
 
+func detour(h *Holder, zone string) float64 {
+	if h.Zone == zone {
+		return 0
+	}
+	return detourCost
+}
+
 // unseen is the part of a score that is a guess: the holder's report may be seconds old, and other
 // gateways may have been adding to it.
 func (f *Fleet) unseen(h *Holder) float64 {
@@ -134,15 +143,20 @@ func (f *Fleet) unseen(h *Holder) float64 {
 // home lacks are borrowed.
 func (f *Fleet) Route(route []*Holder, request *Request, now clock.Time) (*Replica, error) {
 	f.recount(recountEvery, now)
-	borrowed := make([]*Holder, len(route)) // by stage, once looked for
+	type lack struct {
+		stage int
+		zone  string
+	}
+	borrowed := map[lack]*Holder{} // once looked for
 	holderAt := func(r *Replica, stage int) (h *Holder, refusal error) {
 		if h := r.At(stage); h != nil && f.admits(h, request, request.Left(h), now) == nil {
 			return h, nil
 		}
-		if borrowed[stage] == nil {
-			borrowed[stage], refusal = f.anyHolder(stage, request, now)
+		key := lack{stage, r.zone}
+		if borrowed[key] == nil {
+			borrowed[key], refusal = f.anyHolder(stage, r.zone, request, now)
 		}
-		return borrowed[stage], refusal
+		return borrowed[key], refusal
 	}
 	var home *Replica
 	least, start := math.Inf(1), f.random.IntN(max(len(f.ring), 1))
@@ -155,7 +169,7 @@ func (f *Fleet) Route(route []*Holder, request *Request, now clock.Time) (*Repli
 			}
 			score += f.score(h, r.crowding, now) - ownPreference*float64(h.Link.Running())/float64(Live(h)+1)
 			score += f.displacement(h, request)
-			if h.Replica != r.Number {
+			if h != r.At(stage) && f.Replica(h) != r {
 				score += float64(borrowTime) / float64(stepTime+h.Report.Position)
 			}
 			if own := r.At(stage); own != nil && own != h { // a whole replica with room is better than going round a full stage
@@ -213,9 +227,9 @@ func (f *Fleet) routeWarm(route []*Holder, request *Request, best float64, refus
 	return home, nil
 }
 
-// anyHolder returns the best holder of a stage that admits a generation. A suspect counts as a last
+// anyHolder returns the best holder of a stage that admits a generation, preferably in some zone. A suspect counts as a last
 // resort, since most answer a moment later.
-func (f *Fleet) anyHolder(stage int, request *Request, now clock.Time) (*Holder, error) {
+func (f *Fleet) anyHolder(stage int, zone string, request *Request, now clock.Time) (*Holder, error) {
 	var best *Holder
 	var full *limit
 	least, fits, answers := math.Inf(1), false, false
@@ -232,7 +246,7 @@ func (f *Fleet) anyHolder(stage int, request *Request, now clock.Time) (*Holder,
 			if full == nil || h.Verdict == health.Serving && limit.lasts <= full.lasts {
 				full = limit
 			}
-		} else if score := f.score(h, 0, now) + f.displacement(h, request) + 1000*float64(h.Verdict); score < least {
+		} else if score := f.score(h, 0, now) + f.displacement(h, request) + detour(h, zone) + 1000*float64(h.Verdict); score < least {
 			best, least = h, score
 		}
 	}
