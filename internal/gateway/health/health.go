@@ -70,6 +70,8 @@ type Holder struct {
 	Reason  string
 	// ServingSince is when the holder last came back, with nothing to do.
 	ServingSince clock.Time
+	// Speed is its engine's as a multiple of the stage's mean, or 0 if that is unknown. Package placement keeps it.
+	Speed float64
 	// Poll and Revoke are what the latest Judge advises.
 	Poll, Revoke bool
 
