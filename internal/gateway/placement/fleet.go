@@ -3,6 +3,7 @@ package placement
 import (
 	"cmp"
 	"maps"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -25,6 +26,8 @@ type Replica struct {
 	partners []*Replica  // see partnersOf
 	// crowding is the waiting work for each core of its busiest machine.
 	crowding time.Duration
+	// floor is its latest floorOf. Work that has been placed since can only have raised that.
+	floor float64
 }
 
 // At returns the replica's serving holder of a stage, or nil.
@@ -85,7 +88,11 @@ type Fleet struct {
 	counted   bool
 	countedAt clock.Time
 
-	usualLoad    float64       // the mean over serving holders
+	// lightest is the best replica to move to, or nil. It is looked for once after each survey, and so are the replicas' floors.
+	lightest                   *Replica
+	knowsLightest, knowsFloors bool
+
+	usualLoad    float64       // the mean over serving holders, for their speed
 	usualBacklog time.Duration // the median over replicas
 	unseenLoad   float64       // see unseenShare
 }
@@ -147,12 +154,13 @@ func (f *Fleet) apart(a, b int) float64 {
 func (f *Fleet) Survey(now clock.Time) {
 	maps.DeleteFunc(f.orphansUntil, func(_ *Holder, until clock.Time) bool { return until < now })
 	f.recount(time.Second, now)
-	total, serving, measured, unseen := 0, 0, 0, 0
+	f.knowsLightest, f.knowsFloors = false, false
+	total, serving, measured, unseen := 0, 0.0, 0, 0
 	crowding := map[string]time.Duration{}
 	for _, column := range f.columns {
 		for _, h := range column {
 			if h.Verdict == health.Serving {
-				total, serving = total+Live(h), serving+1
+				total, serving = total+Live(h), serving+speed(h)
 			}
 			if h.Report.Position > 0 {
 				measured, unseen = measured+1, unseen+min(f.MaxLive(h)/unseenShare, maxUnseen)
@@ -162,7 +170,7 @@ func (f *Fleet) Survey(now clock.Time) {
 			}
 		}
 	}
-	f.usualLoad, f.unseenLoad = float64(total)/float64(max(serving, 1)), float64(unseen)/float64(max(measured, 1))
+	f.usualLoad, f.unseenLoad = float64(total)/cmp.Or(serving, 1), float64(unseen)/float64(max(measured, 1))
 	backlogs := make([]time.Duration, 0, len(f.ring))
 	for _, r := range f.ring {
 		r.crowding = 0
@@ -209,27 +217,39 @@ func (f *Fleet) Lighter(to, from *Holder, now clock.Time) bool {
 func (f *Fleet) Relief(home *Replica, now clock.Time) *Replica {
 	// A smaller gap may be on purpose, for the sake of stored prefixes.
 	margin := fewGenerations + f.unseenLoad
-	load := func(r *Replica) float64 {
-		most := 0.0
-		for stage := range r.stages {
-			if h := r.At(stage); h != nil {
-				others := f.load(h, now) - float64(h.Link.Running())
-				most = max(most, others+float64(r.Homed))
-			}
-		}
-		return most
-	}
-	crowded := load(home)
+	crowded := f.homeLoad(home, now)
 	if crowded <= f.usualLoad+margin/2 {
 		return nil
 	}
-	var best *Replica
-	least := (crowded - margin) / (1 + storedPreference)
-	for _, r := range f.ring {
-		l := load(r) + nearPreference*max(r.distance-1, 0)*(f.usualLoad+fewGenerations)
-		if l < least && r.Viable() {
-			best, least = r, l
+	if !f.knowsLightest {
+		f.lightest, f.knowsLightest = f.findLightest(now), true
+	}
+	if f.lightest == nil || f.reliefLoad(f.lightest, now) >= (crowded-margin)/(1+storedPreference) {
+		return nil
+	}
+	return f.lightest
+}
+
+// homeLoad is the load of a replica's busiest holder, once this gateway's generations are all at their homes.
+func (f *Fleet) homeLoad(r *Replica, now clock.Time) (most float64) {
+	for stage := range r.stages {
+		if h := r.At(stage); h != nil {
+			most = max(most, f.load(h, now)+float64(r.Homed-h.Link.Running())/speed(h))
 		}
 	}
-	return best
+	return most
+}
+
+func (f *Fleet) reliefLoad(r *Replica, now clock.Time) float64 {
+	return f.homeLoad(r, now) + nearPreference*max(r.distance-1, 0)*(f.usualLoad+fewGenerations)
+}
+
+func (f *Fleet) findLightest(now clock.Time) (lightest *Replica) {
+	least := math.Inf(1)
+	for _, r := range f.ring {
+		if load := f.reliefLoad(r, now); load < least && r.Viable() {
+			lightest, least = r, load
+		}
+	}
+	return lightest
 }

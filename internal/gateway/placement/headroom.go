@@ -177,7 +177,7 @@ func (f *Fleet) capacityOf(h *Holder) amount {
 }
 
 // Changed is for when a holder's verdict has. The next request then sees fresh totals.
-func (f *Fleet) Changed() { f.counted = false }
+func (f *Fleet) Changed() { f.counted, f.knowsLightest, f.knowsFloors = false, false, false }
 
 // recount works the totals out again, if they are older than some age.
 func (f *Fleet) recount(maxAge time.Duration, now clock.Time) {
@@ -189,6 +189,7 @@ func (f *Fleet) recount(maxAge time.Duration, now clock.Time) {
 		f.headroom[stage] = f.count(column, staying, f.headroom[stage].left, now)
 		measured := slices.DeleteFunc(staying, func(h *Holder) bool { return h.Report.Pace == 0 })
 		f.learnCosts(stage, measured)
+		learnSpeeds(measured, min(now-f.countedAt, time.Second))
 	}
 	f.counted, f.countedAt = true, now
 }

@@ -21,10 +21,10 @@ const warmUpTime = 15 * time.Second
 // Live is the number of generations that a holder runs.
 func Live(h *Holder) int { return h.Link.Running() + h.Report.Others }
 
-// load is Live, plus the part of the usual load that a newcomer is not yet ready for.
+// load is Live for its speed, plus the part of the usual load that a newcomer is not yet ready for.
 func (f *Fleet) load(h *Holder, now clock.Time) float64 {
 	cold := 1 - min(float64(now-h.ServingSince)/float64(warmUpTime), 1)
-	return float64(Live(h)) + cold*f.usualLoad
+	return float64(Live(h))/speed(h) + cold*f.usualLoad
 }
 
 // drained is how much of some reported work a holder still has, given the report's age.

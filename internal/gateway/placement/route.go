@@ -139,58 +139,113 @@ func (f *Fleet) unseen(h *Holder) float64 {
 	return f.unseenLoad / (f.usualLoad + fewGenerations)
 }
 
+// homeScore is a holder's score as a stage of some home.
+func (f *Fleet) homeScore(h *Holder, home *Replica, now clock.Time) float64 {
+	own := float64(h.Link.Running())
+	score := f.score(h, home.crowding, now) - ownPreference*own/float64(Live(h)+1)
+	if Live(h) > 0 {
+		score += guestCost * max(1-guestShare*own/float64(Live(h)), 0)
+	}
+	return score
+}
+
+// floorOf is a home's score for a request that all its holders admit, if the stages that it lacks cost nothing.
+func (f *Fleet) floorOf(r *Replica, now clock.Time) (floor float64) {
+	for stage := range r.stages {
+		if h := r.At(stage); h != nil {
+			floor += f.homeScore(h, r, now)
+		}
+	}
+	return floor/float64(len(r.stages)) + nearPreference*r.distance
+}
+
+// routing is the search for one request's route.
+type routing struct {
+	*Fleet
+	request  *Request
+	now      clock.Time
+	borrowed map[lack]*Holder // once looked for
+}
+
+// lack is a stage that a home in some zone has to borrow.
+type lack struct {
+	stage int
+	zone  string
+}
+
+func (s *routing) holderAt(r *Replica, stage int) (h *Holder, refusal error) {
+	if h := r.At(stage); h != nil && s.admits(h, s.request, s.request.Left(h), s.now) == nil {
+		return h, nil
+	}
+	key := lack{stage, r.zone}
+	if s.borrowed[key] == nil {
+		s.borrowed[key], refusal = s.anyHolder(stage, r.zone, s.request, s.now)
+	}
+	return s.borrowed[key], refusal
+}
+
+// rate returns a home's score, or the refusal of a stage at which no holder admits the request.
+func (s *routing) rate(r *Replica) (score float64, refusal error) {
+	stages := float64(len(r.stages))
+	for stage := range r.stages {
+		h, refusal := s.holderAt(r, stage)
+		if h == nil {
+			return 0, refusal
+		}
+		score += s.homeScore(h, r, s.now) + s.displacement(h, s.request)
+		if s.Replica(h) != r {
+			score += float64(borrowTime) / float64(stepTime+h.Report.Position)
+		}
+		if own := r.At(stage); own != nil && own != h { // a whole replica with room is better than going round a full stage
+			score += stages
+		}
+	}
+	return score/stages + nearPreference*r.distance, nil
+}
+
+// bestHome rates the replica with the lowest floor, and then only those that could beat the best so far.
+func (s *routing) bestHome() (home *Replica, least float64, refusal error) {
+	start := s.random.IntN(len(s.ring)) // which decides ties
+	for i := range s.ring {
+		r := s.ring[(start+i)%len(s.ring)]
+		if !s.knowsFloors {
+			r.floor = s.floorOf(r, s.now)
+		}
+		if home == nil || r.floor < home.floor {
+			home = r
+		}
+	}
+	s.knowsFloors, home.floor = true, s.floorOf(home, s.now)
+	if least, refusal = s.rate(home); refusal != nil {
+		return nil, 0, refusal
+	}
+	for i := range s.ring {
+		if r := s.ring[(start+i)%len(s.ring)]; r.floor < least {
+			r.floor = s.floorOf(r, s.now)
+			if score, refusal := s.rate(r); refusal == nil && score < least {
+				home, least = r, score
+			}
+		}
+	}
+	return home, least, nil
+}
+
 // Route picks a home and a holder for each stage of a generation, or refuses it. Stages that the
 // home lacks are borrowed.
 func (f *Fleet) Route(route []*Holder, request *Request, now clock.Time) (*Replica, error) {
-	f.recount(recountEvery, now)
-	type lack struct {
-		stage int
-		zone  string
-	}
-	borrowed := map[lack]*Holder{} // once looked for
-	holderAt := func(r *Replica, stage int) (h *Holder, refusal error) {
-		if h := r.At(stage); h != nil && f.admits(h, request, request.Left(h), now) == nil {
-			return h, nil
-		}
-		key := lack{stage, r.zone}
-		if borrowed[key] == nil {
-			borrowed[key], refusal = f.anyHolder(stage, r.zone, request, now)
-		}
-		return borrowed[key], refusal
-	}
-	var home *Replica
-	least, start := math.Inf(1), f.random.IntN(max(len(f.ring), 1))
-	for i := range f.ring {
-		r, score := f.ring[(start+i)%len(f.ring)], 0.0
-		for stage := range route {
-			h, refusal := holderAt(r, stage)
-			if h == nil {
-				return f.routeWarm(route, request, math.Inf(1), refusal, now)
-			}
-			score += f.score(h, r.crowding, now) - ownPreference*float64(h.Link.Running())/float64(Live(h)+1)
-			score += f.displacement(h, request)
-			if h != r.At(stage) && f.Replica(h) != r {
-				score += float64(borrowTime) / float64(stepTime+h.Report.Position)
-			}
-			if own := r.At(stage); own != nil && own != h { // a whole replica with room is better than going round a full stage
-				score += float64(len(route))
-			}
-			if Live(h) > 0 {
-				score += guestCost * max(1-float64(guestShare*h.Link.Running())/float64(Live(h)), 0)
-			}
-		}
-		score = score/float64(len(route)) + nearPreference*r.distance
-		if score < least {
-			home, least = r, score
-		}
-	}
-	if home == nil {
+	if len(f.ring) == 0 {
 		return nil, fmt.Errorf("%w of any stage", ErrNoLiveStage)
 	}
-	for stage := range route {
-		route[stage], _ = holderAt(home, stage)
+	f.recount(recountEvery, now)
+	search := routing{f, request, now, map[lack]*Holder{}}
+	home, score, refusal := search.bestHome()
+	if refusal != nil {
+		return f.routeWarm(route, request, math.Inf(1), refusal, now)
 	}
-	if warm, _ := f.routeWarm(route, request, least, nil, now); warm != nil {
+	for stage := range route {
+		route[stage], _ = search.holderAt(home, stage)
+	}
+	if warm, _ := f.routeWarm(route, request, score, nil, now); warm != nil {
 		return warm, nil
 	}
 	return home, nil

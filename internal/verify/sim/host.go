@@ -19,18 +19,19 @@ const (
 // host is a machine. Its cores go to the waiting thread that has had the least time.
 // A process with no host pays nothing for CPU and never waits for it.
 type host struct {
-	world   *world
-	name    string
-	zone    string
-	cores   int
-	idle    []*core
-	waiting []*thread
-	hogs    int           // of those waiting
-	pace    time.Duration // the time that its busy threads have had
-	busy    time.Duration // of all cores together, hogs aside
-	hogged  time.Duration
-	loss    float64 // the share of its packets that the network drops
-	in, out cable
+	world    *world
+	name     string
+	zone     string
+	cores    int
+	slowness int // of its engines; 0 is 1
+	idle     []*core
+	waiting  []*thread
+	hogs     int           // of those waiting
+	pace     time.Duration // the time that its busy threads have had
+	busy     time.Duration // of all cores together, hogs aside
+	hogged   time.Duration
+	loss     float64 // the share of its packets that the network drops
+	in, out  cable
 }
 
 // core runs one thread at a time.

@@ -25,6 +25,21 @@ var placementMutants = []policyMutant{
 	{"spare memory", "TestOverloadLeavesMemoryForAModestKey", []patch{
 		{"gateway/placement/admission.go", "spareMemory = 0.1", "spareMemory = 0.0"},
 	}},
+	{"room for a loss", "TestAFullFleetAbsorbsItsLargestLoss", []patch{
+		{"gateway/placement/headroom.go", "room.capacity.minus(lost)", "room.capacity"},
+	}},
+	{"growth of long answers", "TestAdmissionForeseesLongAnswers", []patch{
+		{"gateway/steer/forecast.go", "length+(length-p.prompt)/2", "length"},
+	}},
+	{"speeds", "TestASlowMachineDoesNotSlowTheFleet", []patch{
+		{"gateway/placement/speed.go", "sameSpeed = 1.2", "sameSpeed = 100"},
+	}},
+	{"costs through an outage", "TestAnOutageLeavesTheReplicasNeeded", []patch{
+		{"gateway/placement/scaling.go", "if len(measured) == 0 {", "if false {"},
+	}},
+	{"a new key's share", "TestAKeyHasItsShareFromItsFirstRequest", []patch{
+		{"gateway/steer/admission.go", "r.Contested || ", ""},
+	}},
 	{"shares", "TestKeyThatFloodsLeavesAnotherItsShare", []patch{
 		{"gateway/steer/shares.go", "if had >= s.most {", "if true {"},
 	}},

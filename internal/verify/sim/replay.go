@@ -116,6 +116,9 @@ func (r *replay) addMachines(count int) (added []*host) {
 		h := r.newHost(fmt.Sprint("m", len(r.stageHosts)), c.Machines.Cores)
 		h.plugIn(c.Machines.Mbit)
 		h.zone = c.Machines.zoneOf(len(r.stageHosts))
+		if all := c.Machines.Slowness; len(all) > 0 {
+			h.slowness = all[len(r.stageHosts)%len(all)]
+		}
 		r.stageHosts, added = append(r.stageHosts, h), append(added, h)
 	}
 	r.addReplicas(c.Replicas/c.Machines.Count, added)
@@ -151,7 +154,8 @@ func (r *replay) startStageOn(h *host, replica, stage int) {
 			replica++
 		}
 	}
-	r.startStage(replica, stage, "", false).runOn(h)
+	e := &r.startStage(replica, stage, "", false).runOn(h).engine
+	e.slowness, e.callCost = h.slowness, e.callCost*time.Duration(max(h.slowness, 1))
 }
 
 func (r *replay) taken(name string) bool {

@@ -57,6 +57,8 @@ type machineShape struct {
 	GatewayMachines int    `json:"gateway_machines"`
 	GatewayCores    int    `json:"gateway_cores"`
 	Mbit            int    `json:"mbit"` // what a stage machine can send, and receive, each second; 0 is no limit
+	// Slowness is dealt round the stage machines, whose engines take so many times as long. The referee has no such field.
+	Slowness []int `json:"slowness"`
 }
 
 // zoneOf is the zone of a role's machine with some index.
