@@ -196,7 +196,7 @@ func (f *Fleet) recount(maxAge time.Duration, now clock.Time) {
 
 func (f *Fleet) count(column, staying []*Holder, before survivors, now clock.Time) headroom {
 	room := headroom{scope: f.scopeOf(staying)}
-	byDomain := map[domain]amount{}
+	byDomain := make(map[domain]amount, len(staying))
 	var lost amount
 	for _, h := range staying {
 		d, capacity := room.scope.domainOf(h), f.capacityOf(h)

@@ -5,6 +5,8 @@ import (
 	"slices"
 	"strings"
 	"time"
+
+	"fernhollow.example/baton/internal/roster"
 )
 
 const (
@@ -30,7 +32,7 @@ type firing struct {
 
 var targets = []string{
 	"machine", "gateway-machine", "all-machines", "zone", "whole-zone", "directory-leader", "directory-majority",
-	"busiest-gateway", "busiest-stage", "random-stage", "whole-replica", "same",
+	"busiest-gateway", "busiest-stage", "random-stage", "whole-replica", "adjacent-stages", "same", "heir",
 }
 
 // actions carry a firing out. What one returns, if anything, is called after the plan's for_s.
@@ -112,9 +114,16 @@ func (r *replay) stopDirectory(plan *faultPlan) {
 	}
 }
 
+func (r *replay) lastVictims() []*process {
+	if len(r.fired) == 0 {
+		return nil
+	}
+	return r.fired[len(r.fired)-1].victims
+}
+
 // wasLastVictim reports whether the latest fault hit a process of the same name.
 func (r *replay) wasLastVictim(p *process) bool {
-	return len(r.fired) > 0 && slices.ContainsFunc(r.fired[len(r.fired)-1].victims, func(victim *process) bool { return victim.name == p.name })
+	return slices.ContainsFunc(r.lastVictims(), func(victim *process) bool { return victim.name == p.name })
 }
 
 // alive returns the processes that fit, of those that run and are not leaving.
@@ -148,6 +157,9 @@ func (r *replay) pickProcesses(plan *faultPlan) []*process {
 	if stage == nil && plan.Target == "busiest-stage" {
 		stage = new(r.targeting.IntN(r.stages))
 	}
+	if victims := r.lastVictims(); plan.Target == "heir" && len(victims) > 0 { // the busiest of its peers
+		stage = &victims[0].info.Stage
+	}
 	found := r.alive(func(p *process) bool {
 		return p.lease != nil && (p.owner != nil) == plan.aimsAtGateways() && (stage == nil || p.info.Stage == *stage)
 	})
@@ -155,6 +167,12 @@ func (r *replay) pickProcesses(plan *faultPlan) []*process {
 		r.targeting.Shuffle(len(found), func(i, j int) { found[i], found[j] = found[j], found[i] })
 	} else {
 		slices.SortStableFunc(found, func(a, b *process) int { return b.live() - a.live() })
+	}
+	if plan.Target == "adjacent-stages" && len(found) > 0 {
+		first := min(found[0].info.Stage, r.stages-2)
+		return r.alive(func(p *process) bool {
+			return p.name == roster.StageName(r.spec.Name, found[0].info.Replica, first) || p.name == roster.StageName(r.spec.Name, found[0].info.Replica, first+1)
+		})
 	}
 	if plan.Target != "whole-replica" {
 		return found[:min(plan.count(), len(found))]

@@ -36,6 +36,8 @@ type replayOptions struct {
 	// shrink divides the bytes of activations and states, which still cost what the real ones would.
 	shrink        int
 	lease, permit time.Duration
+	// cores replaces loneCores.
+	cores int
 	// check gives the checker the record, which takes much memory.
 	check bool
 	trace io.Writer
@@ -77,7 +79,7 @@ func (w *workload) setup(options replayOptions) setup {
 	costs := realCosts.forShare(options.scale)
 	costs.kibibyte *= time.Duration(options.shrink)
 	memory := float64(cmp.Or(c.MemoryMiB<<20, defaultMemory)) * options.scale / float64(options.shrink)
-	cores := loneCores
+	cores := cmp.Or(options.cores, loneCores)
 	if c.Machines != nil {
 		cores = c.Machines.Cores
 	}
@@ -95,7 +97,7 @@ func (w *workload) setup(options replayOptions) setup {
 func (r *replay) boot() {
 	c := &r.file.Cluster
 	if m := c.Machines; m == nil {
-		r.stageHosts = []*host{r.newHost("m0", loneCores)}
+		r.stageHosts = []*host{r.newHost("m0", r.world.cores)}
 		r.gatewayHosts = r.stageHosts
 		r.addReplicas(c.Replicas, r.stageHosts)
 	} else {

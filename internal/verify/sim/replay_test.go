@@ -136,7 +136,7 @@ func TestSummaryNamesMissedGoals(t *testing.T) {
 
 func TestWorkloadFilesLoad(t *testing.T) {
 	for _, name := range []string{
-		"machines-planned", "machines-lost", "machines-gray", "machines-wire", "overload", "saturated", "device", "chat", "dense", "gateway-loss",
+		"machines-planned", "machines-lost", "machines-gray", "machines-wire", "overload", "saturated", "device", "chat", "dense", "gateway-loss", "herd",
 		"zone-loss", "whole-zone", "rolling-losses", "large-stages", "agents", "real-bytes", "no-directory",
 	} {
 		if file, err := loadWorkload(workloadPath(name)); err != nil || file.Name != name {

@@ -16,6 +16,7 @@ var (
 	scale        = flag.Float64("scale", 1, "the share of the streams to run, each at a cost that keeps machines as busy")
 	load         = flag.Float64("load", 1, "multiplies the streams, and leaves their costs")
 	shrink       = flag.Int("shrink", 1, "divides the bytes that the replay holds and moves, and leaves their cost")
+	cores        = flag.Int("cores", loneCores, "the size of the machine of a workload that names none")
 	onlyFault    = flag.Float64("fault", 0, "replay only the faults at this second, moved to where the first one was")
 	endAt        = flag.Float64("end", 0, "end the replay at this second")
 	timeline     = flag.Bool("timeline", false, "print a line for each second of the replay")
@@ -52,7 +53,7 @@ func TestWorkload(t *testing.T) {
 		file.Faults = slices.DeleteFunc(file.Faults, func(plan faultPlan) bool { return plan.At >= file.Duration })
 	}
 	defer debug.SetGCPercent(debug.SetGCPercent(200))
-	r := newReplay(file, replayOptions{seed: *workloadSeed, scale: *scale, load: *load, shrink: *shrink, check: *checked, trace: tracer()})
+	r := newReplay(file, replayOptions{seed: *workloadSeed, scale: *scale, load: *load, shrink: *shrink, cores: *cores, check: *checked, trace: tracer()})
 	r.run()
 	if *timeline {
 		r.printTimeline(os.Stdout)
