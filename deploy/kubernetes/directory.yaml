@@ -16,10 +16,12 @@ kind: StatefulSet
 metadata:
   name: baton-directory
 spec:
-  # Change this only together with --peers, as docs/directory.md says.
+  # Change this only together with --peers, as docs/guides/repair-directory.md says.
   replicas: 3
   serviceName: baton-directory
   podManagementPolicy: Parallel
+  # A new pod has a new address, and CoreDNS may give out the old one for 30 s.
+  minReadySeconds: 35
   selector:
     matchLabels: {app: baton-directory}
   template:

@@ -87,6 +87,8 @@ type Whereabouts struct {
 	Holders []uint32
 	// Build is that of the holders. See [Peer].
 	Build uint32
+	// Makers are the holders that its tokens may rest on, beside those that run it.
+	Makers wire.Makers
 }
 
 // Allows reports whether a holder may go on with an answer that was begun here.
@@ -106,6 +108,7 @@ type Sink interface {
 	// Routed gives a new route: the first, or one after a Move or a restart of the owner.
 	Routed(where Whereabouts, route []link.Identity)
 	Moved(move Move)
+	Preempted(preemption Preemption)
 	// Reused says, before the first token, how many positions no stage had to compute, and how
 	// many of those were found stored. The rest are the work of the generation's earlier self.
 	Reused(positions, found int)
@@ -126,21 +129,25 @@ type Generation struct {
 	history    blocks.Array // the log that stage 0 reads
 	in         flow.Inlet   // from the last stage
 	inSum      uint32
+	tainted    bool // a maker that it has just gained is convicted
 	slots      []slot
 	progressAt clock.Time
 	known      int // the history's length when the route was made
 	movedAt    int // its length when cursors last named a holder that is not the present one
 	positions  int // the history's length when it is complete
 
-	refills []*Binding // see refills.go
-	seeking []bool     // by stage, from a resume until its first token; see seeking.go
-	asking  bool       // see Asking
+	refills []*Binding   // see refills.go
+	notes   wire.NoteLog // of an inexact model; see notes.go
+	noted   int          // the end of those whose tokens it has emitted
+	seeking []bool       // by stage, from a resume until its first token; see seeking.go
+	asking  bool         // see Asking
 	// followed is the tokens that stages have had beyond the history, in an earlier generation. See [Generation.follow].
 	followed []model.Token
-	// requeueAsked is as in wire.Requeue, and requeuedFrom is the id that it had when it last obeyed.
-	requeueAsked bool
-	requeuedFrom uint64
-	noteBytes    int // see Request
+	// preempted means that a holder has asked for that on this route, and preemptedAs is the id that it had until it obeyed.
+	preempted   bool
+	preemptedAs uint64
+	born        time.Duration // see wire.Bind
+	noteBytes   int           // see Request
 
 	// Plan is for the policy.
 	Plan any
@@ -156,6 +163,7 @@ type Generation struct {
 	tag                wire.Tag
 	names              Names
 	earlier            Whereabouts
+	makers             []maker
 	// reused means that some stage began with state that it did not compute, and afresh that none may.
 	reused, afresh bool
 	needsHeirs     bool // see handOverStateless
@@ -178,9 +186,6 @@ func (g *Generation) Ended() bool { return g.index < 0 }
 // Current returns a stage's current binding, which a routed generation always has.
 func (g *Generation) Current(stage int) *Binding { return g.slots[stage].current }
 
-// Spare returns a stage's spare, or nil.
-func (g *Generation) Spare(stage int) *Binding { return g.slots[stage].spare }
-
 // Length is that of the history.
 func (g *Generation) Length() int { return g.history.Len() }
 
@@ -194,10 +199,11 @@ func (g *Generation) Fresh() bool { return g.history.Len() == g.known }
 func (g *Generation) Resumable() bool { return g.resumable }
 
 // Findable reports whether the client's latest cursor names the holders that run the generation,
-// and will go on doing so. A resume that looked elsewhere would run their steps again, and a reserve would be lost.
+// and will go on doing so. A resume that looked elsewhere would run their steps again, and it takes over only one copy.
 func (g *Generation) Findable() bool {
 	moving := func(s slot) bool {
-		return s.current.phase != serving || s.reserve != nil || g.replays(s) || s.spare != nil && s.spare.announcedAt > 0
+		changes := len(s.copies) > 1 || len(s.copies) == 1 && s.spare().announcedAt > 0
+		return s.current.phase != serving || g.replays(s) || changes
 	}
 	return g.id == 0 || g.history.Len() > g.movedAt && !slices.ContainsFunc(g.slots, moving)
 }
@@ -226,7 +232,7 @@ func (g *Generation) MayAdoptOnceLost(stage int) bool {
 func (o *Owner) Accept(request *Request, expected int, sink Sink, now clock.Time) *Generation {
 	g := &Generation{
 		index: len(o.generations), sink: sink, history: o.historyPool.NewArray(), progressAt: now,
-		positions: len(request.Prompt) + request.MaxTokens, expected: expected,
+		positions: len(request.Prompt) + request.MaxTokens, expected: expected, born: o.config.ClockStart + now,
 		slots: make([]slot, o.config.Spec.Stages), prompt: len(request.Prompt), sampling: request.Sampling,
 		ignoreEndOfText: request.IgnoreEndOfText, resumable: request.Resumable, resumed: request.Resumed,
 		hasCursor: request.Resumable || request.Earlier.Generation != 0,
@@ -239,6 +245,9 @@ func (o *Owner) Accept(request *Request, expected int, sink Sink, now clock.Time
 	}
 	if len(request.Seen) > 0 || request.Resumed || request.Earlier.Generation != 0 {
 		g.seen, g.acceptedAt = wire.Mark{Length: len(request.Seen), Sum: g.historySum(g.history.Len())}, max(now, 1)
+	}
+	if len(request.Seen) > 0 {
+		o.addMakers(g, 0, request.Earlier.AllMakers()...)
 	}
 	if request.Earlier.Generation != 0 {
 		g.seeking, g.asking = slices.Repeat([]bool{true}, len(g.slots)), true
@@ -270,7 +279,7 @@ func (o *Owner) announceRoute(g *Generation) {
 func (g *Generation) whereabouts() Whereabouts {
 	where := Whereabouts{Generation: g.id, Holders: make([]uint32, 2*len(g.slots)), Build: g.slots[0].current.peer.Build}
 	for stage, slot := range g.slots {
-		holder, standby := slot.current, slot.spare
+		holder, standby := slot.current, slot.spare()
 		if standby != nil && standby.announcedAt > 0 {
 			holder, standby = standby, holder
 		}
@@ -279,6 +288,7 @@ func (g *Generation) whereabouts() Whereabouts {
 			where.Holders[len(g.slots)+stage] = uint32(standby.peer.Address.Instance)
 		}
 	}
+	where.Makers = g.makersBeside(where.Holders[:len(g.slots)])
 	return where
 }
 
@@ -333,14 +343,16 @@ func (o *Owner) unroute(g *Generation, ending record.Ending, leaves wire.Unbind,
 	var standbys []uint32
 	// Backwards, so that all stages have the turn before the first tells other owners of it.
 	for stage, slot := range slices.Backward(g.slots) {
-		spareLeaves := wire.Unbind{Linger: leaves.Linger}
-		if len(leaves.Keys) > 0 && !g.Fresh() && slot.spare.keepsTurn() {
-			spareLeaves.Keys, standbys = leaves.Keys, append(standbys, uint32(slot.spare.peer.Address.Instance))
+		for _, b := range slot.copies {
+			copyLeaves := wire.Unbind{Linger: leaves.Linger}
+			if len(leaves.Keys) > 0 && !g.Fresh() && b.keepsTurn() {
+				copyLeaves.Keys, standbys = leaves.Keys, append(standbys, uint32(b.peer.Address.Instance))
+			}
+			o.unbind(b, copyLeaves, now)
 		}
 		if stage == 0 && len(leaves.Keys) > 0 {
 			leaves.Route, leaves.Standbys = g.earlier.Holders[:len(g.slots)], standbys
 		}
-		o.unbind(slot.spare, spareLeaves, now)
 		o.unbind(slot.current, leaves, now)
 	}
 	clear(g.slots)

@@ -48,6 +48,8 @@ type Config struct {
 	Random         *rand.Rand
 	// NoZoneReserve is as in placement.Fleet.
 	NoZoneReserve bool
+	// ClockStart is as in owner.Config.
+	ClockStart time.Duration
 	// ReadDirectory starts a fresh read of the stages' names, and must not block. [Gateway.TakeDirectory] follows, even if it fails.
 	ReadDirectory func()
 	// WhyUnreachable gives the cause of the latest failed dial of an address, or "". It may be nil.
@@ -78,6 +80,7 @@ type Gateway struct {
 	news      news
 	admission admission
 	charges   charges
+	checks    checks
 	losses    losses
 	sentAway  map[departure]clock.Time
 	searches  map[uint64]*search // by generation
@@ -115,7 +118,9 @@ func New(config Config) *Gateway {
 		news:      news{reads: budget.New(readBurst, readEvery)},
 	}
 	s.fleet.NoZoneReserve = config.NoZoneReserve
-	s.Owner = owner.New(owner.Config{Spec: config.Spec, Policy: policy{s}, Random: config.Random, Audit: config.Audit, Logger: config.Logger})
+	s.Owner = owner.New(owner.Config{
+		Spec: config.Spec, Policy: policy{s}, Random: config.Random, ClockStart: config.ClockStart, Audit: config.Audit, Logger: config.Logger,
+	})
 	return s
 }
 
@@ -132,6 +137,7 @@ func (s *Gateway) Name() string { return s.links.Identity().Name }
 
 // Tick does what has come due. Call it after every event, and at Deadline.
 func (s *Gateway) Tick(now clock.Time) {
+	s.tendChecks(now)
 	due := now >= s.lookAt()
 	if due {
 		s.lookAtHolders(now)

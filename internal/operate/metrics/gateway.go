@@ -102,6 +102,7 @@ func (s scrape) holders(views []baton.HolderView, stages int) {
 	for _, view := range views {
 		counts[cell{view.Stage, view.State}]++
 	}
+	s.miscomputing(views)
 	for stage := range stages {
 		for _, state := range []string{"serving", "slow", "draining", "suspect", "unreachable", "broken", "gone"} {
 			s.add("gateway_holders", "Stage processes, as the gateway judges them.", counts[cell{stage, state}],

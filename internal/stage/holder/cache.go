@@ -59,7 +59,7 @@ func (h *Holder) unbind(b *binding, m *wire.Unbind, now clock.Time) {
 }
 
 func (h *Holder) finishRetiring(b *binding, now clock.Time) {
-	if b.owner == nil && (b.saving == nil || b.pagingOut) && (b.finished || now >= b.retireUntil) {
+	if b.owner == nil && (b.saving == nil || b.unloading) && (b.finished || now >= b.retireUntil) {
 		h.shed(b, now)
 	}
 }
@@ -94,6 +94,7 @@ func (h *Holder) keepCopy(b *binding, keys []wire.Key, now clock.Time) {
 			h.store.Name(named, keys[number], now+h.config.KeepTurns)
 		} else if c.Expires() == 0 {
 			h.store.Name(c, keys[number], now+h.config.KeepTurns)
+			h.stamp(c, b.makers)
 		}
 	}
 }
@@ -108,7 +109,7 @@ func (h *Holder) keep(b *binding, keys []wire.Key, now clock.Time) []wire.Key {
 		moving += 2 * h.costs.Export.Of(positions)
 	}
 	worthIt := moving < h.costs.Run.Of(positions) || b.role == wire.Copying // whose engine may never have run
-	if h.config.KeepTurns == 0 || len(keys) == 0 || b.trial.Pinned || b.pagingOut || b.paged || b.consumed.Length > 0 || !worthIt {
+	if h.config.KeepTurns == 0 || len(keys) == 0 || b.trial.Pinned || b.unloading || b.stateless || b.consumed.Length > 0 || !worthIt {
 		return nil
 	}
 	s := cmp.Or(b.saving, &saving{})
@@ -116,6 +117,7 @@ func (h *Holder) keep(b *binding, keys []wire.Key, now clock.Time) []wire.Key {
 	s.chunks = append(s.chunks, make([]*store.Chunk, max(len(keys)-len(s.chunks), 0))...)
 	for number, key := range slices.Backward(keys) {
 		end := (number + 1) * size
+		h.forgetOtherInput(key, b.inSums.at[end])
 		if c := h.store.Find(key, now); c != nil {
 			h.store.Name(c, key, now+h.config.KeepTurns)
 			h.store.Release(c, false)
@@ -123,6 +125,7 @@ func (h *Holder) keep(b *binding, keys []wire.Key, now clock.Time) []wire.Key {
 			c = h.store.Promise(b)
 			c.InSum, s.chunks[number], s.end = b.inSums.at[end], c, max(s.end, end)
 			h.store.Name(c, key, now+h.config.KeepTurns)
+			h.stamp(c, b.makers)
 		}
 	}
 	if s.end > 0 {

@@ -19,11 +19,8 @@ import (
 
 // logStart is the first position whose output the binding has, or will have without being rebuilt.
 func (h *Holder) logStart(b *binding) int {
-	switch {
-	case h.copiesLog && !b.stateless:
+	if h.copiesLog && !b.stateless {
 		return 0
-	case b.paged:
-		return b.log.First()
 	}
 	return max(b.log.First(), b.loadTo)
 }
@@ -54,14 +51,14 @@ func (h *Holder) tellSecured(b *binding, length int) {
 	}
 }
 
-// standbyLength is how many positions the binding's standby has confirmed. A reserve comes after it.
-func (b *binding) standbyLength() int {
+// standbyLength is the most positions that a copy of the binding has confirmed.
+func (b *binding) standbyLength() (most int) {
 	for _, f := range b.feeds {
 		if f.copying {
-			return f.secured
+			most = max(most, f.secured)
 		}
 	}
-	return 0
+	return most
 }
 
 // leastOfReaders is the lowest of some mark among the readers of a binding's log, or 0 if it has none.
@@ -113,9 +110,6 @@ func (b *binding) copyLag(f *feed) int {
 // forgetLog frees a log's blocks below a position.
 func (h *Holder) forgetLog(b *binding, below int) {
 	first := b.log.First()
-	if b.paged && !b.stateless {
-		return
-	}
 	b.log.Forget(below)
 	if b.log.First() != first {
 		h.lowerClaim(b)

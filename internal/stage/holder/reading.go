@@ -28,7 +28,6 @@ func (h *Holder) connect(b *binding, now clock.Time) {
 		return
 	}
 	b.sourceFrom, b.toldSecured = b.in.Cursor, 0
-	b.halt.asked, b.halt.ending = false, nil
 	s := b.owner.link
 	if b.source.Holder.Instance != 0 {
 		s = h.links.Open(b.source.Holder, now)
@@ -48,7 +47,7 @@ func (h *Holder) window(b *binding) int {
 	window := max(h.config.Window/h.inBytes, min(2*h.costs.Slice, maxWindow/h.inBytes), 2)
 	if b.role == wire.Rebuilding || b.resume >= b.known {
 		// Rebuilds come in a herd, whose inputs would fill the network ahead of tokens. So each begins
-		// with a few calls' worth, and gets more once its turn has come.
+		// with a few calls' worth, and gets more once it has begun.
 		return min(window, max(8*(h.costs.Slice+b.log.Len()-b.workFrom), 2))
 	}
 	return window
@@ -166,7 +165,6 @@ func (h *Holder) accepted(b *binding, s *link.Session, m *wire.Data, now clock.T
 	b.presumed = false // its source has checked what it began with
 	h.recordRead(record.Accepted, b, s, m, b.inSums.at[m.From+m.Count], now)
 	h.finishSeal(b)
-	h.answerEnding(b)
 	h.finishYield(b)
 	h.schedule(b, now)
 }
@@ -178,7 +176,7 @@ func (h *Holder) seal(b *binding, m *wire.Seal) {
 
 func (h *Holder) finishSeal(b *binding) {
 	m := b.sealing
-	if m == nil || b.in.Source == m.Source && b.in.Cursor < m.At || h.mayStopShort(b, m.At) {
+	if m == nil || b.in.Source == m.Source && b.in.Cursor < m.At {
 		return
 	}
 	b.sealing = nil

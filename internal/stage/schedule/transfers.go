@@ -109,7 +109,7 @@ func (s *scheduler) QueueExport(e holder.Export) {
 	default:
 		rank := copyRank + uint8(bits.Len32(uint32(v.Behind)))
 		if v.Second && s.backlog.positions > 0 && s.backlog.exposed > pace.MuchExposed {
-			// A loss would not cost what a reserve lacks, and a prompt whose copy waits for it would run on.
+			// A loss would not cost what a second copy lacks, and a prompt whose copy waits for it would run on.
 			rank = min(rank, copyRank+uint8(bits.Len32(uint32(wire.SecuredEvery/max(s.sizes.bulk, 1)))))
 		}
 		// A frame costs far more than the few positions of one copy, so all that share a link go
@@ -188,7 +188,6 @@ func (s *scheduler) fillExports(least uint8) {
 		}
 		if *e.Mark() == rank {
 			*e.Mark() = notQueued
-			s.job.paging = s.job.paging || e.Pages()
 			s.countTransfer(&s.export, s.holder.AddExport(e, s.transferLimit(&s.export)))
 		}
 	}
@@ -201,7 +200,6 @@ func (s *scheduler) addImport(b *holder.Binding, putOff bool) {
 		s.holder.Requeue(b)
 		return
 	}
-	s.job.paging = s.job.paging || v.Paged
 	count := s.holder.AddImport(b, s.transferLimit(&s.load))
 	s.countTransfer(&s.load, count)
 	s.job.rebuilds = s.job.rebuilds || count > 0 && !putOff

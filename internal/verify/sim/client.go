@@ -46,8 +46,9 @@ type client struct {
 	// resumedFrom is how many tokens the client sent when it last resumed.
 	resumedFrom int
 	// diverged: a rebuild has failed to match, so only the state that was lost could have gone on.
-	diverged bool
-	sentAway bool // by a gateway that took itself for cut off
+	diverged    bool
+	sentAway    bool // by a gateway that took itself for cut off
+	preemptions int
 	// tokenAt is when the last token came, and longestWait the most time between two.
 	tokenAt, longestWait time.Duration
 	done                 bool
@@ -242,6 +243,8 @@ func (s *stream) Routed(where owner.Whereabouts, route []link.Identity) {
 	}
 }
 
+func (s *stream) Preempted(owner.Preemption) { s.client.preemptions++ }
+
 func (s *stream) Moved(move owner.Move) {
 	c := s.client
 	c.world.say("client %d: %+v", c.number, move)
@@ -282,7 +285,7 @@ func (s *stream) Token(token model.Token, note []byte, _ clock.Time) {
 	if c.stream != s {
 		return
 	}
-	if i := len(c.request.Seen); c.want != nil && (i >= len(c.want) || c.want[i] != token) {
+	if i := len(c.request.Seen); c.want != nil && (i >= len(c.want) || c.want[i] != token) && !c.world.mayBeWrong() {
 		c.world.problem("token %d of client %d is not that of a run with no faults", i, c.number)
 	}
 	if c.world.inexact && !c.world.mayFollow(slices.Concat(c.request.Prompt, c.request.Seen), c.seed(), token) {
@@ -325,6 +328,9 @@ func (s *stream) End(err error, endOfText bool) {
 	if got := len(c.request.Seen); err == nil && got != want && (c.want != nil || !endOfText) {
 		c.world.problem("client %d completed with %d of %d tokens", c.number, got, want)
 	}
+	if err == nil {
+		c.judgeAnswer()
+	}
 	if err == nil && c.turnsLeft > 0 {
 		c.followUp()
 	}
@@ -360,6 +366,8 @@ func (a *attempt) cancel(now clock.Time) {
 }
 
 func (a *attempt) Routed(where owner.Whereabouts, _ []link.Identity) { a.where = &where }
+
+func (a *attempt) Preempted(owner.Preemption) { a.caller.replay.noteMove("it was preempted") }
 
 func (a *attempt) Moved(move owner.Move) { a.caller.replay.noteMove(move.Reason) }
 

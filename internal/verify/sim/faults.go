@@ -254,6 +254,14 @@ func drain(w *world, p *process) func() {
 	return func() { w.replace(p) }
 }
 
+func drainBriefly(w *world, p *process) func() {
+	heal := drain(w, p)
+	if heal != nil {
+		p.drainWithin(time.Duration(p.pid) * time.Millisecond)
+	}
+	return heal
+}
+
 func move(w *world, p *process) func() {
 	if p.holder != nil {
 		w.startStage(p.info.Replica, p.info.Stage, "", true).runOn(p.host)

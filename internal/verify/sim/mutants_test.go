@@ -118,12 +118,18 @@ var mutants = []struct {
 	{"delivery before memory is freed", audit.StepOnce, []patch{
 		{"stage/holder/handback.go", "b.log.Len() <= b.resume:", "true:"},
 	}},
+	{"preemption after a token", audit.StepOnce, []patch{
+		{"gateway/owner/owner.go", "(*Binding).takePreempt", "func(b *Binding) { o.preempt(b.generation, now) }"},
+	}},
 	{"names of one key", "its key had stored none", []patch{
 		{"gateway/owner/names.go", `fmt.Appendf(nil, "client %q", r.Client)`, "nil"},
 	}},
 	{"lending only what is shared", wrongToken, []patch{
 		{"base/running/running.go", " && e.keys[shared] == keys[shared]", ""},
 		{"gateway/owner/tokens.go", "m.Sum != g.historySum(m.From)", "false"}, // which would start the generation afresh
+	}},
+	{"seal of every copy", audit.NoOldEpoch, []patch{
+		{"gateway/owner/repair.go", "o.sealCopies(g.slots[stage].copies[1:], old, now)", "true"},
 	}},
 	{"seal number", audit.StepOnce, []patch{
 		{"gateway/owner/repair.go", " && m.Number == b.seal.Number", ""},
@@ -136,7 +142,7 @@ type policyMutant struct {
 	patches    []patch
 }
 
-var policyMutants = slices.Concat(healthMutants, copiesMutants, placementMutants, blameMutants)
+var policyMutants = slices.Concat(healthMutants, memoryMutants, copiesMutants, placementMutants, blameMutants, redoMutants, checksMutants)
 
 var figures = regexp.MustCompile(`measured: .*`)
 

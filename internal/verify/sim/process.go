@@ -52,6 +52,7 @@ type process struct {
 	holder     *holder.Holder // nil in a gateway
 	scheduler  *randomScheduler
 	engine     engine
+	guilt      guilt
 	disk       disk
 	job        *holder.Job
 	call       call
@@ -115,7 +116,9 @@ func (w *world) startStage(replica, stage int, address string, incoming bool) *p
 	}
 	p.engine = engine{process: p, stage: stage, device: w.device}
 	p.call.init(p)
-	p.holder = holder.New(p.holderConfig(), p.newScheduler)
+	config := p.holderConfig()
+	config.Sample = p.takeSample()
+	p.holder = holder.New(config, p.newScheduler)
 	p.machine = p.holder
 	p.begin(incoming)
 	return p
@@ -125,7 +128,7 @@ func (w *world) startGateway(index int) *process {
 	p := w.newProcess(roster.GatewayName(index), roster.Info{Role: roster.Gateway, Replica: index}, "")
 	p.owner = steer.New(steer.Config{
 		Spec: w.spec, Permit: w.permit, Standby: w.standby, MaxGenerations: cmp.Or(w.maxGenerations, 1000),
-		Random: w.random, Audit: p, Logger: quiet, ReadDirectory: p.readDirectory,
+		Random: w.random, Audit: p, Logger: quiet, ReadDirectory: p.readDirectory, ClockStart: w.now - p.clock(),
 	})
 	p.machine, p.view.told = p.owner, map[string]lease{}
 	p.begin(false)
@@ -249,6 +252,9 @@ func (p *process) settle() {
 		p.world.launchWrongly(p.owner, now)
 	}
 	p.machine.Tick(now)
+	if p.holder != nil {
+		p.noteStanding()
+	}
 	if p.holder != nil && p.holder.Failure() != nil {
 		p.world.say("%v stops: %v", p, p.holder.Failure())
 		p.world.noteFailure(p.holder.Failure())

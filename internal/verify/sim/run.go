@@ -23,8 +23,8 @@ import (
 const (
 	// runLimit is far more than any client needs to get its ending.
 	runLimit = 10 * time.Minute
-	// crawlLimit is for a network whose round trips may outlast a lease. Most proofs then come too late,
-	// so a window of one position moves only every few seconds.
+	// crawlLimit is for a network whose round trips may outlast a lease, or that loses frames. Most proofs then come
+	// too late, or links keep reconnecting, so a window of one position moves only every few seconds.
 	crawlLimit = 6 * runLimit
 	// freeLimit is how soon state must be freed once nobody wants it.
 	freeLimit = 10 * time.Second
@@ -103,6 +103,10 @@ func runMode(m *mode, seed uint64, trace io.Writer) (result Result) {
 	if seed/uint64(len(modes))%4 == 3 { // a quarter of each mode's seeds
 		s.hosts = 4
 	}
+	if m.flaws {
+		s.whimsy, s.inexact, s.endOfText, s.hosts, s.ownHosts, s.memory = 0, false, nil, 0, true, plenty
+	}
+	s.checked = m.flaws || s.whimsy == 0 && rand.New(rand.NewPCG(seed, 47)).IntN(4) > 0
 	long := !m.stores && rand.New(rand.NewPCG(seed, 4)).IntN(longRunEvery) == 0
 	if long {
 		lengthen(&s)
@@ -123,6 +127,9 @@ func runMode(m *mode, seed uint64, trace io.Writer) (result Result) {
 	}
 	w.patient = m.patient
 	w.drawClients(m, crowd)
+	if m.stores && crowd == 0 && rand.New(rand.NewPCG(seed, 47)).IntN(2) == 0 {
+		w.skipAdmission()
+	}
 	n := newNemesis(w, m)
 	w.awaitClients()
 	n.leftSlow = slices.ContainsFunc(w.processes, func(p *process) bool { return p.holder != nil && p.engine.slowness > 0 })
@@ -141,13 +148,16 @@ func runMode(m *mode, seed uint64, trace io.Writer) (result Result) {
 // judgeLosses holds the causes in the record to what really happened.
 func (n *nemesis) judgeLosses(r *audit.Report) {
 	w, m := n.world, n.mode
-	if n.harmed || w.exits > 0 || m.poisons || m.meddles || w.whimsy > 0 && !w.inexact {
+	if n.harmed || w.exits > 0 || m.poisons || m.flaws || m.meddles || w.whimsy > 0 && !w.inexact {
 		return
 	}
 	// A stream that is not resumable leaves nothing, and short memory need not keep the results of a completed one.
 	excused := w.memory < plenty || slices.ContainsFunc(w.clients, func(c *client) bool { return !c.request.Resumable && len(c.generations) > 1 })
 	if r.RedoneSteps > r.AbandonedSteps || r.RedoneSteps > 0 && !excused {
 		w.problem("%d steps were redone, though nothing died, paused, failed or was cut off", r.RedoneSteps)
+	}
+	if w.haltedWithState {
+		return
 	}
 	// The only failover allowed is of a bind that crossed the goodbye of an empty holder.
 	if m.gentle && n.lostWork+r.LostPositions > 0 && w.memory == plenty {
@@ -231,6 +241,8 @@ func (w *world) drawClients(m *mode, crowd int) {
 			tokens = shortestRamble + random.IntN(150)
 		case m.forks:
 			prompt, tokens, turns = 31+random.IntN(30), 40+random.IntN(100), random.IntN(2)
+		case m.flaws:
+			prompt, tokens, turns = 50+random.IntN(100), 40+random.IntN(100), random.IntN(3)
 		case chats && i < 4:
 			prompt, turns = 50+random.IntN(100), 1+random.IntN(2)
 		}
@@ -243,6 +255,9 @@ func (w *world) drawClients(m *mode, crowd int) {
 	}
 	if m.poisons {
 		w.drawPoison()
+	}
+	if m.flaws {
+		w.drawFlaw()
 	}
 	if chats || w.memory < plenty {
 		w.watchStores()
@@ -287,7 +302,7 @@ func (w *world) awaitClients() {
 }
 
 func (w *world) patience() time.Duration {
-	if 2*w.network.lag > w.lease {
+	if 2*w.network.lag > w.lease || w.network.noise > 0 {
 		return crawlLimit
 	}
 	return runLimit
@@ -372,12 +387,13 @@ func (w *world) judgeEndings(m *mode, n *nemesis) {
 	}
 	for _, c := range w.clients {
 		switch {
-		case c.sentAway && (m.gentle || m.stagesOnly):
+		case c.sentAway && (m.gentle || m.stagesOnly && m.maxFaults == 1): // two resumes at once cut each other
 			w.problem("client %d was sent away, though its gateway reached a whole route", c.number)
 		case c.err == nil, c.refused, errors.Is(c.err, owner.ErrCancelled):
 		case errors.Is(c.err, owner.ErrStalled) && (m.mayStall || c.diverged && n.leftSlow):
 		case errors.Is(c.err, owner.ErrStalled) && (n.injected > 1 || poisoned > 1 || c.doomed()) && w.heldUpByEngines(c):
 		case errors.Is(c.err, owner.ErrDiverged) && w.whimsy > 0 && !w.inexact:
+		case errors.Is(c.err, owner.ErrDiverged) && w.servedWrongly():
 		// Poison that has failed on only one machine is not named.
 		case (errors.Is(c.err, owner.ErrPoisonous) || errors.Is(c.err, owner.ErrModel)) && c.doomed():
 		default:

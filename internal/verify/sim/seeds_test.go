@@ -93,6 +93,8 @@ func TestSeeds(t *testing.T) {
 					run = runHistories
 				case *onlyMode == forksMode.name:
 					run = runForks
+				case *onlyMode == flawsMode.name:
+					run = runFlaws
 				case *onlyMode != "" && modeOf(*firstSeed+i).name != *onlyMode:
 					continue
 				}
@@ -127,6 +129,7 @@ func TestSeedsThatOnceFailed(t *testing.T) {
 		"a spare's answer to a seal was taken for a later one": {
 			551, 719, 879, 1189, 1301, 1447, 1709, 2551, 3160, 7560, 11058, 11319, 12028, 13123, 18239, 18611, 20836, 23183, 25251, 25784, 28687, 29647,
 		},
+		"a second heir's rebuild counted as progress":                               {4013},
 		"reused state was spliced onto another log":                                 {1537, 4584, 7373, 11468, 17715},
 		"a stall from overlapping data or from a stale report":                      {52568, 56498, 64098, 70424, 79440},
 		"a rename put off freeing a dead gateway's state":                           {75330, 138866, 176331, 208268},
@@ -181,6 +184,7 @@ func TestSeedsThatOnceFailed(t *testing.T) {
 		"late news of positions that had passed counted as progress":                {97022381},
 		"a turn in memory freed a result that a resume lacked":                      {120008422},
 		"a simulated newcomer asked for a drain once dead":                          {23527385},
+		"late news of progress was dated by a guess":                                {500004929},
 	} {
 		for _, seed := range seeds {
 			if r := Run(seed, nil); !r.OK() {

@@ -1,0 +1,100 @@
+package sim
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"fernhollow.example/baton/internal/gateway/owner"
+	"fernhollow.example/baton/model"
+)
+
+// Their text stays in memory while a generation waits for room.
+func TestOnlyTheFieldsThatASurvivorCanHoldAreAccepted(t *testing.T) {
+	s := costly(t, func(s *setup) {
+		s.stages, s.stateBytes, s.memory, s.cost, s.stepDelay = 1, 64, 8<<20, 20*time.Microsecond, 100*time.Millisecond
+	})
+	for i := range 40 {
+		s.withFields(time.Duration(i)*50*time.Millisecond, 200<<10, 100)
+	}
+	s.runFor(3 * time.Second)
+	live := s.gateway().owner.Live()
+	s.expect(live >= 10, "only %d of the 12 that fit were accepted", live)
+	if err := s.lateAfterKill(s.clients[0]); err != nil {
+		t.Error(err)
+	}
+	preempted := s.firstStage().holder.Stats().Preemptions
+	s.expect(preempted == 0, "%d streams were accepted, and the survivor had to decode fields again %d times", live, preempted)
+}
+
+// The simulator's notes begin with their request's fields.
+func TestOnlyTheNotesThatAStageCanHoldAreAccepted(t *testing.T) {
+	for _, gap := range []time.Duration{0, 50 * time.Millisecond} {
+		s := costly(t, replicas(1), func(s *setup) {
+			s.stages, s.notes, s.stateBytes, s.memory, s.cost, s.stepDelay = 1, true, 64, 4<<20, 20*time.Microsecond, 10*time.Millisecond
+		})
+		sampling := model.Sampling{Seed: 4, Fields: model.Fields(strings.Repeat(" ", 400))}
+		for i := range 40 {
+			s.send(time.Duration(i)*gap, owner.Request{Prompt: randomPrompt(s.random, 10), MaxTokens: 1000, Sampling: sampling, NoteBytes: 1024})
+		}
+		s.runFor(40 * time.Second)
+		completed := 0
+		for _, c := range s.clients {
+			s.expect(c.done && (c.err == nil || c.refused), "client %d has %d tokens, and the error %v", c.number, len(c.request.Seen), c.err)
+			if c.err == nil {
+				completed++
+			}
+		}
+		s.expect(s.lateStreams() == nil, "%v", s.lateStreams())
+		rebuilt := s.firstStage().holder.Stats().Rebuilt
+		s.expect(rebuilt == 0, "streams made way for others' notes, and %d positions were rebuilt", rebuilt)
+		s.expect(gap == 0 || completed >= 3, "only %d completed, as if every note were as long as it may be", completed)
+	}
+}
+
+// longBesideFields kills the holder of a stream that nearly fills a stage, whose peer has been offered large fields.
+func longBesideFields(t *testing.T, resumed bool) (*script, *client) {
+	t.Helper()
+	s := costly(t, func(s *setup) {
+		s.stages, s.memory, s.cost, s.stepDelay = 1, 32<<20, 20*time.Microsecond, 50*time.Millisecond
+	})
+	long := s.request(13_500, 300)
+	s.awaitTokens(long, 1)
+	sampling := model.Sampling{Seed: 1, Fields: model.Fields(strings.Repeat(" ", 250<<10))}
+	for i := range 20 {
+		s.send(time.Duration(i)*50*time.Millisecond, owner.Request{Prompt: randomPrompt(s.random, 10), MaxTokens: 300, Sampling: sampling, Resumed: resumed})
+	}
+	s.runFor(3 * time.Second)
+	s.kill(s.at(long, 0))
+	s.awaitClients()
+	return s, long
+}
+
+func TestALongStreamFitsASurvivorBesideTheFieldsThatItAccepted(t *testing.T) {
+	s, long := longBesideFields(t, false)
+	s.expect(long.err == nil && s.lateStreams() == nil, "it ended with %v, and %v", long.err, s.lateStreams())
+}
+
+// No limit refuses a resume.
+func TestAStreamThatCannotFitBesideFieldsHoldsUpNoOther(t *testing.T) {
+	s, long := longBesideFields(t, true)
+	for _, c := range s.clients[1:] {
+		s.expect(c.err == nil && c.longestWait < 5*time.Second, "client %d waited %v, and ended with %v", c.number, c.longestWait, c.err)
+	}
+	s.expect(long.err == nil, "once they had ended, the long one ended with %v", long.err)
+}
+
+// The fields of the streams that it has preempted take the room that the oldest needs to grow.
+func TestAnOldStreamThatCannotGrowLetsYoungerOnesFinish(t *testing.T) {
+	s := costly(t, replicas(1), func(s *setup) {
+		s.stages, s.memory, s.cost, s.stepDelay = 1, 32<<20, 20*time.Microsecond, 5*time.Millisecond
+	})
+	s.awaitTokens(s.request(12_400, 1000), 1)
+	for range 20 {
+		s.withFields(0, 250<<10, 500)
+		s.clients[len(s.clients)-1].request.Resumed = true
+	}
+	s.awaitClients()
+	measured(t, "the worst wait is %v", longestWait(s.clients))
+	s.finish()
+}
