@@ -65,6 +65,9 @@ func (r *Replica) Abandoned() bool {
 type Fleet struct {
 	// NoZoneReserve keeps room only for the loss of a machine, however many zones there are.
 	NoZoneReserve bool
+	// ByName makes replicas of the stages that share a number. It is for tests of streams that cross machines. Prompts are
+	// then faster where stages share a core, but a loss hits far more streams: see journal/placing-by-zone-and-speed.md.
+	ByName bool
 	// OwnGrowth is the mean of Request.Growth over the gateway's generations as they stand, and OthersGrowth over the rest.
 	OwnGrowth, OthersGrowth int
 
@@ -118,7 +121,9 @@ func (f *Fleet) Set(holders []*Holder, machines bool, rank, gateways int) {
 	before := f.byNumber
 	f.gateways, f.zones = gateways, slices.ContainsFunc(holders, func(h *Holder) bool { return h.Zone != holders[0].Zone })
 	f.byNumber, f.byBits, f.ring, f.machines = map[int]*Replica{}, map[uint32]*Holder{}, nil, machines
-	f.regroup(holders)
+	if !f.ByName {
+		f.regroup(holders)
+	}
 	for _, h := range holders {
 		number := f.seating.replicaOf(h)
 		r := f.byNumber[number]

@@ -46,8 +46,8 @@ type Config struct {
 	Standby        placement.Standby
 	MaxGenerations int
 	Random         *rand.Rand
-	// NoZoneReserve is as in placement.Fleet.
-	NoZoneReserve bool
+	// NoZoneReserve and ByName are as in placement.Fleet.
+	NoZoneReserve, ByName bool
 	// ClockStart is as in owner.Config.
 	ClockStart time.Duration
 	// ReadDirectory starts a fresh read of the stages' names, and must not block. [Gateway.TakeDirectory] follows, even if it fails.
@@ -117,7 +117,7 @@ func New(config Config) *Gateway {
 		questions: questions{budget.New(askBurst, askEvery), make([]stageQuestions, config.Spec.Stages)},
 		news:      news{reads: budget.New(readBurst, readEvery)},
 	}
-	s.fleet.NoZoneReserve = config.NoZoneReserve
+	s.fleet.NoZoneReserve, s.fleet.ByName = config.NoZoneReserve, config.ByName
 	s.Owner = owner.New(owner.Config{
 		Spec: config.Spec, Policy: policy{s}, Random: config.Random, ClockStart: config.ClockStart, Audit: config.Audit, Logger: config.Logger,
 	})

@@ -31,6 +31,9 @@ var placementMutants = []policyMutant{
 	{"growth of long answers", "TestAdmissionForeseesLongAnswers", []patch{
 		{"gateway/steer/forecast.go", "length+(length-p.prompt)/2", "length"},
 	}},
+	{"replicas by place", "TestAZonesLossLeavesMostStreamsAlone", []patch{
+		{"gateway/placement/fleet.go", "if !f.ByName {", "if false {"},
+	}},
 	{"speeds", "TestASlowMachineDoesNotSlowTheFleet", []patch{
 		{"gateway/placement/speed.go", "sameSpeed = 1.2", "sameSpeed = 100"},
 	}},

@@ -84,7 +84,7 @@ func (w *workload) setup(options replayOptions) setup {
 		cores = c.Machines.Cores
 	}
 	return setup{
-		disks: true, keepTurns: 5 * time.Minute, cores: cores, lease: options.lease,
+		disks: true, keepTurns: 5 * time.Minute, cores: cores, lease: options.lease, regroups: w.regroups,
 		stages: c.Stages, window: holder.DefaultWindow / options.shrink, memory: int64(memory), permit: cmp.Or(options.permit, steer.DefaultPermit),
 		stepDelay: milliseconds(c.StepDelayMS), cost: times(positionCost(c.Work), 1/options.scale), costs: costs,
 		byteWeight: float64(options.shrink) / options.scale,

@@ -101,7 +101,7 @@ func runMode(m *mode, seed uint64, trace io.Writer) (result Result) {
 		s.whimsy, s.inexact, s.gateways, s.standby, s.endOfText = oneOf(random, 0.1, 1), true, 2, placement.Always, nil
 	}
 	if seed/uint64(len(modes))%4 == 3 { // a quarter of each mode's seeds
-		s.hosts = 4
+		s.hosts, s.regroups = 4, rand.New(rand.NewPCG(seed, 77)).IntN(2) == 0
 	}
 	if m.flaws {
 		s.whimsy, s.inexact, s.endOfText, s.hosts, s.ownHosts, s.memory = 0, false, nil, 0, true, plenty

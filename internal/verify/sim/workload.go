@@ -27,6 +27,8 @@ type workload struct {
 	Traffic  []trafficClass `json:"traffic"`
 	Faults   []faultPlan    `json:"faults"`
 	Goals    goals          `json:"goals"`
+	// regroups is as in setup. Most tests leave it off, so that their streams cross machines.
+	regroups bool
 }
 
 type clusterShape struct {
@@ -153,7 +155,7 @@ func loadWorkload(path string) (*workload, error) {
 	if err != nil {
 		return nil, err
 	}
-	var w workload
+	w := workload{regroups: true}
 	if err = json.Unmarshal(text, &w); err == nil {
 		err = w.validate()
 	}

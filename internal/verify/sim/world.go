@@ -43,6 +43,7 @@ type setup struct {
 	latency                    time.Duration // the most that a frame takes, with no fault
 	vouches                    bool          // the transport can tell that a process has exited
 	hosts                      int           // if set, a replica's stages are spread over so many machines
+	regroups                   bool          // gateways undo that, as real ones do, where a machine has every stage
 	ownHosts                   bool          // each replica has a machine to itself
 	padding                    int           // bytes of an activation, and of a position's state, beyond the one word that counts
 	disks                      bool          // stages have one for their stores
