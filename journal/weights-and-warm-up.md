@@ -15,6 +15,9 @@ other weights, which then gave the old model's answer.
 The last is evidence and not proof, for a Go model that reads weights from a file against the rules. It misses a change
 that leaves a short prompt's result alone, an engine that does not repeat itself, and a peer that is not in the directory at the time.
 
+The comparison of answers has since become a vote among all exact models' stages: see [checks](checks.md). Only builds are still
+compared in this way.
+
 ## Warming up
 
 A stage makes three calls and one copy before it claims a name, with no time limit. A failed warm-up only warns, since the

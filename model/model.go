@@ -42,7 +42,7 @@ type Spec struct {
 	Name string
 	// Settings holds whatever else changes the output, such as a digest of the weights. Only a model
 	// whose weights are part of its program may leave it empty. Its stage is then refused beside a
-	// peer that is another build, or is seen to compute differently.
+	// peer that is another build.
 	Settings string
 	// Stages is the depth of the pipeline.
 	Stages int
@@ -64,7 +64,7 @@ type Spec struct {
 	// may then depend on it.
 	StateIgnoresSampling bool
 	// Inexact says that the same inputs may give slightly different outputs, as on most GPUs. A
-	// rebuilt stage is then not compared with the one that it replaces. Tokens that a client has
+	// rebuilt stage is then not compared with the one that it replaces, nor any with its peers. Tokens that a client has
 	// seen still never change, but later ones may differ from those of a run with no failure.
 	Inexact bool
 	// Fields names the members of a request that the model takes, such as "tools" or "min_p". They
@@ -115,7 +115,8 @@ func (s Spec) OutBytes(stage int) int {
 // Engine runs one stage. baton calls an engine and its states from one goroutine at a time.
 //
 // Before a stage takes requests, it warms its engine up with a few calls on made-up input, which
-// may take any time and may fail.
+// may take any time and may fail. Unless the model is [Spec.Inexact], more come between requests, for
+// at most 1% of the time. A stage whose outputs or exported state then differ from its peers' gets no work.
 type Engine interface {
 	// NewState starts a generation with no positions.
 	NewState(sampling Sampling) State

@@ -182,6 +182,9 @@ func (s *Gateway) Holders() []HolderView {
 		if l.Verdict == health.Unreachable && l.HeardAt == 0 && s.tickedAt-l.listedAt < FirstAnswerTime {
 			view.State, view.Reason = health.Suspect.String(), "it has not answered yet"
 		}
+		if l.Verdict == health.Barred && !view.Miscomputes { // nothing is held against it yet
+			view.State = health.Suspect.String()
+		}
 		if l.peer.Session() != nil {
 			view.Permit = s.health.Permit(&l.Holder)
 		}

@@ -132,6 +132,8 @@ func TestASilentMachineLetsNoWrongNewcomerIn(t *testing.T) {
 	s.after(10*time.Second, s.block(s.at(c, 0), s.gateway()))
 	s.runFor(6 * time.Second)
 	bad := s.joinChecked(9, true)
+	waits := func(h steer.HolderView) bool { return h.Name == bad.name && h.State == "suspect" && !h.Miscomputes }
+	s.expect(slices.ContainsFunc(s.gateway().owner.Holders(), waits), "before any vote, the view is %+v", s.gateway().owner.Holders())
 	s.runFor(10 * time.Second)
 	s.verdict()
 	s.expect(s.count(record.Bound, bad) == 0, "it got work while its only peer was out of reach")
