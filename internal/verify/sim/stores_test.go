@@ -76,8 +76,7 @@ func TestMemoryRunsOutDuringTheLastImport(t *testing.T) {
 		}
 	}
 	f := s.finish()
-	apart := s.clients[2].endedAt-s.clients[1].endedAt > 30*s.stepDelay
-	s.expect(f.ReusedPositions == 2*384 && apart, "want two hits, and too little memory for both: %+v", f)
+	s.expect(f.ReusedPositions == 2*384 && stage.holder.Stats().Preemptions > 0, "want two hits, and too little memory for both: %+v", f)
 }
 
 func TestTurnsLeftToAnotherStageAreIgnored(t *testing.T) {
@@ -194,7 +193,7 @@ func TestAStandbyWithNoRoomToLoadStaysOnTheDisk(t *testing.T) {
 	s.await("a standby", func() bool { return g.Spare(0) != nil && g.Spare(0).Ready() })
 	s.expect(s.at(c, 0) != s.at(other, 0) && g.Spare(0).Stored(), "the standby is not stored beside the other stream")
 	gateway := c.stream.gateway
-	gateway.turn(func(now clock.Time) { gateway.owner.Load(g, 0, wire.CatchingUp, now) })
+	gateway.turn(func(now clock.Time) { gateway.owner.Load(g.Spare(0), wire.CatchingUp, now) })
 	s.finishSmoothly()
 }
 
