@@ -4,9 +4,9 @@ import (
 	"crypto/hmac"
 	"crypto/sha256"
 	"encoding/base64"
+	"iter"
+	"maps"
 	"math/rand/v2"
-	"net"
-	"net/url"
 	"slices"
 	"sync/atomic"
 
@@ -14,7 +14,6 @@ import (
 	"fernhollow.example/baton/endpoint/link"
 	"fernhollow.example/baton/internal/roster"
 	"fernhollow.example/baton/internal/sys/clock"
-	"fernhollow.example/baton/transport"
 )
 
 // This file follows the other versions of the gateway's model, which run beside it during an upgrade.
@@ -25,34 +24,36 @@ type version struct {
 	protocol int
 }
 
-// otherVersions has their processes, by name.
+// clusterPassProtocol is the first whose cursors name their cluster in their pass.
+const clusterPassProtocol = 4
+
+// otherVersions has their processes.
 type otherVersions struct {
-	gateways, stages map[string]foreigner
-	anyGateway       atomic.Bool // so that a crowd of resumes need not wait for the lock twice
+	gateways, stages map[string]foreigner // by name
+	// left has the stages that have left in the last resumeWindow, oldest first. A cursor may name no others.
+	left       []foreigner
+	anyGateway atomic.Bool // so that a crowd of resumes need not wait for the lock twice
 }
 
 type foreigner struct {
 	version
-	instance uint32 // as cursors have it
-	url      string
-	draining bool
-}
-
-// OtherGateway is a gateway of another version of the same model.
-type OtherGateway struct {
-	// URL is its [GatewayConfig.URL].
-	URL          string
-	ModelVersion string
+	instance     uint64
+	address, url string
+	draining     bool
+	leftAt       clock.Time
 }
 
 func (g *Gateway) noteVersions(changes []directory.Change) {
+	now := clock.Now()
 	for _, change := range changes {
-		delete(g.others.gateways, change.Name)
-		delete(g.others.stages, change.Name)
+		g.others.remove(change.Name, now)
 		info, ok := roster.Decode(change.Record)
-		other := foreigner{version{info.Model, info.Protocol}, uint32(change.Instance), info.URL, info.Draining}
+		other := foreigner{
+			version: version{info.Model, info.Protocol}, instance: change.Instance, address: change.Address, url: info.URL, draining: info.Draining,
+		}
 		switch {
-		case change.Gone || !ok || info.ModelName != g.spec.Name || other.version == version{g.fingerprint, link.Protocol}:
+		case change.Gone || !ok:
+		case info.ModelName != g.spec.Name || other.version == version{g.fingerprint, link.Protocol}:
 		case info.Role == roster.Gateway:
 			g.others.gateways[change.Name] = other
 		default:
@@ -62,19 +63,35 @@ func (g *Gateway) noteVersions(changes []directory.Change) {
 	g.others.anyGateway.Store(len(g.others.gateways) > 0)
 }
 
-// mayPassTo reports whether a resume, with its API key and prompt, would be as private on its way to a URL as on the links.
-func (g *Gateway) mayPassTo(address string) bool {
-	if links, ok := g.process.config.Transport.(transport.Cleartext); ok && links.Cleartext() {
-		return true
+func (o *otherVersions) remove(name string, now clock.Time) {
+	for len(o.left) > 0 && now-o.left[0].leftAt > resumeWindow {
+		o.left = o.left[1:]
 	}
-	to, err := url.Parse(address)
-	return err == nil && (to.Scheme != "http" || to.Hostname() == "localhost" || net.ParseIP(to.Hostname()).IsLoopback())
+	if stage, listed := o.stages[name]; listed {
+		stage.leftAt = now
+		o.left = append(o.left, stage)
+	}
+	delete(o.gateways, name)
+	delete(o.stages, name)
+}
+
+// versionOf returns that of a cursor's holders, or zero if none is known.
+func (o *otherVersions) versionOf(holders []uint32) version {
+	for _, stages := range []iter.Seq[foreigner]{maps.Values(o.stages), slices.Values(o.left)} {
+		for stage := range stages {
+			if slices.Contains(holders, uint32(stage.instance)) {
+				return stage.version
+			}
+		}
+	}
+	return version{}
 }
 
 // mayStrandResumes reports whether a load balancer may give a resume to a gateway that can neither take it nor pass it on.
 func (g *Gateway) mayStrandResumes() bool {
 	for _, other := range g.others.gateways {
-		if !other.draining && (other.protocol < link.Protocol || !g.mayPassTo(g.config.URL)) {
+		reachable := g.process.node.AcceptsTunnels() || g.isPrivate(g.config.URL)
+		if !other.draining && (other.protocol < tunnelProtocol || !reachable) {
 			return true
 		}
 	}
@@ -83,25 +100,16 @@ func (g *Gateway) mayStrandResumes() bool {
 
 // GatewaysFor returns where a client's cursor may belong, best first, if another version of the model issued it.
 // Here its resume would be refused, or would run steps again. A server should pass it on, since a client
-// behind a load balancer cannot choose its gateway. Plain HTTP to another machine is left out, unless the
-// links are [transport.Cleartext] too.
+// behind a load balancer cannot choose its gateway. One that cannot be reached as privately as the links is left out.
 func (g *Gateway) GatewaysFor(cursor, client string) (gateways []OtherGateway) {
 	raw, err := base64.RawURLEncoding.DecodeString(cursor)
 	if err != nil || !isWellFormed(raw) || !g.others.anyGateway.Load() {
 		return nil
 	}
-	holders := whereaboutsIn(raw).Holders
 	var others []foreigner
 	var holding version
 	g.process.node.InspectBatched(func(clock.Time) {
-		for _, other := range g.others.gateways {
-			others = append(others, other)
-		}
-		for _, stage := range g.others.stages {
-			if slices.Contains(holders, stage.instance) {
-				holding = stage.version
-			}
-		}
+		others, holding = slices.Collect(maps.Values(g.others.gateways)), g.others.versionOf(whereaboutsIn(raw).Holders)
 	})
 	mayHaveIssued := func(v version) bool {
 		switch {
@@ -110,13 +118,13 @@ func (g *Gateway) GatewaysFor(cursor, client string) (gateways []OtherGateway) {
 		case [4]byte(raw[13:]) != g.modelInCursors():
 			return v.model != g.fingerprint
 		}
-		return v.protocol < link.Protocol && hasOlderPass(hmac.New(sha256.New, g.config.CursorSecret), raw, client)
+		return v.protocol < clusterPassProtocol && hasOlderPass(hmac.New(sha256.New, g.config.CursorSecret), raw, client)
 	}
 	rand.Shuffle(len(others), func(i, j int) { others[i], others[j] = others[j], others[i] })
 	for _, draining := range []bool{false, true} {
 		for _, other := range others {
-			if other.draining == draining && other.url != "" && g.mayPassTo(other.url) && mayHaveIssued(other.version) {
-				gateways = append(gateways, OtherGateway{other.url, other.model})
+			if way, ok := g.wayTo(other); ok && other.draining == draining && mayHaveIssued(other.version) {
+				gateways = append(gateways, way)
 			}
 		}
 	}

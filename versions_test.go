@@ -2,8 +2,13 @@ package baton_test
 
 import (
 	"errors"
+	"io"
+	"net"
+	"net/http"
+	"net/http/httptest"
 	"slices"
 	"strconv"
+	"strings"
 	"testing"
 	"time"
 
@@ -11,16 +16,15 @@ import (
 	"fernhollow.example/baton/directory"
 	"fernhollow.example/baton/endpoint/link"
 	"fernhollow.example/baton/internal/roster"
-	"fernhollow.example/baton/internal/verify/known"
 	"fernhollow.example/baton/key"
 	"fernhollow.example/baton/transport/tcp"
 )
 
-// listOlderGateway lists a gateway of the last release, with the cluster's model.
+// listOlderGateway lists a gateway of the release that issued lastReleaseCursor, with the cluster's model.
 func (c *cluster) listOlderGateway(name string, change func(*roster.Info)) {
 	c.t.Helper()
 	spec := c.model.Spec()
-	info := roster.Info{Role: roster.Gateway, Model: roster.Fingerprint(spec), ModelName: spec.Name, Protocol: link.Protocol - 1, URL: name}
+	info := roster.Info{Role: roster.Gateway, Model: roster.Fingerprint(spec), ModelName: spec.Name, Protocol: 3, URL: name}
 	change(&info)
 	_, err := c.node.Directory.Claim(c.t.Context(), directory.Record{Name: roster.GatewayPrefix + name, Instance: 1, Meta: info.Encode()})
 	must(c.t, err)
@@ -55,12 +59,41 @@ func TestACursorBelongsToTheVersionThatHoldsItsState(t *testing.T) {
 	c := newCluster(t, 1)
 	resume := c.interrupted(c.startGateway(baton.GatewayConfig{URL: "old"}), baton.Request{Prompt: prompt(1, 5), MaxTokens: 100_000, Resumable: true})
 	c.listOlderGateway("older", func(*roster.Info) {})
-	spec := c.model.Spec()
-	spec.Fields = append(slices.Clip(spec.Fields), "more")
-	c.model = respecified{c.model, spec}
+	c.declareMoreFields()
 	if got := urlsFor(c.startGateway(baton.GatewayConfig{}), resume.Cursor); !slices.Equal(got, []string{"old"}) {
 		t.Errorf("it goes to %q", got)
 	}
+}
+
+// declareMoreFields makes the next processes another version, whose cursors look the same.
+func (c *cluster) declareMoreFields() {
+	spec := c.model.Spec()
+	spec.Fields = append(slices.Clip(spec.Fields), "more")
+	c.model = respecified{c.model, spec}
+}
+
+// A machine drains with its gateway, so the state has moved to other stages of the same version.
+func TestACursorBelongsToItsVersionAfterItsHoldersHaveLeft(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 0)
+	c.node.DrainTimeout = time.Millisecond
+	var holders []*baton.Stage
+	for stage := range c.model.Spec().Stages {
+		holders = append(holders, c.startStage(baton.StageConfig{Stage: stage}))
+	}
+	resume := c.interrupted(c.startGateway(baton.GatewayConfig{URL: "old"}), baton.Request{Prompt: prompt(1, 5), MaxTokens: 100_000, Resumable: true})
+	old := c.model
+	c.declareMoreFields()
+	newer := c.startGateway(baton.GatewayConfig{})
+	for _, holder := range holders {
+		holder.Drain()
+	}
+	for _, holder := range holders {
+		must(t, holder.Wait())
+	}
+	c.model = old
+	c.startGateway(baton.GatewayConfig{URL: "later"}) // whoever sees this has seen them leave
+	eventually(t, 5*time.Second, "it goes to both gateways of its version", func() bool { return len(urlsFor(newer, resume.Cursor)) == 2 })
 }
 
 func TestADrainBesideAnOlderReleaseFinishesItsStreams(t *testing.T) {
@@ -119,13 +152,31 @@ func TestAClusterWithTLSPassesNoResumeOnInTheClear(t *testing.T) {
 	}
 }
 
+// The body takes many frames of a tunnel, each way.
 func TestAClusterWithTLSPassesOnTheResumesOfAPlainGateway(t *testing.T) {
 	t.Parallel()
 	c := newKeyedCluster(t, true)
-	c.listOlderGateway("http://10.0.0.1:8080", func(*roster.Info) {})
-	var verdict error
-	if urlsFor(c.startGateway(baton.GatewayConfig{}), lastReleaseCursor) == nil {
-		verdict = errors.New("the resume has nowhere to go")
+	for stage := range c.model.Spec().Stages {
+		c.startStage(baton.StageConfig{Stage: stage})
 	}
-	known.Fails(t, "tls-strands-resumes", verdict)
+	echo := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		body, _ := io.ReadAll(r.Body)
+		_, _ = w.Write(body)
+	}))
+	defer echo.Close()
+	plain := c.startGateway(baton.GatewayConfig{URL: "http://0.0.0.0:1"})
+	plain.AcceptRelays(func() (net.Conn, error) { return net.Dial("tcp", echo.Listener.Addr().String()) })
+	resume := c.interrupted(plain, baton.Request{Prompt: prompt(1, 5), MaxTokens: 100_000, Resumable: true})
+	c.declareMoreFields()
+	others := c.startGateway(baton.GatewayConfig{}).GatewaysFor(resume.Cursor, "")
+	if len(others) != 1 || others[0].URL != "baton://0.0.0.0:1" {
+		t.Fatalf("it goes to %v", others)
+	}
+	sent := strings.Repeat("a prompt ", 20_000)
+	reply, err := (&http.Client{Transport: others[0]}).Post(others[0].URL, "text/plain", strings.NewReader(sent))
+	must(t, err)
+	defer reply.Body.Close()
+	if got, err := io.ReadAll(reply.Body); string(got) != sent || err != nil {
+		t.Errorf("%d of %d bytes came back, with %v", len(got), len(sent), err)
+	}
 }
