@@ -2,6 +2,7 @@ package openai
 
 import (
 	"bufio"
+	"cmp"
 	"context"
 	"encoding/json"
 	"fmt"
@@ -26,8 +27,9 @@ type cluster struct {
 	node      baton.Node
 	model     model.Model
 	tokenizer model.Tokenizer
-	// maxGenerations is for the gateways that start next.
+	// maxGenerations and url are for the gateways that start next.
 	maxGenerations int
+	url            string
 
 	mu     sync.Mutex
 	stages []*baton.Stage
@@ -141,7 +143,7 @@ func (c *cluster) front(changes ...func(*Server)) *front {
 	}
 	gateway, err := baton.StartGateway(c.t.Context(), baton.GatewayConfig{
 		Node: c.node, Model: c.model, Index: baton.AnyFree, CursorSecret: []byte("secret"), MaxGenerations: c.maxGenerations,
-		URL: "http://" + listener.Addr().String(),
+		URL: cmp.Or(c.url, "http://"+listener.Addr().String()),
 	})
 	if err != nil {
 		c.t.Fatal(err)

@@ -6,7 +6,6 @@ import (
 	"errors"
 	"io"
 	"log"
-	"net"
 	"net/http"
 	"net/http/httputil"
 	"net/url"
@@ -29,11 +28,6 @@ const (
 )
 
 var errNotTaken = errors.New("it did not take the resume")
-
-// relayTransport keeps no connection, since each counts against the limit only while its request does.
-var relayTransport = &http.Transport{
-	DialContext: (&net.Dialer{Timeout: relayPulseTime}).DialContext, DisableKeepAlives: true, DisableCompression: true,
-}
 
 // relay reports whether another gateway has answered the request. If none has, the request can still be read.
 func (s *Server) relay(w http.ResponseWriter, r *http.Request, account *account) (answered bool, err error) {
@@ -73,7 +67,7 @@ func (s *Server) relay(w http.ResponseWriter, r *http.Request, account *account)
 	connlimit.KeepAlive(w, r)
 	for _, other := range others[:min(len(others), relayTries)] {
 		err := s.targets.watch(r.Context(), other, func(ctx context.Context, c *call) error {
-			return passOn(w, r.WithContext(ctx), body, other.URL, func(reply *http.Response) {
+			return passOn(w, r.WithContext(ctx), body, other, func(reply *http.Response) {
 				c.answered.Store(true)
 				c.ReadCloser, reply.Body = reply.Body, c
 				letGo()
@@ -97,14 +91,14 @@ func (s *Server) relay(w http.ResponseWriter, r *http.Request, account *account)
 
 // passOn sends a request to a gateway and, if that takes it, calls taken and copies the reply, cut and all.
 // It returns an error only if it has sent the client nothing.
-func passOn(w http.ResponseWriter, r *http.Request, body []byte, to string, taken func(*http.Response)) error {
-	target, err := url.Parse(to)
+func passOn(w http.ResponseWriter, r *http.Request, body []byte, to baton.OtherGateway, taken func(*http.Response)) error {
+	target, err := url.Parse(to.URL)
 	if err != nil {
 		return err
 	}
 	content := bytes.NewReader(body)
 	proxy := httputil.ReverseProxy{
-		Transport: relayTransport, FlushInterval: -1, ErrorLog: log.New(io.Discard, "", 0),
+		Transport: to, FlushInterval: -1, ErrorLog: log.New(io.Discard, "", 0),
 		Rewrite: func(p *httputil.ProxyRequest) {
 			p.SetURL(target)
 			p.Out.Body, p.Out.ContentLength, p.Out.TransferEncoding = io.NopCloser(&forgetful{content}), content.Size(), nil

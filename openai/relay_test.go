@@ -33,9 +33,24 @@ func (c *cluster) upgraded(beside *front) *front {
 	return f
 }
 
-func TestAResumeIsPassedOnToItsOwnVersion(t *testing.T) {
+// bothWays runs a test with gateways that reach each other by their URLs, and with ones that need a tunnel.
+func bothWays(t *testing.T, test func(*testing.T, *cluster)) {
+	t.Helper()
 	t.Parallel()
-	c := newCluster(t).start(1)
+	for name, url := range map[string]string{"direct": "", "tunnel": "http://0.0.0.0:1"} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c := newCluster(t).start(1)
+			c.url = url
+			test(t, c)
+		})
+	}
+}
+
+func TestAResumeIsPassedOnToItsOwnVersion(t *testing.T) { bothWays(t, passOnToItsOwnVersion) }
+
+func passOnToItsOwnVersion(t *testing.T, c *cluster) {
+	t.Helper()
 	_, leaving := c.front(), c.front()
 	newer := c.upgraded(leaving)
 	tokens, texts := c.reference("hi", 8)
@@ -66,8 +81,11 @@ func TestAResumeIsPassedOnToItsOwnVersion(t *testing.T) {
 }
 
 func TestAStreamThatWasPassedOnIsCutAndCancelledLikeAnother(t *testing.T) {
-	t.Parallel()
-	c := newCluster(t).start(1)
+	bothWays(t, cutAndCancelWhatWasPassedOn)
+}
+
+func cutAndCancelWhatWasPassedOn(t *testing.T, c *cluster) {
+	t.Helper()
 	old := c.front()
 	newer := c.upgraded(old)
 	defer c.holdAt(len("hi") + 2)()

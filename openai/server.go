@@ -72,6 +72,7 @@ type Server struct {
 	intake          *intake
 	arrivals        arrivals
 	targets         targets
+	tunnels         tunnels
 	writers         *writers
 	pause           pause
 	pulses          *pulses
@@ -134,6 +135,7 @@ func (s *Server) Serve(listener net.Listener) error {
 		return err
 	}
 	go s.followStages(serving)
+	s.gateway.AcceptRelays(func() (net.Conn, error) { return s.tunnels.dial(listener.Addr()) })
 	if err := s.http.Serve(s.connections.limit(listener, turns)); !errors.Is(err, http.ErrServerClosed) {
 		return err
 	}

@@ -77,6 +77,9 @@ func (s *Server) Shutdown(ctx context.Context) error {
 	for _, conn := range s.connections.Conns() {
 		_ = conn.Close()
 	}
+	for s.tunnels.open.Load() > 0 && ctx.Err() == nil {
+		time.Sleep(shutdownPoll)
+	}
 	return err
 }
 

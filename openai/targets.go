@@ -161,7 +161,7 @@ func listenToPulse(ctx context.Context, other baton.OtherGateway, beat func()) e
 	if err != nil {
 		return err
 	}
-	reply, err := relayTransport.RoundTrip(request)
+	reply, err := other.RoundTrip(request)
 	if err != nil {
 		return err
 	}

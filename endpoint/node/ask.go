@@ -114,6 +114,10 @@ func (n *Node) answer(wire transport.Conn, frame []byte, detach func()) {
 	case err != nil:
 	case !n.addressed(question):
 		err = errors.New("another process is at this address")
+	case question.Topic == topicTunnel:
+		if err = n.serveTunnel(wire, detach); err == nil {
+			return
+		}
 	case n.config.Answer == nil:
 		err = errors.New("this process takes no questions")
 	default:

@@ -11,6 +11,7 @@ import (
 	"encoding/binary"
 	"log/slog"
 	"math/rand/v2"
+	"net"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -66,6 +67,8 @@ type Config struct {
 
 // Node is one process's presence in the cluster.
 type Node struct {
+	dialServer atomic.Pointer[func() (net.Conn, error)] // see AcceptTunnels
+
 	config   Config
 	machine  Machine
 	listener transport.Listener
