@@ -26,7 +26,7 @@ import (
 //	4 bytes       when it was issued, in seconds
 //	4 bytes       the number of output tokens
 //	4 bytes       the prompt tokens that the first acceptance found stored
-//	1 byte        how many times the completion has been resumed
+//	1 byte        the resumes that count towards maxResumes
 //	8 bytes       the generation
 //	4 bytes each  its holders, by stage, and then their standbys
 //	4 bytes       their build, only if the model has no Settings
@@ -174,6 +174,7 @@ func (c *cursor) advance(tokens []Token) {
 		c.digest = sha256.Sum256(link[:])
 	}
 	c.tokens += len(tokens)
+	c.resumes = uint8(max(int(c.resumes)-len(tokens), 0))
 }
 
 func (c *cursor) encode(dst []byte, r receipt) []byte {

@@ -197,7 +197,7 @@ func (k *sink) start(order *owner.Request, now clock.Time) (err error) {
 		g.finishing[k.story.id] = true
 	}
 	if order.Resumed {
-		g.resumes.add(k.story.id)
+		g.resumes.add(&k.cursor)
 	}
 	return nil
 }

@@ -1,6 +1,7 @@
 package baton
 
 import (
+	"cmp"
 	"time"
 
 	"fernhollow.example/baton/internal/sys/clock"
@@ -9,6 +10,9 @@ import (
 // No load of new requests refuses a signed resume. These limits keep a client from turning
 // one accepted request into endless work by replaying cursors. Past any of them a resume still
 // works, but is admitted like a new request.
+//
+// Each new token takes one resume off both counts. So a client that keeps getting further is never
+// refused for so long that its results are gone.
 const (
 	// resumeWindow is how long a cursor keeps the privilege: a stall, then a client's patience, twice over.
 	resumeWindow = 2 * time.Minute
@@ -16,15 +20,18 @@ const (
 	maxResumes = 32
 	// maxResumesHere bounds the resumes of one completion at one gateway within a window.
 	maxResumesHere = 4
-	// maxResumedIDs bounds the memory for that count, to about 4 MB.
+	// maxResumedIDs bounds the memory for that count, to about 12 MB.
 	maxResumedIDs = 1 << 17
 )
 
 // resumeLedger counts the privileged resumes of the last one or two windows.
 type resumeLedger struct {
-	current, previous map[completionID]uint8
+	current, previous map[completionID]resumeCount
 	turnedAt          clock.Time
 }
+
+// resumeCount has a completion's resumes, and the most tokens that any of them had seen.
+type resumeCount struct{ resumes, tokens int32 }
 
 // privileged reports whether a resume counts as work that the cluster has already accepted.
 func (l *resumeLedger) privileged(place *cursor, brought receipt, now clock.Time) bool {
@@ -32,10 +39,20 @@ func (l *resumeLedger) privileged(place *cursor, brought receipt, now clock.Time
 		return false
 	}
 	if l.current == nil || now-l.turnedAt > resumeWindow {
-		l.previous, l.current, l.turnedAt = l.current, map[completionID]uint8{}, now
+		l.previous, l.current, l.turnedAt = l.current, map[completionID]resumeCount{}, now
 	}
-	return l.current[place.id]+l.previous[place.id] < maxResumesHere && len(l.current) < maxResumedIDs
+	return l.countAt(place).resumes < maxResumesHere && len(l.current) < maxResumedIDs
+}
+
+func (l *resumeLedger) countAt(place *cursor) resumeCount {
+	count := cmp.Or(l.current[place.id], l.previous[place.id])
+	gained := max(int32(place.tokens)-count.tokens, 0)
+	return resumeCount{resumes: max(count.resumes-gained, 0), tokens: count.tokens + gained}
 }
 
 // add counts a privileged resume that was accepted.
-func (l *resumeLedger) add(id completionID) { l.current[id]++ }
+func (l *resumeLedger) add(place *cursor) {
+	count := l.countAt(place)
+	count.resumes++
+	l.current[place.id] = count
+}

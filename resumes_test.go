@@ -38,7 +38,7 @@ func resume(t *testing.T, g *Gateway, request Request) (bool, Request) {
 	}
 	privileged := g.resumes.privileged(&place, brought, 0)
 	if privileged {
-		g.resumes.add(place.id)
+		g.resumes.add(&place)
 	}
 	request.Cursor = string(place.encode(nil, receipt{issued: time.Now()}))
 	return privileged, request
@@ -88,6 +88,25 @@ func TestReplayedCursorsLoseTheirPrivilege(t *testing.T) {
 		var got bool
 		if got, request = resume(t, gatewayWithSecret("ours"), request); got != (i < maxResumes) {
 			t.Errorf("resume %d of a chain: privileged is %v", i, got)
+		}
+	}
+}
+
+func TestAClientThatGetsFurtherKeepsItsPrivilege(t *testing.T) {
+	g, request := gatewayWithSecret("ours"), Request{Prompt: []Token{1}, MaxTokens: 300, Resumable: true}
+	var all []Request
+	for i := range request.MaxTokens - 1 {
+		place, _, _ := g.startingCursor(&request)
+		place.advance([]Token{7})
+		request.Seen, request.Cursor = append(request.Seen, 7), string(place.encode(nil, receipt{issued: time.Now()}))
+		if got, _ := resume(t, g, request); !got {
+			t.Fatalf("resume %d is not privileged, though it has seen a new token", i)
+		}
+		all = append(all, request)
+	}
+	for i, again := range all {
+		if got, _ := resume(t, g, again); got != (i < maxResumesHere-1) {
+			t.Fatalf("the replay of resume %d: privileged is %v", i, got)
 		}
 	}
 }
