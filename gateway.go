@@ -126,6 +126,9 @@ type GatewayConfig struct {
 	// AcceptedCursorSecret signs nothing, but cursors that it signed count as signed. It lets
 	// CursorSecret change one gateway at a time.
 	AcceptedCursorSecret []byte
+	// SignedResumesOnly refuses any other resume. Billing needs that, since the id, the time and the
+	// cached tokens of an unsigned cursor are whatever its client chose.
+	SignedResumesOnly bool
 
 	// The hooks may be nil. All but OnLookup, OnSearch and OnNews run one at a time, some 10 ms
 	// after the fact, and may call the gateway. One that blocks holds up only the other hooks, whose calls
@@ -187,8 +190,10 @@ func StartGateway(ctx context.Context, config GatewayConfig) (*Gateway, error) {
 	g.fingerprint, g.cursorModel, g.hooks.gateway = roster.Fingerprint(g.spec), cursorModelOf(g.spec), g
 	g.owner = steer.New(steer.Config{
 		Spec: g.spec, Permit: config.Permit, Standby: placement.Standby(config.Standby), MaxGenerations: config.MaxGenerations, NoZoneReserve: config.NoZoneReserve,
-		Random: node.NewRandom(), Audit: p.recorder(), Logger: p.config.Logger, WhyUnreachable: g.whyUnreachable,
+		RefusedUnread: g.frontRefusals.Load,
+		Random:        node.NewRandom(), Audit: p.recorder(), Logger: p.config.Logger, WhyUnreachable: g.whyUnreachable,
 		DeliveryWait: func() time.Duration { return time.Duration(g.deliveryWait.Load()) }, ReadDirectory: func() { go g.readDirectory() },
+		ClockStart: time.Duration(time.Now().UnixNano()) - clock.Now(),
 	})
 	if err := p.listen(gatewayMachine{g.owner, g}, g.answer); err != nil {
 		return nil, err

@@ -7,6 +7,7 @@ import (
 	"net/url"
 
 	"fernhollow.example/baton/endpoint/node"
+	"fernhollow.example/baton/internal/sys/hosts"
 	"fernhollow.example/baton/transport"
 )
 
@@ -37,7 +38,7 @@ func (o OtherGateway) RoundTrip(r *http.Request) (*http.Response, error) {
 	carrier := &http.Transport{DisableKeepAlives: true, DisableCompression: true}
 	asked := r.Context() // a Transport would go on dialing after the request has ended
 	carrier.DialContext = func(_ context.Context, network, address string) (net.Conn, error) {
-		return new(net.Dialer).DialContext(asked, network, address)
+		return hosts.Dialer{}.DialContext(asked, network, address)
 	}
 	if r.URL.Scheme == tunnelScheme {
 		r = r.Clone(asked)

@@ -44,12 +44,17 @@ type Trace struct {
 	CachedTokens int `json:"cached_tokens,omitempty"`
 	// Tokens counts the output, with what was seen before a resume.
 	Tokens int `json:"tokens"`
+	// Resumes counts the earlier parts of the request, and SeenTokens the output that its client had from them.
+	Resumes    int `json:"resumes,omitempty"`
+	SeenTokens int `json:"seen_tokens,omitempty"`
 	// Outcome is running, completed, cancelled, handed off or failed.
 	Outcome string `json:"outcome"`
 	Error   string `json:"error,omitempty"`
 	// Route is as first placed, by stage.
 	Route []Placement `json:"route"`
 	Moves []Move      `json:"moves,omitempty"`
+	// Preemptions are the latest 256.
+	Preemptions []Preemption `json:"preemptions,omitempty"`
 	// FirstToken is the wait from acceptance, and LongestGap the longest wait since.
 	FirstToken Wait `json:"first_token,omitzero"`
 	LongestGap Wait `json:"longest_gap,omitzero"`
@@ -85,6 +90,7 @@ type story struct {
 	ahead                    prompts // at acceptance
 	route                    []link.Identity
 	moves                    []Move
+	preemptions              []Preemption
 	firstSlowest, gapSlowest Slowest // at the ends of those waits
 }
 
@@ -106,7 +112,8 @@ func (k *sink) trace() Trace {
 		ID: k.story.id.String(), Gateway: k.story.gateway, Began: k.story.began, PromptTokens: k.story.promptTokens,
 		Tokens: k.seen + len(k.tokens), Outcome: "running", Moves: slices.Clone(k.story.moves),
 		RequestID: k.story.requestID, Client: k.story.clientName, CachedTokens: k.cached,
-		Model: k.gateway.spec.Name, ModelVersion: k.gateway.fingerprint,
+		Preemptions: slices.Clone(k.story.preemptions),
+		Model: k.gateway.spec.Name, ModelVersion: k.gateway.fingerprint, Resumes: int(k.cursor.resumes), SeenTokens: k.story.seenTokens,
 	}
 	for _, holder := range k.story.route {
 		t.Route = append(t.Route, placementOf(holder))

@@ -58,7 +58,9 @@ const (
 	kindSecured
 	kindRepeat
 	kindGrant
-	kindRequeue
+	kindPreempt
+	kindVacated
+	kindNoRoom
 	kindAdvanced
 	kindTopUp
 	kindLocate
@@ -68,7 +70,6 @@ const (
 	kindDetour
 	kindFlushed
 	kindNotes
-	kindLeaveDisk
 )
 
 var makers = [...]func() Message{
@@ -80,10 +81,10 @@ var makers = [...]func() Message{
 	kindSealed: maker[Sealed], kindDropped: maker[Dropped], kindLoad: maker[Load], kindAdvanced: maker[Advanced],
 	kindSendCache: maker[SendCache], kindChunk: maker[Chunk],
 	kindReused: maker[Reused], kindInCall: maker[InCall], kindKept: maker[Kept], kindCharge: maker[Charge],
-	kindSecured: maker[Secured], kindRepeat: maker[Repeat], kindGrant: maker[Grant], kindRequeue: maker[Requeue],
+	kindSecured: maker[Secured], kindRepeat: maker[Repeat], kindGrant: maker[Grant],
+	kindPreempt: maker[Preempt], kindVacated: maker[Vacated], kindNoRoom: maker[NoRoom],
 	kindTopUp: maker[TopUp], kindLocate: maker[Locate], kindLocated: maker[Located], kindRemnant: maker[Remnant],
 	kindInherited: maker[Inherited], kindDetour: maker[Detour], kindFlushed: maker[Flushed], kindNotes: maker[Notes],
-	kindLeaveDisk: maker[LeaveDisk],
 }
 
 func maker[T any, P interface {

@@ -211,7 +211,6 @@ func (h *Holder) finishSteps(job *Job, now clock.Time) {
 	}
 	if job.err == nil {
 		h.stats.Batches++
-		h.memory.steppedAt = now
 	}
 }
 
@@ -249,8 +248,9 @@ func (h *Holder) extended(b *binding, count int, delayLast bool, now clock.Time)
 	if b.owner == nil {
 		return
 	}
-	if length <= b.resume {
-		b.residentAt = now // a rebuild gives its stream nothing, so its residence begins when it ends
+	b.workedAt = now
+	if b.streamingAt == 0 && length > b.target {
+		b.streamingAt = now
 	}
 	if length < max(b.known, b.resume) && now-max(b.advancedAt, b.workSince) > wire.AdvancedEvery && b.role == wire.Current && b.refills == nil {
 		b.advancedAt = now
