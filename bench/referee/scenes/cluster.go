@@ -54,7 +54,7 @@ func (s *scene) configure(settings ...string) {
 	s.must(s.site.Secure(s.baton))
 	s.apiKey.Store(&s.site.APIKey)
 	s.site.Env = slices.Concat(s.site.Env, settings, []string{
-		"BATON_AUDIT=audit", "BATON_TLS=" + strconv.FormatBool(s.seed%2 == 1),
+		"BATON_AUDIT=audit", "BATON_TLS=" + strconv.FormatBool(s.tls()),
 		"BATON_WORK=" + strconv.Itoa(s.model.Work), "BATON_STATE_BYTES=" + strconv.Itoa(s.model.StateBytes),
 	})
 	token, err := s.run(s.baton, "token")
@@ -170,3 +170,5 @@ func (s *scene) finish() {
 	}
 	s.checkAudit()
 }
+
+func (s *scene) tls() bool { return s.seed%2 == 1 }

@@ -19,7 +19,7 @@ import (
 func upgrade(s *scene) {
 	s.prepare(6000, 20000)
 	s.deploy(s.old, 3)
-	s.cursorsStayHome = true
+	s.cursorsStayHome = s.tls() // the old release then passes no resume on, and takes no tunnel
 	s.load(32)
 	time.Sleep(pastLease)
 	traces := s.traces(s.old)
