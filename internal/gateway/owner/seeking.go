@@ -82,3 +82,9 @@ func (o *Owner) Recall(g *Generation, found map[int]*Peer, now clock.Time) {
 	g.earlier, g.asking = earlier, false
 	o.config.Policy.Changed(g)
 }
+
+// dropRelaunched leaves those generations of the last instance that still wait for a route. They do not search
+// as a resume does, so their holders must stay for them.
+func (o *Owner) dropRelaunched() {
+	o.relaunching = slices.DeleteFunc(o.relaunching, func(g *Generation) bool { return g.Routed() || g.Ended() })
+}

@@ -4,7 +4,9 @@ import (
 	"slices"
 	"time"
 
+	"fernhollow.example/baton/endpoint/link"
 	"fernhollow.example/baton/internal/sys/clock"
+	"fernhollow.example/baton/internal/wire"
 )
 
 // This file is for an owner that has long been silent, or without a lease.
@@ -70,10 +72,32 @@ func (h *Holder) setAbsent(o *owner, absent bool, now clock.Time) {
 	}
 }
 
+// noteRelaunched marks the earlier instances of an owner that has no more need of them.
+func (h *Holder) noteRelaunched(s *link.Session, m *wire.SendCache) {
+	for _, old := range h.owners {
+		if m.Relaunched && old.replaced && old.link.Peer().Address == s.Peer().Address {
+			old.relieved = true
+		}
+	}
+}
+
+// endLeftStream is for a binding that only a client's resume can still want. That searches, so a drain can hand its results on.
+func (h *Holder) endLeftStream(b *binding, now clock.Time) {
+	ending := wire.Unbind{Finished: true}
+	if b.in.Cursor > b.known {
+		ending.Delivered = b.in.Cursor - 1
+	}
+	h.unbind(b, &ending, now)
+}
+
 // keepOnlyResults frees an absent owner's state. It must be called again for what a job uses.
 func (h *Holder) keepOnlyResults(o *owner, now clock.Time) {
 	for _, b := range slices.Backward(h.bindings) {
 		if b.owner != o {
+			continue
+		}
+		if o.relieved && b.refills == nil {
+			h.endLeftStream(b, now)
 			continue
 		}
 		if !b.stateless {

@@ -42,6 +42,8 @@ func (h *Holder) expireExpected(now clock.Time) {
 	leased := h.links.Leased(now)
 	for generation, e := range h.expected {
 		switch {
+		case e.owner != nil && e.owner.relieved:
+			delete(h.expected, generation)
 		case now-e.since >= ownerPatience || leased && !e.frozen() && now-e.findableSince >= lingerTime:
 			delete(h.expected, generation)
 		case !leased || e.frozen():

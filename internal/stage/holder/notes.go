@@ -89,7 +89,11 @@ func (b *binding) appendNotes(payload []byte, from, to int) []byte {
 
 // cutNotes parts the payload of a copy from the notes of its last positions.
 func cutNotes(payload []byte, count, positionBytes int) (positions []byte, notes []string, err error) {
-	size := count * positionBytes
+	return cutNotesAt(payload, count*positionBytes, count)
+}
+
+// cutNotesAt is cutNotes for count positions that take size bytes in all.
+func cutNotesAt(payload []byte, size, count int) (positions []byte, notes []string, err error) {
 	if len(payload) == size {
 		return payload, nil, nil
 	}

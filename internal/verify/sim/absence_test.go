@@ -161,6 +161,25 @@ func TestADrainWaitsForTheStreamsOfAGatewayThatWakes(t *testing.T) {
 	}
 }
 
+// One client leaves while its gateway is frozen, and may resume after the stage has gone.
+func TestADrainHandsOnWhatAWokenGatewayHasLeft(t *testing.T) {
+	for seed := range uint64(24) {
+		s := newSeededScript(t, seed, replicas(2))
+		s.patient = true
+		c := s.resumable(80)
+		s.runFor(s.upTo(50 * time.Millisecond))
+		leaving := s.at(c, int(seed%3))
+		wake := s.freeze(s.gateway(), betweenTurns, false)
+		leaving.drain()
+		s.runFor(6 * time.Second)
+		c.hangUp(0)
+		wake()
+		s.expect(s.runUntil(2*time.Second, func() bool { return leaving.dead }), "measured: seed %d: the drain took over 8 s", seed)
+		c.connect()
+		s.expectEachStepOnce(c)
+	}
+}
+
 // No peer could take their work, so they go on while they can still deliver.
 func TestStagesThatAllLoseTheDirectoryRedoNoStep(t *testing.T) {
 	for stage := range 3 {

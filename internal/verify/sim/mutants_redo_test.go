@@ -14,6 +14,9 @@ var redoMutants = []policyMutant{
 	{"notes at the first stage", "TestAResumeOfAnInexactModelWithNotesRedoesNoStep", []patch{
 		{"wire/notes.go", "spec.Inexact && stage == 0", "false"},
 	}},
+	{"word that an owner has relaunched", "TestADrainHandsOnWhatAWokenGatewayHasLeft", []patch{
+		{"stage/holder/absence.go", "m.Relaunched && ", "false && "},
+	}},
 	{"halting together", "TestTimedOutDrainsWithNoPeerWasteNoOutput", []patch{
 		{"gateway/owner/halt.go", "earlier.peer.draining && ", "false && "},
 	}},
