@@ -199,14 +199,15 @@ func (m *Chunk) fields(c *codec.Codec) {
 	c.Span(&m.For)
 }
 
-// Remnant carries the results of a completed stream from a draining holder to its heir, which keeps them For a while.
-// Its payload is the checksums of Length inputs, then those of the outputs or the last stage's tokens, and then any notes.
+// Remnant carries the results of an ended stream from a draining holder to its heir, which keeps them For a while.
+// Its payload is the checksums of Length inputs, those of as many outputs, the outputs from First on, and any notes.
 type Remnant struct {
 	Stage          int
 	Generation     uint64
 	Tag            Tag
 	Seen           Mark
 	Prompt, Length int
+	First          int
 	For            time.Duration
 	InNotes        NoteLog // see KeepsNotes
 }
@@ -219,6 +220,7 @@ func (m *Remnant) fields(c *codec.Codec) {
 	m.Seen.fields(c)
 	c.Count(&m.Prompt)
 	c.Count(&m.Length)
+	c.Count(&m.First)
 	c.Span(&m.For)
 	m.InNotes.fields(c)
 }

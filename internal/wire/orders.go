@@ -262,10 +262,17 @@ func (m *Unbind) fields(c *codec.Codec) {
 }
 
 // SendCache tells a draining holder where to send the turns that it has stored.
-type SendCache struct{ To link.Peer }
+type SendCache struct {
+	To link.Peer
+	// Relaunched means that the owner will come for nothing more that its earlier instances have left.
+	Relaunched bool
+}
 
-func (*SendCache) kind() uint8             { return kindSendCache }
-func (m *SendCache) fields(c *codec.Codec) { m.To.Fields(c) }
+func (*SendCache) kind() uint8 { return kindSendCache }
+func (m *SendCache) fields(c *codec.Codec) {
+	m.To.Fields(c)
+	c.Bool(&m.Relaunched)
+}
 
 // Seal asks a reader to stop accepting its source once its cursor reaches At, and to answer Sealed.
 type Seal struct {

@@ -88,6 +88,7 @@ type Owner struct {
 	revoked []*Peer // whose permits are running out
 
 	generations []*Generation
+	relaunching []*Generation // of the last instance; see dropRelaunched
 	byID        ids.Map[Generation]
 	bindings    map[uint64]*Binding
 	congested   flow.Waiting[*Binding]
@@ -114,6 +115,7 @@ func (o *Owner) Stop(now clock.Time) {
 		o.unroute(g, record.Cancelled, wire.Unbind{}, now)
 		g.resumed = true
 	}
+	o.relaunching = o.Generations()
 	for _, p := range o.linked {
 		p.link, p.permit, p.awaited, p.held = nil, permit{term: p.permit.term}, false, false
 	}

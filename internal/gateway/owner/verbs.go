@@ -177,8 +177,11 @@ func (o *Owner) Poll(p *Peer, now clock.Time) {
 
 // Advise sends a holder a wire.SendCache or a wire.Charge. Neither needs fencing.
 func (o *Owner) Advise(p *Peer, m wire.Message, now clock.Time) {
-	switch m.(type) {
-	case *wire.SendCache, *wire.Charge:
+	switch m := m.(type) {
+	case *wire.SendCache:
+		o.dropRelaunched()
+		o.send(p, &wire.SendCache{To: m.To, Relaunched: len(o.relaunching) == 0}, now)
+	case *wire.Charge:
 		o.send(p, m, now)
 	}
 }

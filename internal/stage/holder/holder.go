@@ -252,6 +252,7 @@ func (h *Holder) Message(s *link.Session, bytes []byte, now clock.Time) error {
 	case *wire.Charge:
 		h.relayCharge(m, s, now)
 	case *wire.SendCache:
+		h.noteRelaunched(s, m)
 		h.leaveExpectedToPeer()
 		h.setCacheTarget(m.To)
 	case *wire.Chunk:

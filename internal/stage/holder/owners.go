@@ -24,6 +24,7 @@ type owner struct {
 	absent   bool // since absentAt: see absence.go
 	absentAt clock.Time
 	replaced bool // a later instance has come from its address
+	relieved bool // and has taken over all that it wants
 }
 
 func (h *Holder) ownerOf(s *link.Session, now clock.Time) *owner {
