@@ -50,6 +50,7 @@ tests:
       - {series: baton_directory_serving, values: 0x200}
       - {series: baton_directory_disk_free_bytes, values: 1000x200}
       - {series: baton_directory_flush_seconds, values: 0.2x200}
+      - {series: 'baton_gateway_miscomputing_holder{holder="m/r2/s0",host="c"}', values: 1x200}
       - {series: baton_stage_diverged_total, values: 0+1x200}
       - {series: baton_stage_backlog_seconds, values: 20x200}
       - {series: baton_stage_reserved_bytes, values: 95x200}

@@ -12,4 +12,4 @@
 
 **Cost.** With `--tls` and no `https` URLs, drains in an upgrade take as long as their streams.
 
-**Still open** is `tls-strands-resumes`, which `TestAClusterWithTLSPassesOnTheResumesOfAPlainGateway` shows. In such a cluster the earlier bug is back for a gateway that dies, and for a draining one of a027db7. The links could carry resumes between later releases, which was not built. a027db7 takes them only over plain HTTP.
+**What this left** was `tls-strands-resumes`, until [tunnels](../tunnels-for-resumes.md). In such a cluster the earlier bug is back for a gateway that dies, and for a draining one of a027db7. The links could carry resumes between later releases, which was not built. a027db7 takes them only over plain HTTP.

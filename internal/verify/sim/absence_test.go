@@ -163,8 +163,9 @@ func TestADrainWaitsForTheStreamsOfAGatewayThatWakes(t *testing.T) {
 
 // One client leaves while its gateway is frozen, and may resume after the stage has gone.
 func TestADrainHandsOnWhatAWokenGatewayHasLeft(t *testing.T) {
-	for seed := range uint64(24) {
-		s := newSeededScript(t, seed, replicas(2))
+	shapes := []func(*setup){standbys, wideActivations, withNotes, func(s *setup) { s.whimsy, s.inexact, s.notes = 1, true, true }}
+	for seed := range uint64(36) {
+		s := newSeededScript(t, seed, replicas(2), shapes[seed%4])
 		s.patient = true
 		c := s.resumable(80)
 		s.runFor(s.upTo(50 * time.Millisecond))
