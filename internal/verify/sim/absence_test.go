@@ -177,7 +177,8 @@ func TestADrainHandsOnWhatAWokenGatewayHasLeft(t *testing.T) {
 		wake()
 		s.expect(s.runUntil(2*time.Second, func() bool { return leaving.dead }), "measured: seed %d: the drain took over 8 s", seed)
 		c.connect()
-		s.expectEachStepOnce(c)
+		f := s.verdict()
+		s.expect(c.err == nil && f.RedoneSteps == 0, "seed %d: %d steps were redone; it ended with %v", seed, f.RedoneSteps, c.err)
 	}
 }
 
