@@ -80,5 +80,7 @@ func (s *Gateway) advise(l *listing, now clock.Time) {
 	}
 	if target := s.fleet.CacheTarget(h); target != nil {
 		s.Advise(&l.peer, &wire.SendCache{To: peerOf(target).Address}, now)
+	} else {
+		l.advisedAt = 0 // a peer may be heard of before this holder reports again
 	}
 }
