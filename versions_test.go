@@ -2,6 +2,7 @@ package baton_test
 
 import (
 	"errors"
+	"fmt"
 	"io"
 	"net"
 	"net/http"
@@ -16,6 +17,7 @@ import (
 	"fernhollow.example/baton/directory"
 	"fernhollow.example/baton/endpoint/link"
 	"fernhollow.example/baton/internal/roster"
+	"fernhollow.example/baton/internal/verify/known"
 	"fernhollow.example/baton/key"
 	"fernhollow.example/baton/transport/tcp"
 )
@@ -94,6 +96,38 @@ func TestACursorBelongsToItsVersionAfterItsHoldersHaveLeft(t *testing.T) {
 	c.model = old
 	c.startGateway(baton.GatewayConfig{URL: "later"}) // whoever sees this has seen them leave
 	eventually(t, 5*time.Second, "it goes to both gateways of its version", func() bool { return len(urlsFor(newer, resume.Cursor)) == 2 })
+}
+
+// Its stages still have the results, but no gateway of their version is left to ask for them.
+func TestKnownAResumeWhoseVersionHasNoGatewayRedoesSteps(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 1)
+	old := c.startGateway(baton.GatewayConfig{URL: "old"})
+	request := baton.Request{Prompt: prompt(1, 5), MaxTokens: 8, Resumable: true}
+	stream, err := old.Generate(t.Context(), request)
+	must(t, err)
+	var tokens []baton.Token
+	for token, err := range stream.Tokens() {
+		must(t, err)
+		tokens = append(tokens, token)
+	}
+	request.Seen, request.Cursor = tokens[:1], string(stream.AppendCursor(nil, 1))
+	old.Close()
+	c.declareMoreFields()
+	var last *baton.Stage
+	for stage := range c.model.Spec().Stages {
+		last = c.startStage(baton.StageConfig{Stage: stage, Replica: 1})
+	}
+	stream, err = c.startGateway(baton.GatewayConfig{}).Generate(t.Context(), request)
+	must(t, err)
+	for _, err := range stream.Tokens() {
+		must(t, err)
+	}
+	var verdict error
+	if steps := last.Stats().Steps; steps > 0 {
+		verdict = fmt.Errorf("%d steps of the last stage ran again", steps)
+	}
+	known.Fails(t, "version-without-gateway-redoes-steps", verdict)
 }
 
 func TestADrainBesideAnOlderReleaseFinishesItsStreams(t *testing.T) {

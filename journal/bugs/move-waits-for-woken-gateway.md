@@ -1,6 +1,6 @@
 # A move took 12 s when a gateway froze
 
-**Found by** `make promises`, in the scene `gateways` on seeds 7711 and 9157. It showed in both further runs of seed 9157 that were read.
+**Found by** `make promises`, in the scene `gateways` on seeds 7711 and 9157. It showed in all of three more runs of seed 9157.
 
 **Cause.** A stage began to drain just as a gateway froze for 6 s. The gateway woke as a new instance, and took over the streams that still had clients. The others' bindings stayed with the old instance. The stage gave that up after 7 s of silence, and then waited 5 s more in case someone came for their results.
 

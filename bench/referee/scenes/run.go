@@ -79,7 +79,7 @@ func run(o options, chosen []string, parallel int, keep bool) (err error) {
 		return err
 	}
 	if o.old == "" {
-		chosen = slices.DeleteFunc(chosen, func(name string) bool { return name == "upgrade" })
+		chosen = slices.DeleteFunc(chosen, func(name string) bool { return name == "upgrade" || name == "balanced" })
 	} else if o.old, err = filepath.Abs(o.old); err != nil {
 		return err
 	}

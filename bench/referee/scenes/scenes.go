@@ -22,6 +22,7 @@ var scenes = []struct {
 	{"full", fullMemory},
 	{"up", up},
 	{"upgrade", upgrade},
+	{"balanced", balanced},
 	{"rolling", rolling},
 	{"keys", keyChanges},
 	{"restless", restless},

@@ -17,9 +17,22 @@ import (
 // upgrade follows docs/guides/deploy.md from an older program whose protocol may differ. Each machine stops
 // its gateway and its stages, and starts the new ones. The last old gateway goes with the last old replica.
 func upgrade(s *scene) {
+	s.cursorsStayHome = true
+	s.upgradeMachines(s.disturbMixed)
+}
+
+// balanced is upgrade behind a load balancer, which takes cursors to either version. Its gateways are not killed,
+// since a version has only one, and nothing else could take over its results.
+func balanced(s *scene) {
+	s.cursorsStayHome = s.tls() // 4184008 then passes no resume on, and takes no tunnel
+	s.upgradeMachines(func(killed, _ int, _ *node) {
+		s.shuffled(func() { s.kill(covered, briefly, s.busiest(s.replica(killed))) })
+	})
+}
+
+func (s *scene) upgradeMachines(disturb func(killed, frozen int, gateway *node)) {
 	s.prepare(6000, 20000)
 	s.deploy(s.old, 3)
-	s.cursorsStayHome = s.tls() // the old release then passes no resume on, and takes no tunnel
 	s.load(32)
 	time.Sleep(pastLease)
 	traces := s.traces(s.old)
@@ -45,9 +58,9 @@ func upgrade(s *scene) {
 		s.rest()
 		switch machine {
 		case 0:
-			s.disturbMixed(1, 2, gateways[1])
+			disturb(1, 2, gateways[1])
 		case 1:
-			s.disturbMixed(0, 1, gateways[0])
+			disturb(0, 1, gateways[0])
 		}
 	}
 	s.finishUpgrade(traces)
