@@ -1,6 +1,7 @@
 package baton
 
 import (
+	"cmp"
 	"crypto/hmac"
 	"crypto/rand"
 	"crypto/sha256"
@@ -9,6 +10,7 @@ import (
 	"encoding/hex"
 	"fmt"
 	"hash"
+	"math"
 	"slices"
 	"time"
 
@@ -26,7 +28,7 @@ import (
 //	4 bytes       when it was issued, in seconds
 //	4 bytes       the number of output tokens
 //	4 bytes       the prompt tokens that the first acceptance found stored
-//	1 byte        the resumes that count towards maxResumes
+//	1 byte        how many times the completion has been resumed, up to 255
 //	8 bytes       the generation
 //	4 bytes each  its holders, by stage, and then their standbys
 //	4 bytes       their build, only if the model has no Settings
@@ -74,6 +76,10 @@ type cursor struct {
 	maxTokens int
 	resumes   uint8
 	digest    [sha256.Size]byte // of the request and the tokens
+
+	// issued stands in for the present time until a new token, once resumes can count no further.
+	// A chain of resumes would otherwise stay fresh for ever.
+	issued time.Time
 
 	client  string
 	cluster uint64
@@ -178,14 +184,16 @@ func (c *cursor) advance(tokens []Token) {
 		c.digest = sha256.Sum256(link[:])
 	}
 	c.tokens += len(tokens)
-	c.resumes = uint8(max(int(c.resumes)-len(tokens), 0))
+	if len(tokens) > 0 {
+		c.issued = time.Time{}
+	}
 }
 
 func (c *cursor) encode(dst []byte, r receipt) []byte {
 	raw := c.scratch[:0]
 	raw = append(raw, cursorVersion)
 	raw = append(append(raw, c.id[:]...), c.model[:]...)
-	raw = binary.LittleEndian.AppendUint32(raw, uint32(r.issued.Unix()))
+	raw = binary.LittleEndian.AppendUint32(raw, uint32(cmp.Or(c.issued, r.issued).Unix()))
 	raw = binary.LittleEndian.AppendUint32(raw, uint32(c.tokens))
 	raw = binary.LittleEndian.AppendUint32(raw, uint32(r.cached))
 	raw = append(raw, c.resumes)
@@ -275,7 +283,10 @@ func (c *cursor) decode(text string) (receipt, error) {
 		}
 		return receipt{}, invalid("the cursor does not match this request, the tokens seen, or this gateway's tokenizer")
 	}
-	c.id, c.resumes = completionID(raw[1:]), min(raw[29], maxResumes)+1
+	c.id, c.resumes = completionID(raw[1:]), min(raw[29], math.MaxUint8-1)+1
+	if c.resumes == math.MaxUint8 {
+		c.issued = issuedAt(raw)
+	}
 	return receipt{where: whereaboutsIn(raw), issued: issuedAt(raw), cached: int(number(25))}, nil
 }
 

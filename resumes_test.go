@@ -111,6 +111,21 @@ func TestAClientThatGetsFurtherKeepsItsPrivilege(t *testing.T) {
 	}
 }
 
+func TestAChainOfResumesThatGetsNoFurtherStopsBeingFresh(t *testing.T) {
+	g, request := gatewayWithSecret("ours"), Request{Prompt: []Token{1}, MaxTokens: 999, Resumable: true}
+	place, _, _ := g.startingCursor(&request)
+	request.Seen = make([]Token, 500)
+	place.advance(request.Seen)
+	var brought receipt
+	for second := range int64(400) {
+		request.Cursor = string(place.encode(nil, receipt{issued: time.Unix(1+second, 0)}))
+		place, brought, _ = g.startingCursor(&request)
+	}
+	if got := brought.issued.Unix(); got != 255 {
+		t.Errorf("the last cursor is as fresh as that of resume %d", got)
+	}
+}
+
 func TestNoBitOfACursorCanChangeUnnoticed(t *testing.T) {
 	g := gatewayWithSecret("ours")
 	request := issue(g, 0)
