@@ -267,6 +267,7 @@ func (h *Holder) Message(s *link.Session, bytes []byte, now clock.Time) error {
 	case *wire.Convictions:
 		h.takeConvictions(m, now)
 	case *wire.SendCache:
+		h.noteRelaunched(s, m)
 		h.leaveExpectedToPeer()
 		h.setCacheTarget(m.To)
 	case *wire.Chunk:
