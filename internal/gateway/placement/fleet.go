@@ -3,6 +3,7 @@ package placement
 import (
 	"cmp"
 	"maps"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -12,18 +13,21 @@ import (
 	"fernhollow.example/baton/model"
 )
 
-// Replica is the holders that share a replica number. Links between them carry full batches.
+// Replica is a holder for each stage, as seats.go groups them. Links between them carry full batches.
 type Replica struct {
 	Number int
 	// Homed counts this gateway's generations whose home this is.
 	Homed int
 
+	zone     string      // of its first holder
 	place    int         // on the ring
 	distance float64     // from the gateway's point on it; see nearGateways
 	stages   [][]*Holder // two for a stage while it moves
 	partners []*Replica  // see partnersOf
 	// crowding is the waiting work for each core of its busiest machine.
 	crowding time.Duration
+	// floor is its latest floorOf. Work that has been placed since can only have raised that.
+	floor float64
 }
 
 // At returns the replica's serving holder of a stage, or nil.
@@ -61,11 +65,15 @@ func (r *Replica) Abandoned() bool {
 type Fleet struct {
 	// NoZoneReserve keeps room only for the loss of a machine, however many zones there are.
 	NoZoneReserve bool
+	// ByName makes replicas of the stages that share a number. It is for tests of streams that cross machines. Prompts are
+	// then faster where stages share a core, but a loss hits far more streams: see journal/placing-by-zone-and-speed.md.
+	ByName bool
 	// OwnGrowth is the mean of Request.Growth over the gateway's generations as they stand, and OthersGrowth over the rest.
 	OwnGrowth, OthersGrowth int
 
 	spec     model.Spec
 	random   *rand.Rand
+	seating  seating
 	byNumber map[int]*Replica
 	byBits   map[uint32]*Holder
 	ring     []*Replica
@@ -83,7 +91,11 @@ type Fleet struct {
 	counted   bool
 	countedAt clock.Time
 
-	usualLoad    float64       // the mean over serving holders
+	// lightest is the best replica to move to, or nil. It is looked for once after each survey, and so are the replicas' floors.
+	lightest                   *Replica
+	knowsLightest, knowsFloors bool
+
+	usualLoad    float64       // the mean over serving holders, for their speed
 	usualBacklog time.Duration // the median over replicas
 	unseenLoad   float64       // see unseenShare
 }
@@ -93,6 +105,7 @@ func NewFleet(spec model.Spec, random *rand.Rand) *Fleet {
 	return &Fleet{
 		spec: spec, random: random, byNumber: map[int]*Replica{}, orphansUntil: map[*Holder]clock.Time{},
 		columns: make([][]*Holder, spec.Stages), bulk: make([]time.Duration, spec.Stages),
+		seating:  seating{map[seat]seat{}, map[seat]seat{}},
 		headroom: make([]headroom, spec.Stages), costs: make([]costs, spec.Stages),
 	}
 }
@@ -108,13 +121,18 @@ func (f *Fleet) Set(holders []*Holder, machines bool, rank, gateways int) {
 	before := f.byNumber
 	f.gateways, f.zones = gateways, slices.ContainsFunc(holders, func(h *Holder) bool { return h.Zone != holders[0].Zone })
 	f.byNumber, f.byBits, f.ring, f.machines = map[int]*Replica{}, map[uint32]*Holder{}, nil, machines
+	if !f.ByName {
+		f.regroup(holders)
+	}
 	for _, h := range holders {
-		r := f.byNumber[h.Replica]
+		number := f.seating.replicaOf(h)
+		r := f.byNumber[number]
 		if r == nil {
-			r = before[h.Replica]
+			r = before[number]
 			if r == nil {
-				r = &Replica{Number: h.Replica, stages: make([][]*Holder, f.spec.Stages)}
+				r = &Replica{Number: number, stages: make([][]*Holder, f.spec.Stages)}
 			}
+			r.zone = h.Zone
 			f.byNumber[r.Number], f.ring = r, append(f.ring, r)
 		}
 		r.stages[h.Stage], f.columns[h.Stage] = append(r.stages[h.Stage], h), append(f.columns[h.Stage], h)
@@ -141,12 +159,13 @@ func (f *Fleet) apart(a, b int) float64 {
 func (f *Fleet) Survey(now clock.Time) {
 	maps.DeleteFunc(f.orphansUntil, func(_ *Holder, until clock.Time) bool { return until < now })
 	f.recount(time.Second, now)
-	total, serving, measured, unseen := 0, 0, 0, 0
+	f.knowsLightest, f.knowsFloors = false, false
+	total, serving, measured, unseen := 0, 0.0, 0, 0
 	crowding := map[string]time.Duration{}
 	for _, column := range f.columns {
 		for _, h := range column {
 			if h.Verdict == health.Serving {
-				total, serving = total+Live(h), serving+1
+				total, serving = total+Live(h), serving+speed(h)
 			}
 			if h.Report.Position > 0 {
 				measured, unseen = measured+1, unseen+min(f.MaxLive(h)/unseenShare, maxUnseen)
@@ -156,7 +175,7 @@ func (f *Fleet) Survey(now clock.Time) {
 			}
 		}
 	}
-	f.usualLoad, f.unseenLoad = float64(total)/float64(max(serving, 1)), float64(unseen)/float64(max(measured, 1))
+	f.usualLoad, f.unseenLoad = float64(total)/cmp.Or(serving, 1), float64(unseen)/float64(max(measured, 1))
 	backlogs := make([]time.Duration, 0, len(f.ring))
 	for _, r := range f.ring {
 		r.crowding = 0
@@ -175,7 +194,7 @@ func (f *Fleet) Survey(now clock.Time) {
 }
 
 // Replica returns the replica of a holder, or nil if it has left the fleet.
-func (f *Fleet) Replica(h *Holder) *Replica { return f.byNumber[h.Replica] }
+func (f *Fleet) Replica(h *Holder) *Replica { return f.byNumber[f.seating.replicaOf(h)] }
 
 // Replicas is the number that have any holder.
 func (f *Fleet) Replicas() int { return len(f.ring) }
@@ -203,27 +222,39 @@ func (f *Fleet) Lighter(to, from *Holder, now clock.Time) bool {
 func (f *Fleet) Relief(home *Replica, now clock.Time) *Replica {
 	// A smaller gap may be on purpose, for the sake of stored prefixes.
 	margin := fewGenerations + f.unseenLoad
-	load := func(r *Replica) float64 {
-		most := 0.0
-		for stage := range r.stages {
-			if h := r.At(stage); h != nil {
-				others := f.load(h, now) - float64(h.Link.Running())
-				most = max(most, others+float64(r.Homed))
-			}
-		}
-		return most
-	}
-	crowded := load(home)
+	crowded := f.homeLoad(home, now)
 	if crowded <= f.usualLoad+margin/2 {
 		return nil
 	}
-	var best *Replica
-	least := (crowded - margin) / (1 + storedPreference)
-	for _, r := range f.ring {
-		l := load(r) + nearPreference*max(r.distance-1, 0)*(f.usualLoad+fewGenerations)
-		if l < least && r.Viable() {
-			best, least = r, l
+	if !f.knowsLightest {
+		f.lightest, f.knowsLightest = f.findLightest(now), true
+	}
+	if f.lightest == nil || f.reliefLoad(f.lightest, now) >= (crowded-margin)/(1+storedPreference) {
+		return nil
+	}
+	return f.lightest
+}
+
+// homeLoad is the load of a replica's busiest holder, once this gateway's generations are all at their homes.
+func (f *Fleet) homeLoad(r *Replica, now clock.Time) (most float64) {
+	for stage := range r.stages {
+		if h := r.At(stage); h != nil {
+			most = max(most, f.load(h, now)+float64(r.Homed-h.Link.Running())/speed(h))
 		}
 	}
-	return best
+	return most
+}
+
+func (f *Fleet) reliefLoad(r *Replica, now clock.Time) float64 {
+	return f.homeLoad(r, now) + nearPreference*max(r.distance-1, 0)*(f.usualLoad+fewGenerations)
+}
+
+func (f *Fleet) findLightest(now clock.Time) (lightest *Replica) {
+	least := math.Inf(1)
+	for _, r := range f.ring {
+		if load := f.reliefLoad(r, now); load < least && r.Viable() {
+			lightest, least = r, load
+		}
+	}
+	return lightest
 }

@@ -27,6 +27,8 @@ type workload struct {
 	Traffic  []trafficClass `json:"traffic"`
 	Faults   []faultPlan    `json:"faults"`
 	Goals    goals          `json:"goals"`
+	// regroups is as in setup. Most tests leave it off, so that their streams cross machines.
+	regroups bool
 }
 
 type clusterShape struct {
@@ -57,6 +59,8 @@ type machineShape struct {
 	GatewayMachines int    `json:"gateway_machines"`
 	GatewayCores    int    `json:"gateway_cores"`
 	Mbit            int    `json:"mbit"` // what a stage machine can send, and receive, each second; 0 is no limit
+	// Slowness is dealt round the stage machines, whose engines take so many times as long. The referee has no such field.
+	Slowness []int `json:"slowness"`
 }
 
 // zoneOf is the zone of a role's machine with some index.
@@ -151,7 +155,7 @@ func loadWorkload(path string) (*workload, error) {
 	if err != nil {
 		return nil, err
 	}
-	var w workload
+	w := workload{regroups: true}
 	if err = json.Unmarshal(text, &w); err == nil {
 		err = w.validate()
 	}
