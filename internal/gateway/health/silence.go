@@ -73,6 +73,12 @@ func (d *Detector) LostWith(h, other *Holder) bool {
 	return h.suspect && h.HeardAt < other.suspectedAt && !d.strain.widespread()
 }
 
+// MayBeLostWith reports whether a holder is in a suspect's zone, and its machine has not been heard since.
+func (h *Holder) MayBeLostWith(other *Holder) bool {
+	sameZone := h.Zone != "" && h.Zone == other.Zone
+	return sameZone && other.suspect && h.domain.heardAt < other.suspectedAt
+}
+
 // watch sees whether a holder is late, and whether it should be polled.
 func (d *Detector) watch(h *Holder, now clock.Time) (late bool) {
 	running, awaited := h.Link.Running() > 0, h.Link.Awaited()
@@ -97,7 +103,7 @@ func (d *Detector) watch(h *Holder, now clock.Time) (late bool) {
 	if awaited {
 		h.unanswered = min(h.unanswered+min(now-d.judgedAt, permit/wakingLooks), overdue-step)
 	}
-	watched := running || !h.bystander
+	watched := h.Link.Bound() || !h.bystander
 	if watched && h.polls < retries && now-h.polledAt >= step {
 		h.Poll, h.wanted, h.polledAt = h.Poll || running, !running, now
 		h.polls++

@@ -7,7 +7,7 @@ var healthMutants = []policyMutant{
 	{"a witness that does not", "TestLosingAThirdOfTheMachinesCostsWhatLosingOneDoes", []patch{
 		{"gateway/health/silence.go", "h.inquiry.finding() == link.Unreached || ", ""},
 	}},
-	{"a replacement that was lost too", "TestLosingAThirdOfTheMachinesCostsWhatLosingOneDoes", []patch{
+	{"a replacement that was lost too", "TestARebuildLeavesAMachineThatWasLostToo", []patch{
 		{"gateway/health/silence.go", "h.suspect && h.HeardAt < other.suspectedAt", "false"},
 	}},
 	{"the search for witnesses", "TestNearlyIdleGatewayFindsWitnessesAmongTheSurvivors", []patch{

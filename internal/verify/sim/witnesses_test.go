@@ -40,6 +40,22 @@ func TestLosingAThirdOfTheMachinesCostsWhatLosingOneDoes(t *testing.T) {
 	}
 }
 
+// An idle machine that was lost too looks well until it is asked, and without zones nothing marks it.
+func TestARebuildLeavesAMachineThatWasLostToo(t *testing.T) {
+	t.Parallel()
+	const runs = 8
+	var mean time.Duration
+	for run := range uint64(runs) {
+		file := zonedWorkload(18, faultPlan{Do: "power-loss", Target: "machine", Count: 6})
+		file.Seed, file.Cluster.Machines.Zones = file.Seed+run, 0
+		mean += expectHarm(t, file, harm{extra: 2 * silentLoss}).extra / runs
+	}
+	measured(t, "mean of the worst waits %.0f ms", ms(mean))
+	if mean > silentLoss {
+		t.Errorf("want at most %v", silentLoss)
+	}
+}
+
 // Each new link sends its first megabyte in flights, which shows nothing about the machine's network.
 func TestMachineThatIsLostWhileItTriesNewLinksIsGivenUpAsFast(t *testing.T) {
 	t.Parallel()
