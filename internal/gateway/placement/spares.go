@@ -154,6 +154,9 @@ func (f *Fleet) Heir(need Need, now clock.Time) *Holder {
 		if h == need.Away || f.machines && h.Together(need.Away) {
 			score += tier / 2
 		}
+		if h.MayBeLostWith(need.Away) {
+			score += tier / 4
+		}
 		if best == nil || score < least {
 			best, least = h, score
 		}
