@@ -71,7 +71,7 @@ func TestLongHistoriesThatOnceLostTheirProtection(t *testing.T) {
 func TestKnownLongHistoriesCanWaitOverFiveSeconds(t *testing.T) {
 	t.Parallel()
 	var verdict error
-	for _, seed := range []uint64{30952, 8542, 5718} {
+	for _, seed := range []uint64{258, 30952, 8542, 5718} {
 		if r := runHistories(seed, tracer()); len(r.Problems) > 0 {
 			verdict = fmt.Errorf("seed %d: %s", seed, r.Problems[0])
 			break
