@@ -103,7 +103,7 @@ func (l *leaders) outside(d domain) int64 {
 // headroom is the totals of one stage.
 type headroom struct {
 	scope   scope
-	domains int
+	domains, holders int
 	// used counts the work of holders that are leaving too, and capacity only those that stay. usable is what may be used.
 	used, usable, capacity amount
 	// left is the most that a loss would have left, within the last replacementTime.
@@ -195,7 +195,7 @@ func (f *Fleet) recount(maxAge time.Duration, now clock.Time) {
 }
 
 func (f *Fleet) count(column, staying []*Holder, before survivors, now clock.Time) headroom {
-	room := headroom{scope: f.scopeOf(staying)}
+	room := headroom{scope: f.scopeOf(staying), holders: len(staying)}
 	byDomain := make(map[domain]amount, len(staying))
 	var lost amount
 	for _, h := range staying {
@@ -269,7 +269,7 @@ func (f *Fleet) keepsHeadroom(h *Holder, request *Request) *limit {
 	switch {
 	case own+bytes > h.Report.Memory:
 		return memoryLimit
-	case room.used.bytes+max(bytes, spare) > room.usable.bytes, own >= part:
+	case room.used.bytes+max(bytes+room.gaps(bytes), spare) > room.usable.bytes, own >= part:
 		return memoryRoomLimit
 	case h == room.lastHeir && roomBeside(h, own+bytes) < room.longest:
 		return memoryRoomLimit
@@ -279,6 +279,14 @@ func (f *Fleet) keepsHeadroom(h *Holder, request *Request) *limit {
 		return tokenRoomLimit
 	}
 	return nil
+}
+
+// gaps is the memory that the survivors could not use, if all generations were of the average size with one
+// more of some bytes. Each survivor but the last would be left with less than one of them.
+func (r *headroom) gaps(bytes int64) int64 {
+	memory := max(r.capacity.bytes/int64(r.holders), 1)
+	size := max((r.used.bytes+bytes)/int64(r.used.generations+1), 1)
+	return max(r.usable.bytes/memory-1, 0) * (memory % size)
 }
 
 // hasHeir reports whether some holder that would outlive this one could take a request over, or none would outlive it.
