@@ -26,8 +26,9 @@ type Replica struct {
 	partners []*Replica  // see partnersOf
 	// crowding is the waiting work for each core of its busiest machine.
 	crowding time.Duration
-	// floor is its latest floorOf. Work that has been placed since can only have raised that.
-	floor float64
+	// floor is its latest floorOf. Work that has been placed since can only have raised that, but a report may have lowered it.
+	floor    float64
+	reported bool
 }
 
 // At returns the replica's serving holder of a stage, or nil.
@@ -195,6 +196,13 @@ func (f *Fleet) Survey(now clock.Time) {
 
 // Replica returns the replica of a holder, or nil if it has left the fleet.
 func (f *Fleet) Replica(h *Holder) *Replica { return f.byNumber[f.seating.replicaOf(h)] }
+
+// Heard follows a holder's report.
+func (f *Fleet) Heard(h *Holder) {
+	if r := f.Replica(h); r != nil {
+		r.reported = true
+	}
+}
 
 // Replicas is the number that have any holder.
 func (f *Fleet) Replicas() int { return len(f.ring) }

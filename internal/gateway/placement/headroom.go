@@ -102,7 +102,7 @@ func (l *leaders) outside(d domain) int64 {
 
 // headroom is the totals of one stage.
 type headroom struct {
-	scope   scope
+	scope            scope
 	domains, holders int
 	// used counts the work of holders that are leaving too, and capacity only those that stay. usable is what may be used.
 	used, usable, capacity amount

@@ -208,8 +208,8 @@ func (s *routing) bestHome() (home *Replica, least float64, refusal error) {
 	start := s.random.IntN(len(s.ring)) // which decides ties
 	for i := range s.ring {
 		r := s.ring[(start+i)%len(s.ring)]
-		if !s.knowsFloors {
-			r.floor = s.floorOf(r, s.now)
+		if !s.knowsFloors || r.reported {
+			r.floor, r.reported = s.floorOf(r, s.now), false
 		}
 		if home == nil || r.floor < home.floor {
 			home = r

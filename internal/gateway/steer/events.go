@@ -28,6 +28,7 @@ func (s policy) Heard(p *owner.Peer, message wire.Message, now clock.Time) {
 		before := l.Verdict
 		s.health.Heard(&l.Holder, m, now)
 		l.noteCall(m.Running, now)
+		s.fleet.Heard(&l.Holder)
 		s.fleet.ShareCost(&l.Holder)
 		l.allowance = s.fleet.Allowance(&l.Holder)
 		if l.Verdict != before {
