@@ -33,6 +33,8 @@ type reports struct {
 	toldLive int // the load when every owner was last told of a rise, at toldAt
 	toldAt   clock.Time
 
+	toldReserved int64 // as toldLive, for memory
+
 	exposed time.Duration // in the latest report
 	loaded  int64         // likewise
 	loads   time.Duration // likewise
@@ -73,6 +75,12 @@ func (h *Holder) loadChanged(changed *owner, now clock.Time) {
 	h.reports.toldLive = min(h.reports.toldLive, h.stats.Live)
 	if h.stats.Live > 2*h.reports.toldLive && now-h.reports.toldAt > minToldEvery {
 		h.reports.toldLive, h.reports.toldAt = h.stats.Live, now
+		h.reportToAllSoon(now)
+	}
+	// They would also count on memory that has gone.
+	h.reports.toldReserved = min(h.reports.toldReserved, h.stats.ReservedBytes)
+	if h.stats.ReservedBytes > h.reports.toldReserved+h.capacity()/8 {
+		h.reports.toldReserved = h.stats.ReservedBytes
 		h.reportToAllSoon(now)
 	}
 	if !h.reports.idleAreDue {
