@@ -23,9 +23,10 @@ const (
 )
 
 var (
-	memoryRoomLimit = &limit{cause: "lacks the memory for this request, beside the room kept for a loss", lasts: time.Second}
-	tokenRoomLimit  = &limit{cause: "runs all the generations that it can, beside the room kept for a loss", lasts: time.Second}
-	noHeirLimit     = &limit{cause: "lacks a peer with the memory to take this request over", lasts: time.Second}
+	memoryRoomLimit  = &limit{cause: "lacks the memory for this request, beside the room kept for a loss", lasts: time.Second}
+	tokenRoomLimit   = &limit{cause: "runs all the generations that it can, beside the room kept for a loss", lasts: time.Second}
+	unconfirmedLimit = &limit{cause: "may have given its last memory to other gateways", lasts: recountEvery, guessed: true}
+	noHeirLimit      = &limit{cause: "lacks a peer with the memory to take this request over", lasts: time.Second}
 )
 
 // scope is what a stage must be able to lose.
@@ -106,6 +107,8 @@ type headroom struct {
 	domains, holders int
 	// used counts the work of holders that are leaving too, and capacity only those that stay. usable is what may be used.
 	used, usable, capacity amount
+	// added is the bytes of used that this gateway has added since the count. Each of the others may have added as many.
+	added int64
 	// left is the most that a loss would have left, within the last replacementTime.
 	left survivors
 	// largest is the holders' memory, and roomiest what is free of it.
@@ -263,13 +266,14 @@ func (f *Fleet) keepsHeadroom(h *Holder, request *Request) *limit {
 	if room.domains == 0 { // every holder is suspect, and most will answer a moment later
 		return nil
 	}
+	unused := room.usable.bytes - room.used.bytes - room.gaps(bytes)
 	spare := times(room.usable.bytes, request.spare())
 	// Peers' reports can be seconds old, so each holder also stops once it has its own part.
 	own, part := f.claimed(h), times(room.usable.bytes, float64(h.Report.Memory)/float64(max(room.capacity.bytes, 1)))
 	switch {
 	case own+bytes > h.Report.Memory:
 		return memoryLimit
-	case room.used.bytes+max(bytes+room.gaps(bytes), spare) > room.usable.bytes, own >= part:
+	case bytes > unused, room.used.bytes+spare > room.usable.bytes, own >= part:
 		return memoryRoomLimit
 	case h == room.lastHeir && roomBeside(h, own+bytes) < room.longest:
 		return memoryRoomLimit
@@ -277,6 +281,8 @@ func (f *Fleet) keepsHeadroom(h *Holder, request *Request) *limit {
 		return noHeirLimit
 	case room.usable.generations < room.capacity.generations && room.used.generations >= room.usable.generations*(1+request.Leeway/2):
 		return tokenRoomLimit
+	case room.added > 0 && bytes+(room.added+bytes)*int64(f.Gateways()-1) > unused:
+		return unconfirmedLimit
 	}
 	return nil
 }
@@ -298,8 +304,8 @@ func (f *Fleet) hasHeir(h *Holder, request *Request) bool {
 
 // ChargeRequest counts a new generation with some positions to compute, until its holder's reports do.
 func (f *Fleet) ChargeRequest(h *Holder, request *Request, positions int) {
-	room := &f.headroom[h.Stage]
-	room.used = room.used.plus(amount{f.claim(h, request), 1})
+	room, bytes := &f.headroom[h.Stage], f.claim(h, request)
+	room.used, room.added = room.used.plus(amount{bytes, 1}), room.added+bytes
 	Charge(h, f.Bytes(h.Stage, request), positions)
 	f.ChargeGrowth(h, request)
 }

@@ -54,6 +54,7 @@ type admission struct {
 	burst                float64 // likewise, by a queue that may be a hiccup
 	inbound, outbound    pace.Standing
 	observedAt, queuedAt clock.Time
+	guessedAt            clock.Time // when a request last got ErrMeasuring
 
 	refusals float64 // recent ones, for load
 
@@ -138,9 +139,9 @@ func (s *Gateway) Admits(now clock.Time) error {
 	return err
 }
 
-// Measuring reports whether some engine is about to show its speed, or a queue whether it stands.
+// Measuring reports whether some engine is about to show its speed, a queue whether it stands, or the next look what is free.
 func (s *Gateway) Measuring() bool {
-	return s.holdsBurst() || slices.ContainsFunc(s.view.listed, func(l *listing) bool { return l.Verdict == health.Serving && placement.Measuring(&l.Holder) })
+	return s.tickedAt <= s.admission.guessedAt || s.holdsBurst() || slices.ContainsFunc(s.view.listed, func(l *listing) bool { return l.Verdict == health.Serving && placement.Measuring(&l.Holder) })
 }
 
 // electionTime is the longest gap between renewals that the loss of one member of the directory makes,
@@ -211,6 +212,8 @@ func (s *Gateway) Generate(r *owner.Request, sink owner.Sink, now clock.Time) (*
 	overloaded, _ := errors.AsType[*placement.OverloadedError](err)
 	switch {
 	case overloaded != nil && overloaded.Guessed && r.Patient:
+		a.guessedAt = now
+		s.tickBy(now+tickEvery, now)
 		return nil, ErrMeasuring
 	case overloaded != nil:
 		overloaded.RetryAfter = a.retries.join(overloaded.RetryAfter, cmp.Or(overloaded.Spacing, a.demand.spacing()), request.Leeway, now)

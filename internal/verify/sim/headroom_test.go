@@ -1,12 +1,15 @@
 package sim
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
 
 	"fernhollow.example/baton/internal/gateway/owner"
 	"fernhollow.example/baton/internal/sys/clock"
+	"fernhollow.example/baton/internal/verify/known"
+	"fernhollow.example/baton/internal/wire"
 )
 
 // overbook is request for a generation that admission has no room for, such as one that a lost gateway leaves.
@@ -91,4 +94,49 @@ func TestANewGatewayFearsNoGrowthOfOthersStreams(t *testing.T) {
 			s.expect(err == nil, "its request %d got %v", i, err)
 		})
 	}
+}
+
+// beyondSurvivors gives each gateway a burst at one moment, and returns how many more requests were accepted than two of three holders hold.
+func beyondSurvivors(t *testing.T, gateways, each int) int {
+	t.Helper()
+	s := costly(t, replicas(3), func(s *setup) {
+		s.stages, s.gateways, s.memory, s.cost, s.stepDelay, s.keepTurns = 1, gateways, 24<<20, time.Microsecond, time.Second, 0
+	})
+	prompt := int(float64(s.memory*15/16)/(float64(each)+0.7)) / int(wire.PositionBytes(s.spec, 0))
+	accepted := 0
+	for range 20 {
+		for _, p := range s.processes[3:] {
+			for range each {
+				request := owner.Request{Prompt: randomPrompt(s.random, prompt-20), MaxTokens: 10}
+				p.turn(func(now clock.Time) {
+					if _, err := p.owner.Generate(&request, new(deafSink), now); err == nil {
+						accepted++
+					}
+				})
+			}
+		}
+		s.runFor(30 * time.Millisecond)
+	}
+	measured(t, "%d gateways accepted %d, where %d fit", gateways, accepted, 2*each)
+	return accepted - 2*each
+}
+
+func TestGatewaysShareTheRoomInABurst(t *testing.T) {
+	for _, gateways := range []int{1, 2, 4} {
+		for _, each := range []int{2, 5, 30} {
+			// At one moment, each gateway may give the last place away.
+			if beyond := beyondSurvivors(t, gateways, each); beyond >= gateways || beyond < -each/2 {
+				t.Errorf("%d gateways accepted %d beyond the %d that fit", gateways, beyond, 2*each)
+			}
+		}
+	}
+}
+
+// A gateway accepts without asking anyone, so only a round trip before each acceptance could prevent this.
+func TestKnownGatewaysEachGiveTheLastPlaceAway(t *testing.T) {
+	var verdict error
+	if beyond := beyondSurvivors(t, 4, 5); beyond > 0 {
+		verdict = fmt.Errorf("%d requests too many were accepted", beyond)
+	}
+	known.Fails(t, "burst-overbooks-survivors", verdict)
 }

@@ -34,6 +34,12 @@ var placementMutants = []policyMutant{
 	{"replicas by place", "TestAZonesLossLeavesMostStreamsAlone", []patch{
 		{"gateway/placement/fleet.go", "if !f.ByName {", "if false {"},
 	}},
+	{"gaps at survivors", "TestGatewaysShareTheRoomInABurst", []patch{
+		{"gateway/placement/headroom.go", " - room.gaps(bytes)", ""},
+	}},
+	{"other gateways' bursts", "TestGatewaysShareTheRoomInABurst", []patch{
+		{"gateway/placement/headroom.go", "case room.added > 0 &&", "case false &&"},
+	}},
 	{"speeds", "TestASlowMachineDoesNotSlowTheFleet", []patch{
 		{"gateway/placement/speed.go", "sameSpeed = 1.2", "sameSpeed = 100"},
 	}},

@@ -6,7 +6,6 @@ import (
 	"testing"
 	"time"
 
-	"fernhollow.example/baton/internal/verify/known"
 	"fernhollow.example/baton/internal/wire"
 )
 
@@ -57,24 +56,21 @@ func TestAKillAfterResumesInTightMemoryCostsUnderFiveSeconds(t *testing.T) {
 }
 
 // A stage has the memory for two or three, so a lost one's streams may not fit the survivor that has their standbys.
-// The requests come at one moment, and the two gateways sometimes accept more than both survivors hold.
+// The requests come at one moment, to two gateways.
 func TestStreamsThatDoNotFitTheirHeirMoveOnInTime(t *testing.T) {
 	t.Parallel()
 	var worst time.Duration
-	var overbooked error
 	for seed := range 24 {
 		latency := time.Duration(3+seed%6) * time.Millisecond
-		if waited, fit := waitAfterResumesAndKill(t, 3900+500*(seed/6), 3, latency, 5*time.Millisecond); fit {
-			worst = max(worst, waited)
-		} else if waited >= 5*time.Second {
-			overbooked = fmt.Errorf("a stream waited %v", waited)
+		waited, fit := waitAfterResumesAndKill(t, 3900+500*(seed/6), 3, latency, 5*time.Millisecond)
+		if worst = max(worst, waited); !fit {
+			t.Errorf("seed %d: more were accepted than the survivors hold", seed)
 		}
 	}
-	measured(t, "where the survivors have room, the worst wait is %v", worst)
+	measured(t, "the worst wait is %v", worst)
 	if worst == 0 || worst >= 5*time.Second {
 		t.Error("want under 5 s")
 	}
-	known.Fails(t, "burst-overbooks-survivors", overbooked)
 }
 
 // The last token before a preemption is lost on its way to the client, which resumes while the stream waits.
