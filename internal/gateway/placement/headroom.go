@@ -292,7 +292,8 @@ func (f *Fleet) keepsHeadroom(h *Holder, request *Request) *limit {
 func (r *headroom) gaps(bytes int64) int64 {
 	memory := max(r.capacity.bytes/int64(r.holders), 1)
 	size := max((r.used.bytes+bytes)/int64(r.used.generations+1), 1)
-	return max(r.usable.bytes/memory-1, 0) * (memory % size)
+	gaps := min(max(r.usable.bytes/memory-1, 0), int64(r.used.generations)) // none while idle, so that any size gets in
+	return gaps * (memory % size)
 }
 
 // hasHeir reports whether some holder that would outlive this one could take a request over, or none would outlive it.
