@@ -31,8 +31,8 @@ import (
 //	1 byte        how many times the completion has been resumed, up to 255
 //	8 bytes       the generation
 //	4 bytes each  its holders, by stage, and then their standbys
+//	4 bytes each  any other holders that its tokens may rest on
 //	4 bytes       their build, only if the model has no Settings
-//	4 bytes each  other holders that its tokens may rest on, and 2 bytes of their number, only if there are any
 //	8 bytes       the check
 //	12 bytes      the signature, which ends with the 4 bytes of the pass
 //
@@ -74,6 +74,7 @@ type cursor struct {
 	tag       wire.Tag
 	tokens    int
 	maxTokens int
+	stages    int
 	resumes   uint8
 	digest    [sha256.Size]byte // of the request and the tokens
 
@@ -102,7 +103,7 @@ type receipt struct {
 
 // startingCursor returns the place where a request starts, and the receipt of the cursor that it brought.
 func (g *Gateway) startingCursor(r *Request) (cursor, receipt, error) {
-	c := cursor{id: newCompletionID(), maxTokens: r.MaxTokens, client: r.Client}
+	c := cursor{id: newCompletionID(), maxTokens: r.MaxTokens, stages: g.spec.Stages, client: r.Client}
 	if !r.Resumable && r.Cursor == "" {
 		return c, receipt{}, nil
 	}
@@ -201,10 +202,11 @@ func (c *cursor) encode(dst []byte, r receipt) []byte {
 	for _, holder := range r.where.Holders {
 		raw = binary.LittleEndian.AppendUint32(raw, holder)
 	}
+	raw = appendMakers(raw, r.where, c.stages)
 	if r.where.Build != 0 {
 		raw = binary.LittleEndian.AppendUint32(raw, r.where.Build)
 	}
-	c.scratch = c.seal(appendMakers(raw, r.where.Makers))
+	c.scratch = c.seal(raw)
 	return base64.RawURLEncoding.AppendEncode(dst, c.scratch)
 }
 
@@ -287,18 +289,18 @@ func (c *cursor) decode(text string) (receipt, error) {
 	if c.resumes == math.MaxUint8 {
 		c.issued = issuedAt(raw)
 	}
-	return receipt{where: whereaboutsIn(raw), issued: issuedAt(raw), cached: int(number(25))}, nil
+	return receipt{where: whereaboutsIn(raw, c.stages), issued: issuedAt(raw), cached: int(number(25))}, nil
 }
 
 func isWellFormed(raw []byte) bool {
-	size, _ := cutMakers(raw)
-	return size >= headBytes && (size-headBytes)%4 == 0 && raw[0] == cursorVersion
+	rest := len(raw) - headBytes - checkBytes - signatureBytes
+	fits := rest >= 0 && rest <= 4*maxCursorWords
+	return fits && rest%4 == 0 && raw[0] == cursorVersion
 }
 
-func whereaboutsIn(raw []byte) owner.Whereabouts {
+func whereaboutsIn(raw []byte, stages int) owner.Whereabouts {
 	where := owner.Whereabouts{Generation: binary.LittleEndian.Uint64(raw[30:])}
-	size, makers := cutMakers(raw)
-	where.Makers = makers
+	size := len(raw) - checkBytes - signatureBytes
 	if (size-headBytes)%8 != 0 {
 		size -= 4
 		where.Build = binary.LittleEndian.Uint32(raw[size:])
@@ -306,6 +308,7 @@ func whereaboutsIn(raw []byte) owner.Whereabouts {
 	for at := headBytes; at < size; at += 4 {
 		where.Holders = append(where.Holders, binary.LittleEndian.Uint32(raw[at:]))
 	}
+	where.Holders, where.Makers = cutMakers(where.Holders, stages)
 	return where
 }
 

@@ -2,42 +2,37 @@ package baton
 
 import (
 	"encoding/binary"
+	"slices"
 
+	"fernhollow.example/baton/internal/gateway/owner"
 	"fernhollow.example/baton/internal/wire"
 	"fernhollow.example/baton/model"
 )
 
 // This file has the part of a cursor that names earlier holders, so that no gateway resumes an answer in
-// which a machine that computes wrongly took part. The fields before it are whole words, and it is not.
+// which a machine that computes wrongly took part. They follow the route's holders and standbys. A gateway
+// of the last release takes them for more of those, and so can still pass the resume on.
 
-const (
-	makerCountBytes = 2
-	maxCursorMakers = 4 * model.MaxStages // more than any generation remembers
-)
+// maxCursorWords is more than the holders, standbys, makers and build of any generation.
+const maxCursorWords = 6*model.MaxStages + 1
 
-func appendMakers(raw []byte, makers wire.Makers) []byte {
-	if len(makers) == 0 {
-		return raw
+// appendMakers adds an even number of words to a cursor's holders, since an odd one at the end is the build.
+func appendMakers(raw []byte, where owner.Whereabouts, stages int) []byte {
+	if len(where.Makers) > 0 && len(where.Holders) == 0 {
+		raw = append(raw, make([]byte, 2*stages*4)...)
 	}
-	for _, maker := range makers {
+	for _, maker := range where.Makers {
 		raw = binary.LittleEndian.AppendUint32(raw, maker)
 	}
-	return binary.LittleEndian.AppendUint16(raw, uint16(len(makers)))
+	if len(where.Makers)%2 == 1 {
+		raw = append(raw, raw[len(raw)-4:]...)
+	}
+	return raw
 }
 
-// cutMakers returns a cursor's makers and the size of the fields before them, which is below headBytes if it is malformed.
-func cutMakers(raw []byte) (size int, makers wire.Makers) {
-	end := len(raw) - checkBytes - signatureBytes
-	if (end-headBytes)%4 != makerCountBytes {
-		return end, nil
+func cutMakers(instances []uint32, stages int) (holders []uint32, makers wire.Makers) {
+	if len(instances) <= 2*stages {
+		return instances, nil
 	}
-	end -= makerCountBytes
-	count := int(binary.LittleEndian.Uint16(raw[end:]))
-	if size = end - 4*count; size < headBytes || count > maxCursorMakers {
-		return 0, nil
-	}
-	for at := size; at < end; at += 4 {
-		makers = append(makers, binary.LittleEndian.Uint32(raw[at:]))
-	}
-	return size, makers
+	return slices.Clip(instances[:2*stages]), slices.Compact(instances[2*stages:])
 }

@@ -109,7 +109,7 @@ func (g *Gateway) GatewaysFor(cursor, client string) (gateways []OtherGateway) {
 	var others []foreigner
 	var holding version
 	g.process.node.InspectBatched(func(clock.Time) {
-		others, holding = slices.Collect(maps.Values(g.others.gateways)), g.others.versionOf(whereaboutsIn(raw).Holders)
+		others, holding = slices.Collect(maps.Values(g.others.gateways)), g.others.versionOf(whereaboutsIn(raw, g.spec.Stages).Holders)
 	})
 	mayHaveIssued := func(v version) bool {
 		switch {

@@ -29,3 +29,5 @@ The scene `upgrade` keeps each cursor at the gateway that issued it, so no resum
 Two streams that were being passed on to that gateway were cut. That is how a gateway's death should look, but the judge excuses it only at the gateway that died. And 14 resumes were taken by the other version, which cannot read the old stages' results, so it ran their unseen steps again. Refusing them would only keep their clients waiting for a gateway that may never return. That is the known issue `version-without-gateway-redoes-steps`.
 
 `upgrade` is therefore as it was. The new scene `balanced` has the switching clients, and kills no gateway.
+
+Its first run found that 4184008 answered 400 to a cursor that named earlier holders, as one does after a failover. Those had been appended with a count of two bytes, and 4184008 takes only whole words. They now follow the standbys, where it takes them for more holders and passes the resume on.

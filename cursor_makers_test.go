@@ -1,0 +1,39 @@
+package baton
+
+import (
+	"encoding/base64"
+	"encoding/binary"
+	"slices"
+	"testing"
+
+	"fernhollow.example/baton/internal/gateway/owner"
+	"fernhollow.example/baton/internal/wire"
+)
+
+// The last release calls a cursor malformed unless it has whole words, and takes an odd last one for the build.
+func TestMakersLeaveACursorAsTheLastReleaseReadsIt(t *testing.T) {
+	g := gatewayWithSecret("ours")
+	g.spec.Stages = 2
+	for _, where := range []owner.Whereabouts{
+		{Holders: []uint32{1, 2, 0, 4}, Makers: wire.Makers{5}},
+		{Holders: []uint32{1, 2, 0, 4}, Makers: wire.Makers{5, 6}, Build: 9},
+		{Makers: wire.Makers{5, 6, 7}, Build: 9},
+	} {
+		request := Request{Prompt: []Token{1}, MaxTokens: 9, Resumable: true}
+		place, _, _ := g.startingCursor(&request)
+		request.Cursor = string(place.encode(nil, receipt{where: where}))
+		raw, _ := base64.RawURLEncoding.DecodeString(request.Cursor)
+		words := raw[headBytes : len(raw)-checkBytes-signatureBytes]
+		var build uint32
+		if len(words)%8 != 0 {
+			build = binary.LittleEndian.Uint32(words[len(words)-4:])
+		}
+		if len(words)%4 != 0 || build != where.Build {
+			t.Errorf("%+v takes %d bytes, and seems to have the build %d", where, len(words), build)
+		}
+		_, brought, err := g.startingCursor(&request)
+		if err != nil || !slices.Equal(brought.where.Makers, where.Makers) {
+			t.Errorf("%+v comes back as %+v, with %v", where, brought.where, err)
+		}
+	}
+}
