@@ -1,6 +1,7 @@
 package baton
 
 import (
+	"cmp"
 	"crypto/hmac"
 	"crypto/rand"
 	"crypto/sha256"
@@ -9,6 +10,7 @@ import (
 	"encoding/hex"
 	"fmt"
 	"hash"
+	"math"
 	"slices"
 	"time"
 
@@ -26,11 +28,11 @@ import (
 //	4 bytes       when it was issued, in seconds
 //	4 bytes       the number of output tokens
 //	4 bytes       the prompt tokens that the first acceptance found stored
-//	1 byte        how many times the completion has been resumed
+//	1 byte        how many times the completion has been resumed, up to 255
 //	8 bytes       the generation
 //	4 bytes each  its holders, by stage, and then their standbys
+//	4 bytes each  any other holders that its tokens may rest on
 //	4 bytes       their build, only if the model has no Settings
-//	4 bytes each  other holders that its tokens may rest on, and 2 bytes of their number, only if there are any
 //	8 bytes       the check
 //	12 bytes      the signature, which ends with the 4 bytes of the pass
 //
@@ -72,8 +74,13 @@ type cursor struct {
 	tag       wire.Tag
 	tokens    int
 	maxTokens int
+	stages    int
 	resumes   uint8
 	digest    [sha256.Size]byte // of the request and the tokens
+
+	// issued stands in for the present time until a new token, once resumes can count no further.
+	// A chain of resumes would otherwise stay fresh for ever.
+	issued time.Time
 
 	client  string
 	cluster uint64
@@ -96,7 +103,7 @@ type receipt struct {
 
 // startingCursor returns the place where a request starts, and the receipt of the cursor that it brought.
 func (g *Gateway) startingCursor(r *Request) (cursor, receipt, error) {
-	c := cursor{id: newCompletionID(), maxTokens: r.MaxTokens, client: r.Client}
+	c := cursor{id: newCompletionID(), maxTokens: r.MaxTokens, stages: g.spec.Stages, client: r.Client}
 	if !r.Resumable && r.Cursor == "" {
 		return c, receipt{}, nil
 	}
@@ -178,13 +185,16 @@ func (c *cursor) advance(tokens []Token) {
 		c.digest = sha256.Sum256(link[:])
 	}
 	c.tokens += len(tokens)
+	if len(tokens) > 0 {
+		c.issued = time.Time{}
+	}
 }
 
 func (c *cursor) encode(dst []byte, r receipt) []byte {
 	raw := c.scratch[:0]
 	raw = append(raw, cursorVersion)
 	raw = append(append(raw, c.id[:]...), c.model[:]...)
-	raw = binary.LittleEndian.AppendUint32(raw, uint32(r.issued.Unix()))
+	raw = binary.LittleEndian.AppendUint32(raw, uint32(cmp.Or(c.issued, r.issued).Unix()))
 	raw = binary.LittleEndian.AppendUint32(raw, uint32(c.tokens))
 	raw = binary.LittleEndian.AppendUint32(raw, uint32(r.cached))
 	raw = append(raw, c.resumes)
@@ -192,10 +202,11 @@ func (c *cursor) encode(dst []byte, r receipt) []byte {
 	for _, holder := range r.where.Holders {
 		raw = binary.LittleEndian.AppendUint32(raw, holder)
 	}
+	raw = appendMakers(raw, r.where, c.stages)
 	if r.where.Build != 0 {
 		raw = binary.LittleEndian.AppendUint32(raw, r.where.Build)
 	}
-	c.scratch = c.seal(appendMakers(raw, r.where.Makers))
+	c.scratch = c.seal(raw)
 	return base64.RawURLEncoding.AppendEncode(dst, c.scratch)
 }
 
@@ -274,19 +285,22 @@ func (c *cursor) decode(text string) (receipt, error) {
 		}
 		return receipt{}, invalid("the cursor does not match this request, the tokens seen, or this gateway's tokenizer")
 	}
-	c.id, c.resumes = completionID(raw[1:]), min(raw[29], maxResumes)+1
-	return receipt{where: whereaboutsIn(raw), issued: issuedAt(raw), cached: int(number(25))}, nil
+	c.id, c.resumes = completionID(raw[1:]), min(raw[29], math.MaxUint8-1)+1
+	if c.resumes == math.MaxUint8 {
+		c.issued = issuedAt(raw)
+	}
+	return receipt{where: whereaboutsIn(raw, c.stages), issued: issuedAt(raw), cached: int(number(25))}, nil
 }
 
 func isWellFormed(raw []byte) bool {
-	size, _ := cutMakers(raw)
-	return size >= headBytes && (size-headBytes)%4 == 0 && raw[0] == cursorVersion
+	rest := len(raw) - headBytes - checkBytes - signatureBytes
+	fits := rest >= 0 && rest <= 4*maxCursorWords
+	return fits && rest%4 == 0 && raw[0] == cursorVersion
 }
 
-func whereaboutsIn(raw []byte) owner.Whereabouts {
+func whereaboutsIn(raw []byte, stages int) owner.Whereabouts {
 	where := owner.Whereabouts{Generation: binary.LittleEndian.Uint64(raw[30:])}
-	size, makers := cutMakers(raw)
-	where.Makers = makers
+	size := len(raw) - checkBytes - signatureBytes
 	if (size-headBytes)%8 != 0 {
 		size -= 4
 		where.Build = binary.LittleEndian.Uint32(raw[size:])
@@ -294,6 +308,7 @@ func whereaboutsIn(raw []byte) owner.Whereabouts {
 	for at := headBytes; at < size; at += 4 {
 		where.Holders = append(where.Holders, binary.LittleEndian.Uint32(raw[at:]))
 	}
+	where.Holders, where.Makers = cutMakers(where.Holders, stages)
 	return where
 }
 
