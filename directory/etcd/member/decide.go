@@ -112,10 +112,14 @@ func (s standing) completesQuorum(present []standing) bool {
 // planRevival is for a member that completes a quorum, and has no leader to say whether its disk is current.
 func planRevival(self standing, others []standing) plan {
 	rest := self.Voters.without(self.Name)
+	original := func(other standing) bool { return !other.Copied && self.sharesDataWith(other) }
 	running := func(other standing) bool { return other.Running && self.sharesDataWith(other) }
 	switch {
-	case self.copied && rest.absent(others) > 0:
+	case self.Copied && rest.absent(others) > 0:
 		return plan{why: fmt.Sprintf("its data folder is a copy, and only a leader or all of %v can tell whether it is old", rest.names())}
+	case self.Copied && self.Voters.mostly(others, original):
+		// Their notes may lack its last writes, and its vote could then elect a log without those.
+		return plan{why: "its data folder is a copy, so it is waiting for the others to elect a leader"}
 	case !self.isVouchedFor(others):
 		why := fmt.Sprintf("it is waiting for %v, who can tell whether its data folder is old", self.witnesses().names())
 		return plan{course: resume, after: lastWitnessTime, why: why}

@@ -181,14 +181,21 @@ func TestDecideWithNoLeader(t *testing.T) {
 
 func TestACopyStaysOutUntilALeaderOrEveryMemberIsThere(t *testing.T) {
 	self, b, c := stands("a", "abc", "abc"), stands("b", "abc", "abc"), stands("c", "abc", "abc")
-	self.copied, self.id = true, 7
+	self.Copied, self.id = true, 7
 	leader := b
 	leader.Leading, leader.voterIDs = true, []uint64{7}
 	if got := decide(self, []standing{b}).course; got != stayOut {
 		t.Errorf("beside one member, got course %d", got)
 	}
-	if decide(self, []standing{b, c}).course != resume || decide(self, []standing{leader}).course != resume {
-		t.Error("it stays out though nobody can have seen it get further")
+	if decide(self, []standing{b, c}).course != stayOut {
+		t.Error("it could outvote a longer log, though the sound folders can elect a leader")
+	}
+	copied, empty := c, stands("c", "abc", "")
+	copied.Copied = true
+	for _, others := range [][]standing{{leader}, {b, copied}, {b, empty}} {
+		if decide(self, others).course != resume {
+			t.Errorf("it stays out beside %+v, though nobody can have seen it get further", others)
+		}
 	}
 }
 

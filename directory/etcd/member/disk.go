@@ -143,7 +143,7 @@ func (d *disk) read() (standing, error) {
 	self.Voter, self.Cluster, self.id, self.Term = true, log.cluster, log.member, log.term
 	self.Revival, self.Index = revivalOf(log.lastTerm), log.last
 	self.sightings, self.beside, d.seals = sightings{noted.Witnessed, noted.WitnessedIn}, noted.Beside, noted.Seals
-	self.copied = noted.copied
+	self.Copied = noted.copied
 
 	applied, err := checkDatabase(d.database(), d.seals)
 	if err == nil && applied < log.start {

@@ -19,6 +19,8 @@ type standing struct {
 	Leading bool `json:"leading"`
 	// Serving means that the member takes clients and knows the leader.
 	Serving bool `json:"serving"`
+	// Copied means that etcd is not running and the folder is a copy, whose original may have got further.
+	Copied bool `json:"copied,omitempty"`
 	// Peers is the member's list of peers, which says what the operator wants. Listed has its names, sorted.
 	Peers  seats    `json:"peers"`
 	Listed []string `json:"listed"`
@@ -46,7 +48,6 @@ type standing struct {
 	// A member knows these only of itself.
 	id     uint64   // etcd's, from the disk
 	beside []string // the others that served when it last did, while etcd is not running
-	copied bool     // the folder is a copy, so anyone may have seen the original get further
 }
 
 // standing returns how this member stands now.
@@ -61,7 +62,7 @@ func (m *Member) standing() standing {
 		if delays := m.delays.Load(); delays != nil {
 			self.Delays = *delays
 		}
-		self.Running, self.beside, self.copied = true, nil, false
+		self.Running, self.beside, self.Copied = true, nil, false
 		if self.Leading {
 			self.sightings = self.addSightings(server.acknowledged())
 			self.Strays = server.screen.strays()
