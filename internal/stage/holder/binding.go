@@ -35,10 +35,9 @@ type binding struct {
 	stateless         bool // see handBack
 	cold              bool // a standby that stays in the store
 	queuedAt          clock.Time
-	workedAt          clock.Time // when its log last grew
-	streamingAt       clock.Time // when it first grew beyond its target, or 0
-	pins              int        // jobs that need the state
-	room              int        // the positions that memory is claimed for
+	service           service
+	pins              int // jobs that need the state
+	room              int // the positions that memory is claimed for
 	// The positions from loadFrom to loadTo are in stored, and not in the engine.
 	loadFrom, loadTo int
 	reimport         reimport

@@ -246,10 +246,7 @@ func (h *Holder) extended(b *binding, count int, delayLast bool, now clock.Time)
 	if b.owner == nil {
 		return
 	}
-	b.workedAt = now
-	if b.streamingAt == 0 && length > b.target {
-		b.streamingAt = now
-	}
+	b.service.note(length > b.target, now)
 	if length < max(b.known, b.resume) && now-max(b.advancedAt, b.workSince) > wire.AdvancedEvery && b.role == wire.Current && b.refills == nil {
 		b.advancedAt = now
 		h.coder.Send(b.owner.link, &wire.Advanced{Ref: wire.Ref{Binding: b.id}, Length: length, At: now})

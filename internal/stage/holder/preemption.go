@@ -1,6 +1,7 @@
 package holder
 
 import (
+	"cmp"
 	"math"
 	"slices"
 	"time"
@@ -19,9 +20,30 @@ const (
 	stalledAfter = 5 * time.Second
 )
 
+// service is when a binding's log has grown: first, last, and first with a token's position. Each is 0 until then.
+type service struct {
+	firstAt, lastAt, streamingAt clock.Time
+	// prefill is how long its prompt or rebuild took. A slow link can make that far more than the engine's time.
+	prefill time.Duration
+}
+
+func (s *service) note(token bool, now clock.Time) {
+	s.firstAt, s.lastAt = cmp.Or(s.firstAt, now), now
+	if token {
+		s.streamingAt = cmp.Or(s.streamingAt, now)
+	} else if s.streamingAt == 0 {
+		s.prefill = now - s.firstAt
+	}
+}
+
+// repays is occupant.served.
+func (s *service) repays(rebuild time.Duration, now clock.Time) bool {
+	return s.streamingAt != 0 && now-s.streamingAt >= min(max(rebuild, s.prefill), stalledAfter)
+}
+
 func (b *binding) seniority() seniority { return seniority{b.born, b.generation, b.refills != nil} }
 
-func (b *binding) idleSince() clock.Time { return max(b.workedAt, b.workSince) }
+func (b *binding) idleSince() clock.Time { return max(b.service.lastAt, b.workSince) }
 
 // stalled is as in occupant. A binding that waits for this engine is not.
 func (b *binding) stalled(now clock.Time) bool {
@@ -120,7 +142,7 @@ func (h *Holder) occupants(needy *binding, now clock.Time) (occupants []occupant
 			rebuild := h.costs.Bulk * time.Duration(b.computed())
 			occupants = append(occupants, occupant{
 				binding: b, seniority: b.seniority(), bytes: bytes, rebuild: rebuild,
-				served:  b.streamingAt != 0 && now-b.streamingAt >= min(rebuild, stalledAfter),
+				served:  b.service.repays(rebuild, now),
 				leaving: b.vacateAt != 0 || b.stateless || !b.hasTaker(),
 				stalled: b.stalled(now),
 			})

@@ -29,7 +29,7 @@ var memoryMutants = []policyMutant{
 		{"gateway/owner/preemption.go", "o.config.ClockStart+now", "g.born"},
 	}},
 	{"tokens repay a rebuild", "TestStreamsWithSlowRebuildsDoNotCrawl", []patch{
-		{"stage/holder/preemption.go", "min(rebuild, stalledAfter)", "0"},
+		{"stage/holder/preemption.go", "max(rebuild, s.prefill)", "rebuild"},
 	}},
 	{"move to room", "TestAStreamThatLacksMemoryMovesToANewPeer", []patch{
 		{"gateway/steer/preemption.go", "p.current.LacksRoom()", "false"},

@@ -70,7 +70,7 @@ func TestStreamsWithSlowRebuildsDoNotCrawl(t *testing.T) {
 	s.runUntil(10*time.Minute, s.allEnded)
 	took, f := s.now, s.verdict()
 	measured(t, "%d of 4 completed in %v, with %d launches", f.Completed, took, f.Generations)
-	s.expect(f.Completed == 4 && took < 6*time.Minute, "want all, in under six minutes")
+	s.expect(f.Completed == 4 && took < 4*time.Minute, "want all, in under four minutes")
 }
 
 func TestAStreamThatLacksMemoryMovesToANewPeer(t *testing.T) {
