@@ -45,12 +45,16 @@ func (b *binding) seniority() seniority { return seniority{b.born, b.generation,
 
 func (b *binding) idleSince() clock.Time { return max(b.service.lastAt, b.workSince) }
 
-// stalled is as in occupant. A binding that waits for this engine is not.
-func (b *binding) stalled(now clock.Time) bool {
+func (h *Holder) rebuildTime(b *binding) time.Duration {
+	return h.costs.Bulk * time.Duration(b.computed())
+}
+
+// stalled is as in occupant. A binding that waits for this engine is not, and one with more to lose gets longer.
+func (h *Holder) stalled(b *binding, now clock.Time) bool {
 	if b.toldNoRoom {
 		return now-b.idleSince() > patience
 	}
-	return !b.queued && now-b.idleSince() > stalledAfter
+	return !b.queued && now-b.idleSince() > min(patience+h.rebuildTime(b), stalledAfter)
 }
 
 func bySeniority(a, b *binding) int { return a.seniority().compare(b.seniority()) }
@@ -76,7 +80,7 @@ func (h *Holder) grantMemory(now clock.Time) {
 		case h.claim(b, b.needs(), now):
 			h.stopWaiting(b, now)
 		case !h.makeWay(b, bytes, now):
-			if !b.stalled(now) || b.room == 0 { // or else they could have its own memory
+			if !h.stalled(b, now) || b.room == 0 { // or else they could have its own memory
 				unmet = bytes
 			}
 			h.tellOfRoom(b, false)
@@ -139,12 +143,12 @@ func (h *Holder) makeWay(b *binding, bytes int64, now clock.Time) bool {
 func (h *Holder) occupants(needy *binding, now clock.Time) (occupants []occupant) {
 	for _, b := range h.bindings {
 		if bytes := h.freeable(b); b.role == wire.Current && b != needy && bytes > 0 {
-			rebuild := h.costs.Bulk * time.Duration(b.computed())
+			rebuild := h.rebuildTime(b)
 			occupants = append(occupants, occupant{
 				binding: b, seniority: b.seniority(), bytes: bytes, rebuild: rebuild,
 				served:  b.service.repays(rebuild, now),
 				leaving: b.vacateAt != 0 || b.stateless || !b.hasTaker(),
-				stalled: b.stalled(now),
+				stalled: h.stalled(b, now),
 			})
 		}
 	}
