@@ -161,6 +161,27 @@ func TestADrainWaitsForTheStreamsOfAGatewayThatWakes(t *testing.T) {
 	}
 }
 
+// One client leaves while its gateway is frozen, and may resume after the stage has gone.
+func TestADrainHandsOnWhatAWokenGatewayHasLeft(t *testing.T) {
+	shapes := []func(*setup){standbys, wideActivations, withNotes, func(s *setup) { s.whimsy, s.inexact, s.notes = 1, true, true }}
+	for seed := range uint64(36) {
+		s := newSeededScript(t, seed, replicas(2), shapes[seed%4])
+		s.patient = true
+		c := s.resumable(80)
+		s.runFor(s.upTo(50 * time.Millisecond))
+		leaving := s.at(c, int(seed%3))
+		wake := s.freeze(s.gateway(), betweenTurns, false)
+		leaving.drain()
+		s.runFor(6 * time.Second)
+		c.hangUp(0)
+		wake()
+		s.expect(s.runUntil(2*time.Second, func() bool { return leaving.dead }), "measured: seed %d: the drain took over 8 s", seed)
+		c.connect()
+		f := s.verdict()
+		s.expect(c.err == nil && f.RedoneSteps == 0, "seed %d: %d steps were redone; it ended with %v", seed, f.RedoneSteps, c.err)
+	}
+}
+
 // No peer could take their work, so they go on while they can still deliver.
 func TestStagesThatAllLoseTheDirectoryRedoNoStep(t *testing.T) {
 	for stage := range 3 {

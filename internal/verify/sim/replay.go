@@ -36,6 +36,8 @@ type replayOptions struct {
 	// shrink divides the bytes of activations and states, which still cost what the real ones would.
 	shrink        int
 	lease, permit time.Duration
+	// cores replaces loneCores.
+	cores int
 	// check gives the checker the record, which takes much memory.
 	check bool
 	trace io.Writer
@@ -77,12 +79,12 @@ func (w *workload) setup(options replayOptions) setup {
 	costs := realCosts.forShare(options.scale)
 	costs.kibibyte *= time.Duration(options.shrink)
 	memory := float64(cmp.Or(c.MemoryMiB<<20, defaultMemory)) * options.scale / float64(options.shrink)
-	cores := loneCores
+	cores := cmp.Or(options.cores, loneCores)
 	if c.Machines != nil {
 		cores = c.Machines.Cores
 	}
 	return setup{
-		disks: true, keepTurns: 5 * time.Minute, cores: cores, lease: options.lease,
+		disks: true, keepTurns: 5 * time.Minute, cores: cores, lease: options.lease, regroups: w.regroups,
 		stages: c.Stages, window: holder.DefaultWindow / options.shrink, memory: int64(memory), permit: cmp.Or(options.permit, steer.DefaultPermit),
 		stepDelay: milliseconds(c.StepDelayMS), cost: times(positionCost(c.Work), 1/options.scale), costs: costs,
 		byteWeight: float64(options.shrink) / options.scale,
@@ -95,7 +97,7 @@ func (w *workload) setup(options replayOptions) setup {
 func (r *replay) boot() {
 	c := &r.file.Cluster
 	if m := c.Machines; m == nil {
-		r.stageHosts = []*host{r.newHost("m0", loneCores)}
+		r.stageHosts = []*host{r.newHost("m0", r.world.cores)}
 		r.gatewayHosts = r.stageHosts
 		r.addReplicas(c.Replicas, r.stageHosts)
 	} else {
@@ -116,6 +118,9 @@ func (r *replay) addMachines(count int) (added []*host) {
 		h := r.newHost(fmt.Sprint("m", len(r.stageHosts)), c.Machines.Cores)
 		h.plugIn(c.Machines.Mbit)
 		h.zone = c.Machines.zoneOf(len(r.stageHosts))
+		if all := c.Machines.Slowness; len(all) > 0 {
+			h.slowness = all[len(r.stageHosts)%len(all)]
+		}
 		r.stageHosts, added = append(r.stageHosts, h), append(added, h)
 	}
 	r.addReplicas(c.Replicas/c.Machines.Count, added)
@@ -151,7 +156,8 @@ func (r *replay) startStageOn(h *host, replica, stage int) {
 			replica++
 		}
 	}
-	r.startStage(replica, stage, "", false).runOn(h)
+	e := &r.startStage(replica, stage, "", false).runOn(h).engine
+	e.slowness, e.callCost = h.slowness, e.callCost*time.Duration(max(h.slowness, 1))
 }
 
 func (r *replay) taken(name string) bool {
