@@ -102,6 +102,8 @@ func (s *Gateway) drain(p *place) {
 		toSuccessor = toSuccessor && b.Ready() && movable(p.g, p.holder)
 	}
 	switch {
+	case s.outwaitsRoom(p):
+		s.leaveAtOnce(p, p.holder.Reason)
 	case b != nil && b.Urgent() && s.outruns(p, b):
 		s.moveTo(p, b, p.holder.Reason, true)
 	case b != nil && b.Urgent():

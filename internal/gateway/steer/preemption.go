@@ -10,6 +10,9 @@ import (
 
 const noRoom = "it had no room"
 
+// roomPatience is how long a drain waits for a peer's memory to come free. Supervisors commonly kill after 30 s.
+const roomPatience = 10 * time.Second
+
 func (s *Gateway) standbyHasRoom(p *place) bool {
 	if p.spare() == nil || !p.spare().Ready() {
 		return false
@@ -39,4 +42,16 @@ func (s *Gateway) moveToRoom(p *place) {
 	default:
 		s.Load(p.spare(), wire.AtOnce, p.now)
 	}
+}
+
+// outwaitsRoom reports whether a drain has long found only full peers.
+// The stage then goes to one, where something will be preempted.
+func (s *Gateway) outwaitsRoom(p *place) bool {
+	if !p.holder.Leaving || drainWait(p.holder, p.now) <= roomPatience {
+		return false
+	}
+	need := s.need(p)
+	need.LastResort = true
+	h := s.fleet.Heir(need, p.now)
+	return h != nil && h.Verdict == health.Serving && !placement.HasRoom(h, need.Bytes)
 }

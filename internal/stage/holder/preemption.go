@@ -132,7 +132,14 @@ func (h *Holder) makeWay(b *binding, bytes int64, now clock.Time) bool {
 		return true
 	}
 	lacking := shortfall{seniority: b.seniority(), bytes: bytes - h.free() - h.ownChunkBytes(b), waited: now - b.idleSince()}
-	victims := chooseVictims(lacking, h.occupants(b, now))
+	occupants := h.occupants(b, now)
+	victims := chooseVictims(lacking, occupants)
+	if victims == nil && lacking.waited > stalledAfter { // those that pass it leave results, which must get time to expire
+		for _, r := range h.remnants.finished {
+			occupants = append(occupants, occupant{binding: r.binding, bytes: r.claimed, leaving: true})
+		}
+		victims = chooseVictims(lacking, occupants)
+	}
 	for _, victim := range victims {
 		h.preempt(victim.binding, now)
 	}

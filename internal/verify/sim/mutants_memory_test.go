@@ -22,6 +22,9 @@ var memoryMutants = []policyMutant{
 	{"move to a standby with room", "TestStreamsThatDoNotFitTheirHeirMoveOnInTime", []patch{
 		{"gateway/steer/preemption.go", "!placement.HasRoom(p.holder, 0)", "false"},
 	}},
+	{"a drain beside a full peer", "TestADrainDoesNotWaitLongForAFullPeer", []patch{
+		{"gateway/steer/preemption.go", "!p.holder.Leaving ||", "true ||"},
+	}},
 	{"overdue streams", "TestPreemptedStreamsGoOnBesideTheOldest", []patch{
 		{"stage/holder/victims.go", "return o.served && s.waited", "return false && s.waited"},
 	}},

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"errors"
+	"fmt"
 	"strings"
 	"testing"
 	"time"
@@ -13,9 +14,9 @@ import (
 )
 
 // outgrown starts two replicas, and generations that will need four times the memory of one.
-func outgrown(t *testing.T, change func(*setup)) *script {
+func outgrown(t *testing.T, seed uint64, change func(*setup)) *script {
 	t.Helper()
-	s := newScript(t, replicas(2), func(s *setup) {
+	s := newSeededScript(t, seed, replicas(2), func(s *setup) {
 		s.disks, s.stateBytes, s.activationBytes, s.memory = true, 2048, 64, 5<<20
 		s.cost, s.stepDelay, s.latency = 80*time.Microsecond, 4*time.Millisecond, 200*time.Microsecond
 	}, change)
@@ -64,7 +65,7 @@ func TestGenerationsThatDoNotFitKeepThePromise(t *testing.T) {
 		for shape, bytes := range shapes {
 			t.Run(name+" and "+shape, func(t *testing.T) {
 				t.Parallel()
-				s := outgrown(t, func(s *setup) { s.disks, s.stateBytes, s.activationBytes = fault != nil, bytes[0], bytes[1] })
+				s := outgrown(t, 1, func(s *setup) { s.disks, s.stateBytes, s.activationBytes = fault != nil, bytes[0], bytes[1] })
 				if fault != nil {
 					s.eachDisk(fault)
 				}
@@ -76,12 +77,19 @@ func TestGenerationsThatDoNotFitKeepThePromise(t *testing.T) {
 	}
 }
 
-func TestADrainBesideAFullPeerEndsAndDelaysNoStream(t *testing.T) {
-	s := outgrown(t, func(s *setup) { s.stages, s.stepDelay = 2, 50*time.Millisecond })
-	leaving := s.pick(func(p *process) bool { return p.holder != nil && p.live() > 0 })
-	leaving.drain()
-	s.await("the drain", func() bool { return leaving.dead })
-	s.finishInTime()
+func TestADrainDoesNotWaitLongForAFullPeer(t *testing.T) {
+	for seed := range uint64(8) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			s := outgrown(t, seed, func(s *setup) { s.stages, s.stepDelay = 2, 50*time.Millisecond })
+			leaving, began := s.pick(func(p *process) bool { return p.holder != nil && p.live() > 0 }), s.now
+			leaving.drain()
+			s.runUntil(time.Minute, func() bool { return leaving.dead })
+			measured(t, "the drain took %v", s.now-began)
+			s.expect(s.now-began < 15*time.Second, "want under 15 s")
+			s.finishInTime()
+		})
+	}
 }
 
 func TestAStalledDiskHoldsUpNoStreamOnceItsRivalHasGone(t *testing.T) {
@@ -130,7 +138,7 @@ func TestPreemptionRedoesNoStep(t *testing.T) {
 		"a damaging disk": func(d *disk) { d.damaging = 1 },
 	} {
 		t.Run(name, func(t *testing.T) {
-			s := outgrown(t, func(s *setup) { s.replicas = 1 })
+			s := outgrown(t, 1, func(s *setup) { s.replicas = 1 })
 			s.eachDisk(fault)
 			s.awaitClients()
 			s.eachDisk(func(d *disk) { d.slowness = 0 })
