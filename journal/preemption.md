@@ -2,7 +2,7 @@
 
 ## The problem
 
-Each stage paged running streams to its disk by itself. Stages could hold each other up, a slow disk needed its own rules and its own message, and 18 bug entries came from the mechanism. Admission now [keeps room for a loss](room-for-a-loss.md), so running out of memory is rare, and can be handled more simply.
+Each stage paged running streams to its disk by itself. Stages could hold each other up, a slow disk needed its own rules and its own message, and 18 bug entries came from the mechanism. Admission now keeps room for a loss, so running out of memory is rare, and can be handled more simply.
 
 ## The design
 
@@ -25,7 +25,7 @@ It waits there, and not at its gateway, because only a holder sees the generatio
 
 ## The options
 
-Two replicas of three stages, two gateways, and 20 or 40 streams that skip admission, as if answers had suddenly become long. Nothing fails. Each cell has the failed requests, the longest wait of a stream that went on, and the time until all had ended. Each is one run.
+Two replicas of three stages, two gateways, and 20 or 40 streams that skip admission, as if answers had suddenly become long. No fault is injected. Each cell has the failed requests, the longest wait of a stream that went on, and the time until all had ended. Each is one run.
 
 | Work, in memories; a position's time | Paging (4184008) | Strictly by age | As built |
 | --- | --- | --- | --- |

@@ -1,6 +1,8 @@
 package steer
 
 import (
+	"time"
+
 	"fernhollow.example/baton/internal/gateway/health"
 	"fernhollow.example/baton/internal/gateway/placement"
 	"fernhollow.example/baton/internal/wire"
