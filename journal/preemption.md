@@ -47,7 +47,7 @@ In an overload of memory, two machines run 31 streams where they ran 65. Ten run
 
 - The first version never preempted the oldest. A stream that could not fit beside it then failed after 30 s, though 4184008 had completed it.
 - The 10 s limit on a drain's wait for room looked like a part of paging, and was deleted. Drains then took from 41 s to over a minute, and it came back.
-- A fixed 5 s before a binding counted as stalled gave waits of 7 s with large logs. It is now a second and the binding's rebuild.
+- A fixed 5 s before a binding counted as stalled gave waits of 7 s with large logs. It is now a second and the binding's rebuild. With five times the work that a survivor holds, 16 seeds then waited 2.5 to 4.3 s, and one later run 5.4 s.
 - Each preemption leaves results for 5 s. Short streams that passed a long one left so many that it never fitted. After 5 s, the line now waits for them to expire.
 - The code did not shrink as hoped. The first commit deleted 697 lines outside tests and added 576, and the later rules added about 150. What went is the paged states of a binding, and every rule about slow disks under running streams.
 
