@@ -20,8 +20,8 @@ func outgrown(t *testing.T, seed uint64, change func(*setup)) *script {
 		s.disks, s.stateBytes, s.activationBytes, s.memory = true, 2048, 64, 5<<20
 		s.cost, s.stepDelay, s.latency = 80*time.Microsecond, 4*time.Millisecond, 200*time.Microsecond
 	}, change)
-	for i := range 14 { // with large logs, at least six get in
-		s.newClient(time.Duration(i)*5*time.Millisecond, 20, 700).request.Resumed = i < 6 || s.activationBytes <= s.stateBytes
+	for i := range 14 { // with large logs, at least ten get in
+		s.newClient(time.Duration(i)*5*time.Millisecond, 20, 700).request.Resumed = i < 10 || s.activationBytes <= s.stateBytes
 	}
 	s.watchStores()
 	s.await("a preemption", func() bool { return s.reached[preemption] })
@@ -42,7 +42,7 @@ func (s *script) finishInTime() {
 	s.awaitClients()
 	s.eachDisk(func(d *disk) { d.slowness = 0 })
 	f := s.verdict()
-	s.expect(f.Failed == 0 && f.Completed >= 6, "want at least six requests to be admitted, and all of those to complete: %+v", f)
+	s.expect(f.Failed == 0 && f.Completed >= 10, "want at least ten requests to be admitted, and all of those to complete: %+v", f)
 	for _, c := range s.clients {
 		s.expect(c.longestWait < 5*time.Second, "client %d waited %v", c.number, c.longestWait)
 	}
