@@ -20,115 +20,147 @@ import (
 // Positions pass three marks: in.Cursor (accepted), log.Len() (computed or imported) and
 // released (readable by others). Only after a takeover can the log be ahead of the cursor: see reuse.go.
 type binding struct {
-	// What every step touches comes before id, to share cache lines.
-	owner             *owner // nil once retired
-	role              wire.Role
-	queued            bool // or parked, or in a job: something will schedule it again
-	offered, putOff   bool // see Scheduler.Queue
-	flow.Place             // among those that wait for a congested link
-	stepping          bool
-	announced         bool // its owner has been told of the call that it is in
-	delayed           bool // the last position waits out the step delay
-	yielding, yielded bool
-	dropped           bool
-	unloading         bool // see unload.go
-	stateless         bool // see handBack
-	cold              bool // a standby that stays in the store
-	queuedAt          clock.Time
-	service           service
-	pins              int // jobs that need the state
-	room              int // the positions that memory is claimed for
-	// The positions from loadFrom to loadTo are in stored, and not in the engine.
-	loadFrom, loadTo int
-	reimport         reimport
-	found            int // see wire.Reused
-	target           int // the length at which no prompt or rebuild is left
-	copied           int // the positions sent to a standby
-	trial            wire.Trial
-	trialDue         clock.Time
+	// What every step touches comes before storage.stored, to share cache lines.
+	owner      *owner // nil once retired
+	role       wire.Role
+	flow.Place     // among those that wait for a congested link
+	room       int // the positions that memory is claimed for
+	copied     int // the positions sent to a standby
+	prompt     int
+	known      int       // positions from known-1 on yield new tokens
+	seen       wire.Mark // see wire.Bind
+	readyAt    int       // the length at which a spare reports Ready; -1 for none
+	in         flow.Inlet
+	feeds      []*feed
+	feedRoom   [2]*feed // for feeds, which rarely needs more
+	firstFeed  feed
+	scheduling
+	tenure
+	contents
+	storage
 
-	prompt   int
-	known    int       // positions from known-1 on yield new tokens
-	seen     wire.Mark // see wire.Bind
-	resume   int       // positions below it are rebuilds
-	limit    int       // how far a rebuilding spare reads
-	consumed wire.Mark // what the log must match; zero once it has
-	readyAt  int       // the length at which a spare reports Ready; -1 for none
-
-	in      flow.Inlet
-	sealing *wire.Seal // waits for the cursor
-	inSums  sums
-	inputs  inputs
-
-	state     model.State // nil until the first job
-	log       blocks.Array
-	logSums   sums
-	released  int
-	notes     []string // by position, from the prompt's last; nil unless the model gave some
-	feeds     []*feed
-	feedRoom  [2]*feed // for feeds, which rarely needs more
-	firstFeed feed
-	detour    wire.Data    // what a reader still wants by way of the owner; see detour.go
-	inNotes   wire.NoteLog // see wire.KeepsNotes
-	flushed   bool         // see wire.Flushed
+	accounting
+	inheritance
+	retirement
 
 	id, generation      uint64
-	earlier             uint64 // see continues
-	index               int    // in Holder.bindings
+	index               int // in Holder.bindings
 	source              wire.Source
 	positions, expected int
 	detoured            uint64 // the source that it has asked for a detour
 	sourceFrom          int    // the cursor when it began to read its source
-	inherited           int    // the positions that it had computed when a resume took it over
 	copyDue             int    // see wire.TopUp
 	toldSecured         int    // see tellSecured
-	standby             uint32 // see wire.Reused
-	presumed            bool   // it was taken over, and nothing has shown yet that the history up to its cursor is its own
-	caughtUp            bool   // a copying spare has had all that its source had
 	sampling            model.Sampling
 	tag                 wire.Tag
-	claimed, reserved   int64
-	resultBytes         int64 // see countResults
-	extraBytes          int64 // of its fields and notes
-	decodedBytes        int64 // of its fields in the engine
-	noteBytes           int   // see wire.Bind
-
 	// A binding's refill has recomputed its log up to refilled, and refills that binding. See refill.go.
 	refill, refills *binding
 	refilled        int
+	makers          wire.Makers // the other holders that its state has come from
+	indexed         wire.Key    // in cache.running
+	urgent          bool        // see wire.Bind
+	workSince       clock.Time
+	workFrom        int        // the position at workSince
+	steppedAt       clock.Time // when it last had a slice of its prompt
+	copiedAt        clock.Time // when it last sent a standby any positions
+	advancedAt      clock.Time // see wire.Advanced
+	acceptedAt      clock.Time // see wire.Bind
+}
 
-	makers wire.Makers // the other holders that its state has come from
+// scheduling is where a binding stands with the scheduler and the engine.
+type scheduling struct {
+	queued          bool // or parked, or in a job: something will schedule it again
+	offered, putOff bool // see Scheduler.Queue
+	stepping        bool
+	delayed         bool // the last position waits out the step delay
+	dropped         bool
+	queuedAt        clock.Time
+	pins            int // jobs that need the state
+	service         service
+	trial           wire.Trial
+	trialDue        clock.Time
+}
 
-	stored    []*store.Chunk // by number; nil once used
-	fetched   int            // the number of the first chunk that has not been fetched
-	saving    *saving
+// tenure is what belongs to one generation's use of a binding. A resume that takes the binding over begins with none of it.
+type tenure struct {
+	announced         bool // its owner has been told of the call that it is in
+	yielding, yielded bool
+	flushed           bool // see wire.Flushed
+
+	resume    int // positions below it are rebuilds
+	limit     int // how far a rebuilding spare reads
+	target    int // the length at which no prompt or rebuild is left
+	released  int
+	consumed  wire.Mark  // what the log must match; zero once it has
+	sealing   *wire.Seal // waits for the cursor
+	detour    wire.Data  // what a reader still wants by way of the owner; see detour.go
 	undecided []wire.Key // see startFromStore
-	indexed   wire.Key   // in cache.running
 
-	urgent      bool  // see wire.Bind
-	pacedLoad   bool  // a standby that is leaving the store at no one's cost
-	awaited     bool  // a spare that a stream waits for, or soon will
-	shelved     bool  // in memory.spares
-	crowded     bool  // a standby that is cold only for want of memory
-	handedOff   bool  // see wire.Unbind
-	finished    bool  // likewise
-	remnant     bool  // see remnants.go
-	saveMark    uint8 // see Export.Mark
-	workSince   clock.Time
-	workFrom    int           // the position at workSince
-	born        time.Duration // see wire.Bind
-	vacateAt    clock.Time    // when its preemption stops waiting for a token, or 0
-	toldNoRoom  bool          // see wire.NoRoom
-	steppedAt   clock.Time    // when it last had a slice of its prompt
-	copiedAt    clock.Time    // when it last sent a standby any positions
-	advancedAt  clock.Time    // see wire.Advanced
-	acceptedAt  clock.Time    // see wire.Bind
+	caughtUp    bool // a copying spare has had all that its source had
+	pacedLoad   bool // a standby that is leaving the store at no one's cost
+	awaited     bool // a spare that a stream waits for, or soon will
+	handedOff   bool // see wire.Unbind
 	retireUntil clock.Time
-	delivered   int // see wire.Unbind
+}
+
+// contents is what a binding has accepted and computed. It can outlive its generation.
+type contents struct {
+	inSums    sums
+	inputs    inputs
+	inNotes   wire.NoteLog // see wire.KeepsNotes
+	state     model.State  // nil until the first job
+	stateless bool         // see handBack
+	log       blocks.Array
+	logSums   sums
+	notes     []string // by position, from the prompt's last; nil unless the model gave some
+}
+
+// storage is the part of a binding's state that is in the store, or on its way there.
+type storage struct {
+	cold      bool // a standby that stays in the store
+	unloading bool // see unload.go
+	// The positions from loadFrom to loadTo are in stored, and not in the engine.
+	loadFrom, loadTo int
+
+	stored   []*store.Chunk // by number; nil once used
+	fetched  int            // the number of the first chunk that has not been fetched
+	found    int            // see wire.Reused
+	reimport reimport
+	saving   *saving
+	saveMark uint8 // see Export.Mark
+	crowded  bool  // a standby that is cold only for want of memory
+}
+
+// accounting is a binding's memory, and its place among those that want more.
+type accounting struct {
+	claimed, reserved int64
+	resultBytes       int64         // see countResults
+	extraBytes        int64         // of its fields and notes
+	decodedBytes      int64         // of its fields in the engine
+	noteBytes         int           // see wire.Bind
+	born              time.Duration // see wire.Bind
+	vacateAt          clock.Time    // when its preemption stops waiting for a token, or 0
+	toldNoRoom        bool          // see wire.NoRoom
+	shelved           bool          // in memory.spares
+}
+
+// inheritance is what a binding knows of the generations that had it before.
+type inheritance struct {
+	earlier   uint64 // see continues
+	inherited int    // the positions that it had computed when a resume took it over
+	standby   uint32 // see wire.Reused
+	presumed  bool   // it was taken over, and nothing has shown yet that the history up to its cursor is its own
+}
+
+// retirement is how an ended binding waits for a resume.
+type retirement struct {
+	finished  bool // see wire.Unbind
+	remnant   bool // see remnants.go
+	delivered int  // see wire.Unbind
 }
 
 // Prefetch asks for what every step touches of the binding itself.
-func (b *binding) Prefetch() { prefetch.Before(b, &b.id) }
+func (b *binding) Prefetch() { prefetch.Before(b, &b.stored) }
 
 // firstToken is the first position whose token a resume could ask for. It is below known-1 if the owner has launched the stream again.
 func (b *binding) firstToken() int { return b.prompt + b.seen.Length - 1 }
@@ -195,10 +227,9 @@ func (h *Holder) bind(o *owner, m *wire.Bind, now clock.Time) error {
 func (h *Holder) newBinding(m *wire.Bind) *binding {
 	likely := min(m.Positions, m.Known+256)
 	b := &binding{
-		index: len(h.bindings), sampling: m.Sampling, tag: m.Tag, prompt: m.Prompt, noteBytes: m.NoteBytes,
-		extraBytes: int64(len(m.Sampling.Fields)), decodedBytes: wire.DecodedBytes(m.Sampling.Fields),
-		inputs: inputs{queue: h.inputPool.NewArray()}, log: h.logPool.NewArray(),
-		inSums: newSums(likely), logSums: newSums(likely),
+		index: len(h.bindings), sampling: m.Sampling, tag: m.Tag, prompt: m.Prompt,
+		accounting: accounting{noteBytes: m.NoteBytes, extraBytes: int64(len(m.Sampling.Fields)), decodedBytes: wire.DecodedBytes(m.Sampling.Fields)},
+		contents:   contents{inputs: inputs{queue: h.inputPool.NewArray()}, log: h.logPool.NewArray(), inSums: newSums(likely), logSums: newSums(likely)},
 	}
 	b.feeds = b.feedRoom[:0]
 	h.bindings = append(h.bindings, b)

@@ -133,11 +133,7 @@ func (h *Holder) detach(b *binding, heir uint64, now clock.Time) {
 	h.endRefill(b, now)
 	h.stopUnloading(b, now)
 	h.releaseSpent(b)
-	b.yielding, b.yielded, b.announced, b.sealing, b.undecided = false, false, false, nil, nil
-	b.detour, b.flushed = wire.Data{}, false
-	b.consumed = wire.Mark{} // its new reader says what it has
-	b.resume, b.limit, b.released, b.target = 0, 0, 0, 0
-	b.caughtUp, b.pacedLoad, b.awaited, b.handedOff, b.retireUntil = false, false, false, false, 0
+	b.tenure = tenure{}
 }
 
 // takeOver starts a detached binding in its new generation. The earlier one had blanked some outputs,
