@@ -41,12 +41,15 @@ func (h *Holder) takeRemnant(s *link.Session, m *wire.Remnant, payload []byte, n
 	if m.Prompt < 1 || m.Length < max(m.First, 1) || m.Length > h.config.Spec.MaxPositions {
 		return codec.ErrMalformed
 	}
+	if m.Stage != h.config.Stage { // its outputs may have another size
+		return nil
+	}
 	sumBytes := m.Length * wire.SumBytes
 	payload, notes, err := cutNotesAt(payload, 2*sumBytes+(m.Length-m.First)*h.outBytes, m.Length)
 	if err != nil {
 		return err
 	}
-	if m.Stage != h.config.Stage || !h.makeRoom(remnantOverhead+2*int64(len(payload)), now) {
+	if !h.makeRoom(remnantOverhead+2*int64(len(payload)), now) {
 		return nil
 	}
 	b := h.newBinding(&wire.Bind{Tag: m.Tag, Prompt: m.Prompt, Known: m.Length, Positions: m.Length})

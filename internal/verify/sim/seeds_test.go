@@ -131,6 +131,7 @@ func TestSeedsThatOnceFailed(t *testing.T) {
 		},
 		"a second heir's rebuild counted as progress":                               {4013},
 		"preempted streams crawled, or their results starved a long one":            {961054, 2952670},
+		"results sent to the wrong stage ended a link":                              {17542},
 		"reused state was spliced onto another log":                                 {1537, 4584, 7373, 11468, 17715},
 		"a stall from overlapping data or from a stale report":                      {52568, 56498, 64098, 70424, 79440},
 		"a rename put off freeing a dead gateway's state":                           {75330, 138866, 176331, 208268},
