@@ -107,13 +107,13 @@ func (d *Detector) judgeLinks(now clock.Time) {
 // blameHolders blames each holder that has no working link, and dead ones to working holders of several
 // domains. It would soon have the most room, and so draw work that it cannot pass on.
 func (d *Detector) blameHolders(now clock.Time) {
-	witnesses := map[*Holder]*domain{}
+	firstCut := map[*Holder]*domain{}
 	note := func(h, other *Holder) {
 		switch {
 		case h.Report.Working > 0 || other.Report.Working == 0:
-		case witnesses[h] == nil:
-			witnesses[h] = other.domain
-		case witnesses[h] != other.domain:
+		case firstCut[h] == nil:
+			firstCut[h] = other.domain
+		case firstCut[h] != other.domain:
 			h.isolatedUntil = now + wire.Probation
 		}
 	}

@@ -12,7 +12,7 @@ import (
 // which of those links are dead. It returns the machines that were ever blamed.
 func isolatedMachines(length time.Duration, troubled int, dead func(from, to int) bool) (blamed []int) {
 	d, holders := newFleet()
-	d.troubleMachines(troubled)
+	d.strainMachines(troubled)
 	const failAt = 2 * time.Second
 	for now := time.Millisecond; now < failAt+length; now += 50 * time.Millisecond {
 		for _, h := range holders {

@@ -35,8 +35,8 @@ func newFleet() (*Detector, []*Holder) {
 	return d, holders
 }
 
-// troubleMachines makes so many machines strained for good, from the first.
-func (d *Detector) troubleMachines(count int) {
+// strainMachines makes so many machines strained for good, from the first.
+func (d *Detector) strainMachines(count int) {
 	d.strain = strain{machines: machineCount, strained: count}
 	for _, m := range d.domains[:count] {
 		m.strained, m.strainedUntil = true, clock.Never

@@ -134,8 +134,8 @@ type Config struct {
 // Detector judges the holders of one gateway. It is not safe for concurrent use.
 type Detector struct {
 	// Suspicions counts the times that a holder's answer was late, and DeadLinks the links between
-	// holders that were reported dead. Questions counts the times that witnesses were asked.
-	Suspicions, DeadLinks, Questions uint64
+	// holders that were reported dead.
+	Suspicions, DeadLinks uint64
 	// Host is the gateway's own machine. It takes effect at the next Set.
 	Host string
 

@@ -21,7 +21,7 @@ func TestTimeoutGrowsWithTheShareOfTroubledMachines(t *testing.T) {
 		"all":               {machineCount, 2338 * time.Millisecond},
 	} {
 		d, holders := newFleet()
-		d.troubleMachines(test.troubled)
+		d.strainMachines(test.troubled)
 		if got := d.stretch(holders[0], 120*time.Millisecond).Round(time.Millisecond); got != test.want {
 			t.Errorf("%s: the timeout is %v, want %v", name, got, test.want)
 		}
@@ -42,7 +42,7 @@ func TestLaterTroubleDoesNotExcuseASilentMachine(t *testing.T) {
 	d, holders := newFleet()
 	d.links = new(link.Table)
 	first, neighbour := holders[0], holders[1]
-	d.troubleMachines(1)
+	d.strainMachines(1)
 	q := &inquiry{suspect: first, openedAt: start, strain: d.strainBeside(first), questions: []*link.Question{{Finding: link.Unreached}}}
 	for _, h := range holders[:2] {
 		h.Link, h.suspect, h.unanswered, h.inquiry = silentLink{since: start}, true, d.config.Permit, q
@@ -50,7 +50,7 @@ func TestLaterTroubleDoesNotExcuseASilentMachine(t *testing.T) {
 	if d.timedOut(first, start+100*time.Millisecond) {
 		t.Fatal("it lost its work within a permit")
 	}
-	d.troubleMachines(machineCount)
+	d.strainMachines(machineCount)
 	if later := start + 250*time.Millisecond; !d.timedOut(first, later) || !d.timedOut(neighbour, later) {
 		t.Error("the machine kept its work, though the others had answered while it was silent")
 	}
@@ -85,7 +85,7 @@ func TestHeartbeatsSlowDownWhenTheyAreManyOrLate(t *testing.T) {
 	} {
 		d, holders := newFleet()
 		holders[0].Link = silentLink{}
-		d.troubleMachines(test.troubled)
+		d.strainMachines(test.troubled)
 		d.watched = test.watched
 		if got := d.choosePermit(holders[0]); got != test.want {
 			t.Errorf("%s: the permit is %v, want %v", name, got, test.want)

@@ -128,7 +128,6 @@ func (d *Detector) askWitnesses(h *Holder, now clock.Time) {
 		q.questions = append(q.questions, w.Link.Session().AskAbout(suspect, wait, now))
 	}
 	q.askedAt, q.strain = now, d.strainBeside(h)
-	d.Questions++
 }
 
 func handshakeTime(s *link.Session) time.Duration { return handshakeTrips * s.Quickest() }
