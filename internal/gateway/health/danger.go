@@ -87,9 +87,9 @@ func (r Record) TookAlong(h, failed *Holder) bool {
 	})
 }
 
-// machineLost reports whether the strike's witness was lost with it, here or at the gateway that told of it.
+// machineLost reports whether the strike's neighbour was lost with it, here or at the gateway that told of it.
 func (s strike) machineLost() bool {
-	return s.MachineLost || s.witness != nil && s.witness.Verdict >= Unreachable && s.witness.HeardAt <= s.at
+	return s.MachineLost || s.neighbour != nil && s.neighbour.Verdict >= Unreachable && s.neighbour.HeardAt <= s.at
 }
 
 // fellWith reports whether another stage of the same replica was lost too.

@@ -32,9 +32,9 @@ type Record []strike
 type strike struct {
 	wire.Strike
 	at clock.Time
-	// holder is nil if this gateway does not know it, and witness, a process that would be lost with
+	// holder is nil if this gateway does not know it, and neighbour, a process that would be lost with
 	// its machine, if there is none.
-	holder, witness *Holder
+	holder, neighbour *Holder
 	// own means that the generation that has the record met the failure itself.
 	own bool
 }
@@ -47,8 +47,8 @@ func (r Record) With(news wire.Strike, h *Holder, now clock.Time) Record {
 	s := strike{Strike: news, at: now, holder: h, own: true}
 	if h != nil {
 		for _, other := range h.Neighbours() {
-			if other != h && (s.witness == nil || other.Verdict < s.witness.Verdict) {
-				s.witness = other
+			if other != h && (s.neighbour == nil || other.Verdict < s.neighbour.Verdict) {
+				s.neighbour = other
 			}
 		}
 	}
@@ -70,7 +70,7 @@ func (r Record) Merge(other Record) Record {
 			if old.is(both[i].Strike) {
 				both[i].Left, both[i].own = both[i].Left || old.Left, both[i].own || old.own
 				// News that comes back may find the machine restarted.
-				both[i].MachineLost, both[i].witness = both[i].MachineLost || old.MachineLost, cmp.Or(old.witness, both[i].witness)
+				both[i].MachineLost, both[i].neighbour = both[i].MachineLost || old.MachineLost, cmp.Or(old.neighbour, both[i].neighbour)
 			}
 		}
 	}

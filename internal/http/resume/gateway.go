@@ -57,20 +57,20 @@ type gateway struct {
 	asking atomic.Int32 // our requests that it has yet to answer
 
 	// The rest is guarded by the watch's lock.
-	state        state
-	beat         beat
-	process      string // that sends the pulse, if it says
-	protocol     string // of its links, if it says
-	serves       served // kept while it is away, so that its model is unavailable and not unknown
-	counts       *Counts
-	witnessed    time.Duration // how long some gateway that may have its model has been answering, with no break
-	others       int           // generations that it ran for other clients at the last beat
-	quiet        time.Duration // since the last beat
-	dialledAt    time.Duration // when the pulse was last asked for
-	hangUpPulse  context.CancelCauseFunc
-	shunnedUntil time.Duration
-	retired      bool
-	connections  map[*connection]struct{}
+	state          state
+	beat           beat
+	process        string // that sends the pulse, if it says
+	protocol       string // of its links, if it says
+	serves         served // kept while it is away, so that its model is unavailable and not unknown
+	counts         *Counts
+	othersAnswered time.Duration // how long some gateway that may have its model has been answering, with no break
+	others         int           // generations that it ran for other clients at the last beat
+	quiet          time.Duration // since the last beat
+	dialledAt      time.Duration // when the pulse was last asked for
+	hangUpPulse    context.CancelCauseFunc
+	shunnedUntil   time.Duration
+	retired        bool
+	connections    map[*connection]struct{}
 }
 
 func (g *gateway) String() string {

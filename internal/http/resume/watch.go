@@ -80,10 +80,10 @@ func (w *watch) look() {
 		}
 	}
 	for _, g := range w.gateways {
-		g.witnessed += tick
-		hasWitness := answering[g.serves.Model] || answering[""] || g.serves.Model == "" && len(answering) > 0
-		if w.everHeard && !hasWitness {
-			g.witnessed = 0
+		g.othersAnswered += tick
+		hasAlternative := answering[g.serves.Model] || answering[""] || g.serves.Model == "" && len(answering) > 0
+		if w.everHeard && !hasAlternative {
+			g.othersAnswered = 0
 		}
 		for c := range g.connections {
 			c.countSilence()
@@ -131,7 +131,7 @@ func (w *watch) verdict(c *connection) error {
 	frozen := w.everHeard && c.gateway.state != pulseless && c.gateway.quiet > w.freeze
 	switch {
 	case !frozen && c.waitsInLine():
-	case c.gateway.witnessed >= leastFreeze && (c.quiet >= limit || frozen && c.quiet >= w.freeze):
+	case c.gateway.othersAnswered >= leastFreeze && (c.quiet >= limit || frozen && c.quiet >= w.freeze):
 		return errSilent
 	case c.quiet >= limit+w.config.Patience:
 		return errAllSilent

@@ -183,11 +183,11 @@ func TestAStoppedPulseIsOneCrash(t *testing.T) {
 	g.findStoppedPulses(dir, now.Add(time.Minute))
 	g.expectIncidents(t, "Lost gateway/0 on rack-1:  {cut:60}") // the other still has its lease
 
-	witness := newGateway(0)
-	witness.sees(now.Sub(origin).Seconds()+30, gone("gateway/1"))
-	witness.second(now.Sub(origin).Seconds()+31, 0, 0)
-	witness.findStoppedPulses(dir, now.Add(time.Minute))
-	witness.expectIncidents(t, "Lost gateway/1 on rack-1:  {cut:40}")
+	observer := newGateway(0)
+	observer.sees(now.Sub(origin).Seconds()+30, gone("gateway/1"))
+	observer.second(now.Sub(origin).Seconds()+31, 0, 0)
+	observer.findStoppedPulses(dir, now.Add(time.Minute))
+	observer.expectIncidents(t, "Lost gateway/1 on rack-1:  {cut:40}")
 	if left, _ := os.ReadDir(dir); len(left) > 0 {
 		t.Errorf("%v are left", left)
 	}

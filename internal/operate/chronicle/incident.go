@@ -134,12 +134,12 @@ func (e Event) clouds(later Event) bool {
 
 // confirmed reports whether the directory, or a gateway with no trouble of its own, also saw a failover's stage fail.
 func (e Event) confirmed(all []Event) bool {
-	return slices.ContainsFunc(all, func(witness Event) bool {
-		if !e.sameAs(witness) && !witness.sameAs(e) {
+	return slices.ContainsFunc(all, func(other Event) bool {
+		if !e.sameAs(other) && !other.sameAs(e) {
 			return false
 		}
-		clouded := func(trouble Event) bool { return trouble.Gateway == witness.Gateway && trouble.clouds(witness) }
-		return witness.Kind == StageLost || !slices.ContainsFunc(all, clouded)
+		clouded := func(trouble Event) bool { return trouble.Gateway == other.Gateway && trouble.clouds(other) }
+		return other.Kind == StageLost || !slices.ContainsFunc(all, clouded)
 	})
 }
 

@@ -84,7 +84,7 @@ func TestAStageThatComesBackUnderAnotherNameIsNotMissing(t *testing.T) {
 }
 
 func TestWhatWentWhileNoGatewayRanMayHaveDrained(t *testing.T) {
-	dir, before, witness := t.TempDir(), newGateway(0), newGateway(1)
+	dir, before, observer := t.TempDir(), newGateway(0), newGateway(1)
 	if err := before.save(dir, before.name); err != nil {
 		t.Fatal(err)
 	}
@@ -100,10 +100,10 @@ func TestWhatWentWhileNoGatewayRanMayHaveDrained(t *testing.T) {
 	if missing := g.Missing(); len(missing) != 1 || !missing[0].Unseen {
 		t.Errorf("by its file alone, it misses %+v", missing)
 	}
-	witness.sees(1, gone("b"))
-	g.hears(witness)
+	observer.sees(1, gone("b"))
+	g.hears(observer)
 	if missing := g.Missing(); len(missing) != 1 || missing[0].Unseen {
-		t.Errorf("with a witness, it misses %+v", missing)
+		t.Errorf("with an observer, it misses %+v", missing)
 	}
 	if err := ForgetProcesses(dir); err != nil {
 		t.Fatal(err)
