@@ -16,4 +16,4 @@
 
 **A wrong guess.** Six of the seven runs in 100 that were put down to this bug, with three machines, were something else. The stages beside the gateway had been cut off from the directory for a whole lease.
 
-**Still open,** as `shared-cable-redoes-steps`. If every connection misses each gap for over 3 s while the gateway's lease holds, it sees just what the loss of the other machines shows. With cuts of up to 800 ms and a lease of 20 s, that is 18 runs of 300 on two machines, and 13 on three. On two, a longer wait would break the 5 s promise for every real loss.
+**Ended** by [witnesses](../witnesses.md), which replaced these rules. Until then, cuts of up to 800 ms with a lease of 20 s cost a stage its work in 18 runs of 300 on two machines, and in 13 on three.

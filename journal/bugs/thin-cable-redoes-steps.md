@@ -20,6 +20,8 @@ Later runs showed two causes on real processes. A reader sends no bulk data, so 
 
 The other cause is open. At 2 Mbit/s, machines were silent for about a second while none of their stages had a warning out. With 24 such clusters on four cores, 10 of 12 runs redid steps before that change and 9 of 12 after it, nearly all for this reason. Why the warnings had lapsed was not found. The simulated case at 1 Mbit/s is alike: it outlasts the 1 s that an untried cable gets. Raising that would slow the finding of every freeze during a link's first megabyte, and would not help a machine with no warning.
 
+**That cause was found later.** A flight that the kernel sent as one packet was never spread, so its window grew, and the link passed for fast. [Witnesses](../witnesses.md#thin-links) has the fix, the end of warnings on untried links, and what is left.
+
 **What did not work.** Letting a link's own round trips lengthen its permit without limit only halved the failovers. A window of 1 KiB left 3 at 10 Mbit/s, and would slow every other network. Going by the latest burst alone left 4, since a cable lets the start of each through at once. Warning only once an acknowledgement had taken 30 ms was too late. Lengthening the permits themselves also slowed heartbeats, and cost waits of up to 388 ms on a cable of 300 Mbit/s.
 
 More patience did not do it either. With 2.5 s for every silence, 4 Mbit/s still had 6 failovers in six minutes, and more requests stalled: the lost packets were the cause.
