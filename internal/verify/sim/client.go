@@ -21,14 +21,15 @@ const (
 
 // client makes one request, and resumes it at another gateway if it loses its stream.
 type client struct {
-	world    *world
-	number   int
-	request  owner.Request
-	want     []model.Token // nil if the model is not deterministic
-	stream   *stream
-	leaving  *stream // whose gateway drains
-	unheard  int     // hang-ups that have yet to reach their gateways
-	refusals int
+	world       *world
+	number      int
+	request     owner.Request
+	want        []model.Token // nil if the model is not deterministic
+	stream      *stream
+	leaving     *stream // whose gateway drains
+	unheard     int     // hang-ups that have yet to reach their gateways
+	refusals    int
+	connectedAt time.Duration
 	// refusedBy is the gateway that last refused it. As the proxy does, it tries another first.
 	refusedBy *process
 	refusal   error // the latest
@@ -66,6 +67,8 @@ type stream struct {
 	route      []link.Identity
 	where      owner.Whereabouts // the client learns it with the next token
 	ended      bool
+	// contested means that its client began another within a round trip before it. No holder can tell which is the later.
+	contested bool
 }
 
 // newClient makes a request after a delay.
@@ -148,8 +151,8 @@ func (c *client) connect() {
 		c.refuse(errors.New("no gateway answers"))
 		return
 	}
-	s := &stream{client: c, gateway: gateway}
-	c.stream = s
+	s := &stream{client: c, gateway: gateway, contested: c.unheard > 0 && w.now-c.connectedAt < 2*w.latency}
+	c.stream, c.connectedAt = s, w.now
 	if c.request.Earlier.Generation == 0 { // with no cursor, it begins another completion
 		c.request.Tag[0] += 1 << 32
 	}
@@ -315,7 +318,7 @@ func (s *stream) End(err error, endOfText bool) {
 		return
 	}
 	if errors.Is(err, owner.ErrCutOff) && c.request.Resumable || errors.Is(err, owner.ErrSuperseded) {
-		c.sentAway = true
+		c.sentAway = c.sentAway || !s.contested || errors.Is(err, owner.ErrCutOff)
 		c.resume()
 		return
 	}
