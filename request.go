@@ -149,6 +149,10 @@ func (k *sink) offer(ctx context.Context, order *owner.Request, brought receipt)
 			}
 			return
 		}
+		if g.others.holdsResults(brought) {
+			err = errHeldByOtherVersion
+			return
+		}
 		order.Resumed = g.resumes.privileged(&k.cursor, brought, now)
 		if err = k.start(order, now); err == nil {
 			k.unwatch = context.AfterFunc(ctx, (*Stream)(k).Close)

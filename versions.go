@@ -4,11 +4,13 @@ import (
 	"crypto/hmac"
 	"crypto/sha256"
 	"encoding/base64"
+	"fmt"
 	"iter"
 	"maps"
 	"math/rand/v2"
 	"slices"
 	"sync/atomic"
+	"time"
 
 	"fernhollow.example/baton/directory"
 	"fernhollow.example/baton/endpoint/link"
@@ -85,6 +87,21 @@ func (o *otherVersions) versionOf(holders []uint32) version {
 		}
 	}
 	return version{}
+}
+
+var errHeldByOtherVersion = fmt.Errorf("%w for this resume: another version has its results, and none of its gateways has taken it", ErrNoLiveStage)
+
+// holdsResults reports whether a stage of another version may still have steps that a resume here would run again.
+func (o *otherVersions) holdsResults(brought receipt) bool {
+	if time.Since(brought.issued) > resumeWindow {
+		return false
+	}
+	for _, stage := range o.stages {
+		if slices.Contains(brought.where.Holders, uint32(stage.instance)) {
+			return true
+		}
+	}
+	return false
 }
 
 // mayStrandResumes reports whether a load balancer may give a resume to a gateway that can neither take it nor pass it on.

@@ -2,7 +2,6 @@ package baton_test
 
 import (
 	"errors"
-	"fmt"
 	"io"
 	"net"
 	"net/http"
@@ -17,7 +16,6 @@ import (
 	"fernhollow.example/baton/directory"
 	"fernhollow.example/baton/endpoint/link"
 	"fernhollow.example/baton/internal/roster"
-	"fernhollow.example/baton/internal/verify/known"
 	"fernhollow.example/baton/key"
 	"fernhollow.example/baton/transport/tcp"
 )
@@ -79,29 +77,22 @@ func TestACursorBelongsToItsVersionAfterItsHoldersHaveLeft(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t, 0)
 	c.node.DrainTimeout = time.Millisecond
-	var holders []*baton.Stage
-	for stage := range c.model.Spec().Stages {
-		holders = append(holders, c.startStage(baton.StageConfig{Stage: stage}))
-	}
+	holders := c.startReplica(0)
 	resume := c.interrupted(c.startGateway(baton.GatewayConfig{URL: "old"}), baton.Request{Prompt: prompt(1, 5), MaxTokens: 100_000, Resumable: true})
 	old := c.model
 	c.declareMoreFields()
 	newer := c.startGateway(baton.GatewayConfig{})
-	for _, holder := range holders {
-		holder.Drain()
-	}
-	for _, holder := range holders {
-		must(t, holder.Wait())
-	}
+	drainAll(t, holders)
 	c.model = old
 	c.startGateway(baton.GatewayConfig{URL: "later"}) // whoever sees this has seen them leave
 	eventually(t, 5*time.Second, "it goes to both gateways of its version", func() bool { return len(urlsFor(newer, resume.Cursor)) == 2 })
 }
 
 // Its stages still have the results, but no gateway of their version is left to ask for them.
-func TestKnownAResumeWhoseVersionHasNoGatewayRedoesSteps(t *testing.T) {
+func TestAResumeIsRefusedWhileAnotherVersionHasItsResults(t *testing.T) {
 	t.Parallel()
-	c := newCluster(t, 1)
+	c := newCluster(t, 0)
+	holders := c.startReplica(0)
 	old := c.startGateway(baton.GatewayConfig{URL: "old"})
 	request := baton.Request{Prompt: prompt(1, 5), MaxTokens: 8, Resumable: true}
 	stream, err := old.Generate(t.Context(), request)
@@ -114,20 +105,33 @@ func TestKnownAResumeWhoseVersionHasNoGatewayRedoesSteps(t *testing.T) {
 	request.Seen, request.Cursor = tokens[:1], string(stream.AppendCursor(nil, 1))
 	old.Close()
 	c.declareMoreFields()
-	var last *baton.Stage
+	c.startReplica(1)
+	newer := c.startGateway(baton.GatewayConfig{})
+	if _, err := newer.Generate(t.Context(), request); !errors.Is(err, baton.ErrNoLiveStage) {
+		t.Errorf("while they have them, the resume got: %v", err)
+	}
+	drainAll(t, holders)
+	eventually(t, 5*time.Second, "it is taken once they have left", func() bool {
+		_, err := newer.Generate(t.Context(), request)
+		return err == nil
+	})
+}
+
+func (c *cluster) startReplica(replica int) (holders []*baton.Stage) {
 	for stage := range c.model.Spec().Stages {
-		last = c.startStage(baton.StageConfig{Stage: stage, Replica: 1})
+		holders = append(holders, c.startStage(baton.StageConfig{Stage: stage, Replica: replica}))
 	}
-	stream, err = c.startGateway(baton.GatewayConfig{}).Generate(t.Context(), request)
-	must(t, err)
-	for _, err := range stream.Tokens() {
-		must(t, err)
+	return holders
+}
+
+func drainAll(t *testing.T, holders []*baton.Stage) {
+	t.Helper()
+	for _, h := range holders {
+		h.Drain()
 	}
-	var verdict error
-	if steps := last.Stats().Steps; steps > 0 {
-		verdict = fmt.Errorf("%d steps of the last stage ran again", steps)
+	for _, h := range holders {
+		must(t, h.Wait())
 	}
-	known.Fails(t, "version-without-gateway-redoes-steps", verdict)
 }
 
 func TestADrainBesideAnOlderReleaseFinishesItsStreams(t *testing.T) {
