@@ -151,7 +151,7 @@ func (c *client) connect() {
 		c.refuse(errors.New("no gateway answers"))
 		return
 	}
-	s := &stream{client: c, gateway: gateway, contested: c.unheard > 0 && w.now-c.connectedAt < 2*w.latency}
+	s := &stream{client: c, gateway: gateway, contested: w.now-c.connectedAt < 2*w.latency}
 	c.stream, c.connectedAt = s, w.now
 	if c.request.Earlier.Generation == 0 { // with no cursor, it begins another completion
 		c.request.Tag[0] += 1 << 32
