@@ -318,7 +318,7 @@ func (s *stream) End(err error, endOfText bool) {
 		return
 	}
 	if errors.Is(err, owner.ErrCutOff) && c.request.Resumable || errors.Is(err, owner.ErrSuperseded) {
-		c.sentAway = c.sentAway || !s.contested || errors.Is(err, owner.ErrCutOff)
+		c.sentAway = c.sentAway || !s.contested || !errors.Is(err, owner.ErrSuperseded)
 		c.resume()
 		return
 	}
