@@ -38,6 +38,9 @@ func (h *Holder) sendRemnant(s *link.Session, r remnant, now clock.Time) {
 }
 
 func (h *Holder) takeRemnant(s *link.Session, m *wire.Remnant, payload []byte, now clock.Time) error {
+	if m.Stage != h.config.Stage { // its outputs may have another size
+		return nil
+	}
 	if m.Prompt < 1 || m.Length < max(m.First, 1) || m.Length > h.config.Spec.MaxPositions {
 		return codec.ErrMalformed
 	}
@@ -46,7 +49,7 @@ func (h *Holder) takeRemnant(s *link.Session, m *wire.Remnant, payload []byte, n
 	if err != nil {
 		return err
 	}
-	if m.Stage != h.config.Stage || !h.makeRoom(remnantOverhead+2*int64(len(payload)), now) {
+	if !h.makeRoom(remnantOverhead+2*int64(len(payload)), now) {
 		return nil
 	}
 	b := h.newBinding(&wire.Bind{Tag: m.Tag, Prompt: m.Prompt, Known: m.Length, Positions: m.Length})

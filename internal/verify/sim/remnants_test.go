@@ -7,6 +7,8 @@ import (
 
 	"fernhollow.example/baton/internal/gateway/owner"
 	"fernhollow.example/baton/internal/record"
+	"fernhollow.example/baton/internal/sys/clock"
+	"fernhollow.example/baton/internal/wire"
 	"fernhollow.example/baton/model"
 )
 
@@ -202,4 +204,20 @@ func TestTheResultsOfManyQuestionsStallNoAcceptedWork(t *testing.T) {
 		s.awaitClients()
 		s.expect(last.refusals == 0, "%s: the gateway has not heard that the results have gone", name)
 	}
+}
+
+// The last stage's results have another size than the first's.
+func TestResultsThatAreSentToAnotherStageAreIgnored(t *testing.T) {
+	s := newScript(t, replicas(1))
+	c := s.resumable(5)
+	stranger, leaving, gateway := s.at(c, 0), s.at(c, 2), s.gateway()
+	s.awaitClients()
+	s.runFor(100 * time.Millisecond)
+	gateway.turn(func(now clock.Time) {
+		leaving.holder.Drain(leaving.clock())
+		gateway.owner.Advise(s.peerOf(leaving), &wire.SendCache{To: s.peerOf(stranger).Address}, now)
+	})
+	s.runFor(time.Second)
+	s.expect(stranger.holder.Remnants() == 1, "stage 0 has the results of %d streams", stranger.holder.Remnants())
+	s.finish()
 }
