@@ -38,9 +38,6 @@ func (h *Holder) sendRemnant(s *link.Session, r remnant, now clock.Time) {
 }
 
 func (h *Holder) takeRemnant(s *link.Session, m *wire.Remnant, payload []byte, now clock.Time) error {
-	if m.Stage != h.config.Stage { // its outputs may have another size
-		return nil
-	}
 	if m.Prompt < 1 || m.Length < max(m.First, 1) || m.Length > h.config.Spec.MaxPositions {
 		return codec.ErrMalformed
 	}
