@@ -1,7 +1,6 @@
-"""baton up --engine 'python3 -m baton_llama FOLDER'"""
+"""baton up --engine 'python3 -m baton_llama MODEL'"""
 
 import argparse
-from pathlib import Path
 
 import torch
 
@@ -10,15 +9,18 @@ from baton_engine import serve
 from .model import Llama, Options
 
 parser = argparse.ArgumentParser(prog="python3 -m baton_llama", description="An engine for baton's --engine.")
-parser.add_argument("folder", type=Path, help="has config.json, *.safetensors and a tokenizer")
-parser.add_argument("--name", help="what clients ask for; the folder's name unless given")
+parser.add_argument("model", help="a name on the Hugging Face Hub, or a folder with such a model")
+parser.add_argument("--name", help="what clients ask for; the Hub's or the folder's name unless given")
 parser.add_argument("--device", default="cpu", help="such as cuda:0")
 parser.add_argument("--dtype", default="float32", choices=["float32", "bfloat16", "float16"])
 parser.add_argument("--threads", type=int, default=1, help="for each stage; 1 unless given")
 exactness = parser.add_mutually_exclusive_group()
 exactness.add_argument("--exact", action="store_true", help="the default: a failure changes no bit")
-exactness.add_argument("--inexact", action="store_true", help="batch, though a failure may change tokens")
-parser.add_argument("--revision", help="names the weights, so that no process reads them all for a digest")
+exactness.add_argument("--inexact", action="store_true", help="faster, though a failure may change tokens")
+parser.add_argument(
+    "--revision",
+    help="the Hub's branch, tag or commit; for a folder, a name for its weights that spares their digest",
+)
 parser.add_argument("--listen", metavar="PATH", help="wait for `baton --engine unix:PATH`")
 flags = parser.parse_args()
 
@@ -26,4 +28,4 @@ torch.set_num_threads(flags.threads)
 options = Options(
     name=flags.name, device=flags.device, dtype=flags.dtype, exact=not flags.inexact, revision=flags.revision
 )
-serve(lambda stages: Llama(flags.folder, stages, options), flags.listen)
+serve(lambda stages: Llama(flags.model, stages, options), flags.listen)

@@ -9,6 +9,8 @@ from torch import Tensor
 from baton_engine import Sampling, State
 
 TOKEN_BYTES = 4
+BLOCK = 32
+"""A cache grows by multiples of this many positions, so its heads stay aligned and its last tile is whole."""
 
 
 @dataclass(frozen=True)
@@ -37,27 +39,31 @@ class Layout:
 
 
 class Cache(State):
-    """Tokens by position. Keys and values by position, layer, key or value, and head."""
+    """Tokens by position. Keys and values by layer, key or value, head and position."""
 
     def __init__(self, sampling: Sampling, layout: Layout, device: torch.device) -> None:
         self.sampling = sampling
         self.layout = layout
         self.length = 0
         self.tokens = torch.zeros(0, dtype=torch.int32)
-        self.entries = torch.zeros(0, *layout.shape, dtype=layout.dtype, device=device)
+        *outer, width = layout.shape
+        self.entries = torch.zeros(*outer, 0, width, dtype=layout.dtype, device=device)
 
     @torch.inference_mode()
     def append(self, tokens: Tensor) -> None:
         """Add positions, whose keys and values the caller fills in."""
         start, self.length = self.length, self.length + len(tokens)
         if self.length > len(self.tokens):
-            more = max(len(tokens), self.length // 4)
+            more = math.ceil(max(len(tokens), self.length // 4) / BLOCK) * BLOCK
             self.tokens = torch.cat([self.tokens, self.tokens.new_zeros(more)])
-            self.entries = torch.cat([self.entries, self.entries.new_zeros(more, *self.layout.shape)])
+            self.entries = torch.constant_pad_nd(self.entries, (0, 0, 0, more))
         self.tokens[start : self.length] = tokens
 
+    def by_position(self, start: int, count: int) -> Tensor:
+        return self.entries.movedim(3, 0)[start : start + count]
+
     def export(self, start: int, count: int) -> bytes:
-        return self.layout.pack(self.tokens[start : start + count], self.entries[start : start + count])
+        return self.layout.pack(self.tokens[start : start + count], self.by_position(start, count))
 
     @torch.inference_mode()
     def extend(self, data: memoryview, count: int) -> None:
@@ -65,4 +71,4 @@ class Cache(State):
             return
         tokens, entries = self.layout.unpack(data)
         self.append(tokens)
-        self.entries[self.length - count : self.length] = entries
+        self.by_position(self.length - count, count).copy_(entries)

@@ -3,6 +3,7 @@
 import hashlib
 import json
 from concurrent.futures import ThreadPoolExecutor
+from functools import cached_property
 from pathlib import Path
 
 import torch
@@ -12,22 +13,27 @@ from transformers import AutoConfig, GenerationConfig, PreTrainedConfig
 FAMILIES = ("llama", "mistral", "qwen2", "qwen3")
 ROTATIONS = ("default", "linear", "llama3", "yarn")  # the others change as a generation grows
 TIED = {"lm_head": "model.embed_tokens", "model.embed_tokens": "lm_head"}
+DESCRIPTIONS = ("*.json", "*.jinja", "*/*.jinja", "merges.txt", "tokenizer.model")
+"""The files beside the weights that an answer may depend on."""
 
 
 class Folder:
     """A model on disk, which this engine can run."""
 
-    def __init__(self, path: Path) -> None:
+    def __init__(self, path: Path, revision: str | None) -> None:
         self.path = path
+        self.name = path.resolve().name
+        self.revision = revision
         if not (path / "config.json").is_file():
             raise ValueError(f"{path} needs a config.json")
         if (path / "adapter_config.json").exists():
             raise ValueError(f"{path} has a PEFT adapter, which is not supported; merge it into the weights")
         self.config = AutoConfig.from_pretrained(path, local_files_only=True)
         check(self.config)
-        self.places = places(weights_file(path, self.config))
-        self.weights = sorted(set(self.places.values()))
-        self.stamps = stamps(self.weights)
+
+    @cached_property
+    def weights(self) -> "Weights":
+        return Weights(self.path, self.config)
 
     def end_of_text(self) -> set[int]:
         ends = self.config.eos_token_id
@@ -35,15 +41,25 @@ class Folder:
             ends = GenerationConfig.from_pretrained(self.path, local_files_only=True).eos_token_id or ends
         return {ends} if isinstance(ends, int) else set(ends or ())
 
-    def digest(self, revision: str | None) -> str:
+    def digest(self) -> str:
         """Identify the configuration, the tokenizer, the template, and the weights or their revision."""
-        patterns = ("*.json", "*.jinja", "*/*.jinja", "merges.txt", "tokenizer.model")
-        files = sorted(file for pattern in patterns for file in self.path.glob(pattern))
-        if revision is None:
-            files += map(present, self.weights)
+        files = sorted(file for pattern in DESCRIPTIONS for file in self.path.glob(pattern))
+        if self.revision is None:
+            files += map(present, self.weights.files)
         with ThreadPoolExecutor(8) as pool:
             digests = list(pool.map(file_digest, files))
-        return hashlib.sha256(repr((revision, digests)).encode()).hexdigest()[:32]
+        return hashlib.sha256(repr((self.revision, digests)).encode()).hexdigest()[:32]
+
+
+class Weights:
+    """A folder's tensors."""
+
+    def __init__(self, path: Path, config: PreTrainedConfig) -> None:
+        self.path = path
+        self.config = config
+        self.places = places(weights_file(path, config))
+        self.files = sorted(set(self.places.values()))
+        self.stamps = stamps(self.files)
 
     def tensors(self, prefix: str) -> dict[str, torch.Tensor]:
         """Read only the tensors whose names begin with a prefix, and leave that off."""
@@ -61,7 +77,7 @@ class Folder:
 
     def check_unchanged(self) -> None:
         """Weights that were replaced after the digest would serve under the old ones' name."""
-        if stamps(self.weights) != self.stamps:
+        if stamps(self.files) != self.stamps:
             raise ValueError(f"the weights in {self.path} changed while they were being loaded")
 
 

@@ -15,12 +15,12 @@ from baton_engine import Fields, Message, Model, Parser, Spec
 from . import sampling
 from .cache import Layout
 from .chat import Chat
-from .folder import Folder
+from .hub import open_model
 from .reply import ReplyParser
 from .stage import Stage
 from .vocabulary import check_spelling, load_tokenizer, token_texts
 
-RULES = 2
+RULES = 3
 """Raise it when the same files give other answers, or a reply is parsed differently."""
 
 
@@ -38,8 +38,8 @@ class Options:
 class Llama(Model):
     """Loads no weights, since gateways make one too."""
 
-    def __init__(self, path: Path, stages: int, options: Options) -> None:
-        self.folder = Folder(path)
+    def __init__(self, source: str | Path, stages: int, options: Options) -> None:
+        self.folder = open_model(source, options.revision)
         config = self.folder.config
         if stages > config.num_hidden_layers:
             raise ValueError(f"stages is {stages}, but the model has only {config.num_hidden_layers} layers")
@@ -49,7 +49,7 @@ class Llama(Model):
             )
         self.stages = stages
         self.options = options
-        self.tokenizer = load_tokenizer(path)
+        self.tokenizer = load_tokenizer(self.folder.path)
         self.texts = token_texts(self.tokenizer)
         check_spelling(self.tokenizer, self.texts)
         self.chat = Chat(self.tokenizer)
@@ -62,7 +62,7 @@ class Llama(Model):
 
     def spec(self) -> Spec:
         return Spec(
-            name=self.options.name or self.folder.path.resolve().name,
+            name=self.options.name or self.folder.name,
             settings=self.settings(),
             activation_bytes=self.activation.size,
             state_bytes=self.state.size,
@@ -76,9 +76,7 @@ class Llama(Model):
 
     def settings(self) -> str:
         """An exact model also names what its rounding depends on."""
-        settings = (
-            f"files={self.folder.digest(self.options.revision)} dtype={self.options.dtype} rules={RULES}"
-        )
+        settings = f"files={self.folder.digest()} dtype={self.options.dtype} rules={RULES}"
         if not self.options.exact:
             return settings
         return (

@@ -69,7 +69,7 @@ def truncated(scores: Tensor, sampling: Sampling) -> Tensor:
     if 0 < sampling.top_k < len(scores):
         scores = scores.masked_fill(scores < scores.topk(sampling.top_k).values[-1], -math.inf)
     if 0 < sampling.top_p < 1:
-        ranked = scores.sort(descending=True).values
+        ranked = torch.from_numpy(np.sort(scores.numpy())).flip(0)  # torch's own sort is far slower
         last = int((ranked.softmax(0).cumsum(0)[:-1] < sampling.top_p).sum())
         scores = scores.masked_fill(scores < ranked[last], -math.inf)
     if min_p := sampling.fields.get("min_p"):
