@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"runtime"
+	"strconv"
 	"time"
 
 	"fernhollow.example/baton/endpoint/node"
@@ -115,7 +116,7 @@ func StartStage(ctx context.Context, config StageConfig) (*Stage, error) {
 	settings := holder.Config{
 		Spec: spec, Stage: config.Stage, Memory: config.Memory, KeepTurns: config.KeepTurns, Cores: runtime.NumCPU(),
 		CPUTimes: cputime.Read, IdleTime: cputime.Idle, Window: holder.DefaultWindow, Audit: p.recorder(), Logger: p.config.Logger,
-		WarmUpPace: prepared.pace, WarmUpCall: prepared.call,
+		WarmUpPace: prepared.pace, WarmUpCall: prepared.call, Sample: prepared.sample,
 	}
 	if limited, ok := prepared.engine.(model.Limited); ok {
 		settings.Limits = limited.Limits()
@@ -173,7 +174,10 @@ func (s *Stage) load(ctx context.Context, config StageConfig, spec model.Spec) (
 	if err != nil {
 		return preparedEngine{}, err
 	}
-	return prepared, p.guardWeights(ctx, spec, prepared.sample)
+	if prepared.sample != nil {
+		p.info.Sample = strconv.FormatUint(prepared.sample.Answer, 16)
+	}
+	return prepared, p.guardWeights(ctx, spec)
 }
 
 func (s *Stage) openStore(dir string) (err error) {
@@ -286,6 +290,9 @@ func (s *Stage) Ready() error {
 	}
 	if s.process.node.Stats().LeaseLeft <= 0 {
 		return errors.New("the stage has no lease from the directory")
+	}
+	if err := s.miscomputes(); err != nil {
+		return err
 	}
 	return s.readiness.check(&s.process)
 }

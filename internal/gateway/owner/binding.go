@@ -56,8 +56,9 @@ type Binding struct {
 	trial      wire.Trial
 	untried    bool // it began a rebuild before its trial, and has announced no call since
 	call       wire.InCall
-	preempted  bool // see preemption.go
-	lacksRoom  bool // likewise
+	makers     wire.Makers // see wire.Reused
+	preempted  bool        // see preemption.go
+	lacksRoom  bool        // likewise
 
 	source  uint64 // the log that it was last told to read, or 0
 	resume  int
