@@ -3,6 +3,7 @@
 import argparse
 
 import torch
+from transformers.utils.logging import disable_progress_bar
 
 from baton_engine import serve
 
@@ -24,6 +25,7 @@ parser.add_argument(
 parser.add_argument("--listen", metavar="PATH", help="wait for `baton --engine unix:PATH`")
 flags = parser.parse_args()
 
+disable_progress_bar()  # the output goes to a log
 torch.set_num_threads(flags.threads)
 options = Options(
     name=flags.name, device=flags.device, dtype=flags.dtype, exact=not flags.inexact, revision=flags.revision
