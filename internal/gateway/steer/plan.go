@@ -49,8 +49,8 @@ type stagePlan struct {
 	deaths   int           // of its holders, since its first token
 	// unreached may have the results of a resume's earlier self. See noteUnreached.
 	unreached *health.Holder
-	// wentBackAt is the history's length when a rebuild was last given up for the holder before.
-	wentBackAt int
+	// overtakenAt is the history's length when a rebuild was last given up for a kept copy.
+	overtakenAt int
 }
 
 // foundCopy is the longest standby that a resume's questions have found.
@@ -104,6 +104,13 @@ func (p *plan) rests(stage int, now clock.Time) bool {
 	return p.stages != nil && now < p.stages[stage].retryAt
 }
 
+func (p *plan) overtakenAt(stage int) int {
+	if p.stages == nil {
+		return 0
+	}
+	return p.stages[stage].overtakenAt
+}
+
 func (p *plan) setHome(home *placement.Replica) {
 	if p.home != nil {
 		p.home.Homed--
@@ -114,7 +121,7 @@ func (p *plan) setHome(home *placement.Replica) {
 	}
 }
 
-// maxMovedRebuild keeps very long generations where they are, since a move gives up the standby for a moment.
+// maxMovedRebuild parts short generations from long ones, which are neither rebuilt nor copied again without need.
 const maxMovedRebuild = time.Second
 
 func movable(g *owner.Generation, from *health.Holder) bool {

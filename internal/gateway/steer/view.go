@@ -69,6 +69,7 @@ func (s *Gateway) Apply(changes []directory.Change, now clock.Time) {
 		at, found := slices.BinarySearch(v.gateways, change.Name)
 		if found {
 			v.gateways = slices.Delete(v.gateways, at, at+1)
+			s.health.RemoveGateway(change.Name)
 		}
 		info, ok := roster.Decode(change.Record)
 		switch {
@@ -80,6 +81,8 @@ func (s *Gateway) Apply(changes []directory.Change, now clock.Time) {
 			v.gateways = slices.Insert(v.gateways, at, change.Name)
 			if change.Instance == s.links.Instance() {
 				s.health.Host = info.Host
+			} else {
+				s.health.AddGateway(link.PeerOf(change.Record), info.Host)
 			}
 		case info.Stage >= 0 && info.Stage < s.config.Spec.Stages:
 			s.listIfAlike(change.Record, info, now)
@@ -181,6 +184,9 @@ func (s *Gateway) Holders() []HolderView {
 		}
 		if l.Verdict == health.Unreachable && l.HeardAt == 0 && s.tickedAt-l.listedAt < FirstAnswerTime {
 			view.State, view.Reason = health.Suspect.String(), "it has not answered yet"
+		}
+		if l.Verdict == health.Barred && !view.Miscomputes { // nothing is held against it yet
+			view.State = health.Suspect.String()
 		}
 		if l.peer.Session() != nil {
 			view.Permit = s.health.Permit(&l.Holder)

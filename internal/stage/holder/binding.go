@@ -118,7 +118,6 @@ type binding struct {
 	workSince   clock.Time
 	workFrom    int           // the position at workSince
 	born        time.Duration // see wire.Bind
-	claimedAt   clock.Time    // when it got its first memory
 	vacateAt    clock.Time    // when its preemption stops waiting for a token, or 0
 	toldNoRoom  bool          // see wire.NoRoom
 	steppedAt   clock.Time    // when it last had a slice of its prompt
@@ -147,6 +146,10 @@ func (h *Holder) bind(o *owner, m *wire.Bind, now clock.Time) error {
 	}
 	b := h.earlierSelf(m)
 	if m.Seeking && (b == nil || b.role != wire.Current || b.yielded || b.generation != m.Earlier) { // another may have got further
+		h.coder.Send(o.link, &wire.Dropped{Binding: m.Binding, Cause: wire.Missing})
+		return nil
+	}
+	if b == nil && m.Earlier == m.Generation { // a binding that has handed back was to become a copy
 		h.coder.Send(o.link, &wire.Dropped{Binding: m.Binding, Cause: wire.Missing})
 		return nil
 	}
