@@ -14,7 +14,7 @@ transformers' cache holds one padded batch, whose members start together. A stag
 
 ## Exactness
 
-Declared exact, the batched engine fails `modeltest` at its first stage, even in float32 on one thread. So batching needs `--inexact`, and `--exact`, the default, takes one position at a time. On one core of a shared machine, with 4 layers of width 1,024, the best of several calls took:
+Declared exact, the batched engine fails `modeltest` at its first stage, even in float32 on one thread. So at first batching needed `--inexact`, and `--exact` took one position at a time, until [exact batches](exact-batches.md) replaced that. On one core of a shared machine, with 4 layers of width 1,024, the best of several calls took:
 
 | Call | Batched | `--exact` |
 | --- | --- | --- |
@@ -26,4 +26,4 @@ Declared exact, the batched engine fails `modeltest` at its first stage, even in
 
 Random weights call no tool, and a forced call has no end. Scripting the tokens would leave the model out of the test. So the test trains its tiny model until it knows one conversation by heart. A stage stalls at a fixed token within the arguments, and is killed there.
 
-No real checkpoint and no GPU has been tried.
+[A trained model](a-trained-model.md) came later. No GPU has been tried.
