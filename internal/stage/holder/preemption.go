@@ -1,6 +1,7 @@
 package holder
 
 import (
+	"cmp"
 	"math"
 	"slices"
 	"time"
@@ -19,16 +20,41 @@ const (
 	stalledAfter = 5 * time.Second
 )
 
+// service is when a binding's log has grown: first, last, and first with a token's position. Each is 0 until then.
+type service struct {
+	firstAt, lastAt, streamingAt clock.Time
+	// prefill is how long its prompt or rebuild took. A slow link can make that far more than the engine's time.
+	prefill time.Duration
+}
+
+func (s *service) note(token bool, now clock.Time) {
+	s.firstAt, s.lastAt = cmp.Or(s.firstAt, now), now
+	if token {
+		s.streamingAt = cmp.Or(s.streamingAt, now)
+	} else if s.streamingAt == 0 {
+		s.prefill = now - s.firstAt
+	}
+}
+
+// repays is occupant.served.
+func (s *service) repays(rebuild time.Duration, now clock.Time) bool {
+	return s.streamingAt != 0 && now-s.streamingAt >= min(max(rebuild, s.prefill), stalledAfter)
+}
+
 func (b *binding) seniority() seniority { return seniority{b.born, b.generation, b.refills != nil} }
 
-func (b *binding) idleSince() clock.Time { return max(b.workedAt, b.workSince) }
+func (b *binding) idleSince() clock.Time { return max(b.service.lastAt, b.workSince) }
 
-// stalled is as in occupant. A binding that waits for this engine is not.
-func (b *binding) stalled(now clock.Time) bool {
+func (h *Holder) rebuildTime(b *binding) time.Duration {
+	return h.costs.Bulk * time.Duration(b.computed())
+}
+
+// stalled is as in occupant. A binding that waits for this engine is not, and one with more to lose gets longer.
+func (h *Holder) stalled(b *binding, now clock.Time) bool {
 	if b.toldNoRoom {
 		return now-b.idleSince() > patience
 	}
-	return !b.queued && now-b.idleSince() > stalledAfter
+	return !b.queued && now-b.idleSince() > min(patience+h.rebuildTime(b), stalledAfter)
 }
 
 func bySeniority(a, b *binding) int { return a.seniority().compare(b.seniority()) }
@@ -54,7 +80,7 @@ func (h *Holder) grantMemory(now clock.Time) {
 		case h.claim(b, b.needs(), now):
 			h.stopWaiting(b, now)
 		case !h.makeWay(b, bytes, now):
-			if !b.stalled(now) || b.room == 0 { // or else they could have its own memory
+			if !h.stalled(b, now) || b.room == 0 { // or else they could have its own memory
 				unmet = bytes
 			}
 			h.tellOfRoom(b, false)
@@ -106,7 +132,14 @@ func (h *Holder) makeWay(b *binding, bytes int64, now clock.Time) bool {
 		return true
 	}
 	lacking := shortfall{seniority: b.seniority(), bytes: bytes - h.free() - h.ownChunkBytes(b), waited: now - b.idleSince()}
-	victims := chooseVictims(lacking, h.occupants(b, now))
+	occupants := h.occupants(b, now)
+	victims := chooseVictims(lacking, occupants)
+	if victims == nil && lacking.waited > stalledAfter { // those that pass it leave results, which must get time to expire
+		for _, r := range h.remnants.finished {
+			occupants = append(occupants, occupant{binding: r.binding, bytes: r.claimed, leaving: true})
+		}
+		victims = chooseVictims(lacking, occupants)
+	}
 	for _, victim := range victims {
 		h.preempt(victim.binding, now)
 	}
@@ -117,12 +150,12 @@ func (h *Holder) makeWay(b *binding, bytes int64, now clock.Time) bool {
 func (h *Holder) occupants(needy *binding, now clock.Time) (occupants []occupant) {
 	for _, b := range h.bindings {
 		if bytes := h.freeable(b); b.role == wire.Current && b != needy && bytes > 0 {
-			rebuild := h.costs.Bulk * time.Duration(b.computed())
+			rebuild := h.rebuildTime(b)
 			occupants = append(occupants, occupant{
 				binding: b, seniority: b.seniority(), bytes: bytes, rebuild: rebuild,
-				served:  b.streamingAt != 0 && now-b.streamingAt >= min(rebuild, stalledAfter),
+				served:  b.service.repays(rebuild, now),
 				leaving: b.vacateAt != 0 || b.stateless || !b.hasTaker(),
-				stalled: b.stalled(now),
+				stalled: h.stalled(b, now),
 			})
 		}
 	}
