@@ -137,6 +137,8 @@ type Bind struct {
 	// Earlier is a generation whose binding is to be taken over, if it has the same Tag.
 	Earlier uint64
 	Tag     Tag
+	// Returns says that Keys also name the answer so far, which the generation left when it was preempted.
+	Returns bool
 	// Newest means that the client has just resumed, so a binding of any other generation with the Tag will do.
 	// With Seeking, the holder declines unless that is a current one of Earlier, and has not handed back.
 	Newest, Seeking bool
@@ -166,7 +168,7 @@ func (m *Bind) fields(c *codec.Codec) {
 	c.Bool(&m.Force)
 	c.Bool(&m.Stored)
 	notes := m.NoteBytes > 0
-	c.Flags(&m.Urgent, &m.Newest, &m.Seeking, &m.Resumes, &notes)
+	c.Flags(&m.Urgent, &m.Returns, &m.Newest, &m.Seeking, &m.Resumes, &notes)
 	if notes {
 		c.Count(&m.NoteBytes)
 	}
@@ -243,6 +245,8 @@ type Unbind struct {
 	HandedOff bool
 	// Finished says that the stream has ended or been preempted, though its client may have missed the end. Only its results stay.
 	Finished bool
+	// Preempted says that the generation will return for what Keys name, so its save is worth waiting for.
+	Preempted bool
 	// Delivered is how many positions have passed every stage, so that no resume needs their outputs.
 	Delivered int
 	// Keys name the history's chunks, for the holder to store until the conversation's next turn.
@@ -254,7 +258,7 @@ type Unbind struct {
 func (*Unbind) kind() uint8 { return kindUnbind }
 func (m *Unbind) fields(c *codec.Codec) {
 	m.Ref.fields(c)
-	c.Flags(&m.Linger, &m.HandedOff, &m.Finished)
+	c.Flags(&m.Linger, &m.HandedOff, &m.Finished, &m.Preempted)
 	c.Count(&m.Delivered)
 	codec.List(c, &m.Keys, keyFields)
 	codec.List(c, &m.Route, (*codec.Codec).Uint32)

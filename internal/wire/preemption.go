@@ -1,6 +1,10 @@
 package wire
 
-import "fernhollow.example/baton/internal/base/codec"
+import (
+	"time"
+
+	"fernhollow.example/baton/internal/base/codec"
+)
 
 // This file has what a holder that is short of memory tells an owner.
 
@@ -28,3 +32,6 @@ func (m *NoRoom) fields(c *codec.Codec) {
 	m.Ref.fields(c)
 	c.Flags(&m.Over, &m.Empty)
 }
+
+// WorthSaving is the shortest rebuild that a preempted generation's state is stored to avoid.
+const WorthSaving = time.Second

@@ -212,6 +212,7 @@ func (o *Owner) bind(g *Generation, stage int, p *Peer, m wire.Bind, now clock.T
 	}
 	m.Resumes, m.Seen, m.AcceptedAt = g.acceptedAt != 0, g.seen, g.acceptedAt
 	m.Prompt, m.Known, m.Positions, m.Expected = g.prompt, g.known, g.positions, g.expected
+	m.Returns = g.left.keys != nil
 	switch m.Role {
 	case wire.Current:
 		slot.current, m.Earlier, m.Keys, m.Force = b, g.earlier.Generation, g.keysToFind(), g.resumed

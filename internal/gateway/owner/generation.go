@@ -146,6 +146,7 @@ type Generation struct {
 	// preempted means that a holder has asked for that on this route, and preemptedAs is the id that it had until it obeyed.
 	preempted   bool
 	preemptedAs uint64
+	left        leftState
 	born        time.Duration // see wire.Bind
 	noteBytes   int           // see Request
 
@@ -164,7 +165,7 @@ type Generation struct {
 	names              Names
 	earlier            Whereabouts
 	makers             []maker
-	// reused means that some stage began with state that it did not compute, and afresh that none may.
+	// reused means that some stage began with state that it did not compute, and afresh that none may but from left.
 	reused, afresh bool
 	needsHeirs     bool // see handOverStateless
 	held           int  // see Hold
@@ -341,16 +342,17 @@ func (o *Owner) unroute(g *Generation, ending record.Ending, leaves wire.Unbind,
 	o.byID.Delete(g.id)
 	g.id, g.held, leaves.Delivered = 0, 0, g.in.Cursor
 	var standbys []uint32
+	isTurn := len(leaves.Keys) > 0 && !leaves.Preempted
 	// Backwards, so that all stages have the turn before the first tells other owners of it.
 	for stage, slot := range slices.Backward(g.slots) {
 		for _, b := range slot.copies {
 			copyLeaves := wire.Unbind{Linger: leaves.Linger}
-			if len(leaves.Keys) > 0 && !g.Fresh() && b.keepsTurn() {
+			if isTurn && !g.Fresh() && b.keepsTurn() {
 				copyLeaves.Keys, standbys = leaves.Keys, append(standbys, uint32(b.peer.Address.Instance))
 			}
 			o.unbind(b, copyLeaves, now)
 		}
-		if stage == 0 && len(leaves.Keys) > 0 {
+		if stage == 0 && isTurn {
 			leaves.Route, leaves.Standbys = g.earlier.Holders[:len(g.slots)], standbys
 		}
 		o.unbind(slot.current, leaves, now)
@@ -368,6 +370,6 @@ func (g *Generation) Reusing() bool { return (g.reused || g.earlier.Generation !
 // startAfresh parts a generation from all its state, and has it launched again.
 func (o *Owner) startAfresh(g *Generation, leaves wire.Unbind, now clock.Time) {
 	o.unroute(g, record.Cancelled, leaves, now)
-	g.earlier, g.afresh, g.seeking = Whereabouts{Build: g.earlier.Build}, true, nil
+	g.earlier, g.afresh, g.seeking, g.left = Whereabouts{Build: g.earlier.Build}, true, nil, leftState{}
 	o.config.Policy.Changed(g)
 }

@@ -55,7 +55,7 @@ func (g *Generation) Keys() []wire.Key { return g.keysToFind() }
 
 func (g *Generation) keysToFind() []wire.Key {
 	if g.afresh {
-		return nil
+		return g.left.keys
 	}
 	return g.names.Chunks
 }

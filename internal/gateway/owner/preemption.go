@@ -1,6 +1,7 @@
 package owner
 
 import (
+	"fmt"
 	"slices"
 
 	"fernhollow.example/baton/endpoint/link"
@@ -49,7 +50,26 @@ func (g *Generation) preemptionIsDue() bool {
 // preempt frees a generation's memory at every stage, and has it launched again as the youngest. It then waits at its
 // holders, which serve the generations of all gateways by age, and count it against new requests.
 func (o *Owner) preempt(g *Generation, now clock.Time) {
-	id := g.id
-	o.startAfresh(g, wire.Unbind{Finished: g.hasCursor}, now) // its last token may never reach the client
-	g.resumed, g.preemptedAs, g.born = true, id, o.config.ClockStart+now
+	id, left := g.id, leftState{o.nameForReturn(g), g.whereabouts().Holders[:len(g.slots)]}
+	o.startAfresh(g, wire.Unbind{Preempted: true, Keys: left.keys, Finished: g.hasCursor}, now) // its last token may never reach the client
+	g.resumed, g.preemptedAs, g.born, g.left = true, id, o.config.ClockStart+now, left
+}
+
+// leftState is what a generation asked its holders to store when it was last preempted.
+type leftState struct {
+	keys    []wire.Key
+	holders []uint32
+}
+
+// PreemptedAt returns the holders that may have stored its state, as in [Whereabouts].
+func (g *Generation) PreemptedAt() []uint32 { return g.left.holders }
+
+// nameForReturn names the history's chunks for this generation alone. Their outputs include
+// its tokens, which another request with the same history would not have stored.
+func (o *Owner) nameForReturn(g *Generation) []wire.Key {
+	keys := g.left.keys
+	for len(keys) < min(g.history.Len()/wire.ChunkPositions(o.config.Spec), wire.MaxKeys) {
+		keys = append(keys, g.names.Request.Next(fmt.Appendf(nil, "chunk %d of launch %d of %v", len(keys), g.id, g.tag)))
+	}
+	return keys
 }

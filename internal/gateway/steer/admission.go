@@ -289,6 +289,7 @@ func (s *Gateway) relaunch(g *owner.Generation, now clock.Time) {
 		}
 	}
 	s.findWarm(&request, g.Earlier(), nil, now)
+	s.findLeft(&request, g)
 	home, err := s.fleet.Route(s.admission.route, &request, now)
 	waits := func(h *placement.Holder) bool { return s.waitsForLink(g, peerOf(h), true) }
 	if err == nil && s.links.Leased(now) && !slices.ContainsFunc(s.admission.route, waits) {

@@ -1,9 +1,11 @@
 package steer
 
 import (
+	"slices"
 	"time"
 
 	"fernhollow.example/baton/internal/gateway/health"
+	"fernhollow.example/baton/internal/gateway/owner"
 	"fernhollow.example/baton/internal/gateway/placement"
 	"fernhollow.example/baton/internal/wire"
 )
@@ -56,4 +58,18 @@ func (s *Gateway) outwaitsRoom(p *place) bool {
 	need.LastResort = true
 	h := s.fleet.Heir(need, p.now)
 	return h != nil && h.Verdict == health.Serving && !placement.HasRoom(h, need.Bytes)
+}
+
+// findLeft has a preempted generation prefer the holders that may have stored its state, unless a rebuild is quick.
+func (s *Gateway) findLeft(request *placement.Request, g *owner.Generation) {
+	var warm []*placement.Holder
+	for stage, bits := range g.PreemptedAt() {
+		warm = append(warm, s.fleet.Find(stage, bits))
+	}
+	stores := func(h *placement.Holder) bool {
+		return h != nil && !h.Report.Diskless && placement.RebuildTime(h, request.Known) >= wire.WorthSaving
+	}
+	if slices.ContainsFunc(warm, stores) {
+		request.Warm, request.Stored = warm, request.Known-1
+	}
 }

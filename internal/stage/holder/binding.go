@@ -95,6 +95,7 @@ type tenure struct {
 	sealing   *wire.Seal // waits for the cursor
 	detour    wire.Data  // what a reader still wants by way of the owner; see detour.go
 	undecided []wire.Key // see startFromStore
+	reusable  int        // the most positions that it may take from the store
 
 	caughtUp    bool // a copying spare has had all that its source had
 	pacedLoad   bool // a standby that is leaving the store at no one's cost

@@ -45,7 +45,9 @@ func (h *Holder) unbind(b *binding, m *wire.Unbind, now clock.Time) {
 	if b.role == wire.Copying {
 		h.keepCopy(b, m.Keys, now)
 	}
-	if hints := h.hints(h.keep(b, m.Keys, now), b.prompt, now); len(hints) > 0 && len(m.Route) > 0 {
+	if m.Preempted {
+		h.saveVictim(b, m.Keys, now)
+	} else if hints := h.hints(h.keep(b, m.Keys, h.config.KeepTurns, now), b.prompt, now); len(hints) > 0 && len(m.Route) > 0 {
 		h.tellOwners(&wire.Kept{Hints: hints, Holders: m.Route, Standbys: m.Standbys, For: h.config.KeepTurns}, nil)
 	}
 	if !m.Linger {
@@ -76,7 +78,7 @@ func (h *Holder) borrow(keys []wire.Key, now clock.Time) {
 		needed += int64(chunks * h.chunkPositions * h.copyBytes)
 	}
 	if h.free()+h.store.Spare() >= needed && lender.trial.Positions == 0 && !lender.yielding {
-		h.keep(lender, keys[:chunks], now)
+		h.keep(lender, keys[:chunks], h.config.KeepTurns, now)
 	}
 }
 
@@ -100,7 +102,7 @@ func (h *Holder) keepCopy(b *binding, keys []wire.Key, now clock.Time) {
 }
 
 // keep names a binding's whole chunks, starts saving those that the store lacks, and returns their keys.
-func (h *Holder) keep(b *binding, keys []wire.Key, now clock.Time) []wire.Key {
+func (h *Holder) keep(b *binding, keys []wire.Key, lasts time.Duration, now clock.Time) []wire.Key {
 	size := h.chunkPositions
 	keys = keys[:min(len(keys), min(b.log.Len(), b.compared())/size)]
 	positions := len(keys) * size
@@ -109,7 +111,7 @@ func (h *Holder) keep(b *binding, keys []wire.Key, now clock.Time) []wire.Key {
 		moving += 2 * h.costs.Export.Of(positions)
 	}
 	worthIt := moving < h.costs.Run.Of(positions) || b.role == wire.Copying // whose engine may never have run
-	if h.config.KeepTurns == 0 || len(keys) == 0 || b.trial.Pinned || b.unloading || b.stateless || b.consumed.Length > 0 || !worthIt {
+	if lasts == 0 || len(keys) == 0 || b.trial.Pinned || b.unloading || b.stateless || b.consumed.Length > 0 || !worthIt {
 		return nil
 	}
 	s := cmp.Or(b.saving, &saving{})
@@ -119,12 +121,12 @@ func (h *Holder) keep(b *binding, keys []wire.Key, now clock.Time) []wire.Key {
 		end := (number + 1) * size
 		h.forgetOtherInput(key, b.inSums.at[end])
 		if c := h.store.Find(key, now); c != nil {
-			h.store.Name(c, key, now+h.config.KeepTurns)
+			h.store.Name(c, key, now+lasts)
 			h.store.Release(c, false)
 		} else if end > begun {
 			c = h.store.Promise(b)
 			c.InSum, s.chunks[number], s.end = b.inSums.at[end], c, max(s.end, end)
-			h.store.Name(c, key, now+h.config.KeepTurns)
+			h.store.Name(c, key, now+lasts)
 			h.stamp(c, b.makers)
 		}
 	}

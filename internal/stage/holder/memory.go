@@ -302,7 +302,7 @@ func (h *Holder) makeRoom(bytes int64, now clock.Time) bool {
 	}
 	h.store.Flush(now)
 	for _, b := range h.cache.retired {
-		if h.free() < bytes && !b.handedOff {
+		if h.free() < bytes && !b.handedOff && now >= b.vacateAt {
 			h.shed(b, now)
 		}
 	}

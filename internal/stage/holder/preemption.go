@@ -11,7 +11,7 @@ import (
 )
 
 // This file serves the running generations that lack memory, the oldest first. Younger ones are preempted for them:
-// their owners free them at every stage after a token, and launch them again. Running state never goes to the disk.
+// their owners free them at every stage after a token, and launch them again. See also victimsaves.go.
 
 const (
 	// maxMemoryWait is how long a generation waits for memory that is on its way: from the disk, or from a victim's owner.
@@ -37,8 +37,8 @@ func (s *service) note(token bool, now clock.Time) {
 }
 
 // repays is occupant.served.
-func (s *service) repays(rebuild time.Duration, now clock.Time) bool {
-	return s.streamingAt != 0 && now-s.streamingAt >= min(max(rebuild, s.prefill), stalledAfter)
+func (s *service) repays(cost time.Duration, now clock.Time) bool {
+	return s.streamingAt != 0 && now-s.streamingAt >= cost
 }
 
 func (b *binding) seniority() seniority { return seniority{b.born, b.generation, b.refills != nil} }
@@ -72,6 +72,7 @@ func (h *Holder) grantMemory(now clock.Time) {
 	unmet := int64(math.MaxInt64) // what an older one cannot get, a younger need not try for
 	for _, b := range slices.Clone(m.waiting) {
 		switch bytes := h.unclaimed(b); {
+		case !slices.Contains(m.waiting, b): // see lendStep
 		case b.owner == nil || b.stateless:
 			h.stopWaiting(b, now)
 		case m.next != nil:
@@ -84,10 +85,10 @@ func (h *Holder) grantMemory(now clock.Time) {
 				unmet = bytes
 			}
 			h.tellOfRoom(b, false)
-		case !h.claim(b, b.needs(), now):
-			m.next = b
-		default:
+		case h.claim(b, b.needs(), now):
 			h.stopWaiting(b, now)
+		case !h.lendStep(b, now):
+			m.next = b
 		}
 	}
 	for _, b := range m.spares {
@@ -150,13 +151,14 @@ func (h *Holder) makeWay(b *binding, bytes int64, now clock.Time) bool {
 func (h *Holder) occupants(needy *binding, now clock.Time) (occupants []occupant) {
 	for _, b := range h.bindings {
 		if bytes := h.freeable(b); b.role == wire.Current && b != needy && bytes > 0 {
-			rebuild := h.rebuildTime(b)
-			occupants = append(occupants, occupant{
-				binding: b, seniority: b.seniority(), bytes: bytes, rebuild: rebuild,
-				served:  b.service.repays(rebuild, now),
+			o := occupant{
+				binding: b, seniority: b.seniority(), bytes: bytes, rebuild: h.rebuildTime(b),
 				leaving: b.vacateAt != 0 || b.stateless || !b.hasTaker(),
+				saved:   h.savesVictim(b, now),
 				stalled: h.stalled(b, now),
-			})
+			}
+			o.served = b.service.repays(o.cost(b.service.prefill), now)
+			occupants = append(occupants, o)
 		}
 	}
 	return occupants
@@ -188,11 +190,15 @@ func (h *Holder) preempt(b *binding, now clock.Time) {
 		return
 	}
 	if b.vacateAt == 0 && b.owner != nil && b.refills == nil {
-		spec := &h.config.Spec
-		b.vacateAt = b.idleSince() + maxMemoryWait + time.Duration(spec.Stages)*spec.StepDelay
+		spec, since := &h.config.Spec, b.idleSince()
+		if h.savesVictim(b, now) {
+			since = now // it may be waiting at another stage, which will lend it a step
+		}
+		b.vacateAt = since + maxMemoryWait + time.Duration(spec.Stages)*spec.StepDelay
 		h.stats.Preemptions++
 		h.coder.Send(b.owner.link, &wire.Preempt{Ref: wire.Ref{Binding: b.id}})
 	}
+	h.lendStep(b, now)
 	if now >= b.vacateAt || b.log.Len() < b.target || slices.Contains(h.memory.waiting, b) {
 		h.handBack(b, now)
 	}

@@ -26,14 +26,18 @@ func (h *Holder) startFromStore(b *binding, m *wire.Bind, now clock.Time) {
 		h.borrow(wire.PromptKeys(h.config.Spec, m.Keys, b.firstToken()), now)
 	}
 	// From firstToken on, positions yield tokens, which a turn with a longer prompt did not store.
+	b.reusable = b.firstToken()
+	if m.Returns {
+		b.reusable = b.known - 1
+	}
 	switch {
 	case b.role == wire.Rebuilding:
 		if h.copiesLog { // or else it may be rebuilt for the sake of its log
-			h.reuseStored(b, m.Keys, min(m.Limit, b.firstToken()), now)
+			h.reuseStored(b, m.Keys, min(m.Limit, b.reusable), now)
 		}
 		h.reportReady(b)
 	case h.copiesLog:
-		h.reuseStored(b, m.Keys, b.firstToken(), now)
+		h.reuseStored(b, m.Keys, b.reusable, now)
 	case b.role == wire.Copying:
 		h.reuseStored(b, m.Keys, min(m.Limit, b.firstToken()), now)
 	case len(m.Keys) > 0 && h.store.Named(m.Keys[0]) != nil:
@@ -45,7 +49,7 @@ func (h *Holder) startFromStore(b *binding, m *wire.Bind, now clock.Time) {
 func (h *Holder) reuseForReader(b *binding, from int, now clock.Time) {
 	keys := b.undecided
 	b.undecided = nil
-	h.reuseStored(b, keys, min(from, b.firstToken()), now)
+	h.reuseStored(b, keys, min(from, b.reusable), now)
 	b.workFrom = b.in.Cursor
 	h.connect(b, now)
 	h.finishSeal(b)

@@ -21,8 +21,11 @@ func (b *binding) hasTaker() bool { return b.owner != nil || b.handedOff && !b.d
 
 // mayUnload reports whether a binding is a standby with memory to give, and the disk would take its state.
 func (h *Holder) mayUnload(b *binding, now clock.Time) bool {
-	return b.role == wire.Copying && b.hasTaker() && b.room > 0 && !b.replaying() &&
-		h.store.Spills(now) && !h.store.Behind(now) && h.store.Takes(h.chunksOf(b))
+	return b.role == wire.Copying && b.hasTaker() && b.room > 0 && !b.replaying() && h.diskTakes(b, now)
+}
+
+func (h *Holder) diskTakes(b *binding, now clock.Time) bool {
+	return h.store.Spills(now) && !h.store.Behind(now) && h.store.Takes(h.chunksOf(b))
 }
 
 // standbyToUnload returns a standby that a binding should wait for, or nil. Then standbys may be dropped for it.

@@ -39,6 +39,8 @@ type occupant struct {
 	bytes int64
 	// rebuild is the engine's time for its state.
 	rebuild time.Duration
+	// saved means that its state would go to the disk.
+	saved bool
 	// leaving means that it has been preempted already.
 	leaving bool
 	// served means that it has given tokens for as long as a rebuild takes. Until then, preemption would mostly waste work.
@@ -60,14 +62,35 @@ const (
 	patience = time.Second
 	// dearRebuild is that rest. A victim that needs longer is sure to miss the 5 s, so its gateway first gets as long to move it.
 	dearRebuild = 4 * time.Second
+	// savedShare is the most that a victim whose state is saved keeps another waiting. The rest of the 5 s is for the disk.
+	savedShare = 2 * time.Second
 )
+
+// cost is how long an occupant must give tokens to count as served, if its prefill took some time.
+func (o occupant) cost(prefill time.Duration) time.Duration {
+	if o.saved {
+		return min(max(o.rebuild, prefill), savedShare)
+	}
+	return min(max(o.rebuild, prefill), stalledAfter)
+}
+
+// timeToMove is how long an occupant's gateway gets to move it, before it is preempted.
+func (o occupant) timeToMove() time.Duration {
+	switch {
+	case o.rebuild <= dearRebuild:
+		return 0
+	case o.saved:
+		return savedShare
+	}
+	return dearRebuild
+}
 
 // outranks reports whether a shortfall may be met from an occupant.
 func (s shortfall) outranks(o occupant) bool {
 	switch {
 	case o.leaving || o.stalled:
 		return true
-	case o.rebuild > dearRebuild && s.waited < dearRebuild:
+	case s.waited < o.timeToMove():
 		return false
 	case s.compare(o.seniority) < 0:
 		return o.served || s.waited > patience

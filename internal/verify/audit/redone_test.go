@@ -168,9 +168,9 @@ func TestAStepIsRedoneOnlyForACause(t *testing.T) {
 			s.resume(record.HandedOff, 0, 1)
 			s.recompute(1)
 		}, 1, false},
-		{"its turn in memory ends", func(s *scene) { free(s); s.resume(record.Cancelled, 1, 3); s.recompute(3) }, 1, true},
-		{"its turn in memory ends once its holder is gone", func(s *scene) { s.lose(0, 1); s.resume(record.Cancelled, 1, 3); s.recompute(3) }, 1, false},
-		{"its turn in memory ends once another stage is gone", func(s *scene) { s.lose(1, 2); s.resume(record.Cancelled, 1, 3); s.recompute(3) }, 1, true},
+		{"it is preempted", func(s *scene) { free(s); s.resume(record.Cancelled, 1, 3); s.recompute(3) }, 1, true},
+		{"it is preempted once its holder is gone", func(s *scene) { s.lose(0, 1); s.resume(record.Cancelled, 1, 3); s.recompute(3) }, 1, false},
+		{"it is preempted once another stage is gone", func(s *scene) { s.lose(1, 2); s.resume(record.Cancelled, 1, 3); s.recompute(3) }, 1, true},
 	}
 	for _, test := range tests {
 		t.Run(test.name, func(t *testing.T) {

@@ -22,7 +22,7 @@ type remains struct {
 	accepted    int32 // by the owner
 	// hungUp means that its client left it, though perhaps only as it completed.
 	hungUp bool
-	// requeuedFrom is the generation whose turn in memory it follows, or 0.
+	// requeuedFrom is the generation whose preemption it follows, or 0.
 	requeuedFrom uint64
 	bindings     []relic
 }
@@ -240,7 +240,7 @@ func (t *trial) checkResumed(b *binding, selves []*remains) {
 		case left.kept > from:
 			t.fail(StepOnce, "%v stepped position %d again, though its holder had the result from before the resume", b, from)
 		case t.requeued && earlier.id == t.earlier && left.sound > from:
-			t.fail(StepOnce, "%v stepped position %d again, which was under way when the turn in memory ended", b, from)
+			t.fail(StepOnce, "%v stepped position %d again, which was under way when it was preempted", b, from)
 		case t.relaunched() && earlier.id == t.earlier && left.forsaken > from:
 			t.fail(StepOnce, "%v stepped position %d again, whose result a healthy holder had freed while the owner was away", b, from)
 		case left.keptElsewhere > from:
@@ -251,7 +251,7 @@ func (t *trial) checkResumed(b *binding, selves []*remains) {
 	t.report.AbandonedSteps += int(abandoned)
 }
 
-// endedByOwner reports whether an earlier generation ended with a turn in memory, or to be launched again.
+// endedByOwner reports whether an earlier generation was preempted, or ended to be launched again.
 // The record also calls those cancelled.
 func (t *trial) endedByOwner(earlier *remains, selves []*remains) bool {
 	return (t.requeued || t.relaunched()) && t.earlier == earlier.id || slices.ContainsFunc(selves, func(r *remains) bool { return r.requeuedFrom == earlier.id })

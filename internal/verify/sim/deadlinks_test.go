@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -71,6 +72,16 @@ func TestAForgottenLogSendsNoStageBackToADeadLink(t *testing.T) {
 	}
 }
 
+// running counts the generations of all gateways.
+func (s *script) running() (n int) {
+	for _, p := range s.processes {
+		if p.owner != nil && !p.dead {
+			n += p.owner.Live()
+		}
+	}
+	return n
+}
+
 // overfull returns two replicas that have been offered more than their memory holds for 2 s, and will be for 6 s more.
 func overfull(t *testing.T, seed uint64) *script {
 	t.Helper()
@@ -79,9 +90,15 @@ func overfull(t *testing.T, seed uint64) *script {
 		s.cost, s.stepDelay, s.latency, s.standby = 100*time.Microsecond, 4*time.Millisecond, 200*time.Microsecond, placement.ByBudget
 	})
 	for i := range 200 {
-		s.newClient(time.Duration(i)*40*time.Millisecond, 20+s.random.IntN(300), 100)
+		delay := time.Duration(i) * 40 * time.Millisecond
+		var c *client
+		// Admission would keep one replica's memory free. Resumes fill both, and a little more.
+		s.after(delay, func() { c.request.Resumed = s.running() < 14 })
+		c = s.newClient(delay, 20+s.random.IntN(300), 100)
 	}
 	s.runFor(2 * time.Second)
+	ranOut := func(p *process) bool { return p.holder != nil && p.holder.Stats().Preemptions > 0 }
+	t.Cleanup(func() { s.expect(slices.ContainsFunc(s.processes, ranOut), "seed %d: memory never ran out", seed) })
 	return s
 }
 

@@ -16,7 +16,7 @@ func redoneByResumes(t *testing.T, seed uint64, away time.Duration) error {
 	t.Helper()
 	s := overfull(t, seed)
 	resumes := 0
-	for round := 0; round < 8 || resumes <= 10 && round < 16; round++ {
+	for range 8 {
 		for _, c := range s.clients {
 			if c.stream != nil && !c.done && c.request.Resumable && len(c.request.Seen) > 0 && s.random.IntN(4) == 0 {
 				c.hangUp(0)

@@ -15,8 +15,7 @@ import (
 // overbook is request for a generation that admission has no room for, such as one that a lost gateway leaves.
 func (s *script) overbook(prompt, tokens int) *client {
 	s.t.Helper()
-	c := s.newClient(0, prompt, tokens)
-	c.request.Resumed = true
+	c := s.unrefused(0, prompt, tokens)
 	s.await("a route", func() bool { return c.stream != nil && c.stream.route != nil })
 	return c
 }

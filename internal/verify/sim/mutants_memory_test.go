@@ -17,7 +17,7 @@ var memoryMutants = []policyMutant{
 		{"stage/holder/victims.go", "if bytes < s.bytes {", "if false {"},
 	}},
 	{"time to move a dear victim", "TestStreamsThatDoNotFitTheirHeirMoveOnInTime", []patch{
-		{"stage/holder/victims.go", "o.rebuild > dearRebuild && ", "false && "},
+		{"stage/holder/victims.go", "s.waited < o.timeToMove()", "false"},
 	}},
 	{"move to a standby with room", "TestStreamsThatDoNotFitTheirHeirMoveOnInTime", []patch{
 		{"gateway/steer/preemption.go", "!placement.HasRoom(p.holder, 0)", "false"},
@@ -32,7 +32,7 @@ var memoryMutants = []policyMutant{
 		{"gateway/owner/preemption.go", "o.config.ClockStart+now", "g.born"},
 	}},
 	{"tokens repay a rebuild", "TestStreamsWithSlowRebuildsDoNotCrawl", []patch{
-		{"stage/holder/preemption.go", "max(rebuild, s.prefill)", "rebuild"},
+		{"stage/holder/preemption.go", "o.cost(b.service.prefill)", "o.cost(0)"},
 	}},
 	{"move to room", "TestAStreamThatLacksMemoryMovesToANewPeer", []patch{
 		{"gateway/steer/preemption.go", "p.current.LacksRoom()", "false"},
@@ -42,6 +42,18 @@ var memoryMutants = []policyMutant{
 	}},
 	{"occupants that cannot grow", "TestAnOldStreamThatCannotGrowLetsYoungerOnesFinish", []patch{
 		{"stage/holder/preemption.go", "if b.toldNoRoom {", "if false {"},
+	}},
+	{"a victim's state is saved", "TestLongAnswersThatOutgrowAStageWaitUnderFiveSeconds", []patch{
+		{"stage/holder/cache.go", "h.saveVictim(b, m.Keys, now)", ""},
+	}},
+	{"a victim's answer is reused", "TestLongAnswersThatOutgrowAStageWaitUnderFiveSeconds", []patch{
+		{"stage/holder/stored.go", "if m.Returns {", "if false {"},
+	}},
+	{"memory for a victim's last step", "TestLongAnswersThatOutgrowAStageWaitUnderFiveSeconds", []patch{
+		{"stage/holder/victimsaves.go", "if b.log.Len() < b.target ||", "if true ||"},
+	}},
+	{"a victim returns to its state", "TestLongAnswersThatOutgrowAStageWaitUnderFiveSeconds", []patch{
+		{"gateway/steer/admission.go", "s.findLeft(&request, g)", ""},
 	}},
 	{"stalled occupants", "TestAPromptThatIsHeldUpElsewhereGivesItsMemoryUp", []patch{
 		{"stage/holder/victims.go", "o.leaving || o.stalled", "o.leaving"},

@@ -10,6 +10,7 @@ import (
 	"fernhollow.example/baton/internal/gateway/owner"
 	"fernhollow.example/baton/internal/gateway/placement"
 	"fernhollow.example/baton/internal/sys/clock"
+	"fernhollow.example/baton/internal/verify/known"
 	"fernhollow.example/baton/model"
 )
 
@@ -108,10 +109,18 @@ func TestAStalledDiskHoldsUpNoStreamOnceItsRivalHasGone(t *testing.T) {
 // Each round trip brings the rebuild two positions, so a short time in memory would get it nowhere.
 func TestARebuildKeepsItsMemoryUntilItEnds(t *testing.T) {
 	killAmongSlowRebuilds(t, 2, 15*time.Second)
-	killAmongSlowRebuilds(t, 4, 30*time.Second) // four times what the survivor holds
 }
 
-func killAmongSlowRebuilds(t *testing.T, streams int, limit time.Duration) {
+// They are four times what the survivor holds.
+func TestKnownSlowRebuildsWaitForEachOther(t *testing.T) {
+	var verdict error
+	if waited := killAmongSlowRebuilds(t, 4, 30*time.Second); waited >= 15*time.Second {
+		verdict = fmt.Errorf("a stream waited %v", waited)
+	}
+	known.Fails(t, "preempted-stream-waits", verdict)
+}
+
+func killAmongSlowRebuilds(t *testing.T, streams int, limit time.Duration) (waited time.Duration) {
 	t.Helper()
 	s := newScript(t, replicas(2), func(s *setup) {
 		s.stages, s.disks, s.stateBytes, s.memory, s.window = 2, true, 256, 200<<10, 1
@@ -129,6 +138,7 @@ func killAmongSlowRebuilds(t *testing.T, streams int, limit time.Duration) {
 	for _, c := range clients {
 		s.expect(c.longestWait < limit, "client %d waited %v", c.number, c.longestWait)
 	}
+	return longestWait(clients)
 }
 
 func TestPreemptionRedoesNoStep(t *testing.T) {

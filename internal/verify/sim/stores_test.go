@@ -216,7 +216,7 @@ func TestStandbyOfAStoredTurnIsNotReadyWhileItIsEmpty(t *testing.T) {
 	s.finishSmoothly()
 }
 
-// A reserve's copy keeps the second turn from being saved. The third comes just before that is given up.
+// A second copy keeps the second turn from being saved. The third comes just before that is given up.
 func TestATurnKeepsTheSaveThatItStartsFrom(t *testing.T) {
 	s := costly(t, replicas(1), oneStage, func(s *setup) { s.device.importCost = 10 * time.Millisecond })
 	first := s.request(longHistory, 2)

@@ -29,16 +29,30 @@ func TestAnIdleHolderKeepsAStandbyWhenMemoryRunsOut(t *testing.T) {
 	}
 }
 
-func TestAStandbyThatIsLeavingTheEngineCanTakeOver(t *testing.T) {
-	s, c := crowdedPeer(t)
+// standbyOnItsWayOut returns a stream whose standby is leaving the engine for another request's long prompt.
+func standbyOnItsWayOut(t *testing.T) (s *script, c, other *client) {
+	t.Helper()
+	s, c = crowdedPeer(t)
 	peer := s.standbyOf(0)
 	peer.engine.exportCost = 10 * time.Millisecond
-	other := s.overbook(longHistory, 2)
+	other = s.overbook(longHistory, 2)
 	s.runFor(200 * time.Millisecond)
 	s.expect(other.stream.generation.Delivered() == 0, "the other request did not have to wait")
 	peer.engine.exportCost = 0
-	s.after(3*time.Second, other.cancel) // it does not fit beside the stream
+	return s, c, other
+}
+
+func TestAStandbyThatIsLeavingTheEngineCanTakeOver(t *testing.T) {
+	s, c, other := standbyOnItsWayOut(t)
+	s.after(time.Second, other.cancel)
 	s.finishAfterKill(c)
+}
+
+// Here the other request stays. It does not fit beside the stream, and can be preempted only after its first token.
+func TestKnownAPreemptedStreamWaitsForALongPrefill(t *testing.T) {
+	s, c, _ := standbyOnItsWayOut(t)
+	known.Fails(t, "preempted-stream-waits", s.lateAfterKill(c))
+	s.finish()
 }
 
 // Both answers are far longer than expected, and end up needing over half of a stage each.
