@@ -23,6 +23,7 @@ const (
 )
 
 type exam struct {
+	stage   int
 	seed    uint64
 	began   clock.Time
 	sitters []*sitter
@@ -35,7 +36,10 @@ type sitter struct {
 	awaited  bool
 	repeated bool // it has been asked again
 	firm     bool // and has given the same answers
+	recalled bool // see recallConvict
 }
+
+func (t *sitter) votes() bool { return t.conduct.votes() || t.recalled }
 
 // Diverged has the holder examined, and those whose results it has failed to reproduce.
 func (s policy) Diverged(b *owner.Binding) {
@@ -53,12 +57,12 @@ func (s *Gateway) examine(subject *listing, now clock.Time) {
 	if !s.maySit(subject) || slices.ContainsFunc(s.checks.exams, awaits) {
 		return
 	}
-	e := &exam{seed: s.config.Random.Uint64(), began: now, sitters: []*sitter{{listing: subject}}}
+	e := &exam{stage: subject.Stage, seed: s.config.Random.Uint64(), began: now, sitters: []*sitter{{listing: subject}}}
 	peers := s.fleet.Column(subject.Stage)
 	start := s.config.Random.IntN(len(peers))
 	for i := 0; i < len(peers) && len(e.sitters) < panelSize; i++ {
 		l := listingOf(peerOf(peers[(start+i)%len(peers)]))
-		if s.maySit(l) && !slices.ContainsFunc(e.sitters, func(other *sitter) bool { return other.Together(&l.Holder) }) {
+		if s.maySit(l) && !e.hasMachineOf(l) {
 			e.sitters = append(e.sitters, &sitter{listing: l})
 		}
 	}
@@ -70,7 +74,17 @@ func (s *Gateway) examine(subject *listing, now clock.Time) {
 }
 
 func (s *Gateway) maySit(l *listing) bool {
-	return l.conduct.standing == wire.Admitted && l.Verdict < health.Unreachable && !s.health.Stuck(&l.Holder)
+	return l.conduct.standing == wire.Admitted && s.mayAnswer(l)
+}
+
+func (s *Gateway) mayAnswer(l *listing) bool {
+	return l.Verdict < health.Unreachable && !s.health.Stuck(&l.Holder)
+}
+
+func (s *Gateway) stillSits(t *sitter) bool { return t.votes() && s.mayAnswer(t.listing) }
+
+func (e *exam) hasMachineOf(l *listing) bool {
+	return slices.ContainsFunc(e.sitters, func(t *sitter) bool { return t.Together(&l.Holder) })
 }
 
 func (e *exam) awaited(l *listing) *sitter {
@@ -107,7 +121,7 @@ func differ(a, b uint64) bool { return a != 0 && b != 0 && a != b }
 // advance takes an exam as far as its answers allow.
 func (s *Gateway) advance(e *exam, now clock.Time) {
 	waits := func() bool {
-		return now-e.began < examTime && slices.ContainsFunc(e.sitters, func(t *sitter) bool { return t.awaited && s.maySit(t.listing) })
+		return now-e.began < examTime && slices.ContainsFunc(e.sitters, func(t *sitter) bool { return t.awaited && s.stillSits(t) })
 	}
 	answered := slices.DeleteFunc(slices.Clone(e.sitters), func(t *sitter) bool { return t.answer == 0 })
 	disputed := slices.ContainsFunc(answered, func(t *sitter) bool { return t.answer != answered[0].answer })
@@ -116,17 +130,16 @@ func (s *Gateway) advance(e *exam, now clock.Time) {
 	closed := !waits() || e.late(now)
 	if disputed || alone && closed {
 		for _, t := range answered {
-			if !t.repeated && s.maySit(t.listing) {
+			if !t.repeated && s.stillSits(t) {
 				t.repeated, t.awaited = true, true
 				s.Advise(&t.peer, &wire.Check{Seed: e.seed, Again: true}, now)
 			}
 		}
 	}
-	over := !waits()
 	if disputed {
-		s.countExam(e, over, now)
+		s.countExam(e, !waits(), now)
 	}
-	if over {
+	if !waits() {
 		s.checks.exams = slices.DeleteFunc(s.checks.exams, func(other *exam) bool { return other == e })
 	}
 }
@@ -139,15 +152,18 @@ func (s *Gateway) countExam(e *exam, over bool, now clock.Time) {
 	var ballots []vote.Ballot
 	voters := 0
 	for _, t := range e.sitters {
-		if t.conduct.votes() && t.firm {
+		if t.votes() && t.firm {
 			ballots = append(ballots, t.ballot(t.answer))
 		}
-		if t.conduct.votes() && (t.answer != 0 || t.awaited && !e.late(now)) {
+		if t.votes() && (t.answer != 0 || t.awaited && !e.late(now)) {
 			voters++
 		}
 	}
 	right, votes := vote.Count(ballots)
 	if !over && 2*votes <= voters {
+		return
+	}
+	if tied := len(ballots) > 1 && 2*votes <= len(ballots); tied && (s.recallConvict(e, now) || s.missesVoter(e, now)) {
 		return
 	}
 	for _, t := range e.sitters {

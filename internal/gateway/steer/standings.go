@@ -33,7 +33,8 @@ type checks struct {
 	disputed  []bool // by stage: its first answers differ, or a holder is kept out
 	countedAt clock.Time
 	exams     []*exam
-	suspects  []*listing // to be examined at once
+	lostAt    map[int]clock.Time // by stage: when a voter last left the directory without a drain
+	suspects  []*listing         // to be examined at once
 }
 
 // heard is a message that waits for the next Tick, since it may call for the owner's verbs.

@@ -95,6 +95,7 @@ func (s *Gateway) Apply(changes []directory.Change, now clock.Time) {
 		if l.Delisted {
 			l.Verdict = health.Gone
 			s.losses.noteDelisted(&l.Holder)
+			s.checks.noteDelisted(l, now)
 			delete(v.byInstance, l.Instance)
 			s.Forget(&l.peer, "its lease ended")
 			for _, b := range l.peer.Bindings() {

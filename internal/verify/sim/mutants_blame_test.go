@@ -71,6 +71,15 @@ var checksMutants = []policyMutant{
 	{"a slow peer has no vote", "TestASilentOrSlowPeerDelaysNoVote", []patch{
 		{"gateway/steer/exams.go", "t.awaited && !e.late(now)", "t.awaited"},
 	}},
+	{"a tie waits for a silent machine", "TestATieWaitsForAMachineThatIsAway", []patch{
+		{"gateway/steer/ties.go", "l.conduct.standing == wire.Admitted && !slices", "false && l.conduct.standing == wire.Admitted && !slices"},
+	}},
+	{"a tie waits for a lost machine", "TestATieWaitsForAMachineThatIsAway", []patch{
+		{"gateway/steer/view.go", "s.checks.noteDelisted(l, now)", ""},
+	}},
+	{"a convict breaks a tie", "TestAThirdMachineSettlesATieThatTheSoundOneLost", []patch{
+		{"gateway/steer/exams.go", "s.recallConvict(e, now) || ", ""},
+	}},
 	{"a check after a divergence", "TestADivergenceStartsACheckAtOnce", []patch{
 		{"gateway/owner/makers.go", "o.config.Policy.Diverged(b)", ""},
 	}},
