@@ -26,8 +26,18 @@ Signing the protocol into the cursor would be exact. But 4184008 would then not 
 
 The scene `upgrade` keeps each cursor at the gateway that issued it, so no resume is ever passed on there. It was run once with clients that switch between the versions, and broke three promises when it killed a version's only gateway.
 
-Two streams that were being passed on to that gateway were cut. That is how a gateway's death should look, but the judge excuses it only at the gateway that died. And 14 resumes were taken by the other version, which cannot read the old stages' results, so it ran their unseen steps again. Refusing them would only keep their clients waiting for a gateway that may never return. That is the known issue `version-without-gateway-redoes-steps`.
+Two streams that were being passed on to that gateway were cut. That is how a gateway's death should look, but the judge excuses it only at the gateway that died. And 14 resumes were taken by the other version, which cannot read the old stages' results, so it ran their unseen steps again.
 
 `upgrade` is therefore as it was. The new scene `balanced` has the switching clients, and kills no gateway.
 
 Its first run found that 4184008 answered 400 to a cursor that named earlier holders, as one does after a failover. Those had been appended with a count of two bytes, and 4184008 takes only whole words. They now follow the standbys, where it takes them for more holders and passes the resume on.
+
+The scene was also run once under `--tls`, from this program to a copy with a higher protocol number, so that resumes went through tunnels. None of 848 requests failed.
+
+## A version with no gateway
+
+Only a gateway of its own version can take a stage's results over. If none comes back, a stream must either fail or run those steps again, and no design can avoid both. That no step runs twice is the first promise, so it decides.
+
+A gateway now answers 503 while a stage that the cursor names is listed under another version, for up to two minutes after the cursor was issued. The proxy keeps trying, as it does after the 409 of a version with other weights. The stream goes on when a gateway of its version is back, or at the other version once those stages have left.
+
+The cost is that a stream fails if neither happens within the client's patience, where it used to go on at the price of a step or two. The program before the commit "Refuse a resume while another version has its results" behaves in the old way. So do gateways of 4184008, which is why `balanced` kills no gateway.

@@ -22,7 +22,7 @@ func upgrade(s *scene) {
 }
 
 // balanced is upgrade behind a load balancer, which takes cursors to either version. Its gateways are not killed,
-// since a version has only one, and nothing else could take over its results.
+// since 4184008 runs steps again for a resume that no gateway of its own version has taken.
 func balanced(s *scene) {
 	s.cursorsStayHome = s.tls() // 4184008 then passes no resume on, and takes no tunnel
 	s.upgradeMachines(func(killed, _ int, _ *node) {
