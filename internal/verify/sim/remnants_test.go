@@ -208,7 +208,7 @@ func TestTheResultsOfManyQuestionsStallNoAcceptedWork(t *testing.T) {
 
 // The last stage's results have another size than the first's.
 func TestResultsThatAreSentToAnotherStageAreIgnored(t *testing.T) {
-	s := newScript(t, replicas(1))
+	s := newScript(t, replicas(1), wideActivations)
 	c := s.resumable(5)
 	stranger, leaving, gateway := s.at(c, 0), s.at(c, 2), s.gateway()
 	s.awaitClients()
