@@ -77,7 +77,7 @@ func (r *remnants) inherited(m *wire.Inherited) {
 
 // awaited reports whether a resume could find some results nowhere else.
 func (r *remnants) awaited() bool {
-	return len(r.cut) > 0 || slices.ContainsFunc(r.finished, func(f remnant) bool { return !f.handedOn })
+	return len(r.cut) > 0 || slices.ContainsFunc(r.finished, func(f remnant) bool { return !f.handedOn || !f.finished })
 }
 
 // remnantsToMove has the newest first, in case time runs out.

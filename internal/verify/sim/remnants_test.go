@@ -221,3 +221,22 @@ func TestResultsThatAreSentToAnotherStageAreIgnored(t *testing.T) {
 	s.expect(stranger.holder.Remnants() == 1, "stage 0 has the results of %d streams", stranger.holder.Remnants())
 	s.finish()
 }
+
+// A third holder is slow to answer, so the stage has the time to hand the results on to one that has said it has none.
+func TestADrainStaysForAResumeThatItHasAnswered(t *testing.T) {
+	s := newScript(t, replicas(3), func(s *setup) { s.stages = 1 })
+	c := finishUnheard(s)
+	leaving := s.pick(func(p *process) bool { return s.count(record.Stepped, p) > 0 })
+	c.connect() // this resume goes unheard too, so that the cursor no longer names the results
+	unheard := c.stream
+	c.stream = nil
+	s.await("its end", func() bool { return unheard.ended })
+	s.runFor(100 * time.Millisecond)
+	slow := s.pick(func(p *process) bool { return p.holder != nil && p != leaving })
+	s.after(220*time.Millisecond, s.block(slow, s.gateway()))
+	c.connect()
+	s.runFor(5 * time.Millisecond)
+	leaving.drain()
+	s.newClient(20*time.Millisecond, 500, 50) // or the resume would come to that peer by chance
+	s.finishSmoothly()
+}

@@ -186,6 +186,7 @@ func TestSeedsThatOnceFailed(t *testing.T) {
 		"a turn in memory freed a result that a resume lacked":                      {120008422},
 		"a simulated newcomer asked for a drain once dead":                          {23527385},
 		"late news of progress was dated by a guess":                                {500004929},
+		"a stage handed results on after it had told a resume of them":              {9013398},
 	} {
 		for _, seed := range seeds {
 			if r := Run(seed, nil); !r.OK() {
