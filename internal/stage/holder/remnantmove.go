@@ -44,6 +44,9 @@ func (h *Holder) takeRemnant(s *link.Session, m *wire.Remnant, payload []byte, n
 	if m.Prompt < 1 || m.Length < max(m.First, 1) || m.Length > h.config.Spec.MaxPositions {
 		return codec.ErrMalformed
 	}
+	if m.Stage != h.config.Stage { // its outputs may have another size
+		return nil
+	}
 	sumBytes := m.Length * wire.SumBytes
 	payload, notes, err := cutNotesAt(payload, 2*sumBytes+(m.Length-m.First)*h.outBytes, m.Length)
 	if err != nil {
