@@ -237,6 +237,7 @@ func TestADrainStaysForAResumeThatItHasAnswered(t *testing.T) {
 	c.connect()
 	s.runFor(5 * time.Millisecond)
 	leaving.drain()
-	s.newClient(20*time.Millisecond, 500, 50) // or the resume would come to that peer by chance
+	s.runFor(30 * time.Millisecond)
+	s.startStage(leaving.info.Replica, 0, "", true) // or the resume would come to that peer by chance
 	s.finishSmoothly()
 }
