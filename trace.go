@@ -113,7 +113,7 @@ func (k *sink) trace() Trace {
 		Tokens: k.seen + len(k.tokens), Outcome: "running", Moves: slices.Clone(k.story.moves),
 		RequestID: k.story.requestID, Client: k.story.clientName, CachedTokens: k.cached,
 		Preemptions: slices.Clone(k.story.preemptions),
-		Model: k.gateway.spec.Name, ModelVersion: k.gateway.fingerprint, Resumes: int(k.cursor.resumes), SeenTokens: k.story.seenTokens,
+		Model:       k.gateway.spec.Name, ModelVersion: k.gateway.fingerprint, Resumes: int(k.cursor.resumes), SeenTokens: k.story.seenTokens,
 	}
 	for _, holder := range k.story.route {
 		t.Route = append(t.Route, placementOf(holder))
