@@ -22,10 +22,11 @@ func (h *Holder) keepInherited(o *owner, now clock.Time) {
 	}
 }
 
-// resultsAhead returns an earlier binding of the stream that has run steps which a spare is about to run, or nil.
+// resultsAhead returns an earlier binding of the stream with the results of steps that a spare is about to run, or nil.
+// It may be a copy, as the binding that ran them is after a handover.
 func (h *Holder) resultsAhead(spare *binding, m *wire.Activate) *binding {
 	b := h.furthest(&wire.Bind{Earlier: m.Earlier, Tag: spare.tag, Seen: spare.seen, AcceptedAt: spare.acceptedAt, Newest: spare.acceptedAt != 0})
-	if b == nil || b.role != wire.Current || b.begun() <= max(m.Resume, m.Consumed.Length, spare.in.Cursor, b.found) {
+	if b == nil || b.begun() <= max(m.Resume, m.Consumed.Length, spare.in.Cursor, b.found) {
 		return nil
 	}
 	if b.owner != nil && b.generation != m.Earlier { // that stream may be the newer one
