@@ -86,8 +86,9 @@ func (h *Holder) keepCopy(b *binding, keys []wire.Key, now clock.Time) {
 		return
 	}
 	size := h.chunkPositions
-	for number, c := range b.stored[:min(len(b.stored), len(keys), min(b.loadTo, b.compared())/size)] {
-		if c == nil || c.Lost() || number*size < b.loadFrom { // a part of it may be only in the engine
+	for number := range min(len(b.stored), len(keys), min(b.loadTo, b.compared())/size) {
+		c := h.wholeChunk(b, number)
+		if c == nil || c.Lost() {
 			continue
 		}
 		if named := h.store.Named(keys[number]); named != nil {

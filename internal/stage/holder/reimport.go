@@ -1,44 +1,95 @@
 package holder
 
 import (
+	"time"
+
 	"fernhollow.example/baton/internal/stage/store"
 	"fernhollow.example/baton/internal/sys/clock"
+	"fernhollow.example/baton/internal/wire"
 )
 
-// This file gives an heir's import from the disk a second try, since its standby was the only copy.
-// After an error nothing is known of the engine's state, so that try begins at position 0.
+// This file lets a copy outlast an error of its engine. After a failed import nothing is known of the engine's
+// state, so the next try begins at position 0, from chunks that have stayed in the store.
 
-// reimport is what an heir keeps until its import has ended.
+// longHistory is the time to compute a history from which its copy stays on the disk, though the engine has it.
+const longHistory = 2 * time.Second
+
+// reimport is what a binding keeps until it has taken over and made its last import.
 type reimport struct {
-	spent []*store.Chunk // those that have entered the engine, from the first on
-	tried bool
+	spent    []*store.Chunk // those that have entered the engine, from the first on
+	length   int            // their positions, and those of a last chunk that is still being filled
+	failedAt int            // the end of the last import that failed
 }
 
-// spendChunk lets go of a stored chunk that enters the engine from an offset on. An heir keeps
-// those that take no memory, and those of its last import, which take it for one call.
-func (h *Holder) spendChunk(b *binding, number, offset int, last bool, now clock.Time) {
+// spend follows some positions of a stored chunk into the engine, and lets go of the chunk once it is of no more use.
+func (h *Holder) spend(b *binding, number, count int, last bool, now clock.Time) {
 	c, r := b.stored[number], &b.reimport
-	b.stored[number] = nil
-	if b.consumed.Length > 0 && !r.tried && offset == 0 && number == len(r.spent) && (last || c.Written()) {
-		h.store.Unfetch(c, now)
-		r.spent = append(r.spent, c)
-		return
+	keeps := r.length == b.loadFrom && h.keepsSpent(b, c, last, now)
+	if !keeps {
+		h.releaseSpent(b)
 	}
-	h.store.Release(c, true)
-	h.releaseSpent(b)
+	b.loadFrom += count
+	full := b.loadFrom%h.chunkPositions == 0
+	switch {
+	case keeps && full:
+		h.store.Unfetch(c, now)
+		b.stored[number], r.spent, r.length = nil, append(r.spent, c), b.loadFrom
+	case keeps:
+		r.length = b.loadFrom
+	case full || !b.loading():
+		h.store.Release(c, true)
+		b.stored[number] = nil
+	}
+}
+
+// keepsSpent reports whether a chunk stays in the store as it enters the engine. An heir keeps those that take
+// no memory, and those of its last import, which take it for one call.
+func (h *Holder) keepsSpent(b *binding, c *store.Chunk, last bool, now clock.Time) bool {
+	if b.role != wire.Copying {
+		return b.consumed.Length > 0 && (last || c.Written())
+	}
+	if max(h.costs.Bulk, h.config.WarmUpPace)*time.Duration(max(b.expected, b.loadTo)) < longHistory {
+		return false
+	}
+	diskKeepsUp := h.store.Spills(now) && h.store.Unwritten() <= min(h.buffers(), h.free())
+	return c.Written() || diskKeepsUp
+}
+
+// settleSpent is for a binding that may have made its last import.
+func (h *Holder) settleSpent(b *binding) {
+	if b.role != wire.Copying && b.log.Len() >= b.loadTo {
+		h.releaseSpent(b)
+	}
 }
 
 func (h *Holder) releaseSpent(b *binding) {
-	for _, c := range b.reimport.spent {
+	r := &b.reimport
+	for _, c := range r.spent {
 		h.store.Release(c, false)
 	}
-	b.reimport.spent = nil
+	if tail := len(r.spent); r.length%h.chunkPositions > 0 && !b.loading() {
+		h.store.Release(b.stored[tail], true)
+		b.stored[tail] = nil
+	}
+	r.spent, r.length = nil, 0
 }
 
-// importAgain starts a failed import afresh, and reports whether it could. Nothing else may have used its state or its log.
+// wholeChunk returns a copy's chunk of some number, or nil if a part of it may be only in the engine.
+func (h *Holder) wholeChunk(b *binding, number int) *store.Chunk {
+	switch {
+	case number < len(b.reimport.spent):
+		return b.reimport.spent[number]
+	case number*h.chunkPositions < b.loadFrom:
+		return nil
+	}
+	return b.stored[number]
+}
+
+// importAgain starts afresh after a failed import, and reports whether it could. It does so again only once
+// it has got past that failure.
 func (h *Holder) importAgain(b *binding, now clock.Time) bool {
-	unused := b.consumed.Length > 0 && b.released == 0 && b.pins == 1 && b.refill == nil && b.saving == nil
-	if len(b.reimport.spent) == 0 || !unused || b.owner == nil || b.stateless {
+	r := &b.reimport
+	if r.length < b.loadFrom || b.log.Len() < r.failedAt || !b.onlyImported() {
 		return false
 	}
 	for _, c := range b.stored[:min(b.fetched, len(b.stored))] {
@@ -46,11 +97,18 @@ func (h *Holder) importAgain(b *binding, now clock.Time) bool {
 			h.store.Unfetch(c, now)
 		}
 	}
-	copy(b.stored, b.reimport.spent)
-	b.reimport, b.fetched, b.loadFrom, b.queued = reimport{tried: true}, 0, 0, false
+	copy(b.stored, r.spent)
+	b.reimport, b.fetched, b.loadFrom, b.queued = reimport{failedAt: b.loadFrom}, 0, 0, false
 	h.closeState(b)
 	b.log.Free()
 	b.logSums = newSums(0)
 	h.schedule(b, now)
 	return true
+}
+
+// onlyImported reports whether nothing but the import that is ending has used a live binding's state or its log.
+func (b *binding) onlyImported() bool {
+	used := b.released > 0 || b.pins > 1 || b.refill != nil
+	leaving := b.saving != nil || b.unloading || b.stateless
+	return b.owner != nil && !used && !leaving
 }

@@ -132,7 +132,6 @@ func (h *Holder) detach(b *binding, heir uint64, now clock.Time) {
 	}
 	h.endRefill(b, now)
 	h.stopUnloading(b, now)
-	h.releaseSpent(b)
 	b.yielding, b.yielded, b.announced, b.sealing, b.undecided = false, false, false, nil, nil
 	b.detour, b.flushed = wire.Data{}, false
 	b.consumed = wire.Mark{} // its new reader says what it has
@@ -158,6 +157,7 @@ func (h *Holder) takeOver(b *binding, m *wire.Bind, blanked int, named bool, now
 	b.cold = b.cold && b.log.Len() == 0 && b.fetched == 0
 	h.reblank(b, min(blanked, b.log.Len()))
 	b.inherited = b.computed()
+	h.settleSpent(b)
 	h.noteInherited(b, wire.Reused{Earlier: named}, now)
 	h.release(b)
 }

@@ -157,10 +157,7 @@ func (h *Holder) startImport(b *binding, limit int, now clock.Time) {
 		number, offset := b.loadFrom/size, b.loadFrom%size
 		count := min(size-offset, end-b.loadFrom)
 		h.copyPositions(bytes, b.loadFrom-start, b.stored[number].Bytes, offset, count)
-		b.loadFrom += count
-		if offset+count == size || b.loadFrom == b.loadTo {
-			h.spendChunk(b, number, offset, end == b.loadTo, now)
-		}
+		h.spend(b, number, count, end == b.loadTo, now)
 	}
 }
 
@@ -195,9 +192,6 @@ func (h *Holder) finishImport(t *transfer, parts layout, now clock.Time) {
 		b.inSums.at[t.start+1+i] = binary.LittleEndian.Uint32(parts.inSums[i*wire.SumBytes:])
 	}
 	b.pacedLoad = b.pacedLoad && b.loading()
-	if !b.loading() {
-		h.releaseSpent(b)
-	}
 	if h.copiesLog {
 		h.blank(b, parts.log, t.start)
 		b.log.Append(parts.log, t.count)
@@ -207,6 +201,7 @@ func (h *Holder) finishImport(t *transfer, parts layout, now clock.Time) {
 		b.logSums.decode(parts.log)
 		h.lowerClaim(b)
 	}
+	h.settleSpent(b)
 	h.extended(b, t.count, false, now)
 }
 

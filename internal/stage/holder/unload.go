@@ -47,6 +47,7 @@ func (h *Holder) standbyToUnload(waiting *binding, now clock.Time) *binding {
 
 func (h *Holder) startUnloading(b *binding, now clock.Time) {
 	h.stopSaving(b, now)
+	h.releaseSpent(b)
 	b.unloading, h.memory.unloading, h.memory.unloadingSince, h.memory.retry = true, b, now, true
 }
 

@@ -50,6 +50,9 @@ var copiesMutants = []policyMutant{
 	{"return to a kept copy", "TestAStreamGoesBackToAHolderWhoseLongExportHasEnded", []patch{
 		{"gateway/steer/rebuilds.go", "ahead := b.Kept()", "ahead := false"},
 	}},
+	{"loaded copies stay on the disk", "TestImportErrorsOfALoadedStandbyCostNoRebuild", []patch{
+		{"stage/holder/reimport.go", "return c.Written() || diskKeepsUp", "return diskKeepsUp && false"},
+	}},
 	{"comparison of an adopted standby", "TestAResumeGoesOnFromNoStandbyOfAnotherFork", []patch{
 		{"stage/holder/reuse.go", "if sum != b.inSums.at[length] {", "if sum != b.inSums.at[length] && b.role == wire.Current {"},
 	}},

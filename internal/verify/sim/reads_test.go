@@ -1,7 +1,6 @@
 package sim
 
 import (
-	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -115,21 +114,35 @@ func TestOneImportErrorAtATakeoverFromTheDiskCostsUnderFiveSeconds(t *testing.T)
 	waitAfterImportErrors(t, 2, longHistory/2) // it is rebuilt
 }
 
-// The standby is in its engine, and is importing its last few positions as it takes over.
-func TestKnownOneImportErrorAtATakeoverCostsARebuild(t *testing.T) {
-	s := costly(t, oneStage, func(s *setup) { s.keepTurns, s.device.importCost = 0, 5*time.Millisecond })
-	c := s.request(7000, 600)
+// lateAfterImportErrors kills a long stream's holder as its standby, which is in its engine, fails the last of some imports.
+func lateAfterImportErrors(t *testing.T, errors int, change ...func(*setup)) error {
+	t.Helper()
+	s := costly(t, append(change, func(s *setup) { s.keepTurns, s.device.importCost = 0, 5*time.Millisecond })...)
+	c, last := s.request(7000, 900), s.stages-1
 	s.awaitTokens(c, 30)
-	s.poison(c, 0, 7100, failsCall).task = wire.Importing
-	s.await("the import", func() bool { return s.poisons[0].strikes > 0 })
-	s.poisons = nil
-	s.kill(s.at(c, 0))
-	s.awaitTokens(c, len(c.request.Seen)+3)
-	var verdict error
-	if c.longestWait >= 5*time.Second {
-		verdict = fmt.Errorf("the stream waited %v", c.longestWait)
+	for i := range errors {
+		s.poison(c, last, 7100+300*i, failsCall).task = wire.Importing
+		s.await("the import", func() bool { return s.poisons[0].strikes > 0 })
+		s.poisons = nil
 	}
-	known.Fails(t, "import-error-costs-rebuild", verdict)
+	s.crash(s.at(c, last), betweenTurns, false, false)
+	s.finish()
+	measured(t, "the stream waited %v", c.longestWait)
+	return s.lateStreams()
+}
+
+func TestImportErrorsOfALoadedStandbyCostNoRebuild(t *testing.T) {
+	eachLog(t, func(t *testing.T, logs func(*setup)) {
+		for _, c := range []struct{ stages, errors int }{{1, 1}, {2, 1}, {2, 2}} {
+			if err := lateAfterImportErrors(t, c.errors, logs, func(s *setup) { s.stages = c.stages }); err != nil {
+				t.Errorf("with %+v, %v", c, err)
+			}
+		}
+	})
+}
+
+func TestKnownAnImportErrorWithNoDiskCostsARebuild(t *testing.T) {
+	known.Fails(t, "import-error-costs-rebuild", lateAfterImportErrors(t, 1, oneStage, func(s *setup) { s.disks = false }))
 }
 
 func TestStandbysLeaveTheDiskOnceThereIsRoom(t *testing.T) {
