@@ -202,7 +202,7 @@ func (g *Generation) Resumable() bool { return g.resumable }
 // and will go on doing so. A resume that looked elsewhere would run their steps again, and it takes over only one copy.
 func (g *Generation) Findable() bool {
 	moving := func(s slot) bool {
-		changes := len(s.copies) > 1 || len(s.copies) == 1 && s.spare().announcedAt > 0
+		changes := slices.ContainsFunc(s.copies, func(b *Binding) bool { return b.announcedAt > 0 || len(s.copies) > 1 && b.peer.draining })
 		return s.current.phase != serving || g.replays(s) || changes
 	}
 	return g.id == 0 || g.history.Len() > g.movedAt && !slices.ContainsFunc(g.slots, moving)
@@ -345,7 +345,7 @@ func (o *Owner) unroute(g *Generation, ending record.Ending, leaves wire.Unbind,
 	for stage, slot := range slices.Backward(g.slots) {
 		for _, b := range slot.copies {
 			copyLeaves := wire.Unbind{Linger: leaves.Linger}
-			if len(leaves.Keys) > 0 && !g.Fresh() && b.keepsTurn() {
+			if len(leaves.Keys) > 0 && !g.Fresh() && b.keepsTurn() && (b.ready || b == slot.spare()) {
 				copyLeaves.Keys, standbys = leaves.Keys, append(standbys, uint32(b.peer.Address.Instance))
 			}
 			o.unbind(b, copyLeaves, now)

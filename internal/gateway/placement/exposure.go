@@ -77,6 +77,9 @@ func (f *Fleet) ownLimit(h *Holder) time.Duration {
 	return max(maxExposed-f.RefillTime(h), 2*wire.SecuredEvery)
 }
 
+// InTime reports whether one generation by itself keeps the rule with some exposure.
+func (f *Fleet) InTime(h *Holder, exposure time.Duration) bool { return exposure <= f.ownLimit(h) }
+
 // Bears reports whether a holder keeps the rule for a generation with some exposure, which its report includes.
 func (f *Fleet) Bears(h *Holder, exposure time.Duration) bool {
 	return exposure <= f.ownLimit(h) && h.Report.Exposed <= f.exposedLimit(h)

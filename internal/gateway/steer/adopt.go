@@ -22,6 +22,25 @@ func (s *Gateway) earlierStandby(p *place) *health.Holder {
 	return h
 }
 
+// noteFoundCopy keeps the longest copy that a resume's questions find. Of two that are level it keeps the one that
+// was the standby, since those are spread evenly.
+func (s *Gateway) noteFoundCopy(g *owner.Generation, h *health.Holder, length int) {
+	found := &s.stagePlan(g, h.Stage).standby
+	_, named := s.earlierHolders(g.Earlier(), h.Stage)
+	lead := placement.RebuildTime(h, length-found.length)
+	better := length > found.length
+	switch {
+	case found.holder == nil:
+	case named == h:
+		better = lead >= -level
+	case named == found.holder:
+		better = lead > level
+	}
+	if better {
+		*found = foundCopy{h, length}
+	}
+}
+
 // adoptStandby reports whether it has made that standby the stage's spare. It has nearly everything
 // already, so this is no new copy and needs no budget. awaited means that a stream waits for it, or soon will.
 func (s *Gateway) adoptStandby(p *place, awaited bool) bool {

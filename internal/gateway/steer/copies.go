@@ -15,7 +15,7 @@ import (
 // This file keeps a stage's list of copies by three rules:
 //
 //   - The copy that could serve soonest is first.
-//   - A copy is added when there is a place that ranks better than all that have one.
+//   - A copy is added when there is a place that ranks better than all that have one. A long stream gets a second.
 //   - A copy is dropped only when a better one has caught up with it. Drains have a limit: see drains.go.
 //
 // Asking for a copy costs nothing, since the stages pace the bytes.
@@ -104,11 +104,38 @@ func (s *Gateway) holdsBackLog(p *place, b *owner.Binding) bool {
 	return s.behindLargeLog(p) && s.health.Dead(p.holder, at(b), p.now) && !s.fleet.Bears(p.holder, s.timeToServe(p, b))
 }
 
-// superseded reports whether a better copy has caught up with one.
+// superseded reports whether as many better copies as the stage wants have caught up with one.
 func (s *Gateway) superseded(p *place, b *owner.Binding) bool {
-	return slices.ContainsFunc(p.copies(), func(other *owner.Binding) bool {
-		return other != b && s.isBetter(p, other, b) && p.caughtUp(other, b)
-	})
+	better := 0
+	for _, other := range p.copies() {
+		if other != b && s.isBetter(p, other, b) && p.caughtUp(other, b) {
+			better++
+		}
+	}
+	return better > 1 || better == 1 && !s.wantsSecondAt(p, at(b))
+}
+
+// wantsSecondAt reports whether a holder should have a stage's second copy. A stream that could not be rebuilt in time
+// would otherwise depend on one engine, which may be in a long call. It gets one only where that takes no memory.
+func (s *Gateway) wantsSecondAt(p *place, h *health.Holder) bool {
+	return s.tooLongToRebuild(p) && !h.Report.Diskless && s.site(p, h).Rank() == 0
+}
+
+func (s *Gateway) tooLongToRebuild(p *place) bool {
+	return !s.fleet.InTime(p.holder, s.timeToServe(p, nil))
+}
+
+// addSecondCopy starts that copy once the first is whole, and no other is catching up at either end.
+func (s *Gateway) addSecondCopy(p *place) {
+	if p.g.Fresh() || p.current.Peer().Copies() > 0 {
+		return
+	}
+	need := s.needOfStandby(p)
+	unwanted := need.Unwanted
+	need.Unwanted = func(h *health.Holder) bool { return !s.wantsSecondAt(p, h) || !s.fleet.LoadsAtLeisure(p.holder, h, p.g.Length()) || unwanted(h) }
+	if to := s.newPlace(p, need, math.MaxInt); to != nil && peerOf(to).Copies() == 0 {
+		s.startCopy(p, to, owner.Spare{Stored: true})
+	}
 }
 
 // isBetter reports whether a copy is better placed than another, and outlasts every loss that the other would. Of two
@@ -142,6 +169,10 @@ func (s *Gateway) betterPlace(p *place) *health.Holder {
 	if best == 0 {
 		return nil
 	}
+	return s.newPlace(p, s.needOfStandby(p), best)
+}
+
+func (s *Gateway) needOfStandby(p *place) placement.Need {
 	need := s.needOfNewCopy(p)
 	need.Bytes = 0 // a standby can wait in the store
 	if fields := p.plan.extras.Fields; fields > wire.Reservation(s.config.Spec, p.stage, 0) {
@@ -150,7 +181,7 @@ func (s *Gateway) betterPlace(p *place) *health.Holder {
 		bytes, unwanted := fields+p.holder.Report.Memory/8, need.Unwanted
 		need.Bytes, need.Unwanted = bytes, func(h *health.Holder) bool { return unwanted(h) || h.Report.Held+bytes > h.Report.Memory }
 	}
-	return s.newPlace(p, need, best)
+	return need
 }
 
 // newPlace returns the best holder for a new copy, or nil if none ranks below a limit.
@@ -184,6 +215,9 @@ func (s *Gateway) protect(p *place) {
 		s.addFirstCopy(p)
 	case p.current.Peer().Copies() < maxMoves && !p.justMoved():
 		s.startStandby(p, s.betterPlace(p))
+	}
+	if len(p.copies()) == 1 && s.tooLongToRebuild(p) && s.wantsStandby(p.g, p.holder) {
+		s.addSecondCopy(p)
 	}
 	if b := p.spare(); b != nil && b.Stored() && s.shouldLoad(p, b) {
 		placement.ChargeLoaded(at(b), wire.Reservation(s.config.Spec, p.stage, p.g.Length()))

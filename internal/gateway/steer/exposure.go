@@ -117,7 +117,11 @@ func (s *Gateway) isExposed(g *owner.Generation, now clock.Time) bool {
 		if !s.wantsStandby(g, p.holder) {
 			continue
 		}
-		if p.spare() == nil || slices.ContainsFunc(p.copies(), func(b *owner.Binding) bool { return !b.Ready() }) {
+		spare := p.spare()
+		outranks := func(b *owner.Binding) bool {
+			return b != spare && s.site(p, at(b)).Rank() < s.site(p, at(spare)).Rank()
+		}
+		if spare == nil || !spare.Ready() || slices.ContainsFunc(p.copies(), outranks) {
 			return true
 		}
 		if !g.Fresh() && s.overexposed(p) || s.betterPlace(p) != nil {

@@ -130,8 +130,8 @@ func (s *Gateway) takeAnswer(p *owner.Peer, m *wire.Answer, now clock.Time) {
 		s.noteChange(g)
 	case m.Rank < g.Rank(): // it has been asked again
 	case m.Length > 0:
-		if m.Role == wire.Copying && m.Length > s.stagePlan(g, p.Stage).standby.length {
-			s.stagePlan(g, p.Stage).standby = foundCopy{holderOf(p), m.Length}
+		if m.Role == wire.Copying {
+			s.noteFoundCopy(g, holderOf(p), m.Length)
 		}
 		if best := pending.best[p.Stage]; best.Length == 0 || cmp.Or(cmp.Compare(best.Role, m.Role), m.Length-best.Length) > 0 {
 			pending.best[p.Stage] = located{*m, p}

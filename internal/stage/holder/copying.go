@@ -70,12 +70,13 @@ func (h *Holder) compareCopy(b *binding, s *link.Session, m *wire.Repeat, now cl
 	h.finishSeal(b)
 }
 
-// countCopied finds the copy that has the most positions, which may be from its own store.
+// countCopied finds the most positions that a copy has, which may be from its own store. The standby
+// is the oldest copy that has at least half as many.
 func (b *binding) countCopied() {
 	b.copied = 0
 	for _, f := range slices.Backward(b.feeds) {
-		if f.copying && f.Next() >= b.copied {
-			b.copied, b.standby = f.Next(), uint32(f.Link.Peer().Instance)
+		if f.copying && 2*f.Next() >= b.copied {
+			b.copied, b.standby = max(b.copied, f.Next()), uint32(f.Link.Peer().Instance)
 		}
 	}
 }

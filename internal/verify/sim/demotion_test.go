@@ -250,8 +250,9 @@ func TestAStandbyLeavesAHungEngineEvenForItsStreamsMachine(t *testing.T) {
 }
 
 // The call has 7 s left, and the rebuild takes as long.
-func TestKnownAKillDuringALongCallAtTheStandbyCostsARebuild(t *testing.T) {
-	s := costly(t, oneStage, replicas(3), func(s *setup) { s.keepTurns = 0 })
+func lateAfterKillDuringVeryLongCall(t *testing.T, count int) error {
+	t.Helper()
+	s := costly(t, oneStage, replicas(count), func(s *setup) { s.keepTurns = 0 })
 	c := s.request(7000, 300)
 	s.awaitTokens(c, 30)
 	standby := s.standbyOf(0)
@@ -260,7 +261,17 @@ func TestKnownAKillDuringALongCallAtTheStandbyCostsARebuild(t *testing.T) {
 	s.runFor(10 * time.Millisecond)
 	standby.engine.slowness = 1
 	s.runFor(1200 * time.Millisecond)
-	known.Fails(t, "kill-during-standbys-long-call", s.lateAfterKill(c))
+	return s.lateAfterKill(c)
+}
+
+func TestAKillDuringAVeryLongCallAtTheStandbyCostsNoRebuild(t *testing.T) {
+	if err := lateAfterKillDuringVeryLongCall(t, 3); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestKnownAKillDuringAVeryLongCallAtTheOnlyCopyWaitsForIt(t *testing.T) {
+	known.Fails(t, "kill-during-standbys-long-call", lateAfterKillDuringVeryLongCall(t, 2))
 }
 
 // loseHeirInHandover kills a long stream's heir once its holder, which is in a slow call, has been asked to hand back.

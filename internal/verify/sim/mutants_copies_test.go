@@ -53,6 +53,9 @@ var copiesMutants = []policyMutant{
 	{"loaded copies stay on the disk", "TestImportErrorsOfALoadedStandbyCostNoRebuild", []patch{
 		{"stage/holder/reimport.go", "return c.Written() || diskKeepsUp", "return diskKeepsUp && false"},
 	}},
+	{"second copy", "TestALongStreamOutlastsTheLossOfItsHolderAndItsStandby", []patch{
+		{"gateway/steer/copies.go", "\t\ts.addSecondCopy(p)\n", ""},
+	}},
 	{"comparison of an adopted standby", "TestAResumeGoesOnFromNoStandbyOfAnotherFork", []patch{
 		{"stage/holder/reuse.go", "if sum != b.inSums.at[length] {", "if sum != b.inSums.at[length] && b.role == wire.Current {"},
 	}},

@@ -140,7 +140,7 @@ func TestStandbysStayInStepAfterADrain(t *testing.T) {
 // A whole copy takes over 20 s.
 func TestADrainWaitsForAsLongAsItsCopiesAdvance(t *testing.T) {
 	for _, ofStandby := range []bool{true, false} {
-		s := costly(t, replicas(3), func(s *setup) { s.stages, s.stateBytes, s.keepTurns = 1, 8192, 0 })
+		s := costly(t, oneCopy, replicas(3), func(s *setup) { s.stages, s.stateBytes, s.keepTurns = 1, 8192, 0 })
 		c := s.request(longHistory, 2500)
 		s.awaitTokens(c, 50)
 		leaving := s.at(c, 0)

@@ -86,3 +86,27 @@ func (s *script) awaitHalfCopy(g *owner.Generation) *owner.Binding {
 	s.await("half a copy", func() bool { return slices.ContainsFunc(g.Copies(0), half) })
 	return g.Copies(0)[slices.IndexFunc(g.Copies(0), half)]
 }
+
+// oneCopy is for tests of how a long stream's only copy is replaced. With no disks, it gets no second.
+func oneCopy(s *setup) { s.disks = false }
+
+func TestALongStreamOutlastsTheLossOfItsHolderAndItsStandby(t *testing.T) {
+	eachLog(t, func(t *testing.T, logs func(*setup)) {
+		for _, apart := range []time.Duration{0, 300 * time.Millisecond} {
+			for _, silent := range []bool{false, true} {
+				s := costly(t, logs, replicas(4), func(s *setup) { s.ownHosts = true })
+				c := s.request(7000, 400)
+				s.awaitTokens(c, 150)
+				copies := c.stream.generation.Copies(1)
+				s.expect(len(copies) == 2 && copies[1].Stored(), "it has %d copies, or the second takes memory", len(copies))
+				standby := s.pick(func(p *process) bool { return p.runsStage() && s.peerOf(p) == copies[0].Peer() })
+				s.crash(s.at(c, 1), betweenTurns, silent, false)
+				s.runFor(apart)
+				s.crash(standby, betweenTurns, silent, false)
+				s.finish()
+				measured(t, "with losses %v apart, silent: %v, the stream waited %v", apart, silent, c.longestWait)
+				s.expect(c.longestWait < 3*time.Second, "want under 3 s")
+			}
+		}
+	})
+}
