@@ -55,6 +55,8 @@ type Report struct {
 	Exposed time.Duration
 	// Loads is the engine's time for what its standbys have yet to bring from the store, of those that are to.
 	Loads time.Duration
+	// Read is what a position took to come from its disk, when that was last kept busy. It is 0 until then.
+	Read time.Duration
 	// GrantWait is how long it has kept a peer waiting to send more copies.
 	GrantWait time.Duration
 	// Lag is the least that tokens have lately waited here: a queue that does not go away.
@@ -132,10 +134,11 @@ func (m *Report) fields(c *codec.Codec) {
 	m.CPU.fields(c)
 	c.Flags(&m.Draining, &m.Halting)
 	crowded, heavy := m.Crowding > 0, m.Extras != 0 || m.Longest != 0
-	loading := m.Loads > 0
+	loading := m.Loads > 0 || m.Read > 0
 	c.Flags(&m.Diskless, &crowded, &heavy, &loading)
 	if loading {
 		c.Span(&m.Loads)
+		c.Span(&m.Read)
 	}
 	if heavy {
 		c.Int64(&m.Extras)

@@ -13,7 +13,7 @@ type Site struct {
 	Doomed bool
 	// Risk is as in [Fleet.Risk], between it and the holder that is copied.
 	Risk int
-	// Troubled means that it is slow, or may lose its lease.
+	// Troubled means that it is slow, may lose its lease, or would keep the copy on a slow disk.
 	Troubled bool
 	// Full and Cold matter only for a new copy: the holder has no room for it, or has not stored the start of its history.
 	Full, Cold bool

@@ -114,6 +114,19 @@ func (f *Fleet) LoadsAtLeisure(from, to *Holder, length int) bool {
 	return f.orphaned(from, length)*float64(from.Report.Bulk) > float64(dearBudget) && f.hasRoomToLoad(to, length)
 }
 
+// LoadTime is how long a holder would take to bring a stored copy of some length into its engine.
+// It recomputes the copy if that is quicker.
+func (f *Fleet) LoadTime(from, at *Holder, length int) time.Duration {
+	pace := min(max(at.Report.Read, at.Report.Transfer), from.Report.Bulk)
+	return time.Duration(length) * pace
+}
+
+// LoadsTooSlowly reports whether a copy would have to wait on a disk that is known to be too slow for a failover.
+func (f *Fleet) LoadsTooSlowly(from, at *Holder, length int) bool {
+	slow := at.Report.Read > 0 && f.orphaned(from, length)*float64(at.Report.Read) > float64(maxExposed)
+	return slow && !f.hasRoomToLoad(at, length)
+}
+
 // orphaned is how many positions a holder's loss would leave to the heir of a generation of some length.
 func (f *Fleet) orphaned(h *Holder, length int) float64 {
 	return max(f.heldPositions(h)/f.spread(h, maxPartners), float64(length))

@@ -43,8 +43,21 @@ func (s *Gateway) site(p *place, h *health.Holder) placement.Site {
 	return placement.Site{
 		Doomed:   h.Leaving || h == p.holder || s.fallsBehind(p, h),
 		Risk:     s.fleet.Risk(p.holder, h),
-		Troubled: h.Verdict == health.Slow || h.Verdict == health.Draining,
+		Troubled: losesWork(h) || s.onSlowDisk(p, h),
 	}
+}
+
+func losesWork(h *health.Holder) bool {
+	return h.Verdict == health.Slow || h.Verdict == health.Draining
+}
+
+// onSlowDisk reports whether a copy on a holder is not in its engine, and could not get there in time.
+func (s *Gateway) onSlowDisk(p *place, h *health.Holder) bool {
+	if !s.fleet.LoadsTooSlowly(p.holder, h, p.g.Length()) {
+		return false
+	}
+	b := p.copyAt(h)
+	return b == nil || b.Stored()
 }
 
 // fallsBehind reports whether a copy on a holder gets nothing new, or could do nothing with it.
@@ -132,7 +145,9 @@ func (s *Gateway) addSecondCopy(p *place) {
 	}
 	need := s.needOfStandby(p)
 	unwanted := need.Unwanted
-	need.Unwanted = func(h *health.Holder) bool { return !s.wantsSecondAt(p, h) || !s.fleet.LoadsAtLeisure(p.holder, h, p.g.Length()) || unwanted(h) }
+	need.Unwanted = func(h *health.Holder) bool {
+		return !s.wantsSecondAt(p, h) || !s.fleet.LoadsAtLeisure(p.holder, h, p.g.Length()) || unwanted(h)
+	}
 	if to := s.newPlace(p, need, math.MaxInt); to != nil && peerOf(to).Copies() == 0 {
 		s.startCopy(p, to, owner.Spare{Stored: true})
 	}

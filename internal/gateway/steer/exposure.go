@@ -29,6 +29,9 @@ func (s *Gateway) timeToServe(p *place, b *owner.Binding) time.Duration {
 		return placement.RebuildTime(p.holder, p.g.Offered())
 	}
 	wait := s.catchUpTime(p, b)
+	if b.Stored() {
+		wait += s.fleet.LoadTime(p.holder, at(b), b.Has())
+	}
 	switch h := at(b); {
 	case s.blocked(p, h):
 		wait += unknownWait
@@ -65,7 +68,11 @@ func (s *Gateway) blocked(p *place, h *health.Holder) bool {
 // overexposed reports whether a stage breaks the rule of package placement, and more copying would help.
 func (s *Gateway) overexposed(p *place) bool {
 	exposure := s.timeToServe(p, p.spare())
-	return s.reducible(p, exposure) && !s.fleet.Bears(p.holder, exposure) || p.awaitsLoad()
+	uncopied := exposure
+	if b := p.spare(); b != nil && !s.blocked(p, at(b)) {
+		uncopied = s.catchUpTime(p, b)
+	}
+	return s.reducible(p, uncopied) && !s.fleet.Bears(p.holder, exposure) || p.awaitsLoad()
 }
 
 // awaitsLoad reports whether a standby is among more than its holder could bring into the engine in time.
@@ -122,6 +129,9 @@ func (s *Gateway) isExposed(g *owner.Generation, now clock.Time) bool {
 			return b != spare && s.site(p, at(b)).Rank() < s.site(p, at(spare)).Rank()
 		}
 		if spare == nil || !spare.Ready() || slices.ContainsFunc(p.copies(), outranks) {
+			return true
+		}
+		if s.onSlowDisk(p, at(spare)) {
 			return true
 		}
 		if !g.Fresh() && s.overexposed(p) || s.betterPlace(p) != nil {

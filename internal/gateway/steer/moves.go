@@ -28,7 +28,7 @@ func (s *Gateway) destination(p *place) *owner.Binding {
 		return nil
 	}
 	for _, b := range p.copies() {
-		if site := s.site(p, at(b)); !site.Doomed && !site.Troubled {
+		if !s.site(p, at(b)).Doomed && !losesWork(at(b)) {
 			return b
 		}
 	}

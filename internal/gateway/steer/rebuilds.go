@@ -39,7 +39,7 @@ func queued(b *owner.Binding) bool {
 // not follow the stream, so it cannot once the alarm was false, or the stage has gone on beyond it.
 func (s *Gateway) needsRebuild(p *place, b *owner.Binding) bool {
 	h := at(b)
-	if h.Verdict == health.Slow || h.Verdict == health.Draining || s.blocked(p, h) {
+	if losesWork(h) || s.blocked(p, h) {
 		return false
 	}
 	passed := p.holder.Verdict == health.Serving || p.holder.Leaving && p.g.Fresh()

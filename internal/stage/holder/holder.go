@@ -118,7 +118,8 @@ type Holder struct {
 	expected            expected
 	drainWatch          drainWatch
 	tickedAt, checkedAt clock.Time
-	recomputedBy        clock.Time // see giveUpOnSlowReads
+	recomputedBy        clock.Time    // see giveUpOnSlowReads
+	readPace            time.Duration // wire.Report.Read
 
 	scheduler Scheduler
 	costs     Costs

@@ -140,6 +140,7 @@ func (h *Holder) report(o *owner, now clock.Time) {
 	report.Diskless, report.Most, report.WarmUpPace = !h.store.Holds(report.Memory), h.memory.most+r.extras.Notes, h.config.WarmUpPace
 	report.WarmUpCall = h.config.WarmUpCall
 	report.Held, report.Kept, report.Loaded = h.capacity()-h.free()-h.store.Spare(), h.store.Kept(), r.loaded
+	report.Read = h.readPace
 	report.Results = h.remnants.bytes
 	report.Unrenewed, report.LeaseLeft = max(h.links.SinceRenewal(now), 0), max(h.links.LeaseLeft(now), 0)
 	report.Unheard, report.Working, report.Draining = h.unheardInstances(), r.working, h.draining

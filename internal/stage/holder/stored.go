@@ -1,6 +1,7 @@
 package holder
 
 import (
+	"cmp"
 	"encoding/binary"
 	"slices"
 	"time"
@@ -207,6 +208,7 @@ func (h *Holder) finishImport(t *transfer, parts layout, now clock.Time) {
 
 // storeChanged reschedules whatever waited for the store.
 func (h *Holder) storeChanged(now clock.Time) {
+	h.readPace = cmp.Or(h.store.ChunkTime()/time.Duration(h.chunkPositions), h.readPace)
 	waiting := h.fetching
 	h.fetching, h.memory.retry = nil, true
 	for _, b := range waiting {

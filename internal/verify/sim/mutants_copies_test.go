@@ -56,6 +56,9 @@ var copiesMutants = []policyMutant{
 	{"second copy", "TestALongStreamOutlastsTheLossOfItsHolderAndItsStandby", []patch{
 		{"gateway/steer/copies.go", "\t\ts.addSecondCopy(p)\n", ""},
 	}},
+	{"speed of disks", "TestAStandbyLeavesADiskThatIsKnownToBeSlow", []patch{
+		{"gateway/placement/standby.go", "slow := at.Report.Read > 0", "slow := false"},
+	}},
 	{"comparison of an adopted standby", "TestAResumeGoesOnFromNoStandbyOfAnotherFork", []patch{
 		{"stage/holder/reuse.go", "if sum != b.inSums.at[length] {", "if sum != b.inSums.at[length] && b.role == wire.Current {"},
 	}},

@@ -145,6 +145,27 @@ func TestKnownAnImportErrorWithNoDiskCostsARebuild(t *testing.T) {
 	known.Fails(t, "import-error-costs-rebuild", lateAfterImportErrors(t, 1, oneStage, func(s *setup) { s.disks = false }))
 }
 
+// The peer has no room to load the standby, and its disk would take 11 s. A stored turn shows that.
+func TestAStandbyLeavesADiskThatIsKnownToBeSlow(t *testing.T) {
+	s := costly(t, oneStage, func(s *setup) { s.memory = 32 << 20 })
+	c := s.request(longHistory, 1500)
+	s.awaitTokens(c, 30)
+	peer, g := s.standbyOf(0), c.stream.generation
+	first := s.request(700, 2)
+	s.expect(s.at(first, 0) == peer && g.Spare(0).Stored(), "the turn is elsewhere, or the standby is loaded")
+	s.runFor(4 * time.Second)
+	s.expect(s.gateway().owner.Stats().Exposed == 0, "the stream counts as exposed too soon")
+	peer.disk.readTime = 900 * time.Microsecond * time.Duration(wire.ChunkPositions(s.spec))
+	s.repeat(first)
+	s.runFor(3 * time.Second)
+	s.expect(s.gateway().owner.Stats().Exposed == 1, "the stream does not count as exposed")
+	s.memory, s.disks = plenty, false
+	s.startStage(2, 0, "", false)
+	s.runFor(15 * time.Second)
+	s.finishAfterKill(c)
+	measured(t, "the stream waited %v", c.longestWait)
+}
+
 func TestStandbysLeaveTheDiskOnceThereIsRoom(t *testing.T) {
 	s := manyStandbys(t)
 	s.crowdOutStandbys()
