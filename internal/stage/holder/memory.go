@@ -339,7 +339,8 @@ func (h *Holder) awaitMemory(b *binding, now clock.Time) {
 		b.shelved, h.memory.spares = true, append(h.memory.spares, b)
 	case b.role == wire.Copying && !b.urgent, b.sealing != nil: // one that owes a seal would hold up a handover for ever
 		h.giveUp(b, wire.Full, now)
-	default: // it displaces nothing until it is current
+	default: // it displaces no running generation until it is current
+		h.unloadForHeir(now)
 		b.shelved, h.memory.spares = true, append(h.memory.spares, b)
 	}
 }

@@ -45,6 +45,17 @@ func (h *Holder) standbyToUnload(waiting *binding, now clock.Time) *binding {
 	return nil
 }
 
+// unloadForHeir sends a standby to the disk, for a copy that is about to take over. The handover waits until that is loaded.
+func (h *Holder) unloadForHeir(now clock.Time) {
+	if h.memory.unloading != nil {
+		return
+	}
+	idle := func(b *binding) bool { return !b.urgent && h.mayUnload(b, now) }
+	if i := slices.IndexFunc(h.bindings, idle); i >= 0 {
+		h.startUnloading(h.bindings[i], now)
+	}
+}
+
 func (h *Holder) startUnloading(b *binding, now clock.Time) {
 	h.stopSaving(b, now)
 	h.releaseSpent(b)
