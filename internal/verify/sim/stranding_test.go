@@ -56,3 +56,36 @@ func TestAHealthyStageOnABlamedMachineKeepsItsSteps(t *testing.T) {
 		s.expect(stranded == 0, "want none")
 	}
 }
+
+// The reader's dead links get its whole machine blamed, and so its source too. That can still deliver to the reader's heir.
+func TestASourceThatIsBlamedWithItsReaderKeepsItsSteps(t *testing.T) {
+	for seed := range uint64(6) {
+		s := newSeededScript(t, seed, standbys, func(s *setup) { s.stages, s.ownHosts, s.stepDelay = 2, true, 20*time.Millisecond })
+		first := s.streaming(20)
+		source, reader := s.at(first, 0), s.at(first, 1)
+		for range 11 {
+			s.streaming(20)
+		}
+		part := func(p *process) {
+			s.after(4*time.Second, s.block(p, reader))
+			s.after(4*time.Second, s.block(reader, p))
+		}
+		for _, p := range s.processes {
+			if p.holder != nil && apart(p, reader) {
+				part(p)
+			}
+		}
+		s.runFor(time.Duration(seed) * 300 * time.Millisecond)
+		part(source)
+		s.awaitClients()
+		steps := 0
+		for _, e := range s.record {
+			if e.Kind == record.Stepped && e.Stage == 0 {
+				steps += e.Count
+			}
+		}
+		again := steps - len(s.clients)*first.positions()
+		measured(t, "seed %d: %d steps ran again", seed, again)
+		s.expect(again == 0, "%v was given up", source)
+	}
+}
