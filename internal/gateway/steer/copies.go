@@ -91,6 +91,8 @@ func (p *place) handsOver() bool { return !p.current.Serving() && !p.current.Los
 func (s *Gateway) needs(p *place, b *owner.Binding) bool {
 	h := at(b)
 	switch {
+	case s.mayHaveHarmed(b):
+		return true
 	case isRebuild(b) && s.health.LostWith(h, p.holder) && s.health.HasPeer(h):
 		return false
 	case !p.current.Serving():

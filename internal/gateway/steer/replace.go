@@ -53,7 +53,7 @@ func (s *Gateway) prepareHeir(p *place, lastResort bool) {
 		}
 	}
 	switch spare := p.spare(); {
-	case slices.ContainsFunc(p.copies(), s.hangsInRebuild):
+	case slices.ContainsFunc(p.copies(), s.mayHaveHarmed):
 	case spare != nil && !s.blocked(p, at(spare)):
 		if p.current.Serving() {
 			s.Load(spare, wire.AtOnce, p.now)
@@ -66,9 +66,11 @@ func (s *Gateway) prepareHeir(p *place, lastResort bool) {
 	}
 }
 
-// hangsInRebuild reports whether a copy computes in a stuck call. Another rebuild might hang its holder too.
-func (s *Gateway) hangsInRebuild(b *owner.Binding) bool {
-	return isRebuild(b) && b.Call().Steps > 0 && s.health.Stuck(at(b))
+// mayHaveHarmed reports whether a rebuild may have hung or ended its holder. Until that is a strike, another could do the same uncounted.
+func (s *Gateway) mayHaveHarmed(b *owner.Binding) bool {
+	hangs := b.Call().Steps > 0 && s.health.Stuck(at(b))
+	ended := b.Peer().SeemsDead() && at(b).Verdict >= health.Suspect
+	return isRebuild(b) && (hangs || ended)
 }
 
 // mayRebuildEarly reports whether a stage can be rebuilt while its holder may still go on. If its source has a

@@ -136,3 +136,18 @@ func TestAnEngineThatTurnsSlowIsLeftWithinAFewCalls(t *testing.T) {
 	s.expect(s.now-since < 2500*time.Millisecond, "want under 2.5 s")
 	s.finishSmoothly()
 }
+
+// Only a rebuild meets the poison. No exit can be proven, so the first holder is still a suspect when that ends a second.
+func TestNoRebuildStartsWhileAnotherMayHaveEndedItsHolder(t *testing.T) {
+	for seed := range uint64(12) {
+		s := newSeededScript(t, seed, replicas(3+int(seed%4)), func(s *setup) { s.vouches, s.hosts, s.permit = false, 4+int(seed/4), 240*time.Millisecond })
+		c := s.streaming(20)
+		s.poison(c, 0, 5, exits)
+		s.after(restartDelay, s.crash(s.at(c, 0), betweenTurns, false, false))
+		s.next(record.Lost, 0)
+		uncounted := s.exits
+		s.awaitClients()
+		measured(t, "seed %d: it ended %d processes, and %d before any counted", seed, s.exits, uncounted)
+		s.expect(uncounted <= 1 && s.exits <= maxCasualties, "want at most %d and 1", maxCasualties)
+	}
+}
