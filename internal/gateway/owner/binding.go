@@ -133,7 +133,7 @@ func (b *Binding) Unproven() bool { return b.resume > 0 && b.resume >= b.generat
 // Newer reports whether a copy was made after another. One that has been current counts as the oldest.
 func (b *Binding) Newer(other *Binding) bool { return b.serial > other.serial }
 
-// LeftAt is when the binding was asked to hand back, or when it did.
+// LeftAt is when the binding was asked to hand back, or when it did. A copy that was current has the time at which it was replaced.
 func (b *Binding) LeftAt() clock.Time { return b.leftAt }
 
 // Tried reports whether the binding's holder announces every call that it can be in.
@@ -204,7 +204,7 @@ func (b *Binding) asSource() wire.Source {
 func (o *Owner) bind(g *Generation, stage int, p *Peer, m wire.Bind, now clock.Time) *Binding {
 	slot := &g.slots[stage]
 	b := &Binding{id: o.newID(), generation: g, stage: stage, peer: p, index: len(p.bindings), role: m.Role}
-	b.serial = b.id
+	b.serial, b.securedAt = b.id, now
 	m.Binding, m.Generation, m.Term, m.Source = b.id, g.id, p.permit.term, g.upstream(stage)
 	m.Stage, m.Sampling, m.Tag, m.Born = stage, g.sampling, g.tag, g.born
 	if stage == len(g.slots)-1 || wire.KeepsNotes(o.config.Spec, stage) {

@@ -192,6 +192,7 @@ func (o *Owner) swapRoles(old *Binding, now clock.Time) {
 	}
 	b := o.bind(g, old.stage, old.peer, wire.Bind{Role: wire.Copying, Earlier: g.id, Limit: slot.current.resume, Force: true}, now)
 	b.secured, b.kept, b.serial = max(old.final, old.Has()), true, 0
+	b.leftAt = now
 	o.warmLinks(b)
 }
 

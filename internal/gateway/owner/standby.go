@@ -42,7 +42,7 @@ func (b *Binding) keepsTurn() bool { return b.role == wire.Copying && b.secured 
 // SecuredAt is when a standby was last known to advance.
 func (g *Generation) SecuredAt() clock.Time { return g.securedAt }
 
-// SecuredAt is the same for one copy.
+// SecuredAt is the same for one copy, or else when it was made.
 func (b *Binding) SecuredAt() clock.Time { return b.securedAt }
 
 // Hold keeps the last positions of a prompt from the first stage, and so puts off the first token, until

@@ -13,7 +13,8 @@ import (
 
 // This file says how long a holder that is leaving is kept for its copies. Its drain ends when no stage needs it.
 
-// timeDrains notes since when a stage has kept leaving holders waiting, and when another copy last gained on theirs.
+// timeDrains notes since when a stage has kept leaving holders waiting, and when there was last a reason to go on
+// waiting: the holder handed the stage over, another copy began or advanced, or that one's holder began to move.
 func (p *place) timeDrains() {
 	if p.holder.Leaving {
 		l := listingOf(p.current.Peer())
@@ -25,10 +26,13 @@ func (p *place) timeDrains() {
 			continue
 		}
 		l.heldSince = cmp.Or(l.heldSince, p.now)
+		l.relievedAt = max(l.relievedAt, b.LeftAt())
 		for _, other := range p.copies() {
-			if !at(other).Leaving {
-				l.relievedAt = max(l.relievedAt, other.SecuredAt())
+			changedAt := other.SecuredAt()
+			if at(other).Leaving {
+				changedAt = p.now - drainWait(at(other), p.now)
 			}
+			l.relievedAt = max(l.relievedAt, changedAt)
 		}
 	}
 }

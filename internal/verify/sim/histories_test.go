@@ -1,7 +1,6 @@
 package sim
 
 import (
-	"fmt"
 	"io"
 	"math/rand/v2"
 	"runtime/debug"
@@ -67,17 +66,16 @@ func TestLongHistoriesThatOnceLostTheirProtection(t *testing.T) {
 	}
 }
 
-// Any change of timing draws other seeds. If these pass, look for more before calling it fixed.
+// Most of the seeds that still fail have this cause: an heir is copied only once it has caught up.
 func TestKnownLongHistoriesCanWaitOverFiveSeconds(t *testing.T) {
-	t.Parallel()
-	var verdict error
-	for _, seed := range []uint64{258, 30952, 8542, 5718} {
-		if r := runHistories(seed, tracer()); len(r.Problems) > 0 {
-			verdict = fmt.Errorf("seed %d: %s", seed, r.Problems[0])
-			break
-		}
-	}
-	known.Fails(t, "long-histories-wait", verdict)
+	s := costly(t, oneStage, replicas(1))
+	c := s.request(longHistory, 5)
+	s.runFor(6 * time.Second)
+	s.crash(s.at(c, 0), betweenTurns, false, false)
+	s.startStage(1, 0, "", false)
+	s.startStage(2, 0, "", false)
+	s.runFor(4800 * time.Millisecond)
+	known.Fails(t, "long-histories-wait", s.exposed(c))
 }
 
 func drawHistoriesSetup(random *rand.Rand) setup {

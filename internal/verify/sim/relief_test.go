@@ -137,6 +137,20 @@ func TestStandbysStayInStepAfterADrain(t *testing.T) {
 	}
 }
 
+// The holder has used up its patience by the time that two peers come.
+func TestADrainThatHasLongLackedPeersStillWaitsForANewCopy(t *testing.T) {
+	s := costly(t, oneStage, oneCopy, replicas(1))
+	c := s.request(longHistory, 1500)
+	s.awaitTokens(c, 5)
+	leaving := s.at(c, 0)
+	leaving.drain()
+	s.runFor(16 * time.Second)
+	s.startStage(1, 0, "", false)
+	s.startStage(2, 0, "", false)
+	s.await("the drain's end", func() bool { return leaving.dead })
+	s.finishAfterKill(c)
+}
+
 // A whole copy takes over 20 s.
 func TestADrainWaitsForAsLongAsItsCopiesAdvance(t *testing.T) {
 	for _, ofStandby := range []bool{true, false} {
