@@ -134,7 +134,6 @@ func (h *Holder) detach(b *binding, heir uint64, now clock.Time) {
 	}
 	h.endRefill(b, now)
 	h.stopUnloading(b, now)
-	h.releaseSpent(b)
 	b.tenure = tenure{}
 }
 
@@ -156,6 +155,7 @@ func (h *Holder) takeOver(b *binding, m *wire.Bind, blanked int, named bool, now
 	b.cold = b.cold && b.log.Len() == 0 && b.fetched == 0
 	h.reblank(b, min(blanked, b.log.Len()))
 	b.inherited = b.computed()
+	h.settleSpent(b)
 	h.noteInherited(b, wire.Reused{Earlier: named}, now)
 	h.release(b)
 }

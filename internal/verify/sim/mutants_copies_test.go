@@ -50,6 +50,21 @@ var copiesMutants = []policyMutant{
 	{"return to a kept copy", "TestAStreamGoesBackToAHolderWhoseLongExportHasEnded", []patch{
 		{"gateway/steer/rebuilds.go", "ahead := b.Kept()", "ahead := false"},
 	}},
+	{"loaded copies stay on the disk", "TestImportErrorsOfALoadedStandbyCostNoRebuild", []patch{
+		{"stage/holder/reimport.go", "return c.Written() || diskKeepsUp", "return diskKeepsUp && false"},
+	}},
+	{"second copy", "TestALongStreamOutlastsTheLossOfItsHolderAndItsStandby", []patch{
+		{"gateway/steer/copies.go", "\t\ts.addSecondCopy(p)\n", ""},
+	}},
+	{"speed of disks", "TestAStandbyLeavesADiskThatIsKnownToBeSlow", []patch{
+		{"gateway/placement/standby.go", "slow := at.Report.Read > 0", "slow := false"},
+	}},
+	{"one rebuild at a time among deaths", "TestNoRebuildStartsWhileAnotherMayHaveEndedItsHolder", []patch{
+		{"gateway/steer/replace.go", "ended := b.Peer().SeemsDead()", "ended := false"},
+	}},
+	{"a blamed reader leaves", "TestASourceThatIsBlamedWithItsReaderKeepsItsSteps", []patch{
+		{"gateway/steer/deadlinks.go", " || p.holder.Verdict == health.Isolated {", " {"},
+	}},
 	{"comparison of an adopted standby", "TestAResumeGoesOnFromNoStandbyOfAnotherFork", []patch{
 		{"stage/holder/reuse.go", "if sum != b.inSums.at[length] {", "if sum != b.inSums.at[length] && b.role == wire.Current {"},
 	}},
