@@ -1,0 +1,119 @@
+# The journal
+
+Each entry records one design decision: the problem, what was tried, and what was measured. An entry describes the code as it was when it was written. [bugs/](bugs) has one entry for each bug.
+
+## The protocol
+
+- [Reliable sessions under the protocol](sessions.md)
+- [Failover that nobody notices](failover.md)
+- [Safety apart from policy](policy.md)
+- [A stage's safety apart from its scheduler](scheduler.md)
+- [Steps that ran twice on healthy stages](takeover.md)
+- [Logs that outweigh the state](large-logs.md)
+- [Ending a drain whose time is up](flushing-halts.md)
+- [Keeping an inexact model's notes at the first stage](notes-at-the-first-stage.md)
+- [Evidence of an exit, and handshakes that cannot be relayed](evidence-of-exit.md)
+- [The data plane: one system call each way, and nothing held while idle](data-plane.md)
+- [Hooks that cannot deadlock a gateway](hooks.md)
+
+## Noticing failures
+
+- [Witnesses](witnesses.md)
+- [One timeout, and machines that report their own sickness](one-timeout.md)
+- [Failover storms on a starved machine](overload.md)
+- [Many machines](many-machines.md)
+- [Finding a machine that computes wrongly](checks.md)
+- [Unidentified weights, and warming up](weights-and-warm-up.md)
+- [Slow calls, and four strikes](strikes.md)
+- [Why kills and bad requests cannot always be told apart](kills-and-bad-requests.md)
+
+## Copies, memory and admission
+
+- [Pacing copies by their own delay](pacing-copies.md)
+- [Why a large loss collapsed, and what stopped it](large-losses.md)
+- [Judging the rule on exposure in seeded runs](long-histories.md)
+- [Preemption in place of paging](preemption.md)
+- [Memory against what is held](memory.md)
+- [One store for standbys, finished turns and paged generations](store.md)
+- [The store and its neighbours](store-and-neighbours.md)
+- [One store process for each machine](store-for-each-machine.md)
+- [What is stored, shared and charged](reuse.md)
+- [Admission by predicted wait, and trials for poison](admission-and-poison.md)
+- [Admission by a prompt's size](admission-by-size.md)
+- [Cells, or the ring](cells.md)
+
+## The directory
+
+- [Leases from guarded writes, batched by relays](directory-leases.md)
+- [The reaper counts only while it hears the fleet](reaper-and-a-silent-fleet.md)
+- [Members that do not guess](members-that-do-not-guess.md)
+- [Changing the members, and running out of room](directory-members.md)
+- [A member does not trust its disk](directory-disks.md)
+- [Why three of the directory's known issues have no fix](directory-limits.md)
+- [The idle cost of leases](directory-idle.md)
+- [Routine work on an operator's etcd](upkeep-of-your-own-etcd.md)
+- [A name server's trouble](name-servers.md)
+
+## HTTP and resumes
+
+- [Hiding a gateway's loss from stock clients](proxy.md)
+- [Signed cursors, and a drain that hands streams off](cursors-and-hand-off.md)
+- [A crowd of resumes](crowd-of-resumes.md)
+- [Passing resumes on through the cluster's transport](tunnels-for-resumes.md)
+- [Stop strings that survive a resume](stop-strings.md)
+- [Bounding what HTTP clients can hold](http-limits.md)
+- [A flooded gateway](flooded-gateway.md)
+- [One writer for many streams](shared-writers.md)
+- [Sharing connections and body memory among keys](sharing-the-http-layer.md)
+- [Timing out long requests in HAProxy](load-balancer.md)
+
+## Models and engines
+
+- [The two models](models.md)
+- [Engines in other processes](engines.md)
+- [An engine's processes](an-engines-processes.md)
+- [The model owns the meaning of a request](meaning-of-a-request.md)
+- [The Llama engine](the-llama-engine.md)
+- [A trained model, by its name](a-trained-model.md)
+- [Exact batches in the Llama engine](exact-batches.md)
+
+## Operations
+
+- [What operators see, and who else can](operator-surfaces.md)
+- [What `status` and the live page know, and where they get it](live-page-truth.md)
+- [A stage is ready when a gateway can use it](ready-means-usable.md)
+- [Usage records](usage-records.md)
+- [The supervisor behind `baton up`](supervisor.md)
+- [What a node's surroundings can do to it](surroundings.md)
+- [What baton assumes about other systems](assumptions.md)
+- [Changing API keys](changing-api-keys.md)
+- [Changing the cluster's key](changing-the-cluster-key.md)
+
+## Checking the promises
+
+- [The simulator, and what it found](simulator.md)
+- [The record and its checker](checker.md)
+- [One judge outside the product, and one inside](one-judge.md)
+- [Checking every token of a long run](checking-every-token.md)
+- [Checking the promises from outside](promise-check.md)
+- [The second check of the promises](promise-check-2.md)
+- [The third check of the promises](promise-check-3.md)
+- [The fourth check of the promises](promise-check-4.md)
+- [The scenes that broke promises](three-scenes.md)
+
+## Measurements
+
+- [The cost of a step](cost-of-a-step.md)
+- [How near the runtime is to the floor at a real chat speed](floor-of-a-hop.md)
+- [What the bug fixes cost together](cost-of-the-fixes.md)
+- [A fair comparison with the libraries](comparing-with-libraries.md)
+- [What baton bench sends, once prefixes are reused](bench-prompts.md)
+- [Figures of the first release](first-release-figures.md)
+- [The fleet runs that the manual of 24fc50b reported](fleet-runs.md)
+- [The rebuilt policy on separate machines](separate-machines.md)
+
+## The code and the manual
+
+- [What each mechanism gains by itself](mechanisms.md)
+- [Looking for mechanisms to delete](simplifying.md)
+- [Folders by part, and a manual by task](layout-and-manual.md)
