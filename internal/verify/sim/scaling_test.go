@@ -61,6 +61,7 @@ func TestAKeyHasItsShareFromItsFirstRequest(t *testing.T) {
 		for full := false; !full; {
 			full = ask("flood").refusals > 0
 		}
+		measured(t, "the limit on %s stopped the flood at %d", limit, s.gateway().owner.Live())
 		s.expect(ask("new").refusals == 0, "at the limit on %s, a new key's request was refused", limit)
 	}
 }
