@@ -13,18 +13,17 @@ func TestTimeoutGrowsWithTheShareOfTroubledMachines(t *testing.T) {
 	for name, test := range map[string]struct {
 		troubled int // the holder's own machine is the first
 		want     time.Duration
-		trusted  bool
 	}{
-		"its machine alone": {1, 120 * time.Millisecond, true},
-		"one more":          {2, 122 * time.Millisecond, true},
-		"a third":           {4, 165 * time.Millisecond, true},
-		"half of the rest":  {7, 480 * time.Millisecond, false},
-		"all":               {machineCount, 2338 * time.Millisecond, false},
+		"its machine alone": {1, 120 * time.Millisecond},
+		"one more":          {2, 122 * time.Millisecond},
+		"a third":           {4, 165 * time.Millisecond},
+		"half of the rest":  {7, 480 * time.Millisecond},
+		"all":               {machineCount, 2338 * time.Millisecond},
 	} {
 		d, holders := newFleet()
 		d.troubleMachines(test.troubled)
-		if got := d.stretch(holders[0], 120*time.Millisecond).Round(time.Millisecond); got != test.want || d.Trusted() != test.trusted {
-			t.Errorf("%s: the timeout is %v, and the gateway trusts itself: %v", name, got, d.Trusted())
+		if got := d.stretch(holders[0], 120*time.Millisecond).Round(time.Millisecond); got != test.want {
+			t.Errorf("%s: the timeout is %v, want %v", name, got, test.want)
 		}
 	}
 }
@@ -43,10 +42,11 @@ func TestLaterTroubleDoesNotExcuseASilentMachine(t *testing.T) {
 	d, holders := newFleet()
 	d.links = new(link.Table)
 	first, neighbour := holders[0], holders[1]
-	for _, h := range holders[:2] {
-		h.Link, h.suspect, h.unanswered = silentLink{since: start}, true, d.config.Permit
-	}
 	d.troubleMachines(1)
+	q := &inquiry{suspect: first, openedAt: start, strain: d.strainBeside(first), questions: []*link.Question{{Finding: link.Unreached}}}
+	for _, h := range holders[:2] {
+		h.Link, h.suspect, h.unanswered, h.inquiry = silentLink{since: start}, true, d.config.Permit, q
+	}
 	if d.timedOut(first, start+100*time.Millisecond) {
 		t.Fatal("it lost its work within a permit")
 	}
@@ -55,8 +55,8 @@ func TestLaterTroubleDoesNotExcuseASilentMachine(t *testing.T) {
 		t.Error("the machine kept its work, though the others had answered while it was silent")
 	}
 	d.Heard(holders[2], new(wire.Report), start+time.Second)
-	if d.timedOut(first, start+time.Second) {
-		t.Error("the gateway did not doubt itself again once the machine had answered")
+	if d.judgeSilence(neighbour, start+time.Second); neighbour.Revoke {
+		t.Error("a finding about one process still counted against another once their machine had answered")
 	}
 }
 
@@ -75,19 +75,18 @@ func TestPermitGrowsWithTheHoldersOnACore(t *testing.T) {
 
 func TestHeartbeatsSlowDownWhenTheyAreManyOrLate(t *testing.T) {
 	for name, test := range map[string]struct {
-		watched, troubled, lately int
-		want                      time.Duration
+		watched, troubled int
+		want              time.Duration
 	}{
-		"a few":                    {watched: 100, want: 120 * time.Millisecond},
-		"many":                     {watched: 400, want: 400 * time.Millisecond},
-		"a round of probes is out": {troubled: machineCount, want: 120 * time.Millisecond},
-		"a third were late":        {troubled: 4, lately: 4, want: 120 * time.Millisecond},
-		"all were late":            {troubled: machineCount, lately: machineCount, want: 1500 * time.Millisecond},
+		"a few":             {watched: 100, want: 120 * time.Millisecond},
+		"many":              {watched: 400, want: 400 * time.Millisecond},
+		"a third were late": {troubled: 4, want: 120 * time.Millisecond},
+		"all were late":     {troubled: machineCount, want: 1500 * time.Millisecond},
 	} {
 		d, holders := newFleet()
 		holders[0].Link = silentLink{}
 		d.troubleMachines(test.troubled)
-		d.watched, d.probes.lately = test.watched, test.lately
+		d.watched = test.watched
 		if got := d.choosePermit(holders[0]); got != test.want {
 			t.Errorf("%s: the permit is %v, want %v", name, got, test.want)
 		}
