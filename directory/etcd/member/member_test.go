@@ -220,6 +220,10 @@ func TestAnOrderNeedsAMembersFolder(t *testing.T) {
 	if err := member.Reset.Give(folder); err == nil || !strings.Contains(err.Error(), "no directory member has run in") || len(must(os.ReadDir(folder))) > 0 {
 		t.Errorf("got %v", err)
 	}
+	must(0, os.Mkdir(filepath.Join(folder, "lock"), 0o700)) // as /var and /run have
+	if err := member.Reset.Give(folder); err == nil {
+		t.Error("a folder named lock passed for a member's lock file")
+	}
 }
 
 func TestASeatThatWasLostUnderTheLastReleaseStaysLost(t *testing.T) {
@@ -230,6 +234,15 @@ func TestASeatThatWasLostUnderTheLastReleaseStaysLost(t *testing.T) {
 	running := start(t, cfg)
 	conformance.Eventually(t, "the member says why it stays out", func() bool { return strings.Contains(fmt.Sprint(running.Ready()), seat) })
 	must(0, member.Reset.Give(cfg.DataDir))
+	awaitServing(t, open(t, endpoints, nil), 1)
+}
+
+func TestASeatThatWasLostAtAnotherAddressKeepsNobodyOut(t *testing.T) {
+	t.Parallel()
+	members, endpoints := configs(t, 1, nil)
+	note := fmt.Appendf(nil, `{"at": %q, "to": %q}`, must(testbed.FreeAddress()), must(testbed.FreeAddress()))
+	must(0, os.WriteFile(filepath.Join(members[0].DataDir, "lost-seat.json"), note, 0o600))
+	start(t, members[0])
 	awaitServing(t, open(t, endpoints, nil), 1)
 }
 
