@@ -11,7 +11,7 @@ Figures are from the simulator unless they say "real".
 - *Choose names by host and zone.* Stages that start together would race, and it would not help names that operators give.
 - *Route each stage of each request by itself.* That gives up the full batches between fixed pairs of holders.
 - *Pair the holders of a zone in the order of their names.* Every gateway would agree, but one lost process would shift all later pairs, and their streams would move.
-- *Trade seats* (`placement/seats.go`, 110 lines). Where a machine or else a zone has every stage, they swap into the replica of their first stage. Seats outlast holders, so a loss and a restart move nobody else. Gateways that saw different histories may pair holders differently within a machine or a zone. What that costs was not measured.
+- *Trade seats* (`placement/seats.go`, 120 lines). Where a machine or else a zone has every stage, they swap into the replica of their first stage. Seats outlast holders, so a loss and a restart move nobody else. Gateways that saw different histories may pair holders differently within a machine or a zone. What that costs was not measured.
 
 `zone-loss` at full scale, one seed. Each cell is the worst extra wait and the p99 of first tokens, in ms.
 
@@ -19,9 +19,18 @@ Figures are from the simulator unless they say "real".
 | --- | --- | --- | --- | --- | --- | --: |
 | Name (before) | 1,111; 2,423 | 1,082; 1,312 | 524; 2,976 | 117; 2,191 | 1,147; 842 | 10,384 |
 | Zone only | 1,129; 1,602 | 925; 1,313 | 486; 2,109 | 160; 1,033 | 826; 920 | 4,098 |
-| Machine, then zone (kept) | 896; 1,147 | 897; 988 | 682; 2,380 | 134; 743 | 789; 799 | 4,642 |
+| Any machine, then zone | 896; 1,147 | 897; 988 | 682; 2,380 | 134; 743 | 789; 799 | 4,642 |
 
-**What it costs.** Where a machine's stages share one core, a prompt no longer has several cores work on it. On `machines-wire` the p99 of first tokens rose from 543 to 687 ms, and that of extra waits from 42 to 50 ms, while their median fell from 9.5 to 6.1 ms. "Zone only" is `regroup` without its first two steps. It leaves a fleet with no zones as it was, in which a machine's loss hits several times its share of streams.
+**Not on one core.** I first gathered the stages of any machine (7d695bd). Where they share one core, a prompt no longer has several cores work on it, and it holds up that machine's streams for longer. `machines-wire` is such a fleet:
+
+| | Steps a second | Extra wait, p50 | p99 | First token, p99 |
+| --- | --- | --- | --- | --- |
+| Simulated, by name | 78,255 | 9.5 | 42 | 543 |
+| Simulated, by machine | 77,458 | 6.1 | 50 | 687 |
+| Real and shortened, by name | 78,199; 77,908 | 9.0; 9.2 | 43; 48 | 2,373; 2,288 |
+| Real and shortened, by machine | 74,652; 75,766; 74,772 | 7.7; 6.9; 7.5 | 71; 65; 69 | 842; 856; 927 |
+
+A third real run by name passed its time limit. The rows by machine also have the speeds below. So a machine's stages are gathered only if it has a core for each stage of a replica. Smaller machines are gathered by zone, which makes `zone-loss` about the row "Zone only". That last version has had no timed real run.
 
 **A surprise.** Two tests of thin cables failed, because their streams no longer crossed any. Many others would have passed with less to prove. `Fleet.ByName` keeps them as they were.
 

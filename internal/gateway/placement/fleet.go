@@ -66,14 +66,18 @@ func (r *Replica) Abandoned() bool {
 type Fleet struct {
 	// NoZoneReserve keeps room only for the loss of a machine, however many zones there are.
 	NoZoneReserve bool
-	// ByName makes replicas of the stages that share a number. It is for tests of streams that cross machines. Prompts are
-	// then faster where stages share a core, but a loss hits far more streams: see journal/placing-by-zone-and-speed.md.
+	// ByName makes replicas of the stages that share a number. It is for tests of streams that cross machines.
+	// A loss then hits far more streams: see journal/placing-by-zone-and-speed.md.
 	ByName bool
 	// OwnGrowth is the mean of Request.Growth over the gateway's generations as they stand, and OthersGrowth over the rest.
 	OwnGrowth, OthersGrowth int
 
-	spec     model.Spec
-	random   *rand.Rand
+	spec   model.Spec
+	random *rand.Rand
+	// holders and rank are as Set had them, when so many of those had reported their cores.
+	holders         []*Holder
+	rank, withCores int
+
 	seating  seating
 	byNumber map[int]*Replica
 	byBits   map[uint32]*Holder
@@ -119,6 +123,7 @@ func (f *Fleet) Set(holders []*Holder, machines bool, rank, gateways int) {
 	clear(f.columns)
 	f.Changed()
 	f.staying = make([]int, f.spec.Stages)
+	f.holders, f.rank, f.withCores = holders, rank, 0
 	before := f.byNumber
 	f.gateways, f.zones = gateways, slices.ContainsFunc(holders, func(h *Holder) bool { return h.Zone != holders[0].Zone })
 	f.byNumber, f.byBits, f.ring, f.machines = map[int]*Replica{}, map[uint32]*Holder{}, nil, machines
@@ -138,6 +143,7 @@ func (f *Fleet) Set(holders []*Holder, machines bool, rank, gateways int) {
 		}
 		r.stages[h.Stage], f.columns[h.Stage] = append(r.stages[h.Stage], h), append(f.columns[h.Stage], h)
 		f.byBits[uint32(h.Instance)] = h
+		f.withCores += min(h.Report.Cores, 1)
 		if !h.Leaving {
 			f.staying[h.Stage]++
 		}
@@ -162,12 +168,13 @@ func (f *Fleet) Survey(now clock.Time) {
 	f.recount(time.Second, now)
 	f.knowsLightest, f.knowsFloors = false, false
 	total, serving, measured, unseen := 0, 0.0, 0, 0
-	crowding := map[string]time.Duration{}
+	crowding, withCores := map[string]time.Duration{}, 0
 	for _, column := range f.columns {
 		for _, h := range column {
 			if h.Verdict == health.Serving {
 				total, serving = total+Live(h), serving+speed(h)
 			}
+			withCores += min(h.Report.Cores, 1)
 			if h.Report.Position > 0 {
 				measured, unseen = measured+1, unseen+min(f.MaxLive(h)/unseenShare, maxUnseen)
 			}
@@ -177,6 +184,9 @@ func (f *Fleet) Survey(now clock.Time) {
 		}
 	}
 	f.usualLoad, f.unseenLoad = float64(total)/cmp.Or(serving, 1), float64(unseen)/float64(max(measured, 1))
+	if f.machines && withCores > f.withCores { // they decide seats
+		f.Set(f.holders, true, f.rank, f.gateways)
+	}
 	backlogs := make([]time.Duration, 0, len(f.ring))
 	for _, r := range f.ring {
 		r.crowding = 0

@@ -52,12 +52,21 @@ func (f *Fleet) regroup(holders []*Holder) {
 	}
 	if f.machines {
 		f.seating.gather(loose, f.spec.Stages, func(h *Holder) site { return site{h.Host, h.Replica} })
-		f.seating.gather(loose, f.spec.Stages, func(h *Holder) site { return site{place: h.Host} })
+		f.seating.gather(loose, f.spec.Stages, f.machineSite)
 	}
 	if f.zones {
 		f.seating.gather(loose, f.spec.Stages, func(h *Holder) site { return site{h.Zone, h.Replica} })
 		f.seating.gather(loose, f.spec.Stages, func(h *Holder) site { return site{place: h.Zone} })
 	}
+}
+
+// machineSite keeps the stages apart on a machine with fewer cores than that. A prompt would have its stages
+// compute in turn there, and hold up the machine's streams for longer.
+func (f *Fleet) machineSite(h *Holder) site {
+	if h.Report.Cores < f.spec.Stages {
+		return site{h.Host, h.Stage}
+	}
+	return site{place: h.Host}
 }
 
 // gather makes as many replicas as it can that are each at one site, and takes their holders out of loose.

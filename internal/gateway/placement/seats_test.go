@@ -22,6 +22,10 @@ func shuffledFleet(seed uint64, hostOf func(*placement.Holder) string) (*placeme
 	}
 	health.New(health.Config{Stages: stages}).Set(holders)
 	fleet.Set(holders, true, 0, 1)
+	for _, h := range holders { // reports come after the listing
+		h.Report.Cores = stages
+	}
+	fleet.Survey(now)
 	return fleet, holders
 }
 
@@ -57,6 +61,19 @@ func TestAHolderThatGoesAndReturnsUnseatsNoOther(t *testing.T) {
 			if slices.ContainsFunc(others, func(h *placement.Holder) bool { return fleet.Replica(h) != before[h] }) {
 				t.Fatalf("seed %d: with %d holders, one has changed its replica", seed, len(listed))
 			}
+		}
+	}
+}
+
+func TestStagesAreNotGatheredOnOneCore(t *testing.T) {
+	for cores, want := range map[int]bool{1: false, stages: true} {
+		fleet, holders := newFleet(3, 0, 1, oneHost)
+		for _, h := range holders {
+			h.Host, h.Report.Cores = ownHost((h.Replica+h.Stage)%3), cores
+		}
+		fleet.Set(holders, true, 0, 1)
+		if route, err := place(fleet); err != nil || (route[0].Host == route[1].Host) != want {
+			t.Errorf("with %d cores, want a route on one machine to be %v; the error is %v", cores, want, err)
 		}
 	}
 }

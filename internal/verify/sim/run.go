@@ -102,6 +102,9 @@ func runMode(m *mode, seed uint64, trace io.Writer) (result Result) {
 	}
 	if seed/uint64(len(modes))%4 == 3 { // a quarter of each mode's seeds
 		s.hosts, s.regroups = 4, rand.New(rand.NewPCG(seed, 77)).IntN(2) == 0
+		if s.regroups {
+			s.cores = s.stages
+		}
 	}
 	if m.flaws {
 		s.whimsy, s.inexact, s.endOfText, s.hosts, s.ownHosts, s.memory = 0, false, nil, 0, true, plenty
