@@ -113,6 +113,8 @@ func (h *Holder) answer(o *owner, m *wire.Question, has bool, now clock.Time) wi
 			h.unbind(b, &wire.Unbind{Linger: true, HandedOff: true}, now)
 		}
 		b.handedOff = b.handedOff || b.role == wire.Copying // its client had only hung up
+		// A drain must not hand it on and leave, since the resume will come here.
+		b.finished = false
 	}
 	return answer
 }
@@ -132,7 +134,6 @@ func (h *Holder) detach(b *binding, heir uint64, now clock.Time) {
 	}
 	h.endRefill(b, now)
 	h.stopUnloading(b, now)
-	h.releaseSpent(b)
 	b.tenure = tenure{}
 }
 
@@ -154,6 +155,7 @@ func (h *Holder) takeOver(b *binding, m *wire.Bind, blanked int, named bool, now
 	b.cold = b.cold && b.log.Len() == 0 && b.fetched == 0
 	h.reblank(b, min(blanked, b.log.Len()))
 	b.inherited = b.computed()
+	h.settleSpent(b)
 	h.noteInherited(b, wire.Reused{Earlier: named}, now)
 	h.release(b)
 }

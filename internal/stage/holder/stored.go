@@ -1,6 +1,7 @@
 package holder
 
 import (
+	"cmp"
 	"encoding/binary"
 	"slices"
 	"time"
@@ -161,10 +162,7 @@ func (h *Holder) startImport(b *binding, limit int, now clock.Time) {
 		number, offset := b.loadFrom/size, b.loadFrom%size
 		count := min(size-offset, end-b.loadFrom)
 		h.copyPositions(bytes, b.loadFrom-start, b.stored[number].Bytes, offset, count)
-		b.loadFrom += count
-		if offset+count == size || b.loadFrom == b.loadTo {
-			h.spendChunk(b, number, offset, end == b.loadTo, now)
-		}
+		h.spend(b, number, count, end == b.loadTo, now)
 	}
 }
 
@@ -199,9 +197,6 @@ func (h *Holder) finishImport(t *transfer, parts layout, now clock.Time) {
 		b.inSums.at[t.start+1+i] = binary.LittleEndian.Uint32(parts.inSums[i*wire.SumBytes:])
 	}
 	b.pacedLoad = b.pacedLoad && b.loading()
-	if !b.loading() {
-		h.releaseSpent(b)
-	}
 	if h.copiesLog {
 		h.blank(b, parts.log, t.start)
 		b.log.Append(parts.log, t.count)
@@ -211,11 +206,13 @@ func (h *Holder) finishImport(t *transfer, parts layout, now clock.Time) {
 		b.logSums.decode(parts.log)
 		h.lowerClaim(b)
 	}
+	h.settleSpent(b)
 	h.extended(b, t.count, false, now)
 }
 
 // storeChanged reschedules whatever waited for the store.
 func (h *Holder) storeChanged(now clock.Time) {
+	h.readPace = cmp.Or(h.store.ChunkTime()/time.Duration(h.chunkPositions), h.readPace)
 	waiting := h.fetching
 	h.fetching, h.memory.retry = nil, true
 	for _, b := range waiting {

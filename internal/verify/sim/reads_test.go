@@ -1,7 +1,6 @@
 package sim
 
 import (
-	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -115,21 +114,56 @@ func TestOneImportErrorAtATakeoverFromTheDiskCostsUnderFiveSeconds(t *testing.T)
 	waitAfterImportErrors(t, 2, longHistory/2) // it is rebuilt
 }
 
-// The standby is in its engine, and is importing its last few positions as it takes over.
-func TestKnownOneImportErrorAtATakeoverCostsARebuild(t *testing.T) {
-	s := costly(t, oneStage, func(s *setup) { s.keepTurns, s.device.importCost = 0, 5*time.Millisecond })
-	c := s.request(7000, 600)
+// lateAfterImportErrors kills a long stream's holder as its standby, which is in its engine, fails the last of some imports.
+func lateAfterImportErrors(t *testing.T, errors int, change ...func(*setup)) error {
+	t.Helper()
+	s := costly(t, append(change, func(s *setup) { s.keepTurns, s.device.importCost = 0, 5*time.Millisecond })...)
+	c, last := s.request(7000, 900), s.stages-1
 	s.awaitTokens(c, 30)
-	s.poison(c, 0, 7100, failsCall).task = wire.Importing
-	s.await("the import", func() bool { return s.poisons[0].strikes > 0 })
-	s.poisons = nil
-	s.kill(s.at(c, 0))
-	s.awaitTokens(c, len(c.request.Seen)+3)
-	var verdict error
-	if c.longestWait >= 5*time.Second {
-		verdict = fmt.Errorf("the stream waited %v", c.longestWait)
+	for i := range errors {
+		s.poison(c, last, 7100+300*i, failsCall).task = wire.Importing
+		s.await("the import", func() bool { return s.poisons[0].strikes > 0 })
+		s.poisons = nil
 	}
-	known.Fails(t, "import-error-costs-rebuild", verdict)
+	s.crash(s.at(c, last), betweenTurns, false, false)
+	s.finish()
+	measured(t, "the stream waited %v", c.longestWait)
+	return s.lateStreams()
+}
+
+func TestImportErrorsOfALoadedStandbyCostNoRebuild(t *testing.T) {
+	eachLog(t, func(t *testing.T, logs func(*setup)) {
+		for _, c := range []struct{ stages, errors int }{{1, 1}, {2, 1}, {2, 2}} {
+			if err := lateAfterImportErrors(t, c.errors, logs, func(s *setup) { s.stages = c.stages }); err != nil {
+				t.Errorf("with %+v, %v", c, err)
+			}
+		}
+	})
+}
+
+func TestKnownAnImportErrorWithNoDiskCostsARebuild(t *testing.T) {
+	known.Fails(t, "import-error-costs-rebuild", lateAfterImportErrors(t, 1, oneStage, func(s *setup) { s.disks = false }))
+}
+
+// The peer has no room to load the standby, and its disk would take 11 s. A stored turn shows that.
+func TestAStandbyLeavesADiskThatIsKnownToBeSlow(t *testing.T) {
+	s := costly(t, oneStage, func(s *setup) { s.memory = 32 << 20 })
+	c := s.request(longHistory, 1500)
+	s.awaitTokens(c, 30)
+	peer, g := s.standbyOf(0), c.stream.generation
+	first := s.request(700, 2)
+	s.expect(s.at(first, 0) == peer && g.Spare(0).Stored(), "the turn is elsewhere, or the standby is loaded")
+	s.runFor(4 * time.Second)
+	s.expect(s.gateway().owner.Stats().Exposed == 0, "the stream counts as exposed too soon")
+	peer.disk.readTime = 900 * time.Microsecond * time.Duration(wire.ChunkPositions(s.spec))
+	s.repeat(first)
+	s.runFor(3 * time.Second)
+	s.expect(s.gateway().owner.Stats().Exposed == 1, "the stream does not count as exposed")
+	s.memory, s.disks = plenty, false
+	s.startStage(2, 0, "", false)
+	s.runFor(15 * time.Second)
+	s.finishAfterKill(c)
+	measured(t, "the stream waited %v", c.longestWait)
 }
 
 func TestStandbysLeaveTheDiskOnceThereIsRoom(t *testing.T) {

@@ -208,7 +208,7 @@ func TestTheResultsOfManyQuestionsStallNoAcceptedWork(t *testing.T) {
 
 // The last stage's results have another size than the first's.
 func TestResultsThatAreSentToAnotherStageAreIgnored(t *testing.T) {
-	s := newScript(t, replicas(1))
+	s := newScript(t, replicas(1), wideActivations)
 	c := s.resumable(5)
 	stranger, leaving, gateway := s.at(c, 0), s.at(c, 2), s.gateway()
 	s.awaitClients()
@@ -220,4 +220,24 @@ func TestResultsThatAreSentToAnotherStageAreIgnored(t *testing.T) {
 	s.runFor(time.Second)
 	s.expect(stranger.holder.Remnants() == 1, "stage 0 has the results of %d streams", stranger.holder.Remnants())
 	s.finish()
+}
+
+// A third holder is slow to answer, so the stage has the time to hand the results on to one that has said it has none.
+func TestADrainStaysForAResumeThatItHasAnswered(t *testing.T) {
+	s := newScript(t, replicas(3), func(s *setup) { s.stages = 1 })
+	c := finishUnheard(s)
+	leaving := s.pick(func(p *process) bool { return s.count(record.Stepped, p) > 0 })
+	c.connect() // this resume goes unheard too, so that the cursor no longer names the results
+	unheard := c.stream
+	c.stream = nil
+	s.await("its end", func() bool { return unheard.ended })
+	s.runFor(100 * time.Millisecond)
+	slow := s.pick(func(p *process) bool { return p.holder != nil && p != leaving })
+	s.after(220*time.Millisecond, s.block(slow, s.gateway()))
+	c.connect()
+	s.runFor(5 * time.Millisecond)
+	leaving.drain()
+	s.runFor(30 * time.Millisecond)
+	s.startStage(leaving.info.Replica, 0, "", true) // or the resume would come to that peer by chance
+	s.finishSmoothly()
 }
