@@ -165,7 +165,13 @@ func TestARefusalNamesItsCause(t *testing.T) {
 		{func(h *placement.Holder) { h.Report.Waits[0] = time.Hour }, placement.ErrOverloaded, "too many prompts"},
 		{func(h *placement.Holder) { h.Report.Exposed = time.Hour }, placement.ErrOverloaded, "uncopied state"},
 	} {
-		fleet, holders := newFleet(3, 0, 1, oneHost)
+		fleet, holders := newFleet(2, 0, 1, oneHost)
+		test.spoil(holders[1])
+		leavesNoHeir := holders[1].Report.Memory <= max(holders[1].Report.Reserved, 1)
+		if route, err := place(fleet); !leavesNoHeir && (err != nil || route[1] != holders[3]) {
+			t.Errorf("%s: with one good replica left, got %v, %v", test.cause, route, err)
+		}
+		fleet, holders = newFleet(3, 0, 1, oneHost)
 		test.spoil(holders[1])
 		if route, err := place(fleet); err != nil || route[1] == holders[1] {
 			t.Errorf("%s: with two good replicas left, got %v, %v", test.cause, route, err)

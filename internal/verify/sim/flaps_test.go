@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"fernhollow.example/baton/internal/gateway/steer"
+	"fernhollow.example/baton/internal/verify/known"
 )
 
 // longLease outlasts every cut here, so that no stage loses its work with its name.
@@ -89,25 +90,42 @@ func TestOnlyAnotherMachineShowsThatASharedCableWorks(t *testing.T) {
 	}
 }
 
+// freezeOtherMachines freezes the first stages of every machine but the gateway's. It returns the worst wait, and how many lost their work.
+func freezeOtherMachines(machines, frozen int, duration seconds) (time.Duration, uint64) {
+	file := smallWorkload()
+	c := &file.Cluster
+	c.Replicas, c.Stages, c.Gateways, c.Work, c.StepDelayMS = machines, 3, 1, 20, 20
+	c.Machines.Count, c.Machines.Cores, c.Machines.GatewayMachines = machines, 4, 1
+	file.Duration, file.Traffic = duration, []trafficClass{{Streams: 18, Ramp: 1, Prompt: lengths{60, 0.5, 500}, Output: lengths{200, 0.5, 400}}}
+	r := newReplay(file, replayOptions{seed: 1, lease: longLease, trace: tracer()})
+	gateway := r.fronts[0].process.runOn(r.stageHosts[0])
+	r.after(r.startAt+2*time.Second, func() {
+		for _, p := range r.alive(func(p *process) bool { return p.host != r.stageHosts[0] && p.info.Stage < frozen }) {
+			r.freeze(p, betweenTurns, false)
+		}
+	})
+	r.run()
+	seen := r.waits.between(0, file.Duration)
+	return seen.extras.quantile(1), gateway.owner.Stats().Evictions
+}
+
+// No witness answers, so the gateway takes itself for cut off until their leases end. The replica beside it is healthy.
+func TestKnownTheLossOfAllOtherMachinesCostsALease(t *testing.T) {
+	t.Parallel()
+	var verdict error
+	if wait, lost := freezeOtherMachines(3, 3, 26); lost != 6 {
+		t.Errorf("%d stages lost their work, want 6", lost)
+	} else if wait > 3400*time.Millisecond {
+		verdict = fmt.Errorf("a stream waited %v", wait)
+	}
+	known.Fails(t, "no-witness-waits-for-lease", verdict)
+}
+
 // A frozen stage's neighbours show that the cable works. If they are frozen too, only time does.
 func TestAFreezeOnTheOnlyOtherMachineIsFoundInTime(t *testing.T) {
 	t.Parallel()
 	for frozen, limit := range map[int]time.Duration{1: 400 * time.Millisecond, 3: 3400 * time.Millisecond} {
-		file := smallWorkload()
-		c := &file.Cluster
-		c.Replicas, c.Stages, c.Gateways, c.Work, c.StepDelayMS = 2, 3, 1, 20, 20
-		c.Machines.Count, c.Machines.Cores, c.Machines.GatewayMachines = 2, 4, 1
-		file.Duration, file.Traffic = 8, []trafficClass{{Streams: 18, Ramp: 1, Prompt: lengths{60, 0.5, 500}, Output: lengths{200, 0.5, 400}}}
-		r := newReplay(file, replayOptions{seed: 1, lease: longLease, trace: tracer()})
-		gateway := r.fronts[0].process.runOn(r.stageHosts[0])
-		r.after(r.startAt+2*time.Second, func() {
-			for _, p := range r.alive(func(p *process) bool { return p.host == r.stageHosts[1] && p.info.Stage < frozen }) {
-				r.freeze(p, betweenTurns, false)
-			}
-		})
-		r.run()
-		seen := r.waits.between(0, file.Duration)
-		if wait, lost := seen.extras.quantile(1), gateway.owner.Stats().Evictions; wait > limit || lost != uint64(frozen) {
+		if wait, lost := freezeOtherMachines(2, frozen, 8); wait > limit || lost != uint64(frozen) {
 			t.Errorf("with %d stages frozen, %d lost their work, and a stream waited %v", frozen, lost, wait)
 		}
 	}

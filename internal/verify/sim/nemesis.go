@@ -154,7 +154,8 @@ type nemesis struct {
 	// injected counts all faults.
 	injected int
 	// current and reached are the bindings that became current, and that their holder had.
-	current, reached map[uint64]bool
+	current map[uint64]bool
+	reached map[uint64]*process
 	// lostWork counts the bindings that were both, and were then given up as lost.
 	lostWork int
 	// harmed: a fault was not harmless.
@@ -170,7 +171,7 @@ func newNemesis(w *world, m *mode) *nemesis {
 		n.faults = []namedFault{oneOf(w.random, m.faults...), oneOf(w.random, m.faults...), oneOf(w.random, m.faults...)}
 	}
 	w.watch = n.watch
-	n.current, n.reached = map[uint64]bool{}, map[uint64]bool{}
+	n.current, n.reached = map[uint64]bool{}, map[uint64]*process{}
 	w.after(w.upTo(600*time.Millisecond), n.strike)
 	if m.meddles {
 		n.undos = append(n.undos, meddle(w, nil))
@@ -183,11 +184,13 @@ func (n *nemesis) watch(p *process, e *record.Event) {
 	switch {
 	case !n.mode.gentle:
 	case p.holder != nil:
-		n.reached[e.Binding] = true
+		n.reached[e.Binding] = p
 	case e.Kind == record.Current:
 		n.current[e.Binding] = true
-	case e.Kind == record.Lost && n.current[e.Binding] && n.reached[e.Binding]:
-		n.lostWork++
+	case e.Kind == record.Lost && n.current[e.Binding] && n.reached[e.Binding] != nil:
+		if n.reached[e.Binding].timedOutAt == 0 { // or else it may leave with no heir
+			n.lostWork++
+		}
 	}
 	switch e.Kind {
 	case record.Placed, record.Lost, record.Current, record.Rebuilt, record.Reused, record.Fenced:

@@ -23,8 +23,8 @@ import (
 const (
 	// runLimit is far more than any client needs to get its ending.
 	runLimit = 10 * time.Minute
-	// crawlLimit is for a network whose round trips may outlast a lease, or that loses frames. Most proofs then come
-	// too late, or links keep reconnecting, so a window of one position moves only every few seconds.
+	// crawlLimit is for a network whose round trips may outlast a lease. Most proofs then come too late,
+	// so a window of one position moves only every few seconds.
 	crawlLimit = 6 * runLimit
 	// freeLimit is how soon state must be freed once nobody wants it.
 	freeLimit = 10 * time.Second
@@ -159,11 +159,9 @@ func (n *nemesis) judgeLosses(r *audit.Report) {
 	if r.RedoneSteps > r.AbandonedSteps || r.RedoneSteps > 0 && !excused {
 		w.problem("%d steps were redone, though nothing died, paused, failed or was cut off", r.RedoneSteps)
 	}
-	if w.haltedWithState {
-		return
-	}
+	lost := n.lostWork > 0 || r.LostPositions > 0 && !w.haltedWithState
 	// The only failover allowed is of a bind that crossed the goodbye of an empty holder.
-	if m.gentle && n.lostWork+r.LostPositions > 0 && w.memory == plenty {
+	if m.gentle && lost && w.memory == plenty {
 		w.problem("with no fault, %d bindings and %d positions were lost", n.lostWork, r.LostPositions)
 	}
 }
@@ -305,7 +303,7 @@ func (w *world) awaitClients() {
 }
 
 func (w *world) patience() time.Duration {
-	if 2*w.network.lag > w.lease || w.network.noise > 0 {
+	if 2*w.network.lag > w.lease {
 		return crawlLimit
 	}
 	return runLimit
