@@ -28,18 +28,26 @@ func knowsItIsOut(stage *baton.Stage) bool {
 
 func TestOtherWeightsWithNoSettingsAreKeptOut(t *testing.T) {
 	t.Parallel()
+	for _, host := range []string{"first", "other"} {
+		t.Run("on the "+host+" machine", func(t *testing.T) { keepOtherWeightsOut(t, host) })
+	}
+}
+
+func keepOtherWeightsOut(t *testing.T, host string) {
+	t.Helper()
 	c := newClusterOf(t, withWeights(1), 0)
+	c.node.Host = "first"
 	var last *baton.Stage
 	for _, stage := range []int{0, 0, 1} {
 		last = c.startStage(baton.StageConfig{Stage: stage, Replica: baton.AnyFree, WarmUp: true})
 	}
 	gateway := c.startGateway(baton.GatewayConfig{})
-	c.model, c.node.Host = withWeights(2), "other"
+	c.model, c.node.Host = withWeights(2), host
 	for stage := range 2 {
 		other := c.startStage(baton.StageConfig{Stage: stage, Replica: 7, WarmUp: true})
 		eventually(t, 10*time.Second, "the stage knows that it is out", func() bool { return knowsItIsOut(other) })
 	}
-	if hosts := miscomputing(gateway); !slices.Equal(hosts, []string{"other", "other"}) {
+	if hosts := miscomputing(gateway); !slices.Equal(hosts, []string{host, host}) {
 		t.Errorf("the gateway names %q", hosts)
 	}
 	_, err := baton.StartStage(t.Context(), baton.StageConfig{Node: c.node, Model: c.model, Stage: 1, Replace: true, WarmUp: true})

@@ -166,7 +166,7 @@ func (s *Gateway) countFirstAnswers(stage int, now clock.Time) {
 		if answers {
 			present = append(present, l)
 		}
-		if l.conduct.first == 0 {
+		if l.conduct.first == 0 || s.contradictsPredecessor(l) {
 			continue
 		}
 		if all = append(all, l.ballot(l.conduct.first)); answers {
@@ -193,6 +193,12 @@ func (s *Gateway) countFirstAnswers(stage int, now clock.Time) {
 			s.rule(l, wire.Admitted, now)
 		}
 	}
+}
+
+// contradictsPredecessor reports whether a holder is about to be refused the name that it came to take over.
+func (s *Gateway) contradictsPredecessor(l *listing) bool {
+	holder := s.view.byName[roster.PublicName(l.Name)]
+	return holder != nil && holder.info.Contradicts(l.info)
 }
 
 func (l *listing) ballot(answer uint64) vote.Ballot {
