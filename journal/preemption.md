@@ -6,7 +6,7 @@ Each stage paged running streams to its disk by itself. Stages could hold each o
 
 ## The design
 
-Running state stays in memory. A gateway stamps each generation with its wall clock, and every holder gives memory in that order. A holder that runs out asks the victim's gateway to free it at every stage after its next token. The gateway launches it again as the youngest, and it waits at its holders.
+Running state stays in memory, though [a victim's may be saved](saved-victims.md). A gateway stamps each generation with its wall clock, and every holder gives memory in that order. A holder that runs out asks the victim's gateway to free it at every stage after its next token. The gateway launches it again as the youngest, and it waits at its holders.
 
 It waits there, and not at its gateway, because only a holder sees the generations of all gateways. Its reservation also closes admission at every one of them.
 
