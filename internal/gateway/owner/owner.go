@@ -48,6 +48,8 @@ type Policy interface {
 	Withholds(g *Generation, stage int, now clock.Time) bool
 	// Keeps says whether holders are to store a generation that is ending.
 	Keeps(g *Generation) bool
+	// Saves reports whether the holders of a generation that is being preempted should be asked to store its state.
+	Saves(g *Generation) bool
 	// Changed reports that a generation's bindings have changed, or that it has lost its route.
 	Changed(g *Generation)
 	// Unrouted reports that a generation is about to give up all its bindings. It may then end, or be launched again.

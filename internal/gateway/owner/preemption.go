@@ -50,7 +50,10 @@ func (g *Generation) preemptionIsDue() bool {
 // preempt frees a generation's memory at every stage, and has it launched again as the youngest. It then waits at its
 // holders, which serve the generations of all gateways by age, and count it against new requests.
 func (o *Owner) preempt(g *Generation, now clock.Time) {
-	id, left := g.id, leftState{o.nameForReturn(g), g.whereabouts().Holders[:len(g.slots)]}
+	id, left := g.id, leftState{}
+	if o.config.Policy.Saves(g) {
+		left = leftState{o.nameForReturn(g), g.whereabouts().Holders[:len(g.slots)]}
+	}
 	o.startAfresh(g, wire.Unbind{Preempted: true, Keys: left.keys, Finished: g.hasCursor}, now) // its last token may never reach the client
 	g.resumed, g.preemptedAs, g.born, g.left = true, id, o.config.ClockStart+now, left
 }

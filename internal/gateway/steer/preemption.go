@@ -1,7 +1,6 @@
 package steer
 
 import (
-	"slices"
 	"time"
 
 	"fernhollow.example/baton/internal/gateway/health"
@@ -60,16 +59,22 @@ func (s *Gateway) outwaitsRoom(p *place) bool {
 	return h != nil && h.Verdict == health.Serving && !placement.HasRoom(h, need.Bytes)
 }
 
-// findLeft has a preempted generation prefer the holders that may have stored its state, unless a rebuild is quick.
+// Saves implements owner.Policy.
+func (s *Gateway) Saves(g *owner.Generation) bool {
+	for stage := range s.config.Spec.Stages {
+		if h := holderOf(g.Current(stage).Peer()); !h.Report.Diskless && placement.RebuildTime(h, g.Length()) >= wire.WorthSaving {
+			return true
+		}
+	}
+	return false
+}
+
+// findLeft has a preempted generation prefer the holders that may have stored its state.
 func (s *Gateway) findLeft(request *placement.Request, g *owner.Generation) {
-	var warm []*placement.Holder
+	if g.Earlier().Generation != 0 { // findWarm has found newer state
+		return
+	}
 	for stage, bits := range g.PreemptedAt() {
-		warm = append(warm, s.fleet.Find(stage, bits))
-	}
-	stores := func(h *placement.Holder) bool {
-		return h != nil && !h.Report.Diskless && placement.RebuildTime(h, request.Known) >= wire.WorthSaving
-	}
-	if slices.ContainsFunc(warm, stores) {
-		request.Warm, request.Stored = warm, request.Known-1
+		request.Warm, request.Stored = append(request.Warm, s.fleet.Find(stage, bits)), request.Known-1
 	}
 }

@@ -85,10 +85,12 @@ func (h *Holder) grantMemory(now clock.Time) {
 				unmet = bytes
 			}
 			h.tellOfRoom(b, false)
-		case h.claim(b, b.needs(), now):
+		case !h.claim(b, b.needs(), now):
+			if !h.lendStep(b, now) {
+				m.next = b
+			}
+		default:
 			h.stopWaiting(b, now)
-		case !h.lendStep(b, now):
-			m.next = b
 		}
 	}
 	for _, b := range m.spares {
