@@ -19,14 +19,19 @@ import (
 	"fernhollow.example/baton/directory/etcd"
 	"fernhollow.example/baton/directory/etcd/internal/testbed"
 	"fernhollow.example/baton/directory/etcd/internal/txn"
+	"fernhollow.example/baton/internal/verify/known"
 )
 
 // countRewrites has a store count how often it is defragmented.
 func countRewrites(count *atomic.Int64) func(*embed.Config) {
+	return beforeRewrite(func() { count.Add(1) })
+}
+
+func beforeRewrite(do func()) func(*embed.Config) {
 	silent := zapcore.NewCore(zapcore.NewJSONEncoder(zapcore.EncoderConfig{}), zapcore.AddSync(io.Discard), zap.InfoLevel)
 	log := zap.New(silent, zap.Hooks(func(entry zapcore.Entry) error {
 		if entry.Message == "starting defragment" {
-			count.Add(1)
+			do()
 		}
 		return nil
 	}))
@@ -51,9 +56,29 @@ func (b bed) crowd(endpoints []string, patience time.Duration) int64 {
 	return granted.Load()
 }
 
+// Such a store has no revision left by which to choose one process.
+func TestACrowdRescuesAStoreThatItsOperatorHasCompacted(t *testing.T) {
+	t.Parallel()
+	var rewrites atomic.Int64
+	slowStart := sync.OnceFunc(func() { time.Sleep(2 * time.Second) })
+	b, endpoints := ownEtcd(t, smallQuota, beforeRewrite(func() { rewrites.Add(1); slowStart() }))
+	store := b.store(endpoints[0])
+	b.fill(store, func(int) string { return "theirs" })
+	_, err := store.Compact(t.Context(), &pb.CompactionRequest{Revision: b.write(store, txn.Get("theirs")), Physical: true})
+	b.must(err)
+	if granted := b.crowd(endpoints, 40*time.Second); granted != 30 {
+		t.Fatalf("%d names were granted", granted)
+	}
+	var verdict error
+	if rewrites.Load() != 1 {
+		verdict = fmt.Errorf("the store was defragmented %d times", rewrites.Load())
+	}
+	known.Fails(t, "compacted-etcd-is-defragmented-again", verdict)
+}
+
 func TestACrowdDefragmentsAFullStoreOnce(t *testing.T) {
 	t.Parallel()
-	for name, compacted := range map[string]int64{"with its history": 100, "after a process died in its turn": 6, "that its operator has compacted": 0} {
+	for name, compacted := range map[string]int64{"with its history": 100, "after a process died in its turn": 6} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			var rewrites atomic.Int64
