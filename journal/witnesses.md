@@ -32,6 +32,18 @@ The last row is slower, probably because each gateway uses far more than 120 sta
 
 The replay of `zone-loss` at half scale gained little: 823 and 862 ms became 778 and 852. In a later run, every stage of the zone was given up within 209 ms of its machine's last heartbeat, and the worst wait was 838 ms. The rest is the takeover on busy survivors.
 
+On real processes and 32 cores, `zone-loss` was cut down to its first two faults and the power loss of one machine, with three seeds. b2096db also has the new placement and the list of copies, so not all of the change is the witnesses'.
+
+| Worst extra wait, ms | 4184008 | b2096db | Goal |
+| --- | --- | --- | --: |
+| A zone loses power | 1,144; 1,120; 1,082 | 354; 354; 434 | 450 |
+| A zone is cut off | 1,584; 372; 395 | 465; 391; 396 | 450 |
+| One machine loses power | 248; 242; 996 | 300; 312; 355 | 350 |
+
+One machine's loss no longer costs a second now and then, but its usual worst wait rose by 50 to 110 ms. That was not traced. The simulator shows no such rise from witnesses alone.
+
+A machine that freezes within 15 s of losing packets still costs 1.9 s, as `machines-smoke` shows. It cost 1.8 s before.
+
 ## Each change by itself
 
 | Change | Fault | Without it | With it |
