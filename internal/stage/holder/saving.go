@@ -41,6 +41,7 @@ func (h *Holder) startSave(b *binding, most int, now clock.Time) {
 	spills, fits := h.store.Spills(now), h.storeRoom() >= bytes
 	unwritten := h.store.Unwritten()
 	s.heldUp = spills && unwritten > 0 && (!fits || unwritten+bytes > h.buffers()/2)
+	freesMemory := b.unloading || spills && b.isSavedVictim()
 	switch {
 	case s.heldUp && b.owner != nil && !b.unloading && h.store.Behind(now): // nothing else would end its borrower's wait
 		h.stopSaving(b, now)
@@ -50,7 +51,7 @@ func (h *Holder) startSave(b *binding, most int, now clock.Time) {
 	case b.unloading && !spills:
 		h.store.RestDisk(now) // or the room that this frees would start the same save again
 		h.stopUnloading(b, now)
-	case !b.unloading && (!fits || !spills && h.free() < bytes):
+	case !freesMemory && (!fits || !spills && h.free() < bytes):
 		h.store.Refuse()
 		h.stopSaving(b, now)
 		h.finishRetiring(b, now)

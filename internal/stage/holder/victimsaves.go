@@ -26,7 +26,7 @@ func (h *Holder) savesVictim(b *binding, now clock.Time) bool {
 	if h.rebuildTime(b) < max(wire.WorthSaving, 2*h.reloadTime(b)) {
 		return false
 	}
-	return h.diskTakes(b, now) && !h.store.Shunned(now)
+	return b.saving == nil && h.diskTakes(b, now) && !h.store.Shunned(now) // a save that is under way has other names
 }
 
 // saveVictim lets a preempted binding keep its memory while it is saved, if that is worth it.
@@ -54,3 +54,5 @@ func (h *Holder) lendStep(b *binding, now clock.Time) bool {
 	h.stopWaiting(b, now)
 	return true
 }
+
+func (b *binding) isSavedVictim() bool { return b.owner == nil && b.vacateAt != 0 }
