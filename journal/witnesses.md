@@ -63,6 +63,8 @@ A machine that freezes within 15 s of losing packets still costs 1.9 s, as `mach
 
 On real processes, 200 stages and 20 gateways that had one core of their four for 12 s were back at full speed within 8 s, as before. Loss of 2, 5 and 10% of all packets cost no stage its work in six runs of 45 s, as before.
 
+Witnesses did not make the 1.8 s for a lossy machine needless. When one simulated machine loses 15% of its packets for 10 s, its stages lose their work 6 to 12 times in 20 runs without that rule. With it they did so 4 times in 200 runs, where it was 8 times before witnesses.
+
 ## Thin links
 
 Without the allowance for untried links, the simulator stayed nearly clean at 2 Mbit/s and over, but real processes behind `tc` did not. The cause was older. The kernel can send a flight as one packet, which then arrives whole and looks like a long path. Its window grew, and after a megabyte the link counted as fast.

@@ -29,6 +29,23 @@ func TestLossyNetworkCausesNoFailover(t *testing.T) {
 	}
 }
 
+// With this much loss, witnesses often fail to get through too. The gateway gets 2 s to see a first gap.
+func TestMachineThatLosesManyPacketsSeldomLosesItsWork(t *testing.T) {
+	t.Parallel()
+	const runs = 20
+	failovers := 0
+	for run := range uint64(runs) {
+		file := zonedWorkload(6, faultPlan{Do: "loss", Target: "machine", Percent: 15, For: 10})
+		file.Seed, file.Duration = file.Seed+run, 15
+		r := play(t, file, replayOptions{})
+		failovers += r.sampleAt(file.Duration).failovers - r.sampleAt(file.Faults[0].At+2).failovers
+	}
+	measured(t, "%d failovers in %d runs", failovers, runs)
+	if failovers > runs/2 { // other seeds give up to 4, and over 20 if the witnesses are believed
+		t.Errorf("want at most %d", runs/2)
+	}
+}
+
 // A lost packet holds a heartbeat up for longer than the usual permit, and steps would wait for the next.
 func TestPermitsGrowWhileMostMachinesLosePackets(t *testing.T) {
 	t.Parallel()

@@ -46,7 +46,7 @@ var healthMutants = []policyMutant{
 	{"a report before outputs are given up", "TestAHealthyStageOnABlamedMachineKeepsItsSteps", []patch{
 		{"gateway/steer/replace.go", "if stalls && ", "if (stalls || true) && "},
 	}},
-	{"patience with a lossy machine", "TestLossyNetworkCausesNoFailover", []patch{
+	{"patience with a lossy machine", "TestMachineThatLosesManyPacketsSeldomLosesItsWork", []patch{
 		{"gateway/health/silence.go", "timeout = max(timeout, lossTimeout)", ""},
 	}},
 	{"stalls", "TestMachinesPauseWithinAPermitCostsItNoWork", []patch{
