@@ -13,9 +13,9 @@ All figures are the longest wait in one run of the simulator. A rebuild takes ab
 | Shape | Paging | Rebuilds | Saved |
 | --- | --: | --: | --: |
 | One stage, one replica, answers turn long | 4.0 s | 29.9 s | 4.0 s |
-| The same with two replicas | 4.0 s | 1.6 s | 4.1 s |
-| With three, and a kill | 3.8 s | 23.0 s | 4.0 s |
-| With two, and a kill just after a preemption | 4.0 s | 29.8 s | 22.9 s |
+| The same with two replicas | 4.0 s | 1.6 s | 4.0 s |
+| With three, and a kill | 3.8 s | 23.0 s | 4.1 s |
+| With two, and a kill just after a preemption | 4.0 s | 29.8 s | 23.0 s |
 | Two of three replicas are lost | 5.3 s | 33.2 s | 5.5 s |
 | Two stages, three replicas, a kill | 3.9 s | 23.4 s | 4.0 s |
 | Two stages, one replica | 4.9 s | 25.8 s | 8.9 s |
@@ -29,6 +29,7 @@ In the last three rows, paging had not finished after five minutes. Saving takes
 - An ordinary cached prefix gave back only the prompt, and the first row fell only to 16 s. A stored turn has no tokens among its outputs, so a stream cannot start beyond its first token. The chunks now have names that only their generation knows.
 - A victim that lacked memory itself could not give its last token, and lost its state. It now borrows one step's memory from the store's buffers. That took the first row from 16 s to under 5.
 - With two stages, that version never finished. Each stage preempted the other's stream, and one stage's state was lost again while the other's was rebuilt. Now the stream that waits borrows too, and a rebuild can also start from the saved chunks.
+- A victim that was already saving its prompt for another request stored nothing under its own names, and waited 7.9 s. It now counts as one that would be rebuilt, and gets the time to move.
 - Three more tries gained nothing, and were dropped: a lower threshold for long pipelines, more time for a victim's last token, and sparing a stream that has returned and not yet loaded.
 
 ## Still failing

@@ -93,7 +93,9 @@ func TestKnownRebuildsOfALongPipelineAddUp(t *testing.T) {
 // Each stage chooses its victims alone, so a stream can lose one stage's memory while it waits for another's.
 func TestKnownStagesDisagreeAboutAReturningStream(t *testing.T) {
 	t.Parallel()
-	s := costly(t, replicas(1), func(s *setup) { s.stages, s.memory, s.activationBytes, s.stepDelay = 3, 41_817_600, 64, 3*time.Millisecond })
+	s := costly(t, replicas(1), func(s *setup) {
+		s.stages, s.memory, s.activationBytes, s.stepDelay = 3, 41_817_600, 64, 3*time.Millisecond
+	})
 	s.unrefused(0, 7000, 4000)
 	s.unrefused(8*time.Second, 7000, 4000)
 	s.finish()
