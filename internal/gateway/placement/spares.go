@@ -112,6 +112,8 @@ type Need struct {
 	Backup *Replica
 	// LastResort accepts any holder that answers, even Away, or one that is short of room.
 	LastResort bool
+	// EvenSlow lets [Fleet.Place] choose a holder that is being left for being slow.
+	EvenSlow bool
 	// Unwanted marks holders that are no better than a last resort.
 	Unwanted func(*Holder) bool
 	// Unreachable marks those of them that could pass nothing on. They are worse than one with no room.
@@ -120,6 +122,10 @@ type Need struct {
 
 func (n *Need) fits(h *Holder) bool {
 	return h != n.Away && HasRoom(h, n.Bytes) && CanHold(h, n.Most) && !n.Unwanted(h)
+}
+
+func (n *Need) tolerates(v health.Verdict) bool {
+	return v == health.Serving || v == health.Slow && n.EvenSlow
 }
 
 // Heir returns the holder that would have a spare ready soonest, or nil.
