@@ -13,6 +13,9 @@ var copiesMutants = []policyMutant{
 	{"standbys", "TestStandbysSurviveTheirHoldersMachine", []patch{
 		{"gateway/placement/standby.go", "s == ByBudget && length > allowance", "false"},
 	}},
+	{"standbys on slow peers", "TestALongStreamGetsAStandbyThoughItsOnlyPeerIsSlow", []patch{
+		{"gateway/placement/spares.go", "v == health.Slow && n.EvenSlow", "false"},
+	}},
 	{"copy rate", "TestCopiesLeaveTheCableToTokens", []patch{
 		{"base/pace/rate.go", "{ return r.freeAt[lane] }", "{ return 0 }"},
 	}},
