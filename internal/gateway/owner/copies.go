@@ -120,15 +120,6 @@ func (o *Owner) DropSpare(g *Generation, stage int, now clock.Time) {
 	}
 }
 
-// dropCopiesOf is for an heir of a prompt that has diverged. It was copied before that could show.
-func (o *Owner) dropCopiesOf(heir *Binding, now clock.Time) {
-	for _, b := range heir.generation.Copies(heir.stage) {
-		if b.source == heir.id && heir.resume < heir.generation.prompt {
-			o.unbind(b, wire.Unbind{}, now)
-		}
-	}
-}
-
 // Load has a copy leave the store. See wire.Load.
 func (o *Owner) Load(b *Binding, haste wire.Haste, now clock.Time) {
 	if !b.isCopy() || b.role != wire.Copying || b.loading >= haste {

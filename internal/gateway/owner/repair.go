@@ -259,7 +259,6 @@ func (o *Owner) takeDropped(b *Binding, m *wire.Dropped, now clock.Time) {
 	g := b.generation
 	if m.Cause == wire.Diverged {
 		o.takeDivergence(b, m)
-		o.dropCopiesOf(b, now)
 	}
 	if m.Cause == wire.TakenOver {
 		o.end(g, ErrSuperseded, false, now) // the resume is coming for the other bindings too

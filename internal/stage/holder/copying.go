@@ -39,23 +39,10 @@ func (h *Holder) offerCopy(b *binding, f *feed) {
 	}
 }
 
-// exportable is how many positions copies may have. The heir of a prompt may take long to catch up, and is copied
-// meanwhile. That state has yet to match what its reader has, as any copy must when it takes over.
-func (b *binding) exportable() int {
-	if b.rebuildsPrompt() {
-		return min(b.log.Len(), b.in.Cursor)
-	}
-	return b.released
-}
-
-func (b *binding) rebuildsPrompt() bool {
-	return b.consumed.Length > 0 && b.resume < b.prompt && !b.presumed
-}
-
 // repeatCopy lets a standby compare what it has inherited, as far as the binding has got. Nothing is copied
 // before that is done, since no more than has been released ever is.
 func (h *Holder) repeatCopy(b *binding, f *feed) {
-	end := min(f.has, b.exportable())
+	end := min(f.has, b.released)
 	if !f.compares || end <= f.Next() && end < f.has {
 		return
 	}
@@ -102,7 +89,7 @@ func (h *Holder) startCopy(b *binding, f *feed, most int) {
 	}
 	if !f.closed && !b.stateless && end > f.Next() && (b.yielding || h.mayCopy(f.Link)) {
 		f.exporting = true
-		h.addTransfer(transfer{from: b, feed: f, start: f.Next(), count: end - f.Next(), all: end == copyable && !b.rebuildsPrompt()})
+		h.addTransfer(transfer{from: b, feed: f, start: f.Next(), count: end - f.Next(), all: end == copyable})
 	}
 }
 

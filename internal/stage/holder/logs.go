@@ -86,7 +86,7 @@ func (b *binding) secured() int {
 // copyable is how far a standby may be brought.
 func (h *Holder) copyable(b *binding, f *feed) int {
 	if h.copiesLog || f.catchUp || b.yielding {
-		return b.exportable()
+		return b.released
 	}
 	if secured := b.secured(); secured > 0 {
 		return min(secured, b.released)

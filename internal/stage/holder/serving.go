@@ -134,9 +134,6 @@ func (h *Holder) credit(m *wire.Credit) {
 
 // release lets readers have the outputs that have waited out the step delay, and whose inputs are accepted.
 func (h *Holder) release(b *binding) {
-	if b.owner != nil && b.rebuildsPrompt() {
-		h.pump(b) // for its copies
-	}
 	if b.role != wire.Current || b.consumed.Length > 0 || b.owner == nil {
 		return
 	}
