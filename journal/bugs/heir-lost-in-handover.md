@@ -1,6 +1,6 @@
 # An heir that is lost during a handover costs a rebuild
 
-Fixed, unless the holder is stuck in an export. **Found by** a rerun of a model tester's script for [another bug](queued-stream-leaves-no-standby.md), with calls of 1.5 s.
+Fixed. **Found by** a rerun of a model tester's script for [another bug](queued-stream-leaves-no-standby.md), with calls of 1.5 s.
 
 **How it shows.** In 2 of 7 runs, three streams were rebuilt from position 0 on the holder that had just run them. They waited 12 to 28 s, and one failed as `stalled`. In the run whose records were kept, the kill came about when that holder's call began to count as stuck. The simulator shows the same wait with the cause below.
 
@@ -12,8 +12,8 @@ Fixed, unless the holder is stuck in an export. **Found by** a rerun of a model 
 
 **Cost.** The stream runs on at the slow holder until a peer has a copy.
 
-**Still open,** as `heir-lost-in-handover`: `TestKnownAnHeirThatIsLostDuringADrainCostsARebuild`. There the holder is stuck in an export, so the request's state may be what hangs engines. A standby would have the heir export it too, and none is left.
+**A holder that is stuck in an export** keeps its state too, since [every handover swaps roles](../one-list-of-copies.md): `TestAnHeirThatIsLostDuringADrainCostsNoRebuild`.
 
 **What failed.** Staying on only for an heir that is no copy missed a reserve that had just begun, and then took the lost heir's place.
 
-**A wider shape,** which a model tester found on real processes: the peer has just restarted, and one export of the new copy takes 1.6 s. The stream leaves for a rebuild, and waits 11.5 s with no process lost. Keeping the state, and going back if the export returns, has not been tried.
+**A wider shape,** which a model tester found on real processes: the peer has just restarted, and one export of the new copy takes 1.6 s. The stream leaves for a rebuild, and waits 11.5 s with no process lost. It now goes back when the export returns: `TestAStreamGoesBackToAHolderWhoseLongExportHasEnded`.

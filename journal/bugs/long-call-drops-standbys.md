@@ -26,4 +26,4 @@ Few of the 15 were traced. In two the kill came while the standby's holder was s
 
 **Cost.** The rebuild begins two round trips later. After a freeze it begins only once the holder is lost, and behind a large log only 3 s into the call. If the holder sticks again before a token, the rebuild starts afresh.
 
-**Still open,** as `kill-during-standbys-long-call`: `TestKnownAKillDuringALongCallAtTheStandbyCostsARebuild`. Its call has 7 s left, and the only state is inside that engine. Only a second standby could help.
+**Still open,** as `kill-during-standbys-long-call`: `TestKnownAKillDuringAVeryLongCallAtTheOnlyCopyWaitsForIt`, where there is [no second copy](../one-list-of-copies.md). Its call has 7 s left, and the only state is inside that engine. Only a second standby could help.

@@ -24,4 +24,4 @@ The same tester saw one such error cost a rebuild of 16 s. That is a second faul
 
 **Cost.** The disk holds those chunks a little longer. An engine that always fails on that state fails once more.
 
-**Still open,** as `import-error-costs-rebuild`: `TestKnownOneImportErrorAtATakeoverCostsARebuild`. Keeping chunks that are in memory would take a standby's room twice, just when all heirs need it. A standby that is partly in its engine already has no chunks for that part. Exporting it after the error could give wrong tokens.
+**Still open,** as `import-error-costs-rebuild`: `TestKnownAnImportErrorWithNoDiskCostsARebuild`, where [no disk keeps the chunks](../one-list-of-copies.md). Keeping chunks that are in memory would take a standby's room twice, just when all heirs need it. A standby that is partly in its engine already has no chunks for that part. Exporting it after the error could give wrong tokens.
