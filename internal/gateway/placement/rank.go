@@ -36,15 +36,15 @@ func (s Site) Rank() int {
 // [Fleet.Partner] chooses among equals. Its first draw is mostly as good as any, which saves a look at the whole stage.
 func (f *Fleet) Place(need Need, site func(*Holder) Site, limit int, generation uint64, now clock.Time) *Holder {
 	drawn := f.Partner(need, generation, now)
-	if drawn == nil {
-		return nil
+	best, least := drawn, limit
+	if drawn != nil {
+		least = site(drawn).Rank()
 	}
-	best, least := drawn, site(drawn).Rank()
 	for _, h := range f.columns[need.Away.Stage] {
 		if least == 0 {
 			break
 		}
-		if rank := site(h).Rank(); rank < least && h.Verdict == health.Serving && need.fits(h) {
+		if rank := site(h).Rank(); rank < least && h.Verdict <= health.Slow && need.fits(h) {
 			best, least = h, rank
 		}
 	}

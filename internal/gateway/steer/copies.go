@@ -188,7 +188,17 @@ func (s *Gateway) betterPlace(p *place) *health.Holder {
 	if best == 0 {
 		return nil
 	}
-	return s.newPlace(p, s.needOfStandby(p), best)
+	need := s.needOfStandby(p)
+	if movable(p.g, p.holder) { // it can wait for a slow holder to recover, which has enough to do
+		need = onlyServing(need)
+	}
+	return s.newPlace(p, need, best)
+}
+
+func onlyServing(need placement.Need) placement.Need {
+	unwanted := need.Unwanted
+	need.Unwanted = func(h *health.Holder) bool { return h.Verdict != health.Serving || unwanted(h) }
+	return need
 }
 
 func (s *Gateway) needOfStandby(p *place) placement.Need {

@@ -48,14 +48,12 @@ func (s *Gateway) holdsDrain(p *place, b *owner.Binding) bool {
 	}
 	risk := math.MaxInt // of the safest copy that stays
 	for _, other := range p.copies() {
-		site := s.site(p, at(other))
-		if site.Doomed {
-			continue
-		}
-		if !p.caughtUp(other, b) {
+		if !at(other).Leaving && !p.caughtUp(other, b) { // even if it is held up just now
 			return true
 		}
-		risk = min(risk, site.Risk)
+		if site := s.site(p, at(other)); !site.Doomed {
+			risk = min(risk, site.Risk)
+		}
 	}
 	return p.mayCopy() && (s.mayGetPeer(p, leaving, risk) || s.betterPlace(p) != nil)
 }

@@ -115,7 +115,7 @@ func (s *Gateway) drain(p *place) {
 	case toSuccessor:
 		s.startCopy(p, home, owner.Spare{Urgent: true})
 	default:
-		s.startCopy(p, s.newPlace(p, s.needOfNewCopy(p), math.MaxInt), owner.Spare{Urgent: true})
+		s.startCopy(p, s.newPlace(p, onlyServing(s.needOfNewCopy(p)), math.MaxInt), owner.Spare{Urgent: true})
 	}
 }
 

@@ -65,6 +65,9 @@ var copiesMutants = []policyMutant{
 	{"a blamed reader leaves", "TestASourceThatIsBlamedWithItsReaderKeepsItsSteps", []patch{
 		{"gateway/steer/deadlinks.go", " || p.holder.Verdict == health.Isolated {", " {"},
 	}},
+	{"copies on slow peers", "TestADrainLeavesALongStreamACopyEvenOnASlowPeer", []patch{
+		{"gateway/placement/rank.go", "h.Verdict <= health.Slow", "h.Verdict == health.Serving"},
+	}},
 	{"comparison of an adopted standby", "TestAResumeGoesOnFromNoStandbyOfAnotherFork", []patch{
 		{"stage/holder/reuse.go", "if sum != b.inSums.at[length] {", "if sum != b.inSums.at[length] && b.role == wire.Current {"},
 	}},

@@ -11,6 +11,7 @@ import (
 	"fernhollow.example/baton/internal/gateway/placement"
 	"fernhollow.example/baton/internal/gateway/steer"
 	"fernhollow.example/baton/internal/record"
+	"fernhollow.example/baton/internal/sys/clock"
 	"fernhollow.example/baton/model"
 )
 
@@ -149,6 +150,31 @@ func TestADrainThatHasLongLackedPeersStillWaitsForANewCopy(t *testing.T) {
 	s.startStage(2, 0, "", false)
 	s.await("the drain's end", func() bool { return leaving.dead })
 	s.finishAfterKill(c)
+}
+
+// The only other peer is slow for longer than a drain would wait for it to recover.
+func TestADrainLeavesALongStreamACopyEvenOnASlowPeer(t *testing.T) {
+	s := costly(t, oneStage, oneCopy, replicas(3))
+	c := s.request(longHistory, 4000)
+	s.awaitTokens(c, 50)
+	holder, leaving := s.at(c, 0), s.standbyOf(0)
+	third := s.pick(func(p *process) bool { return p.runsStage() && p != holder && p != leaving })
+	other := c
+	for s.at(other, 0) != third {
+		other = s.request(3000, 1000)
+	}
+	s.awaitTokens(other, 5)
+	// A holder is judged by a stream that it runs, which must not leave.
+	third.engine.callCost, third.engine.exportPace = 200*time.Millisecond, 10*time.Millisecond
+	s.gateway().turn(func(now clock.Time) { s.gateway().owner.DropSpare(other.stream.generation, 0, now) })
+	s.await("the verdict", func() bool {
+		return slices.ContainsFunc(s.gateway().owner.Holders(), func(h steer.HolderView) bool { return h.State == "slow" })
+	})
+	leaving.drain()
+	s.await("the drain's end", func() bool { return leaving.dead })
+	err := s.exposed(c)
+	measured(t, "after the drain: %v", err)
+	s.expect(err == nil, "the stream has no copy")
 }
 
 // A whole copy takes over 20 s.
