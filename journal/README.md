@@ -41,6 +41,8 @@ Each entry records one design decision: the problem, what was tried, and what wa
 - [Admission by predicted wait, and trials for poison](admission-and-poison.md)
 - [Admission by a prompt's size](admission-by-size.md)
 - [Cells, or the ring](cells.md)
+- [One list of copies](one-list-of-copies.md)
+- [Room for a loss](room-for-a-loss.md)
 
 ## The directory
 
