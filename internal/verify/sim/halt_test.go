@@ -130,18 +130,23 @@ func TestAStageUsesWhatItHasTakenBeforeItHandsBack(t *testing.T) {
 // It has no peer. Its source is far ahead, and is handed over to a rebuild, as a slow holder is.
 func TestAHaltingStageUsesWhatAnEarlierSourceLeftIt(t *testing.T) {
 	t.Parallel()
-	s := newScript(t, replicas(2), func(s *setup) { s.stages = 2 })
-	c := s.request(3000, 2)
-	leaving := s.holdersOf(c)
-	leaving[1].engine.slowness = 3
-	s.crash(s.pick(func(p *process) bool { return p.holder != nil && p.info.Stage == 1 && p != leaving[1] }), betweenTurns, false, false)
-	s.runFor(300 * time.Millisecond)
-	s.gateway().turn(func(now clock.Time) { s.gateway().owner.HandOver(c.stream.generation, 0, "it was slow", true, now) })
-	s.await("the handover", func() bool { return s.at(c, 0) != leaving[0] })
-	timeOut(leaving[1:])
-	s.await("it to leave", func() bool { return leaving[1].dead })
-	s.join(1)
-	s.expectNoWaste(1, leaving, true)
+	for _, killed := range []bool{false, true} {
+		s := newScript(t, replicas(2), func(s *setup) { s.stages = 2 })
+		c := s.request(3000, 2)
+		leaving := s.holdersOf(c)
+		leaving[1].engine.slowness = 3
+		s.crash(s.pick(func(p *process) bool { return p.holder != nil && p.info.Stage == 1 && p != leaving[1] }), betweenTurns, false, false)
+		s.runFor(300 * time.Millisecond)
+		s.gateway().turn(func(now clock.Time) { s.gateway().owner.HandOver(c.stream.generation, 0, "it was slow", true, now) })
+		s.await("the handover", func() bool { return s.at(c, 0) != leaving[0] })
+		if killed { // or it keeps its outputs, as a copy
+			s.crash(leaving[0], betweenTurns, false, false)
+		}
+		timeOut(leaving[1:])
+		s.await("it to leave", func() bool { return leaving[1].dead })
+		s.join(1)
+		s.expectNoWaste(1, leaving, true)
+	}
 }
 
 // timeOutUnderPrompts ends a replica whose stages have inputs for many seconds.
