@@ -136,6 +136,9 @@ var mutants = []struct {
 	}},
 }
 
+// mutantModes names the mode for a mutant that ordinary seeds seldom put to the test.
+var mutantModes = map[string]string{"checksum of an inexact model's tokens": forksMode.name}
+
 // A policy's mutant keeps every promise of safety, and makes users wait. So a test catches it, and not the checker.
 type policyMutant struct {
 	name, test string
@@ -180,7 +183,7 @@ func TestMutants(t *testing.T) {
 				return
 			}
 			out, _ := exec.CommandContext(t.Context(), "go", "test", "-vet=off", "-overlay", overlay, "-run", "^TestSeeds$", ".",
-				"-args", "-until", string(m.breaks), "-seeds", mutantSeeds).CombinedOutput()
+				"-args", "-until", string(m.breaks), "-seeds", mutantSeeds, "-mode", mutantModes[m.name]).CombinedOutput()
 			line := caught.Find(out)
 			if line == nil {
 				t.Fatalf("no seed showed %q:\n%s", m.breaks, out[max(len(out)-2000, 0):])
