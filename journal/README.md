@@ -43,6 +43,7 @@ Each entry records one design decision: the problem, what was tried, and what wa
 - [Cells, or the ring](cells.md)
 - [One list of copies](one-list-of-copies.md)
 - [Room for a loss](room-for-a-loss.md)
+- [Placing by zone and by speed](placing-by-zone-and-speed.md)
 
 ## The directory
 
@@ -102,6 +103,7 @@ Each entry records one design decision: the problem, what was tried, and what wa
 - [The third check of the promises](promise-check-3.md)
 - [The fourth check of the promises](promise-check-4.md)
 - [The scenes that broke promises](three-scenes.md)
+- [Checking the tests that a redesign changed](checking-changed-tests.md)
 
 ## Measurements
 
