@@ -155,6 +155,8 @@ type Reused struct {
 	Length  int
 	// Inherited is how many inputs it has had, of which those beyond Length must come again.
 	Inherited int
+	// Results is for how many of those it has the results, or may have when its call ends.
+	Results int
 	// Earlier means that they are those of Bind.Earlier, and not of the store.
 	Earlier bool
 	// Stateless means that it has only their results, and will hand back at its first new input.
@@ -176,6 +178,7 @@ func (m *Reused) fields(c *codec.Codec) {
 	c.Uint64(&m.Binding)
 	c.Count(&m.Length)
 	c.Count(&m.Inherited)
+	c.Count(&m.Results)
 	c.Flags(&m.Earlier, &m.Stateless, &m.Heir)
 	c.Count(&m.Found)
 	c.Uint32(&m.Standby)

@@ -23,6 +23,7 @@ type slot struct {
 	// those of the generation's earlier self, of which the earlier standby is a copy.
 	reused    int
 	inherited int // see wire.Reused
+	results   int // likewise
 	found     int // likewise
 	continues bool
 	stateless bool // see wire.Reused

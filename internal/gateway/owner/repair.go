@@ -123,6 +123,7 @@ func (o *Owner) activate(g *Generation, stage int, order wire.Activate, now cloc
 	b.role, b.resume, b.source, b.trial = wire.Current, order.Resume, order.Source.Binding, order.Trial
 	b.seal.Source, b.sealed = 0, nil // it reads again, so what it said as a spare no longer holds
 	slot.current, slot.copies, slot.continues, slot.inherited, g.movedAt = b, slot.copies[1:], false, 0, g.history.Len()
+	slot.results = 0
 	old.noteRecomputed(g.in.Cursor)
 	old.noteRecomputed(order.Consumed.Length)
 	crowned := record.Event{Kind: record.Current, Stage: stage, Binding: b.id, From: order.Resume}
@@ -194,7 +195,7 @@ func (o *Owner) takeReused(b *Binding, m *wire.Reused, now clock.Time) {
 	if !m.Heir {
 		slot.reused, slot.found, slot.continues = m.Length, m.Found, m.Earlier
 	}
-	b.generation.reused, slot.inherited, slot.stateless = true, m.Inherited, m.Stateless
+	b.generation.reused, slot.inherited, slot.results, slot.stateless = true, m.Inherited, m.Results, m.Stateless
 	o.followEarlier(b, m)
 	b.generation.takeFollowed(m)
 	b.generation.stopSeeking(b.stage)

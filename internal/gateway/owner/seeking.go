@@ -26,8 +26,8 @@ func (o *Owner) Settle(g *Generation) {
 	}
 }
 
-// Inherited is how many inputs a stage of a resume had had before.
-func (g *Generation) Inherited(stage int) int { return g.slots[stage].inherited }
+// Results is how many positions a stage of a resume had computed before.
+func (g *Generation) Results(stage int) int { return g.slots[stage].results }
 
 // Seeks reports whether a stage of a resume has neither found its state, nor looked everywhere.
 func (g *Generation) Seeks(stage int) bool { return g.seeking != nil && g.seeking[stage] }

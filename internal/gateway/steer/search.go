@@ -75,7 +75,7 @@ func (pending *search) found() map[int]*owner.Peer {
 		found[stage] = pending.best[stage].at
 	}
 	for stage, best := range pending.best {
-		if !g.Seeks(stage) && best.Role == wire.Current && best.Length > g.Inherited(stage) {
+		if !g.Seeks(stage) && best.Role == wire.Current && best.Length > g.Results(stage) {
 			found[stage] = best.at
 		}
 	}

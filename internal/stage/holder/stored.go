@@ -93,7 +93,10 @@ func (h *Holder) noteReuse(b *binding, m *wire.Reused, now clock.Time) {
 		h.config.Audit.Record(event)
 	}
 	m.Binding, m.Length, m.Inherited, m.Found, m.Standby = b.id, b.in.Cursor, b.received(), b.found, b.standby
-	m.Makers = b.makers
+	m.Makers, m.Results = b.makers, b.computed()
+	if b.stepping {
+		m.Results = b.received()
+	}
 	switch b.role {
 	case wire.Current:
 		m.After, m.Followed = h.followed(b)

@@ -80,6 +80,7 @@ func TestForkedSeedsThatOnceFailed(t *testing.T) {
 		"a resume did not wait for a holder whose neighbour had died": 8474,
 		"the checker missed a cut that began during a search":         9903,
 		"a simulated twin did not say that it had notes":              6682,
+		"an input that was never run counted as a result":             71003393,
 	} {
 		if r := runForks(seed, nil); !r.OK() {
 			t.Errorf("%s:\n%v", bug, &r)
@@ -238,4 +239,31 @@ func TestAHintNamesTheModeThatItsSeedDoesNotPick(t *testing.T) {
 			t.Errorf("want %q at the end of\n%s", want, text)
 		}
 	}
+}
+
+// The holder that the cursor names gets an input once its permit has lapsed. Its heir has run that step, and no more.
+func TestAResumePrefersAResultToAnInputThatWasNeverRun(t *testing.T) {
+	t.Parallel()
+	s := newScript(t, replicas(2), twoGateways, func(s *setup) { s.stages = 1 })
+	c := s.streaming(20)
+	unheard, first := c.stream, s.at(c, 0)
+	c.stream = nil
+	healInputs, healAnswers := s.block(unheard.gateway, first), s.block(first, unheard.gateway)
+	length := unheard.generation.Length()
+	s.await("the heir's step", func() bool {
+		return slices.ContainsFunc(s.record, func(e recorded) bool { return e.Kind == record.Stepped && e.by != first })
+	})
+	s.expect(unheard.generation.Length() == length, "the first holder got the input in time")
+	unheard.gateway.turn(func(now clock.Time) { unheard.gateway.owner.Cancel(unheard.generation, owner.ErrHandedOff, now) })
+	accepted := s.count(record.Accepted, first)
+	healInputs()
+	s.await("the late input", func() bool { return s.count(record.Accepted, first) > accepted })
+	healInputs = s.block(unheard.gateway, first)
+	c.refusedBy = unheard.gateway
+	c.connect()
+	s.awaitTokens(c, 2)
+	healInputs()
+	healAnswers()
+	redone := s.finish().RedoneSteps
+	s.expect(redone == 0, "measured: %d steps ran again", redone)
 }

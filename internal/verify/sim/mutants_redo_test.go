@@ -11,6 +11,9 @@ var redoMutants = []policyMutant{
 	{"flush of a source that has left", "TestAHaltingStageUsesWhatAnEarlierSourceLeftIt", []patch{
 		{"gateway/owner/halt.go", "g.in.Cursor < earlier.resume", "false"},
 	}},
+	{"results, not inputs, decide a search", "TestAResumePrefersAResultToAnInputThatWasNeverRun", []patch{
+		{"stage/holder/stored.go", "b.makers, b.computed()", "b.makers, b.received()"},
+	}},
 	{"notes at the first stage", "TestAResumeOfAnInexactModelWithNotesRedoesNoStep", []patch{
 		{"wire/notes.go", "spec.Inexact && stage == 0", "false"},
 	}},
