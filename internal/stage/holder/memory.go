@@ -43,6 +43,9 @@ func (h *Holder) SetMemory(bytes int64) {
 // Memory returns Config.Memory as it was last set.
 func (h *Holder) Memory() int64 { return h.memory.wanted }
 
+// ClaimedBytes is the memory that bindings have been granted.
+func (h *Holder) ClaimedBytes() int64 { return h.memory.claimed }
+
 // applyLimit puts the wanted limit in force. A generation that was accepted under a higher one, and
 // would not fit even alone, has its memory on top.
 func (h *Holder) applyLimit() {

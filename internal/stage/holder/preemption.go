@@ -73,7 +73,7 @@ func (h *Holder) grantMemory(now clock.Time) {
 	for _, b := range slices.Clone(m.waiting) {
 		switch bytes := h.unclaimed(b); {
 		case !slices.Contains(m.waiting, b): // see lendStep
-		case b.owner == nil || b.stateless:
+		case b.owner == nil || b.stateless || b.role != wire.Current: // a handover has made it a copy
 			h.stopWaiting(b, now)
 		case m.next != nil:
 		case bytes >= unmet:

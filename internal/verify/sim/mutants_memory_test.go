@@ -55,6 +55,9 @@ var memoryMutants = []policyMutant{
 	{"a victim returns to its state", "TestLongAnswersThatOutgrowAStageWaitUnderFiveSeconds", []patch{
 		{"gateway/steer/admission.go", "s.findLeft(&request, g)", ""},
 	}},
+	{"a copy leaves the line for memory", "TestAHandoverOfAStreamThatWaitsForMemoryLeaksNone", []patch{
+		{"stage/holder/preemption.go", " || b.role != wire.Current:", ":"},
+	}},
 	{"stalled occupants", "TestAPromptThatIsHeldUpElsewhereGivesItsMemoryUp", []patch{
 		{"stage/holder/victims.go", "o.leaving || o.stalled", "o.leaving"},
 	}},

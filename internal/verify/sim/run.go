@@ -360,7 +360,16 @@ func (w *world) awaitZeroState() {
 		w.problem("a stage still keeps results for a lost gateway, %v after their state", absenceLimit)
 	}
 	for _, p := range w.processes {
-		if !p.dead && p.holder != nil && p.holder.Empty() && p.holder.Remnants()+p.holder.Unattended() == 0 && p.holder.ResultBytes() != 0 {
+		if p.dead || p.holder == nil {
+			continue
+		}
+		if !p.holder.Empty() || p.holder.Remnants()+p.holder.Unattended() > 0 {
+			continue
+		}
+		if bytes := p.holder.ClaimedBytes(); bytes != 0 {
+			w.problem("%v is empty, and %d bytes of its memory are still claimed", p, bytes)
+		}
+		if p.holder.ResultBytes() != 0 {
 			w.problem("%v keeps no results, and counts %d bytes of them", p, p.holder.ResultBytes())
 		}
 	}

@@ -188,6 +188,7 @@ func TestSeedsThatOnceFailed(t *testing.T) {
 		"a simulated newcomer asked for a drain once dead":                          {23527385},
 		"late news of progress was dated by a guess":                                {500004929},
 		"a stage handed results on after it had told a resume of them":              {9013398},
+		"a dropped copy was granted memory, which was never freed":                  {1258, 31043026},
 	} {
 		for _, seed := range seeds {
 			if r := Run(seed, nil); !r.OK() {
