@@ -77,6 +77,12 @@ type Convictions struct{ Makers Makers }
 func (*Convictions) kind() uint8             { return kindConvictions }
 func (m *Convictions) fields(c *codec.Codec) { m.Makers.fields(c) }
 
+// Departed names holders that have left, and so can no longer be checked. What they made is not to be cached.
+type Departed struct{ Makers Makers }
+
+func (*Departed) kind() uint8             { return kindDeparted }
+func (m *Departed) fields(c *codec.Codec) { m.Makers.fields(c) }
+
 // Makers has the low bits of the instances through whose engines some state has passed, oldest
 // first. A list is never changed in place, so it can be shared.
 type Makers []uint32
@@ -85,6 +91,7 @@ type Makers []uint32
 const (
 	MaxMakers      = 16 // of one stage's state
 	MaxConvictions = 1024
+	MaxDeparted    = 1024
 )
 
 // With returns the list with those added that it lacks, and no more than a limit in all.

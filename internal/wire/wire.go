@@ -76,6 +76,7 @@ const (
 	kindCheck
 	kindChecked
 	kindConvictions
+	kindDeparted
 )
 
 var makers = [...]func() Message{
@@ -92,7 +93,7 @@ var makers = [...]func() Message{
 	kindTopUp: maker[TopUp], kindLocate: maker[Locate], kindLocated: maker[Located], kindRemnant: maker[Remnant],
 	kindInherited: maker[Inherited], kindDetour: maker[Detour], kindFlushed: maker[Flushed], kindNotes: maker[Notes],
 	kindRuling: maker[Ruling], kindJudged: maker[Judged], kindCheckDue: maker[CheckDue], kindCheck: maker[Check],
-	kindChecked: maker[Checked], kindConvictions: maker[Convictions],
+	kindChecked: maker[Checked], kindConvictions: maker[Convictions], kindDeparted: maker[Departed],
 }
 
 func maker[T any, P interface {

@@ -118,9 +118,25 @@ func (o *Owner) noteMaker(b *Binding) {
 func (o *Owner) takeMakers(b *Binding, makers wire.Makers) {
 	g := b.generation
 	b.makers = b.makers.With(wire.MaxMakers, makers...)
+	o.noteReusedMakers(b.stage, makers)
 	if b.role == wire.Current && o.addMakers(g, g.known, makers...) && g.resumable {
 		o.announceRoute(g)
 	}
+}
+
+func (o *Owner) noteReusedMakers(stage int, makers wire.Makers) {
+	if o.reusedFrom == nil {
+		o.reusedFrom = map[uint32]int{}
+	}
+	for _, maker := range makers {
+		o.reusedFrom[maker] = stage
+	}
+}
+
+// TakeReusedMakers returns the holders whose state bindings have begun with elsewhere since the last call, each with its stage.
+func (o *Owner) TakeReusedMakers() (stages map[uint32]int) {
+	stages, o.reusedFrom = o.reusedFrom, nil
+	return stages
 }
 
 func (o *Owner) takeDivergence(b *Binding, m *wire.Dropped) {

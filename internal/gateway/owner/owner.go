@@ -85,7 +85,8 @@ type Owner struct {
 	historyPool *blocks.Pool
 	counts      Counts
 	convicted   wire.Makers
-	longestNote int // with its overhead, or 0 until a request that may have notes has had a token
+	reusedFrom  map[uint32]int // see TakeReusedMakers
+	longestNote int            // with its overhead, or 0 until a request that may have notes has had a token
 
 	linked  []*Peer
 	revoked []*Peer // whose permits are running out

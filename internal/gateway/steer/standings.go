@@ -35,6 +35,8 @@ type checks struct {
 	exams     []*exam
 	lostAt    map[int]clock.Time // by stage: when a voter last left the directory without a drain
 	suspects  []*listing         // to be examined at once
+
+	departures departures
 }
 
 // heard is a message that waits for the next Tick, since it may call for the owner's verbs.
@@ -111,6 +113,7 @@ func (s *Gateway) tendChecks(now clock.Time) {
 		s.examine(l, now)
 	}
 	c.inbox, c.suspects = nil, nil
+	s.sweepDeparted(now)
 	if now-c.countedAt < recountEvery {
 		return
 	}

@@ -102,6 +102,9 @@ func (h *Holder) keepCopy(b *binding, keys []wire.Key, now clock.Time) {
 
 // keep names a binding's whole chunks, starts saving those that the store lacks, and returns their keys.
 func (h *Holder) keep(b *binding, keys []wire.Key, now clock.Time) []wire.Key {
+	if h.uncacheable(b.makers) {
+		return nil
+	}
 	size := h.chunkPositions
 	keys = keys[:min(len(keys), min(b.log.Len(), b.compared())/size)]
 	positions := len(keys) * size

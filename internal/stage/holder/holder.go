@@ -265,6 +265,8 @@ func (h *Holder) Message(s *link.Session, bytes []byte, now clock.Time) error {
 		return h.takeRuling(m, now)
 	case *wire.Check:
 		h.takeCheck(s, m, now)
+	case *wire.Departed:
+		h.takeDeparted(m)
 	case *wire.Convictions:
 		h.takeConvictions(m, now)
 	case *wire.SendCache:

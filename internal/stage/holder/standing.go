@@ -22,6 +22,7 @@ type judgement struct {
 	admittedAt clock.Time
 	instances  wire.Makers // that this process has been
 	convicted  wire.Makers
+	departed   wire.Makers
 }
 
 // Miscomputes returns ErrMiscomputes if the holder has lost a vote.
@@ -99,9 +100,23 @@ func (h *Holder) dropTainted(now clock.Time) {
 			h.giveUp(b, wire.Unreadable, now)
 		}
 	}
+	h.forgetUncacheable()
+}
+
+func (h *Holder) takeDeparted(m *wire.Departed) {
+	h.judgement.departed = h.judgement.departed.With(wire.MaxDeparted, m.Makers...)
+	h.forgetUncacheable()
+}
+
+// uncacheable reports whether some state may be wrong, or could be with no check to show it.
+func (h *Holder) uncacheable(makers wire.Makers) bool {
+	return h.tainted(makers) || h.judgement.departed.HasAny(makers...)
+}
+
+func (h *Holder) forgetUncacheable() {
 	var chunks []*store.Chunk
 	h.store.Each(func(c *store.Chunk) {
-		if h.tainted(c.Makers) {
+		if h.uncacheable(c.Makers) {
 			chunks = append(chunks, c)
 		}
 	})
@@ -121,7 +136,7 @@ func withSender(makers wire.Makers, s *link.Session) wire.Makers {
 
 // stamp gives a chunk that has just been named its makers. It may have been on its way when one was convicted.
 func (h *Holder) stamp(c *store.Chunk, makers wire.Makers) {
-	if c.Makers = makers; h.tainted(makers) {
+	if c.Makers = makers; h.uncacheable(makers) {
 		h.store.Forget(c)
 	}
 }

@@ -80,6 +80,13 @@ var checksMutants = []policyMutant{
 	{"a convict breaks a tie", "TestAThirdMachineSettlesATieThatTheSoundOneLost", []patch{
 		{"gateway/steer/exams.go", "s.recallConvict(e, now) || ", ""},
 	}},
+	{"a departed maker's prefixes end", "TestAWrongPrefixEndsThoughItsMachineWasNeverCaught", []patch{
+		{"gateway/steer/standings.go", "s.sweepDeparted(now)", ""},
+	}},
+	{"a departed maker's prefixes do not return", "TestAWrongPrefixEndsThoughItsMachineWasNeverCaught", []patch{
+		{"stage/holder/cache.go", "if h.uncacheable(b.makers) {", "if false {"},
+		{"stage/holder/standing.go", "c.Makers = makers; h.uncacheable(makers)", "c.Makers = makers; h.tainted(makers)"},
+	}},
 	{"a check after a divergence", "TestADivergenceStartsACheckAtOnce", []patch{
 		{"gateway/owner/makers.go", "o.config.Policy.Diverged(b)", ""},
 	}},
