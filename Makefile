@@ -69,9 +69,10 @@ referee: build ## Build bin/referee, which judges bin/baton from outside
 	go build -C bench/referee -o "$(CURDIR)/bin/referee" .
 
 .PHONY: test-tools
-test-tools: ## Test the referee and the comparison with other libraries, which are modules of their own
+test-tools: ## Test the referee and the comparisons with other systems, which are modules of their own
 	go test -C bench/referee ./...
 	go test -C bench/peers ./...
+	go test -C bench/serving ./...
 
 .PHONY: test-machines
 test-machines: referee ## Lose whole machines for a minute, and judge the promises; needs root, ip and nft
@@ -85,6 +86,19 @@ promises: referee ## Check each documented promise while real nodes fail; needs 
 bench-peers: ## Compare a step's cost with gRPC, NATS, Proto.Actor and raw TCP; PEERS=-help lists options
 	go build -C bench/peers -o "$(CURDIR)/bin/peers" .
 	bin/peers $(PEERS)
+
+.PHONY: bench-serving
+bench-serving: build bin/.serving/dynamo/installed bin/.serving/ray/installed bin/.serving/etcd/bin/etcd ## Compare faults and throughput with Dynamo and Ray Serve; needs root, ip, Python 3.11 and micromamba. SERVING=-help lists options
+	go build -C bench/serving -o "$(CURDIR)/bin/serving" .
+	bin/serving $(SERVING)
+
+bin/.serving/%/installed: bench/serving/%.txt
+	python3.11 -m venv $(@D)
+	$(@D)/bin/pip install -q --no-cache-dir --no-deps --only-binary :all: -r $<
+	touch $@
+
+bin/.serving/etcd/bin/etcd:
+	micromamba create -qy -p "$(CURDIR)/bin/.serving/etcd" -c conda-forge etcd=3.4.16
 
 .PHONY: test-deploy-files
 test-deploy-files: build $(if $(shell command -v kube-apiserver),,bin/.kubernetes/bin/kube-apiserver) ## Test the units, alerts, manifests and HAProxy file in deploy/; needs haproxy, systemd-analyze and micromamba
