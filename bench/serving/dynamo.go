@@ -35,7 +35,6 @@ func startDynamo(c *cluster, tuned bool) error {
 			"DYN_TCP_REQUEST_TIMEOUT=1",
 			"ETCD_LEASE_TTL=600",
 			"DYN_RUNTIME_INHIBITED_DURATION_SECS=600", // a failed worker is avoided until its lease ends
-			"DYN_RESPONSE_PLANE=quic",
 			"DYN_LOG=warn",
 		)
 	}

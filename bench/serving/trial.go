@@ -87,13 +87,21 @@ type speed struct {
 	Busy    float64 // the share of its core that the front end used
 }
 
-// ramp doubles the streams until they get under 70% of their tokens' rate, and returns the fastest level.
+// nextLevel takes large steps first, to save time.
+func nextLevel(streams int) int {
+	if streams < 1024 {
+		return 2 * streams
+	}
+	return streams * 4 / 3
+}
+
+// ramp adds streams until they get under 70% of their tokens' rate, and returns the fastest level.
 func ramp(c *cluster) (best speed, err error) {
 	if err := c.pinFront(); err != nil {
 		return best, err
 	}
 	l := newLoad(c, rampTokens)
-	for streams := 128; streams <= 16384; streams *= 2 {
+	for streams := 128; streams <= 16384; streams = nextLevel(streams) {
 		l.grow(streams)
 		time.Sleep(time.Second)
 		began, tokens, cpu := time.Now(), l.received.Load(), c.frontCPU()
