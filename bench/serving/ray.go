@@ -56,6 +56,7 @@ func startRay(c *cluster, tuned bool) error {
 		env = append(env,
 			"RAY_SERVE_THROUGHPUT_OPTIMIZED=1",
 			"RAY_SERVE_ENABLE_HA_PROXY=1", "RAY_SERVE_HAPROXY_NBTHREAD=1", "RAY_SERVE_HAPROXY_MAXCONN=7500",
+			"RAY_SERVE_HAPROXY_TIMEOUT_SERVER_S=2", // gives up on a frozen replica
 			"RAY_gcs_rpc_server_reconnect_timeout_s=600",
 		)
 		app = append(app, "--tuned")

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"fmt"
 	"syscall"
 	"time"
 )
@@ -31,9 +32,9 @@ type scene struct {
 var scenes = []scene{
 	{"kill-store", func(c *cluster) error { return c.signal(c.store, syscall.SIGKILL) }, 75 * time.Second},
 	{"freeze-worker", func(c *cluster) error { return c.signal(c.worker, syscall.SIGSTOP) }, 8 * time.Second},
+	{"drain-worker", drainWorker, 2 * time.Second},
 	{"pause-store", pauseStore, 4 * time.Second},
 	{"kill-worker", func(c *cluster) error { return c.signal(c.worker, syscall.SIGKILL) }, 4 * time.Second},
-	{"drain-worker", func(c *cluster) error { return c.drain(c) }, 4 * time.Second},
 	{"kill-front", func(c *cluster) error { return c.signal(c.front[0], syscall.SIGKILL) }, 4 * time.Second},
 	{"no-fault", func(*cluster) error { return nil }, 4 * time.Second},
 	{name: "throughput"},
@@ -54,4 +55,17 @@ func pauseStore(c *cluster) error {
 	}
 	time.Sleep(10 * time.Second)
 	return c.signal(c.store, syscall.SIGCONT)
+}
+
+// drainWorker returns once the worker has exited.
+func drainWorker(c *cluster) error {
+	if err := c.drain(c); err != nil {
+		return err
+	}
+	return c.await(func() error {
+		if left := len(processes(c.worker)); left != workers-1 {
+			return fmt.Errorf("the drain left %d of %d workers", left, workers)
+		}
+		return nil
+	})
 }
