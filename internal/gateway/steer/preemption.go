@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"fernhollow.example/baton/internal/gateway/health"
+	"fernhollow.example/baton/internal/gateway/owner"
 	"fernhollow.example/baton/internal/gateway/placement"
 	"fernhollow.example/baton/internal/wire"
 )
@@ -56,4 +57,24 @@ func (s *Gateway) outwaitsRoom(p *place) bool {
 	need.LastResort = true
 	h := s.fleet.Heir(need, p.now)
 	return h != nil && h.Verdict == health.Serving && !placement.HasRoom(h, need.Bytes)
+}
+
+// Saves implements owner.Policy.
+func (s *Gateway) Saves(g *owner.Generation) bool {
+	for stage := range s.config.Spec.Stages {
+		if h := holderOf(g.Current(stage).Peer()); !h.Report.Diskless && placement.RebuildTime(h, g.Length()) >= wire.WorthSaving {
+			return true
+		}
+	}
+	return false
+}
+
+// findLeft has a preempted generation prefer the holders that may have stored its state.
+func (s *Gateway) findLeft(request *placement.Request, g *owner.Generation) {
+	if g.Earlier().Generation != 0 { // findWarm has found newer state
+		return
+	}
+	for stage, bits := range g.PreemptedAt() {
+		request.Warm, request.Stored = append(request.Warm, s.fleet.Find(stage, bits)), request.Known-1
+	}
 }
