@@ -44,6 +44,7 @@ Each entry records one design decision: the problem, what was tried, and what wa
 - [One list of copies](one-list-of-copies.md)
 - [Room for a loss](room-for-a-loss.md)
 - [Placing by zone and by speed](placing-by-zone-and-speed.md)
+- [Saving a preempted generation's state](saved-victims.md)
 
 ## The directory
 
