@@ -151,6 +151,7 @@ var figures = regexp.MustCompile(`measured: .*`)
 func TestMutantsOfThePolicy(t *testing.T) {
 	for _, m := range policyMutants {
 		t.Run(m.name, func(t *testing.T) {
+			t.Parallel()
 			overlay := writeOverlay(t, m.patches)
 			if !*runMutants {
 				return
