@@ -133,6 +133,9 @@ func (d *Detector) judgeSilence(h *Holder, now clock.Time) {
 	if h.inquiry = inquiryAbout(h, now); h.inquiry == nil {
 		return
 	}
+	if h.inquiry.suspect.exited {
+		h.inquiry.suspect = h
+	}
 	if h.unanswered >= d.Permit(h) {
 		// The first loss may be what holds the answer up. Only the packets that came behind it show that.
 		h.noteLoss(now)

@@ -48,6 +48,7 @@ func (q *inquiry) covers(h *Holder) bool {
 	switch {
 	case q == nil || q.suspect.inquiry != q:
 		return false
+	case q.suspect.exited: // a neighbour carries it on, since a new inquiry would start the wait again
 	case q.suspect.down && !q.concluded: // its link has ended, and nothing more will be found out
 		return false
 	}

@@ -10,6 +10,9 @@ var healthMutants = []policyMutant{
 	{"a replacement that was lost too", "TestARebuildLeavesAMachineThatWasLostToo", []patch{
 		{"gateway/health/silence.go", "h.suspect && h.HeardAt < other.suspectedAt", "false"},
 	}},
+	{"an inquiry that outlasts its suspect's exit", "TestMachineWhoseProcessesExitInTurnIsGivenUpAsFast", []patch{
+		{"gateway/health/witnesses.go", "case q.suspect.exited:", "case false:"},
+	}},
 	{"the search for witnesses", "TestNearlyIdleGatewayFindsWitnessesAmongTheSurvivors", []patch{
 		{"gateway/health/witnesses.go", "		d.pollCandidates(now)\n", ""},
 	}},
