@@ -19,6 +19,7 @@ Each entry records one design decision: the problem, what was tried, and what wa
 ## Noticing failures
 
 - [Witnesses](witnesses.md)
+- [A zone's loss, with the redesigns together](zone-loss.md)
 - [One timeout, and machines that report their own sickness](one-timeout.md)
 - [Failover storms on a starved machine](overload.md)
 - [Many machines](many-machines.md)
