@@ -19,8 +19,8 @@ const (
 	slowCall   = 15 * time.Millisecond
 	// costlyTime is how long calls must stay slow, so that one stall does not count.
 	costlyTime = 200 * time.Millisecond
-	// At most one in maxSlowPart of a stage's holders is left for being slow.
-	maxSlowPart = 5
+	// At most one in maxSlowPart of a stage's holders is left for being slow, which allows for one zone of three.
+	maxSlowPart = 3
 	// A holder that waits maxFitWait for a core has none to spare.
 	maxFitWait = 3 * time.Millisecond
 )
