@@ -51,6 +51,19 @@ A large process is silent until the kernel has freed its memory, so a killed mac
 
 A neighbour now carries the inquiry on. In the simulator, with all but one process of each machine exiting 100 to 180 ms into the silence, the worst wait over six seeds fell from 334 ms to 275. That is half of the real difference, and the fix has had no timed real run. The rest was not traced.
 
+## A starved zone kept drawing requests
+
+At most a fifth of a stage's holders could be left for being slow, which was three of a starved zone's six. In a replay, 111 of the 299 requests that came during the shortage started in that zone. The limit is now a third. Most of the other holders must still have CPU to spare.
+
+| Simulated | A fifth | A third |
+| --- | --- | --- |
+| `zone-loss`, one seed: worst extra wait; first token, p99 | 378; 3,201 | 349; 1,304 |
+| Three of nine machines, eight seeds: worst first token | 2,145 to 5,316 | 434 to 1,127 |
+| The same: worst extra wait | 100 to 200 | 60 to 101 |
+| The same: handovers | 91 to 143 | 149 to 201 |
+
+The first row's second figures are from a later commit, with other changes too. A zone that holds more than a third is still left only in part. This has had no timed real run.
+
 ## The replay's 900 ms came from `-shrink`
 
 Replays had put a power loss, a cut and a kill at 800 to 1,100 ms, which looked like the cost of a takeover on busy survivors. But `-shrink 8` shows policy an eighth of the bytes, and still charges for all of them. Policy then leaves many standbys in the store, because they look cheap to load. At `-shrink 2` it keeps nearly all of them loaded, and the replay comes close to the real runs. Treat other entries' replays of `zone-loss` with that in mind.
@@ -74,5 +87,7 @@ These had no timed real run. One replay of each at `-shrink 2` gave:
 | `whole-zone` | Kill | 294 | 400 | 1,108 |
 | | Silence | 392 | 500 | 2,134 |
 | `rolling-losses` | Machines 3 s apart | 565 | 450 | 646 |
+
+The six losses of the last row cost 317, 278, 382, 485, 565 and 517 ms, while the survivors went from about 40% to 60% busy. None rebuilt more than 7,300 positions, so missing copies are not the cause. It was not traced further.
 
 An earlier small run of `whole-zone` had a few refusals from a gateway that was starting. Five real pairs with 24 stages and 200 streams on four shared cores had none, in either version. In the first pair, a restarted gateway was ready within 230 ms, and it refuses only after 700. Both versions wait up to 1 s at their start for any listed stage that does not answer, so a gateway that starts before a lost zone's names have expired could refuse.
