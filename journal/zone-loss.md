@@ -62,7 +62,7 @@ At most a fifth of a stage's holders could be left for being slow, which was thr
 | The same: worst extra wait | 100 to 200 | 60 to 101 |
 | The same: handovers | 91 to 143 | 149 to 201 |
 
-The first row's second figures are from a later commit, with other changes too. A zone that holds more than a third is still left only in part. This has had no timed real run.
+The first row's second figures are from a later commit, with other changes too. When every machine lost half of its CPU, four replays of `machines-gray` at a fifth of its scale gave the same figures under both limits. A zone that holds more than a third is still left only in part. This has had no timed real run.
 
 ## The replay's 900 ms came from `-shrink`
 
