@@ -19,7 +19,6 @@ Each entry records one design decision: the problem, what was tried, and what wa
 ## Noticing failures
 
 - [Witnesses](witnesses.md)
-- [A zone's loss, with the redesigns together](zone-loss.md)
 - [One timeout, and machines that report their own sickness](one-timeout.md)
 - [Failover storms on a starved machine](overload.md)
 - [Many machines](many-machines.md)
@@ -44,6 +43,7 @@ Each entry records one design decision: the problem, what was tried, and what wa
 - [Cells, or the ring](cells.md)
 - [One list of copies](one-list-of-copies.md)
 - [Room for a loss](room-for-a-loss.md)
+- [A zone's loss, with the redesigns together](zone-loss.md)
 - [Placing by zone and by speed](placing-by-zone-and-speed.md)
 - [Saving a preempted generation's state](saved-victims.md)
 
@@ -117,6 +117,7 @@ Each entry records one design decision: the problem, what was tried, and what wa
 - [Figures of the first release](first-release-figures.md)
 - [The fleet runs that the manual of 24fc50b reported](fleet-runs.md)
 - [The rebuilt policy on separate machines](separate-machines.md)
+- [Measuring Dynamo and Ray Serve](comparing-with-serving-systems.md)
 
 ## The code and the manual
 
