@@ -78,6 +78,23 @@ Replays had put a power loss, a cut and a kill at 800 to 1,100 ms, which looked 
 
 The power loss and the kill at `-shrink 2` ended 2 s after the fault, so their first tokens cover less. A simulated kill is seen at once, which is why it costs so much less than a real one.
 
+## Drains
+
+`machines-planned` was cut to 36 s, with one machine drained at 24 s and another at 30 s. It ran in the same way, on seeds 73201 to 73203. Commit 0c2bee6 has both fixes above.
+
+| | 4184008 | 0c2bee6 |
+| --- | --- | --- |
+| Worst extra wait, first drain | 446; 143; 202 | 152; 207; 183 |
+| Second drain | 302; 366; 213 | 222; 241; 274 |
+| First token, p99, first drain | 692; 457; 453 | 414; 397; 357 |
+| Second drain | 695; 513; 385 | 426; 449; 375 |
+| Steps a second | 217,132; 261,653; 261,649 | 255,930; 262,736; 261,599 |
+| CPU for a step, µs | 62.8; 41.1; 41.5 | 45.9; 42.4; 42.9 |
+| Memory, GiB | 15.8; 16.6; 16.3 | 16.2; 16.4; 16.1 |
+| Seconds that the guest's cores waited for the host | 21; 0; 0 | 3; 0; 1 |
+
+All six kept every promise and refused nothing, and all missed the goal of 100 ms. The waits cannot be told apart. In the two quiet pairs a step cost 3% more CPU, which was not traced.
+
 ## Other workloads
 
 These had no timed real run. One replay of each at `-shrink 2` gave:
