@@ -106,6 +106,7 @@ Each entry records one design decision: the problem, what was tried, and what wa
 - [The fourth check of the promises](promise-check-4.md)
 - [The scenes that broke promises](three-scenes.md)
 - [Checking the tests that a redesign changed](checking-changed-tests.md)
+- [The fifth check of the promises](promise-check-5.md)
 
 ## Measurements
 
