@@ -56,6 +56,9 @@ func (p *process) prepareEngine(config StageConfig, spec model.Spec, lost func(c
 		return prepared, fmt.Errorf("load stage %d: %w", stage, err)
 	}
 	if spec.Settings == "" && !config.WarmUp {
+		if !spec.Inexact {
+			prepared.sample = &warmup.Sample{Replays: true}
+		}
 		return prepared, nil
 	}
 	if watched, ok := prepared.engine.(model.Watched); ok {

@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"runtime"
-	"strconv"
 	"time"
 
 	"fernhollow.example/baton/endpoint/node"
@@ -52,9 +51,9 @@ type StageConfig struct {
 	// A folder on a tmpfs means StoreInMemory.
 	Store string
 	// WarmUp has the engine warmed up even if its model has no Settings, and so claims to have no
-	// weights to prepare. The stage then also compares what it computes with what its peers do.
-	// It is off because such an engine may rely on every call being a request's. See
-	// journal/weights-and-warm-up.md.
+	// weights to prepare. The stage is then compared with its peers on made-up input, so even
+	// before a new fleet's first request. It is off because such an engine may rely on all input
+	// being a request's, and is then compared on that. See journal/checks-on-real-input.md.
 	WarmUp bool
 }
 
@@ -174,9 +173,7 @@ func (s *Stage) load(ctx context.Context, config StageConfig, spec model.Spec) (
 	if err != nil {
 		return preparedEngine{}, err
 	}
-	if prepared.sample != nil {
-		p.info.Sample = strconv.FormatUint(prepared.sample.Answer, 16)
-	}
+	p.info.Sample = prepared.sample.String()
 	return prepared, p.guardWeights(ctx, spec)
 }
 

@@ -31,44 +31,51 @@ type Judged struct {
 	Standing Standing
 	// For is how long ago the holder was admitted.
 	For time.Duration
+	// Specimen is the holder's latest. One that has had no check also sends this message when it has its first.
+	Specimen Specimen
 }
 
 func (*Judged) kind() uint8 { return kindJudged }
 func (m *Judged) fields(c *codec.Codec) {
 	c.Byte((*uint8)(&m.Standing))
 	c.Span(&m.For)
+	m.Specimen.fields(c)
 }
 
 // CheckDue asks one owner to compare the holder with its peers.
-type CheckDue struct{}
+type CheckDue struct{ Specimen Specimen }
 
-func (*CheckDue) kind() uint8         { return kindCheckDue }
-func (*CheckDue) fields(*codec.Codec) {}
+func (*CheckDue) kind() uint8             { return kindCheckDue }
+func (m *CheckDue) fields(c *codec.Codec) { m.Specimen.fields(c) }
 
-// Check asks a holder to compute the made-up input that a seed stands for. [Checked] answers it.
+// Check asks a holder to compute a specimen, or else the made-up input that a seed stands for. [Checked] answers it.
 type Check struct {
 	Seed uint64
 	// Again is for a second time. The holder then also repeats its first answer.
-	Again bool
+	Again    bool
+	Specimen Specimen
 }
 
 func (*Check) kind() uint8 { return kindCheck }
 func (m *Check) fields(c *codec.Codec) {
 	c.Uint64(&m.Seed)
 	c.Bool(&m.Again)
+	m.Specimen.fields(c)
 }
 
-// Checked has digests of what a [Check] asked for. One is 0 if the engine failed, or had no time to spare.
+// Checked has a digest of what a [Check] asked for. That is 0 if the engine failed, or had no time to spare.
 type Checked struct {
-	Check
-	Answer, First uint64
+	Check  // with no specimen
+	Answer uint64
+	// Changed says that the holder no longer gives its first answer.
+	Changed bool
 }
 
 func (*Checked) kind() uint8 { return kindChecked }
 func (m *Checked) fields(c *codec.Codec) {
 	m.Check.fields(c)
 	c.Uint64(&m.Answer)
-	c.Uint64(&m.First)
+	c.Bool(&m.Changed)
 }
 
 // Convictions names holders whose results must not be used. Owners and holders tell each other.

@@ -23,10 +23,11 @@ const (
 )
 
 type exam struct {
-	stage   int
-	seed    uint64
-	began   clock.Time
-	sitters []*sitter
+	stage    int
+	seed     uint64
+	specimen wire.Specimen // in place of the seed's input, if the sitters replay
+	began    clock.Time
+	sitters  []*sitter
 }
 
 // sitter is one holder's part in an exam.
@@ -39,7 +40,7 @@ type sitter struct {
 	recalled bool // see recallConvict
 }
 
-func (t *sitter) votes() bool { return t.conduct.votes() || t.recalled }
+func (t *sitter) votes() bool { return t.conduct.standing != wire.Convicted || t.recalled }
 
 // Diverged has the holder examined, and those whose results it has failed to reproduce.
 func (s policy) Diverged(b *owner.Binding) {
@@ -54,10 +55,14 @@ func (s policy) Diverged(b *owner.Binding) {
 // examine starts an exam of a holder and some of its peers, unless it has yet to answer in another.
 func (s *Gateway) examine(subject *listing, now clock.Time) {
 	awaits := func(e *exam) bool { return e.awaited(subject) != nil }
-	if !s.maySit(subject) || slices.ContainsFunc(s.checks.exams, awaits) {
+	due := s.maySit(subject) || subject.conduct.awaitsEntry()
+	if !due || slices.ContainsFunc(s.checks.exams, awaits) {
 		return
 	}
 	e := &exam{stage: subject.Stage, seed: s.config.Random.Uint64(), began: now, sitters: []*sitter{{listing: subject}}}
+	if subject.conduct.replays {
+		e.specimen = s.checks.specimens[e.stage]
+	}
 	peers := s.fleet.Column(subject.Stage)
 	start := s.config.Random.IntN(len(peers))
 	for i := 0; i < len(peers) && len(e.sitters) < panelSize; i++ {
@@ -68,9 +73,13 @@ func (s *Gateway) examine(subject *listing, now clock.Time) {
 	}
 	for _, t := range e.sitters {
 		t.awaited = true
-		s.Advise(&t.peer, &wire.Check{Seed: e.seed}, now)
+		s.Advise(&t.peer, e.check(false), now)
 	}
 	s.checks.exams = append(s.checks.exams, e)
+}
+
+func (e *exam) check(again bool) *wire.Check {
+	return &wire.Check{Seed: e.seed, Again: again, Specimen: e.specimen}
 }
 
 func (s *Gateway) maySit(l *listing) bool {
@@ -83,8 +92,9 @@ func (s *Gateway) mayAnswer(l *listing) bool {
 
 func (s *Gateway) stillSits(t *sitter) bool { return t.votes() && s.mayAnswer(t.listing) }
 
+// hasMachineOf leaves out a newcomer, whose only peers may be on its own machine.
 func (e *exam) hasMachineOf(l *listing) bool {
-	return slices.ContainsFunc(e.sitters, func(t *sitter) bool { return t.Together(&l.Holder) })
+	return slices.ContainsFunc(e.sitters, func(t *sitter) bool { return t.Together(&l.Holder) && !t.conduct.awaitsEntry() })
 }
 
 func (e *exam) awaited(l *listing) *sitter {
@@ -107,7 +117,7 @@ func (s *Gateway) takeChecked(l *listing, m *wire.Checked, now clock.Time) {
 	switch {
 	case !m.Again:
 		t.answer = m.Answer
-	case differ(m.Answer, t.answer) || differ(m.First, l.conduct.first):
+	case differ(m.Answer, t.answer) || m.Changed:
 		s.convict(l, now)
 	default:
 		t.firm = m.Answer != 0
@@ -132,13 +142,14 @@ func (s *Gateway) advance(e *exam, now clock.Time) {
 		for _, t := range answered {
 			if !t.repeated && s.stillSits(t) {
 				t.repeated, t.awaited = true, true
-				s.Advise(&t.peer, &wire.Check{Seed: e.seed, Again: true}, now)
+				s.Advise(&t.peer, e.check(true), now)
 			}
 		}
 	}
 	if disputed {
 		s.countExam(e, !waits(), now)
 	}
+	s.judgeEntry(e, !waits() || e.late(now), now)
 	if !waits() {
 		s.checks.exams = slices.DeleteFunc(s.checks.exams, func(other *exam) bool { return other == e })
 	}

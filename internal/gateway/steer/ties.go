@@ -17,7 +17,7 @@ func (s *Gateway) recallConvict(e *exam, now clock.Time) bool {
 	for _, h := range s.fleet.Column(e.stage) {
 		if l := listingOf(peerOf(h)); l.conduct.standing == wire.Convicted && s.mayAnswer(l) && !e.hasMachineOf(l) {
 			e.sitters = append(e.sitters, &sitter{listing: l, awaited: true, recalled: true})
-			s.Advise(&l.peer, &wire.Check{Seed: e.seed}, now)
+			s.Advise(&l.peer, e.check(false), now)
 			return true
 		}
 	}

@@ -193,6 +193,7 @@ func (h *Holder) finishSteps(job *Job, now clock.Time) {
 		failure = h.callFailed(job.err, len(job.bindings))
 	} else {
 		h.callWorked(&job.steps[0], job.bindings[0].sampling)
+		h.takeSpecimen(job, now)
 	}
 	culprit := -1
 	if blamed, ok := errors.AsType[*model.StepError](job.err); ok && blamed.Index >= 0 && blamed.Index < len(job.steps) {

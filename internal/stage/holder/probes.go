@@ -1,6 +1,7 @@
 package holder
 
 import (
+	"cmp"
 	"errors"
 	"time"
 
@@ -11,7 +12,7 @@ import (
 	"fernhollow.example/baton/model"
 )
 
-// This file computes made-up inputs, so that an owner can compare the engine with its peers. The holder
+// This file computes made-up inputs or specimens, so that an owner can compare the engine with its peers. The holder
 // says when that is due and rations it, so the cost is the same with any number of owners and peers.
 
 const (
@@ -32,12 +33,14 @@ type probes struct {
 	paidAt      clock.Time // when the probes so far will have had only their share
 	dueAt       clock.Time
 	asks        int // each goes to the next owner
+	specimens
 }
 
 type askedCheck struct {
 	from     *link.Session
 	reply    wire.Checked
-	answered bool // only reply.First is left
+	specimen wire.Specimen
+	answered bool // only the first input is left
 }
 
 // askForCheck has an owner start a check, unless the holder has lately been in one.
@@ -50,13 +53,17 @@ func (h *Holder) askForCheck(now clock.Time) {
 	for range h.owners {
 		p.asks++
 		if o := h.owners[p.asks%len(h.owners)]; !o.absent && !o.link.Stalled(now) {
-			h.coder.Send(o.link, &wire.CheckDue{})
+			h.coder.Send(o.link, &wire.CheckDue{Specimen: p.latest})
+			p.fresh = false
 			return
 		}
 	}
 }
 
 func (h *Holder) checkDueAt() clock.Time {
+	if h.awaitsReplay() {
+		return h.probes.dueAt
+	}
 	if h.judgement.standing != wire.Admitted || h.config.Sample.Answer == 0 || h.config.Spec.Inexact {
 		return clock.Never
 	}
@@ -70,13 +77,14 @@ func (h *Holder) putOffCheck(now clock.Time) {
 }
 
 func (h *Holder) takeCheck(s *link.Session, m *wire.Check, now clock.Time) {
-	p, reply := &h.probes, wire.Checked{Check: *m}
+	p, reply := &h.probes, wire.Checked{Check: wire.Check{Seed: m.Seed, Again: m.Again}}
 	overspent := p.paidAt-now > probeBurst*probeShare*p.took && !m.Again // a check that has begun is seen through
-	if h.config.Sample == nil || overspent || len(p.waiting) >= probeBurst {
+	suits := h.config.Sample != nil && h.replays() == m.Specimen.Exists()
+	if !suits || overspent || len(p.waiting) >= probeBurst {
 		h.coder.Send(s, &reply)
 		return
 	}
-	p.waiting = append(p.waiting, askedCheck{from: s, reply: reply})
+	p.waiting = append(p.waiting, askedCheck{from: s, reply: reply, specimen: m.Specimen})
 	h.putOffCheck(now)
 }
 
@@ -91,14 +99,35 @@ func (h *Holder) nextProbeCall(now clock.Time) ownCall {
 		return nil
 	}
 	if p.running == nil {
-		seed := p.waiting[0].reply.Seed
-		if p.waiting[0].answered {
-			seed = warmup.FirstInput
-		}
-		p.running = h.config.Sample.NewProbe(h.config.Spec, h.config.Stage, seed)
+		p.running = h.newProbe(&p.waiting[0])
 	}
-	p.ranLast, h.job.expected = true, max(h.config.Sample.Took, 1)
+	p.ranLast, h.job.expected = true, cmp.Or(h.config.Sample.Took, p.took)
 	return probeCall{p.running}
+}
+
+func (h *Holder) newProbe(asked *askedCheck) *warmup.Probe {
+	seed, specimen := asked.reply.Seed, asked.specimen
+	if asked.answered {
+		seed, specimen = warmup.FirstInput, h.probes.first
+	}
+	if h.replays() {
+		return warmup.NewReplay(h.config.Spec, h.config.Stage, specimen)
+	}
+	return h.config.Sample.NewProbe(h.config.Spec, h.config.Stage, seed)
+}
+
+// takeDigest adds a probe's result to the reply, and reports whether that is whole.
+func (h *Holder) takeDigest(asked *askedCheck, digest uint64) bool {
+	first := cmp.Or(h.config.Sample.Answer, h.probes.firstAnswer)
+	switch {
+	case h.replays() && first == 0:
+		return h.probes.takeFirstDigest(asked, digest)
+	case asked.answered:
+		asked.reply.Changed = digest != 0 && first != 0 && digest != first
+		return true
+	}
+	asked.reply.Answer, asked.answered = digest, true
+	return !asked.reply.Again
 }
 
 type probeCall struct{ probe *warmup.Probe }
@@ -120,9 +149,7 @@ func (c probeCall) finish(h *Holder, err error, now clock.Time) {
 	p.running, p.spent, p.took = nil, 0, p.spent
 	h.putOffCheck(now)
 	asked := &p.waiting[0]
-	if asked.answered {
-		asked.reply.First = digest
-	} else if asked.reply.Answer, asked.answered = digest, true; asked.reply.Again {
+	if !h.takeDigest(asked, digest) {
 		return
 	}
 	h.stats.Checks++

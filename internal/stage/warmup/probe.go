@@ -5,9 +5,11 @@ import (
 	"encoding/binary"
 	"hash"
 	"math/rand/v2"
+	"strconv"
 	"time"
 
 	"fernhollow.example/baton/internal/base/guard"
+	"fernhollow.example/baton/internal/wire"
 	"fernhollow.example/baton/model"
 )
 
@@ -17,12 +19,17 @@ const FirstInput = 1
 // probePositions is the length of a probe's prompt. It is short, since streams wait meanwhile.
 const probePositions = 7
 
-// Probe has an engine compute a made-up prompt and one token. Engines of an exact model give the same
-// digest for the same seed.
+// MaxPositions is the most that a probe computes.
+const MaxPositions = probePositions + 1
+
+// Probe has an engine compute a few positions, the last of them by itself. Engines of an exact model give
+// the same digest for the same input.
 type Probe struct {
-	spec           model.Spec
-	stage          int
-	seed, sampling uint64
+	spec      model.Spec
+	stage     int
+	seed      uint64 // of the inputs, if the specimen has none
+	specimen  wire.Specimen
+	positions int
 
 	rehearsal  *rehearsal
 	generation *model.Step
@@ -45,8 +52,9 @@ func (p *Probe) call(engine model.Engine) error {
 	if p.rehearsal == nil {
 		p.rehearsal = newRehearsal(engine, p.spec, p.stage)
 		p.rehearsal.random.Seed(p.seed, 0)
-		count = min(probePositions, p.rehearsal.promptLength())
-		p.generation = p.rehearsal.newGeneration(min(probePositions, p.spec.MaxPositions-1), p.sampling)
+		p.rehearsal.given = p.specimen.Inputs
+		count = min(max(p.positions-1, 1), p.rehearsal.promptLength())
+		p.generation = p.rehearsal.newGenerationWith(p.specimen.PromptLength, p.specimen.Sampling)
 	}
 	from := p.generation.Position
 	output, err := p.rehearsal.run(count, p.generation)
@@ -58,7 +66,7 @@ func (p *Probe) call(engine model.Engine) error {
 		output = output[unread*model.TokenBytes:]
 	}
 	p.sum.Write(output)
-	if p.generation.Position > p.generation.PromptLength {
+	if p.generation.Position == p.positions {
 		p.sum.Write(p.rehearsal.export(p.generation))
 		p.digest = binary.BigEndian.Uint64(p.sum.Sum(nil)) | 1
 	}
@@ -77,15 +85,38 @@ type Sample struct {
 	// IgnoresSeed means that the answer does not depend on Sampling.Seed. Each probe then has a seed
 	// of its own, as a request does, since engines tell generations apart by it.
 	IgnoresSeed bool
+	// Replays means that the engine gets no made-up input, so it has shown nothing. See NewReplay.
+	Replays bool
+}
+
+// String is what the stage's record says of the sample, which may be nil.
+func (s *Sample) String() string {
+	switch {
+	case s == nil:
+		return ""
+	case s.Replays:
+		return wire.Replays
+	}
+	return strconv.FormatUint(s.Answer, 16)
 }
 
 // NewProbe returns a probe for the engine, of the input that a seed stands for.
 func (s *Sample) NewProbe(spec model.Spec, stage int, seed uint64) *Probe {
-	p := &Probe{spec: spec, stage: stage, seed: seed, sampling: seed, sum: sha256.New()}
+	p := &Probe{spec: spec, stage: stage, seed: seed, positions: min(MaxPositions, spec.MaxPositions), sum: sha256.New()}
+	p.specimen.PromptLength, p.specimen.Sampling.Seed = p.positions-1, seed
 	if s.IgnoresSeed {
-		p.sampling = rand.Uint64()
+		p.specimen.Sampling.Seed = rand.Uint64()
 	}
 	return p
+}
+
+// NewReplay returns a probe that computes a request's first positions again, as a rebuild would.
+func NewReplay(spec model.Spec, stage int, specimen wire.Specimen) *Probe {
+	positions := max(len(specimen.Inputs)/spec.InBytes(stage), 1)
+	if stage == spec.Stages-1 { // or it need not choose any token
+		specimen.PromptLength = min(specimen.PromptLength, max(positions-1, 1))
+	}
+	return &Probe{spec: spec, stage: stage, specimen: specimen, positions: positions, sum: sha256.New()}
 }
 
 // TakeSample has an engine compute FirstInput.

@@ -60,10 +60,10 @@ var checksMutants = []policyMutant{
 		{"gateway/steer/standings.go", "l.Verdict == health.Gone {", "!answers {"},
 	}},
 	{"checks while it runs", "TestAMachineThatGoesWrongIsFoundAndItsStreamsFail", []patch{
-		{"stage/holder/probes.go", "h.coder.Send(o.link, &wire.CheckDue{})", ""},
+		{"stage/holder/probes.go", "h.coder.Send(o.link, &wire.CheckDue{Specimen: p.latest})", ""},
 	}},
 	{"a changed answer", "TestAMachineThatGoesWrongIsFoundAndItsStreamsFail", []patch{
-		{"gateway/steer/exams.go", "differ(m.Answer, t.answer) || differ(m.First, l.conduct.first)", "false"},
+		{"gateway/steer/exams.go", "differ(m.Answer, t.answer) || m.Changed", "false"},
 	}},
 	{"fresh inputs", "TestAFlawThatTheFirstInputMissesIsOutvoted", []patch{
 		{"gateway/steer/exams.go", "seed: s.config.Random.Uint64()", "seed: 1"},

@@ -1,0 +1,65 @@
+package holder
+
+import (
+	"fernhollow.example/baton/internal/stage/warmup"
+	"fernhollow.example/baton/internal/sys/clock"
+	"fernhollow.example/baton/internal/wire"
+)
+
+// This file keeps the inputs for the checks of an engine that must get no made-up ones.
+
+// specimenBytes bounds a specimen's inputs, unless those of one position are larger.
+const specimenBytes = 128 << 10
+
+type specimens struct {
+	latest wire.Specimen
+	fresh  bool // latest has yet to be used
+	// first is the first that the engine has computed twice with the same answer.
+	first       wire.Specimen
+	firstAnswer uint64
+}
+
+func (h *Holder) replays() bool { return h.config.Sample != nil && h.config.Sample.Replays }
+
+// awaitsReplay reports whether the holder asks for checks on specimens: its own, or a peer's until it is admitted.
+func (h *Holder) awaitsReplay() bool {
+	if standing := h.judgement.standing; standing != wire.Admitted {
+		return standing < wire.Admitted && h.replays() && len(h.owners) > 0
+	}
+	return h.probes.latest.Exists()
+}
+
+// takeSpecimen keeps the start of a request from a call that has worked, if the next check needs one.
+func (h *Holder) takeSpecimen(job *Job, now clock.Time) {
+	p := &h.probes
+	if p.fresh || !h.replays() {
+		return
+	}
+	for i := range job.steps {
+		step := &job.steps[i]
+		if step.Position > 0 {
+			continue
+		}
+		count := min(step.Count, warmup.MaxPositions, max(specimenBytes/h.inBytes, 1))
+		untried := !p.latest.Exists() && !p.first.Exists() && len(p.waiting) == 0
+		p.latest = wire.Specimen{Sampling: job.bindings[i].sampling, PromptLength: step.PromptLength, Inputs: string(step.In[:count*h.inBytes])}
+		if p.fresh = true; untried { // the holder was admitted with nothing to compare it on
+			p.dueAt = now
+			h.tellOwners(h.judged(now), nil)
+		}
+		return
+	}
+}
+
+// takeFirstDigest is takeDigest for an engine with no first answer. It abstains until it has repeated one.
+func (s *specimens) takeFirstDigest(asked *askedCheck, digest uint64) bool {
+	if !asked.answered {
+		asked.reply.Answer, asked.answered, s.first = digest, true, asked.specimen
+		return digest == 0
+	}
+	if digest != asked.reply.Answer {
+		asked.reply.Answer = 0
+	}
+	s.firstAnswer = asked.reply.Answer
+	return true
+}
