@@ -22,6 +22,7 @@ const recountEvery = 100 * time.Millisecond
 // conduct is what checks have shown of one holder.
 type conduct struct {
 	checked  bool   // its engine takes made-up input
+	replays  bool   // it takes specimens in their place
 	first    uint64 // its first answer, or 0 if it has none that it can repeat
 	told     bool   // it has told its standing
 	standing wire.Standing
@@ -33,8 +34,9 @@ type checks struct {
 	disputed  []bool // by stage: its first answers differ, or a holder is kept out
 	countedAt clock.Time
 	exams     []*exam
-	lostAt    map[int]clock.Time // by stage: when a voter last left the directory without a drain
-	suspects  []*listing         // to be examined at once
+	lostAt    map[int]clock.Time    // by stage: when a voter last left the directory without a drain
+	specimens map[int]wire.Specimen // by stage: the latest
+	suspects  []*listing            // to be examined at once
 
 	departures departures
 }
@@ -47,7 +49,8 @@ type heard struct {
 
 func (l *listing) awaitStanding(info roster.Info) {
 	l.conduct.since = vote.Newcomer
-	if l.conduct.first, l.conduct.checked = info.FirstAnswer(); l.conduct.checked {
+	l.conduct.replays = info.Sample == wire.Replays
+	if l.conduct.first, l.conduct.checked = info.FirstAnswer(); l.conduct.checked || l.conduct.replays {
 		l.Barred = "it has yet to be compared with its peers"
 	}
 }
@@ -104,7 +107,7 @@ func (s *Gateway) tendChecks(now clock.Time) {
 		case *wire.Convictions:
 			s.takeConvictions(m.Makers, now)
 		case *wire.CheckDue:
-			s.examine(news.from, now)
+			s.takeCheckDue(news.from, m, now)
 		case *wire.Checked:
 			s.takeChecked(news.from, m, now)
 		}
@@ -136,6 +139,7 @@ func (s *Gateway) takeJudged(l *listing, m *wire.Judged, now clock.Time) {
 		s.Advise(&l.peer, &wire.Convictions{Makers: convicted}, now)
 	}
 	l.conduct.told = true
+	s.checks.keepSpecimen(l.Stage, m.Specimen)
 	for _, e := range s.checks.exams { // its link is new, and an answer may have been lost with the last
 		if t := e.awaited(l); t != nil {
 			t.awaited = false
@@ -148,6 +152,8 @@ func (s *Gateway) takeJudged(l *listing, m *wire.Judged, now clock.Time) {
 		s.tellConvictions(l.Stage, now)
 	case s.Convicted().HasAny(l.peer.Maker()):
 		s.setStanding(l, wire.Convicted, 0, now)
+	case l.conduct.replays:
+		s.admitIfNoSpecimen(l, now)
 	case m.Standing == wire.KeptOut || *disputed:
 		*disputed, s.checks.countedAt = true, 0
 	case m.Standing == wire.Unjudged:

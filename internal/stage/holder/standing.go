@@ -39,12 +39,12 @@ func (h *Holder) tellStanding(o *owner, now clock.Time) {
 		h.coder.Send(o.link, &wire.Convictions{Makers: convicted})
 	}
 	if h.config.Sample != nil {
-		h.coder.Send(o.link, h.judgement.message(now))
+		h.coder.Send(o.link, h.judged(now))
 	}
 }
 
-func (j *judgement) message(now clock.Time) *wire.Judged {
-	return &wire.Judged{Standing: j.standing, For: now - j.admittedAt}
+func (h *Holder) judged(now clock.Time) *wire.Judged {
+	return &wire.Judged{Standing: h.judgement.standing, For: now - h.judgement.admittedAt, Specimen: h.probes.latest}
 }
 
 func (h *Holder) takeRuling(m *wire.Ruling, now clock.Time) error {
@@ -66,7 +66,7 @@ func (h *Holder) setStanding(standing wire.Standing, now clock.Time) {
 	} else {
 		h.config.Logger.Error("this stage gets no work", "reason", ErrMiscomputes)
 	}
-	h.tellOwners(j.message(now), nil)
+	h.tellOwners(h.judged(now), nil)
 }
 
 // takeConvictions tells the owners first, so that they end the streams whose bindings it then drops.
