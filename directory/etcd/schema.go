@@ -20,6 +20,7 @@ import (
 //	pulse             the id of the reaper on duty, rewritten every 400 ms
 //	probe             empty; rewritten by those who wait for a name, and by watchers while nobody renews
 //	silence           a duration; exists while the members' reaper hears from no node
+//	controls          the operators' cordons and shares, with a version of their own; outlasts eras
 //	names/NAME        a storedRecord; the revision that created it, plus its lift, is the epoch's number
 //	beats/NAME#TOKEN  the heartbeat: "LEASE LOAD", with the lease in nanoseconds
 //

@@ -23,6 +23,7 @@ type Directory struct {
 	epoch    directory.Epoch // the last one granted
 	holders  map[string]*lease
 	watchers map[*watcher]struct{}
+	controls []byte
 }
 
 // watcher is one call of Watch. Its queue has no limit: it grows only while apply is blocked.

@@ -30,6 +30,7 @@ func Run(t *testing.T, dir directory.Directory, lease time.Duration) {
 		"a list is sorted and shows load":     suite.list,
 		"a watch sees every move":             suite.watch,
 		"bad records are refused":             suite.badRecords,
+		"a stale swap of controls fails":      suite.swapControls,
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
