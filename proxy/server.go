@@ -20,8 +20,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"golang.org/x/sync/semaphore"
-
 	"fernhollow.example/baton/internal/base/shares"
 	"fernhollow.example/baton/internal/http/connlimit"
 	"fernhollow.example/baton/internal/http/requestid"
@@ -66,12 +64,12 @@ type Server struct {
 
 	connections *connlimit.Limiter
 	limit       int64
-	requests    *semaphore.Weighted // which a drain waits for
 	places      *shares.Pool[keyDigest]
 	bodies      *shares.Pool[keyDigest]
 	parsing     *parsing
 	draining    atomic.Bool
 	cutOff      context.CancelCauseFunc
+	stopped     <-chan struct{} // closed by cutOff
 }
 
 // NewServer returns a server that is not yet listening.
@@ -84,11 +82,11 @@ func NewServer(config Config) (*Server, error) {
 	s := &Server{gateways: gateways, via: "1.1 baton-" + rand.Text() + keepsDetails, limit: requestLimit()}
 	s.access.gateways, s.keys.gateways, s.connections = gateways, gateways, connlimit.New(int(2*s.limit), logger)
 	s.shares, s.logger = config.Shares, logger
-	s.requests, s.parsing = semaphore.NewWeighted(s.limit), newParsing()
+	s.parsing = newParsing()
 	s.places, s.bodies = shares.New[keyDigest](s.limit), shares.New[keyDigest](bodyBudget)
 	s.errors.byStatus = map[int]uint64{429: 0, 502: 0, 503: 0} // from zero, so that the first of each shows as a rise
 	ctx, cutOff := context.WithCancelCause(context.Background())
-	s.cutOff = cutOff
+	s.cutOff, s.stopped = cutOff, ctx.Done()
 	s.http = &http.Server{
 		Handler:           http.HandlerFunc(s.serve),
 		BaseContext:       func(net.Listener) context.Context { return ctx },
@@ -112,6 +110,7 @@ func (s *Server) Serve(listener net.Listener) error {
 	defer s.watchShares()()
 	err := s.http.Serve(s.connections.Listen(listener))
 	if errors.Is(err, http.ErrServerClosed) {
+		<-s.stopped
 		return nil
 	}
 	return err
@@ -125,20 +124,16 @@ func (s *Server) Ready() error {
 	return nil
 }
 
-// Shutdown refuses new requests, waits for the running ones, and stops listening. When ctx ends,
+// Shutdown frees the port at once, for a successor, and waits for the running requests. When ctx ends,
 // it fails those that are left and returns the error of ctx.
 func (s *Server) Shutdown(ctx context.Context) error {
 	s.draining.Store(true)
-	err := s.requests.Acquire(ctx, s.limit)
-	if err == nil {
-		s.requests.Release(s.limit)
-		for _, conn := range s.connections.Conns() {
-			if !conn.Asked() { // net/http would wait 5 s for a connection that a client opened in reserve
-				_ = conn.SetReadDeadline(time.Now().Add(lastWords))
-			}
+	for _, conn := range s.connections.Conns() {
+		if !conn.Asked() { // net/http would wait 5 s for a connection that a client opened in reserve
+			_ = conn.SetReadDeadline(time.Now().Add(lastWords))
 		}
-		_ = s.http.Shutdown(ctx) // The ends of replies may still wait for slow clients.
 	}
+	err := s.http.Shutdown(ctx)
 	s.cutOff(errStopped)
 	ending, cancel := context.WithTimeout(context.Background(), lastWords)
 	defer cancel()
@@ -204,17 +199,10 @@ func (s *Server) admit(r *http.Request) (leave func(), err error) {
 	if !s.places.Take(holder, 1) {
 		return nil, newError(http.StatusTooManyRequests, "overloaded", "overloaded: the proxy has no more of its %d requests for this API key", s.limit)
 	}
-	if s.draining.Load() || !s.requests.TryAcquire(1) {
-		s.places.Give(holder.Key, 1)
-		return nil, errDraining
-	}
 	if conn := connlimit.Of(r); conn != nil {
 		conn.Pin()
 	}
-	return func() {
-		s.requests.Release(1)
-		s.places.Give(holder.Key, 1)
-	}, nil
+	return func() { s.places.Give(holder.Key, 1) }, nil
 }
 
 // probe answers /ready for the cluster, and the others for the proxy alone. An orchestrator that

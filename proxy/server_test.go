@@ -147,18 +147,18 @@ func TestWithNoGatewayRequestsAreRefused(t *testing.T) {
 	wantProbes(t, proxy, "[200 200 200 503]")
 }
 
-func TestADrainFinishesWhatRunsAndRefusesTheRest(t *testing.T) {
+func TestADrainFinishesWhatRunsAndFreesThePort(t *testing.T) {
 	release := make(chan struct{})
 	server, proxy := start(t, scripted(t, endsAt(release)))
 	running := begin(t, http.MethodPost, proxy+"/v1/completions", streamed) //nolint:bodyclose // read does
 	drained := make(chan error)
 	go func() { drained <- server.Shutdown(t.Context()) }()
-	await(t, "the drain", server.draining.Load)
-	wantProbes(t, proxy, "[200 200 503 503]")
-	wantError(t, post(t, proxy, streamed), http.StatusServiceUnavailable, "draining")
-	refused := begin(t, http.MethodGet, proxy+"/v1/models", "")
-	if got := read(refused); !refused.Close {
-		t.Errorf("the connection stays open after %s", got)
+	await(t, "the port", func() bool {
+		successor, err := net.Listen("tcp", strings.TrimPrefix(proxy, "http://"))
+		return err == nil && successor.Close() == nil
+	})
+	if server.Ready() == nil {
+		t.Error("a proxy that drains is ready")
 	}
 	close(release)
 	if got := read(running); got.body != plainEvents+"data: [DONE]\n\n" || got.cut {

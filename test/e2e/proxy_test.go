@@ -21,7 +21,10 @@ func TestAProxySleepsWithoutBlameAndDrainsOnSIGTERM(t *testing.T) {
 	time.Sleep(3 * time.Second) // longer than any silence that it allows a gateway
 	proxy.signal(syscall.SIGCONT)
 	proxy.signal(syscall.SIGTERM)
-	awaitRefusal(t, through, "draining")
+	proxy.awaitOutput("draining")
+	address := strings.TrimSuffix(strings.TrimPrefix(url, "http://"), "/v1")
+	background(t, "proxy", "--http", address, r.cluster.URLs()[0]).awaitOutput("a gateway answers")
+	completes(t, open(t, newClient(t, []string{url}, expectations{}), "at the successor", 10), "at the successor", 10)
 	completes(t, stream, "to the end", 300)
 	holdsItOpen.Close()
 	proxy.awaitExit(0)
