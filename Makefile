@@ -52,7 +52,7 @@ dist: ## Build release archives in dist/
 	rm -rf dist
 	set -e; for platform in $(PLATFORMS); do \
 		os=$${platform%/*}; arch=$${platform#*/}; name=baton-$(VERSION)-$$os-$$arch; \
-		CGO_ENABLED=0 GOOS=$$os GOARCH=$$arch go build -trimpath -ldflags '-s -w -X fernhollow.example/baton/cli.version=$(VERSION)' \
+		CGO_ENABLED=0 GOOS=$$os GOARCH=$$arch go build -trimpath -ldflags '-s -w -X fernhollow.example/baton/internal/sys/release.version=$(VERSION)' \
 			-o dist/$$name/bin/baton ./cmd/baton; \
 		git archive HEAD $(SHIPPED) | tar -x -C dist/$$name; \
 		tar -C dist -czf dist/$$name.tar.gz $$name; \

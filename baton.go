@@ -123,6 +123,16 @@ func Drain(ctx context.Context, config Node, name string) error {
 	if err != nil {
 		return fmt.Errorf("drain %s: %w", name, err)
 	}
+	return DrainHolder(ctx, config, holder)
+}
+
+// DrainHolder is Drain for the one process that a record describes, whoever has its name by now.
+func DrainHolder(ctx context.Context, config Node, holder directory.Record) error {
+	config, err := config.withDefaults()
+	if err != nil {
+		return err
+	}
+	name := holder.Name
 	listening, stopListening := context.WithCancel(ctx)
 	defer stopListening()
 	outcome, err := node.AskToDrain(ctx, listening, config.Transport, holder)

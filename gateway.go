@@ -14,6 +14,7 @@ import (
 	"fernhollow.example/baton/internal/gateway/owner"
 	"fernhollow.example/baton/internal/gateway/placement"
 	"fernhollow.example/baton/internal/gateway/steer"
+	"fernhollow.example/baton/internal/operate/control"
 	"fernhollow.example/baton/internal/operate/opinion"
 	"fernhollow.example/baton/internal/roster"
 	"fernhollow.example/baton/internal/sys/clock"
@@ -172,6 +173,7 @@ type Gateway struct {
 	others   otherVersions
 	resumes  resumeLedger
 	troubles troubles
+	controls control.Controls
 }
 
 // StartGateway returns once the gateway holds its name and knows the cluster. ctx bounds only that.
@@ -205,6 +207,9 @@ func StartGateway(ctx context.Context, config GatewayConfig) (*Gateway, error) {
 	})
 	if err = p.claim(ctx, config.Index, roster.GatewayName); err == nil {
 		err = g.watch(ctx)
+	}
+	if err == nil {
+		err = g.followControls(ctx)
 	}
 	if err != nil {
 		g.Close()
@@ -242,12 +247,7 @@ func (g *Gateway) watch(ctx context.Context) error {
 		})
 		setViewed()
 	})
-	select {
-	case <-viewed.Done():
-		return context.Cause(n.Context())
-	case <-ctx.Done():
-		return ctx.Err()
-	}
+	return g.process.await(ctx, viewed)
 }
 
 // readDirectory is for a resume that seeks its state. No search waits longer than the time limit.
@@ -354,7 +354,8 @@ type Pulse struct {
 	Serving  bool
 	Draining bool
 	// Live counts generations.
-	Live int
+	Live  int
+	Share Share
 }
 
 // Pulse returns the gateway's present state. It needs the lock that every token needs, so it
@@ -363,6 +364,7 @@ func (g *Gateway) Pulse() (pulse Pulse) {
 	g.process.node.Glance(func(now clock.Time) {
 		refusal := g.refusal(now)
 		pulse = Pulse{Ready: refusal == nil, Serving: refusal == nil || errors.Is(refusal, ErrOverloaded), Draining: g.closing(), Live: g.owner.Live()}
+		pulse.Share = g.share()
 	})
 	return pulse
 }

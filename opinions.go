@@ -35,18 +35,19 @@ func (g *Gateway) publishOpinions() {
 			continue
 		}
 		published = packed
-		if err := g.publish(running, packed); err != nil {
+		if err := g.publish(running, func(info *roster.Info) { info.Opinions = packed }); err != nil {
 			published = nil // the write may or may not have happened
 		}
 	}
 }
 
-func (g *Gateway) publish(ctx context.Context, opinions *roster.Opinions) error {
+// publish changes the gateway's record in the directory.
+func (g *Gateway) publish(ctx context.Context, change func(*roster.Info)) error {
 	ctx, cancel := context.WithTimeout(ctx, publishTimeout)
 	defer cancel()
 	return g.process.node.Amend(ctx, func(meta []byte) []byte {
 		info, _ := roster.Decode(directory.Record{Meta: meta})
-		info.Stages, info.Opinions = g.spec.Stages, opinions
+		change(&info)
 		return info.Encode()
 	})
 }

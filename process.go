@@ -14,6 +14,7 @@ import (
 	"fernhollow.example/baton/internal/record"
 	"fernhollow.example/baton/internal/roster"
 	"fernhollow.example/baton/internal/sys/clock"
+	"fernhollow.example/baton/internal/sys/release"
 	"fernhollow.example/baton/internal/sys/spool"
 	"fernhollow.example/baton/internal/verify/audit"
 	"fernhollow.example/baton/model"
@@ -57,7 +58,7 @@ func (p *process) prepare(config Node, m Model, info roster.Info) (spec model.Sp
 	}
 	// The state machines log under the node's lock.
 	p.config.Logger, p.flushLog = spool.Logger(p.config.Logger)
-	info.ModelName = spec.Name
+	info.ModelName, info.Release = spec.Name, release.Version()
 	info.Model, info.Stages, info.Protocol = roster.Fingerprint(spec), spec.Stages, link.Protocol
 	info.Host, info.Zone, info.PID = p.config.Host, p.config.Zone, os.Getpid()
 	p.info, p.done = info, make(chan struct{})
@@ -86,6 +87,16 @@ func (p *process) listen(m machine, answer func(node.Question) ([]byte, error)) 
 	}
 	p.node.Start()
 	return nil
+}
+
+// await returns once a part of the start has ended its context, which derives from the node's.
+func (p *process) await(ctx, part context.Context) error {
+	select {
+	case <-part.Done():
+		return context.Cause(p.node.Context())
+	case <-ctx.Done():
+		return ctx.Err()
+	}
 }
 
 // drain leaves the cluster once it is empty, or once the time is up and it has halted. halted may be nil. It returns at once.

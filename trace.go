@@ -14,6 +14,7 @@ import (
 	"fernhollow.example/baton/endpoint/node"
 	"fernhollow.example/baton/internal/gateway/owner"
 	"fernhollow.example/baton/internal/http/requestid"
+	"fernhollow.example/baton/internal/operate/control"
 	"fernhollow.example/baton/internal/roster"
 	"fernhollow.example/baton/internal/sys/clock"
 )
@@ -178,6 +179,8 @@ func (g *Gateway) answer(question node.Question) ([]byte, error) {
 		return g.lookUp(question.Argument)
 	case topicUsable:
 		return g.objectionTo(question.Argument)
+	case control.TopicWork:
+		return g.workAt(question.Argument)
 	case topicNews:
 		if g.config.OnNews != nil {
 			return g.config.OnNews(question.Argument)

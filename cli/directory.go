@@ -11,6 +11,7 @@ import (
 	"fernhollow.example/baton/directory/etcd/member"
 	"fernhollow.example/baton/internal/operate/metrics"
 	"fernhollow.example/baton/internal/operate/operator"
+	"fernhollow.example/baton/internal/sys/release"
 	"fernhollow.example/baton/internal/sys/tuning"
 )
 
@@ -85,7 +86,7 @@ func (c *directoryCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return unlessStopped(joining, err)
 	}
-	port.show(metrics.Member(func() metrics.MemberStats { return metrics.MemberStats(running.Stats()) }, buildVersion()),
+	port.show(metrics.Member(func() metrics.MemberStats { return metrics.MemberStats(running.Stats()) }, release.Version()),
 		operator.Probes{Ready: running.Ready})
 	return serve(ctx, func() { running.Close() }, running.Wait)
 }

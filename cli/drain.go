@@ -2,32 +2,74 @@ package cli
 
 import (
 	"context"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
 
 	"fernhollow.example/baton"
+	"fernhollow.example/baton/directory"
+	"fernhollow.example/baton/internal/roster"
 )
 
 type drainCommand struct {
-	Name string `arg:"" help:"A stage or a gateway, such as fake/r0/s2 or gateway/0."`
-	TLS  bool   `group:"directory" help:"Give this if the nodes run with --tls."`
-	targetFlags
+	Name string `arg:"" optional:"" help:"A stage or a gateway, such as fake/r0/s2 or gateway/0. Or give --host or --zone, which also cordons it."`
+	cordonCommand
 }
 
-func (c *drainCommand) Run(ctx context.Context) error {
-	if c.isLocal() {
+func (c *drainCommand) Validate() error {
+	if byName := c.Name != ""; byName && c.placeFlags != (placeFlags{}) || !byName && c.check() != nil {
+		return errors.New("give one of <name>, --host and --zone")
+	}
+	return nil
+}
+
+func (c *drainCommand) Run(ctx context.Context, stdout io.Writer) error {
+	if c.isLocal() && c.Name != "" {
 		return c.cluster().Drain(ctx, c.Name)
 	}
-	directory, err := c.connect()
+	target, err := c.reachNodes(ctx)
 	if err != nil {
 		return err
 	}
-	defer directory.Close()
-	// A drain rides out outages, so a wrong address or key would otherwise look like a slow drain.
-	if _, err := c.readStatus(ctx, directory); err != nil {
+	defer target.close()
+	if c.Name != "" {
+		return baton.Drain(ctx, target.node(), c.Name)
+	}
+	if err := c.cordon(ctx, target, stdout); err != nil {
 		return err
 	}
-	dataPlane, err := (&holderFlags{TLS: c.TLS}).dataPlane(c.keyFlag, nil)
+	if err := c.drainPlace(ctx, target, stdout); err != nil {
+		return err
+	}
+	_, err = fmt.Fprintf(stdout, "%s is drained, and stays cordoned until \"baton uncordon --%s\"\n", c.place(), c.place())
+	return err
+}
+
+// drainPlace ends every process at the place, side by side.
+func (c *drainCommand) drainPlace(ctx context.Context, target *target, stdout io.Writer) (failures error) {
+	entries, err := target.directory.List(ctx, "")
 	if err != nil {
 		return err
 	}
-	return baton.Drain(ctx, baton.Node{Directory: directory, Transport: dataPlane}, c.Name)
+	entries = slices.DeleteFunc(entries, func(entry directory.Entry) bool {
+		info, _ := roster.Decode(entry.Record)
+		return !c.place().Has(info.Host, info.Zone)
+	})
+	type outcome struct {
+		name string
+		err  error
+	}
+	outcomes := make(chan outcome)
+	for _, entry := range entries {
+		go func() { outcomes <- outcome{entry.Name, baton.DrainHolder(ctx, target.node(), entry.Record)} }()
+	}
+	for range entries {
+		if o := <-outcomes; o.err != nil {
+			failures = errors.Join(failures, o.err)
+		} else {
+			fmt.Fprintf(stdout, "%s has left\n", o.name)
+		}
+	}
+	return failures
 }

@@ -10,6 +10,7 @@ import (
 	"fernhollow.example/baton"
 	"fernhollow.example/baton/directory/etcd"
 	"fernhollow.example/baton/internal/operate/cluster"
+	"fernhollow.example/baton/internal/sys/release"
 	"fernhollow.example/baton/transport"
 	"fernhollow.example/baton/transport/tcp"
 	"fernhollow.example/baton/transport/unix"
@@ -72,7 +73,7 @@ func (f *nodeFlags) join() (baton.Node, *etcd.Directory, error) {
 	if err != nil {
 		return baton.Node{}, nil, err
 	}
-	logger.Info("starting", "version", buildVersion(), "directory", f.Directory)
+	logger.Info("starting", "version", release.Version(), "directory", f.Directory)
 	return baton.Node{
 		Directory: directory, Transport: dataPlane, Listen: f.Listen, Advertise: f.Advertise, Host: f.Host, Zone: f.Zone,
 		Logger: logger, AuditDir: f.Audit, DrainTimeout: f.DrainTimeout, FailIfNameTaken: true,

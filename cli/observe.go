@@ -14,6 +14,7 @@ import (
 	"fernhollow.example/baton/internal/operate/operator"
 	"fernhollow.example/baton/internal/operate/status"
 	"fernhollow.example/baton/internal/operate/usage"
+	"fernhollow.example/baton/internal/sys/release"
 	"fernhollow.example/baton/model"
 	"fernhollow.example/baton/openai"
 )
@@ -74,7 +75,7 @@ func (o *gatewayObserver) handler(ctx context.Context, gateway *baton.Gateway, t
 		Gateway: gateway, Node: o.node, Tokenizer: tokenizer, Status: directory, Waits: &o.waits, History: o.history, Dir: o.dir,
 	})
 	o.access.Metrics = metrics.Gateway(metrics.GatewayConfig{
-		Gateway: gateway, Waits: &o.waits, History: o.history, Usage: o.usage, Version: buildVersion(),
+		Gateway: gateway, Waits: &o.waits, History: o.history, Usage: o.usage, Version: release.Version(),
 		Front: func() openai.Stats { return o.front.Stats() },
 	})
 	return operator.Handler(o.access)

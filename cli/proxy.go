@@ -11,6 +11,7 @@ import (
 
 	"fernhollow.example/baton/internal/operate/metrics"
 	"fernhollow.example/baton/internal/operate/operator"
+	"fernhollow.example/baton/internal/sys/release"
 	"fernhollow.example/baton/internal/sys/tuning"
 	"fernhollow.example/baton/proxy"
 )
@@ -54,7 +55,7 @@ func (c *proxyCommand) serveMetrics(server *proxy.Server, logger *slog.Logger) (
 		return nil, err
 	}
 	port, err := openMetricsPort(c.Metrics, access, logger)
-	port.show(metrics.Proxy(server.Stats, buildVersion()), operator.Probes{Ready: server.Ready})
+	port.show(metrics.Proxy(server.Stats, release.Version()), operator.Probes{Ready: server.Ready})
 	return port, err
 }
 
@@ -75,7 +76,7 @@ func (c *proxyCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return fmt.Errorf("%w (choose another address with --http)", err)
 	}
-	logger.Info("serving", "base_url", "http://"+listener.Addr().String()+"/v1", "version", buildVersion(), "shares", shares)
+	logger.Info("serving", "base_url", "http://"+listener.Addr().String()+"/v1", "version", release.Version(), "shares", shares)
 	served := make(chan error, 1)
 	go func() { served <- server.Serve(listener) }()
 	select {
@@ -83,6 +84,7 @@ func (c *proxyCommand) Run(ctx context.Context) error {
 		return fmt.Errorf("serve HTTP: %w", err)
 	case <-ctx.Done():
 	}
+	port.close() // a successor needs both ports
 	logger.Info("draining")
 	ending, cancel := context.WithTimeout(context.Background(), c.DrainTimeout)
 	defer cancel()

@@ -1,16 +1,90 @@
 package cli
 
 import (
+	"cmp"
+	"context"
 	"fmt"
+	"io"
+	"maps"
 	"regexp"
+	"slices"
 	"strconv"
 	"strings"
+
+	"fernhollow.example/baton/internal/operate/control"
+	"fernhollow.example/baton/internal/operate/status"
 )
 
-// versionShare is one value of the proxy's --share.
+type shareCommand struct {
+	Shares []versionShare `arg:"" optional:"" name:"version=percent" help:"Such as 3f9a1c0e5b7d2468=10%. Versions with no share take the rest. With no argument, the shares are listed."`
+	Clear  []string       `env:"-" placeholder:"VERSION" help:"Remove a version's share, which leaves it to each proxy's --share."`
+	nodeTargetFlags
+}
+
+func (c *shareCommand) Validate() error {
+	_, err := sharesByVersion(c.Shares)
+	return err
+}
+
+func (c *shareCommand) Run(ctx context.Context, stdout io.Writer) error {
+	target, err := c.reach(ctx)
+	if err != nil {
+		return err
+	}
+	defer target.close()
+	shares := target.report.Controls.Shares
+	if len(c.Shares)+len(c.Clear) > 0 {
+		err = control.Update(ctx, target.directory, func(controls *control.Controls) error {
+			shares = map[string]float64{}
+			maps.Copy(shares, controls.Shares)
+			controls.Shares = shares
+			return c.change(shares, target.report)
+		})
+	}
+	if err != nil {
+		return err
+	}
+	for _, version := range slices.Sorted(maps.Keys(shares)) {
+		fmt.Fprintf(stdout, "%s=%g%%\n", version, shares[version])
+	}
+	return nil
+}
+
+func (c *shareCommand) change(shares map[string]float64, report status.Report) error {
+	for _, version := range c.Clear {
+		version = strings.ToLower(strings.TrimSpace(version))
+		if _, set := shares[version]; !set {
+			return fmt.Errorf("%q has no share to clear", version)
+		}
+		delete(shares, version)
+	}
+	models := map[string]string{} // by version
+	for _, p := range report.Nodes() {
+		models[p.Model] = p.ModelName
+	}
+	for _, share := range c.Shares {
+		if _, runs := models[share.version]; !runs {
+			return fmt.Errorf("no stage or gateway has the version %s; these run: %s",
+				share.version, cmp.Or(strings.Join(slices.Sorted(maps.Keys(models)), ", "), "none"))
+		}
+		shares[share.version] = share.percent
+	}
+	totals := map[string]float64{}
+	for version, model := range models {
+		totals[model] += shares[version]
+	}
+	for _, share := range c.Shares {
+		if model := models[share.version]; float32(totals[model]) > 100 { // float32 drops the sum's rounding error
+			return fmt.Errorf("the shares of %s would add up to %.6g%%: lower or --clear the others in the same command", model, totals[model])
+		}
+	}
+	return needControls(report)
+}
+
+// versionShare is one argument of `share`, or one value of the proxy's --share.
 type versionShare struct {
 	version string
-	part    float64
+	percent float64
 }
 
 // The percent sign is required, since 0.5 could mean half.
@@ -25,7 +99,7 @@ func (s *versionShare) UnmarshalText(text []byte) error {
 	if err != nil || percent > 100 {
 		return fmt.Errorf("%q is over 100%%", text)
 	}
-	*s = versionShare{parts[1], percent / 100}
+	*s = versionShare{parts[1], percent}
 	return nil
 }
 
@@ -33,9 +107,9 @@ func sharesByVersion(list []versionShare) (map[string]float64, error) {
 	shares := map[string]float64{}
 	for _, share := range list {
 		if _, twice := shares[share.version]; twice {
-			return nil, fmt.Errorf("--share names %s twice", share.version)
+			return nil, fmt.Errorf("a share names %s twice", share.version)
 		}
-		shares[share.version] = share.part
+		shares[share.version] = share.percent / 100
 	}
 	return shares, nil
 }

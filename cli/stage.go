@@ -12,6 +12,7 @@ import (
 	"fernhollow.example/baton/internal/operate/metrics"
 	"fernhollow.example/baton/internal/operate/operator"
 	"fernhollow.example/baton/internal/roster"
+	"fernhollow.example/baton/internal/sys/release"
 	"fernhollow.example/baton/internal/sys/tuning"
 )
 
@@ -106,7 +107,7 @@ func (c *stageCommand) Run(ctx context.Context) error {
 	defer stage.Close()
 	tuning.LimitMemory(stage.Memory())
 	go followMemoryShare(stage)
-	c.port.show(metrics.Stage(stage, config, buildVersion()), operator.Probes{Live: stage.Alive, Ready: stage.Ready})
+	c.port.show(metrics.Stage(stage, config, release.Version()), operator.Probes{Live: stage.Alive, Ready: stage.Ready})
 	return serve(ctx, stage.Drain, stage.Wait)
 }
 

@@ -9,9 +9,11 @@ import (
 
 	"github.com/alecthomas/kong"
 
+	"fernhollow.example/baton"
 	"fernhollow.example/baton/directory/etcd"
 	"fernhollow.example/baton/internal/operate/cluster"
 	"fernhollow.example/baton/internal/operate/status"
+	"fernhollow.example/baton/transport"
 )
 
 // localFlags find a cluster that `up` is running.
@@ -55,7 +57,7 @@ func (f *targetFlags) connect() (*etcd.Directory, error) {
 // readStatus adds the likeliest mistake to an error: members that want a key just hang up, which
 // looks like an outage.
 func (f *targetFlags) readStatus(ctx context.Context, directory *etcd.Directory) (status.Report, error) {
-	report, err := status.Read(ctx, directory)
+	report, err := status.ReadWithControls(ctx, directory)
 	if err == nil {
 		var dead, doubtful []string
 		dead, doubtful, err = directory.Unreaped(ctx)
@@ -65,4 +67,68 @@ func (f *targetFlags) readStatus(ctx context.Context, directory *etcd.Directory)
 		err = fmt.Errorf("%w (if the cluster has a key, give it with --key)", err)
 	}
 	return report, err
+}
+
+// target is a cluster that a command has reached.
+type target struct {
+	directory *etcd.Directory
+	report    status.Report
+	dataPlane transport.Transport // only from reachNodes
+}
+
+func (t *target) node() baton.Node { return baton.Node{Directory: t.directory, Transport: t.dataPlane} }
+
+func (t *target) close() { _ = t.directory.Close() } // the command has its outcome already
+
+// reach opens the directory of either kind of cluster. It reads the status, so that a wrong address
+// or key fails at once, and does not look like an outage that a command must wait out.
+func (f targetFlags) reach(ctx context.Context) (*target, error) {
+	directory, err := f.connectAny(ctx)
+	if err != nil {
+		return nil, err
+	}
+	t := &target{directory: directory}
+	if t.report, err = f.readStatus(ctx, directory); err != nil {
+		t.close()
+		return nil, err
+	}
+	return t, nil
+}
+
+// connectAny is connect, but also finds the members of a local cluster.
+func (f targetFlags) connectAny(ctx context.Context) (*etcd.Directory, error) {
+	if f.isLocal() {
+		report, err := f.cluster().Status(ctx)
+		if err != nil {
+			return nil, err
+		}
+		for _, member := range report.Directories {
+			if member.State == status.Serving {
+				f.Directory = append(f.Directory, member.Address)
+			}
+		}
+	}
+	return f.connect()
+}
+
+// nodeTargetFlags are for a command that also speaks to stages or gateways.
+type nodeTargetFlags struct {
+	TLS bool `group:"directory" help:"Give this if the nodes run with --tls."`
+	targetFlags
+}
+
+func (f *nodeTargetFlags) dataPlane() (transport.Transport, error) {
+	return (&holderFlags{TLS: f.TLS}).dataPlane(f.keyFlag, nil)
+}
+
+func (f *nodeTargetFlags) reachNodes(ctx context.Context) (*target, error) {
+	dataPlane, err := f.dataPlane()
+	if err != nil {
+		return nil, err
+	}
+	t, err := f.reach(ctx)
+	if err == nil {
+		t.dataPlane = dataPlane
+	}
+	return t, err
 }

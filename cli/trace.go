@@ -13,7 +13,6 @@ import (
 	"fernhollow.example/baton"
 	"fernhollow.example/baton/internal/operate/cluster"
 	"fernhollow.example/baton/internal/operate/history"
-	"fernhollow.example/baton/internal/operate/status"
 )
 
 // lookupTime is how long gateways get to search their history. A frozen one takes all of it.
@@ -23,8 +22,7 @@ type traceCommand struct {
 	ID      string `arg:"" help:"The completion's id, such as cmpl-6b3cf1078f9722cd7917e402, or the X-Request-Id that its client sent."`
 	JSON    bool   `help:"Print JSON, for programs: one trace for each time that the request was accepted or resumed."`
 	History string `type:"path" placeholder:"DIR" help:"Also read this folder, such as the --history of a gateway that is down."`
-	TLS     bool   `group:"directory" help:"Give this if the nodes run with --tls."`
-	targetFlags
+	nodeTargetFlags
 }
 
 func (c *traceCommand) Validate() (err error) {
@@ -73,24 +71,12 @@ func (c *traceCommand) print(stdout io.Writer, traces []baton.Trace) error {
 }
 
 func (c *traceCommand) askGateways(ctx context.Context) ([]baton.Trace, error) {
-	target := c.targetFlags
-	if target.isLocal() {
-		report, err := c.cluster().Status(ctx)
-		if err != nil {
-			return nil, err
-		}
-		for _, member := range report.Directories {
-			if member.State == status.Serving {
-				target.Directory = append(target.Directory, member.Address)
-			}
-		}
-	}
-	directory, err := target.connect()
+	directory, err := c.connectAny(ctx)
 	if err != nil {
 		return nil, err
 	}
 	defer directory.Close()
-	dataPlane, err := (&holderFlags{TLS: c.TLS}).dataPlane(c.keyFlag, nil)
+	dataPlane, err := c.dataPlane()
 	if err != nil {
 		return nil, err
 	}

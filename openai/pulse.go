@@ -91,6 +91,12 @@ func (p *pulses) latest() []byte {
 		if waited := p.arrivals.longestWait() / time.Second; waited > 0 {
 			p.line = fmt.Appendf(p.line, `,"waited":%d`, waited)
 		}
+		if pulse.Share.Serial > 0 {
+			p.line = fmt.Appendf(p.line, `,"share_serial":%d`, pulse.Share.Serial)
+		}
+		if pulse.Share.Set {
+			p.line = fmt.Appendf(p.line, `,"share":%g`, pulse.Share.Percent)
+		}
 		p.line = append(p.line, "}\n"...)
 		p.readAt = time.Now()
 	}

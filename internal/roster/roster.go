@@ -35,6 +35,8 @@ type Info struct {
 	Program string `json:"program,omitempty"`
 	// Sample is a digest of what the stage's engine computes from a fixed input. See [Info.FirstAnswer].
 	Sample string `json:"sample,omitempty"`
+	// Release is baton's version.
+	Release string `json:"release,omitempty"`
 	// Protocol is the version of the wire protocol that the process speaks.
 	Protocol int    `json:"protocol"`
 	Replica  int    `json:"replica"`

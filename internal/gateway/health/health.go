@@ -63,8 +63,9 @@ type Holder struct {
 	Instance       uint64
 	Replica, Stage int
 	Host, Zone     string
-	// Leaving means that the holder has said so, and Delisted that it has no name any more.
+	// Leaving means that the holder is draining or cordoned, and Delisted that it has no name any more.
 	Leaving, Delisted bool
+	draining          bool
 	// Report is the latest, plus whatever the gateway has placed since. HeardAt is 0 before the first.
 	Report  wire.Report
 	HeardAt clock.Time
@@ -229,7 +230,8 @@ func (d *Detector) Heard(h *Holder, report *wire.Report, now clock.Time) {
 	if h.domain != d.own {
 		d.noteContact(&d.elsewhere, now)
 	}
-	h.Leaving, h.silence = h.Leaving || report.Draining, silence{}
+	h.NoteDrain(report.Draining)
+	h.silence = silence{}
 	d.noteLinks(h, now)
 	d.judgeSpeed(h, now)
 	d.decide(h, now)
@@ -294,8 +296,10 @@ func (d *Detector) verdict(h *Holder, now clock.Time) (Verdict, string) {
 		return Broken, "its model has failed"
 	case h.domain.isolated(now) || now < h.isolatedUntil:
 		return Isolated, "its peers cannot reach it"
-	case h.Leaving:
+	case h.draining:
 		return Draining, "it was draining"
+	case h.Leaving:
+		return Draining, "it was cordoned"
 	case d.losingLease(h, now):
 		return Draining, "it cannot reach the directory"
 	case now < h.leftUntil:

@@ -23,6 +23,7 @@ type view struct {
 	gateways   []string // sorted
 	// strangers are not listed, since they may have other weights than a stage that is.
 	strangers []stranger
+	cordoned  Places // may be nil
 }
 
 // listing is one stage process: the owner's promises to it, and the policy's opinion of it.
@@ -131,7 +132,8 @@ func (s *Gateway) list(record directory.Record, info roster.Info, now clock.Time
 		l.peer.Address, l.Name = link.PeerOf(record), record.Name
 	}
 	l.names++
-	l.Leaving = l.Leaving || info.Draining
+	l.NoteDrain(info.Draining)
+	v.cordon(l)
 	v.byName[record.Name] = l
 }
 

@@ -54,7 +54,8 @@ func (w *watch) newSearch(request *Request, lost *connection) *search {
 	s := &search{watch: w, request: request, cursor: request.Header.Get(CursorHeader) != ""}
 	s.known = request.Model != "" && slices.ContainsFunc(w.gateways, func(g *gateway) bool { return g.serves.Model == request.Model })
 	if lost == nil {
-		s.choices = append(s.choices, wantedVersions(w.versionsOf(request.Model), w.config.Shares, request.Conversation), w.hasShare)
+		shares := w.sharesFor(request.Route)
+		s.choices = append(s.choices, wantedVersions(w.versionsOf(request.Model), shares, request.Conversation), hasShare(shares))
 		s.prefer(s.choices...)
 	} else {
 		s.lost, s.left = lost.gateway, lost

@@ -45,6 +45,7 @@ type beat struct {
 	// Waited is how many seconds the gateway has had the oldest request that it has yet to answer.
 	Waited int `json:"waited"`
 	served
+	liveShare
 }
 
 // gateway is one address of a target.
@@ -59,9 +60,10 @@ type gateway struct {
 	// The rest is guarded by the watch's lock.
 	state          state
 	beat           beat
-	process        string // that sends the pulse, if it says
-	protocol       string // of its links, if it says
-	serves         served // kept while it is away, so that its model is unavailable and not unknown
+	process        string    // that sends the pulse, if it says
+	protocol       string    // of its links, if it says
+	serves         served    // kept while it is away, so that its model is unavailable and not unknown
+	share          liveShare // likewise
 	counts         *Counts
 	othersAnswered time.Duration // how long some gateway that may have its model has been answering, with no break
 	others         int           // generations that it ran for other clients at the last beat
@@ -167,6 +169,9 @@ func (w *watch) learn(g *gateway, now state, b beat, cause error) {
 	g.state, g.beat, g.others = now, b, max(0, b.Live-len(g.connections))
 	if (now == beating || b.Serving) && b.served != g.serves {
 		g.serves, g.counts = b.served, &Counts{}
+	}
+	if now == beating {
+		g.share = b.liveShare
 	}
 	if now != down {
 		g.quiet, w.everHeard = 0, true

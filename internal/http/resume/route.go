@@ -38,12 +38,6 @@ func (w *watch) versionsOf(model string) map[string]bool {
 	return versions
 }
 
-// hasShare is false for a version whose share was set to nothing.
-func (w *watch) hasShare(version string) bool {
-	share, listed := w.config.Shares[version]
-	return !listed || share > 0
-}
-
 // wantedVersions returns a test for the versions that a new request is meant for. Those with no share
 // of their own count as one, which takes the rest.
 //

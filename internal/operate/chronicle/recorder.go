@@ -56,7 +56,7 @@ func kindOfMove(reason string) (Kind, string) {
 	case "rebalancing", "it had no room", "a peer rebuilt it sooner", "its earlier holder still had the state",
 		"it lacked the state to resume", "its state went to a resume of the request", "its state had diverged in an earlier stream":
 		return Rebalancing, ""
-	case "it was draining", "its drain timed out":
+	case "it was draining", "it was cordoned", "its drain timed out":
 		return Drain, ""
 	}
 	return Failover, reason

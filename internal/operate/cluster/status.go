@@ -40,7 +40,7 @@ func (c *Cluster) readDirectory(ctx context.Context) (report status.Report, err 
 		return report, err
 	}
 	defer directory.Close()
-	return status.Read(ctx, directory)
+	return status.ReadWithControls(ctx, directory)
 }
 
 // withPIDs fills in the pids of directory members, and leaves out those that have no process.

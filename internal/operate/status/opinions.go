@@ -70,5 +70,5 @@ func judgeStage(stage Process, gateways []judge) (State, string) {
 
 // rank orders states from the best to the worst.
 func rank(state State) int {
-	return slices.Index([]State{Serving, slow, Draining, Joining, Starting, Ignored, Lapsed, Unreachable, Broken, Gone}, state)
+	return slices.Index([]State{Serving, slow, Cordoned, Draining, Joining, Starting, Ignored, Lapsed, Unreachable, Broken, Gone}, state)
 }

@@ -14,6 +14,7 @@ import (
 
 	"fernhollow.example/baton/directory"
 	"fernhollow.example/baton/directory/etcd"
+	"fernhollow.example/baton/internal/operate/control"
 	"fernhollow.example/baton/internal/roster"
 )
 
@@ -27,6 +28,7 @@ type State string
 const (
 	Serving     State = "serving"
 	Draining    State = "draining"    // handing over or finishing its work
+	Cordoned    State = "cordoned"    // an operator keeps work from its host or zone
 	Joining     State = "joining"     // taking over the name from its holder
 	Unreachable State = "unreachable" // a member that does not answer, or a stage that answers no gateway
 	Broken      State = "broken"      // its engine fails or is stuck
@@ -65,6 +67,8 @@ type Process struct {
 	// Model is its model's version: a fingerprint of the settings. Only equal ones share a route.
 	Model    string `json:"model,omitempty"`
 	Protocol int    `json:"protocol,omitempty"`
+	// Release is its version of baton.
+	Release string `json:"release,omitempty"`
 	// Stages is the depth of its model's pipeline.
 	Stages int `json:"stages,omitempty"`
 }
@@ -75,7 +79,8 @@ type Report struct {
 	Gateways    []Process `json:"gateways"`
 	Endpoints   []Process `json:"endpoints"`
 	// DirectoryFault says why the directory cannot take writes, if it cannot.
-	DirectoryFault string `json:"directory_fault,omitempty"`
+	DirectoryFault string           `json:"directory_fault,omitempty"`
+	Controls       control.Controls `json:"controls,omitzero"`
 }
 
 // Source is the part of the directory's client that a report is read from.
@@ -105,6 +110,17 @@ func Read(ctx context.Context, source Source) (Report, error) {
 	}
 
 	return Of(members, entries), nil
+}
+
+// ReadWithControls is Read, with cordons and shares.
+func ReadWithControls(ctx context.Context, source *etcd.Directory) (Report, error) {
+	report, err := Read(ctx, source)
+	if err != nil {
+		return report, err
+	}
+	controls, err := control.Read(ctx, source)
+	report.Obey(controls)
+	return report, err
 }
 
 // withoutQuorum blames only the members that do not answer.
@@ -159,7 +175,7 @@ func (r *Report) addHolders(entries []directory.Entry) {
 		row := Process{
 			Name: entry.Name, PID: info.PID, State: Serving, Host: info.Host, Address: entry.Address, URL: info.URL,
 			Replica: info.Replica, Stage: info.Stage, Epoch: entry.Epoch.Number, Live: entry.Load, Model: info.Model,
-			ModelName: info.ModelName, Zone: info.Zone, Protocol: info.Protocol, Stages: info.Stages,
+			ModelName: info.ModelName, Zone: info.Zone, Protocol: info.Protocol, Stages: info.Stages, Release: info.Release,
 		}
 		if name, incoming := strings.CutSuffix(entry.Name, roster.Incoming("")); incoming {
 			if instance, held := holders[name]; held && instance == entry.Instance {
@@ -236,16 +252,17 @@ func (r Report) MarshalJSON() ([]byte, error) {
 		Live    int    `json:"live"`
 	}
 	return json.Marshal(struct {
-		Directories    []member   `json:"directories"`
-		Gateways       []gateway  `json:"gateways"`
-		Endpoints      []endpoint `json:"endpoints"`
-		DirectoryFault string     `json:"directory_fault,omitempty"`
-		Warnings       []string   `json:"warnings,omitempty"`
+		Directories    []member         `json:"directories"`
+		Gateways       []gateway        `json:"gateways"`
+		Endpoints      []endpoint       `json:"endpoints"`
+		DirectoryFault string           `json:"directory_fault,omitempty"`
+		Controls       control.Controls `json:"controls,omitzero"`
+		Warnings       []string         `json:"warnings,omitempty"`
 	}{
 		convert(r.Directories, func(p Process) member { return member{p, p.Leader} }),
 		convert(r.Gateways, func(p Process) gateway { return gateway{p, p.Live} }),
 		convert(r.Endpoints, func(p Process) endpoint { return endpoint{p, p.Replica, p.Stage, p.Epoch, p.Live} }),
-		r.DirectoryFault, r.Warnings(),
+		r.DirectoryFault, r.Controls, r.Warnings(),
 	})
 }
 

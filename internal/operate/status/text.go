@@ -42,13 +42,14 @@ func (r Report) Text(layout Layout) string {
 		}
 		return []any{p.Name, p.State, role, orDash(p.PID), orDash(p.Address)}
 	})
-	table(&b, "GATEWAY\tSTATE\tLIVE\tPID\tHOST\tURL\tMODEL\tVERSION", r.Gateways, func(p Process) []any {
-		return []any{p.Name, p.State, p.Live, orDash(p.PID), orDash(p.Host), orDash(p.URL), orDash(p.ModelName), orDash(p.Model)}
+	table(&b, "GATEWAY\tSTATE\tLIVE\tPID\tHOST\tURL\tMODEL\tVERSION\tZONE\tBATON", r.Gateways, func(p Process) []any {
+		return []any{p.Name, p.State, p.Live, orDash(p.PID), orDash(p.Host), orDash(p.URL), orDash(p.ModelName), orDash(p.Model), orDash(p.Zone), orDash(p.Release)}
 	})
 	if layout.All || len(r.Endpoints) <= tableRows {
 		stageTable(&b, r.Endpoints)
 		return b.String()
 	}
+	r.sumByPlace(&b)
 	grids(&b, r.Endpoints, layout.Width)
 	exceptions := slices.DeleteFunc(slices.Clone(r.Endpoints), Process.serves)
 	stageTable(&b, exceptions[:min(len(exceptions), exceptionRows)])
@@ -62,15 +63,17 @@ func (p Process) serves() bool { return p.State == Serving }
 
 // summarise writes the totals, and a warning for each thing that needs an operator.
 func (r Report) summarise(b *strings.Builder) {
-	serving := func(rows []Process) string {
-		return fmt.Sprintf("%d/%d", len(slices.DeleteFunc(slices.Clone(rows), func(p Process) bool { return !p.serves() })), len(rows))
-	}
-	live := 0
-	for _, gateway := range r.Gateways {
-		live += gateway.Live
-	}
 	fmt.Fprintf(b, "%d live; %s stages, %s gateways, %s directory members\n",
-		live, serving(r.Endpoints), serving(r.Gateways), serving(r.Directories))
+		countLive(r.Gateways), servingOf(r.Endpoints), servingOf(r.Gateways), servingOf(r.Directories))
+	for _, place := range r.Controls.Cordons[:min(len(r.Controls.Cordons), warningRows)] {
+		fmt.Fprintf(b, "cordoned: %s\n", printable(place.String()))
+	}
+	if more := len(r.Controls.Cordons) - warningRows; more > 0 {
+		fmt.Fprintf(b, "and %d more cordons; --json has all\n", more)
+	}
+	for _, version := range slices.Sorted(maps.Keys(r.Controls.Shares)) {
+		fmt.Fprintf(b, "share: %s=%g%%\n", printable(version), r.Controls.Shares[version])
+	}
 
 	warnings := r.Warnings()
 	for _, warning := range warnings[:min(len(warnings), warningRows)] {
@@ -82,12 +85,12 @@ func (r Report) summarise(b *strings.Builder) {
 }
 
 func stageTable(b *strings.Builder, stages []Process) {
-	table(b, "STAGE\tSTATE\tLIVE\tEPOCH\tPID\tHOST\tVERSION", stages, func(p Process) []any {
-		return []any{p.Name, p.State, p.Live, orDash(p.Epoch), orDash(p.PID), orDash(p.Host), orDash(p.Model)}
+	table(b, "STAGE\tSTATE\tLIVE\tEPOCH\tPID\tHOST\tVERSION\tZONE\tBATON", stages, func(p Process) []any {
+		return []any{p.Name, p.State, p.Live, orDash(p.Epoch), orDash(p.PID), orDash(p.Host), orDash(p.Model), orDash(p.Zone), orDash(p.Release)}
 	})
 }
 
-func table(b *strings.Builder, heading string, rows []Process, cells func(Process) []any) {
+func table[Row any](b *strings.Builder, heading string, rows []Row, cells func(Row) []any) {
 	if len(rows) == 0 {
 		return
 	}

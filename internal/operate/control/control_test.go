@@ -1,0 +1,90 @@
+package control
+
+import (
+	"log/slog"
+	"reflect"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"fernhollow.example/baton/directory/memory"
+)
+
+func must(t *testing.T, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+func cordon(host string) func(*Controls) error {
+	return func(c *Controls) error {
+		c.Cordons = append(c.Cordons, Place{Host: host})
+		return nil
+	}
+}
+
+// overwrite returns the value that it replaced.
+func overwrite(t *testing.T, store *memory.Directory, value []byte) []byte {
+	t.Helper()
+	old, err := store.Controls(t.Context())
+	must(t, err)
+	_, err = store.SwapControls(t.Context(), old, value)
+	must(t, err)
+	return old
+}
+
+func TestTheFirstFormatOpens(t *testing.T) {
+	got, err := decode([]byte(`{"version":1,"serial":7,"cordons":[{"host":"a"},{"zone":"z"}],"shares":{"3f9a1c0e5b7d2468":2.5}}`))
+	must(t, err)
+	if want := (Controls{7, []Place{{Host: "a"}, {Zone: "z"}}, map[string]float64{"3f9a1c0e5b7d2468": 2.5}}); !reflect.DeepEqual(got, want) {
+		t.Errorf("got %+v", got)
+	}
+	if !got.Cordoned("a", "") || !got.Cordoned("b", "z") || got.Cordoned("z", "a") || got.Cordoned("", "") {
+		t.Error("a cordon covers the wrong processes")
+	}
+}
+
+func TestChangesAtTheSameTimeBothCount(t *testing.T) {
+	store, raced := memory.New(0), false
+	must(t, Update(t.Context(), store, func(c *Controls) error {
+		if !raced {
+			raced = true
+			must(t, Update(t.Context(), store, cordon("a")))
+		}
+		return cordon("b")(c)
+	}))
+	if err := Update(t.Context(), store, cordon(strings.Repeat("c", maxBytes))); err == nil {
+		t.Error("the limit on size is not kept")
+	}
+	if got, err := Read(t.Context(), store); !reflect.DeepEqual(got.Cordons, []Place{{Host: "a"}, {Host: "b"}}) {
+		t.Errorf("got %v, %v", got.Cordons, err)
+	}
+}
+
+func TestAFollowerPutsBackWhatTheDirectoryLost(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		store := memory.New(0)
+		must(t, Update(t.Context(), store, cordon("a")))
+		backup, _ := store.Controls(t.Context())
+		must(t, Update(t.Context(), store, cordon("b")))
+		latest, _ := store.Controls(t.Context())
+		var lapsed atomic.Bool
+		go Follow(t.Context(), store, slog.New(slog.DiscardHandler), func(c Controls) {
+			if !c.Cordoned("b", "") {
+				lapsed.Store(true)
+			}
+		})
+		synctest.Wait()
+		const later = `{"version":2}`
+		for found, want := range map[string]string{"": string(latest), string(backup): string(latest), later: later} {
+			overwrite(t, store, []byte(found))
+			time.Sleep(time.Second)
+			if got := overwrite(t, store, latest); string(got) != want || lapsed.Load() {
+				t.Errorf("%q became %q, and the cordon lapsed: %t", found, got, lapsed.Load())
+			}
+		}
+	})
+}

@@ -1,0 +1,58 @@
+package status
+
+import (
+	"fmt"
+	"slices"
+
+	"fernhollow.example/baton/internal/operate/control"
+)
+
+// Obey adds the operators' controls, and marks the processes that they cordon.
+func (r *Report) Obey(controls control.Controls) {
+	r.Controls = controls
+	for i, p := range r.Gateways { // a cordoned one tells the others that it is draining
+		if controls.Cordoned(p.Host, p.Zone) && p.State == Draining {
+			r.Gateways[i].State = Cordoned
+		}
+	}
+	for i, p := range r.Endpoints {
+		if controls.Cordoned(p.Host, p.Zone) && p.serves() {
+			r.Endpoints[i].State = Cordoned
+		}
+	}
+}
+
+// LastAt returns what would have no serving process left if a place were added to some cordons.
+func (r Report) LastAt(place control.Place, controls control.Controls) (jobs []string) {
+	for role, rows := range map[string][]Process{"gateway": r.Gateways, "stage": r.Endpoints} {
+		here, elsewhere := map[string]bool{}, map[string]bool{}
+		for _, p := range rows {
+			job := fmt.Sprintf("gateway of %s (version %s)", p.ModelName, p.Model)
+			if role == "stage" {
+				job = fmt.Sprintf("replica of stage %d of %s (version %s)", p.Stage, p.ModelName, p.Model)
+			}
+			switch {
+			case !p.serves() || controls.Cordoned(p.Host, p.Zone):
+			case place.Has(p.Host, p.Zone):
+				here[job] = true
+			default:
+				elsewhere[job] = true
+			}
+		}
+		for job := range here {
+			if !elsewhere[job] {
+				jobs = append(jobs, job)
+			}
+		}
+	}
+	slices.Sort(jobs)
+	return jobs
+}
+
+// At returns the gateways and stages at a place.
+func (r Report) At(place control.Place) []Process {
+	return slices.DeleteFunc(r.Nodes(), func(p Process) bool { return !place.Has(p.Host, p.Zone) })
+}
+
+// Nodes returns the gateways and the stages.
+func (r Report) Nodes() []Process { return slices.Concat(r.Gateways, r.Endpoints) }
