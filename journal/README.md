@@ -93,6 +93,7 @@ Each entry records one design decision: the problem, what was tried, and what wa
 - [What baton assumes about other systems](assumptions.md)
 - [Changing API keys](changing-api-keys.md)
 - [Changing the cluster's key](changing-the-cluster-key.md)
+- [Cordons and shares that need no restart](live-control.md)
 
 ## Checking the promises
 
