@@ -247,10 +247,11 @@ func TestAResumeNeedsTheSameTokenizer(t *testing.T) {
 	body := ask(chatHi + "," + everything + `,"max_tokens":5`)
 	first := c.front().post(body)
 	cursor := first.Header.Get("Baton-Cursor")
+	want := transcript(t, first.events()...) // before the resume, which would cut it
 	// With no token seen, all of it comes again under the same id.
 	again := c.front().post(body, "Last-Event-ID", cursor)
 	wantSame(t, again.Header.Get("X-Request-Id"), first.Header.Get("X-Request-Id"))
-	wantSame(t, transcript(t, again.events()...), transcript(t, first.events()...))
+	wantSame(t, transcript(t, again.events()...), want)
 
 	c.tokenizer = respelt{c.tokenizer, nil}
 	c.front().post(body, "Last-Event-ID", cursor).wantError(400, "invalid_request")
