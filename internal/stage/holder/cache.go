@@ -93,11 +93,12 @@ func (h *Holder) keepCopy(b *binding, keys []wire.Key, now clock.Time) {
 		if c == nil || c.Lost() {
 			continue
 		}
+		h.forgetDoubted(b, keys[number], (number+1)*size)
 		if named := h.store.Named(keys[number]); named != nil {
 			h.store.Name(named, keys[number], now+h.config.KeepTurns)
 		} else if c.Expires() == 0 {
 			h.store.Name(c, keys[number], now+h.config.KeepTurns)
-			h.stamp(c, b.makers)
+			h.stamp(c, b.makers, b.doubts.Below((number+1)*size))
 		}
 	}
 }
@@ -124,6 +125,7 @@ func (h *Holder) keep(b *binding, keys []wire.Key, lasts time.Duration, now cloc
 	for number, key := range slices.Backward(keys) {
 		end := (number + 1) * size
 		h.forgetOtherInput(key, b.inSums.at[end])
+		h.forgetDoubted(b, key, end)
 		if c := h.store.Find(key, now); c != nil {
 			h.store.Name(c, key, now+lasts)
 			h.store.Release(c, false)
@@ -131,7 +133,7 @@ func (h *Holder) keep(b *binding, keys []wire.Key, lasts time.Duration, now cloc
 			c = h.store.Promise(b)
 			c.InSum, s.chunks[number], s.end = b.inSums.at[end], c, max(s.end, end)
 			h.store.Name(c, key, now+lasts)
-			h.stamp(c, b.makers)
+			h.stamp(c, b.makers, b.doubts.Below(end))
 		}
 	}
 	if s.end > 0 {

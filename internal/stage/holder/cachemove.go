@@ -63,7 +63,10 @@ func (h *Holder) moveCache(now clock.Time) {
 		}
 		c := q.chunks[0]
 		if c.Ready() {
-			h.coder.SendWith(q.link, &wire.Chunk{Stage: h.config.Stage, Key: c.Key(), Hinted: c.HintedUntil > 0, For: max(c.Expires()-now, 0), Makers: c.Makers}, c.Bytes)
+			h.coder.SendWith(q.link, &wire.Chunk{
+				Stage: h.config.Stage, Key: c.Key(), Hinted: c.HintedUntil > 0, For: max(c.Expires()-now, 0),
+				Makers: h.withoutParted(c.Makers), Doubts: c.Doubts.Send(q.link),
+			}, c.Bytes)
 			h.windowOf(q.link).sent += len(c.Bytes)
 		} else if !c.Lost() {
 			break
@@ -117,7 +120,7 @@ func (h *Holder) takeCachedChunk(s *link.Session, m *wire.Chunk, bytes []byte, n
 		copy(c.Bytes, bytes)
 		c.InSum = lastInSum(bytes)
 		h.store.Name(c, m.Key, now+min(m.For, h.config.KeepTurns))
-		h.stamp(c, withSender(m.Makers, s))
+		h.stamp(c, h.withoutParted(withSender(m.Makers, s)), h.judgement.ledger.Receive(nil, m.Doubts))
 		h.store.Filled(c, now)
 	}
 	if m.Hinted {

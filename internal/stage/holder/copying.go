@@ -103,6 +103,9 @@ func (h *Holder) finishCopy(t *transfer, now clock.Time) {
 
 func (h *Holder) sendCopy(b *binding, f *feed, count int, payload []byte, all bool) {
 	m := wire.Copy{Data: wire.Data{Pair: f.Pair(), From: f.Next(), Count: count}, CaughtUp: all, Exposed: h.reports.exposed, Makers: b.makers}
+	if !slices.Equal(f.doubts, b.doubts) {
+		f.doubts, m.Doubts = b.doubts, b.doubts.Send(f.Link)
+	}
 	f.Skip(count)
 	payload = b.appendNotes(payload, m.From, f.Next())
 	h.windowOf(f.Link).sent += len(payload)
@@ -119,6 +122,7 @@ func (h *Holder) takeCopy(s *link.Session, m *wire.Copy, payload []byte, now clo
 	if b == nil || !h.accept(b, s, &m.Data, true, now) {
 		return nil
 	}
+	b.doubts = h.judgement.ledger.Receive(b.doubts, m.Doubts)
 	if m.Count > 0 {
 		if !h.hasRoomForCopy(b, m.From, m.From+m.Count, now) {
 			h.giveUp(b, wire.Full, now)

@@ -75,7 +75,7 @@ func (h *Holder) Drained(now clock.Time) bool {
 	h.expireExpected(now)
 	h.watchLease(now)
 	unneeded := h.Empty() && len(h.expected) == 0 && !h.remnants.awaited()
-	return unneeded || h.drainWatch.hopeless(now)
+	return h.awaitPartingCheck(now) && unneeded || h.drainWatch.hopeless(now)
 }
 
 func (h *Holder) watchLease(now clock.Time) {

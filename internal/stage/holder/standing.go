@@ -7,6 +7,7 @@ import (
 	"fernhollow.example/baton/endpoint/link"
 	"fernhollow.example/baton/internal/base/codec"
 	"fernhollow.example/baton/internal/stage/store"
+	"fernhollow.example/baton/internal/stage/trust"
 	"fernhollow.example/baton/internal/sys/clock"
 	"fernhollow.example/baton/internal/wire"
 )
@@ -23,6 +24,9 @@ type judgement struct {
 	instances  wire.Makers // that this process has been
 	convicted  wire.Makers
 	departed   wire.Makers
+	parted     wire.Makers // see wire.Passed
+	partBy     clock.Time  // when the holder leaves without its parting check
+	ledger     trust.Ledger
 }
 
 // Miscomputes returns ErrMiscomputes if the holder has lost a vote.
@@ -104,7 +108,7 @@ func (h *Holder) dropTainted(now clock.Time) {
 }
 
 func (h *Holder) takeDeparted(m *wire.Departed) {
-	h.judgement.departed = h.judgement.departed.With(wire.MaxDeparted, m.Makers...)
+	h.judgement.departed = h.judgement.departed.With(wire.MaxDeparted, h.withoutParted(m.Makers)...)
 	h.forgetUncacheable()
 }
 
@@ -135,7 +139,8 @@ func withSender(makers wire.Makers, s *link.Session) wire.Makers {
 }
 
 // stamp gives a chunk that has just been named its makers. It may have been on its way when one was convicted.
-func (h *Holder) stamp(c *store.Chunk, makers wire.Makers) {
+func (h *Holder) stamp(c *store.Chunk, makers wire.Makers, doubts trust.Doubts) {
+	c.Doubts = doubts
 	if c.Makers = makers; h.uncacheable(makers) {
 		h.store.Forget(c)
 	}

@@ -23,6 +23,7 @@ const (
 
 // startFromStore starts a new binding from a stored turn or a running prompt, if there is one.
 func (h *Holder) startFromStore(b *binding, m *wire.Bind, now clock.Time) {
+	b.source = m.Source // see trusts
 	if b.role == wire.Current {
 		h.borrow(wire.PromptKeys(h.config.Spec, m.Keys, b.firstToken()), now)
 	}
@@ -67,14 +68,16 @@ func (h *Holder) reuseStored(b *binding, keys []wire.Key, most int, now clock.Ti
 		if c == nil {
 			break
 		}
-		if b.role == wire.Copying && c.Filler != nil { // a save that may yet be abandoned protects nothing
+		if b.role == wire.Copying && c.Filler != nil || !h.trusts(b, c) { // a save that may yet be abandoned protects nothing
 			h.store.Release(c, false)
 			break
 		}
 		h.hurrySave(c) // or it might be given up for making no progress, before the import has come that far
 		b.stored = append(b.stored, c)
 		b.addMakers(c.Makers...)
+		b.doubts = b.doubts.With(c.Doubts)
 	}
+	b.makers = h.withoutParted(b.makers)
 	length := len(b.stored) * h.chunkPositions
 	if length == 0 {
 		return

@@ -87,6 +87,18 @@ var checksMutants = []policyMutant{
 		{"stage/holder/cache.go", "if h.uncacheable(b.makers) {", "if false {"},
 		{"stage/holder/standing.go", "c.Makers = makers; h.uncacheable(makers)", "c.Makers = makers; h.tainted(makers)"},
 	}},
+	{"unchecked state serves no other request", "TestNoPrefixOutlivesAMachineThatWentWrongAfterItsLastCheck", []patch{
+		{"stage/holder/stored.go", " || !h.trusts(b, c)", ""},
+	}},
+	{"a doubted prefix is replaced", "TestNoPrefixOutlivesAMachineThatWentWrongAfterItsLastCheck", []patch{
+		{"stage/holder/cache.go", "h.forgetDoubted(b, key, end)", ""},
+	}},
+	{"a pass follows the state", "TestAPrefixOutlivesAMachineThatPassedACheckAfterIt", []patch{
+		{"stage/holder/passes.go", "if !peer.Ended() {", "if false {"},
+	}},
+	{"the parting check", "TestADrainCostsNoPrefix", []patch{
+		{"stage/holder/drain.go", "h.awaitPartingCheck(now) && ", ""},
+	}},
 	{"a check after a divergence", "TestADivergenceStartsACheckAtOnce", []patch{
 		{"gateway/owner/makers.go", "o.config.Policy.Diverged(b)", ""},
 	}},

@@ -1,0 +1,82 @@
+package holder
+
+import (
+	"slices"
+
+	"fernhollow.example/baton/internal/stage/store"
+	"fernhollow.example/baton/internal/sys/clock"
+	"fernhollow.example/baton/internal/wire"
+)
+
+// This file lets a peer's state serve other requests only once that peer has passed a later check. So a machine
+// that goes wrong and dies leaves no prefix behind. A holder that drains takes a parting check, and so leaves all of its.
+
+// partingTime is how long a drain waits for that check, in which a slow peer may be waited for.
+const partingTime = 2 * wire.LongCall
+
+// doubt notes that the engine computes a binding's positions from one on, unless no check will ever follow.
+func (h *Holder) doubt(b *binding, from int) {
+	if sample := h.config.Sample; sample != nil && sample.Answer != 0 && !h.config.Spec.Inexact {
+		b.doubts = h.judgement.ledger.Compute(b.doubts, from)
+	}
+}
+
+// passIfSound ends a round, and returns what the check that now begins would show.
+func (h *Holder) passIfSound() wire.Passed {
+	m := wire.Passed{Round: h.judgement.ledger.EndRound()}
+	if h.parting() {
+		m.Parted = uint32(h.links.Instance())
+	}
+	return m
+}
+
+func (h *Holder) parting() bool { return h.draining && h.stats.Live == 0 && h.stats.Steps > 0 }
+
+// awaitPartingCheck asks for the check when the holder has run its last step, and reports whether that is over.
+func (h *Holder) awaitPartingCheck(now clock.Time) (over bool) {
+	j := &h.judgement
+	if h.checkDueAt() == clock.Never || !h.parting() || j.parted.HasAny(uint32(h.links.Instance())) {
+		return true
+	}
+	if j.partBy == 0 {
+		j.partBy, h.probes.dueAt = now+partingTime, now
+		h.askForCheck(now)
+	}
+	return now >= j.partBy || len(h.owners) == 0
+}
+
+func (h *Holder) takePassed(m *wire.Passed) {
+	j := &h.judgement
+	for _, peer := range j.ledger.Pass(m.Round) {
+		if !peer.Ended() {
+			h.coder.Send(peer, m)
+		}
+	}
+	if m.Parted != 0 && !j.parted.HasAny(m.Parted) {
+		j.parted = j.parted.With(wire.MaxDeparted, m.Parted)
+		for _, b := range h.bindings {
+			b.makers = h.withoutParted(b.makers)
+		}
+	}
+}
+
+// withoutParted strikes out the makers that have nothing left to answer for.
+func (h *Holder) withoutParted(makers wire.Makers) wire.Makers {
+	return slices.DeleteFunc(slices.Clone(makers), func(maker uint32) bool { return h.judgement.parted.HasAny(maker) })
+}
+
+// trusts reports whether a binding may start from a chunk.
+func (h *Holder) trusts(b *binding, c *store.Chunk) bool {
+	runsAt := h.links.Instance()
+	if b.role == wire.Copying && b.source.Binding != 0 {
+		runsAt = b.source.Holder.Instance
+	}
+	return h.judgement.ledger.Trusts(c.Doubts, uint32(runsAt))
+}
+
+// forgetDoubted makes way for a binding's own chunk, if it could not have used the stored one. That may never pass.
+func (h *Holder) forgetDoubted(b *binding, key wire.Key, end int) {
+	if c := h.store.Named(key); c != nil && !h.trusts(b, c) && !slices.Equal(c.Doubts.Below(end), b.doubts.Below(end)) {
+		h.store.Forget(c)
+	}
+}
