@@ -62,6 +62,8 @@ func (m *Check) fields(c *codec.Codec) {
 type Checked struct {
 	Check
 	Answer, First uint64
+	// Pass is what the holder is to be told if Answer is right, unless it is empty.
+	Pass Passed
 }
 
 func (*Checked) kind() uint8 { return kindChecked }
@@ -69,6 +71,7 @@ func (m *Checked) fields(c *codec.Codec) {
 	m.Check.fields(c)
 	c.Uint64(&m.Answer)
 	c.Uint64(&m.First)
+	m.Pass.fields(c)
 }
 
 // Convictions names holders whose results must not be used. Owners and holders tell each other.
@@ -77,7 +80,8 @@ type Convictions struct{ Makers Makers }
 func (*Convictions) kind() uint8             { return kindConvictions }
 func (m *Convictions) fields(c *codec.Codec) { m.Makers.fields(c) }
 
-// Departed names holders that have left, and so can no longer be checked. What they made is not to be cached.
+// Departed names holders that have left, and so can no longer be checked. What they made is not to be cached,
+// unless they [Passed] a parting check.
 type Departed struct{ Makers Makers }
 
 func (*Departed) kind() uint8             { return kindDeparted }

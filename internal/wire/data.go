@@ -175,13 +175,18 @@ type Copy struct {
 	Exposed time.Duration
 	// Makers are those of the state, beside the sender.
 	Makers Makers
+	// Doubts are left out if the standby has had them.
+	Doubts []Doubt
 }
 
 func (*Copy) kind() uint8 { return kindCopy }
 func (m *Copy) fields(c *codec.Codec) {
 	m.Data.fields(c)
-	moved := len(m.Makers) > 0
-	c.Flags(&m.CaughtUp, &moved)
+	moved, doubted := len(m.Makers) > 0, len(m.Doubts) > 0
+	c.Flags(&m.CaughtUp, &moved, &doubted)
+	if doubted {
+		codec.List(c, &m.Doubts, doubtFields)
+	}
 	if moved {
 		m.Makers.fields(c)
 	}
@@ -196,6 +201,7 @@ type Chunk struct {
 	Hinted bool
 	For    time.Duration
 	Makers Makers // as in [Copy]
+	Doubts []Doubt
 }
 
 func (*Chunk) kind() uint8 { return kindChunk }
@@ -204,6 +210,7 @@ func (m *Chunk) fields(c *codec.Codec) {
 	keyFields(c, &m.Key)
 	c.Bool(&m.Hinted)
 	m.Makers.fields(c)
+	codec.List(c, &m.Doubts, doubtFields)
 	c.Span(&m.For)
 }
 

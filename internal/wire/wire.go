@@ -77,6 +77,7 @@ const (
 	kindChecked
 	kindConvictions
 	kindDeparted
+	kindPassed
 )
 
 var makers = [...]func() Message{
@@ -94,6 +95,7 @@ var makers = [...]func() Message{
 	kindInherited: maker[Inherited], kindDetour: maker[Detour], kindFlushed: maker[Flushed], kindNotes: maker[Notes],
 	kindRuling: maker[Ruling], kindJudged: maker[Judged], kindCheckDue: maker[CheckDue], kindCheck: maker[Check],
 	kindChecked: maker[Checked], kindConvictions: maker[Convictions], kindDeparted: maker[Departed],
+	kindPassed: maker[Passed],
 }
 
 func maker[T any, P interface {

@@ -33,6 +33,7 @@ type exam struct {
 type sitter struct {
 	*listing
 	answer   uint64
+	pass     wire.Passed // until it has been told
 	awaited  bool
 	repeated bool // it has been asked again
 	firm     bool // and has given the same answers
@@ -106,7 +107,7 @@ func (s *Gateway) takeChecked(l *listing, m *wire.Checked, now clock.Time) {
 	t.awaited = false
 	switch {
 	case !m.Again:
-		t.answer = m.Answer
+		t.answer, t.pass = m.Answer, m.Pass
 	case differ(m.Answer, t.answer) || differ(m.First, l.conduct.first):
 		s.convict(l, now)
 	default:
@@ -139,6 +140,7 @@ func (s *Gateway) advance(e *exam, now clock.Time) {
 	if disputed {
 		s.countExam(e, !waits(), now)
 	}
+	s.tellPasses(e, now)
 	if !waits() {
 		s.checks.exams = slices.DeleteFunc(s.checks.exams, func(other *exam) bool { return other == e })
 	}

@@ -9,6 +9,7 @@ import (
 	"fernhollow.example/baton/internal/base/prefetch"
 	"fernhollow.example/baton/internal/record"
 	"fernhollow.example/baton/internal/stage/store"
+	"fernhollow.example/baton/internal/stage/trust"
 	"fernhollow.example/baton/internal/sys/clock"
 	"fernhollow.example/baton/internal/wire"
 	"fernhollow.example/baton/internal/wire/flow"
@@ -106,6 +107,7 @@ type tenure struct {
 
 // contents is what a binding has accepted and computed. It can outlive its generation.
 type contents struct {
+	doubts    trust.Doubts
 	inSums    sums
 	inputs    inputs
 	inNotes   wire.NoteLog // see wire.KeepsNotes

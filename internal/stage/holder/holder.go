@@ -170,6 +170,7 @@ func New(config Config, newScheduler func(*Holder) Scheduler) *Holder {
 func (h *Holder) Start(links *link.Table) {
 	h.links = links
 	h.judgement.instances = h.judgement.instances.With(wire.MaxMakers, uint32(links.Instance()))
+	h.judgement.ledger.Start(uint32(links.Instance()))
 	h.cpu.wait = 0 // or the freeze that ended the last instance would count
 }
 
@@ -265,6 +266,8 @@ func (h *Holder) Message(s *link.Session, bytes []byte, now clock.Time) error {
 		return h.takeRuling(m, now)
 	case *wire.Check:
 		h.takeCheck(s, m, now)
+	case *wire.Passed:
+		h.takePassed(m)
 	case *wire.Departed:
 		h.takeDeparted(m)
 	case *wire.Convictions:

@@ -94,6 +94,8 @@ func (h *Holder) nextProbeCall(now clock.Time) ownCall {
 		seed := p.waiting[0].reply.Seed
 		if p.waiting[0].answered {
 			seed = warmup.FirstInput
+		} else if !p.waiting[0].reply.Again {
+			p.waiting[0].reply.Pass = h.passIfSound()
 		}
 		p.running = h.config.Sample.NewProbe(h.config.Spec, h.config.Stage, seed)
 	}

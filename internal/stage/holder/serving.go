@@ -7,6 +7,7 @@ import (
 
 	"fernhollow.example/baton/endpoint/link"
 	"fernhollow.example/baton/internal/base/codec"
+	"fernhollow.example/baton/internal/stage/trust"
 	"fernhollow.example/baton/internal/sys/clock"
 	"fernhollow.example/baton/internal/wire"
 	"fernhollow.example/baton/internal/wire/flow"
@@ -24,10 +25,11 @@ var errTooManyEarly = errors.New("too many subscriptions to bindings that do not
 // feed is one reader of a binding's log.
 type feed struct {
 	flow.Feed
-	consumed  wire.Mark // what the reader had before; zero once the log has matched it
-	has       int       // see wire.Subscribe
-	secured   int       // see wire.Secured
-	told      int       // the standby's length when its owner was last told
+	consumed  wire.Mark    // what the reader had before; zero once the log has matched it
+	has       int          // see wire.Subscribe
+	secured   int          // see wire.Secured
+	told      int          // the standby's length when its owner was last told
+	doubts    trust.Doubts // that a copying reader has been told
 	copying   bool
 	compares  bool  // a copying reader is owed a checksum; see wire.Subscribe
 	caughtUp  bool  // a copying reader has been told that it had everything

@@ -43,6 +43,7 @@ func (h *Holder) AddSteps(b *Binding, work Work, most int, gather bool) int {
 	}
 	count := h.addStep(b, min(most, b.room-position, b.in.Cursor-position), gather)
 	*counter += uint64(count)
+	h.doubt(b, position)
 	if position < b.prompt {
 		b.steppedAt = now
 	}

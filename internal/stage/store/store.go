@@ -10,6 +10,7 @@ import (
 	"container/list"
 	"log/slog"
 
+	"fernhollow.example/baton/internal/stage/trust"
 	"fernhollow.example/baton/internal/sys/clock"
 	"fernhollow.example/baton/internal/wire"
 )
@@ -22,6 +23,7 @@ type Chunk struct {
 	InSum uint32
 	// Makers are the other holders whose engines the state has passed through.
 	Makers wire.Makers
+	Doubts trust.Doubts
 	// HintedUntil is when owners will forget where the chunk is, or 0 if they are not told.
 	HintedUntil clock.Time
 	// Filler is whoever has promised the bytes, until the chunk is full.
