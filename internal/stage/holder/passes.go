@@ -16,7 +16,8 @@ const partingTime = 2 * wire.LongCall
 
 // doubt notes that the engine computes a binding's positions from one on, unless no check will ever follow.
 func (h *Holder) doubt(b *binding, from int) {
-	if sample := h.config.Sample; sample != nil && sample.Answer != 0 && !h.config.Spec.Inexact {
+	checked := h.replays() || h.config.Sample != nil && h.config.Sample.Answer != 0
+	if checked && !h.config.Spec.Inexact {
 		b.doubts = h.judgement.ledger.Compute(b.doubts, from)
 	}
 }
