@@ -9,7 +9,8 @@ import (
 	"fernhollow.example/baton/internal/wire"
 )
 
-// This file takes a generation out of memory for an older one, when a holder asks for that.
+// This file takes a generation out of memory at all its stages together, and brings it back at all together.
+// Both happen only when no step is between two stages, so none runs twice.
 
 // Preemption is a holder's request for a generation's memory.
 type Preemption struct {
@@ -19,16 +20,41 @@ type Preemption struct {
 	Position int
 }
 
-func (b *Binding) takePreempt() {
-	g := b.generation
-	b.preempted, g.preempted = true, true
-	g.sink.Preempted(Preemption{Stage: b.stage, By: b.peer.Address.Identity, Position: g.history.Len()})
+// pause is a current binding's part in a preemption.
+type pause struct {
+	asked bool // it has sent a wire.Preempt
+	// sent means that a wire.Pause is in force, with at. length is from the latest answer.
+	sent                   bool
+	at, length, unanswered int
 }
+
+// leftState is what a generation left when it was last preempted.
+type leftState struct {
+	// passed is how many positions had been through every stage.
+	passed int
+	// keys name the chunks that holders were asked to store.
+	keys    []wire.Key
+	holders []uint32
+}
+
+func (o *Owner) takePreempt(b *Binding, m *wire.Preempt) {
+	g := b.generation
+	b.pause.asked, g.preempted, g.rival = true, true, max(g.rival, m.For)
+	g.sink.Preempted(Preemption{Stage: b.stage, By: b.peer.Address.Identity, Position: g.history.Len()})
+	o.config.Policy.Changed(g)
+}
+
+func (o *Owner) takePaused(b *Binding, m *wire.Paused) {
+	b.pause.unanswered, b.pause.length = b.pause.unanswered-1, m.Length
+	o.config.Policy.Changed(b.generation)
+}
+
+func (g *Generation) takeSaved(m *wire.Saved) { g.afresh, g.left.keys = true, slices.Clone(m.Keys) }
 
 // takeVacated lets stages that have lost their state be rebuilt side by side. See handOverStateless.
 func (b *Binding) takeVacated() {
 	if slot := &b.generation.slots[b.stage]; slot.current == b {
-		slot.stateless, b.preempted, b.generation.preempted = true, true, true
+		slot.stateless = true
 	}
 }
 
@@ -40,39 +66,114 @@ func (o *Owner) takeNoRoom(b *Binding, m *wire.NoRoom) {
 	o.config.Policy.Changed(b.generation)
 }
 
-// preemptionIsDue is for just after a token, when no step is under way. A stage that replays still has results
-// that nobody has read. A request ends with the binding that made it.
-func (g *Generation) preemptionIsDue() bool {
-	asks := func(s slot) bool { return s.current.preempted }
-	return g.preempted && slices.ContainsFunc(g.slots, asks) && !slices.ContainsFunc(g.slots, g.replays)
+// Preempting reports whether a preemption has been asked for or begun, and is not over.
+func (g *Generation) Preempting() bool { return g.id != 0 && g.preempted }
+
+// MemoryIsWanted reports whether a holder asks for the generation's preemption. A request ends with the binding that made it.
+func (g *Generation) MemoryIsWanted() bool {
+	return g.Preempting() && slices.ContainsFunc(g.slots, func(s slot) bool { return s.current.pause.asked })
 }
 
-// preempt frees a generation's memory at every stage, and has it launched again as the youngest. It then waits at its
+// CallOff lets a generation go on that has not left memory yet.
+func (o *Owner) CallOff(g *Generation, now clock.Time) {
+	if !g.Preempting() {
+		return
+	}
+	g.preempted = false
+	for _, s := range g.slots {
+		if b := s.current; b.pause.sent && b.phase != lost {
+			o.send(b.peer, &wire.Pause{Ref: wire.Ref{Binding: b.id}, Over: true}, now)
+		}
+		s.current.pause.sent = false
+	}
+}
+
+// Preempt takes a generation's preemption as far as it can go now. The policy calls it again after each change.
+func (o *Owner) Preempt(g *Generation, now clock.Time) {
+	if g.id == 0 || slices.Contains(g.seeking, true) { // a resume may yet find results
+		return
+	}
+	g.preempted = true
+	at := g.begun()
+	for _, s := range g.slots {
+		if b := s.current; b.phase == serving && (!b.pause.sent || b.pause.at < at) {
+			b.pause.sent, b.pause.at, b.pause.unanswered = true, at, b.pause.unanswered+1
+			o.send(b.peer, &wire.Pause{Ref: wire.Ref{Binding: b.id}, At: at}, now)
+		}
+	}
+	first := g.slots[0].current.pause
+	if first.sent && first.unanswered == 0 && max(at, first.at, first.length) <= g.passed() {
+		o.leaveMemory(g, now)
+	}
+}
+
+// begun is how many positions some stage may have had that did not come from the present binding of the first.
+func (g *Generation) begun() int {
+	most := g.slots[0].current.resume
+	for _, s := range g.slots[1:] {
+		most = max(most, s.current.resume, s.inherited)
+	}
+	return most
+}
+
+// passed is how many positions have been through every stage, in this launch or before a preemption.
+func (g *Generation) passed() int { return max(g.in.Cursor, g.left.passed) }
+
+// leaveMemory frees a generation's memory at every stage, and has it launched again as the youngest. It then waits at its
 // holders, which serve the generations of all gateways by age, and count it against new requests.
-func (o *Owner) preempt(g *Generation, now clock.Time) {
-	id, left := g.id, leftState{}
-	if o.config.Policy.Saves(g) {
-		left = leftState{o.nameForReturn(g), g.whereabouts().Holders[:len(g.slots)]}
+func (o *Owner) leaveMemory(g *Generation, now clock.Time) {
+	id, left := g.id, leftState{passed: g.passed(), keys: o.nameForReturn(g), holders: g.whereabouts().Holders}
+	g.born = max(g.born, g.rival+1)
+	if left.passed > g.left.passed { // one that has gained nothing goes no further back
+		g.born = max(g.born, o.config.ClockStart+now)
+	}
+	if left.passed > 0 {
+		g.tellReused()
 	}
 	o.startAfresh(g, wire.Unbind{Preempted: true, Keys: left.keys, Finished: g.hasCursor}, now) // its last token may never reach the client
-	g.resumed, g.preemptedAs, g.born, g.left = true, id, o.config.ClockStart+now, left
+	g.resumed, g.preemptedAs, g.left = true, id, left
 }
 
-// leftState is what a generation asked its holders to store when it was last preempted.
-type leftState struct {
-	keys    []wire.Key
-	holders []uint32
+// tellReused is for a launch's first token, or its preemption before that. State that a preemption has left is no saving.
+func (g *Generation) tellReused() {
+	if g.reused && g.Fresh() && g.left.passed == 0 {
+		g.sink.Reused(slices.MinFunc(g.slots, func(a, b slot) int { return a.reused - b.reused }).reused,
+			slices.MinFunc(g.slots, func(a, b slot) int { return a.found - b.found }).found)
+	}
 }
 
-// PreemptedAt returns the holders that may have stored its state, as in [Whereabouts].
-func (g *Generation) PreemptedAt() []uint32 { return g.left.holders }
+// readable is how much of the history the first stage is sent. After a preemption that is nothing new until
+// every stage has its state again, so the generation can leave at once if one of them has no room.
+func (g *Generation) readable() int {
+	if g.in.Cursor < g.left.passed {
+		return min(g.Offered(), g.left.passed)
+	}
+	return g.Offered()
+}
 
-// nameForReturn names the history's chunks for this generation alone. Their outputs include
-// its tokens, which another request with the same history would not have stored.
+// PreemptedAt returns the holders that may have stored its state, and their standbys.
+func (g *Generation) PreemptedAt() Whereabouts { return Whereabouts{Holders: g.left.holders} }
+
+// nameForReturn names the chunks that have passed every stage, short of one position, whose result will show that all are back.
+// Those from a cached prefix keep their names. The rest are this generation's alone, since their outputs include its tokens.
 func (o *Owner) nameForReturn(g *Generation) []wire.Key {
-	keys := g.left.keys
-	for len(keys) < min(g.history.Len()/wire.ChunkPositions(o.config.Spec), wire.MaxKeys) {
-		keys = append(keys, g.names.Request.Next(fmt.Appendf(nil, "chunk %d of launch %d of %v", len(keys), g.id, g.tag)))
+	size, keys := wire.ChunkPositions(o.config.Spec), g.left.keys
+	if !g.afresh {
+		keys = slices.Clone(g.names.Chunks[:min(len(g.names.Chunks), g.mostFound()/size, (g.prompt-1)/size)])
+	}
+	for len(keys) < min((g.passed()-1)/size, wire.MaxKeys) {
+		keys = append(keys, g.names.Request.Next(fmt.Appendf(nil, "chunk %d of launch %d of %v", len(keys), g.id, g.tag)).AsPrivate())
 	}
 	return keys
+}
+
+// mostFound is the longest cached prefix that any of the generation's bindings began with.
+func (g *Generation) mostFound() (most int) {
+	for _, s := range g.slots {
+		most = max(most, s.found)
+		for _, b := range s.copies {
+			most = max(most, b.copied.found)
+		}
+	}
+	return most
 }

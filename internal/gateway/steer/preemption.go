@@ -1,11 +1,14 @@
 package steer
 
 import (
+	"cmp"
+	"slices"
 	"time"
 
 	"fernhollow.example/baton/internal/gateway/health"
 	"fernhollow.example/baton/internal/gateway/owner"
 	"fernhollow.example/baton/internal/gateway/placement"
+	"fernhollow.example/baton/internal/sys/clock"
 	"fernhollow.example/baton/internal/wire"
 )
 
@@ -59,22 +62,52 @@ func (s *Gateway) outwaitsRoom(p *place) bool {
 	return h != nil && h.Verdict == health.Serving && !placement.HasRoom(h, need.Bytes)
 }
 
-// Saves implements owner.Policy.
-func (s *Gateway) Saves(g *owner.Generation) bool {
-	for stage := range s.config.Spec.Stages {
-		if h := holderOf(g.Current(stage).Peer()); !h.Report.Diskless && placement.RebuildTime(h, g.Length()) >= wire.WorthSaving {
-			return true
-		}
+// tendPreemption takes a generation out of memory if a holder wants that, and protects one that waits to return.
+func (s *Gateway) tendPreemption(g *owner.Generation, now clock.Time) {
+	if g.MemoryIsWanted() {
+		s.Preempt(g, now)
+	} else {
+		s.CallOff(g, now)
 	}
-	return false
+	if g.PreemptedAt().Holders == nil || !g.Fresh() {
+		return
+	}
+	for stage := 0; stage < s.config.Spec.Stages && g.Routed(); stage++ {
+		s.restoreStandby(placeOf(g, stage, now))
+	}
 }
 
-// findLeft has a preempted generation prefer the holders that may have stored its state.
+// restoreStandby puts a returning stage's first copy where its state is stored. Any other would be empty until the stage had memory.
+func (s *Gateway) restoreStandby(p *place) {
+	_, h := s.earlierHolders(p.g.PreemptedAt(), p.stage)
+	switch {
+	case p.spare() != nil || p.g.Earlier().Generation != 0 || movable(p.g, p.holder):
+	case h == nil || s.site(p, h).Doomed || p.plan.avoids(h):
+	case wire.CopiesLog(s.config.Spec, p.stage) || p.g.Consumed(p.stage) > 0: // or else it could take nothing from the store yet
+		s.startCopy(p, h, owner.Spare{Stored: true})
+	}
+}
+
+// findLeft has a preempted generation prefer the holders that may have stored its state, or else their standbys.
+// A short one has left none.
 func (s *Gateway) findLeft(request *placement.Request, g *owner.Generation) {
 	if g.Earlier().Generation != 0 { // findWarm has found newer state
 		return
 	}
-	for stage, bits := range g.PreemptedAt() {
-		request.Warm, request.Stored = append(request.Warm, s.fleet.Find(stage, bits)), request.Known-1
+	var warm []*health.Holder
+	for stage := range s.config.Spec.Stages {
+		holder, standby := s.earlierHolders(g.PreemptedAt(), stage)
+		warm = append(warm, cmp.Or(usable(holder), usable(standby)))
 	}
+	if slices.ContainsFunc(warm, func(h *health.Holder) bool { return h != nil && !movable(g, h) }) {
+		request.Warm, request.Stored = warm, request.Known-1
+	}
+}
+
+// usable returns a holder if it can be given work, and otherwise nil.
+func usable(h *health.Holder) *health.Holder {
+	if h == nil || h.Verdict > health.Suspect || h.Link.Revoked() {
+		return nil
+	}
+	return h
 }

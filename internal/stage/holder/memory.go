@@ -28,7 +28,10 @@ type memory struct {
 	most           int64      // see wire.Report
 	waiting        []*binding // for memory
 	spares         []*binding // that wait for memory to come free
+	pausing        []uint64   // the bindings that owe a wire.Paused
+	restoring      []*binding // see followSave
 	next           *binding   // of those that wait, the one for which memory is being freed
+	overdue        *binding   // see isOverdue
 	unloading      *binding   // the standby that is making way, since unloadingSince
 	unloadingSince clock.Time
 	retry          bool
@@ -209,8 +212,8 @@ func (h *Holder) claim(b *binding, positions int, now clock.Time) bool {
 	if positions <= b.room || b.stateless {
 		return true
 	}
-	if next := h.memory.next; next != nil && b.role == wire.Current && bySeniority(next, b) < 0 {
-		return false // what comes free is for an older one
+	if h.mustQueue(b) {
+		return false
 	}
 	room := h.roomFor(b, positions)
 	more := h.bytesOf(b, room) - b.claimed
@@ -223,7 +226,7 @@ func (h *Holder) claim(b *binding, positions int, now clock.Time) bool {
 		h.reserve(b, true)
 	}
 	if first {
-		h.unflushed = true
+		h.unflushed, b.service.lastAt = true, now
 		h.grant(b, 1)
 	}
 	return true
@@ -242,12 +245,12 @@ func (h *Holder) runningFit() bool { return h.committed() <= h.capacity() }
 
 // insistOnRoom frees logs and standbys that are kept only for a failover, and reports whether a binding can then have some more bytes.
 func (h *Holder) insistOnRoom(b *binding, bytes int64, now clock.Time) bool {
-	h.takeBackUnused(b, bytes)
+	h.takeBackUnused(b, bytes, now)
 	h.forgetSentLogs(bytes)
 	if h.free() < bytes && h.standbyToUnload(b, now) != nil {
 		return false
 	}
-	if h.dropStandbys(bytes, !h.store.Spills(now) || h.runningFit() && !h.store.Writing(now), now) {
+	if h.free()+h.standbyBytes(now) >= bytes && h.dropStandbys(bytes, !h.store.Spills(now) || h.runningFit() && !h.store.Writing(now), now) {
 		return true
 	}
 	return h.free()+h.ownChunkBytes(b) >= bytes
@@ -265,15 +268,16 @@ func (h *Holder) ownChunkBytes(b *binding) int64 {
 	return min(own, h.overflow())
 }
 
-// takeBackUnused ends the claims of bindings that still wait for their first input, until some bytes
-// are free for one that has work. Their generations may be waiting for it at an earlier stage.
-func (h *Holder) takeBackUnused(needy *binding, bytes int64) {
+// takeBackUnused sends younger bindings that still wait for their first input back into the line, until some bytes are free.
+func (h *Holder) takeBackUnused(needy *binding, bytes int64, now clock.Time) {
 	for _, b := range h.bindings {
-		if h.free() >= bytes || needy.in.Cursor == 0 {
+		if h.free() >= bytes {
 			return
 		}
-		if b.role == wire.Current && b.in.Cursor == 0 {
+		unused := b.role == wire.Current && b.in.Cursor == 0 && b.room > 0
+		if unused && bySeniority(needy, b) < 0 {
 			h.setClaim(b, 0, b.extraBytes)
+			h.joinLine(b, now)
 		}
 	}
 }
@@ -287,8 +291,11 @@ func (h *Holder) hasRoomForCopy(b *binding, from, end int, now clock.Time) bool 
 		}
 	}
 	unusedBuffers := max(h.buffers()/2-h.store.Memory(), 0)
-	return h.makeRoom(max(bytes-unusedBuffers, 0), now) || !b.cold && h.storeRoom() >= bytes
+	passesThrough := !b.cold || h.diskWorks(now)
+	return h.makeRoom(max(bytes-unusedBuffers, 0), now) || passesThrough && h.storeRoom() >= bytes
 }
+
+func (h *Holder) diskWorks(now clock.Time) bool { return h.store.Spills(now) && !h.store.Behind(now) }
 
 // shrinkStore forgets finished turns until some bytes are free, and reports whether they are.
 func (h *Holder) shrinkStore(bytes int64) bool {
@@ -305,11 +312,27 @@ func (h *Holder) makeRoom(bytes int64, now clock.Time) bool {
 	}
 	h.store.Flush(now)
 	for _, b := range h.cache.retired {
-		if h.free() < bytes && !b.handedOff && now >= b.vacateAt {
+		if h.free() < bytes && !b.handedOff && now >= b.service.saveUntil {
 			h.shed(b, now)
 		}
 	}
 	return h.free() >= bytes
+}
+
+// isExpendable reports whether a binding is a standby that may be dropped. One that was preempted first gets the time for its save.
+func (b *binding) isExpendable(now clock.Time) bool {
+	return b.role != wire.Current && !b.dropped && now >= b.service.saveUntil
+}
+
+// standbyBytes is the most that dropStandbys could free.
+func (h *Holder) standbyBytes(now clock.Time) int64 {
+	bytes := h.overflow()
+	for _, b := range h.bindings {
+		if b.isExpendable(now) {
+			bytes += b.claimed
+		}
+	}
+	return bytes
 }
 
 // dropStandbys gives up standbys until some bytes are free. A cold one takes little while the disk works.
@@ -319,7 +342,7 @@ func (h *Holder) dropStandbys(bytes int64, evenCold bool, now clock.Time) bool {
 			break
 		}
 		frees := h.holdsMemory(b) || b.fetched > 0 || evenCold && b.claimed+h.overflow() > 0
-		if b.role != wire.Current && !b.dropped && frees {
+		if frees && b.isExpendable(now) {
 			h.giveUp(b, wire.Full, now)
 		}
 	}

@@ -11,51 +11,10 @@ import (
 )
 
 // This file serves the running generations that lack memory, the oldest first. Younger ones are preempted for them:
-// their owners free them at every stage after a token, and launch them again. See also victimsaves.go.
+// their owners free them at every stage, and launch them again. See also victimsaves.go.
 
-const (
-	// maxMemoryWait is how long a generation waits for memory that is on its way: from the disk, or from a victim's owner.
-	maxMemoryWait = time.Second
-	// stalledAfter is the longest that a loss should leave a stream's other stages without work.
-	stalledAfter = 5 * time.Second
-)
-
-// service is when a binding's log has grown: first, last, and first with a token's position. Each is 0 until then.
-type service struct {
-	firstAt, lastAt, streamingAt clock.Time
-	// prefill is how long its prompt or rebuild took. A slow link can make that far more than the engine's time.
-	prefill time.Duration
-}
-
-func (s *service) note(token bool, now clock.Time) {
-	s.firstAt, s.lastAt = cmp.Or(s.firstAt, now), now
-	if token {
-		s.streamingAt = cmp.Or(s.streamingAt, now)
-	} else if s.streamingAt == 0 {
-		s.prefill = now - s.firstAt
-	}
-}
-
-// repays is occupant.served.
-func (s *service) repays(cost time.Duration, now clock.Time) bool {
-	return s.streamingAt != 0 && now-s.streamingAt >= cost
-}
-
-func (b *binding) seniority() seniority { return seniority{b.born, b.generation, b.refills != nil} }
-
-func (b *binding) idleSince() clock.Time { return max(b.service.lastAt, b.workSince) }
-
-func (h *Holder) rebuildTime(b *binding) time.Duration {
-	return h.costs.Bulk * time.Duration(b.computed())
-}
-
-// stalled is as in occupant. A binding that waits for this engine is not, and one with more to lose gets longer.
-func (h *Holder) stalled(b *binding, now clock.Time) bool {
-	if b.toldNoRoom {
-		return now-b.idleSince() > patience
-	}
-	return !b.queued && now-b.idleSince() > min(patience+h.rebuildTime(b), stalledAfter)
-}
+// maxMemoryWait is how long a generation waits for memory that is on its way: from the disk, or from a victim's owner.
+const maxMemoryWait = time.Second
 
 func bySeniority(a, b *binding) int { return a.seniority().compare(b.seniority()) }
 
@@ -63,32 +22,37 @@ func bySeniority(a, b *binding) int { return a.seniority().compare(b.seniority()
 // one for which that cannot be done, so that the rest go on meanwhile.
 func (h *Holder) grantMemory(now clock.Time) {
 	m := &h.memory
+	h.answerPauses()
 	if !m.retry {
 		return
 	}
+	h.dropHollowCopies(now)
 	h.advanceUnloading(now)
 	slices.SortStableFunc(m.waiting, bySeniority)
-	m.next = nil
+	m.next, m.overdue = nil, nil
 	unmet := int64(math.MaxInt64) // what an older one cannot get, a younger need not try for
 	for _, b := range slices.Clone(m.waiting) {
 		switch bytes := h.unclaimed(b); {
-		case !slices.Contains(m.waiting, b): // see lendStep
 		case b.owner == nil || b.stateless || b.role != wire.Current: // a handover has made it a copy
 			h.stopWaiting(b, now)
+		case !b.couldUseMemory(now):
+		case h.lendStep(b):
+			h.stopWaiting(b, now)
 		case m.next != nil:
-		case bytes >= unmet:
+		case bytes >= unmet || h.mustQueue(b):
 			h.tellOfRoom(b, false)
 		case h.claim(b, b.needs(), now):
 			h.stopWaiting(b, now)
 		case !h.makeWay(b, bytes, now):
-			if !h.stalled(b, now) || b.room == 0 { // or else they could have its own memory
+			if !h.isStalled(b, now) || b.room == 0 { // or else they could have its own memory
 				unmet = bytes
+			}
+			if m.overdue == nil && h.isOverdue(b, bytes, now) {
+				m.overdue = b
 			}
 			h.tellOfRoom(b, false)
 		case !h.claim(b, b.needs(), now):
-			if !h.lendStep(b, now) {
-				m.next = b
-			}
+			m.next = b
 		default:
 			h.stopWaiting(b, now)
 		}
@@ -97,6 +61,42 @@ func (h *Holder) grantMemory(now clock.Time) {
 		h.reschedule(b, now)
 	}
 	m.spares, m.retry = nil, false
+}
+
+// couldUseMemory is false for a binding that is about to leave, and for one that returns to a gateway which has fallen silent.
+func (b *binding) couldUseMemory(now clock.Time) bool {
+	if b.service.paused && now-b.service.askedAt < maxMemoryWait {
+		return b.owesSteps()
+	}
+	return !b.returnsInVain(now)
+}
+
+// isOverdue reports whether a binding has waited long for some bytes, which it will get if no more generations come in.
+func (h *Holder) isOverdue(b *binding, bytes int64, now clock.Time) bool {
+	return b.waited(now) > patience && h.free()+totalBytes(h.occupants(b, now))+h.remnants.bytes >= bytes
+}
+
+// mustQueue reports whether the memory that is free is for an older binding. Smaller ones could otherwise pass that for ever.
+func (h *Holder) mustQueue(b *binding) bool {
+	older := h.memory.next
+	if b.room == 0 {
+		older = cmp.Or(h.memory.overdue, older)
+	}
+	return older != nil && b.role == wire.Current && bySeniority(older, b) < 0
+}
+
+// claimFirst is for a new binding. It gets in line before its first input, so that every stage serves the same generation next.
+func (h *Holder) claimFirst(b *binding, now clock.Time) {
+	if !h.claim(b, b.in.Cursor+1, now) && b.role == wire.Current {
+		h.joinLine(b, now)
+	}
+}
+
+func (h *Holder) joinLine(b *binding, now clock.Time) {
+	if !b.queued {
+		b.queued, b.queuedAt = true, now
+		h.awaitMemory(b, now)
+	}
 }
 
 // unclaimed is the memory that a binding lacks for its next piece of work.
@@ -131,79 +131,57 @@ func (h *Holder) makeWay(b *binding, bytes int64, now clock.Time) bool {
 	if h.store.Writing(now) && now-b.queuedAt < maxMemoryWait {
 		return true // chunks that take the room are on their way out
 	}
-	if h.dropStandbys(bytes, true, now) || h.job.pinsDropped() {
+	suffices := h.runningFit() && h.free()+h.standbyBytes(now) >= bytes
+	if h.dropStandbys(bytes, suffices || !h.diskWorks(now), now) || h.job.pinsDropped() {
 		return true
 	}
-	lacking := shortfall{seniority: b.seniority(), bytes: bytes - h.free() - h.ownChunkBytes(b), waited: now - b.idleSince()}
-	occupants := h.occupants(b, now)
-	victims := chooseVictims(lacking, occupants)
-	if victims == nil && lacking.waited > stalledAfter { // those that pass it leave results, which must get time to expire
-		for _, r := range h.remnants.finished {
-			occupants = append(occupants, occupant{binding: r.binding, bytes: r.claimed, leaving: true})
-		}
-		victims = chooseVictims(lacking, occupants)
-	}
+	lacking := shortfall{seniority: b.seniority(), bytes: bytes - h.free() - h.ownChunkBytes(b), waited: b.waited(now)}
+	victims := chooseVictims(lacking, h.occupants(b, now))
 	for _, victim := range victims {
-		h.preempt(victim.binding, now)
+		h.preempt(victim.binding, b.born, now)
 	}
+	h.reofferRebuilds(now)
 	return len(victims) > 0
 }
 
-// occupants returns the current bindings that could free memory for one.
-func (h *Holder) occupants(needy *binding, now clock.Time) (occupants []occupant) {
+// reofferRebuilds is for work that the scheduler put last before memory ran short. Returning streams would pass it for ever.
+func (h *Holder) reofferRebuilds(now clock.Time) {
 	for _, b := range h.bindings {
-		if bytes := h.freeable(b); b.role == wire.Current && b != needy && bytes > 0 {
-			o := occupant{
-				binding: b, seniority: b.seniority(), bytes: bytes, rebuild: h.rebuildTime(b),
-				leaving: b.vacateAt != 0 || b.stateless || !b.hasTaker(),
-				saved:   h.savesVictim(b, now),
-				stalled: h.stalled(b, now),
-			}
-			o.served = b.service.repays(o.cost(b.service.prefill), now)
-			occupants = append(occupants, o)
+		if b.offered && now-b.queuedAt > stalledAfter && h.workOf(b) == Rebuild {
+			b.putOff = true
+			h.reschedule(b, now)
 		}
 	}
-	return occupants
 }
 
-// freeable is about what a binding would free by handing back. Its fields, its notes and the outputs that it has yet to send stay.
-func (h *Holder) freeable(b *binding) int64 {
-	logBytes := func(from int) int64 { return int64(b.log.Len()-max(from, b.log.First())) * int64(h.outBytes) }
-	switch {
-	case h.hasLeftLog(b):
-		return logBytes(0)
-	case b.stateless:
-		return 0
-	}
-	var chunks int64
-	for _, c := range b.stored {
-		if c != nil {
-			chunks += int64(len(c.Bytes))
-		}
-	}
-	return b.claimed - b.extraBytes - logBytes(b.sent()) + min(chunks, h.overflow())
-}
-
-// preempt asks a victim's owner to free it after its next token. If that is not about to come, the victim
+// preempt asks a victim's owner to free it. If that does not happen in time, the victim
 // loses its state here, which costs no step either: see handBack.
-func (h *Holder) preempt(b *binding, now clock.Time) {
-	if b.stateless {
+func (h *Holder) preempt(b *binding, rival time.Duration, now clock.Time) {
+	switch {
+	case b.stateless:
 		h.forgetLeftLog(b)
-		return
-	}
-	if b.vacateAt == 0 && b.owner != nil && b.refills == nil {
-		spec, since := &h.config.Spec, b.idleSince()
-		if h.savesVictim(b, now) {
-			since = now // it may be waiting at another stage, which will lend it a step
+	case b.owner == nil || b.refills != nil:
+		if now >= b.service.saveUntil {
+			h.handBack(b, now)
 		}
-		b.vacateAt = since + maxMemoryWait + time.Duration(spec.Stages)*spec.StepDelay
+	case b.room == 0: // it has only chunks that no disk has taken, and would come back for them
+		h.handBack(b, now)
+	case b.service.askedAt == 0:
+		b.service.askedAt = now
 		h.stats.Preemptions++
-		h.coder.Send(b.owner.link, &wire.Preempt{Ref: wire.Ref{Binding: b.id}})
-	}
-	h.lendStep(b, now)
-	if now >= b.vacateAt || b.log.Len() < b.target || slices.Contains(h.memory.waiting, b) {
+		h.coder.Send(b.owner.link, &wire.Preempt{Ref: wire.Ref{Binding: b.id}, For: rival})
+	case h.failsToLeave(b, now):
 		h.handBack(b, now)
 	}
+}
+
+// failsToLeave reports whether a victim has long done nothing. One whose owner is at work gets longer, the more it has to lose.
+func (h *Holder) failsToLeave(b *binding, now clock.Time) bool {
+	limit := maxMemoryWait + time.Duration(h.config.Spec.Stages)*h.config.Spec.StepDelay
+	if !b.owner.covers(now) {
+		return now-b.idleSince() >= limit
+	}
+	return !b.stepping && now-max(b.idleSince(), b.service.askedAt) >= limit+min(h.rebuildTime(b), savedShare)
 }
 
 // pinsDropped reports whether the job's end will free memory.

@@ -8,9 +8,14 @@ import (
 
 // This file decides whose memory goes to whom. It reads no holder, and changes nothing.
 
+// patience is how long a shortfall waits for older generations to end. The rest of the promised 5 s is for its return.
+const patience = time.Second
+
 // seniority orders the claims to memory. Every holder puts two generations in the same order,
 // so neither can hold one stage against the other while it waits for a second.
 type seniority struct {
+	// owing puts a victim first that must finish some steps before it can leave.
+	owing      bool
 	born       time.Duration // see wire.Bind
 	generation uint64
 	// refill puts a refill ahead of its own binding, which gets no input until that is done.
@@ -19,7 +24,8 @@ type seniority struct {
 
 // compare is negative if s goes first.
 func (s seniority) compare(other seniority) int {
-	return cmp.Or(cmp.Compare(s.born, other.born), cmp.Compare(s.generation, other.generation), trueFirst(s.refill, other.refill))
+	return cmp.Or(trueFirst(s.owing, other.owing), cmp.Compare(s.born, other.born),
+		cmp.Compare(s.generation, other.generation), trueFirst(s.refill, other.refill))
 }
 
 func trueFirst(a, b bool) int {
@@ -32,22 +38,29 @@ func trueFirst(a, b bool) int {
 	return 1
 }
 
+// use is what an occupant does with its memory.
+type use uint8
+
+const (
+	// starting is work that has yet to repay what it cost to get the state there. Preemption would mostly waste that.
+	starting use = iota
+	// held is the same, but it waits for another stage.
+	held
+	// served has repaid it.
+	served
+	// stalled has long been unable to go on, so its age counts for nothing. It may lack the room of younger
+	// generations' fields or unsent outputs, here or at another stage, and those go only if they run.
+	stalled
+	// leaving has been preempted already.
+	leaving
+)
+
 // occupant is a binding whose preemption would free some bytes.
 type occupant struct {
 	binding *binding
 	seniority
 	bytes int64
-	// rebuild is the engine's time for its state.
-	rebuild time.Duration
-	// saved means that its state would go to the disk.
-	saved bool
-	// leaving means that it has been preempted already.
-	leaving bool
-	// served means that it has given tokens for as long as a rebuild takes. Until then, preemption would mostly waste work.
-	served bool
-	// stalled means that it has long been unable to go on. Its age then counts for nothing. It may lack the room of
-	// younger generations' fields or unsent outputs, here or at another stage, and those go only if they run.
-	stalled bool
+	use   use
 }
 
 // shortfall is the memory that a binding has waited for.
@@ -57,79 +70,44 @@ type shortfall struct {
 	waited time.Duration
 }
 
-const (
-	// patience is how long a shortfall waits for older generations to end. The rest of the promised 5 s is for its rebuild.
-	patience = time.Second
-	// dearRebuild is that rest. A victim that needs longer is sure to miss the 5 s, so its gateway first gets as long to move it.
-	dearRebuild = 4 * time.Second
-	// savedShare is the most that a victim whose state is saved keeps another waiting. The rest of the 5 s is for the disk.
-	savedShare = 2 * time.Second
-)
-
-// cost is how long an occupant must give tokens to count as served, if its prefill took some time.
-func (o occupant) cost(prefill time.Duration) time.Duration {
-	if o.saved {
-		return min(max(o.rebuild, prefill), savedShare)
-	}
-	return min(max(o.rebuild, prefill), stalledAfter)
-}
-
-// timeToMove is how long an occupant's gateway gets to move it, before it is preempted.
-func (o occupant) timeToMove() time.Duration {
-	switch {
-	case o.rebuild <= dearRebuild:
-		return 0
-	case o.saved:
-		return savedShare
-	}
-	return dearRebuild
-}
-
 // outranks reports whether a shortfall may be met from an occupant.
 func (s shortfall) outranks(o occupant) bool {
 	switch {
-	case o.leaving || o.stalled:
+	case o.use >= stalled:
 		return true
-	case s.waited < o.timeToMove():
-		return false
 	case s.compare(o.seniority) < 0:
-		return o.served || s.waited > patience
+		return o.use != starting
 	}
-	return o.served && s.waited > patience
+	return o.use == served && s.waited > patience
 }
 
-// besideOldest returns the occupants without the oldest generation, unless the shortfall cannot be met beside that.
-func (s shortfall) besideOldest(occupants []occupant) []occupant {
-	oldest := s.seniority
+func totalBytes(occupants []occupant) (bytes int64) {
 	for _, o := range occupants {
-		if !o.leaving && o.compare(oldest) < 0 {
-			oldest = o.seniority
-		}
+		bytes += o.bytes
 	}
-	var others []occupant
-	var bytes int64
-	for _, o := range occupants {
-		if o.seniority != oldest {
-			others, bytes = append(others, o), bytes+o.bytes
-		}
-	}
-	if bytes < s.bytes {
-		return slices.Clone(occupants)
-	}
-	return others
+	return bytes
 }
 
-// chooseVictims returns the occupants that are to meet a shortfall: those that have been served, and the youngest first.
-// It returns none if all that the shortfall outranks would be too few.
-func chooseVictims(s shortfall, occupants []occupant) []occupant {
-	victims := slices.DeleteFunc(s.besideOldest(occupants), func(o occupant) bool { return !s.outranks(o) })
-	slices.SortFunc(victims, func(a, b occupant) int {
-		return cmp.Or(trueFirst(a.leaving, b.leaving), trueFirst(a.served, b.served), b.compare(a.seniority))
+// chooseVictims returns the occupants that are to meet a shortfall, or none if all that it outranks would be too few.
+// It spares as many as it can, the oldest first. The oldest of all goes only if the shortfall cannot fit beside it.
+func chooseVictims(s shortfall, occupants []occupant) (victims []occupant) {
+	line := slices.SortedFunc(slices.Values(occupants), func(a, b occupant) int {
+		return cmp.Or(trueFirst(a.use != leaving, b.use != leaving), a.compare(b.seniority))
 	})
-	for i, victim := range victims {
-		if s.bytes -= victim.bytes; s.bytes <= 0 {
-			return victims[:i+1]
+	if len(line) > 0 && line[0].compare(s.seniority) < 0 && totalBytes(line[1:]) >= s.bytes {
+		line = line[1:]
+	}
+	line = slices.DeleteFunc(line, func(o occupant) bool { return !s.outranks(o) })
+	surplus := totalBytes(line) - s.bytes
+	if surplus < 0 {
+		return nil
+	}
+	for _, o := range line {
+		if o.bytes <= surplus {
+			surplus -= o.bytes
+		} else {
+			victims = append(victims, o)
 		}
 	}
-	return nil
+	return victims
 }

@@ -114,6 +114,7 @@ func TestLongerRebuildsDoNotStarveAShortOne(t *testing.T) {
 		c.request.Resumed, c.request.Earlier.Generation = true, 1
 	}
 	s.runFor(90 * time.Second)
+	measured(t, "the worst wait is %v", longestWait(s.clients))
 	for _, c := range s.clients {
 		s.expect(c.err == nil && c.longestWait < 15*time.Second, "client %d waited %v, and ended with %v", c.number, c.longestWait, c.err)
 	}

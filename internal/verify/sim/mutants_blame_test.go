@@ -84,8 +84,8 @@ var checksMutants = []policyMutant{
 		{"gateway/steer/standings.go", "s.sweepDeparted(now)", ""},
 	}},
 	{"a departed maker's prefixes do not return", "TestAWrongPrefixEndsThoughItsMachineWasNeverCaught", []patch{
-		{"stage/holder/cache.go", "if h.uncacheable(b.makers) {", "if false {"},
-		{"stage/holder/standing.go", "c.Makers = makers; h.uncacheable(makers)", "c.Makers = makers; h.tainted(makers)"},
+		{"stage/holder/cache.go", "if h.uncacheable(b.makers) &&", "if false &&"},
+		{"stage/holder/standing.go", "c.Makers = makers; !h.mayKeep(c)", "c.Makers = makers; h.tainted(makers)"},
 	}},
 	{"unchecked state serves no other request", "TestNoPrefixOutlivesAMachineThatWentWrongAfterItsLastCheck", []patch{
 		{"stage/holder/stored.go", " || !h.trusts(b, c)", ""},

@@ -118,8 +118,8 @@ var mutants = []struct {
 	{"delivery before memory is freed", audit.StepOnce, []patch{
 		{"stage/holder/handback.go", "b.log.Len() <= b.resume:", "true:"},
 	}},
-	{"preemption after a token", audit.StepOnce, []patch{
-		{"gateway/owner/owner.go", "(*Binding).takePreempt", "func(b *Binding) { o.preempt(b.generation, now) }"},
+	{"preemption at rest", audit.StepOnce, []patch{
+		{"gateway/owner/preemption.go", "max(at, first.at, first.length) <= g.passed()", "true"},
 	}},
 	{"names of one key", "its key had stored none", []patch{
 		{"gateway/owner/names.go", `fmt.Appendf(nil, "client %q", r.Client)`, "nil"},

@@ -10,7 +10,6 @@ import (
 	"fernhollow.example/baton/internal/gateway/owner"
 	"fernhollow.example/baton/internal/gateway/placement"
 	"fernhollow.example/baton/internal/sys/clock"
-	"fernhollow.example/baton/internal/verify/known"
 	"fernhollow.example/baton/model"
 )
 
@@ -43,6 +42,7 @@ func (s *script) finishInTime() {
 	s.awaitClients()
 	s.eachDisk(func(d *disk) { d.slowness = 0 })
 	f := s.verdict()
+	measured(s.t, "the worst wait is %v, and %d failed", longestWait(s.clients), f.Failed)
 	s.expect(f.Failed == 0 && f.Completed >= 10, "want at least ten requests to be admitted, and all of those to complete: %+v", f)
 	for _, c := range s.clients {
 		s.expect(c.longestWait < 5*time.Second, "client %d waited %v", c.number, c.longestWait)
@@ -108,19 +108,15 @@ func TestAStalledDiskHoldsUpNoStreamOnceItsRivalHasGone(t *testing.T) {
 
 // Each round trip brings the rebuild two positions, so a short time in memory would get it nowhere.
 func TestARebuildKeepsItsMemoryUntilItEnds(t *testing.T) {
-	killAmongSlowRebuilds(t, 2, 15*time.Second)
+	killAmongSlowRebuilds(t, 2)
 }
 
 // They are four times what the survivor holds.
-func TestKnownSlowRebuildsWaitForEachOther(t *testing.T) {
-	var verdict error
-	if waited := killAmongSlowRebuilds(t, 4, 30*time.Second); waited >= 15*time.Second {
-		verdict = fmt.Errorf("a stream waited %v", waited)
-	}
-	known.Fails(t, "preempted-stream-waits", verdict)
+func TestSlowRebuildsDoNotWaitLongForEachOther(t *testing.T) {
+	killAmongSlowRebuilds(t, 4)
 }
 
-func killAmongSlowRebuilds(t *testing.T, streams int, limit time.Duration) (waited time.Duration) {
+func killAmongSlowRebuilds(t *testing.T, streams int) {
 	t.Helper()
 	s := newScript(t, replicas(2), func(s *setup) {
 		s.stages, s.disks, s.stateBytes, s.memory, s.window = 2, true, 256, 200<<10, 1
@@ -135,10 +131,10 @@ func killAmongSlowRebuilds(t *testing.T, streams int, limit time.Duration) (wait
 	}
 	s.crash(s.at(clients[0], 0), betweenTurns, false, false)
 	s.expect(s.finish().Completed == streams, "not all streams completed")
+	measured(t, "the worst wait is %v", longestWait(clients))
 	for _, c := range clients {
-		s.expect(c.longestWait < limit, "client %d waited %v", c.number, c.longestWait)
+		s.expect(c.longestWait < 15*time.Second, "client %d waited %v", c.number, c.longestWait)
 	}
-	return longestWait(clients)
 }
 
 func TestPreemptionRedoesNoStep(t *testing.T) {

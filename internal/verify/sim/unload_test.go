@@ -48,10 +48,13 @@ func TestAStandbyThatIsLeavingTheEngineCanTakeOver(t *testing.T) {
 	s.finishAfterKill(c)
 }
 
-// Here the other request stays. It does not fit beside the stream, and can be preempted only after its first token.
-func TestKnownAPreemptedStreamWaitsForALongPrefill(t *testing.T) {
-	s, c, _ := standbyOnItsWayOut(t)
-	known.Fails(t, "preempted-stream-waits", s.lateAfterKill(c))
+// Here the other request stays. It does not fit beside the stream, and its prefill takes 12 s.
+func TestAPreemptedStreamDoesNotWaitForALongPrefill(t *testing.T) {
+	s, c, other := standbyOnItsWayOut(t)
+	late := s.lateAfterKill(c)
+	measured(t, "the stream waited %v", c.longestWait)
+	s.expect(late == nil, "want under 5 s")
+	s.expect(other.preemptions > 0 && other.found == 0, "the prompt was preempted %d times, and %d of its tokens count as cached", other.preemptions, other.found)
 	s.finish()
 }
 

@@ -1,12 +1,10 @@
 package sim
 
 import (
-	"errors"
-	"fmt"
 	"testing"
 	"time"
 
-	"fernhollow.example/baton/internal/verify/known"
+	"fernhollow.example/baton/internal/verify/audit"
 )
 
 // turnLong has admission expect short answers, and accept long ones. Two do not fit a stage, and a rebuild takes 10 s.
@@ -59,21 +57,20 @@ func TestLongAnswersThatOutgrowAStageWaitUnderFiveSeconds(t *testing.T) {
 	}
 }
 
-// A preemption ends the stream's standby, so its saved state is on one machine only.
-func TestKnownALossJustAfterAPreemptionCostsARebuild(t *testing.T) {
+func TestALossJustAfterAPreemptionCostsNoRebuild(t *testing.T) {
 	t.Parallel()
 	s, long := turnLong(t, 2, 2)
 	s.await("a preemption", func() bool { return preemptions(long) > 0 })
 	s.runFor(time.Second)
 	s.crash(s.at(long[1], 0), betweenTurns, false, false)
 	s.finish()
-	known.Fails(t, "loss-after-preemption-rebuilds", s.lateStreams())
+	measured(t, "the worst wait is %v", longestWait(s.clients))
+	s.expect(s.lateStreams() == nil, "want under 5 s")
 }
 
-// Two of the four fit. Each stage rebuilds one in about half a second, and the stages do so one after another.
-func TestKnownRebuildsOfALongPipelineAddUp(t *testing.T) {
+// Two of the four fit. Each stage rebuilds one in about half a second.
+func TestRebuildsOfALongPipelineDoNotAddUp(t *testing.T) {
 	t.Parallel()
-	var verdict error
 	for _, seed := range []uint64{2, 3, 12} {
 		s := newSeededScript(t, seed, replicas(1), func(s *setup) {
 			s.stages, s.disks, s.stateBytes, s.activationBytes, s.memory = 16, true, 512, 64, 520<<10
@@ -83,15 +80,13 @@ func TestKnownRebuildsOfALongPipelineAddUp(t *testing.T) {
 			s.unrefused(s.upTo(time.Second), 130, 200)
 		}
 		s.expect(s.finish().RedoneSteps == 0, "seed %d: steps were redone", seed)
-		if err := s.lateStreams(); err != nil {
-			verdict = errors.Join(verdict, fmt.Errorf("seed %d: %w", seed, err))
-		}
+		measured(t, "seed %d: the worst wait is %v", seed, longestWait(s.clients))
+		s.expect(s.lateStreams() == nil, "want under 5 s")
 	}
-	known.Fails(t, "preempted-stream-waits", verdict)
 }
 
-// Each stage chooses its victims alone, so a stream can lose one stage's memory while it waits for another's.
-func TestKnownStagesDisagreeAboutAReturningStream(t *testing.T) {
+// No stage may take a stream's memory while that waits for another's.
+func TestStagesAgreeAboutAReturningStream(t *testing.T) {
 	t.Parallel()
 	s := costly(t, replicas(1), func(s *setup) {
 		s.stages, s.memory, s.activationBytes, s.stepDelay = 3, 41_817_600, 64, 3*time.Millisecond
@@ -99,5 +94,92 @@ func TestKnownStagesDisagreeAboutAReturningStream(t *testing.T) {
 	s.unrefused(0, 7000, 4000)
 	s.unrefused(8*time.Second, 7000, 4000)
 	s.finish()
-	known.Fails(t, "preempted-stream-waits", s.lateStreams())
+	measured(t, "the worst wait is %v", longestWait(s.clients))
+	s.expect(s.lateStreams() == nil, "want under 5 s")
+}
+
+// rivals starts two streams of which a stage holds one, and whose rebuilds take 8 s. It returns once both have had tokens.
+func rivals(t *testing.T, change func(*setup)) *script {
+	t.Helper()
+	s := costly(t, replicas(1), func(s *setup) {
+		s.stages, s.stateBytes, s.memory, s.cost, s.stepDelay = 1, 256, 1_500_000, 3*time.Millisecond, 20*time.Millisecond
+	}, change)
+	first, second := s.unrefused(0, 2700, 700), s.unrefused(time.Second, 2700, 700)
+	first.request.Resumable, second.request.Resumable = true, true
+	s.runFor(500 * time.Millisecond)
+	second.refusedBy = first.stream.gateway // so it takes another, if there is one
+	s.awaitTokens(first, 1)
+	s.awaitTokens(second, 1)
+	return s
+}
+
+// nextVictim returns a client a moment after its preemption.
+func (s *script) nextVictim() *client {
+	c := s.clients[1]
+	before := c.preemptions
+	s.await("a preemption", func() bool { return c.preemptions > before })
+	s.runFor(300 * time.Millisecond)
+	return c
+}
+
+func (s *script) finishUnderFiveSeconds() audit.Figures {
+	s.t.Helper()
+	f := s.verdict()
+	measured(s.t, "the worst wait is %v, with %d preemptions", longestWait(s.clients), preemptions(s.clients))
+	s.expect(s.lateStreams() == nil && f.Failed == 0, "want under 5 s, and no failure")
+	return f
+}
+
+// loseVictimsGateway kills the gateway of a stream that waits to return. Its client resumes without some last tokens.
+func loseVictimsGateway(t *testing.T, missed int) *script {
+	t.Helper()
+	s := rivals(t, twoGateways)
+	c := s.nextVictim()
+	c.request.Seen = c.request.Seen[:len(c.request.Seen)-missed]
+	c.resumedFrom = len(c.request.Seen)
+	s.crash(c.stream.gateway, betweenTurns, false, false)
+	return s
+}
+
+func TestAPreemptedStreamOutlastsItsGateway(t *testing.T) {
+	t.Parallel()
+	for missed := range 3 {
+		f := loseVictimsGateway(t, missed).finishUnderFiveSeconds()
+		if f.RedoneSteps > 0 {
+			t.Errorf("%d steps were redone for a client that had missed %d tokens", f.RedoneSteps, missed)
+		}
+	}
+}
+
+func TestASilentGatewaysVictimTakesNoMemory(t *testing.T) {
+	t.Parallel()
+	s := rivals(t, twoGateways)
+	victim, other := s.nextVictim(), s.clients[0]
+	before := other.preemptions
+	s.after(6*time.Second, s.freeze(victim.stream.gateway, betweenTurns, false))
+	s.runFor(3 * time.Second)
+	measured(t, "the other stream was preempted %d times", other.preemptions-before)
+	s.expect(other.preemptions == before, "want never")
+	s.verdict()
+}
+
+// Minutes after a machine has gone, state that it made may no longer be cached for other requests.
+func TestAStreamIsSavedThoughItsFirstHolderHasLongGone(t *testing.T) {
+	t.Parallel()
+	s := rivals(t, func(s *setup) { s.replicas, s.stepDelay = 2, 200*time.Millisecond })
+	s.runFor(5 * time.Second)
+	s.crash(s.at(s.clients[1], 0), betweenTurns, false, false)
+	s.runFor(5 * time.Minute)
+	s.nextVictim()
+	s.finishUnderFiveSeconds()
+}
+
+func TestALongStreamThatLacksMemoryMovesToItsStandby(t *testing.T) {
+	t.Parallel()
+	s := rivals(t, func(s *setup) { s.stepDelay = 200 * time.Millisecond })
+	s.startStage(1, 0, "", false)
+	s.runFor(20 * time.Second)
+	before := preemptions(s.clients)
+	s.finishUnderFiveSeconds()
+	s.expect(preemptions(s.clients) == before, "want no more than the %d before the new peer had a copy", before)
 }
