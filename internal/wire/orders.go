@@ -121,12 +121,14 @@ type Bind struct {
 	Rank uint64
 	// Born is when the owner accepted the generation or last preempted it, since 1970. Older ones get memory first.
 	Born time.Duration
+	// Waited is how long a generation that returns from a preemption has made no progress.
+	Waited time.Duration
 	// Positions is the most that the generation can reach, and Expected what it probably will.
 	Positions, Expected int
 	// NoteBytes is the longest note that a token can come with, or 0 if the stage makes none.
 	NoteBytes int
 	// Limit is how far every stage has got, and so how far a Rebuilding binding reads.
-	// With a large log, a Copying one takes no more than that from its store.
+	// With a large log, a Copying one takes no more than that from its store. For a Current one, it is where the generation was last preempted.
 	Limit int
 	// Force forbids declining for lack of memory, because no other holder has room.
 	Force bool
@@ -169,6 +171,9 @@ func (m *Bind) fields(c *codec.Codec) {
 	c.Bool(&m.Stored)
 	notes := m.NoteBytes > 0
 	c.Flags(&m.Urgent, &m.Returns, &m.Newest, &m.Seeking, &m.Resumes, &notes)
+	if m.Returns {
+		c.Duration(&m.Waited)
+	}
 	if notes {
 		c.Count(&m.NoteBytes)
 	}

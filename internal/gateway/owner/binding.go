@@ -58,7 +58,7 @@ type Binding struct {
 	untried    bool // it began a rebuild before its trial, and has announced no call since
 	call       wire.InCall
 	makers     wire.Makers // see wire.Reused
-	preempted  bool        // see preemption.go
+	pause      pause       // see preemption.go
 	lacksRoom  bool        // likewise
 
 	source  uint64 // the log that it was last told to read, or 0
@@ -213,7 +213,9 @@ func (o *Owner) bind(g *Generation, stage int, p *Peer, m wire.Bind, now clock.T
 	}
 	m.Resumes, m.Seen, m.AcceptedAt = g.acceptedAt != 0, g.seen, g.acceptedAt
 	m.Prompt, m.Known, m.Positions, m.Expected = g.prompt, g.known, g.positions, g.expected
-	m.Returns = g.left.keys != nil
+	if g.left.holders != nil {
+		m.Returns, m.Waited = true, now-g.progressAt
+	}
 	switch m.Role {
 	case wire.Current:
 		slot.current, m.Earlier, m.Keys, m.Force = b, g.earlier.Generation, g.keysToFind(), g.resumed

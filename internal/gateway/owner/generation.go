@@ -147,7 +147,7 @@ type Generation struct {
 	preempted   bool
 	preemptedAs uint64
 	left        leftState
-	born        time.Duration // see wire.Bind
+	born, rival time.Duration // see wire.Bind, and wire.Preempt.For
 	noteBytes   int           // see Request
 
 	// Plan is for the policy.
@@ -349,6 +349,9 @@ func (o *Owner) unroute(g *Generation, ending record.Ending, leaves wire.Unbind,
 			copyLeaves := wire.Unbind{Linger: leaves.Linger}
 			if isTurn && b.keepsTurn() && (b.ready || b == slot.spare()) && !g.Fresh() {
 				copyLeaves.Keys, standbys = leaves.Keys, append(standbys, uint32(b.peer.Address.Instance))
+			}
+			if leaves.Preempted && b.role == wire.Copying {
+				copyLeaves.Keys, copyLeaves.Preempted = leaves.Keys, true
 			}
 			o.unbind(b, copyLeaves, now)
 		}

@@ -48,8 +48,6 @@ type Policy interface {
 	Withholds(g *Generation, stage int, now clock.Time) bool
 	// Keeps says whether holders are to store a generation that is ending.
 	Keeps(g *Generation) bool
-	// Saves reports whether the holders of a generation that is being preempted should be asked to store its state.
-	Saves(g *Generation) bool
 	// Changed reports that a generation's bindings have changed, or that it has lost its route.
 	Changed(g *Generation)
 	// Unrouted reports that a generation is about to give up all its bindings. It may then end, or be launched again.
@@ -190,7 +188,11 @@ func (o *Owner) Message(s *link.Session, bytes []byte, now clock.Time) error {
 	case *wire.Yielded:
 		o.with(m.Binding, func(b *Binding) { o.takeYielded(b, m, now) })
 	case *wire.Preempt:
-		o.with(m.Binding, (*Binding).takePreempt)
+		o.with(m.Binding, func(b *Binding) { o.takePreempt(b, m) })
+	case *wire.Saved:
+		o.with(m.Binding, func(b *Binding) { b.generation.takeSaved(m) })
+	case *wire.Paused:
+		o.with(m.Binding, func(b *Binding) { o.takePaused(b, m) })
 	case *wire.Vacated:
 		o.with(m.Binding, (*Binding).takeVacated)
 	case *wire.NoRoom:

@@ -67,12 +67,14 @@ func (o *Owner) takeTokens(s *link.Session, m *wire.Data, payload []byte, now cl
 		o.counts.Fenced += uint64(m.Count)
 		return nil
 	}
-	if g.Held() {
+	if g.Held() || g.preempted {
 		o.config.Policy.Changed(g)
 	}
 	if g.in.Cursor == g.history.Len() {
 		token, note := o.follow(g, binary.LittleEndian.Uint32(tokens[len(tokens)-model.TokenBytes:]), note)
 		o.emit(g, token, note, now)
+	} else if m.From < g.left.passed {
+		o.pump(g.slots[0].current) // see readable
 	}
 	if g.id != 0 && g.slots[len(g.slots)-1].current.phase == yielded {
 		o.repair(g, now)
@@ -112,10 +114,7 @@ func (o *Owner) emit(g *Generation, token model.Token, note []byte, now clock.Ti
 	if o.config.Audit != nil {
 		o.record(record.Event{Kind: record.Emitted, From: g.history.Len(), Value: uint64(token)}, g, now)
 	}
-	if g.reused && g.Fresh() {
-		g.sink.Reused(slices.MinFunc(g.slots, func(a, b slot) int { return a.reused - b.reused }).reused,
-			slices.MinFunc(g.slots, func(a, b slot) int { return a.found - b.found }).found)
-	}
+	g.tellReused()
 	o.counts.Tokens++
 	if g.noteBytes > 0 {
 		o.longestNote = max(o.longestNote, wire.NoteOverhead+len(note))
@@ -129,8 +128,6 @@ func (o *Owner) emit(g *Generation, token model.Token, note []byte, now clock.Ti
 	switch {
 	case g.history.Len() == g.positions:
 		o.end(g, nil, false, now)
-	case g.preemptionIsDue():
-		o.preempt(g, now)
 	default:
 		o.pump(g.slots[0].current)
 		for _, reader := range g.refills {
@@ -174,7 +171,7 @@ func (o *Owner) pump(b *Binding) {
 		return
 	}
 	o.sendNotes(b)
-	if b.feed.Pump(history, b.generation.Offered()) {
+	if b.feed.Pump(history, b.generation.readable()) {
 		o.congested.Add(b)
 	}
 }

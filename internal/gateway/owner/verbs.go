@@ -32,7 +32,7 @@ func (o *Owner) Launch(g *Generation, route []*Peer, now clock.Time) {
 	o.record(began, g, now)
 	g.preempted, g.preemptedAs, g.followed, g.needsHeirs = false, 0, nil, false
 	for stage, p := range route {
-		b := o.bind(g, stage, p, wire.Bind{Role: wire.Current, Urgent: g.resumed}, now)
+		b := o.bind(g, stage, p, wire.Bind{Role: wire.Current, Urgent: g.resumed, Limit: g.left.passed}, now)
 		o.record(record.Event{Kind: record.Current, Stage: stage, Binding: b.id}, g, now)
 	}
 	o.readLastStage(g)

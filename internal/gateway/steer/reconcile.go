@@ -51,6 +51,7 @@ func (s *Gateway) reconcile(g *owner.Generation, now clock.Time) {
 	if !g.Routed() && !g.Ended() {
 		s.launchUnlessBarred(g, now)
 	}
+	s.tendPreemption(g, now)
 	// The last stage first, since a repair needs to know what its reader has.
 	for stage := s.config.Spec.Stages - 1; stage >= 0 && g.Routed(); stage-- {
 		s.reconcileStage(placeOf(g, stage, now))

@@ -77,7 +77,6 @@ type scheduling struct {
 	dropped         bool
 	queuedAt        clock.Time
 	pins            int // jobs that need the state
-	service         service
 	trial           wire.Trial
 	trialDue        clock.Time
 }
@@ -103,6 +102,7 @@ type tenure struct {
 	awaited     bool // a spare that a stream waits for, or soon will
 	handedOff   bool // see wire.Unbind
 	retireUntil clock.Time
+	service     service
 }
 
 // contents is what a binding has accepted and computed. It can outlive its generation.
@@ -142,7 +142,6 @@ type accounting struct {
 	decodedBytes      int64         // of its fields in the engine
 	noteBytes         int           // see wire.Bind
 	born              time.Duration // see wire.Bind
-	vacateAt          clock.Time    // when its preemption stops waiting for a token, or 0
 	toldNoRoom        bool          // see wire.NoRoom
 	shelved           bool          // in memory.spares
 }
@@ -196,7 +195,7 @@ func (h *Holder) bind(o *owner, m *wire.Bind, now clock.Time) error {
 	delete(h.expected, m.Generation)
 	delete(h.expected, m.Earlier)
 	if b != nil {
-		blanked, named := b.firstToken(), b.continues(m.Earlier)
+		blanked, named, saved := b.firstToken(), b.continues(m.Earlier), b.service.saved
 		if named {
 			b.earlier = m.Earlier
 		}
@@ -206,6 +205,7 @@ func (h *Holder) bind(o *owner, m *wire.Bind, now clock.Time) error {
 		h.detach(b, m.Binding, now)
 		h.assign(b, o, m, now)
 		h.takeOver(b, m, blanked, named, now)
+		h.passNamesOn(b, saved)
 	} else {
 		b = h.newBinding(m)
 		h.assign(b, o, m, now)
@@ -219,7 +219,7 @@ func (h *Holder) bind(o *owner, m *wire.Bind, now clock.Time) error {
 	h.scheduler.Bound(b, now)
 	h.claimExtras(b)
 	if !b.cold {
-		h.claim(b, b.in.Cursor+1, now)
+		h.claimFirst(b, now)
 	}
 	h.read(b, m.Source, now)
 	h.adoptEarly(b, now)
@@ -251,6 +251,7 @@ func (h *Holder) assign(b *binding, o *owner, m *wire.Bind, now clock.Time) {
 	h.setTrial(b, m.Trial, now)
 	b.seen, b.acceptedAt, b.born = m.Seen, m.AcceptedAt, m.Born
 	b.readyAt, b.urgent, b.cold, b.workSince = -1, m.Urgent, m.Stored && m.Role == wire.Copying, now
+	b.service.noteReturn(m)
 	h.byID.Put(b.id, b)
 	h.record(record.Bound, b, 0, 0, 0, now)
 	h.count(b, +1, now)
@@ -418,7 +419,7 @@ func (h *Holder) disown(b *binding, now clock.Time) {
 	h.count(b, -1, now)
 	h.byID.Delete(b.id)
 	h.cache.running.Remove(b, b.indexed)
-	b.vacateAt, b.toldNoRoom = 0, false
+	b.toldNoRoom = false
 	if i := slices.Index(b.owner.parked, b); i >= 0 { // another owner may take it over
 		b.owner.parked, b.queued = slices.Delete(b.owner.parked, i, i+1), false
 	}

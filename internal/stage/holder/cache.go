@@ -43,7 +43,7 @@ func (h *Holder) unbind(b *binding, m *wire.Unbind, now clock.Time) {
 		h.expect(b, now)
 	}
 	if b.role == wire.Copying {
-		h.keepCopy(b, m.Keys, now)
+		h.keepCopy(b, m.Keys, h.keepTime(m), now)
 	}
 	if m.Preempted {
 		h.saveVictim(b, m.Keys, now)
@@ -83,8 +83,8 @@ func (h *Holder) borrow(keys []wire.Key, now clock.Time) {
 }
 
 // keepCopy names the whole chunks that a standby has in the store, so that the next turn's standby starts from them.
-func (h *Holder) keepCopy(b *binding, keys []wire.Key, now clock.Time) {
-	if h.config.KeepTurns == 0 {
+func (h *Holder) keepCopy(b *binding, keys []wire.Key, lasts time.Duration, now clock.Time) {
+	if lasts == 0 {
 		return
 	}
 	size := h.chunkPositions
@@ -95,9 +95,9 @@ func (h *Holder) keepCopy(b *binding, keys []wire.Key, now clock.Time) {
 		}
 		h.forgetDoubted(b, keys[number], (number+1)*size)
 		if named := h.store.Named(keys[number]); named != nil {
-			h.store.Name(named, keys[number], now+h.config.KeepTurns)
+			h.store.Name(named, keys[number], now+lasts)
 		} else if c.Expires() == 0 {
-			h.store.Name(c, keys[number], now+h.config.KeepTurns)
+			h.store.Name(c, keys[number], now+lasts)
 			h.stamp(c, b.makers, b.doubts.Below((number+1)*size))
 		}
 	}
@@ -105,7 +105,7 @@ func (h *Holder) keepCopy(b *binding, keys []wire.Key, now clock.Time) {
 
 // keep names a binding's whole chunks, starts saving those that the store lacks, and returns their keys.
 func (h *Holder) keep(b *binding, keys []wire.Key, lasts time.Duration, now clock.Time) []wire.Key {
-	if h.uncacheable(b.makers) {
+	if h.uncacheable(b.makers) && !b.isSavedVictim() {
 		return nil
 	}
 	size := h.chunkPositions
@@ -115,7 +115,7 @@ func (h *Holder) keep(b *binding, keys []wire.Key, lasts time.Duration, now cloc
 	if now < h.cache.savedAt+trustExportCost {
 		moving += 2 * h.costs.Export.Of(positions)
 	}
-	worthIt := moving < h.costs.Run.Of(positions) || b.role == wire.Copying // whose engine may never have run
+	worthIt := moving < h.costs.Run.Of(positions) || b.isSavedVictim() || b.role == wire.Copying // whose engine may never have run
 	if lasts == 0 || len(keys) == 0 || b.trial.Pinned || b.unloading || b.stateless || b.consumed.Length > 0 || !worthIt {
 		return nil
 	}

@@ -248,6 +248,8 @@ func (h *Holder) Message(s *link.Session, bytes []byte, now clock.Time) error {
 		h.links.Open(m.Peer, now)
 	case *wire.Yield:
 		h.with(m.Binding, func(b *binding) { h.takeYield(b, m, now) })
+	case *wire.Pause:
+		h.with(m.Binding, func(b *binding) { h.pause(b, m, now) })
 	case *wire.Seal:
 		h.with(m.Reader, func(b *binding) { h.seal(b, m) })
 	case *wire.Activate:

@@ -72,7 +72,7 @@ func (h *Holder) trusts(b *binding, c *store.Chunk) bool {
 	if b.role == wire.Copying && b.source.Binding != 0 {
 		runsAt = b.source.Holder.Instance
 	}
-	return h.judgement.ledger.Trusts(c.Doubts, uint32(runsAt))
+	return h.judgement.ledger.Trusts(c.Doubts, uint32(runsAt)) || c.Key().IsPrivate()
 }
 
 // forgetDoubted makes way for a binding's own chunk, if it could not have used the stored one. That may never pass.

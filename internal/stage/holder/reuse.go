@@ -51,6 +51,9 @@ func (h *Holder) furthest(m *wire.Bind) (best *binding) {
 		if !earlier && !demoted || b.tag != m.Tag || b.seen.Length > m.Seen.Length || b.refills != nil {
 			return
 		}
+		if b.isSpentVictim(m.Seen.Length) {
+			return
+		}
 		if best == nil || cmp.Or(cmp.Compare(best.role, b.role), b.begun()-best.begun()) > 0 {
 			best = b
 		}

@@ -197,7 +197,7 @@ func (h *Holder) workOf(b *binding) Work {
 		return NoWork
 	case b.loading():
 		return Import
-	case position >= b.in.Cursor:
+	case position >= b.computable():
 		return NoWork
 	case position < b.trial.Positions:
 		return Trial

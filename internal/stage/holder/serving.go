@@ -148,7 +148,7 @@ func (h *Holder) release(b *binding) {
 		return
 	}
 	unsent := length - b.released
-	morePrompt := length < b.known-1 && b.log.Len() < b.in.Cursor && !b.yielding
+	morePrompt := length < b.known-1 && b.log.Len() < b.computable() && !b.yielding
 	if morePrompt && h.costs.Run.Of(unsent) < promptChunkTime && unsent*h.outBytes < h.config.Window/4 {
 		return
 	}

@@ -120,7 +120,7 @@ func (h *Holder) uncacheable(makers wire.Makers) bool {
 func (h *Holder) forgetUncacheable() {
 	var chunks []*store.Chunk
 	h.store.Each(func(c *store.Chunk) {
-		if h.uncacheable(c.Makers) {
+		if !h.mayKeep(c) {
 			chunks = append(chunks, c)
 		}
 	})
@@ -141,7 +141,7 @@ func withSender(makers wire.Makers, s *link.Session) wire.Makers {
 // stamp gives a chunk that has just been named its makers. It may have been on its way when one was convicted.
 func (h *Holder) stamp(c *store.Chunk, makers wire.Makers, doubts trust.Doubts) {
 	c.Doubts = doubts
-	if c.Makers = makers; h.uncacheable(makers) {
+	if c.Makers = makers; !h.mayKeep(c) {
 		h.store.Forget(c)
 	}
 }

@@ -41,7 +41,7 @@ func (h *Holder) startFromStore(b *binding, m *wire.Bind, now clock.Time) {
 	case h.copiesLog:
 		h.reuseStored(b, m.Keys, b.reusable, now)
 	case b.role == wire.Copying:
-		h.reuseStored(b, m.Keys, min(m.Limit, b.firstToken()), now)
+		h.reuseStored(b, m.Keys, min(m.Limit, b.reusable), now)
 	case len(m.Keys) > 0 && h.store.Named(m.Keys[0]) != nil:
 		b.undecided = m.Keys // state that comes with no log cannot feed a reader that has less
 	}
@@ -68,7 +68,7 @@ func (h *Holder) reuseStored(b *binding, keys []wire.Key, most int, now clock.Ti
 		if c == nil {
 			break
 		}
-		if b.role == wire.Copying && c.Filler != nil || !h.trusts(b, c) { // a save that may yet be abandoned protects nothing
+		if b.role == wire.Copying && !h.followSave(b, c) || !h.trusts(b, c) {
 			h.store.Release(c, false)
 			break
 		}
