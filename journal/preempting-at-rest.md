@@ -58,6 +58,8 @@ Each row was measured with only that rule removed, or just before and after it w
 
 The last row is a trade of speed for the 5 s. Where three streams share the room of one, they take up to two thirds longer.
 
+One test got worse. A stream that cannot grow beside large fields now leads to a wait of 4.1 s, where it was 2.6 s.
+
 The time that a dear victim got for a move no longer gained anything, and was deleted. So was the rule that waited for results to expire.
 
 ## What went wrong

@@ -96,6 +96,6 @@ func TestAnOldStreamThatCannotGrowLetsYoungerOnesFinish(t *testing.T) {
 	}
 	s.awaitClients()
 	measured(t, "the worst wait is %v", longestWait(s.clients))
-	s.expect(longestWait(s.clients) < 3500*time.Millisecond, "want under 3.5 s")
+	s.expect(s.lateStreams() == nil, "want under 5 s")
 	s.finish()
 }

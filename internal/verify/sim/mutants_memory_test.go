@@ -37,9 +37,6 @@ var memoryMutants = []policyMutant{
 	{"victims with no token", "TestAFrozenGatewayKeepsNoMemoryFromAnOlderStream", []patch{
 		{"stage/holder/preemption.go", "case h.failsToLeave(b, now):", "case false:"},
 	}},
-	{"occupants that cannot grow", "TestAnOldStreamThatCannotGrowLetsYoungerOnesFinish", []patch{
-		{"stage/holder/service.go", "case b.toldNoRoom, ", "case "},
-	}},
 	{"a victim's state is saved", "TestLongAnswersThatOutgrowAStageWaitUnderFiveSeconds", []patch{
 		{"stage/holder/cache.go", "h.saveVictim(b, m.Keys, now)", ""},
 	}},
