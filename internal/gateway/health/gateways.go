@@ -23,6 +23,7 @@ type consultation struct {
 	questions      []*link.Question
 	// confirmedAt is when one last said that it misses them too.
 	confirmedAt clock.Time
+	refuted     bool // one has reached them
 }
 
 // AddGateway takes the directory's entry of another gateway.
@@ -45,9 +46,11 @@ func (d *Detector) consult(missed *Holder, now clock.Time) {
 	if c.since == 0 {
 		c.since = now
 	}
-	if findingOf(c.questions) == link.Unreached {
+	found := findingOf(c.questions)
+	if found == link.Unreached {
 		c.confirmedAt = now
 	}
+	c.refuted = c.refuted || found == link.Reached
 	if now-c.askedAt >= consultTime {
 		c.askedAt, c.questions, c.unasked = now, nil, nil
 		for _, g := range d.pickGateways() {
@@ -72,9 +75,13 @@ func (d *Detector) pickGateways() []gateway {
 	return picked[:min(len(picked), witnessCount)]
 }
 
-// blamesGateway reports whether the others have had time to confirm the loss, and none has lately. One that
-// hears the holders come back a moment sooner does not count against this one.
-func (c *consultation) blamesGateway(now clock.Time) bool {
-	confirmed := c.confirmedAt > 0 && now-c.confirmedAt < 2*CutOffTime
-	return c.since > 0 && now-c.since >= consultTime && !confirmed
+// confirmed lasts, so that one which hears the holders come back a moment sooner does not count against this one.
+func (c *consultation) confirmed(now clock.Time) bool {
+	return c.confirmedAt > 0 && now-c.confirmedAt < 2*CutOffTime
+}
+
+// blamesGateway reports whether another reaches what this one misses. If it seems to be alone, no answer counts as that.
+func (c *consultation) blamesGateway(alone bool, now clock.Time) bool {
+	asked := c.since > 0 && now-c.since >= consultTime
+	return asked && !c.confirmed(now) && (c.refuted || alone)
 }

@@ -97,7 +97,7 @@ type Holder struct {
 type domain struct {
 	holders           []*Holder
 	heardAt, failedAt clock.Time
-	dialedAt          clock.Time // see redialDue
+	dialedAt          clock.Time // see redial
 	lastHeard         *Holder
 	inquiry           *inquiry   // the latest
 	timedAt           clock.Time // when it last sent a heartbeat, or answered a poll for another's sake
@@ -153,6 +153,7 @@ type Detector struct {
 	judgedAt          clock.Time
 	anyone, elsewhere contact    // with any machine, and with any but the gateway's own
 	candidatesAt      clock.Time // see pollCandidates
+	dialedAt          clock.Time // see redial
 	strain            strain
 	// These ration all that lateness makes the gateway send. wanted is for grantPolls.
 	polls, candidatePolls, questions, redials budget.Budget

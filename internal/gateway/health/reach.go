@@ -29,16 +29,18 @@ func (d *Detector) LacksStage() bool {
 }
 
 func (d *Detector) judgeReach(now clock.Time) {
-	unleased := d.aloneWithoutLease(now)
-	missed := d.unheardHolder(now)
+	unleased, unheard := d.aloneWithoutLease(now), d.unheardHolder(now)
+	missed := unheard
 	for _, stage := range d.byStage {
-		missed = cmp.Or(missed, d.missedOfStage(stage, now))
+		missed = cmp.Or(missed, missedOfStage(stage, now))
 	}
 	d.consult(missed, now)
-	if d.cutOff && d.stillUnanswered() {
+	if d.cutOff && d.stillUnanswered() && !d.consultation.confirmed(now) {
 		return
 	}
-	d.cutOff, d.reachJudgedAt = unleased || d.consultation.blamesGateway(now), now
+	// Other gateways that do not answer may have failed too, unless nothing else answers either.
+	alone := unheard != nil || !d.links.Leased(now)
+	d.cutOff, d.reachJudgedAt = unleased || d.consultation.blamesGateway(alone, now), now
 }
 
 // stillUnanswered reports whether some holder owes an answer, and none has sent a byte since the last judgement.
@@ -77,19 +79,13 @@ func (d *Detector) unheardHolder(now clock.Time) (unheard *Holder) {
 	return unheard
 }
 
-// missedOfStage returns one of a stage's holders if they keep their leases, and none of them answers.
-func (d *Detector) missedOfStage(holders []*Holder, now clock.Time) *Holder {
-	// The directory drops dead holders within two leases, of which the gateway's own is a sample.
-	wait := 2 * usualLease
-	if !d.cutOff { // or each renewal would undo the finding
-		wait = max(wait, 2*d.links.LeaseLeft(now))
-	}
-	var missed *Holder
+// missedOfStage returns one of a stage's holders if all have long been silent.
+func missedOfStage(holders []*Holder, now clock.Time) (missed *Holder) {
 	for _, h := range holders {
 		if h.Verdict < Unreachable {
 			return nil
 		}
-		if h.Verdict == Unreachable && h.Link.Silence(now) > wait {
+		if h.Verdict == Unreachable && h.Link.Silence(now) > unreachableAfter {
 			missed = h
 		}
 	}

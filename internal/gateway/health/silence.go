@@ -38,6 +38,7 @@ type silence struct {
 	wanted      bool // a poll waits for the budget
 	suspectedAt clock.Time
 	polledAt    clock.Time
+	dialedAt    clock.Time
 	polls       int
 }
 
@@ -145,6 +146,7 @@ func (d *Detector) judgeSilence(h *Holder, now clock.Time) {
 		h.inquiry.concluded = h.inquiry.concluded || h.Revoke
 		d.inquire(h, now)
 	}
+	d.redial(h, now)
 }
 
 // timedOut reports whether a suspect is to lose its work.

@@ -77,20 +77,6 @@ func (d *Detector) inquire(h *Holder, now clock.Time) {
 	if d.questionDue(h, now) && d.questions.Take(now) {
 		d.askWitnesses(h, now)
 	}
-	if d.redialDue(h, now) && d.redials.Take(now) {
-		h.domain.dialedAt = now
-		h.Link.Session().TryNewConnection()
-	}
-}
-
-// redialDue reports whether the fault may be in the connection alone. After a cut, TCP may not try that for seconds.
-func (d *Detector) redialDue(h *Holder, now clock.Time) bool {
-	s, permit := h.Link.Session(), d.Permit(h)
-	if h.unanswered < permit || s.AwaitsWelcome() || now-h.domain.dialedAt < permit/6+handshakeTime(s) {
-		return false
-	}
-	found := h.inquiry.finding()
-	return found == link.Reached || found == link.Unanswered && d.onlyOtherMachine(h)
 }
 
 // lacksWitness reports whether an inquiry waits to hear one: to ask it, or to show that the gateway is not cut off.
@@ -168,22 +154,15 @@ func (d *Detector) witnesses(suspect *Holder) *contact {
 	return &d.elsewhere
 }
 
-// onlyOtherMachine reports whether the gateway runs beside stages, and no third machine is left to ask.
-func (d *Detector) onlyOtherMachine(h *Holder) bool {
-	return d.own != nil && !slices.ContainsFunc(d.domains, func(m *domain) bool {
-		return m != d.own && m != h.domain && slices.ContainsFunc(m.holders, (*Holder).inUse)
-	})
-}
-
-// cutFor is how long a suspect has been silent while the gateway was not cut off itself. With two machines
-// nobody can tell, and waiting longer would break the promise of 5 s for every real loss.
+// cutFor is how long a suspect has been silent while nothing showed the gateway to be cut off itself. One that
+// hears only its own machine cannot tell, unless it fails to renew its lease too. It must act in time for a real loss.
 func (d *Detector) cutFor(h *Holder, now clock.Time) time.Duration {
 	openedAt := h.inquiry.openedAt
 	cut := d.inContactFor(d.witnesses(h), openedAt, now)
-	if d.onlyOtherMachine(h) {
-		return max(cut, d.inContactFor(&d.anyone, max(openedAt, h.domain.heardAt), now))
+	if overdueRenewal(d.links.SinceRenewal(now), d.links.LeaseLeft(now)) {
+		return cut
 	}
-	return cut
+	return max(cut, d.inContactFor(&d.anyone, max(openedAt, d.elsewhere.last), now))
 }
 
 func (d *Detector) inContactFor(c *contact, from, now clock.Time) time.Duration {

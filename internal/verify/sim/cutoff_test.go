@@ -1,6 +1,8 @@
 package sim
 
 import (
+	"fmt"
+	"strings"
 	"testing"
 	"time"
 )
@@ -25,4 +27,31 @@ func TestAGatewayThatHasSentItsClientsAwayAdmitsNoneUntilItHearsAgain(t *testing
 			s.expect(c.err == nil, "client %d ended with: %v", c.number, c.err)
 		}
 	}
+}
+
+// With such a lease, the directory drops nobody in time to say whose fault it is.
+func TestGatewayThatAloneMissesAStageSendsItsClientsAwayInTime(t *testing.T) {
+	t.Parallel()
+	s := newScript(t, func(s *setup) { s.gateways, s.lease = 2, longLease })
+	gateway := s.crowd(8, 200)[0].stream.gateway
+	s.network.partition(&cut{blocks: func(from, to *process) bool { return to == gateway && from.holder != nil && from.info.Stage == 1 }})
+	cutAt := s.now
+	s.await("its streams to go", func() bool { return gateway.owner.Live() == 0 })
+	measured(t, "its last stream left after %v", s.now-cutAt)
+	s.expect(s.now-cutAt < 4*time.Second, "want time for a resume within 5 s")
+	s.verdict()
+}
+
+func TestGatewayThatReachesAnotherAgainIsNotCutOff(t *testing.T) {
+	t.Parallel()
+	s := newScript(t, func(s *setup) { s.gateways, s.hosts, s.lease = 2, 3, longLease })
+	gateway := s.crowd(8, 200)[0].stream.gateway
+	cutOff := func() bool { return strings.Contains(fmt.Sprint(gateway.owner.Admits(gateway.clock())), "cut off") }
+	s.after(6*time.Second, forAll(s.stagesWhere(anyStage), func(p *process) func() { return pause(s.world, p) }))
+	s.after(time.Second, isolate(s.world, gateway))
+	s.runFor(time.Second)
+	s.expect(cutOff(), "it did not notice its cut")
+	s.runFor(3 * time.Second)
+	s.expect(!cutOff(), "it takes itself for cut off, though the other misses the stages too")
+	s.verdict()
 }

@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"fernhollow.example/baton/internal/gateway/steer"
-	"fernhollow.example/baton/internal/verify/known"
 )
 
 // longLease outlasts every cut here, so that no stage loses its work with its name.
@@ -18,28 +17,34 @@ func (r *replay) flap(h *host, cuts int, longest time.Duration) {
 	at := r.startAt + 1500*time.Millisecond + r.upTo(time.Second)
 	for range cuts {
 		length := between(r.targeting, longest/2, longest)
-		r.after(at, func() {
-			f := &firing{plan: new(faultPlan), hosts: []*host{h}, victims: r.alive(func(p *process) bool { return p.host == h })}
-			r.after(length, r.cut(f))
-		})
+		r.after(at, func() { r.unplug(h, length) })
 		at += length + between(r.targeting, 20*time.Millisecond, 250*time.Millisecond)
 	}
 }
 
-// flapGateway runs 18 streams while the gateway's cable is cut one to five times.
+func (r *replay) unplug(h *host, length time.Duration) {
+	r.after(length, r.cut(&firing{plan: new(faultPlan), hosts: []*host{h}, victims: r.alive(func(p *process) bool { return p.host == h })}))
+}
+
+// flapGateway runs loneGateway while the gateway's cable is cut one to five times.
 func flapGateway(seed uint64, machines int, shared bool, longest, lease time.Duration) *replay {
+	r := loneGateway(seed, machines, shared, lease)
+	r.flap(r.fronts[0].process.host, 1+int(seed%5), longest)
+	r.run()
+	return r
+}
+
+// loneGateway sets 18 streams up at one gateway, which may share a machine with a replica.
+func loneGateway(seed uint64, machines int, shared bool, lease time.Duration) *replay {
 	file := smallWorkload()
 	c := &file.Cluster
 	c.Stages, c.Gateways, c.Work, c.StepDelayMS = 3, 1, 20, 20
 	c.Machines.Count, c.Machines.Cores, c.Machines.GatewayMachines = machines, 4, 1
 	file.Traffic = []trafficClass{{Streams: 18, Ramp: 1, Prompt: lengths{60, 0.5, 500}, Output: lengths{200, 0.5, 400}}}
 	r := newReplay(file, replayOptions{seed: seed + 1, lease: lease, trace: tracer()})
-	gateway := r.fronts[0].process
 	if shared {
-		gateway.runOn(r.stageHosts[0])
+		r.fronts[0].process.runOn(r.stageHosts[0])
 	}
-	r.flap(gateway.host, 1+int(seed%5), longest)
-	r.run()
 	return r
 }
 
@@ -109,16 +114,32 @@ func freezeOtherMachines(machines, frozen int, duration seconds) (time.Duration,
 	return seen.extras.quantile(1), gateway.owner.Stats().Evictions
 }
 
-// No witness answers, so the gateway takes itself for cut off until their leases end. The replica beside it is healthy.
-func TestKnownTheLossOfAllOtherMachinesCostsALease(t *testing.T) {
+// No witness answers, and no lease ends. The replica beside the gateway is healthy.
+func TestTheLossOfAllOtherMachinesIsFoundWithNoWitness(t *testing.T) {
 	t.Parallel()
-	var verdict error
-	if wait, lost := freezeOtherMachines(3, 3, 26); lost != 6 {
-		t.Errorf("%d stages lost their work, want 6", lost)
-	} else if wait > 3400*time.Millisecond {
-		verdict = fmt.Errorf("a stream waited %v", wait)
+	for _, machines := range []int{3, 7} {
+		wait, lost := freezeOtherMachines(machines, 3, 26)
+		measured(t, "among %d machines, a stream waited %v", machines, wait)
+		if wait > 2200*time.Millisecond || lost != uint64(3*(machines-1)) {
+			t.Errorf("among %d machines, %d stages lost their work, and a stream waited %v", machines, lost, wait)
+		}
 	}
-	known.Fails(t, "no-witness-waits-for-lease", verdict)
+}
+
+// The gateway sees what it would in such a loss, except that its lease runs down.
+func TestLongCutOfASharedMachineCostsNoStageItsWork(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(10) {
+		r := loneGateway(seed, 3, true, 0)
+		gateway, cutAt := r.fronts[0].process, r.startAt+2*time.Second+r.upTo(time.Second)
+		r.after(cutAt, func() { r.unplug(gateway.host, 4*time.Second) })
+		r.after(cutAt+4*time.Second, func() {
+			if lost := gateway.owner.Stats().Evictions; lost > 0 {
+				t.Errorf("seed %d: %d stages lost their work", seed+1, lost)
+			}
+		})
+		r.run()
+	}
 }
 
 // A frozen stage's neighbours show that the cable works. If they are frozen too, only time does.
@@ -182,5 +203,25 @@ func TestGatewaysLossyCableExcusesNoFrozenMachineForLong(t *testing.T) {
 		if took == 0 || took > 4500*time.Millisecond {
 			t.Errorf("seed %d: the frozen machine kept its work for %v", seed+1, took)
 		}
+	}
+}
+
+// TCP tries again too seldom to find a short gap between two cuts.
+func TestStreamsGoOnInEachGapOfAFlappingCable(t *testing.T) {
+	t.Parallel()
+	const length, gap = 1300 * time.Millisecond, 200 * time.Millisecond
+	var worst time.Duration
+	for seed := range uint64(10) {
+		r := loneGateway(seed, 3, false, longLease)
+		for i := range time.Duration(4) {
+			r.after(r.startAt+2*time.Second+i*(length+gap), func() { r.unplug(r.fronts[0].process.host, length) })
+		}
+		r.run()
+		seen := r.waits.between(0, r.file.Duration)
+		worst = max(worst, seen.extras.quantile(1))
+	}
+	measured(t, "the worst wait was %v", worst)
+	if worst > length+gap {
+		t.Errorf("want at most %v", length+gap)
 	}
 }

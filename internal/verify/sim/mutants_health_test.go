@@ -23,7 +23,22 @@ var healthMutants = []policyMutant{
 		{"gateway/health/health.go", `d.own = d.byPlace["host "+d.Host]`, ""},
 	}},
 	{"new connections beside a silent one", "TestFlappingCableOfASharedMachineCostsNoStageItsWork", []patch{
-		{"gateway/health/witnesses.go", "h.Link.Session().TryNewConnection()", ""},
+		{"gateway/health/redials.go", "s.TryNewConnection()", ""},
+	}},
+	{"new connections once the gateway's link is back", "TestStreamsGoOnInEachGapOfAFlappingCable", []patch{
+		{"gateway/health/redials.go", "d.elsewhere.since > max(h.suspectedAt, h.dialedAt)", "false"},
+	}},
+	{"a limit with no witness", "TestTheLossOfAllOtherMachinesIsFoundWithNoWitness", []patch{
+		{"gateway/health/witnesses.go", "if overdueRenewal(", "if true || overdueRenewal("},
+	}},
+	{"a lease that runs down as a sign of a cut", "TestLongCutOfASharedMachineCostsNoStageItsWork", []patch{
+		{"gateway/health/witnesses.go", "if overdueRenewal(", "if false && overdueRenewal("},
+	}},
+	{"another gateway that reaches a stage", "TestGatewayThatAloneMissesAStageSendsItsClientsAwayInTime", []patch{
+		{"gateway/health/gateways.go", "(c.refuted || alone)", "alone"},
+	}},
+	{"another gateway that ends a cut", "TestGatewayThatReachesAnotherAgainIsNotCutOff", []patch{
+		{"gateway/health/reach.go", " && !d.consultation.confirmed(now)", ""},
 	}},
 	{"other gateways as witnesses", "TestGatewaysKeepTheirStreamsWhileAllStagesAreAway", []patch{
 		{"gateway/health/gateways.go", "c.confirmedAt = now", ""},
@@ -68,6 +83,6 @@ var healthMutants = []policyMutant{
 		{"gateway/steer/cutoff.go", "sent && g.Fresh()", "false && sent && g.Fresh()"},
 	}},
 	{"hearing nothing", "TestGatewayThatHearsNothingHandsItsStreamsOnQuickly", []patch{
-		{"gateway/health/reach.go", "missed := d.unheardHolder(now)", "var missed *Holder"},
+		{"gateway/health/reach.go", "missed := unheard", "var missed *Holder"},
 	}},
 }
