@@ -42,3 +42,8 @@ func (q *queueing) add(sample time.Duration, now clock.Time) {
 
 func (q *queueing) least() time.Duration { return min(q.quickest, q.quickestBefore) }
 func (q *queueing) time() time.Duration  { return q.latest - q.least() }
+
+// HeldUp reports whether the network has made round trips longer by some time. A busy reader does not count.
+func (s *Session) HeldUp(by time.Duration) bool {
+	return s.queueing.latest > by && s.table.network.QueueWait(s.conn) > by
+}

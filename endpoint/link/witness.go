@@ -34,6 +34,7 @@ type Question struct {
 
 	id      uint64
 	askedAt clock.Time
+	wait    time.Duration
 }
 
 // probe is a witness's dial of a suspect.
@@ -48,7 +49,7 @@ type probe struct {
 func (s *Session) AskAbout(suspect *Session, wait time.Duration, now clock.Time) *Question {
 	t := s.table
 	t.lastQuestion++
-	q := &Question{id: t.lastQuestion, askedAt: now}
+	q := &Question{id: t.lastQuestion, askedAt: now, wait: wait}
 	s.questions = slices.DeleteFunc(s.questions, func(old *Question) bool { return now-old.askedAt > questionLife })
 	s.questions = append(s.questions, q)
 	if s.up {
@@ -79,9 +80,11 @@ func (s *Session) takeFinding(frame []byte) {
 	if t.codec.Err() != nil || i < 0 {
 		return
 	}
-	s.questions[i].Finding = Unreached
-	if f.reached {
-		s.questions[i].Finding = Reached
+	switch q := s.questions[i]; {
+	case f.reached:
+		q.Finding = Reached
+	case t.now-q.askedAt < 2*q.wait+s.Quickest(): // or else the witness itself took longer to reach than it gave the suspect
+		q.Finding = Unreached
 	}
 	s.questions = slices.Delete(s.questions, i, i+1)
 }

@@ -26,7 +26,7 @@ type Verdict uint8
 // The verdicts. Up to Broken, the holder answers.
 const (
 	Serving     Verdict = iota
-	Slow                // it is short of CPU, or its engine is
+	Slow                // its CPU, engine or network is, or it has lately failed
 	Draining            // it wants to leave, or is about to lose its lease
 	Isolated            // its peers cannot reach it
 	Broken              // its engine has failed, or is stuck
@@ -105,10 +105,12 @@ type domain struct {
 	strained          bool       // at the latest count
 	strainedUntil     clock.Time
 	lossAt            clock.Time // when a packet of its was last lost
+	delayedAt         clock.Time // see judgeNetwork
 	lossyUntil        clock.Time
 	queuedAt          clock.Time // since when its reports have been gathered to see whether it is starved, or 0
-	lost              bool       // see probation.go
-	probationUntil    clock.Time
+	returningUntil    clock.Time // see returned
+	probation         probation
+	delays            budget.Budget // that its network may cause
 	unrenewedAt       clock.Time
 	evidence          evidence
 	// It was last blamed for dead links at blamedAt, and most of them were dead at cutAt.
@@ -155,6 +157,7 @@ type Detector struct {
 	anyone, elsewhere contact    // with any machine, and with any but the gateway's own
 	candidatesAt      clock.Time // see pollCandidates
 	dialedAt          clock.Time // see redial
+	probedAt          clock.Time // see watchProbations
 	strain            strain
 	// These ration all that lateness makes the gateway send. wanted is for grantPolls.
 	polls, candidatePolls, questions, redials budget.Budget
@@ -203,7 +206,7 @@ func (d *Detector) Set(holders []*Holder) {
 			place = strconv.Itoa(h.Replica)
 		}
 		if d.byPlace[place] == nil {
-			d.byPlace[place] = cmp.Or(before[place], new(domain))
+			d.byPlace[place] = cmp.Or(before[place], &domain{delays: budget.New(strayDelays, lateMemory)})
 			d.byPlace[place].holders = nil
 			d.domains = append(d.domains, d.byPlace[place])
 		}
@@ -212,7 +215,9 @@ func (d *Detector) Set(holders []*Holder) {
 		d.byInstance[h.Instance], d.byStage[h.Stage] = h, append(d.byStage[h.Stage], h)
 	}
 	d.own = d.byPlace["host "+d.Host]
-	d.rememberLost(before)
+	if d.machines {
+		d.rememberLost(before)
+	}
 }
 
 // Heard takes a report.
@@ -220,10 +225,10 @@ func (d *Detector) Heard(h *Holder, report *wire.Report, now clock.Time) {
 	if h.Delisted {
 		return
 	}
-	if h.down && h.suspect { // it lost its work for being silent, and may soon again
-		d.markSlow(lateMemory, now, h)
+	h.Report, h.domain.returningUntil = *report, min(h.domain.returningUntil, now+wire.Probation)
+	if h.returned(now) {
+		d.markSlow(now, h)
 	}
-	h.Report = *report
 	h.permit = d.choosePermit(h)
 	d.noteStrain(h, now)
 	h.HeardAt, h.domain.heardAt, h.domain.lastHeard = now, now, h
@@ -235,6 +240,7 @@ func (d *Detector) Heard(h *Holder, report *wire.Report, now clock.Time) {
 	h.silence = silence{}
 	d.noteLinks(h, now)
 	d.judgeSpeed(h, now)
+	d.judgeNetwork(h, now)
 	d.decide(h, now)
 }
 
@@ -247,9 +253,7 @@ func (d *Detector) Judge(now clock.Time) (late bool) {
 		watched += min(h.Link.Running(), 1)
 	}
 	d.watched, d.judgedAt = watched, now
-	for _, m := range d.domains {
-		d.watchReturn(m, now)
-	}
+	d.watchProbations(now)
 	d.countStrain(now)
 	for _, h := range d.holders {
 		d.judgeSilence(h, now)

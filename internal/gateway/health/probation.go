@@ -1,42 +1,123 @@
 package health
 
 import (
+	"cmp"
 	"slices"
+	"time"
 
 	"fernhollow.example/baton/internal/sys/clock"
 	"fernhollow.example/baton/internal/wire"
 )
 
-// This file has a machine that was lost show that it is well before it gets work again. Virtual machines
-// have stalled every few seconds after a crash, and only streams would otherwise find that out.
+// This file keeps work off holders that are slow or have lately failed, for as long as there is a better place with
+// room for it. They must look well for a whole probation, which doubles each time that their machine fails again.
 
-// maxLostMachines bounds the memory of machines that have not returned.
-const maxLostMachines = 1024
+const (
+	// maxProbation is also how long a machine must serve well for its failures to be forgotten.
+	maxProbation = 16 * wire.Probation
+	// A holder that waits maxFitWait for a core has none to spare.
+	maxFitWait = 3 * time.Millisecond
+	// maxLostMachines bounds the memory of machines that have not returned.
+	maxLostMachines = 1024
+)
 
-// rememberLost keeps the machines whose holders have all left the directory, and not by draining.
-func (d *Detector) rememberLost(before map[string]*domain) {
-	for place, m := range before {
-		crashed := slices.ContainsFunc(m.holders, func(h *Holder) bool { return !h.Leaving })
-		if d.byPlace[place] == nil && d.machines && (m.lost || crashed) && len(before) < len(d.domains)+maxLostMachines {
-			m.lost, m.holders, d.byPlace[place] = true, nil, m
+// probation is a machine's latest.
+type probation struct {
+	length time.Duration
+	until  clock.Time
+}
+
+func (p *probation) restart(now clock.Time) (until clock.Time) {
+	switch {
+	case p.length == 0 || now-p.until > maxProbation:
+		p.length = wire.Probation
+	case now >= p.until:
+		p.length = min(2*p.length, maxProbation)
+	}
+	p.until = now + p.length
+	return p.until
+}
+
+// markSlow notes a finding against some holders of one machine, and leaves those that can be spared now.
+func (d *Detector) markSlow(now clock.Time, holders ...*Holder) {
+	for _, h := range holders {
+		h.slowUntil = now + wire.Probation
+	}
+	for _, h := range holders {
+		if d.maySpare(h, now) {
+			h.leftUntil = h.domain.probation.restart(now)
+		}
+		d.decide(h, now)
+	}
+}
+
+// prolong takes a sign of trouble that is too slight to leave a holder for.
+func (m *domain) prolong(now clock.Time) {
+	for _, h := range m.holders {
+		if now < h.leftUntil {
+			h.leftUntil = m.probation.restart(now)
 		}
 	}
 }
 
-// watchReturn polls a machine that was lost, until it has answered in time for a whole probation.
-func (d *Detector) watchReturn(m *domain, now clock.Time) {
-	if m.lost || now < m.probationUntil && slices.ContainsFunc(m.holders, func(h *Holder) bool { return h.suspect }) {
-		m.lost, m.probationUntil = false, now+wire.Probation
+// maySpare reports whether a slow holder's work would fare better on its peers. Costly calls show that by themselves.
+// Otherwise most of those that stay must have a core when they want one, and room for all that the others use.
+func (d *Detector) maySpare(h *Holder, now clock.Time) bool {
+	if h.staysCostly(now) {
+		return slices.ContainsFunc(d.byStage[h.Stage], func(other *Holder) bool { return other != h && other.Verdict == Serving })
 	}
-	if now >= m.probationUntil {
-		return
-	}
-	for _, h := range m.holders {
-		if h.slowUntil < m.probationUntil {
-			d.markSlow(m.probationUntil-now, now, h)
+	fit, unfit, cores, bytes := 0, 0, 0.0, int64(0)
+	for _, other := range d.byStage[h.Stage] {
+		switch r := &other.Report; {
+		case other == h || other.Verdict > Serving && other.Verdict < Unreachable:
+			cores, bytes = cores-r.CPU.Used, bytes-r.Reserved
+		case other.Verdict != Serving || now < other.slowUntil:
+		case r.CPUWait >= maxFitWait:
+			unfit++
+		default:
+			fit++
+			cores, bytes = cores+max(1/cmp.Or(d.perCore(other), 1)-r.CPU.Used, 0), bytes+r.Memory-r.Committed()
 		}
 	}
-	if now-m.heardAt > ReportEvery(d.config.Permit) {
-		d.poll(now, m.holders[0])
+	return fit > unfit && cores >= 0 && bytes >= 0
+}
+
+// Overloaded takes the news that the gateway refuses requests. Holders that look well then serve no more probation.
+func (d *Detector) Overloaded() {
+	for _, h := range d.holders {
+		h.leftUntil = min(h.leftUntil, h.slowUntil)
+	}
+}
+
+// watchProbations polls the machines that have been left, one at a time. Only streams would otherwise find one that still stalls.
+func (d *Detector) watchProbations(now clock.Time) {
+	var next *Holder
+	for _, h := range d.holders {
+		switch {
+		case now >= h.leftUntil:
+		case h.unanswered >= d.Permit(h):
+			h.domain.prolong(now)
+		case h.Verdict != Slow || h.Link.Awaited():
+		case next == nil || h.domain.heardAt < next.domain.heardAt:
+			next = h
+		}
+	}
+	if next != nil && now-d.probedAt >= ReportEvery(d.config.Permit) && d.links.Leased(now) {
+		next.Poll, d.probedAt = true, now
+	}
+}
+
+// returned reports whether a report ends a silence that cost a holder its work, or is its first on a machine that was lost.
+func (h *Holder) returned(now clock.Time) bool {
+	return h.down && h.suspect || h.HeardAt == 0 && now < h.domain.returningUntil
+}
+
+// rememberLost keeps the machines whose holders have all left the directory, and not by draining.
+func (d *Detector) rememberLost(before map[string]*domain) {
+	for place, m := range before {
+		crashed := m.holders == nil || slices.ContainsFunc(m.holders, func(h *Holder) bool { return !h.Leaving })
+		if d.byPlace[place] == nil && crashed && len(before) < len(d.domains)+maxLostMachines {
+			m.returningUntil, m.holders, d.byPlace[place] = clock.Never, nil, m
+		}
 	}
 }

@@ -19,10 +19,6 @@ const (
 	slowCall   = 15 * time.Millisecond
 	// costlyTime is how long calls must stay slow, so that one stall does not count.
 	costlyTime = 200 * time.Millisecond
-	// At most one in maxSlowPart of a stage's holders is left for being slow, which allows for one zone of three.
-	maxSlowPart = 3
-	// A holder that waits maxFitWait for a core has none to spare.
-	maxFitWait = 3 * time.Millisecond
 )
 
 // judgeSpeed takes a holder's report.
@@ -33,10 +29,10 @@ func (d *Detector) judgeSpeed(h *Holder, now clock.Time) {
 		h.costlySince = now
 	}
 	if h.Report.CPU.Stopped || h.staysCostly(now) {
-		d.markSlow(wire.Probation, now, h)
+		d.markSlow(now, h)
 	}
 	if d.machines && d.starved(h, now) {
-		d.markSlow(wire.Probation, now, h.domain.holders...)
+		d.markSlow(now, h.domain.holders...)
 	}
 }
 
@@ -106,39 +102,4 @@ func (d *Detector) warmUpTime(h *Holder, positions int) (time.Duration, bool) {
 		r := &other.Report
 		return r.WarmUpCall + wire.PositionDoubt*r.WarmUpPace*time.Duration(positions), other != h && r.WarmUpCall > 0
 	})
-}
-
-// markSlow notes a finding against holders, and leaves those that can be spared now.
-func (d *Detector) markSlow(lasts time.Duration, now clock.Time, holders ...*Holder) {
-	for _, h := range holders {
-		h.slowUntil = max(h.slowUntil, now+lasts)
-	}
-	for _, h := range holders {
-		if d.maySpare(h, now) {
-			h.leftUntil = h.slowUntil
-		}
-		d.decide(h, now)
-	}
-}
-
-// maySpare reports whether a stage can do without a slow holder: it is one of a few, or they are all on
-// one machine. If most of its peers wait for cores too, the work would fare no better there. That does not
-// hold for costly calls, which are judged against what its peers really take.
-func (d *Detector) maySpare(h *Holder, now clock.Time) bool {
-	peers := d.byStage[h.Stage]
-	elsewhere, fit, left, alone := 0, 0, 1, true
-	for _, other := range peers {
-		slow := now < other.slowUntil
-		if other == h || other.Verdict > Slow || slow && other.Together(h) {
-			continue
-		}
-		elsewhere++
-		alone = alone && !slow
-		if now < other.leftUntil {
-			left++
-		} else if !slow && other.Report.CPUWait < maxFitWait {
-			fit++
-		}
-	}
-	return elsewhere > 0 && h.staysCostly(now) || 2*fit > elsewhere && (alone || now < h.leftUntil || maxSlowPart*left <= len(peers))
 }

@@ -30,7 +30,8 @@ type host struct {
 	pace     time.Duration // the time that its busy threads have had
 	busy     time.Duration // of all cores together, hogs aside
 	hogged   time.Duration
-	loss     float64 // the share of its packets that the network drops
+	loss     float64       // the share of its packets that the network drops
+	lag      time.Duration // added to its packets, each way
 	in, out  cable
 }
 

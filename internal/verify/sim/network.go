@@ -62,6 +62,14 @@ func (n *network) delay() time.Duration {
 	return w.latency/8 + w.upTo(w.latency*7/8+n.lag)
 }
 
+// lagBetween is what their machines' slow networks add to a packet between two processes.
+func lagBetween(a, b *process) time.Duration {
+	if a.host == nil || b.host == nil || a.host == b.host {
+		return 0
+	}
+	return a.host.lag + b.host.lag
+}
+
 func (n *network) cutBetween(from, to *process) *cut {
 	for _, c := range n.cuts {
 		if c.blocks(from, to) {
@@ -149,7 +157,7 @@ func (n *network) cross(from, to *process, arrived func(reset bool)) {
 			arrived(false)
 		}
 	}
-	n.world.after(n.delay(), try)
+	n.world.after(n.delay()+lagBetween(from, to), try)
 }
 
 // reach calls found with the process at an address, after a round trip, or else fails e.
@@ -225,10 +233,15 @@ func (s *sockets) Gaps(id link.ConnID) int {
 }
 
 func (s *sockets) QueueWait(id link.ConnID) time.Duration {
-	if e := s.ends[id]; e != nil && e.pipe != nil && e.other.pipe.flow != nil {
-		return e.other.pipe.flow.queueWait
+	e := s.ends[id]
+	if e == nil || e.pipe == nil {
+		return 0
 	}
-	return 0
+	wait := 2 * lagBetween(s.process, e.other.sockets.process)
+	if flow := e.other.pipe.flow; flow != nil {
+		wait += flow.queueWait
+	}
+	return wait
 }
 
 func (s *sockets) Close(id link.ConnID) {

@@ -31,22 +31,24 @@ type firing struct {
 }
 
 var targets = []string{
-	"machine", "gateway-machine", "all-machines", "zone", "whole-zone", "directory-leader", "directory-majority",
+	"machine", "gateway-machine", "all-machines", "zone", "next-zone", "whole-zone", "directory-leader", "directory-majority",
 	"busiest-gateway", "busiest-stage", "random-stage", "whole-replica", "adjacent-stages", "same", "heir",
 }
 
 // actions carry a firing out. What one returns, if anything, is called after the plan's for_s.
 var actions = map[string]func(*replay, *firing) (undo func()){
-	"kill":       toEach(func(r *replay, p *process) func() { r.crash(p, betweenTurns, false, false); return nil }),
-	"power-loss": toEach(func(r *replay, p *process) func() { r.crash(p, betweenTurns, true, false); return nil }),
-	"term":       toEach(func(_ *replay, p *process) func() { p.drain(); return nil }),
-	"move":       toEach(func(r *replay, p *process) func() { return move(r.world, p) }),
-	"pause":      toEach((*replay).pause),
-	"throttle":   (*replay).throttle,
-	"join":       (*replay).grow,
-	"cut":        (*replay).cut,
-	"loss":       (*replay).losePackets,
-	"squeeze":    (*replay).squeeze,
+	"kill":        toEach(func(r *replay, p *process) func() { r.crash(p, betweenTurns, false, false); return nil }),
+	"power-loss":  toEach(func(r *replay, p *process) func() { r.crash(p, betweenTurns, true, false); return nil }),
+	"term":        toEach(func(_ *replay, p *process) func() { p.drain(); return nil }),
+	"move":        toEach(func(r *replay, p *process) func() { return move(r.world, p) }),
+	"pause":       toEach((*replay).pause),
+	"throttle":    (*replay).throttle,
+	"join":        (*replay).grow,
+	"cut":         (*replay).cut,
+	"loss":        (*replay).losePackets,
+	"squeeze":     (*replay).squeeze,
+	"lag":         (*replay).delayPackets,
+	"slow-engine": (*replay).slowEngines,
 }
 
 func (plan *faultPlan) aimsAtMachines() bool {
@@ -85,7 +87,7 @@ func (r *replay) fire(plan *faultPlan) {
 	case plan.aimsAtDirectory():
 		r.stopDirectory(plan)
 	case plan.Target == "same":
-		f.victims = r.alive(r.wasLastVictim)
+		f.hosts, f.victims = r.lastFiring().hosts, r.alive(r.wasLastVictim)
 	case plan.aimsAtMachines():
 		f.hosts = r.pickHosts(plan)
 		f.victims = r.alive(func(p *process) bool { return slices.Contains(f.hosts, p.host) })
@@ -114,16 +116,16 @@ func (r *replay) stopDirectory(plan *faultPlan) {
 	}
 }
 
-func (r *replay) lastVictims() []*process {
+func (r *replay) lastFiring() *firing {
 	if len(r.fired) == 0 {
-		return nil
+		return new(firing)
 	}
-	return r.fired[len(r.fired)-1].victims
+	return r.fired[len(r.fired)-1]
 }
 
 // wasLastVictim reports whether the latest fault hit a process of the same name.
 func (r *replay) wasLastVictim(p *process) bool {
-	return slices.ContainsFunc(r.lastVictims(), func(victim *process) bool { return victim.name == p.name })
+	return slices.ContainsFunc(r.lastFiring().victims, func(victim *process) bool { return victim.name == p.name })
 }
 
 // alive returns the processes that fit, of those that run and are not leaving.
@@ -146,7 +148,11 @@ func (r *replay) pickHosts(plan *faultPlan) []*host {
 		return hosts
 	}
 	first := r.targeting.IntN(len(hosts))
-	if zone := hosts[first].zone; plan.aimsAtZone() {
+	zone := hosts[first].zone
+	if last := r.lastFiring().hosts; plan.Target == "next-zone" && len(last) > 0 {
+		zone = r.file.Cluster.Machines.zoneOf(slices.Index(r.stageHosts, last[0]) + 1)
+	}
+	if plan.aimsAtZone() {
 		return slices.DeleteFunc(hosts, func(h *host) bool { return h.zone != zone })
 	}
 	return slices.Concat(hosts[first:], hosts[:first])[:min(plan.count(), len(hosts))]
@@ -157,7 +163,7 @@ func (r *replay) pickProcesses(plan *faultPlan) []*process {
 	if stage == nil && plan.Target == "busiest-stage" {
 		stage = new(r.targeting.IntN(r.stages))
 	}
-	if victims := r.lastVictims(); plan.Target == "heir" && len(victims) > 0 { // the busiest of its peers
+	if victims := r.lastFiring().victims; plan.Target == "heir" && len(victims) > 0 { // the busiest of its peers
 		stage = &victims[0].info.Stage
 	}
 	found := r.alive(func(p *process) bool {
@@ -272,6 +278,15 @@ func (*replay) losePackets(f *firing) (undo func()) {
 		h.loss = f.plan.Percent / 100
 		return func() { h.loss = 0 }
 	})
+}
+
+func (*replay) delayPackets(f *firing) (undo func()) {
+	return forAll(f.hosts, func(h *host) func() { return raise(&h.lag, f.plan.Delay.duration()) })
+}
+
+// slowEngines leaves them the plan's duty of their speed.
+func (*replay) slowEngines(f *firing) (undo func()) {
+	return forAll(f.victims, func(p *process) func() { return raise(&p.engine.slowness, int(1/f.plan.Duty)) })
 }
 
 func (*replay) squeeze(f *firing) (undo func()) {

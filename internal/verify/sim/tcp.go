@@ -118,7 +118,7 @@ func (p *pipe) launch(frame []byte) {
 	e := p.to
 	w := e.sockets.process.world
 	leavesAt := w.now + min(e.other.sockets.process.main.owed, timeSlice)
-	e.lastAt = max(e.lastAt, leavesAt+w.network.delay())
+	e.lastAt = max(e.lastAt, leavesAt+w.network.delay()+lagBetween(e.sockets.process, e.other.sockets.process))
 	p.flying.Push(frame)
 	if p.flow == nil {
 		w.queue.Push(p.onArrival, e.lastAt)

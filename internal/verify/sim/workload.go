@@ -122,6 +122,7 @@ type faultPlan struct {
 	From         string  `json:"from"`
 	OneWay       bool    `json:"one_way"`
 	Percent      float64 `json:"percent"`
+	Delay        seconds `json:"-"` // of a lag, each way
 	GoalExtraMS  float64 `json:"goal_extra_ms"`
 	GoalFirstMS  float64 `json:"goal_first_ms"`
 }
