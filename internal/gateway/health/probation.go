@@ -61,25 +61,46 @@ func (m *domain) prolong(now clock.Time) {
 }
 
 // maySpare reports whether a slow holder's work would fare better on its peers. Costly calls show that by themselves.
-// Otherwise most of those that stay must have a core when they want one, and room for all that the others use.
 func (d *Detector) maySpare(h *Holder, now clock.Time) bool {
 	if h.staysCostly(now) {
-		return slices.ContainsFunc(d.byStage[h.Stage], func(other *Holder) bool { return other != h && other.Verdict == Serving })
+		return slices.ContainsFunc(d.byStage[h.Stage], func(other *Holder) bool { return other != h && other.Verdict <= Slow })
 	}
-	fit, unfit, cores, bytes := 0, 0, 0.0, int64(0)
+	return d.betterElsewhere(h, now) && d.roomElsewhere(h, now)
+}
+
+func (h *Holder) fit(now clock.Time) bool {
+	return h.Verdict == Serving && now >= h.slowUntil && h.Report.CPUWait < maxFitWait
+}
+
+// betterElsewhere reports whether most of a holder's peers are fit, apart from those that share its trouble and its zone.
+// In a shortage of the whole fleet a few always seem so, and all work would be herded from one to the next.
+func (d *Detector) betterElsewhere(h *Holder, now clock.Time) bool {
+	lead := 0
+	for _, other := range d.byStage[h.Stage] {
+		switch {
+		case other == h || other.Verdict > Slow:
+		case other.fit(now):
+			lead++
+		case !h.failsWith(other) || now >= max(other.slowUntil, other.leftUntil):
+			lead--
+		}
+	}
+	return lead > 0
+}
+
+// roomElsewhere reports whether the peers that stay have the cores and memory that a holder and others in trouble use.
+func (d *Detector) roomElsewhere(h *Holder, now clock.Time) bool {
+	cores, bytes := 0.0, int64(0)
 	for _, other := range d.byStage[h.Stage] {
 		switch r := &other.Report; {
-		case other == h || other.Verdict > Serving && other.Verdict < Unreachable:
+		case other.Verdict >= Unreachable:
+		case other == h || other.Verdict > Serving:
 			cores, bytes = cores-r.CPU.Used, bytes-r.Reserved
-		case other.Verdict != Serving || now < other.slowUntil:
-		case r.CPUWait >= maxFitWait:
-			unfit++
-		default:
-			fit++
+		case now >= other.slowUntil:
 			cores, bytes = cores+max(1/cmp.Or(d.perCore(other), 1)-r.CPU.Used, 0), bytes+r.Memory-r.Committed()
 		}
 	}
-	return fit > unfit && cores >= 0 && bytes >= 0
+	return cores >= 0 && bytes >= 0
 }
 
 // Overloaded takes the news that the gateway refuses requests. Holders that look well then serve no more probation.

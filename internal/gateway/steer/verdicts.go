@@ -10,6 +10,9 @@ import (
 
 // lookAtHolders asks for the verdicts, and does what they call for.
 func (s *Gateway) lookAtHolders(now clock.Time) {
+	if s.admission.overload() == 1 {
+		s.health.Overloaded()
+	}
 	late := s.health.Judge(now)
 	if now-s.surveyedAt >= tickEvery { // it is the dearest part, and no late answer hangs on it
 		s.surveyedAt = now
