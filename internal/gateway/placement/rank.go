@@ -40,7 +40,9 @@ func (f *Fleet) Place(need Need, site func(*Holder) Site, limit int, generation 
 	if drawn != nil {
 		least = site(drawn).Rank()
 	}
-	for _, h := range f.columns[need.Away.Stage] {
+	column := f.columns[need.Away.Stage]
+	for i := range uint64(len(column)) {
+		h := column[(generation+i)%uint64(len(column))] // Partner draws no slow holder, so this spreads copies over those
 		if least == 0 {
 			break
 		}

@@ -194,7 +194,7 @@ func (s *Gateway) betterPlace(p *place) *health.Holder {
 func (s *Gateway) needOfStandby(p *place) placement.Need {
 	need := s.needOfNewCopy(p)
 	need.Bytes = 0 // a standby can wait in the store
-	need.EvenSlow = s.tooLongToRebuild(p)
+	need.EvenSlow = true
 	if fields := p.plan.extras.Fields; fields > wire.Reservation(s.config.Spec, p.stage, 0) {
 		// Large fields cannot, and a holder that is nearly full would decline only once they had been sent.
 		// Those of its other standbys are held, and not reserved.
