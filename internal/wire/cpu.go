@@ -16,6 +16,8 @@ const StarvedShare = 1.0 / 3
 type CPU struct {
 	// Used is how many cores it has had.
 	Used float64
+	// Waited is the share of the time in which it wanted one more.
+	Waited float64
 	// Queued means that it spent most of the time waiting for a core, or would have with work to do.
 	// Its neighbours may have had the cores.
 	Queued bool
@@ -28,6 +30,7 @@ func (m CPU) Short() bool { return m.Queued || m.Stopped }
 
 func (m *CPU) fields(c *codec.Codec) {
 	c.Float(&m.Used)
+	c.Float(&m.Waited)
 	c.Bool(&m.Queued)
 	c.Bool(&m.Stopped)
 }

@@ -14,32 +14,30 @@ import (
 // by their number would take one machine after another out of it.
 
 const (
-	// A link is dead for certain after certainAfter. Before then it may only have lost packets, and it
-	// counts for as long again once it works, so that lasting loss adds up.
+	// A link is dead for certain after certainAfter. Before then it may only have lost packets.
 	certainAfter = 700 * time.Millisecond
 	// manyLinks are enough to blame a machine before any of them is certain.
 	manyLinks = 8
-	// A machine loses packets if it is an end of lossyShare of all the links that have lately stalled.
-	lossyShare = 0.8
 )
 
 // deadLink is a holder's report that nothing gets through to another.
 type deadLink struct {
 	to      *Holder
 	since   clock.Time // when it starts to count
-	seenAt  clock.Time // when it last counted while open, or 0
-	open    bool       // it is still reported
+	seenAt  clock.Time // when it last counted, or 0
 	certain bool
 }
 
 func (d *Detector) noteLinks(h *Holder, now clock.Time) {
-	for _, l := range h.deadLinks {
-		l.open = l.open && slices.Contains(h.Report.Unheard, l.to.Instance)
+	h.deadLinks = slices.DeleteFunc(h.deadLinks, func(l *deadLink) bool { return !slices.Contains(h.Report.Unheard, l.to.Instance) })
+	since := now
+	if h.down || h.unanswered >= d.Permit(h) { // it is just back, and its links will be too
+		since += certainAfter
 	}
 	for _, instance := range h.Report.Unheard {
 		to := d.byInstance[instance]
-		if to != nil && to != h && !slices.ContainsFunc(h.deadLinks, func(l *deadLink) bool { return l.open && l.to == to }) {
-			h.deadLinks = append(h.deadLinks, &deadLink{to: to, since: now, open: true})
+		if to != nil && to != h && !slices.ContainsFunc(h.deadLinks, func(l *deadLink) bool { return l.to == to }) {
+			h.deadLinks = append(h.deadLinks, &deadLink{to: to, since: since})
 			d.DeadLinks++
 		}
 	}
@@ -56,32 +54,29 @@ func (d *Detector) age(from *Holder, l *deadLink, now clock.Time) (over bool) {
 	switch {
 	case from.suspect || l.to.suspect || from.down || l.to.down:
 		l.since, l.seenAt = now+certainAfter, 0 // a silent end explains it, also for a moment after it is back
-	case !l.open || now < l.since:
+	case now < l.since:
 	case l.to.HeardAt < l.since:
 		d.poll(now, l.to, from) // an end is more likely dead than cut off
 	case now >= l.since+doubt:
 		l.seenAt = now
 	}
 	// It takes a report from after that time, since one that says that the link works may be yet to come.
-	due := l.open && l.seenAt > 0 && now >= l.since+doubt+certainAfter
+	due := l.seenAt > 0 && now >= l.since+doubt+certainAfter
 	l.certain = due && from.HeardAt >= l.since+doubt+certainAfter
 	if due && !l.certain {
 		d.poll(now, from)
 	}
-	return !l.open && now-l.seenAt > certainAfter || l.to.Delisted
+	return l.to.Delisted
 }
 
 // evidence is the links that have one end at a machine, and the other at machines that are not blamed.
 type evidence struct {
-	stalled, dead, certain int
-	others                 []*domain
+	dead, certain int
+	others        []*domain
 }
 
 func (v *evidence) add(l *deadLink, other *domain) {
-	v.stalled++
-	if l.open {
-		v.dead++
-	}
+	v.dead++
 	if l.certain {
 		v.certain++
 	}
@@ -132,14 +127,12 @@ func (d *Detector) blameMachine(now clock.Time) bool {
 	for _, m := range d.domains {
 		m.evidence = evidence{others: m.evidence.others[:0]}
 	}
-	stalled := 0
 	for _, h := range d.holders {
 		for _, l := range h.deadLinks {
 			from, to := h.domain, l.to.domain
 			if l.seenAt == 0 || from == to {
 				continue
 			}
-			stalled++
 			if from.blamedAt != now && to.blamedAt != now {
 				from.evidence.add(l, to)
 				to.evidence.add(l, from)
@@ -149,8 +142,7 @@ func (d *Detector) blameMachine(now clock.Time) bool {
 	var worst *domain
 	for _, m := range d.domains {
 		v := &m.evidence
-		lossy := v.stalled >= manyLinks && float64(v.stalled) >= lossyShare*float64(stalled)
-		if len(v.others) >= 2 && (lossy || m.mostlyDead()) && (worst == nil || v.dead > worst.evidence.dead) {
+		if len(v.others) >= 2 && m.mostlyDead() && (worst == nil || v.dead > worst.evidence.dead) {
 			worst = m
 		}
 	}
@@ -158,9 +150,6 @@ func (d *Detector) blameMachine(now clock.Time) bool {
 		return false
 	}
 	worst.blamedAt = now
-	if worst.mostlyDead() {
-		worst.cutAt = now
-	}
 	return true
 }
 
@@ -178,7 +167,7 @@ func (m *domain) isolated(now clock.Time) bool {
 
 // Dead reports whether nothing can be expected to get through between two holders.
 func (d *Detector) Dead(a, b *Holder, now clock.Time) bool {
-	cut := func(h *Holder) bool { return h.Verdict == Isolated && now-h.domain.cutAt < certainAfter }
+	cut := func(h *Holder) bool { return h.Verdict == Isolated && now-h.domain.blamedAt < certainAfter }
 	return !a.Together(b) && (cut(a) || cut(b)) || a.cannotReach(b, now) || b.cannotReach(a, now)
 }
 
@@ -190,6 +179,6 @@ func (h *Holder) Stalls(other *Holder) bool {
 
 func (h *Holder) cannotReach(other *Holder, now clock.Time) bool {
 	return slices.ContainsFunc(h.deadLinks, func(l *deadLink) bool {
-		return l.to == other && (l.certain || l.open && l.seenAt > 0 && (h.domain.isolated(now) || other.domain.isolated(now)))
+		return l.to == other && (l.certain || l.seenAt > 0 && (h.domain.isolated(now) || other.domain.isolated(now)))
 	})
 }

@@ -106,15 +106,13 @@ type domain struct {
 	strainedUntil     clock.Time
 	lossAt            clock.Time // when a packet of its was last lost
 	delayedAt         clock.Time // see judgeNetwork
-	lossyUntil        clock.Time
 	queuedAt          clock.Time // since when its reports have been gathered to see whether it is starved, or 0
 	returningUntil    clock.Time // see returned
 	probation         probation
 	delays            budget.Budget // that its network may cause
 	unrenewedAt       clock.Time
 	evidence          evidence
-	// It was last blamed for dead links at blamedAt, and most of them were dead at cutAt.
-	blamedAt, cutAt clock.Time
+	blamedAt          clock.Time // when most of its links were last dead
 }
 
 // Together reports whether two holders are likely to fail together.
@@ -231,6 +229,7 @@ func (d *Detector) Heard(h *Holder, report *wire.Report, now clock.Time) {
 	}
 	h.permit = d.choosePermit(h)
 	d.noteStrain(h, now)
+	d.noteLinks(h, now)
 	h.HeardAt, h.domain.heardAt, h.domain.lastHeard = now, now, h
 	d.noteContact(&d.anyone, now)
 	if h.domain != d.own {
@@ -238,7 +237,6 @@ func (d *Detector) Heard(h *Holder, report *wire.Report, now clock.Time) {
 	}
 	h.NoteDrain(report.Draining)
 	h.silence = silence{}
-	d.noteLinks(h, now)
 	d.judgeSpeed(h, now)
 	d.judgeNetwork(h, now)
 	d.decide(h, now)

@@ -27,9 +27,13 @@ type probation struct {
 	until  clock.Time
 }
 
+func (p *probation) forgotten(now clock.Time) bool {
+	return p.length == 0 || now-p.until > maxProbation
+}
+
 func (p *probation) restart(now clock.Time) (until clock.Time) {
 	switch {
-	case p.length == 0 || now-p.until > maxProbation:
+	case p.forgotten(now):
 		p.length = wire.Probation
 	case now >= p.until:
 		p.length = min(2*p.length, maxProbation)
@@ -68,18 +72,22 @@ func (d *Detector) maySpare(h *Holder, now clock.Time) bool {
 	return d.betterElsewhere(h, now) && d.roomElsewhere(h, now)
 }
 
-func (h *Holder) fit(now clock.Time) bool {
+// betterThan reports whether a holder is well and has a core when it wants one. Against one that looks well too, it takes a clean record.
+func (h *Holder) betterThan(other *Holder, now clock.Time) bool {
+	if now >= other.slowUntil && !h.domain.probation.forgotten(now) {
+		return false
+	}
 	return h.Verdict == Serving && now >= h.slowUntil && h.Report.CPUWait < maxFitWait
 }
 
-// betterElsewhere reports whether most of a holder's peers are fit, apart from those that share its trouble and its zone.
+// betterElsewhere reports whether most of a holder's peers are better, apart from those that share its trouble and its zone.
 // In a shortage of the whole fleet a few always seem so, and all work would be herded from one to the next.
 func (d *Detector) betterElsewhere(h *Holder, now clock.Time) bool {
 	lead := 0
 	for _, other := range d.byStage[h.Stage] {
 		switch {
-		case other == h || other.Verdict > Slow:
-		case other.fit(now):
+		case other == h || other.Verdict > Slow && other.Verdict != Suspect:
+		case other.betterThan(h, now):
 			lead++
 		case !h.failsWith(other) || now >= max(other.slowUntil, other.leftUntil):
 			lead--

@@ -20,9 +20,7 @@ const (
 	// wakingLooks is how many times at least the gateway looks for an answer during a permit. A longer
 	// gap between two looks was its own stall, and the answer may be waiting to be read.
 	wakingLooks = 8
-	// lossTimeout lets TCP's timer send a packet three more times, after 0.2, 0.6 and 1.4 s and some round trips.
-	lossTimeout = 1800 * time.Millisecond
-	// cutTime counts from the suspicion, and leaves time for a takeover within 2 s.
+	// cutTime lets TCP's timer send a packet three more times, after 0.2, 0.6 and 1.4 s, and leaves time for a takeover within 2 s.
 	cutTime = 1700 * time.Millisecond
 )
 
@@ -166,8 +164,8 @@ func (d *Detector) timeout(h *Holder, now clock.Time) time.Duration {
 	if h.Link.Session().Connecting() {
 		timeout *= 2 // a handshake takes several round trips
 	}
-	if now < h.domain.lossyUntil {
-		timeout = max(timeout, lossTimeout)
+	if lossAt := h.domain.lossAt; lossAt > 0 && h.suspectedAt-lossAt < cutTime {
+		timeout = max(timeout, cutTime)
 	}
 	timeout = max(timeout, h.domain.crowding())
 	// Later strain is no excuse, since the work of lost machines causes it. On one machine it is all the same strain.

@@ -28,12 +28,51 @@ func (d *Detector) judgeSpeed(h *Holder, now clock.Time) {
 	} else if h.costlySince == 0 {
 		h.costlySince = now
 	}
-	if h.Report.CPU.Stopped || h.staysCostly(now) {
+	switch {
+	case d.machines && d.starved(h, now):
+		d.noteShortage(h, now, h.domain.holders...)
+	case h.Report.CPU.Stopped:
+		d.noteShortage(h, now, h)
+	}
+	if h.staysCostly(now) {
 		d.markSlow(now, h)
 	}
-	if d.machines && d.starved(h, now) {
-		d.markSlow(now, h.domain.holders...)
+}
+
+// noteShortage takes a holder's report that some are short of CPU. They are no place for others' work, even if they keep their own.
+func (d *Detector) noteShortage(h *Holder, now clock.Time, short ...*Holder) {
+	for _, other := range short {
+		other.slowUntil = now + wire.Probation
 	}
+	if d.standsOut(h, func(other *Holder) bool { return 2*other.Report.CPU.Waited <= h.Report.CPU.Waited }, now) {
+		d.markSlow(now, short...)
+	}
+}
+
+// standsOut reports whether most machines are free of a holder's trouble, apart from those in its zone.
+// It goes only by those that have just been heard, since an older report may be from before a trouble of all.
+func (d *Detector) standsOut(h *Holder, well func(*Holder) bool, now clock.Time) bool {
+	if now < h.leftUntil { // with no work, it cannot be compared
+		return true
+	}
+	better, alike := 0, 0
+	for _, m := range d.domains {
+		switch other := m.lastHeard; {
+		case m == h.domain || other == nil || now-m.timedAt > d.Permit(other):
+		case well(other):
+			better++
+		case !h.failsWith(other):
+			alike++
+		}
+	}
+	if better+alike == 0 {
+		d.pollCandidates(now)
+	}
+	return better > alike
+}
+
+func (h *Holder) failsWith(other *Holder) bool {
+	return h.Together(other) || h.Zone != "" && h.Zone == other.Zone
 }
 
 func (h *Holder) staysCostly(now clock.Time) bool {

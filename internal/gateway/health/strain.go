@@ -75,17 +75,12 @@ func (d *Detector) noteReturn(h *Holder, now clock.Time) {
 	}
 }
 
-// noteLoss asks the kernel whether packets from the holder have been lost. Any network has a stray one,
-// which makes a machine lossy only until it has been repaired.
+// noteLoss asks the kernel whether packets from the holder have been lost.
 func (h *Holder) noteLoss(now clock.Time) {
 	if s := h.Link.Session(); s == nil || !s.Connected() || !s.LostPackets() {
 		return
 	}
 	m := h.domain
-	m.lossyUntil = now + lossTimeout
-	if m.lossAt > 0 && now-m.lossAt < lossMemory {
-		m.lossyUntil = now + lossMemory
-	}
 	m.lossAt = now
 	m.strainedUntil = now + lossMemory
 }

@@ -42,7 +42,10 @@ func (m *cpuMeter) sample(total cputime.Times, now clock.Time) (cpuWait time.Dur
 	got, elapsed := total.Since(m.total), now-m.sampledAt
 	stopped := max(m.late-got.Ran-got.Queued, 0)
 	copy(m.samples[1:], m.samples[:])
-	m.samples[0] = wire.CPU{Used: float64(got.Ran) / float64(elapsed), Queued: 2*got.Queued > elapsed, Stopped: 3*stopped > elapsed}
+	m.samples[0] = wire.CPU{
+		Used: float64(got.Ran) / float64(elapsed), Waited: float64(got.Queued+stopped) / float64(elapsed),
+		Queued: 2*got.Queued > elapsed, Stopped: 3*stopped > elapsed,
+	}
 	cpuWait = (got.Queued + stopped) / time.Duration(max(got.Waits, m.lateTimers, 1))
 	m.sampledAt, m.total, m.late, m.lateTimers = now, total, 0, 0
 	return min(cpuWait, sampleTime)
@@ -52,9 +55,10 @@ func (m *cpuMeter) sample(total cputime.Times, now clock.Time) (cpuWait time.Dur
 func (m *cpuMeter) reading() wire.CPU {
 	all := wire.CPU{Queued: true, Stopped: true}
 	for _, s := range m.samples {
-		all = wire.CPU{Used: all.Used + s.Used, Queued: all.Queued && s.Queued, Stopped: all.Stopped && s.Stopped}
+		all = wire.CPU{Used: all.Used + s.Used, Waited: all.Waited + s.Waited, Queued: all.Queued && s.Queued, Stopped: all.Stopped && s.Stopped}
 	}
 	all.Used /= cpuSamples
+	all.Waited /= cpuSamples
 	return all
 }
 
