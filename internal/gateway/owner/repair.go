@@ -205,9 +205,12 @@ func (o *Owner) takeReused(b *Binding, m *wire.Reused, now clock.Time) {
 	o.config.Policy.Changed(b.generation)
 }
 
+// freedState names no cause, since a holder does that both for want of memory and while its owner is away.
+const freedState = "it had freed the state"
+
 func (o *Owner) takeYielded(b *Binding, m *wire.Yielded, now clock.Time) {
 	if m.Stateless && b.role == wire.Current {
-		o.HandOver(b.generation, b.stage, reasons[wire.Full], true, now)
+		o.HandOver(b.generation, b.stage, freedState, true, now)
 		o.handOverStateless(b.generation, now)
 	}
 	if b.phase == yielding {
@@ -224,7 +227,7 @@ func (o *Owner) handOverStateless(g *Generation, now clock.Time) {
 	g.needsHeirs = true
 	for stage := range g.slots {
 		if g.slots[stage].stateless {
-			o.HandOver(g, stage, reasons[wire.Full], true, now)
+			o.HandOver(g, stage, freedState, true, now)
 		}
 	}
 }

@@ -53,7 +53,7 @@ func NewRecorder(chronicle *Chronicle) *Recorder { return &Recorder{chronicle: c
 // kindOfMove returns the kind and the reason of a move's event. Only a failover blames the holder.
 func kindOfMove(reason string) (Kind, string) {
 	switch reason {
-	case "rebalancing", "it had no room", "a peer rebuilt it sooner", "its earlier holder still had the state",
+	case "rebalancing", "it had no room", "it had freed the state", "a peer rebuilt it sooner", "its earlier holder still had the state",
 		"it lacked the state to resume", "its state went to a resume of the request", "its state had diverged in an earlier stream":
 		return Rebalancing, ""
 	case "it was draining", "it was cordoned", "its drain timed out":

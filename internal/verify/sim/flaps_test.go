@@ -225,3 +225,14 @@ func TestStreamsGoOnInEachGapOfAFlappingCable(t *testing.T) {
 		t.Errorf("want at most %v", length+gap)
 	}
 }
+
+func TestStateThatWasFreedDuringALongCutIsNotPutDownToMemory(t *testing.T) {
+	t.Parallel()
+	r := loneGateway(0, 3, false, 0)
+	r.file.Duration = 16
+	r.after(r.startAt+2*time.Second, func() { r.unplug(r.fronts[0].process.host, 9*time.Second) })
+	r.run()
+	if moves := r.waits.moves; moves["it had no room"] > 0 || moves["it had freed the state"] == 0 {
+		t.Errorf("the reasons for moves were %v", moves)
+	}
+}
