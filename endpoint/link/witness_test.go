@@ -53,6 +53,19 @@ func TestAWitnessAnswersForTheSuspectAloneAndNeedsNoLease(t *testing.T) {
 	}
 }
 
+func TestAWitnessThatIsLateItselfIsNotBelieved(t *testing.T) {
+	const wait = 80 * time.Millisecond
+	asker, witness := newSide("asker", 1), newSide("witness", 2)
+	session := asker.Dial(witness.self, false, began)
+	exchange(asker, witness, began, nil)
+	q := session.AskAbout(session, wait, began)
+	deliver(asker, witness, witness.conn, began)
+	witness.Tick(began + wait)
+	if deliver(witness, asker, asker.conn, began+3*wait); q.Finding != Unanswered || len(session.questions) > 0 {
+		t.Errorf("the finding is %d, and %d questions are open", q.Finding, len(session.questions))
+	}
+}
+
 func TestAWitnessLimitsItsProbes(t *testing.T) {
 	asker, witness := newSide("asker", 1), newSide("witness", 2)
 	session := asker.Dial(witness.self, false, began)

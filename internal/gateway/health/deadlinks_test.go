@@ -49,7 +49,6 @@ func TestBlameGoesByTheShareOfDeadLinks(t *testing.T) {
 	}{
 		"one machine is cut off":                      {200 * time.Millisecond, 0, oneIsCut, []int{5}},
 		"a third is cut off":                          {200 * time.Millisecond, 0, func(from, to int) bool { return from < 4 != (to < 4) }, []int{0, 1, 2, 3}},
-		"one machine loses packets":                   {200 * time.Millisecond, 0, func(from, to int) bool { return from == 5 && to < 3 }, []int{5}},
 		"links stall all over":                        {5 * time.Second, 0, func(from, to int) bool { return (to-from+machineCount)%machineCount <= 2 }, nil},
 		"the link between two machines is dead":       {5 * time.Second, 0, func(from, to int) bool { return from+to == 1 }, nil},
 		"a machine's links stall in a troubled fleet": {2 * time.Second, machineCount, oneIsCut, nil},

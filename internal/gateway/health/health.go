@@ -154,6 +154,7 @@ type Detector struct {
 	judgedAt          clock.Time
 	anyone, elsewhere contact    // with any machine, and with any but the gateway's own
 	candidatesAt      clock.Time // see pollCandidates
+	wantsCandidates   bool
 	dialedAt          clock.Time // see redial
 	probedAt          clock.Time // see watchProbations
 	strain            strain
@@ -255,6 +256,10 @@ func (d *Detector) Judge(now clock.Time) (late bool) {
 	d.countStrain(now)
 	for _, h := range d.holders {
 		d.judgeSilence(h, now)
+	}
+	if d.wantsCandidates {
+		d.wantsCandidates = false
+		d.pollCandidates(now)
 	}
 	d.judgeLinks(now)
 	d.judgeReach(now)

@@ -15,7 +15,7 @@ func (d *Detector) judgeNetwork(h *Holder, now clock.Time) {
 	if !d.machines || now-m.delayedAt < d.config.Permit || !d.delayed(h) {
 		return
 	}
-	m.delayedAt = now
+	m.delayedAt, m.strainedUntil = now, max(m.strainedUntil, now+lateMemory)
 	m.prolong(now)
 	if m.delays.Take(now) || m.crowding() > 0 {
 		return

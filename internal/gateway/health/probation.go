@@ -118,27 +118,31 @@ func (d *Detector) Overloaded() {
 	}
 }
 
-// watchProbations polls the machines that have been left, one at a time. Only streams would otherwise find one that still stalls.
+// watchProbations polls the idle holders of machines that have lately failed, one at a time.
+// Only streams would otherwise find one that still stalls.
 func (d *Detector) watchProbations(now clock.Time) {
 	var next *Holder
 	for _, h := range d.holders {
 		switch {
-		case now >= h.leftUntil:
-		case h.unanswered >= d.Permit(h):
-			h.domain.prolong(now)
-		case h.Verdict != Slow || h.Link.Awaited():
+		case h.domain.probation.forgotten(now) || h.Link.Running() > 0:
+		case h.late() && h.unanswered >= d.config.Permit+h.Link.Session().Quickest(): // each stall lengthens its own permit
+			d.markSlow(now, h)
+		case h.Verdict > Slow || h.Link.Awaited():
 		case next == nil || h.domain.heardAt < next.domain.heardAt:
 			next = h
 		}
 	}
-	if next != nil && now-d.probedAt >= ReportEvery(d.config.Permit) && d.links.Leased(now) {
+	if next != nil && now-max(d.probedAt, next.domain.heardAt) >= ReportEvery(d.config.Permit) && d.links.Leased(now) {
 		next.Poll, d.probedAt = true, now
 	}
 }
 
 // returned reports whether a report ends a silence that cost a holder its work, or is its first on a machine that was lost.
 func (h *Holder) returned(now clock.Time) bool {
-	return h.down && h.suspect || h.HeardAt == 0 && now < h.domain.returningUntil
+	if h.HeardAt == 0 {
+		return now < h.domain.returningUntil
+	}
+	return h.down && h.suspect
 }
 
 // rememberLost keeps the machines whose holders have all left the directory, and not by draining.

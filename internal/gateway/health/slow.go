@@ -66,7 +66,7 @@ func (d *Detector) standsOut(h *Holder, well func(*Holder) bool, now clock.Time)
 		}
 	}
 	if better+alike == 0 {
-		d.pollCandidates(now)
+		d.wantsCandidates = true
 	}
 	return better > alike
 }

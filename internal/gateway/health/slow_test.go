@@ -45,17 +45,19 @@ func TestWhoIsLeftForBeingSlow(t *testing.T) {
 		lasts, then time.Duration
 		want        int
 	}{
-		"a starved machine":                {machines(1), starved, brief, 0, perMachine},
-		"one of four at work queues":       {one, starved, long, 0, 0},
-		"it has not been well for long":    {machines(1), starved, long, wire.Probation - long, perMachine},
-		"it has been well for long enough": {machines(1), starved, long, wire.Probation + brief, 0},
-		"a machine that is only busy":      {machines(1), busy, long, 0, 0},
-		"four of twelve are all left":      {machines(4), starved, long, 0, 4 * perMachine},
-		"five of twelve: a third are left": {machines(5), starved, long, 0, 4 * perMachine},
-		"all machines: none is left":       {machines(machineCount), starved, long, 0, 0},
-		"one process is throttled":         {one, stopped, brief, 0, 1},
-		"one engine is slow":               {one, costly, long, 0, 1},
-		"one call was slow":                {one, costly, brief, 0, 0},
+		"a starved machine":                 {machines(1), starved, brief, 0, perMachine},
+		"one of four at work queues":        {one, starved, long, 0, 0},
+		"it has not been well for long":     {machines(1), starved, long, wire.Probation - long, perMachine},
+		"it has been well for long enough":  {machines(1), starved, long, wire.Probation + brief, 0},
+		"a machine that is only busy":       {machines(1), busy, long, 0, 0},
+		"four of twelve are all left":       {machines(4), starved, long, 0, 4 * perMachine},
+		"so are six":                        {machines(6), starved, long, 0, 6 * perMachine},
+		"the others have no cores for them": {machines(4), wire.Report{CPU: wire.CPU{Used: 0.9, Stopped: true}}, long, 0, perMachine},
+		"or no memory":                      {machines(1), wire.Report{CPU: starved.CPU, Reserved: 1}, long, 0, 0},
+		"all machines: none is left":        {machines(machineCount), starved, long, 0, 0},
+		"one process is throttled":          {one, stopped, brief, 0, 1},
+		"one engine is slow":                {one, costly, long, 0, 1},
+		"one call was slow":                 {one, costly, brief, 0, 0},
 	} {
 		if got := slowHolders(test.picked, test.report, test.lasts, test.then); got != test.want {
 			t.Errorf("%s: %d holders are slow, want %d", name, got, test.want)
@@ -65,7 +67,7 @@ func TestWhoIsLeftForBeingSlow(t *testing.T) {
 
 func TestIdleHoldersGoWithTheirStarvedMachine(t *testing.T) {
 	d, holders := newFleet()
-	holders[0].Link = busyLink{}
+	holders[0].Link, holders[perMachine].Link = busyLink{}, busyLink{}
 	for now := time.Second; now < time.Second+130*time.Millisecond; now += 60 * time.Millisecond {
 		for _, h := range holders {
 			d.Heard(h, &wire.Report{Cores: 1, CPU: wire.CPU{Used: 0.05, Queued: h == holders[0]}}, now)
@@ -80,6 +82,7 @@ func TestSlowHolderStaysIfItsPeersWaitForCoresToo(t *testing.T) {
 	d, holders := newFleet()
 	hear := func(wait, now time.Duration) {
 		for _, h := range holders {
+			h.Link = busyLink{}
 			d.Heard(h, &wire.Report{CPUWait: wait}, now)
 		}
 	}
@@ -90,5 +93,40 @@ func TestSlowHolderStaysIfItsPeersWaitForCoresToo(t *testing.T) {
 	hear(0, 2*time.Second)
 	if during != Serving || holders[0].Verdict != Serving {
 		t.Errorf("it was %v in the shortage, and %v after it", during, holders[0].Verdict)
+	}
+}
+
+func TestProbationDoublesUpToALimitAndIsForgotten(t *testing.T) {
+	var p probation
+	now := time.Second
+	for _, want := range []time.Duration{3, 6, 12, 24, 48, 48} {
+		p.restart(now)
+		now += time.Second // trouble during a probation only starts it again
+		if got := p.restart(now) - now; got != want*time.Second {
+			t.Errorf("it lasts %v, want %d s", got, want)
+		}
+		now = p.until + time.Second
+	}
+	now += maxProbation
+	if got := p.restart(now) - now; got != wire.Probation {
+		t.Errorf("after long service it lasts %v", got)
+	}
+}
+
+func TestOverloadEndsALongProbation(t *testing.T) {
+	for overloaded, want := range map[bool]Verdict{false: Slow, true: Serving} {
+		d, holders := newFleet()
+		for _, h := range holders {
+			d.Heard(h, &wire.Report{}, time.Second)
+		}
+		h := holders[0]
+		h.domain.probation.length = maxProbation
+		d.markSlow(time.Second, h)
+		if overloaded {
+			d.Overloaded()
+		}
+		if d.Heard(h, &wire.Report{}, 10*time.Second); h.Verdict != want {
+			t.Errorf("with an overload: %v, it is %v", overloaded, h.Verdict)
+		}
 	}
 }

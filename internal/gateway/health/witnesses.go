@@ -72,7 +72,7 @@ func inquiryAbout(h *Holder, now clock.Time) *inquiry {
 // inquire takes the next step in a suspect's own inquiry.
 func (d *Detector) inquire(h *Holder, now clock.Time) {
 	if d.lacksWitness(h, now) {
-		d.pollCandidates(now)
+		d.wantsCandidates = true
 	}
 	if d.questionDue(h, now) && d.questions.Take(now) {
 		d.askWitnesses(h, now)

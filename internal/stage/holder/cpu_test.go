@@ -18,12 +18,12 @@ func TestCPUMeterTellsLastingShortagesFromStalls(t *testing.T) {
 		want    wire.CPU
 		wait    time.Duration
 	}{
-		"calm":                        {[]sample{calm, calm, calm}, wire.CPU{Used: 0.6}, time.Millisecond},
-		"a hog has just begun":        {[]sample{calm, squeezed, squeezed}, wire.CPU{Used: 0.33}, 16 * time.Millisecond},
-		"a hog goes on":               {[]sample{calm, squeezed, squeezed, squeezed}, wire.CPU{Used: 0.2, Queued: true}, 16 * time.Millisecond},
-		"a hog has just ended":        {[]sample{squeezed, squeezed, squeezed, calm}, wire.CPU{Used: 0.33}, time.Millisecond},
-		"time is stolen":              {[]sample{stolen, stolen, stolen}, wire.CPU{Used: 0.2, Stopped: true}, 11 * time.Millisecond},
-		"one long stall":              {[]sample{calm, calm, {1000, 10, 0, 990}}, wire.CPU{Used: 0.4}, sampleTime},
+		"calm":                        {[]sample{calm, calm, calm}, wire.CPU{Used: 0.6, Waited: 0.05}, time.Millisecond},
+		"a hog has just begun":        {[]sample{calm, squeezed, squeezed}, wire.CPU{Used: 0.33, Waited: 0.55}, 16 * time.Millisecond},
+		"a hog goes on":               {[]sample{calm, squeezed, squeezed, squeezed}, wire.CPU{Used: 0.2, Waited: 0.8, Queued: true}, 16 * time.Millisecond},
+		"a hog has just ended":        {[]sample{squeezed, squeezed, squeezed, calm}, wire.CPU{Used: 0.33, Waited: 0.55}, time.Millisecond},
+		"time is stolen":              {[]sample{stolen, stolen, stolen}, wire.CPU{Used: 0.2, Waited: 0.55, Stopped: true}, 11 * time.Millisecond},
+		"one long stall":              {[]sample{calm, calm, {1000, 10, 0, 990}}, wire.CPU{Used: 0.4, Waited: 0.36}, sampleTime},
 		"long calls make timers late": {[]sample{{40, 40, 0, 35}, {40, 40, 0, 35}, {40, 40, 0, 35}}, wire.CPU{Used: 1}, 0},
 	} {
 		var m cpuMeter
@@ -39,7 +39,7 @@ func TestCPUMeterTellsLastingShortagesFromStalls(t *testing.T) {
 			wait = m.sample(total, now)
 		}
 		got := m.reading()
-		got.Used = math.Round(100*got.Used) / 100
+		got.Used, got.Waited = math.Round(100*got.Used)/100, math.Round(100*got.Waited)/100
 		if got != test.want || wait != test.wait {
 			t.Errorf("%s: got %+v and a wait of %v, want %+v and %v", name, got, wait, test.want, test.wait)
 		}

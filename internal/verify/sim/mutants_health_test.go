@@ -14,7 +14,7 @@ var healthMutants = []policyMutant{
 		{"gateway/health/witnesses.go", "case q.suspect.exited:", "case false:"},
 	}},
 	{"the search for witnesses", "TestNearlyIdleGatewayFindsWitnessesAmongTheSurvivors", []patch{
-		{"gateway/health/witnesses.go", "		d.pollCandidates(now)\n", ""},
+		{"gateway/health/witnesses.go", "d.wantsCandidates = true", ""},
 	}},
 	{"a limit for a holder that only witnesses reach", "TestMachineThatOnlyGatewaysCannotReachLosesItsWorkWithinTwoSeconds", []patch{
 		{"gateway/health/silence.go", " || min(d.cutFor(h, now), leased) >= d.strain.stretch(cutTime)", ""},
@@ -46,6 +46,18 @@ var healthMutants = []policyMutant{
 	{"slow verdict", "TestStarvedMachineLosesItsWork", []patch{
 		{"gateway/health/health.go", "d.judgeSpeed(h, now)", ""},
 	}},
+	{"a slow or lossy network", "TestStreamsLeaveASlowOrLossyZone", []patch{
+		{"gateway/health/health.go", "d.judgeNetwork(h, now)", ""},
+	}},
+	{"a comparison with other machines", "TestTroubleOfTheWholeFleetEvictsNobodyAndPasses", []patch{
+		{"gateway/health/slow.go", "return better > alike", "return true"},
+	}},
+	{"a probation that doubles", "TestZoneThatKeepsFailingIsTrustedLaterEachTime", []patch{
+		{"gateway/health/probation.go", "2*p.length", "p.length"},
+	}},
+	{"time for the links of a machine that is back", "TestZonesThatFailInTurnCostUnderASecond", []patch{
+		{"gateway/health/deadlinks.go", "since += certainAfter", ""},
+	}},
 	{"dead links", "TestMachineCutFromOtherStagesLosesItsWork", []patch{
 		{"gateway/health/health.go", "d.noteLinks(h, now)", ""},
 	}},
@@ -65,7 +77,7 @@ var healthMutants = []policyMutant{
 		{"gateway/steer/replace.go", "if stalls && ", "if (stalls || true) && "},
 	}},
 	{"patience with a lossy machine", "TestMachineThatLosesManyPacketsSeldomLosesItsWork", []patch{
-		{"gateway/health/silence.go", "timeout = max(timeout, lossTimeout)", ""},
+		{"gateway/health/silence.go", "timeout = max(timeout, cutTime)", ""},
 	}},
 	{"stalls", "TestMachinesPauseWithinAPermitCostsItNoWork", []patch{
 		{"gateway/health/silence.go", "h.unanswered < d.Permit(h) || ", ""},
@@ -77,7 +89,7 @@ var healthMutants = []policyMutant{
 		{"stage/holder/cpu.go", "m.samples[0].Queued || crowded", "m.samples[0].Queued || crowded && false"},
 	}},
 	{"stopped time", "TestThrottledProcessIsLeft", []patch{
-		{"gateway/health/slow.go", "h.Report.CPU.Stopped || ", ""},
+		{"gateway/health/slow.go", "case h.Report.CPU.Stopped:", "case false:"},
 	}},
 	{"one departure", "TestGatewaysDoNotPassAClientRoundForEver", []patch{
 		{"gateway/steer/cutoff.go", "sent && g.Fresh()", "false && sent && g.Fresh()"},

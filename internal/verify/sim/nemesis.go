@@ -128,9 +128,7 @@ func loseZone(w *world, victim *process) func() {
 	case 2:
 		return forAll(zone, func(p *process) func() { return w.freeze(p, betweenTurns, covered) })
 	}
-	reconnect := forAll(zone, func(p *process) func() { return loseDirectory(w, p) })
-	heal := w.network.partition(&cut{blocks: func(from, to *process) bool { return slices.Contains(zone, from) != slices.Contains(zone, to) }})
-	return func() { reconnect(); heal() }
+	return w.cutZone(zone)
 }
 
 // zoneOf returns the stages of every third replica, a process's own among them.
