@@ -107,7 +107,7 @@ type domain struct {
 	lossAt            clock.Time // when a packet of its was last lost
 	delayedAt         clock.Time // see judgeNetwork
 	queuedAt          clock.Time // since when its reports have been gathered to see whether it is starved, or 0
-	returningUntil    clock.Time // see returned
+	returningUntil    clock.Time // see judgeReturn
 	probation         probation
 	delays            budget.Budget // that its network may cause
 	unrenewedAt       clock.Time
@@ -224,10 +224,8 @@ func (d *Detector) Heard(h *Holder, report *wire.Report, now clock.Time) {
 	if h.Delisted {
 		return
 	}
-	h.Report, h.domain.returningUntil = *report, min(h.domain.returningUntil, now+wire.Probation)
-	if h.returned(now) {
-		d.markSlow(now, h)
-	}
+	h.Report = *report
+	d.judgeReturn(h, now)
 	h.permit = d.choosePermit(h)
 	d.noteStrain(h, now)
 	d.noteLinks(h, now)

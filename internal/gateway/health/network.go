@@ -2,6 +2,7 @@ package health
 
 import (
 	"fernhollow.example/baton/internal/sys/clock"
+	"fernhollow.example/baton/internal/wire"
 )
 
 // This file finds machines whose network keeps holding heartbeats up, by losing packets or by queues.
@@ -24,8 +25,8 @@ func (d *Detector) judgeNetwork(h *Holder, now clock.Time) {
 		at := other.domain.delayedAt
 		return other.domain != d.own && (at == 0 || now-at > lossMemory)
 	}
-	if d.standsOut(h, clean, now) {
-		d.markSlow(now, m.holders...)
+	if len(d.domains) > witnessCount && d.standsOut(h, clean, now) { // one other machine may only have been lucky
+		d.markSlow(wire.Probation, now, m.holders...)
 	}
 }
 

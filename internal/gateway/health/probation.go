@@ -31,25 +31,28 @@ func (p *probation) forgotten(now clock.Time) bool {
 	return p.length == 0 || now-p.until > maxProbation
 }
 
-func (p *probation) restart(now clock.Time) (until clock.Time) {
+// restart takes the length for a first failure.
+func (p *probation) restart(first time.Duration, now clock.Time) (until clock.Time) {
 	switch {
 	case p.forgotten(now):
-		p.length = wire.Probation
+		p.length = first
 	case now >= p.until:
-		p.length = min(2*p.length, maxProbation)
+		p.length = min(max(2*p.length, wire.Probation), maxProbation)
+	default:
+		p.length = max(p.length, first)
 	}
 	p.until = now + p.length
 	return p.until
 }
 
 // markSlow notes a finding against some holders of one machine, and leaves those that can be spared now.
-func (d *Detector) markSlow(now clock.Time, holders ...*Holder) {
+func (d *Detector) markSlow(lasts time.Duration, now clock.Time, holders ...*Holder) {
 	for _, h := range holders {
-		h.slowUntil = now + wire.Probation
+		h.slowUntil = max(h.slowUntil, now+lasts)
 	}
 	for _, h := range holders {
 		if d.maySpare(h, now) {
-			h.leftUntil = h.domain.probation.restart(now)
+			h.leftUntil = h.domain.probation.restart(lasts, now)
 		}
 		d.decide(h, now)
 	}
@@ -59,7 +62,7 @@ func (d *Detector) markSlow(now clock.Time, holders ...*Holder) {
 func (m *domain) prolong(now clock.Time) {
 	for _, h := range m.holders {
 		if now < h.leftUntil {
-			h.leftUntil = m.probation.restart(now)
+			h.leftUntil = m.probation.restart(lateMemory, now)
 		}
 	}
 }
@@ -108,7 +111,8 @@ func (d *Detector) roomElsewhere(h *Holder, now clock.Time) bool {
 			cores, bytes = cores+max(1/cmp.Or(d.perCore(other), 1)-r.CPU.Used, 0), bytes+r.Memory-r.Committed()
 		}
 	}
-	return cores >= 0 && bytes >= 0
+	// The move itself uses cores for a while, so afterwards only waits for them count.
+	return bytes >= 0 && (cores >= 0 || now < h.leftUntil)
 }
 
 // Overloaded takes the news that the gateway refuses requests. Holders that look well then serve no more probation.
@@ -126,7 +130,7 @@ func (d *Detector) watchProbations(now clock.Time) {
 		switch {
 		case h.domain.probation.forgotten(now) || h.Link.Running() > 0:
 		case h.late() && h.unanswered >= d.config.Permit+h.Link.Session().Quickest(): // each stall lengthens its own permit
-			d.markSlow(now, h)
+			d.markSlow(lateMemory, now, h)
 		case h.Verdict > Slow || h.Link.Awaited():
 		case next == nil || h.domain.heardAt < next.domain.heardAt:
 			next = h
@@ -137,12 +141,16 @@ func (d *Detector) watchProbations(now clock.Time) {
 	}
 }
 
-// returned reports whether a report ends a silence that cost a holder its work, or is its first on a machine that was lost.
-func (h *Holder) returned(now clock.Time) bool {
-	if h.HeardAt == 0 {
-		return now < h.domain.returningUntil
+// judgeReturn takes a report that may be a holder's first on a machine that was lost, or end a silence that cost it its work.
+func (d *Detector) judgeReturn(h *Holder, now clock.Time) {
+	m := h.domain
+	m.returningUntil = min(m.returningUntil, now+wire.Probation)
+	switch {
+	case h.HeardAt == 0 && now < m.returningUntil:
+		d.markSlow(wire.Probation, now, h)
+	case h.down && h.suspect:
+		d.markSlow(lateMemory, now, h)
 	}
-	return h.down && h.suspect
 }
 
 // rememberLost keeps the machines whose holders have all left the directory, and not by draining.

@@ -35,7 +35,7 @@ func (d *Detector) judgeSpeed(h *Holder, now clock.Time) {
 		d.noteShortage(h, now, h)
 	}
 	if h.staysCostly(now) {
-		d.markSlow(now, h)
+		d.markSlow(wire.Probation, now, h)
 	}
 }
 
@@ -45,7 +45,7 @@ func (d *Detector) noteShortage(h *Holder, now clock.Time, short ...*Holder) {
 		other.slowUntil = now + wire.Probation
 	}
 	if d.standsOut(h, func(other *Holder) bool { return 2*other.Report.CPU.Waited <= h.Report.CPU.Waited }, now) {
-		d.markSlow(now, short...)
+		d.markSlow(wire.Probation, now, short...)
 	}
 }
 

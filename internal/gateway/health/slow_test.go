@@ -100,15 +100,15 @@ func TestProbationDoublesUpToALimitAndIsForgotten(t *testing.T) {
 	var p probation
 	now := time.Second
 	for _, want := range []time.Duration{3, 6, 12, 24, 48, 48} {
-		p.restart(now)
+		p.restart(wire.Probation, now)
 		now += time.Second // trouble during a probation only starts it again
-		if got := p.restart(now) - now; got != want*time.Second {
+		if got := p.restart(wire.Probation, now) - now; got != want*time.Second {
 			t.Errorf("it lasts %v, want %d s", got, want)
 		}
 		now = p.until + time.Second
 	}
 	now += maxProbation
-	if got := p.restart(now) - now; got != wire.Probation {
+	if got := p.restart(wire.Probation, now) - now; got != wire.Probation {
 		t.Errorf("after long service it lasts %v", got)
 	}
 }
@@ -121,7 +121,7 @@ func TestOverloadEndsALongProbation(t *testing.T) {
 		}
 		h := holders[0]
 		h.domain.probation.length = maxProbation
-		d.markSlow(time.Second, h)
+		d.markSlow(wire.Probation, time.Second, h)
 		if overloaded {
 			d.Overloaded()
 		}

@@ -2,7 +2,7 @@ package sim
 
 var healthMutants = []policyMutant{
 	{"a witness that reaches the suspect", "TestGatewayThatHearsFewMachinesDoubtsItself", []patch{
-		{"../endpoint/link/witness.go", "if f.reached {", "if false {"},
+		{"../endpoint/link/witness.go", "case f.reached:", "case false:"},
 	}},
 	{"a witness that does not", "TestLosingAThirdOfTheMachinesCostsWhatLosingOneDoes", []patch{
 		{"gateway/health/silence.go", "h.inquiry.finding() == link.Unreached || ", ""},

@@ -104,13 +104,14 @@ func TestZoneThatKeepsFailingIsTrustedLaterEachTime(t *testing.T) {
 		t.Run(fault.Do, func(t *testing.T) {
 			t.Parallel()
 			fault.Target = "zone"
-			every := fault.For + 5
-			file := repeat(nineMachines(3, fault), "same", every, 60)
-			file.Duration += 25
-			r := playAll(t, file)
-			later := r.sampleAt(file.Duration).failovers - r.sampleAt(zoneFaultAt+2*every).failovers
-			back := r.streamsOn(r.fired[0].hosts)
-			measured(t, "%d failovers after the second of %d faults; it runs %d stages in the end", later, len(r.fired), back)
+			every := fault.For + 4
+			file := repeat(nineMachines(3, fault), "same", every, 66)
+			file.Duration += 10
+			r, back := newReplay(file, replayOptions{trace: tracer()}), 0
+			r.at(file.Duration-1, func() { back = r.streamsOn(r.fired[0].hosts) })
+			r.run()
+			later := r.sampleAt(file.Duration).failovers - r.sampleAt(zoneFaultAt+3*every).failovers
+			measured(t, "%d failovers after the third of %d faults; it runs %d stages in the end", later, len(r.fired), back)
 			if later > 0 || back == 0 {
 				t.Error("want none, and then some")
 			}
