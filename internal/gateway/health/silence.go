@@ -151,7 +151,7 @@ func (d *Detector) judgeSilence(h *Holder, now clock.Time) {
 func (d *Detector) timedOut(h *Holder, now clock.Time) bool {
 	// Silence means nothing while the gateway has no lease to speak under.
 	leased := d.links.LeasedFor(now)
-	if h.unanswered < d.Permit(h) || min(h.Link.Silence(now), leased) < d.timeout(h, now) {
+	if h.unanswered < d.Permit(h) || min(h.Link.Silence(now), leased) < d.timeout(h) {
 		return false
 	}
 	lost := h.inquiry.finding() == link.Unreached || min(d.cutFor(h, now), leased) >= d.strain.stretch(cutTime)
@@ -159,7 +159,7 @@ func (d *Detector) timedOut(h *Holder, now clock.Time) bool {
 }
 
 // timeout is the least silence that costs a holder its work. It allows for what would hold a witness up too.
-func (d *Detector) timeout(h *Holder, now clock.Time) time.Duration {
+func (d *Detector) timeout(h *Holder) time.Duration {
 	timeout := d.Permit(h)
 	if h.Link.Session().Connecting() {
 		timeout *= 2 // a handshake takes several round trips

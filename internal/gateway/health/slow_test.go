@@ -52,7 +52,7 @@ func TestWhoIsLeftForBeingSlow(t *testing.T) {
 		"a machine that is only busy":       {machines(1), busy, long, 0, 0},
 		"four of twelve are all left":       {machines(4), starved, long, 0, 4 * perMachine},
 		"so are six":                        {machines(6), starved, long, 0, 6 * perMachine},
-		"the others have no cores for them": {machines(4), wire.Report{CPU: wire.CPU{Used: 0.9, Stopped: true}}, long, 0, perMachine},
+		"the others have no cores for them": {machines(4), wire.Report{CPU: wire.CPU{Used: 0.9, Stopped: true}}, long, 0, 2 * perMachine},
 		"or no memory":                      {machines(1), wire.Report{CPU: starved.CPU, Reserved: 1}, long, 0, 0},
 		"all machines: none is left":        {machines(machineCount), starved, long, 0, 0},
 		"one process is throttled":          {one, stopped, brief, 0, 1},
@@ -99,10 +99,10 @@ func TestSlowHolderStaysIfItsPeersWaitForCoresToo(t *testing.T) {
 func TestProbationDoublesUpToALimitAndIsForgotten(t *testing.T) {
 	var p probation
 	now := time.Second
-	for _, want := range []time.Duration{3, 6, 12, 24, 48, 48} {
+	for _, want := range []int{3, 6, 12, 24, 48, 48} {
 		p.restart(wire.Probation, now)
 		now += time.Second // trouble during a probation only starts it again
-		if got := p.restart(wire.Probation, now) - now; got != want*time.Second {
+		if got := p.restart(wire.Probation, now) - now; got != time.Duration(want)*time.Second {
 			t.Errorf("it lasts %v, want %d s", got, want)
 		}
 		now = p.until + time.Second

@@ -95,7 +95,7 @@ func (d *Detector) questionDue(h *Holder, now clock.Time) bool {
 	if q.finding() != link.Unanswered || now-q.askedAt < permit*time.Duration(len(q.questions))/witnessCount {
 		return false
 	}
-	return h.Link.Silence(now)+permit >= d.timeout(h, now) && d.witnesses(h).last > max(q.openedAt, q.askedAt)
+	return h.Link.Silence(now)+permit >= d.timeout(h) && d.witnesses(h).last > max(q.openedAt, q.askedAt)
 }
 
 // askWitnesses draws lots among those that are furthest from the suspect.

@@ -213,8 +213,8 @@ func TestStreamsGoOnInEachGapOfAFlappingCable(t *testing.T) {
 	var worst time.Duration
 	for seed := range uint64(10) {
 		r := loneGateway(seed, 3, false, longLease)
-		for i := range time.Duration(4) {
-			r.after(r.startAt+2*time.Second+i*(length+gap), func() { r.unplug(r.fronts[0].process.host, length) })
+		for i := range 4 {
+			r.after(r.startAt+2*time.Second+time.Duration(i)*(length+gap), func() { r.unplug(r.fronts[0].process.host, length) })
 		}
 		r.run()
 		seen := r.waits.between(0, r.file.Duration)
