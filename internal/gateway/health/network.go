@@ -1,14 +1,20 @@
 package health
 
 import (
+	"time"
+
 	"fernhollow.example/baton/internal/sys/clock"
 	"fernhollow.example/baton/internal/wire"
 )
 
 // This file finds machines whose network keeps holding heartbeats up, by losing packets or by queues.
 
-// strayDelays is how many heartbeats any network may hold up, besides one in each lateMemory.
-const strayDelays = 3
+const (
+	// strayDelays is how many heartbeats any network may hold up, besides one in each lateMemory.
+	strayDelays = 3
+	// A network is clean if it has held none up for lossMemory.
+	lossMemory = 15 * time.Second
+)
 
 // judgeNetwork takes a holder's report. A link that the machine's own work fills would fill anywhere.
 func (d *Detector) judgeNetwork(h *Holder, now clock.Time) {

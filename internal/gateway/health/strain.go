@@ -14,9 +14,8 @@ import (
 const (
 	// maxTimeout is about when TCP sends a packet for the fifth time.
 	maxTimeout = 3 * time.Second
-	// A machine counts as strained for lateMemory after a late answer, and for lossMemory after a lost
-	// packet, which is seen far less often than it matters.
-	lateMemory, lossMemory = time.Second, 15 * time.Second
+	// A machine counts as strained for lateMemory after a late answer or a lost packet.
+	lateMemory = time.Second
 )
 
 // strain counts the machines whose answers have lately been timed, and those of them that are strained.
@@ -77,10 +76,7 @@ func (d *Detector) noteReturn(h *Holder, now clock.Time) {
 
 // noteLoss asks the kernel whether packets from the holder have been lost.
 func (h *Holder) noteLoss(now clock.Time) {
-	if s := h.Link.Session(); s == nil || !s.Connected() || !s.LostPackets() {
-		return
+	if s := h.Link.Session(); s != nil && s.Connected() && s.LostPackets() {
+		h.domain.lossAt = now
 	}
-	m := h.domain
-	m.lossAt = now
-	m.strainedUntil = now + lossMemory
 }

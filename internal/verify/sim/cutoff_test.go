@@ -52,6 +52,7 @@ func TestGatewayThatReachesAnotherAgainIsNotCutOff(t *testing.T) {
 	s.runFor(time.Second)
 	s.expect(cutOff(), "it did not notice its cut")
 	s.runFor(3 * time.Second)
+	measured(t, "it answers: %v", gateway.owner.Admits(gateway.clock()))
 	s.expect(!cutOff(), "it takes itself for cut off, though the other misses the stages too")
 	s.verdict()
 }

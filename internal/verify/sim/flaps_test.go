@@ -134,8 +134,9 @@ func TestLongCutOfASharedMachineCostsNoStageItsWork(t *testing.T) {
 		gateway, cutAt := r.fronts[0].process, r.startAt+2*time.Second+r.upTo(time.Second)
 		r.after(cutAt, func() { r.unplug(gateway.host, 4*time.Second) })
 		r.after(cutAt+4*time.Second, func() {
-			if lost := gateway.owner.Stats().Evictions; lost > 0 {
-				t.Errorf("seed %d: %d stages lost their work", seed+1, lost)
+			lost := gateway.owner.Stats().Evictions
+			if measured(t, "seed %d: %d stages lost their work", seed+1, lost); lost > 0 {
+				t.Error("want none")
 			}
 		})
 		r.run()

@@ -32,10 +32,20 @@ func TestLossyNetworkCausesNoFailover(t *testing.T) {
 // With this much loss, witnesses often fail to get through too. The gateway gets 2 s to see a first gap.
 func TestMachineThatLosesManyPacketsSeldomLosesItsWork(t *testing.T) {
 	t.Parallel()
+	expectFewFailoversFromLoss(t, 6)
+}
+
+func TestLossyMachineThatCannotBeLeftSeldomLosesItsWork(t *testing.T) {
+	t.Parallel()
+	expectFewFailoversFromLoss(t, 2)
+}
+
+func expectFewFailoversFromLoss(t *testing.T, machines int) {
+	t.Helper()
 	const runs = 20
 	failovers := 0
 	for run := range uint64(runs) {
-		file := zonedWorkload(6, faultPlan{Do: "loss", Target: "machine", Percent: 15, For: 10})
+		file := zonedWorkload(machines, faultPlan{Do: "loss", Target: "machine", Percent: 15, For: 10})
 		file.Seed, file.Duration = file.Seed+run, 15
 		r := play(t, file, replayOptions{})
 		failovers += r.sampleAt(file.Duration).failovers - r.sampleAt(file.Faults[0].At+2).failovers

@@ -55,7 +55,7 @@ var healthMutants = []policyMutant{
 	{"a probation that doubles", "TestZoneThatKeepsFailingIsTrustedLaterEachTime", []patch{
 		{"gateway/health/probation.go", "2*p.length", "p.length"},
 	}},
-	{"time for the links of a machine that is back", "TestZonesThatFailInTurnCostUnderASecond", []patch{
+	{"time for the links of a machine that is back", "TestZoneThatIsBackIsNotBlamedForItsLinks", []patch{
 		{"gateway/health/deadlinks.go", "since += certainAfter", ""},
 	}},
 	{"dead links", "TestMachineCutFromOtherStagesLosesItsWork", []patch{
@@ -68,15 +68,15 @@ var healthMutants = []policyMutant{
 		{"gateway/health/health.go", "d.rememberLost(before)", ""},
 	}},
 	{"strain from lost packets", "TestPermitsGrowWhileMostMachinesLosePackets", []patch{
-		{"gateway/health/strain.go", "m.strainedUntil = now + lossMemory", ""},
+		{"gateway/health/network.go", "now+lateMemory", "0"},
 	}},
 	{"lost packets", "TestLossyNetworkCausesNoFailover", []patch{
-		{"gateway/health/strain.go", "s == nil || !s.Connected() || !s.LostPackets()", "true || s == nil"},
+		{"gateway/health/strain.go", "s.LostPackets()", "false"},
 	}},
 	{"a report before outputs are given up", "TestAHealthyStageOnABlamedMachineKeepsItsSteps", []patch{
 		{"gateway/steer/replace.go", "if stalls && ", "if (stalls || true) && "},
 	}},
-	{"patience with a lossy machine", "TestMachineThatLosesManyPacketsSeldomLosesItsWork", []patch{
+	{"patience with a lossy machine", "TestLossyMachineThatCannotBeLeftSeldomLosesItsWork", []patch{
 		{"gateway/health/silence.go", "timeout = max(timeout, cutTime)", ""},
 	}},
 	{"stalls", "TestMachinesPauseWithinAPermitCostsItNoWork", []patch{

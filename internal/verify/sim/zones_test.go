@@ -143,6 +143,24 @@ func TestZonesThatFailInTurnCostUnderASecond(t *testing.T) {
 	}
 }
 
+// A blamed machine gets no copies, and so would leave streams exposed to the next zone's loss.
+func TestZoneThatIsBackIsNotBlamedForItsLinks(t *testing.T) {
+	t.Parallel()
+	r := newReplay(nineMachines(3, faultPlan{Do: "cut", Target: "zone", For: 1}), replayOptions{trace: tracer()})
+	reasons := map[string]int{}
+	r.at(zoneFaultAt+1.7, func() {
+		for _, f := range r.fronts {
+			for _, h := range f.process.owner.Holders() {
+				reasons[h.Reason]++
+			}
+		}
+	})
+	r.run()
+	if measured(t, "the verdicts' reasons were %v", reasons); reasons["its peers cannot reach it"] > 0 {
+		t.Error("want no blame for links")
+	}
+}
+
 func TestFreezeSoonAfterLostPacketsIsFoundAsFast(t *testing.T) {
 	t.Parallel()
 	file := nineMachines(3, faultPlan{Do: "loss", Target: "machine", Percent: 10, For: 0.4})
