@@ -32,27 +32,27 @@ func TestLossyNetworkCausesNoFailover(t *testing.T) {
 // With this much loss, witnesses often fail to get through too. The gateway gets 2 s to see a first gap.
 func TestMachineThatLosesManyPacketsSeldomLosesItsWork(t *testing.T) {
 	t.Parallel()
-	expectFewFailoversFromLoss(t, 6)
+	expectFewFailoversFromLoss(t, 6, 15, 10)
 }
 
 func TestLossyMachineThatCannotBeLeftSeldomLosesItsWork(t *testing.T) {
 	t.Parallel()
-	expectFewFailoversFromLoss(t, 2)
+	expectFewFailoversFromLoss(t, 2, 25, 4) // there are 10 if the witnesses are believed
 }
 
-func expectFewFailoversFromLoss(t *testing.T, machines int) {
+func expectFewFailoversFromLoss(t *testing.T, machines int, percent float64, most int) {
 	t.Helper()
 	const runs = 20
 	failovers := 0
 	for run := range uint64(runs) {
-		file := zonedWorkload(machines, faultPlan{Do: "loss", Target: "machine", Percent: 15, For: 10})
+		file := zonedWorkload(machines, faultPlan{Do: "loss", Target: "machine", Percent: percent, For: 10})
 		file.Seed, file.Duration = file.Seed+run, 15
 		r := play(t, file, replayOptions{})
 		failovers += r.sampleAt(file.Duration).failovers - r.sampleAt(file.Faults[0].At+2).failovers
 	}
 	measured(t, "%d failovers in %d runs", failovers, runs)
-	if failovers > runs/2 { // other seeds give up to 4, and over 20 if the witnesses are believed
-		t.Errorf("want at most %d", runs/2)
+	if failovers > most {
+		t.Errorf("want at most %d", most)
 	}
 }
 
