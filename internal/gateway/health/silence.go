@@ -20,9 +20,7 @@ const (
 	// wakingLooks is how many times at least the gateway looks for an answer during a permit. A longer
 	// gap between two looks was its own stall, and the answer may be waiting to be read.
 	wakingLooks = 8
-	// lossTimeout lets TCP's timer send a packet three more times, after 0.2, 0.6 and 1.4 s and some round trips.
-	lossTimeout = 1800 * time.Millisecond
-	// cutTime counts from the suspicion, and leaves time for a takeover within 2 s.
+	// cutTime lets TCP's timer send a packet three more times, after 0.2, 0.6 and 1.4 s, and leaves time for a takeover within 2 s.
 	cutTime = 1700 * time.Millisecond
 )
 
@@ -38,6 +36,7 @@ type silence struct {
 	wanted      bool // a poll waits for the budget
 	suspectedAt clock.Time
 	polledAt    clock.Time
+	dialedAt    clock.Time
 	polls       int
 }
 
@@ -145,13 +144,14 @@ func (d *Detector) judgeSilence(h *Holder, now clock.Time) {
 		h.inquiry.concluded = h.inquiry.concluded || h.Revoke
 		d.inquire(h, now)
 	}
+	d.redial(h, now)
 }
 
 // timedOut reports whether a suspect is to lose its work.
 func (d *Detector) timedOut(h *Holder, now clock.Time) bool {
 	// Silence means nothing while the gateway has no lease to speak under.
 	leased := d.links.LeasedFor(now)
-	if h.unanswered < d.Permit(h) || min(h.Link.Silence(now), leased) < d.timeout(h, now) {
+	if h.unanswered < d.Permit(h) || min(h.Link.Silence(now), leased) < d.timeout(h) {
 		return false
 	}
 	lost := h.inquiry.finding() == link.Unreached || min(d.cutFor(h, now), leased) >= d.strain.stretch(cutTime)
@@ -159,13 +159,13 @@ func (d *Detector) timedOut(h *Holder, now clock.Time) bool {
 }
 
 // timeout is the least silence that costs a holder its work. It allows for what would hold a witness up too.
-func (d *Detector) timeout(h *Holder, now clock.Time) time.Duration {
+func (d *Detector) timeout(h *Holder) time.Duration {
 	timeout := d.Permit(h)
 	if h.Link.Session().Connecting() {
 		timeout *= 2 // a handshake takes several round trips
 	}
-	if now < h.domain.lossyUntil {
-		timeout = max(timeout, lossTimeout)
+	if lossAt := h.domain.lossAt; lossAt > 0 && h.suspectedAt-lossAt < cutTime {
+		timeout = max(timeout, cutTime)
 	}
 	timeout = max(timeout, h.domain.crowding())
 	// Later strain is no excuse, since the work of lost machines causes it. On one machine it is all the same strain.
