@@ -41,6 +41,8 @@ All are from the simulator. These are the longest waits in the five tests.
 
 The simulator ends a run after ten minutes, which cut some of paging's short. Both sets of seeds guided the work. Seeds 3000 to 3059 did not: two of them, which lost a stage, waited over 5 s, and one 10.7 s. Seed 2058 waited 21 s, in nearly the last version.
 
+Four recorded runs on real processes had 507 preemptions and 34 faults. No token was wrong, and the worst wait was 1.4 s. Their streams were too short to be saved. The outside checker took four last-stage positions for steps run twice. Its own record shows each token decoded 132 to 464 ms before the repeat, so they were rebuilds. It goes by a token's value, which came again later.
+
 ## What each rule gains
 
 Each row was measured with only that rule removed, or just before and after it was added. Counts are of runs with a wait over 5 s, among 60.
