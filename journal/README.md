@@ -26,6 +26,8 @@ Each entry records one design decision: the problem, what was tried, and what wa
 - [Unidentified weights, and warming up](weights-and-warm-up.md)
 - [Slow calls, and four strikes](strikes.md)
 - [Why kills and bad requests cannot always be told apart](kills-and-bad-requests.md)
+- [Checking an engine that gets no made-up input](checks-on-real-input.md)
+- [Trusting cached state up to its maker's last check](trusting-cached-state.md)
 
 ## Copies, memory and admission
 
@@ -46,6 +48,7 @@ Each entry records one design decision: the problem, what was tried, and what wa
 - [A zone's loss, with the redesigns together](zone-loss.md)
 - [Placing by zone and by speed](placing-by-zone-and-speed.md)
 - [Saving a preempted generation's state](saved-victims.md)
+- [Preempting a generation at rest](preempting-at-rest.md)
 
 ## The directory
 
