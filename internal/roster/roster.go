@@ -48,6 +48,10 @@ type Info struct {
 	URL      string `json:"url,omitempty"`
 	// Stages is the depth of the model's pipeline.
 	Stages int `json:"stages,omitempty"`
+	// Series is what the ids of a gateway's generations begin with, so that a cursor shows whose it is.
+	Series uint32 `json:"series,omitempty"`
+	// Cell is the one whose stages a gateway uses, counting from 1. It is 0 in a fleet that is not divided.
+	Cell int `json:"cell,omitempty"`
 	// Opinions are a gateway's. They are nil until it has had time to try every stage.
 	Opinions *Opinions `json:"opinions,omitempty"`
 }
