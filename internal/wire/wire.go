@@ -77,6 +77,7 @@ const (
 	kindChecked
 	kindConvictions
 	kindDeparted
+	kindRelayed
 	kindPassed
 )
 
@@ -95,7 +96,8 @@ var makers = [...]func() Message{
 	kindInherited: maker[Inherited], kindDetour: maker[Detour], kindFlushed: maker[Flushed], kindNotes: maker[Notes],
 	kindRuling: maker[Ruling], kindJudged: maker[Judged], kindCheckDue: maker[CheckDue], kindCheck: maker[Check],
 	kindChecked: maker[Checked], kindConvictions: maker[Convictions], kindDeparted: maker[Departed],
-	kindPassed: maker[Passed],
+	kindRelayed: maker[Relayed],
+	kindPassed:  maker[Passed],
 }
 
 func maker[T any, P interface {

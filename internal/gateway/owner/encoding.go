@@ -1,0 +1,48 @@
+package owner
+
+import (
+	"fernhollow.example/baton/internal/base/codec"
+	"fernhollow.example/baton/internal/wire"
+)
+
+// This file lets a request pass from one gateway to another.
+
+// Fields writes or reads a request, all but Patient: only the gateway that has the client can wait.
+func (r *Request) Fields(c *codec.Codec) {
+	codec.List(c, &r.Prompt, (*codec.Codec).Uint32)
+	codec.List(c, &r.Seen, (*codec.Codec).Uint32)
+	c.Count(&r.MaxTokens)
+	c.Float(&r.Sampling.Temperature)
+	c.Float(&r.Sampling.TopP)
+	topK := int64(r.Sampling.TopK) // it names the stream's strikes, so it must not be capped
+	c.Int64(&topK)
+	r.Sampling.TopK = int(topK)
+	c.Uint64(&r.Sampling.Seed)
+	c.String((*string)(&r.Sampling.Fields))
+	c.Flags(&r.IgnoreEndOfText, &r.Resumable, &r.Resumed, &r.Contested, &r.Names.shared)
+	c.Count(&r.NoteBytes)
+	c.String(&r.Client)
+	c.Float(&r.Weight)
+	r.Earlier.Fields(c)
+	wire.KeyFields(c, (*wire.Key)(&r.Tag))
+	wire.KeyFields(c, &r.Names.Request)
+	wire.KeyFields(c, &r.Names.root)
+	codec.List(c, &r.Names.Chunks, wire.KeyFields)
+}
+
+// Fields writes or reads the whereabouts.
+func (w *Whereabouts) Fields(c *codec.Codec) {
+	c.Uint64(&w.Generation)
+	codec.List(c, &w.Holders, (*codec.Codec).Uint32)
+	c.Uint32(&w.Build)
+	codec.List(c, (*[]uint32)(&w.Makers), (*codec.Codec).Uint32)
+}
+
+// seriesShift leaves the random bits of an id that counting all but never reaches.
+const seriesShift = 40
+
+// Series is what the ids of the owner's generations begin with.
+func (o *Owner) Series() uint32 { return uint32(o.lastID >> seriesShift) }
+
+// Series is that of the generation's owner.
+func (w Whereabouts) Series() uint32 { return uint32(w.Generation >> seriesShift) }

@@ -1,0 +1,252 @@
+package relay
+
+import (
+	"errors"
+	"slices"
+	"time"
+
+	"fernhollow.example/baton/internal/gateway/owner"
+	"fernhollow.example/baton/internal/gateway/placement"
+	"fernhollow.example/baton/internal/sys/clock"
+)
+
+// This file chooses the gateway that runs a request.
+
+const (
+	// resumeTries is how many gateways of its state's cell a resume tries. This one then reaches for the state itself.
+	resumeTries = 3
+	// A stream that has lost its back, and whose client cannot resume, tries every retryEvery for up to retryTime.
+	retryEvery, retryTime = 100 * time.Millisecond, 28 * time.Second
+)
+
+// choice is a gateway to try. With no back, it is this one.
+type choice struct {
+	back *back
+	Bid
+	overflow bool
+}
+
+// Offer finds a request its cell, and later tells the client the outcome. It returns nil if there is
+// nobody to ask, and the caller is to start the request here.
+func (r *Relay) Offer(request *owner.Request, client Client, now clock.Time) *Stream {
+	if len(r.cell.Contacts()) < 2 {
+		return nil
+	}
+	s := &Stream{relay: r, client: client, request: *request}
+	s.request.Seen = slices.Clone(request.Seen)
+	if s.askAround(now); len(s.awaited) == 0 {
+		s.close()
+		return nil
+	}
+	return s
+}
+
+// askAround asks one gateway in each cell that may be best. A resume's is known, but it must not go to a frozen gateway.
+func (s *Stream) askAround(now clock.Time) {
+	r := s.relay
+	s.wait(clock.Never)
+	if !r.links.Leased(now) {
+		return
+	}
+	if s.isResume() {
+		if cell, known := r.cell.CellOf(s.request.Earlier); known && len(s.tried) < resumeTries {
+			s.askOne(r.pick(r.cell.Contacts()[cell], s.tried), &ask{}, now)
+		}
+		return
+	}
+	if !r.asks.Take(now) {
+		return
+	}
+	question := &ask{s.request.Names.Request, r.cell.Hints(&s.request)}
+	s.own, s.waitUntil = r.cell.Bid(question.request, question.hints, now), now+bidTime
+	for _, gateways := range r.cell.Contacts() {
+		switch b := r.pick(gateways, s.tried); {
+		case b == nil:
+		case b.isPrompt(now):
+			s.askOne(b, question, now)
+		case len(b.owed) == 0: // to see whether it has caught up
+			r.ask(b, 0, &ask{}, now)
+		}
+	}
+}
+
+func (s *Stream) askOne(b *back, question *ask, now clock.Time) {
+	if b != nil {
+		s.awaited = append(s.awaited, b)
+		s.relay.ask(b, s.number, question, now)
+	}
+}
+
+func (s *Stream) isResume() bool { return s.request.Earlier.Generation != 0 }
+
+// wait gives the stream a new number, so that it hears nothing more of its earlier tries.
+func (s *Stream) wait(until clock.Time) {
+	r := s.relay
+	s.close()
+	r.last++
+	s.number, s.waitUntil, r.streams[r.last] = r.last, until, s
+	if !s.queued {
+		s.queued, r.waiting = true, append(r.waiting, s)
+	}
+}
+
+// pause has the stream start afresh in a moment.
+func (s *Stream) pause(now clock.Time) {
+	s.tried = nil
+	s.wait(now + retryEvery)
+}
+
+func (r *Relay) tendWaiting(now clock.Time) {
+	for _, s := range r.waiting {
+		switch {
+		case now < s.waitUntil:
+		case len(s.awaited) > 0:
+			s.choose(now)
+		default:
+			s.restart(now)
+		}
+	}
+	r.waiting = slices.DeleteFunc(r.waiting, func(s *Stream) bool {
+		s.queued = s.waitUntil != clock.Never
+		return !s.queued
+	})
+}
+
+// restart looks for a gateway again. A stream that has been accepted goes on as a resume.
+func (s *Stream) restart(now clock.Time) {
+	if s.lostAt == 0 {
+		s.lostAt = now
+	}
+	if s.accepted && now-s.lostAt > retryTime {
+		s.finish(owner.ErrStalled, false)
+		return
+	}
+	if s.askAround(now); len(s.awaited) == 0 {
+		s.choose(now)
+	}
+}
+
+func (s *Stream) takeBid(b *back, bid Bid, now clock.Time) {
+	if slices.Contains(s.awaited, b) {
+		s.choices = append(s.choices, choice{back: b, Bid: bid})
+		s.stopAwaiting(b, now)
+	}
+}
+
+func (s *Stream) stopAwaiting(b *back, now clock.Time) {
+	if s.awaited = slices.DeleteFunc(s.awaited, func(other *back) bool { return other == b }); len(s.awaited) == 0 {
+		s.choose(now)
+	}
+}
+
+// lose is for a gateway that can do no more for the stream.
+func (s *Stream) lose(b *back, now clock.Time) {
+	switch awaited := slices.Contains(s.awaited, b); {
+	case !awaited && s.back != b:
+	case s.isResume() || s.running:
+		s.tried = append(s.tried, b)
+		s.restart(now)
+	case awaited:
+		s.stopAwaiting(b, now)
+	default:
+		s.tryNext(now)
+	}
+}
+
+func (s *Stream) choose(now clock.Time) {
+	s.awaited, s.waitUntil = nil, clock.Never
+	if s.isResume() {
+		s.choices = append(s.choices, choice{})
+	} else {
+		s.choices = rank(s.own, s.choices, s.number)
+	}
+	s.tryNext(now)
+}
+
+// rank returns the choices of a new request, best first. This gateway is always one of them.
+func rank(own Bid, bids []choice, turn uint64) []choice {
+	here := choice{}
+	if own.Suspect {
+		return []choice{here}
+	}
+	var spare []choice
+	warmest := choice{Bid: own}
+	for _, c := range bids {
+		if c.Suspect { // it must not harm a second cell
+			return []choice{c, here}
+		}
+		if c.Cached > warmest.Cached && !c.Common {
+			warmest = c
+		}
+		if c.Spare {
+			spare = append(spare, choice{back: c.back, overflow: true})
+		}
+	}
+	ranked := []choice{here}
+	if warmest.back != nil {
+		ranked = []choice{warmest, here}
+	}
+	if len(spare) > 0 {
+		ranked = append(ranked, spare[turn%uint64(len(spare))])
+	}
+	return ranked
+}
+
+// tryNext goes through the choices until one has the request, or is thinking about it.
+func (s *Stream) tryNext(now clock.Time) {
+	s.leaveBack()
+	for len(s.choices) > 0 {
+		s.chosen, s.choices = s.choices[0], s.choices[1:]
+		if s.chosen.back != nil {
+			if s.sendTo(s.chosen.back, now) {
+				return
+			}
+		} else if s.refusal = s.client.StartHere(&s.request, now); !errors.Is(s.refusal, placement.ErrOverloaded) {
+			break
+		}
+	}
+	s.conclude(s.refusal, now)
+}
+
+func (s *Stream) sendTo(b *back, now clock.Time) bool {
+	if b.link == nil || b.silent {
+		return false
+	}
+	m := &run{request: s.request, overflow: s.chosen.overflow, until: b.link.Translate(now + b.patience())}
+	m.request.Resumable = true
+	if !s.relay.coder.send(b.link, s.number, m) {
+		return false
+	}
+	s.back = b
+	b.streams++
+	return true
+}
+
+// refusedBy takes a back's refusal.
+func (s *Stream) refusedBy(b *back, err error, now clock.Time) {
+	if isVerdict(err) || s.chosen.Suspect && errors.Is(err, placement.ErrOverloaded) {
+		s.conclude(err, now)
+	} else {
+		s.lose(b, now)
+	}
+}
+
+// isVerdict reports whether a refusal is about the request, and so holds in every cell.
+func isVerdict(err error) bool {
+	return errors.Is(err, owner.ErrPoisonous) || errors.Is(err, owner.ErrModel) || errors.Is(err, owner.ErrDiverged)
+}
+
+// conclude takes the last word on a request that no other gateway runs. With no error, it runs here.
+func (s *Stream) conclude(err error, now clock.Time) {
+	switch {
+	case err == nil:
+		s.close()
+		s.accept()
+	case !s.accepted || isVerdict(err):
+		s.finish(err, false)
+	case s.request.Resumable && s.relay.links.Leased(now): // its client may find a gateway that can reach more
+		s.finish(owner.ErrCutOff, false)
+	default:
+		s.pause(now)
+	}
+}

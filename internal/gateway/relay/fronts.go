@@ -1,0 +1,144 @@
+package relay
+
+import (
+	"errors"
+	"maps"
+	"slices"
+	"time"
+
+	"fernhollow.example/baton/endpoint/link"
+	"fernhollow.example/baton/internal/base/codec"
+	"fernhollow.example/baton/internal/gateway/owner"
+	"fernhollow.example/baton/internal/sys/clock"
+	"fernhollow.example/baton/model"
+)
+
+// This file runs generations for other gateways.
+
+// frontSilence is how long generations go on for a front that acknowledges nothing.
+const frontSilence = 2 * time.Second
+
+var errDeclined = errors.New("the gateway is draining, or got the request too late")
+
+// front is another gateway, while this one runs generations for it.
+type front struct {
+	relay   *Relay
+	link    *link.Session
+	guests  map[uint64]*guest
+	leaving bool // some guest is
+}
+
+// guest is the sink of such a generation.
+type guest struct {
+	front      *front
+	number     uint64
+	generation *owner.Generation
+	leaving    bool
+}
+
+// SetDraining says whether the generations of other gateways are to be handed back to them, and no more taken.
+func (r *Relay) SetDraining(draining bool) { r.draining = draining }
+
+func (r *Relay) hearFront(s *link.Session, number uint64, m message, now clock.Time) error {
+	var g *guest
+	if f, known := s.User.(*front); known {
+		g = f.guests[number]
+	} else if s.User != nil {
+		return codec.ErrMalformed
+	}
+	switch m := m.(type) {
+	case *ask:
+		var bid Bid
+		if number != 0 && !r.draining {
+			bid = r.cell.Bid(m.request, m.hints, now)
+		}
+		r.coder.send(s, number, &bid)
+	case *run:
+		if err := r.host(s, number, m, now); err != nil {
+			r.coder.send(s, number, &ended{outcome: outcomeOf(err)})
+		}
+	case *handOff:
+		if g != nil {
+			g.leaving, g.front.leaving = true, true
+		}
+	case *cancel:
+		if g != nil {
+			r.cell.Cancel(g.generation, m.outcome.err(), now)
+		}
+	default:
+		return codec.ErrMalformed
+	}
+	return nil
+}
+
+func (r *Relay) host(s *link.Session, number uint64, m *run, now clock.Time) (err error) {
+	if r.draining || now > m.until {
+		return errDeclined
+	}
+	f, known := s.User.(*front)
+	if !known {
+		f = &front{relay: r, link: s, guests: map[uint64]*guest{}}
+		s.User, r.fronts = f, append(r.fronts, f)
+	}
+	g := &guest{front: f, number: number}
+	if g.generation, err = r.cell.Host(&m.request, m.overflow, g, now); err == nil {
+		f.guests[number] = g
+		g.send(&accepted{})
+	}
+	return err
+}
+
+func (r *Relay) watchFronts(now clock.Time) {
+	for _, f := range slices.Clone(r.fronts) {
+		switch {
+		case len(f.guests) == 0:
+			r.loseFront(f, now)
+		case f.link.Silence(now) > frontSilence+f.link.Margin():
+			f.link.Close()
+			r.loseFront(f, now)
+		case r.draining || f.leaving:
+			r.handOff(f, now)
+		}
+	}
+}
+
+// handOff spares a generation that has no token yet. It may be in the middle of a prompt or a rebuild.
+func (r *Relay) handOff(f *front, now clock.Time) {
+	f.leaving = false
+	for _, number := range slices.Sorted(maps.Keys(f.guests)) {
+		switch g := f.guests[number]; {
+		case !r.draining && !g.leaving:
+		case g.generation.Findable() && !g.generation.Fresh():
+			r.cell.Cancel(g.generation, owner.ErrHandedOff, now)
+		default:
+			f.leaving = true
+		}
+	}
+}
+
+// loseFront cancels a front's generations, as for clients that have hung up.
+func (r *Relay) loseFront(f *front, now clock.Time) {
+	for _, number := range slices.Sorted(maps.Keys(f.guests)) {
+		r.cell.Cancel(f.guests[number].generation, owner.ErrCancelled, now)
+	}
+	f.link.User, r.fronts = nil, slices.DeleteFunc(r.fronts, func(other *front) bool { return other == f })
+}
+
+func (g *guest) send(m message) { g.front.relay.coder.send(g.front.link, g.number, m) }
+
+func (g *guest) Routed(where owner.Whereabouts, route []link.Identity) { g.send(&routed{where, route}) }
+func (g *guest) Moved(move owner.Move)                                 { g.send((*moved)(&move)) }
+func (g *guest) Preempted(preemption owner.Preemption)                 { g.send((*preempted)(&preemption)) }
+func (g *guest) Reused(positions, found int)                           { g.send(&reused{positions, found}) }
+func (*guest) Prefetch()                                               {}
+
+func (g *guest) Token(t model.Token, note []byte, _ clock.Time) {
+	m := &g.front.relay.coder.token
+	*m = token{t, string(note)}
+	g.send(m)
+}
+
+func (g *guest) End(err error, endOfText bool) {
+	delete(g.front.guests, g.number)
+	g.send(&ended{outcomeOf(err), endOfText})
+}

@@ -1,0 +1,140 @@
+// Package relay has a request run by a gateway of another cell: the one that has its state or its prefix, or
+// one that has room when its own is full. It does no I/O.
+//
+// The front is the gateway that has the client, and the back is the generation's owner. All streams between
+// two gateways share one link, so their tokens share its writes. To the back, the front is a client that can
+// resume. If the back is lost, the front does resume, and its own client notices only a wait.
+package relay
+
+import (
+	"time"
+
+	"fernhollow.example/baton/endpoint/link"
+	"fernhollow.example/baton/internal/base/budget"
+	"fernhollow.example/baton/internal/gateway/owner"
+	"fernhollow.example/baton/internal/sys/clock"
+	"fernhollow.example/baton/internal/wire"
+)
+
+const (
+	// lookEvery spaces out the looks at timers, while any runs.
+	lookEvery = 20 * time.Millisecond
+	// New requests beyond askBurst, and one in each askEvery, stay in their cell unasked. So a flood costs the others little.
+	askBurst, askEvery = 2000, time.Millisecond
+)
+
+// Cell is the gateway's own part of the fleet, and what it knows of the rest.
+type Cell interface {
+	// Contacts has the gateways of each cell, best first. It has none for a cell whose stages this gateway uses.
+	Contacts() [][]link.Peer
+	// CellOf returns the cell that has a resume's state.
+	CellOf(where owner.Whereabouts) (cell int, known bool)
+	// Hints picks the prefixes of a prompt that a cell may have heard of, shortest first.
+	Hints(r *owner.Request) []uint64
+	Bid(request wire.Key, hints []uint64, now clock.Time) Bid
+	// Host starts a generation for another gateway.
+	Host(r *owner.Request, overflow bool, sink owner.Sink, now clock.Time) (*owner.Generation, error)
+	Cancel(g *owner.Generation, err error, now clock.Time)
+	// Overflowed says that another cell has taken a request that this one had refused.
+	Overflowed()
+}
+
+// Counts are a relay's counters, of the requests that other cells have accepted.
+type Counts struct {
+	// ToState went to the cell that has their state or their prefix, and ToRoom to one that had room.
+	ToState, ToRoom uint64
+	// Overflowing have been refused here, and wait for the answer of such a cell.
+	Overflowing uint64
+}
+
+// Relay is one gateway's front and back. It is not safe for concurrent use.
+type Relay struct {
+	cell   Cell
+	links  *link.Table
+	coder  coder
+	counts Counts
+
+	backs   []*back
+	streams map[uint64]*Stream // by their present numbers
+	waiting []*Stream          // for bids, or for another try
+	last    uint64             // of the numbers
+	asks    budget.Budget
+
+	fronts   []*front
+	draining bool
+
+	lookedAt, prunedAt clock.Time
+}
+
+// New returns a relay, which does nothing until Start.
+func New(cell Cell) *Relay {
+	return &Relay{cell: cell, streams: map[uint64]*Stream{}, asks: budget.New(askBurst, askEvery)}
+}
+
+// Start gives the relay the links of a new instance.
+func (r *Relay) Start(links *link.Table) { r.links = links }
+
+// Stop is for the end of an instance, with all its links. Call it after the owner's, so that holders keep their state.
+func (r *Relay) Stop(now clock.Time) {
+	for len(r.fronts) > 0 {
+		r.loseFront(r.fronts[0], now)
+	}
+	r.backs = nil
+	for _, s := range r.Streams() {
+		s.pause(now)
+	}
+}
+
+// Counts returns the counters.
+func (r *Relay) Counts() Counts {
+	counts := r.counts
+	for _, s := range r.streams {
+		if s.chosen.overflow && !s.accepted {
+			counts.Overflowing++
+		}
+	}
+	return counts
+}
+
+// Message takes the payload of a wire.Relayed.
+func (r *Relay) Message(s *link.Session, bytes []byte, now clock.Time) error {
+	number, m, err := r.coder.decode(bytes)
+	if err != nil {
+		return err
+	}
+	if b, dialed := s.User.(*back); dialed {
+		return r.hearBack(b, number, m, now)
+	}
+	return r.hearFront(s, number, m, now)
+}
+
+// Closed takes the end of any session.
+func (r *Relay) Closed(s *link.Session, now clock.Time) {
+	switch peer := s.User.(type) {
+	case *back:
+		r.loseBack(peer, now)
+	case *front:
+		r.loseFront(peer, now)
+	}
+}
+
+// Tick does what has come due. Call it after every event, and at Deadline.
+func (r *Relay) Tick(now clock.Time) {
+	passed := now - r.lookedAt
+	if passed < lookEvery {
+		return
+	}
+	r.lookedAt = now
+	r.watchBacks(min(passed, 2*lookEvery), now) // of a longer gap, this process was idle or frozen for most
+	r.watchFronts(now)
+	r.prune(now)
+	r.tendWaiting(now)
+}
+
+// Deadline is the latest time for the next Tick.
+func (r *Relay) Deadline() clock.Time {
+	if len(r.streams)+len(r.fronts) == 0 && !r.awaitsAnswer() {
+		return clock.Never
+	}
+	return r.lookedAt + lookEvery
+}
