@@ -65,7 +65,11 @@ type Holder struct {
 	Host, Zone     string
 	// Leaving means that the holder is draining or cordoned, and Delisted that it has no name any more.
 	Leaving, Delisted bool
-	draining          bool
+	// Foreign means that it is another cell's, and gets no new work.
+	Foreign bool
+	// Unlisted counts the stages of its machine that the gateway does not list.
+	Unlisted int
+	draining bool
 	// Report is the latest, plus whatever the gateway has placed since. HeardAt is 0 before the first.
 	Report  wire.Report
 	HeardAt clock.Time

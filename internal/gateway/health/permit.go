@@ -44,7 +44,7 @@ func (d *Detector) perCore(h *Holder) float64 {
 	case h.Report.Cores == 0:
 		return 0
 	case d.machines:
-		return float64(len(h.Neighbours())) / float64(h.Report.Cores)
+		return float64(len(h.Neighbours())+h.Unlisted) / float64(h.Report.Cores)
 	}
-	return float64(len(d.holders)) / float64(h.Report.Cores)
+	return float64(len(d.holders)+h.Unlisted) / float64(h.Report.Cores)
 }

@@ -62,13 +62,15 @@ func (r *Replica) Abandoned() bool {
 	return !r.mostly(func(h *Holder) bool { return h.Verdict == health.Serving || h.Verdict == health.Suspect })
 }
 
-// Fleet is all the holders of one model. Its replicas form a ring, in the order of their numbers.
+// Fleet is the holders of one model that a gateway lists. Its replicas form a ring, in the order of their numbers.
 type Fleet struct {
 	// NoZoneReserve keeps room only for the loss of a machine, however many zones there are.
 	NoZoneReserve bool
 	// ByName makes replicas of the stages that share a number. It is for tests of streams that cross machines.
 	// A loss then hits far more streams: see journal/placing-by-zone-and-speed.md.
 	ByName bool
+	// Divided means that the holders are one cell of a larger fleet.
+	Divided bool
 	// OwnGrowth is the mean of Request.Growth over the gateway's generations as they stand, and OthersGrowth over the rest.
 	OwnGrowth, OthersGrowth int
 
@@ -82,7 +84,8 @@ type Fleet struct {
 	byNumber map[int]*Replica
 	byBits   map[uint32]*Holder
 	ring     []*Replica
-	columns  [][]*Holder     // by stage
+	columns  [][]*Holder     // by stage: those that take work
+	listed   [][]*Holder     // likewise, with the foreign ones
 	staying  []int           // by stage: the holders that are not leaving
 	bulk     []time.Duration // by stage; see ShareCost
 	machines bool
@@ -109,7 +112,7 @@ type Fleet struct {
 func NewFleet(spec model.Spec, random *rand.Rand) *Fleet {
 	return &Fleet{
 		spec: spec, random: random, byNumber: map[int]*Replica{}, orphansUntil: map[*Holder]clock.Time{},
-		columns: make([][]*Holder, spec.Stages), bulk: make([]time.Duration, spec.Stages),
+		columns: make([][]*Holder, spec.Stages), listed: make([][]*Holder, spec.Stages), bulk: make([]time.Duration, spec.Stages),
 		seating:  seating{map[seat]seat{}, map[seat]seat{}},
 		headroom: make([]headroom, spec.Stages), costs: make([]costs, spec.Stages),
 	}
@@ -121,12 +124,17 @@ func (f *Fleet) Set(holders []*Holder, machines bool, rank, gateways int) {
 		clear(r.stages)
 	}
 	clear(f.columns)
+	clear(f.listed)
 	f.Changed()
 	f.staying = make([]int, f.spec.Stages)
 	f.holders, f.rank, f.withCores = holders, rank, 0
 	before := f.byNumber
 	f.gateways, f.zones = gateways, slices.ContainsFunc(holders, func(h *Holder) bool { return h.Zone != holders[0].Zone })
 	f.byNumber, f.byBits, f.ring, f.machines = map[int]*Replica{}, map[uint32]*Holder{}, nil, machines
+	for _, h := range holders {
+		f.listed[h.Stage], f.byBits[uint32(h.Instance)] = append(f.listed[h.Stage], h), h
+	}
+	holders = slices.DeleteFunc(slices.Clone(holders), func(h *Holder) bool { return h.Foreign })
 	if !f.ByName {
 		f.regroup(holders)
 	}
@@ -142,7 +150,6 @@ func (f *Fleet) Set(holders []*Holder, machines bool, rank, gateways int) {
 			f.byNumber[r.Number], f.ring = r, append(f.ring, r)
 		}
 		r.stages[h.Stage], f.columns[h.Stage] = append(r.stages[h.Stage], h), append(f.columns[h.Stage], h)
-		f.byBits[uint32(h.Instance)] = h
 		f.withCores += min(h.Report.Cores, 1)
 		if !h.Leaving {
 			f.staying[h.Stage]++
@@ -204,8 +211,16 @@ func (f *Fleet) Survey(now clock.Time) {
 	}
 }
 
-// Replica returns the replica of a holder, or nil if it has left the fleet.
-func (f *Fleet) Replica(h *Holder) *Replica { return f.byNumber[f.seating.replicaOf(h)] }
+// Replica returns the replica of a holder, or nil if it is foreign or has left the fleet.
+func (f *Fleet) Replica(h *Holder) *Replica {
+	if h.Foreign {
+		return nil
+	}
+	return f.byNumber[f.seating.replicaOf(h)]
+}
+
+// PromptsQueue reports whether most replicas have a backlog.
+func (f *Fleet) PromptsQueue() bool { return f.usualBacklog > freeBacklog }
 
 // Heard follows a holder's report.
 func (f *Fleet) Heard(h *Holder) {
@@ -220,8 +235,8 @@ func (f *Fleet) Replicas() int { return len(f.ring) }
 // Gateways is the number that share the fleet.
 func (f *Fleet) Gateways() int { return max(f.gateways, 1) }
 
-// Column returns the holders of a stage.
-func (f *Fleet) Column(stage int) []*Holder { return f.columns[stage] }
+// Column returns the holders of a stage, foreign ones included.
+func (f *Fleet) Column(stage int) []*Holder { return f.listed[stage] }
 
 // Find returns the holder of a stage whose instance has some low bits, or nil.
 func (f *Fleet) Find(stage int, bits uint32) *Holder {

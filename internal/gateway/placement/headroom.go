@@ -172,7 +172,7 @@ func (f *Fleet) sharers(h *Holder) float64 {
 	if h.Report.Cores == 0 || !f.machines {
 		return 1
 	}
-	return max(float64(len(h.Neighbours()))/float64(h.Report.Cores), 1)
+	return max(float64(len(h.Neighbours())+h.Unlisted)/float64(h.Report.Cores), 1)
 }
 
 func (f *Fleet) capacityOf(h *Holder) amount {

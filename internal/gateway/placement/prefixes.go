@@ -121,3 +121,14 @@ func (p *Prefixes) Find(keys []wire.Key, size int, now clock.Time) (latest, seve
 	}
 	return latest, Prefix{}
 }
+
+// Longest counts some hints up to the last whose prefix is with a holder that takes work, and says whether that is common.
+func (p *Prefixes) Longest(hints []uint64, f *Fleet, now clock.Time) (count int, common bool) {
+	takesWork := func(bits uint32) bool { return f.byBits[bits] != nil && !f.byBits[bits].Foreign }
+	for i, hint := range slices.Backward(hints) {
+		if entry, ok := p.get(hint, now); ok && (slices.ContainsFunc(entry.holders, takesWork) || slices.ContainsFunc(entry.all, takesWork)) {
+			return i + 1, entry.stored >= commonAfter
+		}
+	}
+	return 0, false
+}

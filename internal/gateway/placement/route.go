@@ -259,6 +259,9 @@ func (f *Fleet) routeWarm(route []*Holder, request *Request, best float64, refus
 		if h == nil || request.Accepted {
 			return h != nil
 		}
+		if h.Foreign {
+			return false
+		}
 		worth := min(storedPreference+float64(timeFor(h, request.Stored))/float64(backlogUnit), maxStoredPreference)
 		return h.Verdict == health.Serving && f.admits(h, request, request.LeftIfWarm(), now) == nil &&
 			f.score(h, f.Replica(h).crowding, now) <= best+worth+f.unseen(h) // a guess does not outweigh a sure saving

@@ -58,6 +58,9 @@ func (f *Fleet) regroup(holders []*Holder) {
 		f.seating.gather(loose, f.spec.Stages, func(h *Holder) site { return site{h.Zone, h.Replica} })
 		f.seating.gather(loose, f.spec.Stages, func(h *Holder) site { return site{place: h.Zone} })
 	}
+	if f.Divided { // the other stages of a number may be in other cells
+		f.seating.gather(loose, f.spec.Stages, func(*Holder) site { return site{} })
+	}
 }
 
 // machineSite keeps the stages apart on a machine with fewer cores than that. A prompt would have its stages
