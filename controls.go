@@ -50,6 +50,7 @@ func (g *Gateway) obey(controls control.Controls, now clock.Time) {
 		go n.Until(n.Context(), g.handOffForCordon)
 	default:
 		g.draining, g.handedAt, g.handOffEnd = false, 0, 0
+		g.owner.Relay.SetDraining(false)
 	}
 }
 
@@ -59,7 +60,7 @@ func (g *Gateway) handOffForCordon(now clock.Time) bool {
 		return true
 	}
 	g.handOff(now)
-	return g.owner.Live() == 0 && g.handOffEnd == 0
+	return g.streams() == 0 && g.handOffEnd == 0
 }
 
 func (g *Gateway) workAt(question string) ([]byte, error) {
@@ -71,7 +72,7 @@ func (g *Gateway) workAt(question string) ([]byte, error) {
 	g.process.node.Inspect(func(clock.Time) {
 		work.Streams, work.Copies = g.owner.WorkAt(place.Has)
 		if g.isAt(place.Has) {
-			work.Streams = g.owner.Live() + int(g.arriving.Load())
+			work.Streams = g.streams() + int(g.arriving.Load())
 		}
 		if !g.controls.Cordoned(place.Host, place.Zone) {
 			work.Open = 1

@@ -24,6 +24,12 @@ type OwnerStats struct {
 	Failovers, Handovers, Evictions uint64
 	// Suspicions count holders that fell silent, and Complaints reports that one cannot reach another.
 	Suspicions, Complaints uint64
+	// Relayed counts this gateway's clients whose generations now run in other cells, and are counted there.
+	Relayed int
+	// RelayedToState requests went to the cell that had their prefix or their state, and RelayedToRoom to one that had room.
+	RelayedToState, RelayedToRoom uint64
+	// Cells is how many the fleet is divided into.
+	Cells int
 	// ReplicasNeeded is this gateway's part of the replicas that the demand needs, refused demand included.
 	ReplicasNeeded float64
 }
@@ -94,8 +100,8 @@ func (g *Gateway) NoteRefusal() { g.frontRefusals.Add(1) }
 // LongestWait returns the longest that a generation has now been waiting since its last token.
 func (g *Gateway) LongestWait() (longest time.Duration) {
 	g.process.node.Inspect(func(now clock.Time) {
-		for _, generation := range g.owner.Generations() {
-			if k, ok := generation.Sink().(*sink); ok && len(k.tokens) > 0 {
+		for _, k := range g.sinks() {
+			if len(k.tokens) > 0 {
 				longest = max(longest, now-k.lastAt)
 			}
 		}
@@ -103,7 +109,7 @@ func (g *Gateway) LongestWait() (longest time.Duration) {
 	return longest
 }
 
-// Holders returns the gateway's view of every stage process, by replica and stage.
+// Holders returns the gateway's view of every stage process in its cell, by replica and stage.
 func (g *Gateway) Holders() (views []HolderView) {
 	for _, view := range g.ownerViews() {
 		views = append(views, HolderView(view))

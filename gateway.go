@@ -11,6 +11,7 @@ import (
 
 	"fernhollow.example/baton/directory"
 	"fernhollow.example/baton/endpoint/node"
+	"fernhollow.example/baton/internal/gateway/cells"
 	"fernhollow.example/baton/internal/gateway/owner"
 	"fernhollow.example/baton/internal/gateway/placement"
 	"fernhollow.example/baton/internal/gateway/steer"
@@ -152,6 +153,8 @@ type GatewayConfig struct {
 	OnSearch func(id string) ([]Trace, error)
 	// OnNews answers another gateway's live page, which asks for what this one has seen. It runs with no lock held.
 	OnNews func(since string) ([]byte, error)
+
+	cellSize cells.Size // for tests
 }
 
 // Gateway is a running gateway. It is safe for concurrent use.
@@ -192,11 +195,12 @@ func StartGateway(ctx context.Context, config GatewayConfig) (*Gateway, error) {
 	g.fingerprint, g.cursorModel, g.hooks.gateway = roster.Fingerprint(g.spec), cursorModelOf(g.spec), g
 	g.owner = steer.New(steer.Config{
 		Spec: g.spec, Permit: config.Permit, Standby: placement.Standby(config.Standby), MaxGenerations: config.MaxGenerations, NoZoneReserve: config.NoZoneReserve,
-		RefusedUnread: g.frontRefusals.Load,
-		Random:        node.NewRandom(), Audit: p.recorder(), Logger: p.config.Logger, WhyUnreachable: g.whyUnreachable,
+		RefusedUnread: g.frontRefusals.Load, CellSize: config.cellSize,
+		Random: node.NewRandom(), Audit: p.recorder(), Logger: p.config.Logger, WhyUnreachable: g.whyUnreachable,
 		DeliveryWait: func() time.Duration { return time.Duration(g.deliveryWait.Load()) }, ReadDirectory: func() { go g.readDirectory() },
 		ClockStart: time.Duration(time.Now().UnixNano()) - clock.Now(),
 	})
+	p.info.Series = g.owner.Series()
 	if err := p.listen(gatewayMachine{g.owner, g}, g.answer); err != nil {
 		return nil, err
 	}
@@ -285,6 +289,9 @@ func (g *Gateway) whyUnreachable(address string) string {
 func (g *Gateway) failAll(now clock.Time) {
 	for _, generation := range g.owner.Generations() {
 		g.owner.Cancel(generation, ErrStopped, now)
+	}
+	for _, relayed := range g.owner.Relay.Streams() {
+		relayed.Cancel(ErrStopped)
 	}
 	g.notifier.run()
 }

@@ -85,7 +85,7 @@ func (g *Gateway) ExpectResume() (done func()) {
 func (g *Gateway) drain() {
 	g.process.drain(g.beginDrain, func(now clock.Time) bool {
 		g.handOff(now)
-		g.left = g.owner.Live() == 0 && now >= max(g.stayUntil, g.retryBy) && g.arriving.Load() == 0
+		g.left = g.streams() == 0 && now >= max(g.stayUntil, g.retryBy) && g.arriving.Load() == 0
 		return g.left
 	}, nil)
 }
@@ -93,10 +93,9 @@ func (g *Gateway) drain() {
 func (g *Gateway) beginDrain(clock.Time) {
 	g.draining, g.stayUntil, g.finishing = true, g.retryBy, map[completionID]bool{}
 	g.sentOn = map[place]bool{}
-	for _, generation := range g.owner.Generations() {
-		if k, ok := generation.Sink().(*sink); ok {
-			g.finishing[k.story.id] = true
-		}
+	g.owner.Relay.SetDraining(true)
+	for _, k := range g.sinks() {
+		g.finishing[k.story.id] = true
 	}
 }
 
@@ -113,7 +112,7 @@ func (k *sink) place() place { return place{k.cursor.id, k.cursor.tokens} }
 // and kept its lease, so this one waits for the retry, and takes it if it has got no further.
 func (k *sink) sendOn(now clock.Time) {
 	g := k.gateway
-	if g.owner.Live() > 0 {
+	if g.streams() > 0 {
 		g.retryBy = max(g.retryBy, now+2*retryTime)
 	}
 	if len(g.sentOn) < g.config.MaxGenerations {
@@ -138,6 +137,7 @@ func (g *Gateway) noteRefusedResume(now clock.Time) {
 
 // handOff ends the share that is now due of the generations whose clients can go on at another gateway.
 func (g *Gateway) handOff(now clock.Time) {
+	g.handOffRelayed(now)
 	movable := g.movable(now)
 	if len(movable) == 0 {
 		g.handedAt, g.handOffEnd = 0, 0
@@ -163,8 +163,7 @@ func dueShare(count int, passed, whole time.Duration) int {
 
 // movable returns the generations that another gateway would take on.
 func (g *Gateway) movable(now clock.Time) []*owner.Generation {
-	// In an outage the others would refuse the resumes, while here the generations can wait it out.
-	if !g.hasSuccessor() || g.mayStrandResumes() || errors.Is(g.owner.Admits(now), ErrNoLiveStage) {
+	if !g.othersTakeResumes(now) {
 		return nil
 	}
 	return slices.DeleteFunc(g.owner.Generations(), func(generation *owner.Generation) bool {
@@ -173,6 +172,24 @@ func (g *Gateway) movable(now clock.Time) []*owner.Generation {
 		// One that has just resumed may be in the middle of a rebuild, and has waited enough.
 		return !ok || !k.mayHandOff || !generation.Findable() || (!k.hasCursor || k.resumed) && generation.Fresh()
 	})
+}
+
+// othersTakeResumes is false in an outage too. The others would refuse them, while here the generations can wait it out.
+func (g *Gateway) othersTakeResumes(now clock.Time) bool {
+	return g.hasSuccessor() && !g.mayStrandResumes() && !errors.Is(g.owner.Admits(now), ErrNoLiveStage)
+}
+
+// handOffRelayed leaves the moment to each generation's owner, which knows when a resume would find the state.
+func (g *Gateway) handOffRelayed(now clock.Time) {
+	if g.owner.Relay.Live() == 0 || !g.othersTakeResumes(now) {
+		return
+	}
+	for _, k := range g.sinks() {
+		if k.relayed != nil && k.mayHandOff {
+			k.relayed.HandOff()
+			g.stayUntil = max(g.stayUntil, now+returnTime)
+		}
+	}
 }
 
 // hasSuccessor reports whether the directory lists another gateway that would take a resume.

@@ -3,6 +3,7 @@ package baton
 import (
 	"time"
 
+	"fernhollow.example/baton/internal/gateway/cells"
 	"fernhollow.example/baton/internal/sys/clock"
 	"fernhollow.example/baton/internal/verify/audit"
 )
@@ -18,3 +19,9 @@ func CursorWithNoBuild(s *Stream, n int) string {
 
 // AuditRecord returns the record that a stage writes.
 func (s *Stage) AuditRecord() *audit.File { return s.process.audit }
+
+// InCellsOf returns the settings of a gateway whose cells have only so many replicas, and as few as one gateway.
+func InCellsOf(replicas int, config GatewayConfig) GatewayConfig {
+	config.cellSize = cells.Size{Stages: 1, Peers: replicas, Gateways: 1}
+	return config
+}

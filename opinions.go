@@ -8,6 +8,7 @@ import (
 	"fernhollow.example/baton/directory"
 	"fernhollow.example/baton/internal/operate/opinion"
 	"fernhollow.example/baton/internal/roster"
+	"fernhollow.example/baton/internal/sys/clock"
 )
 
 const (
@@ -21,6 +22,7 @@ func (g *Gateway) publishOpinions() {
 	running := g.process.node.Context()
 	var settler opinion.Settler
 	var published *roster.Opinions
+	var cell, publishedCell int
 	for ticks := time.Tick(opinionInterval); ; {
 		select {
 		case <-running.Done():
@@ -31,11 +33,12 @@ func (g *Gateway) publishOpinions() {
 		opinions, settled := settler.Look(views)
 		g.verdicts.Store(settler.Verdicts(views))
 		packed := roster.PackOpinions(opinions, g.spec.Stages)
-		if !settled || reflect.DeepEqual(packed, published) {
+		g.process.node.Inspect(func(clock.Time) { cell = g.owner.Cell() })
+		if !settled || cell == publishedCell && reflect.DeepEqual(packed, published) {
 			continue
 		}
-		published = packed
-		if err := g.publish(running, func(info *roster.Info) { info.Opinions = packed }); err != nil {
+		published, publishedCell = packed, cell
+		if err := g.publish(running, func(info *roster.Info) { info.Opinions, info.Cell = packed, cell }); err != nil {
 			published = nil // the write may or may not have happened
 		}
 	}

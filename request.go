@@ -131,7 +131,7 @@ func (g *Gateway) Generate(ctx context.Context, request Request) (*Stream, error
 	}
 	owner.NameRequest(&order, g.spec, request.Sampling.Seed != 0)
 	order.Client = request.Client // The names have the salt now, and a new salt must not earn a new share.
-	if err := (*sink)(s).offer(ctx, &order, brought); err != nil {
+	if err := (*sink)(s).findOwner(ctx, &order, brought); err != nil {
 		return nil, publicRefusal(err)
 	}
 	return s, nil
@@ -154,11 +154,7 @@ func (k *sink) offer(ctx context.Context, order *owner.Request, brought receipt)
 			return
 		}
 		order.Resumed = g.resumes.privileged(&k.cursor, brought, now)
-		if err = k.start(order, now); err == nil {
-			k.unwatch = context.AfterFunc(ctx, (*Stream)(k).Close)
-		} else if order.Resumed {
-			g.noteRefusedResume(now)
-		}
+		err = k.start(ctx, order, now)
 	}
 	settled := func(now clock.Time) bool {
 		if g.expectsStage(now) || errors.Is(err, steer.ErrMeasuring) && g.owner.Measuring() {
@@ -186,19 +182,33 @@ func (g *Gateway) expectsStage(now clock.Time) bool {
 	return g.owner.Expects(now) && errors.Is(g.owner.Admits(now), ErrNoLiveStage)
 }
 
-// start offers a generation to the owner.
-func (k *sink) start(order *owner.Request, now clock.Time) (err error) {
+// start offers a generation to the other cells, if there are any, or else to the owner.
+func (k *sink) start(ctx context.Context, order *owner.Request, now clock.Time) error {
 	g := k.gateway
 	k.lastAt, k.story.beganAt, k.story.began, k.story.ahead = now, now, time.Now(), g.troubles.prompts
 	k.story.gateway = g.owner.Name()
-	if g.owner.Live() == 0 {
+	if g.streams() == 0 {
 		g.troubles.awakeAt, g.troubles.lookAt = now, now // an idle gateway's sleep is no pause
 	}
 	k.mayHandOff = k.mayHandOff && !g.draining
-	k.generation, err = g.owner.Generate(order, k, now)
-	if err != nil {
-		return err
+	if k.askCells(ctx, order, now) {
+		return errAskingCells
 	}
+	err := k.StartHere(order, now)
+	k.noteAnswer(ctx, order, err, now)
+	return err
+}
+
+// noteAnswer takes the acceptance of the request, or its refusal.
+func (k *sink) noteAnswer(ctx context.Context, order *owner.Request, refusal error, now clock.Time) {
+	g := k.gateway
+	if refusal != nil {
+		if order.Resumed {
+			g.noteRefusedResume(now)
+		}
+		return
+	}
+	k.unwatch = context.AfterFunc(ctx, (*Stream)(k).Close)
 	k.countPrompt(+1)
 	if g.draining {
 		g.finishing[k.story.id] = true
@@ -206,7 +216,6 @@ func (k *sink) start(order *owner.Request, now clock.Time) (err error) {
 	if order.Resumed {
 		g.resumes.add(&k.cursor)
 	}
-	return nil
 }
 
 // Continues reports whether a request resumes work that the cluster has accepted, so that Generate

@@ -46,6 +46,7 @@ type Stream struct {
 
 	// Guarded by the node's lock.
 	generation *owner.Generation
+	relaying
 	unwatch    func() bool
 	mayHandOff bool
 	hasCursor  bool // even before the first token
@@ -182,7 +183,7 @@ func (s *Stream) end(err error) {
 	ended := s.err != nil
 	s.mu.Unlock()
 	if !ended {
-		s.gateway.process.node.DoBatched(func(now clock.Time) { s.gateway.owner.Cancel(s.generation, err, now) })
+		s.gateway.process.node.DoBatched(func(now clock.Time) { (*sink)(s).cancel(err, now) })
 	}
 }
 

@@ -154,8 +154,8 @@ func (g *Gateway) Trace(id string) (trace Trace, found bool) {
 
 func (g *Gateway) runningTraces(id string) (traces []Trace) {
 	g.process.node.Inspect(func(now clock.Time) {
-		for _, generation := range g.owner.Generations() {
-			if k, ok := generation.Sink().(*sink); ok && k.story.isCalled(id) && len(traces) < maxFound {
+		for _, k := range g.sinks() {
+			if k.story.isCalled(id) && len(traces) < maxFound {
 				traces = append(traces, k.traceWithWaits(now))
 			}
 		}

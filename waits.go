@@ -92,7 +92,7 @@ func (g *Gateway) notePause(now clock.Time) {
 // lookForTrouble is called at every event.
 func (g *Gateway) lookForTrouble(now clock.Time) {
 	t := &g.troubles
-	if g.owner.Live() == 0 {
+	if g.streams() == 0 {
 		return
 	}
 	g.notePause(now)

@@ -203,6 +203,7 @@ func (s *Gateway) Generate(r *owner.Request, sink owner.Sink, now clock.Time) (*
 		Extras: r.Extras(), LikelyNotes: s.LikelyNotes(r), FieldBytes: len(r.Sampling.Fields), Accepted: r.Resumed, Overload: a.overload(),
 	}
 	request.Growth = a.growthOf(&plan{prompt: len(r.Prompt), expected: request.Expected, positions: positions}, known).total()
+	s.visit(r.Earlier, now)
 	s.findWarm(&request, r.Earlier, r.Names.Chunks, now)
 	a.demand.expect(request.Expected, request.Expected-len(r.Prompt))
 	request.Contested = r.Contested || a.shares.contested()
@@ -245,7 +246,9 @@ func (s *Gateway) Generate(r *owner.Request, sink owner.Sink, now clock.Time) (*
 		planOf(g).repeated = s.earnCredit(r, request.Saved())
 	}
 	planOf(g).indexed = s.running.Add(g, wire.PromptKeys(s.config.Spec, r.Names.Chunks, len(r.Prompt)))
-	if !s.holdsBack(g, now) {
+	if s.awaitsVisit(g, now) {
+		s.unrouted = append(s.unrouted, g)
+	} else if !s.holdsBack(g, now) {
 		s.launch(g, home, &request, now)
 	}
 	s.tickBy(now+tickEvery, now)

@@ -71,6 +71,14 @@ func (d *demand) accepted(request wire.Key, prompt int) {
 	d.taken++
 }
 
+// withdraw takes back a typical request, which another gateway counts.
+func (d *demand) withdraw() {
+	if d.offered > 0 {
+		left := max(1-1/d.offered, 0)
+		d.offered, d.prompts = d.offered*left, d.prompts*left
+	}
+}
+
 // spacing is the recent time between two accepted requests.
 func (d *demand) spacing() time.Duration {
 	return time.Duration(d.time / (d.taken + 1) * float64(time.Second))

@@ -43,7 +43,7 @@ func (s *Gateway) TakeDirectory(entries []directory.Entry, err error, now clock.
 	}
 	n.trueAt, n.unlisted = n.askedAt, nil
 	for _, e := range entries {
-		if s.view.byInstance[e.Instance] != nil {
+		if s.hasHeardOf(e.Record) {
 			continue
 		}
 		info, ok := roster.Decode(e.Record)
@@ -61,17 +61,30 @@ func (s *Gateway) awaitsNews(pending *search, stage int, now clock.Time) bool {
 	if now-pending.since >= NewsPatience {
 		return false
 	}
-	lags := slices.ContainsFunc(n.unlisted, func(u stranger) bool { return u.info.Stage == stage && s.view.byInstance[u.record.Instance] == nil })
+	lags := slices.ContainsFunc(n.unlisted, func(u stranger) bool { return u.info.Stage == stage && !s.hasHeardOf(u.record) })
 	unread := n.trueAt < pending.since && (now < pending.until || !s.accountsFor(pending, stage))
 	if (lags || unread) && !n.reading && n.reads.Take(now) { // also to see if the one that is awaited has left
 		n.reading, n.askedAt = true, now
 		s.config.ReadDirectory()
 	}
-	unasked := func(h *health.Holder) bool {
-		l := listingOf(peerOf(h))
-		return l.expected(now) || mayAnswer(h) && l.asked < pending.asked[stage].number
-	}
-	return lags || unread || slices.ContainsFunc(s.fleet.Column(stage), unasked)
+	return lags || unread || slices.ContainsFunc(s.fleet.Column(stage), func(h *health.Holder) bool { return pending.hasYetToAsk(h, now) })
+}
+
+// awaitsForeign reports whether a search still waits for a holder that was listed for its sake.
+func (s *Gateway) awaitsForeign(pending *search, stage int, now clock.Time) bool {
+	unasked := func(h *health.Holder) bool { return h.Foreign && pending.hasYetToAsk(h, now) }
+	return s.scope.foreign > 0 && slices.ContainsFunc(s.fleet.Column(stage), unasked)
+}
+
+func (pending *search) hasYetToAsk(h *health.Holder, now clock.Time) bool {
+	l := listingOf(peerOf(h))
+	return l.expected(now) || mayAnswer(h) && l.asked < pending.asked[h.Stage].number
+}
+
+// hasHeardOf reports whether the watch has brought a stage, be it of another cell.
+func (s *Gateway) hasHeardOf(stage directory.Record) bool {
+	p := s.scope.Find(stage.Name)
+	return s.view.byInstance[stage.Instance] != nil || p != nil && p.Record.Instance == stage.Instance
 }
 
 // accountsFor reports whether a stage's state has been found, or seems lost with its holder. The directory then gets

@@ -49,6 +49,7 @@ func (s *Gateway) seek(g *owner.Generation, now clock.Time) bool {
 	for stage := range s.config.Spec.Stages {
 		if pending.lost[stage] || g.Asking() {
 			s.ask(pending, stage)
+			awaitsNews = awaitsNews || s.awaitsForeign(pending, stage, now)
 		}
 		awaitsNews = pending.lost[stage] && s.awaitsNews(pending, stage, now) || awaitsNews
 	}

@@ -15,9 +15,11 @@ import (
 	"fernhollow.example/baton/endpoint/link"
 	"fernhollow.example/baton/internal/base/budget"
 	"fernhollow.example/baton/internal/base/running"
+	"fernhollow.example/baton/internal/gateway/cells"
 	"fernhollow.example/baton/internal/gateway/health"
 	"fernhollow.example/baton/internal/gateway/owner"
 	"fernhollow.example/baton/internal/gateway/placement"
+	"fernhollow.example/baton/internal/gateway/relay"
 	"fernhollow.example/baton/internal/record"
 	"fernhollow.example/baton/internal/roster"
 	"fernhollow.example/baton/internal/sys/clock"
@@ -48,6 +50,8 @@ type Config struct {
 	Random         *rand.Rand
 	// NoZoneReserve and ByName are as in placement.Fleet.
 	NoZoneReserve, ByName bool
+	// CellSize is cells.DefaultSize if it is zero.
+	CellSize cells.Size
 	// ClockStart is as in owner.Config.
 	ClockStart time.Duration
 	// ReadDirectory starts a fresh read of the stages' names, and must not block. [Gateway.TakeDirectory] follows, even if it fails.
@@ -66,6 +70,7 @@ type Config struct {
 // Gateway is a gateway's whole state machine. It is not safe for concurrent use.
 type Gateway struct {
 	*owner.Owner
+	Relay *relay.Relay
 
 	config      Config
 	fingerprint string
@@ -77,6 +82,9 @@ type Gateway struct {
 	keeping     keeping
 
 	view      view
+	scope     scope
+	contacts  [][]link.Peer // see relay.Cell
+	spare     spare
 	news      news
 	admission admission
 	charges   charges
@@ -87,6 +95,7 @@ type Gateway struct {
 	questions questions
 
 	changed          []*owner.Generation
+	unrouted         []*owner.Generation // see awaitsVisit
 	linkLines        []*linkLine
 	round            round
 	tickedAt, tickAt clock.Time
@@ -118,6 +127,7 @@ func New(config Config) *Gateway {
 		news:      news{reads: budget.New(readBurst, readEvery)},
 	}
 	s.fleet.NoZoneReserve, s.fleet.ByName = config.NoZoneReserve, config.ByName
+	s.scope, s.Relay = newScope(config.CellSize, config.Spec.Stages), relay.New(cell{s})
 	s.Owner = owner.New(owner.Config{
 		Spec: config.Spec, Policy: policy{s}, Random: config.Random, ClockStart: config.ClockStart, Audit: config.Audit, Logger: config.Logger,
 	})
@@ -130,6 +140,7 @@ func (s *Gateway) Start(links *link.Table) {
 	s.links, s.tickAt = links, 0
 	s.Owner.Start(links)
 	s.health.Start(links)
+	s.Relay.Start(links)
 }
 
 // Name is the name that the gateway holds, if any.
@@ -138,8 +149,10 @@ func (s *Gateway) Name() string { return s.links.Identity().Name }
 // Tick does what has come due. Call it after every event, and at Deadline.
 func (s *Gateway) Tick(now clock.Time) {
 	s.tendChecks(now)
+	s.Relay.Tick(now)
 	due := now >= s.lookAt()
 	if due {
+		s.tendScope(now)
 		s.lookAtHolders(now)
 	}
 	s.Owner.Tick(now)
@@ -161,7 +174,9 @@ func (s *Gateway) Tick(now clock.Time) {
 }
 
 // Deadline is the latest time for the next Tick.
-func (s *Gateway) Deadline() clock.Time { return min(s.lookAt(), s.Owner.Deadline()) }
+func (s *Gateway) Deadline() clock.Time {
+	return min(s.lookAt(), s.Owner.Deadline(), s.Relay.Deadline())
+}
 
 func (s *Gateway) lookAt() clock.Time { return max(s.tickAt, s.restUntil) }
 

@@ -8,6 +8,7 @@ import (
 
 	"fernhollow.example/baton/directory"
 	"fernhollow.example/baton/endpoint/link"
+	"fernhollow.example/baton/internal/gateway/cells"
 	"fernhollow.example/baton/internal/gateway/health"
 	"fernhollow.example/baton/internal/gateway/owner"
 	"fernhollow.example/baton/internal/gateway/placement"
@@ -15,7 +16,7 @@ import (
 	"fernhollow.example/baton/internal/sys/clock"
 )
 
-// view is the gateway's copy of the directory.
+// view is the part of the directory that the gateway uses. See scope.go.
 type view struct {
 	byName     map[string]*listing // a holder has two names while it takes one over
 	byInstance map[uint64]*listing
@@ -32,6 +33,8 @@ type listing struct {
 	peer         owner.Peer
 	names        int
 	info         roster.Info
+	process      *cells.Process
+	unusedSince  clock.Time // see foreignTime
 	conduct      conduct
 	allowance    int // see placement.Fleet.Allowance
 	advisedAt    clock.Time
@@ -60,35 +63,74 @@ func peerOf(h *health.Holder) *owner.Peer {
 
 // Apply takes changes from the directory.
 func (s *Gateway) Apply(changes []directory.Change, now clock.Time) {
-	v := &s.view
 	for _, change := range changes {
-		if old := v.byName[change.Name]; old != nil {
-			old.names--
-			delete(v.byName, change.Name)
+		s.unlist(change.Name)
+		s.note(change, now)
+	}
+	rearranged := s.updateCells(now)
+	for _, change := range changes {
+		p := s.scope.Find(change.Name)
+		if p == nil || p.Info.Role != roster.Stage || s.view.knows(change.Name) {
+			continue
 		}
-		v.strangers = slices.DeleteFunc(v.strangers, func(s stranger) bool { return s.record.Name == change.Name })
-		at, found := slices.BinarySearch(v.gateways, change.Name)
-		if found {
-			v.gateways = slices.Delete(v.gateways, at, at+1)
-			s.health.RemoveGateway(change.Name)
-		}
-		info, ok := roster.Decode(change.Record)
-		switch {
-		case change.Gone || !ok:
-		case info.Model != s.fingerprint || info.Protocol != link.Protocol:
-			s.config.Logger.Warn("not using a node with other model settings or another protocol version",
-				"name", change.Name, "model", info.Model, "want_model", s.fingerprint, "protocol", info.Protocol, "want_protocol", link.Protocol)
-		case info.Role == roster.Gateway:
-			v.gateways = slices.Insert(v.gateways, at, change.Name)
-			if change.Instance == s.links.Instance() {
-				s.health.Host = info.Host
-			} else {
-				s.health.AddGateway(link.PeerOf(change.Record), info.Host)
-			}
-		case info.Stage >= 0 && info.Stage < s.config.Spec.Stages:
-			s.listIfAlike(change.Record, info, now)
+		if s.scope.wants(p) || s.view.byInstance[p.Record.Instance] != nil {
+			s.listIfAlike(p.Record, p.Info, now)
 		}
 	}
+	if rearranged {
+		s.listWanted(now)
+	}
+	s.settleView(now)
+}
+
+func (v *view) knows(name string) bool {
+	return v.byName[name] != nil || slices.ContainsFunc(v.strangers, func(s stranger) bool { return s.record.Name == name })
+}
+
+func (s *Gateway) unlist(name string) {
+	v := &s.view
+	if old := v.byName[name]; old != nil {
+		old.names--
+		delete(v.byName, name)
+	}
+	v.strangers = slices.DeleteFunc(v.strangers, func(s stranger) bool { return s.record.Name == name })
+	if at, found := slices.BinarySearch(v.gateways, name); found {
+		v.gateways = slices.Delete(v.gateways, at, at+1)
+		s.health.RemoveGateway(name)
+	}
+}
+
+// note tells the layout of a change, and keeps track of the gateways.
+func (s *Gateway) note(change directory.Change, now clock.Time) {
+	info, ok := roster.Decode(change.Record)
+	switch {
+	case change.Gone || !ok || info.Stage < 0:
+	case info.Model != s.fingerprint || info.Protocol != link.Protocol:
+		s.config.Logger.Warn("not using a node with other model settings or another protocol version",
+			"name", change.Name, "model", info.Model, "want_model", s.fingerprint, "protocol", info.Protocol, "want_protocol", link.Protocol)
+	case info.Stage < s.config.Spec.Stages:
+		s.scope.Put(change.Record, info, now)
+		if info.Role == roster.Gateway {
+			s.noteGateway(s.scope.Find(change.Name))
+		}
+		return
+	}
+	s.scope.Remove(change.Name, now)
+}
+
+func (s *Gateway) noteGateway(p *cells.Process) {
+	at, _ := slices.BinarySearch(s.view.gateways, p.Record.Name)
+	s.view.gateways = slices.Insert(s.view.gateways, at, p.Record.Name)
+	if p.Record.Instance == s.links.Instance() {
+		s.health.Host, s.scope.self = p.Info.Host, p
+	} else {
+		s.health.AddGateway(link.PeerOf(p.Record), p.Info.Host)
+	}
+}
+
+// settleView drops the holders that have no name left, and hands the rest to health and placement.
+func (s *Gateway) settleView(now clock.Time) {
+	v := &s.view
 	s.listStrangers(now)
 	var holders []*health.Holder
 	v.listed = slices.DeleteFunc(v.listed, func(l *listing) bool {
@@ -107,9 +149,11 @@ func (s *Gateway) Apply(changes []directory.Change, now clock.Time) {
 		}
 		return l.Delisted
 	})
+	s.markForeign()
 	s.health.Set(holders)
-	rank, _ := slices.BinarySearch(v.gateways, s.Name())
-	s.fleet.Set(holders, s.health.Machines(), rank, max(len(v.gateways), rank+1))
+	rank, gateways := s.colleagues()
+	s.fleet.Divided = s.scope.Count() > 1
+	s.fleet.Set(holders, s.health.Machines(), rank, gateways)
 	s.findDisputes()
 	s.tickBy(now, now)
 }
@@ -132,6 +176,7 @@ func (s *Gateway) list(record directory.Record, info roster.Info, now clock.Time
 		l.peer.Address, l.Name = link.PeerOf(record), record.Name
 	}
 	l.names++
+	l.process = s.scope.Find(record.Name)
 	l.NoteDrain(info.Draining)
 	v.cordon(l)
 	v.byName[record.Name] = l
@@ -234,16 +279,22 @@ type Stats struct {
 	Fenced                          uint64
 	Failovers, Handovers, Evictions uint64
 	Suspicions, Complaints          uint64
+	// Relayed counts this gateway's clients whose generations are in other cells. The totals are as in relay.Counts.
+	Relayed                       int
+	RelayedToState, RelayedToRoom uint64
+	Cells                         int
 	// ReplicasNeeded is this gateway's part of the replicas that the demand needs, refused demand included.
 	ReplicasNeeded float64
 }
 
 // Stats returns the present figures.
 func (s *Gateway) Stats() Stats {
-	c, a := s.Counts(), &s.admission
+	c, a, relayed := s.Counts(), &s.admission, s.Relay.Counts()
+	overflowed := min(relayed.Overflowing+relayed.ToRoom, a.refusedOverloaded)
 	return Stats{
+		Relayed: s.Relay.Live(), RelayedToState: relayed.ToState, RelayedToRoom: relayed.ToRoom, Cells: s.scope.Count(),
 		Live: s.Live(), Exposed: min(s.exposed, s.Live()), Accepted: a.accepted, Completed: c.Completed, Cancelled: c.Cancelled, Failed: c.Failed,
-		RefusedNoStage: a.refusedNoStage, RefusedOverloaded: a.refusedOverloaded, Tokens: c.Tokens, Fenced: c.Fenced,
+		RefusedNoStage: a.refusedNoStage, RefusedOverloaded: a.refusedOverloaded - overflowed, Tokens: c.Tokens, Fenced: c.Fenced,
 		Failovers: c.Failovers, Handovers: c.Handovers, Evictions: c.Evictions,
 		Suspicions: s.health.Suspicions, Complaints: s.health.DeadLinks, ReplicasNeeded: s.replicasNeeded(),
 	}

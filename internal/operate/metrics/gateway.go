@@ -57,6 +57,11 @@ func (s scrape) generations(stats baton.OwnerStats) {
 	s.split("gateway_moves_total", "Stages of generations that moved, without their holder's help or with it.", "kind", map[string]uint64{
 		"failover": stats.Failovers, "handover": stats.Handovers,
 	})
+	s.add("gateway_cells", "Cells into which the gateway divides the fleet.", float64(stats.Cells))
+	s.add("gateway_relayed_streams", "The gateway's clients whose generations run in other cells.", float64(stats.Relayed))
+	s.split("gateway_relayed_total", "Requests that another cell took, because it had their prefix or state, or else room.", "reason", map[string]uint64{
+		"state": stats.RelayedToState, "room": stats.RelayedToRoom,
+	})
 	s.add("gateway_suspicions_total", "Times that a stage process went silent.", float64(stats.Suspicions))
 	s.add("gateway_evictions_total", "Times that all work was taken back from a stage process.", float64(stats.Evictions))
 	s.add("gateway_complaints_total", "Reports from a stage process that it cannot reach another.", float64(stats.Complaints))

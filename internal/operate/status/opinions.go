@@ -35,7 +35,8 @@ func newJudge(name string, info roster.Info) judge {
 func judgeStage(stage Process, gateways []judge) (State, string) {
 	var critics []string
 	var worst roster.Opinion
-	sameModel, users, voters := 0, 0, 0
+	sameModel, users, cell := 0, 0, 0
+	voters := map[int]int{} // by cell, since only its own gateways know a stage
 	for _, gateway := range gateways {
 		if gateway.info.Model != stage.Model {
 			continue
@@ -46,10 +47,10 @@ func judgeStage(stage Process, gateways []judge) (State, string) {
 		}
 		users++
 		if gateway.info.Opinions != nil {
-			voters++
+			voters[gateway.info.Cell]++
 		}
 		if opinion, found := gateway.opinions[place{stage.Replica, stage.Stage}]; found && stage.Epoch <= opinion.Epoch {
-			critics = append(critics, gateway.name)
+			critics, cell = append(critics, gateway.name), gateway.info.Cell
 			if rank(State(opinion.State)) >= rank(State(worst.State)) {
 				worst = opinion
 			}
@@ -62,7 +63,7 @@ func judgeStage(stage Process, gateways []judge) (State, string) {
 		return Ignored, fmt.Sprintf("no gateway speaks protocol %d", stage.Protocol)
 	case len(critics) == 0:
 		return Serving, ""
-	case state == Broken || state != slow && len(critics) == voters:
+	case state == Broken || state != slow && len(critics) >= voters[cell]:
 		return state, cmp.Or(worst.Reason, "no gateway can use it")
 	}
 	return Serving, Explained(fmt.Sprintf("%s for %s", worst.State, Listed(critics)), worst.Reason)

@@ -30,16 +30,17 @@ func TestAStagesStateFollowsTheGateways(t *testing.T) {
 		epoch    uint64
 		want     string
 	}{
-		"no gateway":            {nil, 5, "serving: "},
-		"none can reach it":     {gateways{gateway(0, "unreachable"), gateway(1, "unreachable")}, 5, "unreachable: why"},
-		"one cannot reach it":   {gateways{gateway(0, ""), gateway(1, "unreachable")}, 5, "serving: unreachable for gateway/1 (why)"},
-		"one has yet to try":    {gateways{gateway(0, "unreachable"), other(roster.Info{})}, 5, "unreachable: why"},
-		"one found it broken":   {gateways{gateway(0, "broken"), gateway(1, "slow"), gateway(2, "")}, 5, "broken: why"},
-		"it is slow":            {gateways{gateway(0, "slow")}, 5, "serving: slow for gateway/0 (why)"},
-		"it is a successor":     {gateways{gateway(0, "broken")}, 6, "serving: "},
-		"other settings":        {gateways{other(roster.Info{Model: "other"})}, 5, "ignored: no gateway has the same model settings"},
-		"another protocol":      {gateways{other(roster.Info{Protocol: 7})}, 5, "ignored: no gateway speaks protocol 0"},
-		"one has the same ones": {gateways{gateway(0, ""), other(roster.Info{Model: "other"})}, 5, "serving: "},
+		"no gateway":              {nil, 5, "serving: "},
+		"none can reach it":       {gateways{gateway(0, "unreachable"), gateway(1, "unreachable")}, 5, "unreachable: why"},
+		"one cannot reach it":     {gateways{gateway(0, ""), gateway(1, "unreachable")}, 5, "serving: unreachable for gateway/1 (why)"},
+		"another cell has no say": {gateways{gateway(0, "unreachable"), other(roster.Info{Cell: 2, Opinions: &roster.Opinions{}})}, 5, "unreachable: why"},
+		"one has yet to try":      {gateways{gateway(0, "unreachable"), other(roster.Info{})}, 5, "unreachable: why"},
+		"one found it broken":     {gateways{gateway(0, "broken"), gateway(1, "slow"), gateway(2, "")}, 5, "broken: why"},
+		"it is slow":              {gateways{gateway(0, "slow")}, 5, "serving: slow for gateway/0 (why)"},
+		"it is a successor":       {gateways{gateway(0, "broken")}, 6, "serving: "},
+		"other settings":          {gateways{other(roster.Info{Model: "other"})}, 5, "ignored: no gateway has the same model settings"},
+		"another protocol":        {gateways{other(roster.Info{Protocol: 7})}, 5, "ignored: no gateway speaks protocol 0"},
+		"one has the same ones":   {gateways{gateway(0, ""), other(roster.Info{Model: "other"})}, 5, "serving: "},
 	} {
 		judged := stage(0, 0, 1)
 		judged.Epoch.Number = c.epoch

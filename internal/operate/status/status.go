@@ -71,6 +71,8 @@ type Process struct {
 	Release string `json:"release,omitempty"`
 	// Stages is the depth of its model's pipeline.
 	Stages int `json:"stages,omitempty"`
+	// Cell is a gateway's, from 1, in a fleet that is divided.
+	Cell int `json:"cell,omitempty"`
 }
 
 // Report is a cluster at one moment. A name has several rows while it changes hands.
@@ -187,7 +189,7 @@ func (r *Report) addHolders(entries []directory.Entry) {
 			row.State = Draining
 		}
 		if info.Role == roster.Gateway {
-			row.Replica, row.Stage = 0, 0
+			row.Replica, row.Stage, row.Cell = 0, 0, info.Cell
 			if info.Opinions != nil && info.Opinions.Omitted > 0 {
 				row.Reason = fmt.Sprintf("unable to use %d more stages than it can list", info.Opinions.Omitted)
 			}

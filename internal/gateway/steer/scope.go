@@ -1,0 +1,239 @@
+package steer
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+	"time"
+
+	"fernhollow.example/baton/internal/gateway/cells"
+	"fernhollow.example/baton/internal/gateway/health"
+	"fernhollow.example/baton/internal/gateway/owner"
+	"fernhollow.example/baton/internal/roster"
+	"fernhollow.example/baton/internal/sys/clock"
+)
+
+// This file decides which stages of a large fleet the gateway lists. It gives work to
+//
+//   - those of its own cell, and of the cells before it that have no gateway left;
+//   - those of the next cells, at a stage that has too few healthy holders.
+//
+// Any other is foreign. That gets no new work, and is listed only for a generation whose state it may have.
+
+const (
+	// leastHealthy holders of a stage leave each of them a peer.
+	leastHealthy = 2
+	// foreignTime is how long a foreign holder stays listed after its last use. No generation waits longer for a route.
+	foreignTime = 30 * time.Second
+)
+
+type scope struct {
+	*cells.Layout
+	self     *cells.Process // as last listed, or nil
+	served   []bool         // by cell
+	borrowed []int          // by stage: from how many of the next cells
+	// visited has the cells in which resumes seek their state, with the time of the latest.
+	visited map[int]clock.Time
+	foreign int // listed holders
+}
+
+func newScope(size cells.Size, stages int) scope {
+	return scope{
+		Layout: cells.NewLayout(cmp.Or(size, cells.DefaultSize), stages),
+		served: []bool{true}, borrowed: make([]int, stages), visited: map[int]clock.Time{},
+	}
+}
+
+// home is the gateway's cell. It may be out of date, if the gateway has long had no name.
+func (c *scope) home() int {
+	if c.self == nil {
+		return 0
+	}
+	return c.self.Cell() % c.Count()
+}
+
+// distance counts the cells from home to another, onwards.
+func (c *scope) distance(cell int) int { return (cell - c.home() + c.Count()) % c.Count() }
+
+func (c *scope) uses(p *cells.Process) bool {
+	return c.served[p.Cell()] || c.self != nil && c.distance(p.Cell()) <= c.borrowed[p.Info.Stage]
+}
+
+func (c *scope) wants(p *cells.Process) bool {
+	_, visited := c.visited[p.Cell()]
+	return visited || c.uses(p)
+}
+
+// Cell is as in roster.Info.
+func (s *Gateway) Cell() int {
+	if s.scope.Count() == 1 {
+		return 0
+	}
+	return s.scope.home() + 1
+}
+
+// serverOf returns the cell whose gateways serve a cell's stages: the first from that one on that has any.
+// It needs no directory to see that gateways are lost, since the relay hears their silence.
+func (s *Gateway) serverOf(cell int) int {
+	serves := func(p *cells.Process) bool { return !p.Info.Draining && !s.Relay.Silent(p.Record.Instance) }
+	for cell != s.scope.home() && !slices.ContainsFunc(s.scope.Gateways(cell), serves) {
+		cell = (cell + 1) % s.scope.Count()
+	}
+	return cell
+}
+
+func (s *Gateway) servedCells() []bool {
+	c := &s.scope
+	served := make([]bool, c.Count())
+	if c.self == nil && c.Count() > 1 {
+		return served
+	}
+	for cell := range served {
+		served[cell] = s.serverOf(cell) == c.home()
+	}
+	return served
+}
+
+// seemsHealthy gives the benefit of the doubt. A gateway that is late itself must not go on to dial its neighbours.
+func (l *listing) seemsHealthy(now clock.Time) bool {
+	switch {
+	case l.Foreign, l.Leaving, l.Verdict == health.Gone:
+		return false
+	case l.Verdict == health.Suspect:
+		return !l.LikelyLost() && !l.peer.Revoked()
+	}
+	return l.Verdict <= health.Draining || now-l.listedAt < FirstAnswerTime
+}
+
+// lenders is what scope.borrowed should be. It rises by one cell at a time, whose holders then get time to answer.
+func (s *Gateway) lenders(now clock.Time) []int {
+	c := &s.scope
+	distances := make([][]int, len(c.borrowed)) // of the healthy holders
+	for _, l := range s.view.listed {
+		if !l.seemsHealthy(now) {
+			continue
+		}
+		distance := c.distance(l.process.Cell())
+		if c.served[l.process.Cell()] {
+			distance = 0
+		}
+		distances[l.Stage] = append(distances[l.Stage], distance)
+	}
+	lenders := make([]int, len(distances))
+	for stage, healthy := range distances {
+		lenders[stage] = min(c.borrowed[stage]+1, c.Count()-1)
+		if slices.Sort(healthy); len(healthy) >= leastHealthy {
+			lenders[stage] = healthy[leastHealthy-1]
+		}
+	}
+	return lenders
+}
+
+// updateCells reports whether the gateway may now serve other holders.
+func (s *Gateway) updateCells(now clock.Time) bool {
+	c := &s.scope
+	changed := c.Update(now)
+	if !changed && c.Count() == 1 {
+		return false
+	}
+	served := s.servedCells()
+	if !changed && slices.Equal(served, c.served) {
+		return false
+	}
+	c.served = served
+	s.contacts = s.findContacts()
+	return true
+}
+
+// tendScope follows what changes with no word from the directory.
+func (s *Gateway) tendScope(now clock.Time) {
+	c := &s.scope
+	divided := c.Count() > 1
+	changed := s.updateCells(now)
+	if !divided && c.Count() == 1 {
+		return
+	}
+	if lenders := s.lenders(now); !slices.Equal(lenders, c.borrowed) {
+		c.borrowed, changed = lenders, true
+	}
+	maps.DeleteFunc(c.visited, func(_ int, at clock.Time) bool { return now-at > NewsPatience })
+	for _, l := range s.view.listed {
+		if !l.Foreign || l.peer.Bound() || c.wants(l.process) {
+			l.unusedSince = 0
+		} else if l.unusedSince = cmp.Or(l.unusedSince, now); now-l.unusedSince > foreignTime {
+			s.release(l)
+			changed = true
+		}
+	}
+	if changed {
+		s.listWanted(now)
+		s.settleView(now)
+	}
+	s.unrouted = slices.DeleteFunc(s.unrouted, func(g *owner.Generation) bool { return g.Routed() || g.Ended() })
+	for _, g := range s.unrouted {
+		s.noteChange(g)
+	}
+}
+
+func (s *Gateway) markForeign() {
+	c, onHost := &s.scope, map[string]int{}
+	c.foreign = 0
+	for _, l := range s.view.listed {
+		onHost[l.Host] += l.names
+		if l.Foreign = !c.uses(l.process); l.Foreign {
+			c.foreign++
+		}
+	}
+	for _, l := range s.view.listed {
+		l.Unlisted = c.StagesOn(l.Host) - onHost[l.Host]
+	}
+}
+
+// release has settleView take a holder for one that has left in good order.
+func (s *Gateway) release(l *listing) {
+	l.Leaving, l.names = true, 0
+	maps.DeleteFunc(s.view.byName, func(_ string, other *listing) bool { return other == l })
+}
+
+// listWanted is for when the scope has changed.
+func (s *Gateway) listWanted(now clock.Time) {
+	unlisted := func(p *cells.Process) bool {
+		return p.Info.Role == roster.Stage && s.scope.wants(p) && !s.view.knows(p.Record.Name)
+	}
+	for _, p := range s.scope.Where(unlisted) {
+		s.listIfAlike(p.Record, p.Info, now)
+	}
+}
+
+// visit lists all holders that may have a resume's state. That is where its cursor says, or else its last owner
+// has moved it since, to a holder of that owner's cell.
+func (s *Gateway) visit(where owner.Whereabouts, now clock.Time) {
+	c := &s.scope
+	if where.Generation == 0 || c.Count() == 1 {
+		return
+	}
+	before := len(c.visited)
+	add := func(role roster.Role, bits uint32) {
+		if cell, known := c.CellOf(role, bits); known && !c.served[cell] {
+			c.visited[cell] = now
+		}
+	}
+	add(roster.Gateway, where.Series())
+	for _, bits := range where.Holders {
+		add(roster.Stage, bits)
+	}
+	if len(c.visited) > before {
+		s.listWanted(now)
+		s.settleView(now)
+	}
+}
+
+// awaitsVisit reports whether a resume must wait for the first answer of a foreign holder that its cursor names.
+func (s *Gateway) awaitsVisit(g *owner.Generation, now clock.Time) bool {
+	for stage := 0; stage < s.config.Spec.Stages && s.scope.foreign > 0; stage++ {
+		if h, _ := s.earlierHolders(g.Earlier(), stage); h != nil && h.Foreign && listingOf(peerOf(h)).expected(now) {
+			return true
+		}
+	}
+	return false
+}
