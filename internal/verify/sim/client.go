@@ -28,11 +28,13 @@ type client struct {
 	stream      *stream
 	leaving     *stream // whose gateway drains
 	unheard     int     // hang-ups that have yet to reach their gateways
+	relaying    int     // streams that are on their way to another cell
 	refusals    int
 	connectedAt time.Duration
 	// refusedBy is the gateway that last refused it. As the proxy does, it tries another first.
 	refusedBy *process
-	refusal   error // the latest
+	via       *process // if set, the only gateway that it uses
+	refusal   error    // the latest
 	// follows is the conversation's last turn, if there was one.
 	follows *client
 	// twin is another client whose prompt begins in the same way, and who may be running at the same time.
@@ -61,12 +63,11 @@ type client struct {
 
 // stream is one attempt of a client, and the [owner.Sink] of one generation.
 type stream struct {
-	client     *client
-	gateway    *process
-	generation *owner.Generation
-	route      []link.Identity
-	where      owner.Whereabouts // the client learns it with the next token
-	ended      bool
+	client *client
+	ticket
+	route []link.Identity
+	where owner.Whereabouts // the client learns it with the next token
+	ended bool
 	// contested means that its client began another within a round trip before it. No holder can tell which is the later.
 	contested bool
 }
@@ -139,7 +140,7 @@ func (c *client) addTwin(delay time.Duration) {
 
 func (c *client) connect() {
 	w := c.world
-	answers := func(p *process) bool { return p.owner != nil && !p.paused }
+	answers := func(p *process) bool { return p.owner != nil && !p.paused && (c.via == nil || p == c.via) }
 	gateway := w.pick(func(p *process) bool { return answers(p) && p != c.refusedBy })
 	if gateway == nil {
 		gateway = w.pick(answers)
@@ -151,7 +152,7 @@ func (c *client) connect() {
 		c.refuse(errors.New("no gateway answers"))
 		return
 	}
-	s := &stream{client: c, gateway: gateway, contested: w.now-c.connectedAt < 2*w.latency}
+	s := &stream{client: c, ticket: ticket{gateway: gateway}, contested: w.now-c.connectedAt < 2*w.latency || c.relaying > 0}
 	c.stream, c.connectedAt = s, w.now
 	if c.request.Earlier.Generation == 0 { // with no cursor, it begins another completion
 		c.request.Tag[0] += 1 << 32
@@ -160,12 +161,21 @@ func (c *client) connect() {
 	request.Seen, request.Resumed = slices.Clone(request.Seen), request.Resumed || request.Earlier.Generation != 0
 	owner.NameRequest(&request, w.spec, true)
 	gateway.turn(func(now clock.Time) {
-		var err error
-		if s.generation, err = gateway.owner.Generate(&request, s, now); err != nil {
-			c.stream, c.refusedBy = nil, gateway
-			c.refuse(err)
+		if s.offer(&request, s, now); s.asked {
+			c.relaying++
 		}
 	})
+}
+
+func (s *stream) Answered(err error) {
+	c := s.client
+	if s.asked {
+		c.relaying, c.connectedAt = c.relaying-1, c.world.now
+	}
+	if err != nil && c.stream == s {
+		c.stream, c.refusedBy = nil, s.gateway
+		c.refuse(err)
+	}
 }
 
 func (c *client) refuse(err error) {
@@ -185,7 +195,7 @@ func (c *client) hangUp(delay time.Duration) {
 		c.unheard++
 		c.world.after(delay, func() {
 			c.unheard--
-			s.gateway.turn(func(now clock.Time) { s.gateway.owner.Cancel(s.generation, owner.ErrCancelled, now) })
+			s.gateway.turn(func(now clock.Time) { s.cancel(now) })
 		})
 	}
 }
@@ -214,6 +224,9 @@ func (c *client) resume() {
 // handOff is what a draining gateway does to a stream.
 func (c *client) handOff() {
 	s := c.stream
+	if s != nil && s.relayed != nil && c.request.Resumable {
+		s.gateway.turn(s.handOffRelayed)
+	}
 	if s == nil || s.generation == nil || s.gateway.paused || !c.request.Resumable || c.request.Earlier.Generation != s.generation.ID() || !s.generation.Findable() {
 		return
 	}
@@ -341,12 +354,12 @@ func (s *stream) End(err error, endOfText bool) {
 
 // attempt is one connection of a [caller], and the [owner.Sink] of one generation.
 type attempt struct {
-	caller     *caller
-	front      *front
-	where      *owner.Whereabouts
-	openedAt   clock.Time
-	generation *owner.Generation
-	err        error // its ending
+	caller   *caller
+	front    *front
+	where    *owner.Whereabouts
+	openedAt clock.Time
+	ticket
+	err error // its ending
 }
 
 func (a *attempt) generate(now clock.Time) {
@@ -357,14 +370,13 @@ func (a *attempt) generate(now clock.Time) {
 	request := c.request
 	request.Seen = slices.Clone(request.Seen)
 	owner.NameRequest(&request, c.replay.spec, false)
-	var refusal error
-	a.generation, refusal = a.front.process.owner.Generate(&request, a, now)
-	c.answered(refusal)
+	a.gateway = a.front.process
+	a.offer(&request, a, now)
 }
 
-func (a *attempt) cancel(now clock.Time) {
-	if a.generation != nil {
-		a.front.process.owner.Cancel(a.generation, owner.ErrCancelled, now)
+func (a *attempt) Answered(refusal error) {
+	if a.caller.attempt == a {
+		a.caller.answered(refusal)
 	}
 }
 

@@ -38,6 +38,8 @@ type mode struct {
 	forks bool
 	// flaws: one machine computes wrongly, and streams are long enough to outlast a check.
 	flaws bool
+	// divided: the fleet is a few tiny cells.
+	divided bool
 }
 
 type namedFault struct {

@@ -114,6 +114,9 @@ func runMode(m *mode, seed uint64, trace io.Writer) (result Result) {
 	if long {
 		lengthen(&s)
 	}
+	if m.divided {
+		divide(&s, rand.New(rand.NewPCG(seed, 48)))
+	}
 	s.allFaults, s.oneFault = true, m.stagesOnly && m.maxFaults == 1
 	w := newWorld(s, random, trace)
 	w.say("%s: %+v", m.name, s)
@@ -323,7 +326,7 @@ func (w *world) awaitZeroState() {
 		case p.dead:
 			return false
 		case p.owner != nil:
-			return p.owner.Live() > 0
+			return p.owner.Live()+p.owner.Relay.Live() > 0
 		}
 		return !p.holder.Empty() && !p.movesCache() || p.engine.open > 0 && w.now >= freeBy[p]
 	}
@@ -389,10 +392,10 @@ func (p *process) movesCache() bool {
 
 // judgeEndings finds generations that failed though nothing forced them to.
 func (w *world) judgeEndings(m *mode, n *nemesis) {
-	poisoned := 0
+	poisoned, outbreaks := 0, 0
 	for _, c := range w.clients {
 		if c.poisoned() {
-			poisoned++
+			poisoned, outbreaks = poisoned+1, outbreaks+c.cellsReached()
 		}
 	}
 	for _, c := range w.clients {
@@ -410,7 +413,7 @@ func (w *world) judgeEndings(m *mode, n *nemesis) {
 			w.problem("client %d failed needlessly: %v", c.number, c.err)
 		}
 	}
-	if m.poisons && w.exits > maxCasualties*poisoned {
+	if m.poisons && w.exits > maxCasualties*outbreaks {
 		w.problem("%d poisonous requests cost %d processes", poisoned, w.exits)
 	}
 }

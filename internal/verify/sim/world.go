@@ -17,6 +17,7 @@ import (
 
 	"fernhollow.example/baton/directory"
 	"fernhollow.example/baton/internal/base/agenda"
+	"fernhollow.example/baton/internal/gateway/cells"
 	"fernhollow.example/baton/internal/gateway/placement"
 	"fernhollow.example/baton/internal/record"
 	"fernhollow.example/baton/internal/sys/clock"
@@ -31,6 +32,7 @@ const maxEvents = 3_000_000
 // setup is the shape of a cluster.
 type setup struct {
 	stages, replicas, gateways int
+	cellSize                   cells.Size // if not the usual
 	standby                    placement.Standby
 	window                     int
 	memory                     int64

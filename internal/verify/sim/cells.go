@@ -1,0 +1,65 @@
+package sim
+
+import (
+	"math/rand/v2"
+
+	"fernhollow.example/baton/internal/gateway/cells"
+	"fernhollow.example/baton/internal/gateway/owner"
+	"fernhollow.example/baton/internal/gateway/relay"
+	"fernhollow.example/baton/internal/sys/clock"
+)
+
+// ticket is a request at a gateway, which runs it or has it relayed.
+type ticket struct {
+	gateway    *process
+	sink       owner.Sink
+	generation *owner.Generation
+	relayed    *relay.Stream
+	asked      bool // other cells were
+}
+
+func (t *ticket) offer(request *owner.Request, client relay.Client, now clock.Time) {
+	t.sink = client
+	t.relayed = t.gateway.owner.Relay.Offer(request, client, now)
+	if t.asked = t.relayed != nil; !t.asked {
+		client.Answered(t.StartHere(request, now))
+	}
+}
+
+func (t *ticket) StartHere(request *owner.Request, now clock.Time) (err error) {
+	if t.generation, err = t.gateway.owner.Generate(request, t.sink, now); err == nil {
+		t.relayed = nil
+	}
+	return err
+}
+
+func (t *ticket) cancel(now clock.Time) {
+	if t.relayed != nil {
+		t.relayed.Cancel(owner.ErrCancelled)
+	} else if t.generation != nil {
+		t.gateway.owner.Cancel(t.generation, owner.ErrCancelled, now)
+	}
+}
+
+func (t *ticket) handOffRelayed(clock.Time) {
+	if t.relayed != nil {
+		t.relayed.HandOff()
+	}
+}
+
+// divide makes cells so small that most faults meet an edge: a cell's last gateway, or its last holder of a stage.
+// With gateways to spare, a replica that joins may make another cell.
+func divide(s *setup, random *rand.Rand) {
+	count, peers, gateways := oneOf(random, 2, 2, 3), oneOf(random, 1, 2, 2, 3), oneOf(random, 1, 1, 2)
+	s.replicas = max(s.replicas, count*peers+random.IntN(peers))
+	s.gateways = (count + random.IntN(2)) * gateways
+	s.cellSize = cells.Size{Stages: peers * s.stages, Peers: peers, Gateways: gateways, Machine: oneOf(random, 0, s.stages)}
+}
+
+// cellsReached is how many cells a client's tries can have got into, before any had failed. Each bounds its own losses.
+func (c *client) cellsReached() int {
+	if c.world.cellSize == (cells.Size{}) {
+		return 1
+	}
+	return max(len(c.generations), 1)
+}

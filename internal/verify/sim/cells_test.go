@@ -1,0 +1,302 @@
+package sim
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"testing"
+	"time"
+
+	"fernhollow.example/baton/internal/gateway/cells"
+	"fernhollow.example/baton/internal/gateway/owner"
+	"fernhollow.example/baton/internal/verify/known"
+)
+
+const cellsMode = "cells"
+
+// runInCells runs a seed's usual kind of faults in a fleet of tiny cells.
+func runInCells(seed uint64, trace io.Writer) Result {
+	m := *modeOf(seed)
+	m.name, m.divided = cellsMode, true
+	return runMode(&m, seed, trace)
+}
+
+func TestSeedsInCells(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(120) {
+		if r := runInCells(seed, tracer()); !r.OK() {
+			t.Fatal(&r)
+		}
+	}
+}
+
+// newCells starts three cells, each with three replicas of two stages and two gateways. All links of the start have ended.
+func newCells(t *testing.T, change ...func(*setup)) *script {
+	t.Helper()
+	t.Parallel()
+	divided := func(s *setup) {
+		s.stages, s.replicas, s.gateways, s.keepTurns, s.disks = 2, 9, 6, time.Hour, true
+		s.cellSize = cells.Size{Stages: 6, Peers: 3, Gateways: 2}
+	}
+	s := newScript(t, append([]func(*setup){divided}, change...)...)
+	s.runFor(40 * time.Second)
+	t.Cleanup(func() { measured(t, "the longest wait was %v", longestWait(s.clients)) })
+	return s
+}
+
+// gatewaysOf returns those of a cell, counting from 1.
+func (s *script) gatewaysOf(cell int) []*process {
+	return slices.DeleteFunc(slices.Clone(s.processes), func(p *process) bool { return p.dead || p.owner == nil || p.owner.Cell() != cell })
+}
+
+func (p *process) lists(stage *process) bool {
+	return slices.ContainsFunc(p.owner.Peers(), func(peer *owner.Peer) bool { return peer.Address.Instance == stage.links.Instance() })
+}
+
+func (s *script) stagesOf(cell int) []*process { return s.stagesWhere(s.gatewaysOf(cell)[0].lists) }
+
+func (s *script) streamingVia(gateway *process, tokens int) *client {
+	s.t.Helper()
+	c := s.newClient(0, 200, tokens)
+	c.via = gateway
+	s.awaitTokens(c, 5)
+	return c
+}
+
+// relayedTurn has a conversation begin in cell 1 and go on at a gateway of cell 2. It returns that turn, and its owner.
+func (s *script) relayedTurn() (c *client, back *process) {
+	s.t.Helper()
+	first := s.streamingVia(s.gatewaysOf(1)[0], 10)
+	s.awaitClients()
+	c = s.send(time.Second, owner.Request{
+		Prompt: slices.Concat(first.request.Prompt, first.request.Seen, randomPrompt(s.random, 30)), MaxTokens: 300,
+		Sampling: first.request.Sampling,
+	})
+	c.via, c.follows = s.gatewaysOf(2)[0], first
+	s.awaitTokens(c, 5)
+	back = s.pick(func(p *process) bool { return p.owner != nil && p.owner.Live() > 0 })
+	if back.owner.Cell() != 1 {
+		s.t.Fatalf("the turn runs in cell %d", back.owner.Cell())
+	}
+	return c, back
+}
+
+func TestEachGatewayListsOnlyItsCell(t *testing.T) {
+	s := newCells(t)
+	for _, p := range s.processes {
+		want := 2
+		if p.owner != nil {
+			want = 6
+		}
+		s.expect(p.links.Sessions() == want, "%v has %d links, want %d", p, p.links.Sessions(), want)
+	}
+}
+
+func TestTurnGoesToTheCellThatHasItsPrefix(t *testing.T) {
+	s := newCells(t)
+	c, _ := s.relayedTurn()
+	s.expect(c.found == 192, "it found %d positions stored", c.found)
+	s.expect(len(c.via.owner.Peers()) == 6, "its gateway lists %d stages", len(c.via.owner.Peers()))
+	s.finishSmoothly()
+}
+
+func TestResumeGoesToTheCellThatHasItsState(t *testing.T) {
+	s := newCells(t)
+	c := s.streamingVia(s.gatewaysOf(1)[0], 200)
+	lost := c.via
+	c.via = s.gatewaysOf(3)[0]
+	lost.die(false)
+	s.awaitTokens(c, 20)
+	s.expect(len(c.via.owner.Peers()) == 6, "its new gateway lists %d stages", len(c.via.owner.Peers()))
+	s.finishSmoothly()
+}
+
+func TestResumeFindsItsStateWithNoGatewayOfThatCell(t *testing.T) {
+	s := newCells(t)
+	c := s.streamingVia(s.gatewaysOf(1)[0], 200)
+	c.via = s.gatewaysOf(3)[0]
+	s.network.partition(&cut{blocks: func(from, to *process) bool { return from.owner != nil && to.owner != nil }})
+	c.resume()
+	s.finishSmoothly()
+	s.expect(c.reused >= 200, "it took over %d positions", c.reused)
+}
+
+func TestClientThatCannotResumeOutlastsItsGenerationsOwner(t *testing.T) {
+	for name, fault := range map[string]struct {
+		do      func(*script, *process)
+		longest time.Duration
+	}{
+		"killed":   {func(_ *script, p *process) { p.die(false) }, 350 * time.Millisecond},
+		"silenced": {func(_ *script, p *process) { p.die(true) }, 650 * time.Millisecond},
+		"paused":   {func(s *script, p *process) { s.freezeFor(p, betweenTurns, 3*time.Second) }, 650 * time.Millisecond},
+		"drained":  {func(_ *script, p *process) { p.owner.Relay.SetDraining(true) }, 60 * time.Millisecond},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newCells(t)
+			c, back := s.relayedTurn()
+			fault.do(s, back)
+			s.finishSmoothly()
+			s.expect(c.err == nil && len(c.generations) == 2 && c.longestWait < fault.longest, "it had %d generations, and ended with %v", len(c.generations), c.err)
+		})
+	}
+}
+
+func TestRelayedGenerationEndsWithItsFront(t *testing.T) {
+	s := newCells(t)
+	c, back := s.relayedTurn()
+	c.done = true // so that it does not come back
+	c.via.die(true)
+	s.runFor(2500 * time.Millisecond)
+	s.expect(back.owner.Live() == 0, "it still runs")
+}
+
+func TestRelayedStreamGoesOnAfterItsFrontsPause(t *testing.T) {
+	for _, pause := range []time.Duration{time.Second, 4 * time.Second, 15 * time.Second} {
+		t.Run(pause.String(), func(t *testing.T) {
+			s := newCells(t)
+			c, _ := s.relayedTurn()
+			s.patient = true
+			s.after(pause, s.freeze(c.via, betweenTurns, false))
+			var redone error
+			if steps := s.finish().RedoneSteps; steps > 0 {
+				redone = fmt.Errorf("%d steps were redone", steps)
+			}
+			s.expect(c.err == nil, "it ended with %v", c.err)
+			if pause > 7*time.Second {
+				known.Fails(t, "long-pause-redoes-relayed-steps", redone)
+			} else if redone != nil {
+				t.Error(redone)
+			}
+		})
+	}
+}
+
+func TestCellBorrowsAStageUntilItHasItsOwnAgain(t *testing.T) {
+	s := newCells(t)
+	c := s.streamingVia(s.gatewaysOf(1)[0], 200)
+	for _, p := range s.stagesOf(1) {
+		if p.info.Stage == 1 {
+			p.die(false)
+			s.after(20*time.Second, func() { s.startStage(p.info.Replica, 1, "", false) })
+		}
+	}
+	s.awaitTokens(c, 5)
+	s.expect(c.longestWait < time.Second, "the stream waited %v", c.longestWait)
+	s.runFor(5 * time.Second)
+	s.expect(len(c.via.owner.Peers()) == 6, "the gateway lists %+v", c.via.owner.Holders())
+	s.finish()
+	s.runFor(time.Minute)
+	s.expect(slices.Equal(s.stagesOf(2), slices.DeleteFunc(s.stagesOf(2), c.via.lists)), "it still lists its neighbour's")
+}
+
+func TestCellThatLosesItsGatewaysIsTakenOver(t *testing.T) {
+	for name, lose := range map[string]func(*script, *process){
+		"killed": func(_ *script, p *process) { p.die(false) },
+		"still in the directory": func(s *script, p *process) {
+			s.network.partition(&cut{blocks: func(from, to *process) bool { return from == p || to == p }})
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newCells(t)
+			orphans, heir, other := s.stagesOf(1), s.gatewaysOf(2)[0], s.gatewaysOf(3)[0]
+			for _, p := range s.gatewaysOf(1) {
+				lose(s, p)
+			}
+			for i := range 30 {
+				s.newClient(time.Duration(i)*100*time.Millisecond, 5, 5).via = []*process{heir, other}[i%2]
+			}
+			s.runFor(4 * time.Second)
+			s.expect(!slices.ContainsFunc(orphans, other.lists), "two cells have taken it over")
+			s.expect(len(slices.DeleteFunc(orphans, heir.lists)) == 0, "the next cell has not taken it over")
+			s.finishSmoothly()
+		})
+	}
+}
+
+func TestFloodOverflowsOnlyIntoRoomToSpare(t *testing.T) {
+	s := newCells(t, func(s *setup) { s.maxGenerations, s.cost = 20, 50*time.Microsecond })
+	flooded := s.gatewaysOf(1)[0]
+	for i := range 100 {
+		c := s.newClient(time.Duration(i)*10*time.Millisecond, 5, 300)
+		c.via, c.refusals = flooded, maxRefusals
+	}
+	s.runFor(2 * time.Second)
+	stats := flooded.owner.Stats()
+	s.expect(stats.Live == 20 && stats.RelayedToRoom == 2*18 && stats.RefusedOverloaded == 100-20-2*18, "the flooded gateway has %+v", stats)
+	for _, p := range slices.Concat(s.gatewaysOf(2), s.gatewaysOf(3)) {
+		c := s.newClient(0, 5, 5)
+		c.via = p
+		s.runFor(200 * time.Millisecond)
+		s.expect(c.done && c.refusals == 0 && p.owner.Stats().RelayedToRoom == 0, "%v had no room for its own client", p)
+	}
+	s.verdict()
+}
+
+func TestSlowCellDoesNotDelayTheOthersRequests(t *testing.T) {
+	s := newCells(t)
+	front := s.gatewaysOf(1)[0]
+	for i := range 10 { // each is awake too often to be given up
+		for _, p := range s.gatewaysOf(2) {
+			s.after(time.Duration(i)*200*time.Millisecond, func() { s.after(199*time.Millisecond, s.freeze(p, betweenTurns, false)) })
+		}
+	}
+	delayed := 0
+	for end := s.now + 2*time.Second; s.now < end; s.runFor(50 * time.Millisecond) {
+		c, began := s.newClient(0, 5, 1), s.now
+		c.via = front
+		s.await("a route", func() bool { return len(c.generations) > 0 })
+		if s.now-began > 20*time.Millisecond {
+			delayed++
+		}
+	}
+	measured(t, "%d requests were delayed", delayed)
+	s.expect(delayed <= 2, "too many")
+}
+
+func TestRetriesOfABadRequestHarmNoOtherCell(t *testing.T) {
+	s := newCells(t, func(s *setup) { s.replicas, s.cellSize.Peers = 18, 6 })
+	bad := s.newClient(0, 50, 5)
+	bad.via = s.gatewaysOf(1)[0]
+	s.poison(bad, 1, 20, exits)
+	s.awaitClients()
+	s.runFor(time.Second)
+	before := s.exits
+	for _, p := range slices.Concat(s.gatewaysOf(2), s.gatewaysOf(3)) {
+		retry := s.send(0, owner.Request{Prompt: bad.request.Prompt, MaxTokens: 5, Sampling: bad.request.Sampling})
+		retry.via, retry.refusals = p, maxRefusals
+		s.awaitClients()
+		s.expect(errors.Is(retry.err, owner.ErrPoisonous), "its retry at %v ended with %v", p, retry.err)
+	}
+	s.expect(before > 0 && s.exits == before, "it ended %d processes, and its retries %d", before, s.exits-before)
+}
+
+func TestStreamsKeepTheirHoldersWhenCellsAreDealtAgain(t *testing.T) {
+	s := newCells(t, standbys, func(s *setup) { s.cost = 100 * time.Microsecond })
+	for _, p := range s.processes {
+		if p.owner != nil {
+			s.streamingVia(p, 2500)
+		}
+	}
+	for i := range 9 {
+		s.join(9 + i)
+	}
+	for i := range 6 {
+		s.startGateway(6 + i)
+	}
+	s.runFor(45 * time.Second)
+	elsewhere := 0
+	for _, c := range s.clients {
+		if len(c.via.owner.Peers()) > 6 {
+			elsewhere++
+		}
+	}
+	s.expect(elsewhere > 0, "no stream is outside its gateway's new cell")
+	s.clients[0].via = nil
+	s.clients[0].resume()
+	s.finishSmoothly()
+	s.runFor(40 * time.Second)
+	for cell := range 6 {
+		s.expect(len(s.stagesOf(cell+1)) == 6 && len(s.gatewaysOf(cell+1)) == 2, "cell %d has %d stages", cell+1, len(s.stagesOf(cell+1)))
+	}
+}

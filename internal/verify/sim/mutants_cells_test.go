@@ -1,0 +1,37 @@
+package sim
+
+var cellsMutants = []policyMutant{
+	{"foreign holders are released", "TestCellBorrowsAStageUntilItHasItsOwnAgain", []patch{
+		{"gateway/steer/scope.go", "now-l.unusedSince > foreignTime", "false"},
+	}},
+	{"foreign holders in use are kept", "TestStreamsKeepTheirHoldersWhenCellsAreDealtAgain", []patch{
+		{"gateway/steer/scope.go", " || l.peer.Bound()", ""},
+	}},
+	{"borrowing", "TestCellBorrowsAStageUntilItHasItsOwnAgain", []patch{
+		{"gateway/steer/scope.go", "min(c.borrowed[stage]+1, c.Count()-1)", "0"},
+	}},
+	{"takeover of a silent cell", "TestCellThatLosesItsGatewaysIsTakenOver", []patch{
+		{"gateway/steer/scope.go", " && !s.Relay.Silent(p.Record.Instance)", ""},
+	}},
+	{"visits to other cells", "TestResumeFindsItsStateWithNoGatewayOfThatCell", []patch{
+		{"gateway/steer/scope.go", "return visited || c.uses(p)", "return visited && false || c.uses(p)"},
+	}},
+	{"relays to a prefix", "TestTurnGoesToTheCellThatHasItsPrefix", []patch{
+		{"gateway/relay/choose.go", "c.Cached > warmest.Cached", "false"},
+	}},
+	{"relays of resumes", "TestResumeGoesToTheCellThatHasItsState", []patch{
+		{"gateway/relay/choose.go", "resumeTries = 3", "resumeTries = 0"},
+	}},
+	{"suspects stay in their cell", "TestRetriesOfABadRequestHarmNoOtherCell", []patch{
+		{"gateway/relay/choose.go", "if c.Suspect {", "if false {"},
+	}},
+	{"room to spare", "TestFloodOverflowsOnlyIntoRoomToSpare", []patch{
+		{"gateway/steer/bids.go", "Leeway: overflowLeeway, Contested: true", ""},
+	}},
+	{"no wait for a slow cell", "TestSlowCellDoesNotDelayTheOthersRequests", []patch{
+		{"gateway/relay/backs.go", "b.delay <= bidTime && ", ""},
+	}},
+	{"a silent front", "TestRelayedGenerationEndsWithItsFront", []patch{
+		{"gateway/relay/fronts.go", "frontSilence = 2 *", "frontSilence = 20 *"},
+	}},
+}
