@@ -33,17 +33,13 @@ type position struct {
 	host, zone    string
 }
 
-// count is how many cells some members of a pipeline make.
-func (s Size) count(members map[string]*member, stages int) int {
-	byRole := map[int]int{}
-	for _, m := range members {
-		byRole[m.role]++
-	}
-	count := min((len(members)-byRole[gatewayRole])/s.Stages, byRole[gatewayRole]/s.Gateways)
+// count is how many cells so many members of each role make, in a pipeline of some stages.
+func (s Size) count(byRole map[int]int, stages int) int {
+	count, all := byRole[gatewayRole]/s.Gateways, 0
 	for stage := range stages {
-		count = min(count, byRole[stage]/s.Peers)
+		count, all = min(count, byRole[stage]/s.Peers), all+byRole[stage]
 	}
-	return max(count, 1)
+	return max(min(count, all/s.Stages), 1)
 }
 
 // group is members that go to one cell together. A machine stays whole, since a gateway judges its cores,
@@ -53,7 +49,20 @@ type group struct {
 	members []*member
 }
 
-// groups come in an order that depends only on their keys.
+// groupOf returns the hash of a member's group, if its machine has so many stages.
+func (s Size) groupOf(name string, at position, onHost int) uint64 {
+	key := "host " + at.host
+	if at.role == gatewayRole {
+		key = name
+	} else if onHost > s.Machine {
+		key = strconv.Itoa(at.replica)
+	}
+	hash := fnv.New64a()
+	hash.Write([]byte(key))
+	return hash.Sum64()
+}
+
+// groups come in the same order at every gateway.
 func (s Size) groups(members map[string]*member) []*group {
 	onHost := map[string]int{}
 	for _, m := range members {
@@ -61,29 +70,22 @@ func (s Size) groups(members map[string]*member) []*group {
 			onHost[m.host]++
 		}
 	}
-	byKey := map[string]*group{}
+	byHash := map[uint64]*group{}
 	for name, m := range members {
-		key := "host " + m.host
-		if m.role == gatewayRole {
-			key = name
-		} else if onHost[m.host] > s.Machine {
-			key = strconv.Itoa(m.replica)
+		hash := s.groupOf(name, m.position, onHost[m.host])
+		if byHash[hash] == nil {
+			byHash[hash] = &group{hash: hash}
 		}
-		if byKey[key] == nil {
-			hash := fnv.New64a()
-			hash.Write([]byte(key))
-			byKey[key] = &group{hash: hash.Sum64()}
-		}
-		byKey[key].members = append(byKey[key].members, m)
+		byHash[hash].members = append(byHash[hash].members, m)
 	}
-	return slices.SortedFunc(maps.Values(byKey), func(a, b *group) int { return cmp.Compare(a.hash, b.hash) })
+	return slices.SortedFunc(maps.Values(byHash), func(a, b *group) int { return cmp.Compare(a.hash, b.hash) })
 }
 
 // favourite returns the cell with the highest rendezvous hash, among those that are allowed, or unplaced.
-func (g *group) favourite(count int, allowed func(cell int) bool) int {
+func favourite(hash uint64, count int, allowed func(cell int) bool) int {
 	best, highest := unplaced, uint64(0)
 	for cell := range count {
-		if score := rand.NewPCG(g.hash, uint64(cell)).Uint64(); score >= highest && allowed(cell) {
+		if score := rand.NewPCG(hash, uint64(cell)).Uint64(); score >= highest && allowed(cell) {
 			best, highest = cell, score
 		}
 	}
@@ -161,7 +163,7 @@ func deal(groups []*group, count int) {
 	}
 	var leftOver []int
 	for i, g := range groups {
-		if cell := g.favourite(count, inZone[i].fits); cell == unplaced {
+		if cell := favourite(g.hash, count, inZone[i].fits); cell == unplaced {
 			leftOver = append(leftOver, i)
 		} else {
 			place(i, cell)
@@ -174,21 +176,6 @@ func deal(groups []*group, count int) {
 	slices.SortStableFunc(leftOver, func(a, b int) int { return len(groups[b].members) - len(groups[a].members) })
 	for _, i := range leftOver {
 		emptiest := whole[i].emptiest(all)
-		place(i, groups[i].favourite(count, func(cell int) bool { return slices.Contains(emptiest, cell) }))
-	}
-}
-
-// seatNewcomers gives a cell to the members that have none, and moves no other.
-func seatNewcomers(groups []*group, count int) {
-	for _, g := range groups {
-		cell := slices.MaxFunc(g.members, func(a, b *member) int { return a.cell - b.cell }).cell
-		if cell == unplaced {
-			cell = g.favourite(count, func(int) bool { return true })
-		}
-		for _, m := range g.members {
-			if m.cell == unplaced {
-				m.cell = cell
-			}
-		}
+		place(i, favourite(groups[i].hash, count, func(cell int) bool { return slices.Contains(emptiest, cell) }))
 	}
 }

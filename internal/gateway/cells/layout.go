@@ -62,12 +62,12 @@ type Layout struct {
 	listed  map[string]*Process
 	left    []*Process // within Memory, oldest first
 	byMark  map[mark]*Process
-	onHost  map[string]int // listed stages
+	byRole  map[int]int           // members
+	onHost  map[string][]*Process // listed stages
 
 	count    int
 	gateways [][]*Process // by cell, and then by name
-	// grown means that some member has no cell, and stale that gateways is out of date.
-	grown, stale bool
+	stale    bool         // gateways is out of date
 	// A process last came or went at stirredAt. dealBy is the latest time for the next deal.
 	stirredAt, dealBy clock.Time
 }
@@ -76,7 +76,8 @@ type Layout struct {
 func NewLayout(size Size, stages int) *Layout {
 	return &Layout{
 		size: size, stages: stages, count: 1, gateways: make([][]*Process, 1), dealBy: clock.Never,
-		members: map[string]*member{}, listed: map[string]*Process{}, byMark: map[mark]*Process{}, onHost: map[string]int{},
+		members: map[string]*member{}, listed: map[string]*Process{}, byMark: map[mark]*Process{},
+		byRole: map[int]int{}, onHost: map[string][]*Process{},
 	}
 }
 
@@ -94,19 +95,35 @@ func (l *Layout) Put(record directory.Record, info roster.Info, now clock.Time) 
 	name := roster.PublicName(record.Name)
 	m := l.members[name]
 	if m == nil {
-		m = &member{cell: unplaced}
+		m = &member{}
 		l.members[name] = m
+		l.byRole[at.role]++
+		l.seat(name, at, now)
 	}
 	// A successor stays in the cell of the holder that it relieves, until it has the name.
-	if m.cell == unplaced || m.position != at && record.Name == name {
-		m.position, m.cell, l.grown = at, unplaced, true
-		l.dealBy = min(l.dealBy, now+maxUnsettled)
+	if m.position != at && record.Name == name {
+		l.seat(name, at, now)
 	}
 	p := &Process{Record: record, Info: info, member: m}
 	m.processes++
 	l.listed[record.Name], l.byMark[p.mark()], l.stirredAt = p, p, now
 	if info.Role == roster.Stage {
-		l.onHost[info.Host]++
+		l.onHost[info.Host] = append(l.onHost[info.Host], p)
+	}
+}
+
+// seat gives a member a cell until the next deal, and moves no other.
+func (l *Layout) seat(name string, at position, now clock.Time) {
+	m, neighbours := l.members[name], l.onHost[at.host]
+	m.position, l.dealBy = at, min(l.dealBy, now+maxUnsettled)
+	m.cell = favourite(l.size.groupOf(name, at, len(neighbours)+1), l.count, func(int) bool { return true })
+	if at.role == gatewayRole || len(neighbours) >= l.size.Machine {
+		return
+	}
+	for _, p := range neighbours {
+		if p.member != m && p.member.host == at.host {
+			m.cell = p.Cell()
+		}
 	}
 }
 
@@ -120,8 +137,11 @@ func (l *Layout) Remove(name string, now clock.Time) {
 	p.leftAt, l.left, l.stirredAt = now, append(l.left, p), now
 	if p.Info.Role == roster.Gateway {
 		l.stale = true
-	} else if l.onHost[p.Info.Host]--; l.onHost[p.Info.Host] == 0 {
-		delete(l.onHost, p.Info.Host)
+		return
+	}
+	host := p.Info.Host
+	if l.onHost[host] = slices.DeleteFunc(l.onHost[host], func(other *Process) bool { return other == p }); len(l.onHost[host]) == 0 {
+		delete(l.onHost, host)
 	}
 }
 
@@ -132,31 +152,29 @@ func (l *Layout) forget(now clock.Time) {
 			delete(l.byMark, p.mark())
 		}
 		if p.member.processes--; p.member.processes == 0 {
+			l.byRole[p.member.role]--
 			delete(l.members, roster.PublicName(p.Record.Name))
 			l.stirredAt, l.dealBy = now, min(l.dealBy, now+maxUnsettled)
 		}
 	}
 }
 
-// Update brings the cells up to date. It reports whether a process may have changed its cell, or a cell its gateways.
+// Update brings the cells up to date. It reports whether they were dealt again, or their gateways have changed.
 func (l *Layout) Update(now clock.Time) (changed bool) {
 	l.forget(now)
 	due := l.dealBy != clock.Never && now >= min(l.dealBy, l.stirredAt+SettleTime)
 	// A fleet that is starting must not wait to be divided, or every gateway would dial all of it.
-	if due || l.grown && l.size.count(l.members, l.stages) > l.count {
-		l.count, l.dealBy, l.stale = l.size.count(l.members, l.stages), clock.Never, true
+	if count := l.size.count(l.byRole, l.stages); due || count > l.count {
+		l.count, l.dealBy, l.stale = count, clock.Never, true
 		deal(l.size.groups(l.members), l.count)
-	} else if l.grown {
-		seatNewcomers(l.size.groups(l.members), l.count)
 	}
-	changed = l.stale || l.grown
 	if l.stale {
 		l.gateways = make([][]*Process, l.count)
 		for _, p := range l.Where(func(p *Process) bool { return p.Info.Role == roster.Gateway }) {
 			l.gateways[p.Cell()] = append(l.gateways[p.Cell()], p)
 		}
 	}
-	l.grown, l.stale = false, false
+	changed, l.stale = l.stale, false
 	return changed
 }
 
@@ -177,7 +195,7 @@ func (l *Layout) Where(fits func(*Process) bool) []*Process {
 func (l *Layout) Gateways(cell int) []*Process { return l.gateways[cell] }
 
 // StagesOn is how many a machine runs.
-func (l *Layout) StagesOn(host string) int { return l.onHost[host] }
+func (l *Layout) StagesOn(host string) int { return len(l.onHost[host]) }
 
 // CellOf returns the cell of a process that a cursor names, even if it has lately left.
 func (l *Layout) CellOf(role roster.Role, bits uint32) (cell int, known bool) {
