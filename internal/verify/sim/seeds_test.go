@@ -95,6 +95,8 @@ func TestSeeds(t *testing.T) {
 					run = runForks
 				case *onlyMode == cellsMode:
 					run = runInCells
+				case *onlyMode == zonesMode.name:
+					run = runZones
 				case *onlyMode == flawsMode.name:
 					run = runFlaws
 				case *onlyMode != "" && modeOf(*firstSeed+i).name != *onlyMode:
