@@ -34,6 +34,7 @@ type exam struct {
 type sitter struct {
 	*listing
 	answer   uint64
+	pass     wire.Passed // until it has been told
 	awaited  bool
 	repeated bool // it has been asked again
 	firm     bool // and has given the same answers
@@ -116,7 +117,7 @@ func (s *Gateway) takeChecked(l *listing, m *wire.Checked, now clock.Time) {
 	t.awaited = false
 	switch {
 	case !m.Again:
-		t.answer = m.Answer
+		t.answer, t.pass = m.Answer, m.Pass
 	case differ(m.Answer, t.answer) || m.Changed:
 		s.convict(l, now)
 	default:
@@ -150,6 +151,7 @@ func (s *Gateway) advance(e *exam, now clock.Time) {
 		s.countExam(e, !waits(), now)
 	}
 	s.judgeEntry(e, !waits() || e.late(now), now)
+	s.tellPasses(e, now)
 	if !waits() {
 		s.checks.exams = slices.DeleteFunc(s.checks.exams, func(other *exam) bool { return other == e })
 	}

@@ -109,6 +109,8 @@ func (h *Holder) newProbe(asked *askedCheck) *warmup.Probe {
 	seed, specimen := asked.reply.Seed, asked.specimen
 	if asked.answered {
 		seed, specimen = warmup.FirstInput, h.probes.first
+	} else if !asked.reply.Again {
+		asked.reply.Pass = h.passIfSound()
 	}
 	if h.replays() {
 		return warmup.NewReplay(h.config.Spec, h.config.Stage, specimen)
