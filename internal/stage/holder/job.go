@@ -2,7 +2,6 @@ package holder
 
 import (
 	"errors"
-	"slices"
 	"time"
 
 	"fernhollow.example/baton/internal/base/guard"
@@ -110,7 +109,10 @@ func (b *binding) prefetchStep() {
 // space returns scratch bytes that last until Finish.
 func (j *Job) space(size int) []byte {
 	used := len(j.scratch)
-	j.scratch = slices.Grow(j.scratch, size)[:used+size]
+	if used+size > cap(j.scratch) { // earlier steps keep the old bytes, so those are not copied
+		j.scratch = make([]byte, used, (used+size)*5/4)
+	}
+	j.scratch = j.scratch[:used+size]
 	return j.scratch[used : used+size : used+size]
 }
 
@@ -221,16 +223,27 @@ func (h *Holder) finishStep(b *binding, step *model.Step, gathered bool, now clo
 			h.keepNotes(b, step.Position, step.Notes)
 		}
 		if gathered {
-			b.log.Append(step.Out, step.Count)
+			h.appendOutputs(b, step.Out)
 		} else {
 			b.log.Commit(step.Count)
+			h.sumOutputs(b, step.Out)
 		}
 		b.inputs.done(b.log.Len())
 		yieldsToken := b.role == wire.Current && b.log.Len() >= b.known && b.log.Len() > b.resume
-		h.sumOutputs(b, step.Out)
 		h.extended(b, step.Count, yieldsToken && h.config.Spec.StepDelay > 0, now)
 	}
 	h.unpin(b)
+}
+
+// appendOutputs goes a block at a time, so that each is still in the processor's cache for its checksums.
+func (h *Holder) appendOutputs(b *binding, outputs []byte) {
+	for len(outputs) > 0 {
+		room, count := b.log.Space(len(outputs) / h.outBytes)
+		copy(room, outputs)
+		b.log.Commit(count)
+		h.sumOutputs(b, outputs[:len(room)])
+		outputs = outputs[len(room):]
+	}
 }
 
 // blank clears the last stage's outputs that nobody reads, given from a position on. The model may
@@ -262,7 +275,7 @@ func (h *Holder) extended(b *binding, count int, delayLast bool, now clock.Time)
 	}
 	h.release(b)
 	h.reportReady(b)
-	h.grant(b, h.window(b)/2)
+	h.grant(b, h.grantStep(b))
 	h.finishYield(b)
 	h.schedule(b, now)
 }

@@ -9,9 +9,6 @@ import (
 	"fernhollow.example/baton/internal/wire"
 )
 
-// maxWindow bounds the bytes of input that a binding takes ahead to fill large calls.
-const maxWindow = 8 << 20
-
 // read points a binding at a source, or at none.
 func (h *Holder) read(b *binding, source wire.Source, now clock.Time) {
 	if source.Binding != 0 && source.Binding == b.in.Source {
@@ -44,13 +41,33 @@ func (h *Holder) window(b *binding) int {
 	if b.role == wire.Copying {
 		return max(4*h.config.Window/h.copyBytes, 4)
 	}
-	window := max(h.config.Window/h.inBytes, min(2*h.costs.Slice, maxWindow/h.inBytes), 2)
+	window := h.leastWindow()
+	if twoCalls := 2 * h.costs.BulkSlice; twoCalls > window { // the next arrives while one runs
+		window = max(window, min(twoCalls+window, h.roomForInputs(b)))
+	}
 	if b.role == wire.Rebuilding || b.resume >= b.known {
 		// Rebuilds come in a herd, whose inputs would fill the network ahead of tokens. So each begins
 		// with a few calls' worth, and gets more once it has begun.
 		return min(window, max(8*(h.costs.Slice+b.log.Len()-b.workFrom), 2))
 	}
 	return window
+}
+
+func (h *Holder) leastWindow() int { return max(h.config.Window/h.inBytes, 2) }
+
+// grantStep is the fewest positions that are worth a credit. A share of a large window would leave the next call part empty.
+func (h *Holder) grantStep(b *binding) int {
+	if b.role == wire.Copying {
+		return h.window(b) / 2
+	}
+	return min(h.window(b), h.leastWindow()) / 2
+}
+
+// roomForInputs is how many a binding has memory for. They take what it has claimed for their own state and
+// outputs. Where those are smaller, all bindings share a quarter of what is free.
+func (h *Holder) roomForInputs(b *binding) int {
+	unused, share := b.claimed-h.heldBy(b), max(h.free(), 0)/4/int64(max(h.stats.Live, 1))
+	return int((unused + share) / int64(h.inBytes))
 }
 
 func (b *binding) onlyRebuilds() bool { return b.role == wire.Rebuilding || b.refills != nil }

@@ -55,8 +55,8 @@ type Costs struct {
 	Run, Export, Import Cost
 	// Bulk is as in wire.Costs.
 	Bulk time.Duration
-	// Slice is the positions of prompts in one call.
-	Slice int
+	// Slice is the positions of prompts in one call, and BulkSlice that of a call which holds up no token.
+	Slice, BulkSlice int
 }
 
 // Work is a kind of work that a binding has.
@@ -95,6 +95,11 @@ func (b *binding) View() View {
 		WorkFrom: b.workFrom, LoadTo: b.loadTo, WorkSince: b.workSince, QueuedAt: b.queuedAt, Trial: b.trial, TrialDue: b.trialDue,
 		Urgent: b.urgent, PacedLoad: b.pacedLoad, PutOff: b.putOff, SteppedAt: b.steppedAt,
 	}
+}
+
+// Inputs is how many a binding has ready, and whether its source may send more of its prompt or its rebuild.
+func (b *binding) Inputs() (ready int, more bool) {
+	return b.in.Cursor - b.log.Len(), b.in.Link != nil && b.in.Cursor < min(b.target, b.in.Credit())
 }
 
 // Bindings returns all bindings, in a slice that the caller must not change.

@@ -78,6 +78,22 @@ func (s *scheduler) queuePrompt(b *holder.Binding, now clock.Time) {
 	s.prompts.bySize[wire.PromptSize(s.ownTime(&v))].Push(b, due)
 }
 
+// promptsAt is when prompts may have a call to themselves. The stage before makes a whole call's inputs at once, and
+// they take a while to arrive. A call for the first few would keep the rest waiting for all of its fixed cost.
+func (s *scheduler) promptsAt() clock.Time {
+	switch waiting := s.prompts.Len(); {
+	case waiting == 0:
+		return clock.Never
+	case waiting > 1 || !s.sizes.mixed:
+		return 0
+	}
+	b := s.prompts.First()
+	if ready, more := b.Inputs(); more && ready < s.sizes.slice {
+		return b.View().QueuedAt + min(s.run.call()/2, maxSliceTime)
+	}
+	return 0
+}
+
 // isPrompt tells a prompt from a rebuild, for a binding that is short of its target.
 func isPrompt(v *holder.View) bool { return v.Role == wire.Current && v.Resume < v.Known && !v.Urgent }
 

@@ -78,10 +78,13 @@ type job struct {
 // New returns the scheduler for a holder.
 func New(h *holder.Holder) holder.Scheduler {
 	c := h.Config()
-	return &scheduler{
+	s := &scheduler{
 		holder: h, spec: c.Spec, stage: c.Stage, limits: c.Limits, window: c.Window, lag: pace.Standing{Period: 250 * time.Millisecond},
 		stepBytes: max(c.Spec.InBytes(c.Stage), c.Spec.OutBytes(c.Stage)), copyBytes: wire.CopyBytes(c.Spec, c.Stage),
 	}
+	s.run.first = firstSliceAfter(c.WarmUpCall, c.WarmUpPace)
+	s.resize()
+	return s
 }
 
 func (s *scheduler) Queue(b *holder.Binding, work holder.Work, now clock.Time) (putOff bool) {
@@ -114,7 +117,7 @@ func (s *scheduler) enqueue(b *holder.Binding, work holder.Work, now clock.Time)
 }
 
 func (s *scheduler) HasWork(now clock.Time) bool {
-	return s.tokens.Len()+s.rebuilds.Len()+s.prompts.Len() > 0 || s.needsOwnJob(now)
+	return s.tokens.Len()+s.rebuilds.Len() > 0 || s.promptsAt() <= now || s.needsOwnJob(now)
 }
 
 // needsOwnJob reports whether there is work to do that cannot join a call of tokens.
@@ -124,16 +127,15 @@ func (s *scheduler) needsOwnJob(now clock.Time) bool {
 
 func (s *scheduler) Deadline(now clock.Time) clock.Time {
 	deadline := min(s.grantAt(), s.unpauseAt())
-	if at := s.backgroundAt(); at > now {
-		return min(at, deadline)
+	for _, at := range [...]clock.Time{s.backgroundAt(), s.promptsAt()} {
+		if at > now {
+			deadline = min(at, deadline)
+		}
 	}
 	return deadline
 }
 
 func (s *scheduler) Fill(now clock.Time) (expected time.Duration) {
-	if s.sizes.batch == 0 {
-		s.resize()
-	}
 	switch {
 	case s.tokens.Len() > 0 && s.tokensGoFirst(now):
 		s.fillTokens(now)

@@ -97,6 +97,9 @@ func (in *Inlet) Subscribe(coder *wire.Coder, s *link.Session, m wire.Subscribe)
 	coder.Send(s, &m)
 }
 
+// Credit is how far the source may send.
+func (in *Inlet) Credit() int { return in.credit }
+
 // CatchUp asks the source of a copy for all that it has.
 func (in *Inlet) CatchUp(coder *wire.Coder) {
 	if in.Link != nil {
