@@ -22,9 +22,10 @@ const minRetransmit = 60 * time.Millisecond
 
 // conn is a data connection.
 type conn struct {
-	socket net.Conn
-	raw    syscall.RawConn
-	tls    *tls.Conn // nil for plain frames
+	socket  net.Conn
+	raw     syscall.RawConn
+	tls     *tls.Conn // nil for plain frames
+	records *records  // under tls
 
 	closeOnce sync.Once
 	onClose   func()
