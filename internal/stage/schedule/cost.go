@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"fernhollow.example/baton/internal/stage/holder"
-	"fernhollow.example/baton/internal/stage/warmup"
 	"fernhollow.example/baton/internal/wire"
 )
 
@@ -20,7 +19,7 @@ const (
 	// With no token to hold up, a call may have bulkShare times its fixed cost in positions, up to maxBulkTime.
 	bulkShare   = 4
 	maxBulkTime = 250 * time.Millisecond
-	// The first call has at least firstSlice positions, and each may have maxGrowth times the largest so far.
+	// The first call has firstSlice positions, and each may have maxGrowth times the largest so far.
 	firstSlice = 4
 	maxGrowth  = 8
 
@@ -51,7 +50,6 @@ type costModel struct {
 	// last and beforeLast are single calls, however long they took.
 	last, beforeLast sample
 	calls            int
-	first            int // positions that the first call is known to bear
 	holder.Cost
 }
 
@@ -109,18 +107,13 @@ func (c *costModel) most(positions int) time.Duration {
 // positionsIn is how many positions add some time to a call, as far as the calls so far can tell.
 func (c *costModel) positionsIn(d time.Duration) int {
 	if c.calls == 0 {
-		return max(c.first, firstSlice)
+		return firstSlice
 	}
 	growth := float64(maxGrowth)
 	if !c.knowsSlope() && c.large.time > float64(maxBulkTime)/2 {
 		growth = 2.5 // all of that time may be for the positions
 	}
 	return int(max(min(float64(d)/c.Slope, math.Ceil(growth*c.large.positions), math.MaxInt32), 1))
-}
-
-// firstSliceAfter is how many positions the warm-up has shown to cost about as much as a call. It tried only a short prompt.
-func firstSliceAfter(call, pace time.Duration) int {
-	return min(int(call/max(pace, 1)), maxGrowth*warmup.PromptPositions)
 }
 
 // sizes are what follows from the costs. They change with each call, and are read far more often.
@@ -138,16 +131,12 @@ type sizes struct {
 
 func (s *scheduler) resize() {
 	run, z := &s.run, &s.sizes
-	call := run.call()
-	if run.calls == 0 {
-		call = s.holder.Config().WarmUpCall
-	}
-	z.bytes = minCallBytes + min(int(call/holder.ByteTime), int(s.holder.Memory()/callShare))
+	z.bytes = minCallBytes + min(int(run.call()/holder.ByteTime), int(s.holder.Memory()/callShare))
 	z.positions = max(z.bytes/s.stepBytes, 1)
 	bulkLimit := min(s.limits.Positions, z.positions)
 	z.slice = min(run.positionsIn(max(sliceTime, run.call()/4, min(run.call(), maxSliceTime))), bulkLimit)
 	z.bulkSlice = min(run.positionsIn(max(sliceTime, run.call(), min(bulkShare*run.call(), maxBulkTime))), bulkLimit)
-	z.mixed = call >= sliceTime
+	z.mixed = run.call() >= sliceTime
 	// A step delay stands for a device's fixed latency, so a model that has one gains nothing from
 	// a long call, and every token in it would wait for the last.
 	if s.spec.StepDelay == 0 {

@@ -78,13 +78,10 @@ type job struct {
 // New returns the scheduler for a holder.
 func New(h *holder.Holder) holder.Scheduler {
 	c := h.Config()
-	s := &scheduler{
+	return &scheduler{
 		holder: h, spec: c.Spec, stage: c.Stage, limits: c.Limits, window: c.Window, lag: pace.Standing{Period: 250 * time.Millisecond},
 		stepBytes: max(c.Spec.InBytes(c.Stage), c.Spec.OutBytes(c.Stage)), copyBytes: wire.CopyBytes(c.Spec, c.Stage),
 	}
-	s.run.first = firstSliceAfter(c.WarmUpCall, c.WarmUpPace)
-	s.resize()
-	return s
 }
 
 func (s *scheduler) Queue(b *holder.Binding, work holder.Work, now clock.Time) (putOff bool) {
@@ -136,6 +133,9 @@ func (s *scheduler) Deadline(now clock.Time) clock.Time {
 }
 
 func (s *scheduler) Fill(now clock.Time) (expected time.Duration) {
+	if s.sizes.batch == 0 {
+		s.resize()
+	}
 	switch {
 	case s.tokens.Len() > 0 && s.tokensGoFirst(now):
 		s.fillTokens(now)

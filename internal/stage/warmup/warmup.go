@@ -16,8 +16,8 @@ import (
 )
 
 const (
-	// PromptPositions is long enough that an engine takes the path that it has for prompts.
-	PromptPositions = 48
+	// promptPositions is long enough that an engine takes the path that it has for prompts.
+	promptPositions = 48
 	// fullCall is about how many positions share a call that has a high fixed cost.
 	fullCall = 2048
 	// Each byte of a made-up activation is filler or just below, which makes a small number in every
@@ -96,7 +96,7 @@ func newRehearsal(engine model.Engine, spec model.Spec, stage int) *rehearsal {
 }
 
 func (r *rehearsal) promptLength() int {
-	return min(PromptPositions, r.limits.Positions, r.spec.MaxPositions-1)
+	return min(promptPositions, r.limits.Positions, r.spec.MaxPositions-1)
 }
 
 func (r *rehearsal) newGeneration(promptLength int, seed uint64) *model.Step {
