@@ -84,7 +84,7 @@ func (s *scheduler) promptsAt() clock.Time {
 	switch waiting := s.prompts.Len(); {
 	case waiting == 0:
 		return clock.Never
-	case waiting > 1 || !s.sizes.mixed:
+	case waiting > 1 || !s.sizes.mixed || !s.run.knowsSlope(): // until then the fixed cost is a guess
 		return 0
 	}
 	b := s.prompts.First()
