@@ -145,7 +145,7 @@ type policyMutant struct {
 	patches    []patch
 }
 
-var policyMutants = slices.Concat(healthMutants, memoryMutants, copiesMutants, placementMutants, blameMutants, redoMutants, checksMutants)
+var policyMutants = slices.Concat(sizesMutants, healthMutants, memoryMutants, copiesMutants, placementMutants, blameMutants, redoMutants, checksMutants)
 
 var figures = regexp.MustCompile(`measured: .*`)
 
