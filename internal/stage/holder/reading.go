@@ -42,7 +42,7 @@ func (h *Holder) window(b *binding) int {
 		return max(4*h.config.Window/h.copyBytes, 4)
 	}
 	window := h.leastWindow()
-	if twoCalls := 2 * h.costs.BulkSlice; twoCalls > window { // the next arrives while one runs
+	if twoCalls := 2 * h.sliceSize(); twoCalls > window { // the next arrives while one runs
 		window = max(window, min(twoCalls+window, h.roomForInputs(b)))
 	}
 	if b.role == wire.Rebuilding || b.resume >= b.known {
@@ -51,6 +51,14 @@ func (h *Holder) window(b *binding) int {
 		return min(window, max(8*(h.costs.Slice+b.log.Len()-b.workFrom), 2))
 	}
 	return window
+}
+
+// sliceSize is how many positions one binding can expect to get in a call.
+func (h *Holder) sliceSize() int {
+	if h.stats.Live <= 1 {
+		return h.costs.BulkSlice
+	}
+	return h.costs.Slice
 }
 
 func (h *Holder) leastWindow() int { return max(h.config.Window/h.inBytes, 2) }
