@@ -252,6 +252,8 @@ type Unbind struct {
 	Finished bool
 	// Preempted says that the generation will return for what Keys name, so its save is worth waiting for.
 	Preempted bool
+	// Relayed says that the stream goes through another gateway, which may be frozen. Results then stay as for an absent owner.
+	Relayed bool
 	// Delivered is how many positions have passed every stage, so that no resume needs their outputs.
 	Delivered int
 	// Keys name the history's chunks, for the holder to store until the conversation's next turn.
@@ -263,7 +265,7 @@ type Unbind struct {
 func (*Unbind) kind() uint8 { return kindUnbind }
 func (m *Unbind) fields(c *codec.Codec) {
 	m.Ref.fields(c)
-	c.Flags(&m.Linger, &m.HandedOff, &m.Finished, &m.Preempted)
+	c.Flags(&m.Linger, &m.HandedOff, &m.Finished, &m.Preempted, &m.Relayed)
 	c.Count(&m.Delivered)
 	codec.List(c, &m.Keys, keyFields)
 	codec.List(c, &m.Route, (*codec.Codec).Uint32)

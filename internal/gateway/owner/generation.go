@@ -65,6 +65,8 @@ type Request struct {
 	Weight float64
 	// Contested means that room is to be kept for other clients, even if none has asked yet.
 	Contested bool
+	// Overflow means that another cell had no room for it. It may use only room to spare.
+	Overflow bool
 	// Earlier says where state may still be held. It may be zero.
 	Earlier Whereabouts
 	// Names is filled in by [NameRequest].
@@ -150,6 +152,8 @@ type Generation struct {
 	born, rival time.Duration // see wire.Bind, and wire.Preempt.For
 	noteBytes   int           // see Request
 
+	// Relayed is as in wire.Unbind.
+	Relayed bool
 	// Plan is for the policy.
 	Plan any
 
@@ -320,6 +324,7 @@ func (o *Owner) end(g *Generation, err error, endOfText bool, now clock.Time) {
 		ending, counter, leaves.Linger = record.Failed, &o.counts.Failed, errors.Is(err, ErrCutOff)
 	}
 	*counter++
+	leaves.Relayed = g.Relayed
 	o.unroute(g, ending, leaves, now)
 	last := o.generations[len(o.generations)-1]
 	o.generations[g.index], last.index = last, g.index

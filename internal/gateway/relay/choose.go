@@ -212,8 +212,8 @@ func (s *Stream) sendTo(b *back, now clock.Time) bool {
 	if b.link == nil || b.silent {
 		return false
 	}
-	m := &run{request: s.request, overflow: s.chosen.overflow, until: b.link.Translate(now + b.patience())}
-	m.request.Resumable = true
+	m := &run{request: s.request, until: b.link.Translate(now + b.patience())}
+	m.request.Resumable, m.request.Overflow = true, s.chosen.overflow
 	if !s.relay.coder.send(b.link, s.number, m) {
 		return false
 	}

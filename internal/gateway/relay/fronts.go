@@ -15,8 +15,9 @@ import (
 
 // This file runs generations for other gateways.
 
-// frontSilence is how long generations go on for a front that acknowledges nothing.
-const frontSilence = 2 * time.Second
+// frontSilence is how long generations go on for a front that acknowledges nothing. Their clients may have resumed
+// them beyond a cut, and a stream may go on beside its resume for at most 2 s.
+const frontSilence = 1800 * time.Millisecond
 
 var errDeclined = errors.New("the gateway is draining, or got the request too late")
 
@@ -63,6 +64,7 @@ func (r *Relay) hearFront(s *link.Session, number uint64, m message, now clock.T
 		}
 	case *cancel:
 		if g != nil {
+			g.generation.Relayed = false // the front has no more use for it
 			r.cell.Cancel(g.generation, m.outcome.err(), now)
 		}
 	default:
@@ -81,8 +83,8 @@ func (r *Relay) host(s *link.Session, number uint64, m *run, now clock.Time) (er
 		s.User, r.fronts = f, append(r.fronts, f)
 	}
 	g := &guest{front: f, number: number}
-	if g.generation, err = r.cell.Host(&m.request, m.overflow, g, now); err == nil {
-		f.guests[number] = g
+	if g.generation, err = r.cell.Host(&m.request, g, now); err == nil {
+		f.guests[number], g.generation.Relayed = g, true
 		g.send(&accepted{})
 	}
 	return err
@@ -93,7 +95,7 @@ func (r *Relay) watchFronts(now clock.Time) {
 		switch {
 		case len(f.guests) == 0:
 			r.loseFront(f, now)
-		case f.link.Silence(now) > frontSilence+f.link.Margin():
+		case f.link.Silence(now) > frontSilence:
 			f.link.Close()
 			r.loseFront(f, now)
 		case r.draining || f.leaving:

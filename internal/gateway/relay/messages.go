@@ -48,8 +48,6 @@ type ask struct {
 // run has the back start a generation.
 type run struct {
 	request owner.Request
-	// overflow means that it is another cell's work, and may use only room to spare.
-	overflow bool
 	// until is on the back's clock. After it the front may have gone elsewhere.
 	until clock.Time
 }
@@ -113,7 +111,6 @@ func (m *ask) fields(c *codec.Codec) {
 
 func (m *run) fields(c *codec.Codec) {
 	m.request.Fields(c)
-	c.Bool(&m.overflow)
 	c.Duration(&m.until)
 }
 

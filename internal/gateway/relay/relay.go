@@ -33,7 +33,7 @@ type Cell interface {
 	Hints(r *owner.Request) []uint64
 	Bid(request wire.Key, hints []uint64, now clock.Time) Bid
 	// Host starts a generation for another gateway.
-	Host(r *owner.Request, overflow bool, sink owner.Sink, now clock.Time) (*owner.Generation, error)
+	Host(r *owner.Request, sink owner.Sink, now clock.Time) (*owner.Generation, error)
 	Cancel(g *owner.Generation, err error, now clock.Time)
 	// Overflowed says that another cell has taken a request that this one had refused.
 	Overflowed()

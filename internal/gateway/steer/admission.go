@@ -209,6 +209,9 @@ func (s *Gateway) Generate(r *owner.Request, sink owner.Sink, now clock.Time) (*
 	request.Contested = r.Contested || a.shares.contested()
 	cost := costOf(request.Expected-request.Saved(), r.Weight)
 	request.Leeway = a.shares.leeway(r.Client, cost, now)
+	if r.Overflow {
+		request.Contested, request.Leeway = true, overflowLeeway
+	}
 	home, err := s.admit(&request, now)
 	overloaded, _ := errors.AsType[*placement.OverloadedError](err)
 	switch {

@@ -1,7 +1,7 @@
 package steer
 
 import (
-	"errors"
+	"math"
 	"slices"
 	"time"
 
@@ -22,11 +22,11 @@ const (
 	recentChunks, maxHints = 64, 1024
 	// overflowLeeway stops other cells' work a tenth short of each limit, so that this cell's own is not refused for it.
 	overflowLeeway = -0.2
+	// lateRefusal is what is left of one refusal after refusalMemory.
+	lateRefusal = 1 / math.E
 	// spareMemory is how long bids repeat one answer on room to spare.
 	spareMemory = 100 * time.Millisecond
 )
-
-var errNoSpareRoom = errors.New("the cell has no room to spare")
 
 // spare is the latest answer on room to spare.
 type spare struct {
@@ -109,9 +109,9 @@ func (s cell) Bid(request wire.Key, hints []uint64, now clock.Time) relay.Bid {
 	return bid
 }
 
-// hasSpareRoom is false while prompts queue, since more of them would delay the cell's own.
+// hasSpareRoom is false while the cell's own requests are refused or queue.
 func (s *Gateway) hasSpareRoom(now clock.Time) bool {
-	if s.fleet.PromptsQueue() {
+	if s.fleet.PromptsQueue() || s.admission.refusals > lateRefusal {
 		return false
 	}
 	_, err := s.admit(&placement.Request{Known: 1, Expected: 2, Positions: 2, Leeway: overflowLeeway, Contested: true}, now)
@@ -119,17 +119,15 @@ func (s *Gateway) hasSpareRoom(now clock.Time) bool {
 }
 
 // Host counts no refusal. The front goes on to other choices, and counts one if the client gets it.
-func (s cell) Host(r *owner.Request, overflow bool, sink owner.Sink, now clock.Time) (*owner.Generation, error) {
-	if overflow {
-		if s.spare = (spare{s.hasSpareRoom(now), now}); !s.spare.has {
-			return nil, errNoSpareRoom
-		}
+func (s cell) Host(r *owner.Request, sink owner.Sink, now clock.Time) (*owner.Generation, error) {
+	if r.Overflow && !s.hasSpareRoom(now) {
+		return nil, placement.ErrOverloaded
 	}
 	a := &s.admission
-	overloaded, noStage, demand := a.refusedOverloaded, a.refusedNoStage, a.demand
+	overloaded, noStage, recent, demand := a.refusedOverloaded, a.refusedNoStage, a.refusals, a.demand
 	g, err := s.Generate(r, sink, now)
 	if err != nil {
-		a.refusedOverloaded, a.refusedNoStage = overloaded, noStage
+		a.refusedOverloaded, a.refusedNoStage, a.refusals = overloaded, noStage, recent
 		a.demand.offered, a.demand.prompts = demand.offered, demand.prompts
 	}
 	return g, err

@@ -34,7 +34,7 @@ func (h *Holder) unbind(b *binding, m *wire.Unbind, now clock.Time) {
 	h.retire(b, now)
 	b.handedOff, b.finished, b.delivered = m.HandedOff, m.Finished, m.Delivered
 	if m.Linger || m.Finished {
-		b.retireUntil = now + lingerTime
+		b.retireUntil = now + resultsTime(m)
 	}
 	if b.retireUntil > 0 && b.role == wire.Current {
 		h.countResults(b, h.remnantBytes(b))
@@ -162,7 +162,8 @@ func (h *Holder) hints(keys []wire.Key, prompt int, now clock.Time) (hints []uin
 func (h *Holder) expireRetired(now clock.Time) {
 	h.cache.retired = slices.DeleteFunc(h.cache.retired, func(b *binding) bool {
 		if now >= b.workSince+lingerTime {
-			h.drop(b, now)
+			b.finished = true
+			h.shed(b, now)
 		} else {
 			h.finishRetiring(b, now)
 		}

@@ -74,7 +74,7 @@ func (h *Holder) Empty() bool {
 func (h *Holder) Drained(now clock.Time) bool {
 	h.expireExpected(now)
 	h.watchLease(now)
-	unneeded := h.Empty() && len(h.expected) == 0 && !h.remnants.awaited()
+	unneeded := h.Empty() && len(h.expected) == 0 && !h.remnants.awaited(now)
 	return h.awaitPartingCheck(now) && unneeded || h.drainWatch.hopeless(now)
 }
 

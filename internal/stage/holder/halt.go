@@ -18,7 +18,7 @@ func (h *Holder) Halt(now clock.Time) bool {
 	}
 	h.watchLease(now)
 	needed := func(b *binding) bool { return b.keepsHalt(now) }
-	return h.drainWatch.hopeless(now) || !slices.ContainsFunc(h.bindings, needed) && !h.remnants.awaited()
+	return h.drainWatch.hopeless(now) || !slices.ContainsFunc(h.bindings, needed) && !h.remnants.awaited(now)
 }
 
 // keepsHalt reports whether a binding may have a result that its stream, or a resume of it, would otherwise compute again.

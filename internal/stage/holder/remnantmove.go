@@ -55,7 +55,7 @@ func (h *Holder) takeRemnant(s *link.Session, m *wire.Remnant, payload []byte, n
 	b := h.newBinding(&wire.Bind{Tag: m.Tag, Prompt: m.Prompt, Known: m.Length, Positions: m.Length})
 	b.id, b.generation, b.seen = wire.Key{m.Generation, h.links.Instance()}.Next(nil)[0], m.Generation, m.Seen
 	b.makers = withSender(nil, s)
-	b.in.Cursor, b.delivered, b.finished, b.retireUntil = m.Length, m.First, true, now+min(m.For, lingerTime)
+	b.in.Cursor, b.delivered, b.finished, b.retireUntil = m.Length, m.First, true, now+min(m.For, ownerPatience)
 	b.inSums.decode(payload[:sumBytes])
 	b.logSums.decode(payload[sumBytes : 2*sumBytes])
 	b.log.Skip(m.First)
@@ -76,8 +76,9 @@ func (r *remnants) inherited(m *wire.Inherited) {
 }
 
 // awaited reports whether a resume could find some results nowhere else.
-func (r *remnants) awaited() bool {
-	return len(r.cut) > 0 || slices.ContainsFunc(r.finished, func(f remnant) bool { return !f.handedOn || !f.finished })
+func (r *remnants) awaited(now clock.Time) bool {
+	recent := func(f remnant) bool { return now < f.since+lingerTime }
+	return slices.ContainsFunc(r.cut, recent) || slices.ContainsFunc(r.finished, func(f remnant) bool { return recent(f) && (!f.handedOn || !f.finished) })
 }
 
 // remnantsToMove has the newest first, in case time runs out.

@@ -2,6 +2,7 @@ package holder
 
 import (
 	"slices"
+	"time"
 
 	"fernhollow.example/baton/internal/base/blocks"
 	"fernhollow.example/baton/internal/sys/clock"
@@ -20,17 +21,25 @@ const remnantOverhead = 2 << 10
 // remnant has beside its binding what searches go by, since thousands may wait.
 type remnant struct {
 	*binding
-	tag      wire.Tag
-	until    clock.Time
-	handedOn bool // a peer has it too
+	tag          wire.Tag
+	since, until clock.Time
+	handedOn     bool // a peer has it too
 }
 
 // remnants are not among Holder.bindings. Their memory is claimed.
 type remnants struct {
-	// All stay until they expire, and a drain waits for them. It can hand on those of finished streams: see remnantmove.go.
+	// All stay until they expire, and a drain waits up to lingerTime for each. It can hand on those of finished streams: see remnantmove.go.
 	cut, finished []remnant
 	// bytes is all results that outlast their state, also of bindings that have yet to lose it. See countResults.
 	bytes int64
+}
+
+// resultsTime is how long an ended generation's results stay for a resume.
+func resultsTime(m *wire.Unbind) time.Duration {
+	if m.Relayed {
+		return ownerPatience
+	}
+	return lingerTime
 }
 
 // countResults sets what a binding that is no load adds to [Holder.committed]. Nothing can free that before its time.
@@ -88,7 +97,7 @@ func (h *Holder) shed(b *binding, now clock.Time) {
 	if b.finished {
 		list = &r.finished
 	}
-	*list = append(*list, remnant{binding: b, tag: b.tag, until: b.retireUntil})
+	*list = append(*list, remnant{binding: b, tag: b.tag, since: now, until: b.retireUntil})
 }
 
 // eachRemnant visits those of a completion.

@@ -2,6 +2,8 @@ package sim
 
 import (
 	"math/rand/v2"
+	"slices"
+	"time"
 
 	"fernhollow.example/baton/internal/gateway/cells"
 	"fernhollow.example/baton/internal/gateway/owner"
@@ -62,4 +64,13 @@ func (c *client) cellsReached() int {
 		return 1
 	}
 	return max(len(c.generations), 1)
+}
+
+// resultsLimit is how long a stage may keep an ended stream's results. A relayed one's wait for a front that may be frozen.
+func (w *world) resultsLimit() time.Duration {
+	relayed := func(p *process) bool { return p.owner != nil && p.owner.Stats().Cells > 1 }
+	if slices.ContainsFunc(w.processes, relayed) {
+		return absenceLimit
+	}
+	return freeLimit
 }

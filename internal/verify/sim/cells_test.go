@@ -10,7 +10,6 @@ import (
 
 	"fernhollow.example/baton/internal/gateway/cells"
 	"fernhollow.example/baton/internal/gateway/owner"
-	"fernhollow.example/baton/internal/verify/known"
 )
 
 const cellsMode = "cells"
@@ -147,28 +146,31 @@ func TestRelayedGenerationEndsWithItsFront(t *testing.T) {
 	c, back := s.relayedTurn()
 	c.done = true // so that it does not come back
 	c.via.die(true)
-	s.runFor(2500 * time.Millisecond)
+	s.runFor(2 * time.Second)
 	s.expect(back.owner.Live() == 0, "it still runs")
 }
 
 func TestRelayedStreamGoesOnAfterItsFrontsPause(t *testing.T) {
-	for _, pause := range []time.Duration{time.Second, 4 * time.Second, 15 * time.Second} {
-		t.Run(pause.String(), func(t *testing.T) {
-			s := newCells(t)
-			c, _ := s.relayedTurn()
-			s.patient = true
-			s.after(pause, s.freeze(c.via, betweenTurns, false))
-			var redone error
-			if steps := s.finish().RedoneSteps; steps > 0 {
-				redone = fmt.Errorf("%d steps were redone", steps)
+	for _, pause := range []time.Duration{time.Second, 4 * time.Second, 25 * time.Second} {
+		for _, left := range []int{290, 10} {
+			for _, drains := range []bool{false, true} {
+				t.Run(fmt.Sprintf("%v with %d tokens left, drain %t", pause, left, drains), func(t *testing.T) {
+					s := newCells(t)
+					c, _ := s.relayedTurn()
+					s.awaitTokens(c, c.request.MaxTokens-len(c.request.Seen)-left)
+					s.patient = true
+					s.after(pause, s.freeze(c.via, betweenTurns, false))
+					if holder := s.at(c, 1); drains {
+						s.runFor(3 * time.Second)
+						holder.drain()
+						s.runFor(8 * time.Second)
+						s.expect(holder.dead, "a drain has taken over 8 s")
+					}
+					redone := s.finish().RedoneSteps
+					s.expect(c.err == nil && redone == 0, "it ended with %v, and %d steps were redone", c.err, redone)
+				})
 			}
-			s.expect(c.err == nil, "it ended with %v", c.err)
-			if pause > 7*time.Second {
-				known.Fails(t, "long-pause-redoes-relayed-steps", redone)
-			} else if redone != nil {
-				t.Error(redone)
-			}
-		})
+		}
 	}
 }
 

@@ -26,12 +26,15 @@ var cellsMutants = []policyMutant{
 		{"gateway/relay/choose.go", "if c.Suspect {", "if false {"},
 	}},
 	{"room to spare", "TestFloodOverflowsOnlyIntoRoomToSpare", []patch{
-		{"gateway/steer/bids.go", "Leeway: overflowLeeway, Contested: true", ""},
+		{"gateway/steer/bids.go", "overflowLeeway = -0.2", "overflowLeeway = 1"},
 	}},
 	{"no wait for a slow cell", "TestSlowCellDoesNotDelayTheOthersRequests", []patch{
 		{"gateway/relay/backs.go", "b.delay <= bidTime && ", ""},
 	}},
+	{"results wait for a frozen front", "TestRelayedStreamGoesOnAfterItsFrontsPause", []patch{
+		{"stage/holder/remnants.go", "if m.Relayed {", "if false {"},
+	}},
 	{"a silent front", "TestRelayedGenerationEndsWithItsFront", []patch{
-		{"gateway/relay/fronts.go", "frontSilence = 2 *", "frontSilence = 20 *"},
+		{"gateway/relay/fronts.go", "frontSilence = 1800", "frontSilence = 2100"},
 	}},
 }

@@ -355,8 +355,8 @@ func (w *world) awaitZeroState() {
 		}
 	}
 	keepsResults := func(p *process) bool { return !p.dead && p.holder != nil && p.holder.Remnants() > 0 }
-	if !w.runUntil(freeLimit, func() bool { return !slices.ContainsFunc(w.processes, keepsResults) }) {
-		w.problem("a stage still keeps a stream's results, %v after its state", freeLimit)
+	if !w.runUntil(w.resultsLimit(), func() bool { return !slices.ContainsFunc(w.processes, keepsResults) }) {
+		w.problem("a stage still keeps a stream's results, %v after its state", w.resultsLimit())
 	}
 	awaitsGateway := func(p *process) bool { return !p.dead && p.holder != nil && p.holder.Unattended() > 0 }
 	if !w.runUntil(absenceLimit, func() bool { return !slices.ContainsFunc(w.processes, awaitsGateway) }) {
