@@ -81,9 +81,9 @@ type Holder struct {
 	// Poll and Revoke are what the latest Judge advises.
 	Poll, Revoke bool
 
-	domain   *domain
-	permit   time.Duration
-	quickest time.Duration // see Queueing
+	domain             *domain
+	permit, answerTime time.Duration
+	quickest           time.Duration // see Queueing
 	silence
 	// unanswered is how long a poll has been out while the gateway was awake. A report does not end
 	// that if the holder has not got the poll.
@@ -226,7 +226,7 @@ func (d *Detector) Heard(h *Holder, report *wire.Report, now clock.Time) {
 	}
 	h.Report = *report
 	d.judgeReturn(h, now)
-	h.permit = d.choosePermit(h)
+	h.permit, h.answerTime = d.choosePermit(h)
 	d.noteStrain(h, now)
 	d.noteLinks(h, now)
 	h.HeardAt, h.domain.heardAt, h.domain.lastHeard = now, now, h

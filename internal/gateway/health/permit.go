@@ -24,14 +24,22 @@ func ReportEvery(permit time.Duration) time.Duration {
 	return min(permit/2, max(permit/4, 250*time.Millisecond))
 }
 
-// choosePermit is as short as round trips allow: a shorter one would run out between heartbeats. Delays
-// that only this link has count up to a limit, since that holder is better left than waited for.
-func (d *Detector) choosePermit(h *Holder) time.Duration {
-	s := h.Link.Session()
-	if s == nil {
-		return d.config.Permit
+// answerTime is how long a poll may take. A permit that is long only to save heartbeats lengthens it by half as much.
+func (d *Detector) answerTime(h *Holder) time.Duration { return cmp.Or(h.answerTime, d.config.Permit) }
+
+func (d *Detector) choosePermit(h *Holder) (permit, answerTime time.Duration) {
+	if h.Link.Session() == nil {
+		return d.config.Permit, d.config.Permit
 	}
-	least := max(d.config.Permit, time.Duration(d.perCore(h)*float64(max(h.Report.Owners, 1))*float64(permitPerProcess)), time.Duration(d.watched)*permitPerWatched)
+	perCore := time.Duration(d.perCore(h) * float64(max(h.Report.Owners, 1)) * float64(permitPerProcess))
+	forLoad := max(perCore, time.Duration(d.watched)*permitPerWatched)
+	return d.allowForDelays(h, max(d.config.Permit, forLoad)), d.allowForDelays(h, max(d.config.Permit, forLoad/2))
+}
+
+// allowForDelays lengthens a permit that would run out between heartbeats. Delays that only this link
+// has count up to a limit, since that holder is better left than waited for.
+func (d *Detector) allowForDelays(h *Holder, least time.Duration) time.Duration {
+	s := h.Link.Session()
 	margin := min(s.Margin(), d.stretch(h, 2*least)+4*s.Quickest())
 	// In a strained fleet the gateway would wait that long anyway.
 	patient := d.strain.stretch(least) / 2

@@ -7,8 +7,8 @@ import (
 	"fernhollow.example/baton/internal/sys/clock"
 )
 
-// This file judges silence. A holder loses its work once it has left a poll unanswered for a whole
-// permit, counted only while the gateway was awake to hear an answer, and witnesses cannot reach
+// This file judges silence. A holder loses its work once it has left a poll unanswered for its
+// answerTime, counted only while the gateway was awake to hear an answer, and witnesses cannot reach
 // it either. If they can, or there are none, it has cutTime.
 
 const (
@@ -135,7 +135,7 @@ func (d *Detector) judgeSilence(h *Holder, now clock.Time) {
 	if h.inquiry.suspect.exited {
 		h.inquiry.suspect = h
 	}
-	if h.unanswered >= d.Permit(h) {
+	if h.unanswered >= d.answerTime(h) {
 		// The first loss may be what holds the answer up. Only the packets that came behind it show that.
 		h.noteLoss(now)
 	}
@@ -151,7 +151,7 @@ func (d *Detector) judgeSilence(h *Holder, now clock.Time) {
 func (d *Detector) timedOut(h *Holder, now clock.Time) bool {
 	// Silence means nothing while the gateway has no lease to speak under.
 	leased := d.links.LeasedFor(now)
-	if h.unanswered < d.Permit(h) || min(h.Link.Silence(now), leased) < d.timeout(h) {
+	if h.unanswered < d.answerTime(h) || min(h.Link.Silence(now), leased) < d.timeout(h) {
 		return false
 	}
 	lost := h.inquiry.finding() == link.Unreached || min(d.cutFor(h, now), leased) >= d.strain.stretch(cutTime)

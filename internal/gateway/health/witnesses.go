@@ -110,7 +110,7 @@ func (d *Detector) askWitnesses(h *Holder, now clock.Time) {
 	d.config.Random.Shuffle(len(witnesses), func(i, j int) { witnesses[i], witnesses[j] = witnesses[j], witnesses[i] })
 	slices.SortStableFunc(witnesses, func(a, b *Holder) int { return distance(b, h) - distance(a, h) })
 	suspect := h.Link.Session()
-	wait := d.Permit(h)*2/3 + handshakeTime(suspect) // so the answer comes just before the suspect's time is up
+	wait := d.answerTime(h)*2/3 + handshakeTime(suspect) // so the answer comes just before the suspect's time is up
 	for _, w := range witnesses[:min(len(witnesses), witnessCount)] {
 		q.questions = append(q.questions, w.Link.Session().AskAbout(suspect, wait, now))
 	}

@@ -58,6 +58,9 @@ var healthMutants = []policyMutant{
 	{"time for the links of a machine that is back", "TestZoneThatIsBackIsNotBlamedForItsLinks", []patch{
 		{"gateway/health/deadlinks.go", "since += certainAfter", ""},
 	}},
+	{"a short wait for answers under a long permit", "TestLongPermitIsNotWaitedForTwice", []patch{
+		{"gateway/health/permit.go", "forLoad/2", "forLoad"},
+	}},
 	{"dead links", "TestMachineCutFromOtherStagesLosesItsWork", []patch{
 		{"gateway/health/health.go", "d.noteLinks(h, now)", ""},
 	}},
@@ -80,7 +83,7 @@ var healthMutants = []policyMutant{
 		{"gateway/health/silence.go", "timeout = max(timeout, cutTime)", ""},
 	}},
 	{"stalls", "TestMachinesPauseWithinAPermitCostsItNoWork", []patch{
-		{"gateway/health/silence.go", "h.unanswered < d.Permit(h) || ", ""},
+		{"gateway/health/silence.go", "h.unanswered < d.answerTime(h) || ", ""},
 	}},
 	{"busy is not sick", "TestMachineThatIsBusyWithItsOwnWorkKeepsIt", []patch{
 		{"gateway/health/slow.go", "used += other.Report.CPU.Used", ""},
