@@ -56,12 +56,13 @@ func TestARebuildLeavesAMachineThatWasLostToo(t *testing.T) {
 	}
 }
 
-// Eight stages to a core and four gateways make permits of 256 ms.
+// Thirty-two stages to a core make permits of 256 ms.
 func TestLongPermitIsNotWaitedForTwice(t *testing.T) {
 	t.Parallel()
 	file := zonedWorkload(6, faultPlan{Do: "power-loss", Target: "machine"})
-	file.Cluster.Replicas, file.Cluster.Gateways, file.Cluster.Machines.Cores, file.Traffic[0].Streams = 24, 4, 1, 400
-	expectHarm(t, file, harm{extra: 420 * time.Millisecond})
+	file.Cluster.Replicas, file.Cluster.Gateways, file.Cluster.Machines.Cores, file.Traffic[0].Streams = 96, 1, 1, 100
+	file.Cluster.Machines.Layout = "packed"
+	expectHarm(t, file, harm{extra: 360 * time.Millisecond})
 }
 
 // Each new link sends its first megabyte in flights, which shows nothing about the machine's network.
