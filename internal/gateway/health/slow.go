@@ -122,7 +122,18 @@ func (d *Detector) costly(h *Holder) bool {
 		}
 		return known && took > costFactor*usual
 	}
-	return h.Link.Running() > 0 && (excessive(r.RecentTime, r.RecentPositions) || excessive(r.LatestTime, r.LatestPositions))
+	return h.Link.Running() > 0 && (excessive(r.RecentTime, r.RecentPositions) || excessive(r.LatestTime, r.LatestPositions) || d.crawls(h))
+}
+
+// crawls is costly for prompts. A slow engine gets fewer positions to a call, so its calls may take no longer than its peers'.
+func (d *Detector) crawls(h *Holder) bool {
+	if h.Report.Backlog <= costlyTime {
+		return false
+	}
+	usual, known := d.median(d.byStage[h.Stage], func(other *Holder) (time.Duration, bool) {
+		return other.Report.Bulk, other != h && other.Report.Bulk > 0
+	})
+	return known && h.Report.Position > costFactor*usual
 }
 
 // peersTime is the most that a call of some positions would take on a typical peer.

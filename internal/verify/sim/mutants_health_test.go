@@ -61,6 +61,9 @@ var healthMutants = []policyMutant{
 	{"a short wait for answers under a long permit", "TestLongPermitIsNotWaitedForTwice", []patch{
 		{"gateway/health/permit.go", "forLoad/2", "forLoad"},
 	}},
+	{"an engine that is slow with prompts", "TestZoneWithSlowEnginesIsLeftUntilTheyRecover", []patch{
+		{"gateway/health/slow.go", " || d.crawls(h)", ""},
+	}},
 	{"dead links", "TestMachineCutFromOtherStagesLosesItsWork", []patch{
 		{"gateway/health/health.go", "d.noteLinks(h, now)", ""},
 	}},

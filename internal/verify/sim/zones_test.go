@@ -75,6 +75,21 @@ func TestStreamsLeaveASlowOrLossyZone(t *testing.T) {
 	}
 }
 
+func TestZoneWithSlowEnginesIsLeftUntilTheyRecover(t *testing.T) {
+	t.Parallel()
+	file := nineMachines(3, faultPlan{Do: "slow-engine", Target: "zone", Duty: 0.05, For: 12})
+	file.Duration = 60
+	r, back := newReplay(file, replayOptions{trace: tracer()}), 0
+	r.at(file.Duration-1, func() { back = r.streamsOn(r.fired[0].hosts) })
+	r.run()
+	firsts, _ := r.waits.ofRequestsSent(r.fired[0].at, r.fired[0].until)
+	first := quantile(firsts, 0.99)
+	measured(t, "first tokens had a p99 of %.0f ms; the zone runs %d of 480 stages in the end", ms(first), back)
+	if first > 1500*time.Millisecond || back < 80 {
+		t.Error("want at most 1,500 ms, and at least 80")
+	}
+}
+
 // The busiest machine may wait twice as much as most, and hand its streams over.
 func TestTroubleOfTheWholeFleetEvictsNobodyAndPasses(t *testing.T) {
 	for _, fault := range []faultPlan{{Do: "squeeze", Duty: 0.8}, {Do: "lag", Delay: 0.1}, {Do: "lag", Delay: 0.2}} {
