@@ -96,5 +96,6 @@ func TestAnOldStreamThatCannotGrowLetsYoungerOnesFinish(t *testing.T) {
 	}
 	s.awaitClients()
 	measured(t, "the worst wait is %v", longestWait(s.clients))
+	s.expect(s.lateStreams() == nil, "want under 5 s")
 	s.finish()
 }
