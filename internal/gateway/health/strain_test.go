@@ -67,7 +67,7 @@ func TestPermitGrowsWithTheHoldersOnACore(t *testing.T) {
 			h.Host, h.Link, h.Report.Cores = "one", silentLink{}, cores
 		}
 		d.Set(holders)
-		if got := d.choosePermit(holders[0]); got != want {
+		if got, _ := d.choosePermit(holders[0]); got != want {
 			t.Errorf("with %d holders on %d cores, the permit is %v, want %v", len(holders), cores, got, want)
 		}
 	}
@@ -87,7 +87,7 @@ func TestHeartbeatsSlowDownWhenTheyAreManyOrLate(t *testing.T) {
 		holders[0].Link = silentLink{}
 		d.strainMachines(test.troubled)
 		d.watched = test.watched
-		if got := d.choosePermit(holders[0]); got != test.want {
+		if got, _ := d.choosePermit(holders[0]); got != test.want {
 			t.Errorf("%s: the permit is %v, want %v", name, got, test.want)
 		}
 	}
