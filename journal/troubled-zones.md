@@ -2,7 +2,7 @@
 
 [Witnesses](witnesses.md) made one clean loss of a zone cheap. This entry is about the other ways in which a zone fails. The simulator gained slow networks and engines for whole machines, faults that repeat in one zone or go round all of them, and `make sim MODE='troubled zones'`.
 
-All figures are simulated. Unless stated, the fleet has nine one-core machines and 240 streams, and each cell has two seeds. Times are in ms.
+All figures are simulated, and none of this has had a timed run on real processes. Unless stated, the fleet has nine one-core machines and 240 streams, and each cell has two seeds. Times are in ms.
 
 ## What it gained
 
@@ -36,7 +36,7 @@ Zones that are cut off in turn cost 352 to 377 ms on six of eight seeds, and 950
 
 **A gateway that hears no other machine keeps trying new connections,** one at a time, and renews the rest when one works. This came from a real run in which two streams waited 6.6 s while their own gateway's link flapped. Four simulated cuts of 1.3 s with gaps of 200 ms cost 3.2 to 6.0 s with new connections under the old budget, and now cost 1.3. In the real run the gateway also lost its lease twice, and these connections do nothing for that. Its stages had freed the streams' state meanwhile, which the trace called a lack of room.
 
-**A long permit is not waited for twice.** Each loss scatters streams, so more gateways use each survivor, and permits grow to save heartbeats. In `rolling-losses` they grew from 120 to 256 ms, and the time to give a machine up from 200 to 417. A poll now gets half of such a permit. With 32 stages to a core, a power loss costs 294 ms in place of 420.
+**A long permit is not waited for twice.** Each loss scatters streams, so more gateways use each survivor, and permits grow to save heartbeats. In `rolling-losses` they grew from 120 to 256 ms, and the time to give a machine up from 200 to 417. A poll now gets half of such a permit, and that replay's worst wait fell from 436 ms to 362. With 32 stages to a core, a power loss costs 294 ms in place of 420.
 
 **A witness whose own answer is late is asked again.** When every frame is suddenly up to 1.2 s late, 180 stages lost their work 8 to 19 times in 10 s, where it was 10 to 27. In 4184008 it was 2 to 13, so this is only partly mended.
 
