@@ -29,7 +29,9 @@ const (
 	maxCheapBatch  = 256
 	cheapBatchTime = 150 * time.Microsecond
 	// A call's inputs or outputs stay in the processor's cache, unless its fixed cost outweighs that.
-	minCallBytes, maxCallBytes = 256 << 10, 16 << 20
+	minCallBytes = 256 << 10
+	// They may then each take one part in callShare of the stage's memory.
+	callShare = 16
 )
 
 // sample is a running mean of calls.
@@ -129,7 +131,7 @@ type sizes struct {
 
 func (s *scheduler) resize() {
 	run, z := &s.run, &s.sizes
-	z.bytes = min(minCallBytes+int(run.call()/holder.ByteTime), maxCallBytes)
+	z.bytes = minCallBytes + min(int(run.call()/holder.ByteTime), int(s.holder.Memory()/callShare))
 	z.positions = max(z.bytes/s.stepBytes, 1)
 	bulkLimit := min(s.limits.Positions, z.positions)
 	z.slice = min(run.positionsIn(max(sliceTime, run.call()/4, min(run.call(), maxSliceTime))), bulkLimit)
@@ -159,7 +161,7 @@ func (s *scheduler) resize() {
 func (s *scheduler) shareCosts() {
 	s.holder.SetCosts(holder.Costs{
 		Run: s.run.Cost, Export: s.export.Cost, Import: s.load.Cost,
-		Bulk: s.sizes.bulk, Slice: s.sizes.slice,
+		Bulk: s.sizes.bulk, Slice: s.sizes.slice, BulkSlice: s.sizes.bulkSlice,
 	})
 }
 
