@@ -44,6 +44,7 @@ Zones that are cut off in turn cost 352 to 377 ms on six of eight seeds, and 950
 
 - **Leaving any number of machines, if the rest have room** (3885cac). With six of nine starved and no zones, first tokens took 0.5 to 0.7 s in place of 6 to 7. But with eight starved, work was herded to the ninth and back in 3,000 handovers, and throttling all nine tripled the wait for first tokens. So a majority outside the zone is still needed.
 - **Probation alone made zones that fail in turn far worse.** With one of two zones left, copies stayed beside their holders, and a loss cost 6 to 11 s. Copies may now go to slow holders. They then all went to the first one, which still cost 1.3 to 1.9 s.
+- **Sending clients away only on another gateway's word** kept them for 30 s at a gateway that was cut off from a single replica. Hearing no other machine for 4 s now counts too.
 - **Checking for free cores after the move** called the work back, since the move itself was using them.
 - **Judging a stall on probation by the holder's own permit** missed the second stall, because the first had lengthened the permit.
 

@@ -39,7 +39,8 @@ func (d *Detector) judgeReach(now clock.Time) {
 		return
 	}
 	// Other gateways that do not answer may have failed too, unless nothing else answers either.
-	alone := unheard != nil || !d.links.Leased(now)
+	// In a small fleet all of that may be one lost machine, whose stages first get some time to be replaced.
+	alone := unheard != nil || !d.links.Leased(now) || now-d.elsewhere.last > 2*usualLease
 	d.cutOff, d.reachJudgedAt = unleased || d.consultation.blamesGateway(alone, now), now
 }
 
