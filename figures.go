@@ -28,8 +28,8 @@ type OwnerStats struct {
 	Relayed int
 	// RelayedToState requests went to the cell that had their prefix or their state, and RelayedToRoom to one that had room.
 	RelayedToState, RelayedToRoom uint64
-	// Cells is how many the fleet is divided into.
-	Cells int
+	// Cells is how many the fleet is divided into. Cell is the gateway's own, from 1, or 0 if there is only one.
+	Cell, Cells int
 	// ReplicasNeeded is this gateway's part of the replicas that the demand needs, refused demand included.
 	ReplicasNeeded float64
 }

@@ -82,3 +82,13 @@ tests:
       - expr: count by (model) (ALERTS{alertname="BatonTooFewReplicas",alertstate="firing"})
         eval_time: 14m
         exp_samples: [{labels: '{model="small"}', value: 1}]
+
+  - name: the replicas of all cells count
+    interval: 15s
+    input_series:
+      - {series: 'baton_gateway_replicas_needed{instance="a"}', values: 30x60}
+      - {series: 'baton_gateway_replicas_needed{instance="b"}', values: 30x60}
+      - {series: 'baton_gateway_holders{instance="a",cell="1",stage="0",state="serving"}', values: 40x60}
+      - {series: 'baton_gateway_holders{instance="b",cell="2",stage="0",state="serving"}', values: 40x60}
+    alert_rule_test:
+      - {eval_time: 14m, alertname: BatonTooFewReplicas, exp_alerts: []}

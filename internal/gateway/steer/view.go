@@ -282,7 +282,7 @@ type Stats struct {
 	// Relayed counts this gateway's clients whose generations are in other cells. The totals are as in relay.Counts.
 	Relayed                       int
 	RelayedToState, RelayedToRoom uint64
-	Cells                         int
+	Cell, Cells                   int
 	// ReplicasNeeded is this gateway's part of the replicas that the demand needs, refused demand included.
 	ReplicasNeeded float64
 }
@@ -292,7 +292,7 @@ func (s *Gateway) Stats() Stats {
 	c, a, relayed := s.Counts(), &s.admission, s.Relay.Counts()
 	overflowed := min(relayed.Overflowing+relayed.ToRoom, a.refusedOverloaded)
 	return Stats{
-		Relayed: s.Relay.Live(), RelayedToState: relayed.ToState, RelayedToRoom: relayed.ToRoom, Cells: s.scope.Count(),
+		Relayed: s.Relay.Live(), RelayedToState: relayed.ToState, RelayedToRoom: relayed.ToRoom, Cell: s.Cell(), Cells: s.scope.Count(),
 		Live: s.Live(), Exposed: min(s.exposed, s.Live()), Accepted: a.accepted, Completed: c.Completed, Cancelled: c.Cancelled, Failed: c.Failed,
 		RefusedNoStage: a.refusedNoStage, RefusedOverloaded: a.refusedOverloaded - overflowed, Tokens: c.Tokens, Fenced: c.Fenced,
 		Failovers: c.Failovers, Handovers: c.Handovers, Evictions: c.Evictions,

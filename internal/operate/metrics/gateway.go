@@ -29,7 +29,7 @@ func Gateway(config GatewayConfig) http.Handler {
 		s.node(gateway.Name(), config.Version, stats.Node, stats.Fenced)
 		s.model(gateway.Spec())
 		s.generations(stats.OwnerStats)
-		s.holders(gateway.Holders(), gateway.Spec().Stages)
+		s.holders(gateway.Holders(), gateway.Spec().Stages, stats.Cell)
 		s.add("gateway_dropped_hook_calls_total", "Tokens, moves and traces that went unrecorded because the recording fell behind.", float64(stats.DroppedHookCalls))
 		s.front(config.Front())
 		s.history(config.History.Stats())
@@ -98,20 +98,24 @@ func (s scrape) usage(stats usage.Stats) {
 }
 
 // holders reports zeroes too, so that a stage with no process left can raise an alert.
-func (s scrape) holders(views []baton.HolderView, stages int) {
-	type cell struct {
+func (s scrape) holders(views []baton.HolderView, stages, cell int) {
+	type kind struct {
 		stage int
 		state string
 	}
-	counts := map[cell]float64{}
+	counts := map[kind]float64{}
 	for _, view := range views {
-		counts[cell{view.Stage, view.State}]++
+		counts[kind{view.Stage, view.State}]++
 	}
 	s.miscomputing(views)
+	var ofCell []string
+	if cell > 0 {
+		ofCell = []string{"cell", strconv.Itoa(cell)}
+	}
 	for stage := range stages {
 		for _, state := range []string{"serving", "slow", "draining", "suspect", "unreachable", "broken", "gone"} {
-			s.add("gateway_holders", "Stage processes, as the gateway judges them.", counts[cell{stage, state}],
-				"stage", strconv.Itoa(stage), "state", state)
+			s.add("gateway_holders", "Stage processes, as the gateway judges them.", counts[kind{stage, state}],
+				append([]string{"stage", strconv.Itoa(stage), "state", state}, ofCell...)...)
 		}
 	}
 }
