@@ -33,7 +33,7 @@ func (r *Relay) Offer(request *owner.Request, client Client, now clock.Time) *St
 		return nil
 	}
 	s := &Stream{relay: r, client: client, request: *request}
-	s.request.Seen = slices.Clone(request.Seen)
+	s.request.Seen, s.hasCursor = slices.Clone(request.Seen), request.Resumable || s.isResume()
 	if s.askAround(now); len(s.awaited) == 0 {
 		s.close()
 		return nil

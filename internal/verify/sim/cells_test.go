@@ -111,6 +111,19 @@ func TestResumeGoesToTheCellThatHasItsState(t *testing.T) {
 	s.finishSmoothly()
 }
 
+func TestFrontDoesNotResumeAStreamThatItsClientHas(t *testing.T) {
+	s := newCells(t)
+	c := s.streamingVia(s.gatewaysOf(1)[0], 200)
+	c.request.Resumable, c.via = false, s.gatewaysOf(2)[0]
+	c.resume()
+	s.awaitTokens(c, 5)
+	c.via = s.gatewaysOf(3)[0]
+	c.hangUp(2 * time.Second)
+	c.connect()
+	s.finishSmoothly()
+	s.expect(len(c.generations) == 3, "the completion has had %d generations", len(c.generations))
+}
+
 func TestResumeFindsItsStateWithNoGatewayOfThatCell(t *testing.T) {
 	s := newCells(t)
 	c := s.streamingVia(s.gatewaysOf(1)[0], 200)
@@ -195,6 +208,11 @@ func TestCellBorrowsAStageUntilItHasItsOwnAgain(t *testing.T) {
 func TestCellThatLosesItsGatewaysIsTakenOver(t *testing.T) {
 	for name, lose := range map[string]func(*script, *process){
 		"killed": func(_ *script, p *process) { p.die(false) },
+		"killed with no directory": func(s *script, p *process) {
+			outage(s.world, nil)
+			s.runFor(5 * time.Second)
+			p.die(true)
+		},
 		"still in the directory": func(s *script, p *process) {
 			s.network.partition(&cut{blocks: func(from, to *process) bool { return from == p || to == p }})
 		},
