@@ -230,13 +230,19 @@ func (h *Holder) bind(o *owner, m *wire.Bind, now clock.Time) error {
 func (h *Holder) newBinding(m *wire.Bind) *binding {
 	likely := min(m.Positions, m.Known+256)
 	b := &binding{
-		index: len(h.bindings), sampling: m.Sampling, tag: m.Tag, prompt: m.Prompt,
-		accounting: accounting{noteBytes: m.NoteBytes, extraBytes: int64(len(m.Sampling.Fields)), decodedBytes: wire.DecodedBytes(m.Sampling.Fields)},
-		contents:   contents{inputs: inputs{queue: h.inputPool.NewArray()}, log: h.logPool.NewArray(), inSums: newSums(likely), logSums: newSums(likely)},
+		index: len(h.bindings), tag: m.Tag, prompt: m.Prompt,
+		contents: contents{inputs: inputs{queue: h.inputPool.NewArray()}, log: h.logPool.NewArray(), inSums: newSums(likely), logSums: newSums(likely)},
 	}
+	b.setRequest(m)
 	b.feeds = b.feedRoom[:0]
 	h.bindings = append(h.bindings, b)
 	return b
+}
+
+// setRequest gives a binding what it must know of its request to compute, and to count the memory for that.
+func (b *binding) setRequest(m *wire.Bind) {
+	b.setFields(m.Sampling.Fields)
+	b.sampling, b.noteBytes, b.decodedBytes = m.Sampling, m.NoteBytes, wire.DecodedBytes(m.Sampling.Fields)
 }
 
 func (b *binding) setFields(fields model.Fields) {

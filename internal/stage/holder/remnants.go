@@ -120,9 +120,9 @@ func (h *Holder) relist(b *binding) {
 	b.remnant, b.index, h.bindings = false, len(h.bindings), append(h.bindings, b)
 }
 
-// revive is for a remnant that a resume takes over. A refill would need its fields.
+// revive is for a remnant that a resume takes over. A refill needs its request, and one that was handed on came without it.
 func (h *Holder) revive(b *binding, m *wire.Bind) {
-	h.takeRemnants(func(r remnant) bool { return r.binding == b }, func(*binding) { b.setFields(m.Sampling.Fields) })
+	h.takeRemnants(func(r remnant) bool { return r.binding == b }, func(*binding) { b.setRequest(m) })
 	h.freeState(b)
 }
 

@@ -55,7 +55,7 @@ func (r *replay) newCaller(prompt []model.Token, tokens int, random *rand.Rand, 
 		Prompt: prompt, Seen: make([]model.Token, 0, tokens), MaxTokens: tokens,
 		Sampling: model.Sampling{Seed: uint64(seed)}, Tag: wire.Tag{uint64(c.number) + 1}, Resumable: true,
 	}
-	r.running[c.number] = c
+	r.running[c.number], r.requested[seed] = c, true
 	return c
 }
 

@@ -92,7 +92,7 @@ func (w *world) send(delay time.Duration, request owner.Request) *client {
 	if w.whimsy == 0 {
 		c.want = w.reference(request.Prompt, request.MaxTokens, c.seed())
 	}
-	w.clients = append(w.clients, c)
+	w.clients, w.requested[c.seed()] = append(w.clients, c), true
 	w.after(delay, c.connect)
 	return c
 }

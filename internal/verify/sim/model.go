@@ -175,6 +175,9 @@ func (e *engine) NewState(sampling model.Sampling) model.State {
 	}
 	e.job.states++
 	seed := uint32(sampling.Seed)
+	if w := e.process.world; counter == &e.open && !w.requested[seed] {
+		w.problem("%v opened a state with a sampling that no request has", e.process)
+	}
 	return &state{engine: e, counter: counter, seed: seed, fields: sampling.Fields, last: e.process.world.firstWord(seed)}
 }
 

@@ -20,6 +20,9 @@ var redoMutants = []policyMutant{
 	{"word that an owner has relaunched", "TestADrainHandsOnWhatAWokenGatewayHasLeft", []patch{
 		{"stage/holder/absence.go", "m.Relaunched && ", "false && "},
 	}},
+	{"the request of results that were handed on", "TestResultsThatWereHandedOnAreRefilledWithTheRequestsSampling", []patch{
+		{"stage/holder/remnants.go", "b.setRequest(m)", "b.setFields(m.Sampling.Fields)"},
+	}},
 	{"halting together", "TestTimedOutDrainsWithNoPeerWasteNoOutput", []patch{
 		{"gateway/owner/halt.go", "earlier.peer.draining && ", "false && "},
 	}},

@@ -241,3 +241,29 @@ func TestADrainStaysForAResumeThatItHasAnswered(t *testing.T) {
 	s.startStage(leaving.info.Replica, 0, "", true) // or the resume would come to that peer by chance
 	s.finishSmoothly()
 }
+
+// Results that were handed on come without their request. The last stage is lost, so the peer computes the earlier outputs again.
+func TestResultsThatWereHandedOnAreRefilledWithTheRequestsSampling(t *testing.T) {
+	for name, change := range map[string]func(*setup){"exact": func(*setup) {}, "inexact": inexact} {
+		for stage := range 2 {
+			s := newScript(t, replicas(2), change)
+			request := owner.Request{Prompt: randomPrompt(s.random, 20), MaxTokens: 20, Resumable: true}
+			request.Sampling.Seed = 7 << looseWordBits // lower bits would pass for whimsy
+			c := s.send(0, request)
+			s.awaitTokens(c, 1)
+			holders, unheard := s.holdersOf(c), c.stream
+			c.stream = nil
+			s.await("its end", func() bool { return unheard.ended })
+			holders[stage].drain()
+			s.await("the drain's end", func() bool { return holders[stage].dead })
+			for _, reader := range holders[stage+1:] {
+				s.kill(reader)
+			}
+			s.runFor(100 * time.Millisecond)
+			c.connect()
+			s.finish()
+			diverged := s.pick(func(p *process) bool { return p.holder != nil && p.holder.Stats().Diverged > 0 })
+			s.expect(len(s.problems) == 0 && diverged == nil, "measured: %s, stage %d: %d wrong tokens; diverged: %v", name, stage, len(s.problems), diverged)
+		}
+	}
+}

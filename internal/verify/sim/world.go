@@ -104,6 +104,7 @@ type world struct {
 	restarts int
 	// failedCalls counts the injected failures of calls, by the seed of each generation in them.
 	failedCalls map[uint32]int
+	requested   map[uint32]bool // the seed of every request
 	successions map[succession]bool
 	// overhear, if set, sees each message as it arrives.
 	overhear func(m wire.Message)
@@ -135,6 +136,7 @@ func newWorld(s setup, random *rand.Rand, trace io.Writer) *world {
 	w.directory = registry{world: w, incarnation: 1, leases: map[string]*lease{}}
 	w.network = network{world: w}
 	w.counts.stepped, w.failedCalls, w.successions = map[uint64]int{}, map[uint32]int{}, map[succession]bool{}
+	w.requested = map[uint32]bool{}
 	for replica := range s.replicas {
 		w.join(replica)
 	}
