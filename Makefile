@@ -38,6 +38,13 @@ sim: ## Simulate SEEDS (20000) seeded runs with faults, from FIRST (0); SEED=n r
 mutants: ## Remove each safeguard and each policy in turn, and fail unless the simulator notices
 	go test ./internal/verify/sim -count=1 -timeout 1h -v -run '^TestMutants' -args -mutants
 
+.PHONY: jury-model
+jury-model: ## Explore every state of the jury's model; takes 15 minutes and 12 GiB
+	for size in 'abc,bcd -restarts abcd' 'abc,bcd -ride 4 -restarts a' 'abc -ride 6 -restarts abc' abc,abc,bcd 'a,ab,- -ride 4 -restarts ab' \
+		-,abcd,a 'a,b,c -forgettings 2' 'a,d -forgettings 1 -ride 4 -restarts a' 'ab,d -forgettings 2' 'abc,bcd -forgettings 1'; do \
+		go run ./internal/verify/jurymodel -juries $$size || exit; done
+	go run ./internal/verify/jurymodel -remove
+
 .PHONY: lint
 lint: ## Lint every Go module and shell script
 	failed=0; for module in $(call folders_with,go.mod); do (cd $$module && golangci-lint run ./...) || failed=1; done; exit $$failed
