@@ -1,7 +1,7 @@
 // Package directory defines the store of names, leases and epochs.
 //
 // One process at a time holds a name, under a lease. Each claim of a name has a higher epoch than
-// the last. The one rule that fencing rests on: a name gets its next epoch only after
+// the last. The one rule that fencing rests on: a name gets its next holder only after
 // [Lease.Remaining] has reached zero for the last holder, or that holder has released it.
 package directory
 
@@ -47,6 +47,11 @@ type Record struct {
 	Instance uint64
 	// Meta is the holder's own description of itself, of at most 4 KiB.
 	Meta []byte
+	// Juror describes the holder as one.
+	Juror Juror
+	// Extensible is for Claim. It lets a jury extend the lease, and has the lease go on under a new epoch
+	// if the directory forgets it. All who claim a name must agree on this.
+	Extensible bool
 }
 
 // Entry is a record with the load that its holder last reported.
@@ -59,6 +64,10 @@ type Entry struct {
 type Change struct {
 	Record
 	Gone bool
+	// With either of these, the holder that is gone may live on its jury. Another change follows a Mark,
+	// when the holder has returned or the name is free.
+	Mark      *Mark
+	Forgotten bool
 }
 
 // Directory is a client of the store. It is safe for concurrent use.
@@ -77,7 +86,7 @@ type Directory interface {
 
 // Lease is one claim of a name. It is safe for concurrent use.
 type Lease interface {
-	// Record returns the record as claimed, with its epoch.
+	// Record returns the record as last claimed, with its epoch.
 	Record() Record
 	// Remaining is how long the name is certain to get no newer epoch. It is zero during an
 	// outage of the directory, and rises again if the lease turns out to have survived.

@@ -6,12 +6,14 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
+	"strings"
 
 	"go.etcd.io/etcd/api/v3/mvccpb"
 
 	"fernhollow.example/baton/directory"
 	"fernhollow.example/baton/directory/etcd/internal/txn"
 	"fernhollow.example/baton/directory/internal/tenure"
+	"fernhollow.example/baton/internal/jury"
 	"fernhollow.example/baton/internal/sys/clock"
 )
 
@@ -44,7 +46,6 @@ func (d *Directory) Claim(ctx context.Context, record directory.Record) (directo
 		held, err := d.tryClaim(atPace(ctx, claimPace), record)
 		switch {
 		case err == nil:
-			d.noteFreed(record.Name, exemption{}) // the new lease has to earn its own
 			return held, nil
 		case errors.Is(err, directory.ErrHeld):
 			return nil, err
@@ -58,7 +59,7 @@ func (d *Directory) tryClaim(ctx context.Context, record directory.Record) (*lea
 	if err := d.glance(ctx, record.Name); err != nil {
 		return nil, err
 	}
-	era, err := d.enterOpen(ctx, record.Name)
+	era, err := d.enterOpen(ctx)
 	if err != nil {
 		return nil, err
 	}
@@ -67,9 +68,13 @@ func (d *Directory) tryClaim(ctx context.Context, record directory.Record) (*lea
 	}
 	token := rand.Text()[:16]
 	name, beat := d.keys.name(record.Name), d.keys.beat(record.Name, token)
-	claim := txn.If(txn.Missing(name)).Then(txn.Put(name, era.encodeRecord(record, token, d.lease)), txn.Put(beat, encodeBeat(d.lease, 0)))
+	claim := txn.If(txn.Missing(name)).Then(
+		txn.Put(name, encodeRecord(record, era.Numbering, token, d.lease)), txn.Put(beat, heartbeat{lease: d.lease}.encode()))
+	if record.Extensible && !jury.IsGuestIn(record.Name, era.Incarnation) {
+		claim.Compare = append(claim.Compare, txn.Missing(d.keys.closed()))
+	}
 	sent := clock.Now()
-	reply, err := d.write(ctx, era, txn.Else(claim, txn.GetAll(d.keys.beat(record.Name, ""))))
+	reply, err := d.write(ctx, era, txn.Else(claim, txn.GetAll(d.keys.beat(record.Name, "")), txn.Get(name)))
 	if errors.Is(err, errEraOver) {
 		// A try may have got through before a restart. Its record would be in the way of the next claim.
 		undo := txn.Else(txn.If(txn.Missing(beat)).Then(), txn.Delete(beat), txn.Delete(name))
@@ -83,6 +88,9 @@ func (d *Directory) tryClaim(ctx context.Context, record directory.Record) (*lea
 	created := reply.Header.Revision
 	if !reply.Succeeded {
 		found := d.beatOf(record.Name, txn.All(reply, 0))
+		if txn.One(reply, 1) == nil { // so the directory is closed
+			return nil, &directory.ReservedError{Guest: jury.GuestName(record.Name, era.Incarnation, 0)}
+		}
 		if found == nil {
 			return nil, directory.ErrHeld
 		}
@@ -107,9 +115,17 @@ func (d *Directory) glance(ctx context.Context, name string) error {
 	}
 	reply, err := d.pool.txn(ctx, txn.If().Then(txn.Get(seen.key)))
 	if err == nil && txn.One(reply, 0) != nil {
-		return directory.ErrHeld
+		return d.heldBy(seen.key)
 	}
 	return err
+}
+
+// heldBy returns the error of a claim that has run into a heartbeat.
+func (d *Directory) heldBy(beat string) error {
+	if strings.HasSuffix(beat, markedSuffix) {
+		return &directory.ReservedError{Guest: jury.GuestName(d.keys.nameOfBeat(beat), d.era.Load().Incarnation, juryKey(beat))}
+	}
+	return directory.ErrHeld
 }
 
 // lookFirst keeps a client from sending a claim for a name that it knows to be held. A late try of
@@ -147,7 +163,7 @@ func (d *Directory) beatOf(name string, beats []*mvccpb.KeyValue) *mvccpb.KeyVal
 func (d *Directory) outwait(ctx context.Context, era *era, beat *mvccpb.KeyValue, asked clock.Time) error {
 	key := string(beat.Key)
 	name := d.keys.nameOfBeat(key)
-	lease, _ := decodeBeat(beat.Value)
+	lease := decodeBeat(beat.Value).lease
 
 	d.mu.Lock()
 	seen := d.waiting[name]
@@ -164,9 +180,13 @@ func (d *Directory) outwait(ctx context.Context, era *era, beat *mvccpb.KeyValue
 	d.mu.Unlock()
 
 	if left > 0 {
-		return directory.ErrHeld
+		return d.heldBy(key)
 	}
-	if _, err := d.write(ctx, era, d.reap(key, beat.ModRevision)); err != nil {
+	ends, err := d.endsOf(ctx, []*mvccpb.KeyValue{beat})
+	if err != nil {
+		return err
+	}
+	if _, err := d.write(ctx, era, ends); err != nil {
 		return err
 	}
 	return errReaped

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"context"
 	"errors"
-	"maps"
 	"math/rand/v2"
 	"slices"
 	"sync/atomic"
@@ -14,6 +13,7 @@ import (
 	"go.etcd.io/etcd/api/v3/mvccpb"
 
 	"fernhollow.example/baton/directory/etcd/internal/format"
+	"fernhollow.example/baton/directory/etcd/internal/quiet"
 	"fernhollow.example/baton/directory/etcd/internal/txn"
 	"fernhollow.example/baton/internal/sys/clock"
 )
@@ -68,8 +68,8 @@ func (d *Directory) enter(ctx context.Context, lease time.Duration) (*era, *mvcc
 	}
 }
 
-// enterOpen is enter, but waits until the era grants a name. For "", that is any name.
-func (d *Directory) enterOpen(ctx context.Context, name string) (*era, error) {
+// enterOpen is enter, but waits until the quiet time is over.
+func (d *Directory) enterOpen(ctx context.Context) (*era, error) {
 	type quietID struct {
 		incarnation uint64
 		revision    int64
@@ -86,10 +86,7 @@ func (d *Directory) enterOpen(ctx context.Context, name string) (*era, error) {
 			waiting, end = present, clock.Now()+wait+wait/clock.MaxDrift+rand.N(patience/2)
 		}
 		for clock.Now() < end { // Go's timers may run fast, so the leases' own clock has the last word
-			if d.isFreed(name, era) {
-				return era, nil
-			}
-			if !sleep(ctx, min(end-clock.Now(), pulseInterval)) {
+			if !sleep(ctx, end-clock.Now()) {
 				return nil, ctx.Err()
 			}
 		}
@@ -100,34 +97,14 @@ func (d *Directory) enterOpen(ctx context.Context, name string) (*era, error) {
 	}
 }
 
-// exemption lets a client claim a name in the quiet time after a wipe, which is there for the holders that
-// were erased. It was the name's holder when the incarnation began, and has released it.
-type exemption struct {
-	incarnation uint64
-	until       clock.Time // a later quiet time has another cause
-	sure        clock.Time // the end of the erased lease, until which no incarnation gives the name to another
-}
-
-func (d *Directory) noteFreed(name string, free exemption) {
-	d.mu.Lock()
-	defer d.mu.Unlock()
-	maps.DeleteFunc(d.freed, func(_ string, old exemption) bool { return clock.Now() >= old.until })
-	d.freed[name] = free
-}
-
-func (d *Directory) isFreed(name string, era *era) bool {
-	d.mu.Lock()
-	defer d.mu.Unlock()
-	free := d.freed[name]
-	return clock.Now() < free.sure || free.incarnation == era.Incarnation && clock.Now() < free.until
-}
-
-func (d *Directory) newEra(guard *pb.Compare) *pb.TxnRequest {
-	return txn.If(guard).Then(
+func (d *Directory) newEra(guard *pb.Compare, more ...txn.Op) *pb.TxnRequest {
+	return txn.If(guard).Then(append(more,
+		txn.Delete(d.keys.roll()),
+		txn.DeleteAll(d.keys.acks("")),
 		txn.DeleteAll(d.keys.name("")),
 		txn.DeleteAll(d.keys.beats("")),
 		txn.Put(d.keys.format(), encode(format.Stored{Version: formatVersion, Incarnation: rand.Uint64()})),
-		d.putQuiet(d.lease))
+		d.putQuiet(d.lease))...)
 }
 
 func (d *Directory) during(era *era) *pb.Compare { return txn.Equals(d.keys.format(), era.format) }
@@ -157,7 +134,7 @@ func (d *Directory) checkRevision(ctx context.Context, era *era, floor, revision
 		if present.Incarnation != era.Incarnation {
 			return errEraOver
 		}
-		reply, err := d.pool.txn(ctx, d.newEra(d.during(present)))
+		reply, err := d.pool.txn(ctx, d.newEra(d.during(present), quiet.Close(string(d.keys))))
 		if err != nil {
 			return err
 		}

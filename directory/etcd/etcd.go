@@ -4,6 +4,7 @@
 // renews by rewriting a heartbeat key, if that key still exists. A reaper deletes a heartbeat whose
 // revision it has seen stand for a whole lease, if the revision is still the same. The holder counts
 // from before its write and the reaper from after, so no delay of either can end a lease early.
+// If the heartbeat names a jury, the reaper only marks it: see package internal/jury.
 package etcd
 
 import (
@@ -71,7 +72,6 @@ type Directory struct {
 
 	mu      sync.Mutex
 	waiting map[string]*sighting // by name: the holders that have stood in Claim's way
-	freed   map[string]exemption // by name
 }
 
 // Open checks the configuration. It connects only when first used, so the members may be down.
@@ -99,7 +99,7 @@ func Open(cfg Config) (*Directory, error) {
 	}
 	d := &Directory{
 		lease: lease, keys: keys(prefix), observer: cfg.Observer, log: log, flushLog: flushLog, pool: pool,
-		reaping: make(chan struct{}, 1), waiting: map[string]*sighting{}, freed: map[string]exemption{},
+		reaping: make(chan struct{}, 1), waiting: map[string]*sighting{},
 	}
 	d.closed, d.close = context.WithCancel(context.Background())
 	go pool.followNames(d.closed)

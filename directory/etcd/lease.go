@@ -3,13 +3,18 @@ package etcd
 import (
 	"bytes"
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"sync"
 	"sync/atomic"
 	"time"
 
+	"go.etcd.io/etcd/api/v3/mvccpb"
+
 	"fernhollow.example/baton/directory"
+	"fernhollow.example/baton/directory/etcd/internal/format"
 	"fernhollow.example/baton/directory/etcd/internal/relay"
 	"fernhollow.example/baton/directory/etcd/internal/txn"
 	"fernhollow.example/baton/directory/internal/tenure"
@@ -20,29 +25,35 @@ import (
 type lease struct {
 	*tenure.Tenure
 	dir     *Directory
-	era     *era
-	name    string
+	claimed directory.Record
 	token   string
-	beat    string
-	created int64
+	hold    atomic.Pointer[hold]
 	relays  []*relay.Client // by endpoint
-	record  atomic.Pointer[directory.Record]
-	wiped   atomic.Pointer[exemption] // what Release earns, if a wipe ended the lease while it was still sure
 	stop    context.CancelFunc
 	latency time.Duration // of the last renewal
 
 	metaMu  sync.Mutex
 	written int64 // the record's last revision
+	// meta is what the directory has confirmed, and nextMeta what it was last sent.
+	meta, nextMeta atomic.Pointer[[]byte]
+}
+
+// hold is a lease's last heartbeat that is known to have been written, with its record's epoch.
+type hold struct {
+	era       *era
+	beat      string
+	created   int64
+	jurors    []uint64
+	epoch     directory.Epoch
+	numbering format.Numbering
 }
 
 func (d *Directory) startLease(ctx context.Context, era *era, record directory.Record, token string, sent clock.Time) *lease {
 	created := int64(record.Epoch.Number - era.Lift)
-	l := &lease{
-		Tenure: tenure.New(d.lease, sent), dir: d, era: era,
-		name: record.Name, token: token, beat: d.keys.beat(record.Name, token),
-		created: created, written: created,
-	}
-	l.record.Store(&record)
+	l := &lease{Tenure: tenure.New(d.lease, sent), dir: d, claimed: record, token: token, written: created}
+	l.hold.Store(&hold{era: era, beat: l.firstBeat(), created: created, epoch: record.Epoch, numbering: era.Numbering})
+	l.meta.Store(&record.Meta)
+	l.nextMeta.Store(&record.Meta)
 	for _, member := range d.pool.members {
 		l.relays = append(l.relays, relay.NewClient(member.address, member.tls()))
 	}
@@ -56,6 +67,9 @@ func (d *Directory) startLease(ctx context.Context, era *era, record directory.R
 	return l
 }
 
+// firstBeat is also the start of the keys of all later ones.
+func (l *lease) firstBeat() string { return l.dir.keys.beat(l.claimed.Name, l.token) }
+
 func (l *lease) keepRenewing(ctx context.Context, sent clock.Time) {
 	defer func() {
 		for _, client := range l.relays {
@@ -66,22 +80,43 @@ func (l *lease) keepRenewing(ctx context.Context, sent clock.Time) {
 	interval := tenure.Interval(l.dir.lease)
 	rhythm := newRhythm(interval)
 	defer rhythm.close()
+	l.Account().OnWant(rhythm.hurry)
+	defer l.Account().OnWant(nil)
 	next, reported := min(sent+interval, rhythm.next(l.dir.pool.embedded.Load(), l.latency)), 0
 	for rhythm.wait(ctx, next) {
 		next = rhythm.next(l.dir.pool.embedded.Load(), l.latency)
 		load := l.Load()
-		if load == reported && l.Remaining() > l.dir.lease*9/10 && l.dir.lease/10 > interval {
-			continue // a long lease with nothing to report
+		longLease := l.Remaining() > l.dir.lease*9/10 && l.dir.lease/10 > interval
+		if longLease && load == reported && !l.Account().WantsChange() {
+			continue
 		}
-		switch tried, err := l.renew(ctx, load); {
+		switch err := l.renewOrReplace(ctx, load); {
 		case err == nil:
-			reported, sent = load, tried
+			reported = load
 		case errors.Is(err, directory.ErrLost):
 			l.End()
-			l.announceLease(sent)
+			l.announceLease()
 			return
 		case ctx.Err() == nil:
-			l.dir.log.Warn("cannot renew a lease", "name", l.name, "error", err)
+			l.dir.log.Warn("cannot renew a lease", "name", l.claimed.Name, "error", err)
+		}
+	}
+}
+
+// renewOrReplace renews the heartbeat. It replaces one that is gone, or that names another jury than the holder wants.
+func (l *lease) renewOrReplace(ctx context.Context, load int) error {
+	for {
+		_, err := l.renew(ctx, load)
+		gone := errors.Is(err, directory.ErrLost) && l.claimed.Extensible
+		if !gone && (err != nil || !l.Account().WantsChange()) {
+			return err
+		}
+		next, running := l.Account().BeginChange(rand.Uint64()|1, clock.Now())
+		if !running {
+			return err
+		}
+		if err := l.replace(ctx, next, load); err != nil {
+			return err
 		}
 	}
 }
@@ -92,8 +127,9 @@ func (l *lease) renew(ctx context.Context, load int) (clock.Time, error) {
 		relay.Reply
 		sent clock.Time
 	}
-	pool, floor := l.dir.pool, l.era.revision.Load()
-	renewal := relay.Renewal{Key: l.beat, Created: l.created, Value: encodeBeat(l.dir.lease, load)}
+	h := l.hold.Load()
+	pool, floor := l.dir.pool, h.era.revision.Load()
+	renewal := relay.Renewal{Key: h.beat, Created: h.created, Value: heartbeat{l.dir.lease, load, h.jurors}.encode()}
 	got, err := ask(ctx, pool, l.pace(), func(ctx context.Context, member *endpoint) (answer, error) {
 		sent := clock.Now()
 		if pool.embedded.Load() {
@@ -104,7 +140,7 @@ func (l *lease) renew(ctx context.Context, load int) (clock.Time, error) {
 		return answer{relay.Reply{Held: reply.GetSucceeded(), Revision: reply.GetHeader().GetRevision()}, sent}, err
 	})
 	if err == nil {
-		err = l.dir.checkRevision(ctx, l.era, floor, got.Revision)
+		err = l.dir.checkRevision(ctx, h.era, floor, got.Revision)
 	}
 	if errors.Is(err, errEraOver) || err == nil && !got.Held {
 		return 0, directory.ErrLost
@@ -128,16 +164,17 @@ func (l *lease) pace() pace {
 
 // announceLease makes a wiped directory stay quiet for this lease's length, since others may still
 // rely on what this holder told them.
-func (l *lease) announceLease(renewed clock.Time) {
+func (l *lease) announceLease() {
 	ctx, cancel := context.WithTimeout(l.dir.closed, l.dir.lease)
 	defer cancel()
-	era, _, err := l.dir.enter(ctx, l.dir.lease) // if it fails for one lease, there is nothing left to protect
-	if sure := renewed + clock.Shorten(l.dir.lease); err == nil && era.Incarnation != l.era.Incarnation && clock.Now() < sure {
-		l.wiped.Store(&exemption{era.Incarnation, clock.Now() + l.dir.lease, sure})
-	}
+	_, _, _ = l.dir.enter(ctx, l.dir.lease) // if it fails for one lease, there is nothing left to protect
 }
 
-func (l *lease) Record() directory.Record { return *l.record.Load() }
+func (l *lease) Record() directory.Record {
+	record := l.claimed
+	record.Epoch, record.Meta = l.hold.Load().epoch, *l.meta.Load()
+	return record
+}
 
 func (l *lease) SetMeta(ctx context.Context, meta []byte) error {
 	l.metaMu.Lock()
@@ -147,44 +184,75 @@ func (l *lease) SetMeta(ctx context.Context, meta []byte) error {
 	if err := tenure.Check(record); err != nil {
 		return fmt.Errorf("set meta: %w", err)
 	}
-	key := l.dir.keys.name(l.name)
+	l.nextMeta.Store(&record.Meta)
+	key := l.dir.keys.name(record.Name)
 	for {
+		h := l.hold.Load()
+		value := encodeRecord(record, h.numbering, l.token, l.dir.lease)
 		// The second guard keeps a delayed try from undoing a later call.
-		update := txn.If(txn.CreatedAt(l.beat, l.created), txn.WrittenAt(key, l.written)).
-			Then(txn.Put(key, l.era.encodeRecord(record, l.token, l.dir.lease)))
-		reply, err := l.dir.pool.txn(ctx, txn.Else(update, txn.Get(l.beat), txn.Get(key)))
+		update := txn.If(txn.CreatedAt(h.beat, h.created), txn.WrittenAt(key, l.written)).Then(txn.Put(key, value))
+		reply, err := l.dir.pool.txn(ctx, txn.Else(update, txn.Get(h.beat), txn.Get(key)))
 		if err != nil {
-			return fmt.Errorf("set meta of %s: %w", l.name, err)
+			return fmt.Errorf("set meta of %s: %w", record.Name, err)
 		}
 		if reply.Succeeded {
 			l.written = reply.Header.Revision
-			l.record.Store(&record)
+			l.meta.Store(&record.Meta)
 			return nil
 		}
-		if txn.One(reply, 0).GetCreateRevision() != l.created {
-			l.End()
-			return directory.ErrLost
+		if txn.One(reply, 0).GetCreateRevision() != h.created {
+			if err := l.awaitReplacement(ctx, h); err != nil {
+				return err
+			}
+			continue
 		}
 		stored := txn.One(reply, 1)
 		l.written = stored.GetModRevision()
-		if bytes.Equal(stored.GetValue(), l.era.encodeRecord(record, l.token, l.dir.lease)) {
-			l.record.Store(&record) // another try of this call got through
+		if bytes.Equal(stored.GetValue(), value) {
+			l.meta.Store(&record.Meta) // another try of this call got through
 			return nil
 		}
 	}
 }
 
+// awaitReplacement waits until the renewals have dealt with a heartbeat that is gone.
+func (l *lease) awaitReplacement(ctx context.Context, gone *hold) error {
+	if !l.claimed.Extensible {
+		l.End()
+	}
+	for l.hold.Load() == gone {
+		select {
+		case <-l.Lost():
+			return directory.ErrLost
+		case <-ctx.Done():
+			return fmt.Errorf("set meta of %s: %w", l.claimed.Name, ctx.Err())
+		case <-time.After(patience / 4):
+		}
+	}
+	return nil
+}
+
 func (l *lease) Release(ctx context.Context) error {
 	l.End()
 	l.stop()
-	if free := l.wiped.Load(); free != nil {
-		l.dir.noteFreed(l.name, *free)
+	h, key := l.hold.Load(), l.dir.keys.name(l.claimed.Name)
+	// If the heartbeat has been marked, or was just being replaced, the record says whose the name is.
+	for guard := txn.CreatedAt(h.beat, h.created); ; {
+		reply, err := l.dir.pool.txn(ctx, txn.Else(txn.If(guard).Then(l.dir.free(l.firstBeat())...), txn.Get(key)))
+		if err != nil {
+			return fmt.Errorf("release %s: %w", l.claimed.Name, err)
+		}
+		if reply.Succeeded || !l.owns(txn.One(reply, 0)) {
+			return nil
+		}
+		guard = txn.Equals(key, txn.One(reply, 0).Value)
 	}
-	release := txn.If(txn.CreatedAt(l.beat, l.created)).Then(txn.Delete(l.beat), txn.Delete(l.dir.keys.name(l.name)))
-	if _, err := l.dir.pool.txn(ctx, release); err != nil {
-		return fmt.Errorf("release %s: %w", l.name, err)
-	}
-	return nil
+}
+
+// owns reports whether a record, which may be nil, is this lease's.
+func (l *lease) owns(record *mvccpb.KeyValue) bool {
+	var stored storedRecord
+	return json.Unmarshal(record.GetValue(), &stored) == nil && stored.Token == l.token
 }
 
 func (l *lease) Abandon() { l.stop() }

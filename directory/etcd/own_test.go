@@ -126,36 +126,32 @@ func TestAWipeIsQuietForAHolderThatIsCutOff(t *testing.T) {
 	}
 }
 
-func TestOnlyAHolderThatReleasesAWipedNameSkipsTheQuiet(t *testing.T) {
+func TestOnlyAHolderWhoseLeaseRunsSkipsTheQuietAfterAWipe(t *testing.T) {
 	t.Parallel()
 	b, endpoints := ownEtcd(t)
 	b.claim(b.open(etcd.Config{Endpoints: endpoints}), "first")
 	long := etcd.Config{Endpoints: endpoints, Lease: 15 * lease}
-	dir := b.open(long)
-	released, kept := b.claim(dir, "released"), b.claim(dir, "kept")
-	wipe := func() {
+	dir, path := b.open(long), b.proxy(strings.TrimPrefix(endpoints[0], "http://"))
+	running, plain := conformance.Claim(t, dir, directory.Record{Name: "running", Extensible: true}), b.claim(dir, "plain")
+	lapsed := conformance.Claim(t, b.open(etcd.Config{Endpoints: []string{path.address}}), directory.Record{Name: "lapsed", Extensible: true})
+	mend := path.cut()
+	for range 2 { // as when two members each start afresh
+		before := running.Record().Epoch
 		_, err := b.store(endpoints[0]).Txn(t.Context(), txn.If().Then(txn.DeleteAll(etcd.DefaultPrefix)))
 		b.must(err)
+		b.expectUnbroken([]directory.Lease{running}, func() {
+			conformance.Eventually(t, "the holder has its name again", func() bool { return running.Record().Epoch != before })
+		})
 	}
-	wipe()
-	b.expectLost(released, kept)
-	time.Sleep(lease)
-	wipe() // as when two members each start afresh
-	b.must(released.Release(t.Context()))
-
-	claim := func(dir *etcd.Directory, name string, patience time.Duration) error {
-		ctx, cancel := context.WithTimeout(t.Context(), patience)
+	conformance.Eventually(t, "the other lease has lapsed", func() bool { return lapsed.Remaining() == 0 })
+	mend()
+	b.expectLost(plain, lapsed)
+	for _, name := range []string{"plain", "lapsed"} {
+		ctx, cancel := context.WithTimeout(t.Context(), lease/2)
 		defer cancel()
-		_, err := dir.Claim(ctx, directory.Record{Name: name})
-		return err
-	}
-	if claim(dir, "kept", lease/2) == nil || claim(b.open(long), "released", lease/2) == nil {
-		t.Error("a name was granted that a holder may still rely on")
-	}
-	b.must(claim(dir, "released", 5*lease))
-	wipe()
-	if claim(dir, "released", lease/2) == nil {
-		t.Error("one release served for two leases")
+		if _, err := dir.Claim(ctx, directory.Record{Name: name}); err == nil {
+			t.Errorf("%s was granted in the quiet time", name)
+		}
 	}
 }
 

@@ -24,7 +24,10 @@ func (d *Directory) Lookup(ctx context.Context, name string) (directory.Record, 
 	if found == nil {
 		return directory.Record{}, directory.ErrNotFound
 	}
-	record, _, err := d.keys.decodeRecord(found)
+	record, stored, err := d.keys.decodeRecord(found)
+	if stored.Mark != nil {
+		return directory.Record{}, directory.ErrNotFound
+	}
 	return record, err
 }
 
@@ -36,7 +39,7 @@ func (d *Directory) List(ctx context.Context, prefix string) ([]directory.Entry,
 	}
 	loads := map[string]int{}
 	for _, beat := range txn.All(reply, 1) {
-		_, loads[string(beat.Key)] = decodeBeat(beat.Value)
+		loads[d.keys.nameOfBeat(string(beat.Key))] = decodeBeat(beat.Value).load
 	}
 	var entries []directory.Entry
 	for _, found := range txn.All(reply, 0) {
@@ -44,7 +47,9 @@ func (d *Directory) List(ctx context.Context, prefix string) ([]directory.Entry,
 		if err != nil {
 			return nil, err
 		}
-		entries = append(entries, directory.Entry{Record: record, Load: loads[d.keys.beat(record.Name, stored.Token)]})
+		if stored.Mark == nil {
+			entries = append(entries, directory.Entry{Record: record, Load: loads[record.Name]})
+		}
 	}
 	return entries, nil
 }

@@ -4,7 +4,6 @@ import (
 	"context"
 	"crypto/rand"
 	"errors"
-	"maps"
 	"slices"
 	"time"
 
@@ -75,7 +74,7 @@ func (d *Directory) awaitDuty(ctx context.Context) (*era, error) {
 		}
 		pulse := txn.One(reply, 0).GetModRevision()
 		if pulse == last || txn.One(reply, 1) != nil {
-			return d.enterOpen(ctx, "")
+			return d.enterOpen(ctx)
 		}
 		last = pulse
 		if !sleep(ctx, jitter(standbyInterval)) {
@@ -103,7 +102,7 @@ type moment struct {
 
 // suspect is a heartbeat that may be removed if it still has its revision when it is due.
 type suspect struct {
-	revision   int64
+	beat       *mvccpb.KeyValue
 	lease, due time.Duration
 }
 
@@ -153,7 +152,7 @@ func (r *reaper) pulse(ctx context.Context, request *pb.TxnRequest) (time.Durati
 	searching := len(r.pulses) >= suspectAfter
 	if searching {
 		before := r.pulses[len(r.pulses)-suspectAfter].revision
-		request.Success = append(request.Success, txn.GetOlder(r.dir.keys.beats(""), before))
+		request.Success = append(request.Success, txn.GetOlder(r.dir.keys.closed(), before), txn.GetOlder(r.dir.keys.beats(""), before))
 	}
 	sent := clock.Now()
 	reply, err := r.ask(ctx, request)
@@ -166,7 +165,7 @@ func (r *reaper) pulse(ctx context.Context, request *pb.TxnRequest) (time.Durati
 	now := r.working.tick(sent, clock.Now())
 	r.pulses = append(r.pulses, moment{reply.Header.Revision, now})
 	if searching {
-		r.suspect(txn.All(reply, len(request.Success)-1))
+		r.suspect(append(txn.All(reply, len(request.Success)-2), txn.All(reply, len(request.Success)-1)...))
 	}
 	if r.dir.membersReap() { // any other reaper is on the fleet's side of the network
 		r.fleet.note(otherWrites(reply, txn.One(reply, 1)), now)
@@ -181,10 +180,10 @@ func (r *reaper) suspect(beats []*mvccpb.KeyValue) {
 	suspects := map[string]suspect{}
 	for _, beat := range beats {
 		found := r.suspects[string(beat.Key)]
-		if found.revision != beat.ModRevision {
+		if found.beat.GetModRevision() != beat.ModRevision {
 			first := slices.IndexFunc(r.pulses, func(m moment) bool { return m.revision >= beat.ModRevision })
-			lease, _ := decodeBeat(beat.Value)
-			found = suspect{beat.ModRevision, lease, r.pulses[first].at + lease}
+			lease := decodeBeat(beat.Value).lease
+			found = suspect{beat, lease, r.pulses[first].at + lease}
 		}
 		suspects[string(beat.Key)] = found
 	}
@@ -192,32 +191,59 @@ func (r *reaper) suspect(beats []*mvccpb.KeyValue) {
 }
 
 func (r *reaper) reapDue(ctx context.Context, now time.Duration) error {
-	due := map[string]int64{}
+	var due []*mvccpb.KeyValue
 	for key, found := range r.suspects {
 		if found.due <= now {
-			due[key] = found.revision
+			due = append(due, found.beat)
 			delete(r.suspects, key)
 		}
 	}
-	for batch := range slices.Chunk(slices.Sorted(maps.Keys(due)), maxReaped) {
-		var deletes []txn.Op
-		for _, key := range batch {
-			deletes = append(deletes, txn.Nest(r.dir.reap(key, due[key])))
-		}
-		reply, err := r.ask(ctx, txn.If().Then(deletes...))
+	for batch := range slices.Chunk(due, maxReaped) {
+		ends, err := r.dir.endsOf(ctx, batch)
 		if err != nil {
 			return err
 		}
-		for i, key := range batch {
+		reply, err := r.ask(ctx, ends)
+		if err != nil {
+			return err
+		}
+		for i, beat := range batch {
 			if reply.Responses[i].GetResponseTxn().Succeeded {
-				r.dir.log.Info("a lease ran out", "name", r.dir.keys.nameOfBeat(key))
+				r.dir.log.Info("a lease ran out", "name", r.dir.keys.nameOfBeat(string(beat.Key)))
 			}
 		}
 	}
 	return nil
 }
 
-// reap frees a name if its heartbeat still has the revision.
-func (d *Directory) reap(beat string, revision int64) *pb.TxnRequest {
-	return txn.If(txn.WrittenAt(beat, revision)).Then(txn.Delete(beat), txn.Delete(d.keys.name(d.keys.nameOfBeat(beat))))
+// endsOf returns a transaction that frees the name of each heartbeat that is still unchanged, or marks it if it has a jury.
+func (d *Directory) endsOf(ctx context.Context, beats []*mvccpb.KeyValue) (*pb.TxnRequest, error) {
+	var reads, ends []txn.Op
+	for _, beat := range beats {
+		reads = append(reads, txn.Get(d.keys.name(d.keys.nameOfBeat(string(beat.Key)))))
+	}
+	records, err := d.pool.txn(ctx, txn.If().Then(reads...))
+	if err != nil {
+		return nil, err
+	}
+	for i, beat := range beats {
+		key, record := string(beat.Key), txn.One(records, i)
+		end := txn.If(txn.WrittenAt(key, beat.ModRevision)).Then(txn.Delete(key))
+		switch {
+		case record == nil: // as for the key that closes the directory
+		case len(decodeBeat(beat.Value).jurors) == 0:
+			end.Success = d.free(key)
+		default:
+			if end, err = d.mark(beat, record); err != nil {
+				return nil, err
+			}
+		}
+		ends = append(ends, txn.Nest(end))
+	}
+	return txn.If().Then(ends...), nil
+}
+
+// free deletes a name, with the heartbeats that start with a key.
+func (d *Directory) free(beat string) []txn.Op {
+	return []txn.Op{txn.DeleteAll(beat), txn.DeleteAll(d.keys.acks(beat)), txn.Delete(d.keys.name(d.keys.nameOfBeat(beat)))}
 }

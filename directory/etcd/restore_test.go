@@ -20,7 +20,6 @@ import (
 	"fernhollow.example/baton/directory/etcd/internal/txn"
 	"fernhollow.example/baton/directory/etcd/member"
 	"fernhollow.example/baton/directory/internal/conformance"
-	"fernhollow.example/baton/internal/verify/known"
 )
 
 // grantAndForget has some members grant a name many times, and returns the last epoch. No client is left that saw it.
@@ -286,29 +285,6 @@ func TestASnapshotThatIsResetCatchesUpBeforeItVotes(t *testing.T) {
 	if record, err := b.open(etcd.Config{Endpoints: b.members[1:2].Endpoints()}).Lookup(t.Context(), "a"); err != nil || record.Epoch != before {
 		t.Errorf("the name was held under %v, and is now %+v: %v", before, record, err)
 	}
-}
-
-// The holder cannot know that nobody got its name just before the wipe, and no member is left that could.
-func TestKnownAWipeAfterALongOutageCostsAWholeLease(t *testing.T) {
-	t.Parallel()
-	const long = 2 * lease
-	b := newBed(t, 1)
-	dir := b.open(etcd.Config{Lease: long})
-	held := b.claim(dir, "a")
-	b.members.Kill()
-	b.wipe(b.members...)
-	time.Sleep(long)
-	b.must(b.members.Start())
-	b.await(b.members)
-	back := time.Now()
-	b.expectLost(held)
-	b.must(held.Release(t.Context()))
-	b.claim(dir, "a")
-	var verdict error
-	if waited := time.Since(back); waited > long*3/4 {
-		verdict = fmt.Errorf("with a lease of %v, the holder had its name back after %v", long, waited)
-	}
-	known.Fails(t, "late-wipe-costs-whole-lease", verdict)
 }
 
 // A is only frozen while B, from an old disk, and C go on without it. It wakes with a history that they have lost.

@@ -60,6 +60,13 @@ func (r *rhythm) wait(ctx context.Context, until clock.Time) bool {
 	return r.alarm.Wait() && ctx.Err() == nil
 }
 
+// hurry ends the present wait, if there is one.
+func (r *rhythm) hurry() {
+	if r.alarm != nil {
+		r.alarm.Set(clock.Now())
+	}
+}
+
 func (r *rhythm) close() {
 	if r.alarm != nil {
 		r.alarm.Close()

@@ -3,6 +3,7 @@ package etcd
 import (
 	"encoding/json"
 	"fmt"
+	"strconv"
 	"strings"
 	"time"
 
@@ -11,6 +12,7 @@ import (
 	"fernhollow.example/baton/directory"
 	"fernhollow.example/baton/directory/etcd/internal/format"
 	"fernhollow.example/baton/directory/etcd/internal/quiet"
+	"fernhollow.example/baton/internal/jury"
 )
 
 // formatVersion numbers the layout below. Under the prefix:
@@ -20,9 +22,16 @@ import (
 //	pulse             the id of the reaper on duty, rewritten every 400 ms
 //	probe             empty; rewritten by those who wait for a name, and by watchers while nobody renews
 //	silence           a duration; exists while the members' reaper hears from no node
+//	closed            as a heartbeat; exists while a directory that has forgotten waits for the jurors from before
+//	roll              a jury.Roll of those
 //	controls          the operators' cordons and shares, with a version of their own; outlasts eras
 //	names/NAME        a storedRecord; the revision that created it, plus its lift, is the epoch's number
 //	beats/NAME#TOKEN  the heartbeat: "LEASE LOAD", with the lease in nanoseconds
+//	  ...TOKEN.KEY    one that has replaced it; with a jury, "RIDEOUT LOAD LEASE JUROR,JUROR"
+//	  ...KEY.marked   what the reaper leaves of one with a jury. Nobody renews it, and its lease is the ride-out time
+//	acks/TOKEN.KEY.marked/JUROR  empty; an acknowledgement of that mark
+//
+// A reaper that knows no juries reads only a heartbeat's first two numbers, and so waits long enough.
 //
 // A name and its heartbeat are created and deleted together. The token is random for each claim, so
 // that nothing an old holder sends can touch a later one, even if a wipe makes revisions repeat.
@@ -38,11 +47,36 @@ func (k keys) quiet() string           { return quiet.Key(string(k)) }
 func (k keys) pulse() string           { return string(k) + "pulse" }
 func (k keys) probe() string           { return string(k) + "probe" }
 func (k keys) silence() string         { return string(k) + "silence" }
+func (k keys) closed() string          { return quiet.ClosedKey(string(k)) }
+func (k keys) roll() string            { return string(k) + "roll" }
 func (k keys) name(name string) string { return string(k) + "names/" + name }
 
 // beats is the start of the heartbeat keys of all names with a prefix.
 func (k keys) beats(prefix string) string     { return string(k) + "beats/" + prefix }
 func (k keys) beat(name, token string) string { return k.beats(name) + "#" + token }
+
+// markedSuffix ends the key of a heartbeat that has been marked.
+const markedSuffix = ".marked"
+
+// tokenOf returns what follows the name in a heartbeat's key.
+func tokenOf(beat string) string { return beat[strings.LastIndexByte(beat, '#')+1:] }
+
+// acks is the start of the acknowledgements' keys for all heartbeats with a prefix.
+func (k keys) acks(beat string) string { return string(k) + "acks/" + tokenOf(beat) }
+
+// juryKey returns the number in a heartbeat's key that jurors vouch for, or 0.
+func juryKey(beat string) uint64 {
+	_, text, _ := strings.Cut(strings.TrimSuffix(tokenOf(beat), markedSuffix), ".")
+	return decodeID(text)
+}
+
+// Ids are in base 36, so that a heartbeat with a full jury fits a relay's request.
+func encodeID(id uint64) string { return strconv.FormatUint(id, 36) }
+
+func decodeID(text string) uint64 {
+	id, _ := strconv.ParseUint(text, 36, 64) // nobody answers for one that is unreadable
+	return id
+}
 
 func (k keys) nameOfRecord(key []byte) string { return strings.TrimPrefix(string(key), k.name("")) }
 
@@ -63,17 +97,19 @@ func (k keys) decodeFormat(value []byte) (stored format.Stored, err error) {
 }
 
 type storedRecord struct {
-	Incarnation uint64        `json:"incarnation"`
-	Token       string        `json:"token"`
-	Address     string        `json:"address"`
-	Instance    uint64        `json:"instance"`
-	Meta        []byte        `json:"meta,omitempty"`
-	Lease       time.Duration `json:"lease"` // for watchers, who do not see the heartbeat
-	Lift        uint64        `json:"lift,omitempty"`
+	Incarnation uint64          `json:"incarnation"`
+	Token       string          `json:"token"`
+	Address     string          `json:"address"`
+	Instance    uint64          `json:"instance"`
+	Meta        []byte          `json:"meta,omitempty"`
+	Lease       time.Duration   `json:"lease"` // for watchers, who do not see the heartbeat
+	Lift        uint64          `json:"lift,omitempty"`
+	Juror       directory.Juror `json:"juror,omitzero"`
+	Mark        *directory.Mark `json:"mark,omitempty"`
 }
 
-func (e *era) encodeRecord(record directory.Record, token string, lease time.Duration) []byte {
-	return encode(storedRecord{e.Incarnation, token, record.Address, record.Instance, record.Meta, lease, e.Lift})
+func encodeRecord(record directory.Record, by format.Numbering, token string, lease time.Duration) []byte {
+	return encode(storedRecord{by.Incarnation, token, record.Address, record.Instance, record.Meta, lease, by.Lift, record.Juror, nil})
 }
 
 func (k keys) decodeRecord(kv *mvccpb.KeyValue) (record directory.Record, stored storedRecord, err error) {
@@ -83,7 +119,7 @@ func (k keys) decodeRecord(kv *mvccpb.KeyValue) (record directory.Record, stored
 	return directory.Record{
 		Name:    k.nameOfRecord(kv.Key),
 		Epoch:   directory.Epoch{Incarnation: stored.Incarnation, Number: uint64(kv.CreateRevision) + stored.Lift},
-		Address: stored.Address, Instance: stored.Instance, Meta: stored.Meta,
+		Address: stored.Address, Instance: stored.Instance, Meta: stored.Meta, Juror: stored.Juror,
 	}, stored, nil
 }
 
@@ -92,14 +128,37 @@ func encode(value any) []byte {
 	return data
 }
 
-func encodeBeat(lease time.Duration, load int) []byte {
-	return fmt.Appendf(nil, "%d %d", int64(lease), load)
+// heartbeat is the value of such a key.
+type heartbeat struct {
+	lease  time.Duration
+	load   int
+	jurors []uint64
+}
+
+func (h heartbeat) encode() []byte {
+	if len(h.jurors) == 0 {
+		return fmt.Appendf(nil, "%d %d", int64(h.lease), h.load)
+	}
+	var ids []string
+	for _, id := range h.jurors {
+		ids = append(ids, encodeID(id))
+	}
+	return fmt.Appendf(nil, "%d %d %d %s", int64(jury.RideOut), h.load, int64(h.lease), strings.Join(ids, ","))
 }
 
 // decodeBeat gives an unreadable heartbeat the longest lease, which is the safe guess.
-func decodeBeat(value []byte) (lease time.Duration, load int) {
-	if _, err := fmt.Sscanf(string(value), "%d %d", &lease, &load); err != nil {
-		return maxLease, 0
+func decodeBeat(value []byte) (h heartbeat) {
+	var lease time.Duration
+	var ids string
+	switch fields, _ := fmt.Sscanf(string(value), "%d %d %d %s", &h.lease, &h.load, &lease, &ids); fields {
+	case 2:
+		return h
+	case 4:
+		h.lease = lease
+		for id := range strings.SplitSeq(ids, ",") {
+			h.jurors = append(h.jurors, decodeID(id))
+		}
+		return h
 	}
-	return lease, load
+	return heartbeat{lease: jury.RideOut}
 }

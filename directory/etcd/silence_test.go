@@ -1,7 +1,6 @@
 package etcd_test
 
 import (
-	"errors"
 	"slices"
 	"testing"
 	"time"
@@ -9,7 +8,6 @@ import (
 	"fernhollow.example/baton/directory"
 	"fernhollow.example/baton/directory/etcd"
 	"fernhollow.example/baton/directory/internal/conformance"
-	"fernhollow.example/baton/internal/verify/known"
 )
 
 // The holders do not all come back at once, and one has died meanwhile.
@@ -32,27 +30,6 @@ func TestACutFromTheWholeFleetEndsOnlyTheLeasesOfTheDead(t *testing.T) {
 	mendLate()
 	b.expectHeld(held)
 	conformance.Watch(t, b.open(etcd.Config{}), "").Await(held...)
-}
-
-func TestACutThatHealsUnevenlyEndsNoLease(t *testing.T) {
-	t.Parallel()
-	b := newBed(t, 1)
-	early, late := b.proxy(b.members[0].ClientAddress), b.proxy(b.members[0].ClientAddress)
-	b.claim(b.open(etcd.Config{Endpoints: []string{early.address}}), "early")
-	held := b.claim(b.open(etcd.Config{Endpoints: []string{late.address}}), "late")
-
-	mendEarly, mendLate := early.cut(), late.cut()
-	time.Sleep(lease)
-	mendEarly()
-	defer mendLate()
-	var verdict error
-	observer := b.open(etcd.Config{Observer: true})
-	for began := time.Now(); verdict == nil && time.Since(began) < 20*lease; time.Sleep(lease / 4) {
-		if entries, err := observer.List(t.Context(), held.Record().Name); err == nil && len(entries) == 0 {
-			verdict = errors.New("the holder whose cut lasted longer lost its name")
-		}
-	}
-	known.Fails(t, "partial-cut-ends-leases", verdict)
 }
 
 func TestTheOnlyHoldersNameComesFreeForWhoeverWaits(t *testing.T) {

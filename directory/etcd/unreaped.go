@@ -32,7 +32,7 @@ func (d *Directory) Unreaped(ctx context.Context) (dead, doubtful []string, err 
 	}
 	for _, beat := range txn.All(reply, 0) {
 		name := d.keys.nameOfBeat(string(beat.Key))
-		if lease, _ := decodeBeat(beat.Value); lease/10 > tenure.Interval(lease) { // see keepRenewing
+		if lease := decodeBeat(beat.Value).lease; lease/10 > tenure.Interval(lease) { // see keepRenewing
 			doubtful = append(doubtful, name)
 		} else {
 			dead = append(dead, name)
@@ -52,7 +52,7 @@ func (d *Directory) lapsedIn(ctx context.Context, silence *mvccpb.KeyValue) (nam
 	}
 	length, _ := time.ParseDuration(string(silence.Value)) // if unreadable, no lease has lapsed
 	for _, beat := range txn.All(reply, 0) {
-		if lease, _ := decodeBeat(beat.Value); lease <= length+pulseInterval { // it was measured a pulse ago
+		if lease := decodeBeat(beat.Value).lease; lease <= length+pulseInterval { // it was measured a pulse ago
 			names = append(names, d.keys.nameOfBeat(string(beat.Key)))
 		}
 	}

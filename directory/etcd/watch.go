@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"reflect"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -34,9 +35,10 @@ type watch struct {
 	prefix  string
 	apply   func([]directory.Change)
 	latency time.Duration               // of the last listing
-	view    map[string]directory.Record // nil until the first listing
+	view    map[string]directory.Change // the last of each name that has a record; nil until the first listing
 
 	format    []byte                   // as of the last listing
+	revision  int64                    // the last that the view is known to have reached
 	leases    map[string]time.Duration // of the names in the view
 	owedUntil clock.Time               // when the leases of the names that have left it are over
 }
@@ -64,7 +66,7 @@ func (d *Directory) Watch(ctx context.Context, prefix string, apply func([]direc
 			err = w.vouchForLeases(ctx, txn.One(listing, 1).GetValue())
 		}
 		if err == nil {
-			err = w.replaceView(txn.All(listing, 0))
+			err = w.replaceView(listing)
 		}
 		if err != nil {
 			if !complained && ctx.Err() == nil {
@@ -96,34 +98,37 @@ func (w *watch) vouchForLeases(ctx context.Context, format []byte) error {
 			return err
 		}
 	}
-	w.format = format
 	return nil
 }
 
 // replaceView applies the difference between the view and a full listing.
-func (w *watch) replaceView(listing []*mvccpb.KeyValue) error {
-	view := make(map[string]directory.Record, len(listing))
-	leases := make(map[string]time.Duration, len(listing))
+func (w *watch) replaceView(listing *pb.TxnResponse) error {
+	records, format := txn.All(listing, 0), txn.One(listing, 1).GetValue()
+	view := make(map[string]directory.Change, len(records))
+	leases := make(map[string]time.Duration, len(records))
 	var changes []directory.Change
-	for _, found := range listing {
-		record, stored, err := w.dir.keys.decodeRecord(found)
+	for _, found := range records {
+		change, lease, err := w.dir.keys.changeOf(found)
 		if err != nil {
 			return err
 		}
-		view[record.Name], leases[record.Name] = record, stored.Lease
-		if old := w.view[record.Name]; old.Epoch != record.Epoch || old.Instance != record.Instance || !bytes.Equal(old.Meta, record.Meta) {
-			changes = append(changes, directory.Change{Record: record})
+		view[change.Name], leases[change.Name] = change, lease
+		if !reflect.DeepEqual(w.view[change.Name], change) {
+			changes = append(changes, change)
 		}
 	}
+	present, _ := w.dir.keys.decodeFormat(format) // an empty directory has none
 	for _, name := range slices.Sorted(maps.Keys(w.view)) {
 		if _, stays := view[name]; !stays {
-			changes = append(changes, directory.Change{Record: w.view[name], Gone: true})
+			old := w.view[name].Record
+			forgotten := old.Epoch.Incarnation != present.Numbering().Incarnation || listing.Header.Revision < w.revision
+			changes = append(changes, directory.Change{Record: old, Gone: true, Forgotten: forgotten})
 		}
 	}
 	if w.view == nil || len(changes) > 0 {
 		w.apply(changes)
 	}
-	w.view, w.leases = view, leases
+	w.view, w.leases, w.format, w.revision = view, leases, format, listing.Header.Revision
 	return nil
 }
 
@@ -155,6 +160,8 @@ func (w *watch) follow(ctx context.Context, member *endpoint, listing *pb.TxnRes
 			return errors.Join(err, context.Cause(ctx))
 		case news.Canceled:
 			return fmt.Errorf("the member ended the watch: %q, compacted to %d", news.CancelReason, news.CompactRevision)
+		case w.mayBeWipe(news.Events):
+			return errEraOver // a listing tells
 		case len(news.Events) > 0:
 			if err := w.applyEvents(news.Events); err != nil {
 				return err
@@ -162,8 +169,32 @@ func (w *watch) follow(ctx context.Context, member *endpoint, listing *pb.TxnRes
 		}
 		if !news.Created {
 			reached.Store(news.Header.Revision)
+			w.revision = news.Header.Revision
 		}
 	}
+}
+
+// mayBeWipe reports whether some events empty a view that has a juror in it, who must know if that is a wipe.
+func (w *watch) mayBeWipe(events []*mvccpb.Event) bool {
+	left, hadJuror := len(w.view), false
+	for _, event := range events {
+		if event.Type == mvccpb.Event_DELETE {
+			left--
+			hadJuror = hadJuror || w.view[w.dir.keys.nameOfRecord(event.Kv.Key)].Juror.ID != 0
+		} else if event.Kv.Version == 1 {
+			left++
+		}
+		if left == 0 {
+			return hadJuror
+		}
+	}
+	return false
+}
+
+// changeOf returns the change that a stored record stands for, and its lease.
+func (k keys) changeOf(kv *mvccpb.KeyValue) (directory.Change, time.Duration, error) {
+	record, stored, err := k.decodeRecord(kv)
+	return directory.Change{Record: record, Gone: stored.Mark != nil, Mark: stored.Mark}, stored.Lease, err
 }
 
 func (w *watch) applyEvents(events []*mvccpb.Event) error {
@@ -172,18 +203,18 @@ func (w *watch) applyEvents(events []*mvccpb.Event) error {
 	for _, event := range events {
 		name := w.dir.keys.nameOfRecord(event.Kv.Key)
 		if event.Type == mvccpb.Event_DELETE {
-			changes = append(changes, directory.Change{Record: w.view[name], Gone: true})
+			changes = append(changes, directory.Change{Record: w.view[name].Record, Gone: true})
 			w.owedUntil = max(w.owedUntil, clock.Now()+w.leases[name]) // in case this is a wipe
 			delete(w.view, name)
 			delete(w.leases, name)
 			continue
 		}
-		record, stored, err := w.dir.keys.decodeRecord(event.Kv)
+		change, lease, err := w.dir.keys.changeOf(event.Kv)
 		if err != nil {
 			return err
 		}
-		w.view[name], w.leases[name] = record, stored.Lease
-		changes = append(changes, directory.Change{Record: record})
+		w.view[name], w.leases[name] = change, lease
+		changes = append(changes, change)
 	}
 	return nil
 }

@@ -126,6 +126,7 @@ func (s *Session) dial(now clock.Time) {
 
 // disconnect drops the connection, and has the dialer make another.
 func (s *Session) disconnect(now clock.Time) {
+	s.notePart()
 	s.table.hangUp(&s.conn)
 	s.up, s.connAt, s.table.busy = false, now, true
 	if s.dialer && s.failures == 0 {
@@ -156,8 +157,8 @@ func (s *Session) sendGreeting(kind uint8, now clock.Time) {
 	t := s.table
 	g := greeting{
 		kind: kind, protocol: Protocol, session: s.id, attempt: s.attempt, resuming: s.everUp,
-		from: Peer{Identity: t.names[len(t.names)-1], Instance: t.instance}, to: s.target,
-		received: s.received, sentAt: now,
+		from: Peer{Identity: t.names[len(t.names)-1], Instance: t.instance, Address: t.address}, to: s.target,
+		received: s.received, sentAt: now, juror: t.juror,
 	}
 	t.sendFrame(s.conn, g.fields)
 }
@@ -174,7 +175,7 @@ func (t *Table) greet(conn ConnID, frame []byte, now clock.Time) {
 	var hello greeting
 	t.codec.StartReading(frame)
 	hello.fields(&t.codec)
-	if hello.kind >= frameData && hello.kind <= frameFinding || !t.forgetLoose(conn) {
+	if hello.kind >= frameData && hello.kind <= frameCourt || !t.forgetLoose(conn) {
 		return // left over from a session that has ended
 	}
 	s := t.accepted[hello.session]
@@ -238,13 +239,17 @@ func (s *Session) establish(g *greeting, now clock.Time) {
 	if g.from.Identity != s.peer.Identity {
 		s.provenUntil = 0 // a proof is for one name
 	}
+	first := !s.everUp
 	s.peer, s.up, s.everUp, s.connAt, s.heardAt = g.from, true, true, now, now
-	s.nonce, s.nonceAt, s.regreeting, s.askStands = g.sentAt, now, false, false
+	s.juror, s.nonce, s.nonceAt, s.regreeting, s.askStands = g.juror, g.sentAt, now, false, false
 	if s.out.ack(g.received) {
 		s.waitingAt, s.ackedAt = now, now
 	}
 	s.sent, s.owesAck, s.flight.first = s.out.acked, true, 0
 	s.touch()
+	if s.reachesJuror() {
+		s.table.court.Met(s, first, now)
+	}
 }
 
 func (s *Session) startWatch() {

@@ -19,6 +19,7 @@ const Protocol = 5
 //	                <------     welcome, or refusal
 //	data, ack, ask  <----->     data, ack, ask
 //	check           <----->     finding
+//	court           <----->     court
 //	bye             <----->     ack
 const (
 	frameHello   = 1  // greeting, kept the same in every version as far as its protocol field
@@ -31,6 +32,7 @@ const (
 	frameFlight  = 8  // as frameData, to be acknowledged at once
 	frameCheck   = 9  // check; not numbered, and so not sent again
 	frameFinding = 10 // finding; likewise
+	frameCourt   = 11 // a message for the Court; likewise
 )
 
 // Identity is a name under one epoch.
@@ -70,6 +72,7 @@ type greeting struct {
 	from, to Peer
 	received uint64 // the last frame that the sender has
 	sentAt   clock.Time
+	juror    directory.Juror
 }
 
 func (g *greeting) fields(c *codec.Codec) {
@@ -82,6 +85,9 @@ func (g *greeting) fields(c *codec.Codec) {
 	g.to.Fields(c)
 	c.Uint64(&g.received)
 	c.Duration(&g.sentAt)
+	c.Uint64(&g.juror.ID)
+	c.String(&g.juror.Host)
+	c.String(&g.juror.Zone)
 }
 
 // check asks a witness to try for some time to reach a suspect.

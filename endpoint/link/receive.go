@@ -22,6 +22,8 @@ func (t *Table) Received(conn ConnID, frame []byte, now clock.Time) {
 		s.takeCheck(frame, now)
 	case len(frame) > 0 && frame[0] == frameFinding:
 		s.takeFinding(frame)
+	case len(frame) > 0 && frame[0] == frameCourt && t.court != nil:
+		t.court.Take(s, frame[1:], now)
 	default:
 		s.takeFrame(frame, now)
 	}
@@ -98,7 +100,9 @@ func (s *Session) takeHeader(h *header, now clock.Time) {
 		s.queueing.add(now-h.echo, now)
 	}
 	if h.proof > h.echo { // the peer had a lease when it sent this
-		s.askStands = false
+		s.askStands, s.lapsedAt = false, 0
+	} else if s.lapsedAt == 0 {
+		s.lapsedAt = now
 	}
 	s.provenUntil = max(s.provenUntil, h.proof)
 	if now < s.provenUntil {

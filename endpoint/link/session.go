@@ -3,6 +3,7 @@ package link
 import (
 	"time"
 
+	"fernhollow.example/baton/directory"
 	"fernhollow.example/baton/internal/sys/clock"
 )
 
@@ -17,6 +18,7 @@ type Session struct {
 	dialer bool
 	target Peer // whom the dialer expects
 	peer   Peer // who the other side last said that it is
+	juror  directory.Juror
 
 	conn       ConnID // 0 if there is none
 	rival      ConnID // see TryNewConnection
@@ -53,6 +55,7 @@ type Session struct {
 	unackedAt   clock.Time
 	owesAck     bool
 	heardAt     clock.Time
+	lapsedAt    clock.Time // since when frames have shown that the peer has no lease, or 0
 	nonce       clock.Time // by the peer's clock
 	nonceAt     clock.Time // when it arrived, by ours
 	offset      offset
@@ -164,6 +167,15 @@ func (s *Session) Acknowledged(after clock.Time) bool { return s.ackedAt > after
 // Silence is how long nothing has arrived, leaving out time when this process was not running.
 func (s *Session) Silence(now clock.Time) time.Duration {
 	return now - max(s.heardAt, s.table.awakeAt)
+}
+
+// Unleased is how long the peer has shown no lease while this process had one. It may still acknowledge
+// frames, but none of its messages is delivered, and with no directory nobody else says that it is gone.
+func (s *Session) Unleased(now clock.Time) time.Duration {
+	if s.lapsedAt == 0 {
+		return 0
+	}
+	return min(now-s.lapsedAt, s.table.LeasedFor(now))
 }
 
 // HeardSince reports whether the peer has sent anything after a time.

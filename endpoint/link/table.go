@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"fernhollow.example/baton/directory"
 	"fernhollow.example/baton/internal/base/budget"
 	"fernhollow.example/baton/internal/base/codec"
 	"fernhollow.example/baton/internal/sys/clock"
@@ -31,6 +32,10 @@ type Table struct {
 	previewer Previewer // the handler, or nil
 	random    *rand.Rand
 	log       *slog.Logger
+
+	court   Court // may be nil
+	juror   directory.Juror
+	address string
 
 	sessions []*Session
 	shared   map[uint64]*Session // dialed by Open, by the peer's instance
@@ -225,6 +230,7 @@ func (t *Table) newSession(id uint64, now clock.Time) *Session {
 // end removes a session and tells the handler.
 func (t *Table) end(s *Session, why Reason, now clock.Time) {
 	wasOpen := !s.closed
+	s.notePart()
 	t.remove(s, why == Exited)
 	if wasOpen {
 		t.handler.Closed(s, why, now)

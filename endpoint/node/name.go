@@ -8,6 +8,7 @@ import (
 
 	"fernhollow.example/baton/directory"
 	"fernhollow.example/baton/endpoint/link"
+	"fernhollow.example/baton/internal/jury"
 	"fernhollow.example/baton/internal/record"
 	"fernhollow.example/baton/internal/sys/clock"
 	"fernhollow.example/baton/transport"
@@ -27,14 +28,20 @@ var (
 )
 
 // TryClaim takes a name, or returns directory.ErrHeld. If the node has a name, it now goes by the
-// new one, and gives up the old once no peer can be relying on it.
-func (n *Node) TryClaim(ctx context.Context, name string) error { return n.tryClaim(ctx, name, true) }
+// new one, and gives up the old once no peer can be relying on it. If it has none, and the name is
+// only reserved, a node that may reclaim serves as a guest until it gets the name.
+func (n *Node) TryClaim(ctx context.Context, name string) error {
+	return n.claimOrVisit(ctx, name, true)
+}
 
-// tryClaim is TryClaim. Unless it may rename, a node that has got another name meanwhile keeps that.
+// tryClaim takes just that name. Unless it may rename, a node that has got another name meanwhile keeps that.
 func (n *Node) tryClaim(ctx context.Context, name string, rename bool) error {
 	entry := directory.Record{Name: name, Address: n.address}
 	var askedAt clock.Time
-	n.Inspect(func(now clock.Time) { entry.Instance, entry.Meta, askedAt = n.links.Instance(), n.meta(), now })
+	n.Inspect(func(now clock.Time) {
+		entry.Instance, entry.Meta, askedAt = n.links.Instance(), n.meta(), now
+		entry.Juror, entry.Extensible = n.court.Juror(), n.config.Reclaim
+	})
 	lease, err := n.config.Directory.Claim(ctx, entry)
 	if err != nil {
 		return err
@@ -43,14 +50,14 @@ func (n *Node) tryClaim(ctx context.Context, name string, rename bool) error {
 	var meta []byte
 	taken := false
 	n.Do(func(now clock.Time) {
-		identity := link.PeerOf(lease.Record()).Identity
-		if n.config.Audit != nil {
-			n.config.Audit.Record(record.Event{Kind: record.Claimed, At: askedAt, Until: now, Name: name, Epoch: identity.Epoch})
-		}
+		granted := lease.Record()
+		n.noteClaim(granted, askedAt, now)
 		if taken = n.links.Instance() == entry.Instance && (rename || n.lease == nil); taken {
 			old, n.lease, n.name, meta = n.lease, lease, name, n.meta()
-			n.incarnation.Store(lease.Record().Epoch.Incarnation)
-			n.links.SetName(identity, now+lease.Remaining(), now)
+			n.goBy(granted, now+lease.Remaining(), now)
+			if extensible, ok := lease.(jury.Extensible); ok && entry.Extensible {
+				n.court.Hold(extensible.Account())
+			}
 		}
 	})
 	if !taken {
@@ -75,6 +82,17 @@ func (n *Node) tryClaim(ctx context.Context, name string, rename bool) error {
 		}
 	}
 	return nil
+}
+
+func (n *Node) noteClaim(granted directory.Record, askedAt, now clock.Time) {
+	if n.config.Audit != nil {
+		n.config.Audit.Record(record.Event{Kind: record.Claimed, At: askedAt, Until: now, Name: granted.Name, Epoch: granted.Epoch, Value: granted.Instance})
+	}
+}
+
+func (n *Node) goBy(granted directory.Record, leaseEnd, now clock.Time) {
+	n.incarnation.Store(granted.Epoch.Incarnation)
+	n.links.SetName(link.PeerOf(granted).Identity, leaseEnd, now)
 }
 
 // Incarnation is that of the directory at the node's latest claim. It tells one cluster from another.
@@ -152,14 +170,15 @@ func (n *Node) release(lease directory.Lease) {
 // follow passes a lease's renewals to the table, for as long as it is the node's lease.
 func (n *Node) follow(lease directory.Lease) {
 	var jumps clock.JumpDetector
-	for current := true; current; {
+	for current, since := true, clock.Now(); current; {
 		select {
 		case <-lease.Renewed():
 			n.warnOfJump(&jumps)
 			n.Do(func(now clock.Time) {
 				if current = n.lease == lease; current {
-					n.links.Renew(now+lease.Remaining(), now)
+					n.takeRenewal(since, now)
 				}
+				since = now
 			})
 		case <-lease.Lost():
 			n.rejoin(lease)
@@ -168,6 +187,19 @@ func (n *Node) follow(lease directory.Lease) {
 			return
 		}
 	}
+}
+
+// takeRenewal also notices if the lease has gone on under a new epoch since some time.
+func (n *Node) takeRenewal(since, now clock.Time) {
+	leaseEnd := now + n.lease.Remaining()
+	if granted := n.lease.Record(); granted.Epoch != n.links.Identity().Epoch {
+		n.config.Logger.Warn("claimed the name again, since the directory had forgotten it", "name", granted.Name, "epoch", granted.Epoch.Number)
+		n.noteClaim(granted, since, now)
+		n.goBy(granted, leaseEnd, now)
+	}
+	n.links.Renew(leaseEnd, now)
+	n.court.Renewed()
+	n.wakeAt = clock.Never // so that the alarm is put off too, and an idle node wakes once for each renewal
 }
 
 func (n *Node) warnOfJump(jumps *clock.JumpDetector) {
@@ -180,7 +212,7 @@ func (n *Node) warnOfJump(jumps *clock.JumpDetector) {
 func (n *Node) rejoin(lost directory.Lease) {
 	current, reclaim := false, false
 	n.Do(func(now clock.Time) {
-		if current, reclaim = n.lease == lost, n.config.Reclaim; current && reclaim {
+		if current, reclaim = n.lease == lost, n.config.Reclaim && !n.leaving; current && reclaim {
 			n.lease = nil
 			n.stopInstance(now)
 			n.startInstance()
@@ -193,7 +225,7 @@ func (n *Node) rejoin(lost directory.Lease) {
 	n.config.Logger.Warn("the lease ended", "name", name, "epoch", lost.Record().Epoch.Number)
 	err := directory.ErrLost
 	if reclaim {
-		go n.releaseLost(lost)
+		n.release(lost) // so that the name need not wait for its jury
 		err = n.reclaim(name)
 	}
 	if errors.Is(err, directory.ErrHeld) {
@@ -210,20 +242,10 @@ func (n *Node) rejoin(lost directory.Lease) {
 	}
 }
 
-// releaseLost tells the directory when the proofs given under a lost lease have run out. If a wipe took
-// the lease, the name can then be claimed again without waiting for its whole length.
-func (n *Node) releaseLost(lost directory.Lease) {
-	if n.sleep(n.ctx, link.MaxProof*11/10) { // Go's timers may run fast
-		ctx, cancel := context.WithTimeout(n.ctx, removeTimeout)
-		defer cancel()
-		_ = lost.Release(ctx) // the directory has no record of it anyway
-	}
-}
-
 // reclaim tries until it has the name or another process does, since stopping would fail the node's work.
 func (n *Node) reclaim(name string) error {
 	for {
-		err := n.tryClaim(n.ctx, name, false)
+		err := n.claimOrVisit(n.ctx, name, false)
 		if err == nil || errors.Is(err, directory.ErrHeld) || !n.sleep(n.ctx, reclaimEvery) {
 			return err
 		}
@@ -237,8 +259,9 @@ func (n *Node) Leave(ctx context.Context) { n.LeaveFor(ctx, ErrLeft) }
 // LeaveFor is Leave with another reason to stop.
 func (n *Node) LeaveFor(ctx context.Context, reason error) {
 	var lease directory.Lease
+	onJury := n.Stats().OnJuryFor > 0
 	n.Do(func(now clock.Time) {
-		n.config.Reclaim = false
+		n.leaving = true
 		n.noteLeaving(now)
 		n.links.Retire(now)
 	})
@@ -249,7 +272,9 @@ func (n *Node) LeaveFor(ctx context.Context, reason error) {
 		}
 		return releasable
 	})
-	if lease != nil {
+	if lease != nil && onJury { // no release would get through
+		lease.Abandon()
+	} else if lease != nil {
 		n.release(lease)
 	}
 	n.sayFarewell(ctx, reason)

@@ -148,7 +148,8 @@ func (l watchedLease) Release(ctx context.Context) error {
 	return l.Lease.Release(ctx)
 }
 
-func TestALostLeaseIsReleasedOnceItsProofsHaveRunOut(t *testing.T) {
+// Its name may be marked, and would then wait for its jury.
+func TestALostLeaseIsReleasedBeforeTheNextClaim(t *testing.T) {
 	t.Parallel()
 	dir, leases, released := memory.New(testLease), make(chan directory.Lease, 2), make(chan time.Time, 2)
 	n := start(t, meddled{dir, func(ctx context.Context, record directory.Record) (directory.Lease, error) {
@@ -157,14 +158,8 @@ func TestALostLeaseIsReleasedOnceItsProofsHaveRunOut(t *testing.T) {
 		return watchedLease{lease, released}, err
 	}}, nil)
 	must(t, n.Claim(t.Context(), "a"))
-	lost := time.Now()
 	(<-leases).Abandon()
-	select {
-	case at := <-released:
-		if at.Sub(lost) < link.MaxProof {
-			t.Errorf("it was released after %v", at.Sub(lost))
-		}
-	case <-time.After(3 * link.MaxProof):
+	if <-leases; len(released) == 0 {
 		t.Error("it was not released")
 	}
 }

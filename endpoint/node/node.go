@@ -18,6 +18,7 @@ import (
 
 	"fernhollow.example/baton/directory"
 	"fernhollow.example/baton/endpoint/link"
+	"fernhollow.example/baton/internal/jury"
 	"fernhollow.example/baton/internal/record"
 	"fernhollow.example/baton/internal/sys/clock"
 	"fernhollow.example/baton/internal/verify/audit"
@@ -56,8 +57,11 @@ type Config struct {
 	// Meta describes the node in the directory, and Load is its figure there. Load runs under the lock.
 	Meta []byte
 	Load func() int
-	// Reclaim makes a node whose lease has ended claim its name again, as a new instance.
+	// Reclaim makes a node outlast its epoch. A jury extends its lease while the directory is away.
+	// If the lease ends all the same, it claims its name again, as a new instance.
 	Reclaim bool
+	// Juror, if set, has the node serve on others' juries. It must then call [Node.Watch].
+	Juror *JurorConfig
 	// Displaced is called if another process has that name by then. It claims another name, or returns
 	// the reason to stop. If it is nil, the reason is ErrReplaced.
 	Displaced func(ctx context.Context, name string) error
@@ -83,9 +87,12 @@ type Node struct {
 
 	mu        sync.Mutex
 	stopped   bool
+	leaving   bool
 	links     *link.Table
 	network   *network
-	retired   link.Stats // of earlier tables
+	court     *jury.Court
+	apply     func([]directory.Change, clock.Time) // see Watch
+	retired   link.Stats                           // of earlier tables
 	name      string
 	lease     directory.Lease
 	announced func(meta []byte) []byte // see Announce
@@ -130,6 +137,11 @@ func New(config Config, machine Machine) (*Node, error) {
 	}
 	n.ctx, n.stop = context.WithCancelCause(context.Background())
 	n.farewell.ready = make(chan struct{})
+	if err := n.openCourt(); err != nil {
+		alarm.Close()
+		_ = listener.Close()
+		return nil, err
+	}
 	n.startInstance()
 	return n, nil
 }
@@ -144,6 +156,7 @@ func (n *Node) startInstance() {
 	n.network = &network{node: n, conns: map[link.ConnID]*conn{}}
 	n.links = link.NewTable(n.random.Uint64()|1, n.network, n.machine, n.random, n.config.Logger)
 	n.network.links = n.links
+	n.court.Start(n.links)
 	n.machine.Start(n.links)
 }
 
@@ -195,9 +208,10 @@ func (n *Node) flush(now clock.Time) {
 		n.resumeAt = clock.Never
 	}
 	n.links.Tick(now)
+	n.court.Tick(now)
 	n.machine.Tick(now)
 	n.links.Flush(now)
-	n.wakeBy(min(n.links.Deadline(), n.machine.Deadline(), n.resumeAt))
+	n.wakeBy(min(n.links.Deadline(), n.court.Deadline(), n.machine.Deadline(), n.resumeAt))
 }
 
 func (n *Node) wakeBy(deadline clock.Time) {
@@ -250,11 +264,12 @@ type Stats = struct {
 	Reconnects, Refusals, FramesHeld uint64
 	Sessions, QueuedBytes            int
 	LeaseLeft                        time.Duration
+	OnJuryFor, JuryLeft              time.Duration
 }
 
 // Stats returns the present figures.
 func (n *Node) Stats() (stats Stats) {
-	n.Inspect(func(clock.Time) {
+	n.Inspect(func(now clock.Time) {
 		links := n.linkStats()
 		stats = Stats{
 			Reconnects: links.Reconnects, Refusals: links.Refusals, FramesHeld: links.FramesHeld,
@@ -262,6 +277,9 @@ func (n *Node) Stats() (stats Stats) {
 		}
 		if n.lease != nil {
 			stats.LeaseLeft = n.lease.Remaining()
+		}
+		if lease, ok := n.lease.(jury.Extensible); ok {
+			stats.OnJuryFor, stats.JuryLeft = lease.Account().OnJury(now)
 		}
 	})
 	return stats

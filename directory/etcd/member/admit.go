@@ -68,6 +68,9 @@ func (m *Member) admit(ctx context.Context, who applicant) (admission, error) {
 	if err := m.makeWay(ctx, server, who); err != nil {
 		return admission{}, err
 	}
+	if err := server.closeIfForgetful(ctx); err != nil {
+		return admission{}, err
+	}
 	return server.admit(ctx, who)
 }
 

@@ -28,6 +28,7 @@ const (
 	voterFile    = "voter.json"     // a voterMark; without it, etcdFolder counts for nothing
 	notesFile    = "notes.json"     // notes
 	membersFile  = "members.json"   // standing.Voters; it outlasts a wipe, so that a member that is joining never founds
+	servedFile   = "served"         // empty; it outlasts a wipe and a reset, so that a new directory knows that it is not the first
 	lostSeatFile = "lost-seat.json" // from release 4184008: where another process has the seat
 
 	folderVersion = 1

@@ -1,10 +1,18 @@
 package member
 
 import (
+	"context"
+	"errors"
 	"fmt"
+	"os"
 	"slices"
 	"strings"
 	"time"
+
+	"fernhollow.example/baton/directory/etcd"
+	"fernhollow.example/baton/directory/etcd/internal/format"
+	"fernhollow.example/baton/directory/etcd/internal/quiet"
+	"fernhollow.example/baton/directory/etcd/internal/txn"
 )
 
 // Members found a directory by themselves at a first start, and when so many have lost their data that
@@ -47,12 +55,41 @@ func planFounding(self standing, present []standing) plan {
 
 // found starts a new cluster. Members that start together may both get here.
 // Neither serves alone, and one soon joins the other.
-func (m *Member) found() (*server, error) {
+func (m *Member) found(others []standing) (*server, error) {
 	m.log.Info("founding a new directory, which serves once most members have joined it")
 	if err := m.disk.wipe(); err != nil {
 		return nil, err
 	}
-	return m.startServer(true, 0)
+	server, err := m.startServer(true, 0)
+	if err == nil {
+		server.forgetful.Store(slices.ContainsFunc(append(others, m.standing()), func(one standing) bool { return one.Served }))
+	}
+	return server, err
+}
+
+// closeIfForgetful closes a new directory that follows another, whose holders may live on their juries.
+// The founder does that before it admits a member, or serves.
+func (s *server) closeIfForgetful(ctx context.Context) error {
+	if !s.forgetful.Load() {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, quorumTimeout)
+	defer cancel()
+	if _, err := s.commit(ctx, txn.If(txn.Missing(format.Key(etcd.DefaultPrefix))).Then(quiet.Close(etcd.DefaultPrefix))); err != nil {
+		return err
+	}
+	s.forgetful.Store(false)
+	return nil
+}
+
+func (d *disk) noteServed() error {
+	if d.has(servedFile) {
+		return nil
+	}
+	if err := errors.Join(os.WriteFile(d.path(servedFile), nil, 0o600), flush(d.root)); err != nil {
+		return fmt.Errorf("%w: %w", errDisk, err)
+	}
+	return nil
 }
 
 // votersToServe is the fewest voters whose quorum is a majority of all members. Since a new cluster

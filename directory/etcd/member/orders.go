@@ -43,8 +43,10 @@ func (d *disk) command(o Order) string {
 	return fmt.Sprintf("`baton member %s --data-dir %s`", o, folder)
 }
 
-func (d *disk) hasOrder(o Order) bool {
-	_, err := os.Stat(d.path(o.file()))
+func (d *disk) hasOrder(o Order) bool { return d.has(o.file()) }
+
+func (d *disk) has(file string) bool {
+	_, err := os.Stat(d.path(file))
 	return err == nil
 }
 

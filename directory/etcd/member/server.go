@@ -54,10 +54,11 @@ type server struct {
 	dismiss context.CancelFunc
 	workers sync.WaitGroup
 
-	serving  atomic.Bool
-	left     atomic.Bool   // it has asked for its own removal, and takes no more notes
-	outdated atomic.Bool   // see errMissedRevival
-	settled  atomic.Uint64 // a revival after which a quiet time has begun
+	forgetful atomic.Bool // see closeIfForgetful
+	serving   atomic.Bool
+	left      atomic.Bool   // it has asked for its own removal, and takes no more notes
+	outdated  atomic.Bool   // see errMissedRevival
+	settled   atomic.Uint64 // a revival after which a quiet time has begun
 
 	changing     sync.Mutex // one change of membership at a time
 	lastAdmitted time.Time

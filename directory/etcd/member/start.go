@@ -54,7 +54,7 @@ func (m *Member) tryStart(ctx context.Context, search *search) (*server, error) 
 	case next.course == join:
 		return m.join(ctx, next.leader)
 	case next.course == found:
-		return m.found()
+		return m.found(others)
 	default:
 		return nil, m.stayingOut(next.why, silent)
 	}

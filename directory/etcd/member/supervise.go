@@ -225,7 +225,7 @@ func (m *Member) advance(ctx context.Context, server *server) error {
 		server.settleRevival(ctx)
 		return nil
 	}
-	if !server.caughtUp(ctx) {
+	if ready := server.caughtUp(ctx) && server.closeIfForgetful(ctx) == nil; !ready {
 		return nil
 	}
 	leader, learning := server.learning()
@@ -258,6 +258,9 @@ func (m *Member) advance(ctx context.Context, server *server) error {
 		return fmt.Errorf("%w, so %w", err, errGiveUp)
 	} else if !sound {
 		return nil
+	}
+	if err := m.disk.noteServed(); err != nil {
+		return err
 	}
 	m.disk.forgetBeyond(m.standing().position())
 	m.disk.takeNotes(m.heard.all(), server.seal(ctx))

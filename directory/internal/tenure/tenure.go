@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"fernhollow.example/baton/directory"
+	"fernhollow.example/baton/internal/jury"
 	"fernhollow.example/baton/internal/sys/clock"
 )
 
@@ -41,33 +42,24 @@ func Interval(lease time.Duration) time.Duration { return min(lease/5, MaxInterv
 
 // Tenure implements the methods of [directory.Lease] that need no store.
 type Tenure struct {
-	lease   time.Duration
-	until   atomic.Int64 // a clock.Time; zero once ended
+	account *jury.Tenure
 	load    atomic.Pointer[func() int]
 	renewed chan struct{}
 	lost    chan struct{}
-
-	mu    sync.Mutex // orders Extend and End
-	ended bool
+	end     sync.Once
 }
 
 // New returns the tenure of a claim that was sent at a given time.
 func New(lease time.Duration, sent clock.Time) *Tenure {
-	t := &Tenure{lease: lease, renewed: make(chan struct{}, 1), lost: make(chan struct{})}
-	t.until.Store(int64(sent + clock.Shorten(lease)))
-	return t
+	return &Tenure{account: jury.NewTenure(lease, sent), renewed: make(chan struct{}, 1), lost: make(chan struct{})}
 }
 
-// Extend records a successful renewal. It counts from when the renewal was sent, so no delay on
-// the way can make the holder believe in more time than the directory gave.
+// Account implements [jury.Extensible].
+func (t *Tenure) Account() *jury.Tenure { return t.account }
+
+// Extend records a successful renewal that was sent at a given time.
 func (t *Tenure) Extend(sent clock.Time) {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	until := int64(sent + clock.Shorten(t.lease))
-	if t.ended || until <= t.until.Load() {
-		return
-	}
-	t.until.Store(until)
+	t.account.Renewed(sent)
 	select {
 	case t.renewed <- struct{}{}:
 	default:
@@ -76,13 +68,8 @@ func (t *Tenure) Extend(sent clock.Time) {
 
 // End ends the tenure for good. It may be called more than once.
 func (t *Tenure) End() {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	if !t.ended {
-		t.ended = true
-		t.until.Store(0)
-		close(t.lost)
-	}
+	t.account.End()
+	t.end.Do(func() { close(t.lost) })
 }
 
 // Load returns the holder's present load.
@@ -94,7 +81,7 @@ func (t *Tenure) Load() int {
 }
 
 // Remaining implements [directory.Lease].
-func (t *Tenure) Remaining() time.Duration { return max(0, clock.Time(t.until.Load())-clock.Now()) }
+func (t *Tenure) Remaining() time.Duration { return max(0, t.account.Until()-clock.Now()) }
 
 // Renewed implements [directory.Lease].
 func (t *Tenure) Renewed() <-chan struct{} { return t.renewed }

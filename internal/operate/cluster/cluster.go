@@ -187,10 +187,14 @@ func (c *Cluster) startNodes(ctx context.Context) error {
 		group, ctx := errgroup.WithContext(ctx) // one failure ends the start
 		return c.provideAll(ctx, group, slots)
 	}
-	for _, slots := range [][]*slot{members, stages} {
-		if err := start(slots); err != nil {
-			return err
-		}
+	if err := start(members); err != nil {
+		return err
+	}
+	freeing, stopFreeing := context.WithCancel(ctx)
+	defer stopFreeing()
+	go c.freeLastRun(freeing)
+	if err := start(stages); err != nil {
+		return err
 	}
 	// Gateways go last, so that each one's first view of the directory has every stage, and nothing else.
 	c.forgetLastRun(ctx)

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"slices"
 	"syscall"
+	"time"
 
 	"fernhollow.example/baton/directory/etcd"
 	"fernhollow.example/baton/internal/operate/status"
@@ -26,16 +27,33 @@ func (c *Cluster) Status(ctx context.Context) (status.Report, error) {
 	return report, nil
 }
 
-// readDirectory connects afresh each time, since the key may have been changed.
-func (c *Cluster) readDirectory(ctx context.Context) (report status.Report, err error) {
+// openDirectory connects afresh each time, since the key may have been changed.
+func (c *Cluster) openDirectory() (_ *etcd.Directory, err error) {
 	config := etcd.Config{Endpoints: c.Endpoints()}
 	if c.config.DirectoryTLS != nil {
 		if config.TLS, err = c.config.DirectoryTLS(); err != nil {
-			return report, err
+			return nil, err
 		}
 	}
 	config.Observer = true
-	directory, err := etcd.Open(config)
+	return etcd.Open(config)
+}
+
+// freeLastRun frees the names of an earlier cluster in the folder as their leases end, until ctx does. Its processes
+// ended with their supervisor, and the gateways that could answer for their juries start last.
+func (c *Cluster) freeLastRun(ctx context.Context) {
+	directory, err := c.openDirectory()
+	if err != nil {
+		return // the nodes fail for the same cause, and name it
+	}
+	defer directory.Close()
+	for ; ctx.Err() == nil; time.Sleep(100 * time.Millisecond) {
+		_, _, _ = directory.FreeReserved(ctx) // the next round tries again
+	}
+}
+
+func (c *Cluster) readDirectory(ctx context.Context) (report status.Report, err error) {
+	directory, err := c.openDirectory()
 	if err != nil {
 		return report, err
 	}

@@ -43,6 +43,7 @@ type claim struct {
 	epoch       directory.Epoch
 	from, until clock.Time
 	process     *Process
+	instance    uint64
 }
 
 // NewChecker returns a checker with an empty record. Use [Check] for files.
@@ -108,7 +109,7 @@ func (p *Process) Record(e record.Event) {
 	c.report.Events++
 	p.last = moment{p, c.report.Events, e.At}
 	if e.Kind == record.Claimed {
-		c.claims[e.Name] = append(c.claims[e.Name], claim{e.Epoch, e.At, e.Until, p})
+		c.claims[e.Name] = append(c.claims[e.Name], claim{e.Epoch, e.At, e.Until, p, e.Value})
 		return
 	}
 	if e.Kind == record.Leaving {
@@ -188,14 +189,14 @@ func (c *Checker) holderOf(name string, epoch directory.Epoch) *Process {
 	return nil
 }
 
-// successor returns the first claim of a name that is newer than an epoch.
+// successor returns the first claim of a name that is newer than an epoch, and not by the instance that had that.
 func (c *Checker) successor(name string, epoch directory.Epoch) claim {
 	claims, first := c.claims[name], claim{until: never}
 	// Incarnations have no order of their own, so they are ordered by the times of their grants.
-	granted := never
+	granted, instance := never, uint64(0)
 	for _, cl := range claims {
 		if cl.epoch == epoch {
-			granted = cl.until
+			granted, instance = cl.until, cl.instance
 		}
 	}
 	for _, cl := range claims {
@@ -203,7 +204,7 @@ func (c *Checker) successor(name string, epoch directory.Epoch) claim {
 		if cl.epoch.Incarnation != epoch.Incarnation {
 			newer = cl.from-c.options.Tolerance > granted
 		}
-		if newer && cl.until < first.until {
+		if again := instance != 0 && cl.instance == instance; newer && !again && cl.until < first.until {
 			first = cl
 		}
 	}

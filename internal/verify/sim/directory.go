@@ -6,11 +6,13 @@ import (
 	"time"
 
 	"fernhollow.example/baton/directory"
+	"fernhollow.example/baton/internal/jury"
+	"fernhollow.example/baton/internal/record"
 	"fernhollow.example/baton/internal/sys/clock"
 )
 
-// registry is the directory. It keeps the interface's one rule and no more: a name is free the very
-// moment that its lease has run out.
+// registry is the directory. It keeps the rules of package jury and no more: a name is marked, or
+// free, the very moment that they allow.
 type registry struct {
 	world       *world
 	leases      map[string]*lease
@@ -19,33 +21,67 @@ type registry struct {
 	changes     int
 	outages     int
 	grantsFrom  clock.Time // a wiped directory grants nothing for one lease
+	closedUntil clock.Time
+	roll        jury.Roll
+	cuts        []*directoryCut
+	granted     map[string][]*lease // all that there have been, which no wipe erases
 }
 
 type lease struct {
 	directory.Record
 	holder  *process
+	tenure  *jury.Tenure // the holder's account, once it knows of the grant
 	expires clock.Time
 	version int
+	jury    jury.Jury
+	mark    *directory.Mark
+	acks    map[uint64]bool
 }
 
-func (s *registry) reachable(p *process) bool { return s.outages == 0 && p.cutOff == 0 }
+func (s *registry) reachable(p *process) bool {
+	return s.outages == 0 && p.cutOff == 0 && !slices.ContainsFunc(s.cuts, func(c *directoryCut) bool { return c.hits(p) })
+}
 
-func (s *registry) claim(p *process, record directory.Record) *lease {
-	w := s.world
-	if s.leases[record.Name] != nil || w.now < s.grantsFrom {
-		return nil
+// claim returns a lease or, if the name is only reserved, a guest's name.
+func (s *registry) claim(p *process, record directory.Record) (_ *lease, guest string) {
+	switch old, now := s.leases[record.Name], s.world.now; {
+	case now < s.grantsFrom, old != nil && old.mark == nil:
+		return nil, ""
+	case old != nil:
+		return nil, jury.GuestName(record.Name, s.incarnation, old.mark.Key)
+	case now < s.closedUntil && !jury.IsGuestIn(record.Name, s.incarnation):
+		return nil, jury.GuestName(record.Name, s.incarnation, 0)
 	}
+	return s.grant(p, record), ""
+}
+
+const twoHolders = "gets a name whose last holder's lease still runs"
+
+func (s *registry) grant(p *process, granted directory.Record) *lease {
+	w := s.world
 	s.epochs++
-	record.Epoch = directory.Epoch{Incarnation: s.incarnation, Number: s.epochs}
-	l := &lease{Record: record, holder: p, expires: w.now + w.lease}
+	granted.Epoch = directory.Epoch{Incarnation: s.incarnation, Number: s.epochs}
+	l := &lease{Record: granted, holder: p, expires: w.now + w.lease}
 	w.say("%v gets %s under epoch %v", p, l.Name, l.Epoch)
-	s.leases[l.Name] = l
+	p.Record(record.Event{Kind: record.Claimed, Until: w.now, Name: l.Name, Epoch: l.Epoch, Value: l.Instance})
+	for _, old := range s.granted[l.Name] {
+		if old.Instance != l.Instance && old.runs() {
+			w.problem("%v %s: %s of %v", p, twoHolders, l.Name, old.holder)
+		}
+	}
+	s.leases[l.Name], s.granted[l.Name] = l, append(s.granted[l.Name], l)
 	s.changed()
 	s.reap(l)
 	return l
 }
 
+// runs reports whether the holder could still prove the lease.
+func (l *lease) runs() bool { return l.tenure != nil && l.holder.clock() < l.tenure.Until() }
+
 func (s *registry) renew(l *lease) bool {
+	if l.mark != nil {
+		return false
+	}
 	l.expires = s.world.now + s.world.lease
 	return s.leases[l.Name] == l
 }
@@ -57,7 +93,10 @@ func (s *registry) reap(l *lease) {
 	case s.outages > 0:
 		w.after(retryEvery, func() { s.reap(l) })
 	case w.now < l.expires:
-		w.after(l.expires-w.now, func() { s.reap(l) })
+		w.after(min(l.expires-w.now, w.lease), func() { s.reap(l) })
+	case l.mark == nil && len(l.jury.Jurors) > 0:
+		s.mark(l)
+		s.reap(l)
 	default:
 		s.release(l)
 	}
@@ -91,7 +130,14 @@ func (s *registry) outage() (undo func()) {
 	}
 }
 
+// wipe has the directory forget everything, and know that it has.
 func (s *registry) wipe() {
+	s.startEmpty()
+	s.closedUntil = s.world.now + jury.RideOut
+}
+
+func (s *registry) startEmpty() {
+	s.roll, s.closedUntil = jury.Roll{}, 0
 	// Incarnations are random numbers, so a later one may well be lower.
 	s.incarnation, s.epochs, s.grantsFrom = s.world.random.Uint64(), 0, s.world.now+s.world.lease
 	clear(s.leases)
@@ -132,10 +178,10 @@ func (p *process) readView(delay time.Duration) {
 			p.readView(retryEvery)
 			return
 		}
-		changes := p.view.update(w.directory.leases)
+		changes := p.view.update(&w.directory)
 		readAt, version := w.now, w.directory.changes
 		p.turn(func(now clock.Time) {
-			p.owner.Apply(changes, now)
+			p.court.Observe(changes, now)
 			if p.view.pending = false; w.now > readAt && (p.host == nil || w.directory.changes > version) {
 				p.refreshView() // more may have changed during a pause, or the wait for a core
 			}
@@ -149,7 +195,9 @@ func (p *process) readDirectory() {
 	w.after(w.latency+p.view.readsTake, func() {
 		var entries []directory.Entry
 		for _, name := range slices.Sorted(maps.Keys(w.directory.leases)) {
-			entries = append(entries, directory.Entry{Record: w.directory.leases[name].Record})
+			if l := w.directory.leases[name]; l.mark == nil {
+				entries = append(entries, directory.Entry{Record: l.Record})
+			}
 		}
 		var err error
 		if !w.directory.reachable(p) {
@@ -159,17 +207,18 @@ func (p *process) readDirectory() {
 	})
 }
 
-func (v *view) update(leases map[string]*lease) []directory.Change {
+func (v *view) update(s *registry) []directory.Change {
+	leases := s.leases
 	var changes []directory.Change
 	for _, name := range slices.Sorted(maps.Keys(v.told)) {
 		if leases[name] == nil {
-			changes = append(changes, directory.Change{Record: v.told[name].Record, Gone: true})
+			changes = append(changes, directory.Change{Record: v.told[name].Record, Gone: true, Forgotten: v.told[name].Epoch.Incarnation != s.incarnation})
 			delete(v.told, name)
 		}
 	}
 	for _, name := range slices.Sorted(maps.Keys(leases)) {
 		if l, old := leases[name], v.told[name]; l.Epoch != old.Epoch || l.version != old.version {
-			changes = append(changes, directory.Change{Record: l.Record})
+			changes = append(changes, directory.Change{Record: l.Record, Gone: l.mark != nil, Mark: l.mark})
 			v.told[name] = *l
 		}
 	}

@@ -5,7 +5,7 @@ import (
 
 	"fernhollow.example/baton/directory"
 	"fernhollow.example/baton/endpoint/link"
-	"fernhollow.example/baton/internal/record"
+	"fernhollow.example/baton/internal/jury"
 	"fernhollow.example/baton/internal/roster"
 	"fernhollow.example/baton/internal/sys/clock"
 )
@@ -33,6 +33,7 @@ func (p *process) begin(incoming bool) {
 	w := p.world
 	p.life = life{sockets: &sockets{process: p, ends: map[link.ConnID]*end{}}}
 	p.links = link.NewTable(w.random.Uint64(), p.sockets, p, w.random, quiet)
+	p.court.Start(p.links)
 	p.machine.Start(p.links)
 	if incoming {
 		p.claim(roster.Incoming(p.name))
@@ -54,19 +55,25 @@ func (p *process) later(d time.Duration, handle func(now clock.Time)) {
 }
 
 // ask makes a round trip to the directory. request runs there and returns whether to answer, and
-// answer learns when the lease would end that the request started or renewed.
-func (p *process) ask(request func() bool, answer func(leaseEnd, now clock.Time), retry func(clock.Time)) {
+// answer learns when it was sent.
+func (p *process) ask(request func() bool, answer func(sent, now clock.Time), retry func(clock.Time)) {
 	w, links := p.world, p.links
-	leaseEnd := p.clock() + clock.Shorten(p.world.lease)
+	sent := p.clock()
 	w.after(w.upTo(w.latency)+p.lossDelay(), func() {
 		switch {
 		case p.links != links:
 		case w.directory.reachable(p) && request():
-			p.later(w.upTo(w.latency), func(now clock.Time) { answer(leaseEnd, now) })
+			p.later(w.upTo(w.latency), func(now clock.Time) { answer(sent, now) })
 		default:
 			p.later(retryEvery, retry)
 		}
 	})
+}
+
+func (p *process) description(name string) directory.Record {
+	info := p.info
+	info.Draining = p.draining
+	return directory.Record{Name: name, Address: p.address, Instance: p.links.Instance(), Meta: info.Encode(), Juror: p.court.Juror()}
 }
 
 func (p *process) claim(name string) {
@@ -76,37 +83,46 @@ func (p *process) claim(name string) {
 	w := p.world
 	var granted *lease
 	p.ask(func() bool {
-		info := p.info
-		info.Draining = p.draining
-		granted = w.directory.claim(p, directory.Record{Name: name, Address: p.address, Instance: p.links.Instance(), Meta: info.Encode()})
-		if granted != nil {
-			p.Record(record.Event{Kind: record.Claimed, Until: w.now, Name: name, Epoch: granted.Epoch})
-		} else if old := w.directory.leases[name]; old != nil && p.lease != nil {
-			if !p.dead && !p.draining { // asking takes a message of its own, after the claim
+		var guest string
+		granted, guest = w.directory.claim(p, p.description(name))
+		switch old := w.directory.leases[name]; {
+		case guest != "" && p.lease == nil:
+			name = guest // for the next try
+			w.reach(guestServes)
+		case granted != nil || old == nil || old.mark != nil:
+		case p.lease != nil:
+			if moves := p.lease.Name == roster.Incoming(name); moves && !p.dead && !p.draining { // asking takes a message of its own
 				old.holder.drain()
 			}
-		} else if old != nil && p.rejoining && p.draining {
-			name = roster.StageName(w.spec.Name, strayReplicas+p.pid, p.info.Stage) // for the next try
+		case p.rejoining && p.draining:
+			name = roster.StageName(w.spec.Name, strayReplicas+p.pid, p.info.Stage)
 			p.name = name
-		} else if old != nil && p.rejoining {
+		case p.rejoining:
 			p.later(0, func(clock.Time) { // another process has taken the name
 				p.die(false)
 				w.replace(p)
 			})
+		case name != roster.Incoming(p.name):
+			name = p.name
 		}
 		return granted != nil
-	}, func(leaseEnd, now clock.Time) {
+	}, func(sent, now clock.Time) {
 		if old := p.lease; old != nil {
 			p.later(max(p.leaseEnd-now, 0)*101/100, func(clock.Time) { w.directory.release(old) })
 		}
-		p.lease = granted
-		p.setLeaseEnd(leaseEnd, now)
-		p.links.SetName(link.Identity{Name: name, Epoch: granted.Epoch}, leaseEnd, now)
+		granted.tenure = jury.NewTenure(w.lease, sent)
+		p.goBy(granted, now)
+		p.court.Hold(granted.tenure)
 		p.renewLater(granted)
 		if name != p.name {
 			p.claim(p.name)
 		}
 	}, func(clock.Time) { p.claim(name) })
+}
+
+func (p *process) goBy(l *lease, now clock.Time) {
+	p.lease = l
+	p.links.SetName(link.PeerOf(l.Record).Identity, l.tenure.Until(), now)
 }
 
 // setLeaseEnd also notes, in true time, when the process has no lease.
@@ -129,12 +145,18 @@ func (p *process) renew(l *lease) {
 	p.ask(func() bool {
 		held = p.lease == l && p.world.directory.renew(l)
 		return true
-	}, func(leaseEnd, now clock.Time) {
-		switch {
-		case p.lease != l:
+	}, func(sent, now clock.Time) {
+		if p.lease != l {
+			return
+		}
+		if held {
+			l.tenure.Renewed(sent)
+			p.links.Renew(l.tenure.Until(), now)
+			p.court.Renewed()
+		}
+		switch changes := !held || l.tenure.WantsChange(); {
+		case changes && p.beginChange(l, now):
 		case held:
-			p.setLeaseEnd(leaseEnd, now)
-			p.links.Renew(leaseEnd, now)
 			p.renewLater(l)
 		default:
 			p.startAgain(now)
@@ -145,6 +167,8 @@ func (p *process) renew(l *lease) {
 // startAgain is what a process does when it learns that it has lost its name.
 func (p *process) startAgain(now clock.Time) {
 	p.world.say("%v has lost its name", p)
+	lost := p.lease
+	lost.tenure.End()
 	p.setLeaseEnd(now, now)
 	p.machine.Stop(now)
 	p.world.restarts++
@@ -153,6 +177,7 @@ func (p *process) startAgain(now clock.Time) {
 		return
 	}
 	p.sockets.closeAll()
+	p.world.directory.release(lost)
 	p.begin(false)
 	p.rejoining = true
 	if p.draining {
@@ -203,6 +228,7 @@ func (p *process) leave(now clock.Time) {
 		return
 	}
 	if p.lease != nil && p.world.directory.reachable(p) {
+		p.lease.tenure.End()
 		p.world.directory.release(p.lease)
 	}
 	p.die(false)

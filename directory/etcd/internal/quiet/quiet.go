@@ -1,8 +1,9 @@
-// Package quiet names the key that stops a directory from granting names. Members and clients both set it.
+// Package quiet names the keys that stop a directory from granting names. Members and clients both set them.
 package quiet
 
 import (
 	"encoding/json"
+	"fmt"
 	"strings"
 	"time"
 
@@ -11,6 +12,7 @@ import (
 
 	"fernhollow.example/baton/directory/etcd/internal/format"
 	"fernhollow.example/baton/directory/etcd/internal/txn"
+	"fernhollow.example/baton/internal/jury"
 )
 
 // Key holds how long the directory under a prefix grants nothing.
@@ -33,4 +35,12 @@ func Begin(keys []*mvccpb.KeyValue, revision int64) *pb.TxnRequest {
 		changes = append(changes, txn.Nest(unchanged.Then(txn.Put(format.Key(prefix), lifted), txn.Nest(begin))))
 	}
 	return txn.If().Then(changes...)
+}
+
+// ClosedKey exists while the directory under a prefix grants no name that a jury may be extending.
+func ClosedKey(prefix string) string { return prefix + "closed" }
+
+// Close closes a directory that has forgotten its holders. The reaper opens it after the ride-out time, if nobody else has.
+func Close(prefix string) txn.Op {
+	return txn.Put(ClosedKey(prefix), fmt.Appendf(nil, "%d 0", int64(jury.RideOut)))
 }

@@ -43,6 +43,13 @@ func WrittenAt(key string, revision int64) *pb.Compare {
 // Missing holds if the key does not exist.
 func Missing(key string) *pb.Compare { return WrittenAt(key, 0) }
 
+// Exists holds if the key does.
+func Exists(key string) *pb.Compare {
+	guard := Missing(key)
+	guard.Result = pb.Compare_NOT_EQUAL
+	return guard
+}
+
 // Equals holds if the key exists and has the value.
 func Equals(key string, value []byte) *pb.Compare {
 	return &pb.Compare{Key: []byte(key), Target: pb.Compare_VALUE, TargetUnion: &pb.Compare_Value{Value: value}}

@@ -1,0 +1,157 @@
+package etcd
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/mvccpb"
+
+	"fernhollow.example/baton/directory"
+	"fernhollow.example/baton/directory/etcd/internal/quiet"
+	"fernhollow.example/baton/directory/etcd/internal/relay"
+	"fernhollow.example/baton/directory/etcd/internal/txn"
+	"fernhollow.example/baton/internal/jury"
+)
+
+// This file keeps names for holders that may live on their juries: rules 3 and 8 of package jury.
+
+// mark ends a heartbeat's renewals, and tells the watchers, unless it or its record has changed.
+func (d *Directory) mark(beat, record *mvccpb.KeyValue) (*pb.TxnRequest, error) {
+	_, stored, err := d.keys.decodeRecord(record)
+	if err != nil {
+		return nil, err
+	}
+	key, name, last := string(beat.Key), string(record.Key), decodeBeat(beat.Value)
+	stored.Mark = &directory.Mark{ID: key + markedSuffix, Key: juryKey(key), Jurors: last.jurors, Lease: last.lease}
+	return txn.If(txn.WrittenAt(key, beat.ModRevision), txn.WrittenAt(name, record.ModRevision)).
+		Then(txn.Delete(key), txn.Put(stored.Mark.ID, heartbeat{lease: jury.RideOut}.encode()), txn.Put(name, encode(stored))), nil
+}
+
+// LeaseLength implements [directory.Clerk].
+func (d *Directory) LeaseLength() time.Duration { return d.lease }
+
+// Acknowledge implements [directory.Clerk].
+func (d *Directory) Acknowledge(ctx context.Context, all []directory.Acknowledgement) error {
+	ctx = relay.AsCheck(ctx) // it must not wait behind the claims that wait for it
+	for batch := range slices.Chunk(all, maxReaped) {
+		var stores []txn.Op
+		for _, one := range batch {
+			var ops []txn.Op
+			for _, id := range one.Jurors {
+				ops = append(ops, txn.Put(d.keys.acks(one.Mark.ID)+"/"+encodeID(id), nil))
+			}
+			stores = append(stores, txn.Nest(txn.If(txn.Exists(one.Mark.ID)).Then(append(ops, txn.GetAll(d.keys.acks(one.Mark.ID)))...)))
+		}
+		reply, err := d.pool.txn(ctx, txn.If().Then(stores...))
+		if err != nil {
+			return err
+		}
+		var settled []string
+		for i, one := range batch {
+			if stored := reply.Responses[i].GetResponseTxn(); stored.Succeeded && jury.Frees(one.Mark, len(txn.All(stored, len(one.Jurors)))) {
+				settled = append(settled, one.Mark.ID)
+			}
+		}
+		if err := d.freeMarked(ctx, settled); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (d *Directory) freeMarked(ctx context.Context, beats []string) error {
+	for batch := range slices.Chunk(beats, maxReaped) {
+		var frees []txn.Op
+		for _, beat := range batch {
+			frees = append(frees, txn.Nest(txn.If(txn.Exists(beat)).Then(d.free(beat)...)))
+		}
+		if _, err := d.pool.txn(ctx, txn.If().Then(frees...)); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// Report implements [directory.Clerk].
+func (d *Directory) Report(ctx context.Context, report directory.Report) error {
+	ctx = relay.AsCheck(ctx)
+	for {
+		era, _, err := d.enter(ctx, d.lease)
+		if err != nil || era.Incarnation != report.Incarnation {
+			return err
+		}
+		if stored, err := d.tryReport(ctx, era, report); stored || err != nil && !errors.Is(err, errEraOver) {
+			return err
+		}
+		sleep(ctx, jitter(patience/4))
+	}
+}
+
+func (d *Directory) tryReport(ctx context.Context, era *era, report directory.Report) (done bool, err error) {
+	reply, err := d.pool.txn(ctx, txn.If().Then(txn.Get(d.keys.roll()), txn.Get(d.keys.closed())))
+	if err != nil {
+		return false, err
+	}
+	var roll jury.Roll
+	stored, closed := txn.One(reply, 0), txn.One(reply, 1) != nil
+	if stored != nil && json.Unmarshal(stored.Value, &roll) != nil {
+		return false, fmt.Errorf("%w: the key %q holds no roll", ErrFormat, stored.Key)
+	}
+	if !closed && len(report.Known) == 0 { // or the roll would grow with each restart of a gateway
+		return true, nil
+	}
+	roll.Add(report)
+	update := txn.If(txn.WrittenAt(d.keys.roll(), stored.GetModRevision())).Then(txn.Put(d.keys.roll(), encode(roll)))
+	if roll.Complete() {
+		update.Success = append(update.Success, txn.Delete(d.keys.closed()))
+	} else if !closed {
+		update.Success = append(update.Success, quiet.Close(string(d.keys)))
+	}
+	reply, err = d.write(ctx, era, update)
+	return reply.GetSucceeded(), err
+}
+
+// Reserved returns the names that are marked, and whether the directory is closed, which reserves every free name too.
+func (d *Directory) Reserved(ctx context.Context) (names []string, closed bool, err error) {
+	beats, closed, err := d.readMarked(ctx)
+	return d.keys.namesOfBeats(beats), closed, err
+}
+
+// FreeReserved frees those names, and returns as Reserved would have. It is an operator's word that every
+// stage and gateway that does not reach the directory has stopped.
+func (d *Directory) FreeReserved(ctx context.Context) (names []string, closed bool, err error) {
+	beats, closed, err := d.readMarked(ctx)
+	if err == nil {
+		err = d.freeMarked(ctx, beats)
+	}
+	if err == nil && closed {
+		_, err = d.pool.txn(ctx, txn.If().Then(txn.Delete(d.keys.closed()), txn.Put(d.keys.roll(), encode(jury.Roll{Waived: true}))))
+	}
+	return d.keys.namesOfBeats(beats), closed, err
+}
+
+func (d *Directory) readMarked(ctx context.Context) (beats []string, closed bool, err error) {
+	reply, err := d.read(ctx, readTimeout, txn.GetAll(d.keys.beats("")), txn.Get(d.keys.closed()))
+	if err != nil {
+		return nil, false, err
+	}
+	for _, beat := range txn.All(reply, 0) {
+		if key := string(beat.Key); strings.HasSuffix(key, markedSuffix) {
+			beats = append(beats, key)
+		}
+	}
+	return beats, txn.One(reply, 1) != nil, nil
+}
+
+func (k keys) namesOfBeats(beats []string) (names []string) {
+	for _, beat := range beats {
+		names = append(names, k.nameOfBeat(beat))
+	}
+	return names
+}

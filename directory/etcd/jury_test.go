@@ -1,0 +1,238 @@
+package etcd_test
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"fernhollow.example/baton/directory"
+	"fernhollow.example/baton/directory/etcd"
+	"fernhollow.example/baton/directory/etcd/internal/txn"
+	"fernhollow.example/baton/directory/etcd/member"
+	"fernhollow.example/baton/directory/internal/conformance"
+	"fernhollow.example/baton/endpoint/link"
+	"fernhollow.example/baton/endpoint/node"
+	"fernhollow.example/baton/internal/sys/clock"
+	"fernhollow.example/baton/transport/tcp"
+)
+
+// idle is a machine that only counts its instances.
+type idle struct{ instances atomic.Int32 }
+
+func (m *idle) Start(*link.Table)                             { m.instances.Add(1) }
+func (*idle) Stop(clock.Time)                                 {}
+func (*idle) Tick(clock.Time)                                 {}
+func (*idle) Deadline() clock.Time                            { return clock.Never }
+func (*idle) Message(*link.Session, []byte, clock.Time) error { return nil }
+func (*idle) Closed(*link.Session, link.Reason, clock.Time)   {}
+
+// juror is a real node that has a jury, and serves on others'.
+type juror struct {
+	*node.Node
+	machine idle
+	dropped atomic.Int32 // holders that its watch has reported gone
+}
+
+func (b bed) juror(cfg etcd.Config, name, folder string) *juror {
+	b.Helper()
+	j := &juror{}
+	var err error
+	j.Node, err = node.New(node.Config{
+		Directory: b.open(cfg), Transport: tcp.New(tcp.Config{}), Listen: "127.0.0.1:0", Logger: slog.New(slog.DiscardHandler),
+		Load: func() int { return 0 }, Reclaim: true, Juror: &node.JurorConfig{Folder: folder},
+	}, &j.machine)
+	b.must(err)
+	b.Cleanup(j.kill)
+	j.Start()
+	go j.Watch(j.Context(), "", func(changes []directory.Change, _ clock.Time) {
+		if slices.ContainsFunc(changes, func(c directory.Change) bool { return c.Gone }) {
+			j.dropped.Add(1)
+		}
+	})
+	ctx, cancel := context.WithTimeout(b.Context(), conformance.Patience)
+	defer cancel()
+	b.must(j.Claim(ctx, name))
+	return j
+}
+
+func (j *juror) kill() { j.Stop(errors.New("killed")) }
+
+// awaitJuries waits until there are so many live heartbeats, and each names as many jurors.
+func (b bed) awaitJuries(size int) {
+	b.Helper()
+	store := b.store(b.members[0].ClientAddress)
+	conformance.Eventually(b.T, "every jury is full", func() bool {
+		reply, err := store.Txn(b.Context(), txn.If().Then(txn.GetAll(etcd.DefaultPrefix+"beats/")))
+		if err != nil {
+			return false
+		}
+		full := 0
+		for _, beat := range txn.All(reply, 0) {
+			if fields := strings.Fields(string(beat.Value)); len(fields) == 4 && strings.Count(fields[3], ",") == size-1 {
+				full++
+			}
+		}
+		return full == size
+	})
+}
+
+// expectCarried fails the test if a lease lapses, a node starts again or a watch drops one while the faults run.
+func (b bed) expectCarried(jurors []*juror, faults func()) {
+	b.Helper()
+	ctx, cancel := context.WithCancel(b.Context())
+	var watching sync.WaitGroup
+	for _, j := range jurors {
+		watching.Go(func() {
+			for ; ctx.Err() == nil; time.Sleep(5 * time.Millisecond) {
+				if left := j.Stats().LeaseLeft; left == 0 || j.machine.instances.Load() > 1 || j.dropped.Load() > 0 {
+					b.Errorf("%s has %v of its lease, is instance %d, and has dropped %d holders", j.Name(), left, j.machine.instances.Load(), j.dropped.Load())
+					return
+				}
+			}
+		})
+	}
+	defer watching.Wait()
+	defer cancel()
+	faults()
+}
+
+func (b bed) awaitReserved(wantClosed bool, want ...string) {
+	b.Helper()
+	dir := b.open(etcd.Config{Observer: true})
+	conformance.Eventually(b.T, fmt.Sprintf("%q are reserved, and closed is %v", want, wantClosed), func() bool {
+		names, closed, err := dir.Reserved(b.Context())
+		return err == nil && slices.Equal(names, want) && closed == wantClosed
+	})
+}
+
+func (b bed) awaitName(j *juror, name string) {
+	b.Helper()
+	conformance.Eventually(b.T, "the guest has its name", func() bool { return j.Name() == name })
+}
+
+func TestACutThatHealsUnevenlyEndsNoLease(t *testing.T) {
+	t.Parallel()
+	b := newBed(t, 1)
+	early, late := b.proxy(b.members[0].ClientAddress), b.proxy(b.members[0].ClientAddress)
+	jurors := []*juror{b.juror(etcd.Config{Endpoints: []string{early.address}}, "early", ""), b.juror(etcd.Config{Endpoints: []string{late.address}}, "late", "")}
+	b.awaitJuries(2)
+	before := jurors[1].Epoch()
+	b.expectCarried(jurors, func() {
+		mendEarly, mendLate := early.cut(), late.cut()
+		time.Sleep(lease)
+		mendEarly()
+		b.awaitReserved(false, "late")
+		time.Sleep(lease)
+		if _, err := b.open(etcd.Config{}).Claim(t.Context(), directory.Record{Name: "late"}); !errors.Is(err, directory.ErrHeld) {
+			t.Errorf("a claim of the marked name got %v", err)
+		}
+		if stats := jurors[1].Stats(); stats.OnJuryFor < 2*lease || stats.JuryLeft < 5*time.Hour {
+			t.Errorf("its figures are %+v", stats)
+		}
+		mendLate()
+		b.awaitJuries(2)
+	})
+	if record, err := b.open(etcd.Config{}).Lookup(t.Context(), "late"); err != nil || record.Epoch != before {
+		t.Errorf("the name was held under %v, and is now %+v: %v", before, record, err)
+	}
+}
+
+func TestAWipeAfterALongOutageCostsNoLease(t *testing.T) {
+	t.Parallel()
+	b := newBed(t, 1)
+	jurors := []*juror{b.juror(etcd.Config{}, "a", ""), b.juror(etcd.Config{}, "b", "")}
+	b.awaitJuries(2)
+	before := jurors[0].Epoch()
+	b.expectCarried(jurors, func() {
+		b.members.Kill()
+		b.wipe(b.members...)
+		time.Sleep(lease)
+		b.must(b.members.Start())
+		b.await(b.members)
+		b.awaitJuries(2)
+		b.awaitName(b.juror(etcd.Config{}, "c", ""), "c")
+	})
+	if jurors[0].Incarnation() == before.Incarnation {
+		t.Error("the holder still goes by its old epoch")
+	}
+}
+
+func TestDeletingEveryKeyCostsNoLease(t *testing.T) {
+	t.Parallel()
+	b := newBed(t, 1)
+	jurors := []*juror{b.juror(etcd.Config{}, "a", ""), b.juror(etcd.Config{}, "b", "")}
+	b.awaitJuries(2)
+	b.expectCarried(jurors, func() {
+		_, err := b.store(b.members[0].ClientAddress).Txn(t.Context(), txn.If().Then(txn.DeleteAll(etcd.DefaultPrefix)))
+		b.must(err)
+		b.awaitJuries(2)
+		b.must(jurors[0].Amend(t.Context(), func([]byte) []byte { return []byte("new") }))
+	})
+}
+
+func TestAResetDirectoryGivesNoNameAwayUntilTheFleetHasFoundIt(t *testing.T) {
+	t.Parallel()
+	b := newBed(t, 1)
+	path := b.proxy(b.members[0].ClientAddress)
+	old := b.juror(etcd.Config{Endpoints: []string{path.address}}, "a", "")
+	b.awaitJuries(1)
+	mend := path.cut()
+	b.members.Kill()
+	b.must(member.Reset.Give(b.members[0].DataDir))
+	b.must(b.members.Start())
+	b.await(b.members)
+	rival, newcomer := b.juror(etcd.Config{}, "a", ""), b.juror(etcd.Config{}, "b", "")
+	if rival.Name() == "a" || newcomer.Name() == "b" || old.Stats().LeaseLeft == 0 {
+		t.Fatalf("they are %s and %s, while the first holder has %v left", rival.Name(), newcomer.Name(), old.Stats().LeaseLeft)
+	}
+	mend()
+	b.awaitName(newcomer, "b")
+	if rival.Name() == "a" || old.machine.instances.Load() > 1 {
+		t.Error("the first holder has lost its name")
+	}
+}
+
+func TestJurorsFreeADeadHoldersName(t *testing.T) {
+	t.Parallel()
+	b := newBed(t, 1)
+	dead := b.juror(etcd.Config{}, "a", "")
+	b.juror(etcd.Config{}, "b", "")
+	b.juror(etcd.Config{}, "c", "")
+	b.awaitJuries(3)
+	dead.kill()
+	began := time.Now()
+	b.claim(b.open(etcd.Config{}), "a")
+	if took := time.Since(began); took > 2*lease {
+		t.Errorf("the name came free after %v", took)
+	}
+}
+
+func TestANameWhoseJuryDiedWithItComesBack(t *testing.T) {
+	t.Parallel()
+	b := newBed(t, 1)
+	folder := t.TempDir()
+	first := b.juror(etcd.Config{}, "a", folder)
+	b.awaitJuries(1)
+	first.kill()
+	second := b.juror(etcd.Config{}, "a", folder)
+	b.awaitName(second, "a")
+	time.Sleep(lease + lease/4) // any guest's name is released by then
+	b.awaitJuries(1)
+
+	second.kill()
+	third := b.juror(etcd.Config{}, "a", t.TempDir())
+	if time.Sleep(lease + lease/4); third.Name() == "a" {
+		t.Fatal("it got the name with no proof that the juror has gone")
+	}
+	if names, _, err := b.open(etcd.Config{}).FreeReserved(t.Context()); err != nil || !slices.Equal(names, []string{"a"}) {
+		t.Errorf("the operator freed %q: %v", names, err)
+	}
+	b.awaitName(third, "a")
+}

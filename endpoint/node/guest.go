@@ -1,0 +1,58 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"fernhollow.example/baton/directory"
+	"fernhollow.example/baton/internal/sys/clock"
+)
+
+// This file has a node serve under a guest's name while its own is reserved for a holder that may only be cut off.
+
+const (
+	// verdictTime lets jurors that are there free the name.
+	verdictTime = 200 * time.Millisecond
+	// maxGuestWait is the longest time between a guest's claims. A whole fleet may be making them for hours.
+	maxGuestWait = 10 * time.Second
+)
+
+func (n *Node) claimOrVisit(ctx context.Context, name string, rename bool) error {
+	err := n.tryClaim(ctx, name, rename)
+	if !n.config.Reclaim || n.Epoch() != (directory.Epoch{}) {
+		return err
+	}
+	for began := clock.Now(); guestName(err) != "" && clock.Now()-began < verdictTime && n.sleep(ctx, claimEvery); {
+		err = n.tryClaim(ctx, name, rename)
+	}
+	for guestName(err) != "" { // an earlier guest's name may be reserved in its turn
+		guest := guestName(err)
+		if err = n.tryClaim(ctx, guest, false); err == nil {
+			n.config.Logger.Warn("serving as a guest, since the name's last holder may only be cut off; "+
+				"if it has stopped, `baton free-names` ends the wait", "name", name)
+			go n.awaitName(name, guest)
+		}
+	}
+	return err
+}
+
+// guestName returns the name that a claim's error offers, or "".
+func guestName(err error) string {
+	if reserved, ok := errors.AsType[*directory.ReservedError](err); ok {
+		return reserved.Guest
+	}
+	return ""
+}
+
+// awaitName claims a name, ever more rarely, for as long as this instance is a guest.
+func (n *Node) awaitName(name, guest string) {
+	began, instance := clock.Now(), n.instance()
+	for n.sleep(n.ctx, min(claimEvery+(clock.Now()-began)/10, maxGuestWait)) {
+		waits := false
+		n.Inspect(func(clock.Time) { waits = n.name == guest && n.links.Instance() == instance && !n.leaving })
+		if !waits || n.tryClaim(n.ctx, name, true) == nil {
+			return
+		}
+	}
+}

@@ -1,0 +1,80 @@
+package node
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"fernhollow.example/baton/directory"
+	"fernhollow.example/baton/internal/jury"
+	"fernhollow.example/baton/internal/sys/clock"
+	"fernhollow.example/baton/internal/sys/lifelock"
+)
+
+// This file does a juror's I/O.
+
+// exitsEvery is how often a juror looks for others that have exited, while the directory waits for any.
+const exitsEvery = 500 * time.Millisecond
+
+// JurorConfig describes a node that serves on juries.
+type JurorConfig struct {
+	Host, Zone string
+	// Folder, if set, gets a file that the process keeps locked. Whoever can lock it later knows of the exit.
+	Folder string
+}
+
+func (n *Node) openCourt() error {
+	config := jury.Config{Apply: func(changes []directory.Change, now clock.Time) { n.apply(changes, now) }}
+	juror := n.config.Juror
+	clerk, hasJuries := n.config.Directory.(directory.Clerk)
+	if juror == nil || !hasJuries {
+		config.Report = func(directory.Report) {}
+		n.court = jury.New(config)
+		return nil
+	}
+	config.Juror, config.Address = directory.Juror{ID: n.random.Uint64() | 1, Host: juror.Host, Zone: juror.Zone}, n.address
+	config.Acknowledge = func(all []directory.Acknowledgement) {
+		go n.tellDirectory(func() error { return clerk.Acknowledge(n.ctx, all) })
+	}
+	config.Report = func(report directory.Report) {
+		go n.tellDirectory(func() error { return clerk.Report(n.ctx, report) })
+	}
+	n.court = jury.New(config)
+	if juror.Folder == "" {
+		return nil
+	}
+	lock, err := lifelock.Take(juror.Folder, juror.Host, config.Juror.ID)
+	if err != nil {
+		return fmt.Errorf("lock a file in the gateway's folder: %w", err)
+	}
+	n.court.NoteExits(lock.Exited(), clerk.LeaseLength(), clock.Now())
+	go n.followExits(lock, clerk.LeaseLength())
+	return nil
+}
+
+func (n *Node) tellDirectory(call func() error) {
+	for err := call(); err != nil && n.sleep(n.ctx, reclaimEvery); err = call() {
+		n.config.Logger.Warn("trying again to answer the directory as a juror", "error", err)
+	}
+}
+
+// followExits keeps the lock until the node has stopped, after which it vouches for nothing.
+func (n *Node) followExits(lock *lifelock.Lock, lease time.Duration) {
+	defer lock.Close()
+	for n.sleep(n.ctx, exitsEvery) {
+		waits := false
+		if n.Inspect(func(clock.Time) { waits = n.court.Waits() }); waits {
+			exited := lock.Exited()
+			n.Do(func(now clock.Time) { n.court.NoteExits(exited, lease, now) })
+		}
+	}
+}
+
+// Watch is [directory.Directory.Watch], but calls apply under the lock, and keeps the holders that live on
+// their juries. If a node has several watches, they must have the same apply.
+func (n *Node) Watch(ctx context.Context, prefix string, apply func([]directory.Change, clock.Time)) {
+	n.Inspect(func(clock.Time) { n.apply = apply })
+	n.config.Directory.Watch(ctx, prefix, func(changes []directory.Change) {
+		n.Do(func(now clock.Time) { n.court.Observe(changes, now) })
+	})
+}

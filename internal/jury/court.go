@@ -1,0 +1,117 @@
+package jury
+
+import (
+	"time"
+
+	"fernhollow.example/baton/directory"
+	"fernhollow.example/baton/endpoint/link"
+	"fernhollow.example/baton/internal/base/codec"
+	"fernhollow.example/baton/internal/sys/clock"
+)
+
+// Config sets a court up. A process that is no juror needs none of it. No function may block.
+type Config struct {
+	// Juror describes the process, and Address is where it listens.
+	Juror   directory.Juror
+	Address string
+	// Apply gets the directory's changes, less the departures of holders that live on their juries.
+	Apply func([]directory.Change, clock.Time)
+	// Acknowledge and Report start the calls of [directory.Clerk], and repeat them until they succeed.
+	Acknowledge func([]directory.Acknowledgement)
+	Report      func(directory.Report)
+}
+
+// Court is one process's part in juries: as a holder and, in a gateway, as a juror. It outlasts
+// the process's instances. It is not safe for concurrent use.
+type Court struct {
+	config Config
+	links  *link.Table
+	codec  codec.Codec
+
+	tenure   *Tenure // nil while the process has no name
+	contacts map[uint64]*contact
+	askAt    clock.Time // when to see whether the renewal is late
+	rollCall rollCall
+
+	juror  juror
+	docket docket
+}
+
+// New returns a court, which needs Start.
+func New(config Config) *Court {
+	return &Court{config: config, juror: newJuror(), docket: newDocket()}
+}
+
+// Juror describes the process as one.
+func (c *Court) Juror() directory.Juror { return c.config.Juror }
+
+// Start gives the court the links of a new instance.
+func (c *Court) Start(links *link.Table) {
+	c.links, c.tenure, c.contacts = links, nil, map[uint64]*contact{}
+	links.SetCourt(c, c.config.Juror, c.config.Address)
+}
+
+// Hold gives the court the tenure of the instance's present name.
+func (c *Court) Hold(tenure *Tenure) { c.tenure, c.askAt, c.rollCall = tenure, 0, rollCall{} }
+
+// Tick does what has come due. Call it after every event, and at Deadline.
+func (c *Court) Tick(now clock.Time) {
+	if c.tenure != nil && now >= c.askAt {
+		c.askIfLate(now)
+	}
+	if c.tenure != nil && now >= c.rollCall.dueAt {
+		c.callRoll(now)
+	}
+	if now >= c.docket.dueAt {
+		c.reviewDocket(now)
+	}
+	if now >= c.juror.dueAt {
+		c.answerDirectory(now)
+	}
+}
+
+// Deadline is the latest time for the next Tick.
+func (c *Court) Deadline() clock.Time {
+	deadline := min(c.docket.dueAt, c.juror.dueAt)
+	if c.tenure != nil {
+		deadline = min(deadline, c.askAt, c.rollCall.dueAt)
+	}
+	return deadline
+}
+
+// ask asks a juror to vouch for a key. The juror sends it back as the voucher, or stays silent.
+// With key 0 it is a roll call, whose answer promises nothing.
+type ask struct {
+	vouched bool
+	key     uint64
+	lease   time.Duration
+	at      clock.Time // by the holder's clock
+}
+
+func (a *ask) fields(c *codec.Codec) {
+	c.Bool(&a.vouched)
+	c.Uint64(&a.key)
+	c.Span(&a.lease)
+	c.Duration(&a.at)
+}
+
+func (c *Court) send(s *link.Session, a ask) {
+	c.codec.StartWriting(nil)
+	a.fields(&c.codec)
+	s.SendToCourt(c.codec.Rest())
+}
+
+// Take implements link.Court.
+func (c *Court) Take(s *link.Session, message []byte, now clock.Time) {
+	var a ask
+	c.codec.StartReading(message)
+	a.fields(&c.codec)
+	switch {
+	case c.codec.Err() != nil:
+	case a.vouched:
+		c.takeVoucher(s.Juror().ID, a, now)
+	case c.vouch(s.Peer(), a, now):
+		a.vouched = true
+		c.send(s, a)
+	}
+}

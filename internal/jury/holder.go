@@ -1,0 +1,146 @@
+package jury
+
+import (
+	"maps"
+	"slices"
+
+	"fernhollow.example/baton/directory"
+	"fernhollow.example/baton/endpoint/link"
+	"fernhollow.example/baton/internal/sys/clock"
+)
+
+// This file has a holder ask its jurors.
+
+// asksPerLease is as often as a holder renews, so that it may pause for as long without the directory as with it.
+const asksPerLease = 5
+
+// contact is a gateway that is on the holder's jury, or could be.
+type contact struct {
+	directory.Juror
+	peer     link.Peer
+	seated   bool
+	sessions []*link.Session // those that are connected
+	own      *link.Session   // the one that the holder has dialed, if any
+	// askedAt is the time of the latest ask, and answered that of the latest that it has answered.
+	askedAt, answered clock.Time
+}
+
+// Renewed takes the news of a renewal by the directory, which puts the Deadline off.
+func (c *Court) Renewed() {
+	if c.tenure != nil {
+		c.askAt = c.tenure.lateAt()
+	}
+}
+
+// DirectoryIsLate implements link.Court.
+func (c *Court) DirectoryIsLate(now clock.Time) bool {
+	return c.tenure != nil && now >= c.tenure.lateAt()
+}
+
+func (c *Court) askIfLate(now clock.Time) {
+	if !c.DirectoryIsLate(now) {
+		c.askAt = c.tenure.lateAt()
+		return
+	}
+	c.askAt = now + c.tenure.length/asksPerLease
+	if lapsed := now >= c.tenure.Until(); lapsed { // a voucher would only keep the name from a successor
+		return
+	}
+	c.findContacts()
+	for _, jury := range c.tenure.juries() {
+		for _, id := range jury.Jurors {
+			juror := c.contacts[id]
+			if juror.silent(now) {
+				c.dial(juror, now)
+			}
+			c.ask(juror, jury.Key, now)
+		}
+	}
+}
+
+func (c *Court) ask(juror *contact, key uint64, now clock.Time) {
+	a := ask{key: key, lease: c.tenure.length, at: now}
+	juror.askedAt = now
+	if juror.ID == c.config.Juror.ID && c.vouch(link.Peer{Identity: c.links.Identity(), Instance: c.links.Instance()}, a, now) {
+		c.takeVoucher(juror.ID, a, now)
+	}
+	for _, s := range juror.sessions {
+		c.send(s, a)
+	}
+}
+
+// silent reports whether the holder cannot rely on the gateway's own link, which that remakes only when it needs it.
+func (j *contact) silent(now clock.Time) bool {
+	return len(j.sessions) == 0 || j.answered < j.askedAt && j.askedAt < now
+}
+
+func (c *Court) dial(juror *contact, now clock.Time) {
+	if dialed := juror.own != nil && !juror.own.Ended(); !dialed && juror.ID != c.config.Juror.ID {
+		juror.own = c.links.Dial(juror.peer, false, now)
+		juror.own.User = c
+	}
+}
+
+func (c *Court) takeVoucher(id uint64, a ask, now clock.Time) {
+	juror := c.contacts[id]
+	if juror == nil || c.tenure == nil {
+		return
+	}
+	juror.answered = max(juror.answered, a.at)
+	if a.key == 0 {
+		c.endRollCallIfAnswered(now)
+	} else if c.tenure.takeVoucher(id, a.key, a.at, now) {
+		c.links.Renew(c.tenure.Until(), now)
+	}
+}
+
+// Parted implements link.Court.
+func (c *Court) Parted(s *link.Session) {
+	if c.tenure != nil && c.rollCall.tries == 0 && slices.Contains(c.tenure.jurors(), s.Juror().ID) {
+		c.rollCall.hasten()
+	}
+}
+
+// Met implements link.Court. It sends the asks that found no connection.
+func (c *Court) Met(s *link.Session, first bool, now clock.Time) {
+	if first {
+		c.rollCall.hasten()
+	}
+	if c.rollCall.tries > 0 && c.rollCall.wants(c.contacts[s.Juror().ID]) {
+		c.send(s, ask{at: now})
+	}
+	if !c.DirectoryIsLate(now) || now >= c.tenure.Until() {
+		return
+	}
+	for _, jury := range c.tenure.juries() {
+		if slices.Contains(jury.Jurors, s.Juror().ID) {
+			c.send(s, ask{key: jury.Key, lease: c.tenure.length, at: now})
+		}
+	}
+}
+
+// findContacts keeps the jurors, and adds the gateways that the process has links with, or sees in the directory.
+func (c *Court) findContacts() {
+	seated := c.tenure.jurors()
+	found := map[uint64]bool{}
+	note := func(juror directory.Juror, peer link.Peer) *contact {
+		if c.contacts[juror.ID] == nil {
+			c.contacts[juror.ID] = &contact{Juror: juror}
+		}
+		found[juror.ID], c.contacts[juror.ID].peer = true, peer
+		return c.contacts[juror.ID]
+	}
+	for id, juror := range c.contacts {
+		juror.sessions, juror.seated = nil, slices.Contains(seated, id)
+	}
+	for _, record := range c.docket.jurors {
+		note(record.Juror, link.PeerOf(record))
+	}
+	c.links.Each(func(s *link.Session) {
+		if s.Juror().ID != 0 && s.Connected() && !s.Ended() {
+			juror := note(s.Juror(), s.Peer())
+			juror.sessions = append(juror.sessions, s)
+		}
+	})
+	maps.DeleteFunc(c.contacts, func(id uint64, juror *contact) bool { return !found[id] && !juror.seated })
+}

@@ -1,0 +1,128 @@
+package jury
+
+import (
+	"cmp"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"fernhollow.example/baton/internal/sys/clock"
+)
+
+// This file chooses a holder's jury: rule 1. A bad choice can cost a lease or delay a name, and is never unsafe.
+
+const (
+	// rollCallEvery finds the jurors that have fallen silent. A link that comes or goes brings a call after rollCallGap.
+	rollCallEvery, rollCallGap = 10 * time.Second, 50 * time.Millisecond
+	// A juror loses its seat if the holder has looked rollCallTries times for its answer, once in each rollCallRetry.
+	rollCallTries, rollCallRetry = 8, 250 * time.Millisecond
+)
+
+// rollCall is a holder's check of who would answer it.
+type rollCall struct {
+	dueAt, beganAt clock.Time
+	best           []*contact // the jury if all answer
+	tries          int        // 0 between calls
+	again          bool       // there has been news during this one
+}
+
+func (r *rollCall) hasten() {
+	if r.again = true; r.tries == 0 {
+		r.dueAt = min(r.dueAt, r.beganAt+rollCallGap)
+	}
+}
+
+func (r *rollCall) wants(juror *contact) bool  { return slices.Contains(r.best, juror) }
+func (r *rollCall) misses(juror *contact) bool { return juror.answered < r.beganAt }
+
+// callRoll asks the best jury first. If some of it stay silent, it asks as many others.
+func (c *Court) callRoll(now clock.Time) {
+	r := &c.rollCall
+	r.dueAt = now + rollCallRetry
+	if now >= c.tenure.renewedUntil() { // no jury can change, and the silence may be the holder's own
+		r.tries = 0
+		return
+	}
+	if r.tries == rollCallTries {
+		c.endRollCall(now)
+		return
+	}
+	c.findContacts()
+	var called []*contact
+	switch r.tries++; r.tries {
+	case 1:
+		r.beganAt, r.again, r.best = now, false, choose(c.candidates(now))
+		called = r.best
+	case 2: // one that has not dialed the holder may only just have seen its name
+		called = slices.DeleteFunc(slices.Clone(r.best), func(juror *contact) bool { return juror.own == nil && len(juror.sessions) > 0 })
+	case rollCallTries / 2:
+		if slices.ContainsFunc(r.best, func(juror *contact) bool { return !r.misses(juror) }) { // or the network is slow
+			called = choose(slices.DeleteFunc(c.candidates(now), r.wants))
+		}
+	}
+	for _, juror := range called {
+		if len(juror.sessions) == 0 && r.wants(juror) {
+			c.dial(juror, now)
+		}
+		if r.misses(juror) {
+			c.ask(juror, 0, now)
+		}
+	}
+	c.endRollCallIfAnswered(now)
+}
+
+func (c *Court) endRollCallIfAnswered(now clock.Time) {
+	if r := &c.rollCall; r.tries > 0 && !slices.ContainsFunc(r.best, r.misses) {
+		c.endRollCall(now)
+	}
+}
+
+func (c *Court) endRollCall(now clock.Time) {
+	r := &c.rollCall
+	var ids []uint64
+	for _, juror := range choose(slices.DeleteFunc(c.candidates(r.beganAt), r.misses)) {
+		ids = append(ids, juror.ID)
+	}
+	c.tenure.want(ids)
+	if r.tries, r.dueAt = 0, now+rollCallEvery; r.again {
+		r.hasten()
+	}
+}
+
+// candidates returns the contacts, with the holder itself first, and then those that have a seat.
+// The order of the rest differs between holders, which spreads the load, and between calls.
+func (c *Court) candidates(callAt clock.Time) []*contact {
+	all := slices.SortedFunc(maps.Values(c.contacts), func(a, b *contact) int { return cmp.Compare(a.ID, b.ID) })
+	rand.New(rand.NewPCG(c.links.Instance(), uint64(callAt))).Shuffle(len(all), func(i, j int) { all[i], all[j] = all[j], all[i] })
+	rank := func(juror *contact) int {
+		switch {
+		case juror.ID == c.config.Juror.ID:
+			return 0
+		case juror.seated:
+			return 1
+		}
+		return 2
+	}
+	slices.SortStableFunc(all, func(a, b *contact) int { return rank(a) - rank(b) })
+	return all
+}
+
+// choose spreads a jury over zones, and then over machines. Among equals it takes the first.
+func choose(candidates []*contact) (jury []*contact) {
+	inZone, onHost := map[string]int{}, map[string]int{}
+	for _, juror := range candidates {
+		inZone[juror.Zone] = 0
+	}
+	size := MaxJurors
+	if len(inZone) == 2 {
+		size-- // so that either zone has half, and can free the other's names
+	}
+	for left := slices.Clone(candidates); len(left) > 0 && len(jury) < size; {
+		next := slices.MinFunc(left, func(a, b *contact) int { return cmp.Or(inZone[a.Zone]-inZone[b.Zone], onHost[a.Host]-onHost[b.Host]) })
+		inZone[next.Zone]++
+		onHost[next.Host]++
+		jury, left = append(jury, next), slices.DeleteFunc(left, func(juror *contact) bool { return juror == next })
+	}
+	return jury
+}

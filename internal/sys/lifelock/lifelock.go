@@ -1,0 +1,75 @@
+// Package lifelock proves that a process has ended. Each keeps a file locked for as long as it runs,
+// and the kernel lets go of the lock when it ends, or its machine does.
+package lifelock
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"net/url"
+	"os"
+	"path/filepath"
+	"slices"
+	"syscall"
+	"time"
+)
+
+// maxKept is how many files of processes that have ended a machine keeps. Older ones are removed.
+const maxKept = 256
+
+// fileName has the time of the start, so that files sort by it, and the id.
+const fileName = "%016x-%016x.lock"
+
+// Lock is one process's file.
+type Lock struct {
+	file   *os.File
+	folder string
+}
+
+// Take locks a new file. Each host has a folder of its own, since a lock on another machine's file, or on a copy, proves nothing.
+func Take(folder, host string, id uint64) (*Lock, error) {
+	folder = filepath.Join(folder, "host-"+url.PathEscape(host))
+	if err := os.MkdirAll(folder, 0o700); err != nil {
+		return nil, err
+	}
+	file, err := os.CreateTemp(folder, "new-") // under its real name it must never be unlocked
+	if err != nil {
+		return nil, err
+	}
+	if err = syscall.Flock(int(file.Fd()), syscall.LOCK_EX|syscall.LOCK_NB); err == nil {
+		err = os.Rename(file.Name(), filepath.Join(folder, fmt.Sprintf(fileName, time.Now().UnixNano(), id)))
+	}
+	if err = cmp.Or(err, file.Sync()); err != nil {
+		return nil, errors.Join(err, file.Close())
+	}
+	return &Lock{file, folder}, nil
+}
+
+// Exited returns the ids of the processes that have had a lock in this folder, and have ended.
+func (l *Lock) Exited() (ids []uint64) {
+	files, _ := os.ReadDir(l.folder) // what cannot be read proves nothing
+	for _, file := range slices.Backward(files) {
+		var began, id uint64
+		path := filepath.Join(l.folder, file.Name())
+		switch _, err := fmt.Sscanf(file.Name(), fileName, &began, &id); {
+		case err != nil || !isUnlocked(path):
+		case len(ids) < maxKept:
+			ids = append(ids, id)
+		default:
+			_ = os.Remove(path) // another process may have been quicker
+		}
+	}
+	return ids
+}
+
+func isUnlocked(path string) bool {
+	file, err := os.Open(path)
+	if err != nil {
+		return false
+	}
+	defer file.Close()
+	return syscall.Flock(int(file.Fd()), syscall.LOCK_SH|syscall.LOCK_NB) == nil
+}
+
+// Close counts as the process's end.
+func (l *Lock) Close() { _ = l.file.Close() }

@@ -1,0 +1,68 @@
+package sim
+
+// Each rule of package jury. Seeds seldom line up the few ticks in which most of them matter, so scripts catch those.
+var juryMutants = []policyMutant{
+	{"replacing dead jurors", "TestDeadJurorsAreReplaced", []patch{
+		{"jury/selection.go", "choose(slices.DeleteFunc(c.candidates(r.beganAt), r.misses))", "choose(c.candidates(r.beganAt))"},
+	}},
+	{"asking the jury", "TestNoClientNoticesThatTheDirectoryIsAway", []patch{
+		{"jury/court.go", "c.askIfLate(now)", "c.askAt = clock.Never"},
+	}},
+	{"a majority of vouchers", "TestEveryPartitionLeavesANameWithTheRightHolder", []patch{
+		{"jury/tenure.go", "needed := majority(p.Jurors)", "needed := max(majority(p.Jurors)-1, 1)"},
+	}},
+	{"vouchers count from the asking", "TestNoNameIsFreedWhileAVoucherRuns", []patch{
+		{"jury/tenure.go", "max(p.vouched[seat], askedAt)", "now"},
+	}},
+	{"vouchers extend only a running lease", "TestAPausePastTheLeaseIsFencedWithNoDirectory", []patch{
+		{"jury/tenure.go", "now >= t.end || end <= t.end", "t.ended || end <= t.end"},
+	}},
+	{"the ride-out time", "TestAJuryExtendsALeaseForSixHoursAndNoLonger", []patch{
+		{"jury/tenure.go", "clock.Shorten(RideOut)", "RideOut"},
+	}},
+	{"enough acknowledgements", "TestEveryPartitionLeavesANameWithTheRightHolder", []patch{
+		{"jury/jury.go", "-acknowledged < majority", "-acknowledged <= majority"},
+	}},
+	{"acknowledging after the last voucher", "TestNoNameIsFreedWhileAVoucherRuns", []patch{
+		{"jury/juror.go", "return c.juror.byKey[mark.Key]", "return 0"},
+	}},
+	{"an acknowledgement is final", "TestAJurorThatHasGivenItsWordVouchesNoMore", []patch{
+		{"jury/juror.go", "j.refused[e.mark.Key] = now", ""},
+	}},
+	{"acknowledging at all", "TestADeadHoldersNameComesFreeInALease", []patch{
+		{"jury/juror.go", "c.config.Acknowledge(due)", ""},
+	}},
+	{"the new jury in a change", "TestAChangeOfJuryNeedsBoth", []patch{
+		{"jury/tenure.go", "min(end, p.extendsTo(t.length))", "min(end, t.panels[0].extendsTo(t.length))"},
+	}},
+	{"the old jury in a change", "TestAChangeOfJuryNeedsBoth", []patch{
+		{"jury/tenure.go", "append(t.panels, panel{", "append(t.panels[:0], panel{"},
+	}},
+	{"only a running lease clears a mark", "TestAMarkedHolderThatHasLapsedNeverReturns", []patch{
+		{"jury/tenure.go", "lapsed := now >= t.end;", "lapsed := false;"},
+	}},
+	{"answering for a juror that has exited", "TestAWholeClusterServesAgainAsSoonAsItsLeasesHaveEnded", []patch{
+		{"jury/juror.go", "return since + mark.Lease", "return max(since, clock.Never)"},
+	}},
+	{"waiting for its vouchers", "TestNoNameIsFreedWhileAVoucherRuns", []patch{
+		{"jury/juror.go", "return since + mark.Lease", "return since"},
+	}},
+	{"keeping holders that prove their leases", "TestNoClientNoticesThatTheDirectoryIsAway", []patch{
+		{"jury/docket.go", "s.Peer().Name == e.Name && s.Proven(now)", "false"},
+	}},
+	{"no voucher for a holder with a successor", "TestASecondHolderEndsTheFirstOnceJurorsSeeIt", []patch{
+		{"jury/juror.go", " || c.docket.hasSuccessor(holder)", ""},
+	}},
+	{"every juror must find the directory", "TestADirectoryThatHasForgottenWaitsForTheFleet", []patch{
+		{"jury/jury.go", "len(union(r.Awaited, r.Done)) == len(r.Done)", "len(r.Done) > 0"},
+	}},
+	{"reporting after the last voucher", "TestNoNameIsFreedWhileAVoucherRuns", []patch{
+		{"jury/juror.go", "if j.reached(end, now) {", "if j.reached(min(end, 0), now) {"}, {"jury/juror.go", " || c.docket.keepsForgotten()", ""},
+	}},
+	{"a report is final", "TestAJurorThatHasGivenItsWordVouchesNoMore", []patch{
+		{"jury/juror.go", "if j.reported && ", "if false && "},
+	}},
+	{"a stage with no lease is silent", "TestAStageThatLosesItsJuryInAnOutageIsReplaced", []patch{
+		{"gateway/owner/peer.go", "p.link.Unleased(now)", "0"},
+	}},
+}
