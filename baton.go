@@ -54,8 +54,11 @@ type NodeStats struct {
 	FramesHeld uint64
 	// Sessions is the number of links to other nodes, and QueuedBytes what they have yet to deliver.
 	Sessions, QueuedBytes int
-	// LeaseLeft is how long the process is sure to keep its name. It is 0 while the directory is down.
+	// LeaseLeft is how long the process is sure to keep its name. At 0 it does no work.
 	LeaseLeft time.Duration
+	// These are 0 unless the process runs without the directory, on a lease that gateways extend. OnJuryFor
+	// is then the time since the directory last renewed the lease, and JuryLeft how much longer that can go on.
+	OnJuryFor, JuryLeft time.Duration
 }
 
 // AnyFree takes the lowest replica, or gateway index, whose name is free.

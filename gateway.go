@@ -109,6 +109,9 @@ type GatewayConfig struct {
 	Index int
 	// URL is where clients reach the gateway, for status to show and for other versions to pass its resumes to.
 	URL string
+	// Folder, if set, is where the gateway keeps a file locked, so that the next one there knows of its exit. If most
+	// gateways end at once with no such folder, processes that end with them come back under guests' names, for six hours.
+	Folder string
 	// MaxGenerations is the most that the gateway runs at once. Signed resumes may double it.
 	MaxGenerations int
 	Standby        Standby
@@ -197,6 +200,7 @@ func StartGateway(ctx context.Context, config GatewayConfig) (*Gateway, error) {
 		DeliveryWait: func() time.Duration { return time.Duration(g.deliveryWait.Load()) }, ReadDirectory: func() { go g.readDirectory() },
 		ClockStart: time.Duration(time.Now().UnixNano()) - clock.Now(),
 	})
+	p.juror = &node.JurorConfig{Host: p.config.Host, Zone: p.config.Zone, Folder: config.Folder}
 	if err := p.listen(gatewayMachine{g.owner, g}, g.answer); err != nil {
 		return nil, err
 	}
@@ -205,8 +209,8 @@ func StartGateway(ctx context.Context, config GatewayConfig) (*Gateway, error) {
 		g.hooks.finish()
 		p.finish()
 	})
-	if err = p.claim(ctx, config.Index, roster.GatewayName); err == nil {
-		err = g.watch(ctx)
+	if err = g.watch(ctx); err == nil { // first, since it may have to answer for the jury of its name's last holder
+		err = p.claim(ctx, config.Index, roster.GatewayName)
 	}
 	if err == nil {
 		err = g.followControls(ctx)
@@ -215,6 +219,7 @@ func StartGateway(ctx context.Context, config GatewayConfig) (*Gateway, error) {
 		g.Close()
 		return nil, err
 	}
+	p.node.Do(func(now clock.Time) { g.owner.Apply(nil, now) }) // its share depends on its name
 	g.awaitStages(ctx)
 	go g.publishOpinions()
 	return g, nil
@@ -239,12 +244,10 @@ func (g *Gateway) watch(ctx context.Context) error {
 	n := g.process.node
 	viewed, setViewed := context.WithCancel(n.Context())
 	defer setViewed()
-	go g.process.config.Directory.Watch(n.Context(), "", func(changes []directory.Change) {
-		n.Do(func(now clock.Time) {
-			g.owner.Apply(changes, now)
-			g.noteGateways(changes, now)
-			g.noteVersions(changes)
-		})
+	go n.Watch(n.Context(), "", func(changes []directory.Change, now clock.Time) {
+		g.owner.Apply(changes, now)
+		g.noteGateways(changes, now)
+		g.noteVersions(changes)
 		setViewed()
 	})
 	return g.process.await(ctx, viewed)

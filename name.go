@@ -42,11 +42,11 @@ func (p *process) claimAnyFree(ctx context.Context, from int, nameOf func(number
 	entries, _ := p.config.Directory.List(ctx, "") // only a short cut: claiming decides
 	held := map[string]bool{}
 	for _, entry := range entries {
-		held[entry.Name] = true
+		held[roster.PublicName(entry.Name)] = true
 	}
 	for number := from; ; number++ {
 		name := nameOf(number)
-		if held[name] || held[roster.Incoming(name)] {
+		if held[name] {
 			continue
 		}
 		p.node.Describe(p.info.Encode())

@@ -30,6 +30,7 @@ const (
 type process struct {
 	config   Node
 	info     roster.Info
+	juror    *node.JurorConfig // nil in a stage
 	node     *node.Node
 	audit    *audit.File
 	flushLog func()
@@ -79,7 +80,7 @@ func (p *process) listen(m machine, answer func(node.Question) ([]byte, error)) 
 	p.node, err = node.New(node.Config{
 		Directory: p.config.Directory, Transport: p.config.Transport, Listen: p.config.Listen, Advertise: p.config.Advertise,
 		Logger: p.config.Logger, Audit: p.audit, Meta: p.info.Encode(), Load: m.Live, Answer: answer,
-		Reclaim: true, Displaced: p.displaced,
+		Reclaim: true, Displaced: p.displaced, Juror: p.juror,
 	}, m)
 	if err != nil {
 		p.finish()
@@ -127,10 +128,17 @@ func (p *process) drain(begin func(now clock.Time), empty, halted func(now clock
 }
 
 func (p *process) announceDrain(ctx context.Context) {
-	ctx, cancel := context.WithTimeout(ctx, announceTimeout)
-	defer cancel()
-	if err := p.node.Announce(ctx, roster.MarkDraining); err != nil {
-		p.config.Logger.Warn("the directory does not know of the drain", "error", err)
+	announce := func() {
+		ctx, cancel := context.WithTimeout(ctx, announceTimeout)
+		defer cancel()
+		if err := p.node.Announce(ctx, roster.MarkDraining); err != nil {
+			p.config.Logger.Warn("the directory does not know of the drain", "error", err)
+		}
+	}
+	if p.node.Stats().OnJuryFor > 0 {
+		go announce()
+	} else {
+		announce()
 	}
 	time.Sleep(noticeTime)
 }

@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"net"
+	"path/filepath"
 	"strconv"
 	"strings"
 	"sync"
@@ -117,6 +118,7 @@ func (c *gatewayCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	config.Folder = filepath.Join(watched.dir, "jurors")
 	logEndings(&config)
 	meter, stopMeter, err := c.openUsage(&config, watched)
 	if err != nil {

@@ -29,16 +29,17 @@ type commands struct {
 	Scale scaleCommand `cmd:"" group:"local" help:"Add or drain replicas."`
 	Chaos chaosCommand `cmd:"" group:"local" help:"Run a cluster of its own through load and faults, and check the promises."`
 
-	Status   statusCommand   `cmd:"" group:"any" help:"Show the cluster as it is now."`
-	Drain    drainCommand    `cmd:"" group:"any" help:"End a process, or those of a host or a zone, once their generations have moved or finished."`
-	Cordon   cordonCommand   `cmd:"" group:"any" help:"Move all work off a host or a zone, and send it no more."`
-	Uncordon uncordonCommand `cmd:"" group:"any" help:"Let a cordoned host or zone have work again."`
-	Share    shareCommand    `cmd:"" group:"any" help:"Set the part of a model's conversations that proxies give to one of its versions."`
-	Trace    traceCommand    `cmd:"" group:"any" help:"Tell where a request ran and why it moved, for a day after it ended."`
-	Usage    usageCommand    `cmd:"" group:"any" help:"Sum the usage records of gateways by API key and day."`
-	Token    tokenCommand    `cmd:"" group:"any" help:"Print the operator's token, which opens the live page, profiles and metrics."`
-	Bench    benchCommand    `cmd:"" group:"any" help:"Send load, check every token and measure the waits."`
-	Audit    auditCommand    `cmd:"" group:"any" help:"Check the records of a run against the promises."`
+	Status    statusCommand    `cmd:"" group:"any" help:"Show the cluster as it is now."`
+	Drain     drainCommand     `cmd:"" group:"any" help:"End a process, or those of a host or a zone, once their generations have moved or finished."`
+	Cordon    cordonCommand    `cmd:"" group:"any" help:"Move all work off a host or a zone, and send it no more."`
+	Uncordon  uncordonCommand  `cmd:"" group:"any" help:"Let a cordoned host or zone have work again."`
+	FreeNames freeNamesCommand `cmd:"" group:"any" help:"List or free the names that are kept for processes which may only be cut off."`
+	Share     shareCommand     `cmd:"" group:"any" help:"Set the part of a model's conversations that proxies give to one of its versions."`
+	Trace     traceCommand     `cmd:"" group:"any" help:"Tell where a request ran and why it moved, for a day after it ended."`
+	Usage     usageCommand     `cmd:"" group:"any" help:"Sum the usage records of gateways by API key and day."`
+	Token     tokenCommand     `cmd:"" group:"any" help:"Print the operator's token, which opens the live page, profiles and metrics."`
+	Bench     benchCommand     `cmd:"" group:"any" help:"Send load, check every token and measure the waits."`
+	Audit     auditCommand     `cmd:"" group:"any" help:"Check the records of a run against the promises."`
 
 	Directory directoryCommand `cmd:"" group:"machines" help:"Run a member of the directory, which grants names, leases and epochs."`
 	Member    memberCommand    `cmd:"" group:"machines" help:"Move or reset a member of the directory that stays out. Run it on that member's machine."`

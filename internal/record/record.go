@@ -11,7 +11,7 @@ type Kind uint8
 
 // Events of any node. Name and Epoch are the node's own.
 const (
-	// Claimed: the directory granted Epoch of Name. The grant lies between At and Until.
+	// Claimed: the directory granted Epoch of Name to the instance Value, which is 0 in old records. The grant lies between At and Until.
 	Claimed Kind = iota + 1
 	// Leaving: the node is about to tell its peers that it serves no more. Its record may end much later. Older records lack it.
 	Leaving

@@ -13,6 +13,7 @@ import (
 	"strings"
 
 	"fernhollow.example/baton/directory"
+	"fernhollow.example/baton/internal/jury"
 	"fernhollow.example/baton/model"
 )
 
@@ -121,8 +122,8 @@ func GatewayName(index int) string { return GatewayPrefix + strconv.Itoa(index) 
 // There is only one, so moves of a name take turns.
 func Incoming(name string) string { return name + "/incoming" }
 
-// PublicName returns the name that a holder has or, if it is [Incoming], is taking over.
-func PublicName(name string) string { return strings.TrimSuffix(name, Incoming("")) }
+// PublicName returns the name that a holder has or, if it is [Incoming] or a guest, is taking over.
+func PublicName(name string) string { return strings.TrimSuffix(jury.RealName(name), Incoming("")) }
 
 var stageName = regexp.MustCompile(`^(.+)/r(0|[1-9]\d{0,8})/s(0|[1-9]\d{0,8})$`)
 

@@ -68,8 +68,6 @@ type Report struct {
 	// Running is how long the present call of the engine has lasted. Expected is the most that it
 	// should take, or 0 if the engine has made no call yet.
 	Running, Expected time.Duration
-	// Unrenewed is how long the holder's lease has been running down, and LeaseLeft what is left.
-	Unrenewed, LeaseLeft time.Duration
 	// Unheard lists the instances of other holders to which nothing gets through.
 	// Working counts those that have lately been heard.
 	Unheard  []uint64
@@ -118,7 +116,7 @@ func (m *Report) fields(c *codec.Codec) {
 	}
 	for _, span := range []*time.Duration{
 		&m.Call, &m.Position, &m.Bulk, &m.Pace, &m.Export, &m.Transfer, &m.RecentTime, &m.LatestTime,
-		&m.Backlog, &m.Rebuilds, &m.GrantWait, &m.Standing, &m.Exposed, &m.Lag, &m.CPUWait, &m.Running, &m.Expected, &m.Unrenewed, &m.LeaseLeft,
+		&m.Backlog, &m.Rebuilds, &m.GrantWait, &m.Standing, &m.Exposed, &m.Lag, &m.CPUWait, &m.Running, &m.Expected,
 	} {
 		c.Span(span)
 	}

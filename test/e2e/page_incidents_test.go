@@ -120,15 +120,17 @@ func TestLivePageDatesTheLossOfALastHolderOnce(t *testing.T) {
 }
 
 func TestLivePageDatesACrashInAnOutageOfTheDirectory(t *testing.T) {
-	r, page := viewedRig(t, shape{gatewayFlags: calm})
-	open(t, newClient(t, r.cluster.URLs(), expectations{}), "wait for it", endless)
+	r, page := viewedRig(t, shape{gateways: 2, gatewayFlags: calm})
+	open(t, newClient(t, r.cluster.URLs()[:1], expectations{}), "wait for it", endless)
 	victim := r.busy(1).Name
 	var back time.Time
 	r.outage(func() {
 		r.kill("directory/0")
+		wakeJuror := r.freeze("gateway/1") // so that the leases lapse
 		page.await("the outage", func(s liveState) bool {
 			return slices.ContainsFunc(s.Incidents, func(i chronicle.Incident) bool { return i.Kind == chronicle.NoLease })
 		})
+		wakeJuror()
 		r.kill(victim)
 		time.Sleep(4 * time.Second)
 		back = time.Now()

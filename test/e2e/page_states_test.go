@@ -168,12 +168,14 @@ func TestLivePageDoesNotBlameAStageForTheGatewaysFreeze(t *testing.T) {
 }
 
 func TestLivePageOutlastsTheDirectory(t *testing.T) {
-	r, page := watchedRig(t, shape{directories: 3, gatewayFlags: calm})
+	r, page := watchedRig(t, shape{directories: 3, gateways: 2, gatewayFlags: calm})
 	r.outage(func() {
 		wakeFirst := r.freeze("directory/2")
 		page.awaitVerdict("Degraded: .*directory/2 is unreachable")
 		page.awaitIncident("The directory ran without directory/2")
 		wakeSecond := r.freeze("directory/1")
+		page.awaitVerdict("Degraded: the directory does not answer")
+		wakeJuror := r.freeze("gateway/1") // so that the leases lapse
 		page.awaitVerdict(`Down: the directory does not answer gateway/0[^:]*$`)
 		page.awaitVerdict(`Down: [^;]*; directory/1 and directory/2 are unreachable`)
 		page.await(`$$("#control .unreachable").length === 2 && $("#control .waiting").innerText.includes("directory/0")`)
@@ -183,6 +185,7 @@ func TestLivePageOutlastsTheDirectory(t *testing.T) {
 		page.awaitIncident("gateway/0 could not reach the directory")
 		wakeFirst()
 		wakeSecond()
+		wakeJuror()
 		page.awaitVerdict("Healthy")
 	})
 }

@@ -82,9 +82,11 @@ func TestAStageWithNoLeaseIsAliveButNotReady(t *testing.T) {
 		})
 	}
 	awaitProbes(http.StatusOK)
-	member := cluster.awaitState("directory/0", status.Serving)
+	member, juror := cluster.awaitState("directory/0", status.Serving), cluster.awaitState("gateway/0", status.Serving)
 	must(t, syscall.Kill(member.PID, syscall.SIGSTOP))
+	must(t, syscall.Kill(juror.PID, syscall.SIGSTOP))
 	awaitProbes(http.StatusServiceUnavailable)
+	must(t, syscall.Kill(juror.PID, syscall.SIGCONT))
 	must(t, syscall.Kill(member.PID, syscall.SIGCONT))
 	awaitProbes(http.StatusOK)
 }

@@ -27,7 +27,7 @@ type Verdict uint8
 const (
 	Serving     Verdict = iota
 	Slow                // it is short of CPU, or its engine is
-	Draining            // it wants to leave, or is about to lose its lease
+	Draining            // it wants to leave
 	Isolated            // its peers cannot reach it
 	Broken              // its engine has failed, or is stuck
 	Suspect             // an answer is late
@@ -109,7 +109,6 @@ type domain struct {
 	queuedAt          clock.Time // since when its reports have been gathered to see whether it is starved, or 0
 	lost              bool       // see probation.go
 	probationUntil    clock.Time
-	unrenewedAt       clock.Time
 	evidence          evidence
 	// It was last blamed for dead links at blamedAt, and most of them were dead at cutAt.
 	blamedAt, cutAt clock.Time
@@ -158,14 +157,13 @@ type Detector struct {
 	// These ration all that lateness makes the gateway send. wanted is for grantPolls.
 	polls, candidatePolls, questions, redials budget.Budget
 
-	wanted          []*Holder
-	directoryLateAt clock.Time // when the gateway's own renewal was last overdue
-	gateways        []gateway
-	consultation    consultation
-	cutOff          bool
-	reachJudgedAt   clock.Time
-	inStepAt        clock.Time // when the gateway last had a lease, or its holders had none either
-	samples         []time.Duration
+	wanted        []*Holder
+	gateways      []gateway
+	consultation  consultation
+	cutOff        bool
+	reachJudgedAt clock.Time
+	inStepAt      clock.Time // when the gateway last had a lease, or its holders had none either
+	samples       []time.Duration
 }
 
 // New returns a detector with no holders.
@@ -255,7 +253,6 @@ func (d *Detector) Judge(now clock.Time) (late bool) {
 	}
 	d.judgeLinks(now)
 	d.judgeReach(now)
-	d.watchDirectory(now)
 	d.grantPolls(now)
 	for _, h := range d.holders {
 		d.decide(h, now)
@@ -300,8 +297,6 @@ func (d *Detector) verdict(h *Holder, now clock.Time) (Verdict, string) {
 		return Draining, "it was draining"
 	case h.Leaving:
 		return Draining, "it was cordoned"
-	case d.losingLease(h, now):
-		return Draining, "it cannot reach the directory"
 	case now < h.leftUntil:
 		return Slow, "it is slow"
 	}

@@ -78,7 +78,7 @@ func (p *Peer) Silence(now clock.Time) time.Duration {
 	case p.link.Stalled(now):
 		return p.link.Waiting(now)
 	}
-	return min(p.link.Silence(now), now-p.watchedAt)
+	return min(max(p.link.Silence(now), p.link.Unleased(now)), now-p.watchedAt)
 }
 
 // watch keeps the link connected for as long as news is due over it.

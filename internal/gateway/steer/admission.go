@@ -144,15 +144,6 @@ func (s *Gateway) Measuring() bool {
 	return s.tickedAt <= s.admission.guessedAt || s.holdsBurst() || slices.ContainsFunc(s.view.listed, func(l *listing) bool { return l.Verdict == health.Serving && placement.Measuring(&l.Holder) })
 }
 
-// electionTime is the longest gap between renewals that the loss of one member of the directory makes,
-// which is with etcd's own defaults.
-const electionTime = 2750 * time.Millisecond
-
-// expectsLease reports whether the gateway has a lease, or may lack one only until the directory has a new leader.
-func (s *Gateway) expectsLease(now clock.Time) bool {
-	return s.links.Leased(now) || s.Name() != "" && s.links.SinceRenewal(now) < electionTime
-}
-
 // admit leaves a route in s.admission.route, and returns its home.
 func (s *Gateway) admit(request *placement.Request, now clock.Time) (*placement.Replica, error) {
 	a, live := &s.admission, float64(s.Live())
@@ -165,7 +156,7 @@ func (s *Gateway) admit(request *placement.Request, now clock.Time) (*placement.
 		share = 0.9 + request.Leeway/10
 	}
 	switch {
-	case !s.expectsLease(now):
+	case !s.links.Leased(now):
 		return nil, fmt.Errorf("%w: this gateway cannot reach the directory", placement.ErrNoLiveStage)
 	case s.sendsAway(): // among many holders, some are not suspected yet
 		return nil, fmt.Errorf("%w: this gateway is cut off from the cluster", placement.ErrNoLiveStage)

@@ -63,6 +63,9 @@ func (s *Gateway) awaitsNews(pending *search, stage int, now clock.Time) bool {
 	}
 	lags := slices.ContainsFunc(n.unlisted, func(u stranger) bool { return u.info.Stage == stage && s.view.byInstance[u.record.Instance] == nil })
 	unread := n.trueAt < pending.since && (now < pending.until || !s.accountsFor(pending, stage))
+	if s.links.DirectoryIsLate(now) { // so no read would end
+		lags, unread = false, false
+	}
 	if (lags || unread) && !n.reading && n.reads.Take(now) { // also to see if the one that is awaited has left
 		n.reading, n.askedAt = true, now
 		s.config.ReadDirectory()

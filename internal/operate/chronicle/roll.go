@@ -3,7 +3,6 @@ package chronicle
 import (
 	"cmp"
 	"slices"
-	"strings"
 	"time"
 
 	"fernhollow.example/baton"
@@ -68,7 +67,7 @@ func (c *Chronicle) Apply(changes []directory.Change, now time.Time) (lost []Ten
 			}
 		}
 		info, ok := roster.Decode(change.Record)
-		if ok && !change.Gone && !strings.HasSuffix(change.Name, roster.Incoming("")) {
+		if ok && !change.Gone && change.Name == roster.PublicName(change.Name) {
 			if !found || last.departed() && last.Excused && last.GoneAt < now.UnixMilli() {
 				c.newcomers[change.Name] = now
 			}

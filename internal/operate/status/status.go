@@ -177,10 +177,11 @@ func (r *Report) addHolders(entries []directory.Entry) {
 			Replica: info.Replica, Stage: info.Stage, Epoch: entry.Epoch.Number, Live: entry.Load, Model: info.Model,
 			ModelName: info.ModelName, Zone: info.Zone, Protocol: info.Protocol, Stages: info.Stages, Release: info.Release,
 		}
-		if name, incoming := strings.CutSuffix(entry.Name, roster.Incoming("")); incoming {
-			if instance, held := holders[name]; held && instance == entry.Instance {
-				continue
-			}
+		name := roster.PublicName(entry.Name)
+		if instance, held := holders[name]; name != entry.Name && held && instance == entry.Instance {
+			continue
+		}
+		if entry.Name == roster.Incoming(name) {
 			row.Name, row.State = name, Joining
 		}
 		if info.Draining {

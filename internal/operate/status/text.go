@@ -128,7 +128,7 @@ func printable(text string) string {
 func grids(b *strings.Builder, stages []Process, width int) {
 	byModel := map[string][]Process{}
 	for _, p := range stages {
-		model, _, _, _ := roster.ParseStageName(p.Name) // any that are misnamed share one grid
+		model, _, _, _ := roster.ParseStageName(roster.PublicName(p.Name)) // any that are misnamed share one grid
 		byModel[model] = append(byModel[model], p)
 	}
 	for _, model := range slices.Sorted(maps.Keys(byModel)) {

@@ -150,7 +150,6 @@ func (h *Holder) report(o *owner, now clock.Time) {
 	report.Held, report.Kept, report.Loaded = h.capacity()-h.free()-h.store.Spare(), h.store.Kept(), r.loaded
 	report.Read = h.readPace
 	report.Results = h.remnants.bytes
-	report.Unrenewed, report.LeaseLeft = max(h.links.SinceRenewal(now), 0), max(h.links.LeaseLeft(now), 0)
 	report.Unheard, report.Working, report.Draining = h.unheardInstances(), r.working, h.draining
 	report.Halting = h.halting
 	report.Crowding = h.links.Crowding(now)

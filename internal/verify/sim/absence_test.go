@@ -9,7 +9,6 @@ import (
 
 	"fernhollow.example/baton/internal/gateway/owner"
 	"fernhollow.example/baton/internal/record"
-	"fernhollow.example/baton/internal/verify/known"
 	"fernhollow.example/baton/internal/wire"
 	"fernhollow.example/baton/model"
 )
@@ -18,7 +17,7 @@ import (
 var absences = map[string]func(*script, *process) (undo func()){
 	"paused":                     func(s *script, g *process) func() { return s.freeze(g, s.anyPoint(), false) },
 	"cut off":                    func(s *script, g *process) func() { return isolate(s.world, g) },
-	"cut off from the directory": func(s *script, g *process) func() { return loseDirectory(s.world, g) },
+	"cut off from the directory": func(s *script, g *process) func() { return loseRenewals(s.world, g) },
 	"cut off from the stages":    func(s *script, g *process) func() { return s.network.partition(&cut{blocks: around(g)}) },
 	"cut off from the stages with resets": func(s *script, g *process) func() {
 		return s.network.partition(&cut{blocks: around(g), resets: true})
@@ -188,7 +187,7 @@ func TestStagesThatAllLoseTheDirectoryRedoNoStep(t *testing.T) {
 		s := newScript(t)
 		s.plainStreams(8, 100)
 		column := slices.DeleteFunc(slices.Clone(s.processes), func(p *process) bool { return p.holder == nil || p.info.Stage != stage })
-		undo := forAll(column, func(p *process) func() { return loseDirectory(s.world, p) })
+		undo := forAll(column, func(p *process) func() { return loseRenewals(s.world, p) })
 		s.runFor(9 * time.Second)
 		undo()
 		s.finish()
@@ -338,16 +337,4 @@ func afterLongAbsence(t *testing.T, change func(*setup), resumes bool) (*script,
 		wake()
 	}
 	return s, c
-}
-
-// Every process loses its name, and with it the results of the positions that are on their way through the stages.
-func TestKnownAWipedDirectoryRedoesSteps(t *testing.T) {
-	s := newScript(t)
-	s.plainStreams(8, 100)
-	wipe(s.world, nil)
-	var verdict error
-	if redone := s.finish().RedoneSteps; redone > 0 {
-		verdict = fmt.Errorf("%d steps ran again", redone)
-	}
-	known.Fails(t, "wipe-redoes-steps", verdict)
 }

@@ -9,6 +9,7 @@ import (
 func TestAnElectionRefusesNoRequest(t *testing.T) {
 	for _, lease := range []time.Duration{time.Second, 2 * time.Second} {
 		s := newScript(t, func(s *setup) { s.lease = lease })
+		s.seatJuries()
 		s.streaming(10)
 		s.after(2200*time.Millisecond, s.directory.outage())
 		for range 22 {
@@ -22,10 +23,11 @@ func TestAnElectionRefusesNoRequest(t *testing.T) {
 	}
 }
 
-func TestALostQuorumRefusesRequests(t *testing.T) {
-	s := newScript(t)
+func TestAGatewayWithNeitherDirectoryNorJuryRefusesRequests(t *testing.T) {
+	s := withJuries(t, 1, 2)
 	s.streaming(10)
 	s.directory.outage()
+	s.gateway().die(false)
 	s.runFor(3 * time.Second)
 	gateway := s.gateway()
 	s.expect(gateway.owner.Admits(gateway.clock()) != nil, "a request is accepted")

@@ -317,7 +317,7 @@ func TestASlowCopyHoldsADrainOpenOnlySoLong(t *testing.T) {
 		s := costly(t, replicas(3), func(s *setup) { s.stages, s.stateBytes, s.keepTurns, s.window = 1, 16384, 0, 8192 })
 		c := s.request(longHistory, 5500)
 		s.awaitTokens(c, 50)
-		leaving, engine := s.standbyOf(0), &s.at(c, 0).engine
+		leaving, engine := s.spareOf(c, 0), &s.at(c, 0).engine
 		engine.exportPace = exportPace
 		began := s.now
 		leaving.drain()

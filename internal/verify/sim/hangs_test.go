@@ -89,6 +89,9 @@ func TestAWipedDirectoryLeavesNoHolders(t *testing.T) {
 	s := newScript(t, replicas(1))
 	c := s.streaming(20)
 	last := s.at(c, 2)
+	for _, p := range s.processes { // so that none can claim its name again at once
+		p.lease.tenure.End()
+	}
 	for range 4 {
 		wipe(s.world, nil)
 		s.runFor(s.lease - 100*time.Millisecond)

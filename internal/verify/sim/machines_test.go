@@ -76,10 +76,10 @@ func TestGatewayThatIsCutOffSendsItsClientsElsewhere(t *testing.T) {
 		}
 	}
 	for from, cut := range map[string]fault{
-		"everything":    isolate,
-		"the directory": loseDirectory,
-		"all stages":    cutFrom(func(*process) bool { return true }),
-		"one stage":     cutFrom(func(p *process) bool { return p.info.Stage == 1 }),
+		"everything":                 isolate,
+		"the directory and its jury": loseRenewals,
+		"all stages":                 cutFrom(func(*process) bool { return true }),
+		"one stage":                  cutFrom(func(p *process) bool { return p.info.Stage == 1 }),
 	} {
 		s := newScript(t, func(s *setup) { s.gateways = 2 })
 		clients := s.crowd(8, 200)
@@ -134,6 +134,7 @@ func TestOnlyGatewayKeepsItsClientsThroughACut(t *testing.T) {
 func TestStarvedGatewayEndsStalledGenerationsInTime(t *testing.T) {
 	s := newScript(t)
 	clients := s.crowd(20, 200)
+	forAll(s.processes, func(p *process) func() { return loseRenewals(s.world, p) })
 	s.directory.outage()
 	s.runFor(30 * time.Second) // tokens flow until the leases lapse
 	gateway := s.gateway()

@@ -69,10 +69,10 @@ func TestMachineCutFromOtherStagesLosesItsWork(t *testing.T) {
 	expectHarm(t, file, harm{extra: time.Second, first: 1500 * time.Millisecond})
 }
 
-func TestMachineCutFromTheDirectoryHandsOver(t *testing.T) {
+func TestMachineCutFromTheDirectoryCostsNothing(t *testing.T) {
 	file := fleetWorkload("auto", faultPlan{Do: "cut", Target: "machine", From: "directory", For: 5})
 	if failovers := expectHarm(t, file, harm{extra: 150 * time.Millisecond}).failovers; failovers > 0 {
-		t.Errorf("%d stages had not moved when their lease ended", failovers)
+		t.Errorf("%d stages lost their work", failovers)
 	}
 }
 

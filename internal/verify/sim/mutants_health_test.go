@@ -34,9 +34,6 @@ var healthMutants = []policyMutant{
 	{"dead links", "TestMachineCutFromOtherStagesLosesItsWork", []patch{
 		{"gateway/health/health.go", "d.noteLinks(h, now)", ""},
 	}},
-	{"lease loss", "TestMachineCutFromTheDirectoryHandsOver", []patch{
-		{"gateway/health/health.go", "case d.losingLease(h, now):", "case false:"},
-	}},
 	{"probation", "TestMachineThatReturnsShakyGetsNoWork", []patch{
 		{"gateway/health/health.go", "d.rememberLost(before)", ""},
 	}},

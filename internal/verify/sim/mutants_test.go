@@ -37,6 +37,9 @@ var mutants = []struct {
 	{"seal", audit.NoOldEpoch, []patch{
 		{"stage/holder/reading.go", "b.sealing = nil\n\tb.in.Seal(&h.coder)", "b.sealing = nil"},
 	}},
+	{"jurors' verdict", audit.NoOldEpoch, []patch{
+		{"jury/juror.go", "return c.juror.byKey[mark.Key]", "return 0"},
+	}},
 	{"notes in copies", "has the wrong note", []patch{
 		{"stage/holder/copying.go", "payload = b.appendNotes(payload, m.From, f.Next())", ""},
 	}},
@@ -137,7 +140,7 @@ var mutants = []struct {
 }
 
 // mutantModes names the mode for a mutant that ordinary seeds seldom put to the test.
-var mutantModes = map[string]string{"checksum of an inexact model's tokens": forksMode.name}
+var mutantModes = map[string]string{"jurors' verdict": juriesMode.name, "checksum of an inexact model's tokens": forksMode.name}
 
 // A policy's mutant keeps every promise of safety, and makes users wait. So a test catches it, and not the checker.
 type policyMutant struct {
@@ -145,7 +148,7 @@ type policyMutant struct {
 	patches    []patch
 }
 
-var policyMutants = slices.Concat(healthMutants, memoryMutants, copiesMutants, placementMutants, blameMutants, redoMutants, checksMutants)
+var policyMutants = slices.Concat(juryMutants, healthMutants, memoryMutants, copiesMutants, placementMutants, blameMutants, redoMutants, checksMutants)
 
 var figures = regexp.MustCompile(`measured: .*`)
 

@@ -38,6 +38,8 @@ type mode struct {
 	forks bool
 	// flaws: one machine computes wrongly, and streams are long enough to outlast a check.
 	flaws bool
+	// juries: there are up to seven gateways, and streams are long enough to outlast leases.
+	juries bool
 }
 
 type namedFault struct {
@@ -67,7 +69,7 @@ var (
 		{"kill", kill}, {"kill", kill}, {"kill", kill}, {"power cut", powerCut}, {"pause", pause}, {"pause", pause}, {"pause", pause},
 		{"cut", cutOff}, {"cut", cutOff}, {"cut", cutOff}, {"cut", cutOff}, {"isolation", isolate}, {"reset", resetAnyhow},
 		{"noise", noise}, {"noise", noise}, {"lag", lag}, {"cut from the directory", loseDirectory}, {"stale view", staleView},
-		{"outage", outage}, {"wipe", wipe}, {"slow model", slowModel}, {"stuck model", stuckModel}, {"model failure", failModel},
+		{"outage", outage}, {"wipe", wipe}, {"split", split}, {"slow model", slowModel}, {"stuck model", stuckModel}, {"model failure", failModel},
 	}, planned, badEngines, badDisks, meddling)
 	storeFaults = slices.Concat(badDisks, badDisks, meddling, []namedFault{
 		{"kill", kill}, {"kill", kill}, {"pause", pause}, {"drain", drain}, {"move", move}, {"cancel", cancel}, {"resume", resume}, gatewayDrain,

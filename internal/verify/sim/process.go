@@ -10,6 +10,7 @@ import (
 	"fernhollow.example/baton/endpoint/link"
 	"fernhollow.example/baton/endpoint/node"
 	"fernhollow.example/baton/internal/gateway/steer"
+	"fernhollow.example/baton/internal/jury"
 	"fernhollow.example/baton/internal/record"
 	"fernhollow.example/baton/internal/roster"
 	"fernhollow.example/baton/internal/stage/holder"
@@ -60,7 +61,9 @@ type process struct {
 	callEndsAt clock.Time
 	owner      *steer.Gateway // nil in a stage
 	view       view
-	life       // its present instance
+	court      *jury.Court
+	folderLost bool // no later gateway can learn of its exit
+	life            // its present instance
 
 	host    *host     // may be nil
 	main    *thread   // runs the machine and the model, if there is a host
@@ -89,6 +92,8 @@ type process struct {
 	cutOff      int // faults that keep it from the directory
 	watchers    []*end
 	readsLateBy time.Duration
+	// Its changes of jury get no answer. Unless it loses them too, the directory makes them all the same.
+	missesAnswers, losesChanges bool
 }
 
 func (w *world) newProcess(name string, info roster.Info, address string) *process {
@@ -119,7 +124,7 @@ func (w *world) startStage(replica, stage int, address string, incoming bool) *p
 	config := p.holderConfig()
 	config.Sample = p.takeSample()
 	p.holder = holder.New(config, p.newScheduler)
-	p.machine = p.holder
+	p.machine, p.court = p.holder, jury.New(jury.Config{})
 	p.begin(incoming)
 	return p
 }
@@ -131,6 +136,7 @@ func (w *world) startGateway(index int) *process {
 		Random: w.random, Audit: p, Logger: quiet, ReadDirectory: p.readDirectory, ClockStart: w.now - p.clock(),
 	})
 	p.machine, p.view.told = p.owner, map[string]lease{}
+	p.openCourt()
 	p.begin(false)
 	p.refreshView()
 	return p
@@ -248,6 +254,13 @@ func (p *process) settle() {
 	}
 	now := p.clock()
 	p.links.Tick(now)
+	p.court.Tick(now)
+	if p.lease != nil && p.lease.tenure.Until() != p.leaseEnd {
+		p.setLeaseEnd(p.lease.tenure.Until(), now)
+		if since, _ := p.lease.tenure.OnJury(now); since > 0 {
+			p.world.reach(leaseExtended)
+		}
+	}
 	if p.owner != nil && p.world.meddling {
 		p.world.launchWrongly(p.owner, now)
 	}
@@ -271,7 +284,7 @@ func (p *process) settle() {
 		p.halt()
 		return
 	}
-	if deadline := min(p.links.Deadline(), p.machine.Deadline()); deadline != clock.Never {
+	if deadline := min(p.links.Deadline(), p.court.Deadline(), p.machine.Deadline()); deadline != clock.Never {
 		wait := max(deadline-now, 0)
 		wait -= wait * clock.Time(p.ppm) / 1e6
 		if w := p.world; w.now+wait+timerSlack < p.timerAt {

@@ -121,7 +121,7 @@ func TestACopyThatOutlastsADrainGoesOn(t *testing.T) {
 		leaving := s.at(c, 0)
 		s.paceExports(100 * time.Millisecond)
 		if ofStandby {
-			leaving = s.standbyOf(0)
+			leaving = s.spareOf(c, 0)
 		}
 		leaving.drain()
 		s.await("the drain's end", func() bool { return leaving.dead })
@@ -378,4 +378,9 @@ func TestAFreezeJustAfterAResumeFindsTheOldStandby(t *testing.T) {
 		rebuilt := s.finish().RebuiltPositions
 		s.expect(rebuilt < 50, "resumed after %v, it rebuilt %d positions", after, rebuilt)
 	}
+}
+
+// spareOf returns the holder of the copy that would take a stage over. A long stream has a second, for which no drain waits.
+func (s *script) spareOf(c *client, stage int) *process {
+	return s.byAddress[c.stream.generation.Spare(stage).Peer().Address.Address]
 }

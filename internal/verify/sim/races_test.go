@@ -48,7 +48,7 @@ func TestUpstreamFailsWhileAReplacementCatchesUp(t *testing.T) {
 		peers := gateway.owner.Peers()
 		heir := peers[slices.IndexFunc(peers, func(p *owner.Peer) bool { return p.Stage == 1 && p.Running() == 0 })]
 		s.directory.markDraining(leaving.lease)
-		gateway.owner.Apply(gateway.view.update(s.directory.leases), now)
+		gateway.owner.Apply(gateway.view.update(&s.directory), now)
 		gateway.owner.AddSpare(c.stream.generation, 1, heir, owner.Spare{}, now)
 	})
 	spare := s.next(record.Rebuilt, 1).by

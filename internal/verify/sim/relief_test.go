@@ -74,17 +74,18 @@ func TestAShortRepairPassesALongRebuild(t *testing.T) {
 	s.expect(long.err == nil, "the long stream ended with: %v", long.err)
 }
 
-// missRenewals has a process nearly lose its lease, so that gateways begin to move work off it.
-func (s *script) missRenewals(p *process) {
+// cordonBriefly has the gateway begin to move work off one process, and then call that off.
+func (s *script) cordonBriefly(p *process) {
 	s.t.Helper()
-	undo := loseDirectory(s.world, p)
+	listing, _ := s.peerOf(p).User.(interface{ Cordon(bool) })
+	listing.Cordon(true)
 	s.await("the verdict", func() bool {
 		s.gateway().owner.Poll(s.peerOf(p), s.gateway().clock())
 		s.runFor(20 * time.Millisecond)
 		return slices.ContainsFunc(s.gateway().owner.Holders(), func(h steer.HolderView) bool { return h.State == "draining" })
 	})
 	s.runFor(100 * time.Millisecond)
-	undo()
+	listing.Cordon(false)
 }
 
 // The only other peer is on the stream's machine.
@@ -96,7 +97,7 @@ func TestAStandbyOnATroubledHolderDoesNotMoveToItsStreamsMachine(t *testing.T) {
 	s.startStage(2, 0, "", false)
 	s.runFor(8 * time.Second)
 	stop := s.judgeExposure()
-	s.missRenewals(standby)
+	s.cordonBriefly(standby)
 	s.runFor(8 * time.Second)
 	stop()
 	s.finishAfterKill(c)
@@ -111,7 +112,7 @@ func TestAStandbyLeavesItsStreamsMachineAfterAMoveIsCalledOff(t *testing.T) {
 	holder.engine.exportCost = 10 * time.Millisecond
 	s.startStage(2, 0, "", false)
 	s.standbyOf(0)
-	s.missRenewals(holder)
+	s.cordonBriefly(holder)
 	s.runFor(8 * time.Second)
 	s.expect(s.at(c, 0) == holder, "the stream has moved")
 	s.startStage(1, 0, "", false)

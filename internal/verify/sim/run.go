@@ -109,6 +109,9 @@ func runMode(m *mode, seed uint64, trace io.Writer) (result Result) {
 	if m.flaws {
 		s.whimsy, s.inexact, s.endOfText, s.hosts, s.ownHosts, s.memory = 0, false, nil, 0, true, plenty
 	}
+	if m.juries {
+		s.gateways, s.stepDelay, s.endOfText, s.memory = oneOf(random, 1, 2, 3, 3, 4, 5, 7), 30*time.Millisecond, nil, plenty
+	}
 	s.checked = m.flaws || s.whimsy == 0 && rand.New(rand.NewPCG(seed, 47)).IntN(4) > 0
 	long := !m.stores && rand.New(rand.NewPCG(seed, 4)).IntN(longRunEvery) == 0
 	if long {
@@ -125,6 +128,9 @@ func runMode(m *mode, seed uint64, trace io.Writer) (result Result) {
 		result.reached = w.reached
 	}()
 	w.warmUp()
+	if m.juries || rand.New(rand.NewPCG(seed, 48)).IntN(4) > 0 {
+		w.seatJuries()
+	}
 	if long {
 		w.streamCalmly()
 	}
@@ -242,6 +248,8 @@ func (w *world) drawClients(m *mode, crowd int) {
 			tokens = shortestRamble + random.IntN(150)
 		case m.forks:
 			prompt, tokens, turns = 31+random.IntN(30), 40+random.IntN(100), random.IntN(2)
+		case m.juries:
+			tokens = 40 + random.IntN(100)
 		case m.flaws:
 			prompt, tokens, turns = 50+random.IntN(100), 40+random.IntN(100), random.IntN(3)
 		case chats && i < 4:

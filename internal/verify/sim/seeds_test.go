@@ -93,6 +93,8 @@ func TestSeeds(t *testing.T) {
 					run = runHistories
 				case *onlyMode == forksMode.name:
 					run = runForks
+				case *onlyMode == juriesMode.name:
+					run = runJuries
 				case *onlyMode == flawsMode.name:
 					run = runFlaws
 				case *onlyMode != "" && modeOf(*firstSeed+i).name != *onlyMode:

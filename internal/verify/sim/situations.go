@@ -37,6 +37,9 @@ const (
 	wrongRoute
 	handedOff
 	outlasted
+	leaseExtended
+	markCleared
+	guestServes
 	situationCount
 )
 

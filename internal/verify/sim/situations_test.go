@@ -16,6 +16,7 @@ var situationNames = [situationCount]string{
 	brokenExit: "a bad engine's stage exits", stuckExit: "a hung engine's stage exits", meddledMove: "a random verb moves a stage",
 	randomJob: "a job is filled at random", wrongRoute: "a generation is offered a wrong route",
 	handedOff: "a draining gateway hands a stream off", outlasted: "a run outlasts every timer",
+	leaseExtended: "a lease runs on its jury", markCleared: "a marked holder returns", guestServes: "a process serves as a guest",
 }
 
 func TestSeedsReachEverySituation(t *testing.T) {

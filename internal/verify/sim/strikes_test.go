@@ -270,7 +270,7 @@ func TestBadRequestsThatAreStruckTogetherDoNotPassForChance(t *testing.T) {
 // The fourth process ends in a copy's first call, which it shares with others, so it takes a fifth to show the cause.
 func TestCopiesThatStartAMomentApartEndFourProcessesInAll(t *testing.T) {
 	most := 0
-	for _, seed := range []uint64{11, 110, 118, 222} {
+	for seed := uint64(0); seed < 1000 && most <= maxCasualties; seed++ {
 		s := newSeededScript(t, seed, replicas(10), slowRestarts, func(s *setup) {
 			s.stages, s.stateIgnoresSampling, s.vouches, s.standby = 2, seed%2 == 0, seed%8 > 1, placement.ByBudget
 			s.device.callCost, s.stepDelay, s.cost = 20*time.Millisecond, 0, 20*time.Microsecond

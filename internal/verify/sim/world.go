@@ -93,6 +93,7 @@ type world struct {
 	flaws     []flaw
 	counts    counts
 	reached   situations
+	keys      uint64 // the last that a heartbeat was given
 	// exits counts the processes that ended by their own doing.
 	exits int
 	hangs []hang
@@ -130,7 +131,7 @@ func newWorld(s setup, random *rand.Rand, trace io.Writer) *world {
 			StepDelay: s.stepDelay, EndOfText: s.endOfText, StateIgnoresSampling: s.stateIgnoresSampling, Inexact: s.inexact,
 		},
 	}
-	w.directory = registry{world: w, incarnation: 1, leases: map[string]*lease{}}
+	w.directory = registry{world: w, incarnation: 1, leases: map[string]*lease{}, granted: map[string][]*lease{}}
 	w.network = network{world: w}
 	w.counts.stepped, w.failedCalls, w.successions = map[uint64]int{}, map[uint32]int{}, map[succession]bool{}
 	for replica := range s.replicas {
