@@ -178,7 +178,7 @@ func TestLivePageOutlastsTheDirectory(t *testing.T) {
 		wakeJuror := r.freeze("gateway/1") // so that the leases lapse
 		page.awaitVerdict(`Down: the directory does not answer gateway/0[^:]*$`)
 		page.awaitVerdict(`Down: [^;]*; directory/1 and directory/2 are unreachable`)
-		page.await(`$$("#control .unreachable").length === 2 && $("#control .waiting").innerText.includes("directory/0")`)
+		page.await(`$$("#control .unreachable").length === 3 && $("#control .waiting").innerText.includes("directory/0")`)
 		page.fitsEveryScreen("no-quorum")
 		page.await(`$$(".cell").length === 8 && /Stages serving\s+unknown/.test($("#figures").innerText)`)
 		page.await(`$$(".cell").every((cell) => cell.innerText.startsWith("? live"))`)
