@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"sync"
 	"time"
 
 	"fernhollow.example/baton/directory"
@@ -137,7 +138,12 @@ func (p *process) setLeaseEnd(leaseEnd, now clock.Time) {
 }
 
 func (p *process) renewLater(l *lease) {
-	p.later(renewEvery-p.world.upTo(retryEvery), func(clock.Time) { p.renew(l) })
+	renew := sync.OnceFunc(func() {
+		l.tenure.OnWant(nil)
+		p.renew(l)
+	})
+	l.tenure.OnWant(func() { p.later(0, func(clock.Time) { renew() }) })
+	p.later(renewEvery-p.world.upTo(retryEvery), func(clock.Time) { renew() })
 }
 
 func (p *process) renew(l *lease) {

@@ -128,7 +128,7 @@ func runMode(m *mode, seed uint64, trace io.Writer) (result Result) {
 		result.reached = w.reached
 	}()
 	w.warmUp()
-	if m.juries || rand.New(rand.NewPCG(seed, 48)).IntN(4) > 0 {
+	if m.juries {
 		w.seatJuries()
 	}
 	if long {
