@@ -248,6 +248,7 @@ func (s *Session) establish(g *greeting, now clock.Time) {
 	s.sent, s.owesAck, s.flight.first = s.out.acked, true, 0
 	s.touch()
 	if s.reachesJuror() {
+		s.voidEarlierProofs()
 		s.table.court.Met(s, first, now)
 	}
 }

@@ -47,3 +47,14 @@ func (s *Session) notePart() {
 		s.table.court.Parted(s)
 	}
 }
+
+// voidEarlierProofs keeps a drain from waiting for the proofs that the peer's process got as an earlier instance.
+func (s *Session) voidEarlierProofs() {
+	present := s.peer.Epoch
+	for _, old := range s.table.sessions {
+		earlier := old.peer.Epoch.Incarnation == present.Incarnation && old.peer.Epoch.Number < present.Number
+		if earlier && old.juror.ID == s.juror.ID && old.peer.Instance != s.peer.Instance {
+			old.promised = 0
+		}
+	}
+}

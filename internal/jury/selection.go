@@ -49,12 +49,15 @@ func (c *Court) callRoll(now clock.Time) {
 		return
 	}
 	c.findContacts()
+	if r.tries > 0 { // those that have answered need not wait for one that is silent
+		c.seat(func(juror *contact) bool { return r.misses(juror) && !juror.seated })
+	}
 	var called []*contact
 	switch r.tries++; r.tries {
 	case 1:
 		r.beganAt, r.again, r.best = now, false, choose(c.candidates(now))
 		called = r.best
-	case 2: // one that has not dialed the holder may only just have seen its name
+	case 2, rollCallTries - 2: // one that has not dialed the holder may only just have seen its name
 		called = slices.DeleteFunc(slices.Clone(r.best), func(juror *contact) bool { return juror.own == nil && len(juror.sessions) > 0 })
 	case rollCallTries / 2:
 		if slices.ContainsFunc(r.best, func(juror *contact) bool { return !r.misses(juror) }) { // or the network is slow
@@ -80,14 +83,19 @@ func (c *Court) endRollCallIfAnswered(now clock.Time) {
 
 func (c *Court) endRollCall(now clock.Time) {
 	r := &c.rollCall
-	var ids []uint64
-	for _, juror := range choose(slices.DeleteFunc(c.candidates(r.beganAt), r.misses)) {
-		ids = append(ids, juror.ID)
-	}
-	c.tenure.want(ids)
+	c.seat(r.misses)
 	if r.tries, r.dueAt = 0, now+rollCallEvery; r.again {
 		r.hasten()
 	}
+}
+
+// seat asks for the best jury of the contacts that are not absent.
+func (c *Court) seat(absent func(*contact) bool) {
+	var ids []uint64
+	for _, juror := range choose(slices.DeleteFunc(c.candidates(c.rollCall.beganAt), absent)) {
+		ids = append(ids, juror.ID)
+	}
+	c.tenure.want(ids)
 }
 
 // candidates returns the contacts, with the holder itself first, and then those that have a seat.

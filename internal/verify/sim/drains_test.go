@@ -83,6 +83,7 @@ func TestADrainInAnOutageEndsWhenItsGenerationsHaveFailed(t *testing.T) {
 	s := newScript(t, replicas(1))
 	stage := s.at(s.streaming(10), 1)
 	s.directory.outage()
+	loseRenewals(s.world, stage)
 	stage.drain()
 	s.runFor(29 * time.Second)
 	s.expect(!stage.dead, "the stage has left a generation that could still go on")

@@ -132,7 +132,10 @@ func TestLongCutOfASharedMachineCostsNoStageItsWork(t *testing.T) {
 	for seed := range uint64(10) {
 		r := loneGateway(seed, 3, true, 0)
 		gateway, cutAt := r.fronts[0].process, r.startAt+2*time.Second+r.upTo(time.Second)
-		r.after(cutAt, func() { r.unplug(gateway.host, 4*time.Second) })
+		r.after(cutAt, func() {
+			r.unplug(gateway.host, 4*time.Second)
+			r.after(4*time.Second, loseRenewals(r.world, gateway)) // as if its jury were on other machines
+		})
 		r.after(cutAt+4*time.Second, func() {
 			lost := gateway.owner.Stats().Evictions
 			if measured(t, "seed %d: %d stages lost their work", seed+1, lost); lost > 0 {

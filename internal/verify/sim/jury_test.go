@@ -434,3 +434,13 @@ func TestEveryPartitionLeavesANameWithTheRightHolder(t *testing.T) {
 		s.expectOneHolder()
 	}
 }
+
+func TestASilentGatewayKeepsNoNewcomerFromItsJury(t *testing.T) {
+	s := withJuries(t, 1, 3)
+	s.gateway().die(true)
+	newcomer := s.startGateway(3)
+	s.runFor(4 * retryEvery)
+	s.directory.outage()
+	s.runFor(2 * s.lease)
+	s.expect(newcomer.hasItsName(), "its lease has lapsed")
+}

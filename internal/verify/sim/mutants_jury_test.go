@@ -3,7 +3,7 @@ package sim
 // Each rule of package jury. Seeds seldom line up the few ticks in which most of them matter, so scripts catch those.
 var juryMutants = []policyMutant{
 	{"replacing dead jurors", "TestDeadJurorsAreReplaced", []patch{
-		{"jury/selection.go", "choose(slices.DeleteFunc(c.candidates(r.beganAt), r.misses))", "choose(c.candidates(r.beganAt))"},
+		{"jury/selection.go", "c.seat(r.misses)", "c.seat(func(*contact) bool { return false })"},
 	}},
 	{"asking the jury", "TestNoClientNoticesThatTheDirectoryIsAway", []patch{
 		{"jury/court.go", "c.askIfLate(now)", "c.askAt = clock.Never"},
