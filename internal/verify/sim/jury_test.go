@@ -251,7 +251,7 @@ func TestAWholeClusterServesAgainAsSoonAsItsLeasesHaveEnded(t *testing.T) {
 }
 
 func TestAGuestTakesItsNameWithNoStreamNoticing(t *testing.T) {
-	s := withJuries(t, 1, 1, replicas(1))
+	s := withJuries(t, 1, 1, replicas(1), func(s *setup) { s.cost /= 3 }) // for the load of three replicas
 	old := slices.Clone(s.processes)
 	for _, p := range old {
 		p.folderLost = true
