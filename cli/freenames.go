@@ -7,7 +7,7 @@ import (
 )
 
 type freeNamesCommand struct {
-	Yes bool `help:"Free them. This is your word that every stage and gateway that does not reach the directory has stopped. Otherwise a name can have two holders."`
+	Yes bool `env:"-" help:"Free them. This is your word that every stage and gateway that does not reach the directory has stopped. Otherwise a name can have two holders."`
 	targetFlags
 }
 

@@ -40,6 +40,8 @@ type mode struct {
 	flaws bool
 	// juries: there are up to seven gateways, and streams are long enough to outlast leases.
 	juries bool
+	// divided: the fleet is a few tiny cells.
+	divided bool
 }
 
 type namedFault struct {
