@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 )
 
 type freeNamesCommand struct {
@@ -11,7 +12,7 @@ type freeNamesCommand struct {
 	targetFlags
 }
 
-func (c *freeNamesCommand) Run(ctx context.Context) error {
+func (c *freeNamesCommand) Run(ctx context.Context, stdout io.Writer) error {
 	if c.isLocal() {
 		return errors.New("give --directory: a local cluster frees its names whenever it starts")
 	}
@@ -32,12 +33,12 @@ func (c *freeNamesCommand) Run(ctx context.Context) error {
 		names = append(names, "every name from before the directory lost its data")
 	}
 	for _, name := range names {
-		fmt.Printf("%s: %s\n", verb, name)
+		fmt.Fprintf(stdout, "%s: %s\n", verb, name)
 	}
 	if len(names) == 0 {
-		fmt.Println("No name is reserved.")
+		fmt.Fprintln(stdout, "No name is reserved.")
 	} else if !c.Yes {
-		fmt.Println("If their holders have stopped, and are not just cut off, run this again with --yes.")
+		fmt.Fprintln(stdout, "If their holders have stopped, and are not just cut off, run this again with --yes.")
 	}
 	return nil
 }
