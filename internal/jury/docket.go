@@ -7,6 +7,7 @@ import (
 
 	"fernhollow.example/baton/directory"
 	"fernhollow.example/baton/endpoint/link"
+	"fernhollow.example/baton/internal/base/budget"
 	"fernhollow.example/baton/internal/sys/clock"
 )
 
@@ -16,8 +17,10 @@ import (
 const (
 	// A holder is dropped after proofLooks looks with no proof. They are counted, so that the gateway's own pause drops nobody.
 	proofLooks, lookEvery = 6, 100 * time.Millisecond
-	// It is tried again after minRest, and then ever more rarely.
+	// One with which the gateway has no link is dialed again after minRest, and then ever more rarely.
 	minRest, maxRest = time.Second, time.Minute
+	// These ration those dials, since a wipe takes every cell's holders at once.
+	dialBurst, dialEvery = 32, 50 * time.Millisecond
 )
 
 // docket is a juror's view of the directory.
@@ -27,6 +30,7 @@ type docket struct {
 	jurors     map[uint64]directory.Record // those that are listed
 	lostJurors map[uint64]clock.Time       // those that the directory has forgotten, and when
 	replaced   map[link.Identity]bool      // forgotten holders whose names it has given to others
+	dials      budget.Budget
 	dueAt      clock.Time
 }
 
@@ -38,6 +42,7 @@ type entry struct {
 	mark       *directory.Mark // nil unless it is marked
 	unanswered []uint64        // the jurors of the mark for which this process has not acknowledged it
 	misses     int
+	probe      *link.Session // dialed for the present looks, or nil
 	lookAt     clock.Time
 	rest       time.Duration
 }
@@ -45,7 +50,7 @@ type entry struct {
 func newDocket() docket {
 	return docket{
 		entries: map[string]*entry{}, jurors: map[uint64]directory.Record{}, lostJurors: map[uint64]clock.Time{},
-		replaced: map[link.Identity]bool{}, dueAt: clock.Never,
+		replaced: map[link.Identity]bool{}, dials: budget.New(dialBurst, dialEvery), dueAt: clock.Never,
 	}
 }
 
@@ -91,6 +96,7 @@ func (d *docket) retire(change directory.Change, now clock.Time) {
 	if old == nil {
 		return
 	}
+	old.endProbe()
 	if d.jurors[old.Juror.ID].Name == old.Name {
 		delete(d.jurors, old.Juror.ID)
 	}
@@ -143,7 +149,7 @@ func (c *Court) reviewDocket(now clock.Time) {
 	d.dueAt = clock.Never
 	for _, e := range d.absent {
 		if shown := e.shown; now >= e.lookAt {
-			if e.noteLook(c.seekProof(e, connected[e.Instance], now), now); e.shown != shown {
+			if c.look(e, connected[e.Instance], now); e.shown != shown {
 				changes = append(changes, directory.Change{Record: e.Record, Gone: shown})
 			}
 		}
@@ -155,23 +161,35 @@ func (c *Court) reviewDocket(now clock.Time) {
 	}
 }
 
+func (c *Court) look(e *entry, sessions []*link.Session, now clock.Time) {
+	if unlinked := len(sessions) == 0 && e.Instance != c.links.Instance(); unlinked && e.probe == nil {
+		if !c.docket.dials.Take(now) {
+			return
+		}
+		e.probe, e.misses = c.links.Dial(link.PeerOf(e.Record), false, now), 0
+	}
+	proven := c.seekProof(e, sessions, now)
+	if e.misses++; !proven && e.misses < proofLooks {
+		return
+	}
+	if e.shown, e.misses = proven, 0; e.probe != nil {
+		e.rest = min(max(2*e.rest, minRest), maxRest)
+		e.lookAt = now + e.rest
+		e.endProbe()
+	}
+}
+
 // seekProof reports whether a holder has proven that its lease runs, and asks it to otherwise.
 func (c *Court) seekProof(e *entry, sessions []*link.Session, now clock.Time) bool {
 	if e.Instance == c.links.Instance() {
 		return c.links.Identity().Name == e.Name && c.links.Leased(now)
 	}
-	if len(sessions) == 0 && e.misses == 0 {
-		c.links.Open(link.PeerOf(e.Record), now)
-	}
 	return slices.ContainsFunc(sessions, func(s *link.Session) bool { return s.Peer().Name == e.Name && s.Proven(now) })
 }
 
-func (e *entry) noteLook(proven bool, now clock.Time) {
-	e.lookAt = now + lookEvery
-	if proven {
-		e.shown, e.misses, e.rest = true, 0, 0
-	} else if e.misses++; e.misses == proofLooks {
-		e.rest = min(max(2*e.rest, minRest), maxRest)
-		e.shown, e.misses, e.lookAt = false, 0, now+e.rest
+func (e *entry) endProbe() {
+	if e.probe != nil {
+		e.probe.Close()
+		e.probe = nil
 	}
 }
