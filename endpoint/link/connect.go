@@ -239,7 +239,6 @@ func (s *Session) establish(g *greeting, now clock.Time) {
 	if g.from.Identity != s.peer.Identity {
 		s.provenUntil = 0 // a proof is for one name
 	}
-	first := !s.everUp
 	s.peer, s.up, s.everUp, s.connAt, s.heardAt = g.from, true, true, now, now
 	s.juror, s.nonce, s.nonceAt, s.regreeting, s.askStands = g.juror, g.sentAt, now, false, false
 	if s.out.ack(g.received) {
@@ -249,7 +248,7 @@ func (s *Session) establish(g *greeting, now clock.Time) {
 	s.touch()
 	if s.reachesJuror() {
 		s.voidEarlierProofs()
-		s.table.court.Met(s, first, now)
+		s.table.court.Met(s, now)
 	}
 }
 

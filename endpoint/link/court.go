@@ -9,8 +9,8 @@ import (
 type Court interface {
 	// Take gets what the peer gave to [Session.SendToCourt].
 	Take(s *Session, message []byte, now clock.Time)
-	// Met reports that a session with a juror has got a connection, perhaps its first, and Parted that it has lost one.
-	Met(s *Session, first bool, now clock.Time)
+	// Met reports that a session with a juror has got a connection, and Parted that it has lost one.
+	Met(s *Session, now clock.Time)
 	Parted(s *Session)
 	DirectoryIsLate(now clock.Time) bool
 }

@@ -14,6 +14,9 @@ import (
 // asksPerLease is as often as a holder renews, so that it may pause for as long without the directory as with it.
 const asksPerLease = 5
 
+// maxMet is how many gateways a holder remembers, so that their new connections bring no roll call.
+const maxMet = 256
+
 // contact is a gateway that is on the holder's jury, or could be.
 type contact struct {
 	directory.Juror
@@ -102,11 +105,12 @@ func (c *Court) Parted(s *link.Session) {
 }
 
 // Met implements link.Court. It sends the asks that found no connection.
-func (c *Court) Met(s *link.Session, first bool, now clock.Time) {
-	if first {
+func (c *Court) Met(s *link.Session, now clock.Time) {
+	if instance := s.Peer().Instance; !slices.Contains(c.met, instance) {
+		c.met = append(c.met[max(0, len(c.met)-maxMet):], instance)
 		c.rollCall.hasten()
 	}
-	if c.rollCall.tries > 0 && c.rollCall.wants(c.contacts[s.Juror().ID]) {
+	if c.rollCall.tries > 0 && s.User == c { // it was dialed for this
 		c.send(s, ask{at: now})
 	}
 	if !c.DirectoryIsLate(now) || now >= c.tenure.Until() {

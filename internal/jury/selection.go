@@ -13,7 +13,7 @@ import (
 // This file chooses a holder's jury: rule 1. A bad choice can cost a lease or delay a name, and is never unsafe.
 
 const (
-	// rollCallEvery finds the jurors that have fallen silent. A link that comes or goes brings a call after rollCallGap.
+	// rollCallEvery finds the jurors that have fallen silent. A new gateway, or the end of a juror's link, brings a call after rollCallGap.
 	rollCallEvery, rollCallGap = 10 * time.Second, 50 * time.Millisecond
 	// A juror loses its seat if the holder has looked rollCallTries times for its answer, once in each rollCallRetry.
 	rollCallTries, rollCallRetry = 8, 250 * time.Millisecond
