@@ -126,7 +126,7 @@ func (s *Session) dial(now clock.Time) {
 
 // disconnect drops the connection, and has the dialer make another.
 func (s *Session) disconnect(now clock.Time) {
-	s.notePart()
+	s.notePart(false)
 	s.table.hangUp(&s.conn)
 	s.up, s.connAt, s.table.busy = false, now, true
 	if s.dialer && s.failures == 0 {

@@ -11,7 +11,7 @@ type Court interface {
 	Take(s *Session, message []byte, now clock.Time)
 	// Met reports that a session with a juror has got a connection, and Parted that it has lost one.
 	Met(s *Session, now clock.Time)
-	Parted(s *Session)
+	Parted(s *Session, goodbye bool)
 	DirectoryIsLate(now clock.Time) bool
 }
 
@@ -42,9 +42,9 @@ func (s *Session) SendToCourt(message []byte) {
 
 func (s *Session) reachesJuror() bool { return s.table.court != nil && s.juror.ID != 0 }
 
-func (s *Session) notePart() {
+func (s *Session) notePart(goodbye bool) {
 	if s.up && s.reachesJuror() {
-		s.table.court.Parted(s)
+		s.table.court.Parted(s, goodbye)
 	}
 }
 

@@ -230,7 +230,7 @@ func (t *Table) newSession(id uint64, now clock.Time) *Session {
 // end removes a session and tells the handler.
 func (t *Table) end(s *Session, why Reason, now clock.Time) {
 	wasOpen := !s.closed
-	s.notePart()
+	s.notePart(why == Left)
 	t.remove(s, why == Exited)
 	if wasOpen {
 		t.handler.Closed(s, why, now)

@@ -22,6 +22,7 @@ type contact struct {
 	directory.Juror
 	peer     link.Peer
 	seated   bool
+	left     bool            // it has ended its last link, as when it drains or goes to another cell
 	sessions []*link.Session // those that are connected
 	own      *link.Session   // the one that the holder has dialed, if any
 	// askedAt is the time of the latest ask, and answered that of the latest that it has answered.
@@ -98,7 +99,12 @@ func (c *Court) takeVoucher(id uint64, a ask, now clock.Time) {
 }
 
 // Parted implements link.Court.
-func (c *Court) Parted(s *link.Session) {
+func (c *Court) Parted(s *link.Session, goodbye bool) {
+	if juror := c.contacts[s.Juror().ID]; juror != nil && goodbye {
+		juror.left = true
+		c.met = slices.DeleteFunc(c.met, func(instance uint64) bool { return instance == s.Peer().Instance })
+		c.rollCall.hasten()
+	}
 	if c.tenure != nil && c.rollCall.tries == 0 && slices.Contains(c.tenure.jurors(), s.Juror().ID) {
 		c.rollCall.hasten()
 	}
@@ -131,7 +137,7 @@ func (c *Court) findContacts() {
 		if c.contacts[juror.ID] == nil {
 			c.contacts[juror.ID] = &contact{Juror: juror}
 		}
-		found[juror.ID], c.contacts[juror.ID].peer = true, peer
+		found[juror.ID], c.contacts[juror.ID].peer, c.contacts[juror.ID].left = true, peer, false
 		return c.contacts[juror.ID]
 	}
 	for id, juror := range c.contacts {

@@ -102,6 +102,7 @@ func (c *Court) seat(absent func(*contact) bool) {
 // The order of the rest differs between holders, which spreads the load, and between calls.
 func (c *Court) candidates(callAt clock.Time) []*contact {
 	all := slices.SortedFunc(maps.Values(c.contacts), func(a, b *contact) int { return cmp.Compare(a.ID, b.ID) })
+	all = slices.DeleteFunc(all, func(juror *contact) bool { return juror.left })
 	rand.New(rand.NewPCG(c.links.Instance(), uint64(callAt))).Shuffle(len(all), func(i, j int) { all[i], all[j] = all[j], all[i] })
 	rank := func(juror *contact) int {
 		switch {

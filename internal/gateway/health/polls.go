@@ -16,7 +16,7 @@ const (
 	pollBurst = 64
 	pollEvery = 100 * time.Millisecond
 	// An idle holder is polled every refreshEvery, or less often if that would take a third of the
-	// budget. It is every redialEvery if the holder has no link, or was last seen stuck or losing its lease.
+	// budget. It is every redialEvery if the holder has no link, or was last seen stuck.
 	refreshEvery = 30 * time.Second
 	redialEvery  = 500 * time.Millisecond
 	// exitMemory gives the directory time to drop a holder that has exited.
@@ -44,7 +44,6 @@ func (d *Detector) pollBystanders(now clock.Time, holders ...*Holder) {
 // refresh keeps in touch with a holder from which no news is due.
 func (d *Detector) refresh(h *Holder, now clock.Time) {
 	stale := now-h.HeardAt > max(refreshEvery, 3*pollEvery*time.Duration(len(d.holders)))
-	stale = stale || h.Verdict == Draining && !h.Leaving
 	switch {
 	case h.Link.Awaited() || h.Link.Revoked():
 	case h.HeardAt == 0 && h.polledAt == 0:

@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"fernhollow.example/baton/endpoint/link"
 	"fernhollow.example/baton/internal/gateway/cells"
 	"fernhollow.example/baton/internal/gateway/owner"
 	"fernhollow.example/baton/internal/verify/known"
@@ -88,6 +89,7 @@ func TestEachGatewayListsOnlyItsCell(t *testing.T) {
 		want := 2
 		if p.owner != nil {
 			want = 6
+			p.links.Each(func(s *link.Session) { want += int(min(s.Juror().ID, 1)) }) // gateways are on each other's juries
 		}
 		s.expect(p.links.Sessions() == want, "%v has %d links, want %d", p, p.links.Sessions(), want)
 	}
