@@ -101,7 +101,9 @@ func (c *Court) takeVoucher(id uint64, a ask, now clock.Time) {
 // Parted implements link.Court.
 func (c *Court) Parted(s *link.Session, goodbye bool) {
 	if juror := c.contacts[s.Juror().ID]; juror != nil && goodbye {
-		juror.left = true
+		if juror.left = true; juror.own != nil && juror.own != s {
+			juror.own.Close()
+		}
 		c.met = slices.DeleteFunc(c.met, func(instance uint64) bool { return instance == s.Peer().Instance })
 		c.rollCall.hasten()
 	}

@@ -65,7 +65,7 @@ func (c *Court) callRoll(now clock.Time) {
 		}
 	}
 	for _, juror := range called {
-		if len(juror.sessions) == 0 && r.wants(juror) {
+		if len(juror.sessions) == 0 && r.wants(juror) && !juror.left {
 			c.dial(juror, now)
 		}
 		if r.misses(juror) {
