@@ -95,6 +95,8 @@ func TestSeeds(t *testing.T) {
 					run = runForks
 				case *onlyMode == zonesMode.name:
 					run = runZones
+				case *onlyMode == juriesMode.name:
+					run = runJuries
 				case *onlyMode == flawsMode.name:
 					run = runFlaws
 				case *onlyMode != "" && modeOf(*firstSeed+i).name != *onlyMode:
