@@ -134,7 +134,7 @@ type GatewayConfig struct {
 	// cached tokens of an unsigned cursor are whatever its client chose.
 	SignedResumesOnly bool
 
-	// The hooks may be nil. All but OnLookup, OnSearch and OnNews run one at a time, some 10 ms
+	// The hooks may be nil. All but OnLookup, OnSearch, OnNews and OnStatus run one at a time, some 10 ms
 	// after the fact, and may call the gateway. One that blocks holds up only the other hooks, whose calls
 	// are dropped once a million tokens or 65,536 other calls are waiting.
 
@@ -155,6 +155,8 @@ type GatewayConfig struct {
 	OnSearch func(id string) ([]Trace, error)
 	// OnNews answers another gateway's live page, which asks for what this one has seen. It runs with no lock held.
 	OnNews func(since string) ([]byte, error)
+	// OnStatus answers `baton status` while the directory does not. It runs with no lock held.
+	OnStatus func() ([]byte, error)
 }
 
 // Gateway is a running gateway. It is safe for concurrent use.
@@ -327,6 +329,11 @@ func (g *Gateway) Ready() (err error) {
 	g.process.node.Inspect(func(now clock.Time) { err = g.refusal(now) })
 	return err
 }
+
+// MayBeSplit reports whether this gateway, or some other process, may be running without the directory.
+// The two may then be unable to reach each other, and both serve. A server should end a resumable
+// stream whose client it cannot reach, since its resume could not take the work over.
+func (g *Gateway) MayBeSplit() bool { return g.process.node.MayBeSplit() }
 
 // NoteDeliveryWait tells the gateway how long tokens now wait for the server in front of it to send them,
 // not counting slow clients. While that stays long, the gateway takes on no more generations.

@@ -181,6 +181,10 @@ func (g *Gateway) answer(question node.Question) ([]byte, error) {
 		return g.objectionTo(question.Argument)
 	case control.TopicWork:
 		return g.workAt(question.Argument)
+	case node.TopicStatus:
+		if g.config.OnStatus != nil {
+			return g.config.OnStatus()
+		}
 	case topicNews:
 		if g.config.OnNews != nil {
 			return g.config.OnNews(question.Argument)

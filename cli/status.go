@@ -3,14 +3,18 @@ package cli
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
+	"log/slog"
 	"os"
+	"slices"
 	"strings"
 	"time"
 
 	"golang.org/x/term"
 
+	"fernhollow.example/baton/directory/etcd"
 	"fernhollow.example/baton/internal/operate/status"
 )
 
@@ -21,7 +25,9 @@ type statusCommand struct {
 	All   bool `help:"List every stage in full. Otherwise a large cluster is shown as a grid."`
 	Watch bool `short:"w" help:"Keep the status up to date, through outages too, until Ctrl-C."`
 
-	targetFlags
+	Gateway []string `placeholder:"HOST:PORT" help:"A gateway's --listen address, to ask if the directory does not answer. Those that this command saw last are asked too."`
+
+	nodeTargetFlags
 }
 
 func (c *statusCommand) Run(ctx context.Context, stdout io.Writer) error {
@@ -35,10 +41,14 @@ func (c *statusCommand) Run(ctx context.Context, stdout io.Writer) error {
 		read = func(ctx context.Context) (status.Report, error) { return c.readStatus(ctx, directory) }
 	}
 	for {
-		report, err := read(ctx)
+		report, err := c.readOrAsk(ctx, read)
 		switch {
 		case c.Watch && ctx.Err() != nil:
 			return nil
+		case report.NoDirectory != nil && !c.Watch:
+			return errors.Join(c.show(stdout, report, nil), err)
+		case report.NoDirectory != nil:
+			err = c.show(stdout, report, nil)
 		case c.Watch || err == nil:
 			err = c.show(stdout, report, err)
 		}
@@ -50,6 +60,30 @@ func (c *statusCommand) Run(ctx context.Context, stdout io.Writer) error {
 		case <-ctx.Done():
 		}
 	}
+}
+
+// readOrAsk turns to the gateways if the directory does not answer. It returns no error if they can read it.
+func (c *statusCommand) readOrAsk(ctx context.Context, read func(context.Context) (status.Report, error)) (status.Report, error) {
+	report, err := read(ctx)
+	if err == nil {
+		c.gatewayCache().save(report)
+		return report, nil
+	}
+	if !errors.Is(err, etcd.ErrNoQuorum) {
+		return report, err
+	}
+	dataPlane, askErr := c.dataPlane()
+	if askErr == nil {
+		report, askErr = status.AskGateways(ctx, dataPlane, slices.Concat(c.Gateway, c.gatewayCache().load()))
+	}
+	if askErr != nil {
+		return report, fmt.Errorf("%w; a --gateway can show the cluster, but: %w", err, askErr)
+	}
+	if report.NoDirectory == nil {
+		slog.Warn("this is a gateway's view", "cause", err)
+		return report, nil
+	}
+	return report, err
 }
 
 // show prints a report or, while watching, the reason why there is none.

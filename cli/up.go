@@ -94,6 +94,9 @@ func (c *upCommand) Run(ctx context.Context, stdout io.Writer) error {
 		return unlessStopped(ctx, err)
 	}
 	defer running.Close()
+	if report, err := running.Status(ctx); err == nil {
+		localGatewayCache(c.Dir).save(report)
+	}
 	hangups := make(chan os.Signal, 1)
 	signal.Notify(hangups, syscall.SIGHUP)
 	defer signal.Stop(hangups)

@@ -21,7 +21,7 @@ groups:
         annotations:
           summary: "Requests that {{ $labels.instance }} had accepted have failed."
           action: >-
-            "baton trace" gives the cause for an id. Usually a stage or the directory was missing for 30 s.
+            "baton trace" gives the cause for an id. Usually a stage was missing, or a lease had lapsed, for 30 s.
 
       - alert: BatonStageMissing
         expr: sum without (state) (baton_gateway_holders{state=~"serving|slow"}) == 0
@@ -57,15 +57,24 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} cannot renew its lease, and does no work."
           action: >-
-            Its log has the cause. If it is every process, restore the directory, since streams fail after 29 s. If it is one, check its path to the directory.
+            Its log has the cause. If it is every process, the directory and most gateways are down: restore the directory, since streams fail after 29 s. If it is one, check its path to the directory.
+
+      - alert: BatonServingWithoutDirectory
+        expr: min(baton_no_directory_left_seconds > 0)
+        for: 15s
+        labels: {severity: page}
+        annotations:
+          summary: "Processes are serving without the directory, and may for {{ $value | humanizeDuration }} more."
+          action: >-
+            Restore the directory, or the path to it. Until then, stop no gateway, since they extend the leases. baton_no_directory_seconds shows which processes it concerns.
 
       - alert: BatonDirectoryDown
-        # With your own etcd there is no such job, and BatonLeaseLapsed reports an outage.
+        # With your own etcd there is no such job, and BatonServingWithoutDirectory reports an outage.
         expr: count(up{job="baton-directory"}) unless sum(baton_directory_serving) > 0
         for: 15s
         labels: {severity: page}
         annotations:
-          summary: "No directory member serves, so every stream is paused."
+          summary: "No directory member serves."
           action: '"baton status" says what is wrong at each member. Most of them must be up.'
 
       - alert: BatonGatewayDown

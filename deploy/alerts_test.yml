@@ -7,6 +7,7 @@ tests:
     input_series:
       - {series: 'up{job="baton-gateway"}', values: 1x200}
       - {series: baton_lease_left_seconds, values: 1.8x200}
+      - {series: baton_no_directory_left_seconds, values: 0x200}
       - {series: baton_gateway_token_wait_seconds_count, values: 0+1000x200}
       - {series: 'baton_gateway_token_wait_seconds_bucket{le="5"}', values: 0+1000x200}
       - {series: 'baton_gateway_token_wait_seconds_bucket{le="2.5"}', values: 0+900x200}
@@ -30,6 +31,7 @@ tests:
     input_series:
       - {series: 'up{job="baton-gateway"}', values: 0x200}
       - {series: baton_lease_left_seconds, values: 0x200}
+      - {series: baton_no_directory_left_seconds, values: 21600-15x200}
       - {series: baton_gateway_token_wait_seconds_count, values: 0+1000x200}
       - {series: 'baton_gateway_token_wait_seconds_bucket{le="5.0"}', values: 0+999x200}
       - {series: 'baton_gateway_ended_total{outcome="failed"}', values: 0+1x200}
@@ -58,7 +60,7 @@ tests:
     promql_expr_test:
       - expr: count(count by (alertname) (ALERTS{alertstate="firing"}))
         eval_time: 50m
-        exp_samples: [{labels: "{}", value: 22}]
+        exp_samples: [{labels: "{}", value: 23}]
 
   - name: the directory is down when no member even answers
     interval: 15s

@@ -83,6 +83,9 @@ func (s *Server) complete(w http.ResponseWriter, r *http.Request, account *accou
 	switch {
 	case c.wantsEvents():
 		c.sendsPrompt = s.sendsPrompt(c, r)
+		if c.Resumable {
+			defer connectionOf(r.Context()).closeIfStranded(s.gateway.MayBeSplit)()
+		}
 		sendStream(r.Context(), w, c, s.writers)
 		return nil
 	case c.response != nil:

@@ -28,6 +28,9 @@ type Question struct {
 // TopicDrain asks a process to drain.
 const TopicDrain = "drain"
 
+// TopicStatus asks whichever process is at an address for its view of the cluster.
+const TopicStatus = "status"
+
 type answer struct {
 	Error string `json:"error,omitempty"`
 	Body  []byte `json:"body,omitempty"`
@@ -112,7 +115,7 @@ func (n *Node) answer(wire transport.Conn, frame []byte, detach func()) {
 	}
 	switch {
 	case err != nil:
-	case !n.addressed(question):
+	case question.Topic != TopicStatus && !n.addressed(question):
 		err = errors.New("another process is at this address")
 	case question.Topic == topicTunnel:
 		if err = n.serveTunnel(wire, detach); err == nil {

@@ -106,3 +106,21 @@ func TestAShareReachesAProxyWithinASecondAndOutlastsItsGateway(t *testing.T) {
 	f.run("share", "--clear", version)
 	wantOnCanary(0)
 }
+
+func TestStatusAsksAGatewayWhenNoMemberAnswers(t *testing.T) {
+	begin(t)
+	f := newFleet(t)
+	url, _ := f.machine("alpha", "east")
+	address := f.status().Gateways[0].Address
+	time.Sleep(time.Second) // for the juries to be seated
+	f.member.signal(syscall.SIGKILL)
+
+	// The first remembers the gateway. The second has never seen this directory.
+	for _, flags := range [][]string{f.flags, {"--directory", f.flags[1] + "," + f.flags[1], "--gateway", address}} {
+		asker := background(t, append([]string{"status"}, flags...)...)
+		asker.awaitExit(1)
+		wantIn(t, asker.output(), `\? live; 2/2 stages.*\nwarning: the directory does not answer gateway/0, which has served without it for \d+s and may for 5h5`)
+	}
+	_, metrics := get(t, url+"/metrics", "")
+	wantIn(t, metrics, `\nbaton_no_directory_left_seconds 21\d{3}\.`)
+}

@@ -174,7 +174,7 @@ func TestLivePageOutlastsTheDirectory(t *testing.T) {
 		page.awaitVerdict("Degraded: .*directory/2 is unreachable")
 		page.awaitIncident("The directory ran without directory/2")
 		wakeSecond := r.freeze("directory/1")
-		page.awaitVerdict("Degraded: the directory does not answer")
+		page.awaitVerdict("Degraded: the directory does not answer gateway/0, which has served without it for .* and may for 5h5")
 		wakeJuror := r.freeze("gateway/1") // so that the leases lapse
 		page.awaitVerdict(`Down: the directory does not answer gateway/0[^:]*$`)
 		page.awaitVerdict(`Down: [^;]*; directory/1 and directory/2 are unreachable`)

@@ -11,9 +11,11 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"syscall"
 	"time"
 
+	"fernhollow.example/baton/directory/etcd"
 	"fernhollow.example/baton/internal/operate/status"
 )
 
@@ -25,8 +27,9 @@ type (
 		Replicas int    `json:"replicas,omitempty"`
 	}
 	reply struct {
-		Error  string        `json:"error,omitempty"`
-		Status status.Report `json:"status,omitzero"`
+		Error    string        `json:"error,omitempty"`
+		NoQuorum bool          `json:"no_quorum,omitempty"` // the error is an etcd.ErrNoQuorum
+		Status   status.Report `json:"status,omitzero"`
 	}
 )
 
@@ -86,7 +89,7 @@ func (c *Cluster) answer(conn net.Conn) {
 		err = fmt.Errorf("unknown command %q", asked.Command)
 	}
 	if err != nil {
-		answer.Error = err.Error()
+		answer.Error, answer.NoQuorum = err.Error(), errors.Is(err, etcd.ErrNoQuorum)
 	}
 	_ = json.NewEncoder(conn).Encode(answer) // the client may have left
 }
@@ -161,6 +164,8 @@ func (r Remote) call(ctx context.Context, asked request, answer *reply) error {
 	switch {
 	case err != nil:
 		return fmt.Errorf("no answer from the cluster in %s: %w", r.Dir, cmp.Or(context.Cause(ctx), err))
+	case answer.NoQuorum:
+		return fmt.Errorf("%w%s", etcd.ErrNoQuorum, strings.TrimPrefix(answer.Error, etcd.ErrNoQuorum.Error()))
 	case answer.Error != "":
 		return errors.New(answer.Error)
 	}

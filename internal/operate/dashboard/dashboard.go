@@ -10,9 +10,11 @@ import (
 	"context"
 	"embed"
 	"encoding/json"
+	"errors"
 	"io/fs"
 	"net/http"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"fernhollow.example/baton"
@@ -62,6 +64,7 @@ type Dashboard struct {
 	recorder  *chronicle.Recorder
 	sampler   sampler
 	view      view
+	started   atomic.Bool
 
 	stopPulse    context.CancelFunc
 	pulseStopped chan struct{}
@@ -86,6 +89,7 @@ func (d *Dashboard) AddRecovery(recovery baton.Recovery) { d.recorder.Recovery(r
 // Start watches the cluster until ctx ends, and returns the handler of the paths under /live/.
 func (d *Dashboard) Start(ctx context.Context, config Config) http.Handler {
 	d.config = config
+	defer d.started.Store(true)
 	d.sample(time.Now())
 	go d.keepSampling(ctx)
 	go d.watchForPauses(ctx)
@@ -125,6 +129,16 @@ func (d *Dashboard) Leave() {
 	case <-d.pulseStopped:
 	case <-time.After(diskPatience):
 	}
+}
+
+// Status is a gateway's OnStatus hook.
+func (d *Dashboard) Status() ([]byte, error) {
+	if !d.started.Load() {
+		return nil, errors.New("it is starting")
+	}
+	var s struct{ Cluster json.RawMessage }
+	err := json.Unmarshal(d.encodedState(context.Background()), &s)
+	return s.Cluster, err
 }
 
 func (d *Dashboard) serveState(w http.ResponseWriter, r *http.Request) {

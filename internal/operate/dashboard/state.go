@@ -55,9 +55,7 @@ func (d *Dashboard) gather(ctx context.Context) state {
 	report, err := status.Read(ctx, d.config.Status)
 	asking.Wait()
 	if err != nil {
-		members := report.Directories
-		report = status.Of(nil, d.view.entries())
-		report.Directories = members
+		report = d.ownReport(report.Directories)
 	}
 
 	gateway := d.config.Gateway
@@ -71,6 +69,29 @@ func (d *Dashboard) gather(ctx context.Context) state {
 	s.addConditions(conditions)
 	s.Verdict = judge(s, conditions)
 	return s
+}
+
+// ownReport is the directory as the gateway last saw it, with what it now knows of its own stages.
+func (d *Dashboard) ownReport(members []status.Process) status.Report {
+	gateway := d.config.Gateway
+	report, stats := status.Of(nil, d.view.entries()), gateway.Stats().Node
+	report.Directories = members
+	report.NoDirectory = &status.NoDirectory{Gateway: gateway.Name(), Seconds: int(stats.OnJuryFor.Seconds()), SecondsLeft: int(stats.JuryLeft.Seconds())}
+	if stats.JuryLeft == 0 { // with no lease it can reach nobody, which says nothing of them
+		return report
+	}
+	troubled := map[string]baton.HolderView{}
+	for _, view := range gateway.Holders() {
+		if state := status.State(view.State); state == status.Unreachable || state == status.Broken {
+			troubled[view.Name] = view
+		}
+	}
+	for i, row := range report.Endpoints {
+		if view, found := troubled[row.Name]; found {
+			report.Endpoints[i].State, report.Endpoints[i].Reason = status.State(view.State), view.Reason
+		}
+	}
+	return report
 }
 
 // markExited shows a crash a whole lease before the directory does.

@@ -1,6 +1,7 @@
 package dashboard
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"slices"
@@ -23,7 +24,7 @@ type verdict struct {
 func judge(s state, conditions map[string]*condition) verdict {
 	var outages []string
 	if s.Stale {
-		outages = append(outages, "the directory does not answer "+s.Gateway)
+		outages = append(outages, cmp.Or(s.Cluster.NoDirectory, &status.NoDirectory{Gateway: s.Gateway}).String())
 	}
 	outages = append(outages, s.Cluster.Outages()...)
 	down := !accepting(conditions) || !s.Stale && len(outages) > 0 && len(s.Cluster.ServedGroups()) <= 1

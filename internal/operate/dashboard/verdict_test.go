@@ -37,7 +37,7 @@ func TestTheVerdictSaysHowBadItIsAndWhy(t *testing.T) {
 		"down: the directory does not answer gateway/0": func(s *state, c conditions) {
 			s.Stale, c["gateway/0"].Trouble, c["gateway/1"].Trouble = true, chronicle.NoLease, chronicle.NoLease
 		},
-		"down: the directory cannot take writes (it is full)": func(s *state, _ conditions) { s.Cluster.DirectoryFault = "it is full" },
+		"degraded: the directory cannot take writes (it is full)": func(s *state, _ conditions) { s.Cluster.DirectoryFault = "it is full" },
 		"down: no replica serves stage 0; m/r0/s0 and m/r1/s0 on a and b are missing": func(s *state, _ conditions) {
 			s.Cluster.Endpoints[0].State, s.Cluster.Endpoints[1].State = status.Gone, status.Gone
 		},

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"strconv"
 	"strings"
 )
 
@@ -40,7 +41,7 @@ func (r Report) sites(nameOf func(Process) string) []site {
 // sumByPlace writes a row for each zone and each host, where there are several.
 func (r Report) sumByPlace(b *strings.Builder) {
 	cells := func(s site) []any {
-		return []any{orDash(s.name), servingOf(s.stages), countLive(s.stages), servingOf(s.gateways), distinct(s.all(), releaseOf)}
+		return []any{orDash(s.name), servingOf(s.stages), r.live(s.stages...), servingOf(s.gateways), distinct(s.all(), releaseOf)}
 	}
 	if zones := r.sites(zoneOf); len(zones) > 1 {
 		table(b, "ZONE\tSTAGES\tLIVE\tGATEWAYS\tBATON", zones, cells)
@@ -76,9 +77,14 @@ func countServing(rows []Process) (count int) {
 
 func servingOf(rows []Process) string { return fmt.Sprintf("%d/%d", countServing(rows), len(rows)) }
 
-func countLive(rows []Process) (live int) {
+// live counts the generations of some processes, which only the directory knows.
+func (r Report) live(rows ...Process) string {
+	if r.NoDirectory != nil {
+		return "?"
+	}
+	live := 0
 	for _, p := range rows {
 		live += p.Live
 	}
-	return live
+	return strconv.Itoa(live)
 }

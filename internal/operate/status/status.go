@@ -81,6 +81,7 @@ type Report struct {
 	// DirectoryFault says why the directory cannot take writes, if it cannot.
 	DirectoryFault string           `json:"directory_fault,omitempty"`
 	Controls       control.Controls `json:"controls,omitzero"`
+	NoDirectory    *NoDirectory     `json:"no_directory,omitempty"`
 }
 
 // Source is the part of the directory's client that a report is read from.
@@ -258,12 +259,13 @@ func (r Report) MarshalJSON() ([]byte, error) {
 		Endpoints      []endpoint       `json:"endpoints"`
 		DirectoryFault string           `json:"directory_fault,omitempty"`
 		Controls       control.Controls `json:"controls,omitzero"`
+		NoDirectory    *NoDirectory     `json:"no_directory,omitempty"`
 		Warnings       []string         `json:"warnings,omitempty"`
 	}{
 		convert(r.Directories, func(p Process) member { return member{p, p.Leader} }),
 		convert(r.Gateways, func(p Process) gateway { return gateway{p, p.Live} }),
 		convert(r.Endpoints, func(p Process) endpoint { return endpoint{p, p.Replica, p.Stage, p.Epoch, p.Live} }),
-		r.DirectoryFault, r.Controls, r.Warnings(),
+		r.DirectoryFault, r.Controls, r.NoDirectory, r.Warnings(),
 	})
 }
 

@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"maps"
 	"slices"
-	"strconv"
 	"strings"
 	"text/tabwriter"
 	"unicode"
@@ -43,16 +42,16 @@ func (r Report) Text(layout Layout) string {
 		return []any{p.Name, p.State, role, orDash(p.PID), orDash(p.Address)}
 	})
 	table(&b, "GATEWAY\tSTATE\tLIVE\tPID\tHOST\tURL\tMODEL\tVERSION\tZONE\tBATON", r.Gateways, func(p Process) []any {
-		return []any{p.Name, p.State, p.Live, orDash(p.PID), orDash(p.Host), orDash(p.URL), orDash(p.ModelName), orDash(p.Model), orDash(p.Zone), orDash(p.Release)}
+		return []any{p.Name, p.State, r.live(p), orDash(p.PID), orDash(p.Host), orDash(p.URL), orDash(p.ModelName), orDash(p.Model), orDash(p.Zone), orDash(p.Release)}
 	})
 	if layout.All || len(r.Endpoints) <= tableRows {
-		stageTable(&b, r.Endpoints)
+		r.stageTable(&b, r.Endpoints)
 		return b.String()
 	}
 	r.sumByPlace(&b)
-	grids(&b, r.Endpoints, layout.Width)
+	r.grids(&b, r.Endpoints, layout.Width)
 	exceptions := slices.DeleteFunc(slices.Clone(r.Endpoints), Process.serves)
-	stageTable(&b, exceptions[:min(len(exceptions), exceptionRows)])
+	r.stageTable(&b, exceptions[:min(len(exceptions), exceptionRows)])
 	if more := len(exceptions) - exceptionRows; more > 0 {
 		fmt.Fprintf(&b, "and %d more that are not serving; --all lists every stage\n", more)
 	}
@@ -63,8 +62,8 @@ func (p Process) serves() bool { return p.State == Serving }
 
 // summarise writes the totals, and a warning for each thing that needs an operator.
 func (r Report) summarise(b *strings.Builder) {
-	fmt.Fprintf(b, "%d live; %s stages, %s gateways, %s directory members\n",
-		countLive(r.Gateways), servingOf(r.Endpoints), servingOf(r.Gateways), servingOf(r.Directories))
+	fmt.Fprintf(b, "%s live; %s stages, %s gateways, %s directory members\n",
+		r.live(r.Gateways...), servingOf(r.Endpoints), servingOf(r.Gateways), servingOf(r.Directories))
 	for _, place := range r.Controls.Cordons[:min(len(r.Controls.Cordons), warningRows)] {
 		fmt.Fprintf(b, "cordoned: %s\n", printable(place.String()))
 	}
@@ -84,9 +83,9 @@ func (r Report) summarise(b *strings.Builder) {
 	}
 }
 
-func stageTable(b *strings.Builder, stages []Process) {
+func (r Report) stageTable(b *strings.Builder, stages []Process) {
 	table(b, "STAGE\tSTATE\tLIVE\tEPOCH\tPID\tHOST\tVERSION\tZONE\tBATON", stages, func(p Process) []any {
-		return []any{p.Name, p.State, p.Live, orDash(p.Epoch), orDash(p.PID), orDash(p.Host), orDash(p.Model), orDash(p.Zone), orDash(p.Release)}
+		return []any{p.Name, p.State, r.live(p), orDash(p.Epoch), orDash(p.PID), orDash(p.Host), orDash(p.Model), orDash(p.Zone), orDash(p.Release)}
 	})
 }
 
@@ -125,7 +124,7 @@ func printable(text string) string {
 }
 
 // grids writes a grid for each model.
-func grids(b *strings.Builder, stages []Process, width int) {
+func (r Report) grids(b *strings.Builder, stages []Process, width int) {
 	byModel := map[string][]Process{}
 	for _, p := range stages {
 		model, _, _, _ := roster.ParseStageName(roster.PublicName(p.Name)) // any that are misnamed share one grid
@@ -133,16 +132,16 @@ func grids(b *strings.Builder, stages []Process, width int) {
 	}
 	for _, model := range slices.Sorted(maps.Keys(byModel)) {
 		fmt.Fprintf(b, "\n%s: live generations by replica and stage, or a state's first letter\n", printable(model))
-		grid(b, byModel[model], width)
+		r.grid(b, byModel[model], width)
 	}
 }
 
 // grid writes one cell for each name, and as many replicas to a line as fit.
-func grid(b *strings.Builder, stages []Process, width int) {
+func (r Report) grid(b *strings.Builder, stages []Process, width int) {
 	cells := map[int]map[int]string{}
 	depth, cellWidth := 0, 1
 	for _, p := range slices.Backward(stages) { // so that a name's first row wins
-		cell := strconv.Itoa(p.Live)
+		cell := r.live(p)
 		if !p.serves() {
 			cell = strings.ToUpper(string(p.State[:1]))
 		}

@@ -11,9 +11,6 @@ const mostNamed = 3
 
 // Outages returns a sentence for each thing that stops all requests, for some model.
 func (r Report) Outages() []string {
-	if r.DirectoryFault != "" {
-		return []string{Explained("the directory cannot take writes", r.DirectoryFault)}
-	}
 	groups := r.ServedGroups()
 	if len(groups) == 0 {
 		return append(r.missingStages(func(Process) bool { return true }), "no gateway is serving")
@@ -92,6 +89,9 @@ func (r Report) missingStages(counts func(Process) bool) []string {
 // Faults returns a sentence for each other thing that needs an operator. Processes with the same
 // trouble share one.
 func (r Report) Faults() (faults []string) {
+	if r.DirectoryFault != "" {
+		faults = append(faults, Explained("the directory cannot take writes", r.DirectoryFault))
+	}
 	for _, kind := range []struct {
 		plural string
 		rows   []Process
@@ -117,6 +117,9 @@ func (r Report) Faults() (faults []string) {
 // Warnings returns the outages and then the faults.
 func (r Report) Warnings() []string {
 	var warnings []string
+	if r.NoDirectory != nil {
+		warnings = append(warnings, r.NoDirectory.String())
+	}
 	for _, outage := range r.Outages() {
 		warnings = append(warnings, outage+", so requests are refused")
 	}

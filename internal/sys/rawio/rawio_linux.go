@@ -101,3 +101,12 @@ func Unread(fd uintptr) bool {
 	bytes, _ := unix.IoctlGetInt(int(fd), unix.SIOCOUTQ)
 	return bytes > 0
 }
+
+// Unanswered is how long a TCP socket has had no acknowledgement. It is 0 if none is due.
+func Unanswered(fd uintptr) time.Duration {
+	info := tcpInfo(fd)
+	if info.Unacked == 0 && (info.Notsent_bytes == 0 || info.Snd_wnd < info.Snd_mss) { // a peer with a closed window is only behind
+		return 0
+	}
+	return time.Duration(info.Last_ack_recv) * time.Millisecond
+}

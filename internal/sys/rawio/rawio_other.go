@@ -42,3 +42,6 @@ func Unsent(uintptr) int { return 0 }
 
 // Unread is known only on Linux.
 func Unread(uintptr) bool { return false }
+
+// Unanswered is known only on Linux.
+func Unanswered(uintptr) time.Duration { return 0 }
