@@ -27,7 +27,7 @@ type Verdict uint8
 const (
 	Serving     Verdict = iota
 	Slow                // its CPU, engine or network is, or it has lately failed
-	Draining            // it wants to leave, or is about to lose its lease
+	Draining            // it wants to leave
 	Isolated            // its peers cannot reach it
 	Broken              // its engine has failed, or is stuck
 	Suspect             // an answer is late
@@ -114,7 +114,6 @@ type domain struct {
 	returningUntil    clock.Time // see judgeReturn
 	probation         probation
 	delays            budget.Budget // that its network may cause
-	unrenewedAt       clock.Time
 	evidence          evidence
 	blamedAt          clock.Time // when most of its links were last dead
 }
@@ -165,14 +164,13 @@ type Detector struct {
 	// These ration all that lateness makes the gateway send. wanted is for grantPolls.
 	polls, candidatePolls, questions, redials budget.Budget
 
-	wanted          []*Holder
-	directoryLateAt clock.Time // when the gateway's own renewal was last overdue
-	gateways        []gateway
-	consultation    consultation
-	cutOff          bool
-	reachJudgedAt   clock.Time
-	inStepAt        clock.Time // when the gateway last had a lease, or its holders had none either
-	samples         []time.Duration
+	wanted        []*Holder
+	gateways      []gateway
+	consultation  consultation
+	cutOff        bool
+	reachJudgedAt clock.Time
+	inStepAt      clock.Time // when the gateway last had a lease, or its holders had none either
+	samples       []time.Duration
 }
 
 // New returns a detector with no holders.
@@ -265,7 +263,6 @@ func (d *Detector) Judge(now clock.Time) (late bool) {
 	}
 	d.judgeLinks(now)
 	d.judgeReach(now)
-	d.watchDirectory(now)
 	d.grantPolls(now)
 	for _, h := range d.holders {
 		d.decide(h, now)
@@ -310,8 +307,6 @@ func (d *Detector) verdict(h *Holder, now clock.Time) (Verdict, string) {
 		return Draining, "it was draining"
 	case h.Leaving:
 		return Draining, "it was cordoned"
-	case d.losingLease(h, now):
-		return Draining, "it cannot reach the directory"
 	case now < h.leftUntil:
 		return Slow, "it is slow"
 	}
