@@ -28,6 +28,7 @@ Each entry records one design decision: the problem, what was tried, and what wa
 - [Why kills and bad requests cannot always be told apart](kills-and-bad-requests.md)
 - [Checking an engine that gets no made-up input](checks-on-real-input.md)
 - [Trusting cached state up to its maker's last check](trusting-cached-state.md)
+- [Zones that slow down, flap or fail in turn](troubled-zones.md)
 
 ## Copies, memory and admission
 
@@ -61,6 +62,8 @@ Each entry records one design decision: the problem, what was tried, and what wa
 - [The idle cost of leases](directory-idle.md)
 - [Routine work on an operator's etcd](upkeep-of-your-own-etcd.md)
 - [A name server's trouble](name-servers.md)
+- [Leases that a jury extends](jury.md)
+- [Ending a stream that may run beside its resume](both-sides-of-a-partition.md)
 
 ## HTTP and resumes
 
