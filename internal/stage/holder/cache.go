@@ -170,6 +170,7 @@ func (h *Holder) expireRetired(now clock.Time) {
 		return b.dropped || b.remnant
 	})
 	h.expireRemnants(now, now)
+	h.remnants.stopWaiting(now)
 }
 
 func (h *Holder) dropRetired(now clock.Time) {

@@ -77,8 +77,7 @@ func (r *remnants) inherited(m *wire.Inherited) {
 
 // awaited reports whether a resume could find some results nowhere else.
 func (r *remnants) awaited(now clock.Time) bool {
-	recent := func(f remnant) bool { return now < f.since+lingerTime }
-	return slices.ContainsFunc(r.cut, recent) || slices.ContainsFunc(r.finished, func(f remnant) bool { return recent(f) && (!f.handedOn || !f.finished) })
+	return len(r.cut) > 0 || slices.ContainsFunc(r.finished, func(f remnant) bool { return f.recent(now) && (!f.handedOn || !f.finished) })
 }
 
 // remnantsToMove has the newest first, in case time runs out.

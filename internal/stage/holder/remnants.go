@@ -42,6 +42,15 @@ func resultsTime(m *wire.Unbind) time.Duration {
 	return lingerTime
 }
 
+func (r remnant) recent(now clock.Time) bool { return now < r.since+lingerTime }
+
+// stopWaiting counts the streams as finished that no resume has come for in lingerTime.
+func (r *remnants) stopWaiting(now clock.Time) {
+	for ; len(r.cut) > 0 && !r.cut[0].recent(now); r.cut = r.cut[1:] {
+		r.cut[0].finished, r.finished = true, append(r.finished, r.cut[0])
+	}
+}
+
 // countResults sets what a binding that is no load adds to [Holder.committed]. Nothing can free that before its time.
 func (h *Holder) countResults(b *binding, bytes int64) {
 	h.remnants.bytes += bytes - b.resultBytes
