@@ -7,4 +7,4 @@ type moveCommand struct {
 	localFlags
 }
 
-func (c *moveCommand) Run(ctx context.Context) error { return c.cluster().Move(ctx, c.Name) }
+func (c *moveCommand) Run(ctx context.Context) error { return c.startingCluster(ctx).Move(ctx, c.Name) }

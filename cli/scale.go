@@ -7,4 +7,6 @@ type scaleCommand struct {
 	localFlags
 }
 
-func (c *scaleCommand) Run(ctx context.Context) error { return c.cluster().Scale(ctx, c.Replicas) }
+func (c *scaleCommand) Run(ctx context.Context) error {
+	return c.startingCluster(ctx).Scale(ctx, c.Replicas)
+}

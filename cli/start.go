@@ -7,4 +7,6 @@ type startCommand struct {
 	localFlags
 }
 
-func (c *startCommand) Run(ctx context.Context) error { return c.cluster().Start(ctx, c.Name) }
+func (c *startCommand) Run(ctx context.Context) error {
+	return c.startingCluster(ctx).Start(ctx, c.Name)
+}

@@ -23,6 +23,16 @@ type localFlags struct {
 
 func (f *localFlags) cluster() cluster.Remote { return cluster.Remote{Dir: f.Dir} }
 
+// startingCluster is cluster for a command that starts processes. They wait for the directory, so it says if that is down.
+func (f *localFlags) startingCluster(ctx context.Context) cluster.Remote {
+	go func() {
+		if _, err := f.cluster().Status(ctx); errors.Is(err, etcd.ErrNoQuorum) {
+			slog.Warn("new stages and gateways wait for the directory", "cause", err)
+		}
+	}()
+	return f.cluster()
+}
+
 // targetFlags find any cluster: through --directory if that is given, and otherwise through --dir.
 type targetFlags struct {
 	localFlags
