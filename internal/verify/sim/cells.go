@@ -74,3 +74,13 @@ func (w *world) resultsLimit() time.Duration {
 	}
 	return freeLimit
 }
+
+// lostToChecks counts the processes that a poison has ended with no request's help. A larger fleet has more checks.
+func (w *world) lostToChecks() (count int) {
+	for _, p := range w.processes {
+		if p.dead && p.engine.unlucky {
+			count++
+		}
+	}
+	return count
+}

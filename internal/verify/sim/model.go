@@ -21,6 +21,8 @@ var errInjected = errors.New("an injected failure")
 // one and the input, so any position that is skipped, repeated or mixed up changes every token.
 type engine struct {
 	damaged bool // by a late poison
+	// unlucky means that a made-up input has met a poison, as one may that lies in the first token.
+	unlucky bool
 
 	process *process
 	stage   int
