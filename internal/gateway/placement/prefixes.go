@@ -12,6 +12,8 @@ const (
 	maxHints = 256 << 10
 	// A prefix that commonAfter replicas have stored, such as a system prompt, draws no request anywhere.
 	commonAfter = 3
+	// Nor does one that has claimed maxClaims requests for its cell. A conversation's claims one, and a popular one would claim the fleet's.
+	maxClaims = 8
 	// maxHolders bounds those of one prefix. Beyond it they are forgotten, since most will have exited.
 	maxHolders = 4096
 )
@@ -24,7 +26,8 @@ type prefix struct {
 	holders []uint32 // by stage; shared with other entries
 	all     []uint32 // in ascending order; nil while holders has them all
 	expires clock.Time
-	stored  int // by how many replicas
+	stored  int32 // by how many replicas
+	claims  int32
 }
 
 // remember adds to all, before the holders of an announcement take the place of the last ones.
@@ -61,13 +64,17 @@ func (p *Prefixes) get(hint uint64, now clock.Time) (prefix, bool) {
 	return entry, ok && now < entry.expires
 }
 
+func (p *Prefixes) put(hint uint64, entry prefix) {
+	if p.newer == nil || len(p.newer) >= maxHints {
+		p.newer, p.older = map[uint64]prefix{}, p.newer
+	}
+	p.newer[hint] = entry
+}
+
 // Add takes an announcement.
 func (p *Prefixes) Add(m *wire.Kept, now clock.Time) {
 	whole := !slices.Contains(m.Holders, 0)
 	for _, hint := range m.Hints {
-		if p.newer == nil || len(p.newer) >= maxHints {
-			p.newer, p.older = map[uint64]prefix{}, p.newer
-		}
 		entry, known := p.get(hint, now)
 		if known {
 			entry.remember(m.Holders)
@@ -90,7 +97,7 @@ func (p *Prefixes) Add(m *wire.Kept, now clock.Time) {
 		}
 		entry.rememberStandbys(m.Standbys)
 		entry.expires = max(entry.expires, now+m.For)
-		p.newer[hint] = entry
+		p.put(hint, entry)
 	}
 }
 
@@ -122,12 +129,16 @@ func (p *Prefixes) Find(keys []wire.Key, size int, now clock.Time) (latest, seve
 	return latest, Prefix{}
 }
 
-// Longest counts some hints up to the last whose prefix is with a holder that takes work, and says whether that is common.
-func (p *Prefixes) Longest(hints []uint64, f *Fleet, now clock.Time) (count int, common bool) {
+// Claim is for a request that some cell is to get. It counts its hints up to the last whose prefix is with a holder
+// that takes work, and says whether that prefix is common.
+func (p *Prefixes) Claim(hints []uint64, f *Fleet, now clock.Time) (count int, common bool) {
 	takesWork := func(bits uint32) bool { return f.byBits[bits] != nil && !f.byBits[bits].Foreign }
 	for i, hint := range slices.Backward(hints) {
-		if entry, ok := p.get(hint, now); ok && (slices.ContainsFunc(entry.holders, takesWork) || slices.ContainsFunc(entry.all, takesWork)) {
-			return i + 1, entry.stored >= commonAfter
+		entry, ok := p.get(hint, now)
+		if ok && (slices.ContainsFunc(entry.holders, takesWork) || slices.ContainsFunc(entry.all, takesWork)) {
+			entry.claims = min(entry.claims, maxClaims) + 1
+			p.put(hint, entry)
+			return i + 1, entry.stored >= commonAfter || entry.claims > maxClaims
 		}
 	}
 	return 0, false

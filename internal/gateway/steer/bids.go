@@ -105,7 +105,7 @@ func (s cell) Bid(request wire.Key, hints []uint64, now clock.Time) relay.Bid {
 		s.spare = spare{s.hasSpareRoom(now), now}
 	}
 	bid := relay.Bid{Suspect: len(s.charges.of(request, now)) > 0, Spare: s.spare.has}
-	bid.Cached, bid.Common = s.prefixes.Longest(hints, s.fleet, now)
+	bid.Cached, bid.Common = s.prefixes.Claim(hints, s.fleet, now)
 	return bid
 }
 

@@ -102,6 +102,20 @@ func TestTurnGoesToTheCellThatHasItsPrefix(t *testing.T) {
 	s.finishSmoothly()
 }
 
+func TestPopularPrefixDoesNotDrawOtherCellsTraffic(t *testing.T) {
+	s := newCells(t, func(s *setup) { s.cost = 50 * time.Microsecond })
+	first, front := s.streamingVia(s.gatewaysOf(1)[0], 10), s.gatewaysOf(2)[0]
+	s.awaitClients()
+	for range 40 {
+		c := s.send(0, owner.Request{Prompt: slices.Concat(first.request.Prompt, randomPrompt(s.random, 200)), MaxTokens: 2, Sampling: first.request.Sampling})
+		c.via, c.follows = front, first
+		s.runFor(100 * time.Millisecond)
+	}
+	drawn := front.owner.Stats().RelayedToState
+	s.expect(drawn > 0 && drawn <= 10, "it drew %d of 40 requests", drawn)
+	s.finishSmoothly()
+}
+
 func TestResumeGoesToTheCellThatHasItsState(t *testing.T) {
 	s := newCells(t)
 	c := s.streamingVia(s.gatewaysOf(1)[0], 200)

@@ -19,6 +19,9 @@ var cellsMutants = []policyMutant{
 	{"relays to a prefix", "TestTurnGoesToTheCellThatHasItsPrefix", []patch{
 		{"gateway/relay/choose.go", "c.Cached > warmest.Cached", "false"},
 	}},
+	{"a popular prefix draws few", "TestPopularPrefixDoesNotDrawOtherCellsTraffic", []patch{
+		{"gateway/placement/prefixes.go", " || entry.claims > maxClaims", ""},
+	}},
 	{"relays of resumes", "TestResumeGoesToTheCellThatHasItsState", []patch{
 		{"gateway/relay/choose.go", "resumeTries = 3", "resumeTries = 0"},
 	}},
