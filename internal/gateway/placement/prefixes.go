@@ -37,7 +37,7 @@ func (p *prefix) remember(holders []uint32) {
 	p.insert(holders)
 }
 
-// rememberStandbys adds to all those that have the prefix, and that are to draw no request.
+// rememberStandbys adds to all those that have the prefix, and that draw a request only if its holder cannot.
 func (p *prefix) rememberStandbys(standbys []uint32) {
 	if p.all == nil && len(standbys) > 0 {
 		p.all = slices.Sorted(slices.Values(p.holders))
@@ -98,6 +98,8 @@ func (p *Prefixes) Add(m *wire.Kept, now clock.Time) {
 type Prefix struct {
 	Positions int
 	Holders   []uint32
+	// Copies has all that have stored them, if Holders has only one for each stage.
+	Copies []uint32
 }
 
 // At reports whether a holder has a prefix whose holders are in ascending order.
@@ -113,10 +115,10 @@ func (p *Prefixes) Find(keys []wire.Key, size int, now clock.Time) (latest, seve
 	for i, key := range slices.Backward(keys) {
 		entry, ok := p.get(key.Hint(), now)
 		if ok && latest.Positions == 0 && entry.stored < commonAfter {
-			latest = Prefix{(i + 1) * size, entry.holders}
+			latest = Prefix{(i + 1) * size, entry.holders, entry.all}
 		}
 		if ok && entry.all != nil {
-			return latest, Prefix{(i + 1) * size, entry.all}
+			return latest, Prefix{Positions: (i + 1) * size, Holders: entry.all}
 		}
 	}
 	return latest, Prefix{}

@@ -41,9 +41,24 @@ func (s *Gateway) findWarm(request *placement.Request, earlier owner.Whereabouts
 		}
 		return
 	}
-	for stage, bits := range latest.Holders {
-		request.Warm = append(request.Warm, s.fleet.Find(stage, bits))
+	for stage := range latest.Holders {
+		request.Warm = append(request.Warm, s.keeperOf(latest, stage))
 	}
+}
+
+// keeperOf returns the holder that last ran a stage of a prefix or, if that takes no work, one that has a copy. It may be nil.
+func (s *Gateway) keeperOf(prefix placement.Prefix, stage int) *health.Holder {
+	serves := func(h *health.Holder) bool { return h != nil && h.Verdict == health.Serving }
+	last := s.fleet.Find(stage, prefix.Holders[stage])
+	if serves(last) {
+		return last
+	}
+	for _, bits := range prefix.Copies {
+		if h := s.fleet.Find(stage, bits); serves(h) {
+			return h
+		}
+	}
+	return last
 }
 
 // lendable is how many chunks of a generation's prompt all its holders have, and know by name. A copy has no names.
