@@ -99,6 +99,8 @@ type Costs struct {
 	Export time.Duration
 	// Transfer is what each position adds to an export or an import, whichever is dearer.
 	Transfer time.Duration
+	// Leisure is how long the engine has lately run no step, for each position that it has computed.
+	Leisure time.Duration
 	// The latest calls had RecentPositions and took RecentTime, on average.
 	RecentTime      time.Duration
 	RecentPositions int
@@ -117,7 +119,7 @@ func (m *Report) fields(c *codec.Codec) {
 		c.Int64(bytes)
 	}
 	for _, span := range []*time.Duration{
-		&m.Call, &m.Position, &m.Bulk, &m.Pace, &m.Export, &m.Transfer, &m.RecentTime, &m.LatestTime,
+		&m.Call, &m.Position, &m.Bulk, &m.Pace, &m.Export, &m.Transfer, &m.Leisure, &m.RecentTime, &m.LatestTime,
 		&m.Backlog, &m.Rebuilds, &m.GrantWait, &m.Standing, &m.Exposed, &m.Lag, &m.CPUWait, &m.Running, &m.Expected, &m.Unrenewed, &m.LeaseLeft,
 	} {
 		c.Span(span)

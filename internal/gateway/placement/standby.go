@@ -89,9 +89,10 @@ func (f *Fleet) rebuildCost(h *Holder) time.Duration {
 	return h.Report.Bulk + time.Duration(f.spec.InBytes(h.Stage))*holder.ByteTime
 }
 
-// worthCopying is the fewest positions whose copy costs a quarter of their rebuild. There may be none.
+// worthCopying is the fewest positions whose copy costs a quarter of their rebuild, or an eighth
+// of the time that the engine has to spare. There may be none.
 func (f *Fleet) worthCopying(h *Holder) float64 {
-	saved := f.rebuildCost(h)/4 - time.Duration(wire.CopyBytes(f.spec, h.Stage))*holder.ByteTime
+	saved := max(f.rebuildCost(h)/4, h.Report.Leisure/8) - time.Duration(wire.CopyBytes(f.spec, h.Stage))*holder.ByteTime
 	if saved <= 0 {
 		return math.Inf(1)
 	}

@@ -59,6 +59,7 @@ type scheduler struct {
 	run, export, load costModel
 	sizes             sizes
 	stretch           stretch
+	leisure           leisure
 	backlog           backlog
 	lag               pace.Standing
 }
@@ -286,6 +287,7 @@ func (s *scheduler) Finished(took time.Duration, failed bool, now clock.Time) {
 	// A call that fails at once says nothing of the cost.
 	if _, positions := s.holder.Job().Size(); positions > 0 && !failed {
 		s.run.add(took, positions)
+		s.leisure.add(took, positions, now)
 		if done.promptPositions > 0 {
 			s.stretch.add(now-s.promptsSince, s.run.Of(done.promptPositions))
 			s.promptsSince, s.promptsTook = now, min(took, 2*s.run.Of(positions))
