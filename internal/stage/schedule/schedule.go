@@ -54,7 +54,7 @@ type scheduler struct {
 	triedLast  bool // trials had the last call that they waited for
 	// promptsSince is when prompts last began to wait for a call, and promptsTook how long their last took.
 	promptsSince, rebuildsSince clock.Time
-	promptsTook                 time.Duration
+	promptsTook, owedToPrompts  time.Duration
 
 	run, export, load costModel
 	sizes             sizes
@@ -140,7 +140,7 @@ func (s *scheduler) Fill(now clock.Time) (expected time.Duration) {
 		s.fillTokens(now)
 	case s.hasAwaitedExports():
 		s.fillExports(awaitedRank)
-	case s.imports.Len() > 0:
+	case s.imports.Len() > 0 && !s.catchUpIsNext():
 		for s.imports.Len() > 0 && s.job.transferTime < max(sliceTime, s.run.call()) {
 			s.addImport(s.imports.Pop(), false)
 		}
@@ -148,7 +148,7 @@ func (s *scheduler) Fill(now clock.Time) (expected time.Duration) {
 		s.fillTrial(now)
 	case s.rebuilds.Len() > 0 && !s.copyPassesRebuild(now):
 		s.fill(&s.rebuilds, holder.Rebuild, s.sizes.bulkSlice)
-	case s.backgroundAt() <= now && (s.trials.Len() == 0 || !s.promptsAreDue(now)): // a copy is due again after each trial
+	case s.backgroundGoesNext(now):
 		s.fillBackground(now)
 	case s.holder.Live() <= s.prompts.Len(): // no token would be held up
 		s.fill(&s.prompts, holder.Prompt, s.sizes.bulkSlice)
@@ -281,6 +281,7 @@ func (s *scheduler) addSteps(b *holder.Binding, work holder.Work, most int) {
 func (s *scheduler) Finished(took time.Duration, failed bool, now clock.Time) {
 	done := s.job
 	s.job, s.tokensLast = job{}, done.tokens
+	s.settleWithPrompts(&done, took)
 	if done.transfers > 0 {
 		s.finishTransfers(&done, took, failed, now)
 	}

@@ -1,0 +1,41 @@
+package schedule
+
+import (
+	"time"
+
+	"fernhollow.example/baton/internal/sys/clock"
+	"fernhollow.example/baton/internal/wire"
+)
+
+// This file keeps short work from waiting behind the large transfers that follow a loss.
+
+// promptsPerCopy is the engine's time that waiting prompts get, for each unit that background transfers take.
+const promptsPerCopy = 2
+
+// catchUpIsNext reports whether the first rebuild is only the last positions of a standby that has taken over.
+func (s *scheduler) catchUpIsNext() bool {
+	if s.rebuilds.Len() == 0 {
+		return false
+	}
+	v := s.rebuilds.First().View()
+	return v.Role == wire.Current && v.Target-v.Length <= s.sizes.bulkSlice
+}
+
+// backgroundGoesNext reports whether a transfer that no stream waits for is due, and prompts have had their turn.
+func (s *scheduler) backgroundGoesNext(now clock.Time) bool {
+	if s.owedToPrompts > 0 && s.prompts.Len() > 0 {
+		return false
+	}
+	return s.backgroundAt() <= now && (s.trials.Len() == 0 || !s.promptsAreDue(now)) // a copy is due again after each trial
+}
+
+func (s *scheduler) settleWithPrompts(done *job, took time.Duration) {
+	switch {
+	case s.prompts.Len() == 0:
+		s.owedToPrompts = 0
+	case done.background:
+		s.owedToPrompts = promptsPerCopy * min(took, pieceTime)
+	case done.promptPositions > 0:
+		s.owedToPrompts -= took
+	}
+}
