@@ -1,0 +1,67 @@
+package quickexit
+
+import (
+	"errors"
+	"math"
+	"os"
+	"runtime"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+// The last thread to exit frees the memory, and only then lets go of its table of files. So one thread gets
+// a table with no connection in it, and is made slow to exit. The other threads' table then closes without it.
+
+const (
+	// watches is how many times the thread waits for one file. Undoing them as it wakes takes about a millisecond.
+	watches = 8192
+	// These put the thread behind others that want its core. If it were much nicer, a busy core would put off the exit for seconds.
+	slice, niceness = 100 * time.Millisecond, 5
+)
+
+func prepare() {
+	ready := make(chan struct{})
+	go func() {
+		time.Sleep(time.Nanosecond) // has the runtime open its own files, which every thread must have
+		runtime.LockOSThread()      // for good, so that no other goroutine gets the thread
+		err := leaveFiles()
+		close(ready)
+		if err == nil {
+			lingerAtExit()
+		}
+	}()
+	<-ready
+}
+
+// leaveFiles gives the thread a table with only the standard streams and the runtime's files.
+func leaveFiles() error {
+	if err := unix.CloseRange(math.MaxInt32, math.MaxInt32, unix.CLOSE_RANGE_UNSHARE); err != nil { // containers forbid unshare
+		return err
+	}
+	const folder = "/proc/thread-self/fd/"
+	files, err := os.ReadDir(folder)
+	for _, file := range files {
+		fd, _ := strconv.Atoi(file.Name())
+		if target, _ := os.Readlink(folder + file.Name()); fd > unix.Stderr && !strings.HasPrefix(target, "anon_inode:[event") {
+			_ = unix.Close(fd) // it may be the folder's own, which is closed already
+		}
+	}
+	return err
+}
+
+func lingerAtExit() {
+	var limit unix.Rlimit
+	never, err := unix.Eventfd(0, 0)
+	if err != nil || unix.Getrlimit(unix.RLIMIT_NOFILE, &limit) != nil {
+		return
+	}
+	_ = unix.SchedSetAttr(0, &unix.SchedAttr{Policy: unix.SCHED_BATCH, Nice: niceness, Runtime: uint64(slice)}, 0) // without it, the thread is last less often
+	waits := slices.Repeat([]unix.PollFd{{Fd: int32(never), Events: unix.POLLIN}}, int(min(watches, limit.Cur)))
+	for err = unix.EINTR; errors.Is(err, unix.EINTR); {
+		_, err = unix.Poll(waits, -1)
+	}
+}
