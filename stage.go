@@ -15,6 +15,7 @@ import (
 	"fernhollow.example/baton/internal/stage/scratch"
 	"fernhollow.example/baton/internal/sys/clock"
 	"fernhollow.example/baton/internal/sys/cputime"
+	"fernhollow.example/baton/internal/sys/quickexit"
 	"fernhollow.example/baton/internal/sys/tuning"
 	"fernhollow.example/baton/model"
 )
@@ -87,6 +88,7 @@ type Stage struct {
 // An engine that computes on several goroutines wants StartStage instead.
 func RunStage(ctx context.Context, config StageConfig) error {
 	tuning.Stage.Apply()
+	quickexit.Prepare()
 	stage, err := StartStage(ctx, config)
 	if err != nil {
 		return err

@@ -12,6 +12,7 @@ import (
 
 	"fernhollow.example/baton"
 	"fernhollow.example/baton/internal/roster"
+	"fernhollow.example/baton/internal/sys/quickexit"
 	"fernhollow.example/baton/internal/sys/tuning"
 	"fernhollow.example/baton/openai"
 )
@@ -85,6 +86,7 @@ func (c *gatewayCommand) index() (int, error) {
 func (c *gatewayCommand) Run(ctx context.Context) error {
 	sprinter := tuning.NewSprinter(resumeThreads, time.Second)
 	gatewayRuntime.Apply()
+	quickexit.Prepare()
 	followKeys, err := openKeyFile(ctx, c.APIKeys)
 	if err != nil {
 		return err

@@ -12,6 +12,7 @@ import (
 	"fernhollow.example/baton/internal/operate/metrics"
 	"fernhollow.example/baton/internal/operate/operator"
 	"fernhollow.example/baton/internal/roster"
+	"fernhollow.example/baton/internal/sys/quickexit"
 	"fernhollow.example/baton/internal/sys/release"
 	"fernhollow.example/baton/internal/sys/tuning"
 )
@@ -79,6 +80,7 @@ func (c *stageCommand) place() (replica, stage int, err error) {
 
 func (c *stageCommand) Run(ctx context.Context) error {
 	tuning.Stage.Apply()
+	quickexit.Prepare()
 	// The flag keeps nothing at 0, and the library below 0.
 	config := baton.StageConfig{Replace: c.Replace != "", Memory: int64(c.Memory), KeepTurns: cmp.Or(c.KeepTurns, -1), Store: c.Store, WarmUp: true}
 	var err error
