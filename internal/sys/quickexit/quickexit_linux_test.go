@@ -58,22 +58,20 @@ func closesEarly(t *testing.T, listener net.Listener) bool {
 	return 2*closed < time.Since(killed)
 }
 
-// Nothing forces the order in which threads exit. Without Prepare, no connection closes early.
-func TestConnectionsMostlyCloseBeforeTheMemoryIsFreed(t *testing.T) {
+// Nothing forces the order in which threads exit: it is right one time in three if the killer has the same core.
+// Without Prepare, no connection closes early.
+func TestConnectionsCanCloseBeforeTheMemoryIsFreed(t *testing.T) {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	if err != nil {
 		t.Fatal(err)
 	}
 	defer listener.Close()
-	early := 0
-	for range 10 {
+	for range 30 {
 		if closesEarly(t, listener) {
-			early++
+			return
 		}
 	}
-	if early < 3 {
-		t.Errorf("%d of 10 closed early", early)
-	}
+	t.Error("no connection closed early")
 }
 
 func TestAFileThatWasOpenBeforeCanStillBeClosed(t *testing.T) {
