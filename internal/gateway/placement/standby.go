@@ -135,7 +135,7 @@ func (f *Fleet) orphaned(h *Holder, length int) float64 {
 
 func (f *Fleet) hasRoomToLoad(h *Holder, length int) bool {
 	taken := max(h.Report.Held, h.Report.Reserved+h.Report.Loaded)
-	return 4*(taken+int64(length)*int64(wire.CopyBytes(f.spec, h.Stage))) < 3*h.Report.Memory
+	return 8*(taken+int64(length)*int64(wire.CopyBytes(f.spec, h.Stage))) < 7*h.Report.Memory
 }
 
 // ChargeLoaded counts a standby that is to be in a holder's engine.
