@@ -2,7 +2,7 @@ package sim
 
 var healthMutants = []policyMutant{
 	{"a witness that reaches the suspect", "TestGatewayThatHearsFewMachinesDoubtsItself", []patch{
-		{"../endpoint/link/witness.go", "if f.reached {", "if false {"},
+		{"../endpoint/link/witness.go", "case f.reached:", "case false:"},
 	}},
 	{"a witness that does not", "TestLosingAThirdOfTheMachinesCostsWhatLosingOneDoes", []patch{
 		{"gateway/health/silence.go", "h.inquiry.finding() == link.Unreached || ", ""},
@@ -14,7 +14,7 @@ var healthMutants = []policyMutant{
 		{"gateway/health/witnesses.go", "case q.suspect.exited:", "case false:"},
 	}},
 	{"the search for witnesses", "TestNearlyIdleGatewayFindsWitnessesAmongTheSurvivors", []patch{
-		{"gateway/health/witnesses.go", "		d.pollCandidates(now)\n", ""},
+		{"gateway/health/witnesses.go", "d.wantsCandidates = true", ""},
 	}},
 	{"a limit for a holder that only witnesses reach", "TestMachineThatOnlyGatewaysCannotReachLosesItsWorkWithinTwoSeconds", []patch{
 		{"gateway/health/silence.go", " || min(d.cutFor(h, now), leased) >= d.strain.stretch(cutTime)", ""},
@@ -23,13 +23,40 @@ var healthMutants = []policyMutant{
 		{"gateway/health/health.go", `d.own = d.byPlace["host "+d.Host]`, ""},
 	}},
 	{"new connections beside a silent one", "TestFlappingCableOfASharedMachineCostsNoStageItsWork", []patch{
-		{"gateway/health/witnesses.go", "h.Link.Session().TryNewConnection()", ""},
+		{"gateway/health/redials.go", "s.TryNewConnection()", ""},
+	}},
+	{"new connections once the gateway's link is back", "TestStreamsGoOnInEachGapOfAFlappingCable", []patch{
+		{"gateway/health/redials.go", "d.elsewhere.since > max(h.suspectedAt, h.dialedAt)", "false"},
+	}},
+	{"a limit with no witness", "TestTheLossOfAllOtherMachinesIsFoundWithNoWitness", []patch{
+		{"gateway/health/witnesses.go", "if overdueRenewal(", "if true || overdueRenewal("},
+	}},
+	{"a lease that runs down as a sign of a cut", "TestLongCutOfASharedMachineCostsNoStageItsWork", []patch{
+		{"gateway/health/witnesses.go", "if overdueRenewal(", "if false && overdueRenewal("},
+	}},
+	{"another gateway that reaches a stage", "TestGatewayThatAloneMissesAStageSendsItsClientsAwayInTime", []patch{
+		{"gateway/health/gateways.go", "(c.refuted || alone)", "alone"},
+	}},
+	{"another gateway that ends a cut", "TestGatewayThatReachesAnotherAgainIsNotCutOff", []patch{
+		{"gateway/health/reach.go", " && !d.consultation.confirmed(now)", ""},
 	}},
 	{"other gateways as witnesses", "TestGatewaysKeepTheirStreamsWhileAllStagesAreAway", []patch{
 		{"gateway/health/gateways.go", "c.confirmedAt = now", ""},
 	}},
 	{"slow verdict", "TestStarvedMachineLosesItsWork", []patch{
 		{"gateway/health/health.go", "d.judgeSpeed(h, now)", ""},
+	}},
+	{"a slow or lossy network", "TestStreamsLeaveASlowOrLossyZone", []patch{
+		{"gateway/health/health.go", "d.judgeNetwork(h, now)", ""},
+	}},
+	{"a comparison with other machines", "TestTroubleOfTheWholeFleetEvictsNobodyAndPasses", []patch{
+		{"gateway/health/slow.go", "return better > alike", "return true"},
+	}},
+	{"a probation that doubles", "TestZoneThatKeepsFailingIsTrustedLaterEachTime", []patch{
+		{"gateway/health/probation.go", "2*p.length", "p.length"},
+	}},
+	{"time for the links of a machine that is back", "TestZoneThatIsBackIsNotBlamedForItsLinks", []patch{
+		{"gateway/health/deadlinks.go", "since += certainAfter", ""},
 	}},
 	{"dead links", "TestMachineCutFromOtherStagesLosesItsWork", []patch{
 		{"gateway/health/health.go", "d.noteLinks(h, now)", ""},
@@ -41,16 +68,16 @@ var healthMutants = []policyMutant{
 		{"gateway/health/health.go", "d.rememberLost(before)", ""},
 	}},
 	{"strain from lost packets", "TestPermitsGrowWhileMostMachinesLosePackets", []patch{
-		{"gateway/health/strain.go", "m.strainedUntil = now + lossMemory", ""},
+		{"gateway/health/network.go", "now+lateMemory", "0"},
 	}},
 	{"lost packets", "TestLossyNetworkCausesNoFailover", []patch{
-		{"gateway/health/strain.go", "s == nil || !s.Connected() || !s.LostPackets()", "true || s == nil"},
+		{"gateway/health/strain.go", "s.LostPackets()", "false"},
 	}},
 	{"a report before outputs are given up", "TestAHealthyStageOnABlamedMachineKeepsItsSteps", []patch{
 		{"gateway/steer/replace.go", "if stalls && ", "if (stalls || true) && "},
 	}},
-	{"patience with a lossy machine", "TestMachineThatLosesManyPacketsSeldomLosesItsWork", []patch{
-		{"gateway/health/silence.go", "timeout = max(timeout, lossTimeout)", ""},
+	{"patience with a lossy machine", "TestLossyMachineThatCannotBeLeftSeldomLosesItsWork", []patch{
+		{"gateway/health/silence.go", "timeout = max(timeout, cutTime)", ""},
 	}},
 	{"stalls", "TestMachinesPauseWithinAPermitCostsItNoWork", []patch{
 		{"gateway/health/silence.go", "h.unanswered < d.Permit(h) || ", ""},
@@ -62,12 +89,12 @@ var healthMutants = []policyMutant{
 		{"stage/holder/cpu.go", "m.samples[0].Queued || crowded", "m.samples[0].Queued || crowded && false"},
 	}},
 	{"stopped time", "TestThrottledProcessIsLeft", []patch{
-		{"gateway/health/slow.go", "h.Report.CPU.Stopped || ", ""},
+		{"gateway/health/slow.go", "case h.Report.CPU.Stopped:", "case false:"},
 	}},
 	{"one departure", "TestGatewaysDoNotPassAClientRoundForEver", []patch{
 		{"gateway/steer/cutoff.go", "sent && g.Fresh()", "false && sent && g.Fresh()"},
 	}},
 	{"hearing nothing", "TestGatewayThatHearsNothingHandsItsStreamsOnQuickly", []patch{
-		{"gateway/health/reach.go", "missed := d.unheardHolder(now)", "var missed *Holder"},
+		{"gateway/health/reach.go", "missed := unheard", "var missed *Holder"},
 	}},
 }

@@ -1,0 +1,42 @@
+package health
+
+import (
+	"time"
+
+	"fernhollow.example/baton/internal/sys/clock"
+	"fernhollow.example/baton/internal/wire"
+)
+
+// This file finds machines whose network keeps holding heartbeats up, by losing packets or by queues.
+
+const (
+	// strayDelays is how many heartbeats any network may hold up, besides one in each lateMemory.
+	strayDelays = 3
+	// A network is clean if it has held none up for lossMemory.
+	lossMemory = 15 * time.Second
+)
+
+// judgeNetwork takes a holder's report. A link that the machine's own work fills would fill anywhere.
+func (d *Detector) judgeNetwork(h *Holder, now clock.Time) {
+	m := h.domain
+	if !d.machines || now-m.delayedAt < d.config.Permit || !d.delayed(h) {
+		return
+	}
+	m.delayedAt, m.strainedUntil = now, max(m.strainedUntil, now+lateMemory)
+	m.prolong(now)
+	if m.delays.Take(now) || m.crowding() > 0 {
+		return
+	}
+	clean := func(other *Holder) bool {
+		at := other.domain.delayedAt
+		return other.domain != d.own && (at == 0 || now-at > lossMemory)
+	}
+	if len(d.domains) > witnessCount && d.standsOut(h, clean, now) { // one other machine may only have been lucky
+		d.markSlow(wire.Probation, now, m.holders...)
+	}
+}
+
+func (d *Detector) delayed(h *Holder) bool {
+	s := h.Link.Session()
+	return h.domain.lossAt > h.domain.delayedAt || s != nil && s.HeldUp(ReportEvery(d.config.Permit))
+}
