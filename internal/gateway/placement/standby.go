@@ -46,7 +46,13 @@ const (
 
 // Allowance is how many positions of each of a holder's generations may lack a copy. A longer
 // generation gets a standby, which may fall that far behind. Together they then fit the budget.
-func (f *Fleet) Allowance(h *Holder) int {
+func (f *Fleet) Allowance(h *Holder) int { return f.allowance(h, h.Report.Leisure) }
+
+// WorthStoring reports whether a standby of some length should be made even if it must wait in a store. One that only
+// the engine's leisure pays for would take as long to load as to rebuild, and its bytes would swamp the disk.
+func (f *Fleet) WorthStoring(h *Holder, length int) bool { return length > f.allowance(h, 0) }
+
+func (f *Fleet) allowance(h *Holder, leisure time.Duration) int {
 	r := &h.Report
 	if r.Bulk == 0 {
 		return math.MaxInt32
@@ -61,11 +67,11 @@ func (f *Fleet) Allowance(h *Holder) int {
 		// When a replica is lost, each heir may wait for the outputs of the one before. A new engine's first calls are small.
 		limit = max(limit/time.Duration(f.spec.Stages)-2*r.Call, 0)
 	}
-	return min(f.share(h), int(limit/dearest))
+	return min(f.share(h, leisure), int(limit/dearest))
 }
 
 // share is a generation's part of the positions that a holder's peers could rebuild within the budget.
-func (f *Fleet) share(h *Holder) int {
+func (f *Fleet) share(h *Holder, leisure time.Duration) int {
 	r, rebuild := &h.Report, f.rebuildCost(h)
 	within := func(limit time.Duration) float64 {
 		return float64(limit) * f.spread(h, maxPartners) / float64(max(Live(h), 1)) / float64(rebuild)
@@ -75,7 +81,7 @@ func (f *Fleet) share(h *Holder) int {
 		return int(max(2*budget, r.Call) / rebuild)
 	}
 	// However few positions it has, a rebuild takes a call.
-	positions := max(within(max(budget/2, r.Call)), min(within(dearBudget), f.worthCopying(h)))
+	positions := max(within(max(budget/2, r.Call)), min(within(dearBudget), f.worthCopying(h, leisure)))
 	return int(min(positions, math.MaxInt32))
 }
 
@@ -91,8 +97,8 @@ func (f *Fleet) rebuildCost(h *Holder) time.Duration {
 
 // worthCopying is the fewest positions whose copy costs a quarter of their rebuild, or an eighth
 // of the time that the engine has to spare. There may be none.
-func (f *Fleet) worthCopying(h *Holder) float64 {
-	saved := max(f.rebuildCost(h)/4, h.Report.Leisure/8) - time.Duration(wire.CopyBytes(f.spec, h.Stage))*holder.ByteTime
+func (f *Fleet) worthCopying(h *Holder, leisure time.Duration) float64 {
+	saved := max(f.rebuildCost(h)/4, leisure/8) - time.Duration(wire.CopyBytes(f.spec, h.Stage))*holder.ByteTime
 	if saved <= 0 {
 		return math.Inf(1)
 	}
@@ -106,13 +112,13 @@ func (f *Fleet) KeepsLoaded(from, to *Holder, length int) bool {
 	loading := max(float64(from.Report.Reserved)/f.spread(from, maxPartners), float64(own)) * float64(holder.ByteTime+holder.FreshByteTime)
 	// An engine's imports may cost far more than their bytes. That is measured badly, so it only keeps the five-second promise.
 	measured := f.orphaned(from, length) * float64(from.Report.Transfer)
-	return (loading > float64(loadBudget) || measured > float64(dearBudget/2)) && f.hasRoomToLoad(to, length)
+	return (loading > float64(loadBudget) || measured > float64(dearBudget/2)) && f.HasRoomToLoad(to, length)
 }
 
 // LoadsAtLeisure is KeepsLoaded for a standby that has caught up, if a rebuild would be too late in its place. Nothing
 // shows how fast a disk reads or an engine imports until it has to, so the promise rests on them only if it must.
 func (f *Fleet) LoadsAtLeisure(from, to *Holder, length int) bool {
-	return f.orphaned(from, length)*float64(from.Report.Bulk) > float64(dearBudget) && f.hasRoomToLoad(to, length)
+	return f.orphaned(from, length)*float64(from.Report.Bulk) > float64(dearBudget) && f.HasRoomToLoad(to, length)
 }
 
 // LoadTime is how long a holder would take to bring a stored copy of some length into its engine.
@@ -125,7 +131,7 @@ func (f *Fleet) LoadTime(from, at *Holder, length int) time.Duration {
 // LoadsTooSlowly reports whether a copy would have to wait on a disk that is known to be too slow for a failover.
 func (f *Fleet) LoadsTooSlowly(from, at *Holder, length int) bool {
 	slow := at.Report.Read > 0 && f.orphaned(from, length)*float64(at.Report.Read) > float64(maxExposed)
-	return slow && !f.hasRoomToLoad(at, length)
+	return slow && !f.HasRoomToLoad(at, length)
 }
 
 // orphaned is how many positions a holder's loss would leave to the heir of a generation of some length.
@@ -133,7 +139,8 @@ func (f *Fleet) orphaned(h *Holder, length int) float64 {
 	return max(f.heldPositions(h)/f.spread(h, maxPartners), float64(length))
 }
 
-func (f *Fleet) hasRoomToLoad(h *Holder, length int) bool {
+// HasRoomToLoad reports whether a holder would have an eighth of its memory left, with another standby in its engine.
+func (f *Fleet) HasRoomToLoad(h *Holder, length int) bool {
 	taken := max(h.Report.Held, h.Report.Reserved+h.Report.Loaded)
 	return 8*(taken+int64(length)*int64(wire.CopyBytes(f.spec, h.Stage))) < 7*h.Report.Memory
 }

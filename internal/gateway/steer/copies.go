@@ -201,7 +201,15 @@ func (s *Gateway) needOfStandby(p *place) placement.Need {
 		bytes, unwanted := fields+p.holder.Report.Memory/8, need.Unwanted
 		need.Bytes, need.Unwanted = bytes, func(h *health.Holder) bool { return unwanted(h) || h.Report.Held+bytes > h.Report.Memory }
 	}
+	if unwanted := need.Unwanted; s.onlyIfLoaded(p) {
+		need.Unwanted = func(h *health.Holder) bool { return !s.fleet.HasRoomToLoad(h, p.g.Length()) || unwanted(h) }
+	}
 	return need
+}
+
+// onlyIfLoaded reports whether a stage is better off with no standby than with one in a store.
+func (s *Gateway) onlyIfLoaded(p *place) bool {
+	return s.config.Standby == placement.ByBudget && !s.fleet.WorthStoring(p.holder, p.g.Length()) && !s.relapsed(p.plan, p.stage)
 }
 
 // newPlace returns the best holder for a new copy, or nil if none ranks below a limit.
@@ -287,7 +295,7 @@ func (s *Gateway) startStandby(p *place, to *health.Holder) {
 		return
 	}
 	if s.fleet.RebuildWait(p.holder, p.now)+s.fleet.RebuildWait(to, p.now) == 0 || !movable(p.g, p.holder) || p.g.Held() {
-		s.startCopy(p, to, owner.Spare{Stored: !s.fleet.KeepsLoaded(p.holder, to, p.g.Length())})
+		s.startCopy(p, to, owner.Spare{Stored: !s.fleet.KeepsLoaded(p.holder, to, p.g.Length()) && !s.onlyIfLoaded(p)})
 	}
 }
 

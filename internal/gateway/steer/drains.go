@@ -40,7 +40,7 @@ func (p *place) timeDrains() {
 // holdsDrain reports whether a copy keeps its holder from leaving: a copy that is as safe is on its way, or soon may be.
 func (s *Gateway) holdsDrain(p *place, b *owner.Binding) bool {
 	leaving := at(b)
-	if !s.wantsStandby(p.g, p.holder) || stalledWait(leaving, p.now) > maxHold {
+	if !s.wantsStandby(p.g, p.holder) || s.onlyIfLoaded(p) || stalledWait(leaving, p.now) > maxHold {
 		return false
 	}
 	if b.Empty() && !p.g.Held() { // it has nothing, and keeps no first token back

@@ -121,7 +121,7 @@ func (s *Gateway) mayGainCopy(p *place) bool {
 func (s *Gateway) isExposed(g *owner.Generation, now clock.Time) bool {
 	for stage := 0; stage < s.config.Spec.Stages && g.Routed(); stage++ {
 		p := placeOf(g, stage, now)
-		if !s.wantsStandby(g, p.holder) {
+		if !s.wantsStandby(g, p.holder) || s.onlyIfLoaded(p) {
 			continue
 		}
 		spare := p.spare()

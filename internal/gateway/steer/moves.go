@@ -64,7 +64,7 @@ func (s *Gateway) needsNoCopy(p *place) bool {
 	// What a slow holder would take says little of a peer. A stream that has begun waits for a rebuild,
 	// so that must take less than one more call would here.
 	quick := func(h *health.Holder) bool {
-		sooner := p.g.Fresh() || h != p.holder && time.Duration(p.g.Length())*h.Report.Bulk < p.holder.Report.RecentTime
+		sooner := inPrompt(p.g) || h != p.holder && time.Duration(p.g.Length())*h.Report.Bulk < p.holder.Report.RecentTime
 		return sooner && (h == p.holder || h.Report.Bulk > 0) && movable(p.g, h)
 	}
 	return s.mayRebuildEarly(p) && slices.ContainsFunc(s.fleet.Column(p.stage), quick)

@@ -93,6 +93,7 @@ func (h *Holder) keepCopy(b *binding, keys []wire.Key, lasts time.Duration, now 
 		if c == nil || c.Lost() {
 			continue
 		}
+		h.forgetOtherInput(keys[number], c.InSum)
 		h.forgetDoubted(b, keys[number], (number+1)*size)
 		if named := h.store.Named(keys[number]); named != nil {
 			h.store.Name(named, keys[number], now+lasts)

@@ -4,7 +4,6 @@ import (
 	"time"
 
 	"fernhollow.example/baton/internal/sys/clock"
-	"fernhollow.example/baton/internal/wire"
 )
 
 // This file keeps short work from waiting behind the large transfers that follow a loss.
@@ -12,13 +11,9 @@ import (
 // promptsPerCopy is the engine's time that waiting prompts get, for each unit that background transfers take.
 const promptsPerCopy = 2
 
-// catchUpIsNext reports whether the first rebuild is only the last positions of a standby that has taken over.
+// catchUpIsNext reports whether the first rebuild takes only a moment, as a standby's last positions do.
 func (s *scheduler) catchUpIsNext() bool {
-	if s.rebuilds.Len() == 0 {
-		return false
-	}
-	v := s.rebuilds.First().View()
-	return v.Role == wire.Current && v.Target-v.Length <= s.sizes.bulkSlice
+	return s.rebuilds.Len() > 0 && s.rebuilds.FirstAt() <= maxSliceTime // see rebuildOrder
 }
 
 // backgroundGoesNext reports whether a transfer that no stream waits for is due, and prompts have had their turn.

@@ -1,8 +1,27 @@
 package sim
 
 var copiesMutants = []policyMutant{
+	{"turns go to their standbys", "TestTheNextTurnGoesToTheStandbysOfLostHolders", []patch{
+		{"gateway/steer/warm.go", "range prefix.Copies", "range prefix.Copies[:0]"},
+	}},
+	{"a resume is no prompt", "TestAResumeThatLeavesASlowHolderIsNotRebuilt", []patch{
+		{"gateway/steer/moves.go", "sooner := inPrompt(p.g)", "sooner := p.g.Fresh()"},
+	}},
+	{"copies in spare time", "TestLargeStateIsCopiedInSpareTimeAndPromptsDoNotWaitForThat", []patch{
+		{"gateway/placement/standby.go", "leisure/8", "0*leisure"},
+	}},
+	{"prompts beside copies", "TestLargeStateIsCopiedInSpareTimeAndPromptsDoNotWaitForThat", []patch{
+		{"stage/schedule/order.go", "promptsPerCopy = 2", "promptsPerCopy = 0"},
+	}},
+	{"dear copies stay off disks", "TestLargeStateThatFitsNoEngineIsNotCopiedToADisk", []patch{
+		{"gateway/placement/standby.go", "length > f.allowance(h, 0)", "true"},
+	}},
+	{"catching up before imports", "TestAFailoverDoesNotWaitForTheImportOfATurn", []patch{
+		{"stage/schedule/schedule.go", " && !s.catchUpIsNext()", ""},
+	}},
 	{"engine time for prompts", "TestSlowCopiesLeaveTimeForPrompts", []patch{
 		{"base/pace/rate.go", "+rest, now+least)", "+rest, 0*least)"},
+		{"stage/schedule/order.go", "promptsPerCopy = 2", "promptsPerCopy = 0"},
 	}},
 	{"placement across machines", "TestStandbysSurviveTheirHoldersMachine", []patch{
 		{"gateway/placement/spares.go", "f.machines && holders[0].Together(others[0])", "false"},

@@ -1,0 +1,117 @@
+package sim
+
+import (
+	"slices"
+	"testing"
+	"time"
+)
+
+// finishedTurn returns a long turn that has ended and been stored, and the holders that ran it.
+func (s *script) finishedTurn() (c *client, holders []*process) {
+	c = s.request(4000, 20)
+	holders = s.holdersOf(c)
+	s.awaitClients()
+	s.runFor(5 * time.Second)
+	return c, holders
+}
+
+func (s *script) expectNextTurnCached(c *client) {
+	s.t.Helper()
+	next := s.ask(c, 5)
+	s.awaitClients()
+	measured(s.t, "the next turn found %d positions", next.reused)
+	s.expect(next.reused > 3800, "most of the next turn was computed again")
+}
+
+func TestTheNextTurnGoesToTheStandbysOfLostHolders(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(3) {
+		s := costly(t, replicas(6+int(seed)))
+		c, holders := s.finishedTurn()
+		for _, p := range holders[seed%2:] {
+			s.kill(p)
+		}
+		s.runFor(10 * time.Millisecond)
+		s.expectNextTurnCached(c)
+	}
+}
+
+func TestAResumeThatLeavesASlowHolderIsNotRebuilt(t *testing.T) {
+	t.Parallel()
+	s := costly(t, oneStage, standbys, replicas(3), func(s *setup) { s.cost, s.stepDelay, s.keepTurns = 100*time.Microsecond, time.Second, 0 })
+	for range 90 {
+		s.request(300, 8)
+		s.runFor(11 * time.Millisecond)
+	}
+	s.runFor(3 * time.Second)
+	slow := s.at(s.clients[0], 0)
+	for _, c := range s.clients {
+		c.handOff()
+	}
+	s.starve(slow)
+	s.awaitClients()
+	measured(t, "%d positions were rebuilt", s.rebuiltPositions())
+	s.expect(s.rebuiltPositions() < 300, "a stream was rebuilt")
+}
+
+func (s *script) rebuiltPositions() (positions uint64) {
+	for _, p := range s.processes {
+		if p.holder != nil {
+			positions += p.holder.Stats().Rebuilt
+		}
+	}
+	return positions
+}
+
+// largeState has stages that are mostly idle, and whose state costs as much to copy as to compute.
+func largeState(memoryMiB int, faults ...faultPlan) *workload {
+	return &workload{
+		Name: "large state", Seed: 1, Duration: 13, Faults: faults,
+		Cluster: clusterShape{Replicas: 3, Stages: 1, Gateways: 1, Work: 400, StateBytes: 32 << 10, ActivationBytes: 32, StepDelayMS: 80, MemoryMiB: memoryMiB},
+		Traffic: []trafficClass{{Streams: 40, Ramp: 6, Prompt: lengths{200, 0.3, 400}, Output: lengths{100, 0.5, 200}}},
+	}
+}
+
+func TestLargeStateIsCopiedInSpareTimeAndPromptsDoNotWaitForThat(t *testing.T) {
+	r := play(t, largeState(1000, faultPlan{At: 10, Do: "kill", Target: "busiest-stage"}), replayOptions{})
+	worst, first := r.fired[0].worstExtra, slices.Max(r.waits.between(10, 13).firsts)
+	measured(t, "the kill cost %v, and first tokens took up to %v", worst, first)
+	if worst > 60*time.Millisecond || first > 170*time.Millisecond {
+		t.Error("want 60 and 170 ms")
+	}
+}
+
+func TestLargeStateThatFitsNoEngineIsNotCopiedToADisk(t *testing.T) {
+	file := largeState(220)
+	r := newReplay(file, replayOptions{})
+	stored := 0
+	r.at(10, func() {
+		for _, g := range r.pick(func(p *process) bool { return p.owner != nil }).owner.Generations() {
+			if b := g.Spare(0); b != nil && b.Stored() {
+				stored++
+			}
+		}
+	})
+	r.run()
+	if measured(t, "%d standbys are stored", stored); stored > 0 {
+		t.Error("want none")
+	}
+}
+
+func TestAFailoverDoesNotWaitForTheImportOfATurn(t *testing.T) {
+	t.Parallel()
+	s := costly(t, oneStage, func(s *setup) { s.device.importCost = 20 * time.Millisecond })
+	turn, holders := s.finishedTurn()
+	c := s.streaming(300)
+	for s.at(c, 0) == holders[0] {
+		c = s.streaming(300)
+	}
+	s.runFor(time.Second)
+	s.ask(turn, 5)
+	s.runFor(20 * time.Millisecond)
+	c.longestWait = 0
+	s.kill(s.at(c, 0))
+	s.awaitTokens(c, 3)
+	measured(t, "the stream waited %v", c.longestWait)
+	s.expect(c.longestWait < 300*time.Millisecond, "want under 300 ms")
+}
