@@ -3,6 +3,7 @@ package schedule
 import (
 	"time"
 
+	"fernhollow.example/baton/internal/stage/holder"
 	"fernhollow.example/baton/internal/sys/clock"
 )
 
@@ -10,6 +11,15 @@ import (
 
 // promptsPerCopy is the engine's time that waiting prompts get, for each unit that background transfers take.
 const promptsPerCopy = 2
+
+// importOrder gives an import twice its own time. A new turn's also makes way for those of streams that have begun.
+func (s *scheduler) importOrder(v *holder.View) clock.Time {
+	due := v.WorkSince + 2*time.Duration(v.LoadTo*s.copyBytes)*holder.ByteTime
+	if isPrompt(v) {
+		due += maxPassedOver
+	}
+	return due
+}
 
 // catchUpIsNext reports whether the first rebuild takes only a moment, as a standby's last positions do.
 func (s *scheduler) catchUpIsNext() bool {

@@ -105,8 +105,7 @@ func (s *scheduler) enqueue(b *holder.Binding, work holder.Work, now clock.Time)
 	case holder.Trial:
 		s.trials.Push(b)
 	case holder.Import:
-		v := b.View()
-		s.imports.Push(b, v.WorkSince+2*time.Duration(v.LoadTo*s.copyBytes)*holder.ByteTime)
+		s.imports.Push(b, s.importOrder(new(b.View())))
 	case holder.Rebuild:
 		s.rebuilds.Push(b, s.rebuildOrder(new(b.View())))
 	default:

@@ -16,6 +16,9 @@ var copiesMutants = []policyMutant{
 	{"dear copies stay off disks", "TestLargeStateThatFitsNoEngineIsNotCopiedToADisk", []patch{
 		{"gateway/placement/standby.go", "length > f.allowance(h, 0)", "true"},
 	}},
+	{"heirs import before turns", "TestAFailoverDoesNotWaitForTheImportOfATurn", []patch{
+		{"stage/schedule/order.go", "due += maxPassedOver", ""},
+	}},
 	{"catching up before imports", "TestAFailoverDoesNotWaitForTheImportOfATurn", []patch{
 		{"stage/schedule/schedule.go", " && !s.catchUpIsNext()", ""},
 	}},
