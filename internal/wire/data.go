@@ -195,8 +195,9 @@ func (m *Copy) fields(c *codec.Codec) {
 
 // Chunk carries one stored chunk from a draining holder to its heir. Its payload is the chunk's bytes.
 type Chunk struct {
-	Stage int
-	Key   Key
+	Stage  int
+	Key    Key
+	Number int // in its turn
 	// Hinted means that owners are to be told of it. For is how long it may still be kept.
 	Hinted bool
 	For    time.Duration
@@ -208,6 +209,7 @@ func (*Chunk) kind() uint8 { return kindChunk }
 func (m *Chunk) fields(c *codec.Codec) {
 	c.Count(&m.Stage)
 	keyFields(c, &m.Key)
+	c.Count(&m.Number)
 	c.Bool(&m.Hinted)
 	m.Makers.fields(c)
 	codec.List(c, &m.Doubts, doubtFields)

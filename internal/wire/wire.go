@@ -81,6 +81,9 @@ const (
 	kindConvictions
 	kindDeparted
 	kindPassed
+	kindIdleTurns
+	kindCopyTurn
+	kindTurnSent
 )
 
 var makers = [...]func() Message{
@@ -98,7 +101,7 @@ var makers = [...]func() Message{
 	kindInherited: maker[Inherited], kindDetour: maker[Detour], kindFlushed: maker[Flushed], kindNotes: maker[Notes],
 	kindRuling: maker[Ruling], kindJudged: maker[Judged], kindCheckDue: maker[CheckDue], kindCheck: maker[Check],
 	kindChecked: maker[Checked], kindConvictions: maker[Convictions], kindDeparted: maker[Departed],
-	kindPassed: maker[Passed],
+	kindPassed: maker[Passed], kindIdleTurns: maker[IdleTurns], kindCopyTurn: maker[CopyTurn], kindTurnSent: maker[TurnSent],
 }
 
 func maker[T any, P interface {

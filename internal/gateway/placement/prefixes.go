@@ -94,6 +94,15 @@ func (p *Prefixes) Add(m *wire.Kept, now clock.Time) {
 	}
 }
 
+// Keepers returns the holders that have stored a hint's prefix, or none if it is unknown.
+func (p *Prefixes) Keepers(hint uint64, now clock.Time) []uint32 {
+	entry, _ := p.get(hint, now)
+	if entry.all == nil {
+		return entry.holders
+	}
+	return entry.all
+}
+
 // Prefix is the first Positions of a prompt, and the low bits of the instances that have stored them.
 type Prefix struct {
 	Positions int

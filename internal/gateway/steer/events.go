@@ -41,6 +41,8 @@ func (s policy) Heard(p *owner.Peer, message wire.Message, now clock.Time) {
 		}
 	case *wire.Charge:
 		s.takeCharge(m, now)
+	case *wire.IdleTurns:
+		s.protectTurns(l, m, now)
 	case *wire.Located:
 		s.takeLocated(p, m, now)
 	case *wire.Judged, *wire.CheckDue, *wire.Checked, *wire.Convictions:

@@ -28,6 +28,7 @@ type cache struct {
 	heldUp  []*binding // saves that wait for the disk
 	running running.Prompts[*binding]
 	savedAt clock.Time
+	idle    idleTurns
 }
 
 func (h *Holder) unbind(b *binding, m *wire.Unbind, now clock.Time) {
@@ -49,6 +50,9 @@ func (h *Holder) unbind(b *binding, m *wire.Unbind, now clock.Time) {
 		h.saveVictim(b, m.Keys, now)
 	} else if hints := h.hints(h.keep(b, m.Keys, h.config.KeepTurns, now), b.prompt, now); len(hints) > 0 && len(m.Route) > 0 {
 		h.tellOwners(&wire.Kept{Hints: hints, Holders: m.Route, Standbys: m.Standbys, For: h.config.KeepTurns}, nil)
+	}
+	if !m.Preempted {
+		h.noteIdleTurn(b, m.Keys, now)
 	}
 	if !m.Linger {
 		h.forgetWholeLog(b)
@@ -98,6 +102,7 @@ func (h *Holder) keepCopy(b *binding, keys []wire.Key, lasts time.Duration, now 
 		if named := h.store.Named(keys[number]); named != nil {
 			h.store.Name(named, keys[number], now+lasts)
 		} else if c.Expires() == 0 {
+			c.Number = number
 			h.store.Name(c, keys[number], now+lasts)
 			h.stamp(c, b.makers, b.doubts.Below((number+1)*size))
 		}
@@ -132,6 +137,7 @@ func (h *Holder) keep(b *binding, keys []wire.Key, lasts time.Duration, now cloc
 			h.store.Release(c, false)
 		} else if end > begun {
 			c = h.store.Promise(b)
+			c.Number = number
 			c.InSum, s.chunks[number], s.end = b.inSums.at[end], c, max(s.end, end)
 			h.store.Name(c, key, now+lasts)
 			h.stamp(c, b.makers, b.doubts.Below(end))

@@ -18,11 +18,9 @@ import (
 const cacheMoveTime = 10 * time.Second
 
 type cacheMove struct {
+	chunkSender
 	target   link.Peer
-	link     *link.Session // nil until it begins
 	remnants []remnant
-	chunks   []*store.Chunk
-	fetched  int // of chunks
 	endAt    clock.Time
 	over     bool
 
@@ -57,30 +55,13 @@ func (h *Holder) moveCache(now clock.Time) {
 	for ; len(q.remnants) > 0 && !q.link.Ended() && h.mayCopy(q.link); q.remnants = q.remnants[1:] {
 		h.sendRemnant(q.link, q.remnants[0], now)
 	}
-	for len(q.chunks) > 0 && !q.link.Ended() && h.mayCopy(q.link) {
-		for ; q.fetched < min(len(q.chunks), DefaultWindow/(h.chunkPositions*h.copyBytes)+1); q.fetched++ {
-			h.store.Fetch(q.chunks[q.fetched])
-		}
-		c := q.chunks[0]
-		if c.Ready() {
-			h.coder.SendWith(q.link, &wire.Chunk{
-				Stage: h.config.Stage, Key: c.Key(), Hinted: c.HintedUntil > 0, For: max(c.Expires()-now, 0),
-				Makers: h.withoutParted(c.Makers), Doubts: c.Doubts.Send(q.link),
-			}, c.Bytes)
-			h.windowOf(q.link).sent += len(c.Bytes)
-		} else if !c.Lost() {
-			break
-		}
-		h.store.Release(c, true)
-		q.chunks, q.fetched = q.chunks[1:], q.fetched-1
-	}
-	h.store.StartReads(now)
-	if len(q.chunks)+len(q.remnants) == 0 && q.link.Settled() || q.link.Ended() || q.link.Stalled(now) || now >= q.endAt {
+	remnantsWait := len(q.remnants) > 0 && !q.broken(now)
+	if h.sendChunks(&q.chunkSender, now) && !remnantsWait || now >= q.endAt {
 		h.endCacheMove()
 	}
 }
 
-// beginCacheMove lines the chunks up, the most recently used first, in case time runs out.
+// beginCacheMove lines the chunks up, the most recently used first and each turn from its start, in case time runs out.
 func (h *Holder) beginCacheMove(now clock.Time) {
 	q := &h.cacheMove
 	q.link, q.endAt, q.remnants = h.links.Open(q.target, now), now+cacheMoveTime, h.remnantsToMove()
@@ -90,17 +71,14 @@ func (h *Holder) beginCacheMove(now clock.Time) {
 		}
 	})
 	slices.SortFunc(q.chunks, func(a, b *store.Chunk) int {
-		return cmp.Or(cmp.Compare(b.Expires(), a.Expires()), cmp.Compare(a.Key()[0], b.Key()[0]))
+		return cmp.Or(cmp.Compare(b.Expires(), a.Expires()), a.Number-b.Number, cmp.Compare(a.Key()[0], b.Key()[0]))
 	})
 }
 
 func (h *Holder) endCacheMove() {
 	q := &h.cacheMove
-	for i, c := range q.chunks {
-		h.store.Release(c, i < q.fetched)
-	}
-	q.chunks, q.remnants, q.over = nil, nil, q.link != nil
-	q.target = link.Peer{}
+	q.target, q.remnants, q.over = link.Peer{}, nil, q.over || q.link != nil
+	h.stopSending(&q.chunkSender)
 }
 
 func (h *Holder) takeCachedChunk(s *link.Session, m *wire.Chunk, bytes []byte, now clock.Time) error {
@@ -118,7 +96,7 @@ func (h *Holder) takeCachedChunk(s *link.Session, m *wire.Chunk, bytes []byte, n
 		c = h.store.Promise(nil)
 		h.store.Allocate(c)
 		copy(c.Bytes, bytes)
-		c.InSum = lastInSum(bytes)
+		c.InSum, c.Number = lastInSum(bytes), m.Number
 		h.store.Name(c, m.Key, now+min(m.For, h.config.KeepTurns))
 		h.stamp(c, h.withoutParted(withSender(m.Makers, s)), h.judgement.ledger.Receive(nil, m.Doubts))
 		h.store.Filled(c, now)

@@ -181,6 +181,7 @@ func (h *Holder) Stop(now clock.Time) {
 	}
 	h.dropRetired(now)
 	h.endCacheMove()
+	h.stopSending(&h.cache.idle.sending)
 	h.early = nil
 	clear(h.copyWindows)
 	clear(h.unheard)
@@ -278,6 +279,10 @@ func (h *Holder) Message(s *link.Session, bytes []byte, now clock.Time) error {
 		h.noteRelaunched(s, m)
 		h.leaveExpectedToPeer()
 		h.setCacheTarget(m.To)
+	case *wire.CopyTurn:
+		h.cache.idle.takeCopyTurn(m)
+	case *wire.TurnSent:
+		h.takeTurn(m, now)
 	case *wire.Chunk:
 		h.received(s, len(payload), 0, now)
 		return h.takeCachedChunk(s, m, payload, now)
@@ -333,6 +338,7 @@ func (h *Holder) Tick(now clock.Time) {
 	h.tendRefills(now)
 	h.grantMemory(now)
 	h.moveCache(now)
+	h.tendIdleTurns(now)
 	h.scheduler.Tick(now)
 	h.store.Tick(now)
 }
@@ -346,7 +352,7 @@ func (h *Holder) Deadline() clock.Time {
 	if h.running || len(h.cache.retired)+h.Remnants()+len(h.cache.heldUp)+len(h.fetching)+len(h.memory.waiting)+len(h.unheard)+len(h.cacheMove.received) > 0 || h.cacheMove.pending() {
 		deadline = min(deadline, h.tickedAt+watchEvery)
 	}
-	return deadline
+	return min(deadline, h.cache.idle.deadline(h.tickedAt))
 }
 
 func (h *Holder) record(kind record.Kind, b *binding, from, count int, sum uint32, now clock.Time) {

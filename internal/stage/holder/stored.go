@@ -23,6 +23,7 @@ const (
 
 // startFromStore starts a new binding from a stored turn or a running prompt, if there is one.
 func (h *Holder) startFromStore(b *binding, m *wire.Bind, now clock.Time) {
+	h.cache.idle.continued(m.Keys)
 	b.source = m.Source // see trusts
 	if b.role == wire.Current {
 		h.borrow(wire.PromptKeys(h.config.Spec, m.Keys, b.firstToken()), now)

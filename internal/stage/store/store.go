@@ -19,6 +19,8 @@ import (
 type Chunk struct {
 	// Bytes is nil while the chunk is not in memory. See [Store.Fetch].
 	Bytes []byte
+	// Number is how many chunks come before it in its history.
+	Number int
 	// InSum is the checksum of the stage's input up to the chunk's end.
 	InSum uint32
 	// Makers are the other holders whose engines the state has passed through.

@@ -4,6 +4,8 @@ import (
 	"slices"
 	"testing"
 	"time"
+
+	"fernhollow.example/baton/internal/wire"
 )
 
 // finishedTurn returns a long turn that has ended and been stored, and the holders that ran it.
@@ -34,6 +36,37 @@ func TestTheNextTurnGoesToTheStandbysOfLostHolders(t *testing.T) {
 		s.runFor(10 * time.Millisecond)
 		s.expectNextTurnCached(c)
 	}
+}
+
+func TestAConversationOutlastsOneLossAfterAnotherBetweenItsTurns(t *testing.T) {
+	t.Parallel()
+	eachLog(t, func(t *testing.T, logs func(*setup)) {
+		s := costly(t, logs, replicas(6), func(s *setup) { s.checked, s.ownHosts = true, true })
+		c, _ := s.finishedTurn()
+		for range 4 {
+			for stage := range s.stages {
+				if p := s.pick(func(p *process) bool {
+					return p.holder != nil && p.info.Stage == stage && p.holder.Stats().KeptBytes > 0
+				}); p != nil {
+					s.kill(p)
+				}
+			}
+			s.runFor(8 * time.Second)
+		}
+		s.expectNextTurnCached(c)
+		s.verdict()
+	})
+}
+
+func TestATurnThatHasItsStandbyIsNotCopiedAgain(t *testing.T) {
+	t.Parallel()
+	s := costly(t, replicas(6))
+	s.overhear = func(m wire.Message) {
+		_, copied := m.(*wire.Chunk)
+		s.expect(!copied, "a chunk was sent")
+	}
+	s.finishedTurn()
+	s.runFor(time.Minute)
 }
 
 func TestAResumeThatLeavesASlowHolderIsNotRebuilt(t *testing.T) {

@@ -4,6 +4,9 @@ var copiesMutants = []policyMutant{
 	{"turns go to their standbys", "TestTheNextTurnGoesToTheStandbysOfLostHolders", []patch{
 		{"gateway/steer/warm.go", "range prefix.Copies", "range prefix.Copies[:0]"},
 	}},
+	{"new copies of idle turns", "TestAConversationOutlastsOneLossAfterAnotherBetweenItsTurns", []patch{
+		{"gateway/steer/events.go", "s.protectTurns(l, m, now)", ""},
+	}},
 	{"a resume is no prompt", "TestAResumeThatLeavesASlowHolderIsNotRebuilt", []patch{
 		{"gateway/steer/moves.go", "sooner := inPrompt(p.g)", "sooner := p.g.Fresh()"},
 	}},

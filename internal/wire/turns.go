@@ -1,0 +1,41 @@
+package wire
+
+import (
+	"fernhollow.example/baton/endpoint/link"
+	"fernhollow.example/baton/internal/base/codec"
+)
+
+// This file has the messages by which a conversation between turns gets a new copy.
+
+// MaxIdleTurns is how many long turns a holder keeps protected. Beyond that, the oldest are only cached.
+const MaxIdleTurns = 256
+
+// IdleTurns asks one owner whether some turns still have a copy elsewhere. It has a hint of each, the oldest first.
+type IdleTurns struct{ Hints []uint64 }
+
+func (*IdleTurns) kind() uint8             { return kindIdleTurns }
+func (m *IdleTurns) fields(c *codec.Codec) { codec.List(c, &m.Hints, (*codec.Codec).Uint64) }
+
+// CopyTurn is the answer for one that has none. The holder sends it to a peer in [Chunk]s.
+type CopyTurn struct {
+	Hint uint64
+	To   link.Peer
+}
+
+func (*CopyTurn) kind() uint8 { return kindCopyTurn }
+func (m *CopyTurn) fields(c *codec.Codec) {
+	c.Uint64(&m.Hint)
+	m.To.Fields(c)
+}
+
+// TurnSent follows those chunks, and has the keys of all that the sender has of the turn.
+type TurnSent struct {
+	Hint uint64
+	Keys []Key
+}
+
+func (*TurnSent) kind() uint8 { return kindTurnSent }
+func (m *TurnSent) fields(c *codec.Codec) {
+	c.Uint64(&m.Hint)
+	codec.List(c, &m.Keys, keyFields)
+}
