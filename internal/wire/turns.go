@@ -30,12 +30,14 @@ func (m *CopyTurn) fields(c *codec.Codec) {
 
 // TurnSent follows those chunks, and has the keys of all that the sender has of the turn.
 type TurnSent struct {
-	Hint uint64
-	Keys []Key
+	// Hint is of its prompt, and End of its answer too. The next turn repeats one of them.
+	Hint, End uint64
+	Keys      []Key
 }
 
 func (*TurnSent) kind() uint8 { return kindTurnSent }
 func (m *TurnSent) fields(c *codec.Codec) {
 	c.Uint64(&m.Hint)
+	c.Uint64(&m.End)
 	codec.List(c, &m.Keys, keyFields)
 }

@@ -70,6 +70,9 @@ func (h *Holder) beginCacheMove(now clock.Time) {
 			q.chunks = append(q.chunks, c)
 		}
 	})
+	for _, turn := range h.cache.idle.list {
+		q.turns = append(q.turns, h.sentOf(turn))
+	}
 	slices.SortFunc(q.chunks, func(a, b *store.Chunk) int {
 		return cmp.Or(cmp.Compare(b.Expires(), a.Expires()), a.Number-b.Number, cmp.Compare(a.Key()[0], b.Key()[0]))
 	})

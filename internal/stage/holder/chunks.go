@@ -11,8 +11,8 @@ import (
 type chunkSender struct {
 	link    *link.Session // nil until it begins
 	chunks  []*store.Chunk
-	fetched int            // of chunks
-	turn    *wire.TurnSent // follows them, if they are one turn
+	fetched int             // of chunks
+	turns   []wire.TurnSent // that they make up
 }
 
 func (q *chunkSender) broken(now clock.Time) bool { return q.link.Ended() || q.link.Stalled(now) }
@@ -26,7 +26,7 @@ func (h *Holder) sendChunks(q *chunkSender, now clock.Time) (over bool) {
 		c := q.chunks[0]
 		if c.Ready() {
 			h.coder.SendWith(q.link, &wire.Chunk{
-				Stage: h.config.Stage, Key: c.Key(), Number: c.Number, Hinted: c.HintedUntil > 0 && q.turn == nil, For: max(c.Expires()-now, 0),
+				Stage: h.config.Stage, Key: c.Key(), Number: c.Number, Hinted: c.HintedUntil > 0 && h.draining, For: max(c.Expires()-now, 0),
 				Makers: h.withoutParted(c.Makers), Doubts: c.Doubts.Send(q.link),
 			}, c.Bytes)
 			h.windowOf(q.link).sent += len(c.Bytes)
@@ -37,9 +37,8 @@ func (h *Holder) sendChunks(q *chunkSender, now clock.Time) (over bool) {
 		q.chunks, q.fetched = q.chunks[1:], q.fetched-1
 	}
 	h.store.StartReads(now)
-	if len(q.chunks) == 0 && q.turn != nil && !q.link.Ended() {
-		h.coder.Send(q.link, q.turn)
-		q.turn = nil
+	for ; len(q.chunks) == 0 && len(q.turns) > 0 && !q.link.Ended(); q.turns = q.turns[1:] {
+		h.coder.Send(q.link, &q.turns[0])
 	}
 	return len(q.chunks) == 0 && q.link.Settled() || q.broken(now)
 }

@@ -31,11 +31,11 @@ type idleTurns struct {
 }
 
 type idleTurn struct {
-	keys   []wire.Key
-	hint   uint64    // of the end of its prompt, which owners are always told of
-	to     link.Peer // where it is due, or was last sent
-	due    bool
-	copies int
+	keys      []wire.Key
+	hint, end uint64    // see wire.TurnSent
+	to        link.Peer // where it is due, or was last sent
+	due       bool
+	copies    int
 }
 
 // noteIdleTurn is for a binding whose history has just been stored.
@@ -47,14 +47,14 @@ func (h *Holder) noteIdleTurn(b *binding, keys []wire.Key, now clock.Time) {
 	if cost := max(h.costs.Bulk, h.config.WarmUpPace); cost > 0 && cost*time.Duration(b.computed()) < longTurn {
 		return
 	}
-	h.cache.idle.add(idleTurn{keys: keys, hint: keys[prompt-1].Hint()}, now)
+	h.cache.idle.add(idleTurn{keys: keys, hint: keys[prompt-1].Hint(), end: keys[len(keys)-1].Hint()}, now)
 }
 
 // takeTurn tells owners of a turn that a peer has sent, unless some of it found no room.
 func (h *Holder) takeTurn(m *wire.TurnSent, now clock.Time) {
 	if len(m.Keys) > 0 && !slices.ContainsFunc(m.Keys, func(key wire.Key) bool { return h.store.Named(key) == nil }) {
-		h.cache.idle.add(idleTurn{keys: m.Keys, hint: m.Hint}, now)
-		h.cacheMove.received = append(h.cacheMove.received, m.Hint)
+		h.cache.idle.add(idleTurn{keys: m.Keys, hint: m.Hint, end: m.End}, now)
+		h.cacheMove.received = append(h.cacheMove.received, m.Hint, m.End)
 	}
 }
 
@@ -96,8 +96,8 @@ func (h *Holder) tendIdleTurns(now clock.Time) {
 		if t.askAt = now + askAboutTurnsEvery; h.sendChunks(&t.sending, now) || h.draining {
 			h.stopSending(&t.sending)
 		}
-	case h.draining:
-		t.list, t.due = nil, false
+	case h.draining: // see cachemove.go
+		t.askAt, t.due = clock.Never, false
 	case t.due:
 		if h.reports.exposed < pace.MuchExposed { // running streams get their standbys first
 			h.startTurnCopy(now)
@@ -128,6 +128,10 @@ func (h *Holder) keptOf(turn idleTurn) int {
 	return sort.Search(len(turn.keys), func(i int) bool { return h.store.Named(turn.keys[i]) == nil })
 }
 
+func (h *Holder) sentOf(turn idleTurn) wire.TurnSent {
+	return wire.TurnSent{Hint: turn.hint, End: turn.end, Keys: turn.keys[:h.keptOf(turn)]}
+}
+
 // startTurnCopy begins with the latest turn that is due, whose conversation is the likeliest to go on.
 func (h *Holder) startTurnCopy(now clock.Time) {
 	t := &h.cache.idle
@@ -135,9 +139,9 @@ func (h *Holder) startTurnCopy(now clock.Time) {
 		if !turn.due {
 			continue
 		}
-		kept := h.keptOf(turn)
-		t.sending = chunkSender{link: h.links.Open(turn.to, now), turn: &wire.TurnSent{Hint: turn.hint, Keys: turn.keys[:kept]}}
-		for _, key := range turn.keys[min(t.sentBefore(turn), kept):kept] {
+		sent := h.sentOf(turn)
+		t.sending = chunkSender{link: h.links.Open(turn.to, now), turns: []wire.TurnSent{sent}}
+		for _, key := range sent.Keys[min(t.sentBefore(turn), len(sent.Keys)):] {
 			if c := h.store.Find(key, now); c != nil {
 				t.sending.chunks = append(t.sending.chunks, c)
 			}

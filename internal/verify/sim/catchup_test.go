@@ -5,12 +5,13 @@ import (
 	"testing"
 	"time"
 
+	"fernhollow.example/baton/internal/gateway/owner"
 	"fernhollow.example/baton/internal/wire"
 )
 
 // finishedTurn returns a long turn that has ended and been stored, and the holders that ran it.
 func (s *script) finishedTurn() (c *client, holders []*process) {
-	c = s.request(4000, 20)
+	c = s.request(3900, 150)
 	holders = s.holdersOf(c)
 	s.awaitClients()
 	s.runFor(5 * time.Second)
@@ -19,7 +20,9 @@ func (s *script) finishedTurn() (c *client, holders []*process) {
 
 func (s *script) expectNextTurnCached(c *client) {
 	s.t.Helper()
-	next := s.ask(c, 5)
+	prompt := slices.Concat(c.request.Prompt, c.request.Seen, randomPrompt(s.random, 50))
+	next := s.send(0, owner.Request{Prompt: prompt, MaxTokens: 5, Sampling: c.request.Sampling})
+	next.follows = c
 	s.awaitClients()
 	measured(s.t, "the next turn found %d positions", next.reused)
 	s.expect(next.reused > 3800, "most of the next turn was computed again")
@@ -41,14 +44,14 @@ func TestTheNextTurnGoesToTheStandbysOfLostHolders(t *testing.T) {
 func TestAConversationOutlastsOneLossAfterAnotherBetweenItsTurns(t *testing.T) {
 	t.Parallel()
 	eachLog(t, func(t *testing.T, logs func(*setup)) {
-		s := costly(t, logs, replicas(6), func(s *setup) { s.checked, s.ownHosts = true, true })
+		s := costly(t, logs, replicas(8), func(s *setup) { s.checked, s.ownHosts = true, true })
 		c, _ := s.finishedTurn()
-		for range 4 {
+		for _, lose := range []func(*process){s.kill, (*process).drain, s.kill, s.kill, s.kill} {
 			for stage := range s.stages {
 				if p := s.pick(func(p *process) bool {
 					return p.holder != nil && p.info.Stage == stage && p.holder.Stats().KeptBytes > 0
 				}); p != nil {
-					s.kill(p)
+					lose(p)
 				}
 			}
 			s.runFor(8 * time.Second)
