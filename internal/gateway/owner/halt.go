@@ -36,6 +36,10 @@ func (o *Owner) followDeparture(p *Peer, m *wire.Report, now clock.Time) {
 		p.halting, p.haltedAt = true, now
 	}
 	for _, b := range slices.Clone(p.bindings) {
+		if b.isCopy() {
+			o.Drop(b, now)
+			o.config.Policy.Changed(b.generation)
+		}
 		o.halt(b, now)
 	}
 }

@@ -22,12 +22,13 @@ func (h *Holder) Halt(now clock.Time) bool {
 }
 
 // keepsHalt reports whether a binding may have a result that its stream, or a resume of it, would otherwise compute again.
+// A copy counts until its owner drops it, since the order to take over may be on its way.
 func (b *binding) keepsHalt(now clock.Time) bool {
 	switch {
-	case b.role != wire.Current || b.refills != nil:
+	case b.refills != nil:
 		return false
 	case b.owner == nil:
-		return now < b.retireUntil
+		return b.role == wire.Current && now < b.retireUntil
 	}
 	return !b.flushed && !b.owner.absent
 }

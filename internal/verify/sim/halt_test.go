@@ -279,3 +279,20 @@ func TestAHaltingStageIsNoHeir(t *testing.T) {
 	s.awaitClients()
 	s.expect(running.err == nil, "the stream ended with: %v", running.err)
 }
+
+func TestAnHeirsDrainTimesOutAsItTakesOver(t *testing.T) {
+	t.Parallel()
+	for later := time.Duration(0); later < 150*time.Millisecond; later += 3 * time.Millisecond {
+		s := newScript(t, standbys, func(s *setup) { s.stages, s.latency = 1, 12*time.Millisecond })
+		c := s.streaming(20)
+		s.await("a standby", func() bool { return !lacksStandby(c) })
+		standby := c.stream.generation.Spare(0).Peer()
+		heir := s.pick(func(p *process) bool { return p.holder != nil && s.peerOf(p) == standby })
+		timeOut(s.holdersOf(c))
+		s.runFor(later)
+		heir.drainWithin(time.Millisecond)
+		f := s.finish()
+		s.expect(f.RedoneSteps == 0, "%v later: %d steps were redone", later, f.RedoneSteps)
+		s.expect(f.Failovers == 0, "%v later: %d failovers, and %d positions lost", later, f.Failovers, f.LostPositions)
+	}
+}
