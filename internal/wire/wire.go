@@ -80,6 +80,7 @@ const (
 	kindChecked
 	kindConvictions
 	kindDeparted
+	kindRelayed
 	kindPassed
 	kindIdleTurns
 	kindCopyTurn
@@ -101,7 +102,9 @@ var makers = [...]func() Message{
 	kindInherited: maker[Inherited], kindDetour: maker[Detour], kindFlushed: maker[Flushed], kindNotes: maker[Notes],
 	kindRuling: maker[Ruling], kindJudged: maker[Judged], kindCheckDue: maker[CheckDue], kindCheck: maker[Check],
 	kindChecked: maker[Checked], kindConvictions: maker[Convictions], kindDeparted: maker[Departed],
-	kindPassed: maker[Passed], kindIdleTurns: maker[IdleTurns], kindCopyTurn: maker[CopyTurn], kindTurnSent: maker[TurnSent],
+	kindRelayed: maker[Relayed],
+	kindPassed:  maker[Passed],
+	kindIdleTurns: maker[IdleTurns], kindCopyTurn: maker[CopyTurn], kindTurnSent: maker[TurnSent],
 }
 
 func maker[T any, P interface {
