@@ -1,7 +1,6 @@
 package health
 
 import (
-	"cmp"
 	"slices"
 	"time"
 
@@ -107,8 +106,11 @@ func (d *Detector) roomElsewhere(h *Holder, now clock.Time) bool {
 		case other.Verdict >= Unreachable:
 		case other == h || other.Verdict > Serving:
 			cores, bytes = cores-r.CPU.Used, bytes-r.Reserved
-		case now >= other.slowUntil:
-			cores, bytes = cores+max(1/cmp.Or(d.perCore(other), 1)-r.CPU.Used, 0), bytes+r.Memory-r.Committed()
+		case now < other.slowUntil:
+		case d.perCore(other) <= 1: // it has a core to itself, and tokens go before the prompts that may fill that
+			cores, bytes = cores+1, bytes+r.Memory-r.Committed()
+		default:
+			cores, bytes = cores+max(1/d.perCore(other)-r.CPU.Used, 0), bytes+r.Memory-r.Committed()
 		}
 	}
 	// The move itself uses cores for a while, so afterwards only waits for them count.
