@@ -112,13 +112,13 @@ func (f *Fleet) KeepsLoaded(from, to *Holder, length int) bool {
 	loading := max(float64(from.Report.Reserved)/f.spread(from, maxPartners), float64(own)) * float64(holder.ByteTime+holder.FreshByteTime)
 	// An engine's imports may cost far more than their bytes. That is measured badly, so it only keeps the five-second promise.
 	measured := f.orphaned(from, length) * float64(from.Report.Transfer)
-	return (loading > float64(loadBudget) || measured > float64(dearBudget/2)) && f.HasRoomToLoad(to, length)
+	return (loading > float64(loadBudget) || measured > float64(dearBudget/2)) && f.hasRoomToLoad(to, length)
 }
 
 // LoadsAtLeisure is KeepsLoaded for a standby that has caught up, if a rebuild would be too late in its place. Nothing
 // shows how fast a disk reads or an engine imports until it has to, so the promise rests on them only if it must.
 func (f *Fleet) LoadsAtLeisure(from, to *Holder, length int) bool {
-	return f.orphaned(from, length)*float64(from.Report.Bulk) > float64(dearBudget) && f.HasRoomToLoad(to, length)
+	return f.orphaned(from, length)*float64(from.Report.Bulk) > float64(dearBudget) && f.hasRoomToLoad(to, length)
 }
 
 // LoadTime is how long a holder would take to bring a stored copy of some length into its engine.
@@ -131,7 +131,7 @@ func (f *Fleet) LoadTime(from, at *Holder, length int) time.Duration {
 // LoadsTooSlowly reports whether a copy would have to wait on a disk that is known to be too slow for a failover.
 func (f *Fleet) LoadsTooSlowly(from, at *Holder, length int) bool {
 	slow := at.Report.Read > 0 && f.orphaned(from, length)*float64(at.Report.Read) > float64(maxExposed)
-	return slow && !f.HasRoomToLoad(at, length)
+	return slow && !f.hasRoomToLoad(at, length)
 }
 
 // orphaned is how many positions a holder's loss would leave to the heir of a generation of some length.
@@ -139,10 +139,15 @@ func (f *Fleet) orphaned(h *Holder, length int) float64 {
 	return max(f.heldPositions(h)/f.spread(h, maxPartners), float64(length))
 }
 
-// HasRoomToLoad reports whether a holder would have an eighth of its memory left, with another standby in its engine.
-func (f *Fleet) HasRoomToLoad(h *Holder, length int) bool {
+func (f *Fleet) hasRoomToLoad(h *Holder, length int) bool { return f.shareIfLoaded(h, length) < 3.0/4 }
+
+// HasLastRoom is for a standby that is not worth storing. It may have more of a holder's memory than one that is.
+func (f *Fleet) HasLastRoom(h *Holder, length int) bool { return f.shareIfLoaded(h, length) < 7.0/8 }
+
+// shareIfLoaded is how much of a holder's memory would be taken, with another standby in its engine.
+func (f *Fleet) shareIfLoaded(h *Holder, length int) float64 {
 	taken := max(h.Report.Held, h.Report.Reserved+h.Report.Loaded)
-	return 8*(taken+int64(length)*int64(wire.CopyBytes(f.spec, h.Stage))) < 7*h.Report.Memory
+	return float64(taken+int64(length)*int64(wire.CopyBytes(f.spec, h.Stage))) / float64(max(h.Report.Memory, 1))
 }
 
 // ChargeLoaded counts a standby that is to be in a holder's engine.

@@ -202,7 +202,7 @@ func (s *Gateway) needOfStandby(p *place) placement.Need {
 		need.Bytes, need.Unwanted = bytes, func(h *health.Holder) bool { return unwanted(h) || h.Report.Held+bytes > h.Report.Memory }
 	}
 	if unwanted := need.Unwanted; s.onlyIfLoaded(p) {
-		need.Unwanted = func(h *health.Holder) bool { return !s.fleet.HasRoomToLoad(h, p.g.Length()) || unwanted(h) }
+		need.Unwanted = func(h *health.Holder) bool { return !s.fleet.HasLastRoom(h, p.g.Length()) || unwanted(h) }
 	}
 	return need
 }

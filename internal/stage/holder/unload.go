@@ -155,7 +155,7 @@ func (h *Holder) joinTail(b *binding, tail *store.Chunk, now clock.Time) bool {
 	return true
 }
 
-// reload brings standbys back that their owners take to be in the engine, as long as an eighth of the memory stays free.
+// reload brings standbys back that their owners take to be in the engine, as long as a quarter of the memory stays free.
 // The disk may be too slow for a failover.
 func (h *Holder) reload(now clock.Time) {
 	var taken int64
@@ -167,7 +167,7 @@ func (h *Holder) reload(now clock.Time) {
 		if taken == 0 {
 			taken = max(h.capacity()-h.free()-h.store.Spare(), h.stats.ReservedBytes+h.loadedBytes())
 		}
-		if bytes := h.bytesOf(b, max(b.expected, b.computed())); 8*(taken+bytes) < 7*h.capacity() && len(h.memory.waiting) == 0 {
+		if bytes := h.bytesOf(b, max(b.expected, b.computed())); 4*(taken+bytes) < 3*h.capacity() && len(h.memory.waiting) == 0 {
 			taken, b.crowded = taken+bytes, false
 			h.load(b, wire.InTime, now)
 		}
