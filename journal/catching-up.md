@@ -1,0 +1,36 @@
+# Large state, and conversations between turns
+
+The workloads `agents` and `large-stages` missed most of their goals. A scratch build logged, for each long wait, when the stream's stages were lost, activated, loaded and level again, and how many positions each heir had. That found every cause below, both in real runs and in the simulator.
+
+## What each change gained
+
+These are simulated, in ms, and from one seed unless two are given.
+
+| Cause | Change | Figure | Before | After |
+| --- | --- | --- | --: | --: |
+| A turn's standbys had its prefix, and drew no request | A turn goes to a copy if its holder takes no work | `agents`, first token p99 after the kill | 2,108 | 246 |
+| | | After the drain | 988 | 268 |
+| | | After the power loss | 844 | 190 |
+| After a loss, an idle turn had one copy left | It is copied again | Positions of 4,000 found after five losses | 0 | Over 3,900 |
+| A copy that cost over a quarter of its rebuild was never made, however idle the stage | It is made if it takes under an eighth of the engine's idle time | `large-stages`, worst wait at the kill | 694 | 229 |
+| Sending and loading copies took turns, and left prompts no call. Imports also went before a standby's last few positions | Prompts get twice the time of each such job, and short catch-ups pass imports | The same with two stages, first token p99 after the kill | 2,227; 1,068 | 319; 177 |
+| A new turn's import went before an heir's | Heirs go first | A failover beside a long import | 644 | 199 |
+| A resume with no token yet counted as a prompt, and left a slow holder by a rebuild | It moves with its state | `whole-zone`, worst wait in the silence | 2,030 | 660 |
+
+The pair for `large-stages` ran at `-shrink` 2 and 1. The pair for `whole-zone` also spans changes to failure detection, so a script isolates it: 9,091 positions were rebuilt, against 32.
+
+## Copies of idle turns
+
+Gateways already know who has stored a turn, and who is alive. So every 2 s a stage names its long idle turns to one gateway, which answers only for those that have no other keeper. The stage sends those as a drain would, one at a time, once its running streams have their standbys. The receiver announces a turn only if all of it has found room.
+
+Having every gateway tell every stage of each loss was rejected: the loss of a zone would cause millions of messages. A standby that had only part of a turn still counts as its keeper, and the next turn completes it.
+
+## What went wrong
+
+- **Large copies on a disk.** At first, those that did not fit in three quarters of the memory went to the store. In one real run of `large-stages`, with 16 stages on one disk, streams then stalled for 4 s and a drain outlasted the run. The disk is the likely cause, since a run that kept them in memory had no stall. Such a copy loads no sooner than it is rebuilt, so it is now made only where it fits an engine.
+- **Seven eighths of the memory for all standbys.** Loaded standbys count against admission, and a test then had a small request refused. Only copies that cannot be stored get that share.
+- **Announcing a copied turn by the end of its prompt alone.** The next turn matches the end of the answer first, so it did not find the new copy.
+
+## What it costs
+
+Large state now takes memory and CPU that were idle. It can fill up to seven eighths of a stage, so a sudden burst of requests is refused sooner than it was.

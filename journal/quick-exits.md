@@ -1,0 +1,35 @@
+# Seeing a large process exit at once
+
+## The problem
+
+Linux frees a killed process's memory before it closes its sockets, at about 150 ms a GiB. Four stages of 400 MiB on one core were therefore silent for longer than it takes to give up a frozen machine. In `zone-loss`, gateways fenced a killed zone's stages 219 to 281 ms after a stream's last token, and in `whole-zone` after up to 375 ms.
+
+## The design
+
+The last thread to exit frees the memory, and lets go of its table of files only afterwards. So `quickexit` starts one thread with a table of its own, which has no connection in it, and makes that thread likely to be last. It waits in a `poll` of 8,192 entries, which takes about a millisecond to undo, and it has a long slice and a niceness of 5. The other threads' table then closes while it frees the memory.
+
+Nothing changes in the protocol, and nothing depends on the order. If another thread is last, the exit is seen as late as before.
+
+## Measurements
+
+These are the ms from the signal until the last connection closed, on a busy 32-core guest.
+
+| Processes | The thread | Times |
+| --- | --- | --- |
+| One of 500 MiB, four cores | None | 53 to 102 |
+| | Long slice | Under 4 in 4 of 14 |
+| | And a `poll` of 1,000, or of 16,000 | Under 3 in 12, or in all 14 |
+| Four of 200 MiB, one core | None | 161 to 242 |
+| | Long slice, and a `poll` of 8,192 | 1 to 7, and once in ten 180 |
+| | And a niceness of 5 | 1 to 8 |
+
+If the killer runs on the victim's only core, it works about one time in three. Several such threads, or a short slice, did no better.
+
+## Rejected
+
+| Option | Why not |
+| --- | --- |
+| A second process that shares the memory and outlives the first | The order would be certain. But it needs assembly, and every tool that adds up processes would count the memory twice |
+| Huge pages | They [stalled stages](overload.md) on these guests, and depend on the host's settings |
+| The idle scheduling class | It worked ten times in ten, but on a busy core the memory would take minutes to come free |
+| A connection that only such a thread has | It doubles the connections between gateways and stages, and its end proves no exit |
