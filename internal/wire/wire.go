@@ -102,8 +102,8 @@ var makers = [...]func() Message{
 	kindInherited: maker[Inherited], kindDetour: maker[Detour], kindFlushed: maker[Flushed], kindNotes: maker[Notes],
 	kindRuling: maker[Ruling], kindJudged: maker[Judged], kindCheckDue: maker[CheckDue], kindCheck: maker[Check],
 	kindChecked: maker[Checked], kindConvictions: maker[Convictions], kindDeparted: maker[Departed],
-	kindRelayed: maker[Relayed],
-	kindPassed:  maker[Passed],
+	kindRelayed:   maker[Relayed],
+	kindPassed:    maker[Passed],
 	kindIdleTurns: maker[IdleTurns], kindCopyTurn: maker[CopyTurn], kindTurnSent: maker[TurnSent],
 }
 
