@@ -168,21 +168,24 @@ func TestLivePageDoesNotBlameAStageForTheGatewaysFreeze(t *testing.T) {
 }
 
 func TestLivePageOutlastsTheDirectory(t *testing.T) {
-	r, page := watchedRig(t, shape{directories: 3, gatewayFlags: calm})
+	r, page := watchedRig(t, shape{directories: 3, gateways: 2, gatewayFlags: calm})
 	r.outage(func() {
 		wakeFirst := r.freeze("directory/2")
 		page.awaitVerdict("Degraded: .*directory/2 is unreachable")
 		page.awaitIncident("The directory ran without directory/2")
 		wakeSecond := r.freeze("directory/1")
+		page.awaitVerdict("Degraded: the directory does not answer gateway/0, which has served without it for .* and may for 5h5")
+		wakeJuror := r.freeze("gateway/1") // so that the leases lapse
 		page.awaitVerdict(`Down: the directory does not answer gateway/0[^:]*$`)
 		page.awaitVerdict(`Down: [^;]*; directory/1 and directory/2 are unreachable`)
-		page.await(`$$("#control .unreachable").length === 2 && $("#control .waiting").innerText.includes("directory/0")`)
+		page.await(`$$("#control .unreachable").length === 3 && $("#control .waiting").innerText.includes("directory/0")`)
 		page.fitsEveryScreen("no-quorum")
 		page.await(`$$(".cell").length === 8 && /Stages serving\s+unknown/.test($("#figures").innerText)`)
 		page.await(`$$(".cell").every((cell) => cell.innerText.startsWith("? live"))`)
 		page.awaitIncident("gateway/0 could not reach the directory")
 		wakeFirst()
 		wakeSecond()
+		wakeJuror()
 		page.awaitVerdict("Healthy")
 	})
 }

@@ -165,6 +165,9 @@ func (d *Detector) cutFor(h *Holder, now clock.Time) time.Duration {
 	return max(cut, d.inContactFor(&d.anyone, max(openedAt, d.elsewhere.last), now))
 }
 
+// overdueRenewal reports whether a lease has run down by nearly half, which neither a directory nor a jury allows if it is reached.
+func overdueRenewal(unrenewed, left time.Duration) bool { return 9*unrenewed > 4*(unrenewed+left) }
+
 func (d *Detector) inContactFor(c *contact, from, now clock.Time) time.Duration {
 	if !d.unbroken(c, now) {
 		return 0
