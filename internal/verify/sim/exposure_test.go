@@ -245,25 +245,32 @@ func TestAStandbyIsKeptUntilASaferOneHasCaughtUp(t *testing.T) {
 	}
 }
 
-// The only store that has the prompt dies before the standby has copied it.
-func TestAKillBeforeAHeldFirstTokenCostsUnderFiveSeconds(t *testing.T) {
+// killBeforeHeldFirstToken kills the holder that stored a prompt while it had no peer, some time after one has joined.
+func killBeforeHeldFirstToken(t *testing.T, joinedFor time.Duration) error {
+	t.Helper()
 	s := costly(t, replicas(1), func(s *setup) { s.stages = 1 })
 	first := s.request(longHistory, 5)
 	holder := s.at(first, 0)
 	s.awaitClients()
 	s.runFor(8 * time.Second)
 	s.startStage(1, 0, "", false)
-	s.runFor(time.Second)
+	s.runFor(joinedFor)
 	next := s.ask(first, 5)
 	s.runFor(200 * time.Millisecond)
 	s.kill(holder)
 	killed := s.now
 	s.awaitTokens(next, 1)
-	var verdict error
 	if waited := s.now - killed; waited > 5*time.Second {
-		verdict = fmt.Errorf("the first token came %v after the kill", waited)
+		return fmt.Errorf("the first token came %v after the kill", waited)
 	}
-	known.Fails(t, "kill-before-held-first-token", verdict)
+	return nil
+}
+
+func TestAKillBeforeAHeldFirstTokenCostsUnderFiveSeconds(t *testing.T) {
+	if err := killBeforeHeldFirstToken(t, 3*time.Second); err != nil {
+		t.Error(err)
+	}
+	known.Fails(t, "kill-before-held-first-token", killBeforeHeldFirstToken(t, 50*time.Millisecond))
 }
 
 // standbyOf runs until a process copies more of a stage, and returns it.
