@@ -46,7 +46,13 @@ const (
 
 // Allowance is how many positions of each of a holder's generations may lack a copy. A longer
 // generation gets a standby, which may fall that far behind. Together they then fit the budget.
-func (f *Fleet) Allowance(h *Holder) int {
+func (f *Fleet) Allowance(h *Holder) int { return f.allowance(h, h.Report.Leisure) }
+
+// WorthStoring reports whether a standby of some length should be made even if it must wait in a store. One that only
+// the engine's leisure pays for would take as long to load as to rebuild, and its bytes would swamp the disk.
+func (f *Fleet) WorthStoring(h *Holder, length int) bool { return length > f.allowance(h, 0) }
+
+func (f *Fleet) allowance(h *Holder, leisure time.Duration) int {
 	r := &h.Report
 	if r.Bulk == 0 {
 		return math.MaxInt32
@@ -61,11 +67,11 @@ func (f *Fleet) Allowance(h *Holder) int {
 		// When a replica is lost, each heir may wait for the outputs of the one before. A new engine's first calls are small.
 		limit = max(limit/time.Duration(f.spec.Stages)-2*r.Call, 0)
 	}
-	return min(f.share(h), int(limit/dearest))
+	return min(f.share(h, leisure), int(limit/dearest))
 }
 
 // share is a generation's part of the positions that a holder's peers could rebuild within the budget.
-func (f *Fleet) share(h *Holder) int {
+func (f *Fleet) share(h *Holder, leisure time.Duration) int {
 	r, rebuild := &h.Report, f.rebuildCost(h)
 	within := func(limit time.Duration) float64 {
 		return float64(limit) * f.spread(h, maxPartners) / float64(max(Live(h), 1)) / float64(rebuild)
@@ -75,7 +81,7 @@ func (f *Fleet) share(h *Holder) int {
 		return int(max(2*budget, r.Call) / rebuild)
 	}
 	// However few positions it has, a rebuild takes a call.
-	positions := max(within(max(budget/2, r.Call)), min(within(dearBudget), f.worthCopying(h)))
+	positions := max(within(max(budget/2, r.Call)), min(within(dearBudget), f.worthCopying(h, leisure)))
 	return int(min(positions, math.MaxInt32))
 }
 
@@ -89,9 +95,10 @@ func (f *Fleet) rebuildCost(h *Holder) time.Duration {
 	return h.Report.Bulk + time.Duration(f.spec.InBytes(h.Stage))*holder.ByteTime
 }
 
-// worthCopying is the fewest positions whose copy costs a quarter of their rebuild. There may be none.
-func (f *Fleet) worthCopying(h *Holder) float64 {
-	saved := f.rebuildCost(h)/4 - time.Duration(wire.CopyBytes(f.spec, h.Stage))*holder.ByteTime
+// worthCopying is the fewest positions whose copy costs a quarter of their rebuild, or an eighth
+// of the time that the engine has to spare. There may be none.
+func (f *Fleet) worthCopying(h *Holder, leisure time.Duration) float64 {
+	saved := max(f.rebuildCost(h)/4, leisure/8) - time.Duration(wire.CopyBytes(f.spec, h.Stage))*holder.ByteTime
 	if saved <= 0 {
 		return math.Inf(1)
 	}
@@ -132,9 +139,15 @@ func (f *Fleet) orphaned(h *Holder, length int) float64 {
 	return max(f.heldPositions(h)/f.spread(h, maxPartners), float64(length))
 }
 
-func (f *Fleet) hasRoomToLoad(h *Holder, length int) bool {
+func (f *Fleet) hasRoomToLoad(h *Holder, length int) bool { return f.shareIfLoaded(h, length) < 3.0/4 }
+
+// HasLastRoom is for a standby that is not worth storing. It may have more of a holder's memory than one that is.
+func (f *Fleet) HasLastRoom(h *Holder, length int) bool { return f.shareIfLoaded(h, length) < 7.0/8 }
+
+// shareIfLoaded is how much of a holder's memory would be taken, with another standby in its engine.
+func (f *Fleet) shareIfLoaded(h *Holder, length int) float64 {
 	taken := max(h.Report.Held, h.Report.Reserved+h.Report.Loaded)
-	return 4*(taken+int64(length)*int64(wire.CopyBytes(f.spec, h.Stage))) < 3*h.Report.Memory
+	return float64(taken+int64(length)*int64(wire.CopyBytes(f.spec, h.Stage))) / float64(max(h.Report.Memory, 1))
 }
 
 // ChargeLoaded counts a standby that is to be in a holder's engine.
