@@ -22,7 +22,7 @@ func (g *Gateway) publishOpinions() {
 	running := g.process.node.Context()
 	var settler opinion.Settler
 	var published *roster.Opinions
-	var cell, publishedCell int
+	var own, publishedOwn roster.Info
 	for ticks := time.Tick(opinionInterval); ; {
 		select {
 		case <-running.Done():
@@ -33,12 +33,12 @@ func (g *Gateway) publishOpinions() {
 		opinions, settled := settler.Look(views)
 		g.verdicts.Store(settler.Verdicts(views))
 		packed := roster.PackOpinions(opinions, g.spec.Stages)
-		g.process.node.Inspect(func(clock.Time) { cell = g.owner.Cell() })
-		if !settled || cell == publishedCell && reflect.DeepEqual(packed, published) {
+		g.process.node.Inspect(func(clock.Time) { own.Cell, own.Deal = g.owner.Cell(), g.owner.Deal() })
+		if !settled || own == publishedOwn && reflect.DeepEqual(packed, published) {
 			continue
 		}
-		published, publishedCell = packed, cell
-		if err := g.publish(running, func(info *roster.Info) { info.Opinions, info.Cell = packed, cell }); err != nil {
+		published, publishedOwn = packed, own
+		if err := g.publish(running, func(info *roster.Info) { info.Opinions, info.Cell, info.Deal = packed, own.Cell, own.Deal }); err != nil {
 			published = nil // the write may or may not have happened
 		}
 	}

@@ -53,6 +53,8 @@ type Info struct {
 	Series uint32 `json:"series,omitempty"`
 	// Cell is the one whose stages a gateway uses, counting from 1. It is 0 in a fleet that is not divided.
 	Cell int `json:"cell,omitempty"`
+	// Deal is the same at two gateways that have divided the fleet alike.
+	Deal uint32 `json:"deal,omitempty"`
 	// Opinions are a gateway's. They are nil until it has had time to try every stage.
 	Opinions *Opinions `json:"opinions,omitempty"`
 }

@@ -1,7 +1,7 @@
 // Package cells divides a large fleet, so that each gateway uses a bounded number of stages.
 //
 // Every gateway works the division out alone, from the directory. Two that disagree share some stages, as all
-// gateways of a small fleet do, so no promise rests on agreement. See journal/cells.md.
+// gateways of a small fleet do, so no promise rests on agreement. See journal/dividing-into-cells.md.
 package cells
 
 import (
@@ -178,4 +178,11 @@ func deal(groups []*group, count int) {
 		emptiest := whole[i].emptiest(all)
 		place(i, favourite(groups[i].hash, count, func(cell int) bool { return slices.Contains(emptiest, cell) }))
 	}
+}
+
+func digest(groups []*group) (sum uint32) {
+	for _, g := range groups {
+		sum += uint32(g.members[0].cell) * uint32(rand.NewPCG(g.hash, 0).Uint64())
+	}
+	return sum
 }

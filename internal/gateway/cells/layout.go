@@ -66,6 +66,7 @@ type Layout struct {
 	onHost  map[string][]*Process // listed stages
 
 	count    int
+	deal     uint32
 	gateways [][]*Process // by cell, and then by name
 	stale    bool         // gateways is out of date
 	// A process last came or went at stirredAt. dealBy is the latest time for the next deal.
@@ -166,7 +167,9 @@ func (l *Layout) Update(now clock.Time) (changed bool) {
 	// A fleet that is starting must not wait to be divided, or every gateway would dial all of it.
 	if count := l.size.count(l.byRole, l.stages); due || count > l.count {
 		l.count, l.dealBy, l.stale = count, clock.Never, true
-		deal(l.size.groups(l.members), l.count)
+		groups := l.size.groups(l.members)
+		deal(groups, l.count)
+		l.deal = digest(groups)
 	}
 	if l.stale {
 		l.gateways = make([][]*Process, l.count)
@@ -180,6 +183,9 @@ func (l *Layout) Update(now clock.Time) (changed bool) {
 
 // Count is the number of cells.
 func (l *Layout) Count() int { return l.count }
+
+// Deal is as in roster.Info. It is 0 for one cell.
+func (l *Layout) Deal() uint32 { return l.deal }
 
 // Find returns the process that has a name, or nil.
 func (l *Layout) Find(name string) *Process { return l.listed[name] }
@@ -197,10 +203,5 @@ func (l *Layout) Gateways(cell int) []*Process { return l.gateways[cell] }
 // StagesOn is how many a machine runs.
 func (l *Layout) StagesOn(host string) int { return len(l.onHost[host]) }
 
-// CellOf returns the cell of a process that a cursor names, even if it has lately left.
-func (l *Layout) CellOf(role roster.Role, bits uint32) (cell int, known bool) {
-	if p := l.byMark[mark{role, bits}]; p != nil {
-		return p.Cell(), true
-	}
-	return 0, false
-}
+// Marked returns a process that a cursor names, even if it has lately left, or nil.
+func (l *Layout) Marked(role roster.Role, bits uint32) *Process { return l.byMark[mark{role, bits}] }

@@ -200,6 +200,9 @@ func (g *Generation) Delivered() int { return g.in.Cursor }
 // Fresh reports whether the route has given no token yet.
 func (g *Generation) Fresh() bool { return g.history.Len() == g.known }
 
+// Resumed is as in [Request].
+func (g *Generation) Resumed() bool { return g.resumed }
+
 // Resumable reports whether the client can go on at another gateway.
 func (g *Generation) Resumable() bool { return g.resumable }
 

@@ -82,8 +82,8 @@ func (s *Gateway) colleagues() (rank, count int) {
 
 func (s cell) CellOf(where owner.Whereabouts) (int, bool) {
 	for _, bits := range where.Holders {
-		if cell, known := s.scope.CellOf(roster.Stage, bits); known {
-			return s.serverOf(cell), true
+		if p := s.scope.Marked(roster.Stage, bits); p != nil {
+			return s.serverOf(p.Cell()), true
 		}
 	}
 	return 0, false

@@ -72,6 +72,9 @@ func (s *Gateway) Cell() int {
 	return s.scope.home() + 1
 }
 
+// Deal is as in roster.Info.
+func (s *Gateway) Deal() uint32 { return s.scope.Deal() }
+
 // serverOf returns the cell whose gateways serve a cell's stages: the first from that one on that has any.
 // It needs no directory to see that gateways are lost, since the relay hears their silence.
 func (s *Gateway) serverOf(cell int) int {
@@ -212,15 +215,41 @@ func (s *Gateway) visit(where owner.Whereabouts, now clock.Time) {
 	if where.Generation == 0 || c.Count() == 1 {
 		return
 	}
-	before := len(c.visited)
+	var sought []int
 	add := func(role roster.Role, bits uint32) {
-		if cell, known := c.CellOf(role, bits); known && !c.served[cell] {
-			c.visited[cell] = now
+		if p := c.Marked(role, bits); p != nil {
+			sought = append(sought, p.Cell())
 		}
 	}
 	add(roster.Gateway, where.Series())
 	for _, bits := range where.Holders {
 		add(roster.Stage, bits)
+	}
+	s.visitCells(sought, now)
+}
+
+// widenVisit is for a resume whose state has moved. If its last owner had other cells, the state may be anywhere.
+// Any client can make up an owner that nobody knows, so that counts only in a signed cursor.
+func (s *Gateway) widenVisit(g *owner.Generation, now clock.Time) {
+	c := &s.scope
+	differs := g.Resumed()
+	if last := c.Marked(roster.Gateway, g.Earlier().Series()); last != nil {
+		differs = last != c.self && last.Info.Deal != c.Deal()
+	}
+	var sought []int
+	for cell := 0; cell < c.Count() && differs; cell++ {
+		sought = append(sought, cell)
+	}
+	s.visitCells(sought, now)
+}
+
+func (s *Gateway) visitCells(sought []int, now clock.Time) {
+	c := &s.scope
+	before := len(c.visited)
+	for _, cell := range sought {
+		if !c.served[cell] {
+			c.visited[cell] = now
+		}
 	}
 	if len(c.visited) > before {
 		s.listWanted(now)

@@ -93,6 +93,7 @@ func (s *Gateway) searchOf(g *owner.Generation) *search {
 func (s *Gateway) beginSearch(g *owner.Generation, stage int, now clock.Time) {
 	if pending := s.searchOf(g); !pending.lost[stage] {
 		pending.lost[stage], pending.since, pending.until = true, now, max(pending.until, now+2*s.config.Permit)
+		s.widenVisit(g, now)
 	}
 }
 

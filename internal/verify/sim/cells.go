@@ -84,3 +84,25 @@ func (w *world) lostToChecks() (count int) {
 	}
 	return count
 }
+
+// publishDeal puts a gateway's division of the fleet in its record, within half a second as a real one does.
+func (p *process) publishDeal() {
+	if p.info.Deal == p.owner.Deal() {
+		return
+	}
+	p.info.Deal = p.owner.Deal()
+	w := p.world
+	var publish func()
+	publish = func() {
+		switch l := p.lease; {
+		case p.dead:
+		case l == nil || p.paused || !w.directory.reachable(p):
+			w.after(renewEvery, publish)
+		default:
+			l.Meta = p.info.Encode()
+			l.version++
+			w.directory.changed()
+		}
+	}
+	w.after(renewEvery, publish)
+}

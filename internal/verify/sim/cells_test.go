@@ -11,6 +11,7 @@ import (
 	"fernhollow.example/baton/endpoint/link"
 	"fernhollow.example/baton/internal/gateway/cells"
 	"fernhollow.example/baton/internal/gateway/owner"
+	"fernhollow.example/baton/internal/sys/clock"
 )
 
 const cellsMode = "cells"
@@ -138,6 +139,34 @@ func TestFrontDoesNotResumeAStreamThatItsClientHas(t *testing.T) {
 	c.connect()
 	s.finishSmoothly()
 	s.expect(len(c.generations) == 3, "the completion has had %d generations", len(c.generations))
+}
+
+// The newcomer has never heard of the replicas that the others still count.
+func TestResumeFindsMovedStateThoughGatewaysDisagreeOnCells(t *testing.T) {
+	for cell := range 6 {
+		t.Run(fmt.Sprint(cell), func(t *testing.T) {
+			s := newCells(t, func(s *setup) {
+				s.replicas, s.gateways, s.cellSize = 24, 6, cells.Size{Stages: 1, Peers: 4, Gateways: 1}
+			})
+			for _, p := range s.stagesWhere(func(p *process) bool { return p.info.Replica%6 == 0 }) {
+				p.die(false)
+			}
+			s.runFor(5 * time.Second)
+			old, newcomer := s.gatewaysOf(cell + 1)[0], s.startGateway(6)
+			s.runFor(40 * time.Second)
+			c := s.streamingVia(old, 100)
+			s.at(c, 1).die(false)
+			c.hangUp(time.Second)
+			s.runFor(800 * time.Millisecond)
+			// The newcomer runs the resume itself, as when the state seems to be in its own cell.
+			request := c.request
+			c.stream = &stream{client: c, ticket: ticket{gateway: newcomer}}
+			c.stream.sink, request.Resumed = c.stream, true
+			newcomer.turn(func(now clock.Time) { c.stream.Answered(c.stream.StartHere(&request, now)) })
+			redone := s.finish().RedoneSteps
+			s.expect(redone <= 1, "%d steps were redone after one kill", redone)
+		})
+	}
 }
 
 func TestResumeFindsItsStateWithNoGatewayOfThatCell(t *testing.T) {

@@ -16,6 +16,9 @@ var cellsMutants = []policyMutant{
 	{"visits to other cells", "TestResumeFindsItsStateWithNoGatewayOfThatCell", []patch{
 		{"gateway/steer/scope.go", "return visited || c.uses(p)", "return visited && false || c.uses(p)"},
 	}},
+	{"a wide search after another deal", "TestResumeFindsMovedStateThoughGatewaysDisagreeOnCells", []patch{
+		{"gateway/steer/search.go", "s.widenVisit(g, now)", ""},
+	}},
 	{"relays to a prefix", "TestTurnGoesToTheCellThatHasItsPrefix", []patch{
 		{"gateway/relay/choose.go", "c.Cached > warmest.Cached", "false"},
 	}},

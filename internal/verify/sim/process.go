@@ -268,6 +268,8 @@ func (p *process) settle() {
 	p.machine.Tick(now)
 	if p.holder != nil {
 		p.noteStanding()
+	} else {
+		p.publishDeal()
 	}
 	if p.holder != nil && p.holder.Failure() != nil {
 		p.world.say("%v stops: %v", p, p.holder.Failure())
