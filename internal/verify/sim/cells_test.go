@@ -143,16 +143,16 @@ func TestFrontDoesNotResumeAStreamThatItsClientHas(t *testing.T) {
 
 // The newcomer has never heard of the replicas that the others still count.
 func TestResumeFindsMovedStateThoughGatewaysDisagreeOnCells(t *testing.T) {
-	for cell := range 6 {
-		t.Run(fmt.Sprint(cell), func(t *testing.T) {
+	for run := range 18 {
+		t.Run(fmt.Sprint(run), func(t *testing.T) {
 			s := newCells(t, func(s *setup) {
 				s.replicas, s.gateways, s.cellSize = 24, 6, cells.Size{Stages: 1, Peers: 4, Gateways: 1}
 			})
-			for _, p := range s.stagesWhere(func(p *process) bool { return p.info.Replica%6 == 0 }) {
+			for _, p := range s.stagesWhere(func(p *process) bool { return p.info.Replica%6 == run/6 }) {
 				p.die(false)
 			}
 			s.runFor(5 * time.Second)
-			old, newcomer := s.gatewaysOf(cell + 1)[0], s.startGateway(6)
+			old, newcomer := s.gatewaysOf(run%6 + 1)[0], s.startGateway(6)
 			s.runFor(40 * time.Second)
 			c := s.streamingVia(old, 100)
 			s.at(c, 1).die(false)
