@@ -1,6 +1,6 @@
 # Cells, or the ring
 
-At 1,000 stages a stream cost more than at 160, churn doubled the packets, and a zone's loss cost seconds. The plan was cells: each gateway would see only about 25 machines. **The ring stayed.**
+At 1,000 stages a stream cost more than at 160, churn doubled the packets, and a zone's loss cost seconds. The plan was cells: each gateway would see only about 25 machines. **The ring stayed,** until [cells got a relay](dividing-into-cells.md).
 
 ## Method
 
