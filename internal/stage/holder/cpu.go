@@ -34,6 +34,7 @@ type cpuMeter struct {
 	wait    time.Duration        // for a core, lately
 	shortAt clock.Time           // when the reading last showed a shortage, or 0
 	stopped bool                 // whether that was of being stopped
+	stalled [2]bool              // whether each of the latest samples had any stopped time
 	toldAt  clock.Time           // when every owner was last told so
 }
 
@@ -46,6 +47,7 @@ func (m *cpuMeter) sample(total cputime.Times, now clock.Time) (cpuWait time.Dur
 		Used: float64(got.Ran) / float64(elapsed), Waited: float64(got.Queued+stopped) / float64(elapsed),
 		Queued: 2*got.Queued > elapsed, Stopped: 3*stopped > elapsed,
 	}
+	m.stalled = [2]bool{stopped > 0, m.stalled[0]}
 	cpuWait = (got.Queued + stopped) / time.Duration(max(got.Waits, m.lateTimers, 1))
 	m.sampledAt, m.total, m.late, m.lateTimers = now, total, 0, 0
 	return min(cpuWait, sampleTime)
@@ -115,11 +117,12 @@ func (h *Holder) sampleTime() time.Duration {
 }
 
 // canaryAt is a timer that only measures, for a holder whose other timers are too few to show a shortage.
+// Any stall starts it, or a holder that measures would look worse than one that suffers as much.
 func (h *Holder) canaryAt() clock.Time {
 	switch m := &h.cpu; {
 	case h.leftIdle() && !m.stopped:
 		return m.sampledAt + h.sampleTime()
-	case h.leftIdle() || m.samples[0].Stopped || m.samples[1].Stopped:
+	case h.leftIdle() || m.stalled[0] || m.stalled[1]:
 		return h.tickedAt + canaryEvery
 	}
 	return clock.Never
