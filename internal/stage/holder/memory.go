@@ -292,7 +292,18 @@ func (h *Holder) hasRoomForCopy(b *binding, from, end int, now clock.Time) bool 
 	}
 	unusedBuffers := max(h.buffers()/2-h.store.Memory(), 0)
 	passesThrough := !b.cold || h.diskWorks(now)
-	return h.makeRoom(max(bytes-unusedBuffers, 0), now) || passesThrough && h.storeRoom() >= bytes
+	return h.makeRoom(max(bytes-unusedBuffers, 0), now) || passesThrough && h.storeRoom()+h.loadingBytes() >= bytes
+}
+
+// loadingBytes is the memory that counts twice: in the store as chunks that are being loaded, and in their bindings' claims.
+func (h *Holder) loadingBytes() (bytes int64) {
+	for _, b := range h.bindings {
+		if b.room > 0 && b.loading() {
+			fetched := min(b.fetched*h.chunkPositions, b.loadTo) - b.loadFrom
+			bytes += max(min(int64(fetched*h.copyBytes), b.claimed-h.heldBy(b)), 0)
+		}
+	}
+	return min(bytes, h.overflow())
 }
 
 func (h *Holder) diskWorks(now clock.Time) bool { return h.store.Spills(now) && !h.store.Behind(now) }

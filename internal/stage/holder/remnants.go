@@ -60,7 +60,7 @@ func (h *Holder) shed(b *binding, now clock.Time) {
 	if b.dropped || b.remnant {
 		return
 	}
-	if now >= b.retireUntil || b.role != wire.Current || b.log.Len() == 0 || b.loading() {
+	if now >= b.retireUntil || !b.hasResults() {
 		h.drop(b, now)
 		return
 	}
@@ -89,6 +89,14 @@ func (h *Holder) shed(b *binding, now clock.Time) {
 		list = &r.finished
 	}
 	*list = append(*list, remnant{binding: b, tag: b.tag, until: b.retireUntil})
+}
+
+// hasResults reports whether a retired binding has any that a resume could use.
+func (b *binding) hasResults() bool {
+	if b.role != wire.Current || b.isSpentVictim(b.seen.Length) {
+		return false
+	}
+	return b.log.Len() > 0 && !b.loading()
 }
 
 // eachRemnant visits those of a completion.
