@@ -70,13 +70,14 @@ func (s *Gateway) seek(g *owner.Generation, now clock.Time) bool {
 }
 
 // found has the best holder, or nil, for each stage that is lost, or that has run more steps elsewhere.
+// A copy is the furthest only if its source has not answered.
 func (pending *search) found() map[int]*owner.Peer {
 	g, found := pending.generation, map[int]*owner.Peer{}
 	for stage := range pending.lost {
 		found[stage] = pending.best[stage].at
 	}
 	for stage, best := range pending.best {
-		if !g.Seeks(stage) && best.Role == wire.Current && best.Length > g.Results(stage) {
+		if !g.Seeks(stage) && best.Length > g.Results(stage) {
 			found[stage] = best.at
 		}
 	}
@@ -134,7 +135,7 @@ func (s *Gateway) takeAnswer(p *owner.Peer, m *wire.Answer, now clock.Time) {
 		if m.Role == wire.Copying {
 			s.noteFoundCopy(g, holderOf(p), m.Length)
 		}
-		if best := pending.best[p.Stage]; best.Length == 0 || cmp.Or(cmp.Compare(best.Role, m.Role), m.Length-best.Length) > 0 {
+		if best := pending.best[p.Stage]; cmp.Or(m.Length-best.Length, cmp.Compare(best.Role, m.Role)) > 0 {
 			pending.best[p.Stage] = located{*m, p}
 		}
 	}

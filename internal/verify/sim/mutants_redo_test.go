@@ -23,6 +23,9 @@ var redoMutants = []policyMutant{
 	{"the request of results that were handed on", "TestResultsThatWereHandedOnAreRefilledWithTheRequestsSampling", []patch{
 		{"stage/holder/remnants.go", "b.setRequest(m)", "b.setFields(m.Sampling.Fields)"},
 	}},
+	{"a copy that is further decides a search", "TestAResumePrefersACopyThatIsFurtherToAHolderThatWasLeft", []patch{
+		{"gateway/steer/search.go", "best.Length > g.Results(stage)", "best.Role == wire.Current && best.Length > g.Results(stage)"},
+	}},
 	{"halting together", "TestTimedOutDrainsWithNoPeerWasteNoOutput", []patch{
 		{"gateway/owner/halt.go", "earlier.peer.draining && ", "false && "},
 	}},

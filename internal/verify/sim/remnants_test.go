@@ -267,3 +267,28 @@ func TestResultsThatWereHandedOnAreRefilledWithTheRequestsSampling(t *testing.T)
 		}
 	}
 }
+
+// The first holder is passed over while it is cut off. Its heir hands over to a third, which the resume cannot reach.
+func TestAResumePrefersACopyThatIsFurtherToAHolderThatWasLeft(t *testing.T) {
+	s := newScript(t, twoGateways, standbys, func(s *setup) { s.stages = 1 })
+	c := s.streaming(20)
+	unheard, first := c.stream, s.at(c, 0)
+	current := func() *process { return s.pick(func(p *process) bool { return p.name == unheard.route[0].Name }) }
+	c.stream, c.refusedBy = nil, unheard.gateway
+	heal := s.part(unheard.gateway, []*process{first})
+	s.await("the failover", func() bool { return current() != first })
+	s.runFor(500 * time.Millisecond)
+	other := s.pick(func(p *process) bool { return p.owner != nil && p != unheard.gateway })
+	s.after(2*time.Second, s.part(other, []*process{current()}))
+	s.after(2*time.Second, heal)
+	copied, since := 0, len(s.record)
+	for _, e := range s.record {
+		if e.Kind == record.Copied {
+			copied = e.From + e.Count
+		}
+	}
+	c.connect()
+	s.finish()
+	again := slices.ContainsFunc(s.record[since:], func(e recorded) bool { return e.Kind == record.Stepped && e.From < copied })
+	s.expect(!again, "measured: steps ran again that a copy had")
+}
