@@ -71,6 +71,9 @@ type Request struct {
 	Names Names
 }
 
+// HasCursor reports whether the client could resume: it gets cursors, or has come with one.
+func (r *Request) HasCursor() bool { return r.Resumable || r.Earlier.Generation != 0 }
+
 // Extras is what the request can take beside its positions.
 func (r *Request) Extras() wire.Extras {
 	extras := wire.Extras{Fields: wire.FieldsBytes(r.Sampling.Fields)}
@@ -236,7 +239,7 @@ func (o *Owner) Accept(request *Request, expected int, sink Sink, now clock.Time
 		positions: len(request.Prompt) + request.MaxTokens, expected: expected, born: o.config.ClockStart + now,
 		slots: make([]slot, o.config.Spec.Stages), prompt: len(request.Prompt), sampling: request.Sampling,
 		ignoreEndOfText: request.IgnoreEndOfText, resumable: request.Resumable, resumed: request.Resumed,
-		hasCursor: request.Resumable || request.Earlier.Generation != 0,
+		hasCursor: request.HasCursor(),
 		tag:       request.Tag, names: request.Names, earlier: request.Earlier, noteBytes: request.NoteBytes,
 	}
 	for _, tokens := range [][]model.Token{request.Prompt, request.Seen} {

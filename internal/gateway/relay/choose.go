@@ -32,7 +32,7 @@ func (r *Relay) Offer(request *owner.Request, client Client, now clock.Time) *St
 	if len(r.cell.Contacts()) < 2 {
 		return nil
 	}
-	s := &Stream{relay: r, client: client, request: *request}
+	s := &Stream{relay: r, client: client, request: *request, hasCursor: request.HasCursor()}
 	s.request.Seen = slices.Clone(request.Seen)
 	if s.askAround(now); len(s.awaited) == 0 {
 		s.close()

@@ -27,6 +27,8 @@ type Stream struct {
 	client  Client
 	request owner.Request // as it would be resumed
 	number  uint64        // 0 once the stream is over
+	// hasCursor is the request's when it came, since it gets whereabouts later in any case.
+	hasCursor bool
 
 	back     *back
 	running  bool // the back has accepted it
@@ -114,7 +116,7 @@ func (s *Stream) hear(m message, now clock.Time) error {
 
 func (s *Stream) hearEnd(err error, endOfText bool, now clock.Time) {
 	cut := errors.Is(err, owner.ErrCutOff) || errors.Is(err, owner.ErrHandedOff)
-	resumedByClient := errors.Is(err, owner.ErrSuperseded) && s.request.Resumable
+	resumedByClient := errors.Is(err, owner.ErrSuperseded) && s.hasCursor
 	switch {
 	case !s.running:
 		s.refusedBy(s.back, err, now)

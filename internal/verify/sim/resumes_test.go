@@ -275,3 +275,19 @@ func TestAGatewayThatWakesDoesNotComputeAStreamThatWasResumed(t *testing.T) {
 		s.expect(c.err == nil && f.Steps == s.stages*c.positions(), "seed %d: %d steps ran, want %d; it ended with %v", seed, f.Steps, s.stages*c.positions(), c.err)
 	}
 }
+
+// The first resume is relayed, and its gateway is slow to learn that the client has hung up.
+func TestARelayedResumeThatAskedForNoCursorsYieldsToTheNext(t *testing.T) {
+	s := newCells(t)
+	c := s.streamingVia(s.gatewaysOf(1)[0], 200)
+	c.hangUp(0)
+	c.via, c.request.Resumable = s.gatewaysOf(3)[0], false
+	c.connect()
+	s.awaitTokens(c, 5)
+	s.expect(c.stream.relayed != nil, "the resume was not relayed")
+	c.hangUp(time.Second)
+	c.via = s.gatewaysOf(1)[1]
+	c.connect()
+	s.finish()
+	s.expect(!c.sentAway, "the stream that the client had left cut the one that it reads")
+}
