@@ -50,7 +50,7 @@ Zones that are cut off in turn cost 352 to 377 ms on six of eight seeds, and 950
 
 ## What is left
 
-- Six starved machines of nine, with no zones, are left only in part.
-- Throttling every machine, or losing 5% of all packets, still causes up to about 230 needless handovers. They redo no step.
-- If every machine's packets are 400 ms late each way, links between stages are taken for dead, and 60 to 100 stages of streams fail over. At 200 ms none does.
+- Six starved machines of nine, with no zones, are left only in part. That is `starved-majority-keeps-work`.
+- Throttling every machine, or losing 5% of all packets, still causes up to about 230 needless handovers. They redo no step. That is `throttled-fleet-moves-work`: a holder sees stopped time only through its timers, so equal machines report unequal shares. Waking often after any stall, and not only once it counts as stopped, took the mean of 12 seeds from 247 to 106. Also remembering for 3 s which machines were stopped gave 59, but is one more rule, and was left out.
+- If every machine's packets are 400 ms late each way, links between stages are taken for dead, and 60 to 100 stages of streams fail over. At 200 ms none does. That and the sudden lag are `slow-network-redoes-steps`. In both, the timeouts had stretched to 2 or 3 s, and the silence was longer still.
 - `health` lost three constants and gained two, but grew by about 200 lines.

@@ -69,3 +69,14 @@ func TestAnIdleHolderDoesNotAddToAShortageThatItReports(t *testing.T) {
 		t.Error("it has not seen the shortage end")
 	}
 }
+
+func TestOnlyTimeThatIsWithheldStartsTheCanary(t *testing.T) {
+	const late = 8 * time.Millisecond
+	for ran, want := range map[time.Duration]bool{late / 2: true, late: false} {
+		h := Holder{cpu: cpuMeter{late: late}}
+		h.cpu.sample(cputime.Times{Ran: ran}, sampleTime)
+		if got := h.canaryAt() != clock.Never; got != want {
+			t.Errorf("a timer was %v late, and the process ran for %v: got %v", late, ran, got)
+		}
+	}
+}

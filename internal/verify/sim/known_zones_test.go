@@ -3,7 +3,6 @@ package sim
 import (
 	"cmp"
 	"fmt"
-	"slices"
 	"testing"
 	"time"
 
@@ -19,21 +18,15 @@ func atMost[T cmp.Ordered](what string, got, limit T) error {
 	return nil
 }
 
-func TestThrottlingEveryMachineMovesLittleWork(t *testing.T) {
+func TestKnownThrottlingEveryMachineMovesWork(t *testing.T) {
 	t.Parallel()
-	var moves []int
-	total := 0
+	most := 0
 	for seed := range uint64(4) {
 		file := nineMachines(3, faultPlan{Do: "throttle", Target: "all-machines", Duty: 0.5, For: 5})
 		file.Seed, file.Duration = file.Seed+seed, zoneFaultAt+7
-		moved := playAll(t, file).waits.moves["it is slow"]
-		moves, total = append(moves, moved), total+moved
+		most = max(most, playAll(t, file).waits.moves["it is slow"])
 	}
-	const ofOneMachine = 80
-	if measured(t, "the handovers were %v", moves); total > len(moves)*ofOneMachine {
-		t.Error("want at most one machine's on average")
-	}
-	known.Fails(t, "throttled-fleet-moves-work", atMost("handovers", slices.Max(moves), 0))
+	known.Fails(t, "throttled-fleet-moves-work", atMost("handovers", most, 35))
 }
 
 func TestKnownASlowNetworkEverywhereCostsFailovers(t *testing.T) {

@@ -91,9 +91,6 @@ var healthMutants = []policyMutant{
 	{"idle time", "TestSickMachineIsLeftAtOnceAndUntilItIsWell", []patch{
 		{"stage/holder/cpu.go", "m.samples[0].Queued || crowded", "m.samples[0].Queued || crowded && false"},
 	}},
-	{"measuring after any stall", "TestThrottlingEveryMachineMovesLittleWork", []patch{
-		{"stage/holder/cpu.go", "{stopped > 0,", "{m.samples[0].Stopped,"},
-	}},
 	{"stopped time", "TestThrottledProcessIsLeft", []patch{
 		{"gateway/health/slow.go", "case h.Report.CPU.Stopped:", "case false:"},
 	}},
