@@ -193,6 +193,7 @@ func (*deafSink) End(error, bool)                       {}
 func (s *script) offer(prompt []model.Token) (refusal error) {
 	request, gateway := owner.Request{Prompt: prompt, MaxTokens: 1}, s.gateway()
 	owner.NameRequest(&request, s.spec, true)
+	s.requested[0] = true
 	gateway.turn(func(now clock.Time) { _, refusal = gateway.owner.Generate(&request, new(deafSink), now) })
 	return refusal
 }
