@@ -160,6 +160,9 @@ func TestADrainFinishesWhatRunsAndFreesThePort(t *testing.T) {
 	if server.Ready() == nil {
 		t.Error("a proxy that drains is ready")
 	}
+	alreadyRead := serve(t, server.serve) // as for requests that came just as the port closed
+	wantProbes(t, alreadyRead, "[200 200 503 503]")
+	wantError(t, post(t, alreadyRead, streamed), http.StatusServiceUnavailable, "draining")
 	close(release)
 	if got := read(running); got.body != plainEvents+"data: [DONE]\n\n" || got.cut {
 		t.Errorf("got %s", got)

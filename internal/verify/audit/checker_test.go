@@ -25,7 +25,7 @@ func newScene(options Options) *scene {
 	s := &scene{Checker: NewChecker(options), now: time.Hour, generation: 0xabc}
 	for i := range 5 {
 		s.procs = append(s.procs, s.Process(nameOf(i), 100+i))
-		s.do(i, record.Event{Kind: record.Claimed, Until: s.now, Name: nameOf(i), Epoch: first})
+		s.do(i, record.Event{Kind: record.Claimed, Until: s.now, Name: nameOf(i), Epoch: first, Value: uint64(i)})
 	}
 	s.do(0, record.Event{Kind: record.Began, Count: 1, Value: 2})
 	s.bind(0, 1, 0)
@@ -39,6 +39,12 @@ func (s *scene) do(process int, e record.Event) {
 	s.now += time.Millisecond
 	e.At, e.Generation = s.now, s.generation
 	s.procs[process].Record(e)
+}
+
+// claimAfterWipe gives the name "1" to a process, whose number is its instance.
+func (s *scene) claimAfterWipe(process int, number uint64) {
+	epoch := directory.Epoch{Incarnation: 3, Number: number}
+	s.do(process, record.Event{Kind: record.Claimed, Until: s.now, Name: "1", Epoch: epoch, Value: uint64(process)})
 }
 
 func (s *scene) bind(stage, binding, resume int) {
@@ -140,6 +146,8 @@ func TestVerdicts(t *testing.T) {
 			s.do(4, record.Event{Kind: record.Claimed, Until: s.now, Name: "1", Epoch: directory.Epoch{Incarnation: 3, Number: 1}})
 			s.token(1, 1)
 		}, NoOldEpoch},
+		{"its holder has claimed the name again", func(s *scene) { s.claimAfterWipe(1, 1); s.token(1, 1) }, ""},
+		{"and another has then claimed it", func(s *scene) { s.claimAfterWipe(1, 1); s.claimAfterWipe(4, 2); s.token(1, 1) }, NoOldEpoch},
 		{"a binding reaches the wrong process", func(s *scene) {
 			s.bind(0, 3, 1)
 			s.do(4, record.Event{Kind: record.Dropped, Binding: 3})

@@ -17,7 +17,8 @@ import (
 var absences = map[string]func(*script, *process) (undo func()){
 	"paused":                     func(s *script, g *process) func() { return s.freeze(g, s.anyPoint(), false) },
 	"cut off":                    func(s *script, g *process) func() { return isolate(s.world, g) },
-	"cut off from the directory": func(s *script, g *process) func() { return loseRenewals(s.world, g) },
+	"cut off from the directory": func(s *script, g *process) func() { return loseDirectory(s.world, g) },
+	"and from its jury":          func(s *script, g *process) func() { return loseRenewals(s.world, g) },
 	"cut off from the stages":    func(s *script, g *process) func() { return s.network.partition(&cut{blocks: around(g)}) },
 	"cut off from the stages with resets": func(s *script, g *process) func() {
 		return s.network.partition(&cut{blocks: around(g), resets: true})

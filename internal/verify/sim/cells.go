@@ -56,10 +56,11 @@ func divide(s *setup, random *rand.Rand) {
 	s.cellSize = cells.Size{Stages: peers * s.stages, Peers: peers, Gateways: gateways, Machine: oneOf(random, 0, s.stages)}
 }
 
-// cellsReached is how many cells a client's tries can have got into, before any had failed. Each bounds its own losses.
+// cellsReached is how many cells have run a client's tries. Each bounds its own losses.
 func (c *client) cellsReached() int {
-	if c.world.cellSize == (cells.Size{}) {
-		return 1
+	reached := map[int]bool{}
+	for _, generation := range c.generations {
+		reached[c.world.cellOf[generation]] = true
 	}
-	return max(len(c.generations), 1)
+	return max(len(reached), 1)
 }

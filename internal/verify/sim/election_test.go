@@ -7,9 +7,18 @@ import (
 
 // An election of the directory's leader can outlast a short lease, and in an operator's etcd the usual one.
 func TestAnElectionRefusesNoRequest(t *testing.T) {
+	requestInAnElection(t, (*world).seatJuries)
+}
+
+func TestAnElectionBeforeThereAreJuriesRefusesNoRequest(t *testing.T) {
+	requestInAnElection(t, func(*world) {})
+}
+
+func requestInAnElection(t *testing.T, before func(*world)) {
+	t.Helper()
 	for _, lease := range []time.Duration{time.Second, 2 * time.Second} {
 		s := newScript(t, func(s *setup) { s.lease = lease })
-		s.seatJuries()
+		before(s.world)
 		s.streaming(10)
 		s.after(2200*time.Millisecond, s.directory.outage())
 		for range 22 {

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"fernhollow.example/baton/internal/gateway/steer"
+	"fernhollow.example/baton/internal/verify/known"
 )
 
 // longLease outlasts every cut here, so that no stage loses its work with its name.
@@ -129,21 +130,32 @@ func TestTheLossOfAllOtherMachinesIsFoundWithNoWitness(t *testing.T) {
 // The gateway sees what it would in such a loss, except that its lease runs down.
 func TestLongCutOfASharedMachineCostsNoStageItsWork(t *testing.T) {
 	t.Parallel()
+	lost := cutSharedMachine(loseRenewals) // as if its jury were elsewhere
+	if measured(t, "%d stages lost their work", lost); lost > 0 {
+		t.Error("want none")
+	}
+}
+
+// A lone gateway is its own jury, so its lease shows nothing.
+func TestKnownLongCutOfALoneGatewaysSharedMachineCostsStagesTheirWork(t *testing.T) {
+	t.Parallel()
+	lost := cutSharedMachine(func(*world, *process) func() { return func() {} })
+	known.Fails(t, "lone-gateways-cut-redoes-steps", atMost("evictions", lost, 0))
+}
+
+// cutSharedMachine returns how many stages lose their work in ten runs, each with a cut of 4 s and another fault as long.
+func cutSharedMachine(also fault) (lost uint64) {
 	for seed := range uint64(10) {
 		r := loneGateway(seed, 3, true, 0)
 		gateway, cutAt := r.fronts[0].process, r.startAt+2*time.Second+r.upTo(time.Second)
 		r.after(cutAt, func() {
 			r.unplug(gateway.host, 4*time.Second)
-			r.after(4*time.Second, loseRenewals(r.world, gateway)) // as if its jury were on other machines
+			r.after(4*time.Second, also(r.world, gateway))
 		})
-		r.after(cutAt+4*time.Second, func() {
-			lost := gateway.owner.Stats().Evictions
-			if measured(t, "seed %d: %d stages lost their work", seed+1, lost); lost > 0 {
-				t.Error("want none")
-			}
-		})
+		r.after(cutAt+4*time.Second, func() { lost += gateway.owner.Stats().Evictions })
 		r.run()
 	}
+	return lost
 }
 
 // A frozen stage's neighbours show that the cable works. If they are frozen too, only time does.

@@ -189,6 +189,9 @@ func (p *process) Record(e record.Event) {
 	if p.host != nil {
 		w.counts.note(&e)
 	}
+	if e.Kind == record.Began && p.owner.Cell() > 0 {
+		w.cellOf[e.Generation] = p.owner.Cell()
+	}
 	if !w.unchecked {
 		p.record.Record(e)
 	}

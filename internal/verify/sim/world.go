@@ -106,6 +106,7 @@ type world struct {
 	// failedCalls counts the injected failures of calls, by the seed of each generation in them.
 	failedCalls map[uint32]int
 	requested   map[uint32]bool // the seed of every request
+	cellOf      map[uint64]int  // by generation, if there are several
 	successions map[succession]bool
 	// overhear, if set, sees each message as it arrives.
 	overhear func(m wire.Message)
@@ -137,7 +138,7 @@ func newWorld(s setup, random *rand.Rand, trace io.Writer) *world {
 	w.directory = registry{world: w, incarnation: 1, leases: map[string]*lease{}, granted: map[string][]*lease{}}
 	w.network = network{world: w}
 	w.counts.stepped, w.failedCalls, w.successions = map[uint64]int{}, map[uint32]int{}, map[succession]bool{}
-	w.requested = map[uint32]bool{}
+	w.requested, w.cellOf = map[uint32]bool{}, map[uint64]int{}
 	for replica := range s.replicas {
 		w.join(replica)
 	}
