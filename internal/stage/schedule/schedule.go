@@ -54,11 +54,12 @@ type scheduler struct {
 	triedLast  bool // trials had the last call that they waited for
 	// promptsSince is when prompts last began to wait for a call, and promptsTook how long their last took.
 	promptsSince, rebuildsSince clock.Time
-	promptsTook                 time.Duration
+	promptsTook, owedToPrompts  time.Duration
 
 	run, export, load costModel
 	sizes             sizes
 	stretch           stretch
+	leisure           leisure
 	backlog           backlog
 	lag               pace.Standing
 }
@@ -104,8 +105,7 @@ func (s *scheduler) enqueue(b *holder.Binding, work holder.Work, now clock.Time)
 	case holder.Trial:
 		s.trials.Push(b)
 	case holder.Import:
-		v := b.View()
-		s.imports.Push(b, v.WorkSince+2*time.Duration(v.LoadTo*s.copyBytes)*holder.ByteTime)
+		s.imports.Push(b, s.importOrder(new(b.View())))
 	case holder.Rebuild:
 		s.rebuilds.Push(b, s.rebuildOrder(new(b.View())))
 	default:
@@ -141,7 +141,7 @@ func (s *scheduler) Fill(now clock.Time) (expected time.Duration) {
 		s.fillTokens(now)
 	case s.hasAwaitedExports():
 		s.fillExports(awaitedRank)
-	case s.imports.Len() > 0:
+	case s.imports.Len() > 0 && !s.catchUpIsNext():
 		for s.imports.Len() > 0 && s.job.transferTime < max(sliceTime, s.run.call()) {
 			s.addImport(s.imports.Pop(), false)
 		}
@@ -149,7 +149,7 @@ func (s *scheduler) Fill(now clock.Time) (expected time.Duration) {
 		s.fillTrial(now)
 	case s.rebuilds.Len() > 0 && !s.copyPassesRebuild(now):
 		s.fill(&s.rebuilds, holder.Rebuild, s.sizes.bulkSlice)
-	case s.backgroundAt() <= now && (s.trials.Len() == 0 || !s.promptsAreDue(now)): // a copy is due again after each trial
+	case s.backgroundGoesNext(now):
 		s.fillBackground(now)
 	case s.holder.Live() <= s.prompts.Len(): // no token would be held up
 		s.fill(&s.prompts, holder.Prompt, s.sizes.bulkSlice)
@@ -282,12 +282,14 @@ func (s *scheduler) addSteps(b *holder.Binding, work holder.Work, most int) {
 func (s *scheduler) Finished(took time.Duration, failed bool, now clock.Time) {
 	done := s.job
 	s.job, s.tokensLast = job{}, done.tokens
+	s.settleWithPrompts(&done, took)
 	if done.transfers > 0 {
 		s.finishTransfers(&done, took, failed, now)
 	}
 	// A call that fails at once says nothing of the cost.
 	if _, positions := s.holder.Job().Size(); positions > 0 && !failed {
 		s.run.add(took, positions)
+		s.leisure.add(took, positions, now)
 		if done.promptPositions > 0 {
 			s.stretch.add(now-s.promptsSince, s.run.Of(done.promptPositions))
 			s.promptsSince, s.promptsTook = now, min(took, 2*s.run.Of(positions))
