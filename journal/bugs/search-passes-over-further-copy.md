@@ -6,6 +6,8 @@
 
 **Cause.** A search put every binding that had been current before every copy. A copy is never ahead of its source, but it can be ahead of a holder that was given up earlier.
 
-**Fix.** The longest answer wins, and the role only breaks a tie.
+**Fix.** The answer that spares the most steps wins, and then the role decides as before.
+
+**What failed.** Letting the longest answer win sent a resume back to a slow holder that was four positions ahead of its heir, all of which the client had seen. The stream was left with no standby.
 
 **Test.** `TestAResumePrefersACopyThatIsFurtherToAHolderThatWasLeft`.

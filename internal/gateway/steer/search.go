@@ -70,18 +70,23 @@ func (s *Gateway) seek(g *owner.Generation, now clock.Time) bool {
 }
 
 // found has the best holder, or nil, for each stage that is lost, or that has run more steps elsewhere.
-// A copy is the furthest only if its source has not answered.
 func (pending *search) found() map[int]*owner.Peer {
 	g, found := pending.generation, map[int]*owner.Peer{}
 	for stage := range pending.lost {
 		found[stage] = pending.best[stage].at
 	}
 	for stage, best := range pending.best {
-		if !g.Seeks(stage) && best.Length > g.Results(stage) {
+		if !g.Seeks(stage) && isBetter(g, best.Answer, wire.Answer{Role: wire.Current, Length: g.Results(stage)}) {
 			found[stage] = best.at
 		}
 	}
 	return found
+}
+
+// isBetter goes first by the steps that an answer spares a resume. A copy may spare more than a holder that was given up earlier.
+func isBetter(g *owner.Generation, a, than wire.Answer) bool {
+	seen := g.Length() - 1
+	return cmp.Or(max(a.Length, seen)-max(than.Length, seen), cmp.Compare(than.Role, a.Role), a.Length-than.Length) > 0
 }
 
 func (s *Gateway) searchOf(g *owner.Generation) *search {
@@ -135,7 +140,7 @@ func (s *Gateway) takeAnswer(p *owner.Peer, m *wire.Answer, now clock.Time) {
 		if m.Role == wire.Copying {
 			s.noteFoundCopy(g, holderOf(p), m.Length)
 		}
-		if best := pending.best[p.Stage]; cmp.Or(m.Length-best.Length, cmp.Compare(best.Role, m.Role)) > 0 {
+		if best := pending.best[p.Stage]; best.Length == 0 || isBetter(g, *m, best.Answer) {
 			pending.best[p.Stage] = located{*m, p}
 		}
 	}

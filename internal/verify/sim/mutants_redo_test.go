@@ -24,7 +24,7 @@ var redoMutants = []policyMutant{
 		{"stage/holder/remnants.go", "b.setRequest(m)", "b.setFields(m.Sampling.Fields)"},
 	}},
 	{"a copy that is further decides a search", "TestAResumePrefersACopyThatIsFurtherToAHolderThatWasLeft", []patch{
-		{"gateway/steer/search.go", "best.Length > g.Results(stage)", "best.Role == wire.Current && best.Length > g.Results(stage)"},
+		{"gateway/steer/search.go", "max(a.Length, seen)-max(than.Length, seen)", "seen-seen"},
 	}},
 	{"halting together", "TestTimedOutDrainsWithNoPeerWasteNoOutput", []patch{
 		{"gateway/owner/halt.go", "earlier.peer.draining && ", "false && "},
