@@ -27,8 +27,8 @@ type Stream struct {
 	client  Client
 	request owner.Request // as it would be resumed
 	number  uint64        // 0 once the stream is over
-	// hasCursor is the request's when it came, since it gets whereabouts later in any case.
-	hasCursor bool
+
+	hasCursor bool // so its client may have resumed it elsewhere
 
 	back     *back
 	running  bool // the back has accepted it
