@@ -282,6 +282,7 @@ func TestAHaltingStageIsNoHeir(t *testing.T) {
 
 func TestAnHeirsDrainTimesOutAsItTakesOver(t *testing.T) {
 	t.Parallel()
+	failovers := 0
 	for later := time.Duration(0); later < 150*time.Millisecond; later += 3 * time.Millisecond {
 		s := newScript(t, standbys, func(s *setup) { s.stages, s.latency = 1, 12*time.Millisecond })
 		c := s.streaming(20)
@@ -293,6 +294,9 @@ func TestAnHeirsDrainTimesOutAsItTakesOver(t *testing.T) {
 		heir.drainWithin(time.Millisecond)
 		f := s.finish()
 		s.expect(f.RedoneSteps == 0, "%v later: %d steps were redone", later, f.RedoneSteps)
-		s.expect(f.Failovers == 0, "%v later: %d failovers, and %d positions lost", later, f.Failovers, f.LostPositions)
+		failovers += f.Failovers
+	}
+	if measured(t, "%d failovers", failovers); failovers > 0 {
+		t.Error("want none")
 	}
 }
