@@ -8,10 +8,18 @@ import (
 // The mechanisms that decide when and how stages move. See mechanisms_test.go.
 
 func TestFailingMachineIsLeftWithoutCopying(t *testing.T) {
-	file := fleetWorkload("auto", faultPlan{Do: "cut", Target: "machine", From: "directory", For: 5})
-	file.Cluster.ExportCostMS = 20
-	if failovers := expectHarm(t, file, harm{}).failovers; failovers > 0 {
-		t.Errorf("%d stages had not moved when their lease ended", failovers)
+	const seeds = 4
+	var mean time.Duration
+	for seed := range uint64(seeds) {
+		file := fleetWorkload("auto", faultPlan{Do: "squeeze", Target: "machine", Duty: 0.9, For: 5})
+		file.Cluster.ExportCostMS, file.Seed = 20, file.Seed+seed
+		got := expectHarm(t, file, harm{})
+		if mean += got.first / seeds; got.failovers > 0 {
+			t.Errorf("%d stages lost their work", got.failovers)
+		}
+	}
+	if measured(t, "mean of the worst first tokens %.0f ms", ms(mean)); mean > 1200*time.Millisecond {
+		t.Error("want at most 1200")
 	}
 }
 
