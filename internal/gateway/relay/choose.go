@@ -33,7 +33,7 @@ func (r *Relay) Offer(request *owner.Request, client Client, now clock.Time) *St
 		return nil
 	}
 	s := &Stream{relay: r, client: client, request: *request}
-	s.request.Seen = slices.Clone(request.Seen)
+	s.request.Seen, s.hasCursor = slices.Clone(request.Seen), request.Resumable || s.isResume()
 	if s.askAround(now); len(s.awaited) == 0 {
 		s.close()
 		return nil
@@ -212,8 +212,8 @@ func (s *Stream) sendTo(b *back, now clock.Time) bool {
 	if b.link == nil || b.silent {
 		return false
 	}
-	m := &run{request: s.request, overflow: s.chosen.overflow, until: b.link.Translate(now + b.patience())}
-	m.request.Resumable = true
+	m := &run{request: s.request, until: b.link.Translate(now + b.patience())}
+	m.request.Resumable, m.request.Overflow = true, s.chosen.overflow
 	if !s.relay.coder.send(b.link, s.number, m) {
 		return false
 	}
