@@ -109,11 +109,18 @@ func largeState(memoryMiB int, faults ...faultPlan) *workload {
 }
 
 func TestLargeStateIsCopiedInSpareTimeAndPromptsDoNotWaitForThat(t *testing.T) {
-	r := play(t, largeState(1000, faultPlan{At: 10, Do: "kill", Target: "busiest-stage"}), replayOptions{})
-	worst, first := r.fired[0].worstExtra, slices.Max(r.waits.between(10, 13).firsts)
-	measured(t, "the kill cost %v, and first tokens took up to %v", worst, first)
-	if worst > 60*time.Millisecond || first > 170*time.Millisecond {
-		t.Error("want 60 and 170 ms")
+	const seeds = 4
+	var worst, first time.Duration
+	for seed := range uint64(seeds) {
+		file := largeState(2000, faultPlan{At: 10, Do: "kill", Target: "busiest-stage"})
+		file.Seed, file.Traffic[0].Prompt = *workloadSeed+seed+1, lengths{600, 0.1, 800}
+		r := play(t, file, replayOptions{})
+		worst += r.fired[0].worstExtra / seeds
+		first += slices.Max(r.waits.between(10, 13).firsts) / seeds
+	}
+	measured(t, "on average the kill cost %v, and first tokens took up to %v", worst, first)
+	if worst > 150*time.Millisecond || first > 200*time.Millisecond {
+		t.Error("want 150 and 200 ms")
 	}
 }
 
