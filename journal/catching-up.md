@@ -19,6 +19,21 @@ These are simulated, in ms, and from one seed unless two are given.
 
 The pair for `large-stages` ran at `-shrink` 2 and 1. The pair for `whole-zone` also spans changes to failure detection, so a script isolates it: 9,091 positions were rebuilt, against 32.
 
+## Real runs
+
+These ran on one guest with 32 AMD EPYC cores, with that logging built in. Each figure is one run, in ms. The later runs had the first, third and fourth changes above, and [quick exits](quick-exits.md).
+
+| Workload, and seed | Figure | Goal | Before | After |
+| --- | --- | --: | --: | --: |
+| `agents`, 8102 | First token p99: kill; drain; power loss | 600; 500; 800 | 1,368; 1,286; 166 | 279; 192; 131 |
+| | Worst extra wait | 150; 100; 400 | 196; 56; 321 | 171; 45; 214 |
+| `large-stages`, 8101 | Worst extra wait: kill; freeze; drain | 150; 300; 100 | 326; 536; 293 | 210; 218; 39 |
+| | Refusals; GiB | 0 | 78; 33.4 | 0; 38.5 |
+| `zone-loss`, its kill alone, 8104 | Worst extra wait | 300 | 398 | 331 |
+| `whole-zone`, 8103 | Worst extra wait: kill; silence | 400; 500 | 530; 894 | 426; 2,865 |
+
+Another early run of `large-stages`, on a disturbed host, gave 1,164, 889 and 78. In the later kills of `large-stages` and `whole-zone`, one process was still seen to exit late. In the 2,865, a gateway took 2.7 s to give up a silent stage.
+
 ## Copies of idle turns
 
 Gateways already know who has stored a turn, and who is alive. So every 2 s a stage names its long idle turns to one gateway, which answers only for those that have no other keeper. The stage sends those as a drain would, one at a time, once its running streams have their standbys. The receiver announces a turn only if all of it has found room.
