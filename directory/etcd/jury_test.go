@@ -236,3 +236,17 @@ func TestANameWhoseJuryDiedWithItComesBack(t *testing.T) {
 	}
 	b.awaitName(third, "a")
 }
+
+func TestAGuestThatStartsAnewStillWantsItsName(t *testing.T) {
+	t.Parallel()
+	b := newBed(t, 1)
+	first := b.juror(etcd.Config{}, "a", "")
+	b.awaitJuries(1)
+	first.kill()
+	guest := b.juror(etcd.Config{}, "a", "")
+	guest.Inspect(func(clock.Time) { time.Sleep(2 * lease) }) // which stops its renewals, as a pause would
+	conformance.Eventually(t, "it starts anew", func() bool { return guest.machine.instances.Load() > 1 && guest.Stats().LeaseLeft > 0 })
+	_, _, err := b.open(etcd.Config{}).FreeReserved(t.Context())
+	b.must(err)
+	b.awaitName(guest, "a")
+}

@@ -18,17 +18,17 @@ const (
 	maxGuestWait = 10 * time.Second
 )
 
-func (n *Node) claimOrVisit(ctx context.Context, name string, rename bool) error {
-	err := n.tryClaim(ctx, name, rename)
+func (n *Node) claimOrVisit(ctx context.Context, name string, leaves func(present string) bool) error {
+	err := n.tryClaim(ctx, name, leaves)
 	if !n.config.Reclaim || n.Epoch() != (directory.Epoch{}) {
 		return err
 	}
 	for began := clock.Now(); guestName(err) != "" && clock.Now()-began < verdictTime && n.sleep(ctx, claimEvery); {
-		err = n.tryClaim(ctx, name, rename)
+		err = n.tryClaim(ctx, name, leaves)
 	}
 	for guestName(err) != "" { // an earlier guest's name may be reserved in its turn
 		guest := guestName(err)
-		if err = n.tryClaim(ctx, guest, false); err == nil {
+		if err = n.tryClaim(ctx, guest, noName); err == nil {
 			n.config.Logger.Warn("serving as a guest, since the name's last holder may only be cut off; "+
 				"if it has stopped, `baton free-names` ends the wait", "name", name)
 			go n.awaitName(name, guest)
@@ -51,7 +51,7 @@ func (n *Node) awaitName(name, guest string) {
 	for n.sleep(n.ctx, min(claimEvery+(clock.Now()-began)/10, maxGuestWait)) {
 		waits := false
 		n.Inspect(func(clock.Time) { waits = n.name == guest && n.links.Instance() == instance && !n.leaving })
-		if !waits || n.tryClaim(n.ctx, name, true) == nil {
+		if !waits || n.tryClaim(n.ctx, name, func(present string) bool { return present == guest }) == nil {
 			return
 		}
 	}

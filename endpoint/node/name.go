@@ -31,11 +31,14 @@ var (
 // new one, and gives up the old once no peer can be relying on it. If it has none, and the name is
 // only reserved, a node that may reclaim serves as a guest until it gets the name.
 func (n *Node) TryClaim(ctx context.Context, name string) error {
-	return n.claimOrVisit(ctx, name, true)
+	return n.claimOrVisit(ctx, name, anyName)
 }
 
-// tryClaim takes just that name. Unless it may rename, a node that has got another name meanwhile keeps that.
-func (n *Node) tryClaim(ctx context.Context, name string, rename bool) error {
+func anyName(string) bool { return true }
+func noName(string) bool  { return false }
+
+// tryClaim takes just that name. A node that has another by then keeps it, unless it is one to leave.
+func (n *Node) tryClaim(ctx context.Context, name string, leaves func(present string) bool) error {
 	entry := directory.Record{Name: name, Address: n.address}
 	var askedAt clock.Time
 	n.Inspect(func(now clock.Time) {
@@ -52,7 +55,7 @@ func (n *Node) tryClaim(ctx context.Context, name string, rename bool) error {
 	n.Do(func(now clock.Time) {
 		granted := lease.Record()
 		n.noteClaim(granted, askedAt, now)
-		if taken = n.links.Instance() == entry.Instance && (rename || n.lease == nil); taken {
+		if taken = n.links.Instance() == entry.Instance && (n.lease == nil || leaves(n.name)); taken {
 			old, n.lease, n.name, meta = n.lease, lease, name, n.meta()
 			n.goBy(granted, now+lease.Remaining(), now)
 			if extensible, ok := lease.(jury.Extensible); ok && entry.Extensible {
@@ -226,7 +229,7 @@ func (n *Node) rejoin(lost directory.Lease) {
 	err := directory.ErrLost
 	if reclaim {
 		n.release(lost) // so that the name need not wait for its jury
-		err = n.reclaim(name)
+		err = n.reclaim(jury.RealName(name))
 	}
 	if errors.Is(err, directory.ErrHeld) {
 		if n.Name() != name {
@@ -234,7 +237,7 @@ func (n *Node) rejoin(lost directory.Lease) {
 		}
 		err = ErrReplaced
 		if n.config.Displaced != nil {
-			err = n.config.Displaced(n.ctx, name)
+			err = n.config.Displaced(n.ctx, jury.RealName(name))
 		}
 	}
 	if err != nil {
@@ -245,7 +248,7 @@ func (n *Node) rejoin(lost directory.Lease) {
 // reclaim tries until it has the name or another process does, since stopping would fail the node's work.
 func (n *Node) reclaim(name string) error {
 	for {
-		err := n.claimOrVisit(n.ctx, name, false)
+		err := n.claimOrVisit(n.ctx, name, noName)
 		if err == nil || errors.Is(err, directory.ErrHeld) || !n.sleep(n.ctx, reclaimEvery) {
 			return err
 		}
