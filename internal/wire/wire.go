@@ -82,6 +82,9 @@ const (
 	kindDeparted
 	kindRelayed
 	kindPassed
+	kindIdleTurns
+	kindCopyTurn
+	kindTurnSent
 )
 
 var makers = [...]func() Message{
@@ -99,8 +102,9 @@ var makers = [...]func() Message{
 	kindInherited: maker[Inherited], kindDetour: maker[Detour], kindFlushed: maker[Flushed], kindNotes: maker[Notes],
 	kindRuling: maker[Ruling], kindJudged: maker[Judged], kindCheckDue: maker[CheckDue], kindCheck: maker[Check],
 	kindChecked: maker[Checked], kindConvictions: maker[Convictions], kindDeparted: maker[Departed],
-	kindRelayed: maker[Relayed],
-	kindPassed:  maker[Passed],
+	kindRelayed:   maker[Relayed],
+	kindPassed:    maker[Passed],
+	kindIdleTurns: maker[IdleTurns], kindCopyTurn: maker[CopyTurn], kindTurnSent: maker[TurnSent],
 }
 
 func maker[T any, P interface {
