@@ -112,13 +112,13 @@ func (c *Court) Parted(s *link.Session, goodbye bool) {
 	}
 }
 
-// Met implements link.Court. It sends the asks that found no connection.
+// Met implements link.Court. It repeats the asks that found no connection, or were lost with one.
 func (c *Court) Met(s *link.Session, now clock.Time) {
 	if instance := s.Peer().Instance; !slices.Contains(c.met, instance) {
 		c.met = append(c.met[max(0, len(c.met)-maxMet):], instance)
 		c.rollCall.hasten()
 	}
-	if c.rollCall.tries > 0 && s.User == c { // it was dialed for this
+	if c.rollCall.awaits(c.contacts[s.Juror().ID]) {
 		c.send(s, ask{at: now})
 	}
 	if !c.DirectoryIsLate(now) || now >= c.tenure.Until() {

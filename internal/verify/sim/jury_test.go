@@ -444,3 +444,17 @@ func TestASilentGatewayKeepsNoNewcomerFromItsJury(t *testing.T) {
 	s.runFor(2 * s.lease)
 	s.expect(newcomer.hasItsName(), "its lease has lapsed")
 }
+
+// A roll call's frames are not sent again by the link, and every session greets again after a wipe.
+func TestNoNewConnectionCostsAJurorItsSeat(t *testing.T) {
+	for seed := range uint64(20) {
+		s := withJuries(t, seed, 3, func(s *setup) { s.latency = 20 * time.Millisecond })
+		s.crowd(6, 100)
+		s.directory.wipe()
+		for range 3 {
+			s.after(s.upTo(time.Second), func() { reset(s.world, s.gateway()) })
+		}
+		short := func(p *process) bool { return len(p.lease.jury.Jurors) < 3 }
+		s.expect(!s.runUntil(4*time.Second, func() bool { return slices.ContainsFunc(s.processes, short) }), "measured: seed %d: a jury is short", seed)
+	}
+}
