@@ -100,7 +100,7 @@ func (c *Court) takeVoucher(id uint64, a ask, now clock.Time) {
 
 // Parted implements link.Court.
 func (c *Court) Parted(s *link.Session, goodbye bool) {
-	if juror := c.contacts[s.Juror().ID]; juror != nil && goodbye {
+	if juror := c.contacts[s.Juror().ID]; juror != nil && goodbye && c.wasLastLink(s) {
 		if juror.left = true; juror.own != nil && juror.own != s {
 			juror.own.Close()
 		}
@@ -110,6 +110,17 @@ func (c *Court) Parted(s *link.Session, goodbye bool) {
 	if c.tenure != nil && c.rollCall.tries == 0 && slices.Contains(c.tenure.jurors(), s.Juror().ID) {
 		c.rollCall.hasten()
 	}
+}
+
+// wasLastLink reports whether a gateway has no other link of its own with this stage. Gateways need none with each other.
+func (c *Court) wasLastLink(ended *link.Session) bool {
+	last := c.config.Juror.ID == 0
+	c.links.Each(func(s *link.Session) {
+		if s != ended && s.User != c && s.Juror().ID == ended.Juror().ID {
+			last = false
+		}
+	})
+	return last
 }
 
 // Met implements link.Court. It repeats the asks that found no connection, or were lost with one.
