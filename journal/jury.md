@@ -39,6 +39,8 @@ The longest wait of any stream in the simulator, with three gateways, in the wor
 
 With real processes, 24 stages and five gateways served 20 streams for ten minutes with no member running. Meanwhile 18 stages were killed, frozen or drained, one gateway was killed and one drained. All 402,357 tokens were right, no request failed, the worst extra wait was 357 ms, and the audit was clean.
 
+With 64 stages and 700 streams, a cut from the directory cost 34 to 42 ms on three seeds, the loss of its quorum 23 to 26, and its return 79 to 106. With no quorum, a machine's drain cost 39 to 145 ms, and the next one's death 126 to 158. A third machine's freeze cost 439 to 577, against a goal of 400. The simulator gave 432 to 520 for that, and 369 to 533 with the directory up. Leaving dead holders out of the standbys' budget gained nothing.
+
 A restart of all gateways after 5 s took 455 ms until the first was ready, against 193 ms for 4184008, since a claim gives jurors 200 ms before it takes a guest's name. A whole cluster took 4.7 s, or 5.6 s with no folders, against 5.0 s. Each is one run on a busy host.
 
 ## What went, and what could not
@@ -53,3 +55,5 @@ Two things that the design meant to delete are still there. The reaper still spa
 - **Choosing jurors made a slow network slower.** A holder that got no answer dialed the juror, and asked every gateway eight times. With 1.2 s of delay, the fleet sent 10,570 frames a second in place of 3,430. A roll call now asks each juror once, and others only if some have answered.
 - **The first seeded runs passed with no jury at all,** because a greeting dropped the juror's id. Seeds must now reach a lease that runs on its jury, a mark that is cleared, and a guest.
 - **A hundred random runs missed two mutants of the majorities.** A script now tries all 243 ways to put a holder, a rival and three jurors on three sides.
+- **Asking only once lost whole juries.** After a wipe every session greets again, which dropped the roll call's one frame, and stages had no jury for 10 s. A new connection now repeats the ask, and any frame from a seated juror counts as its answer.
+- **Eight scripts of other mechanisms failed,** because the new frames changed what each seed does. Seven of them also failed on other seeds with no jury, one on 9 of 12.

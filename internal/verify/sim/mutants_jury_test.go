@@ -5,6 +5,9 @@ var juryMutants = []policyMutant{
 	{"replacing dead jurors", "TestDeadJurorsAreReplaced", []patch{
 		{"jury/selection.go", "c.seat(r.misses)", "c.seat(func(*contact) bool { return false })"},
 	}},
+	{"a roll call outlasts its connection", "TestNoNewConnectionCostsAJurorItsSeat", []patch{
+		{"jury/holder.go", "if c.rollCall.awaits(", "if false && c.rollCall.awaits("}, {"jury/selection.go", "c.excuseTheHeard(now)", ""},
+	}},
 	{"asking the jury", "TestNoClientNoticesThatTheDirectoryIsAway", []patch{
 		{"jury/court.go", "c.askIfLate(now)", "c.askAt = clock.Never"},
 	}},
