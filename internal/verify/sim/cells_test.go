@@ -11,7 +11,6 @@ import (
 	"fernhollow.example/baton/endpoint/link"
 	"fernhollow.example/baton/internal/gateway/cells"
 	"fernhollow.example/baton/internal/gateway/owner"
-	"fernhollow.example/baton/internal/verify/known"
 )
 
 const cellsMode = "cells"
@@ -103,6 +102,20 @@ func TestTurnGoesToTheCellThatHasItsPrefix(t *testing.T) {
 	s.finishSmoothly()
 }
 
+func TestPopularPrefixDoesNotDrawOtherCellsTraffic(t *testing.T) {
+	s := newCells(t, func(s *setup) { s.cost = 50 * time.Microsecond })
+	first, front := s.streamingVia(s.gatewaysOf(1)[0], 10), s.gatewaysOf(2)[0]
+	s.awaitClients()
+	for range 40 {
+		c := s.send(0, owner.Request{Prompt: slices.Concat(first.request.Prompt, randomPrompt(s.random, 200)), MaxTokens: 2, Sampling: first.request.Sampling})
+		c.via, c.follows = front, first
+		s.runFor(100 * time.Millisecond)
+	}
+	drawn := front.owner.Stats().RelayedToState
+	s.expect(drawn > 0 && drawn <= 10, "it drew %d of 40 requests", drawn)
+	s.finishSmoothly()
+}
+
 func TestResumeGoesToTheCellThatHasItsState(t *testing.T) {
 	s := newCells(t)
 	c := s.streamingVia(s.gatewaysOf(1)[0], 200)
@@ -112,6 +125,19 @@ func TestResumeGoesToTheCellThatHasItsState(t *testing.T) {
 	s.awaitTokens(c, 20)
 	s.expect(len(c.via.owner.Peers()) == 6, "its new gateway lists %d stages", len(c.via.owner.Peers()))
 	s.finishSmoothly()
+}
+
+func TestFrontDoesNotResumeAStreamThatItsClientHas(t *testing.T) {
+	s := newCells(t)
+	c := s.streamingVia(s.gatewaysOf(1)[0], 200)
+	c.request.Resumable, c.via = false, s.gatewaysOf(2)[0]
+	c.resume()
+	s.awaitTokens(c, 5)
+	c.via = s.gatewaysOf(3)[0]
+	c.hangUp(2 * time.Second)
+	c.connect()
+	s.finishSmoothly()
+	s.expect(len(c.generations) == 3, "the completion has had %d generations", len(c.generations))
 }
 
 func TestResumeFindsItsStateWithNoGatewayOfThatCell(t *testing.T) {
@@ -149,28 +175,31 @@ func TestRelayedGenerationEndsWithItsFront(t *testing.T) {
 	c, back := s.relayedTurn()
 	c.done = true // so that it does not come back
 	c.via.die(true)
-	s.runFor(2500 * time.Millisecond)
+	s.runFor(2 * time.Second)
 	s.expect(back.owner.Live() == 0, "it still runs")
 }
 
 func TestRelayedStreamGoesOnAfterItsFrontsPause(t *testing.T) {
-	for _, pause := range []time.Duration{time.Second, 4 * time.Second, 15 * time.Second} {
-		t.Run(pause.String(), func(t *testing.T) {
-			s := newCells(t)
-			c, _ := s.relayedTurn()
-			s.patient = true
-			s.after(pause, s.freeze(c.via, betweenTurns, false))
-			var redone error
-			if steps := s.finish().RedoneSteps; steps > 0 {
-				redone = fmt.Errorf("%d steps were redone", steps)
+	for _, pause := range []time.Duration{time.Second, 4 * time.Second, 25 * time.Second} {
+		for _, left := range []int{290, 10} {
+			for _, drains := range []bool{false, true} {
+				t.Run(fmt.Sprintf("%v with %d tokens left, drain %t", pause, left, drains), func(t *testing.T) {
+					s := newCells(t)
+					c, _ := s.relayedTurn()
+					s.awaitTokens(c, c.request.MaxTokens-len(c.request.Seen)-left)
+					s.patient = true
+					s.after(pause, s.freeze(c.via, betweenTurns, false))
+					if holder := s.at(c, 1); drains {
+						s.runFor(3 * time.Second)
+						holder.drain()
+						s.runFor(8 * time.Second)
+						s.expect(holder.dead, "a drain has taken over 8 s")
+					}
+					redone := s.finish().RedoneSteps
+					s.expect(c.err == nil && redone == 0, "it ended with %v, and %d steps were redone", c.err, redone)
+				})
 			}
-			s.expect(c.err == nil, "it ended with %v", c.err)
-			if pause > 7*time.Second {
-				known.Fails(t, "long-pause-redoes-relayed-steps", redone)
-			} else if redone != nil {
-				t.Error(redone)
-			}
-		})
+		}
 	}
 }
 
@@ -195,6 +224,11 @@ func TestCellBorrowsAStageUntilItHasItsOwnAgain(t *testing.T) {
 func TestCellThatLosesItsGatewaysIsTakenOver(t *testing.T) {
 	for name, lose := range map[string]func(*script, *process){
 		"killed": func(_ *script, p *process) { p.die(false) },
+		"killed with no directory": func(s *script, p *process) {
+			outage(s.world, nil)
+			s.runFor(5 * time.Second)
+			p.die(true)
+		},
 		"still in the directory": func(s *script, p *process) {
 			s.network.partition(&cut{blocks: func(from, to *process) bool { return from == p || to == p }})
 		},
