@@ -55,5 +55,5 @@ Two things that the design meant to delete are still there. The reaper still spa
 - **Choosing jurors made a slow network slower.** A holder that got no answer dialed the juror, and asked every gateway eight times. With 1.2 s of delay, the fleet sent 10,570 frames a second in place of 3,430. A roll call now asks each juror once, and others only if some have answered.
 - **The first seeded runs passed with no jury at all,** because a greeting dropped the juror's id. Seeds must now reach a lease that runs on its jury, a mark that is cleared, and a guest.
 - **A hundred random runs missed two mutants of the majorities.** A script now tries all 243 ways to put a holder, a rival and three jurors on three sides.
-- **Asking only once lost whole juries.** After a wipe every session greets again, which dropped the roll call's one frame, and stages had no jury for 10 s. A new connection now repeats the ask, and any frame from a seated juror counts as its answer.
+- **Asking only once lost whole juries.** After a wipe every session greets again, which dropped the roll call's one frame, and stages had no jury for 10 s. A new connection now repeats the ask.
 - **Eight scripts of other mechanisms failed,** because the new frames changed what each seed does. Seven of them also failed on other seeds with no jury, one on 9 of 12.

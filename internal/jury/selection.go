@@ -7,7 +7,6 @@ import (
 	"slices"
 	"time"
 
-	"fernhollow.example/baton/endpoint/link"
 	"fernhollow.example/baton/internal/sys/clock"
 )
 
@@ -41,16 +40,6 @@ func (r *rollCall) awaits(juror *contact) bool {
 	return r.tries > 0 && r.wants(juror) && r.misses(juror)
 }
 
-// excuseTheHeard spares the jurors that have just sent something anyway.
-func (c *Court) excuseTheHeard(now clock.Time) {
-	heard := func(s *link.Session) bool { return s.HeardSince(now - rollCallRetry) }
-	for _, juror := range c.contacts {
-		if juror.seated && slices.ContainsFunc(juror.sessions, heard) {
-			juror.answered = now
-		}
-	}
-}
-
 // callRoll asks the best jury first. If some of it stay silent, it asks as many others.
 func (c *Court) callRoll(now clock.Time) {
 	r := &c.rollCall
@@ -64,7 +53,6 @@ func (c *Court) callRoll(now clock.Time) {
 		return
 	}
 	c.findContacts()
-	c.excuseTheHeard(now)
 	if r.tries > 0 { // those that have answered need not wait for one that is silent
 		c.seat(func(juror *contact) bool { return r.misses(juror) && !juror.seated })
 	}

@@ -6,7 +6,7 @@ var juryMutants = []policyMutant{
 		{"jury/selection.go", "c.seat(r.misses)", "c.seat(func(*contact) bool { return false })"},
 	}},
 	{"a roll call outlasts its connection", "TestNoNewConnectionCostsAJurorItsSeat", []patch{
-		{"jury/holder.go", "if c.rollCall.awaits(", "if false && c.rollCall.awaits("}, {"jury/selection.go", "c.excuseTheHeard(now)", ""},
+		{"jury/holder.go", "if c.rollCall.awaits(", "if false && c.rollCall.awaits("},
 	}},
 	{"asking the jury", "TestNoClientNoticesThatTheDirectoryIsAway", []patch{
 		{"jury/court.go", "c.askIfLate(now)", "c.askAt = clock.Never"},
