@@ -36,6 +36,10 @@ func (r *rollCall) hasten() {
 func (r *rollCall) wants(juror *contact) bool  { return slices.Contains(r.best, juror) }
 func (r *rollCall) misses(juror *contact) bool { return juror.answered < r.beganAt }
 
+func (r *rollCall) awaits(juror *contact) bool {
+	return r.tries > 0 && r.wants(juror) && r.misses(juror)
+}
+
 // callRoll asks the best jury first. If some of it stay silent, it asks as many others.
 func (c *Court) callRoll(now clock.Time) {
 	r := &c.rollCall
