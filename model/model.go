@@ -28,6 +28,10 @@ const MaxPositionBytes = 1 << 20
 // MaxStages is the deepest pipeline that baton runs.
 const MaxStages = 128
 
+// MaxCall is the longest that any engine is waited for. It leaves the generations in a call that
+// hangs the time to go on elsewhere, before they give up at 30 s.
+const MaxCall = 23 * time.Second
+
 // Model is a model that can be cut into stages.
 type Model interface {
 	// Spec describes the model. It must be cheap, because gateways call it and load no stage.
@@ -73,6 +77,10 @@ type Spec struct {
 	// StateFields are those of Fields that state depends on in spite of StateIgnoresSampling, such
 	// as the name of an adapter. Only requests that agree in them share a stored prefix.
 	StateFields []string
+	// LongestCall is how long a warm engine may take over one batch of steps, exports or imports. A stage
+	// whose engine takes longer exits, and its generations go on elsewhere. Zero means [MaxCall].
+	// Unlike the other fields, it may differ between processes.
+	LongestCall time.Duration
 }
 
 // Validate reports the first field that baton cannot work with.
@@ -92,6 +100,8 @@ func (s Spec) Validate() error {
 		return fmt.Errorf("vocabulary is %d, want at least 1", s.Vocabulary)
 	case s.StepDelay < 0:
 		return fmt.Errorf("step delay is %v, want 0 or more", s.StepDelay)
+	case s.LongestCall < 0 || s.LongestCall > MaxCall:
+		return fmt.Errorf("longest call is %v, want 0 to %v", s.LongestCall, MaxCall)
 	}
 	return s.validateFields()
 }
@@ -142,6 +152,10 @@ func (e *StepError) Unwrap() error { return e.Err }
 // ErrEngineLost says that the engine can never work again, as when its device or its process is
 // gone. Run or Import returns an error that wraps it, and the stage then stops with that error.
 var ErrEngineLost = errors.New("the engine is lost")
+
+// ErrEngineCrashed is an [ErrEngineLost] that is known to be the engine's own doing, and no kill.
+// It counts as evidence against the requests in the call.
+var ErrEngineCrashed = fmt.Errorf("%w", ErrEngineLost)
 
 // Watched is an [Engine] that can be lost between calls, as one in another process can.
 type Watched interface {

@@ -8,6 +8,7 @@ import (
 	"net"
 	"os"
 	"os/exec"
+	"slices"
 	"strings"
 	"syscall"
 	"time"
@@ -79,7 +80,7 @@ func (c *child) start(command string, socket *os.File) error {
 func (c *child) follow(socket *net.UnixConn) {
 	defer close(c.gone)
 	report, _ := c.reports.ReadString('\n')
-	c.ending <- cmp.Or(strings.TrimSpace(report), "its guard")
+	c.ending <- cmp.Or(strings.TrimSpace(report), guardEnded)
 	_ = socket.CloseRead() // a process that the engine started may hold the socket open
 	_, _ = io.Copy(io.Discard, c.reports)
 	// The guard may have been killed. Its group's id is not free for a stranger until it is reaped.
@@ -91,10 +92,26 @@ func (c *child) follow(socket *net.UnixConn) {
 func (c *child) exit() error {
 	select {
 	case ending := <-c.ending:
-		return fmt.Errorf("its process ended with %s", ending)
+		err := fmt.Errorf("its process ended with %s", ending)
+		if wasKilled(ending) {
+			return err
+		}
+		return crashError{err}
 	case <-time.After(exitGrace):
 		return nil
 	}
+}
+
+// guardEnded stands for the ending of an engine whose guard did not live to tell.
+const guardEnded = "its guard"
+
+// wasKilled reports whether an ending came from outside, as the kernel's does when memory runs out.
+// A shell reports its child's signal as an exit status of 128 more.
+func wasKilled(ending string) bool {
+	sent := []syscall.Signal{syscall.SIGKILL, syscall.SIGTERM, syscall.SIGINT, syscall.SIGHUP, syscall.SIGQUIT}
+	return ending == guardEnded || slices.ContainsFunc(sent, func(s syscall.Signal) bool {
+		return ending == "signal: "+s.String() || ending == fmt.Sprint("exit status ", 128+int(s))
+	})
 }
 
 // stop ends the engine and all that it started.

@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"os"
 	"os/exec"
@@ -125,5 +126,19 @@ func TestAnEngineThatPrintsDoesNotWaitForItsLog(t *testing.T) {
 	baton.Stderr = log
 	if output, err := baton.Output(); err != nil {
 		t.Errorf("the engine did not start: %v: %s", err, output)
+	}
+}
+
+func TestOnlyAnEndingThatIsNoKillIsACrash(t *testing.T) {
+	for signal, crash := range map[syscall.Signal]bool{syscall.SIGKILL: false, syscall.SIGTERM: false, syscall.SIGABRT: true} {
+		for _, command := range []string{"echo $$ > pid; exec %s", "%s & echo $! > pid; wait $!"} {
+			t.Chdir(t.TempDir())
+			lifetime := must(open(t, fmt.Sprintf(command, ownCommand())).Load(0)).(model.Watched).Lifetime()
+			must(0, syscall.Kill(must(strconv.Atoi(strings.TrimSpace(string(must(os.ReadFile("pid")))))), signal))
+			<-lifetime.Done()
+			if err := context.Cause(lifetime); !errors.Is(err, model.ErrEngineLost) || errors.Is(err, model.ErrEngineCrashed) != crash {
+				t.Errorf("%q, after %v: got %v, want a crash: %v", command, signal, err, crash)
+			}
+		}
 	}
 }

@@ -70,6 +70,9 @@ func (e lostInCallError) Unwrap() error { return e.error }
 
 func endedEngine(err error) bool { return errors.As(err, new(lostInCallError)) }
 
+// crashError is an ending that the engine has reported itself, or that its guard has seen and was no kill.
+type crashError struct{ error }
+
 var errNoAnswer = errors.New("it did not answer")
 
 // do makes a call. An error that does not wrap [model.ErrEngineLost] leaves the engine usable.
@@ -101,7 +104,7 @@ func (c *conn) receive(request call) error {
 	case reply.kind == replyError:
 		return errors.New(string(reply.body))
 	case reply.kind == replyLost:
-		return c.lose(errors.New(string(reply.body)))
+		return c.lose(crashError{errors.New(string(reply.body))})
 	case reply.kind == replyStepError && request.readStepError != nil:
 		err = request.readStepError(reply.body)
 	case reply.kind == replyStepError:
@@ -200,7 +203,11 @@ func (c *conn) noteUnread(err error) {
 
 // lose gives the engine up, and returns the first reason that there was for it.
 func (c *conn) lose(reason error) error {
-	c.end(fmt.Errorf("%w: %w", model.ErrEngineLost, reason))
+	kind := model.ErrEngineLost
+	if errors.As(reason, new(crashError)) {
+		kind = model.ErrEngineCrashed
+	}
+	c.end(fmt.Errorf("%w: %w", kind, reason))
 	c.socket.Close()
 	return context.Cause(c.lifetime)
 }

@@ -3,6 +3,7 @@ package external
 import (
 	"encoding/binary"
 	"encoding/json"
+	"time"
 
 	"fernhollow.example/baton/model"
 )
@@ -82,6 +83,8 @@ type description struct {
 	Inexact              bool          `json:"inexact"`
 	Fields               []string      `json:"fields"`
 	StateFields          []string      `json:"state_fields"`
+	// LongestCall is in seconds.
+	LongestCall float64 `json:"longest_call"`
 	// Notes says that outputs are followed by a u32 count, and a record (step, offset, note) for each note.
 	Notes  bool `json:"notes"`
 	Parses bool `json:"parses"`
@@ -95,6 +98,7 @@ func (d description) spec(stages int) model.Spec {
 		ActivationBytes: d.ActivationBytes, StateBytes: d.StateBytes, MaxPositions: d.MaxPositions,
 		Vocabulary: d.Vocabulary, EndOfText: d.EndOfText,
 		StateIgnoresSampling: d.StateIgnoresSampling, Inexact: d.Inexact, Fields: d.Fields, StateFields: d.StateFields,
+		LongestCall: time.Duration(d.LongestCall * float64(time.Second)),
 	}
 }
 

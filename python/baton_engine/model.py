@@ -44,6 +44,11 @@ class Spec:
     """The members of a request that the model takes, such as "tools". Any other is refused."""
     state_fields: tuple[str, ...] = ()
     """Those of the fields that state depends on, in spite of state_ignores_sampling."""
+    longest_call: float = 0.0
+    """The most seconds that a warm engine takes over one batch of steps, exports or imports.
+
+    A stage whose engine takes longer exits, and its requests go on elsewhere. 0 means the limit, 23.
+    """
 
 
 @dataclass(frozen=True)
