@@ -180,6 +180,22 @@ def test_an_idle_stage_is_replaced_when_its_python_dies(cluster: Cluster) -> Non
     cluster.await_replacement(stage)
 
 
+@pytest.mark.parametrize("fault", ["crash", "hang"])
+def test_a_prompt_that_ends_engines_is_barred(tmp_path: Path, fault: str) -> None:
+    engine = shlex.join([sys.executable, str(Path(__file__).with_name("faulty.py")), fault])
+    body = json.dumps({"model": "example", "prompt": "a ~ b", "max_tokens": 4}).encode()
+    with up(tmp_path, engine, "--stages=1", "--replicas=4") as cluster:
+        before = {node["pid"] for node in cluster.nodes()}
+        headers = {"Content-Type": "application/json"}
+        request = urllib.request.Request(f"{cluster.url}/v1/completions", body, headers)
+        for _ in range(2):
+            with pytest.raises(urllib.error.HTTPError) as refusal:
+                urllib.request.build_opener(urllib.request.ProxyHandler({})).open(request, timeout=PATIENCE)
+            assert json.load(refusal.value)["error"]["code"] == "poisonous_request"
+        eventually(lambda: len(before & running().keys()) == 1)
+        assert len(list(cluster.chat(10))) == 10
+
+
 def test_a_gateway_outlives_its_python(cluster: Cluster) -> None:
     expected = list(cluster.chat(10))
     (gateway,) = cluster.nodes("gateways")

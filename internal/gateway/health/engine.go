@@ -5,6 +5,7 @@ import (
 
 	"fernhollow.example/baton/internal/sys/clock"
 	"fernhollow.example/baton/internal/wire"
+	"fernhollow.example/baton/model"
 )
 
 // This file keeps work away from an engine that is in trouble. Whether it has to stop is for its holder to find out.
@@ -19,7 +20,7 @@ func (d *Detector) Stuck(h *Holder) bool {
 	if expected == 0 {
 		expected, _ = d.peersTime(h, 4)
 	}
-	return r.Running > min(wire.LongCall+costFactor*cmp.Or(expected, wire.LongCall), wire.HopelessCall/2)
+	return r.Running > min(wire.LongCall+costFactor*cmp.Or(expected, wire.LongCall), model.MaxCall/2)
 }
 
 // FreeAt is the latest time at which the holder's engine is known to have been between calls.
@@ -37,11 +38,8 @@ func (d *Detector) Bar(h *Holder, reason string, now clock.Time) {
 	d.decide(h, now)
 }
 
-// Excuse lifts that verdict from the holders on which a request failed, since it fails everywhere.
-func (r Record) Excuse() {
-	for _, s := range r {
-		if s.holder != nil {
-			s.holder.brokenUntil = 0
-		}
-	}
-}
+// Excuse lifts the verdict of [Detector.Failed].
+func (h *Holder) Excuse() { h.brokenUntil = 0 }
+
+// Instance returns a listed holder, or nil.
+func (d *Detector) Instance(instance uint64) *Holder { return d.byInstance[instance] }

@@ -1,48 +1,30 @@
 package steer
 
 import (
+	"cmp"
 	"fmt"
+	"slices"
 	"time"
 
-	"fernhollow.example/baton/internal/gateway/health"
+	"fernhollow.example/baton/internal/gateway/blame"
 	"fernhollow.example/baton/internal/gateway/owner"
 	"fernhollow.example/baton/internal/sys/clock"
 	"fernhollow.example/baton/internal/wire"
 )
 
-// This file decides what a lost binding says about its generation, and when a generation is given up.
+// This file records what a lost binding says about its generation, and gives a generation up.
 
 const (
 	// maxDivergences is how often a stage's rebuild may fail to match before the generation fails.
 	maxDivergences = 2
-	// maxExcused is how many holders may end before a trial's calls, until its canaries stop. A new
-	// engine's canary is made up, and may be what ends it.
-	maxExcused = 4
 	// retryAfter spaces out the tries of a holder that has declined or dropped a stage.
 	retryAfter = 100 * time.Millisecond
 )
 
 func (s policy) Lost(b *owner.Binding, how owner.Loss, now clock.Time) error {
-	g, h, m := b.Generation(), holderOf(b.Peer()), how.Dropped
+	g, h, m := b.Generation(), at(b), how.Dropped
 	if m == nil {
-		inCall := b.Call().Steps > 0
-		if inCall || how.Died {
-			s.strikeTransfer(b, s.unfinished(b), now)
-		}
-		if how.Died && b.Role() == wire.Current && !inPrompt(g) {
-			s.stagePlan(g, b.Stage()).deaths++
-		}
-		// Each call of a trial is announced, so a death outside one is not this generation's doing.
-		if b.Role() == wire.Copying || !inCall && (!how.Died || b.Tried()) {
-			if !how.Died || !b.Tried() {
-				return nil
-			}
-			s.excuse(b, now)
-		} else {
-			s.strike(b, s.unfinished(b), now)
-		}
-		s.chargeExcused(g, b.Stage(), now)
-		return s.judge(planOf(g).record, b.Stage())
+		return s.holderLost(b, how.Died, now)
 	}
 	if m.Cause == wire.Missing || m.Cause == wire.Forked { // neither says anything of the holder or the model
 		return nil
@@ -50,12 +32,11 @@ func (s policy) Lost(b *owner.Binding, how owner.Loss, now clock.Time) error {
 	stage := s.stagePlan(g, b.Stage())
 	stage.retryAt = now + retryAfter
 	if m.Cause == wire.ModelFailed {
-		s.strikeTransfer(b, wire.Strike{Call: m.Call}, now)
+		s.noteFailure(b, wire.Failure{Call: m.Call, Suspects: 1, Seen: true}, m.Transfer, now)
 	}
 	if m.Cause == wire.ModelFailed && b.Role() != wire.Copying {
 		s.health.Failed(h, now)
-		s.strike(b, wire.Strike{Call: m.Call, Alone: m.Alone, Positions: m.Positions, Panicked: m.Panicked}, now)
-		return s.judge(planOf(g).record, b.Stage())
+		return s.afterFailure(g, b.Stage(), now)
 	}
 	stage.refused = h
 	if m.Cause == wire.Diverged && b.Role() == wire.Current {
@@ -67,109 +48,147 @@ func (s policy) Lost(b *owner.Binding, how owner.Loss, now clock.Time) error {
 	return nil
 }
 
-func errEverywhere(stage int) error {
-	return fmt.Errorf("%w at stage %d, wherever it was tried", owner.ErrModel, stage)
-}
-
-// unfinished is the strike for a call that has not returned.
-func (s *Gateway) unfinished(b *owner.Binding) wire.Strike {
-	call := b.Call()
-	strike := wire.Strike{Alone: call.Steps == 1 && !call.Transfer, Stuck: call.Steps > 0 && s.health.Stuck(holderOf(b.Peer()))}
-	switch g := b.Generation(); {
-	case call.Steps > 0:
-		strike.Positions, strike.InCall = call.Positions, true
-	case b.Role() == wire.Current && !b.Unproven() && !g.Reusing() && wire.CopiesLog(s.config.Spec, b.Stage()): // it had nothing to recompute
-		strike.Positions = wire.Span{From: g.Delivered(), To: s.config.Spec.MaxPositions}
-	}
-	return strike
-}
-
-// transferOf returns the transfer that a binding's engine may be in, or wire.Computing if there is none.
-func transferOf(b *owner.Binding) wire.Task {
-	switch call := b.Call(); {
-	case call.Steps > 0 && !call.Transfer:
-		return wire.Computing
-	case b.Role() == wire.Copying && !b.Stored(), b.Copied().Length > 0 && b.Unproven():
-		return wire.Importing
-	case call.Transfer, b.Exported():
-		return wire.Exporting
-	}
-	return wire.Computing
-}
-
-// strikeTransfer is strike for a failure that a transfer may have caused, which tokens do not disprove.
-func (s *Gateway) strikeTransfer(b *owner.Binding, strike wire.Strike, now clock.Time) {
-	strike.Task = transferOf(b)
-	if strike.Task == wire.Computing {
-		return
-	}
-	s.strike(b, strike, now)
-	if planOf(b.Generation()).record.Pinned() {
-		s.config.Logger.Warn("engines fail when a request's state is copied, so it goes on without standbys", "stage", b.Stage())
-	}
-}
-
-// judge returns the ending of a generation that has had all its tries at a stage. There is none while
-// a holder that it seems to have ended may yet answer again.
-func (s *Gateway) judge(record health.Record, stage int) error {
-	if !record.Certain().Spent(stage) {
+// holderLost is Lost for a holder that has ended or fallen silent.
+func (s *Gateway) holderLost(b *owner.Binding, died bool, now clock.Time) error {
+	g, call := b.Generation(), b.Call()
+	neverRan := b.Announces() && call == wire.InCall{}
+	if neverRan || !died && call.Steps == 0 {
 		return nil
 	}
-	record.Excuse()
-	if !s.health.Convict(record, stage) {
-		return errEverywhere(stage)
+	computing, transferring := call.Steps, 0
+	if call.Transfer {
+		computing, transferring = 0, call.Steps
 	}
-	s.config.Logger.Warn("a request makes the model fail, and is refused from now on", "for", chargeTime)
-	return fmt.Errorf("%w at stage %d", owner.ErrPoisonous, stage)
+	if call.Transfer || computing == 0 && b.Transfers() {
+		s.noteFailure(b, wire.Failure{Suspects: transferring}, true, now)
+	}
+	if b.Role() == wire.Copying {
+		return nil
+	}
+	if b.Role() == wire.Current {
+		s.noteRelapse(b, now)
+	}
+	s.noteFailure(b, wire.Failure{Suspects: computing, Between: computing == 0 && b.Announces()}, false, now)
+	return s.afterFailure(g, b.Stage(), now)
 }
 
-// strike holds the failure of a binding's holder against its generation.
-func (s *Gateway) strike(b *owner.Binding, strike wire.Strike, now clock.Time) {
-	g, h := b.Generation(), holderOf(b.Peer())
+// noteRelapse counts a loss that makes a stream rebuild, if it has had a token since the last.
+func (s *Gateway) noteRelapse(b *owner.Binding, now clock.Time) {
+	g := b.Generation()
+	copied := slices.ContainsFunc(g.Copies(b.Stage()), func(c *owner.Binding) bool { return c.Ready() && !isRebuild(c) })
+	if p := planOf(g); !copied && g.Length() > p.failedAt {
+		p.relapses = cmp.Or(p.relapses, new(blame.Record))
+		p.relapses.Add(wire.Failure{Instance: at(b).Instance, Stage: b.Stage()}, at(b), now)
+	}
+}
+
+// inStuckCall reports whether a binding computes in a call that should long have returned.
+func (s *Gateway) inStuckCall(b *owner.Binding) bool { return s.hangs(b) && !b.Call().Transfer }
+
+func (s *Gateway) hangs(b *owner.Binding) bool {
+	return b.Call().Steps > 0 && !b.Lost() && s.health.Stuck(at(b))
+}
+
+// noteHangs records such calls while they last, since the client may retry before the holder exits.
+func (s *Gateway) noteHangs(p *place) {
+	note := func(b *owner.Binding) {
+		if s.hangs(b) && !p.plan.record.LostAt(at(b)) && !p.plan.transfers.LostAt(at(b)) {
+			s.noteFailure(b, wire.Failure{Suspects: b.Call().Steps, Hung: true}, b.Call().Transfer, p.now)
+		}
+	}
+	note(p.current)
+	for _, b := range p.copies() {
+		note(b)
+	}
+}
+
+// noteFailure completes a failure of a binding's holder, and adds it to one of its generation's records.
+func (s *Gateway) noteFailure(b *owner.Binding, f wire.Failure, transfer bool, now clock.Time) {
+	g, h := b.Generation(), at(b)
 	p := planOf(g)
-	s.dropPassedStrikes(g, now) // or those that have been shared would come back as new
-	strike.Instance, strike.Stage, strike.Stream, strike.Length = h.Instance, b.Stage(), streamOf(p.sampling), g.Length()
-	strike.Tag, p.record = p.tag, s.recordOf(g, now)
-	strike.Doubtful = strike.Task == wire.Computing && !strike.Panicked && (s.amidChance(p.record, h, now) || s.passedByCopy(g, strike.Positions))
-	p.record = p.record.With(strike, h, now)
-	for _, other := range s.copiesOf(g) {
-		planOf(other).record = planOf(other).record.Merge(p.record.Where(func(s wire.Strike) bool { return countsForCopies(s, p.prompt) }).Shared())
-		p.shared, planOf(other).shared = true, true
-	}
-	if p.record.Serious(b.Stage()) {
-		s.charge(p.request, p.record, false, now)
+	f.Instance, f.Host, f.Stage, f.Tag = h.Instance, h.Host, b.Stage(), p.tag
+	f.Length, f.Reached, f.Rebuilt = g.Length(), furthestCopy(b), b.Call().Positions.To <= g.Delivered()
+	f.Vetted = b.Call().Vetted
+	record := s.openRecord(g, transfer, now)
+	record.Add(f, h, now)
+	// Every loss is a first failure for many generations, and may have been in a transfer of each.
+	routine := record.Tries(f.Stage, p.tag) == 1 || transfer && f.Suspects == 0
+	if f.Hung || !routine {
+		s.share(record)
 	}
 }
 
-// inStuckCall reports whether a binding computes in a call that should long have returned. That is a strike
-// for as long as it lasts, since the client may retry before the holder exits. So is a stuck transfer,
-// but that runs no step, and need not be waited for.
-func (s *Gateway) inStuckCall(b *owner.Binding, now clock.Time) bool {
-	h := holderOf(b.Peer())
-	if b.Call().Steps == 0 || b.Lost() || !s.health.Stuck(h) {
+// furthestCopy is how far a binding's generation has got or, in a prefill, any copy of its prompt on that holder.
+func furthestCopy(b *owner.Binding) int {
+	g := b.Generation()
+	reached := g.Delivered()
+	if !inPrompt(g) {
+		return reached
+	}
+	for _, other := range b.Peer().Bindings() {
+		if o := other.Generation(); planOf(o).request == planOf(g).request && inPrompt(o) {
+			reached = max(reached, o.Delivered())
+		}
+	}
+	return reached
+}
+
+// judge returns the ending of a generation that gets no more tries at a stage. There is none while a
+// holder that it seems to have ended may yet answer again.
+func (s *Gateway) judge(g *owner.Generation, stage int, now clock.Time) error {
+	p := planOf(g)
+	switch {
+	case s.barIfConvicted(&p.records, now):
+		return fmt.Errorf("%w at stage %d", owner.ErrPoisonous, stage)
+	case s.spent(g, stage) && p.record.Certain(stage) && p.relapses.Certain(stage):
+		return fmt.Errorf("%w at stage %d, wherever it was tried", owner.ErrModel, stage)
+	}
+	return nil
+}
+
+func (s *Gateway) spent(g *owner.Generation, stage int) bool {
+	p := planOf(g)
+	if !p.failed { // a retry that has waited its pause out gets a try
 		return false
 	}
-	strike := s.unfinished(b)
-	strike.Task = transferOf(b)
-	if !planOf(b.Generation()).record.FailedAt(h, strike.Task) {
-		s.strike(b, strike, now)
-	}
-	return strike.Task == wire.Computing
+	return max(p.record.Tries(stage, p.tag), p.relapses.Count(stage)) >= blame.MaxLosses || p.record.Spent(stage, p.tag) && !s.provenByCopy(g, stage)
 }
 
-func (s policy) Trial(g *owner.Generation, stage int) wire.Trial {
-	record := s.recordOf(g, s.tickedAt)
-	trial := record.Trial(stage)
-	if p := planOf(g); p.stages != nil && len(p.stages[stage].excused) >= maxExcused {
-		trial.Checked = false
+// afterFailure is judge just after a failure, before any copy takes over.
+func (s *Gateway) afterFailure(g *owner.Generation, stage int, now clock.Time) error {
+	if g.Current(stage).Lost() && (s.holdBack(g, stage, now) || s.leavesStandby(placeOf(g, stage, now))) {
+		for _, b := range g.Copies(stage) {
+			s.Drop(b, now)
+		}
 	}
-	// Streams that share a call with the cause of a stuck one fail, but those that had no call in time would all fail.
-	if trial.Alone && record.Struck(stage) == 1 && !inPrompt(g) {
-		trial.Within = max(g.ProgressAt()+promptWait-s.tickedAt, 1)
+	err := s.judge(g, stage, now)
+	if err != nil && inPrompt(g) {
+		for _, other := range s.Generations() { // its copies that are being tried again
+			if p := planOf(other); other != g && p.record == planOf(g).record && p.failed {
+				s.Cancel(other, err, now)
+			}
+		}
 	}
-	// A token's own call slows a failover, so it has one only when the next loss would leave one replica.
-	if inPrompt(g) && record.Struck(stage) > 0 || record.Deaths(stage) > 0 && len(s.working(record, stage)) == 2 {
-		trial.Watched = g.Length()
+	return err
+}
+
+// provenByCopy reports whether another generation with the same prompt has got past the failures of this one.
+func (s *Gateway) provenByCopy(g *owner.Generation, stage int) bool {
+	return slices.ContainsFunc(s.Generations(), func(other *owner.Generation) bool {
+		return planOf(other).request == planOf(g).request && planOf(g).record.PassedBy(stage, other.Delivered())
+	})
+}
+
+// barIfConvicted bars a request if its record shows it to be at fault, and reports whether it does.
+func (s *Gateway) barIfConvicted(p *records, now clock.Time) bool {
+	if !p.record.Convicts(s.health.Machines()) {
+		return false
 	}
-	return trial
+	if subject := p.subject(false); !s.ledger.Barred(subject, false, now) {
+		s.config.Logger.Warn("a request makes the model fail, and is refused from now on", "for", blame.Memory)
+		s.ledger.Bar(subject, now)
+		s.warn(&wire.Warning{Subject: subject, Barred: true})
+		p.record.Excuse()
+	}
+	return true
 }

@@ -1,10 +1,10 @@
 package steer
 
 import (
-	"errors"
 	"slices"
 	"time"
 
+	"fernhollow.example/baton/internal/gateway/blame"
 	"fernhollow.example/baton/internal/gateway/health"
 	"fernhollow.example/baton/internal/gateway/owner"
 	"fernhollow.example/baton/internal/gateway/placement"
@@ -14,175 +14,161 @@ import (
 
 // This file limits what a request that may end engines can cost the others, before it is judged.
 
-// suspectWait is how long a suspect that has found the last replica busy waits for a second, before it may have that one while it is idle.
-const suspectWait = 20 * time.Second
+// replicaWait is how long a suspect that has found the last replica busy waits for a second. It then has
+// the time of a repair left before it would stall.
+const replicaWait = 24 * time.Second
 
-// lastWait is how long a suspect waits for a second replica if it may well be innocent, or has a standby
-// on the last. It then has just the time of a repair left before it would stall.
-const lastWait = 24 * time.Second
-
-// inPrompt reports whether a generation has no output yet. All its copies have then computed the same, whatever their seeds.
+// inPrompt reports whether a generation has no output yet.
 func inPrompt(g *owner.Generation) bool { return g.Length() == planOf(g).prompt }
 
-// copiesOf returns the other generations that are computing the same prompt, unless one that has
-// tokens shows that it can be computed.
-func (s *Gateway) copiesOf(g *owner.Generation) []*owner.Generation {
-	if !inPrompt(g) {
-		return nil
-	}
-	copies := slices.DeleteFunc(s.Generations(), func(other *owner.Generation) bool {
-		return other == g || planOf(other).request != planOf(g).request
-	})
-	if slices.ContainsFunc(copies, func(other *owner.Generation) bool { return !inPrompt(other) }) {
-		return nil
-	}
-	return copies
-}
-
-// trialPassed reports whether a prompt or a copy has got past every position that could explain all its strikes at a stage.
-// The strikes stand until it has tokens, but its copies need no longer be tried on one holder.
-func (s *Gateway) trialPassed(g *owner.Generation, stage int) bool {
-	end := planOf(g).record.SuspectUpTo(stage, planOf(g).prompt)
-	return slices.ContainsFunc(append(s.copiesOf(g), g), func(other *owner.Generation) bool { return hasPassed(other, stage, end) })
-}
-
-func hasPassed(g *owner.Generation, stage, position int) bool {
-	return g.Routed() && g.Delivered() >= position && g.Current(stage).Serving() && !g.Current(stage).Unproven()
-}
-
-// holderOfCopy returns where a struck stage is being tried already, or nil. If the prompt is bad, that
-// holder is lost anyway.
-func (s *Gateway) holderOfCopy(p *place) *health.Holder {
-	if !p.current.Lost() || !p.plan.record.FailedAt(p.holder, wire.Computing) && !p.plan.onTrial(p.stage) || p.plan.record.Doubtful(p.stage) {
-		return nil
-	}
-	for _, other := range s.copiesOf(p.g) {
-		if !other.Routed() {
-			continue
-		}
-		for _, b := range []*owner.Binding{other.Current(p.stage), other.Spare(p.stage)} {
-			if b == nil || !b.Serving() || b.Role() == wire.Copying {
-				continue
-			}
-			if h := holderOf(b.Peer()); h.Verdict <= health.Suspect && !s.need(p).Unwanted(h) {
-				return h
-			}
-		}
-	}
-	return nil
-}
-
-// launchUnlessBarred is for a generation with no route. A copy that it has waited for may have used up their tries.
-func (s *Gateway) launchUnlessBarred(g *owner.Generation, now clock.Time) {
+func (s policy) Isolation(g *owner.Generation, stage int) wire.Isolation {
 	p := planOf(g)
-	var bar error
-	if inPrompt(g) && len(p.record) > 0 {
-		bar = s.barOf(s.charges.of(p.request, now), now)
+	s.passFailures(g)
+	isolation := wire.Isolation{Transfers: p.transfers.Count(stage) > 1, Pinned: p.transfers.Pins()}
+	failures := p.record.Count(stage)
+	if failures == 0 {
+		return isolation
 	}
-	// The generation that made the last try may have ended before that could be judged.
-	for stage := 0; bar == nil && stage < s.config.Spec.Stages; stage++ {
-		if !p.record.Doubtful(stage) {
-			bar = s.judge(p.record, stage)
-		}
+	isolation.Level, isolation.Positions.To = p.record.Level(stage, p.tag), max(g.Length(), p.record.Length())
+	if inPrompt(g) {
+		isolation.Level = max(isolation.Level, wire.Announced)
+		return isolation
 	}
-	switch {
-	case errors.Is(bar, placement.ErrOverloaded): // it waits until they are gone or back
-	case bar != nil:
-		s.Cancel(g, bar, now)
-	case !s.holdsBack(g, now):
-		s.relaunch(g, now)
+	// A token's own call slows a failover, so one loss calls for it only if the next would leave one replica.
+	if p.record.Repeats(stage) > 0 && len(s.working(p.record, stage)) == 2 {
+		isolation.Level = max(isolation.Level, wire.Apart)
 	}
+	if failures == 1 { // what has worked before is not in question yet
+		isolation.Positions.From = g.Length() - 1
+	}
+	return isolation
 }
 
-// awaitsStrike reports whether a silent holder may have ended under a generation that is then not to go just anywhere.
-func (s *Gateway) awaitsStrike(p *place) bool {
-	return !p.current.Lost() && p.holder.Verdict >= health.Suspect &&
-		(p.plan.onTrial(p.stage) || inPrompt(p.g) && p.plan.record.Struck(p.stage) > 0 || len(s.copiesOf(p.g)) > 0)
-}
-
-// holdsBack reports whether a generation that has no route must wait for one.
-func (s *Gateway) holdsBack(g *owner.Generation, now clock.Time) bool {
+// holdBack keeps a generation off a stage's only working holder, which it might end too, and reports whether it
+// does. One that was alone in the fatal call never gets that holder while it has other work, and one that
+// has had all its tries gets none.
+func (s *Gateway) holdBack(g *owner.Generation, stage int, now clock.Time) bool {
 	p := planOf(g)
-	for stage := 0; stage < s.config.Spec.Stages && len(p.record) > 0; stage++ {
-		onTrial := func(other *owner.Generation) bool { return other.Routed() && planOf(other).onTrial(stage) }
-		waits := p.onTrial(stage) && slices.ContainsFunc(s.copiesOf(g), onTrial) && !s.trialPassed(g, stage)
-		// Its last try may still be under way at another gateway, which has yet to see its client hang up.
-		spent := p.record.Spent(stage) && !p.record.Doubtful(stage)
-		if waits || spent || s.sparesLast(g, stage, now) {
-			return true
-		}
+	if s.spent(g, stage) || s.awaitsCopy(g, stage) {
+		return true
 	}
-	return false
-}
-
-// sparesLast reports whether a generation is kept off a stage's only working holder, which it might end too.
-func (s *Gateway) sparesLast(g *owner.Generation, stage int, now clock.Time) bool {
-	p := planOf(g)
-	danger := p.record.Danger(stage, inPrompt(g) && g.Earlier().Generation == 0, advancedAt(g))
-	if danger == health.Harmless {
+	deadly, alone := p.record.Deadly(stage)
+	if !deadly {
 		return false
 	}
 	working := s.working(p.record, stage)
 	if len(working) != 1 {
 		return len(working) == 0
 	}
-	p.suspect = true
-	if danger == health.Possible && now-g.ProgressAt()+placement.RebuildTime(working[0], g.Length()) >= lastWait {
+	busy := servesOthers(working[0])
+	p.heldBack = p.heldBack || busy
+	hasTime := now-g.ProgressAt()+placement.RebuildTime(working[0], g.Length()) < replicaWait
+	return busy && alone || p.heldBack && hasTime
+}
+
+// awaitsCopy reports whether a short prompt that has lost two processes waits for a copy that still runs, which
+// will either clear it or end a process by itself.
+func (s *Gateway) awaitsCopy(g *owner.Generation, stage int) bool {
+	p := planOf(g)
+	if !g.Routed() || !inPrompt(g) || p.record.Repeats(stage) < 2 {
 		return false
 	}
-	busy := servesInnocents(working[0])
-	p.heldBack = p.heldBack || busy
-	return busy || p.heldBack && now-g.ProgressAt() < suspectWait
+	runs := func(other *owner.Generation) bool {
+		return planOf(other).request == p.request && other.Routed() && !other.Current(stage).Lost()
+	}
+	return movable(g, at(g.Current(stage))) && slices.ContainsFunc(s.Generations(), runs) && !s.provenByCopy(g, stage)
 }
 
-// Withholds gives the others time to finish, or a second replica time to come, before a suspect's standby takes over.
-func (s policy) Withholds(g *owner.Generation, stage int, now clock.Time) bool {
-	spent := func() bool { return planOf(g).onTrial(stage) && s.recordOf(g, now).Spent(stage) } // it is about to be judged
-	withholds := g.Current(stage).Lost() && (spent() || now-g.ProgressAt() < lastWait && s.sparesLast(g, stage, now) || followsStreams(g, stage, now))
-	planOf(g).withheld = planOf(g).withheld || withholds
-	return withholds
+// holdOrEnd is holdBack for a generation that may meanwhile have been judged.
+func (s *Gateway) holdOrEnd(g *owner.Generation, stage int, now clock.Time) bool {
+	if err := s.judge(g, stage, now); err != nil {
+		s.Cancel(g, err, now)
+		return true
+	}
+	return s.holdBack(g, stage, now)
 }
 
-// refuseSuspect returns the refusal of a new request that would be kept off a last replica or behind a copy, and might stall.
-func (s *Gateway) refuseSuspect(r *owner.Request, record health.Record) error {
-	for stage := 0; stage < s.config.Spec.Stages && len(record) > 0 && !wasAccepted(r); stage++ {
-		if working := s.working(record, stage); record.Danger(stage, true, 0) == health.Likely && len(working) == 1 && servesInnocents(working[0]) {
-			return &placement.OverloadedError{Cause: "engines have just failed under this prompt, and only one replica is left", RetryAfter: 5 * time.Second}
+// holdLaunch is holdOrEnd for a generation that has no route.
+func (s *Gateway) holdLaunch(g *owner.Generation, now clock.Time) bool {
+	for stage := 0; stage < s.config.Spec.Stages && planOf(g).record != nil; stage++ {
+		if s.holdOrEnd(g, stage, now) {
+			return true
 		}
-		if record.Trial(stage).Positions > 0 && s.inLongTrial(r, stage, record.SuspectUpTo(stage, len(r.Prompt))) {
-			return &placement.OverloadedError{Cause: "engines have just failed under this prompt, and it is being tried again", RetryAfter: 5 * time.Second}
+	}
+	return false
+}
+
+// holdRebuild is holdOrEnd for a rebuild. A suspect's also waits until a silent holder's loss has been judged.
+func (s *Gateway) holdRebuild(p *place) bool {
+	if p.current.Lost() {
+		return s.holdOrEnd(p.g, p.stage, p.now)
+	}
+	return p.holder.Verdict >= health.Suspect && p.plan.record.Count(p.stage) > 0 && p.current.Isolation().Level != wire.Trusted
+}
+
+// refuseSuspect returns the refusal of a new request that might end or hang a last replica that is busy.
+func (s *Gateway) refuseSuspect(record *blame.Record) error {
+	for stage := range s.config.Spec.Stages {
+		if deadly, _ := record.Deadly(stage); !deadly && !record.Hangs(stage) {
+			continue
+		}
+		if working := s.working(record, stage); len(working) == 1 && servesOthers(working[0]) {
+			return s.refuse("engines have just failed under this prompt, and only one replica is left", 5*time.Second)
 		}
 	}
 	return nil
 }
 
-// inLongTrial reports whether a copy of a request is on trial, and may need more than half of its time to pass a position.
-func (s *Gateway) inLongTrial(r *owner.Request, stage, position int) bool {
-	return slices.ContainsFunc(s.Generations(), func(g *owner.Generation) bool {
-		p := planOf(g)
-		if p.request != r.Names.Request || !g.Routed() || !inPrompt(g) || !p.onTrial(stage) || hasPassed(g, stage, position) {
-			return false
-		}
-		return placement.RebuildTime(holderOf(g.Current(stage).Peer()), max(position, g.Delivered())) > promptWait/2
-	})
+func (s *Gateway) refuse(cause string, wait time.Duration) error {
+	s.admission.refusedOverloaded++
+	return &placement.OverloadedError{Cause: cause, RetryAfter: wait}
 }
 
 // working returns the holders of a stage that a request with some record has not ended, and that could run it.
-func (s *Gateway) working(record health.Record, stage int) []*health.Holder {
+func (s *Gateway) working(record *blame.Record, stage int) []*health.Holder {
 	return slices.DeleteFunc(slices.Clone(s.fleet.Column(stage)), func(h *health.Holder) bool {
-		return h.Verdict > health.Broken || s.health.Stuck(h) || record.EndedAt(h)
+		return h.Verdict > health.Broken || s.health.Stuck(h) || record.LostAt(h)
 	})
 }
 
-func servesInnocents(h *health.Holder) bool {
-	innocent := func(b *owner.Binding) bool { return b.Role() == wire.Current && !planOf(b.Generation()).suspect }
-	return h.Report.Others > 0 || slices.ContainsFunc(peerOf(h).Bindings(), innocent)
+func servesOthers(h *health.Holder) bool {
+	return h.Report.Others > 0 || slices.ContainsFunc(peerOf(h).Bindings(), func(b *owner.Binding) bool {
+		deadly, _ := planOf(b.Generation()).record.Deadly(h.Stage)
+		return b.Role() == wire.Current && !deadly
+	})
 }
 
-// advancedAt is when the generation last got further, or 0 if it has got nowhere on its route.
-func advancedAt(g *owner.Generation) clock.Time {
-	if !g.Routed() || g.Delivered() == 0 {
-		return 0
+// joinCopies returns the replacement for a holder that may have ended: the one that was chosen, or the one that
+// has just got a copy of the same prompt. If the prompt is bad, that is lost anyway. A crowd of copies spreads out.
+func (s *Gateway) joinCopies(p *place, need placement.Need, chosen *health.Holder) *health.Holder {
+	if !inPrompt(p.g) || p.holder.Verdict < health.Suspect {
+		return chosen
 	}
-	return g.ProgressAt()
+	record := s.ledger.Open(wire.Subject{Request: p.plan.request}, p.now)
+	h := record.TriedAt
+	fits := slices.Contains(s.working(record, p.stage), h) && placement.HasRoom(h, need.Bytes) && !need.Unwanted(h)
+	if !fits || s.fleet.RebuildWait(h, p.now) > maxMovedRebuild {
+		record.TriedAt = chosen
+	}
+	return record.TriedAt
+}
+
+// leavesStandby reports whether a short prompt that has lost its holder should join its copies, and not go to its standby.
+func (s *Gateway) leavesStandby(p *place) bool {
+	spare := p.spare()
+	return spare != nil && movable(p.g, p.holder) && s.joinCopies(p, s.need(p), at(spare)) != at(spare)
+}
+
+// relapsed reports whether a stream has had to rebuild a stage twice, with tokens between. It then gets a
+// standby at once: each rebuild may compute a position that ends the engine later, and an import does not.
+func (s *Gateway) relapsed(p *plan, stage int) bool {
+	return s.config.Standby != placement.Never && p.relapses.Count(stage) > 1
+}
+
+// awaitCall gets a replacement ready while a stuck call is waited for, unless that call is itself a rebuild
+// and might hang the replacement too, or a resume's state is still looked for.
+func (s *Gateway) awaitCall(p *place) {
+	if p.current.Call().Positions.From >= p.g.Delivered() && !p.g.Seeks(p.stage) {
+		s.prepareHeir(p, false)
+	}
 }

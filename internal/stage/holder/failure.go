@@ -2,6 +2,7 @@ package holder
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"time"
@@ -34,15 +35,7 @@ type engineRecord struct {
 	goodInput    []byte
 	goodPrompt   int
 	goodSampling model.Sampling
-	// panics are the news of the bindings in a call that panicked. They count for more than an error, so
-	// they wait until the canaries have shown that the engine works.
-	panics  []heldNews
-	failure error
-}
-
-type heldNews struct {
-	to      *owner
-	dropped wire.Dropped
+	failure      error
 }
 
 func (e *engineRecord) fail(err error) {
@@ -62,7 +55,7 @@ func (h *Holder) callFailed(err error, bindings int) wire.Dropped {
 		logger = logger.With("stack", string(panicked.Stack))
 	}
 	logger.Error("the model failed")
-	if errors.Is(err, model.ErrEngineLost) {
+	if errors.Is(err, model.ErrEngineLost) || errors.Is(err, ErrBroken) {
 		h.engine.fail(err)
 	}
 	if h.engine.failure == nil {
@@ -70,27 +63,7 @@ func (h *Holder) callFailed(err error, bindings int) wire.Dropped {
 		const most = 32
 		h.engine.canaries = int(min(checkEvery/max(h.costs.Run.Of(1), 1)+1, most))
 	}
-	return wire.Dropped{Cause: wire.ModelFailed, Call: uint32(h.stats.FailedCalls), Alone: bindings == 1}
-}
-
-// failStep gives up a binding whose step was in a call that failed.
-func (h *Holder) failStep(b *binding, step *model.Step, err error, failure wire.Dropped, now clock.Time) {
-	failure.Positions = wire.Span{From: step.Position, To: step.Position + step.Count}
-	if _, panicked := errors.AsType[*guard.PanicError](err); !panicked || b.owner == nil {
-		h.giveUpWith(b, failure, now)
-		return
-	}
-	failure.Binding, failure.Panicked = b.principal().id, true
-	h.engine.panics = append(h.engine.panics, heldNews{b.owner, failure})
-	h.drop(b, now)
-	h.drop(b.principal(), now)
-}
-
-func (h *Holder) setTrial(b *binding, trial wire.Trial, now clock.Time) {
-	if trial.Checked && h.engine.failure == nil {
-		h.engine.canaries = max(h.engine.canaries, 1)
-	}
-	b.trial, b.trialDue = trial, now+trial.Within
+	return wire.Dropped{Cause: wire.ModelFailed, Call: uint32(h.stats.FailedCalls)}
 }
 
 // callWorked keeps the input for a canary.
@@ -138,11 +111,6 @@ func (*canaryStep) finish(h *Holder, err error, _ clock.Time) {
 	if err != nil {
 		h.engine.canaries = 0
 		h.engine.fail(fmt.Errorf("%w: %w", ErrBroken, err))
-	} else if h.engine.canaries == 0 {
-		for _, news := range h.engine.panics {
-			h.coder.Send(news.to.link, &news.dropped)
-		}
-		h.engine.panics = nil
 	}
 }
 
@@ -150,18 +118,32 @@ func (*canaryStep) finish(h *Holder, err error, _ clock.Time) {
 // bindings stay here, or their steps would run twice. Time that the process was frozen does not count.
 func (h *Holder) watchEngine(now clock.Time) {
 	job := &h.job
-	if !h.running {
+	if !h.running || h.engine.failure != nil {
 		return
 	}
 	if gap := now - max(h.tickedAt, job.startedAt); gap > 2*watchEvery {
 		job.startedAt, job.untimed = job.startedAt+gap, true
 	}
-	if job.watched || now-job.startedAt >= wire.LongCall { // again, for a resume that has taken a binding over
-		h.announce(true)
+	switch took := now - job.startedAt; {
+	case took > h.longestJob() && job.Vetting():
+		h.engine.fail(fmt.Errorf("%w: %w", ErrBroken, ErrStuck))
+		h.announceEnd()
+	case took > h.longestJob():
+		h.engine.fail(fmt.Errorf("%w of over %v", ErrStuck, h.longestJob()))
+		h.announceEnd()
+	case took >= wire.LongCall:
+		h.announce(wire.Trusted)
+	case job.watched: // again, for a resume that has taken a binding over
+		h.announce(wire.Announced)
 	}
-	if now-job.startedAt > wire.HopelessCall {
-		h.engine.fail(ErrStuck)
+}
+
+func (h *Holder) longestJob() time.Duration {
+	longest := cmp.Or(h.config.Spec.LongestCall, model.MaxCall)
+	if h.job.vetting != nil {
+		return min(2*longest, model.MaxCall)
 	}
+	return longest
 }
 
 // overdue reports whether the engine's call has lasted much longer than it should.
@@ -169,23 +151,53 @@ func (h *Holder) overdue(now clock.Time) bool {
 	return h.running && now-h.job.startedAt > wire.LongCall+h.job.expected
 }
 
-// announce tells the owners of the job's bindings that their call runs or has returned, unless they know.
-func (h *Holder) announce(running bool) {
-	job, size := &h.job, 0
-	if running {
-		size = len(job.bindings) + len(job.transfers)
-	}
-	tell := func(b *binding, transfer bool, positions wire.Span) {
-		if b.announced != running && b.owner != nil {
-			h.coder.Send(b.owner.link, &wire.InCall{Binding: b.principal().id, Steps: size, Transfer: transfer && running, Positions: positions})
+// suspectIn reports whether a transfer from some position on is to be announced.
+func (b *binding) suspectIn(position int) bool {
+	return b.isolation.Transfers || b.isolation.At(position) != wire.Trusted
+}
+
+// announce tells owners that the job runs their transfers, and their steps of at least some level.
+func (h *Holder) announce(least wire.Level) {
+	job := &h.job
+	named := func(i int) bool { return job.bindings[i].isolation.At(job.steps[i].Position) >= least }
+	count := len(job.transfers)
+	for i := range job.bindings {
+		if named(i) {
+			count++
 		}
-		b.announced = running
 	}
 	for i, b := range job.bindings {
-		step := &job.steps[i]
-		tell(b, false, wire.Span{From: step.Position, To: step.Position + step.Count})
+		if step := &job.steps[i]; named(i) {
+			h.tellCall(b, wire.InCall{Steps: count, Vetted: job.vetting != nil, Positions: wire.Span{From: step.Position, To: step.Position + step.Count}})
+		}
 	}
 	for i := range job.transfers {
-		tell(job.transfers[i].binding(), true, wire.Span{})
+		h.tellCall(job.transfers[i].binding(), wire.InCall{Steps: count, Transfer: true})
 	}
+}
+
+// announceEnd tells owners how the job has ended. Of an engine that was killed, it knows no more than they do.
+func (h *Holder) announceEnd() {
+	switch failure := h.engine.failure; {
+	case failure == nil || errors.Is(failure, ErrBroken):
+		for _, b := range h.job.bindings {
+			h.tellCall(b, wire.InCall{})
+		}
+		for i := range h.job.transfers {
+			h.tellCall(h.job.transfers[i].binding(), wire.InCall{})
+		}
+	case errors.Is(failure, model.ErrEngineCrashed) || errors.Is(failure, ErrStuck):
+		h.announce(wire.Trusted)
+		h.tellOwners(&wire.Crashed{}, nil)
+	}
+}
+
+// tellCall tells a binding's owner that its call runs or has returned, unless it knows.
+func (h *Holder) tellCall(b *binding, call wire.InCall) {
+	running := call.Steps > 0
+	if b.announced != running && b.owner != nil {
+		call.Binding = b.principal().id
+		h.coder.Send(b.owner.link, new(call))
+	}
+	b.announced = running
 }

@@ -9,10 +9,12 @@ import (
 
 	"fernhollow.example/baton/internal/gateway/owner"
 	"fernhollow.example/baton/internal/record"
-	"fernhollow.example/baton/internal/wire"
 )
 
 // These tests are about slow calls, and about whom to blame when an engine fails.
+
+// maxRepeats is how many processes a bad prefill may end, and maxCrashes how many any request may if their stages see it.
+const maxRepeats, maxCrashes = 4, 3
 
 func countFailed(clients []*client) int {
 	return len(slices.DeleteFunc(slices.Clone(clients), func(c *client) bool { return c.err == nil }))
@@ -73,7 +75,7 @@ func TestHopelessCallEndsItsHolderBeforeItsStepsMove(t *testing.T) {
 func TestSlowCallsAreNotHeldAgainstARequest(t *testing.T) {
 	s := newScript(t, replicas(8))
 	c := s.request(10, 20)
-	for range maxCasualties + 1 { // an impatient client, with very bad luck
+	for range maxRepeats + 1 { // an impatient client, with very bad luck
 		slow := s.at(c, 1)
 		slow.engine.stuckFor = 3 * time.Second
 		s.runFor(2500 * time.Millisecond)
@@ -171,7 +173,7 @@ func TestEnginesThatPanicConvictNobody(t *testing.T) {
 	measured(t, "%d of 100 requests failed", failures)
 }
 
-func TestRequestThatPanicsSparesTheThirdReplica(t *testing.T) {
+func TestRequestThatPanicsIsConvictedAndEndsNoProcess(t *testing.T) {
 	most := 0
 	for seed := range uint64(30) {
 		s := newSeededScript(t, seed, func(s *setup) { s.hosts, s.device.callCost = int(seed%2)*3, 4*time.Millisecond })
@@ -179,16 +181,16 @@ func TestRequestThatPanicsSparesTheThirdReplica(t *testing.T) {
 		c := s.newClient(0, 20, 20)
 		bad := s.poison(c, 1, s.random.IntN(c.positions()), panics)
 		s.verdict()
-		s.expect(bad.strikes == 2 && errors.Is(c.err, owner.ErrPoisonous), "seed %d: it struck %d times, and ended with: %v", seed, bad.strikes, c.err)
+		s.expect(bad.strikes == 5 && s.exits == 0 && errors.Is(c.err, owner.ErrPoisonous), "seed %d: it struck %d times, and ended with: %v", seed, bad.strikes, c.err)
 		s.expect(countFailed(s.clients) == 1, "seed %d: others failed", seed)
 		most = max(most, bad.strikes)
 	}
 	measured(t, "it struck at most %d times", most)
 }
 
-func TestStateThatCannotBeCopiedEndsAtMostFourProcesses(t *testing.T) {
-	for name, task := range map[string]wire.Task{"export": wire.Exporting, "import": wire.Importing} {
-		for how, effect := range map[string]effect{"exits": exits, "hangs": hangs, "panics": panics} {
+func TestStateThatCannotBeCopiedEndsAtMostSixProcesses(t *testing.T) {
+	for name, task := range map[string]task{"export": exporting, "import": importing} {
+		for how, effect := range map[string]effect{"exits": exits, "hangs": hangs, "panics": panics, "crashes": crashes} {
 			t.Run(name+" "+how, func(t *testing.T) {
 				for seed := range uint64(4) {
 					poisonCopies(t, seed, task, effect)
@@ -199,7 +201,7 @@ func TestStateThatCannotBeCopiedEndsAtMostFourProcesses(t *testing.T) {
 }
 
 // poisonCopies has the client resume now and then, and at the end drains the bad state's holder.
-func poisonCopies(t *testing.T, seed uint64, task wire.Task, effect effect) {
+func poisonCopies(t *testing.T, seed uint64, task task, effect effect) {
 	s := newSeededScript(t, seed, replicas(4), standbys, func(s *setup) { s.gateways, s.stepDelay = 2, 50*time.Millisecond })
 	s.crowd(2, 900)
 	c := s.newClient(0, 80, 900)
@@ -218,14 +220,18 @@ func poisonCopies(t *testing.T, seed uint64, task wire.Task, effect effect) {
 	s.expect(!c.done, "seed %d: the drain waited for it", seed)
 	s.finish()
 	measured(t, "seed %d: it struck %d times, and the others waited at most %.0f ms", seed, bad.strikes, ms(longestWait(s.clients[:2])))
-	s.expect(bad.strikes > 0 && max(bad.strikes, s.exits) <= maxCasualties, "seed %d: it struck %d times, and %d processes exited", seed, bad.strikes, s.exits)
+	limit := maxRepeats
+	if effect == exits { // two come before transfers are announced
+		limit += 2
+	}
+	s.expect(bad.strikes > 0 && max(bad.strikes, s.exits) <= limit, "seed %d: it struck %d times, and %d processes exited", seed, bad.strikes, s.exits)
 }
 
 func TestStreamThatOutlivesManyHoldersKeepsItsStandby(t *testing.T) {
 	s := newScript(t, replicas(4), standbys)
 	c := s.request(10, 4000)
 	standby := func() *owner.Binding { return c.stream.generation.Spare(1) }
-	const faults = 6 * maxCasualties
+	const faults = 6 * maxRepeats
 	i := 0
 	for ; i <= faults && s.runUntil(5*time.Second, func() bool { return standby() != nil && standby().Ready() }); i++ {
 		victims := []*process{s.at(c, 1), s.pick(func(p *process) bool { return p.holder != nil && s.peerOf(p) == standby().Peer() })}
@@ -248,7 +254,7 @@ func TestThreeLostReplicasEndNoRequest(t *testing.T) {
 		c := s.request(500, 30)
 		s.awaitTokens(c, 2)
 		tokens := len(c.request.Seen)
-		s.loseReplicasInTurn(c, maxCasualties-1, seed%4 < 2)
+		s.loseReplicasInTurn(c, maxRepeats-1, seed%4 < 2)
 		if len(c.request.Seen) <= tokens+1 {
 			struckThrice++
 		}
@@ -287,7 +293,7 @@ func TestLostMachinesConvictNobody(t *testing.T) {
 func loseMachinesInTurn(t *testing.T, seed uint64, layout func(*setup)) {
 	s := newSeededScript(t, seed, replicas(8), layout, func(s *setup) { s.device.callCost = 20 * time.Millisecond })
 	c := s.streaming(200)
-	for range maxCasualties + 1 { // the first is in a step, and the others in one call of the rebuild
+	for range maxRepeats + 1 { // the first is in a step, and the others in one call of the rebuild
 		victim := s.at(c, 1)
 		s.await("a call", func() bool { return victim.working })
 		s.runFor(5 * time.Millisecond)
@@ -302,7 +308,7 @@ func loseMachinesInTurn(t *testing.T, seed uint64, layout func(*setup)) {
 	s.expect(c.err == nil, "seed %d: it ended with: %v", seed, c.err)
 }
 
-func TestBadRequestEndsAtMostFourProcesses(t *testing.T) {
+func TestBadRequestThatIsSentForTwoMinutesEndsFewProcesses(t *testing.T) {
 	places := map[string]int{"prompt": 20, "token": 85, "rebuild": 60}
 	// What the client does after each process that it has ended or hung.
 	habits := map[string]func(*script, *client) *client{
@@ -318,7 +324,7 @@ func TestBadRequestEndsAtMostFourProcesses(t *testing.T) {
 	}
 	for place, position := range places {
 		for habit, react := range habits {
-			for name, effect := range map[string]effect{"exits": exits, "hangs": hangs} {
+			for name, effect := range map[string]effect{"exits": exits, "hangs": hangs, "crashes": crashes} {
 				t.Run(fmt.Sprint(place, " ", name, ", client ", habit), func(t *testing.T) {
 					poisonAmongOthers(t, position, place == "rebuild", effect, react)
 				})
@@ -354,22 +360,30 @@ func poisonAmongOthers(t *testing.T, position int, onlyRebuild bool, effect effe
 	s.awaitClients()
 	others := s.clients[:16]
 	measured(t, "%d processes ended; %d others failed; the last try ended with: %v", bad.strikes, countFailed(others), c.err)
-	s.expect(bad.strikes <= maxCasualties && s.exits <= maxCasualties, "it ended %d processes, and %d exited", bad.strikes, s.exits)
-	s.expect(c.refused && countFailed(others) == 0, "want it refused, and the others served")
+	limit := maxRepeats
+	if onlyRebuild { // a retry with another seed does not answer for the stream's failures
+		limit++
+	}
+	if effect == exits { // nothing convicts it, so it gets a try each minute
+		limit = maxCasualties + 2
+	}
+	s.expect(max(bad.strikes, s.exits) <= limit, "it ended %d processes, and %d exited", bad.strikes, s.exits)
+	s.expect(errors.Is(c.err, owner.ErrPoisonous) == (effect != exits), "the last try ended with: %v", c.err)
+	s.expect(countFailed(others) == 0, "%d others failed", countFailed(others))
 }
 
 // A prompt is in several stages at once, so it can end them side by side.
-func TestRequestThatIsBadAtEveryStageEndsAtMostFourOfEach(t *testing.T) {
+func TestRequestThatIsBadAtEveryStageEndsFewOfEach(t *testing.T) {
 	for seed := range uint64(40) {
 		s := newSeededScript(t, seed, replicas(8))
 		c := s.newClient(0, 900, 40)
 		for stage := range s.stages {
-			s.poison(c, stage, s.random.IntN(900), exits)
+			s.poison(c, stage, s.random.IntN(900), []effect{exits, crashes}[seed%2])
 		}
 		s.verdict()
-		s.expect(errors.Is(c.err, owner.ErrPoisonous), "seed %d: it ended with: %v", seed, c.err)
+		s.expect(errors.Is(c.err, []error{owner.ErrModel, owner.ErrPoisonous}[seed%2]), "seed %d: it ended with: %v", seed, c.err)
 		for _, bad := range s.poisons {
-			s.expect(bad.strikes <= maxCasualties, "seed %d: it ended %d processes of stage %d", seed, bad.strikes, bad.stage)
+			s.expect(bad.strikes <= []int{maxCasualties, maxCrashes}[seed%2], "seed %d: it ended %d processes of stage %d", seed, bad.strikes, bad.stage)
 		}
 	}
 }
@@ -435,8 +449,8 @@ func TestBystanderLeavesANewEngineThatATrialHangs(t *testing.T) {
 	s.expect(good.err == nil && good.endedAt-began < 5*time.Second, "the bystander ended after %v, with %v", good.endedAt-began, good.err)
 }
 
-// The first gateway's news of a strike goes to holders that the resume is about to end, or that have only just started.
-func TestStrikesReachAResumeThoughAllHoldersDie(t *testing.T) {
+// The first gateway's news of a failure goes to holders that the resume is about to end, or that have only just started.
+func TestWarningsReachAResumeThoughAllHoldersDie(t *testing.T) {
 	for seed := range uint64(600) {
 		s := newSeededScript(t, seed, replicas(2+int(seed%2)), standbys, func(s *setup) {
 			s.stages, s.gateways, s.latency, s.vouches = 1, 2, 15*time.Millisecond, seed%4 < 2
@@ -455,7 +469,7 @@ func TestStrikesReachAResumeThoughAllHoldersDie(t *testing.T) {
 }
 
 // The last token is on its way when the first stage is lost, so the answer ends though no heir has got past the poison.
-func TestAnAnswerClearsNoStrikeOfALostStage(t *testing.T) {
+func TestAnAnswerClearsNoFailureOfALostStage(t *testing.T) {
 	s := newScript(t, func(s *setup) { s.stepDelay = 100 * time.Millisecond })
 	c := s.request(10, 1)
 	s.await("the prompt at stage 1", func() bool {
@@ -472,7 +486,7 @@ func TestAnAnswerClearsNoStrikeOfALostStage(t *testing.T) {
 }
 
 // While a holder is only silent, its heir rebuilds as a spare, and dies of that before anyone knows.
-func TestSparesThatDieInARebuildAreStrikes(t *testing.T) {
+func TestSparesThatDieInARebuildCount(t *testing.T) {
 	for _, resumes := range []bool{false, true} {
 		for seed := range uint64(100) {
 			s := newSeededScript(t, seed, replicas(2+int(seed%3)), func(s *setup) { s.stages, s.latency, s.vouches = 1, 10*time.Millisecond, false })

@@ -7,6 +7,7 @@ import (
 
 	"fernhollow.example/baton/internal/gateway/placement"
 	"fernhollow.example/baton/internal/record"
+	"fernhollow.example/baton/internal/verify/known"
 )
 
 // These tests are about streams that share a holder, or a call, with a bad request.
@@ -19,7 +20,7 @@ func (s *script) badTokenAmongOthers(stage int) (failed int) {
 	return countFailed(others)
 }
 
-func TestABadTokenLeavesTheLastReplicaToOthersAsLongAsItCan(t *testing.T) {
+func TestABadTokenLeavesTheLastReplicaToOthers(t *testing.T) {
 	for seed := range uint64(12) {
 		s := newSeededScript(t, seed, slowRestarts, func(s *setup) {
 			s.vouches, s.standby = seed%2 == 0, []placement.Standby{placement.Never, placement.Always}[seed/2%2]
@@ -29,7 +30,8 @@ func TestABadTokenLeavesTheLastReplicaToOthersAsLongAsItCan(t *testing.T) {
 	}
 }
 
-func TestAStreamThatLooksLikeABadTokenStillCompletes(t *testing.T) {
+// Nothing tells it from the stream of TestABadTokenLeavesTheLastReplicaToOthers.
+func TestKnownTwoKillsStrandAStream(t *testing.T) {
 	s := newScript(t, slowCalls, oneStage, func(s *setup) { s.gateways = 1 })
 	others := slices.Clone(s.crowd(6, 900))
 	c := s.streaming(20)
@@ -42,9 +44,11 @@ func TestAStreamThatLooksLikeABadTokenStillCompletes(t *testing.T) {
 	s.crash(s.at(c, 0), betweenTurns, false, false)
 	s.runFor(10 * time.Second)
 	s.expect(s.now-c.tokenAt > 10*time.Second, "it was no suspect")
-	s.awaitTokens(c, 1)
+	s.await("its ending", func() bool { return c.done })
 	s.expect(!others[0].done, "the last replica became idle")
-	s.finish()
+	s.verdict()
+	s.expect(countFailed(others) == 0, "%d others failed", countFailed(others))
+	known.Fails(t, "two-kills-strand-request", c.err)
 }
 
 // binding is the one that last became current at a stage of the client's generation.

@@ -11,6 +11,7 @@ import (
 	"fernhollow.example/baton/endpoint/link"
 	"fernhollow.example/baton/internal/gateway/cells"
 	"fernhollow.example/baton/internal/gateway/owner"
+	"fernhollow.example/baton/internal/gateway/placement"
 )
 
 const cellsMode = "cells"
@@ -291,10 +292,16 @@ func TestSlowCellDoesNotDelayTheOthersRequests(t *testing.T) {
 }
 
 func TestRetriesOfABadRequestHarmNoOtherCell(t *testing.T) {
+	t.Run("crashes", func(t *testing.T) { retryInOtherCells(t, crashes, owner.ErrPoisonous) })
+	t.Run("exits", func(t *testing.T) { retryInOtherCells(t, exits, placement.ErrOverloaded) })
+}
+
+func retryInOtherCells(t *testing.T, effect effect, refusal error) {
+	t.Helper()
 	s := newCells(t, func(s *setup) { s.replicas, s.cellSize.Peers = 18, 6 })
 	bad := s.newClient(0, 50, 5)
 	bad.via = s.gatewaysOf(1)[0]
-	s.poison(bad, 1, 20, exits)
+	s.poison(bad, 1, 20, effect)
 	s.awaitClients()
 	s.runFor(time.Second)
 	before := s.exits
@@ -302,7 +309,7 @@ func TestRetriesOfABadRequestHarmNoOtherCell(t *testing.T) {
 		retry := s.send(0, owner.Request{Prompt: bad.request.Prompt, MaxTokens: 5, Sampling: bad.request.Sampling})
 		retry.via, retry.refusals = p, maxRefusals
 		s.awaitClients()
-		s.expect(errors.Is(retry.err, owner.ErrPoisonous), "its retry at %v ended with %v", p, retry.err)
+		s.expect(errors.Is(retry.err, refusal), "its retry at %v ended with %v", p, retry.err)
 	}
 	s.expect(before > 0 && s.exits == before, "it ended %d processes, and its retries %d", before, s.exits-before)
 }

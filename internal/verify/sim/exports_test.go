@@ -3,8 +3,6 @@ package sim
 import (
 	"testing"
 	"time"
-
-	"fernhollow.example/baton/internal/wire"
 )
 
 // The export fails while the step after it waits out its delay, or while a prompt's outputs wait for their reader.
@@ -13,7 +11,7 @@ func TestAFailedExportRedoesNoStep(t *testing.T) {
 		for stage := range 3 {
 			s := newScript(t, standbys, func(s *setup) { s.window = 32 })
 			c := s.request(200, 100)
-			s.poison(c, stage, position, panics).task = wire.Exporting
+			s.poison(c, stage, position, panics).task = exporting
 			s.awaitTokens(c, 1)
 			s.runFor(2 * time.Second)
 			s.awaitClients()

@@ -2,29 +2,44 @@ package sim
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
 	"fernhollow.example/baton/internal/verify/known"
 )
 
-// Four deaths in one call of a rebuild look like a request that cannot be rebuilt.
-func TestKnownFiveKillsEndARequest(t *testing.T) {
+// Four deaths in its own calls look like a request that cannot be rebuilt.
+func TestKnownSixKillsEndARequest(t *testing.T) {
 	s := newScript(t, replicas(8), slowCalls)
 	c := s.streaming(20)
-	s.killInTurn(maxCasualties+1, c)
+	s.killInTurn(6, c)
 	s.verdict()
-	known.Fails(t, "five-kills-end-request", c.err)
+	known.Fails(t, "kills-end-request", c.err)
 }
 
-// Two kills look the same, so the stream gets the last replica before it would stall.
-func TestKnownABadTokenEndsThreeReplicas(t *testing.T) {
-	s := newScript(t, slowRestarts, func(s *setup) { s.restartTime = time.Minute })
+// After one loss, nothing tells the bad request from the others that need the last replica.
+func TestKnownABadTokenEndsBothOfTwoReplicas(t *testing.T) {
+	s := newScript(t, replicas(2), slowRestarts)
 	var verdict error
 	if failed := s.badTokenAmongOthers(0); failed > 0 {
-		verdict = fmt.Errorf("it ended %d of 3 processes, and %d others failed", s.exits, failed)
+		verdict = fmt.Errorf("it ended %d of 2 processes, and %d others failed", s.exits, failed)
 	}
-	known.Fails(t, "bad-token-ends-three-replicas", verdict)
+	known.Fails(t, "bad-request-ends-two-replicas", verdict)
+}
+
+// Tokens between its crashes clear it, as they do the stream of TestFailuresThatAStreamHasPassedDoNotComeBack.
+func TestKnownALateCrashEndsManyProcesses(t *testing.T) {
+	most := 0
+	for seed := range uint64(4) {
+		s := newSeededScript(t, seed, replicas(4), oneStage, func(s *setup) { s.stepDelay, s.device.callCost = 0, 20*time.Millisecond })
+		others := slices.Clone(s.crowd(12, 300))
+		ended := s.endEnginesLate(100 * time.Millisecond)
+		measured(t, "seed %d: it ended %d processes, and %d others failed", seed, ended, countFailed(others))
+		most = max(most, ended)
+	}
+	expectNil(t, beyond(most, maxCasualties*maxCasualties))
+	known.Fails(t, "late-crash-ends-many", beyond(most, maxCasualties))
 }
 
 // hangUnder has a stream's second stage hang in its next call, and returns once that process has ended.
@@ -59,5 +74,5 @@ func TestKnownAHungCallAndASlowOneFailAStream(t *testing.T) {
 		}
 	}
 	s.awaitClients()
-	known.Fails(t, "hung-call-and-slow-call-fail-stream", c.err)
+	known.Fails(t, "hung-call-holds-bystanders", c.err)
 }

@@ -28,7 +28,7 @@ func twoKillsBesideABusyReplica(t *testing.T, prompt int, change ...func(*setup)
 func TestKnownTwoKillsStrandAPrompt(t *testing.T) {
 	s, c := twoKillsBesideABusyReplica(t, 20)
 	s.verdict()
-	known.Fails(t, "two-kills-strand-prompt", c.err)
+	known.Fails(t, "two-kills-strand-request", c.err)
 }
 
 func TestACopyOfAStrandedPromptIsRefusedAtOnce(t *testing.T) {
@@ -41,10 +41,11 @@ func TestACopyOfAStrandedPromptIsRefusedAtOnce(t *testing.T) {
 	s.verdict()
 }
 
-func TestAPromptWithAStandbyOutlivesTwoKills(t *testing.T) {
+func TestAPromptOutlivesTwoKillsOnceASecondReplicaComes(t *testing.T) {
 	s, c := twoKillsBesideABusyReplica(t, 4000, standbys)
 	s.runFor(10 * time.Second)
 	s.expect(!c.done, "it was not kept off the last replica")
+	join(s.world, nil)
 	s.await("its ending", func() bool { return c.done })
 	s.expect(!s.clients[0].done, "the last replica became idle")
 	s.finish()
@@ -78,8 +79,8 @@ func TestAStandbyDoesNotCarryABadPromptToTheLastReplica(t *testing.T) {
 	}
 }
 
-// The generation ends before any round has seen that it got past its strikes.
-func TestAShortAnswerClearsItsStrikes(t *testing.T) {
+// The generation ends before any round has seen that it got past its failures.
+func TestAShortAnswerClearsItsFailures(t *testing.T) {
 	s := newScript(t, replicas(8), slowCalls, func(s *setup) { s.stages, s.gateways = 1, 1 })
 	c := s.request(20, 2)
 	for try, kills := range []int{2, 1, 1, 1} {

@@ -158,7 +158,7 @@ func TestPoisonFailsAlone(t *testing.T) {
 	s := newScript(t, replicas(4))
 	s.crowd(12, 200)
 	c := s.newClient(0, 50, 20)
-	s.poison(c, 1, 55, exits)
+	s.poison(c, 1, 55, crashes)
 	s.await("its end", func() bool { return c.done })
 	again := s.send(time.Second, c.request)
 	s.verdict()
@@ -170,7 +170,7 @@ func TestPoisonFailsAlone(t *testing.T) {
 	}
 	measured(t, "worst wait of others %.0f ms; %d of them failed, %d processes lost", ms(longestWait(others)), failures, s.exits)
 	s.expect(errors.Is(c.err, owner.ErrPoisonous) && errors.Is(again.err, owner.ErrPoisonous), "it ended with %v, and then with %v", c.err, again.err)
-	s.expect(failures == 0 && s.exits <= maxCasualties, "want no failure, and at most %d processes", maxCasualties)
+	s.expect(failures == 0 && s.exits <= maxCrashes, "want no failure, and at most %d processes", maxCrashes)
 }
 
 func TestKeyThatFloodsLeavesAnotherItsShare(t *testing.T) {

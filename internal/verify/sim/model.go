@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"time"
 
-	"fernhollow.example/baton/internal/wire"
 	"fernhollow.example/baton/model"
 )
 
@@ -169,7 +168,7 @@ func (s *setup) reference(prompt []model.Token, count int, seed uint32) []model.
 
 func (e *engine) NewState(sampling model.Sampling) model.State {
 	counter := &e.open
-	if job := e.process.job; job == nil || job.Empty() {
+	if job := e.process.job; job == nil || job.Empty() || job.Vetting() {
 		counter = &e.madeUp
 	}
 	if *counter++; e.madeUp > 2 {
@@ -292,7 +291,7 @@ func (e *engine) step(step *model.Step) *poison {
 			last += w.random.Uint32()
 		}
 		word, output := w.compute(last, binary.LittleEndian.Uint32(step.In[i*inBytes:]), s.seed, e.stage)
-		if bad := e.poisonAt(wire.Computing, step.Position+i, word, s.seed); bad != nil {
+		if bad := e.poisonAt(computing, step.Position+i, word, s.seed); bad != nil {
 			return bad
 		}
 		if w.inexact {
@@ -333,8 +332,8 @@ func (s *state) Export(dst []byte, from, count int) {
 	}
 	s.engine.job.copied += count
 	s.engine.job.idle += s.engine.exportCost + time.Duration(count)*s.engine.exportPace
-	if job := &s.engine.job; s.transfer(wire.Exporting, from, count) != nil && !job.hangs && !job.exits {
-		panic(errPoison) // an export has no other way to fail
+	if job, err := &s.engine.job, s.transfer(exporting, from, count); err != nil && !job.hangs && !job.exits {
+		panic(err) // an export has no other way to fail
 	}
 }
 
@@ -348,7 +347,7 @@ func (s *state) Import(src []byte, count int) error {
 	}
 	s.engine.job.copied += count
 	s.engine.job.idle += s.engine.importCost
-	return s.transfer(wire.Importing, len(s.words)-count, count)
+	return s.transfer(importing, len(s.words)-count, count)
 }
 
 // Close leaves the state such that any further use panics or is reported.

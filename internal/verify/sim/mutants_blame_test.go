@@ -7,42 +7,65 @@ var blameMutants = []policyMutant{
 	{"canary", "TestFlakyEngineIsLeftAloneAndExits", []patch{
 		{"stage/holder/failure.go", "checkEvery/max(h.costs.Run.Of(1), 1)+1, most)", "0, most)"},
 	}},
-	{"poison trials", "TestPoisonFailsAlone", []patch{
-		{"gateway/health/strikes.go", "	return trial\n", "	return wire.Trial{}\n"},
-		{"gateway/steer/losses.go", "trial.Watched = g.Length()", "trial.Watched = 0"},
+	{"isolation", "TestPoisonFailsAlone", []patch{
+		{"gateway/steer/suspects.go", "if failures == 0 {", "if true {"},
 	}},
-	{"trials of rebuilds", "TestBadRequestEndsAtMostFourProcesses", []patch{
-		{"stage/holder/scheduler.go", "case position < b.trial.Positions:", "case position < b.trial.Positions && position >= b.resume:"},
+	{"warnings", "TestThreeCrashesBarAPromptAtEveryGateway", []patch{
+		{"gateway/steer/events.go", "s.takeWarning(m, now)", ""},
 	}},
-	{"strikes outlast a generation", "TestBadRequestEndsAtMostFourProcesses", []patch{
-		{"gateway/steer/events.go", "s.takeCharge(m, now)", ""},
+	{"a stage reports a crash", "TestThreeCrashesBarAPromptAtEveryGateway", []patch{
+		{"gateway/steer/events.go", "l.Crashed = true", ""},
 	}},
-	{"four strikes", "TestDoubleFaultsConvictNobody", []patch{
-		{"gateway/health/strikes.go", "(strikes.alike(s.Strike) >= strikes.limit() ||", "(strikes.alike(s.Strike) >= 2 ||"},
+	{"a kill is no evidence", "TestKillsAloneBarNoPrompt", []patch{
+		{"gateway/blame/record.go", " && f.holder.Crashed", ""},
 	}},
-	{"strikes by stage", "TestThreeLostReplicasEndNoRequest", []patch{
-		{"gateway/health/strikes.go", "return s.Stage == stage && s.Task == wire.Computing", "return s.Task == wire.Computing"},
+	{"a canary vets the engine", "TestEnginesThatHangByThemselvesConvictNobody", []patch{
+		{"stage/holder/job.go", "if job.level == wire.Vetted {", "if false {"},
 	}},
-	{"strikes in transfers", "TestStateThatCannotBeCopiedEndsAtMostFourProcesses", []patch{
-		{"gateway/health/strikes.go", "return s.Task != wire.Computing || length", "return length"},
+	{"a few errors convict nobody", "TestErrorsThatNoOnePositionExplainsEndNoRequest", []patch{
+		{"gateway/blame/record.go", "vettedErrors = 3", "vettedErrors = 1"},
 	}},
-	{"a new copy clears them", "TestStreamThatOutlivesManyHoldersKeepsItsStandby", []patch{
-		{"gateway/steer/charges.go", "return !copiedAgain(g, strike)", "return true"},
+	{"failures by stage", "TestSixLostReplicasEndNoRequest", []patch{
+		{"gateway/blame/record.go", "f.Stage == stage && fits(f)", "fits(f)"},
 	}},
-	{"two panics", "TestRequestThatPanicsSparesTheThirdReplica", []patch{
-		{"gateway/health/strikes.go", "s.Panicked && earlier.Panicked &&", "false &&"},
+	{"the flat limit", "TestAPromptThatEndsEnginesOneCallLateHasEightTries", []patch{
+		{"gateway/blame/record.go", "MaxLosses = 8", "MaxLosses = 80"},
 	}},
-	{"panics wait for the canary", "TestEnginesThatPanicConvictNobody", []patch{
-		{"stage/holder/failure.go", "h.engine.panics = append(h.engine.panics, heldNews{b.owner, failure})", "h.coder.Send(b.owner.link, &failure)"},
+	{"relapses", "TestAStreamThatEndsEnginesAMomentLateHasEightTries", []patch{
+		{"gateway/steer/losses.go", "s.noteRelapse(b, now)", ""},
 	}},
-	{"lost machines prove nothing", "TestARequestThatEndsWholeMachinesIsBarredAtLast", []patch{
-		{"gateway/health/strikes.go", "s.holder == nil || s.machineLost()", "s.holder == nil"},
+	{"a pause after the last try", "TestKillsAloneBarNoPrompt", []patch{
+		{"gateway/blame/record.go", "pause = time.Minute", "pause = 0 * time.Minute"},
 	}},
-	{"losses without the request", "TestSixLostReplicasEndNoRequest", []patch{
-		{"gateway/steer/chance.go", "return count >= chanceLosses", "return false"},
+	{"a suspect's last call counts", "TestARetryDuringTheLastTryGetsNoFifthProcess", []patch{
+		{"gateway/steer/records.go", "s.noteLastCalls(g, now)", ""},
 	}},
-	{"slow calls prove nothing", "TestSlowCallsAreNotHeldAgainstARequest", []patch{
-		{"gateway/health/strikes.go", "return s.Call != 0 ||", "return true ||"},
+	{"copies share a replacement", "TestCopiesOfABadPromptEndFourProcessesInAll", []patch{
+		{"gateway/steer/suspects.go", "return record.TriedAt", "return chosen"},
+	}},
+	{"a suspect waits for its copies", "TestCopiesThatStartAMomentApartEndFourProcessesInAll", []patch{
+		{"gateway/steer/suspects.go", " || s.awaitsCopy(g, stage)", ""},
+	}},
+	{"the last replica", "TestABadTokenLeavesTheLastReplicaThoughNoneRestarts", []patch{
+		{"gateway/steer/suspects.go", "busy && alone ||", "busy && alone && hasTime ||"},
+	}},
+	{"failures in transfers", "TestStateThatCannotBeCopiedEndsAtMostSixProcesses", []patch{
+		{"gateway/steer/suspects.go", "p.transfers.Count(stage) > 1", "false"},
+	}},
+	{"tokens clear failures", "TestARequestThatHasGotPastItsFailuresIsNoSuspect", []patch{
+		{"gateway/blame/record.go", "return length <= f.Length+1", "return true"},
+	}},
+	{"lost machines prove nothing", "TestSevenLostMachinesEndNoRequest", []patch{
+		{"gateway/blame/record.go", "!f.machineLost()", "true"},
+	}},
+	{"silent holders may come back", "TestSilentHoldersEndNoResume", []patch{
+		{"gateway/blame/record.go", "len(r.at(stage, failure.pending)) == 0", "true"},
+	}},
+	{"slow calls prove nothing", "TestARequestWhoseSlowCallHasReturnedIsNoSuspect", []patch{
+		{"gateway/blame/record.go", "f.holder.FreeAt() <= f.at", "true"},
+	}},
+	{"a lone suspect's call is full", "TestACrowdOnSlowEnginesOutlivesThreeKills", []patch{
+		{"stage/schedule/schedule.go", " || !s.holder.Job().Open()", ""},
 	}},
 	{"leaving a stuck holder", "TestSlowCallIsWaitedForWhileOthersMove", []patch{
 		{"gateway/steer/reconcile.go", "case verdict == health.Broken && s.health.Stuck(p.holder):", "case false:"},

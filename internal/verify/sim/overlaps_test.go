@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"fernhollow.example/baton/internal/gateway/owner"
-	"fernhollow.example/baton/internal/gateway/placement"
 	"fernhollow.example/baton/internal/record"
 	"fernhollow.example/baton/internal/sys/clock"
 )
@@ -174,7 +173,7 @@ func TestAPromptThatHasLostAStageTwiceGetsAStandby(t *testing.T) {
 	s.finishAfterKill(c)
 }
 
-// killTwice puts a long prompt on trial, each time after it has run for a while, and waits for the holders to be back.
+// killTwice makes a long prompt a suspect, each time after it has run for a while, and waits for the holders to be back.
 func (s *script) killTwice(c *client, after time.Duration) {
 	for range 2 {
 		s.runFor(after)
@@ -183,7 +182,7 @@ func (s *script) killTwice(c *client, after time.Duration) {
 	s.runFor(2 * time.Second)
 }
 
-func TestCopiesDoNotStallBehindALongPromptOnTrial(t *testing.T) {
+func TestCopiesDoNotStallBehindALongSuspect(t *testing.T) {
 	for _, after := range []time.Duration{2 * time.Second, 20 * time.Second} {
 		s := costly(t, replicas(6), func(s *setup) { s.stages, s.gateways, s.stateBytes = 1, 1, 64 })
 		c := s.request(5*longHistory, 2)
@@ -192,15 +191,6 @@ func TestCopiesDoNotStallBehindALongPromptOnTrial(t *testing.T) {
 		s.awaitClients()
 		s.expect(c.err == nil && late.err == nil, "kills after %v: they ended with %v and %v", after, c.err, late.err)
 	}
-}
-
-func TestACopyIsRefusedWhileATrialHasFarToGo(t *testing.T) {
-	s := costly(t, replicas(6), func(s *setup) { s.stages, s.gateways, s.standby = 1, 1, placement.Never })
-	c := s.request(5*longHistory, 2)
-	s.killTwice(c, 20*time.Second)
-	late := s.retry(c, c.request.Sampling.Seed+1)
-	s.await("its ending", func() bool { return late.done })
-	s.expect(late.refused, "it was accepted, and ended with: %v", late.err)
 }
 
 func TestCopiesOfAPromptThatHasLostAStageTwiceGetStandbys(t *testing.T) {

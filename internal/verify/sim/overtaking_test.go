@@ -54,6 +54,7 @@ func TestSilentHoldersEndNoResume(t *testing.T) {
 	for moved := true; moved; {
 		holder := s.at(c, 0)
 		heals = append(heals, s.network.partition(&cut{blocks: around(holder), resets: true}))
+		measured(t, "%d holders are cut off", len(heals))
 		moved = s.runUntil(time.Second, func() bool { return s.at(c, 0) != holder })
 		s.runFor(100 * time.Millisecond)
 	}

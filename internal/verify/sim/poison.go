@@ -6,7 +6,7 @@ import (
 	"slices"
 	"time"
 
-	"fernhollow.example/baton/internal/wire"
+	"fernhollow.example/baton/model"
 )
 
 // restartDelay is how long a supervisor takes to replace a process that has crashed.
@@ -23,6 +23,16 @@ const (
 	panics
 	exits
 	hangs
+	crashes // in a child process, so that the stage lives to tell
+)
+
+// task is what an engine is doing when it meets poison.
+type task uint8
+
+const (
+	computing task = iota
+	exporting
+	importing
 )
 
 // poison is a position that no engine can compute. It is known by its state, which depends on all
@@ -31,7 +41,7 @@ type poison struct {
 	stage, position int
 	word            uint32
 	effect          effect
-	task            wire.Task // that meets it
+	task            task // that meets it
 	strikes         int
 	late            bool   // the call returns, and the next one ends the process
 	seed            uint32 // if set, the only one that meets it
@@ -50,10 +60,10 @@ func (w *world) poison(c *client, stage, position int, effect effect) *poison {
 // drawPoison poisons one client. Sometimes the poison strikes only in a rebuild, which a death soon forces.
 func (w *world) drawPoison() {
 	c := oneOf(w.random, w.clients...)
-	bad := w.poison(c, w.random.IntN(w.stages), w.random.IntN(c.positions()), oneOf(w.random, failsCall, blamesStep, panics, exits, hangs))
+	bad := w.poison(c, w.random.IntN(w.stages), w.random.IntN(c.positions()), oneOf(w.random, failsCall, blamesStep, panics, exits, hangs, crashes))
 	switch draw := w.random.Float64(); {
 	case draw > 0.7:
-		bad.task = oneOf(w.random, wire.Exporting, wire.Importing)
+		bad.task = oneOf(w.random, exporting, importing)
 	case draw < 0.3:
 		bad.onSpared = func(p *process) {
 			w.after(w.upTo(200*time.Millisecond), func() { w.after(restartDelay, w.crash(p, betweenTurns, false, false)) })
@@ -73,14 +83,14 @@ func (c *client) poisoned() bool { return slices.ContainsFunc(c.world.poisons, c
 
 // doomed reports whether a client's request cannot be computed. One that only cannot be copied must go on.
 func (c *client) doomed() bool {
-	return slices.ContainsFunc(c.world.poisons, func(bad *poison) bool { return bad.task == wire.Computing && c.meets(bad) })
+	return slices.ContainsFunc(c.world.poisons, func(bad *poison) bool { return bad.task == computing && c.meets(bad) })
 }
 
 func (c *client) meets(bad *poison) bool {
 	return bad.position < c.positions() && c.stateAt(bad.stage, bad.position) == bad.word
 }
 
-func (e *engine) poisonAt(task wire.Task, position int, word, seed uint32) *poison {
+func (e *engine) poisonAt(task task, position int, word, seed uint32) *poison {
 	w := e.process.world
 	for _, bad := range w.poisons {
 		switch spared := bad.onSpared; {
@@ -94,7 +104,7 @@ func (e *engine) poisonAt(task wire.Task, position int, word, seed uint32) *pois
 			bad.strikes++
 			e.unlucky = e.unlucky || e.madeUp > 0
 			w.reach(poisonFailsCall + situation(bad.effect))
-			if task != wire.Computing {
+			if task != computing {
 				w.reach(poisonedTransfer)
 			}
 			if bad.computed {
@@ -107,7 +117,7 @@ func (e *engine) poisonAt(task wire.Task, position int, word, seed uint32) *pois
 }
 
 // transfer meets any poison among some positions that a state exports or imports.
-func (s *state) transfer(task wire.Task, from, count int) error {
+func (s *state) transfer(task task, from, count int) error {
 	e := s.engine
 	for position := from; position < from+count && len(e.process.world.poisons) > 0 && !e.job.hangs && !e.job.exits; position++ {
 		if bad := e.poisonAt(task, position, s.words[position], s.seed); bad != nil {
@@ -121,6 +131,9 @@ func (s *state) transfer(task wire.Task, from, count int) error {
 func (e *engine) succumb(effect effect) error {
 	if effect == panics {
 		panic(errPoison)
+	}
+	if effect == crashes {
+		return model.ErrEngineCrashed
 	}
 	e.job.hangs, e.job.exits = effect == hangs, effect == exits
 	return errPoison

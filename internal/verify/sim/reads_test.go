@@ -93,7 +93,7 @@ func waitAfterImportErrors(t *testing.T, errors, position int) time.Duration {
 	s, c := crowdedPeer(t)
 	other := s.overbook(longHistory, 2)
 	s.await("the other request", func() bool { return other.done })
-	s.poison(c, 0, position, failsCall).task = wire.Importing
+	s.poison(c, 0, position, failsCall).task = importing
 	s.kill(s.at(c, 0))
 	s.await("the errors", func() bool { return s.poisons[0].strikes >= errors })
 	s.poisons = nil
@@ -121,7 +121,7 @@ func lateAfterImportErrors(t *testing.T, errors int, change ...func(*setup)) err
 	c, last := s.request(7000, 900), s.stages-1
 	s.awaitTokens(c, 30)
 	for i := range errors {
-		s.poison(c, last, 7100+300*i, failsCall).task = wire.Importing
+		s.poison(c, last, 7100+300*i, failsCall).task = importing
 		s.await("the import", func() bool { return s.poisons[0].strikes > 0 })
 		s.poisons = nil
 	}

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -201,8 +202,11 @@ func TestAResumeTakesTheBindingThatGotFurthest(t *testing.T) {
 // The standby has its positions only in the store, and its engine will never load them.
 func TestAnAdoptedStandbyLeavesAnEngineThatHangs(t *testing.T) {
 	s := newScript(t, replicas(2), standbys, func(s *setup) { s.stages, s.disks, s.cost = 1, true, 50*time.Microsecond })
-	s.crowd(4, 20) // so that both engines have timed their calls
-	s.awaitClients()
+	untimed := func(p *process) bool { return p.holder != nil && p.holder.Stats().Batches == 0 }
+	for size := 4; size <= 64 && slices.ContainsFunc(s.processes, untimed); size *= 2 {
+		s.crowd(size, 20) // so that both engines have timed their calls
+		s.awaitClients()
+	}
 	c := s.streaming(20)
 	s.awaitTokens(c, 20)
 	c.hangUp(0)

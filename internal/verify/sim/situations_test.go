@@ -11,8 +11,8 @@ var situationNames = [situationCount]string{
 	preemption: "a generation is preempted", fullDisk: "a write finds the disk full", damagedRead: "a read is damaged", slowRead: "a read is slow",
 	poisonFailsCall: "poison fails a call", poisonBlamesStep: "poison fails a step", poisonPanics: "poison panics",
 	poisonExits: "poison ends a process", poisonHangs: "poison hangs", poisonedRebuild: "poison strikes only in a rebuild",
-	poisonedTransfer: "poison strikes in an export or an import",
-	brokenCall:       "a broken engine fails a call", flakyCall: "a flaky engine fails a call",
+	poisonCrashes: "poison crashes an engine that has a parent", poisonedTransfer: "poison strikes in an export or an import",
+	brokenCall: "a broken engine fails a call", flakyCall: "a flaky engine fails a call",
 	brokenExit: "a bad engine's stage exits", stuckExit: "a hung engine's stage exits", meddledMove: "a random verb moves a stage",
 	randomJob: "a job is filled at random", wrongRoute: "a generation is offered a wrong route",
 	handedOff: "a draining gateway hands a stream off", outlasted: "a run outlasts every timer",
@@ -51,7 +51,7 @@ func TestRandomPolicyBreaksNoPromise(t *testing.T) {
 	}
 }
 
-func TestPoisonCostsAtMostFourProcesses(t *testing.T) {
+func TestPoisonCostsAtMostEightProcesses(t *testing.T) {
 	m := &modes[slices.IndexFunc(modes, func(m mode) bool { return m.poisons })]
 	for seed := range uint64(300) {
 		if r := runMode(m, seed, tracer()); !r.OK() {

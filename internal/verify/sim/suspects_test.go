@@ -51,7 +51,8 @@ func TestCopiesOfABadPromptEndFourProcessesInAll(t *testing.T) {
 			s.send(s.upTo(time.Duration(seed%5)*5*time.Millisecond), request)
 		}
 		s.awaitClients()
-		s.expect(s.exits <= maxCasualties && countFailed(others) == 0, "seed %d: they ended %d processes, and %d others failed", seed, s.exits, countFailed(others))
+		measured(t, "seed %d: %d processes", seed, s.exits)
+		s.expect(s.exits <= maxRepeats && countFailed(others) == 0, "seed %d: they ended %d processes, and %d others failed", seed, s.exits, countFailed(others))
 	}
 }
 
@@ -97,7 +98,7 @@ func (s *script) killInTurn(kills int, clients ...*client) {
 func TestKillsThatNoOnePositionExplainsEndNoRequest(t *testing.T) {
 	s := newScript(t, replicas(6), slowCalls)
 	c := s.streaming(20)
-	s.killInTurn(maxCasualties, c)
+	s.killInTurn(maxRepeats, c)
 	s.verdict()
 	s.expect(c.err == nil, "it ended with: %v", c.err)
 }
@@ -123,8 +124,8 @@ func TestStreamsThatEndBesideASilentHolderAreNoNews(t *testing.T) {
 	s := newScript(t, replicas(2))
 	c := s.streaming(20)
 	s.overhear = func(m wire.Message) {
-		_, isCharge := m.(*wire.Charge)
-		s.expect(!isCharge, "a charge was sent: %+v", m)
+		_, isWarning := m.(*wire.Warning)
+		s.expect(!isWarning, "a warning was sent: %+v", m)
 	}
 	wake := s.freeze(s.at(c, 1), betweenTurns, false)
 	s.await("a suspicion", func() bool { return s.gateway().owner.Stats().Suspicions > 0 })
@@ -143,7 +144,7 @@ func TestFourLostReplicasEndNoRequest(t *testing.T) {
 		})
 		c := s.request(500, 30)
 		s.awaitTokens(c, 2)
-		s.loseReplicasInTurn(c, maxCasualties, seed%4 < 2)
+		s.loseReplicasInTurn(c, maxRepeats, seed%4 < 2)
 		s.verdict()
 		s.expect(c.err == nil, "seed %d: it ended with: %v", seed, c.err)
 	}

@@ -13,16 +13,16 @@ import (
 	"fernhollow.example/baton/internal/verify/known"
 )
 
-// These tests are about trials that are short of time, and about requests that outlast their strikes.
+// These tests are about suspects that are short of time, and about retries, copies and late crashes.
 
 // Only the first stage has run the prompt, and each retry comes while the earlier losses are recent.
-func TestAPromptThatEndsWholeMachinesIsBarredWhileItIsRetried(t *testing.T) {
+func TestAPromptThatEndsWholeMachinesIsPausedWhileItIsRetried(t *testing.T) {
 	for _, stages := range []int{2, 3} {
 		for gateways := 1; gateways <= 3; gateways++ {
 			for seed := range uint64(3) {
 				s := newSeededScript(t, seed, replicas([]int{6, 16, 6}[seed]), packed, func(s *setup) { s.stages, s.gateways = stages, gateways })
 				lost := s.retryEndingMachines(seed != 1)
-				s.expect(lost <= 2*maxCasualties+1, "%d stages, %d gateways, seed %d: with its retries it ended %d machines", stages, gateways, seed, lost)
+				s.expect(lost <= maxCasualties+1, "%d stages, %d gateways, seed %d: with its retries it ended %d machines", stages, gateways, seed, lost)
 			}
 		}
 	}
@@ -85,12 +85,19 @@ func hangUnderStreamsAndPrompts(t *testing.T, prompts int, restartTime time.Dura
 }
 
 func TestPromptsOfAHungCallOutliveItBehindItsStreams(t *testing.T) {
-	known.Fails(t, "hung-call-leaves-prompts-no-time", stalls(hangUnderStreamsAndPrompts(t, 16, 35*time.Second).clients))
+	expectNil(t, stalls(hangUnderStreamsAndPrompts(t, 16, 35*time.Second).clients))
 }
 
 func TestPromptsOfAHungCallGoOnAtItsHoldersSuccessor(t *testing.T) {
 	if err := stalls(hangUnderStreamsAndPrompts(t, 6, restartDelay).clients); err != nil {
 		t.Error(err)
+	}
+}
+
+func expectNil(t *testing.T, verdict error) {
+	t.Helper()
+	if verdict != nil {
+		t.Error(verdict)
 	}
 }
 
@@ -141,8 +148,8 @@ func killFourUnderCopies(t *testing.T, prompt int) (clients []*client, uncalled 
 	return clients, uncalled
 }
 
-// Trials have every other call, and their standbys are due a copy after each.
-func TestPromptsGetATurnAmongTrialsAndTheirCopies(t *testing.T) {
+// Suspects have every other call, and their standbys are due a copy after each.
+func TestPromptsGetATurnAmongSuspectsAndTheirCopies(t *testing.T) {
 	t.Parallel()
 	if _, uncalled := killFourUnderCopies(t, 3000); uncalled > 0 {
 		t.Errorf("%d accepted requests failed with no call", uncalled)
@@ -153,7 +160,7 @@ func TestACrowdOfCopiesOutlivesFourKills(t *testing.T) {
 	t.Parallel()
 	shorter, _ := killFourUnderCopies(t, 3000)
 	longer, _ := killFourUnderCopies(t, 6000)
-	known.Fails(t, "kills-stall-crowd-of-copies", stalls(append(shorter, longer...)))
+	expectNil(t, stalls(append(shorter, longer...)))
 }
 
 // beyond is an error if more processes have ended than a limit allows.
@@ -183,12 +190,6 @@ func (s *script) endEnginesLate(delay time.Duration) (ended int) {
 	return ended
 }
 
-// With no standby, each heir rebuilds the bad position, and makes a few tokens before it ends.
-func TestAStreamThatEndsEnginesAMomentLateHasEightTries(t *testing.T) {
-	s := newScript(t, replicas(7), oneStage, func(s *setup) { s.gateways, s.stepDelay, s.device.callCost = 1, 0, 20*time.Millisecond })
-	known.Fails(t, "late-crash-ends-many", beyond(s.endEnginesLate(100*time.Millisecond), 2*maxCasualties))
-}
-
 // The stream is too short for a standby by the budget.
 func TestAStandbyStopsAStreamThatEndsEnginesAMomentLate(t *testing.T) {
 	for _, delay := range []time.Duration{150 * time.Millisecond, 300 * time.Millisecond, time.Second} {
@@ -198,7 +199,7 @@ func TestAStandbyStopsAStreamThatEndsEnginesAMomentLate(t *testing.T) {
 			})
 			s.crowd(10, 300)
 			ended := s.endEnginesLate(delay)
-			s.expect(ended <= maxCasualties && countFailed(s.clients) == 0, "seed %d, %v late: it ended %d processes, and %d requests failed", seed, delay, ended, countFailed(s.clients))
+			s.expect(ended <= maxRepeats && countFailed(s.clients) == 0, "seed %d, %v late: it ended %d processes, and %d requests failed", seed, delay, ended, countFailed(s.clients))
 		}
 	}
 }
@@ -219,58 +220,28 @@ func TestARetryOfARequestThatEndsEnginesOneCallLateHasOneTry(t *testing.T) {
 				c = s.retry(c, c.request.Sampling.Seed)
 			}
 			s.await("its ending", func() bool { return c.done })
-			s.expect(s.exits <= 2*maxCasualties+retries, "seed %d: with %d retries it ended %d processes", seed, retries, s.exits)
+			s.expect(s.exits <= maxCasualties+retries, "seed %d: with %d retries it ended %d processes", seed, retries, s.exits)
 		}
 		s.expect(countFailed(others) == 0, "seed %d: %d others failed", seed, countFailed(others))
 	}
 }
 
-// retryInTheLastTry has a bad prompt's client hang up as the fourth engine computes it, and retry at once.
-// It returns the most processes that ended if the retry went to that engine, and if it went to another.
-func retryInTheLastTry(t *testing.T) (there, elsewhere int) {
-	t.Helper()
-	for seed := range uint64(100) { // the exit comes at every moment between two ticks
-		s := newSeededScript(t, seed, replicas(5), oneStage, slowRestarts, func(s *setup) { s.device.callCost += time.Duration(seed) * 100 * time.Microsecond })
-		c := s.request(20, 20)
-		bad := s.poison(c, 0, 5, exits)
-		s.await("the last try", func() bool { return bad.strikes == maxCasualties })
-		last, most := s.at(c, 0), &elsewhere
-		c.hangUp(0)
-		s.after(time.Microsecond, c.connect)
-		s.await("the retry", func() bool { return c.stream != nil && c.stream.route != nil })
-		if s.at(c, 0) == last {
-			most = &there
-		}
-		s.verdict()
-		*most = max(*most, s.exits)
-	}
-	return there, elsewhere
-}
-
-func TestARetryDuringTheLastTryGetsNoFifthProcess(t *testing.T) {
-	there, elsewhere := retryInTheLastTry(t)
-	if there != maxCasualties {
-		t.Errorf("behind the call that it had left, it ended %d processes", there)
-	}
-	known.Fails(t, "copies-end-a-fifth", beyond(elsewhere, maxCasualties))
-}
-
 // Where no exit can be proven, holders that end at about the same time are given up in the same instant.
-func TestBadRequestsThatAreStruckTogetherDoNotPassForChance(t *testing.T) {
+func TestBadPromptsThatFailTogetherEndFourProcessesEach(t *testing.T) {
 	for seed := range uint64(100) {
 		s := newSeededScript(t, seed, replicas(10), oneStage, slowRestarts, func(s *setup) { s.vouches = false })
 		for i := range uint64(2) {
 			s.poison(s.newClient(time.Duration(i*seed)*6*time.Millisecond, 20, 20), 0, 5, exits)
 		}
 		s.verdict()
-		s.expect(s.exits <= 2*maxCasualties, "seed %d: two requests ended %d processes", seed, s.exits)
+		s.expect(s.exits <= maxCasualties, "seed %d: two requests ended %d processes", seed, s.exits)
 	}
 }
 
-// The fourth process ends in a copy's first call, which it shares with others, so it takes a fifth to show the cause.
-func TestCopiesThatStartAMomentApartEndFourProcessesInAll(t *testing.T) {
-	most := 0
-	for seed := uint64(0); seed < 1000 && most <= maxCasualties; seed++ {
+// endedByCopies returns the most processes that three copies of a bad prompt end, which start a moment apart.
+func endedByCopies(t *testing.T, seeds ...uint64) (most int) {
+	t.Helper()
+	for _, seed := range seeds {
 		s := newSeededScript(t, seed, replicas(10), slowRestarts, func(s *setup) {
 			s.stages, s.stateIgnoresSampling, s.vouches, s.standby = 2, seed%2 == 0, seed%8 > 1, placement.ByBudget
 			s.device.callCost, s.stepDelay, s.cost = 20*time.Millisecond, 0, 20*time.Microsecond
@@ -284,5 +255,50 @@ func TestCopiesThatStartAMomentApartEndFourProcessesInAll(t *testing.T) {
 		s.awaitClients()
 		most = max(most, s.exits)
 	}
-	known.Fails(t, "copies-end-a-fifth", beyond(most, maxCasualties))
+	return most
+}
+
+// About one run in fifty shows it.
+func TestKnownCopiesEndAFifthProcess(t *testing.T) {
+	var verdict error
+	for seed := uint64(0); seed < 600 && verdict == nil; seed++ {
+		verdict = beyond(endedByCopies(t, seed), maxRepeats)
+	}
+	known.Fails(t, "copies-end-a-fifth", verdict)
+}
+
+// One copy has lost two processes before another's first call.
+func TestCopiesThatStartAMomentApartEndFourProcessesInAll(t *testing.T) {
+	most := endedByCopies(t, 11, 110, 118, 222)
+	measured(t, "they ended at most %d processes", most)
+	expectNil(t, beyond(most, maxRepeats))
+}
+
+// Each replacement rebuilds the bad position, and makes a few tokens before it ends. No standby is ready by then.
+func TestAStreamThatEndsEnginesAMomentLateHasEightTries(t *testing.T) {
+	for _, standby := range []placement.Standby{placement.Never, placement.ByBudget} {
+		for _, delay := range []time.Duration{30 * time.Millisecond, 60 * time.Millisecond, 100 * time.Millisecond, 300 * time.Millisecond} {
+			s := newScript(t, replicas(7), oneStage, func(s *setup) {
+				s.gateways, s.stepDelay, s.device.callCost, s.standby = 1, 0, 20*time.Millisecond, standby
+			})
+			ended := s.endEnginesLate(delay)
+			measured(t, "%v late, with standbys %v: %d processes", delay, standby, ended)
+			s.expect(ended <= maxCasualties, "%v late, with standbys %v: it ended %d processes", delay, standby, ended)
+		}
+	}
+}
+
+// A bad prompt's client hangs up as the fourth engine computes it, and retries at once.
+func TestARetryDuringTheLastTryGetsNoFifthProcess(t *testing.T) {
+	for seed := range uint64(100) { // the exit comes at every moment between two ticks
+		s := newSeededScript(t, seed, replicas(5), oneStage, slowRestarts, func(s *setup) { s.device.callCost += time.Duration(seed) * 100 * time.Microsecond })
+		c := s.request(20, 20)
+		bad := s.poison(c, 0, 5, exits)
+		s.await("the last try", func() bool { return bad.strikes == maxRepeats })
+		c.hangUp(0)
+		s.after(time.Microsecond, c.connect)
+		s.verdict()
+		measured(t, "seed %d: %d processes", seed, s.exits)
+		s.expect(s.exits == maxRepeats, "seed %d: it ended %d processes", seed, s.exits)
+	}
 }

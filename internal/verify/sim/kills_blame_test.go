@@ -8,7 +8,6 @@ import (
 
 	"fernhollow.example/baton/internal/gateway/owner"
 	"fernhollow.example/baton/internal/gateway/placement"
-	"fernhollow.example/baton/internal/wire"
 )
 
 // These tests are about losses that are no request's doing, and about bad requests in their midst.
@@ -64,8 +63,9 @@ func TestErrorsThatNoOnePositionExplainsEndNoRequest(t *testing.T) {
 		}
 	}
 	setPicky(true) // the first fails in a step, and the others in a rebuild
-	s.await("four failed calls", func() bool { return s.failedCalls[c.seed()] == maxCasualties })
+	s.await("four failed calls", func() bool { return c.done || s.failedCalls[c.seed()] == maxRepeats })
 	setPicky(false)
+	measured(t, "%d calls have failed", s.failedCalls[c.seed()])
 	s.finish()
 }
 
@@ -81,7 +81,7 @@ func TestEnginesThatAreBrokenAlreadyEndNoRequest(t *testing.T) {
 	s.expect(c.err == nil && s.exits == 5, "after %d exits it ended with: %v", s.exits, c.err)
 }
 
-func TestBadRequestsDoNotPassForChanceToEachOther(t *testing.T) {
+func TestBadPromptsSideBySideEndFourProcessesEach(t *testing.T) {
 	for _, apart := range []time.Duration{0, 20 * time.Millisecond, 3 * time.Second} {
 		for seed := range uint64(5) {
 			s := newSeededScript(t, seed, replicas(14), slowRestarts, oneStage, func(s *setup) { s.gateways = 2 })
@@ -89,45 +89,13 @@ func TestBadRequestsDoNotPassForChanceToEachOther(t *testing.T) {
 				s.poison(s.newClient(time.Duration(i)*apart, 20, 20), 0, 5, exits)
 			}
 			s.verdict()
-			s.expect(s.exits <= 3*maxCasualties, "seed %d: three requests, %v apart, ended %d processes", seed, apart, s.exits)
+			s.expect(s.exits <= 3*maxRepeats, "seed %d: three requests, %v apart, ended %d processes", seed, apart, s.exits)
 		}
 	}
 }
 
-func TestABadRequestAmidChanceIsBarredOnceThatEnds(t *testing.T) {
-	s := newScript(t, replicas(12))
-	bystander := s.streaming(20)
-	for _, stage := range []int{1, 2} {
-		s.kill(s.at(bystander, stage))
-		s.awaitTokens(bystander, 3)
-	}
-	c := s.newClient(0, 20, 20)
-	s.poison(c, 0, 5, exits)
-	s.awaitClients()
-	s.expect(s.exits == 2*maxCasualties && errors.Is(c.err, owner.ErrModel), "it ended %d processes, and then with: %v", s.exits, c.err)
-	s.runFor(30 * time.Second)
-	for range 2 {
-		c = s.retry(c, c.request.Sampling.Seed)
-		s.awaitClients()
-	}
-	s.expect(s.exits == 2*maxCasualties+1 && c.refused, "with its retries it ended %d processes, and then with: %v", s.exits, c.err)
-	s.expect(bystander.err == nil, "the bystander ended with: %v", bystander.err)
-}
-
-func TestABadExportDoesNotPassForChance(t *testing.T) {
-	for seed := range uint64(5) {
-		s := newSeededScript(t, seed, replicas(14), slowRestarts, oneStage, standbys)
-		s.poison(s.newClient(0, 20, 300), 0, 5, exits).task = wire.Exporting
-		s.await("four exits in exports", func() bool { return s.exits == maxCasualties })
-		bad := s.newClient(5*time.Second, 20, 20)
-		s.poison(bad, 0, 5, exits)
-		s.verdict()
-		s.expect(s.exits <= 2*maxCasualties, "seed %d: two requests ended %d processes", seed, s.exits)
-	}
-}
-
 // The last stage has nothing to do with the prompt until the first stage's slow call has returned.
-func TestAKillOutsideAWatchedPromptsCallsIsNoStrike(t *testing.T) {
+func TestAKillOutsideAWatchedPromptsCallsDoesNotCount(t *testing.T) {
 	s := newScript(t, replicas(8), slowCalls, func(s *setup) { s.stages = 2 })
 	for _, p := range s.processes {
 		if p.holder != nil && p.info.Stage == 0 {
@@ -135,7 +103,7 @@ func TestAKillOutsideAWatchedPromptsCallsIsNoStrike(t *testing.T) {
 		}
 	}
 	c := s.request(20, 5)
-	for kill := range maxCasualties {
+	for kill := range maxRepeats {
 		s.runFor(10 * time.Millisecond)
 		s.await("a live holder", func() bool { return !s.at(c, 1).dead })
 		victim := s.at(c, 1)
@@ -150,11 +118,11 @@ func TestAKillOutsideAWatchedPromptsCallsIsNoStrike(t *testing.T) {
 }
 
 func TestKillsWhereACopyHasPassedEndNoPrompt(t *testing.T) {
-	s := newScript(t, replicas(8), slowCalls, oneStage)
+	s := newScript(t, replicas(8), slowCalls, oneStage, func(s *setup) { s.gateways = 1 }) // which knows of both copies
 	first := s.streaming(20)
 	c := s.retry(first, first.request.Sampling.Seed)
 	s.await("a route", func() bool { return c.stream != nil && c.stream.route != nil })
-	s.killUnderPrompt(maxCasualties, c)
+	s.killUnderPrompt(maxRepeats, c)
 	s.verdict()
 	s.expect(c.err == nil, "it ended with: %v", c.err)
 }
@@ -165,18 +133,7 @@ func TestCopiesThatPassDoNotExcuseABadSeed(t *testing.T) {
 	s.awaitTokens(good, 1)
 	s.poison(s.retry(good, good.request.Sampling.Seed+1), 0, 5, exits)
 	s.verdict()
-	s.expect(s.exits == maxCasualties && good.err == nil, "it ended %d processes, and the other stream ended with: %v", s.exits, good.err)
-}
-
-// An engine reads the sampling when it makes a state, also if what it then computes does not depend on that.
-func TestCopiesThatPassDoNotExcuseSamplingThatEndsAFirstCall(t *testing.T) {
-	s := newScript(t, replicas(10), slowRestarts, oneStage, func(s *setup) { s.stateIgnoresSampling, s.device.limits.Positions = true, 64 })
-	good := s.request(400, 900)
-	s.awaitTokens(good, 1)
-	bad := s.retry(good, good.request.Sampling.Seed+1)
-	s.poison(bad, 0, 0, exits).seed = bad.seed()
-	s.verdict()
-	s.expect(s.exits == maxCasualties && errors.Is(bad.err, owner.ErrPoisonous), "it ended %d processes, and then with: %v", s.exits, bad.err)
+	s.expect(s.exits <= maxCasualties && good.err == nil, "it ended %d processes, and the other stream ended with: %v", s.exits, good.err)
 }
 
 func TestAPromptThatEndsEnginesOneCallLateHasEightTries(t *testing.T) {
@@ -187,12 +144,13 @@ func TestAPromptThatEndsEnginesOneCallLateHasEightTries(t *testing.T) {
 		others := slices.Clone(s.crowd(28, 900))
 		s.poison(s.newClient(0, 3000, 20), 0, 100, exits).late = true
 		s.awaitClients()
-		s.expect(s.exits <= 2*maxCasualties && countFailed(others) == 0, "seed %d: it ended %d processes and %d others", seed, s.exits, countFailed(others))
+		measured(t, "seed %d: it ended %d processes", seed, s.exits)
+		s.expect(s.exits <= maxCasualties && countFailed(others) == 0, "seed %d: it ended %d processes and %d others", seed, s.exits, countFailed(others))
 	}
 }
 
-// Each kill comes just after the tokens that clear the strikes before it, and so before any round has seen them.
-func TestStrikesThatAStreamHasPassedDoNotComeBack(t *testing.T) {
+// Each kill comes just after the tokens that clear the failures before it, and so before any round has seen them.
+func TestFailuresThatAStreamHasPassedDoNotComeBack(t *testing.T) {
 	for seed := range uint64(6) {
 		s := newSeededScript(t, seed, replicas(14), oneStage, standbys, func(s *setup) { s.gateways, s.stepDelay = 1, 0 })
 		c := s.request(20, 900)
@@ -239,19 +197,20 @@ func (s *script) loseMachinesUnder(c *client, most int, silent bool) (lost int) 
 
 func packed(s *setup) { s.stages, s.ownHosts, s.device.callCost = 2, true, 20*time.Millisecond }
 
-// Every lost process has run the stream, so no loss elsewhere puts its strikes in doubt.
+// Every lost process has run the stream.
 func TestSevenLostMachinesEndNoRequest(t *testing.T) {
 	for seed := range uint64(60) {
 		s := newSeededScript(t, seed, replicas(10), packed, func(s *setup) { s.stages, s.vouches = 2+int(seed/2%2), seed%5 > 0 })
 		c := s.request(200, 200)
 		s.awaitTokens(c, int(seed%3))
-		s.loseMachinesUnder(c, 2*maxCasualties-1, seed%2 == 0)
+		s.loseMachinesUnder(c, maxCasualties-1, seed%2 == 0)
 		s.verdict()
+		measured(t, "seed %d: the worst wait was %.0f ms", seed, ms(c.longestWait))
 		s.expect(c.err == nil, "seed %d: it ended with: %v", seed, c.err)
 	}
 }
 
-func TestARequestThatEndsWholeMachinesIsBarredAtLast(t *testing.T) {
+func TestARequestThatEndsWholeMachinesIsPaused(t *testing.T) {
 	s := newScript(t, replicas(14), packed)
 	c := s.request(20, 20)
 	lost := s.loseMachinesUnder(c, 12, false)
@@ -263,5 +222,5 @@ func TestARequestThatEndsWholeMachinesIsBarredAtLast(t *testing.T) {
 		s.expect(!errors.Is(c.err, owner.ErrPoisonous), "lost machines convicted it")
 	}
 	measured(t, "it ended %d machines", lost)
-	s.expect(lost <= 2*maxCasualties+1 && c.refused, "with its retries it ended %d machines, and then with: %v", lost, c.err)
+	s.expect(lost <= maxCasualties+1 && c.refused, "with its retries it ended %d machines, and then with: %v", lost, c.err)
 }

@@ -1,0 +1,97 @@
+package blame
+
+import (
+	"time"
+
+	"fernhollow.example/baton/internal/sys/clock"
+	"fernhollow.example/baton/internal/wire"
+)
+
+// Memory is how long a record or a bar outlasts the latest news of it.
+const Memory = 10 * time.Minute
+
+// These bound each table of a ledger, and each record. The oldest entries go first.
+const (
+	maxEntries  = 1 << 14
+	maxFailures = 64
+)
+
+// Ledger makes records outlast their generations, so that a resume or a retry goes on from them.
+// The zero value is empty.
+type Ledger struct {
+	records table[wire.Subject, *Record]
+	streams table[wire.Key, *Record] // the latest of each request
+	bars    table[wire.Key, uint64]  // the seed that was convicted
+}
+
+// Find returns a subject's record, or nil if it is clean.
+func (l *Ledger) Find(subject wire.Subject, now clock.Time) *Record {
+	if r, _ := l.records.get(subject, now); !r.Clean() {
+		return r
+	}
+	return nil
+}
+
+// Open returns a subject's record, to add to.
+func (l *Ledger) Open(subject wire.Subject, now clock.Time) *Record {
+	r, found := l.records.get(subject, now)
+	if !found {
+		r = &Record{Subject: subject}
+	}
+	l.records.put(subject, r, now)
+	if subject.Sampled && !subject.Transfers {
+		l.streams.put(subject.Request, r, now)
+	}
+	return r
+}
+
+// Suspects reports whether a request is barred, or has failures that stand.
+func (l *Ledger) Suspects(request wire.Key, now clock.Time) bool {
+	_, barred := l.bars.get(request, now)
+	stream, _ := l.streams.get(request, now)
+	return barred || !stream.Clean() || l.Find(wire.Subject{Request: request}, now) != nil
+}
+
+// Bar notes a conviction.
+func (l *Ledger) Bar(subject wire.Subject, now clock.Time) {
+	l.bars.put(subject.Request, subject.Seed, now)
+}
+
+// Barred reports whether a stream may not run. A new request answers for all with its prompt, since a
+// retry has another seed. One that was accepted answers only for itself.
+func (l *Ledger) Barred(subject wire.Subject, accepted bool, now clock.Time) bool {
+	seed, found := l.bars.get(subject.Request, now)
+	return found && (!accepted || seed == subject.Seed)
+}
+
+// table is a bounded map whose entries expire.
+type table[K comparable, V any] struct {
+	entries map[K]entry[V]
+	order   []K
+}
+
+type entry[V any] struct {
+	value V
+	until clock.Time
+}
+
+func (t *table[K, V]) get(key K, now clock.Time) (value V, found bool) {
+	if e, ok := t.entries[key]; ok && now < e.until {
+		return e.value, true
+	}
+	return value, false
+}
+
+func (t *table[K, V]) put(key K, value V, now clock.Time) {
+	if t.entries == nil {
+		t.entries = map[K]entry[V]{}
+	}
+	if _, ok := t.entries[key]; !ok {
+		t.order = append(t.order, key)
+	}
+	t.entries[key] = entry[V]{value, now + Memory}
+	for len(t.order) > maxEntries || t.entries[t.order[0]].until <= now {
+		delete(t.entries, t.order[0])
+		t.order = t.order[1:]
+	}
+}
