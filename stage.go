@@ -210,7 +210,7 @@ func (s *Stage) run(engine model.Engine) {
 	defer s.closeStore()
 	if watched, ok := engine.(model.Watched); ok {
 		life := watched.Lifetime()
-		defer context.AfterFunc(life, func() { p.node.Stop(context.Cause(life)) })()
+		defer context.AfterFunc(life, func() { stopSoon(p.node.Stop, context.Cause(life)) })()
 	}
 	idle := make(chan struct{})
 	go func() {

@@ -2,12 +2,18 @@ package baton
 
 import (
 	"runtime"
+	"time"
 
 	"fernhollow.example/baton/endpoint/node"
 	"fernhollow.example/baton/internal/stage/holder"
 	"fernhollow.example/baton/internal/sys/clock"
 	"fernhollow.example/baton/model"
 )
+
+// lastWords is how long a stage outlives its engine, so that its report of a crash arrives before its exit does.
+const lastWords = 10 * time.Millisecond
+
+func stopSoon(stop func(error), err error) { time.AfterFunc(lastWords, func() { stop(err) }) }
 
 // worker is a holder with the one goroutine that calls its model. That goroutine holds no lock
 // during a call, so heartbeats and I/O go on beside it.
@@ -21,7 +27,7 @@ type worker struct {
 func (w *worker) Tick(now clock.Time) {
 	w.Holder.Tick(now)
 	if err := w.Failure(); err != nil && w.stop != nil {
-		go w.stop(err) // it takes the lock
+		stopSoon(w.stop, err)
 		w.stop = nil
 	}
 	if w.idle && w.HasWork(now) {

@@ -145,8 +145,8 @@ type Bind struct {
 	// With Seeking, the holder declines unless that is a current one of Earlier, and has not handed back.
 	Newest, Seeking bool
 	// Keys name the history's chunks, of which the holder may have the first ones stored.
-	Keys  []Key
-	Trial Trial
+	Keys      []Key
+	Isolation Isolation
 }
 
 func (*Bind) kind() uint8 { return kindBind }
@@ -184,7 +184,7 @@ func (m *Bind) fields(c *codec.Codec) {
 	}
 	c.Uint64(&m.Earlier)
 	m.Tag.fields(c)
-	m.Trial.fields(c)
+	m.Isolation.fields(c)
 	codec.List(c, &m.Keys, keyFields)
 }
 
@@ -317,9 +317,9 @@ type Activate struct {
 	// Resume is the first position that is a step. Those below it are rebuilds.
 	Resume int
 	// Consumed is what downstream has read, which the binding's log must match.
-	Consumed Mark
-	Source   Source
-	Trial    Trial
+	Consumed  Mark
+	Source    Source
+	Isolation Isolation
 	// Earlier is as in [Bind]. If the holder has that stream's results beyond Resume, they take the spare's place.
 	Earlier uint64
 }
@@ -330,7 +330,7 @@ func (m *Activate) fields(c *codec.Codec) {
 	c.Count(&m.Resume)
 	m.Consumed.fields(c)
 	m.Source.fields(c)
-	m.Trial.fields(c)
+	m.Isolation.fields(c)
 	c.Uint64(&m.Earlier)
 }
 

@@ -299,13 +299,11 @@ const (
 type Dropped struct {
 	Binding uint64
 	Cause   Cause
-	// Call numbers the engine's call that failed. Alone means that it ran only this binding's steps.
-	Call  uint32
-	Alone bool
-	// Positions are the binding's in that call, if it computed. Panicked means that it panicked, and the
-	// engine then passed its canaries. For Diverged, Positions are those that readers may have had.
+	// Call numbers the engine's call that failed. Transfer means that it was an export or an import.
+	Call     uint32
+	Transfer bool
+	// For Diverged, Positions are those that readers may have had.
 	Positions Span
-	Panicked  bool
 	// Yields means that only the state is gone. The binding still serves its log, and a [Yielded] follows.
 	Yields bool
 }
@@ -315,7 +313,7 @@ func (m *Dropped) fields(c *codec.Codec) {
 	c.Uint64(&m.Binding)
 	c.Byte((*uint8)(&m.Cause))
 	c.Uint32(&m.Call)
-	c.Flags(&m.Alone, &m.Panicked, &m.Yields)
+	c.Flags(&m.Transfer, &m.Yields)
 	m.Positions.fields(c)
 }
 

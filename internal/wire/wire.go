@@ -54,7 +54,8 @@ const (
 	kindReused
 	kindInCall
 	kindKept
-	kindCharge
+	kindWarning
+	kindCrashed
 	kindSecured
 	kindRepeat
 	kindGrant
@@ -95,7 +96,7 @@ var makers = [...]func() Message{
 	kindReport: maker[Report], kindReady: maker[Ready], kindYielded: maker[Yielded],
 	kindSealed: maker[Sealed], kindDropped: maker[Dropped], kindLoad: maker[Load], kindAdvanced: maker[Advanced],
 	kindSendCache: maker[SendCache], kindChunk: maker[Chunk],
-	kindReused: maker[Reused], kindInCall: maker[InCall], kindKept: maker[Kept], kindCharge: maker[Charge],
+	kindReused: maker[Reused], kindInCall: maker[InCall], kindKept: maker[Kept], kindWarning: maker[Warning], kindCrashed: maker[Crashed],
 	kindSecured: maker[Secured], kindRepeat: maker[Repeat], kindGrant: maker[Grant],
 	kindPreempt: maker[Preempt], kindVacated: maker[Vacated], kindNoRoom: maker[NoRoom], kindPause: maker[Pause], kindPaused: maker[Paused], kindSaved: maker[Saved],
 	kindTopUp: maker[TopUp], kindLocate: maker[Locate], kindLocated: maker[Located], kindRemnant: maker[Remnant],

@@ -65,6 +65,8 @@ type Holder struct {
 	Host, Zone     string
 	// Leaving means that the holder is draining or cordoned, and Delisted that it has no name any more.
 	Leaving, Delisted bool
+	// Crashed means that it has sent a wire.Crashed.
+	Crashed bool
 	// Foreign means that it is another cell's, and gets no new work.
 	Foreign bool
 	// Unlisted counts the stages of its machine that the gateway does not list.

@@ -42,24 +42,24 @@ const (
 
 // Binding is one generation's use of one holder.
 type Binding struct {
-	id         uint64
-	generation *Generation
-	stage      int
-	peer       *Peer
-	index      int // in peer.bindings; -1 once the binding has ended
-	role       wire.Role
-	phase      phase
-	reason     string // why it is being replaced
-	abrupt     bool
-	stateful   bool       // it had state when it handed back
-	serial     uint64     // see Newer
-	leftAt     clock.Time // when it last changed its phase
-	trial      wire.Trial
-	untried    bool // it began a rebuild before its trial, and has announced no call since
-	call       wire.InCall
-	makers     wire.Makers // see wire.Reused
-	pause      pause       // see preemption.go
-	lacksRoom  bool        // likewise
+	id          uint64
+	generation  *Generation
+	stage       int
+	peer        *Peer
+	index       int // in peer.bindings; -1 once the binding has ended
+	role        wire.Role
+	phase       phase
+	reason      string // why it is being replaced
+	abrupt      bool
+	stateful    bool       // it had state when it handed back
+	serial      uint64     // see Newer
+	leftAt      clock.Time // when it last changed its phase
+	isolation   wire.Isolation
+	unannounced bool // it began a rebuild before its isolation, and has announced no call since
+	call        wire.InCall
+	makers      wire.Makers // see wire.Reused
+	pause       pause       // see preemption.go
+	lacksRoom   bool        // likewise
 
 	source  uint64 // the log that it was last told to read, or 0
 	resume  int
@@ -90,13 +90,10 @@ type Binding struct {
 // Copied is what a binding that began as a copy has shown of its generation's state.
 type Copied struct {
 	// Length is the history's when the copy began, or 0 for a binding that is none.
-	Length int
-	// Whole means that it has had all that its source had, and Imported that its engine has too.
-	Whole, Imported bool
-	imports         bool // from its start
-	adopts          bool // see Spare
-	reused, found   int  // positions that it began with, and those from a store
-	inherited       int  // see wire.Reused
+	Length        int
+	adopts        bool // see Spare
+	reused, found int  // positions that it began with, and those from a store
+	inherited     int  // see wire.Reused
 }
 
 // Loss is how a binding ended unasked.
@@ -137,25 +134,22 @@ func (b *Binding) Newer(other *Binding) bool { return b.serial > other.serial }
 // LeftAt is when the binding was asked to hand back, or when it did. A copy that was current has the time at which it was replaced.
 func (b *Binding) LeftAt() clock.Time { return b.leftAt }
 
-// Tried reports whether the binding's holder announces every call that it can be in.
-func (b *Binding) Tried() bool {
-	g := b.generation
-	watched := b.trial.Watched == g.prompt && g.Length() == g.prompt
-	return (b.trial.Positions >= g.Length() || watched) && !b.untried
+// Isolation is what the binding's holder was last told.
+func (b *Binding) Isolation() wire.Isolation { return b.isolation }
+
+// Announces reports whether the binding's holder announces every call that it can be in.
+func (b *Binding) Announces() bool {
+	return min(b.isolation.At(0), b.isolation.At(b.generation.Length()-1)) >= wire.Announced && !b.unannounced
 }
+
+// Transfers reports whether the binding began as a copy, or a copy of it has been asked for.
+func (b *Binding) Transfers() bool { return b.exported || b.copied.Length > 0 }
+
+// Copied returns how far the binding has got as a copy.
+func (b *Binding) Copied() Copied { return b.copied }
 
 // Call is the call of the engine that the binding is known to be in.
 func (b *Binding) Call() wire.InCall { return b.call }
-
-// Exported reports whether a copy of the binding has been asked for.
-func (b *Binding) Exported() bool { return b.exported }
-
-// Copied returns how far the binding has got as a copy.
-func (b *Binding) Copied() Copied {
-	c := b.copied
-	c.Imported = c.Whole && (c.imports || b.role == wire.Current && !b.Unproven())
-	return c
-}
 
 // Has is how many positions a copy is known to have. It stays as it was when the copy takes over.
 func (b *Binding) Has() int { return max(b.secured, b.copied.inherited) }
@@ -229,7 +223,7 @@ func (o *Owner) bind(g *Generation, stage int, p *Peer, m wire.Bind, now clock.T
 		if m.Earlier == 0 {
 			m.Keys, m.Limit = g.keysToFind(), g.Consumed(stage)
 		}
-		b.copied, slot.current.exported = Copied{Length: g.history.Len(), imports: !m.Stored, adopts: m.Earlier != 0}, true
+		b.copied, slot.current.exported = Copied{Length: g.history.Len(), adopts: m.Earlier != 0}, true
 		b.startCopying(slot.current.peer)
 		if m.Urgent {
 			b.loading = wire.CatchingUp
@@ -241,11 +235,11 @@ func (o *Owner) bind(g *Generation, stage int, p *Peer, m wire.Bind, now clock.T
 		m.Limit, m.Keys = g.in.Cursor, g.keysToFind()
 		slot.copies, b.limit, b.loading = append(slices.Clip(slot.copies), b), m.Limit, wire.AtOnce
 	}
-	m.Trial = o.config.Policy.Trial(g, stage)
-	if m.Trial.Alone || m.Trial.Pinned {
+	m.Isolation = o.config.Policy.Isolation(g, stage)
+	if m.Isolation.Level >= wire.Alone || m.Isolation.Pinned {
 		m.Keys = nil // stored state may be what engines fail on
 	}
-	b.source, b.trial = m.Source.Binding, m.Trial
+	b.source, b.isolation = m.Source.Binding, m.Isolation
 	p.bindings, o.bindings[b.id] = append(p.bindings, b), b
 	o.record(record.Event{
 		Kind: record.Placed, Stage: stage, Binding: b.id, Name: p.Address.Name, Epoch: p.Address.Epoch, Value: p.Address.Instance,
@@ -263,8 +257,8 @@ func (o *Owner) unbind(b *Binding, m wire.Unbind, now clock.Time) {
 		return
 	}
 	m.Binding = b.id
-	// The next request may be here in a moment, and a trial that goes on may end the process.
-	if m.Linger || len(m.Keys) > 0 || b.trial.Positions > 0 {
+	// The next request may be here in a moment, and a suspect that goes on may end the process.
+	if m.Linger || len(m.Keys) > 0 || b.isolation.Level != wire.Trusted {
 		o.coder.Send(b.peer.link, &m)
 	} else {
 		o.coder.SendLater(b.peer.link, &m)

@@ -14,7 +14,7 @@ func (r *Request) Fields(c *codec.Codec) {
 	c.Count(&r.MaxTokens)
 	c.Float(&r.Sampling.Temperature)
 	c.Float(&r.Sampling.TopP)
-	topK := int64(r.Sampling.TopK) // it names the stream's strikes, so it must not be capped
+	topK := int64(r.Sampling.TopK) // cursors and stored state are named after it, so it must not be capped
 	c.Int64(&topK)
 	r.Sampling.TopK = int(topK)
 	c.Uint64(&r.Sampling.Seed)

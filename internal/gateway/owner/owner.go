@@ -33,7 +33,7 @@ import (
 type Policy interface {
 	// Terms gives what a holder's next permit should say.
 	Terms(p *Peer) Terms
-	// Heard gets a holder's wire.Report, wire.Kept, wire.Charge and wire.Located messages, and those about checks.
+	// Heard gets a holder's wire.Report, wire.Kept, wire.Warning, wire.Crashed and wire.Located messages, and those about checks.
 	Heard(p *Peer, m wire.Message, now clock.Time)
 	// Closed reports the end of a holder's session, and Evicted that it has lost all of this owner's work.
 	Closed(p *Peer, why link.Reason, now clock.Time)
@@ -42,10 +42,8 @@ type Policy interface {
 	Lost(b *Binding, how Loss, now clock.Time) error
 	// Diverged reports a binding that has not reproduced the results of another.
 	Diverged(b *Binding)
-	// Trial says how a stage's next binding is to run.
-	Trial(g *Generation, stage int) wire.Trial
-	// Withholds says whether a stage's spare must not take over yet. The policy then calls [Owner.Repair] later.
-	Withholds(g *Generation, stage int, now clock.Time) bool
+	// Isolation says how a stage's next binding is to run.
+	Isolation(g *Generation, stage int) wire.Isolation
 	// Keeps says whether holders are to store a generation that is ending.
 	Keeps(g *Generation) bool
 	// Changed reports that a generation's bindings have changed, or that it has lost its route.
@@ -171,7 +169,7 @@ func (o *Owner) Message(s *link.Session, bytes []byte, now clock.Time) error {
 		o.unsubscribe(m.Pair)
 	case *wire.Report:
 		o.takeReport(p, m, now)
-	case *wire.Kept, *wire.IdleTurns, *wire.Charge, *wire.Located, *wire.Judged, *wire.CheckDue, *wire.Checked, *wire.Convictions:
+	case *wire.Kept, *wire.IdleTurns, *wire.Warning, *wire.Crashed, *wire.Located, *wire.Judged, *wire.CheckDue, *wire.Checked, *wire.Convictions:
 		o.config.Policy.Heard(p, m, now)
 	case *wire.Ready:
 		o.with(m.Binding, func(b *Binding) { o.takeReady(b, m, now) })
@@ -184,7 +182,7 @@ func (o *Owner) Message(s *link.Session, bytes []byte, now clock.Time) error {
 	case *wire.Notes:
 		o.with(m.Binding, func(b *Binding) { b.generation.takeNotes(m) })
 	case *wire.InCall:
-		o.with(m.Binding, func(b *Binding) { b.call, b.untried = *m, false })
+		o.with(m.Binding, func(b *Binding) { b.call, b.unannounced = *m, false })
 	case *wire.Yielded:
 		o.with(m.Binding, func(b *Binding) { o.takeYielded(b, m, now) })
 	case *wire.Preempt:

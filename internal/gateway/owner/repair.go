@@ -17,7 +17,7 @@ func (o *Owner) repair(g *Generation, now clock.Time) {
 	switched := false
 	for stage := len(g.slots) - 1; stage >= 0; stage-- {
 		slot := &g.slots[stage]
-		if slot.current.phase < yielded || len(slot.copies) == 0 || o.config.Policy.Withholds(g, stage, now) {
+		if slot.current.phase < yielded || len(slot.copies) == 0 {
 			continue
 		}
 		if slot.current.awaitsFlush() {
@@ -114,13 +114,13 @@ func (o *Owner) activate(g *Generation, stage int, order wire.Activate, now cloc
 	old.notePassedOn(max(order.Resume, slot.mostCopied()))
 	b.stopCopying()
 	o.startRunning(b, now)
-	order.Binding, order.Source, order.Trial = b.id, g.upstream(stage), o.config.Policy.Trial(g, stage)
+	order.Binding, order.Source, order.Isolation = b.id, g.upstream(stage), o.config.Policy.Isolation(g, stage)
 	order.Earlier = g.earlier.Generation
 	if order.Source.Binding == 0 && b.sealed != nil && b.sealed.Source == b.source {
 		b.paused = &b.sealed.Consumed
 	}
-	b.untried = b.role == wire.Rebuilding && !b.Tried()
-	b.role, b.resume, b.source, b.trial = wire.Current, order.Resume, order.Source.Binding, order.Trial
+	b.unannounced = b.role == wire.Rebuilding && !b.Announces()
+	b.role, b.resume, b.source, b.isolation = wire.Current, order.Resume, order.Source.Binding, order.Isolation
 	b.seal.Source, b.sealed = 0, nil // it reads again, so what it said as a spare no longer holds
 	slot.current, slot.copies, slot.continues, slot.inherited, g.movedAt = b, slot.copies[1:], false, 0, g.history.Len()
 	slot.results = 0
@@ -171,7 +171,6 @@ func (o *Owner) takeReady(b *Binding, m *wire.Ready, now clock.Time) {
 	g, first := b.generation, !b.ready
 	b.ready, b.loaded = true, m.Loaded
 	b.secured, b.securedAt = max(b.secured, b.limit), now
-	b.copied.Whole = b.copied.Whole || b.loading != wire.AtOnce // which is ready with whatever it has
 	if b.loaded || !b.Urgent() {
 		b.stopCopying()
 	}

@@ -49,9 +49,6 @@ func (o *Owner) isRoute(route []*Peer) bool {
 	return len(route) == o.config.Spec.Stages
 }
 
-// Repair lets the spares take over that the policy no longer withholds.
-func (o *Owner) Repair(g *Generation, now clock.Time) { o.repair(g, now) }
-
 // HandOver asks a stage's current binding to hand back, so that its spare takes over. If abrupt, the
 // spare recomputes what it lacks, instead of waiting for a copy of it.
 func (o *Owner) HandOver(g *Generation, stage int, reason string, abrupt bool, now clock.Time) {
@@ -107,13 +104,13 @@ func (o *Owner) Poll(p *Peer, now clock.Time) {
 	o.sendPermit(p, o.config.Policy.Terms(p), 0, true, now)
 }
 
-// Advise sends a holder a wire.SendCache, a wire.Charge or a message about checks. None needs fencing.
+// Advise sends a holder a wire.SendCache, a wire.Warning or a message about checks. None needs fencing.
 func (o *Owner) Advise(p *Peer, m wire.Message, now clock.Time) {
 	switch m := m.(type) {
 	case *wire.SendCache:
 		o.dropRelaunched()
 		o.send(p, &wire.SendCache{To: m.To, Relaunched: len(o.relaunching) == 0}, now)
-	case *wire.Charge, *wire.Ruling, *wire.Check, *wire.Convictions, *wire.Departed, *wire.Passed, *wire.CopyTurn:
+	case *wire.Warning, *wire.Ruling, *wire.Check, *wire.Convictions, *wire.Departed, *wire.Passed, *wire.CopyTurn:
 		o.send(p, m, now)
 	}
 }

@@ -22,7 +22,7 @@ import (
 const (
 	// maxHistoryBytes bounds what all generations' histories may grow to.
 	maxHistoryBytes = 2 << 30
-	// maxRemembered bounds each table that clients can fill: of shares, refusals and strikes.
+	// maxRemembered bounds each table that clients can fill: of shares, refusals and warnings.
 	maxRemembered = 1 << 16
 	// The gateway is behind while round trips on most of its links, or tokens for clients, queue for over maxQueueing.
 	maxQueueing = 100 * time.Millisecond
@@ -179,15 +179,11 @@ func (s *Gateway) Generate(r *owner.Request, sink owner.Sink, now clock.Time) (*
 	if err := s.Vouch(r.Earlier, len(r.Seen)); err != nil {
 		return nil, err
 	}
-	record, err := s.priorStrikes(r, now)
+	records, err := s.findRecords(r, now)
 	if err != nil {
 		return nil, err
 	}
 	a := &s.admission
-	if err := s.refuseSuspect(r, record); err != nil {
-		a.refusedOverloaded++
-		return nil, err
-	}
 	known, positions := len(r.Prompt)+len(r.Seen), len(r.Prompt)+r.MaxTokens
 	request := placement.Request{
 		Known: known, Positions: positions, Expected: min(positions, max(len(r.Prompt)+int(a.output), known+1)),
@@ -232,9 +228,8 @@ func (s *Gateway) Generate(r *owner.Request, sink owner.Sink, now clock.Time) (*
 		a.demand.accepted(r.Names.Request, known-request.Saved())
 	}
 	g := s.Accept(r, request.Expected, sink, now)
-	g.Plan = &plan{request: r.Names.Request, sampling: r.Sampling, record: record, prompt: len(r.Prompt), expected: request.Expected, positions: positions, extras: request.Extras}
+	g.Plan = &plan{records: records, prompt: len(r.Prompt), expected: request.Expected, positions: positions, extras: request.Extras}
 	planOf(g).client, planOf(g).weight, planOf(g).paidFor = r.Client, r.Weight, request.Expected
-	planOf(g).tag = r.Tag[0]
 	a.follow(planOf(g), known)
 	if r.Earlier.Generation == 0 {
 		planOf(g).repeated = s.earnCredit(r, request.Saved())
@@ -242,7 +237,7 @@ func (s *Gateway) Generate(r *owner.Request, sink owner.Sink, now clock.Time) (*
 	planOf(g).indexed = s.running.Add(g, wire.PromptKeys(s.config.Spec, r.Names.Chunks, len(r.Prompt)))
 	if s.awaitsVisit(g, now) {
 		s.unrouted = append(s.unrouted, g)
-	} else if !s.holdsBack(g, now) {
+	} else if !s.holdLaunch(g, now) {
 		s.launch(g, home, &request, now)
 	}
 	s.tickBy(now+tickEvery, now)

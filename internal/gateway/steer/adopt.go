@@ -16,7 +16,7 @@ func (s *Gateway) earlierStandby(p *place) *health.Holder {
 	if p.plan.stages != nil && p.plan.stages[p.stage].standby.holder != p.holder { // a cursor may be out of date, or name a shorter copy
 		h = cmp.Or(p.plan.stages[p.stage].standby.holder, h)
 	}
-	if h == nil || h == p.holder || h.Verdict > health.Suspect || s.health.Stuck(h) || p.plan.avoids(h) || p.plan.record.Pinned() || s.unreachable(p, h) {
+	if h == nil || h == p.holder || h.Verdict > health.Suspect || s.health.Stuck(h) || p.plan.avoids(h) || p.plan.transfers.Pins() || s.unreachable(p, h) {
 		return nil
 	}
 	return h

@@ -104,7 +104,7 @@ func (s cell) Bid(request wire.Key, hints []uint64, now clock.Time) relay.Bid {
 	if now-s.spare.at > spareMemory {
 		s.spare = spare{s.hasSpareRoom(now), now}
 	}
-	bid := relay.Bid{Suspect: len(s.charges.of(request, now)) > 0, Spare: s.spare.has}
+	bid := relay.Bid{Suspect: s.ledger.Suspects(request, now), Spare: s.spare.has}
 	bid.Cached, bid.Common = s.prefixes.Claim(hints, s.fleet, now)
 	return bid
 }

@@ -69,7 +69,7 @@ func (s *Gateway) fallsBehind(p *place, h *health.Holder) bool {
 func (s *Gateway) sortCopies(p *place) {
 	for _, b := range p.copies() {
 		// One whose rebuild hangs an engine would hang the next holder too.
-		if !s.inStuckCall(b, p.now) && p.unchanged() && !s.needs(p, b) {
+		if !s.inStuckCall(b) && p.unchanged() && !s.needs(p, b) {
 			s.Drop(b, p.now)
 		}
 	}
@@ -103,7 +103,7 @@ func (s *Gateway) needs(p *place, b *owner.Binding) bool {
 		return s.needsRebuild(p, b)
 	case p.holder.Verdict > health.Draining || b.Kept() && s.farBehind(p):
 		return true // the stage is about to leave, or may go back
-	case p.plan.record.Pinned() && (b.Kept() || s.health.Stuck(h)):
+	case p.plan.transfers.Pins() && (b.Kept() || s.health.Stuck(h)):
 		return false // it would have the next engine export the state too
 	case b == s.destination(p):
 		return true
@@ -274,17 +274,6 @@ func (s *Gateway) addFirstCopy(p *place) {
 	case p.justMoved():
 	default:
 		s.startStandby(p, s.betterPlace(p))
-	}
-}
-
-// protectOnTrial is protect for a stage on trial that would be slow to rebuild, or has relapsed. Requests with
-// the same prompt get no standby while they are to be tried on one holder.
-func (s *Gateway) protectOnTrial(p *place) {
-	if movable(p.g, p.holder) && !s.relapsed(p.plan, p.stage) {
-		return
-	}
-	if p.spare() != nil || len(s.copiesOf(p.g)) == 0 || s.trialPassed(p.g, p.stage) {
-		s.protect(p)
 	}
 }
 

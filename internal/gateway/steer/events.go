@@ -39,8 +39,10 @@ func (s policy) Heard(p *owner.Peer, message wire.Message, now clock.Time) {
 		if len(m.Holders) == s.config.Spec.Stages {
 			s.prefixes.Add(m, now)
 		}
-	case *wire.Charge:
-		s.takeCharge(m, now)
+	case *wire.Warning:
+		s.takeWarning(m, now)
+	case *wire.Crashed:
+		l.Crashed = true
 	case *wire.IdleTurns:
 		s.protectTurns(l, m, now)
 	case *wire.Located:
@@ -57,7 +59,6 @@ func (s policy) Closed(p *owner.Peer, why link.Reason, now clock.Time) {
 
 func (s policy) Evicted(p *owner.Peer, now clock.Time) {
 	s.health.Evicted(holderOf(p), now)
-	s.followLeftCalls(now) // before any heir is chosen, since this may have been a request's last try
 }
 
 func (s policy) Changed(g *owner.Generation) { s.noteChange(g) }

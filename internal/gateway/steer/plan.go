@@ -8,23 +8,17 @@ import (
 	"fernhollow.example/baton/internal/gateway/placement"
 	"fernhollow.example/baton/internal/sys/clock"
 	"fernhollow.example/baton/internal/wire"
-	"fernhollow.example/baton/model"
 )
 
 // plan is where a generation should be, and what is held against it.
 type plan struct {
-	changed           bool // it is in Gateway.changed
-	rebalanced        bool // once is all, so that rebalancing comes to rest
-	suspect, heldBack bool // see sparesLast
-	withheld          bool // a spare has been; see Withholds
-	shared            bool // it has shared strikes with a copy of its prompt
-	home              *placement.Replica
-	backup            *placement.Replica // that has got one of its rebuilds
+	changed    bool // it is in Gateway.changed
+	rebalanced bool // once is all, so that rebalancing comes to rest
+	heldBack   bool // it has found a last replica busy; see holdBack
+	home       *placement.Replica
+	backup     *placement.Replica // that has got one of its rebuilds
 
-	request                     wire.Key
-	sampling                    model.Sampling
-	tag                         uint64 // as in wire.Strike
-	record                      health.Record
+	records
 	prompt, expected, positions int
 	extras                      wire.Extras
 	saved                       int // the positions that some holders were expected to have, at launchedAt
@@ -45,8 +39,6 @@ type stagePlan struct {
 	retryAt  clock.Time
 	standby  foundCopy
 	diverged int
-	excused  health.Record // the deaths outside the calls of its present trial
-	deaths   int           // of its holders, since its first token
 	// unreached may have the results of a resume's earlier self. See noteUnreached.
 	unreached *health.Holder
 	// overtakenAt is the history's length when a rebuild was last given up for a kept copy.
@@ -74,18 +66,20 @@ func (s *Gateway) stagePlan(g *owner.Generation, stage int) *stagePlan {
 
 // avoids reports whether a holder has lately failed the generation.
 func (p *plan) avoids(h *health.Holder) bool {
-	return p.stages != nil && p.stages[h.Stage].refused == h || p.record.FailedAt(h, wire.Computing)
+	return p.stages != nil && p.stages[h.Stage].refused == h || p.record.FailedAt(h)
 }
 
-// onTrial reports whether a stage is on trial. No spare may then take over before its next loss is judged.
-func (p *plan) onTrial(stage int) bool { return p.record.Trial(stage).Positions > 0 }
+// isolated reports whether a stage runs apart from others. No spare may then take over before its next loss is judged.
+func (p *plan) isolated(stage int) bool {
+	return p.record != nil && p.record.Level(stage, p.tag) != wire.Trusted
+}
 
-// mayCopy reports whether a stage's state may be copied. After a strike that waits for a token, since
-// only a copy of all that the failed engine had can clear it.
+// mayCopy reports whether a stage's state may be copied. A stream that has just lost a copy or its source
+// first has a token, since a new copy would slow its repair.
 func (p *place) mayCopy() bool {
-	length := p.g.Length()
-	fresh := func(s wire.Strike) bool { return s.Stage == p.stage && s.Task != wire.Computing && s.Length == length }
-	return !p.plan.record.Pinned() && (length == p.plan.prompt || len(p.plan.record.Where(fresh)) == 0)
+	transfers := p.plan.transfers
+	repairing := !inPrompt(p.g) && transfers.Count(p.stage) > 0 && transfers.Length() == p.g.Length()
+	return !repairing && !transfers.Pins()
 }
 
 // refusalLapses is long enough that a peer which stays full is not sent the same copy all the time.

@@ -62,7 +62,7 @@ func (s *Gateway) overtaken(p *place) bool {
 	if s.blocked(p, at(b)) || at(b).Verdict == health.Suspect || b.Peer().Halting() {
 		return false
 	}
-	tried := p.plan.onTrial(p.stage)
+	tried := p.plan.isolated(p.stage)
 	if isRebuild(b) {
 		return b.Ready() && (p.holder.Verdict == health.Broken || !tried && p.awaitsRebuild())
 	}

@@ -41,15 +41,12 @@ func (p *place) unchanged() bool { return p.g.Routed() && p.g.Current(p.stage) =
 
 func (s *Gateway) reconcile(g *owner.Generation, now clock.Time) {
 	s.visits++
-	s.dropPassedStrikes(g, now)
-	if planOf(g).record.Convicted() {
-		s.Cancel(g, owner.ErrPoisonous, now)
-	}
+	s.passFailures(g)
 	if s.seek(g, now) && g.Routed() {
 		return
 	}
-	if !g.Routed() && !g.Ended() {
-		s.launchUnlessBarred(g, now)
+	if !g.Routed() && !g.Ended() && !s.holdLaunch(g, now) {
+		s.relaunch(g, now)
 	}
 	s.tendPreemption(g, now)
 	// The last stage first, since a repair needs to know what its reader has.
@@ -63,22 +60,15 @@ func (s *Gateway) reconcile(g *owner.Generation, now clock.Time) {
 
 func (s *Gateway) reconcileStage(p *place) {
 	p.timeDrains()
+	s.noteHangs(p)
 	s.sortCopies(p)
 	if !p.unchanged() {
 		return // a copy has taken over, and the generation is due another look
 	}
-	if p.current.Lost() {
-		p.plan.record = s.recordOf(p.g, p.now) // its last try may have been made elsewhere
-	}
 	switch verdict := p.holder.Verdict; {
-	case p.current.Lost() && p.plan.record.Spent(p.stage):
-		s.health.Verify(p.plan.record, p.now)
-		if err := s.judge(p.plan.record, p.stage); err != nil {
-			s.Cancel(p.g, err, p.now)
-		}
 	case s.overtaken(p):
 		s.giveWay(p)
-	case verdict == health.Broken && s.inStuckCall(p.current, p.now): // it is waited for, or its steps would run twice
+	case verdict == health.Broken && s.inStuckCall(p.current): // it is waited for, or its steps would run twice
 		s.awaitCall(p)
 	case p.g.Seeks(p.stage) && (p.current.Lost() || verdict >= health.Suspect): // an heir might pass its state over
 	case !p.current.Serving():
@@ -95,14 +85,14 @@ func (s *Gateway) reconcileStage(p *place) {
 		s.leaveAtOnce(p, deadLink)
 	case s.findsRoom(p):
 		s.moveToRoom(p)
-	case (verdict == health.Slow || verdict == health.Draining) && (!p.holder.Leaving && s.needsNoCopy(p) || p.plan.record.Pinned()):
+	case (verdict == health.Slow || verdict == health.Draining) && (!p.holder.Leaving && s.needsNoCopy(p) || p.plan.transfers.Pins()):
 		s.moveWithoutCopy(p)
-	case p.awaitsRebuild() && s.mayRebuildEarly(p) && !p.plan.onTrial(p.stage):
+	case p.awaitsRebuild() && s.mayRebuildEarly(p) && !p.plan.isolated(p.stage):
 		s.raceRebuild(p)
 	case verdict == health.Slow || verdict == health.Draining:
 		s.drain(p)
-	case p.plan.onTrial(p.stage):
-		s.protectOnTrial(p)
+	case p.plan.isolated(p.stage): // it stays where it is
+		s.protect(p)
 	default:
 		s.reconcileHealthy(p)
 	}

@@ -1,7 +1,6 @@
 package steer
 
 import (
-	"cmp"
 	"slices"
 
 	"fernhollow.example/baton/internal/gateway/health"
@@ -23,10 +22,6 @@ func (s *Gateway) leaveAtOnce(p *place, reason string) {
 // replace sees a binding that is on its way out through to its heir.
 func (s *Gateway) replace(p *place) {
 	s.prepareHeir(p, true)
-	if p.plan.withheld {
-		s.leaveStreams(p)
-		s.Repair(p.g, p.now)
-	}
 	if !p.unchanged() || p.current.Lost() {
 		return
 	}
@@ -66,7 +61,7 @@ func (s *Gateway) prepareHeir(p *place, lastResort bool) {
 	}
 }
 
-// mayHaveHarmed reports whether a rebuild may have hung or ended its holder. Until that is a strike, another could do the same uncounted.
+// mayHaveHarmed reports whether a rebuild may have hung or ended its holder. Until that is recorded, another could do the same uncounted.
 func (s *Gateway) mayHaveHarmed(b *owner.Binding) bool {
 	hangs := b.Call().Steps > 0 && s.health.Stuck(at(b))
 	ended := b.Peer().SeemsDead() && at(b).Verdict >= health.Suspect
@@ -82,15 +77,14 @@ func (s *Gateway) mayRebuildEarly(p *place) bool {
 
 // startRebuild returns a new copy that computes the stage again, or nil if there is no holder for one.
 func (s *Gateway) startRebuild(p *place, lastResort bool) *owner.Binding {
-	p.plan.record = s.recordOf(p.g, p.now) // the heir will do again what has failed elsewhere
-	if s.awaitsStrike(p) || p.current.Lost() && s.sparesLast(p.g, p.stage, p.now) {
+	if s.holdRebuild(p) {
 		return nil
 	}
 	need := s.needOfNewCopy(p)
 	need.LastResort, need.Positions = lastResort, p.g.Length()
-	h := cmp.Or(s.holderOfCopy(p), s.holderOfResults(p, need))
+	h := s.holderOfResults(p, need)
 	if h == nil {
-		h = s.fleet.Heir(need, p.now)
+		h = s.joinCopies(p, need, s.fleet.Heir(need, p.now))
 	}
 	if h == nil || s.health.Stuck(h) || h.Leaving && peerOf(h).Halting() || p.plan.avoids(h) && p.plan.rests(p.stage, p.now) {
 		return nil

@@ -15,6 +15,7 @@ import (
 	"fernhollow.example/baton/endpoint/link"
 	"fernhollow.example/baton/internal/base/budget"
 	"fernhollow.example/baton/internal/base/running"
+	"fernhollow.example/baton/internal/gateway/blame"
 	"fernhollow.example/baton/internal/gateway/cells"
 	"fernhollow.example/baton/internal/gateway/health"
 	"fernhollow.example/baton/internal/gateway/owner"
@@ -87,9 +88,9 @@ type Gateway struct {
 	spare     spare
 	news      news
 	admission admission
-	charges   charges
+	ledger    blame.Ledger
+	warnings  []*wire.Warning // unsent
 	checks    checks
-	losses    losses
 	sentAway  map[departure]clock.Time
 	searches  map[uint64]*search // by generation
 	questions questions
@@ -120,8 +121,7 @@ func New(config Config) *Gateway {
 		health: health.New(health.Config{
 			Permit: config.Permit, Stages: config.Spec.Stages, StepDelay: config.Spec.StepDelay, Random: config.Random, Logger: config.Logger,
 		}),
-		charges: charges{byRequest: map[wire.Key]*charged{}, forSilence: budget.New(2*config.Spec.Stages, 2*time.Second)},
-		view:    view{byName: map[string]*listing{}, byInstance: map[uint64]*listing{}}, admission: newAdmission(config.Spec),
+		view: view{byName: map[string]*listing{}, byInstance: map[uint64]*listing{}}, admission: newAdmission(config.Spec),
 		sentAway: map[departure]clock.Time{}, searches: map[uint64]*search{},
 		questions: questions{budget.New(askBurst, askEvery), make([]stageQuestions, config.Spec.Stages)},
 		news:      news{reads: budget.New(readBurst, readEvery)},
@@ -170,7 +170,7 @@ func (s *Gateway) Tick(now clock.Time) {
 	clear(s.changed)
 	s.changed = s.changed[:0]
 	s.sendQuestions(now)
-	s.sendCharges(now)
+	s.sendWarnings(now)
 }
 
 // Deadline is the latest time for the next Tick.

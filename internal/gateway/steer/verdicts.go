@@ -20,8 +20,6 @@ func (s *Gateway) lookAtHolders(now clock.Time) {
 	}
 	s.observeLoad(now)
 	s.sendAway(now)
-	s.followLeftCalls(now)
-	s.resendCharges(now)
 	s.tendSearches(now)
 	for _, l := range s.view.listed {
 		s.follow(l, now)

@@ -137,7 +137,6 @@ func (s *Gateway) settleView(now clock.Time) {
 		l.Delisted = l.names == 0
 		if l.Delisted {
 			l.Verdict = health.Gone
-			s.losses.noteDelisted(&l.Holder)
 			s.checks.noteDelisted(l, now)
 			delete(v.byInstance, l.Instance)
 			s.Forget(&l.peer, "its lease ended")

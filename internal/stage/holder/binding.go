@@ -77,8 +77,7 @@ type scheduling struct {
 	dropped         bool
 	queuedAt        clock.Time
 	pins            int // jobs that need the state
-	trial           wire.Trial
-	trialDue        clock.Time
+	isolation       wire.Isolation
 }
 
 // tenure is what belongs to one generation's use of a binding. A resume that takes the binding over begins with none of it.
@@ -254,7 +253,7 @@ func (b *binding) setFields(fields model.Fields) {
 func (h *Holder) assign(b *binding, o *owner, m *wire.Bind, now clock.Time) {
 	b.id, b.in.Reader, b.generation, b.owner, b.role = m.Binding, m.Binding, m.Generation, o, m.Role
 	b.known, b.positions, b.expected = m.Known, m.Positions, min(m.Expected, m.Positions)
-	h.setTrial(b, m.Trial, now)
+	b.isolation = m.Isolation
 	b.seen, b.acceptedAt, b.born = m.Seen, m.AcceptedAt, m.Born
 	b.readyAt, b.urgent, b.cold, b.workSince = -1, m.Urgent, m.Stored && m.Role == wire.Copying, now
 	b.service.noteReturn(m)
@@ -303,7 +302,7 @@ func (h *Holder) activate(spare *binding, m *wire.Activate, now clock.Time) {
 	b.resume, b.consumed = max(m.Resume, m.Consumed.Length, b.in.Cursor), m.Consumed
 	b.target, b.workSince, b.workFrom = max(b.resume, b.known), now, b.log.Len()
 	h.count(b, +1, now)
-	h.setTrial(b, m.Trial, now)
+	b.isolation = m.Isolation
 	h.claim(b, b.target, now)
 	h.read(b, m.Source, now)
 	if b != spare {

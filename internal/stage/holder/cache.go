@@ -81,7 +81,7 @@ func (h *Holder) borrow(keys []wire.Key, now clock.Time) {
 	if !h.store.Spills(now) {
 		needed += int64(chunks * h.chunkPositions * h.copyBytes)
 	}
-	if h.free()+h.store.Spare() >= needed && lender.trial.Positions == 0 && !lender.yielding {
+	if h.free()+h.store.Spare() >= needed && lender.isolation.Level < wire.Apart && !lender.yielding {
 		h.keep(lender, keys[:chunks], h.config.KeepTurns, now)
 	}
 }
@@ -122,7 +122,7 @@ func (h *Holder) keep(b *binding, keys []wire.Key, lasts time.Duration, now cloc
 		moving += 2 * h.costs.Export.Of(positions)
 	}
 	worthIt := moving < h.costs.Run.Of(positions) || b.isSavedVictim() || b.role == wire.Copying // whose engine may never have run
-	if lasts == 0 || len(keys) == 0 || b.trial.Pinned || b.unloading || b.stateless || b.consumed.Length > 0 || !worthIt {
+	if lasts == 0 || len(keys) == 0 || b.isolation.Pinned || b.unloading || b.stateless || b.consumed.Length > 0 || !worthIt {
 		return nil
 	}
 	s := cmp.Or(b.saving, &saving{})

@@ -105,7 +105,7 @@ type Holder struct {
 	sumsTokens, sourceSumsTokens bool
 
 	owners    []*owner
-	charges   []relayedCharge
+	warnings  []relayedWarning
 	bindings  []*binding
 	byID      ids.Map[binding]
 	early     []*feed    // subscriptions that came before their source's Bind
@@ -263,8 +263,8 @@ func (h *Holder) Message(s *link.Session, bytes []byte, now clock.Time) error {
 		h.with(m.Binding, func(b *binding) { h.load(b, m.Haste, now) })
 	case *wire.TopUp:
 		h.with(m.Binding, func(b *binding) { h.topUp(b, m.Length) })
-	case *wire.Charge:
-		h.relayCharge(m, s, now)
+	case *wire.Warning:
+		h.relayWarning(m, s, now)
 	case *wire.Ruling:
 		return h.takeRuling(m, now)
 	case *wire.Check:

@@ -2,6 +2,8 @@ package holder
 
 import (
 	"errors"
+	"fmt"
+	"sync/atomic"
 	"time"
 
 	"fernhollow.example/baton/internal/base/guard"
@@ -28,20 +30,28 @@ type Job struct {
 	gathered   []bool     // by step: its In and Out are in scratch, since they span blocks
 	scratch    []byte
 	stateBytes int
-	canary     ownCall // in place of all other work but closing
-	err        error   // of the steps, or of the canary
+	canary     ownCall     // in place of all other work but closing
+	vetting    ownCall     // see wire.Vetted
+	vetted     atomic.Bool // the engine has passed that
+	err        error       // of the steps, or of the canary
 
-	open                   bool // verbs may add to it
-	positions, transferred int  // of steps, and of transfers
-	trial                  bool // its steps are on trial
-	watched                bool // owners are told of it before it runs
-	untimed                bool // the process was frozen meanwhile, and the engine may not have been
+	open                   bool       // verbs may add to it
+	positions, transferred int        // of steps, and of transfers
+	level                  wire.Level // the highest of its steps
+	watched                bool       // owners are told of it before it runs
+	untimed                bool       // it has a canary too, or the process was frozen meanwhile
 	expected               time.Duration
 	startedAt              clock.Time
 }
 
 // Empty reports whether nothing has been added to the job.
 func (j *Job) Empty() bool { return len(j.steps)+len(j.transfers) == 0 }
+
+// Vetting reports whether the engine has yet to pass a canary, before the job's step.
+func (j *Job) Vetting() bool { return j.vetting != nil && !j.vetted.Load() }
+
+// Open reports whether work can still be added. It cannot beside a suspect that runs alone.
+func (j *Job) Open() bool { return j.open }
 
 // Size is the number of steps in the job, and of their positions.
 func (j *Job) Size() (steps, positions int) { return len(j.steps), j.positions }
@@ -57,6 +67,13 @@ func (j *Job) Run(engine model.Engine) {
 	}
 	if j.canary != nil {
 		j.err = guard.Call(func() error { return j.canary.run(engine) })
+	}
+	if j.vetting != nil {
+		if err := guard.Call(func() error { return j.vetting.run(engine) }); err != nil {
+			j.err = fmt.Errorf("%w: %w", ErrBroken, err)
+			return
+		}
+		j.vetted.Store(true)
 	}
 	if len(j.steps) > 0 {
 		j.err = guard.Call(func() error {
@@ -145,8 +162,11 @@ func (h *Holder) Next(now clock.Time) (job *Job, tick bool) {
 		job.expected = h.scheduler.Fill(now)
 		job.open = false
 	}
+	if job.level == wire.Vetted {
+		job.vetting, job.untimed = h.newCanary(), true
+	}
 	if job.watched { // the call may end the process
-		h.announce(true)
+		h.announce(wire.Announced)
 		h.unflushed = true
 	}
 	job.closing, h.closing = h.closing, job.closing[:0]
@@ -175,9 +195,7 @@ func (h *Holder) Finish(job *Job, now clock.Time) {
 		failed = failed || job.transfers[i].err != nil
 		h.finishTransfer(&job.transfers[i], now)
 	}
-	if h.engine.failure == nil { // or else the stage is stopping, and owners will take that for the call's doing
-		h.announce(false)
-	}
+	h.announceEnd()
 	h.scheduler.Finished(took, failed || job.untimed, now)
 	clear(job.closing)
 	clear(job.transfers)
@@ -199,14 +217,14 @@ func (h *Holder) finishSteps(job *Job, now clock.Time) {
 	}
 	culprit := -1
 	if blamed, ok := errors.AsType[*model.StepError](job.err); ok && blamed.Index >= 0 && blamed.Index < len(job.steps) {
-		culprit, failure.Alone = blamed.Index, true
+		culprit = blamed.Index
 	}
 	if h.engine.failure != nil {
 		return
 	}
 	for i, b := range job.bindings {
 		if job.err != nil && (culprit < 0 || culprit == i) && !b.dropped {
-			h.failStep(b, &job.steps[i], job.err, failure, now)
+			h.giveUpWith(b, failure, now)
 		}
 		h.finishStep(b, &job.steps[i], job.gathered[i], now)
 	}

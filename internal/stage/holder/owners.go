@@ -37,7 +37,7 @@ func (h *Holder) ownerOf(s *link.Session, now clock.Time) *owner {
 		}
 		s.User, h.owners = o, append(h.owners, o)
 		h.announceCache(o)
-		h.repeatCharges(o, now)
+		h.repeatWarnings(o, now)
 		h.tellStanding(o, now)
 	}
 	h.setAbsent(o, false, now)

@@ -75,7 +75,7 @@ func (h *Holder) tendRefill(b *binding, now clock.Time) {
 		h.startRefill(b, from, now)
 	}
 	r := b.refill
-	r.trial, r.trialDue = b.trial, b.trialDue
+	r.isolation = b.isolation
 	if r.source != b.source {
 		h.read(r, b.source, now)
 	}
@@ -93,7 +93,7 @@ func (h *Holder) tendRefill(b *binding, now clock.Time) {
 func (h *Holder) refillStart(b *binding) int {
 	from := min(b.leastNeeded(), b.in.Cursor)
 	cheaper := h.costs.Bulk == 0 || h.costs.Export.Of(from)+h.costs.Import.Of(from) < h.costs.Bulk*time.Duration(from)
-	if b.stateless || b.trial.Pinned || !cheaper {
+	if b.stateless || b.isolation.Pinned || !cheaper {
 		return 0
 	}
 	return from
@@ -119,7 +119,7 @@ func (h *Holder) startRefill(b *binding, from int, now clock.Time) {
 	length := h.logStart(b)
 	m := &wire.Bind{
 		Binding: wire.Key{b.id, h.refills}.Next(nil)[0], Generation: b.generation, Role: wire.Current, Sampling: b.sampling,
-		Prompt: b.prompt, Known: length, Positions: length, Expected: length, Trial: b.trial, Born: b.born,
+		Prompt: b.prompt, Known: length, Positions: length, Expected: length, Isolation: b.isolation, Born: b.born,
 	}
 	r := h.newBinding(m)
 	b.refill, r.refills, r.resume, r.limit = r, b, length, length

@@ -157,7 +157,7 @@ func (h *Holder) report(o *owner, now clock.Time) {
 	report.CPU, report.Owners = h.cpu.reading(), h.workingOwners()
 	if h.running {
 		report.Running, report.Expected = max(now-h.job.startedAt, 0), h.job.expected
-		if h.job.trial { // a new engine has no estimate, and the patience that this earns is not for a suspect
+		if h.job.level >= wire.Apart { // a new engine has no estimate, and the patience that this earns is not for a suspect
 			report.Expected = max(report.Expected, 1)
 		}
 	}

@@ -67,7 +67,7 @@ const (
 	NoWork Work = iota
 	Import
 	Token
-	Trial   // see failure.go
+	Suspect // see wire.Apart
 	Rebuild // a stream waits for it, or soon will
 	Prompt
 )
@@ -81,9 +81,7 @@ type View struct {
 	Role                                  wire.Role
 	Length, Prompt, Known, Resume, Target int
 	WorkFrom, LoadTo                      int
-	TrialDue                              clock.Time
 	WorkSince, QueuedAt, SteppedAt        clock.Time
-	Trial                                 wire.Trial
 	Urgent, PacedLoad                     bool
 	PutOff                                bool
 }
@@ -92,7 +90,7 @@ type View struct {
 func (b *binding) View() View {
 	return View{
 		Role: b.role, Cursor: b.in.Cursor, Length: b.log.Len(), Prompt: b.prompt, Known: b.known, Resume: b.resume, Target: b.target,
-		WorkFrom: b.workFrom, LoadTo: b.loadTo, WorkSince: b.workSince, QueuedAt: b.queuedAt, Trial: b.trial, TrialDue: b.trialDue,
+		WorkFrom: b.workFrom, LoadTo: b.loadTo, WorkSince: b.workSince, QueuedAt: b.queuedAt,
 		Urgent: b.urgent, PacedLoad: b.pacedLoad, PutOff: b.putOff, SteppedAt: b.steppedAt,
 	}
 }
@@ -204,12 +202,10 @@ func (h *Holder) workOf(b *binding) Work {
 		return Import
 	case position >= b.computable():
 		return NoWork
-	case position < b.trial.Positions:
-		return Trial
+	case b.isolation.At(position) >= wire.Apart:
+		return Suspect
 	case b.role != wire.Current:
 		return Rebuild
-	case position >= max(b.resume, b.known-1, b.prompt) && position < b.trial.Watched:
-		return Trial
 	case position >= max(b.resume, b.known-1):
 		return Token
 	case b.resume >= b.known || b.urgent:

@@ -63,7 +63,7 @@ func (h *Holder) addTransfer(t transfer) []byte {
 		t.to.pins++
 	}
 	// An owner knows of the copies that it has asked for. Of the others it must be told.
-	h.job.watched = h.job.watched || b.unloading || t.from != nil && t.feed == nil && b.owner != nil || t.to != nil && t.start < b.trial.Positions
+	h.job.watched = h.job.watched || b.unloading || t.from != nil && t.feed == nil && b.owner != nil || b.suspectIn(t.start)
 	h.job.transfers = append(h.job.transfers, t)
 	return t.bytes
 }
@@ -103,7 +103,7 @@ func (h *Holder) finishTransfer(t *transfer, now clock.Time) {
 	if t.err != nil {
 		b := t.binding()
 		failure := h.callFailed(t.err, 1)
-		failure.Alone = false // a transfer does not show that the request cannot be computed
+		failure.Transfer = true
 		if h.engine.failure == nil && (t.from != nil || !h.importAgain(b, now)) {
 			h.failTransfer(b, t.from != nil, failure, now)
 		}

@@ -22,7 +22,8 @@ const MaxTransferBytes = 2 << 20
 func (h *Holder) AddSteps(b *Binding, work Work, most int, gather bool) int {
 	job, limits, now := &h.job, h.config.Limits, h.job.startedAt
 	most = min(most, limits.Positions-job.positions)
-	alone := work == Trial && b.trial.Alone && b.trial.Within == 0
+	level := b.isolation.At(b.log.Len())
+	alone := level >= wire.Alone
 	if work <= Import || most < 1 || len(job.steps) >= limits.Steps || alone && !job.Empty() {
 		h.Requeue(b)
 		return 0
@@ -38,8 +39,9 @@ func (h *Holder) AddSteps(b *Binding, work Work, most int, gather bool) int {
 	case !b.owner.covers(now):
 		b.owner.parked = append(b.owner.parked, b)
 		return 0
-	case work == Trial:
-		most = min(most, max(b.trial.Positions, b.trial.Watched)-position)
+	}
+	if from := b.isolation.Positions.From; position < from {
+		most = min(most, from-position)
 	}
 	count := h.addStep(b, min(most, b.room-position, b.in.Cursor-position), gather)
 	*counter += uint64(count)
@@ -48,8 +50,8 @@ func (h *Holder) AddSteps(b *Binding, work Work, most int, gather bool) int {
 		b.steppedAt = now
 	}
 	h.record(kind, b, position, count, 0, now)
-	job.trial, job.open = job.trial || work == Trial, !alone
-	job.watched = job.watched || job.trial || b.trial.Watched == b.prompt && position < b.prompt
+	job.level, job.open = max(job.level, level), !alone
+	job.watched = job.watched || level != wire.Trusted
 	return count
 }
 

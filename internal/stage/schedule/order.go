@@ -31,7 +31,7 @@ func (s *scheduler) backgroundGoesNext(now clock.Time) bool {
 	if s.owedToPrompts > 0 && s.prompts.Len() > 0 {
 		return false
 	}
-	return s.backgroundAt() <= now && (s.trials.Len() == 0 || !s.promptsAreDue(now)) // a copy is due again after each trial
+	return s.backgroundAt() <= now && (s.suspects.Len() == 0 || !s.promptsAreDue(now)) // a copy is due again after each suspect
 }
 
 func (s *scheduler) settleWithPrompts(done *job, took time.Duration) {

@@ -29,10 +29,8 @@ const (
 	maxOverdue = 10 * time.Second
 	// promisedWait is the longest that a loss should cost a stream.
 	promisedWait = 5 * time.Second
-	// trialTime is how long the fixed cost of the calls for all bindings on trial may take.
-	trialTime = 500 * time.Millisecond
-	// lastTrialCalls is what the last trial may need: a rebuild, a call each of tokens and other work, and its step.
-	lastTrialCalls = 4
+	// suspectsTime is how long the fixed cost of the calls for all suspects may take.
+	suspectsTime = 500 * time.Millisecond
 )
 
 type scheduler struct {
@@ -43,15 +41,16 @@ type scheduler struct {
 	// stepBytes and copyBytes are the size of a position in a call and in a transfer.
 	stepBytes, copyBytes int
 
-	tokens, trials    fifo.Queue[*holder.Binding]
+	tokens            fifo.Queue[*holder.Binding]
 	imports, rebuilds agenda.Queue[*holder.Binding]
+	suspects          agenda.Queue[*holder.Binding]
 	prompts           promptLine
 	paused            []pausedPrompt // the oldest first
 	background
 
 	job        job
 	tokensLast bool // the last job had tokens
-	triedLast  bool // trials had the last call that they waited for
+	triedLast  bool // suspects had the last call that they waited for
 	// promptsSince is when prompts last began to wait for a call, and promptsTook how long their last took.
 	promptsSince, rebuildsSince clock.Time
 	promptsTook, owedToPrompts  time.Duration
@@ -102,8 +101,8 @@ func (s *scheduler) enqueue(b *holder.Binding, work holder.Work, now clock.Time)
 	switch work {
 	case holder.Token:
 		s.tokens.Push(b)
-	case holder.Trial:
-		s.trials.Push(b)
+	case holder.Suspect:
+		s.suspects.Push(b, s.suspectOrder(b))
 	case holder.Import:
 		s.imports.Push(b, s.importOrder(new(b.View())))
 	case holder.Rebuild:
@@ -119,7 +118,7 @@ func (s *scheduler) HasWork(now clock.Time) bool {
 
 // needsOwnJob reports whether there is work to do that cannot join a call of tokens.
 func (s *scheduler) needsOwnJob(now clock.Time) bool {
-	return s.hasAwaitedExports() || s.imports.Len()+s.trials.Len() > 0 || s.backgroundAt() <= now
+	return s.hasAwaitedExports() || s.imports.Len()+s.suspects.Len() > 0 || s.backgroundAt() <= now
 }
 
 func (s *scheduler) Deadline(now clock.Time) clock.Time {
@@ -145,8 +144,8 @@ func (s *scheduler) Fill(now clock.Time) (expected time.Duration) {
 		for s.imports.Len() > 0 && s.job.transferTime < max(sliceTime, s.run.call()) {
 			s.addImport(s.imports.Pop(), false)
 		}
-	case s.trials.Len() > 0 && s.trialGoesNext(now):
-		s.fillTrial(now)
+	case s.suspects.Len() > 0 && s.suspectGoesNext(now):
+		s.fillSuspects()
 	case s.rebuilds.Len() > 0 && !s.copyPassesRebuild(now):
 		s.fill(&s.rebuilds, holder.Rebuild, s.sizes.bulkSlice)
 	case s.backgroundGoesNext(now):
@@ -192,8 +191,8 @@ func (s *scheduler) tokensLeaveRoom() bool {
 	return s.tokens.Len() < s.limits.Steps && 2*s.tokens.Len() <= min(s.limits.Positions, s.sizes.positions)
 }
 
-// trialGoesNext has trials alternate with other work, since one may last for a whole prompt.
-func (s *scheduler) trialGoesNext(now clock.Time) bool {
+// suspectGoesNext has suspects alternate with other work, since one may last for a whole prompt.
+func (s *scheduler) suspectGoesNext(now clock.Time) bool {
 	s.triedLast = !s.triedLast || s.rebuilds.Len()+s.prompts.Len() == 0 && s.backgroundAt() > now
 	return s.triedLast
 }
@@ -237,31 +236,33 @@ func (s *scheduler) fill(waiting line, work holder.Work, most int) {
 	}
 }
 
-// fillTrial makes a call of bindings on trial, and of as few as there is time for.
-func (s *scheduler) fillTrial(now clock.Time) {
-	waiting, company := s.trials.Len(), s.limits.Steps
-	for s.trials.Len() > 0 {
-		steps, positions := s.holder.Job().Size()
-		company = min(company, s.companyOf(new(s.trials.First().View()), waiting, now))
-		if steps >= company || positions >= s.sizes.bulkSlice {
+// fillSuspects makes a call of suspects, and of as few as there is time for.
+func (s *scheduler) fillSuspects() {
+	company := min(int(time.Duration(s.suspects.Len())*s.run.call()/suspectsTime)+1, s.limits.Steps)
+	prompts := inPrefill(s.suspects.First())
+	for range min(company, s.suspects.Len()) {
+		_, positions := s.holder.Job().Size()
+		full := positions >= s.sizes.bulkSlice || !s.holder.Job().Open()
+		if full || inPrefill(s.suspects.First()) != prompts {
 			return
 		}
-		s.addSteps(s.trials.Pop(), holder.Trial, s.sizes.bulkSlice)
+		s.addSteps(s.suspects.Pop(), holder.Suspect, s.sizes.bulkSlice)
 	}
 }
 
-// companyOf is how many of the waiting trials may share a call with one.
-func (s *scheduler) companyOf(v *holder.View, waiting int, now clock.Time) int {
-	call := s.run.call()
-	switch {
-	case v.Trial.Within > 0:
-		// Trials alternate with tokens. Where they take longer than that, the later ones have more company.
-		left := max(v.TrialDue-now-lastTrialCalls*call, call, 1)
-		return int(2*time.Duration(waiting)*call/left) + 1
-	case v.Trial.Alone:
-		return 1
+// suspectOrder puts long streams first, since they have the most to lose if a later suspect hangs or ends the engine.
+// Prompts are the likeliest to do that, and go last. Streams finish one after another, and prompts take turns.
+func (s *scheduler) suspectOrder(b *holder.Binding) clock.Time {
+	v := b.View()
+	if inPrefill(b) {
+		return v.QueuedAt + promisedWait
 	}
-	return int(time.Duration(waiting)*call/trialTime) + 1
+	return v.WorkSince - min(time.Duration(v.Target)*s.sizes.bulk, promisedWait)
+}
+
+func inPrefill(b *holder.Binding) bool {
+	v := b.View()
+	return v.Known == v.Prompt && v.Resume < v.Prompt
 }
 
 // addSteps lets a binding fill the job up to a number of positions.

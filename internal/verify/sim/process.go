@@ -272,6 +272,7 @@ func (p *process) settle() {
 	if p.holder != nil && p.holder.Failure() != nil {
 		p.world.say("%v stops: %v", p, p.holder.Failure())
 		p.world.noteFailure(p.holder.Failure())
+		p.links.Flush(now) // its last words
 		p.exit()
 		return
 	}

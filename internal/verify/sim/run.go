@@ -37,7 +37,7 @@ const (
 	// hangLimit is how soon a stage whose engine hangs must exit, though its calls may have been slowed.
 	hangLimit = 5 * time.Minute
 	// maxCasualties is how many processes a poisonous request may cost.
-	maxCasualties = 4
+	maxCasualties = 8
 )
 
 // Result is the outcome of one seed.
@@ -195,6 +195,9 @@ func drawSetup(random *rand.Rand, m *mode) setup {
 	}
 	if random.IntN(6) == 0 && !m.covered {
 		s.whimsy = oneOf(random, 0.01, 0.1, 1)
+	}
+	if m.poisons {
+		s.longestCall = oneOf(random, 0, 2*time.Second)
 	}
 	return s
 }

@@ -26,6 +26,7 @@ const (
 	poisonPanics
 	poisonExits
 	poisonHangs
+	poisonCrashes
 	poisonedRebuild
 	poisonedTransfer
 	brokenCall

@@ -38,7 +38,7 @@ type setup struct {
 	memory                     int64
 	permit, lease              time.Duration
 	restartTime                time.Duration // if not restartDelay
-	stepDelay                  time.Duration
+	stepDelay, longestCall     time.Duration
 	cost                       time.Duration // of one position
 	unwarmed                   bool          // engines have had no warm-up
 	checked                    bool          // engines are compared with their peers
@@ -131,7 +131,8 @@ func newWorld(s setup, random *rand.Rand, trace io.Writer) *world {
 		spec: model.Spec{
 			Name: "m", Stages: s.stages, MaxPositions: cmp.Or(s.maxPositions, 1<<12), Vocabulary: vocabulary,
 			ActivationBytes: max(s.activationBytes, wordBytes) + s.padding, StateBytes: max(s.stateBytes, wordBytes) + s.padding,
-			StepDelay: s.stepDelay, EndOfText: s.endOfText, StateIgnoresSampling: s.stateIgnoresSampling, Inexact: s.inexact,
+			StepDelay: s.stepDelay, LongestCall: s.longestCall,
+			EndOfText: s.endOfText, StateIgnoresSampling: s.stateIgnoresSampling, Inexact: s.inexact,
 		},
 	}
 	w.directory = registry{world: w, incarnation: 1, leases: map[string]*lease{}, granted: map[string][]*lease{}}
