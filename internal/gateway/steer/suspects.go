@@ -63,7 +63,7 @@ func (s *Gateway) holdBack(g *owner.Generation, stage int, now clock.Time) bool 
 	busy := servesOthers(working[0])
 	p.heldBack = p.heldBack || busy
 	hasTime := now-g.ProgressAt()+placement.RebuildTime(working[0], g.Length()) < replicaWait
-	return busy && alone && hasTime || p.heldBack && hasTime
+	return busy && alone || p.heldBack && hasTime
 }
 
 // awaitsCopy reports whether a short prompt that has lost two processes waits for a copy that still runs, which
