@@ -76,7 +76,7 @@ func (s *Gateway) holderLost(b *owner.Binding, died bool, now clock.Time) error 
 func (s *Gateway) noteRelapse(b *owner.Binding, now clock.Time) {
 	g := b.Generation()
 	copied := slices.ContainsFunc(g.Copies(b.Stage()), func(c *owner.Binding) bool { return c.Ready() && !isRebuild(c) })
-	if p := planOf(g); !copied && !inPrompt(g) {
+	if p := planOf(g); !copied && g.Length() > p.failedAt {
 		p.relapses = cmp.Or(p.relapses, new(blame.Record))
 		p.relapses.Add(wire.Failure{Instance: at(b).Instance, Stage: b.Stage()}, at(b), now)
 	}
