@@ -33,7 +33,7 @@ All figures are from the simulator unless they say otherwise.
 | The same after two are killed, with calls of 40 ms | 24.3 s | 2.4 s |
 | The same with calls of 150 ms | 26.1 s | 24.7 s |
 | Runs in which three copies of a bad prompt end over four real processes, on one core | 9 of 16 | 2 of 16 |
-| Lines in the mechanism's own files | 1,770 | 1,310 |
+| Lines in the mechanism's own files | 1,770 | 1,324 |
 | Conditions of four or more terms there | 29 | 2 |
 
 The aim was 500 lines. Little of what is left is about evidence. Most is for engines with no parent, for sharing counts between gateways, and for the canary and the watch on long calls, which stay as they were.
