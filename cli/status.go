@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"log/slog"
 	"os"
 	"slices"
 	"strings"
@@ -45,9 +44,9 @@ func (c *statusCommand) Run(ctx context.Context, stdout io.Writer) error {
 		switch {
 		case c.Watch && ctx.Err() != nil:
 			return nil
-		case report.NoDirectory != nil && !c.Watch:
+		case err != nil && len(report.Gateways) > 0 && !c.Watch:
 			return errors.Join(c.show(stdout, report, nil), err)
-		case report.NoDirectory != nil:
+		case len(report.Gateways) > 0:
 			err = c.show(stdout, report, nil)
 		case c.Watch || err == nil:
 			err = c.show(stdout, report, err)
@@ -62,7 +61,7 @@ func (c *statusCommand) Run(ctx context.Context, stdout io.Writer) error {
 	}
 }
 
-// readOrAsk turns to the gateways if the directory does not answer. It returns no error if they can read it.
+// readOrAsk turns to the gateways if the directory does not answer. It then returns their report, and its error.
 func (c *statusCommand) readOrAsk(ctx context.Context, read func(context.Context) (status.Report, error)) (status.Report, error) {
 	report, err := read(ctx)
 	if err == nil {
@@ -70,7 +69,7 @@ func (c *statusCommand) readOrAsk(ctx context.Context, read func(context.Context
 		return report, nil
 	}
 	if !errors.Is(err, etcd.ErrNoQuorum) {
-		return report, err
+		return status.Report{}, err
 	}
 	dataPlane, askErr := c.dataPlane()
 	if askErr == nil {
@@ -78,10 +77,6 @@ func (c *statusCommand) readOrAsk(ctx context.Context, read func(context.Context
 	}
 	if askErr != nil {
 		return report, fmt.Errorf("%w; a --gateway can show the cluster, but: %w", err, askErr)
-	}
-	if report.NoDirectory == nil {
-		slog.Warn("this is a gateway's view", "cause", err)
-		return report, nil
 	}
 	return report, err
 }
