@@ -29,6 +29,8 @@ Each entry records one design decision: the problem, what was tried, and what wa
 - [Checking an engine that gets no made-up input](checks-on-real-input.md)
 - [Trusting cached state up to its maker's last check](trusting-cached-state.md)
 - [Zones that slow down, flap or fail in turn](troubled-zones.md)
+- [Judging a bad request by evidence](evidence.md)
+- [Seeing a large process exit at once](quick-exits.md)
 
 ## Copies, memory and admission
 
@@ -50,6 +52,7 @@ Each entry records one design decision: the problem, what was tried, and what wa
 - [Placing by zone and by speed](placing-by-zone-and-speed.md)
 - [Saving a preempted generation's state](saved-victims.md)
 - [Preempting a generation at rest](preempting-at-rest.md)
+- [Large state, and conversations between turns](catching-up.md)
 
 ## The directory
 
