@@ -179,6 +179,9 @@ func (s *Gateway) Generate(r *owner.Request, sink owner.Sink, now clock.Time) (*
 	if err := s.Vouch(r.Earlier, len(r.Seen)); err != nil {
 		return nil, err
 	}
+	if err := s.leaveToOthers(r.Earlier, now); err != nil {
+		return nil, err
+	}
 	records, err := s.findRecords(r, now)
 	if err != nil {
 		return nil, err

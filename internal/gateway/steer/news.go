@@ -32,6 +32,8 @@ type news struct {
 	askedAt  clock.Time // when the latest read began
 	trueAt   clock.Time // likewise, of those that have worked
 	unlisted []stranger
+
+	refusedAt map[uint64]clock.Time // by the generation that a cursor names; see stale.go
 }
 
 // TakeDirectory takes the outcome of a Config.ReadDirectory.

@@ -14,6 +14,9 @@ var redoMutants = []policyMutant{
 	{"results, not inputs, decide a search", "TestAResumePrefersAResultToAnInputThatWasNeverRun", []patch{
 		{"stage/holder/stored.go", "b.makers, b.computed()", "b.makers, b.received()"},
 	}},
+	{"a stale gateway leaves a resume to others", "TestAGatewayWithNoDirectoryLeavesAResumeToOneThatKnowsItsStage", []patch{
+		{"gateway/steer/stale.go", "now-first >= othersTime", "now >= first"},
+	}},
 	{"notes at the first stage", "TestAResumeOfAnInexactModelWithNotesRedoesNoStep", []patch{
 		{"wire/notes.go", "spec.Inexact && stage == 0", "false"},
 	}},
