@@ -33,22 +33,28 @@ type conn struct {
 	replies chan frame
 	unread  atomic.Bool // the engine hung up before it had read the last request
 
+	memory memory      // guarded by turn
+	idle   *time.Timer // frees the memory's pages
+
 	reported sync.Once // its loss
 
 	unreported atomic.Pointer[error] // the first failure of a call that can return none
 }
 
 type frame struct {
-	kind byte
-	body []byte
+	kind  byte
+	body  []byte
+	offer offer
 }
 
 // call is one request and what to do with its reply.
 type call struct {
 	kind byte
-	// write appends the request's body, if it has one.
+	// in is the request's payload, and out the place for the reply's.
+	in, out payload
+	// write appends the rest of the request's body, if it has one.
 	write func(dst []byte) []byte
-	// read gets the reply's body, and must not keep it. Its error means a broken engine.
+	// read gets the rest of the reply's body, and must not keep it. Its error means a broken engine.
 	read func(body []byte) error
 	// readStepError is like read, for a call that may have a step error.
 	readStepError func(body []byte) error
@@ -59,6 +65,7 @@ type call struct {
 func newConn(socket *net.UnixConn, child *child) *conn {
 	c := &conn{socket: socket, child: child, released: make(chan struct{}), replies: make(chan frame, 1)}
 	c.lifetime, c.end = context.WithCancelCause(context.Background())
+	c.idle = time.AfterFunc(sharedIdleTime, c.freePages)
 	go c.follow()
 	return c
 }
@@ -96,6 +103,9 @@ func (c *conn) receive(request call) error {
 	if !ok {
 		return context.Cause(c.lifetime)
 	}
+	if reply.offer.made {
+		defer c.accept(reply.offer) // this reply's payload is still in the old memory
+	}
 	var err error
 	switch {
 	case reply.kind == replyError:
@@ -103,16 +113,53 @@ func (c *conn) receive(request call) error {
 	case reply.kind == replyLost:
 		return c.lose(errors.New(string(reply.body)))
 	case reply.kind == replyStepError && request.readStepError != nil:
-		err = request.readStepError(reply.body)
+		if err = c.readBody(request, reply.body, request.readStepError); err != nil {
+			err = fmt.Errorf("blames no step: it %w", err)
+		}
 	case reply.kind == replyStepError:
 		err = errors.New("is a step error")
 	case request.read != nil:
-		err = request.read(reply.body)
+		err = c.readBody(request, reply.body, request.read)
 	}
 	if err != nil {
 		return c.lose(fmt.Errorf("its reply to request %q %w", request.kind, err))
 	}
 	return nil
+}
+
+// readBody copies a reply's payload to its place, and has the rest read.
+func (c *conn) readBody(request call, body []byte, read func(rest []byte) error) error {
+	l := layoutOf(request)
+	if c.memory.suits(l) {
+		if err := c.memory.get(request.out, l); err != nil {
+			return fmt.Errorf("cannot be read: %w", err)
+		}
+		return read(body)
+	}
+	if len(body) < l.outBytes {
+		return wantSize(body, l.outBytes)
+	}
+	return read(request.out.fillFrom(body))
+}
+
+func (c *conn) accept(o offer) {
+	c.memory.close()
+	c.memory = mapMemory(o.file)
+}
+
+func (c *conn) freePages() {
+	c.turn.Lock()
+	defer c.turn.Unlock()
+	if c.lifetime.Err() == nil { // a sidecar that was given up may still be in its call
+		c.memory.freePages()
+	}
+}
+
+func (c *conn) closeMemory() {
+	c.turn.Lock()
+	defer c.turn.Unlock()
+	c.idle.Stop()
+	c.memory.close()
 }
 
 func (c *conn) noteUnreported(doing string, err error) {
@@ -126,9 +173,8 @@ func (c *conn) send(request call) error {
 	if c.lifetime.Err() != nil {
 		return context.Cause(c.lifetime)
 	}
-	c.request = append(c.request[:0], request.kind, 0, 0, 0, 0)
-	if request.write != nil {
-		c.request = request.write(c.request)
+	if err := c.compose(request); err != nil {
+		return c.lose(err)
 	}
 	size := len(c.request) - headerBytes
 	if size > maxBodyBytes {
@@ -142,6 +188,26 @@ func (c *conn) send(request call) error {
 		_ = c.socket.CloseRead() // the reader then finds out why
 	}
 	return nil
+}
+
+// compose makes a request's frame, all but its length.
+func (c *conn) compose(request call) error {
+	c.request = append(c.request[:0], request.kind, 0, 0, 0, 0)
+	l := layoutOf(request)
+	shared := c.memory.suits(l)
+	if shared {
+		c.request[0] = askShared
+		c.request = append(appendInt(appendInt(appendInt(c.request, l.inBytes), l.outAt), l.outBytes), request.kind)
+	}
+	if request.write != nil {
+		c.request = request.write(c.request)
+	}
+	if !shared {
+		c.request = request.in.appendTo(c.request)
+		return nil
+	}
+	c.idle.Reset(sharedIdleTime)
+	return c.memory.put(request.in, l)
 }
 
 // follow passes replies on until the connection ends, and then cleans up.
@@ -158,12 +224,15 @@ func (c *conn) follow() {
 	}
 	_ = c.lose(err)
 	close(c.replies)
+	c.closeMemory()
 }
 
 var errHungUp = errors.New("it closed its socket")
 
 func (c *conn) readReplies() error {
-	reader := bufio.NewReaderSize(c.socket, 64<<10)
+	offers := &offerReader{socket: c.socket}
+	defer offers.discard()
+	reader := bufio.NewReaderSize(offers, 64<<10)
 	var header [headerBytes]byte
 	var body []byte
 	for {
@@ -183,7 +252,7 @@ func (c *conn) readReplies() error {
 		if _, err := io.ReadFull(reader, body); err != nil {
 			return errHungUp
 		}
-		c.replies <- frame{kind, body}
+		c.replies <- frame{kind, body, offers.take()}
 	}
 }
 
@@ -209,6 +278,13 @@ func (c *conn) lose(reason error) error {
 func (c *conn) close(reason error) {
 	_ = c.lose(reason)
 	<-c.released
+}
+
+func wantNoMore(rest []byte) error {
+	if len(rest) > 0 {
+		return fmt.Errorf("has %d bytes too many", len(rest))
+	}
+	return nil
 }
 
 func wantSize(body []byte, size int) error {

@@ -74,18 +74,20 @@ func (e *engine) Run(batch []model.Step) error {
 	var blame error
 	err := e.conn.do(call{
 		kind:  askRun,
+		in:    payload{len(batch), func(i int) []byte { return batch[i].In }},
+		out:   payload{len(batch), func(i int) []byte { return batch[i].Out }},
 		write: func(dst []byte) []byte { return appendBatch(appendInt(dst, e.stage), batch) },
 		read: func(body []byte) error {
-			rest, err := e.readOutputs(batch, body, outBytes)
+			rest, err := e.readNotes(batch, body)
 			if err != nil {
 				return err
 			}
-			return wantSize(body, len(body)-len(rest))
+			return wantNoMore(rest)
 		},
 		readStepError: func(body []byte) error {
-			rest, err := e.readOutputs(batch, body, outBytes)
+			rest, err := e.readNotes(batch, body)
 			if err != nil || len(rest) < 4 || int(littleEndian.Uint32(rest)) >= len(batch) {
-				return errors.New("blames no step of the batch")
+				return errors.New("has no index within the batch")
 			}
 			index, message := littleEndian.Uint32(rest), rest[4:]
 			blame = &model.StepError{Index: int(index), Err: errors.New(string(message))}
@@ -107,20 +109,11 @@ func appendBatch(dst []byte, batch []model.Step) []byte {
 		dst = appendInt(dst, step.Count)
 		dst = appendInt(dst, step.PromptLength)
 	}
-	for i := range batch {
-		dst = append(dst, batch[i].In...)
-	}
 	return dst
 }
 
-// readOutputs fills in a batch's outputs and notes, and returns what follows them.
-func (e *engine) readOutputs(batch []model.Step, body []byte, outBytes int) ([]byte, error) {
-	if len(body) < outBytes {
-		return nil, wantSize(body, outBytes)
-	}
-	for i := range batch {
-		body = body[copy(batch[i].Out, body):]
-	}
+// readNotes fills in a batch's notes, and returns what follows them.
+func (e *engine) readNotes(batch []model.Step, body []byte) ([]byte, error) {
 	if !e.notes {
 		return body, nil
 	}
@@ -160,10 +153,8 @@ func (s *state) Export(dst []byte, from, count int) {
 	err := s.do(call{
 		kind:  askExport,
 		write: func(request []byte) []byte { return appendInt(appendInt(s.appendID(request), from), count) },
-		read: func(body []byte) error {
-			copy(dst, body)
-			return wantSize(body, len(dst))
-		},
+		out:   payloadOf(dst),
+		read:  wantNoMore,
 	})
 	if err != nil {
 		panic(fmt.Errorf("export: %w", err))
@@ -171,9 +162,7 @@ func (s *state) Export(dst []byte, from, count int) {
 }
 
 func (s *state) Import(src []byte, count int) error {
-	return s.do(call{kind: askImport, write: func(dst []byte) []byte {
-		return append(appendInt(s.appendID(dst), count), src...)
-	}})
+	return s.do(call{kind: askImport, in: payloadOf(src), write: func(dst []byte) []byte { return appendInt(s.appendID(dst), count) }})
 }
 
 func (s *state) Close() {

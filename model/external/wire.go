@@ -40,6 +40,11 @@ const (
 	askCloseParser   = 'F' // u64 parser; nothing
 )
 
+// askShared wraps a run, an export or an import whose payloads are in shared memory. Only an engine
+// that has offered some gets it. Its body has, as u32, the size of the request's payload and the offset
+// and size of the reply's. The wrapped request's kind and the rest of its body follow.
+const askShared = 'S'
+
 // The kinds of reply.
 const (
 	replyDone      = 'd'

@@ -8,6 +8,7 @@ import traceback
 from collections.abc import Callable, Sequence
 from typing import Any, TypeVar
 
+from .memory import Payloads, SharedMemory, share_memory
 from .model import (
     Buffer,
     Engine,
@@ -36,6 +37,7 @@ IMPORT = struct.Struct("<QI")
 ID = struct.Struct("<Q")
 OPEN_PARSER = struct.Struct("<QI")
 RECORD = struct.Struct("<III")
+SHARED = struct.Struct("<IIIc")
 
 DONE, ERROR, STEP_ERROR, LOST = b"d", b"e", b"s", b"l"
 
@@ -73,7 +75,8 @@ class Session:
         self.engines: dict[int, Engine[Any]] = {}
         self.states: dict[int, State] = {}
         self.parsers: dict[int, Parser] = {}
-        self.handlers: dict[bytes, Callable[[memoryview], Buffer | None]] = {
+        self.memory: SharedMemory | None = None
+        self.handlers: dict[bytes, Callable[..., Buffer | None]] = {
             b"D": self.describe,
             b"V": self.vocabulary,
             b"T": self.encode,
@@ -89,6 +92,7 @@ class Session:
             b"O": self.open_parser,
             b"P": self.parse,
             b"F": self.close_parser,
+            b"S": self.unwrap,
         }
 
     def serve(self, connection: socket.socket) -> None:
@@ -98,6 +102,8 @@ class Session:
         except ConnectionError:
             pass  # baton died during a call
         finally:
+            if self.memory:
+                self.memory.close()
             for state in self.states.values():
                 state.close()
 
@@ -111,7 +117,13 @@ class Session:
                 if len(body) < size:
                     return
                 kind, reply = self.answer(kind, memoryview(body))
-                connection.sendall(HEADER.pack(kind, len(reply)) + reply)
+                self.send(connection, HEADER.pack(kind, len(reply)) + reply)
+
+    def send(self, connection: socket.socket, reply: bytes) -> None:
+        if self.memory:
+            self.memory.send(connection, reply)
+        else:
+            connection.sendall(reply)
 
     def answer(self, kind: bytes, body: memoryview) -> tuple[bytes, Buffer]:
         """Return the kind and the body of the reply."""
@@ -127,6 +139,13 @@ class Session:
         except Exception as error:
             traceback.print_exc()
             return ERROR, utf8(f"{type(error).__name__}: {error}")
+
+    def unwrap(self, body: memoryview) -> Buffer | None:
+        """Answer a run, an export or an import whose payloads are in shared memory."""
+        if not self.memory:
+            raise refusal("no memory is shared")
+        in_bytes, out_at, out_bytes, kind = SHARED.unpack_from(body)
+        return self.handlers[kind](body[SHARED.size :], self.memory.lend(in_bytes, out_at, out_bytes))
 
     def describe(self, body: memoryview) -> Buffer:
         greeting = json.loads(bytes(body))
@@ -188,6 +207,7 @@ class Session:
         (stage,) = NUMBER.unpack(body)
         engine = self.model.load(stage)
         self.engines[stage] = engine
+        self.memory = self.memory or share_memory()
         return PAIR.pack(engine.limits.steps, engine.limits.positions)
 
     def new_state(self, body: memoryview) -> None:
@@ -195,14 +215,13 @@ class Session:
         fields = json.loads(bytes(body[NEW_STATE.size :]) or "{}")
         self.states[state] = self.engines[stage].new_state(Sampling(temperature, top_p, top_k, seed, fields))
 
-    def run(self, body: memoryview) -> Buffer:
+    def run(self, body: memoryview, shared: Payloads | None = None) -> Buffer:
         stage, steps = PAIR.unpack_from(body)
         in_bytes = TOKEN_BYTES if stage == 0 else self.spec.activation_bytes
         out_bytes = TOKEN_BYTES if stage == self.stages - 1 else self.spec.activation_bytes
         inputs_at = PAIR.size + steps * STEP.size
-        inputs = body[inputs_at:]
-        count_of_notes = NUMBER.size if self.spec.fields else 0  # it follows the outputs, and starts as 0
-        outputs = memoryview(bytearray(len(inputs) // in_bytes * out_bytes + count_of_notes))
+        sent = bytearray((len(body) - inputs_at) // in_bytes * out_bytes)  # empty if the payloads are shared
+        inputs, outputs = shared or (body[inputs_at:], memoryview(sent))
 
         batch = []
         start = 0
@@ -217,7 +236,7 @@ class Session:
         try:
             self.engines[stage].run(lent)
         except StepError as error:
-            done = bytes(self.with_notes(outputs, batch))
+            done = bytes(self.with_notes(sent, batch))
             index = place_in(batch, lent, error.index)
             raise ReplyError(STEP_ERROR, done + NUMBER.pack(index) + utf8(error)) from error
         except Exception as error:
@@ -225,23 +244,30 @@ class Session:
             if stage == 0 and any(token >= self.spec.vocabulary for (token,) in NUMBER.iter_unpack(inputs)):
                 raise refusal(f"a token is outside the vocabulary: {error}") from error
             raise
-        return self.with_notes(outputs, batch)
+        return self.with_notes(sent, batch)
 
-    def with_notes(self, outputs: memoryview, batch: Sequence[Step[Any]]) -> Buffer:
+    def with_notes(self, outputs: Buffer, batch: Sequence[Step[Any]]) -> Buffer:
+        if not self.spec.fields:
+            return outputs
         notes = [
             record(i, *note) for i, step in enumerate(batch) if step.notes for note in step.notes.items()
         ]
-        if not notes or not self.spec.fields:
-            return outputs
-        return b"".join([outputs[: -NUMBER.size], NUMBER.pack(len(notes)), *notes])
+        return b"".join([outputs, NUMBER.pack(len(notes)), *notes])
 
-    def export(self, body: memoryview) -> Buffer:
+    def export(self, body: memoryview, shared: Payloads | None = None) -> Buffer:
         state, start, count = EXPORT.unpack(body)
-        return bytes(self.states[state].export(start, count))  # a view's len() may not count bytes
+        data = flat(self.states[state].export(start, count))
+        if not shared:
+            return data
+        if len(data) != len(shared.outputs):
+            raise EngineLostError(f"an export has {len(data)} bytes, want {len(shared.outputs)}")
+        shared.outputs[:] = data
+        return b""
 
-    def extend(self, body: memoryview) -> None:
+    def extend(self, body: memoryview, shared: Payloads | None = None) -> None:
         state, count = IMPORT.unpack_from(body)
-        self.states[state].extend(body[IMPORT.size :], count)
+        data = memoryview(bytes(shared.inputs)) if shared else body[IMPORT.size :]  # the state may keep it
+        self.states[state].extend(data, count)
 
     def close_state(self, body: memoryview) -> None:
         (state,) = ID.unpack(body)
@@ -252,6 +278,13 @@ def place_in(batch: Sequence[Step[Any]], lent: Sequence[Step[Any]], index: int) 
     """Return where a step was before the engine had it. baton deals with an index that names none."""
     places = (place for place, step in enumerate(batch) for blamed in lent[index:][:1] if step is blamed)
     return next(places, index)
+
+
+def flat(data: Buffer) -> Buffer:
+    """Return a buffer whose len() counts bytes, with no copy if that can be done."""
+    if isinstance(data, memoryview) and data.c_contiguous and data.nbytes:
+        return data.cast("B")
+    return data if isinstance(data, bytearray) else bytes(data)
 
 
 def record(first: int, second: int, data: bytes) -> bytes:
