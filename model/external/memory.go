@@ -12,7 +12,8 @@ import (
 const (
 	// maxSharedBytes is the most that baton maps of an engine's file. Larger calls use the socket.
 	maxSharedBytes = 256 << 20
-	// minSharedBytes is the size of payload below which the socket is as fast.
+	// minSharedBytes is the size of payload below which the socket is as fast. Such calls leave
+	// the memory idle, so that its pages can be freed.
 	minSharedBytes = 32 << 10
 	// sharedAlignment keeps a reply's payload aligned for any kind of number.
 	sharedAlignment = 64

@@ -2,9 +2,9 @@
 
 import mmap
 import os
-import socket
 import sys
 import tempfile
+import weakref
 from typing import BinaryIO, NamedTuple
 
 SHARED_BYTES = 256 << 20
@@ -28,6 +28,8 @@ class SharedMemory:
         self.mapping = mmap.mmap(self.file.fileno(), SHARED_BYTES)
         self.own_references = sys.getrefcount(self.mapping)
         self.offered = self.empty
+        self.held_by_child = False
+        memories.add(self)
 
     def lend(self, in_bytes: int, out_at: int, out_bytes: int) -> Payloads:
         view = memoryview(self.mapping)
@@ -35,20 +37,32 @@ class SharedMemory:
 
     def is_held(self) -> bool:
         """Every view, and every array or tensor made from one, leads to a reference to the mapping."""
-        return sys.getrefcount(self.mapping) > self.own_references
+        return self.held_by_child or sys.getrefcount(self.mapping) > self.own_references
 
-    def send(self, connection: socket.socket, reply: bytes) -> None:
-        """Send a reply, and with it any change of offer, so that baton never writes under a kept view."""
+    def update_offer(self) -> BinaryIO | None:
+        """Return any file that must go with the next reply, so that baton never writes under a kept view."""
         offer = self.empty if self.is_held() else self.file
-        if offer is not self.offered:
-            self.offered = offer
-            reply = reply[socket.send_fds(connection, [reply[:1]], [offer.fileno()]) :]
-        connection.sendall(reply)
+        if offer is self.offered:
+            return None
+        self.offered = offer
+        return offer
 
     def close(self) -> None:
         """The mapping goes with its last reference."""
         self.file.close()
         self.empty.close()
+
+
+memories: weakref.WeakSet[SharedMemory] = weakref.WeakSet()
+
+
+def note_fork() -> None:
+    """A forked worker inherits the views that exist, and nothing tells when it is done with them."""
+    for memory in memories:
+        memory.held_by_child = memory.is_held()
+
+
+os.register_at_fork(before=note_fork)
 
 
 def share_memory() -> SharedMemory | None:

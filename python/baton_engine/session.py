@@ -26,6 +26,7 @@ from .model import (
 PROTOCOL = 1
 TOKEN_BYTES = 4
 MAX_BODY_BYTES = 1 << 30
+JOIN_BYTES = 1 << 17  # a longer body costs more to copy behind its header than to write apart
 
 HEADER = struct.Struct("<cI")
 NUMBER = struct.Struct("<I")
@@ -117,12 +118,15 @@ class Session:
                 if len(body) < size:
                     return
                 kind, reply = self.answer(kind, memoryview(body))
-                self.send(connection, HEADER.pack(kind, len(reply)) + reply)
+                self.send(connection, HEADER.pack(kind, len(reply)), reply)
 
-    def send(self, connection: socket.socket, reply: bytes) -> None:
-        if self.memory:
-            self.memory.send(connection, reply)
-        else:
+    def send(self, connection: socket.socket, header: bytes, body: Buffer) -> None:
+        if self.memory and (offer := self.memory.update_offer()):
+            header = header[socket.send_fds(connection, [header], [offer.fileno()]) :]
+        if len(body) > JOIN_BYTES:
+            connection.sendall(header)
+            connection.sendall(body)
+        elif reply := header + body:
             connection.sendall(reply)
 
     def answer(self, kind: bytes, body: memoryview) -> tuple[bytes, Buffer]:
@@ -266,8 +270,7 @@ class Session:
 
     def extend(self, body: memoryview, shared: Payloads | None = None) -> None:
         state, count = IMPORT.unpack_from(body)
-        data = memoryview(bytes(shared.inputs)) if shared else body[IMPORT.size :]  # the state may keep it
-        self.states[state].extend(data, count)
+        self.states[state].extend(shared.inputs if shared else body[IMPORT.size :], count)
 
     def close_state(self, body: memoryview) -> None:
         (state,) = ID.unpack(body)
