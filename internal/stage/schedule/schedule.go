@@ -114,7 +114,7 @@ func (s *scheduler) enqueue(b *holder.Binding, work holder.Work, now clock.Time)
 }
 
 func (s *scheduler) HasWork(now clock.Time) bool {
-	return s.tokens.Len()+s.rebuilds.Len()+s.prompts.Len() > 0 || s.needsOwnJob(now)
+	return s.tokens.Len()+s.rebuilds.Len() > 0 || s.promptsAt() <= now || s.needsOwnJob(now)
 }
 
 // needsOwnJob reports whether there is work to do that cannot join a call of tokens.
@@ -124,8 +124,10 @@ func (s *scheduler) needsOwnJob(now clock.Time) bool {
 
 func (s *scheduler) Deadline(now clock.Time) clock.Time {
 	deadline := min(s.grantAt(), s.unpauseAt())
-	if at := s.backgroundAt(); at > now {
-		return min(at, deadline)
+	for _, at := range [...]clock.Time{s.backgroundAt(), s.promptsAt()} {
+		if at > now {
+			deadline = min(at, deadline)
+		}
 	}
 	return deadline
 }
