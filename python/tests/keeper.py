@@ -7,7 +7,7 @@ from typing import Any
 
 from echo import Echo, Record
 
-from baton_engine import Sampling, Spec, Step, StepError
+from baton_engine import Sampling, Spec, Step, StepError, serve
 
 
 class Views(Record):
