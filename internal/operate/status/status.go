@@ -83,6 +83,7 @@ type Report struct {
 	// DirectoryFault says why the directory cannot take writes, if it cannot.
 	DirectoryFault string           `json:"directory_fault,omitempty"`
 	Controls       control.Controls `json:"controls,omitzero"`
+	NoDirectory    *NoDirectory     `json:"no_directory,omitempty"`
 }
 
 // Source is the part of the directory's client that a report is read from.
@@ -179,10 +180,11 @@ func (r *Report) addHolders(entries []directory.Entry) {
 			Replica: info.Replica, Stage: info.Stage, Epoch: entry.Epoch.Number, Live: entry.Load, Model: info.Model,
 			ModelName: info.ModelName, Zone: info.Zone, Protocol: info.Protocol, Stages: info.Stages, Release: info.Release,
 		}
-		if name, incoming := strings.CutSuffix(entry.Name, roster.Incoming("")); incoming {
-			if instance, held := holders[name]; held && instance == entry.Instance {
-				continue
-			}
+		name := roster.PublicName(entry.Name)
+		if instance, held := holders[name]; name != entry.Name && held && instance == entry.Instance {
+			continue
+		}
+		if entry.Name == roster.Incoming(name) {
 			row.Name, row.State = name, Joining
 		}
 		if info.Draining {
@@ -259,12 +261,13 @@ func (r Report) MarshalJSON() ([]byte, error) {
 		Endpoints      []endpoint       `json:"endpoints"`
 		DirectoryFault string           `json:"directory_fault,omitempty"`
 		Controls       control.Controls `json:"controls,omitzero"`
+		NoDirectory    *NoDirectory     `json:"no_directory,omitempty"`
 		Warnings       []string         `json:"warnings,omitempty"`
 	}{
 		convert(r.Directories, func(p Process) member { return member{p, p.Leader} }),
 		convert(r.Gateways, func(p Process) gateway { return gateway{p, p.Live} }),
 		convert(r.Endpoints, func(p Process) endpoint { return endpoint{p, p.Replica, p.Stage, p.Epoch, p.Live} }),
-		r.DirectoryFault, r.Controls, r.Warnings(),
+		r.DirectoryFault, r.Controls, r.NoDirectory, r.Warnings(),
 	})
 }
 
