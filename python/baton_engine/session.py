@@ -117,10 +117,10 @@ class Session:
                 body = reader.read(size)
                 if len(body) < size:
                     return
-                kind, reply = self.answer(kind, memoryview(body))
-                self.send(connection, HEADER.pack(kind, len(reply)), reply)
+                self.send(connection, *self.answer(kind, memoryview(body)))
 
-    def send(self, connection: socket.socket, header: bytes, body: Buffer) -> None:
+    def send(self, connection: socket.socket, kind: bytes, body: Buffer) -> None:
+        header = HEADER.pack(kind, len(body))
         if self.memory and (offer := self.memory.update_offer()):
             header = header[socket.send_fds(connection, [header], [offer.fileno()]) :]
         if len(body) > JOIN_BYTES:
