@@ -14,7 +14,7 @@ The engine attaches a file's descriptor to a reply, and baton maps it. [The prot
 - **A kept view withdraws the offer.** The old docs forbid keeping inputs and outputs, though it worked, and they allow keeping the data of an import. After each call, `baton_engine` looks at the mapping's reference count, and offers an empty file while any view lives. A worker that was forked while a view lived counts as holding it for ever.
 - **Outputs start as zeros,** as they did. Otherwise padding that an engine skips would hold another request's bytes, and a rebuild would differ.
 
-It adds about 400 lines of program and deletes about 50. The socket's path has to stay, for small calls and for other engines.
+It adds about 430 lines of program and deletes about 50. The socket's path has to stay, for small calls and for other engines.
 
 ## What each change gave
 

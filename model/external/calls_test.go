@@ -52,11 +52,10 @@ func TestEachKindOfCallGetsItsPlaceInLine(t *testing.T) {
 	<-left
 	close(release)
 	calls.Wait()
-	close(served)
 
 	var order []string
-	for call := range served {
-		order = append(order, call)
+	for len(served) > 0 {
+		order = append(order, <-served)
 	}
 	if got, want := strings.Join(order, ", "), "parser, resume, new"; got != want || !errors.Is(leftWith, context.Canceled) {
 		t.Errorf("the order is %q, want %q; the call that left got %v", got, want, leftWith)
