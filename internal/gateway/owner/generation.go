@@ -65,11 +65,16 @@ type Request struct {
 	Weight float64
 	// Contested means that room is to be kept for other clients, even if none has asked yet.
 	Contested bool
+	// Overflow means that another cell had no room for it. It may use only room to spare.
+	Overflow bool
 	// Earlier says where state may still be held. It may be zero.
 	Earlier Whereabouts
 	// Names is filled in by [NameRequest].
 	Names Names
 }
+
+// HasCursor reports whether the client could resume: it gets cursors, or has come with one.
+func (r *Request) HasCursor() bool { return r.Resumable || r.Earlier.Generation != 0 }
 
 // Extras is what the request can take beside its positions.
 func (r *Request) Extras() wire.Extras {
@@ -150,6 +155,8 @@ type Generation struct {
 	born, rival time.Duration // see wire.Bind, and wire.Preempt.For
 	noteBytes   int           // see Request
 
+	// Relayed is as in wire.Unbind.
+	Relayed bool
 	// Plan is for the policy.
 	Plan any
 
@@ -196,6 +203,9 @@ func (g *Generation) Delivered() int { return g.in.Cursor }
 // Fresh reports whether the route has given no token yet.
 func (g *Generation) Fresh() bool { return g.history.Len() == g.known }
 
+// Resumed is as in [Request].
+func (g *Generation) Resumed() bool { return g.resumed }
+
 // Resumable reports whether the client can go on at another gateway.
 func (g *Generation) Resumable() bool { return g.resumable }
 
@@ -236,7 +246,7 @@ func (o *Owner) Accept(request *Request, expected int, sink Sink, now clock.Time
 		positions: len(request.Prompt) + request.MaxTokens, expected: expected, born: o.config.ClockStart + now,
 		slots: make([]slot, o.config.Spec.Stages), prompt: len(request.Prompt), sampling: request.Sampling,
 		ignoreEndOfText: request.IgnoreEndOfText, resumable: request.Resumable, resumed: request.Resumed,
-		hasCursor: request.Resumable || request.Earlier.Generation != 0,
+		hasCursor: request.HasCursor(),
 		tag:       request.Tag, names: request.Names, earlier: request.Earlier, noteBytes: request.NoteBytes,
 	}
 	for _, tokens := range [][]model.Token{request.Prompt, request.Seen} {
@@ -320,6 +330,7 @@ func (o *Owner) end(g *Generation, err error, endOfText bool, now clock.Time) {
 		ending, counter, leaves.Linger = record.Failed, &o.counts.Failed, errors.Is(err, ErrCutOff)
 	}
 	*counter++
+	leaves.Relayed = g.Relayed
 	o.unroute(g, ending, leaves, now)
 	last := o.generations[len(o.generations)-1]
 	o.generations[g.index], last.index = last, g.index

@@ -76,11 +76,17 @@ func (pending *search) found() map[int]*owner.Peer {
 		found[stage] = pending.best[stage].at
 	}
 	for stage, best := range pending.best {
-		if !g.Seeks(stage) && best.Role == wire.Current && best.Length > g.Results(stage) {
+		if !g.Seeks(stage) && isBetter(g, best.Answer, wire.Answer{Role: wire.Current, Length: g.Results(stage)}) {
 			found[stage] = best.at
 		}
 	}
 	return found
+}
+
+// isBetter goes first by the steps that an answer spares a resume. A copy may spare more than a holder that was given up earlier.
+func isBetter(g *owner.Generation, a, than wire.Answer) bool {
+	seen := g.Length() - 1
+	return cmp.Or(max(a.Length, seen)-max(than.Length, seen), cmp.Compare(than.Role, a.Role), a.Length-than.Length) > 0
 }
 
 func (s *Gateway) searchOf(g *owner.Generation) *search {
@@ -93,6 +99,7 @@ func (s *Gateway) searchOf(g *owner.Generation) *search {
 func (s *Gateway) beginSearch(g *owner.Generation, stage int, now clock.Time) {
 	if pending := s.searchOf(g); !pending.lost[stage] {
 		pending.lost[stage], pending.since, pending.until = true, now, max(pending.until, now+2*s.config.Permit)
+		s.widenVisit(g, now)
 	}
 }
 
@@ -134,7 +141,7 @@ func (s *Gateway) takeAnswer(p *owner.Peer, m *wire.Answer, now clock.Time) {
 		if m.Role == wire.Copying {
 			s.noteFoundCopy(g, holderOf(p), m.Length)
 		}
-		if best := pending.best[p.Stage]; best.Length == 0 || cmp.Or(cmp.Compare(best.Role, m.Role), m.Length-best.Length) > 0 {
+		if best := pending.best[p.Stage]; best.Length == 0 || isBetter(g, *m, best.Answer) {
 			pending.best[p.Stage] = located{*m, p}
 		}
 	}

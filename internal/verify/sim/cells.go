@@ -2,6 +2,8 @@ package sim
 
 import (
 	"math/rand/v2"
+	"slices"
+	"time"
 
 	"fernhollow.example/baton/internal/gateway/cells"
 	"fernhollow.example/baton/internal/gateway/owner"
@@ -56,10 +58,52 @@ func divide(s *setup, random *rand.Rand) {
 	s.cellSize = cells.Size{Stages: peers * s.stages, Peers: peers, Gateways: gateways, Machine: oneOf(random, 0, s.stages)}
 }
 
-// cellsReached is how many cells a client's tries can have got into, before any had failed. Each bounds its own losses.
+// cellsReached is how many cells have run a client's tries. Each bounds its own losses.
 func (c *client) cellsReached() int {
-	if c.world.cellSize == (cells.Size{}) {
-		return 1
+	reached := map[int]bool{}
+	for _, generation := range c.generations {
+		reached[c.world.cellOf[generation]] = true
 	}
-	return max(len(c.generations), 1)
+	return max(len(reached), 1)
+}
+
+// resultsLimit is how long a stage may keep an ended stream's results. A relayed one's wait for a front that may be frozen.
+func (w *world) resultsLimit() time.Duration {
+	relayed := func(p *process) bool { return p.owner != nil && p.owner.Stats().Cells > 1 }
+	if slices.ContainsFunc(w.processes, relayed) {
+		return absenceLimit
+	}
+	return freeLimit
+}
+
+// lostToChecks counts the processes that a poison has ended with no request's help. A larger fleet has more checks.
+func (w *world) lostToChecks() (count int) {
+	for _, p := range w.processes {
+		if p.dead && p.engine.unlucky {
+			count++
+		}
+	}
+	return count
+}
+
+// publishDeal puts a gateway's division of the fleet in its record, within half a second as a real one does.
+func (p *process) publishDeal() {
+	if p.info.Deal == p.owner.Deal() {
+		return
+	}
+	p.info.Deal = p.owner.Deal()
+	w := p.world
+	var publish func()
+	publish = func() {
+		switch l := p.lease; {
+		case p.dead:
+		case l == nil || p.paused || !w.directory.reachable(p):
+			w.after(renewEvery, publish)
+		default:
+			l.Meta = p.info.Encode()
+			l.version++
+			w.directory.changed()
+		}
+	}
+	w.after(renewEvery, publish)
 }
