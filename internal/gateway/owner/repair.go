@@ -191,7 +191,9 @@ func (o *Owner) takeReused(b *Binding, m *wire.Reused, now clock.Time) {
 		return
 	}
 	slot := &b.generation.slots[b.stage]
-	if !m.Heir {
+	if m.Heir { // a later heir that computes those results again makes no progress
+		slot.recomputed = max(slot.recomputed, m.Results)
+	} else {
 		slot.reused, slot.found, slot.continues = m.Length, m.Found, m.Earlier
 	}
 	b.generation.reused, slot.inherited, slot.results, slot.stateless = true, m.Inherited, m.Results, m.Stateless

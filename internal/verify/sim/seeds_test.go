@@ -135,7 +135,7 @@ func TestSeedsThatOnceFailed(t *testing.T) {
 		"a spare's answer to a seal was taken for a later one": {
 			551, 719, 879, 1189, 1301, 1447, 1709, 2551, 3160, 7560, 11058, 11319, 12028, 13123, 18239, 18611, 20836, 23183, 25251, 25784, 28687, 29647,
 		},
-		"a second heir's rebuild counted as progress":                               {4013},
+		"a second heir's rebuild counted as progress":                               {3809, 4013},
 		"preempted streams crawled, or their results starved a long one":            {961054, 2952670},
 		"results sent to the wrong stage ended a link":                              {17542},
 		"reused state was spliced onto another log":                                 {1537, 4584, 7373, 11468, 17715},
