@@ -90,6 +90,7 @@ Each entry records one design decision: the problem, what was tried, and what wa
 - [The Llama engine](the-llama-engine.md)
 - [A trained model, by its name](a-trained-model.md)
 - [Exact batches in the Llama engine](exact-batches.md)
+- [Shared memory for engines in other processes](shared-memory.md)
 
 ## Operations
 
