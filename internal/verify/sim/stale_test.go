@@ -1,11 +1,13 @@
 package sim
 
 import (
+	"fmt"
 	"strings"
 	"testing"
 	"time"
 
 	"fernhollow.example/baton/internal/record"
+	"fernhollow.example/baton/internal/verify/known"
 )
 
 // movedUnseen has a stage of a stream move to a process that the other gateway, which has lost the directory, cannot know.
@@ -23,7 +25,9 @@ func movedUnseen(t *testing.T, oldCursor bool) (s *script, c *client, stale *pro
 	if oldCursor {
 		c.stream = nil
 	}
-	s.await("the handover", func() bool { return unheard.route[1] != before && strings.HasPrefix(unheard.route[1].Name, before.Name) })
+	s.await("the handover", func() bool {
+		return unheard.route[1] != before && strings.HasPrefix(unheard.route[1].Name, before.Name)
+	})
 	s.runFor(100 * time.Millisecond)
 	s.next(record.Stepped, 1)
 	c.stream, c.refusedBy = unheard, unheard.gateway
@@ -48,4 +52,9 @@ func TestAGatewayWithNoDirectoryTakesAResumeThatNoOtherDoes(t *testing.T) {
 	s.awaitTokens(c, 1)
 	s.expect(s.now-since < 3*time.Second, "its next token took %v", s.now-since)
 	s.verdict()
+	var redone error
+	if again := s.stepsAgain(); again > 0 {
+		redone = fmt.Errorf("%d steps ran again", again)
+	}
+	known.Fails(t, "stale-gateway-redoes-step", redone)
 }
